@@ -1,0 +1,51 @@
+package app
+
+import "time"
+
+// Defaults for a release that does not say otherwise.
+const (
+	DefaultIdle        = 5 * time.Minute
+	DefaultMemoryBytes = 2 << 30
+	DefaultDiskBytes   = 10 << 30
+)
+
+// Release is one version of an app: its files, commands, environment and limits.
+// It is stored in the stack's log, so fields keep their CBOR keys for ever.
+type Release struct {
+	Version int       `cbor:"1,keyasint" json:"version"`
+	Created time.Time `cbor:"2,keyasint" json:"created"`
+	Note    string    `cbor:"3,keyasint,omitempty" json:"note"`
+
+	// Bundle is the digest of the app's files in the release store.
+	Bundle string `cbor:"4,keyasint" json:"bundle"`
+	// OwnRoot says that the bundle is a whole root file system, from an OCI
+	// image, and WorkDir is where in it the commands run.
+	OwnRoot bool   `cbor:"5,keyasint,omitempty" json:"own_root,omitempty"`
+	WorkDir string `cbor:"6,keyasint,omitempty" json:"work_dir,omitempty"`
+
+	// Web is the argv of the server, and Migrate that of the Procfile's release line.
+	Web     []string          `cbor:"7,keyasint" json:"web"`
+	Migrate []string          `cbor:"8,keyasint,omitempty" json:"migrate,omitempty"`
+	Env     map[string]string `cbor:"9,keyasint,omitempty" json:"env,omitempty"`
+
+	Idle   time.Duration `cbor:"10,keyasint" json:"idle_ns"`
+	Limits Limits        `cbor:"11,keyasint" json:"limits"`
+
+	// HealthPath is answered by the platform while the app sleeps.
+	HealthPath string     `cbor:"12,keyasint,omitempty" json:"health_path,omitempty"`
+	Schedules  []Schedule `cbor:"13,keyasint,omitempty" json:"schedules,omitempty"`
+}
+
+// Limits bounds what a stack may use. Zero CPUs or Processes means the node's default.
+type Limits struct {
+	MemoryBytes int64   `cbor:"1,keyasint" json:"memory_bytes"` // of the app; the other parts have their own
+	DiskBytes   int64   `cbor:"2,keyasint" json:"disk_bytes"`   // of each volume
+	CPUs        float64 `cbor:"3,keyasint,omitempty" json:"cpus,omitempty"`
+	Processes   int     `cbor:"4,keyasint,omitempty" json:"processes,omitempty"`
+}
+
+// Schedule calls Path on the app whenever the cron expression is due, in UTC.
+type Schedule struct {
+	Cron string `cbor:"1,keyasint" json:"cron"`
+	Path string `cbor:"2,keyasint" json:"path"`
+}

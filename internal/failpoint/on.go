@@ -1,0 +1,47 @@
+//go:build faults
+
+package failpoint
+
+import (
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+)
+
+var (
+	armedDir = os.Getenv("TIDEWELL_FAILPOINTS")
+	removed  = Guard(os.Getenv("TIDEWELL_SABOTAGE"))
+)
+
+// Hit marks a named step. A test arms it for one hit by writing an action to
+// $TIDEWELL_FAILPOINTS/PID.STEP, which is renamed to PID.STEP.hit when it fires.
+// The actions are "kill" and "stop", for the whole process, and "wait", which
+// holds this step alone until the test removes the .hit file.
+func Hit(step string) {
+	if armedDir == "" {
+		return
+	}
+	armed := filepath.Join(armedDir, strconv.Itoa(os.Getpid())+"."+step)
+	action, err := os.ReadFile(armed)
+	if err != nil || os.Rename(armed, armed+".hit") != nil {
+		return
+	}
+	switch strings.TrimSpace(string(action)) {
+	case "kill":
+		_ = syscall.Kill(os.Getpid(), syscall.SIGKILL)
+		select {}
+	case "stop":
+		_ = syscall.Kill(os.Getpid(), syscall.SIGSTOP)
+		time.Sleep(50 * time.Millisecond) // the signal may reach this thread last
+	case "wait":
+		for _, err := os.Stat(armed + ".hit"); err == nil; _, err = os.Stat(armed + ".hit") {
+			time.Sleep(time.Millisecond)
+		}
+	}
+}
+
+// Removed reports whether a test took the guard out.
+func Removed(g Guard) bool { return g == removed }
