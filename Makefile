@@ -1,0 +1,27 @@
+export PATH := $(PATH):$(CURDIR)/bin/go/bin
+LINT_VERSION := v2.15.0
+
+.PHONY: demo build setup test test-long lint
+
+demo: build
+	bin/tidewell doctor
+	scripts/demo
+
+build: setup
+	CGO_ENABLED=0 go build -o bin/ ./cmd/...
+
+setup:
+	@scripts/setup
+
+# The packages under test/ drive real node processes, which the race detector would not see into.
+test: setup
+	go test -race -timeout 20m ./cmd/... ./internal/...
+	go test -timeout 40m ./test/...
+
+test-long:
+	@scripts/setup scripts/packages-long.txt
+	go test -tags long -timeout 120m ./...
+
+lint: setup
+	go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(LINT_VERSION) run ./...
+	go vet ./...
