@@ -1,0 +1,112 @@
+package upstream
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+)
+
+// Gate returns nil once everything that was read before the call may be passed on.
+type Gate func(context.Context) error
+
+// Each read costs a round of the gate, so a reader that fills a small buffer moves
+// to a large one. While it waits for the gate the server fills the socket again.
+const (
+	smallReadBytes = 32 << 10
+	largeReadBytes = 1 << 20
+)
+
+var (
+	smallBuffers = sync.Pool{New: func() any { return new([smallReadBytes]byte) }}
+	largeBuffers = sync.Pool{New: func() any { return new([largeReadBytes]byte) }}
+)
+
+// gatedReader hands out bytes, and the end of the stream, only after the gate has
+// passed them. Its buffer goes back to a pool whenever it is empty.
+type gatedReader struct {
+	from   io.Reader
+	ctx    context.Context
+	gate   Gate   // nil when the server has gated its output itself
+	onWait func() // if set, runs before each read that may block
+
+	passed  []byte // the unread part of buffer
+	buffer  []byte
+	flowing bool  // the last read was of a small buffer's size or more
+	err     error // final, and due once passed is empty
+}
+
+func (g *gatedReader) Read(p []byte) (int, error) {
+	if len(g.passed) == 0 && g.err == nil {
+		g.fill()
+	}
+	n := copy(p, g.passed)
+	if g.passed = g.passed[n:]; len(g.passed) == 0 {
+		g.release()
+	}
+	if n > 0 {
+		return n, nil
+	}
+	return 0, g.err
+}
+
+func (g *gatedReader) fill() {
+	if g.onWait != nil {
+		g.onWait()
+	}
+	if g.flowing {
+		g.buffer = largeBuffers.Get().(*[largeReadBytes]byte)[:]
+	} else {
+		g.buffer = smallBuffers.Get().(*[smallReadBytes]byte)[:]
+	}
+	n, err := g.from.Read(g.buffer)
+	if g.gate != nil && (n > 0 || err == io.EOF) {
+		if refusal := g.gate(g.ctx); refusal != nil {
+			n, err = 0, fmt.Errorf("confirm ownership: %w", refusal)
+		}
+	}
+	g.passed, g.err, g.flowing = g.buffer[:n], err, n >= smallReadBytes
+}
+
+func (g *gatedReader) release() {
+	switch len(g.buffer) {
+	case smallReadBytes:
+		smallBuffers.Put((*[smallReadBytes]byte)(g.buffer))
+	case largeReadBytes:
+		largeBuffers.Put((*[largeReadBytes]byte)(g.buffer))
+	}
+	g.buffer, g.passed = nil, nil
+}
+
+// Stream is a two-way connection whose incoming bytes are read through a Reader
+// of its own, such as a buffer that may already hold some.
+type Stream struct {
+	net.Conn
+	Reader io.Reader
+}
+
+func (s Stream) Read(p []byte) (int, error) { return s.Reader.Read(p) }
+
+// Gated returns socket with the gate on everything that is read from it.
+func Gated(ctx context.Context, socket net.Conn, gate Gate) Stream {
+	return Stream{Conn: socket, Reader: &gatedReader{from: socket, ctx: ctx, gate: gate}}
+}
+
+// Splice copies both ways until the server's side ends, the client's side fails
+// or ctx ends, and closes both. A client that only stops sending still gets its replies.
+func Splice(ctx context.Context, client, server Stream) {
+	closeBoth := func() { _, _ = client.Close(), server.Close() }
+	defer context.AfterFunc(ctx, closeBoth)()
+	sent := make(chan struct{})
+	go func() {
+		defer close(sent)
+		_, err := io.Copy(server, client)
+		if half, ok := server.Conn.(interface{ CloseWrite() error }); err != nil || !ok || half.CloseWrite() != nil {
+			_ = server.Close()
+		}
+	}()
+	_, _ = io.Copy(client, server)
+	closeBoth()
+	<-sent
+}

@@ -1,0 +1,154 @@
+// Package upstream sends HTTP/1.1 requests over kept connections, each at most once.
+//
+// It stands in for http.Transport, which resends requests that it thinks are safe
+// to repeat, cannot say whether a failed request was sent, and spends two goroutines
+// on each connection. It also puts the ownership gate where nothing can go around
+// it: under the parser, on every read from the connection.
+package upstream
+
+import (
+	"bufio"
+	"context"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// maxIdleTime is below the shortest keep-alive of common servers (gunicorn's 2 s).
+	// A request that crosses the server's close could not be resent.
+	maxIdleTime  = time.Second
+	maxIdleConns = 1024
+)
+
+// Pool keeps connections to one server. An empty pool has no goroutine or timer.
+type Pool struct {
+	dial func(context.Context) (net.Conn, error)
+
+	mu         sync.Mutex
+	idle       []*conn     // oldest first
+	sweeper    *time.Timer // nil when no sweep is due
+	generation int         // connections of an earlier one are not kept
+}
+
+// NewPool returns a pool that makes its connections with dial.
+func NewPool(dial func(context.Context) (net.Conn, error)) *Pool {
+	return &Pool{dial: dial}
+}
+
+// CloseIdle closes the idle connections, and those in use once their requests end.
+func (p *Pool) CloseIdle() {
+	p.mu.Lock()
+	p.generation++
+	idle := p.idle
+	p.idle = nil
+	if p.sweeper != nil {
+		p.sweeper.Stop()
+		p.sweeper = nil
+	}
+	p.mu.Unlock()
+	closeAll(idle)
+}
+
+func (p *Pool) get(ctx context.Context) (*conn, error) {
+	for {
+		p.mu.Lock()
+		generation, last := p.generation, len(p.idle)-1
+		if last < 0 {
+			p.mu.Unlock()
+			socket, err := p.dial(ctx)
+			if err != nil {
+				return nil, err
+			}
+			return newConn(socket, generation), nil
+		}
+		c := p.idle[last]
+		p.idle = slices.Delete(p.idle, last, last+1)
+		p.mu.Unlock()
+		if time.Since(c.idleSince) < maxIdleTime && c.quiet() {
+			return c, nil
+		}
+		_ = c.socket.Close()
+	}
+}
+
+func (p *Pool) put(c *conn) {
+	c.idleSince = time.Now()
+	p.mu.Lock()
+	keep := c.generation == p.generation && len(p.idle) < maxIdleConns
+	if keep {
+		p.idle = append(p.idle, c)
+		if p.sweeper == nil {
+			p.sweeper = time.AfterFunc(maxIdleTime, p.sweep)
+		}
+	}
+	p.mu.Unlock()
+	if !keep {
+		_ = c.socket.Close()
+	}
+}
+
+func (p *Pool) sweep() {
+	p.mu.Lock()
+	old := 0
+	for old < len(p.idle) && time.Since(p.idle[old].idleSince) >= maxIdleTime {
+		old++
+	}
+	expired := slices.Clone(p.idle[:old])
+	p.idle = slices.Delete(p.idle, 0, old)
+	if len(p.idle) == 0 {
+		p.sweeper = nil
+	} else if p.sweeper != nil {
+		p.sweeper.Reset(maxIdleTime)
+	}
+	p.mu.Unlock()
+	closeAll(expired)
+}
+
+func closeAll(conns []*conn) {
+	for _, c := range conns {
+		_ = c.socket.Close()
+	}
+}
+
+// conn is a connection with its buffers.
+type conn struct {
+	socket     net.Conn
+	raw        syscall.RawConn // nil unless socket is a kernel socket
+	source     gatedReader
+	limit      io.LimitedReader // on source, while a header is read
+	in         *bufio.Reader
+	out        *bufio.Writer
+	generation int
+	idleSince  time.Time
+}
+
+func newConn(socket net.Conn, generation int) *conn {
+	c := &conn{socket: socket, source: gatedReader{from: socket}, out: bufio.NewWriter(socket), generation: generation}
+	c.limit.R = &c.source
+	c.in = bufio.NewReader(&c.limit)
+	if kernel, ok := socket.(syscall.Conn); ok {
+		c.raw, _ = kernel.SyscallConn()
+	}
+	return c
+}
+
+// quiet reports whether the server has neither closed nor written to an idle
+// connection. Finding out now turns a lost request into a new connection.
+func (c *conn) quiet() bool {
+	var probe [1]byte
+	if c.raw == nil {
+		_, err := c.socket.Write(nil)
+		return err == nil
+	}
+	var peekErr error
+	err := c.raw.Control(func(fd uintptr) {
+		_, _, peekErr = unix.Recvfrom(int(fd), probe[:], unix.MSG_PEEK|unix.MSG_DONTWAIT)
+	})
+	return err == nil && peekErr == unix.EAGAIN //nolint:errorlint // a bare errno
+}

@@ -1,0 +1,133 @@
+package upstream
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httputil"
+	"strconv"
+	"strings"
+)
+
+// ErrNotSent marks a failure before any byte of the request was written. After
+// any other error from Do, the server may or may not have acted.
+var ErrNotSent = errors.New("request not sent")
+
+// HeldBody is a request body that is all in memory, so Do writes it along with
+// the header and needs no goroutine for it.
+type HeldBody struct{ *bytes.Reader }
+
+// Close does nothing.
+func (HeldBody) Close() error { return nil }
+
+// Do sends the request once and returns the response, which the caller must close.
+// Every byte of the response has passed the gate, which may be nil. When ctx ends
+// the connection is closed. The request's body may still be read after Do returns.
+func (p *Pool) Do(ctx context.Context, req *http.Request, gate Gate) (*Response, error) {
+	c, err := p.get(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrNotSent, err)
+	}
+	if ctx.Err() != nil {
+		p.put(c)
+		return nil, fmt.Errorf("%w: %w", ErrNotSent, context.Cause(ctx))
+	}
+	c.source.ctx, c.source.gate = ctx, gate
+	resp := &Response{pool: p, conn: c, keepOpen: context.AfterFunc(ctx, func() { _ = c.socket.Close() })}
+
+	writeHeader(c.out, req)
+	if _, held := req.Body.(HeldBody); held || req.ContentLength == 0 {
+		// A server may answer and close before it has read the body, so read on regardless.
+		resp.bodySent.Store(writeBody(c.out, req) == nil)
+	} else {
+		go resp.stream(req)
+	}
+	if err := resp.readHeader(req); err != nil {
+		resp.Close()
+		if ctx.Err() != nil {
+			err = context.Cause(ctx)
+		}
+		return nil, fmt.Errorf("read response: %w", err)
+	}
+	return resp, nil
+}
+
+// stream sends the body while the response is read, as either may wait for the other.
+func (r *Response) stream(req *http.Request) {
+	err := writeBody(r.conn.out, req)
+	r.bodySent.Store(err == nil)
+	if errors.Is(err, errBodyCut) {
+		_ = r.conn.socket.Close() // or the server would wait for the rest
+	}
+}
+
+// writeHeader trusts the request's fields, which net/http's server has validated.
+// Write errors stay in w and come out when it is flushed.
+func writeHeader(w *bufio.Writer, req *http.Request) {
+	target := req.RequestURI
+	if !strings.HasPrefix(target, "/") {
+		target = req.URL.RequestURI()
+	}
+	writeStrings(w, req.Method, " ", target, " HTTP/1.1\r\nHost: ", req.Host, "\r\n")
+	for name, values := range req.Header {
+		if name != "Content-Length" {
+			for _, value := range values {
+				writeStrings(w, name, ": ", value, "\r\n")
+			}
+		}
+	}
+	switch {
+	case req.ContentLength < 0:
+		writeStrings(w, "Transfer-Encoding: chunked\r\n")
+	case req.ContentLength > 0 || req.Method != http.MethodGet && req.Method != http.MethodHead:
+		writeStrings(w, "Content-Length: ", strconv.FormatInt(req.ContentLength, 10), "\r\n")
+	}
+	writeStrings(w, "\r\n")
+}
+
+func writeStrings(w *bufio.Writer, parts ...string) {
+	for _, part := range parts {
+		_, _ = w.WriteString(part)
+	}
+}
+
+var errBodyCut = errors.New("request body cut short")
+
+func writeBody(w *bufio.Writer, req *http.Request) error {
+	if held, ok := req.Body.(HeldBody); ok {
+		_, _ = held.WriteTo(w)
+		return w.Flush()
+	}
+	if err := w.Flush(); err != nil || req.ContentLength == 0 {
+		return err
+	}
+	var body io.Writer = w
+	if req.ContentLength < 0 {
+		body = httputil.NewChunkedWriter(w)
+	}
+	buffer := smallBuffers.Get().(*[smallReadBytes]byte)
+	defer smallBuffers.Put(buffer)
+	for {
+		n, err := req.Body.Read(buffer[:])
+		_, _ = body.Write(buffer[:n])
+		if err == io.EOF {
+			break
+		}
+		if err != nil {
+			return fmt.Errorf("%w: %w", errBodyCut, err)
+		}
+		if err := w.Flush(); err != nil {
+			return err
+		}
+	}
+	if req.ContentLength < 0 {
+		writeStrings(w, "0\r\n")
+		_ = req.Trailer.Write(w)
+		writeStrings(w, "\r\n")
+	}
+	return w.Flush()
+}
