@@ -1,0 +1,148 @@
+package peer
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// The dialler's hello and the listener's verdict ride in the TLS handshake, as
+// the protocols offered and the one chosen, so they cost no round trip.
+const (
+	protocol        = "tidewell/1"
+	refuseOtherNode = "refuse/other-node"
+	refuseNoService = "refuse/no-service"
+
+	helloPrefix = "hello/"
+
+	// A dial gives up early, as a fresh attempt gets through a healed network
+	// sooner than a retransmission would. The listener can afford patience.
+	dialTimeout   = 4 * time.Second
+	acceptTimeout = 10 * time.Second
+	maxHandshakes = 1024
+)
+
+var (
+	errOtherNode = errors.New("another node has its address now")
+	errNoAddress = errors.New("its address is not known")
+)
+
+// hello says who calls whom. A zero to means any node, and an empty service the
+// shared connection.
+type hello struct {
+	from, to ID
+	service  string
+}
+
+func (h hello) String() string {
+	return helloPrefix + h.from.String() + "/" + h.to.String() + "/" + h.service
+}
+
+func parseHello(offered []string) (hello, error) {
+	for _, text := range offered {
+		rest, ok := strings.CutPrefix(text, helloPrefix)
+		if fields := strings.SplitN(rest, "/", 3); ok && len(fields) == 3 {
+			from, fromErr := strconv.ParseUint(fields[0], 16, 64)
+			to, toErr := strconv.ParseUint(fields[1], 16, 64)
+			return hello{ID(from), ID(to), fields[2]}, errors.Join(fromErr, toErr)
+		}
+	}
+	return hello{}, errors.New("no hello")
+}
+
+// connect dials addr, or h.to's own address if addr is empty.
+func (t *Transport) connect(ctx context.Context, addr string, h hello) (*tls.Conn, error) {
+	if addr == "" {
+		if addr = t.opts.Resolve(h.to); addr == "" {
+			return nil, errNoAddress
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	raw, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+	if err != nil {
+		return nil, err
+	}
+	h.from = t.opts.Self
+	t.handshakes.Add(1)
+	tc := tls.Client(&socket{Conn: raw}, t.keys.config(protocol, refuseOtherNode, refuseNoService, h.String()))
+	if err = tc.HandshakeContext(ctx); err == nil {
+		switch tc.ConnectionState().NegotiatedProtocol {
+		case protocol:
+			return tc, nil
+		case refuseOtherNode:
+			err = errOtherNode
+		default:
+			err = errStarting
+		}
+	}
+	_ = raw.Close()
+	return nil, fmt.Errorf("greet %s: %w", addr, err)
+}
+
+func (t *Transport) acceptLoop() {
+	slots := make(chan struct{}, maxHandshakes)
+	for {
+		raw, err := t.opts.Listener.Accept()
+		if errors.Is(err, net.ErrClosed) || t.ctx.Err() != nil && err != nil {
+			return
+		}
+		if err != nil {
+			time.Sleep(redialGap) // out of descriptors, most likely
+			continue
+		}
+		slots <- struct{}{}
+		go func() {
+			tc, h, ok := t.greet(raw)
+			<-slots
+			switch {
+			case !ok:
+				_ = raw.Close()
+			case h.service == "":
+				t.adopt(h).run(tc)
+			default:
+				t.offerStream(h.service, t.newStream(tc, h.from))
+			}
+		}()
+	}
+}
+
+// greet runs the listener's half of the handshake.
+func (t *Transport) greet(raw net.Conn) (tc *tls.Conn, h hello, ok bool) {
+	tc = tls.Server(&socket{Conn: raw}, &tls.Config{
+		GetConfigForClient: func(info *tls.ClientHelloInfo) (_ *tls.Config, err error) {
+			if h, err = parseHello(info.SupportedProtos); err != nil {
+				return nil, err
+			}
+			if h.to != 0 && h.to != t.opts.Self {
+				return t.keys.config(refuseOtherNode), nil
+			}
+			if _, offered := t.services.Load(h.service); !offered && h.service != "" {
+				return t.keys.config(refuseNoService), nil
+			}
+			return t.keys.config(protocol), nil
+		},
+	})
+	ctx, cancel := context.WithTimeout(t.ctx, acceptTimeout)
+	defer cancel()
+	t.handshakes.Add(1)
+	err := tc.HandshakeContext(ctx)
+	return tc, h, err == nil && tc.ConnectionState().NegotiatedProtocol == protocol
+}
+
+// adopt sends new traffic over an incoming connection. A node dials only when it
+// has none, so any older one is probably dead.
+func (t *Transport) adopt(h hello) *conn {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	c := t.addConn(h.from)
+	if h.to != 0 {
+		t.current[h.from] = c
+	}
+	return c
+}

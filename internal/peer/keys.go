@@ -1,0 +1,64 @@
+package peer
+
+import (
+	"crypto/ed25519"
+	"crypto/hkdf"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"math/big"
+)
+
+// MinKeyBytes is the length of the shortest cluster key.
+const MinKeyBytes = 16
+
+var errOtherKey = errors.New("it has a different cluster key")
+
+// keys is the one key pair that every node derives from the cluster key. Each end
+// of a connection proves that it holds the private half. No date is checked, so
+// a wrong clock never cuts a node off.
+type keys struct {
+	public      ed25519.PublicKey
+	certificate tls.Certificate
+}
+
+func deriveKeys(clusterKey []byte) (*keys, error) {
+	if len(clusterKey) < MinKeyBytes {
+		return nil, fmt.Errorf("the cluster key has %d bytes: use at least %d, from a random source", len(clusterKey), MinKeyBytes)
+	}
+	seed, err := hkdf.Key(sha256.New, clusterKey, nil, "tidewell peer key", ed25519.SeedSize)
+	if err != nil {
+		return nil, fmt.Errorf("derive peer key: %w", err)
+	}
+	private := ed25519.NewKeyFromSeed(seed)
+	public := private.Public().(ed25519.PublicKey)
+	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
+	der, err := x509.CreateCertificate(rand.Reader, template, template, public, private)
+	if err != nil {
+		return nil, fmt.Errorf("make peer certificate: %w", err)
+	}
+	return &keys{public, tls.Certificate{Certificate: [][]byte{der}, PrivateKey: private}}, nil
+}
+
+// config returns TLS settings for either end.
+func (k *keys) config(protocols ...string) *tls.Config {
+	return &tls.Config{
+		MinVersion:                  tls.VersionTLS13,
+		CurvePreferences:            []tls.CurveID{tls.X25519},
+		Certificates:                []tls.Certificate{k.certificate},
+		NextProtos:                  protocols,
+		ClientAuth:                  tls.RequireAnyClientCert,
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+		InsecureSkipVerify:          true, // no chain to walk: VerifyConnection pins the key
+		VerifyConnection: func(state tls.ConnectionState) error {
+			if len(state.PeerCertificates) == 0 || !k.public.Equal(state.PeerCertificates[0].PublicKey) {
+				return errOtherKey
+			}
+			return nil
+		},
+	}
+}

@@ -1,0 +1,92 @@
+package peer
+
+import (
+	"net"
+	"sync"
+	"syscall"
+)
+
+// socket sits under TLS and makes writes non-blocking. A sender hands its bytes
+// to the kernel on its own goroutine, which spares every commit a wake-up; only
+// what the kernel has no room for is left to a background writer.
+type socket struct {
+	net.Conn
+
+	mu       sync.Mutex
+	raw      syscall.RawConn // set by unblock; until then Write passes through
+	queued   []byte
+	draining int // bytes that the background writer holds
+}
+
+// unblock makes Write queue its bytes for flush from now on.
+func (s *socket) unblock() (err error) {
+	sc, ok := s.Conn.(syscall.Conn)
+	if !ok {
+		return syscall.ENOTSOCK
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.raw, err = sc.SyscallConn()
+	return err
+}
+
+func (s *socket) Write(p []byte) (int, error) {
+	s.mu.Lock()
+	if s.raw == nil {
+		s.mu.Unlock()
+		return s.Conn.Write(p)
+	}
+	defer s.mu.Unlock()
+	s.queued = append(s.queued, p...)
+	return len(p), nil
+}
+
+func (s *socket) flush() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.draining > 0 {
+		return
+	}
+	written := 0
+	// Whatever went wrong, drain meets it again and deals with it.
+	_ = s.raw.Write(func(fd uintptr) bool {
+		n, _ := syscall.Write(int(fd), s.queued)
+		written = max(n, 0)
+		return true
+	})
+	if written == len(s.queued) {
+		s.queued = s.queued[:0]
+		return
+	}
+	rest := s.queued[written:]
+	s.queued, s.draining = nil, len(rest)
+	go s.drain(rest)
+}
+
+func (s *socket) drain(batch []byte) {
+	for len(batch) > 0 {
+		if _, err := s.Conn.Write(batch); err != nil {
+			_ = s.Close() // the reader reports it
+			return
+		}
+		s.mu.Lock()
+		batch, s.queued = s.queued, batch[:0]
+		s.draining = len(batch)
+		s.mu.Unlock()
+	}
+}
+
+func (s *socket) backlogBytes() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.queued) + s.draining
+}
+
+// shrink frees the buffer of a connection that has gone quiet.
+func (s *socket) shrink() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.queued) == 0 {
+		s.queued = nil
+	}
+}

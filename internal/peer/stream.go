@@ -1,0 +1,117 @@
+package peer
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"sync"
+)
+
+// Addr is the RemoteAddr of a stream: the node at its other end.
+type Addr struct{ Node ID }
+
+// Network implements net.Addr.
+func (Addr) Network() string  { return "peer" }
+func (a Addr) String() string { return a.Node.String() }
+
+// Dial opens a stream to a service of a node, which may be this one. The context
+// bounds the dial only. The stream has CloseWrite. It does not notice a silent
+// node by itself: set deadlines, or use Watch.
+func (t *Transport) Dial(ctx context.Context, to ID, service string) (net.Conn, error) {
+	addr := ""
+	if to == t.opts.Self {
+		addr = t.opts.Listener.Addr().String()
+	}
+	tc, err := t.connect(ctx, addr, hello{to: to, service: service})
+	if err != nil {
+		if ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+		return nil, unreachable(to, err)
+	}
+	return t.newStream(tc, to), nil
+}
+
+// Listen offers a service to other nodes' Dial, until the listener is closed.
+func (t *Transport) Listen(service string) net.Listener {
+	l := &listener{t: t, service: service, incoming: make(chan net.Conn)}
+	l.ctx, l.cancel = context.WithCancel(t.ctx)
+	t.services.Store(service, l)
+	return l
+}
+
+func (t *Transport) offerStream(service string, s *stream) {
+	if found, ok := t.services.Load(service); ok {
+		l := found.(*listener)
+		select {
+		case l.incoming <- s:
+			return
+		case <-l.ctx.Done():
+		}
+	}
+	_ = s.Close()
+}
+
+type listener struct {
+	t        *Transport
+	service  string
+	incoming chan net.Conn
+	ctx      context.Context
+	cancel   context.CancelFunc
+}
+
+func (l *listener) Accept() (net.Conn, error) {
+	select {
+	case s := <-l.incoming:
+		return s, nil
+	case <-l.ctx.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+func (l *listener) Close() error {
+	l.t.services.CompareAndDelete(l.service, l)
+	l.cancel()
+	return nil
+}
+
+func (l *listener) Addr() net.Addr { return Addr{l.t.opts.Self} }
+
+// secureConn is the part of tls.Conn that a stream shows. Hiding the rest keeps
+// net/http from taking a stream for an HTTPS connection.
+type secureConn interface {
+	net.Conn
+	CloseWrite() error
+	NetConn() net.Conn
+}
+
+type stream struct {
+	secureConn
+	t      *Transport
+	peer   ID
+	forget sync.Once
+}
+
+func (t *Transport) newStream(tc *tls.Conn, peer ID) *stream {
+	s := &stream{secureConn: tc, t: t, peer: peer}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.streams[s] = struct{}{}
+	if t.ctx.Err() != nil {
+		_ = tc.NetConn().Close()
+	}
+	return s
+}
+
+func (s *stream) RemoteAddr() net.Addr { return Addr{s.peer} }
+
+// Close skips the TLS farewell, which would block for seconds on a stuck peer.
+// The other end still reads a plain EOF.
+func (s *stream) Close() error {
+	s.forget.Do(func() {
+		s.t.mu.Lock()
+		defer s.t.mu.Unlock()
+		delete(s.t.streams, s)
+	})
+	return s.NetConn().Close()
+}
