@@ -1,0 +1,205 @@
+package stub
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+)
+
+// ErrGone means that the stub has died, and its namespace with it.
+var ErrGone = errors.New("the part's processes are gone")
+
+// Init is a running stub. Its methods may be called from any goroutine.
+type Init struct {
+	pid     int
+	key     Key
+	vdso    []Area
+	control *os.File
+	replies chan []byte
+	dying   chan struct{}
+	done    chan struct{}
+
+	mainPID  atomic.Int64 // inside the namespace; 0 before the first child
+	exitCode atomic.Int64
+
+	runMu sync.Mutex // one command at a time
+
+	pidfdMu sync.Mutex // guards pidfd; never held with runMu
+	pidfd   int        // -1 once reaped
+}
+
+func newInit(pid, pidfd int, control *os.File) *Init {
+	i := &Init{
+		pid: pid, pidfd: pidfd, control: control,
+		replies: make(chan []byte, 1), dying: make(chan struct{}), done: make(chan struct{}),
+	}
+	i.exitCode.Store(128 + int64(unix.SIGKILL))
+	go i.watch()
+	return i
+}
+
+// PID returns the stub's pid in the node's namespace.
+func (i *Init) PID() int { return i.pid }
+
+// MainPID returns the main child's pid inside the namespace, or 0 if there is none yet.
+func (i *Init) MainPID() int { return int(i.mainPID.Load()) }
+
+// SetMainPID names the child whose exit ends the namespace. Spawn does this itself.
+func (i *Init) SetMainPID(pid int) { i.mainPID.Store(int64(pid)) }
+
+// Key returns the secret for tables that run in forks of the stub.
+func (i *Init) Key() Key { return i.key }
+
+// VDSO returns the stub's [vvar] and [vdso] areas, in order.
+func (i *Init) VDSO() []Area { return i.vdso }
+
+// Dying is closed when the stub has begun to exit. It cannot finish while any of
+// its namespace's processes is traced.
+func (i *Init) Dying() <-chan struct{} { return i.dying }
+
+// Done is closed when no process of the namespace is left.
+func (i *Init) Done() <-chan struct{} { return i.done }
+
+// ExitCode returns the main child's exit code, or 128 plus the signal that
+// killed it. It is final once Done is closed.
+func (i *Init) ExitCode() int { return int(i.exitCode.Load()) }
+
+// Kill ends every process of the namespace. It does not wait; see Done.
+func (i *Init) Kill() {
+	i.pidfdMu.Lock()
+	defer i.pidfdMu.Unlock()
+	if i.pidfd >= 0 {
+		_ = unix.PidfdSendSignal(i.pidfd, unix.SIGKILL, nil, 0) // fails only if it is dead
+	}
+}
+
+// Signal sends a signal to the main child.
+func (i *Init) Signal(signal unix.Signal) error {
+	pid := i.MainPID()
+	if pid == 0 {
+		return errors.New("signal main process: none was started")
+	}
+	t := &Table{}
+	t.Call(unix.SYS_KILL, pid, signal).Note("signal main process")
+	return i.Run(t)
+}
+
+// Run has the stub run the table, and returns the error of the step that failed.
+// It adds steps of its own, so a table is run only once. Descriptors 0 to 2 are
+// free, and the table must close what it opens.
+func (i *Init) Run(t *Table) error {
+	// The reply is the command itself, with its results filled in.
+	const prologueBytes, epilogueBytes = entryBytes, 2 * entryBytes
+	reply := commandStart + prologueBytes + len(t.entries)
+	size := prologueBytes + t.Size() + epilogueBytes
+	t.Call(unix.SYS_WRITE, controlFD, commandStart, size).Allow()
+	t.Jump(idleEntry)
+	prologue := &Table{}
+	prologue.OnError(reply)
+	if size > commandBytes {
+		return fmt.Errorf("send stub command: %w", unix.E2BIG)
+	}
+	command := make([]byte, size)
+	if err := errors.Join(prologue.Place(command, commandStart, 0),
+		t.Place(command[prologueBytes:], commandStart+prologueBytes, i.key)); err != nil {
+		return err
+	}
+
+	i.runMu.Lock()
+	defer i.runMu.Unlock()
+	if _, err := i.control.Write(command); errors.Is(err, unix.EMSGSIZE) || errors.Is(err, unix.ENOBUFS) {
+		return fmt.Errorf("send stub command: %w", err)
+	} else if err != nil {
+		return ErrGone
+	}
+	answer, ok := <-i.replies
+	if !ok {
+		return ErrGone
+	}
+	copy(command, answer)
+	return t.Err()
+}
+
+// Take adds a step that copies one of the node's descriptors into the stub, or
+// into a fork that has not closed the stub's descriptors. The copy is the step's
+// result, and closes on exec.
+func (t *Table) Take(fd int) Step {
+	return t.Call(unix.SYS_PIDFD_GETFD, nodeFD, fd, 0).Note("take a descriptor from the node")
+}
+
+// Hold keeps a copy of the descriptor in the stub until release is called. If
+// the node dies, the stub closes it only after every other process is dead.
+func (i *Init) Hold(fd int) (release func(), err error) {
+	t := &Table{}
+	taken := t.Take(fd)
+	held := t.Call(unix.SYS_FCNTL, taken, unix.F_DUPFD_CLOEXEC, childrenFD+1).Allow()
+	t.Call(unix.SYS_CLOSE, taken)
+	if err := i.Run(t); err != nil {
+		return nil, err
+	}
+	number := held.Result()
+	if number < 0 {
+		return nil, fmt.Errorf("hold a descriptor in the stub: %w", unix.Errno(-number))
+	}
+	return sync.OnceFunc(func() {
+		t := &Table{}
+		t.Call(unix.SYS_CLOSE, number)
+		_ = i.Run(t) // a dead stub holds nothing
+	}), nil
+}
+
+// watch reads the stub's messages until it dies, and then reaps it.
+func (i *Init) watch() {
+	for {
+		message, err := receive(i.control)
+		if err != nil || len(message) == 0 {
+			break
+		}
+		if len(message) != exitReportBytes {
+			i.replies <- message
+		} else if int(le.Uint64(message[atResult:])) == i.MainPID() {
+			i.exitCode.Store(int64(exitCode(unix.WaitStatus(le.Uint32(message[entryBytes:])))))
+			i.Kill()
+		}
+	}
+	close(i.replies)
+	close(i.dying)
+	i.Kill()
+	for unix.Waitid(unix.P_PIDFD, i.pidfd, nil, unix.WEXITED, nil) == unix.EINTR {
+	}
+	i.control.Close()
+	i.pidfdMu.Lock()
+	unix.Close(i.pidfd)
+	i.pidfd = -1
+	i.pidfdMu.Unlock()
+	close(i.done)
+}
+
+// receive returns the next message, which is empty at the end.
+func receive(socket *os.File) (message []byte, err error) {
+	raw, err := socket.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	waitErr := raw.Read(func(fd uintptr) bool {
+		var size int
+		if size, _, err = unix.Recvfrom(int(fd), nil, unix.MSG_PEEK|unix.MSG_TRUNC); err != nil {
+			return !errors.Is(err, unix.EAGAIN)
+		}
+		message = make([]byte, size)
+		_, err = unix.Read(int(fd), message)
+		return true
+	})
+	return message, errors.Join(waitErr, err)
+}
+
+func exitCode(status unix.WaitStatus) int {
+	if status.Signaled() {
+		return 128 + int(status.Signal())
+	}
+	return status.ExitStatus()
+}

@@ -1,0 +1,58 @@
+package stub
+
+import (
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+// Key is a stub's secret. Its tables put it in the unused sixth argument of the
+// keyed calls, and its seccomp filter lets those calls through only with it. So
+// one filter, installed once, serves both the rebuilding of a process and the
+// tenant code that the process then runs.
+type Key uint64
+
+const keyArgument = 5
+
+// keyedCalls take at most five arguments, and a tenant's filter may deny them.
+var keyedCalls = []uintptr{
+	unix.SYS_CLONE3, unix.SYS_USERFAULTFD, unix.SYS_PIDFD_GETFD, unix.SYS_SETNS, unix.SYS_UNSHARE,
+	unix.SYS_MOUNT, unix.SYS_UMOUNT2, unix.SYS_MOVE_MOUNT, unix.SYS_PERSONALITY,
+}
+
+func isKeyed(number uintptr) bool { return slices.Contains(keyedCalls, number) }
+
+// keyedFilter returns a program that allows keyed calls and leaves all else to
+// the tenant's filter. Other calls never reach a load of an argument, so the
+// kernel still caches their verdicts.
+func keyedFilter(key Key, tenant []unix.SockFilter) []byte {
+	const (
+		load     = unix.BPF_LD | unix.BPF_W | unix.BPF_ABS
+		ifEqual  = unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K
+		atNumber = 0
+		atArch   = 4
+		atKey    = 16 + 8*keyArgument
+	)
+	checkKey := []unix.SockFilter{
+		{Code: load, K: atKey},
+		{Code: ifEqual, K: uint32(key), Jf: 3},
+		{Code: load, K: atKey + 4},
+		{Code: ifEqual, K: uint32(key >> 32), Jf: 1},
+		{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ALLOW},
+	}
+	program := []unix.SockFilter{
+		{Code: load, K: atArch},
+		{Code: ifEqual, K: unix.AUDIT_ARCH_X86_64, Jf: uint8(1 + len(keyedCalls) + len(checkKey))},
+		{Code: load, K: atNumber},
+	}
+	for i, number := range keyedCalls {
+		program = append(program, unix.SockFilter{Code: ifEqual, K: uint32(number), Jt: uint8(len(keyedCalls) - 1 - i)})
+	}
+	program[len(program)-1].Jf = uint8(len(checkKey))
+
+	var encoded []byte
+	for _, in := range slices.Concat(program, checkKey, tenant) {
+		encoded = le.AppendUint32(append(le.AppendUint16(encoded, in.Code), in.Jt, in.Jf), in.K)
+	}
+	return encoded
+}

@@ -1,0 +1,53 @@
+// Package stubtest starts stubs in minimal namespaces, for tests.
+package stubtest
+
+import (
+	"errors"
+	"runtime"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"tidewell/internal/stub"
+)
+
+// Start is New for a test. The stub is killed when the test ends.
+func Start(t testing.TB, opts stub.Options) *stub.Init {
+	t.Helper()
+	init, err := New(opts)
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		init.Kill()
+		<-init.Done()
+	})
+	return init
+}
+
+// New starts a stub that sees the machine's files and network, but has its own
+// /tmp, /dev/shm and System V objects.
+func New(opts stub.Options) (init *stub.Init, err error) {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		runtime.LockOSThread() // never unlocked, so the changed thread is not reused
+		if unix.Gettid() == unix.Getpid() {
+			// /proc/self shows the main thread's namespaces, so leave that one alone.
+			defer runtime.UnlockOSThread()
+			init, err = New(opts)
+			return
+		}
+		if err = unix.Unshare(unix.CLONE_NEWNS | unix.CLONE_NEWIPC); err != nil {
+			return
+		}
+		if err = unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""); err != nil {
+			return
+		}
+		if err = errors.Join(unix.Mount("tmpfs", "/tmp", "tmpfs", 0, ""), unix.Mount("tmpfs", "/dev/shm", "tmpfs", 0, "")); err != nil {
+			return
+		}
+		init, err = stub.Start(opts)
+	}()
+	<-done
+	return init, err
+}
