@@ -1,0 +1,96 @@
+package bundle
+
+import (
+	"archive/tar"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/go-git/go-git/v5/plumbing/format/gitignore"
+	"github.com/klauspost/compress/zstd"
+)
+
+// Pack writes dir as a compressed archive, without the paths that match the
+// .gitignore-style patterns in exclude. Links are stored, never followed. The
+// same files with the same times always give the same bytes.
+func Pack(w io.Writer, dir string, exclude []string) error {
+	root, err := os.OpenRoot(dir)
+	if err != nil {
+		return fmt.Errorf("pack folder: %w", err)
+	}
+	defer root.Close()
+	var patterns []gitignore.Pattern
+	for _, line := range exclude {
+		patterns = append(patterns, gitignore.ParsePattern(line, nil))
+	}
+	excluded := gitignore.NewMatcher(patterns)
+
+	return Write(w, func(archive *tar.Writer) error {
+		return fs.WalkDir(root.FS(), ".", func(name string, entry fs.DirEntry, err error) error {
+			switch {
+			case err != nil || name == ".":
+				return err
+			case !excluded.Match(strings.Split(name, "/"), entry.IsDir()):
+				return packEntry(archive, root, name, entry)
+			case entry.IsDir():
+				return fs.SkipDir
+			}
+			return nil
+		})
+	})
+}
+
+// Write writes to w a compressed archive of whatever fill adds.
+func Write(w io.Writer, fill func(*tar.Writer) error) error {
+	compressor, err := zstd.NewWriter(w)
+	if err != nil {
+		return fmt.Errorf("pack archive: %w", err)
+	}
+	archive := tar.NewWriter(compressor)
+	if err = fill(archive); err == nil {
+		err = archive.Close()
+	}
+	if err := errors.Join(err, compressor.Close()); err != nil {
+		return fmt.Errorf("pack archive: %w", err)
+	}
+	return nil
+}
+
+func packEntry(archive *tar.Writer, root *os.Root, name string, entry fs.DirEntry) error {
+	info, err := entry.Info()
+	if err != nil {
+		return err
+	}
+	// Real times are kept: web servers build ETags from them and Python checks its bytecode by them.
+	header := &tar.Header{Name: name, Mode: int64(info.Mode().Perm()), ModTime: info.ModTime().Truncate(time.Second)}
+	switch {
+	case entry.IsDir():
+		header.Typeflag, header.ModTime = tar.TypeDir, time.Unix(0, 0)
+		return archive.WriteHeader(header)
+	case entry.Type()&fs.ModeSymlink != 0:
+		header.Typeflag = tar.TypeSymlink
+		if header.Linkname, err = root.Readlink(name); err != nil {
+			return err
+		}
+		return archive.WriteHeader(header)
+	case !entry.Type().IsRegular():
+		return nil // sockets, pipes and devices mean nothing on another machine
+	}
+	file, err := root.Open(name)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	header.Typeflag, header.Size = tar.TypeReg, info.Size()
+	if err := archive.WriteHeader(header); err != nil {
+		return err
+	}
+	if _, err := io.CopyN(archive, file, header.Size); err != nil {
+		return fmt.Errorf("read %s: %w", name, err)
+	}
+	return nil
+}

@@ -1,0 +1,69 @@
+package procfile
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/docker/go-units"
+	"github.com/pelletier/go-toml/v2"
+)
+
+// Config is tidewell.toml, and with its other tags the same settings as flags of
+// deploy. A nil field was not given.
+type Config struct {
+	Idle       *Duration         `toml:"idle" placeholder:"5m" help:"Sleep after this long without work."`
+	Memory     *Size             `toml:"memory" placeholder:"2G" help:"Memory limit of the app."`
+	Disk       *Size             `toml:"disk" placeholder:"10G" help:"Size limit of the database, and of /data."`
+	CPUs       *float64          `toml:"cpus" name:"cpus" placeholder:"N" help:"CPU limit, in cores."`
+	Processes  *int              `toml:"processes" placeholder:"N" help:"Limit on processes and threads."`
+	HealthPath *string           `toml:"health_path" placeholder:"PATH" help:"Path that the platform answers while the app sleeps."`
+	Cron       []string          `toml:"cron" sep:"none" placeholder:"'0 3 * * * /PATH'" help:"Call a path on a schedule, in UTC. Repeat for more; 'none' removes all."`
+	Build      string            `toml:"build" placeholder:"COMMAND" help:"Run this in the sandbox on the uploaded folder, and deploy the result."`
+	Exclude    []string          `toml:"exclude" sep:"none" placeholder:"PATTERN" help:"Leave out files that match this .gitignore-style pattern."`
+	Env        map[string]string `toml:"env" kong:"-"`
+}
+
+// ParseConfig reads tidewell.toml.
+func ParseConfig(data []byte) (Config, error) {
+	text, err := decode(data)
+	if err != nil {
+		return Config{}, err
+	}
+	var config Config
+	err = toml.NewDecoder(strings.NewReader(text)).DisallowUnknownFields().Decode(&config)
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		line, _ := unknown.Errors[0].Position()
+		return Config{}, fmt.Errorf("line %d: unknown key %q: use idle, memory, disk, cpus, processes, health_path, cron, build, exclude or [env]",
+			line, strings.Join(unknown.Errors[0].Key(), "."))
+	}
+	if malformed, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := malformed.Position()
+		return Config{}, fmt.Errorf(`line %d: %w (text goes in quotes, as in idle = "5m")`, line, err)
+	}
+	return config, err
+}
+
+// Size is a number of bytes written as 512M or 2G. It is a struct so that a bare
+// number in a file is checked like any other text.
+type Size struct{ Bytes int64 }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (s *Size) UnmarshalText(text []byte) (err error) {
+	if s.Bytes, err = units.RAMInBytes(string(text)); err != nil || s.Bytes < units.MiB {
+		return fmt.Errorf("bad size %q: use a number and a unit, such as 512M or 2G", text)
+	}
+	return nil
+}
+
+// Duration is a time written as 30s or 5m.
+type Duration struct{ time.Duration }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (d *Duration) UnmarshalText(text []byte) (err error) {
+	if d.Duration, err = time.ParseDuration(string(text)); err != nil || d.Duration <= 0 {
+		return fmt.Errorf("bad time %q: use a number above zero and a unit, such as 30s, 5m or 24h", text)
+	}
+	return nil
+}

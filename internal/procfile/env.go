@@ -1,0 +1,44 @@
+package procfile
+
+import (
+	"fmt"
+	"regexp"
+	"strings"
+)
+
+// The dotenv libraries expand $NAME, which silently shortens a password such as
+// pa$SWORD. Here a value is what was typed.
+var (
+	envBlank = regexp.MustCompile(`^[\t\p{Zs}]*(?:#.*)?(?:\n|$)`)
+	envLine  = regexp.MustCompile(`^[\t\p{Zs}]*(?:export[\t\p{Zs}]+)?([A-Za-z_][A-Za-z0-9_.]*)[\t\p{Zs}]*=` +
+		`(?:[\t\p{Zs}]*(?:"((?:[^"\\]|\\(?s:.))*)"|'([^']*)')[\t\p{Zs}]*(?:#.*)?|(.*))(?:\n|$)`)
+	envComment = regexp.MustCompile(`[\t\p{Zs}]#.*`)
+	envEscapes = strings.NewReplacer(`\n`, "\n", `\r`, "\r", `\t`, "\t", `\"`, `"`, `\$`, `$`, `\\`, `\`)
+)
+
+// ParseEnv reads a .env file: KEY=VALUE lines, where a value may be in quotes and
+// then span lines. Errors never quote the file, which holds secrets.
+func ParseEnv(data []byte) (map[string]string, error) {
+	text, err := decode(data)
+	if err != nil {
+		return nil, err
+	}
+	env := map[string]string{}
+	for line := 1; text != ""; {
+		consumed := envBlank.FindString(text)
+		if consumed == "" {
+			match := envLine.FindStringSubmatch(text)
+			if match == nil {
+				return nil, fmt.Errorf("line %d is not KEY=VALUE: fix it, or start it with # to leave it out", line)
+			}
+			bare := strings.TrimSpace(envComment.ReplaceAllString(match[4], ""))
+			if strings.HasPrefix(bare, `"`) || strings.HasPrefix(bare, "'") {
+				return nil, fmt.Errorf("line %d: the quotes in the value of %s do not match: close them at its end", line, match[1])
+			}
+			consumed, env[match[1]] = match[0], envEscapes.Replace(match[2])+match[3]+bare
+		}
+		line += strings.Count(consumed, "\n")
+		text = text[len(consumed):]
+	}
+	return env, nil
+}
