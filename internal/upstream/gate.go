@@ -101,12 +101,19 @@ func Splice(ctx context.Context, client, server Stream) {
 	sent := make(chan struct{})
 	go func() {
 		defer close(sent)
-		_, err := io.Copy(server, client)
-		if half, ok := server.Conn.(interface{ CloseWrite() error }); err != nil || !ok || half.CloseWrite() != nil {
+		if _, err := io.Copy(server, client); err != nil || server.CloseWrite() != nil {
 			_ = server.Close()
 		}
 	}()
 	_, _ = io.Copy(client, server)
 	closeBoth()
 	<-sent
+}
+
+// CloseWrite tells the other end that no more bytes will come, and leaves it able to reply.
+func (s Stream) CloseWrite() error {
+	if half, ok := s.Conn.(interface{ CloseWrite() error }); ok {
+		return half.CloseWrite()
+	}
+	return s.Close()
 }

@@ -20,14 +20,18 @@ import (
 )
 
 const (
-	// maxIdleTime is below the shortest keep-alive of common servers (gunicorn's 2 s).
+	// appIdleTime is below the shortest keep-alive of common servers (gunicorn's 2 s).
 	// A request that crosses the server's close could not be resent.
-	maxIdleTime  = time.Second
+	appIdleTime  = time.Second
 	maxIdleConns = 1024
 )
 
 // Pool keeps connections to one server. An empty pool has no goroutine or timer.
 type Pool struct {
+	// IdleTime is how long a connection is kept. Raise it, before the first request,
+	// only for a server that never closes an idle connection.
+	IdleTime time.Duration
+
 	dial func(context.Context) (net.Conn, error)
 
 	mu         sync.Mutex
@@ -38,7 +42,7 @@ type Pool struct {
 
 // NewPool returns a pool that makes its connections with dial.
 func NewPool(dial func(context.Context) (net.Conn, error)) *Pool {
-	return &Pool{dial: dial}
+	return &Pool{IdleTime: appIdleTime, dial: dial}
 }
 
 // CloseIdle closes the idle connections, and those in use once their requests end.
@@ -53,6 +57,13 @@ func (p *Pool) CloseIdle() {
 	}
 	p.mu.Unlock()
 	closeAll(idle)
+}
+
+// Warm makes sure that a connection is ready for a request that is about to come.
+func (p *Pool) Warm(ctx context.Context) {
+	if c, err := p.get(ctx); err == nil {
+		p.put(c)
+	}
 }
 
 func (p *Pool) get(ctx context.Context) (*conn, error) {
@@ -70,7 +81,7 @@ func (p *Pool) get(ctx context.Context) (*conn, error) {
 		c := p.idle[last]
 		p.idle = slices.Delete(p.idle, last, last+1)
 		p.mu.Unlock()
-		if time.Since(c.idleSince) < maxIdleTime && c.quiet() {
+		if time.Since(c.idleSince) < p.IdleTime && c.quiet() {
 			return c, nil
 		}
 		_ = c.socket.Close()
@@ -84,7 +95,7 @@ func (p *Pool) put(c *conn) {
 	if keep {
 		p.idle = append(p.idle, c)
 		if p.sweeper == nil {
-			p.sweeper = time.AfterFunc(maxIdleTime, p.sweep)
+			p.sweeper = time.AfterFunc(p.IdleTime, p.sweep)
 		}
 	}
 	p.mu.Unlock()
@@ -96,7 +107,7 @@ func (p *Pool) put(c *conn) {
 func (p *Pool) sweep() {
 	p.mu.Lock()
 	old := 0
-	for old < len(p.idle) && time.Since(p.idle[old].idleSince) >= maxIdleTime {
+	for old < len(p.idle) && time.Since(p.idle[old].idleSince) >= p.IdleTime {
 		old++
 	}
 	expired := slices.Clone(p.idle[:old])
@@ -104,7 +115,7 @@ func (p *Pool) sweep() {
 	if len(p.idle) == 0 {
 		p.sweeper = nil
 	} else if p.sweeper != nil {
-		p.sweeper.Reset(maxIdleTime)
+		p.sweeper.Reset(p.IdleTime)
 	}
 	p.mu.Unlock()
 	closeAll(expired)
@@ -132,6 +143,9 @@ func newConn(socket net.Conn, generation int) *conn {
 	c := &conn{socket: socket, source: gatedReader{from: socket}, out: bufio.NewWriter(socket), generation: generation}
 	c.limit.R = &c.source
 	c.in = bufio.NewReader(&c.limit)
+	if secure, ok := socket.(interface{ NetConn() net.Conn }); ok {
+		socket = secure.NetConn()
+	}
 	if kernel, ok := socket.(syscall.Conn); ok {
 		c.raw, _ = kernel.SyscallConn()
 	}
@@ -143,8 +157,7 @@ func newConn(socket net.Conn, generation int) *conn {
 func (c *conn) quiet() bool {
 	var probe [1]byte
 	if c.raw == nil {
-		_, err := c.socket.Write(nil)
-		return err == nil
+		return true
 	}
 	var peekErr error
 	err := c.raw.Control(func(fd uintptr) {

@@ -1,0 +1,123 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+
+	"github.com/fxamacker/cbor/v2"
+)
+
+// Event is one item of a streamed answer. The last one, and only it, has an End.
+type Event struct {
+	Stdout []byte `cbor:"1,keyasint,omitempty"`
+	Stderr []byte `cbor:"2,keyasint,omitempty"`
+	End    *End   `cbor:"3,keyasint,omitempty"`
+}
+
+// End says how a streamed call ended.
+type End struct {
+	Error   *Error `cbor:"1,keyasint,omitempty"`
+	Exit    int    `cbor:"2,keyasint,omitempty"` // of a command
+	Version int    `cbor:"3,keyasint,omitempty"` // of a new release
+	URL     string `cbor:"4,keyasint,omitempty"` // where that release is served
+}
+
+// maxEventBytes bounds the output in one Event.
+const maxEventBytes = 256 << 10
+
+// ReadEvents copies a stream's output to stdout and stderr, which may be nil, until its End.
+func ReadEvents(stream io.Reader, stdout, stderr io.Writer) (End, error) {
+	limited := &io.LimitedReader{R: stream}
+	events := cbor.NewDecoder(limited)
+	for {
+		limited.N = 4 * maxEventBytes
+		var event Event
+		if err := events.Decode(&event); err != nil {
+			return End{}, fmt.Errorf("lost the node before it said how the call ended; check with `tidewell status`: %w", err)
+		}
+		if err := writeOutput(stdout, event.Stdout); err != nil {
+			return End{}, err
+		}
+		if err := writeOutput(stderr, event.Stderr); err != nil {
+			return End{}, err
+		}
+		if end := event.End; end != nil && end.Error != nil {
+			return End{}, end.Error
+		} else if end != nil {
+			return *end, nil
+		}
+	}
+}
+
+func writeOutput(w io.Writer, output []byte) error {
+	if w == nil || len(output) == 0 {
+		return nil
+	}
+	if _, err := w.Write(output); err != nil {
+		return fmt.Errorf("write output: %w", err)
+	}
+	return nil
+}
+
+var errEventLost = errors.New("the other end has gone")
+
+// EventWriter writes a stream of Events. It is safe for concurrent use.
+type EventWriter struct {
+	mu      sync.Mutex
+	encoder *cbor.Encoder
+	flush   func() error
+	ended   bool
+}
+
+// NewEventWriter returns a writer that calls flush, unless it is nil, after each Event.
+func NewEventWriter(w io.Writer, flush func() error) *EventWriter {
+	return &EventWriter{encoder: cbor.NewEncoder(w), flush: flush}
+}
+
+// Stdout returns a writer whose bytes become Events.
+func (w *EventWriter) Stdout() io.Writer { return outputWriter{events: w} }
+
+// Stderr returns a writer whose bytes become Events.
+func (w *EventWriter) Stderr() io.Writer { return outputWriter{events: w, stderr: true} }
+
+// End writes the last Event. Later output is refused.
+func (w *EventWriter) End(end End) error { return w.write(Event{End: &end}) }
+
+func (w *EventWriter) write(event Event) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.ended {
+		return errEventLost
+	}
+	w.ended = event.End != nil
+	err := w.encoder.Encode(event)
+	if err == nil && w.flush != nil {
+		err = w.flush()
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", errEventLost, err)
+	}
+	return nil
+}
+
+type outputWriter struct {
+	events *EventWriter
+	stderr bool
+}
+
+func (o outputWriter) Write(p []byte) (written int, _ error) {
+	for piece := range slices.Chunk(p, maxEventBytes) {
+		event := Event{Stdout: piece}
+		if o.stderr {
+			event = Event{Stderr: piece}
+		}
+		if err := o.events.write(event); err != nil {
+			return written, err
+		}
+		written += len(piece)
+	}
+	return written, nil
+}

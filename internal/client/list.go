@@ -1,0 +1,89 @@
+package client
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+)
+
+// MaxPage is the most items that one answer holds.
+const MaxPage = 1000
+
+// Page is part of a listing in name order. It may be short, or empty, and still have a Next.
+type Page[T any] struct {
+	Items []T    `json:"items"`
+	Next  string `json:"next,omitempty"` // the After of the following page
+}
+
+// Paging selects a range of names. Its tags make it the flags of the listing verbs.
+type Paging struct {
+	Prefix string `help:"Only names that start with this."`
+	After  string `placeholder:"NAME" help:"Start after this name: the last one of the page before."`
+	Limit  int    `placeholder:"N" help:"Show at most this many (default: all)."`
+}
+
+// AppQuery selects apps.
+type AppQuery struct {
+	Paging `embed:""`
+	State  string `enum:",asleep,waking,awake,saving,stopped" default:"" placeholder:"STATE" help:"Only apps in this state."`
+	Node   string `placeholder:"NAME" help:"Only apps with a replica on this node."`
+}
+
+// Apps lists apps, without waking any.
+func (c *Client) Apps(ctx context.Context, q AppQuery) ([]App, error) {
+	return list[App](ctx, c, "/apps", q.Paging, url.Values{"state": {q.State}, "node": {q.Node}})
+}
+
+// Node is one member of the cluster.
+type Node struct {
+	Name    string `json:"name"`
+	ID      string `json:"id"`
+	State   string `json:"state"` // "up", "draining" or "down"
+	Zone    string `json:"zone"`
+	Machine string `json:"machine"`
+	HTTP    string `json:"http"`
+	API     string `json:"api"`
+	Peer    string `json:"peer"`
+}
+
+// NodeQuery selects nodes.
+type NodeQuery struct {
+	Paging `embed:""`
+	State  string `enum:",up,draining,down" default:"" placeholder:"STATE" help:"Only nodes in this state."`
+	Zone   string `help:"Only nodes in this zone."`
+}
+
+// Nodes lists the nodes that this one knows.
+func (c *Client) Nodes(ctx context.Context, q NodeQuery) ([]Node, error) {
+	return list[Node](ctx, c, "/nodes", q.Paging, url.Values{"state": {q.State}, "zone": {q.Zone}})
+}
+
+// Drain moves every replica off a node, reports its progress to out, and returns
+// once the node holds nothing.
+func (c *Client) Drain(ctx context.Context, node string, out io.Writer) error {
+	_, err := c.watch(ctx, http.MethodPost, "/nodes/"+url.PathEscape(node)+"/drain", nil, out)
+	return err
+}
+
+func list[T any](ctx context.Context, c *Client, path string, paging Paging, query url.Values) ([]T, error) {
+	items := []T{}
+	query.Set("prefix", paging.Prefix)
+	for after := paging.After; ; {
+		limit := MaxPage
+		if paging.Limit != 0 {
+			limit = min(limit, paging.Limit-len(items))
+		}
+		query.Set("after", after)
+		query.Set("limit", strconv.Itoa(limit))
+		page, err := call[Page[T]](ctx, c, http.MethodGet, path+"?"+query.Encode(), nil)
+		if err != nil {
+			return nil, err
+		}
+		items = append(items, page.Items...)
+		if after = page.Next; after == "" || paging.Limit > 0 && len(items) >= paging.Limit {
+			return items, nil
+		}
+	}
+}
