@@ -1,0 +1,43 @@
+package applog
+
+import (
+	"bytes"
+	"io"
+)
+
+// Writer returns a writer that cuts a stream into lines from source, which is one
+// word. Closing it adds a last line that has no line break. It never fails.
+func (l *Log) Writer(source string) io.WriteCloser {
+	return &lineWriter{log: l, source: source}
+}
+
+type lineWriter struct {
+	log     *Log
+	source  string
+	partial []byte // shorter than LineBytes
+}
+
+func (w *lineWriter) Write(p []byte) (int, error) {
+	for rest := p; len(rest) > 0; {
+		n := min(len(rest), LineBytes-len(w.partial))
+		w.partial, rest = append(w.partial, rest[:n]...), rest[n:]
+		end := bytes.LastIndexByte(w.partial, '\n') + 1
+		if end == 0 && len(w.partial) == LineBytes {
+			end = LineBytes
+		}
+		w.flush(end)
+	}
+	return len(p), nil
+}
+
+func (w *lineWriter) Close() error {
+	w.flush(len(w.partial))
+	return nil
+}
+
+func (w *lineWriter) flush(end int) {
+	if end > 0 {
+		w.log.add(w.source, w.partial[:end])
+		w.partial = append(w.partial[:0], w.partial[end:]...)
+	}
+}

@@ -1,0 +1,190 @@
+package sandbox
+
+import (
+	"fmt"
+	"os"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"tidewell/internal/stub"
+)
+
+// scratchOptions bounds /tmp and /dev/shm. Their pages also count as the cell's memory.
+const scratchOptions = "mode=1777,size=1g,nr_inodes=65536"
+
+// Limits bounds a cell. Zero means no limit.
+type Limits struct {
+	MemoryBytes int64
+	CPUs        float64
+	Processes   int // threads count too
+}
+
+// Tenant says whom a cell is for.
+type Tenant struct {
+	UID int
+	// User is the name of UID in the cell's /etc/passwd.
+	User   string
+	Limits Limits
+	// ImageRoot is an unpacked container image to show instead of the system's folders.
+	ImageRoot string
+}
+
+// Cell is the place of one process tree. Its Init has no child yet when it is claimed.
+type Cell struct {
+	Init *stub.Init
+
+	mounts        *os.File // the mount namespace
+	passwd, group *os.File
+	cgroup        *cgroup
+	closeOnce     sync.Once
+}
+
+// Claim returns an empty cell for the tenant.
+func (b *Box) Claim(t Tenant) (*Cell, error) {
+	cell, err := b.takeCell(t.ImageRoot)
+	if err != nil {
+		return nil, err
+	}
+	_, err = fmt.Fprintf(cell.passwd, "root:x:0:0::/:/bin/false\nnobody:x:65534:65534::/:/bin/false\n%s:x:%d:%[2]d::%s:/bin/sh\n", t.User, t.UID, TempDir)
+	if err == nil {
+		_, err = fmt.Fprintf(cell.group, "root:x:0:\nnogroup:x:65534:\n%s:x:%d:\n", t.User, t.UID)
+	}
+	if err == nil {
+		err = cell.cgroup.limit(t.Limits)
+	}
+	if err != nil {
+		cell.Close()
+		return nil, fmt.Errorf("claim sandbox: %w", err)
+	}
+	return cell, nil
+}
+
+func (b *Box) takeCell(imageRoot string) (*Cell, error) {
+	if imageRoot == "" {
+		select {
+		case cell := <-b.spare:
+			return cell, nil
+		default:
+		}
+	}
+	return b.newCell(imageRoot)
+}
+
+func (b *Box) newCell(imageRoot string) (*Cell, error) {
+	c := &Cell{}
+	err := onSpareThread(func() (err error) {
+		opts := stub.Options{Seccomp: b.factory.filter}
+		if c.cgroup, err = b.factory.cgroups.take(); err != nil {
+			return err
+		}
+		join, err := c.cgroup.open(&opts)
+		if err != nil {
+			return err
+		}
+		defer join.close()
+		if err := b.enterNamespaces(imageRoot); err != nil {
+			return err
+		}
+		if err := c.mountOwnFiles(); err != nil {
+			return err
+		}
+		c.Init, err = join.during(func() (*stub.Init, error) { return stub.Start(opts) })
+		return err
+	})
+	if err != nil {
+		c.Close()
+		return nil, fmt.Errorf("make sandbox: %w", err)
+	}
+	return c, nil
+}
+
+func (b *Box) enterNamespaces(imageRoot string) error {
+	err := enter(b.namespace, unix.CLONE_NEWNET)
+	if err != nil {
+		return err
+	}
+	fresh := unix.CLONE_NEWIPC | unix.CLONE_NEWUTS
+	if imageRoot != "" {
+		err = enterNewRoot(func(r *root) { r.showImage(imageRoot) })
+	} else {
+		fresh |= unix.CLONE_NEWNS
+		err = enter(b.factory.template, unix.CLONE_NEWNS)
+	}
+	if err != nil {
+		return err
+	}
+	if err := unix.Unshare(fresh); err != nil {
+		return fmt.Errorf("make namespaces: %w", err)
+	}
+	return unix.Sethostname([]byte(hostname))
+}
+
+// mountOwnFiles gives the calling thread's mount namespace what no two cells share.
+func (c *Cell) mountOwnFiles() error {
+	unix.Umask(0o022)
+	const flags = unix.MS_NOSUID | unix.MS_NODEV
+	r := &root{}
+	r.tmpfs(TempDir, flags, scratchOptions)
+	r.tmpfs("/dev/shm", flags, scratchOptions)
+	r.tmpfs("/run", flags, "mode=755")
+	for name, file := range map[string]**os.File{"passwd": &c.passwd, "group": &c.group} {
+		r.do("make "+name, func() (err error) {
+			*file, err = os.Create("/run/" + name)
+			return err
+		})
+		r.bind("/run/"+name, "/etc/"+name, readOnly)
+	}
+	r.do("keep mount namespace", func() (err error) {
+		c.mounts, err = openNamespace("mnt")
+		return err
+	})
+	return r.err
+}
+
+// Attach shows the node's folder dir at AppDir or DataDir. It sends no request to
+// the file system of dir, which the node may be serving itself.
+func (c *Cell) Attach(dir, path string, writable bool) error {
+	attributes := uint64(readOnly)
+	if writable {
+		attributes = readWrite
+	}
+	tree, err := cloneTree(dir, attributes)
+	if err != nil {
+		return fmt.Errorf("attach %s: %w", path, err)
+	}
+	defer unix.Close(tree)
+	return onSpareThread(func() error {
+		err := enter(c.mounts, unix.CLONE_NEWNS)
+		if err == nil {
+			err = attachTree(tree, path)
+		}
+		if err != nil {
+			return fmt.Errorf("attach %s: %w", path, err)
+		}
+		return nil
+	})
+}
+
+// OpenDir opens TempDir or /proc as the cell sees it. The folder stays readable after
+// the cell's processes have ended.
+func (c *Cell) OpenDir(path string) (*os.Root, error) {
+	return os.OpenRoot(fmt.Sprintf("/proc/%d/root%s", c.Init.PID(), path))
+}
+
+// OutOfMemory reports whether the memory limit made the kernel kill a process.
+func (c *Cell) OutOfMemory() bool { return c.cgroup.outOfMemory() }
+
+// Close kills the cell's processes and waits until they are gone.
+func (c *Cell) Close() {
+	c.closeOnce.Do(func() {
+		if c.Init != nil {
+			c.Init.Kill()
+			<-c.Init.Done()
+		}
+		for _, file := range []*os.File{c.passwd, c.group, c.mounts} {
+			_ = file.Close()
+		}
+		c.cgroup.release()
+	})
+}

@@ -1,0 +1,178 @@
+package sandbox
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	treePrefix = "tidewell-"
+	// nodeLeaf is where a node moves itself under version 2, in which a cgroup with
+	// limited children may hold no process.
+	nodeLeaf = "node"
+)
+
+var (
+	controllers = []string{"cpu", "memory", "pids"}
+	treeCount   atomic.Int64
+)
+
+// cgroupLayout says where the node's own cgroup is.
+type cgroupLayout struct {
+	unified bool
+	dirs    map[string]string // by controller
+}
+
+func openCgroups() (*cgroupTree, error) {
+	membership, err := os.ReadFile("/proc/self/cgroup")
+	if err != nil {
+		return nil, err
+	}
+	mounts, err := os.ReadFile("/proc/self/mountinfo")
+	if err != nil {
+		return nil, err
+	}
+	layout, err := findLayout(string(membership), string(mounts))
+	if err != nil {
+		return nil, err
+	}
+	return layout.newTree()
+}
+
+// findLayout prefers version 1 if it has the controllers, since version 2 then lacks them.
+func findLayout(membership, mountinfo string) (cgroupLayout, error) {
+	own := map[string]string{} // by controller; "" is version 2
+	for line := range strings.Lines(membership) {
+		if fields := strings.SplitN(strings.TrimSpace(line), ":", 3); len(fields) == 3 {
+			for controller := range strings.SplitSeq(fields[1], ",") {
+				own[controller] = fields[2]
+			}
+		}
+	}
+	v1, v2 := map[string]string{}, map[string]string{}
+	for line := range strings.Lines(mountinfo) {
+		before, after, _ := strings.Cut(line, " - ")
+		mount, super := strings.Fields(before), strings.Fields(after)
+		if len(mount) < 5 || len(super) < 3 {
+			continue
+		}
+		for _, controller := range controllers {
+			dirs, path := v2, own[""]
+			if super[0] == "cgroup" && slices.Contains(strings.Split(super[2], ","), controller) {
+				dirs, path = v1, own[controller]
+			} else if super[0] != "cgroup2" {
+				continue
+			}
+			if relative, err := filepath.Rel(mount[3], path); err == nil && filepath.IsLocal(relative) {
+				dirs[controller] = filepath.Join(mount[4], relative)
+			}
+		}
+	}
+	switch len(controllers) {
+	case len(v1):
+		return cgroupLayout{dirs: v1}, nil
+	case len(v2):
+		return cgroupLayout{unified: true, dirs: v2}, nil
+	}
+	return cgroupLayout{}, fmt.Errorf("no cgroup file system has the controllers %v", controllers)
+}
+
+func (l cgroupLayout) newTree() (*cgroupTree, error) {
+	l.removeStaleTrees()
+	name := fmt.Sprintf("%s%d-%d", treePrefix, os.Getpid(), treeCount.Add(1))
+	err := l.mkdir(name)
+	if err == nil {
+		err = l.prepare(name)
+	}
+	if err != nil {
+		return nil, errors.Join(err, l.remove(name))
+	}
+	return &cgroupTree{layout: l, name: name, idle: make(chan *cgroup, maxIdleCgroups)}, nil
+}
+
+// prepare hands the controllers down to the tree, and weighs it like one thread for
+// each CPU. By default all tenants together would weigh as much as one.
+func (l cgroupLayout) prepare(tree string) error {
+	own := l.dirs["cpu"]
+	if !l.unified {
+		return writeControl(filepath.Join(own, tree, "cpu.shares"), strconv.Itoa(min(1024*runtime.NumCPU(), 1<<18)))
+	}
+	enable := func(dir string) error {
+		return writeControl(filepath.Join(dir, "cgroup.subtree_control"), "+"+strings.Join(controllers, " +"))
+	}
+	err := enable(own)
+	if errors.Is(err, unix.EBUSY) {
+		if err = l.stepAside(); err == nil {
+			err = enable(own)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return enable(filepath.Join(own, tree))
+}
+
+// stepAside moves the node into a leaf, if it is alone in its cgroup. It never moves
+// other programs.
+func (l cgroupLayout) stepAside() error {
+	own, pid := l.dirs["cpu"], strconv.Itoa(os.Getpid())
+	members, err := os.ReadFile(filepath.Join(own, "cgroup.procs"))
+	if err != nil {
+		return err
+	}
+	if strings.TrimSpace(string(members)) != pid {
+		return fmt.Errorf("other processes share the cgroup %s", own)
+	}
+	if err := l.mkdir(nodeLeaf); err != nil {
+		return err
+	}
+	return writeControl(filepath.Join(own, nodeLeaf, "cgroup.procs"), pid)
+}
+
+// removeStaleTrees clears up after nodes that were killed.
+func (l cgroupLayout) removeStaleTrees() {
+	entries, _ := os.ReadDir(l.dirs["memory"])
+	for _, entry := range entries {
+		var pid, count int
+		if _, err := fmt.Sscanf(entry.Name(), treePrefix+"%d-%d", &pid, &count); err == nil && pid > 0 && unix.Kill(pid, 0) == unix.ESRCH {
+			_ = l.remove(entry.Name()) // refused while a process is left in it
+		}
+	}
+}
+
+func (l cgroupLayout) mkdir(name string) error {
+	for _, dir := range l.dirs {
+		if err := os.Mkdir(filepath.Join(dir, name), 0o755); err != nil && !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+	}
+	return nil
+}
+
+// remove deletes an empty cgroup and its children.
+func (l cgroupLayout) remove(name string) error {
+	var failures []error
+	for _, dir := range l.dirs {
+		dir = filepath.Join(dir, name)
+		children, _ := os.ReadDir(dir)
+		for _, child := range children {
+			if child.IsDir() {
+				_ = unix.Rmdir(filepath.Join(dir, child.Name())) // its parent reports a failure
+			}
+		}
+		if err := unix.Rmdir(dir); err != nil && err != unix.ENOENT {
+			failures = append(failures, &fs.PathError{Op: "remove cgroup", Path: dir, Err: err})
+		}
+	}
+	return errors.Join(failures...)
+}

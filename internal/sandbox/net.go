@@ -1,0 +1,140 @@
+package sandbox
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net"
+	"net/netip"
+	"os"
+	"runtime"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+)
+
+var (
+	// ResolverAddr is the name server that tenants are told of.
+	ResolverAddr = netip.MustParseAddrPort("127.0.0.53:53")
+	// ownAddr is the source of outbound connections: RFC 7600's dummy address.
+	// Without one that is not loopback, getaddrinfo would take IPv4 for absent.
+	ownAddr = netip.MustParseAddr("192.0.0.8")
+
+	loopback = netip.MustParseAddr("127.0.0.1")
+)
+
+const loopbackIndex = 1
+
+// Net is a network namespace with no device but loopback: no packet can leave it.
+// What a tenant sends elsewhere arrives at two sockets that the node holds.
+type Net struct {
+	// Exit accepts the TCP connections to ResolverAddr and to any address that is
+	// not loopback. Their local address is the one that the tenant dialled.
+	Exit *net.TCPListener
+	// Resolver receives the datagrams to ResolverAddr.
+	Resolver *net.UDPConn
+
+	namespace, home *os.File
+	resources       []io.Closer
+}
+
+func newNet(home *os.File) (*Net, error) {
+	n := &Net{home: home}
+	err := n.visit(func() error { return unix.Unshare(unix.CLONE_NEWNET) }, n.configure)
+	if err != nil {
+		n.close()
+		return nil, err
+	}
+	return n, nil
+}
+
+func (n *Net) configure() (err error) {
+	if n.namespace, err = openNamespace("net"); err != nil {
+		return err
+	}
+	n.resources = append(n.resources, n.namespace)
+	// MPTCP sockets cannot be saved, and Go's listeners would ask for them.
+	if err := writeControl("/proc/sys/net/mptcp/enabled", "0"); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := routeAllToLoopback(); err != nil {
+		return fmt.Errorf("set up loopback: %w", err)
+	}
+	if n.Resolver, err = net.ListenUDP("udp4", net.UDPAddrFromAddrPort(ResolverAddr)); err != nil {
+		return err
+	}
+	n.resources = append(n.resources, n.Resolver)
+	config := net.ListenConfig{KeepAlive: -1}
+	config.SetMultipathTCP(false)
+	exit, err := config.Listen(context.Background(), "tcp4", ResolverAddr.String())
+	if err != nil {
+		return err
+	}
+	n.Exit = exit.(*net.TCPListener)
+	n.resources = append(n.resources, exit)
+	if err := n.steerToExit(); err != nil {
+		return fmt.Errorf("steer outbound connections: %w", err)
+	}
+	return nil
+}
+
+func routeAllToLoopback() error {
+	handle, err := netlink.NewHandle(unix.NETLINK_ROUTE)
+	if err != nil {
+		return err
+	}
+	defer handle.Close()
+	device := &netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: loopbackIndex, Name: "lo"}}
+	if err := handle.LinkSetUp(device); err != nil {
+		return err
+	}
+	if err := handle.AddrAdd(device, &netlink.Addr{IPNet: netlink.NewIPNet(ownAddr.AsSlice())}); err != nil {
+		return err
+	}
+	return handle.RouteAdd(&netlink.Route{
+		LinkIndex: loopbackIndex,
+		Dst:       &net.IPNet{IP: net.IPv4zero.To4(), Mask: net.CIDRMask(0, 32)},
+		Src:       ownAddr.AsSlice(),
+		Type:      unix.RTN_LOCAL,
+		Table:     unix.RT_TABLE_LOCAL,
+		Scope:     netlink.SCOPE_HOST,
+	})
+}
+
+// Do runs fn in the namespace, on the calling goroutine. Sockets that it makes stay there.
+func (n *Net) Do(fn func() error) error {
+	return n.visit(func() error { return enter(n.namespace, unix.CLONE_NEWNET) }, fn)
+}
+
+func (n *Net) visit(move, fn func() error) error {
+	runtime.LockOSThread()
+	if err := move(); err != nil {
+		runtime.UnlockOSThread()
+		return err
+	}
+	err := fn()
+	if stuck := enter(n.home, unix.CLONE_NEWNET); stuck != nil {
+		return errors.Join(err, stuck) // the thread stays locked, and ends with the goroutine
+	}
+	runtime.UnlockOSThread()
+	return err
+}
+
+// Dial connects to a port on the namespace's loopback.
+func (n *Net) Dial(ctx context.Context, port int) (*net.TCPConn, error) {
+	dialer := net.Dialer{KeepAlive: -1}
+	var conn *net.TCPConn
+	err := n.Do(func() (err error) {
+		conn, err = dialer.DialTCP(ctx, "tcp4", netip.AddrPort{}, netip.AddrPortFrom(loopback, uint16(port)))
+		return err
+	})
+	return conn, err
+}
+
+func (n *Net) close() {
+	for _, resource := range n.resources {
+		_ = resource.Close()
+	}
+}

@@ -1,0 +1,252 @@
+package sandbox
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// Where a tenant finds its files.
+const (
+	AppDir  = "/app"
+	DataDir = "/data"
+	TempDir = "/tmp"
+)
+
+const (
+	// staging is where a root is put together. It exists on every machine, and
+	// covers nothing that the root shows.
+	staging = "/sys/fs"
+
+	hostname = "tidewell"
+
+	readOnly  = unix.MOUNT_ATTR_RDONLY | unix.MOUNT_ATTR_NOSUID | unix.MOUNT_ATTR_NODEV
+	readWrite = unix.MOUNT_ATTR_NOSUID | unix.MOUNT_ATTR_NODEV
+
+	maxImageTopEntries = 100
+)
+
+var (
+	systemDirs = []string{"/bin", "/etc", "/lib", "/lib32", "/lib64", "/opt", "/sbin", "/usr"}
+	// ownDirs are filled by the sandbox, whatever the root comes from.
+	ownDirs = []string{"/dev", "/proc", "/run", "/sys", DataDir, TempDir}
+
+	// etcFiles replace the machine's own. Each cell covers passwd and group again.
+	etcFiles = map[string]string{
+		"hostname":      hostname + "\n",
+		"hosts":         "127.0.0.1 localhost " + hostname + "\n",
+		"resolv.conf":   "nameserver " + ResolverAddr.Addr().String() + "\n",
+		"nsswitch.conf": "passwd: files\ngroup: files\nhosts: files dns\n",
+		"passwd":        "",
+		"group":         "",
+	}
+	// devices maps names to major and minor numbers.
+	devices = map[string][2]uint32{"null": {1, 3}, "zero": {1, 5}, "full": {1, 7}, "random": {1, 8}, "urandom": {1, 9}, "tty": {5, 0}}
+)
+
+// root builds a file tree under dir. It keeps its first error and then does nothing.
+type root struct {
+	dir string
+	err error
+}
+
+// enterNewRoot moves the calling thread into a new mount namespace whose read-only
+// root holds the sandbox's own folders and what fill adds. The node's /proc is in it
+// for the stub, which covers it before any tenant runs.
+func enterNewRoot(fill func(*root)) error {
+	if err := unix.Unshare(unix.CLONE_NEWNS); err != nil {
+		return fmt.Errorf("make mount namespace: %w", err)
+	}
+	unix.Umask(0) // of this thread alone, since the unshare
+	r := &root{dir: staging}
+	r.do("stop sharing mounts", func() error { return unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, "") })
+	r.tmpfs("/", unix.MS_NOSUID, "mode=755")
+	for _, dir := range ownDirs {
+		r.mkdir(dir)
+	}
+	r.mkdir("/run/etc")
+	for name, text := range etcFiles {
+		r.write("/run/etc/"+name, text)
+	}
+	r.addDevices()
+	r.bind("/proc", "/proc", 0)
+	r.show("/sys/devices/system/cpu", "/sys/devices/system/cpu")
+	fill(r)
+	r.do("make root read-only", func() error {
+		return unix.MountSetattr(unix.AT_FDCWD, staging, 0, &unix.MountAttr{Attr_set: unix.MOUNT_ATTR_RDONLY})
+	})
+	r.do("enter root", func() error { return unix.Chdir(staging) })
+	r.do("pivot root", func() error { return unix.PivotRoot(".", ".") })
+	r.do("drop old root", func() error { return unix.Unmount(".", unix.MNT_DETACH) })
+	return r.err
+}
+
+func (r *root) addDevices() {
+	for name, number := range devices {
+		r.do("make /dev/"+name, func() error {
+			return unix.Mknod(r.dir+"/dev/"+name, unix.S_IFCHR|0o666, int(unix.Mkdev(number[0], number[1])))
+		})
+	}
+	r.mkdir("/dev/shm")
+	r.symlink("/proc/self/fd", "/dev/fd")
+	for fd, name := range []string{"stdin", "stdout", "stderr"} {
+		r.symlink(fmt.Sprint("/proc/self/fd/", fd), "/dev/"+name)
+	}
+}
+
+// showSystem fills the root from this machine.
+func (r *root) showSystem(shared, hidden []string) {
+	r.mkdir(AppDir)
+	r.mkdir("/var")
+	r.symlink(TempDir, "/var/tmp")
+	shown := slices.Clone(systemDirs)
+	for _, dir := range systemDirs {
+		r.show(dir, dir)
+	}
+	for _, dir := range slices.Sorted(slices.Values(shared)) {
+		if !within(dir, shown...) {
+			r.share(dir)
+			shown = append(shown, dir)
+		}
+	}
+	for name := range etcFiles {
+		if r.exists("/etc/" + name) {
+			r.bind(r.dir+"/run/etc/"+name, "/etc/"+name, readOnly)
+		}
+	}
+	for _, dir := range hidden {
+		if within(dir, shown...) && r.exists(dir) {
+			r.tmpfs(dir, unix.MS_RDONLY, "mode=0")
+		}
+	}
+}
+
+func (r *root) share(dir string) {
+	r.do("share "+dir, func() error {
+		if dir == "/" || dir == "/var" || within(dir, AppDir) || within(dir, ownDirs...) {
+			return errors.New("the sandbox uses that path itself: move the folder, for example under /opt")
+		}
+		if within(dir, "/var/tmp") {
+			_ = os.Remove(r.dir + "/var/tmp") // the link, unless an earlier folder replaced it
+		}
+		_, err := os.Stat(dir)
+		return err
+	})
+	r.mkdir(dir)
+	r.bind(dir, dir, readOnly)
+}
+
+// showImage fills the root from an unpacked container image, which is a tenant's:
+// none of its links is followed.
+func (r *root) showImage(dir string) {
+	var entries []fs.DirEntry
+	r.do("list image", func() (err error) {
+		if entries, err = os.ReadDir(dir); len(entries) > maxImageTopEntries {
+			return fmt.Errorf("its root has over %d entries: move the app into a folder", maxImageTopEntries)
+		}
+		return err
+	})
+	r.mkdir("/etc")
+	for _, entry := range entries {
+		name := "/" + entry.Name()
+		if !slices.Contains(ownDirs, name) && (name != "/etc" || entry.IsDir()) {
+			r.show(dir+name, name)
+		}
+	}
+	r.do("cover /etc", func() error {
+		return unix.Mount("overlay", r.dir+"/etc", "overlay", unix.MS_RDONLY|unix.MS_NOSUID|unix.MS_NODEV, "lowerdir="+r.dir+"/run/etc:"+r.dir+"/etc")
+	})
+}
+
+// show makes a folder, file or link visible at path, if it exists.
+func (r *root) show(source, path string) {
+	info, err := os.Lstat(source)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+	case err != nil:
+		r.do("show "+path, func() error { return err })
+	case info.Mode()&fs.ModeSymlink != 0:
+		target, err := os.Readlink(source)
+		r.do("show "+path, func() error { return err })
+		r.symlink(target, path)
+	case info.IsDir():
+		r.mkdir(path)
+		r.bind(source, path, readOnly)
+	case info.Mode().IsRegular():
+		r.write(path, "")
+		r.bind(source, path, readOnly)
+	}
+}
+
+func (r *root) do(what string, step func() error) {
+	if r.err != nil {
+		return
+	}
+	if err := step(); err != nil {
+		r.err = fmt.Errorf("%s: %w", what, err)
+	}
+}
+
+func (r *root) exists(path string) bool {
+	_, err := os.Lstat(r.dir + path)
+	return err == nil
+}
+
+func (r *root) mkdir(path string) {
+	r.do("make "+path, func() error { return os.MkdirAll(r.dir+path, 0o755) })
+}
+
+func (r *root) write(path, text string) {
+	r.do("write "+path, func() error { return os.WriteFile(r.dir+path, []byte(text), 0o644) })
+}
+
+func (r *root) symlink(target, path string) {
+	r.do("link "+path, func() error { return os.Symlink(target, r.dir+path) })
+}
+
+func (r *root) tmpfs(path string, flags uintptr, options string) {
+	r.do("mount "+path, func() error { return unix.Mount("tmpfs", r.dir+path, "tmpfs", flags, options) })
+}
+
+// bind covers path, even if it is a link, with source.
+func (r *root) bind(source, path string, attributes uint64) {
+	r.do("mount "+path, func() error {
+		tree, err := cloneTree(source, attributes)
+		if err != nil {
+			return err
+		}
+		defer unix.Close(tree)
+		return attachTree(tree, r.dir+path)
+	})
+}
+
+// cloneTree returns a copy of the mounts at source that is attached nowhere yet.
+// It sends no request to the file system at source.
+func cloneTree(source string, attributes uint64) (int, error) {
+	tree, err := unix.OpenTree(unix.AT_FDCWD, source, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC|unix.AT_RECURSIVE)
+	if err != nil {
+		return -1, &fs.PathError{Op: "clone", Path: source, Err: err}
+	}
+	attr := unix.MountAttr{Attr_set: attributes, Propagation: unix.MS_PRIVATE}
+	if err := unix.MountSetattr(tree, "", unix.AT_EMPTY_PATH|unix.AT_RECURSIVE, &attr); err != nil {
+		_ = unix.Close(tree)
+		return -1, &fs.PathError{Op: "restrict", Path: source, Err: err}
+	}
+	return tree, nil
+}
+
+func attachTree(tree int, path string) error {
+	return unix.MoveMount(tree, "", unix.AT_FDCWD, path, unix.MOVE_MOUNT_F_EMPTY_PATH)
+}
+
+// within reports whether path is one of dirs or lies beneath one.
+func within(path string, dirs ...string) bool {
+	path = filepath.Clean(path)
+	return slices.ContainsFunc(dirs, func(dir string) bool { return path == dir || strings.HasPrefix(path, dir+"/") })
+}

@@ -1,0 +1,85 @@
+// Package service says how each of a stack's programs is set up, booted, probed and
+// stopped. It starts no process itself.
+package service
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+)
+
+// Programs says where the database and the cache are installed.
+type Programs struct {
+	// PostgresBin is the folder that holds postgres and initdb.
+	PostgresBin string
+	// RedisServer is the path of redis-server.
+	RedisServer string
+}
+
+// Find fills in the programs that p leaves out, and checks the ones that it names.
+func (p Programs) Find() (Programs, error) {
+	if p.PostgresBin == "" {
+		p.PostgresBin = newestPostgres()
+	}
+	if p.RedisServer == "" {
+		p.RedisServer = "redis-server"
+	}
+	var missing []error
+	postgres, err := locate(filepath.Join(p.PostgresBin, "postgres"), true)
+	if err != nil {
+		missing = append(missing, fmt.Errorf("PostgreSQL is missing: install the postgresql package, or name its bin folder with --postgres-bin (%w)", err))
+	}
+	p.PostgresBin = filepath.Dir(postgres)
+	if p.RedisServer, err = locate(p.RedisServer, false); err != nil {
+		missing = append(missing, fmt.Errorf("redis-server is missing: install the redis-server package, or name the program with --redis-server (%w)", err))
+	}
+	return p, errors.Join(missing...)
+}
+
+// Dirs lists the folders that a sandbox must show for the programs to run: for each,
+// the prefix that holds its bin, lib and share folders.
+func (p Programs) Dirs() []string {
+	var dirs []string
+	for _, dir := range []string{p.PostgresBin, filepath.Dir(p.RedisServer)} {
+		if prefix := filepath.Dir(dir); filepath.Base(dir) == "bin" && prefix != "/" {
+			dir = prefix
+		}
+		dirs = append(dirs, dir)
+	}
+	return dirs
+}
+
+// locate returns a program's absolute path. Redis acts on the name that it is called
+// by, so only its folder is resolved.
+func locate(program string, followLink bool) (string, error) {
+	path, err := exec.LookPath(program)
+	if err != nil {
+		return "", err
+	}
+	if path, err = filepath.Abs(path); err != nil {
+		return "", err
+	}
+	if followLink {
+		return filepath.EvalSymlinks(path)
+	}
+	dir, err := filepath.EvalSymlinks(filepath.Dir(path))
+	return filepath.Join(dir, filepath.Base(path)), err
+}
+
+// newestPostgres returns the bin folder of Debian's newest PostgreSQL, or "".
+func newestPostgres() string {
+	const root = "/usr/lib/postgresql"
+	versions, _ := os.ReadDir(root)
+	newest, found := 0, ""
+	for _, entry := range versions {
+		bin := filepath.Join(root, entry.Name(), "bin")
+		version, _ := strconv.Atoi(entry.Name())
+		if _, err := os.Stat(filepath.Join(bin, "postgres")); err == nil && version > newest {
+			newest, found = version, bin
+		}
+	}
+	return found
+}
