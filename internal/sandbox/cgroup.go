@@ -133,9 +133,7 @@ func (g *cgroup) open(opts *stub.Options) (*joiner, error) {
 	}
 	if g.tree.layout.unified {
 		dir, err := openHandle(g.path("memory", ""), unix.O_DIRECTORY)
-		if err == nil {
-			j.dir, opts.CgroupFD = dir, new(int(dir.Fd()))
-		}
+		j.dir, opts.Cgroup = dir, dir
 		return j, err
 	}
 	for controller, own := range g.tree.layout.dirs {

@@ -10,7 +10,7 @@ import (
 var absentCalls = []string{
 	// Kernel state that cannot be saved.
 	"io_uring_setup", "io_uring_enter", "io_uring_register", "mq_open", "fanotify_init",
-	"add_key", "keyctl", "request_key", "userfaultfd", "memfd_secret",
+	"add_key", "keyctl", "request_key", "userfaultfd", "memfd_secret", "process_madvise",
 	// Its flags are out of a filter's sight; C libraries go on with clone.
 	"clone3",
 }
@@ -34,11 +34,14 @@ func seccompFilter() ([]unix.SockFilter, error) {
 		otherFamily = append(otherFamily, seccomp.Condition{Operation: seccomp.NotEqual, Value: family})
 	}
 	newUserNamespace := seccomp.ArgumentConditions{{Operation: seccomp.BitsSet, Value: unix.CLONE_NEWUSER}}
+	const madvGuardInstall = 102 // changes pages without telling the pager
+	guardPages := seccomp.ArgumentConditions{{Argument: 2, Operation: seccomp.Equal, Value: madvGuardInstall}}
 	rules := []seccomp.SyscallGroup{
 		{Action: refuse(unix.ENOSYS), Names: absentCalls},
 		{Action: refuse(unix.EPERM), Names: forbiddenCalls},
 		{Action: refuse(unix.EPERM), NamesWithCondtions: []seccomp.NameWithConditions{{Name: "clone", Conditions: newUserNamespace}}},
 		{Action: refuse(unix.EAFNOSUPPORT), NamesWithCondtions: []seccomp.NameWithConditions{{Name: "socket", Conditions: otherFamily}}},
+		{Action: refuse(unix.EINVAL), NamesWithCondtions: []seccomp.NameWithConditions{{Name: "madvise", Conditions: guardPages}}},
 	}
 
 	// The library gives calls of another architecture the default action, and loses
