@@ -1,0 +1,67 @@
+package fdstate
+
+import (
+	"fmt"
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+// saveEpollWatches finds the description behind each watch. The kernel keys a
+// watch by description and number, and keeps it when the number is closed or
+// reused, so the number alone does not tell.
+func (c *capturer) saveEpollWatches() error {
+	return c.eachOfKind(kindEpoll, func(_ int, epoll held, d *description) error {
+		seen := map[int]int{}
+		for _, line := range epoll.info.lines("tfd:") {
+			var w epollWatch
+			var offset int64
+			var inode uint64
+			if _, err := fmt.Sscanf(line, "%d events: %x data: %x pos:%d ino:%x", &w.Number, &w.Events, &w.Data, &offset, &inode); err != nil {
+				return fmt.Errorf("parse epoll watch %q: %w", line, err)
+			}
+			candidates := c.byInode[inode]
+			found := slices.IndexFunc(candidates, func(i int) bool { return isWatched(c.holders[i], epoll, w.Number, seen[w.Number]) })
+			if found < 0 {
+				return unsupported("an epoll watch on descriptor %d, which the program has closed", w.Number)
+			}
+			seen[w.Number]++
+			w.Description = candidates[found]
+			d.Watches = append(d.Watches, w)
+		}
+		return nil
+	})
+}
+
+// placedWatch is a watch together with the epoll that it belongs to.
+type placedWatch struct {
+	epoll int
+	epollWatch
+}
+
+// placeWatches decides which process adds each watch. It should be one that has
+// the target under the watch's number: a watch on a signalfd listens to whoever
+// added it. If none has, the watch is displaced, and both sides are staged.
+func (p *Plan) placeWatches() {
+	for epoll, d := range p.state.Descriptions {
+		holders := p.holders[epoll]
+		for _, w := range d.Watches {
+			found := slices.IndexFunc(holders, func(t int) bool {
+				fds := p.state.Tables[t].FDs
+				i, ok := slices.BinarySearchFunc(fds, w.Number, func(fd descriptor, n int) int { return fd.Number - n })
+				return ok && fds[i].Description == w.Description
+			})
+			if found >= 0 {
+				p.watches[holders[found]] = append(p.watches[holders[found]], placedWatch{epoll, w})
+				continue
+			}
+			p.displaced[holders[0]] = append(p.displaced[holders[0]], placedWatch{epoll, w})
+			p.mustStage[epoll], p.mustStage[w.Description] = true, true
+		}
+	}
+}
+
+func (s *script) addEpollWatch(epollFD int, w epollWatch) {
+	event := unix.EpollEvent{Events: w.Events, Fd: int32(w.Data), Pad: int32(w.Data >> 32)}
+	s.call("add epoll watch", unix.SYS_EPOLL_CTL, epollFD, unix.EPOLL_CTL_ADD, w.Number, cStruct(event))
+}

@@ -1,0 +1,121 @@
+package fdstate
+
+import (
+	"fmt"
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+const defaultPipeBytes = 64 << 10
+
+// describePipe handles one end of a pipe, which has a path if it is named.
+func (c *capturer) describePipe(h held, path string, d *description) error {
+	d.Kind, d.Path, d.Offset = kindPipe, nil, 0
+	return h.borrow(func(fd int) error {
+		if err := c.describeOwner(fd, d); err != nil {
+			return err
+		}
+		if claimed, err := c.claim(fd, d); claimed || err != nil {
+			return err
+		}
+		var st unix.Stat_t
+		if err := unix.Fstat(fd, &st); err != nil {
+			return fmt.Errorf("stat pipe: %w", err)
+		}
+		index, known := c.pipes[idOf(&st)]
+		if !known {
+			size, err := unix.FcntlInt(uintptr(fd), unix.F_GETPIPE_SZ, 0)
+			if err != nil {
+				return fmt.Errorf("read pipe size: %w", err)
+			}
+			index, c.pipes[idOf(&st)] = len(c.state.Pipes), len(c.state.Pipes)
+			c.state.Pipes = append(c.state.Pipes, pipe{Path: []byte(path), SizeBytes: size})
+		}
+		d.Index = index
+		unread, err := unix.IoctlGetInt(fd, unix.TIOCINQ)
+		p := &c.state.Pipes[index]
+		switch {
+		case err != nil:
+			return fmt.Errorf("count unread bytes: %w", err)
+		case unread > 0 && d.Flags&unix.O_DIRECT != 0:
+			return busy("unread packets in a pipe")
+		case unread > 0 && p.Unread == nil && d.Flags&unix.O_ACCMODE != unix.O_WRONLY:
+			if p.Unread, err = peekPipe(fd, unread, p.SizeBytes); err != nil {
+				return fmt.Errorf("copy unread bytes of a pipe: %w", err)
+			}
+			return c.budget.spend(unread)
+		}
+		return nil
+	})
+}
+
+// peekPipe copies a pipe's bytes without taking them.
+func peekPipe(fd, unread, sizeBytes int) ([]byte, error) {
+	var own [2]int
+	if err := unix.Pipe2(own[:], unix.O_CLOEXEC|unix.O_NONBLOCK); err != nil {
+		return nil, err
+	}
+	defer unix.Close(own[0])
+	defer unix.Close(own[1])
+	if _, err := unix.FcntlInt(uintptr(own[1]), unix.F_SETPIPE_SZ, sizeBytes); err != nil {
+		return nil, err
+	}
+	if _, err := unix.Tee(fd, own[1], unread, unix.SPLICE_F_NONBLOCK); err != nil {
+		return nil, err
+	}
+	data := make([]byte, unread)
+	if n, err := unix.Read(own[0], data); err != nil {
+		return nil, err
+	} else if n != unread {
+		return nil, busy("unread packets in a pipe")
+	}
+	return data, nil
+}
+
+// openPipes makes each pipe and its descriptions, then closes the ends that nobody held.
+func (p *Plan) openPipes() {
+	users := make([][]int, len(p.state.Pipes))
+	for i, d := range p.state.Descriptions {
+		if d.Kind == kindPipe {
+			users[d.Index] = append(users[d.Index], i)
+		}
+	}
+	for index, saved := range p.state.Pipes {
+		ends := p.makePipe(saved)
+		spare := map[int]int{unix.O_RDONLY: ends[0], unix.O_WRONLY: ends[1]}
+		for _, i := range users[index] {
+			flags := p.state.Descriptions[i].Flags
+			fd, ok := spare[flags&unix.O_ACCMODE]
+			delete(spare, flags&unix.O_ACCMODE)
+			if !ok {
+				fd = p.stage(func(at int) { p.shared.open(selfFD(ends[0]), flags&unix.O_ACCMODE, at) })
+			}
+			p.slots[i] = fd
+			p.shared.setFlags(fd, flags)
+		}
+		for _, fd := range spare {
+			p.shared.close(fd)
+		}
+	}
+}
+
+// makePipe returns the staged ends of a filled pipe: first the one to read.
+func (p *Plan) makePipe(saved pipe) (ends [2]int) {
+	s := &p.shared
+	ends = p.stagePair(func(at [2]int) {
+		if len(saved.Path) == 0 {
+			s.call("make pipe", unix.SYS_PIPE2, make([]byte, 8), unix.O_NONBLOCK)
+			return
+		}
+		s.open(saved.Path, unix.O_RDONLY|unix.O_NONBLOCK, at[0])
+		s.open(saved.Path, unix.O_WRONLY|unix.O_NONBLOCK, at[1])
+	})
+	if saved.SizeBytes != defaultPipeBytes {
+		s.call("size pipe", unix.SYS_FCNTL, ends[1], unix.F_SETPIPE_SZ, saved.SizeBytes)
+	}
+	for chunk := range slices.Chunk(saved.Unread, MaxArgumentBytes) {
+		s.expect(len(chunk), "refill pipe", unix.SYS_WRITE, ends[1], chunk, len(chunk))
+	}
+	return ends
+}

@@ -1,0 +1,69 @@
+package fdstate
+
+import (
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+// AnyResult in Call.Want accepts whatever is not an error.
+const AnyResult = -1
+
+// Call is one system call to be made inside the new tree.
+type Call struct {
+	What string // for the error message
+	Nr   uintptr
+	// Args holds ints and byte slices. A slice stands for the address of a
+	// writable copy of it, and is at most MaxArgumentBytes long.
+	Args []any
+	// Want is the result that the calls after it count on, or AnyResult.
+	Want int
+}
+
+// script is a list of calls being built. No call needs another's result: the
+// kernel always hands out the lowest free descriptor, so each is known ahead.
+type script []Call
+
+func (s *script) expect(want int, what string, nr uintptr, args ...any) {
+	*s = append(*s, Call{What: what, Nr: nr, Args: args, Want: want})
+}
+
+func (s *script) call(what string, nr uintptr, args ...any) { s.expect(AnyResult, what, nr, args...) }
+
+func (s *script) open(path []byte, flags, at int) {
+	flags &^= unix.O_CREAT | unix.O_TRUNC | unix.O_EXCL
+	s.expect(at, "open "+string(path), unix.SYS_OPENAT, unix.AT_FDCWD, cString(path), flags|unix.O_NOCTTY, 0)
+}
+
+func (s *script) close(fd int) { s.call("close descriptor", unix.SYS_CLOSE, fd) }
+
+// closeRange closes the descriptors from first up to, but not including, end.
+func (s *script) closeRange(first, end int) {
+	if first < end {
+		s.call("close descriptors", unix.SYS_CLOSE_RANGE, first, end-1, 0)
+	}
+}
+
+func (s *script) dup(from, to, cloexec int) {
+	s.expect(to, "place descriptor", unix.SYS_DUP3, from, to, cloexec)
+}
+
+func (s *script) move(from, to, cloexec int) {
+	if from != to {
+		s.dup(from, to, cloexec)
+		s.close(from)
+	}
+}
+
+func (s *script) setFlags(fd, flags int) {
+	s.call("set descriptor flags", unix.SYS_FCNTL, fd, unix.F_SETFL, flags)
+}
+
+// setNewFlags is setFlags for a description that was made without any.
+func (s *script) setNewFlags(fd, flags int) {
+	if flags&^unix.O_ACCMODE != 0 {
+		s.setFlags(fd, flags)
+	}
+}
+
+func cString(text []byte) []byte { return append(slices.Clip(text), 0) }

@@ -1,0 +1,18 @@
+package sockopt
+
+import (
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// get fills value with a socket option of any type.
+func get(fd, level, name int, value []byte) error {
+	size := uint32(len(value))
+	_, _, errno := unix.Syscall6(unix.SYS_GETSOCKOPT, uintptr(fd), uintptr(level), uintptr(name),
+		uintptr(unsafe.Pointer(&value[0])), uintptr(unsafe.Pointer(&size)), 0)
+	if errno != 0 {
+		return errno
+	}
+	return nil
+}
