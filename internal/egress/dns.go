@@ -1,0 +1,89 @@
+package egress
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"os"
+	"strings"
+	"time"
+)
+
+const (
+	maxQueries       = 64 // at once; more are dropped, and the app's resolver asks again
+	maxDatagramBytes = 4096
+	queryTimeout     = 2 * time.Second // for each name server
+	dnsPort          = 53
+)
+
+func (g *Gateway) answerQueries() {
+	slots := make(chan struct{}, maxQueries)
+	buffer := make([]byte, maxDatagramBytes)
+	for {
+		n, from, err := g.resolver.ReadFromUDPAddrPort(buffer)
+		if errors.Is(err, net.ErrClosed) {
+			return
+		} else if err != nil {
+			continue
+		}
+		select {
+		case slots <- struct{}{}:
+		default:
+			continue
+		}
+		query := bytes.Clone(buffer[:n])
+		g.workers.Go(func() {
+			defer func() { <-slots }()
+			if g.opts.Gate(g.ctx) != nil {
+				return
+			}
+			for _, server := range g.nameServers() {
+				if answer, err := g.ask(server, query); err == nil {
+					_, _ = g.resolver.WriteToUDPAddrPort(answer, from)
+					return
+				}
+			}
+		})
+	}
+}
+
+func (g *Gateway) ask(server netip.AddrPort, query []byte) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(g.ctx, queryTimeout)
+	defer cancel()
+	conn, err := g.opts.Dial(ctx, "udp", server.String())
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	if _, err := conn.Write(query); err != nil {
+		return nil, err
+	}
+	answer := make([]byte, maxDatagramBytes)
+	n, err := conn.Read(answer)
+	return answer[:n], err
+}
+
+func (g *Gateway) nameServers() []netip.AddrPort {
+	if len(g.opts.NameServers) > 0 {
+		return g.opts.NameServers
+	}
+	config, _ := os.ReadFile("/etc/resolv.conf") // without it, the default below holds
+	return parseNameServers(string(config))
+}
+
+func parseNameServers(config string) []netip.AddrPort {
+	var servers []netip.AddrPort
+	for line := range strings.Lines(config) {
+		if words := strings.Fields(line); len(words) >= 2 && words[0] == "nameserver" {
+			if addr, err := netip.ParseAddr(words[1]); err == nil {
+				servers = append(servers, netip.AddrPortFrom(addr, dnsPort))
+			}
+		}
+	}
+	if len(servers) == 0 {
+		return []netip.AddrPort{netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), dnsPort)}
+	}
+	return servers
+}

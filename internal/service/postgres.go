@@ -1,0 +1,130 @@
+package service
+
+import (
+	_ "embed"
+	"fmt"
+	"net"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"tidewell/internal/sandbox"
+)
+
+// PostgresPort is where the database listens on a stack's loopback.
+const PostgresPort = 5432
+
+// The app's role and database. The role needs no password, because nothing but its
+// own stack can reach the port.
+const (
+	PostgresUser     = "app"
+	PostgresDatabase = "app"
+)
+
+// PostgresFarewell is the message with which a client leaves. It is no reason to wake.
+const PostgresFarewell = "X\x00\x00\x00\x04"
+
+var databaseURL = fmt.Sprintf("postgresql://%s@127.0.0.1:%d/%s?sslmode=disable", PostgresUser, PostgresPort, PostgresDatabase)
+
+//go:embed postgres_boot.sh
+var postgresBootScript string
+
+// postgresSettings are given at each boot, so they never depend on the volume's age.
+var postgresSettings = []string{
+	fmt.Sprint("port=", PostgresPort),
+	"listen_addresses=127.0.0.1",
+	"unix_socket_directories=",
+	"log_line_prefix=",
+	"log_checkpoints=off",
+
+	// Less to save and rebuild: no replication launcher, no LLVM, no huge pages, and
+	// statistics in the main shared memory instead of files in /dev/shm.
+	"wal_level=minimal",
+	"max_wal_senders=0",
+	"max_logical_replication_workers=0",
+	"jit=off",
+	"huge_pages=off",
+	"min_dynamic_shared_memory=8MB",
+
+	// Every byte written is replicated, so write no zeros and reuse no old segment.
+	"wal_init_zero=off",
+	"wal_recycle=off",
+	// Bounds the recovery that a cold start must do.
+	"max_wal_size=256MB",
+}
+
+// Postgres describes the database. Its first boot makes the cluster.
+func (p Programs) Postgres() Service {
+	argv := []string{"/bin/sh", "-c", postgresBootScript, "boot"}
+	for _, setting := range postgresSettings {
+		argv = append(argv, "-c", setting)
+	}
+	env := baseEnv()
+	env["PATH"], env["TZ"] = p.PostgresBin+":"+systemPath, "UTC"
+	return Service{
+		User:        "postgres",
+		Limits:      sandbox.Limits{MemoryBytes: 2 << 30, Processes: 256},
+		Argv:        argv,
+		Env:         envList(env),
+		Dir:         sandbox.DataDir,
+		Port:        PostgresPort,
+		Probe:       probePostgres,
+		BootTimeout: 10 * time.Minute,
+		StopSignal:  syscall.SIGINT, // a fast shutdown: it ends sessions, then checkpoints
+		StopTimeout: time.Minute,
+	}
+}
+
+// probePostgres logs in, because the port opens before recovery is over.
+func probePostgres(conn net.Conn) error {
+	client := pgproto3.NewFrontend(conn, conn)
+	client.SetMaxBodyLen(1 << 16)
+	client.Send(&pgproto3.StartupMessage{
+		ProtocolVersion: pgproto3.ProtocolVersion30,
+		Parameters:      map[string]string{"user": PostgresUser, "database": PostgresDatabase},
+	})
+	if err := client.Flush(); err != nil {
+		return err
+	}
+	for {
+		message, err := client.Receive()
+		switch message := message.(type) {
+		case nil:
+			return err
+		case *pgproto3.ErrorResponse:
+			const cannotConnectNow = "57P03"
+			if message.Code != cannotConnectNow {
+				return nil // it serves, though the tenant has locked itself out
+			}
+			return fmt.Errorf("PostgreSQL says: %s", message.Message)
+		case *pgproto3.ReadyForQuery:
+			_, err := conn.Write([]byte(PostgresFarewell))
+			return err
+		}
+	}
+}
+
+// Session is what a PostgreSQL process is doing, as far as sleep is concerned.
+type Session int
+
+// The kinds of session.
+const (
+	NotASession Session = iota // the server's own processes
+	Idle
+	InTransaction // a statement runs, or a transaction is open
+)
+
+// ParseSession reads a process title, such as "postgres: app app 127.0.0.1(4711) idle".
+func ParseSession(title string) Session {
+	_, rest, found := strings.Cut(title, " 127.0.0.1(")
+	if !found {
+		return NotASession
+	}
+	_, activity, _ := strings.Cut(rest, ")")
+	if strings.Trim(activity, " \x00") == "idle" {
+		return Idle
+	}
+	return InTransaction
+}

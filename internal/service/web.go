@@ -1,0 +1,83 @@
+package service
+
+import (
+	"cmp"
+	"maps"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"tidewell/internal/app"
+	"tidewell/internal/sandbox"
+)
+
+// FirstWebPort is the app's PORT, unless an older version still has it.
+const FirstWebPort = 8080
+
+// Web describes a release's server, listening on port.
+func (p Programs) Web(release app.Release, port int) Service {
+	s := p.Command(release, release.Web)
+	s.Env = append(s.Env, "PORT="+strconv.Itoa(port))
+	s.Port = port
+	s.BootTimeout = 60 * time.Second
+	s.StopSignal, s.StopTimeout = syscall.SIGTERM, 10*time.Second
+	return s
+}
+
+// Command describes any command that runs with a release's files and environment.
+func (p Programs) Command(release app.Release, argv []string) Service {
+	env, dir := baseEnv(), path.Join("/", release.WorkDir)
+	if !release.OwnRoot {
+		dir = sandbox.AppDir
+		env["PATH"] = p.PostgresBin + ":" + systemPath
+	}
+	env["DATABASE_URL"], env["REDIS_URL"] = databaseURL, redisURL
+	maps.Copy(env, release.Env)
+	delete(env, "PORT") // the platform's to choose
+	return Service{
+		User: "app",
+		Limits: sandbox.Limits{
+			MemoryBytes: cmp.Or(release.Limits.MemoryBytes, app.DefaultMemoryBytes),
+			CPUs:        release.Limits.CPUs,
+			Processes:   cmp.Or(release.Limits.Processes, defaultProcesses),
+		},
+		Argv: withoutIdleShell(argv),
+		Env:  envList(env),
+		Dir:  dir,
+	}
+}
+
+// withoutIdleShell makes a shell that runs one plain command replace itself with it.
+// Left in place, the shell would take the stop signal and cost a process at each wake.
+func withoutIdleShell(argv []string) []string {
+	if len(argv) != 3 || argv[0] != "/bin/sh" || argv[1] != "-c" || strings.ContainsAny(argv[2], ";&|(`\n") {
+		return argv
+	}
+	words := strings.Fields(argv[2])
+	builtins := []string{"exec", "exit", "eval", "command", "cd", "export", "set", "ulimit", "umask", "type", ".", ":", "!"}
+	if len(words) == 0 || strings.Contains(words[0], "=") || slices.Contains(builtins, words[0]) {
+		return argv
+	}
+	return []string{argv[0], argv[1], "exec " + argv[2]}
+}
+
+// Path returns the folders in which the service's program is looked for.
+func (s Service) Path() []string {
+	for _, variable := range s.Env {
+		if value, found := strings.CutPrefix(variable, "PATH="); found {
+			return strings.Split(value, ":")
+		}
+	}
+	return nil
+}
+
+func envList(env map[string]string) []string {
+	var list []string
+	for _, name := range slices.Sorted(maps.Keys(env)) {
+		list = append(list, name+"="+env[name])
+	}
+	return list
+}
