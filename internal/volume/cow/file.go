@@ -1,0 +1,251 @@
+// Package cow keeps trees of checksummed blocks in one file, and never
+// overwrites a block that a checkpoint or a snapshot can reach.
+//
+// The file is an array of 4 KiB slots. Each is in one of these states:
+//
+//	free     may be handed out
+//	fresh    written since the last Freeze; only the live trees reach it, so it is rewritten in place
+//	frozen   reached by a checkpoint or snapshot, and by the live trees
+//	retired  was frozen and has been replaced; free after the next durable checkpoint, once no snapshot is open
+//
+// The caller serialises all calls, except Read, Mend, Sync and Warm.
+package cow
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sys/unix"
+)
+
+// BlockBytes is the size of every block.
+const BlockBytes = 4096
+
+const (
+	maxQueuedBytes = 256 << 10
+	// Shorter free runs stay allocated on the host, where they are cheaper to fill again.
+	minPunchSlots = 64
+)
+
+// ErrCorrupt marks stored bytes that cannot be read or do not match their checksum.
+var ErrCorrupt = errors.New("volume is damaged")
+
+var zeros [BlockBytes]byte
+
+// Pointer locates a block and vouches for its content. The zero Pointer is a
+// hole, which reads as zeros; slot 0 is never used.
+type Pointer struct {
+	Slot uint64 `cbor:"1,keyasint"`
+	Sum  uint64 `cbor:"2,keyasint"`
+}
+
+// Matches reports whether block is the content that p stands for.
+func (p Pointer) Matches(block []byte) bool {
+	return len(block) == BlockBytes && xxh3.Hash(block) == p.Sum
+}
+
+// Space is what a checkpoint records about a File.
+type Space struct {
+	Used []byte    `cbor:"1,keyasint"` // a bit for each slot
+	Hot  []HotSlot `cbor:"2,keyasint"`
+}
+
+// File is the block file.
+type File struct {
+	file *os.File
+	hot  hotList
+
+	used, fresh bitmap
+	lowestFree  uint64   // no slot below it is free
+	retiring    []uint64 // retired, and the last checkpoint may reach them
+	retired     []uint64 // retired, and only snapshots may reach them
+	snapshots   int
+
+	queued     []byte // blocks for consecutive slots, not yet written
+	queuedSlot uint64
+}
+
+// NewFile takes over file, whose last checkpoint recorded space.
+func NewFile(file *os.File, space Space) *File {
+	// Neighbouring slots are seldom related, and the kernel reads ahead in the mount above.
+	_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_RANDOM)
+	f := &File{file: file, used: space.Used}
+	f.used.set(0)
+	f.hot.load(space.Hot)
+	return f
+}
+
+// Close closes the file.
+func (f *File) Close() error { return f.file.Close() }
+
+// Read fills dst with the blocks that pointers name, in as few reads as their
+// slots allow, and returns the positions of those that are damaged. Without the
+// caller's lock, a block that was replaced meanwhile looks damaged too.
+func (f *File) Read(pointers []Pointer, dst []byte) (damaged []int, err error) {
+	for start, end := 0, 0; start < len(pointers); start = end {
+		end = start + 1
+		if pointers[start].Slot == 0 {
+			clear(dst[start*BlockBytes : end*BlockBytes])
+			continue
+		}
+		for end < len(pointers) && pointers[end].Slot == pointers[end-1].Slot+1 {
+			end++
+		}
+		slot := pointers[start].Slot
+		f.hot.touch(slot, end-start)
+		_, err := f.file.ReadAt(dst[start*BlockBytes:end*BlockBytes], int64(slot)*BlockBytes)
+		if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, unix.EIO) {
+			return nil, fmt.Errorf("read blocks: %w", err)
+		}
+		for i := start; i < end; i++ {
+			if !pointers[i].Matches(dst[i*BlockBytes : (i+1)*BlockBytes]) {
+				damaged = append(damaged, i)
+			}
+		}
+	}
+	return damaged, nil
+}
+
+// ReadOne is Read for a single block, with damage as an error.
+func (f *File) ReadOne(p Pointer, dst []byte) error {
+	damaged, err := f.Read([]Pointer{p}, dst)
+	if len(damaged) > 0 {
+		return fmt.Errorf("read slot %d of %s: %w", p.Slot, f.file.Name(), ErrCorrupt)
+	}
+	return err
+}
+
+// Mend writes a good copy over a damaged block, whose slot must still be p's.
+func (f *File) Mend(p Pointer, block []byte) error {
+	if _, err := f.file.WriteAt(block, int64(p.Slot)*BlockBytes); err != nil {
+		return fmt.Errorf("mend block: %w", err)
+	}
+	return nil
+}
+
+// replace stores block, padded with zeros, in place of old.
+func (f *File) replace(old Pointer, block []byte) (Pointer, error) {
+	if bytes.Equal(block, zeros[:len(block)]) {
+		f.release(old)
+		return Pointer{}, nil
+	}
+	slot := old.Slot
+	if !f.fresh.has(slot) {
+		slot = f.used.firstClear(f.lowestFree)
+		f.lowestFree = slot + 1
+		f.used.set(slot)
+		f.fresh.set(slot)
+		f.hot.move(old.Slot, slot)
+		f.release(old)
+	}
+	if slot != f.queuedSlot+uint64(len(f.queued)/BlockBytes) || len(f.queued) >= maxQueuedBytes {
+		if err := f.Drain(); err != nil {
+			return Pointer{}, err
+		}
+		f.queuedSlot = slot
+	}
+	f.queued = append(append(f.queued, block...), zeros[len(block):]...)
+	return Pointer{Slot: slot, Sum: xxh3.Hash(f.queued[len(f.queued)-BlockBytes:])}, nil
+}
+
+func (f *File) release(p Pointer) {
+	switch {
+	case p.Slot == 0:
+		return
+	case f.fresh.has(p.Slot):
+		f.fresh.unset(p.Slot)
+		f.free(p.Slot)
+	default:
+		f.retiring = append(f.retiring, p.Slot)
+	}
+	f.hot.move(p.Slot, 0)
+}
+
+func (f *File) free(slot uint64) {
+	f.used.unset(slot)
+	f.lowestFree = min(f.lowestFree, slot)
+}
+
+// Drain hands queued blocks to the kernel. Until then Read does not see them.
+func (f *File) Drain() error {
+	_, err := f.file.WriteAt(f.queued, int64(f.queuedSlot)*BlockBytes)
+	f.queued = f.queued[:0]
+	if err != nil {
+		return fmt.Errorf("write blocks: %w", err)
+	}
+	return nil
+}
+
+// Sync makes drained blocks durable.
+func (f *File) Sync() error {
+	if err := f.file.Sync(); err != nil {
+		return fmt.Errorf("sync blocks: %w", err)
+	}
+	return nil
+}
+
+// Freeze begins a checkpoint of the flushed trees. The caller records space with
+// their roots, and calls durable once that record has replaced the last one.
+func (f *File) Freeze() (space Space, durable func()) {
+	f.fresh = nil
+	unreachable := f.retiring
+	f.retiring = nil
+	used := slices.Clone(f.used)
+	for _, slot := range slices.Concat(unreachable, f.retired) {
+		used.unset(slot)
+	}
+	return Space{Used: used.trimmed(), Hot: f.hot.save()}, func() {
+		f.retired = append(f.retired, unreachable...)
+		f.reclaim()
+	}
+}
+
+// Pin keeps the flushed trees readable as they are now, until unpin is called.
+func (f *File) Pin() (unpin func()) {
+	f.fresh = nil
+	f.snapshots++
+	return func() {
+		f.snapshots--
+		f.reclaim()
+	}
+}
+
+// reclaim frees retired slots and gives long runs of them back to the host.
+// That part may fail, which costs only space.
+func (f *File) reclaim() {
+	if f.snapshots > 0 {
+		return
+	}
+	for _, slot := range f.retired {
+		f.free(slot)
+	}
+	if len(f.retired) >= minPunchSlots {
+		eachRun(f.retired, 0, func(first, count uint64) {
+			if count >= minPunchSlots {
+				_ = unix.Fallocate(int(f.file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE,
+					int64(first)*BlockBytes, int64(count)*BlockBytes)
+			}
+		})
+	}
+	f.retired = nil
+	end := int64(len(f.used.trimmed())) * 8 * BlockBytes
+	if info, err := f.file.Stat(); err == nil && info.Size() > end+minPunchSlots*BlockBytes {
+		_ = f.file.Truncate(end)
+	}
+}
+
+// eachRun sorts slots and calls fn for each run of them, bridging gaps of up to maxGap.
+func eachRun(slots []uint64, maxGap uint64, fn func(first, count uint64)) {
+	slices.Sort(slots)
+	for start, end := 0, 0; start < len(slots); start = end {
+		for end = start + 1; end < len(slots) && slots[end] <= slots[end-1]+1+maxGap; {
+			end++
+		}
+		fn(slots[start], slots[end-1]-slots[start]+1)
+	}
+}

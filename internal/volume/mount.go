@@ -1,0 +1,183 @@
+package volume
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	fileSystemType  = "tidewell"
+	maxRequestBytes = 256 << 10 // each thread that waits for a request holds a buffer this long
+	maxBackground   = 16        // read-ahead and write-back requests at once
+)
+
+// ErrAborted is what Flush returns after Abort.
+var ErrAborted = errors.New("volume was unmounted")
+
+// Log replicates batches.
+type Log interface {
+	// Append proposes a batch after all earlier ones, without blocking or changing it. The channel
+	// yields nil once the batch is on a quorum's disks and applied to the mounted Store. An error is final.
+	Append(batch []byte) (done <-chan error)
+}
+
+// MountOptions configures Mount.
+type MountOptions struct {
+	Dir        string // the mount point, made if missing
+	UID        int    // user and group that own every file
+	QuotaBytes int64  // zero: no limit
+}
+
+// Mounted is a volume that this node may write, for one epoch.
+type Mounted struct {
+	dir   string
+	fs    *fileSystem
+	abort sync.Once
+}
+
+// Mount serves store at opts.Dir. Call it once every batch of earlier epochs is
+// applied. It appends nothing to log until a program changes something.
+func Mount(store *Store, log Log, opts MountOptions) (*Mounted, error) {
+	store.Warm()
+	m, err := mount(store, log, opts)
+	if err != nil {
+		return nil, fmt.Errorf("mount volume at %s: %w", opts.Dir, err)
+	}
+	go func() {
+		if _, err := runningHelper(); err != nil {
+			slog.Error("start volume helper", "err", err)
+		}
+	}()
+	return m, nil
+}
+
+func mount(store *Store, log Log, opts MountOptions) (*Mounted, error) {
+	dir, err := filepath.Abs(opts.Dir)
+	if err != nil {
+		return nil, err
+	}
+	fs, err := newFileSystem(store, log, opts)
+	if err != nil {
+		return nil, err
+	}
+	for unmount(dir) == nil {
+		slog.Info("removed a volume mount left by an earlier run", "dir", dir)
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	// The library would open the device without O_CLOEXEC. A child that inherited
+	// it would keep the connection, and all who wait on it, after the node's death.
+	device, err := unix.Open("/dev/fuse", unix.O_RDWR|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, fmt.Errorf("open /dev/fuse (is the fuse module loaded?): %w", err)
+	}
+	data := fmt.Sprintf("fd=%d,rootmode=%o,user_id=0,group_id=0,allow_other,default_permissions,max_read=%d",
+		device, unix.S_IFDIR, maxRequestBytes)
+	flags := uintptr(unix.MS_NOSUID | unix.MS_NODEV | unix.MS_NOATIME)
+	if err := unix.Mount(mountSource(os.Getpid()), dir, "fuse."+fileSystemType, flags, data); err != nil {
+		return nil, errors.Join(err, unix.Close(device))
+	}
+	server, err := fuse.NewServer(fs, fmt.Sprintf("/dev/fd/%d", device), &fuse.MountOptions{
+		MaxWrite: maxRequestBytes, MaxBackground: maxBackground,
+		ExtraCapabilities: fuse.CAP_WRITEBACK_CACHE, ExplicitDataCacheControl: true, EnableSymlinkCaching: true,
+		DisableXAttrs: true, DisableReadDirPlus: true, DisableSplice: true,
+		Logger: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
+		PanicHandler: func(cause any) fuse.Status {
+			slog.Error("volume request panicked", "dir", dir, "cause", cause)
+			fs.fail(fmt.Errorf("serve request: %v", cause))
+			return fuse.EIO
+		},
+	})
+	if err != nil {
+		return nil, errors.Join(err, unmount(dir))
+	}
+	go server.Serve()
+	return &Mounted{dir: dir, fs: fs}, nil
+}
+
+func mountSource(nodePID int) string { return fmt.Sprintf("%s-%d", fileSystemType, nodePID) }
+
+// unmount cuts the connection, which fails every request on it in every
+// namespace, and takes the mount away even though it is in use.
+func unmount(dir string) error { return unix.Unmount(dir, unix.MNT_FORCE|unix.MNT_DETACH) }
+
+// Dir returns the mount point.
+func (m *Mounted) Dir() string { return m.dir }
+
+// SetQuota changes the limit.
+func (m *Mounted) SetQuota(bytes int64) {
+	m.fs.mu.Lock()
+	defer m.fs.mu.Unlock()
+	m.fs.quotaBytes = bytes
+}
+
+// Flush returns once all that was written before the call is committed, dirty
+// pages and shared mappings included. After an error the programs' memory may be
+// ahead of the volume, so no image of them may be sealed. ENOSPC means that
+// writes beyond the quota were dropped.
+func (m *Mounted) Flush(ctx context.Context) error {
+	done := make(chan error, 1)
+	go func() { done <- m.fs.flush(m.dir) }()
+	select {
+	case <-ctx.Done():
+		return fmt.Errorf("flush volume: %w", ctx.Err())
+	case err := <-done:
+		if err != nil {
+			return fmt.Errorf("flush volume: %w", err)
+		}
+		return nil
+	}
+}
+
+func (f *fileSystem) flush(dir string) (err error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	// The kernel does not say which files are dirty, and syncfs does not wait on FUSE.
+	var files []uint64
+	for _, n := range f.nodes {
+		if n.lookups > 0 && n.mode&unix.S_IFMT == unix.S_IFREG {
+			files = append(files, n.number)
+		}
+	}
+	if len(files) > 0 && f.failure() == nil {
+		f.flushes++
+		f.mu.Unlock()
+		err = syncInHelper(dir, files)
+		f.mu.Lock()
+		f.flushes--
+	}
+	last := f.open.number
+	if len(f.open.nodes) == 0 {
+		last-- // freeing orphans can wait, and a sealed volume takes no batch
+	}
+	if err := f.commit(last); err != nil {
+		return err
+	}
+	for _, n := range f.nodes {
+		if n.refused {
+			return fmt.Errorf("write back inode %d: %w", n.number, unix.ENOSPC)
+		}
+	}
+	return err
+}
+
+// Abort fails every waiting and later call, drops what is not committed, and
+// unmounts. It is also the normal end of a mount, after Flush.
+func (m *Mounted) Abort() {
+	m.abort.Do(func() {
+		m.fs.fail(ErrAborted)
+		if err := unmount(m.dir); err != nil {
+			slog.Warn("unmount volume", "dir", m.dir, "err", err)
+		}
+		m.fs.store.cool()
+	})
+}

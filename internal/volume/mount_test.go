@@ -1,0 +1,226 @@
+package volume
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/moby/sys/mountinfo"
+	"github.com/moby/sys/reexec"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+const patience, poll = 30 * time.Second, time.Millisecond
+
+// stalledSync starts an fsync that waits for the held log.
+func (f *fixture) stalledSync(name string) <-chan error {
+	f.log.hold(true)
+	done := make(chan error, 1)
+	go func() { done <- writeSynced(f.path(name), []byte("new")) }()
+	require.Eventually(f.t, func() bool { batches, _ := f.log.waiting(); return batches > 0 }, patience, poll)
+	return done
+}
+
+func TestFsyncWaitsForTheLog(t *testing.T) {
+	f := newFixture(t)
+	done := f.stalledSync("file")
+	f.requireContent("file", []byte("new"))
+	require.Empty(t, done)
+	require.NoFileExists(t, blocksPath(f.store.dir, 0))
+	f.log.hold(false)
+	require.NoError(t, <-done)
+	f.remount()
+	f.requireContent("file", []byte("new"))
+}
+
+func TestUncommittedWritesDieWithTheMount(t *testing.T) {
+	for name, end := range map[string]func(*fixture){
+		"fenced":  func(f *fixture) { f.log.fence() },
+		"aborted": func(f *fixture) { f.Abort() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.write("file", []byte("old"))
+			done := f.stalledSync("file")
+			end(f)
+			require.Error(t, <-done)
+			require.Error(t, f.Flush(t.Context()))
+			mountStore(t, f.store).requireContent("file", []byte("old"))
+		})
+	}
+}
+
+func TestWritersWaitForRoomInTheOverlay(t *testing.T) {
+	f := newFixture(t)
+	f.log.hold(true)
+	content := randomBytes(2 * maxOverlayBytes)
+	done := make(chan error, 1)
+	go func() { done <- writeSynced(f.path("big"), content) }()
+	require.Eventually(t, func() bool { _, bytes := f.log.waiting(); return bytes >= maxOverlayBytes }, patience, poll)
+	require.Never(t, func() bool { _, bytes := f.log.waiting(); return bytes > maxOverlayBytes+3*fullBatchBytes },
+		200*time.Millisecond, poll)
+	f.log.hold(false)
+	require.NoError(t, <-done)
+	f.remount()
+	f.requireContent("big", content)
+}
+
+func TestFlushCommitsDirtyPagesAndMappings(t *testing.T) {
+	f := newFixture(t)
+	content := randomBytes(3<<20 + 5)
+	_, err := f.create("written").Write(content)
+	require.NoError(t, err)
+	mapped := f.create("mapped")
+	require.NoError(t, mapped.Truncate(int64(len(content))))
+	memory, err := unix.Mmap(int(mapped.Fd()), 0, len(content), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, unix.Munmap(memory)) }()
+	// The kernel does the copy: a goroutine that faulted on its own mount could block the collector.
+	_, err = unix.Pread(int(f.create("written").Fd()), memory, 0)
+	require.NoError(t, err)
+	var before, after unix.Stat_t
+	require.NoError(t, unix.Stat(f.path("written"), &before))
+
+	require.NoError(t, f.Flush(t.Context()))
+	batches := len(f.log.history())
+	require.NoError(t, f.Flush(t.Context()))
+	f.remount()
+	f.requireContent("written", content)
+	f.requireContent("mapped", content)
+	require.NoError(t, unix.Stat(f.path("written"), &after))
+	require.Equal(t, []any{before.Ino, before.Mtim, uint32(testUID)}, []any{after.Ino, after.Mtim, after.Uid})
+	require.NoError(t, f.Flush(t.Context()))
+	require.Len(t, f.log.history(), batches, "reading and flushing a clean volume appended to the log")
+}
+
+func TestUnlinkedFileLivesWhileOpen(t *testing.T) {
+	f := newFixture(t)
+	content := randomBytes(1 << 20)
+	unlinked := f.create("gone")
+	require.NoError(t, unix.Unlink(f.path("gone")))
+	unnamed, err := open(f.dir, unix.O_TMPFILE|unix.O_RDWR)
+	require.NoError(t, err)
+	defer unnamed.Close()
+	for _, file := range []*os.File{unlinked, unnamed} {
+		_, err := file.Write(content)
+		require.NoError(t, err)
+		require.NoError(t, f.Flush(t.Context()))
+		require.NoError(t, unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
+		got := make([]byte, len(content))
+		_, err = file.ReadAt(got, 0)
+		require.NoError(t, err)
+		require.Equal(t, content, got)
+	}
+	usedMiB := func() int64 { f.write("marker", []byte{1}); return f.store.UsedBytes() >> 20 }
+	require.EqualValues(t, 2, usedMiB())
+	require.NoError(t, unlinked.Close())
+	require.Eventually(t, func() bool { return usedMiB() == 1 }, patience, poll)
+	f.sleep()
+	require.EqualValues(t, 0, usedMiB())
+}
+
+func TestQuota(t *testing.T) {
+	f := newFixture(t)
+	f.SetQuota(1 << 20)
+	kept := randomBytes(512 << 10)
+	f.write("kept", kept)
+	require.ErrorIs(t, unix.Truncate(f.path("kept"), 2<<20), unix.ENOSPC)
+
+	big := f.create("big")
+	_, err := big.Write(randomBytes(2 << 20))
+	require.NoError(t, err, "the page cache takes it")
+	require.ErrorIs(t, f.Flush(t.Context()), unix.ENOSPC, "an image must not outlive writes that were dropped")
+	require.ErrorIs(t, big.Sync(), unix.ENOSPC)
+	require.LessOrEqual(t, f.store.UsedBytes(), int64(1<<20))
+	f.write("kept", kept) // writing inside a file needs no room
+
+	require.NoError(t, big.Truncate(0))
+	f.write("small", kept[:256<<10])
+	f.sleep()
+	f.requireContent("kept", kept)
+}
+
+func TestRefusesWhatItCannotKeep(t *testing.T) {
+	f := newFixture(t)
+	f.write("file", nil)
+	require.ErrorIs(t, unix.Chown(f.path("file"), 1, 1), unix.EPERM)
+	require.NoError(t, unix.Chown(f.path("file"), testUID, testUID))
+	require.ErrorIs(t, unix.Mkdir(f.path(strings.Repeat("n", 256)), 0o700), unix.ENAMETOOLONG)
+	require.ErrorIs(t, unix.Truncate(f.path("file"), maxFileBytes+1), unix.EFBIG)
+	require.ErrorIs(t, unix.Mknod(f.path("device"), unix.S_IFCHR, 0x103), unix.EPERM)
+	require.NoError(t, unix.Mkfifo(f.path("fifo"), 0o600))
+}
+
+func TestLargeFolderAndSparseFile(t *testing.T) {
+	f := newFixture(t)
+	const count = 3000
+	for i := range count {
+		require.NoError(t, unix.Mknod(f.path(fmt.Sprintf("%050d", i)), unix.S_IFREG|0o600, 0))
+	}
+	_, err := f.create("sparse").WriteAt([]byte("far"), 1<<40)
+	require.NoError(t, err)
+	f.sleep()
+	names, err := os.ReadDir(f.dir)
+	require.NoError(t, err)
+	require.Len(t, names, count+1)
+	got := make([]byte, 4)
+	_, err = mountStore(t, copyBySnapshot(t, f.store)).create("sparse").ReadAt(got, 1<<40-1)
+	require.NoError(t, err)
+	require.Equal(t, "\x00far", string(got))
+}
+
+// stuckNode waits for ever in an fsync on its own mount, which is the worst place to be killed in.
+func stuckNode() {
+	store, _ := Open(os.Args[1], Options{})
+	log := &testLog{store: store}
+	m, err := Mount(store, log, MountOptions{Dir: os.Args[2]})
+	if err != nil || writeSynced(filepath.Join(m.dir, "file"), []byte("old")) != nil || m.Flush(m.fs.alive) != nil {
+		os.Exit(1)
+	}
+	log.hold(true)
+	go func() { _ = writeSynced(filepath.Join(m.dir, "file"), []byte("new")) }()
+	for batches := 0; batches == 0; batches, _ = log.waiting() {
+		time.Sleep(poll)
+	}
+	fmt.Println("stuck")
+	time.Sleep(time.Hour)
+}
+
+func init() { reexec.Register("stuck-node", stuckNode) }
+
+func TestKilledNodeLeavesNoProcessAndNoMount(t *testing.T) {
+	dir := t.TempDir()
+	t.Cleanup(func() { _ = unmount(dir) })
+	node := reexec.Command("stuck-node", t.TempDir(), dir)
+	node.SysProcAttr, node.Stderr = nil, os.Stderr
+	out, err := node.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, node.Start())
+	var stuck string
+	_, err = fmt.Fscan(out, &stuck)
+	require.NoError(t, err)
+	require.Equal(t, "stuck", stuck)
+
+	require.NoError(t, node.Process.Kill())
+	exited := make(chan error, 1)
+	go func() { exited <- node.Wait() }()
+	require.Eventually(t, func() bool {
+		mounts, err := mountinfo.GetMounts(mountinfo.SingleEntryFilter(dir))
+		return err == nil && len(mounts) == 0 && len(exited) == 1
+	}, patience, poll)
+}
+
+func TestMountReplacesAStaleOne(t *testing.T) {
+	f := newFixture(t)
+	f.write("file", []byte("kept"))
+	f.create("file")
+	require.ErrorIs(t, unix.Unmount(f.dir, unix.MNT_FORCE), unix.EBUSY) // cuts the connection, as a node's death does
+	f.mount(f.dir)
+	f.requireContent("file", []byte("kept"))
+	f.Abort()
+	require.ErrorIs(t, unmount(f.dir), unix.EINVAL)
+}

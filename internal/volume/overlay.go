@@ -1,0 +1,272 @@
+package volume
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+)
+
+const (
+	// maxOverlayBytes bounds what is appended and not yet applied. Writers wait beyond it.
+	maxOverlayBytes = 16 << 20
+	// maxBatchInodes bounds the attributes that closing a batch adds to it.
+	maxBatchInodes = 4096
+	// unsyncedDelay is how long changes that nobody syncs stay out of the log.
+	unsyncedDelay = 2 * time.Second
+)
+
+// node is an inode that the kernel holds, or that has changes not yet applied.
+// Those are tagged with their batch's number, and dropped once the Store has it.
+type node struct {
+	attr
+	number  uint64
+	parent  uint64
+	lookups uint64 // the kernel's references
+	batch   uint64 // the last that changes it
+	// refused says that the kernel wrote pages back beyond the quota, and the
+	// program, whose write call had long succeeded, may not know yet.
+	refused bool
+
+	blocks map[uint64]pending[[]byte]
+	names  map[string]pending[entry]
+	cuts   []pending[uint64] // the Store's blocks from there on are void
+}
+
+type pending[T any] struct {
+	value T
+	batch uint64
+}
+
+type batch struct {
+	number uint64
+	ops    []byte
+	nodes  map[uint64]*node
+}
+
+// fileSystem is the mount's view of a volume: the Store, and over it the changes
+// that the log has not applied yet. Its exported methods answer the kernel.
+//
+// They all ignore the kernel's interrupts: freezing a process sends one, and
+// PostgreSQL panics if fsync returns EINTR. Only fail ends a wait early.
+type fileSystem struct {
+	fuse.RawFileSystem
+	store  *Store
+	log    Log
+	uid    uint32
+	alive  context.Context // ends with the first failure
+	cancel context.CancelCauseFunc
+
+	mu       sync.Mutex // guards all below, and every node
+	progress sync.Cond  // a batch was applied, or the mount failed
+	origin
+	quotaBytes  int64
+	nodes       map[uint64]*node
+	open        batch
+	sent        []batch
+	sentBytes   int
+	applied     uint64
+	timer       *time.Timer                // runs while the open batch has changes
+	flushes     int                        // in progress
+	dirs        map[uint64][]fuse.DirEntry // listings, by handle
+	listedNames int
+	lastDir     uint64
+}
+
+func newFileSystem(store *Store, log Log, opts MountOptions) (*fileSystem, error) {
+	from, err := store.origin()
+	if err != nil {
+		return nil, err
+	}
+	f := &fileSystem{
+		RawFileSystem: fuse.NewDefaultRawFileSystem(),
+		store:         store, log: log, uid: uint32(opts.UID), origin: from, quotaBytes: opts.QuotaBytes,
+		nodes: map[uint64]*node{}, dirs: map[uint64][]fuse.DirEntry{},
+		open: batch{number: 1, nodes: map[uint64]*node{}},
+	}
+	f.progress.L = &f.mu
+	f.alive, f.cancel = context.WithCancelCause(context.Background())
+	// Whoever held these open went with an earlier mount.
+	for _, number := range from.orphans {
+		n, err := f.node(number)
+		if err != nil {
+			return nil, err
+		}
+		f.dropIfUnused(n)
+	}
+	return f, nil
+}
+
+// fail ends every wait and makes all later calls fail.
+func (f *fileSystem) fail(cause error) {
+	f.cancel(cause)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.stopTimer()
+	f.progress.Broadcast()
+}
+
+func (f *fileSystem) failure() error { return context.Cause(f.alive) }
+
+func (f *fileSystem) node(number uint64) (*node, error) {
+	if n := f.nodes[number]; n != nil {
+		return n, nil
+	}
+	a, err := f.store.attr(number)
+	if err != nil {
+		return nil, err
+	}
+	n := &node{attr: a, number: number, parent: rootInode}
+	f.nodes[number] = n
+	return n, nil
+}
+
+// dropIfUnused frees n if it has neither name nor user, or else forgets it if the Store has it all.
+func (f *fileSystem) dropIfUnused(n *node) {
+	switch {
+	case n.lookups > 0 || n.number == rootInode:
+	case n.mode != 0 && n.links == 0:
+		f.usedBytes -= n.costBytes()
+		n.attr = attr{}
+		f.open.ops = appendOp(f.open.ops, op{kind: opFree, inode: n.number})
+		delete(f.nodes, n.number)
+	case n.batch <= f.applied && !n.refused && f.nodes[n.number] == n:
+		delete(f.nodes, n.number)
+	}
+}
+
+// touch makes n's attributes, as they are when the open batch closes, part of it.
+func (f *fileSystem) touch(n *node) {
+	n.batch = f.open.number
+	f.open.nodes[n.number] = n
+}
+
+func (f *fileSystem) record(n *node, o op) {
+	o.inode = n.number
+	f.open.ops = appendOp(f.open.ops, o)
+	f.touch(n)
+}
+
+func (f *fileSystem) putBlock(n *node, block uint64, content []byte) {
+	content = trimZeros(content)
+	f.record(n, op{kind: opBlock, block: block, bytes: content})
+	if n.blocks == nil {
+		n.blocks = map[uint64]pending[[]byte]{}
+	}
+	n.blocks[block] = pending[[]byte]{f.open.ops[len(f.open.ops)-len(content):], n.batch}
+}
+
+func (f *fileSystem) cutBlocks(n *node, from uint64) {
+	f.record(n, op{kind: opCut, block: from})
+	maps.DeleteFunc(n.blocks, func(block uint64, _ pending[[]byte]) bool { return block >= from })
+	n.cuts = slices.DeleteFunc(n.cuts, func(c pending[uint64]) bool { return c.value >= from })
+	n.cuts = append(n.cuts, pending[uint64]{from, n.batch})
+}
+
+func (f *fileSystem) putEntry(dir *node, name string, e entry) {
+	f.record(dir, op{kind: opEntry, entry: e, bytes: []byte(name)})
+	if dir.names == nil {
+		dir.names = map[string]pending[entry]{}
+	}
+	dir.names[name] = pending[entry]{e, dir.batch}
+}
+
+// pendingBlock returns a block, without its trailing zeros, if the Store's is out of date.
+func (n *node) pendingBlock(block uint64) ([]byte, bool) {
+	if p, ok := n.blocks[block]; ok {
+		return p.value, true
+	}
+	// Cuts are in rising order.
+	return nil, block >= blocksFor(n.size) || len(n.cuts) > 0 && block >= n.cuts[0].value
+}
+
+// endChange follows each whole change, so that a batch never holds half of one.
+func (f *fileSystem) endChange() {
+	switch {
+	case len(f.open.ops) >= fullBatchBytes || len(f.open.nodes) >= maxBatchInodes:
+		f.send()
+	case f.timer == nil && len(f.open.nodes) > 0:
+		f.timer = time.AfterFunc(unsyncedDelay, func() {
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			f.send()
+		})
+	}
+}
+
+func (f *fileSystem) stopTimer() {
+	if f.timer != nil {
+		f.timer.Stop()
+		f.timer = nil
+	}
+}
+
+// send closes the open batch and appends it to the log.
+func (f *fileSystem) send() {
+	f.stopTimer()
+	b := f.open
+	for _, n := range b.nodes {
+		if n.mode != 0 {
+			b.ops = appendOp(b.ops, op{kind: opAttr, inode: n.number, attr: n.attr})
+		}
+	}
+	if len(b.ops) == 0 || f.failure() != nil {
+		return
+	}
+	f.open = batch{number: b.number + 1, nodes: map[uint64]*node{}}
+	f.sent = append(f.sent, b)
+	f.sentBytes += len(b.ops)
+	done := f.log.Append(b.ops)
+	go func() {
+		select {
+		case <-f.alive.Done():
+		case err := <-done:
+			if err != nil {
+				f.fail(err)
+			} else {
+				f.retire(b.number)
+			}
+		}
+	}()
+}
+
+// retire drops the changes of all batches up to one that was applied.
+func (f *fileSystem) retire(applied uint64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for len(f.sent) > 0 && f.sent[0].number <= applied {
+		b := f.sent[0]
+		f.sent = slices.Delete(f.sent, 0, 1)
+		f.sentBytes -= len(b.ops)
+		f.applied = b.number
+		for _, n := range b.nodes {
+			n.retire(b.number)
+			f.dropIfUnused(n)
+		}
+	}
+	f.progress.Broadcast()
+}
+
+func (n *node) retire(applied uint64) {
+	if n.batch <= applied {
+		n.blocks, n.names, n.cuts = nil, nil, nil
+		return
+	}
+	maps.DeleteFunc(n.blocks, func(_ uint64, p pending[[]byte]) bool { return p.batch <= applied })
+	maps.DeleteFunc(n.names, func(_ string, p pending[entry]) bool { return p.batch <= applied })
+	n.cuts = slices.DeleteFunc(n.cuts, func(p pending[uint64]) bool { return p.batch <= applied })
+}
+
+// commit returns once the given batch is applied. It releases the lock meanwhile.
+func (f *fileSystem) commit(number uint64) error {
+	if number == f.open.number {
+		f.send()
+	}
+	for f.applied < min(number, f.open.number-1) && f.failure() == nil {
+		f.progress.Wait()
+	}
+	return f.failure()
+}

@@ -1,0 +1,186 @@
+package volume
+
+import (
+	"errors"
+	"log/slog"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"tidewell/internal/failpoint"
+)
+
+// Nothing changes behind the kernel's back while a volume is mounted, so it may cache for ever.
+const cacheTimeout = 10 * 365 * 24 * time.Hour
+
+// refusal is an answer that the calling program has earned, as against trouble in the Store or the log.
+type refusal syscall.Errno
+
+func (r refusal) Error() string { return syscall.Errno(r).Error() }
+
+func (f *fileSystem) status(err error) fuse.Status {
+	if err == nil {
+		return fuse.OK
+	}
+	if r, ok := errors.AsType[refusal](err); ok {
+		return fuse.Status(r)
+	}
+	if f.failure() == nil {
+		slog.Error("volume request failed", "dir", f.store.dir, "err", err)
+	}
+	return fuse.EIO
+}
+
+// view answers a request about one inode, under the lock.
+func (f *fileSystem) view(number uint64, fn func(*node) error) fuse.Status {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.run(number, fn)
+}
+
+// change is view for a request that adds to the log, and so waits for room in
+// the overlay. fn must do all that can fail before it changes anything.
+func (f *fileSystem) change(number uint64, fn func(*node) error) fuse.Status {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for f.sentBytes >= maxOverlayBytes && f.failure() == nil {
+		f.progress.Wait()
+	}
+	defer f.endChange()
+	return f.run(number, fn)
+}
+
+func (f *fileSystem) run(number uint64, fn func(*node) error) fuse.Status {
+	if f.failure() != nil {
+		return fuse.EIO
+	}
+	n, err := f.node(number)
+	if err == nil {
+		err = fn(n)
+	}
+	return f.status(err)
+}
+
+// checkRoom refuses growth beyond the quota.
+func (f *fileSystem) checkRoom(bytes int64) error {
+	if bytes > 0 && f.quotaBytes > 0 && f.usedBytes+bytes > f.quotaBytes {
+		return refusal(unix.ENOSPC)
+	}
+	return nil
+}
+
+func (f *fileSystem) setSize(n *node, size uint64) {
+	f.usedBytes -= n.costBytes()
+	n.size = size
+	f.usedBytes += n.costBytes()
+	f.touch(n)
+}
+
+func (f *fileSystem) fillAttr(n *node, out *fuse.Attr) {
+	*out = fuse.Attr{
+		Ino: n.number, Size: n.size, Mode: n.mode, Nlink: n.links, Blksize: blockBytes,
+		Owner: fuse.Owner{Uid: f.uid, Gid: f.uid},
+	}
+	if n.isDir() {
+		out.Size = blockBytes
+	}
+	out.Blocks = blocksFor(out.Size) * (blockBytes / 512)
+	atime, mtime, ctime := time.Unix(0, n.atimeNS), time.Unix(0, n.mtimeNS), time.Unix(0, n.ctimeNS)
+	out.SetTimes(&atime, &mtime, &ctime)
+}
+
+func (f *fileSystem) String() string { return fileSystemType }
+
+func (f *fileSystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	return f.view(in.NodeId, func(n *node) error {
+		f.fillAttr(n, &out.Attr)
+		out.SetTimeout(cacheTimeout)
+		return nil
+	})
+}
+
+func (f *fileSystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
+	return f.change(in.NodeId, func(n *node) error {
+		uid, setsUID := in.GetUID()
+		gid, setsGID := in.GetGID()
+		if setsUID && uid != f.uid || setsGID && gid != f.uid {
+			return refusal(unix.EPERM)
+		}
+		if size, ok := in.GetSize(); ok {
+			if err := f.truncate(n, size); err != nil {
+				return err
+			}
+			n.mtimeNS = time.Now().UnixNano()
+		}
+		if mode, ok := in.GetMode(); ok {
+			n.mode = n.mode&unix.S_IFMT | mode
+		}
+		if t, ok := in.GetATime(); ok {
+			n.atimeNS = t.UnixNano()
+		}
+		if t, ok := in.GetMTime(); ok {
+			n.mtimeNS = t.UnixNano()
+		}
+		n.ctimeNS = time.Now().UnixNano()
+		if t, ok := in.GetCTime(); ok {
+			n.ctimeNS = t.UnixNano()
+		}
+		f.touch(n)
+		f.fillAttr(n, &out.Attr)
+		out.SetTimeout(cacheTimeout)
+		return nil
+	})
+}
+
+func (f *fileSystem) Forget(number, lookups uint64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if n := f.nodes[number]; n != nil {
+		n.lookups -= min(lookups, n.lookups)
+		f.dropIfUnused(n)
+		f.endChange()
+	}
+}
+
+// Open and Flush answer ENOSYS, after which the kernel opens and closes files
+// without asking. A file is then known to be in use until the kernel forgets it.
+func (f *fileSystem) Open(<-chan struct{}, *fuse.OpenIn, *fuse.OpenOut) fuse.Status {
+	return fuse.ENOSYS
+}
+
+func (f *fileSystem) Flush(<-chan struct{}, *fuse.FlushIn) fuse.Status { return fuse.ENOSYS }
+
+// Fsync commits all changes up to the file's last, so also the name it was made under.
+func (f *fileSystem) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
+	return f.view(in.NodeId, func(n *node) error {
+		if n.refused {
+			n.refused = f.flushes > 0 // an answer to Flush tells the program nothing
+			return refusal(unix.ENOSPC)
+		}
+		if failpoint.Removed(failpoint.Fsync) {
+			return nil
+		}
+		return f.commit(n.batch)
+	})
+}
+
+func (f *fileSystem) FsyncDir(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
+	return f.Fsync(cancel, in)
+}
+
+func (f *fileSystem) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	total := f.quotaBytes
+	if total == 0 {
+		total = maxFileBytes
+	}
+	blocks, free := uint64(total/blockBytes), uint64(max(total-f.usedBytes, 0)/blockBytes)
+	*out = fuse.StatfsOut{
+		Blocks: blocks, Bfree: free, Bavail: free, Files: blocks, Ffree: free,
+		Bsize: blockBytes, Frsize: blockBytes, NameLen: maxNameBytes,
+	}
+	return fuse.OK
+}
