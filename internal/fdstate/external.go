@@ -98,7 +98,7 @@ func (c *capturer) claim(fd int, d *description) (bool, error) {
 func (p *Plan) openExternal(index int, used map[int]bool) {
 	d := &p.state.Descriptions[index]
 	if used[d.Index] {
-		p.slots[index] = p.stage(func(at int) { p.shared.open(selfFD(p.ExternalFD(d.Index)), d.Flags, at) })
+		p.slots[index] = p.stage(func(at int) { p.shared.reopen(p.ExternalFD(d.Index), d.Flags, at) })
 		return
 	}
 	used[d.Index] = true

@@ -89,7 +89,7 @@ func (p *Plan) openPipes() {
 			fd, ok := spare[flags&unix.O_ACCMODE]
 			delete(spare, flags&unix.O_ACCMODE)
 			if !ok {
-				fd = p.stage(func(at int) { p.shared.open(selfFD(ends[0]), flags&unix.O_ACCMODE, at) })
+				fd = p.stage(func(at int) { p.shared.reopen(ends[0], flags&unix.O_ACCMODE, at) })
 			}
 			p.slots[i] = fd
 			p.shared.setFlags(fd, flags)

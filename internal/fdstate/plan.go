@@ -145,7 +145,7 @@ func (p *Plan) openAlone(s *script, d *description, cloexec, at int) {
 	case kindPath:
 		s.open(d.Path, d.Flags|cloexec, at)
 	case kindObject:
-		s.open(selfFD(p.ObjectFD(d.Index)), d.Flags&^(unix.O_NOFOLLOW|unix.O_DIRECT)|cloexec, at)
+		s.reopen(p.ObjectFD(d.Index), d.Flags|cloexec, at)
 	case kindUDP:
 		s.openUDP(d, cloexec, at)
 	default:

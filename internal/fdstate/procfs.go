@@ -89,5 +89,3 @@ func userDevice(kernel uint64) uint64 {
 }
 
 func rootOf(pid int) string { return fmt.Sprintf("/proc/%d/root", pid) }
-
-func selfFD(fd int) []byte { return fmt.Appendf(nil, "/proc/self/fd/%d", fd) }

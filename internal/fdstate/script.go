@@ -1,6 +1,7 @@
 package fdstate
 
 import (
+	"fmt"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -8,6 +9,8 @@ import (
 
 // AnyResult in Call.Want accepts whatever is not an error.
 const AnyResult = -1
+
+const creatingFlags = unix.O_CREAT | unix.O_TRUNC | unix.O_EXCL
 
 // Call is one system call to be made inside the new tree.
 type Call struct {
@@ -18,6 +21,8 @@ type Call struct {
 	Args []any
 	// Want is the result that the calls after it count on, or AnyResult.
 	Want int
+	// Path is set if the call opens a file in the sandbox, which may need its volume mounted first.
+	Path string
 }
 
 // script is a list of calls being built. No call needs another's result: the
@@ -30,9 +35,17 @@ func (s *script) expect(want int, what string, nr uintptr, args ...any) {
 
 func (s *script) call(what string, nr uintptr, args ...any) { s.expect(AnyResult, what, nr, args...) }
 
+// open opens a path from the image, which must not lead through /proc to another process's files.
 func (s *script) open(path []byte, flags, at int) {
-	flags &^= unix.O_CREAT | unix.O_TRUNC | unix.O_EXCL
-	s.expect(at, "open "+string(path), unix.SYS_OPENAT, unix.AT_FDCWD, cString(path), flags|unix.O_NOCTTY, 0)
+	how := cStruct(unix.OpenHow{Flags: uint64(flags &^ creatingFlags), Resolve: unix.RESOLVE_NO_MAGICLINKS})
+	s.expect(at, "open "+string(path), unix.SYS_OPENAT2, unix.AT_FDCWD, cString(path), how, len(how))
+	(*s)[len(*s)-1].Path = string(path)
+}
+
+// reopen makes a new description of the file behind a staged descriptor.
+func (s *script) reopen(fd, flags, at int) {
+	path := fmt.Appendf(nil, "/proc/self/fd/%d", fd)
+	s.expect(at, "open again", unix.SYS_OPENAT, unix.AT_FDCWD, cString(path), flags&^(creatingFlags|unix.O_NOFOLLOW|unix.O_DIRECT), 0)
 }
 
 func (s *script) close(fd int) { s.call("close descriptor", unix.SYS_CLOSE, fd) }
