@@ -27,10 +27,10 @@ const (
 	maxHandshakes = 1024
 )
 
-var (
-	errOtherNode = errors.New("another node has its address now")
-	errNoAddress = errors.New("its address is not known")
-)
+// ErrOtherNode is an ErrUnreachable whose cause is a successor at the same address.
+var ErrOtherNode = errors.New("another node has its address now")
+
+var errNoAddress = errors.New("its address is not known")
 
 // hello says who calls whom. A zero to means any node, and an empty service the
 // shared connection.
@@ -76,7 +76,7 @@ func (t *Transport) connect(ctx context.Context, addr string, h hello) (*tls.Con
 		case protocol:
 			return tc, nil
 		case refuseOtherNode:
-			err = errOtherNode
+			err = ErrOtherNode
 		default:
 			err = errStarting
 		}

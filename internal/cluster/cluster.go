@@ -1,0 +1,165 @@
+// Package cluster wires one node's share of the cluster: membership, the peer
+// transport, replicated groups, the directory, placement and repair.
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"tidewell/internal/app"
+	"tidewell/internal/directory"
+	"tidewell/internal/group"
+	"tidewell/internal/member"
+	"tidewell/internal/peer"
+	"tidewell/internal/placement"
+)
+
+// Config describes one node. Dir, Key, PeerAddr and OpenMachine are required. The
+// callbacks may be called before Start returns.
+type Config struct {
+	Dir string
+	Key []byte
+	// Name defaults to the host name and port, and Machine to the host name.
+	Name, Machine, Zone string
+	// PeerAddr is listened on. Advertise is what others dial, if that differs.
+	PeerAddr, Advertise string
+	HTTPAddr, APIAddr   string
+	// Join lists seed addresses. Give every node the same list.
+	Join []string
+
+	// RepairAfter is how long a node may be down before its replicas are replaced.
+	RepairAfter time.Duration
+	// ProbeGap is the time between probes of a healthy neighbour.
+	ProbeGap time.Duration
+
+	// OpenMachine, OnAdded, OnRemoved and Throttle are those of group.Options, for stacks.
+	OpenMachine        func(id app.ID, dir string) (group.Machine, error)
+	OnAdded, OnRemoved func(id app.ID)
+	Throttle           func(ctx context.Context, id group.ID, bytes int) error
+
+	Logger *slog.Logger
+}
+
+// Cluster is a running node's access to the rest.
+type Cluster struct {
+	Peers     *peer.Transport
+	Members   *member.List
+	Groups    *group.Host
+	Directory *directory.Directory
+	Placement *placement.Placer
+}
+
+const (
+	pollGap = 10 * time.Millisecond
+	// foundersWait is how long a founder waits for the other seeds, so that the
+	// directory starts out replicated.
+	foundersWait = 5 * time.Second
+)
+
+// Start joins or founds a cluster, and returns once this node may vote and answer.
+// The context bounds only that wait. Call Peers.SetReady once the node's own
+// services are registered.
+func Start(ctx context.Context, cfg Config) (_ *Cluster, err error) {
+	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
+	groupsDir := filepath.Join(cfg.Dir, "groups")
+	var groups atomic.Pointer[group.Host]
+	members, err := member.Start(ctx, member.Config{
+		Dir: cfg.Dir, GuardedDir: groupsDir, Key: cfg.Key, Join: cfg.Join,
+		Name: cfg.Name, Machine: cfg.Machine, Zone: cfg.Zone,
+		PeerAddr: cfg.PeerAddr, Advertise: cfg.Advertise, HTTPAddr: cfg.HTTPAddr, APIAddr: cfg.APIAddr,
+		ProbeGap: cfg.ProbeGap, Logger: cfg.Logger,
+		Load: func() member.Load { return measureLoad(cfg.Dir, groups.Load()) },
+	})
+	if err != nil {
+		return nil, err
+	}
+	c := &Cluster{Peers: members.Peers, Members: members}
+	if c.Groups, err = startGroups(cfg, groupsDir, c.Peers); err != nil {
+		return nil, errors.Join(err, members.Close())
+	}
+	groups.Store(c.Groups)
+	c.Directory = directory.New(members, c.Groups)
+	c.Placement = placement.New(members)
+	if err := c.finishFounding(ctx); err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
+	return c, nil
+}
+
+func (c *Cluster) finishFounding(ctx context.Context) error {
+	founders := c.Members.Founders()
+	if founders == nil {
+		return nil
+	}
+	waitCtx, cancel := context.WithTimeout(ctx, foundersWait)
+	defer cancel()
+	// If some never come, repair adds the missing copies later.
+	_ = await(waitCtx, func() bool { return c.Members.Count() >= min(len(founders), placement.Copies) })
+	voters := placement.IDs(placement.Spread([]member.Node{c.Members.Self()}, c.Members.All(), placement.Copies))
+	slices.Sort(voters)
+	if err := c.Directory.Found(ctx, voters); err != nil {
+		return err
+	}
+	return c.Members.FinishFounding()
+}
+
+// Ready waits until every shard of the directory has as many replicas as the
+// nodes that are up allow.
+func (c *Cluster) Ready(ctx context.Context) error {
+	return await(ctx, func() bool {
+		up := slices.DeleteFunc(c.Members.All(), func(n member.Node) bool { return n.Health != member.Up || n.Draining })
+		for shard := range directory.Shard(directory.Shards) {
+			if len(c.Directory.Voters(shard)) < max(1, min(len(up), placement.Copies)) {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+func await(ctx context.Context, done func() bool) error {
+	for gap := pollGap; !done(); gap = min(gap*5/4, time.Second) {
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("wait for the cluster: %w", ctx.Err())
+		case <-time.After(gap):
+		}
+	}
+	return nil
+}
+
+// Context ends when the node must stop. Its cause says why.
+func (c *Cluster) Context() context.Context { return c.Members.Context() }
+
+// Close stops this node's part in the cluster. It stays a member.
+func (c *Cluster) Close() error {
+	c.Directory.Close()
+	return errors.Join(c.Groups.Close(), c.Members.Close())
+}
+
+func measureLoad(dir string, groups *group.Host) (load member.Load) {
+	var fs unix.Statfs_t
+	if unix.Statfs(dir, &fs) == nil {
+		load.FreeBytes = int64(fs.Bavail)*fs.Bsize + 1 // zero would mean unknown
+	}
+	if groups == nil {
+		return load
+	}
+	held := groups.List()
+	load.Drained = len(held) == 0
+	for _, id := range held {
+		if _, ok := directory.StackOf(id); ok {
+			load.Replicas++
+		}
+	}
+	return load
+}

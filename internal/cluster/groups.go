@@ -1,0 +1,61 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"net"
+
+	"tidewell/internal/app"
+	"tidewell/internal/directory"
+	"tidewell/internal/group"
+	"tidewell/internal/peer"
+)
+
+const (
+	groupChannel     = "group"
+	groupCopyService = "group.copy"
+)
+
+// startGroups runs the node's replicas, of stacks and of shards, over the peer transport.
+func startGroups(cfg Config, dir string, peers *peer.Transport) (*group.Host, error) {
+	host, err := group.NewHost(group.Options{
+		Dir: dir, Self: peers.Self(), Transport: groupTransport{peers},
+		Open: func(id group.ID, dir string) (group.Machine, error) {
+			if stack, ok := directory.StackOf(id); ok {
+				return cfg.OpenMachine(stack, dir)
+			}
+			return directory.OpenShard(dir)
+		},
+		OnAdded: forStacks(cfg.OnAdded), OnRemoved: forStacks(cfg.OnRemoved),
+		Throttle: cfg.Throttle, Logger: cfg.Logger,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("open replicas: %w", err)
+	}
+	peers.OnMessage(groupChannel, host.Receive)
+	copies := peers.Listen(groupCopyService)
+	go func() {
+		for conn, err := copies.Accept(); err == nil; conn, err = copies.Accept() {
+			go host.ServeCopy(conn)
+		}
+	}()
+	return host, nil
+}
+
+func forStacks(fn func(app.ID)) func(group.ID) {
+	return func(id group.ID) {
+		if stack, ok := directory.StackOf(id); ok && fn != nil {
+			fn(stack)
+		}
+	}
+}
+
+type groupTransport struct{ peers *peer.Transport }
+
+func (t groupTransport) Send(to peer.ID, _ bool, payload []byte) {
+	t.peers.Send(to, groupChannel, payload)
+}
+
+func (t groupTransport) Dial(ctx context.Context, to peer.ID) (net.Conn, error) {
+	return t.peers.Dial(ctx, to, groupCopyService)
+}

@@ -1,0 +1,219 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewell/internal/peer"
+)
+
+const (
+	greetCall   = "member.greet"
+	callTimeout = 4 * time.Second
+	// A node with no seed but itself listens this long before it founds a cluster.
+	// Survivors of an earlier one knock on such a node's address more often.
+	seedlessGrace = 1200 * time.Millisecond
+	maxSightings  = 16
+)
+
+// ErrSecondCluster stops a node that founded a cluster where a larger one expected it.
+var ErrSecondCluster = errors.New("this node founded a second cluster while cut off from its own")
+
+// greeting is what nodes tell each other when one knows only the other's address.
+type greeting struct {
+	ID      peer.ID `cbor:"1,keyasint"`
+	Addr    string  `cbor:"2,keyasint"`
+	Cluster uint64  `cbor:"3,keyasint"`
+	Nodes   int     `cbor:"4,keyasint"`
+	// Knock says that the sender's cluster lists a member at the called address.
+	Knock bool `cbor:"5,keyasint,omitempty"`
+	// Circle is an empty node's seeds and itself, once all have answered as empty.
+	Circle []peer.ID `cbor:"6,keyasint,omitempty"`
+	// Guides are members to fetch the table from, which spares the seeds.
+	Guides map[peer.ID]string `cbor:"7,keyasint,omitempty"`
+}
+
+// joinState is what an empty node has found out so far.
+type joinState struct {
+	mu        sync.Mutex
+	circle    []peer.ID
+	sightings []string // addresses where a cluster is known to have been
+}
+
+func (j *joinState) addSighting(addr string) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if len(j.sightings) < maxSightings && !slices.Contains(j.sightings, addr) {
+		j.sightings = append(j.sightings, addr)
+	}
+}
+
+func (j *joinState) get() (circle []peer.ID, sightings []string) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return j.circle, j.sightings
+}
+
+func (j *joinState) setCircle(circle []peer.ID) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.circle = circle
+}
+
+func (l *List) greeting() greeting {
+	return greeting{ID: l.selfID, Addr: l.cfg.Advertise, Cluster: l.identity.get().Cluster, Nodes: l.Count()}
+}
+
+func (l *List) greet(ctx context.Context, addr string, knock bool) (greeting, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	ours := l.greeting()
+	ours.Knock = knock
+	theirs, err := peer.CallAddr[greeting](ctx, l.Peers, addr, greetCall, ours)
+	if err == nil && theirs.Cluster != 0 && theirs.ID != l.selfID {
+		l.learnAddress(theirs.ID, theirs.Addr)
+	}
+	return theirs, err
+}
+
+func (l *List) serveGreeting(_ context.Context, _ peer.ID, theirs greeting) (greeting, error) {
+	ours := l.greeting()
+	switch {
+	case ours.Cluster == 0:
+		if theirs.Cluster != 0 {
+			l.joining.addSighting(theirs.Addr)
+		}
+		ours.Circle, _ = l.joining.get()
+	case theirs.Cluster == 0:
+		ours.Guides = map[peer.ID]string{}
+		for _, n := range l.From(peer.NewID(), 2) {
+			if n.Health == Up && n.PeerAddr != theirs.Addr {
+				ours.Guides[n.ID] = n.PeerAddr
+			}
+		}
+	case theirs.Cluster == ours.Cluster:
+		l.learnAddress(theirs.ID, theirs.Addr)
+	case theirs.Knock && theirs.Nodes > ours.Nodes && l.entered.Load():
+		err := l.identity.update(func(i *identity) { i.YieldTo = theirs.Addr })
+		l.cancel(errors.Join(fmt.Errorf("%w: start it again, and it joins that one at %s", ErrSecondCluster, theirs.Addr), err))
+	}
+	return ours, nil
+}
+
+// joinOrFound gives an empty node a cluster. It founds one only if every seed
+// answers, is empty and names the same seeds, and this node has the lowest ID
+// among them. So while any seed keeps its disk, even a stopped or unreachable one,
+// no second cluster can arise.
+func (l *List) joinOrFound(ctx context.Context) error {
+	started := time.Now()
+	retry := newBackoff(2 * time.Second)
+	for {
+		_, sightings := l.joining.get()
+		replies, err := l.greetSeeds(ctx, slices.Concat(l.cfg.Join, sightings))
+		if i := slices.IndexFunc(replies, func(g greeting) bool { return g.Cluster != 0 }); i >= 0 {
+			if err = l.join(ctx, replies[i]); err == nil {
+				return nil
+			}
+		} else if err == nil {
+			circle := l.noteCircle(replies)
+			agreed := !slices.ContainsFunc(replies, func(g greeting) bool { return !slices.Equal(g.Circle, circle) })
+			if agreed {
+				retry.reset() // the founder is about to act
+			}
+			_, sightings = l.joining.get()
+			if agreed && circle[0] == l.selfID && len(sightings) == 0 && (len(circle) > 1 || time.Since(started) > seedlessGrace) {
+				return l.found(circle)
+			}
+			err = errors.New("no seed has a cluster yet")
+		}
+		if retry.shouldReport() {
+			l.cfg.Logger.Warn("waiting to join; to found a new cluster, start all seeds with the same list of addresses to join",
+				"seeds", l.cfg.Join, "reason", err)
+		}
+		if waitErr := retry.wait(ctx); waitErr != nil {
+			return fmt.Errorf("join cluster: %w: %w", waitErr, err)
+		}
+	}
+}
+
+// greetSeeds asks in random order until one has a cluster. It leaves out this node's own answer.
+func (l *List) greetSeeds(ctx context.Context, addrs []string) (replies []greeting, failed error) {
+	for _, i := range rand.Perm(len(addrs)) {
+		reply, err := l.greet(ctx, addrs[i], false)
+		if err != nil {
+			failed = err
+		} else if reply.ID != l.selfID {
+			if replies = append(replies, reply); reply.Cluster != 0 {
+				break
+			}
+		}
+	}
+	return replies, failed
+}
+
+func (l *List) noteCircle(replies []greeting) []peer.ID {
+	circle := []peer.ID{l.selfID}
+	for _, reply := range replies {
+		circle = appendNew(circle, reply.ID)
+	}
+	slices.Sort(circle)
+	l.joining.setCircle(circle)
+	return circle
+}
+
+func (l *List) found(circle []peer.ID) error {
+	l.cfg.Logger.Info("founding a new cluster", "seeds", len(circle))
+	return l.identity.update(func(i *identity) {
+		i.Cluster, i.Counter, i.Founders, i.Seedless = uint64(peer.NewID()), 1, circle, len(circle) == 1
+	})
+}
+
+func (l *List) join(ctx context.Context, seed greeting) (err error) {
+	var guides []peer.ID
+	for id, addr := range seed.Guides {
+		l.learnAddress(id, addr)
+		guides = append(guides, id)
+	}
+	for _, id := range appendNew(guides, seed.ID) {
+		callCtx, cancel := context.WithTimeout(ctx, callTimeout)
+		err = l.Gossip.Reconcile(callCtx, id)
+		cancel()
+		if err == nil && l.Count() > 0 {
+			seedless := !slices.ContainsFunc(l.cfg.Join, func(addr string) bool { return addr != l.cfg.Advertise })
+			return l.identity.update(func(i *identity) { i.Cluster, i.Counter, i.Seedless, i.YieldTo = seed.Cluster, 1, seedless, "" })
+		}
+	}
+	return errors.Join(errors.New("no member gave a list of nodes"), err)
+}
+
+// backoff spaces retries, with jitter so that nodes which start together spread out.
+type backoff struct {
+	gap, limit time.Duration
+	reported   time.Time
+}
+
+const firstRetryGap = 20 * time.Millisecond
+
+func newBackoff(limit time.Duration) *backoff {
+	return &backoff{gap: firstRetryGap, limit: limit, reported: time.Now()}
+}
+
+func (b *backoff) reset() { b.gap = firstRetryGap }
+
+func (b *backoff) wait(ctx context.Context) error {
+	b.gap = min(b.gap*5/4, b.limit)
+	return pause(ctx, b.gap/2+rand.N(b.gap))
+}
+
+func (b *backoff) shouldReport() bool {
+	due := time.Since(b.reported) > 10*time.Second
+	if due {
+		b.reported = time.Now()
+	}
+	return due
+}

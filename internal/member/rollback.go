@@ -1,0 +1,129 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"tidewell/internal/peer"
+)
+
+const (
+	witnessCall = "member.witness"
+	// witnessGrace is how long the rest are waited for once enough have answered.
+	witnessGrace = 400 * time.Millisecond
+)
+
+var errRolledBack = errors.New("the disk is an older copy")
+
+type witnessRequest struct {
+	Counter  uint64 `cbor:"1,keyasint"`
+	Register bool   `cbor:"2,keyasint"` // keep it durably; otherwise only report
+	Addr     string `cbor:"3,keyasint"`
+}
+
+// serveWitness returns the highest counter that the caller is known to have had.
+// It answers before this node has passed its own check, or nodes that restart
+// together would wait for each other for ever.
+func (l *List) serveWitness(_ context.Context, from peer.ID, req witnessRequest) (uint64, error) {
+	l.learnAddress(from, req.Addr)
+	listed, _ := l.record(from)
+	highest := max(l.identity.witness(from, req.Counter), listed.Started)
+	if req.Register {
+		if err := l.identity.flush(); err != nil { // a full disk here must not keep another node down
+			l.cfg.Logger.Warn("could not save a neighbour's counter", "error", err)
+		}
+	}
+	return highest, nil
+}
+
+// checkDisk compares the disk's counter with what the neighbours remember, then
+// raises and registers it. Raising it first would let a node that crashes in a
+// loop count its way past the check.
+func (l *List) checkDisk(ctx context.Context) error {
+	if err := l.consultUntilHeard(ctx, false); err != nil {
+		return err
+	}
+	if err := l.identity.raiseCounter(); err != nil {
+		l.cfg.Logger.Warn("could not raise the disk's counter", "error", err)
+		return nil
+	}
+	return l.consultUntilHeard(ctx, true)
+}
+
+func (l *List) consultUntilHeard(ctx context.Context, register bool) error {
+	retry := newBackoff(500 * time.Millisecond)
+	for {
+		answered, needed, err := l.consult(ctx, register)
+		if err != nil || answered >= needed {
+			return err
+		}
+		if retry.shouldReport() {
+			l.cfg.Logger.Warn("waiting for neighbours to vouch for this disk; start more of the cluster's nodes",
+				"answered", answered, "needed", needed)
+		}
+		l.refreshTable(ctx)
+		if err := retry.wait(ctx); err != nil {
+			return fmt.Errorf("wait for %d neighbours: %w", needed, err)
+		}
+	}
+}
+
+// consult asks all witnesses once. With this node, those needed are a majority of
+// the ones that were up.
+func (l *List) consult(ctx context.Context, register bool) (answered, needed int, _ error) {
+	n := l.neighbourhood()
+	witnesses := slices.Concat(n.near, n.absent)
+	if len(witnesses) > 0 {
+		needed = max(1, (len(n.near)+1)/2)
+	}
+	req := witnessRequest{Counter: l.identity.get().Counter, Register: register, Addr: l.cfg.Advertise}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	results := make(chan error, len(witnesses))
+	for _, id := range witnesses {
+		go func() {
+			highest, err := peer.Call[uint64](ctx, l.Peers, id, witnessCall, req)
+			if err == nil && highest > req.Counter {
+				err = fmt.Errorf("%w: its counter is %d, and %s has seen %d", errRolledBack, req.Counter, l.Name(id), highest)
+			}
+			results <- err
+		}()
+	}
+	for range witnesses {
+		err := <-results
+		if errors.Is(err, errRolledBack) {
+			return answered, needed, err
+		}
+		if err != nil {
+			continue
+		}
+		if answered++; answered == needed {
+			if register {
+				break // probes tell the rest
+			}
+			defer time.AfterFunc(witnessGrace, cancel).Stop()
+		}
+	}
+	return answered, needed, nil
+}
+
+// refreshTable helps a node whose list is so old that its neighbours have moved or gone.
+func (l *List) refreshTable(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	addrs := slices.Clone(l.cfg.Join)
+	for _, n := range l.From(peer.NewID(), 1) {
+		addrs = append(addrs, n.PeerAddr)
+	}
+	if len(addrs) == 0 {
+		return
+	}
+	reply, err := l.greet(ctx, addrs[rand.N(len(addrs))], false)
+	if err == nil && reply.ID != l.selfID && reply.Cluster == l.identity.get().Cluster {
+		_ = l.Gossip.Reconcile(ctx, reply.ID) // the caller tries again
+	}
+}

@@ -1,0 +1,92 @@
+// Package statefile stores one CBOR value in a checksummed file that is replaced
+// as a whole.
+//
+//	format name and version, "\n" | CRC-32C of the value, u32 | value
+package statefile
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"math"
+	"os"
+	"path/filepath"
+
+	"github.com/fxamacker/cbor/v2"
+	"github.com/google/renameio/v2"
+)
+
+// Format names a kind of file and its version, such as "tidewell identity 1".
+type Format string
+
+const maxBytes = 256 << 20
+
+// ErrDamaged reports bytes that are not a whole value of the expected format.
+var ErrDamaged = errors.New("damaged, or written by another version")
+
+var (
+	castagnoli  = crc32.MakeTable(crc32.Castagnoli)
+	decoding, _ = cbor.DecOptions{MaxArrayElements: math.MaxInt32, UTF8: cbor.UTF8DecodeInvalid}.DecMode()
+)
+
+// Encode returns the file's content.
+func (f Format) Encode(value any) ([]byte, error) {
+	body, err := cbor.Marshal(value)
+	if err != nil {
+		return nil, fmt.Errorf("encode %s: %w", f, err)
+	}
+	head := binary.BigEndian.AppendUint32([]byte(f+"\n"), crc32.Checksum(body, castagnoli))
+	return append(head, body...), nil
+}
+
+// Decode reads r to its end into value.
+func (f Format) Decode(r io.Reader, value any) error {
+	content, err := io.ReadAll(io.LimitReader(r, maxBytes))
+	if err != nil {
+		return fmt.Errorf("read %s: %w", f, err)
+	}
+	rest, ok := bytes.CutPrefix(content, []byte(f+"\n"))
+	if !ok || len(rest) < 4 || binary.BigEndian.Uint32(rest) != crc32.Checksum(rest[4:], castagnoli) {
+		return fmt.Errorf("verify %s: %w", f, ErrDamaged)
+	}
+	if err := decoding.Unmarshal(rest[4:], value); err != nil {
+		return fmt.Errorf("decode %s: %w: %w", f, ErrDamaged, err)
+	}
+	return nil
+}
+
+// Load reads a file into value. A missing file gives fs.ErrNotExist.
+func (f Format) Load(path string, value any) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return f.Decode(file, value)
+}
+
+// Save replaces a file durably.
+func (f Format) Save(path string, value any) error {
+	content, err := f.Encode(value)
+	if err != nil {
+		return err
+	}
+	dir := filepath.Dir(path)
+	if err := renameio.WriteFile(path, content, 0o600, renameio.WithTempDir(dir)); err != nil {
+		return fmt.Errorf("save %s: %w", f, err)
+	}
+	return SyncDir(dir)
+}
+
+// SyncDir makes the names in a folder durable.
+func SyncDir(dir string) error {
+	file, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return file.Sync()
+}
