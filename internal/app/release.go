@@ -22,6 +22,8 @@ type Release struct {
 	// image, and WorkDir is where in it the commands run.
 	OwnRoot bool   `cbor:"5,keyasint,omitempty" json:"own_root,omitempty"`
 	WorkDir string `cbor:"6,keyasint,omitempty" json:"work_dir,omitempty"`
+	// ImageEnv is the image's own environment, which Env overrides.
+	ImageEnv map[string]string `cbor:"14,keyasint,omitempty" json:"image_env,omitempty"`
 
 	// Web is the argv of the server, and Migrate that of the Procfile's release line.
 	Web     []string          `cbor:"7,keyasint" json:"web"`

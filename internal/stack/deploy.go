@@ -1,0 +1,139 @@
+package stack
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"tidewell/internal/app"
+	"tidewell/internal/failpoint"
+	"tidewell/internal/host"
+	"tidewell/internal/ledger"
+	"tidewell/internal/wait"
+)
+
+// ErrDeploying means that another deploy of the app is running.
+var ErrDeploying = errors.New("another deploy of this app is running; try again when it has ended")
+
+const causeDeploy = "deploy"
+
+// DeployOptions adjusts a deploy.
+type DeployOptions struct {
+	// NoStart records the release without trying it: its first request boots it.
+	NoStart bool
+	// Migrate runs the release's migration command first, if it has one.
+	Migrate bool
+	// Out gets the output of the migration and of the new version's boot. It may be nil.
+	Out io.Writer
+}
+
+// Deploy makes the result of edit the next release. The old version serves until
+// the new one accepts connections, and a failure changes nothing. For an app's first
+// deploy, edit gets the zero Release.
+func (m *Manager) Deploy(ctx context.Context, id app.ID, edit func(current app.Release) (app.Release, error), opts DeployOptions) (app.Release, error) {
+	s, err := m.own(ctx, Ask{ID: id, Cause: causeDeploy})
+	if err != nil {
+		return app.Release{}, err
+	}
+	release, err := s.deploy(ctx, edit, opts)
+	s.leave(false)
+	if err == nil && opts.NoStart {
+		err = s.orderSleep(ctx, true)
+	}
+	return release, err
+}
+
+func (s *session) deploy(ctx context.Context, edit func(app.Release) (app.Release, error), opts DeployOptions) (app.Release, error) {
+	if !s.deploying.TryLock() {
+		return app.Release{}, ErrDeploying
+	}
+	defer s.deploying.Unlock()
+	current, deployed := s.tenure.Machine().State().Release()
+	next, err := edit(current)
+	if err != nil {
+		return app.Release{}, err
+	}
+	next.Version, next.Created = current.Version+1, time.Now().UTC()
+	if opts.NoStart {
+		return next, s.commitRelease(next)
+	}
+	if !deployed {
+		current = next
+	}
+	candidate, err := s.try(ctx, current, next, opts)
+	if err != nil {
+		return app.Release{}, err
+	}
+	defer candidate.Abandon()
+	failpoint.Hit("deploy.tried")
+	if err := s.commitRelease(next); err != nil {
+		return app.Release{}, err
+	}
+	failpoint.Hit("deploy.committed")
+	candidate.Promote()
+	s.pool.CloseIdle()
+	return next, nil
+}
+
+// try runs the next release's migration, and boots it beside the current one.
+func (s *session) try(ctx context.Context, current, next app.Release, opts DeployOptions) (*host.Candidate, error) {
+	instance, err := s.instanceFor(ctx, current)
+	if err != nil {
+		return nil, err
+	}
+	bundleDir, err := s.manager.bundleDir(ctx, s.id, next)
+	if err != nil {
+		return nil, err
+	}
+	out := s.gated(ctx, opts.Out)
+	if opts.Migrate && len(next.Migrate) > 0 {
+		status, err := instance.Run(ctx, host.RunSpec{Release: next, BundleDir: bundleDir, Argv: next.Migrate, Stdout: out, Stderr: out})
+		if err != nil {
+			return nil, fmt.Errorf("run the release command: %w", err)
+		}
+		if status != 0 {
+			return nil, fmt.Errorf("the release command exited with status %d; the app was not changed", status)
+		}
+	}
+	return instance.Replace(ctx, next, bundleDir, out)
+}
+
+func (s *session) commitRelease(release app.Release) error {
+	if err := s.tenure.Commit(ledger.Record{Kind: ledger.KindRelease, Release: release}); err != nil {
+		return unavailable(fmt.Errorf("record the release: %w", err))
+	}
+	for _, lazy := range s.mounts {
+		if mount := lazy.get(); mount != nil {
+			mount.SetQuota(release.Limits.DiskBytes)
+		}
+	}
+	wait.Notify(s.released)
+	return nil
+}
+
+// Releases returns the releases that are kept, oldest first.
+func (m *Manager) Releases(ctx context.Context, id app.ID) ([]app.Release, error) {
+	state, err := m.confirmed(ctx, id)
+	return state.Releases, err
+}
+
+// DestroyIfNeverDeployed destroys a stack whose first deploy failed, unless another
+// has succeeded or is running. It reports whether it did.
+func (m *Manager) DestroyIfNeverDeployed(ctx context.Context, id app.ID) (bool, error) {
+	s, err := m.own(ctx, Ask{ID: id, Cause: causeDeploy})
+	if err != nil {
+		return false, err
+	}
+	defer s.leave(false)
+	if !s.deploying.TryLock() {
+		return false, nil
+	}
+	defer s.deploying.Unlock()
+	if _, deployed := s.tenure.Machine().State().Release(); deployed {
+		return false, nil
+	}
+	err = m.Destroy(ctx, id)
+	return err == nil, err
+}

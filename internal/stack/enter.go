@@ -1,0 +1,101 @@
+package stack
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"tidewell/internal/ledger"
+	"tidewell/internal/wait"
+)
+
+// errSealing means that a session takes no more users, and that its successor will.
+var errSealing = errors.New("the stack is going to sleep")
+
+// enter returns the stack's session with one more user, starting it if there is
+// none. If another node has taken the stack since epoch, it returns that view.
+func (m *Manager) enter(ctx context.Context, ask Ask, epoch uint64) (*session, *view, error) {
+	for {
+		s := m.session(ask.ID)
+		if s == nil {
+			state, err := m.Peek(ask.ID)
+			if err != nil {
+				return nil, nil, declined(err)
+			}
+			if newer := m.newerThan(epoch, state); newer != nil {
+				return nil, newer, nil
+			}
+			if release, _ := state.Release(); isHealthCheck(ask, release) && !state.Open {
+				return nil, nil, ErrHealthy
+			}
+			if s, err = m.startSession(ask, state); err != nil {
+				return nil, nil, declined(err)
+			}
+		}
+		err := s.enter(ctx)
+		if err == nil {
+			return s, nil, nil
+		}
+		if ctx.Err() != nil {
+			return nil, nil, err
+		}
+		if !errors.Is(err, errSealing) && !errors.Is(err, ledger.ErrOutdated) {
+			return nil, nil, declined(err)
+		}
+		if err := wait.On(ctx, s.done); err != nil {
+			return nil, nil, err
+		}
+	}
+}
+
+// enter adds a user once the epoch is ours. It cancels a sleep whose seal has not
+// been proposed, and waits for the thaw.
+func (s *session) enter(ctx context.Context) error {
+	if err := wait.On(ctx, s.claimed); err != nil {
+		return errors.Join(ledger.ErrNoQuorum, err)
+	}
+	if s.claimErr != nil {
+		return s.claimErr
+	}
+	s.mu.Lock()
+	if s.sealing || s.ctx.Err() != nil {
+		s.mu.Unlock()
+		return errSealing
+	}
+	s.users++
+	saving := s.saving
+	s.mu.Unlock()
+	if saving != nil {
+		saving.cancel(ErrSleepCancelled)
+		if err := wait.On(ctx, saving.over); err != nil {
+			s.leave(false)
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *session) leave(quiet bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.users--
+	if !quiet {
+		s.lastUsed, s.keptAwake = time.Now(), ""
+	}
+	if s.users == 0 {
+		wait.Notify(s.vacant)
+	}
+}
+
+// own returns the stack's session for an operator's verb, taking the stack over if
+// its home is gone. The caller leaves it.
+func (m *Manager) own(ctx context.Context, ask Ask) (s *session, err error) {
+	answer, err := m.follow(ctx, ask, func(epoch uint64) (got reply, err error) {
+		s, got.Newer, err = m.enter(ctx, ask, epoch)
+		return got, err
+	})
+	if err == nil && s == nil {
+		err = &Elsewhere{answer.Node}
+	}
+	return s, err
+}

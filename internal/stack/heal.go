@@ -1,0 +1,48 @@
+package stack
+
+import (
+	"context"
+
+	"tidewell/internal/app"
+	"tidewell/internal/directory"
+	"tidewell/internal/ledger"
+	"tidewell/internal/peer"
+	"tidewell/internal/standby"
+	"tidewell/internal/volume"
+)
+
+const volumeBlockCall = "stack.volume-block"
+
+type volumeBlock struct {
+	ID    app.ID         `cbor:"1,keyasint"`
+	Part  app.Part       `cbor:"2,keyasint"`
+	Block volume.BlockID `cbor:"3,keyasint"`
+}
+
+// FetchBlock gets a volume block that is damaged here from another replica.
+func (m *Manager) FetchBlock(ctx context.Context, id app.ID, part app.Part, block volume.BlockID) ([]byte, error) {
+	return standby.AskOthers(ctx, m.Peers, m.Replicas(id), volumeBlockCall, volumeBlock{id, part, block})
+}
+
+func (m *Manager) serveVolumeBlock(_ context.Context, _ peer.ID, wanted volumeBlock) ([]byte, error) {
+	log, err := m.Groups.Open(directory.GroupID(wanted.ID))
+	if err != nil {
+		return nil, err
+	}
+	defer log.Close()
+	machine, ok := log.Machine().(*ledger.Machine)
+	if !ok {
+		return nil, ErrUnavailable
+	}
+	store, err := machine.Volume(wanted.Part)
+	if err != nil {
+		return nil, err
+	}
+	return store.ReadBlock(wanted.Block)
+}
+
+// Damaged has the stack's replica here rebuilt from the others.
+func (m *Manager) Damaged(id app.ID, cause error) {
+	m.Logger.Error("replica is damaged and will be rebuilt", "stack", id, "cause", cause)
+	m.Groups.Damaged(directory.GroupID(id))
+}

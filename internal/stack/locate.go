@@ -1,0 +1,233 @@
+package stack
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"tidewell/internal/app"
+	"tidewell/internal/group"
+	"tidewell/internal/ledger"
+	"tidewell/internal/peer"
+	"tidewell/internal/wait"
+)
+
+const (
+	locateCall = "stack.locate"
+	relayCall  = "stack.relay"
+
+	// How long a silent home is waited for. A needless takeover is never wrong, so
+	// these only weigh the wait against what the takeover would cost.
+	patienceWithImage = 200 * time.Millisecond  // nothing: the images are here too
+	patienceAsleep    = time.Second             // a cold start
+	patienceAwake     = 1500 * time.Millisecond // a cold start, and the requests in flight
+	// probeAfter is when, and how often, a node that has not answered is pinged.
+	probeAfter = 25 * time.Millisecond
+)
+
+// errDeclined tells a relaying replica to look for another home.
+var errDeclined = errors.New("this node cannot take the stack now")
+
+// Ask says which stack is wanted, and for what.
+type Ask struct {
+	ID app.ID `cbor:"1,keyasint"`
+	// Wake is the part that must run. Empty only looks for the stack's home.
+	Wake app.Part `cbor:"2,keyasint,omitempty"`
+	// Cause is shown by status as what woke the stack.
+	Cause string `cbor:"3,keyasint,omitempty"`
+	// Path is that of an HTTP request, which may be the app's health path.
+	Path string `cbor:"4,keyasint,omitempty"`
+}
+
+// Answer says where a stack is.
+type Answer struct {
+	Node peer.ID `cbor:"1,keyasint"`
+	// Ready says that the part runs there, and Health that it was left asleep
+	// because the request is for its health path.
+	Ready  bool `cbor:"2,keyasint,omitempty"`
+	Health bool `cbor:"3,keyasint,omitempty"`
+	// Wake and Timing are as Pass.Wake returns them.
+	Wake     string    `cbor:"4,keyasint,omitempty"`
+	Timing   string    `cbor:"5,keyasint,omitempty"`
+	Replicas []peer.ID `cbor:"6,keyasint,omitempty"`
+}
+
+// relay passes an Ask from one replica to another.
+type relay struct {
+	Ask Ask `cbor:"1,keyasint"`
+	// Epoch is the newest that the sender knows of. The receiver may replace it.
+	Epoch uint64 `cbor:"2,keyasint"`
+	// IfBetter lets the receiver decline unless it is a better home than the sender.
+	IfBetter bool `cbor:"3,keyasint,omitempty"`
+}
+
+// reply is an Answer, or word of a newer epoch than the one that was asked about.
+type reply struct {
+	Answer Answer `cbor:"1,keyasint"`
+	Newer  *view  `cbor:"2,keyasint,omitempty"`
+}
+
+// view is a belief about who owns a stack.
+type view struct {
+	Epoch uint64  `cbor:"1,keyasint"`
+	Owner peer.ID `cbor:"2,keyasint"`
+}
+
+// Locate runs Manager.Locate on a node.
+func Locate(ctx context.Context, peers *peer.Transport, node peer.ID, ask Ask) (Answer, error) {
+	return peer.Call[Answer](ctx, peers, node, locateCall, ask)
+}
+
+// Locate finds the stack's home and wakes the part there. Any replica can be
+// asked, any number of times: it relays to the home, or finds a new one.
+func (m *Manager) Locate(ctx context.Context, ask Ask) (Answer, error) {
+	return m.follow(ctx, ask, func(epoch uint64) (reply, error) { return m.serveHere(ctx, ask, epoch) })
+}
+
+// follow goes after the stack's owner, and calls here once this node is to be it.
+func (m *Manager) follow(ctx context.Context, ask Ask, here func(epoch uint64) (reply, error)) (Answer, error) {
+	state, err := m.Peek(ask.ID)
+	if errors.Is(err, ErrUnknown) {
+		return Answer{}, err
+	}
+	for believed := (view{state.Epoch, state.Owner}); ctx.Err() == nil; {
+		got, err := m.askInTurn(ctx, ask, believed, state, here)
+		if err != nil || got.Newer == nil {
+			return got.Answer, unavailable(err)
+		}
+		believed = *got.Newer
+		state, _ = m.Peek(ask.ID)
+		state.Open = state.Open || state.Epoch != believed.Epoch
+	}
+	return Answer{}, unavailable(ctx.Err())
+}
+
+// askInTurn tries the believed owner, then the replicas that would make a better
+// home than this one, and then this one.
+func (m *Manager) askInTurn(ctx context.Context, ask Ask, believed view, state ledger.State, here func(uint64) (reply, error)) (reply, error) {
+	others := slices.DeleteFunc(slices.Clone(m.Replicas(ask.ID)), func(id peer.ID) bool { return id == m.self })
+	request := relay{Ask: ask, Epoch: believed.Epoch}
+
+	if believed.Owner != m.self && believed.Owner != 0 {
+		hasImages := m.hasImages(ask.ID, state)
+		if slices.Contains(others, believed.Owner) {
+			if got, err := m.relayTo(ctx, believed.Owner, request, patience(state, hasImages)); !passedOver(err) {
+				return got, err
+			}
+			others = slices.DeleteFunc(others, func(id peer.ID) bool { return id == believed.Owner })
+		}
+		if !hasImages && ask.Wake != "" {
+			better := relay{Ask: ask, Epoch: believed.Epoch, IfBetter: true}
+			if got, err := m.relayToAny(ctx, others, better); !passedOver(err) {
+				return got, err
+			}
+		}
+	}
+	got, err := here(believed.Epoch)
+	if !passedOver(err) || ask.Wake == "" {
+		return got, err
+	}
+	if behind := (*group.Behind)(nil); errors.As(err, &behind) {
+		others = []peer.ID{behind.Node}
+	}
+	if got, otherErr := m.relayToAny(ctx, others, request); !passedOver(otherErr) {
+		return got, otherErr
+	}
+	return reply{}, err
+}
+
+func patience(state ledger.State, hasImages bool) time.Duration {
+	switch {
+	case state.Open:
+		return patienceAwake
+	case hasImages:
+		return patienceWithImage
+	}
+	return patienceAsleep
+}
+
+func (m *Manager) hasImages(id app.ID, state ledger.State) bool {
+	return !state.Open && slices.ContainsFunc(app.Parts, state.HasImage) && m.Runner.Has(id, state.Sealed)
+}
+
+// passedOver reports whether err says that another node should be tried.
+func passedOver(err error) bool {
+	return errors.Is(err, errDeclined) || errors.Is(err, peer.ErrUnreachable) || errors.Is(err, ErrUnknown)
+}
+
+func (m *Manager) relayToAny(ctx context.Context, nodes []peer.ID, request relay) (reply, error) {
+	for _, node := range nodes {
+		if got, err := m.relayTo(ctx, node, request, patienceAsleep); !passedOver(err) {
+			return got, err
+		}
+	}
+	return reply{}, errDeclined
+}
+
+// relayTo asks a node and waits for as long as it answers pings: a wake may be slow.
+func (m *Manager) relayTo(ctx context.Context, node peer.ID, request relay, patience time.Duration) (reply, error) {
+	call, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		for wait.For(call, probeAfter) {
+			ping, done := context.WithTimeout(call, patience)
+			err := m.Peers.Ping(ping, node)
+			done()
+			if err != nil {
+				cancel(peer.ErrUnreachable)
+			}
+		}
+	}()
+	got, err := peer.Call[reply](call, m.Peers, node, relayCall, request)
+	if err != nil && ctx.Err() == nil && call.Err() != nil {
+		return reply{}, context.Cause(call)
+	}
+	return got, err
+}
+
+func (m *Manager) serveRelay(ctx context.Context, from peer.ID, request relay) (reply, error) {
+	if id := request.Ask.ID; request.IfBetter && m.session(id) == nil {
+		// Where neither has the images, the lower ID goes, so that two survivors do not race.
+		if state, err := m.Peek(id); err != nil || !m.hasImages(id, state) && from < m.self {
+			return reply{}, errDeclined
+		}
+	}
+	return m.serveHere(ctx, request.Ask, request.Epoch)
+}
+
+// serveHere answers an Ask on this node, unless another has taken the stack since epoch.
+func (m *Manager) serveHere(ctx context.Context, ask Ask, epoch uint64) (reply, error) {
+	answer := Answer{Node: m.self, Replicas: m.Replicas(ask.ID)}
+	if ask.Wake == "" {
+		state, err := m.current(ctx, ask.ID)
+		return reply{answer, m.newerThan(epoch, state)}, declined(err)
+	}
+	pass, newer, err := m.admit(ctx, ask, epoch)
+	if errors.Is(err, ErrHealthy) {
+		answer.Health = true
+		return reply{Answer: answer}, nil
+	}
+	if pass == nil {
+		return reply{Newer: newer}, err
+	}
+	defer pass.leave()
+	answer.Ready = true
+	answer.Wake, answer.Timing = pass.Wake()
+	return reply{Answer: answer}, nil
+}
+
+func (m *Manager) newerThan(epoch uint64, state ledger.State) *view {
+	if state.Epoch > epoch && state.Owner != m.self {
+		return &view{state.Epoch, state.Owner}
+	}
+	return nil
+}
+
+func declined(err error) error {
+	if err == nil || errors.Is(err, ErrUnknown) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", errDeclined, err)
+}

@@ -1,0 +1,125 @@
+package stack
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewell/internal/app"
+	"tidewell/internal/ledger"
+	"tidewell/internal/upstream"
+)
+
+// Pass admits one request or tunnel to a running part, and keeps the stack awake.
+type Pass struct {
+	session  *session
+	instance Instance
+	part     app.Part
+	asked    time.Time
+	quiet    bool // a health check, which does not put sleep off
+	left     sync.Once
+}
+
+// Admit lets one request or tunnel in on the stack's home, waking the part if need
+// be. After an error nothing has reached the stack. The error may be ErrHealthy,
+// or *Elsewhere if the home has moved.
+func (m *Manager) Admit(ctx context.Context, ask Ask) (*Pass, error) {
+	pass, newer, err := m.admit(ctx, ask, 0)
+	switch {
+	case newer != nil:
+		return nil, &Elsewhere{newer.Owner}
+	case errors.Is(err, ErrHealthy):
+		return nil, err
+	}
+	return pass, unavailable(err)
+}
+
+// admit returns a pass, or a newer view if another node has taken the stack since epoch.
+func (m *Manager) admit(ctx context.Context, ask Ask, epoch uint64) (*Pass, *view, error) {
+	asked := time.Now()
+	for {
+		s, newer, err := m.enter(ctx, ask, epoch)
+		if s == nil {
+			return nil, newer, err
+		}
+		pass := &Pass{session: s, part: ask.Wake, asked: asked}
+		if err = pass.open(ctx, ask); err == nil {
+			return pass, nil, nil
+		}
+		pass.leave()
+		if s.ctx.Err() == nil && s.tenure.Context().Err() == nil || ctx.Err() != nil {
+			return nil, nil, err
+		}
+		// The epoch ended under us, so the log knows more now.
+		s.end(err)
+	}
+}
+
+func (p *Pass) open(ctx context.Context, ask Ask) (err error) {
+	release, ok := p.session.tenure.Machine().State().Release()
+	if !ok {
+		return ErrNoRelease
+	}
+	p.quiet = isHealthCheck(ask, release)
+	if p.instance, err = p.session.instanceFor(ctx, release); err != nil {
+		return err
+	}
+	if p.quiet && p.instance.Parts()[app.Web].State != app.Awake {
+		return ErrHealthy
+	}
+	// Before the wait as well as after: an owner that was replaced should start nothing.
+	if err := p.session.tenure.ConfirmIfQuiet(ctx); err != nil {
+		return err
+	}
+	if err := p.instance.Ensure(ctx, p.part); err != nil {
+		return fmt.Errorf("start %s: %w", p.part, err)
+	}
+	return p.session.tenure.ConfirmIfQuiet(ctx)
+}
+
+func isHealthCheck(ask Ask, release app.Release) bool {
+	return ask.Wake == app.Web && release.HealthPath != "" && ask.Path == release.HealthPath
+}
+
+// Dial connects to the part. What is read from it must pass Confirm.
+func (p *Pass) Dial(ctx context.Context) (net.Conn, error) { return p.instance.Dial(ctx, p.part) }
+
+// Transport returns the kept connections to the app.
+func (p *Pass) Transport() *upstream.Pool { return p.session.pool }
+
+// Confirm is the gate. Call it after reading output, and pass the output on only if it returns nil.
+func (p *Pass) Confirm(ctx context.Context) error { return p.session.tenure.Confirm(ctx) }
+
+// Context ends when this node stops owning the stack.
+func (p *Pass) Context() context.Context { return p.session.ctx }
+
+// Wake returns the values of the Tidewell-Wake and Server-Timing headers, which
+// are empty if no part came up since the pass was asked for.
+func (p *Pass) Wake() (origin, timing string) {
+	return p.session.trace(p.instance).headers(p.asked)
+}
+
+// ClaimDue commits that the schedules due at the given time are being called, and
+// reports false if they already were.
+func (p *Pass) ClaimDue(due time.Time) (bool, error) {
+	s := p.session
+	s.firing.Lock()
+	defer s.firing.Unlock()
+	if slices.Contains(s.tenure.Machine().State().FiredUnix, due.Unix()) {
+		return false, nil
+	}
+	err := s.tenure.Commit(ledger.Record{Kind: ledger.KindFire, DueUnix: due.Unix()})
+	return err == nil, err
+}
+
+// Done ends the pass.
+func (p *Pass) Done() {
+	p.session.reported.Do(func() { p.session.manager.recordWake(p.session.trace(p.instance)) })
+	p.leave()
+}
+
+func (p *Pass) leave() { p.left.Do(func() { p.session.leave(p.quiet) }) }

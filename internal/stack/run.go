@@ -1,0 +1,63 @@
+package stack
+
+import (
+	"context"
+	"io"
+
+	"tidewell/internal/app"
+	"tidewell/internal/host"
+)
+
+// Run runs a one-off command beside the app and returns its exit status. It fills
+// in spec's release, unless spec names one, and its folder.
+func (m *Manager) Run(ctx context.Context, id app.ID, spec host.RunSpec) (int, error) {
+	s, err := m.own(ctx, Ask{ID: id, Cause: "run"})
+	if err != nil {
+		return 0, err
+	}
+	defer s.leave(false)
+	current, ok := s.tenure.Machine().State().Release()
+	if !ok {
+		return 0, ErrNoRelease
+	}
+	instance, err := s.instanceFor(ctx, current)
+	if err != nil {
+		return 0, err
+	}
+	if spec.Release.Bundle == "" {
+		spec.Release = current
+	}
+	if spec.BundleDir, err = m.bundleDir(ctx, id, spec.Release); err != nil {
+		return 0, err
+	}
+	spec.Stdout, spec.Stderr = s.gated(ctx, spec.Stdout), s.gated(ctx, spec.Stderr)
+	status, err := instance.Run(ctx, spec)
+	if err != nil {
+		return 0, err
+	}
+	// Users take a finished command's files as stored, and its status is output too.
+	if err := s.flush(ctx); err != nil {
+		return 0, unavailable(err)
+	}
+	return status, unavailable(s.tenure.Confirm(ctx))
+}
+
+// gated returns a writer that passes output to w only once the epoch is confirmed.
+func (s *session) gated(ctx context.Context, w io.Writer) io.Writer {
+	if w == nil {
+		return io.Discard
+	}
+	return gatedWriter{w, func() error { return s.tenure.Confirm(ctx) }}
+}
+
+type gatedWriter struct {
+	w    io.Writer
+	gate func() error
+}
+
+func (g gatedWriter) Write(p []byte) (int, error) {
+	if err := g.gate(); err != nil {
+		return 0, err
+	}
+	return g.w.Write(p)
+}

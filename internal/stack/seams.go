@@ -1,0 +1,75 @@
+package stack
+
+import (
+	"context"
+	"io"
+	"net"
+	"path/filepath"
+
+	"tidewell/internal/app"
+	"tidewell/internal/host"
+	"tidewell/internal/image"
+	"tidewell/internal/peer"
+	"tidewell/internal/volume"
+)
+
+// Runner is the machine that stacks run on. Its methods are those of host.Host.
+type Runner interface {
+	Start(host.Spec) (Instance, error)
+	Mount(store *volume.Store, log volume.Log, opts volume.MountOptions) (Mount, error)
+	Has(app.ID, host.Sealed) bool
+	Prune(id app.ID, keep host.Sealed) error
+	Remove(app.ID) error
+}
+
+// Instance is a stack's processes for one epoch. Its methods are those of host.Instance.
+type Instance interface {
+	Ensure(context.Context, app.Part) error
+	Dial(context.Context, app.Part) (net.Conn, error)
+	Parts() map[app.Part]host.PartStatus
+	Busy(context.Context) string
+	Freeze(context.Context) error
+	Thaw()
+	Save(context.Context) (host.Sealed, error)
+	Kill()
+	Replace(ctx context.Context, release app.Release, bundleDir string, out io.Writer) (*host.Candidate, error)
+	Run(context.Context, host.RunSpec) (int, error)
+}
+
+// Mount is a volume that an instance may write. Its methods are those of volume.Mounted.
+type Mount interface {
+	Dir() string
+	SetQuota(bytes int64)
+	Flush(context.Context) error
+	Abort()
+}
+
+// Bundles provides the files of releases.
+type Bundles interface {
+	Ensure(ctx context.Context, digest string, from []peer.ID) (dir string, err error)
+}
+
+// Standby keeps second copies of images.
+type Standby interface {
+	// Push copies the images to another node.
+	Push(ctx context.Context, id app.ID, sealed host.Sealed, to peer.ID) error
+	// Compact gives back the space of pages that the images no longer use.
+	Compact(ctx context.Context, id app.ID, sealed host.Sealed) error
+	// FetchBlock gets one block of an image from any of the given nodes.
+	FetchBlock(ctx context.Context, id app.ID, part app.Part, ref image.Ref, block image.BlockID, from []peer.ID) ([]byte, error)
+}
+
+// Machine is the Runner of a real machine. Volumes are mounted beneath MountDir.
+type Machine struct {
+	*host.Host
+	MountDir string
+}
+
+// Start implements Runner.
+func (m Machine) Start(spec host.Spec) (Instance, error) { return m.Host.Start(spec) }
+
+// Mount implements Runner. It takes opts.Dir as a name beneath MountDir.
+func (m Machine) Mount(store *volume.Store, log volume.Log, opts volume.MountOptions) (Mount, error) {
+	opts.Dir = filepath.Join(m.MountDir, opts.Dir)
+	return volume.Mount(store, log, opts)
+}

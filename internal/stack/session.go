@@ -1,0 +1,211 @@
+package stack
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewell/internal/app"
+	"tidewell/internal/directory"
+	"tidewell/internal/failpoint"
+	"tidewell/internal/group"
+	"tidewell/internal/ledger"
+	"tidewell/internal/upstream"
+)
+
+// claimTimeout leaves a proxy time to try another replica within its 5 s.
+const claimTimeout = 3 * time.Second
+
+var errShuttingDown = errors.New("the node is shutting down")
+
+// session is one epoch of a stack on this node, from the claim to the seal or the fence.
+type session struct {
+	manager *Manager
+	id      app.ID
+	cause   string
+	began   time.Time
+	ctx     context.Context
+	end     context.CancelCauseFunc
+	pool    *upstream.Pool
+
+	// before is the state that the claim rests on: its images are this epoch's to use.
+	before ledger.State
+	// likely lists the parts that are spent with the claim and rebuilt beside it.
+	likely []app.Part
+
+	// The fields of this block are set before claimed is closed.
+	claimed   chan struct{}
+	claimErr  error
+	claimTook time.Duration
+	tenure    *ledger.Tenure
+
+	sleepAsks chan sleepAsk
+	vacant    chan struct{} // gets a token when the last user leaves
+	released  chan struct{} // gets a token after each deploy
+	done      chan struct{} // closed once nothing of the session is left
+
+	deploying sync.Mutex
+	firing    sync.Mutex
+	reported  sync.Once
+	mounts    map[app.Part]*lazyMount // the map itself never changes
+
+	mu        sync.Mutex
+	instance  Instance // nil until something must run
+	users     int
+	lastUsed  time.Time
+	saving    *saving
+	sealing   bool   // no user may enter any more
+	keptAwake string // why the last try to sleep failed
+}
+
+// startSession begins a session on the given state, or returns the one that got there first.
+func (m *Manager) startSession(ask Ask, state ledger.State) (*session, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if s := m.sessions[ask.ID]; s != nil {
+		return s, nil
+	}
+	if m.closing {
+		return nil, errShuttingDown
+	}
+	s := &session{
+		manager: m, id: ask.ID, cause: ask.Cause, began: time.Now(), lastUsed: time.Now(),
+		before: state, likely: likelyParts(ask.Wake, state),
+		claimed: make(chan struct{}), sleepAsks: make(chan sleepAsk), done: make(chan struct{}),
+		vacant: make(chan struct{}, 1), released: make(chan struct{}, 1),
+		mounts: map[app.Part]*lazyMount{app.Web: {}, app.DB: {}},
+	}
+	s.ctx, s.end = context.WithCancelCause(m.ctx)
+	s.pool = upstream.NewPool(func(ctx context.Context) (net.Conn, error) { return s.running().Dial(ctx, app.Web) })
+	m.sessions[ask.ID] = s
+	m.background.Go(s.run)
+	if !m.watching {
+		m.watching = true
+		m.background.Go(m.watchMemory)
+	}
+	return s, nil
+}
+
+// likelyParts returns the wanted part and, for the app, those that it used last time.
+func likelyParts(wanted app.Part, state ledger.State) []app.Part {
+	if _, ok := state.Release(); wanted == "" || !ok {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(app.Parts), func(part app.Part) bool {
+		return part != wanted && (wanted != app.Web || !slices.Contains(state.Used, part))
+	})
+}
+
+func (s *session) run() {
+	log, err := s.claim()
+	s.claimErr, s.claimTook = err, time.Since(s.began)
+	close(s.claimed)
+	if err == nil {
+		context.AfterFunc(s.tenure.Context(), func() { s.end(context.Cause(s.tenure.Context())) })
+		s.stayAwake()
+	} else {
+		s.end(err)
+	}
+	s.tearDown(log)
+}
+
+// claim commits the activation while the likely parts are rebuilt. Nothing of
+// them runs until spend lets it.
+func (s *session) claim() (*group.Handle, error) {
+	ctx, cancel := context.WithTimeout(s.ctx, claimTimeout)
+	defer cancel()
+	if release, _ := s.before.Release(); len(s.likely) > 0 {
+		if _, err := s.instanceFor(ctx, release); err != nil {
+			return nil, err
+		}
+	}
+	log, err := s.manager.Groups.Open(directory.GroupID(s.id))
+	if err != nil {
+		return nil, unavailable(err)
+	}
+	if machine, ok := log.Machine().(*ledger.Machine); ok && slices.Contains(s.likely, app.DB) {
+		go func() {
+			if store, err := machine.Volume(app.DB); err == nil {
+				store.Warm()
+			}
+		}()
+	}
+	failpoint.Hit("wake.claiming")
+	s.tenure, err = ledger.Claim(ctx, log, ledger.Activation{
+		Owner: s.manager.self, Revision: s.before.Revision, Nonce: rand.Uint64(), Resume: s.likely,
+	})
+	if err == nil {
+		failpoint.Hit("wake.claimed")
+	}
+	return log, err
+}
+
+// tearDown aborts the volumes before it kills the parts, so that the dirty pages
+// of a fenced copy die with it.
+func (s *session) tearDown(log *group.Handle) {
+	m, cause := s.manager, context.Cause(s.ctx)
+	if s.tenure != nil {
+		s.tenure.End(cause)
+	}
+	s.pool.CloseIdle()
+	for _, mount := range s.mounts {
+		mount.abort()
+	}
+	if instance := s.running(); instance != nil {
+		instance.Kill()
+	}
+	if errors.Is(cause, errAsleep) {
+		m.afterSeal(s.id, s.tenure.Machine().State())
+	} else if !errors.Is(cause, ledger.ErrOutdated) {
+		m.Logger.Warn("stack stopped without a seal", "stack", s.id, "cause", cause)
+	}
+	if log != nil {
+		log.Close()
+	}
+	m.mu.Lock()
+	delete(m.sessions, s.id)
+	m.mu.Unlock()
+	close(s.done)
+}
+
+// running returns the session's instance, or nil if nothing has been started.
+func (s *session) running() Instance {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.instance
+}
+
+// instanceFor returns the session's instance, starting it on release if there is none.
+func (s *session) instanceFor(ctx context.Context, release app.Release) (Instance, error) {
+	if instance := s.running(); instance != nil {
+		return instance, nil
+	}
+	bundleDir, err := s.manager.bundleDir(ctx, s.id, release)
+	if err != nil {
+		return nil, err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.instance != nil || s.ctx.Err() != nil {
+		return s.instance, context.Cause(s.ctx)
+	}
+	instance, err := s.manager.Runner.Start(s.spec(release, bundleDir))
+	if err != nil {
+		return nil, fmt.Errorf("start stack: %w", err)
+	}
+	s.instance = instance
+	return instance, nil
+}
+
+func (m *Manager) bundleDir(ctx context.Context, id app.ID, release app.Release) (string, error) {
+	dir, err := m.Bundles.Ensure(ctx, release.Bundle, m.Replicas(id))
+	if err != nil {
+		return "", fmt.Errorf("get the files of version %d: %w", release.Version, err)
+	}
+	return dir, nil
+}

@@ -1,0 +1,262 @@
+package stack
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"tidewell/internal/app"
+	"tidewell/internal/failpoint"
+	"tidewell/internal/host"
+	"tidewell/internal/ledger"
+	"tidewell/internal/pace"
+	"tidewell/internal/wait"
+)
+
+// ErrSleepCancelled means that the stack stayed awake because it is in use.
+var ErrSleepCancelled = errors.New("a request cancelled the sleep")
+
+var errAsleep = errors.New("the stack is asleep")
+
+const (
+	// vacateTimeout is how long an ordered sleep waits for open requests to end.
+	vacateTimeout = 10 * time.Second
+	// A stack that would not sleep is looked at again after its idle time, within these bounds.
+	minRecheck, maxRecheck = 100 * time.Millisecond, 30 * time.Second
+)
+
+// sleepAsk orders a sleep. With evict, new requests wait for the stack's next
+// session instead of cancelling the sleep, and open ones are cut off in the end.
+type sleepAsk struct {
+	evict  bool
+	result chan error
+}
+
+// saving is a sleep that can still be cancelled.
+type saving struct {
+	cancel context.CancelCauseFunc
+	over   chan struct{}
+}
+
+// Sleep puts the stack to sleep now, and returns once it is sealed and its
+// processes are gone.
+func (m *Manager) Sleep(ctx context.Context, id app.ID) error {
+	if s := m.session(id); s != nil {
+		return s.orderSleep(ctx, false)
+	}
+	state, err := m.current(ctx, id)
+	if err == nil && state.Open && state.Owner != m.self {
+		return &Elsewhere{state.Owner}
+	}
+	return err
+}
+
+func (s *session) orderSleep(ctx context.Context, evict bool) error {
+	ask := sleepAsk{evict, make(chan error, 1)}
+	select {
+	case s.sleepAsks <- ask:
+		select {
+		case err := <-ask.result:
+			if err != nil {
+				return err
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	case <-s.done:
+	case <-ctx.Done():
+	}
+	if err := wait.On(ctx, s.done); err != nil {
+		return err
+	}
+	if cause := context.Cause(s.ctx); !errors.Is(cause, errAsleep) {
+		return unavailable(cause)
+	}
+	return nil
+}
+
+// stayAwake returns once the session has ended, by its own seal or otherwise.
+func (s *session) stayAwake() {
+	// Stacks that woke in one storm should not all be saved in one second.
+	spread := 1 + rand.Float64()/10
+	timer := time.NewTimer(minRecheck)
+	defer timer.Stop()
+	for s.ctx.Err() == nil {
+		select {
+		case <-s.ctx.Done():
+		case ask := <-s.sleepAsks:
+			ask.result <- s.sleepOnOrder(ask.evict)
+		case <-timer.C:
+			idle := time.Duration(float64(s.idleTimeout()) * spread)
+			left := idle - s.idleFor()
+			if left <= 0 {
+				s.sleepIfIdle()
+				left = idle
+			}
+			timer.Reset(min(max(left, minRecheck), maxRecheck))
+		case <-s.released:
+			timer.Reset(minRecheck) // the idle time may be shorter now
+		}
+	}
+}
+
+func (s *session) idleTimeout() time.Duration {
+	if release, ok := s.tenure.Machine().State().Release(); ok && release.Idle > 0 {
+		return release.Idle
+	}
+	return app.DefaultIdle
+}
+
+// idleFor returns how long the session has had no user.
+func (s *session) idleFor() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.users > 0 {
+		return 0
+	}
+	return time.Since(s.lastUsed)
+}
+
+func (s *session) sleepIfIdle() {
+	since := time.Now()
+	reason := ""
+	if instance := s.running(); instance != nil {
+		reason = instance.Busy(s.ctx)
+	}
+	if reason == "" {
+		err := s.sleepInTurn(since)
+		if err == nil || errors.Is(err, ErrSleepCancelled) {
+			return
+		}
+		reason = "could not be saved: " + err.Error()
+		s.manager.Logger.Warn("stack could not be saved", "stack", s.id, "error", err)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.keptAwake = reason
+}
+
+// sleepInTurn waits, unfrozen, until the disk has time for a save, and goes on if
+// nobody has used the stack meanwhile.
+func (s *session) sleepInTurn(unusedSince time.Time) error {
+	release, err := s.manager.Pace.Admit(s.ctx, pace.Background, string(s.id), pace.Cost{})
+	if err != nil {
+		return err
+	}
+	defer release()
+	if waited := time.Since(unusedSince); s.idleFor() < waited {
+		return ErrSleepCancelled
+	}
+	return s.sleep(false)
+}
+
+func (s *session) sleepOnOrder(evict bool) error {
+	s.mu.Lock()
+	s.sealing = evict
+	s.mu.Unlock()
+	ctx, cancel := context.WithTimeout(s.ctx, vacateTimeout)
+	defer cancel()
+	for s.idleFor() == 0 && wait.On(ctx, s.vacant) == nil {
+	}
+	if s.idleFor() == 0 && !evict {
+		return fmt.Errorf("%w: requests or tunnels were still open after %v", ErrSleepCancelled, vacateTimeout)
+	}
+	err := s.sleep(evict)
+	if err != nil {
+		s.mu.Lock()
+		s.sealing = false
+		s.mu.Unlock()
+	}
+	return err
+}
+
+// sleep saves the stack and seals it. Until the seal is proposed a request cancels
+// it. A proposal cannot be withdrawn, so from then on the session ends either way.
+func (s *session) sleep(evenInUse bool) error {
+	ctx, cancel := context.WithCancelCause(s.ctx)
+	defer cancel(nil)
+	attempt := &saving{cancel, make(chan struct{})}
+	defer close(attempt.over)
+
+	s.mu.Lock()
+	if s.users > 0 && !evenInUse {
+		s.mu.Unlock()
+		return ErrSleepCancelled
+	}
+	s.saving = attempt
+	instance := s.instance
+	s.mu.Unlock()
+
+	seal, frozen, err := s.save(ctx, instance)
+
+	s.mu.Lock()
+	if s.users > 0 && !evenInUse {
+		err = ErrSleepCancelled
+	} else if ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	s.sealing = s.sealing || err == nil
+	s.mu.Unlock()
+	if err != nil {
+		if frozen && s.ctx.Err() == nil {
+			instance.Thaw()
+		}
+		s.mu.Lock()
+		s.saving = nil
+		s.mu.Unlock()
+		return err
+	}
+
+	failpoint.Hit("sleep.sealing")
+	committed := s.tenure.Append(ledger.Record{Kind: ledger.KindSeal, Seal: seal})
+	failpoint.Hit("sleep.proposed")
+	if err := <-committed; err != nil {
+		s.end(err)
+		return unavailable(err)
+	}
+	failpoint.Hit("sleep.sealed")
+	s.end(errAsleep)
+	return nil
+}
+
+// save makes images that match the committed volumes. It reports whether it left
+// the instance frozen.
+func (s *session) save(ctx context.Context, instance Instance) (seal ledger.Seal, frozen bool, err error) {
+	if instance == nil {
+		return ledger.Seal{Sealed: s.before.Sealed, Used: s.before.Used}, false, nil
+	}
+	seal.Used = usedParts(instance.Parts(), s.before.Used)
+	s.pool.CloseIdle()
+	failpoint.Hit("sleep.freezing")
+	if err := instance.Freeze(ctx); err != nil {
+		return seal, false, fmt.Errorf("freeze: %w", err)
+	}
+	failpoint.Hit("sleep.frozen")
+	if err := s.flush(ctx); err != nil {
+		return seal, true, err
+	}
+	failpoint.Hit("sleep.flushed")
+	if seal.Sealed, err = instance.Save(ctx); err != nil {
+		return seal, true, fmt.Errorf("save: %w", err)
+	}
+	failpoint.Hit("sleep.saved")
+	// A part that could not be captured has written its files as it stopped.
+	return seal, true, s.flush(ctx)
+}
+
+// usedParts returns the parts that ran beside the app. A session that never ran the
+// app, such as a tunnel's, says nothing of what the app needs.
+func usedParts(parts map[app.Part]host.PartStatus, earlier []app.Part) []app.Part {
+	if parts[app.Web].Origin == "" {
+		return earlier
+	}
+	var used []app.Part
+	for _, part := range app.Parts {
+		if parts[part].Origin != "" {
+			used = append(used, part)
+		}
+	}
+	return used
+}

@@ -1,0 +1,119 @@
+package stack
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"tidewell/internal/app"
+	"tidewell/internal/failpoint"
+	"tidewell/internal/host"
+	"tidewell/internal/ledger"
+	"tidewell/internal/volume"
+	"tidewell/internal/wait"
+)
+
+// spec ties an instance to the session's log: it can run, write and send only by
+// way of these functions.
+func (s *session) spec(release app.Release, bundleDir string) host.Spec {
+	return host.Spec{
+		ID: s.id, Release: release, BundleDir: bundleDir, Sealed: s.before.Sealed, Likely: s.likely,
+		Spend: s.spend,
+		Volume: func(ctx context.Context, part app.Part) (string, error) {
+			return s.mountVolume(ctx, part, release.Limits.DiskBytes)
+		},
+		Gate: func(ctx context.Context) error {
+			if err := s.awaitClaim(ctx); err != nil {
+				return err
+			}
+			return s.tenure.Confirm(ctx)
+		},
+	}
+}
+
+func (s *session) awaitClaim(ctx context.Context) error {
+	if err := wait.On(ctx, s.claimed); err != nil {
+		return err
+	}
+	if s.claimErr != nil {
+		return s.claimErr
+	}
+	return context.Cause(s.ctx)
+}
+
+// spend returns once the log says that the part's image is used up.
+func (s *session) spend(ctx context.Context, part app.Part) error {
+	if err := s.awaitClaim(ctx); err != nil {
+		return err
+	}
+	if _, sealed := s.tenure.Machine().State().Sealed.Parts[part]; sealed {
+		if err := s.tenure.Commit(ledger.Record{Kind: ledger.KindResume, Part: part}); err != nil {
+			return fmt.Errorf("spend the image of %s: %w", part, err)
+		}
+	}
+	failpoint.Hit("wake.spent." + string(part))
+	return nil
+}
+
+// lazyMount is a volume that is mounted at most once in an epoch, on first use.
+type lazyMount struct {
+	mu    sync.Mutex
+	mount Mount
+}
+
+func (s *session) mountVolume(ctx context.Context, part app.Part, quotaBytes int64) (string, error) {
+	// Whoever has the files can change them, and the part's image would not match.
+	if err := s.spend(ctx, part); err != nil {
+		return "", err
+	}
+	lazy := s.mounts[part]
+	lazy.mu.Lock()
+	defer lazy.mu.Unlock()
+	if err := context.Cause(s.ctx); err != nil {
+		return "", err
+	}
+	if lazy.mount == nil {
+		store, err := s.tenure.Machine().Volume(part)
+		if err != nil {
+			return "", err
+		}
+		mount, err := s.manager.Runner.Mount(store, s.tenure.VolumeLog(part), volume.MountOptions{
+			Dir: fmt.Sprintf("%s.%d.%s", s.id, s.tenure.Epoch(), part), UID: s.id.UID(), QuotaBytes: quotaBytes,
+		})
+		if err != nil {
+			return "", fmt.Errorf("mount %s volume: %w", part, err)
+		}
+		lazy.mount = mount
+	}
+	return lazy.mount.Dir(), nil
+}
+
+// get returns nil if the volume was never mounted.
+func (l *lazyMount) get() Mount {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.mount
+}
+
+// abort must follow the end of the session's context, which keeps new mounts out.
+func (l *lazyMount) abort() {
+	if mount := l.get(); mount != nil {
+		mount.Abort()
+	}
+}
+
+// flush returns once all that the parts have written is committed.
+func (s *session) flush(ctx context.Context) error {
+	for part, lazy := range s.mounts {
+		if mount := lazy.get(); mount != nil {
+			if err := mount.Flush(ctx); err != nil {
+				err = fmt.Errorf("flush %s volume: %w", part, err)
+				if ctx.Err() == nil {
+					s.end(err) // the parts remember writes that the volume lacks, so they must never be sealed
+				}
+				return err
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,164 @@
+// Package stack runs the life cycle of the stacks that have a replica on this
+// node: finding or becoming their home, waking, admitting requests, and sleeping.
+//
+// A stack that is awake here has a session, which lasts one epoch. A sleeping
+// stack has nothing in memory.
+//
+// Lock order: Manager.mu, then session.mu.
+package stack
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+
+	"tidewell/internal/app"
+	"tidewell/internal/directory"
+	"tidewell/internal/group"
+	"tidewell/internal/ledger"
+	"tidewell/internal/pace"
+	"tidewell/internal/peer"
+)
+
+// Errors that callers tell apart. They keep their identity across peer calls.
+var (
+	// ErrUnknown means that this node holds no replica of the stack.
+	ErrUnknown = errors.New("this node does not hold the stack")
+	// ErrUnavailable means that nothing reached the stack, and a retry may succeed.
+	ErrUnavailable = errors.New("the stack is unavailable")
+	// ErrHealthy answers a request for the health path of an app that sleeps.
+	ErrHealthy = errors.New("the app is asleep and healthy")
+	// ErrNoRelease means that no deploy has succeeded yet.
+	ErrNoRelease = errors.New("the app has no release yet")
+)
+
+// Elsewhere is the error of a call that belongs on another node.
+type Elsewhere struct{ Node peer.ID }
+
+func (e *Elsewhere) Error() string { return fmt.Sprintf("the stack's home is node %v", e.Node) }
+
+// Options connects a Manager to its node.
+type Options struct {
+	Peers   *peer.Transport
+	Groups  *group.Host
+	Ledgers *ledger.Set
+	Runner  Runner
+	Bundles Bundles
+	Standby Standby
+	Pace    *pace.Scheduler // may be nil
+	Logger  *slog.Logger
+	// OnWake, if set, is told of each wake once its first request has ended.
+	OnWake func(Wake)
+}
+
+// Manager runs the stacks of one node.
+type Manager struct {
+	Options
+	self       peer.ID
+	ctx        context.Context // ends when the manager has closed
+	cancel     context.CancelFunc
+	background sync.WaitGroup
+
+	mu       sync.Mutex
+	sessions map[app.ID]*session
+	upkeep   map[app.ID]*upkeep
+	wakes    []Wake // the most recent, oldest first
+	closing  bool
+	watching bool // whether watchMemory runs
+}
+
+// New returns a manager and serves its peer calls.
+func New(opts Options) *Manager {
+	m := &Manager{Options: opts, self: opts.Peers.Self(), sessions: map[app.ID]*session{}, upkeep: map[app.ID]*upkeep{}}
+	m.ctx, m.cancel = context.WithCancel(context.Background())
+	peer.Handle(m.Peers, locateCall, func(ctx context.Context, _ peer.ID, ask Ask) (Answer, error) { return m.Locate(ctx, ask) })
+	peer.Handle(m.Peers, relayCall, m.serveRelay)
+	peer.Handle(m.Peers, volumeBlockCall, m.serveVolumeBlock)
+	return m
+}
+
+// Create makes a stack's log on its replicas. It can be repeated.
+func (m *Manager) Create(ctx context.Context, id app.ID, replicas []peer.ID) error {
+	return m.Groups.Create(ctx, directory.GroupID(id), replicas)
+}
+
+// Destroy ends a stack and removes it from every replica.
+func (m *Manager) Destroy(ctx context.Context, id app.ID) error {
+	m.stop(id)
+	if err := m.Groups.Destroy(ctx, directory.GroupID(id)); err != nil {
+		return unavailable(err)
+	}
+	return m.Forget(id)
+}
+
+// Forget removes what is left of a stack whose replica has gone from this node.
+func (m *Manager) Forget(id app.ID) error {
+	m.stop(id)
+	m.stopUpkeep(id)
+	return m.Runner.Remove(id)
+}
+
+// stop ends the stack's session, if it has one, without saving anything.
+func (m *Manager) stop(id app.ID) {
+	if s := m.session(id); s != nil {
+		s.end(ErrUnknown)
+		<-s.done
+	}
+}
+
+// Peek returns what this replica last knew, without loading the stack's log.
+func (m *Manager) Peek(id app.ID) (ledger.State, error) {
+	gid := directory.GroupID(id)
+	if !m.Groups.Holds(gid) {
+		return ledger.State{}, ErrUnknown
+	}
+	state, err := m.Ledgers.Peek(m.Groups.MachineDir(gid))
+	if errors.Is(err, group.ErrDamaged) {
+		m.Groups.Damaged(gid)
+	}
+	return state, unavailable(err)
+}
+
+// Held lists the stacks that have a replica here.
+func (m *Manager) Held() []app.ID {
+	var ids []app.ID
+	for _, gid := range m.Groups.List() {
+		if id, ok := directory.StackOf(gid); ok {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// Replicas returns the nodes that vote in the stack's log, as this replica last knew.
+func (m *Manager) Replicas(id app.ID) []peer.ID {
+	members, _ := m.Groups.Members(directory.GroupID(id))
+	return members.Voters
+}
+
+func (m *Manager) session(id app.ID) *session {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.sessions[id]
+}
+
+func (m *Manager) allSessions() []*session {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return slices.Collect(maps.Values(m.sessions))
+}
+
+// unavailable gives an error from below the identity that callers act on.
+func unavailable(err error) error {
+	switch {
+	case err == nil, errors.Is(err, ErrUnavailable), errors.Is(err, ErrUnknown):
+		return err
+	case errors.Is(err, group.ErrUnknown):
+		return ErrUnknown
+	}
+	return fmt.Errorf("%w: %w", ErrUnavailable, err)
+}

@@ -1,0 +1,148 @@
+package stack
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"tidewell/internal/app"
+	"tidewell/internal/directory"
+	"tidewell/internal/host"
+	"tidewell/internal/ledger"
+	"tidewell/internal/peer"
+	"tidewell/internal/wait"
+)
+
+// refreshTimeout bounds the wait for a quorum when a stack is only being looked at.
+const refreshTimeout = 1500 * time.Millisecond
+
+// Status describes a stack.
+type Status struct {
+	ID       app.ID
+	State    app.State
+	Owner    peer.ID
+	Epoch    uint64
+	Replicas []peer.ID
+	Release  app.Release // zero before the first deploy
+	Parts    map[app.Part]host.PartStatus
+	// AwakeBecause says why a stack that is awake does not sleep.
+	AwakeBecause string
+	// LastWake is the stack's latest wake on this node, if the node remembers it.
+	LastWake *Wake
+}
+
+// Status describes the stack, after catching up with the other replicas if they
+// answer. It wakes nothing.
+func (m *Manager) Status(ctx context.Context, id app.ID) (Status, error) {
+	if _, err := m.current(ctx, id); err != nil {
+		return Status{}, err
+	}
+	return m.Summary(id)
+}
+
+// Summary is Status from what this node already knows, without loading the log.
+func (m *Manager) Summary(id app.ID) (Status, error) {
+	state, err := m.Peek(id)
+	if err != nil {
+		return Status{}, err
+	}
+	status := Status{
+		ID: id, State: app.Stopped, Owner: state.Owner, Epoch: state.Epoch, Replicas: m.Replicas(id),
+		Parts: map[app.Part]host.PartStatus{}, LastWake: m.lastWake(id),
+	}
+	status.Release, _ = state.Release()
+	for _, part := range app.Parts {
+		sealed := state.Sealed.Parts[part]
+		described := host.PartStatus{State: app.Stopped, Note: sealed.Note}
+		if state.HasImage(part) && !sealed.DataOnly {
+			described.State = app.Asleep
+		}
+		if !state.Open && (state.HasImage(part) || sealed.Note != "") {
+			status.State = app.Asleep
+		}
+		status.Parts[part] = described
+	}
+	if s := m.session(id); s != nil {
+		s.describe(&status)
+	}
+	return status, nil
+}
+
+func (s *session) describe(status *Status) {
+	s.mu.Lock()
+	instance, users, saving := s.instance, s.users, s.saving != nil
+	s.mu.Unlock()
+	if instance == nil {
+		return
+	}
+	status.Parts = instance.Parts()
+	in := func(state app.State) bool {
+		return slices.ContainsFunc(app.Parts, func(part app.Part) bool { return status.Parts[part].State == state })
+	}
+	switch {
+	case saving:
+		status.State = app.Saving
+		return
+	case !in(app.Awake) && (in(app.Waking) || !wait.Closed(s.claimed)):
+		status.State = app.Waking
+		return
+	}
+	status.State = app.Awake
+	wake := s.trace(instance)
+	status.LastWake = &wake
+	switch reason := s.busyWith(); {
+	case users > 0:
+		status.AwakeBecause = fmt.Sprintf("open requests, tunnels or commands: %d", users)
+	case reason != "":
+		status.AwakeBecause = reason
+	default:
+		status.AwakeBecause = fmt.Sprintf("last used %v ago; it sleeps after %v", s.idleFor().Round(time.Second), status.Release.Idle)
+	}
+}
+
+func (s *session) busyWith() string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.keptAwake
+}
+
+// current returns the confirmed state, or failing a quorum what this replica knows.
+func (m *Manager) current(ctx context.Context, id app.ID) (ledger.State, error) {
+	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+	defer cancel()
+	if _, err := m.catchUp(ctx, id, true); errors.Is(err, ErrUnknown) {
+		return ledger.State{}, err
+	}
+	return m.Peek(id)
+}
+
+// confirmed returns a state that reflects every record committed before the call.
+func (m *Manager) confirmed(ctx context.Context, id app.ID) (ledger.State, error) {
+	ctx, cancel := context.WithTimeout(ctx, claimTimeout)
+	defer cancel()
+	return m.catchUp(ctx, id, false)
+}
+
+// catchUp leads the stack's log to learn its latest state. If polite, it leaves a
+// leader at work alone, such as one that repairs the group: that one keeps us current.
+func (m *Manager) catchUp(ctx context.Context, id app.ID, polite bool) (ledger.State, error) {
+	if s := m.session(id); s != nil && s.awaitClaim(ctx) == nil && s.tenure.Confirm(ctx) == nil {
+		return m.Peek(id)
+	}
+	log, err := m.Groups.Open(directory.GroupID(id))
+	if err != nil {
+		return ledger.State{}, unavailable(err)
+	}
+	defer log.Close()
+	if leader := log.Leader(); !polite || leader == 0 || leader == m.self {
+		if err := log.Lead(ctx); err != nil {
+			return ledger.State{}, unavailable(err)
+		}
+		if err := log.Confirm(ctx); err != nil {
+			return ledger.State{}, unavailable(err)
+		}
+	}
+	return m.Peek(id)
+}

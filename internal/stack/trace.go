@@ -1,0 +1,93 @@
+package stack
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"tidewell/internal/app"
+	"tidewell/internal/host"
+	"tidewell/internal/wait"
+)
+
+// keptWakes is how many wakes a node remembers, over all its stacks.
+const keptWakes = 256
+
+// Wake is the trace of one wake.
+type Wake struct {
+	ID    app.ID    `json:"id"`
+	Cause string    `json:"cause"`
+	Began time.Time `json:"began"`
+	// Claim is how long the activation took to commit. The parts are rebuilt meanwhile.
+	Claim time.Duration `json:"claim_ns"`
+	// Took is the time until the first request had ended, or zero until then.
+	Took  time.Duration                `json:"took_ns,omitempty"`
+	Parts map[app.Part]host.PartStatus `json:"parts"`
+}
+
+func (s *session) trace(instance Instance) Wake {
+	wake := Wake{ID: s.id, Cause: s.cause, Began: s.began, Parts: instance.Parts()}
+	if wait.Closed(s.claimed) {
+		wake.Claim = s.claimTook
+	}
+	return wake
+}
+
+// headers describes the parts that came up after since, for Tidewell-Wake and Server-Timing.
+func (w Wake) headers(since time.Time) (origin, timing string) {
+	var metrics []string
+	for _, name := range app.Parts {
+		part := w.Parts[name]
+		if part.Origin == "" || part.Ready.Before(since) {
+			continue
+		}
+		if origin != string(host.FromBoot) {
+			origin = string(part.Origin)
+		}
+		metrics = append(metrics, fmt.Sprintf(`%s;desc="%s bytes=%d faults=%d"`,
+			metric(string(name), part.Ready.Sub(part.Asked)), part.Origin, part.BytesRead, part.Faults))
+		for _, phase := range part.Phases {
+			metrics = append(metrics, metric(string(name)+"-"+phase.Name, phase.Took))
+		}
+	}
+	if origin != "" && w.Began.Add(w.Claim).After(since) {
+		metrics = slices.Insert(metrics, 0, metric("claim", w.Claim))
+	}
+	return origin, strings.Join(metrics, ", ")
+}
+
+func metric(name string, took time.Duration) string {
+	return fmt.Sprintf("%s;dur=%.2f", name, took.Seconds()*1000)
+}
+
+func (m *Manager) recordWake(wake Wake) {
+	if wake.Cause == causeDeploy {
+		return
+	}
+	wake.Took = time.Since(wake.Began)
+	m.mu.Lock()
+	m.wakes = append(m.wakes[max(0, len(m.wakes)+1-keptWakes):], wake)
+	m.mu.Unlock()
+	if m.OnWake != nil {
+		m.OnWake(wake)
+	}
+}
+
+// RecentWakes returns the node's latest wakes, oldest first.
+func (m *Manager) RecentWakes() []Wake {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return slices.Clone(m.wakes)
+}
+
+func (m *Manager) lastWake(id app.ID) *Wake {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, wake := range slices.Backward(m.wakes) {
+		if wake.ID == id {
+			return &wake
+		}
+	}
+	return nil
+}

@@ -1,0 +1,157 @@
+package stack
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewell/internal/app"
+	"tidewell/internal/ledger"
+	"tidewell/internal/peer"
+	"tidewell/internal/wait"
+)
+
+const (
+	memoryCheckEvery = 500 * time.Millisecond
+	// minIdleToReclaim spares a stack whose user is only between two clicks.
+	minIdleToReclaim = time.Second
+)
+
+// upkeep is the background work that follows a seal.
+type upkeep struct {
+	cancel context.CancelFunc
+	done   chan struct{}
+}
+
+// afterSeal drops the older images, and starts to copy and compact the new ones.
+// The stack's session must not have ended yet, so that no wake is using the folder.
+func (m *Manager) afterSeal(id app.ID, state ledger.State) {
+	m.stopUpkeep(id)
+	if err := m.Runner.Prune(id, state.Sealed); err != nil {
+		m.Logger.Warn("old images could not be removed", "stack", id, "error", err)
+	}
+	if !slices.ContainsFunc(app.Parts, state.HasImage) {
+		return
+	}
+	ctx, cancel := context.WithCancel(m.ctx)
+	job := &upkeep{cancel, make(chan struct{})}
+	m.mu.Lock()
+	m.upkeep[id] = job
+	m.mu.Unlock()
+	m.background.Go(func() {
+		err := errors.Join(m.pushToStandby(ctx, id, state), m.Standby.Compact(ctx, id, state.Sealed))
+		if err != nil && ctx.Err() == nil {
+			m.Logger.Warn("images were not copied or compacted", "stack", id, "error", err)
+		}
+		cancel()
+		m.mu.Lock()
+		delete(m.upkeep, id)
+		m.mu.Unlock()
+		close(job.done)
+	})
+}
+
+// pushToStandby copies the images to the first other replica that takes them. The
+// order is stable, so that each copy is only of the pages that changed.
+func (m *Manager) pushToStandby(ctx context.Context, id app.ID, state ledger.State) (err error) {
+	others := slices.DeleteFunc(slices.Clone(m.Replicas(id)), func(node peer.ID) bool { return node == m.self })
+	if first := slices.Index(others, state.Former); first > 0 || first < 0 && id.UID()%2 == 1 {
+		slices.Reverse(others)
+	}
+	for _, node := range others {
+		if err = m.Standby.Push(ctx, id, state.Sealed, node); err == nil {
+			break
+		}
+	}
+	return err
+}
+
+func (m *Manager) upkeepOf(id app.ID) *upkeep {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.upkeep[id]
+}
+
+func (m *Manager) stopUpkeep(id app.ID) {
+	if job := m.upkeepOf(id); job != nil {
+		job.cancel()
+		<-job.done
+	}
+}
+
+// Active reports whether the stack has a session on this node.
+func (m *Manager) Active(id app.ID) bool { return m.session(id) != nil }
+
+// HandOver prepares for the loss of this node's replica: it puts the stack to sleep
+// if it is awake here, and copies the images that are here to the given node.
+func (m *Manager) HandOver(ctx context.Context, id app.ID, to peer.ID) error {
+	if err := m.evict(ctx, id); err != nil {
+		return err
+	}
+	state, err := m.Peek(id)
+	if err != nil || !m.hasImages(id, state) {
+		return err
+	}
+	return m.Standby.Push(ctx, id, state.Sealed, to)
+}
+
+// evict puts the stack to sleep whatever it is doing, and waits for its standby copy.
+func (m *Manager) evict(ctx context.Context, id app.ID) error {
+	if s := m.session(id); s != nil {
+		if err := s.orderSleep(ctx, true); err != nil {
+			return err
+		}
+	}
+	if job := m.upkeepOf(id); job != nil {
+		return wait.On(ctx, job.done)
+	}
+	return nil
+}
+
+// Close puts every stack to sleep and copies its images to a standby, which answers
+// from then on. What is not done when ctx ends is killed.
+func (m *Manager) Close(ctx context.Context) {
+	m.mu.Lock()
+	m.closing = true
+	m.mu.Unlock()
+	var evictions sync.WaitGroup
+	for _, id := range m.Held() {
+		evictions.Go(func() {
+			if err := m.evict(ctx, id); err != nil {
+				m.Logger.Warn("stack was not handed over", "stack", id, "error", err)
+			}
+		})
+	}
+	evictions.Wait()
+	m.cancel()
+	m.background.Wait()
+}
+
+// watchMemory puts the idlest stacks to sleep while memory is short. It runs only
+// while some stack is awake.
+func (m *Manager) watchMemory() {
+	for wait.For(m.ctx, memoryCheckEvery) {
+		for m.Pace.Shortfall() > 0 && m.reclaimIdlest() {
+		}
+		m.mu.Lock()
+		m.watching = len(m.sessions) > 0
+		watching := m.watching
+		m.mu.Unlock()
+		if !watching {
+			return
+		}
+	}
+}
+
+func (m *Manager) reclaimIdlest() bool {
+	var idlest *session
+	longest := minIdleToReclaim
+	for _, s := range m.allSessions() {
+		if idle := s.idleFor(); idle > longest && s.busyWith() == "" {
+			idlest, longest = s, idle
+		}
+	}
+	return idlest != nil && idlest.orderSleep(m.ctx, false) == nil
+}
