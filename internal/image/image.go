@@ -1,10 +1,12 @@
-// Package image stores the memory of sleeping process trees.
 package image
 
 import (
 	"context"
 	"errors"
-	"io"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync/atomic"
 
 	"tidewell/internal/pace"
 )
@@ -21,9 +23,6 @@ type Ref struct {
 // IsZero reports whether r names no image.
 func (r Ref) IsZero() bool { return r == Ref{} }
 
-// BlockID names one version of one page, in every copy of an image.
-type BlockID uint64
-
 // Options say on whose account the disk is used, and where damaged blocks come from.
 type Options struct {
 	Pace  *pace.Scheduler // may be nil
@@ -32,29 +31,79 @@ type Options struct {
 	FetchBlock func(ctx context.Context, ref Ref, id BlockID) ([]byte, error)
 }
 
+// Image is an open image. Its files are not deleted until Close. Reads may run concurrently.
+type Image struct {
+	Content // read-only
+
+	folder    *folder
+	ref       Ref
+	opts      Options
+	encoded   []byte // Content, as Ref.Digest covers it
+	placement placement
+	layers    []*os.File // in the order of placement.layers
+	hot       *os.File
+	hotIDs    []BlockID // the blocks in hot
+	bytesRead atomic.Int64
+}
+
+// Open checks the manifest against ref, and that every file is there in full.
+// Blocks are checked as they are read.
+func Open(dir string, ref Ref, opts Options) (*Image, error) {
+	img := &Image{ref: ref, opts: opts}
+	if err := img.open(dir); err != nil {
+		img.Close()
+		return nil, fmt.Errorf("%w: %w", ErrUnusable, err)
+	}
+	return img, nil
+}
+
+func (img *Image) open(dir string) (err error) {
+	if !isName(img.ref.Name) {
+		return fmt.Errorf("%q is not the name of an image", img.ref.Name)
+	}
+	if img.folder, err = openFolder(dir); err != nil {
+		return err
+	}
+	m, err := readManifest(filepath.Join(dir, img.ref.Name+manifestSuffix))
+	if err != nil {
+		return err
+	}
+	img.bytesRead.Add(int64(m.fileBytes))
+	img.encoded, img.placement = m.content, m.placement
+	if img.Content, err = decodeContent(m.content, img.ref); err != nil {
+		return err
+	}
+	for _, l := range img.placement.layers {
+		f, err := openBlocks(filepath.Join(dir, l.fileName()), int(l.Slots))
+		if err != nil {
+			return err
+		}
+		img.layers = append(img.layers, f)
+	}
+	img.hotIDs = img.Content.hotBlocks()
+	if img.hot, err = openBlocks(filepath.Join(dir, img.ref.Name+hotSuffix), len(img.hotIDs)); err == nil {
+		img.folder.learnSector(img.hot)
+	}
+	return err
+}
+
+// BytesRead returns how much has been read from disk so far.
+func (img *Image) BytesRead() int64 { return img.bytesRead.Load() }
+
+// Close releases the files. No read may be running.
+func (img *Image) Close() {
+	img.folder.close()
+	for _, f := range img.layers {
+		f.Close()
+	}
+	img.hot.Close()
+}
+
 // Has reports whether dir holds the image, without reading its pages.
-func Has(dir string, ref Ref) bool { return false }
-
-// Prune removes all but the given images from dir. While the folder is in use it does nothing.
-func Prune(dir string, keep ...Ref) error { return errors.ErrUnsupported }
-
-// Compact gives back the space of replaced pages; ref stays valid. Call it in the
-// background after Prune. It is cheap when there is nothing to gain, and yields to a wake.
-func Compact(ctx context.Context, dir string, ref Ref, opts Options) error {
-	return errors.ErrUnsupported
-}
-
-// Send offers the image to a Receive at the other end, and returns once that has it on disk.
-func Send(ctx context.Context, peer io.ReadWriter, dir string, ref Ref, opts Options) error {
-	return errors.ErrUnsupported
-}
-
-// Receive copies the image into dir, asking only for the blocks that dir lacks.
-func Receive(ctx context.Context, peer io.ReadWriter, dir string, ref Ref, opts Options) error {
-	return errors.ErrUnsupported
-}
-
-// ReadBlock returns one checked block, for another node's FetchBlock.
-func ReadBlock(ctx context.Context, dir string, ref Ref, id BlockID) ([]byte, error) {
-	return nil, errors.ErrUnsupported
+func Has(dir string, ref Ref) bool {
+	img, err := Open(dir, ref, Options{})
+	if err == nil {
+		img.Close()
+	}
+	return err == nil
 }

@@ -1,61 +1,28 @@
-// Package pager saves the memory of a frozen process tree, and brings it back on demand.
 package pager
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"tidewell/internal/image"
-)
-
-// What a restored process passes to UFFDIO_API and UFFDIO_REGISTER. It makes its
-// userfaultfd as root, with O_NONBLOCK and without UFFD_USER_MODE_ONLY.
-const (
-	Features           = 1<<1 | 1<<3 | 1<<6 | 1<<13 | 1<<15 // FORK, REMOVE, UNMAP, WP_UNPOPULATED, WP_ASYNC
-	RegisterMode       = 1 | 2                              // MISSING, WP: for Private and Copied areas
-	SharedRegisterMode = 1                                  // MISSING: for Shared areas
+	"tidewell/internal/pace"
 )
 
 // SharedName is the name of the memfds that SharedObject returns.
 const SharedName = "tidewell-shared"
 
-// Untrapped, as the sixth argument of mremap or madvise, lets the call pass TrapFilter.
-// It is for the calls that rebuild a process.
-const Untrapped = 0x7469646577656c6c
-
-// TrapFilter returns the seccomp program that every restored process must run under,
-// installed with SECCOMP_FILTER_FLAG_NEW_LISTENER. The listener goes to Pager.Trap.
-func TrapFilter() []unix.SockFilter { return nil }
-
-// Kind says how an area's content is kept.
-type Kind uint8
-
-// The kinds of area.
-const (
-	Private Kind = iota + 1 // anonymous
-	Copied                  // a private file mapping, saved whole and restored anonymous
-	Shared                  // shared anonymous memory
-	File                    // an unchanged file mapping, to be read ahead; never a file on a volume
-)
-
-// Area is one mapping.
-type Area struct {
-	Start, End uint64
-	Kind       Kind
-	Object     int    // Shared: which object, counted from 0 over the whole tree
-	Offset     uint64 // Shared: where Start lies in the object
-	WipeOnFork bool
-}
-
-// Space is one address space of a frozen tree.
-type Space struct {
-	PID   int    // as this process sees it
-	Areas []Area // in address order
-}
-
-// Keeper is the tree's pid 1.
+// Keeper is the tree's pid 1. If the last copy of a userfaultfd closed while the tree
+// lived, its missing pages would turn to zeros. With a copy open, it blocks instead.
 type Keeper interface {
 	// Hold keeps a copy of fd open until release, or until the whole tree is dead.
 	Hold(fd int) (release func(), err error)
@@ -74,57 +41,269 @@ type Options struct {
 type Stats struct {
 	Faults, ZeroFaults         int64 // served from the image; served with zeros
 	WorkingSetBytes, BytesRead int64 // BytesRead includes the working set
+	FaultTime                  time.Duration
 }
 
+var errClosed = errors.New("the pager is closed")
+
 // Pager serves one restored tree.
-type Pager struct{}
+type Pager struct {
+	opts      Options
+	image     *image.Image
+	layout    layout
+	originals []*original
+	objects   []*object
+	server    *server
+
+	ctx        context.Context // ends with the first failure, or at Close
+	cancel     context.CancelCauseFunc
+	tasks      sync.WaitGroup
+	workingSet sync.WaitGroup // the tasks that must end before the tree runs
+	learning   atomic.Bool
+	closeOnce  sync.Once
+
+	faults, zeroFaults, faultNanos, workingSetBytes atomic.Int64
+
+	mu         sync.Mutex // guards the fields below
+	spaces     map[int32]*space
+	lastSerial int32
+	reapAt     int // the number of spaces at which to look for dead ones
+	listener   *os.File
+	learnTimer *time.Timer
+}
+
+// original is a space that the image describes.
+type original struct {
+	store    *store
+	attached chan struct{}
+	space    *space // set before attached is closed
+}
 
 // Open checks the image and starts to read its working set. ctx covers only the call.
 func Open(ctx context.Context, dir string, ref image.Ref, opts Options) (*Pager, error) {
-	return nil, errors.ErrUnsupported
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	img, err := image.Open(dir, ref, opts.Options)
+	if err != nil {
+		return nil, err
+	}
+	p := &Pager{opts: opts, image: img, spaces: map[int32]*space{}}
+	p.ctx, p.cancel = context.WithCancelCause(context.Background())
+	if err := p.start(); err != nil {
+		p.Close()
+		return nil, err
+	}
+	return p, nil
+}
+
+func (p *Pager) start() (err error) {
+	if p.layout, err = decodeLayout(p.image.Layout, len(p.image.Memories)); err != nil {
+		return fmt.Errorf("%w: %w", image.ErrUnusable, err)
+	}
+	for i := range p.layout.Spaces {
+		p.originals = append(p.originals, &original{store: newStore(&p.image.Memories[i]), attached: make(chan struct{})})
+	}
+	for i, size := range p.layout.ObjectBytes {
+		o, err := newObject(&p.image.Memories[len(p.originals)+i], size)
+		if err != nil {
+			return fmt.Errorf("make shared memory: %w", err)
+		}
+		p.objects = append(p.objects, o)
+	}
+	p.learning.Store(true)
+	p.prefetch()
+	p.server, err = startServer(p)
+	return err
+}
+
+func newObject(m *image.Memory, sizeBytes int64) (*object, error) {
+	fd, err := unix.MemfdCreate(SharedName, unix.MFD_CLOEXEC)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Ftruncate(fd, sizeBytes); err != nil {
+		unix.Close(fd)
+		return nil, err
+	}
+	return &object{store: newStore(m), file: os.NewFile(uintptr(fd), SharedName), hashes: make([]atomic.Uint64, m.Pages())}, nil
 }
 
 // Meta returns what was passed to Plan.Write.
-func (p *Pager) Meta() []byte { return nil }
+func (p *Pager) Meta() []byte { return p.image.Meta }
 
 // SharedObject returns the memfd to map for a Shared area. The Pager owns it.
-func (p *Pager) SharedObject(object int) (fd int, err error) { return -1, errors.ErrUnsupported }
-
-// Trap takes over the listener of TrapFilter. Call it before the tree runs.
-func (p *Pager) Trap(listener int) error { return errors.ErrUnsupported }
-
-// Attach takes over the registered userfaultfd of the space with that index in Scan's
-// list. From here on its faults are served; nothing may have touched a stored area before.
-func (p *Pager) Attach(space, pid, uffd int) error { return errors.ErrUnsupported }
-
-// WaitWorkingSet returns once the tree may run. Every space must be attached.
-func (p *Pager) WaitWorkingSet(ctx context.Context) error { return errors.ErrUnsupported }
-
-// Resumed says that the tree runs. Faults of the next moments shape the next working set.
-func (p *Pager) Resumed() {}
-
-// Err returns why the Pager killed the tree, or nil.
-func (p *Pager) Err() error { return nil }
-
-// Stats returns the counters.
-func (p *Pager) Stats() Stats { return Stats{} }
-
-// Close frees everything. Call it once the tree is dead.
-func (p *Pager) Close() {}
-
-// Plan is what a save will write. The tree must stay frozen until Write returns.
-type Plan struct{}
-
-// Scan finds the pages that changed since prev restored the tree; prev is nil for a
-// booted tree. Scan and Write change nothing, so a save can be dropped and repeated.
-func Scan(ctx context.Context, prev *Pager, spaces []Space) (*Plan, error) {
-	return nil, errors.ErrUnsupported
+func (p *Pager) SharedObject(object int) (fd int, err error) {
+	if object < 0 || object >= len(p.objects) {
+		return -1, fmt.Errorf("%w: it has no shared object %d", image.ErrUnusable, object)
+	}
+	return int(p.objects[object].file.Fd()), nil
 }
 
-// Stored reports whether a space's range must be registered at restore.
-func (p *Plan) Stored(space int, start, end uint64) bool { return false }
+// Attach takes over, even if it fails, the registered userfaultfd of the space with that index
+// in Scan's list, and has the Keeper hold it. From here on the space's faults are served;
+// nothing may have touched a stored area before.
+func (p *Pager) Attach(index, pid, fd int) error {
+	if index < 0 || index >= len(p.originals) || p.originals[index].space != nil {
+		unix.Close(fd)
+		return fmt.Errorf("attach space %d: the image has no such space, or it is attached", index)
+	}
+	o, l := p.originals[index], p.layout.Spaces[index]
+	s := &space{pid: pid, private: o.store, fd: uffd(fd), mappings: l.Mappings}
+	if err := p.adopt(s); err != nil {
+		return err
+	}
+	o.space = s
+	close(o.attached)
+	// A child must find zeros in these, which holds only for pages that are not pending.
+	for _, r := range l.Wiped {
+		p.beforeRunning(func() error { return p.load(p.ctx, pace.WorkingSet, s, nil, r) })
+	}
+	if len(l.FilePages) > 0 {
+		p.tasks.Go(func() { readAheadFiles(pid, l.FilePages) })
+	}
+	return nil
+}
 
-// Write stores the image durably in dir, which must be prev's folder.
-func (p *Plan) Write(ctx context.Context, dir string, meta []byte, opts image.Options) (image.Ref, error) {
-	return image.Ref{}, errors.ErrUnsupported
+// adopt starts to serve s. It closes s.fd if it fails.
+func (p *Pager) adopt(s *space) (err error) {
+	s.pager = p
+	if s.release, err = p.opts.Keeper.Hold(int(s.fd)); err != nil {
+		p.fail(fmt.Errorf("keep a userfaultfd: %w", err)) // the tree must die before its descriptor closes
+		unix.Close(int(s.fd))
+		return context.Cause(p.ctx)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.lastSerial++
+	s.serial = p.lastSerial
+	p.spaces[s.serial] = s
+	if s.pid == 0 && len(p.spaces) >= p.reapAt {
+		p.reapAt = len(p.spaces) + reapSlack
+		p.tasks.Go(p.reap)
+	}
+	return p.server.watch(s)
+}
+
+// reapSlack is how many forks may pile up before the dead ones are looked for.
+const reapSlack = 8
+
+func (p *Pager) reap() {
+	for _, s := range p.listSpaces() {
+		if s.gone() {
+			s.close()
+		}
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.reapAt = len(p.spaces) + reapSlack
+}
+
+func (p *Pager) drop(s *space) {
+	p.server.unwatch(s)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	delete(p.spaces, s.serial)
+}
+
+// listSpaces returns the spaces, oldest first.
+func (p *Pager) listSpaces() []*space {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.SortedFunc(maps.Values(p.spaces), func(a, b *space) int { return cmp.Compare(a.serial, b.serial) })
+}
+
+// eachSpace visits every space, also those that are forked before their parent's visit is over.
+func (p *Pager) eachSpace(visit func(*space) error) error {
+	for last, found := int32(0), true; found; {
+		found = false
+		for _, s := range p.listSpaces() {
+			if s.serial <= last {
+				continue
+			}
+			last, found = s.serial, true
+			if err := visit(s); err != nil && !errors.Is(err, errGone) {
+				return err
+			}
+			s.mu.Lock()
+			s.mu.Unlock() //nolint:staticcheck // waits for a fork event that is being applied, and for copies under way
+		}
+	}
+	return nil
+}
+
+// beforeRunning starts a task that WaitWorkingSet waits for.
+func (p *Pager) beforeRunning(task func() error) {
+	p.workingSet.Add(1)
+	p.tasks.Go(func() {
+		defer p.workingSet.Done()
+		p.fail(task())
+	})
+}
+
+// WaitWorkingSet returns once the tree may run. Every space must be attached.
+func (p *Pager) WaitWorkingSet(ctx context.Context) error {
+	p.mu.Lock()
+	trapped := p.listener != nil
+	p.mu.Unlock()
+	if !trapped || slices.ContainsFunc(p.originals, func(o *original) bool { return o.space == nil }) {
+		return errors.New("wait for the working set: Trap or Attach was not called")
+	}
+	defer context.AfterFunc(ctx, func() { p.cancel(context.Cause(ctx)) })()
+	p.workingSet.Wait()
+	if p.opts.Eager {
+		p.fail(p.loadAll(pace.WorkingSet, eagerReaders))
+	}
+	return context.Cause(p.ctx)
+}
+
+// fail kills the tree: it must not run on without a page that it needs.
+func (p *Pager) fail(err error) {
+	if err != nil && !errors.Is(err, errGone) && p.ctx.Err() == nil {
+		p.cancel(err)
+		p.opts.Keeper.Kill()
+	}
+}
+
+// Err returns why the Pager killed the tree, or nil.
+func (p *Pager) Err() error {
+	if err := context.Cause(p.ctx); !errors.Is(err, errClosed) {
+		return err
+	}
+	return nil
+}
+
+// Stats returns the counters.
+func (p *Pager) Stats() Stats {
+	return Stats{
+		Faults: p.faults.Load(), ZeroFaults: p.zeroFaults.Load(), FaultTime: time.Duration(p.faultNanos.Load()),
+		WorkingSetBytes: p.workingSetBytes.Load(), BytesRead: p.image.BytesRead(),
+	}
+}
+
+// Close frees everything. Call it once the tree is dead.
+func (p *Pager) Close() {
+	p.closeOnce.Do(func() {
+		p.cancel(errClosed)
+		p.server.stop()
+		p.mu.Lock()
+		listener, timer := p.listener, p.learnTimer
+		p.mu.Unlock()
+		listener.Close()
+		if timer != nil {
+			timer.Stop()
+		}
+		p.tasks.Wait()
+		for _, s := range p.listSpaces() {
+			s.close()
+		}
+		p.server.close()
+		p.stopLearning()
+		for _, o := range p.objects {
+			o.file.Close()
+		}
+		p.image.Close()
+	})
 }

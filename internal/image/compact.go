@@ -1,0 +1,155 @@
+package image
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"tidewell/internal/pace"
+)
+
+// tolerance says how untidy the layers may get before some are rewritten.
+type tolerance struct {
+	deadPerLive float64
+	smallLayers int
+}
+
+var (
+	tidy    = tolerance{deadPerLive: 0.10, smallLayers: 8}
+	overdue = tolerance{deadPerLive: 1.5, smallLayers: 48}
+)
+
+const (
+	smallLayerSlots = layerSlots / 4
+	// slackSlots of dead blocks are not worth a rewrite, however small the image.
+	slackSlots = 256
+)
+
+// victims picks the layers to rewrite in one step, given the live runs.
+func (p *placement) victims(live []run, limit tolerance) map[uint16]bool {
+	liveSlots := make([]int, len(p.layers))
+	for _, r := range live {
+		liveSlots[r.Layer] += int(r.Count)
+	}
+	var used, small []uint16
+	var allLive, allDead int
+	for i, n := range liveSlots {
+		if n == 0 {
+			continue
+		}
+		used = append(used, uint16(i))
+		if n < smallLayerSlots {
+			small = append(small, uint16(i))
+		}
+		allLive, allDead = allLive+n, allDead+int(p.layers[i].Slots)-n
+	}
+	chosen, moved := map[uint16]bool{}, 0
+	choose := func(i uint16) {
+		if !chosen[i] {
+			chosen[i], moved, allDead = true, moved+liveSlots[i], allDead-(int(p.layers[i].Slots)-liveSlots[i])
+		}
+	}
+	if len(small) > limit.smallLayers {
+		slices.SortFunc(small, func(a, b uint16) int { return cmp.Compare(liveSlots[a], liveSlots[b]) })
+		for _, i := range small[:len(small)-tidy.smallLayers/2] {
+			if moved < layerSlots {
+				choose(i)
+			}
+		}
+	}
+	share := func(i uint16) float64 { return float64(liveSlots[i]) / float64(p.layers[i].Slots) }
+	slices.SortFunc(used, func(a, b uint16) int { return cmp.Compare(share(a), share(b)) })
+	for _, i := range used {
+		if moved < layerSlots && float64(allDead-slackSlots) > limit.deadPerLive*float64(allLive) {
+			choose(i)
+		}
+	}
+	return chosen
+}
+
+// carryOver places the given blocks of img in out: by naming the layers that they lie in,
+// or by copying them out of layers that are too untidy. out takes no more blocks afterwards.
+func (img *Image) carryOver(out *output, blocks []span, limit tolerance) error {
+	live, lacking := img.placement.split(blocks)
+	if len(lacking) > 0 {
+		return fmt.Errorf("%w: block %x is in no layer", ErrUnusable, lacking[0].Start)
+	}
+	victims := img.placement.victims(live, limit)
+	var kept []run
+	for i := 0; i < len(live); {
+		if !victims[live[i].Layer] {
+			kept = append(kept, live[i])
+			i++
+			continue
+		}
+		// One read takes in neighbouring runs and the dead blocks between them.
+		group := live[i:]
+		end := min(img.placement.from(group[0].ID)[0].end(), group[0].ID+MaxReadPages)
+		n := 1
+		for n < len(group) && group[n].end() <= end {
+			n++
+		}
+		group, i = group[:n], i+n
+		err := img.eachPage(out.ctx, pace.Background, span{group[0].ID, group[n-1].end()}, func(id BlockID, page []byte) error {
+			if id >= group[0].end() {
+				group = group[1:]
+			}
+			if id < group[0].ID {
+				return nil
+			}
+			return out.addBlock(id, page)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	out.placement.adopt(&img.placement, kept)
+	return nil
+}
+
+// Compact gives back the space of replaced pages; ref stays valid. Call it in the
+// background after Prune. It is cheap when there is nothing to gain, and yields to a wake.
+func Compact(ctx context.Context, dir string, ref Ref, opts Options) (err error) {
+	for again := !ref.IsZero(); again; {
+		if again, err = compactStep(ctx, dir, ref, opts); err != nil {
+			return fmt.Errorf("compact image: %w", err)
+		}
+	}
+	return nil
+}
+
+func compactStep(ctx context.Context, dir string, ref Ref, opts Options) (again bool, err error) {
+	img, err := Open(dir, ref, opts)
+	if err != nil {
+		return false, err
+	}
+	defer img.Close()
+	blocks := img.liveBlocks()
+	if live, _ := img.placement.split(blocks); len(img.placement.victims(live, tidy)) == 0 {
+		return false, nil
+	}
+	out := newOutput(ctx, img.folder, opts)
+	committed := false
+	defer func() { err = errors.Join(err, out.close(committed)) }()
+	if err := img.carryOver(out, blocks, tidy); err != nil {
+		return false, err
+	}
+	aside := newName() + ".next"
+	if err := out.writeManifest(aside, img.encoded); err != nil {
+		return false, err
+	}
+	if err := out.sync(); err != nil || !img.folder.tryExclusive() {
+		return false, err
+	}
+	if err := os.Rename(img.folder.path(aside), img.folder.path(ref.Name+manifestSuffix)); err != nil {
+		return false, err
+	}
+	committed = true
+	if err := img.folder.Sync(); err != nil {
+		return false, err
+	}
+	return true, img.folder.sweep(func(string) bool { return true })
+}

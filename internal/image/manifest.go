@@ -1,0 +1,88 @@
+package image
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+)
+
+const (
+	// magic ends in the version of the manifest, the layers, the hot file and the transfer.
+	magic            = "tidewell image 1"
+	maxManifestBytes = 1 << 30
+)
+
+type manifest struct {
+	content   []byte
+	placement placement
+	fileBytes int
+}
+
+func encodeManifest(content []byte, p placement) []byte {
+	placed := appendSections(nil, tableBytes(p.layers), tableBytes(p.runs))
+	sum := digest(placed)
+	return appendSections(nil, []byte(magic), content, placed, sum[:])
+}
+
+func readManifest(path string) (manifest, error) {
+	b, err := readWhole(path, maxManifestBytes)
+	if err != nil {
+		return manifest{}, err
+	}
+	m, err := decodeManifest(b)
+	if err != nil {
+		return manifest{}, fmt.Errorf("read %s: %w", path, err)
+	}
+	return m, nil
+}
+
+// decodeManifest returns a view of b. The content is checked by decodeContent.
+func decodeManifest(b []byte) (manifest, error) {
+	r := sectionReader{rest: b}
+	if string(r.next()) != magic {
+		return manifest{}, errors.New("not an image in this version's format")
+	}
+	content, placed, sum := r.next(), r.next(), r.next()
+	if want := digest(placed); r.err != nil || !bytes.Equal(sum, want[:]) {
+		return manifest{}, errors.New("manifest is damaged")
+	}
+	r = sectionReader{rest: placed}
+	p := placement{layers: nextTable[layer](&r), runs: nextTable[run](&r)}
+	return manifest{content: content, placement: p, fileBytes: len(b)}, errors.Join(r.err, p.check())
+}
+
+func appendSections(b []byte, sections ...[]byte) []byte {
+	for _, s := range sections {
+		b = binary.LittleEndian.AppendUint64(b, uint64(len(s)))
+		b = append(b, s...)
+		b = append(b, make([]byte, -len(s)&7)...)
+	}
+	return b
+}
+
+// sectionReader splits bytes into sections. After an error it returns empty ones.
+type sectionReader struct {
+	rest []byte
+	err  error
+}
+
+func (r *sectionReader) next() []byte {
+	if r.err == nil && len(r.rest) >= 8 {
+		size, body := binary.LittleEndian.Uint64(r.rest), r.rest[8:]
+		if size <= uint64(len(body)&^7) {
+			r.rest = body[(size+7)&^7:]
+			return body[:size:size]
+		}
+	}
+	r.err = errors.New("manifest is cut short")
+	return nil
+}
+
+func nextTable[Row row](r *sectionReader) []Row {
+	rows, ok := tableOf[Row](r.next())
+	if !ok {
+		r.err = errors.New("manifest has a partial row")
+	}
+	return rows
+}

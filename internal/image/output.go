@@ -1,0 +1,150 @@
+package image
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"os"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"tidewell/internal/pace"
+)
+
+const (
+	writeBytes     = MaxReadPages * PageSize
+	writesInFlight = 3
+)
+
+// output is a set of new files that become durable together, or are all removed.
+type output struct {
+	folder *folder
+	opts   Options
+	ctx    context.Context // ends at the first failed write
+	writes *errgroup.Group
+	files  []*outputFile
+
+	placement placement   // of the blocks added so far
+	layer     *outputFile // the last of placement.layers
+}
+
+type outputFile struct {
+	out     *output
+	file    *os.File
+	pending *buffer
+	filled  int   // bytes in pending
+	offset  int64 // where pending goes
+}
+
+func newOutput(ctx context.Context, f *folder, opts Options) *output {
+	o := &output{folder: f, opts: opts}
+	o.writes, o.ctx = errgroup.WithContext(ctx)
+	o.writes.SetLimit(writesInFlight)
+	return o
+}
+
+func (o *output) create(name string) (*outputFile, error) {
+	file, err := openDirect(o.folder.path(name), unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL)
+	if err != nil {
+		return nil, err
+	}
+	f := &outputFile{out: o, file: file}
+	o.files = append(o.files, f)
+	return f, nil
+}
+
+// addBlock appends a block to the newest layer.
+func (o *output) addBlock(id BlockID, page []byte) (err error) {
+	p := &o.placement
+	if o.layer == nil || p.layers[len(p.layers)-1].Slots == layerSlots {
+		l := layer{Name: rand.Uint64()}
+		if o.layer != nil {
+			o.layer.flush()
+		}
+		if o.layer, err = o.create(l.fileName()); err != nil {
+			return err
+		}
+		p.layers = append(p.layers, l)
+	}
+	index := len(p.layers) - 1
+	slot := p.layers[index].Slots
+	p.layers[index].Slots++
+	if slot > 0 && p.runs[len(p.runs)-1].end() == id {
+		p.runs[len(p.runs)-1].Count++
+	} else {
+		p.runs = append(p.runs, run{ID: id, Count: 1, Layer: uint16(index), Slot: uint16(slot)})
+	}
+	o.layer.writeBlock(id, page)
+	return context.Cause(o.ctx)
+}
+
+func (f *outputFile) writeBlock(id BlockID, page []byte) {
+	sum := checksum(id, page)
+	f.write(page)
+	f.write(sum[:])
+}
+
+// write queues b. A failure shows in output.ctx and output.sync.
+func (f *outputFile) write(b []byte) {
+	for len(b) > 0 {
+		if f.pending == nil {
+			f.pending = borrowBuffer(MaxReadPages)
+		}
+		n := copy(f.pending.bytes[f.filled:writeBytes], b)
+		f.filled, b = f.filled+n, b[n:]
+		if f.filled == writeBytes {
+			f.flush()
+		}
+	}
+}
+
+// flush pads to a whole page, so a partial buffer must be the file's last.
+func (f *outputFile) flush() {
+	if f.pending == nil {
+		return
+	}
+	o, buf, offset, size := f.out, f.pending, f.offset, roundUp(f.filled, PageSize)
+	clear(buf.bytes[f.filled:size])
+	f.pending, f.filled, f.offset = nil, 0, offset+int64(size)
+	o.writes.Go(func() error {
+		defer buf.release()
+		done, err := o.opts.Pace.IO(o.ctx, pace.Background, o.opts.Stack, size)
+		if err != nil {
+			return err
+		}
+		defer done()
+		_, err = f.file.WriteAt(buf.bytes[:size], offset)
+		return err
+	})
+}
+
+// sync makes every file and its name durable. The syncs run together, to share a journal commit.
+func (o *output) sync() error {
+	for _, f := range o.files {
+		f.flush()
+	}
+	if err := o.writes.Wait(); err != nil {
+		return err
+	}
+	var syncs errgroup.Group
+	for _, f := range o.files {
+		syncs.Go(f.file.Sync)
+	}
+	syncs.Go(o.folder.Sync)
+	return syncs.Wait()
+}
+
+// close ends the output. Unless keep is set, its files are removed.
+func (o *output) close(keep bool) error {
+	_ = o.writes.Wait()
+	var err error
+	for _, f := range o.files {
+		if !keep {
+			_ = os.Remove(f.file.Name()) // Prune removes what is left
+		}
+		err = errors.Join(err, f.file.Close())
+	}
+	o.files = nil
+	return err
+}

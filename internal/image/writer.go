@@ -1,0 +1,170 @@
+package image
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+
+	"tidewell/internal/pace"
+)
+
+// Writer makes one image out of new blocks and those of a base image.
+type Writer struct {
+	out     *output
+	base    *Image // may be nil
+	next    BlockID
+	offered map[BlockID][]byte
+}
+
+// NewWriter starts an image in dir. base may be nil; if not, it must lie in dir and stay open.
+// Close the Writer, whether or not it commits.
+func NewWriter(ctx context.Context, dir string, base *Image, opts Options) (*Writer, error) {
+	if err := makeFolder(dir); err != nil {
+		return nil, fmt.Errorf("make image folder: %w", err)
+	}
+	f, err := openFolder(dir)
+	if err != nil {
+		return nil, err
+	}
+	if base != nil && !sameFile(f.File, base.folder.File) {
+		f.close()
+		return nil, fmt.Errorf("the base image is not in %s", dir)
+	}
+	// Random ranges of IDs never meet, even between a dropped save and its repeat, or two nodes.
+	first := BlockID(1 + rand.Uint64N(maxBlockID/2))
+	return &Writer{out: newOutput(ctx, f, opts), base: base, next: first, offered: map[BlockID][]byte{}}, nil
+}
+
+func sameFile(a, b *os.File) bool {
+	infoA, errA := a.Stat()
+	infoB, errB := b.Stat()
+	return errA == nil && errB == nil && os.SameFile(infoA, infoB)
+}
+
+// Append stores a page. Successive pages get successive IDs.
+func (w *Writer) Append(page []byte) (BlockID, error) {
+	id := w.next
+	w.next++
+	return id, w.out.addBlock(id, page)
+}
+
+// Offer hands over the content of a page in the working set. It is needed for new
+// blocks, and saves a read for those of the base.
+func (w *Writer) Offer(id BlockID, page []byte) { w.offered[id] = slices.Clone(page) }
+
+// Commit makes the image durable.
+func (w *Writer) Commit(c Content) (Ref, error) {
+	encoded := c.encode()
+	ref := Ref{Name: newName(), Digest: digest(encoded)}
+	if _, err := decodeContent(encoded, ref); err != nil {
+		return Ref{}, fmt.Errorf("write image: %w", err)
+	}
+	if err := w.commit(ref, &c, encoded); err != nil {
+		return Ref{}, fmt.Errorf("write image: %w", err)
+	}
+	return ref, nil
+}
+
+// commit needs no rename: nobody looks for the name before it returns, and a torn manifest fails its check.
+func (w *Writer) commit(ref Ref, c *Content, encoded []byte) error {
+	if err := w.writeHot(ref.Name+hotSuffix, c.hotBlocks()); err != nil {
+		return err
+	}
+	_, inherited := w.out.placement.split(c.liveBlocks())
+	if len(inherited) > 0 {
+		if w.base == nil {
+			return errors.New("the content uses blocks that were not stored")
+		}
+		// Compact normally keeps the layers far fewer. This bounds them if it never gets its turn.
+		if err := w.base.carryOver(w.out, inherited, overdue); err != nil {
+			return err
+		}
+	}
+	if err := w.out.writeManifest(ref.Name+manifestSuffix, encoded); err != nil {
+		return err
+	}
+	if err := w.out.sync(); err != nil {
+		return err
+	}
+	return w.out.close(true)
+}
+
+func (o *output) writeManifest(name string, content []byte) error {
+	b := encodeManifest(content, o.placement)
+	if len(b) > maxManifestBytes {
+		return fmt.Errorf("the manifest would take %d bytes; the limit is %d", len(b), maxManifestBytes)
+	}
+	if err := o.placement.check(); err != nil {
+		return err
+	}
+	f, err := o.create(name)
+	if err == nil {
+		f.write(b)
+	}
+	return err
+}
+
+func (w *Writer) writeHot(name string, ids []BlockID) error {
+	if err := w.offerBaseHot(ids); err != nil {
+		return err
+	}
+	f, err := w.out.create(name)
+	if err != nil {
+		return err
+	}
+	scratch := make([]byte, PageSize)
+	for _, id := range ids {
+		page, ok := w.offered[id]
+		if !ok {
+			if w.base == nil {
+				return fmt.Errorf("block %x of the working set was not offered", id)
+			}
+			if err := w.base.readPage(w.out.ctx, pace.Background, id, scratch); err != nil {
+				return err
+			}
+			page = scratch
+		}
+		f.writeBlock(id, page)
+	}
+	f.flush()
+	return nil
+}
+
+// offerBaseHot takes what is still wanted from the base's hot file, in large reads.
+func (w *Writer) offerBaseHot(ids []BlockID) error {
+	if w.base == nil {
+		return nil
+	}
+	wanted := map[BlockID]bool{}
+	for _, id := range ids {
+		if w.offered[id] == nil {
+			wanted[id] = true
+		}
+	}
+	for first := 0; first < len(w.base.hotIDs); first += MaxReadPages {
+		chunk := w.base.hotIDs[first:min(first+MaxReadPages, len(w.base.hotIDs))]
+		if !slices.ContainsFunc(chunk, func(id BlockID) bool { return wanted[id] }) {
+			continue
+		}
+		pages, err := w.base.ReadHot(w.out.ctx, pace.Background, first, len(chunk))
+		if err != nil {
+			return err
+		}
+		for i, id := range chunk {
+			if wanted[id] {
+				w.Offer(id, pages.Page(i))
+			}
+		}
+		pages.Release()
+	}
+	return nil
+}
+
+// Close removes what was written, unless it was committed.
+func (w *Writer) Close() {
+	_ = w.out.close(false)
+	w.out.folder.close()
+}

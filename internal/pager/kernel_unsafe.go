@@ -1,0 +1,196 @@
+package pager
+
+import (
+	"encoding/binary"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// What a restored process passes to UFFDIO_API and UFFDIO_REGISTER. It makes its
+// userfaultfd as root, with O_NONBLOCK and O_CLOEXEC, and without UFFD_USER_MODE_ONLY.
+const (
+	// Features are the FORK, REMAP, REMOVE and UNMAP events, WP_UNPOPULATED and WP_ASYNC.
+	Features           = 1<<1 | 1<<2 | 1<<3 | 1<<6 | 1<<13 | 1<<15
+	RegisterMode       = 1 | 2 // MISSING, WP: for Private and Copied areas
+	SharedRegisterMode = 1     // MISSING: for Shared areas
+)
+
+// From linux/userfaultfd.h and linux/fs.h.
+const (
+	uffdioWake         = 0x8010aa02
+	uffdioCopy         = 0xc028aa03
+	uffdioZeropage     = 0xc020aa04
+	uffdioWriteprotect = 0xc018aa06
+	uffdioContinue     = 0xc020aa07
+	copyProtected      = 1 << 1
+
+	eventFault  = 0x12
+	eventFork   = 0x13
+	eventRemap  = 0x14
+	eventRemove = 0x15
+	eventUnmap  = 0x16
+
+	pagemapScan     = 0xc0606610
+	scanProtect     = 1 << 0
+	pageTracked     = 1 << 0 // its area is registered for write protection
+	pageWritten     = 1 << 1
+	pagePresent     = 1 << 3
+	pageSwapped     = 1 << 4
+	pageZero        = 1 << 5 // the kernel's shared page of zeros
+	entryProtected  = 1 << 57
+	userAddressTop  = 1<<47 - pageSize
+	maxIovecs       = 1024
+	scanBatchRanges = 512
+)
+
+func ioctl[Arg any](fd int, request uintptr, arg *Arg) (int, unix.Errno) {
+	n, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(fd), request, uintptr(unsafe.Pointer(arg)))
+	return int(n), errno
+}
+
+// uffd is a userfaultfd. Its methods count in pages.
+type uffd int
+
+// message is a struct uffd_msg.
+type message struct {
+	event uint8
+	_     [7]byte
+	args  [3]uint64
+}
+
+func (u uffd) read(into []message) ([]message, error) {
+	const size = int(unsafe.Sizeof(message{}))
+	n, err := unix.Read(int(u), unsafe.Slice((*byte)(unsafe.Pointer(&into[0])), len(into)*size))
+	return into[:max(n, 0)/size], err
+}
+
+// copy fills missing pages and wakes their waiters. It returns how many it filled, or why none.
+func (u uffd) copy(page uint64, content []byte, mode uint64) (uint64, unix.Errno) {
+	arg := struct {
+		dst        uint64
+		src        *byte
+		size, mode uint64
+		done       int64
+	}{dst: page * pageSize, src: &content[0], size: uint64(len(content)), mode: mode}
+	_, errno := ioctl(int(u), uffdioCopy, &arg)
+	return filled(arg.done, errno)
+}
+
+type rangeArg struct {
+	start, size, mode uint64
+	done              int64
+}
+
+func (r pageRange) arg() *rangeArg {
+	return &rangeArg{start: r.Start * pageSize, size: r.count() * pageSize}
+}
+
+// zero is like copy, for pages of zeros. In private memory they take no room until written.
+func (u uffd) zero(r pageRange) (uint64, unix.Errno) {
+	arg := r.arg()
+	_, errno := ioctl(int(u), uffdioZeropage, arg)
+	return filled(arg.done, errno)
+}
+
+func filled(bytes int64, errno unix.Errno) (uint64, unix.Errno) {
+	if bytes > 0 {
+		return uint64(bytes) / pageSize, 0
+	}
+	return 0, errno
+}
+
+// wake lets the threads that wait for a page fault again.
+func (u uffd) wake(page uint64) { _, _ = ioctl(int(u), uffdioWake, onePage(page).arg()) }
+
+func (u uffd) unprotect(page uint64) unix.Errno {
+	_, errno := ioctl(int(u), uffdioWriteprotect, onePage(page).arg())
+	return errno
+}
+
+// probe changes no content. It returns ESRCH if the address space is gone, and ENOENT
+// unless r lies within one registered area.
+func (u uffd) probe(r pageRange) unix.Errno {
+	_, errno := ioctl(int(u), uffdioContinue, r.arg())
+	return errno
+}
+
+// pageRun is a range of pages that the page tables say the same about.
+type pageRun struct {
+	pageRange
+	flags uint64
+}
+
+// scanPages runs PAGEMAP_SCAN over r. Unmapped pages are left out.
+func scanPages(pagemap int, r pageRange, mode uint64) ([]pageRun, error) {
+	var runs []pageRun
+	batch := make([]pageRun, scanBatchRanges)
+	for start, end := r.Start*pageSize, r.End*pageSize; start < end; {
+		arg := struct {
+			size, mode, start, end, walkEnd uint64
+			out                             *pageRun
+			outLen, maxPages                uint64
+			inverted, all, anyOf, returned  uint64
+		}{mode: mode, start: start, end: end, out: &batch[0], outLen: scanBatchRanges,
+			returned: pageTracked | pageWritten | pagePresent | pageSwapped | pageZero}
+		arg.size = uint64(unsafe.Sizeof(arg))
+		n, errno := ioctl(pagemap, pagemapScan, &arg)
+		if errno != 0 {
+			return nil, errno
+		}
+		start = arg.walkEnd
+		for _, b := range batch[:n] {
+			start = max(start, b.End)
+			runs = append(runs, pageRun{pagesOf(b.Start, b.End), b.flags})
+		}
+	}
+	return runs, nil
+}
+
+func isProtected(pagemap int, page uint64) (bool, error) {
+	var entry [8]byte
+	_, err := unix.Pread(pagemap, entry[:], int64(page)*8)
+	return binary.LittleEndian.Uint64(entry[:])&entryProtected != 0, err
+}
+
+func remoteIovecs(ranges []pageRange) []unix.RemoteIovec {
+	iovecs := make([]unix.RemoteIovec, len(ranges))
+	for i, r := range ranges {
+		iovecs[i] = unix.RemoteIovec{Base: uintptr(r.Start * pageSize), Len: int(r.count() * pageSize)}
+	}
+	return iovecs
+}
+
+// adviseWillNeed starts to read the file pages that another process maps at ranges.
+func adviseWillNeed(pidfd int, ranges []pageRange) {
+	iovecs := remoteIovecs(ranges)
+	_, _, _ = unix.Syscall6(unix.SYS_PROCESS_MADVISE, uintptr(pidfd), uintptr(unsafe.Pointer(&iovecs[0])),
+		uintptr(len(iovecs)), unix.MADV_WILLNEED, 0, 0)
+}
+
+// trappedCall is a struct seccomp_notif.
+type trappedCall struct {
+	id         uint64
+	pid, flags uint32
+	number     int32
+	arch       uint32
+	ip         uint64
+	args       [6]uint64
+}
+
+func receiveCall(listener int) (trappedCall, unix.Errno) {
+	var call trappedCall
+	_, errno := ioctl(listener, unix.SECCOMP_IOCTL_NOTIF_RECV, &call)
+	return call, errno
+}
+
+// continueCall fails only if the caller has gone.
+func continueCall(listener int, id uint64) {
+	reply := struct {
+		id, value    uint64
+		errno, flags uint32
+	}{id: id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}
+	for errno := unix.EINTR; errno == unix.EINTR; {
+		_, errno = ioctl(listener, unix.SECCOMP_IOCTL_NOTIF_SEND, &reply)
+	}
+}

@@ -1,0 +1,78 @@
+package pager
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+const readBatchPages = 128
+
+// pageReader reads a frozen process's memory or, if pid is 0, a shared object's.
+type pageReader struct {
+	pid    int
+	file   *os.File // /proc/pid/mem, or the object
+	buffer []byte
+}
+
+// each reads the pieces that have no block, and passes their pages to use in order.
+func (r *pageReader) each(ctx context.Context, pieces []piece, use func(page uint64, content []byte) error) error {
+	var batch []piece
+	var batchPages uint64
+	flush := func() error {
+		err := errors.Join(ctx.Err(), r.read(batch))
+		content := r.buffer
+		for _, p := range batch {
+			for page := p.Start; page < p.End && err == nil; page++ {
+				err, content = use(page, content[:pageSize]), content[pageSize:]
+			}
+		}
+		batch, batchPages = batch[:0], 0
+		return err
+	}
+	for _, p := range pieces {
+		for p.id == 0 && p.Start < p.End {
+			part := p
+			part.End = min(p.End, p.Start+readBatchPages-batchPages)
+			batch, batchPages, p.Start = append(batch, part), batchPages+part.count(), part.End
+			if batchPages == readBatchPages {
+				if err := flush(); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return flush()
+}
+
+// read fills the buffer. One system call does for most; the file also gives pages that the process may not read.
+func (r *pageReader) read(batch []piece) error {
+	done := 0
+	if r.pid != 0 && len(batch) > 0 {
+		ranges := make([]pageRange, len(batch))
+		for i, p := range batch {
+			ranges[i] = p.pageRange
+		}
+		local := []unix.Iovec{{Base: &r.buffer[0], Len: uint64(len(r.buffer))}}
+		n, _ := unix.ProcessVMReadv(r.pid, local, remoteIovecs(ranges), 0)
+		done = max(n, 0)
+	}
+	at := 0
+	for _, p := range batch {
+		into := r.buffer[at:][:p.count()*pageSize]
+		if at += len(into); at <= done {
+			continue
+		}
+		n, err := r.file.ReadAt(into, int64(p.Start*pageSize))
+		pastEnd := p.mayBeCut && errors.Is(err, unix.EIO) || r.pid == 0 && errors.Is(err, io.EOF)
+		if err != nil && !pastEnd {
+			return fmt.Errorf("read the page at %#x: %w", p.Start*pageSize+uint64(n), err)
+		}
+		clear(into[n:])
+	}
+	return nil
+}

@@ -1,0 +1,228 @@
+package pager
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/fxamacker/cbor/v2"
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sys/unix"
+
+	"tidewell/internal/image"
+)
+
+var zeroPage [pageSize]byte
+
+// Write stores the image durably in dir, which must be prev's folder.
+func (p *Plan) Write(ctx context.Context, dir string, meta []byte, opts image.Options) (image.Ref, error) {
+	var base *image.Image
+	if p.prev != nil {
+		base = p.prev.image
+	}
+	w, err := image.NewWriter(ctx, dir, base, opts)
+	if err != nil {
+		return image.Ref{}, err
+	}
+	defer w.Close()
+	content, err := p.writePages(ctx, w)
+	if err != nil {
+		return image.Ref{}, fmt.Errorf("save memory: %w", err)
+	}
+	content.Meta = meta
+	return w.Commit(content)
+}
+
+// source is a frozen memory that is being saved.
+type source struct {
+	reader *pageReader
+	old    *store // may be nil
+}
+
+func (p *Plan) writePages(ctx context.Context, w *image.Writer) (image.Content, error) {
+	l := layout{Version: layoutVersion}
+	memories := make([]image.Memory, len(p.spaces)+len(p.objects))
+	var sources []source
+	buffer := make([]byte, readBatchPages*pageSize)
+	for i, sp := range p.spaces {
+		file, err := os.Open(fmt.Sprintf("/proc/%d/mem", sp.pid))
+		if err != nil {
+			return image.Content{}, err
+		}
+		defer file.Close()
+		reader := &pageReader{pid: sp.pid, file: file, buffer: buffer}
+		if err := writePieces(ctx, w, reader, sp.pieces, &memories[i], nil); err != nil {
+			return image.Content{}, fmt.Errorf("process %d: %w", sp.pid, err)
+		}
+		sources = append(sources, source{reader, sp.old})
+		saved := sp.layout
+		saved.FilePages = firstPages(saved.FilePages, maxFilePages)
+		l.Spaces = append(l.Spaces, saved)
+	}
+	for i, path := range p.objects {
+		file, err := os.Open(path)
+		if err != nil {
+			return image.Content{}, err
+		}
+		defer file.Close()
+		src := source{reader: &pageReader{file: file, buffer: buffer}}
+		size, err := p.writeObject(ctx, w, &src, &memories[len(p.spaces)+i])
+		if err != nil {
+			return image.Content{}, fmt.Errorf("shared memory %s: %w", path, err)
+		}
+		sources, l.ObjectBytes = append(sources, src), append(l.ObjectBytes, size)
+	}
+	if err := offerWorkingSet(ctx, w, sources, memories); err != nil {
+		return image.Content{}, err
+	}
+	encoded, err := cbor.Marshal(l)
+	return image.Content{Layout: encoded, Memories: memories}, err
+}
+
+func firstPages(ranges []pageRange, most uint64) []pageRange {
+	for i, r := range ranges {
+		if r.count() > most {
+			return append(ranges[:i:i], between(r.Start, r.Start+most))
+		}
+		most -= r.count()
+	}
+	return ranges
+}
+
+// writePieces adds the pieces to m, reading and storing the changed ones. unchanged,
+// if not nil, may recognise a page that was read, and returns its block.
+func writePieces(ctx context.Context, w *image.Writer, reader *pageReader, pieces []piece, m *image.Memory,
+	unchanged func(page uint64, content []byte) image.BlockID) error {
+	rest := pieces
+	addUnchangedBefore := func(page uint64) {
+		for ; len(rest) > 0 && rest[0].End <= page; rest = rest[1:] {
+			if p := rest[0]; p.id != 0 {
+				m.Add(p.Start, p.id, uint32(p.count()))
+			}
+		}
+	}
+	err := reader.each(ctx, pieces, func(page uint64, content []byte) (err error) {
+		addUnchangedBefore(page)
+		if bytes.Equal(content, zeroPage[:]) {
+			return nil
+		}
+		var id image.BlockID
+		if unchanged != nil {
+			id = unchanged(page, content)
+		}
+		if id == 0 {
+			id, err = w.Append(content)
+		}
+		m.Add(page, id, 1)
+		return err
+	})
+	addUnchangedBefore(^uint64(0))
+	return err
+}
+
+func (p *Plan) writeObject(ctx context.Context, w *image.Writer, src *source, m *image.Memory) (sizeBytes int64, err error) {
+	info, err := src.reader.file.Stat()
+	if err != nil {
+		return 0, err
+	}
+	old := newStore(&image.Memory{})
+	var unchanged func(uint64, []byte) image.BlockID
+	if o := p.prev.findObject(info); o != nil {
+		o.mu.Lock()
+		old = o.clone()
+		o.mu.Unlock()
+		src.old = old
+		unchanged = func(page uint64, content []byte) image.BlockID {
+			if e, ok := old.At(page); ok && o.hashes[e.Ordinal].Load() == xxh3.Hash(content) {
+				return e.ID
+			}
+			return 0
+		}
+	}
+	filled, err := filledPages(src.reader.file)
+	if err != nil {
+		return 0, err
+	}
+	var plan spacePlan
+	addFilledBefore := func(end uint64) {
+		for len(filled) > 0 && filled[0].Start < end {
+			plan.addChanged(between(filled[0].Start, min(filled[0].End, end)))
+			if filled[0].End > end {
+				return
+			}
+			filled = filled[1:]
+		}
+	}
+	for e := range old.pending(allPages) {
+		addFilledBefore(e.Page)
+		plan.addUnchanged(e)
+		// These may have been loaded since the snapshot, but cannot have changed.
+		for len(filled) > 0 && filled[0].End <= e.End() {
+			filled = filled[1:]
+		}
+		if len(filled) > 0 {
+			filled[0].Start = max(filled[0].Start, e.End())
+		}
+	}
+	addFilledBefore(allPages.End)
+	return info.Size(), writePieces(ctx, w, src.reader, plan.pieces, m, unchanged)
+}
+
+// findObject returns the object that has that memfd, or nil. p may be nil.
+func (p *Pager) findObject(info os.FileInfo) *object {
+	if p == nil {
+		return nil
+	}
+	for _, o := range p.objects {
+		if own, err := o.file.Stat(); err == nil && os.SameFile(own, info) {
+			return o
+		}
+	}
+	return nil
+}
+
+// filledPages lists what is not a hole in a file.
+func filledPages(f *os.File) ([]pageRange, error) {
+	var filled []pageRange
+	for end := int64(0); ; {
+		start, err := f.Seek(end, unix.SEEK_DATA)
+		if errors.Is(err, unix.ENXIO) {
+			return filled, nil
+		} else if err != nil {
+			return nil, err
+		}
+		if end, err = f.Seek(start, unix.SEEK_HOLE); err != nil {
+			return nil, err
+		}
+		filled = append(filled, pagesOf(uint64(start), uint64(end)))
+	}
+}
+
+// offerWorkingSet chooses the next working set, and gives w those of its pages that are in memory.
+func offerWorkingSet(ctx context.Context, w *image.Writer, sources []source, memories []image.Memory) error {
+	for i, src := range sources {
+		if src.old != nil {
+			memories[i].Hot = nextWorkingSet(src.old, &memories[i])
+		}
+	}
+	capWorkingSet(memories)
+	for i, src := range sources {
+		var inMemory []piece
+		for _, h := range memories[i].Hot {
+			if e, pending := src.old.firstPending(onePage(h.Page)); h.ID != 0 && (!pending || e.ID != h.ID) {
+				inMemory = append(inMemory, piece{pageRange: onePage(h.Page)})
+			}
+		}
+		err := src.reader.each(ctx, inMemory, func(page uint64, content []byte) error {
+			e, _ := memories[i].At(page)
+			w.Offer(e.ID, content)
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,224 @@
+package pager
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+
+	"golang.org/x/sys/unix"
+
+	"tidewell/internal/image"
+)
+
+// Kind says how an area's content is kept.
+type Kind uint8
+
+// The kinds of area.
+const (
+	Private Kind = iota + 1 // anonymous
+	Copied                  // a private file mapping, saved whole and restored anonymous
+	Shared                  // shared anonymous memory
+	File                    // an unchanged file mapping, to be read ahead; never a file on a volume
+)
+
+// Area is one mapping, exactly as the kernel lists it.
+type Area struct {
+	Start, End uint64
+	Kind       Kind
+	Object     int    // Shared: which object, counted from 0 over the whole tree
+	Offset     uint64 // Shared: where Start lies in the object
+	WipeOnFork bool
+}
+
+// Space is one address space of a frozen tree.
+type Space struct {
+	PID   int    // as this process sees it
+	Areas []Area // in address order
+}
+
+const (
+	// maxFilePages caps what one process reads ahead from its programs and libraries.
+	maxFilePages = 16384
+	fileGapPages = 16
+)
+
+// Plan is what a save will write. The tree must stay frozen until Write returns.
+type Plan struct {
+	prev    *Pager
+	spaces  []*spacePlan
+	objects []string // a path in /proc for each shared object
+}
+
+type spacePlan struct {
+	pid    int
+	layout spaceLayout
+	pieces []piece // in page order
+	old    *store  // a snapshot; nil unless the space was restored, or forked from one that was
+}
+
+// piece is a range of pages to keep.
+type piece struct {
+	pageRange
+	id       image.BlockID // the first block, if the pages are unchanged; 0 if they must be read
+	mayBeCut bool          // it may reach past the end of its file
+}
+
+// Scan finds the pages that changed since prev restored the tree; prev is nil for a
+// booted tree. Scan and Write lose no record of changes, so a save can be dropped and repeated.
+func Scan(ctx context.Context, prev *Pager, spaces []Space) (*Plan, error) {
+	plan := &Plan{prev: prev}
+	var unclaimed []*space
+	if prev != nil {
+		if err := context.Cause(prev.ctx); err != nil {
+			return nil, fmt.Errorf("scan memory: %w", err)
+		}
+		_ = prev.eachSpace(func(s *space) error {
+			unclaimed = append(unclaimed, s)
+			return nil
+		})
+	}
+	for _, s := range spaces {
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		sp := &spacePlan{pid: s.PID}
+		if err := sp.scan(s.Areas, &unclaimed); err != nil {
+			return nil, fmt.Errorf("scan the memory of process %d: %w", s.PID, err)
+		}
+		plan.spaces = append(plan.spaces, sp)
+		for _, a := range s.Areas {
+			if a.Kind == Shared {
+				plan.objects = append(plan.objects, make([]string, max(a.Object+1-len(plan.objects), 0))...)
+				plan.objects[a.Object] = fmt.Sprintf("/proc/%d/map_files/%x-%x", s.PID, a.Start, a.End)
+			}
+		}
+	}
+	return plan, nil
+}
+
+func (sp *spacePlan) scan(areas []Area, unclaimed *[]*space) error {
+	pagemap, err := unix.Open(fmt.Sprintf("/proc/%d/pagemap", sp.pid), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(pagemap)
+	// Loading may go on in the background, so states and page tables must be read in one step.
+	for _, s := range *unclaimed {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+	}
+	runs, err := scanPages(pagemap, allPages, 0)
+	if err != nil {
+		return err
+	}
+	if i := slices.IndexFunc(runs, func(r pageRun) bool { return r.flags&pageTracked != 0 }); i >= 0 {
+		s, err := identify(pagemap, sp.pid, runs[i].Start, *unclaimed)
+		if err != nil {
+			return err
+		}
+		sp.old = s.private.clone()
+		*unclaimed = slices.DeleteFunc(slices.Clone(*unclaimed), func(o *space) bool { return o == s })
+	}
+	for _, a := range areas {
+		for len(runs) > 0 && runs[0].End*pageSize <= a.Start {
+			runs = runs[1:]
+		}
+		sp.addArea(a, runs)
+	}
+	return nil
+}
+
+// identify finds a process's userfaultfd, which nothing else reveals for a fork. It protects
+// one page by way of the process, and sees which userfaultfd can lift that. The page is left
+// looking written, which is always safe. The candidates must be locked.
+func identify(pagemap, pid int, page uint64, candidates []*space) (*space, error) {
+	if i := slices.IndexFunc(candidates, func(s *space) bool { return s.pid == pid }); i >= 0 {
+		// A space that still lives still belongs to the process that it was attached for.
+		if s := candidates[i]; !s.goneLocked() {
+			return s, nil
+		}
+	}
+	for _, s := range candidates { // so that it counts as changed even if no candidate lifts the protection
+		if _, pending := s.private.firstPending(onePage(page)); !pending {
+			s.private.discard(onePage(page))
+		}
+	}
+	if _, err := scanPages(pagemap, onePage(page), scanProtect); err != nil {
+		return nil, err
+	}
+	if protected, err := isProtected(pagemap, page); err != nil || !protected {
+		return nil, errors.Join(err, errors.New("a page could not be write-protected"))
+	}
+	for _, s := range candidates {
+		if s.fd < 0 || s.pid != 0 || s.fd.unprotect(page) != 0 {
+			continue
+		}
+		if protected, err := isProtected(pagemap, page); err != nil || !protected {
+			return s, err
+		}
+	}
+	return nil, errors.New("it uses a userfaultfd of its own")
+}
+
+// addArea plans an area, given the page runs from its start on.
+func (sp *spacePlan) addArea(a Area, runs []pageRun) {
+	area := pagesOf(a.Start, a.End)
+	switch a.Kind {
+	case Copied:
+		sp.pieces = append(sp.pieces, piece{pageRange: area, mayBeCut: true})
+		return
+	case Shared:
+		sp.layout.Mappings = append(sp.layout.Mappings, mapping{Pages: area, Object: a.Object, First: a.Offset / pageSize})
+		return
+	}
+	if a.WipeOnFork {
+		sp.layout.Wiped = append(sp.layout.Wiped, area)
+	}
+	for _, run := range runs {
+		r, ok := run.intersect(area)
+		if run.Start >= area.End {
+			break
+		}
+		inMemory := run.flags&(pagePresent|pageSwapped) != 0
+		tracked := run.flags&pageTracked != 0
+		switch {
+		case !ok || run.flags&pageZero != 0:
+		case a.Kind == File && inMemory:
+			sp.layout.FilePages = appendRange(sp.layout.FilePages, r, fileGapPages)
+		case a.Kind != Private:
+		case inMemory && tracked && run.flags&pageWritten == 0:
+			for e := range sp.old.outside(sp.old.void, r) {
+				sp.addChanged(between(r.Start, e.Page))
+				sp.addUnchanged(e)
+				r.Start = e.End()
+			}
+			sp.addChanged(r)
+		case inMemory:
+			sp.addChanged(r)
+		case tracked:
+			for e := range sp.old.pending(r) {
+				sp.addUnchanged(e)
+			}
+		}
+	}
+}
+
+func (sp *spacePlan) addChanged(r pageRange) {
+	if r.Start < r.End {
+		sp.pieces = append(sp.pieces, piece{pageRange: r})
+	}
+}
+
+func (sp *spacePlan) addUnchanged(e image.Extent) {
+	sp.pieces = append(sp.pieces, piece{pageRange: between(e.Page, e.End()), id: e.ID})
+}
+
+// Stored reports whether a space's range must be registered at restore.
+func (p *Plan) Stored(space int, start, end uint64) bool {
+	sp, r := p.spaces[space], pagesOf(start, end)
+	i := sort.Search(len(sp.pieces), func(i int) bool { return sp.pieces[i].End > r.Start })
+	return i < len(sp.pieces) && sp.pieces[i].Start < r.End ||
+		slices.ContainsFunc(sp.layout.Mappings, func(m mapping) bool { _, ok := m.Pages.intersect(r); return ok })
+}

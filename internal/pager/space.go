@@ -1,0 +1,268 @@
+package pager
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sys/unix"
+
+	"tidewell/internal/image"
+)
+
+var (
+	errGone = errors.New("the address space is gone")
+	// errLater means that an event must be read first, or that memory is short.
+	errLater = errors.New("the address space cannot be filled now")
+)
+
+var allPages = between(0, userAddressTop/pageSize)
+
+// space is one living address space.
+type space struct {
+	pager   *Pager
+	serial  int32 // its key in Pager.spaces
+	pid     int   // 0 for a fork: the event does not say
+	private *store
+
+	// mu is locked from reading an event until it is applied, since the read already lets the
+	// sender go on. It is read-locked from finding a page pending until it is marked as loaded.
+	// It guards the fields below.
+	mu       sync.RWMutex
+	fd       uffd      // -1 once closed
+	release  func()    // ends the Keeper's hold on fd
+	mappings []mapping // replaced, never changed
+	// unsurveyed is set in a fork, which lacks its parent's MADV_DONTFORK areas without any event.
+	unsurveyed bool
+}
+
+// place is a page of a space, seen as a page of the store behind it.
+type place struct {
+	store  *store
+	object *object // nil for private memory
+	page   uint64
+	limit  pageRange // the store's pages that the space sees there
+}
+
+// resolve finds what is at a page of the space. It needs s.mu.
+func (s *space) resolve(page uint64) place {
+	for _, m := range s.mappings {
+		if m.Pages.contains(page) {
+			o := s.pager.objects[m.Object]
+			return place{store: o.store, object: o, page: page - m.Pages.Start + m.First, limit: m.objectPages()}
+		}
+	}
+	return place{store: s.private, page: page, limit: allPages}
+}
+
+// apply follows an event. It needs s.mu locked.
+func (s *space) apply(m message) error {
+	switch m.event {
+	case eventFork:
+		return s.pager.adopt(&space{
+			private: s.private.clone(), fd: uffd(int32(m.args[0])), mappings: s.mappings, unsurveyed: true,
+		})
+	case eventRemove: // MADV_DONTNEED keeps what is shared, and MADV_REMOVE was trapped
+		s.private.discard(pagesOf(m.args[0], m.args[1]))
+	case eventUnmap:
+		s.forget(pagesOf(m.args[0], m.args[1]))
+	case eventRemap: // it was trapped, so what moved is loaded; the next save takes it as new
+		s.forget(pagesOf(m.args[1], m.args[1]+m.args[2]))
+	}
+	return nil
+}
+
+// forget notes that nothing of the image is mapped at r. It needs s.mu locked.
+func (s *space) forget(r pageRange) {
+	s.private.discard(r)
+	var kept []mapping
+	for _, m := range s.mappings {
+		for _, side := range []pageRange{between(0, r.Start), between(r.End, allPages.End)} {
+			if part, ok := m.Pages.intersect(side); ok {
+				kept = append(kept, mapping{Pages: part, Object: m.Object, First: m.First + part.Start - m.Pages.Start})
+			}
+		}
+	}
+	s.mappings = kept
+}
+
+// survey forgets the areas that a fork did not inherit, before something else can move there.
+func (s *space) survey() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.unsurveyed || s.fd < 0 {
+		return
+	}
+	s.unsurveyed = false
+	var bisect func(r pageRange)
+	bisect = func(r pageRange) {
+		switch middle := r.Start + r.count()/2; {
+		case s.fd.probe(r) != unix.ENOENT:
+		case r.count() == 1:
+			s.forget(r)
+		default:
+			bisect(between(r.Start, middle))
+			bisect(between(middle, r.End))
+		}
+	}
+	for e := range s.private.pending(allPages) {
+		bisect(between(e.Page, e.End()))
+	}
+	for _, m := range s.mappings {
+		bisect(m.Pages)
+	}
+}
+
+// install copies in those of the given pages that are still pending. They belong to o,
+// or to the space's private memory if o is nil.
+func (s *space) install(o *object, first uint64, content []byte) error {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if s.fd < 0 {
+		return errGone
+	}
+	given := between(first, first+uint64(len(content))/pageSize)
+	if o == nil {
+		for e := range s.private.pending(given) {
+			if err := s.copyIn(s.private, e, e.Page, content[(e.Page-first)*pageSize:], copyProtected); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	o.mu.RLock()
+	defer o.mu.RUnlock()
+	for _, m := range s.mappings {
+		seen, ok := given.intersect(m.objectPages())
+		if !ok || s.pager.objects[m.Object] != o {
+			continue
+		}
+		for e := range o.pending(seen) {
+			rest := content[(e.Page-first)*pageSize:]
+			o.noteHashes(e, rest)
+			if err := s.copyIn(o.store, e, e.Page-m.First+m.Pages.Start, rest, 0); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (o *object) noteHashes(e image.Extent, content []byte) {
+	for i := range e.Count {
+		o.hashes[e.Ordinal+i].Store(xxh3.Hash(content[i*pageSize:][:pageSize]))
+	}
+}
+
+// copyIn puts the extent e of st at a page of the space, and marks it. It needs s.mu.
+func (s *space) copyIn(st *store, e image.Extent, at uint64, content []byte, mode uint64) error {
+	total := uint64(e.Count)
+	for i, step := uint64(0), total; i < total; {
+		step = min(step, total-i)
+		done, errno := s.fd.copy(at+i, content[i*pageSize:(i+step)*pageSize], mode)
+		switch {
+		case done > 0:
+			st.settled.add(e.Ordinal+uint32(i), uint32(done))
+			i, step = i+done, total
+		case errno == unix.EEXIST:
+			st.settled.add(e.Ordinal+uint32(i), 1)
+			s.fd.wake(at + i)
+			i++
+		case errno == unix.ENOENT && step > 1: // mprotect splits an area without an event
+			step /= 2
+		case errno == unix.ENOENT:
+			if st == s.private {
+				st.discard(onePage(at + i))
+			}
+			i++
+		default:
+			return fillError(errno)
+		}
+	}
+	return nil
+}
+
+// fillZeros puts zeros at up to count pages, stopping before any that is pending.
+func (s *space) fillZeros(page, count uint64) error {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if s.fd < 0 {
+		return errGone
+	}
+	at := s.resolve(page)
+	if at.object != nil {
+		count = 1 // these would take real memory
+	}
+	if e, ok := at.store.firstPending(between(at.page, at.page+count)); ok {
+		count = e.Page - at.page
+	}
+	for ; count > 0; count /= 2 {
+		switch _, errno := s.fd.zero(between(page, page+count)); errno {
+		case 0:
+			return nil
+		case unix.ENOENT, unix.EINVAL: // the area ends sooner
+		case unix.EEXIST, unix.EFAULT: // filled meanwhile, or past the end of a shared object
+			count = 0
+		default:
+			return fillError(errno)
+		}
+	}
+	s.fd.wake(page)
+	return nil
+}
+
+func fillError(errno unix.Errno) error {
+	switch errno {
+	case unix.ESRCH:
+		return errGone
+	case unix.EAGAIN, unix.ENOMEM, unix.EINTR:
+		return errLater
+	}
+	return fmt.Errorf("fill a page: %w", errno)
+}
+
+// persist repeats fill while another goroutine reads the event that is in its way.
+func persist(ctx context.Context, fill func() error) error {
+	for pause := 10 * time.Microsecond; ; pause = min(2*pause, 10*time.Millisecond) {
+		if err := fill(); !errors.Is(err, errLater) {
+			return err
+		}
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		time.Sleep(pause)
+	}
+}
+
+func (s *space) wake(page uint64) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if s.fd >= 0 {
+		s.fd.wake(page)
+	}
+}
+
+// gone reports whether the process has exited or called exec. No event says so.
+func (s *space) gone() bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.goneLocked()
+}
+
+func (s *space) goneLocked() bool {
+	return s.fd < 0 || s.fd.probe(onePage(allPages.End-1)) == unix.ESRCH
+}
+
+func (s *space) close() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.fd >= 0 {
+		s.pager.drop(s)
+		s.release()
+		unix.Close(int(s.fd))
+		s.fd = -1
+	}
+}
