@@ -70,6 +70,7 @@ type capturer struct {
 	pipes     map[fileID]int
 	objects   map[fileID]int
 	tempPaths map[fileID]string
+	fuseLinks []string // in /proc, to the files that are open on FUSE mounts
 }
 
 // Capture records the kernel state of a frozen tree and leaves it as it was.
@@ -98,7 +99,9 @@ func Capture(tree Tree, external Claimer) (*State, error) {
 		}
 	}
 	// Inotify goes before /tmp, which may be watched for reads; sockets need the paths found there.
-	steps := []func() error{c.saveEpollWatches, c.saveInotifyWatches, c.saveTemp, c.saveUnixSockets, c.saveMappings, c.saveSysV}
+	steps := []func() error{
+		c.checkFUSEFiles, c.saveEpollWatches, c.saveInotifyWatches, c.saveTemp, c.saveUnixSockets, c.saveMappings, c.saveSysV,
+	}
 	for _, step := range steps {
 		if err := step(); err != nil {
 			return nil, err

@@ -67,9 +67,10 @@ func (p pipeSupplier) Supply(token string) (int, error) {
 	return p.next.Supply(token)
 }
 
-// DropDeleted, as the outermost Claimer, declares that the program never reads a
-// file on a FUSE mount once it is deleted. Such files then come back empty.
-// PostgreSQL's idle backends hold old WAL segments and dropped tables that way.
+// DropDeleted, as the outermost Claimer, declares that the program keeps only
+// plain files on FUSE mounts, and never reads one once it is deleted. Such files
+// then come back empty. PostgreSQL's idle backends hold old WAL segments and
+// dropped tables that way.
 func DropDeleted(next Claimer) Claimer { return dropDeleted{next} }
 
 type dropDeleted struct{ Claimer }

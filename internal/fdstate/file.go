@@ -2,6 +2,7 @@ package fdstate
 
 import (
 	"fmt"
+	"os"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -24,6 +25,8 @@ func (c *capturer) describeFile(h held, path string, d *description) (err error)
 		if marked {
 			d.Kind, d.Path = kindObject, nil
 			d.Index, err = c.saveFUSEObject(h.path(), path, fileID{deviceOf(mount), h.info.number("ino", 10)})
+		} else {
+			c.fuseLinks = append(c.fuseLinks, h.path())
 		}
 		return err
 	}
@@ -49,6 +52,28 @@ func (c *capturer) describeFile(h held, path string, d *description) (err error)
 		d.Stamp = stampOf(&st)
 	}
 	return err
+}
+
+// checkFUSEFiles has the helper make sure of what /proc does not tell: that none
+// of the files open on FUSE mounts is a named pipe.
+func (c *capturer) checkFUSEFiles() error {
+	if _, plain := c.claimer.(dropDeleted); plain || len(c.fuseLinks) == 0 {
+		return nil
+	}
+	_, err := askHelper(helperRequest{Examine: c.fuseLinks})
+	return err
+}
+
+func refusePipes(links []string) error {
+	for _, link := range links {
+		if info, err := os.Stat(link); err != nil {
+			return err
+		} else if info.Mode()&os.ModeNamedPipe != 0 {
+			path, _ := os.Readlink(link)
+			return unsupported("the named pipe %s, which is outside /tmp and /dev/shm", path)
+		}
+	}
+	return nil
 }
 
 func stampOf(st *unix.Stat_t) *stamp {

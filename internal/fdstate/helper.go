@@ -16,7 +16,8 @@ const helperName = "tidewell-fdstate"
 
 func init() { reexec.Register(helperName, runHelper) }
 
-// helperRequest asks either for an object or for the paths of some inodes.
+// helperRequest asks for one of three things: an object, the paths of some
+// inodes, or a look at the types of some files.
 type helperRequest struct {
 	Link   string
 	Name   []byte
@@ -24,6 +25,8 @@ type helperRequest struct {
 
 	PID  int
 	Find []watchedInode
+
+	Examine []string
 }
 
 type helperReply struct {
@@ -62,10 +65,14 @@ func runHelper() {
 	var request helperRequest
 	err := cbor.NewDecoder(os.Stdin).Decode(&request)
 	reply := helperReply{Budget: request.Budget}
-	if err == nil && request.Link != "" {
+	switch {
+	case err != nil:
+	case request.Link != "":
 		reply.Object, err = readObject(request.Link, string(request.Name), &reply.Budget)
-	} else if err == nil {
+	case request.Find != nil:
 		reply.Paths, err = findInodes(request.PID, request.Find)
+	default:
+		err = refusePipes(request.Examine)
 	}
 	if u, ok := errors.AsType[*Unsupported](err); ok {
 		reply = helperReply{Failure: []byte(u.What), Unsupported: true}

@@ -21,11 +21,11 @@ const (
 type condition uint8
 
 const (
-	unused    condition = iota + 1 // never connected, though perhaps bound
-	listening                      //
-	paired                         // connected to the end at index Peer
-	orphaned                       // the peer has closed: its last bytes, then end of file
-	reset                          // the peer cannot be kept
+	unused condition = iota + 1 // never connected, though perhaps bound
+	listening
+	paired   // connected to the end at index Peer
+	orphaned // the peer has closed: its last bytes, then end of file
+	reset    // the peer cannot be kept
 )
 
 // end is one saved socket.

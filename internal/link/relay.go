@@ -113,25 +113,30 @@ func (c countingWriter) Write(data []byte) (int, error) {
 	return n, err
 }
 
-// relayShortcuts maps each outer end of a relay to the other one, once the relay
-// holds no bytes. One that is closing has no shortcut. It is called with t.mu held.
-func (t *Table) relayShortcuts() (map[route]route, error) {
-	shortcuts := map[route]route{}
+// relayedPairs returns the outer ends of each relay, as indexes into views, once
+// no byte is left between them. It is called with t.mu held.
+func (t *Table) relayedPairs(views []view, byRoute map[route]int) (map[int]int, error) {
+	pairs := map[int]int{}
 	for r := range t.relays {
-		var outer [2]route
-		err := r.withSockets(func(fds [2]int) error {
-			for i, side := range r.sides {
-				outer[i] = routeOf(side.RemoteAddr().(*net.TCPAddr).AddrPort(), side.LocalAddr().(*net.TCPAddr).AddrPort())
-			}
-			return await(func() (bool, error) { return r.drained(fds) })
+		client, hasClient := byRoute[outerRoute(r.sides[0])]
+		server, hasServer := byRoute[outerRoute(r.sides[1])]
+		if !hasClient || !hasServer {
+			continue
+		}
+		err := r.withSockets(func(inner [2]int) error {
+			return r.awaitDrained([2]int{views[client].fd, views[server].fd}, inner)
 		})
 		if errors.Is(err, errMoving) {
 			return nil, err
-		} else if err == nil {
-			shortcuts[outer[0]], shortcuts[outer[1]] = outer[1], outer[0]
+		} else if err == nil { // otherwise it is closing
+			pairs[client], pairs[server] = server, client
 		}
 	}
-	return shortcuts, nil
+	return pairs, nil
+}
+
+func outerRoute(side *net.TCPConn) route {
+	return routeOf(side.RemoteAddr().(*net.TCPAddr).AddrPort(), side.LocalAddr().(*net.TCPAddr).AddrPort())
 }
 
 func (r *relay) withSockets(fn func([2]int) error) (result error) {
@@ -150,36 +155,37 @@ func (r *relay) withSockets(fn func([2]int) error) (result error) {
 	return errors.Join(result, inner, outer)
 }
 
-// drained reports whether every byte that came in has been acknowledged by the far side.
-func (r *relay) drained(fds [2]int) (bool, error) {
-	for from, fd := range fds {
-		info, err := tcpInfo(fd)
+func (r *relay) awaitDrained(outer, inner [2]int) error {
+	for deadline := time.Now().Add(deliveryTimeout); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+		if done, err := r.drained(outer, inner); done || err != nil {
+			return err
+		}
+	}
+	return errMoving
+}
+
+// drained looks at each direction's three stages in the order that bytes pass them.
+func (r *relay) drained(outer, inner [2]int) (bool, error) {
+	for from := range inner {
+		if done, err := delivered(outer[from]); !done {
+			return false, err
+		}
+		info, err := tcpInfo(inner[from])
 		if err != nil || info.State != unix.BPF_TCP_ESTABLISHED {
 			return false, errors.Join(net.ErrClosed, err)
 		}
 		if info.Bytes_received != r.copied[from].Load() {
 			return false, nil
 		}
-		if done, err := delivered(fds[1-from]); !done {
+		if done, err := delivered(inner[1-from]); !done {
 			return false, err
 		}
 	}
 	return true, nil
 }
 
+// delivered reports whether all that a socket has written is acknowledged.
 func delivered(fd int) (bool, error) {
 	left, err := unix.IoctlGetInt(fd, unix.SIOCOUTQ)
 	return left == 0 && err == nil, err
-}
-
-// awaitDelivery waits until all that fd has written is acknowledged.
-func awaitDelivery(fd int) error { return await(func() (bool, error) { return delivered(fd) }) }
-
-func await(done func() (bool, error)) error {
-	for deadline := time.Now().Add(deliveryTimeout); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
-		if ok, err := done(); ok || err != nil {
-			return err
-		}
-	}
-	return errMoving
 }

@@ -132,7 +132,7 @@ func (t *Table) describe(sockets []socket) ([]end, error) {
 			byRoute[routeOf(v.local, v.remote)] = i
 		}
 	}
-	shortcuts, err := t.relayShortcuts()
+	relayed, err := t.relayedPairs(views, byRoute)
 	if err != nil {
 		return nil, err
 	}
@@ -142,18 +142,16 @@ func (t *Table) describe(sockets []socket) ([]end, error) {
 		if peer, ok := byRoute[own.reversed()]; ok && peer != i {
 			e.Condition, e.Peer, e.Owing = paired, peer, t.isOwing(v, views[peer])
 			e.Unread, err = inFlight(sockets[peer].fd, v.fd)
-		} else if peer, ok := byRoute[shortcuts[own]]; ok {
+		} else if peer, ok := relayed[i]; ok {
 			e.Condition, e.Peer, e.Owing = paired, peer, t.isOwing(v, views[peer])
-			if e.Unread, err = unread(v.fd); err == nil {
-				err = awaitDelivery(v.fd)
-			}
+			e.Unread, err = unread(v.fd)
 		} else if e.Condition == orphaned {
 			e.Unread, err = unread(v.fd)
 		}
 		if err != nil {
 			return nil, err
 		}
-		e.Shut = e.Shut && e.Condition != reset
+		e.Shut, e.Owing = e.Shut && e.Condition != reset, e.Owing && !e.Shut
 		if total += len(e.Unread); total > maxSavedBytes {
 			return nil, errTooLarge
 		}

@@ -1,0 +1,399 @@
+"""Programs that set up kernel state, are put to sleep, and check that it is all still there.
+
+Each scenario calls pause() where the sleeps go. Those named refuse_* and busy_*
+set up something that cannot be saved; their docstring is part of the expected error.
+"""
+
+import array
+import ctypes
+import errno
+import fcntl
+import mmap
+import os
+import select
+import signal
+import socket
+import struct
+import sys
+import time
+from collections.abc import Callable
+
+libc = ctypes.CDLL(None, use_errno=True)
+libc.shmat.restype = ctypes.c_void_p
+IPC_CREAT, IPC_RMID, IPC_NOWAIT, GETVAL, SETVAL = 0o1000, 0, 0o4000, 12, 16
+IN_CREATE, IN_MODIFY = 0x100, 0x2
+VOLUME = os.environ.get("VOLUME", "")
+
+
+def pause() -> None:
+    before = descriptors()
+    print("paused", flush=True)
+    os.read(0, 1)
+    same(descriptors(), before)
+
+
+def descriptors() -> dict[int, tuple[int, int]]:
+    table = {}
+    for fd in range(1100):
+        try:
+            status = fcntl.fcntl(fd, fcntl.F_GETFL) & (os.O_ACCMODE | os.O_NONBLOCK | os.O_APPEND | os.O_ASYNC | os.O_PATH)
+            table[fd] = (fcntl.fcntl(fd, fcntl.F_GETFD), status)
+        except OSError:
+            pass
+    return table
+
+
+def same(got: object, want: object) -> None:
+    assert got == want, f"got {got!r:.500}, want {want!r:.500}"
+
+
+def fails(code: int, action: Callable[[], object]) -> None:
+    try:
+        action()
+    except OSError as error:
+        same(error.errno, code)
+    else:
+        raise AssertionError(f"no {errno.errorcode[code]}")
+
+
+def c(result: int) -> int:
+    if result < 0:
+        raise OSError(ctypes.get_errno(), "call failed")
+    return result
+
+
+def child(action: Callable[[], object]) -> Callable[[], None]:
+    """Forks now, and returns a function that has the child act and waits for it."""
+    wait, go = os.pipe()
+    pid = os.fork()
+    if pid == 0:
+        os.read(wait, 1)
+        action()
+        os._exit(0)
+    os.close(wait)
+
+    def finish() -> None:
+        os.write(go, b"x")
+        same(os.waitpid(pid, 0)[1], 0)
+
+    return finish
+
+
+def create(path: str | bytes, data: bytes = b"", flags: int = os.O_RDWR) -> int:
+    fd = os.open(path, flags | os.O_CREAT, 0o640)
+    os.write(fd, data)
+    return fd
+
+
+def test_offsets_are_shared_as_before() -> None:
+    fd = create("/tmp/file", b"0123456789")
+    os.lseek(fd, 2, os.SEEK_SET)
+    copy, apart = os.dup2(fd, 1000), os.open("/tmp/file", os.O_RDONLY)
+    log = create("/tmp/log", b"a", os.O_WRONLY | os.O_APPEND)
+    folder, handle = os.open("/tmp", os.O_DIRECTORY), os.open("/usr/bin/env", os.O_PATH)
+    status, random = os.open("/proc/self/status", os.O_RDONLY), os.open("/dev/urandom", os.O_RDONLY)
+    finish = child(lambda: same(os.read(fd, 2), b"23"))
+    pause()
+    finish()
+    same((os.read(fd, 2), os.read(copy, 2), os.read(apart, 2)), (b"45", b"67", b"01"))
+    os.write(log, b"b")
+    same(os.read(os.open("log", os.O_RDONLY, dir_fd=folder), 9), b"ab")
+    same(os.fstat(handle).st_ino, os.stat("/usr/bin/env").st_ino)
+    assert b"Pid:\t%d\n" % os.getpid() in os.read(status, 4096)
+    same(len(os.read(random, 8)), 8)
+
+
+def test_pipes() -> None:
+    data = os.urandom(700_000)
+    big_out, big_in = os.pipe()
+    fcntl.fcntl(big_in, fcntl.F_SETPIPE_SZ, 1 << 20)
+    os.write(big_in, data)
+    ended, writer = os.pipe()
+    os.write(writer, b"last words")
+    os.close(writer)
+    reader, broken = os.pipe2(os.O_NONBLOCK)
+    os.close(reader)
+    again = os.open(f"/proc/self/fd/{big_in}", os.O_WRONLY | os.O_NONBLOCK)
+    os.mkfifo("/tmp/fifo")
+    named = os.open("/tmp/fifo", os.O_RDWR)
+    os.write(named, b"by name")
+    output = os.open("/proc/self/fd/1", os.O_WRONLY | os.O_APPEND)
+    pause()
+    os.write(again, b"!")
+    same(os.read(big_out, 1 << 20) == data + b"!", True)
+    same(fcntl.fcntl(big_in, fcntl.F_GETPIPE_SZ), 1 << 20)
+    same((os.read(ended, 99), os.read(ended, 99)), (b"last words", b""))
+    fails(errno.EPIPE, lambda: os.write(broken, b"x"))
+    same(os.read(os.open("/tmp/fifo", os.O_RDONLY), 99), b"by name")
+    same(os.fstat(output).st_ino, os.fstat(1).st_ino)
+
+
+def test_epoll_eventfd_and_signalfd() -> None:
+    counter, semaphore = os.eventfd(41), os.eventfd(2, os.EFD_SEMAPHORE | os.EFD_NONBLOCK)
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+    signals = c(libc.signalfd(-1, struct.pack("Q120x", 1 << (signal.SIGUSR1 - 1)), 0))
+    inner, outer = select.epoll(), select.epoll()
+    inner.register(signals, select.EPOLLIN)
+    outer.register(inner, select.EPOLLIN)
+    moved = os.eventfd(0)
+    outer.register(moved, select.EPOLLIN)
+    kept = os.dup(moved)
+    os.dup2(counter, moved)  # the watch stays, under a number that now means another file
+    pause()
+    same(outer.poll(0), [])
+    os.eventfd_write(kept, 1)
+    os.kill(os.getpid(), signal.SIGUSR1)
+    same(sorted(fd for fd, _ in outer.poll(5)), [inner.fileno(), moved])
+    same(struct.unpack_from("I", os.read(signals, 128))[0], signal.SIGUSR1)
+    same([os.eventfd_read(fd) for fd in (counter, semaphore, semaphore)], [41, 1, 1])
+    fails(errno.EAGAIN, lambda: os.eventfd_read(semaphore))
+
+
+def test_timers_and_pidfd() -> None:
+    def timer(clock: int, flags: int, interval: int, seconds: int, nanos: int = 0) -> int:
+        fd = c(libc.timerfd_create(clock, os.O_NONBLOCK))
+        c(libc.timerfd_settime(fd, flags, struct.pack("4q", interval, 0, seconds, nanos), None))
+        return fd
+
+    def left(fd: int) -> tuple[int, int]:
+        spec = ctypes.create_string_buffer(32)
+        c(libc.timerfd_gettime(fd, spec))
+        interval, _, seconds, _ = struct.unpack("4q", spec.raw)
+        return interval, (seconds + 500) // 1000 * 1000
+
+    later = timer(time.CLOCK_MONOTONIC, 1, 7, int(time.monotonic()) + 1000)
+    wall = timer(time.CLOCK_REALTIME, 1, 0, int(time.time()) + 2000)
+    fired, periodic, idle = timer(1, 0, 0, 0, 1), timer(1, 0, 3000, 0, 1), timer(1, 0, 0, 0)
+    select.select([fired], [], [])
+    select.select([periodic], [], [])
+    pid = os.fork()
+    if pid == 0:
+        signal.pause()
+    process = os.pidfd_open(pid)
+    pause()
+    same([left(fd) for fd in (later, wall, fired, periodic, idle)], [(7, 1000), (0, 2000), (0, 0), (3000, 3000), (0, 0)])
+    same([os.read(fd, 8) for fd in (fired, periodic)], [struct.pack("Q", 1)] * 2)
+    fails(errno.EAGAIN, lambda: os.read(later, 8))
+    signal.pidfd_send_signal(process, signal.SIGKILL)
+    same(os.waitid(os.P_PIDFD, process, os.WEXITED).si_pid, pid)
+
+
+def watch_and_lock(folder: str) -> None:
+    os.mkdir(folder + "/watched")
+    fd, whole = create(folder + "/locked", b"x" * 100), create(folder + "/whole")
+    notify = c(libc.inotify_init1(0))
+    libc.inotify_rm_watch(notify, c(libc.inotify_add_watch(notify, b"/usr/lib", IN_CREATE)))
+    os.read(notify, 4096)
+    paths = {folder + "/watched": IN_CREATE, folder + "/locked": IN_MODIFY, "/usr/bin/env": IN_MODIFY}
+    ids = [c(libc.inotify_add_watch(notify, path.encode(), mask)) for path, mask in paths.items()]
+    fcntl.lockf(fd, fcntl.LOCK_EX, 10, 20)
+    fcntl.fcntl(fd, fcntl.F_OFD_SETLK, struct.pack("hhqqi4x", fcntl.F_WRLCK, 0, 50, 0, 0))
+    fcntl.flock(whole, fcntl.LOCK_EX)
+
+    def rival() -> None:
+        own = os.open(folder + "/locked", os.O_RDWR)
+        for start in (20, 29, 50, 9999):
+            fails(errno.EAGAIN, lambda: fcntl.lockf(own, fcntl.LOCK_SH | fcntl.LOCK_NB, 1, start))
+        for start in (19, 30, 49):
+            fcntl.lockf(own, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, start)
+        fails(errno.EAGAIN, lambda: fcntl.flock(os.open(folder + "/whole", os.O_RDONLY), fcntl.LOCK_SH | fcntl.LOCK_NB))
+
+    finish = child(rival)
+    pause()
+    finish()
+    create(folder + "/watched/new")
+    same(struct.unpack_from("iI", os.read(notify, 4096)), (ids[0], IN_CREATE))
+    os.write(fd, b"y")
+    same(struct.unpack_from("iI", os.read(notify, 4096)), (ids[1], IN_MODIFY))
+
+
+def test_inotify_and_locks() -> None:
+    watch_and_lock("/tmp")
+
+
+def test_inotify_and_locks_on_a_volume() -> None:
+    watch_and_lock(VOLUME)
+
+
+def test_files_without_names() -> None:
+    deleted = [create(folder + "/gone", b"deleted") for folder in ("/tmp", VOLUME)]
+    views = [mmap.mmap(fd, 7) for fd in deleted]
+    for folder in ("/tmp", VOLUME):
+        os.unlink(folder + "/gone")
+    never = os.open("/tmp", os.O_TMPFILE | os.O_RDWR)
+    os.pwrite(never, b"far", 1 << 33)
+    sealed = os.memfd_create("sealed", os.MFD_ALLOW_SEALING)
+    os.write(sealed, b"fixed")
+    fcntl.fcntl(sealed, fcntl.F_ADD_SEALS, fcntl.F_SEAL_WRITE)
+    shared = mmap.mmap(create("/dev/shm/shared", b"." * 5000), 5000)
+    finish = child(lambda: [view.write(b"D") for view in (*views, shared)])
+    pause()
+    finish()
+    same([(os.pread(fd, 99, 0), os.lseek(fd, 0, os.SEEK_CUR)) for fd in deleted], [(b"Deleted", 7)] * 2)
+    same((os.listdir("/tmp"), os.listdir(VOLUME)), ([], []))
+    same((os.pread(never, 9, (1 << 33) - 1), os.pread(sealed, 9, 0)), (b"\0far", b"fixed"))
+    fails(errno.EPERM, lambda: os.write(sealed, b"x"))
+    same((shared[:2], open("/dev/shm/shared", "rb").read(2)), (b"D.", b"D."))
+
+
+def test_temporary_files() -> None:
+    def listing() -> list[tuple[bytes, int, int, int, int, int, bytes]]:
+        found = []
+        for folder, folders, files in os.walk(b"/tmp"):
+            for path in (os.path.join(folder, name) for name in folders + files):
+                s = os.lstat(path)
+                data = os.readlink(path) if os.path.islink(path) else open(path, "rb").read() if os.path.isfile(path) else b""
+                found.append((path, s.st_mode, s.st_uid, s.st_nlink, s.st_mtime_ns, len(data), data))
+        return sorted(found)
+
+    os.makedirs("/tmp/a/b")
+    create(b"/tmp/a/b/not utf-8 \xff\n", os.urandom(600_000) + bytes(50_000) + b"end" + bytes(9000))
+    held = create("/tmp/a/read-only", b"text")
+    os.chmod("/tmp/a/read-only", 0o444)
+    os.link("/tmp/a/read-only", "/tmp/second name")
+    os.symlink("../nowhere", "/tmp/link")
+    with socket.socket(socket.AF_UNIX) as stale:
+        stale.bind("/tmp/stale.sock")
+    os.chmod("/tmp/a", 0o500)
+    before = listing()
+    pause()
+    same(listing(), before)
+    os.write(held, b"!")
+    same(open("/tmp/second name").read(), "text!")
+
+
+def test_unix_sockets() -> None:
+    os.chdir("/tmp")
+    listener, abstract = socket.create_server("relative.sock", family=socket.AF_UNIX), socket.socket(socket.AF_UNIX)
+    abstract.bind("\0abstract")
+    abstract.listen()
+    client = socket.socket(socket.AF_UNIX)
+    client.connect("/tmp/relative.sock")
+    server, _ = listener.accept()
+    client.sendall(b"request")
+    client.shutdown(socket.SHUT_WR)
+    full, drain = socket.socketpair()
+    data = os.urandom(1 << 20)
+    sent = full.send(data, socket.MSG_DONTWAIT)
+    pairs = [socket.socketpair(type=kind) for kind in (socket.SOCK_DGRAM, socket.SOCK_SEQPACKET)]
+    for left, _ in pairs:
+        left.send(b"one")
+        left.send(b"two")
+    widow, gone = socket.socketpair()
+    gone.send(b"bye")
+    gone.close()
+    inbox, sender = (socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) for _ in range(2))
+    inbox.bind("/tmp/inbox")
+    sender.connect("/tmp/inbox")
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGIO])
+    quiet, noisy = socket.socketpair()
+    fcntl.fcntl(quiet, fcntl.F_SETOWN, os.getpid())
+    fcntl.fcntl(quiet, fcntl.F_SETFL, os.O_ASYNC)
+    pause()
+    same((server.recv(99), server.recv(99), server.getsockname()), (b"request", b"", listener.getsockname()))
+    server.send(b"reply")
+    same(client.recv(99), b"reply")
+    same(drain.recv(sent, socket.MSG_WAITALL) == data[:sent], True)
+    same([(right.recv(99), right.recv(99)) for _, right in pairs], [(b"one", b"two")] * 2)
+    same((widow.recv(99), widow.recv(99)), (b"bye", b""))
+    sender.send(b"mail")
+    same(inbox.recv(99), b"mail")
+    for door, name in ((listener, "/tmp/relative.sock"), (abstract, "\0abstract")):
+        socket.socket(socket.AF_UNIX).connect(name)
+        door.accept()
+    noisy.send(b"x")
+    assert signal.sigtimedwait([signal.SIGIO], 5)
+
+
+def test_udp() -> None:
+    server, client = socket.socket(type=socket.SOCK_DGRAM), socket.socket(type=socket.SOCK_DGRAM)
+    server.bind(("127.0.0.1", 0))
+    server.setsockopt(socket.SOL_SOCKET, socket.SO_BROADCAST, 1)
+    client.connect(server.getsockname())
+    name = client.getsockname()
+    pause()
+    client.send(b"ping")
+    same((server.recvfrom(99), server.getsockopt(socket.SOL_SOCKET, socket.SO_BROADCAST)), ((b"ping", name), 1))
+
+
+def test_system_v() -> None:
+    doomed, kept = c(libc.shmget(0, 8192, IPC_CREAT | 0o600)), c(libc.shmget(77, 100, IPC_CREAT | 0o600))
+    address = libc.shmat(doomed, None, 0)
+    c(libc.shmctl(doomed, IPC_RMID, None))
+    ctypes.memmove(address + 5000, b"shared", 6)
+    c(libc.semctl(c(libc.semget(0, 1, IPC_CREAT | 0o600)), 0, IPC_RMID))
+    semaphores = c(libc.semget(78, 3, IPC_CREAT | 0o600))
+    c(libc.semctl(semaphores, 2, SETVAL, 9))
+    queue = c(libc.msgget(79, IPC_CREAT | 0o600))
+    for kind, text in ((5, b"five"), (3, b"three")):
+        c(libc.msgsnd(queue, struct.pack("q", kind) + text, len(text), 0))
+    finish = child(lambda: ctypes.memmove(address + 5000, b"S", 1))
+    pause()
+    finish()
+    same(ctypes.string_at(address + 5000, 6), b"Shared")
+    same((libc.shmget(77, 0, 0o600), libc.semget(78, 0, 0o600), libc.msgget(79, 0o600)), (kept, semaphores, queue))
+    same(libc.semctl(semaphores, 2, GETVAL), 9)
+    message = ctypes.create_string_buffer(99)
+    same((libc.msgrcv(queue, message, 50, 3, IPC_NOWAIT), message.raw[8:13]), (5, b"three"))
+    same((libc.msgrcv(queue, message, 50, 0, IPC_NOWAIT), message.raw[8:12]), (4, b"five"))
+    c(libc.shmdt(ctypes.c_void_p(address)))
+    fails(errno.EINVAL, lambda: c(libc.shmctl(doomed, IPC_RMID, None)))
+
+
+def refuse_netlink() -> None:
+    """a netlink socket"""
+    with socket.socket(socket.AF_NETLINK, socket.SOCK_RAW):
+        pause()
+
+
+def refuse_terminal() -> None:
+    """the open device /dev/pt"""
+    os.openpty()
+    pause()
+
+
+def refuse_lease() -> None:
+    """a file lease"""
+    os.close(create("/tmp/leased"))
+    fcntl.fcntl(os.open("/tmp/leased", os.O_RDONLY), fcntl.F_SETLEASE, fcntl.F_RDLCK)
+    pause()
+
+
+def refuse_named_pipe_on_a_volume() -> None:
+    """the named pipe"""
+    os.mkfifo(VOLUME + "/fifo")
+    os.open(VOLUME + "/fifo", os.O_RDWR)
+    pause()
+
+
+def refuse_socket_on_a_volume() -> None:
+    """which is outside /tmp"""
+    with socket.create_server(VOLUME + "/s", family=socket.AF_UNIX):
+        pause()
+
+
+def refuse_too_much_in_tmp() -> None:
+    """more than 128 MiB in /tmp"""
+    create("/tmp/large", b"x" * (129 << 20))
+    pause()
+
+
+def busy_descriptors_in_flight() -> None:
+    """descriptors are in flight"""
+    left, right = socket.socketpair()
+    left.sendmsg([b"x"], [(socket.SOL_SOCKET, socket.SCM_RIGHTS, array.array("i", [0]))])
+    pause()
+    same(len(socket.recv_fds(right, 1, 1)[1]), 1)
+
+
+def busy_connection_not_accepted() -> None:
+    """waits to be accepted"""
+    listener, client = socket.create_server("/tmp/s", family=socket.AF_UNIX), socket.socket(socket.AF_UNIX)
+    client.connect("/tmp/s")
+    client.send(b"early")
+    pause()
+    same(listener.accept()[0].recv(9), b"early")
+
+
+globals()[sys.argv[1]]()
+print("passed", flush=True)
