@@ -21,6 +21,7 @@ import (
 	"tidewell/internal/member"
 	"tidewell/internal/peer"
 	"tidewell/internal/placement"
+	"tidewell/internal/repair"
 )
 
 // Config describes one node. Dir, Key, PeerAddr and OpenMachine are required. The
@@ -38,13 +39,15 @@ type Config struct {
 
 	// RepairAfter is how long a node may be down before its replicas are replaced.
 	RepairAfter time.Duration
-	// ProbeGap is the time between probes of a healthy neighbour.
+	// ProbeGap is the time between probes of a healthy neighbour, and sets the pace of repair.
 	ProbeGap time.Duration
 
 	// OpenMachine, OnAdded, OnRemoved and Throttle are those of group.Options, for stacks.
 	OpenMachine        func(id app.ID, dir string) (group.Machine, error)
 	OnAdded, OnRemoved func(id app.ID)
 	Throttle           func(ctx context.Context, id group.ID, bytes int) error
+	// Hooks let stacks take part in drains and rebalancing.
+	Hooks repair.Hooks
 
 	Logger *slog.Logger
 }
@@ -56,6 +59,7 @@ type Cluster struct {
 	Groups    *group.Host
 	Directory *directory.Directory
 	Placement *placement.Placer
+	Repair    *repair.Repairer
 }
 
 const (
@@ -83,7 +87,13 @@ func Start(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 		return nil, err
 	}
 	c := &Cluster{Peers: members.Peers, Members: members}
-	if c.Groups, err = startGroups(cfg, groupsDir, c.Peers); err != nil {
+	var repairer atomic.Pointer[repair.Repairer]
+	onAdded := func() {
+		if r := repairer.Load(); r != nil {
+			r.Nudge()
+		}
+	}
+	if c.Groups, err = startGroups(cfg, groupsDir, members, onAdded); err != nil {
 		return nil, errors.Join(err, members.Close())
 	}
 	groups.Store(c.Groups)
@@ -92,6 +102,11 @@ func Start(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 	if err := c.finishFounding(ctx); err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
+	c.Repair = repair.Start(repair.Options{
+		Members: members, Groups: c.Groups, Directory: c.Directory, Hooks: cfg.Hooks,
+		After: cfg.RepairAfter, Tick: cfg.ProbeGap / 3, Logger: cfg.Logger,
+	})
+	repairer.Store(c.Repair)
 	return c, nil
 }
 
@@ -142,6 +157,9 @@ func (c *Cluster) Context() context.Context { return c.Members.Context() }
 
 // Close stops this node's part in the cluster. It stays a member.
 func (c *Cluster) Close() error {
+	if c.Repair != nil {
+		c.Repair.Close()
+	}
 	c.Directory.Close()
 	return errors.Join(c.Groups.Close(), c.Members.Close())
 }

@@ -8,6 +8,7 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/directory"
 	"tidewell/internal/group"
+	"tidewell/internal/member"
 	"tidewell/internal/peer"
 )
 
@@ -17,7 +18,8 @@ const (
 )
 
 // startGroups runs the node's replicas, of stacks and of shards, over the peer transport.
-func startGroups(cfg Config, dir string, peers *peer.Transport) (*group.Host, error) {
+func startGroups(cfg Config, dir string, members *member.List, onAdded func()) (*group.Host, error) {
+	peers := members.Peers
 	host, err := group.NewHost(group.Options{
 		Dir: dir, Self: peers.Self(), Transport: groupTransport{peers},
 		Open: func(id group.ID, dir string) (group.Machine, error) {
@@ -26,13 +28,20 @@ func startGroups(cfg Config, dir string, peers *peer.Transport) (*group.Host, er
 			}
 			return directory.OpenShard(dir)
 		},
-		OnAdded: forStacks(cfg.OnAdded), OnRemoved: forStacks(cfg.OnRemoved),
-		Throttle: cfg.Throttle, Logger: cfg.Logger,
+		OnAdded: func(id group.ID) {
+			onAdded()
+			forStacks(cfg.OnAdded)(id)
+		},
+		OnRemoved: forStacks(cfg.OnRemoved),
+		Throttle:  cfg.Throttle, Logger: cfg.Logger,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open replicas: %w", err)
 	}
-	peers.OnMessage(groupChannel, host.Receive)
+	peers.OnMessage(groupChannel, func(from peer.ID, payload []byte) {
+		members.Touch()
+		host.Receive(from, payload)
+	})
 	copies := peers.Listen(groupCopyService)
 	go func() {
 		for conn, err := copies.Accept(); err == nil; conn, err = copies.Accept() {

@@ -168,14 +168,20 @@ func (l *List) SaveTable() error {
 	return nil
 }
 
+// Touch says that the guarded folder may be changing, so the counter must rise soon.
+func (l *List) Touch() {
+	if !l.touched.Load() {
+		l.touched.Store(true)
+	}
+}
+
 // persistLoop writes nothing while the node and the cluster are idle.
 func (l *List) persistLoop() {
-	var messages uint64
 	failing := false
 	for tick := 0; pause(l.ctx, counterGap) == nil; tick++ {
 		var err error
-		if now := l.Peers.Stats().MessagesReceived; now != messages {
-			messages, err = now, l.identity.raiseCounter()
+		if l.touched.Swap(false) {
+			err = l.identity.raiseCounter()
 			l.wakeProbes()
 		}
 		err = errors.Join(err, l.identity.flush())

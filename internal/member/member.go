@@ -63,6 +63,7 @@ type List struct {
 	cancel   context.CancelCauseFunc
 	loops    sync.WaitGroup
 	entered  atomic.Bool // joined, and the disk has passed its check
+	touched  atomic.Bool
 	joining  joinState
 
 	announceMu sync.Mutex

@@ -138,6 +138,9 @@ type Neighbour struct {
 	Sharers int
 }
 
+// FreeShare is the node's part of its machine's free space.
+func (n Neighbour) FreeShare() float64 { return float64(n.FreeBytes) / float64(max(n.Sharers, 1)) }
+
 // Neighbours returns this node and those near it. One that missed its last probe is Down.
 func (l *List) Neighbours() []Neighbour {
 	n := l.neighbourhood()

@@ -22,6 +22,7 @@ type view struct {
 	perMachine map[string]int
 	heardAt    map[peer.ID]string // addresses learned first hand, ahead of gossip
 	generation uint64
+	onChange   func()
 	near       *neighbourhood // nil when it must be worked out again
 }
 
@@ -74,6 +75,9 @@ func (v *view) apply(e gossip.Entry) {
 	}
 	m.record, v.near = r, nil
 	v.generation++
+	if v.onChange != nil {
+		v.onChange()
+	}
 	v.wakeProbes()
 }
 
@@ -166,6 +170,13 @@ func (v *view) Generation() uint64 {
 	v.mu.RLock()
 	defer v.mu.RUnlock()
 	return v.generation
+}
+
+// OnChange sets a function to call whenever Generation rises. It must not block or use the list.
+func (v *view) OnChange(fn func()) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.onChange = fn
 }
 
 // Lost reports whether gossip has had a node down for at least patience, or retired.

@@ -18,15 +18,19 @@ type socket struct {
 	draining int // bytes that the background writer holds
 }
 
+// SyscallConn exposes the TCP socket, for example to peek at a pooled stream.
+func (s *socket) SyscallConn() (syscall.RawConn, error) {
+	if sc, ok := s.Conn.(syscall.Conn); ok {
+		return sc.SyscallConn()
+	}
+	return nil, syscall.ENOTSOCK
+}
+
 // unblock makes Write queue its bytes for flush from now on.
 func (s *socket) unblock() (err error) {
-	sc, ok := s.Conn.(syscall.Conn)
-	if !ok {
-		return syscall.ENOTSOCK
-	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.raw, err = sc.SyscallConn()
+	s.raw, err = s.SyscallConn()
 	return err
 }
 

@@ -85,12 +85,11 @@ func ByFreeSpace(neighbours []member.Neighbour) []member.Node {
 	// A node that has not been probed yet counts as average.
 	var average float64
 	for _, n := range neighbours {
-		average += float64(n.FreeBytes) / float64(len(neighbours))
+		average += n.FreeShare() / float64(len(neighbours))
 	}
 	nodes, keys := make([]member.Node, len(neighbours)), map[peer.ID]float64{}
 	for i, n := range neighbours {
-		weight := cmp.Or(float64(n.FreeBytes), average, 1) / float64(max(n.Sharers, 1))
-		nodes[i], keys[n.ID] = n.Node, rand.ExpFloat64()/weight
+		nodes[i], keys[n.ID] = n.Node, rand.ExpFloat64()/cmp.Or(n.FreeShare(), average, 1)
 	}
 	slices.SortFunc(nodes, func(a, b member.Node) int { return cmp.Compare(keys[a.ID], keys[b.ID]) })
 	return nodes

@@ -1,0 +1,110 @@
+package cluster_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/app"
+	"tidewell/internal/directory"
+	"tidewell/internal/peer"
+	"tidewell/internal/repair"
+)
+
+// deploySome makes stacks on up to three nodes, each with its name as its last record.
+func deploySome(n *node, count int) (apps []directory.App) {
+	for i := range count {
+		a := n.deploy(fmt.Sprint("app-", i))
+		n.write(a.ID, a.ID.Name())
+		apps = append(apps, a)
+	}
+	return apps
+}
+
+func TestOneNodeGrowsToThreeAndOutlivesItsFounder(t *testing.T) {
+	nodes := newNodes(t, 3)
+	nodes[0].cfg.Join = nil
+	start(nodes[0])
+	apps := deploySome(nodes[0], 3)
+	start(nodes[1:]...)
+	requireOnly(nodes, apps...)
+
+	// With no seed to ask, the wiped founder relies on the survivors' knock.
+	nodes[0].wipe()
+	nodes[1].requireHas(apps[0].ID, "app-0")
+	start(nodes[0])
+	requireOnly(nodes, apps...)
+	nodes[0].requireHas(apps[1].ID, "app-1")
+}
+
+func TestLostNodesAreReplacedOneAfterAnother(t *testing.T) {
+	nodes := newNodes(t, 5)
+	for _, n := range nodes {
+		n.cfg.RepairAfter = 500 * time.Millisecond
+	}
+	start(nodes[:3]...)
+	apps := deploySome(nodes[0], 5)
+	start(nodes[3:]...)
+	requireOnly(nodes, apps...)
+	for range 2 {
+		nodes[0].stop()
+		nodes = nodes[1:]
+		requireOnly(nodes, apps...)
+	}
+	for _, a := range apps {
+		nodes[2].requireHas(a.ID, a.ID.Name())
+	}
+}
+
+func TestDrainHandsOverEveryStack(t *testing.T) {
+	nodes := newNodes(t, 4)
+	var attempts sync.Map
+	nodes[0].cfg.Hooks.BeforeLeave = func(_ context.Context, id app.ID, successor peer.ID) error {
+		if _, again := attempts.LoadOrStore(id, successor); !again {
+			return errors.New("the first attempt fails")
+		}
+		return nil
+	}
+	nodes[1].cfg.Hooks.Movable = func(app.ID) bool { return false }
+	nodes[0].cfg.Hooks.Movable, nodes[2].cfg.Hooks = nodes[1].cfg.Hooks.Movable, nodes[1].cfg.Hooks
+	start(nodes[:3]...)
+	apps := deploySome(nodes[0], 6)
+	require.ErrorIs(t, nodes[1].Repair.Drain(t.Context(), nodes[0].id(), nil), repair.ErrTooFewNodes)
+
+	start(nodes[3])
+	eventually(t, func(c *assert.CollectT) { require.Equal(c, 4, nodes[0].Members.Count()) })
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	require.NoError(t, nodes[1].Repair.Drain(ctx, nodes[0].id(), nil))
+	require.Empty(t, nodes[0].Groups.List())
+	requireOnly(nodes[1:], apps...)
+	for _, a := range apps {
+		successor, _ := attempts.Load(a.ID)
+		require.Equal(t, nodes[3].id(), successor)
+		nodes[3].requireHas(a.ID, a.ID.Name())
+	}
+}
+
+func TestReplicasMoveToNewMachinesAndEvenOut(t *testing.T) {
+	nodes := newNodes(t, 4)
+	nodes[1].cfg.Machine = nodes[0].cfg.Machine
+	start(nodes[:3]...)
+	apps := deploySome(nodes[0], 12)
+	start(nodes[3])
+	eventually(t, func(c *assert.CollectT) {
+		for _, a := range apps {
+			now, err := nodes[0].Directory.Lookup(t.Context(), a.ID.Name())
+			require.NoError(c, err)
+			require.Len(c, now.Replicas, 3)
+			require.False(c, slices.Contains(now.Replicas, nodes[0].id()) && slices.Contains(now.Replicas, nodes[1].id()))
+		}
+	})
+	requireOnly(nodes, apps...)
+}
