@@ -29,7 +29,8 @@ func (m *Manager) enter(ctx context.Context, ask Ask, epoch uint64) (*session, *
 				return nil, nil, ErrHealthy
 			}
 			if s, err = m.startSession(ask, state); err != nil {
-				return nil, nil, declined(err)
+				// The node is leaving. Its standby should have the images before it is asked.
+				return nil, nil, declined(errors.Join(err, m.awaitUpkeep(ctx, ask.ID)))
 			}
 		}
 		err := s.enter(ctx)

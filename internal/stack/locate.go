@@ -25,6 +25,9 @@ const (
 	patienceAwake     = 1500 * time.Millisecond // a cold start, and the requests in flight
 	// probeAfter is when, and how often, a node that has not answered is pinged.
 	probeAfter = 25 * time.Millisecond
+
+	// anyNode, as relay.Above, is below every node's ID.
+	anyNode peer.ID = 1
 )
 
 // errDeclined tells a relaying replica to look for another home.
@@ -59,8 +62,9 @@ type relay struct {
 	Ask Ask `cbor:"1,keyasint"`
 	// Epoch is the newest that the sender knows of. The receiver may replace it.
 	Epoch uint64 `cbor:"2,keyasint"`
-	// IfBetter lets the receiver decline unless it is a better home than the sender.
-	IfBetter bool `cbor:"3,keyasint,omitempty"`
+	// Above asks a receiver that would have to boot the stack to decline if its ID is above this.
+	// So a replica with the images goes first, and two without them do not race.
+	Above peer.ID `cbor:"3,keyasint,omitempty"`
 }
 
 // reply is an Answer, or word of a newer epoch than the one that was asked about.
@@ -119,7 +123,7 @@ func (m *Manager) askInTurn(ctx context.Context, ask Ask, believed view, state l
 			others = slices.DeleteFunc(others, func(id peer.ID) bool { return id == believed.Owner })
 		}
 		if !hasImages && ask.Wake != "" {
-			better := relay{Ask: ask, Epoch: believed.Epoch, IfBetter: true}
+			better := relay{Ask: ask, Epoch: believed.Epoch, Above: m.self}
 			if got, err := m.relayToAny(ctx, others, better); !passedOver(err) {
 				return got, err
 			}
@@ -132,8 +136,10 @@ func (m *Manager) askInTurn(ctx context.Context, ask Ask, believed view, state l
 	if behind := (*group.Behind)(nil); errors.As(err, &behind) {
 		others = []peer.ID{behind.Node}
 	}
-	if got, otherErr := m.relayToAny(ctx, others, request); !passedOver(otherErr) {
-		return got, otherErr
+	for _, request.Above = range []peer.ID{anyNode, 0} {
+		if got, otherErr := m.relayToAny(ctx, others, request); !passedOver(otherErr) {
+			return got, otherErr
+		}
 	}
 	return reply{}, err
 }
@@ -187,10 +193,9 @@ func (m *Manager) relayTo(ctx context.Context, node peer.ID, request relay, pati
 	return got, err
 }
 
-func (m *Manager) serveRelay(ctx context.Context, from peer.ID, request relay) (reply, error) {
-	if id := request.Ask.ID; request.IfBetter && m.session(id) == nil {
-		// Where neither has the images, the lower ID goes, so that two survivors do not race.
-		if state, err := m.Peek(id); err != nil || !m.hasImages(id, state) && from < m.self {
+func (m *Manager) serveRelay(ctx context.Context, _ peer.ID, request relay) (reply, error) {
+	if id := request.Ask.ID; request.Above != 0 && m.self > request.Above && !m.Active(id) {
+		if state, err := m.Peek(id); err != nil || !m.hasImages(id, state) {
 			return reply{}, errDeclined
 		}
 	}

@@ -104,6 +104,10 @@ func (m *Manager) evict(ctx context.Context, id app.ID) error {
 			return err
 		}
 	}
+	return m.awaitUpkeep(ctx, id)
+}
+
+func (m *Manager) awaitUpkeep(ctx context.Context, id app.ID) error {
 	if job := m.upkeepOf(id); job != nil {
 		return wait.On(ctx, job.done)
 	}
@@ -119,7 +123,12 @@ func (m *Manager) Close(ctx context.Context) {
 	var evictions sync.WaitGroup
 	for _, id := range m.Held() {
 		evictions.Go(func() {
-			if err := m.evict(ctx, id); err != nil {
+			err := m.evict(ctx, id)
+			// An earlier copy may have failed. One that did not costs only a comparison.
+			if state, _ := m.Peek(id); err == nil && state.Owner == m.self && m.hasImages(id, state) {
+				err = m.pushToStandby(ctx, id, state)
+			}
+			if err != nil {
 				m.Logger.Warn("stack was not handed over", "stack", id, "error", err)
 			}
 		})
