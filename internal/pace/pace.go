@@ -2,11 +2,17 @@
 //
 // Whole jobs (a restore, a cold start, a save) ask Admit, and each read or write
 // asks IO. A nil *Scheduler is valid and lets everything go at once.
+//
+// Both work the same way: keep little in progress, so that what has begun finishes soon and
+// the urgent never waits behind much, and keep the rest in a queue here, where it can be ordered.
 package pace
 
 import (
 	"context"
 	"errors"
+	"fmt"
+	"runtime"
+	"time"
 )
 
 // ErrBusy means that a job could not start in time. Nothing of it has run.
@@ -24,37 +30,98 @@ const (
 	Background              // saves, loading the rest, standby copies, repair, compaction
 )
 
-// Cost is what a job expects to use. Zero fields mean "little or unknown".
+// Cost is what a job expects to use. Zero means "little or unknown".
 type Cost struct {
-	DiskBytes   int64
 	MemoryBytes int64
 }
 
-// Options configure a Scheduler. The zero value suits a node that has the machine to itself.
+// Options configure a Scheduler. The zero value suits most nodes.
 type Options struct {
-	CPUs        int   // default: all
-	MemoryBytes int64 // what stacks may use; default: whatever the machine or cgroup has free
+	CPUs int // default: all
+	// FreeMemory returns the free and the total bytes. The default asks the
+	// machine and the node's cgroup, so nodes that share a machine share its memory.
+	FreeMemory func() (free, total int64)
 }
 
 // Scheduler is one node's queue for disk and memory. It runs no goroutine or timer while idle.
-type Scheduler struct{ opts Options }
+type Scheduler struct {
+	jobs       map[Class]*jobQueue
+	disk       *disk
+	freeMemory func() (free, total int64)
+}
 
 // New returns an idle Scheduler.
-func New(opts Options) *Scheduler { return &Scheduler{opts: opts} }
+func New(opts Options) *Scheduler {
+	if opts.CPUs <= 0 {
+		opts.CPUs = runtime.NumCPU()
+	}
+	if opts.FreeMemory == nil {
+		opts.FreeMemory = newMemoryGauge("/").read
+	}
+	return &Scheduler{
+		jobs: map[Class]*jobQueue{
+			WorkingSet: newJobQueue(max(2, opts.CPUs/2), 20*time.Millisecond, time.Second),
+			ColdStart:  newJobQueue(max(2, opts.CPUs), time.Second, 3*time.Second),
+			Background: newJobQueue(max(2, opts.CPUs/4), 100*time.Millisecond, 5*time.Second),
+		},
+		disk:       newDisk(),
+		freeMemory: opts.FreeMemory,
+	}
+}
 
-// Admit waits for a job's turn. It returns ErrBusy as soon as it expects that turn
-// to come after ctx's deadline. Call release when the job's heavy part is over, and
-// never wait for one job's admission while holding another's of the same class.
+// Admit waits for a job's turn. It returns ErrBusy as soon as it expects that turn to come after
+// ctx's deadline, or if memory has run out. Call release when the job's heavy part is over.
+// Turns go to stacks: the jobs of one class of one stack run together.
 func (s *Scheduler) Admit(ctx context.Context, class Class, stack string, cost Cost) (release func(), err error) {
-	return func() {}, ctx.Err()
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	if s == nil || class <= Commit {
+		return nothing, nil
+	}
+	// A job without a deadline belongs to a request that can no longer be refused.
+	if _, refusable := ctx.Deadline(); refusable && class != Background {
+		if free, total := s.freeMemory(); free-cost.MemoryBytes < total/refuseBelowShare {
+			return nil, fmt.Errorf("%w: only %d MB of memory are free", ErrBusy, free>>20)
+		}
+	}
+	return s.jobs[class].admit(ctx, stack)
 }
 
 // IO waits for the turn of one read or write. Faults and commits never wait; they
 // report here so that the other classes make way. Call done when the disk has finished.
 func (s *Scheduler) IO(ctx context.Context, class Class, stack string, bytes int) (done func(), err error) {
-	return func() {}, ctx.Err()
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	if s == nil {
+		return nothing, nil
+	}
+	if class <= Commit {
+		s.disk.noteUrgent(stack)
+		return nothing, nil
+	}
+	r := &request{class: class, stack: stack, bytes: bytes}
+	if class == WorkingSet {
+		r.rank = s.jobs[WorkingSet].ticketOf(stack)
+	}
+	return s.disk.wait(ctx, r)
 }
+
+// The free share of memory below which stacks are put to sleep, and below which wakes are refused.
+const (
+	reclaimBelowShare = 10
+	refuseBelowShare  = 50
+)
 
 // Shortfall returns how many bytes of memory the node should free, by putting its
 // idlest stacks to sleep. It is cheap: ask after each wake, and now and then while any stack is awake.
-func (s *Scheduler) Shortfall() int64 { return 0 }
+func (s *Scheduler) Shortfall() int64 {
+	if s == nil {
+		return 0
+	}
+	free, total := s.freeMemory()
+	return max(total/reclaimBelowShare-free, 0)
+}
+
+func nothing() {}

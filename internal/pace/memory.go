@@ -1,0 +1,105 @@
+package pace
+
+import (
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+)
+
+// gaugeFresh keeps a storm of wakes from reading the same files over and over.
+const gaugeFresh = 20 * time.Millisecond
+
+// memoryGauge reads how much memory is left to the node: the least of what
+// the machine and each limited cgroup above the node have.
+type memoryGauge struct {
+	root    string
+	cgroups func() []memoryCgroup
+
+	mu          sync.Mutex // guards the fields below
+	readAt      time.Time
+	free, total int64
+}
+
+// memoryCgroup names a cgroup's files, which differ between versions 1 and 2.
+type memoryCgroup struct{ dir, limit, usage, inactiveCache, activeCache string }
+
+func newMemoryGauge(root string) *memoryGauge {
+	return &memoryGauge{root: root, cgroups: sync.OnceValue(func() []memoryCgroup { return limitedCgroups(root) })}
+}
+
+func limitedCgroups(root string) []memoryCgroup {
+	var found []memoryCgroup
+	machineBytes := field(readFile(root, "proc/meminfo"), "MemTotal:") << 10
+	for line := range strings.Lines(readFile(root, "proc/self/cgroup")) {
+		parts := strings.SplitN(strings.TrimSpace(line), ":", 3)
+		if len(parts) < 3 {
+			continue
+		}
+		mount, c := "sys/fs/cgroup", memoryCgroup{"", "memory.max", "memory.current", "inactive_file", "active_file"}
+		if slices.Contains(strings.Split(parts[1], ","), "memory") {
+			mount = "sys/fs/cgroup/memory"
+			c = memoryCgroup{"", "memory.limit_in_bytes", "memory.usage_in_bytes", "total_inactive_file", "total_active_file"}
+		} else if parts[1] != "" {
+			continue
+		}
+		for path := filepath.Join("/", parts[2]); ; path = filepath.Dir(path) {
+			c.dir = filepath.Join(root, mount, path)
+			if limit := number(readFile(c.dir, c.limit)); limit > 0 && limit < machineBytes {
+				found = append(found, c)
+			}
+			if path == "/" {
+				break
+			}
+		}
+	}
+	return found
+}
+
+func (g *memoryGauge) read() (free, total int64) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if time.Since(g.readAt) < gaugeFresh {
+		return g.free, g.total
+	}
+	info := readFile(g.root, "proc/meminfo")
+	free, total = field(info, "MemAvailable:")<<10, field(info, "MemTotal:")<<10
+	if total == 0 { // unknown is not short
+		return math.MaxInt64, 0
+	}
+	for _, c := range g.cgroups() {
+		if limit := number(readFile(c.dir, c.limit)); limit > 0 {
+			stat := readFile(c.dir, "memory.stat")
+			used := number(readFile(c.dir, c.usage)) - field(stat, c.inactiveCache) - field(stat, c.activeCache)
+			free, total = min(free, limit-used), min(total, limit)
+		}
+	}
+	g.readAt, g.free, g.total = time.Now(), free, total
+	return free, total
+}
+
+// readFile returns "" for a file that cannot be read: a limit that cannot be seen is no limit.
+func readFile(dir, name string) string {
+	b, _ := os.ReadFile(filepath.Join(dir, name))
+	return string(b)
+}
+
+// number returns 0 for anything else, such as "max".
+func number(s string) int64 {
+	n, _ := strconv.ParseInt(strings.TrimSpace(s), 10, 64)
+	return n
+}
+
+// field returns the number that follows name at the start of a line.
+func field(text, name string) int64 {
+	for line := range strings.Lines(text) {
+		if words := strings.Fields(line); len(words) >= 2 && words[0] == name {
+			return number(words[1])
+		}
+	}
+	return 0
+}
