@@ -22,6 +22,7 @@ import (
 	"tidewell/internal/peer"
 	"tidewell/internal/placement"
 	"tidewell/internal/repair"
+	"tidewell/internal/wait"
 )
 
 // Config describes one node. Dir, Key, PeerAddr and OpenMachine are required. The
@@ -143,10 +144,8 @@ func (c *Cluster) Ready(ctx context.Context) error {
 
 func await(ctx context.Context, done func() bool) error {
 	for gap := pollGap; !done(); gap = min(gap*5/4, time.Second) {
-		select {
-		case <-ctx.Done():
+		if !wait.For(ctx, gap) {
 			return fmt.Errorf("wait for the cluster: %w", ctx.Err())
-		case <-time.After(gap):
 		}
 	}
 	return nil

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -37,28 +36,21 @@ type node struct {
 	cfg              cluster.Config
 }
 
-var lastHost atomic.Uint32
-
-// newNodes prepares nodes that all have the first three as seeds. Each has a
-// loopback address of its own, so nothing takes its port while it is stopped.
+// newNodes prepares nodes that all have the first three as seeds.
 func newNodes(t *testing.T, count int) []*node {
 	t.Parallel()
 	nodes := make([]*node, count)
 	var seeds []string
 	for i := range nodes {
-		addr := fmt.Sprintf("127.%d.%d.%d:0", 1+os.Getpid()%250, os.Getpid()/250%250, 1+lastHost.Add(1)%250)
-		free, err := net.Listen("tcp", addr)
-		require.NoError(t, err)
-		require.NoError(t, free.Close())
 		name := fmt.Sprint("n", i)
 		nodes[i] = &node{t: t, cfg: cluster.Config{
-			Dir: filepath.Join(t.TempDir(), name), Key: peertest.Key, Name: name, Machine: name, PeerAddr: free.Addr().String(),
+			Dir: filepath.Join(t.TempDir(), name), Key: peertest.Key, Name: name, Machine: name, PeerAddr: peertest.ReserveAddr(t),
 			ProbeGap: 300 * time.Millisecond, RepairAfter: time.Hour, OpenMachine: openTape,
 			Logger: slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", name),
 		}}
 		t.Cleanup(nodes[i].stop)
 		if i < 3 {
-			seeds = append(seeds, free.Addr().String())
+			seeds = append(seeds, nodes[i].cfg.PeerAddr)
 		}
 	}
 	for _, n := range nodes {

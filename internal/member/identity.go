@@ -13,6 +13,7 @@ import (
 	"tidewell/internal/gossip"
 	"tidewell/internal/peer"
 	"tidewell/internal/statefile"
+	"tidewell/internal/wait"
 )
 
 const (
@@ -178,7 +179,7 @@ func (l *List) Touch() {
 // persistLoop writes nothing while the node and the cluster are idle.
 func (l *List) persistLoop() {
 	failing := false
-	for tick := 0; pause(l.ctx, counterGap) == nil; tick++ {
+	for tick := 0; wait.For(l.ctx, counterGap); tick++ {
 		var err error
 		if l.touched.Swap(false) {
 			err = l.identity.raiseCounter()

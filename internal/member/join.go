@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tidewell/internal/peer"
+	"tidewell/internal/wait"
 )
 
 const (
@@ -135,8 +136,8 @@ func (l *List) joinOrFound(ctx context.Context) error {
 			l.cfg.Logger.Warn("waiting to join; to found a new cluster, start all seeds with the same list of addresses to join",
 				"seeds", l.cfg.Join, "reason", err)
 		}
-		if waitErr := retry.wait(ctx); waitErr != nil {
-			return fmt.Errorf("join cluster: %w: %w", waitErr, err)
+		if !retry.wait(ctx) {
+			return fmt.Errorf("join cluster: %w: %w", ctx.Err(), err)
 		}
 	}
 }
@@ -205,9 +206,9 @@ func newBackoff(limit time.Duration) *backoff {
 
 func (b *backoff) reset() { b.gap = firstRetryGap }
 
-func (b *backoff) wait(ctx context.Context) error {
+func (b *backoff) wait(ctx context.Context) bool {
 	b.gap = min(b.gap*5/4, b.limit)
-	return pause(ctx, b.gap/2+rand.N(b.gap))
+	return wait.For(ctx, b.gap/2+rand.N(b.gap))
 }
 
 func (b *backoff) shouldReport() bool {

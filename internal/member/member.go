@@ -227,13 +227,3 @@ func (l *List) Close() error {
 	}
 	return err
 }
-
-// pause waits for d, and fails if ctx ends first.
-func pause(ctx context.Context, d time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	case <-time.After(d):
-		return nil
-	}
-}

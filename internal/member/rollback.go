@@ -66,8 +66,8 @@ func (l *List) consultUntilHeard(ctx context.Context, register bool) error {
 				"answered", answered, "needed", needed)
 		}
 		l.refreshTable(ctx)
-		if err := retry.wait(ctx); err != nil {
-			return fmt.Errorf("wait for %d neighbours: %w", needed, err)
+		if !retry.wait(ctx) {
+			return fmt.Errorf("wait for %d neighbours: %w", needed, ctx.Err())
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"tidewell/internal/gossip"
 	"tidewell/internal/peer"
+	"tidewell/internal/wait"
 )
 
 // view is the gossip table's nodes, decoded, and what probes have added to it.
@@ -81,12 +82,7 @@ func (v *view) apply(e gossip.Entry) {
 	v.wakeProbes()
 }
 
-func (v *view) wakeProbes() {
-	select {
-	case v.changed <- struct{}{}:
-	default:
-	}
-}
+func (v *view) wakeProbes() { wait.Notify(v.changed) }
 
 // ringIndex needs v.mu.
 func (v *view) ringIndex(id peer.ID) (int, bool) {

@@ -5,11 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"tidewell/internal/member"
 	"tidewell/internal/peer"
 	"tidewell/internal/placement"
+	"tidewell/internal/wait"
 )
 
 const drainCall = "repair.drain"
@@ -31,10 +31,8 @@ func (r *Repairer) Drain(ctx context.Context, id peer.ID, progress func(replicas
 		if last = left; left == 0 {
 			return nil
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.For(ctx, r.Tick/4) {
 			return ctx.Err()
-		case <-time.After(r.Tick / 4):
 		}
 	}
 }

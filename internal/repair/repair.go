@@ -22,6 +22,7 @@ import (
 	"tidewell/internal/group"
 	"tidewell/internal/member"
 	"tidewell/internal/peer"
+	"tidewell/internal/wait"
 )
 
 // DefaultAfter is how long a node may be down before its replicas are replaced.
@@ -119,12 +120,7 @@ func Start(opts Options) *Repairer {
 }
 
 // Nudge asks for a scan soon, as after a replica has arrived. It does not block.
-func (r *Repairer) Nudge() {
-	select {
-	case r.wake <- struct{}{}:
-	default:
-	}
-}
+func (r *Repairer) Nudge() { wait.Notify(r.wake) }
 
 // Close abandons the work in progress, which others or the next run take up.
 func (r *Repairer) Close() {

@@ -2,8 +2,11 @@
 package peertest
 
 import (
+	"fmt"
 	"net"
+	"os"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"tidewell/internal/peer"
@@ -46,6 +49,21 @@ func (n *Network) Start(t testing.TB, opts peer.Options) *peer.Transport {
 	t.Cleanup(func() { _ = transport.Close() })
 	n.SetAddr(opts.Self, listener.Addr().String())
 	return transport
+}
+
+var lastHost atomic.Uint32
+
+// ReserveAddr returns an address that a test can listen on again and again. It is
+// on a loopback host of its own, so nothing takes the port while it is free.
+func ReserveAddr(t testing.TB) string {
+	t.Helper()
+	pid := os.Getpid()
+	listener, err := net.Listen("tcp", fmt.Sprintf("127.%d.%d.%d:0", 1+pid%250, pid/250%250, 1+lastHost.Add(1)%250))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	return listener.Addr().String()
 }
 
 // Addr returns where a node is dialled.

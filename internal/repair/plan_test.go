@@ -1,0 +1,65 @@
+package repair
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/member"
+	"tidewell/internal/peer"
+	"tidewell/internal/placement"
+)
+
+// on returns nodes with IDs from first on, one on each machine that a letter names.
+func on(first peer.ID, machines string) (nodes []member.Node) {
+	for i, machine := range machines {
+		nodes = append(nodes, member.Node{ID: first + peer.ID(i), Machine: string(machine)})
+	}
+	return nodes
+}
+
+func TestRestore(t *testing.T) {
+	for name, tc := range map[string]struct {
+		voters     voters
+		candidates []member.Node
+		want       change
+		ok         bool
+	}{
+		"grows":                        {voters{kept: on(1, "a")}, on(1, "ab"), change{Fresh: 2}, true},
+		"prefers another machine":      {voters{on(1, "ab"), []peer.ID{9}}, on(3, "abc"), change{9, 5}, true},
+		"shares one if it must":        {voters{on(1, "ab"), []peer.ID{9}}, on(3, "a"), change{9, 3}, true},
+		"keeps a lost voter till then": {voters{on(1, "ab"), []peer.ID{9}}, on(1, "ab"), change{Old: 9}, false},
+		"drops a lost fourth":          {voters{on(1, "abc"), []peer.ID{9}}, on(4, "d"), change{Old: 9}, true},
+	} {
+		got, ok := tc.voters.restore(tc.candidates)
+		require.Equal(t, tc.ok, ok, name)
+		require.Equal(t, tc.want, got, name)
+	}
+}
+
+func TestShardsReachTheirHomesAndStay(t *testing.T) {
+	ring := on(1, "aabcd")
+	v := voters{kept: on(11, "xyz")}
+	for range placement.Copies {
+		c, ok := v.homeward(ring)
+		require.True(t, ok)
+		v.kept = append(without(v.kept, c.Old), ring[c.Fresh-1])
+	}
+	require.ElementsMatch(t, []peer.ID{1, 3, 4}, placement.IDs(v.kept))
+	_, ok := v.homeward(ring)
+	require.False(t, ok)
+}
+
+func TestOnlyRealImbalanceMovesReplicas(t *testing.T) {
+	targets := func(replicas ...int) []peer.ID {
+		var nodes []member.Neighbour
+		for i, count := range replicas {
+			nodes = append(nodes, member.Neighbour{Node: member.Node{ID: peer.ID(i)}, Load: member.Load{Replicas: count, FreeBytes: 1}})
+		}
+		return placement.IDs(lighter(nodes))
+	}
+	require.Empty(t, targets(440, 400, 360, 400))
+	require.Empty(t, targets(3, 0, 3, 0))
+	require.Equal(t, []peer.ID{3}, targets(100, 100, 100, 0))
+	require.Equal(t, []peer.ID{2, 1}, targets(200, 110, 100))
+}
