@@ -57,20 +57,30 @@ fetch:
 	SYSCALL
 
 check:
-	MOVQ    AX, 56(BX)
-	MOVQ    AX, R14
-	CMPQ    AX, $-4095
-	JCS     next
-	NEGQ    AX
-	CMPB    AX, 4(BX)
-	JEQ     next
-	CMPB    AX, 5(BX)
-	JEQ     next
-	CMPB    4(BX), $0xff
-	JEQ     next
-	MOVB    $1, 6(BX)
-	MOVQ    R13, BX
-	JMP     fetch
+	MOVQ AX, R14
+	CMPB 7(BX), $0
+	JEQ  store
+	CMPQ AX, 56(BX)
+	JEQ  next
+	MOVQ AX, 56(BX)
+	JMP  fail
+
+store:
+	MOVQ AX, 56(BX)
+	CMPQ AX, $-4095
+	JCS  next
+	NEGQ AX
+	CMPB AX, 4(BX)
+	JEQ  next
+	CMPB AX, 5(BX)
+	JEQ  next
+	CMPB 4(BX), $0xff
+	JEQ  next
+
+fail:
+	MOVB $1, 6(BX)
+	MOVQ R13, BX
+	JMP  fetch
 
 jumpif:
 	CMPQ R14, SI

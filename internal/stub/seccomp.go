@@ -25,7 +25,7 @@ func isKeyed(number uintptr) bool { return slices.Contains(keyedCalls, number) }
 // keyedFilter returns a program that allows keyed calls and leaves all else to
 // the tenant's filter. Other calls never reach a load of an argument, so the
 // kernel still caches their verdicts.
-func keyedFilter(key Key, tenant []unix.SockFilter) []byte {
+func keyedFilter(key Key, tenant []unix.SockFilter) []unix.SockFilter {
 	const (
 		load     = unix.BPF_LD | unix.BPF_W | unix.BPF_ABS
 		ifEqual  = unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K
@@ -49,10 +49,15 @@ func keyedFilter(key Key, tenant []unix.SockFilter) []byte {
 		program = append(program, unix.SockFilter{Code: ifEqual, K: uint32(number), Jt: uint8(len(keyedCalls) - 1 - i)})
 	}
 	program[len(program)-1].Jf = uint8(len(checkKey))
+	return slices.Concat(program, checkKey, tenant)
+}
 
+// InstallFilter adds a step that installs a seccomp filter with the given flags.
+func (t *Table) InstallFilter(program []unix.SockFilter, flags int) Step {
 	var encoded []byte
-	for _, in := range slices.Concat(program, checkKey, tenant) {
+	for _, in := range program {
 		encoded = le.AppendUint32(append(le.AppendUint16(encoded, in.Code), in.Jt, in.Jf), in.K)
 	}
-	return encoded
+	return t.Call(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, flags|unix.SECCOMP_FILTER_FLAG_SPEC_ALLOW,
+		t.Words(len(program), encoded)).Note("install a seccomp filter")
 }

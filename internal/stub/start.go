@@ -123,9 +123,7 @@ func (i *Init) setUp(opts Options) error {
 	t.Call(unix.SYS_MOUNT, "proc", "/proc", "proc", unix.MS_NOSUID|unix.MS_NODEV|unix.MS_NOEXEC).Note("mount /proc")
 	t.Call(unix.SYS_PRCTL, unix.PR_SET_NO_NEW_PRIVS, 1)
 	if len(opts.Seccomp) > 0 {
-		filter := keyedFilter(i.key, opts.Seccomp)
-		t.Call(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, unix.SECCOMP_FILTER_FLAG_SPEC_ALLOW,
-			t.Words(len(filter)/unix.SizeofSockFilter, filter)).Note("install the seccomp filter")
+		t.InstallFilter(keyedFilter(i.key, opts.Seccomp), 0)
 	}
 	return i.Run(t)
 }

@@ -10,15 +10,16 @@ import (
 // An entry is one step of a table, 64 bytes in little-endian order:
 //
 //	0  system call number, 2 bytes    6   failed: set by the runner
-//	2  operation                      8   six arguments
-//	3  mask of indirect arguments     56  result: set by the runner
-//	4  two allowed errors
+//	2  operation                      7   exact: the result must be what is already there
+//	3  mask of indirect arguments     8   six arguments
+//	4  two allowed errors             56  result: set by the runner
 const (
 	entryBytes   = 64
 	atOperation  = 2
 	atIndirect   = 3
 	atAllowed    = 4
 	atFailed     = 6
+	atExact      = 7
 	atArguments  = 8
 	atResult     = 56
 	anyError     = 0xff
@@ -185,6 +186,14 @@ func (s Step) Allow(errs ...unix.Errno) Step {
 	return s
 }
 
+// Expect makes any other result a failure.
+func (s Step) Expect(result int) Step {
+	entry := s.table.entries[s.index*entryBytes:]
+	entry[atExact] = 1
+	le.PutUint64(entry[atResult:], uint64(result))
+	return s
+}
+
 // Note says what the step is for, in the error that reports its failure.
 func (s Step) Note(what string) Step {
 	if s.table.notes == nil {
@@ -237,6 +246,9 @@ func (t *Table) Enter(code, entry uint64) { t.add(opEnter, 0, code, entry) }
 
 // Sigreturn leaves the table for good: it loads the ucontext at frame.
 func (t *Table) Sigreturn(frame Ref) { t.add(opSigreturn, 0, frame) }
+
+// Offset returns how far from the table's start the next step will be.
+func (t *Table) Offset() int { return len(t.entries) }
 
 // Size is the number of bytes that Place needs.
 func (t *Table) Size() int { return len(t.entries) + len(t.data) }
@@ -299,6 +311,9 @@ func (t *Table) Err() error {
 		if !ok {
 			what = fmt.Sprintf("system call %d(%#x, %#x)", le.Uint16(t.entries[at:]),
 				le.Uint64(t.memory[at+atArguments:]), le.Uint64(t.memory[at+atArguments+8:]))
+		}
+		if step.Result() >= 0 {
+			return fmt.Errorf("%s: unexpected result %d", what, step.Result())
 		}
 		return fmt.Errorf("%s: %w", what, unix.Errno(-step.Result()))
 	}

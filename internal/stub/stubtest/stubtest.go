@@ -3,7 +3,6 @@ package stubtest
 
 import (
 	"errors"
-	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -27,16 +26,7 @@ func Start(t testing.TB, opts stub.Options) *stub.Init {
 // New starts a stub that sees the machine's files and network, but has its own
 // /tmp, /dev/shm and System V objects.
 func New(opts stub.Options) (init *stub.Init, err error) {
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		runtime.LockOSThread() // never unlocked, so the changed thread is not reused
-		if unix.Gettid() == unix.Getpid() {
-			// /proc/self shows the main thread's namespaces, so leave that one alone.
-			defer runtime.UnlockOSThread()
-			init, err = New(opts)
-			return
-		}
+	stub.OnOwnThread(func() {
 		if err = unix.Unshare(unix.CLONE_NEWNS | unix.CLONE_NEWIPC); err != nil {
 			return
 		}
@@ -47,7 +37,6 @@ func New(opts stub.Options) (init *stub.Init, err error) {
 			return
 		}
 		init, err = stub.Start(opts)
-	}()
-	<-done
+	})
 	return init, err
 }
