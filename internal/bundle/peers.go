@@ -102,7 +102,7 @@ func (s *Store) fetchFrom(node peer.ID, digest string) error {
 	if _, err := io.WriteString(conn, digest); err != nil {
 		return err
 	}
-	_, err = s.put(conn, digest)
+	_, err = s.Put(conn, digest)
 	return err
 }
 

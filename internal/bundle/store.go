@@ -25,6 +25,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"tidewell/internal/peer"
+	"tidewell/internal/statefile"
 )
 
 // Limits on one bundle.
@@ -97,13 +98,9 @@ func (s *Store) Dir(digest string) (dir string, ok bool) {
 	return filepath.Join(home, filesName), true
 }
 
-// Put stores the archive durably and returns its digest.
-func (s *Store) Put(archive io.Reader) (digest string, err error) {
-	return s.put(archive, "")
-}
-
-// put is Put, but stores nothing if want is set and the digest differs.
-func (s *Store) put(archive io.Reader, want string) (digest string, err error) {
+// Put stores the archive durably and returns its digest. If want is set, it stores
+// nothing with another digest.
+func (s *Store) Put(archive io.Reader, want string) (digest string, err error) {
 	work, err := s.Scratch()
 	if err != nil {
 		return "", fmt.Errorf("store release: %w", err)
@@ -144,7 +141,7 @@ func (s *Store) publish(work, digest string) error {
 	if err := os.Rename(work, filepath.Join(s.bundles, digest)); err != nil && !errors.Is(err, os.ErrExist) {
 		return fmt.Errorf("store release: %w", err)
 	}
-	return syncPath(s.bundles)
+	return statefile.SyncDir(s.bundles)
 }
 
 // Scratch returns a new empty folder on the store's disk, which the caller removes.
@@ -167,7 +164,7 @@ func (s *Store) PutFolder(dir string) (digest string, err error) {
 	r, w := io.Pipe()
 	defer r.Close()
 	go func() { w.CloseWithError(Pack(w, dir, nil)) }()
-	return s.Put(r)
+	return s.Put(r, "")
 }
 
 func (s *Store) openArchive(digest string) (*os.File, error) {
@@ -197,7 +194,7 @@ func (s *Store) Collect(inUse map[string]bool, grace time.Duration) error {
 	}
 	s.collecting.Unlock()
 	// A crash must not bring back a folder whose files are half deleted.
-	if err := errors.Join(err, syncPath(s.bundles)); err != nil {
+	if err := errors.Join(err, statefile.SyncDir(s.bundles)); err != nil {
 		return fmt.Errorf("collect releases: %w", err)
 	}
 	return os.RemoveAll(trash)

@@ -3,10 +3,11 @@ package bundle
 import (
 	"errors"
 	"io/fs"
-	"os"
 	"path/filepath"
 
 	"golang.org/x/sync/errgroup"
+
+	"tidewell/internal/statefile"
 )
 
 // syncTree makes everything under dir durable. Syncs that run together share
@@ -16,18 +17,10 @@ func syncTree(dir string) error {
 	syncs.SetLimit(64)
 	err := filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.Type()&fs.ModeSymlink == 0 {
-			syncs.Go(func() error { return syncPath(path) })
+			syncs.Go(func() error { return statefile.SyncDir(path) }) // a file is synced the same way
 		}
 		return err
 	})
 	return errors.Join(err, syncs.Wait())
 }
 
-func syncPath(path string) error {
-	f, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer f.Close()
-	return f.Sync()
-}

@@ -2,13 +2,16 @@ package client
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 	"io"
 	"net/http"
 	"net/url"
 	"strconv"
-	"time"
 
 	"tidewell/internal/app"
+	"tidewell/internal/applog"
+	"tidewell/internal/host"
 )
 
 // App is one line of a listing.
@@ -33,28 +36,8 @@ type Status struct {
 	// WokenBy and AwakeBecause say why an awake app is so.
 	WokenBy      string `json:"woken_by,omitempty"`
 	AwakeBecause string `json:"awake_because,omitempty"`
-	// Standby is a second node that has the sleeping app's images.
-	Standby string                  `json:"standby,omitempty"`
-	Details map[app.Part]PartDetail `json:"details"`
-}
-
-// PartDetail traces a part's latest start.
-type PartDetail struct {
-	Origin    string    `json:"origin,omitempty"` // "image" or "cold"
-	Note      string    `json:"note,omitempty"`   // why it booted, or was stopped and not captured
-	Cause     string    `json:"cause,omitempty"`  // what asked for it
-	Asked     time.Time `json:"asked,omitzero"`
-	Ready     time.Time `json:"ready,omitzero"`
-	Phases    []Phase   `json:"phases,omitempty"`
-	BytesRead int64     `json:"bytes_read"`
-	Faults    int64     `json:"faults"`
-}
-
-// Phase is one timed step of a part's start.
-type Phase struct {
-	Name  string        `json:"name"`
-	Start time.Time     `json:"start"`
-	Took  time.Duration `json:"took_ns"`
+	// Details traces each part's latest start, and says why one has no image.
+	Details map[app.Part]host.PartStatus `json:"details"`
 }
 
 // Status describes the app without waking it.
@@ -74,19 +57,39 @@ func (c *Client) Destroy(ctx context.Context, name string) error {
 	return err
 }
 
-// Logs copies the last lines of the app's output to out, as LogLines in JSON. With
-// follow it goes on until ctx ends. It wakes nothing.
-func (c *Client) Logs(ctx context.Context, name string, lines int, follow bool, out io.Writer) error {
-	query := url.Values{"lines": {strconv.Itoa(lines)}, "follow": {strconv.FormatBool(follow)}}
-	_, err := c.watch(ctx, http.MethodGet, appPath(name, "/logs?"+query.Encode()), nil, out)
+// Abandon frees the name and the domains of an app whose replicas are lost. It deletes no data.
+func (c *Client) Abandon(ctx context.Context, name string) error {
+	_, err := call[struct{}](ctx, c, http.MethodPost, appPath(name, "/abandon"), nil)
 	return err
 }
 
 // LogLine is one line of an app's output.
-type LogLine struct {
-	Time   time.Time `json:"time"`
-	Source string    `json:"source"`
-	Text   string    `json:"text"`
+type LogLine = applog.Line
+
+// Logs gives each of the last lines of the app's output to each. With follow it goes
+// on until ctx ends. It wakes nothing.
+func (c *Client) Logs(ctx context.Context, name string, lines int, follow bool, each func(LogLine)) error {
+	query := url.Values{"lines": {strconv.Itoa(lines)}, "follow": {strconv.FormatBool(follow)}}
+	r, w := io.Pipe()
+	defer r.Close()
+	go func() {
+		_, err := c.watch(ctx, http.MethodGet, appPath(name, "/logs?"+query.Encode()), nil, w)
+		w.CloseWithError(err)
+	}()
+	return ReadLogLines(r, each)
+}
+
+// ReadLogLines decodes lines in JSON until r ends.
+func ReadLogLines(r io.Reader, each func(LogLine)) error {
+	for decoder := json.NewDecoder(r); ; {
+		var line LogLine
+		if err := decoder.Decode(&line); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		each(line)
+	}
 }
 
 // Domains lists the host names that lead to the app, beside its own.
@@ -94,14 +97,14 @@ func (c *Client) Domains(ctx context.Context, name string) ([]string, error) {
 	return call[[]string](ctx, c, http.MethodGet, appPath(name, "/domains"), nil)
 }
 
-// AddDomain makes every node serve the app at host.
-func (c *Client) AddDomain(ctx context.Context, name, host string) error {
-	_, err := call[struct{}](ctx, c, http.MethodPut, appPath(name, "/domains/"+url.PathEscape(host)), nil)
+// AddDomain makes every node serve the app at domain.
+func (c *Client) AddDomain(ctx context.Context, name, domain string) error {
+	_, err := call[struct{}](ctx, c, http.MethodPut, appPath(name, "/domains/"+url.PathEscape(domain)), nil)
 	return err
 }
 
 // RemoveDomain undoes AddDomain.
-func (c *Client) RemoveDomain(ctx context.Context, name, host string) error {
-	_, err := call[struct{}](ctx, c, http.MethodDelete, appPath(name, "/domains/"+url.PathEscape(host)), nil)
+func (c *Client) RemoveDomain(ctx context.Context, name, domain string) error {
+	_, err := call[struct{}](ctx, c, http.MethodDelete, appPath(name, "/domains/"+url.PathEscape(domain)), nil)
 	return err
 }

@@ -8,47 +8,10 @@ import (
 	"io"
 	"net/http"
 	"os"
-	"time"
 
 	"tidewell/internal/app"
 	"tidewell/internal/bundle"
 )
-
-// Change describes a new release by how it differs from the current one, or from
-// the defaults for a new app. An empty Change restarts the app.
-type Change struct {
-	Note string `json:"note,omitempty"`
-	// Code replaces the app's files and commands. A new app needs it.
-	Code *Code `json:"code,omitempty"`
-	// Rollback starts from this version instead of the current one; -1 is the one before.
-	Rollback int `json:"rollback,omitempty"`
-
-	SetEnv   map[string]string `json:"set_env,omitempty"`
-	UnsetEnv []string          `json:"unset_env,omitempty"`
-
-	Idle        *time.Duration  `json:"idle_ns,omitempty"`
-	MemoryBytes *int64          `json:"memory_bytes,omitempty"`
-	DiskBytes   *int64          `json:"disk_bytes,omitempty"`
-	CPUs        *float64        `json:"cpus,omitempty"`
-	Processes   *int            `json:"processes,omitempty"`
-	HealthPath  *string         `json:"health_path,omitempty"`
-	Schedules   *[]app.Schedule `json:"schedules,omitempty"`
-
-	// NoStart records the release without running it; the first request does.
-	NoStart bool `json:"no_start,omitempty"`
-}
-
-// Code is an uploaded bundle and how to run it.
-type Code struct {
-	Bundle  string   `json:"bundle"` // from Upload, on the same node
-	Web     []string `json:"web"`
-	Migrate []string `json:"migrate,omitempty"`
-	Build   []string `json:"build,omitempty"`
-	OwnRoot bool     `json:"own_root,omitempty"`
-	WorkDir string   `json:"work_dir,omitempty"`
-	// Env holds an image's own variables, which yield to the user's.
-	Env map[string]string `json:"env,omitempty"`
-}
 
 // Shell returns the argv that runs a shell command, or nil for an empty one.
 func Shell(command string) []string {

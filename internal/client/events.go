@@ -36,6 +36,9 @@ func ReadEvents(stream io.Reader, stdout, stderr io.Writer) (End, error) {
 		limited.N = 4 * maxEventBytes
 		var event Event
 		if err := events.Decode(&event); err != nil {
+			if errors.Is(err, io.EOF) {
+				err = io.ErrUnexpectedEOF
+			}
 			return End{}, fmt.Errorf("lost the node before it said how the call ended; check with `tidewell status`: %w", err)
 		}
 		if err := writeOutput(stdout, event.Stdout); err != nil {
@@ -66,10 +69,10 @@ var errEventLost = errors.New("the other end has gone")
 
 // EventWriter writes a stream of Events. It is safe for concurrent use.
 type EventWriter struct {
-	mu      sync.Mutex
-	encoder *cbor.Encoder
-	flush   func() error
-	ended   bool
+	mu           sync.Mutex
+	encoder      *cbor.Encoder
+	flush        func() error
+	begun, ended bool
 }
 
 // NewEventWriter returns a writer that calls flush, unless it is nil, after each Event.
@@ -86,13 +89,21 @@ func (w *EventWriter) Stderr() io.Writer { return outputWriter{events: w, stderr
 // End writes the last Event. Later output is refused.
 func (w *EventWriter) End(end End) error { return w.write(Event{End: &end}) }
 
+// Withdraw reports whether nothing has been written, and if so refuses all later output.
+func (w *EventWriter) Withdraw() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.ended = w.ended || !w.begun
+	return !w.begun
+}
+
 func (w *EventWriter) write(event Event) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.ended {
 		return errEventLost
 	}
-	w.ended = event.End != nil
+	w.begun, w.ended = true, event.End != nil
 	err := w.encoder.Encode(event)
 	if err == nil && w.flush != nil {
 		err = w.flush()

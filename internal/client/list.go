@@ -67,6 +67,12 @@ func (c *Client) Drain(ctx context.Context, node string, out io.Writer) error {
 	return err
 }
 
+// Undrain lets a drained node take replicas again.
+func (c *Client) Undrain(ctx context.Context, node string) error {
+	_, err := call[struct{}](ctx, c, http.MethodDelete, "/nodes/"+url.PathEscape(node)+"/drain", nil)
+	return err
+}
+
 func list[T any](ctx context.Context, c *Client, path string, paging Paging, query url.Values) ([]T, error) {
 	items := []T{}
 	query.Set("prefix", paging.Prefix)

@@ -62,8 +62,7 @@ func Start(ctx context.Context, opts Options) (_ *Cluster, err error) {
 		return nil, fmt.Errorf("find the cluster's folder: %w", err)
 	}
 	c, err := Load(filepath.Join(opts.Dir, layoutFile))
-	founding := errors.Is(err, fs.ErrNotExist)
-	if founding {
+	if errors.Is(err, fs.ErrNotExist) {
 		c, err = create(opts.Dir)
 	}
 	if err != nil {
@@ -74,7 +73,7 @@ func Start(ctx context.Context, opts Options) (_ *Cluster, err error) {
 	if err := c.layOut(opts.Nodes); err != nil {
 		return nil, err
 	}
-	if err := c.startNodes(ctx, founding); err != nil {
+	if err := c.startNodes(ctx); err != nil {
 		c.Kill()
 		return nil, err
 	}
@@ -120,6 +119,10 @@ func (c *Cluster) layOut(count int) error {
 		}
 		c.Nodes = append(c.Nodes, &Node{Name: fmt.Sprintf("node%d", i), HTTP: addrs[0], API: addrs[1], Peer: addrs[2]})
 	}
+	var seeds []string
+	for _, n := range c.Nodes[:min(3, len(c.Nodes))] {
+		seeds = append(seeds, n.Peer)
+	}
 	for i, n := range c.Nodes {
 		if c.opts.Port != 0 {
 			n.HTTP = fmt.Sprintf("127.0.0.1:%d", c.opts.Port+i)
@@ -127,30 +130,14 @@ func (c *Cluster) layOut(count int) error {
 		n.Dir, n.env = filepath.Join(c.opts.Dir, n.Name), c.opts.Env
 		n.Argv = slices.Concat([]string{
 			c.opts.Binary, "node", "--name", n.Name, "--dir", n.Dir, "--http", n.HTTP, "--api", n.API, "--peer", n.Peer,
-			"--domain", "localhost", "--key-file", filepath.Join(c.opts.Dir, "key"), "--token-file", filepath.Join(c.opts.Dir, "token"),
+			"--join", strings.Join(seeds, ","), "--domain", "localhost",
+			"--key-file", filepath.Join(c.opts.Dir, "key"), "--token-file", filepath.Join(c.opts.Dir, "token"),
 		}, c.opts.NodeFlags)
-		var seeds []string
-		for _, other := range c.Nodes {
-			if other != n && len(seeds) < 4 {
-				seeds = append(seeds, other.Peer)
-			}
-		}
-		if len(seeds) > 0 {
-			n.Argv = append(n.Argv, "--join="+strings.Join(seeds, ","))
-		}
 	}
 	return nil
 }
 
-func (c *Cluster) startNodes(ctx context.Context, founding bool) error {
-	if founding {
-		// Only this run lacks --join, so node 0 cannot found a second cluster if its disk is wiped.
-		first := c.Nodes[0]
-		argv := slices.DeleteFunc(slices.Clone(first.Argv), func(arg string) bool { return strings.HasPrefix(arg, "--join=") })
-		if err := errors.Join(first.run(argv), c.await(ctx, first, 1)); err != nil {
-			return err
-		}
-	}
+func (c *Cluster) startNodes(ctx context.Context) error {
 	if err := c.write(layoutFile); err != nil {
 		return err
 	}
@@ -208,11 +195,6 @@ func (c *Cluster) await(ctx context.Context, n *Node, members int) error {
 	}
 }
 
-// Publish writes cluster.json and returns its path.
-func (c *Cluster) Publish() (string, error) {
-	return filepath.Join(c.opts.Dir, clusterFile), c.write(clusterFile)
-}
-
 func (c *Cluster) write(name string) error {
 	data, err := json.MarshalIndent(c, "", "  ")
 	if err == nil {
@@ -237,7 +219,6 @@ func (c *Cluster) Client() (*client.Client, bool) {
 // Stop puts every app to sleep, while there is still a quorum to seal it, and then
 // stops the nodes. When ctx ends it kills those that are left.
 func (c *Cluster) Stop(ctx context.Context) {
-	_ = os.Remove(filepath.Join(c.opts.Dir, clusterFile))
 	var all errgroup.Group
 	if api, ok := c.Client(); ok {
 		defer api.Close()

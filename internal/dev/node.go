@@ -36,16 +36,12 @@ func (n *Node) Start() error {
 	if n.Running() || n.adopt() {
 		return nil
 	}
-	return n.run(n.Argv)
-}
-
-func (n *Node) run(argv []string) error {
 	log, err := os.OpenFile(n.LogPath(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return fmt.Errorf("start %s: %w", n.Name, err)
 	}
 	defer log.Close()
-	cmd := exec.Command(argv[0], argv[1:]...)
+	cmd := exec.Command(n.Argv[0], n.Argv[1:]...)
 	cmd.Env, cmd.Stdout, cmd.Stderr = append(os.Environ(), n.env...), log, log
 	// Its own group keeps Ctrl-C from the node until its apps are asleep.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}

@@ -2,7 +2,9 @@ package procfile
 
 import (
 	"fmt"
+	"maps"
 	"regexp"
+	"slices"
 	"strings"
 )
 
@@ -41,4 +43,22 @@ func ParseEnv(data []byte) (map[string]string, error) {
 		text = text[len(consumed):]
 	}
 	return env, nil
+}
+
+var (
+	envPlain  = regexp.MustCompile(`^[A-Za-z0-9_.,:/@+=-]*$`)
+	envQuoter = strings.NewReplacer("\n", `\n`, "\r", `\r`, "\t", `\t`, `"`, `\"`, `$`, `\$`, `\`, `\\`)
+)
+
+// FormatEnv writes env, in name order, as ParseEnv reads it.
+func FormatEnv(env map[string]string) string {
+	var text strings.Builder
+	for _, name := range slices.Sorted(maps.Keys(env)) {
+		value := env[name]
+		if !envPlain.MatchString(value) {
+			value = `"` + envQuoter.Replace(value) + `"`
+		}
+		fmt.Fprintf(&text, "%s=%s\n", name, value)
+	}
+	return text.String()
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"net"
 	"sync"
 )
 
@@ -77,43 +76,4 @@ func (g *gatedReader) release() {
 		largeBuffers.Put((*[largeReadBytes]byte)(g.buffer))
 	}
 	g.buffer, g.passed = nil, nil
-}
-
-// Stream is a two-way connection whose incoming bytes are read through a Reader
-// of its own, such as a buffer that may already hold some.
-type Stream struct {
-	net.Conn
-	Reader io.Reader
-}
-
-func (s Stream) Read(p []byte) (int, error) { return s.Reader.Read(p) }
-
-// Gated returns socket with the gate on everything that is read from it.
-func Gated(ctx context.Context, socket net.Conn, gate Gate) Stream {
-	return Stream{Conn: socket, Reader: &gatedReader{from: socket, ctx: ctx, gate: gate}}
-}
-
-// Splice copies both ways until the server's side ends, the client's side fails
-// or ctx ends, and closes both. A client that only stops sending still gets its replies.
-func Splice(ctx context.Context, client, server Stream) {
-	closeBoth := func() { _, _ = client.Close(), server.Close() }
-	defer context.AfterFunc(ctx, closeBoth)()
-	sent := make(chan struct{})
-	go func() {
-		defer close(sent)
-		if _, err := io.Copy(server, client); err != nil || server.CloseWrite() != nil {
-			_ = server.Close()
-		}
-	}()
-	_, _ = io.Copy(client, server)
-	closeBoth()
-	<-sent
-}
-
-// CloseWrite tells the other end that no more bytes will come, and leaves it able to reply.
-func (s Stream) CloseWrite() error {
-	if half, ok := s.Conn.(interface{ CloseWrite() error }); ok {
-		return half.CloseWrite()
-	}
-	return s.Close()
 }

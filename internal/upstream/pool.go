@@ -35,7 +35,7 @@ type Pool struct {
 	dial func(context.Context) (net.Conn, error)
 
 	mu         sync.Mutex
-	idle       []*conn     // oldest first
+	idle       []*Conn     // oldest first
 	sweeper    *time.Timer // nil when no sweep is due
 	generation int         // connections of an earlier one are not kept
 }
@@ -61,12 +61,13 @@ func (p *Pool) CloseIdle() {
 
 // Warm makes sure that a connection is ready for a request that is about to come.
 func (p *Pool) Warm(ctx context.Context) {
-	if c, err := p.get(ctx); err == nil {
+	if c, err := p.Get(ctx); err == nil {
 		p.put(c)
 	}
 }
 
-func (p *Pool) get(ctx context.Context) (*conn, error) {
+// Get returns a kept connection or a new one. The context bounds only this call.
+func (p *Pool) Get(ctx context.Context) (*Conn, error) {
 	for {
 		p.mu.Lock()
 		generation, last := p.generation, len(p.idle)-1
@@ -76,7 +77,7 @@ func (p *Pool) get(ctx context.Context) (*conn, error) {
 			if err != nil {
 				return nil, err
 			}
-			return newConn(socket, generation), nil
+			return p.newConn(socket, generation), nil
 		}
 		c := p.idle[last]
 		p.idle = slices.Delete(p.idle, last, last+1)
@@ -88,7 +89,7 @@ func (p *Pool) get(ctx context.Context) (*conn, error) {
 	}
 }
 
-func (p *Pool) put(c *conn) {
+func (p *Pool) put(c *Conn) {
 	c.idleSince = time.Now()
 	p.mu.Lock()
 	keep := c.generation == p.generation && len(p.idle) < maxIdleConns
@@ -121,14 +122,15 @@ func (p *Pool) sweep() {
 	closeAll(expired)
 }
 
-func closeAll(conns []*conn) {
+func closeAll(conns []*Conn) {
 	for _, c := range conns {
 		_ = c.socket.Close()
 	}
 }
 
-// conn is a connection with its buffers.
-type conn struct {
+// Conn is a connection that is ready for one request.
+type Conn struct {
+	pool       *Pool
 	socket     net.Conn
 	raw        syscall.RawConn // nil unless socket is a kernel socket
 	source     gatedReader
@@ -139,8 +141,8 @@ type conn struct {
 	idleSince  time.Time
 }
 
-func newConn(socket net.Conn, generation int) *conn {
-	c := &conn{socket: socket, source: gatedReader{from: socket}, out: bufio.NewWriter(socket), generation: generation}
+func (p *Pool) newConn(socket net.Conn, generation int) *Conn {
+	c := &Conn{pool: p, socket: socket, source: gatedReader{from: socket}, out: bufio.NewWriter(socket), generation: generation}
 	c.limit.R = &c.source
 	c.in = bufio.NewReader(&c.limit)
 	if secure, ok := socket.(interface{ NetConn() net.Conn }); ok {
@@ -154,7 +156,7 @@ func newConn(socket net.Conn, generation int) *conn {
 
 // quiet reports whether the server has neither closed nor written to an idle
 // connection. Finding out now turns a lost request into a new connection.
-func (c *conn) quiet() bool {
+func (c *Conn) quiet() bool {
 	var probe [1]byte
 	if c.raw == nil {
 		return true

@@ -24,20 +24,25 @@ type HeldBody struct{ *bytes.Reader }
 // Close does nothing.
 func (HeldBody) Close() error { return nil }
 
-// Do sends the request once and returns the response, which the caller must close.
-// Every byte of the response has passed the gate, which may be nil. When ctx ends
-// the connection is closed. The request's body may still be read after Do returns.
+// Do is Get and then Conn.Do.
 func (p *Pool) Do(ctx context.Context, req *http.Request, gate Gate) (*Response, error) {
-	c, err := p.get(ctx)
+	c, err := p.Get(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrNotSent, err)
 	}
+	return c.Do(ctx, req, gate)
+}
+
+// Do sends the request once and returns the response, which the caller must close.
+// Every byte of the response has passed the gate, which may be nil. When ctx ends
+// the connection is closed. The request's body may still be read after Do returns.
+func (c *Conn) Do(ctx context.Context, req *http.Request, gate Gate) (*Response, error) {
 	if ctx.Err() != nil {
-		p.put(c)
+		c.pool.put(c)
 		return nil, fmt.Errorf("%w: %w", ErrNotSent, context.Cause(ctx))
 	}
 	c.source.ctx, c.source.gate = ctx, gate
-	resp := &Response{pool: p, conn: c, keepOpen: context.AfterFunc(ctx, func() { _ = c.socket.Close() })}
+	resp := &Response{conn: c, keepOpen: context.AfterFunc(ctx, func() { _ = c.socket.Close() })}
 
 	writeHeader(c.out, req)
 	if _, held := req.Body.(HeldBody); held || req.ContentLength == 0 {

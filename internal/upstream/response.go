@@ -16,8 +16,7 @@ var errHeaderTooLong = errors.New("the response header is over 1 MiB")
 // Close, not Body.Close, which would wait for the rest of it.
 type Response struct {
 	*http.Response
-	pool     *Pool
-	conn     *conn
+	conn     *Conn
 	keepOpen func() bool // stops the context from closing conn, if it has not yet
 	bodySent atomic.Bool
 	drained  bool
@@ -74,5 +73,5 @@ func (r *Response) Close() {
 		return
 	}
 	c.source = gatedReader{from: c.socket}
-	r.pool.put(c)
+	c.pool.put(c)
 }

@@ -1,0 +1,40 @@
+package node
+
+import (
+	"net/netip"
+	"time"
+)
+
+// Config is the flags of `tidewell node`.
+type Config struct {
+	Dir  string   `required:"" type:"path" help:"Folder for everything this node stores."`
+	HTTP string   `name:"http" default:":80" help:"Address of the proxy."`
+	API  string   `name:"api" default:"127.0.0.1:7070" help:"Address of the API."`
+	Peer string   `default:":7071" help:"Address that other nodes connect to."`
+	Join []string `placeholder:"ADDR" help:"Peer addresses of up to three seed nodes. Give every node the same list."`
+
+	Name      string `help:"This node's name. Default: the host name and peer port."`
+	Advertise string `placeholder:"ADDR" help:"Peer address to give to other nodes, if not --peer."`
+	Machine   string `help:"Nodes with the same machine hold different stacks' replicas. Default: the host name."`
+	Zone      string `help:"Failure domain above the machine."`
+	Domain    string `default:"localhost" help:"Apps are served at NAME.DOMAIN."`
+
+	KeyFile   string `type:"path" help:"File with the cluster key. Default: DIR/key, which a node that founds a cluster makes."`
+	TokenFile string `type:"path" help:"File with the API token. Default: one derived from the key, written to DIR/token."`
+
+	RepairAfter   time.Duration `default:"5m" help:"How long a node may be down before its replicas are replaced."`
+	ShutdownGrace time.Duration `default:"80s" help:"How long SIGTERM may take to put stacks to sleep and hand them over."`
+
+	PostgresBin  string         `type:"path" help:"Folder with postgres and initdb, if not in the usual place."`
+	RedisServer  string         `type:"path" help:"Path of redis-server, if not in the usual place."`
+	Share        []string       `type:"path" placeholder:"DIR" help:"Folders that every app may read, beside the system's own."`
+	AllowRange   []netip.Prefix `placeholder:"CIDR" help:"Private addresses that apps may connect to."`
+	TrustedProxy []netip.Prefix `placeholder:"CIDR" help:"Clients whose X-Forwarded-* headers are believed."`
+	NoCgroups    bool           `help:"Leave cgroups alone: no limits on apps' memory, CPU or processes."`
+	NoStandby    bool           `help:"Keep no second copy of images: half the disk, but a takeover is a cold start."`
+	EagerRestore bool           `help:"Load whole images before they run. Slower; for comparison."`
+	SandboxPool  int            `help:"Sandboxes made ahead of time. 0 is the default number, -1 none."`
+
+	LogLevel string `default:"info" enum:"debug,info,warn,error" help:"Least level of the node's own log: ${enum}."`
+	Profile  string `placeholder:"ADDR" help:"Serve Go's profiler at this address, without a token."`
+}

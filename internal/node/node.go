@@ -1,0 +1,173 @@
+// Package node wires the packages of one Tidewell node together, and runs it.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+
+	"tidewell/internal/bundle"
+	"tidewell/internal/cluster"
+	"tidewell/internal/group"
+	"tidewell/internal/host"
+	"tidewell/internal/ledger"
+	"tidewell/internal/pace"
+	"tidewell/internal/schedule"
+	"tidewell/internal/service"
+	"tidewell/internal/stack"
+	"tidewell/internal/standby"
+)
+
+type node struct {
+	config Config
+	logger *slog.Logger
+	ctx    context.Context // ends after the stacks have been handed over
+	wired  chan struct{}   // closed once the fields below are set
+
+	pace      *pace.Scheduler
+	host      *host.Host
+	ledgers   ledger.Set
+	cluster   *cluster.Cluster
+	bundles   *bundle.Store
+	stacks    *stack.Manager
+	schedules *schedule.Scheduler
+}
+
+// Run runs a node until ctx ends, and then hands its stacks over.
+func Run(ctx context.Context, config Config) error {
+	var level slog.Level
+	if err := level.UnmarshalText([]byte(config.LogLevel)); err != nil {
+		return err
+	}
+	running, stop := context.WithCancel(context.Background())
+	defer stop()
+	n := &node{
+		config: config, ctx: running, wired: make(chan struct{}), pace: pace.New(pace.Options{}),
+		logger: slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})),
+	}
+	slog.SetDefault(n.logger)
+	if err := host.Check(n.hostOptions()); err != nil {
+		return err
+	}
+	lock, err := lockDir(config.Dir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	key, err := config.clusterKey()
+	if err != nil {
+		return err
+	}
+	token, err := config.apiToken(key)
+	if err != nil {
+		return err
+	}
+	doors, err := n.listen()
+	if err != nil {
+		return err
+	}
+	defer doors.close()
+
+	if n.host, err = host.New(n.hostOptions()); err != nil {
+		return err
+	}
+	defer n.host.Close()
+	if n.cluster, err = cluster.Start(ctx, n.clusterConfig(key)); err != nil {
+		return ignoreStop(ctx, err)
+	}
+	defer n.cluster.Close()
+	if err := n.startStacks(); err != nil {
+		return err
+	}
+	n.serve(doors, token)
+	n.cluster.Peers.SetReady()
+	n.logger.Info("node is ready", "name", n.cluster.Members.Self().Name, "http", config.HTTP, "api", config.API)
+
+	select {
+	case <-ctx.Done():
+	case <-n.cluster.Context().Done():
+	}
+	failure := context.Cause(n.cluster.Context())
+	grace, cancel := context.WithTimeout(n.cluster.Context(), config.ShutdownGrace)
+	defer cancel()
+	n.stacks.Close(grace)
+	doors.drain(grace)
+	return failure
+}
+
+func ignoreStop(ctx context.Context, err error) error {
+	if errors.Is(err, ctx.Err()) {
+		return nil
+	}
+	return err
+}
+
+// lockDir makes the node's folder, which holds secrets, and keeps other nodes out of it.
+func lockDir(dir string) (*os.File, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, fmt.Errorf("make the node's folder: %w", err)
+	}
+	lock, err := os.OpenFile(filepath.Join(dir, "lock"), os.O_CREATE|os.O_WRONLY, 0o600)
+	if err != nil {
+		return nil, fmt.Errorf("lock the node's folder: %w", err)
+	}
+	if err := unix.FcntlFlock(lock.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}); err != nil {
+		lock.Close()
+		return nil, fmt.Errorf("another node is running in %s: stop it, or choose another --dir", dir)
+	}
+	return lock, nil
+}
+
+func (n *node) hostOptions() host.Options {
+	c := n.config
+	return host.Options{
+		Dir: c.Dir, Pace: n.pace, Logger: n.logger,
+		Programs:   service.Programs{PostgresBin: c.PostgresBin, RedisServer: c.RedisServer},
+		SharedDirs: c.Share, AllowedRanges: c.AllowRange,
+		NoCgroups: c.NoCgroups, EagerRestore: c.EagerRestore, PoolSize: c.SandboxPool,
+	}
+}
+
+func (n *node) clusterConfig(key []byte) cluster.Config {
+	c := n.config
+	return cluster.Config{
+		Dir: c.Dir, Key: key, Name: c.Name, Machine: c.Machine, Zone: c.Zone, Logger: n.logger,
+		PeerAddr: c.Peer, Advertise: c.Advertise, HTTPAddr: c.HTTP, APIAddr: c.API, Join: c.Join,
+		RepairAfter: c.RepairAfter,
+		OpenMachine: n.ledgers.Open, OnAdded: n.onceWired(n.replicaAdded), OnRemoved: n.onceWired(n.replicaRemoved),
+		Throttle: func(ctx context.Context, id group.ID, bytes int) error {
+			done, err := n.pace.IO(ctx, pace.Background, string(id), bytes)
+			if err == nil {
+				done()
+			}
+			return err
+		},
+	}
+}
+
+func (n *node) startStacks() (err error) {
+	peers := n.cluster.Peers
+	if n.bundles, err = bundle.Open(filepath.Join(n.config.Dir, "releases"), peers); err != nil {
+		return err
+	}
+	copier := standby.New(standby.Options{
+		Peers: peers, Pace: n.pace, Logger: n.logger, ImageDir: n.host.ImageDir, Keep: n.keptImages, Off: n.config.NoStandby,
+	})
+	n.stacks = stack.New(stack.Options{
+		Peers: peers, Groups: n.cluster.Groups, Ledgers: &n.ledgers, Bundles: n.bundles, Standby: copier,
+		Runner: stack.Machine{Host: n.host, MountDir: filepath.Join(n.config.Dir, "mounts")},
+		Pace:   n.pace, Logger: n.logger,
+	})
+	n.schedules = schedule.New(n.ctx, n.stacks, n.config.Domain)
+	n.ledgers.Attach(replicaHooks{n.stacks, n})
+	close(n.wired)
+	go copier.Serve(n.ctx)
+	go n.schedules.Run(n.ctx)
+	go n.keepSweeping()
+	return nil
+}

@@ -1,0 +1,105 @@
+package node
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"time"
+
+	"tidewell/internal/app"
+	"tidewell/internal/host"
+	"tidewell/internal/stack"
+	"tidewell/internal/wait"
+)
+
+const (
+	// sweepEvery is how often all that follows from the set of replicas is checked afresh.
+	sweepEvery = 10 * time.Minute
+	// bundleGrace outlasts a deploy, whose files arrive before its record.
+	bundleGrace = time.Hour
+)
+
+// replicaHooks is what the ledgers call.
+type replicaHooks struct {
+	*stack.Manager
+	node *node
+}
+
+// Released implements ledger.Hooks.
+func (h replicaHooks) Released(id app.ID, release app.Release) {
+	h.node.schedules.Set(id, release.Schedules)
+	go h.node.fetchBundle(id, release)
+}
+
+// replicaAdded takes up a replica that has arrived as a copy, or was found on disk.
+func (n *node) replicaAdded(id app.ID) {
+	state, err := n.stacks.Peek(id)
+	if release, ok := state.Release(); ok && err == nil {
+		n.schedules.Set(id, release.Schedules)
+	}
+	for _, release := range state.Releases {
+		n.fetchBundle(id, release)
+	}
+}
+
+func (n *node) replicaRemoved(id app.ID) {
+	n.schedules.Set(id, nil)
+	if err := n.stacks.Forget(id); err != nil {
+		n.logger.Warn("files of a removed stack were left", "stack", id, "error", err)
+	}
+}
+
+// onceWired returns a callback that waits, off the caller's goroutine, for the node to be whole.
+func (n *node) onceWired(callback func(app.ID)) func(app.ID) {
+	return func(id app.ID) {
+		go func() {
+			if wait.On(n.ctx, n.wired) == nil {
+				callback(id)
+			}
+		}()
+	}
+}
+
+func (n *node) fetchBundle(id app.ID, release app.Release) {
+	if _, err := n.bundles.Ensure(n.ctx, release.Bundle, n.stacks.Replicas(id)); err != nil && n.ctx.Err() == nil {
+		n.logger.Warn("release files are not here yet", "stack", id, "version", release.Version, "error", err)
+	}
+}
+
+// keptImages is standby.Options.Keep.
+func (n *node) keptImages(id app.ID) (host.Sealed, bool) {
+	state, err := n.stacks.Peek(id)
+	return state.Sealed, err == nil && !n.stacks.Active(id)
+}
+
+// keepSweeping makes up for callbacks that a crash or an absent peer cut short.
+func (n *node) keepSweeping() {
+	for ok := true; ok; ok = wait.For(n.ctx, sweepEvery) {
+		if err := n.sweep(); err != nil {
+			n.logger.Warn("unused files were not removed", "error", err)
+		}
+	}
+}
+
+func (n *node) sweep() error {
+	withImages, _ := os.ReadDir(filepath.Join(n.config.Dir, "images"))
+	for _, folder := range withImages {
+		if _, err := n.stacks.Peek(app.ID(folder.Name())); errors.Is(err, stack.ErrUnknown) {
+			n.replicaRemoved(app.ID(folder.Name()))
+		}
+	}
+	inUse := map[string]bool{}
+	var unread error
+	for _, id := range n.stacks.Held() {
+		n.replicaAdded(id)
+		state, err := n.stacks.Peek(id)
+		unread = errors.Join(unread, err)
+		for _, release := range state.Releases {
+			inUse[release.Bundle] = true
+		}
+	}
+	if unread != nil {
+		return unread
+	}
+	return n.bundles.Collect(inUse, bundleGrace)
+}

@@ -1,0 +1,59 @@
+package node
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/hkdf"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+
+	"tidewell/internal/peer"
+)
+
+// clusterKey reads the key, or makes one for a node that joins nobody.
+func (c Config) clusterKey() ([]byte, error) {
+	path := cmp.Or(c.KeyFile, filepath.Join(c.Dir, "key"))
+	key, err := readSecret(path)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return key, err
+	}
+	if len(c.Join) > 0 {
+		return nil, fmt.Errorf("no cluster key in %s: copy the file there from another node, or for a new cluster put the same 32 random characters in it on every node", path)
+	}
+	key = []byte(rand.Text() + rand.Text())
+	return key, renameio.WriteFile(path, key, 0o600)
+}
+
+// apiToken reads the token, or derives it from the key so that all nodes agree.
+func (c Config) apiToken(key []byte) (string, error) {
+	if c.TokenFile != "" {
+		token, err := readSecret(c.TokenFile)
+		return string(token), err
+	}
+	derived, err := hkdf.Key(sha256.New, key, nil, "tidewell api token", 24)
+	if err != nil {
+		return "", fmt.Errorf("derive the API token: %w", err)
+	}
+	token := hex.EncodeToString(derived)
+	return token, renameio.WriteFile(filepath.Join(c.Dir, "token"), []byte(token+"\n"), 0o600)
+}
+
+func readSecret(path string) ([]byte, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read secret: %w", err)
+	}
+	secret := bytes.TrimSpace(bytes.TrimPrefix(text, []byte("\ufeff")))
+	if len(secret) < peer.MinKeyBytes {
+		return nil, fmt.Errorf("the secret in %s is too short: use at least %d random characters", path, peer.MinKeyBytes)
+	}
+	return secret, nil
+}

@@ -1,0 +1,97 @@
+package proxy
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"tidewell/internal/app"
+	"tidewell/internal/route"
+	"tidewell/internal/stack"
+	"tidewell/internal/wait"
+)
+
+// retryGap spaces the tries of a request that homes keep turning away.
+const retryGap = 20 * time.Millisecond
+
+// ServeHTTP is the entry side.
+func (p *Proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	x := &exchange{w: w, r: r, observe: p.opts.Observe, began: time.Now()}
+	if r.Method == http.MethodConnect {
+		x.report(x.answer(Invalid, http.StatusMethodNotAllowed, "This is not a forward proxy."))
+		return
+	}
+	prepareRequest(r, p.opts.TrustedProxies)
+	if err := x.takeBody(); err != nil {
+		x.report(x.answer(Invalid, http.StatusBadRequest, "The request's body did not arrive whole."))
+		return
+	}
+	hold, cancel := context.WithDeadline(r.Context(), x.began.Add(holdTime))
+	defer cancel()
+	if err := p.deliver(hold, x); err != nil {
+		outcome := x.fail(err)
+		x.report(outcome)
+		if (outcome == Refused || outcome == Unknown) && r.Context().Err() == nil {
+			p.failureLog.Do(func() { p.opts.Logger.Warn("request failed", "app", x.name, "outcome", outcome, "error", err) })
+		}
+	}
+}
+
+// deliver returns nil once the app's response has been passed on. It tries again
+// only after a failure that proves that the request was not sent.
+func (p *Proxy) deliver(hold context.Context, x *exchange) error {
+	name, only, err := p.opts.Router.Resolve(hold, x.r.Host)
+	if err != nil {
+		return notSent{err}
+	}
+	x.name = name
+	x.ask = stack.Ask{Wake: app.Web, Cause: "request", Path: x.r.URL.Path}
+	for tries := 0; ; tries++ {
+		// A streamed body can be offered only once, so its home is always asked first.
+		if x.home = p.opts.Router.Trusted(name); x.home == nil || tries > 0 || x.streamed != nil {
+			if err := p.locate(hold, x); err != nil {
+				return notSent{err}
+			}
+		}
+		if x.ask.ID = x.home.ID; only != "" && only != x.home.ID {
+			return notSent{route.ErrNoApp}
+		}
+		if x.home.Node == p.opts.Peers.Self() {
+			err = p.sendToApp(hold, x)
+		} else {
+			err = p.sendToHome(hold, x)
+		}
+		if err == nil {
+			return nil
+		}
+		x.home.Doubt()
+		if !wasNotSent(err) || !mayBeElsewhere(err) || !x.rewind() || !wait.For(hold, time.Duration(tries)*retryGap) {
+			return err
+		}
+	}
+}
+
+// locate holds the request until its app is awake somewhere.
+func (p *Proxy) locate(hold context.Context, x *exchange) error {
+	if !p.held.enter(x.name) {
+		return errTooManyHeld
+	}
+	defer p.held.leave(x.name)
+	guess, err := p.opts.Router.Guess(hold, x.name)
+	if err != nil {
+		return err
+	}
+	if guess.Node != p.opts.Peers.Self() {
+		go p.warm(hold, guess.Node)
+	}
+	home, answer, err := p.opts.Router.Locate(hold, guess, x.ask)
+	if err != nil {
+		return err
+	}
+	if answer.Health {
+		return stack.ErrHealthy
+	}
+	x.home = home
+	x.noteWake(answer.Wake, answer.Timing)
+	return nil
+}

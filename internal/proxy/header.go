@@ -1,0 +1,86 @@
+package proxy
+
+import (
+	"net"
+	"net/http"
+	"net/netip"
+	"slices"
+	"strings"
+
+	"golang.org/x/net/http/httpguts"
+)
+
+// ownHeader reports whether a header concerns one connection, or is the platform's.
+// Neither kind is passed on.
+func ownHeader(name string) bool {
+	switch name {
+	case "Connection", "Keep-Alive", "Proxy-Connection", "Proxy-Authenticate", "Proxy-Authorization", "Te", "Transfer-Encoding", "Upgrade", "Expect":
+		return true
+	}
+	return strings.HasPrefix(name, "Tidewell-")
+}
+
+// prepareRequest turns a client's header into the one that the app gets.
+func prepareRequest(r *http.Request, trusted []netip.Prefix) {
+	header := r.Header
+	connection, upgrade := header["Connection"], header["Upgrade"]
+	wantsTrailers := httpguts.HeaderValuesContainsToken(header["Te"], "trailers")
+	client, _, _ := net.SplitHostPort(r.RemoteAddr)
+	believed := len(trusted) > 0 && isTrusted(client, trusted)
+	for name := range header {
+		if ownHeader(name) || !believed && describesClient(name) || httpguts.HeaderValuesContainsToken(connection, name) {
+			delete(header, name)
+		}
+	}
+	// Cleartext HTTP/2 inside a tunnel would let the client write the headers below itself.
+	if httpguts.HeaderValuesContainsToken(connection, "Upgrade") && upgrade != nil && !httpguts.HeaderValuesContainsToken(upgrade, "h2c") {
+		header["Connection"], header["Upgrade"] = []string{"Upgrade"}, upgrade
+	}
+	if wantsTrailers {
+		header["Te"] = []string{"trailers"}
+	}
+	for name := range r.Trailer {
+		header.Add("Trailer", name)
+	}
+
+	scheme, port := "http", "80"
+	if r.TLS != nil || believed && header.Get("X-Forwarded-Proto") == "https" {
+		scheme, port = "https", "443"
+	}
+	if colon := strings.LastIndexByte(r.Host, ':'); colon > strings.LastIndexByte(r.Host, ']') {
+		port = r.Host[colon+1:]
+	}
+	values := []string{strings.Join(append(header["X-Forwarded-For"], client), ", "), scheme, r.Host, port}
+	for i, name := range [...]string{"X-Forwarded-For", "X-Forwarded-Proto", "X-Forwarded-Host", "X-Forwarded-Port"} {
+		if i == 0 || header[name] == nil {
+			header[name] = values[i : i+1 : i+1]
+		}
+	}
+}
+
+// describesClient matches the headers that apps take for a proxy's word. CGI-style
+// servers read an underscore as a hyphen.
+func describesClient(name string) bool {
+	if name[0] == 'X' && strings.Contains(name, "_") {
+		name = http.CanonicalHeaderKey(strings.ReplaceAll(name, "_", "-"))
+	}
+	return strings.HasPrefix(name, "X-Forwarded-") || name == "Forwarded" || name == "X-Real-Ip"
+}
+
+func isTrusted(client string, trusted []netip.Prefix) bool {
+	addr, err := netip.ParseAddr(client)
+	return err == nil && slices.ContainsFunc(trusted, func(prefix netip.Prefix) bool { return prefix.Contains(addr.Unmap()) })
+}
+
+func copyResponseHeader(to http.Header, resp *http.Response) {
+	connection := resp.Header["Connection"]
+	to["Content-Type"] = nil // or the server would guess one
+	for name, values := range resp.Header {
+		if !ownHeader(name) && !httpguts.HeaderValuesContainsToken(connection, name) {
+			to[name] = values
+		}
+	}
+	for name := range resp.Trailer {
+		to.Add("Trailer", name)
+	}
+}

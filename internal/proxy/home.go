@@ -1,0 +1,68 @@
+package proxy
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"tidewell/internal/app"
+	"tidewell/internal/stack"
+	"tidewell/internal/upstream"
+)
+
+// timingHeader carries the wake's Server-Timing from home to entry, apart from the app's own.
+const timingHeader = "Tidewell-Timing"
+
+// serveHome serves a request that another node's proxy has sent here.
+func (p *Proxy) serveHome(w http.ResponseWriter, r *http.Request) {
+	id, millis, _ := strings.Cut(r.Header.Get(forwardHeader), " ")
+	left, _ := strconv.Atoi(millis) // without a time the request is refused
+	x := &exchange{w: w, r: r, began: time.Now(), forEntry: true}
+	x.ask = stack.Ask{ID: app.ID(id), Wake: app.Web, Cause: "request", Path: r.URL.Path}
+	if err := x.takeBody(); err != nil {
+		x.fail(notSent{err})
+		return
+	}
+	hold, cancel := context.WithTimeout(r.Context(), time.Duration(left)*time.Millisecond)
+	defer cancel()
+	switch err := p.sendToApp(hold, x); {
+	case err == nil:
+	case wasNotSent(err) && mayBeElsewhere(err):
+		x.answer(misdirected, http.StatusServiceUnavailable, "")
+	default:
+		x.fail(err)
+		if !errors.Is(err, stack.ErrHealthy) && r.Context().Err() == nil {
+			p.failureLog.Do(func() { p.opts.Logger.Warn("forwarded request failed", "app", x.ask.ID.Name(), "error", err) })
+		}
+	}
+}
+
+// sendToApp sends the request to the app on this node, and passes its response on.
+func (p *Proxy) sendToApp(hold context.Context, x *exchange) error {
+	pass, err := p.opts.Admit(hold, x.ask)
+	if err != nil {
+		return notSent{err}
+	}
+	defer pass.Done()
+	conn, err := pass.Transport().Get(hold)
+	if err != nil {
+		if pass.Context().Err() != nil {
+			err = fmt.Errorf("%w: %w", upstream.ErrServerGone, err)
+		}
+		return notSent{err}
+	}
+	ctx, release := upstream.WhileAlive(x.r.Context(), pass.Context())
+	defer release()
+	delete(x.r.Header, forwardHeader)
+	resp, err := conn.Do(ctx, x.r, pass.Confirm)
+	if err != nil {
+		return err
+	}
+	defer resp.Close()
+	x.noteWake(pass.Wake())
+	return x.relay(ctx, resp)
+}

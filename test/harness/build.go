@@ -1,0 +1,57 @@
+package harness
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// buildDir holds what is made once for all the tests of a package.
+var buildDir string
+
+func scratchRoot() string { return cmp.Or(os.Getenv("TMPDIR"), "/var/tmp") }
+
+// Main runs a package's tests, and removes what was built for them.
+func Main(m *testing.M) {
+	var err error
+	if buildDir, err = os.MkdirTemp(scratchRoot(), "tidewell-build-"); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+	defer os.RemoveAll(buildDir)
+	m.Run() // its result becomes the exit status when TestMain returns
+}
+
+var builds = map[bool]func() (string, error){
+	false: sync.OnceValues(func() (string, error) { return build("") }),
+	true:  sync.OnceValues(func() (string, error) { return build("faults") }),
+}
+
+// Binary returns the path of tidewell, built once. TIDEWELL_RACE=1 builds it with the
+// race detector, and a race in a node then fails the test.
+func Binary(t testing.TB, faults bool) string {
+	t.Helper()
+	require.NotEmpty(t, buildDir, "call harness.Main from TestMain")
+	path, err := builds[faults]()
+	require.NoError(t, err)
+	return path
+}
+
+func build(tags string) (string, error) {
+	path := filepath.Join(buildDir, "tidewell"+tags)
+	race := os.Getenv("TIDEWELL_RACE") != ""
+	cmd := exec.Command("go", "build", "-tags="+tags, fmt.Sprint("-race=", race), "-o", path, "tidewell/cmd/tidewell")
+	if !race {
+		cmd.Env = append(os.Environ(), "CGO_ENABLED=0")
+	}
+	if output, err := cmd.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("build tidewell: %w\n%s", err, output)
+	}
+	return path, nil
+}
