@@ -5,20 +5,25 @@
 // timeout. The protocol is in package core, which does no I/O and reads no
 // clock, and the log's format is in package wal. This package gives them a
 // disk, a network, timers and goroutines.
+//
+// Lock order: replica.applyMu, slot.mu, then any of Host.mu, surveys.mu and
+// checks.mu. No I/O is done under any but the first.
 package group
 
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"log/slog"
 	"net"
+	"time"
 
+	"tidewell/internal/group/core"
+	"tidewell/internal/group/disk"
 	"tidewell/internal/peer"
 )
 
-// ID names a group and its folder: up to 128 letters, digits, '-' and '_'.
+// ID names a group and its folder: up to 128 letters, digits, '.', '-' and '_'.
 // The ID of a destroyed group cannot be used again.
 type ID string
 
@@ -89,6 +94,30 @@ type Options struct {
 	// Throttle, if set, is called before each piece of a copy is sent or stored.
 	Throttle func(ctx context.Context, id ID, bytes int) error
 	Logger   *slog.Logger
+
+	// The rest is for tests and simulations. Zero values mean the real thing.
+	FS        disk.FS
+	Scheduler Scheduler
+	Tuning    core.Tuning
+	Seed      uint64
+}
+
+// Scheduler is a host's clock, and starts all its goroutines.
+type Scheduler interface {
+	Now() time.Time
+	Go(run func())
+	// After calls run on a goroutine of its own, unless cancel is called first.
+	After(d time.Duration, run func()) (cancel func())
+}
+
+type realScheduler struct{}
+
+func (realScheduler) Now() time.Time { return time.Now() }
+func (realScheduler) Go(run func())  { go run() }
+
+func (realScheduler) After(d time.Duration, run func()) func() {
+	timer := time.AfterFunc(d, run)
+	return func() { timer.Stop() }
 }
 
 // Members is a group's membership as this replica last knew it. Each list is sorted.
@@ -104,16 +133,16 @@ var (
 	// ErrUnknown means that this node holds no replica of the group.
 	ErrUnknown = errors.New("group is not held on this node")
 	// ErrDamaged means that the replica is waiting for a copy from the others.
-	ErrDamaged = errors.New("replica is damaged")
+	ErrDamaged = core.ErrDamaged
 	// ErrNotLeader means that nothing was done, and nothing will be.
-	ErrNotLeader = errors.New("replica is not the leader")
+	ErrNotLeader = core.ErrNotLeader
 	// ErrOutcomeUnknown means that the record may or may not commit.
-	ErrOutcomeUnknown = errors.New("outcome of the proposal is unknown")
+	ErrOutcomeUnknown = core.ErrOutcomeUnknown
+	// ErrBusy means that a record was refused because 256 MiB of others are waiting.
+	ErrBusy = core.ErrBusy
 	// ErrClosed means that the host has been closed.
 	ErrClosed = errors.New("groups are shut down")
 )
 
 // Behind is the error of a Lead that cannot win soon. Node is ahead: ask there.
-type Behind struct{ Node peer.ID }
-
-func (b *Behind) Error() string { return fmt.Sprintf("replica is behind the one on node %v", b.Node) }
+type Behind = core.Behind

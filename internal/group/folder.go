@@ -1,0 +1,248 @@
+package group
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"strings"
+
+	"tidewell/internal/group/core"
+	"tidewell/internal/group/wal"
+	"tidewell/internal/group/wire"
+	"tidewell/internal/peer"
+)
+
+// A host's folder holds, for a group:
+//
+//	ID/log        the Raft log
+//	ID/machine/   the machine's files
+//	ID/damaged    marks the machine as lost
+//	ID@destroyed  marks the group as gone for good
+//	ID@removed    marks a replica that was here, so that a late Create cannot bring back an empty one
+//	ID@new/, ID@copy/, ID@trash/   a replica on its way in or out
+const (
+	machineName = "machine"
+	damagedName = "damaged"
+
+	destroyedSuffix = "@destroyed"
+	removedSuffix   = "@removed"
+	newSuffix       = "@new"
+	copySuffix      = "@copy"
+	trashSuffix     = "@trash"
+)
+
+// MachineDir returns the folder of a group's machine.
+func (h *Host) MachineDir(id ID) string { return filepath.Join(h.opts.Dir, string(id), machineName) }
+
+func (s *slot) path(suffix string) string { return filepath.Join(s.host.opts.Dir, string(s.id)+suffix) }
+
+// scan makes a slot for each group on disk, and has what a crash left behind cleared.
+func (h *Host) scan() error {
+	fsys, dir := h.opts.FS, h.opts.Dir
+	if err := fsys.MkdirAll(dir); err != nil {
+		return err
+	}
+	// The last process may have been killed between a rename and its sync.
+	if err := errors.Join(fsys.SyncDir(dir), fsys.SyncDir(filepath.Dir(dir))); err != nil {
+		return err
+	}
+	names, err := fsys.List(dir)
+	if err != nil {
+		return err
+	}
+	littered := map[*slot]bool{}
+	for _, name := range names {
+		id, _, _ := strings.Cut(name, "@")
+		if wire.CheckGroup(id) != nil {
+			continue
+		}
+		switch s := h.ensure(ID(id)); name[len(id):] {
+		case "":
+			s.onDisk = true
+		case destroyedSuffix:
+			s.destroyed = true
+		case removedSuffix:
+			s.removed = true
+		case trashSuffix:
+			s.trashed, littered[s] = true, true
+		default:
+			littered[s] = true
+		}
+	}
+	for _, s := range h.allSlots() {
+		if littered[s] || s.destroyed && s.onDisk {
+			s.mu.Lock()
+			s.enqueue(s.clearLitter)
+			s.mu.Unlock()
+		}
+	}
+	return nil
+}
+
+// The functions below are jobs: see slot.enqueue.
+
+func (s *slot) clearLitter() error {
+	fsys := s.host.opts.FS
+	err := errors.Join(fsys.RemoveAll(s.path(newSuffix)), fsys.RemoveAll(s.path(copySuffix)), s.emptyTrash())
+	s.mu.Lock()
+	destroyed := s.destroyed
+	s.mu.Unlock()
+	if destroyed {
+		return errors.Join(err, s.discard())
+	}
+	return err
+}
+
+// create makes an empty replica, if this node has never had one.
+func (s *slot) create(voters []peer.ID) error {
+	s.mu.Lock()
+	known := s.onDisk || s.destroyed || s.removed
+	s.mu.Unlock()
+	if known {
+		return s.syncName()
+	}
+	founding := core.Founding(voters)
+	if err := founding.Validate(); err != nil || !founding.Members.Votes(s.host.opts.Self) {
+		return fmt.Errorf("create replica: voters %v are invalid or lack this node", voters)
+	}
+	staged, err := s.stage(newSuffix)
+	if err == nil {
+		err = wal.Create(s.host.opts.FS, staged, founding)
+	}
+	if err == nil {
+		err = s.publish(staged, &founding)
+	}
+	if err != nil {
+		return fmt.Errorf("create replica: %w", err)
+	}
+	if len(voters) > 1 {
+		s.host.checks.add(s.id) // another voter may have missed it
+	}
+	return nil
+}
+
+// stage makes an empty replica folder beside the real one.
+func (s *slot) stage(suffix string) (string, error) {
+	staged := s.path(suffix)
+	if err := s.host.opts.FS.RemoveAll(staged); err != nil {
+		return "", err
+	}
+	return staged, s.host.opts.FS.MkdirAll(filepath.Join(staged, machineName))
+}
+
+// publish makes a staged folder the replica. The old one, if any, is left under the staged name.
+func (s *slot) publish(staged string, log *wal.Contents) error {
+	move := s.host.opts.FS.Rename
+	if s.holds() {
+		move = s.host.opts.FS.Swap
+	}
+	if err := move(staged, s.path("")); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	s.onDisk, s.logLost, s.machineLost, s.nameUnsynced, s.failure = true, false, false, true, nil
+	s.stored = storedStatus(log)
+	s.mu.Unlock()
+	return s.syncName()
+}
+
+// syncName makes the replica's name durable, if that is still to do.
+func (s *slot) syncName() error {
+	if !s.nameUnsynced {
+		return nil
+	}
+	err := s.host.opts.FS.SyncDir(s.host.opts.Dir)
+	s.nameUnsynced = err != nil
+	return err
+}
+
+// mark durably makes an empty file.
+func (s *slot) mark(path string) error {
+	f, err := s.host.opts.FS.Create(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Close(), s.host.opts.FS.SyncDir(filepath.Dir(path)))
+}
+
+// machineMarkedLost reports whether Damaged was called before this process began.
+func (s *slot) machineMarkedLost() (bool, error) {
+	f, err := s.host.opts.FS.Open(filepath.Join(s.path(""), damagedName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	return true, f.Close()
+}
+
+// destroy ends the group on this node, and has the other members told.
+func (s *slot) destroy() error {
+	_ = s.readStatus() // for the members; the group goes even if they cannot be read
+	s.mu.Lock()
+	status, _ := s.status()
+	done := s.destroyed
+	s.mu.Unlock()
+	if !done {
+		if err := s.mark(s.path(destroyedSuffix)); err != nil {
+			return fmt.Errorf("destroy replica: %w", err)
+		}
+		s.mu.Lock()
+		s.destroyed = true
+		s.stop(ErrUnknown)
+		s.stored = &wire.Status{Members: status.Members}
+		s.mu.Unlock()
+		s.host.checks.add(s.id, status.Members.All()...)
+	}
+	return s.discard()
+}
+
+// remove deletes the replica of a node that is no member as of an index, unless it knows better by now.
+func (s *slot) remove(asOf uint64) error {
+	s.mu.Lock()
+	status, known := s.status()
+	s.mu.Unlock()
+	if !known || status.Members.Index > asOf {
+		return nil
+	}
+	if err := s.mark(s.path(removedSuffix)); err != nil {
+		return fmt.Errorf("remove replica: %w", err)
+	}
+	s.mu.Lock()
+	s.removed = true
+	s.mu.Unlock()
+	return s.discard()
+}
+
+func (s *slot) discard() error {
+	if err := s.emptyTrash(); err != nil || !s.holds() {
+		return err
+	}
+	s.halt(ErrUnknown)
+	if err := s.host.opts.FS.Rename(s.path(""), s.path(trashSuffix)); err != nil {
+		return fmt.Errorf("delete replica: %w", err)
+	}
+	s.mu.Lock()
+	s.onDisk, s.logLost, s.machineLost, s.failure = false, false, false, nil
+	s.forgotten++
+	s.mu.Unlock()
+	s.trashed = true
+	return s.emptyTrash()
+}
+
+func (s *slot) emptyTrash() error {
+	if !s.trashed {
+		return nil
+	}
+	opts := &s.host.opts
+	if err := opts.FS.SyncDir(opts.Dir); err != nil {
+		return err
+	}
+	if opts.OnRemoved != nil && !s.holds() {
+		opts.OnRemoved(s.id)
+	}
+	err := opts.FS.RemoveAll(s.path(trashSuffix))
+	s.trashed = err != nil
+	return err
+}

@@ -1,0 +1,312 @@
+package group
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewell/internal/group/core"
+	"tidewell/internal/group/wal"
+	"tidewell/internal/group/wire"
+	"tidewell/internal/peer"
+)
+
+const (
+	// maxQueued bounds the messages that wait for a load, and the jobs that messages ask for.
+	maxQueued = 64
+	// failurePause is how long a replica stays down after trouble with its disk.
+	failurePause = time.Second
+)
+
+var errResting = errors.New("replica was unloaded")
+
+// slot is all that a dormant group costs in memory. Whatever touches its folder
+// as a whole is a job, and its jobs run one at a time.
+type slot struct {
+	host *Host
+	id   ID
+
+	// Only jobs use these.
+	nameUnsynced bool
+	trashed      bool
+
+	mu          sync.Mutex // guards the rest, and the live replica's core
+	onDisk      bool
+	destroyed   bool
+	removed     bool
+	logLost     bool
+	machineLost bool
+	forgotten   int          // counts the times that this node lost or gave up its log
+	stored      *wire.Status // of the unloaded replica; nil until read
+
+	live    *replica
+	stopped *replica // to be closed before the next job
+	machine Machine  // the latest, while there is a live replica or a pin
+	pins    int
+
+	jobs     []func()
+	inbox    []inbound
+	fetching bool
+	failure  error
+	failedAt time.Time
+}
+
+type inbound struct {
+	from peer.ID
+	*wire.Message
+}
+
+func (s *slot) holds() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.onDisk
+}
+
+// enqueue adds a job, which runs without s.mu. The caller holds s.mu.
+func (s *slot) enqueue(job func() error) <-chan error {
+	result := make(chan error, 1)
+	s.jobs = append(s.jobs, func() {
+		err := job()
+		if err != nil && !errors.Is(err, ErrUnknown) && !errors.Is(err, ErrDamaged) && s.host.ctx.Err() == nil {
+			s.host.opts.Logger.Warn("replica's disk work failed", "group", s.id, "err", err)
+		}
+		result <- err
+	})
+	if len(s.jobs) == 1 && !s.host.spawn(s.runJobs) {
+		s.jobs = nil
+		result <- ErrClosed
+	}
+	return result
+}
+
+func (s *slot) awaitJob(job func() error) error {
+	s.mu.Lock()
+	result := s.enqueue(job)
+	s.mu.Unlock()
+	return <-result
+}
+
+func (s *slot) runJobs() {
+	for more := true; more; {
+		s.closeStopped()
+		s.mu.Lock()
+		job := s.jobs[0]
+		s.mu.Unlock()
+		job()
+		s.mu.Lock()
+		if s.jobs = s.jobs[1:]; len(s.jobs) == 0 {
+			s.jobs, more = nil, false
+		}
+		s.mu.Unlock()
+	}
+}
+
+// stop takes the live replica, if any, out of service. The caller holds s.mu.
+func (s *slot) stop(cause error) {
+	r := s.live
+	if r == nil {
+		return
+	}
+	s.live, s.stopped, s.stored = nil, r, nil
+	if errors.Is(cause, errResting) {
+		status := r.core.Status()
+		status.Leading, status.Led = false, false
+		s.stored = &status
+	}
+	if s.pins == 0 {
+		s.machine = nil
+	}
+	r.stop(cause)
+	s.enqueue(func() error { return nil })
+}
+
+func (s *slot) closeStopped() {
+	s.mu.Lock()
+	r := s.stopped
+	s.mu.Unlock()
+	if r != nil {
+		r.close()
+		s.mu.Lock()
+		s.stopped = nil
+		s.mu.Unlock()
+	}
+}
+
+// halt is stop for a job: the replica's files are closed when it returns.
+func (s *slot) halt(cause error) {
+	s.mu.Lock()
+	s.stop(cause)
+	s.mu.Unlock()
+	s.closeStopped()
+}
+
+// fail stops the replica after an error. The caller holds s.mu.
+func (s *slot) fail(err error) {
+	switch {
+	case errors.Is(err, core.ErrForgot):
+		s.loseLog(err, s.live.core.Members())
+		s.enqueue(func() error { return wal.Discard(s.host.opts.FS, s.path("")) })
+	case errors.Is(err, ErrDamaged):
+		s.loseMachine(err)
+	default:
+		s.pause(err)
+	}
+}
+
+func (s *slot) pause(err error) {
+	s.host.opts.Logger.Error("replica stopped; it is reloaded on demand", "group", s.id, "err", err)
+	s.stop(err)
+	s.failure, s.failedAt = err, s.host.opts.Scheduler.Now()
+	s.host.checks.add(s.id)
+}
+
+// loseLog silences the replica until it has a copy. The caller holds s.mu.
+func (s *slot) loseLog(cause error, members wal.Members) {
+	s.host.opts.Logger.Error("replica's log is damaged; it waits for a copy from the other members", "group", s.id, "err", cause)
+	s.stop(ErrDamaged)
+	s.logLost, s.stored = true, &wire.Status{Members: members}
+	s.forgotten++
+	s.host.checks.add(s.id)
+}
+
+// loseMachine keeps the replica from applying or leading until it has a copy. The caller holds s.mu.
+func (s *slot) loseMachine(cause error) {
+	if !s.onDisk || s.machineLost {
+		return
+	}
+	if status, _ := s.status(); slices.Equal(status.Members.All(), []peer.ID{s.host.opts.Self}) {
+		s.pause(cause) // there is no better copy
+		return
+	}
+	s.host.opts.Logger.Error("replica's data is damaged; it waits for a copy from the other members", "group", s.id, "err", cause)
+	s.stop(ErrDamaged)
+	s.machineLost = true
+	s.enqueue(func() error {
+		s.mu.Lock()
+		lost := s.machineLost
+		s.mu.Unlock()
+		if !lost {
+			return nil
+		}
+		return s.mark(filepath.Join(s.path(""), damagedName))
+	})
+	s.host.checks.add(s.id)
+}
+
+// unloadable returns why the replica cannot be loaded now, if so. The caller holds s.mu.
+func (s *slot) unloadable() error {
+	switch {
+	case s.host.ctx.Err() != nil:
+		return ErrClosed
+	case !s.onDisk || s.destroyed:
+		return ErrUnknown
+	case s.logLost:
+		return ErrDamaged
+	case s.failure != nil && s.host.opts.Scheduler.Now().Sub(s.failedAt) < failurePause:
+		return s.failure
+	}
+	return nil
+}
+
+// load is the job that brings the replica into memory, and hands it the waiting messages.
+func (s *slot) load() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	err := s.unloadable()
+	if err == nil && s.live == nil {
+		err = s.start()
+	}
+	inbox := s.inbox
+	s.inbox = nil
+	for _, m := range inbox {
+		if s.live != nil {
+			s.live.run(func(c *core.Core) { c.Step(m.from, m.Message) })
+		} else {
+			s.refuse(m.from, m.Message)
+		}
+	}
+	return err
+}
+
+// start releases s.mu while it reads the log.
+func (s *slot) start() error {
+	s.mu.Unlock()
+	s.closeStopped()
+	var log *wal.Log
+	var stored wal.Contents
+	err := s.syncName()
+	if err == nil {
+		log, stored, err = wal.Open(s.host.opts.FS, s.path(""))
+	}
+	s.mu.Lock()
+	switch {
+	case errors.Is(err, wal.ErrDamaged):
+		s.loseLog(err, stored.Members)
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
+	case err != nil:
+		s.pause(err)
+		return err
+	}
+	s.failure = nil
+	return startReplica(s, log, stored)
+}
+
+// awaitLoad returns the live replica, which may stop at any time.
+func (s *slot) awaitLoad(ctx context.Context) (*replica, error) {
+	for {
+		s.mu.Lock()
+		if r := s.live; r != nil {
+			s.mu.Unlock()
+			return r, nil
+		}
+		loaded := s.enqueue(s.load)
+		s.mu.Unlock()
+		select {
+		case err := <-loaded:
+			if err != nil {
+				return nil, err
+			}
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
+	}
+}
+
+func (s *slot) pin(delta int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.pins += delta
+	if s.live != nil {
+		s.live.run(func(c *core.Core) { c.Pin(s.pins > 0) })
+	} else if s.pins == 0 {
+		s.machine = nil
+	}
+}
+
+// receive passes a message to the replica, and loads that if need be.
+func (s *slot) receive(from peer.ID, m *wire.Message) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case s.live != nil:
+		s.live.run(func(c *core.Core) { c.Step(from, m) })
+	case s.unloadable() != nil && len(s.jobs) == 0:
+		s.refuse(from, m)
+	case m.Kind == wire.Confirm && m.Round == 0: // news for a loaded replica only
+	case len(s.inbox) < maxQueued:
+		if s.inbox = append(s.inbox, inbound{from, m}); len(s.inbox) == 1 {
+			s.enqueue(s.load)
+		}
+	}
+}
+
+// refuse tells a sender that there is no replica here. The caller holds s.mu.
+func (s *slot) refuse(from peer.ID, m *wire.Message) {
+	if status, known := s.status(); known && status.Presence != wire.Held {
+		s.host.send(from, &wire.Message{Kind: wire.Report, Group: m.Group, Status: &status})
+	}
+}

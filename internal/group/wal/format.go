@@ -1,0 +1,160 @@
+// Package wal stores one replica's Raft log in one file.
+//
+//	0     header  "TWLG", version u16, length u16, checksum u64, CBOR
+//	512   the header again
+//	4096  frame   length u32, checksum u64, CBOR of state and entries
+//	      frame   ...
+//	      zeros, or frames of an earlier use of the file
+//
+// The first frame is a whole log. Each later one is one group commit, and
+// replaces the entries after its base. A frame's checksum (XXH3) is seeded with
+// the one before it, and the first with the header's random salt, so nothing
+// left over in the file can pass for a frame. Integers are little-endian.
+//
+// The log ends at the first frame that fails its checksum. To tell a torn write
+// from damage, the header says how far the file has been synced. It is updated
+// after each sync, so it never overstates: a log that ends short of it has lost
+// something that was acknowledged.
+package wal
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/fxamacker/cbor/v2"
+	"github.com/zeebo/xxh3"
+)
+
+const (
+	magic   = "TWLG"
+	version = 1
+
+	headerBytes       = 512 // one sector, so that each copy is written whole or not at all
+	headerPrefixBytes = 16
+	firstFrameOffset  = 4096
+	framePrefixBytes  = 12
+)
+
+// ErrDamaged marks a log that has lost something it had synced.
+var ErrDamaged = errors.New("log is damaged")
+
+type header struct {
+	_    struct{} `cbor:",toarray"`
+	Salt uint64
+	// SyncedBytes is zero until the file's name is durable too.
+	SyncedBytes int64
+	// Members tells a replica whom to ask when the frames are lost.
+	Members Members
+}
+
+// encode returns both copies.
+func (h header) encode() ([]byte, error) {
+	body, err := cbor.Marshal(h)
+	if err != nil {
+		return nil, err
+	}
+	if len(body) > headerBytes-headerPrefixBytes {
+		return nil, fmt.Errorf("header of %d bytes is too long", len(body))
+	}
+	data := make([]byte, 2*headerBytes)
+	copy(data, magic)
+	binary.LittleEndian.PutUint16(data[4:], version)
+	binary.LittleEndian.PutUint16(data[6:], uint16(len(body)))
+	binary.LittleEndian.PutUint64(data[8:], xxh3.HashSeed(body, version))
+	copy(data[headerPrefixBytes:], body)
+	copy(data[headerBytes:], data[:headerBytes])
+	return data, nil
+}
+
+// decodeHeader returns the newer of the intact copies.
+func decodeHeader(file []byte) (best header, err error) {
+	err = fmt.Errorf("%w: no intact header", ErrDamaged)
+	for offset := 0; offset <= headerBytes && offset+headerBytes <= len(file); offset += headerBytes {
+		data := file[offset : offset+headerBytes]
+		stored, length := binary.LittleEndian.Uint16(data[4:]), int(binary.LittleEndian.Uint16(data[6:]))
+		if string(data[:4]) != magic || length > headerBytes-headerPrefixBytes {
+			continue
+		}
+		body := data[headerPrefixBytes:][:length]
+		if xxh3.HashSeed(body, uint64(stored)) != binary.LittleEndian.Uint64(data[8:]) {
+			continue
+		}
+		if stored != version {
+			return header{}, fmt.Errorf("log has format %d and this build reads %d: run the newer build", stored, version)
+		}
+		var h header
+		if cbor.Unmarshal(body, &h) == nil && (err != nil || h.SyncedBytes > best.SyncedBytes) {
+			best, err = h, nil
+		}
+	}
+	return best, err
+}
+
+// appendFrame adds a frame to buf, and returns its checksum.
+func appendFrame(buf *bytes.Buffer, seed uint64, c *Contents) (uint64, error) {
+	start := buf.Len()
+	buf.Write(make([]byte, framePrefixBytes))
+	if err := c.Encode(buf); err != nil {
+		return 0, err
+	}
+	frame := buf.Bytes()[start:]
+	body := frame[framePrefixBytes:]
+	if len(body) > math.MaxUint32 {
+		return 0, fmt.Errorf("frame of %d bytes is too long", len(body))
+	}
+	sum := xxh3.HashSeed(body, seed)
+	binary.LittleEndian.PutUint32(frame, uint32(len(body)))
+	binary.LittleEndian.PutUint64(frame[4:], sum)
+	return sum, nil
+}
+
+// parsed is a file's content, and where it leaves off.
+type parsed struct {
+	Contents
+	header   header
+	endBytes int64
+	lastSum  uint64
+}
+
+// parse reads a file. With ErrDamaged it still returns the header's members, if it can.
+func parse(file []byte) (p parsed, err error) {
+	if p.header, err = decodeHeader(file); err != nil {
+		return p, err
+	}
+	if err := p.readFrames(file); err != nil {
+		return parsed{Contents: Contents{State: State{Members: p.header.Members}}}, fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return p, nil
+}
+
+func (p *parsed) readFrames(file []byte) error {
+	p.endBytes, p.lastSum = firstFrameOffset, p.header.Salt
+	for p.endBytes+framePrefixBytes <= int64(len(file)) {
+		frame := file[p.endBytes:]
+		length, sum := int(binary.LittleEndian.Uint32(frame)), binary.LittleEndian.Uint64(frame[4:])
+		if length == 0 || length > len(frame)-framePrefixBytes {
+			break
+		}
+		body := frame[framePrefixBytes:][:length]
+		if xxh3.HashSeed(body, p.lastSum) != sum {
+			break
+		}
+		part, err := Decode(body)
+		if err != nil {
+			return err
+		}
+		if p.endBytes == firstFrameOffset {
+			p.Contents = part
+		} else if err := p.extend(part); err != nil {
+			return err
+		}
+		p.endBytes, p.lastSum = p.endBytes+framePrefixBytes+int64(length), sum
+	}
+	if p.endBytes == firstFrameOffset || p.endBytes < p.header.SyncedBytes {
+		return fmt.Errorf("intact to byte %d, but synced to byte %d", p.endBytes, p.header.SyncedBytes)
+	}
+	return p.Validate()
+}
