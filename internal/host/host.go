@@ -4,20 +4,30 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"io"
+	"fmt"
 	"log/slog"
-	"net"
 	"net/netip"
+	"os"
+	"path/filepath"
+	"sync"
 
 	"tidewell/internal/app"
 	"tidewell/internal/applog"
+	"tidewell/internal/egress"
+	"tidewell/internal/image"
 	"tidewell/internal/pace"
+	"tidewell/internal/sandbox"
 	"tidewell/internal/service"
 )
 
-var errNotBuilt = errors.New("not built yet")
+// DefaultPoolSize covers the wakes that a busy node takes in the first second of a storm.
+const DefaultPoolSize = 16
+
+// configDir is where a packaged node keeps its settings and its key.
+const configDir = "/etc/tidewell"
 
 // Options configures a Host. Only Dir is required.
 type Options struct {
@@ -32,98 +42,119 @@ type Options struct {
 	NoCgroups bool
 	// AllowedRanges are private addresses that apps may connect to all the same.
 	AllowedRanges []netip.Prefix
+	// ClusterPort reports whether an address is the API or peer port of any node.
+	// Apps cannot connect to those, whatever is allowed. It may be nil.
+	ClusterPort func(netip.AddrPort) bool
 	// EagerRestore loads whole images before a part runs, for comparison.
 	EagerRestore bool
-	// PoolSize is how many sandboxes are made ahead of time. Zero means the
-	// default, and a negative number none.
+	// PoolSize is how many sandboxes are made ahead of time, once the node has had
+	// a stack. Zero means DefaultPoolSize, and a negative number none.
 	PoolSize int
 	Logger   *slog.Logger
 }
 
 // Host runs the stacks of one node.
-type Host struct{}
+type Host struct {
+	opts      Options
+	sandboxes *sandbox.Factory
+	logs      *applog.Store
+	outbound  egress.Options // what all stacks' gateways share
 
-// Check lists what this machine lacks for running stacks, or returns nil.
-func Check(Options) error { return nil }
-
-// New prepares a host.
-func New(Options) (*Host, error) { return &Host{}, nil }
-
-// Close frees what was made ahead of time. Kill every instance first.
-func (h *Host) Close() error { return nil }
-
-// Start makes the instance of a stack for one epoch. It does not block, and
-// nothing runs until Ensure.
-func (h *Host) Start(Spec) (*Instance, error) { return nil, errNotBuilt }
-
-// ImageDir returns the folder that holds a part's images.
-func (h *Host) ImageDir(app.ID, app.Part) string { return "" }
-
-// Has reports whether this machine holds every image that sealed names.
-func (h *Host) Has(app.ID, Sealed) bool { return false }
-
-// Prune deletes the stack's images except those in keep. No instance may be running.
-func (h *Host) Prune(id app.ID, keep Sealed) error { return errNotBuilt }
-
-// Remove deletes the stack's images and logs.
-func (h *Host) Remove(app.ID) error { return errNotBuilt }
-
-// Logs returns the output of the stacks that ran on this node.
-func (h *Host) Logs() *applog.Store { return nil }
-
-// Build runs a build command, and fails unless it exits with status 0.
-func (h *Host) Build(context.Context, BuildSpec) error { return errNotBuilt }
-
-// Instance is one stack on this machine for one epoch.
-type Instance struct{}
-
-// Ensure returns once the part accepts connections: it restores the part, or boots
-// it if it has no usable image or has crashed. The start carries on if ctx ends.
-// While the instance is frozen, Ensure waits for Thaw.
-func (in *Instance) Ensure(context.Context, app.Part) error { return errNotBuilt }
-
-// Dial ensures the part and connects to it. For the app it is the current version.
-func (in *Instance) Dial(context.Context, app.Part) (net.Conn, error) { return nil, errNotBuilt }
-
-// Parts describes each part.
-func (in *Instance) Parts() map[app.Part]PartStatus { return nil }
-
-// Busy says why the stack must not sleep yet, or "" if it is idle. It watches the
-// stack for up to a second, so do not call it for a status page: keep its answer.
-func (in *Instance) Busy(context.Context) string { return "" }
-
-// Freeze stops every running part, after waiting for those that are starting. If it
-// fails, nothing is frozen. Close the connections from Dial first.
-func (in *Instance) Freeze(context.Context) error { return errNotBuilt }
-
-// Thaw lets a frozen instance run on. Call it after Save has returned, and never once
-// Save's result has been proposed as a seal.
-func (in *Instance) Thaw() {}
-
-// Save writes durable images of the frozen parts; parts that never ran keep theirs.
-// A part that cannot be captured is stopped cleanly, which may write to its volume:
-// flush the volumes again afterwards. Thaw or Kill must follow, also after an error.
-func (in *Instance) Save(context.Context) (Sealed, error) { return Sealed{}, errNotBuilt }
-
-// Kill ends every process of the stack and returns when they are gone. A process
-// that waits on a volume dies only once the volume answers or is aborted.
-func (in *Instance) Kill() {}
-
-// Replace boots another release of the app beside the current one, copying its
-// output to out, and returns once it accepts connections.
-func (in *Instance) Replace(ctx context.Context, release app.Release, bundleDir string, out io.Writer) (*Candidate, error) {
-	return nil, errNotBuilt
+	ctx        context.Context // ends at Close
+	cancel     context.CancelFunc
+	compactors sync.WaitGroup
 }
 
-// Run runs a one-off command and returns its exit status. Ending ctx kills it.
-func (in *Instance) Run(context.Context, RunSpec) (int, error) { return 0, errNotBuilt }
+// New prepares a host.
+func New(opts Options) (*Host, error) {
+	opts.Logger = cmp.Or(opts.Logger, slog.Default())
+	var err error
+	if opts.Programs, err = opts.Programs.Find(); err != nil {
+		return nil, err
+	}
+	images := filepath.Join(opts.Dir, "images")
+	if err := os.MkdirAll(images, 0o700); err != nil {
+		return nil, fmt.Errorf("make image folder: %w", err)
+	}
+	h := &Host{
+		opts:     opts,
+		logs:     applog.NewStore(filepath.Join(opts.Dir, "logs")),
+		outbound: egress.Options{Policy: egress.Policy{Allowed: opts.AllowedRanges, Reserved: opts.ClusterPort}},
+	}
+	if h.sandboxes, err = newFactory(opts); err != nil {
+		return nil, err
+	}
+	if stacks, _ := os.ReadDir(images); len(stacks) > 0 {
+		h.sandboxes.Fill()
+	}
+	h.ctx, h.cancel = context.WithCancel(context.Background())
+	return h, nil
+}
 
-// Candidate is a new version of the app that runs but gets no requests yet.
-type Candidate struct{}
+func newFactory(opts Options) (*sandbox.Factory, error) {
+	hidden := []string{configDir}
+	if opts.Dir != "" {
+		hidden = append(hidden, opts.Dir)
+	}
+	return sandbox.New(sandbox.Options{
+		SharedDirs: append(opts.Programs.Dirs(), opts.SharedDirs...),
+		HiddenDirs: hidden,
+		NoCgroups:  opts.NoCgroups,
+		PoolSize:   max(cmp.Or(opts.PoolSize, DefaultPoolSize), 0),
+		Logger:     opts.Logger,
+	})
+}
 
-// Promote sends new connections to the candidate. The old version is stopped once
-// its connections from Dial have closed, or after 30 s: close the idle ones.
-func (c *Candidate) Promote() {}
+// Close frees what was made ahead of time. Kill every instance first.
+func (h *Host) Close() error {
+	h.cancel()
+	h.compactors.Wait()
+	return h.sandboxes.Close()
+}
 
-// Abandon kills the candidate, unless it was promoted.
-func (c *Candidate) Abandon() {}
+// Logs returns the output of the stacks that ran on this node.
+func (h *Host) Logs() *applog.Store { return h.logs }
+
+// ImageDir returns the folder that holds a part's images.
+func (h *Host) ImageDir(id app.ID, part app.Part) string {
+	return filepath.Join(h.opts.Dir, "images", string(id), string(part))
+}
+
+// Has reports whether this machine holds every image that sealed names.
+func (h *Host) Has(id app.ID, sealed Sealed) bool {
+	for part, s := range sealed.Parts {
+		if !s.Image.IsZero() && !image.Has(h.ImageDir(id, part), s.Image) {
+			return false
+		}
+	}
+	return true
+}
+
+// Prune deletes the stack's images except those in keep, and compacts those in the
+// background. No instance may be running.
+func (h *Host) Prune(id app.ID, keep Sealed) error {
+	var failures []error
+	for _, part := range app.Parts {
+		dir, ref := h.ImageDir(id, part), keep.Parts[part].Image
+		if ref.IsZero() {
+			failures = append(failures, image.Prune(dir))
+			continue
+		}
+		failures = append(failures, image.Prune(dir, ref))
+		h.compactors.Go(func() {
+			err := image.Compact(h.ctx, dir, ref, image.Options{Pace: h.opts.Pace, Stack: string(id)})
+			if err != nil && h.ctx.Err() == nil {
+				h.opts.Logger.Debug("image not compacted", "app", id, "part", part, "error", err)
+			}
+		})
+	}
+	return errors.Join(failures...)
+}
+
+// Remove deletes the stack's images and logs.
+func (h *Host) Remove(id app.ID) error {
+	if id == "" {
+		return errors.New("remove stack: no id")
+	}
+	return errors.Join(os.RemoveAll(filepath.Dir(h.ImageDir(id, app.Web))), h.logs.Remove(id))
+}

@@ -37,6 +37,8 @@ type Spec struct {
 	Spend func(context.Context, app.Part) error
 	// Gate must return nil before outbound bytes leave the stack.
 	Gate func(context.Context) error
+	// FetchBlock heals a damaged block from another copy of the image. It may be nil.
+	FetchBlock func(context.Context, app.Part, image.Ref, image.BlockID) ([]byte, error)
 }
 
 // Sealed is all that a sleeping stack needs to wake, beside its images and
@@ -79,8 +81,6 @@ type PartStatus struct {
 	Origin Origin `json:"origin,omitempty"`
 	// Note says why the part booted or was stopped.
 	Note string `json:"note,omitempty"`
-	// Cause says what asked for the part.
-	Cause string `json:"cause,omitempty"`
 	// Asked and Ready bound the wait for the part's latest start.
 	Asked time.Time `json:"asked,omitzero"`
 	Ready time.Time `json:"ready,omitzero"`

@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"os"
 	"runtime"
+	"slices"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
@@ -22,7 +23,8 @@ var (
 	// Without one that is not loopback, getaddrinfo would take IPv4 for absent.
 	ownAddr = netip.MustParseAddr("192.0.0.8")
 
-	loopback = netip.MustParseAddr("127.0.0.1")
+	// Loopback is where the parts listen.
+	Loopback = netip.MustParseAddr("127.0.0.1")
 )
 
 const loopbackIndex = 1
@@ -127,10 +129,31 @@ func (n *Net) Dial(ctx context.Context, port int) (*net.TCPConn, error) {
 	dialer := net.Dialer{KeepAlive: -1}
 	var conn *net.TCPConn
 	err := n.Do(func() (err error) {
-		conn, err = dialer.DialTCP(ctx, "tcp4", netip.AddrPort{}, netip.AddrPortFrom(loopback, uint16(port)))
+		conn, err = dialer.DialTCP(ctx, "tcp4", netip.AddrPort{}, netip.AddrPortFrom(Loopback, uint16(port)))
 		return err
 	})
 	return conn, err
+}
+
+// ListeningPorts returns, in order, the TCP ports on which tenants listen.
+func (n *Net) ListeningPorts() ([]int, error) {
+	var ports []int
+	err := n.Do(func() error {
+		for _, family := range []uint8{unix.AF_INET, unix.AF_INET6} {
+			sockets, err := netlink.SocketDiagTCP(family)
+			if err != nil {
+				return err
+			}
+			for _, socket := range sockets {
+				if socket.State == netlink.TCP_LISTEN && socket.ID.SourcePort != ResolverAddr.Port() {
+					ports = append(ports, int(socket.ID.SourcePort))
+				}
+			}
+		}
+		return nil
+	})
+	slices.Sort(ports)
+	return slices.Compact(ports), err
 }
 
 func (n *Net) close() {

@@ -102,6 +102,7 @@ func (r *root) addDevices() {
 
 // showSystem fills the root from this machine.
 func (r *root) showSystem(shared, hidden []string) {
+	shared, hidden = realPaths(shared), realPaths(hidden)
 	r.mkdir(AppDir)
 	r.mkdir("/var")
 	r.symlink(TempDir, "/var/tmp")
@@ -243,6 +244,21 @@ func cloneTree(source string, attributes uint64) (int, error) {
 
 func attachTree(tree int, path string) error {
 	return unix.MoveMount(tree, "", unix.AT_FDCWD, path, unix.MOVE_MOUNT_F_EMPTY_PATH)
+}
+
+// realPaths makes paths absolute, and resolves the links in those that exist.
+func realPaths(paths []string) []string {
+	var resolved []string
+	for _, path := range paths {
+		if absolute, err := filepath.Abs(path); err == nil {
+			path = absolute
+		}
+		if target, err := filepath.EvalSymlinks(path); err == nil {
+			path = target
+		}
+		resolved = append(resolved, path)
+	}
+	return resolved
 }
 
 // within reports whether path is one of dirs or lies beneath one.

@@ -1,0 +1,247 @@
+package host
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+
+	"tidewell/internal/app"
+	"tidewell/internal/applog"
+	"tidewell/internal/image"
+	"tidewell/internal/service"
+)
+
+// webPorts is how many ports the versions of an app take turns on.
+const webPorts = 500
+
+// Instance is one stack on this machine for one epoch.
+//
+// Each part is in one of four conditions: in its image, stopped, starting, or running.
+// Only a start makes a part run, and none begins while the instance is frozen.
+type Instance struct {
+	host *Host
+	spec Spec
+	log  *applog.Log
+
+	ctx      context.Context // ends at Kill
+	cancel   context.CancelCauseFunc
+	work     sync.WaitGroup // all that Kill waits for; see spawn
+	killOnce sync.Once
+	network  func() (*network, error) // made on first use
+
+	// sleepMu is held by Freeze, Save and Thaw. It comes before mu.
+	sleepMu sync.Mutex
+
+	mu        sync.Mutex
+	parts     map[app.Part]*part
+	release   app.Release
+	bundleDir string
+	processes map[*process]struct{} // the parts', and every other that has a sandbox
+	webStarts int
+	guests    int                   // candidates and one-off commands, which rule out a freeze
+	thawed    chan struct{}         // not nil while frozen; closed by Thaw
+}
+
+// part is guarded by Instance.mu.
+type part struct {
+	sealed  SealedPart // its Image is zero once the part has run
+	ahead   *rebuild   // begun before anything asked
+	start   *start
+	running *process
+	last    *process // the latest to run
+	status  PartStatus
+}
+
+// Start makes the instance of a stack for one epoch. It does not block, and
+// nothing runs until Ensure.
+func (h *Host) Start(spec Spec) (*Instance, error) {
+	if spec.ID == "" || spec.Volume == nil || spec.Spend == nil || spec.Gate == nil {
+		return nil, fmt.Errorf("start stack %q: the spec needs ID, Volume, Spend and Gate", spec.ID)
+	}
+	in := &Instance{
+		host:      h,
+		spec:      spec,
+		log:       h.logs.Open(spec.ID),
+		parts:     map[app.Part]*part{},
+		release:   spec.Release,
+		bundleDir: spec.BundleDir,
+		processes: map[*process]struct{}{},
+	}
+	in.ctx, in.cancel = context.WithCancelCause(context.Background())
+	in.network = sync.OnceValues(in.openNetwork)
+
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	for _, name := range app.Parts {
+		sealed := spec.Sealed.Parts[name]
+		if name == app.Web && !sealed.Image.IsZero() && sealed.Version != spec.Release.Version {
+			sealed = SealedPart{Note: "its image was of an earlier release"}
+		}
+		p := &part{sealed: sealed, status: PartStatus{Note: sealed.Note}}
+		in.parts[name] = p
+		if sealed.hasProcess() && slices.Contains(spec.Likely, name) {
+			in.rebuildAhead(name, p)
+		}
+	}
+	return in, nil
+}
+
+func (s SealedPart) hasProcess() bool { return !s.Image.IsZero() && !s.DataOnly }
+
+// spawn runs fn in a goroutine that Kill waits for. The caller holds mu and has seen
+// that the instance is not killed, or is itself such a goroutine.
+func (in *Instance) spawn(fn func()) { in.work.Go(fn) }
+
+// lockAwake takes mu once the instance is not frozen. On an error mu is not held.
+func (in *Instance) lockAwake(ctx context.Context) error {
+	for {
+		in.mu.Lock()
+		thawed := in.thawed
+		if in.ctx.Err() != nil {
+			in.mu.Unlock()
+			return ErrKilled
+		} else if thawed == nil {
+			return nil
+		}
+		in.mu.Unlock()
+		if err := in.wait(ctx, thawed); err != nil {
+			return err
+		}
+	}
+}
+
+func (in *Instance) wait(ctx context.Context, done <-chan struct{}) error {
+	select {
+	case <-done:
+		return nil
+	case <-in.ctx.Done():
+		return ErrKilled
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// bound returns a context that also ends when the instance is killed.
+func (in *Instance) bound(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	stop := context.AfterFunc(in.ctx, func() { cancel(ErrKilled) })
+	return ctx, func() { stop(); cancel(nil) }
+}
+
+// Dial ensures the part and connects to it. For the app it is the current version.
+func (in *Instance) Dial(ctx context.Context, name app.Part) (net.Conn, error) {
+	for {
+		proc, err := in.ensure(ctx, name)
+		if err != nil {
+			return nil, err
+		}
+		if conn, retired, err := proc.dial(ctx); !retired {
+			return conn, err
+		}
+	}
+}
+
+// Parts describes each part.
+func (in *Instance) Parts() map[app.Part]PartStatus {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	parts := make(map[app.Part]PartStatus, len(in.parts))
+	for name, p := range in.parts {
+		status := p.status
+		switch {
+		case p.running != nil && in.thawed != nil:
+			status.State = app.Saving
+		case p.running != nil:
+			status.State = app.Awake
+		case p.start != nil:
+			status.State = app.Waking
+		case p.sealed.Image.IsZero():
+			status.State = app.Stopped
+		default:
+			status.State = app.Asleep
+		}
+		if p.last != nil && p.last.pager != nil {
+			stats := p.last.pager.Stats()
+			status.BytesRead, status.Faults = stats.BytesRead, stats.Faults
+		}
+		parts[name] = status
+	}
+	return parts
+}
+
+// Kill ends every process of the stack and returns when they are gone. A process
+// that waits on a volume dies only once the volume answers or is aborted.
+func (in *Instance) Kill() {
+	in.killOnce.Do(func() {
+		in.mu.Lock()
+		in.cancel(ErrKilled)
+		for proc := range in.processes {
+			proc.cell.Init.Kill()
+		}
+		in.mu.Unlock()
+
+		in.sleepMu.Lock()
+		for _, proc := range in.running() {
+			proc.killFrozen()
+		}
+		in.sleepMu.Unlock()
+
+		in.work.Wait()
+		if network, err := in.network(); err == nil {
+			network.close()
+		}
+		in.log.Close()
+	})
+}
+
+// running returns the processes of the parts that run or are frozen.
+func (in *Instance) running() map[app.Part]*process {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	running := map[app.Part]*process{}
+	for name, p := range in.parts {
+		if p.running != nil {
+			running[name] = p.running
+		}
+	}
+	return running
+}
+
+// program returns what a part runs. The caller holds mu.
+func (in *Instance) program(name app.Part, webPort int) program {
+	programs := in.host.opts.Programs
+	switch name {
+	case app.DB:
+		return program{Service: programs.Postgres(), source: string(name), volume: name}
+	case app.Cache:
+		return program{Service: programs.Redis(), source: string(name)}
+	}
+	return appProgram(programs.Web(in.release, webPort), string(name), in.release, in.bundleDir)
+}
+
+// nextWebPort returns a port that no version of the app has. The caller holds mu.
+func (in *Instance) nextWebPort() int {
+	taken := map[int]bool{in.parts[app.Web].sealed.Port: true}
+	for proc := range in.processes {
+		taken[proc.Port] = true
+	}
+	// The ports go round, so one that was just handed out is safe before it is claimed.
+	for {
+		port := service.FirstWebPort + in.webStarts%webPorts
+		if in.webStarts++; !taken[port] {
+			return port
+		}
+	}
+}
+
+func (in *Instance) imageOptions(name app.Part) image.Options {
+	opts := image.Options{Pace: in.host.opts.Pace, Stack: string(in.spec.ID)}
+	if fetch := in.spec.FetchBlock; fetch != nil {
+		opts.FetchBlock = func(ctx context.Context, ref image.Ref, id image.BlockID) ([]byte, error) {
+			return fetch(ctx, name, ref, id)
+		}
+	}
+	return opts
+}

@@ -1,0 +1,239 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewell/internal/app"
+	"tidewell/internal/capture"
+	"tidewell/internal/pager"
+	"tidewell/internal/sandbox"
+	"tidewell/internal/service"
+	"tidewell/internal/stub"
+)
+
+// program is a service with the files that it sees.
+type program struct {
+	service.Service
+	source    string   // of its lines in the log
+	volume    app.Part // whose volume is at /data, if any
+	appDir    string   // the node's folder that is at /app, if any
+	imageRoot string
+	version   int
+}
+
+func appProgram(s service.Service, source string, release app.Release, bundleDir string) program {
+	p := program{Service: s, source: source, volume: app.Web, version: release.Version}
+	if release.OwnRoot {
+		p.imageRoot = bundleDir
+	} else {
+		p.appDir = bundleDir
+	}
+	return p
+}
+
+// process is one process tree in its sandbox. Whoever made it closes it, unless it
+// has become a part's: then Instance.watch does.
+type process struct {
+	program
+	in     *Instance
+	net    *network
+	cell   *sandbox.Cell
+	output *outputPipe
+	pager  *pager.Pager // nil unless restored
+
+	frozen   *capture.Frozen        // guarded by Instance.sleepMu
+	stopNote atomic.Pointer[string] // set once a clean stop has begun
+	scratch  *os.Root               // its /tmp, opened by a clean stop for the DataFile
+
+	// Guarded by Instance.mu: the open connections from Dial and, once a newer version
+	// has taken the process's place, a channel that the last of them closes.
+	dialled int
+	drained chan struct{}
+
+	closeOnce sync.Once
+	gone      chan struct{} // closed by watch, after the part's state has been updated
+}
+
+// newProcess claims a sandbox. Its output goes to the log, and to echo if not nil.
+func (in *Instance) newProcess(p program, echo io.Writer) (*process, error) {
+	network, err := in.network()
+	if err != nil {
+		return nil, err
+	}
+	uid := in.spec.ID.UID()
+	cell, err := network.box.Claim(sandbox.Tenant{UID: uid, User: p.User, Limits: p.Limits, ImageRoot: p.imageRoot})
+	if err != nil {
+		return nil, err
+	}
+	output, err := newOutputPipe(uid, in.log.Writer(p.source), echo)
+	if err != nil {
+		cell.Close()
+		return nil, err
+	}
+	proc := &process{program: p, in: in, net: network, cell: cell, output: output, gone: make(chan struct{})}
+
+	in.mu.Lock()
+	in.processes[proc] = struct{}{}
+	err = context.Cause(in.ctx)
+	in.mu.Unlock()
+	if err == nil && p.appDir != "" {
+		err = cell.Attach(p.appDir, sandbox.AppDir, false)
+	}
+	if err != nil {
+		proc.close()
+		return nil, err
+	}
+	return proc, nil
+}
+
+func (p *process) attachVolume(ctx context.Context) error {
+	if p.volume == "" {
+		return nil
+	}
+	dir, err := p.in.spec.Volume(ctx, p.volume)
+	if err != nil {
+		return fmt.Errorf("mount volume: %w", err)
+	}
+	return p.cell.Attach(dir, sandbox.DataDir, true)
+}
+
+// command returns what starts the service in the cell. Call it before the volume is
+// attached, so that looking for the program cannot touch it.
+func command(cell *sandbox.Cell, s service.Service, uid int, output *os.File) (stub.Command, error) {
+	if len(s.Argv) == 0 {
+		return stub.Command{}, errors.New("there is no command to run")
+	}
+	path, err := cell.LookPath(s.Argv[0], s.Dir, s.Path())
+	argv := append([]string{path}, s.Argv[1:]...)
+	return stub.Command{Argv: argv, Env: s.Env, Dir: s.Dir, UID: uid, Stdout: output, Stderr: output}, err
+}
+
+// boot starts the program and waits until it serves.
+func (p *process) boot(ctx context.Context) error {
+	cmd, err := command(p.cell, p.Service, p.in.spec.ID.UID(), p.output.File)
+	if err != nil {
+		return err
+	}
+	if err := p.attachVolume(ctx); err != nil {
+		return err
+	}
+	if err := p.cell.Init.Spawn(cmd); err != nil {
+		return err
+	}
+	for began := time.Now(); p.probe(ctx) != nil; {
+		waited := time.Since(began)
+		if waited > p.BootTimeout {
+			return p.neverListened()
+		}
+		select {
+		case <-time.After(min(2*time.Millisecond+waited/32, 100*time.Millisecond)):
+		case <-p.cell.Init.Done():
+			return fmt.Errorf("%s before it listened on port %d; its output is in the log", p.fate(), p.Port)
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+	return nil
+}
+
+func (p *process) probe(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	conn, err := p.net.box.Dial(ctx, p.Port)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	if p.Probe == nil {
+		return nil
+	}
+	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	return p.Probe(conn)
+}
+
+func (p *process) neverListened() error {
+	problem := fmt.Sprintf("it did not listen on port %d within %s", p.Port, p.BootTimeout)
+	if others := p.in.strayPorts(p.net); len(others) > 0 {
+		problem += fmt.Sprintf(", but something listens on %v", others)
+	}
+	return errors.New(problem + ": make it listen on the port in the PORT variable")
+}
+
+// fate says how an ended process ended.
+func (p *process) fate() string {
+	switch {
+	case p.pager != nil && p.pager.Err() != nil:
+		return fmt.Sprintf("it was stopped over its image (%v)", p.pager.Err())
+	case p.cell.OutOfMemory():
+		return fmt.Sprintf("it passed its memory limit of %d MiB and was killed", p.Limits.MemoryBytes>>20)
+	}
+	return fmt.Sprintf("it exited with status %d", p.cell.Init.ExitCode())
+}
+
+// leaving reports whether the process is dying or being stopped.
+func (p *process) leaving() bool {
+	select {
+	case <-p.cell.Init.Dying():
+		return true
+	default:
+		return p.stopNote.Load() != nil
+	}
+}
+
+// dial connects to the process, unless a newer version has taken its place.
+func (p *process) dial(ctx context.Context) (conn net.Conn, retired bool, err error) {
+	p.in.mu.Lock()
+	if retired = p.drained != nil; !retired {
+		p.dialled++
+	}
+	p.in.mu.Unlock()
+	if retired {
+		return nil, true, nil
+	}
+	tcp, err := p.net.box.Dial(ctx, p.Port)
+	if err != nil {
+		p.hangUp()
+		return nil, false, fmt.Errorf("connect to %s: %w", p.source, err)
+	}
+	return &dialledConn{TCPConn: tcp, release: sync.OnceFunc(p.hangUp)}, false, nil
+}
+
+func (p *process) hangUp() {
+	p.in.mu.Lock()
+	defer p.in.mu.Unlock()
+	if p.dialled--; p.dialled == 0 && p.drained != nil {
+		close(p.drained)
+	}
+}
+
+type dialledConn struct {
+	*net.TCPConn
+	release func()
+}
+
+func (c *dialledConn) Close() error {
+	defer c.release()
+	return c.TCPConn.Close()
+}
+
+// close kills the tree, which must not be frozen, and frees its sandbox.
+func (p *process) close() {
+	p.closeOnce.Do(func() {
+		p.cell.Close()
+		if p.pager != nil {
+			p.pager.Close()
+		}
+		p.output.close()
+		p.in.mu.Lock()
+		defer p.in.mu.Unlock()
+		delete(p.in.processes, p)
+	})
+}

@@ -1,0 +1,212 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"tidewell/internal/app"
+	"tidewell/internal/capture"
+	"tidewell/internal/failpoint"
+	"tidewell/internal/fdstate"
+	"tidewell/internal/pace"
+	"tidewell/internal/sandbox"
+)
+
+const (
+	// aheadLife is how long a part that was rebuilt ahead of time waits to be asked for.
+	aheadLife = 5 * time.Second
+	// queueLimit is how long the app's restore may wait for its turn. The proxy must
+	// answer within 5 s. The other parts wait as long as it takes: by the time they
+	// are asked for, the request has been delivered.
+	queueLimit = 4 * time.Second
+)
+
+// restoreError is a failure of the image or of the engine, which a boot gets around.
+type restoreError struct{ error }
+
+// rebuild makes a part's processes from its image, and leaves them stopped.
+type rebuild struct {
+	cancel context.CancelFunc
+	trace  trace
+	// taken is set by whoever will resume or discard it.
+	taken atomic.Bool
+	gone  chan struct{} // closed once it is discarded
+
+	done     chan struct{} // closed when the fields below are set
+	err      error
+	proc     *process
+	restored *capture.Restored
+	attached func() error // waits for the volume
+}
+
+// beginRebuild starts a rebuild of the part's image. The caller holds mu.
+func (in *Instance) beginRebuild(name app.Part, sealed SealedPart) *rebuild {
+	ctx, cancel := context.WithCancel(in.ctx)
+	r := &rebuild{cancel: cancel, gone: make(chan struct{}), done: make(chan struct{})}
+	program := in.program(name, sealed.Port)
+	in.spawn(func() {
+		defer close(r.done)
+		r.err = r.run(ctx, in, name, program, sealed)
+	})
+	return r
+}
+
+// rebuildAhead rebuilds a part that nothing has asked for yet. The caller holds mu.
+func (in *Instance) rebuildAhead(name app.Part, p *part) {
+	r := in.beginRebuild(name, p.sealed)
+	p.ahead = r
+	in.spawn(func() {
+		select {
+		case <-time.After(aheadLife):
+		case <-in.ctx.Done():
+		}
+		if !r.taken.Swap(true) {
+			r.discard()
+		}
+	})
+}
+
+func (r *rebuild) run(ctx context.Context, in *Instance, name app.Part, program program, sealed SealedPart) error {
+	var release func()
+	err := r.trace.time("queue", func() (err error) {
+		ctx := ctx
+		if name == app.Web {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, queueLimit)
+			defer cancel()
+		}
+		release, err = in.host.opts.Pace.Admit(ctx, pace.WorkingSet, string(in.spec.ID), pace.Cost{})
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	defer release()
+	err = r.trace.time("sandbox", func() (err error) {
+		r.proc, err = in.newProcess(program, nil)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	// The volume comes only once the epoch is ours. Most apps hold nothing in it,
+	// and are rebuilt meanwhile.
+	r.attached = in.inBackground(func() error {
+		if program.volume == "" {
+			return nil
+		}
+		return r.trace.time("volume", func() error { return r.proc.attachVolume(ctx) })
+	})
+	var volumeFailed atomic.Bool
+	err = r.trace.time("rebuild", func() (err error) {
+		r.restored, err = capture.Restore(ctx, r.proc.cell.Init, capture.RestoreOptions{
+			Dir:      in.host.ImageDir(in.spec.ID, name),
+			Image:    sealed.Image,
+			Store:    in.imageOptions(name),
+			UID:      in.spec.ID.UID(),
+			External: fdstate.SupplyPipe(r.proc.output.File, r.proc.net.links.Supplier(name)),
+			Eager:    in.host.opts.EagerRestore,
+			BeforeOpen: func(path string) error {
+				if path != sandbox.DataDir && !strings.HasPrefix(path, sandbox.DataDir+"/") {
+					return nil
+				}
+				volumeFailed.Store(r.attached() != nil)
+				return r.attached()
+			},
+		})
+		return err
+	})
+	switch {
+	case err == nil:
+		r.proc.pager = r.restored.Pager()
+		return nil
+	case volumeFailed.Load():
+		return r.attached()
+	}
+	return &restoreError{err}
+}
+
+// failed reports whether the image has already turned out to be unusable.
+func (r *rebuild) failed() bool {
+	select {
+	case <-r.done:
+		var failed *restoreError
+		return errors.As(r.err, &failed)
+	default:
+		return false
+	}
+}
+
+func (r *rebuild) discard() {
+	r.cancel()
+	<-r.done
+	if r.restored != nil {
+		r.restored.Discard()
+	}
+	if r.proc != nil {
+		r.proc.close()
+	}
+	close(r.gone)
+}
+
+// restore lets the part run from its image, once spent has returned nil.
+func (s *start) restore(ctx context.Context, r *rebuild, spent func() error) (*process, error) {
+	if r != nil && r.taken.Swap(true) {
+		<-r.gone // it may hold locks on the volume
+		r = nil
+	}
+	if r == nil {
+		s.in.mu.Lock()
+		r = s.in.beginRebuild(s.name, s.sealed)
+		s.in.mu.Unlock()
+	}
+	err := s.resume(ctx, r, spent)
+	s.trace.add(r.trace.list()...)
+	if err != nil {
+		r.discard()
+		return nil, err
+	}
+	s.note = ""
+	return r.proc, nil
+}
+
+func (s *start) resume(ctx context.Context, r *rebuild, spent func() error) error {
+	if err := s.in.wait(ctx, r.done); err != nil {
+		return err
+	} else if r.err != nil {
+		return r.err
+	}
+	if err := errors.Join(r.attached(), spent()); err != nil {
+		return err
+	}
+	// A port that is closed for a boot would refuse the app's connections.
+	if booting := s.in.mustBoot(); s.name == app.Web && len(booting) > 0 {
+		if err := s.trace.time("neighbours", func() error { return s.in.ensureAll(ctx, booting...) }); err != nil {
+			return err
+		}
+	}
+	s.forgetImage()
+	failpoint.Hit("resume." + string(s.name))
+	if err := s.trace.time("resume", r.restored.Resume); err != nil {
+		return &restoreError{err}
+	}
+	r.proc.net.links.Release(s.name)
+	return nil
+}
+
+// mustBoot lists the app's neighbours that do not run and are known to have no usable image.
+func (in *Instance) mustBoot() []app.Part {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	var names []app.Part
+	for _, name := range []app.Part{app.DB, app.Cache} {
+		p := in.parts[name]
+		if p.running == nil && (!p.sealed.hasProcess() || (p.ahead != nil && p.ahead.failed())) {
+			names = append(names, name)
+		}
+	}
+	return names
+}

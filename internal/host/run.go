@@ -1,0 +1,135 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"reflect"
+
+	"tidewell/internal/sandbox"
+	"tidewell/internal/stub"
+)
+
+// Run runs a one-off command and returns its exit status. Ending ctx kills it.
+// Its output goes to the caller alone, not to the log.
+func (in *Instance) Run(ctx context.Context, spec RunSpec) (int, error) {
+	ctx, cancel := in.bound(ctx)
+	defer cancel()
+	leave, err := in.admitGuest(ctx)
+	if err != nil {
+		return 0, err
+	}
+	defer leave()
+	program := appProgram(in.host.opts.Programs.Command(spec.Release, spec.Argv), "run", spec.Release, spec.BundleDir)
+	proc, err := in.newProcess(program, nil)
+	if err != nil {
+		return 0, err
+	}
+	defer proc.close()
+	cmd, err := command(proc.cell, proc.Service, in.spec.ID.UID(), nil)
+	if err != nil {
+		return 0, err
+	}
+	if err := proc.attachVolume(ctx); err != nil {
+		return 0, err
+	}
+	return runToEnd(ctx, proc.cell, cmd, spec.Stdin, spec.Stdout, spec.Stderr)
+}
+
+// Build runs a build command, and fails unless it exits with status 0.
+func (h *Host) Build(ctx context.Context, spec BuildSpec) error {
+	uid := spec.ID.UID()
+	err := filepath.WalkDir(spec.Dir, func(path string, _ fs.DirEntry, err error) error {
+		if err != nil {
+			return err
+		}
+		return os.Lchown(path, uid, uid)
+	})
+	if err != nil {
+		return fmt.Errorf("hand the folder to the build: %w", err)
+	}
+	box, err := h.sandboxes.Take()
+	if err != nil {
+		return err
+	}
+	defer box.Close()
+	log := h.logs.Open(spec.ID)
+	defer log.Close()
+	// A build has no state that could be stale, so its gate is always open.
+	defer h.serveOutbound(box, func(context.Context) error { return nil }, log.Printf).Close()
+
+	s := h.opts.Programs.Command(spec.Release, spec.Argv)
+	cell, err := box.Claim(sandbox.Tenant{UID: uid, User: s.User, Limits: s.Limits})
+	if err != nil {
+		return err
+	}
+	defer cell.Close()
+	if err := cell.Attach(spec.Dir, sandbox.AppDir, true); err != nil {
+		return err
+	}
+	cmd, err := command(cell, s, uid, nil)
+	if err != nil {
+		return err
+	}
+	status, err := runToEnd(ctx, cell, cmd, nil, spec.Output, spec.Output)
+	if err == nil && status != 0 {
+		err = fmt.Errorf("the build command exited with status %d", status)
+	}
+	return err
+}
+
+// runToEnd returns once the command has ended and its output is written. If stdout and
+// stderr are the same writer, they share a pipe and keep their order.
+func runToEnd(ctx context.Context, cell *sandbox.Cell, cmd stub.Command, stdin io.Reader, stdout, stderr io.Writer) (int, error) {
+	out, err := newOutputPipe(cmd.UID, nil, stdout)
+	if err != nil {
+		return 0, err
+	}
+	defer out.close()
+	cmd.Stdout, cmd.Stderr = out.File, out.File
+	if !sameWriter(stdout, stderr) {
+		errs, err := newOutputPipe(cmd.UID, nil, stderr)
+		if err != nil {
+			return 0, err
+		}
+		defer errs.close()
+		cmd.Stderr = errs.File
+	}
+	if stdin != nil {
+		r, w, err := tenantPipe(cmd.UID)
+		if err != nil {
+			return 0, err
+		}
+		defer r.Close()
+		cmd.Stdin = r
+		go func() { // not waited for: a terminal may never send another byte
+			defer w.Close()
+			if _, err := io.Copy(w, stdin); err != nil {
+				cell.Init.Kill() // input that was cut short must not pass for complete
+				<-cell.Init.Done()
+			}
+		}()
+	}
+
+	defer context.AfterFunc(ctx, cell.Init.Kill)()
+	err = cell.Init.Spawn(cmd)
+	if err != nil {
+		cell.Init.Kill()
+	}
+	<-cell.Init.Done()
+	switch {
+	case ctx.Err() != nil:
+		return 0, context.Cause(ctx)
+	case err == nil && cell.Init.ExitCode() != 0 && cell.OutOfMemory():
+		return 0, errors.New("the command passed the app's memory limit and was killed")
+	}
+	return cell.Init.ExitCode(), err
+}
+
+func sameWriter(a, b io.Writer) bool {
+	return a == nil && b == nil || a != nil && reflect.TypeOf(a).Comparable() && a == b
+}

@@ -1,0 +1,265 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"tidewell/internal/app"
+	"tidewell/internal/capture"
+	"tidewell/internal/failpoint"
+	"tidewell/internal/fdstate"
+	"tidewell/internal/link"
+	"tidewell/internal/pace"
+)
+
+// A stack caught in mid-exchange runs for settleStep and is frozen again. One that
+// still is after settleLimit is stopped cleanly.
+const settleStep, settleLimit = 25 * time.Millisecond, 3 * time.Second
+
+// Freeze stops every running part, after waiting for those that are starting. If it
+// fails, nothing is frozen. Close the connections from Dial first.
+func (in *Instance) Freeze(ctx context.Context) error {
+	ctx, cancel := in.bound(ctx)
+	defer cancel()
+	in.sleepMu.Lock()
+	defer in.sleepMu.Unlock()
+	return in.freeze(ctx)
+}
+
+// Thaw lets a frozen instance run on. Call it after Save has returned, and never once
+// Save's result has been proposed as a seal.
+func (in *Instance) Thaw() {
+	in.sleepMu.Lock()
+	defer in.sleepMu.Unlock()
+	in.thaw()
+}
+
+func (in *Instance) freeze(ctx context.Context) error {
+	if err := in.holdStarts(ctx); err != nil {
+		return err
+	}
+	failures := in.eachRunning(func(_ app.Part, proc *process) (err error) {
+		proc.frozen, err = capture.Freeze(ctx, proc.cell.Init, proc.pager)
+		return err
+	})
+	for name, err := range failures {
+		in.thaw()
+		return fmt.Errorf("freeze %s: %w", name, err)
+	}
+	return nil
+}
+
+// holdStarts waits until no part is on its way up or down, and lets none start from
+// then on. It cannot hold them earlier: a part that is starting may need another.
+func (in *Instance) holdStarts(ctx context.Context) error {
+	for {
+		in.mu.Lock()
+		var err error
+		var unsettled <-chan struct{}
+		for _, p := range in.parts {
+			if p.start != nil {
+				unsettled = p.start.done
+			} else if p.running != nil && p.running.leaving() {
+				unsettled = p.running.gone
+			}
+		}
+		for proc := range in.processes {
+			if proc.drained != nil { // an old version
+				unsettled = proc.gone
+			}
+		}
+		switch {
+		case in.ctx.Err() != nil:
+			err = ErrKilled
+		case in.thawed != nil:
+			err = errors.New("freeze: the stack is frozen already")
+		case in.guests > 0:
+			err = fmt.Errorf("%w with a deploy or a command", ErrBusy)
+		case unsettled == nil:
+			in.thawed = make(chan struct{})
+		}
+		in.mu.Unlock()
+		if err != nil || unsettled == nil {
+			return err
+		}
+		if err := in.wait(ctx, unsettled); err != nil {
+			return err
+		}
+	}
+}
+
+func (in *Instance) thaw() {
+	if in.ctx.Err() != nil {
+		return // Kill sees to the frozen
+	}
+	for _, proc := range in.running() {
+		proc.thaw()
+	}
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.thawed != nil {
+		close(in.thawed)
+		in.thawed = nil
+	}
+}
+
+func (p *process) thaw() {
+	if p.frozen != nil {
+		p.frozen.Thaw()
+		p.frozen = nil
+	}
+}
+
+// killFrozen ends a frozen tree without letting it run.
+func (p *process) killFrozen() {
+	if p.frozen != nil {
+		p.frozen.Kill()
+		p.frozen = nil
+	}
+}
+
+// eachRunning calls fn for the running parts side by side, and returns the failures.
+func (in *Instance) eachRunning(fn func(app.Part, *process) error) map[app.Part]error {
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	failures := map[app.Part]error{}
+	for name, proc := range in.running() {
+		calls.Go(func() {
+			if err := fn(name, proc); err != nil {
+				mu.Lock()
+				defer mu.Unlock()
+				failures[name] = err
+			}
+		})
+	}
+	calls.Wait()
+	return failures
+}
+
+// Save writes durable images of the frozen parts; parts that never ran keep theirs.
+// A part that cannot be captured is stopped cleanly, which may write to its volume:
+// flush the volumes again afterwards. Thaw or Kill must follow, also after an error.
+func (in *Instance) Save(ctx context.Context) (Sealed, error) {
+	ctx, cancel := in.bound(ctx)
+	defer cancel()
+	in.sleepMu.Lock()
+	defer in.sleepMu.Unlock()
+	var firstBusy time.Time
+	for {
+		sealed, culprit, err := in.saveFrozen(ctx)
+		var unsupported *fdstate.Unsupported
+		busy := errors.Is(err, fdstate.ErrBusy)
+		if busy && firstBusy.IsZero() {
+			firstBusy = time.Now()
+		}
+		switch {
+		case ctx.Err() != nil:
+			return Sealed{}, context.Cause(ctx)
+		case busy && time.Since(firstBusy) < settleLimit:
+			err = in.runFor(ctx, settleStep)
+		case culprit != "" && (busy || errors.As(err, &unsupported)):
+			err = in.stopFrozen(ctx, culprit, "it sleeps by a clean stop: "+err.Error())
+		default:
+			return sealed, err
+		}
+		if err != nil {
+			return Sealed{}, err
+		}
+	}
+}
+
+// saveFrozen makes one attempt. With an error it names a running part to blame, if any.
+func (in *Instance) saveFrozen(ctx context.Context) (_ Sealed, culprit app.Part, _ error) {
+	in.mu.Lock()
+	frozen := in.thawed != nil
+	sealed := Sealed{Parts: map[app.Part]SealedPart{}}
+	for name, p := range in.parts {
+		sealed.Parts[name] = p.sealed
+	}
+	in.mu.Unlock()
+	if !frozen {
+		return Sealed{}, "", errors.New("save: the stack is not frozen")
+	}
+	network, err := in.network()
+	if err != nil {
+		return Sealed{}, "", err
+	}
+	release, err := in.host.opts.Pace.Admit(ctx, pace.Background, string(in.spec.ID), pace.Cost{})
+	if err != nil {
+		return Sealed{}, "", err
+	}
+	defer release()
+
+	links := network.links.NewSave()
+	defer links.Close()
+	var mu sync.Mutex
+	failures := in.eachRunning(func(name app.Part, proc *process) error {
+		part, err := in.savePart(ctx, name, proc, links)
+		mu.Lock()
+		defer mu.Unlock()
+		sealed.Parts[name] = part
+		return err
+	})
+	for _, name := range app.Parts { // the app first: it may need the others to stop
+		if err := failures[name]; err != nil {
+			return Sealed{}, name, err
+		}
+	}
+	if sealed.Links, err = links.Finish(); err != nil {
+		running := in.running()
+		for _, name := range app.Parts {
+			if running[name] != nil {
+				return Sealed{}, name, err
+			}
+		}
+		return Sealed{}, "", err
+	}
+	return sealed, "", nil
+}
+
+func (in *Instance) savePart(ctx context.Context, name app.Part, proc *process, links *link.Save) (SealedPart, error) {
+	external := fdstate.ClaimPipe(proc.output.File, links.Claimer(name))
+	if name == app.DB {
+		external = fdstate.DropDeleted(external)
+	}
+	ref, err := proc.frozen.Save(ctx, capture.SaveOptions{
+		Dir:      in.host.ImageDir(in.spec.ID, name),
+		Store:    in.imageOptions(name),
+		UID:      in.spec.ID.UID(),
+		External: external,
+	})
+	failpoint.Hit("saved." + string(name))
+	return SealedPart{Image: ref, Version: proc.version, Port: proc.Port}, err
+}
+
+// runFor thaws the stack for a moment.
+func (in *Instance) runFor(ctx context.Context, moment time.Duration) error {
+	in.thaw()
+	select {
+	case <-time.After(moment):
+		return in.freeze(ctx)
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// stopFrozen stops one part cleanly and returns with the rest frozen. The app stops
+// with its neighbours running, since it may have work to finish with them. Those stop
+// with the app frozen, since its pools would call them straight back. If ctx ends, the
+// stop carries on, and the part's next start waits for it.
+func (in *Instance) stopFrozen(ctx context.Context, name app.Part, note string) error {
+	proc := in.running()[name]
+	if proc == nil {
+		return nil // it died by itself
+	}
+	proc.stop(note)
+	if name == app.Web {
+		in.thaw()
+		return in.freeze(ctx)
+	}
+	proc.thaw()
+	return in.wait(ctx, proc.gone)
+}

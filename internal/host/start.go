@@ -1,0 +1,251 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewell/internal/app"
+	"tidewell/internal/failpoint"
+	"tidewell/internal/image"
+	"tidewell/internal/pace"
+	"tidewell/internal/sandbox"
+)
+
+// bootTurn is how long a boot keeps its turn among the node's cold starts. One that
+// takes longer is mostly waiting, perhaps for a neighbour that needs a turn too.
+const bootTurn = 2 * time.Second
+
+// errSuperseded ends a start of the app whose release is no longer the current one.
+var errSuperseded = errors.New("a newer release took its place")
+
+// start is one attempt to bring a part up. Everyone who asks meanwhile shares it.
+type start struct {
+	in     *Instance
+	name   app.Part
+	sealed SealedPart
+	note   string // why it boots
+	trace  trace
+
+	cancel context.CancelCauseFunc
+	done   chan struct{}
+	err    error
+}
+
+// Ensure returns once the part accepts connections: it restores the part, or boots
+// it if it has no usable image or has crashed. The start carries on if ctx ends.
+// While the instance is frozen, Ensure waits for Thaw.
+func (in *Instance) Ensure(ctx context.Context, name app.Part) error {
+	_, err := in.ensure(ctx, name)
+	return err
+}
+
+func (in *Instance) ensure(ctx context.Context, name app.Part) (*process, error) {
+	p := in.parts[name]
+	if p == nil {
+		return nil, fmt.Errorf("a stack has no part %q", name)
+	}
+	for {
+		if err := in.lockAwake(ctx); err != nil {
+			return nil, err
+		}
+		if p.running == nil && p.start == nil {
+			in.begin(name, p)
+		}
+		proc, s := p.running, p.start
+		in.mu.Unlock()
+
+		switch {
+		case proc == nil:
+			if err := in.wait(ctx, s.done); err != nil {
+				return nil, err
+			} else if s.err != nil && !errors.Is(s.err, errSuperseded) {
+				return nil, s.err
+			}
+		case proc.leaving():
+			if err := in.wait(ctx, proc.gone); err != nil {
+				return nil, err
+			}
+		default:
+			return proc, nil
+		}
+	}
+}
+
+// begin starts a part that neither runs nor is starting. The caller holds mu.
+func (in *Instance) begin(name app.Part, p *part) {
+	ctx, cancel := context.WithCancelCause(in.ctx)
+	s := &start{in: in, name: name, sealed: p.sealed, note: p.sealed.Note, cancel: cancel, done: make(chan struct{})}
+	ahead := p.ahead
+	p.start, p.ahead, p.last = s, nil, nil
+	p.status = PartStatus{Note: s.note, Asked: time.Now()}
+	in.spawn(func() {
+		defer close(s.done)
+		defer cancel(nil)
+		proc, err := s.run(ctx, ahead)
+		if err != nil && ctx.Err() != nil {
+			s.err = context.Cause(ctx)
+		} else if err != nil {
+			s.err = fmt.Errorf("start %s: %w", name, err)
+			in.log.Printf("%v", s.err)
+			s.turnCallersAway()
+		}
+
+		in.mu.Lock()
+		defer in.mu.Unlock()
+		p.start = nil
+		p.status.Note, p.status.Phases = s.note, s.trace.list()
+		if err != nil {
+			p.status.Note = s.err.Error()
+			return
+		}
+		in.install(name, proc)
+	})
+}
+
+// install makes proc the part's process. The caller holds mu.
+func (in *Instance) install(name app.Part, proc *process) {
+	p := in.parts[name]
+	p.running, p.last, p.sealed = proc, proc, SealedPart{}
+	p.status.Origin, p.status.Ready = FromBoot, time.Now()
+	if proc.pager != nil {
+		p.status.Origin = FromImage
+	}
+	in.spawn(func() { in.watch(name, proc) })
+}
+
+// run restores the part, or else boots it. The image is spent meanwhile.
+func (s *start) run(ctx context.Context, ahead *rebuild) (*process, error) {
+	spent := s.in.inBackground(func() error {
+		return s.trace.time("spend", func() error { return s.in.spec.Spend(ctx, s.name) })
+	})
+	if s.sealed.hasProcess() {
+		proc, err := s.restore(ctx, ahead, spent)
+		var failed *restoreError
+		if ctx.Err() != nil || !errors.As(err, &failed) {
+			return proc, err
+		}
+		s.note = "its image was unusable: " + failed.Error()
+		s.in.log.Printf("%s boots because %s", s.name, s.note)
+	}
+	if s.name == app.Web {
+		if err := s.trace.time("neighbours", func() error { return s.in.ensureAll(ctx, app.DB, app.Cache) }); err != nil {
+			return nil, err
+		}
+	}
+	if err := spent(); err != nil {
+		return nil, err
+	}
+	return s.boot(ctx)
+}
+
+// inBackground runs fn under spawn's rules, and returns a function that waits for it.
+func (in *Instance) inBackground(fn func() error) func() error {
+	result := sync.OnceValue(fn)
+	in.spawn(func() { _ = result() })
+	return result
+}
+
+func (in *Instance) ensureAll(ctx context.Context, names ...app.Part) error {
+	var parts errgroup.Group
+	for _, name := range names {
+		parts.Go(func() error { return in.Ensure(ctx, name) })
+	}
+	return parts.Wait()
+}
+
+// forgetImage records that the part is about to run, so its image can never be used
+// or sealed again.
+func (s *start) forgetImage() {
+	s.in.mu.Lock()
+	defer s.in.mu.Unlock()
+	s.in.parts[s.name].sealed = SealedPart{Note: s.note}
+}
+
+func (s *start) boot(ctx context.Context) (*process, error) {
+	in := s.in
+	s.forgetImage()
+	in.mu.Lock()
+	port := 0
+	if s.name == app.Web {
+		port = in.nextWebPort()
+	}
+	program := in.program(s.name, port)
+	in.mu.Unlock()
+	proc, err := in.newProcess(program, nil)
+	if err != nil {
+		return nil, err
+	}
+	if s.sealed.DataOnly {
+		s.loadData(ctx, proc)
+	}
+	proc.net.links.Reset(s.name)
+	failpoint.Hit("boot." + string(s.name))
+	if err := s.trace.time("boot", func() error { return in.bootInTurn(ctx, proc) }); err != nil {
+		proc.close()
+		return nil, err
+	}
+	if s.sealed.DataOnly {
+		proc.removeDataFile() // or it would be saved in the next image
+	}
+	proc.net.links.Forward(s.name)
+	return proc, nil
+}
+
+func (in *Instance) bootInTurn(ctx context.Context, proc *process) error {
+	release, err := in.host.opts.Pace.Admit(ctx, pace.ColdStart, string(in.spec.ID), pace.Cost{})
+	if err != nil {
+		return err
+	}
+	release = sync.OnceFunc(release)
+	defer release()
+	defer time.AfterFunc(bootTurn, release).Stop()
+	return proc.boot(ctx)
+}
+
+// loadData puts the file of a clean stop where the program will find it. If that
+// fails, the program starts empty.
+func (s *start) loadData(ctx context.Context, proc *process) {
+	err := s.trace.time("load", func() error {
+		scratch, err := proc.cell.OpenDir(sandbox.TempDir)
+		if err != nil {
+			return err
+		}
+		defer scratch.Close()
+		file, err := scratch.Create(proc.DataFile)
+		if err != nil {
+			return err
+		}
+		uid := s.in.spec.ID.UID()
+		err = image.ReadStream(ctx, s.in.host.ImageDir(s.in.spec.ID, s.name), s.sealed.Image, file, s.in.imageOptions(s.name))
+		return errors.Join(err, file.Chown(uid, uid), file.Close())
+	})
+	if err != nil {
+		proc.removeDataFile()
+		s.note = "its saved data was unusable: " + err.Error()
+		s.in.log.Printf("%s starts empty because %s", s.name, s.note)
+	}
+}
+
+// turnCallersAway ends the connections that wait for a part which failed to start,
+// and lets the next one try again. The part's image, if it still has one, goes too:
+// its sockets are gone.
+func (s *start) turnCallersAway() {
+	network, err := s.in.network()
+	if err != nil || s.name == app.Web {
+		return
+	}
+	s.forgetImage()
+	s.in.mu.Lock()
+	port := s.in.program(s.name, 0).Port
+	s.in.mu.Unlock()
+	network.links.Reset(s.name)
+	network.links.Forward(s.name) // to a closed port
+	if err := network.awaitCallers(s.name, port); err != nil {
+		s.in.log.Printf("%s will not start on a connection: %v", s.name, err)
+	}
+}

@@ -1,0 +1,114 @@
+package host
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"tidewell/internal/app"
+	"tidewell/internal/image"
+	"tidewell/internal/sandbox"
+)
+
+// watch waits for a part's process to end, and leaves the part ready to boot.
+func (in *Instance) watch(name app.Part, proc *process) {
+	defer close(proc.gone)
+	<-proc.cell.Init.Done()
+	sealed := in.remains(name, proc)
+	proc.close()
+
+	in.mu.Lock()
+	p := in.parts[name]
+	current := p.running == proc && in.ctx.Err() == nil
+	if p.running == proc {
+		p.running, p.sealed, p.status.Note = nil, sealed, sealed.Note
+	}
+	var err error
+	if current { // under mu, so that it comes before the next boot frees the port
+		err = proc.net.awaitCallers(name, proc.Port)
+	}
+	in.mu.Unlock()
+	if current {
+		in.log.Printf("%s is stopped: %s", name, sealed.Note)
+	}
+	if err != nil {
+		in.log.Printf("%s will not start on a connection: %v", name, err)
+	}
+}
+
+// remains returns what an ended process leaves for the part's next start.
+func (in *Instance) remains(name app.Part, proc *process) SealedPart {
+	note := proc.stopNote.Load()
+	if note == nil {
+		return SealedPart{Note: proc.fate()}
+	} else if proc.scratch == nil {
+		return SealedPart{Note: *note}
+	}
+	defer proc.scratch.Close()
+	ref, err := in.saveData(name, proc)
+	if err != nil {
+		return SealedPart{Note: fmt.Sprintf("%s; its data was lost: %v", *note, err)}
+	}
+	return SealedPart{Image: ref, DataOnly: true, Note: *note}
+}
+
+func (in *Instance) saveData(name app.Part, proc *process) (image.Ref, error) {
+	if proc.cell.Init.ExitCode() != 0 {
+		return image.Ref{}, errors.New(proc.fate())
+	}
+	file, err := proc.scratch.OpenFile(proc.DataFile, os.O_RDONLY|unix.O_NONBLOCK, 0)
+	if err != nil {
+		return image.Ref{}, err
+	}
+	defer file.Close()
+	return image.WriteStream(in.ctx, in.host.ImageDir(in.spec.ID, name), file, in.imageOptions(name))
+}
+
+// stop asks a running part's program to leave, and kills it if it does not in time.
+// It does not wait: see gone. Calls for one process do not overlap.
+func (p *process) stop(note string) {
+	if p.stopNote.Load() != nil {
+		return
+	}
+	if p.DataFile != "" {
+		p.removeDataFile() // one that the tenant asked for earlier is out of date
+		p.scratch, _ = p.cell.OpenDir(sandbox.TempDir)
+	}
+	p.stopNote.Store(&note)
+	overdue := time.AfterFunc(p.StopTimeout, p.cell.Init.Kill)
+	go func() {
+		defer overdue.Stop()
+		if p.askToLeave() != nil {
+			p.cell.Init.Kill()
+		}
+		<-p.cell.Init.Done()
+	}()
+}
+
+func (p *process) askToLeave() error {
+	if p.StopRequest == nil {
+		return p.cell.Init.Signal(p.StopSignal)
+	}
+	conn, err := p.net.box.Dial(p.in.ctx, p.Port)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	if _, err := conn.Write(p.StopRequest); err != nil {
+		return err
+	}
+	if n, _ := conn.Read(make([]byte, 1)); n > 0 {
+		return errors.New("it answered instead of leaving")
+	}
+	return nil
+}
+
+func (p *process) removeDataFile() {
+	if scratch, err := p.cell.OpenDir(sandbox.TempDir); err == nil {
+		_ = scratch.Remove(p.DataFile) // usually there is none
+		_ = scratch.Close()
+	}
+}
