@@ -182,13 +182,9 @@ func (in *Instance) Kill() {
 		}
 		in.mu.Unlock()
 
-		in.sleepMu.Lock()
-		for _, proc := range in.running() {
-			proc.killFrozen()
-		}
-		in.sleepMu.Unlock()
-
 		in.work.Wait()
+		in.sleepMu.Lock() // a Save may still be using the links
+		defer in.sleepMu.Unlock()
 		if network, err := in.network(); err == nil {
 			network.close()
 		}

@@ -32,7 +32,7 @@ func (in *Instance) openNetwork() (*network, error) {
 		InNet:    box.Do,
 		UID:      in.spec.ID.UID(),
 		OnWake:   in.wakeByLink,
-		Farewell: map[app.Part][]byte{app.DB: []byte(service.PostgresFarewell)},
+		Farewell: map[app.Part][]byte{app.DB: []byte(service.PostgresFarewell), app.Cache: nil},
 	}
 	links, err := link.Open(in.spec.Sealed.Links, opts)
 	if err != nil {

@@ -228,9 +228,6 @@ func (c *dialledConn) Close() error {
 func (p *process) close() {
 	p.closeOnce.Do(func() {
 		p.cell.Close()
-		if p.pager != nil {
-			p.pager.Close()
-		}
 		p.output.close()
 		p.in.mu.Lock()
 		defer p.in.mu.Unlock()

@@ -12,7 +12,6 @@ import (
 	"tidewell/internal/failpoint"
 	"tidewell/internal/fdstate"
 	"tidewell/internal/link"
-	"tidewell/internal/pace"
 )
 
 // A stack caught in mid-exchange runs for settleStep and is frozen again. One that
@@ -93,7 +92,7 @@ func (in *Instance) holdStarts(ctx context.Context) error {
 
 func (in *Instance) thaw() {
 	if in.ctx.Err() != nil {
-		return // Kill sees to the frozen
+		return // they die where they stand
 	}
 	for _, proc := range in.running() {
 		proc.thaw()
@@ -109,14 +108,6 @@ func (in *Instance) thaw() {
 func (p *process) thaw() {
 	if p.frozen != nil {
 		p.frozen.Thaw()
-		p.frozen = nil
-	}
-}
-
-// killFrozen ends a frozen tree without letting it run.
-func (p *process) killFrozen() {
-	if p.frozen != nil {
-		p.frozen.Kill()
 		p.frozen = nil
 	}
 }
@@ -187,12 +178,6 @@ func (in *Instance) saveFrozen(ctx context.Context) (_ Sealed, culprit app.Part,
 	if err != nil {
 		return Sealed{}, "", err
 	}
-	release, err := in.host.opts.Pace.Admit(ctx, pace.Background, string(in.spec.ID), pace.Cost{})
-	if err != nil {
-		return Sealed{}, "", err
-	}
-	defer release()
-
 	links := network.links.NewSave()
 	defer links.Close()
 	var mu sync.Mutex
@@ -227,8 +212,7 @@ func (in *Instance) savePart(ctx context.Context, name app.Part, proc *process, 
 	}
 	ref, err := proc.frozen.Save(ctx, capture.SaveOptions{
 		Dir:      in.host.ImageDir(in.spec.ID, name),
-		Store:    in.imageOptions(name),
-		UID:      in.spec.ID.UID(),
+		Image: in.imageOptions(name),
 		External: external,
 	})
 	failpoint.Hit("saved." + string(name))

@@ -244,7 +244,7 @@ func (s *start) turnCallersAway() {
 	port := s.in.program(s.name, 0).Port
 	s.in.mu.Unlock()
 	network.links.Reset(s.name)
-	network.links.Forward(s.name) // to a closed port
+	network.links.Refuse(s.name)
 	if err := network.awaitCallers(s.name, port); err != nil {
 		s.in.log.Printf("%s will not start on a connection: %v", s.name, err)
 	}

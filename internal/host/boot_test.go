@@ -1,0 +1,108 @@
+package host
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/app"
+	"tidewell/internal/service"
+)
+
+func TestCheck(t *testing.T) {
+	require.NoError(t, Check(Options{}))
+	err := Check(Options{Programs: service.Programs{RedisServer: "/nowhere/redis-server", PostgresBin: "/nowhere"}})
+	require.ErrorContains(t, err, "--redis-server")
+	require.ErrorContains(t, err, "--postgres-bin")
+	require.ErrorContains(t, checkRelease("6.1.0-18-amd64"), "6.7 or later")
+	require.NoError(t, checkRelease("6.12.9"))
+}
+
+func TestCrashesKeepRowsAndEmptyTheCache(t *testing.T) {
+	t.Parallel()
+	s := helloStack(t, Options{})
+	require.Equal(t, visits{1, 1, 1}, s.visit())
+	s.requireOrigins(FromBoot, FromBoot, FromBoot)
+	require.Equal(t, map[app.Part]int{app.Web: 1, app.DB: 1, app.Cache: 1}, s.spent)
+	require.Contains(t, s.logText(), "app: listening on port")
+
+	s.crash(app.Web)
+	require.Equal(t, PartStatus{State: app.Stopped, Note: "it exited with status 137"}, PartStatus{State: s.Parts()[app.Web].State, Note: s.Parts()[app.Web].Note})
+	require.Equal(t, visits{1, 2, 2}, s.visit())
+
+	// The app's own connections boot its neighbours again.
+	s.crash(app.DB)
+	require.Equal(t, visits{2, 3, 3}, s.visit())
+	require.NoError(t, s.redis("SAVE").Err())
+	s.crash(app.Cache)
+	require.Equal(t, visits{3, 1, 4}, s.visit(), "Redis must not load what it saved earlier")
+	require.Equal(t, map[app.Part]int{app.Web: 2, app.DB: 2, app.Cache: 2}, s.spent)
+
+	s.restart()
+	require.Equal(t, visits{1, 1, 5}, s.visit())
+}
+
+func TestDatabaseIsMadeAgainAfterACrashHalfWay(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	go func(in *Instance) { _ = in.Ensure(t.Context(), app.DB) }(s.Instance)
+	eventually(t, "initdb is under way", func() bool {
+		_, err := os.Stat(filepath.Join(s.volume[app.DB], "new", "global", "pg_control"))
+		return err == nil
+	})
+	s.restart()
+
+	db := s.database()
+	var super bool
+	require.NoError(t, db.QueryRow(t.Context(), "SELECT rolsuper FROM pg_roles WHERE rolname = current_user").Scan(&super))
+	require.False(t, super)
+	_, err := db.Exec(t.Context(), "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1); CREATE EXTENSION pgcrypto; CHECKPOINT")
+	require.NoError(t, err)
+	_, err = db.Exec(t.Context(), "COPY t TO PROGRAM 'true'")
+	require.Error(t, err)
+
+	status, output := s.run("psql -h 127.0.0.1 -U postgres app -c 'select 1'")
+	require.NotZero(t, status)
+	require.Contains(t, output, "no pg_hba.conf entry")
+	s.mustRun(`pg_amcheck --heapallindexed "$DATABASE_URL"`)
+	require.NotContains(t, s.mustRun(`pg_dump --no-acl "$DATABASE_URL"`), "amcheck")
+}
+
+func TestNothingBootsUnlessSpent(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	s.refusal = errors.New("fenced")
+	for _, part := range app.Parts {
+		require.ErrorIs(t, s.Ensure(s.context(), part), s.refusal)
+	}
+	require.Empty(t, s.pids(""))
+	written, err := os.ReadDir(s.volume[app.DB])
+	require.NoError(t, err)
+	require.Empty(t, written)
+
+	s.Kill()
+	require.ErrorIs(t, s.Ensure(s.context(), app.Cache), ErrKilled)
+}
+
+func TestFailedBootsNameTheirCause(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	for want, release := range map[string]app.Release{
+		"exited with status 3 before it listened": {Web: shell("echo no luck; exit 3")},
+		`there is no program "nodule"`:            {Web: []string{"nodule"}},
+		"there is no command":                     {},
+		"memory limit of 64 MiB":                  {Web: []string{"node", "-e", "for (k = [];;) k.push(Buffer.alloc(1e7, 1))"}, Limits: app.Limits{MemoryBytes: 64 << 20}},
+	} {
+		if release.Limits.MemoryBytes > 0 && !s.host.sandboxes.Limited() {
+			require.Fail(t, "this test needs cgroups")
+		}
+		s.spec.Release = release
+		s.restart()
+		require.ErrorContains(t, s.Ensure(s.context(), app.Web), want)
+		require.Contains(t, s.Parts()[app.Web].Note, want)
+	}
+	require.Contains(t, s.logText(), "app: no luck")
+}

@@ -1,0 +1,183 @@
+package host
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/redis/go-redis/v9"
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/app"
+)
+
+func TestPartsWakeOneByOne(t *testing.T) {
+	t.Parallel()
+	s := helloStack(t, Options{})
+	require.Equal(t, visits{1, 1, 1}, s.visit())
+	for n := 2; n <= 6; n++ {
+		s.spec.Likely = app.Parts[:n%4]
+		before := s.sleep()
+
+		status, _ := s.request("/static", "")
+		require.Equal(t, http.StatusOK, status)
+		s.requireOrigins(FromImage, "", "")
+		require.Equal(t, map[app.Part]int{app.Web: 1}, s.spent)
+		after := s.sleep()
+		require.NotEqual(t, before.Parts[app.Web], after.Parts[app.Web])
+		require.Equal(t, before.Parts[app.DB], after.Parts[app.DB])
+
+		require.Equal(t, visits{n, n, n}, s.visit())
+		s.requireOrigins(FromImage, FromImage, FromImage)
+		require.Equal(t, map[app.Part]int{app.Web: 1, app.DB: 1, app.Cache: 1}, s.spent)
+		require.NotZero(t, s.Parts()[app.Web].BytesRead)
+		require.NotEmpty(t, s.Parts()[app.DB].Phases)
+	}
+	require.NotContains(t, s.logText(), " connection:", "the app's pools noticed a sleep")
+}
+
+func TestThawAfterSave(t *testing.T) {
+	t.Parallel()
+	s := helloStack(t, Options{})
+	s.visit()
+	s.sleep()
+	require.NoError(t, s.Ensure(s.context(), app.Web))
+
+	require.NoError(t, s.Freeze(s.context()))
+	require.Equal(t, app.Saving, s.Parts()[app.Web].State)
+	cancelled, cancel := context.WithCancel(t.Context())
+	cancel()
+	require.ErrorIs(t, s.Ensure(cancelled, app.DB), context.Canceled)
+	require.Equal(t, app.Asleep, s.Parts()[app.DB].State, "nothing starts while frozen")
+	_, err := s.Save(cancelled)
+	require.ErrorIs(t, err, context.Canceled)
+	s.Thaw()
+	require.Equal(t, visits{2, 2, 2}, s.visit())
+
+	require.NoError(t, s.Freeze(s.context()))
+	_, err = s.Save(s.context())
+	require.NoError(t, err)
+	s.Thaw()
+	require.Equal(t, visits{3, 3, 3}, s.visit())
+
+	// The images of the dropped save are behind the parts, so a crash must not use them.
+	s.crash(app.Cache)
+	require.Equal(t, visits{4, 1, 4}, s.visit())
+	s.sleep()
+	require.Equal(t, visits{5, 2, 5}, s.visit())
+}
+
+func TestAnImageDoesNotRunUnlessSpent(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	s.eval(`kept.n = 7; setInterval(() => require("fs").appendFileSync("/data/ticks", "."), 1)`)
+	s.spec.Likely = app.Parts
+	s.sleep()
+	ticks := func() []byte {
+		text, _ := os.ReadFile(filepath.Join(s.volume[app.Web], "ticks"))
+		return text
+	}
+	before := ticks()
+
+	s.refusal = errors.New("no quorum")
+	require.ErrorIs(t, s.Ensure(s.context(), app.Web), s.refusal)
+	require.Equal(t, before, ticks())
+	s.refusal = nil
+	require.Equal(t, "7", s.eval("kept.n"))
+}
+
+func TestUnusableImagesBoot(t *testing.T) {
+	t.Parallel()
+	s := helloStack(t, Options{})
+	s.visit()
+	lose := func(parts ...app.Part) {
+		s.seal()
+		for _, part := range parts {
+			require.NoError(t, os.RemoveAll(s.host.ImageDir(s.spec.ID, part)))
+		}
+		require.False(t, s.host.Has(s.spec.ID, s.spec.Sealed))
+		s.restart()
+	}
+
+	lose(app.Web)
+	require.Equal(t, visits{1, 2, 2}, s.visit())
+	s.requireOrigins(FromBoot, FromImage, FromImage)
+	require.Contains(t, s.Parts()[app.Web].Note, "its image was unusable")
+
+	lose(app.Parts...)
+	require.Equal(t, visits{1, 1, 3}, s.visit())
+	s.requireOrigins(FromBoot, FromBoot, FromBoot)
+
+	// The app learns of its broken connections, and makes new ones.
+	lose(app.DB, app.Cache)
+	require.NoError(t, s.ensureAll(s.context(), app.Parts...))
+	eventually(t, "the pool has seen the reset", func() bool { return strings.Contains(s.logText(), "idle database connection") })
+	require.Equal(t, visits{2, 1, 4}, s.visit())
+	s.requireOrigins(FromImage, FromBoot, FromBoot)
+
+	s.seal()
+	s.spec.Release.Version++
+	s.restart()
+	require.Equal(t, visits{1, 2, 5}, s.visit())
+	s.requireOrigins(FromBoot, FromImage, FromImage)
+}
+
+// spoil gives a running part state that cannot be saved: more in /tmp than an image takes.
+func (s *testStack) spoil(part app.Part) {
+	scratch, err := s.running()[part].cell.OpenDir("/tmp")
+	require.NoError(s.t, err)
+	defer scratch.Close()
+	require.NoError(s.t, scratch.WriteFile("big", bytes.Repeat([]byte{1}, 130<<20), 0o600))
+	require.NoError(s.t, scratch.Chown("big", s.spec.ID.UID(), s.spec.ID.UID()))
+}
+
+func TestCleanStops(t *testing.T) {
+	t.Parallel()
+	s := helloStack(t, Options{})
+	s.visit()
+
+	s.spoil(app.Web)
+	sealed := s.sleep()
+	require.True(t, sealed.Parts[app.Web].Image.IsZero())
+	require.Contains(t, s.Parts()[app.Web].Note, "clean stop")
+	require.Equal(t, visits{1, 2, 2}, s.visit())
+	s.requireOrigins(FromBoot, FromImage, FromImage)
+
+	s.spoil(app.DB)
+	s.spoil(app.Cache)
+	sealed = s.sleep()
+	require.True(t, sealed.Parts[app.Cache].DataOnly)
+	require.Contains(t, s.logText(), "database system is shut down")
+	require.NoError(t, s.Ensure(s.context(), app.Web))
+	eventually(t, "the pool has seen the stop", func() bool { return strings.Contains(s.logText(), "idle database connection") })
+	require.Equal(t, visits{2, 3, 3}, s.visit())
+	s.requireOrigins(FromImage, FromBoot, FromBoot)
+
+	// The stop's data serves one boot, also when the sleep is called off.
+	s.spoil(app.Cache)
+	require.NoError(t, s.Freeze(s.context()))
+	_, err := s.Save(s.context())
+	require.NoError(t, err)
+	s.Thaw()
+	require.Equal(t, visits{3, 4, 4}, s.visit())
+	s.crash(app.Cache)
+	require.ErrorIs(t, s.redis("GET", "visits").Err(), redis.Nil)
+}
+
+func TestFilesInDataStayOpen(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	s.eval(`kept.fd = require("fs").openSync("/data/journal", "a"); require("fs").writeFileSync("/tmp/note", "kept")`)
+	for _, word := range []string{"a", "b"} {
+		s.sleep()
+		s.eval(`require("fs").writeSync(kept.fd, "` + word + `"); console.log("wrote ` + word + `")`)
+	}
+	require.Equal(t, "ab kept", s.eval(`["/data/journal", "/tmp/note"].map((f) => require("fs").readFileSync(f)).join(" ")`))
+	s.seal()
+	require.Contains(t, s.logText(), "app: puppet listens\napp: wrote a\napp: wrote b\n")
+}
