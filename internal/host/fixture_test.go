@@ -2,8 +2,10 @@ package host
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -50,10 +52,13 @@ type testStack struct {
 }
 
 func newHost(t testing.TB, opts Options) *Host {
-	opts.Dir, opts.PoolSize = t.TempDir(), max(opts.PoolSize, 1)
+	opts.Dir, opts.PoolSize = cmp.Or(opts.Dir, t.TempDir()), max(opts.PoolSize, 1)
 	h, err := New(opts)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, h.Close()) })
+	h.outbound.Dial = func(context.Context, string, string) (net.Conn, error) {
+		return nil, errors.New("this test has no world outside")
+	}
 	return h
 }
 

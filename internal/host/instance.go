@@ -40,8 +40,8 @@ type Instance struct {
 	bundleDir string
 	processes map[*process]struct{} // the parts', and every other that has a sandbox
 	webStarts int
-	guests    int                   // candidates and one-off commands, which rule out a freeze
-	thawed    chan struct{}         // not nil while frozen; closed by Thaw
+	guests    int           // candidates and one-off commands, which rule out a freeze
+	thawed    chan struct{} // not nil while frozen; closed by Thaw
 }
 
 // part is guarded by Instance.mu.

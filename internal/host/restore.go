@@ -104,8 +104,8 @@ func (r *rebuild) run(ctx context.Context, in *Instance, name app.Part, program 
 	err = r.trace.time("rebuild", func() (err error) {
 		r.restored, err = capture.Restore(ctx, r.proc.cell.Init, capture.RestoreOptions{
 			Dir:      in.host.ImageDir(in.spec.ID, name),
-			Ref: sealed.Image,
-			Image: in.imageOptions(name),
+			Ref:      sealed.Image,
+			Image:    in.imageOptions(name),
 			UID:      in.spec.ID.UID(),
 			External: fdstate.SupplyPipe(r.proc.output.File, r.proc.net.links.Supplier(name)),
 			Eager:    in.host.opts.EagerRestore,

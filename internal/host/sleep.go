@@ -212,7 +212,7 @@ func (in *Instance) savePart(ctx context.Context, name app.Part, proc *process, 
 	}
 	ref, err := proc.frozen.Save(ctx, capture.SaveOptions{
 		Dir:      in.host.ImageDir(in.spec.ID, name),
-		Image: in.imageOptions(name),
+		Image:    in.imageOptions(name),
 		External: external,
 	})
 	failpoint.Hit("saved." + string(name))

@@ -1,0 +1,100 @@
+package applog
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
+
+	"tidewell/internal/app"
+)
+
+const id = app.ID("demo.1")
+
+func texts(t *testing.T, s *Store, q Query) (all []string) {
+	require.NoError(t, s.Read(t.Context(), id, q, func(lines []Line) error {
+		for _, line := range lines {
+			all = append(all, line.Source+" "+line.Text)
+		}
+		return nil
+	}))
+	return all
+}
+
+func write(l *Log, pieces ...string) {
+	w := l.Writer("app")
+	for _, piece := range pieces {
+		_, _ = io.WriteString(w, piece)
+	}
+	_ = w.Close()
+}
+
+func TestLinesOutliveTheirWriter(t *testing.T) {
+	dir := t.TempDir()
+	require.Empty(t, texts(t, NewStore(dir), Query{}))
+	for _, pieces := range [][]string{{"o", "ne\r\n\ntw", "o"}, {strings.Repeat("x", LineBytes+1)}} {
+		l := NewStore(dir).Open(id)
+		write(l, pieces...)
+		l.Close()
+	}
+	s := NewStore(dir)
+	require.Equal(t, []string{"app one", "app ", "app two", "app " + strings.Repeat("x", LineBytes), "app x"}, texts(t, s, Query{}))
+	require.Equal(t, []string{"app x"}, texts(t, s, Query{Tail: 1}))
+	require.Empty(t, s.open, "a log that nobody uses stays in memory")
+}
+
+func TestFollowerMissesNothingAcrossRotations(t *testing.T) {
+	s := NewStore(t.TempDir())
+	l := s.Open(id)
+	defer l.Close()
+	l.budget = rate.NewLimiter(rate.Inf, 0)
+	seen, ended := make(chan string), make(chan error)
+	go func() {
+		ended <- s.Read(context.Background(), id, Query{Follow: true}, func(lines []Line) error {
+			for _, line := range lines {
+				seen <- line.Text
+			}
+			return nil
+		})
+	}()
+	for n := range 3 * FileBytes / 10_000 {
+		text := fmt.Sprintf("%010000d", n)
+		write(l, text)
+		require.Equal(t, text, <-seen)
+	}
+	require.LessOrEqual(t, len(texts(t, s, Query{})), 2*FileBytes/10_000)
+
+	require.NoError(t, s.Remove(id))
+	require.NoError(t, <-ended)
+	write(l, "late")
+	require.NoDirExists(t, filepath.Join(s.dir, string(id)))
+}
+
+func TestFloodsAreDroppedAndCounted(t *testing.T) {
+	s := NewStore(t.TempDir())
+	l := s.Open(id)
+	defer l.Close()
+	l.budget = rate.NewLimiter(0, 50)
+	write(l, "kept\n", "lost\nlost\n")
+	l.Printf("still %s", "heard")
+	got := texts(t, s, Query{})
+	require.Len(t, got, 3)
+	require.Contains(t, got[1], "tidewell 2 lines were dropped")
+	require.Equal(t, "tidewell still heard", got[2])
+}
+
+func FuzzRead(f *testing.F) {
+	f.Add("2027-01-05T12:00:00.000000Z app whole\n2027-01-05T12:00:00.0", 1)
+	f.Fuzz(func(t *testing.T, content string, tail int) {
+		s := NewStore(t.TempDir())
+		require.NoError(t, os.Mkdir(filepath.Join(s.dir, string(id)), 0o700))
+		require.NoError(t, os.WriteFile(filepath.Join(s.dir, string(id), currentFile), []byte(content), 0o600))
+		require.LessOrEqual(t, len(texts(t, s, Query{Tail: tail})), strings.Count(content, "\n"))
+	})
+}

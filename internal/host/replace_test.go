@@ -1,0 +1,138 @@
+package host
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/iotest"
+
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/app"
+)
+
+func (s *testStack) nextRelease(color string) app.Release {
+	release := s.spec.Release
+	release.Version++
+	release.Env = map[string]string{"COLOR": color}
+	return release
+}
+
+func (s *testStack) deploy(release app.Release) {
+	s.t.Helper()
+	candidate, err := s.Replace(s.context(), release, s.spec.BundleDir, nil)
+	require.NoError(s.t, err)
+	candidate.Promote()
+	s.spec.Release = release
+}
+
+func TestReplaceDrainsTheOldVersion(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	s.deploy(s.nextRelease("blue"))
+	old, err := s.Dial(s.context(), app.Web)
+	require.NoError(t, err)
+
+	var output bytes.Buffer
+	broken := s.nextRelease("red")
+	broken.Web = shell("echo bad config >/dev/stderr; exit 1")
+	_, err = s.Replace(s.context(), broken, s.spec.BundleDir, &output)
+	require.ErrorContains(t, err, "exited with status 1")
+	require.Equal(t, "bad config\n", output.String())
+
+	green := s.nextRelease("green")
+	candidate, err := s.Replace(s.context(), green, s.spec.BundleDir, nil)
+	require.NoError(t, err)
+	require.Equal(t, "blue", s.eval("process.env.COLOR"))
+	require.ErrorIs(t, s.Freeze(s.context()), ErrBusy)
+	candidate.Promote()
+	candidate.Abandon()
+	s.spec.Release = green
+	require.Equal(t, "green", s.eval("process.env.COLOR"))
+
+	request, err := http.NewRequest(http.MethodPost, "http://app/", strings.NewReader("process.env.COLOR"))
+	require.NoError(t, err)
+	require.NoError(t, request.Write(old))
+	response, err := http.ReadResponse(bufio.NewReader(old), request)
+	require.NoError(t, err)
+	color, err := io.ReadAll(response.Body)
+	require.NoError(t, errors.Join(err, old.Close()))
+	require.Equal(t, "blue", string(color))
+	eventually(t, "the old version is gone", func() bool { return len(s.pids("server.js")) == 1 })
+
+	s.sleep()
+	require.Equal(t, "green", s.eval("process.env.COLOR"))
+	require.Equal(t, FromImage, s.Parts()[app.Web].Origin)
+
+	s.sleep()
+	s.deploy(s.nextRelease("white")) // over an image
+	s.sleep()
+	require.Equal(t, "white", s.eval("process.env.COLOR"))
+}
+
+func TestReplaceAVersionThatNeverListens(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	fixed := s.nextRelease("green")
+	s.spec.Release.Web = shell("sleep 1000")
+	s.restart()
+	waiting := make(chan error)
+	go func() { waiting <- s.Ensure(t.Context(), app.Web) }()
+	eventually(t, "it runs", func() bool { return len(s.pids("sleep")) > 0 })
+	s.deploy(fixed)
+	require.NoError(t, <-waiting)
+	require.Equal(t, "green", s.eval("process.env.COLOR"))
+	require.Empty(t, s.pids("sleep"))
+}
+
+func TestRun(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	var stdout, stderr bytes.Buffer
+	spec := RunSpec{Release: s.spec.Release, BundleDir: s.spec.BundleDir, Stdout: &stdout, Stderr: &stderr}
+	spec.Argv, spec.Stdin = shell("tr a-z A-Z </dev/stdin | tee /data/note; pwd >&2; exit 4"), strings.NewReader("quiet")
+	status, err := s.Run(s.context(), spec)
+	require.NoError(t, err)
+	require.Equal(t, []any{4, "QUIET", "/app\n"}, []any{status, stdout.String(), stderr.String()})
+	require.Equal(t, "QUIET", s.eval(`require("fs").readFileSync("/data/note")`))
+
+	spec.Argv, spec.Stdin = shell("cat && touch /data/complete"), iotest.ErrReader(io.ErrUnexpectedEOF)
+	status, err = s.Run(s.context(), spec)
+	require.NoError(t, err)
+	require.NotZero(t, status)
+	require.NoFileExists(t, filepath.Join(s.volume[app.Web], "complete"))
+
+	ctx, cancel := context.WithCancel(t.Context())
+	spec.Argv, spec.Stdin = []string{"sleep", "1000"}, nil
+	ended := make(chan error)
+	go func() { _, err := s.Run(ctx, spec); ended <- err }()
+	eventually(t, "it runs", func() bool { return len(s.pids("sleep")) > 0 })
+	require.Contains(t, s.Busy(s.context()), "one-off command")
+	cancel()
+	require.ErrorIs(t, <-ended, context.Canceled)
+	require.Empty(t, s.pids("sleep"))
+}
+
+func TestBuild(t *testing.T) {
+	t.Parallel()
+	h := newHost(t, Options{})
+	world := newWorld(t, h)
+	var output bytes.Buffer
+	spec := BuildSpec{ID: app.NewID("built"), Dir: t.TempDir(), Output: &output}
+	require.NoError(t, os.WriteFile(filepath.Join(spec.Dir, "source"), []byte("a"), 0o644))
+	spec.Argv = shell(`echo b >>source && node -e 'net.connect(443, "registry.example.test").end("x").pipe(fs.createWriteStream("fetched"))'`)
+	require.NoError(t, h.Build(t.Context(), spec), output.String())
+	require.FileExists(t, filepath.Join(spec.Dir, "fetched"))
+	require.Equal(t, []string{publicAddr + ":443"}, world.connections())
+
+	spec.Argv = shell("echo one; echo two >&2; exit 2")
+	require.ErrorContains(t, h.Build(t.Context(), spec), "status 2")
+	require.Equal(t, "one\ntwo\n", output.String())
+}

@@ -1,0 +1,49 @@
+package sandbox
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// Sandboxes are tested with real programs in package host, under the cgroup version
+// that the machine has. These tests cover both versions on paper.
+
+func TestFindLayout(t *testing.T) {
+	const unified = "30 1 0:1 / /sys/fs/cgroup rw shared:4 - cgroup2 cgroup2 rw,nsdelegate\n"
+	layout, err := findLayout("0::/system.slice/tidewell.service\n", unified)
+	require.NoError(t, err)
+	require.True(t, layout.unified)
+	require.Equal(t, "/sys/fs/cgroup/system.slice/tidewell.service", layout.dirs["memory"])
+
+	layout, err = findLayout("3:cpu,cpuacct:/\n2:memory:/box/inner\n1:pids:/box\n0::/\n", unified+
+		"31 1 0:2 / /cg/cpu rw - cgroup cgroup rw,cpu,cpuacct\n"+
+		"32 1 0:3 /box /cg/memory rw - cgroup cgroup rw,memory\n"+
+		"33 1 0:4 / /cg/pids rw - cgroup cgroup rw,pids\n")
+	require.NoError(t, err)
+	require.Equal(t, cgroupLayout{dirs: map[string]string{"cpu": "/cg/cpu", "memory": "/cg/memory/inner", "pids": "/cg/pids/box"}}, layout)
+
+	_, err = findLayout("0::/\n", "20 1 0:9 / /proc rw - proc proc rw\n")
+	require.ErrorContains(t, err, "no cgroup file system")
+}
+
+func TestLimitFiles(t *testing.T) {
+	for unified, want := range map[bool]map[string]string{
+		true:  {"memory.max": "1024", "cpu.max": "150000 100000", "pids.max": "max"},
+		false: {"memory.limit_in_bytes": "1024", "cpu.cfs_quota_us": "150000", "pids.max": "max"},
+	} {
+		dir := t.TempDir()
+		for name := range want {
+			require.NoError(t, os.WriteFile(filepath.Join(dir, name), nil, 0o600))
+		}
+		g := cgroup{tree: &cgroupTree{layout: cgroupLayout{unified: unified, dirs: map[string]string{"cpu": dir, "memory": dir, "pids": dir}}}}
+		require.NoError(t, g.limit(Limits{MemoryBytes: 1024, CPUs: 1.5}))
+		for name, value := range want {
+			got, err := os.ReadFile(filepath.Join(dir, name))
+			require.NoError(t, err)
+			require.Equal(t, value, string(got), name)
+		}
+	}
+}
