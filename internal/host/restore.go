@@ -190,9 +190,7 @@ func (s *start) resume(ctx context.Context, r *rebuild, spent func() error) erro
 	}
 	s.forgetImage()
 	failpoint.Hit("resume." + string(s.name))
-	if err := s.trace.time("resume", r.restored.Resume); err != nil {
-		return &restoreError{err}
-	}
+	r.restored.Resume()
 	r.proc.net.links.Release(s.name)
 	return nil
 }

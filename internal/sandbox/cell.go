@@ -75,7 +75,7 @@ func (b *Box) takeCell(imageRoot string) (*Cell, error) {
 
 func (b *Box) newCell(imageRoot string) (*Cell, error) {
 	c := &Cell{}
-	err := onSpareThread(func() (err error) {
+	err := onOwnThread(func() (err error) {
 		opts := stub.Options{Seccomp: b.factory.filter}
 		if c.cgroup, err = b.factory.cgroups.take(); err != nil {
 			return err
@@ -156,7 +156,7 @@ func (c *Cell) Attach(dir, path string, writable bool) error {
 		return fmt.Errorf("attach %s: %w", path, err)
 	}
 	defer unix.Close(tree)
-	return onSpareThread(func() error {
+	return onOwnThread(func() error {
 		err := enter(c.mounts, unix.CLONE_NEWNS)
 		if err == nil {
 			err = attachTree(tree, path)

@@ -61,7 +61,7 @@ func New(opts Options) (*Factory, error) {
 	if f.filter, err = seccompFilter(); err != nil {
 		return nil, fmt.Errorf("build seccomp filter: %w", err)
 	}
-	err = onSpareThread(func() error {
+	err = onOwnThread(func() error {
 		if f.homeNet, err = openNamespace("net"); err != nil {
 			return err
 		}

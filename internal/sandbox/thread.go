@@ -3,27 +3,16 @@ package sandbox
 import (
 	"fmt"
 	"os"
-	"runtime"
 
 	"golang.org/x/sys/unix"
+
+	"tidewell/internal/stub"
 )
 
-// onSpareThread runs fn on a thread that ends afterwards, so fn may change its
-// namespaces, root and cgroups for good.
-func onSpareThread(fn func() error) error {
-	done := make(chan error, 1)
-	go func() {
-		runtime.LockOSThread()
-		if unix.Gettid() != unix.Getpid() {
-			done <- fn()
-			return
-		}
-		// The main thread cannot end, and /proc/self describes it. While this
-		// goroutine holds it, the next one must get another.
-		defer runtime.UnlockOSThread()
-		done <- onSpareThread(fn)
-	}()
-	return <-done
+// onOwnThread lets fn change its thread's namespaces, root and cgroups for good.
+func onOwnThread(fn func() error) (err error) {
+	stub.OnOwnThread(func() { err = fn() })
+	return err
 }
 
 // openNamespace returns a handle on one of the calling thread's namespaces.
