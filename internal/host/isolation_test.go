@@ -90,7 +90,7 @@ func TestProcessAndCPULimits(t *testing.T) {
 	t.Parallel()
 	s := puppetStack(t, Options{})
 	s.spec.Release.Limits = app.Limits{Processes: 10, CPUs: 0.1}
-	require.Equal(t, "8", s.mustRun(`perl -e 'for ($n = 0; $n < 50 && defined($pid = fork); $n++) { sleep 100 unless $pid } print $n'`))
+	require.Equal(t, "8", s.mustRun(`exec perl -e 'for ($n = 0; $n < 50 && defined($pid = fork); $n++) { sleep 100 unless $pid } print $n'`))
 	var cpuSeconds float64
 	_, err := fmt.Sscan(s.mustRun(`perl -e '$SIG{ALRM} = sub { ($user, $system) = times; print $user + $system; exit }; alarm 1; 1 while 1'`), &cpuSeconds)
 	require.NoError(t, err)

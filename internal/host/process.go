@@ -228,6 +228,9 @@ func (c *dialledConn) Close() error {
 func (p *process) close() {
 	p.closeOnce.Do(func() {
 		p.cell.Close()
+		if p.pager != nil {
+			p.pager.Close() // it closes by itself too, but a Prune must find that done
+		}
 		p.output.close()
 		p.in.mu.Lock()
 		defer p.in.mu.Unlock()

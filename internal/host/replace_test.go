@@ -104,9 +104,8 @@ func TestRun(t *testing.T) {
 	require.Equal(t, "QUIET", s.eval(`require("fs").readFileSync("/data/note")`))
 
 	spec.Argv, spec.Stdin = shell("cat && touch /data/complete"), iotest.ErrReader(io.ErrUnexpectedEOF)
-	status, err = s.Run(s.context(), spec)
-	require.NoError(t, err)
-	require.NotZero(t, status)
+	_, err = s.Run(s.context(), spec)
+	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
 	require.NoFileExists(t, filepath.Join(s.volume[app.Web], "complete"))
 
 	ctx, cancel := context.WithCancel(t.Context())

@@ -85,6 +85,8 @@ func (h *Host) Build(ctx context.Context, spec BuildSpec) error {
 // runToEnd returns once the command has ended and its output is written. If stdout and
 // stderr are the same writer, they share a pipe and keep their order.
 func runToEnd(ctx context.Context, cell *sandbox.Cell, cmd stub.Command, stdin io.Reader, stdout, stderr io.Writer) (int, error) {
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
 	out, err := newOutputPipe(cmd.UID, nil, stdout)
 	if err != nil {
 		return 0, err
@@ -109,7 +111,8 @@ func runToEnd(ctx context.Context, cell *sandbox.Cell, cmd stub.Command, stdin i
 		go func() { // not waited for: a terminal may never send another byte
 			defer w.Close()
 			if _, err := io.Copy(w, stdin); err != nil {
-				cell.Init.Kill() // input that was cut short must not pass for complete
+				// Input that was cut short must not pass for complete.
+				fail(fmt.Errorf("read the command's input: %w", err))
 				<-cell.Init.Done()
 			}
 		}()

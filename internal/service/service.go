@@ -41,5 +41,5 @@ type Service struct {
 }
 
 func baseEnv() map[string]string {
-	return map[string]string{"PATH": systemPath, "HOME": sandbox.TempDir, "LANG": "C.UTF-8"}
+	return map[string]string{"PATH": systemPath, "HOME": sandbox.TempDir}
 }

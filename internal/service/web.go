@@ -33,6 +33,7 @@ func (p Programs) Command(release app.Release, argv []string) Service {
 	if !release.OwnRoot {
 		dir = sandbox.AppDir
 		env["PATH"] = p.PostgresBin + ":" + systemPath
+		env["LANG"] = "C.UTF-8"
 	}
 	env["DATABASE_URL"], env["REDIS_URL"] = databaseURL, redisURL
 	maps.Copy(env, release.Env)
