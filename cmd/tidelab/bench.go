@@ -1,0 +1,66 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/alecthomas/kong"
+
+	"tidewell/internal/lab/bench"
+	"tidewell/internal/lab/machine"
+	"tidewell/internal/lab/report"
+)
+
+func init() {
+	verbs = append(verbs,
+		kong.DynamicCommand("bench", "Time wakes and other work, and check every answer.", "", &benchVerb{}),
+		kong.DynamicCommand("report", "Pool the results of several bench runs.", "", &reportVerb{}),
+		kong.DynamicCommand("evict", "Keep sleeping stacks out of this machine's page cache, for a bench run from another.", "", &evictVerb{}))
+}
+
+type benchVerb struct {
+	bench.Config `embed:""`
+}
+
+func (v *benchVerb) Run(ctx context.Context) error {
+	if err := os.MkdirAll(filepath.Dir(v.Out), 0o755); err != nil {
+		return fmt.Errorf("make the folder for --out: %w", err)
+	}
+	results, err := bench.Run(ctx, v.Config, os.Stderr)
+	if results != nil {
+		err = errors.Join(err, results.Save(v.Out+".json"), results.Plot(v.Out+".svg"))
+		fmt.Printf("\nResults are in %s.json and .svg\n\n", v.Out)
+		results.Print(os.Stdout)
+	}
+	return err
+}
+
+type reportVerb struct {
+	Files []string `arg:"" type:"existingfile" help:"JSON files that bench wrote."`
+	Plot  string   `type:"path" placeholder:"FILE" help:"Also draw the waits, as .svg or .png."`
+}
+
+func (v *reportVerb) Run() error {
+	results, err := report.Pool(v.Files...)
+	if err != nil {
+		return err
+	}
+	results.Print(os.Stdout)
+	if v.Plot == "" {
+		return nil
+	}
+	return results.Plot(v.Plot)
+}
+
+type evictVerb struct {
+	Dirs  []string      `name:"dir" required:"" type:"path" placeholder:"DIR" help:"A node's folder, as in its --dir. Repeat for more."`
+	Every time.Duration `default:"300ms" help:"How often to look. Keep it well below bench's --rest."`
+}
+
+func (v *evictVerb) Run(ctx context.Context) error {
+	return machine.Nodes(v.Dirs).KeepEvicting(ctx, v.Every)
+}

@@ -1,0 +1,113 @@
+// The reference app. ../README.md describes it.
+'use strict';
+const crypto = require('node:crypto');
+const http = require('node:http');
+const Redis = require('ioredis');
+const { Pool } = require('pg');
+
+const ROUTES = 8;
+const FIXED_RECORDS = 200;
+const RECORDS_PER_MB = 1024;
+const RECORD_BYTES = 896; // with its object, a record takes about 1 KiB
+const KEY_BYTES = 16;
+const BATCH = 1024;
+
+const db = new Pool({ connectionString: process.env.DATABASE_URL });
+const cache = new Redis(process.env.REDIS_URL);
+db.on('error', (error) => console.error('database:', error.message));
+cache.on('error', (error) => console.error('cache:', error.message));
+
+/**
+ * Yields one stream's records, a batch at a time.
+ * @param {string} stream
+ * @param {string} sizeMB
+ * @returns {Generator<[number, Buffer][]>}
+ */
+function* batches(stream, sizeMB) {
+  const key = crypto.createHash('sha256').update(`${process.env.SEED}/${stream}`).digest().subarray(0, 16);
+  const cipher = crypto.createCipheriv('aes-128-ctr', key, Buffer.alloc(16));
+  const zeros = Buffer.alloc(BATCH * RECORD_BYTES);
+  for (let first = 0; first < Number(sizeMB) * RECORDS_PER_MB; first += BATCH) {
+    const bytes = cipher.update(zeros);
+    yield Array.from({ length: BATCH }, (_, i) => [first + i, bytes.subarray(i * RECORD_BYTES, (i + 1) * RECORD_BYTES)]);
+  }
+}
+
+/** @type {{id: number, key: string, body: string}[]} */
+const records = [];
+for (const batch of batches('heap', process.env.HEAP_MB)) {
+  for (const [id, bytes] of batch) {
+    records.push({ id, key: bytes.toString('latin1', 0, KEY_BYTES), body: bytes.toString('latin1', KEY_BYTES) });
+  }
+}
+const boot = crypto.randomUUID();
+const bootMs = process.uptime() * 1000;
+
+/** @param {Buffer | null} bytes @returns {string} */
+const digest = (bytes) => (bytes ? crypto.createHash('sha1').update(bytes).digest('hex') : '');
+
+/** @returns {Promise<object>} */
+async function seed() {
+  await db.query(`CREATE TABLE IF NOT EXISTS items (id int PRIMARY KEY, body bytea NOT NULL);
+    CREATE TABLE IF NOT EXISTS visits (id bigserial PRIMARY KEY, nonce bigint NOT NULL)`);
+  if ((await db.query('SELECT FROM items LIMIT 1')).rowCount === 0) {
+    for (const batch of batches('db', process.env.DB_MB)) {
+      await db.query(
+        'INSERT INTO items SELECT $1 + i, substr($2::bytea, i * $3 + 1, $3) FROM generate_series(0, $4 - 1) i',
+        [batch[0][0], Buffer.concat(batch.map(([, bytes]) => bytes)), RECORD_BYTES, BATCH],
+      );
+    }
+    await db.query('VACUUM ANALYZE items');
+    await db.query('CHECKPOINT');
+  }
+  if ((await cache.dbsize()) === 0) {
+    for (const batch of batches('cache', process.env.CACHE_MB)) {
+      await cache.mset(batch.flatMap(([id, bytes]) => [`item:${id}`, bytes]));
+    }
+  }
+  return { boot, boot_ms: bootMs };
+}
+
+/** @param {number} route @param {URLSearchParams} query @returns {Promise<object>} */
+async function visit(route, query) {
+  const share = records.length / ROUTES;
+  const fixed = Array.from({ length: FIXED_RECORDS }, (_, i) => (Number(query.get('set')) + i * 2654435761) % share);
+  const heap = crypto.createHash('sha1');
+  for (const id of fixed.concat(query.get('ids').split(',').map(Number))) {
+    const record = records[route * share + id];
+    heap.update(record.key, 'latin1').update(record.body, 'latin1');
+  }
+  const cached = await cache.getBuffer(`item:${query.get('key')}`);
+  const { rows } = await db.query('SELECT body FROM items WHERE id = $1', [query.get('row')]);
+  await db.query('INSERT INTO visits (nonce) VALUES ($1)', [query.get('nonce')]);
+  return { heap: heap.digest('hex'), cache: digest(cached), row: digest(rows[0].body), boot, boot_ms: bootMs };
+}
+
+/** @param {URL} url @returns {Promise<object | undefined>} */
+async function answer(url) {
+  const [, verb, route] = url.pathname.split('/');
+  switch (verb) {
+    case 'route':
+      return visit(Number(route), url.searchParams);
+    case 'seed':
+      return seed();
+    case 'audit':
+      return { nonces: (await db.query('SELECT nonce FROM visits')).rows.map((row) => Number(row.nonce)) };
+    case 'ping':
+      return { boot };
+  }
+}
+
+http
+  .createServer(async (request, response) => {
+    try {
+      const body = await answer(new URL(request.url, 'http://app'));
+      response.statusCode = body ? 200 : 404;
+      response.end(JSON.stringify(body));
+    } catch (error) {
+      console.error(error);
+      response.statusCode = 500;
+      response.end(String(error));
+    }
+  })
+  .listen(Number(process.env.PORT));

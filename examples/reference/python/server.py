@@ -1,0 +1,104 @@
+"""The reference app, on Debian's Python packages. ../README.md describes it."""
+
+import hashlib
+import json
+import os
+import time
+import uuid
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from typing import Any
+from urllib.parse import parse_qsl
+
+import psycopg2.pool
+import redis
+from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
+
+ROUTES = 8
+FIXED_RECORDS = 200
+RECORDS_PER_MB = 1024
+RECORD_BYTES = 896
+KEY_BYTES = 16
+BATCH = 1024
+
+started = time.monotonic()
+db = psycopg2.pool.ThreadedConnectionPool(1, 8, os.environ["DATABASE_URL"])
+cache = redis.Redis.from_url(os.environ["REDIS_URL"])
+
+
+@dataclass(slots=True)
+class Record:
+    key: bytes
+    body: bytes
+
+
+def batches(stream: str, size_mb: str) -> Iterator[list[tuple[int, bytes]]]:
+    """Yields one stream's records, a batch at a time."""
+    key = hashlib.sha256(f"{os.environ['SEED']}/{stream}".encode()).digest()[:16]
+    cipher = Cipher(algorithms.AES(key), modes.CTR(bytes(16))).encryptor()
+    for first in range(0, int(size_mb) * RECORDS_PER_MB, BATCH):
+        data = cipher.update(bytes(BATCH * RECORD_BYTES))
+        yield [(first + i, data[i * RECORD_BYTES : (i + 1) * RECORD_BYTES]) for i in range(BATCH)]
+
+
+records = [Record(b[:KEY_BYTES], b[KEY_BYTES:]) for batch in batches("heap", os.environ["HEAP_MB"]) for _, b in batch]
+identity = {"boot": str(uuid.uuid4()), "boot_ms": (time.monotonic() - started) * 1000}
+
+
+def sql(statement: str, *args: Any) -> list[tuple[Any, ...]]:
+    connection = db.getconn()
+    try:
+        connection.autocommit = True
+        with connection.cursor() as cursor:
+            cursor.execute(statement, args)
+            return cursor.fetchall() if cursor.description else []
+    finally:
+        db.putconn(connection)
+
+
+def digest(data: bytes | None) -> str:
+    return hashlib.sha1(data).hexdigest() if data else ""
+
+
+def seed() -> dict[str, Any]:
+    sql("""CREATE TABLE IF NOT EXISTS items (id int PRIMARY KEY, body bytea NOT NULL);
+        CREATE TABLE IF NOT EXISTS visits (id bigserial PRIMARY KEY, nonce bigint NOT NULL)""")
+    if not sql("SELECT 1 FROM items LIMIT 1"):
+        for batch in batches("db", os.environ["DB_MB"]):
+            sql("INSERT INTO items SELECT * FROM unnest(%s, %s)", *map(list, zip(*batch)))
+        sql("VACUUM ANALYZE items")
+        sql("CHECKPOINT")
+    if cache.dbsize() == 0:
+        for batch in batches("cache", os.environ["CACHE_MB"]):
+            cache.mset({f"item:{number}": data for number, data in batch})
+    return identity
+
+
+def visit(route: int, query: dict[str, str]) -> dict[str, Any]:
+    share = len(records) // ROUTES
+    fixed = [(int(query["set"]) + i * 2654435761) % share for i in range(FIXED_RECORDS)]
+    heap = hashlib.sha1()
+    for number in fixed + [int(drawn) for drawn in query["ids"].split(",")]:
+        record = records[route * share + number]
+        heap.update(record.key + record.body)
+    cached = cache.get(f"item:{query['key']}")
+    [(body,)] = sql("SELECT body FROM items WHERE id = %s", int(query["row"]))
+    sql("INSERT INTO visits (nonce) VALUES (%s)", int(query["nonce"]))
+    return {"heap": heap.hexdigest(), "cache": digest(cached), "row": digest(body), **identity}
+
+
+def app(environ: dict[str, Any], start_response: Callable[..., Any]) -> list[bytes]:
+    match environ["PATH_INFO"].split("/")[1:]:
+        case ["route", route]:
+            answer = visit(int(route), dict(parse_qsl(environ["QUERY_STRING"])))
+        case ["seed"]:
+            answer = seed()
+        case ["audit"]:
+            answer = {"nonces": [nonce for (nonce,) in sql("SELECT nonce FROM visits")]}
+        case ["ping"]:
+            answer = identity
+        case _:
+            answer = {}
+    body = json.dumps(answer).encode()
+    start_response("200 OK" if answer else "404 Not Found", [("Content-Length", str(len(body)))])
+    return [body]

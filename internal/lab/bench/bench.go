@@ -1,0 +1,222 @@
+// Package bench measures a cluster from outside, as its users would: it deploys
+// reference stacks, puts them to sleep, and times and checks every answer.
+// docs/performance.md describes the scenarios and the rules that they keep.
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewell/internal/client"
+	"tidewell/internal/lab/machine"
+	"tidewell/internal/lab/report"
+)
+
+// Config is the command line of a run. Results of different versions are
+// compared with it, so flags keep their names and meanings.
+type Config struct {
+	Scenarios []string `arg:"" optional:"" help:"What to run: lone, unseen, peers, storm (the default four), kept, slow-disk, burst, failover, cold, awake, sleep, idle, verbs."`
+
+	Binary    string   `group:"Cluster" type:"path" help:"The tidewell program (default: the one beside this)."`
+	Dir       string   `group:"Cluster" type:"path" default:"/var/tmp/tidelab" help:"Where the cluster lives. A full-size stack takes about 3 GB."`
+	Nodes     int      `group:"Cluster" default:"3" help:"How many nodes to start."`
+	NodeFlags []string `group:"Cluster" name:"node-flag" sep:"none" placeholder:"FLAG" help:"One more flag for every node. Repeat for more."`
+	Keep      bool     `group:"Cluster" help:"Keep the stacks, and use those that an earlier run kept."`
+	API       string   `group:"Cluster" placeholder:"HOST:PORT" help:"Drive this running cluster instead. Run 'tidelab evict' on its other machines."`
+	Token     string   `group:"Cluster" env:"TIDEWELL_TOKEN" help:"Its API token."`
+	NodeDirs  []string `group:"Cluster" name:"node-dir" type:"path" placeholder:"DIR" help:"The folders of those of its nodes that are on this machine."`
+	Hot       string   `group:"Cluster" placeholder:"NODE" help:"The first hot node (default: the first by name). With --api, failover expects you to kill it."`
+
+	HeapMB   int      `group:"Stacks" default:"1024" help:"The app's live heap. The storm mixes half, once and twice this."`
+	DBMB     int      `group:"Stacks" name:"db-mb" default:"200" help:"Data in PostgreSQL."`
+	CacheMB  int      `group:"Stacks" default:"100" help:"Data in Redis."`
+	Stacks   int      `group:"Stacks" default:"8" help:"How many stacks have those sizes. The rest of a storm or burst are light."`
+	Lighter  int      `group:"Stacks" default:"16" help:"How many times smaller a light stack is."`
+	Runtimes []string `group:"Stacks" default:"node" enum:"node,python,go" help:"The apps to mix: node, python, go."`
+
+	Wakes     int           `group:"Load" default:"1000" help:"Wakes for each scenario. Cold boots and whole-image loads get a twentieth."`
+	Idle      time.Duration `group:"Load" default:"15s" help:"How long a stack idles before each sleep. After 10s Node's pool has closed its connections."`
+	Rest      time.Duration `group:"Load" default:"1s" help:"The least time that a stack sleeps."`
+	Train     int           `group:"Load" default:"1" help:"Unmeasured wakes of each stack before a scenario."`
+	HotWakes  int           `group:"Load" default:"40" help:"Wakes that a hot node takes in one storm."`
+	Window    time.Duration `group:"Load" default:"12s" help:"How long a storm lasts; 40% of its wakes land in the first second. 60s is gentler."`
+	Follow    time.Duration `group:"Load" default:"10s" help:"How long traffic follows each wake of a storm, and each awake test runs."`
+	Burst     []int         `group:"Load" default:"8,16,32,64" help:"The sizes of bursts."`
+	TimeLimit time.Duration `group:"Load" help:"End each scenario early, after this much measuring."`
+
+	Out string `type:"path" default:"bin/bench" help:"Write results to this path plus .json and .svg."`
+}
+
+var scenarios = map[string]func(*run, context.Context) error{
+	"lone": (*run).lone, "unseen": (*run).unseen, "kept": (*run).kept, "peers": (*run).peers, "cold": (*run).cold,
+	"sleep": (*run).sleep, "storm": (*run).storm, "slow-disk": (*run).slowDisk, "failover": (*run).failover, "burst": (*run).burst,
+}
+
+// Validate checks the flags, and is called by the command-line parser.
+func (c *Config) Validate() error {
+	for _, name := range c.Scenarios {
+		if scenarios[name] == nil {
+			return fmt.Errorf("no scenario %q: use %s", name, strings.Join(slices.Sorted(maps.Keys(scenarios)), ", "))
+		}
+	}
+	for flag, value := range map[string]int{
+		"nodes": c.Nodes, "heap-mb": c.HeapMB, "db-mb": c.DBMB, "cache-mb": c.CacheMB, "stacks": c.Stacks, "lighter": c.Lighter,
+		"wakes": c.Wakes, "hot-wakes": c.HotWakes, "burst": slices.Min(append([]int{1}, c.Burst...)),
+	} {
+		if value < 1 {
+			return fmt.Errorf("--%s %d: use 1 or more", flag, value)
+		}
+	}
+	if c.Window <= time.Second || c.Follow <= 0 {
+		return fmt.Errorf("--window %v, --follow %v: use more than 1s and more than 0s", c.Window, c.Follow)
+	}
+	if c.API != "" && c.Token == "" {
+		return errors.New("--api needs the cluster's token: set --token or TIDEWELL_TOKEN")
+	}
+	return nil
+}
+
+// run is one run of the benchmark.
+type run struct {
+	Config
+	*cluster
+	report *report.Report
+	out    io.Writer // for progress
+	began  time.Time
+	stacks []*stack
+	code   map[string]*client.Code // by runtime
+
+	mu    sync.Mutex // guards out and shown
+	shown time.Time
+}
+
+// Run runs the scenarios and shows its progress on out. Even with an error, it
+// returns what it measured until then, if it got as far as starting a cluster.
+func Run(ctx context.Context, config Config, out io.Writer) (_ *report.Report, err error) {
+	if len(config.Scenarios) == 0 {
+		config.Scenarios = []string{"lone", "unseen", "peers", "storm"}
+	}
+	r := &run{Config: config, report: &report.Report{}, out: out, began: time.Now(), code: map[string]*client.Code{}}
+	if err := os.MkdirAll(r.Dir, 0o755); err != nil {
+		return nil, fmt.Errorf("make --dir: %w", err)
+	}
+	if r.cluster, err = openCluster(ctx, config); err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, r.cleanUp(context.WithoutCancel(ctx), err == nil)) }()
+	if r.report.Machine, err = machine.Probe(r.Dir, r.nodes[0].HTTP); err != nil {
+		return nil, err
+	}
+	r.report.AddNote(r.describe())
+	if err := r.adopt(ctx); err != nil {
+		return nil, err
+	}
+	for _, name := range r.Scenarios {
+		r.say("%s: starting", name)
+		if err := scenarios[name](r, ctx); err != nil {
+			return r.report, fmt.Errorf("%s: %w", name, err)
+		}
+		if err := r.audit(ctx, r.stacks); err != nil {
+			return r.report, fmt.Errorf("%s: %w", name, err)
+		}
+	}
+	if wrong := r.report.Count(report.Wrong); wrong > 0 {
+		return r.report, fmt.Errorf("%d answers were wrong", wrong)
+	}
+	return r.report, nil
+}
+
+func (r *run) describe() string {
+	cache := "images and volumes checked to be out of the page cache, shared programs warm"
+	if len(r.local) < len(r.nodes) {
+		cache = fmt.Sprintf("page cache checked on %d of them", len(r.local))
+	}
+	return fmt.Sprintf("%d nodes, %s; %v idle before each sleep", len(r.nodes), cache, r.Idle)
+}
+
+// cleanUp leaves the nodes' logs after a failure.
+func (r *run) cleanUp(ctx context.Context, succeeded bool) error {
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	if r.own != nil {
+		return r.close(ctx, r.Keep, !succeeded)
+	}
+	if r.Keep {
+		return nil
+	}
+	return each(ctx, r.stacks, setupParallel, func(ctx context.Context, s *stack) error { return r.api.Destroy(ctx, s.name) })
+}
+
+func (r *run) say(format string, args ...any) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.shown = time.Now()
+	fmt.Fprintf(r.out, "%4.0fs  %s\n", time.Since(r.began).Seconds(), fmt.Sprintf(format, args...))
+}
+
+// progress is say, for news that may be dropped.
+func (r *run) progress(format string, args ...any) {
+	r.mu.Lock()
+	due := time.Since(r.shown) > 5*time.Second
+	r.mu.Unlock()
+	if due {
+		r.say(format, args...)
+	}
+}
+
+// record adds a sample to a series, or only shows its miss if the series is "".
+func (r *run) record(series string, s *stack, sample report.Sample) {
+	if sample.Miss != "" {
+		r.say("%s: %s after %.0f ms: %s", s.name, sample.Miss, sample.WaitMS, sample.Detail)
+	}
+	if series != "" || sample.Miss == report.Wrong {
+		r.report.AddSamples(cmp.Or(series, "training"), sample)
+	}
+}
+
+// headline makes a series the one that is printed last: the storm, or else the first.
+func (r *run) headline(series string) {
+	if r.report.Headline == "" || series == "storm" {
+		r.report.Headline = series
+	}
+}
+
+// timeIsUp returns a function that says when a scenario that starts measuring now must end.
+func (r *run) timeIsUp() func() bool {
+	start := time.Now()
+	return func() bool { return r.TimeLimit > 0 && time.Since(start) > r.TimeLimit }
+}
+
+func sleepUntil(ctx context.Context, t time.Time) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(time.Until(t)):
+		return nil
+	}
+}
+
+// each calls fn for all items, at most limit at a time, until one fails.
+func each[T any](ctx context.Context, items []T, limit int, fn func(context.Context, T) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(max(limit, 1))
+	for _, item := range items {
+		group.Go(func() error { return fn(ctx, item) })
+	}
+	return group.Wait()
+}
+
+func milliseconds(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }
+
+func megabytes(bytes int64) float64 { return float64(bytes) / (1 << 20) }

@@ -1,0 +1,223 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"io"
+	"maps"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"tidewell/examples"
+	"tidewell/internal/app"
+	"tidewell/internal/client"
+	"tidewell/internal/lab/reference"
+	"tidewell/internal/procfile"
+)
+
+const (
+	namePrefix    = "ref-"
+	setupParallel = 6
+	neverIdle     = 24 * time.Hour // the benchmark decides when a stack sleeps
+)
+
+// spec is a stack that a scenario needs.
+type spec struct {
+	runtime string
+	size    reference.Size
+	home    string // a node's name
+}
+
+// fullSize returns the i-th stack of a pool at the configured size.
+func (r *run) fullSize(i int) spec {
+	return spec{runtime: r.Runtimes[i%len(r.Runtimes)], size: reference.Size{HeapMB: r.HeapMB, DBMB: r.DBMB, CacheMB: r.CacheMB}, home: r.nodes[0].Name}
+}
+
+func (r *run) lighten(s spec) spec {
+	s.size = reference.Size{HeapMB: max(s.size.HeapMB/r.Lighter, 1), DBMB: max(s.size.DBMB/r.Lighter, 1), CacheMB: max(s.size.CacheMB/r.Lighter, 1)}
+	return s
+}
+
+// mixed returns the i-th stack of a crowd. Half have half the heap, 35% all of it
+// and 15% twice as much, in an order that keeps every prefix close to that. Only the first are full size.
+func (r *run) mixed(i int, home string) spec {
+	const halves = "12141212112141212141"
+	s := r.fullSize(i)
+	s.home, s.size.HeapMB = home, max(s.size.HeapMB*int(halves[i%len(halves)]-'0')/2, 1)
+	if i >= r.Stacks {
+		return r.lighten(s)
+	}
+	return s
+}
+
+func describeStacks(role string, specs []spec) string {
+	counts := map[string]int{}
+	for _, s := range specs {
+		counts[fmt.Sprintf("%d/%d/%d", s.size.HeapMB, s.size.DBMB, s.size.CacheMB)]++
+	}
+	text := role + ", stacks by heap/database/cache MB:"
+	for _, size := range slices.Sorted(maps.Keys(counts)) {
+		text += fmt.Sprintf(" %d×%s", counts[size], size)
+	}
+	return text
+}
+
+// provide returns seeded stacks that match specs. It uses those that it has,
+// and destroys the others first, because disk space is what limits a run.
+func (r *run) provide(ctx context.Context, specs []spec) ([]*stack, error) {
+	if err := each(ctx, r.stacks, setupParallel, r.locate); err != nil {
+		return nil, err
+	}
+	spare, stacks := slices.Clone(r.stacks), make([]*stack, len(specs))
+	var missing []int
+	for i, want := range specs {
+		if at := slices.IndexFunc(spare, func(s *stack) bool { return s.spec == want }); at >= 0 {
+			stacks[i] = spare[at]
+			spare = slices.Delete(spare, at, at+1)
+		} else {
+			missing = append(missing, i)
+		}
+	}
+	if !r.Keep && len(missing) > 0 {
+		if err := r.destroy(ctx, spare); err != nil {
+			return nil, err
+		}
+	}
+	for _, i := range missing {
+		if _, err := r.upload(ctx, specs[i].runtime); err != nil {
+			return nil, err
+		}
+	}
+	err := each(ctx, missing, setupParallel, func(ctx context.Context, i int) (err error) {
+		start := time.Now()
+		if stacks[i], err = r.deploy(ctx, specs[i]); err == nil {
+			err = r.seed(ctx, stacks[i])
+		}
+		if err == nil {
+			r.progress("made stack %d of %d (%s, %d MB) in %.1fs", i+1, len(specs), specs[i].runtime, specs[i].size.HeapMB, time.Since(start).Seconds())
+		}
+		return err
+	})
+	for _, i := range missing {
+		if stacks[i] != nil {
+			r.stacks = append(r.stacks, stacks[i])
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return stacks, nil
+}
+
+func (r *run) destroy(ctx context.Context, doomed []*stack) error {
+	if err := r.audit(ctx, doomed); err != nil {
+		return err
+	}
+	r.stacks = slices.DeleteFunc(r.stacks, func(s *stack) bool { return slices.Contains(doomed, s) })
+	return each(ctx, doomed, setupParallel, func(ctx context.Context, s *stack) error { return r.api.Destroy(ctx, s.name) })
+}
+
+// upload is not safe for concurrent use, unless the runtime has been uploaded before.
+func (r *run) upload(ctx context.Context, runtime string) (*client.Code, error) {
+	if c := r.code[runtime]; c != nil {
+		return c, nil
+	}
+	dir, err := os.MkdirTemp(r.Dir, "app")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(dir)
+	if err := examples.UnpackReference(ctx, runtime, dir); err != nil {
+		return nil, err
+	}
+	c, err := r.uploadFolder(ctx, dir)
+	r.code[runtime] = c
+	return c, err
+}
+
+func (r *run) uploadFolder(ctx context.Context, dir string) (*client.Code, error) {
+	text, err := os.ReadFile(filepath.Join(dir, "Procfile"))
+	if err != nil {
+		return nil, err
+	}
+	commands, err := procfile.Parse(text)
+	if err != nil {
+		return nil, err
+	}
+	digest, err := r.api.UploadFolder(ctx, dir, nil, nil)
+	if err != nil {
+		return nil, fmt.Errorf("upload the app: %w", err)
+	}
+	return &client.Code{Bundle: digest, Web: client.Shell(commands.Web)}, nil
+}
+
+// deploy registers stacks until one lands on the wanted home, since placement is not the user's to choose.
+func (r *run) deploy(ctx context.Context, want spec) (*stack, error) {
+	for range 50 * len(r.nodes) {
+		s := &stack{spec: want, name: namePrefix + strings.ToLower(rand.Text()[:8]), data: reference.Data{Size: want.size, Seed: rand.Text()}}
+		env := s.data.Env()
+		env["RUNTIME"] = want.runtime
+		change := client.Change{
+			Code: r.code[want.runtime], SetEnv: env, NoStart: true,
+			Idle: new(neverIdle), MemoryBytes: new(max(app.DefaultMemoryBytes, int64(want.size.HeapMB)*2<<20+512<<20)),
+		}
+		if _, err := r.api.Deploy(ctx, s.name, change, io.Discard); err != nil {
+			return nil, fmt.Errorf("deploy %s: %w", s.name, err)
+		}
+		if err := r.locate(ctx, s); err != nil || s.home == want.home || want.home == "" {
+			return s, err
+		}
+		if err := r.api.Destroy(ctx, s.name); err != nil {
+			return nil, fmt.Errorf("destroy %s: %w", s.name, err)
+		}
+	}
+	return nil, fmt.Errorf("no stack was placed on %s: is its disk full?", want.home)
+}
+
+func (r *run) locate(ctx context.Context, s *stack) error {
+	status, err := r.api.Status(ctx, s.name)
+	if err != nil {
+		return fmt.Errorf("ask for the status of %s: %w", s.name, err)
+	}
+	address, err := url.Parse(status.URL)
+	if err != nil {
+		return fmt.Errorf("read the URL of %s: %w", s.name, err)
+	}
+	s.id, s.host, s.home = status.ID, address.Hostname(), cmp.Or(append([]string{status.Owner}, status.Replicas...)...)
+	return nil
+}
+
+// adopt finds the stacks that an earlier run kept.
+func (r *run) adopt(ctx context.Context) error {
+	if !r.Keep {
+		return nil
+	}
+	apps, err := r.api.Apps(ctx, client.AppQuery{Paging: client.Paging{Prefix: namePrefix}})
+	if err != nil {
+		return fmt.Errorf("list kept stacks: %w", err)
+	}
+	for _, a := range apps {
+		releases, err := r.api.Releases(ctx, a.Name)
+		if err != nil {
+			return fmt.Errorf("read the releases of %s: %w", a.Name, err)
+		}
+		if len(releases) == 0 {
+			continue
+		}
+		env := releases[len(releases)-1].Env
+		megabytes := func(name string) int { n, _ := strconv.Atoi(env[name]); return n }
+		size := reference.Size{HeapMB: megabytes("HEAP_MB"), DBMB: megabytes("DB_MB"), CacheMB: megabytes("CACHE_MB")}
+		r.stacks = append(r.stacks, &stack{
+			spec: spec{runtime: env["RUNTIME"], size: size}, name: a.Name, data: reference.Data{Size: size, Seed: env["SEED"]},
+			unsure: true,
+		})
+	}
+	return nil
+}

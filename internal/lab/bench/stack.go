@@ -1,0 +1,163 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewell/internal/app"
+	"tidewell/internal/lab/machine"
+	"tidewell/internal/lab/reference"
+)
+
+const (
+	settleTimeout = 2 * time.Minute // a first standby copy of a large image is paced
+	settlePoll    = 100 * time.Millisecond
+)
+
+// stack is one deployed reference stack.
+type stack struct {
+	spec
+	name, host string
+	id         app.ID
+	data       reference.Data
+
+	mu       sync.Mutex // guards all below
+	boot     string     // of the app that answered last
+	bootMS   float64
+	unsure   bool // its cache may be empty: it has cold-started, or comes from an earlier run
+	lastUsed time.Time
+	acked    []int64 // nonces that no audit has seen yet
+}
+
+func (s *stack) tags() []string {
+	return []string{s.runtime, fmt.Sprintf("heap %4d MB", s.size.HeapMB)}
+}
+
+func (s *stack) idleSince() time.Time {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.lastUsed
+}
+
+// seed fills the database and cache, starting the stack if need be, and uses the first route.
+func (r *run) seed(ctx context.Context, s *stack) error {
+	answer, err := r.ask(ctx, s, http.MethodPost, "/seed")
+	if err != nil {
+		return err
+	}
+	s.mu.Lock()
+	s.boot, s.unsure = answer.Boot, false
+	s.mu.Unlock()
+	if sample := r.visit(ctx, s, s.data.Draw(0, usualFresh), request{due: time.Now()}); sample.Miss != "" {
+		return fmt.Errorf("first request to %s: %s: %s", s.name, sample.Miss, sample.Detail)
+	}
+	return nil
+}
+
+// idle returns once s has its cache, and has had no request for the given time.
+func (r *run) idle(ctx context.Context, s *stack, idle time.Duration) error {
+	s.mu.Lock()
+	unsure := s.unsure
+	s.mu.Unlock()
+	if unsure {
+		if err := r.seed(ctx, s); err != nil {
+			return err
+		}
+	}
+	return sleepUntil(ctx, s.idleSince().Add(idle))
+}
+
+func (r *run) seal(ctx context.Context, s *stack) error {
+	if err := r.api.Sleep(ctx, s.name); err != nil {
+		return fmt.Errorf("put %s to sleep: %w", s.name, err)
+	}
+	return nil
+}
+
+// settle returns once a sealed stack has rested and is nothing but files on disk.
+func (r *run) settle(ctx context.Context, s *stack) error {
+	if err := sleepUntil(ctx, time.Now().Add(r.Rest)); err != nil {
+		return err
+	}
+	return r.evict(ctx, s)
+}
+
+// evict waits until s has no process, open file or cached page on this machine.
+func (r *run) evict(ctx context.Context, s *stack) error {
+	for deadline := time.Now().Add(settleTimeout); len(r.local) > 0; {
+		left := machine.Observe(r.pids).Of(s.id)
+		if left == "" {
+			pages, err := machine.Evict(r.local.Paths(s.id))
+			if err != nil || pages == 0 {
+				return err
+			}
+			left = fmt.Sprint(pages, " pages in the page cache")
+		}
+		if time.Now().After(deadline) {
+			return fmt.Errorf("%s is sealed, but after %v there is still this: %s", s.name, settleTimeout, left)
+		}
+		if err := sleepUntil(ctx, time.Now().Add(settlePoll)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// putToSleep takes s all the way from its last request to a cold sleep.
+func (r *run) putToSleep(ctx context.Context, s *stack, idle time.Duration) error {
+	if err := r.idle(ctx, s, idle); err != nil {
+		return err
+	}
+	if err := r.seal(ctx, s); err != nil {
+		return err
+	}
+	return r.settle(ctx, s)
+}
+
+// audit checks that every commit that was acknowledged is still there.
+func (r *run) audit(ctx context.Context, stacks []*stack) error {
+	return each(ctx, stacks, setupParallel, func(ctx context.Context, s *stack) error {
+		if len(s.acked) == 0 {
+			return nil
+		}
+		answer, err := r.ask(ctx, s, http.MethodGet, "/audit")
+		if err != nil {
+			return err
+		}
+		slices.Sort(answer.Nonces)
+		for _, nonce := range s.acked {
+			at, found := slices.BinarySearch(answer.Nonces, nonce)
+			if !found {
+				return fmt.Errorf("%s lost the acknowledged row %d", s.name, nonce)
+			} else if at+1 < len(answer.Nonces) && answer.Nonces[at+1] == nonce {
+				return fmt.Errorf("%s got the request %d twice", s.name, nonce)
+			}
+		}
+		s.acked = nil
+		return nil
+	})
+}
+
+// cost returns what the local nodes and the given stacks' processes have used.
+func (r *run) cost(stacks ...*stack) machine.Usage {
+	pids := slices.Clone(r.pids)
+	if len(stacks) > 0 {
+		processes := machine.Processes()
+		for _, s := range stacks {
+			pids = append(pids, processes[s.id.UID()]...)
+		}
+	}
+	return machine.Measure(pids...)
+}
+
+// recordCost notes the cost of each of some wakes, if every node can be seen from here.
+func (r *run) recordCost(series string, used machine.Usage, wakes int) {
+	if series != "" && len(r.local) == len(r.nodes) {
+		r.report.AddFigure(series+": CPU per wake", "ms", milliseconds(used.CPU)/float64(wakes))
+		r.report.AddFigure(series+": read per wake", "MB", megabytes(used.ReadBytes)/float64(wakes))
+	}
+}

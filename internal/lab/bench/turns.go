@@ -1,0 +1,159 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"time"
+
+	"tidewell/internal/lab/reference"
+)
+
+// slowShare is how many times fewer wakes the scenarios get in which one takes seconds.
+const slowShare = 20
+
+const minWakeGap = 100 * time.Millisecond
+
+// turns is a series of wakes, one at a time, over a pool of stacks that idle meanwhile.
+type turns struct {
+	series string
+	wakes  int
+	idle   time.Duration
+	draw   func(reference.Data) reference.Visit
+	// spoil damages a sleeping stack's images, so that it must boot.
+	spoil func(*stack) error
+	// seal replaces run.seal.
+	seal func(context.Context, *stack) error
+}
+
+func usualVisit(d reference.Data) reference.Visit { return d.Draw(0, usualFresh) }
+
+func (r *run) pool(ctx context.Context) ([]*stack, error) {
+	specs := make([]spec, r.Stacks)
+	for i := range specs {
+		specs[i] = r.fullSize(i)
+	}
+	r.report.AddNote(describeStacks("one at a time", specs))
+	return r.provide(ctx, specs)
+}
+
+// train takes stacks through unmeasured wakes, so that their images know their usual routes. It leaves them awake.
+func (r *run) train(ctx context.Context, stacks []*stack, idle time.Duration, visits func(*stack) []reference.Visit) error {
+	r.say("training %d stacks", len(stacks))
+	sealing := make(chan struct{}, setupParallel) // a first sleep writes all of a stack's memory
+	return each(ctx, stacks, len(stacks), func(ctx context.Context, s *stack) error {
+		for range r.Train {
+			if err := r.idle(ctx, s, idle); err != nil {
+				return err
+			}
+			sealing <- struct{}{}
+			err := r.seal(ctx, s)
+			if err == nil {
+				err = r.settle(ctx, s)
+			}
+			if err == nil {
+				r.record("", s, r.wake(ctx, s, request{due: time.Now()}, visits(s)...))
+			}
+			if <-sealing; err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (r *run) takeTurns(ctx context.Context, t turns) error {
+	stacks, err := r.pool(ctx)
+	if err == nil && t.spoil == nil {
+		err = r.train(ctx, stacks, t.idle, func(s *stack) []reference.Visit { return []reference.Visit{usualVisit(s.data)} })
+	}
+	if err != nil {
+		return err
+	}
+	if t.seal == nil {
+		t.seal = r.seal
+	}
+	q := &queue{left: t.wakes, timeIsUp: r.timeIsUp(), gap: max(t.idle/time.Duration(len(stacks)), minWakeGap)}
+	return each(ctx, stacks, len(stacks), func(ctx context.Context, s *stack) error {
+		for left, ok := q.claim(); ok; left, ok = q.claim() {
+			if err := r.cycle(ctx, s, t, q); err != nil {
+				return err
+			}
+			r.progress("%s: about %d wakes to go", cmp.Or(t.series, "sleep"), left)
+		}
+		return nil
+	})
+}
+
+// queue hands out a scenario's wakes, and keeps them apart.
+type queue struct {
+	turn sync.Mutex    // held through each sleep and each wake
+	gap  time.Duration // between wakes, or one's background work would overlap the next
+
+	mu       sync.Mutex // guards all below
+	left     int
+	timeIsUp func() bool
+	nextDue  time.Time
+}
+
+func (q *queue) claim() (left int, ok bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.left--
+	return q.left, q.left >= 0 && !q.timeIsUp()
+}
+
+func (q *queue) book() time.Time {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	due := time.Now()
+	if due.Before(q.nextDue) {
+		due = q.nextDue
+	}
+	q.nextDue = due.Add(q.gap)
+	return due
+}
+
+// cycle takes an awake stack through one sleep and one wake.
+func (r *run) cycle(ctx context.Context, s *stack, t turns, q *queue) error {
+	if err := r.idle(ctx, s, t.idle); err != nil {
+		return err
+	}
+	q.turn.Lock()
+	err := t.seal(ctx, s)
+	q.turn.Unlock()
+	if err == nil {
+		err = r.settle(ctx, s)
+	}
+	if err == nil {
+		err = sleepUntil(ctx, q.book())
+	}
+	if err != nil {
+		return err
+	}
+	q.turn.Lock()
+	defer q.turn.Unlock()
+	return r.wakeAlone(ctx, s, t)
+}
+
+func (r *run) wakeAlone(ctx context.Context, s *stack, t turns) error {
+	if t.spoil != nil {
+		if err := t.spoil(s); err != nil {
+			return err
+		}
+	}
+	if err := r.evict(ctx, s); err != nil {
+		return err
+	}
+	visit, before := t.draw(s.data), r.cost()
+	sample := r.wake(ctx, s, request{due: time.Now(), mayBoot: t.spoil != nil}, visit)
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	r.recordCost(t.series, r.cost(s).Minus(before), 1)
+	r.record(t.series, s, sample)
+	if t.spoil != nil && sample.Miss == "" {
+		r.report.AddFigure("the app's own boot, "+s.runtime, "ms", s.bootMS)
+	}
+	return nil
+}

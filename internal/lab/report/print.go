@@ -1,0 +1,116 @@
+package report
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"text/tabwriter"
+)
+
+// A p99 of fewer samples than this is marked as rough.
+const samplesForP99 = 1000
+
+func number(value float64) string {
+	switch size := math.Abs(value); {
+	case math.IsInf(value, 0):
+		return "miss"
+	case size >= 100 || value == math.Trunc(value):
+		return fmt.Sprintf("%.0f", value)
+	case size >= 10:
+		return fmt.Sprintf("%.1f", value)
+	default:
+		return fmt.Sprintf("%.2f", value)
+	}
+}
+
+func (s summary) at(percent int) string { return number(percentile(s.waitsMS, percent)) }
+
+func (s summary) p99() string {
+	if len(s.waitsMS) < samplesForP99 {
+		return "~" + s.at(99)
+	}
+	return s.at(99)
+}
+
+func (s summary) missed() string {
+	var kinds []string
+	for _, kind := range slices.Sorted(maps.Keys(s.misses)) {
+		kinds = append(kinds, fmt.Sprint(s.misses[kind], " ", kind))
+	}
+	return cmp.Or(strings.Join(kinds, ", "), "0")
+}
+
+// Print writes all results, the most important last.
+func (r *Report) Print(w io.Writer) {
+	for _, series := range r.Series {
+		series.printPhases(w)
+	}
+	fmt.Fprintln(w, r.Machine)
+	for _, note := range r.Notes {
+		fmt.Fprintln(w, note)
+	}
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	for _, f := range r.Figures {
+		values := slices.Sorted(slices.Values(f.Values))
+		fmt.Fprintf(table, "%s\t%s %s", f.Name, number(percentile(values, 50)), f.Unit)
+		if len(values) > 1 {
+			fmt.Fprintf(table, " (%s to %s, n=%d)", number(values[0]), number(values[len(values)-1]), len(values))
+		}
+		fmt.Fprintln(table)
+	}
+	_ = table.Flush()
+	if len(r.Series) > 0 {
+		fmt.Fprintf(table, "\nwait in ms (~: under %d samples)\tn\tp50\tp90\tp99\tmax\tmisses\n", samplesForP99)
+	}
+	for _, series := range r.Series {
+		series.printRows(table)
+	}
+	_ = table.Flush()
+	for _, series := range r.Series {
+		if series.Name == r.Headline {
+			s := summarize(series.Samples)
+			fmt.Fprintf(w, "\n%s: %d wakes, misses %s, p50 %s ms, p99 %s ms\n", series.Name, len(s.waitsMS), s.missed(), s.at(50), s.at(99))
+		}
+	}
+}
+
+func (s *Series) printRows(w io.Writer) {
+	row := func(name string, samples []Sample) {
+		sum := summarize(samples)
+		fmt.Fprintf(w, "%s\t%d\t%s\t%s\t%s\t%s\t%s\n", name, len(samples), sum.at(50), sum.at(90), sum.p99(), sum.at(100), sum.missed())
+	}
+	row(s.Name, s.Samples)
+	tagged := map[string][]Sample{}
+	for _, sample := range s.Samples {
+		for _, tag := range sample.Tags {
+			tagged[tag] = append(tagged[tag], sample)
+		}
+	}
+	for _, tag := range slices.Sorted(maps.Keys(tagged)) {
+		if len(tagged[tag]) < len(s.Samples) {
+			row("  "+tag, tagged[tag])
+		}
+	}
+}
+
+func (s *Series) printPhases(w io.Writer) {
+	phases := map[string][]float64{}
+	for _, sample := range s.Samples {
+		for name, tookMS := range sample.PhasesMS {
+			phases[name] = append(phases[name], tookMS)
+		}
+	}
+	if len(phases) == 0 {
+		return
+	}
+	fmt.Fprintf(w, "%s, Server-Timing p50/p99 in ms:", s.Name)
+	for _, name := range slices.Sorted(maps.Keys(phases)) {
+		slices.Sort(phases[name])
+		fmt.Fprintf(w, " %s %s/%s", name, number(percentile(phases[name], 50)), number(percentile(phases[name], 99)))
+	}
+	fmt.Fprint(w, "\n\n")
+}

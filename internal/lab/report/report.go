@@ -1,0 +1,167 @@
+// Package report holds a benchmark's results, and turns them into tables, JSON and a plot.
+package report
+
+import (
+	"encoding/json"
+	"fmt"
+	"math"
+	"os"
+	"slices"
+	"sync"
+
+	"tidewell/internal/lab/machine"
+)
+
+const version = 1
+
+// Miss is why a request does not count as answered.
+type Miss string
+
+// The kinds of miss.
+const (
+	Refused  Miss = "refused" // 503
+	Failed   Miss = "failed"  // any other error
+	Wrong    Miss = "wrong"   // the answer did not check
+	Cold     Miss = "cold"    // an unplanned cold start
+	NotAWake Miss = "no-wake" // the stack was not asleep
+)
+
+// Sample is one wake, or one request to a stack that is awake.
+type Sample struct {
+	WaitMS float64 `json:"wait_ms"` // from when it was due to its last byte
+	Miss   Miss    `json:"miss,omitempty"`
+	Detail string  `json:"detail,omitempty"`
+	// Tags name the subsets of its series that are reported apart.
+	Tags     []string           `json:"tags,omitempty"`
+	PhasesMS map[string]float64 `json:"phases_ms,omitempty"` // from Server-Timing
+}
+
+// Series is samples of one kind.
+type Series struct {
+	Name    string   `json:"name"`
+	Samples []Sample `json:"samples"`
+}
+
+// Figure is any other quantity, measured once or more.
+type Figure struct {
+	Name   string    `json:"name"`
+	Unit   string    `json:"unit"`
+	Values []float64 `json:"values"`
+}
+
+// Report is the result of one run, or of several pooled. Its Add methods are safe for concurrent use.
+type Report struct {
+	Version  int           `json:"version"`
+	Machine  machine.Facts `json:"machine"`
+	Notes    []string      `json:"notes"`    // the conditions of the run
+	Headline string        `json:"headline"` // the name of a series
+	Series   []*Series     `json:"series"`
+	Figures  []*Figure     `json:"figures"`
+
+	mu sync.Mutex
+}
+
+// AddSamples adds to a series, which is made if it is new.
+func (r *Report) AddSamples(name string, samples ...Sample) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	i := slices.IndexFunc(r.Series, func(s *Series) bool { return s.Name == name })
+	if i < 0 {
+		i, r.Series = len(r.Series), append(r.Series, &Series{Name: name})
+	}
+	r.Series[i].Samples = append(r.Series[i].Samples, samples...)
+}
+
+// AddFigure adds to a figure, which is made if it is new.
+func (r *Report) AddFigure(name, unit string, values ...float64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	i := slices.IndexFunc(r.Figures, func(f *Figure) bool { return f.Name == name })
+	if i < 0 {
+		i, r.Figures = len(r.Figures), append(r.Figures, &Figure{Name: name, Unit: unit})
+	}
+	r.Figures[i].Values = append(r.Figures[i].Values, values...)
+}
+
+// AddNote records a condition of the run, once.
+func (r *Report) AddNote(note string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !slices.Contains(r.Notes, note) {
+		r.Notes = append(r.Notes, note)
+	}
+}
+
+// Count returns how many samples missed in the given way.
+func (r *Report) Count(miss Miss) (count int) {
+	for _, series := range r.Series {
+		count += summarize(series.Samples).misses[miss]
+	}
+	return count
+}
+
+// Save writes r as JSON.
+func (r *Report) Save(path string) error {
+	r.Version = version
+	data, err := json.Marshal(r)
+	if err == nil {
+		err = os.WriteFile(path, data, 0o644)
+	}
+	if err != nil {
+		return fmt.Errorf("save results: %w", err)
+	}
+	return nil
+}
+
+// Pool reads saved reports into one.
+func Pool(paths ...string) (*Report, error) {
+	pooled := &Report{}
+	for _, path := range paths {
+		var r Report
+		data, err := os.ReadFile(path)
+		if err == nil {
+			err = json.Unmarshal(data, &r)
+		}
+		if err == nil && r.Version != version {
+			err = fmt.Errorf("version %d, but this program reads %d", r.Version, version)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("read results %s: %w", path, err)
+		}
+		pooled.Machine, pooled.Headline = r.Machine, r.Headline
+		for _, note := range r.Notes {
+			pooled.AddNote(note)
+		}
+		for _, s := range r.Series {
+			pooled.AddSamples(s.Name, s.Samples...)
+		}
+		for _, f := range r.Figures {
+			pooled.AddFigure(f.Name, f.Unit, f.Values...)
+		}
+	}
+	return pooled, nil
+}
+
+// summary is a set of samples in which each miss counts as an endless wait.
+type summary struct {
+	waitsMS []float64 // sorted
+	misses  map[Miss]int
+}
+
+func summarize(samples []Sample) summary {
+	s := summary{misses: map[Miss]int{}}
+	for _, sample := range samples {
+		if sample.Miss != "" {
+			s.misses[sample.Miss]++
+			sample.WaitMS = math.Inf(1)
+		}
+		s.waitsMS = append(s.waitsMS, sample.WaitMS)
+	}
+	slices.Sort(s.waitsMS)
+	return s
+}
+
+// percentile is by nearest rank, of values that are sorted and not empty.
+func percentile(sorted []float64, percent int) float64 {
+	return sorted[max((len(sorted)*percent+99)/100, 1)-1]
+}
