@@ -6,6 +6,7 @@ package sockopt
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 
 	"golang.org/x/sys/unix"
@@ -89,7 +90,7 @@ func Read(fd int) ([]Option, error) {
 			}
 			value := make([]byte, len(initial))
 			switch err := get(fd, level, k.name, value); {
-			case err == unix.ENOPROTOOPT || err == unix.EOPNOTSUPP: // not for this kind of socket
+			case errors.Is(err, unix.ENOPROTOOPT) || errors.Is(err, unix.EOPNOTSUPP): // not for this kind of socket
 			case err != nil:
 				return nil, fmt.Errorf("read socket option %d/%d: %w", level, k.name, err)
 			case !bytes.Equal(value, initial):

@@ -16,13 +16,14 @@ import socket
 import struct
 import sys
 import time
+import traceback
 from collections.abc import Callable
 
 libc = ctypes.CDLL(None, use_errno=True)
 libc.shmat.restype = ctypes.c_void_p
 IPC_CREAT, IPC_RMID, IPC_NOWAIT, GETVAL, SETVAL = 0o1000, 0, 0o4000, 12, 16
 IN_CREATE, IN_MODIFY = 0x100, 0x2
-VOLUME = os.environ.get("VOLUME", "")
+VOLUME = sys.argv[2]
 
 
 def pause() -> None:
@@ -265,8 +266,9 @@ def test_temporary_files() -> None:
 def test_unix_sockets() -> None:
     os.chdir("/tmp")
     listener, abstract = socket.create_server("relative.sock", family=socket.AF_UNIX), socket.socket(socket.AF_UNIX)
-    abstract.bind("\0abstract")
+    abstract.bind(b"\0" + os.urandom(8))
     abstract.listen()
+    abstract_name = abstract.getsockname()
     client = socket.socket(socket.AF_UNIX)
     client.connect("/tmp/relative.sock")
     server, _ = listener.accept()
@@ -298,7 +300,7 @@ def test_unix_sockets() -> None:
     same((widow.recv(99), widow.recv(99)), (b"bye", b""))
     sender.send(b"mail")
     same(inbox.recv(99), b"mail")
-    for door, name in ((listener, "/tmp/relative.sock"), (abstract, "\0abstract")):
+    for door, name in ((listener, "/tmp/relative.sock"), (abstract, abstract_name)):
         socket.socket(socket.AF_UNIX).connect(name)
         door.accept()
     noisy.send(b"x")
@@ -395,5 +397,7 @@ def busy_connection_not_accepted() -> None:
     same(listener.accept()[0].recv(9), b"early")
 
 
+sys.excepthook = lambda *error: print(repr("".join(traceback.format_exception(*error))), flush=True)
+os.read(0, 1)
 globals()[sys.argv[1]]()
 print("passed", flush=True)
