@@ -142,7 +142,7 @@ func (s *slot) publish(staged string, log *wal.Contents) error {
 	}
 	s.mu.Lock()
 	s.onDisk, s.logLost, s.machineLost, s.nameUnsynced, s.failure = true, false, false, true, nil
-	s.stored = storedStatus(log)
+	s.stored, s.lastMembers = storedStatus(log), log.Members
 	s.mu.Unlock()
 	return s.syncName()
 }

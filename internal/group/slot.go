@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"tidewell/internal/group/core"
@@ -20,6 +21,8 @@ const (
 	maxQueued = 64
 	// failurePause is how long a replica stays down after trouble with its disk.
 	failurePause = time.Second
+	// maxUnreadable is how many I/O errors in a row make a log count as damaged.
+	maxUnreadable = 3
 )
 
 var errResting = errors.New("replica was unloaded")
@@ -41,6 +44,8 @@ type slot struct {
 	logLost     bool
 	machineLost bool
 	forgotten   int          // counts the times that this node lost or gave up its log
+	unreadable  int          // reads of the log that have failed in a row
+	lastMembers wal.Members  // whom to ask if the log is lost with its header
 	stored      *wire.Status // of the unloaded replica; nil until read
 
 	live    *replica
@@ -111,7 +116,7 @@ func (s *slot) stop(cause error) {
 	if r == nil {
 		return
 	}
-	s.live, s.stopped, s.stored = nil, r, nil
+	s.live, s.stopped, s.stored, s.lastMembers = nil, r, nil, r.core.Members()
 	if errors.Is(cause, errResting) {
 		status := r.core.Status()
 		status.Leading, status.Led = false, false
@@ -164,10 +169,21 @@ func (s *slot) pause(err error) {
 	s.host.checks.add(s.id)
 }
 
+// damaging reports whether the result of reading the log means that it is lost. The caller holds s.mu.
+func (s *slot) damaging(readErr error) bool {
+	if s.unreadable++; !errors.Is(readErr, syscall.EIO) {
+		s.unreadable = 0
+	}
+	return errors.Is(readErr, wal.ErrDamaged) || s.unreadable >= maxUnreadable
+}
+
 // loseLog silences the replica until it has a copy. The caller holds s.mu.
 func (s *slot) loseLog(cause error, members wal.Members) {
 	s.host.opts.Logger.Error("replica's log is damaged; it waits for a copy from the other members", "group", s.id, "err", cause)
 	s.stop(ErrDamaged)
+	if members.Index == 0 {
+		members = s.lastMembers
+	}
 	s.logLost, s.stored = true, &wire.Status{Members: members}
 	s.forgotten++
 	s.host.checks.add(s.id)
@@ -244,7 +260,7 @@ func (s *slot) start() error {
 	}
 	s.mu.Lock()
 	switch {
-	case errors.Is(err, wal.ErrDamaged):
+	case s.damaging(err):
 		s.loseLog(err, stored.Members)
 		return fmt.Errorf("%w: %w", ErrDamaged, err)
 	case err != nil:

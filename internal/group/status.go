@@ -43,13 +43,14 @@ func (s *slot) readStatus() error {
 	machineLost, markErr := s.machineMarkedLost()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if errors.Is(err, wal.ErrDamaged) {
+	if s.damaging(err) {
 		s.loseLog(err, log.Members)
 		return nil
 	} else if err = errors.Join(err, markErr); err != nil {
 		return err
 	}
 	s.stored, s.machineLost = storedStatus(&log), s.machineLost || machineLost
+	s.lastMembers = log.Members
 	if log.Checkpoint < log.Commit && !s.machineLost && s.unloadable() == nil {
 		s.enqueue(s.load) // it was stopped short of a checkpoint: spare its next wake the replay
 	}

@@ -1,6 +1,8 @@
 package core
 
 import (
+	"math"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"tidewell/internal/group/wire"
@@ -14,18 +16,45 @@ const maxOpenRounds = 4
 // heartbeats, and each answer to one makes the leader resend entries to a
 // follower that lags.
 type rounds struct {
-	begun uint64     // the number of the latest round
-	open  []*Request // ends with that round
-	next  *Request   // not begun yet
+	begun, confirmed uint64 // the numbers of the latest rounds
+	// By round. Confirms also wait for earlier leaders' records to be applied. Vouches must not:
+	// the first commit of the term may need the very follower that waits for its copy.
+	confirms, vouches roundWaiters
 }
 
+type roundWaiter struct {
+	round   uint64
+	request *Request
+}
+
+type roundWaiters []roundWaiter
+
+func (w roundWaiters) latest() uint64 {
+	if len(w) == 0 {
+		return 0
+	}
+	return w[len(w)-1].round
+}
+
+// join returns the request that is shared by all who wait for a round.
+func (w *roundWaiters) join(round uint64) *Request {
+	if w.latest() != round {
+		*w = append(*w, roundWaiter{round, newRequest()})
+	}
+	return (*w)[len(*w)-1].request
+}
+
+func (w *roundWaiters) finishThrough(round uint64, err error) {
+	for ; len(*w) > 0 && (*w)[0].round <= round; *w = (*w)[1:] {
+		(*w)[0].request.finish(err)
+	}
+}
+
+func (r *rounds) open() bool { return r.confirmed < r.begun }
+
 func (r *rounds) fail(err error) {
-	for _, request := range r.open {
-		request.finish(err)
-	}
-	if r.next != nil {
-		r.next.finish(err)
-	}
+	r.confirms.finishThrough(math.MaxUint64, err)
+	r.vouches.finishThrough(math.MaxUint64, err)
 }
 
 // Confirm asks a quorum whether this replica still leads, in a round that has
@@ -35,26 +64,36 @@ func (c *Core) Confirm() *Request {
 		return Failed(ErrNotLeader)
 	}
 	c.activeAt = c.now
-	if c.reign.rounds.next == nil {
-		c.reign.rounds.next = newRequest()
-	}
-	return c.reign.rounds.next
+	return c.reign.rounds.confirms.join(c.reign.rounds.begun + 1)
 }
 
-func (c *Core) beginRound() {
+// pursueRounds ends the rounds that a quorum has answered, and begins one if anyone waits for it.
+func (c *Core) pursueRounds() {
 	r := &c.reign.rounds
-	if r.next == nil || len(r.open) >= maxOpenRounds {
-		return
+	c.countAnswers()
+	if max(r.confirms.latest(), r.vouches.latest()) > r.begun && r.begun-r.confirmed < maxOpenRounds {
+		r.begun++
+		c.countAnswers() // a lone voter is its own quorum
+		c.repeatRound()
 	}
-	r.begun, r.open, r.next = r.begun+1, append(r.open, r.next), nil
-	c.repeatRound()
-	c.finishRounds() // a lone voter is its own quorum
+	r.vouches.finishThrough(r.confirmed, nil)
+	if c.applies.index >= c.reign.firstIndex {
+		r.confirms.finishThrough(r.confirmed, nil)
+	}
+}
+
+func (c *Core) countAnswers() {
+	r := &c.reign.rounds
+	answered := func(id peer.ID) bool { return id == c.cfg.Self || c.reign.followers[id].round > r.confirmed }
+	for r.open() && c.state.Members.Quorum(answered) {
+		r.confirmed++
+	}
 }
 
 func (c *Core) repeatRound() {
 	r := c.reign
 	for _, id := range r.others {
-		if len(r.rounds.open) > 0 && r.followers[id].round < r.rounds.begun && c.state.Members.Votes(id) {
+		if r.rounds.open() && r.followers[id].round < r.rounds.begun && c.state.Members.Votes(id) {
 			c.send(id, wire.Message{Kind: wire.Confirm, Round: r.rounds.begun})
 		}
 	}
@@ -79,17 +118,5 @@ func (c *Core) confirmedBy(from peer.ID, m *wire.Message) {
 		})
 	} else if r := c.reign; r != nil && m.Term == r.term && r.followers[from] != nil && m.Round <= r.rounds.begun {
 		r.followers[from].round = max(r.followers[from].round, m.Round)
-	}
-}
-
-func (c *Core) finishRounds() {
-	r := &c.reign.rounds
-	for len(r.open) > 0 && c.applies.index >= c.reign.firstIndex {
-		round := r.begun - uint64(len(r.open)) + 1
-		if !c.state.Members.Quorum(func(id peer.ID) bool { return id == c.cfg.Self || c.reign.followers[id].round >= round }) {
-			return
-		}
-		r.open[0].finish(nil)
-		r.open = r.open[1:]
 	}
 }

@@ -68,8 +68,10 @@ func (c *Core) BeginCopy(to peer.ID) *Copy {
 		cp.Vouched = Failed(ErrDamaged)
 	case cp.paired:
 		cp.Vouched = Failed(nil)
+	case c.reign == nil:
+		cp.Vouched = Failed(ErrNotLeader)
 	default:
-		cp.Vouched = c.Confirm()
+		cp.Vouched = c.reign.rounds.vouches.join(c.reign.rounds.begun + 1)
 	}
 	return cp
 }

@@ -21,6 +21,11 @@ func (c *Core) Step(from peer.ID, m *wire.Message) {
 		return
 	}
 	c.activeAt = c.now
+	// A log that was rolled back would make Raft panic, or refuse the leader's entries for ever.
+	if last := c.log.last().Index; m.Match > last && m.Term >= c.state.Term {
+		c.failure = fmt.Errorf("%w: it ends at %d, and had %d", ErrForgot, last, m.Match)
+		return
+	}
 	switch m.Kind {
 	case wire.Raft:
 		c.stepRaft(from, m)
@@ -48,10 +53,6 @@ func (c *Core) stepRaft(from peer.ID, envelope *wire.Message) {
 	current := m.GetTerm() >= c.state.Term
 	switch m.GetType() {
 	case raftpb.MsgHeartbeat:
-		if current && m.GetCommit() > last { // Raft would panic
-			c.failure = fmt.Errorf("%w: it ends at %d, and had %d", ErrForgot, last, m.GetCommit())
-			return
-		}
 		c.hearLeader(from, envelope)
 	case raftpb.MsgApp:
 		c.hearLeader(from, envelope)
@@ -113,6 +114,12 @@ func (c *Core) send(to peer.ID, m wire.Message) {
 	m.Commit, m.Last, m.NeedsCopy = c.state.Commit, c.log.last(), c.cfg.MachineLost
 	if c.reign != nil {
 		m.Floor, m.Pinned = c.floor, c.pinned
+		if f := c.reign.followers[to]; f != nil && m.Term == c.reign.term {
+			m.Match = f.match
+		}
+		if m.Raft.GetType() == raftpb.MsgHeartbeat {
+			m.Match = max(m.Match, m.Raft.GetCommit())
+		}
 	}
 	c.outbox = append(c.outbox, Outgoing{To: to, Message: m})
 }

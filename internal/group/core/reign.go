@@ -130,16 +130,15 @@ func (c *Core) govern() {
 	c.floor = max(c.floor, floor)
 	if c.applies.index >= r.firstIndex {
 		c.endCampaign(nil)
-		c.finishRounds()
 		c.pursueChange()
 	}
-	c.beginRound()
+	c.pursueRounds()
 	c.tick()
 }
 
 func (c *Core) tick() {
 	r := c.reign
-	busy := c.state.Commit < c.log.last().Index || len(r.rounds.open) > 0 || r.change != nil
+	busy := c.state.Commit < c.log.last().Index || r.rounds.open() || r.change != nil
 	unsettled := c.anyLagging() || c.state.Commit < c.log.last().Index
 	r.announced = r.announced && !unsettled
 	if busy && r.tickWait > maxBusyTick {

@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"sync"
-	"syscall"
 
 	"tidewell/internal/failpoint"
 	"tidewell/internal/group/disk"
@@ -104,7 +103,7 @@ func load(fsys disk.FS, dir string) (f disk.File, data []byte, p parsed, err err
 			_ = f.Close()
 		}
 	}
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) {
+	if errors.Is(err, fs.ErrNotExist) {
 		err = fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	if err != nil {

@@ -49,9 +49,10 @@ type Message struct {
 	Term      uint64       `cbor:"4,keyasint,omitempty"`
 	Commit    uint64       `cbor:"5,keyasint,omitempty"`
 	Last      wal.Position `cbor:"6,keyasint"`
-	Floor     uint64       `cbor:"7,keyasint,omitempty"` // from a leader: every member has the log up to here
-	Pinned    bool         `cbor:"8,keyasint,omitempty"` // from a leader: more is likely to come
-	NeedsCopy bool         `cbor:"9,keyasint,omitempty"` // the sender's machine is lost
+	Floor     uint64       `cbor:"7,keyasint,omitempty"`  // from a leader: every member has the log up to here
+	Pinned    bool         `cbor:"8,keyasint,omitempty"`  // from a leader: more is likely to come
+	NeedsCopy bool         `cbor:"9,keyasint,omitempty"`  // the sender's machine is lost
+	Match     uint64       `cbor:"11,keyasint,omitempty"` // from a leader: the receiver has acknowledged the log up to here
 
 	Status *Status         `cbor:"10,keyasint,omitempty"`
 	Raft   *raftpb.Message `cbor:"-"`
