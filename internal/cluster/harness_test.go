@@ -46,7 +46,7 @@ func newNodes(t *testing.T, count int) []*node {
 		nodes[i] = &node{t: t, cfg: cluster.Config{
 			Dir: filepath.Join(t.TempDir(), name), Key: peertest.Key, Name: name, Machine: name, PeerAddr: peertest.ReserveAddr(t),
 			ProbeGap: 300 * time.Millisecond, RepairAfter: time.Hour, OpenMachine: openTape,
-			Logger: slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", name),
+			Logger: slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("on", name),
 		}}
 		t.Cleanup(nodes[i].stop)
 		if i < 3 {

@@ -9,6 +9,7 @@ import (
 
 	"tidewell/internal/directory"
 	"tidewell/internal/group"
+	"tidewell/internal/member"
 	"tidewell/internal/peer"
 )
 
@@ -89,6 +90,9 @@ func (r *Repairer) changeAtLeader(ctx context.Context, req changeRequest) (group
 	}
 	if leader == 0 {
 		leader = r.self
+		if latest, _ := r.Members.Get(g.Leader()); latest.ID != 0 && latest.Health == member.Up && slices.Contains(req.Voters, latest.ID) {
+			leader = latest.ID // it may have been elected while the others were asked
+		}
 	}
 	return peer.Call[group.Members](ctx, r.Members.Peers, leader, changeCall, req)
 }
