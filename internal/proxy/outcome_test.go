@@ -1,0 +1,168 @@
+package proxy_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/pace"
+	"tidewell/internal/proxy"
+	"tidewell/internal/stack"
+)
+
+func requireOutcome(t *testing.T, resp *http.Response, status int, outcome proxy.Outcome) {
+	t.Helper()
+	require.Equal(t, status, resp.StatusCode)
+	require.EqualValues(t, outcome, resp.Header.Get(proxy.ErrorHeader))
+	require.Equal(t, outcome == proxy.Refused, resp.Header.Get("Retry-After") != "")
+}
+
+func TestSlowWakeIsRefusedWithinFiveSeconds(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 0, echo)
+	r.locate = func(ctx context.Context) (stack.Answer, error) { <-ctx.Done(); return stack.Answer{}, ctx.Err() }
+	unfinished, _ := io.Pipe() // a client that is still sending must get its refusal too
+	defer unfinished.Close()
+	began := time.Now()
+	requireOutcome(t, r.open(r.request(http.MethodPost, "/", unfinished)), http.StatusServiceUnavailable, proxy.Refused)
+	require.Less(t, time.Since(began), 5*time.Second)
+	require.Zero(t, r.reached.Load())
+}
+
+func TestHomeRefusals(t *testing.T) {
+	bothWays(t, func(t *testing.T, start func(http.HandlerFunc) *rig) {
+		r := start(echo)
+		var admits atomic.Int64
+		r.admit = func() error {
+			switch admits.Add(1) {
+			case 1:
+				return fmt.Errorf("%w: %w", stack.ErrUnavailable, pace.ErrBusy)
+			case 2:
+				return stack.ErrHealthy
+			case 3, 4:
+				return &stack.Elsewhere{Node: 1}
+			}
+			return nil
+		}
+		resp, _ := r.post("/", "overloaded")
+		requireOutcome(t, resp, http.StatusServiceUnavailable, proxy.Refused)
+		resp, _ = r.post("/health", "")
+		requireOutcome(t, resp, http.StatusOK, "")
+		require.Zero(t, r.reached.Load())
+
+		_, body := r.post("/", "follows the home")
+		require.Equal(t, "follows the home", body)
+		require.EqualValues(t, 1, r.reached.Load())
+	})
+}
+
+func TestRequestThatReachedTheAppIsNeverResent(t *testing.T) {
+	bothWays(t, func(t *testing.T, start func(http.HandlerFunc) *rig) {
+		r := start(func(w http.ResponseWriter, req *http.Request) {
+			switch req.URL.Path {
+			case "/crash":
+				panic(http.ErrAbortHandler)
+			case "/pose":
+				w.Header().Set(proxy.ErrorHeader, "misdirected")
+				w.Header().Set(proxy.WakeHeader, "image")
+				w.WriteHeader(http.StatusServiceUnavailable)
+			}
+		})
+		r.do(r.request(http.MethodGet, "/", nil)) // net/http would resend a GET on a kept connection
+		resp, _ := r.do(r.request(http.MethodGet, "/crash", nil))
+		requireOutcome(t, resp, http.StatusBadGateway, proxy.Unknown)
+		resp, _ = r.do(r.request(http.MethodGet, "/pose", nil))
+		requireOutcome(t, resp, http.StatusServiceUnavailable, "")
+		require.Empty(t, resp.Header.Get(proxy.WakeHeader))
+		require.EqualValues(t, 3, r.reached.Load())
+
+		r.do(r.request(http.MethodGet, "/", nil))
+		r.app.CloseClientConnections()
+		resp, _ = r.post("/", "after the app closed its idle connection")
+		requireOutcome(t, resp, http.StatusOK, "")
+	})
+}
+
+func TestLostHomeEndsItsRequestsAtOnce(t *testing.T) {
+	for name, lose := range map[string]func(*rig){"fenced": func(r *rig) { r.fence() }, "dead": func(r *rig) { _ = r.peers[1].Close() }} {
+		t.Run(name, func(t *testing.T) {
+			var r *rig
+			r = newRig(t, 0, func(_ http.ResponseWriter, req *http.Request) { lose(r); <-req.Context().Done() })
+			resp, _ := r.post("/", "")
+			requireOutcome(t, resp, http.StatusBadGateway, proxy.Unknown)
+			require.EqualValues(t, 1, r.reached.Load())
+		})
+	}
+}
+
+func TestNoOutputPassesAClosedGate(t *testing.T) {
+	bothWays(t, func(t *testing.T, start func(http.HandlerFunc) *rig) {
+		var closed atomic.Bool
+		next := make(chan struct{})
+		r := start(func(w http.ResponseWriter, req *http.Request) {
+			if req.URL.Path == "/stream" {
+				fmt.Fprint(w, "fresh")
+				w.(http.Flusher).Flush()
+				<-next
+			}
+			fmt.Fprint(w, "stale")
+		})
+		r.gate = func(context.Context) error {
+			if closed.Load() {
+				return stack.ErrUnavailable
+			}
+			return nil
+		}
+		stream := r.open(r.request(http.MethodGet, "/stream", nil))
+		_, err := io.ReadFull(stream.Body, make([]byte, len("fresh")))
+		require.NoError(t, err)
+		closed.Store(true)
+		close(next)
+		rest, err := io.ReadAll(stream.Body)
+		require.ErrorIs(t, err, io.ErrUnexpectedEOF, "a cut response must not look whole")
+		require.Empty(t, rest)
+
+		resp, body := r.post("/", "")
+		requireOutcome(t, resp, http.StatusBadGateway, proxy.Unknown)
+		require.NotContains(t, body, "stale")
+		require.EqualValues(t, 2, r.reached.Load())
+	})
+}
+
+func TestHeldRequestsAreBounded(t *testing.T) {
+	r := newRig(t, 1, echo)
+	var held atomic.Int64
+	full, release := make(chan struct{}), make(chan struct{})
+	r.locate = func(context.Context) (stack.Answer, error) {
+		if held.Add(1) == proxy.MaxHeldPerApp {
+			close(full)
+		}
+		<-release
+		return stack.Answer{}, errors.New("boot failed")
+	}
+	var clients sync.WaitGroup
+	for range proxy.MaxHeldPerApp {
+		req := r.request(http.MethodGet, "/", nil)
+		clients.Go(func() {
+			if resp, err := once.Do(req); assert.NoError(t, err) {
+				_ = resp.Body.Close()
+			}
+		})
+	}
+	<-full
+	resp, body := r.post("/", "")
+	close(release)
+	clients.Wait()
+	requireOutcome(t, resp, http.StatusServiceUnavailable, proxy.Refused)
+	require.Contains(t, body, "Too many")
+	require.EqualValues(t, proxy.MaxHeldPerApp, held.Load())
+}
