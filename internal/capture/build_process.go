@@ -13,9 +13,10 @@ import (
 const (
 	threadFlags = unix.CLONE_VM | unix.CLONE_FS | unix.CLONE_FILES | unix.CLONE_SIGHAND | unix.CLONE_THREAD | unix.CLONE_SYSVSEM
 
-	setGSBase      = 0x1001 // ARCH_SET_GS
-	setFSBase      = 0x1002 // ARCH_SET_FS
-	ignoredHandler = 1      // SIG_IGN; SIG_DFL is 0
+	setGSBase        = 0x1001 // ARCH_SET_GS
+	setFSBase        = 0x1002 // ARCH_SET_FS
+	maxArgumentBytes = 2 << 20
+	ignoredHandler   = 1 // SIG_IGN; SIG_DFL is 0
 )
 
 // addProcess adds all that follows the memory: descriptors, settings and threads.
@@ -125,6 +126,10 @@ func (b *program) finishProcess(p *process) {
 	for resource, limit := range p.Limits {
 		most := b.hardLimits[resource]
 		t.Call(unix.SYS_SETRLIMIT, resource, t.Words(min(limit[0], most), min(limit[1], most)))
+	}
+	// Reading /proc/self/cmdline or environ does not wait for the pager.
+	if start, end := p.Landmarks[landmarkArguments]&^(pageBytes-1), p.Landmarks[landmarkEnvironmentEnd]; start < end {
+		t.Call(unix.SYS_MADVISE, start, min(end-start, maxArgumentBytes), unix.MADV_POPULATE_READ, 0, 0, pager.Untrapped).Allow()
 	}
 	if !p.Dumpable {
 		t.Call(unix.SYS_PRCTL, unix.PR_SET_DUMPABLE, 0)

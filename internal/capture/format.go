@@ -188,6 +188,9 @@ func (p *process) validate(files int) error {
 	if len(p.Threads) == 0 || p.Executable < 0 || p.Executable >= files {
 		return fmt.Errorf("%d threads, executable %d", len(p.Threads), p.Executable)
 	}
+	if !isTenantRange(p.VDSOStart, p.VDSOStart+pageBytes) {
+		return fmt.Errorf("vdso at %#x", p.VDSOStart)
+	}
 	for _, timer := range p.Timers {
 		if timer.ID < 0 || timer.ID > maxTimerID {
 			return fmt.Errorf("timer %d", timer.ID)

@@ -9,7 +9,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const landmarkBreak = 5 // the one landmark that stat does not show
+// Places in process.Landmarks.
+const (
+	landmarkBreak          = 5 // the one that stat does not show
+	landmarkArguments      = 7
+	landmarkEnvironmentEnd = 10
+)
 
 // readProcess records what can be read from outside without ptrace.
 func (p *liveProcess) readProcess() error {
