@@ -80,7 +80,7 @@ func (img *Image) open(dir string) (err error) {
 		}
 		img.layers = append(img.layers, f)
 	}
-	img.hotIDs = img.Content.hotBlocks()
+	img.hotIDs = img.hotBlocks()
 	if img.hot, err = openBlocks(filepath.Join(dir, img.ref.Name+hotSuffix), len(img.hotIDs)); err == nil {
 		img.folder.learnSector(img.hot)
 	}

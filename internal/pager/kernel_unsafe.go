@@ -78,8 +78,8 @@ func (u uffd) copy(page uint64, content []byte, mode uint64) (uint64, unix.Errno
 }
 
 type rangeArg struct {
-	start, size, mode uint64
-	done              int64
+	start, size, _ uint64
+	done           int64
 }
 
 func (r pageRange) arg() *rangeArg {
@@ -170,12 +170,11 @@ func adviseWillNeed(pidfd int, ranges []pageRange) {
 
 // trappedCall is a struct seccomp_notif.
 type trappedCall struct {
-	id         uint64
-	pid, flags uint32
-	number     int32
-	arch       uint32
-	ip         uint64
-	args       [6]uint64
+	id     uint64
+	_      [2]uint32 // pid and flags
+	number int32
+	_      [3]uint32 // architecture and instruction pointer
+	args   [6]uint64
 }
 
 func receiveCall(listener int) (trappedCall, unix.Errno) {

@@ -1,0 +1,56 @@
+// Holds a large heap, and checks or changes parts of it on request.
+//
+//	heap MEGABYTES [MARK]
+//
+// Each line of input is a verb, a seed and a count. The answer is "ok" or "wrong". The folder
+// MARK is made at the first wrong page.
+//
+//	read   checks that many pages, drawn by the seed
+//	write  changes them too, in a word that no check looks at
+//	scan   checks that many pages in order, from the page SEED on
+//	fork   is a read in a new child
+#define _GNU_SOURCE
+#include <stdint.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+enum { WORDS = 512 };
+static uint64_t *heap, pages;
+static const char *mark;
+
+static uint64_t mix(uint64_t x) {
+	x = (x + 1) * 0x9e3779b97f4a7c15;
+	x = (x ^ x >> 31) * 0xbf58476d1ce4e5b9;
+	return x ^ x >> 29;
+}
+
+static void run(const char *verb, uint64_t seed, uint64_t count) {
+	int right = 1;
+	for (uint64_t i = 0; i < count; i++) {
+		uint64_t first = (strcmp(verb, "scan") ? mix(mix(seed) + i) : seed + i) % pages * WORDS;
+		for (uint64_t w = first + 1; w < first + WORDS; w += 85) right &= heap[w] == mix(w);
+		if (!right && mark) mkdir(mark, 0700);
+		if (!strcmp(verb, "write")) heap[first]++;
+	}
+	dprintf(1, right ? "ok\n" : "wrong\n");
+}
+
+int main(int argc, char **argv) {
+	if (argc < 2) return 2;
+	pages = strtoull(argv[1], NULL, 10) * 256;
+	mark = argv[2];
+	heap = mmap(NULL, pages * WORDS * 8, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+	for (uint64_t w = 0; w < pages * WORDS; w++) heap[w] = mix(w);
+	dprintf(1, "ready\n");
+	char verb[16];
+	for (uint64_t seed, count; scanf("%15s %lu %lu", verb, &seed, &count) == 3;) {
+		if (strcmp(verb, "fork")) run(verb, seed, count);
+		else if (fork()) wait(NULL);
+		else run(verb, seed, count), _exit(0);
+	}
+}
