@@ -257,7 +257,7 @@ func (s *slot) install(staged string, log wal.Contents, forgotten int) error {
 	if err := s.publish(staged, &log); err != nil {
 		return err
 	}
-	opts.Logger.Info("copied replica", "group", s.id, "index", log.Checkpoint)
+	opts.Logger.Debug("copied replica", "group", s.id, "index", log.Checkpoint)
 	if added && opts.OnAdded != nil {
 		opts.OnAdded(s.id)
 	}

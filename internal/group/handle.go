@@ -9,6 +9,7 @@ import (
 	"tidewell/internal/group/core"
 	"tidewell/internal/group/wire"
 	"tidewell/internal/peer"
+	"tidewell/internal/wait"
 )
 
 // Handle pins a replica in memory. It is safe for concurrent use.
@@ -49,9 +50,7 @@ func (g *Handle) request(begin func(*core.Core) *core.Request) (request *core.Re
 
 // await waits for a request, and withdraws it if ctx ends first.
 func (g *Handle) await(ctx context.Context, request *core.Request) (index uint64, verdict any, err error) {
-	select {
-	case <-request.Done():
-	case <-ctx.Done():
+	if wait.On(ctx, request.Done()) != nil {
 		g.use(func(c *core.Core) { c.Withdraw(request, context.Cause(ctx)) })
 	}
 	return (*Proposal)(request).Wait(ctx)
@@ -105,21 +104,22 @@ func (g *Handle) Leader() (leader peer.ID) {
 }
 
 // FindLeader asks the members who leads now, and disturbs nobody. It returns 0 if none of those
-// that answer within a second does.
-func (g *Handle) FindLeader(ctx context.Context) (peer.ID, error) {
+// that answer within a second does. It neither asks nor waits for the nodes in except.
+func (g *Handle) FindLeader(ctx context.Context, except ...peer.ID) (peer.ID, error) {
 	own, err := g.slot.awaitStatus()
 	if err != nil {
 		return 0, err
 	}
 	ask := wire.Message{Kind: wire.Ask, Group: string(g.slot.id), Status: &own}
-	got, err := g.slot.host.surveys.await(ctx, ask, own.Members.All(), answerTimeout, func(got reports) bool {
+	nodes := slices.DeleteFunc(own.Members.All(), func(id peer.ID) bool { return slices.Contains(except, id) })
+	got, err := g.slot.host.surveys.await(ctx, ask, nodes, answerTimeout, func(got reports) bool {
 		return got.leader() != 0 && own.Members.Quorum(got.answered)
 	})
 	return got.leader(), err
 }
 
 // Deposed returns a channel that is closed once this replica's present leadership has ended, or
-// already if it does not lead.
+// already if it does not lead or has yet to apply the earlier commits.
 func (g *Handle) Deposed() (deposed <-chan struct{}) {
 	g.look(func(c *core.Core) { deposed = c.Deposed() })
 	if deposed == nil {
@@ -151,12 +151,10 @@ func (g *Handle) Confirm(ctx context.Context) error {
 }
 
 func awaitShared(ctx context.Context, request *core.Request) error {
-	select {
-	case <-request.Done():
-		return request.Err
-	case <-ctx.Done():
+	if wait.On(ctx, request.Done()) != nil {
 		return context.Cause(ctx)
 	}
+	return request.Err
 }
 
 // Members returns the membership.
@@ -191,14 +189,8 @@ func (p *Proposal) Done() <-chan struct{} { return (*core.Request)(p).Done() }
 // Wait returns once the record is on a quorum's disks and applied here. If it fails with
 // ErrOutcomeUnknown, as when ctx ends, the record may yet commit. After any other error it never will.
 func (p *Proposal) Wait(ctx context.Context) (index uint64, verdict any, err error) {
-	select {
-	case <-p.Done():
-	case <-ctx.Done():
-	}
-	select {
-	case <-p.Done():
-		return p.Index, p.Verdict, p.Err
-	default:
+	if wait.On(ctx, p.Done()) != nil {
 		return 0, nil, fmt.Errorf("%w: %w", ErrOutcomeUnknown, context.Cause(ctx))
 	}
+	return p.Index, p.Verdict, p.Err
 }

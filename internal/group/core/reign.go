@@ -85,9 +85,10 @@ func (c *Core) abdicate(err error) {
 	}
 }
 
-// Deposed returns a channel that is closed when the present leadership ends, or nil if there is none.
+// Deposed returns a channel that is closed when the present leadership ends, or nil if
+// there is none or it has yet to apply the earlier commits.
 func (c *Core) Deposed() <-chan struct{} {
-	if c.reign == nil {
+	if c.reign == nil || c.applies.index < c.reign.firstIndex {
 		return nil
 	}
 	return c.reign.deposed
