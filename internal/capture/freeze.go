@@ -68,7 +68,9 @@ func (f *Frozen) trace(ctx context.Context, stopped chan<- error) {
 	s := &stopper{init: f.init, byPID: map[int]*tracedProcess{}}
 	defer s.release()
 	var err error
-	f.processes, err = s.stopTree(ctx)
+	if f.processes, err = s.stopTree(ctx); err == nil {
+		s.bindToTracer()
+	}
 	stopped <- err
 	for {
 		select {

@@ -103,3 +103,18 @@ func TestAFrozenTreeCanBeKilled(t *testing.T) {
 	_, err := capture.Freeze(t.Context(), init, nil)
 	require.ErrorIs(t, err, stub.ErrGone)
 }
+
+func TestAKilledFrozenTreeNeverRunsAgain(t *testing.T) {
+	t.Parallel()
+	for range 30 {
+		dir := capturetest.Folder(t)
+		part := capturetest.Boot(t, dir, "/bin/sh", "-c", "echo up; read line; : > ran")
+		require.Equal(t, "up", part.Line())
+		frozen := part.Freeze()
+		part.Send("")
+		part.Init.Kill()
+		frozen.Thaw()
+		part.Kill()
+		require.NoFileExists(t, dir+"/ran")
+	}
+}

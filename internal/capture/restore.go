@@ -57,7 +57,8 @@ func Restore(ctx context.Context, init *stub.Init, opts RestoreOptions) (*Restor
 	}
 	if r.pager != nil {
 		go r.closeWhenDone()
-		if failure := r.pager.Err(); failure != nil {
+		// When the pager has killed the tree, only it knows why.
+		if failure := r.pager.Err(); failure != nil && (err == nil || errors.Is(err, stub.ErrGone) || errors.Is(failure, image.ErrUnusable)) {
 			err = failure
 		}
 	}
@@ -130,7 +131,7 @@ func (r *Restored) rebuild(ctx context.Context, opts RestoreOptions) error {
 	go func() { finished <- r.serveReports(reports) }()
 	if err = passPaths(r.program.latePaths, opts.BeforeOpen); err != nil {
 		r.init.Kill()
-		<-finished
+		<-finished //nolint:errcheck // it reports the kill
 		return err
 	}
 	r.program.pathsOpen.open(&r.program.Table)

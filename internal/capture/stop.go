@@ -219,8 +219,24 @@ func checkStopped(processes []*tracedProcess) error {
 	return nil
 }
 
-// release lets every stopped thread run on. A request fails only for a dead thread.
+// bindToTracer has the kernel kill the stopped tree if the tracing thread ends,
+// so that a tree whose image may have been sealed never runs by accident.
+func (s *stopper) bindToTracer() {
+	for _, p := range s.byPID {
+		for _, t := range p.threads {
+			_ = unix.PtraceSetOptions(t.tid, unix.PTRACE_O_TRACESYSGOOD|unix.PTRACE_O_EXITKILL) // fails only if it is dead
+		}
+	}
+}
+
+// release lets every stopped thread run on, unless the tree is being killed. A
+// request fails only for a dead thread.
 func (s *stopper) release() {
+	select {
+	case <-s.init.Dying():
+		return
+	default:
+	}
 	for _, p := range s.byPID {
 		for _, t := range p.threads {
 			if t.stopped && unix.PtraceSetRegs(t.tid, &t.regs) == nil {

@@ -20,8 +20,10 @@ type Init struct {
 	vdso    []Area
 	control *os.File
 	replies chan []byte
-	dying   chan struct{}
 	done    chan struct{}
+
+	dying     chan struct{}
+	markDying sync.Once
 
 	mainPID  atomic.Int64 // inside the namespace; 0 before the first child
 	exitCode atomic.Int64
@@ -57,7 +59,7 @@ func (i *Init) Key() Key { return i.key }
 // VDSO returns the stub's [vvar] and [vdso] areas, in order.
 func (i *Init) VDSO() []Area { return i.vdso }
 
-// Dying is closed when the stub has begun to exit. It cannot finish while any of
+// Dying is closed when the stub is killed or has begun to exit. It cannot finish while any of
 // its namespace's processes is traced.
 func (i *Init) Dying() <-chan struct{} { return i.dying }
 
@@ -70,6 +72,7 @@ func (i *Init) ExitCode() int { return int(i.exitCode.Load()) }
 
 // Kill ends every process of the namespace. It does not wait; see Done.
 func (i *Init) Kill() {
+	i.markDying.Do(func() { close(i.dying) })
 	i.pidfdMu.Lock()
 	defer i.pidfdMu.Unlock()
 	if i.pidfd >= 0 {
@@ -167,7 +170,6 @@ func (i *Init) watch() {
 		}
 	}
 	close(i.replies)
-	close(i.dying)
 	i.Kill()
 	for unix.Waitid(unix.P_PIDFD, i.pidfd, nil, unix.WEXITED, nil) == unix.EINTR {
 	}
