@@ -36,6 +36,9 @@ type Options struct {
 	NameServers []netip.AddrPort
 	// Dial connects to the outside. If nil, it does so from the node's own network.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// Diverted gets the connections to the stack's own loopback that arrive at the exit.
+	// The connection is closed when it returns, or reset if it fails.
+	Diverted func(*net.TCPConn) error
 	// Logf tells the app's owner why a connection failed.
 	Logf func(format string, args ...any)
 }
@@ -114,6 +117,13 @@ func (g *Gateway) accept() {
 		}
 		g.workers.Go(func() {
 			defer g.remove(s)
+			if s.to.Addr().IsLoopback() && !g.isResolver(s.to) && g.opts.Diverted != nil {
+				if g.opts.Diverted(inner) != nil {
+					reset(inner)
+				}
+				_ = inner.Close()
+				return
+			}
 			if err := g.carry(s, inner); err != nil && g.ctx.Err() == nil {
 				g.opts.Logf("outbound connection to %s failed: %v", s.to, err)
 			}
@@ -163,9 +173,13 @@ func (g *Gateway) carry(s *stream, inner *net.TCPConn) error {
 
 func (s *stream) mark(last *atomic.Int64) { last.Store(int64(time.Since(s.opened))) }
 
+func (g *Gateway) isResolver(to netip.AddrPort) bool {
+	return to.String() == g.resolver.LocalAddr().String()
+}
+
 func (g *Gateway) connect(to netip.AddrPort) (net.Conn, error) {
 	destinations := []netip.AddrPort{to}
-	if to.String() == g.resolver.LocalAddr().String() {
+	if g.isResolver(to) {
 		destinations = g.nameServers()
 	} else if err := g.opts.Policy.check(to, net.InterfaceAddrs); err != nil {
 		return nil, err
@@ -192,7 +206,7 @@ func relay(to, from net.Conn, before func() error) error {
 	piece := make([]byte, smallPieceBytes)
 	for {
 		n, err := from.Read(piece)
-		if err != nil && err != io.EOF {
+		if err != nil && !errors.Is(err, io.EOF) {
 			return err
 		}
 		if err := before(); err != nil {

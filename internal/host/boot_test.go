@@ -45,6 +45,23 @@ func TestCrashesKeepRowsAndEmptyTheCache(t *testing.T) {
 	require.Equal(t, visits{1, 1, 5}, s.visit())
 }
 
+func TestConnectionsWaitForABoot(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	s.eval("0")
+	s.crash(app.Cache)
+	// New connections keep coming from before the boot until after it.
+	require.Equal(t, "+PONG", s.eval(`
+		kept.sockets = [];
+		kept.ping = (socket) => new Promise((done) => socket.once("data", (d) => done(String(d).trim())).once("error", (e) => done(e.code)).write("PING\r\n"));
+		Promise.all(Array.from({ length: 40 }, async (_, n) => {
+			await new Promise((done) => setTimeout(done, 2 * n));
+			return kept.ping((kept.sockets[n] = require("net").connect(6379, "127.0.0.1")));
+		})).then((answers) => [...new Set(answers)])`))
+	s.sleep()
+	require.Equal(t, "+PONG", s.eval(`Promise.all(kept.sockets.map(kept.ping)).then((answers) => [...new Set(answers)])`))
+}
+
 func TestDatabaseIsMadeAgainAfterACrashHalfWay(t *testing.T) {
 	t.Parallel()
 	s := puppetStack(t, Options{})
@@ -90,15 +107,13 @@ func TestNothingBootsUnlessSpent(t *testing.T) {
 func TestFailedBootsNameTheirCause(t *testing.T) {
 	t.Parallel()
 	s := puppetStack(t, Options{})
+	require.True(t, s.host.sandboxes.Limited(), "this test needs a cgroup of its own")
 	for want, release := range map[string]app.Release{
 		"exited with status 3 before it listened": {Web: shell("echo no luck; exit 3")},
 		`there is no program "nodule"`:            {Web: []string{"nodule"}},
 		"there is no command":                     {},
 		"memory limit of 64 MiB":                  {Web: []string{"node", "-e", "for (k = [];;) k.push(Buffer.alloc(1e7, 1))"}, Limits: app.Limits{MemoryBytes: 64 << 20}},
 	} {
-		if release.Limits.MemoryBytes > 0 && !s.host.sandboxes.Limited() {
-			require.Fail(t, "this test needs cgroups")
-		}
 		s.spec.Release = release
 		s.restart()
 		require.ErrorContains(t, s.Ensure(s.context(), app.Web), want)

@@ -1,9 +1,10 @@
 package host
 
 import (
-	"context"
+	"errors"
 	"fmt"
-	"net/netip"
+	"maps"
+	"net"
 	"slices"
 
 	"tidewell/internal/app"
@@ -44,13 +45,10 @@ func (in *Instance) openNetwork() (*network, error) {
 		box.Close()
 		return nil, fmt.Errorf("open links: %w", err)
 	}
-	return &network{box: box, links: links, gateway: in.host.serveOutbound(box, in.spec.Gate, in.log.Printf)}, nil
-}
-
-func (h *Host) serveOutbound(box *sandbox.Box, gate func(context.Context) error, logf func(string, ...any)) *egress.Gateway {
-	opts := h.outbound
-	opts.Gate, opts.Logf = gate, logf
-	return egress.Serve(box.Exit, box.Resolver, opts)
+	outbound := in.host.outbound
+	outbound.Gate, outbound.Logf = in.spec.Gate, in.log.Printf
+	outbound.Diverted = func(conn *net.TCPConn) error { return in.serveHeldCaller(links, conn) }
+	return &network{box: box, links: links, gateway: egress.Serve(box.Exit, box.Resolver, outbound)}, nil
 }
 
 func (n *network) close() {
@@ -68,19 +66,45 @@ func (in *Instance) wakeByLink(name app.Part) {
 	}
 }
 
-// awaitCallers holds the port of a part that has ended, so that a connection boots it.
-// The app is not among those: only the node calls it.
-func (n *network) awaitCallers(name app.Part, port int) error {
-	if name == app.Web {
-		return nil
+// serverPorts has the parts that a connection wakes. Only the node calls the app.
+var serverPorts = map[app.Part]int{app.DB: service.PostgresPort, app.Cache: service.RedisPort}
+
+// holdCallers makes new connections to a part wait, and start it, until admitCallers.
+// Without it they would be refused while the part is down or recovering.
+func (n *network) holdCallers(name app.Part) error {
+	if port, server := serverPorts[name]; server {
+		return n.box.Divert(port)
 	}
-	return n.links.Expect(name, netip.AddrPortFrom(sandbox.Loopback, uint16(port)))
+	return nil
+}
+
+func (n *network) admitCallers(name app.Part) error {
+	if port, server := serverPorts[name]; server {
+		if err := n.box.Undivert(port); err != nil {
+			return err
+		}
+	}
+	n.links.Forward(name)
+	return nil
+}
+
+// serveHeldCaller passes a held connection on once its part serves.
+func (in *Instance) serveHeldCaller(links *link.Table, conn *net.TCPConn) error {
+	for name, port := range serverPorts {
+		if port == conn.LocalAddr().(*net.TCPAddr).Port {
+			if err := in.Ensure(in.ctx, name); err != nil {
+				return err
+			}
+			return links.Adopt(name, conn)
+		}
+	}
+	return errors.New("no part has that port")
 }
 
 // strayPorts lists the listening ports that the platform did not hand out.
 func (in *Instance) strayPorts(n *network) []int {
 	ports, _ := n.box.ListeningPorts() // only ever a hint
-	known := []int{service.PostgresPort, service.RedisPort}
+	known := slices.Collect(maps.Values(serverPorts))
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	known = append(known, in.parts[app.Web].sealed.Port)

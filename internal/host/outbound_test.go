@@ -146,7 +146,7 @@ func TestOutboundBytesWaitForTheGate(t *testing.T) {
 func TestOutboundConnectionsAreResetByASleep(t *testing.T) {
 	t.Parallel()
 	s := puppetStack(t, Options{})
-	newWorld(t, s.host)
+	w := newWorld(t, s.host)
 	s.eval(`kept.socket = require("net").connect(80, "` + publicAddr + `");
 		kept.fate = new Promise((done) => kept.socket.on("error", (e) => done(e.code)));
 		kept.stream = setInterval(() => kept.socket.write("."), 50);
@@ -159,4 +159,5 @@ func TestOutboundConnectionsAreResetByASleep(t *testing.T) {
 	require.Equal(t, "ECONNRESET", s.eval("kept.fate"))
 	require.Equal(t, FromImage, s.Parts()[app.Web].Origin)
 	require.Equal(t, "again", s.exchange("api.example.test", 443, `"again"`))
+	require.Equal(t, []string{publicAddr + ":80", publicAddr + ":443"}, w.connections())
 }

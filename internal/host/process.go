@@ -147,7 +147,7 @@ func (p *process) boot(ctx context.Context) error {
 func (p *process) probe(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
-	conn, err := p.net.box.Dial(ctx, p.Port)
+	conn, err := p.net.box.Probe(ctx, p.Port)
 	if err != nil {
 		return err
 	}
@@ -164,7 +164,7 @@ func (p *process) neverListened() error {
 	if others := p.in.strayPorts(p.net); len(others) > 0 {
 		problem += fmt.Sprintf(", but something listens on %v", others)
 	}
-	return errors.New(problem + ": make it listen on the port in the PORT variable")
+	return errors.New(problem + ": make it listen on the port in the PORT variable, or set PORT to its own")
 }
 
 // fate says how an ended process ended.

@@ -2,15 +2,18 @@ package host
 
 import (
 	"context"
+	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
 	"tidewell/internal/app"
 )
 
-// drainLimit is how long an old version may keep its connections.
-const drainLimit = 30 * time.Second
+// How long an old version may keep its connections: beside the new one, or while
+// requests wait for it to free a port.
+const drainLimit, evictionDrainLimit = 30 * time.Second, time.Second
 
 // admitGuest prepares the stack for a process beside its parts, and keeps it from
 // freezing until leave is called. In between, the caller may spawn.
@@ -45,11 +48,13 @@ type Candidate struct {
 	release   app.Release
 	bundleDir string
 	leave     func()
+	standIn   *start // not nil if the current version had to go first
 	decided   sync.Once
 }
 
 // Replace boots another release of the app beside the current one, copying its
-// output to out, and returns once it accepts connections.
+// output to out, and returns once it accepts connections. If the two would want the
+// same port, the current one is stopped first, and Ensure waits for the outcome.
 func (in *Instance) Replace(ctx context.Context, release app.Release, bundleDir string, out io.Writer) (*Candidate, error) {
 	ctx, cancel := in.bound(ctx)
 	defer cancel()
@@ -57,29 +62,110 @@ func (in *Instance) Replace(ctx context.Context, release app.Release, bundleDir 
 	if err != nil {
 		return nil, err
 	}
-	in.mu.Lock()
-	port := in.nextWebPort()
-	in.mu.Unlock()
-	proc, err := in.newProcess(appProgram(in.host.opts.Programs.Web(release, port), string(app.Web), release, bundleDir), out)
-	if err != nil {
-		leave()
-		return nil, err
-	}
-	c := &Candidate{in: in, proc: proc, release: release, bundleDir: bundleDir, leave: leave}
-	if err := in.bootInTurn(ctx, proc); err != nil {
+	c := &Candidate{in: in, release: release, bundleDir: bundleDir, leave: leave}
+	if err := c.boot(ctx, out); err != nil {
 		c.Abandon()
 		return nil, err
 	}
-	proc.output.stopEcho()
 	context.AfterFunc(in.ctx, c.Abandon)
 	return c, nil
+}
+
+func (c *Candidate) boot(ctx context.Context, out io.Writer) error {
+	in := c.in
+	network, err := in.network()
+	if err != nil {
+		return err
+	}
+	in.mu.Lock()
+	server := in.host.opts.Programs.Web(c.release, in.nextWebPort())
+	in.mu.Unlock()
+	if port, contested := in.contestedPort(network, server.Port); contested {
+		if out != nil {
+			fmt.Fprintf(out, "The current version holds port %d, so it stops first. Requests wait for the new one.\n", port)
+		}
+		if err := c.evict(ctx, network); err != nil {
+			return err
+		}
+	}
+	if c.proc, err = in.newProcess(appProgram(server, string(app.Web), c.release, c.bundleDir), out); err != nil {
+		return err
+	}
+	if err := in.bootInTurn(ctx, c.proc); err != nil {
+		return err
+	}
+	c.proc.output.stopEcho()
+	return nil
+}
+
+// contestedPort finds a port that two versions of the app would both want: the new
+// one's own, or another that the kernel did not choose.
+func (in *Instance) contestedPort(n *network, own int) (port int, contested bool) {
+	const firstEphemeral = 32768
+	if ports, _ := n.box.ListeningPorts(); slices.Contains(ports, own) {
+		return own, true
+	}
+	if strays := in.strayPorts(n); len(strays) > 0 && strays[0] < firstEphemeral {
+		return strays[0], true
+	}
+	return 0, false
+}
+
+// evict stops the current version, and stands in for a start of the app until the
+// candidate is promoted or abandoned. If it is abandoned, the current release boots again.
+func (c *Candidate) evict(ctx context.Context, n *network) error {
+	in, p := c.in, c.in.parts[app.Web]
+	in.mu.Lock()
+	old := c.displace(n, evictionDrainLimit)
+	c.standIn = &start{cancel: func(error) {}, done: make(chan struct{}), err: errSuperseded}
+	p.start, p.running, p.sealed = c.standIn, nil, SealedPart{Note: "it was stopped for a deploy"}
+	in.mu.Unlock()
+	if old == nil {
+		return nil
+	}
+	return in.wait(ctx, old.gone)
+}
+
+// displace ends whatever the app part has: a start, an image or a process, which it
+// returns. The caller holds mu, which displace may let go of for a while.
+func (c *Candidate) displace(n *network, drain time.Duration) *process {
+	in, p := c.in, c.in.parts[app.Web]
+	for p.start != nil {
+		s := p.start
+		s.cancel(errSuperseded)
+		in.mu.Unlock()
+		<-s.done
+		in.mu.Lock()
+	}
+	if ahead := p.ahead; ahead != nil && !ahead.taken.Swap(true) {
+		in.spawn(ahead.discard)
+	}
+	p.ahead = nil
+	n.links.Reset(app.Web)
+	if p.running != nil {
+		in.retire(p.running, drain)
+	}
+	return p.running
+}
+
+// stepDown lets those who waited for the stand-in look again. The caller holds mu.
+func (c *Candidate) stepDown() {
+	if c.standIn != nil {
+		c.in.parts[app.Web].start = nil
+		close(c.standIn.done)
+	}
 }
 
 // Abandon kills the candidate, unless it was promoted.
 func (c *Candidate) Abandon() {
 	c.decided.Do(func() {
 		defer c.leave()
-		c.proc.close()
+		if c.proc != nil {
+			c.proc.close()
+		}
+		c.in.mu.Lock()
+		defer c.in.mu.Unlock()
+		c.stepDown()
 	})
 }
 
@@ -92,28 +178,15 @@ func (c *Candidate) Promote() {
 		in.mu.Lock()
 		defer in.mu.Unlock()
 		in.release, in.bundleDir = c.release, c.bundleDir
-		for p.start != nil {
-			s := p.start
-			s.cancel(errSuperseded)
-			in.mu.Unlock()
-			<-s.done
-			in.mu.Lock()
-		}
-		if ahead := p.ahead; ahead != nil && !ahead.taken.Swap(true) {
-			in.spawn(ahead.discard)
-		}
-		if p.running != nil {
-			in.retire(p.running)
-		} else {
-			c.proc.net.links.Reset(app.Web)
-		}
-		p.ahead, p.status = nil, PartStatus{Note: "it was deployed", Asked: time.Now()}
+		c.stepDown()
+		c.displace(c.proc.net, drainLimit)
+		p.status = PartStatus{Note: "it was deployed", Asked: time.Now()}
 		in.install(app.Web, c.proc)
 	})
 }
 
 // retire stops an old version once it is drained. The caller holds mu.
-func (in *Instance) retire(old *process) {
+func (in *Instance) retire(old *process, drain time.Duration) {
 	old.drained = make(chan struct{})
 	if old.dialled == 0 {
 		close(old.drained)
@@ -122,7 +195,7 @@ func (in *Instance) retire(old *process) {
 		select {
 		case <-old.drained:
 		case <-old.gone:
-		case <-time.After(drainLimit):
+		case <-time.After(drain):
 		}
 		old.stop("it was replaced")
 	})

@@ -92,6 +92,37 @@ func TestReplaceAVersionThatNeverListens(t *testing.T) {
 	require.Empty(t, s.pids("sleep"))
 }
 
+func TestReplaceOnAFixedPort(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	onPort80 := func(color string) app.Release {
+		release := s.nextRelease(color)
+		release.Env["PORT"] = "80"
+		return release
+	}
+	s.deploy(onPort80("blue"))
+	s.deploy(onPort80("green"))
+	require.Equal(t, "green 80", s.eval("process.env.COLOR + ' ' + request.socket.localPort"))
+
+	broken := onPort80("red")
+	broken.Web = shell("exit 1")
+	_, err := s.Replace(s.context(), broken, s.spec.BundleDir, nil)
+	require.Error(t, err)
+	require.Equal(t, "green", s.eval("process.env.COLOR"))
+
+	// So it goes for a second port, also when an image holds it.
+	const listen = `new Promise((done) => require("net").createServer().listen(9000, done).on("error", (e) => done(e.code)))`
+	s.deploy(s.nextRelease("white"))
+	require.Equal(t, "undefined", s.eval(listen))
+	s.sleep()
+	var output bytes.Buffer
+	candidate, err := s.Replace(s.context(), s.nextRelease("black"), s.spec.BundleDir, &output)
+	require.NoError(t, err)
+	require.Contains(t, output.String(), "holds port 9000")
+	candidate.Promote()
+	require.Equal(t, "undefined", s.eval(listen))
+}
+
 func TestRun(t *testing.T) {
 	t.Parallel()
 	s := puppetStack(t, Options{})

@@ -182,7 +182,7 @@ func (s *start) resume(ctx context.Context, r *rebuild, spent func() error) erro
 	if err := errors.Join(r.attached(), spent()); err != nil {
 		return err
 	}
-	// A port that is closed for a boot would refuse the app's connections.
+	// The app then finds its old connections reset before a request can use them.
 	if booting := s.in.mustBoot(); s.name == app.Web && len(booting) > 0 {
 		if err := s.trace.time("neighbours", func() error { return s.in.ensureAll(ctx, booting...) }); err != nil {
 			return err

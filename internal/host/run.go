@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"reflect"
 
+	"tidewell/internal/egress"
 	"tidewell/internal/sandbox"
 	"tidewell/internal/stub"
 )
@@ -59,8 +60,10 @@ func (h *Host) Build(ctx context.Context, spec BuildSpec) error {
 	defer box.Close()
 	log := h.logs.Open(spec.ID)
 	defer log.Close()
-	// A build has no state that could be stale, so its gate is always open.
-	defer h.serveOutbound(box, func(context.Context) error { return nil }, log.Printf).Close()
+	outbound := h.outbound
+	outbound.Logf = log.Printf
+	outbound.Gate = func(context.Context) error { return nil } // a build has no state that could be stale
+	defer egress.Serve(box.Exit, box.Resolver, outbound).Close()
 
 	s := h.opts.Programs.Command(spec.Release, spec.Argv)
 	cell, err := box.Claim(sandbox.Tenant{UID: uid, User: s.User, Limits: s.Limits})

@@ -183,17 +183,26 @@ func (s *start) boot(ctx context.Context) (*process, error) {
 	if s.sealed.DataOnly {
 		s.loadData(ctx, proc)
 	}
-	proc.net.links.Reset(s.name)
-	failpoint.Hit("boot." + string(s.name))
-	if err := s.trace.time("boot", func() error { return in.bootInTurn(ctx, proc) }); err != nil {
+	if err := s.trace.time("boot", func() error { return s.bootBehindHold(ctx, proc) }); err != nil {
 		proc.close()
 		return nil, err
+	}
+	return proc, nil
+}
+
+func (s *start) bootBehindHold(ctx context.Context, proc *process) error {
+	if err := proc.net.holdCallers(s.name); err != nil {
+		return err
+	}
+	proc.net.links.Reset(s.name)
+	failpoint.Hit("boot." + string(s.name))
+	if err := s.in.bootInTurn(ctx, proc); err != nil {
+		return err
 	}
 	if s.sealed.DataOnly {
 		proc.removeDataFile() // or it would be saved in the next image
 	}
-	proc.net.links.Forward(s.name)
-	return proc, nil
+	return proc.net.admitCallers(s.name)
 }
 
 func (in *Instance) bootInTurn(ctx context.Context, proc *process) error {
@@ -240,12 +249,9 @@ func (s *start) turnCallersAway() {
 		return
 	}
 	s.forgetImage()
-	s.in.mu.Lock()
-	port := s.in.program(s.name, 0).Port
-	s.in.mu.Unlock()
-	network.links.Reset(s.name)
-	network.links.Refuse(s.name)
-	if err := network.awaitCallers(s.name, port); err != nil {
+	if err := network.holdCallers(s.name); err != nil {
 		s.in.log.Printf("%s will not start on a connection: %v", s.name, err)
 	}
+	network.links.Reset(s.name)
+	network.links.Refuse(s.name)
 }

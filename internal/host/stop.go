@@ -27,8 +27,8 @@ func (in *Instance) watch(name app.Part, proc *process) {
 		p.running, p.sealed, p.status.Note = nil, sealed, sealed.Note
 	}
 	var err error
-	if current { // under mu, so that it comes before the next boot frees the port
-		err = proc.net.awaitCallers(name, proc.Port)
+	if current { // under mu, so that it comes before the next boot ends
+		err = proc.net.holdCallers(name)
 	}
 	in.mu.Unlock()
 	if current {

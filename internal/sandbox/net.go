@@ -12,6 +12,7 @@ import (
 	"runtime"
 	"slices"
 
+	"github.com/cilium/ebpf"
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 )
@@ -23,8 +24,8 @@ var (
 	// Without one that is not loopback, getaddrinfo would take IPv4 for absent.
 	ownAddr = netip.MustParseAddr("192.0.0.8")
 
-	// Loopback is where the parts listen.
-	Loopback = netip.MustParseAddr("127.0.0.1")
+	loopback  = netip.MustParseAddr("127.0.0.1")
+	probeAddr = netip.MustParseAddr("127.0.0.2") // the source of probes
 )
 
 const loopbackIndex = 1
@@ -32,13 +33,14 @@ const loopbackIndex = 1
 // Net is a network namespace with no device but loopback: no packet can leave it.
 // What a tenant sends elsewhere arrives at two sockets that the node holds.
 type Net struct {
-	// Exit accepts the TCP connections to ResolverAddr and to any address that is
-	// not loopback. Their local address is the one that the tenant dialled.
+	// Exit accepts the TCP connections to ResolverAddr, to diverted ports, and to any
+	// address that is not loopback. Their local address is the one that the tenant dialled.
 	Exit *net.TCPListener
 	// Resolver receives the datagrams to ResolverAddr.
 	Resolver *net.UDPConn
 
 	namespace, home *os.File
+	steering        *ebpf.Map
 	resources       []io.Closer
 }
 
@@ -59,6 +61,9 @@ func (n *Net) configure() (err error) {
 	n.resources = append(n.resources, n.namespace)
 	// MPTCP sockets cannot be saved, and Go's listeners would ask for them.
 	if err := writeControl("/proc/sys/net/mptcp/enabled", "0"); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := writeControl("/proc/sys/net/ipv4/ip_unprivileged_port_start", "0"); err != nil {
 		return err
 	}
 	if err := routeAllToLoopback(); err != nil {
@@ -126,10 +131,19 @@ func (n *Net) visit(move, fn func() error) error {
 
 // Dial connects to a port on the namespace's loopback.
 func (n *Net) Dial(ctx context.Context, port int) (*net.TCPConn, error) {
+	return n.dial(ctx, netip.AddrPort{}, port)
+}
+
+// Probe is like Dial, but reaches a port that is diverted.
+func (n *Net) Probe(ctx context.Context, port int) (*net.TCPConn, error) {
+	return n.dial(ctx, netip.AddrPortFrom(probeAddr, 0), port)
+}
+
+func (n *Net) dial(ctx context.Context, from netip.AddrPort, port int) (*net.TCPConn, error) {
 	dialer := net.Dialer{KeepAlive: -1}
 	var conn *net.TCPConn
 	err := n.Do(func() (err error) {
-		conn, err = dialer.DialTCP(ctx, "tcp4", netip.AddrPort{}, netip.AddrPortFrom(Loopback, uint16(port)))
+		conn, err = dialer.DialTCP(ctx, "tcp4", from, netip.AddrPortFrom(loopback, uint16(port)))
 		return err
 	})
 	return conn, err

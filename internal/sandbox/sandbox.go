@@ -170,5 +170,5 @@ func (b *Box) Close() {
 	for range len(b.spare) {
 		(<-b.spare).Close()
 	}
-	b.Net.close()
+	b.close()
 }

@@ -3,6 +3,7 @@ package sandbox
 import (
 	"encoding/binary"
 	"errors"
+	"net/netip"
 
 	"github.com/cilium/ebpf"
 	"github.com/cilium/ebpf/asm"
@@ -12,33 +13,47 @@ import (
 
 // Offsets in the kernel's struct bpf_sk_lookup.
 const (
-	lookupFamily   = 8
-	lookupProtocol = 12
-	lookupLocalIP4 = 40
+	lookupFamily    = 8
+	lookupProtocol  = 12
+	lookupRemoteIP4 = 16
+	lookupLocalIP4  = 40
+	lookupLocalPort = 60
 )
 
-// steerToExit makes Exit accept connections to every port of every foreign address.
-// A socket lookup program does that without connection tracking, so traffic between
-// the parts pays nothing for it.
-func (n *Net) steerToExit() error {
-	sockets, err := ebpf.NewMap(&ebpf.MapSpec{Type: ebpf.SockMap, KeySize: 4, ValueSize: 8, MaxEntries: 1})
-	if err != nil {
-		return err
-	}
-	defer sockets.Close() // the program keeps it
+// The steering map's keys are the diverted loopback ports, and foreignKey.
+const foreignKey, maxDiverted = 0, 3
+
+// Divert sends new connections to a loopback port to Exit, whether or not anything
+// listens there, until Undivert. Those from Probe go through.
+func (n *Net) Divert(port int) error {
 	raw, err := n.Exit.SyscallConn()
 	if err != nil {
 		return err
 	}
-	closed := raw.Control(func(fd uintptr) { err = sockets.Put(uint32(0), uint64(fd)) })
-	if err := errors.Join(closed, err); err != nil {
+	closed := raw.Control(func(fd uintptr) { err = n.steering.Put(uint32(port), uint64(fd)) })
+	return errors.Join(closed, err)
+}
+
+// Undivert ends a Divert.
+func (n *Net) Undivert(port int) error { return n.steering.Delete(uint32(port)) }
+
+// steerToExit makes Exit accept connections to every port of every foreign address.
+// A socket lookup program does that without connection tracking, so traffic between
+// the parts pays nothing for it.
+func (n *Net) steerToExit() (err error) {
+	n.steering, err = ebpf.NewMap(&ebpf.MapSpec{Type: ebpf.SockHash, KeySize: 4, ValueSize: 8, MaxEntries: 1 + maxDiverted})
+	if err != nil {
+		return err
+	}
+	n.resources = append(n.resources, n.steering)
+	if err := n.Divert(foreignKey); err != nil {
 		return err
 	}
 	program, err := ebpf.NewProgram(&ebpf.ProgramSpec{
 		Name:         "tidewell_exit",
 		Type:         ebpf.SkLookup,
 		AttachType:   ebpf.AttachSkLookup,
-		Instructions: steeringProgram(sockets),
+		Instructions: steeringProgram(n.steering),
 	})
 	if err != nil {
 		return err
@@ -52,11 +67,14 @@ func (n *Net) steerToExit() error {
 	return nil
 }
 
+// asWord returns an address as a program loads it.
+func asWord(addr netip.Addr) int32 { return int32(binary.LittleEndian.Uint32(addr.AsSlice())) }
+
 func steeringProgram(sockets *ebpf.Map) asm.Instructions {
 	const (
-		lookup, socket = asm.R6, asm.R7
-		pass           = "pass"
-		verdictPass    = 1
+		lookup, socket, key = asm.R6, asm.R7, asm.R8
+		steer, pass         = "steer", "pass"
+		verdictPass         = 1
 	)
 	return asm.Instructions{
 		asm.Mov.Reg(lookup, asm.R1),
@@ -65,11 +83,15 @@ func steeringProgram(sockets *ebpf.Map) asm.Instructions {
 		asm.LoadMem(asm.R2, lookup, lookupProtocol, asm.Word),
 		asm.JNE.Imm(asm.R2, unix.IPPROTO_TCP, pass),
 		asm.LoadMem(asm.R2, lookup, lookupLocalIP4, asm.Word),
-		asm.JEq.Imm32(asm.R2, int32(binary.LittleEndian.Uint32(ownAddr.AsSlice())), pass),
+		asm.JEq.Imm32(asm.R2, asWord(ownAddr), pass),
+		asm.Mov.Imm(key, foreignKey),
 		asm.And.Imm(asm.R2, 0xff), // the address's first byte
-		asm.JEq.Imm(asm.R2, 127, pass),
+		asm.JNE.Imm(asm.R2, 127, steer),
+		asm.LoadMem(asm.R2, lookup, lookupRemoteIP4, asm.Word),
+		asm.JEq.Imm32(asm.R2, asWord(probeAddr), pass),
+		asm.LoadMem(key, lookup, lookupLocalPort, asm.Word),
 
-		asm.StoreImm(asm.RFP, -4, 0, asm.Word),
+		asm.StoreMem(asm.RFP, -4, key, asm.Word).WithSymbol(steer),
 		asm.LoadMapPtr(asm.R1, sockets.FD()),
 		asm.Mov.Reg(asm.R2, asm.RFP),
 		asm.Add.Imm(asm.R2, -4),

@@ -9,7 +9,7 @@ if [ ! -d pg ]; then
 	initdb --pgdata=new --no-sync --username=postgres --auth=reject \
 		--encoding=UTF8 --locale=C.UTF-8 --wal-segsize=4 >/dev/null
 	# Nobody can log in as the superuser.
-	echo 'host all app 127.0.0.1/32 trust' >new/pg_hba.conf
+	echo 'host all app 127.0.0.0/8 trust' >new/pg_hba.conf
 	single() { postgres --single -F -D new -c exit_on_error=on -c log_checkpoints=off "$1" >/dev/null; }
 	single template1 <<-'SQL'
 		CREATE ROLE app LOGIN IN ROLE pg_checkpoint

@@ -33,7 +33,7 @@ func (p Programs) Redis() Service {
 		Limits: sandbox.Limits{MemoryBytes: 2 << 30, Processes: 64},
 		Argv: []string{
 			p.RedisServer,
-			"--bind", "127.0.0.1", "--port", strconv.Itoa(RedisPort), "--tcp-keepalive", "0",
+			"--bind", "127.0.0.1", "--port", strconv.Itoa(RedisPort), "--tcp-keepalive", "0", "--protected-mode", "no",
 			"--save", "", "--appendonly", "no", "--dir", sandbox.TempDir, "--dbfilename", redisDataFile,
 			"--maxmemory", "512mb", "--maxmemory-policy", "volatile-lru",
 			"--loglevel", "warning",

@@ -25,10 +25,18 @@ func TestOnlyPlainCommandsReplaceTheirShell(t *testing.T) {
 	}
 }
 
-func TestUsersOverrideAllButThePort(t *testing.T) {
-	env := Programs{}.Web(app.Release{Env: map[string]string{"PORT": "1", "REDIS_URL": "elsewhere"}}, 8081).Env
-	require.Subset(t, env, []string{"PORT=8081", "REDIS_URL=elsewhere", "DATABASE_URL=" + databaseURL})
-	require.NotContains(t, env, "PORT=1")
+func TestEnvironmentOrder(t *testing.T) {
+	release := app.Release{
+		ImageEnv: map[string]string{"PORT": "1", "DATABASE_URL": "image", "PATH": "/image", "MODE": "image"},
+		Env:      map[string]string{"REDIS_URL": "user", "MODE": "user"},
+	}
+	s := Programs{}.Web(release, 8081)
+	require.ElementsMatch(t, []string{"PORT=8081", "DATABASE_URL=" + databaseURL, "PATH=/image", "MODE=user", "REDIS_URL=user", "HOME=/tmp", "LANG=C.UTF-8"}, s.Env)
+
+	release.Env["PORT"] = "80"
+	s = Programs{}.Web(release, 8081)
+	require.Equal(t, 80, s.Port)
+	require.Contains(t, s.Env, "PORT=80")
 }
 
 func TestParseSession(t *testing.T) {

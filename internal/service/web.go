@@ -17,8 +17,17 @@ import (
 // FirstWebPort is the app's PORT, unless an older version still has it.
 const FirstWebPort = 8080
 
-// Web describes a release's server, listening on port.
+// FixedPort returns the PORT that the user set, for an app that cannot be told another.
+func FixedPort(release app.Release) (port int, fixed bool) {
+	number, err := strconv.ParseUint(release.Env["PORT"], 10, 16)
+	return int(number), err == nil && number != 0
+}
+
+// Web describes a release's server, listening on port unless the user fixed another.
 func (p Programs) Web(release app.Release, port int) Service {
+	if own, fixed := FixedPort(release); fixed {
+		port = own
+	}
 	s := p.Command(release, release.Web)
 	s.Env = append(s.Env, "PORT="+strconv.Itoa(port))
 	s.Port = port
@@ -35,9 +44,10 @@ func (p Programs) Command(release app.Release, argv []string) Service {
 		env["PATH"] = p.PostgresBin + ":" + systemPath
 		env["LANG"] = "C.UTF-8"
 	}
+	maps.Copy(env, release.ImageEnv)
 	env["DATABASE_URL"], env["REDIS_URL"] = databaseURL, redisURL
 	maps.Copy(env, release.Env)
-	delete(env, "PORT") // the platform's to choose
+	delete(env, "PORT") // only the server gets one
 	return Service{
 		User: "app",
 		Limits: sandbox.Limits{
