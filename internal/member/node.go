@@ -91,12 +91,19 @@ func (l *List) declare(r record, health Health) {
 	l.Gossip.Publish(r.entry())
 }
 
+// Retire gives up on a node, so that its replicas are replaced at once. If it
+// comes back after all, it says so and is a member again.
+func (l *List) Retire(id peer.ID) {
+	if r, ok := l.record(id); ok {
+		l.declare(r, Retired)
+	}
+}
+
 // retirePredecessors spares repair the wait for nodes whose place this one took.
 func (l *List) retirePredecessors() {
 	for _, n := range l.All() {
 		if n.ID != l.selfID && n.PeerAddr == l.cfg.Advertise {
-			r, _ := l.record(n.ID)
-			l.declare(r, Retired)
+			l.Retire(n.ID)
 		}
 	}
 }

@@ -19,7 +19,13 @@ var ErrTooFewNodes = errors.New("a drain needs three other nodes that are up; ad
 
 // Drain moves every replica off a node and keeps new ones away. It reports the
 // number left as that changes, and returns at zero. If ctx ends, the drain goes on.
+//
+// A node that is down is retired instead, and its groups' survivors do the rest.
 func (r *Repairer) Drain(ctx context.Context, id peer.ID, progress func(replicasLeft int)) error {
+	if n, _ := r.Members.Get(id); n.Health != member.Up && r.Members.Peers.Ping(ctx, id) != nil && ctx.Err() == nil {
+		r.Members.Retire(id)
+		return nil
+	}
 	for last := -1; ; {
 		left, err := peer.Call[int](ctx, r.Members.Peers, id, drainCall, true)
 		if err != nil {
