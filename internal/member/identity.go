@@ -25,6 +25,8 @@ const (
 
 	// counterGap bounds the rollback that can go unseen on a busy node.
 	counterGap = time.Second
+	// Neighbours' counters are saved less often: one is lost only if all its witnesses crash too.
+	witnessedSaveTicks = 5
 )
 
 type identity struct {
@@ -185,7 +187,9 @@ func (l *List) persistLoop() {
 			err = l.identity.raiseCounter()
 			l.wakeProbes()
 		}
-		err = errors.Join(err, l.identity.flush())
+		if tick%witnessedSaveTicks == 0 {
+			err = errors.Join(err, l.identity.flush())
+		}
 		if tick%(1+l.Count()/200) == 0 { // a large table is saved less often
 			err = errors.Join(err, l.SaveTable())
 		}

@@ -13,6 +13,8 @@ import (
 const (
 	probeCall       = "member.probe"
 	missesUntilDown = 3
+	// A node that only this one cannot reach keeps refuting; redeclareGaps slows that quarrel.
+	redeclareGaps = 20
 	// knockGap is the time between probes of a seedless neighbour. It is well
 	// within seedlessGrace.
 	knockGap = 300 * time.Millisecond
@@ -50,7 +52,7 @@ type target struct {
 	counter  uint64 // ours, as last shown to it
 	inFlight bool
 	misses   int
-	declared bool // once for each outage, or a one-way fault would make its health flap
+	declared time.Time // when this node last called it down, in this outage
 }
 
 type probeResult struct {
@@ -106,9 +108,13 @@ func (p *prober) round() time.Duration {
 			t = new(target)
 			p.targets[id] = t
 		}
-		gap := p.gap(id, t)
+		m, near := p.firstHand(id), slices.Contains(n.near, id)
+		gap := p.gap(m, near)
+		if m.probed.After(t.last) && !t.last.IsZero() && m.Health == Up {
+			t.last, t.misses, t.declared = m.probed, 0, time.Time{} // its probe of this node serves both
+		}
 		// Probes that are nearly due go with this round, so an idle node wakes rarely.
-		due := time.Since(t.last) > gap*3/4 || t.counter != counter && slices.Contains(n.near, id)
+		due := time.Since(t.last) > gap*3/4 || t.counter != counter && near
 		if due && !t.inFlight {
 			t.last, t.counter, t.inFlight = time.Now(), counter, true
 			p.loops.Go(func() { p.probe(id) })
@@ -118,13 +124,14 @@ func (p *prober) round() time.Duration {
 	return next
 }
 
-func (p *prober) gap(id peer.ID, t *target) time.Duration {
-	r, _ := p.record(id)
+func (p *prober) gap(m member, near bool) time.Duration {
 	switch {
-	case r.Seedless:
+	case m.Seedless && (near || m.Health != Up):
 		return min(knockGap, p.cfg.ProbeGap)
-	case t.misses > 0 && t.misses < missesUntilDown:
+	case m.misses > 0 && m.misses < missesUntilDown:
 		return p.cfg.ProbeGap / 4
+	case !near && m.Health == Up: // a shortcut, which its own neighbours watch
+		return p.cfg.ProbeGap * 4
 	}
 	return p.cfg.ProbeGap
 }
@@ -159,11 +166,11 @@ func (p *prober) settle(result probeResult) bool {
 	r, _ := p.record(result.id)
 	switch {
 	case t.misses == 0:
-		t.declared = false
-	case t.misses >= missesUntilDown && !t.declared && r.Health == Up && p.wellConnected():
-		t.declared = true
+		t.declared = time.Time{}
+	case t.misses >= missesUntilDown && time.Since(t.declared) > redeclareGaps*p.cfg.ProbeGap && r.Health == Up && p.wellConnected():
+		t.declared = time.Now()
 		health := Down
-		if r.Draining && p.lastLoad(result.id).Drained {
+		if r.Draining && p.firstHand(result.id).load.Drained {
 			health = Retired
 		}
 		p.cfg.Logger.Info("node stopped answering", "node", r.Name, "now", health)

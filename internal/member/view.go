@@ -31,7 +31,8 @@ type member struct {
 	record
 	downSince time.Time // when this node first heard that it was not up
 	load      Load
-	misses    int // this node's own probes, in a row
+	probed    time.Time // when a probe last got through, in either direction
+	misses    int       // this node's own probes, in a row
 }
 
 func newView(self peer.ID) *view {
@@ -221,13 +222,14 @@ func (v *view) noteProbe(id peer.ID, load *Load) int {
 	case load == nil:
 		m.misses++
 	default:
-		m.misses, m.load = 0, *load
+		m.misses, m.load, m.probed = 0, *load, time.Now()
 	}
 	return m.misses
 }
 
-func (v *view) lastLoad(id peer.ID) Load {
+// firstHand returns a copy of what is known of a listed node.
+func (v *view) firstHand(id peer.ID) member {
 	v.mu.RLock()
 	defer v.mu.RUnlock()
-	return v.members[id].load
+	return *v.members[id]
 }

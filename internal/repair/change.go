@@ -52,6 +52,11 @@ func (r *Repairer) run(id group.ID, j job) (err error) {
 	return r.Directory.SetReplicas(ctx, stack, members)
 }
 
+func (r *Repairer) isUp(id peer.ID) bool {
+	n, known := r.Members.Get(id)
+	return known && n.Health == member.Up
+}
+
 func (r *Repairer) nameOf(id peer.ID) string {
 	if id == 0 {
 		return "-"
@@ -84,14 +89,14 @@ func (r *Repairer) changeAtLeader(ctx context.Context, req changeRequest) (group
 	defer g.Close()
 	findCtx, cancel := context.WithTimeout(ctx, leadTimeout)
 	defer cancel()
-	leader, err := g.FindLeader(findCtx)
+	leader, err := g.FindLeader(findCtx, slices.DeleteFunc(slices.Clone(req.Voters), r.isUp)...)
 	if err != nil {
 		return group.Members{}, fmt.Errorf("find leader: %w", err)
 	}
 	if leader == 0 {
 		leader = r.self
-		if latest, _ := r.Members.Get(g.Leader()); latest.ID != 0 && latest.Health == member.Up && slices.Contains(req.Voters, latest.ID) {
-			leader = latest.ID // it may have been elected while the others were asked
+		if latest := g.Leader(); r.isUp(latest) && slices.Contains(req.Voters, latest) {
+			leader = latest // it may have been elected while the others were asked
 		}
 	}
 	return peer.Call[group.Members](ctx, r.Members.Peers, leader, changeCall, req)

@@ -22,7 +22,7 @@ var ErrTooFewNodes = errors.New("a drain needs three other nodes that are up; ad
 //
 // A node that is down is retired instead, and its groups' survivors do the rest.
 func (r *Repairer) Drain(ctx context.Context, id peer.ID, progress func(replicasLeft int)) error {
-	if n, _ := r.Members.Get(id); n.Health != member.Up && r.Members.Peers.Ping(ctx, id) != nil && ctx.Err() == nil {
+	if !r.isUp(id) && r.Members.Peers.Ping(ctx, id) != nil && ctx.Err() == nil {
 		r.Members.Retire(id)
 		return nil
 	}
