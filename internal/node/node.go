@@ -17,6 +17,7 @@ import (
 	"tidewell/internal/host"
 	"tidewell/internal/ledger"
 	"tidewell/internal/pace"
+	"tidewell/internal/repair"
 	"tidewell/internal/schedule"
 	"tidewell/internal/service"
 	"tidewell/internal/stack"
@@ -140,6 +141,7 @@ func (n *node) clusterConfig(key []byte) cluster.Config {
 		PeerAddr: c.Peer, Advertise: c.Advertise, HTTPAddr: c.HTTP, APIAddr: c.API, Join: c.Join,
 		RepairAfter: c.RepairAfter,
 		OpenMachine: n.ledgers.Open, OnAdded: n.onceWired(n.replicaAdded), OnRemoved: n.onceWired(n.replicaRemoved),
+		Hooks: repair.Hooks{Movable: n.movable, BeforeLeave: n.handOver},
 		Throttle: func(ctx context.Context, id group.ID, bytes int) error {
 			done, err := n.pace.IO(ctx, pace.Background, string(id), bytes)
 			if err == nil {

@@ -8,6 +8,7 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/host"
+	"tidewell/internal/peer"
 	"tidewell/internal/stack"
 	"tidewell/internal/wait"
 )
@@ -47,6 +48,22 @@ func (n *node) replicaRemoved(id app.ID) {
 	if err := n.stacks.Forget(id); err != nil {
 		n.logger.Warn("files of a removed stack were left", "stack", id, "error", err)
 	}
+}
+
+// movable lets rebalancing move only the replicas of stacks that do not run.
+func (n *node) movable(id app.ID) bool {
+	if !wait.Closed(n.wired) {
+		return false
+	}
+	state, err := n.stacks.Peek(id)
+	return err == nil && !state.Open && !n.stacks.Active(id)
+}
+
+func (n *node) handOver(ctx context.Context, id app.ID, successor peer.ID) error {
+	if err := wait.On(ctx, n.wired); err != nil {
+		return err
+	}
+	return n.stacks.HandOver(ctx, id, successor)
 }
 
 // onceWired returns a callback that waits, off the caller's goroutine, for the node to be whole.

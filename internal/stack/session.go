@@ -21,7 +21,7 @@ import (
 // claimTimeout leaves a proxy time to try another replica within its 5 s.
 const claimTimeout = 3 * time.Second
 
-var errShuttingDown = errors.New("the node is shutting down")
+var errLeaving = errors.New("this node is handing the stack over")
 
 // session is one epoch of a stack on this node, from the claim to the seal or the fence.
 type session struct {
@@ -70,8 +70,8 @@ func (m *Manager) startSession(ask Ask, state ledger.State) (*session, error) {
 	if s := m.sessions[ask.ID]; s != nil {
 		return s, nil
 	}
-	if m.closing {
-		return nil, errShuttingDown
+	if m.closing || time.Now().Before(m.leaving[ask.ID]) {
+		return nil, errLeaving
 	}
 	s := &session{
 		manager: m, id: ask.ID, cause: ask.Cause, began: time.Now(), lastUsed: time.Now(),

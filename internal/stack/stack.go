@@ -15,6 +15,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"tidewell/internal/app"
 	"tidewell/internal/directory"
@@ -66,7 +67,8 @@ type Manager struct {
 	mu       sync.Mutex
 	sessions map[app.ID]*session
 	upkeep   map[app.ID]*upkeep
-	wakes    []Wake // the most recent, oldest first
+	leaving  map[app.ID]time.Time // stacks handed over, and until when they may not start here
+	wakes    []Wake               // the most recent, oldest first
 	closing  bool
 	watching bool // whether watchMemory runs
 }
@@ -74,6 +76,7 @@ type Manager struct {
 // New returns a manager and serves its peer calls.
 func New(opts Options) *Manager {
 	m := &Manager{Options: opts, self: opts.Peers.Self(), sessions: map[app.ID]*session{}, upkeep: map[app.ID]*upkeep{}}
+	m.leaving = map[app.ID]time.Time{}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	peer.Handle(m.Peers, locateCall, func(ctx context.Context, _ peer.ID, ask Ask) (Answer, error) { return m.Locate(ctx, ask) })
 	peer.Handle(m.Peers, relayCall, m.serveRelay)
@@ -99,6 +102,9 @@ func (m *Manager) Destroy(ctx context.Context, id app.ID) error {
 func (m *Manager) Forget(id app.ID) error {
 	m.stop(id)
 	m.stopUpkeep(id)
+	m.mu.Lock()
+	delete(m.leaving, id)
+	m.mu.Unlock()
 	return m.Runner.Remove(id)
 }
 

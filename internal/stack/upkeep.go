@@ -14,6 +14,9 @@ import (
 )
 
 const (
+	// leaveWithin is how long a stack that was handed over stays away, should its replica not go after all.
+	leaveWithin = 2 * time.Minute
+
 	memoryCheckEvery = 500 * time.Millisecond
 	// minIdleToReclaim spares a stack whose user is only between two clicks.
 	minIdleToReclaim = time.Second
@@ -87,6 +90,9 @@ func (m *Manager) Active(id app.ID) bool { return m.session(id) != nil }
 // HandOver prepares for the loss of this node's replica: it puts the stack to sleep
 // if it is awake here, and copies the images that are here to the given node.
 func (m *Manager) HandOver(ctx context.Context, id app.ID, to peer.ID) error {
+	m.mu.Lock()
+	m.leaving[id] = time.Now().Add(leaveWithin)
+	m.mu.Unlock()
 	if err := m.evict(ctx, id); err != nil {
 		return err
 	}
