@@ -8,6 +8,7 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/failpoint"
 	"tidewell/internal/host"
+	"tidewell/internal/image"
 	"tidewell/internal/ledger"
 	"tidewell/internal/volume"
 	"tidewell/internal/wait"
@@ -27,6 +28,9 @@ func (s *session) spec(release app.Release, bundleDir string) host.Spec {
 				return err
 			}
 			return s.tenure.Confirm(ctx)
+		},
+		FetchBlock: func(ctx context.Context, part app.Part, ref image.Ref, block image.BlockID) ([]byte, error) {
+			return s.manager.Standby.FetchBlock(ctx, s.id, part, ref, block, s.manager.Replicas(s.id))
 		},
 	}
 }
