@@ -1,58 +1,25 @@
 package volume
 
 import (
-	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 
-	"github.com/fxamacker/cbor/v2"
-	"github.com/google/renameio/v2"
-	"github.com/zeebo/xxh3"
-
+	"tidewell/internal/statefile"
 	"tidewell/internal/volume/cow"
 )
 
 const (
-	checkpointName    = "checkpoint"
-	checkpointMagic   = "TWVC"
-	checkpointVersion = 1
-	sumBytes          = 8
-	maxLoadedInodes   = 8192 // more than this are dropped from memory at a checkpoint
+	checkpointName   = "checkpoint"
+	checkpointFormat = statefile.Format("tidewell volume 1")
+	maxLoadedInodes  = 8192 // more than this are dropped from memory at a checkpoint
 )
 
 type checkpoint struct {
 	Summary summary   `cbor:"1,keyasint"`
 	Space   cow.Space `cbor:"2,keyasint"`
-}
-
-func appendSum(b []byte) []byte { return binary.LittleEndian.AppendUint64(b, xxh3.Hash(b)) }
-
-// cutSum returns b without the checksum that appendSum added, and whether that matches.
-func cutSum(b []byte) ([]byte, bool) {
-	if len(b) < sumBytes {
-		return nil, false
-	}
-	body := b[:len(b)-sumBytes]
-	return body, xxh3.Hash(body) == binary.LittleEndian.Uint64(b[len(body):])
-}
-
-func decodeCheckpoint(stored []byte) (c checkpoint, err error) {
-	body, intact := cutSum(stored)
-	body, known := bytes.CutPrefix(body, []byte(checkpointMagic))
-	if !intact || !known || len(body) == 0 {
-		return c, ErrCorrupt
-	}
-	if body[0] != checkpointVersion {
-		return c, fmt.Errorf("format version %d, but this program reads %d: run a newer tidewell", body[0], checkpointVersion)
-	}
-	if err := cbor.Unmarshal(body[1:], &c); err != nil {
-		return c, fmt.Errorf("%w: %w", ErrCorrupt, err)
-	}
-	return c, nil
 }
 
 func blocksPath(dir string, generation uint64) string {
@@ -61,15 +28,14 @@ func blocksPath(dir string, generation uint64) string {
 
 // loadState opens the state of dir's checkpoint, or an empty one.
 func loadState(dir string) (*state, error) {
-	stored, err := os.ReadFile(filepath.Join(dir, checkpointName))
-	if errors.Is(err, fs.ErrNotExist) {
+	var c checkpoint
+	switch err := checkpointFormat.Load(filepath.Join(dir, checkpointName), &c); {
+	case errors.Is(err, fs.ErrNotExist):
 		return newState(nil, summary{}), nil
-	} else if err != nil {
+	case errors.Is(err, statefile.ErrDamaged):
+		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
+	case err != nil:
 		return nil, err
-	}
-	c, err := decodeCheckpoint(stored)
-	if err != nil {
-		return nil, fmt.Errorf("read checkpoint: %w", err)
 	}
 	file, err := os.OpenFile(blocksPath(dir, c.Summary.Generation), os.O_RDWR, 0)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -89,7 +55,7 @@ func createState(dir string, generation uint64) (*state, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(syncDir(dir), syncDir(filepath.Dir(dir))); err != nil {
+	if err := errors.Join(statefile.SyncDir(dir), statefile.SyncDir(filepath.Dir(dir))); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return newState(cow.NewFile(file, cow.Space{}), summary{Generation: generation}), nil
@@ -109,26 +75,10 @@ func (s *state) freeze() (c checkpoint, durable func(), err error) {
 
 // write makes c the checkpoint of dir, after the blocks that it reaches.
 func (c checkpoint) write(dir string, file *cow.File) error {
-	body, err := cbor.Marshal(c)
-	if err != nil {
-		return err
-	}
 	if err := file.Sync(); err != nil {
 		return err
 	}
-	stored := appendSum(append(append([]byte(checkpointMagic), checkpointVersion), body...))
-	if err := renameio.WriteFile(filepath.Join(dir, checkpointName), stored, 0o600, renameio.WithTempDir(dir)); err != nil {
-		return err
-	}
-	return syncDir(dir)
-}
-
-func syncDir(dir string) error {
-	f, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Sync(), f.Close())
+	return checkpointFormat.Save(filepath.Join(dir, checkpointName), c)
 }
 
 // Checkpoint makes everything applied so far durable, at the cost of what changed

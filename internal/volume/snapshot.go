@@ -9,6 +9,8 @@ import (
 	"os"
 	"sync"
 
+	"github.com/zeebo/xxh3"
+
 	"tidewell/internal/volume/cow"
 )
 
@@ -19,9 +21,21 @@ import (
 const (
 	snapshotVersion     = 1
 	snapshotHeaderBytes = 1 + 8 + 8
+	sumBytes            = 8
 )
 
 var errBadSnapshot = errors.New("damaged snapshot stream")
+
+func appendSum(b []byte) []byte { return binary.LittleEndian.AppendUint64(b, xxh3.Hash(b)) }
+
+// cutSum returns b without the checksum that appendSum added, and whether that matches.
+func cutSum(b []byte) ([]byte, bool) {
+	if len(b) < sumBytes {
+		return nil, false
+	}
+	body := b[:len(b)-sumBytes]
+	return body, xxh3.Hash(body) == binary.LittleEndian.Uint64(b[len(body):])
+}
 
 // Snapshot is a volume as of one index.
 type Snapshot struct {

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 
+	"tidewell/internal/statefile"
 	"tidewell/internal/volume/cow"
 )
 
@@ -49,7 +50,7 @@ func Open(dir string, opts Options) (*Store, error) {
 	}
 	s := &Store{dir: dir, opts: opts, state: st, savedIndex: st.Index, settled: func() error { return nil }}
 	if st.file != nil {
-		s.settled = sync.OnceValue(func() error { return syncDir(dir) })
+		s.settled = sync.OnceValue(func() error { return statefile.SyncDir(dir) })
 	}
 	return s, nil
 }

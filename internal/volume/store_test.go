@@ -207,14 +207,3 @@ func FuzzRestore(f *testing.F) {
 		}
 	})
 }
-
-func FuzzCheckpoint(f *testing.F) {
-	f.Add([]byte(checkpointMagic + "\x01\xa1\x01\xa1\x01\x05"))
-	f.Fuzz(func(t *testing.T, body []byte) {
-		stored := appendSum(slices.Clone(body))
-		_, _ = decodeCheckpoint(stored)
-		stored[0] ^= 1
-		_, err := decodeCheckpoint(stored)
-		require.ErrorIs(t, err, ErrCorrupt)
-	})
-}

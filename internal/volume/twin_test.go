@@ -120,10 +120,8 @@ func TestBehavesLikeAPlainFolder(t *testing.T) {
 }
 
 func usedSlots(t *testing.T, store *Store) (count int) {
-	stored, err := os.ReadFile(filepath.Join(store.dir, checkpointName))
-	require.NoError(t, err)
-	c, err := decodeCheckpoint(stored)
-	require.NoError(t, err)
+	var c checkpoint
+	require.NoError(t, checkpointFormat.Load(filepath.Join(store.dir, checkpointName), &c))
 	for i := 1; i < len(c.Space.Used)*8; i++ {
 		count += int(c.Space.Used[i/8] >> (i % 8) & 1)
 	}

@@ -21,6 +21,7 @@ import (
 	"tidewell/internal/client"
 	"tidewell/internal/lab/machine"
 	"tidewell/internal/lab/report"
+	"tidewell/internal/wait"
 )
 
 // Config is the command line of a run. Results of different versions are
@@ -199,12 +200,8 @@ func (r *run) timeIsUp() func() bool {
 }
 
 func sleepUntil(ctx context.Context, t time.Time) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(time.Until(t)):
-		return nil
-	}
+	wait.For(ctx, time.Until(t))
+	return ctx.Err()
 }
 
 // each calls fn for all items, at most limit at a time, until one fails.

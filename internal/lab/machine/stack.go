@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tidewell/internal/app"
+	"tidewell/internal/wait"
 )
 
 // Nodes are the folders of the nodes on this machine.
@@ -172,10 +173,8 @@ func (dirs Nodes) KeepEvicting(ctx context.Context, every time.Duration) error {
 				}
 			}
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.For(ctx, every) {
 			return nil
-		case <-time.After(every):
 		}
 	}
 }
