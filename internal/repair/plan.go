@@ -19,6 +19,19 @@ type change struct {
 type voters struct {
 	kept []member.Node // up, or down for too short a time to give up on
 	lost []peer.ID
+	want int // copies
+}
+
+// shardCopies grows with the cluster. A shard serves a share of all names, and in a
+// large fleet some two of any three nodes fail together sooner or later.
+func shardCopies(nodes int) int {
+	switch {
+	case nodes >= 100:
+		return 7
+	case nodes >= 12:
+		return 5
+	}
+	return placement.Copies
 }
 
 func (v voters) count() int { return len(v.kept) + len(v.lost) }
@@ -54,7 +67,7 @@ func (v voters) restore(candidates []member.Node) (c change, ok bool) {
 	if len(v.lost) > 0 {
 		c.Old = v.lost[0]
 	}
-	if len(v.kept) >= placement.Copies {
+	if len(v.kept) >= v.want {
 		return c, c.Old != 0
 	}
 	fresh, ok := recruit(v.kept, v.kept, candidates)
@@ -77,7 +90,7 @@ func (v voters) surplus() member.Node {
 // belongs: the first that follow its point on the ring, in separate failure domains.
 func (v voters) homeward(ring []member.Node) (c change, ok bool) {
 	ring = slices.DeleteFunc(slices.Clone(ring), func(n member.Node) bool { return n.Draining })
-	homes := placement.Spread(nil, ring, placement.Copies)
+	homes := placement.Spread(nil, ring, v.want)
 	for _, n := range v.kept {
 		if !slices.Contains(placement.IDs(homes), n.ID) && (c.Old == 0 || n.Draining) {
 			c.Old = n.ID
@@ -85,7 +98,7 @@ func (v voters) homeward(ring []member.Node) (c change, ok bool) {
 	}
 	fresh, ok := recruit(without(v.kept, c.Old), v.kept, homes)
 	c.Fresh = fresh.ID
-	return c, ok && c.Old != 0
+	return c, c.Old != 0 && (ok || len(v.kept) > max(len(homes), placement.Copies))
 }
 
 // successor returns the candidate to take over self's replica, and by how much

@@ -25,11 +25,11 @@ func TestRestore(t *testing.T) {
 		want       change
 		ok         bool
 	}{
-		"grows":                        {voters{kept: on(1, "a")}, on(1, "ab"), change{Fresh: 2}, true},
-		"prefers another machine":      {voters{on(1, "ab"), []peer.ID{9}}, on(3, "abc"), change{9, 5}, true},
-		"shares one if it must":        {voters{on(1, "ab"), []peer.ID{9}}, on(3, "a"), change{9, 3}, true},
-		"keeps a lost voter till then": {voters{on(1, "ab"), []peer.ID{9}}, on(1, "ab"), change{Old: 9}, false},
-		"drops a lost fourth":          {voters{on(1, "abc"), []peer.ID{9}}, on(4, "d"), change{Old: 9}, true},
+		"grows":                        {voters{on(1, "a"), nil, 3}, on(1, "ab"), change{Fresh: 2}, true},
+		"prefers another machine":      {voters{on(1, "ab"), []peer.ID{9}, 3}, on(3, "abc"), change{9, 5}, true},
+		"shares one if it must":        {voters{on(1, "ab"), []peer.ID{9}, 3}, on(3, "a"), change{9, 3}, true},
+		"keeps a lost voter till then": {voters{on(1, "ab"), []peer.ID{9}, 3}, on(1, "ab"), change{Old: 9}, false},
+		"drops a lost fourth":          {voters{on(1, "abc"), []peer.ID{9}, 3}, on(4, "d"), change{Old: 9}, true},
 	} {
 		got, ok := tc.voters.restore(tc.candidates)
 		require.Equal(t, tc.ok, ok, name)
@@ -39,11 +39,13 @@ func TestRestore(t *testing.T) {
 
 func TestShardsReachTheirHomesAndStay(t *testing.T) {
 	ring := on(1, "aabcd")
-	v := voters{kept: on(11, "xyz")}
-	for range placement.Copies {
+	v := voters{kept: on(11, "wxyz"), want: 3}
+	for range len(v.kept) {
 		c, ok := v.homeward(ring)
 		require.True(t, ok)
-		v.kept = append(without(v.kept, c.Old), ring[c.Fresh-1])
+		if v.kept = without(v.kept, c.Old); c.Fresh != 0 {
+			v.kept = append(v.kept, ring[c.Fresh-1])
+		}
 	}
 	require.ElementsMatch(t, []peer.ID{1, 3, 4}, placement.IDs(v.kept))
 	_, ok := v.homeward(ring)

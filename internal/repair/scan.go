@@ -35,6 +35,8 @@ type survey struct {
 	neighbours []member.Neighbour
 	lighter    []member.Node
 	quiet      bool // nodes have stopped coming and going, or have done so for too long
+	// shardsShort gives the directory a head start, as every app depends on it.
+	shardsShort bool
 }
 
 func (r *Repairer) scan() {
@@ -52,6 +54,10 @@ func (r *Repairer) scan() {
 
 	held := r.Groups.List()
 	maps.DeleteFunc(r.notes, func(id group.ID, n *note) bool { return !n.busy && !r.Groups.Holds(id) })
+	s.shardsShort = slices.ContainsFunc(held, func(id group.ID) bool {
+		shard, ok := directory.ShardOf(id)
+		return ok && len(s.classify(r.Directory.Voters(shard)).kept) < placement.Copies
+	})
 	for _, i := range rand.Perm(len(held)) {
 		s.visit(held[i])
 	}
@@ -70,10 +76,11 @@ func (s *survey) visit(id group.ID) {
 	if err != nil || !slices.Contains(members.Voters, s.self) {
 		return // it is being filled, rebuilt or removed
 	}
+	v := s.classify(members.Voters)
 	if shard, ok := directory.ShardOf(id); ok {
 		s.Directory.Announce(shard, members)
+		v.want = shardCopies(s.Members.Count())
 	}
-	v := s.classify(members.Voters)
 	s.unsettled = s.unsettled || len(v.up()) < len(v.kept) // a node that is down may turn out lost
 	j, waitTicks := s.plan(id, n, members, v)
 	if j.why == "" {
@@ -89,6 +96,7 @@ func (s *survey) visit(id group.ID) {
 }
 
 func (s *survey) classify(ids []peer.ID) (v voters) {
+	v.want = placement.Copies
 	for _, id := range ids {
 		n, known := s.Members.Get(id)
 		switch {
@@ -117,12 +125,16 @@ func (s *survey) plan(id group.ID, n *note, members group.Members, v voters) (j 
 	if len(members.Leaving) > 0 {
 		return job{why: "finish a change", change: change{Fresh: s.self}}, waitTicks + quietTicks
 	}
-	if len(v.lost) > 0 || v.count() < placement.Copies {
+	// A shard's extra copies can wait until it is clear where they belong.
+	if len(v.lost) > 0 || v.count() < placement.Copies || v.count() < v.want && s.quiet {
 		candidates := placement.ByFreeSpace(s.neighbours)
 		if isShard {
 			candidates = s.ringOf(shard)
 		}
 		if c, ok := v.restore(s.learnersFirst(members, candidates)); ok {
+			if !isShard && s.shardsShort {
+				waitTicks += quietTicks
+			}
 			return job{why: "restore copies", change: c}, waitTicks
 		}
 	}
