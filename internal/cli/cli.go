@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/alecthomas/kong"
@@ -64,7 +66,7 @@ func Main(args []string) int {
 	if len(args) == 0 || args[0] == "help" {
 		args = append(args[min(1, len(args)):], "--help")
 	}
-	verb, err := parser.Parse(args)
+	verb, err := parser.Parse(fenceOff(args))
 	if err != nil {
 		fmt.Fprintf(os.Stderr, "tidewell: %v\nRun the same verb with --help for its arguments.\n", err)
 		return 2
@@ -78,6 +80,15 @@ func Main(args []string) int {
 		return 1
 	}
 	return 0
+}
+
+// fenceOff puts -- before the arguments that belong to another program, because the
+// parser would take a first one such as -Atc apart.
+func fenceOff(args []string) []string {
+	if len(args) > 2 && slices.Contains([]string{"psql", "redis", "run"}, args[0]) && !strings.HasPrefix(args[1], "-") && args[2] != "--" {
+		return slices.Insert(slices.Clone(args), 2, "--")
+	}
+	return args
 }
 
 // connect finds the cluster for the verbs whose Run asks for a client.

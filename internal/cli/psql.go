@@ -10,7 +10,7 @@ import (
 
 type psqlVerb struct {
 	App  appArg   `embed:""`
-	Args []string `arg:"" optional:"" passthrough:"all" help:"Arguments for psql."`
+	Args []string `arg:"" optional:"" sep:"none" help:"Arguments for psql."`
 }
 
 var psql = dataTool{

@@ -9,7 +9,7 @@ import (
 
 type redisVerb struct {
 	App  appArg   `embed:""`
-	Args []string `arg:"" optional:"" passthrough:"all" help:"Arguments for redis-cli."`
+	Args []string `arg:"" optional:"" sep:"none" help:"Arguments for redis-cli."`
 }
 
 var redisCLI = dataTool{

@@ -100,7 +100,7 @@ func (t dataTool) run(ctx context.Context, api *client.Client, name string, user
 			return api.Dial(session, name, t.part)
 		}
 	})
-	return runInForeground(exec.Command(t.program, append(t.args(socket), withoutDashes(userArgs)...)...))
+	return runInForeground(exec.Command(t.program, append(t.args(socket), userArgs...)...))
 }
 
 func runInForeground(cmd *exec.Cmd) error {
