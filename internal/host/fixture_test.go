@@ -52,7 +52,7 @@ type testStack struct {
 }
 
 func newHost(t testing.TB, opts Options) *Host {
-	opts.Dir, opts.PoolSize = cmp.Or(opts.Dir, t.TempDir()), max(opts.PoolSize, 1)
+	opts.Dir, opts.PoolSize = cmp.Or(opts.Dir, t.TempDir()), cmp.Or(opts.PoolSize, 1)
 	h, err := New(opts)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, h.Close()) })

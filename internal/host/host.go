@@ -12,6 +12,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"runtime"
 	"sync"
 
 	"tidewell/internal/app"
@@ -23,8 +24,8 @@ import (
 	"tidewell/internal/service"
 )
 
-// DefaultPoolSize covers the wakes that a busy node takes in the first second of a storm.
-const DefaultPoolSize = 16
+// DefaultPoolSize covers the wakes that a node can take in the first second of a storm.
+var DefaultPoolSize = min(4*runtime.NumCPU(), 32)
 
 // configDir is where a packaged node keeps its settings and its key.
 const configDir = "/etc/tidewell"

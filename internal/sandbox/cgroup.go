@@ -31,8 +31,9 @@ type cgroupTree struct {
 }
 
 type cgroup struct {
-	tree *cgroupTree
-	name string // relative to the node's own cgroup
+	tree   *cgroupTree
+	name   string // relative to the node's own cgroup
+	limits Limits // in force
 }
 
 func (t *cgroupTree) take() (*cgroup, error) {
@@ -63,9 +64,13 @@ func (g *cgroup) release() {
 	if g == nil {
 		return
 	}
-	// The count of kills cannot be reset, and the next stub must not start under
-	// this tenant's limits.
-	if !g.outOfMemory() && g.limit(Limits{}) == nil {
+	// The count of kills cannot be reset. Roomy limits stay, since they leave the next
+	// stub alone and the next tenant is likely to want the same.
+	next := g.limits
+	if next.MemoryBytes < 256<<20 || next.Processes < 64 || next.CPUs > 0 {
+		next = Limits{}
+	}
+	if !g.outOfMemory() && g.limit(next) == nil {
 		select {
 		case g.tree.idle <- g:
 			return
@@ -79,23 +84,39 @@ func (g *cgroup) path(controller, file string) string {
 	return filepath.Join(g.tree.layout.dirs[controller], g.name, file)
 }
 
+// limit writes only what changes: setting a CPU quota visits every cgroup of the machine.
 func (g *cgroup) limit(l Limits) error {
 	if g == nil {
 		return nil
 	}
+	old := g.settings(g.limits)
+	for path, value := range g.settings(l) {
+		if value != old[path] {
+			if err := writeControl(path, value); err != nil {
+				g.limits = Limits{MemoryBytes: 1, CPUs: 1, Processes: 1} // unknown, so release resets them all
+				return err
+			}
+		}
+	}
+	g.limits = l
+	return nil
+}
+
+// settings returns the content of each control file, by path.
+func (g *cgroup) settings(l Limits) map[string]string {
 	quota := int64(0)
 	if l.CPUs > 0 {
 		quota = max(int64(l.CPUs*cpuPeriodMicros), 1000) // the kernel's least
 	}
-	processes := writeControl(g.path("pids", "pids.max"), orUnlimited(int64(l.Processes), "max"))
+	settings := map[string]string{g.path("pids", "pids.max"): orUnlimited(int64(l.Processes), "max")}
 	if g.tree.layout.unified {
-		return errors.Join(processes,
-			writeControl(g.path("memory", "memory.max"), orUnlimited(l.MemoryBytes, "max")),
-			writeControl(g.path("cpu", "cpu.max"), fmt.Sprint(orUnlimited(quota, "max"), " ", cpuPeriodMicros)))
+		settings[g.path("memory", "memory.max")] = orUnlimited(l.MemoryBytes, "max")
+		settings[g.path("cpu", "cpu.max")] = fmt.Sprint(orUnlimited(quota, "max"), " ", cpuPeriodMicros)
+	} else {
+		settings[g.path("memory", "memory.limit_in_bytes")] = orUnlimited(l.MemoryBytes, "-1")
+		settings[g.path("cpu", "cpu.cfs_quota_us")] = orUnlimited(quota, "-1")
 	}
-	return errors.Join(processes,
-		writeControl(g.path("memory", "memory.limit_in_bytes"), orUnlimited(l.MemoryBytes, "-1")),
-		writeControl(g.path("cpu", "cpu.cfs_quota_us"), orUnlimited(quota, "-1")))
+	return settings
 }
 
 func orUnlimited(value int64, unlimited string) string {

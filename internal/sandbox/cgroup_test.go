@@ -31,15 +31,15 @@ func TestFindLayout(t *testing.T) {
 
 func TestLimitFiles(t *testing.T) {
 	for unified, want := range map[bool]map[string]string{
-		true:  {"memory.max": "1024", "cpu.max": "150000 100000", "pids.max": "max"},
-		false: {"memory.limit_in_bytes": "1024", "cpu.cfs_quota_us": "150000", "pids.max": "max"},
+		true:  {"memory.max": "1024", "cpu.max": "150000 100000", "pids.max": "9"},
+		false: {"memory.limit_in_bytes": "1024", "cpu.cfs_quota_us": "150000", "pids.max": "9"},
 	} {
 		dir := t.TempDir()
 		for name := range want {
 			require.NoError(t, os.WriteFile(filepath.Join(dir, name), nil, 0o600))
 		}
 		g := cgroup{tree: &cgroupTree{layout: cgroupLayout{unified: unified, dirs: map[string]string{"cpu": dir, "memory": dir, "pids": dir}}}}
-		require.NoError(t, g.limit(Limits{MemoryBytes: 1024, CPUs: 1.5}))
+		require.NoError(t, g.limit(Limits{MemoryBytes: 1024, CPUs: 1.5, Processes: 9}))
 		for name, value := range want {
 			got, err := os.ReadFile(filepath.Join(dir, name))
 			require.NoError(t, err)

@@ -20,8 +20,9 @@ import (
 	"tidewell/internal/app"
 )
 
-// refillDelay keeps the making of a box away from the wake that took the last one.
-const refillDelay = 200 * time.Millisecond
+// Making a box takes several milliseconds of CPU, which wakes need more. So the pool is
+// refilled once no box has been taken for refillLull, or else after refillLatest.
+const refillLull, refillLatest = 200 * time.Millisecond, 2 * time.Second
 
 // Options configures a Factory.
 type Options struct {
@@ -125,12 +126,10 @@ func (f *Factory) keepFull() {
 		case <-f.closed:
 			return
 		}
-		select {
-		case <-time.After(refillDelay):
-		case <-f.closed:
+		if !f.awaitLull() {
 			return
 		}
-		for len(f.ready) < cap(f.ready) {
+		for len(f.ready) < cap(f.ready) && !f.isClosed() {
 			box, err := f.newBox(len(app.Parts))
 			if err != nil {
 				f.opts.Logger.Warn("cannot make a sandbox ahead of time", "error", err)
@@ -138,6 +137,30 @@ func (f *Factory) keepFull() {
 			}
 			f.ready <- box
 		}
+	}
+}
+
+// awaitLull reports false if the factory was closed.
+func (f *Factory) awaitLull() bool {
+	for latest := time.After(refillLatest); ; {
+		select {
+		case <-f.wanted:
+		case <-time.After(refillLull):
+			return true
+		case <-latest:
+			return true
+		case <-f.closed:
+			return false
+		}
+	}
+}
+
+func (f *Factory) isClosed() bool {
+	select {
+	case <-f.closed:
+		return true
+	default:
+		return false
 	}
 }
 
