@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -30,13 +31,16 @@ const (
 // ErrNoRoom means that too few nodes are up for a new stack to have a quorum.
 var ErrNoRoom = errors.New("too few nodes are up and not draining")
 
+// ErrNoSuchNode refuses a home that cannot take a stack.
+var ErrNoSuchNode = errors.New("no such node")
+
 // Placer places stacks.
 type Placer struct{ members *member.List }
 
 // New returns a Placer, and serves other nodes' picks from this node's neighbourhood.
 func New(members *member.List) *Placer {
-	peer.Handle(members.Peers, pickCall, func(context.Context, peer.ID, struct{}) ([]peer.ID, error) {
-		return pickAmong(members.Neighbours())
+	peer.Handle(members.Peers, pickCall, func(_ context.Context, _ peer.ID, home peer.ID) ([]peer.ID, error) {
+		return pickAmong(members.Neighbours(), home)
 	})
 	return &Placer{members}
 }
@@ -50,29 +54,40 @@ func (p *Placer) Pick(ctx context.Context) ([]peer.ID, error) {
 			continue
 		}
 		callCtx, cancel := context.WithTimeout(ctx, pickTimeout)
-		replicas, err := peer.Call[[]peer.ID](callCtx, p.members.Peers, anchor.ID, pickCall, struct{}{})
+		replicas, err := peer.Call[[]peer.ID](callCtx, p.members.Peers, anchor.ID, pickCall, peer.ID(0))
 		cancel()
 		if err == nil || ctx.Err() != nil {
 			return replicas, err
 		}
 	}
-	return pickAmong(local)
+	return pickAmong(local, 0)
+}
+
+// PickAt is Pick with a home that the user chose, by name.
+func (p *Placer) PickAt(ctx context.Context, name string) ([]peer.ID, error) {
+	home, ok := p.members.ByName(name)
+	if !ok || home.Health != member.Up || home.Draining {
+		return nil, fmt.Errorf("%w: %q is not among those that `tidewell nodes` lists as up", ErrNoSuchNode, name)
+	}
+	return peer.Call[[]peer.ID](ctx, p.members.Peers, home.ID, pickCall, home.ID)
 }
 
 // pickAmong fills up with nodes that are down, if it must and a quorum is up: in a
 // small cluster they are the only third copy to be had.
-func pickAmong(neighbours []member.Neighbour) ([]peer.ID, error) {
-	var up, down []member.Node
+func pickAmong(neighbours []member.Neighbour, home peer.ID) ([]peer.ID, error) {
+	var chosen, up, down []member.Node
 	for _, n := range ByFreeSpace(neighbours) {
 		switch {
 		case n.Draining:
+		case n.ID == home:
+			chosen = append(chosen, n)
 		case n.Health == member.Up:
 			up = append(up, n)
 		default:
 			down = append(down, n)
 		}
 	}
-	chosen := Spread(nil, up, Copies)
+	chosen = Spread(chosen, up, Copies)
 	if len(chosen) == 0 || len(chosen) == 1 && len(down) > 0 {
 		return nil, ErrNoRoom
 	}

@@ -16,10 +16,12 @@ func TestPicksSpanAsManyDomainsAsExist(t *testing.T) {
 		zoneCount := rapid.IntRange(1, 4).Draw(t, "zones")
 		var all []member.Neighbour
 		for i, machine := range rapid.SliceOfN(rapid.IntRange(0, 5), 1, 9).Draw(t, "machines") {
-			all = append(all, member.Neighbour{Node: member.Node{ID: peer.ID(i), Machine: fmt.Sprint(machine), Zone: fmt.Sprint(machine % zoneCount)}})
+			all = append(all, member.Neighbour{Node: member.Node{ID: peer.ID(i + 1), Machine: fmt.Sprint(machine), Zone: fmt.Sprint(machine % zoneCount)}})
 		}
-		picked, err := pickAmong(all)
+		home := peer.ID(rapid.IntRange(0, len(all)).Draw(t, "home"))
+		picked, err := pickAmong(all, home)
 		require.NoError(t, err)
+		require.Contains(t, []peer.ID{0, picked[0]}, home)
 		for _, domain := range []func(member.Node) any{
 			func(n member.Node) any { return n.ID }, func(n member.Node) any { return n.Machine }, func(n member.Node) any { return n.Zone },
 		} {
@@ -28,7 +30,7 @@ func TestPicksSpanAsManyDomainsAsExist(t *testing.T) {
 				offered[domain(n.Node)] = true
 			}
 			for _, id := range picked {
-				used[domain(all[id].Node)] = true
+				used[domain(all[id-1].Node)] = true
 			}
 			require.Len(t, used, min(len(offered), Copies))
 		}
@@ -37,10 +39,10 @@ func TestPicksSpanAsManyDomainsAsExist(t *testing.T) {
 
 func TestNodesThatAreDownOnlyFillUpAQuorum(t *testing.T) {
 	nodes := []member.Neighbour{{Node: member.Node{ID: 1}}, {Node: member.Node{ID: 2, Health: member.Down}}, {Node: member.Node{ID: 3, Draining: true}}}
-	_, err := pickAmong(nodes)
+	_, err := pickAmong(nodes, 0)
 	require.ErrorIs(t, err, ErrNoRoom)
 
-	picked, err := pickAmong(append(nodes, member.Neighbour{Node: member.Node{ID: 4}}))
+	picked, err := pickAmong(append(nodes, member.Neighbour{Node: member.Node{ID: 4}}), 0)
 	require.NoError(t, err)
 	require.ElementsMatch(t, []peer.ID{1, 4}, picked[:2])
 	require.Equal(t, peer.ID(2), picked[2])
