@@ -140,5 +140,5 @@ func (n *Node) LogPath() string { return n.Dir + ".log" }
 func (n *Node) LogTail() string {
 	log, _ := os.ReadFile(n.LogPath())
 	lines := strings.Split(strings.TrimSpace(string(log)), "\n")
-	return strings.Join(lines[max(0, len(lines)-40):], "\n")
+	return strings.Join(lines[max(0, len(lines)-15):], "\n")
 }

@@ -1,0 +1,32 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/app"
+	"tidewell/test/harness"
+)
+
+func TestDrainMovesASleepingAppWithItsImage(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Nodes: 4})
+	deployProbe(t, c, "probe")
+	last := readVisit(t, c.GetPatiently(c.Nodes[0], "probe", "/visit"))
+	c.Sleep("probe")
+	leaving := c.Owner("probe")
+
+	require.Contains(t, c.Refused("drain", "nobody"), "no node is called")
+	c.Tidewell("drain", leaving.Name)
+	require.Contains(t, c.Tidewell("nodes", "--state", "draining"), leaving.Name)
+	leaving.Kill()
+	status := c.Status("probe")
+	require.Equal(t, app.Asleep, status.State)
+	require.Len(t, status.Replicas, 3)
+	require.NotContains(t, status.Replicas, leaving.Name)
+
+	reply := c.Get(c.Live(), "probe", "/visit")
+	require.Equal(t, last.next(), readVisit(t, reply))
+	require.Equal(t, "image", reply.Wake())
+}

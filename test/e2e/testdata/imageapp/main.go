@@ -1,0 +1,20 @@
+// Command imageapp is the only program in a test's container image.
+package main
+
+import (
+	"fmt"
+	"log"
+	"net/http"
+	"os"
+)
+
+func main() {
+	visits := 0
+	log.Fatal(http.ListenAndServe(":"+os.Getenv("PORT"), http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		visits++
+		page, _ := os.ReadFile("page")
+		_, removed := os.Stat("removed")
+		_, shell := os.Stat("/bin/sh")
+		fmt.Fprint(w, visits, " ", string(page), " ", os.Args[1:], " ", os.Getenv("A"), os.Getenv("B"), " ", removed == nil, shell == nil)
+	})))
+}
