@@ -35,7 +35,7 @@ func explain(err error) *client.Error {
 	switch {
 	case is(route.ErrNoApp):
 		return failure(http.StatusNotFound, "%v; `tidewell ls` lists the apps, and `tidewell deploy` makes one", err)
-	case is(bundle.ErrInvalid):
+	case is(bundle.ErrInvalid, placement.ErrNoSuchNode):
 		return failure(http.StatusBadRequest, "%v", err)
 	case is(stack.ErrDeploying, stack.ErrNoRelease, stack.ErrSleepCancelled, directory.ErrConflict, repair.ErrTooFewNodes):
 		return failure(http.StatusConflict, "%v", err)

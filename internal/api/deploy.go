@@ -63,7 +63,12 @@ func (a *API) createIfNew(call stackCall) error {
 	entry, err := a.Cluster.Directory.Lookup(ctx, name)
 	if errors.Is(err, directory.ErrNotFound) {
 		entry = directory.App{ID: app.NewID(name)}
-		if entry.Replicas, err = a.Cluster.Placement.Pick(ctx); err == nil {
+		if change.Home != "" {
+			entry.Replicas, err = a.Cluster.Placement.PickAt(ctx, change.Home)
+		} else {
+			entry.Replicas, err = a.Cluster.Placement.Pick(ctx)
+		}
+		if err == nil {
 			entry, err = a.Cluster.Directory.Claim(ctx, entry)
 		}
 	} else if err == nil && (entry.MovedAt != 0 || a.summaries(ctx, []directory.App{entry})[entry.ID].Epoch != 0) {

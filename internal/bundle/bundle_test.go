@@ -80,7 +80,9 @@ func TestArchivesCannotWriteOutsideTheirFolder(t *testing.T) {
 	victim := filepath.Join(outside, "victim")
 	require.NoError(t, os.WriteFile(victim, []byte("safe"), 0o600))
 	before := listing(t, outside)
-	link := func(kind byte, target string) tar.Header { return tar.Header{Name: "l", Typeflag: kind, Linkname: target} }
+	link := func(kind byte, target string) tar.Header {
+		return tar.Header{Name: "l", Typeflag: kind, Linkname: target}
+	}
 	for name, headers := range map[string][]tar.Header{
 		"dot dot":               {file("a/../../new")},
 		"absolute":              {file(filepath.Join(outside, "new"))},

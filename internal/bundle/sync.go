@@ -23,4 +23,3 @@ func syncTree(dir string) error {
 	})
 	return errors.Join(err, syncs.Wait())
 }
-

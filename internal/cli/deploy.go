@@ -25,6 +25,7 @@ type deployVerb struct {
 	EnvFile string          `placeholder:"FILE" help:"Read variables from this file, not from the folder's .env."`
 	Flags   procfile.Config `embed:""`
 	Image   string          `placeholder:"REF|FILE" help:"Deploy an OCI image from a registry or a 'docker save' archive. FOLDER then gives only settings."`
+	Node    string          `placeholder:"NAME" help:"Put a new app on this node and its neighbours."`
 	NoStart bool            `help:"Register the app without running it. Its first request does."`
 }
 
@@ -53,7 +54,7 @@ func (v *deployVerb) Run(ctx context.Context, api *client.Client) error {
 	if err != nil {
 		return err
 	}
-	change.NoStart = v.NoStart
+	change.NoStart, change.Home = v.NoStart, v.Node
 	return release(ctx, api, v.App.Name, change)
 }
 

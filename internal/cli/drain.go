@@ -10,7 +10,7 @@ import (
 
 type drainVerb struct {
 	Node string `arg:"" help:"The node's name."`
-	Undo bool `help:"Let the node take replicas again."`
+	Undo bool   `help:"Let the node take replicas again."`
 }
 
 func (v *drainVerb) Run(ctx context.Context, api *client.Client) error {

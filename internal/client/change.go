@@ -36,6 +36,8 @@ type Change struct {
 	HealthPath  *string         `json:"health_path,omitempty"`
 	Schedules   *[]app.Schedule `json:"schedules,omitempty"`
 
+	// Home names the node that a new app prefers. An app that exists stays where it is.
+	Home string `json:"home,omitempty"`
 	// NoStart records the release without running it; the first request does.
 	NoStart bool `json:"no_start,omitempty"`
 }

@@ -2,6 +2,7 @@ package upstream
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"sync"
@@ -60,7 +61,7 @@ func (g *gatedReader) fill() {
 		g.buffer = smallBuffers.Get().(*[smallReadBytes]byte)[:]
 	}
 	n, err := g.from.Read(g.buffer)
-	if g.gate != nil && (n > 0 || err == io.EOF) {
+	if g.gate != nil && (n > 0 || errors.Is(err, io.EOF)) {
 		if refusal := g.gate(g.ctx); refusal != nil {
 			n, err = 0, fmt.Errorf("confirm ownership: %w", refusal)
 		}

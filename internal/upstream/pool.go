@@ -165,5 +165,5 @@ func (c *Conn) quiet() bool {
 	err := c.raw.Control(func(fd uintptr) {
 		_, _, peekErr = unix.Recvfrom(int(fd), probe[:], unix.MSG_PEEK|unix.MSG_DONTWAIT)
 	})
-	return err == nil && peekErr == unix.EAGAIN //nolint:errorlint // a bare errno
+	return err == nil && peekErr == unix.EAGAIN
 }

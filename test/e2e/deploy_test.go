@@ -145,7 +145,8 @@ web: RUNS=$(psql "$DATABASE_URL" -Atc "SELECT count(*) FROM runs") node site.js`
 func noStartWaitsForARequest(t *testing.T, c *harness.Cluster, name string) {
 	dir := siteFolder(t, nil)
 	c.Deploy(name, dir, "--no-start")
-	c.Deploy(name+"-twin", dir, "--no-start")
+	c.Deploy(name+"-twin", dir, "--no-start", "--node", "node2")
+	require.Equal(t, "node2", c.Status(name+"-twin").Owner)
 	status := c.Status(name)
 	require.Equal(t, app.Stopped, status.State)
 	require.Empty(t, harness.Processes(status.ID))
