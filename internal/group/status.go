@@ -101,7 +101,7 @@ func (s *slot) report(to peer.ID, m *wire.Message) {
 		}
 		s.host.send(to, &wire.Message{Kind: wire.Report, Group: m.Group, Round: m.Round, Status: &status})
 		if m.Kind == wire.Ask && s.onDisk && m.Status.Members.Index > status.Members.Index {
-			s.host.checks.add(s.id)
+			s.host.checks.add(s.id, to) // the members that this replica knows may all have left
 		}
 	})
 }

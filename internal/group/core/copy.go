@@ -44,7 +44,8 @@ func (c *Core) offerCopy(to peer.ID) {
 func (c *Core) paired(other peer.ID) bool {
 	pair := []peer.ID{min(c.cfg.Self, other), max(c.cfg.Self, other)}
 	m := c.state.Members
-	return (slices.Equal(m.Voters, pair) || slices.Equal(m.Outgoing, pair)) && !c.changePending()
+	// The pair's say ends only with a change that this replica has: the next, or the one after.
+	return slices.Equal(m.Outgoing, pair) && c.pendingChanges() == 0 || slices.Equal(m.Voters, pair) && c.pendingChanges() <= 1
 }
 
 // Copy is a copy being sent.
@@ -88,7 +89,7 @@ func (c *Core) CopyLog(cp *Copy, snapshotIndex uint64) (wal.Contents, error) {
 		return wal.Contents{}, errors.New("machine is ahead of the log")
 	}
 	// The copy must not skip a change of members that is in the snapshot's range but not yet in force.
-	if index > c.state.Commit || index > c.applies.index && c.changePending() {
+	if index > c.state.Commit || index > c.applies.index && c.pendingChanges() > 0 {
 		return wal.Contents{}, errors.New("log is still being applied")
 	}
 	log := c.log.after(index)

@@ -110,6 +110,7 @@ type Core struct {
 	proposals []*Request // appended and not yet applied, by index
 	copies    int        // being sent
 
+	probing bool // the message just stepped makes Raft look for the end of a follower's log
 	outbox  []Outgoing
 	notices Notices
 	failure error
@@ -164,6 +165,7 @@ func (c *Core) Advance() error {
 		c.govern()
 		c.drain()
 	}
+	c.probing = false
 	return c.failure
 }
 

@@ -51,7 +51,7 @@ func (c *Core) Replace(old, fresh peer.ID) *Request {
 // pursueChange proposes the next step of a Replace. Raft leaves a joint configuration by itself.
 func (c *Core) pursueChange() {
 	ch, members := c.reign.change, c.state.Members
-	if ch == nil || members.Joint() || c.applies.index < max(ch.proposedAt, members.Index) || c.changePending() {
+	if ch == nil || members.Joint() || c.applies.index < max(ch.proposedAt, members.Index) || c.pendingChanges() > 0 {
 		return
 	}
 	step := func(kind raftpb.ConfChangeType, id peer.ID) *raftpb.ConfChangeSingle {
@@ -99,10 +99,14 @@ func (c *Core) finishChange() {
 	c.reign.change = nil
 }
 
-// changePending reports whether the log holds a change of members that is not in force yet.
-func (c *Core) changePending() bool {
-	after := max(c.state.Members.Index, c.applies.index)
-	return slices.ContainsFunc(c.log.after(after).Entries, func(e *raftpb.Entry) bool { return e.GetType() != raftpb.EntryNormal })
+// pendingChanges counts the changes of members in the log that are not in force yet.
+func (c *Core) pendingChanges() (count int) {
+	for _, entry := range c.log.after(max(c.state.Members.Index, c.applies.index)).Entries {
+		if entry.GetType() != raftpb.EntryNormal {
+			count++
+		}
+	}
+	return count
 }
 
 func (c *Core) applyChange(entry *raftpb.Entry) {

@@ -72,6 +72,9 @@ func (c *Core) stepRaft(from peer.ID, envelope *wire.Message) {
 		if m.GetTerm() == c.state.Term && m.GetIndex() > last {
 			return
 		}
+		c.probing = m.GetReject()
+	case raftpb.MsgHeartbeatResp:
+		c.probing = true
 	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
 		if m.GetReject() {
 			c.refusedBy(from, envelope)
@@ -100,6 +103,11 @@ func (c *Core) sendRaft(m *raftpb.Message) {
 	case raftpb.MsgSnap:
 		// The follower fetches a copy at its own pace, and meanwhile is probed like any other.
 		c.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFailure)
+	case raftpb.MsgApp:
+		// In a run of proposals the next one brings the commit index, or else the next tick does.
+		if len(m.GetEntries()) == 0 && !c.probing && c.reign != nil && c.streaming() {
+			return
+		}
 	case raftpb.MsgHeartbeat:
 		if c.reign != nil && !c.lagging(to) {
 			return

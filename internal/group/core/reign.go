@@ -33,6 +33,8 @@ type reign struct {
 	tickWait time.Duration
 	answered bool // since the last tick, by a follower that was lagging
 
+	proposedAt [2]time.Time // of the last proposal, and the one before
+
 	rounds rounds
 	change *change
 }
@@ -112,6 +114,12 @@ func (c *Core) recheckFollowers() {
 func (c *Core) lagging(id peer.ID) bool {
 	f := c.reign.followers[id]
 	return f != nil && (f.match < c.log.last().Index || f.commit < c.state.Commit || f.needsCopy)
+}
+
+// streaming reports whether proposals are coming one after another.
+func (c *Core) streaming() bool {
+	r := c.reign
+	return c.now.Sub(r.proposedAt[1]) < minTick && r.change == nil && !c.state.Members.Joint()
 }
 
 func (c *Core) anyLagging() bool { return slices.ContainsFunc(c.reign.others, c.lagging) }

@@ -3,6 +3,7 @@ package core
 import (
 	"fmt"
 	"slices"
+	"time"
 )
 
 // Request is a call that ends later. Read its fields once Done is closed.
@@ -56,6 +57,7 @@ func (c *Core) propose(r *Request, record []byte) {
 	}
 	r.Index, r.record = c.log.last().Index+1, nil
 	c.proposals = append(c.proposals, r)
+	c.reign.proposedAt = [2]time.Time{c.now, c.reign.proposedAt[0]}
 	c.drain()
 }
 
