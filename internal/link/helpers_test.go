@@ -205,7 +205,8 @@ func (s *stack) expectNoWake() {
 	s.Helper()
 	const marker app.Part = "marker"
 	address := netip.MustParseAddrPort("127.0.0.1:9")
-	require.NoError(s, s.Expect(marker, address))
+	listener := s.listen(address)
+	require.NoError(s, s.holdAll([]end{{Part: marker, Condition: listening}}, []int{listener}))
 	defer unix.Close(s.dial(address))
 	s.expectWake(marker)
 	s.Reset(marker)

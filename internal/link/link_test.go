@@ -4,7 +4,9 @@ import (
 	"crypto/rand"
 	"fmt"
 	"net/netip"
+	"os/exec"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -241,13 +243,31 @@ func TestColdStartResetsPooledAndForwardsWaiting(t *testing.T) {
 }
 
 func TestFailedBootResetsWaiting(t *testing.T) {
-	s := wake(t, nil)
-	require.NoError(t, s.Expect(app.DB, dbAddress))
+	s, _, _ := pooled(t)
 	client := s.dial(dbAddress)
 	s.expectWake(app.DB)
 	s.Reset(app.DB)
 	s.Refuse(app.DB)
 	s.expectEnd(client, unix.ECONNRESET)
+}
+
+// A child of the node has a copy of every descriptor between its fork and its exec.
+func TestOpenWhileTheNodeForks(t *testing.T) {
+	s, client, _ := pooled(t)
+	saved, _, err := s.trySave(running{app.Web: {client}})
+	require.NoError(t, err)
+	var forkers sync.WaitGroup
+	t.Cleanup(forkers.Wait)
+	for range 4 {
+		forkers.Go(func() {
+			for t.Context().Err() == nil {
+				_ = exec.Command("/bin/true").Run()
+			}
+		})
+	}
+	for range 100 {
+		wake(t, saved).Close()
+	}
 }
 
 func FuzzDecode(f *testing.F) {

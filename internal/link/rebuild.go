@@ -51,7 +51,7 @@ func rebuild(ends []end, uid int) ([]int, error) {
 func (b *builder) each(build func(i int) error, conditions ...condition) error {
 	defer func() {
 		for _, fd := range b.scaffolds {
-			unix.Close(fd)
+			abort(fd) // a close would leave it listening in any child that the node is forking
 		}
 		clear(b.scaffolds)
 	}()

@@ -56,24 +56,14 @@ func (c claimer) Claim(fd int) (string, error) {
 	return token, nil
 }
 
-// Forget drops what a part's capture claimed, if the part is stopped instead.
-// Its neighbours then wake to closed or reset connections.
-func (s *Save) Forget(part app.Part) {
-	s.forget(func(h socket) bool { return h.part == part })
-}
-
 // Close drops the Save's copies of the sockets, which would keep a thawed part from closing them.
-func (s *Save) Close() { s.forget(func(socket) bool { return true }) }
-
-func (s *Save) forget(chosen func(socket) bool) {
+func (s *Save) Close() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for i, h := range s.claimed {
-		if h.fd >= 0 && chosen(h) {
-			unix.Close(h.fd)
-			s.claimed[i].fd = -1
-		}
+	for _, h := range s.claimed {
+		unix.Close(h.fd)
 	}
+	s.claimed = nil
 }
 
 // Finish returns the table for the seal. Every running part must be frozen. The
@@ -89,13 +79,9 @@ func (s *Save) Finish() ([]byte, error) {
 			return nil, fmt.Errorf("%w: a connection waits for %s to start", fdstate.ErrBusy, part)
 		}
 	}
-	sockets := slices.DeleteFunc(slices.Clone(s.claimed), func(h socket) bool { return h.fd < 0 })
+	sockets := slices.Clone(s.claimed)
 	for _, h := range t.held {
-		if h.token != "" {
-			sockets = append(sockets, *h)
-		} else if _, err := inspect(h.fd); err != nil {
-			return nil, fmt.Errorf("save links of %s: %w", h.part, err)
-		}
+		sockets = append(sockets, *h)
 	}
 	ends, err := t.describe(sockets)
 	if err != nil {

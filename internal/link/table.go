@@ -2,7 +2,6 @@ package link
 
 import (
 	"fmt"
-	"net/netip"
 	"slices"
 	"sync"
 
@@ -10,7 +9,6 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/fdstate"
-	"tidewell/internal/sockopt"
 )
 
 // Options says where a Table lives and whom it tells.
@@ -47,7 +45,7 @@ type Table struct {
 type socket struct {
 	fd        int
 	part      app.Part
-	token     string // "" for a port that is only expected
+	token     string
 	listening bool
 	owedTo    app.Part // the part that waits for its answer, if any
 }
@@ -99,26 +97,6 @@ func (t *Table) holdAll(ends []end, fds []int) error {
 		}
 	}
 	return nil
-}
-
-// Expect holds a port for a part that has no image, so that a first connection
-// wakes it. Like any other it is freed by Reset.
-func (t *Table) Expect(part app.Part, address netip.AddrPort) error {
-	fd := -1
-	err := t.options.InNet(func() (err error) {
-		fd, err = listen(end{Local: address, Backlog: unix.SOMAXCONN, Options: []sockopt.Option{reuseAddress}})
-		return err
-	})
-	if err != nil {
-		return fmt.Errorf("hold the port of %s: %w", part, err)
-	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.closed {
-		return unix.Close(fd)
-	}
-	t.held[fd] = &socket{fd: fd, part: part, listening: true}
-	return t.watch(fd)
 }
 
 // Supplier lends a part's sockets to its restore. The table goes on watching them until Release.

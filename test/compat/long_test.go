@@ -1,0 +1,114 @@
+//go:build long
+
+package compat
+
+import (
+	"cmp"
+	"crypto/rand"
+	"encoding/base64"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tidewell/test/harness"
+)
+
+const minifluxModule = "miniflux.app/v2@v2.3.5"
+
+var (
+	puma = runtime("puma", 2, source)
+	php  = runtime("php", 2, source)
+	java = runtime("java", 1, func(t *testing.T, name string) string {
+		dir := source(t, name)
+		run(t, dir, "javac", "Server.java")
+		return dir
+	})
+	// nodeCurrent brings its own Node, from conda-forge or from the prefix in TIDEWELL_NODE_PREFIX.
+	nodeCurrent = runtime("node-current", 2, func(t *testing.T, _ string) string {
+		dir, fresh := nodeFolder(t, "node"), filepath.Join(harness.TempDir(t), "node")
+		prefix := cmp.Or(os.Getenv("TIDEWELL_NODE_PREFIX"), fresh)
+		if prefix == fresh {
+			run(t, dir, "micromamba", "create", "--yes", "--prefix", prefix, "--channel", "conda-forge", "nodejs")
+		}
+		run(t, dir, "sh", "-c", `mkdir bin lib && cp "$0"/bin/node bin && cp -d "$0"/lib/*.so* lib`, prefix)
+		harness.WriteFiles(t, dir, map[string]string{"Procfile": "web: bin/node server.js\n"})
+		return dir
+	})
+
+	redmine  = program{"redmine", deployRedmine}
+	miniflux = program{"miniflux", deployMiniflux}
+
+	everything = []program{node, nodeCurrent, gunicorn, asyncio, puma, php, java, golang, redmine, miniflux}
+)
+
+// deployRedmine files an issue on each visit, after reading the page of the last one.
+func deployRedmine(t *testing.T, c *harness.Cluster, name string) use {
+	dir := source(t, name)
+	run(t, dir, "sh", "-c", `tar -C /usr/share/redmine -ch --exclude ./instances --exclude ./Gemfile.lock . | tar -x --skip-old-files`)
+	run(t, dir, "bundle", "lock", "--local")
+	c.Deploy(name, dir, "-e", "SECRET_KEY_BASE="+rand.Text(), "-e", "RAILS_ENV=production")
+	key := fmt.Sprintf("%x", rand.Text()[:20])
+	c.SQL(name, `INSERT INTO settings (name, value) VALUES ('rest_api_enabled', '1');
+		UPDATE users SET must_change_passwd = false;
+		INSERT INTO tokens (user_id, action, value, created_on) VALUES (1, 'api', '`+key+`', now())`)
+	header := []string{"X-Redmine-API-Key", key, "Content-Type", "application/json"}
+	issues, subject := 0, ""
+	return func(send sender) {
+		if issues == 0 {
+			send(http.MethodPost, "/projects.json", `{"project": {"name": "Tides", "identifier": "tides"}}`, header...)
+		} else {
+			require.Contains(t, send(http.MethodGet, fmt.Sprint("/issues/", issues), "").Body, subject)
+		}
+		issues, subject = issues+1, rand.Text()
+		reply := send(http.MethodPost, "/issues.json", `{"issue": {"project_id": "tides", "subject": "`+subject+`"}}`, header...)
+		require.Contains(t, reply.Body, fmt.Sprintf(`{"issue":{"id":%d,`, issues))
+	}
+}
+
+// deployMiniflux adds a category on each visit, after listing them all.
+func deployMiniflux(t *testing.T, c *harness.Cluster, name string) use {
+	dir, password := source(t, name), rand.Text()
+	run(t, dir, "env", "CGO_ENABLED=0", "GOBIN="+dir, "go", "install", minifluxModule)
+	c.Deploy(name, dir, "-e", "RUN_MIGRATIONS=1", "-e", "CREATE_ADMIN=1", "-e", "ADMIN_USERNAME=admin", "-e", "ADMIN_PASSWORD="+password)
+	var key struct{ Token string }
+	categories := 1 // it starts with "All"
+	return func(send sender) {
+		if key.Token == "" { // checking a password costs more than a wake
+			login := "Basic " + base64.StdEncoding.EncodeToString([]byte("admin:"+password))
+			reply := send(http.MethodPost, "/v1/api-keys", `{"description": "test"}`, "Authorization", login)
+			reply.Status = http.StatusOK
+			reply.JSON(t, &key)
+		}
+		var listed []struct{ Title string }
+		send(http.MethodGet, "/v1/categories", "", "X-Auth-Token", key.Token).JSON(t, &listed)
+		require.Len(t, listed, categories)
+		send(http.MethodPost, "/v1/categories", `{"title": "`+rand.Text()+`"}`, "X-Auth-Token", key.Token)
+		categories++
+	}
+}
+
+// TestHundredCycles runs one program at a time, since it prints their timings.
+func TestHundredCycles(t *testing.T) {
+	c := harness.Start(t, harness.Options{})
+	for _, p := range everything {
+		t.Run(p.name, func(t *testing.T) { cycle(t, c.With(t), p, 100, 0) })
+	}
+}
+
+// TestLongSleeps sleeps for longer than any watchdog's timeout: gunicorn's is 30 s and puma's 60 s.
+func TestLongSleeps(t *testing.T) {
+	c := harness.Start(t, harness.Options{})
+	var all sync.WaitGroup // not t.Parallel, which would run only as many as there are cores
+	for _, p := range everything {
+		all.Go(func() {
+			t.Run(p.name, func(t *testing.T) { cycle(t, c.With(t), p, 5, 2*time.Minute) })
+		})
+	}
+	all.Wait()
+}

@@ -1,0 +1,96 @@
+package compat
+
+import (
+	"io"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/app"
+	"tidewell/test/harness"
+)
+
+// inOwnNetwork runs the test again in a new network namespace, and reports whether this is that run.
+func inOwnNetwork(t *testing.T) bool {
+	const marker = "COMPAT_OWN_NETWORK"
+	if os.Getenv(marker) != "" {
+		run(t, ".", "ip", "link", "set", "lo", "up")
+		return true
+	}
+	cmd := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+	cmd.Env, cmd.SysProcAttr = append(os.Environ(), marker+"=1"), &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET}
+	output, err := cmd.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return false
+}
+
+func TestOutboundConnectionIsResetAtOnce(t *testing.T) {
+	t.Parallel()
+	if !inOwnNetwork(t) {
+		return
+	}
+	const outside = "203.0.113.1"
+	run(t, ".", "ip", "address", "add", outside+"/32", "dev", "lo")
+	listener, err := net.Listen("tcp", outside+":0")
+	require.NoError(t, err)
+	defer listener.Close()
+	ended := make(chan struct{}, 2)
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			_, _ = io.WriteString(conn, "connected")
+			_, _ = io.Copy(io.Discard, conn)
+			conn.Close()
+			ended <- struct{}{}
+		}
+	}()
+	c := harness.Start(t, harness.Options{Nodes: 1, NodeFlags: []string{"--allow-range", outside + "/32"}})
+	d := deploy(t, c, "caller", nodeFolder(t, "habits"), "-e", "OUTSIDE=tcp://"+listener.Addr().String())
+	for range 2 {
+		d.get("/outbound")
+		require.Equal(t, "connected", d.habits().Outbound)
+		d.sleep()
+		d.Eventually("the far side is told", func() bool { return len(ended) == 1 })
+		<-ended
+		d.wake("/")
+		d.Eventually("the app is told, without writing", func() bool { return d.habits().Outbound == "ECONNRESET" })
+	}
+}
+
+func TestChangedSystemFileIsAColdStart(t *testing.T) {
+	t.Parallel()
+	system := harness.TempDir(t)
+	library, archive := filepath.Join(system, "libextra.so"), filepath.Join(system, "extra.jar")
+	install := func(from, to string) { run(t, system, "install", from, to) } // a new file, as a package manager makes
+	install("/lib/x86_64-linux-gnu/libz.so.1", library)
+	install("/usr/bin/true", archive)
+	c := harness.Start(t, harness.Options{Nodes: 1, NodeFlags: []string{"--share", system}})
+	dir := source(t, "ticker")
+	harness.WriteFiles(t, dir, map[string]string{"Procfile": "web: LD_PRELOAD=" + library + " exec /usr/bin/python3 server.py 9<" + archive + "\n"})
+	d := deploy(t, c, "upgraded", dir)
+	for _, file := range []string{library, archive} { // one is mapped, the other only open
+		d.sleep()
+		d.wake("/")
+		d.sleep()
+		install("/lib/x86_64-linux-gnu/libm.so.6", file)
+		require.Equal(t, "cold", d.GetPatiently(d.Live(), d.name, "/").Wake())
+		require.Contains(t, d.Status(d.name).Details[app.Web].Note, filepath.Base(file))
+	}
+}
+
+func TestUnsupportedStateSleepsByACleanStop(t *testing.T) {
+	t.Parallel()
+	dir := source(t, "ticker")
+	harness.WriteFiles(t, dir, map[string]string{
+		"Procfile": "web: /usr/bin/python3 main.py\n",
+		"main.py":  "import socket\nroutes = socket.socket(socket.AF_NETLINK, socket.SOCK_RAW)\nimport server\n",
+	})
+	d := deploy(t, harness.Start(t, harness.Options{Nodes: 1}), "odd", dir)
+	d.sleep()
+	require.Contains(t, d.Tidewell("status", d.name), "a netlink socket")
+	require.Equal(t, "cold", d.GetPatiently(d.Live(), d.name, "/").Wake())
+}
