@@ -1,0 +1,15 @@
+# The directory's shards
+
+**Problem.** 400,000 names, no coordinator, a lookup on every wake's path; and the same code must start a three-node cluster in a moment.
+
+- **64 shards, not the design's 256.** A small cluster holds every shard on every node, so founding, each `ls` and each replaced node pay for all of them.
+  At 400,000 apps a shard is 6,250 entries, which is small enough to keep in memory and checkpoint as one file. With 64, three nodes are up 0.3 s after they start.
+  256 was not measured. Splitting shards as the cluster grows would suit both ends, but needs agreement across groups.
+- **The map is gossip, versioned by each shard's own log index.** A root group would be a coordinator. A stale map costs a retry, as members change one at a time.
+- **More copies in a large cluster.** This came from arithmetic before the test that kills 5% of machines. With three copies, a shard loses its quorum
+  with probability 0.7%, so one of 64 does 37% of the time, and then `ls` and a 64th of all deploys fail for good. With five copies it is 7%, with seven 1.2%.
+- **Writes carry a random token, and a shard remembers its last 256 verdicts.** A conditional write that is repeated after a timeout would otherwise report a
+  conflict with itself, and a claim that arrives twice could bring back a name that was freed in between.
+- **All nodes ask a shard's replicas in the same order.** Any replica that is asked takes the lead, so differing orders would cost an election for each request. Hints need no
+  leader, and are spread.
+- **Listing asks each shard for one and a half times its share of a page**, and cuts the merge at the first shard that stopped short. Asking each for a whole page reads 64 times too much.

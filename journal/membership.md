@@ -1,0 +1,36 @@
+# Membership: ring gossip instead of memberlist
+
+**Problem.** 3,000 nodes start together from three seeds, and each must end up with the whole list while its connections and idle CPU stay flat.
+
+The design named `hashicorp/memberlist`. On paper it looked poor for a mass start: every node retransmits each join about
+4·log₁₀(N) times through three 1,400-byte packets every 200 ms, so joins queue for minutes, and full exchanges come only every few minutes at that size.
+It also keeps nothing across a restart, needs UDP beside TCP, and probes random nodes, while placement and the rollback check want fixed neighbours anyway.
+
+So the alternative was built: a table in which the highest version wins, flooded over a node's two ring neighbours and three shortcuts, on the
+peer connections that exist anyway. Probes carry a digest of the table, and a mismatch makes the two compare entry hashes.
+
+Both were run as 1,000 processes on one shared 32-core machine, with three seeds, memberlist on its LAN defaults with encryption
+(`gossipbench`, in commit "Compare ring gossip with memberlist", 2fc2dc3). One run each, at low priority on a busy machine.
+
+| | Ring gossip | memberlist |
+|---|---|---|
+| Last start until all lists are full | 3.6 s | 40.3 s |
+| CPU for that, each node | 0.19 s | 0.61 s |
+| Idle CPU, each node | 0.42% | 0.29% |
+| 5% killed, until all agree | 3.2 s | 20.4 s |
+
+Ring gossip ships. The paper estimate of minutes was too gloomy at this size, and the guess that fixed neighbours would idle more cheaply
+was wrong: a probe over TLS and TCP wakes each end more than once, and both ends were probing each other. Letting one probe serve both ends, and
+probing shortcuts a quarter as often, cut a 30-node cluster from 7.6 to 4.7 messages a second for each node.
+
+The kill figure flatters the ring: a killed process refuses connections at once, while a dead machine costs three probe timeouts.
+
+**Details that mattered**
+
+- A node that is cut off sees its neighbours fail, takes the next ones on the ring, sees those fail, and would declare the whole cluster down when the
+  partition heals. It now declares nobody down unless it reaches a third of its neighbours.
+- Load changes too often to gossip: registering 400,000 apps would flood tens of thousands of updates. It rides on probes, so only neighbours know
+  it, and placement asks a random node to choose among its own.
+- Seeds hand a newcomer two random members to fetch the table from, so they do not send 3,000 copies of it.
+
+**Left open.** Retired nodes stay in the table for ever, about 200 bytes each.

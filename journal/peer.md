@@ -1,0 +1,13 @@
+# The peer transport
+
+**Problem.** Every commit and every round of the gate crosses it, and in a large fleet most wakes cross it on connections that do not exist yet.
+
+- **Senders write to the socket themselves.** `Send` must not block, and Go's TLS cannot write without blocking, so the usual shape is a queue and a writer goroutine,
+  which adds a wake-up to every message. Instead a layer under TLS buffers, tries one non-blocking write, and leaves only the remainder to a goroutine.
+- **A stream is a connection of its own**, not a channel in a multiplexer. Bulk data then never sits ahead of a commit, and flow control and half-close are the kernel's. It costs a handshake.
+- **The hello rides in the handshake**, as the protocols offered and chosen. A separate exchange would add a third round trip to each first contact.
+- **Silence is counted in timer ticks**, not read off a clock. A node that was paused for 20 s would otherwise wake up and drop every connection before reading from it.
+- **Idle connections close by mutual goodbye.** A one-sided close fails any call that crosses it, with an unknown outcome.
+
+On loopback of a shared 32-core virtual machine (`go test -bench . ./internal/peer`): a message there and back 66 µs, a call 98 µs, a first call with its
+handshake 1.25 ms. The queue-and-writer shape and a multiplexer were not built, so there are no figures for them.
