@@ -1,7 +1,7 @@
 export PATH := $(PATH):$(CURDIR)/bin/go/bin
 LINT_VERSION := v2.15.0
 
-.PHONY: demo build setup test test-long lint
+.PHONY: deb demo build setup test test-long lint
 
 demo: build
 	bin/tidewell doctor
@@ -9,6 +9,9 @@ demo: build
 
 build: setup
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
+
+deb: build
+	packaging/build-deb bin/tidewell dist/tidewell.deb
 
 setup:
 	@scripts/setup

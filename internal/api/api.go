@@ -7,12 +7,9 @@ package api
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
-	"crypto/subtle"
 	"log/slog"
 	"net"
 	"net/http"
-	"strings"
 	"time"
 
 	"tidewell/internal/app"
@@ -33,10 +30,7 @@ type Options struct {
 	Bundles *bundle.Store
 	Router  *route.Router
 	// Token may do everything.
-	Token string
-	// Allow, if set, decides on any other token. The name is that of the app which the
-	// request is about, or empty.
-	Allow  func(r *http.Request, token, name string) bool
+	Token  string
 	Logger *slog.Logger
 }
 
@@ -61,7 +55,11 @@ func New(opts Options) *API {
 	a.Handle("GET /v1/nodes", a.listNodes)
 	a.Handle("POST /v1/nodes/{node}/drain", a.drain)
 	a.Handle("DELETE /v1/nodes/{node}/drain", a.drain)
-	a.Handle("PUT /v1/bundles/{digest}", a.upload)
+	a.Handle(uploadPattern, a.upload)
+	a.Handle("GET /v1/tokens", a.listTokens)
+	a.Handle("POST /v1/tokens", a.createToken)
+	a.Handle("DELETE /v1/tokens/{token}", a.revokeToken)
+	a.Handle("GET /v1/wakes", a.listWakes)
 	a.Handle("GET /v1/apps", a.listApps)
 	a.Handle("GET /v1/apps/{name}/logs", a.logs)
 	a.Handle("POST /v1/apps/{name}/abandon", a.abandon)
@@ -79,6 +77,7 @@ func New(opts Options) *API {
 
 	a.forwarded.Handle("GET /logs/{id}", a.answering(a.serveLogs))
 	peer.Handle(a.peers, summariesCall, a.serveSummaries)
+	peer.Handle(a.peers, wakesCall, a.serveWakes)
 	fromPeers, listener := a.server(a.forwarded), a.peers.Listen(forwardService)
 	go func() { _ = fromPeers.Serve(listener) }() // until the transport is closed
 	return a
@@ -99,9 +98,8 @@ func (a *API) server(handler http.Handler) *http.Server {
 func (a *API) Handle(pattern string, handler Handler) {
 	a.public.Handle(pattern, a.answering(func(w http.ResponseWriter, r *http.Request) error {
 		name := r.PathValue("name")
-		if !a.allowed(r, name) {
-			w.Header().Set("WWW-Authenticate", "Bearer")
-			return failure(http.StatusUnauthorized, "the token is missing, wrong, or not valid for this: check TIDEWELL_TOKEN")
+		if err := a.authorize(w, r, name); err != nil {
+			return err
 		}
 		if name != "" {
 			if err := app.CheckName(name); err != nil {
@@ -114,12 +112,3 @@ func (a *API) Handle(pattern string, handler Handler) {
 
 // HandleOpen adds something that needs no token, such as a page that asks for one.
 func (a *API) HandleOpen(pattern string, handler http.Handler) { a.public.Handle(pattern, handler) }
-
-func (a *API) allowed(r *http.Request, name string) bool {
-	token, ok := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")
-	if !ok || token == "" {
-		return false
-	}
-	got, want := sha256.Sum256([]byte(token)), sha256.Sum256([]byte(a.Token)) // equal lengths hide the token's
-	return subtle.ConstantTimeCompare(got[:], want[:]) == 1 || a.Allow != nil && a.Allow(r, token, name)
-}

@@ -59,6 +59,10 @@ func (a *API) logs(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	if r.Header.Get("Accept") == "application/json" {
+		lines, _ := a.storedLines(r.Context(), home, count)
+		return Answer(w, append([]applog.Line{}, lines...), nil)
+	}
 	return streamed(w, func(events *client.EventWriter) (client.End, error) {
 		lines, cursors := a.storedLines(r.Context(), home, count)
 		err := writeLines(events.Stdout(), lines)

@@ -38,10 +38,12 @@ type verbs struct {
 	Backup  backupVerb  `cmd:"" group:"Data" help:"Save an app's database and /data to a new folder."`
 	Restore restoreVerb `cmd:"" group:"Data" help:"Replace an app's data from a backup, or from any pg_dump file."`
 
-	Dev   devVerb   `cmd:"" group:"Cluster" help:"Run a cluster on this machine, until Ctrl-C."`
-	Node  nodeVerb  `cmd:"" group:"Cluster" help:"Run one node."`
-	Nodes nodesVerb `cmd:"" group:"Cluster" help:"List the cluster's nodes."`
-	Drain drainVerb `cmd:"" group:"Cluster" help:"Move everything off a node, so that it can be removed."`
+	Dev    devVerb    `cmd:"" group:"Cluster" help:"Run a cluster on this machine, until Ctrl-C."`
+	Node   nodeVerb   `cmd:"" group:"Cluster" help:"Run one node."`
+	Nodes  nodesVerb  `cmd:"" group:"Cluster" help:"List the cluster's nodes."`
+	Drain  drainVerb  `cmd:"" group:"Cluster" help:"Move everything off a node, so that it can be removed."`
+	Tokens tokensVerb `cmd:"" group:"Cluster" help:"Show or change the tokens that are limited to given apps."`
+	Doctor doctorVerb `cmd:"" group:"Cluster" help:"Check that this machine can run a node."`
 }
 
 // appArg is the first argument of the verbs that act on one app.

@@ -3,6 +3,9 @@ package node
 import (
 	"net/netip"
 	"time"
+
+	"tidewell/internal/certs"
+	"tidewell/internal/service"
 )
 
 // Config is the flags of `tidewell node`.
@@ -22,11 +25,14 @@ type Config struct {
 	KeyFile   string `type:"path" help:"File with the cluster key. Default: DIR/key, which a node that founds a cluster makes."`
 	TokenFile string `type:"path" help:"File with the API token. Default: one derived from the key, written to DIR/token."`
 
+	HTTPS  string       `name:"https" placeholder:"ADDR" help:"Address of the proxy for HTTPS. Default: none."`
+	APITLS bool         `name:"api-tls" help:"Serve the API over TLS, with a --tls-cert."`
+	Certs  certs.Config `embed:""`
+
 	RepairAfter   time.Duration `default:"5m" help:"How long a node may be down before its replicas are replaced."`
 	ShutdownGrace time.Duration `default:"80s" help:"How long SIGTERM may take to put stacks to sleep and hand them over."`
 
-	PostgresBin  string         `type:"path" help:"Folder with postgres and initdb, if not in the usual place."`
-	RedisServer  string         `type:"path" help:"Path of redis-server, if not in the usual place."`
+	Programs     Programs       `embed:""`
 	Share        []string       `type:"path" placeholder:"DIR" help:"Folders that every app may read, beside the system's own."`
 	AllowRange   []netip.Prefix `placeholder:"CIDR" help:"Private addresses that apps may connect to."`
 	TrustedProxy []netip.Prefix `placeholder:"CIDR" help:"Clients whose X-Forwarded-* headers are believed."`
@@ -38,3 +44,12 @@ type Config struct {
 	LogLevel string `default:"info" enum:"debug,info,warn,error" help:"Least level of the node's own log: ${enum}."`
 	Profile  string `placeholder:"ADDR" help:"Serve Go's profiler at this address, without a token."`
 }
+
+// Programs is the flags that say where the database and the cache are installed.
+type Programs struct {
+	PostgresBin string `type:"path" help:"Folder with postgres and initdb, if not in the usual place."`
+	RedisServer string `type:"path" help:"Path of redis-server, if not in the usual place."`
+}
+
+// Paths returns the flags as the host takes them.
+func (p Programs) Paths() service.Programs { return service.Programs(p) }

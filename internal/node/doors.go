@@ -2,16 +2,20 @@ package node
 
 import (
 	"context"
-	"fmt"
-	"net"
+	"errors"
 	"net/http"
 	"net/http/pprof"
-	"sync/atomic"
+	"net/netip"
+	"strconv"
+	"strings"
 	"time"
 
 	"tidewell/internal/api"
+	"tidewell/internal/certs"
+	"tidewell/internal/dashboard"
 	"tidewell/internal/proxy"
 	"tidewell/internal/route"
+	"tidewell/internal/wait"
 )
 
 const drainTimeout = 10 * time.Second
@@ -19,109 +23,125 @@ const drainTimeout = 10 * time.Second
 // doors are the addresses that clients use. They open before the node has joined
 // its cluster, so that a client gets a refusal it can retry and not a hang.
 type doors struct {
-	proxy, api *door
-	homeSide   *proxy.Proxy
-	profiler   net.Listener
+	http, api       *door
+	https, profiler *door         // may be nil
+	certs           *certs.Source // nil without TLS
+	proxy           *proxy.Proxy
 }
 
-// door is a listener whose connections go first to a server that refuses, and then to the real one.
-type door struct {
-	listener *net.TCPListener
-	server   atomic.Pointer[http.Server]
-	handOver chan struct{} // closed once the refusing server has let go of the listener
-}
-
-func openDoor(flag, addr string) (*door, error) {
-	listener, err := net.Listen("tcp", addr)
-	if err != nil {
-		return nil, fmt.Errorf("listen at %s %s: %w", flag, addr, err)
+func (n *node) listen() (*doors, error) {
+	d, c := &doors{}, n.config
+	var failures error
+	open := func(flag, addr string) *door {
+		opened, err := openDoor(flag, addr)
+		failures = errors.Join(failures, err)
+		return opened
 	}
-	d := &door{listener: listener.(*net.TCPListener), handOver: make(chan struct{})}
-	refusing := &http.Server{Handler: http.HandlerFunc(refuseWhileStarting), ReadHeaderTimeout: 5 * time.Second}
-	refusing.SetKeepAlivesEnabled(false)
-	go func() {
-		defer close(d.handOver)
-		_ = refusing.Serve(borrowed{listener})
-	}()
-	return d, nil
-}
-
-func refuseWhileStarting(w http.ResponseWriter, _ *http.Request) {
-	w.Header().Set("Retry-After", "1")
-	http.Error(w, "This node is still joining its cluster.", http.StatusServiceUnavailable)
-}
-
-// borrowed is a listener that its server cannot close, and stops serving at the first error.
-type borrowed struct{ net.Listener }
-
-func (borrowed) Close() error { return nil }
-
-func (b borrowed) Accept() (net.Conn, error) {
-	conn, err := b.Listener.Accept()
-	if err != nil {
-		return nil, net.ErrClosed
+	d.http, d.api = open("--http", c.HTTP), open("--api", c.API)
+	if c.HTTPS != "" {
+		d.https = open("--https", c.HTTPS)
 	}
-	return conn, nil
-}
-
-func (d *door) serve(server *http.Server) {
-	_ = d.listener.SetDeadline(time.Now())
-	<-d.handOver
-	_ = d.listener.SetDeadline(time.Time{})
-	d.server.Store(server)
-	go func() { _ = server.Serve(d.listener) }() // until drain or close
-}
-
-func (n *node) listen() (_ *doors, err error) {
-	d := &doors{}
-	defer func() {
-		if err != nil {
-			d.close()
-		}
-	}()
-	if d.proxy, err = openDoor("--http", n.config.HTTP); err != nil {
-		return nil, err
+	if c.Profile != "" {
+		d.profiler = open("--profile", c.Profile)
 	}
-	if d.api, err = openDoor("--api", n.config.API); err != nil {
-		return nil, err
+	switch {
+	case failures != nil:
+	case c.APITLS && len(c.Certs.TLSCert) == 0:
+		failures = errors.New("--api-tls needs a certificate for this node's name: add --tls-cert and --tls-key")
+	case c.HTTPS == "" && (c.Certs.ACMEEmail != "" || len(c.Certs.TLSCert) > 0 && !c.APITLS):
+		failures = errors.New("certificates were given, but no address to use them on: add --https :443")
+	case c.HTTPS != "" || c.APITLS:
+		d.certs, failures = certs.Load(c.Certs)
 	}
-	if n.config.Profile != "" {
-		if d.profiler, err = net.Listen("tcp", n.config.Profile); err != nil {
-			return nil, fmt.Errorf("listen at --profile %s: %w", n.config.Profile, err)
-		}
-		mux := http.NewServeMux()
-		mux.HandleFunc("/debug/pprof/", pprof.Index)
-		mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
-		mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
-		go func() { _ = http.Serve(d.profiler, mux) }()
+	if failures != nil {
+		d.close()
 	}
-	return d, nil
+	return d, failures
 }
 
 func (n *node) serve(d *doors, token string) {
 	router := route.New(n.cluster.Directory, route.OverPeers(n.cluster.Peers), n.config.Domain)
-	d.homeSide = proxy.New(proxy.Options{
-		Router: router, Peers: n.cluster.Peers, Admit: proxy.AdmitTo(n.stacks), TrustedProxies: n.config.TrustedProxy, Logger: n.logger,
+	n.serveProxy(d, router)
+
+	calls := api.New(api.Options{Cluster: n.cluster, Stacks: n.stacks, Host: n.host, Bundles: n.bundles, Router: router, Token: token})
+	calls.Handle(api.MetricsPattern, n.metrics.Serve)
+	for _, pattern := range dashboard.Patterns {
+		calls.HandleOpen(pattern, dashboard.Handler())
+	}
+	server := calls.Server()
+	if n.config.APITLS {
+		server.TLSConfig = d.certs.TLSConfig()
+	}
+	d.api.serve(server)
+
+	if d.profiler != nil {
+		mux := http.NewServeMux()
+		mux.HandleFunc("/debug/pprof/", pprof.Index)
+		mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+		mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+		d.profiler.serve(&http.Server{Handler: mux})
+	}
+}
+
+func (n *node) serveProxy(d *doors, router *route.Router) {
+	d.proxy = proxy.New(proxy.Options{
+		Router: router, Peers: n.cluster.Peers, Admit: proxy.AdmitTo(n.stacks),
+		TrustedProxies: n.config.TrustedProxy, Observe: n.metrics.ObserveRequest, Logger: n.logger,
 	})
-	d.proxy.serve(d.homeSide.Server())
-	d.api.serve(api.New(api.Options{Cluster: n.cluster, Stacks: n.stacks, Host: n.host, Bundles: n.bundles, Router: router, Token: token}).Server())
+	plain := d.proxy.Server()
+	if d.https != nil {
+		d.certs.StartACME(n.cluster.Directory, d.http.port(), d.https.port(), func(ctx context.Context, host string) error {
+			name, _, err := router.Resolve(ctx, host)
+			if err == nil {
+				_, err = router.Guess(ctx, name)
+			}
+			return err
+		})
+		plain.Handler = d.certs.AnswerChallenges(plain.Handler)
+		secure := d.proxy.Server()
+		secure.TLSConfig = d.certs.TLSConfig()
+		d.https.serve(secure)
+	}
+	d.http.serve(plain)
+}
+
+// isClusterPort reports whether addr is the API or peer port of any node.
+func (n *node) isClusterPort(addr netip.AddrPort) bool {
+	if !wait.Closed(n.wired) {
+		return true
+	}
+	port := ":" + strconv.Itoa(int(addr.Port()))
+	for _, member := range n.cluster.Members.All() {
+		if !strings.HasSuffix(member.PeerAddr, port) && !strings.HasSuffix(member.APIAddr, port) {
+			continue
+		}
+		// A node that is known by name may be at any address.
+		if at, err := netip.ParseAddrPort(member.PeerAddr); err != nil || at.Addr().Unmap() == addr.Addr().Unmap() {
+			return true
+		}
+	}
+	return false
 }
 
 // drain lets the requests that entered here finish. The API's streams may never end, so they are cut.
 func (d *doors) drain(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, drainTimeout)
 	defer cancel()
-	_ = d.proxy.server.Load().Shutdown(ctx)
-	_ = d.homeSide.Shutdown(ctx)
+	for _, door := range []*door{d.http, d.https} {
+		if door != nil {
+			_ = door.server.Shutdown(ctx)
+		}
+	}
+	_ = d.proxy.Shutdown(ctx)
 }
 
 func (d *doors) close() {
-	for _, door := range []*door{d.proxy, d.api} {
+	for _, door := range []*door{d.http, d.https, d.api, d.profiler} {
 		if door != nil {
 			door.listener.Close()
 		}
 	}
-	if d.profiler != nil {
-		d.profiler.Close()
+	if d.certs != nil {
+		d.certs.Close()
 	}
 }

@@ -16,10 +16,10 @@ import (
 	"tidewell/internal/group"
 	"tidewell/internal/host"
 	"tidewell/internal/ledger"
+	"tidewell/internal/metrics"
 	"tidewell/internal/pace"
 	"tidewell/internal/repair"
 	"tidewell/internal/schedule"
-	"tidewell/internal/service"
 	"tidewell/internal/stack"
 	"tidewell/internal/standby"
 )
@@ -30,6 +30,7 @@ type node struct {
 	ctx    context.Context // ends after the stacks have been handed over
 	wired  chan struct{}   // closed once the fields below are set
 
+	metrics   *metrics.Metrics
 	pace      *pace.Scheduler
 	host      *host.Host
 	ledgers   ledger.Set
@@ -48,7 +49,7 @@ func Run(ctx context.Context, config Config) error {
 	running, stop := context.WithCancel(context.Background())
 	defer stop()
 	n := &node{
-		config: config, ctx: running, wired: make(chan struct{}), pace: pace.New(pace.Options{}),
+		config: config, ctx: running, wired: make(chan struct{}), pace: pace.New(pace.Options{}), metrics: metrics.New(),
 		logger: slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})),
 	}
 	slog.SetDefault(n.logger)
@@ -128,7 +129,7 @@ func (n *node) hostOptions() host.Options {
 	c := n.config
 	return host.Options{
 		Dir: c.Dir, Pace: n.pace, Logger: n.logger,
-		Programs:   service.Programs{PostgresBin: c.PostgresBin, RedisServer: c.RedisServer},
+		Programs: c.Programs.Paths(), ClusterPort: n.isClusterPort,
 		SharedDirs: c.Share, AllowedRanges: c.AllowRange,
 		NoCgroups: c.NoCgroups, EagerRestore: c.EagerRestore, PoolSize: c.SandboxPool,
 	}
@@ -163,8 +164,9 @@ func (n *node) startStacks() (err error) {
 	n.stacks = stack.New(stack.Options{
 		Peers: peers, Groups: n.cluster.Groups, Ledgers: &n.ledgers, Bundles: n.bundles, Standby: copier,
 		Runner: stack.Machine{Host: n.host, MountDir: filepath.Join(n.config.Dir, "mounts")},
-		Pace:   n.pace, Logger: n.logger,
+		Pace:   n.pace, Logger: n.logger, OnWake: n.metrics.ObserveWake,
 	})
+	n.metrics.Watch(n.cluster, n.stacks)
 	n.schedules = schedule.New(n.ctx, n.stacks, n.config.Domain)
 	n.ledgers.Attach(replicaHooks{n.stacks, n})
 	close(n.wired)

@@ -87,6 +87,9 @@ func (m *Manager) stopUpkeep(id app.ID) {
 // Active reports whether the stack has a session on this node.
 func (m *Manager) Active(id app.ID) bool { return m.session(id) != nil }
 
+// Awake returns how many stacks have a session on this node.
+func (m *Manager) Awake() int { return len(m.allSessions()) }
+
 // HandOver prepares for the loss of this node's replica: it puts the stack to sleep
 // if it is awake here, and copies the images that are here to the given node.
 func (m *Manager) HandOver(ctx context.Context, id app.ID, to peer.ID) error {

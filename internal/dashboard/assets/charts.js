@@ -1,0 +1,76 @@
+// @ts-check
+// Draws wakes: each as a waterfall of its parts, and all as points in time.
+import { html, svg } from "./dom.js";
+
+/**
+ * @typedef {{name: string, start: string, took_ns: number}} Phase
+ * @typedef {{origin?: string, asked: string, ready: string, phases?: Phase[]}} Part
+ * @typedef {{name: string, node: string, cause: string, began: string, claim_ns: number, took_ns: number, parts: Record<string, Part>}} Wake
+ */
+
+const WIDTH = 600;
+
+/** @param {number} ns */
+const ms = (ns) => ns / 1e6;
+
+/** @param {Wake} wake */
+const kind = (wake) => (Object.values(wake.parts).some((part) => part.origin === "cold") ? "cold" : "image");
+
+/**
+ * @param {Wake} wake
+ * @returns {Element}
+ */
+export function waterfall(wake) {
+  const total = ms(wake.took_ns);
+  /** @param {string} time */
+  const offset = (time) => Date.parse(time) - Date.parse(wake.began);
+  /** @type {(row: number, name: string, from: number, took: number, label: string) => Element} */
+  const bar = (row, name, from, took, label) =>
+    svg("rect", { class: name, x: (WIDTH * from) / total, y: row * 8, width: Math.max(2, (WIDTH * took) / total), height: 6 },
+      svg("title", {}, `${label}: ${took.toFixed(1)} ms`));
+
+  const bars = [bar(0, "claim", 0, ms(wake.claim_ns), "claim")];
+  ["app", "db", "cache"].forEach((name, i) => {
+    const part = wake.parts[name];
+    for (const phase of part?.origin ? (part.phases ?? []) : []) {
+      bars.push(bar(i + 1, name, offset(phase.start), ms(phase.took_ns), `${name} ${phase.name}`));
+    }
+  });
+  const caption = ` ${total.toFixed(0)} ms, ${kind(wake)}, on ${wake.node}, for a ${wake.cause}, at ${new Date(wake.began).toLocaleTimeString()}`;
+  return html("figure", {}, html("figcaption", {}, html("b", {}, wake.name), caption), svg("svg", { viewBox: `0 0 ${WIDTH} 30` }, ...bars));
+}
+
+/**
+ * @param {Wake[]} wakes newest first, at least one
+ * @returns {Element}
+ */
+export function latencyPlot(wakes) {
+  const [left, top, bottom, decades] = [60, 10, 270, 4];
+  const [first, last] = [wakes[wakes.length - 1], wakes[0]].map((wake) => Date.parse(wake.began));
+  /** @param {number} time */
+  const x = (time) => left + 6 + ((WIDTH - left - 12) * (time - first)) / Math.max(1, last - first);
+  /** @param {number} took */
+  const y = (took) => bottom - ((bottom - top) * Math.min(decades, Math.max(0, Math.log10(took)))) / decades;
+
+  const grid = [1, 10, 100, 1000, 10000].flatMap((took) => [
+    svg("line", { x1: left, x2: WIDTH, y1: y(took), y2: y(took) }),
+    svg("text", { x: left - 6, y: y(took) + 4, "text-anchor": "end" }, took < 1000 ? `${took} ms` : `${took / 1000} s`),
+  ]);
+  const times = [
+    svg("text", { x: left, y: bottom + 18 }, new Date(first).toLocaleTimeString()),
+    svg("text", { x: WIDTH, y: bottom + 18, "text-anchor": "end" }, new Date(last).toLocaleTimeString()),
+  ];
+  const points = wakes.map((wake) =>
+    svg("circle", { class: kind(wake), cx: x(Date.parse(wake.began)), cy: y(ms(wake.took_ns)), r: 4 },
+      svg("title", {}, `${wake.name}: ${ms(wake.took_ns).toFixed(1)} ms`)));
+  return svg("svg", { viewBox: `0 0 ${WIDTH} 295` }, ...grid, ...times, ...points);
+}
+
+/**
+ * @param {Wake[]} wakes at least one
+ * @returns {string}
+ */
+export function percentiles(wakes) {
+  const sorted = wakes.map((wake) => ms(wake.took_ns)).sort((a, b) => a - b);
+  return `${sorted.length} wakes: median ${sorted[sorted.length >> 1].toFixed(0)} ms, slowest ${sorted[sorted.length - 1].toFixed(0)} ms`;
+}

@@ -1,0 +1,62 @@
+package node
+
+import (
+	"fmt"
+	"net"
+	"net/http"
+	"time"
+)
+
+// door is a listener whose connections go first to a server that refuses, and then to the real one.
+type door struct {
+	listener *net.TCPListener
+	server   *http.Server
+	handOver chan struct{} // closed once the refusing server has let go of the listener
+}
+
+func openDoor(flag, addr string) (*door, error) {
+	listener, err := net.Listen("tcp", addr)
+	if err != nil {
+		return nil, fmt.Errorf("listen at %s %s: %w", flag, addr, err)
+	}
+	d := &door{listener: listener.(*net.TCPListener), handOver: make(chan struct{})}
+	refusing := &http.Server{Handler: http.HandlerFunc(refuseWhileStarting), ReadHeaderTimeout: 5 * time.Second}
+	refusing.SetKeepAlivesEnabled(false)
+	go func() {
+		defer close(d.handOver)
+		_ = refusing.Serve(borrowed{listener})
+	}()
+	return d, nil
+}
+
+func refuseWhileStarting(w http.ResponseWriter, _ *http.Request) {
+	w.Header().Set("Retry-After", "1")
+	http.Error(w, "This node is still joining its cluster.", http.StatusServiceUnavailable)
+}
+
+// borrowed is a listener that its server cannot close, and stops serving at the first error.
+type borrowed struct{ net.Listener }
+
+func (borrowed) Close() error { return nil }
+
+func (b borrowed) Accept() (net.Conn, error) {
+	conn, err := b.Listener.Accept()
+	if err != nil {
+		return nil, net.ErrClosed
+	}
+	return conn, nil
+}
+
+func (d *door) serve(server *http.Server) {
+	_ = d.listener.SetDeadline(time.Now())
+	<-d.handOver
+	_ = d.listener.SetDeadline(time.Time{})
+	d.server = server
+	if server.TLSConfig != nil {
+		go func() { _ = server.ServeTLS(d.listener, "", "") }()
+	} else {
+		go func() { _ = server.Serve(d.listener) }()
+	}
+}
+
+func (d *door) port() int { return d.listener.Addr().(*net.TCPAddr).Port }
