@@ -35,6 +35,7 @@ type testLog struct {
 
 	mu        sync.Mutex
 	held      bool
+	bytes     int // appended in all
 	err       error
 	queue     []proposal
 	committed [][]byte // the batch with index i is at i-1
@@ -48,6 +49,7 @@ type proposal struct {
 func (l *testLog) Append(batch []byte) <-chan error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.bytes += len(batch)
 	p := proposal{batch, make(chan error, 1)}
 	if l.queue = append(l.queue, p); !l.held {
 		l.commitLocked(len(l.queue))

@@ -27,10 +27,10 @@ type postgres struct {
 	process *exec.Cmd
 }
 
-func newPostgres(t testing.TB, dir string) *postgres {
+func newPostgres(t testing.TB, dir string, initFlags ...string) *postgres {
 	require.NoError(t, os.Chmod(filepath.Dir(dir), 0o755))
 	p := &postgres{t: t, dir: dir, port: "5432"}
-	p.run("initdb", "-D", dir, "-A", "trust", "-U", "postgres", "--wal-segsize=1", "--data-checksums", "--no-sync")
+	p.run("initdb", append(initFlags, "-D", dir, "-A", "trust", "-U", "postgres", "--no-sync")...)
 	t.Cleanup(p.kill)
 	return p
 }
@@ -50,13 +50,13 @@ func (p *postgres) run(program string, args ...string) string {
 	return string(out)
 }
 
-func (p *postgres) start() {
+func (p *postgres) start(flags ...string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(p.t, err)
 	_, p.port, _ = net.SplitHostPort(listener.Addr().String())
 	require.NoError(p.t, listener.Close())
 	_ = unix.Unlink(filepath.Join(p.dir, "postmaster.pid"))
-	p.process = p.command("postgres", "-D", p.dir, "-k", "", "-h", "127.0.0.1", "-c", "dynamic_shared_memory_type=sysv")
+	p.process = p.command("postgres", append(flags, "-D", p.dir, "-k", "", "-h", "127.0.0.1", "-c", "dynamic_shared_memory_type=sysv")...)
 	p.process.SysProcAttr.Cloneflags = unix.CLONE_NEWPID | unix.CLONE_NEWIPC // so that one signal ends it all
 	require.NoError(p.t, p.process.Start())
 	require.Eventually(p.t, func() bool { return p.command("pg_isready").Run() == nil }, patience, 10*poll)
@@ -82,7 +82,7 @@ func TestPostgresKeepsEveryAcknowledgedRowOnAnotherReplica(t *testing.T) {
 	t.Parallel()
 	ctx := t.Context()
 	owner := mountAs(t, openStore(t, t.TempDir(), Options{}), nobody)
-	pg := newPostgres(t, owner.dir)
+	pg := newPostgres(t, owner.dir, "--wal-segsize=1", "--data-checksums")
 	require.NoError(t, owner.Flush(ctx))
 	pg.start()
 	pg.run("pgbench", "-i", "-q")

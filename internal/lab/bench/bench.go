@@ -44,6 +44,7 @@ type Config struct {
 	CacheMB  int      `group:"Stacks" default:"100" help:"Data in Redis."`
 	Stacks   int      `group:"Stacks" default:"8" help:"How many stacks have those sizes. The rest of a storm or burst are light."`
 	Lighter  int      `group:"Stacks" default:"16" help:"How many times smaller a light stack is."`
+	Sleepers int      `group:"Stacks" default:"100" help:"How many tiny stacks the idle scenario adds. Each takes about 150 MB."`
 	Runtimes []string `group:"Stacks" default:"node" enum:"node,python,go" help:"The apps to mix: node, python, go."`
 
 	Wakes     int           `group:"Load" default:"1000" help:"Wakes for each scenario. Cold boots and whole-image loads get a twentieth."`
@@ -62,6 +63,7 @@ type Config struct {
 var scenarios = map[string]func(*run, context.Context) error{
 	"lone": (*run).lone, "unseen": (*run).unseen, "kept": (*run).kept, "peers": (*run).peers, "cold": (*run).cold,
 	"sleep": (*run).sleep, "storm": (*run).storm, "slow-disk": (*run).slowDisk, "failover": (*run).failover, "burst": (*run).burst,
+	"awake": (*run).awake, "idle": (*run).idleCost, "verbs": (*run).verbs,
 }
 
 // Validate checks the flags, and is called by the command-line parser.
@@ -73,7 +75,7 @@ func (c *Config) Validate() error {
 	}
 	for flag, value := range map[string]int{
 		"nodes": c.Nodes, "heap-mb": c.HeapMB, "db-mb": c.DBMB, "cache-mb": c.CacheMB, "stacks": c.Stacks, "lighter": c.Lighter,
-		"wakes": c.Wakes, "hot-wakes": c.HotWakes, "burst": slices.Min(append([]int{1}, c.Burst...)),
+		"sleepers": c.Sleepers, "wakes": c.Wakes, "hot-wakes": c.HotWakes, "burst": slices.Min(append([]int{1}, c.Burst...)),
 	} {
 		if value < 1 {
 			return fmt.Errorf("--%s %d: use 1 or more", flag, value)

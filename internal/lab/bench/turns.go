@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewell/internal/lab/reference"
@@ -73,13 +74,14 @@ func (r *run) takeTurns(ctx context.Context, t turns) error {
 	if t.seal == nil {
 		t.seal = r.seal
 	}
+	var done atomic.Int64
 	q := &queue{left: t.wakes, timeIsUp: r.timeIsUp(), gap: max(t.idle/time.Duration(len(stacks)), minWakeGap)}
 	return each(ctx, stacks, len(stacks), func(ctx context.Context, s *stack) error {
-		for left, ok := q.claim(); ok; left, ok = q.claim() {
+		for q.claim() {
 			if err := r.cycle(ctx, s, t, q); err != nil {
 				return err
 			}
-			r.progress("%s: about %d wakes to go", cmp.Or(t.series, "sleep"), left)
+			r.progress("%s: wake %d of %d", cmp.Or(t.series, "sleep"), done.Add(1), t.wakes)
 		}
 		return nil
 	})
@@ -96,11 +98,11 @@ type queue struct {
 	nextDue  time.Time
 }
 
-func (q *queue) claim() (left int, ok bool) {
+func (q *queue) claim() bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.left--
-	return q.left, q.left >= 0 && !q.timeIsUp()
+	return q.left >= 0 && !q.timeIsUp()
 }
 
 func (q *queue) book() time.Time {
