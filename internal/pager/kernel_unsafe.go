@@ -10,8 +10,8 @@ import (
 // What a restored process passes to UFFDIO_API and UFFDIO_REGISTER. It makes its
 // userfaultfd as root, with O_NONBLOCK and O_CLOEXEC, and without UFFD_USER_MODE_ONLY.
 const (
-	// Features are the FORK, REMAP, REMOVE and UNMAP events, WP_UNPOPULATED and WP_ASYNC.
-	Features           = 1<<1 | 1<<2 | 1<<3 | 1<<6 | 1<<13 | 1<<15
+	// Features are the FORK, REMAP, REMOVE and UNMAP events, WP_UNPOPULATED, POISON and WP_ASYNC.
+	Features           = 1<<1 | 1<<2 | 1<<3 | 1<<6 | 1<<13 | 1<<14 | 1<<15
 	RegisterMode       = 1 | 2 // MISSING, WP: for Private and Copied areas
 	SharedRegisterMode = 1     // MISSING: for Shared areas
 )
@@ -23,6 +23,7 @@ const (
 	uffdioZeropage     = 0xc020aa04
 	uffdioWriteprotect = 0xc018aa06
 	uffdioContinue     = 0xc020aa07
+	uffdioPoison       = 0xc020aa08
 	copyProtected      = 1 << 1
 
 	eventFault  = 0x12
@@ -102,6 +103,11 @@ func filled(bytes int64, errno unix.Errno) (uint64, unix.Errno) {
 
 // wake lets the threads that wait for a page fault again.
 func (u uffd) wake(page uint64) { _, _ = ioctl(int(u), uffdioWake, onePage(page).arg()) }
+
+func (u uffd) poison(page uint64) unix.Errno {
+	_, errno := ioctl(int(u), uffdioPoison, onePage(page).arg())
+	return errno
+}
 
 func (u uffd) unprotect(page uint64) unix.Errno {
 	_, errno := ioctl(int(u), uffdioWriteprotect, onePage(page).arg())

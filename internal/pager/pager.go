@@ -149,7 +149,7 @@ func (p *Pager) Attach(index, pid, fd int) error {
 		return fmt.Errorf("attach space %d: the image has no such space, or it is attached", index)
 	}
 	o, l := p.originals[index], p.layout.Spaces[index]
-	s := &space{pid: pid, private: o.store, fd: uffd(fd), mappings: l.Mappings}
+	s := &space{pid: pid, private: o.store, fd: uffd(fd), mappings: l.Mappings, gaps: l.Gaps}
 	if err := p.adopt(s); err != nil {
 		return err
 	}
@@ -158,9 +158,6 @@ func (p *Pager) Attach(index, pid, fd int) error {
 	// A child must find zeros in these, which holds only for pages that are not pending.
 	for _, r := range l.Wiped {
 		p.beforeRunning(func() error { return p.load(p.ctx, pace.WorkingSet, s, nil, r) })
-	}
-	if len(l.FilePages) > 0 {
-		p.tasks.Go(func() { readAheadFiles(pid, l.FilePages) })
 	}
 	return nil
 }
@@ -243,13 +240,16 @@ func (p *Pager) beforeRunning(task func() error) {
 	})
 }
 
-// WaitWorkingSet returns once the tree may run. Every space must be attached.
+// WaitWorkingSet returns once the tree may run. Every space must be attached, and have its files mapped.
 func (p *Pager) WaitWorkingSet(ctx context.Context) error {
 	p.mu.Lock()
 	trapped := p.listener != nil
 	p.mu.Unlock()
 	if !trapped || slices.ContainsFunc(p.originals, func(o *original) bool { return o.space == nil }) {
 		return errors.New("wait for the working set: Trap or Attach was not called")
+	}
+	for i, o := range p.originals {
+		p.tasks.Go(func() { readAheadFiles(o.space.pid, p.layout.Spaces[i].FilePages) })
 	}
 	defer context.AfterFunc(ctx, func() { p.cancel(context.Cause(ctx)) })()
 	p.workingSet.Wait()

@@ -23,13 +23,14 @@ const (
 	File                    // an unchanged file mapping, to be read ahead; never a file on a volume
 )
 
-// Area is one mapping, exactly as the kernel lists it.
+// Area is one mapping, exactly as the kernel lists it, or several Private ones and the Gaps between them.
 type Area struct {
 	Start, End uint64
 	Kind       Kind
 	Object     int    // Shared: which object, counted from 0 over the whole tree
 	Offset     uint64 // Shared: where Start lies in the object
 	WipeOnFork bool
+	Gaps       []Gap // Private with MADV_DONTFORK: new ones; those of earlier saves are remembered
 }
 
 // Space is one address space of a frozen tree.
@@ -52,10 +53,11 @@ type Plan struct {
 }
 
 type spacePlan struct {
-	pid    int
-	layout spaceLayout
-	pieces []piece // in page order
-	old    *store  // a snapshot; nil unless the space was restored, or forked from one that was
+	pid     int
+	layout  spaceLayout
+	pieces  []piece // in page order
+	old     *store  // a snapshot; nil unless the space was restored, or forked from one that was
+	oldGaps gapList
 }
 
 // piece is a range of pages to keep.
@@ -118,7 +120,7 @@ func (sp *spacePlan) scan(areas []Area, unclaimed *[]*space) error {
 		if err != nil {
 			return err
 		}
-		sp.old = s.private.clone()
+		sp.old, sp.oldGaps = s.private.clone(), s.gaps
 		*unclaimed = slices.DeleteFunc(slices.Clone(*unclaimed), func(o *space) bool { return o == s })
 	}
 	for _, a := range areas {
@@ -173,6 +175,7 @@ func (sp *spacePlan) addArea(a Area, runs []pageRun) {
 		sp.layout.Mappings = append(sp.layout.Mappings, mapping{Pages: area, Object: a.Object, First: a.Offset / pageSize})
 		return
 	}
+	sp.layout.Gaps = append(sp.layout.Gaps, gapList(slices.Collect(sp.oldGaps.within(area))).with(a.Gaps)...)
 	if a.WipeOnFork {
 		sp.layout.Wiped = append(sp.layout.Wiped, area)
 	}
@@ -206,6 +209,11 @@ func (sp *spacePlan) addArea(a Area, runs []pageRun) {
 }
 
 func (sp *spacePlan) addChanged(r pageRange) {
+	if gap, ok := sp.oldGaps.first(r); ok { // a refused page looks as if it were swapped out
+		sp.addChanged(between(r.Start, gap.Start))
+		sp.addChanged(between(gap.End, r.End))
+		return
+	}
 	if r.Start < r.End {
 		sp.pieces = append(sp.pieces, piece{pageRange: r})
 	}
@@ -219,6 +227,7 @@ func (sp *spacePlan) addUnchanged(e image.Extent) {
 func (p *Plan) Stored(space int, start, end uint64) bool {
 	sp, r := p.spaces[space], pagesOf(start, end)
 	i := sort.Search(len(sp.pieces), func(i int) bool { return sp.pieces[i].End > r.Start })
-	return i < len(sp.pieces) && sp.pieces[i].Start < r.End ||
+	_, hasGap := sp.layout.Gaps.first(r)
+	return hasGap || i < len(sp.pieces) && sp.pieces[i].Start < r.End ||
 		slices.ContainsFunc(sp.layout.Mappings, func(m mapping) bool { _, ok := m.Pages.intersect(r); return ok })
 }

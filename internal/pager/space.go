@@ -35,6 +35,7 @@ type space struct {
 	fd       uffd      // -1 once closed
 	release  func()    // ends the Keeper's hold on fd
 	mappings []mapping // replaced, never changed
+	gaps     gapList   // a fork has none: they lie in MADV_DONTFORK areas
 	// unsurveyed is set in a fork, which lacks its parent's MADV_DONTFORK areas without any event.
 	unsurveyed bool
 }
@@ -78,6 +79,7 @@ func (s *space) apply(m message) error {
 // forget notes that nothing of the image is mapped at r. It needs s.mu locked.
 func (s *space) forget(r pageRange) {
 	s.private.discard(r)
+	s.gaps = s.gaps.without(r)
 	var kept []mapping
 	for _, m := range s.mappings {
 		for _, side := range []pageRange{between(0, r.Start), between(r.End, allPages.End)} {
@@ -185,12 +187,17 @@ func (s *space) copyIn(st *store, e image.Extent, at uint64, content []byte, mod
 	return nil
 }
 
-// fillZeros puts zeros at up to count pages, stopping before any that is pending.
+// fillZeros puts zeros at up to count pages, stopping before any that is pending or in a gap.
 func (s *space) fillZeros(page, count uint64) error {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	if s.fd < 0 {
 		return errGone
+	}
+	if gap, ok := s.gaps.first(between(page, page+count)); ok && gap.Start == page {
+		return s.refuse(page)
+	} else if ok {
+		count = gap.Start - page
 	}
 	at := s.resolve(page)
 	if at.object != nil {
