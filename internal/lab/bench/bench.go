@@ -57,6 +57,8 @@ type Config struct {
 	Burst     []int         `group:"Load" default:"8,16,32,64" help:"The sizes of bursts."`
 	TimeLimit time.Duration `group:"Load" help:"End each scenario early, after this much measuring."`
 
+	Share `embed:""`
+
 	Out string `type:"path" default:"bin/bench" help:"Write results to this path plus .json and .svg."`
 }
 

@@ -158,27 +158,18 @@ func (r *run) uploadFolder(ctx context.Context, dir string) (*client.Code, error
 	return &client.Code{Bundle: digest, Web: client.Shell(commands.Web)}, nil
 }
 
-// deploy registers stacks until one lands on the wanted home, since placement is not the user's to choose.
 func (r *run) deploy(ctx context.Context, want spec) (*stack, error) {
-	for range 50 * len(r.nodes) {
-		s := &stack{spec: want, name: namePrefix + strings.ToLower(rand.Text()[:8]), data: reference.Data{Size: want.size, Seed: rand.Text()}}
-		env := s.data.Env()
-		env["RUNTIME"] = want.runtime
-		change := client.Change{
-			Code: r.code[want.runtime], SetEnv: env, NoStart: true,
-			Idle: new(neverIdle), MemoryBytes: new(max(app.DefaultMemoryBytes, int64(want.size.HeapMB)*2<<20+512<<20)),
-		}
-		if _, err := r.api.Deploy(ctx, s.name, change, io.Discard); err != nil {
-			return nil, fmt.Errorf("deploy %s: %w", s.name, err)
-		}
-		if err := r.locate(ctx, s); err != nil || s.home == want.home || want.home == "" {
-			return s, err
-		}
-		if err := r.api.Destroy(ctx, s.name); err != nil {
-			return nil, fmt.Errorf("destroy %s: %w", s.name, err)
-		}
+	s := &stack{spec: want, name: namePrefix + strings.ToLower(rand.Text()[:8]), data: reference.Data{Size: want.size, Seed: rand.Text()}}
+	env := s.data.Env()
+	env["RUNTIME"] = want.runtime
+	change := client.Change{
+		Code: r.code[want.runtime], SetEnv: env, NoStart: true, Home: want.home,
+		Idle: new(neverIdle), MemoryBytes: new(max(app.DefaultMemoryBytes, int64(want.size.HeapMB)*2<<20+512<<20)),
 	}
-	return nil, fmt.Errorf("no stack was placed on %s: is its disk full?", want.home)
+	if _, err := r.api.Deploy(ctx, s.name, change, io.Discard); err != nil {
+		return nil, fmt.Errorf("deploy %s: %w", s.name, err)
+	}
+	return s, r.locate(ctx, s)
 }
 
 func (r *run) locate(ctx context.Context, s *stack) error {
@@ -196,7 +187,7 @@ func (r *run) locate(ctx context.Context, s *stack) error {
 
 // adopt finds the stacks that an earlier run kept.
 func (r *run) adopt(ctx context.Context) error {
-	if !r.Keep {
+	if !r.Keep || len(r.Homes) > 0 {
 		return nil
 	}
 	apps, err := r.api.Apps(ctx, client.AppQuery{Paging: client.Paging{Prefix: namePrefix}})

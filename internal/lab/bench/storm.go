@@ -91,6 +91,9 @@ func (r *run) crowd(ctx context.Context) ([]*stack, error) {
 	for i := range int(math.Round(coolWakesPerHotWake * float64(r.HotWakes*len(cool)))) {
 		specs = append(specs, r.mixed(len(specs), cool[i%len(cool)].Name))
 	}
+	if len(r.Homes) > 0 {
+		specs = r.sharedCrowd()
+	}
 	r.report.AddNote(describeStacks(fmt.Sprintf("storms of %v", r.Window), specs))
 	return r.trained(ctx, specs)
 }
@@ -136,7 +139,7 @@ func (r *run) blow(ctx context.Context, stacks []*stack, w weather) error {
 	if err != nil {
 		return err
 	}
-	before, start := r.cost(), time.Now().Add(100*time.Millisecond)
+	before, start := r.cost(), r.nextStart()
 	r.say("%s: %d wakes begin", w.series, len(plan))
 	if w.kill != nil {
 		defer time.AfterFunc(time.Until(start)+killAfter, w.kill).Stop()
@@ -172,7 +175,7 @@ func (r *run) arrive(ctx context.Context, a arrival, start time.Time, w weather)
 	if how.mayBoot {
 		return r.outliveNode(ctx, a, how, start.Add(killAfter), sample)
 	}
-	if r.isHot(a.home) && w.victim == "" {
+	if r.takesHotWakes(a.home) && w.victim == "" {
 		sample.Tags = append(sample.Tags, "hot node")
 	}
 	if a.requests > 1 {
@@ -208,7 +211,7 @@ func (r *run) follow(ctx context.Context, a arrival, how request, series string)
 func (r *run) storms(ctx context.Context, stacks []*stack, series string) error {
 	r.headline(series)
 	timeIsUp := r.timeIsUp()
-	for wakes := 0; wakes < r.Wakes && !timeIsUp(); wakes += len(stacks) {
+	for wakes := 0; len(r.StartAt) > 0 || wakes < r.Wakes && !timeIsUp(); wakes += len(stacks) {
 		if err := r.blow(ctx, stacks, weather{series: series}); err != nil {
 			return err
 		}
