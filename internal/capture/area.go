@@ -65,8 +65,6 @@ var (
 	}
 )
 
-const adviceTraits = dontFork | wipeOnFork | dontDump | hugePages | noHugePages | mergeable | readRandomly | readInOrder
-
 // area is one mapping of an address space.
 type area struct {
 	Start, End, Offset uint64
@@ -83,6 +81,11 @@ const (
 )
 
 func (a area) size() uint64 { return a.End - a.Start }
+
+func (a area) isServed() bool { return a.Backing == storedMemory || a.Backing == sharedMemory }
+
+// onSameSide reports whether the engine's range is not between two areas.
+func onSameSide(a, b area) bool { return (a.Start < engineStart) == (b.Start < engineStart) }
 
 func (a area) protection() int { return int(a.Protection & protectionMask) }
 
@@ -107,6 +110,19 @@ func (a area) mapFlags() int {
 // areas are in address order. A heap can have tens of thousands, so they are
 // stored as fixed records, which decode many times faster than CBOR structures.
 type areas []area
+
+// without returns the areas that other does not have exactly alike.
+func (list areas) without(other areas) (rest areas) {
+	for _, a := range list {
+		for len(other) > 0 && other[0].Start < a.Start {
+			other = other[1:]
+		}
+		if len(other) == 0 || other[0] != a {
+			rest = append(rest, a)
+		}
+	}
+	return rest
+}
 
 // MarshalBinary implements encoding.BinaryMarshaler.
 func (list areas) MarshalBinary() ([]byte, error) {

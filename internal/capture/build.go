@@ -83,7 +83,7 @@ func newProgram(in programInput) *program {
 	failed := t.NewLabel()
 	t.OnError(failed)
 	b.prepareBuilder()
-	b.addMember(in.family.builder)
+	b.addMember(in.family.builder, nil)
 	t.Mark(failed)
 	t.Call(unix.SYS_WRITE, b.reportFD, t.Words(reportFailure), 8).Allow()
 	t.Call(unix.SYS_EXIT_GROUP, 1)
@@ -169,8 +169,16 @@ func (b *program) checkFiles() error {
 }
 
 // addMember adds the whole life of a member until it runs or exits, and then of its descendants.
-func (b *program) addMember(m *member) {
+// It is born with the mapped areas.
+func (b *program) addMember(m *member, mapped areas) {
 	t := &b.Table
+	if m.saved != nil && !m.saved.Zombie && len(m.children) > 0 {
+		common, _ := m.heritage()
+		for _, a := range common.without(mapped) {
+			b.mapArea(a)
+		}
+		mapped = common
+	}
 	if m.newSession {
 		t.Call(unix.SYS_SETSID)
 	} else if m.newGroup {
@@ -201,13 +209,13 @@ func (b *program) addMember(m *member) {
 	case p.Zombie:
 		b.addZombie(m)
 	default:
-		b.addMemory(p)
+		b.addMemory(p, mapped)
 		b.collect(m)
 		b.addProcess(p)
 	}
 	for i, child := range m.children {
 		t.Mark(starts[i])
-		b.addMember(child)
+		b.addMember(child, mapped)
 	}
 }
 

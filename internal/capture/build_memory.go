@@ -1,6 +1,8 @@
 package capture
 
 import (
+	"slices"
+
 	"golang.org/x/sys/unix"
 
 	"tidewell/internal/pager"
@@ -15,49 +17,24 @@ const (
 	noFile         = -1
 )
 
-// addMemory lays out a process's address space and hands it to the pager.
-//
-// madvise and UFFDIO_REGISTER skip holes. So the stored areas are mapped while
-// there is nothing else, and a call or two covers thousands of them.
-func (b *program) addMemory(p *process) {
+// addMemory completes a process's address space and hands it to the pager.
+// mapped has the areas that it has already.
+func (b *program) addMemory(p *process, mapped areas) {
 	b.addProtectionKeys(p.ProtectionKeys)
-	var stored areas
-	counts := map[traits]int{}
-	var common traits
-	for _, a := range p.Areas {
-		if a.Backing == storedMemory {
-			stored = append(stored, a)
-			advice := a.Traits & adviceTraits
-			if counts[advice]++; counts[advice] > counts[common] {
-				common = advice
-			}
-		}
-	}
-	b.mapAnonymous(stored, func(a area) bool { return a.Traits&adviceTraits == common })
-	for _, span := range spans(stored) {
-		b.advise(area{Start: span.Start, End: span.End, Traits: common})
-	}
-	for _, a := range stored {
-		if a.Traits&adviceTraits != common {
+	// Served areas come first, so that the pager fills them while the rest are mapped.
+	missing := p.Areas.without(mapped)
+	for _, a := range missing {
+		if a.isServed() {
 			b.mapArea(a)
 		}
 	}
-
 	b.move(b.Call(unix.SYS_USERFAULTFD, unix.O_NONBLOCK|unix.O_CLOEXEC).Note("make a userfaultfd"), b.uffdFD)
 	b.Call(unix.SYS_IOCTL, b.uffdFD, uffdioAPI, b.Words(uffdVersion, pager.Features, 0)).Note("enable userfaultfd features")
-	for _, span := range spans(stored) {
-		b.register(span, pager.RegisterMode)
-	}
-	for _, a := range p.Areas {
-		if a.Backing == sharedMemory {
-			b.mapArea(a)
-			b.register(stub.Area{Start: a.Start, End: a.End}, pager.SharedRegisterMode)
-		}
-	}
+	b.register(p.Areas)
 	sendReport(&b.Table, b.reportFD, b.spaces[p.PID], b.uffdFD)
 
-	for _, a := range p.Areas {
-		if a.Backing != storedMemory && a.Backing != sharedMemory {
+	for _, a := range missing {
+		if !a.isServed() {
 			b.mapArea(a)
 		}
 	}
@@ -77,36 +54,6 @@ func (b *program) addMemory(p *process) {
 	layout = append(layout, p.Auxv, len(p.Auxv)|(b.filesFD+p.Executable)<<32)
 	b.Call(unix.SYS_PRCTL, unix.PR_SET_MM, unix.PR_SET_MM_MAP, b.Words(layout...), mapBytes).Note("set the program and its landmarks")
 	b.Call(unix.SYS_CLOSE_RANGE, b.uffdFD, -1)
-}
-
-// spans returns the ranges that hold the areas: one on each side of the engine's own.
-func spans(list areas) (ranges []stub.Area) {
-	for _, a := range list {
-		if last := len(ranges) - 1; last >= 0 && (ranges[last].Start < engineStart) == (a.Start < engineStart) {
-			ranges[last].End = a.End
-		} else {
-			ranges = append(ranges, stub.Area{Start: a.Start, End: a.End})
-		}
-	}
-	return ranges
-}
-
-// mapAnonymous maps the chosen areas, with one step for each combination of flags.
-func (b *program) mapAnonymous(list areas, chosen func(area) bool) {
-	var kinds [][2]int
-	ranges := map[[2]int][][2]uint64{}
-	for _, a := range list {
-		if chosen(a) {
-			kind := [2]int{a.protection(), a.mapFlags()}
-			if ranges[kind] == nil {
-				kinds = append(kinds, kind)
-			}
-			ranges[kind] = append(ranges[kind], [2]uint64{a.Start, a.size()})
-		}
-	}
-	for _, kind := range kinds {
-		b.MapAll(ranges[kind], kind[0], kind[1]).Note("map memory")
-	}
 }
 
 func (b *program) mapArea(a area) {
@@ -138,13 +85,46 @@ func (b *program) attachSegment(a area) {
 func (b *program) advise(a area) {
 	for _, entry := range advices {
 		if a.Traits&entry.trait != 0 {
-			b.Call(unix.SYS_MADVISE, a.Start, a.size(), entry.advice, 0, 0, pager.Untrapped).Allow(unix.ENOMEM) // holes
+			b.Call(unix.SYS_MADVISE, a.Start, a.size(), entry.advice, 0, 0, pager.Untrapped)
 		}
 	}
 }
 
-func (b *program) register(span stub.Area, mode int) {
-	b.Call(unix.SYS_IOCTL, b.uffdFD, uffdioRegister, b.Words(span.Start, span.End-span.Start, mode, 0)).Note("register memory with the pager")
+// register puts the served areas under the userfaultfd. One call covers a run of
+// them, since it skips holes.
+func (b *program) register(list areas) {
+	for len(list) > 0 {
+		first, n := list[0], 1
+		for n < len(list) && list[n].Backing == first.Backing && onSameSide(first, list[n]) {
+			n++
+		}
+		if first.isServed() {
+			mode := pager.RegisterMode
+			if first.Backing == sharedMemory {
+				mode = pager.SharedRegisterMode
+			}
+			request := b.Words(first.Start, list[n-1].End-first.Start, mode, 0)
+			b.Call(unix.SYS_IOCTL, b.uffdFD, uffdioRegister, request).Note("register memory with the pager")
+		}
+		list = list[n:]
+	}
+}
+
+// heritage returns the areas that a member and all its descendants have alike.
+// The member maps them before it forks, as copying a mapping costs a fraction of
+// making one. bound is false if no descendant, nor the member, will have memory.
+func (m *member) heritage() (common areas, bound bool) {
+	if m.saved != nil && !m.saved.Zombie {
+		common, bound = m.saved.Areas, true
+	}
+	for _, child := range m.children {
+		if theirs, childBound := child.heritage(); childBound && bound {
+			common = common.without(common.without(theirs))
+		} else if childBound {
+			common, bound = theirs, true
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(common), func(a area) bool { return a.Traits&dontFork != 0 || a.Backing == sysvSegment }), bound
 }
 
 // addProtectionKeys allocates the keys in the mask. The kernel hands out the lowest free one.

@@ -1,7 +1,9 @@
 package capture
 
 import (
+	"bytes"
 	"fmt"
+	"io"
 	"os"
 	"strconv"
 	"strings"
@@ -11,27 +13,38 @@ import (
 
 func procPath(pid int, name string) string { return "/proc/" + strconv.Itoa(pid) + "/" + name }
 
-// readProc is os.ReadFile without the stat and the poller, which cost more than
-// reading most /proc files does.
-func readProc(pid int, name string) (string, error) {
+// procFile is a file under /proc. os.File would add a stat and the poller, which
+// cost more than reading most of them does.
+type procFile int
+
+func (f procFile) Read(b []byte) (int, error) {
+	n, err := unix.Read(int(f), b)
+	if n == 0 {
+		err = io.EOF
+	}
+	return max(n, 0), err
+}
+
+func withProc(pid int, name string, read func(io.Reader) error) error {
 	path := procPath(pid, name)
 	fd, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err == nil {
+		err = read(procFile(fd))
+		unix.Close(fd)
+	}
 	if err != nil {
-		return "", &os.PathError{Op: "open", Path: path, Err: err}
+		return fmt.Errorf("read %s: %w", path, err)
 	}
-	defer unix.Close(fd)
-	var text strings.Builder
-	var chunk [4096]byte
-	for {
-		n, err := unix.Read(fd, chunk[:])
-		if err != nil {
-			return "", &os.PathError{Op: "read", Path: path, Err: err}
-		}
-		if n == 0 {
-			return text.String(), nil
-		}
-		text.Write(chunk[:n])
-	}
+	return nil
+}
+
+func readProc(pid int, name string) (string, error) {
+	text := bytes.NewBuffer(make([]byte, 0, 4*bytes.MinRead))
+	err := withProc(pid, name, func(file io.Reader) error {
+		_, err := text.ReadFrom(file)
+		return err
+	})
+	return text.String(), err
 }
 
 // listNumbers returns the numeric names in a folder under /proc/pid.

@@ -34,6 +34,10 @@ type RestoreOptions struct {
 	// BeforeOpen, if not nil, must return before the path is opened in the
 	// sandbox. Memory is rebuilt while it blocks, unless the file is mapped or shared.
 	BeforeOpen func(path string) error
+
+	// Trace, if not nil, is told the phases of a restore as they end: "open" (the
+	// image), "plan", "tasks", and "pages" (what is left of the working set).
+	Trace func(phase string, took time.Duration)
 }
 
 // Restored is a rebuilt tree. None of its own code has run until Resume.
@@ -107,18 +111,38 @@ func (r *Restored) rebuild(ctx context.Context, opts RestoreOptions) error {
 	if opts.UID <= 0 || r.init.MainPID() != 0 {
 		return errors.New("it takes an unused stub and a uid other than root")
 	}
+	began := time.Now()
+	mark := func(phase string) {
+		if now := time.Now(); opts.Trace != nil {
+			opts.Trace(phase, now.Sub(began))
+			began = now
+		}
+	}
 	served, err := pager.Open(ctx, opts.Dir, opts.Ref, pager.Options{Options: opts.Image, Keeper: r.init, Eager: opts.Eager})
 	if err != nil {
 		return err
 	}
 	r.pager = served
+	mark("open")
 	if r.program, err = r.plan(opts); err != nil {
 		return err
 	}
 	if r.workspace, err = newWorkspace(&r.program.Table, r.init.Key()); err != nil {
 		return err
 	}
-	if err := passPaths(r.program.earlyPaths, opts.BeforeOpen); err != nil {
+	mark("plan")
+	if err := r.runProgram(opts.BeforeOpen); err != nil {
+		return err
+	}
+	r.program.WipeKey()
+	mark("tasks")
+	defer mark("pages")
+	return r.pager.WaitWorkingSet(ctx)
+}
+
+// runProgram returns once every task waits to be resumed.
+func (r *Restored) runProgram(beforeOpen func(string) error) error {
+	if err := passPaths(r.program.earlyPaths, beforeOpen); err != nil {
 		return err
 	}
 	reports, err := r.launch()
@@ -126,23 +150,16 @@ func (r *Restored) rebuild(ctx context.Context, opts RestoreOptions) error {
 		return err
 	}
 	defer reports.Close()
-
 	finished := make(chan error, 1)
 	go func() { finished <- r.serveReports(reports) }()
-	if err = passPaths(r.program.latePaths, opts.BeforeOpen); err != nil {
-		r.init.Kill()
-		<-finished //nolint:errcheck // it reports the kill
-		return err
+	if err = passPaths(r.program.latePaths, beforeOpen); err == nil {
+		r.program.pathsOpen.open(&r.program.Table)
+		err = reports.SetReadDeadline(time.Now().Add(rebuildTimeout))
 	}
-	r.program.pathsOpen.open(&r.program.Table)
-	if err := reports.SetReadDeadline(time.Now().Add(rebuildTimeout)); err != nil {
+	if err != nil {
 		r.init.Kill()
 	}
-	if err := <-finished; err != nil {
-		return err
-	}
-	r.program.WipeKey()
-	return r.pager.WaitWorkingSet(ctx)
+	return cmp.Or(err, <-finished)
 }
 
 func passPaths(paths []string, beforeOpen func(string) error) error {

@@ -36,6 +36,7 @@ type addressSpace struct {
 }
 
 func (l *layout) add(pid int, p *process, mappings []mapping) (space addressSpace, err error) {
+	mappings = joinScattered(pid, mappings)
 	p.Areas = make(areas, 0, len(mappings))
 	space.content = make([]pager.Area, 0, len(mappings))
 	for _, m := range mappings {
@@ -61,7 +62,8 @@ func (l *layout) add(pid int, p *process, mappings []mapping) (space addressSpac
 		}
 		if content != 0 {
 			space.content = append(space.content, pager.Area{
-				Start: m.Start, End: m.End, Kind: content, Object: int(m.Source), Offset: m.Offset, WipeOnFork: m.Traits&wipeOnFork != 0,
+				Start: m.Start, End: m.End, Kind: content, Object: int(m.Source), Offset: m.Offset,
+				WipeOnFork: m.Traits&wipeOnFork != 0, Gaps: m.gaps,
 			})
 		}
 		if m.Backing == unnamedFile || m.Backing == sysvSegment {

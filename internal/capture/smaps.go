@@ -1,11 +1,16 @@
 package capture
 
 import (
+	"bufio"
+	"bytes"
 	"fmt"
+	"io"
 	"strconv"
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"tidewell/internal/pager"
 )
 
 // mapping is an entry of /proc/pid/smaps.
@@ -16,6 +21,7 @@ type mapping struct {
 	changed       bool // it has private pages of its own
 	mayWrite      bool // writes can reach its file
 	oddFlag       string
+	gaps          []pager.Gap // see joinScattered
 }
 
 // flagTraits has every VmFlags entry that can be restored. Those without a trait
@@ -26,29 +32,29 @@ var flagTraits = map[string]traits{
 	"dd": dontDump, "hg": hugePages, "nh": noHugePages, "mg": mergeable, "rr": readRandomly, "sr": readInOrder,
 }
 
-func readMappings(pid int) ([]mapping, error) {
-	text, err := readProc(pid, "smaps")
-	if err != nil {
-		return nil, err
-	}
-	var list []mapping
-	for line := range strings.Lines(text) {
-		if first := line[0]; first >= 'A' && first <= 'Z' && len(list) > 0 {
-			list[len(list)-1].parseDetail(line)
-			continue
+func readMappings(pid int) (list []mapping, err error) {
+	err = withProc(pid, "smaps", func(file io.Reader) error {
+		lines := bufio.NewScanner(file)
+		lines.Buffer(make([]byte, 16<<10), bufio.MaxScanTokenSize)
+		for lines.Scan() {
+			line := lines.Bytes()
+			if len(list) > 0 && len(line) > 0 && 'A' <= line[0] && line[0] <= 'Z' {
+				list[len(list)-1].parseDetail(line)
+				continue
+			}
+			m, err := parseMapping(string(line))
+			if err != nil {
+				return fmt.Errorf("parse %q: %w", line, err)
+			}
+			list = append(list, m)
 		}
-		m, err := parseMapping(line)
-		if err != nil {
-			return nil, fmt.Errorf("parse mapping %q of process %d: %w", line, pid, err)
-		}
-		list = append(list, m)
-	}
-	return list, nil
+		return lines.Err()
+	})
+	return list, err
 }
 
 // parseMapping reads "start-end perms offset major:minor inode name".
-func parseMapping(line string) (m mapping, err error) {
-	rest := strings.TrimSuffix(line, "\n")
+func parseMapping(rest string) (m mapping, err error) {
 	next := func(separator string) (word string) {
 		word, rest, _ = strings.Cut(rest, separator)
 		return word
@@ -80,16 +86,16 @@ func parseMapping(line string) (m mapping, err error) {
 	return m, err
 }
 
-func (m *mapping) parseDetail(line string) {
-	key, value, _ := strings.Cut(line, ":")
-	switch key {
+func (m *mapping) parseDetail(line []byte) {
+	key, value, _ := bytes.Cut(line, []byte(":"))
+	switch string(key) {
 	case "Anonymous", "Swap":
-		m.changed = m.changed || strings.TrimSpace(value) != "0 kB"
+		m.changed = m.changed || !bytes.HasSuffix(value, []byte(" 0 kB"))
 	case "ProtectionKey":
-		number, _ := strconv.Atoi(strings.TrimSpace(value))
+		number, _ := strconv.Atoi(string(bytes.TrimSpace(value)))
 		m.Protection |= uint8(number) << keyShift
 	case "VmFlags":
-		for flag := range strings.FieldsSeq(value) {
+		for flag := range strings.FieldsSeq(string(value)) {
 			trait, known := flagTraits[flag]
 			m.Traits |= trait
 			m.mayWrite = m.mayWrite || flag == "sh"

@@ -157,3 +157,17 @@ func TestMappingsAreKept(t *testing.T) {
 	part.Cycle()
 	require.Equal(t, "3 4 5 6 7 8 file=7 grew=600", part.Ask(""))
 }
+
+func TestAScatteredHeapIsJoinedAndItsGapsStillFault(t *testing.T) {
+	t.Parallel()
+	part := bootProbe(t, "scattered")
+	before := len(describe(t, part, "maps", `.+`))
+	for round := range 12 {
+		require.Equal(t, fmt.Sprint("sum 100, gaps 100, freed ", round), part.Ask(""))
+		part.Cycle()
+		if round%4 == 3 {
+			disturb(t, part)
+		}
+	}
+	require.Less(t, len(describe(t, part, "maps", `.+`)), before-60)
+}

@@ -49,14 +49,10 @@ fetch:
 	CMPL    CX, $5
 	JEQ     sigreturn
 	CMPL    CX, $6
-	JEQ     mapall
-	CMPL    CX, $7
 	JEQ     enter
 
 	MOVWLZX 0(BX), AX
 	SYSCALL
-
-check:
 	MOVQ AX, R14
 	CMPB 7(BX), $0
 	JEQ  store
@@ -114,27 +110,6 @@ sigreturn:
 	MOVQ DI, SP
 	MOVL $15, AX
 	SYSCALL
-
-	// DI to SI is an array of {start, length}. Each is mapped with the
-	// protection in DX and the flags in R10.
-mapall:
-	MOVQ DI, R12
-	MOVQ SI, R15
-	MOVQ $-1, R8
-	XORL R9, R9
-	XORL AX, AX
-
-mapnext:
-	CMPQ R12, R15
-	JCC  check
-	MOVQ 0(R12), DI
-	MOVQ 8(R12), SI
-	MOVL $9, AX
-	SYSCALL
-	CMPQ AX, $-4095
-	JCC  check
-	ADDQ $16, R12
-	JMP  mapnext
 
 	// The end mark that runnerCode looks for.
 	QUAD $0x0b0f0b0f0b0f0b0f

@@ -34,7 +34,6 @@ const (
 	opAdd
 	opOnError
 	opSigreturn
-	opMapAll
 	opEnter
 )
 
@@ -230,16 +229,6 @@ func (t *Table) OnError(to any) { t.add(opOnError, 0, to) }
 
 // Add atomically adds delta to a 32-bit word. Its result is the sum.
 func (t *Table) Add(word any, delta int) Step { return t.add(opAdd, 0, word, delta) }
-
-// MapAll maps anonymous memory at each of the ranges, given as start and length.
-func (t *Table) MapAll(ranges [][2]uint64, protection, flags int) Step {
-	list := t.Space(16 * len(ranges))
-	for i, r := range ranges {
-		le.PutUint64(t.data[int(list)+16*i:], r[0])
-		le.PutUint64(t.data[int(list)+16*i+8:], r[1])
-	}
-	return t.add(opMapAll, unix.SYS_MMAP, list, list+Ref(16*len(ranges)), protection, flags)
-}
 
 // Enter goes on at the entry at address entry, in the Runner at address code.
 func (t *Table) Enter(code, entry uint64) { t.add(opEnter, 0, code, entry) }

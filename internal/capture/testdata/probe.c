@@ -8,6 +8,7 @@
 #include <linux/seccomp.h>
 #include <pthread.h>
 #include <sched.h>
+#include <setjmp.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -327,6 +328,41 @@ static void memory(void) {
     }
 }
 
+/* A heap like V8's. Each line frees one piece and puts a new one in what was a gap. */
+
+static sigjmp_buf on_fault;
+static void leave_fault(int signal) { siglongjmp(on_fault, 1); }
+
+static int faults(volatile char *address) { return sigsetjmp(on_fault, 1) ? 1 : (*address, 0); }
+
+static char *piece(long number, long offset) {
+    char *area = mmap((void *)(((number + 1) << 38) + offset), 1 << 18, PROT_READ | PROT_WRITE,
+                      MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED, -1, 0);
+    MUST(area);
+    MUST(madvise(area, 1 << 18, MADV_DONTFORK));
+    area[0] = 1;
+    return area;
+}
+
+static void scattered(void) {
+    enum { count = 100, size = 1 << 18 };
+    char *pieces[count], *freed[count];
+    int sink = open("/tmp/sink", O_WRONLY | O_CREAT, 0600), round = 0;
+    signal(SIGSEGV, leave_fault), signal(SIGBUS, leave_fault);
+    for (int i = 0; i < count; i++) pieces[i] = piece(i, 0);
+    for (ready(); next_line(); round++) {
+        int sum = 0, refused = 0, gone = 0;
+        for (int i = 0; i < count; i++) {
+            sum += pieces[i][0] + pieces[i][size - 1];
+            refused += faults(pieces[i] + size) && faults(pieces[i] - 1) && write(sink, pieces[i] + 2 * size, 1) < 0 && errno == EFAULT;
+        }
+        for (int i = 0; i < round; i++) gone += faults(freed[i]);
+        MUST(munmap(freed[round] = pieces[round + 1], size));
+        pieces[round + 1] = piece(round + 1, 1L << 30);
+        printf("sum %d, gaps %d, freed %d\n", sum, refused, gone);
+    }
+}
+
 /* State that cannot be saved, or stopped. */
 
 static void *echo(void *unused) {
@@ -365,5 +401,5 @@ int main(int argc, char **argv) {
 #define MODE(name) if (strcmp(argv[1], #name) == 0) name()
     setlinebuf(stdout);
     MODE(settings); MODE(pending); MODE(timers); MODE(clocks); MODE(registers); MODE(family); MODE(churn); MODE(memory);
-    MODE(own_filter); MODE(stopped_child); MODE(low_memory); MODE(own_folder); MODE(no_leader); MODE(stuck);
+    MODE(scattered); MODE(own_filter); MODE(stopped_child); MODE(low_memory); MODE(own_folder); MODE(no_leader); MODE(stuck);
 }
