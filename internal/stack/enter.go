@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"tidewell/internal/failpoint"
 	"tidewell/internal/ledger"
 	"tidewell/internal/wait"
 )
@@ -61,6 +62,7 @@ func (s *session) enter(ctx context.Context) error {
 	s.mu.Lock()
 	if s.sealing || s.ctx.Err() != nil {
 		s.mu.Unlock()
+		failpoint.Hit("request.meets-sleep")
 		return errSealing
 	}
 	s.users++
@@ -68,6 +70,7 @@ func (s *session) enter(ctx context.Context) error {
 	s.mu.Unlock()
 	if saving != nil {
 		saving.cancel(ErrSleepCancelled)
+		failpoint.Hit("request.meets-sleep")
 		if err := wait.On(ctx, saving.over); err != nil {
 			s.leave(false)
 			return err
