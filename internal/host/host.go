@@ -15,6 +15,8 @@ import (
 	"runtime"
 	"sync"
 
+	"golang.org/x/sys/unix"
+
 	"tidewell/internal/app"
 	"tidewell/internal/applog"
 	"tidewell/internal/egress"
@@ -88,8 +90,21 @@ func New(opts Options) (*Host, error) {
 	if stacks, _ := os.ReadDir(images); len(stacks) > 0 {
 		h.sandboxes.Fill()
 	}
+	go growDescriptorTable()
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	return h, nil
+}
+
+// growDescriptorTable pays ahead of time for what would otherwise stall a wake: each
+// time the table of a threaded process doubles, the kernel waits out an RCU grace period.
+func growDescriptorTable() {
+	var limit unix.Rlimit
+	if unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) != nil {
+		return
+	}
+	if fd, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, int(min(limit.Cur, 1<<14))-1); err == nil {
+		_ = unix.Close(fd)
+	}
 }
 
 func newFactory(opts Options) (*sandbox.Factory, error) {
