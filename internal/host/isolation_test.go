@@ -72,6 +72,8 @@ func TestTenantsSeeOnlyTheirOwn(t *testing.T) {
 		"touch /new",
 		"ls " + neighbour.volume[app.Web],
 		"ls /home",
+		"grep daemon /etc/passwd",
+		"test -r /etc/shadow",
 		"ls /proc/1/fd",
 		"grep -l 'server[.]js' /proc/[0-9]*/cmdline",
 		`node -e 'net.connect(8080, "127.0.0.1").end()'`,

@@ -131,6 +131,7 @@ func (s *start) run(ctx context.Context, ahead *rebuild) (*process, error) {
 		}
 		s.note = "its image was unusable: " + failed.Error()
 		s.in.log.Printf("%s boots because %s", s.name, s.note)
+		s.in.host.opts.Logger.Warn("image is unusable", "stack", s.in.spec.ID, "part", s.name, "error", failed.error)
 	}
 	if s.name == app.Web {
 		if err := s.trace.time("neighbours", func() error { return s.in.ensureAll(ctx, app.DB, app.Cache) }); err != nil {

@@ -48,10 +48,7 @@ func (b *Box) Claim(t Tenant) (*Cell, error) {
 	if err != nil {
 		return nil, err
 	}
-	_, err = fmt.Fprintf(cell.passwd, "root:x:0:0::/:/bin/false\nnobody:x:65534:65534::/:/bin/false\n%s:x:%d:%[2]d::%s:/bin/sh\n", t.User, t.UID, TempDir)
-	if err == nil {
-		_, err = fmt.Fprintf(cell.group, "root:x:0:\nnogroup:x:65534:\n%s:x:%d:\n", t.User, t.UID)
-	}
+	err = nameUser(cell.passwd, cell.group, t)
 	if err == nil {
 		err = cell.cgroup.limit(t.Limits)
 	}
@@ -88,7 +85,7 @@ func (b *Box) newCell(imageRoot string) (*Cell, error) {
 		if err := b.enterNamespaces(imageRoot); err != nil {
 			return err
 		}
-		if err := c.mountOwnFiles(); err != nil {
+		if err := c.mountOwnFiles(b.factory.opts.HiddenDirs); err != nil {
 			return err
 		}
 		c.Init, err = join.during(func() (*stub.Init, error) { return stub.Start(opts) })
@@ -123,20 +120,13 @@ func (b *Box) enterNamespaces(imageRoot string) error {
 }
 
 // mountOwnFiles gives the calling thread's mount namespace what no two cells share.
-func (c *Cell) mountOwnFiles() error {
+func (c *Cell) mountOwnFiles(hidden []string) error {
 	unix.Umask(0o022)
 	const flags = unix.MS_NOSUID | unix.MS_NODEV
 	r := &root{}
 	r.tmpfs(TempDir, flags, scratchOptions)
 	r.tmpfs("/dev/shm", flags, scratchOptions)
-	r.tmpfs("/run", flags, "mode=755")
-	for name, file := range map[string]**os.File{"passwd": &c.passwd, "group": &c.group} {
-		r.do("make "+name, func() (err error) {
-			*file, err = os.Create("/run/" + name)
-			return err
-		})
-		r.bind("/run/"+name, "/etc/"+name, readOnly)
-	}
+	c.passwd, c.group = r.coverEtc(hidden)
 	r.do("keep mount namespace", func() (err error) {
 		c.mounts, err = openNamespace("mnt")
 		return err

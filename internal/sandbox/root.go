@@ -24,8 +24,6 @@ const (
 	// covers nothing that the root shows.
 	staging = "/sys/fs"
 
-	hostname = "tidewell"
-
 	readOnly  = unix.MOUNT_ATTR_RDONLY | unix.MOUNT_ATTR_NOSUID | unix.MOUNT_ATTR_NODEV
 	readWrite = unix.MOUNT_ATTR_NOSUID | unix.MOUNT_ATTR_NODEV
 
@@ -37,15 +35,6 @@ var (
 	// ownDirs are filled by the sandbox, whatever the root comes from.
 	ownDirs = []string{"/dev", "/proc", "/run", "/sys", DataDir, TempDir}
 
-	// etcFiles replace the machine's own. Each cell covers passwd and group again.
-	etcFiles = map[string]string{
-		"hostname":      hostname + "\n",
-		"hosts":         "127.0.0.1 localhost " + hostname + "\n",
-		"resolv.conf":   "nameserver " + ResolverAddr.Addr().String() + "\n",
-		"nsswitch.conf": "passwd: files\ngroup: files\nhosts: files dns\n",
-		"passwd":        "",
-		"group":         "",
-	}
 	// devices maps names to major and minor numbers.
 	devices = map[string][2]uint32{"null": {1, 3}, "zero": {1, 5}, "full": {1, 7}, "random": {1, 8}, "urandom": {1, 9}, "tty": {5, 0}}
 )
@@ -69,10 +58,6 @@ func enterNewRoot(fill func(*root)) error {
 	r.tmpfs("/", unix.MS_NOSUID, "mode=755")
 	for _, dir := range ownDirs {
 		r.mkdir(dir)
-	}
-	r.mkdir("/run/etc")
-	for name, text := range etcFiles {
-		r.write("/run/etc/"+name, text)
 	}
 	r.addDevices()
 	r.bind("/proc", "/proc", 0)
@@ -102,7 +87,6 @@ func (r *root) addDevices() {
 
 // showSystem fills the root from this machine.
 func (r *root) showSystem(shared, hidden []string) {
-	shared, hidden = realPaths(shared), realPaths(hidden)
 	r.mkdir(AppDir)
 	r.mkdir("/var")
 	r.symlink(TempDir, "/var/tmp")
@@ -114,11 +98,6 @@ func (r *root) showSystem(shared, hidden []string) {
 		if !within(dir, shown...) {
 			r.share(dir)
 			shown = append(shown, dir)
-		}
-	}
-	for name := range etcFiles {
-		if r.exists("/etc/" + name) {
-			r.bind(r.dir+"/run/etc/"+name, "/etc/"+name, readOnly)
 		}
 	}
 	for _, dir := range hidden {
@@ -160,9 +139,6 @@ func (r *root) showImage(dir string) {
 			r.show(dir+name, name)
 		}
 	}
-	r.do("cover /etc", func() error {
-		return unix.Mount("overlay", r.dir+"/etc", "overlay", unix.MS_RDONLY|unix.MS_NOSUID|unix.MS_NODEV, "lowerdir="+r.dir+"/run/etc:"+r.dir+"/etc")
-	})
 }
 
 // show makes a folder, file or link visible at path, if it exists.

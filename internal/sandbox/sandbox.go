@@ -52,6 +52,7 @@ type Factory struct {
 
 // New prepares a factory. Its pool stays empty until the first Fill or Take.
 func New(opts Options) (*Factory, error) {
+	opts.SharedDirs, opts.HiddenDirs = realPaths(opts.SharedDirs), realPaths(opts.HiddenDirs)
 	f := &Factory{
 		opts:   opts,
 		ready:  make(chan *Box, opts.PoolSize),
