@@ -36,6 +36,7 @@ type Tenure struct {
 	log     *group.Handle
 	machine *Machine
 	epoch   uint64
+	gate    gate
 	ctx     context.Context
 	end     context.CancelCauseFunc
 
@@ -107,7 +108,7 @@ func (t *Tenure) Confirm(ctx context.Context) error {
 	if failpoint.Removed(failpoint.Gate) {
 		return nil
 	}
-	return t.confirm(ctx)
+	return t.passGate(ctx)
 }
 
 // ConfirmIfQuiet confirms the epoch unless a quorum has done so lately.
