@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"time"
 
@@ -81,6 +82,7 @@ func (p *Proxy) locate(hold context.Context, x *exchange) error {
 	if err != nil {
 		return err
 	}
+	lookedUp := time.Since(x.began)
 	if guess.Node != p.opts.Peers.Self() {
 		go p.warm(hold, guess.Node)
 	}
@@ -92,6 +94,9 @@ func (p *Proxy) locate(hold context.Context, x *exchange) error {
 		return stack.ErrHealthy
 	}
 	x.home = home
-	x.noteWake(answer.Wake, answer.Timing)
+	if answer.Wake != "" {
+		x.noteWake(answer.Wake, fmt.Sprintf("lookup;dur=%.2f, held;dur=%.2f", lookedUp.Seconds()*1000, time.Since(x.began).Seconds()*1000))
+		x.noteWake(answer.Wake, answer.Timing)
+	}
 	return nil
 }

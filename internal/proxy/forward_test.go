@@ -62,9 +62,11 @@ func TestHeaders(t *testing.T) {
 			"User-Agent": {"test"}, "X-Forwarded-For": {"127.0.0.1"}, "X-Forwarded-Proto": {"http"},
 			"X-Forwarded-Host": {"Shop.localhost:81"}, "X-Forwarded-Port": {"81"},
 		}, got.Header)
+		require.Regexp(t, `^lookup;dur=[\d.]+, held;dur=[\d.]+, app;dur=1, db;dur=2\nown$`, strings.Join(resp.Header["Server-Timing"], "\n"))
 		resp.Header.Del("Date")
+		resp.Header.Del("Server-Timing")
 		require.Equal(t, http.Header{
-			"Set-Cookie": {"a=1", "b=2"}, "Server-Timing": {"app;dur=1, db;dur=2", "own"}, proxy.WakeHeader: {"cold"},
+			"Set-Cookie": {"a=1", "b=2"}, proxy.WakeHeader: {"cold"},
 		}, resp.Header)
 		require.Equal(t, "7", resp.Trailer.Get("Sum"))
 

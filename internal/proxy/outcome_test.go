@@ -138,6 +138,19 @@ func TestNoOutputPassesAClosedGate(t *testing.T) {
 	})
 }
 
+func TestShortBodyDoesNotLookWhole(t *testing.T) {
+	bothWays(t, func(t *testing.T, start func(http.HandlerFunc) *rig) {
+		r := start(func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Content-Length", "100")
+			fmt.Fprint(w, "ten bytes.")
+		})
+		_, err := io.ReadAll(r.open(r.request(http.MethodGet, "/", nil)).Body)
+		require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+		resp, _ := r.do(r.request(http.MethodHead, "/", nil))
+		require.EqualValues(t, 100, resp.ContentLength)
+	})
+}
+
 func TestHeldRequestsAreBounded(t *testing.T) {
 	r := newRig(t, 1, echo)
 	var held atomic.Int64

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"sync"
+
+	"golang.org/x/sync/semaphore"
 )
 
 // Gate returns nil once everything that was read before the call may be passed on.
@@ -16,11 +18,14 @@ type Gate func(context.Context) error
 const (
 	smallReadBytes = 32 << 10
 	largeReadBytes = 1 << 20
+	// maxLargeBuffers bounds what slow clients of large responses can hold, on one node.
+	maxLargeBuffers = 64
 )
 
 var (
 	smallBuffers = sync.Pool{New: func() any { return new([smallReadBytes]byte) }}
 	largeBuffers = sync.Pool{New: func() any { return new([largeReadBytes]byte) }}
+	largeInUse   = semaphore.NewWeighted(maxLargeBuffers)
 )
 
 // gatedReader hands out bytes, and the end of the stream, only after the gate has
@@ -51,11 +56,30 @@ func (g *gatedReader) Read(p []byte) (int, error) {
 	return 0, g.err
 }
 
+// writeTo writes the next count bytes to w, straight from the buffer.
+func (g *gatedReader) writeTo(w io.Writer, count int64) error {
+	for count > 0 {
+		if len(g.passed) == 0 && g.err != nil {
+			return fmt.Errorf("%d bytes of the body are missing: %w", count, g.err)
+		} else if len(g.passed) == 0 {
+			g.fill()
+		}
+		n, err := w.Write(g.passed[:min(count, int64(len(g.passed)))])
+		if g.passed, count = g.passed[n:], count-int64(n); len(g.passed) == 0 {
+			g.release()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (g *gatedReader) fill() {
 	if g.onWait != nil {
 		g.onWait()
 	}
-	if g.flowing {
+	if g.flowing && largeInUse.TryAcquire(1) {
 		g.buffer = largeBuffers.Get().(*[largeReadBytes]byte)[:]
 	} else {
 		g.buffer = smallBuffers.Get().(*[smallReadBytes]byte)[:]
@@ -75,6 +99,7 @@ func (g *gatedReader) release() {
 		smallBuffers.Put((*[smallReadBytes]byte)(g.buffer))
 	case largeReadBytes:
 		largeBuffers.Put((*[largeReadBytes]byte)(g.buffer))
+		largeInUse.Release(1)
 	}
 	g.buffer, g.passed = nil, nil
 }

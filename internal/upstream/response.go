@@ -12,7 +12,7 @@ const MaxResponseHeaderBytes = 1 << 20
 
 var errHeaderTooLong = errors.New("the response header is over 1 MiB")
 
-// Response is a server's answer. Read its body with Read or CopyTo, and call
+// Response is a server's answer. Read its body with either Read or CopyTo, and call
 // Close, not Body.Close, which would wait for the rest of it.
 type Response struct {
 	*http.Response
@@ -53,6 +53,15 @@ func (r *Response) CopyTo(w io.Writer, flush func()) error {
 		return nil
 	}
 	r.conn.source.onWait = flush
+	if r.ContentLength > 0 { // there is nothing more to parse
+		early, _ := r.conn.in.Peek(int(min(r.ContentLength, int64(r.conn.in.Buffered()))))
+		_, err := w.Write(early)
+		if _, _ = r.conn.in.Discard(len(early)); err == nil {
+			err = r.conn.source.writeTo(w, r.ContentLength-int64(len(early)))
+		}
+		r.drained = err == nil
+		return err
+	}
 	buffer := smallBuffers.Get().(*[smallReadBytes]byte)
 	defer smallBuffers.Put(buffer)
 	_, err := io.CopyBuffer(struct{ io.Writer }{w}, r, buffer[:]) // ReadFrom would flush the header alone
@@ -70,6 +79,7 @@ func (r *Response) Close() {
 	clean := r.drained && !r.Response.Close && r.bodySent.Load() && c.in.Buffered() == 0 && len(c.source.passed) == 0 && c.source.err == nil
 	if !r.keepOpen() || !clean {
 		_ = c.socket.Close()
+		c.source.release()
 		return
 	}
 	c.source = gatedReader{from: c.socket}

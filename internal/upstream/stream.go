@@ -44,6 +44,9 @@ func Splice(ctx context.Context, client, server Stream) {
 	}()
 	_, _ = io.Copy(client, server)
 	closeBoth()
+	if gated, ok := server.Reader.(*gatedReader); ok {
+		gated.release()
+	}
 	<-sent
 }
 
