@@ -52,6 +52,8 @@ type program struct {
 	gates     map[int]latch
 	spaces    map[int]int // pid to the pager's index
 
+	exit stub.Label
+
 	earlyPaths, latePaths []string
 	fileStats             []stub.Ref
 }
@@ -81,11 +83,13 @@ func newProgram(in programInput) *program {
 	}
 
 	failed := t.NewLabel()
+	b.exit = t.NewLabel()
 	t.OnError(failed)
 	b.prepareBuilder()
 	b.addMember(in.family.builder, nil)
 	t.Mark(failed)
 	t.Call(unix.SYS_WRITE, b.reportFD, t.Words(reportFailure), 8).Allow()
+	t.Mark(b.exit)
 	t.Call(unix.SYS_EXIT_GROUP, 1)
 	return b
 }

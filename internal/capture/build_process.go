@@ -67,17 +67,32 @@ func (b *program) addProcess(p *process) {
 			settled.await(t)
 			b.finishProcess(p)
 		}
-		b.gates[p.PID].await(t)
-		if i == 0 {
-			b.startTimers(p)
-		}
-		if th.DeathSignal != 0 {
-			t.Call(unix.SYS_PRCTL, unix.PR_SET_PDEATHSIG, th.DeathSignal)
-		}
-		regs := th.registers()
-		restartSystemCall(&regs, handlers[i])
-		t.Sigreturn(signalFrame(t, th, &regs))
+		b.addResume(p, th, handlers[i])
 	}
+}
+
+// addResume adds a thread's wait and its last steps. Those that touch the program's
+// memory come here, where the working set has arrived, and not before it.
+func (b *program) addResume(p *process, th *thread, handler *action) {
+	t := &b.Table
+	t.OnError(b.exit) // the report socket is closed
+	b.gates[p.PID].await(t)
+	if th.TID == p.PID {
+		b.startTimers(p)
+		// Reading /proc/self/cmdline or environ does not wait for the pager.
+		if start, end := p.Landmarks[landmarkArguments]&^(pageBytes-1), p.Landmarks[landmarkEnvironmentEnd]; start < end {
+			t.Call(unix.SYS_MADVISE, start, min(end-start, maxArgumentBytes), unix.MADV_POPULATE_READ, 0, 0, pager.Untrapped).Allow()
+		}
+	}
+	if th.Rseq[0] != 0 {
+		t.Call(unix.SYS_RSEQ, th.Rseq[0], th.Rseq[1], 0, th.Rseq[2])
+	}
+	if th.DeathSignal != 0 {
+		t.Call(unix.SYS_PRCTL, unix.PR_SET_PDEATHSIG, th.DeathSignal)
+	}
+	regs := th.registers()
+	restartSystemCall(&regs, handler)
+	t.Sigreturn(signalFrame(t, th, &regs))
 }
 
 // addThread adds a thread's own settings. All its signals are still blocked.
@@ -111,9 +126,6 @@ func (b *program) addThread(p *process, th *thread) {
 	for _, info := range th.Pending {
 		t.Call(unix.SYS_RT_TGSIGQUEUEINFO, p.PID, th.TID, signalOf(info), info).Note("queue a signal")
 	}
-	if th.Rseq[0] != 0 {
-		t.Call(unix.SYS_RSEQ, th.Rseq[0], th.Rseq[1], 0, th.Rseq[2]).Note("register restartable sequences")
-	}
 }
 
 // finishProcess adds what the leader does once all threads exist and have no capabilities.
@@ -126,10 +138,6 @@ func (b *program) finishProcess(p *process) {
 	for resource, limit := range p.Limits {
 		most := b.hardLimits[resource]
 		t.Call(unix.SYS_SETRLIMIT, resource, t.Words(min(limit[0], most), min(limit[1], most)))
-	}
-	// Reading /proc/self/cmdline or environ does not wait for the pager.
-	if start, end := p.Landmarks[landmarkArguments]&^(pageBytes-1), p.Landmarks[landmarkEnvironmentEnd]; start < end {
-		t.Call(unix.SYS_MADVISE, start, min(end-start, maxArgumentBytes), unix.MADV_POPULATE_READ, 0, 0, pager.Untrapped).Allow()
 	}
 	if !p.Dumpable {
 		t.Call(unix.SYS_PRCTL, unix.PR_SET_DUMPABLE, 0)
