@@ -58,9 +58,10 @@ type Gateway struct {
 
 // stream is one outbound connection. The times are nanoseconds since it opened.
 type stream struct {
-	to             netip.AddrPort
-	opened         time.Time
-	sent, received atomic.Int64
+	to     netip.AddrPort
+	opened time.Time
+	moved  atomic.Int64 // when bytes last went either way
+	asked  atomic.Int64 // when the first bytes left that have had no answer; 0 if none
 }
 
 // Serve carries the connections that exit accepts to their local address, and answers
@@ -89,11 +90,11 @@ func (g *Gateway) Busy() string {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for s := range g.streams {
-		now, sent, received := time.Since(s.opened), time.Duration(s.sent.Load()), time.Duration(s.received.Load())
+		now, moved, asked := time.Since(s.opened), time.Duration(s.moved.Load()), time.Duration(s.asked.Load())
 		switch {
-		case now-max(sent, received) < streamWindow:
+		case now-moved < streamWindow:
 			return fmt.Sprintf("a connection to %s is carrying data", s.to)
-		case sent > received && now-sent < answerWindow:
+		case asked != 0 && now-asked < answerWindow:
 			return fmt.Sprintf("the app awaits an answer from %s", s.to)
 		}
 	}
@@ -159,11 +160,11 @@ func (g *Gateway) carry(s *stream, inner *net.TCPConn) error {
 	defer context.AfterFunc(g.ctx, abort)()
 	var directions sync.WaitGroup
 	directions.Go(func() {
-		if relay(inner, outer, func() error { s.mark(&s.received); return nil }) != nil {
+		if relay(inner, outer, s.noteAnswer) != nil {
 			abort()
 		}
 	})
-	if relay(outer, inner, func() error { s.mark(&s.sent); return g.opts.Gate(g.ctx) }) != nil {
+	if relay(outer, inner, func() error { s.noteQuestion(); return g.opts.Gate(g.ctx) }) != nil {
 		abort()
 	}
 	directions.Wait()
@@ -171,7 +172,17 @@ func (g *Gateway) carry(s *stream, inner *net.TCPConn) error {
 	return nil
 }
 
-func (s *stream) mark(last *atomic.Int64) { last.Store(int64(time.Since(s.opened))) }
+func (s *stream) noteQuestion() {
+	now := int64(time.Since(s.opened))
+	s.moved.Store(now)
+	s.asked.CompareAndSwap(0, now) // so keepalives that get no answer stop counting
+}
+
+func (s *stream) noteAnswer() error {
+	s.moved.Store(int64(time.Since(s.opened)))
+	s.asked.Store(0)
+	return nil
+}
 
 func (g *Gateway) isResolver(to netip.AddrPort) bool {
 	return to.String() == g.resolver.LocalAddr().String()

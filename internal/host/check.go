@@ -24,7 +24,7 @@ func Check(opts Options) error {
 	if missing != nil {
 		return missing
 	}
-	if err := errors.Join(checkUserfaultfd(), checkSandbox(opts)); err != nil {
+	if err := errors.Join(checkFUSE(), checkUserfaultfd(), checkSandbox(opts)); err != nil {
 		return fmt.Errorf("%w (inside a container, it must be a privileged one)", err)
 	}
 	return nil
@@ -44,6 +44,14 @@ func checkRelease(release string) error {
 		return fmt.Errorf("the kernel is Linux %s: tracking changed pages needs 6.7 or later, so install a newer one", release)
 	}
 	return nil
+}
+
+func checkFUSE() error {
+	device, err := os.OpenFile("/dev/fuse", os.O_RDWR, 0)
+	if err != nil {
+		return fmt.Errorf("FUSE is not available, and volumes are served through it: run modprobe fuse: %w", err)
+	}
+	return device.Close()
 }
 
 func checkUserfaultfd() error {

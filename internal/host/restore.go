@@ -109,6 +109,9 @@ func (r *rebuild) run(ctx context.Context, in *Instance, name app.Part, program 
 			UID:      in.spec.ID.UID(),
 			External: fdstate.SupplyPipe(r.proc.output.File, r.proc.net.links.Supplier(name)),
 			Eager:    in.host.opts.EagerRestore,
+			Trace: func(step string, took time.Duration) {
+				r.trace.add(Phase{Name: "rebuild-" + step, Start: time.Now().Add(-took), Took: took})
+			},
 			BeforeOpen: func(path string) error {
 				if path != sandbox.DataDir && !strings.HasPrefix(path, sandbox.DataDir+"/") {
 					return nil

@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -17,9 +18,9 @@ import (
 
 const (
 	treePrefix = "tidewell-"
-	// nodeLeaf is where a node moves itself under version 2, in which a cgroup with
-	// limited children may hold no process.
-	nodeLeaf = "node"
+	// membersLeaf is where the processes of the node's cgroup go under version 2, in
+	// which a cgroup with limited children may hold none.
+	membersLeaf = "members"
 )
 
 var (
@@ -31,6 +32,7 @@ var (
 type cgroupLayout struct {
 	unified bool
 	dirs    map[string]string // by controller
+	noCPU   bool              // version 2 may lack that controller
 }
 
 func openCgroups() (*cgroupTree, error) {
@@ -67,7 +69,7 @@ func findLayout(membership, mountinfo string) (cgroupLayout, error) {
 			continue
 		}
 		for _, controller := range controllers {
-			dirs, path := v2, own[""]
+			dirs, path := v2, cmp.Or(strings.TrimSuffix(own[""], "/"+membersLeaf), "/")
 			if super[0] == "cgroup" && slices.Contains(strings.Split(super[2], ","), controller) {
 				dirs, path = v1, own[controller]
 			} else if super[0] != "cgroup2" {
@@ -100,19 +102,25 @@ func (l cgroupLayout) newTree() (*cgroupTree, error) {
 	return &cgroupTree{layout: l, name: name, idle: make(chan *cgroup, maxIdleCgroups)}, nil
 }
 
-// prepare hands the controllers down to the tree, and weighs it like one thread for
-// each CPU. By default all tenants together would weigh as much as one.
-func (l cgroupLayout) prepare(tree string) error {
+// prepare hands the controllers down to the tree.
+func (l *cgroupLayout) prepare(tree string) error {
 	own := l.dirs["cpu"]
 	if !l.unified {
+		// By default all tenants together would weigh as much as one of the node's threads.
 		return writeControl(filepath.Join(own, tree, "cpu.shares"), strconv.Itoa(min(1024*runtime.NumCPU(), 1<<18)))
 	}
-	enable := func(dir string) error {
-		return writeControl(filepath.Join(dir, "cgroup.subtree_control"), "+"+strings.Join(controllers, " +"))
+	offered, err := os.ReadFile(filepath.Join(own, "cgroup.controllers"))
+	if err != nil {
+		return err
 	}
-	err := enable(own)
-	if errors.Is(err, unix.EBUSY) {
-		if err = l.stepAside(); err == nil {
+	wanted := "+memory +pids +cpu"
+	if l.noCPU = !slices.Contains(strings.Fields(string(offered)), "cpu"); l.noCPU {
+		wanted = "+memory +pids"
+	}
+	enable := func(dir string) error { return writeControl(filepath.Join(dir, "cgroup.subtree_control"), wanted) }
+	err = enable(own)
+	for tries := 0; errors.Is(err, unix.EBUSY) && tries < 10; tries++ { // members may fork meanwhile
+		if err = l.moveMembersAside(); err == nil {
 			err = enable(own)
 		}
 	}
@@ -122,21 +130,23 @@ func (l cgroupLayout) prepare(tree string) error {
 	return enable(filepath.Join(own, tree))
 }
 
-// stepAside moves the node into a leaf, if it is alone in its cgroup. It never moves
-// other programs.
-func (l cgroupLayout) stepAside() error {
-	own, pid := l.dirs["cpu"], strconv.Itoa(os.Getpid())
+// moveMembersAside empties the node's cgroup into a child of it, as container engines
+// do. The processes stay under every limit that they had.
+func (l cgroupLayout) moveMembersAside() error {
+	own := l.dirs["cpu"]
 	members, err := os.ReadFile(filepath.Join(own, "cgroup.procs"))
 	if err != nil {
 		return err
 	}
-	if strings.TrimSpace(string(members)) != pid {
-		return fmt.Errorf("other processes share the cgroup %s", own)
-	}
-	if err := l.mkdir(nodeLeaf); err != nil {
+	if err := l.mkdir(membersLeaf); err != nil {
 		return err
 	}
-	return writeControl(filepath.Join(own, nodeLeaf, "cgroup.procs"), pid)
+	for pid := range strings.FieldsSeq(string(members)) {
+		if err := writeControl(filepath.Join(own, membersLeaf, "cgroup.procs"), pid); err != nil && !errors.Is(err, unix.ESRCH) {
+			return err
+		}
+	}
+	return nil
 }
 
 // removeStaleTrees clears up after nodes that were killed.

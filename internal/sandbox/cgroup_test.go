@@ -18,6 +18,11 @@ func TestFindLayout(t *testing.T) {
 	require.True(t, layout.unified)
 	require.Equal(t, "/sys/fs/cgroup/system.slice/tidewell.service", layout.dirs["memory"])
 
+	// A second node finds itself moved aside by the first.
+	layout, err = findLayout("0::/session.scope/members\n", unified)
+	require.NoError(t, err)
+	require.Equal(t, "/sys/fs/cgroup/session.scope", layout.dirs["memory"])
+
 	layout, err = findLayout("3:cpu,cpuacct:/\n2:memory:/box/inner\n1:pids:/box\n0::/\n", unified+
 		"31 1 0:2 / /cg/cpu rw - cgroup cgroup rw,cpu,cpuacct\n"+
 		"32 1 0:3 /box /cg/memory rw - cgroup cgroup rw,memory\n"+

@@ -80,6 +80,8 @@ func New(opts Options) (*Factory, error) {
 	if !opts.NoCgroups {
 		if f.cgroups, err = openCgroups(); err != nil {
 			opts.Logger.Warn("apps run without memory, CPU and process limits: give the node a cgroup of its own (Delegate=yes under systemd), or pass --no-cgroups", "error", err)
+		} else if f.cgroups.layout.noCPU {
+			opts.Logger.Warn("apps run without CPU limits: the node's cgroup lacks the cpu controller (Delegate=yes under systemd gives it)")
 		}
 	}
 	f.filler.Go(f.keepFull)
