@@ -49,8 +49,8 @@ func dropFromPageCache(b *testing.B, dir string) {
 
 // BenchmarkWake reads what a new PostgreSQL backend does, and commits, from a cold page cache.
 func BenchmarkWake(b *testing.B) {
-	for _, learned := range []bool{true, false} {
-		b.Run("read-ahead="+strconv.FormatBool(learned), func(b *testing.B) {
+	for _, ahead := range []string{"nothing", "blocks", "blocks+names"} {
+		b.Run("ahead="+ahead, func(b *testing.B) {
 			f := mountAs(b, openStore(b, b.TempDir(), Options{}), nobody)
 			f.log.forget = true
 			pg := newPostgres(b, f.dir)
@@ -73,7 +73,10 @@ func BenchmarkWake(b *testing.B) {
 
 				start = time.Now()
 				f.store = openStore(b, f.store.dir, Options{})
-				f.log.store, f.store.warm = f.store, !learned
+				f.log.store, f.store.warm = f.store, ahead == "nothing"
+				if ahead != "blocks+names" {
+					f.store.setHints(nil)
+				}
 				f.mount(f.dir)
 				mounting += time.Since(start)
 				time.Sleep(5 * time.Millisecond) // the database is rebuilt meanwhile

@@ -18,8 +18,9 @@ const (
 )
 
 type checkpoint struct {
-	Summary summary   `cbor:"1,keyasint"`
-	Space   cow.Space `cbor:"2,keyasint"`
+	Summary summary         `cbor:"1,keyasint"`
+	Space   cow.Space       `cbor:"2,keyasint"`
+	Hints   map[string]hint `cbor:"3,keyasint,omitempty"`
 }
 
 func blocksPath(dir string, generation uint64) string {
@@ -43,7 +44,9 @@ func loadState(dir string) (*state, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	return newState(cow.NewFile(file, c.Space), c.Summary), nil
+	st := newState(cow.NewFile(file, c.Space), c.Summary)
+	st.hints = c.Hints
+	return st, nil
 }
 
 // createState makes an empty state that no checkpoint names yet.
@@ -70,6 +73,7 @@ func (s *state) freeze() (c checkpoint, durable func(), err error) {
 		s.unload()
 	}
 	c.Space, durable = s.file.Freeze()
+	c.Hints = s.hints
 	return c, durable, nil
 }
 

@@ -49,6 +49,7 @@ func (f *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.
 			buf = make([]byte, whole) // only O_DIRECT reads are unaligned
 		}
 		missing = n.fromOverlay(first, buf)
+		f.learner.read(n)
 		return nil
 	})
 	if status.Ok() {
@@ -78,6 +79,9 @@ func (f *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (ui
 		} else if err != nil {
 			n.refused = true
 		}
+		if n.unsyncedWrites++; n.journal && n.unsyncedWrites == 1 {
+			f.send()
+		}
 		return err
 	})
 }
@@ -102,6 +106,7 @@ func (f *fileSystem) write(n *node, offset uint64, data []byte) error {
 		copy(old[max(start, offset)-start:], data[max(start, offset)-offset:])
 		edges[i] = old
 	}
+	f.reserve(len(data))
 	for block := first; block <= last; block++ {
 		switch start := block * blockBytes; {
 		case block == first && edges[0] != nil:

@@ -15,7 +15,7 @@ import (
 )
 
 // A node has one helper process, which does not hold /dev/fuse and so can do two
-// things that the node cannot. It syncs files: a process that is killed while it
+// things that the node cannot. It syncs and reads ahead: a process that is killed while it
 // waits on its own mount stays in state D for ever. And when the node dies, it
 // aborts the node's mounts, which frees any thread that was caught that way.
 const (
@@ -24,13 +24,14 @@ const (
 	nodeDiedSignal = syscall.SIGUSR1
 )
 
-type syncRequest struct {
-	ID     uint64
-	Dir    string
-	Inodes []uint64
+type helperRequest struct {
+	ID    uint64
+	Dir   string   // a mount point
+	Sync  []uint64 // inodes to fsync, if the kernel still holds them
+	Fetch []fetch
 }
 
-type syncReply struct {
+type helperReply struct {
 	ID    uint64
 	Error string
 }
@@ -104,7 +105,7 @@ func (h *helper) run(started chan<- error) {
 
 func (h *helper) receive(replies io.Reader) {
 	for decoder := json.NewDecoder(replies); ; {
-		var reply syncReply
+		var reply helperReply
 		if decoder.Decode(&reply) != nil {
 			return
 		}
@@ -117,16 +118,15 @@ func (h *helper) receive(replies io.Reader) {
 	}
 }
 
-// syncInHelper fsyncs those of the inodes of the mount at dir that the kernel still holds.
-func syncInHelper(dir string, inodes []uint64) error {
+func askHelper(request helperRequest) error {
 	h, err := runningHelper()
-	if err != nil {
+	if err != nil || len(request.Sync)+len(request.Fetch) == 0 {
 		return err
 	}
 	reply := make(chan string, 1)
 	h.mu.Lock()
 	h.lastID++
-	request := syncRequest{ID: h.lastID, Dir: dir, Inodes: inodes}
+	request.ID = h.lastID
 	h.waiting[request.ID] = reply
 	h.mu.Unlock()
 

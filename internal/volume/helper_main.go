@@ -28,7 +28,7 @@ func helperMain() {
 	signal.Notify(nodeDied, nodeDiedSignal)
 	signal.Ignore(unix.SIGTERM, unix.SIGINT, unix.SIGHUP, unix.SIGPIPE)
 	go func() {
-		serveSyncs()
+		serveRequests()
 		nodeDied <- nodeDiedSignal
 	}()
 	<-nodeDied
@@ -43,17 +43,19 @@ func helperMain() {
 	os.Exit(0)
 }
 
-func serveSyncs() {
+func serveRequests() {
 	var replying sync.Mutex
 	replies := json.NewEncoder(os.Stdout)
 	for requests := json.NewDecoder(os.Stdin); ; {
-		var request syncRequest
+		var request helperRequest
 		if requests.Decode(&request) != nil {
 			return
 		}
 		go func() {
-			reply := syncReply{ID: request.ID}
-			if err := syncInodes(request.Dir, request.Inodes); err != nil {
+			reply := helperReply{ID: request.ID}
+			if len(request.Fetch) > 0 {
+				fetchAll(request.Dir, request.Fetch)
+			} else if err := syncInodes(request.Dir, request.Sync); err != nil {
 				reply.Error = err.Error()
 			}
 			replying.Lock()
@@ -62,6 +64,33 @@ func serveSyncs() {
 		}()
 	}
 }
+
+// fetchAll brings names and pages into the kernel's caches. The paths are a
+// tenant's and may lead anywhere by now, so they are held within the mount.
+func fetchAll(dir string, fetches []fetch) {
+	root, err := unix.Open(dir, unix.O_PATH|unix.O_DIRECTORY, 0)
+	if err != nil {
+		return
+	}
+	defer unix.Close(root)
+	for _, f := range fetches {
+		how := unix.OpenHow{Flags: unix.O_PATH, Resolve: unix.RESOLVE_BENEATH | unix.RESOLVE_NO_SYMLINKS | unix.RESOLVE_NO_XDEV}
+		fd, err := unix.Openat2(root, f.Path, &how)
+		if err != nil {
+			continue
+		}
+		var st unix.Stat_t
+		if f.Content && unix.Fstat(fd, &st) == nil && st.Mode&unix.S_IFMT == unix.S_IFREG {
+			if file, err := unix.Open(fdPath(fd), unix.O_RDONLY|unix.O_NONBLOCK, 0); err == nil {
+				_ = unix.Fadvise(file, 0, maxHintBytes, unix.FADV_WILLNEED)
+				_ = unix.Close(file)
+			}
+		}
+		_ = unix.Close(fd)
+	}
+}
+
+func fdPath(fd int) string { return fmt.Sprint("/proc/self/fd/", fd) }
 
 func syncInodes(dir string, inodes []uint64) error {
 	root, err := unix.Open(dir, unix.O_RDONLY|unix.O_DIRECTORY, 0)
@@ -111,7 +140,7 @@ func unmountAll(source string) error {
 		var st unix.Statx_t
 		statErr := unix.Statx(fd, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_MNT_ID, &st)
 		if statErr == nil && int(st.Dev_major) == m.Major && int(st.Dev_minor) == m.Minor {
-			err = errors.Join(err, unmount(fmt.Sprintf("/proc/self/fd/%d", fd)))
+			err = errors.Join(err, unmount(fdPath(fd)))
 		}
 		_ = unix.Close(fd)
 	}

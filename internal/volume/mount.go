@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"sync"
@@ -51,11 +52,6 @@ func Mount(store *Store, log Log, opts MountOptions) (*Mounted, error) {
 	if err != nil {
 		return nil, fmt.Errorf("mount volume at %s: %w", opts.Dir, err)
 	}
-	go func() {
-		if _, err := runningHelper(); err != nil {
-			slog.Error("start volume helper", "err", err)
-		}
-	}()
 	return m, nil
 }
 
@@ -100,7 +96,14 @@ func mount(store *Store, log Log, opts MountOptions) (*Mounted, error) {
 	if err != nil {
 		return nil, errors.Join(err, unmount(dir))
 	}
+	var fetches []fetch
+	fs.learner, fetches = newLearner(fs.hints)
 	go server.Serve()
+	go func() { // with nothing to fetch too, because the helper must be there if the node dies
+		if err := askHelper(helperRequest{Dir: dir, Fetch: fetches}); err != nil {
+			slog.Error("prepare volume", "dir", dir, "err", err)
+		}
+	}()
 	return &Mounted{dir: dir, fs: fs}, nil
 }
 
@@ -141,6 +144,7 @@ func (m *Mounted) Flush(ctx context.Context) error {
 func (f *fileSystem) flush(dir string) (err error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	f.store.setHints(maps.Clone(f.learner.after))
 	// The kernel does not say which files are dirty, and syncfs does not wait on FUSE.
 	var files []uint64
 	for _, n := range f.nodes {
@@ -151,7 +155,7 @@ func (f *fileSystem) flush(dir string) (err error) {
 	if len(files) > 0 && f.failure() == nil {
 		f.flushes++
 		f.mu.Unlock()
-		err = syncInHelper(dir, files)
+		err = askHelper(helperRequest{Dir: dir, Sync: files})
 		f.mu.Lock()
 		f.flushes--
 	}

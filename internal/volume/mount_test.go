@@ -224,3 +224,54 @@ func TestMountReplacesAStaleOne(t *testing.T) {
 	f.Abort()
 	require.ErrorIs(t, unmount(f.dir), unix.EINVAL)
 }
+
+func TestFdatasyncOfAJournalCommitsEveryWrite(t *testing.T) {
+	f := newFixture(t)
+	var want []byte
+	for range 3 {
+		file := f.create("journal")
+		for i := range 20 {
+			record := randomBytes([]int{100, 9000, 600 << 10}[i%7%3])
+			_, err := file.WriteAt(record, int64(len(want)))
+			require.NoError(t, err)
+			want = append(want, record...)
+			require.NoError(t, unix.Fdatasync(int(file.Fd())))
+			stored, err := f.store.attr(2)
+			require.NoError(t, err)
+			require.EqualValues(t, len(want), stored.size)
+		}
+		f.remount()
+		f.requireContent("journal", want)
+	}
+}
+
+func TestWhatTwoWakesReadIsFetchedBeforeTheThirdAsks(t *testing.T) {
+	f := newFixture(t)
+	require.NoError(t, unix.Mkdir(f.path("dir"), 0o755))
+	f.write("dir/usual", []byte("usual"))
+	f.write("dir/once", []byte("once"))
+	f.sleep()
+	f.requireContent("dir/once", []byte("once"))
+	for range 2 {
+		f.requireContent("dir/usual", []byte("usual"))
+		f.write("changes", randomBytes(1))
+		f.sleep()
+	}
+	require.NotContains(t, f.fs.hints, "dir/once")
+	file := f.create("dir/usual")
+	require.Eventually(t, func() bool {
+		var cached unix.Cachestat_t
+		return unix.Cachestat(uint(file.Fd()), &unix.CachestatRange{}, &cached, 0) == nil && cached.Cache == 1
+	}, patience, poll)
+}
+
+func TestHintsLapseUnlessTheyAreAskedForAgain(t *testing.T) {
+	hints := map[string]hint{"used": {WakesLeft: 1}, "unused": {WakesLeft: 1}}
+	for range 2 {
+		l, _ := newLearner(hints)
+		l.lookedUp(rootInode, "used", 2)
+		hints = l.after
+	}
+	_, fetches := newLearner(hints)
+	require.Equal(t, []fetch{{Path: "used"}}, fetches)
+}

@@ -110,6 +110,7 @@ func (f *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, o
 		} else {
 			out.SetEntryTimeout(cacheTimeout) // with node 0, the kernel remembers that there is none
 		}
+		f.learner.lookedUp(dir.number, name, out.NodeId)
 		return err
 	})
 }

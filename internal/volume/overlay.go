@@ -15,7 +15,7 @@ const (
 	maxOverlayBytes = 16 << 20
 	// maxBatchInodes bounds the attributes that closing a batch adds to it.
 	maxBatchInodes = 4096
-	// unsyncedDelay is how long changes that nobody syncs stay out of the log.
+	// unsyncedDelay is how long data and names that nobody syncs stay out of the log.
 	unsyncedDelay = 2 * time.Second
 )
 
@@ -27,6 +27,12 @@ type node struct {
 	parent  uint64
 	lookups uint64 // the kernel's references
 	batch   uint64 // the last that changes it
+	// dataBatch is the last that changes more than its times, which fdatasync does not wait for.
+	dataBatch uint64
+	// journal says that its last write was synced alone, as a database's log is.
+	// The next is then sent at once, while the kernel is still on its way to fsync.
+	journal        bool
+	unsyncedWrites int
 	// refused says that the kernel wrote pages back beyond the quota, and the
 	// program, whose write call had long succeeded, may not know yet.
 	refused bool
@@ -63,6 +69,7 @@ type fileSystem struct {
 	mu       sync.Mutex // guards all below, and every node
 	progress sync.Cond  // a batch was applied, or the mount failed
 	origin
+	learner     *learner
 	quotaBytes  int64
 	nodes       map[uint64]*node
 	open        batch
@@ -140,7 +147,7 @@ func (f *fileSystem) dropIfUnused(n *node) {
 
 // touch makes n's attributes, as they are when the open batch closes, part of it.
 func (f *fileSystem) touch(n *node) {
-	n.batch = f.open.number
+	n.batch, n.dataBatch = f.open.number, f.open.number
 	f.open.nodes[n.number] = n
 }
 
@@ -148,6 +155,15 @@ func (f *fileSystem) record(n *node, o op) {
 	o.inode = n.number
 	f.open.ops = appendOp(f.open.ops, o)
 	f.touch(n)
+}
+
+// reserve makes room in the open batch for a write, so that growing does not copy it again and again.
+func (f *fileSystem) reserve(bytes int) {
+	bytes += bytes/128 + 256 // for the operations' fields and the attributes
+	if len(f.open.ops) > maxRequestBytes/4 && cap(f.open.ops)-len(f.open.ops) < bytes {
+		bytes = fullBatchBytes + maxRequestBytes + blockBytes - len(f.open.ops)
+	}
+	f.open.ops = slices.Grow(f.open.ops, max(bytes, 0))
 }
 
 func (f *fileSystem) putBlock(n *node, block uint64, content []byte) {
@@ -188,7 +204,7 @@ func (f *fileSystem) endChange() {
 	switch {
 	case len(f.open.ops) >= fullBatchBytes || len(f.open.nodes) >= maxBatchInodes:
 		f.send()
-	case f.timer == nil && len(f.open.nodes) > 0:
+	case f.timer == nil && len(f.open.nodes) > 0 && len(f.open.ops) > 0:
 		f.timer = time.AfterFunc(unsyncedDelay, func() {
 			f.mu.Lock()
 			defer f.mu.Unlock()

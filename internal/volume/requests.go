@@ -15,6 +15,8 @@ import (
 // Nothing changes behind the kernel's back while a volume is mounted, so it may cache for ever.
 const cacheTimeout = 10 * 365 * 24 * time.Hour
 
+const fdatasyncFlag = 1
+
 // refusal is an answer that the calling program has earned, as against trouble in the Store or the log.
 type refusal syscall.Errno
 
@@ -127,7 +129,10 @@ func (f *fileSystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.At
 		if t, ok := in.GetCTime(); ok {
 			n.ctimeNS = t.UnixNano()
 		}
-		f.touch(n)
+		dataBatch := n.dataBatch
+		if f.touch(n); in.Valid&fuse.FATTR_MODE == 0 {
+			n.dataBatch = dataBatch
+		}
 		f.fillAttr(n, &out.Attr)
 		out.SetTimeout(cacheTimeout)
 		return nil
@@ -161,6 +166,12 @@ func (f *fileSystem) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 		}
 		if failpoint.Removed(failpoint.Fsync) {
 			return nil
+		}
+		if n.unsyncedWrites > 0 {
+			n.journal, n.unsyncedWrites = n.unsyncedWrites == 1, 0
+		}
+		if in.FsyncFlags&fdatasyncFlag != 0 {
+			return f.commit(n.dataBatch)
 		}
 		return f.commit(n.batch)
 	})

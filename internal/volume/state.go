@@ -28,6 +28,7 @@ type state struct {
 	records map[uint64][]byte // loaded blocks of the table
 	inodes  map[uint64]*inode
 	changed map[uint64]*inode // since the last flush
+	hints   map[string]hint
 }
 
 func newState(file *cow.File, from summary) *state {

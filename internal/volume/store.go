@@ -114,6 +114,13 @@ func (s *Store) Warm() {
 	})
 }
 
+// setHints gives the next checkpoint a map that nobody changes any more.
+func (s *Store) setHints(hints map[string]hint) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.state.hints = hints
+}
+
 // cool ends the wake that Warm began.
 func (s *Store) cool() {
 	s.mu.Lock()
@@ -202,11 +209,12 @@ type origin struct {
 	lastInode uint64
 	usedBytes int64
 	orphans   []uint64
+	hints     map[string]hint
 }
 
 func (s *Store) origin() (o origin, err error) {
 	err = s.view(func(st *state) error {
-		o = origin{lastInode: st.LastInode, usedBytes: st.UsedBytes, orphans: slices.Sorted(maps.Keys(st.Orphans))}
+		o = origin{lastInode: st.LastInode, usedBytes: st.UsedBytes, orphans: slices.Sorted(maps.Keys(st.Orphans)), hints: st.hints}
 		return nil
 	})
 	return o, err

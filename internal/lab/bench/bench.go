@@ -48,9 +48,9 @@ type Config struct {
 	Runtimes []string `group:"Stacks" default:"node" enum:"node,python,go" help:"The apps to mix: node, python, go."`
 
 	Wakes     int           `group:"Load" default:"1000" help:"Wakes for each scenario. Cold boots and whole-image loads get a twentieth."`
-	Idle      time.Duration `group:"Load" default:"15s" help:"How long a stack idles before each sleep. After 10s Node's pool has closed its connections."`
+	Idle      time.Duration `group:"Load" default:"15s" help:"How long a stack idles before each sleep. After 10s Node's pool has closed its connections. A new stack idles 5 times as long."`
 	Rest      time.Duration `group:"Load" default:"1s" help:"The least time that a stack sleeps."`
-	Train     int           `group:"Load" default:"1" help:"Unmeasured wakes of each stack before a scenario."`
+	Train     int           `group:"Load" default:"2" help:"Unmeasured wakes of each stack before a scenario."`
 	HotWakes  int           `group:"Load" default:"40" help:"Wakes that a hot node takes in one storm."`
 	Window    time.Duration `group:"Load" default:"12s" help:"How long a storm lasts; 40% of its wakes land in the first second. 60s is gentler."`
 	Follow    time.Duration `group:"Load" default:"10s" help:"How long traffic follows each wake of a storm, and each awake test runs."`

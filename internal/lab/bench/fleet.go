@@ -207,7 +207,7 @@ func (r *run) adopt(ctx context.Context) error {
 		size := reference.Size{HeapMB: megabytes("HEAP_MB"), DBMB: megabytes("DB_MB"), CacheMB: megabytes("CACHE_MB")}
 		r.stacks = append(r.stacks, &stack{
 			spec: spec{runtime: env["RUNTIME"], size: size}, name: a.Name, data: reference.Data{Size: size, Seed: env["SEED"]},
-			unsure: true,
+			boot: keptBoot, unsure: true,
 		})
 	}
 	return nil

@@ -16,7 +16,13 @@ import (
 const (
 	settleTimeout = 2 * time.Minute // a first standby copy of a large image is paced
 	settlePoll    = 100 * time.Millisecond
+	// A stack that has just booted idles this many times longer. About 50 s after its heap
+	// stops growing V8 compacts all of it, which a real idle timeout would leave time for.
+	firstIdleTimes = 5
 )
+
+// keptBoot stands for the unknown boot of a stack from an earlier run.
+const keptBoot = "kept"
 
 // stack is one deployed reference stack.
 type stack struct {
@@ -30,6 +36,7 @@ type stack struct {
 	bootMS   float64
 	unsure   bool // its cache may be empty: it has cold-started, or comes from an earlier run
 	lastUsed time.Time
+	seeded   time.Time
 	acked    []int64 // nonces that no audit has seen yet
 }
 
@@ -37,10 +44,14 @@ func (s *stack) tags() []string {
 	return []string{s.runtime, fmt.Sprintf("heap %4d MB", s.size.HeapMB)}
 }
 
-func (s *stack) idleSince() time.Time {
+// idleUntil returns when s has idled for long enough.
+func (s *stack) idleUntil(idle time.Duration) time.Time {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.lastUsed
+	if grown := s.seeded.Add(firstIdleTimes * idle); grown.After(s.lastUsed.Add(idle)) {
+		return grown
+	}
+	return s.lastUsed.Add(idle)
 }
 
 // seed fills the database and cache, starting the stack if need be, and uses the first route.
@@ -50,6 +61,9 @@ func (r *run) seed(ctx context.Context, s *stack) error {
 		return err
 	}
 	s.mu.Lock()
+	if s.boot != keptBoot {
+		s.seeded = time.Now()
+	}
 	s.boot, s.unsure = answer.Boot, false
 	s.mu.Unlock()
 	if sample := r.visit(ctx, s, s.data.Draw(0, usualFresh), request{due: time.Now()}); sample.Miss != "" {
@@ -68,7 +82,7 @@ func (r *run) idle(ctx context.Context, s *stack, idle time.Duration) error {
 			return err
 		}
 	}
-	return sleepUntil(ctx, s.idleSince().Add(idle))
+	return sleepUntil(ctx, s.idleUntil(idle))
 }
 
 func (r *run) seal(ctx context.Context, s *stack) error {

@@ -1,0 +1,89 @@
+package volume
+
+import (
+	"maps"
+	"math/rand/v2"
+	"path"
+	"slices"
+)
+
+// Each epoch has a new mount, so the kernel knows no name and no page of it, and
+// a new PostgreSQL backend would ask for them in some twenty round trips, one
+// after another. Hints let the helper process ask first, while the program is
+// still being rebuilt. They are this replica's own, and only ever cost time.
+const (
+	maxHints       = 64
+	maxHintBytes   = 256 << 10 // a file this small that is read at all is read ahead whole
+	maxHintPath    = 256
+	hintMinWakes   = 32
+	hintExtraWakes = 32 // at random, so that hints do not all lapse in one wake
+)
+
+// hint is what is known of a path that a recent wake looked up, in vain or not.
+//
+// The mount cannot see a program use what the helper has fetched. So a path is
+// fetched for some wakes once two in a row have asked for it, and then left for
+// one wake, in which it must be asked for again.
+type hint struct {
+	_         struct{} `cbor:",toarray"`
+	WakesLeft int      // 0: not fetched, and forgotten unless the next wake asks for it
+	Content   bool
+}
+
+type fetch struct {
+	Path    string
+	Content bool
+}
+
+// learner turns one mount's first requests into the next one's hints.
+type learner struct {
+	before, after map[string]hint
+	paths         map[uint64]string // by inode
+	room          int
+}
+
+// newLearner also returns what to fetch now.
+func newLearner(before map[string]hint) (*learner, []fetch) {
+	l := &learner{before: before, after: map[string]hint{}, paths: map[uint64]string{rootInode: ""}, room: maxHints}
+	var fetches []fetch
+	for _, name := range slices.Sorted(maps.Keys(before)) {
+		if h := before[name]; h.WakesLeft > 0 {
+			fetches = append(fetches, fetch{name, h.Content})
+			h.WakesLeft--
+			l.after[name] = h
+			l.room--
+		}
+	}
+	return l, fetches
+}
+
+// lookedUp notes a name, and the inode that it stands for or 0.
+func (l *learner) lookedUp(dir uint64, name string, number uint64) {
+	parent, known := l.paths[dir]
+	if !known || len(parent)+len(name) > maxHintPath {
+		return
+	}
+	name = path.Join(parent, name)
+	if _, have := l.after[name]; !have {
+		if l.room <= 0 {
+			return
+		}
+		l.room--
+		var h hint
+		if _, twice := l.before[name]; twice {
+			h.WakesLeft = hintMinWakes + rand.IntN(hintExtraWakes)
+		}
+		l.after[name] = h
+	}
+	if number != 0 && len(l.paths) <= maxHints {
+		l.paths[number] = name
+	}
+}
+
+func (l *learner) read(n *node) {
+	if name, known := l.paths[n.number]; known && n.size <= maxHintBytes {
+		h := l.after[name]
+		h.Content = true
+		l.after[name] = h
+	}
+}
