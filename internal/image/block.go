@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"math/bits"
 	"os"
 	"sync"
 	"time"
@@ -20,7 +21,6 @@ const (
 	MaxReadPages = 128
 
 	blockBytes   = PageSize + 8
-	smallPages   = 16
 	fetchTimeout = 3 * time.Second
 )
 
@@ -52,6 +52,9 @@ func (p Pages) Count() int { return len(p.Bytes) / PageSize }
 // Page returns the page with that index.
 func (p Pages) Page(i int) []byte { return p.Bytes[i*PageSize : (i+1)*PageSize] }
 
+// CapacityPages returns how much memory the buffer takes.
+func (p Pages) CapacityPages() int { return len(p.buffer.bytes) / PageSize }
+
 // Release gives the buffer back.
 func (p Pages) Release() { p.buffer.release() }
 
@@ -60,14 +63,13 @@ type buffer struct {
 	pool  *sync.Pool
 }
 
-var smallBuffers, largeBuffers sync.Pool
+// buffers has a pool for each power of two up to MaxReadPages.
+var buffers [8]sync.Pool
 
 // borrowBuffer returns room for that many blocks at any alignment.
 func borrowBuffer(blocks int) *buffer {
-	pool, size := &largeBuffers, MaxReadPages
-	if blocks <= smallPages {
-		pool, size = &smallBuffers, smallPages
-	}
+	class := bits.Len(uint(max(blocks, 1) - 1))
+	pool, size := &buffers[class], 1<<class
 	if b, ok := pool.Get().(*buffer); ok {
 		return b
 	}
@@ -89,8 +91,7 @@ func (img *Image) Read(ctx context.Context, class pace.Class, id BlockID, count 
 		func(i int, page []byte) error { return img.heal(ctx, id+BlockID(i), page, file, int(r.Slot)+i) })
 }
 
-// ReadHot returns up to MaxReadPages of the working set's pages. They are counted
-// over all memories in order, leaving out pages of zeros.
+// ReadHot returns up to MaxReadPages of the hot file's pages, counted in the order of HotPages.
 func (img *Image) ReadHot(ctx context.Context, class pace.Class, first, count int) (Pages, error) {
 	ids := img.hotIDs[first : first+count]
 	return img.readSlots(ctx, class, img.hot, first, count,

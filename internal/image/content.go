@@ -3,6 +3,7 @@ package image
 import (
 	"cmp"
 	"errors"
+	"iter"
 	"math"
 	"slices"
 	"sort"
@@ -34,8 +35,9 @@ type Extent struct {
 // HotPage is a member of the working set.
 type HotPage struct {
 	Page  uint64
-	ID    BlockID // 0 for a page of zeros
-	Usage [8]byte // the pager's notes on how the page has been used
+	ID    BlockID // 0 if the hot file has no block for it
+	Later bool    // it lies in the second half of the hot file
+	Usage [7]byte // the pager's notes on how the page has been used
 }
 
 // maxPage is the end of the largest x86-64 address space.
@@ -105,15 +107,25 @@ func (m *Memory) check() error {
 	return nil
 }
 
-// hotBlocks lists the working set's blocks in the order of the hot file.
+// HotPages yields the pages in one half of the hot file, in order, each with its memory's index.
+func (c *Content) HotPages(later bool) iter.Seq2[int, HotPage] {
+	return func(yield func(int, HotPage) bool) {
+		for i, m := range c.Memories {
+			for _, h := range m.Hot {
+				if h.ID != 0 && h.Later == later && !yield(i, h) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// hotBlocks lists the blocks of the hot file.
 func (c *Content) hotBlocks() []BlockID {
 	var ids []BlockID
-	for _, m := range c.Memories {
-		ids = slices.Grow(ids, len(m.Hot))
-		for _, h := range m.Hot {
-			if h.ID != 0 {
-				ids = append(ids, h.ID)
-			}
+	for _, later := range []bool{false, true} {
+		for _, h := range c.HotPages(later) {
+			ids = append(ids, h.ID)
 		}
 	}
 	return ids

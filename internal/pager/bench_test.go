@@ -21,7 +21,7 @@ func BenchmarkFault(b *testing.B) {
 		waited += time.Since(began)
 		after := s.Pager.Stats()
 		served, count = served+after.FaultTime-before.FaultTime, count+faults
-		s.Kill()
+		s.Sleep()
 	}
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric(float64(waited.Microseconds())/float64(count), "µs/fault")

@@ -15,5 +15,5 @@
 // Calls whose effect userfaultfd reports too late or not at all are held by a seccomp filter
 // until nothing in their range is pending; see TrapFilter.
 //
-// Lock order: space.mu, then object.mu, then Pager.mu or usage.mu. No lock is held during a disk read.
+// Lock order: space.mu, then object.mu, then Pager.mu; watch.mu, then usage.mu. No lock is held during a disk read.
 package pager

@@ -5,154 +5,173 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"sync"
-	"time"
 
 	"tidewell/internal/image"
 )
 
-// A page joins the working set by faulting soon after a wake. Once it is installed in advance
-// nothing shows whether it is still read, so now and then it goes on trial: it is read with the
-// rest but held back, and a fault that costs no disk read proves it. Each proof puts the next
-// trial further off. A page that goes unproven for long enough is forgotten.
+// A page of the working set is in one of three tiers:
+//
+//	installed   copied in before the tree runs; nothing then shows whether it is still read
+//	on trial    read just after those but held back, so a fault that needs no disk proves it
+//	remembered  only listed, so that its next fault is known to be a repeat
+//
+// A proof buys a number of wakes as an installed page. Then the page sinks through the
+// tiers until it is proven again, or forgotten. A page that one request happened on is never installed.
 const (
-	learnFor    = 2 * time.Second
-	maxHotPages = 8192
+	maxHotPages        = 8192 // installed or on trial
+	maxRememberedPages = 8192
+	maxSeedPages       = 4096
+
+	// trialsPerWake is about how many faults a wake spends on pages that were learned together.
+	trialsPerWake = 48
 )
 
-// record is what the working set remembers about a page.
+// record is what the working set knows about a page. The zero record is a guess that gets one trial.
 type record struct {
 	proofs uint8 // wakes in which it was seen in use
-	credit uint8 // wakes until its next trial
-	misses uint8 // wakes of this trial that did not use it
+	credit uint8 // wakes left as an installed page
+	misses uint8 // wakes since then
 }
 
-func recordOf(h image.HotPage) record { return record{h.Usage[0], h.Usage[1], h.Usage[2]} }
+// stages says, by proofs, after how many misses a page's trial ends, and after how many it is forgotten.
+var stages = [...]struct{ trial, memory uint8 }{{1, 1}, {3, 16}, {6, 32}, {12, 32}}
 
-func (r record) encode() [8]byte { return [8]byte{r.proofs, r.credit, r.misses} }
+func recordOf(h image.HotPage) record {
+	return record{min(h.Usage[0], uint8(len(stages)-1)), h.Usage[1], h.Usage[2]}
+}
 
-func (r record) onTrial() bool { return r.credit == 0 }
+func (r record) hotPage(page uint64, m *image.Memory) image.HotPage {
+	h := image.HotPage{Page: page, Later: r.credit == 0, Usage: [7]byte{r.proofs, r.credit, r.misses}}
+	if e, stored := m.At(page); stored && r.misses < stages[r.proofs].trial {
+		h.ID = e.ID
+	}
+	return h
+}
 
-// proven draws the credit, so that pages learned together do not go on trial together.
+// proven draws the credit, so that pages proven together do not go on trial together.
 func (r record) proven() record {
-	proofs := min(r.proofs+1, 4)
-	most := [...]uint8{1: 4, 2: 16, 3: 48, 4: 128}[proofs]
-	return record{proofs: proofs, credit: most/4 + rand.N(most-most/4)}
+	if r.proofs <= 1 {
+		return record{proofs: 2, credit: 8 + rand.N[uint8](24)}
+	}
+	return record{proofs: 3, credit: 32 + rand.N[uint8](96)}
 }
 
-// unproven ages the record by one wake, and reports whether to keep it. A page that
-// one request happened on goes quickly; one that has come back gets longer.
+// unproven ages the record by one wake, and reports whether to keep it.
 func (r record) unproven() (record, bool) {
-	if !r.onTrial() {
+	if r.credit > 0 {
 		r.credit--
 		return r, true
 	}
 	r.misses++
-	if r.proofs <= 1 {
-		return r, r.misses < 6
-	}
-	return r, r.misses < 24
+	return r, r.misses < stages[r.proofs].memory
 }
 
-// usage is what this wake has shown about a store's pages.
-type usage struct {
-	mu      sync.Mutex
-	faulted map[uint64]bool
-	trial   map[uint64][]byte
+// lesson is what a save needs to know about the wake as a whole.
+type lesson struct {
+	// firstCredit is the most credit for a page seen once. It is 0 except after the first
+	// wake, where nearly every fault was on a page that each request needs.
+	firstCredit uint8
+	// calm is false if most of the memory was gone through, so that a write proves nothing.
+	calm bool
 }
 
-func (u *usage) note(r pageRange) {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	if u.faulted == nil {
-		u.faulted = map[uint64]bool{}
+func (p *Pager) lesson() lesson {
+	l := lesson{calm: p.faults.Load() < loadRestAfterFaults && p.pagesAround.Load() < maxHotPages}
+	if p.untaught {
+		l.firstCredit = uint8(min(max(p.watch.early.Load()/trialsPerWake, 4), 64))
 	}
-	for page := r.Start; page < r.End && len(u.faulted) < maxHotPages; page++ {
-		u.faulted[page] = true
-	}
+	return l
 }
 
-func (u *usage) putOnTrial(first uint64, content []byte) {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	if u.trial == nil {
-		u.trial = map[uint64][]byte{}
+func (l lesson) firstSighting(early bool) record {
+	switch {
+	case !early: // the traffic after the first answer must repeat itself soon to count
+		return record{proofs: 1, misses: stages[1].memory - 2}
+	case l.firstCredit > 0:
+		return record{proofs: 1, credit: 1 + rand.N(l.firstCredit)}
 	}
-	for page := range slices.Chunk(content, pageSize) {
-		u.trial[first] = page
-		first++
-	}
-}
-
-// onTrial returns the content of a page that was held back, or nil.
-func (u *usage) onTrial(page uint64) []byte {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	return u.trial[page]
-}
-
-// Resumed says that the tree runs. Faults of the next moments shape the next working set.
-func (p *Pager) Resumed() {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.learnTimer == nil {
-		p.learnTimer = time.AfterFunc(learnFor, p.stopLearning)
-	}
-}
-
-func (p *Pager) stopLearning() {
-	p.learning.Store(false)
-	endTrials := func(u *usage) {
-		u.mu.Lock()
-		defer u.mu.Unlock()
-		u.trial = nil
-	}
-	for _, o := range p.originals {
-		endTrials(o.store.usage)
-	}
-	for _, o := range p.objects {
-		endTrials(o.usage)
-	}
+	return record{proofs: 1}
 }
 
 // nextWorkingSet returns the working set of next, which was restored as old.
-func nextWorkingSet(old *store, next *image.Memory) []image.HotPage {
+func (l lesson) nextWorkingSet(old *store, next *image.Memory) []image.HotPage {
 	old.usage.mu.Lock()
 	faulted := maps.Clone(old.usage.faulted)
 	old.usage.mu.Unlock()
 	var hot []image.HotPage
-	add := func(page uint64, r record) {
-		e, _ := next.At(page)
-		hot = append(hot, image.HotPage{Page: page, ID: e.ID, Usage: r.encode()})
-	}
 	for _, h := range old.Hot {
 		r := recordOf(h)
-		now, stored := next.At(h.Page)
-		rewritten := stored && now.ID != h.ID && !r.onTrial()
-		if faulted[h.Page] || rewritten {
-			add(h.Page, r.proven())
-		} else if r, keep := r.unproven(); keep && (stored || h.ID == 0) {
-			add(h.Page, r)
+		if r.proofs == 0 {
+			continue
 		}
+		_, seen := faulted[h.Page]
 		delete(faulted, h.Page)
+		now, stored := next.At(h.Page)
+		if rewritten := l.calm && !h.Later && stored && now.ID != h.ID; seen || rewritten {
+			hot = append(hot, r.proven().hotPage(h.Page, next))
+		} else if r, keep := r.unproven(); keep && (stored || h.ID == 0) {
+			hot = append(hot, r.hotPage(h.Page, next))
+		}
 	}
-	for page := range faulted {
-		add(page, record{}.proven())
+	for page, early := range faulted {
+		hot = append(hot, l.firstSighting(early).hotPage(page, next))
 	}
 	slices.SortFunc(hot, func(a, b image.HotPage) int { return cmp.Compare(a.Page, b.Page) })
 	return hot
 }
 
-// capWorkingSet drops the least proven pages beyond maxHotPages.
+// seedWorkingSet guesses for a tree that has never slept. Small areas hold the stacks, the
+// globals, the generated code and the runtime's own heap; the large ones hold data.
+func seedWorkingSet(memories []image.Memory, areas [][]pageRange) {
+	type candidate struct {
+		memory  int
+		extents []image.Extent
+		pages   int
+	}
+	var candidates []candidate
+	for i := range areas {
+		for _, r := range areas[i] {
+			c := candidate{memory: i, extents: slices.Collect((&store{Memory: &memories[i]}).within(r))}
+			for _, e := range c.extents {
+				c.pages += int(e.Count)
+			}
+			candidates = append(candidates, c)
+		}
+	}
+	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.pages, b.pages) })
+	room := maxSeedPages
+	for _, c := range candidates {
+		if room -= c.pages; room < 0 {
+			break
+		}
+		m := &memories[c.memory]
+		for _, e := range c.extents {
+			for page := e.Page; page < e.End(); page++ {
+				m.Hot = append(m.Hot, record{}.hotPage(page, m))
+			}
+		}
+	}
+	for _, m := range memories {
+		slices.SortFunc(m.Hot, func(a, b image.HotPage) int { return cmp.Compare(a.Page, b.Page) })
+	}
+}
+
 func capWorkingSet(memories []image.Memory) {
-	worth := func(h image.HotPage) int { r := recordOf(h); return 32*int(r.proofs) - int(r.misses) }
+	dropLeastProven(memories, maxHotPages, func(h image.HotPage) bool { return h.ID != 0 || !h.Later })
+	dropLeastProven(memories, maxRememberedPages, func(h image.HotPage) bool { return h.ID == 0 && h.Later })
+}
+
+func dropLeastProven(memories []image.Memory, most int, counts func(image.HotPage) bool) {
+	worth := func(h image.HotPage) int { r := recordOf(h); return 64*int(r.proofs) - int(r.misses) }
 	var all []int
 	for _, m := range memories {
 		for _, h := range m.Hot {
-			all = append(all, worth(h))
+			if counts(h) {
+				all = append(all, worth(h))
+			}
 		}
 	}
-	excess := len(all) - maxHotPages
+	excess := len(all) - most
 	if excess <= 0 {
 		return
 	}
@@ -161,11 +180,11 @@ func capWorkingSet(memories []image.Memory) {
 	dropAtBar := excess - slices.Index(all, bar)
 	for i := range memories {
 		memories[i].Hot = slices.DeleteFunc(memories[i].Hot, func(h image.HotPage) bool {
-			if worth(h) == bar && dropAtBar > 0 {
+			if counts(h) && worth(h) == bar && dropAtBar > 0 {
 				dropAtBar--
 				return true
 			}
-			return worth(h) < bar
+			return counts(h) && worth(h) < bar
 		})
 	}
 }

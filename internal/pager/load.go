@@ -20,11 +20,11 @@ const (
 	loadRestAfterFaults = 4096
 )
 
-func (p *Pager) countFault() {
-	if p.faults.Add(1) != loadRestAfterFaults {
-		return
-	}
+func (p *Pager) loadRest() {
 	p.tasks.Go(func() {
+		if p.opts.Pace.Shortfall() > 0 {
+			return
+		}
 		// What cannot be read stays pending: the tree may never need it.
 		if err := p.loadAll(pace.Background, backgroundReaders); err != nil && p.ctx.Err() == nil {
 			slog.Warn("could not load the rest of an image", "stack", p.opts.Stack, "error", err)
@@ -62,18 +62,20 @@ func (p *Pager) load(ctx context.Context, class pace.Class, s *space, o *object,
 	if o != nil {
 		st = o.store
 	}
-	return p.readPending(ctx, class, st, r, func(first uint64, content []byte) error {
-		return persist(ctx, func() error { return s.install(o, first, content) })
+	return p.readPending(ctx, class, st, r, func(first uint64, pages image.Pages) error {
+		defer pages.Release()
+		return persist(ctx, func() error { return s.install(o, first, pages.Bytes) })
 	})
 }
 
 // loadObject writes the pending pages of r into the memfd, which also reaches those that nobody maps.
 func (p *Pager) loadObject(o *object, r pageRange) error {
-	return p.readPending(p.ctx, pace.Fault, o.store, r, func(first uint64, content []byte) error {
+	return p.readPending(p.ctx, pace.Fault, o.store, r, func(first uint64, pages image.Pages) error {
+		defer pages.Release()
 		o.mu.Lock()
 		defer o.mu.Unlock()
-		for e := range o.pending(between(first, first+uint64(len(content))/pageSize)) {
-			part := content[(e.Page-first)*pageSize:][:e.Count*pageSize]
+		for e := range o.pending(between(first, first+uint64(pages.Count()))) {
+			part := pages.Bytes[(e.Page-first)*pageSize:][:e.Count*pageSize]
 			if _, err := o.file.WriteAt(part, int64(e.Page*pageSize)); err != nil {
 				return fmt.Errorf("fill shared memory: %w", err)
 			}
@@ -84,10 +86,10 @@ func (p *Pager) loadObject(o *object, r pageRange) error {
 	})
 }
 
-// readPending passes use the pending pages of r. Loaded pages between them come
-// along, since one larger read is cheaper than two.
+// readPending passes use the pending pages of r, which it must release. Loaded pages
+// between them come along, since one larger read is cheaper than two.
 func (p *Pager) readPending(ctx context.Context, class pace.Class, st *store, r pageRange,
-	use func(first uint64, content []byte) error) error {
+	use func(first uint64, pages image.Pages) error) error {
 	for whole := range st.within(r) {
 		for rest := between(whole.Page, whole.End()); ; {
 			first, ok := st.firstPending(between(rest.Start, min(rest.End, rest.Start+image.MaxReadPages)))
@@ -102,9 +104,7 @@ func (p *Pager) readPending(ctx context.Context, class pace.Class, st *store, r 
 				return err
 			}
 			rest.Start = first.Page + uint64(pages.Count())
-			err = use(first.Page, pages.Bytes)
-			pages.Release()
-			if err != nil {
+			if err := use(first.Page, pages); err != nil {
 				return err
 			}
 		}

@@ -39,42 +39,45 @@ type Options struct {
 
 // Stats count a Pager's work so far.
 type Stats struct {
-	Faults, ZeroFaults         int64 // served from the image; served with zeros
-	WorkingSetBytes, BytesRead int64 // BytesRead includes the working set
-	FaultTime                  time.Duration
+	Faults, HeldFaults, ZeroFaults int64         // served from the disk; from pages read in advance; with zeros
+	FaultTime                      time.Duration // spent serving all of those
+	WorkingSetBytes, BytesRead     int64         // BytesRead includes the working set
 }
 
 var errClosed = errors.New("the pager is closed")
 
 // Pager serves one restored tree.
 type Pager struct {
-	opts      Options
-	image     *image.Image
-	layout    layout
-	originals []*original
-	objects   []*object
-	server    *server
+	opts            Options
+	image           *image.Image
+	layout          layout
+	originals       []*original
+	objects         []*object
+	stores          []*store // of the originals, then the objects
+	server          *server
+	untaught        bool // no wake has shaped the working set yet
+	workingSetBytes int64
 
-	ctx        context.Context // ends with the first failure, or at Close
-	cancel     context.CancelCauseFunc
-	tasks      sync.WaitGroup
-	workingSet sync.WaitGroup // the tasks that must end before the tree runs
-	learning   atomic.Bool
-	closeOnce  sync.Once
+	ctx          context.Context // ends with the first failure, or at Close
+	cancel       context.CancelCauseFunc
+	tasks        sync.WaitGroup
+	workingSet   sync.WaitGroup // the tasks that must end before the tree runs
+	watch        watch
+	aroundTurns  chan struct{}
+	loadRestOnce sync.Once
+	closeOnce    sync.Once
 
-	faults, zeroFaults, faultNanos, workingSetBytes atomic.Int64
+	faults, heldFaults, zeroFaults, faultNanos, pagesAround atomic.Int64
 
 	mu         sync.Mutex // guards the fields below
 	spaces     map[int32]*space
 	lastSerial int32
 	reapAt     int // the number of spaces at which to look for dead ones
 	listener   *os.File
-	learnTimer *time.Timer
 }
 
 // original is a space that the image describes.
 type original struct {
-	store    *store
 	attached chan struct{}
 	space    *space // set before attached is closed
 }
@@ -88,7 +91,7 @@ func Open(ctx context.Context, dir string, ref image.Ref, opts Options) (*Pager,
 	if err != nil {
 		return nil, err
 	}
-	p := &Pager{opts: opts, image: img, spaces: map[int32]*space{}}
+	p := &Pager{opts: opts, image: img, spaces: map[int32]*space{}, aroundTurns: make(chan struct{}, aroundReaders)}
 	p.ctx, p.cancel = context.WithCancelCause(context.Background())
 	if err := p.start(); err != nil {
 		p.Close()
@@ -102,16 +105,21 @@ func (p *Pager) start() (err error) {
 		return fmt.Errorf("%w: %w", image.ErrUnusable, err)
 	}
 	for i := range p.layout.Spaces {
-		p.originals = append(p.originals, &original{store: newStore(&p.image.Memories[i]), attached: make(chan struct{})})
+		p.originals = append(p.originals, &original{attached: make(chan struct{})})
+		p.stores = append(p.stores, newStore(&p.image.Memories[i]))
 	}
 	for i, size := range p.layout.ObjectBytes {
 		o, err := newObject(&p.image.Memories[len(p.originals)+i], size)
 		if err != nil {
 			return fmt.Errorf("make shared memory: %w", err)
 		}
-		p.objects = append(p.objects, o)
+		p.objects, p.stores = append(p.objects, o), append(p.stores, o.store)
 	}
-	p.learning.Store(true)
+	p.untaught = !slices.ContainsFunc(p.stores, func(st *store) bool {
+		return slices.ContainsFunc(st.Hot, func(h image.HotPage) bool { return recordOf(h).proofs > 0 })
+	})
+	p.watch.epoch = time.Now()
+	p.watch.on.Store(true)
 	p.prefetch()
 	p.server, err = startServer(p)
 	return err
@@ -149,7 +157,7 @@ func (p *Pager) Attach(index, pid, fd int) error {
 		return fmt.Errorf("attach space %d: the image has no such space, or it is attached", index)
 	}
 	o, l := p.originals[index], p.layout.Spaces[index]
-	s := &space{pid: pid, private: o.store, fd: uffd(fd), mappings: l.Mappings, gaps: l.Gaps}
+	s := &space{pid: pid, private: p.stores[index], fd: uffd(fd), mappings: l.Mappings, gaps: l.Gaps}
 	if err := p.adopt(s); err != nil {
 		return err
 	}
@@ -278,8 +286,8 @@ func (p *Pager) Err() error {
 // Stats returns the counters.
 func (p *Pager) Stats() Stats {
 	return Stats{
-		Faults: p.faults.Load(), ZeroFaults: p.zeroFaults.Load(), FaultTime: time.Duration(p.faultNanos.Load()),
-		WorkingSetBytes: p.workingSetBytes.Load(), BytesRead: p.image.BytesRead(),
+		Faults: p.faults.Load(), HeldFaults: p.heldFaults.Load(), ZeroFaults: p.zeroFaults.Load(),
+		FaultTime: time.Duration(p.faultNanos.Load()), WorkingSetBytes: p.workingSetBytes, BytesRead: p.image.BytesRead(),
 	}
 }
 
@@ -289,18 +297,15 @@ func (p *Pager) Close() {
 		p.cancel(errClosed)
 		p.server.stop()
 		p.mu.Lock()
-		listener, timer := p.listener, p.learnTimer
+		listener := p.listener
 		p.mu.Unlock()
 		listener.Close()
-		if timer != nil {
-			timer.Stop()
-		}
 		p.tasks.Wait()
 		for _, s := range p.listSpaces() {
 			s.close()
 		}
 		p.server.close()
-		p.stopLearning()
+		p.stopWatching()
 		for _, o := range p.objects {
 			o.file.Close()
 		}

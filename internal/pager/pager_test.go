@@ -111,7 +111,7 @@ func TestTheWorkingSetLearnsAndForgets(t *testing.T) {
 	}
 	s.do("read", 2, 10*routePages)
 	s.Cycle()
-	require.Greater(t, s.Pager.Stats().WorkingSetBytes, int64(5*routePages*image.PageSize))
+	require.Greater(t, s.Pager.Stats().WorkingSetBytes, int64(3*routePages*image.PageSize))
 	for range 12 {
 		s.do("read", 1, routePages)
 		s.Cycle()

@@ -41,6 +41,14 @@ type source struct {
 	old    *store // may be nil
 }
 
+func (src source) onlyInImage(h image.HotPage) bool {
+	if src.old == nil {
+		return false
+	}
+	e, pending := src.old.firstPending(onePage(h.Page))
+	return pending && e.ID == h.ID
+}
+
 func (p *Plan) writePages(ctx context.Context, w *image.Writer) (image.Content, error) {
 	l := layout{Version: layoutVersion}
 	memories := make([]image.Memory, len(p.spaces)+len(p.objects))
@@ -74,6 +82,7 @@ func (p *Plan) writePages(ctx context.Context, w *image.Writer) (image.Content, 
 		}
 		sources, l.ObjectBytes = append(sources, src), append(l.ObjectBytes, size)
 	}
+	p.chooseWorkingSet(sources, memories)
 	if err := offerWorkingSet(ctx, w, sources, memories); err != nil {
 		return image.Content{}, err
 	}
@@ -200,18 +209,30 @@ func filledPages(f *os.File) ([]pageRange, error) {
 	}
 }
 
-// offerWorkingSet chooses the next working set, and gives w those of its pages that are in memory.
-func offerWorkingSet(ctx context.Context, w *image.Writer, sources []source, memories []image.Memory) error {
+func (p *Plan) chooseWorkingSet(sources []source, memories []image.Memory) {
+	if p.prev == nil {
+		var areas [][]pageRange
+		for _, sp := range p.spaces {
+			areas = append(areas, sp.areas)
+		}
+		seedWorkingSet(memories, areas)
+		return
+	}
+	lesson := p.prev.lesson()
 	for i, src := range sources {
 		if src.old != nil {
-			memories[i].Hot = nextWorkingSet(src.old, &memories[i])
+			memories[i].Hot = lesson.nextWorkingSet(src.old, &memories[i])
 		}
 	}
 	capWorkingSet(memories)
+}
+
+// offerWorkingSet gives w those pages of the working set that are in memory.
+func offerWorkingSet(ctx context.Context, w *image.Writer, sources []source, memories []image.Memory) error {
 	for i, src := range sources {
 		var inMemory []piece
 		for _, h := range memories[i].Hot {
-			if e, pending := src.old.firstPending(onePage(h.Page)); h.ID != 0 && (!pending || e.ID != h.ID) {
+			if h.ID != 0 && !src.onlyInImage(h) {
 				inMemory = append(inMemory, piece{pageRange: onePage(h.Page)})
 			}
 		}

@@ -55,8 +55,9 @@ type Plan struct {
 type spacePlan struct {
 	pid     int
 	layout  spaceLayout
-	pieces  []piece // in page order
-	old     *store  // a snapshot; nil unless the space was restored, or forked from one that was
+	areas   []pageRange // those of private memory
+	pieces  []piece     // in page order
+	old     *store      // a snapshot; nil unless the space was restored, or forked from one that was
 	oldGaps gapList
 }
 
@@ -167,6 +168,9 @@ func identify(pagemap, pid int, page uint64, candidates []*space) (*space, error
 // addArea plans an area, given the page runs from its start on.
 func (sp *spacePlan) addArea(a Area, runs []pageRun) {
 	area := pagesOf(a.Start, a.End)
+	if a.Kind == Private || a.Kind == Copied {
+		sp.areas = append(sp.areas, area)
+	}
 	switch a.Kind {
 	case Copied:
 		sp.pieces = append(sp.pieces, piece{pageRange: area, mayBeCut: true})

@@ -1,15 +1,13 @@
 package pager
 
 import (
-	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"tidewell/internal/pace"
 )
 
 const (
@@ -17,13 +15,13 @@ const (
 	spareWorkerMillis = 1000 // how long a second worker waits before it ends
 	stopSerial        = 0
 
-	// zeroAheadPages spares most of the faults on memory that is used for the first time.
-	zeroAheadPages = 128
-	// maxReadAheadPages bounds what a fault reads beyond its own page.
-	maxReadAheadPages = 32
-	// faultPatience is how long a fault waits for an event to clear before its thread tries again.
-	faultPatience = time.Millisecond
+	// spinFor is how long a worker polls for the next fault before it sleeps. Faults come in
+	// chains, and waking an idle processor costs a third of a disk read.
+	spinFor = 80 * time.Microsecond
 )
+
+// spinTurns bounds the processors that poll at one time, over all pagers.
+var spinTurns = make(chan struct{}, runtime.NumCPU()/4)
 
 // server waits for the messages of all the tree's userfaultfds. Its workers block in epoll_wait
 // themselves, and serve a fault where they read it: every hand-over between threads would add a
@@ -85,8 +83,9 @@ func (sv *server) work(timeoutMillis int) error {
 	p := sv.pager
 	var ready [1]unix.EpollEvent
 	var batch [16]message
-	for {
-		n, err := unix.EpollWait(sv.epoll, ready[:], timeoutMillis)
+	scratch := make([]byte, pageSize)
+	for servedAt := (time.Time{}); ; servedAt = time.Now() {
+		n, err := sv.wait(ready[:], servedAt, timeoutMillis)
 		if errors.Is(err, unix.EINTR) {
 			continue
 		} else if err != nil || n == 0 || ready[0].Fd == stopSerial {
@@ -99,14 +98,30 @@ func (sv *server) work(timeoutMillis int) error {
 		s := p.spaces[ready[0].Fd]
 		p.mu.Unlock()
 		if s != nil {
-			p.fail(s.serve(batch[:]))
+			p.fail(s.serve(batch[:], scratch))
 		}
 		sv.idling.Add(1)
 	}
 }
 
+func (sv *server) wait(ready []unix.EpollEvent, servedAt time.Time, timeoutMillis int) (int, error) {
+	select {
+	case spinTurns <- struct{}{}:
+		for time.Since(servedAt) < spinFor {
+			if n, err := unix.EpollWait(sv.epoll, ready, 0); n != 0 {
+				<-spinTurns
+				return n, err
+			}
+			_, _, _ = unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // the thread just served may want this processor
+		}
+		<-spinTurns
+	default:
+	}
+	return unix.EpollWait(sv.epoll, ready, timeoutMillis)
+}
+
 // serve handles messages until there are none.
-func (s *space) serve(batch []message) error {
+func (s *space) serve(batch []message, scratch []byte) error {
 	for p := s.pager; p.ctx.Err() == nil; {
 		faults, more, err := s.receive(batch)
 		if err != nil {
@@ -114,8 +129,8 @@ func (s *space) serve(batch []message) error {
 		}
 		for i, m := range faults {
 			if page := m.args[1] / pageSize; i < len(faults)-1 {
-				p.tasks.Go(func() { p.fail(s.fault(page)) })
-			} else if err := s.fault(page); err != nil {
+				p.tasks.Go(func() { p.fail(s.fault(page, make([]byte, pageSize))) })
+			} else if err := s.fault(page, scratch); err != nil {
 				return err
 			}
 		}
@@ -149,58 +164,4 @@ func (s *space) receive(batch []message) (faults []message, more bool, err error
 	}
 	// The kernel ends a batch at a fork.
 	return faults, len(messages) == len(batch) || len(faults) < len(messages), err
-}
-
-func (s *space) fault(page uint64) error {
-	p, began := s.pager, time.Now()
-	s.mu.RLock()
-	at := s.resolve(page)
-	s.mu.RUnlock()
-
-	var fill func() error
-	used := onePage(at.page)
-	if e, ok := at.store.firstPending(between(at.page, at.page+at.readAhead())); !ok || e.Page != at.page {
-		p.zeroFaults.Add(1)
-		fill = func() error { return s.fillZeros(page, zeroAheadPages) }
-	} else if content := at.store.usage.onTrial(at.page); content != nil {
-		fill = func() error { return s.install(at.object, at.page, content) }
-	} else {
-		pages, err := p.image.Read(p.ctx, pace.Fault, e.ID, int(e.Count))
-		if err != nil {
-			return err
-		}
-		defer pages.Release()
-		used.End = used.Start + uint64(pages.Count())
-		fill = func() error { return s.install(at.object, at.page, pages.Bytes) }
-		p.countFault()
-	}
-	if p.learning.Load() {
-		at.store.usage.note(used)
-	}
-	err := fill()
-	if errors.Is(err, errLater) {
-		ctx, cancel := context.WithTimeout(p.ctx, faultPatience)
-		defer cancel()
-		if err = persist(ctx, fill); errors.Is(err, context.DeadlineExceeded) {
-			err = nil
-		}
-	}
-	p.faultNanos.Add(int64(time.Since(began)))
-	// Its thread still waits if another filled the page through another mapping, or if nobody could.
-	s.wake(page)
-	return err
-}
-
-// readAhead returns how many pages to read for a fault: more, the more of the
-// pages just before it are in. So a scan doubles its reads, and a random access reads one page.
-func (at place) readAhead() uint64 {
-	e, ok := at.store.At(at.page)
-	if !ok {
-		return 1
-	}
-	var behind uint32
-	for behind < min(e.Ordinal, maxReadAheadPages) && at.store.settled.has(e.Ordinal-behind-1) {
-		behind++
-	}
-	return min(max(uint64(behind), 1), at.limit.End-at.page)
 }

@@ -40,7 +40,7 @@ type store struct {
 
 func newStore(m *image.Memory) *store {
 	words := (m.Pages() + 63) / 64
-	return &store{Memory: m, settled: make(bitmap, words), void: make(bitmap, words), usage: &usage{}}
+	return &store{Memory: m, settled: make(bitmap, words), void: make(bitmap, words), usage: newUsage()}
 }
 
 func (s *store) clone() *store {

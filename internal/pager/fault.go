@@ -1,0 +1,134 @@
+package pager
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"tidewell/internal/image"
+	"tidewell/internal/pace"
+)
+
+const (
+	// zeroAheadPages spares most of the faults on memory that is used for the first time.
+	zeroAheadPages = 128
+	// maxReadAheadPages bounds what a fault reads beyond its own page.
+	maxReadAheadPages = 32
+	// faultPatience is how long a fault waits for an event to clear before its thread tries again.
+	faultPatience = time.Millisecond
+
+	// A neighbourhood that has sent missesBeforeAround scattered faults to the disk is read whole,
+	// in the background. Object headers and index arrays are that dense; their payloads are not.
+	neighbourhoodPages = 64
+	missesBeforeAround = 3
+	aroundReaders      = 4
+)
+
+// fault serves one fault. scratch is a page that it may use.
+func (s *space) fault(page uint64, scratch []byte) error {
+	p, began := s.pager, time.Now()
+	s.mu.RLock()
+	at := s.resolve(page)
+	s.mu.RUnlock()
+
+	var content []byte
+	if e, ok := at.store.firstPending(between(at.page, at.page+at.readAhead())); !ok || e.Page != at.page {
+		p.zeroFaults.Add(1)
+	} else if at.store.usage.copyHeld(at.page, scratch) {
+		p.heldFaults.Add(1)
+		content = scratch
+	} else {
+		pages, err := p.image.Read(p.ctx, pace.Fault, e.ID, int(e.Count))
+		if err != nil {
+			return err
+		}
+		defer pages.Release()
+		defer s.afterMiss(at)
+		p.faults.Add(1)
+		content = pages.Bytes
+	}
+	p.noteFault(at.store.usage, between(at.page, at.page+uint64(max(len(content)/pageSize, 1))), began)
+	fill := func() error {
+		if content == nil {
+			return s.fillZeros(page, zeroAheadPages)
+		}
+		return s.install(at.object, at.page, content)
+	}
+	err := fill()
+	if errors.Is(err, errLater) {
+		ctx, cancel := context.WithTimeout(p.ctx, faultPatience)
+		defer cancel()
+		if err = persist(ctx, fill); errors.Is(err, context.DeadlineExceeded) {
+			err = nil
+		}
+	}
+	p.faultNanos.Add(int64(time.Since(began)))
+	// Its thread still waits if another filled the page through another mapping, or if nobody could.
+	s.wake(page)
+	return err
+}
+
+// readAhead returns how many pages to read for a fault: more, the more of the
+// pages just before it are in. So a scan doubles its reads, and a random access reads one page.
+func (at place) readAhead() uint64 {
+	e, ok := at.store.At(at.page)
+	if !ok {
+		return 1
+	}
+	var behind uint32
+	for behind < min(e.Ordinal, maxReadAheadPages) && at.store.settled.has(e.Ordinal-behind-1) {
+		behind++
+	}
+	return min(max(uint64(behind), 1), at.limit.End-at.page)
+}
+
+// afterMiss reads more than was asked for, once the faults show that it will pay.
+func (s *space) afterMiss(at place) {
+	p := s.pager
+	if p.faults.Load() >= loadRestAfterFaults {
+		p.loadRestOnce.Do(p.loadRest)
+	}
+	if at.store.usage.countMiss(at.page) < missesBeforeAround {
+		return
+	}
+	select {
+	case p.aroundTurns <- struct{}{}:
+	default:
+		return
+	}
+	first := at.page - at.page%neighbourhoodPages
+	at.store.usage.forgetMisses(at.page)
+	around, _ := between(first, first+neighbourhoodPages).intersect(at.limit)
+	p.tasks.Go(func() {
+		defer func() { <-p.aroundTurns }()
+		// What cannot be read stays pending: the tree may never need it.
+		_ = p.readPending(p.ctx, pace.Background, at.store, around, func(first uint64, pages image.Pages) error {
+			p.pagesAround.Add(int64(pages.Count()))
+			// Installed pages would hide from the working set which of them are used.
+			if p.holdBack(pages, func() { at.store.usage.hold(first, pages.Bytes) }) {
+				return nil
+			}
+			defer pages.Release()
+			return persist(p.ctx, func() error { return s.install(at.object, first, pages.Bytes) })
+		})
+	})
+}
+
+// countMiss returns how many faults the page's neighbourhood has sent to the disk.
+// A record that lies across two pages counts once.
+func (u *usage) countMiss(page uint64) uint8 {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	key := page / neighbourhoodPages
+	if page != u.lastMiss+1 {
+		u.misses[key] = min(u.misses[key]+1, missesBeforeAround)
+	}
+	u.lastMiss = page
+	return u.misses[key]
+}
+
+func (u *usage) forgetMisses(page uint64) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	delete(u.misses, page/neighbourhoodPages)
+}

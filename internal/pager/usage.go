@@ -1,0 +1,136 @@
+package pager
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewell/internal/image"
+)
+
+const (
+	// watchFor is how long after a wake faults are noted, and pages held back.
+	watchFor = 2 * time.Second
+	// A pause this long ends the first burst of faults, which is taken to be the first answer's.
+	burstPause = 100 * time.Millisecond
+
+	// How many pages a wake notes. More than this is a collection or a scan, not a request.
+	maxEarlyPages = 1536
+	maxLatePages  = 1024
+	// maxHeldPages bounds the memory that held-back pages take.
+	maxHeldPages = 12288
+)
+
+// watch follows the first moments of a wake, over the whole tree.
+type watch struct {
+	on          atomic.Bool
+	burstOver   atomic.Bool
+	lastFault   atomic.Int64 // the end of the latest, in nanoseconds since epoch; 0 until Resumed
+	early, late atomic.Int64 // pages noted
+	epoch       time.Time
+
+	mu        sync.Mutex // guards the fields below
+	timer     *time.Timer
+	buffers   []image.Pages // behind every usage.held
+	heldPages int
+}
+
+// usage is what this wake has shown about a store's pages.
+type usage struct {
+	mu       sync.Mutex        // guards everything
+	faulted  map[uint64]bool   // true if in the first burst
+	held     map[uint64][]byte // pages that were read but not installed
+	misses   map[uint64]uint8  // faults that went to the disk, by neighbourhood
+	lastMiss uint64
+}
+
+func newUsage() *usage {
+	return &usage{faulted: map[uint64]bool{}, held: map[uint64][]byte{}, misses: map[uint64]uint8{}}
+}
+
+// Resumed says that the tree runs. Faults of the next moments shape the next working set.
+func (p *Pager) Resumed() {
+	w := &p.watch
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.timer == nil {
+		w.lastFault.Store(int64(time.Since(w.epoch)))
+		w.timer = time.AfterFunc(watchFor, p.stopWatching)
+	}
+}
+
+// noteFault records the pages that a fault, which began at that time, is about to bring in.
+func (p *Pager) noteFault(u *usage, r pageRange, began time.Time) {
+	w := &p.watch
+	if !w.on.Load() {
+		return
+	}
+	if last := w.lastFault.Load(); last != 0 {
+		if began.Sub(w.epoch)-time.Duration(last) > burstPause {
+			w.burstOver.Store(true)
+		}
+		w.lastFault.Store(int64(time.Since(w.epoch)))
+	}
+	early, noted, most := !w.burstOver.Load(), &w.early, int64(maxEarlyPages)
+	if p.untaught {
+		most = maxHotPages
+	}
+	if !early {
+		noted, most = &w.late, maxLatePages
+	}
+	if noted.Add(int64(r.count())) > most {
+		return
+	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for page := r.Start; page < r.End; page++ {
+		u.faulted[page] = u.faulted[page] || early
+	}
+}
+
+// holdBack takes over a buffer while the wake is watched, and lets put file its pages with usage.hold.
+func (p *Pager) holdBack(pages image.Pages, put func()) bool {
+	w := &p.watch
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if !w.on.Load() || w.heldPages >= maxHeldPages {
+		return false
+	}
+	w.buffers, w.heldPages = append(w.buffers, pages), w.heldPages+pages.CapacityPages()
+	put()
+	return true
+}
+
+func (u *usage) hold(first uint64, content []byte) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for i := range len(content) / pageSize {
+		u.held[first+uint64(i)] = content[i*pageSize : (i+1)*pageSize]
+	}
+}
+
+// copyHeld reports whether a page was held back, and if so copies it.
+func (u *usage) copyHeld(page uint64, into []byte) bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return copy(into, u.held[page]) > 0
+}
+
+func (p *Pager) stopWatching() {
+	w := &p.watch
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.on.Store(false)
+	if w.timer != nil {
+		w.timer.Stop()
+	}
+	for _, st := range p.stores {
+		st.usage.mu.Lock()
+		st.usage.held = nil
+		st.usage.mu.Unlock()
+	}
+	for _, pages := range w.buffers {
+		pages.Release()
+	}
+	w.buffers = nil
+}
