@@ -46,10 +46,21 @@ func (in *Instance) freeze(ctx context.Context) error {
 	})
 	for name, err := range failures {
 		in.thaw()
+		if proc := in.running()[name]; proc != nil && isUnsupported(err) {
+			proc.stop(cleanStopNote(err))
+			return in.freeze(ctx)
+		}
 		return fmt.Errorf("freeze %s: %w", name, err)
 	}
 	return nil
 }
+
+func isUnsupported(err error) bool {
+	var unsupported *capture.Unsupported
+	return errors.As(err, &unsupported)
+}
+
+func cleanStopNote(cause error) string { return "it sleeps by a clean stop: " + cause.Error() }
 
 // holdStarts waits until no part is on its way up or down, and lets none start from
 // then on. It cannot hold them earlier: a part that is starting may need another.
@@ -141,7 +152,6 @@ func (in *Instance) Save(ctx context.Context) (Sealed, error) {
 	var firstBusy time.Time
 	for {
 		sealed, culprit, err := in.saveFrozen(ctx)
-		var unsupported *fdstate.Unsupported
 		busy := errors.Is(err, fdstate.ErrBusy)
 		if busy && firstBusy.IsZero() {
 			firstBusy = time.Now()
@@ -151,8 +161,8 @@ func (in *Instance) Save(ctx context.Context) (Sealed, error) {
 			return Sealed{}, context.Cause(ctx)
 		case busy && time.Since(firstBusy) < settleLimit:
 			err = in.runFor(ctx, settleStep)
-		case culprit != "" && (busy || errors.As(err, &unsupported)):
-			err = in.stopFrozen(ctx, culprit, "it sleeps by a clean stop: "+err.Error())
+		case culprit != "" && (busy || isUnsupported(err)):
+			err = in.stopFrozen(ctx, culprit, cleanStopNote(err))
 		default:
 			return sealed, err
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"tidewell/internal/app"
 )
@@ -167,6 +169,22 @@ func TestCleanStops(t *testing.T) {
 	require.Equal(t, visits{3, 4, 4}, s.visit())
 	s.crash(app.Cache)
 	require.ErrorIs(t, s.redis("GET", "visits").Err(), redis.Nil)
+}
+
+func TestTheAppStopsWithItsNeighboursAtHand(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	s.eval(`process.on("SIGTERM", () => require("net").connect(6379, "127.0.0.1").on("data", () => process.exit()).write("SET last words\r\n")); 0`)
+	s.sleep()
+	// A process without its main thread cannot even be frozen.
+	child := s.eval(fmt.Sprintf(`require("child_process").spawn("perl", ["-Mthreads", "-e", "async { sleep }; syscall(%d, 0)"]).pid`, unix.SYS_EXIT))
+	eventually(t, "its main thread has exited", func() bool {
+		return strings.Contains(s.eval(`require("fs").readFileSync("/proc/`+child+`/status")`), "zombie")
+	})
+	sealed := s.sleep()
+	require.Contains(t, sealed.Parts[app.Web].Note, "main thread")
+	require.Equal(t, "words", s.redis("GET", "last").Val())
+	s.requireOrigins("", "", FromImage)
 }
 
 func TestFilesInDataStayOpen(t *testing.T) {
