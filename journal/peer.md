@@ -4,6 +4,9 @@
 
 - **Senders write to the socket themselves.** `Send` must not block, and Go's TLS cannot write without blocking, so the usual shape is a queue and a writer goroutine,
   which adds a wake-up to every message. Instead a layer under TLS buffers, tries one non-blocking write, and leaves only the remainder to a goroutine.
+- **Log appends go in 128 KiB pieces that everything else overtakes.** At first all messages shared one queue, on the guess that a megabyte delays a ping by a millisecond.
+  On one-core machines, six cold starts at once put tens of megabytes in it, and other stacks' claims and pings waited for seconds: needless takeovers and refusals.
+  A second connection would double the handshakes on a wake's path, so the queue stays in the process, and `TCP_NOTSENT_LOWAT` keeps the kernel's short.
 - **A stream is a connection of its own**, not a channel in a multiplexer. Bulk data then never sits ahead of a commit, and flow control and half-close are the kernel's. It costs a handshake.
 - **The hello rides in the handshake**, as the protocols offered and chosen. A separate exchange would add a third round trip to each first contact.
 - **Silence is counted in timer ticks**, not read off a clock. A node that was paused for 20 s would otherwise wake up and drop every connection before reading from it.

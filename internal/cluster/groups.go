@@ -61,8 +61,12 @@ func forStacks(fn func(app.ID)) func(group.ID) {
 
 type groupTransport struct{ peers *peer.Transport }
 
-func (t groupTransport) Send(to peer.ID, _ bool, payload []byte) {
-	t.peers.Send(to, groupChannel, payload)
+func (t groupTransport) Send(to peer.ID, urgent bool, payload []byte) {
+	if urgent {
+		t.peers.Send(to, groupChannel, payload)
+	} else {
+		t.peers.SendBulk(to, groupChannel, "", payload)
+	}
 }
 
 func (t groupTransport) Dial(ctx context.Context, to peer.ID) (net.Conn, error) {

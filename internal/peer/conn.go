@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"tidewell/internal/wait"
 )
 
 const (
@@ -27,17 +29,20 @@ var (
 
 // conn is a shared connection, in either direction, from its first use on.
 type conn struct {
-	t       *Transport
-	peer    ID
-	created time.Time
-	ctx     context.Context // ends with the connection; its cause says why
-	cancel  context.CancelCauseFunc
-	heard   atomic.Bool // bytes came since the last tick
+	t        *Transport
+	peer     ID
+	created  time.Time
+	ctx      context.Context // ends with the connection; its cause says why
+	cancel   context.CancelCauseFunc
+	heard    atomic.Bool   // bytes came since the last tick
+	drained  chan struct{} // wakes the pump
+	arriving assembly      // used by the reader alone
 
 	mu       sync.Mutex
 	tls      *tls.Conn // nil while dialling
 	sock     *socket
 	scratch  []byte // frames written while dialling; afterwards reused for each frame
+	bulk     bulkQueue
 	lastCall uint64
 	awaited  map[uint64]chan frame
 	serving  map[uint64]context.CancelFunc
@@ -53,7 +58,7 @@ type conn struct {
 
 func newConn(t *Transport, peer ID) *conn {
 	c := &conn{
-		t: t, peer: peer, created: time.Now(),
+		t: t, peer: peer, created: time.Now(), drained: make(chan struct{}, 1),
 		awaited: map[uint64]chan frame{}, serving: map[uint64]context.CancelFunc{},
 	}
 	c.ctx, c.cancel = context.WithCancelCause(t.ctx)
@@ -86,7 +91,7 @@ func (c *conn) run(tc *tls.Conn) {
 	for err == nil {
 		var f frame
 		if f, err = readFrame(c); err == nil {
-			c.receive(f)
+			err = c.receive(f)
 		}
 	}
 	c.close(err)
@@ -98,6 +103,9 @@ func (c *conn) attach(tc *tls.Conn) error {
 	c.tls, c.sock = tc, tc.NetConn().(*socket)
 	c.timer = time.AfterFunc(c.tickGap(), c.tick)
 	c.ticking = true
+	c.sock.drained = c.drained
+	c.sock.limitUnsent()
+	defer wait.Notify(c.drained)
 	if err := errors.Join(c.ctx.Err(), c.sock.unblock()); err != nil {
 		return err
 	}
@@ -117,9 +125,16 @@ func (c *conn) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func (c *conn) receive(f frame) {
-	if f.kind == kindMessage {
+func (c *conn) receive(f frame) error {
+	switch f.kind {
+	case kindMessage:
 		c.t.deliver(c.peer, f.name, f.body)
+	case kindPiece:
+		whole, done, err := c.arriving.add(f)
+		if !done {
+			return err
+		}
+		c.t.deliver(c.peer, f.name, whole)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -141,6 +156,15 @@ func (c *conn) receive(f frame) {
 	case kindBye:
 		c.heardBye = true
 	}
+	return nil
+}
+
+// backlogBytes needs c.mu. It leaves out the bulk queue.
+func (c *conn) backlogBytes() int {
+	if c.sock == nil {
+		return len(c.scratch)
+	}
+	return c.sock.backlogBytes()
 }
 
 // write needs c.mu.
@@ -151,7 +175,7 @@ func (c *conn) write(f frame) error {
 	if err := context.Cause(c.ctx); err != nil {
 		return unreachable(c.peer, err)
 	}
-	if len(c.scratch) > maxBacklogBytes || c.sock != nil && c.sock.backlogBytes() > maxBacklogBytes {
+	if c.backlogBytes() > maxBacklogBytes {
 		return unreachable(c.peer, errBacklog)
 	}
 	c.t.bytesSent.Add(uint64(frameHeaderBytes + len(f.name) + len(f.body)))
@@ -196,7 +220,7 @@ func (c *conn) tick() {
 	if heard {
 		c.silentTicks, c.unanswered = 0, false
 	}
-	needed := len(c.awaited) > 0 || c.watchers > 0
+	needed := len(c.awaited) > 0 || c.watchers > 0 || len(c.bulk.messages) > 0
 	if !needed && !c.saidBye && (c.heardBye || !c.ticking) {
 		c.saidBye = true
 		_ = c.write(frame{kind: kindBye})

@@ -32,6 +32,7 @@ const (
 	kindReply
 	kindFailure // a reply that holds a RemoteError
 	kindCancel
+	kindPiece // of a bulk message
 	kindPing
 	kindPong
 	kindBye // the sender awaits nothing and will start nothing more here

@@ -17,6 +17,9 @@ func FuzzReadFrame(f *testing.F) {
 			return
 		}
 		require.True(t, bytes.HasPrefix(data, append(got.appendHead(nil), got.body...)))
+		if whole, done, _ := new(assembly).add(got); done {
+			require.Equal(t, got.body, whole)
+		}
 		require.Error(t, decodeFailure(got.name, got.body))
 	})
 }

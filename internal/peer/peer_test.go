@@ -46,6 +46,31 @@ func TestMessagesArriveInOrderPastAFullSocket(t *testing.T) {
 	}
 }
 
+func TestBulkKeepsItsOrderButIsOvertaken(t *testing.T) {
+	nodes := peertest.New(t, 2)
+	got := make(chan []byte)
+	nodes[1].OnMessage("c", func(_ peer.ID, payload []byte) { got <- payload })
+	var bulk [][]byte
+	for i := range 24 {
+		message := make([]byte, i%3*(2<<20+1)) // some are empty
+		_, _ = rand.Read(message)
+		bulk = append(bulk, message)
+		nodes[0].SendBulk(2, "c", "large", message)
+	}
+	nodes[0].SendBulk(2, "c", "small", []byte("commit"))
+	nodes[0].Send(2, "c", []byte("urgent"))
+	overtook := 0
+	for len(bulk) > 0 {
+		if message := <-got; len(message) == 6 {
+			overtook++
+		} else {
+			require.True(t, bytes.Equal(bulk[0], message))
+			bulk = bulk[1:]
+		}
+	}
+	require.Equal(t, 2, overtook)
+}
+
 func TestCallsCarryValuesAndErrors(t *testing.T) {
 	nodes := peertest.New(t, 2)
 	errSentinel := errors.New("sentinel")

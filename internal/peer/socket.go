@@ -4,6 +4,8 @@ import (
 	"net"
 	"sync"
 	"syscall"
+
+	"tidewell/internal/wait"
 )
 
 // socket sits under TLS and makes writes non-blocking. A sender hands its bytes
@@ -11,6 +13,7 @@ import (
 // what the kernel has no room for is left to a background writer.
 type socket struct {
 	net.Conn
+	drained chan<- struct{} // told when the background writer has caught up
 
 	mu       sync.Mutex
 	raw      syscall.RawConn // set by unblock; until then Write passes through
@@ -78,6 +81,7 @@ func (s *socket) drain(batch []byte) {
 		s.draining = len(batch)
 		s.mu.Unlock()
 	}
+	wait.Notify(s.drained)
 }
 
 func (s *socket) backlogBytes() int {
