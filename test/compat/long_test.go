@@ -6,10 +6,12 @@ import (
 	"cmp"
 	"crypto/rand"
 	"encoding/base64"
+	"flag"
 	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -17,6 +19,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/test/harness"
+)
+
+var (
+	cycles    = flag.Int("cycles", 100, "sleeps and wakes of each program in TestHundredCycles")
+	nodeFlags = flag.String("node-flags", "", "flags for its nodes")
 )
 
 const minifluxModule = "miniflux.app/v2@v2.3.5"
@@ -95,9 +102,9 @@ func deployMiniflux(t *testing.T, c *harness.Cluster, name string) use {
 
 // TestHundredCycles runs one program at a time, since it prints their timings.
 func TestHundredCycles(t *testing.T) {
-	c := harness.Start(t, harness.Options{})
+	c := harness.Start(t, harness.Options{NodeFlags: strings.Fields(*nodeFlags)})
 	for _, p := range everything {
-		t.Run(p.name, func(t *testing.T) { cycle(t, c.With(t), p, 100, 0) })
+		t.Run(p.name, func(t *testing.T) { cycle(t, c.With(t), p, *cycles, 0) })
 	}
 }
 

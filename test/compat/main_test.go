@@ -4,6 +4,7 @@
 package compat
 
 import (
+	"flag"
 	"fmt"
 	"math"
 	"os"
@@ -20,7 +21,12 @@ import (
 	"tidewell/test/harness"
 )
 
+var trace = flag.Bool("phases", false, "log the phases of every wake")
+
 func TestMain(m *testing.M) { harness.Main(m) }
+
+// watchdogRound is longer than a server takes to check on its workers after a wake: 5 s for puma.
+const watchdogRound = 7 * time.Second
 
 // program is an app under test.
 type program struct {
@@ -97,9 +103,16 @@ func cycle(t *testing.T, c *harness.Cluster, p program, cycles int, asleep time.
 			for _, part := range app.Parts {
 				record.bytesRead[len(record.bytesRead)-1] += status.Details[part].BytesRead
 			}
-			if !assert.Equal(t, "image", reply.Wake(), "wake %d: %+v", len(record.waits), status.Details) {
+			if *trace {
+				web := status.Details[app.Web]
+				t.Logf("app: %d faults, %d KB; %s", web.Faults, web.BytesRead/1000, reply.Header.Values("Server-Timing"))
+			}
+			if reply.Status < 400 && !assert.Equal(t, "image", reply.Wake(), "wake %d: %+v", len(record.waits), status.Details) {
 				record.coldStarts++
 			}
+		}
+		if *trace {
+			t.Logf("%s %s took %v", method, path, time.Since(start))
 		}
 		if reply.Status >= 400 {
 			record.failures++
@@ -122,6 +135,7 @@ func cycle(t *testing.T, c *harness.Cluster, p program, cycles int, asleep time.
 		time.Sleep(asleep)
 		sleeping = true
 		visit(send)
+		time.Sleep(min(asleep, watchdogRound))
 		visit(send)
 	}
 	c.Tidewell("sleep", p.name)
