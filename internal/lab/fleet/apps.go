@@ -22,10 +22,11 @@ type Apps struct {
 	Folder   string `default:"examples/hello" type:"existingdir" help:"The apps' files."`
 	Command  string `default:"node server.js" help:"The apps' web command."`
 	Parallel int    `default:"32" help:"Deploys at once."`
+	AtHome   bool   `help:"Make the node that takes each deploy the app's home, instead of a random one."`
 }
 
 // deployTries allows for a deploy that meets a shard on the move.
-const deployTries = 3
+const deployTries = 8
 
 // Register deploys the apps numbered from first up to end without starting them,
 // through c's nodes in turn. It returns how many deploys had to be repeated.
@@ -35,13 +36,17 @@ func Register(ctx context.Context, c *dev.Cluster, apps Apps, first, end int, pr
 	workers, ctx := errgroup.WithContext(ctx)
 	for worker := range min(apps.Parallel, end-first) {
 		workers.Go(func() error {
-			api := client.New(c.Nodes[worker%len(c.Nodes)].API, c.Token)
+			node := c.Nodes[worker%len(c.Nodes)]
+			api := client.New(node.API, c.Token)
 			defer api.Close()
 			digest, err := api.UploadFolder(ctx, apps.Folder, nil, nil)
 			if err != nil {
 				return fmt.Errorf("upload %s: %w", apps.Folder, err)
 			}
 			change := client.Change{NoStart: true, Code: &client.Code{Bundle: digest, Web: client.Shell(apps.Command)}}
+			if apps.AtHome {
+				change.Home = node.Name
+			}
 			for i := next.Add(1) - 1; i < int64(end); i = next.Add(1) - 1 {
 				name := fmt.Sprintf("%s%06d", apps.Prefix, i)
 				for try := 1; ; try++ {
