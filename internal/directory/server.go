@@ -65,6 +65,10 @@ func (s *server) serve(ctx context.Context, _ peer.ID, req request) (reply, erro
 		return reply{}, err
 	}
 	defer s.keep(req.Shard, shard)
+	return answer(ctx, shard, req)
+}
+
+func answer(ctx context.Context, shard *group.Handle, req request) (reply, error) {
 	if req.Hint != nil {
 		return read(shard, req)
 	}

@@ -145,12 +145,15 @@ func (cs *checks) begin(s *slot, farewell []peer.ID) {
 
 // widen also asks the members that only the answers have named, then concludes.
 func (cs *checks) widen(s *slot, question wire.Message, own wire.Status, got reports) {
-	self := cs.host.opts.Self
-	got[self] = own
-	unasked := slices.DeleteFunc(got.newestMembers().All(), func(id peer.ID) bool { return got.answered(id) || own.Members.Has(id) })
+	got[cs.host.opts.Self] = own
+	newest := got.newestMembers()
+	unasked := slices.DeleteFunc(newest.All(), func(id peer.ID) bool { return got.answered(id) || own.Members.Has(id) })
 	cs.host.surveys.begin(question, unasked, answerTimeout, nil, func(more reports) {
-		maps.Copy(got, more)
-		cs.end(s.id, s.reconcile(got), got)
+		if maps.Copy(got, more); got.newestMembers().Index > newest.Index {
+			cs.widen(s, question, own, got)
+		} else {
+			cs.end(s.id, s.reconcile(got), got)
+		}
 	})
 }
 

@@ -106,7 +106,7 @@ func (r *replica) sendCopy(w io.Writer, cp *core.Copy) error {
 func (r *replica) snapshot(cp *core.Copy) (log wal.Contents, data SnapshotData, err error) {
 	ctx, cancel := context.WithTimeout(r.ctx, vouchTimeout)
 	defer cancel()
-	if err := awaitShared(ctx, cp.Vouched); err != nil {
+	if err := r.slot.host.awaitShared(ctx, cp.Vouched); err != nil {
 		return log, nil, err
 	}
 	if <-r.opened; r.openErr != nil {

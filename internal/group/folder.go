@@ -3,14 +3,17 @@ package group
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"path/filepath"
 	"strings"
 
 	"tidewell/internal/group/core"
+	"tidewell/internal/group/disk"
 	"tidewell/internal/group/wal"
 	"tidewell/internal/group/wire"
 	"tidewell/internal/peer"
+	"tidewell/internal/statefile"
 )
 
 // A host's folder holds, for a group:
@@ -19,7 +22,8 @@ import (
 //	ID/machine/   the machine's files
 //	ID/damaged    marks the machine as lost
 //	ID@destroyed  marks the group as gone for good
-//	ID@removed    marks a replica that was here, so that a late Create cannot bring back an empty one
+//	ID@removed    marks a replica that was here, so that a late Create cannot bring back an empty
+//	              one; it names the members that came after, for others that were away for longer
 //	ID@new/, ID@copy/, ID@trash/   a replica on its way in or out
 const (
 	machineName = "machine"
@@ -30,6 +34,8 @@ const (
 	newSuffix       = "@new"
 	copySuffix      = "@copy"
 	trashSuffix     = "@trash"
+
+	removedFormat statefile.Format = "tidewell removed replica 1"
 )
 
 // MachineDir returns the folder of a group's machine.
@@ -198,21 +204,42 @@ func (s *slot) destroy() error {
 	return s.discard()
 }
 
-// remove deletes the replica of a node that is no member as of an index, unless it knows better by now.
-func (s *slot) remove(asOf uint64) error {
+// remove deletes the replica of a node that is not among the heirs, unless it knows better by now.
+func (s *slot) remove(heirs wal.Members) error {
 	s.mu.Lock()
 	status, known := s.status()
 	s.mu.Unlock()
-	if !known || status.Members.Index > asOf {
+	if !known || status.Members.Index > heirs.Index {
 		return nil
 	}
-	if err := s.mark(s.path(removedSuffix)); err != nil {
+	marker, err := removedFormat.Encode(heirs)
+	if err == nil {
+		err = disk.WriteFile(s.host.opts.FS, s.path(removedSuffix), marker)
+	}
+	if err != nil {
 		return fmt.Errorf("remove replica: %w", err)
 	}
 	s.mu.Lock()
-	s.removed = true
+	s.removed, s.heirs = true, &heirs
 	s.mu.Unlock()
 	return s.discard()
+}
+
+// readHeirs loads a removed replica's marker. One that is damaged names nobody.
+func (s *slot) readHeirs() error {
+	f, err := s.host.opts.FS.Open(s.path(removedSuffix))
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	var heirs wal.Members
+	if err := removedFormat.Decode(io.NewSectionReader(f, 0, 4096), &heirs); err != nil && !errors.Is(err, statefile.ErrDamaged) {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.heirs = &heirs
+	return nil
 }
 
 func (s *slot) discard() error {

@@ -108,11 +108,15 @@ type Scheduler interface {
 	Go(run func())
 	// After calls run on a goroutine of its own, unless cancel is called first.
 	After(d time.Duration, run func()) (cancel func())
+	// Ticket is taken before a wait, and resume is called after it, so that a simulation
+	// can put in order the goroutines that one event wakes.
+	Ticket() (resume func())
 }
 
 type realScheduler struct{}
 
 func (realScheduler) Now() time.Time { return time.Now() }
+func (realScheduler) Ticket() func() { return func() {} }
 func (realScheduler) Go(run func())  { go run() }
 
 func (realScheduler) After(d time.Duration, run func()) func() {

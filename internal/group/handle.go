@@ -50,7 +50,7 @@ func (g *Handle) request(begin func(*core.Core) *core.Request) (request *core.Re
 
 // await waits for a request, and withdraws it if ctx ends first.
 func (g *Handle) await(ctx context.Context, request *core.Request) (index uint64, verdict any, err error) {
-	if wait.On(ctx, request.Done()) != nil {
+	if g.slot.host.await(ctx, request.Done()) != nil {
 		g.use(func(c *core.Core) { c.Withdraw(request, context.Cause(ctx)) })
 	}
 	return (*Proposal)(request).Wait(ctx)
@@ -147,20 +147,33 @@ func (g *Handle) Propose(record []byte) *Proposal {
 // call, and all records of earlier leaders are applied. The machine then reflects every proposal
 // that has succeeded anywhere. It waits for no disk, nor for this leader's own open proposals.
 func (g *Handle) Confirm(ctx context.Context) error {
-	return awaitShared(ctx, g.request((*core.Core).Confirm))
+	return g.slot.host.awaitShared(ctx, g.request((*core.Core).Confirm))
 }
 
-func awaitShared(ctx context.Context, request *core.Request) error {
-	if wait.On(ctx, request.Done()) != nil {
-		return context.Cause(ctx)
+// await waits until done is closed, or returns why ctx has ended.
+func (h *Host) await(ctx context.Context, done <-chan struct{}) error {
+	if wait.Closed(done) {
+		return nil
+	}
+	resume := h.opts.Scheduler.Ticket()
+	_ = wait.On(ctx, done)
+	if resume(); wait.Closed(done) {
+		return nil
+	}
+	return context.Cause(ctx)
+}
+
+func (h *Host) awaitShared(ctx context.Context, request *core.Request) error {
+	if err := h.await(ctx, request.Done()); err != nil {
+		return err
 	}
 	return request.Err
 }
 
 // Members returns the membership.
 func (g *Handle) Members() Members {
-	status, _ := g.slot.awaitStatus() // empty if the replica is gone
-	return publicMembers(status.Members)
+	members, _ := g.slot.host.Members(g.slot.id) // empty if the replica is gone
+	return members
 }
 
 // Replace swaps a member for a new voter, which is first filled as a learner. Zero for old only
@@ -188,6 +201,7 @@ func (p *Proposal) Done() <-chan struct{} { return (*core.Request)(p).Done() }
 
 // Wait returns once the record is on a quorum's disks and applied here. If it fails with
 // ErrOutcomeUnknown, as when ctx ends, the record may yet commit. After any other error it never will.
+// A leader that is replacing itself fails with *Behind.
 func (p *Proposal) Wait(ctx context.Context) (index uint64, verdict any, err error) {
 	if wait.On(ctx, p.Done()) != nil {
 		return 0, nil, fmt.Errorf("%w: %w", ErrOutcomeUnknown, context.Cause(ctx))

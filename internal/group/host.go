@@ -175,7 +175,7 @@ func (h *Host) Destroy(ctx context.Context, id ID) error {
 	status, err := s.awaitStatus()
 	switch {
 	case err != nil:
-	case len(status.Members.Voters) > 0:
+	case len(status.Members.Voters) > 0 && (!status.Removed || status.Presence == wire.Destroyed):
 		err = h.insist(ctx, wire.Message{Kind: wire.Destroy, Group: string(id)}, status.Members, wire.Destroyed)
 	case status.Presence != wire.Destroyed:
 		err = ErrUnknown
@@ -196,7 +196,7 @@ func (h *Host) Open(id ID) (*Handle, error) {
 	s.pin(+1)
 	r, err := s.awaitLoad(h.ctx)
 	if err == nil {
-		<-r.opened
+		_ = h.await(context.Background(), r.opened)
 		err = r.openErr
 	}
 	if err != nil {

@@ -20,8 +20,8 @@ func (s *slot) reconcile(got reports) bool {
 	}
 	if !members.Has(self) {
 		// Until a quorum of its heirs knows that they are on their own, they may need its vote.
-		if members.Quorum(func(id peer.ID) bool { return got[id].Members.Index == members.Index }) {
-			s.enqueue(func() error { return s.remove(members.Index) })
+		if members.Quorum(func(id peer.ID) bool { return got[id].Members.Index == members.Index || got[id].Removed }) {
+			s.enqueue(func() error { return s.remove(members) })
 		}
 		return false
 	}

@@ -45,6 +45,7 @@ type slot struct {
 	machineLost bool
 	forgotten   int          // counts the times that this node lost or gave up its log
 	unreadable  int          // reads of the log that have failed in a row
+	heirs       *wal.Members // of a removed replica; nil until read
 	lastMembers wal.Members  // whom to ask if the log is lost with its header
 	stored      *wire.Status // of the unloaded replica; nil until read
 
@@ -92,6 +93,7 @@ func (s *slot) awaitJob(job func() error) error {
 	s.mu.Lock()
 	result := s.enqueue(job)
 	s.mu.Unlock()
+	defer s.host.opts.Scheduler.Ticket()()
 	return <-result
 }
 
@@ -281,13 +283,15 @@ func (s *slot) awaitLoad(ctx context.Context) (*replica, error) {
 		}
 		loaded := s.enqueue(s.load)
 		s.mu.Unlock()
+		var err error
+		resume := s.host.opts.Scheduler.Ticket()
 		select {
-		case err := <-loaded:
-			if err != nil {
-				return nil, err
-			}
+		case err = <-loaded:
 		case <-ctx.Done():
-			return nil, context.Cause(ctx)
+			err = context.Cause(ctx)
+		}
+		if resume(); err != nil {
+			return nil, err
 		}
 	}
 }

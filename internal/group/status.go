@@ -1,6 +1,7 @@
 package group
 
 import (
+	"context"
 	"errors"
 
 	"tidewell/internal/group/core"
@@ -26,7 +27,10 @@ func (s *slot) status() (status wire.Status, known bool) {
 	if s.destroyed {
 		status.Presence = wire.Destroyed
 	}
-	status.NeedsCopy = s.machineLost
+	status.NeedsCopy, status.Removed = s.machineLost, s.removed && !s.onDisk
+	if status.Removed && s.heirs != nil && !s.destroyed {
+		status.Members = *s.heirs
+	}
 	return status, true
 }
 
@@ -89,7 +93,7 @@ func (s *slot) awaitStatus() (status wire.Status, err error) {
 		close(done)
 	})
 	s.mu.Unlock()
-	<-done
+	_ = s.host.await(context.Background(), done)
 	return status, err
 }
 
@@ -108,9 +112,13 @@ func (s *slot) report(to peer.ID, m *wire.Message) {
 
 func (s *slot) answerAsk(from peer.ID, m *wire.Message) {
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	if len(s.jobs) < maxQueued {
+	unread := s.removed && !s.onDisk && s.heirs == nil
+	if !unread && len(s.jobs) < maxQueued {
 		s.report(from, m)
+	}
+	s.mu.Unlock()
+	if unread {
+		s.answerAfter(from, m, s.readHeirs)
 	}
 }
 

@@ -33,7 +33,9 @@ func (s *socket) SyscallConn() (syscall.RawConn, error) {
 func (s *socket) unblock() (err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.raw, err = s.SyscallConn()
+	if _, isSocket := s.Conn.(syscall.Conn); isSocket {
+		s.raw, err = s.SyscallConn()
+	}
 	return err
 }
 
@@ -51,7 +53,7 @@ func (s *socket) Write(p []byte) (int, error) {
 func (s *socket) flush() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.draining > 0 {
+	if s.draining > 0 || s.raw == nil {
 		return
 	}
 	written := 0

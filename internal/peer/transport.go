@@ -46,6 +46,8 @@ type Options struct {
 	Listener net.Listener
 	// Resolve returns a node's address, or "" if it is not known. It must not block.
 	Resolve func(ID) string
+	// Dial replaces TCP in simulations. Writes to its connections must not block.
+	Dial func(ctx context.Context, network, addr string) (net.Conn, error)
 	// Starting makes the node fail Ping until SetReady is called.
 	Starting bool
 	// Silence is how long a node in use may say nothing before it counts as gone,

@@ -41,10 +41,14 @@ func (c *Core) propose(r *Request, record []byte) {
 	c.activeAt = c.now
 	c.drain() // so that the log shows which index comes next
 	members := c.state.Members
+	if c.reign == nil {
+		r.finish(ErrNotLeader)
+		return
+	}
 	// A leader on its way out keeps the change as its last entry. With a longer log than its
 	// heirs', it would refuse them votes that they may still need.
-	if c.reign == nil || !slices.Contains(members.Voters, c.cfg.Self) {
-		r.finish(ErrNotLeader)
+	if !slices.Contains(members.Voters, c.cfg.Self) {
+		r.finish(&Behind{Node: members.Voters[0]})
 		return
 	}
 	if c.backlogged() {
