@@ -111,17 +111,18 @@ func (a area) mapFlags() int {
 // stored as fixed records, which decode many times faster than CBOR structures.
 type areas []area
 
-// without returns the areas that other does not have exactly alike.
-func (list areas) without(other areas) (rest areas) {
+// pick returns the areas that other has exactly alike, or those that it has not.
+func (list areas) pick(other areas, alike bool) areas {
+	picked := make(areas, 0, len(list))
 	for _, a := range list {
 		for len(other) > 0 && other[0].Start < a.Start {
 			other = other[1:]
 		}
-		if len(other) == 0 || other[0] != a {
-			rest = append(rest, a)
+		if alike == (len(other) > 0 && other[0] == a) {
+			picked = append(picked, a)
 		}
 	}
-	return rest
+	return picked
 }
 
 // MarshalBinary implements encoding.BinaryMarshaler.

@@ -71,6 +71,8 @@ type programInput struct {
 func newProgram(in programInput) *program {
 	b := &program{programInput: in, gates: map[int]latch{}, spaces: map[int]int{}}
 	t := &b.Table
+	const usualStepsPerProcess = 400
+	t.Grow(usualStepsPerProcess * in.family.live)
 	b.reportFD = in.descriptors.Limit()
 	b.uffdFD, b.filesFD, b.sharedFD = b.reportFD+1, b.reportFD+2, b.reportFD+2+len(in.tree.Files)
 	members := len(in.family.byPID)
@@ -86,6 +88,7 @@ func newProgram(in programInput) *program {
 	b.exit = t.NewLabel()
 	t.OnError(failed)
 	b.prepareBuilder()
+	in.family.builder.findHeritage()
 	b.addMember(in.family.builder, nil)
 	t.Mark(failed)
 	t.Call(unix.SYS_WRITE, b.reportFD, t.Words(reportFailure), 8).Allow()
@@ -177,11 +180,10 @@ func (b *program) checkFiles() error {
 func (b *program) addMember(m *member, mapped areas) {
 	t := &b.Table
 	if m.saved != nil && !m.saved.Zombie && len(m.children) > 0 {
-		common, _ := m.heritage()
-		for _, a := range common.without(mapped) {
+		for _, a := range m.heritage.pick(mapped, false) {
 			b.mapArea(a)
 		}
-		mapped = common
+		mapped = m.heritage
 	}
 	if m.newSession {
 		t.Call(unix.SYS_SETSID)

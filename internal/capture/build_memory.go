@@ -22,7 +22,7 @@ const (
 func (b *program) addMemory(p *process, mapped areas) {
 	b.addProtectionKeys(p.ProtectionKeys)
 	// Served areas come first, so that the pager fills them while the rest are mapped.
-	missing := p.Areas.without(mapped)
+	missing := p.Areas.pick(mapped, false)
 	for _, a := range missing {
 		if a.isServed() {
 			b.mapArea(a)
@@ -110,21 +110,26 @@ func (b *program) register(list areas) {
 	}
 }
 
-// heritage returns the areas that a member and all its descendants have alike.
-// The member maps them before it forks, as copying a mapping costs a fraction of
-// making one. bound is false if no descendant, nor the member, will have memory.
-func (m *member) heritage() (common areas, bound bool) {
+// findHeritage sets the heritage of the member and its descendants. It reports
+// whether any of them will have memory.
+func (m *member) findHeritage() (bound bool) {
 	if m.saved != nil && !m.saved.Zombie {
-		common, bound = m.saved.Areas, true
+		m.heritage, bound = m.saved.Areas, true
 	}
 	for _, child := range m.children {
-		if theirs, childBound := child.heritage(); childBound && bound {
-			common = common.without(common.without(theirs))
-		} else if childBound {
-			common, bound = theirs, true
+		if !child.findHeritage() {
+			continue
+		}
+		if bound {
+			m.heritage = m.heritage.pick(child.heritage, true)
+		} else {
+			m.heritage, bound = child.heritage, true
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(common), func(a area) bool { return a.Traits&dontFork != 0 || a.Backing == sysvSegment }), bound
+	if len(m.children) > 0 {
+		m.heritage = slices.DeleteFunc(slices.Clone(m.heritage), func(a area) bool { return a.Traits&dontFork != 0 || a.Backing == sysvSegment })
+	}
+	return bound
 }
 
 // addProtectionKeys allocates the keys in the mask. The kernel hands out the lowest free one.

@@ -9,6 +9,10 @@ type member struct {
 	newSession bool
 	newGroup   bool
 	joinGroup  int // a group that it neither leads nor inherits
+
+	// heritage has the areas that it and all its descendants have alike. It maps
+	// them before it forks, as copying a mapping costs a fraction of making one.
+	heritage areas
 }
 
 // family says who forks whom, so that every process ends up with its parent,

@@ -37,6 +37,9 @@ func readXState(tid int) ([]byte, error) {
 	return state[:vector.Len], nil
 }
 
+// maxPendingSignals bounds the time to read a queue, which the kernel walks anew for each entry.
+const maxPendingSignals = 4096
+
 // peekSignals returns the siginfo of each signal queued for the thread, or for its process.
 func peekSignals(tid int, shared bool) ([][]byte, error) {
 	request := struct {
@@ -57,7 +60,9 @@ func peekSignals(tid int, shared bool) ([][]byte, error) {
 		if n == 0 {
 			return queue, nil
 		}
-		queue = append(queue, info)
+		if queue = append(queue, info); len(queue) > maxPendingSignals {
+			return nil, unsupported("more than %d pending signals", maxPendingSignals)
+		}
 	}
 }
 

@@ -16,7 +16,10 @@ import (
 	"tidewell/internal/stub"
 )
 
-const lastPIDPath = "/proc/sys/kernel/ns_last_pid"
+const (
+	lastPIDPath = "/proc/sys/kernel/ns_last_pid"
+	procReaders = 4
+)
 
 // SaveOptions configures Save.
 type SaveOptions struct {
@@ -126,6 +129,7 @@ func (s *saver) readTree() (err error) {
 	}
 	s.tree.MainPID = s.init.MainPID()
 	var group errgroup.Group
+	group.SetLimit(procReaders)
 	for _, traced := range s.processes {
 		saved := &process{PID: traced.innerID, Parent: traced.parent.innerID}
 		s.tree.Processes = append(s.tree.Processes, saved)

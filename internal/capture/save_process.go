@@ -168,6 +168,9 @@ func (p *liveProcess) checkOrdinary(uid int, init status) error {
 			return refuse("a seccomp filter of its own")
 		case strings.Contains(state.field("x86_Thread_features"), "shstk"):
 			return refuse("a shadow stack")
+		case state.field("Speculation_Store_Bypass") != init.field("Speculation_Store_Bypass"),
+			state.field("SpeculationIndirectBranch") != init.field("SpeculationIndirectBranch"):
+			return refuse("speculation controls of its own")
 		case strings.Count(state.field("NSpid"), "\t") != strings.Count(init.field("NSpid"), "\t"):
 			return refuse("a pid namespace of its own")
 		case i > 0 && (!shares(p.pid, t.tid, sameFiles) || !shares(p.pid, t.tid, sameFolder)):

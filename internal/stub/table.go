@@ -3,6 +3,8 @@ package stub
 import (
 	"encoding/binary"
 	"fmt"
+	"reflect"
+	"slices"
 
 	"golang.org/x/sys/unix"
 )
@@ -74,6 +76,13 @@ type link struct {
 	at, to         int
 }
 
+// Grow makes room for about that many more steps, to save copying.
+func (t *Table) Grow(steps int) {
+	t.entries = slices.Grow(t.entries, steps*entryBytes)
+	t.data = slices.Grow(t.data, steps*entryBytes/2)
+	t.links = slices.Grow(t.links, steps/2)
+}
+
 // Space reserves n zero bytes of data, aligned to 8.
 func (t *Table) Space(n int) Ref {
 	ref := Ref(len(t.data))
@@ -140,7 +149,8 @@ func (t *Table) value(inData bool, at int, arg any) uint64 {
 	case Label:
 		t.links = append(t.links, link{inData: inData, at: at, toLabel: true, to: int(v)})
 	default:
-		t.err = fmt.Errorf("build table: an argument has type %T", arg)
+		// Formatting arg itself would move every argument of every step to the heap.
+		t.err = fmt.Errorf("build table: an argument has type %v", reflect.TypeOf(arg))
 	}
 	return 0
 }
