@@ -106,12 +106,21 @@ func (s *session) run() {
 	s.claimErr, s.claimTook = err, time.Since(s.began)
 	close(s.claimed)
 	if err == nil {
-		context.AfterFunc(s.tenure.Context(), func() { s.end(context.Cause(s.tenure.Context())) })
+		context.AfterFunc(s.tenure.Context(), s.endWithTenure)
 		s.stayAwake()
 	} else {
 		s.end(err)
 	}
 	s.tearDown(log)
+}
+
+// endWithTenure ends the session. Its own seal ends the tenure too, if a confirmation
+// sees it before the sleep does, and that is no fencing.
+func (s *session) endWithTenure() {
+	if state := s.tenure.Machine().State(); state.Epoch == s.tenure.Epoch() && !state.Open {
+		s.end(errAsleep)
+	}
+	s.end(context.Cause(s.tenure.Context()))
 }
 
 // claim commits the activation while the likely parts are rebuilt. Nothing of
