@@ -42,3 +42,7 @@ may have forgotten its votes. It is silent until it has a copy from a leader tha
   raced for the next round. Each wait now draws its place in line before it blocks.
 - A leader that was replacing itself refused records as "not the leader", and the stack's claim retried without a pause (1 of the
   first 40 seeds with the ledger). It now names a node to go to.
+
+**Bytes in flight.** A leader first kept up to 16 MiB in flight for each follower, all of which the transport may have to queue.
+With 4 MiB, commits of 1 MiB on loopback ran at 268 and 280 MB/s against 247 and 268 (alternating runs), so it is now 4 MiB.
+This was not measured over a long round trip, where it caps a group at 4 MiB for each round trip and sync.

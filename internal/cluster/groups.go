@@ -61,11 +61,11 @@ func forStacks(fn func(app.ID)) func(group.ID) {
 
 type groupTransport struct{ peers *peer.Transport }
 
-func (t groupTransport) Send(to peer.ID, urgent bool, payload []byte) {
-	if urgent {
+func (t groupTransport) Send(to peer.ID, flow group.ID, payload []byte) {
+	if flow == "" {
 		t.peers.Send(to, groupChannel, payload)
 	} else {
-		t.peers.SendBulk(to, groupChannel, "", payload)
+		t.peers.SendBulk(to, groupChannel, string(flow), payload)
 	}
 }
 

@@ -32,7 +32,9 @@ var trio = []peer.ID{1, 2, 3}
 
 type loopback struct{ *peer.Transport }
 
-func (l loopback) Send(to peer.ID, _ bool, payload []byte) { l.Transport.Send(to, "group", payload) }
+func (l loopback) Send(to peer.ID, _ group.ID, payload []byte) {
+	l.Transport.Send(to, "group", payload)
+}
 
 func (l loopback) Dial(ctx context.Context, to peer.ID) (net.Conn, error) {
 	return l.Transport.Dial(ctx, to, "copy")

@@ -129,7 +129,7 @@ func (n *node) reaches(to peer.ID) bool {
 	return !c.cut[n.id] && !c.cut[to] && n.host.Load() != nil && c.nodes[to] != nil && c.nodes[to].host.Load() != nil
 }
 
-func (n *node) Send(to peer.ID, _ bool, payload []byte) {
+func (n *node) Send(to peer.ID, _ group.ID, payload []byte) {
 	n.cluster.messages.Add(1)
 	if n.reaches(to) {
 		select {

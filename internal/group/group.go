@@ -63,10 +63,11 @@ type SnapshotData interface {
 // [Host.Receive] and [Host.ServeCopy].
 type Transport interface {
 	// Send queues a payload, which it may keep, and never blocks. Payloads may
-	// be lost. Urgent ones are small and should not wait behind the others,
-	// which should stay in order. A payload is at most MaxMessageBytes long,
-	// and a leader has up to 16 MiB in flight for each follower.
-	Send(to peer.ID, urgent bool, payload []byte)
+	// be lost. Those of one flow carry a group's entries, and should stay in order.
+	// Those with no flow are small, and should not wait behind the others.
+	// A payload is at most MaxMessageBytes long,
+	// and a leader has up to 4 MiB in flight for each follower.
+	Send(to peer.ID, flow ID, payload []byte)
 	// Dial opens a bulk stream that ends at the other node's Host.ServeCopy.
 	Dial(ctx context.Context, to peer.ID) (net.Conn, error)
 }

@@ -147,7 +147,11 @@ func (h *Host) send(to peer.ID, m *wire.Message) {
 		h.opts.Logger.Error("cannot encode a replication message", "group", m.Group, "err", err)
 		return
 	}
-	h.opts.Transport.Send(to, m.Urgent(), payload)
+	flow := ID(m.Group)
+	if m.Urgent() {
+		flow = ""
+	}
+	h.opts.Transport.Send(to, flow, payload)
 }
 
 // Create makes a group on its voters, and returns once a quorum has it. The caller need not be

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"tidewell/internal/group"
 	"tidewell/internal/group/wire"
 	"tidewell/internal/peer"
 )
@@ -64,7 +65,7 @@ func (c *Cluster) MessagesSent() int {
 func latency(dice Dice) time.Duration { return dice.Between(50*time.Microsecond, 2*time.Millisecond) }
 
 // Send implements group.Transport. Messages overtake each other, and may reach a later process.
-func (p *Process) Send(to peer.ID, _ bool, payload []byte) {
+func (p *Process) Send(to peer.ID, _ group.ID, payload []byte) {
 	c := p.cluster
 	c.net.mu.Lock()
 	c.net.sent++

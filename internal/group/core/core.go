@@ -41,7 +41,7 @@ func (b *Behind) Error() string { return fmt.Sprintf("replica is behind the one 
 
 const (
 	maxAppendBytes   = 1 << 20
-	maxInflightBytes = 16 << 20
+	maxInflightBytes = 4 << 20
 	maxApplyBytes    = 4 << 20
 	// maxBacklogBytes bounds the entries that wait for a quorum or for the machine.
 	maxBacklogBytes = 256 << 20
