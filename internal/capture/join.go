@@ -13,8 +13,8 @@ import (
 // gigabyte, which would take most of the time of a restore to make. So runs of
 // such pieces are saved as one wide area. The pager is told the gaps and makes a
 // touch of one fail, as it did before.
+
 const (
-	scatteredTraits = dontFork | noReserve
 	// minScattered leaves a process with a small heap exactly as it was.
 	minScattered = 16
 	// scatteredEnd is where V8's addresses end, well below those that the kernel hands out.
@@ -22,7 +22,7 @@ const (
 )
 
 func (m *mapping) isScattered() bool {
-	return m.name == "" && m.oddFlag == "" && m.Traits == scatteredTraits && m.Protection == unix.PROT_READ|unix.PROT_WRITE && m.End <= scatteredEnd
+	return m.device == 0 && m.oddFlag == "" && m.Traits&^noReserve == dontFork && m.Protection == unix.PROT_READ|unix.PROT_WRITE && m.End <= scatteredEnd
 }
 
 // joinScattered joins runs of scattered pieces, in place.
@@ -46,7 +46,7 @@ func joinScattered(pid int, list []mapping) []mapping {
 		if last.End < m.Start {
 			last.gaps = append(last.gaps, pager.Gap{Start: last.End, End: m.Start})
 		}
-		last.End = m.End
+		last.End, last.Traits = m.End, dontFork|noReserve // the gaps must not count as committed
 	}
 	return joined
 }

@@ -337,7 +337,7 @@ static int faults(volatile char *address) { return sigsetjmp(on_fault, 1) ? 1 : 
 
 static char *piece(long number, long offset) {
     char *area = mmap((void *)(((number + 1) << 38) + offset), 1 << 18, PROT_READ | PROT_WRITE,
-                      MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED, -1, 0);
+                      MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED | (number % 2 ? MAP_NORESERVE : 0), -1, 0);
     MUST(area);
     MUST(madvise(area, 1 << 18, MADV_DONTFORK));
     area[0] = 1;
