@@ -4,9 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
-	"math/bits"
 	"os"
-	"sync"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -40,44 +38,6 @@ func intact(id BlockID, block []byte) bool {
 	return len(block) == blockBytes && checksum(id, block[:PageSize]) == [8]byte(block[PageSize:])
 }
 
-// Pages is checked page content, in a borrowed buffer.
-type Pages struct {
-	Bytes  []byte
-	buffer *buffer
-}
-
-// Count returns the number of pages.
-func (p Pages) Count() int { return len(p.Bytes) / PageSize }
-
-// Page returns the page with that index.
-func (p Pages) Page(i int) []byte { return p.Bytes[i*PageSize : (i+1)*PageSize] }
-
-// CapacityPages returns how much memory the buffer takes.
-func (p Pages) CapacityPages() int { return len(p.buffer.bytes) / PageSize }
-
-// Release gives the buffer back.
-func (p Pages) Release() { p.buffer.release() }
-
-type buffer struct {
-	bytes []byte
-	pool  *sync.Pool
-}
-
-// buffers has a pool for each power of two up to MaxReadPages.
-var buffers [8]sync.Pool
-
-// borrowBuffer returns room for that many blocks at any alignment.
-func borrowBuffer(blocks int) *buffer {
-	class := bits.Len(uint(max(blocks, 1) - 1))
-	pool, size := &buffers[class], 1<<class
-	if b, ok := pool.Get().(*buffer); ok {
-		return b
-	}
-	return &buffer{bytes: alignedBytes((size + 3) * PageSize), pool: pool}
-}
-
-func (b *buffer) release() { b.pool.Put(b) }
-
 // Read returns the pages of up to count blocks from id on, and at least one.
 func (img *Image) Read(ctx context.Context, class pace.Class, id BlockID, count int) (Pages, error) {
 	runs := img.placement.from(id)
@@ -86,17 +46,13 @@ func (img *Image) Read(ctx context.Context, class pace.Class, id BlockID, count 
 	}
 	r := runs[0].clip(span{id, id + BlockID(min(count, MaxReadPages))})
 	file := img.layers[r.Layer]
-	return img.readSlots(ctx, class, file, int(r.Slot), int(r.Count),
+	blocks, buf, err := img.readBytes(ctx, class, file, int(r.Slot)*blockBytes, int(r.Count)*blockBytes)
+	if err != nil {
+		return Pages{}, err
+	}
+	return checkBlocks(buf, blocks, int(r.Count),
 		func(i int) BlockID { return id + BlockID(i) },
 		func(i int, page []byte) error { return img.heal(ctx, id+BlockID(i), page, file, int(r.Slot)+i) })
-}
-
-// ReadHot returns up to MaxReadPages of the hot file's pages, counted in the order of HotPages.
-func (img *Image) ReadHot(ctx context.Context, class pace.Class, first, count int) (Pages, error) {
-	ids := img.hotIDs[first : first+count]
-	return img.readSlots(ctx, class, img.hot, first, count,
-		func(i int) BlockID { return ids[i] },
-		func(i int, page []byte) error { return img.readPage(ctx, class, ids[i], page) })
 }
 
 func (img *Image) readPage(ctx context.Context, class pace.Class, id BlockID, page []byte) error {
@@ -108,28 +64,29 @@ func (img *Image) readPage(ctx context.Context, class pace.Class, id BlockID, pa
 	return err
 }
 
-// readSlots reads blocks, checks them, and packs their pages together. repair fills in a bad one.
-func (img *Image) readSlots(ctx context.Context, class pace.Class, file *os.File, slot, count int,
-	idOf func(i int) BlockID, repair func(i int, page []byte) error) (Pages, error) {
-	sector := img.folder.sectorBytes
-	start := slot * blockBytes / sector * sector
-	size := roundUp((slot+count)*blockBytes, sector) - start
-	done, err := img.opts.Pace.IO(ctx, class, img.opts.Stack, size)
+// readBytes returns a part of a file, in a borrowed buffer. A failed read is a short one:
+// the blocks that it lacks are repaired like damaged ones.
+func (img *Image) readBytes(ctx context.Context, class pace.Class, file *os.File, offset, size int) ([]byte, *buffer, error) {
+	skip := offset % img.folder.sectorBytes
+	aligned := roundUp(skip+size, img.folder.sectorBytes)
+	done, err := img.opts.Pace.IO(ctx, class, img.opts.Stack, aligned)
 	if err != nil {
-		return Pages{}, err
+		return nil, nil, err
 	}
-	buf := borrowBuffer(count)
-	// A failed read is a short one: the blocks that it lacks are repaired like damaged ones.
-	n, _ := file.ReadAt(buf.bytes[:size], int64(start))
+	buf := borrowBuffer(size)
+	n, _ := file.ReadAt(buf.bytes[:aligned], int64(offset-skip))
 	done()
 	img.bytesRead.Add(int64(n))
+	return buf.bytes[skip:max(skip, min(n, skip+size))], buf, nil
+}
 
-	skip := slot*blockBytes - start
-	pages := Pages{Bytes: buf.bytes[skip : skip+count*PageSize], buffer: buf}
+// checkBlocks checks count blocks that lie in buf, and packs their pages together in place.
+// repair fills in a page whose block is damaged or missing.
+func checkBlocks(buf *buffer, blocks []byte, count int, idOf func(i int) BlockID, repair func(i int, page []byte) error) (Pages, error) {
+	pages := Pages{Bytes: blocks[:count*PageSize], buffer: buf}
 	for i := range count {
-		at := skip + i*blockBytes
-		if block := buf.bytes[at : at+blockBytes]; at+blockBytes <= n && intact(idOf(i), block) {
-			copy(pages.Page(i), block)
+		if end := (i + 1) * blockBytes; end <= len(blocks) && intact(idOf(i), blocks[end-blockBytes:end]) {
+			copy(pages.Page(i), blocks[end-blockBytes:])
 		} else if err := repair(i, pages.Page(i)); err != nil {
 			pages.Release()
 			return Pages{}, err

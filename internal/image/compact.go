@@ -132,6 +132,7 @@ func compactStep(ctx context.Context, dir string, ref Ref, opts Options) (again 
 		return false, nil
 	}
 	out := newOutput(ctx, img.folder, opts)
+	out.placement.hotEnds = img.placement.hotEnds
 	committed := false
 	defer func() { err = errors.Join(err, out.close(committed)) }()
 	if err := img.carryOver(out, blocks, tidy); err != nil {

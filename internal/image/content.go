@@ -3,7 +3,6 @@ package image
 import (
 	"cmp"
 	"errors"
-	"iter"
 	"math"
 	"slices"
 	"sort"
@@ -105,30 +104,6 @@ func (m *Memory) check() error {
 		end = h.Page + 1
 	}
 	return nil
-}
-
-// HotPages yields the pages in one half of the hot file, in order, each with its memory's index.
-func (c *Content) HotPages(later bool) iter.Seq2[int, HotPage] {
-	return func(yield func(int, HotPage) bool) {
-		for i, m := range c.Memories {
-			for _, h := range m.Hot {
-				if h.ID != 0 && h.Later == later && !yield(i, h) {
-					return
-				}
-			}
-		}
-	}
-}
-
-// hotBlocks lists the blocks of the hot file.
-func (c *Content) hotBlocks() []BlockID {
-	var ids []BlockID
-	for _, later := range []bool{false, true} {
-		for _, h := range c.HotPages(later) {
-			ids = append(ids, h.ID)
-		}
-	}
-	return ids
 }
 
 // span is a range of blocks.

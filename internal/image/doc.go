@@ -3,7 +3,7 @@
 // Each part has one folder, which only its owner can read. An image is three kinds of file:
 //
 //	NAME.image   the manifest
-//	NAME.hot     a copy of the working set's blocks, in the order of the manifest
+//	NAME.hot     a copy of the working set's blocks, in pieces compressed with S2
 //	LAYER.layer  blocks; never changed, and shared with the images that follow
 //
 // A block is a page followed by its checksum, so a fault costs one read and no table:
@@ -18,7 +18,7 @@
 //
 //	magic and version
 //	content:   meta | layout | extents, hot pages (once per memory)    what the image says
-//	placement: layers | runs                                           where this copy keeps it
+//	placement: layers | runs | ends of pieces                          where this copy keeps it
 //	xxh3-128(placement)
 //
 // A Ref holds the digest of the content alone. So compaction, and a standby on another node,

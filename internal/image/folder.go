@@ -127,8 +127,9 @@ func openSized(path string, leastBytes, mostBytes int) (*os.File, int, error) {
 	return f, int(info.Size()), nil
 }
 
-func openBlocks(path string, blocks int) (*os.File, error) {
-	size := roundUp(blocks*blockBytes, PageSize)
+// openPadded opens a file that was written with that many bytes.
+func openPadded(path string, bytes int) (*os.File, error) {
+	size := roundUp(bytes, PageSize)
 	f, _, err := openSized(path, size, size)
 	return f, err
 }

@@ -42,7 +42,7 @@ type Image struct {
 	placement placement
 	layers    []*os.File // in the order of placement.layers
 	hot       *os.File
-	hotIDs    []BlockID // the blocks in hot
+	hotPieces [][]BlockID // the blocks in hot
 	bytesRead atomic.Int64
 }
 
@@ -74,14 +74,16 @@ func (img *Image) open(dir string) (err error) {
 		return err
 	}
 	for _, l := range img.placement.layers {
-		f, err := openBlocks(filepath.Join(dir, l.fileName()), int(l.Slots))
+		f, err := openPadded(filepath.Join(dir, l.fileName()), int(l.Slots)*blockBytes)
 		if err != nil {
 			return err
 		}
 		img.layers = append(img.layers, f)
 	}
-	img.hotIDs = img.hotBlocks()
-	if img.hot, err = openBlocks(filepath.Join(dir, img.ref.Name+hotSuffix), len(img.hotIDs)); err == nil {
+	if img.hotPieces = img.listHotPieces(); len(img.hotPieces) != len(img.placement.hotEnds) {
+		return errors.New("the hot file does not match the working set")
+	}
+	if img.hot, err = openPadded(filepath.Join(dir, img.ref.Name+hotSuffix), img.placement.hotBytes()); err == nil {
 		img.folder.learnSector(img.hot)
 	}
 	return err

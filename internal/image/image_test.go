@@ -106,7 +106,7 @@ func (h *heap) read(dir string, opts Options) error {
 			return err
 		}
 	}
-	hot, err := img.ReadHot(h.t.Context(), pace.WorkingSet, 0, len(m.Hot))
+	hot, err := img.ReadHot(h.t.Context(), pace.WorkingSet, 0)
 	if err != nil {
 		return err
 	}
@@ -307,7 +307,7 @@ func TestStreamsComeBackExactly(t *testing.T) {
 // FuzzManifest puts valid checksums on arbitrary tables, so that it reaches the checks behind them.
 func FuzzManifest(f *testing.F) {
 	content := Content{Memories: []Memory{{Extents: []Extent{{Page: 1, ID: 5, Count: 3}}, Hot: []HotPage{{Page: 1, ID: 5}}}}}
-	f.Add(content.encode(), appendSections(nil, tableBytes([]layer{{1, 3}}), tableBytes([]run{{ID: 5, Count: 3}})))
+	f.Add(content.encode(), appendSections(nil, tableBytes([]layer{{1, 3}}), tableBytes([]run{{ID: 5, Count: 3}}), tableBytes([]uint64{99})))
 	f.Fuzz(func(t *testing.T, content, placed []byte) {
 		_, _ = decodeManifest(slices.Clone(content))
 		sum := digest(placed)

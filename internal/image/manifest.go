@@ -20,7 +20,7 @@ type manifest struct {
 }
 
 func encodeManifest(content []byte, p placement) []byte {
-	placed := appendSections(nil, tableBytes(p.layers), tableBytes(p.runs))
+	placed := appendSections(nil, tableBytes(p.layers), tableBytes(p.runs), tableBytes(p.hotEnds))
 	sum := digest(placed)
 	return appendSections(nil, []byte(magic), content, placed, sum[:])
 }
@@ -48,7 +48,7 @@ func decodeManifest(b []byte) (manifest, error) {
 		return manifest{}, errors.New("manifest is damaged")
 	}
 	r = sectionReader{rest: placed}
-	p := placement{layers: nextTable[layer](&r), runs: nextTable[run](&r)}
+	p := placement{layers: nextTable[layer](&r), runs: nextTable[run](&r), hotEnds: nextTable[uint64](&r)}
 	return manifest{content: content, placement: p, fileBytes: len(b)}, errors.Join(r.err, p.check())
 }
 

@@ -75,21 +75,17 @@ func (o *output) addBlock(id BlockID, page []byte) (err error) {
 	} else {
 		p.runs = append(p.runs, run{ID: id, Count: 1, Layer: uint16(index), Slot: uint16(slot)})
 	}
-	o.layer.writeBlock(id, page)
-	return context.Cause(o.ctx)
-}
-
-func (f *outputFile) writeBlock(id BlockID, page []byte) {
 	sum := checksum(id, page)
-	f.write(page)
-	f.write(sum[:])
+	o.layer.write(page)
+	o.layer.write(sum[:])
+	return context.Cause(o.ctx)
 }
 
 // write queues b. A failure shows in output.ctx and output.sync.
 func (f *outputFile) write(b []byte) {
 	for len(b) > 0 {
 		if f.pending == nil {
-			f.pending = borrowBuffer(MaxReadPages)
+			f.pending = borrowBuffer(writeBytes)
 		}
 		n := copy(f.pending.bytes[f.filled:writeBytes], b)
 		f.filled, b = f.filled+n, b[n:]

@@ -2,9 +2,9 @@ package image
 
 import "unsafe"
 
-// row is a struct without pointers or padding, whose memory layout on x86-64 is its stored form.
+// row is a type without pointers or padding, whose memory layout on x86-64 is its stored form.
 type row interface {
-	Extent | HotPage | layer | run | span
+	Extent | HotPage | layer | run | span | uint64
 }
 
 func tableBytes[Row row](rows []Row) []byte {

@@ -10,6 +10,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -117,7 +118,7 @@ func receive(ctx context.Context, peer io.ReadWriter, dir string, ref Ref, opts 
 	if err := writeMessages(reply, tableBytes(lacking)); err != nil {
 		return err
 	}
-	if err := w.receiveBlocks(peer, lacking, content.hotBlocks()); err != nil {
+	if err := w.receiveBlocks(peer, lacking, slices.Concat(content.listHotPieces()...)); err != nil {
 		return err
 	}
 	if err := w.commit(ref, &content, encoded); err != nil {

@@ -7,8 +7,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
-
-	"tidewell/internal/pace"
 )
 
 // Writer makes one image out of new blocks and those of a base image.
@@ -70,7 +68,7 @@ func (w *Writer) Commit(c Content) (Ref, error) {
 
 // commit needs no rename: nobody looks for the name before it returns, and a torn manifest fails its check.
 func (w *Writer) commit(ref Ref, c *Content, encoded []byte) error {
-	if err := w.writeHot(ref.Name+hotSuffix, c.hotBlocks()); err != nil {
+	if err := w.writeHot(ref.Name+hotSuffix, c.listHotPieces()); err != nil {
 		return err
 	}
 	_, inherited := w.out.placement.split(c.liveBlocks())
@@ -105,62 +103,6 @@ func (o *output) writeManifest(name string, content []byte) error {
 		f.write(b)
 	}
 	return err
-}
-
-func (w *Writer) writeHot(name string, ids []BlockID) error {
-	if err := w.offerBaseHot(ids); err != nil {
-		return err
-	}
-	f, err := w.out.create(name)
-	if err != nil {
-		return err
-	}
-	scratch := make([]byte, PageSize)
-	for _, id := range ids {
-		page, ok := w.offered[id]
-		if !ok {
-			if w.base == nil {
-				return fmt.Errorf("block %x of the working set was not offered", id)
-			}
-			if err := w.base.readPage(w.out.ctx, pace.Background, id, scratch); err != nil {
-				return err
-			}
-			page = scratch
-		}
-		f.writeBlock(id, page)
-	}
-	f.flush()
-	return nil
-}
-
-// offerBaseHot takes what is still wanted from the base's hot file, in large reads.
-func (w *Writer) offerBaseHot(ids []BlockID) error {
-	if w.base == nil {
-		return nil
-	}
-	wanted := map[BlockID]bool{}
-	for _, id := range ids {
-		if w.offered[id] == nil {
-			wanted[id] = true
-		}
-	}
-	for first := 0; first < len(w.base.hotIDs); first += MaxReadPages {
-		chunk := w.base.hotIDs[first:min(first+MaxReadPages, len(w.base.hotIDs))]
-		if !slices.ContainsFunc(chunk, func(id BlockID) bool { return wanted[id] }) {
-			continue
-		}
-		pages, err := w.base.ReadHot(w.out.ctx, pace.Background, first, len(chunk))
-		if err != nil {
-			return err
-		}
-		for i, id := range chunk {
-			if wanted[id] {
-				w.Offer(id, pages.Page(i))
-			}
-		}
-		pages.Release()
-	}
-	return nil
 }
 
 // Close removes what was written, unless it was committed.

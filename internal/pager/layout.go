@@ -33,9 +33,9 @@ func (r pageRange) intersect(o pageRange) (pageRange, bool) {
 	return r, r.Start < r.End
 }
 
-// appendRange appends r, which lies after all of ranges, joining it to the last if at most gap pages away.
-func appendRange(ranges []pageRange, r pageRange, gap uint64) []pageRange {
-	if n := len(ranges); n > 0 && ranges[n-1].End+gap >= r.Start {
+// appendRange appends r, which lies after all of ranges, joining it to the last if they touch.
+func appendRange(ranges []pageRange, r pageRange) []pageRange {
+	if n := len(ranges); n > 0 && ranges[n-1].End == r.Start {
 		ranges[n-1].End = r.End
 		return ranges
 	}

@@ -14,7 +14,7 @@ import (
 
 const (
 	eagerReaders      = 8
-	backgroundReaders = 2
+	backgroundReaders = 4
 	// loadRestAfterFaults is where a tree has shown that it wants most of its memory, as in a full
 	// collection. Until then, loading it would only take the disk and the memory from other wakes.
 	loadRestAfterFaults = 4096

@@ -55,7 +55,7 @@ type Pager struct {
 	objects         []*object
 	stores          []*store // of the originals, then the objects
 	server          *server
-	untaught        bool // no wake has shaped the working set yet
+	untaught        bool // the working set installs nothing yet
 	workingSetBytes int64
 
 	ctx          context.Context // ends with the first failure, or at Close
@@ -116,7 +116,7 @@ func (p *Pager) start() (err error) {
 		p.objects, p.stores = append(p.objects, o), append(p.stores, o.store)
 	}
 	p.untaught = !slices.ContainsFunc(p.stores, func(st *store) bool {
-		return slices.ContainsFunc(st.Hot, func(h image.HotPage) bool { return recordOf(h).proofs > 0 })
+		return slices.ContainsFunc(st.Hot, func(h image.HotPage) bool { return !h.Later })
 	})
 	p.watch.epoch = time.Now()
 	p.watch.on.Store(true)
@@ -257,7 +257,12 @@ func (p *Pager) WaitWorkingSet(ctx context.Context) error {
 		return errors.New("wait for the working set: Trap or Attach was not called")
 	}
 	for i, o := range p.originals {
-		p.tasks.Go(func() { readAheadFiles(o.space.pid, p.layout.Spaces[i].FilePages) })
+		p.tasks.Go(func() {
+			readAheadFiles(o.space.pid, p.layout.Spaces[i].FilePages)
+			if !p.untaught { // a booted process has far more mapped than a request needs
+				mapFiles(o.space.pid, p.layout.Spaces[i].FilePages)
+			}
+		})
 	}
 	defer context.AfterFunc(ctx, func() { p.cancel(context.Cause(ctx)) })()
 	p.workingSet.Wait()

@@ -109,20 +109,20 @@ func TestTheWorkingSetLearnsAndForgets(t *testing.T) {
 		s.do("read", 1, routePages)
 		require.Less(t, s.Pager.Stats().Faults, int64(routePages/10))
 	}
-	s.do("read", 2, 10*routePages)
+	s.do("read", 2, routePages)
 	s.Cycle()
-	require.Greater(t, s.Pager.Stats().WorkingSetBytes, int64(3*routePages*image.PageSize))
+	require.Greater(t, s.Pager.Stats().WorkingSetBytes, int64(routePages*image.PageSize*7/4))
 	for range 12 {
 		s.do("read", 1, routePages)
 		s.Cycle()
 	}
-	require.Less(t, s.Pager.Stats().WorkingSetBytes, int64(2*routePages*image.PageSize))
+	require.Less(t, s.Pager.Stats().WorkingSetBytes, int64(routePages*image.PageSize*3/2))
 	s.do("read", 1, routePages)
 	require.Less(t, s.Pager.Stats().Faults, int64(routePages/10))
 
 	s.do("scan", 0, heapPages)
 	s.Cycle()
-	require.LessOrEqual(t, s.Pager.Stats().WorkingSetBytes, int64(32*megabyte), "the cap")
+	require.Less(t, s.Pager.Stats().WorkingSetBytes, int64(heapMegabytes*megabyte/6), "a scan is not a working set")
 }
 
 func TestAnEagerRestoreLeavesNothingToFault(t *testing.T) {

@@ -2,19 +2,18 @@ package pager
 
 import (
 	"context"
-	"slices"
 	"sync"
 
 	"tidewell/internal/image"
 	"tidewell/internal/pace"
 )
 
-// hotReadsInFlight keeps a fast disk busy without starving the faults of other stacks.
-const hotReadsInFlight = 4
+// hotReadsInFlight keeps a fast disk and several decompressors busy.
+const hotReadsInFlight = 8
 
 // hotPiece is one read of the hot file.
 type hotPiece struct {
-	first, count int
+	index, count int
 	runs         []hotRun
 }
 
@@ -24,11 +23,11 @@ type hotRun struct {
 	pages  pageRange
 }
 
-// hotPieces lists one of the hot file's two halves, which begins at its page first.
-func (p *Pager) hotPieces(later bool, first int) (pieces []hotPiece, end int) {
+// hotPieces lists one of the hot file's two halves, whose first piece has that index.
+func (p *Pager) hotPieces(later bool, first int) (pieces []hotPiece) {
 	for memory, h := range p.image.HotPages(later) {
 		if len(pieces) == 0 || pieces[len(pieces)-1].count == image.MaxReadPages {
-			pieces = append(pieces, hotPiece{first: first})
+			pieces = append(pieces, hotPiece{index: first + len(pieces)})
 		}
 		piece := &pieces[len(pieces)-1]
 		if n := len(piece.runs) - 1; n >= 0 && piece.runs[n].memory == memory && piece.runs[n].pages.End == h.Page {
@@ -37,9 +36,9 @@ func (p *Pager) hotPieces(later bool, first int) (pieces []hotPiece, end int) {
 			piece.runs = append(piece.runs, hotRun{memory, onePage(h.Page)})
 		}
 		piece.count++
-		first++
+		p.workingSetBytes += pageSize
 	}
-	return pieces, first
+	return pieces
 }
 
 // each passes use the content of each run.
@@ -58,16 +57,15 @@ func (piece hotPiece) each(pages image.Pages, use func(r hotRun, content []byte)
 // prefetch reads the working set while the tree is rebuilt, and installs each piece once its
 // space is attached. The pages on trial are read after that, and nobody waits for them.
 func (p *Pager) prefetch() {
-	installed, count := p.hotPieces(false, 0)
-	onTrial, count := p.hotPieces(true, count)
-	p.workingSetBytes = int64(count) * pageSize
+	installed := p.hotPieces(false, 0)
+	onTrial := p.hotPieces(true, len(installed))
 	turns := make(chan struct{}, hotReadsInFlight)
 	var reads sync.WaitGroup
 	reads.Add(len(installed))
 	for _, piece := range installed {
 		p.beforeRunning(func() error {
 			turns <- struct{}{}
-			pages, err := p.image.ReadHot(p.ctx, pace.WorkingSet, piece.first, piece.count)
+			pages, err := p.image.ReadHot(p.ctx, pace.WorkingSet, piece.index)
 			<-turns
 			reads.Done()
 			if err != nil {
@@ -90,7 +88,7 @@ func (p *Pager) holdTrial(piece hotPiece) {
 	if !p.watch.on.Load() {
 		return
 	}
-	pages, err := p.image.ReadHot(p.ctx, pace.WorkingSet, piece.first, piece.count)
+	pages, err := p.image.ReadHot(p.ctx, pace.WorkingSet, piece.index)
 	if err != nil {
 		return // a fault will find out
 	}
@@ -105,35 +103,45 @@ func (p *Pager) holdTrial(piece hotPiece) {
 	}
 }
 
-func (p *Pager) installHot(r hotRun, content []byte) error {
-	index, shared := r.memory, (*object)(nil)
-	if objectIndex := r.memory - len(p.originals); objectIndex >= 0 {
-		shared = p.objects[objectIndex]
-		index = slices.IndexFunc(p.layout.Spaces, func(l spaceLayout) bool {
-			return slices.ContainsFunc(l.Mappings, func(m mapping) bool {
-				return m.Object == objectIndex && m.objectPages().contains(r.pages.Start)
-			})
-		})
-		if index < 0 {
-			return nil
+// viewer returns a space through which a memory's page can be filled, and the page as that space
+// sees it. The space is nil if nobody maps the page.
+func (p *Pager) viewer(memory int, page uint64) (*space, uint64, error) {
+	if memory < len(p.originals) {
+		s, err := p.waitAttached(memory)
+		return s, page, err
+	}
+	for i, l := range p.layout.Spaces {
+		for _, m := range l.Mappings {
+			if m.Object == memory-len(p.originals) && m.objectPages().contains(page) {
+				s, err := p.waitAttached(i)
+				return s, page - m.First + m.Pages.Start, err
+			}
 		}
 	}
-	s, err := p.waitAttached(index)
-	if err != nil {
+	return nil, 0, nil
+}
+
+func (p *Pager) installHot(r hotRun, content []byte) error {
+	s, _, err := p.viewer(r.memory, r.pages.Start)
+	if s == nil {
 		return err
+	}
+	var shared *object
+	if r.memory >= len(p.originals) {
+		shared = p.objects[r.memory-len(p.originals)]
 	}
 	return persist(p.ctx, func() error { return s.install(shared, r.pages.Start, content) })
 }
 
 func (p *Pager) prefetchZeros() error {
-	for i := range p.originals {
-		for _, h := range p.stores[i].Hot {
+	for i, st := range p.stores {
+		for _, h := range st.Hot {
 			if h.ID != 0 || h.Later {
 				continue
 			}
-			s, err := p.waitAttached(i)
-			if err == nil {
-				err = persist(p.ctx, func() error { return s.fillZeros(h.Page, zeroAheadPages) })
+			s, page, err := p.viewer(i, h.Page)
+			if s != nil {
+				err = persist(p.ctx, func() error { return s.fillZeros(page, zeroAheadPages) })
 			}
 			if err != nil {
 				return err

@@ -42,7 +42,6 @@ type Space struct {
 const (
 	// maxFilePages caps what one process reads ahead from its programs and libraries.
 	maxFilePages = 16384
-	fileGapPages = 16
 )
 
 // Plan is what a save will write. The tree must stay frozen until Write returns.
@@ -193,7 +192,7 @@ func (sp *spacePlan) addArea(a Area, runs []pageRun) {
 		switch {
 		case !ok || run.flags&pageZero != 0:
 		case a.Kind == File && inMemory:
-			sp.layout.FilePages = appendRange(sp.layout.FilePages, r, fileGapPages)
+			sp.layout.FilePages = appendRange(sp.layout.FilePages, r)
 		case a.Kind != Private:
 		case inMemory && tracked && run.flags&pageWritten == 0:
 			for e := range sp.old.outside(sp.old.void, r) {

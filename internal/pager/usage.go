@@ -16,6 +16,7 @@ const (
 
 	// How many pages a wake notes. More than this is a collection or a scan, not a request.
 	maxEarlyPages = 1536
+	maxFirstPages = 6144 // early ones, while nothing is installed
 	maxLatePages  = 1024
 	// maxHeldPages bounds the memory that held-back pages take.
 	maxHeldPages = 12288
@@ -37,15 +38,21 @@ type watch struct {
 
 // usage is what this wake has shown about a store's pages.
 type usage struct {
-	mu       sync.Mutex        // guards everything
-	faulted  map[uint64]bool   // true if in the first burst
+	mu       sync.Mutex // guards everything
+	faulted  map[uint64]sighting
 	held     map[uint64][]byte // pages that were read but not installed
 	misses   map[uint64]uint8  // faults that went to the disk, by neighbourhood
 	lastMiss uint64
 }
 
+// sighting is a page's first fault in this wake.
+type sighting struct {
+	early bool  // in the first burst
+	rank  int32 // how many early, or late, pages had been noted by then
+}
+
 func newUsage() *usage {
-	return &usage{faulted: map[uint64]bool{}, held: map[uint64][]byte{}, misses: map[uint64]uint8{}}
+	return &usage{faulted: map[uint64]sighting{}, held: map[uint64][]byte{}, misses: map[uint64]uint8{}}
 }
 
 // Resumed says that the tree runs. Faults of the next moments shape the next working set.
@@ -73,18 +80,21 @@ func (p *Pager) noteFault(u *usage, r pageRange, began time.Time) {
 	}
 	early, noted, most := !w.burstOver.Load(), &w.early, int64(maxEarlyPages)
 	if p.untaught {
-		most = maxHotPages
+		most = maxFirstPages
 	}
 	if !early {
 		noted, most = &w.late, maxLatePages
 	}
-	if noted.Add(int64(r.count())) > most {
+	rank := noted.Add(int64(r.count()))
+	if rank > most {
 		return
 	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	for page := r.Start; page < r.End; page++ {
-		u.faulted[page] = u.faulted[page] || early
+		if _, known := u.faulted[page]; !known {
+			u.faulted[page] = sighting{early, int32(rank)}
+		}
 	}
 }
 

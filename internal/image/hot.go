@@ -1,0 +1,143 @@
+package image
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/klauspost/compress/s2"
+	"golang.org/x/sync/errgroup"
+
+	"tidewell/internal/pace"
+)
+
+const compressors = 4
+
+// HotPages yields the pages in one half of the hot file, in order, each with its memory's index.
+// Each half is cut into pieces of MaxReadPages, and a shorter last one.
+func (c *Content) HotPages(later bool) iter.Seq2[int, HotPage] {
+	return func(yield func(int, HotPage) bool) {
+		for i, m := range c.Memories {
+			for _, h := range m.Hot {
+				if h.ID != 0 && h.Later == later && !yield(i, h) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// listHotPieces lists the blocks of each piece of the hot file.
+func (c *Content) listHotPieces() [][]BlockID {
+	var pieces [][]BlockID
+	for _, later := range []bool{false, true} {
+		var ids []BlockID
+		for _, h := range c.HotPages(later) {
+			ids = append(ids, h.ID)
+		}
+		pieces = slices.AppendSeq(pieces, slices.Chunk(ids, MaxReadPages))
+	}
+	return pieces
+}
+
+// ReadHot returns one piece of the hot file; see HotPages. What is damaged there comes from the layers.
+func (img *Image) ReadHot(ctx context.Context, class pace.Class, piece int) (Pages, error) {
+	ids, start := img.hotPieces[piece], 0
+	if piece > 0 {
+		start = int(img.placement.hotEnds[piece-1])
+	}
+	packed, stored, err := img.readBytes(ctx, class, img.hot, start, int(img.placement.hotEnds[piece])-start)
+	if err != nil {
+		return Pages{}, err
+	}
+	buf := borrowBuffer(len(ids) * blockBytes)
+	blocks := buf.bytes[:0]
+	if size, err := s2.DecodedLen(packed); err == nil && size == len(ids)*blockBytes {
+		if _, err := s2.Decode(buf.bytes, packed); err == nil {
+			blocks = buf.bytes[:size]
+		}
+	}
+	stored.release()
+	return checkBlocks(buf, blocks, len(ids),
+		func(i int) BlockID { return ids[i] },
+		func(i int, page []byte) error { return img.readPage(ctx, class, ids[i], page) })
+}
+
+func (w *Writer) writeHot(name string, pieces [][]BlockID) error {
+	if err := w.offerBaseHot(pieces); err != nil {
+		return err
+	}
+	packed := make([][]byte, len(pieces))
+	var group errgroup.Group
+	group.SetLimit(compressors)
+	for i, ids := range pieces {
+		group.Go(func() (err error) {
+			packed[i], err = w.packPiece(ids)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	f, err := w.out.create(name)
+	if err != nil {
+		return err
+	}
+	var end uint64
+	for _, piece := range packed {
+		f.write(piece)
+		end += uint64(len(piece))
+		w.out.placement.hotEnds = append(w.out.placement.hotEnds, end)
+	}
+	f.flush()
+	return nil
+}
+
+func (w *Writer) packPiece(ids []BlockID) ([]byte, error) {
+	plain, packed := borrowBuffer(maxPieceBytes), borrowBuffer(maxPieceBytes)
+	defer plain.release()
+	defer packed.release()
+	for i, id := range ids {
+		block := plain.bytes[i*blockBytes:][:blockBytes]
+		if page, ok := w.offered[id]; ok {
+			copy(block, page)
+		} else if w.base == nil {
+			return nil, fmt.Errorf("block %x of the working set was not offered", id)
+		} else if err := w.base.readPage(w.out.ctx, pace.Background, id, block[:PageSize]); err != nil {
+			return nil, err
+		}
+		*(*[8]byte)(block[PageSize:]) = checksum(id, block[:PageSize])
+	}
+	return bytes.Clone(s2.Encode(packed.bytes, plain.bytes[:len(ids)*blockBytes])), nil
+}
+
+// offerBaseHot takes what is still wanted from the base's hot file, in large reads.
+func (w *Writer) offerBaseHot(pieces [][]BlockID) error {
+	if w.base == nil {
+		return nil
+	}
+	wanted := map[BlockID]bool{}
+	for _, id := range slices.Concat(pieces...) {
+		if w.offered[id] == nil {
+			wanted[id] = true
+		}
+	}
+	for piece, ids := range w.base.hotPieces {
+		if !slices.ContainsFunc(ids, func(id BlockID) bool { return wanted[id] }) {
+			continue
+		}
+		pages, err := w.base.ReadHot(w.out.ctx, pace.Background, piece)
+		if err != nil {
+			return err
+		}
+		for i, id := range ids {
+			if wanted[id] {
+				w.Offer(id, pages.Page(i))
+			}
+		}
+		pages.Release()
+	}
+	return nil
+}
