@@ -64,7 +64,7 @@ func TestConnectionsWaitForABoot(t *testing.T) {
 
 func TestDatabaseIsMadeAgainAfterACrashHalfWay(t *testing.T) {
 	t.Parallel()
-	s := puppetStack(t, Options{})
+	s := newStack(t, newHost(t, Options{}), "testdata/puppet")
 	go func(in *Instance) { _ = in.Ensure(t.Context(), app.DB) }(s.Instance)
 	eventually(t, "initdb is under way", func() bool {
 		_, err := os.Stat(filepath.Join(s.volume[app.DB], "new", "global", "pg_control"))
@@ -90,7 +90,7 @@ func TestDatabaseIsMadeAgainAfterACrashHalfWay(t *testing.T) {
 
 func TestNothingBootsUnlessSpent(t *testing.T) {
 	t.Parallel()
-	s := puppetStack(t, Options{})
+	s := newStack(t, newHost(t, Options{}), "testdata/puppet")
 	s.refusal = errors.New("fenced")
 	for _, part := range app.Parts {
 		require.ErrorIs(t, s.Ensure(s.context(), part), s.refusal)

@@ -6,10 +6,12 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -35,7 +37,36 @@ const patience = 60 * time.Second
 func TestMain(m *testing.M) {
 	if !reexec.Init() {
 		m.Run()
+		_ = os.RemoveAll(emptyDatabase.dir)
 	}
+}
+
+// emptyDatabase spares most tests their own initdb.
+var emptyDatabase struct {
+	once sync.Once
+	dir  string
+}
+
+// withDatabase puts a copy of an empty database on the stack's volume.
+func (s *testStack) withDatabase() *testStack {
+	copyTree := func(from, to string) {
+		output, err := exec.Command("cp", "-a", from+"/pg", to).CombinedOutput()
+		require.NoError(s.t, err, "%s", output)
+	}
+	emptyDatabase.once.Do(func() {
+		maker := newStack(s.t, s.host, s.spec.BundleDir)
+		require.NoError(s.t, maker.Ensure(s.context(), app.DB))
+		proc := maker.running()[app.DB]
+		proc.stop("it is a template")
+		<-proc.gone
+		var err error
+		emptyDatabase.dir, err = os.MkdirTemp("", "tidewell-test")
+		require.NoError(s.t, err)
+		copyTree(maker.volume[app.DB], emptyDatabase.dir)
+	})
+	copyTree(emptyDatabase.dir, s.volume[app.DB])
+	require.NoError(s.t, exec.Command("chown", "-R", fmt.Sprintf("%d:%[1]d", s.spec.ID.UID()), s.volume[app.DB]).Run())
+	return s
 }
 
 // testStack plays the life cycle's part for one stack, with plain folders as volumes.
@@ -94,13 +125,13 @@ func newStack(t testing.TB, h *Host, bundleDir string) *testStack {
 }
 
 func puppetStack(t testing.TB, opts Options) *testStack {
-	return newStack(t, newHost(t, opts), "testdata/puppet")
+	return newStack(t, newHost(t, opts), "testdata/puppet").withDatabase()
 }
 
 func helloStack(t testing.TB, opts Options) *testStack {
 	dir := filepath.Join(t.TempDir(), "hello")
 	require.NoError(t, examples.UnpackHello(t.Context(), dir))
-	return newStack(t, newHost(t, opts), dir)
+	return newStack(t, newHost(t, opts), dir).withDatabase()
 }
 
 // restart kills the instance, if any, and makes one from the spec.

@@ -59,7 +59,7 @@ func TestTenantsSeeOnlyTheirOwn(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(shared, "private"), []byte("secret"), 0o600))
 	h := newHost(t, Options{Dir: nodeDir, SharedDirs: []string{shared}})
 
-	neighbour, s := newStack(t, h, "testdata/puppet"), newStack(t, h, "testdata/puppet")
+	neighbour, s := newStack(t, h, "testdata/puppet").withDatabase(), newStack(t, h, "testdata/puppet").withDatabase()
 	neighbour.eval(`for (const dir of ["/tmp", "/dev/shm", "/data"]) require("fs").writeFileSync(dir + "/secret", "")`)
 	require.NoError(t, neighbour.redis("SET", "secret", 1).Err())
 
@@ -114,7 +114,7 @@ func TestOwnRoot(t *testing.T) {
 	require.NoError(t, errors.Join(os.Mkdir(root+"/srv", 0o755), os.Mkdir(root+"/etc", 0o755), os.WriteFile(root+"/etc/motd", []byte("image\n"), 0o644),
 		os.Symlink("/etc/motd", root+"/etc/passwd"), os.Symlink("/srv", root+"/data"), os.Symlink("/opt", root+"/elsewhere")))
 
-	s := newStack(t, newHost(t, Options{}), root)
+	s := newStack(t, newHost(t, Options{}), root).withDatabase()
 	s.spec.Release = app.Release{Version: 1, OwnRoot: true, WorkDir: "/srv", Web: []string{"perl", "-e", `
 		socket(L, 2, 1, 0); bind(L, pack("Snx12", 2, $ENV{PORT})); listen(L, 9);
 		while (accept(C, L)) { syswrite C, "HTTP/1.0 200 OK\r\n\r\n" . ++$n if sysread C, $request, 9999; close C }`}}

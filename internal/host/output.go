@@ -12,7 +12,9 @@ import (
 // copies to a sink and, for a while, to an echo.
 type outputPipe struct {
 	*os.File // the write end
-	copied   chan struct{}
+	// lent is held by a save, during which the write end must stay open.
+	lent   sync.Mutex
+	copied chan struct{}
 
 	mu   sync.Mutex
 	sink io.WriteCloser // may be nil
@@ -69,7 +71,9 @@ func (o *outputPipe) stopEcho() {
 
 // close returns once everything is copied. The tenant's processes must be gone.
 func (o *outputPipe) close() {
+	o.lent.Lock()
 	_ = o.Close()
+	o.lent.Unlock()
 	<-o.copied
 	if o.sink != nil {
 		_ = o.sink.Close()

@@ -216,6 +216,8 @@ func (in *Instance) saveFrozen(ctx context.Context) (_ Sealed, culprit app.Part,
 }
 
 func (in *Instance) savePart(ctx context.Context, name app.Part, proc *process, links *link.Save) (SealedPart, error) {
+	proc.output.lent.Lock()
+	defer proc.output.lent.Unlock()
 	external := fdstate.ClaimPipe(proc.output.File, links.Claimer(name))
 	if name == app.DB {
 		external = fdstate.DropDeleted(external)

@@ -161,7 +161,17 @@ func (c *Cell) Attach(dir, path string, writable bool) error {
 // OpenDir opens TempDir or /proc as the cell sees it. The folder stays readable after
 // the cell's processes have ended.
 func (c *Cell) OpenDir(path string) (*os.Root, error) {
-	return os.OpenRoot(fmt.Sprintf("/proc/%d/root%s", c.Init.PID(), path))
+	dir, err := os.OpenRoot(fmt.Sprintf("/proc/%d/root%s", c.Init.PID(), path))
+	if err != nil {
+		return nil, err
+	}
+	select {
+	case <-c.Init.Dying(): // the pid may be another's by now
+		_ = dir.Close()
+		return nil, stub.ErrGone
+	default:
+		return dir, nil
+	}
 }
 
 // LookPath finds a program as a shell in the cell would. It may touch whatever is

@@ -1,0 +1,37 @@
+# Running PostgreSQL and Redis, and knowing when to sleep
+
+## PostgreSQL's settings do not speed up a wake
+
+**Problem.** Stock pools close idle connections, so the usual wake forks a new backend. In an early trace of the real cluster, 31 ms of an 86 ms wake passed between the app's first
+byte to PostgreSQL and its commit. We guessed that the backend's file opens through FUSE were to blame, and that smaller shared memory would mean fewer faults.
+
+Both guesses were wrong. `perf` on new backends showed about 210 blocking page faults each, against about 15 waits on FUSE that took 3 ms together. Then we ran six settings side by side
+(`BenchmarkFirstCommit`: rebuild, connect and commit; medians of 40, two rounds on a loaded machine):
+
+| Settings | Round 1, ms | Round 2, ms |
+|---|---|---|
+| Shipped | 23.5 | 39.2 |
+| `shared_buffers=16MB` | 22.9 | 29.7 |
+| `max_connections=20` | 24.0 | 29.7 |
+| No autovacuum and no statistics | 23.8 | 27.1 |
+| Statistics in `/dev/shm` | 26.5 | 31.4 |
+| PostgreSQL's defaults for WAL, replication, JIT and statistics | 25.1 | 37.1 |
+
+The rounds differ by more than the settings do, and the order changes between them. So users keep PostgreSQL's usual sizes and autovacuum, and the work went into the pager.
+The few settings that we change remove state or replicated bytes, and make no claim about latency.
+
+## The node never touches the volume
+
+A process that is killed while it waits on a FUSE mount that it serves itself never dies. So the whole set-up of a database is a shell script in the database's own sandbox. It makes the cluster
+aside, syncs and renames it. It creates the role in single-user mode, which leaves no way to log in as a superuser at all.
+
+## A clean stop has an order
+
+The app stops with its neighbours running, since a shutdown handler may use them. A neighbour stops with the app frozen, or a pool would reconnect, boot it again, and the stack would never sleep.
+Redis stops by `SHUTDOWN SAVE`, because a write could slip in between a `SAVE` and a signal. Its file becomes an image, so the rule that an image is used once covers it.
+
+## Work is watched from outside
+
+Asking PostgreSQL for `pg_stat_activity` would fork a backend and dirty pages just before a save. Process titles and `/proc` counters give open transactions, commits and CPU for nothing.
+One look cannot tell a poller from a job, so there are five, 200 ms apart, and writing counts only if most of them show it. The thresholds are judgement, checked against a 100 ms poller, a
+spinning child and a loop of inserts. They are not fitted to real workloads.
