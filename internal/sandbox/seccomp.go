@@ -11,6 +11,7 @@ var absentCalls = []string{
 	// Kernel state that cannot be saved.
 	"io_uring_setup", "io_uring_enter", "io_uring_register", "mq_open", "fanotify_init",
 	"add_key", "keyctl", "request_key", "userfaultfd", "memfd_secret", "process_madvise",
+	"landlock_create_ruleset", "landlock_add_rule", "landlock_restrict_self",
 	// Its flags are out of a filter's sight; C libraries go on with clone.
 	"clone3",
 }
