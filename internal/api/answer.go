@@ -5,8 +5,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
+	"time"
 
 	"tidewell/internal/bundle"
 	"tidewell/internal/client"
@@ -76,13 +78,28 @@ func writeJSON(w http.ResponseWriter, status int, value any) {
 // instead, so that the call can still be taken to another node.
 func streamed(w http.ResponseWriter, work func(*client.EventWriter) (client.End, error)) error {
 	w.Header().Set("Content-Type", "application/cbor-seq")
-	events := client.NewEventWriter(w, http.NewResponseController(w).Flush)
+	control := http.NewResponseController(w)
+	events := client.NewEventWriter(impatientWriter{w, control.SetWriteDeadline}, control.Flush)
 	end, err := work(events)
 	if err != nil && events.Withdraw() {
 		return err
 	}
 	finish(events, end, err)
 	return nil
+}
+
+// outputPatience is how long a client may leave output unread. The stack waits for
+// each write, and cannot be stopped meanwhile.
+const outputPatience = 30 * time.Second
+
+type impatientWriter struct {
+	w           io.Writer
+	setDeadline func(time.Time) error
+}
+
+func (i impatientWriter) Write(p []byte) (int, error) {
+	_ = i.setDeadline(time.Now().Add(outputPatience))
+	return i.w.Write(p)
 }
 
 func finish(events *client.EventWriter, end client.End, err error) {

@@ -85,8 +85,8 @@ func (a *API) run(w http.ResponseWriter, call stackCall) error {
 			_, _ = io.Copy(io.Discard, caller)
 		}
 	}()
-	events := client.NewEventWriter(caller, nil)
-	spec.Stdin, spec.Stdout, spec.Stderr = input, events.Stdout(), events.Stderr()
+	events := client.NewEventWriter(impatientWriter{caller, caller.SetWriteDeadline}, nil)
+	spec.Stdin, spec.Stdout, spec.Stderr = input, killOnError{events.Stdout(), kill}, killOnError{events.Stderr(), kill}
 	exit, err := a.Stacks.Run(ctx, call.id, spec)
 	finish(events, client.End{Exit: exit}, err)
 
@@ -103,4 +103,18 @@ type lenientWriter struct{ io.Writer }
 func (l lenientWriter) Write(p []byte) (int, error) {
 	_, _ = l.Writer.Write(p)
 	return len(p), nil
+}
+
+// killOnError ends a command whose output is being lost.
+type killOnError struct {
+	w    io.Writer
+	kill func()
+}
+
+func (k killOnError) Write(p []byte) (int, error) {
+	n, err := k.w.Write(p)
+	if err != nil {
+		k.kill()
+	}
+	return n, err
 }

@@ -45,9 +45,9 @@ func readProject(folder, envFile string, flags procfile.Config, assignments []st
 	}
 
 	// A .env is usually written for the developer's own machine.
-	for _, name := range client.PlatformVariables {
+	for _, name := range []string{"PORT", "DATABASE_URL", "REDIS_URL"} {
 		if _, set := dotenv[name]; set {
-			fmt.Fprintf(os.Stderr, "Ignoring %s in %s: the platform sets it.\n", name, cmp.Or(envFile, ".env"))
+			fmt.Fprintf(os.Stderr, "Ignoring %s in %s: the platform sets it, unless -e does.\n", name, cmp.Or(envFile, ".env"))
 			delete(dotenv, name)
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"regexp"
-	"slices"
 	"strings"
 	"time"
 
@@ -63,9 +62,6 @@ const (
 	minDiskBytes   = 128 << 20 // an empty PostgreSQL takes about 40 MiB
 )
 
-// PlatformVariables are set for every app, and cannot be set by its owner.
-var PlatformVariables = []string{"PORT", "DATABASE_URL", "REDIS_URL"}
-
 var (
 	variableName = regexp.MustCompile(`^[A-Za-z_][A-Za-z0-9_.]*$`)
 	requestPath  = regexp.MustCompile(`^/[!-~]{0,999}$`)
@@ -77,8 +73,6 @@ func (c Change) Check() error {
 		switch {
 		case !variableName.MatchString(name):
 			return fmt.Errorf("bad variable name %q: use letters, digits and underscores, and no digit first", name)
-		case slices.Contains(PlatformVariables, name):
-			return fmt.Errorf("%s is set by the platform: leave it out, and have the app read it", name)
 		case strings.ContainsRune(value, 0):
 			return fmt.Errorf("the value of %s has a NUL byte: encode it, in base64 for example", name)
 		}

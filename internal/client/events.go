@@ -109,6 +109,7 @@ func (w *EventWriter) write(event Event) error {
 		err = w.flush()
 	}
 	if err != nil {
+		w.ended = true // a stream with a gap must never get its End
 		return fmt.Errorf("%w: %w", errEventLost, err)
 	}
 	return nil

@@ -119,6 +119,8 @@ func envRestartAndRollback(t *testing.T, c *harness.Cluster, name string) {
 	require.Equal(t, "old A=2 B=", state())
 	c.Tidewell("rollback", name, "v1")
 	require.Equal(t, "old A=1 B=", state())
+	c.Tidewell("env", "set", name, "PORT=80")
+	require.Equal(t, "80", getPage(t, c, c.Nodes[0], name).Env["PORT"])
 	boot := getPage(t, c, c.Nodes[0], name).Boot
 	c.Tidewell("restart", name)
 	require.NotEqual(t, boot, getPage(t, c, c.Nodes[0], name).Boot)
@@ -127,7 +129,7 @@ func envRestartAndRollback(t *testing.T, c *harness.Cluster, name string) {
 	for _, release := range releases(t, c, name) {
 		notes = append(notes, fmt.Sprint(release.Version, " ", release.Note))
 	}
-	require.Equal(t, []string{"1 deploy", "2 set A, B", "3 unset B", "4 deploy", "5 rollback to v3", "6 rollback to v1", "7 restart"}, notes)
+	require.Equal(t, []string{"1 deploy", "2 set A, B", "3 unset B", "4 deploy", "5 rollback to v3", "6 rollback to v1", "7 set PORT", "8 restart"}, notes)
 }
 
 func releaseLineRunsFirst(t *testing.T, c *harness.Cluster, name string) {
@@ -168,7 +170,7 @@ func badInputIsExplained(t *testing.T, c *harness.Cluster, name string) {
 		`--memory: bad size "lots"`:  {"deploy", name, good, "--memory", "lots"},
 		`--idle: bad time "5"`:       {"deploy", name, good, "--idle", "5"},
 		"write KEY=VALUE":            {"deploy", name, good, "-e", "A"},
-		"PORT is set by":             {"deploy", name, good, "-e", "PORT=80"},
+		"bad variable name":          {"deploy", name, good, "-e", "MY VAR=1"},
 		"bad cron schedule":          {"deploy", name, good, "--cron", "61 * * * * /x"},
 		"bad cron path":              {"deploy", name, good, "--cron", "* * * * *"},
 		"bad health path":            {"deploy", name, good, "--health-path", "healthz"},

@@ -52,7 +52,12 @@ func runPassesInputOutputAndStatus(t *testing.T, c *harness.Cluster, name string
 	}
 	require.Contains(t, c.Refused("run", name, "--", "no-such-program"), "no-such-program")
 
-	cmd := c.Command("run", name, "--", "sh", "-c", "echo started; exec sleep 1000")
+	cmd := c.Command("run", name, "true")
+	_, err := cmd.StdinPipe()
+	require.NoError(t, err)
+	require.NoError(t, cmd.Run(), "an input that never ends, as at a terminal, holds nothing up")
+
+	cmd = c.Command("run", name, "--", "sh", "-c", "echo started; exec sleep 1000")
 	require.True(t, startVerb(t, cmd).Scan())
 	require.NoError(t, cmd.Process.Kill())
 	c.Eventually("the command dies with its client", func() bool { return !strings.Contains(c.Status(name).AwakeBecause, "commands") })
