@@ -26,3 +26,6 @@ quote the rest of the file, which holds secrets. The parser here is two regular 
 
 The flag parser took `psql NAME -XqAtc QUERY` apart although the arguments were marked as passed through, and `psql` then exited with 0
 having run nothing. Arguments for another program are now fenced off with `--` before parsing.
+
+On two cores, `deploy --node` sometimes put the app elsewhere. Making a stack's log returns once a quorum has it, and when the preferred
+node was the straggler, the next replica took the deploy. A first deploy now waits up to 2 s for that node.

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"tidewell/internal/app"
 	"tidewell/internal/bundle"
@@ -19,6 +20,7 @@ import (
 	"tidewell/internal/host"
 	"tidewell/internal/peer"
 	"tidewell/internal/stack"
+	"tidewell/internal/wait"
 )
 
 // upload stores a bundle on this node, from where the deploy that follows fetches it.
@@ -52,8 +54,8 @@ func readChange(call stackCall) (change client.Change, err error) {
 
 // createIfNew claims the name and makes the stack's log, if the change brings code.
 // It finishes the work of a node that died between the two.
-func (a *API) createIfNew(call stackCall) error {
-	change, err := readChange(call)
+func (a *API) createIfNew(call *stackCall) error {
+	change, err := readChange(*call)
 	if err != nil || change.Code == nil {
 		return err
 	}
@@ -81,7 +83,23 @@ func (a *API) createIfNew(call stackCall) error {
 		return fmt.Errorf("create %s: %w", name, err)
 	}
 	a.Router.Note(entry)
+	if a.awaitReplica(ctx, entry.ID, entry.Replicas[0]) {
+		call.id, call.home = entry.ID, entry.Replicas[0]
+	}
 	return nil
+}
+
+// awaitReplica gives a node a moment to make its replica. Create needs only a quorum, so
+// without this a preferred home that is a little slow would lose the app to the next.
+func (a *API) awaitReplica(ctx context.Context, id app.ID, node peer.ID) bool {
+	ctx, cancel := context.WithTimeout(ctx, summariesTimeout)
+	defer cancel()
+	for {
+		held, err := peer.Call[map[app.ID]summary](ctx, a.peers, node, summariesCall, []app.ID{id})
+		if err != nil || len(held) > 0 || !wait.For(ctx, 5*time.Millisecond) {
+			return len(held) > 0
+		}
+	}
 }
 
 func (a *API) deploy(w http.ResponseWriter, call stackCall) error {

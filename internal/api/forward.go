@@ -37,6 +37,8 @@ type stackCall struct {
 	body []byte
 	// entry is the node that the client called, which has what it uploaded.
 	entry peer.ID
+	// home, if set along with id, is where to take the call first.
+	home peer.ID
 }
 
 // homeHandler serves a call on a stack's home. It may return *stack.Elsewhere if it
@@ -45,11 +47,11 @@ type homeHandler func(http.ResponseWriter, stackCall) error
 
 // handleAtHome adds a call that runs on the app's home. Prepare, if set, runs first on
 // the node that was called.
-func (a *API) handleAtHome(pattern string, prepare func(stackCall) error, handler homeHandler) {
+func (a *API) handleAtHome(pattern string, prepare func(*stackCall) error, handler homeHandler) {
 	a.Handle(pattern, func(w http.ResponseWriter, r *http.Request) error {
 		call, err := readCall(w, r, a.peers.Self())
 		if err == nil && prepare != nil {
-			err = prepare(call)
+			err = prepare(&call)
 		}
 		if err != nil {
 			return err
@@ -81,6 +83,9 @@ func readCall(w http.ResponseWriter, r *http.Request, entry peer.ID) (stackCall,
 }
 
 func (a *API) takeHome(w http.ResponseWriter, call stackCall, handler homeHandler) (err error) {
+	if call.home != 0 {
+		err = &stack.Elsewhere{Node: call.home}
+	}
 	var node peer.ID
 	for range maxHops {
 		if moved, ok := errors.AsType[*stack.Elsewhere](err); ok {
