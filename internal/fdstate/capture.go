@@ -1,9 +1,11 @@
 package fdstate
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/moby/sys/mountinfo"
@@ -65,7 +67,7 @@ type capturer struct {
 
 	mounts    map[int]*mountinfo.Info
 	holders   []held           // the first holder of each description
-	byInode   map[uint64][]int // descriptions by inode number, to narrow comparisons
+	byInode   map[uint64][]int // descriptions by inode number, each list in the kernel's order
 	externals map[string]int
 	pipes     map[fileID]int
 	objects   map[fileID]int
@@ -137,10 +139,12 @@ func (c *capturer) saveDescriptor(h held) (fd descriptor, err error) {
 	if fd.Locks, err = parseLocks(h.info); err != nil {
 		return fd, err
 	}
-	for _, fd.Description = range c.byInode[inode] {
-		if same, err := sameDescription(c.holders[fd.Description], h); same || err != nil {
-			return fd, err
-		}
+	at, known, err := c.search(inode, func(other held) (int, error) { return compareDescriptions(other, h) })
+	if err != nil {
+		return fd, err
+	} else if known {
+		fd.Description = c.byInode[inode][at]
+		return fd, nil
 	}
 	d := description{Flags: flags &^ unix.O_CLOEXEC}
 	if err := c.describe(h, &d); err != nil {
@@ -148,9 +152,20 @@ func (c *capturer) saveDescriptor(h held) (fd descriptor, err error) {
 	}
 	fd.Description = len(c.holders)
 	c.holders = append(c.holders, h)
-	c.byInode[inode] = append(c.byInode[inode], fd.Description)
+	c.byInode[inode] = slices.Insert(c.byInode[inode], at, fd.Description)
 	c.state.Descriptions = append(c.state.Descriptions, d)
 	return fd, nil
+}
+
+// search finds a description's place among those of one inode. All eventfds,
+// epolls and the like share an inode, so the list can be long.
+func (c *capturer) search(inode uint64, compare func(held) (int, error)) (at int, found bool, err error) {
+	at, found = slices.BinarySearchFunc(c.byInode[inode], 0, func(index, _ int) int {
+		order, failure := compare(c.holders[index])
+		err = cmp.Or(err, failure)
+		return order
+	})
+	return at, found, err
 }
 
 func (c *capturer) describe(h held, d *description) error {

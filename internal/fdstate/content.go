@@ -11,6 +11,8 @@ import (
 const (
 	// maxContentBytes bounds the file data in one State, which is loaded whole at every wake.
 	maxContentBytes = 128 << 20
+	// maxScanBytes bounds the reading of a file that is mostly zeros.
+	maxScanBytes = 1 << 30
 	// MaxArgumentBytes bounds each argument of a Call.
 	MaxArgumentBytes = 256 << 10
 	pageBytes        = 4096
@@ -72,7 +74,10 @@ func (c *content) canExtend(offset int64) bool {
 func readContent(fd int, sizeBytes int64, b *budget) (content, error) {
 	c := content{SizeBytes: sizeBytes}
 	buffer := make([]byte, min(sizeBytes, 64<<10))
-	for offset := int64(0); offset < sizeBytes; {
+	for offset, scanned := int64(0), 0; offset < sizeBytes; scanned += len(buffer) {
+		if scanned > maxScanBytes {
+			return c, unsupported("a temporary or deleted file of more than %d MiB", maxScanBytes>>20)
+		}
 		start, err := unix.Seek(fd, offset, unix.SEEK_DATA)
 		if errors.Is(err, unix.ENXIO) {
 			break

@@ -20,13 +20,14 @@ func (c *capturer) saveEpollWatches() error {
 			if _, err := fmt.Sscanf(line, "%d events: %x data: %x pos:%d ino:%x", &w.Number, &w.Events, &w.Data, &offset, &inode); err != nil {
 				return fmt.Errorf("parse epoll watch %q: %w", line, err)
 			}
-			candidates := c.byInode[inode]
-			found := slices.IndexFunc(candidates, func(i int) bool { return isWatched(c.holders[i], epoll, w.Number, seen[w.Number]) })
-			if found < 0 {
+			at, found, err := c.search(inode, func(h held) (int, error) { return compareWithWatch(h, epoll, w.Number, seen[w.Number]) })
+			if err != nil {
+				return err
+			} else if !found {
 				return unsupported("an epoll watch on descriptor %d, which the program has closed", w.Number)
 			}
 			seen[w.Number]++
-			w.Description = candidates[found]
+			w.Description = c.byInode[inode][at]
 			d.Watches = append(d.Watches, w)
 		}
 		return nil

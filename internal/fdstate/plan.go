@@ -7,8 +7,6 @@ import (
 	"slices"
 
 	"golang.org/x/sys/unix"
-
-	"tidewell/internal/namespace"
 )
 
 // OpenOptions says where a State is to be rebuilt.
@@ -71,7 +69,7 @@ func Open(state *State, options OpenOptions) (*Plan, error) {
 		}
 	}
 	if !state.IPC.empty() {
-		if err := namespace.Do(options.InitPID, namespace.IPC, func() error { return state.IPC.create(options.UID) }); err != nil {
+		if err := inNamespace(options.InitPID, "ipc", func() error { return state.IPC.create(options.UID) }); err != nil {
 			return nil, err
 		}
 	}

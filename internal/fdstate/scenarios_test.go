@@ -110,3 +110,20 @@ func TestPassingStateIsBusy(t *testing.T) {
 		require.ErrorContains(t, err, what)
 	})
 }
+
+// BenchmarkTemp times the wake of a program that has files in /tmp.
+func BenchmarkTemp(b *testing.B) {
+	for _, load := range []struct{ files, kilobytes int }{{0, 0}, {1000, 4}, {1, 10_000}, {1, 100_000}} {
+		b.Run(fmt.Sprintf("%d files of %d KB", load.files, load.kilobytes), func(b *testing.B) {
+			const script = "for i in $(seq $0); do head -c ${1}000 /dev/urandom > /tmp/$i; done; echo ready; exec cat"
+			p := capturetest.Boot(b, "/", "/bin/sh", "-c", script, fmt.Sprint(load.files), fmt.Sprint(load.kilobytes))
+			require.Equal(b, "ready", p.Line())
+			for b.Loop() {
+				b.StopTimer()
+				p.Sleep()
+				b.StartTimer()
+				p.Wake()
+			}
+		})
+	}
+}

@@ -10,8 +10,6 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
-
-	"tidewell/internal/namespace"
 )
 
 const (
@@ -56,7 +54,7 @@ func (k ipcClass) each(fn func(id ipcIdentity, size int) error) error {
 
 func (c *capturer) saveSysV() error {
 	ipc := &c.state.IPC
-	return namespace.Do(c.anyPID(), namespace.IPC, func() error {
+	return inNamespace(c.anyPID(), "ipc", func() error {
 		return errors.Join(
 			segments.each(func(id ipcIdentity, size int) error {
 				saved, err := readSegment(id.ID, size, &c.budget)

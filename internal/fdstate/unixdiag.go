@@ -8,8 +8,6 @@ import (
 
 	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
-
-	"tidewell/internal/namespace"
 )
 
 // Attributes of a reply from the kernel's unix_diag, and the bits that ask for them.
@@ -46,7 +44,7 @@ type diagRequest struct {
 
 // openUnixDiag returns a socket that answers for pid's network namespace.
 func openUnixDiag(pid int) (fd int, err error) {
-	err = namespace.Do(pid, namespace.Net, func() (err error) {
+	err = inNamespace(pid, "net", func() (err error) {
 		fd, err = unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_CLOEXEC, unix.NETLINK_SOCK_DIAG)
 		return err
 	})

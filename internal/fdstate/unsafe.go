@@ -12,20 +12,23 @@ const (
 	kcmpEpollTarget = 7
 )
 
-func sameDescription(a, b held) (bool, error) {
-	order, _, errno := unix.Syscall6(unix.SYS_KCMP, uintptr(a.pid), uintptr(b.pid), kcmpFile, uintptr(a.number), uintptr(b.number), 0)
-	if errno != 0 {
-		return false, fmt.Errorf("compare descriptors: %w", errno)
-	}
-	return order == 0, nil
+// compareDescriptions orders the descriptions behind two descriptors, as kcmp does.
+func compareDescriptions(a, b held) (int, error) {
+	return kcmpOrder(unix.Syscall6(unix.SYS_KCMP, uintptr(a.pid), uintptr(b.pid), kcmpFile, uintptr(a.number), uintptr(b.number), 0))
 }
 
-// isWatched reports whether target is the nth watch that epoll has under number.
-func isWatched(target, epoll held, number, nth int) bool {
+// compareWithWatch orders a's description and that of the nth watch that epoll has under number.
+func compareWithWatch(a, epoll held, number, nth int) (int, error) {
 	slot := [3]uint32{uint32(epoll.number), uint32(number), uint32(nth)}
-	order, _, errno := unix.Syscall6(unix.SYS_KCMP, uintptr(target.pid), uintptr(epoll.pid), kcmpEpollTarget,
-		uintptr(target.number), uintptr(unsafe.Pointer(&slot)), 0)
-	return errno == 0 && order == 0
+	return kcmpOrder(unix.Syscall6(unix.SYS_KCMP, uintptr(a.pid), uintptr(epoll.pid), kcmpEpollTarget,
+		uintptr(a.number), uintptr(unsafe.Pointer(&slot)), 0))
+}
+
+func kcmpOrder(result, _ uintptr, errno unix.Errno) (int, error) {
+	if errno != 0 {
+		return 0, fmt.Errorf("compare descriptors: %w", errno)
+	}
+	return [...]int{0, -1, 1, 1}[result&3], nil
 }
 
 func getOwner(fd int) (ownerType, pid int, err error) {

@@ -251,6 +251,12 @@ func TestFailedBootResetsWaiting(t *testing.T) {
 	s.expectEnd(client, unix.ECONNRESET)
 }
 
+func TestTooManySocketsAreRefusedByName(t *testing.T) {
+	s, client, _ := pooled(t)
+	_, _, err := s.trySave(running{app.Web: slices.Repeat([]int{client}, maxSockets+1)})
+	require.ErrorIs(t, err, errTooMany)
+}
+
 // A child of the node has a copy of every descriptor between its fork and its exec.
 func TestOpenWhileTheNodeForks(t *testing.T) {
 	s, client, _ := pooled(t)

@@ -13,8 +13,8 @@ import (
 
 const (
 	formatVersion = 1
-	// maxSavedBytes bounds the saved table, unread bytes included.
-	maxSavedBytes = 8 << 20
+	// maxSavedBytes bounds the saved table, unread bytes included, so that it fits in a log record.
+	maxSavedBytes = 4 << 20
 )
 
 // condition is what a socket is restored as.

@@ -14,7 +14,13 @@ import (
 	"tidewell/internal/sockopt"
 )
 
-var errTooLarge = &fdstate.Unsupported{What: fmt.Sprintf("more than %d MiB of unread bytes on TCP connections", maxSavedBytes>>20)}
+// maxSockets bounds how many of the node's descriptors one stack's running parts can take.
+const maxSockets = 1024
+
+var (
+	errTooMany  = &fdstate.Unsupported{What: fmt.Sprintf("more than %d TCP sockets", maxSockets)}
+	errTooLarge = &fdstate.Unsupported{What: fmt.Sprintf("more than %d MiB of unread bytes on TCP connections", maxSavedBytes>>20)}
+)
 
 // Save gathers the sockets for one seal: those of the frozen parts, as they are
 // captured, and those that the table holds for the rest. It changes none of
@@ -45,12 +51,15 @@ func (c claimer) Claim(fd int) (string, error) {
 	if _, err := inspect(fd); err != nil {
 		return "", err
 	}
+	c.save.mu.Lock()
+	defer c.save.mu.Unlock()
+	if len(c.save.claimed) == maxSockets {
+		return "", errTooMany
+	}
 	own, err := unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, 0)
 	if err != nil {
 		return "", fmt.Errorf("keep socket: %w", err)
 	}
-	c.save.mu.Lock()
-	defer c.save.mu.Unlock()
 	token := strconv.Itoa(len(c.save.claimed))
 	c.save.claimed = append(c.save.claimed, socket{fd: own, part: c.part, token: token})
 	return token, nil

@@ -22,8 +22,9 @@ import (
 )
 
 var (
-	cycles    = flag.Int("cycles", 100, "sleeps and wakes of each program in TestHundredCycles")
-	nodeFlags = flag.String("node-flags", "", "flags for its nodes")
+	cycles     = flag.Int("cycles", 100, "sleeps and wakes of each program in TestHundredCycles")
+	longSleeps = flag.Int("long-sleeps", 5, "sleeps of each program in TestLongSleeps")
+	nodeFlags  = flag.String("node-flags", "", "flags for its nodes")
 )
 
 const minifluxModule = "miniflux.app/v2@v2.3.5"
@@ -114,7 +115,7 @@ func TestLongSleeps(t *testing.T) {
 	var all sync.WaitGroup // not t.Parallel, which would run only as many as there are cores
 	for _, p := range everything {
 		all.Go(func() {
-			t.Run(p.name, func(t *testing.T) { cycle(t, c.With(t), p, 5, 2*time.Minute) })
+			t.Run(p.name, func(t *testing.T) { cycle(t, c.With(t), p, *longSleeps, 2*time.Minute) })
 		})
 	}
 	all.Wait()

@@ -150,6 +150,17 @@ def test_epoll_eventfd_and_signalfd() -> None:
     fails(errno.EAGAIN, lambda: os.eventfd_read(semaphore))
 
 
+def test_many_descriptors() -> None:
+    watcher, counters = select.epoll(), [os.eventfd(n) for n in range(900)]
+    for fd in counters:
+        watcher.register(fd, select.EPOLLIN)
+    finish = child(lambda: os.eventfd_write(counters[0], 1000))
+    pause()
+    finish()
+    same(sorted(fd for fd, _ in watcher.poll(0)), counters)
+    same([os.eventfd_read(fd) for fd in counters], [1000, *range(1, 900)])
+
+
 def test_timers_and_pidfd() -> None:
     def timer(clock: int, flags: int, interval: int, seconds: int, nanos: int = 0) -> int:
         fd = c(libc.timerfd_create(clock, os.O_NONBLOCK))
