@@ -75,7 +75,9 @@ func (noDescriptors) Finish() []fdstate.Call     { return nil }
 
 // Whatever decodes must also plan into a table.
 func FuzzMetadata(f *testing.F) {
-	seed, err := sampleTree(f).encode()
+	sample := sampleTree(f)
+	sample.Machine = machine{} // long, and of no interest here
+	seed, err := sample.encode()
 	require.NoError(f, err)
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, metadata []byte) {

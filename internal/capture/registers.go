@@ -29,8 +29,8 @@ const (
 func negated(code uint64) uint64 { return -code }
 
 // repeatable calls fail with EINTR when a thread stops, though nothing was done,
-// and their callers may not expect that. epoll_wait is left out: its callers all
-// do, and they then work out the rest of their timeout.
+// and their callers may not expect that. epoll_wait with a timeout is left out:
+// its callers all do, and they then work out the time left.
 var repeatable = []uint64{
 	unix.SYS_READ, unix.SYS_READV, unix.SYS_RECVFROM, unix.SYS_RECVMSG, unix.SYS_RECVMMSG, unix.SYS_ACCEPT,
 	unix.SYS_ACCEPT4, unix.SYS_WRITE, unix.SYS_WRITEV, unix.SYS_SENDTO, unix.SYS_SENDMSG, unix.SYS_SEMOP,
@@ -44,7 +44,8 @@ func settleSystemCall(regs *unix.PtraceRegs) {
 	if int64(regs.Orig_rax) < 0 {
 		return
 	}
-	if regs.Rax == negated(uint64(unix.EINTR)) && slices.Contains(repeatable, regs.Orig_rax) {
+	pollsForEver := (regs.Orig_rax == unix.SYS_EPOLL_WAIT || regs.Orig_rax == unix.SYS_EPOLL_PWAIT) && int32(regs.R10) < 0
+	if regs.Rax == negated(uint64(unix.EINTR)) && (pollsForEver || slices.Contains(repeatable, regs.Orig_rax)) {
 		regs.Rax = negated(restartIfUnhandled)
 	}
 	if regs.Rax != negated(restartFromBlock) {
