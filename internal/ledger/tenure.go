@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -69,6 +70,7 @@ func Claim(ctx context.Context, log *group.Handle, activation Activation) (*Tenu
 		if !lostLeadership(err) {
 			return nil, fmt.Errorf("activate: %w", err)
 		}
+		time.Sleep(rand.N(retryPause)) // another replica is claiming too
 	}
 	machine, ok := log.Machine().(*Machine)
 	if !ok {

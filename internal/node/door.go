@@ -5,6 +5,8 @@ import (
 	"net"
 	"net/http"
 	"time"
+
+	"tidewell/internal/proxy"
 )
 
 // door is a listener whose connections go first to a server that refuses, and then to the real one.
@@ -31,6 +33,7 @@ func openDoor(flag, addr string) (*door, error) {
 
 func refuseWhileStarting(w http.ResponseWriter, _ *http.Request) {
 	w.Header().Set("Retry-After", "1")
+	w.Header().Set(proxy.ErrorHeader, string(proxy.Refused))
 	http.Error(w, "This node is still joining its cluster.", http.StatusServiceUnavailable)
 }
 

@@ -53,6 +53,7 @@ func Run(ctx context.Context, config Config) error {
 		logger: slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})),
 	}
 	slog.SetDefault(n.logger)
+	go tendHeap(running)
 	if err := host.Check(n.hostOptions()); err != nil {
 		return err
 	}
