@@ -10,6 +10,7 @@
   with probability 0.7%, so one of 64 does 37% of the time, and then `ls` and a 64th of all deploys fail for good. With five copies it is 7%, with seven 1.2%.
 - **Writes carry a random token, and a shard remembers its last 256 verdicts.** A conditional write that is repeated after a timeout would otherwise report a
   conflict with itself, and a claim that arrives twice could bring back a name that was freed in between.
-- **All nodes ask a shard's replicas in the same order.** Any replica that is asked takes the lead, so differing orders would cost an election for each request. Hints need no
-  leader, and are spread.
+- **All nodes ask a shard's replicas in the same order.** At first any replica that was asked took the lead, and after 0.7 s the next was asked too. That held
+  until 300 nodes repaired 5,500 stacks on one disk: elections took longer than that, seven replicas deposed each other in turn, and `ls` failed again and again. Now a replica
+  points to a leader that it knows, and one that answers pings is given 3 s. Hints need no leader, and are spread.
 - **Listing asks each shard for one and a half times its share of a page**, and cuts the merge at the first shard that stopped short. Asking each for a whole page reads 64 times too much.

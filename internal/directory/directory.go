@@ -14,13 +14,11 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"tidewell/internal/group"
 	"tidewell/internal/member"
-	"tidewell/internal/peer"
 )
 
 // Entry is a key and its value. Version changes with every write and is never reused.
@@ -49,15 +47,6 @@ var (
 	ErrConflict = errors.New("directory entry has changed")
 	// ErrUnavailable means that no quorum answered in time. A write may still take effect.
 	ErrUnavailable = errors.New("directory has no quorum")
-)
-
-const (
-	// How long a replica may take before the next one is asked too. A second
-	// replica takes the lead from the first, so quorum calls wait longer.
-	hintHedge   = 50 * time.Millisecond
-	quorumHedge = 700 * time.Millisecond
-	retryGap    = 25 * time.Millisecond
-	callTimeout = 10 * time.Second
 )
 
 // Directory is one node's door to the store, and serves the shards that it holds.
@@ -165,79 +154,4 @@ func mergeScans(replies []reply) (page []Entry, more bool) {
 	page = slices.DeleteFunc(page, func(e Entry) bool { return more && e.Key > end })
 	slices.SortFunc(page, func(a, b Entry) int { return strings.Compare(a.Key, b.Key) })
 	return page, more
-}
-
-// ask goes round a shard's replicas until one succeeds. Every request is safe to repeat.
-func (d *Directory) ask(ctx context.Context, req request) (reply, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	hedge := quorumHedge
-	if req.Hint != nil {
-		hedge = hintHedge
-	}
-	type result struct {
-		from  peer.ID
-		reply reply
-		err   error
-	}
-	results := make(chan result)
-	busy := map[peer.ID]bool{}
-	lastErr := errors.New("no replica answered")
-	next := time.NewTimer(0)
-	defer next.Stop()
-	for turn, failures := 0, 0; ; {
-		select {
-		case <-ctx.Done():
-			return reply{}, fmt.Errorf("%w: shard %d: %s", ErrUnavailable, req.Shard, lastErr.Error())
-		case r := <-results:
-			if r.err == nil {
-				return r.reply, nil
-			}
-			busy[r.from], lastErr = false, r.err
-			failures++
-			next.Reset(time.Duration(min(failures/3, 8)) * rand.N(2*retryGap))
-		case <-next.C:
-			next.Reset(hedge)
-			replicas := d.askOrder(req)
-			if len(replicas) == 0 {
-				next.Reset(retryGap) // gossip has not brought the map yet
-				continue
-			}
-			id := replicas[turn%len(replicas)]
-			if turn++; busy[id] {
-				continue
-			}
-			busy[id] = true
-			go func() {
-				reply, err := peer.Call[reply](ctx, d.members.Peers, id, serveCall, req)
-				select {
-				case results <- result{id, reply, err}:
-				case <-ctx.Done():
-				}
-			}()
-		}
-	}
-}
-
-// askOrder puts nodes that are up first. For a quorum all nodes ask in the same
-// order, so that one replica keeps the lead. For a hint the nearest goes first.
-func (d *Directory) askOrder(req request) []peer.ID {
-	voters := d.Voters(req.Shard)
-	if len(voters) == 0 {
-		return nil
-	}
-	self, first := d.members.Peers.Self(), int(req.Shard)%len(voters)
-	if req.Hint != nil {
-		if first = slices.Index(voters, self); first < 0 {
-			first = int(self>>8) % len(voters)
-		}
-	}
-	order := slices.Concat(voters[first:], voters[:first])
-	slices.SortStableFunc(order, func(a, b peer.ID) int { return int(d.health(a)) - int(d.health(b)) })
-	return order
-}
-
-func (d *Directory) health(id peer.ID) member.Health {
-	n, _ := d.members.Get(id)
-	return n.Health
 }

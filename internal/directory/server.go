@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -24,6 +25,8 @@ type request struct {
 	Get    *string `cbor:"3,keyasint,omitempty"`
 	Scan   *scan   `cbor:"4,keyasint,omitempty"`
 	Change *change `cbor:"5,keyasint,omitempty"`
+	// Tried lists replicas that the caller need not be sent to.
+	Tried []peer.ID `cbor:"6,keyasint,omitempty"`
 }
 
 type scan struct {
@@ -36,12 +39,15 @@ type reply struct {
 	Entries []Entry `cbor:"1,keyasint,omitempty"`
 	More    bool    `cbor:"2,keyasint,omitempty"` // the scan stopped short
 	Version uint64  `cbor:"3,keyasint,omitempty"`
+	// Leader, if set, means that nothing was done: ask there.
+	Leader peer.ID `cbor:"4,keyasint,omitempty"`
 }
 
 var errNotLoaded = errors.New("shard is not loaded")
 
 // server answers requests from the shards on this node.
 type server struct {
+	self   peer.ID
 	groups *group.Host
 
 	mu     sync.Mutex
@@ -54,7 +60,7 @@ type pin struct {
 }
 
 func newServer(peers *peer.Transport, groups *group.Host) *server {
-	s := &server{groups: groups, pinned: map[Shard]*pin{}}
+	s := &server{self: peers.Self(), groups: groups, pinned: map[Shard]*pin{}}
 	peer.Handle(peers, serveCall, s.serve)
 	return s
 }
@@ -65,7 +71,14 @@ func (s *server) serve(ctx context.Context, _ peer.ID, req request) (reply, erro
 		return reply{}, err
 	}
 	defer s.keep(req.Shard, shard)
-	return answer(ctx, shard, req)
+	if leader := shard.Leader(); req.Hint == nil && leader != 0 && leader != s.self && !slices.Contains(req.Tried, leader) {
+		return reply{Leader: leader}, nil
+	}
+	r, err := answer(ctx, shard, req)
+	if behind, ok := errors.AsType[*group.Behind](err); ok && !slices.Contains(req.Tried, behind.Node) {
+		return reply{Leader: behind.Node}, nil
+	}
+	return r, err
 }
 
 func answer(ctx context.Context, shard *group.Handle, req request) (reply, error) {
