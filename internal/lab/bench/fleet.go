@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -23,10 +24,12 @@ import (
 )
 
 const (
-	namePrefix    = "ref-"
-	setupParallel = 6
-	neverIdle     = 24 * time.Hour // the benchmark decides when a stack sleeps
+	namePrefix = "ref-"
+	neverIdle  = 24 * time.Hour // the benchmark decides when a stack sleeps
 )
+
+// setupParallel keeps the set-up from swamping a small machine.
+var setupParallel = min(6, runtime.NumCPU()+1)
 
 // spec is a stack that a scenario needs.
 type spec struct {
@@ -166,15 +169,15 @@ func (r *run) deploy(ctx context.Context, want spec) (*stack, error) {
 		Code: r.code[want.runtime], SetEnv: env, NoStart: true, Home: want.home,
 		Idle: new(neverIdle), MemoryBytes: new(max(app.DefaultMemoryBytes, int64(want.size.HeapMB)*2<<20+512<<20)),
 	}
-	if _, err := r.api.Deploy(ctx, s.name, change, io.Discard); err != nil {
+	if err := insist(ctx, func() error { _, err := r.api.Deploy(ctx, s.name, change, io.Discard); return err }); err != nil {
 		return nil, fmt.Errorf("deploy %s: %w", s.name, err)
 	}
 	return s, r.locate(ctx, s)
 }
 
 func (r *run) locate(ctx context.Context, s *stack) error {
-	status, err := r.api.Status(ctx, s.name)
-	if err != nil {
+	var status client.Status
+	if err := insist(ctx, func() (err error) { status, err = r.api.Status(ctx, s.name); return err }); err != nil {
 		return fmt.Errorf("ask for the status of %s: %w", s.name, err)
 	}
 	address, err := url.Parse(status.URL)

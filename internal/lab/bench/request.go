@@ -11,14 +11,17 @@ import (
 	"sync"
 	"time"
 
+	"tidewell/internal/app"
 	"tidewell/internal/lab/reference"
 	"tidewell/internal/lab/report"
+	"tidewell/internal/wait"
 )
 
 const (
 	usualFresh     = 32 // freshly drawn records in a request
 	unseenFresh    = 300
 	requestTimeout = 30 * time.Second
+	setupTries     = 5
 	setupTimeout   = 10 * time.Minute
 )
 
@@ -85,14 +88,27 @@ func (resp response) decode() (answer reference.Answer, err error) {
 	return answer, json.Unmarshal(resp.body, &answer)
 }
 
+// insist repeats a step that is not measured, so that one hitch does not end a long run.
+func insist(ctx context.Context, step func() error) (err error) {
+	for range setupTries {
+		if err = step(); err == nil || !wait.For(ctx, time.Second) {
+			break
+		}
+	}
+	return err
+}
+
 // ask sends a request that is not measured.
 func (r *run) ask(ctx context.Context, s *stack, method, path string) (answer reference.Answer, err error) {
 	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
 	defer cancel()
-	resp, err := r.sendUntilAdmitted(ctx, s, method, path, request{wakes: true, mayBoot: true})
-	if err == nil {
-		answer, err = resp.decode()
-	}
+	err = insist(ctx, func() error {
+		resp, err := r.sendUntilAdmitted(ctx, s, method, path, request{wakes: true, mayBoot: true})
+		if err == nil {
+			answer, err = resp.decode()
+		}
+		return err
+	})
 	if err != nil {
 		return answer, fmt.Errorf("%s %s of %s: %w", method, path, s.name, err)
 	}
@@ -113,6 +129,8 @@ func (r *run) visit(ctx context.Context, s *stack, v reference.Visit, how reques
 	if err == nil {
 		answer, err = resp.decode()
 	}
+	// Of several requests at once, only some carry the header that tells of a boot.
+	cacheBooted := err == nil && how.wakes && !how.mayBoot && answer.Cache == "" && r.cacheBooted(ctx, s)
 	s.mu.Lock()
 	if err != nil {
 		s.unsure = true // a part may have crashed
@@ -123,7 +141,7 @@ func (r *run) visit(ctx context.Context, s *stack, v reference.Visit, how reques
 		return miss(report.Failed, err)
 	}
 	origin := resp.Header.Get("Tidewell-Wake")
-	booted := origin == "cold" || answer.Boot != s.boot
+	booted := origin == "cold" || cacheBooted || answer.Boot != s.boot
 	s.unsure = s.unsure || booted || how.mayBoot && answer.Cache == ""
 	cacheMayBeEmpty := s.unsure
 	s.boot, s.bootMS, s.acked = answer.Boot, answer.BootMS, append(s.acked, v.Nonce)
@@ -142,6 +160,11 @@ func (r *run) visit(ctx context.Context, s *stack, v reference.Visit, how reques
 		return miss(report.NotAWake, "no Tidewell-Wake header")
 	}
 	return sample
+}
+
+func (r *run) cacheBooted(ctx context.Context, s *stack) bool {
+	status, err := r.api.Status(ctx, s.name)
+	return err == nil && status.Details[app.Cache].Origin == "cold"
 }
 
 func (r *run) whyCold(ctx context.Context, s *stack) string {

@@ -12,6 +12,7 @@ import (
 type Share struct {
 	Homes   map[string]int `group:"Share" name:"home" placeholder:"NODE=WAKES" help:"Wake only stacks on these nodes. Those with --hot-wakes or more are hot."`
 	StartAt []time.Time    `group:"Share" placeholder:"TIME" help:"Begin one storm at each of these RFC 3339 times."`
+	Surge   []int          `group:"Share" placeholder:"PERCENT" help:"For each of those storms, the share of wakes in the first second (default 40)."`
 }
 
 // sharedCrowd returns the stacks that --home asks for.
@@ -22,6 +23,15 @@ func (r *run) sharedCrowd() (specs []spec) {
 		}
 	}
 	return specs
+}
+
+// nextSurge returns the percentage of the next storm's wakes that land in its first second.
+func (r *run) nextSurge() (percent int) {
+	if len(r.Surge) == 0 {
+		return firstSecondPercent
+	}
+	percent, r.Surge = r.Surge[0], r.Surge[1:]
+	return percent
 }
 
 // nextStart returns when the next storm begins. One that is late says so, as it overlaps the others less.

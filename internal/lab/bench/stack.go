@@ -86,7 +86,7 @@ func (r *run) idle(ctx context.Context, s *stack, idle time.Duration) error {
 }
 
 func (r *run) seal(ctx context.Context, s *stack) error {
-	if err := r.api.Sleep(ctx, s.name); err != nil {
+	if err := insist(ctx, func() error { return r.api.Sleep(ctx, s.name) }); err != nil {
 		return fmt.Errorf("put %s to sleep: %w", s.name, err)
 	}
 	return nil

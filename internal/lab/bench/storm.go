@@ -60,13 +60,13 @@ type arrival struct {
 	savedAt         time.Duration // negative: asleep before the start
 }
 
-func planStorm(stacks []*stack, window time.Duration) []arrival {
+func planStorm(stacks []*stack, window time.Duration, surgePercent int) []arrival {
 	count := len(stacks)
 	plan := make([]arrival, count)
 	order, pageLoads, ranks, weights := rand.Perm(count), rand.Perm(count), rand.Perm(count), harmonic(count)
 	for i := range plan {
 		a := arrival{stack: stacks[order[i]], due: time.Second + rand.N(window-time.Second), requests: 1, savedAt: -1}
-		if i < (count*firstSecondPercent+50)/100 {
+		if i < (count*surgePercent+50)/100 {
 			a.due = rand.N(time.Second)
 		} else if i >= count-count*beingSavedPercent/100 {
 			a.savedAt, a.due = rand.N(time.Second), window/2+rand.N(window/2)
@@ -118,7 +118,11 @@ const killAfter = 500 * time.Millisecond
 
 // blow runs one storm over stacks that are awake, and leaves them so.
 func (r *run) blow(ctx context.Context, stacks []*stack, w weather) error {
-	plan := planStorm(stacks, r.Window)
+	surge := r.nextSurge()
+	if surge != firstSecondPercent {
+		w.series = fmt.Sprintf("%s, %d%% at once", w.series, surge)
+	}
+	plan := planStorm(stacks, r.Window, surge)
 	err := each(ctx, plan, len(plan), func(ctx context.Context, a arrival) error {
 		if err := r.locate(ctx, a.stack); err != nil {
 			return err
