@@ -2,6 +2,7 @@ package repair
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"tidewell/internal/member"
@@ -123,8 +124,9 @@ func lighter(nodes []member.Neighbour) (targets []member.Node) {
 	if float64(self.Replicas) <= mean {
 		return nil
 	}
-	limit := 0.8*mean - 2
-	if float64(self.Replicas) > 1.25*mean+4 {
+	chance := 3 * math.Sqrt(mean)
+	limit := mean - max(0.2*mean, chance)
+	if float64(self.Replicas) > mean+max(0.25*mean, chance) {
 		limit = mean
 	}
 	slices.SortFunc(nodes, func(a, b member.Neighbour) int { return a.Replicas - b.Replicas })

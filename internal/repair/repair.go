@@ -55,7 +55,7 @@ type Hooks struct {
 
 // Pacing, in jobs at once on one node and in ticks.
 const (
-	maxStackJobs = 4
+	maxStackJobs = 6 // shared by the nodes of one machine
 	maxShardJobs = 16
 
 	rescanTicks     = 60  // between scans when nothing is known to be amiss
@@ -80,6 +80,7 @@ type Repairer struct {
 	// The rest belongs to the loop.
 	notes                map[group.ID]*note
 	running              map[bool]int // by whether the group is a shard
+	sharers              int          // nodes on this machine
 	generation           uint64
 	lastNews, firstNews  time.Time
 	lastScan, lastEvened time.Time
@@ -160,7 +161,7 @@ func (r *Repairer) loop() {
 // launch starts a job unless its group is backing off or the node is busy enough.
 func (r *Repairer) launch(id group.ID, n *note, j job) {
 	_, isShard := directory.ShardOf(id)
-	limit := maxStackJobs
+	limit := max(1, maxStackJobs/r.sharers)
 	if isShard {
 		limit = maxShardJobs
 	}

@@ -46,6 +46,7 @@ func (r *Repairer) scan() {
 		}
 	}
 	s := survey{Repairer: r, node: r.Members.Self(), neighbours: r.Members.Neighbours(), lighter: lighter(r.Members.Acquaintances())}
+	r.sharers = max(s.neighbours[0].Sharers, 1)
 	settled := time.Since(r.lastNews) > r.ticks(quietTicks)
 	if s.quiet = settled || time.Since(r.firstNews) > r.ticks(maxWaitTicks); settled {
 		r.firstNews = time.Time{}
