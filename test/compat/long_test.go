@@ -37,6 +37,11 @@ var (
 		run(t, dir, "javac", "Server.java")
 		return dir
 	})
+	npm = runtime("npm-start", 2, func(t *testing.T, _ string) string {
+		dir := nodeFolder(t, "node")
+		harness.WriteFiles(t, dir, map[string]string{"Procfile": "web: npm start --no-update-notifier\n"})
+		return dir
+	})
 	// nodeCurrent brings its own Node, from conda-forge or from the prefix in TIDEWELL_NODE_PREFIX.
 	nodeCurrent = runtime("node-current", 2, func(t *testing.T, _ string) string {
 		dir, fresh := nodeFolder(t, "node"), filepath.Join(harness.TempDir(t), "node")
@@ -52,7 +57,7 @@ var (
 	redmine  = program{"redmine", deployRedmine}
 	miniflux = program{"miniflux", deployMiniflux}
 
-	everything = []program{node, nodeCurrent, gunicorn, asyncio, puma, php, java, golang, redmine, miniflux}
+	everything = []program{node, nodeCurrent, npm, gunicorn, asyncio, sqlite, puma, php, java, golang, redmine, miniflux}
 )
 
 // deployRedmine files an issue on each visit, after reading the page of the last one.
@@ -119,4 +124,14 @@ func TestLongSleeps(t *testing.T) {
 		})
 	}
 	all.Wait()
+}
+
+func TestVisitsRaceManySleeps(t *testing.T) {
+	c := harness.Start(t, harness.Options{})
+	for _, p := range everything {
+		t.Run(p.name, func(t *testing.T) {
+			t.Parallel()
+			race(t, c.With(t), p, 30)
+		})
+	}
 }

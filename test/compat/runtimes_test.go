@@ -32,6 +32,7 @@ var (
 	node     = runtime("node", 2, nodeFolder)
 	gunicorn = runtime("gunicorn", 2, source)
 	asyncio  = runtime("asyncio", 1, source)
+	sqlite   = runtime("sqlite", 1, source)
 	golang   = runtime("go", 1, func(t *testing.T, name string) string {
 		dir := source(t, name)
 		run(t, ".", "env", "CGO_ENABLED=0", "go", "build", "-o", filepath.Join(dir, "server"), "./testdata/go")
@@ -84,7 +85,7 @@ func runtime(name string, workers int, folder func(t *testing.T, name string) st
 func TestLightRuntimes(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, harness.Options{})
-	for _, p := range []program{node, gunicorn, asyncio, golang} {
+	for _, p := range []program{node, gunicorn, asyncio, sqlite, golang} {
 		t.Run(p.name, func(t *testing.T) {
 			t.Parallel()
 			cycle(t, c.With(t), p, 3, 0)
