@@ -79,32 +79,16 @@ func (img *Image) carryOver(out *output, blocks []span, limit tolerance) error {
 	}
 	victims := img.placement.victims(live, limit)
 	var kept []run
-	for i := 0; i < len(live); {
-		if !victims[live[i].Layer] {
-			kept = append(kept, live[i])
-			i++
-			continue
+	var moved []span
+	for _, r := range live {
+		if victims[r.Layer] {
+			moved = append(moved, span{r.ID, r.end()})
+		} else {
+			kept = append(kept, r)
 		}
-		// One read takes in neighbouring runs and the dead blocks between them.
-		group := live[i:]
-		end := min(img.placement.from(group[0].ID)[0].end(), group[0].ID+MaxReadPages)
-		n := 1
-		for n < len(group) && group[n].end() <= end {
-			n++
-		}
-		group, i = group[:n], i+n
-		err := img.eachPage(out.ctx, pace.Background, span{group[0].ID, group[n-1].end()}, func(id BlockID, page []byte) error {
-			if id >= group[0].end() {
-				group = group[1:]
-			}
-			if id < group[0].ID {
-				return nil
-			}
-			return out.addBlock(id, page)
-		})
-		if err != nil {
-			return err
-		}
+	}
+	if err := img.eachPage(out.ctx, pace.Background, moved, out.addBlock); err != nil {
+		return err
 	}
 	out.placement.adopt(&img.placement, kept)
 	return nil

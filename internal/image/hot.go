@@ -60,9 +60,16 @@ func (img *Image) ReadHot(ctx context.Context, class pace.Class, piece int) (Pag
 		}
 	}
 	stored.release()
-	return checkBlocks(buf, blocks, len(ids),
-		func(i int) BlockID { return ids[i] },
-		func(i int, page []byte) error { return img.readPage(ctx, class, ids[i], page) })
+	pages := Pages{Bytes: buf.bytes[:len(ids)*PageSize], buffer: buf} // packed in place
+	for i, id := range ids {
+		if block := blockAt(blocks, i); intact(id, block) {
+			copy(pages.Page(i), block)
+		} else if err := img.readPage(ctx, class, id, pages.Page(i)); err != nil {
+			pages.Release()
+			return Pages{}, err
+		}
+	}
+	return pages, nil
 }
 
 func (w *Writer) writeHot(name string, pieces [][]BlockID) error {

@@ -97,14 +97,19 @@ func (h *heap) read(dir string, opts Options) error {
 	m := img.Memories[0]
 	require.Equal(h.t, "meta", string(img.Meta))
 	require.Len(h.t, h.seeds, m.Pages())
+	var spans []span
 	for _, e := range m.Extents {
-		err := img.eachPage(h.t.Context(), pace.Fault, span{e.ID, e.ID + BlockID(e.Count)}, func(id BlockID, page []byte) error {
-			require.True(h.t, bytes.Equal(pageOf(h.seeds[e.Page+uint64(id-e.ID)]), page))
-			return nil
-		})
-		if err != nil {
-			return err
-		}
+		spans = append(spans, span{e.ID, e.ID + BlockID(e.Count)})
+	}
+	numbers := slices.Sorted(maps.Keys(h.seeds))
+	err = img.eachPage(h.t.Context(), pace.Fault, spans, func(id BlockID, page []byte) error {
+		e, _ := m.At(numbers[0])
+		require.True(h.t, e.ID == id && bytes.Equal(pageOf(h.seeds[numbers[0]]), page))
+		numbers = numbers[1:]
+		return nil
+	})
+	if err != nil {
+		return err
 	}
 	hot, err := img.ReadHot(h.t.Context(), pace.WorkingSet, 0)
 	if err != nil {

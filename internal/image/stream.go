@@ -58,15 +58,13 @@ func ReadStream(ctx context.Context, dir string, ref Ref, w io.Writer, opts Opti
 	}
 	left := binary.LittleEndian.Uint64(img.Meta[len(streamTag):])
 	out := bufio.NewWriterSize(w, writeBytes)
-	for _, e := range img.Memories[0].Extents {
-		err := img.eachPage(ctx, pace.ColdStart, span{e.ID, e.ID + BlockID(e.Count)}, func(_ BlockID, page []byte) error {
-			n, err := out.Write(page[:min(left, PageSize)])
-			left -= uint64(n)
-			return err
-		})
-		if err != nil {
-			return err
-		}
+	err = img.eachPage(ctx, pace.ColdStart, img.liveBlocks(), func(_ BlockID, page []byte) error { // IDs rise with the offset
+		n, err := out.Write(page[:min(left, PageSize)])
+		left -= uint64(n)
+		return err
+	})
+	if err != nil {
+		return err
 	}
 	return out.Flush()
 }

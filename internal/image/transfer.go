@@ -48,20 +48,18 @@ func (img *Image) send(ctx context.Context, peer io.ReadWriter) error {
 	if err != nil {
 		return err
 	}
-	wanted, ok := tableOf[span](request)
+	lacking, ok := tableOf[span](request)
 	if !ok {
 		return errors.New("the peer's list of blocks is malformed")
 	}
-	for _, s := range wanted {
-		err := img.eachPage(ctx, pace.Background, s, func(id BlockID, page []byte) error {
-			sum := checksum(id, page)
-			_, _ = w.Write(page) // a failure sticks
-			_, err := w.Write(sum[:])
-			return err
-		})
-		if err != nil {
-			return err
-		}
+	err = img.eachPage(ctx, pace.Background, lacking, func(id BlockID, page []byte) error {
+		sum := checksum(id, page)
+		_, _ = w.Write(page) // a failure sticks
+		_, err := w.Write(sum[:])
+		return err
+	})
+	if err != nil {
+		return err
 	}
 	if err := w.Flush(); err != nil {
 		return err

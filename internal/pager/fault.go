@@ -5,7 +5,6 @@ import (
 	"errors"
 	"time"
 
-	"tidewell/internal/image"
 	"tidewell/internal/pace"
 )
 
@@ -38,7 +37,7 @@ func (s *space) fault(page uint64, scratch []byte) error {
 		p.heldFaults.Add(1)
 		content = scratch
 	} else {
-		pages, err := p.image.Read(p.ctx, pace.Fault, e.ID, int(e.Count))
+		pages, err := p.image.Read(p.ctx, pace.Fault, appendBlocks(nil, e))
 		if err != nil {
 			return err
 		}
@@ -85,8 +84,8 @@ func (at place) readAhead() uint64 {
 // afterMiss reads more than was asked for, once the faults show that it will pay.
 func (s *space) afterMiss(at place) {
 	p := s.pager
-	if p.faults.Load() >= loadRestAfterFaults {
-		p.loadRestOnce.Do(p.loadRest)
+	if at.store.misses.Add(1) == restAfterMisses(at.store.Pages()) {
+		s.loadRest(at)
 	}
 	if at.store.usage.countMiss(at.page) < missesBeforeAround {
 		return
@@ -102,14 +101,13 @@ func (s *space) afterMiss(at place) {
 	p.tasks.Go(func() {
 		defer func() { <-p.aroundTurns }()
 		// What cannot be read stays pending: the tree may never need it.
-		_ = p.readPending(p.ctx, pace.Background, at.store, around, func(first uint64, pages image.Pages) error {
-			p.pagesAround.Add(int64(pages.Count()))
+		_ = p.readPending(p.ctx, pace.Background, at.store, around, func(b batch) error {
+			p.pagesAround.Add(int64(b.Count()))
 			// Installed pages would hide from the working set which of them are used.
-			if p.holdBack(pages, func() { at.store.usage.hold(first, pages.Bytes) }) {
+			if p.holdBack(b, func(int) *usage { return at.store.usage }) {
 				return nil
 			}
-			defer pages.Release()
-			return persist(p.ctx, func() error { return s.install(at.object, first, pages.Bytes) })
+			return s.installBatch(p.ctx, at.object, b)
 		})
 	})
 }

@@ -73,21 +73,13 @@ type lesson struct {
 	firstCredit uint8
 	// calm is false if most of the memory was gone through, so that a write proves nothing.
 	calm bool
-	// newPages is how many of the first faults may bring a page into the working set.
-	newPages int32
 }
 
 func (p *Pager) lesson() lesson {
-	l := lesson{calm: p.faults.Load() < loadRestAfterFaults && p.pagesAround.Load() < maxHotPages}
-	switch {
-	case l.calm && p.untaught:
-		l.firstCredit, l.newPages = uint8(min(max(p.watch.early.Load()/trialsPerWake, 4), 64)), maxFirstPages
-	case l.calm:
-		l.newPages = maxEarlyPages
-	case p.untaught: // a collection has buried the request's faults; a trial will tell them apart
-		l.newPages = maxFirstPages / 2
-	default:
-		l.newPages = maxEarlyPages / 4
+	l := lesson{calm: !p.loadedRest.Load() && p.pagesAround.Load() < maxHotPages}
+	// If a collection has buried the first request's faults, a trial must tell them apart.
+	if l.calm && p.untaught {
+		l.firstCredit = uint8(min(max(p.watch.early.Load()/trialsPerWake, 4), 64))
 	}
 	return l
 }
@@ -98,8 +90,6 @@ func (l lesson) firstSighting(early bool) record {
 		return record{proofs: 1, misses: stages[1].memory - 2}
 	case l.firstCredit > 0:
 		return record{proofs: 1, credit: 1 + rand.N(l.firstCredit)}
-	case !l.calm:
-		return record{proofs: 1, misses: stages[1].trial - 1}
 	}
 	return record{proofs: 1}
 }
@@ -124,10 +114,8 @@ func (l lesson) nextWorkingSet(old *store, next *image.Memory) []image.HotPage {
 			hot = append(hot, r.hotPage(h.Page, next))
 		}
 	}
-	for page, s := range faulted {
-		if s.rank <= l.newPages {
-			hot = append(hot, l.firstSighting(s.early).hotPage(page, next))
-		}
+	for page, early := range faulted {
+		hot = append(hot, l.firstSighting(early).hotPage(page, next))
 	}
 	slices.SortFunc(hot, func(a, b image.HotPage) int { return cmp.Compare(a.Page, b.Page) })
 	return hot

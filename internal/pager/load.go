@@ -1,6 +1,7 @@
 package pager
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,102 +13,135 @@ import (
 	"tidewell/internal/pace"
 )
 
-const (
-	eagerReaders      = 8
-	backgroundReaders = 4
-	// loadRestAfterFaults is where a tree has shown that it wants most of its memory, as in a full
-	// collection. Until then, loading it would only take the disk and the memory from other wakes.
-	loadRestAfterFaults = 4096
-)
+const loadReaders = 8
 
-func (p *Pager) loadRest() {
+// restAfterMisses is after how many faults on the disk a store has shown that it wants most of its
+// pages, as in a collection: when they have taken about as long as loading all would. A large store
+// gets more than that, because loading it takes the disk and the memory from other wakes.
+func restAfterMisses(pages int) int64 {
+	if pages > 256<<20/pageSize {
+		return 4096
+	}
+	return int64(max(pages/64, 512))
+}
+
+// loadRest loads, in the background, all of the store that s has faulted on.
+func (s *space) loadRest(at place) {
+	p := s.pager
+	p.loadedRest.Store(true)
 	p.tasks.Go(func() {
 		if p.opts.Pace.Shortfall() > 0 {
 			return
 		}
 		// What cannot be read stays pending: the tree may never need it.
-		if err := p.loadAll(pace.Background, backgroundReaders); err != nil && p.ctx.Err() == nil {
+		if err := p.loadFast(pace.Background, s, at.object, at.limit); errors.Is(err, image.ErrUnusable) {
 			slog.Warn("could not load the rest of an image", "stack", p.opts.Stack, "error", err)
 		}
 	})
 }
 
 // loadAll loads every pending page of every space.
-func (p *Pager) loadAll(class pace.Class, readers int) error {
+func (p *Pager) loadAll() error {
 	return p.eachSpace(func(s *space) error {
-		group, ctx := errgroup.WithContext(p.ctx)
-		group.SetLimit(readers)
-		loadInPieces := func(st *store, o *object, r pageRange) {
-			for piece := range st.pieces(r, image.MaxReadPages) {
-				if _, ok := st.firstPending(piece); ok && ctx.Err() == nil {
-					group.Go(func() error { return p.load(ctx, class, s, o, piece) })
-				}
+		err := p.loadFast(pace.WorkingSet, s, nil, allPages)
+		for _, m := range s.currentMappings() {
+			if err == nil {
+				err = p.loadFast(pace.WorkingSet, s, p.objects[m.Object], m.objectPages())
 			}
 		}
-		loadInPieces(s.private, nil, allPages)
-		s.mu.RLock()
-		mappings := s.mappings
-		s.mu.RUnlock()
-		for _, m := range mappings {
-			o := p.objects[m.Object]
-			loadInPieces(o.store, o, m.objectPages())
-		}
-		return errors.Join(group.Wait(), p.ctx.Err())
+		return err
 	})
+}
+
+// loadFast is load with several reads in flight.
+func (p *Pager) loadFast(class pace.Class, s *space, o *object, r pageRange) error {
+	group, ctx := errgroup.WithContext(p.ctx)
+	group.SetLimit(loadReaders)
+	st := s.storeOf(o)
+	for piece := range st.pieces(r, image.MaxReadPages) {
+		if _, ok := st.firstPending(piece); ok && ctx.Err() == nil {
+			group.Go(func() error { return p.load(ctx, class, s, o, piece) })
+		}
+	}
+	return cmp.Or(group.Wait(), p.ctx.Err())
 }
 
 // load copies the pending pages of r into s. They belong to o, or to its private memory if o is nil.
 func (p *Pager) load(ctx context.Context, class pace.Class, s *space, o *object, r pageRange) error {
-	st := s.private
-	if o != nil {
-		st = o.store
-	}
-	return p.readPending(ctx, class, st, r, func(first uint64, pages image.Pages) error {
-		defer pages.Release()
-		return persist(ctx, func() error { return s.install(o, first, pages.Bytes) })
+	return p.readPending(ctx, class, s.storeOf(o), r, func(b batch) error { return s.installBatch(ctx, o, b) })
+}
+
+func (s *space) installBatch(ctx context.Context, o *object, b batch) error {
+	defer b.Release()
+	return b.each(func(_ int, first uint64, content []byte) error {
+		return persist(ctx, func() error { return s.install(o, first, content) })
 	})
 }
 
 // loadObject writes the pending pages of r into the memfd, which also reaches those that nobody maps.
 func (p *Pager) loadObject(o *object, r pageRange) error {
-	return p.readPending(p.ctx, pace.Fault, o.store, r, func(first uint64, pages image.Pages) error {
-		defer pages.Release()
+	return p.readPending(p.ctx, pace.Fault, o.store, r, func(b batch) error {
+		defer b.Release()
 		o.mu.Lock()
 		defer o.mu.Unlock()
-		for e := range o.pending(between(first, first+uint64(pages.Count()))) {
-			part := pages.Bytes[(e.Page-first)*pageSize:][:e.Count*pageSize]
-			if _, err := o.file.WriteAt(part, int64(e.Page*pageSize)); err != nil {
-				return fmt.Errorf("fill shared memory: %w", err)
+		return b.each(func(i int, first uint64, content []byte) error {
+			for e := range o.pending(b.ranges[i]) {
+				part := content[(e.Page-first)*pageSize:][:e.Count*pageSize]
+				if _, err := o.file.WriteAt(part, int64(e.Page*pageSize)); err != nil {
+					return fmt.Errorf("fill shared memory: %w", err)
+				}
+				o.noteHashes(e, part)
+				o.settled.add(e.Ordinal, e.Count)
 			}
-			o.noteHashes(e, part)
-			o.settled.add(e.Ordinal, e.Count)
-		}
-		return nil
+			return nil
+		})
 	})
 }
 
-// readPending passes use the pending pages of r, which it must release. Loaded pages
-// between them come along, since one larger read is cheaper than two.
-func (p *Pager) readPending(ctx context.Context, class pace.Class, st *store, r pageRange,
-	use func(first uint64, pages image.Pages) error) error {
-	for whole := range st.within(r) {
-		for rest := between(whole.Page, whole.End()); ; {
-			first, ok := st.firstPending(between(rest.Start, min(rest.End, rest.Start+image.MaxReadPages)))
-			if !ok {
-				if rest.Start += image.MaxReadPages; rest.Start >= rest.End {
-					break
-				}
-				continue
-			}
-			pages, err := p.image.Read(ctx, class, first.ID, int(min(rest.End-first.Page, image.MaxReadPages)))
-			if err != nil {
-				return err
-			}
-			rest.Start = first.Page + uint64(pages.Count())
-			if err := use(first.Page, pages); err != nil {
-				return err
-			}
+// batch is the content of several ranges of pages, one after the other.
+type batch struct {
+	ranges []pageRange
+	image.Pages
+}
+
+// each passes use the index, first page and content of each range.
+func (b batch) each(use func(i int, first uint64, content []byte) error) error {
+	rest := b.Bytes
+	for i, r := range b.ranges {
+		size := r.count() * pageSize
+		if err := use(i, r.Start, rest[:size]); err != nil {
+			return err
+		}
+		rest = rest[size:]
+	}
+	return nil
+}
+
+// readPending reads the pending pages of r. use must release each batch.
+func (p *Pager) readPending(ctx context.Context, class pace.Class, st *store, r pageRange, use func(batch) error) error {
+	for piece := range st.pieces(r, image.MaxReadPages) {
+		var b batch
+		var ids []image.BlockID
+		for e := range st.pending(piece) {
+			b.ranges, ids = appendRange(b.ranges, between(e.Page, e.End())), appendBlocks(ids, e)
+		}
+		if len(ids) == 0 {
+			continue
+		}
+		var err error
+		if b.Pages, err = p.image.Read(ctx, class, ids); err == nil {
+			err = use(b)
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+func appendBlocks(ids []image.BlockID, e image.Extent) []image.BlockID {
+	for i := range e.Count {
+		ids = append(ids, e.ID+image.BlockID(i))
+	}
+	return ids
 }

@@ -58,14 +58,14 @@ type Pager struct {
 	untaught        bool // the working set installs nothing yet
 	workingSetBytes int64
 
-	ctx          context.Context // ends with the first failure, or at Close
-	cancel       context.CancelCauseFunc
-	tasks        sync.WaitGroup
-	workingSet   sync.WaitGroup // the tasks that must end before the tree runs
-	watch        watch
-	aroundTurns  chan struct{}
-	loadRestOnce sync.Once
-	closeOnce    sync.Once
+	ctx         context.Context // ends with the first failure, or at Close
+	cancel      context.CancelCauseFunc
+	tasks       sync.WaitGroup
+	workingSet  sync.WaitGroup // the tasks that must end before the tree runs
+	watch       watch
+	aroundTurns chan struct{}
+	loadedRest  atomic.Bool
+	closeOnce   sync.Once
 
 	faults, heldFaults, zeroFaults, faultNanos, pagesAround atomic.Int64
 
@@ -267,7 +267,7 @@ func (p *Pager) WaitWorkingSet(ctx context.Context) error {
 	defer context.AfterFunc(ctx, func() { p.cancel(context.Cause(ctx)) })()
 	p.workingSet.Wait()
 	if p.opts.Eager {
-		p.fail(p.loadAll(pace.WorkingSet, eagerReaders))
+		p.fail(p.loadAll())
 	}
 	return context.Cause(p.ctx)
 }

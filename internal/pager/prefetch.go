@@ -13,14 +13,9 @@ const hotReadsInFlight = 8
 
 // hotPiece is one read of the hot file.
 type hotPiece struct {
+	batch
 	index, count int
-	runs         []hotRun
-}
-
-// hotRun is neighbouring pages of one memory.
-type hotRun struct {
-	memory int
-	pages  pageRange
+	memories     []int // of each range
 }
 
 // hotPieces lists one of the hot file's two halves, whose first piece has that index.
@@ -30,28 +25,15 @@ func (p *Pager) hotPieces(later bool, first int) (pieces []hotPiece) {
 			pieces = append(pieces, hotPiece{index: first + len(pieces)})
 		}
 		piece := &pieces[len(pieces)-1]
-		if n := len(piece.runs) - 1; n >= 0 && piece.runs[n].memory == memory && piece.runs[n].pages.End == h.Page {
-			piece.runs[n].pages.End++
+		if n := len(piece.ranges) - 1; n >= 0 && piece.memories[n] == memory && piece.ranges[n].End == h.Page {
+			piece.ranges[n].End++
 		} else {
-			piece.runs = append(piece.runs, hotRun{memory, onePage(h.Page)})
+			piece.ranges, piece.memories = append(piece.ranges, onePage(h.Page)), append(piece.memories, memory)
 		}
 		piece.count++
 		p.workingSetBytes += pageSize
 	}
 	return pieces
-}
-
-// each passes use the content of each run.
-func (piece hotPiece) each(pages image.Pages, use func(r hotRun, content []byte) error) error {
-	rest := pages.Bytes
-	for _, r := range piece.runs {
-		size := r.pages.count() * pageSize
-		if err := use(r, rest[:size]); err != nil {
-			return err
-		}
-		rest = rest[size:]
-	}
-	return nil
 }
 
 // prefetch reads the working set while the tree is rebuilt, and installs each piece once its
@@ -63,16 +45,18 @@ func (p *Pager) prefetch() {
 	var reads sync.WaitGroup
 	reads.Add(len(installed))
 	for _, piece := range installed {
-		p.beforeRunning(func() error {
+		p.beforeRunning(func() (err error) {
 			turns <- struct{}{}
-			pages, err := p.image.ReadHot(p.ctx, pace.WorkingSet, piece.index)
+			piece.Pages, err = p.image.ReadHot(p.ctx, pace.WorkingSet, piece.index)
 			<-turns
 			reads.Done()
 			if err != nil {
 				return err
 			}
-			defer pages.Release()
-			return piece.each(pages, p.installHot)
+			defer piece.Release()
+			return piece.each(func(i int, first uint64, content []byte) error {
+				return p.installHot(piece.memories[i], first, content)
+			})
 		})
 	}
 	p.beforeRunning(p.prefetchZeros)
@@ -88,18 +72,12 @@ func (p *Pager) holdTrial(piece hotPiece) {
 	if !p.watch.on.Load() {
 		return
 	}
-	pages, err := p.image.ReadHot(p.ctx, pace.WorkingSet, piece.index)
-	if err != nil {
+	var err error
+	if piece.Pages, err = p.image.ReadHot(p.ctx, pace.WorkingSet, piece.index); err != nil {
 		return // a fault will find out
 	}
-	held := p.holdBack(pages, func() {
-		_ = piece.each(pages, func(r hotRun, content []byte) error {
-			p.stores[r.memory].usage.hold(r.pages.Start, content)
-			return nil
-		})
-	})
-	if !held {
-		pages.Release()
+	if !p.holdBack(piece.batch, func(i int) *usage { return p.stores[piece.memories[i]].usage }) {
+		piece.Release()
 	}
 }
 
@@ -121,16 +99,16 @@ func (p *Pager) viewer(memory int, page uint64) (*space, uint64, error) {
 	return nil, 0, nil
 }
 
-func (p *Pager) installHot(r hotRun, content []byte) error {
-	s, _, err := p.viewer(r.memory, r.pages.Start)
+func (p *Pager) installHot(memory int, first uint64, content []byte) error {
+	s, _, err := p.viewer(memory, first)
 	if s == nil {
 		return err
 	}
 	var shared *object
-	if r.memory >= len(p.originals) {
-		shared = p.objects[r.memory-len(p.originals)]
+	if memory >= len(p.originals) {
+		shared = p.objects[memory-len(p.originals)]
 	}
-	return persist(p.ctx, func() error { return s.install(shared, r.pages.Start, content) })
+	return persist(p.ctx, func() error { return s.install(shared, first, content) })
 }
 
 func (p *Pager) prefetchZeros() error {

@@ -59,6 +59,20 @@ func (s *space) resolve(page uint64) place {
 	return place{store: s.private, page: page, limit: allPages}
 }
 
+// storeOf returns the store of o, or that of the space's private memory if o is nil.
+func (s *space) storeOf(o *object) *store {
+	if o == nil {
+		return s.private
+	}
+	return o.store
+}
+
+func (s *space) currentMappings() []mapping {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.mappings
+}
+
 // apply follows an event. It needs s.mu locked.
 func (s *space) apply(m message) error {
 	switch m.event {

@@ -35,7 +35,8 @@ type store struct {
 	*image.Memory
 	settled bitmap // loaded or void, by image.Extent.Ordinal
 	void    bitmap
-	usage   *usage // shared with forks, whose faults predict those of the next fork
+	misses  atomic.Int64 // faults that went to the disk
+	usage   *usage       // shared with forks, whose faults predict those of the next fork
 }
 
 func newStore(m *image.Memory) *store {

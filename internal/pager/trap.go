@@ -110,10 +110,7 @@ func (p *Pager) settle(call trappedCall) error {
 		if moves {
 			s.survey()
 		}
-		s.mu.RLock()
-		mappings := s.mappings
-		s.mu.RUnlock()
-		for _, m := range mappings {
+		for _, m := range s.currentMappings() {
 			seen, ok := r.intersect(m.Pages)
 			if !ok {
 				continue

@@ -16,7 +16,7 @@ const (
 
 	// How many pages a wake notes. More than this is a collection or a scan, not a request.
 	maxEarlyPages = 1536
-	maxFirstPages = 6144 // early ones, while nothing is installed
+	maxFirstPages = 4096 // early ones, while nothing is installed
 	maxLatePages  = 1024
 	// maxHeldPages bounds the memory that held-back pages take.
 	maxHeldPages = 12288
@@ -38,21 +38,15 @@ type watch struct {
 
 // usage is what this wake has shown about a store's pages.
 type usage struct {
-	mu       sync.Mutex // guards everything
-	faulted  map[uint64]sighting
+	mu       sync.Mutex        // guards everything
+	faulted  map[uint64]bool   // true if in the first burst
 	held     map[uint64][]byte // pages that were read but not installed
 	misses   map[uint64]uint8  // faults that went to the disk, by neighbourhood
 	lastMiss uint64
 }
 
-// sighting is a page's first fault in this wake.
-type sighting struct {
-	early bool  // in the first burst
-	rank  int32 // how many early, or late, pages had been noted by then
-}
-
 func newUsage() *usage {
-	return &usage{faulted: map[uint64]sighting{}, held: map[uint64][]byte{}, misses: map[uint64]uint8{}}
+	return &usage{faulted: map[uint64]bool{}, held: map[uint64][]byte{}, misses: map[uint64]uint8{}}
 }
 
 // Resumed says that the tree runs. Faults of the next moments shape the next working set.
@@ -85,38 +79,35 @@ func (p *Pager) noteFault(u *usage, r pageRange, began time.Time) {
 	if !early {
 		noted, most = &w.late, maxLatePages
 	}
-	rank := noted.Add(int64(r.count()))
-	if rank > most {
+	if noted.Add(int64(r.count())) > most {
 		return
 	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	for page := r.Start; page < r.End; page++ {
-		if _, known := u.faulted[page]; !known {
-			u.faulted[page] = sighting{early, int32(rank)}
-		}
+		u.faulted[page] = u.faulted[page] || early
 	}
 }
 
-// holdBack takes over a buffer while the wake is watched, and lets put file its pages with usage.hold.
-func (p *Pager) holdBack(pages image.Pages, put func()) bool {
+// holdBack takes over a batch, if the wake is still watched. usageOf gives the owner of each range.
+func (p *Pager) holdBack(b batch, usageOf func(i int) *usage) bool {
 	w := &p.watch
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if !w.on.Load() || w.heldPages >= maxHeldPages {
 		return false
 	}
-	w.buffers, w.heldPages = append(w.buffers, pages), w.heldPages+pages.CapacityPages()
-	put()
+	w.buffers, w.heldPages = append(w.buffers, b.Pages), w.heldPages+b.CapacityPages()
+	_ = b.each(func(i int, page uint64, content []byte) error {
+		u := usageOf(i)
+		u.mu.Lock()
+		defer u.mu.Unlock()
+		for ; len(content) > 0; page, content = page+1, content[pageSize:] {
+			u.held[page] = content[:pageSize]
+		}
+		return nil
+	})
 	return true
-}
-
-func (u *usage) hold(first uint64, content []byte) {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	for i := range len(content) / pageSize {
-		u.held[first+uint64(i)] = content[i*pageSize : (i+1)*pageSize]
-	}
 }
 
 // copyHeld reports whether a page was held back, and if so copies it.

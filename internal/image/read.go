@@ -1,0 +1,174 @@
+package image
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"iter"
+	"os"
+	"slices"
+	"time"
+
+	"tidewell/internal/pace"
+)
+
+const (
+	// maxSkippedBlocks is how many unwanted blocks are cheaper to read along than a second request is.
+	maxSkippedBlocks = 16
+	fetchTimeout     = 3 * time.Second
+)
+
+// wanted is a block to be read.
+type wanted struct {
+	layer, slot uint16
+	index       int // of its page in the result
+}
+
+// Read returns the pages of up to MaxReadPages blocks. Blocks that lie close together
+// in a layer take one request, however the saves have interleaved them in memory.
+func (img *Image) Read(ctx context.Context, class pace.Class, ids []BlockID) (Pages, error) {
+	blocks := make([]wanted, len(ids))
+	for i, id := range ids {
+		runs := img.placement.from(id)
+		if len(runs) == 0 || runs[0].ID > id {
+			return Pages{}, fmt.Errorf("%w: block %x is in no layer", ErrUnusable, id)
+		}
+		blocks[i] = wanted{runs[0].Layer, runs[0].Slot + uint16(id-runs[0].ID), i}
+	}
+	slices.SortFunc(blocks, func(a, b wanted) int { return cmp.Or(cmp.Compare(a.layer, b.layer), cmp.Compare(a.slot, b.slot)) })
+	buf := borrowBuffer(len(ids) * PageSize)
+	pages := Pages{Bytes: buf.bytes[:len(ids)*PageSize], buffer: buf}
+	for len(blocks) > 0 {
+		n := 1
+		for n < len(blocks) && blocks[n].layer == blocks[0].layer &&
+			blocks[n].slot-blocks[n-1].slot <= maxSkippedBlocks+1 && blocks[n].slot-blocks[0].slot < MaxReadPages {
+			n++
+		}
+		if err := img.readTogether(ctx, class, blocks[:n], ids, pages); err != nil {
+			pages.Release()
+			return Pages{}, err
+		}
+		blocks = blocks[n:]
+	}
+	return pages, nil
+}
+
+func (img *Image) readTogether(ctx context.Context, class pace.Class, blocks []wanted, ids []BlockID, into Pages) error {
+	file, first, last := img.layers[blocks[0].layer], int(blocks[0].slot), int(blocks[len(blocks)-1].slot)
+	read, buf, err := img.readBytes(ctx, class, file, first*blockBytes, (last+1-first)*blockBytes)
+	if err != nil {
+		return err
+	}
+	defer buf.release()
+	for _, b := range blocks {
+		id, block := ids[b.index], blockAt(read, int(b.slot)-first)
+		if !intact(id, block) {
+			if block, err = img.heal(ctx, id, file, int(b.slot)); err != nil {
+				return err
+			}
+		}
+		copy(into.Page(b.index), block)
+	}
+	return nil
+}
+
+// readBytes returns a part of a file, in a borrowed buffer. A failed read is a short one:
+// the blocks that it lacks are treated like damaged ones.
+func (img *Image) readBytes(ctx context.Context, class pace.Class, file *os.File, offset, size int) ([]byte, *buffer, error) {
+	skip := offset % img.folder.sectorBytes
+	aligned := roundUp(skip+size, img.folder.sectorBytes)
+	done, err := img.opts.Pace.IO(ctx, class, img.opts.Stack, aligned)
+	if err != nil {
+		return nil, nil, err
+	}
+	buf := borrowBuffer(size)
+	n, _ := file.ReadAt(buf.bytes[:aligned], int64(offset-skip))
+	done()
+	img.bytesRead.Add(int64(n))
+	return buf.bytes[skip:max(skip, min(n, skip+size))], buf, nil
+}
+
+// heal fetches a block from another copy of the image, and tries to mend this one.
+func (img *Image) heal(ctx context.Context, id BlockID, file *os.File, slot int) ([]byte, error) {
+	damaged := fmt.Errorf("%w: block %d of %s is damaged", ErrUnusable, slot, file.Name())
+	if img.opts.FetchBlock == nil {
+		return nil, damaged
+	}
+	fetchCtx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	block, err := img.opts.FetchBlock(fetchCtx, img.ref, id)
+	switch {
+	case ctx.Err() != nil:
+		return nil, ctx.Err()
+	case err != nil:
+		return nil, fmt.Errorf("%w, and no other copy came: %s", damaged, err.Error())
+	case !intact(id, block):
+		return nil, fmt.Errorf("%w, and so is the other copy", damaged)
+	}
+	if f, err := os.OpenFile(file.Name(), os.O_WRONLY, 0); err == nil {
+		_, _ = f.WriteAt(block, int64(slot)*blockBytes) // if it fails, the next read fetches again
+		f.Close()
+	}
+	return block, nil
+}
+
+func (img *Image) readPage(ctx context.Context, class pace.Class, id BlockID, page []byte) error {
+	pages, err := img.Read(ctx, class, []BlockID{id})
+	if err == nil {
+		copy(page, pages.Bytes)
+		pages.Release()
+	}
+	return err
+}
+
+// ReadBlock returns one checked block, for another node's FetchBlock.
+func ReadBlock(ctx context.Context, dir string, ref Ref, id BlockID) ([]byte, error) {
+	img, err := Open(dir, ref, Options{})
+	if err != nil {
+		return nil, err
+	}
+	defer img.Close()
+	page := make([]byte, PageSize, blockBytes)
+	if err := img.readPage(ctx, pace.Fault, id, page); err != nil {
+		return nil, err
+	}
+	sum := checksum(id, page)
+	return append(page, sum[:]...), nil
+}
+
+// eachPage reads the blocks of the spans in order.
+func (img *Image) eachPage(ctx context.Context, class pace.Class, spans []span, use func(id BlockID, page []byte) error) error {
+	for ids := range batches(spans) {
+		pages, err := img.Read(ctx, class, ids)
+		if err != nil {
+			return err
+		}
+		for i := 0; i < len(ids) && err == nil; i++ {
+			err = use(ids[i], pages.Page(i))
+		}
+		if pages.Release(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// batches yields the blocks of the spans, as many at a time as one Read takes.
+func batches(spans []span) iter.Seq[[]BlockID] {
+	return func(yield func([]BlockID) bool) {
+		ids := make([]BlockID, 0, MaxReadPages)
+		for _, s := range spans {
+			for id := s.Start; id < s.End; id++ {
+				if ids = append(ids, id); len(ids) == MaxReadPages {
+					if !yield(ids) {
+						return
+					}
+					ids = ids[:0]
+				}
+			}
+		}
+		if len(ids) > 0 {
+			yield(ids)
+		}
+	}
+}
