@@ -1,9 +1,18 @@
 package pager_test
 
 import (
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/capture/capturetest"
 )
 
 // BenchmarkFault times serial faults on random pages of a freshly woken 1 GB heap.
@@ -26,4 +35,48 @@ func BenchmarkFault(b *testing.B) {
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric(float64(waited.Microseconds())/float64(count), "µs/fault")
 	b.ReportMetric(float64(served.Microseconds())/float64(count), "µs-in-pager/fault")
+}
+
+// BenchmarkNode times what follows the wake of a 1 GB Node heap. Each round is four wakes:
+// two usual ones, one whose request is new, and one that ends in a full collection.
+func BenchmarkNode(b *testing.B) {
+	node, err := exec.LookPath("node")
+	require.NoError(b, err)
+	dir := capturetest.Folder(b)
+	require.NoError(b, os.CopyFS(dir, os.DirFS("testdata")))
+	s := boot(b, node, "--expose-gc", "--no-memory-reducer", "--max-old-space-size=2048", filepath.Join(dir, "heap.js"), "1024")
+	samples := map[string][]float64{}
+	timed := func(name string, step func()) {
+		began := time.Now()
+		step()
+		samples[name+"-ms"] = append(samples[name+"-ms"], time.Since(began).Seconds()*1000)
+	}
+	seed := 0
+	click := func(fresh int) {
+		seed++
+		s.do("read", 0, 200)
+		s.do("read", seed, fresh)
+	}
+	wake := func(name string, fresh int) {
+		s.Sleep()
+		timed(name, func() { s.Wake(); click(fresh) })
+		samples[name+"-MB"] = append(samples[name+"-MB"], float64(s.Pager.Stats().BytesRead)/1e6)
+	}
+	wake("first-ever", 32)
+	for b.Loop() {
+		wake("usual", 32)
+		wake("usual", 32)
+		time.Sleep(200 * time.Millisecond)
+		timed("second-click", func() { click(32) })
+		wake("unseen", 500)
+		wake("usual", 32)
+		time.Sleep(200 * time.Millisecond)
+		timed("collection", func() { s.do("collect", 0, 0) })
+		timed("next-collection", func() { s.do("collect", 0, 0) })
+	}
+	b.ReportMetric(0, "ns/op")
+	for _, name := range slices.Sorted(maps.Keys(samples)) {
+		slices.Sort(samples[name])
+		b.ReportMetric(samples[name][len(samples[name])/2], name)
+	}
 }
