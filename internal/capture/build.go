@@ -9,12 +9,12 @@ import (
 	"tidewell/internal/stub"
 )
 
-// The builder's descriptors when it enters the workspace. The stub opens them in
+// The builder's descriptors when it enters the workspace. The stub gets them in
 // this order, and has its own above them, below inheritedFDs.
 const (
-	inheritedTrapFD = iota
-	inheritedWorkspaceFD
+	inheritedWorkspaceFD = iota
 	inheritedReportFD
+	inheritedTrapFD
 	inheritedFDs = 8
 )
 
@@ -54,6 +54,7 @@ type program struct {
 
 	exit stub.Label
 
+	supplies              []int // the node's descriptors, in the order in which the builder receives them
 	earlyPaths, latePaths []string
 	fileStats             []stub.Ref
 }
@@ -103,6 +104,15 @@ func (b *program) move(opened stub.Step, number int) {
 	b.Call(unix.SYS_CLOSE, opened)
 }
 
+// receive has the node send one of its descriptors, which the builder puts at that number.
+func (b *program) receive(fd, number int) {
+	b.supplies = append(b.supplies, fd)
+	control := b.Space(unix.CmsgSpace(4))
+	header := b.Words(0, 0, b.Words(b.Space(1), 1), 1, control, unix.CmsgSpace(4), 0)
+	b.Call(unix.SYS_RECVMSG, b.reportFD, header, 0).Expect(1).Note("receive a descriptor from the node")
+	b.move(b.Add(control+unix.SizeofCmsghdr, 0), number)
+}
+
 // open adds a step that opens a path from the image.
 func (b *program) open(path string, flags int) stub.Step {
 	const howBytes = 24
@@ -129,14 +139,13 @@ func (b *program) addCalls(calls []fdstate.Call) (paths []string) {
 func (b *program) prepareBuilder() {
 	b.Call(unix.SYS_DUP2, inheritedReportFD, b.reportFD).Note("renumber a descriptor")
 	sendReport(&b.Table, b.reportFD, reportTrap, inheritedTrapFD)
-	b.Call(unix.SYS_CLOSE_RANGE, 0, inheritedReportFD)
+	b.Call(unix.SYS_CLOSE_RANGE, 0, inheritedFDs-1)
 	for i, fd := range b.descriptors.External() {
-		b.move(b.Take(fd), b.descriptors.ExternalFD(i))
+		b.receive(fd, b.descriptors.ExternalFD(i))
 	}
 	for i, fd := range b.sharedObjects {
-		b.move(b.Take(fd), b.sharedFD+i)
+		b.receive(fd, b.sharedFD+i)
 	}
-	b.Call(unix.SYS_CLOSE_RANGE, 0, inheritedFDs-1)
 	b.Call(unix.SYS_MUNMAP, 0, stub.VDSOStart)
 
 	b.Call(unix.SYS_PRCTL, unix.PR_SET_KEEPCAPS, 1)

@@ -38,9 +38,9 @@ func (r *Restored) launch() (*os.File, error) {
 	t.Call(unix.SYS_WRITE, pids, lastPID, len(lastPID)).Allow()
 	t.Call(unix.SYS_CLOSE, pids).Allow()
 
+	file := t.Take(r.workspace.fd)
+	t.Take(treeEnd)
 	t.InstallFilter(pager.TrapFilter(), pager.TrapFlags).Expect(inheritedTrapFD)
-	file := t.Take(r.workspace.fd).Expect(inheritedWorkspaceFD)
-	t.Take(treeEnd).Expect(inheritedReportFD)
 	builder, failed, forked := t.NewLabel(), t.NewLabel(), t.NewLabel()
 	t.Fork(0, unix.SIGCHLD, r.program.family.builder.pid, builder)
 	t.Jump(forked)
@@ -52,7 +52,7 @@ func (r *Restored) launch() (*os.File, error) {
 	t.Call(unix.SYS_EXIT_GROUP, 1)
 
 	t.Mark(forked)
-	t.Call(unix.SYS_CLOSE_RANGE, 0, inheritedReportFD)
+	t.Call(unix.SYS_CLOSE, inheritedTrapFD)
 	r.init.SetMainPID(saved.MainPID)
 	if err := r.init.Run(t); err != nil {
 		reports.Close()

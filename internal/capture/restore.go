@@ -214,9 +214,14 @@ func (r *Restored) plan(opts RestoreOptions) (*program, error) {
 	return newProgram(in), nil
 }
 
-// serveReports passes the tree's descriptors to the pager, and returns once every process is ready.
+// serveReports supplies the builder, passes the tree's userfaultfds to the pager, and returns once every process is ready.
 func (r *Restored) serveReports(socket *os.File) error {
 	b := r.program
+	for _, fd := range b.supplies {
+		if err := stub.Send(socket, []byte{0}, fd); err != nil {
+			return cmp.Or(b.Err(), fmt.Errorf("send a descriptor to the builder: %w", err))
+		}
+	}
 	for {
 		report, err := receiveReport(socket)
 		switch {

@@ -92,13 +92,16 @@ func (i *Init) Signal(signal unix.Signal) error {
 }
 
 // Run has the stub run the table, and returns the error of the step that failed.
-// It adds steps of its own, so a table is run only once. Descriptors 0 to 2 are
-// free, and the table must close what it opens.
+// It adds steps of its own, so a table is run only once. The table must close
+// what it opens.
 func (i *Init) Run(t *Table) error {
 	// The reply is the command itself, with its results filled in.
-	const prologueBytes, epilogueBytes = entryBytes, 2 * entryBytes
+	const prologueBytes, replyBytes = entryBytes, 2 * entryBytes
 	reply := commandStart + prologueBytes + len(t.entries)
-	size := prologueBytes + t.Size() + epilogueBytes
+	for n := range t.taken {
+		t.Call(unix.SYS_CLOSE, t.takenFD(n)).Allow()
+	}
+	size := prologueBytes + t.Size() + replyBytes
 	t.Call(unix.SYS_WRITE, controlFD, commandStart, size).Allow()
 	t.Jump(idleEntry)
 	prologue := &Table{}
@@ -114,7 +117,8 @@ func (i *Init) Run(t *Table) error {
 
 	i.runMu.Lock()
 	defer i.runMu.Unlock()
-	if _, err := i.control.Write(command); errors.Is(err, unix.EMSGSIZE) || errors.Is(err, unix.ENOBUFS) {
+	if err := Send(i.control, command, t.taken...); errors.Is(err, unix.EMSGSIZE) || errors.Is(err, unix.ENOBUFS) ||
+		errors.Is(err, unix.EBADF) || errors.Is(err, unix.ETOOMANYREFS) {
 		return fmt.Errorf("send stub command: %w", err)
 	} else if err != nil {
 		return ErrGone
@@ -127,27 +131,29 @@ func (i *Init) Run(t *Table) error {
 	return t.Err()
 }
 
-// Take adds a step that copies one of the node's descriptors into the stub, or
-// into a fork that has not closed the stub's descriptors. The copy is the step's
-// result, and closes on exec.
+// Take sends one of the node's descriptors along with a table that Init.Run runs.
+// The stub's copy is the step's result. The first three are 0, 1 and 2, and all
+// are closed when the table ends.
 func (t *Table) Take(fd int) Step {
-	return t.Call(unix.SYS_PIDFD_GETFD, nodeFD, fd, 0).Note("take a descriptor from the node")
+	if t.taken = append(t.taken, fd); len(t.taken) > maxTaken {
+		t.err = fmt.Errorf("build table: more than %d descriptors", maxTaken)
+	}
+	return t.takenFD(len(t.taken) - 1)
 }
+
+const maxTaken = (commandStart - rightsStart - unix.SizeofCmsghdr) / 4
+
+func (t *Table) takenFD(n int) Step { return t.Add(rightsStart+unix.SizeofCmsghdr+4*n, 0) }
 
 // Hold keeps a copy of the descriptor in the stub until release is called. If
 // the node dies, the stub closes it only after every other process is dead.
 func (i *Init) Hold(fd int) (release func(), err error) {
 	t := &Table{}
-	taken := t.Take(fd)
-	held := t.Call(unix.SYS_FCNTL, taken, unix.F_DUPFD_CLOEXEC, childrenFD+1).Allow()
-	t.Call(unix.SYS_CLOSE, taken)
+	held := t.Call(unix.SYS_FCNTL, t.Take(fd), unix.F_DUPFD_CLOEXEC, childrenFD+1).Note("hold a descriptor in the stub")
 	if err := i.Run(t); err != nil {
 		return nil, err
 	}
 	number := held.Result()
-	if number < 0 {
-		return nil, fmt.Errorf("hold a descriptor in the stub: %w", unix.Errno(-number))
-	}
 	return sync.OnceFunc(func() {
 		t := &Table{}
 		t.Call(unix.SYS_CLOSE, number)
@@ -179,24 +185,6 @@ func (i *Init) watch() {
 	i.pidfd = -1
 	i.pidfdMu.Unlock()
 	close(i.done)
-}
-
-// receive returns the next message, which is empty at the end.
-func receive(socket *os.File) (message []byte, err error) {
-	raw, err := socket.SyscallConn()
-	if err != nil {
-		return nil, err
-	}
-	waitErr := raw.Read(func(fd uintptr) bool {
-		var size int
-		if size, _, err = unix.Recvfrom(int(fd), nil, unix.MSG_PEEK|unix.MSG_TRUNC); err != nil {
-			return !errors.Is(err, unix.EAGAIN)
-		}
-		message = make([]byte, size)
-		_, err = unix.Read(int(fd), message)
-		return true
-	})
-	return message, errors.Join(waitErr, err)
 }
 
 func exitCode(status unix.WaitStatus) int {

@@ -16,6 +16,7 @@ const (
 	entryPoint   = segmentStart + 0x100
 	runnerStart  = segmentStart + 0x200
 	loopStart    = segmentStart + 0x800
+	rightsStart  = segmentStart + 0x1f00 // the control message that came with a command
 	commandStart = segmentStart + 0x2000
 	commandBytes = 1 << 20
 	segmentEnd   = commandStart + commandBytes
@@ -31,8 +32,7 @@ const (
 // The stub's descriptors.
 const (
 	controlFD  = 3 // a SOCK_SEQPACKET socket to the node
-	nodeFD     = 4 // a pidfd of the node
-	childrenFD = 5 // a signalfd for SIGCHLD
+	childrenFD = 4 // a signalfd for SIGCHLD
 )
 
 // The loop starts with fixed entries, so that commands can jump to them.
@@ -61,7 +61,10 @@ func mainLoop() *Table {
 	t.Call(unix.SYS_READ, childrenFD, t.Space(128), 128).Allow(unix.EAGAIN)
 	t.JumpIf(128, reap)
 	t.Mark(command)
-	t.Call(unix.SYS_RECVFROM, controlFD, commandStart, commandBytes, unix.MSG_DONTWAIT).Allow(unix.EAGAIN)
+	const atControlBytes = 40 // in struct msghdr; each receive overwrites it
+	header := t.Words(0, 0, t.Words(commandStart, commandBytes), 1, rightsStart, 0, 0)
+	t.set(header+atControlBytes, commandStart-rightsStart)
+	t.Call(unix.SYS_RECVMSG, controlFD, header, unix.MSG_DONTWAIT|unix.MSG_CMSG_CLOEXEC).Allow(unix.EAGAIN)
 	t.JumpIf(-int(unix.EAGAIN), idle)
 	t.JumpIf(0, die)
 	t.Jump(commandStart)
@@ -118,7 +121,7 @@ var executable = sync.OnceValues(func() (*os.File, error) {
 	start = le.AppendUint32(append(start, jumpRelative), runnerStart-entryPoint-startBytes)
 	copy(image[entryPoint-segmentStart:], start)
 	copy(image[runnerStart-segmentStart:loopStart-segmentStart], Runner())
-	if err := mainLoop().Place(image[loopStart-segmentStart:], loopStart, 0); err != nil {
+	if err := mainLoop().Place(image[loopStart-segmentStart:rightsStart-segmentStart], loopStart, 0); err != nil {
 		return nil, err
 	}
 

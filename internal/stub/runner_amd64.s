@@ -50,6 +50,8 @@ fetch:
 	JEQ     sigreturn
 	CMPL    CX, $6
 	JEQ     enter
+	CMPL    CX, $7
+	JEQ     set
 
 	MOVWLZX 0(BX), AX
 	SYSCALL
@@ -93,6 +95,10 @@ add:
 	ADDL  SI, R14
 	MOVQ  R14, 56(BX)
 	JMP   next
+
+set:
+	MOVQ SI, (DI)
+	JMP  next
 
 onerror:
 	MOVQ DI, R13

@@ -52,14 +52,19 @@ func (i *Init) Spawn(c Command) error {
 	t.Mark(child)
 	t.OnError(failed)
 	t.Call(unix.SYS_SETSID)
-	// Descriptors 0 to 2 are the lowest free ones, so they fill in order.
-	for number, file := range []*os.File{c.Stdin, c.Stdout, c.Stderr} {
+	// The streams arrive at low numbers, perhaps at each other's, so they step aside first.
+	var streams []Step
+	for _, file := range []*os.File{c.Stdin, c.Stdout, c.Stderr} {
+		var arrived Step
 		if file == nil {
-			t.Call(unix.SYS_OPEN, os.DevNull, unix.O_RDWR).Note("open " + os.DevNull)
-			continue
+			arrived = t.Call(unix.SYS_OPEN, os.DevNull, unix.O_RDWR).Note("open " + os.DevNull)
+		} else {
+			arrived = t.Take(int(file.Fd()))
 		}
-		t.Take(int(file.Fd()))
-		t.Call(unix.SYS_FCNTL, number, unix.F_SETFD, 0)
+		streams = append(streams, t.Call(unix.SYS_FCNTL, arrived, unix.F_DUPFD, childrenFD+1))
+	}
+	for number, stream := range streams {
+		t.Call(unix.SYS_DUP2, stream, number)
 	}
 	t.Call(unix.SYS_CLOSE_RANGE, 3, -1)
 	for resource, limit := range c.Limits {

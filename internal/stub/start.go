@@ -13,7 +13,6 @@ import (
 	"fmt"
 	"os"
 	"strings"
-	"sync"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -31,8 +30,6 @@ type Options struct {
 // Area is a range of addresses.
 type Area struct{ Start, End uint64 }
 
-var nodePidfd = sync.OnceValues(func() (int, error) { return unix.PidfdOpen(os.Getpid(), 0) })
-
 // Start makes a stub in a new pid namespace. Its other namespaces are those of
 // the calling thread, which must see the node's /proc. The stub mounts its own
 // /proc over that one, so the thread needs a private mount namespace.
@@ -40,10 +37,6 @@ func Start(opts Options) (*Init, error) {
 	program, err := executable()
 	if err != nil {
 		return nil, err
-	}
-	node, err := nodePidfd()
-	if err != nil {
-		return nil, fmt.Errorf("open the node's pidfd: %w", err)
 	}
 	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
@@ -67,7 +60,7 @@ func Start(opts Options) (*Init, error) {
 		attributes.UseCgroupFD, attributes.CgroupFD = true, int(opts.Cgroup.Fd())
 	}
 	// Descriptors 0 to 2 are placeholders, which setUp closes.
-	files := []uintptr{0: program.Fd(), 1: program.Fd(), 2: program.Fd(), controlFD: uintptr(pair[1]), nodeFD: uintptr(node)}
+	files := []uintptr{0: program.Fd(), 1: program.Fd(), 2: program.Fd(), controlFD: uintptr(pair[1])}
 	pid, err := syscall.ForkExec("/proc/self/fd/0", []string{"tidewell-init"}, &syscall.ProcAttr{Files: files, Sys: attributes})
 	if err != nil {
 		control.Close()

@@ -37,6 +37,7 @@ const (
 	opOnError
 	opSigreturn
 	opEnter
+	opSet
 )
 
 var le = binary.LittleEndian
@@ -65,6 +66,7 @@ type Table struct {
 	links   []link
 	notes   map[int]string
 	secrets []int  // offsets in entries where the stub's key goes
+	taken   []int  // the node's descriptors that travel with the table
 	memory  []byte // where the table was placed
 	err     error
 }
@@ -239,6 +241,9 @@ func (t *Table) OnError(to any) { t.add(opOnError, 0, to) }
 
 // Add atomically adds delta to a 32-bit word. Its result is the sum.
 func (t *Table) Add(word any, delta int) Step { return t.add(opAdd, 0, word, delta) }
+
+// set stores a 64-bit word.
+func (t *Table) set(word Ref, value int) { t.add(opSet, 0, word, value) }
 
 // Enter goes on at the entry at address entry, in the Runner at address code.
 func (t *Table) Enter(code, entry uint64) { t.add(opEnter, 0, code, entry) }
