@@ -53,6 +53,16 @@ func (w *workspace) enter(t *stub.Table, file stub.Step) {
 	t.Enter(w.base, w.base+pageBytes)
 }
 
+// discard frees the whole pages of some of the table's data, which the processes
+// would otherwise keep for as long as they live.
+func (w *workspace) discard(t *stub.Table, start, end stub.Ref) {
+	dataAt := pageBytes + t.Offset()
+	from, to := (dataAt+int(start)+pageBytes-1)&^(pageBytes-1), (dataAt+int(end))&^(pageBytes-1)
+	if from < to {
+		_ = unix.Madvise(w.memory[from:to], unix.MADV_REMOVE) // at worst they stay
+	}
+}
+
 func (w *workspace) close() {
 	if w.memory != nil {
 		_ = unix.Munmap(w.memory) // it fails only for a bad range

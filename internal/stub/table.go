@@ -78,10 +78,10 @@ type link struct {
 	at, to         int
 }
 
-// Grow makes room for about that many more steps, to save copying.
-func (t *Table) Grow(steps int) {
+// Grow makes room for that many more steps and bytes of data, to save copying.
+func (t *Table) Grow(steps, dataBytes int) {
 	t.entries = slices.Grow(t.entries, steps*entryBytes)
-	t.data = slices.Grow(t.data, steps*entryBytes/2)
+	t.data = slices.Grow(t.data, steps*entryBytes/2+dataBytes)
 	t.links = slices.Grow(t.links, steps/2)
 }
 
