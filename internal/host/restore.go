@@ -193,8 +193,8 @@ func (s *start) resume(ctx context.Context, r *rebuild, spent func() error) erro
 	}
 	s.forgetImage()
 	failpoint.Hit("resume." + string(s.name))
+	r.proc.net.links.Release(s.name) // first, or the watcher could take a socket that the part has emptied for a hang-up
 	r.restored.Resume()
-	r.proc.net.links.Release(s.name)
 	return nil
 }
 

@@ -62,6 +62,7 @@ func enterNewRoot(fill func(*root)) error {
 	r.addDevices()
 	r.bind("/proc", "/proc", 0)
 	r.show("/sys/devices/system/cpu", "/sys/devices/system/cpu")
+	r.write(RubyShim, rubyShim)
 	fill(r)
 	r.do("make root read-only", func() error {
 		return unix.MountSetattr(unix.AT_FDCWD, staging, 0, &unix.MountAttr{Attr_set: unix.MOUNT_ATTR_RDONLY})

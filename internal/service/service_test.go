@@ -31,7 +31,7 @@ func TestEnvironmentOrder(t *testing.T) {
 		Env:      map[string]string{"REDIS_URL": "user", "MODE": "user"},
 	}
 	s := Programs{}.Web(release, 8081)
-	require.ElementsMatch(t, []string{"PORT=8081", "DATABASE_URL=" + databaseURL, "PATH=/image", "MODE=user", "REDIS_URL=user", "HOME=/tmp", "LANG=C.UTF-8"}, s.Env)
+	require.ElementsMatch(t, []string{"PORT=8081", "DATABASE_URL=" + databaseURL, "PATH=/image", "MODE=user", "REDIS_URL=user", "HOME=/tmp", "LANG=C.UTF-8", "RUBYOPT=-r/.tidewell.rb"}, s.Env)
 
 	release.Env["PORT"] = "80"
 	s = Programs{}.Web(release, 8081)
