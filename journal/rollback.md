@@ -23,7 +23,8 @@ when a larger cluster calls.
   last rise. So the node waits 0.4 s longer for the rest, and the counter at each start also goes into gossip.
 - **Check, then raise.** Raising first lets a rolled-back node that crashes in a loop count its way up to what the neighbours remember.
 - **Witnesses answer before their own check.** Otherwise nodes that restart together wait for each other.
-- **The counter rises only while replication messages arrive.** An idle node has nothing to forget, and so syncs nothing.
+- **The counter rises only while log entries flow, and less often on a slow disk.** At first any replication message raised it. With 300 nodes on one disk that, and the witnesses'
+  saves, was the likely source of 500 flushes a second that never let up, and restarts timed out behind them.
 - **The identity lives inside `groups/`.** Beside that folder, wiping or restoring only the groups would go unseen, and discarding them would take two steps with a crash
   between. Inside, one rename drops both.
 - **A damaged identity file stops the node** with advice, instead of making it a new node: on a cluster of one that would set aside the only copy.

@@ -14,6 +14,7 @@ import (
 
 const (
 	groupChannel     = "group"
+	groupLogChannel  = "group.log" // entries, which go with every election and change
 	groupCopyService = "group.copy"
 )
 
@@ -21,7 +22,7 @@ const (
 func startGroups(cfg Config, dir string, members *member.List, onAdded func()) (*group.Host, error) {
 	peers := members.Peers
 	host, err := group.NewHost(group.Options{
-		Dir: dir, Self: peers.Self(), Transport: groupTransport{peers},
+		Dir: dir, Self: peers.Self(), Transport: groupTransport{peers, members},
 		Open: func(id group.ID, dir string) (group.Machine, error) {
 			if stack, ok := directory.StackOf(id); ok {
 				return cfg.OpenMachine(stack, dir)
@@ -38,7 +39,8 @@ func startGroups(cfg Config, dir string, members *member.List, onAdded func()) (
 	if err != nil {
 		return nil, fmt.Errorf("open replicas: %w", err)
 	}
-	peers.OnMessage(groupChannel, func(from peer.ID, payload []byte) {
+	peers.OnMessage(groupChannel, host.Receive)
+	peers.OnMessage(groupLogChannel, func(from peer.ID, payload []byte) {
 		members.Touch()
 		host.Receive(from, payload)
 	})
@@ -59,13 +61,17 @@ func forStacks(fn func(app.ID)) func(group.ID) {
 	}
 }
 
-type groupTransport struct{ peers *peer.Transport }
+type groupTransport struct {
+	peers   *peer.Transport
+	members *member.List
+}
 
 func (t groupTransport) Send(to peer.ID, flow group.ID, payload []byte) {
 	if flow == "" {
 		t.peers.Send(to, groupChannel, payload)
 	} else {
-		t.peers.SendBulk(to, groupChannel, string(flow), payload)
+		t.members.Touch()
+		t.peers.SendBulk(to, groupLogChannel, string(flow), payload)
 	}
 }
 

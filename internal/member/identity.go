@@ -24,7 +24,10 @@ const (
 	tableName    = "gossip"
 
 	// counterGap bounds the rollback that can go unseen on a busy node.
-	counterGap = time.Second
+	// On a swamped disk it stretches, so that saving takes a tenth of the time at most.
+	counterGap       = time.Second
+	maxCounterGap    = 15 * time.Second
+	saveShareInverse = 10
 	// Neighbours' counters are saved less often: one is lost only if all its witnesses crash too.
 	witnessedSaveTicks = 5
 )
@@ -180,9 +183,10 @@ func (l *List) Touch() {
 
 // persistLoop writes nothing while the node and the cluster are idle.
 func (l *List) persistLoop() {
-	failing := false
-	for tick := 0; wait.For(l.ctx, counterGap); tick++ {
+	failing, gap := false, counterGap
+	for tick := 0; wait.For(l.ctx, gap); tick++ {
 		var err error
+		began := time.Now()
 		if l.touched.Swap(false) {
 			err = l.identity.raiseCounter()
 			l.wakeProbes()
@@ -197,5 +201,6 @@ func (l *List) persistLoop() {
 			l.cfg.Logger.Warn("could not save membership state", "error", err)
 		}
 		failing = err != nil
+		gap = min(max(counterGap, time.Since(began)*saveShareInverse), maxCounterGap)
 	}
 }

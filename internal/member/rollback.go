@@ -33,9 +33,15 @@ func (l *List) serveWitness(_ context.Context, from peer.ID, req witnessRequest)
 	listed, _ := l.record(from)
 	highest := max(l.identity.witness(from, req.Counter), listed.Started)
 	if req.Register {
-		if err := l.identity.flush(); err != nil { // a full disk here must not keep another node down
-			l.cfg.Logger.Warn("could not save a neighbour's counter", "error", err)
-		}
+		// A full or swamped disk here must not keep another node down.
+		saving, done := context.WithTimeout(l.ctx, witnessGrace)
+		go func() {
+			defer done()
+			if err := l.identity.flush(); err != nil {
+				l.cfg.Logger.Warn("could not save a neighbour's counter", "error", err)
+			}
+		}()
+		<-saving.Done()
 	}
 	return highest, nil
 }
