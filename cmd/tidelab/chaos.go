@@ -1,0 +1,113 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/alecthomas/kong"
+
+	"tidewell/internal/client"
+	"tidewell/internal/lab/chaos"
+	"tidewell/internal/lab/chaos/check"
+	"tidewell/internal/lab/chaos/history"
+	"tidewell/internal/lab/chaos/local"
+)
+
+func init() {
+	verbs = append(verbs, kong.DynamicCommand("chaos", "Load a cluster under faults, and check each promise.", "", &chaosVerb{}))
+}
+
+type chaosVerb struct {
+	Local chaosRun   `cmd:"" name:"run" help:"Start a cluster on this machine, break it under load, and check the record."`
+	Drive chaosDrive `cmd:"" help:"Load a cluster that someone else starts and breaks, and record the run."`
+	Check chaosCheck `cmd:"" help:"Check a record against each promise."`
+}
+
+type chaosRun struct {
+	Cluster local.Options `embed:""`
+	Load    chaos.Options `embed:""`
+	Plan    local.Plan    `embed:""`
+}
+
+func (v *chaosRun) Run(ctx context.Context) error {
+	if err := v.Plan.Check(); err != nil {
+		return err
+	}
+	if !local.Isolated() {
+		return local.Isolate(ctx)
+	}
+	if err := os.MkdirAll(v.Cluster.Dir, 0o755); err != nil {
+		return fmt.Errorf("make the run's folder: %w", err)
+	}
+	path := filepath.Join(v.Cluster.Dir, "record.jsonl.gz")
+	record, err := history.Create(path)
+	if err != nil {
+		return err
+	}
+	cluster, err := local.Start(ctx, v.Cluster)
+	if err != nil {
+		return err
+	}
+	err = chaos.Run(ctx, cluster.Addresses(), v.Load, record, func(ctx context.Context, stacks []string) error {
+		return cluster.Break(ctx, v.Plan, v.Load.Seed, stacks, record)
+	})
+	cluster.Kill()
+	if err = errors.Join(err, record.Close(), (&chaosCheck{Files: []string{path}, Examples: 5}).Run()); err != nil {
+		return fmt.Errorf("%w\nthe record, and the nodes' logs and data, are in %s", err, v.Cluster.Dir)
+	}
+	return cluster.RemoveData()
+}
+
+type chaosCheck struct {
+	Files    []string `arg:"" type:"existingfile" help:"The record, and a list of the faults if someone else injected them."`
+	Examples int      `default:"5" help:"How many violations of each promise to show."`
+	Timeline bool     `help:"List the faults, drains and failed deploys too."`
+}
+
+func (v *chaosCheck) Run() error {
+	record, err := history.Load(v.Files...)
+	if err != nil {
+		return err
+	}
+	if v.Timeline {
+		fmt.Println(strings.Join(check.Timeline(record), "\n"))
+	}
+	report := check.Run(record)
+	report.Print(os.Stdout, v.Examples)
+	if broken := report.Broken(); len(broken) > 0 {
+		return fmt.Errorf("broken: %s", strings.Join(broken, ", "))
+	}
+	return nil
+}
+
+type chaosDrive struct {
+	Record string        `arg:"" type:"path" help:"The file to write."`
+	API    string        `name:"api" required:"" env:"TIDEWELL_API" help:"Any node's API. The others are found through it."`
+	Token  string        `required:"" env:"TIDEWELL_TOKEN" help:"The cluster's token."`
+	Domain string        `default:"localhost" help:"The nodes' --domain."`
+	Load   chaos.Options `embed:""`
+}
+
+func (v *chaosDrive) Run(ctx context.Context) error {
+	nodes, err := client.New(v.API, v.Token).Nodes(ctx, client.NodeQuery{State: "up"})
+	if err != nil {
+		return err
+	}
+	cluster := chaos.Cluster{Token: v.Token, Domain: v.Domain}
+	for _, n := range nodes {
+		cluster.Nodes = append(cluster.Nodes, chaos.Node{Name: n.Name, HTTP: n.HTTP, API: n.API})
+	}
+	record, err := history.Create(v.Record)
+	if err != nil {
+		return err
+	}
+	err = chaos.Run(ctx, cluster, v.Load, record, func(context.Context, []string) error {
+		fmt.Printf("%v: the load has begun, on %d nodes\n", history.Now(), len(nodes))
+		return nil
+	})
+	return errors.Join(err, record.Close())
+}

@@ -1,0 +1,76 @@
+package chaos
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"time"
+
+	"tidewell/internal/client"
+	"tidewell/internal/lab/chaos/history"
+	"tidewell/internal/lab/chaos/witness"
+	"tidewell/internal/wait"
+)
+
+const (
+	logLines    = 10000
+	logInterval = 8 * time.Second
+	// auditPatience is how long a healed cluster may take to answer at all.
+	auditPatience = 2 * time.Minute
+)
+
+// followLog copies the app's log into the record before the node drops its older lines.
+func (d *driver) followLog(ctx context.Context, random *rand.Rand, s *stack) {
+	repeat(ctx, random, logInterval, func(ctx context.Context) { d.copyLog(ctx, Pick(random, d.nodes), s) })
+}
+
+func (d *driver) copyLog(ctx context.Context, via *entrance, s *stack) {
+	fresh := history.Arrivals{Stack: s.name}
+	// What a failure leaves out comes with the next copy.
+	_ = via.api.Logs(ctx, s.name, logLines, false, func(line client.LogLine) {
+		if arrival, ok := witness.ParseArrival(line.Text); ok && !s.logged[arrival] {
+			s.logged[arrival] = true
+			fresh.Seen = append(fresh.Seen, arrival)
+		}
+	})
+	d.record.Add(history.Entry{Arrivals: &fresh})
+}
+
+// auditAll records what each stack holds, once the load is over and the faults are healed.
+func (d *driver) auditAll(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, auditPatience)
+	defer cancel()
+	failures := make(chan error)
+	for _, s := range d.stacks {
+		go func() { failures <- d.audit(ctx, s) }()
+	}
+	var err error
+	for range d.stacks {
+		err = errors.Join(err, <-failures)
+	}
+	return err
+}
+
+func (d *driver) audit(ctx context.Context, s *stack) error {
+	for try := 0; ; try++ {
+		via, audit := d.nodes[try%len(d.nodes)], history.Audit{Stack: s.name}
+		response, body, err := d.post(via, s.name, witness.AuditPath, nil)
+		if err == nil && response.StatusCode != http.StatusOK {
+			err = fmt.Errorf("%s: %.200s", response.Status, body)
+		}
+		if err == nil {
+			err = json.Unmarshal(body, &audit.Contents)
+		}
+		if err == nil {
+			d.record.Add(history.Entry{Audit: &audit})
+			d.copyLog(ctx, via, s)
+			return nil
+		}
+		if !wait.For(ctx, time.Second) {
+			return fmt.Errorf("audit %s: %w", s.name, err)
+		}
+	}
+}

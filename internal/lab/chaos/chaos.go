@@ -1,0 +1,186 @@
+// Package chaos drives a cluster as its users and operators would, and records all
+// that they send and get. Package check judges the record, and package local supplies
+// a cluster on one machine and breaks it.
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewell/internal/app"
+	"tidewell/internal/client"
+	"tidewell/internal/lab/chaos/history"
+	"tidewell/internal/lab/chaos/witness"
+	"tidewell/internal/wait"
+)
+
+// Options describes the load.
+type Options struct {
+	Seed     uint64        `default:"1" help:"Fixes the load's shape and the faults, though not their interleaving."`
+	Duration time.Duration `default:"2m" help:"How long the load lasts. Ctrl-C ends it early, and the run is still checked."`
+	StartAt  time.Time     `placeholder:"RFC3339" help:"Deploy now, but begin the load at this time."`
+	Stacks   int           `default:"8" help:"How many stacks to deploy."`
+	Rate     float64       `default:"200" help:"Requests a second for the busiest stack. The nth gets an nth of that, in bursts."`
+	Idle     time.Duration `default:"1s" help:"The stacks' idle time."`
+	App      string        `type:"existingfile" help:"The test app, built from internal/lab/chaos/witness/server. Default: build it."`
+	NoDrains bool          `help:"Drain no nodes. With fewer than four, none is drained anyway."`
+}
+
+// Node is where clients reach one node.
+type Node struct{ Name, HTTP, API string }
+
+// Cluster is the cluster under test.
+type Cluster struct {
+	Nodes         []Node
+	Token, Domain string
+}
+
+// driver is all the clients of one run.
+type driver struct {
+	opts   Options
+	nodes  []*entrance
+	domain string
+	stacks []*stack
+	names  []string // of the stacks
+	record *history.Writer
+	web    *http.Client
+	lastID atomic.Int64
+}
+
+type entrance struct {
+	Node
+	api *client.Client
+}
+
+type stack struct {
+	name   string
+	rank   int          // 0 is the busiest
+	writes atomic.Int64 // sent so far
+	logged map[witness.Arrival]bool
+}
+
+// Run deploys the stacks, loads them while disturb runs, and then audits them. The load
+// ends early if disturb fails. The context of disturb ends with the load.
+func Run(ctx context.Context, cluster Cluster, opts Options, record *history.Writer, disturb func(ctx context.Context, stacks []string) error) error {
+	d, err := prepare(ctx, cluster, opts, record)
+	if err != nil {
+		return err
+	}
+	wait.For(ctx, time.Until(opts.StartAt))
+	loading, cancel := context.WithTimeout(ctx, opts.Duration)
+	defer cancel()
+	both, loading := errgroup.WithContext(loading)
+	both.Go(func() error { return disturb(loading, d.names) })
+	d.drive(loading)
+	return errors.Join(both.Wait(), d.auditAll(context.WithoutCancel(ctx)))
+}
+
+// prepare deploys the stacks, under names that depend on the seed.
+func prepare(ctx context.Context, cluster Cluster, opts Options, record *history.Writer) (*driver, error) {
+	if opts.Stacks < 1 || opts.Rate <= 0 || len(cluster.Nodes) == 0 {
+		return nil, errors.New("there is nothing to drive: give at least one node and one stack, and a rate above zero")
+	}
+	d := &driver{opts: opts, domain: cluster.Domain, record: record, web: newWebClient()}
+	for _, n := range cluster.Nodes {
+		d.nodes = append(d.nodes, &entrance{n, client.New(n.API, cluster.Token)})
+	}
+	bundle, err := d.upload(ctx)
+	if err != nil {
+		return nil, err
+	}
+	header := history.Header{Version: history.Version, Seed: opts.Seed}
+	deploys, ctx := errgroup.WithContext(ctx)
+	for rank := range opts.Stacks {
+		s := &stack{name: fmt.Sprintf("chaos-%d-%d", opts.Seed, rank), rank: rank, logged: map[witness.Arrival]bool{}}
+		d.stacks, d.names = append(d.stacks, s), append(d.names, s.name)
+		program := "./" + witness.Program
+		change := client.Change{
+			Code: &client.Code{Bundle: bundle, Web: []string{program}, Migrate: []string{program, "migrate"}},
+			Idle: &opts.Idle, Home: d.nodes[(opts.Seed+uint64(rank))%uint64(len(d.nodes))].Name,
+		}
+		if rank%2 == 1 {
+			change.Schedules = &[]app.Schedule{{Cron: "* * * * *", Path: witness.SchedulePath}}
+			header.Scheduled = append(header.Scheduled, s.name)
+		}
+		deploys.Go(func() error {
+			if _, err := d.nodes[0].api.Status(ctx, s.name); err == nil {
+				return fmt.Errorf("%s exists already: give another --seed", s.name)
+			}
+			return d.deploy(ctx, d.nodes[0], s, change)
+		})
+	}
+	header.Stacks = d.names
+	record.Add(history.Entry{Header: &header})
+	return d, deploys.Wait()
+}
+
+func (d *driver) upload(ctx context.Context) (bundle string, err error) {
+	dir, err := os.MkdirTemp("", "tidelab-chaos")
+	if err != nil {
+		return "", fmt.Errorf("make the test app's folder: %w", err)
+	}
+	defer os.RemoveAll(dir)
+	path := filepath.Join(dir, witness.Program)
+	if d.opts.App == "" {
+		err = witness.Build(ctx, path)
+	} else if program, readErr := os.ReadFile(d.opts.App); readErr != nil {
+		err = readErr
+	} else {
+		err = os.WriteFile(path, program, 0o755)
+	}
+	if err != nil {
+		return "", err
+	}
+	return d.nodes[0].api.UploadFolder(ctx, dir, nil, nil)
+}
+
+func (d *driver) deploy(ctx context.Context, via *entrance, s *stack, change client.Change) error {
+	release := strconv.FormatInt(d.lastID.Add(1), 10)
+	change.SetEnv = map[string]string{witness.ReleaseVariable: release}
+	return d.order(history.Order{Verb: history.Deploy, Target: s.name, Release: release}, func() error {
+		_, err := via.api.Deploy(ctx, s.name, change, io.Discard)
+		return err
+	})
+}
+
+// drive sends load until ctx ends, and returns once every call has ended too.
+func (d *driver) drive(ctx context.Context) {
+	var clients sync.WaitGroup
+	stream := uint64(0)
+	start := func(client func(*rand.Rand)) {
+		stream++
+		random := rand.New(rand.NewPCG(d.opts.Seed, stream))
+		clients.Go(func() { client(random) })
+	}
+	for _, s := range d.stacks {
+		start(func(random *rand.Rand) { d.visit(ctx, random, s) })
+		start(func(random *rand.Rand) { d.openTunnels(ctx, random, s) })
+		start(func(random *rand.Rand) { d.followLog(ctx, random, s) })
+	}
+	start(func(random *rand.Rand) { d.orderSleeps(ctx, random) })
+	start(func(random *rand.Rand) { d.orderDeploys(ctx, random) })
+	if len(d.nodes) > 3 && !d.opts.NoDrains {
+		start(func(random *rand.Rand) { d.orderDrains(ctx, random) })
+	}
+	clients.Wait()
+}
+
+// Pick draws one item.
+func Pick[T any](random *rand.Rand, items []T) T { return items[random.IntN(len(items))] }
+
+// Between draws a time from least up to most.
+func Between(random *rand.Rand, least, most time.Duration) time.Duration {
+	return least + time.Duration(random.Float64()*float64(most-least))
+}

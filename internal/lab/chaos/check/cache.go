@@ -1,0 +1,87 @@
+package check
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"tidewell/internal/lab/chaos/history"
+	"tidewell/internal/lab/chaos/witness"
+)
+
+// filling is the life of a cache from one time that it was empty to the next.
+type filling struct {
+	calls                     []*history.Call
+	firstAnswered, lastToSend *history.Call
+}
+
+// fillings returns a stack's, in the order in which clients first saw them.
+func fillings(calls []*history.Call) (all []filling) {
+	for _, calls := range groupBy(calls, func(c *history.Call) (int64, bool) {
+		if !c.Op.UsesCache() || !c.Acknowledged() {
+			return 0, false
+		}
+		return c.Reply.Filling, true
+	}) {
+		first := slices.MinFunc(calls, func(a, b *history.Call) int { return cmp.Compare(a.End, b.End) })
+		all = append(all, filling{calls, first, calls[len(calls)-1]})
+	}
+	slices.SortFunc(all, func(a, b filling) int { return cmp.Compare(a.firstAnswered.End, b.firstAnswered.End) })
+	return all
+}
+
+func checkCacheOrder(r *run, v *Verdict) {
+	v.Evidence = "cache reads and writes"
+	for _, stack := range r.Stacks {
+		all := fillings(r.byStack[stack])
+		for i, f := range all {
+			v.Cases += checkNeverBack(f.calls, v)
+			for _, same := range groupBy(f.calls, func(c *history.Call) (int64, bool) { return c.Reply.Count, c.Op == witness.CacheWrite }) {
+				if len(same) > 1 {
+					v.violate("%s, and so did %s", describe(same[1]), describe(same[0]))
+				}
+			}
+			for _, later := range all[i+1:] {
+				if f.firstAnswered.End < later.lastToSend.Start && later.firstAnswered.End < f.lastToSend.Start {
+					v.violate("%s, from a cache that had been emptied before %s", describe(f.lastToSend), describe(later.firstAnswered))
+				}
+			}
+		}
+	}
+}
+
+// checkCacheKept lets only a fault empty a cache: no sleep, deploy or drain may.
+func checkCacheKept(r *run, v *Verdict) {
+	emptied := 0
+	for _, stack := range r.Stacks {
+		all := fillings(r.byStack[stack])
+		for i := 1; i < len(all); i++ {
+			last, first := all[i-1].lastToSend, all[i].firstAnswered
+			if emptied++; !r.disturbed(history.Span{Start: min(last.Start, first.Start), End: first.End}) {
+				v.violate("%s: the cache is empty, with no fault since %s", describe(first), describe(last))
+			}
+		}
+		for _, f := range all {
+			for _, c := range wakes(r.byStack[stack], "image") {
+				if f.firstAnswered.End < c.Start && c.End < f.lastToSend.Start {
+					v.Cases++
+				}
+			}
+		}
+	}
+	v.Evidence = fmt.Sprintf("wakes from images that kept the cache; it was emptied %d times", emptied)
+}
+
+// wakes returns the first answered request of each wake of a kind.
+func wakes(calls []*history.Call, kind string) (first []*history.Call) {
+	var heldUntil history.Time
+	for _, c := range calls {
+		if c.Wake == kind && c.Acknowledged() {
+			if c.Start > heldUntil {
+				first = append(first, c)
+			}
+			heldUntil = max(heldUntil, c.End)
+		}
+	}
+	return first
+}

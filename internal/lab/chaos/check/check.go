@@ -1,0 +1,173 @@
+// Package check judges the record of a chaos run against each promise in
+// docs/guarantees.md. It knows the product only by what clients saw.
+package check
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"tidewell/internal/lab/chaos/history"
+)
+
+// The promises, by the names that a report gives them.
+const (
+	Durable      = "durable"
+	Linearizable = "linearizable"
+	OneWriter    = "one-writer"
+	Once         = "once"
+	Refusal      = "refusal"
+	Outcomes     = "outcomes"
+	CacheOrder   = "cache-order"
+	CacheKept    = "cache-kept"
+	Images       = "images"
+	Releases     = "releases"
+	ScheduleOnce = "schedule-once"
+
+	RefusalTime  = "refusal-time"
+	Takeover     = "takeover"
+	Undisturbed  = "undisturbed"
+	ScheduleKept = "schedule-kept"
+)
+
+var promises = []struct {
+	name  string
+	timed bool
+	check func(*run, *Verdict)
+}{
+	{Durable, false, checkDurable},
+	{Linearizable, false, checkLinearizable},
+	{OneWriter, false, checkOneWriter},
+	{Once, false, checkOnce},
+	{Refusal, false, checkRefusal},
+	{Outcomes, false, checkOutcomes},
+	{CacheOrder, false, checkCacheOrder},
+	{CacheKept, false, checkCacheKept},
+	{Images, false, checkImages},
+	{Releases, false, checkReleases},
+	{ScheduleOnce, false, checkScheduleOnce},
+	{RefusalTime, true, checkRefusalTime},
+	{Takeover, true, checkTakeover},
+	{Undisturbed, true, checkUndisturbed},
+	{ScheduleKept, true, checkScheduleKept},
+}
+
+// Verdict is how one promise fared.
+type Verdict struct {
+	Promise string
+	// Timed promises can be missed merely because the machine is overloaded.
+	Timed bool
+	// Cases counts the chances that the promise had to fail, and Evidence says what they were.
+	Cases      int
+	Evidence   string
+	Violations []string
+}
+
+func (v *Verdict) violate(format string, args ...any) {
+	v.Violations = append(v.Violations, fmt.Sprintf(format, args...))
+}
+
+// Report is the judgement of a run.
+type Report struct {
+	Figures  []string
+	Verdicts []Verdict
+}
+
+// Run judges a record.
+func Run(record *history.Run) Report {
+	r := index(record)
+	report := Report{Figures: figures(r)}
+	for _, promise := range promises {
+		verdict := Verdict{Promise: promise.name, Timed: promise.timed}
+		promise.check(r, &verdict)
+		slices.Sort(verdict.Violations)
+		report.Verdicts = append(report.Verdicts, verdict)
+	}
+	return report
+}
+
+// Broken lists the promises with a violation.
+func (r Report) Broken() (names []string) {
+	for _, v := range r.Verdicts {
+		if len(v.Violations) > 0 {
+			names = append(names, v.Promise)
+		}
+	}
+	return names
+}
+
+// Print writes the report, with up to examples violations of each promise.
+func (r Report) Print(w io.Writer, examples int) {
+	for _, figure := range r.Figures {
+		fmt.Fprintln(w, figure)
+	}
+	fmt.Fprintln(w)
+	for _, v := range r.Verdicts {
+		result := "kept"
+		if len(v.Violations) > 0 {
+			result = fmt.Sprint("BROKEN ", len(v.Violations))
+		} else if v.Cases == 0 {
+			result = "untested"
+		}
+		fmt.Fprintf(w, "%-14s %-10s %d %s\n", v.Promise, result, v.Cases, v.Evidence)
+		for _, violation := range v.Violations[:min(examples, len(v.Violations))] {
+			fmt.Fprintln(w, "    "+violation)
+		}
+	}
+}
+
+// aftermath is how long a healed fault may still show: nodes rejoin, and a copy that was
+// paused or cut off learns that it has lost its stack.
+const aftermath = 10 * time.Second
+
+// run is a record with its calls in the order of their starts.
+type run struct {
+	*history.Run
+	byStack map[string][]*history.Call
+}
+
+func index(record *history.Run) *run {
+	slices.SortFunc(record.Calls, func(a, b *history.Call) int { return cmp.Compare(a.Start, b.Start) })
+	slices.SortFunc(record.Faults, func(a, b *history.Fault) int { return cmp.Compare(a.Start, b.Start) })
+	return &run{record, groupBy(record.Calls, func(c *history.Call) (string, bool) { return c.Stack, true })}
+}
+
+// disturbed reports whether any fault, or its aftermath, touches the span.
+func (r *run) disturbed(span history.Span) bool {
+	span.Start = span.Start.Add(-aftermath)
+	return slices.ContainsFunc(r.Faults, func(f *history.Fault) bool { return f.Overlaps(span) })
+}
+
+// entranceFailed reports whether the node that the client called was itself dead or paused.
+func (r *run) entranceFailed(c *history.Call) bool {
+	const startUp = 2 * time.Second // until it listens again, and the client's old connections are gone
+	span := history.Span{Start: c.Start.Add(-startUp), End: c.End}
+	return slices.ContainsFunc(r.Faults, func(f *history.Fault) bool { return f.Stops(c.Node) && f.Overlaps(span) })
+}
+
+// groupBy keeps the order of the calls, and leaves out those without a key.
+func groupBy[K comparable](calls []*history.Call, key func(*history.Call) (K, bool)) map[K][]*history.Call {
+	groups := map[K][]*history.Call{}
+	for _, c := range calls {
+		if k, ok := key(c); ok {
+			groups[k] = append(groups[k], c)
+		}
+	}
+	return groups
+}
+
+func describe(c *history.Call) string {
+	text := fmt.Sprintf("%v+%v %s %s #%d via %s", c.Start, c.Took().Round(time.Millisecond), c.Stack, c.Op, c.ID, c.Node)
+	if c.Tunnel {
+		text += " (tunnel)"
+	}
+	switch {
+	case c.Acknowledged():
+		return fmt.Sprintf("%s = %d", text, c.Reply.Count)
+	case c.Reply != nil:
+		return fmt.Sprintf("%s: the app says %.150q", text, c.Reply.Error)
+	}
+	return fmt.Sprintf("%s: status %d %s %.150s", text, c.Status, c.Outcome, c.Error)
+}

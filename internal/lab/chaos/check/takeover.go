@@ -1,0 +1,76 @@
+package check
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"tidewell/internal/lab/chaos/history"
+)
+
+const (
+	takeoverLimit = 10 * time.Second
+	// longestLull is the longest gap between requests in which a stack still counts as wanted.
+	longestLull = time.Second
+)
+
+// outages returns the stretches in which clients asked a stack for its database, through
+// working proxies, and no request that they sent was answered. Each runs from the first
+// such request to the first answer.
+func (r *run) outages(stack string) (all []history.Span) {
+	const shortest = 500 * time.Millisecond
+	var answered, next history.Time
+	for _, c := range slices.Backward(r.byStack[stack]) {
+		if c.Tunnel {
+			continue
+		}
+		if next.Sub(c.Start) > longestLull {
+			answered = 0
+		}
+		if next = c.Start; !c.Op.UsesDB() || r.entranceFailed(c) {
+			continue
+		}
+		if c.Acknowledged() && (answered == 0 || c.End < answered) {
+			answered = c.End
+		}
+		if answered.Sub(c.Start) < shortest {
+			continue
+		}
+		if last := len(all) - 1; last >= 0 && all[last].End == answered {
+			all[last].Start = c.Start
+		} else {
+			all = append(all, history.Span{Start: c.Start, End: answered})
+		}
+	}
+	return all
+}
+
+// checkTakeover bounds each outage. The clock runs from the first request, or from the
+// return of a quorum if a fault took that away.
+func checkTakeover(r *run, v *Verdict) {
+	took := map[string][]time.Duration{}
+	for _, stack := range r.Stacks {
+		for _, outage := range r.outages(stack) {
+			cause, from := "no fault", outage.Start
+			for _, f := range r.Faults {
+				if f.Start > outage.End || f.End.Add(aftermath) < outage.Start {
+					continue
+				}
+				if cause = string(f.Kind); f.MayBreakQuorum() {
+					cause, from = cause+" of several", max(from, min(f.End, outage.End))
+				}
+			}
+			v.Cases++
+			if took[cause] = append(took[cause], outage.End.Sub(from)); outage.End.Sub(from) > takeoverLimit {
+				v.violate("%v %s: no answer for %v (%s)", from, stack, outage.End.Sub(from).Round(time.Millisecond), cause)
+			}
+		}
+	}
+	var lines []string
+	for _, cause := range slices.Sorted(maps.Keys(took)) {
+		lines = append(lines, fmt.Sprintf("\n%28s%s: %s", "", cause, spread(took[cause])))
+	}
+	v.Evidence = "outages of over 0.5 s" + strings.Join(lines, "")
+}

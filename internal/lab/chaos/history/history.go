@@ -1,0 +1,147 @@
+// Package history is the record of a chaos run: what each client sent and got, what
+// the apps saw, and which faults were in force. A record is gzipped JSON, one Entry
+// a line. All its times come from the one clock of the machine that drove the load.
+package history
+
+import (
+	"slices"
+	"time"
+
+	"tidewell/internal/lab/chaos/witness"
+)
+
+// Version is the format of a record.
+const Version = 1
+
+// Entry is one line of a record. One field is set.
+type Entry struct {
+	Header   *Header   `json:"header,omitempty"`
+	Call     *Call     `json:"call,omitempty"`
+	Order    *Order    `json:"order,omitempty"`
+	Fault    *Fault    `json:"fault,omitempty"`
+	Arrivals *Arrivals `json:"arrivals,omitempty"`
+	Audit    *Audit    `json:"audit,omitempty"`
+}
+
+// Header begins a record.
+type Header struct {
+	Version   int      `json:"version"`
+	Seed      uint64   `json:"seed"`
+	Stacks    []string `json:"stacks"`
+	Scheduled []string `json:"scheduled"` // the stacks that are due every minute
+}
+
+// Time is in microseconds since 1970.
+type Time int64
+
+var origin = time.Now()
+
+// Now reads a clock that never jumps.
+func Now() Time { return Time(origin.UnixMicro()).Add(time.Since(origin)) }
+
+// Add returns t+d.
+func (t Time) Add(d time.Duration) Time { return t + Time(d.Microseconds()) }
+
+// Sub returns t-u.
+func (t Time) Sub(u Time) time.Duration { return time.Duration(t-u) * time.Microsecond }
+
+func (t Time) String() string { return time.UnixMicro(int64(t)).UTC().Format("15:04:05.000") }
+
+// Span is when something began and ended.
+type Span struct {
+	Start Time `json:"start_us"`
+	End   Time `json:"end_us"`
+}
+
+// Took returns the span's length.
+func (s Span) Took() time.Duration { return s.End.Sub(s.Start) }
+
+// Overlaps reports whether the spans share a moment.
+func (s Span) Overlaps(other Span) bool { return s.Start <= other.End && other.Start <= s.End }
+
+// Call is one request to a proxy, or one statement or command in a tunnel.
+type Call struct {
+	Span
+	witness.Request
+	Stack  string `json:"stack"`
+	Node   string `json:"node"` // where it entered the cluster
+	Tunnel bool   `json:"tunnel,omitempty"`
+
+	Status     int    `json:"status,omitempty"`  // zero if no response began
+	Outcome    string `json:"outcome,omitempty"` // the Tidewell-Error header
+	RetryAfter bool   `json:"retry_after,omitempty"`
+	Wake       string `json:"wake,omitempty"`
+	// Reply is nil unless the app, or the tunnel's server, answered.
+	Reply *witness.Reply `json:"reply,omitempty"`
+	// Error says why the client got no whole response.
+	Error string `json:"error,omitempty"`
+}
+
+// Acknowledged reports whether the client was told that its call succeeded.
+func (c *Call) Acknowledged() bool { return c.Reply != nil && c.Reply.Error == "" }
+
+// Verb is something that an operator asks of the cluster.
+type Verb string
+
+// The verbs.
+const (
+	Sleep  Verb = "sleep"
+	Deploy Verb = "deploy"
+	Drain  Verb = "drain"
+)
+
+// Order is one use of a verb.
+type Order struct {
+	Span
+	Verb    Verb   `json:"verb"`
+	Target  string `json:"target"`            // a stack, or for Drain a node
+	Release string `json:"release,omitempty"` // what the deployed app will call itself
+	Error   string `json:"error,omitempty"`
+}
+
+// Kind is a kind of fault.
+type Kind string
+
+// The kinds.
+const (
+	Kill      Kind = "kill"
+	KillPart  Kind = "kill-part"
+	Restart   Kind = "restart" // by SIGTERM
+	PowerLoss Kind = "power-loss"
+	Pause     Kind = "pause"
+	Partition Kind = "partition" // the nodes are cut off from all others
+	OneWay    Kind = "one-way"   // the same, in one direction
+	CutLink   Kind = "cut-link"  // two nodes lose only each other
+	ClockJump Kind = "clock-jump"
+	Wipe      Kind = "wipe" // also a machine that is destroyed and replaced
+	Rollback  Kind = "rollback"
+)
+
+// Fault lasts until it is undone and its nodes are started again.
+type Fault struct {
+	Span
+	Kind  Kind     `json:"kind"`
+	Nodes []string `json:"nodes"`
+	Note  string   `json:"note,omitempty"`
+}
+
+// Stops reports whether the fault keeps a node from answering its own clients.
+func (f *Fault) Stops(node string) bool {
+	return slices.Contains([]Kind{Kill, Restart, PowerLoss, Pause, Wipe, Rollback}, f.Kind) && slices.Contains(f.Nodes, node)
+}
+
+// MayBreakQuorum reports whether the fault can take two of a stack's three replicas.
+func (f *Fault) MayBreakQuorum() bool { return len(f.Nodes) > 1 && f.Kind != CutLink }
+
+// Arrivals are lines of an app's own log. They show what reached it, even in a copy
+// whose answers never got out.
+type Arrivals struct {
+	Stack string            `json:"stack"`
+	Seen  []witness.Arrival `json:"seen"`
+}
+
+// Audit is all that a stack held once the load and the faults were over.
+type Audit struct {
+	witness.Contents
+	Stack string `json:"stack"`
+}

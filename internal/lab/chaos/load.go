@@ -1,0 +1,123 @@
+package chaos
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewell/internal/lab/chaos/history"
+	"tidewell/internal/lab/chaos/witness"
+	"tidewell/internal/proxy"
+	"tidewell/internal/wait"
+)
+
+const (
+	// patience outlasts a pause, so that what a resumed node says is heard.
+	patience = 45 * time.Second
+	// slowestRate keeps a stack in demand, so that an outage's length can be told.
+	slowestRate = 8
+	// writesPerKey bounds the history that is searched for one linearization.
+	writesPerKey = 2000
+)
+
+var mix = []witness.Op{
+	witness.Write, witness.Write, witness.Write, witness.Write, witness.Read, witness.Read,
+	witness.CacheWrite, witness.CacheRead, witness.CacheRead, witness.Append,
+}
+
+// newWebClient returns a client that sends a POST once. It keeps idle connections only
+// briefly, so that one to a machine that lost power does not fail long afterwards.
+func newWebClient() *http.Client {
+	return &http.Client{Timeout: patience, Transport: &http.Transport{MaxIdleConnsPerHost: 32, IdleConnTimeout: time.Second}}
+}
+
+// visit sends bursts of requests. The gaps between them are about as long as the stack
+// takes to fall asleep, so that bursts begin before, during and after its sleeps.
+func (d *driver) visit(ctx context.Context, random *rand.Rand, s *stack) {
+	var open sync.WaitGroup
+	defer open.Wait()
+	meanGap := time.Duration(float64(time.Second) / max(slowestRate, d.opts.Rate/float64(s.rank+1)))
+	longest := 30 * time.Second / time.Duration(1+s.rank*s.rank)
+	for {
+		planned := history.Now().Add(Between(random, longest/4, longest))
+		burst := rand.New(rand.NewPCG(random.Uint64(), 0)) // its length must not shift later draws
+		// Requests do not wait for each other, and a burst goes on until the database answers.
+		for answered := new(atomic.Bool); !answered.Load(); {
+			via := Pick(burst, d.nodes)
+			call := d.newCall(s, via, Pick(burst, mix))
+			open.Go(func() {
+				if d.send(via, call); call.Start > planned && call.Op.UsesDB() && call.Acknowledged() {
+					answered.Store(true)
+				}
+			})
+			if !wait.For(ctx, Between(burst, 0, 2*meanGap)) {
+				return
+			}
+		}
+		if !wait.For(ctx, d.opts.Idle+Between(random, 0, 4*time.Second)) {
+			return
+		}
+	}
+}
+
+func (d *driver) newCall(s *stack, via *entrance, op witness.Op) *history.Call {
+	call := &history.Call{Request: witness.Request{ID: d.lastID.Add(1), Op: op}, Stack: s.name, Node: via.Name}
+	if op == witness.Write {
+		s.writes.Add(1)
+	}
+	if op.UsesDB() {
+		call.Key = s.writes.Load() / writesPerKey
+	}
+	return call
+}
+
+// timed records the call around do.
+func (d *driver) timed(call *history.Call, do func() error) {
+	call.Start = history.Now()
+	if err := do(); err != nil {
+		call.Error = err.Error()
+	}
+	call.End = history.Now()
+	d.record.Add(history.Entry{Call: call})
+}
+
+func (d *driver) send(via *entrance, call *history.Call) {
+	d.timed(call, func() error {
+		response, body, err := d.post(via, call.Stack, witness.CallPath, call.Request)
+		if response == nil {
+			return err
+		}
+		call.Status, call.Outcome = response.StatusCode, response.Header.Get(proxy.ErrorHeader)
+		call.Wake, call.RetryAfter = response.Header.Get(proxy.WakeHeader), response.Header.Get("Retry-After") != ""
+		if reply := new(witness.Reply); err == nil && json.Unmarshal(body, reply) == nil {
+			call.Reply = reply
+		}
+		return err
+	})
+}
+
+// post returns a response if one began, even with an error.
+func (d *driver) post(via *entrance, stack, path string, content any) (*http.Response, []byte, error) {
+	encoded, err := json.Marshal(content)
+	if err != nil {
+		return nil, nil, err
+	}
+	request, err := http.NewRequest(http.MethodPost, "http://"+via.HTTP+path, bytes.NewReader(encoded))
+	if err != nil {
+		return nil, nil, err
+	}
+	request.Host = stack + "." + d.domain
+	response, err := d.web.Do(request)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	return response, body, err
+}

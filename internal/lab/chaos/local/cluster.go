@@ -1,0 +1,109 @@
+// Package local runs a cluster on this machine, each node in a network namespace of
+// its own, and breaks it in ways that a seed decides.
+package local
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"tidewell/internal/dev"
+	"tidewell/internal/lab/chaos"
+)
+
+const httpPort, apiPort, peerPort = "80", "7070", "7071"
+
+// Options describes the cluster.
+type Options struct {
+	Binary   string   `default:"bin/tidewell" type:"existingfile" help:"The tidewell to test."`
+	Dir      string   `required:"" type:"path" help:"A new folder for the record, and the nodes' data and logs."`
+	Nodes    int      `default:"5" help:"How many nodes to run."`
+	NodeFlag []string `sep:"none" help:"A flag for every node."`
+}
+
+// Cluster is a running cluster.
+type Cluster struct {
+	dev   dev.Cluster
+	nodes []*node
+}
+
+type node struct {
+	*dev.Node
+	host *host
+}
+
+// Start returns once all nodes know each other. The process must be Isolated.
+func Start(ctx context.Context, opts Options) (*Cluster, error) {
+	if opts.Nodes < 3 || opts.Nodes > 200 {
+		return nil, fmt.Errorf("bad node count %d: use 3 to 200", opts.Nodes)
+	}
+	c := &Cluster{dev: dev.Cluster{Token: rand.Text() + rand.Text()}}
+	secret := filepath.Join(opts.Dir, "secret")
+	if err := errors.Join(becomeRouter(), os.WriteFile(secret, []byte(c.dev.Token), 0o600)); err != nil {
+		return nil, err
+	}
+	var seeds []string
+	for i := range opts.Nodes {
+		h, err := newHost(i)
+		if err != nil {
+			return nil, err
+		}
+		name, at := fmt.Sprint("n", i), func(port string) string { return net.JoinHostPort(h.ip.String(), port) }
+		n := &dev.Node{Name: name, Dir: filepath.Join(opts.Dir, name), HTTP: at(httpPort), API: at(apiPort), Peer: at(peerPort)}
+		c.nodes, c.dev.Nodes, seeds = append(c.nodes, &node{n, h}), append(c.dev.Nodes, n), append(seeds, n.Peer)
+	}
+	for _, n := range c.nodes {
+		n.Argv = slices.Concat(n.host.enter(), []string{
+			opts.Binary, "node", "--name", n.Name, "--machine", n.Name, "--dir", n.Dir, "--http", n.HTTP, "--api", n.API, "--peer", n.Peer,
+			"--join", strings.Join(seeds[:3], ","), "--key-file", secret, "--token-file", secret,
+		}, opts.NodeFlag)
+	}
+	if err := errors.Join(start(c.nodes), c.dev.Await(ctx, c.dev.Nodes...)); err != nil {
+		c.Kill()
+		return nil, err
+	}
+	return c, nil
+}
+
+func start(nodes []*node) (err error) {
+	for _, n := range nodes {
+		err = errors.Join(err, n.Start())
+	}
+	return err
+}
+
+// Addresses says how clients reach the cluster.
+func (c *Cluster) Addresses() chaos.Cluster {
+	cluster := chaos.Cluster{Token: c.dev.Token, Domain: "localhost"}
+	for _, n := range c.nodes {
+		cluster.Nodes = append(cluster.Nodes, chaos.Node{Name: n.Name, HTTP: n.HTTP, API: n.API})
+	}
+	return cluster
+}
+
+// Kill ends every node at once.
+func (c *Cluster) Kill() { c.dev.Kill() }
+
+// RemoveData deletes the nodes' folders, and leaves their logs.
+func (c *Cluster) RemoveData() (err error) {
+	for _, n := range c.nodes {
+		err = errors.Join(err, os.RemoveAll(n.Dir))
+	}
+	return err
+}
+
+// crashed reports the nodes that have ended by themselves.
+func (c *Cluster) crashed() (err error) {
+	for _, n := range c.nodes {
+		if !n.Running() {
+			err = errors.Join(err, fmt.Errorf("%s ended by itself:\n%s", n.Name, n.LogTail()))
+		}
+	}
+	return err
+}

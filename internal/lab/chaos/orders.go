@@ -1,0 +1,67 @@
+package chaos
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"time"
+
+	"tidewell/internal/client"
+	"tidewell/internal/lab/chaos/history"
+	"tidewell/internal/wait"
+)
+
+// order records the order around do.
+func (d *driver) order(order history.Order, do func() error) error {
+	order.Start = history.Now()
+	err := do()
+	order.End = history.Now()
+	if err != nil {
+		order.Error = err.Error()
+		err = fmt.Errorf("%s %s: %w", order.Verb, order.Target, err)
+	}
+	d.record.Add(history.Entry{Order: &order})
+	return err
+}
+
+// repeat calls do at uneven times until ctx ends. Each call gets its own time limit.
+func repeat(ctx context.Context, random *rand.Rand, meanGap time.Duration, do func(context.Context)) {
+	for wait.For(ctx, Between(random, meanGap/2, meanGap*3/2)) {
+		limited, cancel := context.WithTimeout(context.WithoutCancel(ctx), patience)
+		do(limited)
+		cancel()
+	}
+}
+
+func (d *driver) orderSleeps(ctx context.Context, random *rand.Rand) {
+	repeat(ctx, random, time.Second, func(ctx context.Context) {
+		via, s := Pick(random, d.nodes), Pick(random, d.stacks)
+		_ = d.order(history.Order{Verb: history.Sleep, Target: s.name}, func() error { return via.api.Sleep(ctx, s.name) })
+	})
+}
+
+func (d *driver) orderDeploys(ctx context.Context, random *rand.Rand) {
+	repeat(ctx, random, 6*time.Second, func(ctx context.Context) {
+		_ = d.deploy(ctx, Pick(random, d.nodes), Pick(random, d.stacks), client.Change{})
+	})
+}
+
+// orderDrains empties one node at a time, and lets it fill again.
+func (d *driver) orderDrains(ctx context.Context, random *rand.Rand) {
+	repeat(ctx, random, time.Minute, func(limited context.Context) {
+		via, node := Pick(random, d.nodes), Pick(random, d.nodes)
+		_ = d.order(history.Order{Verb: history.Drain, Target: node.Name}, func() error {
+			err := via.api.Drain(limited, node.Name, io.Discard)
+			for d.undrain(node) != nil && wait.For(ctx, time.Second) {
+			}
+			return err
+		})
+	})
+}
+
+func (d *driver) undrain(node *entrance) error {
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	return node.api.Undrain(ctx, node.Name)
+}

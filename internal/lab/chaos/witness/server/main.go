@@ -1,0 +1,102 @@
+// Command server is the app of a chaos run. With the argument "migrate" it makes its tables.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"log"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgxpool"
+	"github.com/redis/go-redis/v9"
+
+	"tidewell/internal/lab/chaos/witness"
+)
+
+const poolSize = 8
+
+type server struct {
+	db      *pgxpool.Pool
+	cache   *redis.Client
+	ballast *ballast
+	boot    uint32
+	serial  atomic.Int64
+}
+
+func main() {
+	if err := run(); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func run() error {
+	db, err := pgxpool.New(context.Background(), fmt.Sprint(os.Getenv("DATABASE_URL"), "&pool_max_conns=", poolSize))
+	if err != nil {
+		return err
+	}
+	if len(os.Args) > 1 && os.Args[1] == "migrate" {
+		_, err := db.Exec(context.Background(), witness.Schema)
+		return err
+	}
+	options, err := redis.ParseURL(os.Getenv("REDIS_URL"))
+	if err != nil {
+		return err
+	}
+	options.PoolSize = poolSize
+	s := &server{db: db, cache: witness.NewCache(*options), ballast: newBallast(), boot: rand.Uint32()}
+	http.HandleFunc(witness.CallPath, s.call)
+	http.HandleFunc(witness.SchedulePath, s.due)
+	http.HandleFunc(witness.AuditPath, s.audit)
+	return http.ListenAndServe("127.0.0.1:"+os.Getenv("PORT"), nil)
+}
+
+// arrive logs a request before anything is done about it.
+func (s *server) arrive(a witness.Arrival) witness.Arrival {
+	a.Boot, a.Serial = s.boot, s.serial.Add(1)
+	fmt.Println(a)
+	return a
+}
+
+func (s *server) call(w http.ResponseWriter, r *http.Request) {
+	var request witness.Request
+	if err := json.NewDecoder(r.Body).Decode(&request); err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
+	}
+	arrival := s.arrive(witness.Arrival{ID: request.ID})
+	// The work goes on if the client leaves, so that a request that should not have come leaves its trace.
+	reply, err := s.do(context.WithoutCancel(r.Context()), request)
+	reply.Arrival, reply.Release = arrival, os.Getenv(witness.ReleaseVariable)
+	reply.Damage += s.ballast.stir()
+	if err != nil {
+		reply.Error = err.Error()
+		w.WriteHeader(http.StatusInternalServerError)
+	}
+	_ = json.NewEncoder(w).Encode(reply)
+}
+
+func (s *server) do(ctx context.Context, request witness.Request) (witness.Reply, error) {
+	switch {
+	case request.Op.UsesDB():
+		return witness.AskDB(ctx, s.db, request)
+	case request.Op.UsesCache():
+		return witness.AskCache(ctx, s.cache, request)
+	}
+	return witness.Reply{}, appendToFile(request.ID)
+}
+
+func (s *server) due(w http.ResponseWriter, r *http.Request) {
+	due, err := time.Parse(time.RFC3339, r.Header.Get("Tidewell-Schedule"))
+	if err == nil {
+		a := s.arrive(witness.Arrival{Due: due.Unix()})
+		_, err = s.db.Exec(context.WithoutCancel(r.Context()), "INSERT INTO fired VALUES ($1, $2, $3)", a.Boot, a.Serial, a.Due)
+	}
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusInternalServerError)
+	}
+}

@@ -1,0 +1,74 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"os"
+	"os/exec"
+	"regexp"
+	"strconv"
+
+	"github.com/jackc/pgx/v5"
+
+	"tidewell/internal/lab/chaos/witness"
+)
+
+const (
+	dataDir      = "/data"
+	appendedPath = dataDir + "/appended"
+)
+
+// An entry has a mark at each end, because a crash may leave part of one that was never synced.
+var appendedEntry = regexp.MustCompile(`<(\d+)>`)
+
+func appendToFile(id int64) error {
+	file, err := os.OpenFile(appendedPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	dir, err := os.Open(dataDir)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	_, err = fmt.Fprintf(file, "<%d>\n", id)
+	return errors.Join(err, file.Sync(), dir.Sync())
+}
+
+func (s *server) audit(w http.ResponseWriter, r *http.Request) {
+	contents, err := s.contents(r.Context())
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusInternalServerError)
+		return
+	}
+	_ = json.NewEncoder(w).Encode(contents)
+}
+
+func (s *server) contents(ctx context.Context) (c witness.Contents, err error) {
+	rows, _ := s.db.Query(ctx, witness.RowsSQL) // CollectRows reports a failure
+	if c.Rows, err = pgx.CollectRows(rows, pgx.RowToStructByPos[witness.Row]); err != nil {
+		return c, err
+	}
+	rows, _ = s.db.Query(ctx, "SELECT boot, serial, 0, due FROM fired")
+	if c.Fired, err = pgx.CollectRows(rows, pgx.RowToStructByPos[witness.Arrival]); err != nil {
+		return c, err
+	}
+	amcheck := exec.CommandContext(ctx, "pg_amcheck", "--heapallindexed", "--schema=public", os.Getenv("DATABASE_URL"))
+	if output, err := amcheck.CombinedOutput(); err != nil {
+		c.Unsound = fmt.Sprintf("%v: %.500s", err, output)
+	}
+	text, err := os.ReadFile(appendedPath)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return c, err
+	}
+	for _, match := range appendedEntry.FindAllSubmatch(text, -1) {
+		id, _ := strconv.ParseInt(string(match[1]), 10, 64) // digits
+		c.Appended = append(c.Appended, id)
+	}
+	return c, nil
+}

@@ -1,0 +1,117 @@
+// Package witness is what a chaos run asks of a stack. The app in ./server and the
+// clients of the tunnels run the same statements, so their answers form one history.
+//
+// Every write advances a counter and returns its new value. That makes the order in
+// which a stack applied its writes visible to the checker.
+package witness
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+)
+
+// Op is what a request does.
+type Op string
+
+// The operations. Only the app can do Append.
+const (
+	Write      Op = "write"
+	Read       Op = "read"
+	CacheWrite Op = "cache-write"
+	CacheRead  Op = "cache-read"
+	Append     Op = "append" // to a file in /data, with fsync
+)
+
+// UsesDB reports whether the operation needs PostgreSQL.
+func (o Op) UsesDB() bool { return o == Write || o == Read }
+
+// UsesCache reports whether the operation needs Redis.
+func (o Op) UsesCache() bool { return o == CacheWrite || o == CacheRead }
+
+// Request is sent once: no ID is ever used again.
+type Request struct {
+	ID  int64 `json:"id"`
+	Op  Op    `json:"op"`
+	Key int64 `json:"key,omitempty"` // which of the database's counters
+}
+
+// Reply is the answer to a Request.
+type Reply struct {
+	// Count is the counter's value after the operation.
+	Count int64 `json:"count,omitempty"`
+	// Last is the write that gave the database's counter that value.
+	Last int64 `json:"last,omitempty"`
+	// Filling is the request that last found the cache empty.
+	Filling int64 `json:"filling,omitempty"`
+
+	// Arrival and Release are set by the app.
+	Arrival Arrival `json:"arrival,omitzero"`
+	Release string  `json:"release,omitempty"`
+
+	// Error leaves open whether the operation took effect.
+	Error string `json:"error,omitempty"`
+	// Damage describes memory that did not hold what was put there.
+	Damage string `json:"damage,omitempty"`
+}
+
+// Arrival is a request as the app saw it.
+type Arrival struct {
+	// Boot is drawn when the app starts, and Serial counts in its memory. So a pair
+	// comes up twice only if an image runs twice.
+	Boot   uint32 `json:"boot"`
+	Serial int64  `json:"serial"`
+	ID     int64  `json:"id,omitempty"`
+	Due    int64  `json:"due,omitempty"` // of a scheduled call, in seconds since 1970
+}
+
+const arrivalFormat = "arrival %x %d %d %d."
+
+// String returns the arrival as a line of the app's log.
+func (a Arrival) String() string { return fmt.Sprintf(arrivalFormat, a.Boot, a.Serial, a.ID, a.Due) }
+
+// ParseArrival undoes String.
+func ParseArrival(line string) (a Arrival, ok bool) {
+	_, err := fmt.Sscanf(line, arrivalFormat, &a.Boot, &a.Serial, &a.ID, &a.Due)
+	return a, err == nil
+}
+
+// Row is what a Write leaves in the database.
+type Row struct {
+	ID      int64 `json:"id"`
+	Key     int64 `json:"key"`
+	Count   int64 `json:"count"`
+	Damaged bool  `json:"damaged,omitempty"`
+}
+
+// Contents is all that a stack has stored.
+type Contents struct {
+	Rows     []Row     `json:"rows"`
+	Appended []int64   `json:"appended"`
+	Fired    []Arrival `json:"fired"`
+	// Unsound is what PostgreSQL's own check of its tables and indexes found.
+	Unsound string `json:"unsound,omitempty"`
+}
+
+// The app's paths, and the variable that names its release.
+const (
+	CallPath     = "/call"
+	AuditPath    = "/audit"
+	SchedulePath = "/due"
+
+	ReleaseVariable = "WITNESS_RELEASE"
+)
+
+// Program is the name of the app's executable.
+const Program = "witness"
+
+// Build compiles the app into the file at path.
+func Build(ctx context.Context, path string) error {
+	build := exec.CommandContext(ctx, "go", "build", "-ldflags=-s", "-o", path, "tidewell/internal/lab/chaos/witness/server")
+	build.Env = append(os.Environ(), "CGO_ENABLED=0")
+	if output, err := build.CombinedOutput(); err != nil {
+		return fmt.Errorf("build the test app (run this inside the repository, or give --app): %w\n%s", err, output)
+	}
+	return nil
+}
