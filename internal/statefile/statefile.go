@@ -29,7 +29,7 @@ var ErrDamaged = errors.New("damaged, or written by another version")
 
 var (
 	castagnoli  = crc32.MakeTable(crc32.Castagnoli)
-	decoding, _ = cbor.DecOptions{MaxArrayElements: math.MaxInt32, UTF8: cbor.UTF8DecodeInvalid}.DecMode()
+	decoding, _ = cbor.DecOptions{MaxArrayElements: math.MaxInt32, MaxMapPairs: math.MaxInt32, UTF8: cbor.UTF8DecodeInvalid}.DecMode()
 )
 
 // Encode returns the file's content.
