@@ -87,6 +87,10 @@ func (s *space) afterMiss(at place) {
 	if at.store.misses.Add(1) == restAfterMisses(at.store.Pages()) {
 		s.loadRest(at)
 	}
+	if at.object == nil && at.store.countHead(at.page) {
+		p.collected.Store(true)
+		p.tasks.Go(s.loadHeads)
+	}
 	if at.store.usage.countMiss(at.page) < missesBeforeAround {
 		return
 	}

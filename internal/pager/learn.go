@@ -76,7 +76,7 @@ type lesson struct {
 }
 
 func (p *Pager) lesson() lesson {
-	l := lesson{calm: !p.loadedRest.Load() && p.pagesAround.Load() < maxHotPages}
+	l := lesson{calm: !p.collected.Load() && p.pagesAround.Load() < maxHotPages}
 	// If a collection has buried the first request's faults, a trial must tell them apart.
 	if l.calm && p.untaught {
 		l.firstCredit = uint8(min(max(p.watch.early.Load()/trialsPerWake, 4), 64))

@@ -28,7 +28,7 @@ func restAfterMisses(pages int) int64 {
 // loadRest loads, in the background, all of the store that s has faulted on.
 func (s *space) loadRest(at place) {
 	p := s.pager
-	p.loadedRest.Store(true)
+	p.collected.Store(true)
 	p.tasks.Go(func() {
 		if p.opts.Pace.Shortfall() > 0 {
 			return
@@ -120,16 +120,8 @@ func (b batch) each(use func(i int, first uint64, content []byte) error) error {
 // readPending reads the pending pages of r. use must release each batch.
 func (p *Pager) readPending(ctx context.Context, class pace.Class, st *store, r pageRange, use func(batch) error) error {
 	for piece := range st.pieces(r, image.MaxReadPages) {
-		var b batch
-		var ids []image.BlockID
-		for e := range st.pending(piece) {
-			b.ranges, ids = appendRange(b.ranges, between(e.Page, e.End())), appendBlocks(ids, e)
-		}
-		if len(ids) == 0 {
-			continue
-		}
-		var err error
-		if b.Pages, err = p.image.Read(ctx, class, ids); err == nil {
+		b, err := p.readBatch(ctx, class, st, []pageRange{piece})
+		if err == nil && len(b.ranges) > 0 {
 			err = use(b)
 		}
 		if err != nil {
@@ -137,6 +129,21 @@ func (p *Pager) readPending(ctx context.Context, class pace.Class, st *store, r 
 		}
 	}
 	return nil
+}
+
+// readBatch reads the pending pages of ranges that store at most image.MaxReadPages.
+// If there are none, the batch has no ranges and nothing to release.
+func (p *Pager) readBatch(ctx context.Context, class pace.Class, st *store, ranges []pageRange) (b batch, err error) {
+	var ids []image.BlockID
+	for _, r := range ranges {
+		for e := range st.pending(r) {
+			b.ranges, ids = appendRange(b.ranges, between(e.Page, e.End())), appendBlocks(ids, e)
+		}
+	}
+	if len(ids) > 0 {
+		b.Pages, err = p.image.Read(ctx, class, ids)
+	}
+	return b, err
 }
 
 func appendBlocks(ids []image.BlockID, e image.Extent) []image.BlockID {

@@ -64,7 +64,7 @@ type Pager struct {
 	workingSet  sync.WaitGroup // the tasks that must end before the tree runs
 	watch       watch
 	aroundTurns chan struct{}
-	loadedRest  atomic.Bool
+	collected   atomic.Bool // the tree has gone through its memory, as a collection does
 	closeOnce   sync.Once
 
 	faults, heldFaults, zeroFaults, faultNanos, pagesAround atomic.Int64

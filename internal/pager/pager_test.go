@@ -223,3 +223,14 @@ func TestForksLeaveNoDescriptorsBehind(t *testing.T) {
 	require.NoError(t, err)
 	require.Less(t, len(held), 50)
 }
+
+func TestAWalkOverChunkHeadsIsLoadedAhead(t *testing.T) {
+	t.Parallel()
+	s := bootHeap(t)
+	s.Cycle()
+	s.do("heads", 0, 20)
+	require.Eventually(t, func() bool { return !s.Pager.HeadsPending() }, time.Minute, time.Millisecond)
+	before := s.Pager.Stats().Faults
+	s.do("heads", 0, heapPages/64)
+	require.Less(t, s.Pager.Stats().Faults, before+10)
+}

@@ -16,6 +16,8 @@ import (
 
 var zeroPage [pageSize]byte
 
+func isZero(page []byte) bool { return bytes.Equal(page, zeroPage[:]) }
+
 // Write stores the image durably in dir, which must be prev's folder.
 func (p *Plan) Write(ctx context.Context, dir string, meta []byte, opts image.Options) (image.Ref, error) {
 	var base *image.Image
@@ -61,7 +63,11 @@ func (p *Plan) writePages(ctx context.Context, w *image.Writer) (image.Content, 
 		}
 		defer file.Close()
 		reader := &pageReader{pid: sp.pid, file: file, buffer: buffer}
-		if err := writePieces(ctx, w, reader, sp.pieces, &memories[i], nil); err != nil {
+		heads, err := sp.writeHeads(ctx, w, reader)
+		if err == nil {
+			err = writePieces(ctx, w, reader, sp.pieces, &memories[i], func(page uint64, _ []byte) image.BlockID { return heads[page] })
+		}
+		if err != nil {
 			return image.Content{}, fmt.Errorf("process %d: %w", sp.pid, err)
 		}
 		sources = append(sources, source{reader, sp.old})
@@ -100,10 +106,10 @@ func firstPages(ranges []pageRange, most uint64) []pageRange {
 	return ranges
 }
 
-// writePieces adds the pieces to m, reading and storing the changed ones. unchanged,
+// writePieces adds the pieces to m, reading and storing the changed ones. known,
 // if not nil, may recognise a page that was read, and returns its block.
 func writePieces(ctx context.Context, w *image.Writer, reader *pageReader, pieces []piece, m *image.Memory,
-	unchanged func(page uint64, content []byte) image.BlockID) error {
+	known func(page uint64, content []byte) image.BlockID) error {
 	rest := pieces
 	addUnchangedBefore := func(page uint64) {
 		for ; len(rest) > 0 && rest[0].End <= page; rest = rest[1:] {
@@ -114,12 +120,12 @@ func writePieces(ctx context.Context, w *image.Writer, reader *pageReader, piece
 	}
 	err := reader.each(ctx, pieces, func(page uint64, content []byte) (err error) {
 		addUnchangedBefore(page)
-		if bytes.Equal(content, zeroPage[:]) {
+		if isZero(content) {
 			return nil
 		}
 		var id image.BlockID
-		if unchanged != nil {
-			id = unchanged(page, content)
+		if known != nil {
+			id = known(page, content)
 		}
 		if id == 0 {
 			id, err = w.Append(content)

@@ -36,6 +36,7 @@ type store struct {
 	settled bitmap // loaded or void, by image.Extent.Ordinal
 	void    bitmap
 	misses  atomic.Int64 // faults that went to the disk
+	heads   atomic.Int64 // see countHead
 	usage   *usage       // shared with forks, whose faults predict those of the next fork
 }
 

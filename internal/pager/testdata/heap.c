@@ -8,6 +8,7 @@
 //	read   checks that many pages, drawn by the seed
 //	write  changes them too, in a word that no check looks at
 //	scan   checks that many pages in order, from the page SEED on
+//	heads  checks the first page of that many aligned 256 KiB chunks
 //	fork   is a read in a new child
 #define _GNU_SOURCE
 #include <stdint.h>
@@ -33,6 +34,7 @@ static void run(const char *verb, uint64_t seed, uint64_t count) {
 	int right = 1;
 	for (uint64_t i = 0; i < count; i++) {
 		uint64_t first = (strcmp(verb, "scan") ? mix(mix(seed) + i) : seed + i) % pages * WORDS;
+		if (!strcmp(verb, "heads")) first = (i * 64 + -(uint64_t)heap / 4096 % 64) % pages * WORDS;
 		for (uint64_t w = first + 1; w < first + WORDS; w += 85) right &= heap[w] == mix(w);
 		if (!right && mark) mkdir(mark, 0700);
 		if (!strcmp(verb, "write")) heap[first]++;

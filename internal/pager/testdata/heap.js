@@ -15,7 +15,7 @@ function read(seed, count) {
   const hash = crypto.createHash('sha1');
   let right = true;
   for (let i = 0; i < count; i++) {
-    const id = crypto.createHash('md5').update(`${seed}/${i}`).digest().readUInt32LE() % (records.length / 8);
+    const id = (Math.imul(Math.imul(seed * 1000 + i, 0x9e3779b1) >>> 9, 0x85ebca6b) >>> 9) % (records.length / 8);
     hash.update(records[id].key, 'latin1').update(records[id].body, 'latin1');
     right &&= records[id].id === id;
   }

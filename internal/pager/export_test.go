@@ -1,0 +1,11 @@
+package pager
+
+// HeadsPending reports whether the first space still lacks any head.
+func (p *Pager) HeadsPending() bool {
+	for e := range p.stores[0].pending(allPages) {
+		if len(appendHeads(nil, between(e.Page, e.End()))) > 0 {
+			return true
+		}
+	}
+	return false
+}
