@@ -1,9 +1,11 @@
 package image
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"errors"
+	"io"
 	"maps"
 	"math/rand/v2"
 	"net"
@@ -327,6 +329,26 @@ func FuzzManifest(f *testing.F) {
 		held, _ := m.placement.split(c.liveBlocks())
 		for _, r := range held {
 			require.LessOrEqual(t, uint64(r.Slot)+uint64(r.Count), m.placement.layers[r.Layer].Slots)
+		}
+	})
+}
+
+// FuzzReceive replays a transfer with other bytes. What it accepts must be the image.
+func FuzzReceive(f *testing.F) {
+	h := newHeap(f, 3)
+	img := h.open(Options{})
+	defer img.Close()
+	var sent bytes.Buffer
+	var replies bytes.Buffer
+	require.NoError(f, writeMessages(bufio.NewWriter(&replies), tableBytes(img.liveBlocks()), nil))
+	require.NoError(f, img.send(f.Context(), bufio.NewReadWriter(bufio.NewReader(&replies), bufio.NewWriterSize(&sent, 1))))
+	f.Add(sent.Bytes())
+	f.Fuzz(func(t *testing.T, stream []byte) {
+		dir, peer := t.TempDir(), bufio.NewReadWriter(bufio.NewReader(bytes.NewReader(stream)), bufio.NewWriter(io.Discard))
+		if err := Receive(t.Context(), peer, dir, h.ref, Options{}); err == nil {
+			require.NoError(t, (&heap{t: t, ref: h.ref, seeds: h.seeds}).read(dir, Options{}))
+		} else {
+			require.False(t, Has(dir, h.ref) || bytes.Equal(stream, sent.Bytes()))
 		}
 	})
 }

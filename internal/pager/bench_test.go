@@ -62,6 +62,8 @@ func BenchmarkNode(b *testing.B) {
 		timed(name, func() { s.Wake(); click(fresh) })
 		samples[name+"-MB"] = append(samples[name+"-MB"], float64(s.Pager.Stats().BytesRead)/1e6)
 	}
+	const sweeping = time.Second // V8 goes on with it after a collection
+	time.Sleep(sweeping)
 	wake("first-ever", 32)
 	for b.Loop() {
 		wake("usual", 32)
@@ -73,6 +75,7 @@ func BenchmarkNode(b *testing.B) {
 		time.Sleep(200 * time.Millisecond)
 		timed("collection", func() { s.do("collect", 0, 0) })
 		timed("next-collection", func() { s.do("collect", 0, 0) })
+		time.Sleep(sweeping)
 	}
 	b.ReportMetric(0, "ns/op")
 	for _, name := range slices.Sorted(maps.Keys(samples)) {

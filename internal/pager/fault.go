@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"tidewell/internal/image"
 	"tidewell/internal/pace"
 )
 
@@ -13,6 +14,7 @@ const (
 	zeroAheadPages = 128
 	// maxReadAheadPages bounds what a fault reads beyond its own page.
 	maxReadAheadPages = 32
+	scanPagesBehind   = 4
 	// faultPatience is how long a fault waits for an event to clear before its thread tries again.
 	faultPatience = time.Millisecond
 
@@ -23,7 +25,7 @@ const (
 	aroundReaders      = 4
 )
 
-// fault serves one fault. scratch is a page that it may use.
+// fault serves one fault. scratch is memory that it may use.
 func (s *space) fault(page uint64, scratch []byte) error {
 	p, began := s.pager, time.Now()
 	s.mu.RLock()
@@ -33,9 +35,8 @@ func (s *space) fault(page uint64, scratch []byte) error {
 	var content []byte
 	if e, ok := at.store.firstPending(between(at.page, at.page+at.readAhead())); !ok || e.Page != at.page {
 		p.zeroFaults.Add(1)
-	} else if at.store.usage.copyHeld(at.page, scratch) {
+	} else if content = at.store.usage.appendHeld(scratch[:0], trialOf(e)); len(content) > 0 {
 		p.heldFaults.Add(1)
-		content = scratch
 	} else {
 		pages, err := p.image.Read(p.ctx, pace.Fault, appendBlocks(nil, e))
 		if err != nil {
@@ -48,7 +49,7 @@ func (s *space) fault(page uint64, scratch []byte) error {
 	}
 	p.noteFault(at.store.usage, between(at.page, at.page+uint64(max(len(content)/pageSize, 1))), began)
 	fill := func() error {
-		if content == nil {
+		if len(content) == 0 {
 			return s.fillZeros(page, zeroAheadPages)
 		}
 		return s.install(at.object, at.page, content)
@@ -79,6 +80,15 @@ func (at place) readAhead() uint64 {
 		behind++
 	}
 	return min(max(uint64(behind), 1), at.limit.End-at.page)
+}
+
+// trialOf returns what to install of held-back pages, where e would be read from the disk.
+// Short of a scan it is one page, so that its neighbours have to prove themselves.
+func trialOf(e image.Extent) pageRange {
+	if e.Count < scanPagesBehind {
+		return onePage(e.Page)
+	}
+	return between(e.Page, e.End())
 }
 
 // afterMiss reads more than was asked for, once the faults show that it will pay.

@@ -83,7 +83,7 @@ func (sv *server) work(timeoutMillis int) error {
 	p := sv.pager
 	var ready [1]unix.EpollEvent
 	var batch [16]message
-	scratch := make([]byte, pageSize)
+	scratch := make([]byte, maxReadAheadPages*pageSize)
 	for servedAt := (time.Time{}); ; servedAt = time.Now() {
 		n, err := sv.wait(ready[:], servedAt, timeoutMillis)
 		if errors.Is(err, unix.EINTR) {
@@ -129,7 +129,7 @@ func (s *space) serve(batch []message, scratch []byte) error {
 		}
 		for i, m := range faults {
 			if page := m.args[1] / pageSize; i < len(faults)-1 {
-				p.tasks.Go(func() { p.fail(s.fault(page, make([]byte, pageSize))) })
+				p.tasks.Go(func() { p.fail(s.fault(page, nil)) })
 			} else if err := s.fault(page, scratch); err != nil {
 				return err
 			}

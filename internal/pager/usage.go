@@ -110,11 +110,14 @@ func (p *Pager) holdBack(b batch, usageOf func(i int) *usage) bool {
 	return true
 }
 
-// copyHeld reports whether a page was held back, and if so copies it.
-func (u *usage) copyHeld(page uint64, into []byte) bool {
+// appendHeld appends the held-back pages at the start of r.
+func (u *usage) appendHeld(content []byte, r pageRange) []byte {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	return copy(into, u.held[page]) > 0
+	for page := r.Start; page < r.End && u.held[page] != nil; page++ {
+		content = append(content, u.held[page]...)
+	}
+	return content
 }
 
 func (p *Pager) stopWatching() {
