@@ -79,7 +79,11 @@ var storedParts = []app.Part{"", app.Web, app.DB, app.Cache}
 
 var errBadRecord = errors.New("bad ledger record")
 
-// Encode returns the record as it is stored.
+// decoding takes any bytes as text: a note may quote a tenant's file name.
+var decoding, _ = cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid}.DecMode()
+
+// Encode returns the record as it is stored. It refuses what Decode would, since such
+// a record would stop every replica for good.
 func (r Record) Encode() ([]byte, error) {
 	body := r.Batch
 	if r.Kind != KindWrite {
@@ -92,7 +96,11 @@ func (r Record) Encode() ([]byte, error) {
 	b = append(b, formatVersion, byte(r.Kind), byte(slices.Index(storedParts, r.Part)))
 	b = binary.BigEndian.AppendUint64(b, r.Epoch)
 	b = binary.BigEndian.AppendUint64(b, r.Seq)
-	return append(b, body...), nil
+	b = append(b, body...)
+	if _, err := Decode(b); err != nil {
+		return nil, fmt.Errorf("encode record: %w", err)
+	}
+	return b, nil
 }
 
 // Decode reads a stored record. A write's Batch shares b's memory.
@@ -115,7 +123,7 @@ func Decode(b []byte) (Record, error) {
 		r.Batch = b[headerBytes:]
 		return r, nil
 	}
-	if err := cbor.Unmarshal(b[headerBytes:], &r); err != nil {
+	if err := decoding.Unmarshal(b[headerBytes:], &r); err != nil {
 		return Record{}, fmt.Errorf("%w: %w", errBadRecord, err)
 	}
 	return r, nil

@@ -140,6 +140,18 @@ func TestStateSurvivesASnapshotAndDamageIsFound(t *testing.T) {
 	}
 }
 
+func TestNoRecordIsEncodedThatCannotBeDecoded(t *testing.T) {
+	notText := Record{Kind: KindSeal, Seal: Seal{Sealed: host.Sealed{Parts: map[app.Part]host.SealedPart{app.Web: {Note: "caf\xe9"}}}}}
+	encoded, err := notText.Encode()
+	require.NoError(t, err)
+	decoded, err := Decode(encoded)
+	require.NoError(t, err)
+	require.Equal(t, notText, decoded)
+
+	_, err = Record{Kind: KindRelease, Release: app.Release{Migrate: make([]string, 1<<18)}}.Encode()
+	require.ErrorIs(t, err, errBadRecord)
+}
+
 func FuzzDecode(f *testing.F) {
 	for _, r := range []Record{write(1, 1), seal(1, 2), {Kind: KindActivate, Activate: Activation{Owner: 1}}} {
 		encoded, err := r.Encode()

@@ -1,0 +1,176 @@
+package faults
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"tidewell/internal/app"
+	"tidewell/internal/dev"
+	"tidewell/test/harness"
+)
+
+type damage struct {
+	name string
+	do   func(a *tenant, n *dev.Node)
+}
+
+func flipAt(offset int, path ...string) func(*tenant, *dev.Node) {
+	return func(a *tenant, n *dev.Node) {
+		flipBits(a.t, filepath.Join(a.replicaDir(n), filepath.Join(path...)), func([]byte) []int { return []int{offset} })
+	}
+}
+
+func remove(path ...string) func(*tenant, *dev.Node) {
+	return func(a *tenant, n *dev.Node) {
+		require.NoError(a.t, os.RemoveAll(glob(a.t, a.replicaDir(n), filepath.Join(path...))[0]))
+	}
+}
+
+var damages = []damage{
+	{"log", flipAt(4096+20, "log")},
+	{"state", flipAt(100, "machine", "state")},
+	{"volume-blocks", func(a *tenant, n *dev.Node) {
+		require.Positive(a.t, flipBits(a.t, glob(a.t, a.machineDir(n), "db", "blocks.*")[0], inBallast))
+	}},
+}
+
+// healEach damages a sleeping stack's replica in each way, on its home or on a follower.
+func healEach(t *testing.T, onHome bool, damages []damage) {
+	t.Parallel()
+	c := startCluster(t)
+	a := deployTenant(t, c, "tally", c.Nodes[0])
+	a.loadBallast()
+	for _, damage := range damages {
+		ok := t.Run(damage.name, func(t *testing.T) {
+			a.in(t)
+			a.sleep()
+			a.awaitRest(c.Nodes...)
+			victim := a.owner()
+			if !onHome {
+				victim = c.Others(victim)[0]
+			}
+			victim.Kill()
+			damage.do(a, victim)
+			a.Restart(victim)
+
+			a.writeAndRead(victim)
+			a.sleep()
+			a.awaitRest(c.Nodes...)
+			a.proveReplica(victim)
+			a.ballast(victim)
+		})
+		require.True(t, ok, "later steps build on this one")
+	}
+}
+
+func TestDamagedReplicaOnTheHome(t *testing.T) { healEach(t, true, damages) }
+
+// lateDamage damages pages that no wake reads ahead, so that each part has resumed before they are found.
+func lateDamage(t *testing.T, a *tenant, part app.Part) (before view, got map[app.Part]string) {
+	home := a.owner()
+	before = a.writeAndRead(home)
+	a.sleep()
+	if !slices.Contains(home.Argv, "--no-standby") {
+		a.awaitStandby()
+	}
+	flipped := 0
+	for _, layer := range glob(t, a.imageDir(home), string(part), "*.layer") {
+		flipped += flipBits(t, layer, inBallast)
+	}
+	require.Positive(t, flipped)
+	resuming := a.Arm(home, "resume."+string(part), "note")
+	a.read(home)
+	got = a.ballast(home)
+	require.True(t, resuming.Fired(), "the damage was found before %s resumed", part)
+	return before, got
+}
+
+func TestLateImageDamageIsHealedFromTheStandby(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	a := deployTenant(t, c, "tally", c.Nodes[0])
+	a.loadBallast()
+	for _, part := range app.Parts {
+		before, got := lateDamage(t, a, part)
+		require.Equal(t, map[app.Part]string{app.Web: "whole", app.DB: "whole", app.Cache: "whole"}, got, part)
+		require.Equal(t, before, a.read(c.Nodes[1]), part)
+		require.EqualValues(t, "image", c.Status(a.name).Details[part].Origin, part)
+	}
+}
+
+func TestLateImageDamageWithoutAStandbyBootsThePart(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "--no-standby")
+	a := deployTenant(t, c, "tally", c.Nodes[0])
+	a.loadBallast()
+	for _, part := range app.Parts {
+		lateDamage(t, a, part)
+		require.EqualValues(t, "cold", c.Status(a.name).Details[part].Origin, part)
+		a.read(c.Nodes[1])
+	}
+}
+
+// shrinkDisk moves a node to a small file system of its own, and returns a file with which to fill it.
+func shrinkDisk(t *testing.T, c *harness.Cluster, n *dev.Node) (filler string) {
+	n.Kill()
+	content := n.Dir + ".moved"
+	require.NoError(t, os.Rename(n.Dir, content))
+	require.NoError(t, os.Mkdir(n.Dir, 0o700))
+	require.NoError(t, unix.Mount("tmpfs", n.Dir, "tmpfs", 0, "size=400m"))
+	t.Cleanup(func() {
+		n.Kill()
+		require.NoError(t, unix.Unmount(n.Dir, unix.MNT_DETACH))
+	})
+	copyTree(t, content, n.Dir)
+	c.Restart(n)
+	return filepath.Join(n.Dir, "filler")
+}
+
+// fill takes all the space that is free.
+func fill(t *testing.T, filler string) {
+	file, err := os.OpenFile(filler, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
+	require.NoError(t, err)
+	defer file.Close()
+	for zeros := make([]byte, 1<<20); err == nil; {
+		_, err = file.Write(zeros)
+	}
+	require.ErrorIs(t, err, unix.ENOSPC)
+}
+
+func fullDisk(t *testing.T, onHome bool) {
+	t.Parallel()
+	c := startCluster(t)
+	full, via := c.Nodes[0], c.Nodes[1]
+	filler := shrinkDisk(t, c, full)
+	home := via
+	if onHome {
+		home = full
+	}
+	a := deployTenant(t, c, "tally", home)
+
+	// Enough to outgrow the space that the log and the volume have in hand.
+	const writes, writeBytes = 12, 2 << 20
+	for range writes {
+		c.Eventually("a large write is taken", func() bool {
+			fill(t, filler)
+			return a.tryWrite(via, writeBytes) == acknowledged
+		})
+	}
+	require.True(t, logged(full, "no space left"))
+	before := a.writeAndRead(full)
+	a.sleep()
+	require.Equal(t, before, a.read(full))
+
+	require.NoError(t, os.Remove(filler))
+	a.sleep()
+	a.awaitRest(c.Nodes...)
+	a.proveReplica(full)
+}
+
+func TestFullDiskOnTheHome(t *testing.T)   { fullDisk(t, true) }
+func TestFullDiskOnAFollower(t *testing.T) { fullDisk(t, false) }

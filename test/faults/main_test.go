@@ -1,0 +1,43 @@
+// Package faults breaks real clusters at chosen steps, and checks the promises afterwards.
+package faults
+
+import (
+	"testing"
+	"time"
+
+	"tidewell/test/harness"
+)
+
+func TestMain(m *testing.M) { harness.Main(m) }
+
+// The deadlines that the promises name. No other wait is timed.
+const (
+	refusalDeadline  = 5 * time.Second
+	takeoverDeadline = 10 * time.Second
+)
+
+// The failpoints of each operation, in order.
+var (
+	sleepSteps = []string{
+		"sleep.freezing", "sleep.frozen", "sleep.flushed", "saved.app", "saved.db", "saved.cache",
+		"sleep.saved", "sleep.sealing", "sleep.proposed", "sleep.sealed",
+	}
+	wakeSteps = []string{
+		"wake.claiming", "wake.claimed", "wake.spent.app", "resume.app",
+		"wake.spent.cache", "resume.cache", "wake.spent.db", "resume.db",
+	}
+	bootSteps   = []string{"boot.db", "boot.cache", "boot.app"}
+	deploySteps = []string{"deploy.tried", "deploy.committed"}
+)
+
+func startCluster(t *testing.T, nodeFlags ...string) *harness.Cluster {
+	t.Helper()
+	return harness.Start(t, harness.Options{Faults: true, NodeFlags: nodeFlags})
+}
+
+// inBackground starts a call that a fault will interrupt, and returns a function that waits for its result.
+func inBackground[T any](call func() T) func() T {
+	result := make(chan T, 1)
+	go func() { result <- call() }()
+	return func() T { return <-result }
+}
