@@ -19,7 +19,8 @@ type restoreVerb struct {
 }
 
 // restoreDatabase empties and fills the database in one transaction, which commits
-// only if the program given for %s has turned the whole dump into SQL.
+// only if the program given for %s has turned the whole dump into SQL. A dump wraps its
+// large objects in a transaction of their own, whose COMMIT would end ours early.
 const restoreDatabase = `{
 cat <<'SQL'
 BEGIN;
@@ -28,7 +29,7 @@ SELECT format('DROP SCHEMA %%I CASCADE', nspname) FROM pg_namespace WHERE nspnam
 SELECT lo_unlink(oid) FROM pg_largeobject_metadata;
 CREATE SCHEMA public;
 SQL
-%s && printf '\nCOMMIT;\n'
+%s | LC_ALL=C sed -E '/^-- Data for Name: .*; Type: BLOBS;/,/^COMMIT;$/{/^(BEGIN|COMMIT);$/d}' && printf '\nCOMMIT;\n'
 } | psql --no-psqlrc --quiet --set ON_ERROR_STOP=1 --output /dev/null "$DATABASE_URL"`
 
 // restoreData removes the old files only once the new ones are all there. Syncing

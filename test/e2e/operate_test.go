@@ -128,10 +128,10 @@ func logsFollowAcrossSleeps(t *testing.T, c *harness.Cluster, name string) {
 func backupAndRestore(t *testing.T, c *harness.Cluster, name string) {
 	c.Deploy(name, siteFolder(t, nil))
 	state := func() string {
-		return c.SQL(name, "SELECT string_agg(tablename, ',' ORDER BY 1), (SELECT string_agg(note, ',') FROM notes) FROM pg_tables WHERE schemaname = 'public'") +
+		return c.SQL(name, "SELECT string_agg(tablename, ',' ORDER BY 1), (SELECT string_agg(note, ',') FROM notes), lo_get(77) FROM pg_tables WHERE schemaname = 'public'") +
 			" " + c.Tidewell("run", name, "--", "sh", "-c", "cd /data; find . -type f | sort | xargs grep -H .")
 	}
-	c.SQL(name, "CREATE TABLE notes (id serial PRIMARY KEY, note text); INSERT INTO notes (note) VALUES ('é')")
+	c.SQL(name, "CREATE TABLE notes (id serial PRIMARY KEY, note text); INSERT INTO notes (note) VALUES ('é'); SELECT lo_from_bytea(77, 'large')")
 	c.Tidewell("run", name, "--", "sh", "-c", "mkdir /data/up; echo saved > /data/up/.a")
 	saved, backup := state(), filepath.Join(harness.TempDir(t), "backup")
 	c.Sleep(name)
@@ -145,10 +145,12 @@ func backupAndRestore(t *testing.T, c *harness.Cluster, name string) {
 	require.NoError(t, err)
 	plain, err := exec.Command(postgresProgram(t, "pg_restore"), "--no-owner", "--no-acl", "--file=-", dump).Output()
 	require.NoError(t, err)
-	files := harness.Folder(t, map[string]string{"cut.dump": string(content[:len(content)-10]), "cut.sql": string(plain[:len(plain)/2]), "whole.sql": string(plain)})
+	files := harness.Folder(t, map[string]string{"cut.dump": string(content[:len(content)-10]), "cut.sql": string(plain[:len(plain)/2]), "whole.sql": string(plain),
+		"late.sql": string(plain) + "SELECT 1/0;\n"})
 	require.Contains(t, c.Refused("restore", name, backup), "--yes")
 	c.Refused("restore", name, filepath.Join(files, "cut.dump"), "--yes")
 	require.Contains(t, c.Refused("restore", name, filepath.Join(files, "cut.sql"), "--yes"), "not a whole pg_dump file")
+	require.Contains(t, c.Refused("restore", name, filepath.Join(files, "late.sql"), "--yes"), "division by zero")
 	require.Equal(t, changed, state(), "a failed restore changes nothing")
 
 	c.Tidewell("restore", name, backup, "--yes")
