@@ -22,6 +22,10 @@ func (p *Proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		x.report(x.answer(Invalid, http.StatusMethodNotAllowed, "This is not a forward proxy."))
 		return
 	}
+	if !fitsHTTP1(r) {
+		x.report(x.answer(Invalid, http.StatusBadRequest, "The request's method, path or host is malformed."))
+		return
+	}
 	prepareRequest(r, p.opts.TrustedProxies)
 	if err := x.takeBody(); err != nil {
 		x.report(x.answer(Invalid, http.StatusBadRequest, "The request's body did not arrive whole."))

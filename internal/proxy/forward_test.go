@@ -51,7 +51,7 @@ func TestHeaders(t *testing.T) {
 		req.Host = "Shop.localhost:81"
 		req.Header = http.Header{
 			"User-Agent": {"test"}, "X-Forwarded-For": {"10.0.0.1"}, "X_forwarded_proto": {"https"}, "Tidewell-Forward": {"other.1 9"},
-			"Connection": {"Private"}, "Private": {"1"},
+			"Tidewell_schedule": {"now"}, "Connection": {"Private"}, "Private": {"1"},
 		}
 		resp, _ := r.do(req)
 
@@ -157,4 +157,11 @@ func TestHTTP2(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, "HTTP/2.0 two", resp.Proto+" "+string(got))
 	}
+
+	spaced := r.request(http.MethodGet, "/", nil)
+	spaced.URL.RawQuery = "a b"
+	resp, err := transport.RoundTrip(spaced)
+	require.NoError(t, err)
+	defer resp.Body.Close()
+	requireOutcome(t, resp, http.StatusBadRequest, proxy.Invalid)
 }

@@ -28,7 +28,8 @@ func prepareRequest(r *http.Request, trusted []netip.Prefix) {
 	client, _, _ := net.SplitHostPort(r.RemoteAddr)
 	believed := len(trusted) > 0 && isTrusted(client, trusted)
 	for name := range header {
-		if ownHeader(name) || !believed && describesClient(name) || httpguts.HeaderValuesContainsToken(connection, name) {
+		read := asAppsRead(name)
+		if ownHeader(read) || !believed && describesClient(read) || httpguts.HeaderValuesContainsToken(connection, name) {
 			delete(header, name)
 		}
 	}
@@ -58,12 +59,23 @@ func prepareRequest(r *http.Request, trusted []netip.Prefix) {
 	}
 }
 
-// describesClient matches the headers that apps take for a proxy's word. CGI-style
-// servers read an underscore as a hyphen.
-func describesClient(name string) bool {
-	if name[0] == 'X' && strings.Contains(name, "_") {
-		name = http.CanonicalHeaderKey(strings.ReplaceAll(name, "_", "-"))
+// asAppsRead returns a header's name as CGI-style servers take it: they read an underscore as a hyphen.
+func asAppsRead(name string) string {
+	if strings.Contains(name, "_") {
+		return http.CanonicalHeaderKey(strings.ReplaceAll(name, "_", "-"))
 	}
+	return name
+}
+
+// fitsHTTP1 reports whether the request can be written as HTTP/1.1 and mean the same.
+// The HTTP/2 server lets spaces through in the method, the path and the host.
+func fitsHTTP1(r *http.Request) bool {
+	return r.ProtoMajor == 1 ||
+		httpguts.ValidHeaderFieldName(r.Method) && !strings.ContainsAny(r.RequestURI, " \t") && httpguts.ValidHostHeader(r.Host)
+}
+
+// describesClient matches the headers that apps take for a proxy's word.
+func describesClient(name string) bool {
 	return strings.HasPrefix(name, "X-Forwarded-") || name == "Forwarded" || name == "X-Real-Ip"
 }
 
