@@ -3,12 +3,15 @@ package bundle_test
 import (
 	"archive/tar"
 	"bytes"
+	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/klauspost/compress/zstd"
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/bundle"
@@ -90,6 +93,7 @@ func TestArchivesCannotWriteOutsideTheirFolder(t *testing.T) {
 		"through a dotted link": {link(tar.TypeSymlink, ".."), file("l/new")},
 		"over a link":           {link(tar.TypeSymlink, victim), file("l")},
 		"folder over a link":    {link(tar.TypeSymlink, outside), {Name: "l", Typeflag: tar.TypeDir}},
+		"too deep":              {file(strings.Repeat("a/", 100_000) + "new")},
 		"hard link":             {link(tar.TypeLink, "../victim")},
 	} {
 		dir := filepath.Join(outside, "app")
@@ -99,6 +103,18 @@ func TestArchivesCannotWriteOutsideTheirFolder(t *testing.T) {
 		content, _ := os.ReadFile(victim)
 		require.Equal(t, "safe", string(content), name)
 	}
+}
+
+func TestFileOverTheLimitIsRefusedUnread(t *testing.T) {
+	var header, archive bytes.Buffer
+	require.NoError(t, tar.NewWriter(&header).WriteHeader(&tar.Header{Name: "huge", Typeflag: tar.TypeReg, Size: bundle.MaxUnpackedBytes + 1}))
+	compressor, err := zstd.NewWriter(&archive)
+	require.NoError(t, err)
+	_, err = header.WriteTo(compressor)
+	require.NoError(t, errors.Join(err, compressor.Close()))
+	_, err = open(t, nil).Put(&archive, "")
+	require.ErrorIs(t, err, bundle.ErrInvalid)
+	require.ErrorContains(t, err, "over 8 GiB")
 }
 
 func TestPeersCopyBundles(t *testing.T) {

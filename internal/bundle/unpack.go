@@ -9,10 +9,15 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
 )
+
+// A tar name may be a megabyte long, and each folder in it costs a walk from the top.
+// These also leave room for the store's own path within the kernel's 4096 bytes.
+const maxPathBytes, maxPathDepth = 3072, 128
 
 // Unpack extracts a compressed archive into dir, which it creates. Nothing can be
 // written outside dir, by name or through a link. Files belong to the caller and
@@ -44,11 +49,11 @@ func Unpack(archive io.Reader, dir string) error {
 		if err != nil {
 			return fmt.Errorf("%w: %w", ErrInvalid, err)
 		}
-		if bytesLeft -= header.Size; bytesLeft < 0 || count >= MaxEntries {
+		if bytesLeft -= header.Size; bytesLeft < 0 || max(count, len(u.folders)) >= MaxEntries {
 			return fmt.Errorf("%w: over %d GiB or %d files unpacked", ErrInvalid, MaxUnpackedBytes>>30, MaxEntries)
 		}
 		if err := u.extract(header, entries); err != nil {
-			return fmt.Errorf("%w: unpack %q: %w", ErrInvalid, header.Name, err)
+			return fmt.Errorf("%w: unpack %.200q: %w", ErrInvalid, header.Name, err)
 		}
 	}
 }
@@ -62,6 +67,9 @@ func (u *unpacker) extract(header *tar.Header, content io.Reader) error {
 	name := path.Clean(header.Name)
 	if !filepath.IsLocal(name) {
 		return errors.New("the path leaves the app's folder")
+	}
+	if len(name) > maxPathBytes || strings.Count(name, "/") >= maxPathDepth {
+		return fmt.Errorf("the path is over %d bytes long or %d folders deep", maxPathBytes, maxPathDepth)
 	}
 	if err := u.makeFolder(path.Dir(name)); err != nil {
 		return err
