@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"tidewell/internal/bundle"
@@ -21,7 +22,7 @@ import (
 )
 
 func failure(status int, format string, args ...any) *client.Error {
-	return &client.Error{Status: status, Message: fmt.Sprintf(format, args...)}
+	return &client.Error{Status: status, Message: strings.ToValidUTF8(fmt.Sprintf(format, args...), "?")} // an Event's text must be UTF-8
 }
 
 func badRequest(err error) error { return failure(http.StatusBadRequest, "%v", err) }
@@ -79,7 +80,7 @@ func writeJSON(w http.ResponseWriter, status int, value any) {
 func streamed(w http.ResponseWriter, work func(*client.EventWriter) (client.End, error)) error {
 	w.Header().Set("Content-Type", "application/cbor-seq")
 	control := http.NewResponseController(w)
-	events := client.NewEventWriter(impatientWriter{w, control.SetWriteDeadline}, control.Flush)
+	events := client.NewEventWriter(impatientWriter{w, control.SetWriteDeadline, control.Flush})
 	end, err := work(events)
 	if err != nil && events.Withdraw() {
 		return err
@@ -88,18 +89,24 @@ func streamed(w http.ResponseWriter, work func(*client.EventWriter) (client.End,
 	return nil
 }
 
-// outputPatience is how long a client may leave output unread. The stack waits for
-// each write, and cannot be stopped meanwhile.
+// outputPatience is how long a client may leave output unread, while its command waits.
 const outputPatience = 30 * time.Second
 
 type impatientWriter struct {
 	w           io.Writer
 	setDeadline func(time.Time) error
+	flush       func() error // may be nil
 }
 
 func (i impatientWriter) Write(p []byte) (int, error) {
 	_ = i.setDeadline(time.Now().Add(outputPatience))
-	return i.w.Write(p)
+	// HTTP/2 resets a stream at its deadline even if nothing is being written.
+	defer func() { _ = i.setDeadline(time.Time{}) }()
+	n, err := i.w.Write(p)
+	if err == nil && i.flush != nil {
+		err = i.flush()
+	}
+	return n, err
 }
 
 func finish(events *client.EventWriter, end client.End, err error) {

@@ -85,7 +85,7 @@ func (a *API) run(w http.ResponseWriter, call stackCall) error {
 			_, _ = io.Copy(io.Discard, caller)
 		}
 	}()
-	events := client.NewEventWriter(impatientWriter{caller, caller.SetWriteDeadline}, nil)
+	events := client.NewEventWriter(impatientWriter{caller, caller.SetWriteDeadline, nil})
 	spec.Stdin, spec.Stdout, spec.Stderr = input, killOnError{events.Stdout(), kill}, killOnError{events.Stderr(), kill}
 	exit, err := a.Stacks.Run(ctx, call.id, spec)
 	finish(events, client.End{Exit: exit}, err)

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"unicode/utf8"
 
 	"github.com/alecthomas/kong"
 
@@ -67,6 +68,11 @@ func Main(args []string) int {
 		kong.BindTo(ctx, (*context.Context)(nil)), kong.BindToProvider(connect))
 	if len(args) == 0 || args[0] == "help" {
 		args = append(args[min(1, len(args)):], "--help")
+	}
+	// The parser passes values through JSON, which silently replaces such bytes.
+	if at := slices.IndexFunc(args, func(arg string) bool { return !utf8.ValidString(arg) }); at >= 0 {
+		fmt.Fprintf(os.Stderr, "tidewell: argument %d is not UTF-8 text: convert or encode it\n", at+1)
+		return 2
 	}
 	verb, err := parser.Parse(fenceOff(args))
 	if err != nil {

@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"maps"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/robfig/cron/v3"
 
@@ -58,6 +60,7 @@ const (
 	MaxEnvBytes  = 128 << 10
 	MaxSchedules = 32
 
+	maxProcesses   = 1 << 22 // the most that the kernel takes
 	minMemoryBytes = 16 << 20
 	minDiskBytes   = 128 << 20 // an empty PostgreSQL takes about 40 MiB
 )
@@ -73,8 +76,8 @@ func (c Change) Check() error {
 		switch {
 		case !variableName.MatchString(name):
 			return fmt.Errorf("bad variable name %q: use letters, digits and underscores, and no digit first", name)
-		case strings.ContainsRune(value, 0):
-			return fmt.Errorf("the value of %s has a NUL byte: encode it, in base64 for example", name)
+		case !isText(value):
+			return fmt.Errorf("the value of %s is not UTF-8 text: encode it, in base64 for example", name)
 		}
 	}
 	switch {
@@ -86,16 +89,30 @@ func (c Change) Check() error {
 		return fmt.Errorf("the disk limit is too small: use %dM or more", minDiskBytes>>20)
 	case c.CPUs != nil && *c.CPUs != 0 && !(*c.CPUs >= 0.01 && *c.CPUs <= 1024):
 		return fmt.Errorf("bad CPU limit %v: use 0.01 to 1024, or 0 for the default", *c.CPUs)
-	case c.Processes != nil && *c.Processes < 0:
-		return fmt.Errorf("bad process limit %d: use a count, or 0 for the default", *c.Processes)
+	case c.Processes != nil && (*c.Processes < 0 || *c.Processes > maxProcesses):
+		return fmt.Errorf("bad process limit %d: use up to %d, or 0 for the default", *c.Processes, maxProcesses)
 	case c.HealthPath != nil && *c.HealthPath != "" && (!requestPath.MatchString(*c.HealthPath) || strings.Contains(*c.HealthPath, "?")):
 		return fmt.Errorf("bad health path %q: use a path with no query, such as /healthz", *c.HealthPath)
 	case c.Code != nil && len(c.Code.Web) == 0:
 		return errors.New("the release has no web command")
+	case c.Code != nil && checkArgv(slices.Concat(c.Code.Web, c.Code.Migrate, c.Code.Build)) != nil:
+		return checkArgv(slices.Concat(c.Code.Web, c.Code.Migrate, c.Code.Build))
 	case c.Code != nil && bundle.CheckDigest(c.Code.Bundle) != nil:
 		return bundle.CheckDigest(c.Code.Bundle)
 	case c.Schedules != nil:
 		return checkSchedules(*c.Schedules)
+	}
+	return nil
+}
+
+// isText reports whether s reaches a program as it is. JSON would silently replace bytes that are not UTF-8.
+func isText(s string) bool { return utf8.ValidString(s) && !strings.ContainsRune(s, 0) }
+
+func checkArgv(argv []string) error {
+	for _, arg := range argv {
+		if !isText(arg) {
+			return fmt.Errorf("the argument %.60q is not UTF-8 text: have a shell make it, with printf", arg)
+		}
 	}
 	return nil
 }

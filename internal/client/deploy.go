@@ -24,6 +24,9 @@ func Shell(command string) []string {
 // Deploy makes a release, and the app if it is new. It returns once the release
 // answers, with its Version and URL. Build and migration output goes to out.
 func (c *Client) Deploy(ctx context.Context, name string, change Change, out io.Writer) (End, error) {
+	if err := change.Check(); err != nil {
+		return End{}, err
+	}
 	return c.watch(ctx, http.MethodPost, appPath(name, "/releases"), change, out)
 }
 

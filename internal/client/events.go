@@ -71,13 +71,12 @@ var errEventLost = errors.New("the other end has gone")
 type EventWriter struct {
 	mu           sync.Mutex
 	encoder      *cbor.Encoder
-	flush        func() error
 	begun, ended bool
 }
 
-// NewEventWriter returns a writer that calls flush, unless it is nil, after each Event.
-func NewEventWriter(w io.Writer, flush func() error) *EventWriter {
-	return &EventWriter{encoder: cbor.NewEncoder(w), flush: flush}
+// NewEventWriter returns a writer that passes each Event to w in one Write.
+func NewEventWriter(w io.Writer) *EventWriter {
+	return &EventWriter{encoder: cbor.NewEncoder(w)}
 }
 
 // Stdout returns a writer whose bytes become Events.
@@ -104,11 +103,7 @@ func (w *EventWriter) write(event Event) error {
 		return errEventLost
 	}
 	w.begun, w.ended = true, event.End != nil
-	err := w.encoder.Encode(event)
-	if err == nil && w.flush != nil {
-		err = w.flush()
-	}
-	if err != nil {
+	if err := w.encoder.Encode(event); err != nil {
 		w.ended = true // a stream with a gap must never get its End
 		return fmt.Errorf("%w: %w", errEventLost, err)
 	}

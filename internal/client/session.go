@@ -59,6 +59,9 @@ type Command struct {
 // The command is killed if ctx ends or stdin fails, so it never takes a broken
 // input for a whole one.
 func (c *Client) Run(ctx context.Context, name string, command Command, stdin io.Reader, stdout, stderr io.Writer) (exit int, err error) {
+	if err := checkArgv(command.Argv); err != nil {
+		return 0, err
+	}
 	encoded, err := json.Marshal(command)
 	if err != nil {
 		return 0, fmt.Errorf("encode command: %w", err)
@@ -71,7 +74,7 @@ func (c *Client) Run(ctx context.Context, name string, command Command, stdin io
 	defer cancel(nil)
 	context.AfterFunc(ctx, func() { _ = stream.Close() })
 	go func() {
-		if err := sendInput(NewEventWriter(stream, nil), stdin); err != nil {
+		if err := sendInput(NewEventWriter(stream), stdin); err != nil {
 			cancel(err)
 		}
 	}()

@@ -3,6 +3,8 @@ package e2e
 import (
 	"encoding/json"
 	"fmt"
+	"io"
+	"net"
 	"net/http"
 	"path/filepath"
 	"sync/atomic"
@@ -12,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewell/internal/app"
+	"tidewell/internal/bundle"
 	"tidewell/test/harness"
 )
 
@@ -171,6 +174,8 @@ func badInputIsExplained(t *testing.T, c *harness.Cluster, name string) {
 		`--idle: bad time "5"`:       {"deploy", name, good, "--idle", "5"},
 		"write KEY=VALUE":            {"deploy", name, good, "-e", "A"},
 		"bad variable name":          {"deploy", name, good, "-e", "MY VAR=1"},
+		"argument 4 is not UTF-8":    {"env", "set", name, "A=caf\xe9"},
+		"bad process limit":          {"deploy", name, good, "--processes", "99999999"},
 		"bad cron schedule":          {"deploy", name, good, "--cron", "61 * * * * /x"},
 		"bad cron path":              {"deploy", name, good, "--cron", "* * * * *"},
 		"bad health path":            {"deploy", name, good, "--health-path", "healthz"},
@@ -189,4 +194,14 @@ func badInputIsExplained(t *testing.T, c *harness.Cluster, name string) {
 	require.NoError(t, err)
 	require.NoError(t, resp.Body.Close())
 	require.Equal(t, http.StatusUnauthorized, resp.StatusCode)
+
+	// The size alone gets an upload refused, before any of it is sent.
+	conn, err := net.Dial("tcp", c.Nodes[0].API)
+	require.NoError(t, err)
+	defer conn.Close()
+	fmt.Fprintf(conn, "PUT /v1/bundles/%064d HTTP/1.1\r\nHost: api\r\nAuthorization: Bearer %s\r\nExpect: 100-continue\r\nContent-Length: %d\r\n\r\n",
+		0, c.Token, bundle.MaxArchiveBytes+1)
+	answer, err := io.ReadAll(conn)
+	require.NoError(t, err)
+	require.Regexp(t, `(?s)^HTTP/1.1 413 .*\.tidewellignore`, string(answer))
 }
