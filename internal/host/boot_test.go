@@ -107,7 +107,6 @@ func TestNothingBootsUnlessSpent(t *testing.T) {
 func TestFailedBootsNameTheirCause(t *testing.T) {
 	t.Parallel()
 	s := puppetStack(t, Options{})
-	require.True(t, s.host.sandboxes.Limited(), "this test needs a cgroup of its own")
 	for want, release := range map[string]app.Release{
 		"exited with status 3 before it listened": {Web: shell("echo no luck; exit 3")},
 		`there is no program "nodule"`:            {Web: []string{"nodule"}},
@@ -120,4 +119,12 @@ func TestFailedBootsNameTheirCause(t *testing.T) {
 		require.Contains(t, s.Parts()[app.Web].Note, want)
 	}
 	require.Contains(t, s.logText(), "app: no luck")
+}
+
+func TestDatabaseOfAnotherVersionNamesItsPackage(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	require.NoError(t, os.WriteFile(filepath.Join(s.volume[app.DB], "pg", "PG_VERSION"), []byte("1\n"), 0o600))
+	require.Error(t, s.Ensure(s.context(), app.DB))
+	require.Contains(t, s.logText(), "install postgresql-1\n")
 }

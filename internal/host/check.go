@@ -17,6 +17,9 @@ import (
 func Check(opts Options) error {
 	var programsErr error
 	opts.Programs, programsErr = opts.Programs.Find()
+	if programsErr == nil {
+		programsErr = opts.Programs.CheckPostgres()
+	}
 	missing := errors.Join(checkKernel(), programsErr)
 	if os.Geteuid() != 0 {
 		return errors.Join(errors.New("not root: namespaces, ptrace and FUSE need it, so run this with sudo"), missing)

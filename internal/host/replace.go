@@ -34,11 +34,32 @@ func (in *Instance) admitGuest(ctx context.Context) (leave func(), err error) {
 	if err = in.spec.Spend(ctx, app.Web); err == nil {
 		err = in.ensureAll(ctx, app.DB, app.Cache)
 	}
+	if err == nil {
+		err = in.leaveNoWebImage(ctx)
+	}
 	if err != nil {
 		leave()
 		return nil, err
 	}
 	return leave, nil
+}
+
+// leaveNoWebImage wakes the app if it is in an image, which holds none of its file locks.
+// A guest would take /data for its own, and the app later write from what it remembers.
+// An app that does not come up is no obstacle once its image is gone: a deploy may be its cure.
+func (in *Instance) leaveNoWebImage(ctx context.Context) error {
+	inImage := func() bool {
+		in.mu.Lock()
+		defer in.mu.Unlock()
+		return in.parts[app.Web].sealed.hasProcess()
+	}
+	if !inImage() {
+		return nil
+	}
+	if err := in.Ensure(ctx, app.Web); err != nil && inImage() {
+		return err
+	}
+	return nil
 }
 
 // Candidate is a new version of the app that runs but gets no requests yet.
@@ -58,6 +79,8 @@ type Candidate struct {
 func (in *Instance) Replace(ctx context.Context, release app.Release, bundleDir string, out io.Writer) (*Candidate, error) {
 	ctx, cancel := in.bound(ctx)
 	defer cancel()
+	out, finish := detach(in.ctx, out)
+	defer finish()
 	leave, err := in.admitGuest(ctx)
 	if err != nil {
 		return nil, err

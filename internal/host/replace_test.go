@@ -165,4 +165,7 @@ func TestBuild(t *testing.T) {
 	spec.Argv = shell("echo one; echo two >&2; exit 2")
 	require.ErrorContains(t, h.Build(t.Context(), spec), "status 2")
 	require.Equal(t, "one\ntwo\n", output.String())
+
+	spec.Argv, spec.Release.Limits.DiskBytes = shell("head -c 2M /dev/urandom >big; sleep 1000"), 1<<20
+	require.ErrorContains(t, h.Build(t.Context(), spec), "disk limit of 1 MiB")
 }

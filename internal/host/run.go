@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"path/filepath"
 	"reflect"
 
+	"tidewell/internal/app"
 	"tidewell/internal/egress"
 	"tidewell/internal/sandbox"
 	"tidewell/internal/stub"
@@ -20,6 +22,14 @@ import (
 func (in *Instance) Run(ctx context.Context, spec RunSpec) (int, error) {
 	ctx, cancel := in.bound(ctx)
 	defer cancel()
+	stdout, finishStdout := detach(in.ctx, spec.Stdout)
+	defer finishStdout()
+	stderr := stdout
+	if !sameWriter(spec.Stdout, spec.Stderr) {
+		var finishStderr func()
+		stderr, finishStderr = detach(in.ctx, spec.Stderr)
+		defer finishStderr()
+	}
 	leave, err := in.admitGuest(ctx)
 	if err != nil {
 		return 0, err
@@ -38,7 +48,7 @@ func (in *Instance) Run(ctx context.Context, spec RunSpec) (int, error) {
 	if err := proc.attachVolume(ctx); err != nil {
 		return 0, err
 	}
-	return runToEnd(ctx, proc.cell, cmd, spec.Stdin, spec.Stdout, spec.Stderr)
+	return runToEnd(ctx, proc.cell, cmd, spec.Stdin, stdout, stderr)
 }
 
 // Build runs a build command, and fails unless it exits with status 0.
@@ -78,6 +88,8 @@ func (h *Host) Build(ctx context.Context, spec BuildSpec) error {
 	if err != nil {
 		return err
 	}
+	ctx, stop := whileWithin(ctx, spec.Dir, cmp.Or(spec.Release.Limits.DiskBytes, app.DefaultDiskBytes))
+	defer stop()
 	status, err := runToEnd(ctx, cell, cmd, nil, spec.Output, spec.Output)
 	if err == nil && status != 0 {
 		err = fmt.Errorf("the build command exited with status %d", status)

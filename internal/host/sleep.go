@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"time"
 
@@ -178,7 +179,9 @@ func (in *Instance) saveFrozen(ctx context.Context) (_ Sealed, culprit app.Part,
 	frozen := in.thawed != nil
 	sealed := Sealed{Parts: map[app.Part]SealedPart{}}
 	for name, p := range in.parts {
-		sealed.Parts[name] = p.sealed
+		kept := p.sealed
+		kept.Note = strings.ToValidUTF8(kept.Note, "?") // it may quote a file's name, and CBOR text is UTF-8
+		sealed.Parts[name] = kept
 	}
 	in.mu.Unlock()
 	if !frozen {

@@ -105,7 +105,7 @@ func (g *cgroup) limit(l Limits) error {
 // settings returns the content of each control file, by path.
 func (g *cgroup) settings(l Limits) map[string]string {
 	quota := int64(0)
-	if l.CPUs > 0 && !g.tree.layout.noCPU {
+	if l.CPUs > 0 {
 		quota = max(int64(l.CPUs*cpuPeriodMicros), 1000) // the kernel's least
 	}
 	settings := map[string]string{g.path("pids", "pids.max"): orUnlimited(int64(l.Processes), "max")}

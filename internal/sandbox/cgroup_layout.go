@@ -32,7 +32,6 @@ var (
 type cgroupLayout struct {
 	unified bool
 	dirs    map[string]string // by controller
-	noCPU   bool              // version 2 may lack that controller
 }
 
 func openCgroups() (*cgroupTree, error) {
@@ -103,7 +102,7 @@ func (l cgroupLayout) newTree() (*cgroupTree, error) {
 }
 
 // prepare hands the controllers down to the tree.
-func (l *cgroupLayout) prepare(tree string) error {
+func (l cgroupLayout) prepare(tree string) error {
 	own := l.dirs["cpu"]
 	if !l.unified {
 		// By default all tenants together would weigh as much as one of the node's threads.
@@ -113,10 +112,12 @@ func (l *cgroupLayout) prepare(tree string) error {
 	if err != nil {
 		return err
 	}
-	wanted := "+memory +pids +cpu"
-	if l.noCPU = !slices.Contains(strings.Fields(string(offered)), "cpu"); l.noCPU {
-		wanted = "+memory +pids"
+	for _, controller := range controllers {
+		if !slices.Contains(strings.Fields(string(offered)), controller) {
+			return fmt.Errorf("the cgroup %s lacks the %s controller", own, controller)
+		}
 	}
+	wanted := "+" + strings.Join(controllers, " +")
 	enable := func(dir string) error { return writeControl(filepath.Join(dir, "cgroup.subtree_control"), wanted) }
 	err = enable(own)
 	for tries := 0; errors.Is(err, unix.EBUSY) && tries < 10; tries++ { // members may fork meanwhile

@@ -52,3 +52,10 @@ func TestLimitFiles(t *testing.T) {
 		}
 	}
 }
+
+func TestCgroupThatLacksAControllerIsRefused(t *testing.T) {
+	dir := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(dir, "cgroup.controllers"), []byte("memory pids\n"), 0o600))
+	_, err := cgroupLayout{unified: true, dirs: map[string]string{"cpu": dir, "memory": dir, "pids": dir}}.newTree()
+	require.ErrorContains(t, err, "lacks the cpu controller")
+}

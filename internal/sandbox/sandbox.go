@@ -79,17 +79,14 @@ func New(opts Options) (*Factory, error) {
 	}
 	if !opts.NoCgroups {
 		if f.cgroups, err = openCgroups(); err != nil {
-			opts.Logger.Warn("apps run without memory, CPU and process limits: give the node a cgroup of its own (Delegate=yes under systemd), or pass --no-cgroups", "error", err)
-		} else if f.cgroups.layout.noCPU {
-			opts.Logger.Warn("apps run without CPU limits: the node's cgroup lacks the cpu controller (Delegate=yes under systemd gives it)")
+			err = fmt.Errorf("make cgroups for the apps' limits: give the node a cgroup of its own (Delegate=yes under systemd), "+
+				"or run without limits with --no-cgroups: %w", err)
+			return nil, errors.Join(err, f.template.Close(), f.homeNet.Close())
 		}
 	}
 	f.filler.Go(f.keepFull)
 	return f, nil
 }
-
-// Limited reports whether cells get cgroup limits.
-func (f *Factory) Limited() bool { return f.cgroups != nil }
 
 // Fill tops the pool up in the background.
 func (f *Factory) Fill() {

@@ -28,6 +28,17 @@ if [ ! -d pg ]; then
 fi
 sync .
 
+# Only its own major version can read a cluster, and a newer one may have been installed since.
+read -r major <pg/PG_VERSION
+if ! postgres --version | grep -q ") $major[^0-9]"; then
+	PATH=/usr/lib/postgresql/$major/bin
+	if [ ! -x "$PATH/postgres" ]; then
+		echo "this database needs PostgreSQL $major, which this node lacks: install postgresql-$major" >&2
+		exit 1
+	fi
+	PATH=$PATH:/usr/bin:/bin
+fi
+
 # No other server can be running, and a crash may have left this file empty.
 rm -f pg/postmaster.pid
 exec postgres -D /data/pg "$@"

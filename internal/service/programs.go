@@ -39,6 +39,23 @@ func (p Programs) Find() (Programs, error) {
 	return p, errors.Join(missing...)
 }
 
+// CheckPostgres refuses a PostgreSQL that lacks the role and the settings that a boot uses.
+func (p Programs) CheckPostgres() error {
+	const oldestMajor = 15
+	banner, err := exec.Command(filepath.Join(p.PostgresBin, "postgres"), "--version").Output()
+	var major int
+	if err == nil {
+		_, err = fmt.Sscanf(string(banner), "postgres (PostgreSQL) %d", &major)
+	}
+	if err != nil {
+		return fmt.Errorf("ask %s/postgres for its version: %w", p.PostgresBin, err)
+	}
+	if major < oldestMajor {
+		return fmt.Errorf("PostgreSQL %d is too old: install %d or later, or name its bin folder with --postgres-bin", major, oldestMajor)
+	}
+	return nil
+}
+
 // Dirs lists the folders that a sandbox must show for the programs to run: for each,
 // the prefix that holds its bin, lib and share folders.
 func (p Programs) Dirs() []string {

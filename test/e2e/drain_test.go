@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -20,6 +21,11 @@ func TestDrainMovesASleepingAppWithItsImage(t *testing.T) {
 	require.Contains(t, c.Refused("drain", "nobody"), "no node is called")
 	c.Tidewell("drain", leaving.Name)
 	require.Contains(t, c.Tidewell("nodes", "--state", "draining"), leaving.Name)
+	c.Tidewell("drain", "--undo", leaving.Name)
+	c.Eventually("the node is in service again", func() bool { return strings.Contains(c.Tidewell("nodes", "--state", "up"), leaving.Name) })
+	c.Tidewell("deploy", "--no-start", "--node", leaving.Name, "site", siteFolder(t, nil))
+	require.Contains(t, c.Status("site").Replicas, leaving.Name)
+	c.Tidewell("drain", leaving.Name)
 	leaving.Kill()
 	status := c.Status("probe")
 	require.Equal(t, app.Asleep, status.State)
