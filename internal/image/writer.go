@@ -11,10 +11,11 @@ import (
 
 // Writer makes one image out of new blocks and those of a base image.
 type Writer struct {
-	out     *output
-	base    *Image // may be nil
-	next    BlockID
-	offered map[BlockID][]byte
+	out       *output
+	base      *Image // may be nil
+	next      BlockID
+	offered   map[BlockID][]byte
+	byContent map[[16]byte]BlockID // nil unless StoreEqualPagesOnce was called
 }
 
 // NewWriter starts an image in dir. base may be nil; if not, it must lie in dir and stay open.
@@ -42,9 +43,19 @@ func sameFile(a, b *os.File) bool {
 	return errA == nil && errB == nil && os.SameFile(infoA, infoB)
 }
 
-// Append stores a page. Successive pages get successive IDs.
+// StoreEqualPagesOnce makes Append return the earlier block for content that it has seen.
+func (w *Writer) StoreEqualPagesOnce() { w.byContent = map[[16]byte]BlockID{} }
+
+// Append stores a page. Successive new blocks get successive IDs.
 func (w *Writer) Append(page []byte) (BlockID, error) {
 	id := w.next
+	if w.byContent != nil {
+		key := digest(page)
+		if earlier, seen := w.byContent[key]; seen {
+			return earlier, nil
+		}
+		w.byContent[key] = id
+	}
 	w.next++
 	return id, w.out.addBlock(id, page)
 }

@@ -118,7 +118,7 @@ func (s *space) afterMiss(at place) {
 		_ = p.readPending(p.ctx, pace.Background, at.store, around, func(b batch) error {
 			p.pagesAround.Add(int64(b.Count()))
 			// Installed pages would hide from the working set which of them are used.
-			if p.holdBack(b, func(int) *usage { return at.store.usage }) {
+			if _, noted, most := p.noteAllowance(); noted.Load() < most && p.holdBack(b, func(int) *usage { return at.store.usage }) {
 				return nil
 			}
 			return s.installBatch(p.ctx, at.object, b)

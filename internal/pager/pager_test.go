@@ -234,3 +234,17 @@ func TestAWalkOverChunkHeadsIsLoadedAhead(t *testing.T) {
 	s.do("heads", 0, heapPages/64)
 	require.Less(t, s.Pager.Stats().Faults, before+10)
 }
+
+func TestWhatForksShareIsStoredOnce(t *testing.T) {
+	t.Parallel()
+	s := bootHeap(t)
+	s.do("share", 0, 0)
+	s.do("write", 1, 100)
+	s.Cycle()
+	stored := 0
+	for _, size := range s.files() {
+		stored += size
+	}
+	require.Less(t, stored, heapMegabytes*megabyte*11/10)
+	s.do("scan", 0, heapPages)
+}

@@ -29,6 +29,9 @@ func (p *Plan) Write(ctx context.Context, dir string, meta []byte, opts image.Op
 		return image.Ref{}, err
 	}
 	defer w.Close()
+	if len(p.spaces) > 1 { // forks have most of their pages in common
+		w.StoreEqualPagesOnce()
+	}
 	content, err := p.writePages(ctx, w)
 	if err != nil {
 		return image.Ref{}, fmt.Errorf("save memory: %w", err)

@@ -15,7 +15,7 @@ const (
 	burstPause = 100 * time.Millisecond
 
 	// How many pages a wake notes. More than this is a collection or a scan, not a request.
-	maxEarlyPages = 1536
+	maxEarlyPages = 768
 	maxFirstPages = 4096 // early ones, while nothing is installed
 	maxLatePages  = 1024
 	// maxHeldPages bounds the memory that held-back pages take.
@@ -72,13 +72,7 @@ func (p *Pager) noteFault(u *usage, r pageRange, began time.Time) {
 		}
 		w.lastFault.Store(int64(time.Since(w.epoch)))
 	}
-	early, noted, most := !w.burstOver.Load(), &w.early, int64(maxEarlyPages)
-	if p.untaught {
-		most = maxFirstPages
-	}
-	if !early {
-		noted, most = &w.late, maxLatePages
-	}
+	early, noted, most := p.noteAllowance()
 	if noted.Add(int64(r.count())) > most {
 		return
 	}
@@ -87,6 +81,17 @@ func (p *Pager) noteFault(u *usage, r pageRange, began time.Time) {
 	for page := r.Start; page < r.End; page++ {
 		u.faulted[page] = u.faulted[page] || early
 	}
+}
+
+// noteAllowance returns which part of the wake this is, how many pages it has noted, and how many it may.
+func (p *Pager) noteAllowance() (early bool, noted *atomic.Int64, most int64) {
+	switch {
+	case p.watch.burstOver.Load():
+		return false, &p.watch.late, maxLatePages
+	case p.untaught:
+		return true, &p.watch.early, maxFirstPages
+	}
+	return true, &p.watch.early, maxEarlyPages
 }
 
 // holdBack takes over a batch, if the wake is still watched. usageOf gives the owner of each range.

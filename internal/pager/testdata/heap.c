@@ -10,6 +10,7 @@
 //	scan   checks that many pages in order, from the page SEED on
 //	heads  checks the first page of that many aligned 256 KiB chunks
 //	fork   is a read in a new child
+//	share  hands over to a new child, and waits for it
 #define _GNU_SOURCE
 #include <stdint.h>
 #include <stdio.h>
@@ -51,6 +52,7 @@ int main(int argc, char **argv) {
 	dprintf(1, "ready\n");
 	char verb[16];
 	for (uint64_t seed, count; scanf("%15s %lu %lu", verb, &seed, &count) == 3;) {
+		if (!strcmp(verb, "share") && fork()) return wait(NULL) < 0;
 		if (strcmp(verb, "fork")) run(verb, seed, count);
 		else if (fork()) wait(NULL);
 		else run(verb, seed, count), _exit(0);
