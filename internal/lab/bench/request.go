@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -22,7 +23,7 @@ const (
 	unseenFresh    = 300
 	requestTimeout = 30 * time.Second
 	setupTries     = 5
-	setupTimeout   = 10 * time.Minute
+	setupTimeout   = 5 * time.Minute
 )
 
 var (
@@ -74,6 +75,7 @@ func (r *run) sendUntilAdmitted(ctx context.Context, s *stack, method, path stri
 		if err != nil || resp.StatusCode != http.StatusServiceUnavailable || !how.mayBoot {
 			return resp, err
 		}
+		r.progress("%s: refused for now: %.200s", s.name, bytes.TrimSpace(resp.body))
 		seconds, err := strconv.Atoi(resp.Header.Get("Retry-After"))
 		if err != nil || sleepUntil(ctx, time.Now().Add(time.Duration(seconds)*time.Second)) != nil {
 			return resp, nil

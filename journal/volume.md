@@ -1,0 +1,93 @@
+# The volume
+
+## The problem
+
+PostgreSQL must run unmodified, and a commit must be on two of three disks before it is acknowledged. The files must also match a
+process image exactly: a restored server holds pages and offsets that it believes are on disk. Streaming replication gives neither
+for free, because it needs running standbys, and a sleeping stack has no process. So replication happens below the program, in a
+FUSE file system that feeds the stack's log.
+
+A prototype (a loopback file system without replication, one noisy run) said that FUSE is affordable only with the kernel's
+writeback cache. Read-only `pgbench` made 2,412 a second without it and 6,773 with it, against about 7,500 on plain files; the bulk
+load took 12.5 s against 2.7 s.
+
+Figures below are from `go test ./internal/volume -run - -bench .` on a quiet guest with 32 vCPUs, one run, unless they say otherwise.
+
+## One copy-on-write file, not a backing file per inode
+
+The first plan was to name backing files by inode and write them in place, which makes replay idempotent. It was dropped on paper,
+before any code, because the other needs each fought it:
+
+| Need | In place | Copy on write |
+|---|---|---|
+| Checksums | After a power loss, a block and its checksum may be of different ages, which looks like damage. | The pointer holds the checksum, and the checkpoint's blocks are never overwritten. |
+| Snapshot while writes go on | Needs its own copy on write. | Holds back freeing. |
+| Checkpoint | One `fsync` per changed file. | Three in all. |
+| An empty PostgreSQL | 970 host files on each of three nodes. | Two. |
+
+Changing one block of a 20 MB file adds four blocks to a checkpoint; a test pins that. The price is that a file which is rewritten
+at random ends up scattered, and nothing defragments it.
+
+A batch holds whole blocks without their trailing zeros, not byte ranges. Applying then never reads data, so a follower that wakes
+from a cold cache reads only tree pages, and a damaged data block can never stop the log.
+
+## The wake
+
+`BenchmarkWake` mounts from a cold page cache, waits 5 ms, then opens and reads what a new backend does, and commits.
+
+| Read ahead | First use |
+|---|---|
+| Nothing | 4.5 ms |
+| The blocks that recent wakes read, all at once | 2.1 ms |
+| Those, and the helper looks up names and small files before PostgreSQL runs | 0.95 ms |
+
+The guess was that the disk would be nearly all of it. With the disk out of the way, a trace of a real wake still showed 24
+requests in a row from one backend, at 0.1 to 0.3 ms each on a busy machine, though opens and closes already sent none. Hence the
+third row. Its difficulty is that the mount cannot see a program use what was fetched for it, so a hint is trusted for some wakes
+and then left out once, to see whether it is missed. It takes two wakes in a row to earn one, or the drawn rows would fill the list.
+
+Opens that send no message have two consequences. A file is known to be in use only until the kernel forgets it, which turned out
+to be exactly the rule that unlinked files need. And the mount does not know which files are dirty. `syncfs` does not wait on FUSE,
+so before a sleep the helper opens every file that the kernel holds, by handle, and syncs it.
+
+## The whole directory, or only the WAL
+
+`BenchmarkPostgres` runs `pgbench` at scale 13 both ways, with a log that commits at once. The second way is a best case: its data
+files are plain, and the cost of shipping them at checkpoints is left out.
+
+| | Whole directory | WAL only |
+|---|---|---|
+| Load | 2.03 s | 1.80 s |
+| TPC-B, 1 client | 679/s | 693/s |
+| TPC-B, 8 clients | 4,219/s | 4,149/s |
+| Reads, 8 clients | 39,558/s | 38,041/s |
+| Sent to the log | 831 MB | 428 MB, before the data files |
+
+Transactions cannot tell the two apart, since only the WAL is on a commit's path, and the load gains 11%. The data files that changed
+would still have to reach the replicas at every sleep, or the image would not match, and `/data` needs the general file system anyway.
+The whole directory stays. WAL-only was never built beyond this benchmark.
+
+## A commit
+
+A commit is three requests: write, set times, fsync. A file whose last write was synced alone now has its next write sent to the log
+at once, and `fdatasync` does not wait for times, so two of the round trips overlap with replication. With a log that commits at
+once that shows no gain (215 and 211 µs, busy machine), and on the busy machine the gain with a real log was below the noise.
+
+Under `pgbench` with 8 clients the volume's own code is about 2% of the owner's CPU; the rest of a commit is thread wake-ups and the
+log's sync. What stays is structural. PostgreSQL holds its WAL write lock through `fdatasync`, so here through the whole replication,
+and a commit that just misses one round waits for two. With a standby it waits outside that lock.
+
+Growing the batch by `append` allocated 5.5 times the data written. Reserving it once took bulk writes from 694 to 1,144 MB/s
+(busy machine).
+
+## Traps
+
+- A process killed while it waits on its own mount stays in state D, and keeps `/dev/fuse` open, so nothing ever aborts the
+  connection. Its pipes stay open and its pidfd silent too. What does fire is the parent-death signal, which goes by thread. The
+  helper uses that.
+- Go's `os.Open` adds the file to epoll without giving up its processor, and on FUSE that sends a request. If a collection starts just
+  then, the node waits for itself. Code in the node opens volume files with `unix.Open`.
+- go-fuse opens `/dev/fuse` without `O_CLOEXEC` when it mounts, so the volume mounts by itself.
+- With the writeback cache, a write beyond the quota fails long after its call returned. The kernel tells the next `fsync`, but a
+  sleep reopens every file, which would lose the error while PostgreSQL believed the page was written. So the mount remembers it, and
+  refuses the flush that a seal needs.
