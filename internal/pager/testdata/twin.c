@@ -255,6 +255,14 @@ int main(int argc, char **argv) {
 		map(first, 128, !below(4));
 		fill(first, 120);
 	}
+	// Half of the seeds scatter small MADV_DONTFORK pieces as V8 does, which are restored as one area with gaps.
+	for (int first = PAGES / 4, scatter = below(2); scatter && first < PAGES * 3 / 4; first += 32) {
+		map(first, 24, 0);
+		fill(first, 20);
+		unmap(first + 24, 8);
+		MUST(madvise(at(first), bytes(24), MADV_DONTFORK) == 0);
+		for (int i = 0; i < 24; i++) pages[first + i].dontfork = 1;
+	}
 	note("ready", 0);
 	for (char line[16]; fgets(line, sizeof line, stdin);) {
 		obey(strcmp(line, "all\n") ? WORK : READ_ALL);
