@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 
@@ -38,7 +39,11 @@ func (v *chaosRun) Run(ctx context.Context) error {
 		return err
 	}
 	if !local.Isolated() {
-		return local.Isolate(ctx)
+		err := local.Isolate(ctx)
+		if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.Exited() {
+			os.Exit(exit.ExitCode()) // the copy has said why
+		}
+		return err
 	}
 	if err := os.MkdirAll(v.Cluster.Dir, 0o755); err != nil {
 		return fmt.Errorf("make the run's folder: %w", err)
@@ -56,7 +61,10 @@ func (v *chaosRun) Run(ctx context.Context) error {
 		return cluster.Break(ctx, v.Plan, v.Load.Seed, stacks, record)
 	})
 	cluster.Kill()
-	if err = errors.Join(err, record.Close(), (&chaosCheck{Files: []string{path}, Examples: 5}).Run()); err != nil {
+	if err = errors.Join(err, record.Close()); err != nil {
+		err = fmt.Errorf("the run failed: %w", err)
+	}
+	if err = errors.Join(err, (&chaosCheck{Files: []string{path}, Examples: 5}).Run()); err != nil {
 		return fmt.Errorf("%w\nthe record, and the nodes' logs and data, are in %s", err, v.Cluster.Dir)
 	}
 	return cluster.RemoveData()

@@ -18,8 +18,6 @@ import (
 const (
 	logLines    = 10000
 	logInterval = 8 * time.Second
-	// auditPatience is how long a healed cluster may take to answer at all.
-	auditPatience = 2 * time.Minute
 )
 
 // followLog copies the app's log into the record before the node drops its older lines.
@@ -41,7 +39,7 @@ func (d *driver) copyLog(ctx context.Context, via *entrance, s *stack) {
 
 // auditAll records what each stack holds, once the load is over and the faults are healed.
 func (d *driver) auditAll(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, auditPatience)
+	ctx, cancel := context.WithTimeout(ctx, d.opts.AuditWait)
 	defer cancel()
 	failures := make(chan error)
 	for _, s := range d.stacks {

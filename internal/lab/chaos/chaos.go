@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/redis/go-redis/v9/logging"
 	"golang.org/x/sync/errgroup"
 
 	"tidewell/internal/app"
@@ -28,14 +29,15 @@ import (
 
 // Options describes the load.
 type Options struct {
-	Seed     uint64        `default:"1" help:"Fixes the load's shape and the faults, though not their interleaving."`
-	Duration time.Duration `default:"2m" help:"How long the load lasts. Ctrl-C ends it early, and the run is still checked."`
-	StartAt  time.Time     `placeholder:"RFC3339" help:"Deploy now, but begin the load at this time."`
-	Stacks   int           `default:"8" help:"How many stacks to deploy."`
-	Rate     float64       `default:"200" help:"Requests a second for the busiest stack. The nth gets an nth of that, in bursts."`
-	Idle     time.Duration `default:"1s" help:"The stacks' idle time."`
-	App      string        `type:"existingfile" help:"The test app, built from internal/lab/chaos/witness/server. Default: build it."`
-	NoDrains bool          `help:"Drain no nodes. With fewer than four, none is drained anyway."`
+	Seed      uint64        `default:"1" help:"Fixes the load's shape and the faults, though not their interleaving."`
+	Duration  time.Duration `default:"2m" help:"How long the load lasts. Ctrl-C ends it early, and the run is still checked."`
+	StartAt   time.Time     `placeholder:"RFC3339" help:"Deploy now, but begin the load at this time."`
+	Stacks    int           `default:"8" help:"How many stacks to deploy."`
+	Rate      float64       `default:"200" help:"Requests a second for the busiest stack. The nth gets an nth of that, in bursts."`
+	Idle      time.Duration `default:"1s" help:"The stacks' idle time."`
+	App       string        `type:"existingfile" help:"The test app, built from internal/lab/chaos/witness/server. Default: build it."`
+	AuditWait time.Duration `default:"2m" help:"How long a stack may take to answer once all is healed."`
+	NoDrains  bool          `help:"Drain no nodes. With fewer than four, none is drained anyway."`
 }
 
 // Node is where clients reach one node.
@@ -74,6 +76,7 @@ type stack struct {
 // Run deploys the stacks, loads them while disturb runs, and then audits them. The load
 // ends early if disturb fails. The context of disturb ends with the load.
 func Run(ctx context.Context, cluster Cluster, opts Options, record *history.Writer, disturb func(ctx context.Context, stacks []string) error) error {
+	logging.Disable() // failures go into the record
 	d, err := prepare(ctx, cluster, opts, record)
 	if err != nil {
 		return err

@@ -50,19 +50,20 @@ func checkCacheOrder(r *run, v *Verdict) {
 	}
 }
 
-// checkCacheKept lets only a fault empty a cache: no sleep, deploy or drain may.
+// checkCacheKept lets only a crash or a takeover empty a cache: no sleep, deploy, drain or orderly restart may.
 func checkCacheKept(r *run, v *Verdict) {
 	emptied := 0
 	for _, stack := range r.Stacks {
 		all := fillings(r.byStack[stack])
 		for i := 1; i < len(all); i++ {
 			last, first := all[i-1].lastToSend, all[i].firstAnswered
-			if emptied++; !r.disturbed(history.Span{Start: min(last.Start, first.Start), End: first.End}) {
+			if emptied++; !r.disturbed(history.Span{Start: min(last.Start, first.Start), End: first.End}, history.Restart) {
 				v.violate("%s: the cache is empty, with no fault since %s", describe(first), describe(last))
 			}
 		}
+		woken := wakes(r.byStack[stack], "image")
 		for _, f := range all {
-			for _, c := range wakes(r.byStack[stack], "image") {
+			for _, c := range woken {
 				if f.firstAnswered.End < c.Start && c.End < f.lastToSend.Start {
 					v.Cases++
 				}

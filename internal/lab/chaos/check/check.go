@@ -134,10 +134,13 @@ func index(record *history.Run) *run {
 	return &run{record, groupBy(record.Calls, func(c *history.Call) (string, bool) { return c.Stack, true })}
 }
 
-// disturbed reports whether any fault, or its aftermath, touches the span.
-func (r *run) disturbed(span history.Span) bool {
+// disturbed reports whether a fault, or its aftermath, touches the span. The harmless
+// kinds do not count, nor does a jump of a clock.
+func (r *run) disturbed(span history.Span, harmless ...history.Kind) bool {
 	span.Start = span.Start.Add(-aftermath)
-	return slices.ContainsFunc(r.Faults, func(f *history.Fault) bool { return f.Overlaps(span) })
+	return slices.ContainsFunc(r.Faults, func(f *history.Fault) bool {
+		return f.Overlaps(span) && f.Kind != history.ClockJump && !slices.Contains(harmless, f.Kind)
+	})
 }
 
 // entranceFailed reports whether the node that the client called was itself dead or paused.

@@ -1,0 +1,204 @@
+package check_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/lab/chaos/check"
+	"tidewell/internal/lab/chaos/history"
+	"tidewell/internal/lab/chaos/witness"
+)
+
+const stack = "shop"
+
+// script builds a record in which all promises hold, for a test to spoil.
+type script struct {
+	*history.Run
+	now                          history.Time
+	count, last, cached, filling int64
+	release                      string
+}
+
+func newScript() *script {
+	s := &script{Run: &history.Run{Audits: map[string]*history.Audit{stack: {}}}, filling: 1, release: "a"}
+	s.Stacks = []string{stack}
+	for _, op := range []witness.Op{witness.Write, witness.Read, witness.Write, witness.CacheWrite, witness.CacheWrite, witness.Append} {
+		s.call(op)
+	}
+	return s
+}
+
+func (s *script) audit() *history.Audit { return s.Audits[stack] }
+
+func (s *script) pass(d time.Duration) history.Span {
+	span := history.Span{Start: s.now + 1, End: s.now.Add(d)}
+	s.now = span.End
+	return span
+}
+
+// send adds a request that has no outcome yet.
+func (s *script) send(op witness.Op) *history.Call {
+	c := &history.Call{Span: s.pass(100 * time.Millisecond), Stack: stack, Node: "n0", Request: witness.Request{ID: int64(len(s.Calls) + 1), Op: op}}
+	s.Calls = append(s.Calls, c)
+	return c
+}
+
+// call adds a request that a sound stack answers.
+func (s *script) call(op witness.Op) *history.Call {
+	c := s.send(op)
+	c.Status, c.Reply = 200, &witness.Reply{Arrival: witness.Arrival{Serial: c.ID, ID: c.ID}, Release: s.release}
+	switch op {
+	case witness.Write:
+		s.count, s.last = s.count+1, c.ID
+		s.audit().Rows = append(s.audit().Rows, witness.Row{ID: c.ID, Count: s.count})
+	case witness.CacheWrite:
+		s.cached++
+	case witness.Append:
+		s.audit().Appended = append(s.audit().Appended, c.ID)
+	}
+	if op.UsesDB() {
+		c.Reply.Count, c.Reply.Last = s.count, s.last
+	} else if op.UsesCache() {
+		c.Reply.Count, c.Reply.Filling = s.cached, s.filling
+	}
+	return c
+}
+
+// fail turns the answer into one of the proxy's own.
+func fail(c *history.Call, status int) *history.Call {
+	c.Status, c.Reply, c.Outcome = status, nil, "unknown"
+	if status == 503 {
+		c.Outcome, c.RetryAfter = "refused", true
+	}
+	return c
+}
+
+// fault adds one that lasts from now on.
+func (s *script) fault(kind history.Kind, lasts time.Duration, nodes ...string) {
+	s.Faults = append(s.Faults, &history.Fault{Span: history.Span{Start: s.now, End: s.now.Add(lasts)}, Kind: kind, Nodes: nodes})
+}
+
+func (s *script) crash() { s.fault(history.Kill, time.Minute, "n1") }
+
+func (s *script) log(arrivals ...witness.Arrival) {
+	s.Arrivals = append(s.Arrivals, &history.Arrivals{Stack: stack, Seen: arrivals})
+}
+
+func (s *script) deploy(release string) {
+	s.Orders = append(s.Orders, &history.Order{Span: s.pass(time.Second), Verb: history.Deploy, Target: stack, Release: release})
+}
+
+func (s *script) refuseFor(d time.Duration) {
+	for until := s.now.Add(d); s.now < until; {
+		fail(s.send(witness.Read), 503)
+	}
+	s.call(witness.Read)
+}
+
+func TestEachViolationIsReportedUnderItsPromise(t *testing.T) {
+	broken := func(promises ...string) []string { return promises }
+	for name, test := range map[string]struct {
+		play func(*script)
+		want []string
+	}{
+		"a sound run":   {func(*script) {}, nil},
+		"a lost row":    {func(s *script) { s.audit().Rows = s.audit().Rows[:1] }, broken(check.Durable)},
+		"a lost append": {func(s *script) { s.audit().Appended = nil }, broken(check.Durable)},
+		"a damaged row": {func(s *script) { s.audit().Rows[0].Damaged = true }, broken(check.Durable)},
+		"no audit":      {func(s *script) { s.Audits = nil }, broken(check.Durable)},
+		"a stale read": {func(s *script) {
+			c := s.call(witness.Read)
+			c.Reply.Count, c.Reply.Last = 1, 1
+		}, broken(check.Linearizable)},
+		"a read of a write that was later undone": {func(s *script) {
+			s.crash()
+			fail(s.call(witness.Write), 502)
+			s.call(witness.Read)
+			s.audit().Rows = s.audit().Rows[:2]
+		}, broken(check.Linearizable)},
+		"an unanswered write that took effect": {func(s *script) {
+			s.crash()
+			fail(s.call(witness.Write), 502)
+			s.call(witness.Read)
+		}, nil},
+		"many reads and writes held by one wake": {func(s *script) {
+			var held []*history.Call
+			for i := range 400 {
+				held = append(held, s.call([]witness.Op{witness.Read, witness.Read, witness.Read, witness.Write}[i%4]))
+			}
+			for i, c := range held {
+				c.Start, c.End = s.now-history.Time(i), s.now.Add(time.Millisecond)
+			}
+		}, nil},
+		"two writers": {func(s *script) {
+			s.count--
+			s.call(witness.Write)
+		}, broken(check.Linearizable, check.OneWriter)},
+		"a request that arrived twice": {func(s *script) { s.log(witness.Arrival{Boot: 2, ID: 2}) }, broken(check.Once)},
+		"a refused request in a fenced copy's log": {func(s *script) {
+			s.crash()
+			s.log(witness.Arrival{Boot: 2, ID: fail(s.send(witness.Read), 503).ID})
+		}, broken(check.Refusal)},
+		"a refused write that took effect": {func(s *script) {
+			s.crash()
+			fail(s.call(witness.Write), 503)
+		}, broken(check.Refusal)},
+		"a late refusal": {func(s *script) {
+			s.crash()
+			fail(s.send(witness.Append), 503).End = s.now.Add(5 * time.Second)
+		}, broken(check.RefusalTime)},
+		"a late refusal from a paused proxy": {func(s *script) {
+			s.fault(history.Pause, 5*time.Second, "n0")
+			fail(s.send(witness.Append), 503).End = s.now.Add(5 * time.Second)
+		}, nil},
+		"silence from a proxy that is only cut off": {func(s *script) {
+			s.fault(history.Partition, time.Minute, "n0")
+			s.send(witness.Read).Error = "timeout"
+		}, broken(check.Outcomes)},
+		"a failure without a fault": {func(s *script) { fail(s.send(witness.Read), 502) }, broken(check.Undisturbed)},
+		"an older cache value":      {func(s *script) { s.call(witness.CacheRead).Reply.Count-- }, broken(check.CacheOrder)},
+		"a cache that was emptied by a crash": {func(s *script) {
+			s.crash()
+			s.filling, s.cached = 9, 0
+			s.call(witness.CacheRead)
+		}, nil},
+		"a cache that was emptied by nothing": {func(s *script) {
+			s.filling, s.cached = 9, 0
+			s.call(witness.CacheRead)
+		}, broken(check.CacheKept)},
+		"a cache that came back after it was emptied": {func(s *script) {
+			s.crash()
+			s.call(witness.CacheRead).Reply.Filling = 9
+			s.call(witness.CacheRead)
+		}, broken(check.CacheOrder)},
+		"an image that ran twice": {func(s *script) { s.call(witness.Read).Reply.Arrival.Serial = 1 }, broken(check.Images)},
+		"wrong memory":            {func(s *script) { s.call(witness.Read).Reply.Damage = "zeros" }, broken(check.Images)},
+		"a replaced release": {func(s *script) {
+			s.deploy("a")
+			s.deploy("b")
+			s.call(witness.Read)
+		}, broken(check.Releases)},
+		"a due time called twice": {func(s *script) {
+			s.log(witness.Arrival{Boot: 2, Due: 60}, witness.Arrival{Boot: 3, Due: 60})
+		}, broken(check.ScheduleOnce)},
+		"a due time never called": {func(s *script) {
+			s.Scheduled = s.Stacks
+			s.pass(80 * time.Second)
+			s.call(witness.Read)
+		}, broken(check.ScheduleKept)},
+		"a takeover in time": {func(s *script) { s.crash(); s.refuseFor(9 * time.Second) }, nil},
+		"a late takeover":    {func(s *script) { s.crash(); s.refuseFor(11 * time.Second) }, broken(check.Takeover)},
+		"a wait for a quorum": {func(s *script) {
+			s.fault(history.Partition, 20*time.Second, "n1", "n2")
+			s.refuseFor(25 * time.Second)
+		}, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript()
+			test.play(s)
+			require.Equal(t, test.want, check.Run(s.Run).Broken())
+		})
+	}
+}
