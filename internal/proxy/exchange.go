@@ -3,9 +3,11 @@ package proxy
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -137,12 +139,29 @@ func (x *exchange) relay(ctx context.Context, resp *upstream.Response) error {
 	x.w.WriteHeader(resp.StatusCode)
 	control := http.NewResponseController(x.w)
 	if err := resp.CopyTo(x.w, func() { _ = control.Flush() }); err != nil {
-		// The only way that net/http offers to end a response so that it does not look whole.
 		_ = control.Flush()
+		if !x.r.ProtoAtLeast(1, 1) {
+			reset(control) // HTTP/1.0 has no chunks, and a plain close is how a body ends
+		}
+		// The only way that net/http offers to end a response so that it does not look whole.
 		panic(http.ErrAbortHandler)
 	}
 	for name, values := range resp.Trailer {
 		header[http.TrailerPrefix+name] = values
 	}
 	return nil
+}
+
+func reset(control *http.ResponseController) {
+	conn, _, err := control.Hijack()
+	if err != nil {
+		return
+	}
+	if secure, ok := conn.(*tls.Conn); ok {
+		conn = secure.NetConn()
+	}
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		_ = tcp.SetLinger(0)
+	}
+	_ = conn.Close()
 }

@@ -5,9 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -148,6 +151,24 @@ func TestShortBodyDoesNotLookWhole(t *testing.T) {
 		require.ErrorIs(t, err, io.ErrUnexpectedEOF)
 		resp, _ := r.do(r.request(http.MethodHead, "/", nil))
 		require.EqualValues(t, 100, resp.ContentLength)
+	})
+}
+
+// nginx speaks HTTP/1.0 to what it fronts, unless told otherwise.
+func TestCutBodyDoesNotLookWholeInHTTP10(t *testing.T) {
+	bothWays(t, func(t *testing.T, start func(http.HandlerFunc) *rig) {
+		r := start(func(w http.ResponseWriter, _ *http.Request) {
+			_, _ = io.WriteString(w, "half")
+			w.(http.Flusher).Flush()
+			panic(http.ErrAbortHandler)
+		})
+		conn, err := net.Dial("tcp", strings.TrimPrefix(r.url, "http://"))
+		require.NoError(t, err)
+		defer conn.Close()
+		_, err = io.WriteString(conn, "GET / HTTP/1.0\r\nHost: shop.localhost\r\n\r\n")
+		require.NoError(t, err)
+		_, err = io.ReadAll(conn)
+		require.ErrorIs(t, err, syscall.ECONNRESET)
 	})
 }
 
