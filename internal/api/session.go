@@ -13,9 +13,13 @@ import (
 	"tidewell/internal/host"
 	"tidewell/internal/stack"
 	"tidewell/internal/upstream"
+	"tidewell/internal/wait"
 )
 
-const causeTunnel = "tunnel"
+const (
+	causeTunnel = "tunnel"
+	pingEvery   = time.Second
+)
 
 func switchToStream(w http.ResponseWriter) (upstream.Stream, error) {
 	w.Header().Set("Connection", "Upgrade")
@@ -86,6 +90,11 @@ func (a *API) run(w http.ResponseWriter, call stackCall) error {
 		}
 	}()
 	events := client.NewEventWriter(impatientWriter{caller, caller.SetWriteDeadline, nil})
+	go func() { // behind input that the command leaves unread, only a write shows that the caller has left
+		for wait.For(ctx, pingEvery) && events.Ping() == nil {
+		}
+		kill()
+	}()
 	spec.Stdin, spec.Stdout, spec.Stderr = input, killOnError{events.Stdout(), kill}, killOnError{events.Stderr(), kill}
 	exit, err := a.Stacks.Run(ctx, call.id, spec)
 	finish(events, client.End{Exit: exit}, err)

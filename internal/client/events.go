@@ -85,6 +85,9 @@ func (w *EventWriter) Stdout() io.Writer { return outputWriter{events: w} }
 // Stderr returns a writer whose bytes become Events.
 func (w *EventWriter) Stderr() io.Writer { return outputWriter{events: w, stderr: true} }
 
+// Ping writes an empty Event, which fails soon after the other end has gone.
+func (w *EventWriter) Ping() error { return w.write(Event{}) }
+
 // End writes the last Event. Later output is refused.
 func (w *EventWriter) End(end End) error { return w.write(Event{End: &end}) }
 

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"encoding/json"
+	"errors"
 	"net/http"
 	"os"
 	"os/exec"
@@ -18,6 +19,7 @@ import (
 func TestOperate(t *testing.T) {
 	runTogether(t, map[string]scenario{
 		"run":     runPassesInputOutputAndStatus,
+		"unread":  commandWithUnreadInputDiesWithItsCaller,
 		"domains": domainsAreServedByEveryNode,
 		"health":  healthPathWakesNothing,
 		"logs":    logsFollowAcrossSleeps,
@@ -61,6 +63,19 @@ func runPassesInputOutputAndStatus(t *testing.T, c *harness.Cluster, name string
 	require.True(t, startVerb(t, cmd).Scan())
 	require.NoError(t, cmd.Process.Kill())
 	c.Eventually("the command dies with its client", func() bool { return !strings.Contains(c.Status(name).AwakeBecause, "commands") })
+}
+
+func commandWithUnreadInputDiesWithItsCaller(t *testing.T, c *harness.Cluster, name string) {
+	c.Deploy(name, siteFolder(t, nil))
+	for _, node := range c.Nodes {
+		endless, err := os.Open("/dev/zero")
+		require.NoError(t, err)
+		cmd := c.Command("run", name, "--", "sh", "-c", "head -c 1M >/dev/null; echo begun; exec sleep 1000")
+		cmd.Env, cmd.Stdin = append(cmd.Env, "TIDEWELL_API="+node.API), endless
+		require.True(t, startVerb(t, cmd).Scan())
+		require.NoError(t, errors.Join(cmd.Process.Kill(), endless.Close()))
+		c.Eventually("the command is gone", func() bool { return !strings.Contains(c.Status(name).AwakeBecause, "open requests") })
+	}
 }
 
 func domainsAreServedByEveryNode(t *testing.T, c *harness.Cluster, name string) {
