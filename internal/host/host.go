@@ -5,7 +5,6 @@ package host
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -13,7 +12,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -62,10 +60,6 @@ type Host struct {
 	sandboxes *sandbox.Factory
 	logs      *applog.Store
 	outbound  egress.Options // what all stacks' gateways share
-
-	ctx        context.Context // ends at Close
-	cancel     context.CancelFunc
-	compactors sync.WaitGroup
 }
 
 // New prepares a host.
@@ -91,7 +85,6 @@ func New(opts Options) (*Host, error) {
 		h.sandboxes.Fill()
 	}
 	go growDescriptorTable()
-	h.ctx, h.cancel = context.WithCancel(context.Background())
 	return h, nil
 }
 
@@ -123,8 +116,6 @@ func newFactory(opts Options) (*sandbox.Factory, error) {
 
 // Close frees what was made ahead of time. Kill every instance first.
 func (h *Host) Close() error {
-	h.cancel()
-	h.compactors.Wait()
 	return h.sandboxes.Close()
 }
 
@@ -146,23 +137,11 @@ func (h *Host) Has(id app.ID, sealed Sealed) bool {
 	return true
 }
 
-// Prune deletes the stack's images except those in keep, and compacts those in the
-// background. No instance may be running.
+// Prune deletes the stack's images except those in keep. No instance may be running.
 func (h *Host) Prune(id app.ID, keep Sealed) error {
 	var failures []error
 	for _, part := range app.Parts {
-		dir, ref := h.ImageDir(id, part), keep.Parts[part].Image
-		if ref.IsZero() {
-			failures = append(failures, image.Prune(dir))
-			continue
-		}
-		failures = append(failures, image.Prune(dir, ref))
-		h.compactors.Go(func() {
-			err := image.Compact(h.ctx, dir, ref, image.Options{Pace: h.opts.Pace, Stack: string(id)})
-			if err != nil && h.ctx.Err() == nil {
-				h.opts.Logger.Debug("image not compacted", "app", id, "part", part, "error", err)
-			}
-		})
+		failures = append(failures, image.Prune(h.ImageDir(id, part), keep.Parts[part].Image))
 	}
 	return errors.Join(failures...)
 }

@@ -136,6 +136,9 @@ func (p *process) boot(ctx context.Context) error {
 		select {
 		case <-time.After(min(2*time.Millisecond+waited/32, 100*time.Millisecond)):
 		case <-p.cell.Init.Done():
+			if p.in.ctx.Err() != nil {
+				return ErrKilled // ctx may hear of it only later
+			}
 			return fmt.Errorf("%s before it listened on port %d; its output is in the log", p.fate(), p.Port)
 		case <-ctx.Done():
 			return context.Cause(ctx)

@@ -48,7 +48,11 @@ func (in *Instance) Run(ctx context.Context, spec RunSpec) (int, error) {
 	if err := proc.attachVolume(ctx); err != nil {
 		return 0, err
 	}
-	return runToEnd(ctx, proc.cell, cmd, spec.Stdin, stdout, stderr)
+	status, err := runToEnd(ctx, proc.cell, cmd, spec.Stdin, stdout, stderr)
+	if in.ctx.Err() != nil {
+		return 0, ErrKilled // the status is the kill's, or the output is cut short
+	}
+	return status, err
 }
 
 // Build runs a build command, and fails unless it exits with status 0.
