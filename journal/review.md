@@ -1,0 +1,46 @@
+# Reading the code against what it relies on
+
+**Problem.** Tests show what their authors thought of. A second kind of fault lies where the code believes something about a library, a
+program or the kernel that is not so. So a model that had written none of the code read it with that one question, worst harm first.
+
+**Method.** The reading went by what is known of each dependency, with its source opened only to settle a doubt, and a suspicion became a
+test. "Seen" below means that the fault was reproduced before its fix; "read" means that it was fixed from the reading alone.
+
+## Mismatches
+
+| The code assumed | In fact | Harm | Fix | |
+|---|---|---|---|---|
+| A command or a new version can share `/data` with a sleeping app | An image holds no file locks | `flock` gave a guest the lock that the app held, so two writers could each believe themselves alone | A guest wakes the app first. Dropping the image instead would make each `run` cost a cold start | Seen |
+| A dump piped into `psql` stays in our transaction | `pg_dump` wraps large objects in `BEGIN` and `COMMIT` | A restore that failed late had already replaced the database | Those two lines are filtered out | Seen |
+| A deploy can raise the limit of a full database | PostgreSQL's recovery needs a new WAL file, and the limit rose only after the release was tried | `deploy --disk 1G` failed for good. All 13,000 acknowledged rows were there once it started | The larger limit holds while the release is tried | Seen |
+| What CBOR encodes, it decodes | The decoder refuses text that is not UTF-8, and more than 131,072 elements; the encoder does not | A seal whose note quoted a Latin-1 file name would commit, and then fail to apply on every replica | Notes are made valid, and decoders of stored data take what was written | Read |
+| Aborting a handler shows the client a cut response | HTTP/1.0, which nginx speaks upstream by default, ends a body by closing | Half a response looked whole | The connection is reset | Seen |
+| Output to a client can be written inline | A write blocks while the client does not read | `Kill` waited, and with it the stack's next epoch on that node | A pipe that the kill closes stands in between | Seen |
+| A read shows that the caller of `run` has left | Not behind input that the command leaves unread | The command lived on and kept the stack awake | An empty event each second | Seen |
+| Removing `Tidewell-*` keeps clients from forging those | CGI, WSGI and Rack read `_` as `-` | A client could pass for a scheduled call | Names are judged as apps read them | Read |
+| `net/http` has validated the request line | Its HTTP/2 server lets spaces through | They reached the app's HTTP/1.1 parser | `400` | Read |
+| A write deadline matters only during a write | HTTP/2 resets the stream when it passes | `logs -f` over HTTP/2 would end after 30 quiet seconds | Cleared after each write | Read |
+| Arguments arrive as typed | `kong` and `encoding/json` replace bytes that are not UTF-8 | A variable changed silently | Refused | Seen |
+| The newest PostgreSQL runs every database | Only the cluster's own major version does | Installing a second version would stop every stack at its next boot | A boot picks by `PG_VERSION`, or names the package. Tested only for the missing case | Read |
+| Any PostgreSQL will do | `pg_checkpoint` came with 15 | An obscure first deploy | Checked at start | Read |
+| A tar name is a path | It may be a megabyte long | Time and folders without bound | 3,072 bytes, 128 levels | Read |
+
+Three more were no mismatch but a missing limit or a double. A node that could not make cgroups only warned, and now refuses to start. A build
+could fill the node's disk, and is now killed at the app's limit. Images were compacted from two places at once, each holding the lock that the other needed.
+
+## Suspicions that were wrong
+
+- A request for `/%ff` was expected to break the CBOR call that wakes an app. The peer protocol already took such text, as did state files and images.
+- Raft's asynchronous storage, confirmation rounds and membership changes, the FUSE write-back and `fsync` paths, and the pager's handling of
+  fork, remap and remove events gave no finding.
+
+## Left as it is
+
+- Locks on shared read-only files contend between tenants, and a build's limit is measured, not enforced. [Security](../docs/security.md) says both.
+- A full volume stops PostgreSQL with a panic, not with a failed statement: with a write-back cache the kernel learns of the limit only at `fsync`.
+- Logs do not pass the gate, so a fenced copy's last lines can be read.
+
+## Fuzzing
+
+Each of 21 fuzz tests ran for 15 s on two workers, with no failure. Go spends up to a minute shrinking each new input, so slow targets
+barely run by default: `FuzzUnpack` made 13 runs in 15 s, and 17,378 in 10 s with `-fuzzminimizetime 1x`.
