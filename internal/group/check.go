@@ -14,7 +14,7 @@ import (
 // undone. A host keeps a list of the groups that may differ between their
 // members, and compares each with them, without loading it, until they agree.
 // A group joins the list when it is made, destroyed or damaged, when it unloads
-// with a straggler or loses a member, and when the node starts. While all is
+// with a straggler or loses a member, and when the node of any member starts. While all is
 // well the list is empty and its one timer is off.
 
 const (
@@ -42,6 +42,7 @@ type checks struct {
 
 	mu      sync.Mutex
 	pending map[ID]*check
+	lives   map[peer.ID]uint64 // the latest that each node has named
 	wakeAt  time.Time
 	cancel  func()
 }
@@ -56,6 +57,27 @@ func (cs *checks) sweep(ids []ID) {
 	for _, id := range ids {
 		cs.add(id)
 	}
+}
+
+// noteLife lists the groups that are shared with a node which has restarted. It checks
+// those that it finds on its disk, but cannot miss one that it has lost.
+func (cs *checks) noteLife(node peer.ID, life uint64) {
+	cs.mu.Lock()
+	last := cs.lives[node]
+	cs.lives[node] = life
+	cs.mu.Unlock()
+	if last == 0 || last == life {
+		return
+	}
+	cs.host.spawn(func() {
+		for _, s := range cs.host.allSlots() {
+			s.mu.Lock()
+			if status, known := s.status(); s.onDisk && (!known || status.Members.Has(node)) {
+				cs.add(s.id)
+			}
+			s.mu.Unlock()
+		}
+	})
 }
 
 // add lists a group, with any nodes that have left it.

@@ -77,6 +77,49 @@ func TestDamagedReplicaDoesNotVoteOnWhatItForgot(t *testing.T) {
 	}
 }
 
+func TestSleepingReplicaThatIsLostHealsWithoutAWake(t *testing.T) {
+	notices := map[string]func(n *node){
+		"at its restart": func(n *node) { n.kill(); n.start() },
+		"as it runs":     func(n *node) { require.NoError(n.cluster.t, n.host.Load().Verify(testGroup)) },
+	}
+	for when, notice := range notices {
+		for _, name := range []string{"emptied", "log missing", "folder missing"} {
+			t.Run(name+" "+when, func(t *testing.T) {
+				inCluster(t, 3, func(c *cluster) {
+					c.create(1, 2, 3)
+					require.NoError(t, c.host(1).Create(c.ctx(), "another", []peer.ID{1, 2, 3}))
+					c.write(1, 0, 5)
+					c.requireDormant()
+					before := c.messages.Load()
+					require.NoError(t, c.host(2).Verify(testGroup))
+					c.requireDormant()
+					require.Equal(t, before, c.messages.Load(), "a whole replica is verified in silence")
+
+					logDamages[name](c.nodes[2])
+					notice(c.nodes[2])
+					c.requireDormant()
+					c.requireRecords(2, 5)
+				})
+			})
+		}
+	}
+}
+
+func TestDestructionIsForgottenInTime(t *testing.T) {
+	inCluster(t, 1, func(c *cluster) {
+		c.create(1)
+		require.NoError(t, c.host(1).Destroy(c.ctx(), testGroup))
+		for _, markers := range []int{1, 0} {
+			time.Sleep(20 * 24 * time.Hour)
+			c.nodes[1].kill()
+			c.nodes[1].start()
+			names, err := c.nodes[1].disk.Mount(nil).List("/groups")
+			require.NoError(t, err)
+			require.Len(t, names, markers)
+		}
+	})
+}
+
 func TestOneOfTwoVotersHealsFromTheOther(t *testing.T) {
 	for name, damage := range logDamages {
 		t.Run(name, func(t *testing.T) {

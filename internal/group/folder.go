@@ -6,7 +6,10 @@ import (
 	"io"
 	"io/fs"
 	"path/filepath"
+	"slices"
+	"strconv"
 	"strings"
+	"time"
 
 	"tidewell/internal/group/core"
 	"tidewell/internal/group/disk"
@@ -21,7 +24,7 @@ import (
 //	ID/log        the Raft log
 //	ID/machine/   the machine's files
 //	ID/damaged    marks the machine as lost
-//	ID@destroyed  marks the group as gone for good
+//	ID@destroyed.DAY  marks the group as gone since that Unix day, for members that were away
 //	ID@removed    marks a replica that was here, so that a late Create cannot bring back an empty
 //	              one; it names the members that came after, for others that were away for longer
 //	ID@new/, ID@copy/, ID@trash/   a replica on its way in or out
@@ -36,12 +39,20 @@ const (
 	trashSuffix     = "@trash"
 
 	removedFormat statefile.Format = "tidewell removed replica 1"
+
+	// destroyedDays is how long a destruction is remembered. A member that is away for longer
+	// keeps its files, but finds no quorum.
+	destroyedDays = 30
 )
 
 // MachineDir returns the folder of a group's machine.
 func (h *Host) MachineDir(id ID) string { return filepath.Join(h.opts.Dir, string(id), machineName) }
 
 func (s *slot) path(suffix string) string { return filepath.Join(s.host.opts.Dir, string(s.id)+suffix) }
+
+func (h *Host) today() int64 {
+	return h.opts.Scheduler.Now().Unix() / int64(24*time.Hour/time.Second)
+}
 
 // scan makes a slot for each group on disk, and has what a crash left behind cleared.
 func (h *Host) scan() error {
@@ -63,7 +74,13 @@ func (h *Host) scan() error {
 		if wire.CheckGroup(id) != nil {
 			continue
 		}
-		switch s := h.ensure(ID(id)); name[len(id):] {
+		suffix, day, _ := strings.Cut(name[len(id):], ".")
+		if since, err := strconv.ParseInt(day, 10, 64); err == nil && h.today()-since > destroyedDays && !slices.Contains(names, id) {
+			if fsys.RemoveAll(filepath.Join(dir, name)) == nil {
+				continue
+			}
+		}
+		switch s := h.ensure(ID(id)); suffix {
 		case "":
 			s.onDisk = true
 		case destroyedSuffix:
@@ -139,11 +156,14 @@ func (s *slot) stage(suffix string) (string, error) {
 
 // publish makes a staged folder the replica. The old one, if any, is left under the staged name.
 func (s *slot) publish(staged string, log *wal.Contents) error {
-	move := s.host.opts.FS.Rename
+	err := fs.ErrNotExist
 	if s.holds() {
-		move = s.host.opts.FS.Swap
+		err = s.host.opts.FS.Swap(staged, s.path(""))
 	}
-	if err := move(staged, s.path("")); err != nil {
+	if errors.Is(err, fs.ErrNotExist) { // also if the folder was lost
+		err = s.host.opts.FS.Rename(staged, s.path(""))
+	}
+	if err != nil {
 		return err
 	}
 	s.mu.Lock()
@@ -191,7 +211,8 @@ func (s *slot) destroy() error {
 	done := s.destroyed
 	s.mu.Unlock()
 	if !done {
-		if err := s.mark(s.path(destroyedSuffix)); err != nil {
+		// The day is in the name, since an empty file can be made on a full disk.
+		if err := s.mark(s.path(fmt.Sprint(destroyedSuffix, ".", s.host.today()))); err != nil {
 			return fmt.Errorf("destroy replica: %w", err)
 		}
 		s.mu.Lock()

@@ -23,6 +23,7 @@ type Host struct {
 	opts    Options
 	surveys surveys
 	checks  checks
+	life    uint64 // see wire.Message.Life
 
 	ctx    context.Context // ends on Close
 	cancel context.CancelFunc
@@ -44,10 +45,10 @@ func NewHost(opts Options) (*Host, error) {
 	opts.Scheduler = cmp.Or[Scheduler](opts.Scheduler, realScheduler{})
 	opts.Tuning = cmp.Or(opts.Tuning, core.DefaultTuning)
 	opts.Seed = cmp.Or(opts.Seed, rand.Uint64())
-	h := &Host{opts: opts, slots: map[ID]*slot{}}
+	h := &Host{opts: opts, slots: map[ID]*slot{}, life: opts.Seed ^ uint64(opts.Scheduler.Now().UnixNano())}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.surveys = surveys{host: h, open: map[uint64]*survey{}, lastRound: opts.Seed >> 1}
-	h.checks = checks{host: h, pending: map[ID]*check{}}
+	h.checks = checks{host: h, pending: map[ID]*check{}, lives: map[peer.ID]uint64{}}
 	if err := h.scan(); err != nil {
 		h.cancel()
 		return nil, fmt.Errorf("list groups: %w", err)
@@ -100,6 +101,9 @@ func (h *Host) Receive(from peer.ID, payload []byte) {
 		h.opts.Logger.Warn("dropped a replication message", "from", from, "err", err)
 		return
 	}
+	if m.Life != 0 {
+		h.checks.noteLife(from, m.Life)
+	}
 	h.dispatch(from, m)
 }
 
@@ -141,6 +145,10 @@ func (h *Host) send(to peer.ID, m *wire.Message) {
 		local := *m
 		h.spawn(func() { h.dispatch(to, &local) })
 		return
+	}
+	if m.Kind == wire.Ask || m.Kind == wire.Report {
+		signed := *m
+		signed.Life, m = h.life, &signed
 	}
 	payload, err := m.Encode()
 	if err != nil {
@@ -254,6 +262,23 @@ func (h *Host) Damaged(id ID) {
 			s.loseMachine(ErrDamaged)
 		})
 	}
+}
+
+// Verify reads a dormant replica's log again, so that its loss is found, and healed, before a
+// wake needs it. A replica that is whole sends nothing.
+func (h *Host) Verify(id ID) error {
+	s := h.find(id)
+	if s == nil {
+		return ErrUnknown
+	}
+	return s.awaitJob(func() error {
+		s.mu.Lock()
+		if s.onDisk && !s.destroyed && !s.logLost {
+			s.stored = nil
+		}
+		s.mu.Unlock()
+		return s.readStatus()
+	})
 }
 
 // Stats counts a host's replicas.

@@ -170,7 +170,7 @@ func TestDestroyReachesAReplicaThatWasAway(t *testing.T) {
 			require.EqualValues(t, 1, n.removed.Load())
 			names, err := n.disk.Mount(nil).List("/groups")
 			require.NoError(t, err)
-			require.Equal(t, []string{string(testGroup) + "@destroyed"}, names)
+			require.Equal(t, []string{string(testGroup) + "@destroyed.10957"}, names) // the fake clock's first day
 		}
 		require.Error(t, c.host(1).Create(c.ctx(), testGroup, []peer.ID{1, 2, 3}))
 	})

@@ -59,6 +59,7 @@ func Claim(ctx context.Context, log *group.Handle, activation Activation) (*Tenu
 		return nil, err
 	}
 	began := time.Now()
+	jitter := rand.New(rand.NewPCG(activation.Nonce, uint64(activation.Owner))) // so that a simulation replays
 	for {
 		_, _, err := log.LeadWith(ctx, encoded)
 		if err == nil {
@@ -70,7 +71,7 @@ func Claim(ctx context.Context, log *group.Handle, activation Activation) (*Tenu
 		if !lostLeadership(err) {
 			return nil, fmt.Errorf("activate: %w", err)
 		}
-		time.Sleep(rand.N(retryPause)) // another replica is claiming too
+		time.Sleep(time.Duration(jitter.Int64N(int64(retryPause)))) // another replica is claiming too
 	}
 	machine, ok := log.Machine().(*Machine)
 	if !ok {

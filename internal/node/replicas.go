@@ -110,6 +110,9 @@ func (n *node) sweep() error {
 	var unread error
 	for _, id := range n.stacks.Held() {
 		n.replicaAdded(id)
+		if err := n.stacks.Tend(n.ctx, id); err != nil && n.ctx.Err() == nil {
+			n.logger.Warn("replica could not be checked", "stack", id, "error", err)
+		}
 		state, err := n.stacks.Peek(id)
 		unread = errors.Join(unread, err)
 		for _, release := range state.Releases {

@@ -13,6 +13,7 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/directory"
 	"tidewell/internal/image"
+	"tidewell/internal/pace"
 	"tidewell/internal/peer"
 	"tidewell/internal/sim"
 	"tidewell/internal/stack"
@@ -23,16 +24,28 @@ import (
 // the faults here but not every interleaving.
 func TestLifeCycle(t *testing.T) { lifeCycleScenario.check(t) }
 
-var lifeCycleScenario = scenario{seeds: 8, run: func(t *testing.T, w *sim.World) int {
+// newLifeCycleRun starts three nodes with one stack, which node 1 has deployed.
+func newLifeCycleRun(t *testing.T, w *sim.World) *lifeCycleRun {
 	l := &lifeCycleRun{history: newHistory(w), images: images{
 		saved: map[image.Ref]memory{}, ran: map[image.Ref]bool{}, held: map[peer.ID]map[image.Ref]bool{1: {}, 2: {}, 3: {}},
 	}}
 	l.run = newRun(w, directory.GroupID(stackID), sim.Config{Size: 3, RealDir: realDir(t), Open: openLedger, Boot: l.boot})
-	defer l.stop()
 	release := func(app.Release) (app.Release, error) { return app.Release{Idle: 150 * time.Millisecond}, nil }
 	if _, err := managerOf(l.Node(1).Process()).Deploy(context.Background(), stackID, release, stack.DeployOptions{NoStart: true}); err != nil {
 		w.Failf("deploy: %v", err)
 	}
+	return l
+}
+
+var lifeCycleScenario = scenario{seeds: 8, run: func(t *testing.T, w *sim.World) int {
+	l := newLifeCycleRun(t, w)
+	defer l.stop()
+	l.client("swamper", func(p caller) { l.swamped[p.ID].Store(p.Chance(0.5)) })
+	l.client("tender", func(p caller) {
+		ctx, cancel := within(p.Process, time.Second)
+		defer cancel()
+		_ = managerOf(p.Process).Tend(ctx, stackID)
+	})
 	for i := range 2 {
 		l.client(fmt.Sprint("database", i), func(p caller) { l.useDatabase(p) })
 		l.client(fmt.Sprint("cache", i), l.useCache)
@@ -56,7 +69,8 @@ type lifeCycleRun struct {
 	*run
 	*history
 	images      images
-	servedValue atomic.Int64 // the newest that has left the cache
+	servedValue atomic.Int64   // the newest that has left the cache
+	swamped     [4]atomic.Bool // by node
 }
 
 func managerOf(p *sim.Process) *stack.Manager {
@@ -106,6 +120,12 @@ func (l *lifeCycleRun) boot(p *sim.Process) (stop func()) {
 	parts := &runner{Process: p, world: l.world, dice: l.world.Dice("parts", p.ID, time.Now()), images: &l.images}
 	manager := stack.New(stack.Options{
 		Peers: peers, Groups: p.Groups, Ledgers: ledgersOf(p), Runner: parts, Bundles: parts, Standby: parts, Logger: p.Logger,
+		Pace: pace.New(pace.Options{FreeMemory: func() (free, total int64) {
+			if l.swamped[p.ID].Load() {
+				return 0, 1 << 30
+			}
+			return 1 << 30, 1 << 30
+		}}),
 	})
 	p.Local.Store("manager", manager)
 	return func() {

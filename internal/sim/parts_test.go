@@ -113,7 +113,8 @@ type part struct {
 	turn     chan struct{} // holds a token while the part starts or serves
 	mount    *mount
 
-	origin host.Origin // guarded by instance.mu, as is memory
+	origin host.Origin // guarded by instance.mu, as are the rest
+	ready  time.Time
 	memory
 }
 
@@ -185,7 +186,7 @@ func (p *part) start(name app.Part) (err error) {
 	r.world.Notef("node %d starts %s: %s %s", r.ID, name, origin, ref.Name)
 	i.mu.Lock()
 	defer i.mu.Unlock()
-	p.memory, p.origin = loaded, origin
+	p.memory, p.origin, p.ready = loaded, origin, time.Now()
 	return nil
 }
 
@@ -199,7 +200,7 @@ func (i *instance) Parts() map[app.Part]host.PartStatus {
 	statuses := map[app.Part]host.PartStatus{}
 	for name, p := range i.parts {
 		if p.origin != "" {
-			statuses[name] = host.PartStatus{State: app.Awake, Origin: p.origin}
+			statuses[name] = host.PartStatus{State: app.Awake, Origin: p.origin, Ready: p.ready}
 		}
 	}
 	return statuses

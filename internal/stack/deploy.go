@@ -62,6 +62,14 @@ func (s *session) deploy(ctx context.Context, edit func(app.Release) (app.Releas
 	if !deployed {
 		current = next
 	}
+	// A full database cannot start, so a larger limit must hold while the release is tried.
+	if next.Limits.DiskBytes > current.Limits.DiskBytes {
+		s.setQuota(next.Limits.DiskBytes)
+		defer func() {
+			committed, _ := s.tenure.Machine().State().Release()
+			s.setQuota(committed.Limits.DiskBytes)
+		}()
+	}
 	candidate, err := s.try(ctx, current, next, opts)
 	if err != nil {
 		return app.Release{}, err
@@ -104,11 +112,7 @@ func (s *session) commitRelease(release app.Release) error {
 	if err := s.tenure.Commit(ledger.Record{Kind: ledger.KindRelease, Release: release}); err != nil {
 		return unavailable(fmt.Errorf("record the release: %w", err))
 	}
-	for _, lazy := range s.mounts {
-		if mount := lazy.get(); mount != nil {
-			mount.SetQuota(release.Limits.DiskBytes)
-		}
-	}
+	s.setQuota(release.Limits.DiskBytes)
 	wait.Notify(s.released)
 	return nil
 }

@@ -65,6 +65,8 @@ type relay struct {
 	// Above asks a receiver that would have to boot the stack to decline if its ID is above this.
 	// So a replica with the images goes first, and two without them do not race.
 	Above peer.ID `cbor:"3,keyasint,omitempty"`
+	// Within, if set, asks a receiver to decline unless it expects to wake the stack as soon as this.
+	Within time.Duration `cbor:"4,keyasint,omitempty"`
 }
 
 // reply is an Answer, or word of a newer epoch than the one that was asked about.
@@ -111,7 +113,7 @@ func (m *Manager) follow(ctx context.Context, ask Ask, here func(epoch uint64) (
 // askInTurn tries the believed owner, then the replicas that would make a better
 // home than this one, and then this one.
 func (m *Manager) askInTurn(ctx context.Context, ask Ask, believed view, state ledger.State, here func(uint64) (reply, error)) (reply, error) {
-	others := slices.DeleteFunc(slices.Clone(m.Replicas(ask.ID)), func(id peer.ID) bool { return id == m.self })
+	others := m.otherReplicas(ask.ID)
 	request := relay{Ask: ask, Epoch: believed.Epoch}
 
 	if believed.Owner != m.self && believed.Owner != 0 {
@@ -199,6 +201,9 @@ func (m *Manager) serveRelay(ctx context.Context, _ peer.ID, request relay) (rep
 			return reply{}, errDeclined
 		}
 	}
+	if request.Within != 0 && !m.Active(request.Ask.ID) && m.Pace.WakeDelay() > request.Within {
+		return reply{}, errDeclined
+	}
 	return m.serveHere(ctx, request.Ask, request.Epoch)
 }
 
@@ -208,6 +213,9 @@ func (m *Manager) serveHere(ctx context.Context, ask Ask, epoch uint64) (reply, 
 	if ask.Wake == "" {
 		state, err := m.current(ctx, ask.ID)
 		return reply{answer, m.newerThan(epoch, state)}, declined(err)
+	}
+	if got, err := m.offerToStandby(ctx, ask, epoch); !passedOver(err) {
+		return got, err
 	}
 	pass, newer, err := m.admit(ctx, ask, epoch)
 	if errors.Is(err, ErrHealthy) {

@@ -1,6 +1,7 @@
 package stack
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -63,6 +64,8 @@ func (s *session) spend(ctx context.Context, part app.Part) error {
 type lazyMount struct {
 	mu    sync.Mutex
 	mount Mount
+	// quotaBytes, unless zero, stands in for the limit of the release that the instance began with.
+	quotaBytes int64
 }
 
 func (s *session) mountVolume(ctx context.Context, part app.Part, quotaBytes int64) (string, error) {
@@ -82,7 +85,7 @@ func (s *session) mountVolume(ctx context.Context, part app.Part, quotaBytes int
 			return "", err
 		}
 		mount, err := s.manager.Runner.Mount(store, s.tenure.VolumeLog(part), volume.MountOptions{
-			Dir: fmt.Sprintf("%s.%d.%s", s.id, s.tenure.Epoch(), part), UID: s.id.UID(), QuotaBytes: quotaBytes,
+			Dir: fmt.Sprintf("%s.%d.%s", s.id, s.tenure.Epoch(), part), UID: s.id.UID(), QuotaBytes: cmp.Or(lazy.quotaBytes, quotaBytes),
 		})
 		if err != nil {
 			return "", fmt.Errorf("mount %s volume: %w", part, err)
@@ -90,6 +93,17 @@ func (s *session) mountVolume(ctx context.Context, part app.Part, quotaBytes int
 		lazy.mount = mount
 	}
 	return lazy.mount.Dir(), nil
+}
+
+// setQuota changes the limit of both volumes, whether or not they are mounted yet.
+func (s *session) setQuota(bytes int64) {
+	for _, lazy := range s.mounts {
+		lazy.mu.Lock()
+		if lazy.quotaBytes = bytes; lazy.mount != nil {
+			lazy.mount.SetQuota(bytes)
+		}
+		lazy.mu.Unlock()
+	}
 }
 
 // get returns nil if the volume was never mounted.

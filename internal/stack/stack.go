@@ -67,6 +67,8 @@ type Manager struct {
 	mu       sync.Mutex
 	sessions map[app.ID]*session
 	upkeep   map[app.ID]*upkeep
+	standbys map[app.ID]standbyCopy
+	offers   map[app.ID]*offer
 	leaving  map[app.ID]time.Time // stacks handed over, and until when they may not start here
 	wakes    []Wake               // the most recent, oldest first
 	closing  bool
@@ -76,7 +78,7 @@ type Manager struct {
 // New returns a manager and serves its peer calls.
 func New(opts Options) *Manager {
 	m := &Manager{Options: opts, self: opts.Peers.Self(), sessions: map[app.ID]*session{}, upkeep: map[app.ID]*upkeep{}}
-	m.leaving = map[app.ID]time.Time{}
+	m.standbys, m.offers, m.leaving = map[app.ID]standbyCopy{}, map[app.ID]*offer{}, map[app.ID]time.Time{}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	peer.Handle(m.Peers, locateCall, func(ctx context.Context, _ peer.ID, ask Ask) (Answer, error) { return m.Locate(ctx, ask) })
 	peer.Handle(m.Peers, relayCall, m.serveRelay)
@@ -104,6 +106,7 @@ func (m *Manager) Forget(id app.ID) error {
 	m.stopUpkeep(id)
 	m.mu.Lock()
 	delete(m.leaving, id)
+	delete(m.standbys, id)
 	m.mu.Unlock()
 	return m.Runner.Remove(id)
 }
@@ -144,6 +147,10 @@ func (m *Manager) Held() []app.ID {
 func (m *Manager) Replicas(id app.ID) []peer.ID {
 	members, _ := m.Groups.Members(directory.GroupID(id))
 	return members.Voters
+}
+
+func (m *Manager) otherReplicas(id app.ID) []peer.ID {
+	return slices.DeleteFunc(m.Replicas(id), func(node peer.ID) bool { return node == m.self })
 }
 
 func (m *Manager) session(id app.ID) *session {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewell/internal/app"
+	"tidewell/internal/directory"
 	"tidewell/internal/ledger"
 	"tidewell/internal/peer"
 	"tidewell/internal/wait"
@@ -28,6 +29,12 @@ type upkeep struct {
 	done   chan struct{}
 }
 
+// standbyCopy says which node has taken a copy of the images that ended an epoch.
+type standbyCopy struct {
+	node  peer.ID
+	epoch uint64
+}
+
 // afterSeal drops the older images, and starts to copy and compact the new ones.
 // The stack's session must not have ended yet, so that no wake is using the folder.
 func (m *Manager) afterSeal(id app.ID, state ledger.State) {
@@ -35,14 +42,39 @@ func (m *Manager) afterSeal(id app.ID, state ledger.State) {
 	if err := m.Runner.Prune(id, state.Sealed); err != nil {
 		m.Logger.Warn("old images could not be removed", "stack", id, "error", err)
 	}
-	if !slices.ContainsFunc(app.Parts, state.HasImage) {
-		return
+	if slices.ContainsFunc(app.Parts, state.HasImage) {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.startUpkeep(id, state)
 	}
+}
+
+// Tend makes up for what a sleeping stack has lost without anyone noticing: its log on this
+// node, or the standby copy of its images. If all is known to be well it sends nothing.
+func (m *Manager) Tend(ctx context.Context, id app.ID) error {
+	if err := m.Groups.Verify(directory.GroupID(id)); err != nil {
+		return unavailable(err)
+	}
+	state, err := m.Peek(id)
+	replicas := m.Replicas(id)
+	if err != nil || state.Owner != m.self && slices.Contains(replicas, state.Owner) || !m.hasImages(id, state) {
+		return err
+	}
+	m.mu.Lock()
+	copied := m.standbys[id].epoch == state.Epoch && slices.Contains(replicas, m.standbys[id].node)
+	if !copied && !m.closing && m.sessions[id] == nil && m.upkeep[id] == nil {
+		m.startUpkeep(id, state)
+	}
+	m.mu.Unlock()
+	return m.awaitUpkeep(ctx, id)
+}
+
+// startUpkeep needs mu.
+func (m *Manager) startUpkeep(id app.ID, state ledger.State) {
 	ctx, cancel := context.WithCancel(m.ctx)
 	job := &upkeep{cancel, make(chan struct{})}
-	m.mu.Lock()
 	m.upkeep[id] = job
-	m.mu.Unlock()
+	delete(m.standbys, id)
 	m.background.Go(func() {
 		err := errors.Join(m.pushToStandby(ctx, id, state), m.Standby.Compact(ctx, id, state.Sealed))
 		if err != nil && ctx.Err() == nil {
@@ -59,12 +91,15 @@ func (m *Manager) afterSeal(id app.ID, state ledger.State) {
 // pushToStandby copies the images to the first other replica that takes them. The
 // order is stable, so that each copy is only of the pages that changed.
 func (m *Manager) pushToStandby(ctx context.Context, id app.ID, state ledger.State) (err error) {
-	others := slices.DeleteFunc(slices.Clone(m.Replicas(id)), func(node peer.ID) bool { return node == m.self })
+	others := m.otherReplicas(id)
 	if first := slices.Index(others, state.Former); first > 0 || first < 0 && id.UID()%2 == 1 {
 		slices.Reverse(others)
 	}
 	for _, node := range others {
 		if err = m.Standby.Push(ctx, id, state.Sealed, node); err == nil {
+			m.mu.Lock()
+			m.standbys[id] = standbyCopy{node, state.Epoch}
+			m.mu.Unlock()
 			break
 		}
 	}

@@ -153,7 +153,7 @@ func TestKillAllNodes(t *testing.T) {
 			n.Signal(syscall.SIGKILL)
 		}
 		stop()
-		running.awaitEnd(harness.Processes(running.id)...)
+		c.Eventually("no part is left", func() bool { return len(harness.Processes(running.id)) == 0 })
 		c.Restart(c.Nodes...)
 		running.read(c.Nodes[2])
 		require.Equal(t, before, sleeping.read(c.Nodes[2]))

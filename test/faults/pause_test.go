@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -44,7 +45,7 @@ type twin struct {
 	step     string
 	slept    func() error // the result of the sleep that was paused
 	outlets  *outlets     // of an awake stack
-	oldCopy  []int
+	oldCopy  []process
 	before   view
 	after    view
 	newEpoch uint64
@@ -106,19 +107,23 @@ func doubleActivation(t *testing.T, steps []string) (old *dev.Node, twins []*twi
 	for _, w := range twins {
 		if w.step == awake {
 			c.Eventually("the old copy writes", func() bool {
-				return slices.ContainsFunc(w.oldCopy, func(pid int) bool { return procFile(pid, "comm") == "ghost" })
+				return slices.ContainsFunc(w.oldCopy, func(p process) bool { return p.name() == "ghost" })
 			})
 		}
 	}
 	old.Signal(syscall.SIGCONT)
 
+	var checks sync.WaitGroup // they mostly wait, so they need no turn among the parallel tests
 	for i, w := range twins {
-		t.Run(w.step, func(t *testing.T) {
-			w.in(t)
-			lateReads[i]()
-			w.checkFenced(old, paused)
+		checks.Go(func() {
+			t.Run(w.step, func(t *testing.T) {
+				w.in(t)
+				lateReads[i]()
+				w.checkFenced(old, paused)
+			})
 		})
 	}
+	checks.Wait()
 	return old, twins
 }
 

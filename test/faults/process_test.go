@@ -16,40 +16,46 @@ import (
 	"tidewell/test/harness"
 )
 
-func procFile(pid int, name string) string {
-	content, _ := os.ReadFile(fmt.Sprintf("/proc/%d/%s", pid, name))
+// process holds a pidfd, since on a busy machine a pid is given out again within a test.
+type process struct{ *os.Process }
+
+func (p process) String() string { return fmt.Sprintf("%d (%s)", p.Pid, p.name()) }
+func (p process) name() string   { return p.file("comm") }
+
+func (p process) file(name string) string {
+	content, _ := os.ReadFile(fmt.Sprintf("/proc/%d/%s", p.Pid, name))
 	return strings.TrimSpace(string(content))
 }
 
+// alive reports whether the process is there, and more than an exit status.
+func (p process) alive() bool {
+	return !strings.Contains(p.file("status"), "\nState:\tZ") && p.Signal(syscall.Signal(0)) == nil
+}
+
 // descendants returns the processes under pid, parents first.
-func descendants(pid int) (pids []int) {
+func descendants(pid int) (found []process) {
 	lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", pid))
 	for _, list := range lists {
 		children, _ := os.ReadFile(list)
 		for field := range strings.FieldsSeq(string(children)) {
 			child, _ := strconv.Atoi(field)
-			pids = append(append(pids, child), descendants(child)...)
+			handle, _ := os.FindProcess(child) // never fails on Linux
+			found = append(append(found, process{handle}), descendants(child)...)
 		}
 	}
-	return pids
+	return found
 }
 
-func signalAll(pids []int, signal syscall.Signal) {
-	for _, pid := range pids {
-		_ = syscall.Kill(pid, signal) // it may have ended by itself
+func signalAll(processes []process, signal syscall.Signal) {
+	for _, p := range processes {
+		_ = p.Signal(signal) // it may have ended by itself
 	}
-}
-
-// alive reports whether the process is there, and more than an exit status.
-func alive(pid int) bool {
-	status := procFile(pid, "status")
-	return status != "" && !strings.Contains(status, "\nState:\tZ")
 }
 
 // processes returns the stack's processes on one node, parents first.
-func (a *tenant) processes(n *dev.Node) []int {
+func (a *tenant) processes(n *dev.Node) []process {
 	own := harness.Processes(a.id)
-	return slices.DeleteFunc(descendants(n.PID), func(pid int) bool { return !slices.Contains(own, pid) })
+	return slices.DeleteFunc(descendants(n.PID), func(p process) bool { return !slices.Contains(own, p.Pid) })
 }
 
 var programs = map[app.Part]string{app.Web: "node", app.DB: "postgres", app.Cache: "redis-server"}
@@ -57,14 +63,14 @@ var programs = map[app.Part]string{app.Web: "node", app.DB: "postgres", app.Cach
 // killPart sends SIGKILL to a part's main process, and waits for its end.
 func (a *tenant) killPart(n *dev.Node, part app.Part) {
 	a.t.Helper()
-	pids := a.processes(n)
-	at := slices.IndexFunc(pids, func(pid int) bool { return procFile(pid, "comm") == programs[part] })
+	all := a.processes(n)
+	at := slices.IndexFunc(all, func(p process) bool { return p.name() == programs[part] })
 	require.GreaterOrEqual(a.t, at, 0, "%s does not run on %s", part, n.Name)
-	require.NoError(a.t, syscall.Kill(pids[at], syscall.SIGKILL))
-	a.awaitEnd(pids[at])
+	require.NoError(a.t, all[at].Kill())
+	a.awaitEnd(all[at])
 }
 
-func (a *tenant) awaitEnd(pids ...int) {
+func (a *tenant) awaitEnd(processes ...process) {
 	a.t.Helper()
-	a.Eventually(fmt.Sprint("the end of processes ", pids), func() bool { return !slices.ContainsFunc(pids, alive) })
+	a.Eventually(fmt.Sprint("the end of ", processes), func() bool { return !slices.ContainsFunc(processes, process.alive) })
 }

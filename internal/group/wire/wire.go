@@ -54,6 +54,9 @@ type Message struct {
 	NeedsCopy bool         `cbor:"9,keyasint,omitempty"`  // the sender's machine is lost
 	Match     uint64       `cbor:"11,keyasint,omitempty"` // from a leader: the receiver has acknowledged the log up to here
 
+	// Life, in an Ask or a Report, changes each time that the sender's node starts.
+	Life uint64 `cbor:"12,keyasint,omitempty"`
+
 	Status *Status         `cbor:"10,keyasint,omitempty"`
 	Raft   *raftpb.Message `cbor:"-"`
 }

@@ -1,0 +1,37 @@
+package pace
+
+import "time"
+
+const (
+	// usualWakeCost is what a restore asks of the disk: its working set, and a hundred small reads.
+	usualWakeCost = 4<<20 + 100*requestOverheadBytes
+	// never is the delay of a node that would refuse the wake.
+	never = time.Hour
+)
+
+// WakeDelay returns how long a restore that began now would wait for its turn and for the disk.
+func (s *Scheduler) WakeDelay() time.Duration {
+	if s == nil {
+		return 0
+	}
+	if free, total := s.freeMemory(); free < total/refuseBelowShare {
+		return never
+	}
+	return s.jobs[WorkingSet].expectedWait() + s.disk.timeFor(usualWakeCost)
+}
+
+func (q *jobQueue) expectedWait() time.Duration {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.running < q.slots {
+		return 0
+	}
+	return q.typical * time.Duration(len(q.waiting)+1) / time.Duration(q.slots)
+}
+
+func (d *disk) timeFor(cost float64) time.Duration {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.account(time.Now()) // so that a request that hangs counts already
+	return time.Duration(cost / d.doneCost * d.busySeconds * float64(time.Second))
+}

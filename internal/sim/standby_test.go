@@ -1,0 +1,69 @@
+package sim_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/app"
+	"tidewell/internal/peer"
+	"tidewell/internal/sim"
+	"tidewell/internal/stack"
+)
+
+// asleepOnNode1 runs check on a calm cluster, whose stack sleeps on node 1 and has a standby.
+func asleepOnNode1(t *testing.T, check func(l *lifeCycleRun)) {
+	out := scenario{run: func(t *testing.T, w *sim.World) int {
+		l := newLifeCycleRun(t, w)
+		defer l.stop()
+		l.wake(1, 1, "cold")
+		l.Sleep(time.Minute)
+		check(l)
+		return 0
+	}}.once(t, 1)
+	require.Empty(t, out.failures)
+}
+
+// wake asks a node for the cache, and checks where and how it comes up. A home of 0 is any but node 1.
+func (l *lifeCycleRun) wake(via, home peer.ID, origin string) {
+	p := l.Node(via).Process()
+	answer, err := managerOf(p).Locate(p.Ctx, stack.Ask{ID: stackID, Wake: app.Cache})
+	if err != nil || answer.Wake != origin || answer.Node != home && (home != 0 || answer.Node == 1) {
+		l.Failf("wanted %q on node %d, and got %+v, %v", origin, home, answer, err)
+	}
+}
+
+func TestSwampedHomeLeavesTheWakeToItsStandby(t *testing.T) {
+	for via := range peer.ID(3) {
+		asleepOnNode1(t, func(l *lifeCycleRun) {
+			l.swamped[1].Store(true)
+			l.wake(via+1, 0, "image")
+		})
+	}
+}
+
+func TestSwampedHomeKeepsTheWakeFromASwampedStandby(t *testing.T) {
+	asleepOnNode1(t, func(l *lifeCycleRun) {
+		for node := range l.swamped {
+			l.swamped[node].Store(true)
+		}
+		l.wake(2, 1, "image")
+	})
+}
+
+func TestMissingStandbyCopyIsMadeUpFor(t *testing.T) {
+	asleepOnNode1(t, func(l *lifeCycleRun) {
+		home := l.Node(1)
+		sim.Kill(home)
+		clear(l.images.held[2]) // as if the node had died between the seal and the copy
+		clear(l.images.held[3])
+		l.Heal()
+		l.Sleep(time.Minute)
+		if err := managerOf(home.Process()).Tend(home.Process().Ctx, stackID); err != nil {
+			l.Failf("tend: %v", err)
+		}
+		sim.Kill(home)
+		l.wake(2, 0, "image")
+	})
+}
