@@ -106,8 +106,7 @@ type Answer struct {
 	BootMS float64 `json:"boot_ms"`
 }
 
-// Check reports what is wrong with the answer to v. An empty cache is right only after a cold start.
-func (d Data) Check(v Visit, a Answer, cacheMayBeEmpty bool) error {
+func (d Data) heapRecords(v Visit) []int {
 	base := v.route * d.share()
 	ids := make([]int, 0, fixedRecords+len(v.drawn))
 	for i := range fixedRecords {
@@ -116,8 +115,13 @@ func (d Data) Check(v Visit, a Answer, cacheMayBeEmpty bool) error {
 	for _, id := range v.drawn {
 		ids = append(ids, base+id)
 	}
+	return ids
+}
+
+// Check reports what is wrong with the answer to v. An empty cache is right only after a cold start.
+func (d Data) Check(v Visit, a Answer, cacheMayBeEmpty bool) error {
 	switch {
-	case a.Heap != d.digest("heap", ids...):
+	case a.Heap != d.digest("heap", d.heapRecords(v)...):
 		return fmt.Errorf("wrong heap records on route %d", v.route)
 	case a.Row != d.digest("db", v.row):
 		return fmt.Errorf("wrong row %d", v.row)

@@ -1,0 +1,52 @@
+package report
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func lastLine(r *Report) string {
+	var out strings.Builder
+	r.Print(&out)
+	lines := strings.Split(strings.TrimSpace(out.String()), "\n")
+	return lines[len(lines)-1]
+}
+
+func TestAQuickMissCountsAsTheLongestWait(t *testing.T) {
+	r := &Report{Headline: "lone"}
+	for ms := range 99 {
+		r.AddSamples("lone", Sample{WaitMS: float64(ms + 1)})
+	}
+	r.AddSamples("lone", Sample{WaitMS: 1, Miss: Refused})
+	require.Equal(t, "lone: 100 wakes, misses 1 refused, p50 50 ms, p99 99 ms", lastLine(r))
+	r.AddSamples("lone", Sample{WaitMS: 1, Miss: Cold})
+	require.Equal(t, "lone: 101 wakes, misses 1 cold, 1 refused, p50 51 ms, p99 miss ms", lastLine(r))
+}
+
+func TestPoolJoinsSamplesAndNotPercentiles(t *testing.T) {
+	dir := t.TempDir()
+	var paths []string
+	for name, waits := range map[string][]float64{"a": {1, 2, 3, 4}, "b": {100}} {
+		r := &Report{Headline: "storm"}
+		for _, ms := range waits {
+			r.AddSamples("storm", Sample{WaitMS: ms})
+		}
+		paths = append(paths, filepath.Join(dir, name))
+		require.NoError(t, r.Save(filepath.Join(dir, name)))
+	}
+	pooled, err := Pool(paths...)
+	require.NoError(t, err)
+	require.Equal(t, "storm: 5 wakes, misses 0, p50 3 ms, p99 100 ms", lastLine(pooled))
+
+	plot := filepath.Join(dir, "waits.svg")
+	require.NoError(t, pooled.Plot(plot))
+	svg, err := os.ReadFile(plot)
+	require.NoError(t, err)
+	require.Contains(t, string(svg), "storm (5)")
+	_, err = Pool(plot)
+	require.ErrorContains(t, err, "waits.svg")
+}
