@@ -14,7 +14,8 @@ const (
 	zeroAheadPages = 128
 	// maxReadAheadPages bounds what a fault reads beyond its own page.
 	maxReadAheadPages = 32
-	scanPagesBehind   = 4
+	// scanPagesBehind is how many pages in a row make a scan.
+	scanPagesBehind = 4
 	// faultPatience is how long a fault waits for an event to clear before its thread tries again.
 	faultPatience = time.Millisecond
 
@@ -101,9 +102,14 @@ func (s *space) afterMiss(at place) {
 		p.collected.Store(true)
 		p.tasks.Go(s.loadHeads)
 	}
-	if at.store.usage.countMiss(at.page) < missesBeforeAround {
-		return
+	if at.store.usage.countMiss(at.page) >= missesBeforeAround {
+		s.readAround(at)
 	}
+}
+
+// readAround starts to read a neighbourhood, unless all its readers are busy.
+func (s *space) readAround(at place) {
+	p := s.pager
 	select {
 	case p.aroundTurns <- struct{}{}:
 	default:

@@ -1,11 +1,9 @@
 package pager
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"os"
 	"slices"
 	"sync"
@@ -166,75 +164,6 @@ func (p *Pager) Attach(index, pid, fd int) error {
 	// A child must find zeros in these, which holds only for pages that are not pending.
 	for _, r := range l.Wiped {
 		p.beforeRunning(func() error { return p.load(p.ctx, pace.WorkingSet, s, nil, r) })
-	}
-	return nil
-}
-
-// adopt starts to serve s. It closes s.fd if it fails.
-func (p *Pager) adopt(s *space) (err error) {
-	s.pager = p
-	if s.release, err = p.opts.Keeper.Hold(int(s.fd)); err != nil {
-		p.fail(fmt.Errorf("keep a userfaultfd: %w", err)) // the tree must die before its descriptor closes
-		unix.Close(int(s.fd))
-		return context.Cause(p.ctx)
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.lastSerial++
-	s.serial = p.lastSerial
-	p.spaces[s.serial] = s
-	if s.pid == 0 && len(p.spaces) >= p.reapAt {
-		p.reapAt = len(p.spaces) + reapSlack
-		p.tasks.Go(p.reap)
-	}
-	return p.server.watch(s)
-}
-
-// reapSlack is how many forks may pile up before the dead ones are looked for.
-const reapSlack = 8
-
-func (p *Pager) reap() {
-	for _, s := range p.listSpaces() {
-		if s.gone() {
-			s.close()
-		}
-	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.reapAt = len(p.spaces) + reapSlack
-}
-
-func (p *Pager) drop(s *space) {
-	p.server.unwatch(s)
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	delete(p.spaces, s.serial)
-}
-
-// listSpaces returns the spaces, oldest first.
-func (p *Pager) listSpaces() []*space {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return slices.SortedFunc(maps.Values(p.spaces), func(a, b *space) int { return cmp.Compare(a.serial, b.serial) })
-}
-
-// eachSpace visits every space, also those that are forked before their parent's visit is over.
-func (p *Pager) eachSpace(visit func(*space) error) error {
-	for last, found := int32(0), true; found; {
-		found = false
-		for _, s := range p.listSpaces() {
-			if s.serial <= last {
-				continue
-			}
-			last, found = s.serial, true
-			if err := visit(s); err != nil && !errors.Is(err, errGone) {
-				return err
-			}
-			s.mu.Lock()
-			s.mu.Unlock() //nolint:staticcheck // waits for a fork event that is being applied, and for copies under way
-		}
 	}
 	return nil
 }
