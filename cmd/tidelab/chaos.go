@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/alecthomas/kong"
@@ -73,7 +74,7 @@ func (v *chaosRun) Run(ctx context.Context) error {
 type chaosCheck struct {
 	Files    []string `arg:"" type:"existingfile" help:"The record, and a list of the faults if someone else injected them."`
 	Examples int      `default:"5" help:"How many violations of each promise to show."`
-	Timeline bool     `help:"List the faults, drains and failed deploys too."`
+	Timeline bool     `help:"List the faults, outages, drains and failed deploys too."`
 }
 
 func (v *chaosCheck) Run() error {
@@ -108,6 +109,9 @@ func (v *chaosDrive) Run(ctx context.Context) error {
 	cluster := chaos.Cluster{Token: v.Token, Domain: v.Domain}
 	for _, n := range nodes {
 		cluster.Nodes = append(cluster.Nodes, chaos.Node{Name: n.Name, HTTP: n.HTTP, API: n.API})
+	}
+	if at := slices.IndexFunc(cluster.Nodes, func(n chaos.Node) bool { return n.API == v.API }); at > 0 {
+		cluster.Nodes[0], cluster.Nodes[at] = cluster.Nodes[at], cluster.Nodes[0] // the first takes the first deploys
 	}
 	record, err := history.Create(v.Record)
 	if err != nil {

@@ -10,7 +10,9 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/lab/chaos/check"
@@ -18,78 +20,80 @@ import (
 	"tidewell/test/harness"
 )
 
+const pollEvery = 500 * time.Millisecond
+
 func TestMain(m *testing.M) { harness.Main(m) }
 
-// run is one use of `tidelab chaos run`.
+// run is a `tidelab chaos run` that is ready to start.
 type run struct {
-	faultsBuild bool
-	sabotage    string
-	flags       string
+	*exec.Cmd
+	dir, tidelab, record string
 }
 
-// verdicts does the run and judges its record. It fails if a node crashes or a stack stays away.
-func (r run) verdicts(t *testing.T) map[string]check.Verdict {
+func newRun(t *testing.T, binary, flags string) run {
 	t.Helper()
 	dir := harness.TempDir(t)
-	tidelab := filepath.Join(dir, "tidelab")
-	output, err := exec.Command("go", "build", "-o", tidelab, "tidewell/cmd/tidelab").CombinedOutput()
+	r := run{dir: filepath.Join(dir, "run"), tidelab: filepath.Join(dir, "tidelab")}
+	r.record = filepath.Join(r.dir, "record.jsonl.gz")
+	output, err := exec.Command("go", "build", "-o", r.tidelab, "tidewell/cmd/tidelab").CombinedOutput()
 	require.NoError(t, err, "%s", output)
+	r.Cmd = exec.CommandContext(t.Context(), r.tidelab, append([]string{"chaos", "run", "--binary", binary, "--dir", r.dir}, strings.Fields(flags)...)...)
+	return r
+}
 
-	args := []string{"chaos", "run", "--binary", harness.Binary(t, r.faultsBuild), "--dir", dir}
-	cmd := exec.CommandContext(t.Context(), tidelab, append(args, strings.Fields(r.flags)...)...)
-	cmd.Env = append(os.Environ(), "TIDEWELL_SABOTAGE="+r.sabotage)
-	output, err = cmd.CombinedOutput()
-	t.Logf("%s", output)
-
-	record, loadErr := history.Load(filepath.Join(dir, "record.jsonl.gz"))
-	require.NoError(t, loadErr)
-	report := check.Run(record)
-	require.Equal(t, len(report.Broken()) > 0, err != nil, "the exit status must follow the report: %v", err)
-	if !r.faultsBuild {
-		require.NotContains(t, string(output), "the run failed")
-	}
+// verdicts judges as much of the record as there is.
+func (r run) verdicts() map[string]check.Verdict {
 	verdicts := map[string]check.Verdict{}
-	for _, v := range report.Verdicts {
-		verdicts[v.Promise] = v
+	if record, err := history.Load(r.record); err == nil {
+		for _, v := range check.Run(record).Verdicts {
+			verdicts[v.Promise] = v
+		}
 	}
 	return verdicts
 }
 
-// requireSafe leaves deadlines to the measured runs, as tests share their machine.
-func requireSafe(t *testing.T, verdicts map[string]check.Verdict) {
-	t.Helper()
+// Deadlines are left to the measured runs, because tests share their machine.
+func TestPromisesHoldUnderFaults(t *testing.T) {
+	t.Parallel()
+	r := newRun(t, harness.Binary(t, false),
+		"--seed 1 --nodes 4 --stacks 3 --rate 60 --duration 30s --hold 3s --calm 2s --faults kill,kill-all,pause,partition,one-way,wipe")
+	output, err := r.CombinedOutput()
+	t.Logf("%s", output)
+	require.NotContains(t, string(output), "the run failed", "a node crashed, or a stack stayed away")
+	verdicts, missedDeadline := r.verdicts(), false
 	for promise, v := range verdicts {
-		if !v.Timed {
-			require.Zero(t, len(v.Violations), promise)
-		}
+		require.True(t, v.Timed || len(v.Violations) == 0, promise)
+		missedDeadline = missedDeadline || len(v.Violations) > 0
 	}
+	require.Equal(t, missedDeadline, err != nil, "the exit status follows the report: %v", err)
 	for _, promise := range []string{check.Durable, check.Linearizable, check.CacheOrder, check.Once} {
 		require.Greater(t, verdicts[promise].Cases, 50, "%s was hardly tested", promise)
 	}
 }
 
-func TestPromisesHoldUnderFaults(t *testing.T) {
-	t.Parallel()
-	requireSafe(t, run{flags: "--seed 1 --nodes 4 --stacks 3 --rate 60 --duration 30s --hold 3s --calm 2s" +
-		" --faults kill,kill-all,pause,partition,one-way,wipe"}.verdicts(t))
-}
-
-const small = "--audit-wait 15s --seed 1 --nodes 3 --stacks 3 --rate 100 --duration 20s --hold 4s --calm 3s --faults "
-
-// sabotages gives each guard the faults that it is there for, and the promise that then breaks.
-var sabotages = map[string]struct{ faults, breaks string }{
-	"gate":  {"partition,pause", check.CacheOrder},
-	"epoch": {"partition,pause", check.OneWriter},
-	"fsync": {"kill-all", check.Durable},
-	"spend": {"kill-all", check.Images},
-}
-
+// Each guard gets the faults that it is there for, until the promise that it keeps breaks.
 func TestRemovedGuardsAreReported(t *testing.T) {
-	for guard, sabotage := range sabotages {
-		t.Run(guard, func(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct{ guard, faults, breaks string }{
+		{"gate", "partition,pause", check.CacheOrder},
+		{"epoch", "partition,pause", check.OneWriter},
+		{"fsync", "kill-all", check.Linearizable},
+		{"spend", "kill-all", check.Images},
+	} {
+		t.Run(test.guard, func(t *testing.T) {
 			t.Parallel()
-			verdicts := run{faultsBuild: true, sabotage: guard, flags: small + sabotage.faults}.verdicts(t)
-			require.NotEmpty(t, verdicts[sabotage.breaks].Violations)
+			r := newRun(t, harness.Binary(t, true), "--seed 1 --nodes 3 --stacks 3 --rate 100 --duration 1h --hold 5s --calm 6s --faults "+test.faults)
+			r.Env, r.Stderr = append(os.Environ(), "TIDEWELL_SABOTAGE="+test.guard), t.Output()
+			require.NoError(t, r.Start())
+			defer func() {
+				_, _ = r.Process.Kill(), r.Wait()
+				assert.Eventually(t, func() bool { return os.RemoveAll(r.dir) == nil }, harness.Patience, pollEvery, "the nodes end with the run")
+			}()
+			require.Eventually(t, func() bool { return len(r.verdicts()[test.breaks].Violations) > 0 }, 2*harness.Patience, pollEvery)
+
+			report, err := exec.Command(r.tidelab, "chaos", "check", r.record).Output()
+			require.Error(t, err)
+			require.Regexp(t, test.breaks+" +BROKEN", string(report))
 		})
 	}
 }

@@ -55,7 +55,7 @@ func (d *driver) auditAll(ctx context.Context) error {
 func (d *driver) audit(ctx context.Context, s *stack) error {
 	for try := 0; ; try++ {
 		via, audit := d.nodes[try%len(d.nodes)], history.Audit{Stack: s.name}
-		response, body, err := d.post(via, s.name, witness.AuditPath, nil)
+		response, body, err := d.post(ctx, via, s.name, witness.AuditPath, nil)
 		if err == nil && response.StatusCode != http.StatusOK {
 			err = fmt.Errorf("%s: %.200s", response.Status, body)
 		}

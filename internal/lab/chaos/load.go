@@ -89,7 +89,7 @@ func (d *driver) timed(call *history.Call, do func() error) {
 
 func (d *driver) send(via *entrance, call *history.Call) {
 	d.timed(call, func() error {
-		response, body, err := d.post(via, call.Stack, witness.CallPath, call.Request)
+		response, body, err := d.post(context.Background(), via, call.Stack, witness.CallPath, call.Request)
 		if response == nil {
 			return err
 		}
@@ -103,12 +103,12 @@ func (d *driver) send(via *entrance, call *history.Call) {
 }
 
 // post returns a response if one began, even with an error.
-func (d *driver) post(via *entrance, stack, path string, content any) (*http.Response, []byte, error) {
+func (d *driver) post(ctx context.Context, via *entrance, stack, path string, content any) (*http.Response, []byte, error) {
 	encoded, err := json.Marshal(content)
 	if err != nil {
 		return nil, nil, err
 	}
-	request, err := http.NewRequest(http.MethodPost, "http://"+via.HTTP+path, bytes.NewReader(encoded))
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+via.HTTP+path, bytes.NewReader(encoded))
 	if err != nil {
 		return nil, nil, err
 	}

@@ -80,7 +80,7 @@ func spread(took []time.Duration) string {
 	return fmt.Sprintf("%d, p50 %v, p99 %v, longest %v", len(took), at(50), at(99), at(100))
 }
 
-// Timeline lists the faults, the drains and the failed orders, for finding a violation's cause.
+// Timeline lists the faults, outages, drains and failed deploys, for finding a violation's cause.
 func Timeline(record *history.Run) (lines []string) {
 	for _, f := range record.Faults {
 		lines = append(lines, fmt.Sprintf("%v..%v %s %v %s", f.Start, f.End, f.Kind, f.Nodes, f.Note))
@@ -88,6 +88,12 @@ func Timeline(record *history.Run) (lines []string) {
 	for _, o := range record.Orders {
 		if o.Verb == history.Drain || o.Error != "" && o.Verb != history.Sleep {
 			lines = append(lines, fmt.Sprintf("%v..%v   %s %s %.160s", o.Start, o.End, o.Verb, o.Target, o.Error))
+		}
+	}
+	r := index(record)
+	for _, stack := range r.Stacks {
+		for _, outage := range r.outages(stack) {
+			lines = append(lines, fmt.Sprintf("%v..%v     %s waits %v", outage.Start, outage.End, stack, outage.Took().Round(time.Millisecond)))
 		}
 	}
 	slices.Sort(lines)

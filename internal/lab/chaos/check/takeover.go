@@ -38,10 +38,11 @@ func (r *run) outages(stack string) (all []history.Span) {
 		if answered.Sub(c.Start) < shortest {
 			continue
 		}
-		if last := len(all) - 1; last >= 0 && all[last].End == answered {
-			all[last].Start = c.Start
-		} else {
-			all = append(all, history.Span{Start: c.Start, End: answered})
+		// The requests that one outage held are answered one by one. The longest wait stands for all.
+		if outage, last := (history.Span{Start: c.Start, End: answered}), len(all)-1; last < 0 || !outage.Overlaps(all[last]) {
+			all = append(all, outage)
+		} else if outage.Took() > all[last].Took() {
+			all[last] = outage
 		}
 	}
 	return all
