@@ -9,19 +9,29 @@ import (
 	"tidewell/internal/lab/machine"
 )
 
+// trimTime is how long a quiet node may take to give garbage back to the system.
+const trimTime = 25 * time.Second
+
 // idleCost measures what sleeping stacks cost their nodes: what more of them add,
 // and what the nodes use while nothing happens. Each reading follows a restart,
-// so that it does not count garbage which the runtime has not given back yet.
+// so that it does not count what the set-up left behind.
 func (r *run) idleCost(ctx context.Context) error {
 	if r.own == nil {
 		return errors.New("this scenario looks into the nodes and restarts them, so it cannot run with --api")
 	}
-	stacks, err := r.trained(ctx, []spec{r.fullSize(0)})
+	tiny := r.fullSize(0)
+	tiny.size.HeapMB, tiny.size.DBMB, tiny.size.CacheMB, tiny.home = 1, 1, 1, ""
+	// Every node gets a stack first, so that its fixed pool of sandboxes is in both readings.
+	specs := []spec{r.fullSize(0)}
+	for _, n := range r.nodes {
+		specs = append(specs, spec{runtime: tiny.runtime, size: tiny.size, home: n.Name})
+	}
+	stacks, err := r.trained(ctx, specs)
 	if err != nil {
 		return err
 	}
 	big := stacks[0]
-	if err := r.putToSleep(ctx, big, 0); err != nil {
+	if err := r.putToSleep(ctx, big, r.Idle); err != nil {
 		return err
 	}
 	if err := r.imageSize(ctx, big); err != nil {
@@ -32,12 +42,7 @@ func (r *run) idleCost(ctx context.Context) error {
 		return err
 	}
 
-	tiny := r.fullSize(0)
-	tiny.size.HeapMB, tiny.size.DBMB, tiny.size.CacheMB, tiny.home = 1, 1, 1, ""
 	crowd := make([]*stack, r.Sleepers)
-	if _, err := r.upload(ctx, tiny.runtime); err != nil {
-		return err
-	}
 	err = each(ctx, indexes(len(crowd)), setupParallel, func(ctx context.Context, i int) (err error) {
 		r.progress("idle: stack %d of %d", i+1, len(crowd))
 		if crowd[i], err = r.deploy(ctx, tiny); err == nil {
@@ -83,7 +88,7 @@ func (r *run) atRest(ctx context.Context, label string) (machine.Usage, error) {
 	if err := r.restart(ctx); err != nil {
 		return machine.Usage{}, err
 	}
-	if err := sleepUntil(ctx, time.Now().Add(r.Idle)); err != nil {
+	if err := sleepUntil(ctx, time.Now().Add(trimTime)); err != nil {
 		return machine.Usage{}, err
 	}
 	before := r.cost()
