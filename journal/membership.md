@@ -33,4 +33,8 @@ The kill figure flatters the ring: a killed process refuses connections at once,
   it, and placement asks a random node to choose among its own.
 - Seeds hand a newcomer two random members to fetch the table from, so they do not send 3,000 copies of it.
 
+**The seeds collapsed at 3,078 nodes.** With three one-core seeds, and every newcomer giving up after 4 s and coming back within 2, each seed had over 3,000
+connections waiting and finished none in time. The seeds could not even reach each other to found the cluster. Loopback had hidden this, as a handshake there is
+ten times cheaper. Now a timeout triples a newcomer's patience, so work done for it is not thrown away, and it stays away up to six times as long as its last round took.
+
 **Left open.** Retired nodes stay in the table for ever, about 200 bytes each.

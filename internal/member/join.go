@@ -20,6 +20,9 @@ const (
 	// Survivors of an earlier one knock on such a node's address more often.
 	seedlessGrace = 1200 * time.Millisecond
 	maxSightings  = 16
+
+	maxSeedPatience = 20 * time.Second
+	courtesyFactor  = 6
 )
 
 // ErrSecondCluster stops a node that founded a cluster where a larger one expected it.
@@ -71,8 +74,6 @@ func (l *List) greeting() greeting {
 }
 
 func (l *List) greet(ctx context.Context, addr string, knock bool) (greeting, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
 	ours := l.greeting()
 	ours.Knock = knock
 	theirs, err := peer.CallAddr[greeting](ctx, l.Peers, addr, greetCall, ours)
@@ -112,10 +113,20 @@ func (l *List) serveGreeting(_ context.Context, _ peer.ID, theirs greeting) (gre
 // no second cluster can arise.
 func (l *List) joinOrFound(ctx context.Context) error {
 	started := time.Now()
-	retry := newBackoff(2 * time.Second)
+	retry, patience := newBackoff(2*time.Second), callTimeout/2
 	for {
 		_, sightings := l.joining.get()
-		replies, err := l.greetSeeds(ctx, slices.Concat(l.cfg.Join, sightings))
+		asked := time.Now()
+		replies, err := l.greetSeeds(ctx, slices.Concat(l.cfg.Join, sightings), patience)
+		// Slow seeds are probably swamped by others like this node. Giving up on them
+		// wastes their work, and coming back soon keeps them from finding each other.
+		if errors.Is(err, context.DeadlineExceeded) {
+			patience = min(3*patience, maxSeedPatience)
+		}
+		var courtesy time.Duration
+		if !slices.Contains(l.cfg.Join, l.cfg.Advertise) {
+			courtesy = rand.N(min(courtesyFactor*time.Since(asked), maxSeedPatience) + 1)
+		}
 		if i := slices.IndexFunc(replies, func(g greeting) bool { return g.Cluster != 0 }); i >= 0 {
 			if err = l.join(ctx, replies[i]); err == nil {
 				return nil
@@ -136,22 +147,28 @@ func (l *List) joinOrFound(ctx context.Context) error {
 			l.cfg.Logger.Warn("waiting to join; to found a new cluster, start all seeds with the same list of addresses to join",
 				"seeds", l.cfg.Join, "reason", err)
 		}
-		if !retry.wait(ctx) {
+		if !wait.For(ctx, courtesy) || !retry.wait(ctx) {
 			return fmt.Errorf("join cluster: %w: %w", ctx.Err(), err)
 		}
 	}
 }
 
-// greetSeeds asks in random order until one has a cluster. It leaves out this node's own answer.
-func (l *List) greetSeeds(ctx context.Context, addrs []string) (replies []greeting, failed error) {
+// greetSeeds asks in random order, until one has a cluster or is slow. It leaves out this node's own answer.
+func (l *List) greetSeeds(ctx context.Context, addrs []string, patience time.Duration) (replies []greeting, failed error) {
 	for _, i := range rand.Perm(len(addrs)) {
-		reply, err := l.greet(ctx, addrs[i], false)
-		if err != nil {
+		callCtx, cancel := context.WithTimeout(ctx, patience)
+		reply, err := l.greet(callCtx, addrs[i], false)
+		cancel()
+		switch {
+		case errors.Is(err, context.DeadlineExceeded):
+			return replies, fmt.Errorf("greet %s: %w", addrs[i], err)
+		case err != nil:
 			failed = err
-		} else if reply.ID != l.selfID {
-			if replies = append(replies, reply); reply.Cluster != 0 {
-				break
-			}
+		case reply.ID == l.selfID:
+		case reply.Cluster != 0:
+			return append(replies, reply), nil
+		default:
+			replies = append(replies, reply)
 		}
 	}
 	return replies, failed

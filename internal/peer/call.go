@@ -57,6 +57,7 @@ func Call[Resp any](ctx context.Context, t *Transport, to ID, name string, req a
 }
 
 // CallAddr is Call to whichever node listens at addr, on a connection of its own.
+// Only ctx bounds the dial.
 func CallAddr[Resp any](ctx context.Context, t *Transport, addr, name string, req any) (Resp, error) {
 	return call[Resp](t, name, req, func(request frame) (frame, error) {
 		t.mu.Lock()

@@ -55,15 +55,16 @@ func parseHello(offered []string) (hello, error) {
 	return hello{}, errors.New("no hello")
 }
 
-// connect dials addr, or h.to's own address if addr is empty.
+// connect dials addr for as long as ctx allows, or h.to's own address if addr is empty.
 func (t *Transport) connect(ctx context.Context, addr string, h hello) (*tls.Conn, error) {
 	if addr == "" {
 		if addr = t.opts.Resolve(h.to); addr == "" {
 			return nil, errNoAddress
 		}
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, dialTimeout)
+		defer cancel()
 	}
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
-	defer cancel()
 	dial := t.opts.Dial
 	if dial == nil {
 		dial = new(net.Dialer).DialContext
