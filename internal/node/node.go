@@ -162,9 +162,11 @@ func (n *node) startStacks() (err error) {
 	copier := standby.New(standby.Options{
 		Peers: peers, Pace: n.pace, Logger: n.logger, ImageDir: n.host.ImageDir, Keep: n.keptImages, Off: n.config.NoStandby,
 	})
+	machine := stack.Machine{Host: n.host, MountDir: filepath.Join(n.config.Dir, "mounts")}
+	machine.ClearMounts()
 	n.stacks = stack.New(stack.Options{
 		Peers: peers, Groups: n.cluster.Groups, Ledgers: &n.ledgers, Bundles: n.bundles, Standby: copier,
-		Runner: stack.Machine{Host: n.host, MountDir: filepath.Join(n.config.Dir, "mounts")},
+		Runner: machine,
 		Pace:   n.pace, Logger: n.logger, OnWake: n.metrics.ObserveWake,
 	})
 	n.metrics.Watch(n.cluster, n.stacks)

@@ -86,7 +86,11 @@ func (r *Router) askReplicas(ctx context.Context, guess *Home, ask stack.Ask) (s
 			unasked, waiting = unasked[1:], waiting+1
 			go func() {
 				asking, answered := context.WithCancel(ctx)
-				watchdog := time.AfterFunc(pingAfter, func() {
+				delay := pingAfter
+				if r.silences.Exceeds(node, pingTimeout) {
+					delay = 0
+				}
+				watchdog := time.AfterFunc(delay, func() {
 					if r.stalls(asking, node) {
 						stalled <- struct{}{}
 					}
@@ -115,10 +119,7 @@ func (r *Router) askReplicas(ctx context.Context, guess *Home, ask stack.Ask) (s
 // another. It reports false when ctx ends.
 func (r *Router) stalls(ctx context.Context, node peer.ID) bool {
 	for asked := time.Now(); time.Since(asked) < patienceTime; {
-		pinging, cancel := context.WithTimeout(ctx, pingTimeout)
-		err := r.replicas.Ping(pinging, node)
-		cancel()
-		if err != nil || !wait.For(ctx, pingAfter) {
+		if !r.silences.Answers(ctx, node, pingTimeout) || !wait.For(ctx, pingAfter) {
 			break
 		}
 	}

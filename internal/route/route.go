@@ -58,6 +58,7 @@ func (o overPeers) Locate(ctx context.Context, node peer.ID, ask stack.Ask) (sta
 type Router struct {
 	directory Directory
 	replicas  Replicas
+	silences  *stack.Silences
 	suffix    string // ".DOMAIN"
 	homes     *lru.Cache[string, *Home]
 	domains   *lru.Cache[string, domainOwner]
@@ -67,7 +68,10 @@ type Router struct {
 func New(dir Directory, replicas Replicas, domain string) *Router {
 	homes, _ := lru.New[string, *Home](cacheEntries) // fails only for a size below 1
 	domains, _ := lru.New[string, domainOwner](cacheEntries)
-	return &Router{directory: dir, replicas: replicas, suffix: "." + CanonicalHost(domain), homes: homes, domains: domains}
+	return &Router{
+		directory: dir, replicas: replicas, silences: stack.NewSilences(replicas.Ping),
+		suffix: "." + CanonicalHost(domain), homes: homes, domains: domains,
+	}
 }
 
 // Home is where an app was last found.

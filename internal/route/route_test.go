@@ -111,9 +111,26 @@ func TestLocate(t *testing.T) {
 					next, _ := router.Guess(t.Context(), "shop")
 					require.Same(t, home, next)
 				}
+				time.Sleep(time.Minute) // a silent node is pinged for a while
 			})
 		})
 	}
+}
+
+func TestOnlyTheFirstRequestWaitsForASilentNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		entry := directory.App{ID: "shop.1", Replicas: []peer.ID{1, 2, 3}}
+		f := &fleet{hint: entry, truth: entry, nodes: map[peer.ID]replica{1: {silent: true}}}
+		router := route.New(f, f, "localhost")
+		for _, want := range []time.Duration{200 * time.Millisecond, 0, 0} {
+			began := time.Now()
+			_, _, err := router.Locate(t.Context(), &route.Home{App: entry, Node: 1}, stack.Ask{Wake: app.Web})
+			require.NoError(t, err)
+			require.Equal(t, want, time.Since(began))
+			time.Sleep(20 * time.Second)
+		}
+		time.Sleep(time.Minute)
+	})
 }
 
 func TestDomainOutlivesALostQuorumButNotItsRemoval(t *testing.T) {
@@ -133,7 +150,7 @@ func TestDomainOutlivesALostQuorumButNotItsRemoval(t *testing.T) {
 }
 
 func TestCheckDomain(t *testing.T) {
-	router := route.New(nil, nil, "Apps.Example.")
+	router := route.New(nil, &fleet{}, "Apps.Example.")
 	for typed, want := range map[string]string{
 		"Shop.Example.COM.": "shop.example.com", "bücher.example": "xn--bcher-kva.example", "a.b.apps.example": "a.b.apps.example",
 		"shop.apps.example": "", "https://shop.example": "", "*.example": "", "10.0.0.1": "", "a..b": "", "": "",

@@ -20,7 +20,7 @@ const (
 
 	// How long a silent home is waited for. A needless takeover is never wrong, so
 	// these only weigh the wait against what the takeover would cost.
-	patienceWithImage = 200 * time.Millisecond  // nothing: the images are here too
+	patienceWithImage = 200 * time.Millisecond  // nothing: a standby has the images
 	patienceAsleep    = time.Second             // a cold start
 	patienceAwake     = 1500 * time.Millisecond // a cold start, and the requests in flight
 	// probeAfter is when, and how often, a node that has not answered is pinged.
@@ -119,10 +119,10 @@ func (m *Manager) askInTurn(ctx context.Context, ask Ask, believed view, state l
 	if believed.Owner != m.self && believed.Owner != 0 {
 		hasImages := m.hasImages(ask.ID, state)
 		if slices.Contains(others, believed.Owner) {
-			if got, err := m.relayTo(ctx, believed.Owner, request, patience(state, hasImages)); !passedOver(err) {
+			others = slices.DeleteFunc(others, func(id peer.ID) bool { return id == believed.Owner })
+			if got, err := m.askOwner(ctx, believed.Owner, others, request, state.Open, hasImages); !passedOver(err) {
 				return got, err
 			}
-			others = slices.DeleteFunc(others, func(id peer.ID) bool { return id == believed.Owner })
 		}
 		if !hasImages && ask.Wake != "" {
 			better := relay{Ask: ask, Epoch: believed.Epoch, Above: m.self}
@@ -146,14 +146,22 @@ func (m *Manager) askInTurn(ctx context.Context, ask Ask, believed view, state l
 	return reply{}, err
 }
 
-func patience(state ledger.State, hasImages bool) time.Duration {
-	switch {
-	case state.Open:
-		return patienceAwake
-	case hasImages:
-		return patienceWithImage
+// askOwner bears the owner's silence for as long as the stack's next best home deserves.
+func (m *Manager) askOwner(ctx context.Context, owner peer.ID, others []peer.ID, request relay, awake, hasImages bool) (reply, error) {
+	if awake {
+		return m.relayTo(ctx, owner, request, patienceAwake)
 	}
-	return patienceAsleep
+	got, err := m.relayTo(ctx, owner, request, patienceWithImage)
+	if hasImages || !errors.Is(err, peer.ErrUnreachable) {
+		return got, err
+	}
+	if request.Ask.Wake != "" {
+		withImages := relay{Ask: request.Ask, Epoch: request.Epoch, Above: anyNode}
+		if got, err := m.relayToAny(ctx, others, withImages); !passedOver(err) {
+			return got, err
+		}
+	}
+	return m.relayTo(ctx, owner, request, patienceAsleep)
 }
 
 func (m *Manager) hasImages(id app.ID, state ledger.State) bool {
@@ -176,14 +184,14 @@ func (m *Manager) relayToAny(ctx context.Context, nodes []peer.ID, request relay
 
 // relayTo asks a node and waits for as long as it answers pings: a wake may be slow.
 func (m *Manager) relayTo(ctx context.Context, node peer.ID, request relay, patience time.Duration) (reply, error) {
+	if m.silences.Exceeds(node, patience) {
+		return reply{}, peer.ErrUnreachable
+	}
 	call, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go func() {
 		for wait.For(call, probeAfter) {
-			ping, done := context.WithTimeout(call, patience)
-			err := m.Peers.Ping(ping, node)
-			done()
-			if err != nil {
+			if !m.silences.Answers(call, node, patience) {
 				cancel(peer.ErrUnreachable)
 			}
 		}

@@ -4,7 +4,10 @@ import (
 	"context"
 	"io"
 	"net"
+	"os"
 	"path/filepath"
+
+	"golang.org/x/sys/unix"
 
 	"tidewell/internal/app"
 	"tidewell/internal/host"
@@ -63,6 +66,17 @@ type Standby interface {
 type Machine struct {
 	*host.Host
 	MountDir string
+}
+
+// ClearMounts removes what an earlier run left beneath MountDir. A node that is killed
+// just as it mounts its first volume has nobody yet to unmount it.
+func (m Machine) ClearMounts() {
+	left, _ := os.ReadDir(m.MountDir)
+	for _, entry := range left {
+		dir := filepath.Join(m.MountDir, entry.Name())
+		_ = unix.Unmount(dir, unix.MNT_FORCE|unix.MNT_DETACH) // usually it is only a folder
+		_ = os.Remove(dir)
+	}
 }
 
 // Start implements Runner.

@@ -46,7 +46,7 @@ func (m *Manager) Sleep(ctx context.Context, id app.ID) error {
 	if s := m.session(id); s != nil {
 		return s.orderSleep(ctx, false)
 	}
-	state, err := m.current(ctx, id)
+	state, err := m.confirmed(ctx, id)
 	if err == nil && state.Open && state.Owner != m.self {
 		return &Elsewhere{state.Owner}
 	}

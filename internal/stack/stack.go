@@ -63,6 +63,7 @@ type Manager struct {
 	ctx        context.Context // ends when the manager has closed
 	cancel     context.CancelFunc
 	background sync.WaitGroup
+	silences   *Silences
 
 	mu       sync.Mutex
 	sessions map[app.ID]*session
@@ -79,9 +80,11 @@ type Manager struct {
 func New(opts Options) *Manager {
 	m := &Manager{Options: opts, self: opts.Peers.Self(), sessions: map[app.ID]*session{}, upkeep: map[app.ID]*upkeep{}}
 	m.standbys, m.offers, m.leaving = map[app.ID]standbyCopy{}, map[app.ID]*offer{}, map[app.ID]time.Time{}
+	m.silences = NewSilences(m.Peers.Ping)
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	peer.Handle(m.Peers, locateCall, func(ctx context.Context, _ peer.ID, ask Ask) (Answer, error) { return m.Locate(ctx, ask) })
 	peer.Handle(m.Peers, relayCall, m.serveRelay)
+	peer.Handle(m.Peers, revisionCall, m.serveRevision)
 	peer.Handle(m.Peers, volumeBlockCall, m.serveVolumeBlock)
 	return m
 }

@@ -2,21 +2,15 @@ package stack
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"tidewell/internal/app"
-	"tidewell/internal/directory"
 	"tidewell/internal/host"
-	"tidewell/internal/ledger"
 	"tidewell/internal/peer"
 	"tidewell/internal/wait"
 )
-
-// refreshTimeout bounds the wait for a quorum when a stack is only being looked at.
-const refreshTimeout = 1500 * time.Millisecond
 
 // Status describes a stack.
 type Status struct {
@@ -106,43 +100,4 @@ func (s *session) busyWith() string {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.keptAwake
-}
-
-// current returns the confirmed state, or failing a quorum what this replica knows.
-func (m *Manager) current(ctx context.Context, id app.ID) (ledger.State, error) {
-	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
-	defer cancel()
-	if _, err := m.catchUp(ctx, id, true); errors.Is(err, ErrUnknown) {
-		return ledger.State{}, err
-	}
-	return m.Peek(id)
-}
-
-// confirmed returns a state that reflects every record committed before the call.
-func (m *Manager) confirmed(ctx context.Context, id app.ID) (ledger.State, error) {
-	ctx, cancel := context.WithTimeout(ctx, claimTimeout)
-	defer cancel()
-	return m.catchUp(ctx, id, false)
-}
-
-// catchUp leads the stack's log to learn its latest state. If polite, it leaves a
-// leader at work alone, such as one that repairs the group: that one keeps us current.
-func (m *Manager) catchUp(ctx context.Context, id app.ID, polite bool) (ledger.State, error) {
-	if s := m.session(id); s != nil && s.awaitClaim(ctx) == nil && s.tenure.Confirm(ctx) == nil {
-		return m.Peek(id)
-	}
-	log, err := m.Groups.Open(directory.GroupID(id))
-	if err != nil {
-		return ledger.State{}, unavailable(err)
-	}
-	defer log.Close()
-	if leader := log.Leader(); !polite || leader == 0 || leader == m.self {
-		if err := log.Lead(ctx); err != nil {
-			return ledger.State{}, unavailable(err)
-		}
-		if err := log.Confirm(ctx); err != nil {
-			return ledger.State{}, unavailable(err)
-		}
-	}
-	return m.Peek(id)
 }

@@ -160,6 +160,22 @@ func TestKillAllNodes(t *testing.T) {
 	}
 }
 
+// A home that has just come back still believes that the stack is its own.
+func TestVerbsThroughAFormerHome(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	a := deployTenant(t, c, "tally", c.Nodes[0])
+	for range 3 {
+		former := a.owner()
+		former.Kill()
+		a.write(c.Live())
+		c.Restart(former)
+		require.NoError(t, c.API(former).Sleep(c.Context(), a.name))
+		require.Empty(t, harness.Processes(a.id), "sleep returned while the stack ran elsewhere")
+		a.write(former)
+	}
+}
+
 func TestDeploysRaceForOneName(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)

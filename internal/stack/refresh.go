@@ -1,0 +1,95 @@
+package stack
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"tidewell/internal/app"
+	"tidewell/internal/directory"
+	"tidewell/internal/group"
+	"tidewell/internal/ledger"
+	"tidewell/internal/peer"
+	"tidewell/internal/wait"
+)
+
+const (
+	revisionCall = "stack.revision"
+
+	// refreshTimeout bounds the wait for a quorum when a stack is only being looked at.
+	refreshTimeout = 1500 * time.Millisecond
+	// leaderTimeout is how long another leader has to bring this replica up to date.
+	leaderTimeout = 500 * time.Millisecond
+)
+
+// current returns the confirmed state, or failing a quorum what this replica knows. It
+// fails if other replicas are known to know better.
+func (m *Manager) current(ctx context.Context, id app.ID) (ledger.State, error) {
+	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+	defer cancel()
+	state, err := m.catchUp(ctx, id)
+	if _, behind := errors.AsType[*group.Behind](err); err == nil || behind || errors.Is(err, group.ErrDamaged) || errors.Is(err, ErrUnknown) {
+		return state, err
+	}
+	return m.Peek(id)
+}
+
+// confirmed returns a state that reflects every record, writes aside, committed before the call.
+func (m *Manager) confirmed(ctx context.Context, id app.ID) (ledger.State, error) {
+	ctx, cancel := context.WithTimeout(ctx, claimTimeout)
+	defer cancel()
+	return m.catchUp(ctx, id)
+}
+
+// catchUp leads the stack's log only if it must, since a leader may be at work: the
+// stack's owner, or a node that repairs the group.
+func (m *Manager) catchUp(ctx context.Context, id app.ID) (ledger.State, error) {
+	if s := m.session(id); s != nil && s.awaitClaim(ctx) == nil && s.tenure.Confirm(ctx) == nil {
+		return m.Peek(id)
+	}
+	log, err := m.Groups.Open(directory.GroupID(id))
+	if err != nil {
+		return ledger.State{}, unavailable(err)
+	}
+	defer log.Close()
+	if leader := log.Leader(); leader != 0 && leader != m.self && m.followLeader(ctx, id, leader) {
+		return m.Peek(id)
+	}
+	for {
+		if err = log.Lead(ctx); err == nil {
+			err = log.Confirm(ctx)
+		}
+		if err == nil {
+			return m.Peek(id)
+		}
+		if !errors.Is(err, group.ErrNotLeader) || !wait.For(ctx, probeAfter) {
+			return ledger.State{}, unavailable(err)
+		}
+	}
+}
+
+// followLeader reports whether this replica has come as far as a leader that its quorum confirms.
+func (m *Manager) followLeader(ctx context.Context, id app.ID, leader peer.ID) bool {
+	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
+	defer cancel()
+	revision, err := peer.Call[uint64](ctx, m.Peers, leader, revisionCall, id)
+	for ok := err == nil; ok; ok = wait.For(ctx, 2*time.Millisecond) {
+		if state, err := m.Peek(id); err == nil && state.Revision >= revision {
+			return true
+		}
+	}
+	return false
+}
+
+func (m *Manager) serveRevision(ctx context.Context, _ peer.ID, id app.ID) (uint64, error) {
+	log, err := m.Groups.Open(directory.GroupID(id))
+	if err != nil {
+		return 0, err
+	}
+	defer log.Close()
+	if err := log.Confirm(ctx); err != nil {
+		return 0, err
+	}
+	state, err := m.Peek(id)
+	return state.Revision, err
+}

@@ -1,0 +1,88 @@
+package stack
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"tidewell/internal/peer"
+)
+
+const (
+	// silentPing is the longest that one ping is waited for. One that fails in under a tenth
+	// of this was refused, which needs no patience.
+	silentPing = 2 * time.Second
+	// silenceMemory is how long a silent node is still pinged after anyone last asked about it.
+	silenceMemory = 30 * time.Second
+)
+
+// Silences knows since when each node has left pings unanswered, so that only the first
+// requests for a dead node's stacks have to wait for it. It decides nothing that must be right.
+type Silences struct {
+	ping func(context.Context, peer.ID) error
+
+	mu   sync.Mutex
+	open map[peer.ID]*silence
+}
+
+type silence struct {
+	since   time.Time
+	askedAt time.Time // guarded by Silences.mu
+	over    chan struct{}
+	err     error // set before over is closed
+}
+
+// NewSilences returns a Silences that has no goroutine while all nodes answer.
+func NewSilences(ping func(context.Context, peer.ID) error) *Silences {
+	return &Silences{ping: ping, open: map[peer.ID]*silence{}}
+}
+
+// Exceeds reports whether the node is already known to have been silent for this long.
+func (s *Silences) Exceeds(node peer.ID, patience time.Duration) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	current := s.open[node]
+	if current == nil {
+		return false
+	}
+	current.askedAt = time.Now()
+	return time.Since(current.since) >= patience
+}
+
+// Answers reports whether the node answers a ping before it has been silent for the given
+// time, and before ctx ends.
+func (s *Silences) Answers(ctx context.Context, node peer.ID, patience time.Duration) bool {
+	s.mu.Lock()
+	current := s.open[node]
+	if current == nil {
+		current = &silence{since: time.Now(), over: make(chan struct{})}
+		s.open[node] = current
+		go s.probe(node, current)
+	}
+	current.askedAt = time.Now()
+	s.mu.Unlock()
+
+	ctx, cancel := context.WithDeadline(ctx, current.since.Add(patience))
+	defer cancel()
+	select {
+	case <-current.over:
+		return current.err == nil
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func (s *Silences) probe(node peer.ID, current *silence) {
+	defer close(current.over)
+	for again := true; again; {
+		began := time.Now()
+		ctx, cancel := context.WithTimeout(context.Background(), silentPing)
+		current.err = s.ping(ctx, node)
+		cancel()
+		s.mu.Lock()
+		if again = current.err != nil && time.Since(began) > silentPing/10 && time.Since(current.askedAt) < silenceMemory; !again {
+			delete(s.open, node)
+		}
+		s.mu.Unlock()
+	}
+}
