@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"runtime"
 	"strconv"
@@ -89,12 +88,15 @@ func (h *helper) run(started chan<- error) {
 		h.requests = json.NewEncoder(requests)
 		err = cmd.Start()
 	}
-	if started <- err; err != nil {
+	if err != nil {
+		started <- err
 		return
 	}
+	decoder := json.NewDecoder(replies)
+	started <- decoder.Decode(&helperReply{}) // it says when it is ready for the signal
 	received := make(chan struct{})
 	go func() { // a locked goroutine is slow to wake
-		h.receive(replies)
+		h.receive(decoder)
 		close(received)
 	}()
 	<-received
@@ -103,8 +105,8 @@ func (h *helper) run(started chan<- error) {
 	_ = cmd.Wait()
 }
 
-func (h *helper) receive(replies io.Reader) {
-	for decoder := json.NewDecoder(replies); ; {
+func (h *helper) receive(decoder *json.Decoder) {
+	for {
 		var reply helperReply
 		if decoder.Decode(&reply) != nil {
 			return
@@ -120,7 +122,7 @@ func (h *helper) receive(replies io.Reader) {
 
 func askHelper(request helperRequest) error {
 	h, err := runningHelper()
-	if err != nil || len(request.Sync)+len(request.Fetch) == 0 {
+	if err != nil {
 		return err
 	}
 	reply := make(chan string, 1)

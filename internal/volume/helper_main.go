@@ -46,6 +46,7 @@ func helperMain() {
 func serveRequests() {
 	var replying sync.Mutex
 	replies := json.NewEncoder(os.Stdout)
+	_ = replies.Encode(helperReply{}) // ready
 	for requests := json.NewDecoder(os.Stdin); ; {
 		var request helperRequest
 		if requests.Decode(&request) != nil {

@@ -32,7 +32,7 @@ type Log interface {
 
 // MountOptions configures Mount.
 type MountOptions struct {
-	Dir        string // the mount point, made if missing
+	Dir        string // the mount point, made if missing, and removed by Abort
 	UID        int    // user and group that own every file
 	QuotaBytes int64  // zero: no limit
 }
@@ -62,6 +62,9 @@ func mount(store *Store, log Log, opts MountOptions) (*Mounted, error) {
 	}
 	fs, err := newFileSystem(store, log, opts)
 	if err != nil {
+		return nil, err
+	}
+	if _, err := runningHelper(); err != nil { // it removes the mount if the node dies
 		return nil, err
 	}
 	for unmount(dir) == nil {
@@ -99,11 +102,9 @@ func mount(store *Store, log Log, opts MountOptions) (*Mounted, error) {
 	var fetches []fetch
 	fs.learner, fetches = newLearner(fs.hints)
 	go server.Serve()
-	go func() { // with nothing to fetch too, because the helper must be there if the node dies
-		if err := askHelper(helperRequest{Dir: dir, Fetch: fetches}); err != nil {
-			slog.Error("prepare volume", "dir", dir, "err", err)
-		}
-	}()
+	if len(fetches) > 0 {
+		go func() { _ = askHelper(helperRequest{Dir: dir, Fetch: fetches}) }() // it only saves time
+	}
 	return &Mounted{dir: dir, fs: fs}, nil
 }
 
@@ -175,11 +176,11 @@ func (f *fileSystem) flush(dir string) (err error) {
 }
 
 // Abort fails every waiting and later call, drops what is not committed, and
-// unmounts. It is also the normal end of a mount, after Flush.
+// removes the mount and its folder. It is also the normal end of a mount, after Flush.
 func (m *Mounted) Abort() {
 	m.abort.Do(func() {
 		m.fs.fail(ErrAborted)
-		if err := unmount(m.dir); err != nil {
+		if err := errors.Join(unmount(m.dir), os.Remove(m.dir)); err != nil {
 			slog.Warn("unmount volume", "dir", m.dir, "err", err)
 		}
 		m.fs.store.cool()

@@ -178,7 +178,7 @@ func stuckNode() {
 	store, _ := Open(os.Args[1], Options{})
 	log := &testLog{store: store}
 	m, err := Mount(store, log, MountOptions{Dir: os.Args[2]})
-	if err != nil || writeSynced(filepath.Join(m.dir, "file"), []byte("old")) != nil || m.Flush(m.fs.alive) != nil {
+	if err != nil || writeSynced(filepath.Join(m.dir, "file"), []byte("old")) != nil {
 		os.Exit(1)
 	}
 	log.hold(true)
@@ -222,7 +222,7 @@ func TestMountReplacesAStaleOne(t *testing.T) {
 	f.mount(f.dir)
 	f.requireContent("file", []byte("kept"))
 	f.Abort()
-	require.ErrorIs(t, unmount(f.dir), unix.EINVAL)
+	require.NoDirExists(t, f.dir)
 }
 
 func TestFdatasyncOfAJournalCommitsEveryWrite(t *testing.T) {
