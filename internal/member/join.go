@@ -38,6 +38,8 @@ type greeting struct {
 	Knock bool `cbor:"5,keyasint,omitempty"`
 	// Circle is an empty node's seeds and itself, once all have answered as empty.
 	Circle []peer.ID `cbor:"6,keyasint,omitempty"`
+	// Seed says that an empty node finds its own address among its seeds.
+	Seed bool `cbor:"8,keyasint,omitempty"`
 	// Guides are members to fetch the table from, which spares the seeds.
 	Guides map[peer.ID]string `cbor:"7,keyasint,omitempty"`
 }
@@ -91,6 +93,7 @@ func (l *List) serveGreeting(_ context.Context, _ peer.ID, theirs greeting) (gre
 			l.joining.addSighting(theirs.Addr)
 		}
 		ours.Circle, _ = l.joining.get()
+		ours.Seed = l.listsItself()
 	case theirs.Cluster == 0:
 		ours.Guides = map[peer.ID]string{}
 		for _, n := range l.From(peer.NewID(), 2) {
@@ -124,7 +127,7 @@ func (l *List) joinOrFound(ctx context.Context) error {
 			patience = min(3*patience, maxSeedPatience)
 		}
 		var courtesy time.Duration
-		if !slices.Contains(l.cfg.Join, l.cfg.Advertise) {
+		if !l.listsItself() {
 			courtesy = rand.N(min(courtesyFactor*time.Since(asked), maxSeedPatience) + 1)
 		}
 		if i := slices.IndexFunc(replies, func(g greeting) bool { return g.Cluster != 0 }); i >= 0 {
@@ -153,7 +156,8 @@ func (l *List) joinOrFound(ctx context.Context) error {
 	}
 }
 
-// greetSeeds asks in random order, until one has a cluster or is slow. It leaves out this node's own answer.
+// greetSeeds asks in random order, until one has a cluster, is slow, or shows that
+// this node is no seed. It leaves out this node's own answer.
 func (l *List) greetSeeds(ctx context.Context, addrs []string, patience time.Duration) (replies []greeting, failed error) {
 	for _, i := range rand.Perm(len(addrs)) {
 		callCtx, cancel := context.WithTimeout(ctx, patience)
@@ -167,12 +171,16 @@ func (l *List) greetSeeds(ctx context.Context, addrs []string, patience time.Dur
 		case reply.ID == l.selfID:
 		case reply.Cluster != 0:
 			return append(replies, reply), nil
+		case reply.Seed && !l.listsItself() && !slices.Contains(reply.Circle, l.selfID):
+			return replies, errors.New("the seeds have not founded a cluster yet")
 		default:
 			replies = append(replies, reply)
 		}
 	}
 	return replies, failed
 }
+
+func (l *List) listsItself() bool { return slices.Contains(l.cfg.Join, l.cfg.Advertise) }
 
 func (l *List) noteCircle(replies []greeting) []peer.ID {
 	circle := []peer.ID{l.selfID}
@@ -195,6 +203,7 @@ func (l *List) join(ctx context.Context, seed greeting) (err error) {
 	var guides []peer.ID
 	for id, addr := range seed.Guides {
 		l.learnAddress(id, addr)
+		l.joining.addSighting(addr) // so that a second try need not trouble a seed
 		guides = append(guides, id)
 	}
 	for _, id := range appendNew(guides, seed.ID) {

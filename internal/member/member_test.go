@@ -103,6 +103,12 @@ func TestManyNodesStartTogetherAndLoseTheirSeeds(t *testing.T) {
 	requireAllSee(t, append(lists[4:], again), 37, 3)
 }
 
+func TestSeedsNeedNotKnowTheirOwnAddress(t *testing.T) {
+	cfgs := configs(t, 4, 3)
+	cfgs[0].Join = cfgs[0].Join[1:]
+	requireAllSee(t, start(t, cfgs...), 4, 0)
+}
+
 func TestNobodyFoundsWhileASeedIsSilent(t *testing.T) {
 	cfgs := configs(t, 3, 3)
 	var starts sync.WaitGroup

@@ -173,7 +173,7 @@ func (p *prober) settle(result probeResult) bool {
 		if r.Draining && p.firstHand(result.id).load.Drained {
 			health = Retired
 		}
-		p.cfg.Logger.Info("node stopped answering", "node", r.Name, "now", health)
+		p.cfg.Logger.Info("node stopped answering", "node", r.Name, "now", health.String())
 		p.declare(r, health)
 	}
 	return t.misses > 0 && t.misses < missesUntilDown
