@@ -17,7 +17,7 @@ func TestMain(m *testing.M) { harness.Main(m) }
 func requireNoMiss(t *testing.T, runtimes, scenarios []string, want map[string]int) {
 	results, err := bench.Run(t.Context(), bench.Config{
 		Scenarios: scenarios, Runtimes: runtimes, Binary: harness.Binary(t, false), Dir: t.TempDir(), Nodes: 3,
-		HeapMB: 8, DBMB: 1, CacheMB: 1, Stacks: 3, Lighter: 1, Wakes: 3, HotWakes: 3, Window: 2 * time.Second, Follow: time.Second,
+		HeapMB: 8, DBMB: 1, CacheMB: 1, Stacks: 3, Lighter: 1, Wakes: 3, HotWakes: 3, Window: 2 * time.Second, Follow: time.Second, Rate: 4,
 	}, t.Output())
 	require.NoError(t, err)
 	for _, series := range results.Series {

@@ -54,6 +54,7 @@ type Config struct {
 	HotWakes  int           `group:"Load" default:"40" help:"Wakes that a hot node takes in one storm."`
 	Window    time.Duration `group:"Load" default:"12s" help:"How long a storm lasts; 40% of its wakes land in the first second. 60s is gentler."`
 	Follow    time.Duration `group:"Load" default:"10s" help:"How long traffic follows each wake of a storm, and each awake test runs."`
+	Rate      float64       `group:"Load" default:"4" help:"Mean requests a second to each stack in that traffic."`
 	Burst     []int         `group:"Load" default:"8,16,32,64" help:"The sizes of bursts."`
 	TimeLimit time.Duration `group:"Load" help:"End each scenario early, after this much measuring."`
 
@@ -85,6 +86,9 @@ func (c *Config) Validate() error {
 	}
 	if c.Window <= time.Second || c.Follow <= 0 {
 		return fmt.Errorf("--window %v, --follow %v: use more than 1s and more than 0s", c.Window, c.Follow)
+	}
+	if c.Rate <= 0 {
+		return fmt.Errorf("--rate %v: use more than 0", c.Rate)
 	}
 	if c.API != "" && c.Token == "" {
 		return errors.New("--api needs the cluster's token: set --token or TIDEWELL_TOKEN")

@@ -19,7 +19,6 @@ const (
 	firstSecondPercent  = 40
 	pageLoadPercent     = 30 // of wakes are several requests at once
 	pageLoadRequests    = 6
-	meanFollowPerSecond = 4  // requests to each stack after its wake, spread by Zipf's law
 	beingSavedPercent   = 15 // of stacks are put to sleep in the first second, and woken last
 	slowDiskBytesPerS   = 250_000_000
 	slowDiskIOPS        = 3000
@@ -54,10 +53,10 @@ func someVisits(s *stack, count int) []reference.Visit {
 // arrival is one stack's part in a storm. Its times count from the storm's start.
 type arrival struct {
 	*stack
-	due             time.Duration
-	requests        int
-	followPerSecond float64
-	savedAt         time.Duration // negative: asleep before the start
+	due         time.Duration
+	requests    int
+	followShare float64       // of the mean rate, by Zipf's law
+	savedAt     time.Duration // negative: asleep before the start
 }
 
 func planStorm(stacks []*stack, window time.Duration, surgePercent int) []arrival {
@@ -74,7 +73,7 @@ func planStorm(stacks []*stack, window time.Duration, surgePercent int) []arriva
 		if pageLoads[i] < (count*pageLoadPercent+50)/100 {
 			a.requests = pageLoadRequests
 		}
-		a.followPerSecond = meanFollowPerSecond * float64(count) / weights / float64(ranks[i]+1)
+		a.followShare = float64(count) / weights / float64(ranks[i]+1)
 		plan[i] = a
 	}
 	return plan
@@ -94,7 +93,7 @@ func (r *run) crowd(ctx context.Context) ([]*stack, error) {
 	if len(r.Homes) > 0 {
 		specs = r.sharedCrowd()
 	}
-	r.report.AddNote(describeStacks(fmt.Sprintf("storms of %v", r.Window), specs))
+	r.report.AddNote(describeStacks(fmt.Sprintf("storms of %v, then %v requests/s a stack", r.Window, r.Rate), specs))
 	return r.trained(ctx, specs)
 }
 
@@ -195,7 +194,7 @@ func (r *run) follow(ctx context.Context, a arrival, how request, series string)
 	defer sending.Wait()
 	how.due = time.Now() // the second click comes after the first answer
 	for end := how.due.Add(r.Follow); ; {
-		how.due = how.due.Add(time.Duration(rand.ExpFloat64() / a.followPerSecond * float64(time.Second)))
+		how.due = how.due.Add(time.Duration(rand.ExpFloat64() / (r.Rate * a.followShare) * float64(time.Second)))
 		if how.due.After(end) {
 			return nil
 		}
