@@ -58,6 +58,7 @@ func (v *chaosRun) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	v.Load.Outbound = local.Outbound
 	err = chaos.Run(ctx, cluster.Addresses(), v.Load, record, func(ctx context.Context, stacks []string) error {
 		return cluster.Break(ctx, v.Plan, v.Load.Seed, stacks, record)
 	})

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -37,6 +38,7 @@ type Options struct {
 	Idle      time.Duration `default:"1s" help:"The stacks' idle time."`
 	App       string        `type:"existingfile" help:"The test app, built from internal/lab/chaos/witness/server. Default: build it."`
 	AuditWait time.Duration `default:"2m" help:"How long a stack may take to answer once all is healed."`
+	Outbound  string        `placeholder:"ADDR" help:"An address of this machine for the apps to connect to, which the nodes must allow. A local run supplies one."`
 	NoDrains  bool          `help:"Drain no nodes. With fewer than four, none is drained anyway."`
 }
 
@@ -59,6 +61,8 @@ type driver struct {
 	record *history.Writer
 	web    *http.Client
 	lastID atomic.Int64
+	// copies maps a request's ID to the call that its outbound copy will complete.
+	copies sync.Map
 }
 
 type entrance struct {
@@ -80,6 +84,14 @@ func Run(ctx context.Context, cluster Cluster, opts Options, record *history.Wri
 	d, err := prepare(ctx, cluster, opts, record)
 	if err != nil {
 		return err
+	}
+	if opts.Outbound != "" {
+		listener, err := net.Listen("tcp", opts.Outbound)
+		if err != nil {
+			return fmt.Errorf("listen for the apps' connections: %w", err)
+		}
+		defer listener.Close()
+		go d.receiveCopies(listener)
 	}
 	wait.For(ctx, time.Until(opts.StartAt))
 	loading, cancel := context.WithTimeout(ctx, opts.Duration)
@@ -169,7 +181,7 @@ func (d *driver) drive(ctx context.Context) {
 	}
 	for _, s := range d.stacks {
 		start(func(random *rand.Rand) { d.visit(ctx, random, s) })
-		start(func(random *rand.Rand) { d.openTunnels(ctx, random, s) })
+		start(func(random *rand.Rand) { d.openSessions(ctx, random, s) })
 		start(func(random *rand.Rand) { d.followLog(ctx, random, s) })
 	}
 	start(func(random *rand.Rand) { d.orderSleeps(ctx, random) })

@@ -51,6 +51,10 @@ func (d *driver) visit(ctx context.Context, random *rand.Rand, s *stack) {
 		for answered := new(atomic.Bool); !answered.Load(); {
 			via := Pick(burst, d.nodes)
 			call := d.newCall(s, via, Pick(burst, mix))
+			// Outbound traffic puts sleep off, so only the stack that seldom sleeps sends any.
+			if s.rank == 0 && (call.Op == witness.Read || call.Op == witness.CacheRead) && burst.IntN(4) == 0 {
+				d.askForCopy(call)
+			}
 			open.Go(func() {
 				if d.send(via, call); call.Start > planned && call.Op.UsesDB() && call.Acknowledged() {
 					answered.Store(true)
@@ -102,6 +106,8 @@ func (d *driver) send(via *entrance, call *history.Call) {
 	})
 }
 
+func (d *driver) host(stack string) string { return stack + "." + d.domain }
+
 // post returns a response if one began, even with an error.
 func (d *driver) post(ctx context.Context, via *entrance, stack, path string, content any) (*http.Response, []byte, error) {
 	encoded, err := json.Marshal(content)
@@ -112,7 +118,7 @@ func (d *driver) post(ctx context.Context, via *entrance, stack, path string, co
 	if err != nil {
 		return nil, nil, err
 	}
-	request.Host = stack + "." + d.domain
+	request.Host = d.host(stack)
 	response, err := d.web.Do(request)
 	if err != nil {
 		return nil, nil, err

@@ -163,8 +163,8 @@ func groupBy[K comparable](calls []*history.Call, key func(*history.Call) (K, bo
 
 func describe(c *history.Call) string {
 	text := fmt.Sprintf("%v+%v %s %s #%d via %s", c.Start, c.Took().Round(time.Millisecond), c.Stack, c.Op, c.ID, c.Node)
-	if c.Tunnel {
-		text += " (tunnel)"
+	if c.Channel != history.Response {
+		text += fmt.Sprintf(" (%s)", c.Channel)
 	}
 	switch {
 	case c.Acknowledged():

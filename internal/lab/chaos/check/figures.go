@@ -15,13 +15,13 @@ func figures(r *run) []string {
 	if len(r.Calls) == 0 {
 		return []string{"no calls"}
 	}
-	requests, tunnels, orders, faults := tally{}, tally{}, tally{}, tally{}
+	requests, others, orders, faults := tally{}, tally{}, tally{}, tally{}
 	for _, c := range r.Calls {
 		switch {
-		case c.Tunnel && c.Acknowledged():
-			tunnels["answered"]++
-		case c.Tunnel:
-			tunnels["failed"]++
+		case c.Channel != history.Response && c.Acknowledged():
+			others[string(c.Channel)]++
+		case c.Channel != history.Response:
+			others[string(c.Channel)+" failed"]++
 		case c.Error != "":
 			requests["no response"]++
 		default:
@@ -45,7 +45,7 @@ func figures(r *run) []string {
 	first, last := r.Calls[0].Start, r.Calls[len(r.Calls)-1].Start
 	lines := []string{
 		fmt.Sprintf("seed %d, %d stacks, %v of load from %v UTC", r.Seed, len(r.Stacks), last.Sub(first).Round(time.Second), first),
-		"requests: " + requests.String(), "in tunnels: " + tunnels.String(), "orders: " + orders.String(), "faults: " + faults.String(),
+		"requests: " + requests.String(), "other calls: " + others.String(), "orders: " + orders.String(), "faults: " + faults.String(),
 	}
 	for _, kind := range []string{"image", "cold"} {
 		var took []time.Duration

@@ -26,7 +26,7 @@ func (r *run) arrivals(stack string) map[witness.Arrival]bool {
 		}
 	}
 	for _, c := range r.byStack[stack] {
-		if c.Reply != nil && !c.Tunnel {
+		if c.Reply != nil && c.Channel != history.Tunnel {
 			add(c.Reply.Arrival)
 		}
 	}
@@ -110,7 +110,7 @@ func checkRefusalTime(r *run, v *Verdict) {
 func checkOutcomes(r *run, v *Verdict) {
 	excused := 0
 	for _, c := range r.Calls {
-		if c.Tunnel {
+		if c.Channel != history.Response {
 			continue
 		}
 		v.Cases++
@@ -137,7 +137,7 @@ func checkUndisturbed(r *run, v *Verdict) {
 	drains := slices.DeleteFunc(slices.Clone(r.Orders), func(o *history.Order) bool { return o.Verb != history.Drain })
 	drained := 0
 	for _, c := range r.Calls {
-		if c.Tunnel || r.disturbed(c.Span) {
+		if c.Channel != history.Response || r.disturbed(c.Span) {
 			continue
 		}
 		v.Cases++

@@ -23,7 +23,7 @@ func (r *run) outages(stack string) (all []history.Span) {
 	const shortest = 500 * time.Millisecond
 	var answered, next history.Time
 	for _, c := range slices.Backward(r.byStack[stack]) {
-		if c.Tunnel {
+		if c.Channel != history.Response {
 			continue
 		}
 		if next.Sub(c.Start) > longestLull {

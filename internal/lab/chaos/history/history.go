@@ -59,13 +59,24 @@ func (s Span) Took() time.Duration { return s.End.Sub(s.Start) }
 // Overlaps reports whether the spans share a moment.
 func (s Span) Overlaps(other Span) bool { return s.Start <= other.End && other.Start <= s.End }
 
-// Call is one request to a proxy, or one statement or command in a tunnel.
+// Channel is the way by which an answer left its stack. Each has a gate of its own.
+type Channel string
+
+// The channels.
+const (
+	Response  Channel = "" // to a plain request, which alone has one of the proxy's outcomes
+	Tunnel    Channel = "tunnel"
+	WebSocket Channel = "websocket"
+	Outbound  Channel = "outbound" // a copy of the answer to a read, on a connection that the app opened
+)
+
+// Call is one question to a stack, and what came back.
 type Call struct {
 	Span
 	witness.Request
-	Stack  string `json:"stack"`
-	Node   string `json:"node"` // where it entered the cluster
-	Tunnel bool   `json:"tunnel,omitempty"`
+	Stack   string  `json:"stack"`
+	Node    string  `json:"node"` // where it entered the cluster
+	Channel Channel `json:"channel,omitempty"`
 
 	Status     int    `json:"status,omitempty"`  // zero if no response began
 	Outcome    string `json:"outcome,omitempty"` // the Tidewell-Error header

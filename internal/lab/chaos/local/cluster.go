@@ -19,6 +19,11 @@ import (
 
 const httpPort, apiPort, peerPort = "80", "7070", "7071"
 
+// Outbound is an address of this process that the nodes let their apps connect to.
+const Outbound = outboundIP + ":7000"
+
+const outboundIP = "10.0.0.1" // the router, as the first host sees it
+
 // Options describes the cluster.
 type Options struct {
 	Binary   string   `default:"bin/tidewell" type:"existingfile" help:"The tidewell to test."`
@@ -61,7 +66,7 @@ func Start(ctx context.Context, opts Options) (*Cluster, error) {
 	for _, n := range c.nodes {
 		n.Argv = slices.Concat(n.host.enter(), []string{
 			opts.Binary, "node", "--name", n.Name, "--machine", n.Name, "--dir", n.Dir, "--http", n.HTTP, "--api", n.API, "--peer", n.Peer,
-			"--join", strings.Join(seeds[:3], ","), "--key-file", secret, "--token-file", secret,
+			"--join", strings.Join(seeds[:3], ","), "--key-file", secret, "--token-file", secret, "--allow-range", outboundIP + "/32",
 		}, opts.NodeFlag)
 	}
 	if err := errors.Join(start(c.nodes), c.dev.Await(ctx, c.dev.Nodes...)); err != nil {

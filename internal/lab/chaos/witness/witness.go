@@ -35,6 +35,8 @@ type Request struct {
 	ID  int64 `json:"id"`
 	Op  Op    `json:"op"`
 	Key int64 `json:"key,omitempty"` // which of the database's counters
+	// CopyTo is an address to which the app sends a copy of its Reply.
+	CopyTo string `json:"copy_to,omitempty"`
 }
 
 // Reply is the answer to a Request.
@@ -97,6 +99,7 @@ type Contents struct {
 // The app's paths, and the variable that names its release.
 const (
 	CallPath     = "/call"
+	SocketPath   = "/socket"
 	AuditPath    = "/audit"
 	SchedulePath = "/due"
 

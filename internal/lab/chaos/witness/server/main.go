@@ -7,11 +7,14 @@ import (
 	"fmt"
 	"log"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"os"
 	"sync/atomic"
 	"time"
 
+	"github.com/coder/websocket"
+	"github.com/coder/websocket/wsjson"
 	"github.com/jackc/pgx/v5/pgxpool"
 	"github.com/redis/go-redis/v9"
 
@@ -50,6 +53,7 @@ func run() error {
 	options.PoolSize = poolSize
 	s := &server{db: db, cache: witness.NewCache(*options), ballast: newBallast(), boot: rand.Uint32()}
 	http.HandleFunc(witness.CallPath, s.call)
+	http.HandleFunc(witness.SocketPath, s.socket)
 	http.HandleFunc(witness.SchedulePath, s.due)
 	http.HandleFunc(witness.AuditPath, s.audit)
 	return http.ListenAndServe("127.0.0.1:"+os.Getenv("PORT"), nil)
@@ -68,16 +72,47 @@ func (s *server) call(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
+	reply := s.answer(request)
+	if reply.Error != "" {
+		w.WriteHeader(http.StatusInternalServerError)
+	}
+	_ = json.NewEncoder(w).Encode(reply)
+}
+
+func (s *server) socket(w http.ResponseWriter, r *http.Request) {
+	conn, err := websocket.Accept(w, r, nil)
+	if err != nil {
+		return
+	}
+	defer conn.CloseNow() //nolint:errcheck // the client has left
+	for {
+		var request witness.Request
+		if wsjson.Read(r.Context(), conn, &request) != nil || wsjson.Write(r.Context(), conn, s.answer(request)) != nil {
+			return
+		}
+	}
+}
+
+func (s *server) answer(request witness.Request) witness.Reply {
 	arrival := s.arrive(witness.Arrival{ID: request.ID})
 	// The work goes on if the client leaves, so that a request that should not have come leaves its trace.
-	reply, err := s.do(context.WithoutCancel(r.Context()), request)
+	reply, err := s.do(context.Background(), request)
 	reply.Arrival, reply.Release = arrival, os.Getenv(witness.ReleaseVariable)
 	reply.Damage += s.ballast.stir()
 	if err != nil {
 		reply.Error = err.Error()
-		w.WriteHeader(http.StatusInternalServerError)
 	}
-	_ = json.NewEncoder(w).Encode(reply)
+	if request.CopyTo != "" {
+		go sendCopy(request.CopyTo, reply)
+	}
+	return reply
+}
+
+func sendCopy(addr string, reply witness.Reply) {
+	if conn, err := net.Dial("tcp", addr); err == nil {
+		defer conn.Close()
+		_ = json.NewEncoder(conn).Encode(reply)
+	}
 }
 
 func (s *server) do(ctx context.Context, request witness.Request) (witness.Reply, error) {

@@ -7,25 +7,31 @@ import (
 	"sync"
 	"time"
 
+	"github.com/coder/websocket"
+	"github.com/coder/websocket/wsjson"
 	"github.com/jackc/pgx/v5"
 	"github.com/redis/go-redis/v9"
 
 	"tidewell/internal/app"
 	"tidewell/internal/client"
+	"tidewell/internal/lab/chaos/history"
 	"tidewell/internal/lab/chaos/witness"
 	"tidewell/internal/wait"
 )
 
-// openTunnels starts short sessions with a stack's database and cache, as `tidewell
-// psql` and `tidewell redis` do. Some find the stack asleep, and wake one part alone.
-func (d *driver) openTunnels(ctx context.Context, random *rand.Rand, s *stack) {
+// openSessions starts short sessions with a stack's database and cache, as `tidewell psql`
+// and `tidewell redis` do, and with its app. Some find the stack asleep, and wake one part alone.
+func (d *driver) openSessions(ctx context.Context, random *rand.Rand, s *stack) {
 	var open sync.WaitGroup
 	defer open.Wait()
-	for wait.For(ctx, Between(random, 0, time.Duration(1+s.rank)*5*time.Second)) {
+	for wait.For(ctx, Between(random, 0, time.Duration(1+s.rank)*4*time.Second)) {
 		via, ops := Pick(random, d.nodes), make([]witness.Op, 1+random.IntN(40))
 		session, choices := d.useDB, []witness.Op{witness.Write, witness.Read}
-		if random.IntN(2) == 0 {
+		switch random.IntN(3) {
+		case 0:
 			session, choices = d.useCache, []witness.Op{witness.CacheWrite, witness.CacheRead}
+		case 1:
+			session, choices = d.useSocket, mix
 		}
 		for i := range ops {
 			ops[i] = Pick(random, choices)
@@ -40,7 +46,7 @@ func (d *driver) openTunnels(ctx context.Context, random *rand.Rand, s *stack) {
 
 func (d *driver) useDB(ctx context.Context, s *stack, via *entrance, ops []witness.Op) {
 	var db *pgx.Conn
-	d.converse(ctx, s, via, ops, func(r witness.Request) (witness.Reply, error) {
+	d.converse(ctx, history.Tunnel, s, via, ops, func(r witness.Request) (witness.Reply, error) {
 		if db == nil {
 			// The address is never dialled.
 			config, err := pgx.ParseConfig("host=127.0.0.1 sslmode=disable user=" + client.DatabaseName + " dbname=" + client.DatabaseName)
@@ -62,7 +68,26 @@ func (d *driver) useDB(ctx context.Context, s *stack, via *entrance, ops []witne
 func (d *driver) useCache(ctx context.Context, s *stack, via *entrance, ops []witness.Op) {
 	cache := witness.NewCache(redis.Options{Dialer: via.dialer(s, app.Cache), DialTimeout: patience, DialerRetries: 1})
 	defer cache.Close()
-	d.converse(ctx, s, via, ops, func(r witness.Request) (witness.Reply, error) { return witness.AskCache(ctx, cache, r) })
+	d.converse(ctx, history.Tunnel, s, via, ops, func(r witness.Request) (witness.Reply, error) { return witness.AskCache(ctx, cache, r) })
+}
+
+func (d *driver) useSocket(ctx context.Context, s *stack, via *entrance, ops []witness.Op) {
+	var conn *websocket.Conn
+	d.converse(ctx, history.WebSocket, s, via, ops, func(r witness.Request) (reply witness.Reply, err error) {
+		if conn == nil {
+			options := &websocket.DialOptions{Host: d.host(s.name), HTTPClient: d.web}
+			if conn, _, err = websocket.Dial(ctx, "ws://"+via.HTTP+witness.SocketPath, options); err != nil {
+				return reply, err
+			}
+		}
+		if err = wsjson.Write(ctx, conn, r); err == nil {
+			err = wsjson.Read(ctx, conn, &reply)
+		}
+		return reply, err
+	})
+	if conn != nil {
+		_ = conn.CloseNow()
+	}
 }
 
 func (e *entrance) dialer(s *stack, part app.Part) func(context.Context, string, string) (net.Conn, error) {
@@ -70,11 +95,11 @@ func (e *entrance) dialer(s *stack, part app.Part) func(context.Context, string,
 }
 
 // converse asks one thing after another, until the first failure.
-func (d *driver) converse(ctx context.Context, s *stack, via *entrance, ops []witness.Op, ask func(witness.Request) (witness.Reply, error)) {
+func (d *driver) converse(ctx context.Context, channel history.Channel, s *stack, via *entrance, ops []witness.Op, ask func(witness.Request) (witness.Reply, error)) {
 	const thinking = 20 * time.Millisecond
 	for _, op := range ops {
 		call := d.newCall(s, via, op)
-		call.Tunnel = true
+		call.Channel = channel
 		d.timed(call, func() error {
 			reply, err := ask(call.Request)
 			if err == nil {
