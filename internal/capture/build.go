@@ -54,10 +54,9 @@ type program struct {
 
 	exit stub.Label
 
-	supplies                 []int // the node's descriptors, in the order in which the builder receives them
-	earlyPaths, latePaths    []string
-	contentStart, contentEnd stub.Ref // the data of /tmp and the like, which can be large
-	fileStats                []stub.Ref
+	supplies              []int // the node's descriptors, in the order in which the builder receives them
+	earlyPaths, latePaths []string
+	fileStats             []stub.Ref
 }
 
 type programInput struct {
@@ -73,9 +72,8 @@ type programInput struct {
 func newProgram(in programInput) *program {
 	b := &program{programInput: in, gates: map[int]latch{}, spaces: map[int]int{}}
 	t := &b.Table
-	const usualStepsPerProcess, usualFrameBytes = 400, 32 << 10
-	shared := in.descriptors.Shared()
-	t.Grow(usualStepsPerProcess*in.family.live+len(shared), contentBytes(shared)+len(in.tree.Processes)*usualFrameBytes)
+	const usualStepsPerProcess = 400
+	t.Grow(usualStepsPerProcess * in.family.live)
 	b.reportFD = in.descriptors.Limit()
 	b.uffdFD, b.filesFD, b.sharedFD = b.reportFD+1, b.reportFD+2, b.reportFD+2+len(in.tree.Files)
 	members := len(in.family.byPID)
@@ -90,7 +88,7 @@ func newProgram(in programInput) *program {
 	failed := t.NewLabel()
 	b.exit = t.NewLabel()
 	t.OnError(failed)
-	b.prepareBuilder(shared)
+	b.prepareBuilder()
 	in.family.builder.findHeritage()
 	b.addMember(in.family.builder, nil)
 	t.Mark(failed)
@@ -122,17 +120,6 @@ func (b *program) open(path string, flags int) stub.Step {
 	return b.Call(unix.SYS_OPENAT2, unix.AT_FDCWD, path, how, howBytes).Note("open " + path)
 }
 
-func contentBytes(calls []fdstate.Call) (total int) {
-	for _, call := range calls {
-		for _, arg := range call.Args {
-			if content, ok := arg.([]byte); ok {
-				total += len(content)
-			}
-		}
-	}
-	return total
-}
-
 // addCalls adds fdstate's calls, and returns the paths that they open.
 func (b *program) addCalls(calls []fdstate.Call) (paths []string) {
 	for _, call := range calls {
@@ -149,7 +136,7 @@ func (b *program) addCalls(calls []fdstate.Call) (paths []string) {
 
 // prepareBuilder makes an empty process of the tenant's, with every descriptor
 // that the tree will inherit.
-func (b *program) prepareBuilder(shared []fdstate.Call) {
+func (b *program) prepareBuilder() {
 	b.Call(unix.SYS_DUP2, inheritedReportFD, b.reportFD).Note("renumber a descriptor")
 	sendReport(&b.Table, b.reportFD, reportTrap, inheritedTrapFD)
 	b.Call(unix.SYS_CLOSE_RANGE, 0, inheritedFDs-1)
@@ -169,9 +156,7 @@ func (b *program) prepareBuilder(shared []fdstate.Call) {
 	// Changing user gave /proc/self to root. No tenant code runs here before the capabilities are gone.
 	b.Call(unix.SYS_PRCTL, unix.PR_SET_DUMPABLE, 1)
 
-	b.contentStart = b.Space(0)
-	b.earlyPaths = b.addCalls(shared)
-	b.contentEnd = b.Space(0)
+	b.earlyPaths = b.addCalls(b.descriptors.Shared())
 	for i, file := range b.tree.Files {
 		// A FIFO at that path must not block the open.
 		flags := unix.O_RDONLY | unix.O_NONBLOCK

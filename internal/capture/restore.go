@@ -135,7 +135,7 @@ func (r *Restored) rebuild(ctx context.Context, opts RestoreOptions) error {
 		return err
 	}
 	r.program.WipeKey()
-	r.workspace.discard(&r.program.Table, r.program.contentStart, r.program.contentEnd)
+	r.workspace.dropBulk(&r.program.Table)
 	mark("tasks")
 	defer mark("pages")
 	return r.pager.WaitWorkingSet(ctx)

@@ -53,13 +53,11 @@ func (w *workspace) enter(t *stub.Table, file stub.Step) {
 	t.Enter(w.base, w.base+pageBytes)
 }
 
-// discard frees the whole pages of some of the table's data, which the processes
-// would otherwise keep for as long as they live.
-func (w *workspace) discard(t *stub.Table, start, end stub.Ref) {
-	dataAt := pageBytes + t.Offset()
-	from, to := (dataAt+int(start)+pageBytes-1)&^(pageBytes-1), (dataAt+int(end))&^(pageBytes-1)
-	if from < to {
-		_ = unix.Madvise(w.memory[from:to], unix.MADV_REMOVE) // at worst they stay
+// dropBulk frees the contents of files and pipes, which the processes would otherwise
+// keep a second copy of for as long as they live. No step after the rebuild has any.
+func (w *workspace) dropBulk(t *stub.Table) {
+	if from := (pageBytes + t.BulkOffset() + pageBytes - 1) &^ (pageBytes - 1); from < len(w.memory) {
+		_ = unix.Madvise(w.memory[from:], unix.MADV_REMOVE) // at worst they stay
 	}
 }
 

@@ -56,41 +56,62 @@ type Label int
 
 // Table is a list of system calls, with their data and simple branches, that
 // another process runs. An argument is an integer, a Ref, a Step or a Label; a
-// string or a []byte is copied into the data and passed by address.
+// string or a []byte is passed as the address of a copy. A []byte must not change
+// before Place.
+//
+// In memory the entries come first, then the data, then the bulk: large []byte
+// arguments, which are copied only once.
 //
 // The zero Table is empty and ready for use.
 type Table struct {
-	entries []byte
-	data    []byte
-	labels  []int // entry index by Label
-	links   []link
-	notes   map[int]string
-	secrets []int  // offsets in entries where the stub's key goes
-	taken   []int  // the node's descriptors that travel with the table
-	memory  []byte // where the table was placed
-	err     error
+	entries   []byte
+	data      []byte
+	bulk      [][]byte
+	bulkBytes int
+	labels    []int // entry index by Label
+	links     []link
+	notes     map[int]string
+	secrets   []int  // offsets in entries where the stub's key goes
+	taken     []int  // the node's descriptors that travel with the table
+	memory    []byte // where the table was placed
+	err       error
 }
+
+// minBulkBytes is the size from which a []byte argument goes to the bulk.
+const minBulkBytes = 1024
+
+// section says what a link points into.
+type section uint8
+
+const (
+	toEntries section = iota
+	toLabel
+	toData
+	toBulk
+)
 
 // link is a word that holds an address, which is known once the table is placed.
 type link struct {
-	inData, toData bool
-	toLabel        bool
-	at, to         int
+	inData bool
+	target section
+	at, to int
 }
 
-// Grow makes room for that many more steps and bytes of data, to save copying.
-func (t *Table) Grow(steps, dataBytes int) {
+// Grow makes room for about that many more steps, to save copying.
+func (t *Table) Grow(steps int) {
 	t.entries = slices.Grow(t.entries, steps*entryBytes)
-	t.data = slices.Grow(t.data, steps*entryBytes/2+dataBytes)
+	t.data = slices.Grow(t.data, steps*entryBytes/2)
 	t.links = slices.Grow(t.links, steps/2)
 }
 
 // Space reserves n zero bytes of data, aligned to 8.
 func (t *Table) Space(n int) Ref {
 	ref := Ref(len(t.data))
-	t.data = append(t.data, make([]byte, (n+7)&^7)...)
+	t.data = append(t.data, make([]byte, wholeWords(n))...)
 	return ref
 }
+
+func wholeWords(bytes int) int { return (bytes + 7) &^ 7 }
 
 // Align makes the next data start at a multiple of n, which is at most 64.
 func (t *Table) Align(n int) { t.Space(-len(t.data) & (n - 1)) }
@@ -145,11 +166,15 @@ func (t *Table) value(inData bool, at int, arg any) uint64 {
 	case string:
 		return t.value(inData, at, t.String(v))
 	case []byte:
-		return t.value(inData, at, t.Bytes(v))
+		if len(v) < minBulkBytes {
+			return t.value(inData, at, t.Bytes(v))
+		}
+		t.links = append(t.links, link{inData: inData, at: at, target: toBulk, to: t.bulkBytes})
+		t.bulk, t.bulkBytes = append(t.bulk, v), t.bulkBytes+wholeWords(len(v))
 	case Ref:
-		t.links = append(t.links, link{inData: inData, at: at, toData: true, to: int(v)})
+		t.links = append(t.links, link{inData: inData, at: at, target: toData, to: int(v)})
 	case Label:
-		t.links = append(t.links, link{inData: inData, at: at, toLabel: true, to: int(v)})
+		t.links = append(t.links, link{inData: inData, at: at, target: toLabel, to: int(v)})
 	default:
 		// Formatting arg itself would move every argument of every step to the heap.
 		t.err = fmt.Errorf("build table: an argument has type %v", reflect.TypeOf(arg))
@@ -170,7 +195,7 @@ func (t *Table) add(operation byte, number uintptr, args ...any) Step {
 		slot := at + atArguments + 8*i
 		if step, ok := arg.(Step); ok {
 			t.entries[at+atIndirect] |= 1 << i
-			t.links = append(t.links, link{at: slot, to: step.index*entryBytes + atResult})
+			t.links = append(t.links, link{at: slot, target: toEntries, to: step.index*entryBytes + atResult})
 			continue
 		}
 		le.PutUint64(t.entries[slot:], t.value(false, slot, arg))
@@ -250,76 +275,3 @@ func (t *Table) Enter(code, entry uint64) { t.add(opEnter, 0, code, entry) }
 
 // Sigreturn leaves the table for good: it loads the ucontext at frame.
 func (t *Table) Sigreturn(frame Ref) { t.add(opSigreturn, 0, frame) }
-
-// Offset returns how far from the table's start the next step will be.
-func (t *Table) Offset() int { return len(t.entries) }
-
-// Size is the number of bytes that Place needs.
-func (t *Table) Size() int { return len(t.entries) + len(t.data) }
-
-// Place writes the table to memory, which its process will see at base, a
-// multiple of 64. Results are read from memory afterwards.
-func (t *Table) Place(memory []byte, base uint64, key Key) error {
-	if t.err != nil {
-		return t.err
-	}
-	if t.Size() > len(memory) {
-		return fmt.Errorf("place table: %d bytes do not fit in %d", t.Size(), len(memory))
-	}
-	t.memory = memory
-	dataAt := copy(memory, t.entries)
-	copy(memory[dataAt:], t.data)
-	for _, l := range t.links {
-		at, to := l.at, l.to
-		if l.inData {
-			at += dataAt
-		}
-		if l.toData {
-			to += dataAt
-		} else if l.toLabel {
-			if to = t.labels[to] * entryBytes; to < 0 {
-				return fmt.Errorf("place table: label %d was never marked", l.to)
-			}
-		}
-		le.PutUint64(memory[at:], base+uint64(to))
-	}
-	t.setKey(key)
-	return nil
-}
-
-func (t *Table) setKey(key Key) {
-	for _, at := range t.secrets {
-		le.PutUint64(t.memory[at:], uint64(key))
-	}
-}
-
-// WipeKey takes the key out of a placed table, before a tenant can read it.
-func (t *Table) WipeKey() { t.setKey(0) }
-
-// Data returns n bytes of the placed table's data.
-func (t *Table) Data(ref Ref, n int) []byte { return t.memory[len(t.entries)+int(ref):][:n] }
-
-// Result returns what the step returned when it ran. Errors are negative.
-func (s Step) Result() int64 {
-	return int64(le.Uint64(s.table.memory[s.index*entryBytes+atResult:]))
-}
-
-// Err returns the failure of the first step that failed, wrapping its unix.Errno.
-func (t *Table) Err() error {
-	for at := 0; at < len(t.entries); at += entryBytes {
-		if t.memory[at+atFailed] == 0 {
-			continue
-		}
-		step := Step{t, at / entryBytes}
-		what, ok := t.notes[step.index]
-		if !ok {
-			what = fmt.Sprintf("system call %d(%#x, %#x)", le.Uint16(t.entries[at:]),
-				le.Uint64(t.memory[at+atArguments:]), le.Uint64(t.memory[at+atArguments+8:]))
-		}
-		if step.Result() >= 0 {
-			return fmt.Errorf("%s: unexpected result %d", what, step.Result())
-		}
-		return fmt.Errorf("%s: %w", what, unix.Errno(-step.Result()))
-	}
-	return nil
-}
