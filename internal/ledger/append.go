@@ -63,7 +63,7 @@ func (l volumeLog) Append(batch []byte) <-chan error {
 func (t *Tenure) settle(superseded <-chan struct{}) {
 	stalled := time.NewTimer(roundTimeout)
 	defer stalled.Stop()
-	for t.ctx.Err() == nil {
+	for stalledRounds := 0; t.ctx.Err() == nil; {
 		var decided <-chan struct{}
 		queued := t.queued
 		stalled.Stop()
@@ -75,9 +75,13 @@ func (t *Tenure) settle(superseded <-chan struct{}) {
 		select {
 		case <-queued:
 		case <-decided:
+			stalledRounds = 0
 			t.conclude(oldest, proposal)
 		case <-stalled.C:
 			_ = t.confirm(t.ctx) // a slow disk is waited for; a lost quorum ends the tenure
+			if stalledRounds++; stalledRounds >= maxStalledRounds {
+				t.end(ErrStalled)
+			}
 		case <-superseded:
 			t.end(ErrFenced)
 		case <-t.ctx.Done():

@@ -17,6 +17,7 @@ import (
 var (
 	ErrOutdated = errors.New("the stack has changed since this replica last heard")
 	ErrFenced   = errors.New("this node no longer owns the stack")
+	ErrStalled  = errors.New("a disk has stopped taking the stack's writes")
 	ErrNoQuorum = errors.New("too few of the stack's replicas answer")
 )
 
@@ -25,7 +26,9 @@ const (
 	// time, so that a node which was only paused does not give up as it resumes.
 	roundTimeout    = time.Second
 	maxSilentRounds = 10
-	retryPause      = 20 * time.Millisecond
+	// A record that a live quorum does not commit in this many rounds is stuck on a disk.
+	maxStalledRounds = 20
+	retryPause       = 20 * time.Millisecond
 
 	// quietAfter is how long an owner trusts its last round enough to hand a request
 	// to the app. Only the kind of error depends on it: the gate decides what leaves.

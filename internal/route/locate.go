@@ -17,7 +17,7 @@ const (
 	// A wake takes a while on a healthy node too, and asking a second replica makes it
 	// load the stack's log. So a late answer brings a ping first, and a hedge only
 	// if the ping is late as well, or if the node has had patienceTime.
-	pingAfter    = 100 * time.Millisecond
+	pingAfter    = 50 * time.Millisecond
 	pingTimeout  = 100 * time.Millisecond
 	patienceTime = time.Second
 

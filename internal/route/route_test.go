@@ -85,8 +85,8 @@ func TestLocate(t *testing.T) {
 		err   error
 	}{
 		"a slow wake is waited for":  {map[peer.ID]replica{1: {takes: time.Second}}, entry, []peer.ID{1}, time.Second, nil},
-		"a stuck home is hedged":     {map[peer.ID]replica{1: {takes: time.Hour}}, entry, []peer.ID{1, 2}, 1100 * time.Millisecond, nil},
-		"a silent home is hedged":    {map[peer.ID]replica{1: {silent: true}}, entry, []peer.ID{1, 2}, 200 * time.Millisecond, nil},
+		"a stuck home is hedged":     {map[peer.ID]replica{1: {takes: time.Hour}}, entry, []peer.ID{1, 2}, 1050 * time.Millisecond, nil},
+		"a silent home is hedged":    {map[peer.ID]replica{1: {silent: true}}, entry, []peer.ID{1, 2}, 150 * time.Millisecond, nil},
 		"a dead home is passed over": {map[peer.ID]replica{1: {err: peer.ErrUnreachable}}, entry, []peer.ID{1, 2}, 0, nil},
 		"overload is final": {
 			map[peer.ID]replica{1: {err: fmt.Errorf("%w: %w", stack.ErrUnavailable, pace.ErrBusy)}}, entry, []peer.ID{1}, 0, pace.ErrBusy,
@@ -122,7 +122,7 @@ func TestOnlyTheFirstRequestWaitsForASilentNode(t *testing.T) {
 		entry := directory.App{ID: "shop.1", Replicas: []peer.ID{1, 2, 3}}
 		f := &fleet{hint: entry, truth: entry, nodes: map[peer.ID]replica{1: {silent: true}}}
 		router := route.New(f, f, "localhost")
-		for _, want := range []time.Duration{200 * time.Millisecond, 0, 0} {
+		for _, want := range []time.Duration{150 * time.Millisecond, 0, 0} {
 			began := time.Now()
 			_, _, err := router.Locate(t.Context(), &route.Home{App: entry, Node: 1}, stack.Ask{Wake: app.Web})
 			require.NoError(t, err)

@@ -10,6 +10,15 @@ import (
 	"tidewell/internal/wait"
 )
 
+// A call to a disk that hangs cannot be interrupted, so those who wait for a step have limits of their own.
+const (
+	claimPatience    = claimTimeout + 100*time.Millisecond
+	tearDownPatience = time.Second
+	thawPatience     = 20 * time.Second
+)
+
+var errStuck = errors.New("this node is stuck, perhaps on its disk")
+
 // errSealing means that a session takes no more users, and that its successor will.
 var errSealing = errors.New("the stack is going to sleep")
 
@@ -44,16 +53,43 @@ func (m *Manager) enter(ctx context.Context, ask Ask, epoch uint64) (*session, *
 		if !errors.Is(err, errSealing) && !errors.Is(err, ledger.ErrOutdated) {
 			return nil, nil, declined(err)
 		}
-		if err := wait.On(ctx, s.done); err != nil {
+		if err := s.awaitEnd(ctx); err != nil {
 			return nil, nil, err
 		}
 	}
 }
 
+// awaitEnd waits until the session has made way for the next. One that has left no
+// images, and is stuck, is not worth waiting for: any replica can boot the stack.
+func (s *session) awaitEnd(ctx context.Context) error {
+	if err := wait.On(ctx, s.ctx.Done()); err != nil {
+		return err
+	}
+	if errors.Is(context.Cause(s.ctx), errAsleep) {
+		return wait.On(ctx, s.done)
+	}
+	return declined(awaitBefore(ctx, s.done, time.Now().Add(tearDownPatience)))
+}
+
+// awaitBefore fails with errStuck at the deadline.
+func awaitBefore(ctx context.Context, done <-chan struct{}, deadline time.Time) error {
+	if wait.Closed(done) {
+		return nil
+	}
+	ctx, cancel := context.WithDeadlineCause(ctx, deadline, errStuck)
+	defer cancel()
+	if wait.On(ctx, done) != nil {
+		return context.Cause(ctx)
+	}
+	return nil
+}
+
 // enter adds a user once the epoch is ours. It cancels a sleep whose seal has not
 // been proposed, and waits for the thaw.
 func (s *session) enter(ctx context.Context) error {
-	if err := wait.On(ctx, s.claimed); err != nil {
+	if err := awaitBefore(ctx, s.claimed, s.began.Add(claimPatience)); errors.Is(err, errStuck) {
+		return err
+	} else if err != nil {
 		return errors.Join(ledger.ErrNoQuorum, err)
 	}
 	if s.claimErr != nil {

@@ -20,7 +20,7 @@ const (
 
 	// How long a silent home is waited for. A needless takeover is never wrong, so
 	// these only weigh the wait against what the takeover would cost.
-	patienceWithImage = 200 * time.Millisecond  // nothing: a standby has the images
+	patienceWithImage = 100 * time.Millisecond  // nothing: a standby has the images
 	patienceAsleep    = time.Second             // a cold start
 	patienceAwake     = 1500 * time.Millisecond // a cold start, and the requests in flight
 	// probeAfter is when, and how often, a node that has not answered is pinged.

@@ -179,6 +179,11 @@ func (s *session) sleep(evenInUse bool) error {
 	defer cancel(nil)
 	attempt := &saving{cancel, make(chan struct{})}
 	defer close(attempt.over)
+	context.AfterFunc(ctx, func() {
+		if err := awaitBefore(s.ctx, attempt.over, time.Now().Add(thawPatience)); err != nil {
+			s.end(err)
+		}
+	})
 
 	s.mu.Lock()
 	if s.users > 0 && !evenInUse {

@@ -42,9 +42,14 @@ func (a *tenant) keepWriting(nodes ...*dev.Node) (stop func()) {
 	return stop
 }
 
-// The tests with a deadline are not parallel, so they have the machine before the others start.
+// This test is not parallel, so its deadlines have the machine before the other tests start.
+func TestDeadlines(t *testing.T) {
+	t.Run("a dead owner's stacks answer elsewhere", deadOwner)
+	t.Run("no quorum refuses in time", noQuorum)
+}
 
-func TestDeadOwnersStacksAnswerElsewhere(t *testing.T) {
+func deadOwner(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	running, sleeping := deployTenant(t, c, "running", c.Nodes[0]), deployTenant(t, c, "sleeping", c.Nodes[0])
 	// A dead process's ports are closed. A dead machine is silent, as a stopped process is.
@@ -75,7 +80,8 @@ func TestDeadOwnersStacksAnswerElsewhere(t *testing.T) {
 	}
 }
 
-func TestNoQuorumRefusesInTime(t *testing.T) {
+func noQuorum(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	home := c.Nodes[0]
 	running, sleeping := deployTenant(t, c, "running", home), deployTenant(t, c, "sleeping", home)

@@ -115,20 +115,19 @@ func TestLateImageDamageWithoutAStandbyBootsThePart(t *testing.T) {
 	}
 }
 
-// shrinkDisk moves a node to a small file system of its own, and returns a file with which to fill it.
-func shrinkDisk(t *testing.T, c *harness.Cluster, n *dev.Node) (filler string) {
+// changeDisk moves a node to a file system of its own, made by mount(8) from the arguments.
+func changeDisk(t *testing.T, c *harness.Cluster, n *dev.Node, mountArgs ...string) {
 	n.Kill()
 	content := n.Dir + ".moved"
 	require.NoError(t, os.Rename(n.Dir, content))
 	require.NoError(t, os.Mkdir(n.Dir, 0o700))
-	require.NoError(t, unix.Mount("tmpfs", n.Dir, "tmpfs", 0, "size=400m"))
+	run(t, "mount", append(mountArgs, n.Dir)...)
 	t.Cleanup(func() {
 		n.Kill()
 		require.NoError(t, unix.Unmount(n.Dir, unix.MNT_DETACH))
 	})
 	copyTree(t, content, n.Dir)
 	c.Restart(n)
-	return filepath.Join(n.Dir, "filler")
 }
 
 // fill takes all the space that is free.
@@ -146,7 +145,8 @@ func fullDisk(t *testing.T, onHome bool) {
 	t.Parallel()
 	c := startCluster(t)
 	full, via := c.Nodes[0], c.Nodes[1]
-	filler := shrinkDisk(t, c, full)
+	changeDisk(t, c, full, "-t", "tmpfs", "-o", "size=400m", "tmpfs")
+	filler := filepath.Join(full.Dir, "filler")
 	home := via
 	if onHome {
 		home = full

@@ -97,7 +97,12 @@ func (a *tenant) proveReplica(n *dev.Node) {
 func copyTree(t *testing.T, from, to string) {
 	t.Helper()
 	require.NoError(t, os.MkdirAll(to, 0o700))
-	output, err := exec.Command("cp", "-a", from+"/.", to).CombinedOutput()
+	run(t, "cp", "-a", from+"/.", to)
+}
+
+func run(t *testing.T, program string, args ...string) {
+	t.Helper()
+	output, err := exec.Command(program, args...).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 }
 

@@ -3,8 +3,16 @@
 package faults
 
 import (
+	"os/exec"
+	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tidewell/test/harness"
 )
 
 // Each step gets a node of its own, which stops itself exactly there and later serves the stack again.
@@ -40,3 +48,39 @@ var losses = []damage{
 
 func TestLostFilesOnTheHome(t *testing.T)        { healEach(t, true, losses) }
 func TestDamagedReplicaOnAFollower(t *testing.T) { healEach(t, false, slices.Concat(damages, losses)) }
+
+// The node lives and answers pings, but none of its writes ends.
+func TestHungDiskOnTheHome(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	hung, via := c.Nodes[0], c.Nodes[1]
+	device := filepath.Join(harness.TempDir(t), "disk")
+	run(t, "mkfs.ext4", "-q", device, "1G")
+	changeDisk(t, c, hung, "-o", "loop", device)
+	running, sleeping, saving := deployTenant(t, c, "running", hung), deployTenant(t, c, "sleeping", hung), deployTenant(t, c, "saving", hung)
+	sleeping.sleep()
+	sleeping.awaitStandby()
+	held := c.Arm(hung, "sleep.flushed", "wait")
+	slept := saving.beginSleep(hung)
+	held.Await()
+
+	thaw := sync.OnceValue(exec.Command("fsfreeze", "--unfreeze", hung.Dir).Run)
+	run(t, "fsfreeze", "--freeze", hung.Dir)
+	defer func() { _ = thaw() }()
+	held.Release()
+	stuck := running.beginWrite(via)
+	sleeping.readSince(time.Now(), via) // perhaps by a boot: the home can spend the images without its own disk
+	require.Equal(t, refused, saving.tryWrite(via, 16))
+	require.Equal(t, unknown, stuck())
+	for _, a := range []*tenant{running, sleeping, saving} {
+		a.writeAndRead(via)
+		require.NotEqual(t, hung, a.owner())
+	}
+
+	require.NoError(t, thaw())
+	require.Error(t, slept())
+	for _, a := range []*tenant{running, sleeping, saving} {
+		a.writeAndRead(hung)
+	}
+	running.proveReplica(hung)
+}

@@ -24,7 +24,7 @@ type crashes struct {
 
 // eachStep runs a subtest for each step. Each begins with the stack awake from its
 // images, and with a write that those images lack.
-func eachStep(t *testing.T, elsewhere bool, steps []string, run func(k *crashes, home *dev.Node, step string)) {
+func eachStep(t *testing.T, elsewhere bool, steps []string, crash func(k *crashes, home *dev.Node, step string)) {
 	t.Parallel()
 	c := startCluster(t)
 	k := &crashes{tenant: deployTenant(t, c, "tally", c.Nodes[0]), elsewhere: elsewhere}
@@ -34,7 +34,7 @@ func eachStep(t *testing.T, elsewhere bool, steps []string, run func(k *crashes,
 			k.sleep()
 			k.oldImages = k.keepImages()
 			k.writeAndRead(k.Live())
-			run(k, k.owner(), step)
+			crash(k, k.owner(), step)
 		})
 		require.True(t, ok, "later steps build on this one")
 	}
