@@ -319,6 +319,11 @@ static void memory(void) {
                      map(rw, MAP_PRIVATE, file, MADV_NORMAL), map(rw | PROT_EXEC, MAP_PRIVATE, -1, MADV_NORMAL)};
     for (int i = 0; i < 6; i++) areas[i][0] = i + 1;
     MUST(mprotect(areas[0] + 4096, 4096, PROT_NONE) + mlock(areas[5], 4096));
+    /* These need Linux 6.10 and 6.11. A recent glibc keeps its random state in droppable memory. */
+    enum { mseal_call = 462, map_droppable = 0x08 };
+    syscall(mseal_call, areas[5] + 4096, 4096, 0);
+    char *droppable = mmap(NULL, 4096, rw, map_droppable | MAP_ANONYMOUS, -1, 0);
+    if (droppable != MAP_FAILED) *droppable = 1;
     for (ready(); next_line(); puts("")) {
         unsigned char in_file;
         for (int i = 0; i < 6; i++) printf("%d ", areas[i][0]++);
