@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -53,8 +54,20 @@ func openCluster(ctx context.Context, config Config) (*cluster, error) {
 		}
 		return nil, fmt.Errorf("list nodes: %w", err)
 	}
+	for i, n := range c.nodes {
+		c.nodes[i].HTTP = reachable(n.HTTP, n.Peer)
+	}
 	c.pids = c.local.PIDs()
 	return c, nil
+}
+
+// reachable gives an address that listens everywhere the host by which peers know its node.
+func reachable(addr, peerAddr string) string {
+	host, port, _ := net.SplitHostPort(addr)
+	if host == "" || net.ParseIP(host).IsUnspecified() {
+		host, _, _ = net.SplitHostPort(peerAddr)
+	}
+	return net.JoinHostPort(host, port)
 }
 
 func (c *cluster) found(ctx context.Context, keep bool) error {
