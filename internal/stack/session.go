@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
@@ -33,10 +32,7 @@ type session struct {
 	end     context.CancelCauseFunc
 	pool    *upstream.Pool
 
-	// before is the state that the claim rests on: its images are this epoch's to use.
-	before ledger.State
-	// likely lists the parts that are spent with the claim and rebuilt beside it.
-	likely []app.Part
+	bid
 
 	// The fields of this block are set before claimed is closed.
 	claimed   chan struct{}
@@ -75,7 +71,7 @@ func (m *Manager) startSession(ask Ask, state ledger.State) (*session, error) {
 	}
 	s := &session{
 		manager: m, id: ask.ID, cause: ask.Cause, began: time.Now(), lastUsed: time.Now(),
-		before: state, likely: likelyParts(ask.Wake, state),
+		bid:     m.takeBid(ask, state),
 		claimed: make(chan struct{}), sleepAsks: make(chan sleepAsk), done: make(chan struct{}),
 		vacant: make(chan struct{}, 1), released: make(chan struct{}, 1),
 		mounts: map[app.Part]*lazyMount{app.Web: {}, app.DB: {}},
@@ -89,16 +85,6 @@ func (m *Manager) startSession(ask Ask, state ledger.State) (*session, error) {
 		m.background.Go(m.watchMemory)
 	}
 	return s, nil
-}
-
-// likelyParts returns the wanted part and, for the app, those that it used last time.
-func likelyParts(wanted app.Part, state ledger.State) []app.Part {
-	if _, ok := state.Release(); wanted == "" || !ok {
-		return nil
-	}
-	return slices.DeleteFunc(slices.Clone(app.Parts), func(part app.Part) bool {
-		return part != wanted && (wanted != app.Web || !slices.Contains(state.Used, part))
-	})
 }
 
 func (s *session) run() {
@@ -146,7 +132,7 @@ func (s *session) claim() (*group.Handle, error) {
 	}
 	failpoint.Hit("wake.claiming")
 	s.tenure, err = ledger.Claim(ctx, log, ledger.Activation{
-		Owner: s.manager.self, Revision: s.before.Revision, Nonce: rand.Uint64(), Resume: s.likely,
+		Owner: s.manager.self, Revision: s.before.Revision, Nonce: s.nonce, Resume: s.likely,
 	})
 	if err == nil {
 		failpoint.Hit("wake.claimed")
@@ -178,6 +164,9 @@ func (s *session) tearDown(log *group.Handle) {
 	}
 	m.mu.Lock()
 	delete(m.sessions, s.id)
+	if s.tenure == nil && !errors.Is(s.claimErr, ledger.ErrOutdated) {
+		m.openBids[s.id] = s.bid
+	}
 	m.mu.Unlock()
 	close(s.done)
 }

@@ -69,6 +69,7 @@ type Manager struct {
 	sessions map[app.ID]*session
 	upkeep   map[app.ID]*upkeep
 	standbys map[app.ID]standbyCopy
+	openBids map[app.ID]bid
 	offers   map[app.ID]*offer
 	leaving  map[app.ID]time.Time // stacks handed over, and until when they may not start here
 	wakes    []Wake               // the most recent, oldest first
@@ -80,6 +81,7 @@ type Manager struct {
 func New(opts Options) *Manager {
 	m := &Manager{Options: opts, self: opts.Peers.Self(), sessions: map[app.ID]*session{}, upkeep: map[app.ID]*upkeep{}}
 	m.standbys, m.offers, m.leaving = map[app.ID]standbyCopy{}, map[app.ID]*offer{}, map[app.ID]time.Time{}
+	m.openBids = map[app.ID]bid{}
 	m.silences = NewSilences(m.Peers.Ping)
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	peer.Handle(m.Peers, locateCall, func(ctx context.Context, _ peer.ID, ask Ask) (Answer, error) { return m.Locate(ctx, ask) })
@@ -110,6 +112,7 @@ func (m *Manager) Forget(id app.ID) error {
 	m.mu.Lock()
 	delete(m.leaving, id)
 	delete(m.standbys, id)
+	delete(m.openBids, id)
 	m.mu.Unlock()
 	return m.Runner.Remove(id)
 }

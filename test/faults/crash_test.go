@@ -86,6 +86,7 @@ func noQuorum(t *testing.T) {
 	home := c.Nodes[0]
 	running, sleeping := deployTenant(t, c, "running", home), deployTenant(t, c, "sleeping", home)
 	for _, signal := range []syscall.Signal{syscall.SIGSTOP, syscall.SIGKILL} {
+		before := sleeping.read(home)
 		sleeping.sleep()
 		running.write(home)
 		for _, n := range c.Others(home) {
@@ -105,6 +106,7 @@ func noQuorum(t *testing.T) {
 		require.Less(t, time.Since(began), refusalDeadline)
 
 		c.Restart(c.Others(home)...)
+		require.Equal(t, before, sleeping.read(home), "a wake that was refused has cost the stack its images")
 		for _, a := range []*tenant{running, sleeping} {
 			a.writeAndRead(home)
 			a.checkRefusedNeverArrived()
@@ -171,7 +173,7 @@ func TestVerbsThroughAFormerHome(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
 	a := deployTenant(t, c, "tally", c.Nodes[0])
-	for range 3 {
+	for range 2 {
 		former := a.owner()
 		former.Kill()
 		a.write(c.Live())

@@ -78,11 +78,13 @@ func lateDamage(t *testing.T, a *tenant, part app.Part) (before view, got map[ap
 	if !slices.Contains(home.Argv, "--no-standby") {
 		a.awaitStandby()
 	}
+	home.Kill() // or its compaction could move the pages meanwhile
 	flipped := 0
 	for _, layer := range glob(t, a.imageDir(home), string(part), "*.layer") {
 		flipped += flipBits(t, layer, inBallast)
 	}
 	require.Positive(t, flipped)
+	a.Restart(home)
 	resuming := a.Arm(home, "resume."+string(part), "note")
 	a.read(home)
 	got = a.ballast(home)
@@ -172,5 +174,4 @@ func fullDisk(t *testing.T, onHome bool) {
 	a.proveReplica(full)
 }
 
-func TestFullDiskOnTheHome(t *testing.T)   { fullDisk(t, true) }
-func TestFullDiskOnAFollower(t *testing.T) { fullDisk(t, false) }
+func TestFullDiskOnTheHome(t *testing.T) { fullDisk(t, true) }

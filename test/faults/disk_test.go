@@ -67,6 +67,11 @@ func (a *tenant) awaitStandby() (standby *dev.Node) {
 	return standby
 }
 
+// removeImages outlasts a compaction that is adding files.
+func (a *tenant) removeImages(n *dev.Node) {
+	a.Eventually("the images are removed", func() bool { return os.RemoveAll(a.imageDir(n)) == nil })
+}
+
 // proveReplica has a node serve the whole stack from its own replica, while its vote is needed.
 func (a *tenant) proveReplica(n *dev.Node) {
 	a.t.Helper()
@@ -83,7 +88,7 @@ func (a *tenant) proveReplica(n *dev.Node) {
 		owner.Kill()
 		defer a.Restart(owner)
 		for _, other := range a.Others(owner) {
-			require.NoError(a.t, os.RemoveAll(a.imageDir(other)))
+			a.removeImages(other)
 		}
 		copyTree(a.t, a.imageDir(owner), a.imageDir(n))
 		a.read(n)

@@ -34,6 +34,9 @@ func TestTakeoverAtEachStepOfAWake(t *testing.T) {
 	eachStep(t, true, slices.Concat(wakeSteps, bootSteps), killInWake)
 }
 
+func TestKillAtEachStepOfABoot(t *testing.T) { eachStep(t, false, bootSteps, killInWake) }
+func TestFullDiskOnAFollower(t *testing.T)   { fullDisk(t, false) }
+
 func TestKillAfterARaceAtEachStep(t *testing.T)     { eachStep(t, false, sleepSteps, killAfterRace) }
 func TestTakeoverAfterARaceAtEachStep(t *testing.T) { eachStep(t, true, sleepSteps, killAfterRace) }
 

@@ -2,13 +2,20 @@
 package faults
 
 import (
+	"flag"
+	"runtime"
+	"strconv"
 	"testing"
 	"time"
 
 	"tidewell/test/harness"
 )
 
-func TestMain(m *testing.M) { harness.Main(m) }
+func TestMain(m *testing.M) {
+	// The tests spend half their time waiting for nodes, so two cores can carry four.
+	_ = flag.Set("test.parallel", strconv.Itoa(min(2*runtime.NumCPU(), 8))) // a flag that is given overrides this
+	harness.Main(m)
+}
 
 // The deadlines that the promises name. No other wait is timed.
 const (

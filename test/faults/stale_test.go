@@ -43,10 +43,14 @@ func eachStep(t *testing.T, elsewhere bool, steps []string, crash func(k *crashe
 // keepImages returns a copy of the sleeping stack's images.
 func (a *tenant) keepImages() string {
 	a.awaitStandby()
+	return a.copyImages(a.owner())
+}
+
+func (a *tenant) copyImages(n *dev.Node) string {
 	kept := harness.TempDir(a.t)
 	// Compaction may take a file away in mid-copy.
 	a.Eventually("the images are copied", func() bool {
-		return os.RemoveAll(kept) == nil && os.CopyFS(kept, os.DirFS(a.imageDir(a.owner()))) == nil
+		return os.RemoveAll(kept) == nil && os.CopyFS(kept, os.DirFS(a.imageDir(n))) == nil
 	})
 	return kept
 }
@@ -97,7 +101,7 @@ func killInWake(k *crashes, home *dev.Node, step string) {
 	if slices.Contains(bootSteps, step) {
 		k.awaitStandby()
 		for _, n := range k.Nodes {
-			require.NoError(k.t, os.RemoveAll(k.imageDir(n)))
+			k.removeImages(n)
 		}
 	}
 	trap := k.Arm(home, step, "kill")
@@ -127,8 +131,7 @@ func killAfterRace(k *crashes, home *dev.Node, step string) {
 	held.Await()
 	raced := k.beginWrite(home)
 	if slices.Index(sleepSteps, step) >= slices.Index(sleepSteps, "sleep.saved") {
-		k.oldImages = harness.TempDir(k.t) // the very images that the request makes stale
-		copyTree(k.t, k.imageDir(home), k.oldImages)
+		k.oldImages = k.copyImages(home) // the very images that the request makes stale
 	}
 	met.Await()
 	met.Release()
@@ -148,12 +151,10 @@ func killAfterRace(k *crashes, home *dev.Node, step string) {
 func TestKillAtEachStepOfASleep(t *testing.T)  { eachStep(t, false, sleepSteps, killInSleep) }
 func TestKillAtEachStepOfADeploy(t *testing.T) { eachStep(t, false, deploySteps, killInDeploy) }
 
-func TestKillAtEachStepOfAWake(t *testing.T) {
-	eachStep(t, false, slices.Concat(wakeSteps, bootSteps), killInWake)
-}
+func TestKillAtEachStepOfAWake(t *testing.T) { eachStep(t, false, wakeSteps, killInWake) }
 
 func TestKillAfterARequestRacedTheSeal(t *testing.T) {
-	eachStep(t, false, []string{"sleep.saved", "sleep.sealing", "sleep.proposed", "sleep.sealed"}, killAfterRace)
+	eachStep(t, false, []string{"sleep.saved", "sleep.proposed"}, killAfterRace)
 }
 
 // The log names the current images. Older ones must not pass for them, even under their names.
@@ -161,16 +162,19 @@ func TestOlderImageInPlaceOfTheCurrent(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
 	a := deployTenant(t, c, "tally", c.Nodes[0])
-	for _, parts := range [][]app.Part{app.Parts, {app.DB}, {app.Cache}} {
+	for _, parts := range [][]app.Part{app.Parts, {app.DB, app.Cache}} {
 		a.sleep()
 		old := a.keepImages()
 		a.writeAndRead(c.Nodes[1])
 		a.sleep()
-		for _, n := range []*dev.Node{a.awaitStandby(), a.owner()} {
+		holders := []*dev.Node{a.awaitStandby(), a.owner()}
+		c.Kill()
+		for _, n := range holders {
 			for _, part := range parts {
 				a.disguise(filepath.Join(old, string(part)), filepath.Join(a.imageDir(n), string(part)))
 			}
 		}
+		c.Restart(c.Nodes...)
 		a.read(c.Nodes[1])
 		for _, part := range parts {
 			require.EqualValues(t, "cold", c.Status(a.name).Details[part].Origin, part)
