@@ -12,5 +12,6 @@
   conflict with itself, and a claim that arrives twice could bring back a name that was freed in between.
 - **All nodes ask a shard's replicas in the same order.** At first any replica that was asked took the lead, and after 0.7 s the next was asked too. That held
   until 300 nodes repaired 5,500 stacks on one disk: elections took longer than that, seven replicas deposed each other in turn, and `ls` failed again and again. Now a replica
-  points to a leader that it knows, and one that answers pings is given 3 s. Hints need no leader, and are spread.
+  points to a leader that it knows, and one that answers pings is given 3 s. With 3,078 deploys at once on saturated machines that was still not enough:
+  callers whose handshakes were slow went on to other replicas, which deposed a healthy leader. Those now relay to it for as long as it answers them. Hints need no leader, and are spread.
 - **Listing asks each shard for one and a half times its share of a page**, and cuts the merge at the first shard that stopped short. Asking each for a whole page reads 64 times too much.

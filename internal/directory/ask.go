@@ -104,14 +104,17 @@ func (d *Directory) stalls(ctx context.Context, node peer.ID, req request) bool 
 		return wait.For(ctx, hintHedge)
 	}
 	for asked := time.Now(); time.Since(asked) < quorumPatience && wait.For(ctx, pingAfter+time.Since(asked)/2); {
-		pinging, cancel := context.WithTimeout(ctx, pingTimeout)
-		err := d.members.Peers.Ping(pinging, node)
-		cancel()
-		if err != nil {
+		if !answersPing(ctx, d.members.Peers, node) {
 			break
 		}
 	}
 	return ctx.Err() == nil
+}
+
+func answersPing(ctx context.Context, peers *peer.Transport, node peer.ID) bool {
+	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
+	defer cancel()
+	return peers.Ping(ctx, node) == nil
 }
 
 // askOrder puts nodes that are up first. For a quorum all nodes ask in the same

@@ -26,7 +26,8 @@ type request struct {
 	Scan   *scan   `cbor:"4,keyasint,omitempty"`
 	Change *change `cbor:"5,keyasint,omitempty"`
 	// Tried lists replicas that the caller need not be sent to.
-	Tried []peer.ID `cbor:"6,keyasint,omitempty"`
+	Tried   []peer.ID `cbor:"6,keyasint,omitempty"`
+	Relayed bool      `cbor:"7,keyasint,omitempty"`
 }
 
 type scan struct {
@@ -47,7 +48,7 @@ var errNotLoaded = errors.New("shard is not loaded")
 
 // server answers requests from the shards on this node.
 type server struct {
-	self   peer.ID
+	peers  *peer.Transport
 	groups *group.Host
 
 	mu     sync.Mutex
@@ -60,7 +61,7 @@ type pin struct {
 }
 
 func newServer(peers *peer.Transport, groups *group.Host) *server {
-	s := &server{self: peers.Self(), groups: groups, pinned: map[Shard]*pin{}}
+	s := &server{peers: peers, groups: groups, pinned: map[Shard]*pin{}}
 	peer.Handle(peers, serveCall, s.serve)
 	return s
 }
@@ -71,8 +72,15 @@ func (s *server) serve(ctx context.Context, _ peer.ID, req request) (reply, erro
 		return reply{}, err
 	}
 	defer s.keep(req.Shard, shard)
-	if leader := shard.Leader(); req.Hint == nil && leader != 0 && leader != s.self && !slices.Contains(req.Tried, leader) {
-		return reply{Leader: leader}, nil
+	if leader := shard.Leader(); req.Hint == nil && leader != 0 && leader != s.peers.Self() && !req.Relayed {
+		if !slices.Contains(req.Tried, leader) {
+			return reply{Leader: leader}, nil
+		}
+		// One caller's trouble in reaching the leader is no reason to depose it.
+		if answersPing(ctx, s.peers, leader) {
+			req.Relayed = true
+			return peer.Call[reply](ctx, s.peers, leader, serveCall, req)
+		}
 	}
 	r, err := answer(ctx, shard, req)
 	if behind, ok := errors.AsType[*group.Behind](err); ok && !slices.Contains(req.Tried, behind.Node) {

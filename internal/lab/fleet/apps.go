@@ -22,7 +22,7 @@ type Apps struct {
 	Folder   string `default:"examples/hello" type:"existingdir" help:"The apps' files."`
 	Command  string `default:"node server.js" help:"The apps' web command."`
 	Parallel int    `default:"32" help:"Deploys at once."`
-	AtHome   bool   `help:"Make the node that takes each deploy the app's home, instead of a random one."`
+	AtHome   bool   `help:"Deploy through the first node, and make this machine's nodes the homes in turn. It needs far fewer connections."`
 }
 
 // deployTries allows for a deploy that meets a shard on the move.
@@ -37,6 +37,9 @@ func Register(ctx context.Context, c *dev.Cluster, apps Apps, first, end int, pr
 	for worker := range min(apps.Parallel, end-first) {
 		workers.Go(func() error {
 			node := c.Nodes[worker%len(c.Nodes)]
+			if apps.AtHome {
+				node = c.Nodes[0]
+			}
 			api := client.New(node.API, c.Token)
 			defer api.Close()
 			digest, err := api.UploadFolder(ctx, apps.Folder, nil, nil)
@@ -44,11 +47,11 @@ func Register(ctx context.Context, c *dev.Cluster, apps Apps, first, end int, pr
 				return fmt.Errorf("upload %s: %w", apps.Folder, err)
 			}
 			change := client.Change{NoStart: true, Code: &client.Code{Bundle: digest, Web: client.Shell(apps.Command)}}
-			if apps.AtHome {
-				change.Home = node.Name
-			}
 			for i := next.Add(1) - 1; i < int64(end); i = next.Add(1) - 1 {
 				name := fmt.Sprintf("%s%06d", apps.Prefix, i)
+				if apps.AtHome {
+					change.Home = c.Nodes[i%int64(len(c.Nodes))].Name
+				}
 				for try := 1; ; try++ {
 					if _, err = api.Deploy(ctx, name, change, nil); err == nil {
 						break
