@@ -1,7 +1,7 @@
 export PATH := $(PATH):$(CURDIR)/bin/go/bin
 LINT_VERSION := v2.15.0
 
-.PHONY: deb demo build setup test test-long lint
+.PHONY: deb demo fuzz build setup test test-long lint
 
 demo: build
 	bin/tidewell doctor
@@ -24,6 +24,10 @@ test: setup
 test-long:
 	@scripts/setup scripts/packages-long.txt
 	go test -tags long -timeout 120m ./...
+
+fuzz: setup
+	git grep -o '^func Fuzz[A-Za-z]*' -- '*_test.go' | while IFS=': ' read -r file _ target; do \
+		go test "./$${file%/*}" -run '^$$' -fuzz "^$$target$$" -fuzztime 15s -fuzzminimizetime 1x || exit; done
 
 lint: setup
 	go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(LINT_VERSION) run ./...

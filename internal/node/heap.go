@@ -7,6 +7,8 @@ import (
 	"runtime/metrics"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"tidewell/internal/wait"
 )
 
@@ -23,7 +25,8 @@ const (
 
 // tendHeap keeps the collector off the wake path, and an idle node small, until ctx ends.
 func tendHeap(ctx context.Context) {
-	ballast := make([]byte, heapSlackBytes) // never touched, so it takes no memory
+	ballast := make([]byte, heapSlackBytes)
+	_ = unix.Madvise(ballast, unix.MADV_DONTNEED) // Go may have zeroed it; from here on it takes no memory
 	defer runtime.KeepAlive(ballast)
 	allocated := func() uint64 {
 		sample := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
