@@ -79,7 +79,10 @@ func (s *server) serve(ctx context.Context, _ peer.ID, req request) (reply, erro
 		// One caller's trouble in reaching the leader is no reason to depose it.
 		if answersPing(ctx, s.peers, leader) {
 			req.Relayed = true
-			return peer.Call[reply](ctx, s.peers, leader, serveCall, req)
+			// It may fail because that node leads no more, or has left the shard.
+			if r, err := peer.Call[reply](ctx, s.peers, leader, serveCall, req); err == nil || ctx.Err() != nil {
+				return r, err
+			}
 		}
 	}
 	r, err := answer(ctx, shard, req)
