@@ -34,7 +34,7 @@ func TestHostNames(t *testing.T) {
 }
 
 func TestHeaders(t *testing.T) {
-	bothWays(t, func(t *testing.T, start func(http.HandlerFunc) *rig) {
+	everyWay(t, func(t *testing.T, start func(http.HandlerFunc) *rig) {
 		seen := make(chan *http.Request, 1)
 		r := start(func(w http.ResponseWriter, req *http.Request) {
 			seen <- req.Clone(context.Background())
@@ -76,7 +76,7 @@ func TestHeaders(t *testing.T) {
 }
 
 func TestBodiesOfEverySize(t *testing.T) {
-	bothWays(t, func(t *testing.T, start func(http.HandlerFunc) *rig) {
+	everyWay(t, func(t *testing.T, start func(http.HandlerFunc) *rig) {
 		r := start(echo)
 		for _, size := range []int{0, 1, 4096, 32 << 10, 32<<10 + 1, 5 << 20} {
 			sent := make([]byte, size)
@@ -90,7 +90,7 @@ func TestBodiesOfEverySize(t *testing.T) {
 }
 
 func TestBodiesStreamBothWays(t *testing.T) {
-	bothWays(t, func(t *testing.T, start func(http.HandlerFunc) *rig) {
+	everyWay(t, func(t *testing.T, start func(http.HandlerFunc) *rig) {
 		ended := make(chan error, 1)
 		r := start(func(w http.ResponseWriter, req *http.Request) {
 			control, lines := http.NewResponseController(w), bufio.NewScanner(req.Body)
@@ -114,7 +114,7 @@ func TestBodiesStreamBothWays(t *testing.T) {
 }
 
 func TestWebSocketMessagesPassTheGate(t *testing.T) {
-	bothWays(t, func(t *testing.T, start func(http.HandlerFunc) *rig) {
+	everyWay(t, func(t *testing.T, start func(http.HandlerFunc) *rig) {
 		r := start(func(w http.ResponseWriter, req *http.Request) {
 			if socket, err := websocket.Accept(w, req, nil); err == nil {
 				stream := websocket.NetConn(req.Context(), socket, websocket.MessageText)

@@ -42,7 +42,7 @@ func TestSlowWakeIsRefusedWithinFiveSeconds(t *testing.T) {
 }
 
 func TestHomeRefusals(t *testing.T) {
-	bothWays(t, func(t *testing.T, start func(http.HandlerFunc) *rig) {
+	everyWay(t, func(t *testing.T, start func(http.HandlerFunc) *rig) {
 		r := start(echo)
 		var admits atomic.Int64
 		r.admit = func() error {
@@ -69,7 +69,7 @@ func TestHomeRefusals(t *testing.T) {
 }
 
 func TestRequestThatReachedTheAppIsNeverResent(t *testing.T) {
-	bothWays(t, func(t *testing.T, start func(http.HandlerFunc) *rig) {
+	everyWay(t, func(t *testing.T, start func(http.HandlerFunc) *rig) {
 		r := start(func(w http.ResponseWriter, req *http.Request) {
 			switch req.URL.Path {
 			case "/crash":
@@ -108,7 +108,7 @@ func TestLostHomeEndsItsRequestsAtOnce(t *testing.T) {
 }
 
 func TestNoOutputPassesAClosedGate(t *testing.T) {
-	bothWays(t, func(t *testing.T, start func(http.HandlerFunc) *rig) {
+	everyWay(t, func(t *testing.T, start func(http.HandlerFunc) *rig) {
 		var closed atomic.Bool
 		next := make(chan struct{})
 		r := start(func(w http.ResponseWriter, req *http.Request) {
@@ -142,7 +142,7 @@ func TestNoOutputPassesAClosedGate(t *testing.T) {
 }
 
 func TestShortBodyDoesNotLookWhole(t *testing.T) {
-	bothWays(t, func(t *testing.T, start func(http.HandlerFunc) *rig) {
+	everyWay(t, func(t *testing.T, start func(http.HandlerFunc) *rig) {
 		r := start(func(w http.ResponseWriter, _ *http.Request) {
 			w.Header().Set("Content-Length", "100")
 			fmt.Fprint(w, "ten bytes.")
@@ -156,7 +156,7 @@ func TestShortBodyDoesNotLookWhole(t *testing.T) {
 
 // nginx speaks HTTP/1.0 to what it fronts, unless told otherwise.
 func TestCutBodyDoesNotLookWholeInHTTP10(t *testing.T) {
-	bothWays(t, func(t *testing.T, start func(http.HandlerFunc) *rig) {
+	everyWay(t, func(t *testing.T, start func(http.HandlerFunc) *rig) {
 		r := start(func(w http.ResponseWriter, _ *http.Request) {
 			_, _ = io.WriteString(w, "half")
 			w.(http.Flusher).Flush()

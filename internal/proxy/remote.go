@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strconv"
@@ -14,6 +15,7 @@ const (
 	// homeService carries HTTP/1.1 from an entry to a home.
 	homeService = "proxy"
 	// forwardHeader tells the home "STACK-ID MILLISECONDS-LEFT-TO-HOLD".
+	// A replica that is only to pass the request on finds the home's ID after those.
 	forwardHeader = "Tidewell-Forward"
 )
 
@@ -26,7 +28,7 @@ func (p *Proxy) warm(ctx context.Context, node peer.ID) {
 
 // sendToHome sends the request to the node that runs the app, and passes its response on.
 func (p *Proxy) sendToHome(hold context.Context, x *exchange) error {
-	home, stop := p.homes.Watch(x.home.Node)
+	home, stop := p.homes.Watch(cmp.Or(x.home.Via, x.home.Node))
 	defer stop()
 	conn, err := home.Get(hold)
 	if err != nil {
@@ -34,8 +36,12 @@ func (p *Proxy) sendToHome(hold context.Context, x *exchange) error {
 	}
 	ctx, release := upstream.WhileAlive(x.r.Context(), home.Alive)
 	defer release()
-	left := holdTime - time.Since(x.began)
-	x.r.Header[forwardHeader] = []string{string(x.ask.ID) + " " + strconv.FormatInt(left.Milliseconds(), 10)}
+	until, _ := hold.Deadline()
+	forward := string(x.ask.ID) + " " + strconv.FormatInt(time.Until(until).Milliseconds(), 10)
+	if x.home.Via != 0 {
+		forward += " " + x.home.Node.String()
+	}
+	x.r.Header[forwardHeader] = []string{forward}
 	resp, err := conn.Do(ctx, x.r, nil) // the home has gated it
 	if err != nil {
 		return err

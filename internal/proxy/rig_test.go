@@ -22,15 +22,16 @@ import (
 	"tidewell/internal/upstream"
 )
 
-const homeID peer.ID = 2
+const homeID, relayID peer.ID = 2, 3
 
-// rig is two real proxies and a real app called shop, whose home is the second.
+// rig is three real proxies and a real app called shop, whose home is the second.
 // It stands in for the directory and the stack. Set its hooks before the first request.
 type rig struct {
 	t       testing.TB
 	url     string // of the entry under test
 	peers   []*peer.Transport
 	app     *httptest.Server
+	cutOff  bool         // the entry reaches the home only through the third proxy
 	reached atomic.Int64 // requests that the app has seen
 	passes  atomic.Int64 // that are open
 
@@ -44,19 +45,23 @@ type rig struct {
 	fence context.CancelFunc
 }
 
-// bothWays runs a test with the entry on the app's home, and on another node.
-func bothWays(t *testing.T, test func(t *testing.T, start func(http.HandlerFunc) *rig)) {
-	for name, entry := range map[string]int{"remote": 0, "local": 1} {
+// everyWay runs a test with the entry on the app's home, on another node, and on one that needs a relay.
+func everyWay(t *testing.T, test func(t *testing.T, start func(http.HandlerFunc) *rig)) {
+	for name, entry := range map[string]int{"remote": 0, "local": 1, "relayed": 0} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			test(t, func(app http.HandlerFunc) *rig { return newRig(t, entry, app) })
+			test(t, func(app http.HandlerFunc) *rig {
+				r := newRig(t, entry, app)
+				r.cutOff = name == "relayed"
+				return r
+			})
 		})
 	}
 }
 
 func newRig(t testing.TB, entry int, app http.HandlerFunc) *rig {
 	r := &rig{
-		t: t, peers: peertest.New(t, 2), admit: func() error { return nil }, gate: func(context.Context) error { return nil },
+		t: t, peers: peertest.New(t, 3), admit: func() error { return nil }, gate: func(context.Context) error { return nil },
 		locate: func(context.Context) (stack.Answer, error) { return stack.Answer{Node: homeID, Ready: true}, nil },
 	}
 	r.epoch, r.fence = context.WithCancel(context.Background())
@@ -93,6 +98,9 @@ func (r *rig) Lookup(_ context.Context, name string) (directory.App, error) {
 	if name != "shop" {
 		return directory.App{}, directory.ErrNotFound
 	}
+	if r.cutOff {
+		return directory.App{ID: "shop.1", Replicas: []peer.ID{relayID}}, nil
+	}
 	return directory.App{ID: "shop.1", Replicas: []peer.ID{homeID}}, nil
 }
 
@@ -106,16 +114,25 @@ func (r *rig) Get(_ context.Context, key string) (directory.Entry, error) {
 	return directory.Entry{Value: []byte(owner)}, nil
 }
 
-func (r *rig) Locate(ctx context.Context, _ peer.ID, _ stack.Ask) (stack.Answer, error) {
+func (r *rig) Locate(ctx context.Context, node peer.ID, _ stack.Ask) (stack.Answer, error) {
+	if err := r.Ping(ctx, node); err != nil {
+		return stack.Answer{}, err
+	}
 	return r.locate(ctx)
 }
 
-func (r *rig) Ping(context.Context, peer.ID) error { return nil }
-func (r *rig) Transport() *upstream.Pool           { return r.pool }
-func (r *rig) Confirm(ctx context.Context) error   { return r.gate(ctx) }
-func (r *rig) Context() context.Context            { return r.epoch }
-func (r *rig) Wake() (origin, timing string)       { return r.wake[0], r.wake[1] }
-func (r *rig) Done()                               { r.passes.Add(-1) }
+func (r *rig) Ping(_ context.Context, node peer.ID) error {
+	if r.cutOff && node == homeID {
+		return peer.ErrUnreachable
+	}
+	return nil
+}
+
+func (r *rig) Transport() *upstream.Pool         { return r.pool }
+func (r *rig) Confirm(ctx context.Context) error { return r.gate(ctx) }
+func (r *rig) Context() context.Context          { return r.epoch }
+func (r *rig) Wake() (origin, timing string)     { return r.wake[0], r.wake[1] }
+func (r *rig) Done()                             { r.passes.Add(-1) }
 
 // once never resends: net/http does so only on a connection that it has kept.
 var once = &http.Client{Transport: &http.Transport{DisableKeepAlives: true, DisableCompression: true}}

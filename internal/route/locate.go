@@ -20,6 +20,8 @@ const (
 	pingAfter    = 50 * time.Millisecond
 	pingTimeout  = 100 * time.Millisecond
 	patienceTime = time.Second
+	// detourAfter is how long a home that answers another replica may be silent to this node.
+	detourAfter = 250 * time.Millisecond
 
 	firstRetryGap = 10 * time.Millisecond
 	maxRetryGap   = 250 * time.Millisecond
@@ -32,9 +34,13 @@ func (r *Router) Locate(ctx context.Context, guess *Home, ask stack.Ask) (*Home,
 	name := guess.ID.Name()
 	for gap := time.Duration(0); ; gap = min(max(2*gap, firstRetryGap), maxRetryGap) {
 		ask.ID = guess.ID
-		answer, err := r.askReplicas(ctx, guess, ask)
+		answer, from, err := r.askReplicas(ctx, guess, ask)
 		if err == nil {
-			return r.remember(guess, answer), answer, nil
+			var via peer.ID
+			if from != answer.Node && !r.silences.Answers(ctx, answer.Node, detourAfter) {
+				via = from
+			}
+			return r.remember(guess, answer, via), answer, nil
 		}
 		if !Passing(err) || !wait.For(ctx, gap) {
 			return nil, stack.Answer{}, err
@@ -56,11 +62,11 @@ func Passing(err error) bool {
 		errors.Is(err, stack.ErrUnavailable) && !errors.Is(err, pace.ErrBusy)
 }
 
-func (r *Router) remember(guess *Home, answer stack.Answer) *Home {
-	if answer.Node == guess.Node && (len(answer.Replicas) == 0 || slices.Equal(answer.Replicas, guess.Replicas)) {
+func (r *Router) remember(guess *Home, answer stack.Answer, via peer.ID) *Home {
+	if answer.Node == guess.Node && via == guess.Via && (len(answer.Replicas) == 0 || slices.Equal(answer.Replicas, guess.Replicas)) {
 		return guess
 	}
-	home := &Home{App: guess.App, Node: answer.Node}
+	home := &Home{App: guess.App, Node: answer.Node, Via: via}
 	if len(answer.Replicas) > 0 {
 		home.Replicas = answer.Replicas
 	}
@@ -69,12 +75,13 @@ func (r *Router) remember(guess *Home, answer stack.Answer) *Home {
 }
 
 // askReplicas asks each replica at most once, the likely home first, and returns the
-// first answer.
-func (r *Router) askReplicas(ctx context.Context, guess *Home, ask stack.Ask) (stack.Answer, error) {
+// first answer and who gave it.
+func (r *Router) askReplicas(ctx context.Context, guess *Home, ask stack.Ask) (stack.Answer, peer.ID, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type reply struct {
 		answer stack.Answer
+		from   peer.ID
 		err    error
 	}
 	unasked := append([]peer.ID{guess.Node}, slices.DeleteFunc(slices.Clone(guess.Replicas), func(id peer.ID) bool { return id == guess.Node })...)
@@ -98,21 +105,21 @@ func (r *Router) askReplicas(ctx context.Context, guess *Home, ask stack.Ask) (s
 				answer, err := r.replicas.Locate(asking, node, ask)
 				watchdog.Stop()
 				answered()
-				replies <- reply{answer, err}
+				replies <- reply{answer, node, err}
 			}()
 		}
 		select {
 		case got := <-replies:
 			if !Passing(got.err) {
-				return got.answer, got.err
+				return got.answer, got.from, got.err
 			}
 			waiting, failure = waiting-1, got.err
 		case <-stalled:
 		case <-ctx.Done():
-			return stack.Answer{}, fmt.Errorf("wait for %s: %w", guess.ID.Name(), ctx.Err())
+			return stack.Answer{}, 0, fmt.Errorf("wait for %s: %w", guess.ID.Name(), ctx.Err())
 		}
 	}
-	return stack.Answer{}, failure
+	return stack.Answer{}, 0, failure
 }
 
 // stalls watches a node that has been asked, and reports true once it is time to ask

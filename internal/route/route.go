@@ -78,6 +78,8 @@ func New(dir Directory, replicas Replicas, domain string) *Router {
 type Home struct {
 	directory.App
 	Node peer.ID
+	// Via, if set, is a replica that reaches Node while this node does not.
+	Via peer.ID
 
 	trustedUntil atomic.Int64 // on the clock of sinceStart
 }
