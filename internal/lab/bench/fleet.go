@@ -79,14 +79,20 @@ func (r *run) provide(ctx context.Context, specs []spec) ([]*stack, error) {
 		return nil, err
 	}
 	spare, stacks := slices.Clone(r.stacks), make([]*stack, len(specs))
-	var missing []int
-	for i, want := range specs {
-		if at := slices.IndexFunc(spare, func(s *stack) bool { return s.spec == want }); at >= 0 {
-			stacks[i] = spare[at]
-			spare = slices.Delete(spare, at, at+1)
-		} else {
-			missing = append(missing, i)
-		}
+	missing := indexes(len(specs))
+	take := func(fits func(s *stack, want spec) bool) {
+		missing = slices.DeleteFunc(missing, func(i int) bool {
+			at := slices.IndexFunc(spare, func(s *stack) bool { return fits(s, specs[i]) })
+			if at >= 0 {
+				stacks[i] = spare[at]
+				spare = slices.Delete(spare, at, at+1)
+			}
+			return at >= 0
+		})
+	}
+	take(func(s *stack, want spec) bool { return s.spec == want })
+	if r.Keep { // a stack that has moved since is still the one that was made for this
+		take(func(s *stack, want spec) bool { return s.runtime == want.runtime && s.size == want.size })
 	}
 	if !r.Keep && len(missing) > 0 {
 		if err := r.destroy(ctx, spare); err != nil {
