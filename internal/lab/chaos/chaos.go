@@ -164,7 +164,7 @@ func (d *driver) upload(ctx context.Context) (bundle string, err error) {
 func (d *driver) deploy(ctx context.Context, via *entrance, s *stack, change client.Change) error {
 	release := strconv.FormatInt(d.lastID.Add(1), 10)
 	change.SetEnv = map[string]string{witness.ReleaseVariable: release}
-	return d.order(history.Order{Verb: history.Deploy, Target: s.name, Release: release}, func() error {
+	return d.order(&history.Order{Verb: history.Deploy, Target: s.name, Release: release}, func() error {
 		_, err := via.api.Deploy(ctx, s.name, change, io.Discard)
 		return err
 	})

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"tidewell/internal/client"
@@ -13,7 +14,7 @@ import (
 )
 
 // order records the order around do.
-func (d *driver) order(order history.Order, do func() error) error {
+func (d *driver) order(order *history.Order, do func() error) error {
 	order.Start = history.Now()
 	err := do()
 	order.End = history.Now()
@@ -21,7 +22,7 @@ func (d *driver) order(order history.Order, do func() error) error {
 		order.Error = err.Error()
 		err = fmt.Errorf("%s %s: %w", order.Verb, order.Target, err)
 	}
-	d.record.Add(history.Entry{Order: &order})
+	d.record.Add(history.Entry{Order: order})
 	return err
 }
 
@@ -37,7 +38,7 @@ func repeat(ctx context.Context, random *rand.Rand, meanGap time.Duration, do fu
 func (d *driver) orderSleeps(ctx context.Context, random *rand.Rand) {
 	repeat(ctx, random, time.Second, func(ctx context.Context) {
 		via, s := Pick(random, d.nodes), Pick(random, d.stacks)
-		_ = d.order(history.Order{Verb: history.Sleep, Target: s.name}, func() error { return via.api.Sleep(ctx, s.name) })
+		_ = d.order(&history.Order{Verb: history.Sleep, Target: s.name}, func() error { return via.api.Sleep(ctx, s.name) })
 	})
 }
 
@@ -51,13 +52,27 @@ func (d *driver) orderDeploys(ctx context.Context, random *rand.Rand) {
 func (d *driver) orderDrains(ctx context.Context, random *rand.Rand) {
 	repeat(ctx, random, time.Minute, func(limited context.Context) {
 		via, node := Pick(random, d.nodes), Pick(random, d.nodes)
-		_ = d.order(history.Order{Verb: history.Drain, Target: node.Name}, func() error {
+		order := &history.Order{Verb: history.Drain, Target: node.Name}
+		_ = d.order(order, func() error {
 			err := via.api.Drain(limited, node.Name, io.Discard)
+			if err == nil {
+				order.Left = d.heldBy(limited, node)
+			}
 			for d.undrain(node) != nil && wait.For(ctx, time.Second) {
 			}
 			return err
 		})
 	})
+}
+
+// heldBy lists the stacks that are known to have a replica on the node.
+func (d *driver) heldBy(ctx context.Context, node *entrance) (names []string) {
+	for _, name := range d.names {
+		if status, _ := node.api.Status(ctx, name); slices.Contains(status.Replicas, node.Name) {
+			names = append(names, name)
+		}
+	}
+	return names
 }
 
 func (d *driver) undrain(node *entrance) error {

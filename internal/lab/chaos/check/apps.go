@@ -51,8 +51,25 @@ func checkReleases(r *run, v *Verdict) {
 		if c.Reply == nil {
 			continue
 		}
-		if at, replaced := replacedAt[c.Reply.Release]; replaced && at < c.Start {
+		var grace time.Duration
+		if c.Channel == history.WebSocket {
+			grace = 30 * time.Second // the old version's time to finish what it has begun
+		}
+		if at, replaced := replacedAt[c.Reply.Release]; replaced && at.Add(grace) < c.Start {
 			v.violate("%s: from release %s, which was replaced at %v", describe(c), c.Reply.Release, at)
+		}
+	}
+}
+
+func checkDrains(r *run, v *Verdict) {
+	v.Evidence = "drains that returned, after which the node may hold nothing"
+	for _, o := range r.Orders {
+		if o.Verb != history.Drain || o.Error != "" {
+			continue
+		}
+		// Without a quorum, a stack's status may be out of date.
+		if v.Cases++; len(o.Left) > 0 && !r.disturbed(history.Span{Start: o.End, End: o.End}) {
+			v.violate("%v: %s still holds %v", o.End, o.Target, o.Left)
 		}
 	}
 }

@@ -24,6 +24,7 @@ const (
 	CacheKept    = "cache-kept"
 	Images       = "images"
 	Releases     = "releases"
+	Drains       = "drains"
 	ScheduleOnce = "schedule-once"
 
 	RefusalTime  = "refusal-time"
@@ -47,6 +48,7 @@ var promises = []struct {
 	{CacheKept, false, checkCacheKept},
 	{Images, false, checkImages},
 	{Releases, false, checkReleases},
+	{Drains, false, checkDrains},
 	{ScheduleOnce, false, checkScheduleOnce},
 	{RefusalTime, true, checkRefusalTime},
 	{Takeover, true, checkTakeover},

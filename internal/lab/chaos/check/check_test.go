@@ -180,6 +180,20 @@ func TestEachViolationIsReportedUnderItsPromise(t *testing.T) {
 			s.deploy("b")
 			s.call(witness.Read)
 		}, broken(check.Releases)},
+		"a WebSocket that outlives a deploy": {func(s *script) {
+			s.deploy("a")
+			s.deploy("b")
+			s.call(witness.Read).Channel = history.WebSocket
+		}, nil},
+		"a WebSocket that outlives the old release's time": {func(s *script) {
+			s.deploy("a")
+			s.deploy("b")
+			s.pass(31 * time.Second)
+			s.call(witness.Read).Channel = history.WebSocket
+		}, broken(check.Releases)},
+		"a drain that left a replica": {func(s *script) {
+			s.Orders = append(s.Orders, &history.Order{Verb: history.Drain, Target: "n0", Left: s.Stacks})
+		}, broken(check.Drains)},
 		"a due time called twice": {func(s *script) {
 			s.log(witness.Arrival{Boot: 2, Due: 60}, witness.Arrival{Boot: 3, Due: 60})
 		}, broken(check.ScheduleOnce)},
@@ -190,6 +204,12 @@ func TestEachViolationIsReportedUnderItsPromise(t *testing.T) {
 		}, broken(check.ScheduleKept)},
 		"a takeover in time": {func(s *script) { s.crash(); s.refuseFor(9 * time.Second) }, nil},
 		"a late takeover":    {func(s *script) { s.crash(); s.refuseFor(11 * time.Second) }, broken(check.Takeover)},
+		"a late takeover that ran into the loss of the quorum": {func(s *script) {
+			s.crash()
+			s.refuseFor(15 * time.Second)
+			s.fault(history.Partition, time.Second, "n1", "n2")
+			s.Faults[1].Start = s.now.Add(-time.Second)
+		}, broken(check.Takeover)},
 		"a wait for a quorum": {func(s *script) {
 			s.fault(history.Partition, 20*time.Second, "n1", "n2")
 			s.refuseFor(25 * time.Second)

@@ -48,24 +48,25 @@ func (r *run) outages(stack string) (all []history.Span) {
 	return all
 }
 
-// checkTakeover bounds each outage. The clock runs from the first request, or from the
-// return of a quorum if a fault took that away.
+// checkTakeover bounds each outage. While a fault may have taken the quorum away the clock
+// is stopped, and it starts afresh when that fault ends.
 func checkTakeover(r *run, v *Verdict) {
 	took := map[string][]time.Duration{}
 	for _, stack := range r.Stacks {
 		for _, outage := range r.outages(stack) {
-			cause, from := "no fault", outage.Start
+			cause, from, longest := "no fault", outage.Start, time.Duration(0)
 			for _, f := range r.Faults {
 				if f.Start > outage.End || f.End.Add(aftermath) < outage.Start {
 					continue
 				}
 				if cause = string(f.Kind); f.MayBreakQuorum() {
-					cause, from = cause+" of several", max(from, min(f.End, outage.End))
+					cause, from, longest = cause+" of several", max(from, f.End), max(longest, f.Start.Sub(from))
 				}
 			}
+			longest = max(longest, outage.End.Sub(from))
 			v.Cases++
-			if took[cause] = append(took[cause], outage.End.Sub(from)); outage.End.Sub(from) > takeoverLimit {
-				v.violate("%v %s: no answer for %v (%s)", from, stack, outage.End.Sub(from).Round(time.Millisecond), cause)
+			if took[cause] = append(took[cause], longest); longest > takeoverLimit {
+				v.violate("%v %s: no answer for %v (%s)", outage.Start, stack, longest.Round(time.Millisecond), cause)
 			}
 		}
 	}

@@ -107,7 +107,9 @@ type Order struct {
 	Verb    Verb   `json:"verb"`
 	Target  string `json:"target"`            // a stack, or for Drain a node
 	Release string `json:"release,omitempty"` // what the deployed app will call itself
-	Error   string `json:"error,omitempty"`
+	// Left lists the stacks that still had a replica on a node when its drain had returned.
+	Left  []string `json:"left,omitempty"`
+	Error string   `json:"error,omitempty"`
 }
 
 // Kind is a kind of fault.
