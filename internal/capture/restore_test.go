@@ -101,12 +101,7 @@ func TestARestoredTreeStaysUnderItsFilterAndCannotReadTheKey(t *testing.T) {
 	part := capturetest.Boot(t, "/", "/bin/sh", "-c", `echo up; while read line; do eval "$line"; done`)
 	require.Equal(t, "up", part.Line())
 	part.Sleep()
-	filter := []unix.SockFilter{{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS}}
-	for _, denied := range []uint32{unix.SYS_CLONE3, unix.SYS_USERFAULTFD, unix.SYS_UNSHARE} {
-		filter = append(filter, unix.SockFilter{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: denied, Jf: 1},
-			unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ERRNO | uint32(unix.ENOSYS)})
-	}
-	init := stubtest.Start(t, stub.Options{Seccomp: append(filter, unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ALLOW})})
+	init := stubtest.Start(t, stub.Options{Seccomp: capturetest.Without(unix.SYS_CLONE3, unix.SYS_USERFAULTFD, unix.SYS_UNSHARE)})
 	restored, err := part.Restore(init, part.RestoreOptions())
 	require.NoError(t, err)
 	restored.Resume()

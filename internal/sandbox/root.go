@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -71,6 +72,23 @@ func enterNewRoot(fill func(*root)) error {
 	r.do("pivot root", func() error { return unix.PivotRoot(".", ".") })
 	r.do("drop old root", func() error { return unix.Unmount(".", unix.MNT_DETACH) })
 	return r.err
+}
+
+// checkIsRootOf makes sure that whoever enters the mount namespace gets the calling
+// thread's root. Under a chroot they would get the machine's, with all its files.
+func checkIsRootOf(namespace *os.File) error {
+	built, err := os.Stat("/")
+	if err != nil {
+		return err
+	}
+	if err := enter(namespace, unix.CLONE_NEWNS); err != nil {
+		return err
+	}
+	entered, err := os.Stat("/")
+	if err == nil && !os.SameFile(built, entered) {
+		return errors.New("this is a chroot, which would not hold apps: use a machine, or a container that changes its root with pivot_root")
+	}
+	return err
 }
 
 func (r *root) addDevices() {
@@ -180,7 +198,11 @@ func (r *root) mkdir(path string) {
 	r.do("make "+path, func() error { return os.MkdirAll(r.dir+path, 0o755) })
 }
 
+// write keeps forks out. A child would hold the file open for writing until its exec,
+// and meanwhile the mount could not be made read-only.
 func (r *root) write(path, text string) {
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	r.do("write "+path, func() error { return os.WriteFile(r.dir+path, []byte(text), 0o644) })
 }
 

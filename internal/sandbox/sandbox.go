@@ -70,11 +70,13 @@ func New(opts Options) (*Factory, error) {
 		if err := enterNewRoot(func(r *root) { r.showSystem(opts.SharedDirs, opts.HiddenDirs) }); err != nil {
 			return err
 		}
-		f.template, err = openNamespace("mnt")
-		return err
+		if f.template, err = openNamespace("mnt"); err != nil {
+			return err
+		}
+		return checkIsRootOf(f.template)
 	})
 	if err != nil {
-		_ = f.homeNet.Close()
+		_, _ = f.template.Close(), f.homeNet.Close()
 		return nil, fmt.Errorf("make the sandbox's root: %w", err)
 	}
 	if !opts.NoCgroups {

@@ -55,7 +55,18 @@ func Folder(t testing.TB) string {
 	return dir
 }
 
+// Without returns a seccomp filter under which the system calls answer ENOSYS.
+func Without(calls ...uint32) []unix.SockFilter {
+	filter := []unix.SockFilter{{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS}}
+	for _, call := range calls {
+		filter = append(filter, unix.SockFilter{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: call, Jf: 1},
+			unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ERRNO | uint32(unix.ENOSYS)})
+	}
+	return append(filter, unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ALLOW})
+}
+
 // Boot starts a program in dir. Its standard error goes to its standard output.
+// As in a sandbox it has no io_uring, which some builds of Node use if they can.
 func Boot(t testing.TB, dir string, argv ...string) *Part {
 	t.Helper()
 	p := &Part{t: t, Dir: t.TempDir(), streams: map[uint64]bool{}}
@@ -76,7 +87,7 @@ func Boot(t testing.TB, dir string, argv ...string) *Part {
 		require.NoError(t, unix.Fstat(int(end.Fd()), &stat))
 		p.streams[stat.Ino] = true
 	}
-	p.Init = stubtest.Start(t, stub.Options{})
+	p.Init = stubtest.Start(t, stub.Options{Seccomp: Without(unix.SYS_IO_URING_SETUP)})
 	require.NoError(t, p.Init.Spawn(stub.Command{
 		Argv: argv, Env: []string{"PATH=/usr/local/bin:/usr/bin:/bin", "HOME=/tmp"}, Dir: dir, UID: UID,
 		Stdin: stdin, Stdout: stdout, Stderr: stdout,
@@ -160,7 +171,7 @@ func (p *Part) Restore(init *stub.Init, opts capture.RestoreOptions) (*capture.R
 // Wake restores the program and lets it run.
 func (p *Part) Wake() {
 	p.t.Helper()
-	restored, err := p.Restore(stubtest.Start(p.t, stub.Options{}), p.RestoreOptions())
+	restored, err := p.Restore(stubtest.Start(p.t, stub.Options{Seccomp: Without(unix.SYS_IO_URING_SETUP)}), p.RestoreOptions())
 	require.NoError(p.t, err)
 	restored.Resume()
 	p.dropKept()
