@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tidewell/internal/pager"
+	"tidewell/internal/proc"
 )
 
 // V8 maps its heap in pieces of 256 KiB at random addresses: 4,000 areas a
@@ -55,7 +56,7 @@ func joinScattered(pid int, list []mapping) []mapping {
 func mayJoin(pid int) bool {
 	const strictOvercommit = "2\n"
 	// What cannot be read does not match.
-	limits, _ := readProc(pid, "limits")
+	limits, _ := proc.Read(pid, "limits")
 	overcommit, err := os.ReadFile("/proc/sys/vm/overcommit_memory")
 	return err == nil && string(overcommit) != strictOvercommit && unlimitedMemory.MatchString(limits)
 }

@@ -13,6 +13,7 @@ import (
 	"tidewell/internal/fdstate"
 	"tidewell/internal/image"
 	"tidewell/internal/pager"
+	"tidewell/internal/proc"
 	"tidewell/internal/stub"
 )
 
@@ -64,14 +65,14 @@ type saver struct {
 	tree       tree
 	live       []*liveProcess
 	uid        int
-	initStatus status
+	initStatus proc.Fields
 }
 
 // liveProcess is a process that is not a zombie, as it is being saved.
 type liveProcess struct {
 	*tracedProcess
 	saved    *process
-	statuses []status // by thread
+	statuses []proc.Fields // by thread
 	mappings []mapping
 	space    addressSpace
 }
@@ -124,7 +125,7 @@ func (s *saver) readTree() (err error) {
 	if s.tree.Machine, err = thisMachine(); err != nil {
 		return err
 	}
-	if s.initStatus, err = readStatus(s.init.PID()); err != nil {
+	if s.initStatus, err = proc.Status(s.init.PID()); err != nil {
 		return err
 	}
 	s.tree.MainPID = s.init.MainPID()
@@ -147,7 +148,7 @@ func (s *saver) readTree() (err error) {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	s.uid = s.live[0].statuses[0].id("Uid")
+	s.uid = s.live[0].statuses[0].Int("Uid")
 	for _, p := range s.live {
 		if err := p.checkOrdinary(s.uid, s.initStatus); err != nil {
 			return err
@@ -174,11 +175,11 @@ func (s *saver) readLastPID() error {
 }
 
 func (s *saver) readLayout() error {
-	volumes, err := volumeDevices(s.init.PID())
+	mounts, err := proc.Mounts(s.init.PID())
 	if err != nil {
 		return err
 	}
-	l := &layout{volumes: volumes, byInode: map[fileKey]int{}, shared: map[[2]uint64]int{}}
+	l := &layout{volumes: proc.FUSEDevices(mounts), byInode: map[fileKey]int{}, shared: map[[2]uint64]int{}}
 	for _, p := range s.live {
 		if p.space, err = l.add(p.pid, p.saved, p.mappings); err != nil {
 			return err

@@ -10,10 +10,9 @@ import (
 
 	"tidewell/internal/fdstate"
 	"tidewell/internal/pager"
+	"tidewell/internal/proc"
 	"tidewell/internal/stub"
 )
-
-const deletedSuffix = " (deleted)"
 
 // layout sorts the mappings of a tree by who restores their content.
 type layout struct {
@@ -92,17 +91,17 @@ func (l *layout) classify(pid int, m *mapping) (pager.Kind, error) {
 		// userfaultfd cannot serve a file mapping, so this comes back anonymous.
 		m.Backing, m.Offset = storedMemory, 0
 		return pager.Copied, nil
-	case m.name == "/dev/zero"+deletedSuffix, m.name == "/memfd:"+pager.SharedName+deletedSuffix, strings.HasPrefix(m.name, "[anon_shmem:"):
+	case m.name == "/dev/zero"+proc.DeletedSuffix, m.name == "/memfd:"+pager.SharedName+proc.DeletedSuffix, strings.HasPrefix(m.name, "[anon_shmem:"):
 		key := [2]uint64{m.device, m.inode}
 		if _, known := l.shared[key]; !known {
 			l.shared[key] = len(l.shared)
 		}
 		m.Backing, m.Source = sharedMemory, uint32(l.shared[key])
 		return pager.Shared, nil
-	case strings.HasPrefix(m.name, "/SYSV") && strings.HasSuffix(m.name, deletedSuffix):
+	case strings.HasPrefix(m.name, "/SYSV") && strings.HasSuffix(m.name, proc.DeletedSuffix):
 		m.Backing, m.Source = sysvSegment, uint32(m.inode)
 		return 0, nil
-	case strings.HasSuffix(m.name, deletedSuffix):
+	case strings.HasSuffix(m.name, proc.DeletedSuffix):
 		m.Backing = unnamedFile
 		return 0, nil
 	case !strings.HasPrefix(m.name, "/"):
@@ -112,7 +111,7 @@ func (l *layout) classify(pid int, m *mapping) (pager.Kind, error) {
 	index, known := l.byInode[key]
 	if !known {
 		var err error
-		link := procPath(pid, fmt.Sprintf("map_files/%x-%x", m.Start, m.End))
+		link := proc.MappedFile(pid, m.Start, m.End)
 		if index, err = l.addFile(link, l.volumes[m.device], m.mayWrite); err != nil {
 			return 0, err
 		}
@@ -146,7 +145,7 @@ func (l *layout) addFile(link string, onVolume, writable bool) (index int, err e
 }
 
 func (l *layout) executable(pid int) (index int, err error) {
-	path, err := os.Readlink(procPath(pid, "exe"))
+	path, err := os.Readlink(proc.Path(pid, "exe"))
 	if err != nil {
 		return 0, fmt.Errorf("name a program: %w", err)
 	}

@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"tidewell/internal/proc"
 )
 
 // Places in process.Landmarks.
@@ -19,46 +21,46 @@ const (
 // readProcess records what can be read from outside without ptrace.
 func (p *liveProcess) readProcess() error {
 	saved := p.saved
-	name, stat, err := readStat(p.pid)
+	name, stat, err := proc.Stat(p.pid)
 	if err != nil {
 		return err
 	}
-	leader, err := readStatus(p.pid)
+	leader, err := proc.Status(p.pid)
 	if err != nil {
 		return err
 	}
-	saved.Name, saved.ExitSignal = name, int(stat[statExitSignal])
-	saved.Session, saved.Group = leader.id("NSsid"), leader.id("NSpgid")
+	saved.Name, saved.ExitSignal = name, int(stat[proc.StatExitSignal])
+	saved.Session, saved.Group = leader.Int("NSsid"), leader.Int("NSpgid")
 	if p.isZombie() {
-		saved.Zombie, saved.WaitStatus = true, uint32(stat[statExitCode])
+		saved.Zombie, saved.WaitStatus = true, uint32(stat[proc.StatExitCode])
 		return nil
 	}
-	if stat[statTerminal] != 0 {
+	if stat[proc.StatTerminal] != 0 {
 		return unsupported("the controlling terminal of process %d", saved.PID)
 	}
-	saved.Umask = int(leader.number("Umask", 8))
+	saved.Umask = int(leader.Number("Umask", 8))
 	saved.Landmarks = [11]uint64{
-		stat[statStartCode], stat[statEndCode], stat[statStartData], stat[statEndData], stat[statStartBreak], landmarkBreak: 0,
-		stat[statStartStack], stat[statArgStart], stat[statArgEnd], stat[statEnvStart], stat[statEnvEnd],
+		stat[proc.StatStartCode], stat[proc.StatEndCode], stat[proc.StatStartData], stat[proc.StatEndData], stat[proc.StatStartBreak], landmarkBreak: 0,
+		stat[proc.StatStartStack], stat[proc.StatArgStart], stat[proc.StatArgEnd], stat[proc.StatEnvStart], stat[proc.StatEnvEnd],
 	}
-	if saved.Dir, err = os.Readlink(procPath(p.pid, "cwd")); err != nil {
+	if saved.Dir, err = os.Readlink(proc.Path(p.pid, "cwd")); err != nil {
 		return err
 	}
-	if strings.HasSuffix(saved.Dir, deletedSuffix) {
+	if strings.HasSuffix(saved.Dir, proc.DeletedSuffix) {
 		return unsupported("the working folder %s of process %d", saved.Dir, saved.PID)
 	}
-	auxv, err := readProc(p.pid, "auxv")
+	auxv, err := proc.Read(p.pid, "auxv")
 	if err != nil {
 		return err
 	}
 	saved.Auxv = []byte(auxv)
-	if saved.OOMScoreAdj, err = readProc(p.pid, "oom_score_adj"); err != nil {
+	if saved.OOMScoreAdj, err = proc.Read(p.pid, "oom_score_adj"); err != nil {
 		return err
 	}
 	for i, t := range p.threads {
 		state := leader
 		if i > 0 {
-			if state, err = readStatus(t.tid); err != nil {
+			if state, err = proc.Status(t.tid); err != nil {
 				return err
 			}
 		}
@@ -71,8 +73,8 @@ func (p *liveProcess) readProcess() error {
 	return p.readTimers()
 }
 
-func readThread(tid int, state status) (*thread, error) {
-	th := &thread{TID: state.id("NSpid")}
+func readThread(tid int, state proc.Fields) (*thread, error) {
+	th := &thread{TID: state.Int("NSpid")}
 	var err error
 	if th.RobustList, err = readRobustList(tid); err != nil {
 		return nil, err
@@ -101,7 +103,7 @@ const (
 )
 
 func (p *liveProcess) readTimers() error {
-	text, err := readProc(p.pid, "timers")
+	text, err := proc.Read(p.pid, "timers")
 	if err != nil {
 		return err
 	}
@@ -148,7 +150,7 @@ func shares(a, b int, kind uintptr) bool {
 }
 
 // checkOrdinary refuses what a restore would silently get wrong.
-func (p *liveProcess) checkOrdinary(uid int, init status) error {
+func (p *liveProcess) checkOrdinary(uid int, init proc.Fields) error {
 	refuse := func(what string) error { return unsupported("%s, in process %d (%s)", what, p.innerID, p.saved.Name) }
 	if shares(p.pid, p.parent.pid, sameMemory) || shares(p.pid, p.parent.pid, sameFiles) || shares(p.pid, p.parent.pid, sameFolder) {
 		return refuse("memory, descriptors or a working folder shared with the parent")
@@ -156,29 +158,29 @@ func (p *liveProcess) checkOrdinary(uid int, init status) error {
 	ids := strings.TrimSpace(strings.Repeat(fmt.Sprint("\t", uid), 4))
 	for i, t := range p.threads {
 		state, th := p.statuses[i], p.saved.Threads[i]
-		pending := state.number("SigPnd", 16) | state.number("ShdPnd", 16)
+		pending := state.Number("SigPnd", 16) | state.Number("ShdPnd", 16)
 		switch {
 		case t.jobStopped || pending&signalBit(unix.SIGSTOP) != 0:
 			return refuse("a stop by a signal")
 		case t.regs.Cs != userCodeCS:
 			return refuse("32-bit code")
-		case uid == 0 || state.field("Uid") != ids || state.field("Gid") != ids || state.number("CapPrm", 16) != 0:
+		case uid == 0 || state.Text("Uid") != ids || state.Text("Gid") != ids || state.Number("CapPrm", 16) != 0:
 			return refuse("privileges")
-		case state.field("Seccomp_filters") != init.field("Seccomp_filters") || state.field("Seccomp") != init.field("Seccomp"):
+		case state.Text("Seccomp_filters") != init.Text("Seccomp_filters") || state.Text("Seccomp") != init.Text("Seccomp"):
 			return refuse("a seccomp filter of its own")
-		case strings.Contains(state.field("x86_Thread_features"), "shstk"):
+		case strings.Contains(state.Text("x86_Thread_features"), "shstk"):
 			return refuse("a shadow stack")
-		case state.field("Speculation_Store_Bypass") != init.field("Speculation_Store_Bypass"),
-			state.field("SpeculationIndirectBranch") != init.field("SpeculationIndirectBranch"):
+		case state.Text("Speculation_Store_Bypass") != init.Text("Speculation_Store_Bypass"),
+			state.Text("SpeculationIndirectBranch") != init.Text("SpeculationIndirectBranch"):
 			return refuse("speculation controls of its own")
-		case strings.Count(state.field("NSpid"), "\t") != strings.Count(init.field("NSpid"), "\t"):
+		case strings.Count(state.Text("NSpid"), "\t") != strings.Count(init.Text("NSpid"), "\t"):
 			return refuse("a pid namespace of its own")
 		case i > 0 && (!shares(p.pid, t.tid, sameFiles) || !shares(p.pid, t.tid, sameFolder)):
 			return refuse("a thread with its own descriptors or working folder")
 		case th.Policy != unix.SCHED_NORMAL && th.Policy != unix.SCHED_BATCH && th.Policy != unix.SCHED_IDLE:
 			return refuse("real-time scheduling")
 		}
-		if state.field("Cpus_allowed") != init.field("Cpus_allowed") {
+		if state.Text("Cpus_allowed") != init.Text("Cpus_allowed") {
 			var cpus unix.CPUSet
 			if err := unix.SchedGetaffinity(t.tid, &cpus); err != nil {
 				return fmt.Errorf("read affinity of thread %d: %w", t.tid, err)

@@ -50,7 +50,7 @@ func (s *saver) queryThreads() error {
 			}
 			q.addThread(th.TID, func() {
 				if j == 0 {
-					q.askProcess(p.saved, p.statuses[0].number("SigCgt", 16)|p.statuses[0].number("SigIgn", 16))
+					q.askProcess(p.saved, p.statuses[0].Number("SigCgt", 16)|p.statuses[0].Number("SigIgn", 16))
 				}
 				if i == 0 && j == 0 {
 					q.askClock(unix.CLOCK_MONOTONIC, &s.tree.MonotonicNs)
@@ -166,11 +166,11 @@ func (q *query) askThread(th *thread) {
 }
 
 func (p *liveProcess) readPending() (err error) {
-	if p.saved.Pending, err = p.pending(p.pid, true, p.statuses[0].number("ShdPnd", 16)); err != nil {
+	if p.saved.Pending, err = p.pending(p.pid, true, p.statuses[0].Number("ShdPnd", 16)); err != nil {
 		return err
 	}
 	for i, t := range p.threads {
-		if p.saved.Threads[i].Pending, err = p.pending(t.tid, false, p.statuses[i].number("SigPnd", 16)); err != nil {
+		if p.saved.Threads[i].Pending, err = p.pending(t.tid, false, p.statuses[i].Number("SigPnd", 16)); err != nil {
 			return err
 		}
 	}

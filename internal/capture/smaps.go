@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tidewell/internal/pager"
+	"tidewell/internal/proc"
 )
 
 // mapping is an entry of /proc/pid/smaps.
@@ -33,7 +34,7 @@ var flagTraits = map[string]traits{
 }
 
 func readMappings(pid int) (list []mapping, err error) {
-	err = withProc(pid, "smaps", func(file io.Reader) error {
+	err = proc.With(pid, "smaps", func(file io.Reader) error {
 		lines := bufio.NewScanner(file)
 		lines.Buffer(make([]byte, 16<<10), bufio.MaxScanTokenSize)
 		for lines.Scan() {

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"tidewell/internal/proc"
 	"tidewell/internal/stub"
 )
 
@@ -61,7 +62,7 @@ func (s *stopper) stopTree(ctx context.Context) ([]*tracedProcess, error) {
 			found = append(found, children...)
 		}
 		// Lists of children are unreliable while orphans come and go; this one is not.
-		all, err := listNumbers(root.pid, "root/proc")
+		all, err := proc.List(root.pid, "root/proc")
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", errTreeChanged, err)
 		}
@@ -81,11 +82,11 @@ func (s *stopper) stopTree(ctx context.Context) ([]*tracedProcess, error) {
 
 func (s *stopper) stopChildren(ctx context.Context, parent *tracedProcess) (children []*tracedProcess, err error) {
 	for _, t := range parent.threads {
-		list, err := readProc(parent.pid, "task/"+strconv.Itoa(t.tid)+"/children")
+		list, err := proc.Read(parent.pid, "task/"+strconv.Itoa(t.tid)+"/children")
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", errTreeChanged, err)
 		}
-		for _, pid := range parseNumbers(strings.Fields(list)) {
+		for _, pid := range proc.Numbers(strings.Fields(list)) {
 			p, err := s.stopProcess(ctx, pid)
 			if err != nil {
 				return nil, err
@@ -105,13 +106,13 @@ func (s *stopper) stopProcess(ctx context.Context, pid int) (*tracedProcess, err
 	if p := s.byPID[pid]; p != nil {
 		return p, nil
 	}
-	state, err := readStatus(pid)
+	state, err := proc.Status(pid)
 	if err != nil {
 		return nil, nil
 	}
-	p := &tracedProcess{pid: pid, innerID: state.id("NSpid")}
-	if state.hasExited() {
-		if state.id("Threads") <= 1 {
+	p := &tracedProcess{pid: pid, innerID: state.Int("NSpid")}
+	if hasExited(state) {
+		if state.Int("Threads") <= 1 {
 			return p, nil
 		}
 		if s.leaderlessSince.IsZero() {
@@ -124,7 +125,7 @@ func (s *stopper) stopProcess(ctx context.Context, pid int) (*tracedProcess, err
 
 	s.byPID[pid] = p
 	// A listing can miss a thread while others exit; the count cannot.
-	for pause := newBackoff(ctx, s.init); len(p.threads) != state.id("Threads") || len(p.threads) == 0; {
+	for pause := newBackoff(ctx, s.init); len(p.threads) != state.Int("Threads") || len(p.threads) == 0; {
 		if err := s.stopThreads(pause, p); err != nil {
 			return nil, err
 		}
@@ -132,10 +133,10 @@ func (s *stopper) stopProcess(ctx context.Context, pid int) (*tracedProcess, err
 			delete(s.byPID, pid)
 			return nil, nil
 		}
-		if state, err = readStatus(pid); err != nil || p.threads[0].tid != pid {
+		if state, err = proc.Status(pid); err != nil || p.threads[0].tid != pid {
 			return nil, errTreeChanged
 		}
-		if len(p.threads) != state.id("Threads") {
+		if len(p.threads) != state.Int("Threads") {
 			if err := pause.wait(); err != nil {
 				return nil, err
 			}
@@ -144,16 +145,21 @@ func (s *stopper) stopProcess(ctx context.Context, pid int) (*tracedProcess, err
 	return p, nil
 }
 
+func hasExited(status proc.Fields) bool {
+	state := status.Text("State")
+	return strings.HasPrefix(state, "Z") || strings.HasPrefix(state, "X")
+}
+
 // stopThreads stops the threads that exist now, and forgets those that exit first.
 func (s *stopper) stopThreads(pause *backoff, p *tracedProcess) error {
-	tids, _ := listNumbers(p.pid, "task") // none if it is gone
+	tids, _ := proc.List(p.pid, "task") // none if it is gone
 	for _, tid := range tids {
 		if slices.ContainsFunc(p.threads, func(t *tracee) bool { return t.tid == tid }) {
 			continue
 		}
 		if err := seize(tid); err != nil {
-			state, readErr := readStatus(tid)
-			if readErr != nil || state.hasExited() || errors.Is(err, unix.ESRCH) {
+			state, readErr := proc.Status(tid)
+			if readErr != nil || hasExited(state) || errors.Is(err, unix.ESRCH) {
 				continue
 			}
 			// Most likely the thread of an abandoned freeze has not yet ended.
@@ -169,7 +175,7 @@ func (s *stopper) stopThreads(pause *backoff, p *tracedProcess) error {
 		}
 		if pause.delay == slowestPoll {
 			// A dead leader is not reported while its other threads are traced.
-			if state, err := readStatus(p.pid); err != nil || state.hasExited() {
+			if state, err := proc.Status(p.pid); err != nil || hasExited(state) {
 				return errTreeChanged
 			}
 		}

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"tidewell/internal/proc"
 )
 
 const timerSetTicks = 0x40085400 // TFD_IOC_SET_TICKS
@@ -15,12 +17,12 @@ const timerSetTicks = 0x40085400 // TFD_IOC_SET_TICKS
 func describeAnonymous(h held, name string, d *description) error {
 	switch strings.Trim(strings.TrimPrefix(name, "anon_inode:"), "[]") {
 	case "eventfd":
-		d.Kind, d.Value = kindEventFD, h.info.number("eventfd-count", 16)
-		if h.info.number("eventfd-semaphore", 10) == 1 {
+		d.Kind, d.Value = kindEventFD, h.info.Number("eventfd-count", 16)
+		if h.info.Number("eventfd-semaphore", 10) == 1 {
 			d.Kind = kindSemaphoreFD
 		}
 	case "signalfd":
-		d.Kind, d.Value = kindSignalFD, h.info.number("sigmask", 16)
+		d.Kind, d.Value = kindSignalFD, h.info.Number("sigmask", 16)
 	case "eventpoll":
 		d.Kind = kindEpoll
 	case "inotify":
@@ -33,7 +35,7 @@ func describeAnonymous(h held, name string, d *description) error {
 		})
 	case "pidfd":
 		// A process that is gone shows as -1, which is no number here.
-		if d.Kind, d.Value = kindPidFD, h.info.number("NSpid", 10); d.Value == 0 {
+		if d.Kind, d.Value = kindPidFD, h.info.Number("NSpid", 10); d.Value == 0 {
 			return unsupported("a pidfd whose process has been reaped")
 		}
 	default:
@@ -45,7 +47,7 @@ func describeAnonymous(h held, name string, d *description) error {
 // readTimer reads a timer that keeps running while its process is frozen.
 func readTimer(h held, fd int) (*timer, error) {
 	for range 100 {
-		before, err := readFDInfo(h.pid, h.number)
+		before, err := proc.FDInfo(h.pid, h.number)
 		if err != nil {
 			return nil, err
 		}
@@ -55,21 +57,21 @@ func readTimer(h held, fd int) (*timer, error) {
 			return nil, fmt.Errorf("read timerfd: %w", err)
 		}
 		now := time.Now()
-		info, err := readFDInfo(h.pid, h.number)
+		info, err := proc.FDInfo(h.pid, h.number)
 		if err != nil {
 			return nil, err
 		}
 		t := &timer{
-			Clock: int(info.number("clockid", 10)), Ticks: info.number("ticks", 10),
+			Clock: info.Int("clockid"), Ticks: info.Number("ticks", 10),
 			ValueNanos: left.Value.Nano(), IntervalNanos: left.Interval.Nano(),
 		}
-		if t.IntervalNanos == 0 && t.Ticks != before.number("ticks", 10) {
+		if t.IntervalNanos == 0 && t.Ticks != before.Number("ticks", 10) {
 			continue // it fired in between, and must not fire twice
 		}
 		if t.IntervalNanos > 0 && t.ValueNanos == 0 && t.Ticks > 0 {
 			t.ValueNanos = t.IntervalNanos
 		}
-		flags := int(info.number("settime flags", 8))
+		flags := int(info.Number("settime flags", 8))
 		if t.Clock == unix.CLOCK_REALTIME && flags&unix.TFD_TIMER_ABSTIME != 0 && t.ValueNanos > 0 {
 			t.SetFlags, t.ValueNanos = flags, now.Add(time.Duration(t.ValueNanos)).UnixNano()
 			if t.ValueNanos < now.UnixNano() { // beyond the year 2262

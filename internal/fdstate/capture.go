@@ -10,6 +10,8 @@ import (
 
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
+
+	"tidewell/internal/proc"
 )
 
 // Tree is a frozen process tree whose processes share their namespaces.
@@ -44,7 +46,7 @@ func idOf(st *unix.Stat_t) fileID { return fileID{st.Dev, st.Ino} }
 // held is one descriptor of one frozen process.
 type held struct {
 	pid, pidfd, number int
-	info               fdInfo
+	info               proc.Fields
 }
 
 func (h held) path() string { return fmt.Sprintf("/proc/%d/fd/%d", h.pid, h.number) }
@@ -87,7 +89,7 @@ func Capture(tree Tree, external Claimer) (*State, error) {
 		return &c.state, nil
 	}
 	var err error
-	if c.mounts, err = readMounts(c.anyPID()); err != nil {
+	if c.mounts, err = proc.Mounts(c.anyPID()); err != nil {
 		return nil, err
 	}
 	for _, p := range tree.Procs {
@@ -116,10 +118,11 @@ func Capture(tree Tree, external Claimer) (*State, error) {
 func (c *capturer) anyPID() int { return c.tree.Procs[0].PID }
 
 func (c *capturer) saveTable(p Process, pidfd int) error {
-	numbers, err := descriptorNumbers(p.PID)
+	numbers, err := proc.List(p.PID, "fd")
 	if err != nil {
-		return err
+		return fmt.Errorf("list descriptors: %w", err)
 	}
+	slices.Sort(numbers)
 	t := table{NSPID: p.NSPID, FDs: make([]descriptor, len(numbers))}
 	for i, number := range numbers {
 		if t.FDs[i], err = c.saveDescriptor(held{pid: p.PID, pidfd: pidfd, number: number}); err != nil {
@@ -131,10 +134,10 @@ func (c *capturer) saveTable(p Process, pidfd int) error {
 }
 
 func (c *capturer) saveDescriptor(h held) (fd descriptor, err error) {
-	if h.info, err = readFDInfo(h.pid, h.number); err != nil {
+	if h.info, err = proc.FDInfo(h.pid, h.number); err != nil {
 		return fd, err
 	}
-	flags, inode := int(h.info.number("flags", 8)), h.info.number("ino", 10)
+	flags, inode := int(h.info.Number("flags", 8)), h.info.Number("ino", 10)
 	fd = descriptor{Number: h.number, CloseOnExec: flags&unix.O_CLOEXEC != 0}
 	if fd.Locks, err = parseLocks(h.info); err != nil {
 		return fd, err

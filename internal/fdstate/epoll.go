@@ -13,7 +13,7 @@ import (
 func (c *capturer) saveEpollWatches() error {
 	return c.eachOfKind(kindEpoll, func(_ int, epoll held, d *description) error {
 		seen := map[int]int{}
-		for _, line := range epoll.info.lines("tfd:") {
+		for _, line := range epoll.info.Lines("tfd:") {
 			var w epollWatch
 			var offset int64
 			var inode uint64

@@ -6,25 +6,24 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"tidewell/internal/proc"
 )
 
-const (
-	deletedSuffix     = " (deleted)"
-	memoryDeviceMajor = 1 // null, zero, full, random and urandom, which have no state
-)
+const memoryDeviceMajor = 1 // null, zero, full, random and urandom, which have no state
 
 // describeFile handles a descriptor whose link in /proc is a path.
 func (c *capturer) describeFile(h held, path string, d *description) (err error) {
-	mount := c.mounts[int(h.info.number("mnt_id", 10))]
-	d.Kind, d.Path, d.Offset = kindPath, []byte(path), int(h.info.number("pos", 10))
+	mount := c.mounts[h.info.Int("mnt_id")]
+	d.Kind, d.Path, d.Offset = kindPath, []byte(path), h.info.Int("pos")
 	if d.Flags&unix.O_TMPFILE == unix.O_TMPFILE {
 		d.Flags &^= unix.O_TMPFILE
 	}
-	marked := strings.HasSuffix(path, deletedSuffix)
-	if isFUSE(mount) {
+	marked := strings.HasSuffix(path, proc.DeletedSuffix)
+	if proc.IsFUSE(mount) {
 		if marked {
 			d.Kind, d.Path = kindObject, nil
-			d.Index, err = c.saveFUSEObject(h.path(), path, fileID{deviceOf(mount), h.info.number("ino", 10)})
+			d.Index, err = c.saveFUSEObject(h.path(), path, fileID{proc.Device(mount), h.info.Number("ino", 10)})
 		} else {
 			c.fuseLinks = append(c.fuseLinks, h.path())
 		}
@@ -82,7 +81,7 @@ func stampOf(st *unix.Stat_t) *stamp {
 
 // checkStamp fails if a read-only file is not the one that was open at capture.
 func checkStamp(initPID int, d *description) error {
-	root, err := unix.Open(rootOf(initPID), unix.O_PATH|unix.O_CLOEXEC, 0)
+	root, err := unix.Open(proc.Path(initPID, "root"), unix.O_PATH|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return fmt.Errorf("open sandbox root: %w", err)
 	}

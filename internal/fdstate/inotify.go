@@ -12,6 +12,8 @@ import (
 
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
+
+	"tidewell/internal/proc"
 )
 
 const (
@@ -30,14 +32,14 @@ func (c *capturer) saveInotifyWatches() error {
 	var inodes []watchedInode
 	var watches []*inotifyWatch
 	err := c.eachOfKind(kindInotify, func(_ int, h held, d *description) error {
-		lines := h.info.lines("inotify ")
+		lines := h.info.Lines("inotify ")
 		d.Notify = make([]inotifyWatch, len(lines))
 		for i, line := range lines {
 			w, in := &d.Notify[i], watchedInode{}
 			if _, err := fmt.Sscanf(line, "wd:%x ino:%x sdev:%x mask:%x", &w.ID, &in.Inode, &in.Dev, &w.Mask); err != nil {
 				return fmt.Errorf("parse inotify watch %q: %w", line, err)
 			}
-			in.Dev = userDevice(in.Dev)
+			in.Dev = proc.UserDevice(in.Dev)
 			in.HandleType, in.Handle = parseHandle(line)
 			inodes, watches = append(inodes, in), append(watches, w)
 		}
@@ -72,7 +74,7 @@ func parseHandle(line string) (handleType int32, handle []byte) {
 // findInodes returns a path in pid's sandbox for each inode. It changes the
 // root folder, so it runs only in the helper.
 func findInodes(pid int, inodes []watchedInode) ([][]byte, error) {
-	mounts, err := readMounts(pid)
+	mounts, err := proc.Mounts(pid)
 	if err != nil {
 		return nil, err
 	}
@@ -80,14 +82,14 @@ func findInodes(pid int, inodes []watchedInode) ([][]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := unix.Chroot(rootOf(pid)); err != nil {
+	if err := unix.Chroot(proc.Path(pid, "root")); err != nil {
 		return nil, fmt.Errorf("enter sandbox: %w", err)
 	}
 	paths := make([][]byte, len(inodes))
 	missing := map[fileID][]int{}
 	for i, in := range inodes {
 		for _, m := range mounts {
-			if paths[i] == nil && deviceOf(m) == in.Dev {
+			if paths[i] == nil && proc.Device(m) == in.Dev {
 				paths[i] = pathOfHandle(ownFDs, m, in)
 			}
 		}

@@ -2,19 +2,20 @@ package fdstate
 
 import (
 	"fmt"
-	"os"
 	"strconv"
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"tidewell/internal/proc"
 )
 
 var lockClasses = map[string]lockClass{"POSIX": lockPOSIX, "OFDLCK": lockOFD, "FLOCK": lockFlock}
 
 // parseLocks reads lines such as "1: POSIX ADVISORY WRITE 812 00:2a:7 0 EOF".
-func parseLocks(info fdInfo) ([]lock, error) {
+func parseLocks(info proc.Fields) ([]lock, error) {
 	var locks []lock
-	for _, line := range info.lines("lock:") {
+	for _, line := range info.Lines("lock:") {
 		var number, class, mode, access, pid, inode, end string
 		var l lock
 		if _, err := fmt.Sscan(line, &number, &class, &mode, &access, &pid, &inode, &l.Start, &end); err != nil {
@@ -58,11 +59,11 @@ func (c *capturer) describeOwner(fd int, d *description) error {
 	if err != nil {
 		return fmt.Errorf("read readiness signal: %w", err)
 	}
-	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	status, err := proc.Status(pid)
 	if err != nil {
 		return unsupported("readiness signals to a process group whose leader is gone")
 	}
-	d.Owner = &owner{Type: ownerType, NSPID: int(fdInfo(status).number("NSpid", 10)), Signal: signal}
+	d.Owner = &owner{Type: ownerType, NSPID: status.Int("NSpid"), Signal: signal}
 	return nil
 }
 

@@ -5,12 +5,13 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"tidewell/internal/proc"
 	"tidewell/internal/stub"
 )
 
 // inNamespace runs fn on a thread that has joined pid's "net" or "ipc" namespace.
 func inNamespace(pid int, kind string, fn func() error) (err error) {
-	target, err := unix.Open(fmt.Sprintf("/proc/%d/ns/%s", pid, kind), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	target, err := unix.Open(proc.Path(pid, "ns/"+kind), unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return fmt.Errorf("open %s namespace: %w", kind, err)
 	}

@@ -6,20 +6,19 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"tidewell/internal/proc"
 )
 
 const maxMemfdNameBytes = 249
 
 // saveMappings finds the object behind each mapping of a file without a name.
 func (c *capturer) saveMappings() error {
-	fuse := map[uint64]bool{}
-	for _, m := range c.mounts {
-		fuse[deviceOf(m)] = isFUSE(m)
-	}
+	fuse := proc.FUSEDevices(c.mounts)
 	for _, p := range c.tree.Procs {
 		for i := range p.Maps {
 			m := &p.Maps[i]
-			link := fmt.Sprintf("/proc/%d/map_files/%x-%x", p.PID, m.Start, m.End)
+			link := proc.MappedFile(p.PID, m.Start, m.End)
 			var err error
 			switch {
 			case strings.HasPrefix(m.Path, "/SYSV"):
@@ -75,7 +74,7 @@ func (c *capturer) addObject(id fileID, read func() (object, error)) (int, error
 }
 
 func objectName(name string) []byte {
-	name = strings.TrimSuffix(name, deletedSuffix)
+	name = strings.TrimSuffix(name, proc.DeletedSuffix)
 	name, isMemfd := strings.CutPrefix(name, "/memfd:")
 	if !isMemfd {
 		name = path.Base(name)

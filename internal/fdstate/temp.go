@@ -10,6 +10,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"tidewell/internal/proc"
 )
 
 // tempFolders are saved if they are in memory, since they then end with the tree.
@@ -20,7 +22,7 @@ const entryOverheadBytes = 2048
 
 func (c *capturer) isTempDevice(dev uint64) bool {
 	for _, m := range c.mounts {
-		if m.FSType == "tmpfs" && deviceOf(m) == dev && slices.Contains(tempFolders, m.Mountpoint) {
+		if m.FSType == "tmpfs" && proc.Device(m) == dev && slices.Contains(tempFolders, m.Mountpoint) {
 			return true
 		}
 	}
@@ -34,10 +36,10 @@ func (c *capturer) saveTemp() error {
 	}
 	for _, folder := range tempFolders {
 		var st unix.Stat_t
-		if !mounted[folder] || unix.Stat(rootOf(c.anyPID())+folder, &st) != nil || !c.isTempDevice(st.Dev) {
+		if !mounted[folder] || unix.Stat(proc.Path(c.anyPID(), "root")+folder, &st) != nil || !c.isTempDevice(st.Dev) {
 			continue
 		}
-		root, err := os.OpenRoot(rootOf(c.anyPID()) + folder)
+		root, err := os.OpenRoot(proc.Path(c.anyPID(), "root") + folder)
 		if err == nil {
 			err = c.saveTempFolder(root, folder, mounted)
 			root.Close()

@@ -8,6 +8,8 @@ import (
 
 	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
+
+	"tidewell/internal/proc"
 )
 
 // Attributes of a reply from the kernel's unix_diag, and the bits that ask for them.
@@ -84,7 +86,7 @@ func parseUnixFacts(data []byte) (unixFacts, error) {
 		case diagName:
 			facts.name = a.Value
 		case diagFile:
-			facts.file = fileID{userDevice(word(1)), word(0)}
+			facts.file = fileID{proc.UserDevice(word(1)), word(0)}
 		case diagPeer:
 			facts.connected, facts.peerInode = true, word(0)
 		case diagQueue:

@@ -21,7 +21,7 @@ func (c *capturer) saveUnixSockets() error {
 	byInode := map[uint64]int{}
 	for i, d := range c.state.Descriptions {
 		if d.Kind == kindUnix {
-			byInode[c.holders[i].info.number("ino", 10)] = i
+			byInode[c.holders[i].info.Number("ino", 10)] = i
 		}
 	}
 	if len(byInode) == 0 {
@@ -42,7 +42,7 @@ func (c *capturer) saveUnixSockets() error {
 		}
 	}
 	err = c.eachOfKind(kindUnix, func(i int, h held, d *description) error {
-		if h.info.number("scm_fds", 10) > 0 {
+		if h.info.Number("scm_fds", 10) > 0 {
 			return busy("descriptors are in flight on a Unix socket")
 		}
 		if err := c.describeUnix(d.Unix, facts[i], byInode); err != nil {

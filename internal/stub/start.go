@@ -8,7 +8,6 @@
 package stub
 
 import (
-	"bufio"
 	"crypto/rand"
 	"fmt"
 	"os"
@@ -16,6 +15,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"tidewell/internal/proc"
 )
 
 // Options configures Start.
@@ -123,14 +124,13 @@ func (i *Init) setUp(opts Options) error {
 
 // findVDSO returns the areas that the kernel maps into every process.
 func findVDSO(pid int) ([]Area, error) {
-	maps, err := os.Open(fmt.Sprintf("/proc/%d/maps", pid))
+	maps, err := proc.Read(pid, "maps")
 	if err != nil {
 		return nil, fmt.Errorf("find the vdso: %w", err)
 	}
-	defer maps.Close()
 	var areas []Area
-	for lines := bufio.NewScanner(maps); lines.Scan(); {
-		if line := lines.Text(); strings.Contains(line, "[vvar") || strings.Contains(line, "[vdso]") {
+	for line := range strings.Lines(maps) {
+		if strings.Contains(line, "[vvar") || strings.Contains(line, "[vdso]") {
 			var area Area
 			if _, err := fmt.Sscanf(line, "%x-%x", &area.Start, &area.End); err != nil {
 				return nil, fmt.Errorf("find the vdso in %q: %w", line, err)
