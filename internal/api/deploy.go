@@ -108,11 +108,22 @@ func (a *API) deploy(w http.ResponseWriter, call stackCall) error {
 		return err
 	}
 	return streamed(w, func(events *client.EventWriter) (client.End, error) {
-		out, first := events.Stderr(), false
-		release, err := a.Stacks.Deploy(call.Context(), call.id, func(current app.Release) (app.Release, error) {
-			first = current.Version == 0
-			return a.nextRelease(call, change, current, out)
-		}, stack.DeployOptions{NoStart: change.NoStart, Migrate: change.Code != nil, Out: out})
+		out, begun, first := events.Stderr(), false, false
+		deploy := func() (app.Release, error) {
+			return a.Stacks.Deploy(call.Context(), call.id, func(current app.Release) (app.Release, error) {
+				begun, first = true, current.Version == 0
+				if change.Home != "" && !first {
+					fmt.Fprintln(out, "Ignoring --node: it places only a new app.")
+				}
+				return a.nextRelease(call, change, current, out)
+			}, stack.DeployOptions{NoStart: change.NoStart, Migrate: change.Code != nil, Out: out})
+		}
+		// A claim gives up early, for a held request's sake. A deploy can wait for slow disks.
+		giveUp := time.Now().Add(findTimeout)
+		release, err := deploy()
+		for errors.Is(err, stack.ErrUnavailable) && !begun && time.Now().Before(giveUp) && wait.For(call.Context(), 200*time.Millisecond) {
+			release, err = deploy()
+		}
 		if err != nil && first {
 			a.undoCreate(call)
 		}

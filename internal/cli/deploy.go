@@ -1,12 +1,15 @@
 package cli
 
 import (
+	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/docker/go-units"
@@ -60,12 +63,38 @@ func (v *deployVerb) Run(ctx context.Context, api *client.Client) error {
 
 func (v *deployVerb) uploadFolder(ctx context.Context, api *client.Client, p project) (*client.Code, error) {
 	if p.commands.Web == "" {
-		return nil, fmt.Errorf(`%s is missing: create it with a line such as "web: node server.js", or use --image`, filepath.Join(v.Folder, "Procfile"))
+		path, _ := filepath.Abs(filepath.Join(v.Folder, "Procfile"))
+		return nil, fmt.Errorf(`%s is missing: create it with a line such as "web: node server.js", or give the app's folder after its name`, path)
+	}
+	for _, command := range []string{p.commands.Web, p.commands.Release, p.config.Build} {
+		if err := checkScript(v.Folder, command); err != nil && (p.config.Build == "" || command == p.config.Build) { // a build may mend the others
+			return nil, err
+		}
 	}
 	digest, err := api.UploadFolder(ctx, v.Folder, p.config.Exclude, showProgress())
 	return &client.Code{
 		Bundle: digest, Web: client.Shell(p.commands.Web), Migrate: client.Shell(p.commands.Release), Build: client.Shell(p.config.Build),
 	}, err
+}
+
+// checkScript catches a command whose script has a CRLF after its #! line. The shell
+// would say only that the script is not found.
+func checkScript(folder, command string) error {
+	program, _, _ := strings.Cut(command, " ")
+	path := filepath.Join(folder, program)
+	if info, err := os.Stat(path); !strings.Contains(program, "/") || !filepath.IsLocal(program) || err != nil || !info.Mode().IsRegular() {
+		return nil
+	}
+	script, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer script.Close()
+	line, _ := bufio.NewReader(script).ReadSlice('\n')
+	if bytes.HasPrefix(line, []byte("#!")) && bytes.HasSuffix(line, []byte("\r\n")) && !bytes.Contains(line, []byte(" -")) { // options may ignore it
+		return fmt.Errorf("%s has CRLF line ends, with which Linux cannot run it: save it with LF", path)
+	}
+	return nil
 }
 
 func (v *deployVerb) uploadImage(ctx context.Context, api *client.Client, p project) (*client.Code, error) {

@@ -139,7 +139,7 @@ func (p *process) boot(ctx context.Context) error {
 			if p.in.ctx.Err() != nil {
 				return ErrKilled // ctx may hear of it only later
 			}
-			return fmt.Errorf("%s before it listened on port %d; its output is in the log", p.fate(), p.Port)
+			return fmt.Errorf("%s before it listened on port %d", p.fate(), p.Port)
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
@@ -167,7 +167,7 @@ func (p *process) neverListened() error {
 	if others := p.in.strayPorts(p.net); len(others) > 0 {
 		problem += fmt.Sprintf(", but something listens on %v", others)
 	}
-	return errors.New(problem + ": make it listen on the port in the PORT variable, or set PORT to its own")
+	return errors.New(problem + ": make it listen at 127.0.0.1 or 0.0.0.0 on the port in the PORT variable, or set PORT to its own")
 }
 
 // fate says how an ended process ended.

@@ -115,7 +115,7 @@ func (c *Candidate) boot(ctx context.Context, out io.Writer) error {
 		return err
 	}
 	if err := in.bootInTurn(ctx, c.proc); err != nil {
-		return err
+		return fmt.Errorf("start the new version: %w", err)
 	}
 	c.proc.output.stopEcho()
 	return nil

@@ -95,6 +95,9 @@ func (l cgroupLayout) newTree() (*cgroupTree, error) {
 	if err == nil {
 		err = l.prepare(name)
 	}
+	if err == nil {
+		err = l.forbidSwap(name)
+	}
 	if err != nil {
 		return nil, errors.Join(err, l.remove(name))
 	}
@@ -129,6 +132,19 @@ func (l cgroupLayout) prepare(tree string) error {
 		return err
 	}
 	return enable(filepath.Join(own, tree))
+}
+
+// forbidSwap keeps the tree out of swap. A memory limit does not count what is there,
+// so an app that passed its own would fill the machine's swap instead of being killed.
+func (l cgroupLayout) forbidSwap(tree string) error {
+	file := "memory.swappiness" // children inherit it
+	if l.unified {
+		file = "memory.swap.max"
+	}
+	if err := writeControl(filepath.Join(l.dirs["memory"], tree, file), "0"); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil // a kernel without swap
 }
 
 // moveMembersAside empties the node's cgroup into a child of it, as container engines

@@ -59,3 +59,18 @@ func TestCgroupThatLacksAControllerIsRefused(t *testing.T) {
 	_, err := cgroupLayout{unified: true, dirs: map[string]string{"cpu": dir, "memory": dir, "pids": dir}}.newTree()
 	require.ErrorContains(t, err, "lacks the cpu controller")
 }
+
+func TestCellsCannotSwap(t *testing.T) {
+	tree, err := openCgroups()
+	require.NoError(t, err)
+	defer func() { require.NoError(t, tree.close()) }()
+	g, err := tree.take()
+	require.NoError(t, err)
+	path := g.path("memory", "memory.swappiness")
+	if tree.layout.unified {
+		path = g.path("memory", "../memory.swap.max")
+	}
+	setting, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, "0\n", string(setting))
+}

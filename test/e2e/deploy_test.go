@@ -169,6 +169,7 @@ func badInputIsExplained(t *testing.T, c *harness.Cluster, name string) {
 		"Procfile is missing":        {"deploy", name, empty},
 		`unknown process type "wbe"`: {"deploy", name, siteFolder(t, map[string]string{"Procfile": "wbe: node site.js"})},
 		`unknown key "memmory"`:      {"deploy", name, siteFolder(t, map[string]string{"tidewell.toml": `memmory = "1G"`})},
+		"run.sh has CRLF line ends":  {"deploy", name, siteFolder(t, map[string]string{"Procfile": "web: ./run.sh -v", "run.sh": "#!/bin/sh\r\n"})},
 		".env: line 2":               {"deploy", name, siteFolder(t, map[string]string{".env": "A=1\noops"})},
 		`--memory: bad size "lots"`:  {"deploy", name, good, "--memory", "lots"},
 		`--idle: bad time "5"`:       {"deploy", name, good, "--idle", "5"},
