@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,7 +39,7 @@ func (r *Router) Locate(ctx context.Context, guess *Home, ask stack.Ask) (*Home,
 		if err == nil {
 			var via peer.ID
 			if from != answer.Node && !r.silences.Answers(ctx, answer.Node, detourAfter) {
-				via = from
+				via = cmp.Or(answer.Via, from)
 			}
 			return r.remember(guess, answer, via), answer, nil
 		}

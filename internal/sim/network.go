@@ -55,6 +55,11 @@ func (c *Cluster) shape(rough bool, cut func(from, to peer.ID) bool) {
 	}
 }
 
+// CutLink leaves two nodes unable to hear each other, and all else well.
+func (c *Cluster) CutLink(a, b peer.ID) {
+	c.shape(false, func(from, to peer.ID) bool { return from == a && to == b || from == b && to == a })
+}
+
 // MessagesSent counts the groups' messages so far.
 func (c *Cluster) MessagesSent() int {
 	c.net.mu.Lock()

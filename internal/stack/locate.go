@@ -5,33 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"tidewell/internal/app"
 	"tidewell/internal/group"
 	"tidewell/internal/ledger"
 	"tidewell/internal/peer"
-	"tidewell/internal/wait"
 )
 
-const (
-	locateCall = "stack.locate"
-	relayCall  = "stack.relay"
-
-	// How long a silent home is waited for. A needless takeover is never wrong, so
-	// these only weigh the wait against what the takeover would cost.
-	patienceWithImage = 100 * time.Millisecond  // nothing: a standby has the images
-	patienceAsleep    = time.Second             // a cold start
-	patienceAwake     = 1500 * time.Millisecond // a cold start, and the requests in flight
-	// probeAfter is when, and how often, a node that has not answered is pinged.
-	probeAfter = 25 * time.Millisecond
-
-	// anyNode, as relay.Above, is below every node's ID.
-	anyNode peer.ID = 1
-)
-
-// errDeclined tells a relaying replica to look for another home.
-var errDeclined = errors.New("this node cannot take the stack now")
+const locateCall = "stack.locate"
 
 // Ask says which stack is wanted, and for what.
 type Ask struct {
@@ -55,24 +36,8 @@ type Answer struct {
 	Wake     string    `cbor:"4,keyasint,omitempty"`
 	Timing   string    `cbor:"5,keyasint,omitempty"`
 	Replicas []peer.ID `cbor:"6,keyasint,omitempty"`
-}
-
-// relay passes an Ask from one replica to another.
-type relay struct {
-	Ask Ask `cbor:"1,keyasint"`
-	// Epoch is the newest that the sender knows of. The receiver may replace it.
-	Epoch uint64 `cbor:"2,keyasint"`
-	// Above asks a receiver that would have to boot the stack to decline if its ID is above this.
-	// So a replica with the images goes first, and two without them do not race.
-	Above peer.ID `cbor:"3,keyasint,omitempty"`
-	// Within, if set, asks a receiver to decline unless it expects to wake the stack as soon as this.
-	Within time.Duration `cbor:"4,keyasint,omitempty"`
-}
-
-// reply is an Answer, or word of a newer epoch than the one that was asked about.
-type reply struct {
-	Answer Answer `cbor:"1,keyasint"`
-	Newer  *view  `cbor:"2,keyasint,omitempty"`
+	// Via, if set, is the replica that reached Node when the one that was asked could not.
+	Via peer.ID `cbor:"7,keyasint,omitempty"`
 }
 
 // view is a belief about who owns a stack.
@@ -146,73 +111,8 @@ func (m *Manager) askInTurn(ctx context.Context, ask Ask, believed view, state l
 	return reply{}, err
 }
 
-// askOwner bears the owner's silence for as long as the stack's next best home deserves.
-func (m *Manager) askOwner(ctx context.Context, owner peer.ID, others []peer.ID, request relay, awake, hasImages bool) (reply, error) {
-	if awake {
-		return m.relayTo(ctx, owner, request, patienceAwake)
-	}
-	got, err := m.relayTo(ctx, owner, request, patienceWithImage)
-	if hasImages || !errors.Is(err, peer.ErrUnreachable) {
-		return got, err
-	}
-	if request.Ask.Wake != "" {
-		withImages := relay{Ask: request.Ask, Epoch: request.Epoch, Above: anyNode}
-		if got, err := m.relayToAny(ctx, others, withImages); !passedOver(err) {
-			return got, err
-		}
-	}
-	return m.relayTo(ctx, owner, request, patienceAsleep)
-}
-
 func (m *Manager) hasImages(id app.ID, state ledger.State) bool {
 	return !state.Open && slices.ContainsFunc(app.Parts, state.HasImage) && m.Runner.Has(id, state.Sealed)
-}
-
-// passedOver reports whether err says that another node should be tried.
-func passedOver(err error) bool {
-	return errors.Is(err, errDeclined) || errors.Is(err, peer.ErrUnreachable) || errors.Is(err, ErrUnknown)
-}
-
-func (m *Manager) relayToAny(ctx context.Context, nodes []peer.ID, request relay) (reply, error) {
-	for _, node := range nodes {
-		if got, err := m.relayTo(ctx, node, request, patienceAsleep); !passedOver(err) {
-			return got, err
-		}
-	}
-	return reply{}, errDeclined
-}
-
-// relayTo asks a node and waits for as long as it answers pings: a wake may be slow.
-func (m *Manager) relayTo(ctx context.Context, node peer.ID, request relay, patience time.Duration) (reply, error) {
-	if m.silences.Exceeds(node, patience) {
-		return reply{}, peer.ErrUnreachable
-	}
-	call, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	go func() {
-		for wait.For(call, probeAfter) {
-			if !m.silences.Answers(call, node, patience) {
-				cancel(peer.ErrUnreachable)
-			}
-		}
-	}()
-	got, err := peer.Call[reply](call, m.Peers, node, relayCall, request)
-	if err != nil && ctx.Err() == nil && call.Err() != nil {
-		return reply{}, context.Cause(call)
-	}
-	return got, err
-}
-
-func (m *Manager) serveRelay(ctx context.Context, _ peer.ID, request relay) (reply, error) {
-	if id := request.Ask.ID; request.Above != 0 && m.self > request.Above && !m.Active(id) {
-		if state, err := m.Peek(id); err != nil || !m.hasImages(id, state) {
-			return reply{}, errDeclined
-		}
-	}
-	if request.Within != 0 && !m.Active(request.Ask.ID) && m.Pace.WakeDelay() > request.Within {
-		return reply{}, errDeclined
-	}
-	return m.serveHere(ctx, request.Ask, request.Epoch)
 }
 
 // serveHere answers an Ask on this node, unless another has taken the stack since epoch.

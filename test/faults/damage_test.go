@@ -73,6 +73,7 @@ func TestDamagedReplicaOnTheHome(t *testing.T) { healEach(t, true, damages) }
 // lateDamage damages pages that no wake reads ahead, so that each part has resumed before they are found.
 func lateDamage(t *testing.T, a *tenant, part app.Part) (before view, got map[app.Part]string) {
 	home := a.owner()
+	a.sleep() // the wake that follows takes the ballast out of the working set
 	before = a.writeAndRead(home)
 	a.sleep()
 	if !slices.Contains(home.Argv, "--no-standby") {

@@ -67,3 +67,21 @@ func TestMissingStandbyCopyIsMadeUpFor(t *testing.T) {
 		l.wake(2, 0, "image")
 	})
 }
+
+func TestCutLinkLeavesAnAwakeStackWhereItIs(t *testing.T) {
+	asleepOnNode1(t, func(l *lifeCycleRun) {
+		home := l.Node(1).Process()
+		pass, err := managerOf(home).Admit(home.Ctx, stack.Ask{ID: stackID, Wake: app.Cache})
+		if err != nil {
+			l.Failf("admit: %v", err)
+			return
+		}
+		defer pass.Done()
+		l.Sleep(time.Second)
+		l.CutLink(1, 2)
+		for range 5 {
+			l.wake(2, 1, "")
+			l.Sleep(2 * time.Second)
+		}
+	})
+}

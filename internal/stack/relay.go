@@ -1,0 +1,160 @@
+package stack
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"tidewell/internal/peer"
+	"tidewell/internal/wait"
+)
+
+const (
+	relayCall = "stack.relay"
+
+	// How long a silent home is waited for. A needless takeover is never wrong, so
+	// these only weigh the wait against what the takeover would cost.
+	patienceWithImage = 100 * time.Millisecond  // nothing: a standby has the images
+	patienceAsleep    = time.Second             // a cold start
+	patienceAwake     = 1500 * time.Millisecond // a cold start, and the requests in flight
+	// probeAfter is when, and how often, a node that has not answered is pinged.
+	probeAfter = 25 * time.Millisecond
+
+	// anyNode, as relay.Above, is below every node's ID.
+	anyNode peer.ID = 1
+)
+
+// errDeclined tells a relaying replica to look for another home.
+var errDeclined = errors.New("this node cannot take the stack now")
+
+// relay passes an Ask from one replica to another.
+type relay struct {
+	Ask Ask `cbor:"1,keyasint"`
+	// Epoch is the newest that the sender knows of. The receiver may replace it.
+	Epoch uint64 `cbor:"2,keyasint"`
+	// Above asks a receiver that would have to boot the stack to decline if its ID is above this.
+	// So a replica with the images goes first, and two without them do not race.
+	Above peer.ID `cbor:"3,keyasint,omitempty"`
+	// Within, if set, asks a receiver to decline unless it expects to wake the stack as soon as this.
+	Within time.Duration `cbor:"4,keyasint,omitempty"`
+	// Onward, if set, asks the receiver only to pass the Ask to that node, whose silence it bears for Within.
+	Onward peer.ID `cbor:"5,keyasint,omitempty"`
+}
+
+// reply is an Answer, or word of a newer epoch than the one that was asked about.
+type reply struct {
+	Answer Answer `cbor:"1,keyasint"`
+	Newer  *view  `cbor:"2,keyasint,omitempty"`
+}
+
+// askOwner bears the owner's silence for as long as the stack's next best home deserves.
+// Before a boot it has the others try too: if only this link is cut, the replicas at its
+// two ends would take the stack from each other for ever.
+func (m *Manager) askOwner(ctx context.Context, owner peer.ID, others []peer.ID, request relay, awake, hasImages bool) (reply, error) {
+	patience := patienceAsleep
+	if awake {
+		patience = patienceAwake
+	} else if hasImages {
+		patience = patienceWithImage
+	}
+	if hasImages || request.Ask.Wake == "" {
+		return m.relayTo(ctx, owner, request, patience)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type result struct {
+		reply
+		err error
+	}
+	around := make(chan result, 1)
+	watching, stopWatching := context.WithCancel(ctx)
+	defer stopWatching()
+	direct, giveWay := context.WithCancel(ctx)
+	defer giveWay()
+	go func() {
+		m.awaitSilence(watching, owner, patienceWithImage)
+		got, err := m.askAround(ctx, owner, others, request, awake, patience)
+		if around <- (result{got, err}); !passedOver(err) {
+			giveWay()
+		}
+	}()
+	got, err := m.relayTo(direct, owner, request, patience)
+	if err == nil || !errors.Is(err, peer.ErrUnreachable) && direct.Err() == nil {
+		cancel() // before the watch ends, so that nobody else is asked
+		return got, err
+	}
+	stopWatching()
+	other := <-around
+	return other.reply, other.err
+}
+
+// askAround turns to the other replicas about a silent owner: one may have the images, or reach it.
+func (m *Manager) askAround(ctx context.Context, owner peer.ID, others []peer.ID, request relay, awake bool, patience time.Duration) (reply, error) {
+	if err := ctx.Err(); err != nil {
+		return reply{}, err
+	}
+	if !awake {
+		if got, err := m.relayToAny(ctx, others, relay{Ask: request.Ask, Epoch: request.Epoch, Above: anyNode}); !passedOver(err) {
+			return got, err
+		}
+	}
+	request.Onward, request.Within = owner, patience
+	return m.relayToAny(ctx, others, request)
+}
+
+// awaitSilence returns when the node has been silent for so long, or ctx has ended.
+func (m *Manager) awaitSilence(ctx context.Context, node peer.ID, patience time.Duration) {
+	for !m.silences.Exceeds(node, patience) && wait.For(ctx, probeAfter) && m.silences.Answers(ctx, node, patience) {
+	}
+}
+
+// passedOver reports whether err says that another node should be tried.
+func passedOver(err error) bool {
+	return errors.Is(err, errDeclined) || errors.Is(err, peer.ErrUnreachable) || errors.Is(err, ErrUnknown)
+}
+
+func (m *Manager) relayToAny(ctx context.Context, nodes []peer.ID, request relay) (reply, error) {
+	for _, node := range nodes {
+		if got, err := m.relayTo(ctx, node, request, patienceAsleep); !passedOver(err) {
+			return got, err
+		}
+	}
+	return reply{}, errDeclined
+}
+
+// relayTo asks a node and waits for as long as it answers pings: a wake may be slow.
+func (m *Manager) relayTo(ctx context.Context, node peer.ID, request relay, patience time.Duration) (reply, error) {
+	if m.silences.Exceeds(node, patience) {
+		return reply{}, peer.ErrUnreachable
+	}
+	call, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		m.awaitSilence(call, node, patience)
+		cancel(peer.ErrUnreachable)
+	}()
+	got, err := peer.Call[reply](call, m.Peers, node, relayCall, request)
+	if err != nil && ctx.Err() == nil && call.Err() != nil {
+		return reply{}, context.Cause(call)
+	}
+	return got, err
+}
+
+func (m *Manager) serveRelay(ctx context.Context, _ peer.ID, request relay) (reply, error) {
+	if request.Onward != 0 {
+		got, err := m.relayTo(ctx, request.Onward, relay{Ask: request.Ask, Epoch: request.Epoch}, request.Within)
+		if got.Answer.Via = m.self; errors.Is(err, peer.ErrUnreachable) {
+			err = errDeclined
+		}
+		return got, err
+	}
+	if id := request.Ask.ID; request.Above != 0 && m.self > request.Above && !m.Active(id) {
+		if state, err := m.Peek(id); err != nil || !m.hasImages(id, state) {
+			return reply{}, errDeclined
+		}
+	}
+	if request.Within != 0 && !m.Active(request.Ask.ID) && m.Pace.WakeDelay() > request.Within {
+		return reply{}, errDeclined
+	}
+	return m.serveHere(ctx, request.Ask, request.Epoch)
+}
