@@ -20,11 +20,11 @@ import (
 	"strings"
 	"time"
 
-	"github.com/google/renameio/v2"
 	"golang.org/x/sync/errgroup"
 
 	"tidewell/internal/app"
 	"tidewell/internal/client"
+	"tidewell/internal/statefile"
 )
 
 const (
@@ -101,7 +101,7 @@ func create(dir string) (*Cluster, error) {
 	for _, name := range []string{"key", "token"} {
 		path := filepath.Join(dir, name)
 		if _, err := os.Stat(path); err != nil {
-			if err := renameio.WriteFile(path, []byte(rand.Text()+rand.Text()), 0o600); err != nil {
+			if err := statefile.Replace(path, []byte(rand.Text()+rand.Text())); err != nil {
 				return nil, fmt.Errorf("write the cluster's %s: %w", name, err)
 			}
 		}
@@ -198,7 +198,7 @@ func (c *Cluster) await(ctx context.Context, n *Node, members int) error {
 func (c *Cluster) write(name string) error {
 	data, err := json.MarshalIndent(c, "", "  ")
 	if err == nil {
-		err = renameio.WriteFile(filepath.Join(c.opts.Dir, name), append(data, '\n'), 0o600)
+		err = statefile.Replace(filepath.Join(c.opts.Dir, name), append(data, '\n'))
 	}
 	if err != nil {
 		return fmt.Errorf("write %s: %w", name, err)

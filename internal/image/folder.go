@@ -10,6 +10,8 @@ import (
 	"strconv"
 
 	"golang.org/x/sys/unix"
+
+	"tidewell/internal/statefile"
 )
 
 const (
@@ -89,12 +91,7 @@ func makeFolder(dir string) error {
 	} else if err != nil {
 		return err
 	}
-	parent, err := os.Open(filepath.Dir(dir))
-	if err != nil {
-		return err
-	}
-	defer parent.Close()
-	return parent.Sync()
+	return statefile.SyncDir(filepath.Dir(dir))
 }
 
 // openDirect bypasses the page cache where the file system can. It avoids os.OpenFile,

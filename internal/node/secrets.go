@@ -13,9 +13,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/google/renameio/v2"
-
 	"tidewell/internal/peer"
+	"tidewell/internal/statefile"
 )
 
 // clusterKey reads the key, or makes one for a node that joins nobody.
@@ -29,7 +28,7 @@ func (c Config) clusterKey() ([]byte, error) {
 		return nil, fmt.Errorf("no cluster key in %s: copy the file there from another node, or for a new cluster put the same 32 random characters in it on every node", path)
 	}
 	key = []byte(rand.Text() + rand.Text())
-	return key, renameio.WriteFile(path, key, 0o600)
+	return key, statefile.Replace(path, key)
 }
 
 // apiToken reads the token, or derives it from the key so that all nodes agree.
@@ -43,7 +42,7 @@ func (c Config) apiToken(key []byte) (string, error) {
 		return "", fmt.Errorf("derive the API token: %w", err)
 	}
 	token := hex.EncodeToString(derived)
-	return token, renameio.WriteFile(filepath.Join(c.Dir, "token"), []byte(token+"\n"), 0o600)
+	return token, statefile.Replace(filepath.Join(c.Dir, "token"), []byte(token+"\n"))
 }
 
 func readSecret(path string) ([]byte, error) {

@@ -74,9 +74,17 @@ func (f Format) Save(path string, value any) error {
 	if err != nil {
 		return err
 	}
+	if err := Replace(path, content); err != nil {
+		return fmt.Errorf("save %s: %w", f, err)
+	}
+	return nil
+}
+
+// Replace durably gives a file new content, which only its owner can read.
+func Replace(path string, content []byte) error {
 	dir := filepath.Dir(path)
 	if err := renameio.WriteFile(path, content, 0o600, renameio.WithTempDir(dir)); err != nil {
-		return fmt.Errorf("save %s: %w", f, err)
+		return err
 	}
 	return SyncDir(dir)
 }

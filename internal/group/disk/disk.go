@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 
 	"golang.org/x/sys/unix"
+
+	"tidewell/internal/statefile"
 )
 
 // FS is a file system. A change to a folder is durable after SyncDir.
@@ -119,14 +121,7 @@ func (OS) Swap(a, b string) error {
 func (OS) RemoveAll(path string) error { return os.RemoveAll(path) }
 
 // SyncDir implements FS.
-func (OS) SyncDir(dir string) error {
-	f, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	defer f.Close()
-	return f.Sync()
-}
+func (OS) SyncDir(dir string) error { return statefile.SyncDir(dir) }
 
 func (f osFile) Size() (int64, error) {
 	info, err := f.Stat()
