@@ -2,10 +2,8 @@ package pager
 
 import (
 	"errors"
-	"math"
 
-	"github.com/fxamacker/cbor/v2"
-
+	"tidewell/internal/codec"
 	"tidewell/internal/image"
 )
 
@@ -69,12 +67,9 @@ type mapping struct {
 // objectPages returns the object's pages that are mapped.
 func (m mapping) objectPages() pageRange { return between(m.First, m.First+m.Pages.count()) }
 
-// layoutDecoding takes lists as long as a save can write; the size of the manifest bounds them.
-var layoutDecoding, _ = cbor.DecOptions{MaxArrayElements: math.MaxInt32}.DecMode()
-
 func decodeLayout(b []byte, memories int) (layout, error) {
 	var l layout
-	if err := layoutDecoding.Unmarshal(b, &l); err != nil {
+	if err := codec.Decode(b, &l); err != nil {
 		return layout{}, err
 	}
 	if l.Version != layoutVersion || len(l.Spaces)+len(l.ObjectBytes) != memories {

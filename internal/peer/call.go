@@ -4,11 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"net"
 	"slices"
 
 	"github.com/fxamacker/cbor/v2"
+
+	"tidewell/internal/codec"
 )
 
 // maxServing bounds the calls that one connection may have in progress.
@@ -18,9 +19,8 @@ var (
 	errStarting = errors.New("it is starting, or does not offer this")
 	errBusy     = errors.New("it has too many calls in progress")
 
-	// These options are constant and valid, so neither can fail.
+	// These options are constant and valid, so this cannot fail.
 	encoding, _ = cbor.EncOptions{Time: cbor.TimeRFC3339Nano}.EncMode()
-	decoding, _ = cbor.DecOptions{MaxArrayElements: math.MaxInt32, MaxMapPairs: math.MaxInt32, UTF8: cbor.UTF8DecodeInvalid}.DecMode()
 )
 
 type handler func(ctx context.Context, from ID, request []byte) ([]byte, error)
@@ -30,7 +30,7 @@ type handler func(ctx context.Context, from ID, request []byte) ([]byte, error)
 func Handle[Req, Resp any](t *Transport, name string, fn func(ctx context.Context, from ID, req Req) (Resp, error)) {
 	t.handlers.Store(name, handler(func(ctx context.Context, from ID, request []byte) ([]byte, error) {
 		var req Req
-		if err := decoding.Unmarshal(request, &req); err != nil {
+		if err := codec.Decode(request, &req); err != nil {
 			return nil, fmt.Errorf("decode %s request: %w", name, err)
 		}
 		resp, err := fn(ctx, from, req)
@@ -83,7 +83,7 @@ func call[Resp any](t *Transport, name string, req any, exchange func(frame) (fr
 	if reply.kind == kindFailure {
 		return resp, decodeFailure(name, reply.body)
 	}
-	if err := decoding.Unmarshal(reply.body, &resp); err != nil {
+	if err := codec.Decode(reply.body, &resp); err != nil {
 		return resp, fmt.Errorf("decode %s reply: %w", name, err)
 	}
 	return resp, nil
@@ -190,7 +190,7 @@ func failure(e *RemoteError) frame {
 
 func decodeFailure(name string, body []byte) error {
 	remote := new(RemoteError)
-	if err := decoding.Unmarshal(body, remote); err != nil {
+	if err := codec.Decode(body, remote); err != nil {
 		return fmt.Errorf("decode %s failure: %w", name, err)
 	}
 	if remote.Unserved {

@@ -11,12 +11,13 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
-	"math"
 	"os"
 	"path/filepath"
 
 	"github.com/fxamacker/cbor/v2"
 	"github.com/google/renameio/v2"
+
+	"tidewell/internal/codec"
 )
 
 // Format names a kind of file and its version, such as "tidewell identity 1".
@@ -27,10 +28,7 @@ const maxBytes = 256 << 20
 // ErrDamaged reports bytes that are not a whole value of the expected format.
 var ErrDamaged = errors.New("damaged, or written by another version")
 
-var (
-	castagnoli  = crc32.MakeTable(crc32.Castagnoli)
-	decoding, _ = cbor.DecOptions{MaxArrayElements: math.MaxInt32, MaxMapPairs: math.MaxInt32, UTF8: cbor.UTF8DecodeInvalid}.DecMode()
-)
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // Encode returns the file's content.
 func (f Format) Encode(value any) ([]byte, error) {
@@ -52,7 +50,7 @@ func (f Format) Decode(r io.Reader, value any) error {
 	if !ok || len(rest) < 4 || binary.BigEndian.Uint32(rest) != crc32.Checksum(rest[4:], castagnoli) {
 		return fmt.Errorf("verify %s: %w", f, ErrDamaged)
 	}
-	if err := decoding.Unmarshal(rest[4:], value); err != nil {
+	if err := codec.Decode(rest[4:], value); err != nil {
 		return fmt.Errorf("decode %s: %w: %w", f, ErrDamaged, err)
 	}
 	return nil

@@ -10,6 +10,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"tidewell/internal/codec"
 	"tidewell/internal/peer"
 )
 
@@ -159,9 +160,6 @@ type storedEntry struct {
 	Data []byte
 }
 
-// The decoder checks every length against its input before it allocates.
-var decoder, _ = cbor.DecOptions{MaxArrayElements: math.MaxInt32}.DecMode()
-
 // Encode appends the contents to buf.
 func (c *Contents) Encode(buf *bytes.Buffer) error {
 	stored := storedContents{State: c.State, Base: c.Base, Entries: make([]storedEntry, len(c.Entries))}
@@ -177,7 +175,7 @@ func (c *Contents) Encode(buf *bytes.Buffer) error {
 // Decode reverses Encode.
 func Decode(data []byte) (Contents, error) {
 	var stored storedContents
-	if err := decoder.Unmarshal(data, &stored); err != nil {
+	if err := codec.Decode(data, &stored); err != nil {
 		return Contents{}, fmt.Errorf("decode entries: %w", err)
 	}
 	c := Contents{State: stored.State, Base: stored.Base, Entries: make([]*raftpb.Entry, len(stored.Entries))}
