@@ -13,6 +13,7 @@ import (
 
 	"tidewell/internal/proc"
 	"tidewell/internal/stub"
+	"tidewell/internal/wait"
 )
 
 // errTreeChanged means that a thread died or was not ready while the tree was
@@ -238,10 +239,8 @@ func (s *stopper) bindToTracer() {
 // release lets every stopped thread run on, unless the tree is being killed. A
 // request fails only for a dead thread.
 func (s *stopper) release() {
-	select {
-	case <-s.init.Dying():
+	if wait.Closed(s.init.Dying()) {
 		return
-	default:
 	}
 	for _, p := range s.byPID {
 		for _, t := range p.threads {

@@ -51,14 +51,6 @@ type Error struct {
 
 func (e *Error) Error() string { return e.Message }
 
-// StatusOf returns the HTTP status of an Error in err's chain, or 0.
-func StatusOf(err error) int {
-	if reported, ok := errors.AsType[*Error](err); ok {
-		return reported.Status
-	}
-	return 0
-}
-
 func appPath(name, rest string) string { return "/apps/" + url.PathEscape(name) + rest }
 
 func (c *Client) newRequest(ctx context.Context, method, path string, body io.Reader) (*http.Request, error) {

@@ -25,6 +25,7 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/client"
 	"tidewell/internal/statefile"
+	"tidewell/internal/wait"
 )
 
 const (
@@ -187,9 +188,7 @@ func (c *Cluster) await(ctx context.Context, n *Node, members int) error {
 		if !n.Running() {
 			return fmt.Errorf("%s stopped as it started:\n%s", n.Name, n.LogTail())
 		}
-		select {
-		case <-time.After(pollInterval):
-		case <-ctx.Done():
+		if !wait.For(ctx, pollInterval) {
 			return fmt.Errorf("wait for %s, which knows %d of %d nodes: %w\n%s", n.Name, len(known), members, errors.Join(ctx.Err(), err), n.LogTail())
 		}
 	}

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"tidewell/internal/wait"
 )
 
 // Node is one node's process. Running Argv starts it again. Its methods must not
@@ -95,14 +97,7 @@ func (n *Node) adopt() bool {
 func (n *Node) Exited() <-chan struct{} { return n.exited }
 
 // Running reports whether the process that was last started is still there.
-func (n *Node) Running() bool {
-	select {
-	case <-n.exited:
-		return false
-	default:
-		return n.process != nil
-	}
-}
+func (n *Node) Running() bool { return n.process != nil && !wait.Closed(n.exited) }
 
 // Signal sends a signal to the node, if it is running.
 func (n *Node) Signal(signal syscall.Signal) {

@@ -17,6 +17,7 @@ import (
 	"tidewell/internal/sandbox"
 	"tidewell/internal/service"
 	"tidewell/internal/stub"
+	"tidewell/internal/wait"
 )
 
 // program is a service with the files that it sees.
@@ -182,14 +183,7 @@ func (p *process) fate() string {
 }
 
 // leaving reports whether the process is dying or being stopped.
-func (p *process) leaving() bool {
-	select {
-	case <-p.cell.Init.Dying():
-		return true
-	default:
-		return p.stopNote.Load() != nil
-	}
-}
+func (p *process) leaving() bool { return wait.Closed(p.cell.Init.Dying()) || p.stopNote.Load() != nil }
 
 // dial connects to the process, unless a newer version has taken its place.
 func (p *process) dial(ctx context.Context) (conn net.Conn, retired bool, err error) {

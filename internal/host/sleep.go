@@ -13,6 +13,7 @@ import (
 	"tidewell/internal/failpoint"
 	"tidewell/internal/fdstate"
 	"tidewell/internal/link"
+	"tidewell/internal/wait"
 )
 
 // A stack caught in mid-exchange runs for settleStep and is frozen again. One that
@@ -237,12 +238,10 @@ func (in *Instance) savePart(ctx context.Context, name app.Part, proc *process, 
 // runFor thaws the stack for a moment.
 func (in *Instance) runFor(ctx context.Context, moment time.Duration) error {
 	in.thaw()
-	select {
-	case <-time.After(moment):
-		return in.freeze(ctx)
-	case <-ctx.Done():
+	if !wait.For(ctx, moment) {
 		return context.Cause(ctx)
 	}
+	return in.freeze(ctx)
 }
 
 // stopFrozen stops one part cleanly and returns with the rest frozen. The app stops

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tidewell/internal/app"
+	"tidewell/internal/wait"
 )
 
 // Making a box takes several milliseconds of CPU, which wakes need more. So the pool is
@@ -91,12 +92,7 @@ func New(opts Options) (*Factory, error) {
 }
 
 // Fill tops the pool up in the background.
-func (f *Factory) Fill() {
-	select {
-	case f.wanted <- struct{}{}:
-	default:
-	}
-}
+func (f *Factory) Fill() { wait.Notify(f.wanted) }
 
 // Take returns an unused box.
 func (f *Factory) Take() (*Box, error) {
@@ -131,7 +127,7 @@ func (f *Factory) keepFull() {
 		if !f.awaitLull() {
 			return
 		}
-		for len(f.ready) < cap(f.ready) && !f.isClosed() {
+		for len(f.ready) < cap(f.ready) && !wait.Closed(f.closed) {
 			box, err := f.newBox(len(app.Parts))
 			if err != nil {
 				f.opts.Logger.Warn("cannot make a sandbox ahead of time", "error", err)
@@ -154,15 +150,6 @@ func (f *Factory) awaitLull() bool {
 		case <-f.closed:
 			return false
 		}
-	}
-}
-
-func (f *Factory) isClosed() bool {
-	select {
-	case <-f.closed:
-		return true
-	default:
-		return false
 	}
 }
 

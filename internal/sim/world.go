@@ -18,6 +18,8 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
+
+	"tidewell/internal/wait"
 )
 
 // World is one simulated run. It must be made and used inside a synctest bubble.
@@ -105,10 +107,7 @@ func (w *World) schedule(owner *Node, after time.Duration, run func()) (cancel f
 	w.lastSeq++
 	e := &event{at: time.Now().Add(after), seq: w.lastSeq, owner: owner, run: run}
 	heap.Push(&w.events, e)
-	select {
-	case w.woken <- struct{}{}:
-	default:
-	}
+	wait.Notify(w.woken)
 	return func() {
 		w.mu.Lock()
 		defer w.mu.Unlock()
