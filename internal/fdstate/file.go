@@ -45,12 +45,22 @@ func (c *capturer) describeFile(h held, path string, d *description) (err error)
 		d.Index, err = c.saveObject(h.path(), path)
 	case marked || mount == nil:
 		return unsupported("%s, which is open but has no path in the sandbox", path)
+	case mount.FSType == "proc" && isOfLaterThread(path):
+		return busy(path + ", which belongs to a thread, is open")
 	case format == unix.S_IFIFO && d.Flags&unix.O_PATH == 0:
 		return c.describePipe(h, path, d)
 	case format == unix.S_IFREG && strings.HasPrefix(mount.Options, "ro") && st.Blocks > 0:
 		d.Stamp = stampOf(&st)
 	}
 	return err
+}
+
+// isOfLaterThread reports whether a path in /proc names a thread other than its
+// process's first. A rebuild opens files before it makes those threads.
+func isOfLaterThread(path string) bool {
+	var pid, tid int
+	_, err := fmt.Sscanf(path, "/proc/%d/task/%d", &pid, &tid)
+	return err == nil && tid != pid
 }
 
 // checkFUSEFiles has the helper make sure of what /proc does not tell: that none

@@ -2,6 +2,7 @@ package fdstate
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -123,7 +124,8 @@ func (c *capturer) readTempFile(dir *os.Root, full string, info fs.FileInfo) (co
 	}
 	defer f.Close()
 	attributes := make([]byte, 256)
-	if n, err := unix.Flistxattr(int(f.Fd()), attributes); err == nil && hasUserAttribute(attributes[:n]) {
+	n, err := unix.Flistxattr(int(f.Fd()), attributes)
+	if errors.Is(err, unix.ERANGE) || err == nil && hasUserAttribute(attributes[:n]) {
 		return content{}, unsupported("the extended attributes of %s", full)
 	}
 	return readContent(int(f.Fd()), info.Size(), &c.budget)

@@ -34,6 +34,7 @@ func TestTenantsHaveNoPrivileges(t *testing.T) {
 		want unix.Errno
 	}{
 		{fmt.Sprint(unix.SYS_IO_URING_SETUP, ", 0, 0"), unix.ENOSYS},
+		{fmt.Sprint(unix.SYS_LANDLOCK_CREATE_RULESET, ", 0, 0, 1"), unix.ENOSYS}, // a wake would drop its rules
 		{fmt.Sprint(unix.SYS_CLONE3, ", 0, 0"), unix.ENOSYS},
 		{fmt.Sprint(unix.SYS_USERFAULTFD, ", 1"), unix.ENOSYS},
 		{fmt.Sprint(unix.SYS_UNSHARE, ", ", unix.CLONE_NEWUSER), unix.EPERM},

@@ -15,6 +15,7 @@ import signal
 import socket
 import struct
 import sys
+import threading
 import time
 import traceback
 from collections.abc import Callable
@@ -389,6 +390,23 @@ def refuse_too_much_in_tmp() -> None:
     """more than 128 MiB in /tmp"""
     create("/tmp/large", b"x" * (129 << 20))
     pause()
+
+
+def refuse_many_attributes() -> None:
+    """the extended attributes of /tmp/labelled"""
+    fd = create("/tmp/labelled")
+    for number in range(10):
+        os.setxattr(fd, f"user.{number:040}", b"x")
+    pause()
+
+
+def busy_file_of_a_thread() -> None:
+    """which belongs to a thread"""
+    threading.Thread(target=signal.pause, daemon=True).start()
+    tid = max(map(int, os.listdir("/proc/self/task")))
+    fd = os.open(f"/proc/self/task/{tid}/stat", os.O_RDONLY)
+    pause()
+    same(int(os.read(fd, 100).split()[0]), tid)
 
 
 def busy_descriptors_in_flight() -> None:
