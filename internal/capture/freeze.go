@@ -46,7 +46,12 @@ func Freeze(ctx context.Context, init *stub.Init, served *pager.Pager) (*Frozen,
 		f := &Frozen{init: init, pager: served, jobs: make(chan func()), released: make(chan struct{})}
 		f.thawed, f.thaw = context.WithCancel(context.Background())
 		stopped := make(chan error, 1)
-		go stub.OnOwnThread(func() { f.trace(ctx, stopped) })
+		go func() {
+			_ = stub.OnOwnThread(func() error {
+				f.trace(ctx, stopped) // which reports through stopped
+				return nil
+			})
+		}()
 		err := <-stopped
 		if err == nil {
 			return f, nil

@@ -72,7 +72,7 @@ func (b *Box) takeCell(imageRoot string) (*Cell, error) {
 
 func (b *Box) newCell(imageRoot string) (*Cell, error) {
 	c := &Cell{}
-	err := onOwnThread(func() (err error) {
+	err := stub.OnOwnThread(func() (err error) {
 		opts := stub.Options{Seccomp: b.factory.filter}
 		if c.cgroup, err = b.factory.cgroups.take(); err != nil {
 			return err
@@ -146,7 +146,7 @@ func (c *Cell) Attach(dir, path string, writable bool) error {
 		return fmt.Errorf("attach %s: %w", path, err)
 	}
 	defer unix.Close(tree)
-	return onOwnThread(func() error {
+	return stub.OnOwnThread(func() error {
 		err := enter(c.mounts, unix.CLONE_NEWNS)
 		if err == nil {
 			err = attachTree(tree, path)

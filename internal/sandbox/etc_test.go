@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"tidewell/internal/stub"
 )
 
 func TestEtcStaysCoveredWhenTheMachineReplacesAFile(t *testing.T) {
@@ -20,7 +22,7 @@ func TestEtcStaysCoveredWhenTheMachineReplacesAFile(t *testing.T) {
 	}
 	var hosts, motd []byte
 	var keyErr error
-	require.NoError(t, onOwnThread(func() error {
+	require.NoError(t, stub.OnOwnThread(func() error {
 		if err := unix.Unshare(unix.CLONE_NEWNS); err != nil {
 			return err
 		}

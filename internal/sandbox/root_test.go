@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"tidewell/internal/stub"
 )
 
 func TestRootIsMadeWhileOthersFork(t *testing.T) {
@@ -23,14 +25,14 @@ func TestRootIsMadeWhileOthersFork(t *testing.T) {
 		})
 	}
 	for range 40 {
-		require.NoError(t, onOwnThread(func() error { return enterNewRoot(func(*root) {}) }))
+		require.NoError(t, stub.OnOwnThread(func() error { return enterNewRoot(func(*root) {}) }))
 	}
 }
 
 func TestChrootIsRefused(t *testing.T) {
 	dir := t.TempDir()
 	var plain, chrooted error
-	require.NoError(t, onOwnThread(func() error {
+	require.NoError(t, stub.OnOwnThread(func() error {
 		namespace, err := openNamespace("mnt")
 		if err != nil {
 			return err

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tidewell/internal/app"
+	"tidewell/internal/stub"
 	"tidewell/internal/wait"
 )
 
@@ -64,7 +65,7 @@ func New(opts Options) (*Factory, error) {
 	if f.filter, err = seccompFilter(); err != nil {
 		return nil, fmt.Errorf("build seccomp filter: %w", err)
 	}
-	err = onOwnThread(func() error {
+	err = stub.OnOwnThread(func() error {
 		if f.homeNet, err = openNamespace("net"); err != nil {
 			return err
 		}

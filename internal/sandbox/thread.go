@@ -5,15 +5,7 @@ import (
 	"os"
 
 	"golang.org/x/sys/unix"
-
-	"tidewell/internal/stub"
 )
-
-// onOwnThread lets fn change its thread's namespaces, root and cgroups for good.
-func onOwnThread(fn func() error) (err error) {
-	stub.OnOwnThread(func() { err = fn() })
-	return err
-}
 
 // openNamespace returns a handle on one of the calling thread's namespaces.
 func openNamespace(kind string) (*os.File, error) {

@@ -6,20 +6,19 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// OnOwnThread runs fn on a thread that ends when fn returns, and waits for fn.
+// OnOwnThread runs fn on a thread that ends when fn returns, and returns its error.
 // So fn may enter namespaces or trace processes without affecting anything else.
-func OnOwnThread(fn func()) {
-	done := make(chan struct{})
+func OnOwnThread(fn func() error) error {
+	done := make(chan error, 1)
 	go func() {
-		defer close(done)
 		runtime.LockOSThread()
 		if unix.Gettid() != unix.Getpid() {
-			fn()
+			done <- fn()
 			return
 		}
 		// The main thread never ends. Holding it makes the next goroutine get another.
 		defer runtime.UnlockOSThread()
-		OnOwnThread(fn)
+		done <- OnOwnThread(fn)
 	}()
-	<-done
+	return <-done
 }

@@ -26,17 +26,18 @@ func Start(t testing.TB, opts stub.Options) *stub.Init {
 // New starts a stub that sees the machine's files and network, but has its own
 // /tmp, /dev/shm and System V objects.
 func New(opts stub.Options) (init *stub.Init, err error) {
-	stub.OnOwnThread(func() {
+	err = stub.OnOwnThread(func() (err error) {
 		if err = unix.Unshare(unix.CLONE_NEWNS | unix.CLONE_NEWIPC); err != nil {
-			return
+			return err
 		}
 		if err = unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""); err != nil {
-			return
+			return err
 		}
 		if err = errors.Join(unix.Mount("tmpfs", "/tmp", "tmpfs", 0, ""), unix.Mount("tmpfs", "/dev/shm", "tmpfs", 0, "")); err != nil {
-			return
+			return err
 		}
 		init, err = stub.Start(opts)
+		return err
 	})
 	return init, err
 }
