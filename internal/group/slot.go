@@ -4,10 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path/filepath"
-	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"tidewell/internal/group/core"
@@ -151,70 +148,6 @@ func (s *slot) halt(cause error) {
 	s.closeStopped()
 }
 
-// fail stops the replica after an error. The caller holds s.mu.
-func (s *slot) fail(err error) {
-	switch {
-	case errors.Is(err, core.ErrForgot):
-		s.loseLog(err, s.live.core.Members())
-		s.enqueue(func() error { return wal.Discard(s.host.opts.FS, s.path("")) })
-	case errors.Is(err, ErrDamaged):
-		s.loseMachine(err)
-	default:
-		s.pause(err)
-	}
-}
-
-func (s *slot) pause(err error) {
-	s.host.opts.Logger.Error("replica stopped; it is reloaded on demand", "group", s.id, "err", err)
-	s.stop(err)
-	s.failure, s.failedAt = err, s.host.opts.Scheduler.Now()
-	s.host.checks.add(s.id)
-}
-
-// damaging reports whether the result of reading the log means that it is lost. The caller holds s.mu.
-func (s *slot) damaging(readErr error) bool {
-	if s.unreadable++; !errors.Is(readErr, syscall.EIO) {
-		s.unreadable = 0
-	}
-	return errors.Is(readErr, wal.ErrDamaged) || s.unreadable >= maxUnreadable
-}
-
-// loseLog silences the replica until it has a copy. The caller holds s.mu.
-func (s *slot) loseLog(cause error, members wal.Members) {
-	s.host.opts.Logger.Error("replica's log is damaged; it waits for a copy from the other members", "group", s.id, "err", cause)
-	s.stop(ErrDamaged)
-	if members.Index == 0 {
-		members = s.lastMembers
-	}
-	s.logLost, s.stored = true, &wire.Status{Members: members}
-	s.forgotten++
-	s.host.checks.add(s.id)
-}
-
-// loseMachine keeps the replica from applying or leading until it has a copy. The caller holds s.mu.
-func (s *slot) loseMachine(cause error) {
-	if !s.onDisk || s.machineLost {
-		return
-	}
-	if status, _ := s.status(); slices.Equal(status.Members.All(), []peer.ID{s.host.opts.Self}) {
-		s.pause(cause) // there is no better copy
-		return
-	}
-	s.host.opts.Logger.Error("replica's data is damaged; it waits for a copy from the other members", "group", s.id, "err", cause)
-	s.stop(ErrDamaged)
-	s.machineLost = true
-	s.enqueue(func() error {
-		s.mu.Lock()
-		lost := s.machineLost
-		s.mu.Unlock()
-		if !lost {
-			return nil
-		}
-		return s.mark(filepath.Join(s.path(""), damagedName))
-	})
-	s.host.checks.add(s.id)
-}
-
 // unloadable returns why the replica cannot be loaded now, if so. The caller holds s.mu.
 func (s *slot) unloadable() error {
 	switch {
@@ -304,29 +237,5 @@ func (s *slot) pin(delta int) {
 		s.live.run(func(c *core.Core) { c.Pin(s.pins > 0) })
 	} else if s.pins == 0 {
 		s.machine = nil
-	}
-}
-
-// receive passes a message to the replica, and loads that if need be.
-func (s *slot) receive(from peer.ID, m *wire.Message) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	switch {
-	case s.live != nil:
-		s.live.run(func(c *core.Core) { c.Step(from, m) })
-	case s.unloadable() != nil && len(s.jobs) == 0:
-		s.refuse(from, m)
-	case m.Kind == wire.Confirm && m.Round == 0: // news for a loaded replica only
-	case len(s.inbox) < maxQueued:
-		if s.inbox = append(s.inbox, inbound{from, m}); len(s.inbox) == 1 {
-			s.enqueue(s.load)
-		}
-	}
-}
-
-// refuse tells a sender that there is no replica here. The caller holds s.mu.
-func (s *slot) refuse(from peer.ID, m *wire.Message) {
-	if status, known := s.status(); known && status.Presence != wire.Held {
-		s.host.send(from, &wire.Message{Kind: wire.Report, Group: m.Group, Status: &status})
 	}
 }
