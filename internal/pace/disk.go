@@ -9,26 +9,30 @@ import (
 )
 
 const (
-	// queueTarget is how much work the disk is given at once, and so what a fault waits behind.
+	// queueTarget is how much work the disk is given at once from each lane, and so what a fault waits behind.
 	queueTarget = 2 * time.Millisecond
 	// quietAfter is how long after a stack's last urgent I/O the background still makes way for it.
 	quietAfter = 10 * time.Millisecond
 	// backgroundShare is the part of the disk's time that the background gets however busy it is.
 	backgroundShare = 10
 
+	minFaultsInFlight = 4
+	// congestedFor is how long the disk counts as congested after a fault has queued for over queueTarget.
+	congestedFor = 200 * time.Millisecond
+
 	initialBytesPerSecond = 200e6
 	// requestOverheadBytes makes small requests count for the seek or the IOPS that they cost.
 	requestOverheadBytes = 64 << 10
 )
 
-// request is one bulk read or write.
+// request is one read or write.
 type request struct {
-	class   Class
-	rank    uint64 // orders requests of one class; equal ones go in the order of arrival
-	stack   string
-	bytes   int
-	granted chan struct{}
-	began   time.Time
+	class          Class
+	rank           uint64 // orders requests of one class; equal ones go in the order of arrival
+	stack          string
+	bytes          int
+	granted        chan struct{}
+	arrived, began time.Time
 }
 
 func (r *request) cost() float64 { return float64(r.bytes + requestOverheadBytes) }
@@ -39,15 +43,22 @@ type activity struct {
 	at    time.Time
 }
 
-// disk orders bulk I/O. Each caller keeps only a few requests waiting, so arrival order is fair between stacks.
+// lane is a queue with an allowance of its own on the disk.
+type lane struct {
+	waiting      []*request // most urgent first
+	inFlight     int
+	inFlightCost float64
+}
+
+// disk orders I/O. Each caller keeps only a few requests waiting, so arrival order is fair between stacks.
+// Faults have a lane too: unbounded, they fill a slow disk's own queue, and every wake waits behind that.
 type disk struct {
 	mu             sync.Mutex // guards everything
-	waiting        []*request // most urgent first
-	inFlight       int
-	inFlightCost   float64
+	faults, bulk   lane
 	backgroundBusy int
 	urgent         [2]activity // of the two latest distinct stacks, latest first
-	backgroundAt   time.Time   // when the background has its next turn, if others are active
+	faultQueuedAt  time.Time
+	backgroundAt   time.Time // when the background has its next turn, if others are active
 	timer          *time.Timer
 
 	// The speed is doneCost/busySeconds. Both decay, so it follows the disk.
@@ -58,6 +69,34 @@ type disk struct {
 func newDisk() *disk {
 	const seconds = 0.005 // the weight of the first guess
 	return &disk{doneCost: initialBytesPerSecond * seconds, busySeconds: seconds}
+}
+
+func (d *disk) laneOf(r *request) *lane {
+	if r.class == Fault {
+		return &d.faults
+	}
+	return &d.bulk
+}
+
+func (d *disk) congested() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.congestedLocked()
+}
+
+func (d *disk) congestedLocked() bool { return time.Since(d.faultQueuedAt) < congestedFor }
+
+func (d *disk) alone(stack string) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return time.Since(d.latestBesides(stack).at) > quietAfter
+}
+
+func (d *disk) latestBesides(stack string) activity {
+	if d.urgent[0].stack == stack {
+		return d.urgent[1]
+	}
+	return d.urgent[0]
 }
 
 func (d *disk) noteUrgent(stack string) {
@@ -74,12 +113,13 @@ func (d *disk) noteUrgentLocked(stack string, now time.Time) {
 }
 
 func (d *disk) wait(ctx context.Context, r *request) (done func(), err error) {
-	r.granted = make(chan struct{})
+	r.granted, r.arrived = make(chan struct{}), time.Now()
+	l := d.laneOf(r)
 	d.mu.Lock()
-	behind, _ := slices.BinarySearchFunc(d.waiting, r, func(w, r *request) int {
+	behind, _ := slices.BinarySearchFunc(l.waiting, r, func(w, r *request) int {
 		return cmp.Or(cmp.Compare(w.class, r.class), cmp.Compare(w.rank, r.rank), -1)
 	})
-	d.waiting = slices.Insert(d.waiting, behind, r)
+	l.waiting = slices.Insert(l.waiting, behind, r)
 	d.grant()
 	d.mu.Unlock()
 	select {
@@ -94,9 +134,14 @@ func (d *disk) wait(ctx context.Context, r *request) (done func(), err error) {
 // grant starts what may start. It needs d.mu.
 func (d *disk) grant() {
 	now := time.Now()
-	for i := 0; i < len(d.waiting); {
-		r := d.waiting[i]
-		if d.inFlight > 0 && d.inFlightCost+r.cost() > d.doneCost/d.busySeconds*queueTarget.Seconds() {
+	d.grantIn(&d.faults, minFaultsInFlight, now)
+	d.grantIn(&d.bulk, 1, now)
+}
+
+func (d *disk) grantIn(l *lane, leastInFlight int, now time.Time) {
+	for i := 0; i < len(l.waiting); {
+		r := l.waiting[i]
+		if l.inFlight >= leastInFlight && l.inFlightCost+r.cost() > d.doneCost/d.busySeconds*queueTarget.Seconds() {
 			return
 		}
 		if at := d.turnOf(r); at.After(now) {
@@ -104,10 +149,13 @@ func (d *disk) grant() {
 			i++
 			continue
 		}
+		if r.class == Fault && now.Sub(r.arrived) > queueTarget {
+			d.faultQueuedAt = now
+		}
 		d.account(now)
-		d.waiting = slices.Delete(d.waiting, i, i+1)
-		d.inFlight, d.inFlightCost, r.began = d.inFlight+1, d.inFlightCost+r.cost(), now
-		if r.class == Background {
+		l.waiting = slices.Delete(l.waiting, i, i+1)
+		l.inFlight, l.inFlightCost, r.began = l.inFlight+1, l.inFlightCost+r.cost(), now
+		if r.class >= Load {
 			d.backgroundBusy++
 		} else {
 			d.noteUrgentLocked(r.stack, now)
@@ -116,17 +164,13 @@ func (d *disk) grant() {
 	}
 }
 
-// turnOf returns when r may start, as things stand. A stack's background work does not
-// make way for that stack itself: loading the rest is what ends its faults.
+// turnOf returns when r may start, as things stand. Loading is what ends a stack's faults. So it
+// does not make way for that stack itself, nor for anybody's faults once those swamp the disk.
 func (d *disk) turnOf(r *request) time.Time {
-	if r.class != Background {
+	if r.class < Load || r.class == Load && d.congestedLocked() {
 		return time.Time{}
 	}
-	other := d.urgent[0]
-	if other.stack == r.stack {
-		other = d.urgent[1]
-	}
-	quiet := other.at.Add(quietAfter)
+	quiet := d.latestBesides(r.stack).at.Add(quietAfter)
 	if d.backgroundBusy == 0 && d.backgroundAt.Before(quiet) {
 		return d.backgroundAt
 	}
@@ -147,7 +191,7 @@ func (d *disk) grantAt(at time.Time) {
 
 // account adds the time since the last change, if the disk had work.
 func (d *disk) account(now time.Time) {
-	if d.inFlight > 0 {
+	if d.faults.inFlight+d.bulk.inFlight > 0 {
 		d.busySeconds += now.Sub(d.accountedAt).Seconds()
 	}
 	d.accountedAt = now
@@ -157,16 +201,17 @@ func (d *disk) account(now time.Time) {
 func (d *disk) finish(r *request) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if i := slices.Index(d.waiting, r); i >= 0 {
-		d.waiting = slices.Delete(d.waiting, i, i+1)
+	l := d.laneOf(r)
+	if i := slices.Index(l.waiting, r); i >= 0 {
+		l.waiting = slices.Delete(l.waiting, i, i+1)
 		return
 	}
-	const keep = 31.0 / 32
+	const keep = 255.0 / 256
 	now := time.Now()
 	d.account(now)
 	d.doneCost, d.busySeconds = d.doneCost*keep+r.cost(), max(d.busySeconds*keep, 1e-6)
-	d.inFlight, d.inFlightCost = d.inFlight-1, d.inFlightCost-r.cost()
-	if r.class == Background {
+	l.inFlight, l.inFlightCost = l.inFlight-1, l.inFlightCost-r.cost()
+	if r.class >= Load {
 		d.backgroundBusy--
 		d.backgroundAt = now.Add(min(now.Sub(r.began)*(backgroundShare-1), time.Second))
 	}

@@ -138,7 +138,7 @@ func (q *jobQueue) leave(t *turn) {
 func (q *jobQueue) ticketOf(stack string) uint64 {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if t := q.turns[stack]; t != nil {
+	if t := q.turns[stack]; t != nil && (t.jobs > 0 || time.Since(t.began) < ticketLife) {
 		return t.ticket
 	}
 	return math.MaxUint64

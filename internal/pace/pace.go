@@ -27,7 +27,8 @@ const (
 	Commit                  // a client waits for this log write
 	WorkingSet              // a restore
 	ColdStart               // a boot
-	Background              // saves, loading the rest, standby copies, repair, compaction
+	Load                    // the rest of a process that keeps faulting
+	Background              // saves, standby copies, repair, compaction
 )
 
 // Cost is what a job expects to use. Zero means "little or unknown".
@@ -62,6 +63,7 @@ func New(opts Options) *Scheduler {
 		jobs: map[Class]*jobQueue{
 			WorkingSet: newJobQueue(max(2, opts.CPUs/2), 20*time.Millisecond, time.Second),
 			ColdStart:  newJobQueue(max(2, opts.CPUs), time.Second, 3*time.Second),
+			Load:       newJobQueue(2, 500*time.Millisecond, 2*time.Second),
 			Background: newJobQueue(max(2, opts.CPUs/4), 100*time.Millisecond, 5*time.Second),
 		},
 		disk:       newDisk(),
@@ -80,7 +82,7 @@ func (s *Scheduler) Admit(ctx context.Context, class Class, stack string, cost C
 		return nothing, nil
 	}
 	// A job without a deadline belongs to a request that can no longer be refused.
-	if _, refusable := ctx.Deadline(); refusable && class != Background {
+	if _, refusable := ctx.Deadline(); refusable && class < Load {
 		if free, total := s.freeMemory(); free-cost.MemoryBytes < total/refuseBelowShare {
 			return nil, fmt.Errorf("%w: only %d MB of memory are free", ErrBusy, free>>20)
 		}
@@ -88,8 +90,8 @@ func (s *Scheduler) Admit(ctx context.Context, class Class, stack string, cost C
 	return s.jobs[class].admit(ctx, stack)
 }
 
-// IO waits for the turn of one read or write. Faults and commits never wait; they
-// report here so that the other classes make way. Call done when the disk has finished.
+// IO waits for the turn of one read or write. Commits never wait, and faults
+// only for other faults; the other classes make way for both. Call done when the disk has finished.
 func (s *Scheduler) IO(ctx context.Context, class Class, stack string, bytes int) (done func(), err error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
@@ -97,16 +99,23 @@ func (s *Scheduler) IO(ctx context.Context, class Class, stack string, bytes int
 	if s == nil {
 		return nothing, nil
 	}
-	if class <= Commit {
+	if class == Commit {
 		s.disk.noteUrgent(stack)
 		return nothing, nil
 	}
 	r := &request{class: class, stack: stack, bytes: bytes}
-	if class == WorkingSet {
+	if class <= WorkingSet {
 		r.rank = s.jobs[WorkingSet].ticketOf(stack)
 	}
 	return s.disk.wait(ctx, r)
 }
+
+// Congested reports whether faults have lately had to queue, because the disk takes no more
+// requests. A somewhat larger read then costs no more than a small one.
+func (s *Scheduler) Congested() bool { return s != nil && s.disk.congested() }
+
+// Alone reports whether no other stack is waking or faulting, so that this one may spend freely.
+func (s *Scheduler) Alone(stack string) bool { return s == nil || s.disk.alone(stack) }
 
 // The free share of memory below which stacks are put to sleep, and below which wakes are refused.
 const (

@@ -198,3 +198,33 @@ func TestShortMemory(t *testing.T) {
 	require.NoError(t, err, "a save frees memory")
 	release()
 }
+
+func TestAWakeGetsThroughFaultsThatSwampTheDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const faultBytes = 16 * 4096 // 3,000 a second
+		d := &fakeDisk{scheduler: newTwoSlots(), bytesPerSecond: 3000 * faultBytes}
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		defer cancel()
+		var awake sync.WaitGroup
+		for i := range 100 {
+			awake.Go(func() {
+				for d.do(ctx, Fault, strconv.Itoa(i), faultBytes) {
+				}
+			})
+		}
+		loaded := d.load(ctx, Load, "0")
+		time.Sleep(time.Second)
+		require.True(t, d.scheduler.Congested())
+
+		began := time.Now()
+		admit(t, d.scheduler, "waking")()
+		for range 50 {
+			require.True(t, d.do(ctx, Fault, "waking", faultBytes))
+		}
+		require.Less(t, time.Since(began), 500*time.Millisecond, "taking turns with the rest would take 1.7 s")
+		require.Greater(t, loaded(), d.bytesPerSecond, "loading has over a third of the disk")
+		awake.Wait()
+		time.Sleep(congestedFor)
+		require.False(t, d.scheduler.Congested())
+	})
+}

@@ -15,7 +15,8 @@ const (
 	// maxReadAheadPages bounds what a fault reads beyond its own page.
 	maxReadAheadPages = 32
 	// scanPagesBehind is how many pages in a row make a scan.
-	scanPagesBehind = 4
+	scanPagesBehind    = 4
+	congestedReadPages = 16
 	// faultPatience is how long a fault waits for an event to clear before its thread tries again.
 	faultPatience = time.Millisecond
 
@@ -34,26 +35,31 @@ func (s *space) fault(page uint64, scratch []byte) error {
 	s.mu.RUnlock()
 
 	var content []byte
+	used, first := onePage(at.page), at.page
 	if e, ok := at.store.firstPending(between(at.page, at.page+at.readAhead())); !ok || e.Page != at.page {
 		p.zeroFaults.Add(1)
 	} else if content = at.store.usage.appendHeld(scratch[:0], trialOf(e)); len(content) > 0 {
 		p.heldFaults.Add(1)
+		used.End = first + uint64(len(content)/pageSize)
 	} else {
+		if used.End = e.End(); p.opts.Pace.Congested() {
+			e = at.widen(e)
+		}
 		pages, err := p.image.Read(p.ctx, pace.Fault, appendBlocks(nil, e))
 		if err != nil {
 			return err
 		}
 		defer pages.Release()
-		defer s.afterMiss(at)
+		defer s.afterMiss(at, began)
 		p.faults.Add(1)
-		content = pages.Bytes
+		first, content = e.Page, pages.Bytes
 	}
-	p.noteFault(at.store.usage, between(at.page, at.page+uint64(max(len(content)/pageSize, 1))), began)
+	p.noteFault(at.store.usage, used, began)
 	fill := func() error {
 		if len(content) == 0 {
 			return s.fillZeros(page, zeroAheadPages)
 		}
-		return s.install(at.object, at.page, content)
+		return s.install(at.object, first, content)
 	}
 	err := fill()
 	if errors.Is(err, errLater) {
@@ -83,6 +89,12 @@ func (at place) readAhead() uint64 {
 	return min(max(uint64(behind), 1), at.limit.End-at.page)
 }
 
+// widen returns as much around e as one request to a congested disk can bring at no extra cost.
+func (at place) widen(e image.Extent) image.Extent {
+	start := e.Page - e.Page%congestedReadPages
+	return at.store.From(e.Page)[0].Clip(start, max(start+congestedReadPages, e.End()))
+}
+
 // trialOf returns what to install of held-back pages, where e would be read from the disk.
 // Short of a scan it is one page, so that its neighbours have to prove themselves.
 func trialOf(e image.Extent) pageRange {
@@ -93,9 +105,9 @@ func trialOf(e image.Extent) pageRange {
 }
 
 // afterMiss reads more than was asked for, once the faults show that it will pay.
-func (s *space) afterMiss(at place) {
+func (s *space) afterMiss(at place, began time.Time) {
 	p := s.pager
-	if at.store.misses.Add(1) == restAfterMisses(at.store.Pages()) {
+	if at.store.wantsRest(time.Since(began), p.opts.Pace.Congested()) {
 		s.loadRest(at)
 	}
 	if at.object == nil && at.store.countHead(at.page) {

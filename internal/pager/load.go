@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,14 +16,21 @@ import (
 
 const loadReaders = 8
 
-// restAfterMisses is after how many faults on the disk a store has shown that it wants most of its
-// pages, as in a collection: when they have taken about as long as loading all would. A large store
-// gets more than that, because loading it takes the disk and the memory from other wakes.
-func restAfterMisses(pages int) int64 {
+// wantsRest counts a fault that went to the disk, and reports once that the store should be loaded
+// whole: when its faults have cost about as much as that would, as in a collection.
+// A large store gets longer, because loading it takes the disk and the memory from other wakes.
+func (s *store) wantsRest(took time.Duration, congested bool) bool {
+	const slowLoadPerPage = 40 * time.Microsecond // 100 MB/s
+	pages := s.Pages()
+	enough := int64(max(pages/64, 512))
 	if pages > 256<<20/pageSize {
-		return 4096
+		enough = 4096
 	}
-	return int64(max(pages/64, 512))
+	due := s.misses.Add(1) >= enough
+	if congested && time.Duration(s.congestedNanos.Add(int64(took))) >= time.Duration(pages)*slowLoadPerPage {
+		due = true
+	}
+	return due && s.restBegun.CompareAndSwap(false, true)
 }
 
 // loadRest loads, in the background, all of the store that s has faulted on.
@@ -30,11 +38,16 @@ func (s *space) loadRest(at place) {
 	p := s.pager
 	p.collected.Store(true)
 	p.tasks.Go(func() {
+		release, err := p.opts.Pace.Admit(p.ctx, pace.Load, p.opts.Stack, pace.Cost{})
+		if err != nil {
+			return
+		}
+		defer release()
 		if p.opts.Pace.Shortfall() > 0 {
 			return
 		}
 		// What cannot be read stays pending: the tree may never need it.
-		if err := p.loadFast(pace.Background, s, at.object, at.limit); errors.Is(err, image.ErrUnusable) {
+		if err := p.loadFast(pace.Load, s, at.object, at.limit); errors.Is(err, image.ErrUnusable) {
 			slog.Warn("could not load the rest of an image", "stack", p.opts.Stack, "error", err)
 		}
 	})

@@ -105,8 +105,12 @@ func (sv *server) work(timeoutMillis int) error {
 }
 
 func (sv *server) wait(ready []unix.EpollEvent, servedAt time.Time, timeoutMillis int) (int, error) {
+	turns, opts := spinTurns, &sv.pager.opts
+	if !opts.Pace.Alone(opts.Stack) {
+		turns = nil // others have a use for the processors
+	}
 	select {
-	case spinTurns <- struct{}{}:
+	case turns <- struct{}{}:
 		for time.Since(servedAt) < spinFor {
 			if n, err := unix.EpollWait(sv.epoll, ready, 0); n != 0 {
 				<-spinTurns
