@@ -54,9 +54,11 @@ node that was merely paused does not kill its stacks as it resumes.
 
 A replica that is asked for a wake relays it to the owner, and pings the owner while it waits, because a slow
 wake and a dead node look the same otherwise. How long it bears silence depends on what a needless takeover
-would cost: 200 ms if it holds the images, 1 s if the stack would boot, 1.5 s if the stack is awake. A closed
+would cost: 100 ms if a replica holds the images, 1 s if the stack would boot, 1.5 s if the stack is awake. A closed
 port ends the wait at once. A replica without the images offers the stack to the other survivor first, which
-takes it if it has them or has the lower ID, so the two do not depose each other in turn.
+takes it if it has them or has the lower ID, so the two do not depose each other in turn. That was not
+enough for one cut link between two replicas, which took the stack from each other for as long as the cut lasted;
+[fault-tests.md](fault-tests.md) has that and the other corrections.
 
 ## Scheduled calls
 
