@@ -5,6 +5,7 @@ program or the kernel that is not so. So a model that had written none of the co
 
 **Method.** The reading went by what is known of each dependency, with its source opened only to settle a doubt, and a suspicion became a
 test. "Seen" below means that the fault was reproduced before its fix; "read" means that it was fixed from the reading alone.
+A second model then read the riskiest uses again with the sources open; that is [further down](#second-reading-with-the-sources-open).
 
 ## Mismatches
 
@@ -39,6 +40,32 @@ could fill the node's disk, and is now killed at the app's limit. Images were co
 - Locks on shared read-only files contend between tenants, and a build's limit is measured, not enforced. [Security](../docs/security.md) says both.
 - A full volume stops PostgreSQL with a panic, not with a failed statement: with a write-back cache the kernel learns of the limit only at `fsync`.
 - Logs do not pass the gate, so a fenced copy's last lines can be read.
+
+## Second reading, with the sources open
+
+It covered `group/core`, the request handlers of `volume`, `capture`, the fault and save paths of `pager`, and what the first had
+skipped: `fdstate`, `stub`, `repair`, `gossip`, `placement` and `pace`. The kernel's files were stored copies of mixed age, not
+those of the running kernel.
+
+| The code assumed | In fact | Harm | State | |
+|---|---|---|---|---|
+| An error from `listxattr` means no attributes | It gives `ERANGE` when the names pass the buffer, here 256 bytes | A file in `/tmp` lost them silently | Refused like any others | Seen |
+| A file under `/proc` can be opened once the processes exist | Threads are made after the descriptors, so `/proc/2/task/3/stat` is not there yet | The save succeeded and the image could never be restored | The save waits for it to close, or the part stops cleanly | Seen |
+| An epoll watch comes back with the mask it had | `EPOLL_CTL_ADD` always adds `EPOLLERR` and `EPOLLHUP` | A one-shot watch that had fired fires again on a hang-up | Documented: only delivering an event disarms a watch | Seen |
+| A system call's argument registers are free to change | The ABI preserves them, and an interrupted `nanosleep` gets its remainder's address in one | Only code that makes the call inline could tell | Documented: the other ways wake early or sleep the whole time again | Read |
+| A renamed file is durable | Only after a sync of its folder, which `renameio` leaves out | A power cut soon after founding could lose the cluster key | One durable replace for all | Read |
+
+| Source opened | Doubt | Why the code holds |
+|---|---|---|
+| Raft 3.7.0, `Config.AsyncStorageWrites` and `rawnode.go` | Acknowledgements could leave before their write, or out of order | Those of an append with nothing to write queue behind the write in progress. Only the commit index is written lazily, which `MustSync` allows |
+| Raft, `read_only.go` and `stepLeader` | `Confirm` does not wait for the commit index, as `ReadIndex` does | It waits for the term's first entry, and this leader acknowledges a record only after applying it |
+| Raft, the check on proposed changes of members | Raft turns a second pending change into an empty entry, with no error | The next step is worked out again from the members in force |
+| | A snapshot message could be judged against a log that Raft has since cut | Raft's output is drained after every message |
+| go-fuse 2.12.1, `server.go`, `opcode.go`, `request.go`, `direntry.go` | Names or written bytes could alias a pooled buffer; blocked handlers could use up a request limit | Names are copied by the library and bytes by the overlay, and there is no limit by default |
+| Linux, `fuse_sync_fs` | `syncfs` may not reach the server | It does not, and the volume's page says so |
+| Linux, `kernel/ptrace.c` | A thread detached at a system call's exit could see a restart code as its result | Detaching wakes it as a signal would, so the kernel restarts the call |
+| Linux, the userfaultfd guide | A copy could race an unmap or a fork | Reading an event lets its sender go on, so the pager holds its lock from the read until the event is applied |
+| | Landlock rules cannot be saved, and nothing shows that a process has any | The sandbox answers `ENOSYS`, which a test now holds |
 
 ## Fuzzing
 

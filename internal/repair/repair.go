@@ -27,7 +27,7 @@ import (
 
 // DefaultAfter is how long a node may be down before its replicas are replaced.
 // It outlasts a reboot.
-const DefaultAfter = 2 * time.Minute
+const DefaultAfter = 5 * time.Minute
 
 // Options configures a Repairer.
 type Options struct {
