@@ -3,7 +3,6 @@ package capture_test
 import (
 	"context"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -19,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/capture/capturetest"
+	"tidewell/internal/dev"
 )
 
 const cycles = 50
@@ -30,10 +30,9 @@ func TestMain(m *testing.M) {
 }
 
 func freePort(t testing.TB) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	addrs, err := dev.FreeAddrs(1)
 	require.NoError(t, err)
-	defer listener.Close()
-	return strconv.Itoa(listener.Addr().(*net.TCPAddr).Port)
+	return strings.TrimPrefix(addrs[0], "127.0.0.1:")
 }
 
 func awaitLine(part *capturetest.Part, text string) {

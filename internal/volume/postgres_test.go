@@ -15,6 +15,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"tidewell/internal/dev"
 )
 
 const nobody = 65534 // initdb needs a user with a name
@@ -51,10 +53,9 @@ func (p *postgres) run(program string, args ...string) string {
 }
 
 func (p *postgres) start(flags ...string) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	addrs, err := dev.FreeAddrs(1)
 	require.NoError(p.t, err)
-	_, p.port, _ = net.SplitHostPort(listener.Addr().String())
-	require.NoError(p.t, listener.Close())
+	_, p.port, _ = net.SplitHostPort(addrs[0])
 	_ = unix.Unlink(filepath.Join(p.dir, "postmaster.pid"))
 	p.process = p.command("postgres", append(flags, "-D", p.dir, "-k", "", "-h", "127.0.0.1", "-c", "dynamic_shared_memory_type=sysv")...)
 	p.process.SysProcAttr.Cloneflags = unix.CLONE_NEWPID | unix.CLONE_NEWIPC // so that one signal ends it all
