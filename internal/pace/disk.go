@@ -81,10 +81,8 @@ func (d *disk) laneOf(r *request) *lane {
 func (d *disk) congested() bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.congestedLocked()
+	return time.Since(d.faultQueuedAt) < congestedFor
 }
-
-func (d *disk) congestedLocked() bool { return time.Since(d.faultQueuedAt) < congestedFor }
 
 func (d *disk) alone(stack string) bool {
 	d.mu.Lock()
@@ -164,10 +162,10 @@ func (d *disk) grantIn(l *lane, leastInFlight int, now time.Time) {
 	}
 }
 
-// turnOf returns when r may start, as things stand. Loading is what ends a stack's faults. So it
-// does not make way for that stack itself, nor for anybody's faults once those swamp the disk.
+// turnOf returns when r may start, as things stand. A stack's background work does not
+// make way for that stack itself: loading the rest is what ends its faults.
 func (d *disk) turnOf(r *request) time.Time {
-	if r.class < Load || r.class == Load && d.congestedLocked() {
+	if r.class < Load {
 		return time.Time{}
 	}
 	quiet := d.latestBesides(r.stack).at.Add(quietAfter)

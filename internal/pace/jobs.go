@@ -16,7 +16,9 @@ const (
 	maxQueuedStacks = 4096
 	// ticketLife is how long a stack keeps its place after its turn. The database that an
 	// app asks for a moment after waking must not queue behind the wakes that came since.
-	ticketLife = 2 * time.Second
+	ticketLife = 5 * time.Second
+	// firstAnswerRequests is how many disk requests a ticket puts ahead of later wakes and awake stacks.
+	firstAnswerRequests = 400
 )
 
 // jobQueue lets a few stacks at a time run jobs of one class, in the order of their arrival.
@@ -36,12 +38,13 @@ type jobQueue struct {
 
 // turn is one stack's place in the queue.
 type turn struct {
-	ticket  uint64
-	jobs    int           // waiting or running; 0 once the turn is over
-	granted chan struct{} // closed when they may run
-	began   time.Time     // when the ticket first got a slot
-	slotAt  time.Time     // when this turn did
-	expiry  *time.Timer   // not nil while it holds a slot
+	ticket   uint64
+	jobs     int           // waiting or running; 0 once the turn is over
+	requests int           // to the disk, under this ticket
+	granted  chan struct{} // closed when they may run
+	began    time.Time     // when the ticket first got a slot
+	slotAt   time.Time     // when this turn did
+	expiry   *time.Timer   // not nil while it holds a slot
 }
 
 func newJobQueue(slots int, typical, lease time.Duration) *jobQueue {
@@ -81,7 +84,7 @@ func (q *jobQueue) join(ctx context.Context, stack string) (*turn, error) {
 	}
 	t := &turn{jobs: 1, granted: make(chan struct{})}
 	if last != nil && !over(stack, last) {
-		t.ticket, t.began = last.ticket, last.began
+		t.ticket, t.began, t.requests = last.ticket, last.began, last.requests
 	} else {
 		q.lastTicket++
 		t.ticket = q.lastTicket
@@ -134,12 +137,15 @@ func (q *jobQueue) leave(t *turn) {
 	}
 }
 
-// ticketOf returns a stack's place in the order of arrival; the last, if it has none.
-func (q *jobQueue) ticketOf(stack string) uint64 {
+// rankOf returns the place in the disk's queue of one request of a stack. A waking stack goes
+// by its ticket, until it has had what a first answer takes. All others share the last place.
+func (q *jobQueue) rankOf(stack string) uint64 {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if t := q.turns[stack]; t != nil && (t.jobs > 0 || time.Since(t.began) < ticketLife) {
-		return t.ticket
+	t := q.turns[stack]
+	if t == nil || t.jobs == 0 && (t.requests >= firstAnswerRequests || time.Since(t.began) > ticketLife) {
+		return math.MaxUint64
 	}
-	return math.MaxUint64
+	t.requests++
+	return t.ticket
 }

@@ -105,7 +105,7 @@ func (s *Scheduler) IO(ctx context.Context, class Class, stack string, bytes int
 	}
 	r := &request{class: class, stack: stack, bytes: bytes}
 	if class <= WorkingSet {
-		r.rank = s.jobs[WorkingSet].ticketOf(stack)
+		r.rank = s.jobs[WorkingSet].rankOf(stack)
 	}
 	return s.disk.wait(ctx, r)
 }

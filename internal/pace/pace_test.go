@@ -212,7 +212,6 @@ func TestAWakeGetsThroughFaultsThatSwampTheDisk(t *testing.T) {
 				}
 			})
 		}
-		loaded := d.load(ctx, Load, "0")
 		time.Sleep(time.Second)
 		require.True(t, d.scheduler.Congested())
 
@@ -222,7 +221,6 @@ func TestAWakeGetsThroughFaultsThatSwampTheDisk(t *testing.T) {
 			require.True(t, d.do(ctx, Fault, "waking", faultBytes))
 		}
 		require.Less(t, time.Since(began), 500*time.Millisecond, "taking turns with the rest would take 1.7 s")
-		require.Greater(t, loaded(), d.bytesPerSecond, "loading has over a third of the disk")
 		awake.Wait()
 		time.Sleep(congestedFor)
 		require.False(t, d.scheduler.Congested())

@@ -15,8 +15,10 @@ const (
 	// maxReadAheadPages bounds what a fault reads beyond its own page.
 	maxReadAheadPages = 32
 	// scanPagesBehind is how many pages in a row make a scan.
-	scanPagesBehind    = 4
+	scanPagesBehind = 4
+	// congestedReadPages use up bytes and requests at the same rate on a typical cloud disk.
 	congestedReadPages = 16
+	missesPerDoubling  = 256
 	// faultPatience is how long a fault waits for an event to clear before its thread tries again.
 	faultPatience = time.Millisecond
 
@@ -50,7 +52,7 @@ func (s *space) fault(page uint64, scratch []byte) error {
 			return err
 		}
 		defer pages.Release()
-		defer s.afterMiss(at, began)
+		defer s.afterMiss(at)
 		p.faults.Add(1)
 		first, content = e.Page, pages.Bytes
 	}
@@ -90,9 +92,11 @@ func (at place) readAhead() uint64 {
 }
 
 // widen returns as much around e as one request to a congested disk can bring at no extra cost.
+// A store that faults on and on gets more: it has a backlog, and only one fault in the queue at a time.
 func (at place) widen(e image.Extent) image.Extent {
-	start := e.Page - e.Page%congestedReadPages
-	return at.store.From(e.Page)[0].Clip(start, max(start+congestedReadPages, e.End()))
+	width := uint64(congestedReadPages) << min(at.store.misses.Load()/missesPerDoubling, 2)
+	start := e.Page - e.Page%width
+	return at.store.From(e.Page)[0].Clip(start, max(start+width, e.End()))
 }
 
 // trialOf returns what to install of held-back pages, where e would be read from the disk.
@@ -105,9 +109,9 @@ func trialOf(e image.Extent) pageRange {
 }
 
 // afterMiss reads more than was asked for, once the faults show that it will pay.
-func (s *space) afterMiss(at place, began time.Time) {
+func (s *space) afterMiss(at place) {
 	p := s.pager
-	if at.store.wantsRest(time.Since(began), p.opts.Pace.Congested()) {
+	if at.store.wantsRest() {
 		s.loadRest(at)
 	}
 	if at.object == nil && at.store.countHead(at.page) {

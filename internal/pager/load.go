@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,18 +18,12 @@ const loadReaders = 8
 // wantsRest counts a fault that went to the disk, and reports once that the store should be loaded
 // whole: when its faults have cost about as much as that would, as in a collection.
 // A large store gets longer, because loading it takes the disk and the memory from other wakes.
-func (s *store) wantsRest(took time.Duration, congested bool) bool {
-	const slowLoadPerPage = 40 * time.Microsecond // 100 MB/s
-	pages := s.Pages()
-	enough := int64(max(pages/64, 512))
-	if pages > 256<<20/pageSize {
+func (s *store) wantsRest() bool {
+	enough := int64(max(s.Pages()/64, 512))
+	if s.Pages() > 256<<20/pageSize {
 		enough = 4096
 	}
-	due := s.misses.Add(1) >= enough
-	if congested && time.Duration(s.congestedNanos.Add(int64(took))) >= time.Duration(pages)*slowLoadPerPage {
-		due = true
-	}
-	return due && s.restBegun.CompareAndSwap(false, true)
+	return s.misses.Add(1) == enough
 }
 
 // loadRest loads, in the background, all of the store that s has faulted on.

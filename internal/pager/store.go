@@ -33,13 +33,11 @@ func (b bitmap) clone() bitmap {
 // store is the state of each page that the image has for one address space or shared object.
 type store struct {
 	*image.Memory
-	settled        bitmap // loaded or void, by image.Extent.Ordinal
-	void           bitmap
-	misses         atomic.Int64 // faults that went to the disk
-	congestedNanos atomic.Int64 // what those took while it was congested
-	heads          atomic.Int64 // see countHead
-	restBegun      atomic.Bool
-	usage          *usage // shared with forks, whose faults predict those of the next fork
+	settled bitmap // loaded or void, by image.Extent.Ordinal
+	void    bitmap
+	misses  atomic.Int64 // faults that went to the disk
+	heads   atomic.Int64 // see countHead
+	usage   *usage       // shared with forks, whose faults predict those of the next fork
 }
 
 func newStore(m *image.Memory) *store {
