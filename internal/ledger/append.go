@@ -47,6 +47,19 @@ func (t *Tenure) Append(record Record) <-chan error {
 // Commit appends a record and waits for its fate, however long that takes to learn.
 func (t *Tenure) Commit(record Record) error { return <-t.Append(record) }
 
+// Spend returns nil once the part's image, if it has one, is used up by this epoch.
+func (t *Tenure) Spend(part app.Part) error {
+	state := t.machine.State()
+	if !state.Holds(t.epoch) {
+		t.end(ErrFenced)
+		return ErrFenced // an image that is gone now was spent by the next owner, who runs it
+	}
+	if _, sealed := state.Sealed.Parts[part]; !sealed {
+		return nil
+	}
+	return t.Commit(Record{Kind: KindResume, Part: part})
+}
+
 // VolumeLog returns the log that a part's mounted volume writes to.
 func (t *Tenure) VolumeLog(part app.Part) volume.Log { return volumeLog{t, part} }
 

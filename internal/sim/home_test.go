@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
+	"tidewell/internal/ledger"
 	"tidewell/internal/peer"
 	"tidewell/internal/sim"
 	"tidewell/internal/stack"
@@ -82,6 +83,29 @@ func TestCutLinkLeavesAnAwakeStackWhereItIs(t *testing.T) {
 		for range 5 {
 			l.wake(2, 1, "")
 			l.Sleep(2 * time.Second)
+		}
+	})
+}
+
+func TestAnImageThatTheNextOwnerSpentIsNotOurs(t *testing.T) {
+	asleepOnNode1(t, func(l *lifeCycleRun) {
+		claim := func(node peer.ID, resume ...app.Part) *ledger.Tenure {
+			p := l.Node(node).Process()
+			log, err := p.Groups.Open(l.id)
+			if err != nil {
+				l.Failf("open: %v", err)
+				return nil
+			}
+			state, _ := managerOf(p).Peek(stackID)
+			tenure, err := ledger.Claim(p.Ctx, log, ledger.Activation{Owner: node, Revision: state.Revision, Nonce: 1, Resume: resume})
+			if l.Sleep(time.Second); err != nil {
+				l.Failf("claim: %v", err)
+			}
+			return tenure
+		}
+		first, second := claim(1), claim(2, app.Cache)
+		if !l.Failed() && (first.Spend(app.Cache) == nil || second.Spend(app.Cache) != nil) {
+			l.Failf("the image must be the second owner's alone")
 		}
 	})
 }

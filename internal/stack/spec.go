@@ -10,7 +10,6 @@ import (
 	"tidewell/internal/failpoint"
 	"tidewell/internal/host"
 	"tidewell/internal/image"
-	"tidewell/internal/ledger"
 	"tidewell/internal/volume"
 	"tidewell/internal/wait"
 )
@@ -51,10 +50,8 @@ func (s *session) spend(ctx context.Context, part app.Part) error {
 	if err := s.awaitClaim(ctx); err != nil {
 		return err
 	}
-	if _, sealed := s.tenure.Machine().State().Sealed.Parts[part]; sealed {
-		if err := s.tenure.Commit(ledger.Record{Kind: ledger.KindResume, Part: part}); err != nil {
-			return fmt.Errorf("spend the image of %s: %w", part, err)
-		}
+	if err := s.tenure.Spend(part); err != nil {
+		return fmt.Errorf("spend the image of %s: %w", part, err)
 	}
 	failpoint.Hit("wake.spent." + string(part))
 	return nil
