@@ -5,6 +5,7 @@ import (
 	"net/http"
 
 	"tidewell/internal/client"
+	"tidewell/internal/member"
 )
 
 func (a *API) drain(w http.ResponseWriter, r *http.Request) error {
@@ -14,6 +15,12 @@ func (a *API) drain(w http.ResponseWriter, r *http.Request) error {
 	}
 	if r.Method == http.MethodDelete {
 		return Answer(w, struct{}{}, a.Cluster.Repair.Undrain(r.Context(), node.ID))
+	}
+	for _, other := range a.Cluster.Members.All() {
+		// One at the same address is the node's former self.
+		if other.Name == node.Name && other.PeerAddr != node.PeerAddr && other.Health == member.Up {
+			return failure(http.StatusConflict, "the nodes at %s and %s are both called %q: restart one with another --name", node.PeerAddr, other.PeerAddr, node.Name)
+		}
 	}
 	return streamed(w, func(events *client.EventWriter) (client.End, error) {
 		shown := -1

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/json"
 	"io"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -60,4 +62,13 @@ func FuzzChange(f *testing.F) {
 			require.Positive(t, min(int64(release.Idle), release.Limits.MemoryBytes, release.Limits.DiskBytes))
 		}
 	})
+}
+
+func TestANodeThatIsJoiningIsNotCalledAWrongAddress(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, "not yet", http.StatusServiceUnavailable)
+	}))
+	defer server.Close()
+	_, err := New(server.Listener.Addr().String(), "token").Releases(t.Context(), "shop")
+	require.ErrorContains(t, err, "still joining")
 }

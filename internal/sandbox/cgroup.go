@@ -21,11 +21,15 @@ const (
 	maxIdleCgroups = 256
 )
 
+var errNoCPU = errors.New("the node's cgroup lacks the cpu controller, so it cannot limit or share out CPU time: " +
+	"start the node under `systemd-run --scope -p Delegate=yes`")
+
 // cgroupTree is the folder beneath the node's own cgroup that holds one cgroup for
 // each cell. Its methods, and those of its cgroups, do nothing on nil.
 type cgroupTree struct {
 	layout cgroupLayout
 	name   string
+	noCPU  bool // the cpu controller is missing
 	next   atomic.Int64
 	idle   chan *cgroup
 }
@@ -88,6 +92,9 @@ func (g *cgroup) path(controller, file string) string {
 func (g *cgroup) limit(l Limits) error {
 	if g == nil {
 		return nil
+	}
+	if l.CPUs > 0 && g.tree.noCPU {
+		return errNoCPU
 	}
 	old := g.settings(g.limits)
 	for path, value := range g.settings(l) {

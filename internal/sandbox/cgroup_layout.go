@@ -89,11 +89,15 @@ func findLayout(membership, mountinfo string) (cgroupLayout, error) {
 }
 
 func (l cgroupLayout) newTree() (*cgroupTree, error) {
+	offered, err := l.offered()
+	if err != nil {
+		return nil, err
+	}
 	l.removeStaleTrees()
 	name := fmt.Sprintf("%s%d-%d", treePrefix, os.Getpid(), treeCount.Add(1))
-	err := l.mkdir(name)
+	err = l.mkdir(name)
 	if err == nil {
-		err = l.prepare(name)
+		err = l.prepare(name, offered)
 	}
 	if err == nil {
 		err = l.forbidSwap(name)
@@ -101,28 +105,40 @@ func (l cgroupLayout) newTree() (*cgroupTree, error) {
 	if err != nil {
 		return nil, errors.Join(err, l.remove(name))
 	}
-	return &cgroupTree{layout: l, name: name, idle: make(chan *cgroup, maxIdleCgroups)}, nil
+	return &cgroupTree{layout: l, name: name, noCPU: !slices.Contains(offered, "cpu"), idle: make(chan *cgroup, maxIdleCgroups)}, nil
+}
+
+// offered returns the controllers that the node may use. It can do without cpu, which
+// systemd keeps from a desktop's terminals and from services without Delegate=yes.
+func (l cgroupLayout) offered() ([]string, error) {
+	if !l.unified {
+		return controllers, nil
+	}
+	list, err := os.ReadFile(filepath.Join(l.dirs["cpu"], "cgroup.controllers"))
+	if err != nil {
+		return nil, err
+	}
+	var offered []string
+	for _, controller := range controllers {
+		if slices.Contains(strings.Fields(string(list)), controller) {
+			offered = append(offered, controller)
+		} else if controller != "cpu" {
+			return nil, fmt.Errorf("the cgroup %s lacks the %s controller", l.dirs["cpu"], controller)
+		}
+	}
+	return offered, nil
 }
 
 // prepare hands the controllers down to the tree.
-func (l cgroupLayout) prepare(tree string) error {
+func (l cgroupLayout) prepare(tree string, offered []string) error {
 	own := l.dirs["cpu"]
 	if !l.unified {
 		// By default all tenants together would weigh as much as one of the node's threads.
 		return writeControl(filepath.Join(own, tree, "cpu.shares"), strconv.Itoa(min(1024*runtime.NumCPU(), 1<<18)))
 	}
-	offered, err := os.ReadFile(filepath.Join(own, "cgroup.controllers"))
-	if err != nil {
-		return err
-	}
-	for _, controller := range controllers {
-		if !slices.Contains(strings.Fields(string(offered)), controller) {
-			return fmt.Errorf("the cgroup %s lacks the %s controller", own, controller)
-		}
-	}
-	wanted := "+" + strings.Join(controllers, " +")
+	wanted := "+" + strings.Join(offered, " +")
 	enable := func(dir string) error { return writeControl(filepath.Join(dir, "cgroup.subtree_control"), wanted) }
-	err = enable(own)
+	err := enable(own)
 	for tries := 0; errors.Is(err, unix.EBUSY) && tries < 10; tries++ { // members may fork meanwhile
 		if err = l.moveMembersAside(); err == nil {
 			err = enable(own)

@@ -55,9 +55,23 @@ func TestLimitFiles(t *testing.T) {
 
 func TestCgroupThatLacksAControllerIsRefused(t *testing.T) {
 	dir := t.TempDir()
-	require.NoError(t, os.WriteFile(filepath.Join(dir, "cgroup.controllers"), []byte("memory pids\n"), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(dir, "cgroup.controllers"), []byte("cpu pids\n"), 0o600))
 	_, err := cgroupLayout{unified: true, dirs: map[string]string{"cpu": dir, "memory": dir, "pids": dir}}.newTree()
-	require.ErrorContains(t, err, "lacks the cpu controller")
+	require.ErrorContains(t, err, "lacks the memory controller")
+}
+
+func TestWithoutTheCPUControllerOnlyItsLimitIsRefused(t *testing.T) {
+	dir := t.TempDir()
+	for name, content := range map[string]string{"cgroup.controllers": "memory pids\n", "memory.max": "", "pids.max": ""} {
+		require.NoError(t, os.WriteFile(filepath.Join(dir, name), []byte(content), 0o600))
+	}
+	layout := cgroupLayout{unified: true, dirs: map[string]string{"cpu": dir, "memory": dir, "pids": dir}}
+	offered, err := layout.offered()
+	require.NoError(t, err)
+	require.Equal(t, []string{"memory", "pids"}, offered)
+	g := cgroup{tree: &cgroupTree{layout: layout, noCPU: true}}
+	require.NoError(t, g.limit(Limits{MemoryBytes: 1024, Processes: 9}))
+	require.ErrorIs(t, g.limit(Limits{CPUs: 1}), errNoCPU)
 }
 
 func TestCellsCannotSwap(t *testing.T) {

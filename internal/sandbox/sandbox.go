@@ -87,6 +87,9 @@ func New(opts Options) (*Factory, error) {
 				"or run without limits with --no-cgroups: %w", err)
 			return nil, errors.Join(err, f.template.Close(), f.homeNet.Close())
 		}
+		if f.cgroups.noCPU {
+			opts.Logger.Warn("apps with a CPU limit cannot run here", "error", errNoCPU)
+		}
 	}
 	f.filler.Go(f.keepFull)
 	return f, nil

@@ -36,3 +36,13 @@ func TestDrainMovesASleepingAppWithItsImage(t *testing.T) {
 	require.Equal(t, last.next(), readVisit(t, reply))
 	require.Equal(t, "image", reply.Wake())
 }
+
+func TestDrainRefusesANameThatTwoNodesHave(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{})
+	twin := c.Nodes[2]
+	twin.Argv = append(twin.Argv, "--name", c.Nodes[1].Name)
+	c.Restart(twin)
+	c.Eventually("the new name is known", func() bool { return strings.Count(c.Tidewell("nodes"), c.Nodes[1].Name) == 2 })
+	require.Contains(t, c.Refused("drain", c.Nodes[1].Name), "both called")
+}
