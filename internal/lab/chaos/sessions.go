@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"net"
@@ -97,9 +98,10 @@ func (e *entrance) dialer(s *stack, part app.Part) func(context.Context, string,
 // converse asks one thing after another, until the first failure.
 func (d *driver) converse(ctx context.Context, channel history.Channel, s *stack, via *entrance, ops []witness.Op, ask func(witness.Request) (witness.Reply, error)) {
 	const thinking = 20 * time.Millisecond
+	var opened history.Time
 	for _, op := range ops {
 		call := d.newCall(s, via, op)
-		call.Channel = channel
+		call.Channel, call.Opened = channel, opened
 		d.timed(call, func() error {
 			reply, err := ask(call.Request)
 			if err == nil {
@@ -107,6 +109,7 @@ func (d *driver) converse(ctx context.Context, channel history.Channel, s *stack
 			}
 			return err
 		})
+		opened = cmp.Or(opened, call.Start)
 		if !call.Acknowledged() || !wait.For(ctx, thinking) {
 			return
 		}

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -51,11 +52,12 @@ func checkReleases(r *run, v *Verdict) {
 		if c.Reply == nil {
 			continue
 		}
+		at, replaced := replacedAt[c.Reply.Release]
 		var grace time.Duration
-		if c.Channel == history.WebSocket {
+		if c.Channel == history.WebSocket && cmp.Or(c.Opened, c.Start) <= at {
 			grace = 30 * time.Second // the old version's time to finish what it has begun
 		}
-		if at, replaced := replacedAt[c.Reply.Release]; replaced && at.Add(grace) < c.Start {
+		if replaced && at.Add(grace) < c.Start {
 			v.violate("%s: from release %s, which was replaced at %v", describe(c), c.Reply.Release, at)
 		}
 	}

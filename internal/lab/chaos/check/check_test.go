@@ -182,14 +182,23 @@ func TestEachViolationIsReportedUnderItsPromise(t *testing.T) {
 		}, broken(check.Releases)},
 		"a WebSocket that outlives a deploy": {func(s *script) {
 			s.deploy("a")
+			opened := s.now
 			s.deploy("b")
-			s.call(witness.Read).Channel = history.WebSocket
+			c := s.call(witness.Read)
+			c.Channel, c.Opened = history.WebSocket, opened
 		}, nil},
-		"a WebSocket that outlives the old release's time": {func(s *script) {
+		"a new WebSocket to a replaced release": {func(s *script) {
 			s.deploy("a")
 			s.deploy("b")
-			s.pass(31 * time.Second)
 			s.call(witness.Read).Channel = history.WebSocket
+		}, broken(check.Releases)},
+		"a WebSocket that outlives the old release's time": {func(s *script) {
+			s.deploy("a")
+			opened := s.now
+			s.deploy("b")
+			s.pass(31 * time.Second)
+			c := s.call(witness.Read)
+			c.Channel, c.Opened = history.WebSocket, opened
 		}, broken(check.Releases)},
 		"a drain that left a replica": {func(s *script) {
 			s.Orders = append(s.Orders, &history.Order{Verb: history.Drain, Target: "n0", Left: s.Stacks})
@@ -209,6 +218,16 @@ func TestEachViolationIsReportedUnderItsPromise(t *testing.T) {
 			s.refuseFor(15 * time.Second)
 			s.fault(history.Partition, time.Second, "n1", "n2")
 			s.Faults[1].Start = s.now.Add(-time.Second)
+		}, broken(check.Takeover)},
+		"a wait for one of two nodes": {func(s *script) {
+			s.crash()
+			s.fault(history.Pause, 20*time.Second, "n2")
+			s.refuseFor(25 * time.Second)
+		}, nil},
+		"a late takeover during a jump of another node's clock": {func(s *script) {
+			s.crash()
+			s.fault(history.ClockJump, 20*time.Second, "n2")
+			s.refuseFor(25 * time.Second)
 		}, broken(check.Takeover)},
 		"a wait for a quorum": {func(s *script) {
 			s.fault(history.Partition, 20*time.Second, "n1", "n2")

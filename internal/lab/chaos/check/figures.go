@@ -36,7 +36,7 @@ func figures(r *run) []string {
 		}
 	}
 	for _, f := range r.Faults {
-		if f.MayBreakQuorum() {
+		if len(f.Away()) > 1 {
 			faults[fmt.Sprint(f.Kind, " of ", len(f.Nodes))]++
 		} else {
 			faults[string(f.Kind)]++

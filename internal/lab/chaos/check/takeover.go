@@ -48,19 +48,36 @@ func (r *run) outages(stack string) (all []history.Span) {
 	return all
 }
 
+// quorumless returns, in order, the times when two or more nodes were away.
+func (r *run) quorumless() (spans []history.Span) {
+	for i, f := range r.Faults {
+		if len(f.Away()) > 1 {
+			spans = append(spans, f.Span)
+		}
+		for _, earlier := range r.Faults[:i] {
+			if len(f.Away()) == 1 && len(earlier.Away()) == 1 && f.Nodes[0] != earlier.Nodes[0] && f.Overlaps(earlier.Span) {
+				spans = append(spans, history.Span{Start: f.Start, End: min(f.End, earlier.End)})
+			}
+		}
+	}
+	return spans
+}
+
 // checkTakeover bounds each outage. While a fault may have taken the quorum away the clock
 // is stopped, and it starts afresh when that fault ends.
 func checkTakeover(r *run, v *Verdict) {
-	took := map[string][]time.Duration{}
+	took, quorumless := map[string][]time.Duration{}, r.quorumless()
 	for _, stack := range r.Stacks {
 		for _, outage := range r.outages(stack) {
 			cause, from, longest := "no fault", outage.Start, time.Duration(0)
 			for _, f := range r.Faults {
-				if f.Start > outage.End || f.End.Add(aftermath) < outage.Start {
-					continue
+				if f.Start <= outage.End && outage.Start <= f.End.Add(aftermath) {
+					cause = string(f.Kind)
 				}
-				if cause = string(f.Kind); f.MayBreakQuorum() {
-					cause, from, longest = cause+" of several", max(from, f.End), max(longest, f.Start.Sub(from))
+			}
+			for _, span := range quorumless {
+				if span.Start <= outage.End && outage.Start <= span.End.Add(aftermath) {
+					cause, from, longest = "after several nodes at once", max(from, span.End), max(longest, span.Start.Sub(from))
 				}
 			}
 			longest = max(longest, outage.End.Sub(from))

@@ -77,6 +77,8 @@ type Call struct {
 	Stack   string  `json:"stack"`
 	Node    string  `json:"node"` // where it entered the cluster
 	Channel Channel `json:"channel,omitempty"`
+	// Opened is when the call's connection was begun, unless this call began it.
+	Opened Time `json:"opened_us,omitempty"`
 
 	Status     int    `json:"status,omitempty"`  // zero if no response began
 	Outcome    string `json:"outcome,omitempty"` // the Tidewell-Error header
@@ -143,8 +145,13 @@ func (f *Fault) Stops(node string) bool {
 	return slices.Contains([]Kind{Kill, Restart, PowerLoss, Pause, Wipe, Rollback}, f.Kind) && slices.Contains(f.Nodes, node)
 }
 
-// MayBreakQuorum reports whether the fault can take two of a stack's three replicas.
-func (f *Fault) MayBreakQuorum() bool { return len(f.Nodes) > 1 && f.Kind != CutLink }
+// Away returns the nodes that the fault takes out of their quorums.
+func (f *Fault) Away() []string {
+	if f.Kind == KillPart || f.Kind == CutLink || f.Kind == ClockJump {
+		return nil
+	}
+	return f.Nodes
+}
 
 // Arrivals are lines of an app's own log. They show what reached it, even in a copy
 // whose answers never got out.
