@@ -55,6 +55,7 @@ type spaceLayout struct {
 	Wiped     []pageRange `cbor:"2,keyasint"` // MADV_WIPEONFORK is set
 	FilePages []pageRange `cbor:"3,keyasint"` // the file-backed working set
 	Gaps      gapList     `cbor:"4,keyasint"`
+	Breadth   breadth     `cbor:"5,keyasint"`
 }
 
 // mapping says that a space sees a shared object at Pages.

@@ -157,12 +157,12 @@ func seedWorkingSet(memories []image.Memory, areas [][]pageRange) {
 	}
 }
 
-func capWorkingSet(memories []image.Memory) {
-	dropLeastProven(memories, maxHotPages, func(h image.HotPage) bool { return h.ID != 0 || !h.Later })
-	dropLeastProven(memories, maxRememberedPages, func(h image.HotPage) bool { return h.ID == 0 && h.Later })
+func capWorkingSet(memories []*image.Memory, mostHot, mostRemembered int) {
+	dropLeastProven(memories, mostHot, func(h image.HotPage) bool { return h.ID != 0 || !h.Later })
+	dropLeastProven(memories, mostRemembered, func(h image.HotPage) bool { return h.ID == 0 && h.Later })
 }
 
-func dropLeastProven(memories []image.Memory, most int, counts func(image.HotPage) bool) {
+func dropLeastProven(memories []*image.Memory, most int, counts func(image.HotPage) bool) {
 	worth := func(h image.HotPage) int { r := recordOf(h); return 64*int(r.proofs) - int(r.misses) }
 	var all []int
 	for _, m := range memories {

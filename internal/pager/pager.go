@@ -102,9 +102,10 @@ func (p *Pager) start() (err error) {
 	if p.layout, err = decodeLayout(p.image.Layout, len(p.image.Memories)); err != nil {
 		return fmt.Errorf("%w: %w", image.ErrUnusable, err)
 	}
-	for i := range p.layout.Spaces {
+	for i, l := range p.layout.Spaces {
 		p.originals = append(p.originals, &original{attached: make(chan struct{})})
 		p.stores = append(p.stores, newStore(&p.image.Memories[i]))
+		p.stores[i].usage.breadth = l.Breadth
 	}
 	for i, size := range p.layout.ObjectBytes {
 		o, err := newObject(&p.image.Memories[len(p.originals)+i], size)

@@ -62,8 +62,14 @@ func (p *Pager) prefetch() {
 	p.beforeRunning(p.prefetchZeros)
 	p.tasks.Go(func() {
 		reads.Wait()
+		// The tree runs meanwhile, so only a long list gets more than one reader.
+		trialTurns := make(chan struct{}, min(1+len(onTrial)/16, hotReadsInFlight))
 		for _, piece := range onTrial {
-			p.holdTrial(piece)
+			trialTurns <- struct{}{}
+			p.tasks.Go(func() {
+				p.holdTrial(piece)
+				<-trialTurns
+			})
 		}
 	})
 }

@@ -91,7 +91,7 @@ func (p *Plan) writePages(ctx context.Context, w *image.Writer) (image.Content, 
 		}
 		sources, l.ObjectBytes = append(sources, src), append(l.ObjectBytes, size)
 	}
-	p.chooseWorkingSet(sources, memories)
+	p.chooseWorkingSet(sources, memories, l.Spaces)
 	if err := offerWorkingSet(ctx, w, sources, memories); err != nil {
 		return image.Content{}, err
 	}
@@ -218,7 +218,7 @@ func filledPages(f *os.File) ([]pageRange, error) {
 	}
 }
 
-func (p *Plan) chooseWorkingSet(sources []source, memories []image.Memory) {
+func (p *Plan) chooseWorkingSet(sources []source, memories []image.Memory, spaces []spaceLayout) {
 	if p.prev == nil {
 		var areas [][]pageRange
 		for _, sp := range p.spaces {
@@ -228,12 +228,25 @@ func (p *Plan) chooseWorkingSet(sources []source, memories []image.Memory) {
 		return
 	}
 	lesson := p.prev.lesson()
+	olds := make([]*store, len(sources))
 	for i, src := range sources {
-		if src.old != nil {
+		if olds[i] = src.old; src.old != nil {
 			memories[i].Hot = lesson.nextWorkingSet(src.old, &memories[i])
 		}
 	}
-	capWorkingSet(memories)
+	for i, b := range p.prev.broaden(olds[:len(spaces)], memories) {
+		spaces[i].Breadth = b
+	}
+	var ordinary, broad []*image.Memory
+	for i := range memories {
+		if i < len(spaces) && spaces[i].Breadth.Broad {
+			broad = append(broad, &memories[i])
+		} else {
+			ordinary = append(ordinary, &memories[i])
+		}
+	}
+	capWorkingSet(ordinary, maxHotPages, maxRememberedPages)
+	capWorkingSet(broad, maxBroadPages, maxBroadPages/4)
 }
 
 // offerWorkingSet gives w those pages of the working set that are in memory.

@@ -38,11 +38,14 @@ type watch struct {
 
 // usage is what this wake has shown about a store's pages.
 type usage struct {
-	mu       sync.Mutex        // guards everything
-	faulted  map[uint64]bool   // true if in the first burst
-	held     map[uint64][]byte // pages that were read but not installed
-	misses   map[uint64]uint8  // faults that went to the disk, by neighbourhood
-	lastMiss uint64
+	breadth breadth // from the image; never changed
+
+	mu         sync.Mutex        // guards the fields below
+	faulted    map[uint64]bool   // true if in the first burst
+	held       map[uint64][]byte // pages that were read but not installed
+	misses     map[uint64]uint8  // faults that went to the disk, by neighbourhood
+	lastMiss   uint64
+	unforeseen int // faults of the first burst on pages that were not held back
 }
 
 func newUsage() *usage {
@@ -73,11 +76,14 @@ func (p *Pager) noteFault(u *usage, r pageRange, began time.Time) {
 		w.lastFault.Store(int64(time.Since(w.epoch)))
 	}
 	early, noted, most := p.noteAllowance()
-	if noted.Add(int64(r.count())) > most {
-		return
-	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
+	if early && u.held[r.Start] == nil {
+		u.unforeseen++
+	}
+	if !u.breadth.Broad && noted.Add(int64(r.count())) > most {
+		return
+	}
 	for page := r.Start; page < r.End; page++ {
 		u.faulted[page] = u.faulted[page] || early
 	}

@@ -1,0 +1,126 @@
+package pager
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"tidewell/internal/image"
+)
+
+// One request of a large interpreted app touches tens of megabytes, scattered over its whole heap.
+// Faults cannot teach that: a few hundred of them load the process whole, which hides the others.
+// Such a process is broad, and learns from the other end. All its pages are guessed to be in the
+// working set, each wake puts a share of the guesses on trial, and the unused ones sink out.
+const (
+	// A wake swamps a process if its first answer takes swampingFaults that nothing had foreseen,
+	// it goes on to load most of its memory, and it writes to that in swampingWrites places.
+	// Interpreters write wherever they read. Node, loaded whole by a busy wake, writes in far fewer.
+	swampingFaults = 512
+	swampingWrites = 1536
+	// A second swamped wake must follow this soon, which a rare collection does not.
+	swampMemoryWakes = 4
+	// All guesses are dropped after a wake in which no process wrote in so many places.
+	confirmingWrites = 1024
+
+	minBroadPages = 32 << 20 / pageSize  // of a process; a smaller one fits the ordinary working set
+	maxGuessPages = 256 << 20 / pageSize // of a process
+	maxBroadPages = 384 << 20 / pageSize // installed or on trial, over all broad processes of a tree
+
+	// guessWakes is over how many wakes the guesses go on trial.
+	guessWakes = 32
+)
+
+// breadth is what the image remembers about a process's demand for memory.
+type breadth struct {
+	Alert uint8 `cbor:"1,keyasint"` // wakes left in which a second swamped one makes it broad
+	Broad bool  `cbor:"2,keyasint"`
+}
+
+// loadedByFaults reports whether the first answer's faults made a process of a fitting size load most of itself.
+func (s *store) loadedByFaults() bool {
+	s.usage.mu.Lock()
+	unforeseen := s.usage.unforeseen
+	s.usage.mu.Unlock()
+	if unforeseen < swampingFaults || s.Pages() < minBroadPages || s.Pages() > maxGuessPages {
+		return false
+	}
+	pending := 0
+	for e := range s.pending(allPages) {
+		pending += int(e.Count)
+	}
+	return pending < s.Pages()/4
+}
+
+// rewrittenRuns counts the runs of stored pages that have other content in next.
+func (s *store) rewrittenRuns(next *image.Memory) (runs int) {
+	var runEnd uint64
+	for _, now := range next.Extents {
+		for was := range s.within(between(now.Page, now.End())) {
+			if was.ID == now.Clip(was.Page, was.End()).ID {
+				continue
+			}
+			if was.Page != runEnd {
+				runs++
+			}
+			runEnd = was.End()
+		}
+	}
+	return runs
+}
+
+// broaden adds guesses to the working sets of the next memories, or drops them. olds has what each
+// process was restored as, or nil. It returns what the image should remember about each.
+func (p *Pager) broaden(olds []*store, next []image.Memory) []breadth {
+	breadths, writes := make([]breadth, len(olds)), make([]int, len(olds))
+	// A first wake, or a broad sibling, is reason enough not to wait for a second swamped wake.
+	expected := p.untaught
+	for i, old := range olds {
+		if old != nil {
+			breadths[i], writes[i] = old.usage.breadth, old.rewrittenRuns(&next[i])
+			expected = expected || breadths[i].Broad
+		}
+	}
+	// The tree is judged by its busiest process, since a request reaches only one of several workers.
+	wrong := !slices.ContainsFunc(writes, func(runs int) bool { return runs >= confirmingWrites })
+	for i, old := range olds {
+		b, m := &breadths[i], &next[i]
+		switch swamped := writes[i] >= swampingWrites && old.loadedByFaults(); {
+		case swamped && (expected || b.Alert > 0):
+			m.Hot, *b = withGuesses(old, m), breadth{Broad: true}
+		case swamped:
+			b.Alert = swampMemoryWakes
+		default:
+			if b.Broad && wrong {
+				m.Hot = slices.DeleteFunc(m.Hot, func(h image.HotPage) bool { return !h.Later && recordOf(h).proofs == 1 })
+			}
+			*b = breadth{Alert: max(b.Alert, 1) - 1, Broad: b.Broad && len(m.Hot) > maxHotPages/2}
+		}
+	}
+	return breadths
+}
+
+// withGuesses returns the working set of next, with every page that is in memory installed.
+func withGuesses(old *store, next *image.Memory) []image.HotPage {
+	hot, known := make([]image.HotPage, 0, next.Pages()), next.Hot
+	for _, e := range next.Extents {
+		for page := e.Page; page < e.End(); page++ {
+			for ; len(known) > 0 && known[0].Page < page; known = known[1:] {
+				hot = append(hot, known[0])
+			}
+			if _, pending := old.firstPending(onePage(page)); pending {
+				continue
+			}
+			r := record{proofs: 1, credit: rand.N[uint8](guessWakes)}
+			if len(known) > 0 && known[0].Page == page {
+				if earlier := recordOf(known[0]); earlier.proofs > 1 && earlier.credit > 0 {
+					r = earlier
+				} else if earlier.credit == 0 && earlier.misses == 0 { // it is more than a guess, and must outlast a wrong one
+					r = earlier.proven()
+				}
+				known = known[1:]
+			}
+			hot = append(hot, r.hotPage(page, next))
+		}
+	}
+	return append(hot, known...)
+}

@@ -1,0 +1,72 @@
+package pager_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// broadRoutePages is a request that touches about a third of the heap.
+const broadRoutePages = 6000
+
+// wakeAndRead goes through a cycle, and returns the size of the working set that it woke with.
+func (s *subject) wakeAndRead(pages int) (workingSetMegabytes int) {
+	s.Cycle()
+	s.Pager.KeepWatching()
+	s.do("read", 1, pages)
+	return int(s.Pager.Stats().WorkingSetBytes / megabyte)
+}
+
+// wakeAndWrite is a broad request, which also writes to half of its pages.
+func (s *subject) wakeAndWrite() (workingSetMegabytes int) {
+	workingSetMegabytes = s.wakeAndRead(broadRoutePages)
+	s.do("write", 1, broadRoutePages/2)
+	return workingSetMegabytes
+}
+
+// swamp is a broad request that ends up with the whole heap loaded.
+func (s *subject) swamp() (workingSetMegabytes int) {
+	workingSetMegabytes = s.wakeAndWrite()
+	s.do("scan", 0, heapPages)
+	return workingSetMegabytes
+}
+
+func TestABroadRequestIsLearnedInOneWakeAndThenTrimmed(t *testing.T) {
+	t.Parallel()
+	s := bootHeap(t)
+	s.swamp()
+	require.GreaterOrEqual(t, s.wakeAndWrite(), heapMegabytes)
+	var size int
+	for range 10 {
+		size = s.wakeAndWrite()
+		require.Less(t, s.Pager.Stats().Faults, int64(broadRoutePages/12))
+	}
+	require.Less(t, size, heapMegabytes*15/16)
+	s.do("scan", 0, heapPages)
+}
+
+func TestAWrongGuessLastsOneWake(t *testing.T) {
+	t.Parallel()
+	s := bootHeap(t)
+	s.swamp()
+	require.GreaterOrEqual(t, s.wakeAndRead(20), heapMegabytes)
+	require.Less(t, s.wakeAndRead(20), heapMegabytes/4)
+	s.do("scan", 0, heapPages)
+}
+
+func TestALaterWakeMustBeSwampedTwice(t *testing.T) {
+	t.Parallel()
+	s := bootHeap(t)
+	s.wakeAndRead(20)
+	s.swamp()
+	require.Less(t, s.swamp(), heapMegabytes/4)
+	require.GreaterOrEqual(t, s.wakeAndRead(20), heapMegabytes)
+}
+
+func TestAHeapThatIsOnlyReadIsNotGuessed(t *testing.T) {
+	t.Parallel()
+	s := bootHeap(t)
+	s.wakeAndRead(broadRoutePages)
+	s.do("scan", 0, heapPages)
+	require.Less(t, s.wakeAndRead(20), heapMegabytes/4)
+}
