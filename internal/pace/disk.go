@@ -56,7 +56,8 @@ type disk struct {
 	mu             sync.Mutex // guards everything
 	faults, bulk   lane
 	backgroundBusy int
-	urgent         [2]activity // of the two latest distinct stacks, latest first
+	urgent         [2]activity          // of the two latest distinct stacks, latest first
+	starvedAt      map[string]time.Time // by stack; emptied when the next congestion begins
 	faultQueuedAt  time.Time
 	backgroundAt   time.Time // when the background has its next turn, if others are active
 	timer          *time.Timer
@@ -82,6 +83,14 @@ func (d *disk) congested() bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return time.Since(d.faultQueuedAt) < congestedFor
+}
+
+func (d *disk) starved(stack string) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return time.Since(d.starvedAt[stack]) < congestedFor || slices.ContainsFunc(d.faults.waiting, func(r *request) bool {
+		return r.stack == stack && time.Since(r.arrived) > queueTarget
+	})
 }
 
 func (d *disk) alone(stack string) bool {
@@ -148,7 +157,10 @@ func (d *disk) grantIn(l *lane, leastInFlight int, now time.Time) {
 			continue
 		}
 		if r.class == Fault && now.Sub(r.arrived) > queueTarget {
-			d.faultQueuedAt = now
+			if now.Sub(d.faultQueuedAt) > congestedFor {
+				d.starvedAt = map[string]time.Time{}
+			}
+			d.faultQueuedAt, d.starvedAt[r.stack] = now, now
 		}
 		d.account(now)
 		l.waiting = slices.Delete(l.waiting, i, i+1)

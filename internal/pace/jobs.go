@@ -16,9 +16,7 @@ const (
 	maxQueuedStacks = 4096
 	// ticketLife is how long a stack keeps its place after its turn. The database that an
 	// app asks for a moment after waking must not queue behind the wakes that came since.
-	ticketLife = 5 * time.Second
-	// firstAnswerRequests is how many disk requests a ticket puts ahead of later wakes and awake stacks.
-	firstAnswerRequests = 400
+	ticketLife = 8 * time.Second
 )
 
 // jobQueue lets a few stacks at a time run jobs of one class, in the order of their arrival.
@@ -29,7 +27,8 @@ type jobQueue struct {
 
 	mu         sync.Mutex // guards the fields below, and the turns
 	turns      map[string]*turn
-	waiting    []*turn // by ticket
+	hurried    map[string]int // open first requests, by stack
+	waiting    []*turn        // by ticket
 	running    int
 	lastTicket uint64
 	typical    time.Duration // of a turn
@@ -38,17 +37,16 @@ type jobQueue struct {
 
 // turn is one stack's place in the queue.
 type turn struct {
-	ticket   uint64
-	jobs     int           // waiting or running; 0 once the turn is over
-	requests int           // to the disk, under this ticket
-	granted  chan struct{} // closed when they may run
-	began    time.Time     // when the ticket first got a slot
-	slotAt   time.Time     // when this turn did
-	expiry   *time.Timer   // not nil while it holds a slot
+	ticket  uint64
+	jobs    int           // waiting or running; 0 once the turn is over
+	granted chan struct{} // closed when they may run
+	began   time.Time     // when the ticket first got a slot
+	slotAt  time.Time     // when this turn did
+	expiry  *time.Timer   // not nil while it holds a slot
 }
 
 func newJobQueue(slots int, typical, lease time.Duration) *jobQueue {
-	return &jobQueue{slots: slots, typical: typical, lease: lease, turns: map[string]*turn{}}
+	return &jobQueue{slots: slots, typical: typical, lease: lease, turns: map[string]*turn{}, hurried: map[string]int{}}
 }
 
 func (q *jobQueue) admit(ctx context.Context, stack string) (release func(), err error) {
@@ -84,7 +82,7 @@ func (q *jobQueue) join(ctx context.Context, stack string) (*turn, error) {
 	}
 	t := &turn{jobs: 1, granted: make(chan struct{})}
 	if last != nil && !over(stack, last) {
-		t.ticket, t.began, t.requests = last.ticket, last.began, last.requests
+		t.ticket, t.began = last.ticket, last.began
 	} else {
 		q.lastTicket++
 		t.ticket = q.lastTicket
@@ -137,15 +135,20 @@ func (q *jobQueue) leave(t *turn) {
 	}
 }
 
-// rankOf returns the place in the disk's queue of one request of a stack. A waking stack goes
-// by its ticket, until it has had what a first answer takes. All others share the last place.
+// rankOf returns a stack's place in the disk's queue: its ticket until its first answer, and then the last.
 func (q *jobQueue) rankOf(stack string) uint64 {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	t := q.turns[stack]
-	if t == nil || t.jobs == 0 && (t.requests >= firstAnswerRequests || time.Since(t.began) > ticketLife) {
-		return math.MaxUint64
+	if t := q.turns[stack]; t != nil && (t.jobs > 0 || q.hurried[stack] > 0 && time.Since(t.began) < ticketLife) {
+		return t.ticket
 	}
-	t.requests++
-	return t.ticket
+	return math.MaxUint64
+}
+
+func (q *jobQueue) hurry(stack string, change int) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.hurried[stack] += change; q.hurried[stack] == 0 {
+		delete(q.hurried, stack)
+	}
 }

@@ -110,9 +110,22 @@ func (s *Scheduler) IO(ctx context.Context, class Class, stack string, bytes int
 	return s.disk.wait(ctx, r)
 }
 
+// Hurry says that a request is waking the stack. Until done, the stack's faults go
+// ahead of those of awake stacks and of later wakes.
+func (s *Scheduler) Hurry(stack string) (done func()) {
+	if s == nil {
+		return nothing
+	}
+	s.jobs[WorkingSet].hurry(stack, 1)
+	return func() { s.jobs[WorkingSet].hurry(stack, -1) }
+}
+
 // Congested reports whether faults have lately had to queue, because the disk takes no more
 // requests. A somewhat larger read then costs no more than a small one.
 func (s *Scheduler) Congested() bool { return s != nil && s.disk.congested() }
+
+// Starved reports whether the disk is congested, and the stack's own faults are among those that queue.
+func (s *Scheduler) Starved(stack string) bool { return s != nil && s.disk.starved(stack) }
 
 // Alone reports whether no other stack is waking or faulting, so that this one may spend freely.
 func (s *Scheduler) Alone(stack string) bool { return s == nil || s.disk.alone(stack) }

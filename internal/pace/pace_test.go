@@ -214,8 +214,11 @@ func TestAWakeGetsThroughFaultsThatSwampTheDisk(t *testing.T) {
 		}
 		time.Sleep(time.Second)
 		require.True(t, d.scheduler.Congested())
+		require.True(t, d.scheduler.Starved("0"))
+		require.False(t, d.scheduler.Starved("waking"))
 
 		began := time.Now()
+		defer d.scheduler.Hurry("waking")()
 		admit(t, d.scheduler, "waking")()
 		for range 50 {
 			require.True(t, d.do(ctx, Fault, "waking", faultBytes))
@@ -223,6 +226,6 @@ func TestAWakeGetsThroughFaultsThatSwampTheDisk(t *testing.T) {
 		require.Less(t, time.Since(began), 500*time.Millisecond, "taking turns with the rest would take 1.7 s")
 		awake.Wait()
 		time.Sleep(congestedFor)
-		require.False(t, d.scheduler.Congested())
+		require.False(t, d.scheduler.Congested() || d.scheduler.Starved("0"))
 	})
 }

@@ -20,7 +20,8 @@ type Pass struct {
 	instance Instance
 	part     app.Part
 	asked    time.Time
-	quiet    bool // a health check, which does not put sleep off
+	quiet    bool   // a health check, which does not put sleep off
+	unhurry  func() // nil unless it is among the first requests
 	left     sync.Once
 }
 
@@ -47,6 +48,7 @@ func (m *Manager) admit(ctx context.Context, ask Ask, epoch uint64) (*Pass, *vie
 			return nil, newer, err
 		}
 		pass := &Pass{session: s, part: ask.Wake, asked: asked}
+		pass.hurry()
 		if err = pass.open(ctx, ask); err == nil {
 			return pass, nil, nil
 		}
@@ -77,6 +79,9 @@ func (p *Pass) open(ctx context.Context, ask Ask) (err error) {
 	}
 	if err := p.instance.Ensure(ctx, p.part); err != nil {
 		return fmt.Errorf("start %s: %w", p.part, err)
+	}
+	if err := p.shed(); err != nil {
+		return err
 	}
 	return p.session.tenure.ConfirmIfQuiet(ctx)
 }
@@ -118,8 +123,16 @@ func (p *Pass) ClaimDue(due time.Time) (bool, error) {
 
 // Done ends the pass.
 func (p *Pass) Done() {
+	p.session.answered.Store(true)
 	p.session.reported.Do(func() { p.session.manager.recordWake(p.session.trace(p.instance)) })
 	p.leave()
 }
 
-func (p *Pass) leave() { p.left.Do(func() { p.session.leave(p.quiet) }) }
+func (p *Pass) leave() {
+	p.left.Do(func() {
+		if p.unhurry != nil {
+			p.unhurry()
+		}
+		p.session.leave(p.quiet)
+	})
+}

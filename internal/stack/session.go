@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewell/internal/app"
@@ -48,6 +49,7 @@ type session struct {
 	deploying sync.Mutex
 	firing    sync.Mutex
 	reported  sync.Once
+	answered  atomic.Bool             // a pass is done
 	mounts    map[app.Part]*lazyMount // the map itself never changes
 
 	mu        sync.Mutex

@@ -1,0 +1,33 @@
+package stack
+
+import (
+	"fmt"
+
+	"tidewell/internal/pace"
+)
+
+// maxOpenWhileStarved is how many requests a stack may have open while its page faults queue for the disk.
+const maxOpenWhileStarved = 3
+
+// hurry puts the requests that come before a session's first answer ahead at the disk.
+func (p *Pass) hurry() {
+	if s := p.session; !s.answered.Load() {
+		p.unhurry = s.manager.Pace.Hurry(string(s.id))
+	}
+}
+
+// shed refuses a request that would only join a backlog. Once sent to the app it could no longer
+// be refused, and would wait for many seconds. The requests that woke the stack always pass.
+func (p *Pass) shed() error {
+	s := p.session
+	if p.unhurry != nil || !s.manager.Pace.Starved(string(s.id)) {
+		return nil
+	}
+	s.mu.Lock()
+	open := s.users
+	s.mu.Unlock()
+	if open <= maxOpenWhileStarved {
+		return nil
+	}
+	return fmt.Errorf("%w: the app is waiting for the disk, with %d requests open", pace.ErrBusy, open-1)
+}
