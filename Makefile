@@ -1,5 +1,9 @@
-export PATH := $(PATH):$(CURDIR)/bin/go/bin
+export PATH := $(CURDIR)/bin/go/bin:$(PATH)
 LINT_VERSION := v2.15.0
+# Test packages run whole clusters on one disk, and some hold them to the promised deadlines.
+AT_ONCE := $(shell echo $$(( $$(nproc) / 16 + 1 )))
+# Under systemd, the tests of limits need a cgroup with every controller.
+SCOPE := $(if $(wildcard /run/systemd/system),systemd-run --quiet --scope -p Delegate=yes)
 
 .PHONY: deb demo fuzz build setup test test-long lint
 
@@ -18,12 +22,12 @@ setup:
 
 # The packages under test/ drive real node processes, which the race detector would not see into.
 test: setup
-	go test -race -timeout 20m ./cmd/... ./internal/...
-	go test -timeout 40m ./test/...
+	$(SCOPE) go test -p $(AT_ONCE) -race -timeout 20m ./cmd/... ./internal/...
+	$(SCOPE) go test -p $(AT_ONCE) -timeout 40m ./test/...
 
 test-long:
 	@scripts/setup scripts/packages-long.txt
-	go test -tags long -timeout 120m ./...
+	$(SCOPE) go test -p $(AT_ONCE) -tags long -timeout 120m ./...
 
 fuzz: setup
 	git grep -o '^func Fuzz[A-Za-z]*' -- '*_test.go' | while IFS=': ' read -r file _ target; do \
