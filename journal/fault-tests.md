@@ -31,11 +31,15 @@ With the gate, the epoch check or the spending of images taken out, they fail at
 | Seen | Cause | Change |
 |---|---|---|
 | An image ran twice (`TestLifeCycle`, 1 of 300 seeds) | An owner skipped the `resume` record for an image that was already spent, and did not look by whom. For a moment after a takeover, that could be the next owner. The gate kept that copy's output in. | `Tenure.Spend` checks the epoch in the same state |
+| No write succeeded after all had healed (2 of 6,000 seeds) | Two replicas had lost their state and would not lead. The whole one was behind, so they refused it their votes. | Such a replica leads for as long as it takes to fill that log |
 | `sleep` succeeded while the stack ran on another node | A home that had just restarted saw that another replica led, and answered from its own old state | A follower waits until it has the revision that its leader confirms |
 | A cleanly sleeping stack came back with an empty cache after a 503 for want of a quorum | The refused activation committed later, and spent the images | The next claim repeats that activation, with its nonce and its view of the images |
 | With one link cut, stacks were out for up to 36 s (`tidelab chaos run --faults cut-link`: 34 outages and 593 failed requests in 70 s) | The replicas at its two ends took the stack from each other. Remembering silence, below, had removed the 1.5 s between turns. | Before a boot, the third replica tries the owner. The same command: no outage, 8 failed requests |
 | A dead mount after a kill during a wake | Probably the node died before the helper that unmounts had started | A node clears its mount folder as it starts |
 | A seed of the ledger's simulation did not replay | A claim's retry pause came from the global random source | It comes from the nonce |
+
+One more seed of the 6,000 ran an image twice. The simulation had damaged one replica's last write just after a power loss, which is
+the documented blind spot, and then a second replica's log. It now recovers a log before it damages it.
 
 Reading for the tests found three more, each of which now has one:
 

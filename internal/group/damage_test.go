@@ -181,6 +181,24 @@ func TestLostMachineIsRebuiltAndStillVotes(t *testing.T) {
 	}
 }
 
+func TestOnlyWholeMachineIsFilledByThoseThatAreAhead(t *testing.T) {
+	inCluster(t, 3, func(c *cluster) {
+		c.create(1, 2, 3)
+		c.write(1, 0, 4)
+		c.requireDormant()
+		c.isolate(1, true)
+		c.write(2, 4, 1)
+		c.host(2).Damaged(testGroup)
+		c.host(3).Damaged(testGroup)
+		time.Sleep(time.Second)
+		c.isolate(1, false)
+		c.requireDormant()
+		for id := range c.nodes {
+			c.requireRecords(id, 5)
+		}
+	})
+}
+
 func TestFullDiskCostsOnlyThatReplica(t *testing.T) {
 	inCluster(t, 3, func(c *cluster) {
 		c.create(1, 2, 3)

@@ -44,6 +44,8 @@ func (s *slot) reconcile(got reports) bool {
 	switch leader := got.leader(); {
 	case !differ:
 		return !silent
+	case got[leader].NeedsCopy && best != 0:
+		s.nudge(best) // that leader has no copy to give
 	case leader != 0:
 		s.nudge(leader)
 		return whole(own) && leader != self // a leader checks for itself if it leaves a straggler

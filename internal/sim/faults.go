@@ -63,7 +63,6 @@ func (c *Cluster) damage(n *Node, id group.ID, dice Dice) {
 		c.Sleep(time.Second)
 		return
 	}
-	// Killed with its page cache intact: after a power loss, damage to the very last write looks like a torn one.
 	Kill(n)
 	if c.sound(id, n.ID) {
 		c.Notef("log on node %d is damaged", n.ID)

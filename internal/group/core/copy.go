@@ -25,8 +25,11 @@ import (
 const offerInterval = 100 * time.Millisecond
 
 func (c *Core) offerCopy(to peer.ID) {
+	if c.cfg.MachineLost {
+		return
+	}
 	if c.reign == nil {
-		if c.paired(to) && !c.cfg.MachineLost {
+		if c.paired(to) {
 			c.send(to, wire.Message{Kind: wire.Offer})
 		}
 	} else if f := c.reign.followers[to]; f != nil {

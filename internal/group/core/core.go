@@ -68,7 +68,7 @@ type Config struct {
 	Tuning
 	Group string
 	Self  peer.ID
-	// MachineLost makes the replica vote and store entries, but neither apply nor lead.
+	// MachineLost makes the replica vote and store entries, but not apply, and lead only to pass entries on.
 	MachineLost bool
 	Seed        uint64
 	Logger      *slog.Logger

@@ -56,9 +56,11 @@ func (c *Core) Lead(record []byte) *Request {
 	return r
 }
 
-func (c *Core) nudgedBy(from peer.ID) {
+func (c *Core) nudgedBy(from peer.ID, m *wire.Message) {
+	// The only whole machine may be behind. A replica that has lost its own then leads, just to fill that one's log.
+	fillsWholeReplica := m.Term != 0 && !m.NeedsCopy && m.Last.Before(c.log.last())
 	switch {
-	case !c.state.Members.Has(from) || c.cfg.MachineLost:
+	case !c.state.Members.Has(from) || c.cfg.MachineLost && !fillsWholeReplica:
 	case c.reign != nil:
 		c.recheckFollowers()
 	default:

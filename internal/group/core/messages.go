@@ -34,7 +34,7 @@ func (c *Core) Step(from peer.ID, m *wire.Message) {
 	case wire.Confirmed:
 		c.confirmedBy(from, m)
 	case wire.Nudge:
-		c.nudgedBy(from)
+		c.nudgedBy(from, m)
 	}
 	if c.reign != nil && m.Term == c.state.Term {
 		c.hearFollower(from, m)
