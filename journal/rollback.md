@@ -20,7 +20,8 @@ when a larger cluster calls.
 
 - **A majority of the neighbours, or with the node itself?** The design said the first. In a cluster of three that means both others, so a node could not restart
   while another was dead. Counting the node itself fixes that and weakens the check: the one neighbour that answers may be the one that missed the
-  last rise. So the node waits 0.4 s longer for the rest, and the counter at each start also goes into gossip.
+  last rise. So the node waits for the rest too, and the counter at each start also goes into gossip. At first they got 0.4 s, and on a
+  busy machine a test's rollback went unseen; now one that was up gets the whole 4 s of the call.
 - **Check, then raise.** Raising first lets a rolled-back node that crashes in a loop count its way up to what the neighbours remember.
 - **Witnesses answer before their own check.** Otherwise nodes that restart together wait for each other.
 - **The counter rises only while log entries flow, and less often on a slow disk.** At first any replication message raised it. With 300 nodes on one disk that, and the witnesses'

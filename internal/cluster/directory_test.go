@@ -2,6 +2,7 @@ package cluster_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"testing"
@@ -68,7 +69,14 @@ func TestDirectory(t *testing.T) {
 		for i := range 700 {
 			key := fmt.Sprintf("list/%04d", i)
 			want = append(want, key)
-			puts.Go(func() error { _, err := a.Put(ctx, key, nil, directory.Absent); return err })
+			puts.Go(func() (err error) {
+				for range 3 { // 64 shards electing at once on a busy disk can outlast one call's 10 s
+					if _, err = a.Put(ctx, key, nil, directory.AnyVersion); !errors.Is(err, directory.ErrUnavailable) {
+						break
+					}
+				}
+				return err
+			})
 		}
 		require.NoError(t, puts.Wait())
 		for after := ""; ; after = got[len(got)-1] {

@@ -150,6 +150,13 @@ func TestCopyTakenWhileRunningIsCaught(t *testing.T) {
 	require.NoError(t, l.Close())
 	require.NoError(t, identityFormat.Save(l.identity.path, older))
 	require.NoError(t, os.WriteFile(filepath.Join(cfgs[0].GuardedDir, "votes"), nil, 0o600))
+	// The only neighbour that knows better is slow to say so.
+	unaware, slow := lists[2].identity, lists[1].identity
+	unaware.mu.Lock()
+	unaware.witnessed[l.selfID] = older.Counter
+	unaware.mu.Unlock()
+	slow.mu.Lock()
+	time.AfterFunc(2*witnessGrace, slow.mu.Unlock)
 
 	lists[0] = start(t, cfgs[0])[0]
 	require.NotEqual(t, l.selfID, lists[0].selfID)

@@ -13,7 +13,8 @@ import (
 
 const (
 	witnessCall = "member.witness"
-	// witnessGrace is how long the rest are waited for once enough have answered.
+	// witnessGrace is how long neighbours that were down are waited for once enough have answered.
+	// One that was up gets the whole call, since it may be the only one that saw the last counter.
 	witnessGrace = 400 * time.Millisecond
 )
 
@@ -89,28 +90,35 @@ func (l *List) consult(ctx context.Context, register bool) (answered, needed int
 	req := witnessRequest{Counter: l.identity.get().Counter, Register: register, Addr: l.cfg.Advertise}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	results := make(chan error, len(witnesses))
+	type result struct {
+		wasUp bool
+		err   error
+	}
+	results := make(chan result, len(witnesses))
 	for _, id := range witnesses {
 		go func() {
 			highest, err := peer.Call[uint64](ctx, l.Peers, id, witnessCall, req)
 			if err == nil && highest > req.Counter {
 				err = fmt.Errorf("%w: its counter is %d, and %s has seen %d", errRolledBack, req.Counter, l.Name(id), highest)
 			}
-			results <- err
+			results <- result{slices.Contains(n.near, id), err}
 		}()
 	}
+	awaited := len(n.near)
 	for range witnesses {
-		err := <-results
-		if errors.Is(err, errRolledBack) {
-			return answered, needed, err
+		got := <-results
+		if errors.Is(got.err, errRolledBack) {
+			return answered, needed, got.err
 		}
-		if err != nil {
-			continue
+		if got.err == nil {
+			answered++
 		}
-		if answered++; answered == needed {
-			if register {
-				break // probes tell the rest
-			}
+		if got.wasUp {
+			awaited--
+		}
+		if answered >= needed && register {
+			break // probes tell the rest
+		} else if answered >= needed && awaited == 0 {
 			defer time.AfterFunc(witnessGrace, cancel).Stop()
 		}
 	}
