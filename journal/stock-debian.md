@@ -1,0 +1,28 @@
+# Running on stock Debian 13
+
+Everything was written on Debian 12 with Linux 7.3, cgroup v1 and no systemd. To find what depended on that, the README was
+followed in a fresh Debian 13 root, and install.md on three QEMU guests with Debian's Linux 6.12 and systemd. The guests were
+emulated, so none of their timings mean anything.
+
+The guess was that capture and paging would break on the older kernel. They did not, nor did the cgroup v2 code, which had
+been tested only on paper. An image kept its memory through a package upgrade and a reboot. The faults were in the surroundings:
+
+| Seen | Cause | Choice |
+|---|---|---|
+| An app with `--memory 128M` allocated 200 MB and lived | With swap, a memory limit only moves pages there | No swap for parts. Counting swap in the limit would leave an app slow instead of dead, with nothing in its log. |
+| No node would start from a shell under a plain service | systemd withholds the `cpu` controller there | Warn, and refuse only CPU quotas. Enabling it in the cgroups above would be writing to what systemd owns. |
+| `attach /data: no such file or directory`, though `doctor` was content | Under `chroot`, entering a mount namespace leads to the machine's root, not the sandbox's | Refuse. Changing root again in each cell would leave the machine's files in its namespace. |
+| `make root read-only: device or resource busy`, now and then | A child forked by another thread held a file of the new root open for writing | Hold the fork lock while writing. Without it the new test fails within 0.2 s. |
+| Capture's tests refused Node | Debian 13's Node uses io_uring if it can | The tests deny it, as the sandbox always did. |
+
+## A process must not open files on its own mount
+
+On that 6.12, a parent stays in `vfork` while its child closes descriptors, and closing a dirty FUSE file waits for the server.
+Go cannot stop a thread in `vfork` for a garbage collection, and has by then stopped the server's threads. A loop of write, fork
+and collect hung for good on 6.12, and ran 1,851 rounds in 4 s on 7.3. The node is safe only because it leaves every file on a
+volume to a helper process, a rule that was made for another reason.
+
+## Not the product
+
+Two guests panicked with `Oops: int3` in the scheduler, one of them 4 s into its boot, before any of this code ran. Both look like
+multi-threaded QEMU 7.2 running kernel text that was being patched.
