@@ -2,6 +2,7 @@ package volume
 
 import (
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -28,11 +29,15 @@ func (f *fixture) stalledSync(name string) <-chan error {
 func TestFsyncWaitsForTheLog(t *testing.T) {
 	f := newFixture(t)
 	done := f.stalledSync("file")
-	f.requireContent("file", []byte("new"))
+	reader := f.create("file") // kept open: on Linux 6.12 a close would wait for the fsync
+	content, err := io.ReadAll(reader)
+	require.NoError(t, err)
+	require.Equal(t, "new", string(content))
 	require.Empty(t, done)
 	require.NoFileExists(t, blocksPath(f.store.dir, 0))
 	f.log.hold(false)
 	require.NoError(t, <-done)
+	require.NoError(t, reader.Close())
 	f.remount()
 	f.requireContent("file", []byte("new"))
 }
