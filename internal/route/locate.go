@@ -32,10 +32,10 @@ const (
 // It tries until ctx ends, unless it meets an error that waiting cannot cure.
 // The ID in ask is filled in.
 func (r *Router) Locate(ctx context.Context, guess *Home, ask stack.Ask) (*Home, stack.Answer, error) {
-	name := guess.ID.Name()
+	name, began := guess.ID.Name(), time.Now()
 	for gap := time.Duration(0); ; gap = min(max(2*gap, firstRetryGap), maxRetryGap) {
 		ask.ID = guess.ID
-		answer, from, err := r.askReplicas(ctx, guess, ask)
+		answer, from, err := r.askReplicas(ctx, guess, ask, began)
 		if err == nil {
 			var via peer.ID
 			if from != answer.Node && !r.silences.Answers(ctx, answer.Node, detourAfter) {
@@ -77,7 +77,7 @@ func (r *Router) remember(guess *Home, answer stack.Answer, via peer.ID) *Home {
 
 // askReplicas asks each replica at most once, the likely home first, and returns the
 // first answer and who gave it.
-func (r *Router) askReplicas(ctx context.Context, guess *Home, ask stack.Ask) (stack.Answer, peer.ID, error) {
+func (r *Router) askReplicas(ctx context.Context, guess *Home, ask stack.Ask, began time.Time) (stack.Answer, peer.ID, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type reply struct {
@@ -90,7 +90,8 @@ func (r *Router) askReplicas(ctx context.Context, guess *Home, ask stack.Ask) (s
 	var failure error
 	for waiting := 0; waiting > 0 || len(unasked) > 0; {
 		if len(unasked) > 0 {
-			node := unasked[0]
+			node, ask := unasked[0], ask
+			ask.Waited = time.Since(began)
 			unasked, waiting = unasked[1:], waiting+1
 			go func() {
 				asking, answered := context.WithCancel(ctx)

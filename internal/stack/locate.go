@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"tidewell/internal/app"
 	"tidewell/internal/group"
@@ -23,6 +24,9 @@ type Ask struct {
 	Cause string `cbor:"3,keyasint,omitempty"`
 	// Path is that of an HTTP request, which may be the app's health path.
 	Path string `cbor:"4,keyasint,omitempty"`
+	// Waited is how long the request has been held. A repeated ask may find the wake
+	// already done, and must still report it.
+	Waited time.Duration `cbor:"5,keyasint,omitempty"`
 }
 
 // Answer says where a stack is.

@@ -41,7 +41,7 @@ func (m *Manager) Admit(ctx context.Context, ask Ask) (*Pass, error) {
 
 // admit returns a pass, or a newer view if another node has taken the stack since epoch.
 func (m *Manager) admit(ctx context.Context, ask Ask, epoch uint64) (*Pass, *view, error) {
-	asked := time.Now()
+	asked := time.Now().Add(-ask.Waited)
 	for {
 		s, newer, err := m.enter(ctx, ask, epoch)
 		if s == nil {
