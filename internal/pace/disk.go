@@ -16,7 +16,9 @@ const (
 	// backgroundShare is the part of the disk's time that the background gets however busy it is.
 	backgroundShare = 10
 
-	minFaultsInFlight = 4
+	// leastAllowanceBytes keeps several small requests in flight even if the disk seems very slow,
+	// as it does when the callers are waiting for a processor.
+	leastAllowanceBytes = 768 << 10
 	// congestedFor is how long the disk counts as congested after a fault has queued for over queueTarget.
 	congestedFor = 200 * time.Millisecond
 
@@ -141,14 +143,15 @@ func (d *disk) wait(ctx context.Context, r *request) (done func(), err error) {
 // grant starts what may start. It needs d.mu.
 func (d *disk) grant() {
 	now := time.Now()
-	d.grantIn(&d.faults, minFaultsInFlight, now)
-	d.grantIn(&d.bulk, 1, now)
+	d.grantIn(&d.faults, now)
+	d.grantIn(&d.bulk, now)
 }
 
-func (d *disk) grantIn(l *lane, leastInFlight int, now time.Time) {
+func (d *disk) grantIn(l *lane, now time.Time) {
+	allowance := max(d.doneCost/d.busySeconds*queueTarget.Seconds(), leastAllowanceBytes)
 	for i := 0; i < len(l.waiting); {
 		r := l.waiting[i]
-		if l.inFlight >= leastInFlight && l.inFlightCost+r.cost() > d.doneCost/d.busySeconds*queueTarget.Seconds() {
+		if l.inFlight > 0 && l.inFlightCost+r.cost() > allowance {
 			return
 		}
 		if at := d.turnOf(r); at.After(now) {

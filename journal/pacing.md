@@ -1,0 +1,46 @@
+# Pacing
+
+**Problem.** In a storm a node's wakes, the faults of stacks that are already awake, and saves all want one disk. The first scheduler queued restores and bulk I/O, and let every fault through, since
+"faults come first". Commit a3fa62f has the scheduler that queues nothing. The unpaced runs below make `Admit` and `IO` return at once in the code of their day.
+
+## A fast disk: pacing changes little
+
+`tidelab bench burst`, 20 stacks with heaps of 32 to 128 MB on 4 cores of a busy machine, 60 wakes a run:
+
+| | p50, ms | Worst, ms |
+|---|---|---|
+| Unpaced, two runs | 1,076 and 1,047 | 1,423 and 1,369 |
+| Paced, two runs | 840 and 812 | 1,558 and 1,388 |
+
+The work is bound by CPU. Serving in order helps the median and cannot help the last. There is no collapse to prevent at this size.
+
+One earlier paced run was far worse: 4.9 s, and three refusals. We think that the scheduler took waiting for a processor for a slow disk, and allowed one request at a time.
+It now always allows 768 KB. That is an inference; the run did not repeat, before the change or after.
+
+## A slow disk: the first scheduler collapsed too
+
+At 250 MB/s and 3,000 IOPS, requests timed out after 30 s with the disk at its IOPS limit and a fifth of its bandwidth. After its wake each stack gets 4 requests a second, of about 64 faults each:
+46 stacks ask for 11,800 IOPS. Those faults filled the disk's own queue, and new wakes waited behind them.
+
+`tidelab bench slow-disk`, 46 stacks with heaps of 32 to 256 MB, 8-core VM, one storm each. Seconds.
+
+| Step | First answers, p50 / worst | Later requests, p50 / worst |
+|---|---|---|
+| Unpaced | 4.3 / 27.8 | 11.7 / over 18, and 3 failed |
+| Faults queue too, read 16 pages when congested, and whole processes load early and ahead of faults (commit 7f28500) | 4.3 / 20.5 | 5.1 / 19.8 |
+| Loads go last again, and a wake's first 400 reads go first (commit 5fd2619) | 1.0 / 11.5 | 5.3 / 14.8 |
+
+We expected loading small processes whole to end their faults cheaply. It read 151 MB a stack, garbage included, and starved the wakes. Wider faults bring in only what is near something used.
+
+No order of service fits 5 GB of reads into 22 s of that disk with short waits, so the excess has to be refused, and that is possible only before a request reaches the app.
+A stack whose faults are queueing now takes three requests at a time. And counting reads was a poor guess at "the first answer", as six requests at once need more; the stack's life cycle now says when it has answered.
+With 20 stacks and half that disk, on a busy 32-core machine, one storm each:
+
+| | First answers, p50 / worst | Later requests, p50 / worst | Later requests over 5 s | Refused |
+|---|---|---|---|---|
+| Unpaced | 2.2 / 12.2 | 6.5 / 16.1, and 2 failed | 443 of 770 | 0 |
+| Shipped | 0.8 / 3.8 | 0.12 / 3.3 | 0 of 787 | 223, each within 12 ms |
+
+Two more storms, just before the 768 KB floor: one had worst waits of 2.6 and 3.4 s. The other, with 400 runnable tasks on the machine, had 6.3 and 8.2 s. So 5 s is met here but not guaranteed.
+
+The goal of 500 ms at p99 is out of reach on this disk while routes are new to a stack. Sixteen wakes in the first second, at about 250 reads each, are 1.3 s of its IOPS.
