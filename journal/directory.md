@@ -2,7 +2,7 @@
 
 **Problem.** 400,000 names, no coordinator, a lookup on every wake's path; and the same code must start a three-node cluster in a moment.
 
-- **64 shards, not the design's 256.** A small cluster holds every shard on every node, so founding, each `ls` and each replaced node pay for all of them.
+- **64 shards, not 256 as first planned.** A small cluster holds every shard on every node, so founding, each `ls` and each replaced node pay for all of them.
   At 400,000 apps a shard is 6,250 entries, which is small enough to keep in memory and checkpoint as one file. With 64, three nodes are up 0.3 s after they start.
   256 was not measured. Splitting shards as the cluster grows would suit both ends, but needs agreement across groups.
 - **The map is gossip, versioned by each shard's own log index.** A root group would be a coordinator. A stale map costs a retry, as members change one at a time.
