@@ -108,13 +108,7 @@ func (d *disk) latestBesides(stack string) activity {
 	return d.urgent[0]
 }
 
-func (d *disk) noteUrgent(stack string) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.noteUrgentLocked(stack, time.Now())
-}
-
-func (d *disk) noteUrgentLocked(stack string, now time.Time) {
+func (d *disk) noteUrgent(stack string, now time.Time) {
 	if d.urgent[0].stack != stack {
 		d.urgent[1] = d.urgent[0]
 	}
@@ -171,7 +165,7 @@ func (d *disk) grantIn(l *lane, now time.Time) {
 		if r.class >= Load {
 			d.backgroundBusy++
 		} else {
-			d.noteUrgentLocked(r.stack, now)
+			d.noteUrgent(r.stack, now)
 		}
 		close(r.granted)
 	}

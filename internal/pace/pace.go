@@ -3,7 +3,9 @@
 // Whole jobs (a restore, a cold start, a save) ask Admit, and each read or write
 // asks IO. A nil *Scheduler is valid and lets everything go at once.
 //
-// Both work the same way: keep little in progress, so that what has begun finishes soon and
+// The log and the volumes never ask: they go straight to a disk whose queue is kept short.
+//
+// Admit and IO work the same way: keep little in progress, so that what has begun finishes soon and
 // the urgent never waits behind much, and keep the rest in a queue here, where it can be ordered.
 package pace
 
@@ -24,7 +26,6 @@ type Class int
 // The classes, most urgent first.
 const (
 	Fault      Class = iota // a running process waits for this page
-	Commit                  // a client waits for this log write
 	WorkingSet              // a restore
 	ColdStart               // a boot
 	Load                    // the rest of a process that keeps faulting
@@ -78,7 +79,7 @@ func (s *Scheduler) Admit(ctx context.Context, class Class, stack string, cost C
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	if s == nil || class <= Commit {
+	if s == nil || class == Fault {
 		return nothing, nil
 	}
 	// A job without a deadline belongs to a request that can no longer be refused.
@@ -90,17 +91,13 @@ func (s *Scheduler) Admit(ctx context.Context, class Class, stack string, cost C
 	return s.jobs[class].admit(ctx, stack)
 }
 
-// IO waits for the turn of one read or write. Commits never wait, and faults
-// only for other faults; the other classes make way for both. Call done when the disk has finished.
+// IO waits for the turn of one read or write. Faults wait only for other
+// faults; the other classes make way for them. Call done when the disk has finished.
 func (s *Scheduler) IO(ctx context.Context, class Class, stack string, bytes int) (done func(), err error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
 	if s == nil {
-		return nothing, nil
-	}
-	if class == Commit {
-		s.disk.noteUrgent(stack)
 		return nothing, nil
 	}
 	r := &request{class: class, stack: stack, bytes: bytes}

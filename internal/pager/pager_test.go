@@ -19,7 +19,6 @@ import (
 	"tidewell/internal/capture"
 	"tidewell/internal/capture/capturetest"
 	"tidewell/internal/image"
-	"tidewell/internal/pager"
 	"tidewell/internal/stub"
 	"tidewell/internal/stub/stubtest"
 )
@@ -99,31 +98,40 @@ func TestAWakeReadsWhatIsTouchedAndASleepWritesWhatChanged(t *testing.T) {
 	s.do("scan", 0, heapPages)
 }
 
-// A wake learns only from its first moments, and a busy machine can make it miss them.
-// So each step repeats its wake until it has had its effect.
-func (s *subject) wakeUntil(what string, wakes int, use func(), done func(pager.Stats) bool) {
-	for range wakes {
-		s.Cycle()
-		if use(); done(s.Pager.Stats()) {
-			return
-		}
-	}
-	require.FailNow(s.t, "never: "+what, "%+v", s.Pager.Stats())
+// cycleOffTheClock is Cycle for a wake whose lesson does not depend on how busy the machine is.
+func (s *subject) cycleOffTheClock() {
+	s.Sleep()
+	restored, err := s.Restore(stubtest.Start(s.t, stub.Options{}), s.RestoreOptions())
+	require.NoError(s.t, err)
+	s.Pager.WatchForever()
+	require.Eventually(s.t, s.Pager.TrialIsRead, time.Minute, time.Millisecond)
+	restored.Resume()
 }
 
 func TestTheWorkingSetLearnsAndForgets(t *testing.T) {
 	t.Parallel()
 	const routePages, routeBytes = 400, 400 * image.PageSize
 	s := bootHeap(t)
-	learned := func(st pager.Stats) bool { return st.Faults < routePages/10 && st.HeldFaults < routePages/2 }
-	s.wakeUntil("a child inherits what the last one touched", 8, func() { s.do("fork", 1, routePages) }, learned)
-	s.wakeUntil("a second route joins", 8, func() { s.do("read", 1, routePages); s.do("read", 2, routePages) },
-		func(st pager.Stats) bool { return st.WorkingSetBytes > routeBytes*7/4 })
-	s.wakeUntil("the second route leaves and the first stays", 150, func() { s.do("read", 1, routePages) },
-		func(st pager.Stats) bool { return learned(st) && st.WorkingSetBytes < routeBytes*3/2 })
+	s.cycleOffTheClock()
+	s.do("fork", 1, routePages) // what a child touches, its parent brings along next time
+	for range 3 {
+		s.cycleOffTheClock()
+		s.do("read", 1, routePages)
+		require.Less(t, s.Pager.Stats().Faults, int64(routePages/10))
+	}
+	s.do("read", 2, routePages)
+	s.cycleOffTheClock()
+	require.Greater(t, s.Pager.Stats().WorkingSetBytes, int64(routeBytes*7/4))
+	for range 12 {
+		s.do("read", 1, routePages)
+		s.cycleOffTheClock()
+	}
+	require.Less(t, s.Pager.Stats().WorkingSetBytes, int64(routeBytes*3/2))
+	s.do("read", 1, routePages)
+	require.Less(t, s.Pager.Stats().Faults, int64(routePages/10))
 
 	s.do("scan", 0, heapPages)
-	s.Cycle()
+	s.cycleOffTheClock()
 	require.Less(t, s.Pager.Stats().WorkingSetBytes, int64(heapMegabytes*megabyte/6), "a scan is not a working set")
 }
 
