@@ -41,11 +41,9 @@ Redmine's requests were slow enough to meet it, and one got a 502. The test now 
 The wall clock has no namespace, and must be right anyway. So Ruby servers load a short file through `RUBYOPT` that moves Puma's
 check-ins on by the time slept.
 
-## Ruby's collector defeats a small working set
+## Redmine defeats a small working set
 
 Redmine under Puma took 3,000 to 6,000 faults and read 300 to 450 MB on every wake, where the small apps take tens of faults. With the
-image on tmpfs a wake still took 400 ms, against about 150 ms for the next request. The likely cause is that a page view triggers a
-collection, which goes through the worker's whole heap. The working set was capped at 32 MB, and took so many faults for a scan.
-Loading the rest of a small process after fewer faults brought the median on tmpfs to 257 ms over ten wakes. On a busy disk it still
-misses the target. In four wakes of five the worker that got no request also ran for 45 ms and ended with its whole heap loaded; why is
-not known. The image also holds the pages that the workers share with their master three times.
+image on tmpfs a wake still took 400 ms, against about 150 ms for the next request. Loading the rest of a small process after fewer
+faults brought that to 257 ms over ten wakes. The guess was that each page view triggers a collection. It was wrong: see
+[broad-working-sets.md](broad-working-sets.md).
