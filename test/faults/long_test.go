@@ -15,6 +15,11 @@ import (
 	"tidewell/test/harness"
 )
 
+var wakeSteps = []string{
+	"wake.claiming", "wake.claimed", "wake.spent.app", "resume.app",
+	"wake.spent.cache", "resume.cache", "wake.spent.db", "resume.db",
+}
+
 // Each step gets a node of its own, which stops itself exactly there and later serves the stack again.
 func TestDoubleActivationAlone(t *testing.T) {
 	t.Parallel()
@@ -34,8 +39,12 @@ func TestTakeoverAtEachStepOfAWake(t *testing.T) {
 	eachStep(t, true, slices.Concat(wakeSteps, bootSteps), killInWake)
 }
 
-func TestKillAtEachStepOfABoot(t *testing.T) { eachStep(t, false, bootSteps, killInWake) }
-func TestFullDiskOnAFollower(t *testing.T)   { fullDisk(t, false) }
+func TestKillAtEachStepOfAWake(t *testing.T) {
+	eachStep(t, false, slices.Concat(wakeSteps, bootSteps), killInWake)
+}
+
+func TestKillAtEachStepOfASleep(t *testing.T) { eachStep(t, false, sleepSteps, killInSleep) }
+func TestFullDiskOnAFollower(t *testing.T)    { fullDisk(t, false) }
 
 func TestKillAfterARaceAtEachStep(t *testing.T)     { eachStep(t, false, sleepSteps, killAfterRace) }
 func TestTakeoverAfterARaceAtEachStep(t *testing.T) { eachStep(t, true, sleepSteps, killAfterRace) }

@@ -29,10 +29,6 @@ var (
 		"sleep.freezing", "sleep.frozen", "sleep.flushed", "saved.app", "saved.db", "saved.cache",
 		"sleep.saved", "sleep.sealing", "sleep.proposed", "sleep.sealed",
 	}
-	wakeSteps = []string{
-		"wake.claiming", "wake.claimed", "wake.spent.app", "resume.app",
-		"wake.spent.cache", "resume.cache", "wake.spent.db", "resume.db",
-	}
 	bootSteps   = []string{"boot.db", "boot.cache", "boot.app"}
 	deploySteps = []string{"deploy.tried", "deploy.committed"}
 )

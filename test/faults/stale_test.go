@@ -148,10 +148,16 @@ func killAfterRace(k *crashes, home *dev.Node, step string) {
 	require.Zero(k.t, k.recoverFrom(trap, home).Cache)
 }
 
-func TestKillAtEachStepOfASleep(t *testing.T)  { eachStep(t, false, sleepSteps, killInSleep) }
-func TestKillAtEachStepOfADeploy(t *testing.T) { eachStep(t, false, deploySteps, killInDeploy) }
+// These two take the steps at which the log's word on the images changes. The long tests take every step.
+func TestKillInASleep(t *testing.T) {
+	eachStep(t, false, []string{"sleep.saved", "sleep.proposed", "sleep.sealed"}, killInSleep)
+}
 
-func TestKillAtEachStepOfAWake(t *testing.T) { eachStep(t, false, wakeSteps, killInWake) }
+func TestKillInAWake(t *testing.T) {
+	eachStep(t, false, []string{"wake.claiming", "wake.claimed", "resume.db"}, killInWake)
+}
+
+func TestKillAtEachStepOfADeploy(t *testing.T) { eachStep(t, false, deploySteps, killInDeploy) }
 
 func TestKillAfterARequestRacedTheSeal(t *testing.T) {
 	eachStep(t, false, []string{"sleep.saved", "sleep.proposed"}, killAfterRace)
