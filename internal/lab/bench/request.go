@@ -68,7 +68,7 @@ func (r *run) sendUntilAdmitted(ctx context.Context, s *stack, method, path stri
 		transport = newConnections
 	}
 	for {
-		resp, err := send(ctx, transport, method, r.entry(how.avoid), s.host, path, nil)
+		resp, err := send(ctx, transport, method, r.entryFor(s, how.avoid), s.host, path, nil)
 		s.mu.Lock()
 		s.lastUsed = time.Now()
 		s.mu.Unlock()

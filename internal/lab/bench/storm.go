@@ -117,10 +117,8 @@ const killAfter = 500 * time.Millisecond
 
 // blow runs one storm over stacks that are awake, and leaves them so.
 func (r *run) blow(ctx context.Context, stacks []*stack, w weather) error {
-	surge := r.nextSurge()
-	if surge != firstSecondPercent {
-		w.series = fmt.Sprintf("%s, %d%% at once", w.series, surge)
-	}
+	var surge int
+	surge, w.series = r.nextShape(w.series)
 	plan := planStorm(stacks, r.Window, surge)
 	err := each(ctx, plan, len(plan), func(ctx context.Context, a arrival) error {
 		if err := r.locate(ctx, a.stack); err != nil {
