@@ -35,6 +35,7 @@ With the gate, the epoch check or the spending of images taken out, they fail at
 | `sleep` succeeded while the stack ran on another node | A home that had just restarted saw that another replica led, and answered from its own old state | A follower waits until it has the revision that its leader confirms |
 | A cleanly sleeping stack came back with an empty cache after a 503 for want of a quorum | The refused activation committed later, and spent the images | The next claim repeats that activation, with its nonce and its view of the images |
 | With one link cut, stacks were out for up to 36 s (`tidelab chaos run --faults cut-link`: 34 outages and 593 failed requests in 70 s) | The replicas at its two ends took the stack from each other. Remembering silence, below, had removed the 1.5 s between turns. | Before a boot, the third replica tries the owner. The same command: no outage, 8 failed requests |
+| A drain cost a busy stack its images (2 of 20 drains on real machines) | One cause, reproduced in the simulation: a replica judged who had the images by what it knew before the leaving home sealed them | It catches up when the home declines, and offers the stack first to whoever has the images |
 | A dead mount after a kill during a wake | Probably the node died before the helper that unmounts had started | A node clears its mount folder as it starts |
 | A seed of the ledger's simulation did not replay | A claim's retry pause came from the global random source | It comes from the nonce |
 

@@ -109,3 +109,23 @@ func TestAnImageThatTheNextOwnerSpentIsNotOurs(t *testing.T) {
 		}
 	})
 }
+
+// The request waits at the home while that seals the stack, so the others last heard that it was awake.
+func TestRequestThatMeetsAHandOverFindsTheImages(t *testing.T) {
+	for via := range peer.ID(3) {
+		asleepOnNode1(t, func(l *lifeCycleRun) {
+			l.images.full = 2 // so the standby is not the one that would go first without images
+			l.wake(1, 1, "image")
+			home := l.Node(1).Process()
+			pass, err := managerOf(home).Admit(home.Ctx, stack.Ask{ID: stackID, Wake: app.Cache})
+			if err != nil {
+				l.Failf("admit: %v", err)
+				return
+			}
+			go func() { _ = managerOf(home).HandOver(home.Ctx, stackID, 3) }()
+			l.Sleep(100 * time.Millisecond)
+			time.AfterFunc(100*time.Millisecond, pass.Done)
+			l.wake(via+1, 0, "image")
+		})
+	}
+}

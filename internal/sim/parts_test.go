@@ -31,6 +31,7 @@ type images struct {
 	saved map[image.Ref]memory
 	held  map[peer.ID]map[image.Ref]bool
 	ran   map[image.Ref]bool
+	full  peer.ID // takes no copies
 }
 
 // runner stands in for one process's host, bundles and standby.
@@ -70,6 +71,9 @@ func (r *runner) Push(_ context.Context, _ app.ID, sealed host.Sealed, to peer.I
 	r.take(200 * time.Millisecond)
 	r.images.mu.Lock()
 	defer r.images.mu.Unlock()
+	if to == r.images.full {
+		return errors.New("the disk is full")
+	}
 	for _, p := range sealed.Parts {
 		r.images.held[to][p.Image] = r.images.held[to][p.Image] || r.images.held[r.ID][p.Image] && r.Ctx.Err() == nil
 	}

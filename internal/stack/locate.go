@@ -89,13 +89,17 @@ func (m *Manager) askInTurn(ctx context.Context, ask Ask, believed view, state l
 		hasImages := m.hasImages(ask.ID, state)
 		if slices.Contains(others, believed.Owner) {
 			others = slices.DeleteFunc(others, func(id peer.ID) bool { return id == believed.Owner })
-			if got, err := m.askOwner(ctx, believed.Owner, others, request, state.Open, hasImages); !passedOver(err) {
+			got, err := m.askOwner(ctx, believed.Owner, others, request, state.Open, hasImages)
+			if !passedOver(err) {
 				return got, err
+			}
+			if errors.Is(err, errLeaving) { // it may have sealed the stack meanwhile
+				state, _ = m.current(ctx, ask.ID)
+				hasImages = m.hasImages(ask.ID, state)
 			}
 		}
 		if !hasImages && ask.Wake != "" {
-			better := relay{Ask: ask, Epoch: believed.Epoch, Above: m.self}
-			if got, err := m.relayToAny(ctx, others, better); !passedOver(err) {
+			if got, err := m.relayToBest(ctx, others, request, m.self); !passedOver(err) {
 				return got, err
 			}
 		}
@@ -107,10 +111,8 @@ func (m *Manager) askInTurn(ctx context.Context, ask Ask, believed view, state l
 	if behind := (*group.Behind)(nil); errors.As(err, &behind) {
 		others = []peer.ID{behind.Node}
 	}
-	for _, request.Above = range []peer.ID{anyNode, 0} {
-		if got, otherErr := m.relayToAny(ctx, others, request); !passedOver(otherErr) {
-			return got, otherErr
-		}
+	if got, otherErr := m.relayToBest(ctx, others, request, 0); !passedOver(otherErr) {
+		return got, otherErr
 	}
 	return reply{}, err
 }

@@ -73,9 +73,13 @@ func (m *Manager) followLeader(ctx context.Context, id app.ID, leader peer.ID) b
 	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
 	defer cancel()
 	revision, err := peer.Call[uint64](ctx, m.Peers, leader, revisionCall, id)
-	for ok := err == nil; ok; ok = wait.For(ctx, 2*time.Millisecond) {
-		if state, err := m.Peek(id); err == nil && state.Revision >= revision {
-			return true
+	return err == nil && m.awaitRevision(ctx, id, revision)
+}
+
+func (m *Manager) awaitRevision(ctx context.Context, id app.ID, revision uint64) bool {
+	for ok := true; ok; ok = wait.For(ctx, 2*time.Millisecond) {
+		if state, err := m.Peek(id); err != nil || state.Revision >= revision {
+			return err == nil
 		}
 	}
 	return false

@@ -20,6 +20,9 @@ const (
 	// probeAfter is when, and how often, a node that has not answered is pinged.
 	probeAfter = 25 * time.Millisecond
 
+	// sealNewsTimeout outlasts a leader's tick, with which followers hear of a busy log's last commit.
+	sealNewsTimeout = 250 * time.Millisecond
+
 	// anyNode, as relay.Above, is below every node's ID.
 	anyNode peer.ID = 1
 )
@@ -39,6 +42,8 @@ type relay struct {
 	Within time.Duration `cbor:"4,keyasint,omitempty"`
 	// Onward, if set, asks the receiver only to pass the Ask to that node, whose silence it bears for Within.
 	Onward peer.ID `cbor:"5,keyasint,omitempty"`
+	// Revision, if set, is that of a seal which the receiver may be about to hear of.
+	Revision uint64 `cbor:"6,keyasint,omitempty"`
 }
 
 // reply is an Answer, or word of a newer epoch than the one that was asked about.
@@ -113,6 +118,18 @@ func passedOver(err error) bool {
 	return errors.Is(err, errDeclined) || errors.Is(err, peer.ErrUnreachable) || errors.Is(err, ErrUnknown)
 }
 
+// relayToBest offers the stack to a node that has its images, and then to any whose ID is not above a limit.
+func (m *Manager) relayToBest(ctx context.Context, nodes []peer.ID, request relay, above peer.ID) (reply, error) {
+	if state, err := m.Peek(request.Ask.ID); err == nil && !state.Open {
+		request.Revision, request.Above = state.Revision, anyNode
+		if got, err := m.relayToAny(ctx, nodes, request); !passedOver(err) {
+			return got, err
+		}
+	}
+	request.Above = above
+	return m.relayToAny(ctx, nodes, request)
+}
+
 func (m *Manager) relayToAny(ctx context.Context, nodes []peer.ID, request relay) (reply, error) {
 	for _, node := range nodes {
 		if got, err := m.relayTo(ctx, node, request, patienceAsleep); !passedOver(err) {
@@ -147,6 +164,11 @@ func (m *Manager) serveRelay(ctx context.Context, _ peer.ID, request relay) (rep
 			err = errDeclined
 		}
 		return got, err
+	}
+	if request.Revision != 0 {
+		hearing, cancel := context.WithTimeout(ctx, sealNewsTimeout)
+		m.awaitRevision(hearing, request.Ask.ID, request.Revision)
+		cancel()
 	}
 	if id := request.Ask.ID; request.Above != 0 && m.self > request.Above && !m.Active(id) {
 		if state, err := m.Peek(id); err != nil || !m.hasImages(id, state) {
