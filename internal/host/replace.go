@@ -140,7 +140,7 @@ func (c *Candidate) evict(ctx context.Context, n *network) error {
 	in, p := c.in, c.in.parts[app.Web]
 	in.mu.Lock()
 	old := c.displace(n, evictionDrainLimit)
-	c.standIn = &start{cancel: func(error) {}, done: make(chan struct{}), err: errSuperseded}
+	c.standIn = newStandIn()
 	p.start, p.running, p.sealed = c.standIn, nil, SealedPart{Note: "it was stopped for a deploy"}
 	in.mu.Unlock()
 	if old == nil {
@@ -149,16 +149,24 @@ func (c *Candidate) evict(ctx context.Context, n *network) error {
 	return in.wait(ctx, old.gone)
 }
 
+// newStandIn returns a start that does nothing. Those who wait for it look again when it is done.
+func newStandIn() *start {
+	return &start{cancel: func(error) {}, done: make(chan struct{}), err: errSuperseded}
+}
+
 // displace ends whatever the app part has: a start, an image or a process, which it
 // returns. The caller holds mu, which displace may let go of for a while.
 func (c *Candidate) displace(n *network, drain time.Duration) *process {
 	in, p := c.in, c.in.parts[app.Web]
-	for p.start != nil {
-		s := p.start
+	if s := p.start; s != nil {
+		// Without a stand-in, those who wait for the start would begin the next before mu is ours again.
+		p.start = newStandIn()
 		s.cancel(errSuperseded)
 		in.mu.Unlock()
 		<-s.done
 		in.mu.Lock()
+		close(p.start.done)
+		p.start = nil
 	}
 	if ahead := p.ahead; ahead != nil && !ahead.taken.Swap(true) {
 		in.spawn(ahead.discard)

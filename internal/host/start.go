@@ -97,7 +97,9 @@ func (in *Instance) begin(name app.Part, p *part) {
 
 		in.mu.Lock()
 		defer in.mu.Unlock()
-		p.start = nil
+		if p.start == s { // a deploy may have put a stand-in there
+			p.start = nil
+		}
 		p.status.Note, p.status.Phases = s.note, s.trace.list()
 		if err != nil {
 			p.status.Note = s.err.Error()
