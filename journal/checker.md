@@ -52,3 +52,23 @@ One 25 s run for each guard, on three nodes and three stacks:
 | Spending of images | SIGKILL of one node or all | 374 repeated serial numbers, 398 lost writes, 201 cache violations |
 
 The gate's count is small because a copy that is cut off soon gives up by itself. Only the calls of those few seconds can be stale.
+
+## What it found
+
+No run lost a write or gave a stale answer. These came out instead.
+
+- **A cut link.** With only two nodes cut off from each other, one refused every request for the other's stacks. No check fired, because
+  the stacks answered through other nodes; it showed in a count of failures by entry node. Requests are now relayed.
+- **A deploy could starve a cold start.** One stack gave 503 for 14 s after a power loss, while its database answered in tunnels. Two local runs had
+  shown the same for 7 and 9 s, within the deadline, and were put down to the busy machine after ten tries by hand all took 2 s. What those tries
+  lacked was a crowd. With a deploy every 0.3 s, a goroutine dump showed the deploy cancelling the app's start and waiting for it, while 800 held requests
+  each stood ready to begin the next. Holding the start's place meanwhile took the requests that waited out their 4.5 s from 892 to 0, in three runs of 60 s each way.
+- **A drain could lose a busy stack's images**, and so its cache: twice in 20 drains on separate machines, and in none of the local runs. A replica judged who had the images
+  by its state from before the seal. One of the two fell just after a power loss, which excused it; a fault excuses an emptied cache on any node.
+
+## Where the checker was wrong
+
+- It flagged WebSocket messages that the old release answered after a deploy. The manual gives open requests 30 s. The first correction gave them to every
+  WebSocket, which turned the check off for those; now only a socket that was open before the deploy returned has them.
+- It excused a whole outage if a split overlapped its end, and so passed one of 42 s. Now only the time without a quorum is left out.
+- The sabotage tests first ran for a fixed 20 s, and on a busy machine one saw no wake from an image at all. They now run until the violation shows.
