@@ -11,8 +11,7 @@ const broadRoutePages = 6000
 
 // wakeAndRead goes through a cycle, and returns the size of the working set that it woke with.
 func (s *subject) wakeAndRead(pages int) (workingSetMegabytes int) {
-	s.Cycle()
-	s.Pager.KeepWatching()
+	s.cycleOffTheClock()
 	s.do("read", 1, pages)
 	return int(s.Pager.Stats().WorkingSetBytes / megabyte)
 }

@@ -12,13 +12,6 @@ func (p *Pager) HeadsPending() bool {
 	return false
 }
 
-// KeepWatching makes the wake's first moments last until the next sleep, however busy the machine is.
-func (p *Pager) KeepWatching() {
-	p.watch.mu.Lock()
-	defer p.watch.mu.Unlock()
-	p.watch.timer.Stop()
-}
-
 // WatchForever, called before Resumed, makes the whole wake count as its first burst.
 func (p *Pager) WatchForever() {
 	p.watch.mu.Lock()
