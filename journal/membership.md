@@ -37,4 +37,7 @@ The kill figure flatters the ring: a killed process refuses connections at once,
 connections waiting and finished none in time. The seeds could not even reach each other to found the cluster. Loopback had hidden this, as a handshake there is
 ten times cheaper. Now a timeout triples a newcomer's patience, so work done for it is not thrown away, and it stays away up to six times as long as its last round took.
 
+That got 3,078 nodes in after 165 s. It was not enough for 3,308 nodes on 827 machines: two one-core seeds were too swamped to agree on founding within 100 s. With one
+four-core seed that founded 12 s earlier, the same nodes were all in within 25 s. Founding still queues behind newcomers, so start the seeds first.
+
 **Left open.** Retired nodes stay in the table for ever, about 200 bytes each.
