@@ -10,10 +10,12 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/iotest"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"tidewell/internal/app"
 )
@@ -90,6 +92,31 @@ func TestReplaceAVersionThatNeverListens(t *testing.T) {
 	require.NoError(t, <-waiting)
 	require.Equal(t, "green", s.eval("process.env.COLOR"))
 	require.Empty(t, s.pids("sleep"))
+}
+
+func TestHeldRequestsDoNotStartTheOldVersionAgain(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	fixed := s.nextRelease("green")
+	s.spec.Release.Web = shell("sleep 1000")
+	var starts atomic.Int64
+	volume := s.spec.Volume
+	s.spec.Volume = func(ctx context.Context, part app.Part) (string, error) {
+		starts.Add(1)
+		return volume(ctx, part)
+	}
+	s.restart()
+	var held errgroup.Group
+	for range 300 {
+		held.Go(func() error { return s.Ensure(t.Context(), app.Web) })
+	}
+	eventually(t, "it runs", func() bool { return len(s.pids("sleep")) > 0 })
+	candidate, err := s.Replace(s.context(), fixed, s.spec.BundleDir, nil)
+	require.NoError(t, err)
+	before := starts.Load()
+	candidate.Promote()
+	require.NoError(t, held.Wait())
+	require.Equal(t, before, starts.Load())
 }
 
 func TestReplaceOnAFixedPort(t *testing.T) {
