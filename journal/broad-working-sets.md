@@ -53,6 +53,10 @@ the tree's busiest process decide.
 
 ## What remains
 
+The result is in [compatibility.md](../docs/compatibility.md): 97 wakes of 100 are under 500 ms, so p99 still misses. The earlier 1,199 ms was
+taken at another load, so part of the gain in time may be the machine's. Another 100 cycles with the change, at a load of 26 to 47 or more and with
+a busy disk, gave 413 ms at p50 and 2,040 ms at p99.
+
 - With no sleep at all, the page view took about 200 ms on this machine, and a worker's first took 502 ms. The test's first page view
   in each worker is a waking request, so two wakes in 100 carry that cost, and p99 is the second slowest.
 - The very first wake has nothing to go by, and still loads the workers from the layers. So does a worker that was idle in that wake,
