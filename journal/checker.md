@@ -61,7 +61,7 @@ No run lost a write or gave a stale answer. These came out instead.
   the stacks answered through other nodes; it showed in a count of failures by entry node. Requests are now relayed.
 - **A deploy could starve a cold start.** One stack gave 503 for 14 s after a power loss, while its database answered in tunnels. Two local runs had
   shown the same for 7 and 9 s, within the deadline, and were put down to the busy machine after ten tries by hand all took 2 s. What those tries
-  lacked was a crowd. With a deploy every 0.3 s, a goroutine dump showed the deploy cancelling the app's start and waiting for it, while 800 held requests
+  lacked was a crowd. With a deploy every 0.3 s, a goroutine dump showed the deploy cancelling the app's start and waiting for it, while some 800 waiting calls
   each stood ready to begin the next. Holding the start's place meanwhile took the requests that waited out their 4.5 s from 892 to 0, in three runs of 60 s each way.
 - **A drain could lose a busy stack's images**, and so its cache: twice in 20 drains on separate machines, and in none of the local runs. A replica judged who had the images
   by its state from before the seal. One of the two fell just after a power loss, which excused it; a fault excuses an emptied cache on any node.
