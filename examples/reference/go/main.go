@@ -87,11 +87,19 @@ func (s *server) seedDatabase(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := s.db.QueryRow(ctx, "SELECT FROM items LIMIT 1").Scan(); !errors.Is(err, pgx.ErrNoRows) {
+	// Only append, and only before the first visit, so that a lost row stays lost.
+	if err := s.db.QueryRow(ctx, "SELECT FROM visits LIMIT 1").Scan(); !errors.Is(err, pgx.ErrNoRows) {
+		return err
+	}
+	var last int
+	if err := s.db.QueryRow(ctx, "SELECT coalesce(max(id), -1) FROM items").Scan(&last); err != nil {
 		return err
 	}
 	for first, batch := range batches("db", os.Getenv("DB_MB")) {
-		const insert = "INSERT INTO items SELECT $1 + i - 1, body FROM unnest($2::bytea[]) WITH ORDINALITY AS u (body, i)"
+		if first <= last {
+			continue
+		}
+		const insert = "INSERT INTO items SELECT $1 + i - 1, body FROM unnest($2::bytea[]) WITH ORDINALITY AS u (body, i) ON CONFLICT DO NOTHING"
 		if _, err := s.db.Exec(ctx, insert, first, batch); err != nil {
 			return err
 		}
@@ -108,7 +116,8 @@ func (s *server) seed(r *http.Request, _ *answer) error {
 	if err := s.seedDatabase(ctx); err != nil {
 		return err
 	}
-	if keys, err := s.cache.DBSize(ctx).Result(); err != nil || keys > 0 {
+	lastKey := fmt.Sprint("item:", number(os.Getenv("CACHE_MB"))*recordsPerMB-1)
+	if keys, err := s.cache.Exists(ctx, lastKey).Result(); err != nil || keys > 0 {
 		return err
 	}
 	for first, batch := range batches("cache", os.Getenv("CACHE_MB")) {

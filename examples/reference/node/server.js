@@ -50,17 +50,20 @@ const digest = (bytes) => (bytes ? crypto.createHash('sha1').update(bytes).diges
 async function seed() {
   await db.query(`CREATE TABLE IF NOT EXISTS items (id int PRIMARY KEY, body bytea NOT NULL);
     CREATE TABLE IF NOT EXISTS visits (id bigserial PRIMARY KEY, nonce bigint NOT NULL)`);
-  if ((await db.query('SELECT FROM items LIMIT 1')).rowCount === 0) {
+  // Only append, and only before the first visit, so that a lost row stays lost.
+  if ((await db.query('SELECT FROM visits LIMIT 1')).rowCount === 0) {
+    const [{ last }] = (await db.query('SELECT coalesce(max(id), -1) AS last FROM items')).rows;
     for (const batch of batches('db', process.env.DB_MB)) {
+      if (batch[0][0] <= last) continue;
       await db.query(
-        'INSERT INTO items SELECT $1 + i, substr($2::bytea, i * $3 + 1, $3) FROM generate_series(0, $4 - 1) i',
+        'INSERT INTO items SELECT $1 + i, substr($2::bytea, i * $3 + 1, $3) FROM generate_series(0, $4 - 1) i ON CONFLICT DO NOTHING',
         [batch[0][0], Buffer.concat(batch.map(([, bytes]) => bytes)), RECORD_BYTES, BATCH],
       );
     }
     await db.query('VACUUM ANALYZE items');
     await db.query('CHECKPOINT');
   }
-  if ((await cache.dbsize()) === 0) {
+  if (!(await cache.exists(`item:${Number(process.env.CACHE_MB) * RECORDS_PER_MB - 1}`))) {
     for (const batch of batches('cache', process.env.CACHE_MB)) {
       await cache.mset(batch.flatMap(([id, bytes]) => [`item:${id}`, bytes]));
     }

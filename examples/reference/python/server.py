@@ -63,12 +63,15 @@ def digest(data: bytes | None) -> str:
 def seed() -> dict[str, Any]:
     sql("""CREATE TABLE IF NOT EXISTS items (id int PRIMARY KEY, body bytea NOT NULL);
         CREATE TABLE IF NOT EXISTS visits (id bigserial PRIMARY KEY, nonce bigint NOT NULL)""")
-    if not sql("SELECT 1 FROM items LIMIT 1"):
+    # Only append, and only before the first visit, so that a lost row stays lost.
+    if not sql("SELECT 1 FROM visits LIMIT 1"):
+        [(last,)] = sql("SELECT coalesce(max(id), -1) FROM items")
         for batch in batches("db", os.environ["DB_MB"]):
-            sql("INSERT INTO items SELECT * FROM unnest(%s, %s)", *map(list, zip(*batch)))
+            if batch[0][0] > last:
+                sql("INSERT INTO items SELECT * FROM unnest(%s, %s) ON CONFLICT DO NOTHING", *map(list, zip(*batch)))
         sql("VACUUM ANALYZE items")
         sql("CHECKPOINT")
-    if cache.dbsize() == 0:
+    if not cache.exists(f"item:{int(os.environ['CACHE_MB']) * RECORDS_PER_MB - 1}"):
         for batch in batches("cache", os.environ["CACHE_MB"]):
             cache.mset({f"item:{number}": data for number, data in batch})
     return identity
