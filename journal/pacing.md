@@ -44,3 +44,28 @@ With 20 stacks and half that disk, on a busy 32-core machine, one storm each:
 Two more storms, just before the 768 KB floor: one had worst waits of 2.6 and 3.4 s. The other, with 400 runnable tasks on the machine, had 6.3 and 8.2 s. So 5 s is met here but not guaranteed.
 
 The goal of 500 ms at p99 is out of reach on this disk while routes are new to a stack. Sixteen wakes in the first second, at about 250 reads each, are 1.3 s of its IOPS.
+
+## Shedding on a fast disk
+
+Shedding first began when one of a stack's faults had queued for 2 ms. It was tuned on a capped disk alone, and a storm on an uncapped
+one then refused 1,489 of 17,275 follow-up requests. We guessed that queueing faults at all was the mistake, and tried two changes, one
+storm at a time on the same kept stacks, on 28 shared cores beside a test run:
+
+    tidelab bench storm --keep --heap-mb 512 --db-mb 50 --cache-mb 25 --stacks 4 --lighter 8 --wakes 46 --idle 0s --train 1
+
+| Order | Variant | Wake p50, ms | Slowest wake, ms | Refused, of about 1,850 |
+|---|---|---|---|---|
+| 1 | Shed after 2 ms | 1,052 | 1,702 | 233 |
+| 2 | Faults never held back | 367 | 1,289 | 58 |
+| 3 | Shed after 2 ms | 175 | 1,885 | 19 |
+| 4 | Faults never held back | 195 | 606 | 23 |
+| 5 | Shed after 2 ms | 119 | 487 | 6 |
+| 6 | Shed after 20 ms | 145 | 441 | 0 |
+| 7 | Shed after 2 ms | 100 | 523 | 0 |
+| 8 | Shed after 20 ms | 86 | 227 | 0 |
+| 9 | Shed after 20 ms | 103 | 589 | 0 |
+
+The guess was wrong. Requests were refused even when no fault was held back, so 2 ms can pass in waiting for the lock or a processor.
+The table shows little else: every storm was easier than the one before, whichever variant ran, presumably as the working sets were
+learned. So the runs do not prove that 20 ms cures it. We chose it because a refusal is worse than a wait that short, and because the
+simulated disk of 3,000 IOPS still sheds at 20 ms; at 40 it does not. `slow-disk` has not been run with it.

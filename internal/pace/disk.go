@@ -21,6 +21,9 @@ const (
 	leastAllowanceBytes = 768 << 10
 	// congestedFor is how long the disk counts as congested after a fault has queued for over queueTarget.
 	congestedFor = 200 * time.Millisecond
+	// starvedAfter is how long one of a stack's faults must queue before its requests are refused.
+	// Shorter waits come and go on a fast disk too.
+	starvedAfter = 20 * time.Millisecond
 
 	initialBytesPerSecond = 200e6
 	// requestOverheadBytes makes small requests count for the seek or the IOPS that they cost.
@@ -91,7 +94,7 @@ func (d *disk) starved(stack string) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return time.Since(d.starvedAt[stack]) < congestedFor || slices.ContainsFunc(d.faults.waiting, func(r *request) bool {
-		return r.stack == stack && time.Since(r.arrived) > queueTarget
+		return r.stack == stack && time.Since(r.arrived) > starvedAfter
 	})
 }
 
@@ -157,7 +160,9 @@ func (d *disk) grantIn(l *lane, now time.Time) {
 			if now.Sub(d.faultQueuedAt) > congestedFor {
 				d.starvedAt = map[string]time.Time{}
 			}
-			d.faultQueuedAt, d.starvedAt[r.stack] = now, now
+			if d.faultQueuedAt = now; now.Sub(r.arrived) > starvedAfter {
+				d.starvedAt[r.stack] = now
+			}
 		}
 		d.account(now)
 		l.waiting = slices.Delete(l.waiting, i, i+1)
