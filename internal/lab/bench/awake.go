@@ -16,8 +16,11 @@ import (
 	"tidewell/internal/lab/reference"
 )
 
+const awakeRounds = 5
+
 // side is one of the two systems that awake compares.
 type side struct {
+	name  string
 	proxy func() string
 	host  string
 	data  reference.Data
@@ -44,8 +47,8 @@ func (r *run) awake(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	ours := side{proxy: func() string { return r.entry("") }, host: s.host, data: s.data, shell: r.shellOf(s.name)}
-	theirs := side{proxy: func() string { return p.proxy }, host: s.host, data: s.data}
+	ours := side{name: "Tidewell", proxy: func() string { return r.entry("") }, host: s.host, data: s.data, shell: r.shellOf(s.name)}
+	theirs := side{name: "plain", proxy: func() string { return p.proxy }, host: s.host, data: s.data}
 	theirs.shell = func(ctx context.Context, script string) ([]byte, error) {
 		return p.command(ctx, script).CombinedOutput()
 	}
@@ -56,21 +59,32 @@ func (r *run) awake(ctx context.Context) (err error) {
 		return err
 	}
 	for _, c := range r.contests() {
-		r.say("awake: %s", c.name)
-		mine, err := c.measure(ctx, ours)
-		if err != nil {
-			return fmt.Errorf("%s: %w", c.name, err)
+		if err := r.hold(ctx, c, ours, theirs); err != nil {
+			return err
 		}
-		peer, err := c.measure(ctx, theirs)
-		if err != nil {
-			return fmt.Errorf("%s, plain: %w", c.name, err)
-		}
-		r.report.AddFigure(c.name, "/s", mine)
-		r.report.AddFigure(c.name+", plain", "/s", peer)
-		r.report.AddFigure(c.name+", ratio", "×", mine/peer)
 	}
 	_, err = ours.shell(ctx, `pgbench -i -I d "$DATABASE_URL"`)
 	return err
+}
+
+// hold runs a contest in rounds. The sides take turns to go first, because the second
+// inherits the first one's writeback, and each ratio is of two runs that were back to back.
+func (r *run) hold(ctx context.Context, c contest, ours, theirs side) (err error) {
+	for round := range awakeRounds {
+		var rates [2]float64
+		for turn := range rates {
+			i := (round + turn) % len(rates)
+			s := [...]side{ours, theirs}[i]
+			if rates[i], err = c.measure(ctx, s); err != nil {
+				return fmt.Errorf("%s, %s: %w", c.name, s.name, err)
+			}
+		}
+		r.say("awake: %s: %.0f/s against %.0f/s", c.name, rates[0], rates[1])
+		r.report.AddFigure(c.name, "/s", rates[0])
+		r.report.AddFigure(c.name+", plain", "/s", rates[1])
+		r.report.AddFigure(c.name+", ratio", "×", rates[0]/rates[1])
+	}
+	return nil
 }
 
 func (r *run) shellOf(name string) func(context.Context, string) ([]byte, error) {
