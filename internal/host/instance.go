@@ -164,7 +164,7 @@ func (in *Instance) Parts() map[app.Part]PartStatus {
 		}
 		if p.last != nil && p.last.pager != nil {
 			stats := p.last.pager.Stats()
-			status.BytesRead, status.Faults = stats.BytesRead, stats.Faults
+			status.BytesRead, status.Faults, status.FaultTime = stats.BytesRead, stats.Faults, stats.FaultTime
 		}
 		parts[name] = status
 	}

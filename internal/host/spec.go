@@ -88,6 +88,8 @@ type PartStatus struct {
 	Phases    []Phase `json:"phases,omitempty"`
 	BytesRead int64   `json:"bytes_read"`
 	Faults    int64   `json:"faults"`
+	// FaultTime is how long the node has spent on the part's faults, those that needed no disk included.
+	FaultTime time.Duration `json:"fault_ns"`
 }
 
 // Phase is one timed step of a part's start. Its name is a valid Server-Timing token.

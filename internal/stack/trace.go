@@ -50,6 +50,9 @@ func (w Wake) headers(since time.Time) (origin, timing string) {
 		for _, phase := range part.Phases {
 			metrics = append(metrics, metric(string(name)+"-"+phase.Name, phase.Took))
 		}
+		if part.FaultTime > 0 {
+			metrics = append(metrics, metric(string(name)+"-faults", part.FaultTime))
+		}
 	}
 	if origin != "" && w.Began.Add(w.Claim).After(since) {
 		metrics = slices.Insert(metrics, 0, metric("claim", w.Claim))

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"regexp"
 	"strconv"
 	"strings"
 	"sync"
@@ -149,7 +150,7 @@ func (r *run) visit(ctx context.Context, s *stack, v reference.Visit, how reques
 	s.boot, s.bootMS, s.acked = answer.Boot, answer.BootMS, append(s.acked, v.Nonce)
 	s.mu.Unlock()
 
-	sample.PhasesMS = parseTiming(resp.Header.Values("Server-Timing"))
+	addTiming(&sample, strings.Join(resp.Header.Values("Server-Timing"), ","))
 	if booted {
 		sample.Tags = []string{"cold start"}
 	}
@@ -197,7 +198,7 @@ func (r *run) wake(ctx context.Context, s *stack, how request, visits ...referen
 	for _, one := range samples {
 		woke = woke || one.Miss != report.NotAWake // one that came late may have found the stack awake
 		if one.WaitMS > all.WaitMS {
-			all.WaitMS, all.PhasesMS, all.Tags = one.WaitMS, one.PhasesMS, one.Tags
+			all.WaitMS, all.PhasesMS, all.Tags, all.ReadMB, all.Faults = one.WaitMS, one.PhasesMS, one.Tags, one.ReadMB, one.Faults
 		}
 		if one.Miss != report.NotAWake && (all.Miss == "" || one.Miss == report.Wrong) {
 			all.Miss, all.Detail = one.Miss, one.Detail
@@ -210,18 +211,20 @@ func (r *run) wake(ctx context.Context, s *stack, how request, visits ...referen
 	return all
 }
 
-// parseTiming reads headers such as "app;dur=12.5, db;desc=x;dur=3".
-func parseTiming(headers []string) (phases map[string]float64) {
-	for metric := range strings.SplitSeq(strings.Join(headers, ","), ",") {
-		name, rest, _ := strings.Cut(strings.TrimSpace(metric), ";")
-		_, duration, _ := strings.Cut(rest, "dur=")
-		duration, _, _ = strings.Cut(duration, ";")
-		if ms, err := strconv.ParseFloat(duration, 64); err == nil {
-			if phases == nil {
-				phases = map[string]float64{}
-			}
-			phases[name] = ms
-		}
+var (
+	phasePattern = regexp.MustCompile(`([\w-]+);dur=([\d.]+)`)
+	costPattern  = regexp.MustCompile(`bytes=(\d+) faults=(\d+)`)
+)
+
+// addTiming reads a header such as `claim;dur=3, app;dur=12.5;desc="image bytes=4096 faults=1"`.
+func addTiming(sample *report.Sample, header string) {
+	sample.PhasesMS = map[string]float64{}
+	for _, phase := range phasePattern.FindAllStringSubmatch(header, -1) {
+		sample.PhasesMS[phase[1]], _ = strconv.ParseFloat(phase[2], 64)
 	}
-	return phases
+	for _, cost := range costPattern.FindAllStringSubmatch(header, -1) {
+		read, _ := strconv.ParseInt(cost[1], 10, 64)
+		faults, _ := strconv.Atoi(cost[2])
+		sample.ReadMB, sample.Faults = sample.ReadMB+megabytes(read), sample.Faults+faults
+	}
 }

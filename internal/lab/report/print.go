@@ -99,7 +99,11 @@ func (s *Series) printRows(w io.Writer) {
 
 func (s *Series) printPhases(w io.Writer) {
 	phases := map[string][]float64{}
+	var readMB, faults []float64
 	for _, sample := range s.Samples {
+		if sample.ReadMB > 0 {
+			readMB, faults = append(readMB, sample.ReadMB), append(faults, float64(sample.Faults))
+		}
 		for name, tookMS := range sample.PhasesMS {
 			phases[name] = append(phases[name], tookMS)
 		}
@@ -109,8 +113,15 @@ func (s *Series) printPhases(w io.Writer) {
 	}
 	fmt.Fprintf(w, "%s, Server-Timing p50/p99 in ms:", s.Name)
 	for _, name := range slices.Sorted(maps.Keys(phases)) {
-		slices.Sort(phases[name])
-		fmt.Fprintf(w, " %s %s/%s", name, number(percentile(phases[name], 50)), number(percentile(phases[name], 99)))
+		fmt.Fprintf(w, " %s %s", name, medianAndTail(phases[name]))
+	}
+	if len(readMB) > 0 {
+		fmt.Fprintf(w, "\nuntil the answer: %s MB read, %s faults that went to the disk", medianAndTail(readMB), medianAndTail(faults))
 	}
 	fmt.Fprint(w, "\n\n")
+}
+
+func medianAndTail(values []float64) string {
+	slices.Sort(values)
+	return number(percentile(values, 50)) + "/" + number(percentile(values, 99))
 }
