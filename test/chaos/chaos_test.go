@@ -56,7 +56,7 @@ func (r run) verdicts() map[string]check.Verdict {
 func TestPromisesHoldUnderFaults(t *testing.T) {
 	t.Parallel()
 	r := newRun(t, harness.Binary(t, false),
-		"--seed 1 --nodes 4 --stacks 3 --rate 60 --duration 30s --hold 3s --calm 2s --faults kill,kill-all,pause,partition,one-way,wipe")
+		"--seed 1 --nodes 4 --stacks 3 --resting 1 --rate 60 --duration 30s --hold 3s --calm 2s --faults kill,kill-all,pause,partition,one-way,wipe")
 	output, err := r.CombinedOutput()
 	t.Logf("%s", output)
 	require.NotContains(t, string(output), "the run failed", "a node crashed, or a stack stayed away")
@@ -82,7 +82,7 @@ func TestRemovedGuardsAreReported(t *testing.T) {
 	} {
 		t.Run(test.guard, func(t *testing.T) {
 			t.Parallel()
-			r := newRun(t, harness.Binary(t, true), "--seed 1 --nodes 3 --stacks 3 --rate 100 --duration 1h --hold 5s --calm 6s --faults "+test.faults)
+			r := newRun(t, harness.Binary(t, true), "--seed 1 --nodes 3 --stacks 3 --resting 0 --rate 100 --duration 1h --hold 5s --calm 6s --faults "+test.faults)
 			r.Env, r.Stderr = append(os.Environ(), "TIDEWELL_SABOTAGE="+test.guard), t.Output()
 			require.NoError(t, r.Start())
 			defer func() {

@@ -34,6 +34,7 @@ type Options struct {
 	Duration  time.Duration `default:"2m" help:"How long the load lasts. Ctrl-C ends it early, and the run is still checked."`
 	StartAt   time.Time     `placeholder:"RFC3339" help:"Deploy now, but begin the load at this time."`
 	Stacks    int           `default:"8" help:"How many stacks to deploy."`
+	Resting   int           `default:"6" help:"How many more to deploy that are seldom visited, so that faults find them asleep."`
 	Rate      float64       `default:"200" help:"Requests a second for the busiest stack. The nth gets an nth of that, in bursts."`
 	Idle      time.Duration `default:"1s" help:"The stacks' idle time."`
 	App       string        `type:"existingfile" help:"The test app, built from internal/lab/chaos/witness/server. Default: build it."`
@@ -57,6 +58,7 @@ type driver struct {
 	nodes  []*entrance
 	domain string
 	stacks []*stack
+	busy   []*stack // all but the resting ones, which get no sessions, orders or schedules
 	names  []string // of the stacks
 	record *history.Writer
 	web    *http.Client
@@ -97,14 +99,14 @@ func Run(ctx context.Context, cluster Cluster, opts Options, record *history.Wri
 	loading, cancel := context.WithTimeout(ctx, opts.Duration)
 	defer cancel()
 	both, loading := errgroup.WithContext(loading)
-	both.Go(func() error { return disturb(loading, d.names) })
+	both.Go(func() error { return disturb(loading, d.names[:opts.Stacks]) })
 	d.drive(loading)
 	return errors.Join(both.Wait(), d.auditAll(context.WithoutCancel(ctx)))
 }
 
 // prepare deploys the stacks, under names that depend on the seed.
 func prepare(ctx context.Context, cluster Cluster, opts Options, record *history.Writer) (*driver, error) {
-	if opts.Stacks < 1 || opts.Rate <= 0 || len(cluster.Nodes) == 0 {
+	if opts.Stacks < 1 || opts.Resting < 0 || opts.Rate <= 0 || len(cluster.Nodes) == 0 {
 		return nil, errors.New("there is nothing to drive: give at least one node and one stack, and a rate above zero")
 	}
 	d := &driver{opts: opts, domain: cluster.Domain, record: record, web: newWebClient()}
@@ -117,7 +119,7 @@ func prepare(ctx context.Context, cluster Cluster, opts Options, record *history
 	}
 	header := history.Header{Version: history.Version, Seed: opts.Seed}
 	deploys, ctx := errgroup.WithContext(ctx)
-	for rank := range opts.Stacks {
+	for rank := range opts.Stacks + opts.Resting {
 		s := &stack{name: fmt.Sprintf("chaos-%d-%d", opts.Seed, rank), rank: rank, logged: map[witness.Arrival]bool{}}
 		d.stacks, d.names = append(d.stacks, s), append(d.names, s.name)
 		program := "./" + witness.Program
@@ -125,7 +127,7 @@ func prepare(ctx context.Context, cluster Cluster, opts Options, record *history
 			Code: &client.Code{Bundle: bundle, Web: []string{program}, Migrate: []string{program, "migrate"}},
 			Idle: &opts.Idle, Home: d.nodes[(opts.Seed+uint64(rank))%uint64(len(d.nodes))].Name,
 		}
-		if rank%2 == 1 {
+		if rank%2 == 1 && rank < opts.Stacks {
 			change.Schedules = &[]app.Schedule{{Cron: "* * * * *", Path: witness.SchedulePath}}
 			header.Scheduled = append(header.Scheduled, s.name)
 		}
@@ -136,7 +138,7 @@ func prepare(ctx context.Context, cluster Cluster, opts Options, record *history
 			return d.deploy(ctx, d.nodes[0], s, change)
 		})
 	}
-	header.Stacks = d.names
+	d.busy, header.Stacks = d.stacks[:opts.Stacks], d.names
 	record.Add(history.Entry{Header: &header})
 	return d, deploys.Wait()
 }
@@ -179,8 +181,8 @@ func (d *driver) drive(ctx context.Context) {
 		random := rand.New(rand.NewPCG(d.opts.Seed, stream))
 		clients.Go(func() { client(random) })
 	}
-	for _, s := range d.stacks {
-		start(func(random *rand.Rand) { d.visit(ctx, random, s) })
+	for _, s := range d.busy {
+		start(func(random *rand.Rand) { d.visit(ctx, random, s, 0, 4*time.Second) })
 		start(func(random *rand.Rand) { d.openSessions(ctx, random, s) })
 		start(func(random *rand.Rand) { d.followLog(ctx, random, s) })
 	}
@@ -188,6 +190,10 @@ func (d *driver) drive(ctx context.Context) {
 	start(func(random *rand.Rand) { d.orderDeploys(ctx, random) })
 	if len(d.nodes) > 3 && !d.opts.NoDrains {
 		start(func(random *rand.Rand) { d.orderDrains(ctx, random) })
+	}
+	for _, s := range d.stacks[len(d.busy):] {
+		start(func(random *rand.Rand) { d.visit(ctx, random, s, 8*time.Second, 30*time.Second) })
+		start(func(random *rand.Rand) { d.followLog(ctx, random, s) })
 	}
 	clients.Wait()
 }

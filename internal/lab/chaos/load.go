@@ -37,9 +37,9 @@ func newWebClient() *http.Client {
 	return &http.Client{Timeout: patience, Transport: &http.Transport{MaxIdleConnsPerHost: 32, IdleConnTimeout: time.Second}}
 }
 
-// visit sends bursts of requests. The gaps between them are about as long as the stack
-// takes to fall asleep, so that bursts begin before, during and after its sleeps.
-func (d *driver) visit(ctx context.Context, random *rand.Rand, s *stack) {
+// visit sends bursts of requests. Between them it rests, beyond the stack's idle time. With
+// short rests, bursts begin before, during and after the stack's sleeps.
+func (d *driver) visit(ctx context.Context, random *rand.Rand, s *stack, leastRest, mostRest time.Duration) {
 	var open sync.WaitGroup
 	defer open.Wait()
 	meanGap := time.Duration(float64(time.Second) / max(slowestRate, d.opts.Rate/float64(s.rank+1)))
@@ -64,7 +64,7 @@ func (d *driver) visit(ctx context.Context, random *rand.Rand, s *stack) {
 				return
 			}
 		}
-		if !wait.For(ctx, d.opts.Idle+Between(random, 0, 4*time.Second)) {
+		if !wait.For(ctx, d.opts.Idle+Between(random, leastRest, mostRest)) {
 			return
 		}
 	}

@@ -37,14 +37,14 @@ func repeat(ctx context.Context, random *rand.Rand, meanGap time.Duration, do fu
 
 func (d *driver) orderSleeps(ctx context.Context, random *rand.Rand) {
 	repeat(ctx, random, time.Second, func(ctx context.Context) {
-		via, s := Pick(random, d.nodes), Pick(random, d.stacks)
+		via, s := Pick(random, d.nodes), Pick(random, d.busy)
 		_ = d.order(&history.Order{Verb: history.Sleep, Target: s.name}, func() error { return via.api.Sleep(ctx, s.name) })
 	})
 }
 
 func (d *driver) orderDeploys(ctx context.Context, random *rand.Rand) {
 	repeat(ctx, random, 6*time.Second, func(ctx context.Context) {
-		_ = d.deploy(ctx, Pick(random, d.nodes), Pick(random, d.stacks), client.Change{})
+		_ = d.deploy(ctx, Pick(random, d.nodes), Pick(random, d.busy), client.Change{})
 	})
 }
 

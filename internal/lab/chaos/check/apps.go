@@ -76,6 +76,19 @@ func checkDrains(r *run, v *Verdict) {
 	}
 }
 
+// checkOrders wants each deploy and drain to succeed while no fault is in force.
+func checkOrders(r *run, v *Verdict) {
+	v.Evidence = "deploys and drains while no fault was in force"
+	for _, o := range r.Orders {
+		if o.Verb == history.Sleep || r.disturbed(o.Span) {
+			continue // a request may cancel a sleep
+		}
+		if v.Cases++; o.Error != "" {
+			v.violate("%v..%v %s %s: %.200s", o.Start, o.End, o.Verb, o.Target, o.Error)
+		}
+	}
+}
+
 // firings counts the calls that a stack got for each due time.
 func (r *run) firings(stack string) map[history.Time]int {
 	times := map[history.Time]int{}

@@ -9,25 +9,29 @@ import (
 	"tidewell/internal/lab/chaos/witness"
 )
 
-// filling is the life of a cache from one time that it was empty to the next.
-type filling struct {
+// life is the calls that one boot of an app answered, or a cache from one time that it was empty to the next.
+type life struct {
 	calls                     []*history.Call
 	firstAnswered, lastToSend *history.Call
 }
 
-// fillings returns a stack's, in the order in which clients first saw them.
-func fillings(calls []*history.Call) (all []filling) {
-	for _, calls := range groupBy(calls, func(c *history.Call) (int64, bool) {
+// lives returns those that key tells apart, in the order in which clients first saw them.
+func lives(calls []*history.Call, key func(*history.Call) (int64, bool)) (all []life) {
+	for _, calls := range groupBy(calls, key) {
+		first := slices.MinFunc(calls, func(a, b *history.Call) int { return cmp.Compare(a.End, b.End) })
+		all = append(all, life{calls, first, calls[len(calls)-1]})
+	}
+	slices.SortFunc(all, func(a, b life) int { return cmp.Compare(a.firstAnswered.End, b.firstAnswered.End) })
+	return all
+}
+
+func fillings(calls []*history.Call) []life {
+	return lives(calls, func(c *history.Call) (int64, bool) {
 		if !c.Op.UsesCache() || !c.Acknowledged() {
 			return 0, false
 		}
 		return c.Reply.Filling, true
-	}) {
-		first := slices.MinFunc(calls, func(a, b *history.Call) int { return cmp.Compare(a.End, b.End) })
-		all = append(all, filling{calls, first, calls[len(calls)-1]})
-	}
-	slices.SortFunc(all, func(a, b filling) int { return cmp.Compare(a.firstAnswered.End, b.firstAnswered.End) })
-	return all
+	})
 }
 
 func checkCacheOrder(r *run, v *Verdict) {
@@ -55,22 +59,31 @@ func checkCacheKept(r *run, v *Verdict) {
 	emptied := 0
 	for _, stack := range r.Stacks {
 		all := fillings(r.byStack[stack])
-		for i := 1; i < len(all); i++ {
-			last, first := all[i-1].lastToSend, all[i].firstAnswered
-			if emptied++; !r.disturbed(history.Span{Start: min(last.Start, first.Start), End: first.End}, history.Restart) {
-				v.violate("%s: the cache is empty, with no fault since %s", describe(first), describe(last))
-			}
-		}
-		woken := wakes(r.byStack[stack], "image")
-		for _, f := range all {
-			for _, c := range woken {
-				if f.firstAnswered.End < c.Start && c.End < f.lastToSend.Start {
-					v.Cases++
-				}
-			}
-		}
+		emptied += max(0, len(all)-1)
+		v.Cases += wakesWithin(r.byStack[stack], all)
+		r.findUnexcusedEnds(all, v, "the cache is empty")
 	}
 	v.Evidence = fmt.Sprintf("wakes from images that kept the cache; it was emptied %d times", emptied)
+}
+
+// findUnexcusedEnds reports each life that gave way to the next with no fault but an orderly restart.
+func (r *run) findUnexcusedEnds(all []life, v *Verdict, symptom string) {
+	for i := 1; i < len(all); i++ {
+		last, first := all[i-1].lastToSend, all[i].firstAnswered
+		if !r.disturbed(history.Span{Start: min(last.Start, first.Start), End: first.End}, history.Restart) {
+			v.violate("%s: %s, with no fault since %s", describe(first), symptom, describe(last))
+		}
+	}
+}
+
+// wakesWithin counts the wakes from images that a life lasted through.
+func wakesWithin(calls []*history.Call, all []life) (count int) {
+	for _, c := range wakes(calls, "image") {
+		if slices.ContainsFunc(all, func(l life) bool { return l.firstAnswered.End < c.Start && c.End < l.lastToSend.Start }) {
+			count++
+		}
+	}
+	return count
 }
 
 // wakes returns the first answered request of each wake of a kind.

@@ -22,6 +22,7 @@ const (
 	Outcomes     = "outcomes"
 	CacheOrder   = "cache-order"
 	CacheKept    = "cache-kept"
+	MemoryKept   = "memory-kept"
 	Images       = "images"
 	Releases     = "releases"
 	Drains       = "drains"
@@ -30,6 +31,8 @@ const (
 	RefusalTime  = "refusal-time"
 	Takeover     = "takeover"
 	Undisturbed  = "undisturbed"
+	Orders       = "orders"
+	Standby      = "standby"
 	ScheduleKept = "schedule-kept"
 )
 
@@ -46,6 +49,7 @@ var promises = []struct {
 	{Outcomes, false, checkOutcomes},
 	{CacheOrder, false, checkCacheOrder},
 	{CacheKept, false, checkCacheKept},
+	{MemoryKept, false, checkMemoryKept},
 	{Images, false, checkImages},
 	{Releases, false, checkReleases},
 	{Drains, false, checkDrains},
@@ -53,6 +57,8 @@ var promises = []struct {
 	{RefusalTime, true, checkRefusalTime},
 	{Takeover, true, checkTakeover},
 	{Undisturbed, true, checkUndisturbed},
+	{Orders, true, checkOrders},
+	{Standby, true, checkStandby},
 	{ScheduleKept, true, checkScheduleKept},
 }
 

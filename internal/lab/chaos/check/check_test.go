@@ -97,6 +97,14 @@ func (s *script) refuseFor(d time.Duration) {
 	s.call(witness.Read)
 }
 
+// sleepThroughCrash leaves the stack alone for a while before a node crashes, and then reads the cache.
+func (s *script) sleepThroughCrash(alone time.Duration) *history.Call {
+	s.pass(alone)
+	s.crash()
+	s.pass(10 * time.Second)
+	return s.call(witness.CacheRead)
+}
+
 func TestEachViolationIsReportedUnderItsPromise(t *testing.T) {
 	broken := func(promises ...string) []string { return promises }
 	for name, test := range map[string]struct {
@@ -173,6 +181,21 @@ func TestEachViolationIsReportedUnderItsPromise(t *testing.T) {
 			s.call(witness.CacheRead).Reply.Filling = 9
 			s.call(witness.CacheRead)
 		}, broken(check.CacheOrder)},
+		"an app that was booted by nothing": {func(s *script) { s.call(witness.Read).Reply.Arrival.Boot++ }, broken(check.MemoryKept)},
+		"an app that was booted by a deploy": {func(s *script) {
+			s.deploy("b")
+			s.release = "b"
+			s.call(witness.Read).Reply.Arrival.Boot++
+		}, nil},
+		"a sleeping stack that a crash spared":    {func(s *script) { s.sleepThroughCrash(7 * time.Second) }, nil},
+		"a sleeping app that a crash booted":      {func(s *script) { s.sleepThroughCrash(7*time.Second).Reply.Arrival.Boot++ }, broken(check.Standby)},
+		"a sleeping cache that a crash emptied":   {func(s *script) { s.sleepThroughCrash(7*time.Second).Reply.Filling++ }, broken(check.Standby)},
+		"a crash before the standby had its copy": {func(s *script) { s.sleepThroughCrash(time.Second).Reply.Arrival.Boot++ }, nil},
+		"a tunnel that failed without a fault":    {func(s *script) { s.send(witness.Read).Channel = history.Tunnel }, broken(check.Undisturbed)},
+		"a deploy that failed without a fault": {func(s *script) {
+			s.deploy("b")
+			s.Orders[0].Error = "timeout"
+		}, broken(check.Orders)},
 		"an image that ran twice": {func(s *script) { s.call(witness.Read).Reply.Arrival.Serial = 1 }, broken(check.Images)},
 		"wrong memory":            {func(s *script) { s.call(witness.Read).Reply.Damage = "zeros" }, broken(check.Images)},
 		"a replaced release": {func(s *script) {

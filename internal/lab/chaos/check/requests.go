@@ -131,23 +131,23 @@ func checkOutcomes(r *run, v *Verdict) {
 	v.Evidence = fmt.Sprintf("requests; %d of them went to a dead or paused proxy and got nothing", excused)
 }
 
-// checkUndisturbed wants every request answered while no fault is in force, whatever
-// sleeps and deploys go on. A drain may refuse some, as it hands a stack over.
+// checkUndisturbed wants every call answered while no fault is in force, whatever sleeps and
+// deploys go on. A drain may refuse requests and end sessions, as it hands a stack over.
 func checkUndisturbed(r *run, v *Verdict) {
 	drains := slices.DeleteFunc(slices.Clone(r.Orders), func(o *history.Order) bool { return o.Verb != history.Drain })
 	drained := 0
 	for _, c := range r.Calls {
-		if c.Channel != history.Response || r.disturbed(c.Span) {
+		if r.disturbed(c.Span) {
 			continue
 		}
 		v.Cases++
 		switch {
 		case c.Acknowledged():
-		case refused(c) && slices.ContainsFunc(drains, func(o *history.Order) bool { return o.Overlaps(c.Span) }):
+		case (refused(c) || c.Channel != history.Response) && slices.ContainsFunc(drains, func(o *history.Order) bool { return o.Overlaps(c.Span) }):
 			drained++
 		default:
 			v.violate("%s", describe(c))
 		}
 	}
-	v.Evidence = fmt.Sprintf("requests while no fault was in force; %d were refused during a drain", drained)
+	v.Evidence = fmt.Sprintf("calls while no fault was in force; %d were refused or cut off during a drain", drained)
 }

@@ -1,0 +1,101 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"tidewell/internal/lab/chaos/history"
+)
+
+// settled is how long after its last call a stack with the default idle time of a run has
+// fallen asleep, and its images have reached the standby.
+const settled = 6 * time.Second
+
+// checkMemoryKept lets only a fault or a deploy boot an app: no sleep, drain or orderly restart may.
+func checkMemoryKept(r *run, v *Verdict) {
+	v.Evidence = "wakes from images after which the app had the same memory"
+	for _, stack := range r.Stacks {
+		for _, calls := range groupBy(r.byStack[stack], func(c *history.Call) (string, bool) {
+			if !c.Acknowledged() || c.Channel == history.Tunnel {
+				return "", false
+			}
+			return c.Reply.Release, true
+		}) {
+			boots := lives(calls, func(c *history.Call) (int64, bool) { return int64(c.Reply.Arrival.Boot), true })
+			v.Cases += wakesWithin(calls, boots)
+			r.findUnexcusedEnds(boots, v, "the app has booted")
+		}
+	}
+}
+
+// checkStandby wants a stack that one fault found asleep to wake from its images: from the
+// standby's if its home is away, and from its own after a loss of power.
+func checkStandby(r *run, v *Verdict) {
+	v.Evidence = "wakes of stacks that a fault had found asleep, none of which may boot a part"
+	for _, stack := range r.Stacks {
+		if slices.Contains(r.Scheduled, stack) {
+			continue // it also wakes unasked
+		}
+		all := visits(r.byStack[stack])
+		for i := 1; i < len(all); i++ {
+			before, after := all[i-1], all[i]
+			if !r.faultFoundAsleep(stack, before.Span, after.Span) {
+				continue
+			}
+			v.Cases++
+			if at := slices.IndexFunc(after.calls, before.forgottenBy); at >= 0 {
+				v.violate("%s: a part has booted, though the stack had been left alone since %v", describe(after.calls[at]), before.End)
+			}
+		}
+	}
+}
+
+// visit is a stack's calls from one long rest to the next.
+type visit struct {
+	history.Span
+	calls []*history.Call
+}
+
+func visits(calls []*history.Call) (all []*visit) {
+	var last *visit
+	for _, c := range calls {
+		if last == nil || c.Start.Sub(last.End) > settled {
+			last = &visit{Span: c.Span}
+			all = append(all, last)
+		}
+		last.calls, last.End = append(last.calls, c), max(last.End, c.End)
+	}
+	return all
+}
+
+// forgottenBy reports whether a later call's app or cache is none that this visit met.
+func (v *visit) forgottenBy(later *history.Call) bool {
+	if !later.Acknowledged() {
+		return false
+	}
+	var boots, fillings []int64
+	for _, c := range v.calls {
+		if c.Acknowledged() && c.Channel != history.Tunnel {
+			boots = append(boots, int64(c.Reply.Arrival.Boot))
+		}
+		if c.Acknowledged() && c.Op.UsesCache() {
+			fillings = append(fillings, c.Reply.Filling)
+		}
+	}
+	unknown := func(known []int64, life int64) bool { return len(known) > 0 && !slices.Contains(known, life) }
+	return later.Channel != history.Tunnel && unknown(boots, int64(later.Reply.Arrival.Boot)) ||
+		later.Op.UsesCache() && unknown(fillings, later.Reply.Filling)
+}
+
+// faultFoundAsleep reports whether just one fault touches two visits, and it began in the rest
+// between them, once the stack had settled.
+func (r *run) faultFoundAsleep(stack string, before, after history.Span) bool {
+	both := history.Span{Start: before.Start, End: after.End}
+	if slices.ContainsFunc(r.Orders, func(o *history.Order) bool { return o.Verb == history.Deploy && o.Target == stack && o.Overlaps(both) }) {
+		return false
+	}
+	faults := slices.DeleteFunc(slices.Clone(r.Faults), func(f *history.Fault) bool { return f.Kind == history.ClockJump || !f.Overlaps(both) })
+	// A list of faults that someone else injected is no more exact than this.
+	const leeway = time.Second
+	return len(faults) == 1 && before.End.Add(settled) < faults[0].Start && faults[0].Start.Add(leeway) < after.Start
+}
