@@ -36,7 +36,7 @@ type Answer struct {
 	// because the request is for its health path.
 	Ready  bool `cbor:"2,keyasint,omitempty"`
 	Health bool `cbor:"3,keyasint,omitempty"`
-	// Wake and Timing are as Pass.Wake returns them.
+	// Wake and Timing are as Pass.Wake returns them, without the paging, which has yet to come.
 	Wake     string    `cbor:"4,keyasint,omitempty"`
 	Timing   string    `cbor:"5,keyasint,omitempty"`
 	Replicas []peer.ID `cbor:"6,keyasint,omitempty"`
@@ -141,7 +141,7 @@ func (m *Manager) serveHere(ctx context.Context, ask Ask, epoch uint64) (reply, 
 	}
 	defer pass.leave()
 	answer.Ready = true
-	answer.Wake, answer.Timing = pass.Wake()
+	answer.Wake, answer.Timing = pass.session.trace(pass.instance).headers(pass.asked)
 	return reply{Answer: answer}, nil
 }
 

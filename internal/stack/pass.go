@@ -103,9 +103,13 @@ func (p *Pass) Confirm(ctx context.Context) error { return p.session.tenure.Conf
 func (p *Pass) Context() context.Context { return p.session.ctx }
 
 // Wake returns the values of the Tidewell-Wake and Server-Timing headers, which
-// are empty if no part came up since the pass was asked for.
+// are empty if the stack had answered before, and no part came up since the pass was asked for.
 func (p *Pass) Wake() (origin, timing string) {
-	return p.session.trace(p.instance).headers(p.asked)
+	wake := p.session.trace(p.instance)
+	if origin, timing = wake.headers(p.asked); origin != "" || p.unhurry != nil {
+		timing = wake.paging(timing)
+	}
+	return origin, timing
 }
 
 // ClaimDue commits that the schedules due at the given time are being called, and

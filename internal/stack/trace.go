@@ -45,19 +45,25 @@ func (w Wake) headers(since time.Time) (origin, timing string) {
 		if origin != string(host.FromBoot) {
 			origin = string(part.Origin)
 		}
-		metrics = append(metrics, fmt.Sprintf(`%s;desc="%s bytes=%d faults=%d"`,
-			metric(string(name), part.Ready.Sub(part.Asked)), part.Origin, part.BytesRead, part.Faults))
+		metrics = append(metrics, fmt.Sprintf(`%s;desc="%s"`, metric(string(name), part.Ready.Sub(part.Asked)), part.Origin))
 		for _, phase := range part.Phases {
 			metrics = append(metrics, metric(string(name)+"-"+phase.Name, phase.Took))
-		}
-		if part.FaultTime > 0 {
-			metrics = append(metrics, metric(string(name)+"-faults", part.FaultTime))
 		}
 	}
 	if origin != "" && w.Began.Add(w.Claim).After(since) {
 		metrics = slices.Insert(metrics, 0, metric("claim", w.Claim))
 	}
 	return origin, strings.Join(metrics, ", ")
+}
+
+// paging appends to a Server-Timing value what each part's image has cost so far.
+func (w Wake) paging(timing string) string {
+	for _, name := range app.Parts {
+		if part := w.Parts[name]; part.BytesRead > 0 {
+			timing += fmt.Sprintf(`, %s;desc="bytes=%d faults=%d"`, metric(string(name)+"-faults", part.FaultTime), part.BytesRead, part.Faults)
+		}
+	}
+	return strings.TrimPrefix(timing, ", ")
 }
 
 func metric(name string, took time.Duration) string {

@@ -88,7 +88,7 @@ func (r *run) cold(ctx context.Context) error {
 // the stack is only files, so the standby copy and the replicas' checkpoints too.
 func (r *run) sleep(ctx context.Context) error {
 	seal := func(ctx context.Context, s *stack) error {
-		before, start := r.cost(), time.Now()
+		before, sentBefore, start := r.cost(), machine.LoopbackBytes(), time.Now()
 		if err := r.seal(ctx, s); err != nil {
 			return err
 		}
@@ -99,7 +99,10 @@ func (r *run) sleep(ctx context.Context) error {
 		}
 		err := r.settle(ctx, s)
 		r.report.AddFigure("sleep: written until sealed", "MB", megabytes(sealed.WrittenBytes))
-		r.report.AddFigure("sleep: written on all nodes in the end", "MB", megabytes(r.cost().Minus(before).WrittenBytes))
+		settled := r.cost().Minus(before)
+		r.report.AddFigure("sleep: written on all nodes in the end", "MB", megabytes(settled.WrittenBytes))
+		r.report.AddFigure("sleep: CPU on all nodes in the end", "ms", milliseconds(settled.CPU))
+		r.report.AddFigure("sleep: sent over loopback in the end", "MB", megabytes(machine.LoopbackBytes()-sentBefore))
 		return err
 	}
 	return r.takeTurns(ctx, turns{wakes: max(r.Wakes/slowShare, 1), idle: r.Idle, draw: usualVisit, seal: seal})

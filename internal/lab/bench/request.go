@@ -216,7 +216,7 @@ var (
 	costPattern  = regexp.MustCompile(`bytes=(\d+) faults=(\d+)`)
 )
 
-// addTiming reads a header such as `claim;dur=3, app;dur=12.5;desc="image bytes=4096 faults=1"`.
+// addTiming reads a header such as `claim;dur=3, app-faults;dur=12.5;desc="bytes=4096 faults=1"`.
 func addTiming(sample *report.Sample, header string) {
 	sample.PhasesMS = map[string]float64{}
 	for _, phase := range phasePattern.FindAllStringSubmatch(header, -1) {

@@ -49,3 +49,10 @@ func Measure(pids ...int) (u Usage) {
 	}
 	return u
 }
+
+// LoopbackBytes returns what all programs on this machine have sent to each other, or 0 if that is not known.
+func LoopbackBytes() int64 {
+	self, _ := procfs.Self()
+	devices, _ := self.NetDev()
+	return int64(devices["lo"].TxBytes)
+}
