@@ -48,3 +48,21 @@ We expected polling the disk to save a wake-up too. It saved nothing.
 
 The shipped poll goes through `epoll` and yields. On a 32-core machine with Linux 6.18 this benchmark showed no gain from it (137, 165, 190 µs against 144, 163, 177), while a Node request for 500 new
 records did (181, 203, 178 ms against 204, 224, 214). It costs about 6 ms of CPU a wake, so it runs only while no other stack is faulting.
+
+## Events that overtake a fork
+
+The kernel reports a fork only after it has copied the address space. Another thread's `munmap`, `mremap` or `madvise` can be reported in between, and the child
+then started from a state in which those pages were void: it read zeros. A stress test of 2,048 calls against a forking thread never hit it. A second userfaultfd
+in the test program, which holds the fork at exactly that point, hit it every time for all three calls.
+
+Now a space remembers what its latest events took, and the child's own memory decides. An unmap is undone for the child, which finds out by itself if it lacks the area.
+A discard is undone if a loaded page of its range is still in the child's page tables. `mremap` waits for its target as well as its source.
+
+Two cases remain, both in [images.md](../docs/images.md#limits): a discard of a range with no loaded page, which leaves no evidence, and a node that dies between
+reading a fork and handing its descriptor to the stub. These would close them, and none was built:
+
+| Option | Why not |
+|---|---|
+| Hold `fork` or `MADV_DONTNEED` with the seccomp filter | A signal makes a held call fail with `EINTR`, which programs do not expect of either. The first would also have to load all that the child inherits |
+| Mark every pending page in the page tables | Page tables for the whole heap on every wake |
+| A second userfaultfd in each process, whose event holds the child back | More work for every process of a wake and for every fork, and it does not order a discard against the copy |

@@ -11,7 +11,8 @@
 //	loaded   was copied in once; if it faults again the kernel dropped it, so it is zeros
 //	void     was unmapped or discarded; the image's block says nothing about it any more
 //
-// A page never becomes pending again. A forked child starts with a copy of its parent's states.
+// A page never becomes pending again. A forked child starts with the states that its parent
+// had when the kernel copied it; see loss.
 // Calls whose effect userfaultfd reports too late or not at all are held by a seccomp filter
 // until nothing in their range is pending; see TrapFilter.
 //

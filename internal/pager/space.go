@@ -36,6 +36,7 @@ type space struct {
 	release  func()    // ends the Keeper's hold on fd
 	mappings []mapping // replaced, never changed
 	gaps     gapList   // a fork has none: they lie in MADV_DONTFORK areas
+	losses   []*loss   // oldest first
 	// unsurveyed is set in a fork, which lacks its parent's MADV_DONTFORK areas without any event.
 	unsurveyed bool
 }
@@ -77,15 +78,19 @@ func (s *space) currentMappings() []mapping {
 func (s *space) apply(m message) error {
 	switch m.event {
 	case eventFork:
-		return s.pager.adopt(&space{
-			private: s.private.clone(), fd: uffd(int32(m.args[0])), mappings: s.mappings, unsurveyed: true,
-		})
+		return s.pager.adopt(s.fork(uffd(int32(m.args[0]))))
 	case eventRemove: // MADV_DONTNEED keeps what is shared, and MADV_REMOVE was trapped
-		s.private.discard(pagesOf(m.args[0], m.args[1]))
+		r := pagesOf(m.args[0], m.args[1])
+		s.noteRemove(r)
+		s.private.discard(r)
 	case eventUnmap:
-		s.forget(pagesOf(m.args[0], m.args[1]))
+		r := pagesOf(m.args[0], m.args[1])
+		s.noteUnmap(r)
+		s.forget(r)
 	case eventRemap: // it was trapped, so what moved is loaded; the next save takes it as new
-		s.forget(pagesOf(m.args[1], m.args[1]+m.args[2]))
+		r := pagesOf(m.args[1], m.args[1]+m.args[2])
+		s.noteRefill(r)
+		s.forget(r)
 	}
 	return nil
 }
@@ -94,42 +99,7 @@ func (s *space) apply(m message) error {
 func (s *space) forget(r pageRange) {
 	s.private.discard(r)
 	s.gaps = s.gaps.without(r)
-	var kept []mapping
-	for _, m := range s.mappings {
-		for _, side := range []pageRange{between(0, r.Start), between(r.End, allPages.End)} {
-			if part, ok := m.Pages.intersect(side); ok {
-				kept = append(kept, mapping{Pages: part, Object: m.Object, First: m.First + part.Start - m.Pages.Start})
-			}
-		}
-	}
-	s.mappings = kept
-}
-
-// survey forgets the areas that a fork did not inherit, before something else can move there.
-func (s *space) survey() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if !s.unsurveyed || s.fd < 0 {
-		return
-	}
-	s.unsurveyed = false
-	var bisect func(r pageRange)
-	bisect = func(r pageRange) {
-		switch middle := r.Start + r.count()/2; {
-		case s.fd.probe(r) != unix.ENOENT:
-		case r.count() == 1:
-			s.forget(r)
-		default:
-			bisect(between(r.Start, middle))
-			bisect(between(middle, r.End))
-		}
-	}
-	for e := range s.private.pending(allPages) {
-		bisect(between(e.Page, e.End()))
-	}
-	for _, m := range s.mappings {
-		bisect(m.Pages)
-	}
+	s.mappings = append(mappingsWithin(s.mappings, between(0, r.Start)), mappingsWithin(s.mappings, between(r.End, allPages.End))...)
 }
 
 // install copies in those of the given pages that are still pending. They belong to o,
@@ -221,8 +191,9 @@ func (s *space) fillZeros(page, count uint64) error {
 		count = e.Page - at.page
 	}
 	for ; count > 0; count /= 2 {
-		switch _, errno := s.fd.zero(between(page, page+count)); errno {
+		switch done, errno := s.fd.zero(between(page, page+count)); errno {
 		case 0:
+			s.noteRefill(between(page, page+done))
 			return nil
 		case unix.ENOENT, unix.EINVAL: // the area ends sooner
 		case unix.EEXIST, unix.EFAULT: // filled meanwhile, or past the end of a shared object

@@ -1,6 +1,7 @@
 package pager
 
 import (
+	"errors"
 	"fmt"
 	"os"
 
@@ -101,28 +102,41 @@ func (p *Pager) serveCalls(listener int) {
 	}
 }
 
-// settle loads the range of a call. It does so in every space, as nothing tells which is the caller's.
+// settle loads the ranges of a call. It does so in every space, as nothing tells which is the caller's.
 func (p *Pager) settle(call trappedCall) error {
-	start := min(call.args[0], userAddressTop)
-	r := pagesOf(start, start+min(max(call.args[1], 1), userAddressTop))
 	moves := call.number == unix.SYS_MREMAP
-	return p.eachSpace(func(s *space) error {
+	ranges := []pageRange{userPages(call.args[0], call.args[1])}
+	if moves && call.args[3]&unix.MREMAP_FIXED != 0 { // a fork that is under way keeps what this replaces
+		ranges = append(ranges, userPages(call.args[4], call.args[2]))
+	}
+	return p.eachSpace(func(s *space) (err error) {
 		if moves {
-			s.survey()
+			err = errors.Join(persist(p.ctx, s.confirmUnmaps), persist(p.ctx, s.survey))
 		}
-		for _, m := range s.currentMappings() {
-			seen, ok := r.intersect(m.Pages)
-			if !ok {
-				continue
-			}
-			needed := between(seen.Start-m.Pages.Start+m.First, seen.End-m.Pages.Start+m.First)
-			if moves {
-				needed = allPages // the mapping may grow
-			}
-			if err := p.loadObject(p.objects[m.Object], needed); err != nil {
-				return err
+		for _, r := range ranges {
+			if err == nil {
+				err = s.settle(r, moves)
 			}
 		}
-		return p.load(p.ctx, pace.Fault, s, nil, r)
+		return err
 	})
+}
+
+func userPages(address, sizeBytes uint64) pageRange {
+	start := min(address, userAddressTop)
+	return pagesOf(start, start+min(max(sizeBytes, 1), userAddressTop))
+}
+
+func (s *space) settle(r pageRange, mayGrow bool) error {
+	p := s.pager
+	for _, m := range mappingsWithin(s.currentMappings(), r) {
+		needed := m.objectPages()
+		if mayGrow {
+			needed = allPages
+		}
+		if err := p.loadObject(p.objects[m.Object], needed); err != nil {
+			return err
+		}
+	}
+	return p.load(p.ctx, pace.Fault, s, nil, r)
 }

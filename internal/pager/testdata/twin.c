@@ -118,7 +118,12 @@ static void regrow(int last) {
 	int extra = room(last, last);
 	if (!extra) return;
 	unmap(last + 1, extra);
-	MUST(mremap(at(last), PAGE, bytes(1 + extra), 0) != MAP_FAILED);
+	// A sleep just here makes the room a gap in a joined area, which is not free until it is unmapped again.
+	if (mremap(at(last), PAGE, bytes(1 + extra), 0) == MAP_FAILED) {
+		MUST(errno == ENOMEM && pages[last].dontfork);
+		unmap(last + 1, extra);
+		MUST(mremap(at(last), PAGE, bytes(1 + extra), 0) != MAP_FAILED);
+	}
 	extend(last, extra);
 }
 
