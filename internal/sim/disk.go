@@ -100,15 +100,6 @@ func (n *Node) StoredLog(id group.ID) (wal.Contents, error) {
 // damageLog flips a byte of a log, zeroes its end or cuts it short.
 func (n *Node) damageLog(id group.ID, dice Dice) error {
 	fsys, path := n.disk.Mount(nil), filepath.Join(n.dir, string(id), wal.FileName)
-	// Between a power loss and the next load, damage to the last write looks like a torn one. That
-	// limit is documented, so the log is first recovered as a load would.
-	log, _, err := wal.Open(fsys, filepath.Dir(path))
-	if err == nil {
-		err = log.Close()
-	}
-	if err != nil {
-		return err
-	}
 	f, err := fsys.Open(path)
 	if err != nil {
 		return err

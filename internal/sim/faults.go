@@ -63,7 +63,8 @@ func (c *Cluster) damage(n *Node, id group.ID, dice Dice) {
 		c.Sleep(time.Second)
 		return
 	}
-	Kill(n)
+	// After a power loss, damage to the last write must not pass for a torn one.
+	Pick(dice, []func(...*Node){Kill, LosePower})(n)
 	if c.sound(id, n.ID) {
 		c.Notef("log on node %d is damaged", n.ID)
 		if err := n.damageLog(id, dice); err != nil {

@@ -19,6 +19,26 @@ type network struct {
 	links map[[2]peer.ID]*link
 	rough bool // messages are often lost, repeated and long delayed
 	sent  int
+
+	second       int64 // on the simulated clock
+	sentInSecond int
+}
+
+// maxSentPerSecond ends a run in which replicas that have diverged answer each other for ever.
+const maxSentPerSecond = 50_000
+
+// countSent reports false for a message that is part of a flood.
+func (c *Cluster) countSent() bool {
+	c.net.mu.Lock()
+	defer c.net.mu.Unlock()
+	if now := time.Now().Unix(); now != c.net.second {
+		c.net.second, c.net.sentInSecond = now, 0
+	}
+	c.net.sent++
+	if c.net.sentInSecond++; c.net.sentInSecond == maxSentPerSecond {
+		c.Failf("%d messages were sent in one second", maxSentPerSecond)
+	}
+	return c.net.sentInSecond < maxSentPerSecond
 }
 
 type link struct {
@@ -72,9 +92,9 @@ func latency(dice Dice) time.Duration { return dice.Between(50*time.Microsecond,
 // Send implements group.Transport. Messages overtake each other, and may reach a later process.
 func (p *Process) Send(to peer.ID, _ group.ID, payload []byte) {
 	c := p.cluster
-	c.net.mu.Lock()
-	c.net.sent++
-	c.net.mu.Unlock()
+	if !c.countSent() {
+		return
+	}
 	dice, cut, rough := c.route(p.ID, to)
 	copies := 1
 	switch {

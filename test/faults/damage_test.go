@@ -32,7 +32,7 @@ func remove(path ...string) func(*tenant, *dev.Node) {
 }
 
 var damages = []damage{
-	{"log", flipAt(4096+20, "log")},
+	{"log", flipAt(60<<10+20, "log")},
 	{"state", flipAt(100, "machine", "state")},
 	{"volume-blocks", func(a *tenant, n *dev.Node) {
 		require.Positive(a.t, flipBits(a.t, glob(a.t, a.machineDir(n), "db", "blocks.*")[0], inBallast))

@@ -2,7 +2,9 @@
 //
 //	0     header  "TWLG", version u16, length u16, checksum u64, CBOR
 //	512   the header again
-//	4096  frame   length u32, checksum u64, CBOR of state and entries
+//	1024  two narrow slots, each for the echo of a recent frame
+//	4096  two wide slots
+//	61440 frame   length u32, checksum u64, CBOR of state and entries
 //	      frame   ...
 //	      zeros, or frames of an earlier use of the file
 //
@@ -14,7 +16,8 @@
 // The log ends at the first frame that fails its checksum. To tell a torn write
 // from damage, the header says how far the file has been synced. It is updated
 // after each sync, so it never overstates: a log that ends short of it has lost
-// something that was acknowledged.
+// something that was acknowledged. Frames beyond the mark are restored from
+// their echoes. Version 1 has no wide slots, and its frames begin at 4096.
 package wal
 
 import (
@@ -30,11 +33,11 @@ import (
 
 const (
 	magic   = "TWLG"
-	version = 1
+	version = 2
 
 	headerBytes       = 512 // one sector, so that each copy is written whole or not at all
 	headerPrefixBytes = 16
-	firstFrameOffset  = 4096
+	firstFrameOffset  = wideSlotsOffset + 2*wideSlotBytes
 	framePrefixBytes  = 12
 )
 
@@ -48,6 +51,8 @@ type header struct {
 	SyncedBytes int64
 	// Members tells a replica whom to ask when the frames are lost.
 	Members Members
+
+	version uint16 // a file keeps its own until it is rewritten
 }
 
 // encode returns both copies.
@@ -61,9 +66,9 @@ func (h header) encode() ([]byte, error) {
 	}
 	data := make([]byte, 2*headerBytes)
 	copy(data, magic)
-	binary.LittleEndian.PutUint16(data[4:], version)
+	binary.LittleEndian.PutUint16(data[4:], h.version)
 	binary.LittleEndian.PutUint16(data[6:], uint16(len(body)))
-	binary.LittleEndian.PutUint64(data[8:], xxh3.HashSeed(body, version))
+	binary.LittleEndian.PutUint64(data[8:], xxh3.HashSeed(body, uint64(h.version)))
 	copy(data[headerPrefixBytes:], body)
 	copy(data[headerBytes:], data[:headerBytes])
 	return data, nil
@@ -82,10 +87,10 @@ func decodeHeader(file []byte) (best header, err error) {
 		if xxh3.HashSeed(body, uint64(stored)) != binary.LittleEndian.Uint64(data[8:]) {
 			continue
 		}
-		if stored != version {
+		if stored > version {
 			return header{}, fmt.Errorf("log has format %d and this build reads %d: run the newer build", stored, version)
 		}
-		var h header
+		h := header{version: stored}
 		if cbor.Unmarshal(body, &h) == nil && (err != nil || h.SyncedBytes > best.SyncedBytes) {
 			best, err = h, nil
 		}
@@ -114,46 +119,61 @@ func appendFrame(buf *bytes.Buffer, seed uint64, c *Contents) (uint64, error) {
 // parsed is a file's content, and where it leaves off.
 type parsed struct {
 	Contents
+	file     []byte // with the echoes that were needed put back
 	header   header
+	frames   int
 	endBytes int64
 	lastSum  uint64
 }
 
-// parse reads a file. With ErrDamaged it still returns the header's members, if it can.
+// parse reads a file, and may change it. With ErrDamaged it still returns the header's members, if it can.
 func parse(file []byte) (p parsed, err error) {
 	if p.header, err = decodeHeader(file); err != nil {
 		return p, err
 	}
-	if err := p.readFrames(file); err != nil {
+	p.file = file
+	if err := p.readFrames(); err != nil {
 		return parsed{Contents: Contents{State: State{Members: p.header.Members}}}, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	return p, nil
 }
 
-func (p *parsed) readFrames(file []byte) error {
-	p.endBytes, p.lastSum = firstFrameOffset, p.header.Salt
-	for p.endBytes+framePrefixBytes <= int64(len(file)) {
-		frame := file[p.endBytes:]
-		length, sum := int(binary.LittleEndian.Uint32(frame)), binary.LittleEndian.Uint64(frame[4:])
-		if length == 0 || length > len(frame)-framePrefixBytes {
-			break
-		}
-		body := frame[framePrefixBytes:][:length]
-		if xxh3.HashSeed(body, p.lastSum) != sum {
-			break
-		}
-		part, err := Decode(body)
+// frameAt returns the frame at an offset, if that is the intact next one.
+func (p *parsed) frameAt(offset int64) []byte {
+	if offset > int64(len(p.file))-framePrefixBytes {
+		return nil
+	}
+	frame := p.file[offset:]
+	length, sum := int(binary.LittleEndian.Uint32(frame)), binary.LittleEndian.Uint64(frame[4:])
+	if length == 0 || length > len(frame)-framePrefixBytes || xxh3.HashSeed(frame[framePrefixBytes:][:length], p.lastSum) != sum {
+		return nil
+	}
+	return frame[:framePrefixBytes+length]
+}
+
+func (p *parsed) nextFrame() []byte {
+	frame := p.frameAt(p.endBytes)
+	if frame == nil && p.frames > 0 && p.endBytes >= p.header.SyncedBytes && p.restoreEcho() {
+		return p.frameAt(p.endBytes)
+	}
+	return frame
+}
+
+func (p *parsed) readFrames() error {
+	p.endBytes, p.lastSum = p.header.framesOffset(), p.header.Salt
+	for frame := p.nextFrame(); frame != nil; frame = p.nextFrame() {
+		part, err := Decode(frame[framePrefixBytes:])
 		if err != nil {
 			return err
 		}
-		if p.endBytes == firstFrameOffset {
+		if p.frames++; p.frames == 1 {
 			p.Contents = part
 		} else if err := p.extend(part); err != nil {
 			return err
 		}
-		p.endBytes, p.lastSum = p.endBytes+framePrefixBytes+int64(length), sum
+		p.endBytes, p.lastSum = p.endBytes+int64(len(frame)), binary.LittleEndian.Uint64(frame[4:])
 	}
-	if p.endBytes == firstFrameOffset || p.endBytes < p.header.SyncedBytes {
+	if p.frames == 0 || p.endBytes < p.header.SyncedBytes {
 		return fmt.Errorf("intact to byte %d, but synced to byte %d", p.endBytes, p.header.SyncedBytes)
 	}
 	return p.Validate()

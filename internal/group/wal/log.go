@@ -42,6 +42,7 @@ type Log struct {
 	header      header
 	endBytes    int64
 	lastSum     uint64
+	turn        int // which slot of a pair has the latest echo
 }
 
 type file struct {
@@ -70,7 +71,7 @@ func Create(fsys disk.FS, dir string, c Contents) error {
 // Read returns what a log holds and changes nothing. With ErrDamaged it still
 // returns the members, if they survived.
 func Read(fsys disk.FS, dir string) (Contents, error) {
-	f, _, p, err := load(fsys, dir)
+	f, p, err := load(fsys, dir)
 	if err == nil {
 		err = f.Close()
 	}
@@ -79,14 +80,15 @@ func Read(fsys disk.FS, dir string) (Contents, error) {
 
 // Open is Read, but also makes all that it returns durable, and opens the log for writing.
 func Open(fsys disk.FS, dir string) (*Log, Contents, error) {
-	f, data, p, err := load(fsys, dir)
+	f, p, err := load(fsys, dir)
 	if err != nil {
 		return nil, p.Contents, err
 	}
-	l := &Log{fs: fsys, dir: dir, file: file{f, int64(len(data))}, header: p.header, endBytes: p.endBytes, lastSum: p.lastSum}
-	if p.endBytes > p.header.SyncedBytes {
+	l := &Log{fs: fsys, dir: dir, file: file{f, int64(len(p.file))}, header: p.header, endBytes: p.endBytes, lastSum: p.lastSum}
+	// The mark may be only in the page cache too. A log that came to rest has one frame, which needs none.
+	if p.endBytes > p.header.SyncedBytes || p.frames > 1 {
 		l.header.Members = p.Members
-		if err := l.settle(data); err != nil {
+		if err := l.settle(p.file); err != nil {
 			_ = f.Close()
 			return nil, Contents{}, fmt.Errorf("recover log: %w", err)
 		}
@@ -94,8 +96,9 @@ func Open(fsys disk.FS, dir string) (*Log, Contents, error) {
 	return l, p.Contents, nil
 }
 
-func load(fsys disk.FS, dir string) (f disk.File, data []byte, p parsed, err error) {
+func load(fsys disk.FS, dir string) (f disk.File, p parsed, err error) {
 	if f, err = fsys.Open(filepath.Join(dir, FileName)); err == nil {
+		var data []byte
 		if data, err = disk.ReadAll(f); err == nil {
 			p, err = parse(data)
 		}
@@ -109,7 +112,7 @@ func load(fsys disk.FS, dir string) (f disk.File, data []byte, p parsed, err err
 	if err != nil {
 		err = fmt.Errorf("read log: %w", err)
 	}
-	return f, data, p, err
+	return f, p, err
 }
 
 // settle syncs a tail that may exist only in the page cache. It writes the tail
@@ -127,7 +130,21 @@ func (l *Log) settle(data []byte) error {
 			return err
 		}
 	}
-	return l.MarkSynced()
+	return l.markDurably()
+}
+
+func (l *Log) markDurably() error {
+	if err := l.MarkSynced(); err != nil {
+		return err
+	}
+	return l.sync()
+}
+
+func (l *Log) sync() error {
+	if failpoint.Removed(failpoint.Fsync) {
+		return nil
+	}
+	return l.file.Sync()
 }
 
 // Append durably stores the state, and the entries that follow part.Base.
@@ -137,15 +154,12 @@ func (l *Log) Append(part Contents) error {
 	buf.Reset()
 	sum, err := appendFrame(buf, l.lastSum, &part)
 	if err == nil {
-		err = l.file.write(buf, l.endBytes)
-	}
-	if err == nil && !failpoint.Removed(failpoint.Fsync) {
-		err = l.file.Sync()
+		l.lastSum, l.header.Members = sum, part.Members
+		err = l.store(buf.Bytes())
 	}
 	if err != nil {
 		return fmt.Errorf("append to log: %w", err)
 	}
-	l.endBytes, l.lastSum, l.header.Members = l.endBytes+int64(buf.Len()), sum, part.Members
 	return nil
 }
 
@@ -202,7 +216,7 @@ func (l *Log) rewrite(c Contents, shrink bool) error {
 
 // fill writes and syncs a whole log, and makes it the one that l appends to.
 func (l *Log) fill(f *file, c Contents) (err error) {
-	l.header = header{Salt: rand.Uint64(), Members: c.Members}
+	l.header = header{Salt: rand.Uint64(), Members: c.Members, version: version}
 	head, err := l.header.encode()
 	if err != nil {
 		return err
@@ -216,26 +230,26 @@ func (l *Log) fill(f *file, c Contents) (err error) {
 		return err
 	}
 	l.endBytes = int64(buf.Len())
-	if err := f.write(buf, 0); err != nil {
+	if err := f.write(buf.Bytes(), 0); err != nil {
 		return err
 	}
 	return f.Sync()
 }
 
-// write stores buf, and pads the file if that made it grow.
-func (f *file) write(buf *bytes.Buffer, offset int64) error {
-	if _, err := f.WriteAt(buf.Bytes(), offset); err != nil {
+// write stores data, and pads the file if that made it grow.
+func (f *file) write(data []byte, offset int64) error {
+	if _, err := f.WriteAt(data, offset); err != nil {
 		return err
 	}
-	end := offset + int64(buf.Len())
+	end := offset + int64(len(data))
 	if end <= f.sizeBytes {
 		return nil
 	}
 	f.sizeBytes = end
-	if offset > 0 && buf.Len() >= bulkFrameBytes {
+	if offset > 0 && len(data) >= bulkFrameBytes {
 		return nil
 	}
-	padding := min(max(offset, minPaddingBytes), maxPaddingBytes-4096)
+	padding := min(max(offset-firstFrameOffset, minPaddingBytes), maxPaddingBytes-4096)
 	padding += -(end + padding) & 4095
 	f.sizeBytes += padding
 	_, err := f.WriteAt(zeros[:padding], end)
@@ -269,8 +283,5 @@ func Discard(fsys disk.FS, dir string) error {
 	}
 	defer l.Close()
 	l.header.Salt++
-	if err := l.MarkSynced(); err != nil {
-		return err
-	}
-	return l.file.Sync()
+	return l.markDurably()
 }

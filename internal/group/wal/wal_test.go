@@ -62,6 +62,10 @@ func fileOf(t testing.TB, count int) []byte {
 	fsys := created(t).Mount(nil)
 	_, err := grow(fsys, count)
 	require.NoError(t, err)
+	return contentOf(t, fsys)
+}
+
+func contentOf(t testing.TB, fsys disk.FS) []byte {
 	f, err := fsys.Open(dir + FileName)
 	require.NoError(t, err)
 	data, err := disk.ReadAll(f)
