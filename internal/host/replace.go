@@ -100,6 +100,9 @@ func (c *Candidate) boot(ctx context.Context, out io.Writer) error {
 	if err != nil {
 		return err
 	}
+	if !in.spec.Sealed.Parts[app.Web].hasProcess() {
+		network.links.Reset(app.Web) // after a crash it still has the listener of the spent image
+	}
 	in.mu.Lock()
 	server := in.host.opts.Programs.Web(c.release, in.nextWebPort())
 	in.mu.Unlock()

@@ -196,3 +196,19 @@ func TestBuild(t *testing.T) {
 	spec.Argv, spec.Release.Limits.DiskBytes = shell("head -c 2M /dev/urandom >big; sleep 1000"), 1<<20
 	require.ErrorContains(t, h.Build(t.Context(), spec), "disk limit of 1 MiB")
 }
+
+// The seal's links outlive the app's image, which a crash leaves spent.
+func TestTheListenerOfASpentImageContestsNoPort(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	s.deploy(s.nextRelease("blue"))
+	s.seal()
+	delete(s.spec.Sealed.Parts, app.Web)
+	s.restart()
+	var output bytes.Buffer
+	candidate, err := s.Replace(s.context(), s.nextRelease("green"), s.spec.BundleDir, &output)
+	require.NoError(t, err)
+	defer candidate.Abandon()
+	require.NotContains(t, output.String(), "holds port")
+	require.Equal(t, "blue", s.eval("process.env.COLOR"), "requests do not wait for the deploy")
+}
