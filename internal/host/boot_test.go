@@ -4,12 +4,14 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
 	"tidewell/internal/service"
+	"tidewell/internal/wait"
 )
 
 func TestCheck(t *testing.T) {
@@ -43,6 +45,30 @@ func TestCrashesKeepRowsAndEmptyTheCache(t *testing.T) {
 
 	s.restart()
 	require.Equal(t, visits{1, 1, 5}, s.visit())
+}
+
+func TestRecoverySyncsEveryFileUnlessTheVolumeIsUntouched(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	syncMethod := func() (method string) {
+		query := "SELECT current_setting('recovery_init_sync_method')"
+		require.NoError(t, s.database().QueryRow(t.Context(), query).Scan(&method))
+		return method
+	}
+	for _, fromImage := range []bool{false, true} {
+		s.restart()
+		require.Equal(t, "syncfs", syncMethod())
+		if fromImage {
+			s.sleep()
+			syncMethod()
+		}
+
+		// A server that recovered by itself would skip the sync, with writes outstanding.
+		server := s.running()[app.DB]
+		require.NoError(t, syscall.Kill(s.pids("walwriter")[0], syscall.SIGKILL))
+		eventually(t, "the server has ended", func() bool { return wait.Closed(server.gone) })
+		require.Equal(t, "fsync", syncMethod())
+	}
 }
 
 func TestConnectionsWaitForABoot(t *testing.T) {

@@ -135,7 +135,7 @@ func (p *process) boot(ctx context.Context) error {
 			return p.neverListened()
 		}
 		select {
-		case <-time.After(min(2*time.Millisecond+waited/32, 100*time.Millisecond)):
+		case <-time.After(p.probePause(waited)):
 		case <-p.cell.Init.Done():
 			if p.in.ctx.Err() != nil {
 				return ErrKilled // ctx may hear of it only later
@@ -146,6 +146,14 @@ func (p *process) boot(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// probePause is short for a program that is only connected to, which costs it nothing until it listens.
+func (p *process) probePause(waited time.Duration) time.Duration {
+	if p.Probe == nil {
+		waited /= 8
+	}
+	return min(2*time.Millisecond+waited/32, 100*time.Millisecond)
 }
 
 func (p *process) probe(ctx context.Context) error {

@@ -31,7 +31,7 @@ type Spec struct {
 
 	// Volume returns the folder of a durable part's volume, whose root must belong
 	// to ID.UID(). It may block until the epoch is ours, and is called for each
-	// start of the part.
+	// start of the part. When it is first returned, all that it holds must be durable.
 	Volume func(context.Context, app.Part) (dir string, err error)
 	// Spend must return nil before a part runs, from its image or from a boot.
 	Spend func(context.Context, app.Part) error

@@ -166,12 +166,12 @@ func (in *Instance) ensureAll(ctx context.Context, names ...app.Part) error {
 func (s *start) forgetImage() {
 	s.in.mu.Lock()
 	defer s.in.mu.Unlock()
-	s.in.parts[s.name].sealed = SealedPart{Note: s.note}
+	p := s.in.parts[s.name]
+	p.sealed, p.hasRun = SealedPart{Note: s.note}, true
 }
 
 func (s *start) boot(ctx context.Context) (*process, error) {
 	in := s.in
-	s.forgetImage()
 	in.mu.Lock()
 	port := 0
 	if s.name == app.Web {
@@ -179,6 +179,7 @@ func (s *start) boot(ctx context.Context) (*process, error) {
 	}
 	program := in.program(s.name, port)
 	in.mu.Unlock()
+	s.forgetImage()
 	proc, err := in.newProcess(program, nil)
 	if err != nil {
 		return nil, err

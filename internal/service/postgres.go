@@ -4,6 +4,7 @@ import (
 	_ "embed"
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -55,10 +56,19 @@ var postgresSettings = []string{
 	"max_wal_size=256MB",
 }
 
-// Postgres describes the database. Its first boot makes the cluster.
-func (p Programs) Postgres() Service {
-	argv := []string{"/bin/sh", "-c", postgresBootScript, "boot"}
-	for _, setting := range postgresSettings {
+// Before a recovery PostgreSQL syncs each of its thousand files, in case one holds a write that
+// is not durable. These settings skip that, since syncfs does not wait on FUSE. They hold for one
+// recovery only, so a server that loses a process ends, and the node boots the next.
+var durableFilesSettings = []string{"recovery_init_sync_method=syncfs", "restart_after_crash=off"}
+
+// Postgres describes the database. Its first boot makes the cluster. allDurable
+// says that nothing has written to the volume since it was mounted.
+func (p Programs) Postgres(allDurable bool) Service {
+	argv, settings := []string{"/bin/sh", "-c", postgresBootScript, "boot"}, postgresSettings
+	if allDurable {
+		settings = slices.Concat(settings, durableFilesSettings)
+	}
+	for _, setting := range settings {
 		argv = append(argv, "-c", setting)
 	}
 	env := baseEnv()
