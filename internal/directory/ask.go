@@ -34,8 +34,8 @@ type attempt struct {
 	err     error
 }
 
-// ask goes round a shard's replicas until one succeeds. Every request is safe to repeat.
-func (d *Directory) ask(ctx context.Context, req request) (reply, error) {
+// askReplicas goes round a shard's replicas until one succeeds. Every request is safe to repeat.
+func (d *Directory) askReplicas(ctx context.Context, req request) (reply, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	news := make(chan attempt)
@@ -47,7 +47,7 @@ func (d *Directory) ask(ctx context.Context, req request) (reply, error) {
 	for rounds := 0; ; {
 		select {
 		case <-ctx.Done():
-			return reply{}, fmt.Errorf("%w: shard %d: %s", ErrUnavailable, req.Shard, lastErr.Error())
+			return reply{}, d.unavailable(req.Shard, busy, lastErr)
 		case got := <-news:
 			switch busy[got.node] = got.stalled; {
 			case got.err != nil:
@@ -75,6 +75,16 @@ func (d *Directory) ask(ctx context.Context, req request) (reply, error) {
 			busy[queue[0]], req.Tried, queue = true, append(slices.Clip(req.Tried), queue[0]), queue[1:]
 		}
 	}
+}
+
+// unavailable tells a shard that is overrun from one that lacks its quorum: a quorum is up, and one of them is still at work.
+func (d *Directory) unavailable(shard Shard, busy map[peer.ID]bool, lastErr error) error {
+	voters := d.Voters(shard)
+	up := slices.DeleteFunc(slices.Clone(voters), func(id peer.ID) bool { return d.health(id) != member.Up })
+	if 2*len(up) > len(voters) && slices.ContainsFunc(up, func(id peer.ID) bool { return busy[id] }) {
+		return fmt.Errorf("%w: shard %d: %w", ErrUnavailable, shard, ErrSlow)
+	}
+	return fmt.Errorf("%w: shard %d: %s", ErrUnavailable, shard, lastErr.Error())
 }
 
 func (d *Directory) try(ctx context.Context, node peer.ID, req request, news chan<- attempt) {

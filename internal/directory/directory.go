@@ -19,6 +19,7 @@ import (
 
 	"tidewell/internal/group"
 	"tidewell/internal/member"
+	"tidewell/internal/peer"
 )
 
 // Entry is a key and its value. Version changes with every write and is never reused.
@@ -47,6 +48,8 @@ var (
 	ErrConflict = errors.New("directory entry has changed")
 	// ErrUnavailable means that no quorum answered in time. A write may still take effect.
 	ErrUnavailable = errors.New("directory has no quorum")
+	// ErrSlow comes with ErrUnavailable if enough of the shard's nodes are up.
+	ErrSlow = errors.New("its nodes are up, but too slow")
 )
 
 // Directory is one node's door to the store, and serves the shards that it holds.
@@ -58,7 +61,9 @@ type Directory struct {
 
 // New serves the shards in groups, whose Open must call OpenShard for them.
 func New(members *member.List, groups *group.Host) *Directory {
-	return &Directory{newShardMap(members.Gossip), members, newServer(members.Peers, groups)}
+	d := &Directory{newShardMap(members.Gossip), members, newServer(members.Peers, groups)}
+	peer.Handle(members.Peers, gatewayCall, func(ctx context.Context, _ peer.ID, req request) (reply, error) { return d.askReplicas(ctx, req) })
+	return d
 }
 
 // Close lets go of the shards.
