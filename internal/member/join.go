@@ -126,9 +126,10 @@ func (l *List) joinOrFound(ctx context.Context) error {
 		if errors.Is(err, context.DeadlineExceeded) {
 			patience = min(3*patience, maxSeedPatience)
 		}
+		// A seed that turns this node away does so at once, so the courtesy also grows with the whole wait.
 		var courtesy time.Duration
 		if !l.listsItself() {
-			courtesy = rand.N(min(courtesyFactor*time.Since(asked), maxSeedPatience) + 1)
+			courtesy = rand.N(min(max(courtesyFactor*time.Since(asked), 2*time.Since(started)), maxSeedPatience) + 1)
 		}
 		if i := slices.IndexFunc(replies, func(g greeting) bool { return g.Cluster != 0 }); i >= 0 {
 			if err = l.join(ctx, replies[i]); err == nil {
@@ -137,8 +138,8 @@ func (l *List) joinOrFound(ctx context.Context) error {
 		} else if err == nil {
 			circle := l.noteCircle(replies)
 			agreed := !slices.ContainsFunc(replies, func(g greeting) bool { return !slices.Equal(g.Circle, circle) })
-			if agreed {
-				retry.reset() // the founder is about to act
+			if courtesy = 0; agreed { // this node is one of the founders
+				retry.reset() // and the first of them is about to act
 			}
 			_, sightings = l.joining.get()
 			if agreed && circle[0] == l.selfID && len(sightings) == 0 && (len(circle) > 1 || time.Since(started) > seedlessGrace) {

@@ -75,7 +75,11 @@ func (t *Transport) connect(ctx context.Context, addr string, h hello) (*tls.Con
 	}
 	h.from = t.opts.Self
 	t.handshakes.Add(1)
-	tc := tls.Client(&socket{Conn: raw}, t.keys.config(protocol, refuseOtherNode, refuseNoService, h.String()))
+	offered := []string{protocol, refuseOtherNode, refuseNoService, h.String()}
+	if t.opts.Seed {
+		offered = append(offered, seedMark)
+	}
+	tc := tls.Client(&socket{Conn: raw}, t.keys.config(offered...))
 	if err = tc.HandshakeContext(ctx); err == nil {
 		switch tc.ConnectionState().NegotiatedProtocol {
 		case protocol:
@@ -119,9 +123,14 @@ func (t *Transport) acceptLoop() {
 
 // greet runs the listener's half of the handshake.
 func (t *Transport) greet(raw net.Conn) (tc *tls.Conn, h hello, ok bool) {
+	var place stranger
+	defer place.leave()
 	tc = tls.Server(&socket{Conn: raw}, &tls.Config{
 		GetConfigForClient: func(info *tls.ClientHelloInfo) (_ *tls.Config, err error) {
 			if h, err = parseHello(info.SupportedProtos); err != nil {
+				return nil, err
+			}
+			if err := place.admit(&t.strangers, h, info.SupportedProtos); err != nil {
 				return nil, err
 			}
 			if h.to != 0 && h.to != t.opts.Self {
@@ -143,10 +152,11 @@ func (t *Transport) greet(raw net.Conn) (tc *tls.Conn, h hello, ok bool) {
 // adopt sends new traffic over an incoming connection. A node dials only when it
 // has none, so any older one is probably dead.
 func (t *Transport) adopt(h hello) *conn {
+	shunned := t.opts.Shun != nil && t.opts.Shun(h.from)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	c := t.addConn(h.from)
-	if h.to != 0 {
+	if h.to != 0 && !shunned {
 		t.current[h.from] = c
 	}
 	return c

@@ -16,6 +16,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,6 +34,12 @@ func NewID() ID {
 
 func (id ID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
 
+// ParseID reverses String.
+func ParseID(text string) (ID, error) {
+	id, err := strconv.ParseUint(text, 16, 64)
+	return ID(id), err
+}
+
 // ErrUnreachable reports that a node did not answer. After a Call it leaves open
 // whether the handler ran.
 var ErrUnreachable = errors.New("node unreachable")
@@ -48,6 +55,10 @@ type Options struct {
 	Resolve func(ID) string
 	// Dial replaces TCP in simulations. Writes to its connections must not block.
 	Dial func(ctx context.Context, network, addr string) (net.Conn, error)
+	// Seed lets this node's calls by address pass a crowd of joining nodes.
+	Seed bool
+	// Shun, if set, names nodes that get answers but no other traffic. It must not block.
+	Shun func(ID) bool
 	// Starting makes the node fail Ping until SetReady is called.
 	Starting bool
 	// Silence is how long a node in use may say nothing before it counts as gone,
@@ -64,11 +75,12 @@ const (
 
 // Transport is one node's end of the peer protocol. It is safe for concurrent use.
 type Transport struct {
-	opts   Options
-	keys   *keys
-	ctx    context.Context
-	cancel context.CancelFunc
-	ready  atomic.Bool
+	opts      Options
+	keys      *keys
+	ctx       context.Context
+	cancel    context.CancelFunc
+	ready     atomic.Bool
+	strangers atomic.Int32 // see maxStrangers
 
 	channels sync.Map // name -> func(ID, []byte)
 	handlers sync.Map // name -> handler

@@ -1,0 +1,39 @@
+package peer
+
+import (
+	"errors"
+	"slices"
+	"sync/atomic"
+)
+
+const (
+	// seedMark, offered beside the hello, lets a seed's call by address pass a crowd.
+	seedMark = "seed"
+	// maxStrangers bounds the handshakes in progress with nodes that know this one only by its address.
+	// Thousands of them come to a seed when a fleet starts. Served all at once, none would finish in time.
+	maxStrangers = 16
+)
+
+var errCrowded = errors.New("too many nodes are joining")
+
+// stranger is one handshake's place among the maxStrangers.
+type stranger struct{ among *atomic.Int32 }
+
+// admit turns a caller away while that still costs no cryptography.
+func (s *stranger) admit(count *atomic.Int32, h hello, offered []string) error {
+	if h.to != 0 || s.among != nil || slices.Contains(offered, seedMark) {
+		return nil
+	}
+	if count.Add(1) > maxStrangers {
+		count.Add(-1)
+		return errCrowded
+	}
+	s.among = count
+	return nil
+}
+
+func (s *stranger) leave() {
+	if s.among != nil {
+		s.among.Add(-1)
+	}
+}
