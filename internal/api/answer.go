@@ -42,6 +42,8 @@ func explain(err error) *client.Error {
 		return failure(http.StatusBadRequest, "%v", err)
 	case is(stack.ErrDeploying, stack.ErrNoRelease, stack.ErrSleepCancelled, directory.ErrConflict, repair.ErrTooFewNodes):
 		return failure(http.StatusConflict, "%v", err)
+	case is(repair.ErrUnaccounted):
+		return failure(http.StatusConflict, "%v; start them, or give them up with `tidewell remove`", err)
 	case is(stack.ErrUnavailable, stack.ErrUnknown, directory.ErrUnavailable, peer.ErrUnreachable, placement.ErrNoRoom, context.DeadlineExceeded):
 		return failure(http.StatusServiceUnavailable, "%v; see `tidewell nodes`, and try again", err)
 	}

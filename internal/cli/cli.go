@@ -38,11 +38,13 @@ type verbs struct {
 	Tunnel  tunnelVerb  `cmd:"" group:"Data" help:"Offer an app's database or cache on a local port, for other tools."`
 	Backup  backupVerb  `cmd:"" group:"Data" help:"Save an app's database and /data to a new folder."`
 	Restore restoreVerb `cmd:"" group:"Data" help:"Replace an app's data from a backup, or from any pg_dump file."`
+	Recover recoverVerb `cmd:"" group:"Data" help:"Bring an app that has lost its quorum for good back from its last copy."`
 
 	Dev    devVerb    `cmd:"" group:"Cluster" help:"Run a cluster on this machine, until Ctrl-C."`
 	Node   nodeVerb   `cmd:"" group:"Cluster" help:"Run one node."`
 	Nodes  nodesVerb  `cmd:"" group:"Cluster" help:"List the cluster's nodes."`
-	Drain  drainVerb  `cmd:"" group:"Cluster" help:"Move everything off a node, so that it can be removed."`
+	Drain  drainVerb  `cmd:"" group:"Cluster" help:"Move everything off a node, so that it can be stopped."`
+	Remove removeVerb `cmd:"" group:"Cluster" help:"Give up nodes that are lost for good, with their data."`
 	Tokens tokensVerb `cmd:"" group:"Cluster" help:"Show or change the tokens that are limited to given apps."`
 	Doctor doctorVerb `cmd:"" group:"Cluster" help:"Check that this machine can run a node."`
 }

@@ -37,6 +37,8 @@ type Config struct {
 	HTTPAddr, APIAddr   string
 	// Join lists seed addresses. Give every node the same list.
 	Join []string
+	// Remove is that of member.Config.
+	Remove []string
 
 	// RepairAfter is how long a node may be down before its replicas are replaced.
 	RepairAfter time.Duration
@@ -78,7 +80,7 @@ func Start(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 	groupsDir := filepath.Join(cfg.Dir, "groups")
 	var groups atomic.Pointer[group.Host]
 	members, err := member.Start(ctx, member.Config{
-		Dir: cfg.Dir, GuardedDir: groupsDir, Key: cfg.Key, Join: cfg.Join,
+		Dir: cfg.Dir, GuardedDir: groupsDir, Key: cfg.Key, Join: cfg.Join, Remove: cfg.Remove,
 		Name: cfg.Name, Machine: cfg.Machine, Zone: cfg.Zone,
 		PeerAddr: cfg.PeerAddr, Advertise: cfg.Advertise, HTTPAddr: cfg.HTTPAddr, APIAddr: cfg.APIAddr,
 		ProbeGap: cfg.ProbeGap, Logger: cfg.Logger,

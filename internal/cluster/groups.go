@@ -39,10 +39,15 @@ func startGroups(cfg Config, dir string, members *member.List, onAdded func()) (
 	if err != nil {
 		return nil, fmt.Errorf("open replicas: %w", err)
 	}
-	peers.OnMessage(groupChannel, host.Receive)
+	receive := func(from peer.ID, payload []byte) {
+		if !members.Removed(from) {
+			host.Receive(from, payload)
+		}
+	}
+	peers.OnMessage(groupChannel, receive)
 	peers.OnMessage(groupLogChannel, func(from peer.ID, payload []byte) {
 		members.Touch()
-		host.Receive(from, payload)
+		receive(from, payload)
 	})
 	copies := peers.Listen(groupCopyService)
 	go func() {

@@ -41,10 +41,12 @@ type Table struct {
 	entries   map[string]hashedEntry
 	digest    uint64 // XOR of all hashes
 	observers []func(Entry)
+	// Expired, if set before use, names entries to drop. Such an entry takes an older one with it.
+	Expired func(Entry) bool
 }
 
 // Observe calls fn for each entry whose key has the prefix: now, and whenever one
-// changes. It runs under the table's lock, so it must not use the table.
+// changes. A dropped entry has no Value. It runs under the table's lock, so it must not use the table.
 func (t *Table) Observe(prefix string, fn func(Entry)) {
 	observer := func(e Entry) {
 		if strings.HasPrefix(e.Key, prefix) {
@@ -72,14 +74,43 @@ func (t *Table) Merge(entries []Entry) (news []Entry) {
 		if known && !e.beats(old) {
 			continue
 		}
+		if t.Expired != nil && t.Expired(entry) {
+			if known {
+				t.drop(old)
+			}
+			continue
+		}
 		t.entries[e.Key] = e
 		t.digest ^= old.hash ^ e.hash
 		news = append(news, entry)
-		for _, observer := range t.observers {
-			observer(entry)
-		}
+		t.notify(entry)
 	}
 	return news
+}
+
+// DropExpired drops the entries that have expired since they came.
+func (t *Table) DropExpired() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, e := range t.entries {
+		if t.Expired(e.Entry) {
+			t.drop(e)
+		}
+	}
+}
+
+// drop needs t.mu.
+func (t *Table) drop(e hashedEntry) {
+	delete(t.entries, e.Key)
+	t.digest ^= e.hash
+	t.notify(Entry{Key: e.Key})
+}
+
+// notify needs t.mu.
+func (t *Table) notify(e Entry) {
+	for _, observer := range t.observers {
+		observer(e)
+	}
 }
 
 // Digest is equal on two nodes when their tables are.

@@ -184,9 +184,14 @@ func (l *List) Touch() {
 // persistLoop writes nothing while the node and the cluster are idle.
 func (l *List) persistLoop() {
 	failing, gap := false, counterGap
+	var lastExpiry time.Time
 	for tick := 0; wait.For(l.ctx, gap); tick++ {
 		var err error
 		began := time.Now()
+		if time.Since(lastExpiry) > expiryGap {
+			lastExpiry = began
+			l.forgetRetired()
+		}
 		if l.touched.Swap(false) {
 			err = l.identity.raiseCounter()
 			l.wakeProbes()

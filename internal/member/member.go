@@ -40,6 +40,8 @@ type Config struct {
 	PeerAddr, Advertise string
 	// Join lists seed addresses, and may include this node's own.
 	Join []string
+	// Remove lists the IDs, as text, of nodes to remove before this one waits for its neighbours.
+	Remove []string
 
 	Name, Machine, Zone string
 	HTTPAddr, APIAddr   string
@@ -96,7 +98,7 @@ func Start(ctx context.Context, cfg Config) (*List, error) {
 			return l, nil
 		}
 		_ = l.Close()
-		if !errors.Is(err, errRolledBack) {
+		if !errors.Is(err, errRolledBack) && !errors.Is(err, ErrRemoved) {
 			return nil, err
 		}
 		cfg.Logger.Warn("rejoining as a new node", "reason", err, "old_data", discardedDir(cfg.GuardedDir))
@@ -125,13 +127,17 @@ func open(cfg *Config) (*List, error) {
 		ID: id, Name: cfg.Name, Machine: cfg.Machine, Zone: cfg.Zone,
 		PeerAddr: cfg.Advertise, HTTPAddr: cfg.HTTPAddr, APIAddr: cfg.APIAddr,
 	}
-	l.Peers, err = peer.New(peer.Options{Self: id, Key: cfg.Key, Listener: listener, Resolve: l.address, Starting: true})
+	l.Peers, err = peer.New(peer.Options{
+		Self: id, Key: cfg.Key, Listener: listener, Resolve: l.address, Starting: true, Seed: l.listsItself(), Shun: l.Removed,
+	})
 	if err != nil {
 		return nil, errors.Join(err, listener.Close())
 	}
 	l.ctx, l.cancel = context.WithCancelCause(context.Background())
 	l.Gossip = gossip.New(l.Peers, l.gossipPartners)
+	l.Gossip.Expired = expired
 	l.Gossip.Observe(nodeKeyPrefix, l.apply)
+	l.Gossip.Observe(removalKeyPrefix, l.applyRemoval)
 	l.loadTable()
 	peer.Handle(l.Peers, greetCall, l.serveGreeting)
 	peer.Handle(l.Peers, probeCall, l.serveProbe)
@@ -164,6 +170,8 @@ func (l *List) enter(ctx context.Context) error {
 		if err := l.joinOrFound(ctx); err != nil {
 			return err
 		}
+	} else if err := l.removeAsConfigured(); err != nil {
+		return err
 	} else if err := l.checkDisk(ctx); err != nil {
 		return err
 	}

@@ -51,6 +51,8 @@ type record struct {
 	Started uint64 `cbor:"20,keyasint"`
 	// Seedless marks a node that would found a cluster if it lost its disk.
 	Seedless bool `cbor:"21,keyasint,omitempty"`
+	// RetiredDay is the Unix day on which it was retired, if it is.
+	RetiredDay int64 `cbor:"22,keyasint,omitempty"`
 
 	incarnation uint64
 }
@@ -79,7 +81,7 @@ func (l *List) announce() {
 	l.announceMu.Lock()
 	defer l.announceMu.Unlock()
 	listed, _ := l.record(l.self.ID)
-	if l.self.incarnation = listed.incarnation; l.self != listed {
+	if l.self.incarnation = listed.incarnation; l.self != listed && !l.Removed(l.selfID) {
 		l.self.incarnation++
 		l.Gossip.Publish(l.self.entry())
 	}
@@ -87,14 +89,16 @@ func (l *List) announce() {
 
 // declare publishes a worse health for another node.
 func (l *List) declare(r record, health Health) {
-	r.Health = health
+	if r.Health = health; health == Retired {
+		r.RetiredDay = today()
+	}
 	l.Gossip.Publish(r.entry())
 }
 
 // Retire gives up on a node, so that its replicas are replaced at once. If it
 // comes back after all, it says so and is a member again.
 func (l *List) Retire(id peer.ID) {
-	if r, ok := l.record(id); ok {
+	if r, ok := l.record(id); ok && r.RetiredDay == 0 {
 		l.declare(r, Retired)
 	}
 }

@@ -158,7 +158,7 @@ func (l *List) describe(ids []peer.ID) []Neighbour {
 	defer l.mu.RUnlock()
 	neighbours := make([]Neighbour, len(ids))
 	for i, id := range ids {
-		m := l.members[id]
+		m := l.known(id)
 		n := Neighbour{m.Node, m.load, l.perMachine[m.Machine]}
 		if id == l.selfID {
 			n.Health, n.Load = Up, own

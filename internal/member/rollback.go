@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -16,6 +17,8 @@ const (
 	// witnessGrace is how long neighbours that were down are waited for once enough have answered.
 	// One that was up gets the whole call, since it may be the only one that saw the last counter.
 	witnessGrace = 400 * time.Millisecond
+	// removedCounter is a witness's answer to a removed node: no disk is new enough.
+	removedCounter = math.MaxUint64
 )
 
 var errRolledBack = errors.New("the disk is an older copy")
@@ -30,6 +33,9 @@ type witnessRequest struct {
 // It answers before this node has passed its own check, or nodes that restart
 // together would wait for each other for ever.
 func (l *List) serveWitness(_ context.Context, from peer.ID, req witnessRequest) (uint64, error) {
+	if l.Removed(from) {
+		return removedCounter, nil
+	}
 	l.learnAddress(from, req.Addr)
 	listed, _ := l.record(from)
 	highest := max(l.identity.witness(from, req.Counter), listed.Started)
@@ -64,13 +70,20 @@ func (l *List) checkDisk(ctx context.Context) error {
 func (l *List) consultUntilHeard(ctx context.Context, register bool) error {
 	retry := newBackoff(500 * time.Millisecond)
 	for {
+		if l.Removed(l.selfID) {
+			return ErrRemoved
+		}
 		answered, needed, err := l.consult(ctx, register)
 		if err != nil || answered >= needed {
 			return err
 		}
 		if retry.shouldReport() {
-			l.cfg.Logger.Warn("waiting for neighbours to vouch for this disk; start more of the cluster's nodes",
-				"answered", answered, "needed", needed)
+			neighbours := map[string]string{}
+			for _, n := range l.Neighbours()[1:] {
+				neighbours[n.ID.String()] = n.Name
+			}
+			l.cfg.Logger.Warn("waiting for neighbours to vouch for this disk; start more of the cluster's nodes, or give the IDs of those that are lost for good to --remove",
+				"answered", answered, "needed", needed, "neighbours", neighbours)
 		}
 		l.refreshTable(ctx)
 		if !retry.wait(ctx) {
@@ -98,7 +111,9 @@ func (l *List) consult(ctx context.Context, register bool) (answered, needed int
 	for _, id := range witnesses {
 		go func() {
 			highest, err := peer.Call[uint64](ctx, l.Peers, id, witnessCall, req)
-			if err == nil && highest > req.Counter {
+			if err == nil && highest == removedCounter {
+				err = ErrRemoved
+			} else if err == nil && highest > req.Counter {
 				err = fmt.Errorf("%w: its counter is %d, and %s has seen %d", errRolledBack, req.Counter, l.Name(id), highest)
 			}
 			results <- result{slices.Contains(n.near, id), err}
@@ -107,7 +122,7 @@ func (l *List) consult(ctx context.Context, register bool) (answered, needed int
 	awaited := len(n.near)
 	for range witnesses {
 		got := <-results
-		if errors.Is(got.err, errRolledBack) {
+		if errors.Is(got.err, errRolledBack) || errors.Is(got.err, ErrRemoved) {
 			return answered, needed, got.err
 		}
 		if got.err == nil {

@@ -22,6 +22,7 @@ type view struct {
 	ring       []*member // not retired, sorted by ID
 	perMachine map[string]int
 	heardAt    map[peer.ID]string // addresses learned first hand, ahead of gossip
+	removed    map[peer.ID]bool
 	generation uint64
 	onChange   func()
 	near       *neighbourhood // nil when it must be worked out again
@@ -39,16 +40,26 @@ func newView(self peer.ID) *view {
 	return &view{
 		selfID: self, changed: make(chan struct{}, 1),
 		members: map[peer.ID]*member{}, perMachine: map[string]int{}, heardAt: map[peer.ID]string{},
+		removed: map[peer.ID]bool{},
 	}
 }
 
 func (v *view) apply(e gossip.Entry) {
 	r, ok := decodeRecord(e)
-	if !ok {
-		return
-	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
+	if ok {
+		v.list(r)
+	} else if e.Value == nil {
+		v.forget(e.Key)
+	}
+}
+
+// list needs v.mu.
+func (v *view) list(r record) {
+	if v.removed[r.ID] {
+		r.Health = Retired
+	}
 	m := v.members[r.ID]
 	if m == nil {
 		m = new(member)
@@ -56,7 +67,9 @@ func (v *view) apply(e gossip.Entry) {
 	}
 	at, onRing := v.ringIndex(r.ID)
 	if onRing {
-		v.perMachine[m.Machine]--
+		if v.perMachine[m.Machine]--; v.perMachine[m.Machine] == 0 {
+			delete(v.perMachine, m.Machine)
+		}
 	}
 	switch {
 	case r.Health == Retired && onRing:
@@ -152,6 +165,13 @@ func (v *view) Count() int {
 	return len(v.ring)
 }
 
+// Sharers returns the number of nodes on this one's machine, itself included.
+func (v *view) Sharers() int {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	return max(1, v.perMachine[v.known(v.selfID).Machine])
+}
+
 // Random returns any node that is not retired, each as likely as the next.
 func (v *view) Random() Node {
 	v.mu.RLock()
@@ -181,7 +201,7 @@ func (v *view) Lost(id peer.ID, patience time.Duration) bool {
 	v.mu.RLock()
 	defer v.mu.RUnlock()
 	m := v.members[id]
-	return m != nil && (m.Health == Retired || m.Health == Down && time.Since(m.downSince) >= patience)
+	return v.removed[id] || m != nil && (m.Health == Retired || m.Health == Down && time.Since(m.downSince) >= patience)
 }
 
 func (v *view) record(id peer.ID) (record, bool) {
@@ -196,6 +216,9 @@ func (v *view) record(id peer.ID) (record, bool) {
 func (v *view) address(id peer.ID) string {
 	v.mu.RLock()
 	defer v.mu.RUnlock()
+	if v.removed[id] {
+		return ""
+	}
 	if m := v.members[id]; m != nil {
 		return cmp.Or(v.heardAt[id], m.PeerAddr)
 	}
@@ -231,5 +254,13 @@ func (v *view) noteProbe(id peer.ID, load *Load) int {
 func (v *view) firstHand(id peer.ID) member {
 	v.mu.RLock()
 	defer v.mu.RUnlock()
-	return *v.members[id]
+	return v.known(id)
+}
+
+// known needs v.mu. A node may have been forgotten since it was a neighbour.
+func (v *view) known(id peer.ID) member {
+	if m := v.members[id]; m != nil {
+		return *m
+	}
+	return member{record: record{Node: Node{ID: id, Health: Retired}}}
 }

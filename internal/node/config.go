@@ -29,6 +29,7 @@ type Config struct {
 	APITLS bool         `name:"api-tls" help:"Serve the API over TLS, with a --tls-cert."`
 	Certs  certs.Config `embed:""`
 
+	Remove        []string      `placeholder:"ID" help:"Give these nodes up for good, as tidewell remove does. For a node that cannot start because its neighbours are lost."`
 	RepairAfter   time.Duration `default:"5m" help:"How long a node may be down before its replicas are replaced."`
 	ShutdownGrace time.Duration `default:"80s" help:"How long SIGTERM may take to put stacks to sleep and hand them over."`
 

@@ -141,7 +141,7 @@ func (n *node) clusterConfig(key []byte) cluster.Config {
 	return cluster.Config{
 		Dir: c.Dir, Key: key, Name: c.Name, Machine: c.Machine, Zone: c.Zone, Logger: n.logger,
 		PeerAddr: c.Peer, Advertise: c.Advertise, HTTPAddr: c.HTTP, APIAddr: c.API, Join: c.Join,
-		RepairAfter: c.RepairAfter,
+		RepairAfter: c.RepairAfter, Remove: c.Remove,
 		OpenMachine: n.ledgers.Open, OnAdded: n.onceWired(n.replicaAdded), OnRemoved: n.onceWired(n.replicaRemoved),
 		Hooks: repair.Hooks{Movable: n.movable, BeforeLeave: n.handOver},
 		Throttle: func(ctx context.Context, id group.ID, bytes int) error {

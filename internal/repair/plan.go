@@ -43,6 +43,17 @@ func (v voters) up() []member.Node {
 
 func (v voters) hasQuorum() bool { return 2*len(v.up()) > v.count() }
 
+// danger ranks groups by how few more failures their quorum would bear, and then by how
+// much of their fate the voters that are up share.
+func (v voters) danger() (score int) {
+	up := v.up()
+	for i, n := range up {
+		score += placement.Overlap(up[:i], n)
+	}
+	const perVoter = 1 << 10 // more than any overlap
+	return score - perVoter*(len(up)-v.count()/2)
+}
+
 // healthy says that a voluntary move puts nothing at risk.
 func (v voters) healthy() bool { return len(v.up()) == v.count() }
 

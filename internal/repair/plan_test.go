@@ -1,10 +1,12 @@
 package repair
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"tidewell/internal/group"
 	"tidewell/internal/member"
 	"tidewell/internal/peer"
 	"tidewell/internal/placement"
@@ -64,4 +66,21 @@ func TestOnlyRealImbalanceMovesReplicas(t *testing.T) {
 	require.Empty(t, targets(3, 0, 3, 0))
 	require.Equal(t, []peer.ID{3}, targets(100, 100, 100, 0))
 	require.Equal(t, []peer.ID{2, 1}, targets(200, 110, 100))
+}
+
+func TestTheMostEndangeredGroupsAreRepairedFirst(t *testing.T) {
+	due := func(name group.ID, up string, lost int, records uint64) dueJob {
+		return dueJob{group: name, danger: voters{kept: on(1, up), lost: make([]peer.ID, lost)}.danger(), records: records}
+	}
+	want := []dueJob{
+		due("one machine from its end", "aa", 1, 5),
+		due("one node from its end, with data", "ab", 1, 900),
+		due("one node from its end, never started", "ab", 1, 5),
+		due("only moving", "abc", 0, 9000),
+		due("a shard with votes to spare", "abcdef", 1, 9000),
+	}
+	got := slices.Clone(want)
+	slices.Reverse(got)
+	slices.SortStableFunc(got, dueJob.compare)
+	require.Equal(t, want, got)
 }

@@ -79,8 +79,9 @@ type Repairer struct {
 
 	// The rest belongs to the loop.
 	notes                map[group.ID]*note
-	running              map[bool]int // by whether the group is a shard
-	sharers              int          // nodes on this machine
+	unlisted             map[peer.ID]time.Time // voters that the list lacks, and since when
+	running              map[bool]int          // by whether the group is a shard
+	sharers              int                   // nodes on this machine
 	generation           uint64
 	lastNews, firstNews  time.Time
 	lastScan, lastEvened time.Time
@@ -110,11 +111,13 @@ func Start(opts Options) *Repairer {
 	r := &Repairer{
 		Options: opts, self: opts.Members.Peers.Self(),
 		wake: make(chan struct{}, 1), done: make(chan outcome),
-		notes: map[group.ID]*note{}, running: map[bool]int{}, lastEvened: time.Now(),
+		notes: map[group.ID]*note{}, unlisted: map[peer.ID]time.Time{}, running: map[bool]int{}, lastEvened: time.Now(),
 	}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	peer.Handle(opts.Members.Peers, changeCall, r.serveChange)
 	peer.Handle(opts.Members.Peers, drainCall, r.serveDrain)
+	peer.Handle(opts.Members.Peers, censusCall, r.serveCensus)
+	peer.Handle(opts.Members.Peers, salvageCall, r.serveSalvage)
 	opts.Members.OnChange(r.Nudge)
 	r.loops.Go(r.loop)
 	return r

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -28,6 +29,20 @@ type job struct {
 	leave bool // this node hands over, then drops its own replica
 }
 
+// dueJob is a job that waits for a free slot.
+type dueJob struct {
+	group group.ID
+	job
+	danger  int
+	records uint64
+}
+
+// compare puts the group nearest to losing its quorum first, and then the one with most
+// to lose: in a fleet most apps have never started, and a deploy can make those again.
+func (a dueJob) compare(b dueJob) int {
+	return cmp.Or(cmp.Compare(b.danger, a.danger), cmp.Compare(b.records, a.records))
+}
+
 // survey is the cluster as one scan sees it.
 type survey struct {
 	*Repairer
@@ -37,6 +52,7 @@ type survey struct {
 	quiet      bool // nodes have stopped coming and going, or have done so for too long
 	// shardsShort gives the directory a head start, as every app depends on it.
 	shardsShort bool
+	due         []dueJob
 }
 
 func (r *Repairer) scan() {
@@ -46,13 +62,14 @@ func (r *Repairer) scan() {
 		}
 	}
 	s := survey{Repairer: r, node: r.Members.Self(), neighbours: r.Members.Neighbours(), lighter: lighter(r.Members.Acquaintances())}
-	r.sharers = max(s.neighbours[0].Sharers, 1)
+	r.sharers = r.Members.Sharers()
 	settled := time.Since(r.lastNews) > r.ticks(quietTicks)
 	if s.quiet = settled || time.Since(r.firstNews) > r.ticks(maxWaitTicks); settled {
 		r.firstNews = time.Time{}
 	}
 	r.unsettled = !settled
 
+	maps.DeleteFunc(r.unlisted, func(id peer.ID, _ time.Time) bool { return r.isUp(id) })
 	held := r.Groups.List()
 	maps.DeleteFunc(r.notes, func(id group.ID, n *note) bool { return !n.busy && !r.Groups.Holds(id) })
 	s.shardsShort = slices.ContainsFunc(held, func(id group.ID) bool {
@@ -61,6 +78,10 @@ func (r *Repairer) scan() {
 	})
 	for _, i := range rand.Perm(len(held)) {
 		s.visit(held[i])
+	}
+	slices.SortStableFunc(s.due, dueJob.compare)
+	for _, d := range s.due {
+		s.launch(d.group, s.notes[d.group], d.job)
 	}
 }
 
@@ -92,7 +113,8 @@ func (s *survey) visit(id group.ID) {
 		n.amissSince = time.Now()
 	}
 	if j.members = members; time.Since(n.amissSince) >= s.ticks(waitTicks) {
-		s.launch(id, n, j)
+		standing, _ := s.Groups.Standing(id)
+		s.due = append(s.due, dueJob{id, j, v.danger(), standing.Last.Index})
 	}
 }
 
@@ -101,7 +123,7 @@ func (s *survey) classify(ids []peer.ID) (v voters) {
 	for _, id := range ids {
 		n, known := s.Members.Get(id)
 		switch {
-		case s.Members.Lost(id, s.After):
+		case s.Members.Lost(id, s.After), !known && s.unlistedFor(id) >= s.After:
 			v.lost = append(v.lost, id)
 		case known:
 			v.kept = append(v.kept, n)
@@ -110,6 +132,15 @@ func (s *survey) classify(ids []peer.ID) (v voters) {
 		}
 	}
 	return v
+}
+
+// unlistedFor returns how long a voter has been missing from the list. It has either just
+// joined, or was retired long ago.
+func (s *survey) unlistedFor(id peer.ID) time.Duration {
+	if s.unlisted[id].IsZero() {
+		s.unlisted[id] = time.Now()
+	}
+	return time.Since(s.unlisted[id])
 }
 
 // plan returns what a group needs, if anything, and how long this node leaves it to others.

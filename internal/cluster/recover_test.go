@@ -1,0 +1,137 @@
+package cluster_test
+
+import (
+	"context"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/app"
+	"tidewell/internal/directory"
+	"tidewell/internal/group"
+	"tidewell/internal/member"
+	"tidewell/internal/peer"
+	"tidewell/internal/repair"
+)
+
+// deployOn makes a stack on exactly these nodes, which keep it.
+func deployOn(name string, nodes ...*node) directory.App {
+	t, a := nodes[0].t, directory.App{ID: app.NewID(name)}
+	for _, n := range nodes {
+		a.Replicas = append(a.Replicas, n.id())
+	}
+	_, err := nodes[0].Directory.Claim(t.Context(), a)
+	require.NoError(t, err)
+	require.NoError(t, nodes[0].Groups.Create(t.Context(), directory.GroupID(a.ID), a.Replicas))
+	return a
+}
+
+// stranded waits until the node finds the stack without a quorum.
+func (n *node) stranded(id app.ID) (all []repair.Stranded, stack repair.Stranded) {
+	eventually(n.t, func(c *assert.CollectT) {
+		var err error
+		all, err = n.Repair.FindStranded(n.t.Context())
+		require.NoError(c, err)
+		at := slices.IndexFunc(all, func(s repair.Stranded) bool { return s.Group == directory.GroupID(id) })
+		require.GreaterOrEqual(c, at, 0)
+		stack = all[at]
+	})
+	return all, stack
+}
+
+func TestStrandedGroupsComeBackOnlyOnceTheirLostNodesAreRemoved(t *testing.T) {
+	nodes, ctx := newNodes(t, 5), t.Context()
+	start(nodes...)
+	a := deployOn("shop", nodes[:3]...)
+	requireOnly(nodes, a)
+	lost, survivor := []peer.ID{nodes[0].id(), nodes[1].id()}, nodes[2]
+	nodes[1].stop()
+	nodes[0].write(a.ID, "last") // the survivor need not know that this has committed
+	nodes[0].stop()
+
+	_, err := nodes[3].Repair.FindStranded(ctx)
+	require.ErrorIs(t, err, repair.ErrUnaccounted)
+	require.NoError(t, nodes[3].Members.Remove(lost[0]))
+	nodes[3].Members.Retire(lost[1])
+	_, s := nodes[3].stranded(a.ID)
+	require.Equal(t, repair.Stranded{Group: s.Group, Survivor: survivor.id(), Awaited: lost[1:]}, s)
+	require.ErrorIs(t, nodes[3].Repair.Recover(ctx, s), repair.ErrUnaccounted)
+	s.Awaited = nil
+	require.ErrorIs(t, nodes[3].Repair.Recover(ctx, s), group.ErrNotStranded, "the survivor checks for itself")
+
+	require.NoError(t, nodes[3].Members.Remove(lost[1]))
+	all, s := nodes[3].stranded(a.ID)
+	for _, s := range slices.Backward(all) { // shards first
+		require.NoError(t, nodes[3].Repair.Recover(ctx, s))
+	}
+	require.ErrorIs(t, nodes[3].Repair.Recover(ctx, s), group.ErrNotStranded, "an order that is repeated does nothing")
+	holders := slices.DeleteFunc(slices.Clone(nodes[2:]), func(n *node) bool { return !n.Groups.Holds(s.Group) })
+	require.GreaterOrEqual(t, len(holders), 2)
+	requireOnly(nodes[2:], a)
+	survivor.stop()
+	nodes[3].requireHas(a.ID, "last")
+}
+
+func TestAReplicaThatMissedAMoveIsNotTakenForTheLastCopy(t *testing.T) {
+	nodes, ctx := newNodes(t, 5), t.Context()
+	start(nodes...)
+	a := deployOn("shop", nodes[:3]...)
+	requireOnly(nodes, a)
+	ids := []peer.ID{nodes[0].id(), nodes[1].id(), nodes[2].id()}
+	nodes[2].stop()
+	for _, move := range [][2]peer.ID{{ids[2], nodes[3].id()}, {ids[1], nodes[4].id()}} {
+		eventually(t, func(c *assert.CollectT) {
+			require.NoError(c, nodes[0].lead(a.ID, func(ctx context.Context, g *group.Handle) error { return g.Replace(ctx, move[0], move[1]) }))
+		})
+	}
+	nodes[0].write(a.ID, "moved")
+	nodes[0].stop()
+	nodes[1].stop()
+	start(nodes[2])
+	require.NoError(t, nodes[2].Members.Remove(ids[:2]...))
+
+	eventually(t, func(c *assert.CollectT) {
+		found, err := nodes[2].Repair.FindStranded(ctx)
+		require.NoError(c, err)
+		for _, s := range found {
+			assert.NotEqual(t, directory.GroupID(a.ID), s.Group)
+		}
+	})
+	nodes[3].requireHas(a.ID, "moved")
+}
+
+func TestTheNewerOfTwoSurvivorsPrevails(t *testing.T) {
+	nodes, ctx := newNodes(t, 5), t.Context()
+	start(nodes...)
+	requireOnly(nodes)
+	a, stale := deployOn("shop", nodes[:4]...), nodes[3]
+	nodes[0].write(a.ID, "older")
+	stale.requireHas(a.ID, "older")
+	stale.stop()
+	nodes[0].write(a.ID, "newer")
+	nodes[0].stop()
+	nodes[1].stop()
+	start(stale)
+	require.NoError(t, stale.Members.Remove(a.Replicas[:2]...))
+
+	all, s := stale.stranded(a.ID)
+	require.Equal(t, nodes[2].id(), s.Survivor)
+	for _, s := range slices.Backward(all) {
+		require.NoError(t, stale.Repair.Recover(ctx, s))
+	}
+	requireOnly(nodes[2:], a)
+	stale.requireHas(a.ID, "newer")
+}
+
+func TestARemovedNodeThatStillRunsStops(t *testing.T) {
+	nodes := newNodes(t, 4)
+	start(nodes...)
+	removed, before := nodes[3], nodes[3].id()
+	require.NoError(t, nodes[0].Members.Remove(before))
+	eventually(t, func(c *assert.CollectT) { require.ErrorIs(c, context.Cause(removed.Context()), member.ErrRemoved) })
+	removed.stop()
+	start(removed)
+	require.NotEqual(t, before, removed.id())
+}

@@ -1,0 +1,142 @@
+package member
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"tidewell/internal/gossip"
+	"tidewell/internal/peer"
+)
+
+const (
+	// A removal is a row of its own, as a node could overrule its record. It is kept for ever.
+	removalKeyPrefix = "removed/"
+
+	// retiredDays is how long a retired node stays in the list. One that is away for
+	// longer may bring back the record from before, which then shows as down.
+	retiredDays = 7
+	expiryGap   = time.Hour
+)
+
+// ErrRemoved stops a node that the cluster has given up for good.
+var ErrRemoved = errors.New("this node was removed from its cluster")
+
+// Remove gives nodes up for good. From then on no node that has heard of it dials them, and they
+// can return only as new nodes, with an empty disk. It returns once this node would remember that.
+func (l *List) Remove(ids ...peer.ID) error {
+	for _, id := range ids {
+		value, _ := cbor.Marshal(id) // numbers always encode
+		l.Gossip.Publish(gossip.Entry{Key: removalKeyPrefix + id.String(), Value: value})
+		l.Retire(id)
+	}
+	if err := l.SaveTable(); err != nil {
+		return fmt.Errorf("save the removal: %w", err)
+	}
+	return nil
+}
+
+// removeAsConfigured takes no names: a flag may outlive its purpose, and a successor has the same name.
+func (l *List) removeAsConfigured() error {
+	var ids []peer.ID
+	for _, text := range l.cfg.Remove {
+		id, err := peer.ParseID(text)
+		if _, listed := l.Get(id); err != nil || id == l.selfID || !listed && !l.Removed(id) {
+			return fmt.Errorf("cannot remove %q: give another node's ID, as this node's log shows it while it waits", text)
+		}
+		ids = append(ids, id)
+	}
+	if len(ids) == 0 {
+		return nil
+	}
+	return l.Remove(ids...)
+}
+
+func (l *List) applyRemoval(e gossip.Entry) {
+	var id peer.ID
+	if cbor.Unmarshal(e.Value, &id) != nil {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.removed[id] = true
+	if m := l.members[id]; m != nil {
+		l.list(m.record)
+	}
+	if id == l.selfID {
+		l.cancel(fmt.Errorf("%w: start it again, and it joins as a new node", ErrRemoved))
+	}
+}
+
+// Removed reports whether a node has been given up for good.
+func (v *view) Removed(id peer.ID) bool {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	return v.removed[id]
+}
+
+// Removals returns the nodes that have been given up for good.
+func (v *view) Removals() []peer.ID {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	return slices.Collect(maps.Keys(v.removed))
+}
+
+// Named returns the nodes, retired ones too, that have this name, or this ID as text.
+func (v *view) Named(name string) (nodes []Node) {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	for id, m := range v.members {
+		if m.Name == name || id.String() == name {
+			nodes = append(nodes, m.node())
+		}
+	}
+	return nodes
+}
+
+func today() int64 { return time.Now().Unix() / int64(24*time.Hour/time.Second) }
+
+// expired tells the table which rows to drop. A wrong clock only costs needless comparisons.
+func expired(e gossip.Entry) bool {
+	if Health(e.Version%uint64(healthCount)) != Retired || !strings.HasPrefix(e.Key, nodeKeyPrefix) {
+		return false
+	}
+	r, _ := decodeRecord(e)
+	return r.RetiredDay != 0 && today()-r.RetiredDay > retiredDays
+}
+
+// forgetRetired drops the nodes that have been retired for long enough. It also dates
+// the records that were retired without a day, and those of removed nodes that denied it.
+func (l *List) forgetRetired() {
+	var undated []record
+	l.mu.RLock()
+	for _, m := range l.members {
+		if m.Health == Retired && m.RetiredDay == 0 {
+			undated = append(undated, m.record)
+		}
+	}
+	l.mu.RUnlock()
+	for _, r := range undated {
+		r.incarnation++
+		l.declare(r, Retired)
+	}
+	l.Gossip.DropExpired()
+}
+
+// forget needs v.mu.
+func (v *view) forget(key string) {
+	for id, m := range v.members {
+		if nodeKeyPrefix+id.String() == key {
+			retired := m.record
+			retired.Health = Retired
+			v.list(retired)
+			delete(v.members, id)
+			delete(v.heardAt, id)
+		}
+	}
+}
