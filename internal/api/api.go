@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"runtime"
 	"time"
 
 	"tidewell/internal/app"
@@ -37,8 +38,9 @@ type Options struct {
 // API is one node's API.
 type API struct {
 	Options
-	peers *peer.Transport
-	homes *upstream.Peers
+	peers     *peer.Transport
+	homes     *upstream.Peers
+	creations *creations
 	// public takes clients' requests, and forwarded those from other nodes.
 	public, forwarded *http.ServeMux
 }
@@ -51,6 +53,7 @@ func New(opts Options) *API {
 	opts.Logger = cmp.Or(opts.Logger, slog.Default())
 	a := &API{Options: opts, peers: opts.Cluster.Peers, public: http.NewServeMux(), forwarded: http.NewServeMux()}
 	a.homes = upstream.NewPeers(a.peers, forwardService)
+	a.creations = newCreations(runtime.GOMAXPROCS(0))
 
 	a.Handle("GET /v1/nodes", a.listNodes)
 	a.Handle("POST /v1/nodes/{node}/drain", a.drain)
@@ -74,7 +77,7 @@ func New(opts Options) *API {
 	a.handleAtHome("DELETE /v1/apps/{name}", nil, a.destroy)
 	a.handleAtHome("POST /v1/apps/{name}/sleep", nil, a.sleep)
 	a.handleAtHome("GET /v1/apps/{name}/releases", nil, a.releases)
-	a.handleAtHome("POST /v1/apps/{name}/releases", a.createIfNew, a.deploy)
+	a.handleAtHome("POST /v1/apps/{name}/releases", a.createInTurn, a.deploy)
 	a.handleAtHome("POST /v1/apps/{name}/run", nil, a.run)
 	a.handleAtHome("POST /v1/apps/{name}/tunnel/{part}", nil, a.tunnel)
 

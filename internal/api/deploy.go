@@ -52,13 +52,9 @@ func readChange(call stackCall) (change client.Change, err error) {
 	return change, nil
 }
 
-// createIfNew claims the name and makes the stack's log, if the change brings code.
+// createIfNew claims the name and makes the stack's log.
 // It finishes the work of a node that died between the two.
-func (a *API) createIfNew(call *stackCall) error {
-	change, err := readChange(*call)
-	if err != nil || change.Code == nil {
-		return err
-	}
+func (a *API) createIfNew(call *stackCall, change client.Change) error {
 	ctx, cancel := context.WithTimeout(call.Context(), wakeTimeout)
 	defer cancel()
 	name := call.PathValue("name")

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"io"
 	"net/http"
@@ -71,4 +72,25 @@ func TestANodeThatIsJoiningIsNotCalledAWrongAddress(t *testing.T) {
 	defer server.Close()
 	_, err := New(server.Listener.Addr().String(), "token").Releases(t.Context(), "shop")
 	require.ErrorContains(t, err, "still joining")
+}
+
+func TestDeployComesBackOnlyAfterARefusalThatChangedNothing(t *testing.T) {
+	statuses := make(chan int, 4)
+	for _, status := range []int{http.StatusTooManyRequests, http.StatusTooManyRequests, http.StatusOK, http.StatusServiceUnavailable} {
+		statuses <- status
+	}
+	close(statuses)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.WriteHeader(cmp.Or(<-statuses, http.StatusOK))
+		_ = NewEventWriter(w).End(End{Version: 7})
+	}))
+	defer server.Close()
+	api := New(server.Listener.Addr().String(), "token")
+	var out bytes.Buffer
+	end, err := api.Deploy(t.Context(), "shop", Change{}, &out)
+	require.NoError(t, err)
+	require.Equal(t, 7, end.Version)
+	require.Equal(t, "The cluster is busy; waiting for a turn.\n", out.String())
+	_, err = api.Deploy(t.Context(), "shop", Change{}, nil)
+	require.ErrorContains(t, err, "503")
 }

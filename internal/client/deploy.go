@@ -4,13 +4,23 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"os"
+	"time"
 
 	"tidewell/internal/app"
 	"tidewell/internal/bundle"
+	"tidewell/internal/wait"
+)
+
+const (
+	firstBusyGap = 250 * time.Millisecond
+	maxBusyGap   = 8 * time.Second
+	busyPatience = 10 * time.Minute
 )
 
 // Shell returns the argv that runs a shell command, or nil for an empty one.
@@ -23,11 +33,25 @@ func Shell(command string) []string {
 
 // Deploy makes a release, and the app if it is new. It returns once the release
 // answers, with its Version and URL. Build and migration output goes to out.
+// While the cluster is too busy to begin, it waits and asks again.
 func (c *Client) Deploy(ctx context.Context, name string, change Change, out io.Writer) (End, error) {
 	if err := change.Check(); err != nil {
 		return End{}, err
 	}
-	return c.watch(ctx, http.MethodPost, appPath(name, "/releases"), change, out)
+	began := time.Now()
+	for gap := firstBusyGap; ; gap = min(2*gap, maxBusyGap) {
+		end, err := c.watch(ctx, http.MethodPost, appPath(name, "/releases"), change, out)
+		refusal, _ := errors.AsType[*Error](err)
+		if refusal == nil || refusal.Status != http.StatusTooManyRequests || time.Since(began) > busyPatience {
+			return end, err
+		}
+		if gap == firstBusyGap && out != nil {
+			fmt.Fprintln(out, "The cluster is busy; waiting for a turn.")
+		}
+		if !wait.For(ctx, gap/2+rand.N(gap)) {
+			return end, err
+		}
+	}
 }
 
 // Releases lists the app's releases, oldest first.
