@@ -73,7 +73,7 @@ func (l volumeLog) Append(batch []byte) <-chan error {
 }
 
 // settle answers the pending records in order, until the tenure ends.
-func (t *Tenure) settle(superseded <-chan struct{}) {
+func (t *Tenure) settle() {
 	stalled := time.NewTimer(roundTimeout)
 	defer stalled.Stop()
 	for stalledRounds := 0; t.ctx.Err() == nil; {
@@ -95,7 +95,7 @@ func (t *Tenure) settle(superseded <-chan struct{}) {
 			if stalledRounds++; stalledRounds >= maxStalledRounds {
 				t.end(ErrStalled)
 			}
-		case <-superseded:
+		case <-t.superseded:
 			t.end(ErrFenced)
 		case <-t.ctx.Done():
 		}

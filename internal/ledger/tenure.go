@@ -11,6 +11,7 @@ import (
 
 	"tidewell/internal/failpoint"
 	"tidewell/internal/group"
+	"tidewell/internal/wait"
 )
 
 // Why a claim fails or a tenure ends.
@@ -43,6 +44,8 @@ type Tenure struct {
 	gate    gate
 	ctx     context.Context
 	end     context.CancelCauseFunc
+
+	superseded <-chan struct{} // closed before this replica applies a later owner's write, or closes
 
 	began time.Time
 	heard atomic.Int64 // start of the last successful round, as a time.Duration since began
@@ -86,9 +89,9 @@ func Claim(ctx context.Context, log *group.Handle, activation Activation) (*Tenu
 	if state.Owner != activation.Owner || state.Nonce != activation.Nonce {
 		return nil, ErrOutdated
 	}
-	t := &Tenure{log: log, machine: machine, epoch: state.Epoch, began: began, queued: make(chan struct{}, 1)}
+	t := &Tenure{log: log, machine: machine, epoch: state.Epoch, superseded: superseded, began: began, queued: make(chan struct{}, 1)}
 	t.ctx, t.end = context.WithCancelCause(context.Background())
-	go t.settle(superseded)
+	go t.settle()
 	return t, nil
 }
 
@@ -116,6 +119,9 @@ func (t *Tenure) Confirm(ctx context.Context) error {
 	}
 	return t.passGate(ctx)
 }
+
+// Undisputed reports whether nothing has happened on this node that ends the tenure. It asks nobody.
+func (t *Tenure) Undisputed() bool { return t.ctx.Err() == nil && !wait.Closed(t.superseded) }
 
 // ConfirmIfQuiet confirms the epoch unless a quorum has done so lately.
 func (t *Tenure) ConfirmIfQuiet(ctx context.Context) error {

@@ -66,6 +66,7 @@ func (p *Proxy) sendToApp(hold context.Context, x *exchange) error {
 	ctx, release := upstream.WhileAlive(x.r.Context(), pass.Context())
 	defer release()
 	delete(x.r.Header, forwardHeader)
+	conn.Meanwhile = pass.ConfirmAhead
 	resp, err := conn.Do(ctx, x.r, pass.Confirm)
 	if err != nil {
 		return err

@@ -200,3 +200,23 @@ func TestHeldRequestsAreBounded(t *testing.T) {
 	require.Contains(t, body, "Too many")
 	require.EqualValues(t, proxy.MaxHeldPerApp, held.Load())
 }
+
+func TestGateRunsAheadOnlyOnceTheClientCanSendNoMore(t *testing.T) {
+	everyWay(t, func(t *testing.T, start func(http.HandlerFunc) *rig) {
+		r := start(func(_ http.ResponseWriter, req *http.Request) { _, _ = io.Copy(io.Discard, req.Body) })
+		upgrade := r.request(http.MethodGet, "/", nil)
+		upgrade.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {"websocket"}}
+		for i, c := range []struct {
+			req   *http.Request
+			ahead int
+		}{
+			{r.request(http.MethodGet, "/", nil), 1},
+			{r.request(http.MethodPost, "/", strings.NewReader("held")), 1},
+			{r.request(http.MethodPost, "/", io.MultiReader(strings.NewReader("streamed"))), 0},
+			{upgrade, 0},
+		} {
+			require.Equal(t, http.StatusOK, r.open(c.req).StatusCode)
+			require.EqualValues(t, c.ahead, r.ahead.Swap(0), "request %d", i)
+		}
+	})
+}

@@ -49,6 +49,7 @@ const (
 // Pass admits one request to a stack on this node; see stack.Pass.
 type Pass interface {
 	Transport() *upstream.Pool
+	ConfirmAhead(context.Context)
 	Confirm(context.Context) error
 	Context() context.Context
 	Wake() (origin, serverTiming string)

@@ -34,6 +34,7 @@ type rig struct {
 	cutOff  bool         // the entry reaches the home only through the third proxy
 	reached atomic.Int64 // requests that the app has seen
 	passes  atomic.Int64 // that are open
+	ahead   atomic.Int64 // rounds of the gate that were asked for before the output
 
 	locate func(context.Context) (stack.Answer, error)
 	admit  func() error
@@ -129,6 +130,7 @@ func (r *rig) Ping(_ context.Context, node peer.ID) error {
 }
 
 func (r *rig) Transport() *upstream.Pool         { return r.pool }
+func (r *rig) ConfirmAhead(context.Context)      { r.ahead.Add(1) }
 func (r *rig) Confirm(ctx context.Context) error { return r.gate(ctx) }
 func (r *rig) Context() context.Context          { return r.epoch }
 func (r *rig) Wake() (origin, timing string)     { return r.wake[0], r.wake[1] }

@@ -155,6 +155,7 @@ func (l *lifeCycleRun) request(entry caller, name app.Part, work func(*part) err
 	defer pass.Done()
 	conn, _ := pass.Dial(ctx)
 	p := conn.(*part)
+	pass.ConfirmAhead(ctx)
 	return p.serve(func() error { return work(p) }) == nil && pass.Confirm(ctx) == nil && home.Ctx.Err() == nil
 }
 

@@ -102,6 +102,7 @@ func (s *session) enter(ctx context.Context) error {
 		return errSealing
 	}
 	s.users++
+	s.entries++
 	saving := s.saving
 	s.mu.Unlock()
 	if saving != nil {

@@ -22,6 +22,7 @@ type Pass struct {
 	asked    time.Time
 	quiet    bool   // a health check, which does not put sleep off
 	unhurry  func() // nil unless it is among the first requests
+	lead     *lead  // nil unless ConfirmAhead succeeded
 	left     sync.Once
 }
 
@@ -95,9 +96,6 @@ func (p *Pass) Dial(ctx context.Context) (net.Conn, error) { return p.instance.D
 
 // Transport returns the kept connections to the app.
 func (p *Pass) Transport() *upstream.Pool { return p.session.pool }
-
-// Confirm is the gate. Call it after reading output, and pass the output on only if it returns nil.
-func (p *Pass) Confirm(ctx context.Context) error { return p.session.tenure.Confirm(ctx) }
 
 // Context ends when this node stops owning the stack.
 func (p *Pass) Context() context.Context { return p.session.ctx }

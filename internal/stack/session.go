@@ -50,11 +50,13 @@ type session struct {
 	firing    sync.Mutex
 	reported  sync.Once
 	answered  atomic.Bool             // a pass is done
+	calledOut atomic.Bool             // the stack has opened a connection or sent a query, so answers may come at any time
 	mounts    map[app.Part]*lazyMount // the map itself never changes
 
 	mu        sync.Mutex
 	instance  Instance // nil until something must run
 	users     int
+	entries   uint64 // counts every user that ever entered
 	lastUsed  time.Time
 	saving    *saving
 	sealing   bool   // no user may enter any more

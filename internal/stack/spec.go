@@ -24,6 +24,7 @@ func (s *session) spec(release app.Release, bundleDir string) host.Spec {
 			return s.mountVolume(ctx, part, release.Limits.DiskBytes)
 		},
 		Gate: func(ctx context.Context) error {
+			s.calledOut.Store(true)
 			if err := s.awaitClaim(ctx); err != nil {
 				return err
 			}

@@ -90,7 +90,7 @@ func (p *Pool) Get(ctx context.Context) (*Conn, error) {
 }
 
 func (p *Pool) put(c *Conn) {
-	c.idleSince = time.Now()
+	c.idleSince, c.Meanwhile = time.Now(), nil
 	p.mu.Lock()
 	keep := c.generation == p.generation && len(p.idle) < maxIdleConns
 	if keep {
@@ -130,6 +130,10 @@ func closeAll(conns []*Conn) {
 
 // Conn is a connection that is ready for one request.
 type Conn struct {
+	// Meanwhile, if set, runs in the next Do between sending the request and reading the
+	// response. It is left out if the client could send more: a streamed body, or an upgrade.
+	Meanwhile func(context.Context)
+
 	pool       *Pool
 	socket     net.Conn
 	raw        syscall.RawConn // nil unless socket is a kernel socket

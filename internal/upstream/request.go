@@ -48,6 +48,9 @@ func (c *Conn) Do(ctx context.Context, req *http.Request, gate Gate) (*Response,
 	if _, held := req.Body.(HeldBody); held || req.ContentLength == 0 {
 		// A server may answer and close before it has read the body, so read on regardless.
 		resp.bodySent.Store(writeBody(c.out, req) == nil)
+		if c.Meanwhile != nil && req.Header["Upgrade"] == nil {
+			c.Meanwhile(ctx)
+		}
 	} else {
 		go resp.stream(req)
 	}
