@@ -1,7 +1,6 @@
 package image
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"iter"
@@ -76,48 +75,70 @@ func (w *Writer) writeHot(name string, pieces [][]BlockID) error {
 	if err := w.offerBaseHot(pieces); err != nil {
 		return err
 	}
-	packed := make([][]byte, len(pieces))
-	var group errgroup.Group
-	group.SetLimit(compressors)
-	for i, ids := range pieces {
-		group.Go(func() (err error) {
-			packed[i], err = w.packPiece(ids)
-			return err
-		})
-	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
 	f, err := w.out.create(name)
 	if err != nil {
 		return err
 	}
 	var end uint64
-	for _, piece := range packed {
-		f.write(piece)
-		end += uint64(len(piece))
-		w.out.placement.hotEnds = append(w.out.placement.hotEnds, end)
+	var group errgroup.Group
+	group.SetLimit(compressors)
+	written := make(chan struct{}) // closed once the pieces so far are
+	close(written)
+	for _, ids := range pieces {
+		turn, done := written, make(chan struct{})
+		written = done
+		group.Go(func() error {
+			defer close(done)
+			buf := borrowBuffer(maxPieceBytes)
+			defer buf.release()
+			piece, err := w.packPiece(ids, buf)
+			<-turn
+			f.write(piece)
+			end += uint64(len(piece))
+			w.out.placement.hotEnds = append(w.out.placement.hotEnds, end)
+			return err
+		})
 	}
+	err = group.Wait()
 	f.flush()
-	return nil
+	return err
 }
 
-func (w *Writer) packPiece(ids []BlockID) ([]byte, error) {
-	plain, packed := borrowBuffer(maxPieceBytes), borrowBuffer(maxPieceBytes)
+func (w *Writer) packPiece(ids []BlockID, packed *buffer) ([]byte, error) {
+	plain := borrowBuffer(maxPieceBytes)
 	defer plain.release()
-	defer packed.release()
+	if err := w.gather(ids, func(i int) []byte { return plain.bytes[i*blockBytes:][:PageSize] }); err != nil {
+		return nil, err
+	}
 	for i, id := range ids {
 		block := plain.bytes[i*blockBytes:][:blockBytes]
-		if page, ok := w.offered[id]; ok {
-			copy(block, page)
-		} else if w.base == nil {
-			return nil, fmt.Errorf("block %x of the working set was not offered", id)
-		} else if err := w.base.readPage(w.out.ctx, pace.Background, id, block[:PageSize]); err != nil {
-			return nil, err
-		}
 		*(*[8]byte)(block[PageSize:]) = checksum(id, block[:PageSize])
 	}
-	return bytes.Clone(s2.Encode(packed.bytes, plain.bytes[:len(ids)*blockBytes])), nil
+	return s2.Encode(packed.bytes, plain.bytes[:len(ids)*blockBytes]), nil
+}
+
+// gather fills each block's page from the cheapest place that has it.
+func (w *Writer) gather(ids []BlockID, page func(i int) []byte) error {
+	var sourced []BlockID
+	var into [][]byte
+	for i, id := range ids {
+		if w.sourceHas(id) {
+			sourced, into = append(sourced, id), append(into, page(i))
+		} else if content, ok := w.offered[id]; ok {
+			copy(page(i), content)
+		} else if w.base == nil {
+			return fmt.Errorf("block %x of the working set was not offered", id)
+		} else if err := w.base.readPage(w.out.ctx, pace.Background, id, page(i)); err != nil {
+			return err
+		}
+	}
+	if len(sourced) == 0 {
+		return nil
+	}
+	return w.source.Read(sourced, func(content []byte) {
+		copy(into[0], content)
+		into = into[1:]
+	})
 }
 
 // offerBaseHot takes what is still wanted from the base's hot file, in large reads.
@@ -127,7 +148,7 @@ func (w *Writer) offerBaseHot(pieces [][]BlockID) error {
 	}
 	wanted := map[BlockID]bool{}
 	for _, id := range slices.Concat(pieces...) {
-		if w.offered[id] == nil {
+		if w.offered[id] == nil && !w.sourceHas(id) {
 			wanted[id] = true
 		}
 	}

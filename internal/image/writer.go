@@ -15,6 +15,7 @@ type Writer struct {
 	base      *Image // may be nil
 	next      BlockID
 	offered   map[BlockID][]byte
+	source    Source
 	byContent map[[16]byte]BlockID // nil unless StoreEqualPagesOnce was called
 }
 
@@ -63,6 +64,18 @@ func (w *Writer) Append(page []byte) (BlockID, error) {
 // Offer hands over the content of a page in the working set. It is needed for new
 // blocks, and saves a read for those of the base.
 func (w *Writer) Offer(id BlockID, page []byte) { w.offered[id] = slices.Clone(page) }
+
+// Source supplies pages of the working set during Commit, to several goroutines at once.
+type Source interface {
+	Has(BlockID) bool
+	// Read passes the pages of blocks that it has to use, in order.
+	Read(ids []BlockID, use func(page []byte)) error
+}
+
+// TakeFrom is like an Offer of all that the source has, without a copy of it all in memory.
+func (w *Writer) TakeFrom(source Source) { w.source = source }
+
+func (w *Writer) sourceHas(id BlockID) bool { return w.source != nil && w.source.Has(id) }
 
 // Commit makes the image durable.
 func (w *Writer) Commit(c Content) (Ref, error) {

@@ -41,6 +41,18 @@ func (g gapList) first(r pageRange) (pageRange, bool) {
 	return pageRange{}, false
 }
 
+// around returns all that is not a gap.
+func (g gapList) around() []pageRange {
+	ranges, start := make([]pageRange, 0, len(g)+1), allPages.Start
+	for _, gap := range g {
+		if start < gap.Start {
+			ranges = append(ranges, between(start, gap.Start))
+		}
+		start = gap.End
+	}
+	return append(ranges, between(start, allPages.End))
+}
+
 func (g gapList) without(r pageRange) gapList {
 	if _, ok := g.first(r); !ok {
 		return g

@@ -2,6 +2,7 @@ package pager
 
 import (
 	"encoding/binary"
+	"slices"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -127,17 +128,18 @@ type pageRun struct {
 	flags uint64
 }
 
-// scanPages runs PAGEMAP_SCAN over r. Unmapped pages are left out.
-func scanPages(pagemap int, r pageRange, mode uint64) ([]pageRun, error) {
-	var runs []pageRun
-	batch := make([]pageRun, scanBatchRanges)
+// scanPages runs PAGEMAP_SCAN over r, and appends what it finds to runs. Unmapped pages are left out.
+func scanPages(runs []pageRun, pagemap int, r pageRange, mode uint64) ([]pageRun, error) {
 	for start, end := r.Start*pageSize, r.End*pageSize; start < end; {
+		room := min(scanBatchRanges, (end-start)/pageSize)
+		runs = slices.Grow(runs, int(room))
+		batch := runs[len(runs):][:room]
 		arg := struct {
 			size, mode, start, end, walkEnd uint64
 			out                             *pageRun
 			outLen, maxPages                uint64
 			inverted, all, anyOf, returned  uint64
-		}{mode: mode, start: start, end: end, out: &batch[0], outLen: scanBatchRanges,
+		}{mode: mode, start: start, end: end, out: &batch[0], outLen: room,
 			returned: pageTracked | pageWritten | pagePresent | pageSwapped | pageZero}
 		arg.size = uint64(unsafe.Sizeof(arg))
 		n, errno := ioctl(pagemap, pagemapScan, &arg)

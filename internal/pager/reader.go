@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"sync"
 
 	"golang.org/x/sys/unix"
 )
@@ -14,18 +15,23 @@ const readBatchPages = 128
 
 // pageReader reads a frozen process's memory or, if pid is 0, a shared object's.
 type pageReader struct {
-	pid    int
-	file   *os.File // /proc/pid/mem, or the object
-	buffer []byte
+	pid  int
+	file *os.File // /proc/pid/mem, or the object
 }
+
+type readBuffer [readBatchPages * pageSize]byte
+
+var readBuffers = sync.Pool{New: func() any { return new(readBuffer) }}
 
 // each reads the pieces that have no block, and passes their pages to use in order.
 func (r *pageReader) each(ctx context.Context, pieces []piece, use func(page uint64, content []byte) error) error {
+	buffer := readBuffers.Get().(*readBuffer)
+	defer readBuffers.Put(buffer)
 	var batch []piece
 	var batchPages uint64
 	flush := func() error {
-		err := errors.Join(ctx.Err(), r.read(batch))
-		content := r.buffer
+		err := errors.Join(ctx.Err(), r.read(batch, buffer))
+		content := buffer[:]
 		for _, p := range batch {
 			for page := p.Start; page < p.End && err == nil; page++ {
 				err, content = use(page, content[:pageSize]), content[pageSize:]
@@ -50,20 +56,20 @@ func (r *pageReader) each(ctx context.Context, pieces []piece, use func(page uin
 }
 
 // read fills the buffer. One system call does for most; the file also gives pages that the process may not read.
-func (r *pageReader) read(batch []piece) error {
+func (r *pageReader) read(batch []piece, buffer *readBuffer) error {
 	done := 0
 	if r.pid != 0 && len(batch) > 0 {
 		ranges := make([]pageRange, len(batch))
 		for i, p := range batch {
 			ranges[i] = p.pageRange
 		}
-		local := []unix.Iovec{{Base: &r.buffer[0], Len: uint64(len(r.buffer))}}
+		local := []unix.Iovec{{Base: &buffer[0], Len: uint64(len(buffer))}}
 		n, _ := unix.ProcessVMReadv(r.pid, local, remoteIovecs(ranges), 0)
 		done = max(n, 0)
 	}
 	at := 0
 	for _, p := range batch {
-		into := r.buffer[at:][:p.count()*pageSize]
+		into := buffer[at:][:p.count()*pageSize]
 		if at += len(into); at <= done {
 			continue
 		}

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tidewell/internal/image"
+	"tidewell/internal/proc"
 )
 
 var zeroPage [pageSize]byte
@@ -32,10 +33,18 @@ func (p *Plan) Write(ctx context.Context, dir string, meta []byte, opts image.Op
 	if len(p.spaces) > 1 { // forks have most of their pages in common
 		w.StoreEqualPagesOnce()
 	}
-	content, err := p.writePages(ctx, w)
+	sources, err := p.openSources()
+	for _, src := range sources {
+		defer src.reader.file.Close()
+	}
+	var content image.Content
+	if err == nil {
+		content, err = p.writePages(ctx, w, sources)
+	}
 	if err != nil {
 		return image.Ref{}, fmt.Errorf("save memory: %w", err)
 	}
+	w.TakeFrom(findResident(ctx, sources, content.Memories))
 	content.Meta = meta
 	return w.Commit(content)
 }
@@ -46,26 +55,30 @@ type source struct {
 	old    *store // may be nil
 }
 
-func (src source) onlyInImage(h image.HotPage) bool {
-	if src.old == nil {
-		return false
+// openSources opens the spaces and then the objects. It returns those that it has opened, even with an error.
+func (p *Plan) openSources() (sources []source, err error) {
+	for _, sp := range p.spaces {
+		file, err := os.Open(proc.Path(sp.pid, "mem"))
+		if err != nil {
+			return sources, err
+		}
+		sources = append(sources, source{&pageReader{pid: sp.pid, file: file}, sp.old})
 	}
-	e, pending := src.old.firstPending(onePage(h.Page))
-	return pending && e.ID == h.ID
+	for _, path := range p.objects {
+		file, err := os.Open(path)
+		if err != nil {
+			return sources, err
+		}
+		sources = append(sources, source{reader: &pageReader{file: file}})
+	}
+	return sources, nil
 }
 
-func (p *Plan) writePages(ctx context.Context, w *image.Writer) (image.Content, error) {
+func (p *Plan) writePages(ctx context.Context, w *image.Writer, sources []source) (image.Content, error) {
 	l := layout{Version: layoutVersion}
 	memories := make([]image.Memory, len(p.spaces)+len(p.objects))
-	var sources []source
-	buffer := make([]byte, readBatchPages*pageSize)
 	for i, sp := range p.spaces {
-		file, err := os.Open(fmt.Sprintf("/proc/%d/mem", sp.pid))
-		if err != nil {
-			return image.Content{}, err
-		}
-		defer file.Close()
-		reader := &pageReader{pid: sp.pid, file: file, buffer: buffer}
+		reader := sources[i].reader
 		heads, err := sp.writeHeads(ctx, w, reader)
 		if err == nil {
 			err = writePieces(ctx, w, reader, sp.pieces, &memories[i], func(page uint64, _ []byte) image.BlockID { return heads[page] })
@@ -73,28 +86,18 @@ func (p *Plan) writePages(ctx context.Context, w *image.Writer) (image.Content, 
 		if err != nil {
 			return image.Content{}, fmt.Errorf("process %d: %w", sp.pid, err)
 		}
-		sources = append(sources, source{reader, sp.old})
 		saved := sp.layout
 		saved.FilePages = firstPages(saved.FilePages, maxFilePages)
 		l.Spaces = append(l.Spaces, saved)
 	}
 	for i, path := range p.objects {
-		file, err := os.Open(path)
-		if err != nil {
-			return image.Content{}, err
-		}
-		defer file.Close()
-		src := source{reader: &pageReader{file: file, buffer: buffer}}
-		size, err := p.writeObject(ctx, w, &src, &memories[len(p.spaces)+i])
+		size, err := p.writeObject(ctx, w, &sources[len(p.spaces)+i], &memories[len(p.spaces)+i])
 		if err != nil {
 			return image.Content{}, fmt.Errorf("shared memory %s: %w", path, err)
 		}
-		sources, l.ObjectBytes = append(sources, src), append(l.ObjectBytes, size)
+		l.ObjectBytes = append(l.ObjectBytes, size)
 	}
 	p.chooseWorkingSet(sources, memories, l.Spaces)
-	if err := offerWorkingSet(ctx, w, sources, memories); err != nil {
-		return image.Content{}, err
-	}
 	encoded, err := cbor.Marshal(l)
 	return image.Content{Layout: encoded, Memories: memories}, err
 }
@@ -247,25 +250,4 @@ func (p *Plan) chooseWorkingSet(sources []source, memories []image.Memory, space
 	}
 	capWorkingSet(ordinary, maxHotPages, maxRememberedPages)
 	capWorkingSet(broad, maxBroadPages, maxBroadPages/4)
-}
-
-// offerWorkingSet gives w those pages of the working set that are in memory.
-func offerWorkingSet(ctx context.Context, w *image.Writer, sources []source, memories []image.Memory) error {
-	for i, src := range sources {
-		var inMemory []piece
-		for _, h := range memories[i].Hot {
-			if h.ID != 0 && !src.onlyInImage(h) {
-				inMemory = append(inMemory, piece{pageRange: onePage(h.Page)})
-			}
-		}
-		err := src.reader.each(ctx, inMemory, func(page uint64, content []byte) error {
-			e, _ := memories[i].At(page)
-			w.Offer(e.ID, content)
-			return nil
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -111,7 +111,7 @@ func (sp *spacePlan) scan(areas []Area, unclaimed *[]*space) error {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 	}
-	runs, err := scanPages(pagemap, allPages, 0)
+	runs, err := scanSpace(pagemap, attachedFor(sp.pid, *unclaimed))
 	if err != nil {
 		return err
 	}
@@ -132,22 +132,50 @@ func (sp *spacePlan) scan(areas []Area, unclaimed *[]*space) error {
 	return nil
 }
 
+// scanSpace describes a process's pages. s is its locked space, if known.
+//
+// In gaps the kernel would visit each empty entry of the page tables, a thousand for every piece of a
+// scattered heap that is in use. So it is asked piece by piece, and not about those that never came in.
+func scanSpace(pagemap int, s *space) (runs []pageRun, err error) {
+	if s == nil {
+		return scanPages(nil, pagemap, allPages, 0)
+	}
+	for _, r := range s.gaps.around() {
+		missing := r.count()
+		for e := range s.private.pending(r) {
+			missing -= uint64(e.Count)
+		}
+		if missing == 0 {
+			runs = append(runs, pageRun{r, pageTracked})
+		} else if runs, err = scanPages(runs, pagemap, r, 0); err != nil {
+			return nil, err
+		}
+	}
+	return runs, nil
+}
+
+// attachedFor returns the space that the process was restored with, or nil. A space that
+// still lives still belongs to that process. The candidates must be locked.
+func attachedFor(pid int, candidates []*space) *space {
+	if i := slices.IndexFunc(candidates, func(s *space) bool { return s.pid == pid }); i >= 0 && !candidates[i].goneLocked() {
+		return candidates[i]
+	}
+	return nil
+}
+
 // identify finds a process's userfaultfd, which nothing else reveals for a fork. It protects
 // one page by way of the process, and sees which userfaultfd can lift that. The page is left
 // looking written, which is always safe. The candidates must be locked.
 func identify(pagemap, pid int, page uint64, candidates []*space) (*space, error) {
-	if i := slices.IndexFunc(candidates, func(s *space) bool { return s.pid == pid }); i >= 0 {
-		// A space that still lives still belongs to the process that it was attached for.
-		if s := candidates[i]; !s.goneLocked() {
-			return s, nil
-		}
+	if s := attachedFor(pid, candidates); s != nil {
+		return s, nil
 	}
 	for _, s := range candidates { // so that it counts as changed even if no candidate lifts the protection
 		if _, pending := s.private.firstPending(onePage(page)); !pending {
 			s.private.discard(onePage(page))
 		}
 	}
-	if _, err := scanPages(pagemap, onePage(page), scanProtect); err != nil {
+	if _, err := scanPages(nil, pagemap, onePage(page), scanProtect); err != nil {
 		return nil, err
 	}
 	if protected, err := isProtected(pagemap, page); err != nil || !protected {
