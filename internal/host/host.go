@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"runtime"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"tidewell/internal/app"
@@ -25,7 +26,7 @@ import (
 )
 
 // DefaultPoolSize covers the wakes that a node can take in the first second of a storm.
-var DefaultPoolSize = min(4*runtime.NumCPU(), 32)
+var DefaultPoolSize = min(8*runtime.NumCPU(), 64)
 
 // configDir is where a packaged node keeps its settings and its key.
 const configDir = "/etc/tidewell"
@@ -139,11 +140,11 @@ func (h *Host) Has(id app.ID, sealed Sealed) bool {
 
 // Prune deletes the stack's images except those in keep. No instance may be running.
 func (h *Host) Prune(id app.ID, keep Sealed) error {
-	var failures []error
+	var parts errgroup.Group
 	for _, part := range app.Parts {
-		failures = append(failures, image.Prune(h.ImageDir(id, part), keep.Parts[part].Image))
+		parts.Go(func() error { return image.Prune(h.ImageDir(id, part), keep.Parts[part].Image) })
 	}
-	return errors.Join(failures...)
+	return parts.Wait()
 }
 
 // Remove deletes the stack's images and logs.
