@@ -8,7 +8,6 @@ import (
 	"io"
 	"maps"
 	"net/http"
-	"strconv"
 	"time"
 
 	"tidewell/internal/app"
@@ -59,8 +58,8 @@ func (a *API) handleAtHome(pattern string, prepare func(*stackCall) error, handl
 		return a.takeHome(w, call, handler)
 	})
 	a.forwarded.Handle(pattern, a.answering(func(w http.ResponseWriter, r *http.Request) error {
-		entry, _ := strconv.ParseUint(r.RemoteAddr, 16, 64) // a stream's address is a node's ID
-		call, err := readCall(w, r, peer.ID(entry))
+		entry, _ := peer.ParseID(r.RemoteAddr) // a stream's address is a node's ID
+		call, err := readCall(w, r, entry)
 		if err != nil {
 			return err
 		}
@@ -149,8 +148,8 @@ func (a *API) forward(w http.ResponseWriter, call stackCall, node peer.ID) error
 	}
 	return a.callPeer(call.Context(), node, req, func(ctx context.Context, resp *upstream.Response) error {
 		if resp.StatusCode == http.StatusMisdirectedRequest {
-			home, _ := strconv.ParseUint(resp.Header.Get(movedHeader), 16, 64)
-			return &stack.Elsewhere{Node: peer.ID(home)}
+			home, _ := peer.ParseID(resp.Header.Get(movedHeader))
+			return &stack.Elsewhere{Node: home}
 		}
 		maps.Copy(w.Header(), resp.Header)
 		if resp.StatusCode == http.StatusSwitchingProtocols {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"strconv"
 	"strings"
 	"time"
 )
@@ -47,9 +46,9 @@ func parseHello(offered []string) (hello, error) {
 	for _, text := range offered {
 		rest, ok := strings.CutPrefix(text, helloPrefix)
 		if fields := strings.SplitN(rest, "/", 3); ok && len(fields) == 3 {
-			from, fromErr := strconv.ParseUint(fields[0], 16, 64)
-			to, toErr := strconv.ParseUint(fields[1], 16, 64)
-			return hello{ID(from), ID(to), fields[2]}, errors.Join(fromErr, toErr)
+			from, fromErr := ParseID(fields[0])
+			to, toErr := ParseID(fields[1])
+			return hello{from, to, fields[2]}, errors.Join(fromErr, toErr)
 		}
 	}
 	return hello{}, errors.New("no hello")
@@ -114,6 +113,8 @@ func (t *Transport) acceptLoop() {
 				_ = raw.Close()
 			case h.service == "":
 				t.adopt(h).run(tc)
+			case h.service == relayService:
+				t.serveRelay(t.newStream(tc, h.from))
 			default:
 				t.offerStream(h.service, t.newStream(tc, h.from))
 			}
@@ -136,7 +137,7 @@ func (t *Transport) greet(raw net.Conn) (tc *tls.Conn, h hello, ok bool) {
 			if h.to != 0 && h.to != t.opts.Self {
 				return t.keys.config(refuseOtherNode), nil
 			}
-			if _, offered := t.services.Load(h.service); !offered && h.service != "" {
+			if _, offered := t.services.Load(h.service); !offered && h.service != "" && h.service != relayService {
 				return t.keys.config(refuseNoService), nil
 			}
 			return t.keys.config(protocol), nil

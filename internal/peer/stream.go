@@ -16,13 +16,19 @@ func (a Addr) String() string { return a.Node.String() }
 
 // Dial opens a stream to a service of a node, which may be this one. The context
 // bounds the dial only. The stream has CloseWrite. It does not notice a silent
-// node by itself: set deadlines, or use Watch.
+// node by itself: set deadlines, or Watch its FirstHop.
 func (t *Transport) Dial(ctx context.Context, to ID, service string) (net.Conn, error) {
 	addr := ""
 	if to == t.opts.Self {
 		addr = t.opts.Listener.Addr().String()
 	}
-	tc, err := t.connect(ctx, addr, hello{to: to, service: service})
+	var tc *tls.Conn
+	var err error
+	if hop := t.FirstHop(to); hop != to {
+		tc, err = t.dialHop(ctx, hop, t.opts.Self, to, service)
+	} else {
+		tc, err = t.connect(ctx, addr, hello{to: to, service: service})
+	}
 	if err != nil {
 		if ctx.Err() != nil {
 			return nil, ctx.Err()

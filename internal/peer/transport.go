@@ -85,6 +85,7 @@ type Transport struct {
 	channels sync.Map // name -> func(ID, []byte)
 	handlers sync.Map // name -> handler
 	services sync.Map // name -> *listener
+	detours  sync.Map // ID -> *detour
 
 	messagesSent, messagesReceived, callsSent atomic.Uint64
 	bytesSent, handshakes                     atomic.Uint64

@@ -10,8 +10,6 @@ import (
 	"time"
 
 	"tidewell/internal/app"
-	"tidewell/internal/peer"
-	"tidewell/internal/route"
 	"tidewell/internal/stack"
 	"tidewell/internal/upstream"
 )
@@ -22,7 +20,6 @@ const timingHeader = "Tidewell-Timing"
 // serveHome serves a request that another node's proxy has sent here.
 func (p *Proxy) serveHome(w http.ResponseWriter, r *http.Request) {
 	id, millis, _ := strings.Cut(r.Header.Get(forwardHeader), " ")
-	millis, onward, relayed := strings.Cut(millis, " ")
 	left, _ := strconv.Atoi(millis) // without a time the request is refused
 	x := &exchange{w: w, r: r, began: time.Now(), forEntry: true}
 	x.ask = stack.Ask{ID: app.ID(id), Wake: app.Web, Cause: "request", Path: r.URL.Path}
@@ -32,12 +29,7 @@ func (p *Proxy) serveHome(w http.ResponseWriter, r *http.Request) {
 	}
 	hold, cancel := context.WithTimeout(r.Context(), time.Duration(left)*time.Millisecond)
 	defer cancel()
-	send := p.sendToApp
-	if relayed {
-		node, _ := strconv.ParseUint(onward, 16, 64) // a bad ID is unreachable
-		x.home, send = &route.Home{Node: peer.ID(node)}, p.sendToHome
-	}
-	switch err := send(hold, x); {
+	switch err := p.sendToApp(hold, x); {
 	case err == nil:
 	case wasNotSent(err) && mayBeElsewhere(err):
 		x.answer(misdirected, http.StatusServiceUnavailable, "")

@@ -1,7 +1,6 @@
 package proxy
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"strconv"
@@ -15,7 +14,6 @@ const (
 	// homeService carries HTTP/1.1 from an entry to a home.
 	homeService = "proxy"
 	// forwardHeader tells the home "STACK-ID MILLISECONDS-LEFT-TO-HOLD".
-	// A replica that is only to pass the request on finds the home's ID after those.
 	forwardHeader = "Tidewell-Forward"
 )
 
@@ -28,7 +26,7 @@ func (p *Proxy) warm(ctx context.Context, node peer.ID) {
 
 // sendToHome sends the request to the node that runs the app, and passes its response on.
 func (p *Proxy) sendToHome(hold context.Context, x *exchange) error {
-	home, stop := p.homes.Watch(cmp.Or(x.home.Via, x.home.Node))
+	home, stop := p.homes.Watch(x.home.Node)
 	defer stop()
 	conn, err := home.Get(hold)
 	if err != nil {
@@ -38,9 +36,6 @@ func (p *Proxy) sendToHome(hold context.Context, x *exchange) error {
 	defer release()
 	until, _ := hold.Deadline()
 	forward := string(x.ask.ID) + " " + strconv.FormatInt(time.Until(until).Milliseconds(), 10)
-	if x.home.Via != 0 {
-		forward += " " + x.home.Node.String()
-	}
 	x.r.Header[forwardHeader] = []string{forward}
 	resp, err := conn.Do(ctx, x.r, nil) // the home has gated it
 	if err != nil {

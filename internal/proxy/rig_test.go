@@ -30,6 +30,7 @@ type rig struct {
 	t       testing.TB
 	url     string // of the entry under test
 	peers   []*peer.Transport
+	entry   int
 	app     *httptest.Server
 	cutOff  bool         // the entry reaches the home only through the third proxy
 	reached atomic.Int64 // requests that the app has seen
@@ -62,8 +63,17 @@ func everyWay(t *testing.T, test func(t *testing.T, start func(http.HandlerFunc)
 
 func newRig(t testing.TB, entry int, app http.HandlerFunc) *rig {
 	r := &rig{
-		t: t, peers: peertest.New(t, 3), admit: func() error { return nil }, gate: func(context.Context) error { return nil },
+		t: t, entry: entry, admit: func() error { return nil }, gate: func(context.Context) error { return nil },
 		locate: func(context.Context) (stack.Answer, error) { return stack.Answer{Node: homeID, Ready: true}, nil },
+	}
+	network := new(peertest.Network)
+	for _, id := range []peer.ID{1, homeID, relayID} {
+		r.peers = append(r.peers, network.Start(t, peer.Options{Self: id, Dial: func(ctx context.Context, kind, addr string) (net.Conn, error) {
+			if r.cutOff && (id == 1 && addr == network.Addr(homeID) || id == homeID && addr == network.Addr(1)) {
+				return nil, peer.ErrUnreachable
+			}
+			return new(net.Dialer).DialContext(ctx, kind, addr)
+		}}))
 	}
 	r.epoch, r.fence = context.WithCancel(context.Background())
 	r.app = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
@@ -129,6 +139,7 @@ func (r *rig) Ping(_ context.Context, node peer.ID) error {
 	return nil
 }
 
+func (r *rig) Detour(to, via peer.ID)            { r.peers[r.entry].Detour(to, via) }
 func (r *rig) Transport() *upstream.Pool         { return r.pool }
 func (r *rig) ConfirmAhead(context.Context)      { r.ahead.Add(1) }
 func (r *rig) Confirm(ctx context.Context) error { return r.gate(ctx) }

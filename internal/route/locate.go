@@ -37,11 +37,10 @@ func (r *Router) Locate(ctx context.Context, guess *Home, ask stack.Ask) (*Home,
 		ask.ID = guess.ID
 		answer, from, err := r.askReplicas(ctx, guess, ask, began)
 		if err == nil {
-			var via peer.ID
 			if from != answer.Node && !r.silences.Answers(ctx, answer.Node, detourAfter) {
-				via = cmp.Or(answer.Via, from)
+				r.replicas.Detour(answer.Node, cmp.Or(answer.Via, from))
 			}
-			return r.remember(guess, answer, via), answer, nil
+			return r.remember(guess, answer), answer, nil
 		}
 		if !Passing(err) || !wait.For(ctx, gap) {
 			return nil, stack.Answer{}, err
@@ -63,11 +62,11 @@ func Passing(err error) bool {
 		errors.Is(err, stack.ErrUnavailable) && !errors.Is(err, pace.ErrBusy)
 }
 
-func (r *Router) remember(guess *Home, answer stack.Answer, via peer.ID) *Home {
-	if answer.Node == guess.Node && via == guess.Via && (len(answer.Replicas) == 0 || slices.Equal(answer.Replicas, guess.Replicas)) {
+func (r *Router) remember(guess *Home, answer stack.Answer) *Home {
+	if answer.Node == guess.Node && (len(answer.Replicas) == 0 || slices.Equal(answer.Replicas, guess.Replicas)) {
 		return guess
 	}
-	home := &Home{App: guess.App, Node: answer.Node, Via: via}
+	home := &Home{App: guess.App, Node: answer.Node}
 	if len(answer.Replicas) > 0 {
 		home.Replicas = answer.Replicas
 	}

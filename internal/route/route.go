@@ -43,6 +43,7 @@ type Directory interface {
 type Replicas interface {
 	Locate(ctx context.Context, node peer.ID, ask stack.Ask) (stack.Answer, error)
 	Ping(ctx context.Context, node peer.ID) error
+	Detour(to, via peer.ID)
 }
 
 // OverPeers returns the Replicas that a node reaches through its transport.
@@ -78,8 +79,6 @@ func New(dir Directory, replicas Replicas, domain string) *Router {
 type Home struct {
 	directory.App
 	Node peer.ID
-	// Via, if set, is a replica that reaches Node while this node does not.
-	Via peer.ID
 
 	trustedUntil atomic.Int64 // on the clock of sinceStart
 }

@@ -62,7 +62,7 @@ func (m *Manager) askOwner(ctx context.Context, owner peer.ID, others []peer.ID,
 	} else if hasImages {
 		patience = patienceWithImage
 	}
-	if hasImages || request.Ask.Wake == "" {
+	if hasImages || request.Ask.Wake == "" && !awake {
 		return m.relayTo(ctx, owner, request, patience)
 	}
 	ctx, cancel := context.WithCancel(ctx)

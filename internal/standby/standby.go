@@ -65,7 +65,7 @@ func (c *Copier) Push(ctx context.Context, id app.ID, sealed host.Sealed, to pee
 	if c.Off {
 		return nil
 	}
-	gone, stop := c.Peers.Watch(to)
+	gone, stop := c.Peers.Watch(c.Peers.FirstHop(to))
 	defer stop()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

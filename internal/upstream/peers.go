@@ -39,7 +39,7 @@ type Remote struct {
 
 // Watch returns the way to a node, which is probed until stop is called.
 func (p *Peers) Watch(node peer.ID) (_ *Remote, stop func()) {
-	gone, stop := p.transport.Watch(node)
+	gone, stop := p.transport.Watch(p.transport.FirstHop(node))
 	p.mu.RLock()
 	r := p.remotes[node]
 	p.mu.RUnlock()

@@ -1,0 +1,154 @@
+package peer
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"tidewell/internal/wait"
+)
+
+// A stream on a detour goes to the relayService of a third node, and from there to that of
+// its goal. It begins with a waybill, which the goal answers with one byte if it has the service.
+//
+//	from u64 | to u64 | service length u8 | service
+const relayService = "peer.relay"
+
+// detourCheckGap is how often a detour's direct link is tried.
+const detourCheckGap = 500 * time.Millisecond
+
+type detour struct {
+	via  atomic.Uint64
+	used atomic.Bool // since the last check
+}
+
+type waybill struct {
+	From, To     ID
+	ServiceBytes uint8
+}
+
+// Detour sends new streams to a node by way of another, until the node answers directly, the other
+// is gone, or nothing has used the detour for the idle time. Messages and calls stay direct: Raft
+// and the search for a stack's home have their own ways around, and need to know who is silent.
+func (t *Transport) Detour(to, via ID) {
+	if via == 0 || via == to || via == t.opts.Self || to == t.opts.Self {
+		return
+	}
+	fresh := new(detour)
+	fresh.via.Store(uint64(via))
+	if known, ok := t.detours.LoadOrStore(to, fresh); ok {
+		known.(*detour).via.Store(uint64(via))
+		return
+	}
+	go func() {
+		defer t.detours.Delete(to)
+		for usedAt := time.Now(); time.Since(usedAt) < t.opts.Idle && t.stillNeeded(to, fresh); {
+			if fresh.used.Swap(false) {
+				usedAt = time.Now()
+			}
+		}
+	}()
+}
+
+// stillNeeded takes detourCheckGap, unless the detour should end.
+func (t *Transport) stillNeeded(to ID, d *detour) bool {
+	via := d.via.Load()
+	gone, stop := t.Watch(ID(via))
+	defer stop()
+	ctx, cancel := context.WithTimeout(t.ctx, detourCheckGap)
+	defer cancel()
+	if t.Ping(ctx, to) == nil {
+		return false
+	}
+	_ = wait.On(ctx, gone)
+	return t.ctx.Err() == nil && (!wait.Closed(gone) || d.via.Load() != via)
+}
+
+// FirstHop returns the node that a new stream to the given one is made with. Watch that one: a
+// relay ends the stream if the goal falls silent.
+func (t *Transport) FirstHop(to ID) ID {
+	found, ok := t.detours.Load(to)
+	if !ok {
+		return to
+	}
+	d := found.(*detour)
+	d.used.Store(true)
+	return ID(d.via.Load())
+}
+
+// dialHop opens a stream to the next node on a detour, and returns once the goal has taken it.
+func (t *Transport) dialHop(ctx context.Context, hop, from, to ID, service string) (*tls.Conn, error) {
+	tc, err := t.connect(ctx, "", hello{to: hop, service: relayService})
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	keep := context.AfterFunc(ctx, func() { _ = tc.NetConn().Close() })
+	bill, _ := binary.Append(nil, binary.BigEndian, waybill{from, to, uint8(len(service))}) // its size is fixed
+	if _, err = tc.Write(append(bill, service...)); err == nil {
+		_, err = io.ReadFull(tc, bill[:1])
+	}
+	if !keep() || err != nil {
+		_ = tc.NetConn().Close()
+		return nil, fmt.Errorf("go by way of %s: %w", hop, errors.Join(err, ctx.Err()))
+	}
+	return tc, nil
+}
+
+// serveRelay takes a stream from the node before this one on a detour.
+func (t *Transport) serveRelay(s *stream) {
+	var bill waybill
+	_ = s.SetReadDeadline(time.Now().Add(acceptTimeout))
+	err := binary.Read(s, binary.BigEndian, &bill)
+	service := make([]byte, bill.ServiceBytes)
+	if err == nil {
+		_, err = io.ReadFull(s, service)
+	}
+	_ = s.SetReadDeadline(time.Time{})
+	_, offered := t.services.Load(string(service))
+	switch {
+	case err == nil && bill.To != t.opts.Self:
+		t.passOn(s, bill, string(service))
+	case err == nil && offered:
+		t.Detour(bill.From, s.peer) // the service may call back, as a deploy does for its files
+		s.peer = bill.From
+		_, _ = s.Write([]byte{1}) // the service meets any error
+		t.offerStream(string(service), s)
+		return
+	}
+	_ = s.Close()
+}
+
+// passOn copies both ways until the goal closes the stream, or either node is gone.
+func (t *Transport) passOn(caller *stream, bill waybill, service string) {
+	ctx, cancel := context.WithCancel(t.ctx)
+	defer cancel()
+	for _, node := range []ID{bill.From, bill.To} {
+		gone, stop := t.Watch(node)
+		defer stop()
+		go func() {
+			_ = wait.On(ctx, gone)
+			cancel()
+		}()
+	}
+	tc, err := t.dialHop(ctx, bill.To, bill.From, bill.To, service)
+	if err != nil {
+		return
+	}
+	goal := t.newStream(tc, bill.To)
+	context.AfterFunc(ctx, func() { _, _ = goal.Close(), caller.Close() })
+	go func() {
+		if _, err := io.Copy(goal, caller); err != nil || goal.CloseWrite() != nil {
+			cancel()
+		}
+	}()
+	if _, err := caller.Write([]byte{1}); err == nil {
+		_, _ = io.Copy(caller, goal)
+	}
+}
