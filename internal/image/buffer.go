@@ -17,9 +17,6 @@ func (p Pages) Count() int { return len(p.Bytes) / PageSize }
 // Page returns the page with that index.
 func (p Pages) Page(i int) []byte { return p.Bytes[i*PageSize : (i+1)*PageSize] }
 
-// CapacityPages returns how much memory the buffer takes.
-func (p Pages) CapacityPages() int { return len(p.buffer.bytes) / PageSize }
-
 // Release gives the buffer back.
 func (p Pages) Release() { p.buffer.release() }
 

@@ -27,6 +27,7 @@ type Class int
 const (
 	Fault      Class = iota // a running process waits for this page
 	WorkingSet              // a restore
+	Likely                  // the part of a working set that a restore does not wait for
 	ColdStart               // a boot
 	Load                    // the rest of a process that keeps faulting
 	Background              // saves, standby copies, repair, compaction
@@ -101,7 +102,7 @@ func (s *Scheduler) IO(ctx context.Context, class Class, stack string, bytes int
 		return nothing, nil
 	}
 	r := &request{class: class, stack: stack, bytes: bytes}
-	if class <= WorkingSet {
+	if class <= Likely {
 		r.rank = s.jobs[WorkingSet].rankOf(stack)
 	}
 	return s.disk.wait(ctx, r)

@@ -19,12 +19,37 @@ func (p *Pager) WatchForever() {
 	p.watch.timer = time.NewTimer(time.Hour)
 }
 
-// TrialIsRead reports whether every page on trial is being held back.
+// TrialIsRead reports whether every page of the hot file's second half is installed or held back.
 func (p *Pager) TrialIsRead() bool {
 	for memory, h := range p.image.HotPages(true) {
-		if p.stores[memory].usage.appendHeld(nil, onePage(h.Page)) == nil {
+		st := p.stores[memory]
+		if _, pending := st.firstPending(onePage(h.Page)); pending && st.usage.appendHeld(nil, onePage(h.Page)) == nil {
 			return false
 		}
 	}
 	return true
+}
+
+// EndBurst stands for a pause between two requests.
+func (p *Pager) EndBurst() { p.watch.bursts.Add(1) }
+
+// StopHolding stands for the end of a wake's first seconds.
+func (p *Pager) StopHolding() { p.stopHolding() }
+
+// PendingPages counts what the first space still lacks.
+func (p *Pager) PendingPages() (pages int) {
+	for e := range p.stores[0].pending(allPages) {
+		pages += int(e.Count)
+	}
+	return pages
+}
+
+// HotPages counts the pages that a wake waits for, and those among them that go in unprotected.
+func (p *Pager) HotPages() (ahead, unprotected int) {
+	for _, h := range p.image.HotPages(false) {
+		if ahead++; recordOf(h).unprotected() {
+			unprotected++
+		}
+	}
+	return ahead, unprotected
 }

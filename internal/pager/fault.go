@@ -27,6 +27,8 @@ const (
 	neighbourhoodPages = 64
 	missesBeforeAround = 3
 	aroundReaders      = 4
+	// collectionPages, read around the faults of one burst, show that the tree is going through its memory.
+	collectionPages = 8192
 )
 
 // fault serves one fault. scratch is memory that it may use.
@@ -56,7 +58,9 @@ func (s *space) fault(page uint64, scratch []byte) error {
 		p.faults.Add(1)
 		first, content = e.Page, pages.Bytes
 	}
-	p.noteFault(at.store.usage, used, began)
+	if p.watch.tick(began); !at.inHeadWalk() {
+		p.noteFault(at.store.usage, used)
+	}
 	fill := func() error {
 		if len(content) == 0 {
 			return s.fillZeros(page, zeroAheadPages)
@@ -111,11 +115,8 @@ func trialOf(e image.Extent) pageRange {
 // afterMiss reads more than was asked for, once the faults show that it will pay.
 func (s *space) afterMiss(at place) {
 	p := s.pager
-	if at.store.wantsRest() {
-		s.loadRest(at)
-	}
+	s.countTowardsRest(at)
 	if at.object == nil && at.store.countHead(at.page) {
-		p.collected.Store(true)
 		p.tasks.Go(s.loadHeads)
 	}
 	if at.store.usage.countMiss(at.page) >= missesBeforeAround {
@@ -138,12 +139,17 @@ func (s *space) readAround(at place) {
 		defer func() { <-p.aroundTurns }()
 		// What cannot be read stays pending: the tree may never need it.
 		_ = p.readPending(p.ctx, pace.Background, at.store, around, func(b batch) error {
-			p.pagesAround.Add(int64(b.Count()))
-			// Installed pages would hide from the working set which of them are used.
-			if _, noted, most := p.noteAllowance(); noted.Load() < most && p.holdBack(b, func(int) *usage { return at.store.usage }) {
-				return nil
+			defer b.Release()
+			if p.watch.pagesAround.Add(int64(b.Count())) >= collectionPages {
+				p.collected.Store(true)
 			}
-			return s.installBatch(p.ctx, at.object, b)
+			return b.each(func(_ int, first uint64, content []byte) error {
+				// Installed pages would hide from the working set which of them are used.
+				if _, noted, most := p.noteAllowance(); noted.Load() < most && p.holdBack(at.store.usage, first, content) {
+					return nil
+				}
+				return persist(p.ctx, func() error { return s.install(at.object, first, content) })
+			})
 		})
 	})
 }

@@ -30,6 +30,11 @@ func (s *store) countHead(page uint64) bool {
 	return s.heads.Add(1) == headStreak
 }
 
+// inHeadWalk reports whether the page is among those that loadHeads brings.
+func (at place) inHeadWalk() bool {
+	return at.object == nil && at.page%chunkPages == 0 && at.store.heads.Load() >= headStreak
+}
+
 // appendHeads appends the heads within r.
 func appendHeads(heads []pageRange, r pageRange) []pageRange {
 	for page := (r.Start + chunkPages - 1) / chunkPages * chunkPages; page < r.End; page += chunkPages {

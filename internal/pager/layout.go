@@ -48,6 +48,7 @@ type layout struct {
 	Version     int           `cbor:"1,keyasint"`
 	Spaces      []spaceLayout `cbor:"2,keyasint"`
 	ObjectBytes []int64       `cbor:"3,keyasint"`
+	Wakes       int           `cbor:"4,keyasint,omitempty"` // that the working set has learned from
 }
 
 type spaceLayout struct {

@@ -15,35 +15,48 @@ import (
 
 const loadReaders = 8
 
-// wantsRest counts a fault that went to the disk, and reports once that the store should be loaded
-// whole: when its faults have cost about as much as that would, as in a collection.
-// A large store gets longer, because loading it takes the disk and the memory from other wakes.
-func (s *store) wantsRest() bool {
-	enough := int64(max(s.Pages()/64, 512))
-	if s.Pages() > 256<<20/pageSize {
+// countTowardsRest counts a fault that went to the disk, and loads the store whole once its faults
+// have cost about as much as that would. If they came in one burst, as in a collection, it does so
+// at once. Otherwise it lets the wake's first requests, and a storm around them, go by.
+func (s *space) countTowardsRest(at place) {
+	p, st := s.pager, at.store
+	enough := int64(max(st.Pages()/64, 512))
+	if st.Pages() > 256<<20/pageSize { // loading it takes the disk and the memory from other wakes
 		enough = 4096
 	}
-	return s.misses.Add(1) == enough
+	if burst := p.watch.bursts.Load(); st.burst.Swap(burst) != burst {
+		st.burstMisses.Store(0)
+	}
+	misses := st.misses.Add(1)
+	if st.burstMisses.Add(1) == enough {
+		p.collected.Store(true)
+		p.tasks.Go(func() { s.loadRest(at) })
+	} else if misses == enough {
+		p.tasks.Go(func() {
+			<-p.watch.holdOver
+			s.loadRest(at)
+		})
+	}
 }
 
-// loadRest loads, in the background, all of the store that s has faulted on.
+// loadRest loads all of the store that s has faulted on, unless that has begun or memory is short.
 func (s *space) loadRest(at place) {
 	p := s.pager
-	p.collected.Store(true)
-	p.tasks.Go(func() {
-		release, err := p.opts.Pace.Admit(p.ctx, pace.Load, p.opts.Stack, pace.Cost{})
-		if err != nil {
-			return
-		}
-		defer release()
-		if p.opts.Pace.Shortfall() > 0 {
-			return
-		}
-		// What cannot be read stays pending: the tree may never need it.
-		if err := p.loadFast(pace.Load, s, at.object, at.limit); errors.Is(err, image.ErrUnusable) {
-			slog.Warn("could not load the rest of an image", "stack", p.opts.Stack, "error", err)
-		}
-	})
+	if at.store.loadsRest.Swap(true) {
+		return
+	}
+	release, err := p.opts.Pace.Admit(p.ctx, pace.Load, p.opts.Stack, pace.Cost{})
+	if err != nil {
+		return
+	}
+	defer release()
+	if p.opts.Pace.Shortfall() > 0 {
+		return
+	}
+	// What cannot be read stays pending: the tree may never need it.
+	if err := p.loadFast(pace.Load, s, at.object, at.limit); errors.Is(err, image.ErrUnusable) {
+		slog.Warn("could not load the rest of an image", "stack", p.opts.Stack, "error", err)
+	}
 }
 
 // loadAll loads every pending page of every space.

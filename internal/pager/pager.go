@@ -65,7 +65,7 @@ type Pager struct {
 	collected   atomic.Bool // the tree has gone through its memory, as a collection does
 	closeOnce   sync.Once
 
-	faults, heldFaults, zeroFaults, faultNanos, pagesAround atomic.Int64
+	faults, heldFaults, zeroFaults, faultNanos atomic.Int64
 
 	mu         sync.Mutex // guards the fields below
 	spaces     map[int32]*space
@@ -90,6 +90,7 @@ func Open(ctx context.Context, dir string, ref image.Ref, opts Options) (*Pager,
 		return nil, err
 	}
 	p := &Pager{opts: opts, image: img, spaces: map[int32]*space{}, aroundTurns: make(chan struct{}, aroundReaders)}
+	p.watch.epoch, p.watch.holdOver = time.Now(), make(chan struct{})
 	p.ctx, p.cancel = context.WithCancelCause(context.Background())
 	if err := p.start(); err != nil {
 		p.Close()
@@ -117,8 +118,6 @@ func (p *Pager) start() (err error) {
 	p.untaught = !slices.ContainsFunc(p.stores, func(st *store) bool {
 		return slices.ContainsFunc(st.Hot, func(h image.HotPage) bool { return !h.Later })
 	})
-	p.watch.epoch = time.Now()
-	p.watch.on.Store(true)
 	p.prefetch()
 	p.server, err = startServer(p)
 	return err
@@ -235,12 +234,12 @@ func (p *Pager) Close() {
 		listener := p.listener
 		p.mu.Unlock()
 		listener.Close()
+		p.stopHolding()
 		p.tasks.Wait()
 		for _, s := range p.listSpaces() {
 			s.close()
 		}
 		p.server.close()
-		p.stopWatching()
 		for _, o := range p.objects {
 			o.file.Close()
 		}

@@ -4,18 +4,44 @@ import (
 	"context"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
 	"tidewell/internal/image"
 	"tidewell/internal/pace"
 )
 
-// hotReadsInFlight keeps a fast disk and several decompressors busy.
-const hotReadsInFlight = 8
+const (
+	// hotReadsInFlight keeps a fast disk and several decompressors busy.
+	hotReadsInFlight = 8
+	// piecesPerLateReader leaves the disk to the running tree's faults, unless the list is long.
+	piecesPerLateReader = 8
+)
 
 // hotPiece is one read of the hot file.
 type hotPiece struct {
 	batch
 	index, count int
-	memories     []int // of each range
+	memories     []int       // of each range
+	treatments   []treatment // of each range
+}
+
+// treatment is what a wake does with a page of the hot file.
+type treatment uint8
+
+const (
+	heldBack treatment = iota
+	protected
+	unprotected
+)
+
+func treatmentOf(h image.HotPage) treatment {
+	switch r := recordOf(h); {
+	case r.unprotected():
+		return unprotected
+	case r.credit > 0:
+		return protected
+	}
+	return heldBack
 }
 
 // hotPieces lists one of the hot file's two halves, whose first piece has that index.
@@ -25,10 +51,11 @@ func (p *Pager) hotPieces(later bool, first int) (pieces []hotPiece) {
 			pieces = append(pieces, hotPiece{index: first + len(pieces)})
 		}
 		piece := &pieces[len(pieces)-1]
-		if n := len(piece.ranges) - 1; n >= 0 && piece.memories[n] == memory && piece.ranges[n].End == h.Page {
+		how := treatmentOf(h)
+		if n := len(piece.ranges) - 1; n >= 0 && piece.memories[n] == memory && piece.treatments[n] == how && piece.ranges[n].End == h.Page {
 			piece.ranges[n].End++
 		} else {
-			piece.ranges, piece.memories = append(piece.ranges, onePage(h.Page)), append(piece.memories, memory)
+			piece.ranges, piece.memories, piece.treatments = append(piece.ranges, onePage(h.Page)), append(piece.memories, memory), append(piece.treatments, how)
 		}
 		piece.count++
 		p.workingSetBytes += pageSize
@@ -37,10 +64,10 @@ func (p *Pager) hotPieces(later bool, first int) (pieces []hotPiece) {
 }
 
 // prefetch reads the working set while the tree is rebuilt, and installs each piece once its
-// space is attached. The pages on trial are read after that, and nobody waits for them.
+// space is attached. The second half is read after that, and nobody waits for them.
 func (p *Pager) prefetch() {
 	installed := p.hotPieces(false, 0)
-	onTrial := p.hotPieces(true, len(installed))
+	later := p.hotPieces(true, len(installed))
 	turns := make(chan struct{}, hotReadsInFlight)
 	var reads sync.WaitGroup
 	reads.Add(len(installed))
@@ -53,38 +80,47 @@ func (p *Pager) prefetch() {
 			if err != nil {
 				return err
 			}
-			defer piece.Release()
-			return piece.each(func(i int, first uint64, content []byte) error {
-				return p.installHot(piece.memories[i], first, content)
-			})
+			return p.installPiece(piece)
 		})
 	}
 	p.beforeRunning(p.prefetchZeros)
+	if p.opts.Eager {
+		return
+	}
 	p.tasks.Go(func() {
 		reads.Wait()
-		// The tree runs meanwhile, so only a long list gets more than one reader.
-		trialTurns := make(chan struct{}, min(1+len(onTrial)/16, hotReadsInFlight))
-		for _, piece := range onTrial {
-			trialTurns <- struct{}{}
-			p.tasks.Go(func() {
-				p.holdTrial(piece)
-				<-trialTurns
-			})
-		}
+		p.loadPieces(later, pace.Likely, min(1+len(later)/piecesPerLateReader, hotReadsInFlight))
 	})
 }
 
-func (p *Pager) holdTrial(piece hotPiece) {
-	if !p.watch.on.Load() {
-		return
+// loadPieces reads and installs pieces that nobody waits for. What cannot be read stays pending.
+func (p *Pager) loadPieces(pieces []hotPiece, class pace.Class, atOnce int) {
+	var group errgroup.Group
+	group.SetLimit(atOnce)
+	for _, piece := range pieces {
+		group.Go(func() (err error) {
+			if piece.Pages, err = p.image.ReadHot(p.ctx, class, piece.index); err != nil {
+				return err
+			}
+			return p.installPiece(piece)
+		})
 	}
-	var err error
-	if piece.Pages, err = p.image.ReadHot(p.ctx, pace.WorkingSet, piece.index); err != nil {
-		return // a fault will find out
-	}
-	if !p.holdBack(piece.batch, func(i int) *usage { return p.stores[piece.memories[i]].usage }) {
-		piece.Release()
-	}
+	_ = group.Wait()
+}
+
+func (p *Pager) installPiece(piece hotPiece) error {
+	defer piece.Release()
+	return piece.each(func(i int, first uint64, content []byte) error {
+		switch memory := piece.memories[i]; piece.treatments[i] {
+		case protected:
+			return p.installHot(copyProtected, memory, first, content)
+		case unprotected:
+			return p.installHot(0, memory, first, content)
+		default:
+			p.holdBack(p.stores[memory].usage, first, content)
+			return nil
+		}
+	})
 }
 
 // viewer returns a space through which a memory's page can be filled, and the page as that space
@@ -105,7 +141,7 @@ func (p *Pager) viewer(memory int, page uint64) (*space, uint64, error) {
 	return nil, 0, nil
 }
 
-func (p *Pager) installHot(memory int, first uint64, content []byte) error {
+func (p *Pager) installHot(mode uint64, memory int, first uint64, content []byte) error {
 	s, _, err := p.viewer(memory, first)
 	if s == nil {
 		return err
@@ -114,7 +150,7 @@ func (p *Pager) installHot(memory int, first uint64, content []byte) error {
 	if memory >= len(p.originals) {
 		shared = p.objects[memory-len(p.originals)]
 	}
-	return persist(p.ctx, func() error { return s.install(shared, first, content) })
+	return persist(p.ctx, func() error { return s.installAs(mode, shared, first, content) })
 }
 
 func (p *Pager) prefetchZeros() error {

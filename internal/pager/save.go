@@ -76,6 +76,9 @@ func (p *Plan) openSources() (sources []source, err error) {
 
 func (p *Plan) writePages(ctx context.Context, w *image.Writer, sources []source) (image.Content, error) {
 	l := layout{Version: layoutVersion}
+	if p.prev != nil {
+		l.Wakes = p.prev.layout.Wakes + 1
+	}
 	memories := make([]image.Memory, len(p.spaces)+len(p.objects))
 	for i, sp := range p.spaces {
 		reader := sources[i].reader

@@ -105,6 +105,11 @@ func (s *space) forget(r pageRange) {
 // install copies in those of the given pages that are still pending. They belong to o,
 // or to the space's private memory if o is nil.
 func (s *space) install(o *object, first uint64, content []byte) error {
+	return s.installAs(copyProtected, o, first, content)
+}
+
+// installAs is install with a mode for private pages. A save takes unprotected ones as changed.
+func (s *space) installAs(mode uint64, o *object, first uint64, content []byte) error {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	if s.fd < 0 {
@@ -113,7 +118,7 @@ func (s *space) install(o *object, first uint64, content []byte) error {
 	given := between(first, first+uint64(len(content))/pageSize)
 	if o == nil {
 		for e := range s.private.pending(given) {
-			if err := s.copyIn(s.private, e, e.Page, content[(e.Page-first)*pageSize:], copyProtected); err != nil {
+			if err := s.copyIn(s.private, e, e.Page, content[(e.Page-first)*pageSize:], mode); err != nil {
 				return err
 			}
 		}

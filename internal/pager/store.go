@@ -35,9 +35,12 @@ type store struct {
 	*image.Memory
 	settled bitmap // loaded or void, by image.Extent.Ordinal
 	void    bitmap
-	misses  atomic.Int64 // faults that went to the disk
 	heads   atomic.Int64 // see countHead
 	usage   *usage       // shared with forks, whose faults predict those of the next fork
+
+	misses, burstMisses atomic.Int64 // faults that went to the disk: all, and those of one burst
+	burst               atomic.Int64 // which one
+	loadsRest           atomic.Bool
 }
 
 func newStore(m *image.Memory) *store {

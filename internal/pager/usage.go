@@ -1,38 +1,41 @@
 package pager
 
 import (
+	"bytes"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"tidewell/internal/image"
+	"tidewell/internal/wait"
 )
 
 const (
-	// watchFor is how long after a wake faults are noted, and pages held back.
-	watchFor = 2 * time.Second
-	// A pause this long ends the first burst of faults, which is taken to be the first answer's.
+	// holdFor is how long after a wake pages are held back.
+	holdFor = 10 * time.Second
+	// A pause this long ends a burst of faults. The first burst is taken to be the first answer's.
 	burstPause = 100 * time.Millisecond
 
-	// How many pages a wake notes. More than this is a collection or a scan, not a request.
-	maxEarlyPages = 768
-	maxFirstPages = 4096 // early ones, while nothing is installed
-	maxLatePages  = 1024
+	// How many pages a wake notes in its first burst, and after it. More is a collection, a scan or
+	// a long day's traffic.
+	maxEarlyPages = 4096
+	maxLatePages  = 4096
+	// maxScannedPages replaces those for pages that come several to a fault, and so are cheap to miss.
+	maxScannedPages = 768
 	// maxHeldPages bounds the memory that held-back pages take.
-	maxHeldPages = 12288
+	maxHeldPages = 8192
 )
 
-// watch follows the first moments of a wake, over the whole tree.
+// watch follows a wake's faults, over the whole tree.
 type watch struct {
-	on          atomic.Bool
-	burstOver   atomic.Bool
+	bursts      atomic.Int64 // that are over
 	lastFault   atomic.Int64 // the end of the latest, in nanoseconds since epoch; 0 until Resumed
 	early, late atomic.Int64 // pages noted
+	pagesAround atomic.Int64 // read around the faults of this burst
 	epoch       time.Time
+	holdOver    chan struct{} // closed, under mu, once nothing is held back any more
 
 	mu        sync.Mutex // guards the fields below
 	timer     *time.Timer
-	buffers   []image.Pages // behind every usage.held
 	heldPages int
 }
 
@@ -52,38 +55,43 @@ func newUsage() *usage {
 	return &usage{faulted: map[uint64]bool{}, held: map[uint64][]byte{}, misses: map[uint64]uint8{}}
 }
 
-// Resumed says that the tree runs. Faults of the next moments shape the next working set.
+// Resumed says that the tree runs. Its faults shape the next working set.
 func (p *Pager) Resumed() {
 	w := &p.watch
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.timer == nil {
 		w.lastFault.Store(int64(time.Since(w.epoch)))
-		w.timer = time.AfterFunc(watchFor, p.stopWatching)
+		w.timer = time.AfterFunc(holdFor, p.stopHolding)
 	}
 }
 
-// noteFault records the pages that a fault, which began at that time, is about to bring in.
-func (p *Pager) noteFault(u *usage, r pageRange, began time.Time) {
-	w := &p.watch
-	if !w.on.Load() {
-		return
-	}
+// tick counts a fault that began at that time, and has just been read, into a burst.
+func (w *watch) tick(began time.Time) {
 	if last := w.lastFault.Load(); last != 0 {
 		if began.Sub(w.epoch)-time.Duration(last) > burstPause {
-			w.burstOver.Store(true)
+			w.bursts.Add(1)
+			w.pagesAround.Store(0)
 		}
 		w.lastFault.Store(int64(time.Since(w.epoch)))
 	}
+}
+
+// noteFault records the pages that a fault is about to bring in.
+func (p *Pager) noteFault(u *usage, r pageRange) {
 	early, noted, most := p.noteAllowance()
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if early && u.held[r.Start] == nil {
 		u.unforeseen++
 	}
-	if !u.breadth.Broad && noted.Add(int64(r.count())) > most {
+	if r.count() >= scanPagesBehind && !p.untaught {
+		most = maxScannedPages
+	}
+	if !u.breadth.Broad && noted.Load()+int64(r.count()) > most {
 		return
 	}
+	noted.Add(int64(r.count()))
 	for page := r.Start; page < r.End; page++ {
 		u.faulted[page] = u.faulted[page] || early
 	}
@@ -91,33 +99,27 @@ func (p *Pager) noteFault(u *usage, r pageRange, began time.Time) {
 
 // noteAllowance returns which part of the wake this is, how many pages it has noted, and how many it may.
 func (p *Pager) noteAllowance() (early bool, noted *atomic.Int64, most int64) {
-	switch {
-	case p.watch.burstOver.Load():
+	if p.watch.bursts.Load() > 0 {
 		return false, &p.watch.late, maxLatePages
-	case p.untaught:
-		return true, &p.watch.early, maxFirstPages
 	}
 	return true, &p.watch.early, maxEarlyPages
 }
 
-// holdBack takes over a batch, if the wake is still watched. usageOf gives the owner of each range.
-func (p *Pager) holdBack(b batch, usageOf func(i int) *usage) bool {
+// holdBack keeps a copy of some pages for their faults, and reports false if it is too late or too many.
+func (p *Pager) holdBack(u *usage, page uint64, content []byte) bool {
 	w := &p.watch
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if !w.on.Load() || w.heldPages >= maxHeldPages {
+	if wait.Closed(w.holdOver) || w.heldPages >= maxHeldPages {
 		return false
 	}
-	w.buffers, w.heldPages = append(w.buffers, b.Pages), w.heldPages+b.CapacityPages()
-	_ = b.each(func(i int, page uint64, content []byte) error {
-		u := usageOf(i)
-		u.mu.Lock()
-		defer u.mu.Unlock()
-		for ; len(content) > 0; page, content = page+1, content[pageSize:] {
-			u.held[page] = content[:pageSize]
-		}
-		return nil
-	})
+	w.heldPages += len(content) / pageSize
+	content = bytes.Clone(content)
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for ; len(content) > 0; page, content = page+1, content[pageSize:] {
+		u.held[page] = content[:pageSize]
+	}
 	return true
 }
 
@@ -131,11 +133,14 @@ func (u *usage) appendHeld(content []byte, r pageRange) []byte {
 	return content
 }
 
-func (p *Pager) stopWatching() {
+func (p *Pager) stopHolding() {
 	w := &p.watch
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.on.Store(false)
+	if wait.Closed(w.holdOver) {
+		return
+	}
+	close(w.holdOver)
 	if w.timer != nil {
 		w.timer.Stop()
 	}
@@ -144,8 +149,4 @@ func (p *Pager) stopWatching() {
 		st.usage.held = nil
 		st.usage.mu.Unlock()
 	}
-	for _, pages := range w.buffers {
-		pages.Release()
-	}
-	w.buffers = nil
 }
