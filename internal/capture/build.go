@@ -173,11 +173,11 @@ func (b *program) prepareBuilder() {
 }
 
 // checkFiles compares the files that the builder opened with their fingerprints.
-func (b *program) checkFiles() error {
+func (b *program) checkFiles(initPID int) error {
 	for i, file := range b.tree.Files {
 		var stat unix.Stat_t
 		copy(bytesOf(&stat), b.Data(b.fileStats[i], len(bytesOf(&stat))))
-		if !file.OnVolume && (stat.Size != file.SizeBytes || stat.Mtim.Nano() != file.ModifiedNs) {
+		if !file.OnVolume && !file.isSameAs(&stat, initPID) {
 			return unusable("%s has changed since it was saved", file.Path)
 		}
 	}

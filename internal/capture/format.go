@@ -10,10 +10,10 @@ import (
 	"tidewell/internal/fdstate"
 )
 
-// An image's metadata is one version byte and then a tree in CBOR. The image
-// package has checked its digest before it is decoded here.
+// An image's metadata is one version byte, a tree in CBOR and, from version 2, a CBOR list of
+// the digests of its Files. The image package has checked it before it is decoded here.
 const (
-	formatVersion    = 1
+	formatVersion    = 2
 	maxMetadataBytes = 1 << 30
 	maxPID           = 1 << 22
 	initPID          = 1
@@ -47,6 +47,7 @@ type mappedFile struct {
 	OnVolume   bool
 	SizeBytes  int64
 	ModifiedNs int64
+	Digest     digest `cbor:"-"`
 }
 
 type process struct {
@@ -140,7 +141,15 @@ func (t *tree) encode() ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("encode process state: %w", err)
 	}
-	if len(body) >= maxMetadataBytes {
+	digests := make([]digest, len(t.Files))
+	for i, file := range t.Files {
+		digests[i] = file.Digest
+	}
+	list, err := encoder.Marshal(digests)
+	if err != nil {
+		return nil, fmt.Errorf("encode file digests: %w", err)
+	}
+	if body = append(body, list...); len(body) >= maxMetadataBytes {
 		return nil, unsupported("%d MB of kernel state", len(body)>>20)
 	}
 	return append([]byte{formatVersion}, body...), nil
@@ -150,12 +159,20 @@ func decodeTree(metadata []byte) (*tree, error) {
 	if len(metadata) == 0 || len(metadata) > maxMetadataBytes {
 		return nil, unusable("process state of %d bytes", len(metadata))
 	}
-	if metadata[0] != formatVersion {
-		return nil, unusable("process state has version %d, and this program reads %d", metadata[0], formatVersion)
+	if metadata[0] < 1 || metadata[0] > formatVersion {
+		return nil, unusable("process state has version %d, and this program reads up to %d", metadata[0], formatVersion)
 	}
 	t := &tree{}
-	if err := decoder.Unmarshal(metadata[1:], t); err != nil {
+	var digests []digest
+	rest, err := decoder.UnmarshalFirst(metadata[1:], t)
+	if err == nil && metadata[0] > 1 {
+		err = decoder.Unmarshal(rest, &digests)
+	}
+	if err != nil {
 		return nil, unusable("decode process state: %w", err)
+	}
+	for i := range min(len(digests), len(t.Files)) {
+		t.Files[i].Digest = digests[i]
 	}
 	if err := t.validate(); err != nil {
 		return nil, unusable("check process state: %w", err)

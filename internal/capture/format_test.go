@@ -2,6 +2,7 @@ package capture
 
 import (
 	"bytes"
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -16,7 +17,7 @@ func sampleTree(t testing.TB) *tree {
 	require.NoError(t, err)
 	th := &thread{TID: 2, Name: "\xff", XState: make([]byte, xsaveMinBytes), Pending: [][]byte{bytes.Repeat([]byte{10}, siginfoBytes)}}
 	return &tree{
-		Machine: here, MainPID: 2, Files: []mappedFile{{Path: "/bin/sh"}}, Descriptors: &fdstate.State{},
+		Machine: here, MainPID: 2, Files: []mappedFile{{Path: "/bin/sh", Digest: digest{7}}}, Descriptors: &fdstate.State{},
 		Processes: []*process{
 			{
 				PID: 2, Parent: initPID, Group: 2, Session: 2, VDSOStart: 0x600000, Threads: []*thread{th}, Timers: []posixTimer{{ID: 3}},
@@ -38,6 +39,16 @@ func TestMetadataRoundTrips(t *testing.T) {
 	_, err = decodeTree(encoded)
 	require.ErrorIs(t, err, image.ErrUnusable)
 	require.ErrorContains(t, err, "version")
+}
+
+func TestMetadataOfVersion1IsRead(t *testing.T) {
+	stored, err := os.ReadFile("testdata/metadata-v1")
+	require.NoError(t, err)
+	decoded, err := decodeTree(stored)
+	require.NoError(t, err)
+	want := sampleTree(t)
+	want.Machine, want.Files[0].Digest, want.Descriptors = machine{Kernel: "any"}, digest{}, decoded.Descriptors
+	require.Equal(t, want, decoded)
 }
 
 func TestMetadataCannotMapOverTheEngine(t *testing.T) {

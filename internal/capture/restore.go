@@ -227,7 +227,7 @@ func (r *Restored) serveReports(socket *os.File) error {
 		report, err := receiveReport(socket)
 		switch {
 		case errors.Is(err, io.EOF) && b.ready.isOpen(&b.Table):
-			return b.checkFiles()
+			return b.checkFiles(r.init.PID())
 		case errors.Is(err, io.EOF), err == nil && report.subject == reportFailure:
 			return r.failure()
 		case err != nil:

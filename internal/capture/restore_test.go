@@ -41,8 +41,19 @@ func TestAChangedMappedFileMakesTheImageUnusable(t *testing.T) {
 	require.Equal(t, "ready", part.Line())
 	part.Sleep()
 
-	require.NoError(t, os.Chtimes(probe, time.Time{}, time.Now().Add(time.Second)))
-	err := failedRestore(t, part, part.RestoreOptions())
+	// As on a machine that got its own copy.
+	program, err := os.ReadFile(probe)
+	require.NoError(t, err)
+	replace := func(modified time.Time) {
+		require.NoError(t, errors.Join(os.Remove(probe), os.WriteFile(probe, program, 0o755), os.Chtimes(probe, time.Time{}, modified)))
+	}
+	replace(time.Now().Add(time.Second))
+	part.Wake()
+	part.Sleep()
+
+	program[len(program)-1]++
+	replace(time.Now().Add(2 * time.Second))
+	err = failedRestore(t, part, part.RestoreOptions())
 	require.ErrorIs(t, err, image.ErrUnusable)
 	require.ErrorContains(t, err, probe+" has changed")
 

@@ -179,7 +179,7 @@ func (s *saver) readLayout() error {
 	if err != nil {
 		return err
 	}
-	l := &layout{volumes: proc.FUSEDevices(mounts), byInode: map[fileKey]int{}, shared: map[[2]uint64]int{}}
+	l := &layout{uid: s.uid, volumes: proc.FUSEDevices(mounts), byInode: map[fileKey]int{}, shared: map[[2]uint64]int{}}
 	for _, p := range s.live {
 		if p.space, err = l.add(p.pid, p.saved, p.mappings); err != nil {
 			return err

@@ -16,6 +16,7 @@ import (
 
 // layout sorts the mappings of a tree by who restores their content.
 type layout struct {
+	uid     int
 	volumes map[uint64]bool
 	files   []mappedFile
 	byInode map[fileKey]int   // index in files
@@ -139,6 +140,10 @@ func (l *layout) addFile(link string, onVolume, writable bool) (index int, err e
 			return 0, unsupported("a mapping of the device %s", file.Path)
 		}
 		file.SizeBytes, file.ModifiedNs = stat.Size, stat.Mtim.Nano()
+		// A file of the tenant's own is saved with its times.
+		if !writable && int(stat.Uid) != l.uid {
+			file.Digest = digestOf(link, &stat)
+		}
 	}
 	l.files = append(l.files, file)
 	return len(l.files) - 1, nil
