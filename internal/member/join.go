@@ -23,6 +23,9 @@ const (
 
 	maxSeedPatience = 20 * time.Second
 	courtesyFactor  = 6
+	// A node that a seed turns away stays away for up to firstCrowding, and longer each time.
+	firstCrowding  = 2 * time.Second
+	crowdingFactor = 4
 )
 
 // ErrSecondCluster stops a node that founded a cluster where a larger one expected it.
@@ -117,6 +120,7 @@ func (l *List) serveGreeting(_ context.Context, _ peer.ID, theirs greeting) (gre
 func (l *List) joinOrFound(ctx context.Context) error {
 	started := time.Now()
 	retry, patience := newBackoff(2*time.Second), callTimeout/2
+	var crowding time.Duration
 	for {
 		_, sightings := l.joining.get()
 		asked := time.Now()
@@ -126,10 +130,12 @@ func (l *List) joinOrFound(ctx context.Context) error {
 		if errors.Is(err, context.DeadlineExceeded) {
 			patience = min(3*patience, maxSeedPatience)
 		}
-		// A seed that turns this node away does so at once, so the courtesy also grows with the whole wait.
+		if errors.Is(err, peer.ErrCrowded) {
+			crowding = min(max(crowdingFactor*crowding, firstCrowding), maxSeedPatience)
+		}
 		var courtesy time.Duration
 		if !l.listsItself() {
-			courtesy = rand.N(min(max(courtesyFactor*time.Since(asked), 2*time.Since(started)), maxSeedPatience) + 1)
+			courtesy = rand.N(min(max(courtesyFactor*time.Since(asked), 2*time.Since(started), crowding), maxSeedPatience) + 1)
 		}
 		if i := slices.IndexFunc(replies, func(g greeting) bool { return g.Cluster != 0 }); i >= 0 {
 			if err = l.join(ctx, replies[i]); err == nil {
@@ -157,7 +163,7 @@ func (l *List) joinOrFound(ctx context.Context) error {
 	}
 }
 
-// greetSeeds asks in random order, until one has a cluster, is slow, or shows that
+// greetSeeds asks in random order, until one has a cluster, is slow or crowded, or shows that
 // this node is no seed. It leaves out this node's own answer.
 func (l *List) greetSeeds(ctx context.Context, addrs []string, patience time.Duration) (replies []greeting, failed error) {
 	for _, i := range rand.Perm(len(addrs)) {
@@ -165,7 +171,7 @@ func (l *List) greetSeeds(ctx context.Context, addrs []string, patience time.Dur
 		reply, err := l.greet(callCtx, addrs[i], false)
 		cancel()
 		switch {
-		case errors.Is(err, context.DeadlineExceeded):
+		case errors.Is(err, context.DeadlineExceeded), errors.Is(err, peer.ErrCrowded):
 			return replies, fmt.Errorf("greet %s: %w", addrs[i], err)
 		case err != nil:
 			failed = err

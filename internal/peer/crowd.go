@@ -2,6 +2,7 @@ package peer
 
 import (
 	"errors"
+	"net"
 	"slices"
 	"sync/atomic"
 )
@@ -14,7 +15,14 @@ const (
 	maxStrangers = 16
 )
 
-var errCrowded = errors.New("too many nodes are joining")
+// ErrCrowded is an ErrUnreachable from a node that has turned a call by address away.
+var ErrCrowded = errors.New("too many nodes are joining")
+
+// turnedAway recognises admit's refusal, which is the only alert that a node sends to a well-formed hello.
+func turnedAway(h hello, handshakeErr error) bool {
+	op, ok := errors.AsType[*net.OpError](handshakeErr)
+	return ok && h.to == 0 && op.Op == "remote error"
+}
 
 // stranger is one handshake's place among the maxStrangers.
 type stranger struct{ among *atomic.Int32 }
@@ -26,7 +34,7 @@ func (s *stranger) admit(count *atomic.Int32, h hello, offered []string) error {
 	}
 	if count.Add(1) > maxStrangers {
 		count.Add(-1)
-		return errCrowded
+		return ErrCrowded
 	}
 	s.among = count
 	return nil

@@ -54,7 +54,7 @@ func TestSeedsAndMembersPassACrowdOfNewcomers(t *testing.T) {
 	require.Eventually(t, func() bool { return seed.strangers.Load() == maxStrangers }, time.Minute, time.Millisecond)
 
 	newcomer := open(Options{})
-	require.ErrorIs(t, greet(t.Context(), newcomer), ErrUnreachable)
+	require.ErrorIs(t, greet(t.Context(), newcomer), ErrCrowded)
 	require.NoError(t, greet(t.Context(), open(Options{Seed: true})))
 	require.NoError(t, open(Options{Resolve: func(ID) string { return addr }}).Ping(t.Context(), seed.Self()))
 	disperse()

@@ -88,6 +88,8 @@ func (t *Transport) connect(ctx context.Context, addr string, h hello) (*tls.Con
 		default:
 			err = errStarting
 		}
+	} else if turnedAway(h, err) {
+		err = ErrCrowded
 	}
 	_ = raw.Close()
 	return nil, fmt.Errorf("greet %s: %w", addr, err)

@@ -274,7 +274,7 @@ func (t *Transport) Close() error {
 // unreachable keeps cause as text only, so that a dial's own timeout is not taken
 // for the end of the caller's context.
 func unreachable(id ID, cause error) error {
-	if errors.Is(cause, ErrOtherNode) {
+	if errors.Is(cause, ErrOtherNode) || errors.Is(cause, ErrCrowded) {
 		return fmt.Errorf("%w: %s: %w", ErrUnreachable, id, cause)
 	}
 	if id == 0 {
