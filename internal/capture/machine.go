@@ -7,8 +7,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-
-	"golang.org/x/sys/unix"
 )
 
 // machine is what a process assumes of its host: the vdso's code belongs to one
@@ -20,9 +18,13 @@ type machine struct {
 }
 
 var thisMachine = sync.OnceValues(func() (machine, error) {
-	var name unix.Utsname
-	if err := unix.Uname(&name); err != nil {
-		return machine{}, fmt.Errorf("name the kernel: %w", err)
+	var kernel []string
+	for _, name := range []string{"osrelease", "version"} {
+		text, err := os.ReadFile("/proc/sys/kernel/" + name)
+		if err != nil {
+			return machine{}, fmt.Errorf("name the kernel: %w", err)
+		}
+		kernel = append(kernel, strings.TrimSuffix(string(text), "\n"))
 	}
 	info, err := os.Open("/proc/cpuinfo")
 	if err != nil {
@@ -31,8 +33,7 @@ var thisMachine = sync.OnceValues(func() (machine, error) {
 	defer info.Close()
 	for lines := bufio.NewScanner(info); lines.Scan(); {
 		if key, features, _ := strings.Cut(lines.Text(), ":"); strings.TrimSpace(key) == "flags" {
-			kernel := unix.ByteSliceToString(name.Release[:]) + " " + unix.ByteSliceToString(name.Version[:])
-			return machine{Kernel: kernel, CPUFeatures: features}, nil
+			return machine{Kernel: strings.Join(kernel, " "), CPUFeatures: features}, nil
 		}
 	}
 	return machine{}, fmt.Errorf("read CPU features: %s lists none", info.Name())

@@ -3,9 +3,12 @@ package compat
 import (
 	"io"
 	"net"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -93,4 +96,40 @@ func TestUnsupportedStateSleepsByACleanStop(t *testing.T) {
 	d.sleep()
 	require.Contains(t, d.Tidewell("status", d.name), "a netlink socket")
 	require.Equal(t, "cold", d.GetPatiently(d.Live(), d.name, "/").Wake())
+}
+
+// The node is restarted in a mount namespace where /proc names another kernel build, or one more CPU feature.
+func TestChangedKernelOrCPUIsAColdStart(t *testing.T) {
+	t.Parallel()
+	for _, change := range []struct{ path, after, addition, reason string }{
+		{"/proc/sys/kernel/version", `^#`, "9", "saved on kernel"},
+		{"/proc/cpuinfo", `(?m)^flags\s*:`, " avx9", "a CPU that differs in avx9"},
+	} {
+		t.Run(filepath.Base(change.path), func(t *testing.T) {
+			t.Parallel()
+			d := deploy(t, harness.Start(t, harness.Options{Nodes: 1}), "moved", nodeFolder(t, "habits"))
+			defer showLogsOnFailure(t, d.Cluster, d.name)
+			d.SQL(d.name, "CREATE TABLE kept AS SELECT 7 AS n")
+			d.get("/session")
+			d.sleep()
+
+			text, err := os.ReadFile(change.path)
+			require.NoError(t, err)
+			changed, n := filepath.Join(d.Dir, "changed"), d.Nodes[0]
+			require.NoError(t, os.WriteFile(changed, regexp.MustCompile(change.after).ReplaceAll(text, []byte("$0"+change.addition)), 0o644))
+			n.Argv = slices.Concat([]string{"unshare", "--mount", "sh", "-c", `mount --bind "$0" ` + change.path + ` && exec "$@"`, changed}, n.Argv)
+			d.Restart(n)
+
+			reply := d.GetPatiently(n, d.name, "/session")
+			require.Equal(t, http.StatusOK, reply.Status, reply.Body)
+			require.Equal(t, "7", d.SQL(d.name, "SELECT n FROM kept"))
+			details := d.Status(d.name).Details
+			for _, part := range app.Parts {
+				require.Contains(t, details[part].Note, change.reason, part)
+			}
+			require.Contains(t, d.Tidewell("status", d.name), change.reason)
+			d.sleep()
+			d.wake("/session")
+		})
+	}
 }
