@@ -86,12 +86,14 @@ func (p *Pager) broaden(olds []*store, next []image.Memory) []breadth {
 		b, m := &breadths[i], &next[i]
 		switch swamped := writes[i] >= swampingWrites && old.loadedByFaults(); {
 		case swamped && (expected || b.Alert > 0):
-			m.Hot, *b = withGuesses(old, m), breadth{Broad: true}
+			m.Hot, *b = withGuesses(m, old.isInMemory), breadth{Broad: true}
 		case swamped:
 			b.Alert = swampMemoryWakes
 		default:
 			if b.Broad && wrong {
 				m.Hot = slices.DeleteFunc(m.Hot, func(h image.HotPage) bool { return !h.Later && recordOf(h).proofs == 1 })
+			} else if b.Broad { // a heap grows without a fault on most of its new pages
+				m.Hot = withGuesses(m, old.lacks)
 			}
 			*b = breadth{Alert: max(b.Alert, 1) - 1, Broad: b.Broad && len(m.Hot) > maxHotPages/2}
 		}
@@ -99,15 +101,26 @@ func (p *Pager) broaden(olds []*store, next []image.Memory) []breadth {
 	return breadths
 }
 
-// withGuesses returns the working set of next, with every page that is in memory installed.
-func withGuesses(old *store, next *image.Memory) []image.HotPage {
+func (s *store) isInMemory(page uint64) bool {
+	_, pending := s.firstPending(onePage(page))
+	return !pending
+}
+
+// lacks reports whether the image had nothing for the page, or nothing that still counts.
+func (s *store) lacks(page uint64) bool {
+	e, stored := s.At(page)
+	return !stored || s.void.has(e.Ordinal)
+}
+
+// withGuesses returns the working set of next, with the chosen ones of its pages installed.
+func withGuesses(next *image.Memory, chosen func(page uint64) bool) []image.HotPage {
 	hot, known := make([]image.HotPage, 0, next.Pages()), next.Hot
 	for _, e := range next.Extents {
 		for page := e.Page; page < e.End(); page++ {
 			for ; len(known) > 0 && known[0].Page < page; known = known[1:] {
 				hot = append(hot, known[0])
 			}
-			if _, pending := old.firstPending(onePage(page)); pending {
+			if !chosen(page) {
 				continue
 			}
 			r := record{proofs: 1, credit: rand.N[uint8](guessWakes)}

@@ -4,6 +4,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/stub"
+	"tidewell/internal/stub/stubtest"
 )
 
 // broadRoutePages is a request that touches about a third of the heap.
@@ -68,4 +71,31 @@ func TestAHeapThatIsOnlyReadIsNotGuessed(t *testing.T) {
 	s.wakeAndRead(broadRoutePages)
 	s.do("scan", 0, heapPages)
 	require.Less(t, s.wakeAndRead(20), heapMegabytes/4)
+}
+
+func TestWorkersAreLoadedInBulkAtTheirFirstWake(t *testing.T) {
+	t.Parallel()
+	s := bootHeap(t)
+	s.do("crew", 0, 2)
+	require.InDelta(t, 2*heapMegabytes, s.wakeAndRead(broadRoutePages), heapMegabytes/4, "both workers, but not their parent")
+	for seed := range 10 { // whichever worker takes these
+		s.do("read", seed, broadRoutePages)
+	}
+	require.Less(t, s.Pager.Stats().Faults, int64(100))
+	require.Less(t, s.wakeAndRead(20), heapMegabytes/2, "nothing was written, so the guess is dropped")
+}
+
+func TestAWakeWaitsForOneWorkerOnly(t *testing.T) {
+	t.Parallel()
+	s := bootHeap(t)
+	s.do("crew", 0, 3)
+	s.Sleep()
+	restored, err := s.Restore(stubtest.Start(t, stub.Options{}), s.RestoreOptions())
+	require.NoError(t, err)
+	require.Equal(t, 2, s.Pager.Reserves())
+	restored.Resume()
+	s.Cycle() // most likely while they load
+	for range 10 {
+		s.do("scan", 0, heapPages)
+	}
 }

@@ -33,6 +33,9 @@ const (
 
 // fault serves one fault. scratch is memory that it may use.
 func (s *space) fault(page uint64, scratch []byte) error {
+	if s.putOff(page) {
+		return nil
+	}
 	p, began := s.pager, time.Now()
 	s.mu.RLock()
 	at := s.resolve(page)

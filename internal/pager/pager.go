@@ -63,6 +63,7 @@ type Pager struct {
 	watch       watch
 	aroundTurns chan struct{}
 	collected   atomic.Bool // the tree has gone through its memory, as a collection does
+	mayRun      atomic.Bool // WaitWorkingSet has returned
 	closeOnce   sync.Once
 
 	faults, heldFaults, zeroFaults, faultNanos atomic.Int64
@@ -77,7 +78,8 @@ type Pager struct {
 // original is a space that the image describes.
 type original struct {
 	attached chan struct{}
-	space    *space // set before attached is closed
+	space    *space   // set before attached is closed
+	reserve  *reserve // nil for most
 }
 
 // Open checks the image and starts to read its working set. ctx covers only the call.
@@ -155,7 +157,7 @@ func (p *Pager) Attach(index, pid, fd int) error {
 		return fmt.Errorf("attach space %d: the image has no such space, or it is attached", index)
 	}
 	o, l := p.originals[index], p.layout.Spaces[index]
-	s := &space{pid: pid, private: p.stores[index], fd: uffd(fd), mappings: l.Mappings, gaps: l.Gaps}
+	s := &space{pid: pid, private: p.stores[index], fd: uffd(fd), mappings: l.Mappings, gaps: l.Gaps, reserve: o.reserve}
 	if err := p.adopt(s); err != nil {
 		return err
 	}
@@ -198,6 +200,7 @@ func (p *Pager) WaitWorkingSet(ctx context.Context) error {
 	if p.opts.Eager {
 		p.fail(p.loadAll())
 	}
+	p.mayRun.Store(true)
 	return context.Cause(p.ctx)
 }
 

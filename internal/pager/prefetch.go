@@ -68,6 +68,7 @@ func (p *Pager) hotPieces(later bool, first int) (pieces []hotPiece) {
 func (p *Pager) prefetch() {
 	installed := p.hotPieces(false, 0)
 	later := p.hotPieces(true, len(installed))
+	installed = p.setReservesAside(installed)
 	turns := make(chan struct{}, hotReadsInFlight)
 	var reads sync.WaitGroup
 	reads.Add(len(installed))
@@ -90,6 +91,7 @@ func (p *Pager) prefetch() {
 	p.tasks.Go(func() {
 		reads.Wait()
 		p.loadPieces(later, pace.Likely, min(1+len(later)/piecesPerLateReader, hotReadsInFlight))
+		p.loadReserves()
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/fxamacker/cbor/v2"
 	"github.com/zeebo/xxh3"
@@ -226,22 +227,25 @@ func filledPages(f *os.File) ([]pageRange, error) {
 
 func (p *Plan) chooseWorkingSet(sources []source, memories []image.Memory, spaces []spaceLayout) {
 	if p.prev == nil {
-		var areas [][]pageRange
-		for _, sp := range p.spaces {
-			areas = append(areas, sp.areas)
+		guessWorkers(memories, spaces)
+		areas := make([][]pageRange, len(spaces))
+		for i, sp := range p.spaces {
+			if !spaces[i].Breadth.Broad {
+				areas[i] = sp.areas
+			}
 		}
 		seedWorkingSet(memories, areas)
-		return
-	}
-	lesson := p.prev.lesson()
-	olds := make([]*store, len(sources))
-	for i, src := range sources {
-		if olds[i] = src.old; src.old != nil {
-			memories[i].Hot = lesson.nextWorkingSet(src.old, &memories[i])
+	} else {
+		lesson := p.prev.lesson()
+		olds := make([]*store, len(sources))
+		for i, src := range sources {
+			if olds[i] = src.old; src.old != nil {
+				memories[i].Hot = lesson.nextWorkingSet(src.old, &memories[i])
+			}
 		}
-	}
-	for i, b := range p.prev.broaden(olds[:len(spaces)], memories) {
-		spaces[i].Breadth = b
+		for i, b := range p.prev.broaden(olds[:len(spaces)], memories) {
+			spaces[i].Breadth = b
+		}
 	}
 	var ordinary, broad []*image.Memory
 	for i := range memories {
@@ -252,5 +256,6 @@ func (p *Plan) chooseWorkingSet(sources []source, memories []image.Memory, space
 		}
 	}
 	capWorkingSet(ordinary, maxHotPages, maxRememberedPages)
+	slices.Reverse(broad) // the first worker, which wakes wait for, loses its guesses last
 	capWorkingSet(broad, maxBroadPages, maxBroadPages/4)
 }

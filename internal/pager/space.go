@@ -27,6 +27,7 @@ type space struct {
 	serial  int32 // its key in Pager.spaces
 	pid     int   // 0 for a fork: the event does not say
 	private *store
+	reserve *reserve // nil for most
 
 	// mu is locked from reading an event until it is applied, since the read already lets the
 	// sender go on. It is read-locked from finding a page pending until it is marked as loaded.

@@ -11,6 +11,7 @@
 //	heads  checks the first page of that many aligned 256 KiB chunks
 //	fork   is a read in a new child
 //	share  hands over to a new child, and waits for it
+//	crew   hands over to that many children, which take lines as they come
 #define _GNU_SOURCE
 #include <stdint.h>
 #include <stdio.h>
@@ -53,6 +54,12 @@ int main(int argc, char **argv) {
 	char verb[16];
 	for (uint64_t seed, count; scanf("%15s %lu %lu", verb, &seed, &count) == 3;) {
 		if (!strcmp(verb, "share") && fork()) return wait(NULL) < 0;
+		if (!strcmp(verb, "crew")) {
+			uint64_t forked = 0;
+			while (forked < count && fork()) forked++;
+			if (forked == count) return dprintf(1, "ok\n"), wait(NULL) < 0;
+			continue;
+		}
 		if (strcmp(verb, "fork")) run(verb, seed, count);
 		else if (fork()) wait(NULL);
 		else run(verb, seed, count), _exit(0);

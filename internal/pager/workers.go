@@ -1,0 +1,82 @@
+package pager
+
+import (
+	"slices"
+
+	"tidewell/internal/image"
+	"tidewell/internal/pace"
+	"tidewell/internal/wait"
+)
+
+// Large forks of one process are the workers of a server such as Puma or gunicorn. Any of them can take
+// the waking request, so a wake waits for one broad worker only. The others are reserves: each is
+// kept from running until its own working set is in, since it would take requests and fault through them.
+
+// areForks reports whether two large memories descend from one exec. Their highest page is the top
+// of the stack, which each exec draws afresh.
+func areForks(a, b *image.Memory) bool {
+	top := func(m *image.Memory) uint64 { return m.Extents[len(m.Extents)-1].End() }
+	return len(a.Extents) > 0 && b.Pages() >= minBroadPages && top(a) == top(b)
+}
+
+// guessWorkers makes the workers of a tree that has never slept broad. Parents come first in memories.
+func guessWorkers(memories []image.Memory, spaces []spaceLayout) {
+	for i := range spaces {
+		m := &memories[i]
+		if m.Pages() <= maxGuessPages && slices.ContainsFunc(memories[:i], func(earlier image.Memory) bool { return areForks(&earlier, m) }) {
+			m.Hot, spaces[i].Breadth = withGuesses(m, func(uint64) bool { return true }), breadth{Broad: true}
+		}
+	}
+}
+
+// reserve is a worker that the wake does not wait for.
+type reserve struct {
+	pieces []hotPiece
+	ready  chan struct{} // closed once the pieces are installed, or have failed
+}
+
+// setReservesAside takes the reserves' pieces out of the installed ones, and returns the rest.
+func (p *Pager) setReservesAside(installed []hotPiece) []hotPiece {
+	first := slices.IndexFunc(p.layout.Spaces, func(l spaceLayout) bool { return l.Breadth.Broad })
+	if first < 0 || p.opts.Eager {
+		return installed
+	}
+	for i := first + 1; i < len(p.originals); i++ {
+		if areForks(&p.image.Memories[first], &p.image.Memories[i]) {
+			p.originals[i].reserve = &reserve{ready: make(chan struct{})}
+		}
+	}
+	isUrgent := func(memory int) bool { return memory >= len(p.originals) || p.originals[memory].reserve == nil }
+	return slices.DeleteFunc(installed, func(piece hotPiece) bool {
+		if slices.ContainsFunc(piece.memories, isUrgent) {
+			return false
+		}
+		r := p.originals[piece.memories[0]].reserve
+		r.pieces = append(r.pieces, piece)
+		return true
+	})
+}
+
+// loadReserves lets the reserves run, one after the other.
+func (p *Pager) loadReserves() {
+	for _, o := range p.originals {
+		if o.reserve == nil {
+			continue
+		}
+		p.loadPieces(o.reserve.pieces, pace.Likely, hotReadsInFlight)
+		close(o.reserve.ready)
+	}
+}
+
+// putOff serves a fault later, if it is a reserve's and comes too early. The faults of the rebuild are not.
+func (s *space) putOff(page uint64) bool {
+	p := s.pager
+	if s.reserve == nil || !p.mayRun.Load() || wait.Closed(s.reserve.ready) {
+		return false
+	}
+	p.tasks.Go(func() {
+		<-s.reserve.ready
+		p.fail(s.fault(page, nil))
+	})
+	return true
+}
