@@ -3,6 +3,7 @@ package pace
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -19,11 +20,15 @@ const (
 	// leastAllowanceBytes keeps several small requests in flight even if the disk seems very slow,
 	// as it does when the callers are waiting for a processor.
 	leastAllowanceBytes = 768 << 10
-	// congestedFor is how long the disk counts as congested after a fault has queued for over queueTarget.
-	congestedFor = 200 * time.Millisecond
+	// The disk is congested while faults take queueTarget on average. One stall must not count: the
+	// larger reads that follow would slow a fast disk enough to keep it so.
+	faultsAveraged   = 64
+	longestFaultRead = 3 * queueTarget
 	// starvedAfter is how long one of a stack's faults must queue before its requests are refused.
 	// Shorter waits come and go on a fast disk too.
 	starvedAfter = 20 * time.Millisecond
+	// congestedFor is how long either state outlasts the last fault that showed it.
+	congestedFor = 200 * time.Millisecond
 
 	initialBytesPerSecond = 200e6
 	// requestOverheadBytes makes small requests count for the seek or the IOPS that they cost.
@@ -62,8 +67,9 @@ type disk struct {
 	faults, bulk   lane
 	backgroundBusy int
 	urgent         [2]activity          // of the two latest distinct stacks, latest first
-	starvedAt      map[string]time.Time // by stack; emptied when the next congestion begins
-	faultQueuedAt  time.Time
+	starvedAt      map[string]time.Time // by stack
+	usualFaultRead time.Duration        // from its arrival to its end
+	faultReadAt    time.Time
 	backgroundAt   time.Time // when the background has its next turn, if others are active
 	timer          *time.Timer
 
@@ -74,7 +80,7 @@ type disk struct {
 
 func newDisk() *disk {
 	const seconds = 0.005 // the weight of the first guess
-	return &disk{doneCost: initialBytesPerSecond * seconds, busySeconds: seconds}
+	return &disk{doneCost: initialBytesPerSecond * seconds, busySeconds: seconds, starvedAt: map[string]time.Time{}}
 }
 
 func (d *disk) laneOf(r *request) *lane {
@@ -87,15 +93,20 @@ func (d *disk) laneOf(r *request) *lane {
 func (d *disk) congested() bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return time.Since(d.faultQueuedAt) < congestedFor
+	return d.faultsAreSlow()
+}
+
+func (d *disk) faultsAreSlow() bool {
+	return d.usualFaultRead > queueTarget && (d.faults.inFlight > 0 || time.Since(d.faultReadAt) < congestedFor)
 }
 
 func (d *disk) starved(stack string) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return time.Since(d.starvedAt[stack]) < congestedFor || slices.ContainsFunc(d.faults.waiting, func(r *request) bool {
+	maps.DeleteFunc(d.starvedAt, func(_ string, at time.Time) bool { return time.Since(at) > congestedFor })
+	return d.faultsAreSlow() && (!d.starvedAt[stack].IsZero() || slices.ContainsFunc(d.faults.waiting, func(r *request) bool {
 		return r.stack == stack && time.Since(r.arrived) > starvedAfter
-	})
+	}))
 }
 
 func (d *disk) alone(stack string) bool {
@@ -156,13 +167,8 @@ func (d *disk) grantIn(l *lane, now time.Time) {
 			i++
 			continue
 		}
-		if r.class == Fault && now.Sub(r.arrived) > queueTarget {
-			if now.Sub(d.faultQueuedAt) > congestedFor {
-				d.starvedAt = map[string]time.Time{}
-			}
-			if d.faultQueuedAt = now; now.Sub(r.arrived) > starvedAfter {
-				d.starvedAt[r.stack] = now
-			}
+		if r.class == Fault && now.Sub(r.arrived) > starvedAfter {
+			d.starvedAt[r.stack] = now
 		}
 		d.account(now)
 		l.waiting = slices.Delete(l.waiting, i, i+1)
@@ -223,7 +229,10 @@ func (d *disk) finish(r *request) {
 	d.account(now)
 	d.doneCost, d.busySeconds = d.doneCost*keep+r.cost(), max(d.busySeconds*keep, 1e-6)
 	l.inFlight, l.inFlightCost = l.inFlight-1, l.inFlightCost-r.cost()
-	if r.class >= Load {
+	if r.class == Fault {
+		d.usualFaultRead += (min(now.Sub(r.arrived), longestFaultRead) - d.usualFaultRead) / faultsAveraged
+		d.faultReadAt = now
+	} else if r.class >= Load {
 		d.backgroundBusy--
 		d.backgroundAt = now.Add(min(now.Sub(r.began)*(backgroundShare-1), time.Second))
 	}

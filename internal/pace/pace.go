@@ -118,7 +118,7 @@ func (s *Scheduler) Hurry(stack string) (done func()) {
 	return func() { s.jobs[WorkingSet].hurry(stack, -1) }
 }
 
-// Congested reports whether faults have lately had to queue, because the disk takes no more
+// Congested reports whether faults have lately been slow, because the disk takes no more
 // requests. A somewhat larger read then costs no more than a small one.
 func (s *Scheduler) Congested() bool { return s != nil && s.disk.congested() }
 

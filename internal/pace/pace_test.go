@@ -229,3 +229,17 @@ func TestAWakeGetsThroughFaultsThatSwampTheDisk(t *testing.T) {
 		require.False(t, d.scheduler.Congested() || d.scheduler.Starved("0"))
 	})
 }
+
+func TestOneStallOfAFastDiskIsNoCongestion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := &fakeDisk{scheduler: newTwoSlots(), bytesPerSecond: 1000 * megabyte}
+		d.freeAt = time.Now().Add(50 * time.Millisecond)
+		var stacks sync.WaitGroup
+		for i := range 16 {
+			stacks.Go(func() { d.do(t.Context(), Fault, strconv.Itoa(i), 4096) })
+		}
+		stacks.Wait()
+		require.False(t, d.scheduler.Congested())
+		require.False(t, d.scheduler.Starved("15"))
+	})
+}
