@@ -16,6 +16,8 @@ const (
 	maxReadAheadPages = 32
 	// scanPagesBehind is how many pages in a row make a scan.
 	scanPagesBehind = 4
+	// usualObjectBytes is how far past a fault a program is expected to read on.
+	usualObjectBytes = 1024
 	// congestedReadPages use up bytes and requests at the same rate on a typical cloud disk.
 	congestedReadPages = 16
 	missesPerDoubling  = 256
@@ -32,18 +34,18 @@ const (
 )
 
 // fault serves one fault. scratch is memory that it may use.
-func (s *space) fault(page uint64, scratch []byte) error {
-	if s.putOff(page) {
+func (s *space) fault(address uint64, scratch []byte) error {
+	if s.putOff(address) {
 		return nil
 	}
-	p, began := s.pager, time.Now()
+	p, page, began := s.pager, address/pageSize, time.Now()
 	s.mu.RLock()
 	at := s.resolve(page)
 	s.mu.RUnlock()
 
 	var content []byte
 	used, first := onePage(at.page), at.page
-	if e, ok := at.store.firstPending(between(at.page, at.page+at.readAhead())); !ok || e.Page != at.page {
+	if e, ok := at.store.firstPending(between(at.page, at.page+at.readAhead(address))); !ok || e.Page != at.page {
 		p.zeroFaults.Add(1)
 	} else if content = at.store.usage.appendHeld(scratch[:0], trialOf(e)); len(content) > 0 {
 		p.heldFaults.Add(1)
@@ -85,8 +87,9 @@ func (s *space) fault(page uint64, scratch []byte) error {
 }
 
 // readAhead returns how many pages to read for a fault: more, the more of the
-// pages just before it are in. So a scan doubles its reads, and a random access reads one page.
-func (at place) readAhead() uint64 {
+// pages just before it are in. So a scan doubles its reads, and a random access reads one page,
+// or two if what it begins to read may well go on in the next.
+func (at place) readAhead(address uint64) uint64 {
 	e, ok := at.store.At(at.page)
 	if !ok {
 		return 1
@@ -95,7 +98,8 @@ func (at place) readAhead() uint64 {
 	for behind < min(e.Ordinal, maxReadAheadPages) && at.store.settled.has(e.Ordinal-behind-1) {
 		behind++
 	}
-	return min(max(uint64(behind), 1), at.limit.End-at.page)
+	least := 1 + (address%pageSize+usualObjectBytes)/pageSize
+	return min(max(uint64(behind), least), at.limit.End-at.page)
 }
 
 // widen returns as much around e as one request to a congested disk can bring at no extra cost.

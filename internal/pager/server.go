@@ -132,9 +132,9 @@ func (s *space) serve(batch []message, scratch []byte) error {
 			return err
 		}
 		for i, m := range faults {
-			if page := m.args[1] / pageSize; i < len(faults)-1 {
-				p.tasks.Go(func() { p.fail(s.fault(page, nil)) })
-			} else if err := s.fault(page, scratch); err != nil {
+			if address := m.args[1]; i < len(faults)-1 {
+				p.tasks.Go(func() { p.fail(s.fault(address, nil)) })
+			} else if err := s.fault(address, scratch); err != nil {
 				return err
 			}
 		}

@@ -69,14 +69,14 @@ func (p *Pager) loadReserves() {
 }
 
 // putOff serves a fault later, if it is a reserve's and comes too early. The faults of the rebuild are not.
-func (s *space) putOff(page uint64) bool {
+func (s *space) putOff(address uint64) bool {
 	p := s.pager
 	if s.reserve == nil || !p.mayRun.Load() || wait.Closed(s.reserve.ready) {
 		return false
 	}
 	p.tasks.Go(func() {
 		<-s.reserve.ready
-		p.fail(s.fault(page, nil))
+		p.fail(s.fault(address, nil))
 	})
 	return true
 }
