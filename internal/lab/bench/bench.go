@@ -45,7 +45,7 @@ type Config struct {
 	Stacks   int      `group:"Stacks" default:"8" help:"How many stacks have those sizes. The rest of a storm or burst are light."`
 	Lighter  int      `group:"Stacks" default:"16" help:"How many times smaller a light stack is."`
 	Sleepers int      `group:"Stacks" default:"100" help:"How many tiny stacks the idle scenario adds. Each takes about 150 MB."`
-	Runtimes []string `group:"Stacks" default:"node" enum:"node,python,go" help:"The apps to mix: node, python, go."`
+	Runtimes []string `group:"Stacks" default:"node,python,go" enum:"node,python,go" help:"The apps to mix: node, python, go."`
 
 	Wakes     int           `group:"Load" default:"1000" help:"Wakes for each scenario. Cold boots and whole-image loads get a twentieth."`
 	Idle      time.Duration `group:"Load" default:"15s" help:"How long a stack idles before each sleep. After 10s Node's pool has closed its connections. A new stack idles 5 times as long."`
