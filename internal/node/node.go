@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -29,6 +30,7 @@ type node struct {
 	logger *slog.Logger
 	ctx    context.Context // ends after the stacks have been handed over
 	wired  chan struct{}   // closed once the fields below are set
+	woke   atomic.Bool     // see tendHeap
 
 	metrics   *metrics.Metrics
 	pace      *pace.Scheduler
@@ -53,7 +55,7 @@ func Run(ctx context.Context, config Config) error {
 		logger: slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})),
 	}
 	slog.SetDefault(n.logger)
-	go tendHeap(running)
+	go tendHeap(running, &n.woke)
 	if err := host.Check(n.hostOptions()); err != nil {
 		return err
 	}
@@ -167,7 +169,11 @@ func (n *node) startStacks() (err error) {
 	n.stacks = stack.New(stack.Options{
 		Peers: peers, Groups: n.cluster.Groups, Ledgers: &n.ledgers, Bundles: n.bundles, Standby: copier,
 		Runner: machine,
-		Pace:   n.pace, Logger: n.logger, OnWake: n.metrics.ObserveWake,
+		Pace:   n.pace, Logger: n.logger,
+		OnWake: func(w stack.Wake) {
+			n.woke.Store(true)
+			n.metrics.ObserveWake(w)
+		},
 	})
 	n.metrics.Watch(n.cluster, n.stacks)
 	n.schedules = schedule.New(n.ctx, n.stacks, n.config.Domain)
