@@ -15,3 +15,13 @@
   points to a leader that it knows, and one that answers pings is given 3 s. With 3,078 deploys at once on saturated machines that was still not enough:
   callers whose handshakes were slow went on to other replicas, which deposed a healthy leader. Those now relay to it for as long as it answers them. Hints need no leader, and are spread.
 - **Listing asks each shard for one and a half times its share of a page**, and cuts the merge at the first shard that stopped short. Asking each for a whole page reads 64 times too much.
+
+## Bulk deploys
+
+3,078 deploys at once on 171 one-core machines timed out, and failed. Each deploy opens connections to a leader, an anchor and three replicas, so the cost is mostly handshakes on other machines, and
+every timeout added a hedge. Two changes:
+
+- **Admission where the deploy enters**, two for each core of the machine: 342 at once in that run. A limit at the leader would refuse only after the handshake that was the cost. Making an app is safe to
+  repeat, so a refusal, or a timeout on a shard whose nodes are up, is a 429 that the client retries. A shard that lacks its quorum is still a 503.
+- **Gateways.** Sending callers to a shard's followers would divide the leader's connections by seven; a gateway for each stretch of the ring makes it the square root, and the caller keeps one warm connection in place of 64
+  cold ones. Hints are on a wake's path, and still go direct.

@@ -38,6 +38,21 @@ connections waiting and finished none in time. The seeds could not even reach ea
 ten times cheaper. Now a timeout triples a newcomer's patience, so work done for it is not thrown away, and it stays away up to six times as long as its last round took.
 
 That got 3,078 nodes in after 165 s. It was not enough for 3,308 nodes on 827 machines: two one-core seeds were too swamped to agree on founding within 100 s. With one
-four-core seed that founded 12 s earlier, the same nodes were all in within 25 s. Founding still queues behind newcomers, so start the seeds first.
+four-core seed that founded 12 s earlier, the same nodes were all in within 25 s.
 
-**Left open.** Retired nodes stay in the table for ever, about 200 bytes each.
+**So seeds now go first.** A seed took up to 1,024 handshakes at once, and the other seeds waited among them. The hello rides in the first TLS message, so a node can tell a stranger from a member
+or a seed before any cryptography, and it now serves 16 strangers at a time. Filtering by the seeds' addresses was the other idea; it fails behind NAT and where nodes share a machine.
+
+To get the collapse on one machine, three real seeds were given about 4% of a core each (nice 14 beside a busy loop), against 3,300 joining member lists in three other processes. With no crowd they found in 2.8 s.
+
+| | Seconds until founded |
+|---|---|
+| Before (`8e5cc0a`) | 46, 50, 57 |
+| Turning strangers away (`5fc878b`) | 17, 36 |
+| And they skip the other seeds, and stay away up to 2, 8, then 20 s (`0927073`) | 9, 11, 28 |
+
+The first step alone did less than expected: a refusal still costs an accept and a parse, and a quick refusal brought the newcomer back sooner. This has not run on many machines.
+
+**Forgetting retired nodes.** They stayed for ever, about 200 bytes each. Deleting a row is not enough, as the next comparison brings it back. A retired record now carries its day, and after seven every node
+drops it and refuses it by its own clock; a wrong clock costs only comparisons. Keeping the newest few hundred needs no clock, but retiring more than that at once would drop rows before they had
+overruled the old ones. Repair had to learn that a voter which is in nobody's list is lost.

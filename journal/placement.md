@@ -20,3 +20,21 @@
 
 Rebalancing compares replica counts within a neighbourhood, so it evens out by diffusion. That suits doubling a cluster, since random IDs put new nodes between the old. Growing tenfold at once has not been measured.
 It ignores how large or busy stacks are.
+
+## Can placement save more quorums?
+
+The large runs lost the quorum of 0.2 to 0.7% of the stacks when 5% of the machines died, and copysets looked like the cure. They are not. If failures are independent, a stack on three machines
+loses two with probability 3p² − 2p³, whichever three they are. A throwaway model agreed: 3,000 nodes on 1,000 machines, 60,000 stacks, 300 draws (20,000 for two machines).
+
+| Placement | 50 random machines die: stacks lost | Draws that lose any | 2 die: draws that lose any | 50 die in one of three zones |
+|---|---|---|---|---|
+| Any three machines | 0.71% | 100% | 30% | 0.72% |
+| Ring neighbours, no zones given | 0.72% | 100% | 4.7% | 0.72% |
+| **Ring neighbours, with zones** | 0.72% | 100% | 3.1% | 0 |
+| Disjoint copysets across zones | 0.69% | 92% | 0.2% | 0 |
+| Five replicas | 0.11% | 100% | 0 | 0.11% |
+
+Copysets make a small accident rarer and, by as much, larger; the ring already has part of that gain. They would also put all of a dead machine's repair on two others, and need
+agreement on the sets. Five replicas would cost every commit and two thirds more disk. So placement stays. What helps is `--zone`, a short time at two copies, and [recovery](recovery.md).
+
+Repair used to take groups in random order. It now ranks them by spare votes, shared failure domains and length of log. In a fleet where 96% of the apps never started, the last matters most.

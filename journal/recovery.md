@@ -1,0 +1,26 @@
+# Recovering from the last copy
+
+**Problem.** When 5% of the machines die together, about 0.7% of the stacks lose two of three replicas, and [no placement changes that](placement.md#can-placement-save-more-quorums).
+Each still has a whole copy, and answered 503 for ever. The operator needs a way back that risks only what it must: the last writes.
+
+**Never automatic.** From inside, two dead nodes look like two that are cut off and still serving. Only a person can know, so there are two orders: `remove` states the fact,
+and `recover` accepts the loss.
+
+| Question | Chosen | Instead of | Why |
+|---|---|---|---|
+| How is a node kept out? | A gossip row of its own, kept for ever | A worse health in its record | A node overrules its own record, which is what makes false alarms harmless. |
+| How does it find out? | Witnesses answer its start with an impossible counter | A new check | The rollback check already sets a disk aside before the node votes. |
+| Same group or a new one? | The same, with term and index raised by 2³² | A new stack ID | Domains, logs and the user ID hang on the stack's ID. After the leap no epoch or directory version is used twice, and another survivor drops its copy by the ordinary check. |
+| Who is asked? | Every node | The survivor's members, and the directory | Both can be stale. A replica that slept through two moves names two dead nodes while the group lives on elsewhere; a test builds that. The price is one call to each node, and no recovery while one is down and not removed. |
+| What of the log's tail? | Applied | Cut at the commit index | A follower saves that index lazily, so acknowledged writes lie beyond it. Keeping an unacknowledged one is allowed. |
+| Which voters? | The survivor and one recruit | The survivor alone | Alone it would acknowledge writes on one disk until repair came. A pair commits nothing until the copy is made, and the log already knew how to fill one. |
+| Images? | All dropped, under a new revision | Keeping those of a sleeping stack | The survivor may have missed the wake that spent them, and the cache would go back. The revision fences a wake that was planned with them. |
+
+Each node saves the removals before it answers the census, so by the time a group is recovered no listed node will dial the lost ones or take their votes. The machine is changed
+before the log and the group is stranded until the log is replaced, so a crash in between only means giving the order again.
+
+**What the tests found.** The first end-to-end test had to cheat to restart the survivor: a node alone cannot vouch for its disk, so in a cluster of three it could not start
+to take the order. Hence `node --remove`, which takes IDs only, since a flag outlives its purpose and a successor has the same name. And the verdict first used the removals
+known after the census, not those sent with it; the survivor's own check refused the order.
+
+**Left open.** A shard with no copy left could be refilled from the stacks, whose IDs hold their names; so could a name that a recovered shard lacks. Recovery is not in the simulation.
