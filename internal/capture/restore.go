@@ -36,7 +36,7 @@ type RestoreOptions struct {
 	BeforeOpen func(path string) error
 
 	// Trace, if not nil, is told the phases of a restore as they end: "open" (the
-	// image), "plan", "tasks", and "pages" (what is left of the working set).
+	// image and the stub), "plan", "tasks", and "pages" (what is left of the working set).
 	Trace func(phase string, took time.Duration)
 }
 
@@ -49,13 +49,27 @@ type Restored struct {
 	launched  sync.Once // ends with the workspace closed
 }
 
-// Restore rebuilds an image's tree under a stub that has no children. If it
-// fails, the stub is killed. The error is image.ErrUnusable if the image is
-// missing or damaged, or needs another kernel, CPU or version of a file.
-func Restore(ctx context.Context, init *stub.Init, opts RestoreOptions) (*Restored, error) {
-	r := &Restored{init: init}
+// Restore rebuilds an image's tree under the stub that getStub returns, which must have
+// no children. The image is being read meanwhile. If it fails, the stub is killed. The error is
+// image.ErrUnusable if the image is missing or damaged, or needs another kernel, CPU or version of a file.
+func Restore(ctx context.Context, getStub func() (*stub.Init, error), opts RestoreOptions) (*Restored, error) {
+	phases := &stopwatch{trace: opts.Trace, began: time.Now()}
+	coming := comingStub(sync.OnceValues(getStub))
+	go func() { _, _ = coming() }()
+	served, err := pager.Open(ctx, opts.Dir, opts.Ref, pager.Options{Options: opts.Image, Keeper: coming, Eager: opts.Eager})
+	init, stubErr := coming()
+	if stubErr != nil {
+		if served != nil {
+			served.Close()
+		}
+		return nil, stubErr
+	}
+	phases.mark("open")
+	r := &Restored{init: init, pager: served}
 	stop := context.AfterFunc(ctx, init.Kill)
-	err := r.rebuild(ctx, opts)
+	if err == nil {
+		err = r.rebuild(ctx, opts, phases)
+	}
 	if !stop() {
 		err = context.Cause(ctx)
 	}
@@ -107,37 +121,24 @@ func (r *Restored) Discard() {
 	<-r.init.Done()
 }
 
-func (r *Restored) rebuild(ctx context.Context, opts RestoreOptions) error {
+func (r *Restored) rebuild(ctx context.Context, opts RestoreOptions, phases *stopwatch) (err error) {
 	if opts.UID <= 0 || r.init.MainPID() != 0 {
 		return errors.New("it takes an unused stub and a uid other than root")
 	}
-	began := time.Now()
-	mark := func(phase string) {
-		if now := time.Now(); opts.Trace != nil {
-			opts.Trace(phase, now.Sub(began))
-			began = now
-		}
-	}
-	served, err := pager.Open(ctx, opts.Dir, opts.Ref, pager.Options{Options: opts.Image, Keeper: r.init, Eager: opts.Eager})
-	if err != nil {
-		return err
-	}
-	r.pager = served
-	mark("open")
 	if r.program, err = r.plan(opts); err != nil {
 		return err
 	}
 	if r.workspace, err = newWorkspace(&r.program.Table, r.init.Key()); err != nil {
 		return err
 	}
-	mark("plan")
+	phases.mark("plan")
 	if err := r.runProgram(opts.BeforeOpen); err != nil {
 		return err
 	}
 	r.program.WipeKey()
 	r.workspace.dropBulk(&r.program.Table)
-	mark("tasks")
-	defer mark("pages")
+	phases.mark("tasks")
+	defer phases.mark("pages")
 	return r.pager.WaitWorkingSet(ctx)
 }
 

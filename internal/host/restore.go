@@ -13,6 +13,7 @@ import (
 	"tidewell/internal/fdstate"
 	"tidewell/internal/pace"
 	"tidewell/internal/sandbox"
+	"tidewell/internal/stub"
 )
 
 const (
@@ -85,29 +86,14 @@ func (r *rebuild) run(ctx context.Context, in *Instance, name app.Part, program 
 		return err
 	}
 	defer release()
-	err = r.trace.time("sandbox", func() (err error) {
-		r.proc, err = in.newProcess(program, nil)
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	// The volume comes only once the epoch is ours. Most apps hold nothing in it,
-	// and are rebuilt meanwhile.
-	r.attached = in.inBackground(func() error {
-		if program.volume == "" {
-			return nil
-		}
-		return r.trace.time("volume", func() error { return r.proc.attachVolume(ctx) })
-	})
 	var volumeFailed atomic.Bool
 	err = r.trace.time("rebuild", func() (err error) {
-		r.restored, err = capture.Restore(ctx, r.proc.cell.Init, capture.RestoreOptions{
+		r.restored, err = capture.Restore(ctx, func() (*stub.Init, error) { return r.claimSandbox(ctx, in, program) }, capture.RestoreOptions{
 			Dir:      in.host.ImageDir(in.spec.ID, name),
 			Ref:      sealed.Image,
 			Image:    in.imageOptions(name),
 			UID:      in.spec.ID.UID(),
-			External: fdstate.SupplyPipe(r.proc.output.File, r.proc.net.links.Supplier(name)),
+			External: externals{r, name},
 			Eager:    in.host.opts.EagerRestore,
 			Trace: func(step string, took time.Duration) {
 				r.trace.add(Phase{Name: "rebuild-" + step, Start: time.Now().Add(-took), Took: took})
@@ -126,10 +112,42 @@ func (r *rebuild) run(ctx context.Context, in *Instance, name app.Part, program 
 	case err == nil:
 		r.proc.pager = r.restored.Pager()
 		return nil
+	case r.proc == nil: // the sandbox's fault
+		return err
 	case volumeFailed.Load():
 		return r.attached()
 	}
 	return &restoreError{err}
+}
+
+func (r *rebuild) claimSandbox(ctx context.Context, in *Instance, program program) (*stub.Init, error) {
+	err := r.trace.time("sandbox", func() (err error) {
+		r.proc, err = in.newProcess(program, nil)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	// The volume comes only once the epoch is ours. Most apps hold nothing in it,
+	// and are rebuilt meanwhile.
+	r.attached = in.inBackground(func() error {
+		if program.volume == "" {
+			return nil
+		}
+		return r.trace.time("volume", func() error { return r.proc.attachVolume(ctx) })
+	})
+	return r.proc.cell.Init, nil
+}
+
+// externals supplies a rebuild's output pipe and sockets, once it has its sandbox.
+type externals struct {
+	rebuild *rebuild
+	name    app.Part
+}
+
+func (e externals) Supply(token string) (int, error) {
+	proc := e.rebuild.proc
+	return fdstate.SupplyPipe(proc.output.File, proc.net.links.Supplier(e.name)).Supply(token)
 }
 
 // failed reports whether the image has already turned out to be unusable.

@@ -161,7 +161,7 @@ func (p *Part) RestoreOptions() capture.RestoreOptions {
 
 // Restore rebuilds the program under the stub.
 func (p *Part) Restore(init *stub.Init, opts capture.RestoreOptions) (*capture.Restored, error) {
-	restored, err := capture.Restore(p.t.Context(), init, opts)
+	restored, err := capture.Restore(p.t.Context(), func() (*stub.Init, error) { return init, nil }, opts)
 	if err == nil {
 		p.Init, p.Pager = init, restored.Pager()
 	}
