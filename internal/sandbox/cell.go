@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -36,7 +37,6 @@ type Tenant struct {
 type Cell struct {
 	Init *stub.Init
 
-	mounts        *os.File // the mount namespace
 	passwd, group *os.File
 	cgroup        *cgroup
 	closeOnce     sync.Once
@@ -127,10 +127,6 @@ func (c *Cell) mountOwnFiles(hidden []string) error {
 	r.tmpfs(TempDir, flags, scratchOptions)
 	r.tmpfs("/dev/shm", flags, scratchOptions)
 	c.passwd, c.group = r.coverEtc(hidden)
-	r.do("keep mount namespace", func() (err error) {
-		c.mounts, err = openNamespace("mnt")
-		return err
-	})
 	return r.err
 }
 
@@ -146,16 +142,14 @@ func (c *Cell) Attach(dir, path string, writable bool) error {
 		return fmt.Errorf("attach %s: %w", path, err)
 	}
 	defer unix.Close(tree)
-	return stub.OnOwnThread(func() error {
-		err := enter(c.mounts, unix.CLONE_NEWNS)
-		if err == nil {
-			err = attachTree(tree, path)
-		}
-		if err != nil {
-			return fmt.Errorf("attach %s: %w", path, err)
-		}
-		return nil
-	})
+	// The stub is in the namespace already. A thread of the node's that entered it could never leave.
+	t := &stub.Table{}
+	t.Call(unix.SYS_MOVE_MOUNT, t.Take(tree), "", unix.AT_FDCWD, path, unix.MOVE_MOUNT_F_EMPTY_PATH).Note("move the mount")
+	// A cell that has died is no fault of the folder's. Its next use tells why it did.
+	if err := c.Init.Run(t); err != nil && !errors.Is(err, stub.ErrGone) {
+		return fmt.Errorf("attach %s: %w", path, err)
+	}
+	return nil
 }
 
 // OpenDir opens TempDir or /proc as the cell sees it. The folder stays readable after
@@ -224,9 +218,7 @@ func (c *Cell) Close() {
 			c.Init.Kill()
 			<-c.Init.Done()
 		}
-		for _, file := range []*os.File{c.passwd, c.group, c.mounts} {
-			_ = file.Close()
-		}
+		_, _ = c.passwd.Close(), c.group.Close()
 		c.cgroup.release()
 	})
 }

@@ -222,7 +222,7 @@ func (r *root) bind(source, path string, attributes uint64) {
 			return err
 		}
 		defer unix.Close(tree)
-		return attachTree(tree, r.dir+path)
+		return unix.MoveMount(tree, "", unix.AT_FDCWD, r.dir+path, unix.MOVE_MOUNT_F_EMPTY_PATH)
 	})
 }
 
@@ -239,10 +239,6 @@ func cloneTree(source string, attributes uint64) (int, error) {
 		return -1, &fs.PathError{Op: "restrict", Path: source, Err: err}
 	}
 	return tree, nil
-}
-
-func attachTree(tree int, path string) error {
-	return unix.MoveMount(tree, "", unix.AT_FDCWD, path, unix.MOVE_MOUNT_F_EMPTY_PATH)
 }
 
 // realPaths makes paths absolute, and resolves the links in those that exist.
