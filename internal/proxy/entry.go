@@ -31,7 +31,7 @@ func (p *Proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		x.report(x.answer(Invalid, http.StatusBadRequest, "The request's body did not arrive whole."))
 		return
 	}
-	hold, cancel := context.WithDeadline(r.Context(), x.began.Add(holdTime))
+	hold, cancel := x.hold(holdTime)
 	defer cancel()
 	if err := p.deliver(hold, x); err != nil {
 		outcome := x.fail(err)

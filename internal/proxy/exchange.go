@@ -24,10 +24,11 @@ const maxHeldBodyBytes = 32 << 10
 
 // exchange is one request and its response, on the entry or on the home.
 type exchange struct {
-	w     http.ResponseWriter
-	r     *http.Request
-	began time.Time
-	ask   stack.Ask
+	w      http.ResponseWriter
+	r      *http.Request
+	began  time.Time
+	queued time.Duration // in the kernel, before it began
+	ask    stack.Ask
 	// forEntry says that w leads to another node's proxy, not to the client.
 	forEntry bool
 	streamed *streamedBody // nil if the body is held, or there is none

@@ -27,7 +27,7 @@ func (p *Proxy) serveHome(w http.ResponseWriter, r *http.Request) {
 		x.fail(notSent{err})
 		return
 	}
-	hold, cancel := context.WithTimeout(r.Context(), time.Duration(left)*time.Millisecond)
+	hold, cancel := x.hold(time.Duration(left) * time.Millisecond)
 	defer cancel()
 	switch err := p.sendToApp(hold, x); {
 	case err == nil:

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"time"
 
 	"tidewell/internal/pace"
 	"tidewell/internal/route"
@@ -68,7 +67,7 @@ func (x *exchange) fail(err error) Outcome {
 		return x.answer(Healthy, http.StatusOK, "ok")
 	case errors.Is(err, route.ErrNoApp):
 		return x.answer(NoApp, http.StatusNotFound, "No app is served at this host name.")
-	case time.Since(x.began) >= refusalTime:
+	case x.tooLateToRefuse():
 		// Only a stalled node gets here. A 503 is promised within 5 s, and 504 promises nothing.
 		return x.answer(Unknown, http.StatusGatewayTimeout, "The node stalled while it held the request.")
 	}

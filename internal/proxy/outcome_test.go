@@ -32,7 +32,7 @@ func requireOutcome(t *testing.T, resp *http.Response, status int, outcome proxy
 func TestSlowWakeIsRefusedWithinFiveSeconds(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 0, echo)
-	r.locate = func(ctx context.Context) (stack.Answer, error) { <-ctx.Done(); return stack.Answer{}, ctx.Err() }
+	r.locate = neverWakes
 	unfinished, _ := io.Pipe() // a client that is still sending must get its refusal too
 	defer unfinished.Close()
 	began := time.Now()

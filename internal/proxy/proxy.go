@@ -37,11 +37,6 @@ const (
 )
 
 const (
-	// holdTime is how long a request waits for its app. What is left of refusalTime
-	// is for the refusal to travel.
-	holdTime    = 4500 * time.Millisecond
-	refusalTime = 5 * time.Second
-
 	slowClientTime = 30 * time.Second // for a header, and for a body that is held
 	keepAliveTime  = 2 * time.Minute
 )
@@ -101,7 +96,7 @@ func New(opts Options) *Proxy {
 	p.failureLog.Interval = 100 * time.Millisecond
 	p.homeSide = &http.Server{
 		Handler: http.HandlerFunc(p.serveHome), MaxHeaderBytes: 2 * MaxHeaderBytes, IdleTimeout: keepAliveTime,
-		DisableGeneralOptionsHandler: true, ErrorLog: slog.NewLogLogger(opts.Logger.Handler(), slog.LevelWarn),
+		ConnContext: noteSocket, DisableGeneralOptionsHandler: true, ErrorLog: slog.NewLogLogger(opts.Logger.Handler(), slog.LevelWarn),
 	}
 	listener := opts.Peers.Listen(homeService)
 	go func() { _ = p.homeSide.Serve(listener) }() // until Shutdown, or the transport's end
@@ -117,7 +112,7 @@ func (p *Proxy) Server() *http.Server {
 	protocols.SetUnencryptedHTTP2(true)
 	return &http.Server{
 		Handler: p, Protocols: &protocols, MaxHeaderBytes: MaxHeaderBytes, ReadHeaderTimeout: slowClientTime, IdleTimeout: keepAliveTime,
-		ErrorLog: slog.NewLogLogger(p.opts.Logger.Handler(), slog.LevelDebug),
+		ConnContext: noteSocket, ErrorLog: slog.NewLogLogger(p.opts.Logger.Handler(), slog.LevelDebug),
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -33,6 +34,7 @@ type rig struct {
 	entry   int
 	app     *httptest.Server
 	cutOff  bool         // the entry reaches the home only through the third proxy
+	lag     atomic.Int64 // how long the entry leaves a new connection unread, as a time.Duration
 	reached atomic.Int64 // requests that the app has seen
 	passes  atomic.Int64 // that are open
 	ahead   atomic.Int64 // rounds of the gate that were asked for before the output
@@ -45,6 +47,17 @@ type rig struct {
 	pool  *upstream.Pool
 	epoch context.Context
 	fence context.CancelFunc
+}
+
+type laggard struct {
+	net.Listener
+	lag *atomic.Int64
+}
+
+func (l laggard) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	time.Sleep(time.Duration(l.lag.Load()))
+	return conn, err
 }
 
 // everyWay runs a test with the entry on the app's home, on another node, and on one that needs a relay.
@@ -93,6 +106,7 @@ func newRig(t testing.TB, entry int, app http.HandlerFunc) *rig {
 		if i == entry {
 			server := httptest.NewUnstartedServer(nil)
 			server.Config = p.Server()
+			server.Listener = laggard{server.Listener, &r.lag}
 			server.Start()
 			t.Cleanup(func() { server.CloseClientConnections(); _ = server.Config.Close() })
 			r.url = server.URL

@@ -1,0 +1,62 @@
+package proxy
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// holdTime is how long a request waits for its app, from when it reached the machine.
+	holdTime = 4500 * time.Millisecond
+	// refusalTime is the promised 5 s, less a little for the answer to travel.
+	refusalTime = 4900 * time.Millisecond
+)
+
+type socketKey struct{}
+
+// noteSocket is a server's ConnContext.
+func noteSocket(ctx context.Context, conn net.Conn) context.Context {
+	if secure, ok := conn.(interface{ NetConn() net.Conn }); ok {
+		conn = secure.NetConn()
+	}
+	if kernel, ok := conn.(syscall.Conn); ok {
+		if raw, err := kernel.SyscallConn(); err == nil {
+			return context.WithValue(ctx, socketKey{}, raw)
+		}
+	}
+	return ctx
+}
+
+// queueTime returns how long ago the kernel got the last byte on a request's connection. On a node
+// that is short of processors, a request can lie there for seconds before its handler starts.
+func queueTime(r *http.Request) (waited time.Duration) {
+	if raw, ok := r.Context().Value(socketKey{}).(syscall.RawConn); ok {
+		_ = raw.Control(func(fd uintptr) { // a connection that has closed needs no deadline
+			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+				waited = time.Duration(info.Last_data_recv) * time.Millisecond
+			}
+		})
+	}
+	return waited
+}
+
+// hold returns the context of a request that may wait for its app until it is as old as limit.
+func (x *exchange) hold(limit time.Duration) (context.Context, context.CancelFunc) {
+	x.queued = queueTime(x.r)
+	if x.queued < refusalTime {
+		// A node that was this slow to begin will be as slow to refuse. Half of the rest is always used.
+		limit -= x.queued
+		limit -= min(x.queued, max(limit/2, 0))
+	} // else it is too late to refuse, and serving it is the best that is left
+	return context.WithDeadline(x.r.Context(), x.began.Add(limit))
+}
+
+// tooLateToRefuse reports whether a 503 would break its promise. The entry alone can tell.
+func (x *exchange) tooLateToRefuse() bool {
+	return !x.forEntry && x.queued+time.Since(x.began) >= refusalTime
+}

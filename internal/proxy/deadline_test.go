@@ -1,0 +1,45 @@
+package proxy_test
+
+import (
+	"context"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/proxy"
+	"tidewell/internal/stack"
+)
+
+func neverWakes(ctx context.Context) (stack.Answer, error) {
+	<-ctx.Done()
+	return stack.Answer{}, ctx.Err()
+}
+
+func TestTimeInTheKernelsQueueCountsTowardsARefusal(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 0, echo)
+	r.locate = neverWakes
+	r.lag.Store(int64(2 * time.Second))
+	began := time.Now()
+	resp, _ := r.post("/", "late")
+	requireOutcome(t, resp, http.StatusServiceUnavailable, proxy.Refused)
+	require.Less(t, time.Since(began), 5*time.Second)
+}
+
+func TestARequestThatQueuedForFiveSecondsIsServedButNeverRefused(t *testing.T) {
+	for status, locate := range map[int]func(context.Context) (stack.Answer, error){
+		http.StatusOK:             func(context.Context) (stack.Answer, error) { return stack.Answer{Node: homeID, Ready: true}, nil },
+		http.StatusGatewayTimeout: func(context.Context) (stack.Answer, error) { return stack.Answer{}, stack.ErrNoRelease },
+	} {
+		t.Run(http.StatusText(status), func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, 0, echo)
+			r.locate = locate
+			r.lag.Store(int64(5200 * time.Millisecond))
+			resp, _ := r.post("/", "late")
+			require.Equal(t, status, resp.StatusCode)
+		})
+	}
+}
