@@ -120,6 +120,9 @@ func (a *API) deploy(w http.ResponseWriter, call stackCall) error {
 		for errors.Is(err, stack.ErrUnavailable) && !begun && time.Now().Before(giveUp) && wait.For(call.Context(), 200*time.Millisecond) {
 			release, err = deploy()
 		}
+		if err != nil && begun {
+			err = explain(err) // and so final, whatever caused it
+		}
 		if err != nil && first {
 			a.undoCreate(call)
 		}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tidewell/internal/app"
+	"tidewell/internal/failpoint"
 	"tidewell/internal/peer"
 	"tidewell/internal/stack"
 	"tidewell/internal/upstream"
@@ -20,7 +21,7 @@ const (
 	forwardService = "api"
 	stackHeader    = "Tidewell-Stack"
 	// movedHeader comes with status 421, from a node that has done nothing because
-	// the node that it names is the home.
+	// the node that it names is the home. Zero names none, so the search starts again.
 	movedHeader = "Tidewell-Home"
 
 	maxBodyBytes = 1 << 20
@@ -40,13 +41,21 @@ type stackCall struct {
 	home peer.ID
 }
 
-// homeHandler serves a call on a stack's home. It may return *stack.Elsewhere if it
-// has done and answered nothing.
+// homeHandler serves a call on a stack's home. It may return *stack.Elsewhere or
+// stack.ErrUnknown only if it has answered nothing, and can be repeated.
 type homeHandler func(http.ResponseWriter, stackCall) error
 
 // handleAtHome adds a call that runs on the app's home. Prepare, if set, runs first on
 // the node that was called.
-func (a *API) handleAtHome(pattern string, prepare func(*stackCall) error, handler homeHandler) {
+func (a *API) handleAtHome(pattern string, prepare func(*stackCall) error, serve homeHandler) {
+	handler := func(w http.ResponseWriter, call stackCall) error {
+		failpoint.Hit("api.at-home")
+		err := serve(w, call)
+		if errors.Is(err, stack.ErrUnknown) {
+			return &stack.Elsewhere{} // the replica has left since it was found
+		}
+		return err
+	}
 	a.Handle(pattern, func(w http.ResponseWriter, r *http.Request) error {
 		call, err := readCall(w, r, a.peers.Self())
 		if err == nil && prepare != nil {
@@ -87,7 +96,7 @@ func (a *API) takeHome(w http.ResponseWriter, call stackCall, handler homeHandle
 	}
 	var node peer.ID
 	for range maxHops {
-		if moved, ok := errors.AsType[*stack.Elsewhere](err); ok {
+		if moved, ok := errors.AsType[*stack.Elsewhere](err); ok && moved.Node != 0 {
 			node = moved.Node
 		} else if call.id, node, err = a.findHome(call.Request); err != nil {
 			return err

@@ -69,8 +69,13 @@ func (a *API) run(w http.ResponseWriter, call stackCall) error {
 			spec.Release.OwnRoot, spec.Release.WorkDir, spec.Release.ImageEnv, spec.Release.Env = false, "", nil, nil
 		}
 	}
+	guest, err := a.Stacks.AdmitGuest(call.Context(), call.id) // first, while the call can still go elsewhere
+	if err != nil {
+		return err
+	}
 	caller, err := switchToStream(w)
 	if err != nil {
+		guest.Leave()
 		return err
 	}
 	defer caller.Close()
@@ -96,7 +101,8 @@ func (a *API) run(w http.ResponseWriter, call stackCall) error {
 		kill()
 	}()
 	spec.Stdin, spec.Stdout, spec.Stderr = input, killOnError{events.Stdout(), kill}, killOnError{events.Stderr(), kill}
-	exit, err := a.Stacks.Run(ctx, call.id, spec)
+	exit, err := guest.Run(ctx, spec)
+	guest.Leave()
 	finish(events, client.End{Exit: exit}, err)
 
 	// Closing with input unread would reset the connection, and could lose the End.

@@ -3,6 +3,7 @@
 package failpoint
 
 import (
+	"math"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -19,13 +20,19 @@ var (
 // Hit marks a named step. A test arms it for one hit by writing an action to
 // $TIDEWELL_FAILPOINTS/PID.STEP, which is renamed to PID.STEP.hit when it fires.
 // The actions are "kill" and "stop", for the whole process, and "wait", which
-// holds this step alone until the test removes the .hit file.
+// holds this step alone until the test removes the .hit file. "delay DURATION" is not
+// renamed: it holds every hit for that long, or until the test removes it.
 func Hit(step string) {
 	if armedDir == "" {
 		return
 	}
 	armed := filepath.Join(armedDir, strconv.Itoa(os.Getpid())+"."+step)
 	action, err := os.ReadFile(armed)
+	if text, ok := strings.CutPrefix(string(action), "delay "); ok {
+		delay, _ := time.ParseDuration(text)
+		holdWhileExists(armed, delay)
+		return
+	}
 	if err != nil || os.Rename(armed, armed+".hit") != nil {
 		return
 	}
@@ -37,8 +44,14 @@ func Hit(step string) {
 		_ = syscall.Kill(os.Getpid(), syscall.SIGSTOP)
 		time.Sleep(50 * time.Millisecond) // the signal may reach this thread last
 	case "wait":
-		for _, err := os.Stat(armed + ".hit"); err == nil; _, err = os.Stat(armed + ".hit") {
-			time.Sleep(time.Millisecond)
+		holdWhileExists(armed+".hit", math.MaxInt64)
+	}
+}
+
+func holdWhileExists(path string, limit time.Duration) {
+	for began := time.Now(); time.Since(began) < limit; time.Sleep(time.Millisecond) {
+		if _, err := os.Stat(path); err != nil {
+			return
 		}
 	}
 }

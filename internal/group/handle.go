@@ -150,6 +150,16 @@ func (g *Handle) Confirm(ctx context.Context) error {
 	return g.slot.host.awaitShared(ctx, g.request((*core.Core).Confirm))
 }
 
+// Progress returns how far this leader's log is on its own disk, and how far on a quorum's. If the
+// second is ahead, the others commit without it. Both are 0 unless this replica leads.
+func (g *Handle) Progress() (stored, committed uint64) {
+	g.look(func(c *core.Core) { stored, committed = c.Progress() })
+	return stored, committed
+}
+
+// Probe gives the members' disks something to write if they have nothing, so that Progress compares them.
+func (g *Handle) Probe() { g.use((*core.Core).Probe) }
+
 // await waits until done is closed, or returns why ctx has ended.
 func (h *Host) await(ctx context.Context, done <-chan struct{}) error {
 	if wait.Closed(done) {

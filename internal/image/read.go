@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewell/internal/failpoint"
 	"tidewell/internal/pace"
 )
 
@@ -81,6 +82,7 @@ func (img *Image) readBytes(ctx context.Context, class pace.Class, file *os.File
 	if err != nil {
 		return nil, nil, err
 	}
+	failpoint.Hit("image.read")
 	buf := borrowBuffer(size)
 	n, _ := file.ReadAt(buf.bytes[:aligned], int64(offset-skip))
 	done()

@@ -21,6 +21,11 @@ type diskFault struct {
 	chance  float64
 }
 
+// SlowSyncs makes each sync of a file take longer, until the disks heal.
+func (n *Node) SlowSyncs(by time.Duration) {
+	n.diskFault.Store(&diskFault{ops: []string{"sync"}, latency: by, chance: 1})
+}
+
 // mount gives a process its view of the node's disk, on which every call takes time.
 func (n *Node) mount(p *Process) disk.FS {
 	fsys := n.disk.Mount(func(op, path string) (err error) {

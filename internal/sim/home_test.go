@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -126,6 +127,74 @@ func TestRequestThatMeetsAHandOverFindsTheImages(t *testing.T) {
 			l.Sleep(100 * time.Millisecond)
 			time.AfterFunc(100*time.Millisecond, pass.Done)
 			l.wake(via+1, 0, "image")
+		})
+	}
+}
+
+// holdOnSlowDisks keeps a request open on node 1, which writes nothing, and reports whether the stack stayed.
+func (l *lifeCycleRun) holdOnSlowDisks(slow ...peer.ID) (stayed bool) {
+	home := l.Node(1).Process()
+	pass, err := managerOf(home).Admit(home.Ctx, stack.Ask{ID: stackID, Wake: app.Cache})
+	if err != nil {
+		l.Failf("admit: %v", err)
+		return false
+	}
+	defer pass.Done()
+	for _, node := range slow {
+		l.Node(node).SlowSyncs(8 * time.Second)
+		l.swamped[node].Store(true)
+	}
+	l.Sleep(5 * time.Second)
+	if pass.Context().Err() != nil {
+		return false
+	}
+	l.Sleep(time.Minute)
+	if pass.Context().Err() != nil {
+		l.Failf("the stack was given up late")
+	}
+	return true
+}
+
+func TestHomeWithTheOnlySlowDiskGivesUpAStackThatIsWaitedFor(t *testing.T) {
+	for via := range peer.ID(3) {
+		asleepOnNode1(t, func(l *lifeCycleRun) {
+			if l.holdOnSlowDisks(1) {
+				l.Failf("the stack stayed")
+			}
+			l.wake(via+1, 0, "cold")
+		})
+	}
+}
+
+func TestHomeKeepsAStackUnlessBothOtherDisksAreFaster(t *testing.T) {
+	for _, slow := range [][]peer.ID{{2}, {2, 3}, {1, 2}, {1, 2, 3}} {
+		asleepOnNode1(t, func(l *lifeCycleRun) {
+			if !l.holdOnSlowDisks(slow...) {
+				l.Failf("the stack was given up with slow disks on %v", slow)
+			}
+		})
+	}
+}
+
+// A deploy names no part to wake, and must still end up beside the images.
+func TestDeployThatMeetsAHandOverFindsTheImages(t *testing.T) {
+	for via := range peer.ID(3) {
+		asleepOnNode1(t, func(l *lifeCycleRun) {
+			l.images.full = 2
+			l.wake(1, 1, "image")
+			home := l.Node(1).Process()
+			if err := managerOf(home).HandOver(home.Ctx, stackID, 3); err != nil {
+				l.Failf("hand over: %v", err)
+			}
+			var err error = &stack.Elsewhere{Node: via + 1}
+			var moved *stack.Elsewhere
+			for hops := 0; hops < 3 && errors.As(err, &moved); hops++ {
+				p := l.Node(moved.Node).Process()
+				_, err = managerOf(p).Deploy(p.Ctx, stackID, func(r app.Release) (app.Release, error) { return r, nil }, stack.DeployOptions{NoStart: true})
+			}
+			if err != nil || moved.Node != 3 {
+				l.Failf("the deploy ended on node %d: %v", moved.Node, err)
+			}
 		})
 	}
 }

@@ -39,8 +39,7 @@ func (m *Manager) enter(ctx context.Context, ask Ask, epoch uint64) (*session, *
 				return nil, nil, ErrHealthy
 			}
 			if s, err = m.startSession(ask, state); err != nil {
-				// The node is leaving. Its standby should have the images before it is asked.
-				return nil, nil, declined(errors.Join(err, m.awaitUpkeep(ctx, ask.ID)))
+				return nil, nil, m.declineOnceCopied(ctx, ask.ID)
 			}
 		}
 		err := s.enter(ctx)
@@ -98,6 +97,7 @@ func (s *session) enter(ctx context.Context) error {
 	s.mu.Lock()
 	if s.sealing || s.ctx.Err() != nil {
 		s.mu.Unlock()
+		s.awaited.Store(true)
 		failpoint.Hit("request.meets-sleep")
 		return errSealing
 	}

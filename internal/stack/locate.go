@@ -98,14 +98,14 @@ func (m *Manager) askInTurn(ctx context.Context, ask Ask, believed view, state l
 				hasImages = m.hasImages(ask.ID, state)
 			}
 		}
-		if !hasImages && ask.Wake != "" {
+		if !hasImages { // a deploy wakes no part by name, but needs them as well
 			if got, err := m.relayToBest(ctx, others, request, m.self); !passedOver(err) {
 				return got, err
 			}
 		}
 	}
 	got, err := here(believed.Epoch)
-	if !passedOver(err) || ask.Wake == "" {
+	if !passedOver(err) || ask.Wake == "" && !errors.Is(err, errLeaving) {
 		return got, err
 	}
 	if behind := (*group.Behind)(nil); errors.As(err, &behind) {
@@ -125,6 +125,9 @@ func (m *Manager) hasImages(id app.ID, state ledger.State) bool {
 func (m *Manager) serveHere(ctx context.Context, ask Ask, epoch uint64) (reply, error) {
 	answer := Answer{Node: m.self, Replicas: m.Replicas(ask.ID)}
 	if ask.Wake == "" {
+		if m.hasLeft(ask.ID) {
+			return reply{}, m.declineOnceCopied(ctx, ask.ID)
+		}
 		state, err := m.current(ctx, ask.ID)
 		return reply{answer, m.newerThan(epoch, state)}, declined(err)
 	}

@@ -8,14 +8,22 @@ import (
 	"tidewell/internal/host"
 )
 
-// Run runs a one-off command beside the app and returns its exit status. It fills
-// in spec's release, unless spec names one, and its folder.
-func (m *Manager) Run(ctx context.Context, id app.ID, spec host.RunSpec) (int, error) {
+// Guest keeps a stack on this node, and awake, for a one-off command.
+type Guest struct{ session *session }
+
+// AdmitGuest fails with *Elsewhere if the stack's home is another node.
+func (m *Manager) AdmitGuest(ctx context.Context, id app.ID) (Guest, error) {
 	s, err := m.own(ctx, Ask{ID: id, Cause: "run"})
-	if err != nil {
-		return 0, err
-	}
-	defer s.leave(false)
+	return Guest{s}, err
+}
+
+// Leave must be called once.
+func (g Guest) Leave() { g.session.leave(false) }
+
+// Run runs a command beside the app and returns its exit status. It fills
+// in spec's release, unless spec names one, and its folder.
+func (g Guest) Run(ctx context.Context, spec host.RunSpec) (int, error) {
+	s := g.session
 	current, ok := s.tenure.Machine().State().Release()
 	if !ok {
 		return 0, ErrNoRelease
@@ -27,7 +35,7 @@ func (m *Manager) Run(ctx context.Context, id app.ID, spec host.RunSpec) (int, e
 	if spec.Release.Bundle == "" {
 		spec.Release = current
 	}
-	if spec.BundleDir, err = m.bundleDir(ctx, id, spec.Release); err != nil {
+	if spec.BundleDir, err = s.manager.bundleDir(ctx, s.id, spec.Release); err != nil {
 		return 0, err
 	}
 	spec.Stdout, spec.Stderr = s.gated(ctx, spec.Stdout), s.gated(ctx, spec.Stderr)

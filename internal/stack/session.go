@@ -51,6 +51,7 @@ type session struct {
 	reported  sync.Once
 	answered  atomic.Bool             // a pass is done
 	calledOut atomic.Bool             // the stack has opened a connection or sent a query, so answers may come at any time
+	awaited   atomic.Bool             // a request waits for the session to end
 	mounts    map[app.Part]*lazyMount // the map itself never changes
 
 	mu        sync.Mutex
@@ -70,7 +71,7 @@ func (m *Manager) startSession(ask Ask, state ledger.State) (*session, error) {
 	if s := m.sessions[ask.ID]; s != nil {
 		return s, nil
 	}
-	if m.closing || time.Now().Before(m.leaving[ask.ID]) {
+	if m.keepsAway(ask.ID) {
 		return nil, errLeaving
 	}
 	s := &session{
@@ -97,6 +98,7 @@ func (s *session) run() {
 	close(s.claimed)
 	if err == nil {
 		context.AfterFunc(s.tenure.Context(), s.endWithTenure)
+		s.manager.background.Go(func() { s.watchLag(log) })
 		s.stayAwake()
 	} else {
 		s.end(err)

@@ -128,9 +128,7 @@ func (m *Manager) Awake() int { return len(m.allSessions()) }
 // HandOver prepares for the loss of this node's replica: it puts the stack to sleep
 // if it is awake here, and copies the images that are here to the given node.
 func (m *Manager) HandOver(ctx context.Context, id app.ID, to peer.ID) error {
-	m.mu.Lock()
-	m.leaving[id] = time.Now().Add(leaveWithin)
-	m.mu.Unlock()
+	m.stayAway(id, leaveWithin)
 	if err := m.evict(ctx, id); err != nil {
 		return err
 	}

@@ -144,6 +144,7 @@ func (l *Log) sync() error {
 	if failpoint.Removed(failpoint.Fsync) {
 		return nil
 	}
+	failpoint.Hit("log.sync")
 	return l.file.Sync()
 }
 

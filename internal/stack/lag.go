@@ -1,0 +1,49 @@
+package stack
+
+import (
+	"errors"
+	"time"
+
+	"tidewell/internal/group"
+	"tidewell/internal/wait"
+)
+
+// A home whose disk is slow answers every ping, so only it can tell that the stack would be better
+// off elsewhere. Its evidence is the stack's own log, which all replicas write alike: when all
+// disks are slow, or the load is heavy, nothing commits ahead of the home and the stack stays.
+const (
+	// Samples are counted, not time, so that a node which was only paused gives nothing up.
+	lagSampleGap = 500 * time.Millisecond
+	// A sample is late if this disk lacks what the others had committed two samples before.
+	// maxLateSamples makes the wait about as long as the boot that would end it.
+	maxLateSamples = 6
+	// probeAbove is the expected delay of a wake from which stacks that only read compare disks too.
+	probeAbove = 2 * time.Second
+	// stayAwayTime leaves the next request time to find another home.
+	stayAwayTime = 30 * time.Second
+)
+
+var errOutrun = errors.New("this node's disk is far slower than those of the other replicas")
+
+// watchLag gives the stack up once someone has waited for seconds on this node's disk alone.
+func (s *session) watchLag(log *group.Handle) {
+	m := s.manager
+	var earlier [2]uint64
+	for late := 0; wait.For(s.ctx, lagSampleGap); {
+		stored, committed := log.Progress()
+		if stored < earlier[0] && committed != 0 {
+			late = min(late+1, maxLateSamples)
+		} else {
+			late = max(late-1, 0)
+		}
+		earlier = [2]uint64{earlier[1], committed}
+		switch {
+		case s.idleFor() > 0 && !s.awaited.Load():
+		case late == maxLateSamples:
+			m.stayAway(s.id, stayAwayTime)
+			s.end(errOutrun)
+		case m.Pace.WakeDelay() > probeAbove:
+			log.Probe()
+		}
+	}
+}
