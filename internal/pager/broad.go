@@ -10,7 +10,7 @@ import (
 // One request of a large interpreted app touches tens of megabytes, scattered over its whole heap.
 // Faults cannot teach that: a few hundred of them load the process whole, which hides the others.
 // Such a process is broad, and learns from the other end. All its pages are guessed to be in the
-// working set, each wake puts a share of the guesses on trial, and the unused ones sink out.
+// working set, each wake puts a share of the guesses on trial, and wakes stop waiting for the unused ones.
 const (
 	// A wake swamps a process if its first answer takes swampingFaults that nothing had foreseen,
 	// it goes on to load most of its memory, and it writes to that in swampingWrites places.
@@ -28,6 +28,8 @@ const (
 
 	// guessWakes is over how many wakes the guesses go on trial.
 	guessWakes = 32
+	// behindWakes is the least time between two trials of a page that only collections touch.
+	behindWakes = 64
 )
 
 // breadth is what the image remembers about a process's demand for memory.
@@ -91,14 +93,29 @@ func (p *Pager) broaden(olds []*store, next []image.Memory) []breadth {
 			b.Alert = swampMemoryWakes
 		default:
 			if b.Broad && wrong {
-				m.Hot = slices.DeleteFunc(m.Hot, func(h image.HotPage) bool { return !h.Later && recordOf(h).proofs == 1 })
+				m.Hot = slices.DeleteFunc(m.Hot, func(h image.HotPage) bool { r := recordOf(h); return r.credit > 0 && r.proofs == 1 })
 			} else if b.Broad { // a heap grows without a fault on most of its new pages
 				m.Hot = withGuesses(m, old.lacks)
+				if writes[i] >= confirmingWrites {
+					keepBehind(m)
+				}
 			}
 			*b = breadth{Alert: max(b.Alert, 1) - 1, Broad: b.Broad && len(m.Hot) > maxHotPages/2}
 		}
 	}
 	return breadths
+}
+
+// keepBehind has the pages whose trial has just ended installed behind the next wakes. A busy
+// interpreter needs them all at its next full collection, and faults would double that pause.
+func keepBehind(m *image.Memory) {
+	for i, h := range m.Hot {
+		if r := recordOf(h); r.misses == stages[r.proofs].trial {
+			if _, stored := m.At(h.Page); stored {
+				m.Hot[i] = record{proofs: 1, credit: behindWakes + rand.N[uint8](behindWakes), behind: true}.hotPage(h.Page, m)
+			}
+		}
+	}
 }
 
 func (s *store) isInMemory(page uint64) bool {

@@ -38,12 +38,13 @@ func TestABroadRequestIsLearnedInOneWakeAndThenTrimmed(t *testing.T) {
 	s := bootHeap(t)
 	s.swamp()
 	require.GreaterOrEqual(t, s.wakeAndWrite(), heapMegabytes)
-	var size int
 	for range 10 {
-		size = s.wakeAndWrite()
+		s.wakeAndWrite()
 		require.Less(t, s.Pager.Stats().Faults, int64(broadRoutePages/12))
 	}
-	require.Less(t, size, heapMegabytes*15/16)
+	ahead, _ := s.Pager.HotPages()
+	require.Less(t, ahead, heapPages*13/16)
+	require.GreaterOrEqual(t, s.Pager.Stats().WorkingSetBytes, int64(heapMegabytes*megabyte), "the rest comes behind, for a collection")
 	s.do("scan", 0, heapPages)
 }
 

@@ -62,8 +62,8 @@ type Pager struct {
 	workingSet  sync.WaitGroup // the tasks that must end before the tree runs
 	watch       watch
 	aroundTurns chan struct{}
-	collected   atomic.Bool // the tree has gone through its memory, as a collection does
-	mayRun      atomic.Bool // WaitWorkingSet has returned
+	collected   atomic.Bool   // the tree has gone through its memory, as a collection does
+	mayRun      chan struct{} // closed by WaitWorkingSet
 	closeOnce   sync.Once
 
 	faults, heldFaults, zeroFaults, faultNanos atomic.Int64
@@ -93,6 +93,7 @@ func Open(ctx context.Context, dir string, ref image.Ref, opts Options) (*Pager,
 	}
 	p := &Pager{opts: opts, image: img, spaces: map[int32]*space{}, aroundTurns: make(chan struct{}, aroundReaders)}
 	p.watch.epoch, p.watch.holdOver = time.Now(), make(chan struct{})
+	p.mayRun = make(chan struct{})
 	p.ctx, p.cancel = context.WithCancelCause(context.Background())
 	if err := p.start(); err != nil {
 		p.Close()
@@ -200,7 +201,7 @@ func (p *Pager) WaitWorkingSet(ctx context.Context) error {
 	if p.opts.Eager {
 		p.fail(p.loadAll())
 	}
-	p.mayRun.Store(true)
+	close(p.mayRun)
 	return context.Cause(p.ctx)
 }
 

@@ -68,7 +68,8 @@ func (p *Pager) hotPieces(later bool, first int) (pieces []hotPiece) {
 func (p *Pager) prefetch() {
 	installed := p.hotPieces(false, 0)
 	later := p.hotPieces(true, len(installed))
-	installed = p.setReservesAside(installed)
+	p.findReserves()
+	installed, later = p.withoutReserves(installed), p.withoutReserves(later)
 	turns := make(chan struct{}, hotReadsInFlight)
 	var reads sync.WaitGroup
 	reads.Add(len(installed))

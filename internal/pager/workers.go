@@ -2,6 +2,8 @@ package pager
 
 import (
 	"slices"
+	"sync"
+	"time"
 
 	"tidewell/internal/image"
 	"tidewell/internal/pace"
@@ -11,6 +13,10 @@ import (
 // Large forks of one process are the workers of a server such as Puma or gunicorn. Any of them can take
 // the waking request, so a wake waits for one broad worker only. The others are reserves: each is
 // kept from running until its own working set is in, since it would take requests and fault through them.
+
+// headStart is how long the first worker runs alone. It may have a job to finish before it accepts the
+// request, and Ruby changes threads every 100 ms. A reserve that is seldom used is colder than the wait.
+const headStart = 150 * time.Millisecond
 
 // areForks reports whether two large memories descend from one exec. Their highest page is the top
 // of the stack, which each exec draws afresh.
@@ -35,19 +41,22 @@ type reserve struct {
 	ready  chan struct{} // closed once the pieces are installed, or have failed
 }
 
-// setReservesAside takes the reserves' pieces out of the installed ones, and returns the rest.
-func (p *Pager) setReservesAside(installed []hotPiece) []hotPiece {
+func (p *Pager) findReserves() {
 	first := slices.IndexFunc(p.layout.Spaces, func(l spaceLayout) bool { return l.Breadth.Broad })
 	if first < 0 || p.opts.Eager {
-		return installed
+		return
 	}
 	for i := first + 1; i < len(p.originals); i++ {
 		if areForks(&p.image.Memories[first], &p.image.Memories[i]) {
 			p.originals[i].reserve = &reserve{ready: make(chan struct{})}
 		}
 	}
+}
+
+// withoutReserves hands the reserves their pieces, and returns the rest.
+func (p *Pager) withoutReserves(pieces []hotPiece) []hotPiece {
 	isUrgent := func(memory int) bool { return memory >= len(p.originals) || p.originals[memory].reserve == nil }
-	return slices.DeleteFunc(installed, func(piece hotPiece) bool {
+	return slices.DeleteFunc(pieces, func(piece hotPiece) bool {
 		if slices.ContainsFunc(piece.memories, isUrgent) {
 			return false
 		}
@@ -59,10 +68,15 @@ func (p *Pager) setReservesAside(installed []hotPiece) []hotPiece {
 
 // loadReserves lets the reserves run, one after the other.
 func (p *Pager) loadReserves() {
+	headStartOver := sync.OnceFunc(func() {
+		_ = wait.On(p.ctx, p.mayRun)
+		wait.For(p.ctx, headStart)
+	})
 	for _, o := range p.originals {
 		if o.reserve == nil {
 			continue
 		}
+		headStartOver()
 		p.loadPieces(o.reserve.pieces, pace.Likely, hotReadsInFlight)
 		close(o.reserve.ready)
 	}
@@ -71,7 +85,7 @@ func (p *Pager) loadReserves() {
 // putOff serves a fault later, if it is a reserve's and comes too early. The faults of the rebuild are not.
 func (s *space) putOff(address uint64) bool {
 	p := s.pager
-	if s.reserve == nil || !p.mayRun.Load() || wait.Closed(s.reserve.ready) {
+	if s.reserve == nil || !wait.Closed(p.mayRun) || wait.Closed(s.reserve.ready) {
 		return false
 	}
 	p.tasks.Go(func() {
