@@ -53,7 +53,7 @@ func New(opts Options) *API {
 	opts.Logger = cmp.Or(opts.Logger, slog.Default())
 	a := &API{Options: opts, peers: opts.Cluster.Peers, public: http.NewServeMux(), forwarded: http.NewServeMux()}
 	a.homes = upstream.NewPeers(a.peers, forwardService)
-	a.creations = newCreations(runtime.GOMAXPROCS(0))
+	a.creations = newCreations(runtime.NumCPU())
 
 	a.Handle("GET /v1/nodes", a.listNodes)
 	a.Handle("POST /v1/nodes/{node}/drain", a.drain)

@@ -55,6 +55,7 @@ func Run(ctx context.Context, config Config) error {
 		logger: slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})),
 	}
 	slog.SetDefault(n.logger)
+	allowBlockingThreads()
 	go tendHeap(running, &n.woke)
 	if err := host.Check(n.hostOptions()); err != nil {
 		return err
