@@ -143,12 +143,6 @@ func (r *replica) finish(err error, call func(*core.Core)) {
 }
 
 func (r *replica) startWork() {
-	if !r.writing {
-		if write, ok := r.core.NextWrite(); ok {
-			r.writing = true
-			r.spawn(func() { r.write(write) })
-		}
-	}
 	if !r.applying {
 		if records, ok := r.core.NextApply(); ok {
 			r.applying = true
@@ -157,6 +151,13 @@ func (r *replica) startWork() {
 	}
 	if r.core.NextCheckpoint() {
 		r.spawn(func() { r.finish(annotate("checkpoint", r.machine.Checkpoint()), (*core.Core).Checkpointed) })
+	}
+	// Last, because Go runs the newest goroutine first, and this is the one that a commit waits for.
+	if !r.writing {
+		if write, ok := r.core.NextWrite(); ok {
+			r.writing = true
+			r.spawn(func() { r.write(write) })
+		}
 	}
 }
 
