@@ -49,9 +49,10 @@ var postgresSettings = []string{
 	"huge_pages=off",
 	"min_dynamic_shared_memory=8MB",
 
-	// Every byte written is replicated, so write no zeros and reuse no old segment.
+	// Every byte written is replicated, so write no zeros, reuse no old segment, and compress the whole pages in the WAL.
 	"wal_init_zero=off",
 	"wal_recycle=off",
+	"wal_compression=lz4",
 	// Bounds the recovery that a cold start must do.
 	"max_wal_size=256MB",
 }

@@ -77,7 +77,7 @@ func startPlain(ctx context.Context, parent, runtime string, data reference.Data
 	if err := os.Chown(p.dir, nobody, nobody); err != nil {
 		return p, err
 	}
-	const postgres = "exec postgres -h 127.0.0.1 -k '' -c jit=off -c max_wal_size=256MB -c dynamic_shared_memory_type=sysv"
+	const postgres = "exec postgres -h 127.0.0.1 -k '' -c jit=off -c max_wal_size=256MB -c wal_compression=lz4 -c dynamic_shared_memory_type=sysv"
 	for _, server := range []struct{ addr, script string }{
 		{primary, "initdb -A trust -U app -E UTF8 --locale=C.UTF-8 primary && " + postgres + " -D primary -c 'synchronous_standby_names=*' -p " + port(primary)},
 		{standby, `until pg_basebackup -d "$DATABASE_URL" -c fast -R -D standby; do sleep 1; done; ` + postgres + " -D standby -p " + port(standby)},
