@@ -70,6 +70,7 @@ func Freeze(ctx context.Context, init *stub.Init, served *pager.Pager) (*Frozen,
 // never stopped or have died, which no request could detach.
 func (f *Frozen) trace(ctx context.Context, stopped chan<- error) {
 	defer close(f.released)
+	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(pollSlack.Nanoseconds()), 0, 0, 0) // at worst its polls are late
 	s := &stopper{init: f.init, byPID: map[int]*tracedProcess{}}
 	defer s.release()
 	var err error
@@ -136,7 +137,7 @@ func newBackoff(ctx context.Context, init *stub.Init) *backoff {
 	return &backoff{ctx: ctx, init: init, delay: 10 * time.Microsecond}
 }
 
-const slowestPoll = 2 * time.Millisecond
+const slowestPoll, pollSlack = 2 * time.Millisecond, 10 * time.Microsecond
 
 func (b *backoff) wait() error {
 	select {

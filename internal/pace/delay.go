@@ -20,6 +20,9 @@ func (s *Scheduler) WakeDelay() time.Duration {
 	return s.jobs[WorkingSet].expectedWait() + s.disk.timeFor(usualWakeCost)
 }
 
+// WakesQueue reports whether a restore that began now would have to wait for its turn.
+func (s *Scheduler) WakesQueue() bool { return s != nil && s.jobs[WorkingSet].expectedWait() > 0 }
+
 func (q *jobQueue) expectedWait() time.Duration {
 	q.mu.Lock()
 	defer q.mu.Unlock()

@@ -23,6 +23,8 @@ var errAsleep = errors.New("the stack is asleep")
 const (
 	// vacateTimeout is how long an ordered sleep waits for open requests to end.
 	vacateTimeout = 10 * time.Second
+	// longestPostponement is how long an idle stack's save makes way for wakes. An ordered sleep waits behind it.
+	longestPostponement = 2 * time.Second
 	// A stack that would not sleep is looked at again after its idle time, within these bounds.
 	minRecheck, maxRecheck = 100 * time.Millisecond, 30 * time.Second
 )
@@ -138,9 +140,18 @@ func (s *session) sleepIfIdle() {
 	s.keptAwake = reason
 }
 
-// sleepInTurn waits, unfrozen, until the disk has time for a save, and goes on if
+// makeWayForWakes waits while wakes queue, since a save takes as much CPU as one or two of them.
+func (s *session) makeWayForWakes() {
+	ctx, cancel := context.WithTimeout(s.ctx, longestPostponement)
+	defer cancel()
+	for s.manager.Pace.WakesQueue() && wait.For(ctx, minRecheck) {
+	}
+}
+
+// sleepInTurn waits, unfrozen, until the node has time for a save, and goes on if
 // nobody has used the stack meanwhile.
 func (s *session) sleepInTurn(unusedSince time.Time) error {
+	s.makeWayForWakes()
 	release, err := s.manager.Pace.Admit(s.ctx, pace.Background, string(s.id), pace.Cost{})
 	if err != nil {
 		return err
