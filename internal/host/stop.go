@@ -16,6 +16,8 @@ import (
 // watch waits for a part's process to end, and leaves the part ready to boot.
 func (in *Instance) watch(name app.Part, proc *process) {
 	defer close(proc.gone)
+	<-proc.cell.Init.Dying()
+	in.holdCallersOf(name, proc)
 	<-proc.cell.Init.Done()
 	sealed := in.remains(name, proc)
 	proc.close()
@@ -26,14 +28,20 @@ func (in *Instance) watch(name app.Part, proc *process) {
 	if p.running == proc {
 		p.running, p.sealed, p.status.Note = nil, sealed, sealed.Note
 	}
-	var err error
-	if current { // under mu, so that it comes before the next boot ends
-		err = proc.net.holdCallers(name)
-	}
 	in.mu.Unlock()
 	if current {
 		in.log.Printf("%s is stopped: %s", name, sealed.Note)
 	}
+}
+
+// holdCallersOf makes new connections wait for the successor of a dying process, whose port closes long before it is gone.
+func (in *Instance) holdCallersOf(name app.Part, proc *process) {
+	var err error
+	in.mu.Lock()
+	if in.parts[name].running == proc && in.ctx.Err() == nil {
+		err = proc.net.holdCallers(name)
+	}
+	in.mu.Unlock()
 	if err != nil {
 		in.log.Printf("%s will not start on a connection: %v", name, err)
 	}

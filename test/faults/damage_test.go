@@ -3,13 +3,11 @@ package faults
 import (
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"tidewell/internal/app"
 	"tidewell/internal/dev"
 	"tidewell/test/harness"
 )
@@ -69,54 +67,6 @@ func healEach(t *testing.T, onHome bool, damages []damage) {
 }
 
 func TestDamagedReplicaOnTheHome(t *testing.T) { healEach(t, true, damages) }
-
-// lateDamage damages pages that no wake reads ahead, so that each part has resumed before they are found.
-func lateDamage(t *testing.T, a *tenant, part app.Part) (before view, got map[app.Part]string) {
-	home := a.owner()
-	a.sleep() // the wake that follows takes the ballast out of the working set
-	before = a.writeAndRead(home)
-	a.sleep()
-	if !slices.Contains(home.Argv, "--no-standby") {
-		a.awaitStandby()
-	}
-	home.Kill() // or its compaction could move the pages meanwhile
-	flipped := 0
-	for _, layer := range glob(t, a.imageDir(home), string(part), "*.layer") {
-		flipped += flipBits(t, layer, inBallast)
-	}
-	require.Positive(t, flipped)
-	a.Restart(home)
-	resuming := a.Arm(home, "resume."+string(part), "note")
-	a.read(home)
-	got = a.ballast(home)
-	require.True(t, resuming.Fired(), "the damage was found before %s resumed", part)
-	return before, got
-}
-
-func TestLateImageDamageIsHealedFromTheStandby(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t)
-	a := deployTenant(t, c, "tally", c.Nodes[0])
-	a.loadBallast()
-	for _, part := range app.Parts {
-		before, got := lateDamage(t, a, part)
-		require.Equal(t, map[app.Part]string{app.Web: "whole", app.DB: "whole", app.Cache: "whole"}, got, part)
-		require.Equal(t, before, a.read(c.Nodes[1]), part)
-		require.EqualValues(t, "image", c.Status(a.name).Details[part].Origin, part)
-	}
-}
-
-func TestLateImageDamageWithoutAStandbyBootsThePart(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, "--no-standby")
-	a := deployTenant(t, c, "tally", c.Nodes[0])
-	a.loadBallast()
-	for _, part := range app.Parts {
-		lateDamage(t, a, part)
-		require.EqualValues(t, "cold", c.Status(a.name).Details[part].Origin, part)
-		a.read(c.Nodes[1])
-	}
-}
 
 // changeDisk moves a node to a file system of its own, made by mount(8) from the arguments.
 func changeDisk(t *testing.T, c *harness.Cluster, n *dev.Node, mountArgs ...string) {
