@@ -34,6 +34,17 @@ Porcupine only says yes or no, so a plain scan for a call that found less than a
 arrival before it acts, and the driver copies those logs through the API. Each line has a random number from the app's boot and a serial
 number from its memory, so the same lines show an image that ran twice. A wiped disk or a power loss takes the last lines with it.
 
+## Seeing a sleep that failed quietly
+
+A stack that boots in place of waking gives right answers, so the first checks passed it whenever any fault was in force. A standby that never
+worked would not have shown. The eight stacks of a run also slept for 1 to 5 s at a time, too briefly to say that a copy must have been made: `standby`,
+applied to an old record of 30 minutes, found no case at all. So six more stacks now rest for 9 to 31 s. A rest counts if just one fault begins in it, at least
+6 s after the last call. That gives about 120 cases in 30 minutes. Their requests mostly come alone, so they also take the gate's
+[overlapped round](gate.md), which the busy stacks seldom do.
+
+Listing the manual's promises a second time added three more checks: an app keeps its memory unless a fault or a deploy boots it, and
+with no fault in force neither a deploy, a drain, a tunnel nor a WebSocket fails.
+
 ## Faults on one machine
 
 A proxy between the nodes cannot drop packets in one direction, or silently. Firewall rules would change the machine for everyone. So the
@@ -65,6 +76,39 @@ No run lost a write or gave a stale answer. These came out instead.
   each stood ready to begin the next. Holding the start's place meanwhile took the requests that waited out their 4.5 s from 892 to 0, in three runs of 60 s each way.
 - **A drain could lose a busy stack's images**, and so its cache: twice in 20 drains on separate machines, and in none of the local runs. A replica judged who had the images
   by its state from before the seal. One of the two fell just after a power loss, which excused it; a fault excuses an emptied cache on any node.
+- **Images did not run on other machines.** Redis had been copied to each with `cp`, so its bytes were equal and its modification times were not. Every wake on
+  another node booted the cache, and a request that held a pooled connection got the app's 500. It took `standby` and a drain in a calm stretch to show it. One machine
+  cannot: its nodes share their files. Mapped files are now compared by digest, and the runs keep the unequal times.
+- **A deploy that met a drain failed**, once in 154 orders. It waited on the leaving home until the replica was gone, and then gave up. It now looks for the home again.
+
+## Earlier runs
+
+On five machines, as in [guarantees.md](../docs/guarantees.md#measured). None lost a write, gave a stale answer, or delivered a request twice or after a 503.
+
+| Commit | Minutes | Faults | Acknowledged writes | Longest outage | Broken |
+|---|---|---|---|---|---|
+| `ba4d09e` | 30 | 43 | 263,528 | 14.1 s | `cache-kept` once, by a drain; `takeover` once and so `undisturbed`, by the starved cold start |
+| `fde792e` | 7 | 10 | 61,819 | 3.3 s after a fault of one node | None, but four drains are too few to show that a fault of one in ten is gone |
+| `8e5cc0a` | 32 | 42 | 294,165 | 5.1 s | `orders` once; `cache-kept` 5, `standby` 4 and `undisturbed` 4 times, all by the modification times, which were made equal after 12 minutes |
+
+On one machine of 32 AMD EPYC vCPUs, whose one disk all nodes shared with other heavy work, on commits from `7228438` to `fde792e`. No run gave a wrong answer
+or lost a write. These runs lose no power, so they say nothing about `fsync`. In seeds 5 to 8 `releases` did not cover WebSockets.
+
+| Seed | Nodes | Storage | Minutes | Faults | Acknowledged writes | Longest outage | Broken |
+|---|---|---|---|---|---|---|---|
+| 2 | 5 | Disk | 5 | 20 | 45,483 | 2.6 s | |
+| 3 | 5 | Disk | 3 | 14 orderly restarts | 27,103 | 9.7 s | |
+| 4 | 5 | Disk | 5 | 61 | 24,100 | 3.8 s | |
+| 5 | 3 | Disk | 5 | 31 | 22,843 | 22.3 s | `takeover` 3 times |
+| 6 | 5 | Disk | 6 | 10 | 30,453 | 11.1 s | `takeover` once, with no fault in force |
+| 7 | 3 | tmpfs | 5 | 34 | 22,518 | 9.1 s | |
+| 8 | 5 | tmpfs | 8 | 68 | 41,253 | 4.3 s | |
+| 9 | 5 | Disk | 5 | 28 | 21,136 | 31.1 s | `takeover` 7 times; `outcomes` by 8 requests |
+| 10 | 5 | tmpfs | 3.7 | 31 | 18,911 | 3.0 s | |
+| 11 | 5 | Disk | 3.2 | 20 | 16,129 | 4.6 s | |
+
+In each failed run the load average was two to eight times the cores. Cache reads still took milliseconds, but synced appends took up to 28 s, and writes queued
+inside the app. The 8 requests had been forwarded; the client gave up on them after 45 s.
 
 ## Where the checker was wrong
 

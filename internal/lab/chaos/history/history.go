@@ -128,6 +128,7 @@ const (
 	OneWay    Kind = "one-way"   // the same, in one direction
 	CutLink   Kind = "cut-link"  // two nodes lose only each other
 	ClockJump Kind = "clock-jump"
+	SlowDisk  Kind = "slow-disk"
 	Wipe      Kind = "wipe" // also a machine that is destroyed and replaced
 	Rollback  Kind = "rollback"
 )
