@@ -72,6 +72,7 @@ type disk struct {
 	faultReadAt    time.Time
 	backgroundAt   time.Time // when the background has its next turn, if others are active
 	timer          *time.Timer
+	timerAt        time.Time // zero unless it is set
 
 	// The speed is doneCost/busySeconds. Both decay, so it follows the disk.
 	doneCost, busySeconds float64
@@ -137,7 +138,7 @@ func (d *disk) wait(ctx context.Context, r *request) (done func(), err error) {
 		return cmp.Or(cmp.Compare(w.class, r.class), cmp.Compare(w.rank, r.rank), -1)
 	})
 	l.waiting = slices.Insert(l.waiting, behind, r)
-	d.grant()
+	d.grantIn(l, time.Now())
 	d.mu.Unlock()
 	select {
 	case <-r.granted:
@@ -148,13 +149,8 @@ func (d *disk) wait(ctx context.Context, r *request) (done func(), err error) {
 	}
 }
 
-// grant starts what may start. It needs d.mu.
-func (d *disk) grant() {
-	now := time.Now()
-	d.grantIn(&d.faults, now)
-	d.grantIn(&d.bulk, now)
-}
-
+// grantIn starts what may start. It needs d.mu. Every fault comes through here
+// twice, so it must not cost more when much waits in the other lane.
 func (d *disk) grantIn(l *lane, now time.Time) {
 	allowance := max(d.doneCost/d.busySeconds*queueTarget.Seconds(), leastAllowanceBytes)
 	for i := 0; i < len(l.waiting); {
@@ -162,8 +158,14 @@ func (d *disk) grantIn(l *lane, now time.Time) {
 		if l.inFlight > 0 && l.inFlightCost+r.cost() > allowance {
 			return
 		}
-		if at := d.turnOf(r); at.After(now) {
-			d.grantAt(at)
+		if r.class >= Load && d.turnOf(r.stack).After(now) {
+			// All that follows is background work too, and only the busiest stack's can come sooner.
+			soonest := d.turnOf(d.urgent[0].stack)
+			if soonest.After(now) {
+				d.grantAt(soonest)
+				return
+			}
+			d.grantAt(d.turnOf(r.stack))
 			i++
 			continue
 		}
@@ -182,28 +184,30 @@ func (d *disk) grantIn(l *lane, now time.Time) {
 	}
 }
 
-// turnOf returns when r may start, as things stand. A stack's background work does not
+// turnOf returns when a stack's background work may start, as things stand. It does not
 // make way for that stack itself: loading the rest is what ends its faults.
-func (d *disk) turnOf(r *request) time.Time {
-	if r.class < Load {
-		return time.Time{}
-	}
-	quiet := d.latestBesides(r.stack).at.Add(quietAfter)
+func (d *disk) turnOf(stack string) time.Time {
+	quiet := d.latestBesides(stack).at.Add(quietAfter)
 	if d.backgroundBusy == 0 && d.backgroundAt.Before(quiet) {
 		return d.backgroundAt
 	}
 	return quiet
 }
 
+// grantAt has the bulk lane looked at again no later than at.
 func (d *disk) grantAt(at time.Time) {
-	if d.timer != nil {
+	if !d.timerAt.IsZero() && !at.Before(d.timerAt) {
+		return
+	}
+	if d.timerAt = at; d.timer != nil {
 		d.timer.Reset(time.Until(at))
 		return
 	}
 	d.timer = time.AfterFunc(time.Until(at), func() {
 		d.mu.Lock()
 		defer d.mu.Unlock()
-		d.grant()
+		d.timerAt = time.Time{}
+		d.grantIn(&d.bulk, time.Now())
 	})
 }
 
@@ -236,5 +240,5 @@ func (d *disk) finish(r *request) {
 		d.backgroundBusy--
 		d.backgroundAt = now.Add(min(now.Sub(r.began)*(backgroundShare-1), time.Second))
 	}
-	d.grant()
+	d.grantIn(l, now)
 }
