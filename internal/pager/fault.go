@@ -29,6 +29,8 @@ const (
 	neighbourhoodPages = 64
 	missesBeforeAround = 3
 	aroundReaders      = 4
+	// newGroundMisses in one burst are more than a known request takes, so many more are to come.
+	newGroundMisses = 64
 	// collectionPages, read around the faults of one burst, show that the tree is going through its memory.
 	collectionPages = 8192
 )
@@ -142,10 +144,14 @@ func (s *space) readAround(at place) {
 	first := at.page - at.page%neighbourhoodPages
 	at.store.usage.forgetMisses(at.page)
 	around, _ := between(first, first+neighbourhoodPages).intersect(at.limit)
+	class := pace.Background
+	if at.store.burstMisses.Load() > newGroundMisses {
+		class = pace.Likely // in a storm the background's turn comes after the request is over
+	}
 	p.tasks.Go(func() {
 		defer func() { <-p.aroundTurns }()
 		// What cannot be read stays pending: the tree may never need it.
-		_ = p.readPending(p.ctx, pace.Background, at.store, around, func(b batch) error {
+		_ = p.readPending(p.ctx, class, at.store, around, func(b batch) error {
 			defer b.Release()
 			if p.watch.pagesAround.Add(int64(b.Count())) >= collectionPages {
 				p.collected.Store(true)
