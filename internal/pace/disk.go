@@ -105,9 +105,13 @@ func (d *disk) starved(stack string) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	maps.DeleteFunc(d.starvedAt, func(_ string, at time.Time) bool { return time.Since(at) > congestedFor })
-	return d.faultsAreSlow() && (!d.starvedAt[stack].IsZero() || slices.ContainsFunc(d.faults.waiting, func(r *request) bool {
-		return r.stack == stack && time.Since(r.arrived) > starvedAfter
-	}))
+	queuedFor := func(limit time.Duration) bool {
+		return slices.ContainsFunc(d.faults.waiting, func(r *request) bool { return r.stack == stack && time.Since(r.arrived) > limit })
+	}
+	if d.faultsAreSlow() {
+		return !d.starvedAt[stack].IsZero() || queuedFor(starvedAfter)
+	}
+	return queuedFor(congestedFor) // the disk hangs, so nothing has ended to show that it is slow
 }
 
 func (d *disk) alone(stack string) bool {
