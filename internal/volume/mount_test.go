@@ -250,6 +250,21 @@ func TestFdatasyncOfAJournalCommitsEveryWrite(t *testing.T) {
 	}
 }
 
+func TestFirstWriteAfterAWakeIsSentBeforeItsSync(t *testing.T) {
+	f := newFixture(t)
+	f.write("journal", randomBytes(8<<10))
+	f.remount()
+	f.log.hold(true)
+	f.fs.mu.Lock()
+	f.fs.timer = time.NewTimer(time.Hour) // in place of the one that sends what nobody syncs
+	f.fs.mu.Unlock()
+	file := f.create("journal")
+	_, err := file.WriteAt(randomBytes(4<<10), 0)
+	require.NoError(t, err)
+	require.NoError(t, unix.SyncFileRange(int(file.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT))
+	require.Eventually(t, func() bool { batches, _ := f.log.waiting(); return batches > 0 }, patience, poll)
+}
+
 func TestWhatTwoWakesReadIsFetchedBeforeTheThirdAsks(t *testing.T) {
 	f := newFixture(t)
 	require.NoError(t, unix.Mkdir(f.path("dir"), 0o755))

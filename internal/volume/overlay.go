@@ -31,6 +31,7 @@ type node struct {
 	dataBatch uint64
 	// journal says that its last write was synced alone, as a database's log is.
 	// The next is then sent at once, while the kernel is still on its way to fsync.
+	// A stored file starts so, for the sake of a wake's first commit.
 	journal        bool
 	unsyncedWrites int
 	// refused says that the kernel wrote pages back beyond the quota, and the
@@ -126,7 +127,7 @@ func (f *fileSystem) node(number uint64) (*node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &node{attr: a, number: number, parent: rootInode}
+	n := &node{attr: a, number: number, parent: rootInode, journal: true}
 	f.nodes[number] = n
 	return n, nil
 }
