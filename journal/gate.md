@@ -37,3 +37,34 @@ Only the last row uses a clock, and only to bound the age of a message that nobo
 of its own, as before. `TestRoundAheadCoversOnlyOutputThatNoLaterInputCouldAffect` kills both followers before the output, for each case.
 
 The round needs no goroutine. The proxy writes the request, runs the round, and only then reads the socket, where the answer waits.
+
+## Measured
+
+Three machines of 2 vCPUs, 1.7 ms apart, with `wrk` on the home. Both variants ran side by side and were loaded in turn, three times
+for 2 s. Each cell has the three runs' median latencies, in ms.
+
+| Handler | Clients | Round after the output | Round beside the handler |
+|---|---|---|---|
+| Waits 5 ms | 1 | 7.8, 8.2, 8.4 | 5.6, 5.9, 6.0 |
+| | 2 | 7.9, 8.1, 8.6 | 8.0, 8.1, 8.2 |
+| | 32 | 7.6, 7.6, 8.0 | 7.8, 8.0, 8.5 |
+| Empty | 1 | 1.6, 1.9, 2.3 | 1.3, 1.9, 1.9 |
+| | 2 | 1.4, 1.4, 1.9 | 1.4, 1.5, 1.7 |
+| | 32 | 2.8, 3.4, 4.5 | 2.7, 4.5, 4.6 |
+
+So the gate costs one round trip, and a lone request whose handler takes longer than that now pays nothing. An empty handler has
+nothing to hide it behind. With two clients or more both variants run the same code, and the differences are noise. On one machine of
+8 vCPUs, where a round is about 0.3 ms of waking threads, lone empty requests at the home went from 1,045 a second (904 to 1,394 in five
+runs) to 1,494 (1,271 to 1,755).
+
+The overlap ships, because a lone request is the usual one on a platform of mostly sleeping apps, and the first of most wakes.
+The parent of `13f874f` has the other variant alone.
+
+## Not built
+
+- **Overlap for concurrent requests.** The rule allows it: the round of the latest arrival covers all. But each arrival voids the
+  round before it, so a busy app would pay for two rounds a request, and quick handlers would wait for both.
+- **Counting outbound input byte by byte**, so that an app which calls out keeps the overlap. That needs a hook on every path by which
+  the gateway tells the app anything, resets included, and one that is missed is a stale read.
+- **The entry's vote.** An entry that is a replica could confirm the epoch in the request that it forwards, for no round trip at all.
+  Only in a cluster of three is the entry always a replica.

@@ -42,7 +42,7 @@ while messages are written. Sharing a confirmation before touching the log (`int
 noise was larger than any difference between 1, 2 and 4 in flight; 2 ships so that on a real network a request need not sit out a whole
 round before its own begins. One later run with `GOGC=400` gave 77,300, so the collector may matter now; that was not pursued.
 
-So a hand-written HTTP server would not pay. What is left is one round trip for each response.
+So a hand-written HTTP server would not pay. What is left is one round trip for each response, which [a lone request hides](gate.md).
 
 ## Finding the home
 
