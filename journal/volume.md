@@ -52,20 +52,27 @@ so before a sleep the helper opens every file that the kernel holds, by handle, 
 
 ## The whole directory, or only the WAL
 
-`BenchmarkPostgres` runs `pgbench` at scale 13 both ways, with a log that commits at once. The second way is a best case: its data
-files are plain, and the cost of shipping them at checkpoints is left out.
+The other way keeps the data files on a plain disk and ships their changed pages to the volume after each checkpoint. Commit `17b2f72`
+has it, in `BenchmarkPostgres` and `internal/volume/ship_test.go`. It runs `pgbench` at scale 13 with a log that commits at once.
+These are the ranges of three alternating runs on 8 vCPUs.
 
 | | Whole directory | WAL only |
 |---|---|---|
-| Load | 2.03 s | 1.80 s |
-| TPC-B, 1 client | 679/s | 693/s |
-| TPC-B, 8 clients | 4,219/s | 4,149/s |
-| Reads, 8 clients | 39,558/s | 38,041/s |
-| Sent to the log | 831 MB | 428 MB, before the data files |
+| Load | 2.7 to 3.0 s | 2.1 to 2.4 s |
+| Then a checkpoint, until it is all in the log | 0.17 to 0.19 s | 0.74 to 0.91 s |
+| TPC-B, 1 client | 441 to 538/s | 478 to 511/s |
+| TPC-B, 8 clients | 3,270 to 3,815/s | 3,095 to 4,182/s |
+| Reads, 8 clients | 42,500 to 49,700/s | 44,300 to 55,100/s |
+| A checkpoint after one changed row | 58 to 65 ms | 104 to 168 ms |
+| Sent to the log | 716 to 747 MB | 637 to 772 MB |
 
-Transactions cannot tell the two apart, since only the WAL is on a commit's path, and the load gains 11%. The data files that changed
-would still have to reach the replicas at every sleep, or the image would not match, and `/data` needs the general file system anyway.
-The whole directory stays. WAL-only was never built beyond this benchmark.
+Transactions cannot tell the two apart, since only the WAL is on a commit's path. The guess was that they would with the real log, where
+data files queue ahead of commits. So the whole system was run with the data files on a `tmpfs` and never shipped, which is a best
+case: 1,319 transactions a second against 1,329, with 8 clients. The load took 1.6 s against 2.4.
+
+What the load gains it pays back at the checkpoint. A first version of this benchmark left the shipping out, and showed half the bytes
+sent. And nothing tells the shipper which pages changed, so one changed row means reading its table's file, of up to 1 GB. Every sleep
+would pay that, since the image must match the replicas' files. `/data` needs the general file system anyway. The whole directory stays.
 
 ## A commit
 

@@ -101,47 +101,24 @@ func BenchmarkWake(b *testing.B) {
 	}
 }
 
-// BenchmarkPostgres compares how much of the data directory is on the volume.
-// With only the WAL there, the other files are shipped after each checkpoint and before a sleep.
+// BenchmarkPostgres shows what FUSE costs a database when replication costs nothing.
 func BenchmarkPostgres(b *testing.B) {
-	for _, onVolume := range []string{"all", "wal"} {
-		b.Run(onVolume, func(b *testing.B) {
-			f := mountAs(b, openStore(b, b.TempDir(), Options{}), nobody)
-			f.log.forget = true
-			dir, initFlags := f.dir, []string{"--wal-segsize=4"}
-			ship := func() error { return nil }
-			if onVolume == "wal" {
-				dir, initFlags = b.TempDir(), append(initFlags, "--waldir", f.path("wal"))
-				ship = (&shipper{from: dir, to: f.path("data")}).ship
-				require.NoError(b, os.Chown(dir, nobody, nobody))
-			}
-			pg := newPostgres(b, dir, initFlags...)
-			pg.start("-c", "wal_init_zero=off", "-c", "wal_recycle=off", "-c", "max_wal_size=256MB")
-			measure := func(unit, pattern string, args ...string) {
-				value, err := strconv.ParseFloat(regexp.MustCompile(pattern).FindStringSubmatch(pg.run("pgbench", args...))[1], 64)
-				require.NoError(b, err)
-				b.ReportMetric(value, unit)
-			}
-			replicate := func(unit, sql string) {
-				pg.run("psql", "-c", sql)
-				start := time.Now()
-				pg.run("psql", "-c", "checkpoint")
-				require.NoError(b, ship())
-				require.NoError(b, f.Flush(b.Context()))
-				b.ReportMetric(float64(time.Since(start).Milliseconds()), unit)
-			}
-			replicate("ms/checkpoint-of-initdb", "select")
-			const tps = `tps = ([0-9.]+)`
-			for b.Loop() {
-				measure("s/load", `done in ([0-9.]+) s`, "-i", "-q", "-s", "13")
-				replicate("ms/checkpoint-of-load", "select")
-				measure("tpcb1/s", tps, "-n", "-T", "4")
-				measure("tpcb8/s", tps, "-n", "-T", "4", "-c", "8", "-j", "4")
-				measure("reads8/s", tps, "-n", "-T", "4", "-c", "8", "-j", "4", "-S")
-				replicate("ms/checkpoint-of-tpcb", "select")
-				replicate("ms/checkpoint-of-one-row", "update pgbench_accounts set abalance = 1 where aid = 1")
-			}
-			b.ReportMetric(float64(f.log.bytes)/(1<<20), "MB-logged")
-		})
+	f := mountAs(b, openStore(b, b.TempDir(), Options{}), nobody)
+	f.log.forget = true
+	pg := newPostgres(b, f.dir, "--wal-segsize=4")
+	pg.start("-c", "wal_init_zero=off", "-c", "wal_recycle=off", "-c", "max_wal_size=256MB")
+	measure := func(unit, pattern string, args ...string) {
+		value, err := strconv.ParseFloat(regexp.MustCompile(pattern).FindStringSubmatch(pg.run("pgbench", args...))[1], 64)
+		require.NoError(b, err)
+		b.ReportMetric(value, unit)
 	}
+	const tps = `tps = ([0-9.]+)`
+	for b.Loop() {
+		measure("s/load", `done in ([0-9.]+) s`, "-i", "-q", "-s", "13")
+		measure("tpcb1/s", tps, "-n", "-T", "4")
+		measure("tpcb8/s", tps, "-n", "-T", "4", "-c", "8", "-j", "4")
+		measure("reads8/s", tps, "-n", "-T", "4", "-c", "8", "-j", "4", "-S")
+		pg.run("psql", "-c", "checkpoint")
+	}
+	b.ReportMetric(float64(f.log.bytes)/(1<<20), "MB-logged")
 }
