@@ -91,12 +91,12 @@ func (c *Core) CopyLog(cp *Copy, snapshotIndex uint64) (wal.Contents, error) {
 	if index > c.log.last().Index {
 		return wal.Contents{}, errors.New("machine is ahead of the log")
 	}
-	// The copy must not skip a change of members that is in the snapshot's range but not yet in force.
-	if index > c.state.Commit || index > c.applies.index && c.pendingChanges() > 0 {
-		return wal.Contents{}, errors.New("log is still being applied")
+	if c.pendingChanges() > 0 {
+		index = c.applies.index // the copy must not skip a change of members that is not in force yet
 	}
+	// Waiting for the commit index could take for ever: both followers may need a copy before they can raise it.
 	log := c.log.after(index)
-	log.Checkpoint, log.LastRecord, log.Vote = index, snapshotIndex, c.cfg.Self
+	log.Commit, log.Checkpoint, log.LastRecord, log.Vote = max(log.Commit, index), index, snapshotIndex, c.cfg.Self
 	return log, nil
 }
 
@@ -107,7 +107,7 @@ func (c *Core) EndCopy() {
 }
 
 // Merge returns the log that a replica with an intact log of its own keeps when it
-// takes a copy's machine. It reports false if the copy is too old to use.
+// takes a copy's machine. It reports false if the two do not fit.
 func Merge(own, copied wal.Contents) (wal.Contents, bool) {
 	merged := copied
 	if own.Term >= copied.Term {
@@ -117,6 +117,11 @@ func Merge(own, copied wal.Contents) (wal.Contents, bool) {
 		return wal.Contents{}, false
 	}
 	if at, ok := own.At(copied.Base.Index); ok && at == copied.Base {
+		if applied, ahead := copied.At(copied.LastRecord); ahead {
+			if at, _ := own.At(applied.Index); at != applied {
+				return wal.Contents{}, false // the copy's machine has a record that this log lacks
+			}
+		}
 		// Its own later entries may have been acknowledged, so they stay, and the donor's cannot.
 		// The donor's members are usable only if they date from the part in common.
 		merged.Entries = own.Entries[copied.Base.Index-own.Base.Index:]

@@ -1,0 +1,52 @@
+package group_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"tidewell/internal/group/wal"
+)
+
+// A commit index is stored lazily, so a crash can leave the machine ahead of it. Only a follower
+// could show again that those records are committed, and here both need a copy first.
+func TestLeaderWhoseMachineIsAheadOfItsCommitIndexGivesCopies(t *testing.T) {
+	for _, changePending := range []bool{false, true} {
+		t.Run(fmt.Sprint("changePending=", changePending), func(t *testing.T) {
+			inCluster(t, 4, func(c *cluster) {
+				c.create(1, 2, 3)
+				c.isolate(3, true)
+				c.write(1, 0, 100)
+				time.Sleep(time.Minute)
+				c.nodes[1].kill()
+				c.nodes[2].kill()
+				logDamages["emptied"](c.nodes[2])
+
+				fsys := c.nodes[1].disk.Mount(nil)
+				log, err := wal.Read(fsys, replicaDir)
+				require.NoError(t, err)
+				last := log.Last()
+				log.Commit, log.Checkpoint, log.LastRecord = last.Index-1, last.Index-1, last.Index-1
+				if changePending {
+					addLearner := &raftpb.ConfChangeSingle{Type: raftpb.ConfChangeAddLearnerNode.Enum(), NodeId: new(uint64(4))}
+					change, err := proto.Marshal(&raftpb.ConfChangeV2{Changes: []*raftpb.ConfChangeSingle{addLearner}})
+					require.NoError(t, err)
+					log.Entries = append(log.Entries, &raftpb.Entry{Term: new(last.Term), Type: raftpb.EntryConfChangeV2.Enum(), Data: change})
+				}
+				require.NoError(t, wal.Create(fsys, replicaDir, log))
+
+				c.nodes[1].start()
+				c.nodes[2].start()
+				c.isolate(3, false)
+				c.write(1, 100, 1)
+				c.requireDormant()
+				c.requireRecords(2, 101)
+				c.requireRecords(3, 101)
+			})
+		})
+	}
+}
