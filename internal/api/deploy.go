@@ -55,7 +55,8 @@ func readChange(call stackCall) (change client.Change, err error) {
 // createIfNew claims the name and makes the stack's log.
 // It finishes the work of a node that died between the two.
 func (a *API) createIfNew(call *stackCall, change client.Change) error {
-	ctx, cancel := context.WithTimeout(call.Context(), wakeTimeout)
+	// A client that gives up must not leave a name with no log behind it.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(call.Context()), wakeTimeout)
 	defer cancel()
 	name := call.PathValue("name")
 	entry, err := a.Cluster.Directory.Lookup(ctx, name)

@@ -30,6 +30,7 @@ const (
 type attempt struct {
 	node    peer.ID
 	stalled bool
+	slow    bool // it has stalled, but answers pings
 	reply   reply
 	err     error
 }
@@ -39,7 +40,7 @@ func (d *Directory) askReplicas(ctx context.Context, req request) (reply, error)
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	news := make(chan attempt)
-	busy := map[peer.ID]bool{}
+	busy, slow := map[peer.ID]bool{}, false
 	lastErr := errors.New("no replica answered")
 	var queue []peer.ID
 	next := time.NewTimer(0)
@@ -47,8 +48,9 @@ func (d *Directory) askReplicas(ctx context.Context, req request) (reply, error)
 	for rounds := 0; ; {
 		select {
 		case <-ctx.Done():
-			return reply{}, d.unavailable(req.Shard, busy, lastErr)
+			return reply{}, d.unavailable(req.Shard, slow, lastErr)
 		case got := <-news:
+			slow = slow || got.slow
 			switch busy[got.node] = got.stalled; {
 			case got.err != nil:
 				lastErr = got.err
@@ -77,11 +79,11 @@ func (d *Directory) askReplicas(ctx context.Context, req request) (reply, error)
 	}
 }
 
-// unavailable tells a shard that is overrun from one that lacks its quorum: a quorum is up, and one of them is still at work.
-func (d *Directory) unavailable(shard Shard, busy map[peer.ID]bool, lastErr error) error {
+// unavailable tells a shard that is overrun from one that lacks its quorum: a quorum is up, and one of them was slow.
+func (d *Directory) unavailable(shard Shard, slow bool, lastErr error) error {
 	voters := d.Voters(shard)
 	up := slices.DeleteFunc(slices.Clone(voters), func(id peer.ID) bool { return d.health(id) != member.Up })
-	if 2*len(up) > len(voters) && slices.ContainsFunc(up, func(id peer.ID) bool { return busy[id] }) {
+	if slow && 2*len(up) > len(voters) {
 		return fmt.Errorf("%w: shard %d: %w", ErrUnavailable, shard, ErrSlow)
 	}
 	return fmt.Errorf("%w: shard %d: %s", ErrUnavailable, shard, lastErr.Error())
@@ -98,8 +100,8 @@ func (d *Directory) try(ctx context.Context, node peer.ID, req request, news cha
 	watched := make(chan struct{})
 	go func() {
 		defer close(watched)
-		if d.stalls(calling, node, req) {
-			tell(calling, attempt{node: node, stalled: true})
+		if asked := time.Now(); d.stalls(calling, node, req) {
+			tell(calling, attempt{node: node, stalled: true, slow: time.Since(asked) >= quorumPatience})
 		}
 	}()
 	reply, err := peer.Call[reply](ctx, d.members.Peers, node, serveCall, req)

@@ -30,22 +30,27 @@ const deployTries = 8
 
 // Register deploys the apps numbered from first up to end without starting them,
 // through c's nodes in turn. It returns how many deploys had to be repeated.
-func Register(ctx context.Context, c *dev.Cluster, apps Apps, first, end int, progress io.Writer) (repeats int64, _ error) {
+func Register(ctx context.Context, c *dev.Cluster, apps Apps, first, end int, progress io.Writer) (repeats int64, err error) {
 	var next, repeated atomic.Int64
 	next.Store(int64(first))
 	workers, ctx := errgroup.WithContext(ctx)
+	entries := min(apps.Parallel, len(c.Nodes))
+	if apps.AtHome {
+		entries = 1
+	}
+	var apis []*client.Client
+	var digest string
+	for _, node := range c.Nodes[:entries] {
+		api := client.New(node.API, c.Token)
+		defer api.Close()
+		if digest, err = api.UploadFolder(ctx, apps.Folder, nil, nil); err != nil {
+			return 0, fmt.Errorf("upload %s: %w", apps.Folder, err)
+		}
+		apis = append(apis, api)
+	}
 	for worker := range min(apps.Parallel, end-first) {
-		workers.Go(func() error {
-			node := c.Nodes[worker%len(c.Nodes)]
-			if apps.AtHome {
-				node = c.Nodes[0]
-			}
-			api := client.New(node.API, c.Token)
-			defer api.Close()
-			digest, err := api.UploadFolder(ctx, apps.Folder, nil, nil)
-			if err != nil {
-				return fmt.Errorf("upload %s: %w", apps.Folder, err)
-			}
+		workers.Go(func() (err error) {
+			api := apis[worker%entries]
 			change := client.Change{NoStart: true, Code: &client.Code{Bundle: digest, Web: client.Shell(apps.Command)}}
 			for i := next.Add(1) - 1; i < int64(end); i = next.Add(1) - 1 {
 				name := fmt.Sprintf("%s%06d", apps.Prefix, i)
@@ -69,7 +74,7 @@ func Register(ctx context.Context, c *dev.Cluster, apps Apps, first, end int, pr
 			return nil
 		})
 	}
-	err := workers.Wait()
+	err = workers.Wait()
 	return repeated.Load(), err
 }
 
