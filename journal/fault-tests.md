@@ -21,7 +21,7 @@ healed one, and kills PostgreSQL so that it reads its files again.
 
 Three failures were the tests' own. A pid was given out again within one test (`pid_max` is 32,768), so processes are
 held by pidfd. Compaction moved pages while a test damaged them, so the node is down meanwhile. Pages meant to be
-found bad late were in the working set's own copy, so one wake first ages them out.
+found bad late were in the working set's own copy, so each part gets a stack that has never read them after a wake.
 
 ## What they found
 
@@ -38,9 +38,10 @@ With the gate, the epoch check or the spending of images taken out, they fail at
 | A drain cost a busy stack its images (2 of 20 drains on real machines) | One cause, reproduced in the simulation: a replica judged who had the images by what it knew before the leaving home sealed them | It catches up when the home declines, and offers the stack first to whoever has the images |
 | A dead mount after a kill during a wake | Probably the node died before the helper that unmounts had started | A node clears its mount folder as it starts |
 | A seed of the ledger's simulation did not replay | A claim's retry pause came from the global random source | It comes from the nonce |
-
-One more seed of the 6,000 ran an image twice. The simulation had damaged one replica's last write just after a power loss, which is
-the documented blind spot, and then a second replica's log. It now recovers a log before it damages it.
+| No write succeeded after all had healed (3 of 4,000 seeds, once logs were damaged after power losses) | A crash left the leader's machine ahead of its commit index. It gave no copy until that index caught up, and both followers needed a copy to raise it. | What a machine has applied counts as committed |
+| A deploy failed during a drain (1 of 99 orders on real machines) | It kept trying on the leaving node until the replica was gone. Reading on, a deploy after a drain could also land on the one replica without the images, and empty the cache. | A leaving home declines calls that wake no part too, and they follow the images |
+| A bad block in PostgreSQL's image failed a second request | New connections were held only once the dead server's sandbox was gone, and refused until then | They are held from the kill on |
+| A deploy after a crash held requests over a port conflict | The seal's links still had the listener of the spent image | They are reset first |
 
 Reading for the tests found three more, each of which now has one:
 
@@ -60,11 +61,45 @@ turned to the one with them. It now does so after 100 ms, and a node remembers s
 first request waits at all. After: 244 and 296 ms for that first request. These are single runs, at a load average of 20 to 55
 on 32 cores.
 
+## A late refusal
+
+On 684 overloaded nodes, 942 of 24,210 refusals came later than 5 s. We looked for a wait that ignored its deadline, but there could be none: a proxy
+that had held a request for 5 s already answered 504. Its clock began too late. A starved process leaves a request in the socket for seconds before a
+handler sees it. The kernel knows how long (`TCP_INFO`), so that time now counts, on the entry and on the home. It counts twice, up to half of what is left, on the guess that the way out
+is as slow as the way in. A shorter hold for everyone was the other way to get slack, and would refuse boots that now just make it.
+
+Three nodes on one core beside busy loops; 2,000 requests in 20 s from another core, for an app that never listens:
+
+| Busy loops | Late 503s before | After | 504s before | After |
+|---|---|---|---|---|
+| 60, three runs | 908, 877, 972; the slowest 9.2 s | 0, 5, 3; the slowest 5.5 s | 511, 422, 678 | 60, 63, 63 |
+| 150, one run | 600; 17.4 s | 12; 5.5 s | 1,380 | 381 |
+
+The rest are presumably processes that lost the processor between choosing 503 and writing it, which no deadline of their own can prevent.
+
+## A slow home
+
+A home whose syncs take seconds answers every ping, so it kept its stacks while their requests queued, for up to 31 s. Only a write that
+stood still for 20 s made it give up.
+
+| Option | Verdict |
+|---|---|
+| A time limit on forwarded requests | It would cut long polls and slow reports, and leave the stack where it is |
+| A shorter limit on a commit | When all disks are slow, or a restore fills them, the stack would boot on one node after another |
+| Let the leader apply what the others have stored | Its reads and its volume are on the same disk, and a machine ahead of its log is how a rollback is found |
+| **Compare the home's log with the commit index** | Shipped. The index passes the home only if both other replicas have stored the same bytes sooner. |
+
+The home gives up after about 4 s of being over 1 s behind, and only while someone waits: a move costs a boot and the cache, so it should not wait much less
+than a boot takes. A stack that is stuck on its pages writes nothing to compare, so it appends empty entries while requests come and none ends. At first it did so only
+once the node expected a wake to take 2 s. On a real disk capped at 10 IOPS that estimate took 5 s to rise, and the takeover 11.1 s. With 8 s
+added to each sync of the home, the test app answered from another node 4.5 s after the fault. A disk that syncs quickly and hangs on reads is not caught.
+
 ## A swamped home
 
 A home that expects over 100 ms of queue and disk offers the wake to its standby, which takes it if it expects under half of
 that. The offer comes before the claim, because a claim spends the images for both. It is made only to a node that is known to
 have this epoch's copy, so a node without standbys pays nothing. The thresholds are reasoned, not tuned.
+The test with real nodes hangs one stack's image reads, and requires another stack to wake on its standby with its memory and its cache.
 
 We expected a home with a frozen disk to lose its sleeping stack to the standby's images too. It may not: a replica that still
 leads gets its activation committed by the other two, without its own disk, and the stack then boots elsewhere (3.7 s).

@@ -157,7 +157,7 @@ func (g *Handle) Progress() (stored, committed uint64) {
 	return stored, committed
 }
 
-// Probe gives the members' disks something to write if they have nothing, so that Progress compares them.
+// Probe gives the members' disks something to write if all is committed, so that Progress compares them.
 func (g *Handle) Probe() { g.use((*core.Core).Probe) }
 
 // await waits until done is closed, or returns why ctx has ended.

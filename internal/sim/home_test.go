@@ -132,7 +132,7 @@ func TestRequestThatMeetsAHandOverFindsTheImages(t *testing.T) {
 }
 
 // holdOnSlowDisks keeps a request open on node 1, which writes nothing, and reports whether the stack stayed.
-func (l *lifeCycleRun) holdOnSlowDisks(slow ...peer.ID) (stayed bool) {
+func (l *lifeCycleRun) holdOnSlowDisks(syncTime time.Duration, slow ...peer.ID) (stayed bool) {
 	home := l.Node(1).Process()
 	pass, err := managerOf(home).Admit(home.Ctx, stack.Ask{ID: stackID, Wake: app.Cache})
 	if err != nil {
@@ -141,8 +141,7 @@ func (l *lifeCycleRun) holdOnSlowDisks(slow ...peer.ID) (stayed bool) {
 	}
 	defer pass.Done()
 	for _, node := range slow {
-		l.Node(node).SlowSyncs(8 * time.Second)
-		l.swamped[node].Store(true)
+		l.Node(node).SlowSyncs(syncTime)
 	}
 	l.Sleep(5 * time.Second)
 	if pass.Context().Err() != nil {
@@ -158,7 +157,7 @@ func (l *lifeCycleRun) holdOnSlowDisks(slow ...peer.ID) (stayed bool) {
 func TestHomeWithTheOnlySlowDiskGivesUpAStackThatIsWaitedFor(t *testing.T) {
 	for via := range peer.ID(3) {
 		asleepOnNode1(t, func(l *lifeCycleRun) {
-			if l.holdOnSlowDisks(1) {
+			if l.holdOnSlowDisks([]time.Duration{1500 * time.Millisecond, 3 * time.Second, 8 * time.Second}[via], 1) {
 				l.Failf("the stack stayed")
 			}
 			l.wake(via+1, 0, "cold")
@@ -166,10 +165,20 @@ func TestHomeWithTheOnlySlowDiskGivesUpAStackThatIsWaitedFor(t *testing.T) {
 	}
 }
 
+func TestAConnectionThatIdlesCostsFewProbes(t *testing.T) {
+	asleepOnNode1(t, func(l *lifeCycleRun) {
+		before, _ := l.Node(2).StoredLog(l.id)
+		stayed := l.holdOnSlowDisks(0)
+		if after, _ := l.Node(2).StoredLog(l.id); !stayed || after.Last().Index-before.Last().Index > 15 {
+			l.Failf("the log went from %v to %v in a minute", before.Last(), after.Last())
+		}
+	})
+}
+
 func TestHomeKeepsAStackUnlessBothOtherDisksAreFaster(t *testing.T) {
 	for _, slow := range [][]peer.ID{{2}, {2, 3}, {1, 2}, {1, 2, 3}} {
 		asleepOnNode1(t, func(l *lifeCycleRun) {
-			if !l.holdOnSlowDisks(slow...) {
+			if !l.holdOnSlowDisks(8*time.Second, slow...) {
 				l.Failf("the stack was given up with slow disks on %v", slow)
 			}
 		})

@@ -2,6 +2,7 @@ package stack
 
 import (
 	"errors"
+	"math/bits"
 	"time"
 
 	"tidewell/internal/group"
@@ -17,8 +18,6 @@ const (
 	// A sample is late if this disk lacks what the others had committed two samples before.
 	// maxLateSamples makes the wait about as long as the boot that would end it.
 	maxLateSamples = 6
-	// probeAbove is the expected delay of a wake from which stacks that only read compare disks too.
-	probeAbove = 2 * time.Second
 	// stayAwayTime leaves the next request time to find another home.
 	stayAwayTime = 30 * time.Second
 )
@@ -27,8 +26,8 @@ var errOutrun = errors.New("this node's disk is far slower than those of the oth
 
 // watchLag gives the stack up once someone has waited for seconds on this node's disk alone.
 func (s *session) watchLag(log *group.Handle) {
-	m := s.manager
 	var earlier [2]uint64
+	var probes prober
 	for late := 0; wait.For(s.ctx, lagSampleGap); {
 		stored, committed := log.Progress()
 		if stored < earlier[0] && committed != 0 {
@@ -37,13 +36,28 @@ func (s *session) watchLag(log *group.Handle) {
 			late = max(late-1, 0)
 		}
 		earlier = [2]uint64{earlier[1], committed}
-		switch {
+		switch due := probes.due(s); {
 		case s.idleFor() > 0 && !s.awaited.Load():
 		case late == maxLateSamples:
-			m.stayAway(s.id, stayAwayTime)
+			s.manager.stayAway(s.id, stayAwayTime)
 			s.end(errOutrun)
-		case m.Pace.WakeDelay() > probeAbove:
+		case due || stored < committed:
 			log.Probe()
 		}
 	}
+}
+
+// prober picks the samples at which to give the disks something to compare. An app that is stuck
+// on its pages or its reads writes nothing. Nor does one whose connections idle, so the gaps double.
+type prober struct {
+	entries    uint64
+	sinceEntry uint64 // in samples
+}
+
+func (p *prober) due(s *session) bool {
+	if entries, _ := s.seclusion(); entries != p.entries {
+		*p = prober{entries: entries}
+	}
+	p.sinceEntry++
+	return !s.served.Swap(false) && bits.OnesCount64(p.sinceEntry) == 1
 }

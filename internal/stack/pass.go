@@ -126,6 +126,7 @@ func (p *Pass) ClaimDue(due time.Time) (bool, error) {
 // Done ends the pass.
 func (p *Pass) Done() {
 	p.session.answered.Store(true)
+	p.session.served.Store(true)
 	p.session.reported.Do(func() { p.session.manager.recordWake(p.session.trace(p.instance)) })
 	p.leave()
 }

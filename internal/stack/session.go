@@ -52,6 +52,7 @@ type session struct {
 	answered  atomic.Bool             // a pass is done
 	calledOut atomic.Bool             // the stack has opened a connection or sent a query, so answers may come at any time
 	awaited   atomic.Bool             // a request waits for the session to end
+	served    atomic.Bool             // a pass is done since watchLag last looked
 	mounts    map[app.Part]*lazyMount // the map itself never changes
 
 	mu        sync.Mutex

@@ -171,6 +171,9 @@ func (s *session) sleepOnOrder(evict bool) error {
 	defer cancel()
 	for s.idleFor() == 0 && wait.On(ctx, s.vacant) == nil {
 	}
+	if s.ctx.Err() != nil {
+		return unavailable(context.Cause(s.ctx))
+	}
 	if s.idleFor() == 0 && !evict {
 		return fmt.Errorf("%w: requests or tunnels were still open after %v", ErrSleepCancelled, vacateTimeout)
 	}

@@ -21,10 +21,10 @@ func (c *Core) Progress() (stored, committed uint64) {
 	return stored, c.state.Commit
 }
 
-// Probe has a leader with nothing to write append an empty entry, which no machine sees.
+// Probe has a leader with nothing to commit append an empty entry, which no machine sees.
 func (c *Core) Probe() {
 	// A leader on its way out appends nothing; see propose.
-	if stored, committed := c.Progress(); min(stored, committed) == c.log.last().Index && slices.Contains(c.state.Members.Voters, c.cfg.Self) {
+	if c.reign != nil && c.state.Commit == c.log.last().Index && slices.Contains(c.state.Members.Voters, c.cfg.Self) {
 		_ = c.raft.Propose(nil) // the next probe makes up for one that is dropped
 	}
 }
