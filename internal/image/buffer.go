@@ -18,11 +18,15 @@ func (p Pages) Count() int { return len(p.Bytes) / PageSize }
 func (p Pages) Page(i int) []byte { return p.Bytes[i*PageSize : (i+1)*PageSize] }
 
 // Release gives the buffer back.
-func (p Pages) Release() { p.buffer.release() }
+func (p Pages) Release() {
+	if p.buffer != nil {
+		p.buffer.release()
+	}
+}
 
 type buffer struct {
-	bytes []byte
-	pool  *sync.Pool
+	bytes    []byte
+	giveBack func(*buffer)
 }
 
 const (
@@ -31,6 +35,8 @@ const (
 	// A buffer has slack for the checksums, and for rounding both ends of a read to sectors.
 	checksumSlackBytes = PageSize
 	sectorSlackBytes   = 2 * PageSize
+	// leastSlabBytes is the size from which a buffer comes from the slab, while that lasts.
+	leastSlabBytes = 16 * PageSize
 )
 
 // buffers has a pool for each power of two up to MaxReadPages.
@@ -38,11 +44,16 @@ var buffers [8]sync.Pool
 
 // borrowBuffer returns room to read up to maxPieceBytes from any offset.
 func borrowBuffer(size int) *buffer {
+	if size >= leastSlabBytes {
+		if b := largeBuffers.borrow(); b != nil {
+			return b
+		}
+	}
 	class := bits.Len(uint(max(size-checksumSlackBytes-1, 0) / PageSize))
 	if b, ok := buffers[class].Get().(*buffer); ok {
 		return b
 	}
-	return &buffer{bytes: alignedBytes(PageSize<<class + checksumSlackBytes + sectorSlackBytes), pool: &buffers[class]}
+	return &buffer{bytes: alignedBytes(PageSize<<class + checksumSlackBytes + sectorSlackBytes), giveBack: func(b *buffer) { buffers[class].Put(b) }}
 }
 
-func (b *buffer) release() { b.pool.Put(b) }
+func (b *buffer) release() { b.giveBack(b) }

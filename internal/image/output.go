@@ -136,6 +136,9 @@ func (o *output) close(keep bool) error {
 	_ = o.writes.Wait()
 	var err error
 	for _, f := range o.files {
+		if f.pending != nil {
+			f.pending.release()
+		}
 		if !keep {
 			_ = os.Remove(f.file.Name()) // Prune removes what is left
 		}

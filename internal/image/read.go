@@ -37,15 +37,14 @@ func (img *Image) Read(ctx context.Context, class pace.Class, ids []BlockID) (Pa
 		blocks[i] = wanted{runs[0].Layer, runs[0].Slot + uint16(id-runs[0].ID), i}
 	}
 	slices.SortFunc(blocks, func(a, b wanted) int { return cmp.Or(cmp.Compare(a.layer, b.layer), cmp.Compare(a.slot, b.slot)) })
-	buf := borrowBuffer(len(ids) * PageSize)
-	pages := Pages{Bytes: buf.bytes[:len(ids)*PageSize], buffer: buf}
+	var pages Pages
 	for len(blocks) > 0 {
 		n := 1
 		for n < len(blocks) && blocks[n].layer == blocks[0].layer &&
 			blocks[n].slot-blocks[n-1].slot <= maxSkippedBlocks+1 && blocks[n].slot-blocks[0].slot < MaxReadPages {
 			n++
 		}
-		if err := img.readTogether(ctx, class, blocks[:n], ids, pages); err != nil {
+		if err := img.readTogether(ctx, class, blocks[:n], ids, &pages); err != nil {
 			pages.Release()
 			return Pages{}, err
 		}
@@ -54,13 +53,17 @@ func (img *Image) Read(ctx context.Context, class pace.Class, ids []BlockID) (Pa
 	return pages, nil
 }
 
-func (img *Image) readTogether(ctx context.Context, class pace.Class, blocks []wanted, ids []BlockID, into Pages) error {
+func (img *Image) readTogether(ctx context.Context, class pace.Class, blocks []wanted, ids []BlockID, into *Pages) error {
 	file, first, last := img.layers[blocks[0].layer], int(blocks[0].slot), int(blocks[len(blocks)-1].slot)
 	read, buf, err := img.readBytes(ctx, class, file, first*blockBytes, (last+1-first)*blockBytes)
 	if err != nil {
 		return err
 	}
 	defer buf.release()
+	if into.buffer == nil { // only now, so that a read holds no memory while it queues
+		into.buffer = borrowBuffer(len(ids) * PageSize)
+		into.Bytes = into.buffer.bytes[:len(ids)*PageSize]
+	}
 	for _, b := range blocks {
 		id, block := ids[b.index], blockAt(read, int(b.slot)-first)
 		if !intact(id, block) {
