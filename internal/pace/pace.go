@@ -63,7 +63,7 @@ func New(opts Options) *Scheduler {
 	}
 	return &Scheduler{
 		jobs: map[Class]*jobQueue{
-			WorkingSet: newJobQueue(max(2, opts.CPUs/2), 20*time.Millisecond, time.Second),
+			WorkingSet: newJobQueue(max(2, opts.CPUs), 20*time.Millisecond, time.Second),
 			ColdStart:  newJobQueue(max(2, opts.CPUs), time.Second, 3*time.Second),
 			Load:       newJobQueue(2, 500*time.Millisecond, 2*time.Second),
 			Background: newJobQueue(max(2, opts.CPUs/4), 100*time.Millisecond, 5*time.Second),
