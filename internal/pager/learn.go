@@ -66,14 +66,11 @@ func (r record) proven() record {
 	return record{proofs: 3, credit: 32 + rand.N[uint8](96)}
 }
 
-// rewritten is proven, for an installed page that was written to.
+// rewritten is proven, for an installed page that two wakes in a row wrote to.
 func (r record) rewritten() record {
-	next := r.proven()
-	next.behind, next.writes = r.behind, 1
-	if r.writes > 0 {
-		next.writes = 8 + rand.N[uint8](16)
-	}
-	return next
+	r = r.proven()
+	r.writes = 8 + rand.N[uint8](16)
+	return r
 }
 
 // unproven ages the record by one wake, and reports whether to keep it.
@@ -134,16 +131,19 @@ func (l lesson) nextWorkingSet(old *store, next *image.Memory) []image.HotPage {
 		early, seen := faulted[h.Page]
 		delete(faulted, h.Page)
 		now, stored := next.At(h.Page)
-		keep := true
+		keep, written := true, l.calm && !r.unprotected() && stored && h.ID != 0 && now.ID != h.ID
+		behind := seen && !early || !seen && r.behind
 		switch {
+		case written && r.writes > 0:
+			r = r.rewritten()
 		case seen:
 			r = r.proven()
-			r.behind = !early
-		case l.calm && r.credit > 0 && !r.unprotected() && stored && now.ID != h.ID:
-			r = r.rewritten()
 		default:
 			r, keep = r.unproven()
 			keep = keep && (stored || h.ID == 0)
+		}
+		if r.behind = behind; written {
+			r.writes = max(r.writes, 1)
 		}
 		if keep {
 			hot = append(hot, r.hotPage(h.Page, next))

@@ -12,7 +12,7 @@ import (
 
 const (
 	// hotReadsInFlight keeps a fast disk and several decompressors busy.
-	hotReadsInFlight = 8
+	hotReadsInFlight = 16
 	// piecesPerLateReader leaves the disk to the running tree's faults, unless the list is long.
 	piecesPerLateReader = 8
 )
