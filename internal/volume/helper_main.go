@@ -74,21 +74,30 @@ func fetchAll(dir string, fetches []fetch) {
 		return
 	}
 	defer unix.Close(root)
+	_, _ = unix.Getxattr(dir, "user.any", nil) // once refused, the kernel does not ask before the first write
 	for _, f := range fetches {
 		how := unix.OpenHow{Flags: unix.O_PATH, Resolve: unix.RESOLVE_BENEATH | unix.RESOLVE_NO_SYMLINKS | unix.RESOLVE_NO_XDEV}
 		fd, err := unix.Openat2(root, f.Path, &how)
 		if err != nil {
 			continue
 		}
+		defer unix.Close(fd)
 		var st unix.Stat_t
 		if f.Content && unix.Fstat(fd, &st) == nil && st.Mode&unix.S_IFMT == unix.S_IFREG {
 			if file, err := unix.Open(fdPath(fd), unix.O_RDONLY|unix.O_NONBLOCK, 0); err == nil {
 				_ = unix.Fadvise(file, 0, maxHintBytes, unix.FADV_WILLNEED)
-				_ = unix.Close(file)
+				defer finishFetch(file, fd, st.Size)
 			}
 		}
-		_ = unix.Close(fd)
 	}
+}
+
+// finishFetch waits for a file's read-ahead and closes it. Both make the kernel doubt the
+// file's attributes, so it would ask for them again at the program's first stat.
+func finishFetch(file, pathFD int, sizeBytes int64) {
+	_, _ = unix.Pread(file, make([]byte, 1), max(min(sizeBytes, maxHintBytes)-1, 0))
+	_ = unix.Close(file)
+	_ = unix.Fstat(pathFD, &unix.Stat_t{})
 }
 
 func fdPath(fd int) string { return fmt.Sprint("/proc/self/fd/", fd) }
