@@ -56,6 +56,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	slog.SetDefault(n.logger)
 	allowBlockingThreads()
+	loosenTimers()
 	go tendHeap(running, &n.woke)
 	if err := host.Check(n.hostOptions()); err != nil {
 		return err

@@ -3,6 +3,10 @@ package node
 import (
 	"os"
 	"runtime"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // Go lets GOMAXPROCS threads run, and counts one that waits in a system call among them until its
@@ -16,4 +20,14 @@ func allowBlockingThreads() {
 		cores := runtime.GOMAXPROCS(0)
 		runtime.GOMAXPROCS(max(cores, min(slotsPerCore*cores, enoughSlots)))
 	}
+}
+
+// Go's scheduler polls in sleeps of 3 and 20 µs. Each sets a hardware timer, which is dear in a
+// virtual machine. With this much slack the sleeps are fewer, and share their timers.
+const timerSlack = time.Millisecond
+
+// loosenTimers gives the slack to every thread, and so to those that they start.
+func loosenTimers() {
+	// It fails in a build with cgo, which costs only CPU.
+	_, _, _ = syscall.AllThreadsSyscall(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(timerSlack.Nanoseconds()), 0)
 }

@@ -19,6 +19,9 @@ import (
 	"tidewell/internal/proc"
 )
 
+// defaultTimerSlackNs is the kernel's. Tenants must not inherit the node's own.
+const defaultTimerSlackNs = 50_000
+
 // Options configures Start.
 type Options struct {
 	// Seccomp is the filter for every process of the namespace. Tables pass it
@@ -103,6 +106,7 @@ func (i *Init) setUp(opts Options) error {
 	t.Call(unix.SYS_SETRLIMIT, unix.RLIMIT_NOFILE, t.Words(files.Max, files.Max))
 	t.Call(unix.SYS_SETGROUPS, 0, 0)
 	t.Call(unix.SYS_UMASK, 0o022)
+	t.Call(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, defaultTimerSlackNs)
 	for _, area := range vdso {
 		size, to := area.End-area.Start, VDSOStart+area.Start-vdso[0].Start
 		t.Call(unix.SYS_MREMAP, area.Start, size, size, unix.MREMAP_MAYMOVE|unix.MREMAP_FIXED, to).Note("move the vdso")

@@ -38,10 +38,10 @@ func shell(t *testing.T, init *stub.Init, script string) *os.File {
 func TestSpawnRunsAnUnprivilegedChild(t *testing.T) {
 	init := stubtest.Start(t, stub.Options{})
 	output, err := io.ReadAll(shell(t, init,
-		`echo $$ $(id -u) $(id -G) $PWD $GREETING $(ulimit -n) $(ls /proc/self/fd); cat /proc/self/status; exit 7`))
+		`echo $$ $(id -u) $(id -G) $PWD $GREETING $(ulimit -n) $(ls /proc/self/fd); echo slack $(cat /proc/self/timerslack_ns); cat /proc/self/status; exit 7`))
 	require.NoError(t, err)
 	for _, want := range []string{
-		"2 61000 61000 /usr hello 100 0 1 2 3\n", "NoNewPrivs:\t1",
+		"2 61000 61000 /usr hello 100 0 1 2 3\n", "slack 50000\n", "NoNewPrivs:\t1",
 		"CapPrm:\t0000000000000000", "SigBlk:\t0000000000000000", "SigIgn:\t0000000000000000",
 	} {
 		require.Contains(t, string(output), want)

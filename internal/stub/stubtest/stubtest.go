@@ -36,6 +36,9 @@ func New(opts stub.Options) (init *stub.Init, err error) {
 		if err = errors.Join(unix.Mount("tmpfs", "/tmp", "tmpfs", 0, ""), unix.Mount("tmpfs", "/dev/shm", "tmpfs", 0, "")); err != nil {
 			return err
 		}
+		if err = unix.Prctl(unix.PR_SET_TIMERSLACK, 1_000_000, 0, 0, 0); err != nil { // as on a node
+			return err
+		}
 		init, err = stub.Start(opts)
 		return err
 	})
