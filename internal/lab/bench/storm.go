@@ -3,8 +3,6 @@ package bench
 import (
 	"context"
 	"errors"
-	"fmt"
-	"math"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -77,32 +75,6 @@ func planStorm(stacks []*stack, window time.Duration, surgePercent int) []arriva
 		plan[i] = a
 	}
 	return plan
-}
-
-// crowd returns trained stacks for a storm.
-func (r *run) crowd(ctx context.Context) ([]*stack, error) {
-	var specs []spec
-	hot := r.hotNodes()
-	for i := range r.HotWakes * len(hot) {
-		specs = append(specs, r.mixed(i, hot[i%len(hot)].Name))
-	}
-	cool := r.nodes[len(hot):]
-	for i := range int(math.Round(coolWakesPerHotWake * float64(r.HotWakes*len(cool)))) {
-		specs = append(specs, r.mixed(len(specs), cool[i%len(cool)].Name))
-	}
-	if len(r.Homes) > 0 {
-		specs = r.sharedCrowd()
-	}
-	r.report.AddNote(describeStacks(fmt.Sprintf("storms of %v, then %v requests/s a stack", r.Window, r.Rate), specs))
-	return r.trained(ctx, specs)
-}
-
-func (r *run) trained(ctx context.Context, specs []spec) ([]*stack, error) {
-	stacks, err := r.provide(ctx, specs)
-	if err != nil {
-		return nil, err
-	}
-	return stacks, r.train(ctx, stacks, r.Idle, func(s *stack) []reference.Visit { return someVisits(s, pageLoadRequests) })
 }
 
 // weather is what one kind of storm adds to the plain one.
@@ -209,10 +181,13 @@ func (r *run) follow(ctx context.Context, a arrival, how request, series string)
 	}
 }
 
-func (r *run) storms(ctx context.Context, stacks []*stack, series string) error {
+func (r *run) storms(ctx context.Context, stacks []*stack, series string) (err error) {
 	r.headline(series)
 	timeIsUp := r.timeIsUp()
 	for wakes := 0; len(r.StartAt) > 0 || wakes < r.Wakes && !timeIsUp(); wakes += len(stacks) {
+		if stacks, err = r.keepHot(ctx, stacks); err != nil {
+			return err
+		}
 		if err := r.blow(ctx, stacks, weather{series: series}); err != nil {
 			return err
 		}
