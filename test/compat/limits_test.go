@@ -1,0 +1,55 @@
+package compat
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/app"
+	"tidewell/test/harness"
+)
+
+const glutton = `const kept = [];
+require("http").createServer((request, response) => {
+  while (request.url === "/eat" && kept.length < 100) kept.push(Buffer.alloc(1e7, 1));
+  response.end(String(kept.length));
+}).listen(process.env.PORT);
+`
+
+func deployGlutton(t *testing.T, nodeFlags ...string) deployed {
+	dir := harness.TempDir(t)
+	harness.WriteFiles(t, dir, map[string]string{"Procfile": "web: node server.js\n", "server.js": glutton})
+	return deploy(t, harness.Start(t, harness.Options{Nodes: 1, NodeFlags: nodeFlags}), "glutton", dir, "--memory", "128M")
+}
+
+func cgroupsOf(t *testing.T, pid int) string {
+	text, err := os.ReadFile(fmt.Sprintf("/proc/%d/cgroup", pid))
+	require.NoError(t, err)
+	return strings.TrimSpace(string(text))
+}
+
+func TestTheMemoryLimitHoldsAfterAWake(t *testing.T) {
+	t.Parallel()
+	d := deployGlutton(t)
+	d.sleep()
+	d.wake("/")
+	require.GreaterOrEqual(t, d.Get(d.Live(), d.name, "/eat").Status, 500)
+	d.Eventually("status names the limit", func() bool {
+		return strings.Contains(d.Status(d.name).Details[app.Web].Note, "memory limit of 128 MiB")
+	})
+	require.Equal(t, "0", d.GetPatiently(d.Live(), d.name, "/").Body)
+}
+
+func TestWithoutCgroupsAnAppStaysInThoseOfItsNode(t *testing.T) {
+	t.Parallel()
+	d := deployGlutton(t, "--no-cgroups")
+	d.sleep()
+	d.wake("/")
+	pids := harness.Processes(d.Status(d.name).ID)
+	require.NotEmpty(t, pids)
+	// Another test's node may move all that shares its cgroup, one process at a time.
+	d.Eventually("the cgroups are the same", func() bool { return cgroupsOf(t, pids[0]) == cgroupsOf(t, d.Live().PID) })
+}
