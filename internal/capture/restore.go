@@ -30,6 +30,8 @@ type RestoreOptions struct {
 	UID      int              // the tenant's user and group; not 0
 	External fdstate.Supplier // may be nil
 	Eager    bool             // load every page before returning
+	// MemoryBytes is the tree's memory limit, or 0 if that is ample.
+	MemoryBytes int64
 
 	// BeforeOpen, if not nil, must return before the path is opened in the
 	// sandbox. Memory is rebuilt while it blocks, unless the file is mapped or shared.
@@ -56,7 +58,7 @@ func Restore(ctx context.Context, getStub func() (*stub.Init, error), opts Resto
 	phases := &stopwatch{trace: opts.Trace, began: time.Now()}
 	coming := comingStub(sync.OnceValues(getStub))
 	go func() { _, _ = coming() }()
-	served, err := pager.Open(ctx, opts.Dir, opts.Ref, pager.Options{Options: opts.Image, Keeper: coming, Eager: opts.Eager})
+	served, err := pager.Open(ctx, opts.Dir, opts.Ref, pager.Options{Options: opts.Image, Keeper: coming, Eager: opts.Eager, MemoryBytes: opts.MemoryBytes})
 	init, stubErr := coming()
 	if stubErr != nil {
 		if served != nil {

@@ -89,12 +89,13 @@ func (r *rebuild) run(ctx context.Context, in *Instance, name app.Part, program 
 	var volumeFailed atomic.Bool
 	err = r.trace.time("rebuild", func() (err error) {
 		r.restored, err = capture.Restore(ctx, func() (*stub.Init, error) { return r.claimSandbox(ctx, in, program) }, capture.RestoreOptions{
-			Dir:      in.host.ImageDir(in.spec.ID, name),
-			Ref:      sealed.Image,
-			Image:    in.imageOptions(name),
-			UID:      in.spec.ID.UID(),
-			External: externals{r, name},
-			Eager:    in.host.opts.EagerRestore,
+			Dir:         in.host.ImageDir(in.spec.ID, name),
+			Ref:         sealed.Image,
+			Image:       in.imageOptions(name),
+			UID:         in.spec.ID.UID(),
+			External:    externals{r, name},
+			Eager:       in.host.opts.EagerRestore,
+			MemoryBytes: in.spec.Release.Limits.MemoryBytes, // only the app has workers
 			Trace: func(step string, took time.Duration) {
 				r.trace.add(Phase{Name: "rebuild-" + step, Start: time.Now().Add(-took), Took: took})
 			},

@@ -33,6 +33,8 @@ type Options struct {
 	image.Options
 	Keeper Keeper
 	Eager  bool // WaitWorkingSet loads the whole image
+	// MemoryBytes is the tree's memory limit, or 0 if that is ample.
+	MemoryBytes int64
 }
 
 // Stats count a Pager's work so far.

@@ -17,6 +17,9 @@ const readBatchPages = 128
 type pageReader struct {
 	pid  int
 	file *os.File // /proc/pid/mem, or the object
+	// forked keeps to the file. The system call pins pages, which gives the process its own copy
+	// of each that it shares with a fork, and can push the part over its memory limit.
+	forked bool
 }
 
 type readBuffer [readBatchPages * pageSize]byte
@@ -58,7 +61,7 @@ func (r *pageReader) each(ctx context.Context, pieces []piece, use func(page uin
 // read fills the buffer. One system call does for most; the file also gives pages that the process may not read.
 func (r *pageReader) read(batch []piece, buffer *readBuffer) error {
 	done := 0
-	if r.pid != 0 && len(batch) > 0 {
+	if r.pid != 0 && !r.forked && len(batch) > 0 {
 		ranges := make([]pageRange, len(batch))
 		for i, p := range batch {
 			ranges[i] = p.pageRange

@@ -63,7 +63,7 @@ func (p *Plan) openSources() (sources []source, err error) {
 		if err != nil {
 			return sources, err
 		}
-		sources = append(sources, source{&pageReader{pid: sp.pid, file: file}, sp.old})
+		sources = append(sources, source{&pageReader{pid: sp.pid, file: file, forked: slices.ContainsFunc(p.spaces, sp.mayShareWith)}, sp.old})
 	}
 	for _, path := range p.objects {
 		file, err := os.Open(path)

@@ -58,6 +58,15 @@ type spacePlan struct {
 	pieces  []piece     // in page order
 	old     *store      // a snapshot; nil unless the space was restored, or forked from one that was
 	oldGaps gapList
+	rebuilt bool // the last wake made this very process, from pages of its own
+}
+
+// mayShareWith reports whether a fork can have left two processes pages in common; see areForks.
+func (sp *spacePlan) mayShareWith(other *spacePlan) bool {
+	if sp == other || sp.rebuilt && other.rebuilt || len(sp.areas) == 0 || len(other.areas) == 0 {
+		return false
+	}
+	return sp.areas[len(sp.areas)-1].End == other.areas[len(other.areas)-1].End
 }
 
 // piece is a range of pages to keep.
@@ -120,7 +129,7 @@ func (sp *spacePlan) scan(areas []Area, unclaimed *[]*space) error {
 		if err != nil {
 			return err
 		}
-		sp.old, sp.oldGaps = s.private.clone(), s.gaps
+		sp.old, sp.oldGaps, sp.rebuilt = s.private.clone(), s.gaps, s.pid == sp.pid
 		*unclaimed = slices.DeleteFunc(slices.Clone(*unclaimed), func(o *space) bool { return o == s })
 	}
 	for _, a := range areas {

@@ -72,12 +72,16 @@ func (p *Pager) loadReserves() {
 		_ = wait.On(p.ctx, p.mayRun)
 		wait.For(p.ctx, headStart)
 	})
+	// Before the sleep the workers shared their pages, so a copy for each may not fit.
+	fits := p.opts.MemoryBytes == 0 || p.workingSetBytes < p.opts.MemoryBytes*3/4
 	for _, o := range p.originals {
 		if o.reserve == nil {
 			continue
 		}
 		headStartOver()
-		p.loadPieces(o.reserve.pieces, pace.Likely, hotReadsInFlight)
+		if fits {
+			p.loadPieces(o.reserve.pieces, pace.Likely, hotReadsInFlight)
+		}
 		close(o.reserve.ready)
 	}
 }

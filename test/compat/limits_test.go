@@ -3,6 +3,7 @@ package compat
 import (
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -52,4 +53,39 @@ func TestWithoutCgroupsAnAppStaysInThoseOfItsNode(t *testing.T) {
 	require.NotEmpty(t, pids)
 	// Another test's node may move all that shares its cgroup, one process at a time.
 	d.Eventually("the cgroups are the same", func() bool { return cgroupsOf(t, pids[0]) == cgroupsOf(t, d.Live().PID) })
+}
+
+// crew is a server whose four workers share 64 MB with their parent.
+const crew = `import http.server, os
+shared = b"tide" * (16 << 20)
+class Handler(http.server.BaseHTTPRequestHandler):
+    def do_GET(self):
+        self.send_response(200)
+        self.end_headers()
+        self.wfile.write(b"%d" % os.getpid())
+server = http.server.HTTPServer(("", int(os.environ["PORT"])), Handler)
+for _ in range(4):
+    if os.fork() == 0:
+        server.serve_forever()
+os.wait()
+`
+
+func TestWorkersThatFitByTheirSharingStillFitAfterAWake(t *testing.T) {
+	t.Parallel()
+	dir := harness.TempDir(t)
+	harness.WriteFiles(t, dir, map[string]string{"Procfile": "web: /usr/bin/python3 server.py\n", "server.py": crew})
+	d := deploy(t, harness.Start(t, harness.Options{Nodes: 1}), "crew", dir, "--memory", "160M")
+	d.sleep()
+	workers := map[string]bool{d.wake("/").Body: true}
+	d.Eventually("every worker has answered", func() bool {
+		reply := d.get("/")
+		require.Empty(t, reply.Wake(), "%+v", d.Status(d.name).Details)
+		workers[reply.Body] = true
+		return len(workers) == 4
+	})
+	alive := slices.DeleteFunc(harness.Processes(d.Status(d.name).ID), func(pid int) bool {
+		name, _ := os.ReadFile(fmt.Sprintf("/proc/%d/comm", pid))
+		return string(name) != "python3\n"
+	})
+	require.Len(t, alive, 5)
 }
