@@ -51,17 +51,45 @@ A wrong guess was at first detected by the share of trials that were used. That 
 With a higher one, a wake that went to the other worker threw a good guess away, and three more slow wakes followed. Now the writes of
 the tree's busiest process decide.
 
+## One worker first
+
+That left Redmine at 319 ms at p50 and 725 ms at p99, with a first wake of 1,478 ms. A profile showed the processors idle for much of a wake: it waited
+for the disk to bring both workers, though one serves the request. The figures below are from a quiet 8-core VM, where an awake page view takes 80 to 260 ms.
+
+| Variant | Wakes | First wake | p50 | Second slowest | Wait before it runs |
+|---|---|---|---|---|---|
+| Wait for every worker (commit ffb2c01) | 20 | 1,424 | 442 | 784 | 150 to 195 |
+| Wait for one; guess forks to be workers at the first sleep | 20 | 896 | 284 | 492 | 60 to 100 |
+| Guess new pages too (commit 4590184) | 100 | 813 | 300 | 851 | 60 to 150 |
+| Unused pages behind the wake, and a head start (commit 283e8e1), two runs | 100 | 698, 728 | 302, 338 | 463, 541 | 60 to 115 |
+
+- **Holding the other workers back matters as much as not waiting for them.** A worker that runs without its pages needs only a few to accept the request, and then
+  faults through all the rest. So a reserve's faults are put off until its set is in. A side effect is that the same worker takes every waking request, with warm templates.
+- **Twenty wakes looked like success, and a hundred did not.** Three late wakes took 664 to 1,185 ms, and each loaded a whole process from the layers. Going by the sizes of the
+  working sets afterwards, one was a full collection in the first worker, and two were the idle worker: its set had been trimmed to almost nothing, so it was ready at once and won the
+  request. Hence the head start of 150 ms, and hence a busy worker's unused pages are installed behind the wake instead of forgotten. That reads 61 MB a wake in place of 37.
+- **The second wake took 220 faults on the disk** although every page had been guessed. The heap had grown in the first, and new pages come 128 to a fault. Guessing them left 5.
+- **A worker is known by its stack.** The first idea was to look for pages in common with the parent, or for scattered writes. A server that does not preload has few of the first, and one that
+  has served nothing has few of the second. A fork keeps the address of its stack, which every `exec` draws afresh. Redmine without preloading woke in 757 ms the first time.
+- **A single process is not guessed.** Nothing in its first image tells an interpreter from a heap of data, and a wrong guess hides the first wake's faults from learning. Redmine as one process takes
+  1,092 ms the first time and is broad from then on.
+
+## Forks and the memory limit
+
+A guessed worker is loaded whole, and workers share nothing after a wake, so four that fitted their limit by sharing 64 MB were killed at the wake. Reserves are now loaded ahead only if all fit.
+The test for that failed earlier than expected, in the sleep: `process_vm_readv` pins what it reads, and the kernel gives a process its own copy of a shared page before it lets it be pinned.
+Forks are now read through `/proc/PID/mem`. PostgreSQL's save took 24 and 29 ms with that, and 25 and 27 without.
+
+Sharing could be kept by filling the parent before it forks its workers again. That puts the parent's 140 MB ahead of every wake, so it was not built.
+
 ## What remains
 
-The result is in [compatibility.md](../docs/compatibility.md): 97 wakes of 100 are under 500 ms, so p99 still misses. The earlier 1,199 ms was
-taken at another load, so part of the gain in time may be the machine's. Another 100 cycles with the change, at a load of 26 to 47 or more and with
-a busy disk, gave 413 ms at p50 and 2,040 ms at p99.
+The current figures are in [compatibility.md](../docs/compatibility.md). A wake adds about 70 ms before the worker runs, and 20 ms of faults. The rest is Redmine's:
 
-- With no sleep at all, the page view took about 200 ms on this machine, and a worker's first took 502 ms. The test's first page view
-  in each worker is a waking request, so two wakes in 100 carry that cost, and p99 is the second slowest.
-- The very first wake has nothing to go by, and still loads the workers from the layers. So does a worker that was idle in that wake,
-  at its own first request.
-- Reading 70 MB took 50 to 100 ms in calm moments, and up to 2 s while other work was writing to the same disk.
+- Its first page view compiles templates, and takes 500 ms with no sleep at all. That is the slowest of the hundred wakes.
+- About once in a hundred wakes, a request takes some 200 ms longer with no more faults, as awake ones do too. We take it for Ruby's full collection. That is the second slowest, and so p99.
+- The test asks for the sleep just after filing an issue, which freezes the job that sends its mail. The waking request shares the interpreter with that job for 70 to 100 ms.
+  A stack that falls asleep by itself has finished such work. Letting an ordered sleep wait for it would improve the figure and no real wake, so it was left.
 
 ## A collection that is cut by sleeps
 
