@@ -74,6 +74,13 @@ for the disk to bring both workers, though one serves the request. The figures b
 - **A single process is not guessed.** Nothing in its first image tells an interpreter from a heap of data, and a wrong guess hides the first wake's faults from learning. Redmine as one process takes
   1,092 ms the first time and is broad from then on.
 
+## A heap of data is no heap of objects
+
+The Python twin of the reference app then became broad in storms. Its gunicorn worker is a large fork, and reference counts make it write wherever it reads, though a wake reads only a sixth of it.
+Each such stack read 59 to 151 MB a wake where 20 would do, and twelve of them filled a node's disk. Asking that a quarter of the process be rewritten would have shut Redmine out too.
+What differs is the price of the guess: Redmine's heap packs to a third, and the twin's records not at all. So a sample of 128 pages must now compress to half.
+A worker full of compressible data is still guessed, at no more than half its size.
+
 ## Forks and the memory limit
 
 A guessed worker is loaded whole, and workers share nothing after a wake, so four that fitted their limit by sharing 64 MB were killed at the wake. Reserves are now loaded ahead only if all fit.

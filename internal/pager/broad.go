@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/klauspost/compress/s2"
+
 	"tidewell/internal/image"
 )
 
@@ -53,6 +55,27 @@ func (s *store) loadedByFaults() bool {
 	return pending < s.Pages()/4
 }
 
+// packsWell reports whether a sample of the process's pages compresses to half, as an interpreter's
+// objects do. A heap of data is read sparsely, and a guess would cost all its bytes on every wake.
+func (src source) packsWell(m *image.Memory) bool {
+	var sample []piece
+	stride := uint32(m.Pages()/readBatchPages + 1)
+	for _, e := range m.Extents {
+		for i := (stride - e.Ordinal%stride) % stride; i < e.Count; i += stride {
+			if page := e.Page + uint64(i); src.old == nil || src.old.isInMemory(page) {
+				sample = append(sample, piece{pageRange: onePage(page)})
+			}
+		}
+	}
+	buffer := readBuffers.Get().(*readBuffer)
+	defer readBuffers.Put(buffer)
+	if len(sample) == 0 || src.reader.read(sample, buffer) != nil {
+		return false
+	}
+	plain := buffer[:len(sample)*pageSize]
+	return len(s2.Encode(nil, plain)) <= len(plain)/2
+}
+
 // rewrittenRuns counts the runs of stored pages that have other content in next.
 func (s *store) rewrittenRuns(next *image.Memory) (runs int) {
 	var runEnd uint64
@@ -70,23 +93,23 @@ func (s *store) rewrittenRuns(next *image.Memory) (runs int) {
 	return runs
 }
 
-// broaden adds guesses to the working sets of the next memories, or drops them. olds has what each
-// process was restored as, or nil. It returns what the image should remember about each.
-func (p *Pager) broaden(olds []*store, next []image.Memory) []breadth {
-	breadths, writes := make([]breadth, len(olds)), make([]int, len(olds))
+// broaden adds guesses to the working sets of the next memories, or drops them.
+// It returns what the image should remember about each process.
+func (p *Pager) broaden(sources []source, next []image.Memory) []breadth {
+	breadths, writes := make([]breadth, len(sources)), make([]int, len(sources))
 	// A first wake, or a broad sibling, is reason enough not to wait for a second swamped wake.
 	expected := p.untaught
-	for i, old := range olds {
-		if old != nil {
+	for i, src := range sources {
+		if old := src.old; old != nil {
 			breadths[i], writes[i] = old.usage.breadth, old.rewrittenRuns(&next[i])
 			expected = expected || breadths[i].Broad
 		}
 	}
 	// The tree is judged by its busiest process, since a request reaches only one of several workers.
 	wrong := !slices.ContainsFunc(writes, func(runs int) bool { return runs >= confirmingWrites })
-	for i, old := range olds {
-		b, m := &breadths[i], &next[i]
-		switch swamped := writes[i] >= swampingWrites && old.loadedByFaults(); {
+	for i, src := range sources {
+		old, b, m := src.old, &breadths[i], &next[i]
+		switch swamped := writes[i] >= swampingWrites && old.loadedByFaults() && src.packsWell(m); {
 		case swamped && (expected || b.Alert > 0):
 			m.Hot, *b = withGuesses(m, old.isInMemory), breadth{Broad: true}
 		case swamped:

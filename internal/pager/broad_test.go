@@ -12,6 +12,13 @@ import (
 // broadRoutePages is a request that touches about a third of the heap.
 const broadRoutePages = 6000
 
+// bootObjects boots a heap that compresses, as an interpreter's does.
+func bootObjects(t *testing.T) *subject {
+	s := bootHeap(t)
+	s.do("thin", 0, heapPages)
+	return s
+}
+
 // wakeAndRead goes through a cycle, and returns the size of the working set that it woke with.
 func (s *subject) wakeAndRead(pages int) (workingSetMegabytes int) {
 	s.cycleOffTheClock()
@@ -35,7 +42,7 @@ func (s *subject) swamp() (workingSetMegabytes int) {
 
 func TestABroadRequestIsLearnedInOneWakeAndThenTrimmed(t *testing.T) {
 	t.Parallel()
-	s := bootHeap(t)
+	s := bootObjects(t)
 	s.swamp()
 	require.GreaterOrEqual(t, s.wakeAndWrite(), heapMegabytes)
 	for range 10 {
@@ -50,7 +57,7 @@ func TestABroadRequestIsLearnedInOneWakeAndThenTrimmed(t *testing.T) {
 
 func TestAWrongGuessLastsOneWake(t *testing.T) {
 	t.Parallel()
-	s := bootHeap(t)
+	s := bootObjects(t)
 	s.swamp()
 	require.GreaterOrEqual(t, s.wakeAndRead(20), heapMegabytes)
 	require.Less(t, s.wakeAndRead(20), heapMegabytes/4)
@@ -59,7 +66,7 @@ func TestAWrongGuessLastsOneWake(t *testing.T) {
 
 func TestALaterWakeMustBeSwampedTwice(t *testing.T) {
 	t.Parallel()
-	s := bootHeap(t)
+	s := bootObjects(t)
 	s.wakeAndRead(20)
 	s.swamp()
 	require.Less(t, s.swamp(), heapMegabytes/4)
@@ -68,15 +75,23 @@ func TestALaterWakeMustBeSwampedTwice(t *testing.T) {
 
 func TestAHeapThatIsOnlyReadIsNotGuessed(t *testing.T) {
 	t.Parallel()
-	s := bootHeap(t)
+	s := bootObjects(t)
 	s.wakeAndRead(broadRoutePages)
 	s.do("scan", 0, heapPages)
 	require.Less(t, s.wakeAndRead(20), heapMegabytes/4)
 }
 
-func TestWorkersAreLoadedInBulkAtTheirFirstWake(t *testing.T) {
+func TestAHeapOfDataIsNotGuessed(t *testing.T) {
 	t.Parallel()
 	s := bootHeap(t)
+	s.do("crew", 0, 1)
+	require.Less(t, s.swamp(), heapMegabytes/2)
+	require.Less(t, s.wakeAndRead(20), heapMegabytes/2)
+}
+
+func TestWorkersAreLoadedInBulkAtTheirFirstWake(t *testing.T) {
+	t.Parallel()
+	s := bootObjects(t)
 	s.do("crew", 0, 2)
 	require.InDelta(t, 2*heapMegabytes, s.wakeAndRead(broadRoutePages), heapMegabytes/4, "both workers, but not their parent")
 	for seed := range 10 { // whichever worker takes these
@@ -88,7 +103,7 @@ func TestWorkersAreLoadedInBulkAtTheirFirstWake(t *testing.T) {
 
 func TestAWakeWaitsForOneWorkerOnly(t *testing.T) {
 	t.Parallel()
-	s := bootHeap(t)
+	s := bootObjects(t)
 	s.do("crew", 0, 3)
 	s.Sleep()
 	restored, err := s.Restore(stubtest.Start(t, stub.Options{}), s.RestoreOptions())

@@ -252,10 +252,8 @@ func TestWhatForksShareIsStoredOnce(t *testing.T) {
 	s.do("write", 1, 100)
 	s.Cycle()
 	stored := 0
-	for path, size := range s.files() {
-		if filepath.Ext(path) != ".hot" { // that has a copy of the child, which looks like a worker
-			stored += size
-		}
+	for _, size := range s.files() {
+		stored += size
 	}
 	require.Less(t, stored, heapMegabytes*megabyte*11/10)
 	s.do("scan", 0, heapPages)

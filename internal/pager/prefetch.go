@@ -91,8 +91,12 @@ func (p *Pager) prefetch() {
 	}
 	p.tasks.Go(func() {
 		reads.Wait()
-		p.loadPieces(later, pace.Likely, min(1+len(later)/piecesPerLateReader, hotReadsInFlight))
-		p.loadReserves()
+		p.tasks.Go(p.loadReserves)
+		class := pace.Likely
+		if len(later) > maxHotPages/image.MaxReadPages { // most are what only a broad process's collections need
+			class = pace.Load
+		}
+		p.loadPieces(later, class, min(1+len(later)/piecesPerLateReader, hotReadsInFlight))
 	})
 }
 

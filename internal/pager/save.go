@@ -227,7 +227,7 @@ func filledPages(f *os.File) ([]pageRange, error) {
 
 func (p *Plan) chooseWorkingSet(sources []source, memories []image.Memory, spaces []spaceLayout) {
 	if p.prev == nil {
-		guessWorkers(memories, spaces)
+		guessWorkers(sources, memories, spaces)
 		areas := make([][]pageRange, len(spaces))
 		for i, sp := range p.spaces {
 			if !spaces[i].Breadth.Broad {
@@ -237,13 +237,12 @@ func (p *Plan) chooseWorkingSet(sources []source, memories []image.Memory, space
 		seedWorkingSet(memories, areas)
 	} else {
 		lesson := p.prev.lesson()
-		olds := make([]*store, len(sources))
 		for i, src := range sources {
-			if olds[i] = src.old; src.old != nil {
+			if src.old != nil {
 				memories[i].Hot = lesson.nextWorkingSet(src.old, &memories[i])
 			}
 		}
-		for i, b := range p.prev.broaden(olds[:len(spaces)], memories) {
+		for i, b := range p.prev.broaden(sources[:len(spaces)], memories) {
 			spaces[i].Breadth = b
 		}
 	}

@@ -26,10 +26,11 @@ func areForks(a, b *image.Memory) bool {
 }
 
 // guessWorkers makes the workers of a tree that has never slept broad. Parents come first in memories.
-func guessWorkers(memories []image.Memory, spaces []spaceLayout) {
+func guessWorkers(sources []source, memories []image.Memory, spaces []spaceLayout) {
 	for i := range spaces {
 		m := &memories[i]
-		if m.Pages() <= maxGuessPages && slices.ContainsFunc(memories[:i], func(earlier image.Memory) bool { return areForks(&earlier, m) }) {
+		isWorker := slices.ContainsFunc(memories[:i], func(earlier image.Memory) bool { return areForks(&earlier, m) })
+		if isWorker && m.Pages() <= maxGuessPages && sources[i].packsWell(m) {
 			m.Hot, spaces[i].Breadth = withGuesses(m, func(uint64) bool { return true }), breadth{Broad: true}
 		}
 	}

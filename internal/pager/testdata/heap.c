@@ -9,6 +9,7 @@
 //	write  changes them too, in a word that no check looks at
 //	scan   checks that many pages in order, from the page SEED on
 //	heads  checks the first page of that many aligned 256 KiB chunks
+//	thin   zeroes what no check looks at in that many pages, so that they compress
 //	fork   is a read in a new child
 //	share  hands over to a new child, and waits for it
 //	crew   hands over to that many children, which take lines as they come
@@ -36,6 +37,10 @@ static void run(const char *verb, uint64_t seed, uint64_t count) {
 	int right = 1;
 	for (uint64_t i = 0; i < count; i++) {
 		uint64_t first = (strcmp(verb, "scan") ? mix(mix(seed) + i) : seed + i) % pages * WORDS;
+		if (!strcmp(verb, "thin")) {
+			first = i * WORDS;
+			for (uint64_t w = 0; w < WORDS; w++) heap[first + w] *= w % 85 == 1;
+		}
 		if (!strcmp(verb, "heads")) first = (i * 64 + -(uint64_t)heap / 4096 % 64) % pages * WORDS;
 		for (uint64_t w = first + 1; w < first + WORDS; w += 85) right &= heap[w] == mix(w);
 		if (!right && mark) mkdir(mark, 0700);
