@@ -39,6 +39,7 @@ With the gate, the epoch check or the spending of images taken out, they fail at
 | A dead mount after a kill during a wake | Probably the node died before the helper that unmounts had started | A node clears its mount folder as it starts |
 | A seed of the ledger's simulation did not replay | A claim's retry pause came from the global random source | It comes from the nonce |
 | No write succeeded after all had healed (3 of 4,000 seeds, once logs were damaged after power losses) | A crash left the leader's machine ahead of its commit index. It gave no copy until that index caught up, and both followers needed a copy to raise it. | What a machine has applied counts as committed |
+| The same (1 of 6,000 seeds) | Three failed syncs in a row, while a log was being recovered, counted as an unreadable log. That made a second damaged replica out of a whole one. | Only failed reads count |
 | A deploy failed during a drain (1 of 99 orders on real machines) | It kept trying on the leaving node until the replica was gone. Reading on, a deploy after a drain could also land on the one replica without the images, and empty the cache. | A leaving home declines calls that wake no part too, and they follow the images |
 | A bad block in PostgreSQL's image failed a second request | New connections were held only once the dead server's sandbox was gone, and refused until then | They are held from the kill on |
 | A deploy after a crash held requests over a port conflict | The seal's links still had the listener of the spent image | They are reset first |

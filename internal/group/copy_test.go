@@ -2,6 +2,7 @@ package group_test
 
 import (
 	"fmt"
+	"syscall"
 	"testing"
 	"time"
 
@@ -49,4 +50,25 @@ func TestLeaderWhoseMachineIsAheadOfItsCommitIndexGivesCopies(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A replica that gave its log up would need a copy, which there may be nobody to give.
+func TestALogThatCanBeReadIsNotGivenUpForFailedSyncs(t *testing.T) {
+	inCluster(t, 3, func(c *cluster) {
+		c.create(1, 2, 3)
+		c.write(1, 0, 3)
+		n := c.nodes[1]
+		n.kill()
+		n.start()
+		c.isolate(1, true)
+		n.hookDisk(func(op, _ string) error { return map[string]error{"sync": syscall.EIO}[op] })
+		for range 10 {
+			_, err := c.host(1).Open(testGroup)
+			require.ErrorIs(t, err, syscall.EIO)
+			time.Sleep(2 * time.Second)
+		}
+		n.hookDisk(nil)
+		time.Sleep(2 * time.Second)
+		c.requireRecords(1, 3)
+	})
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"path/filepath"
 	"slices"
-	"syscall"
 
 	"tidewell/internal/group/core"
 	"tidewell/internal/group/wal"
@@ -34,7 +33,7 @@ func (s *slot) pause(err error) {
 
 // damaging reports whether the result of reading the log means that it is lost. The caller holds s.mu.
 func (s *slot) damaging(readErr error) bool {
-	if s.unreadable++; !errors.Is(readErr, syscall.EIO) {
+	if s.unreadable++; !errors.Is(readErr, wal.ErrUnreadable) {
 		s.unreadable = 0
 	}
 	return errors.Is(readErr, wal.ErrDamaged) || s.unreadable >= maxUnreadable

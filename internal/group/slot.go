@@ -18,7 +18,7 @@ const (
 	maxQueued = 64
 	// failurePause is how long a replica stays down after trouble with its disk.
 	failurePause = time.Second
-	// maxUnreadable is how many I/O errors in a row make a log count as damaged.
+	// maxUnreadable is how many failed reads in a row make a log count as damaged.
 	maxUnreadable = 3
 )
 

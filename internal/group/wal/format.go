@@ -44,6 +44,9 @@ const (
 // ErrDamaged marks a log that has lost something it had synced.
 var ErrDamaged = errors.New("log is damaged")
 
+// ErrUnreadable marks a log that the disk failed to read. Another try may succeed.
+var ErrUnreadable = errors.New("log is unreadable")
+
 type header struct {
 	_    struct{} `cbor:",toarray"`
 	Salt uint64

@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -68,26 +67,10 @@ func requireNoSilentLoss(t *testing.T, file []byte, acknowledged int) {
 	}
 }
 
-// TestDamageAfterAPowerLossLosesNothingSilently fails each call in turn, as TestNoFailedCallLosesAnEntry does.
 func TestDamageAfterAPowerLossLosesNothingSilently(t *testing.T) {
-	for call, failed := 1, true; failed; call++ {
-		for seed := range uint64(8) {
-			memory, calls := created(t), 0
-			acknowledged, err := appendMixed(memory.Mount(func(string, string) error {
-				if calls++; calls == call {
-					return []error{syscall.EIO, disk.ErrOffline}[seed%2]
-				}
-				return nil
-			}), len(mixedSizes))
-			failed = err != nil
-			if seed%4 >= 2 {
-				acknowledged, err = appendMixed(memory.Mount(nil), 0)
-				require.NoError(t, err)
-			}
-			memory.LosePower(rand.New(rand.NewPCG(seed, uint64(call))))
-			requireNoSilentLoss(t, contentOf(t, memory.Mount(nil)), acknowledged)
-		}
-	}
+	failEachCall(t, 20, appendMixed, len(mixedSizes), func(fsys disk.FS, acknowledged int, _ string) {
+		requireNoSilentLoss(t, contentOf(t, fsys), acknowledged)
+	})
 }
 
 func TestACommitOfACommonSizeSyncsOnce(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"sync"
+	"syscall"
 
 	"tidewell/internal/failpoint"
 	"tidewell/internal/group/disk"
@@ -108,6 +109,8 @@ func load(fsys disk.FS, dir string) (f disk.File, p parsed, err error) {
 	}
 	if errors.Is(err, fs.ErrNotExist) {
 		err = fmt.Errorf("%w: %w", ErrDamaged, err)
+	} else if errors.Is(err, syscall.EIO) {
+		err = fmt.Errorf("%w: %w", ErrUnreadable, err)
 	}
 	if err != nil {
 		err = fmt.Errorf("read log: %w", err)

@@ -73,32 +73,38 @@ func contentOf(t testing.TB, fsys disk.FS) []byte {
 	return data
 }
 
-// TestNoFailedCallLosesAnEntry fails each call in turn. Then the power goes, at once or
+// failEachCall fails each call in turn. Then the power goes, at once or
 // after a new process has read the log from the page cache, and so may have acknowledged all of it.
-func TestNoFailedCallLosesAnEntry(t *testing.T) {
+func failEachCall(t *testing.T, seeds uint64, grow func(disk.FS, int) (int, error), count int, check func(fsys disk.FS, acknowledged int, run string)) {
 	for call, failed := 1, true; failed; call++ {
-		for seed := range uint64(20) {
+		for seed := range seeds {
 			memory, calls := created(t), 0
 			acknowledged, err := grow(memory.Mount(func(string, string) error {
 				if calls++; calls == call {
 					return []error{syscall.EIO, disk.ErrOffline}[seed%2]
 				}
 				return nil
-			}), 9)
+			}), count)
 			failed = err != nil
 			if seed%4 >= 2 {
 				acknowledged, err = grow(memory.Mount(nil), 0)
 				require.NoError(t, err)
 			}
 			memory.LosePower(rand.New(rand.NewPCG(seed, 0)))
-			stored, err := Read(memory.Mount(nil), dir)
-			require.NoError(t, err, "a torn write is not damage: call %d, seed %d", call, seed)
-			require.GreaterOrEqual(t, len(stored.Entries), acknowledged, "call %d, seed %d", call, seed)
-			for i, entry := range logOf(len(stored.Entries)).Entries {
-				require.Equal(t, entry.GetData(), stored.Entries[i].GetData())
-			}
+			check(memory.Mount(nil), acknowledged, fmt.Sprintf("call %d, seed %d", call, seed))
 		}
 	}
+}
+
+func TestNoFailedCallLosesAnEntry(t *testing.T) {
+	failEachCall(t, 20, grow, 9, func(fsys disk.FS, acknowledged int, run string) {
+		stored, err := Read(fsys, dir)
+		require.NoError(t, err, "a torn write is not damage: %s", run)
+		require.GreaterOrEqual(t, len(stored.Entries), acknowledged, run)
+		for i, entry := range logOf(len(stored.Entries)).Entries {
+			require.Equal(t, entry.GetData(), stored.Entries[i].GetData())
+		}
+	})
 }
 
 func TestDamageIsNeverTakenForATornTail(t *testing.T) {
