@@ -30,6 +30,9 @@ const (
 	// congestedFor is how long either state outlasts the last fault that showed it.
 	congestedFor = 200 * time.Millisecond
 
+	// restoreBacklog is how many reads of working sets, about three wakes' worth, may queue for the sake of faults.
+	restoreBacklog = 64
+
 	initialBytesPerSecond = 200e6
 	// requestOverheadBytes makes small requests count for the seek or the IOPS that they cost.
 	requestOverheadBytes = 64 << 10
@@ -159,7 +162,7 @@ func (d *disk) grantIn(l *lane, now time.Time) {
 	allowance := max(d.doneCost/d.busySeconds*queueTarget.Seconds(), leastAllowanceBytes)
 	for i := 0; i < len(l.waiting); {
 		r := l.waiting[i]
-		if l.inFlight > 0 && l.inFlightCost+r.cost() > allowance {
+		if l.inFlight > 0 && (l.inFlightCost+r.cost() > allowance || l == &d.bulk && d.interleaves(now)) {
 			return
 		}
 		if r.class >= Load && d.turnOf(r.stack).After(now) {
@@ -186,6 +189,13 @@ func (d *disk) grantIn(l *lane, now time.Time) {
 		}
 		close(r.granted)
 	}
+}
+
+// interleaves reports whether large requests should go one at a time. A program's faults come one
+// after the other, and each waits behind all that is in flight. A long queue of restores matters more.
+func (d *disk) interleaves(now time.Time) bool {
+	faulting := d.faults.inFlight > 0 || now.Sub(d.faultReadAt) < time.Millisecond
+	return faulting && (len(d.bulk.waiting) <= restoreBacklog || d.bulk.waiting[restoreBacklog].class != WorkingSet)
 }
 
 // turnOf returns when a stack's background work may start, as things stand. It does not

@@ -243,3 +243,19 @@ func TestOneStallOfAFastDiskIsNoCongestion(t *testing.T) {
 		require.False(t, d.scheduler.Starved("15"))
 	})
 }
+
+func TestAChainOfFaultsTakesTurnsWithARestore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := &fakeDisk{scheduler: newTwoSlots(), bytesPerSecond: 2000 * megabyte}
+		ctx, cancel := context.WithCancel(t.Context())
+		restored := d.load(ctx, WorkingSet, "waking")
+		time.Sleep(time.Second)
+		began := time.Now()
+		for range 400 {
+			d.do(ctx, Fault, "awake", 4096)
+		}
+		require.Less(t, time.Since(began), 150*time.Millisecond, "behind four large reads each, they would take 400 ms")
+		cancel()
+		restored()
+	})
+}
