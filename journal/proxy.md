@@ -44,6 +44,37 @@ round before its own begins. One later run with `GOGC=400` gave 77,300, so the c
 
 So a hand-written HTTP server would not pay. What is left is one round trip for each response, which [a lone request hides](gate.md).
 
+## What is left for an empty request
+
+On a guest of 8 vCPUs, one client got a quarter of nginx's rate, and the profile was flat. A trace of the system calls showed why. Each
+hand-over to another process wakes an idle vCPU, for 60 to 200 µs, and nginx needs four. A request through another node needs six, and
+the gate two more. So with an app that does nothing, the ratio cannot pass a half by much, whatever the code does.
+
+What the code does add is Go's scheduler. It wakes a spare thread at most hand-overs, and its monitor and its idle threads poll in sleeps
+of 20 and 3 µs, each of which sets a hardware timer. The monitor alone took a fifth of a committing node's CPU. Variants ran side by side
+and were loaded in turn with `wrk`, entering through another node. Figures are requests a second: the median, and the range.
+
+| Change | One client | 32 clients |
+|---|---|---|
+| Before [the gate's overlap](gate.md) | 647 (619 to 851) | 14,100 (12,800 to 15,600) |
+| With it | 951 (773 to 1,045) | 12,800 (12,100 to 13,800) |
+| And 1 ms of timer slack for the monitor | 1,014 (940 to 1,618) | 13,500 (13,000 to 16,200) |
+| The same for every thread (shipped) | 1,371 (1,126 to 1,504) | 14,300 (12,800 to 16,300) |
+
+A later trial, of nine runs each, had four scheduler slots for each core, which wakes need:
+
+| | One client | 32 clients |
+|---|---|---|
+| One slot a core | 1,137 (856 to 1,502) | 14,100 (12,900 to 19,600) |
+| Four | 1,059 (750 to 1,137) | 11,200 (9,900 to 12,300) |
+| Four, and the slack (shipped) | 1,253 (1,013 to 1,650) | 11,800 (10,100 to 14,500) |
+
+So the slots cost a saturated proxy a fifth, and the slack gains less than it first seemed to. The fear was that slack would hurt wakes,
+since the monitor is also what frees a slot from a blocked thread. It did not. On 32 vCPUs, three alternating runs of 30 lone wakes took
+89 to 96 ms of CPU each against 105 to 114, with medians of 35 to 38 ms against 37 to 41. Their slowest wakes were worse (62 to 111 ms
+against 55 to 60), so the test was repeated on 8 vCPUs with 64 wakes a run: 69 to 83 against 77 to 86, and 407 to 434 against 442 to 653
+in bursts of 16. Tenants get the kernel's default slack back.
+
 ## Finding the home
 
 - Asking first (`Locate`) keeps a request refusable when its home has gone silent, but costs a round trip. A home that has answered within

@@ -78,7 +78,8 @@ would pay that, since the image must match the replicas' files. `/data` needs th
 
 A commit is three requests: write, set times, fsync. A file whose last write was synced alone now has its next write sent to the log
 at once, and `fdatasync` does not wait for times, so two of the round trips overlap with replication. With a log that commits at
-once that shows no gain (215 and 211 µs, busy machine), and on the busy machine the gain with a real log was below the noise.
+once that shows no gain (215 and 211 µs, busy machine), and on the busy machine the gain with a real log was below the noise. A stored file
+counts as such from the start, or a wake's first commit would miss it; that was not timed apart.
 
 Under `pgbench` with 8 clients the volume's own code is about 2% of the owner's CPU; the rest of a commit is thread wake-ups and the
 log's sync. What stays is structural. PostgreSQL holds its WAL write lock through `fdatasync`, so here through the whole replication,
@@ -86,6 +87,50 @@ and a commit that just misses one round waits for two. With a standby it waits o
 
 Growing the batch by `append` allocated 5.5 times the data written. Reserving it once took bulk writes from 694 to 1,144 MB/s
 (busy machine).
+
+### Where its time goes
+
+TPC-B with 8 clients ran at half the rate of PostgreSQL with a synchronous standby. With a log that commits at once it runs at 3,300
+to 3,800 a second, above that peer's 2,400, so FUSE is not the gap. The rest of this section is from three nodes on one guest of
+8 vCPUs. `perf` recorded the system calls of every process, and these are the medians over 500 commits of one client, on today's code.
+
+| From PostgreSQL's `fdatasync` until | µs |
+|---|---|
+| The owner has the write | 36 |
+| It sends the record | 176 |
+| A follower has read it | 290 |
+| The follower begins to sync | 447 |
+| It acknowledges | 974 |
+| The owner has applied the record, and answers | 1,230 |
+| `fdatasync` returns | 1,278 |
+
+Three syncs on one disk take two fifths. The rest is a dozen hand-overs between threads, each of which wakes an idle vCPU with cold
+caches. No step is large, and all of them stretch by up to a factor of two when the host is busy.
+
+Variants ran side by side and were loaded in turn, five times. Three copies of one build gave medians of 1,211, 1,304 and 1,400, so
+a difference below 15% shows nothing.
+
+| Change | TPC-B, 8 clients | Kept |
+|---|---|---|
+| The log's echo of each frame, which [durability needs](log-storage.md) | 959 to 835 | Yes |
+| A follower writes the new record before it applies the last | 835 to 924 | Yes: the trace had shown it waiting 0.1 ms |
+| `wal_compression=lz4` | 924 to 1,168 | Yes |
+| [Timer slack](proxy.md#what-is-left-for-an-empty-request) of 1 ms | 1,168 to 1,360; in a later trial 1,365 to 1,281 | Yes, for other reasons |
+| `commit_delay=300` | 1,290 to 1,293 | No |
+| Nice −15 for the nodes (two runs) | 1,103 and 1,172 to 1,199 and 1,105 | No |
+| Leaving out a WAL block that has not changed, and writing applied blocks lazily | No change in the traced steps | No |
+
+Compression is the one that avoids a cost. After each checkpoint PostgreSQL logs whole pages, so a commit was 16 to 40 KiB, and above
+28 KiB the log syncs twice. The median is now one page of 8 KiB. `pgbench`'s rows are mostly blanks, so real data will gain less, and
+the benchmark's plain PostgreSQL has the same setting. `full_page_writes=off` would save more, but the kernel may write back half of a
+page in one batch and half in the next.
+
+One design would close the gap: answer `fdatasync` at once, and hold the stack's output at the gate until the log has caught up.
+`synchronous_commit=off` shows its ceiling, 5,200 to 6,200 a second. It was not built. The app would be told of commits that can still
+be lost, its logs are not gated, and every read would wait for other requests' disks.
+
+In a bulk load the backend is busy 84% of the time, half of it copying into new pages of the page cache, while three replicas on the
+same machine do the same. That was left alone.
 
 ## Traps
 
