@@ -21,7 +21,8 @@ const (
 
 // countHead reports whether this miss shows that all the store's heads are being visited. It says so once.
 func (s *store) countHead(page uint64) bool {
-	if page%chunkPages != 0 {
+	// A scan also misses on one head after another, since the pages between are read around its faults.
+	if e, _ := s.At(page); page%chunkPages != 0 || e.Ordinal > 0 && s.settled.has(e.Ordinal-1) {
 		if streak := s.heads.Load(); streak > 0 && streak < headStreak {
 			s.heads.CompareAndSwap(streak, streak-1)
 		}
