@@ -24,11 +24,13 @@ const (
 	// larger reads that follow would slow a fast disk enough to keep it so.
 	faultsAveraged   = 64
 	longestFaultRead = 3 * queueTarget
-	// starvedAfter is how long one of a stack's faults must queue before its requests are refused.
-	// Shorter waits come and go on a fast disk too.
-	starvedAfter = 20 * time.Millisecond
-	// congestedFor is how long either state outlasts the last fault that showed it.
+	// congestedFor is how long that outlasts the last fault.
 	congestedFor = 200 * time.Millisecond
+	// starvedAfter is how long faults must queue on such a disk before requests that would add to them
+	// are refused. A request takes a hundred faults or several hundred, and must end within 5 s.
+	starvedAfter = 10 * time.Millisecond
+	// needsPagesFor is how long after a fault a stack's next request is expected to fault too.
+	needsPagesFor = 5 * time.Second
 
 	// restoreBacklog is how many reads of working sets, about three wakes' worth, may queue for the sake of faults.
 	restoreBacklog = 64
@@ -70,7 +72,7 @@ type disk struct {
 	faults, bulk   lane
 	backgroundBusy int
 	urgent         [2]activity          // of the two latest distinct stacks, latest first
-	starvedAt      map[string]time.Time // by stack
+	faultedAt      map[string]time.Time // by stack
 	usualFaultRead time.Duration        // from its arrival to its end
 	faultReadAt    time.Time
 	backgroundAt   time.Time // when the background has its next turn, if others are active
@@ -84,7 +86,7 @@ type disk struct {
 
 func newDisk() *disk {
 	const seconds = 0.005 // the weight of the first guess
-	return &disk{doneCost: initialBytesPerSecond * seconds, busySeconds: seconds, starvedAt: map[string]time.Time{}}
+	return &disk{doneCost: initialBytesPerSecond * seconds, busySeconds: seconds, faultedAt: map[string]time.Time{}}
 }
 
 func (d *disk) laneOf(r *request) *lane {
@@ -107,14 +109,23 @@ func (d *disk) faultsAreSlow() bool {
 func (d *disk) starved(stack string) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	maps.DeleteFunc(d.starvedAt, func(_ string, at time.Time) bool { return time.Since(at) > congestedFor })
-	queuedFor := func(limit time.Duration) bool {
-		return slices.ContainsFunc(d.faults.waiting, func(r *request) bool { return r.stack == stack && time.Since(r.arrived) > limit })
-	}
+	limit := congestedFor // the disk may hang, so that nothing has ended to show that it is slow
 	if d.faultsAreSlow() {
-		return !d.starvedAt[stack].IsZero() || queuedFor(starvedAfter)
+		limit = starvedAfter
 	}
-	return queuedFor(congestedFor) // the disk hangs, so nothing has ended to show that it is slow
+	now := time.Now()
+	needsPages := now.Sub(d.faultedAt[stack]) < needsPagesFor
+	return slices.ContainsFunc(d.faults.waiting, func(r *request) bool {
+		return now.Sub(r.arrived) > limit && (needsPages || r.stack == stack)
+	})
+}
+
+// noteFault needs d.mu.
+func (d *disk) noteFault(stack string, now time.Time) {
+	if d.faultedAt[stack].IsZero() {
+		maps.DeleteFunc(d.faultedAt, func(_ string, at time.Time) bool { return now.Sub(at) > needsPagesFor })
+	}
+	d.faultedAt[stack] = now
 }
 
 func (d *disk) alone(stack string) bool {
@@ -141,6 +152,9 @@ func (d *disk) wait(ctx context.Context, r *request) (done func(), err error) {
 	r.granted, r.arrived = make(chan struct{}), time.Now()
 	l := d.laneOf(r)
 	d.mu.Lock()
+	if r.class == Fault {
+		d.noteFault(r.stack, r.arrived)
+	}
 	behind, _ := slices.BinarySearchFunc(l.waiting, r, func(w, r *request) int {
 		return cmp.Or(cmp.Compare(w.class, r.class), cmp.Compare(w.rank, r.rank), -1)
 	})
@@ -175,9 +189,6 @@ func (d *disk) grantIn(l *lane, now time.Time) {
 			d.grantAt(d.turnOf(r.stack))
 			i++
 			continue
-		}
-		if r.class == Fault && now.Sub(r.arrived) > starvedAfter {
-			d.starvedAt[r.stack] = now
 		}
 		d.account(now)
 		l.waiting = slices.Delete(l.waiting, i, i+1)

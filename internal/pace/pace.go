@@ -122,7 +122,7 @@ func (s *Scheduler) Hurry(stack string) (done func()) {
 // requests. A somewhat larger read then costs no more than a small one.
 func (s *Scheduler) Congested() bool { return s != nil && s.disk.congested() }
 
-// Starved reports whether the disk is congested, and the stack's own faults are among those that queue.
+// Starved reports whether faults queue for long, and the stack has lately had some of its own.
 func (s *Scheduler) Starved(stack string) bool { return s != nil && s.disk.starved(stack) }
 
 // Alone reports whether no other stack is waking or faulting, so that this one may spend freely.

@@ -6,9 +6,6 @@ import (
 	"tidewell/internal/pace"
 )
 
-// maxOpenWhileStarved is how many requests a stack may have open while its page faults queue for the disk.
-const maxOpenWhileStarved = 3
-
 // hurry puts the requests that come before a session's first answer ahead at the disk.
 func (p *Pass) hurry() {
 	if s := p.session; !s.answered.Load() {
@@ -23,11 +20,5 @@ func (p *Pass) shed() error {
 	if p.unhurry != nil || !s.manager.Pace.Starved(string(s.id)) {
 		return nil
 	}
-	s.mu.Lock()
-	open := s.users
-	s.mu.Unlock()
-	if open <= maxOpenWhileStarved {
-		return nil
-	}
-	return fmt.Errorf("%w: the app is waiting for the disk, with %d requests open", pace.ErrBusy, open-1)
+	return fmt.Errorf("%w: the app is waiting for the disk", pace.ErrBusy)
 }

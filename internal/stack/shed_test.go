@@ -10,11 +10,11 @@ import (
 	"tidewell/internal/pace"
 )
 
-func TestOnlyTheBacklogOfAStarvedStackIsShed(t *testing.T) {
+func TestOnlyAStarvedStacksLaterRequestsAreShed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := &Manager{}
 		m.Pace = pace.New(pace.Options{})
-		starved, other := &session{manager: m, id: "starved", users: 9}, &session{manager: m, id: "other", users: 9}
+		starved, other := &session{manager: m, id: "starved"}, &session{manager: m, id: "other"}
 		require.NoError(t, (&Pass{session: starved}).shed())
 		for range 100 { // the disk finishes none of these
 			go func() { _, _ = m.Pace.IO(t.Context(), pace.Fault, "starved", 4096) }()
@@ -26,7 +26,5 @@ func TestOnlyTheBacklogOfAStarvedStackIsShed(t *testing.T) {
 		first := &Pass{session: starved}
 		first.hurry()
 		require.NoError(t, first.shed(), "it woke the stack")
-		starved.users = maxOpenWhileStarved
-		require.NoError(t, (&Pass{session: starved}).shed())
 	})
 }
