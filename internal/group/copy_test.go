@@ -69,6 +69,8 @@ func TestALogThatCanBeReadIsNotGivenUpForFailedSyncs(t *testing.T) {
 		}
 		n.hookDisk(nil)
 		time.Sleep(2 * time.Second)
-		c.requireRecords(1, 3)
+		c.open(1).Close()
+		c.isolate(1, false)
+		c.write(1, 3, 1)
 	})
 }
