@@ -41,6 +41,8 @@ With the gate, the epoch check or the spending of images taken out, they fail at
 | No write succeeded after all had healed (3 of 4,000 seeds, once logs were damaged after power losses) | A crash left the leader's machine ahead of its commit index. It gave no copy until that index caught up, and both followers needed a copy to raise it. | What a machine has applied counts as committed |
 | The same (1 of 6,000 seeds) | Three failed syncs in a row, while a log was being recovered, counted as an unreadable log. That made a second damaged replica out of a whole one. | Only failed reads count |
 | A deploy failed during a drain (1 of 99 orders on real machines) | It kept trying on the leaving node until the replica was gone. Reading on, a deploy after a drain could also land on the one replica without the images, and empty the cache. | A leaving home declines calls that wake no part too, and they follow the images |
+| A drain of a healthy node held two stacks' requests for 22 and 25 s (real machines) | Their standby's disk was capped, and the leaving home waited for that copy alone | After 1 s it sends the images to a second replica too. The wait has no limit, as a boot would cost the cache. |
+| A stack was taken from a healthy home just after its wake (real machines) | Reproduced in the simulation: a slow replica had missed that home's joining, so it took the owner for one that had left, and offered the stack around | An owner that a replica knows only by hearsay is always asked |
 | A bad block in PostgreSQL's image failed a second request | New connections were held only once the dead server's sandbox was gone, and refused until then | They are held from the kill on |
 | A deploy after a crash held requests over a port conflict | The seal's links still had the listener of the spent image | They are reset first |
 

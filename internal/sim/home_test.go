@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
+	"tidewell/internal/group"
 	"tidewell/internal/ledger"
 	"tidewell/internal/peer"
 	"tidewell/internal/sim"
@@ -15,9 +17,11 @@ import (
 )
 
 // asleepOnNode1 runs check on a calm cluster, whose stack sleeps on node 1 and has a standby.
-func asleepOnNode1(t *testing.T, check func(l *lifeCycleRun)) {
+func asleepOnNode1(t *testing.T, check func(l *lifeCycleRun)) { asleepOnNode1Of(t, 3, check) }
+
+func asleepOnNode1Of(t *testing.T, nodes int, check func(l *lifeCycleRun)) {
 	out := scenario{run: func(t *testing.T, w *sim.World) int {
-		l := newLifeCycleRun(t, w)
+		l := newLifeCycleRun(t, w, nodes)
 		defer l.stop()
 		l.wake(1, 1, "cold")
 		l.Sleep(time.Minute)
@@ -206,4 +210,48 @@ func TestDeployThatMeetsAHandOverFindsTheImages(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestASlowStandbyDoesNotHoldUpAHandOver(t *testing.T) {
+	for _, slow := range []peer.ID{2, 3} {
+		asleepOnNode1(t, func(l *lifeCycleRun) {
+			l.wake(1, 1, "image")
+			l.Sleep(time.Millisecond)
+			l.images.slow = slow
+			home, began := l.Node(1).Process(), time.Now()
+			go func() { _ = managerOf(home).HandOver(home.Ctx, stackID, 5-slow) }()
+			l.Sleep(time.Millisecond)
+			if l.wake(slow, 5-slow, "image"); time.Since(began) > 4*time.Second {
+				l.Failf("the request waited %v", time.Since(began))
+			}
+		})
+	}
+}
+
+// Node 2 has missed that node 4 replaced node 1, and hears from node 3 that node 4 owns the stack.
+func TestAReplicaWithOldMembersLeavesTheStackToANewOne(t *testing.T) {
+	asleepOnNode1Of(t, 4, func(l *lifeCycleRun) {
+		l.Node(2).SlowSyncs(time.Minute)
+		p := l.Node(3).Process()
+		if err := l.withGroup(caller{p, l.Dice()}, 10*time.Second, func(ctx context.Context, g *group.Handle) error {
+			l.CutOff(2)
+			return errors.Join(g.Lead(ctx), g.Replace(ctx, 1, 4))
+		}); err != nil {
+			l.Failf("replace: %v", err)
+		}
+		sim.Kill(l.Node(1))
+		l.Sleep(time.Second)
+		l.images.held[4] = l.images.held[1]
+		l.wake(4, 4, "image")
+		home := l.Node(4).Process()
+		pass, err := managerOf(home).Admit(home.Ctx, stack.Ask{ID: stackID, Wake: app.Cache})
+		if err != nil {
+			l.Failf("admit: %v", err)
+			return
+		}
+		defer pass.Done()
+		l.Sleep(time.Second)
+		l.CutOff(0)
+		l.wake(2, 4, "")
+	})
 }

@@ -24,12 +24,12 @@ import (
 // the faults here but not every interleaving.
 func TestLifeCycle(t *testing.T) { lifeCycleScenario.check(t) }
 
-// newLifeCycleRun starts three nodes with one stack, which node 1 has deployed.
-func newLifeCycleRun(t *testing.T, w *sim.World) *lifeCycleRun {
+// newLifeCycleRun starts some nodes with one stack on the first three, which node 1 has deployed.
+func newLifeCycleRun(t *testing.T, w *sim.World, nodes int) *lifeCycleRun {
 	l := &lifeCycleRun{history: newHistory(w), images: images{
 		saved: map[image.Ref]memory{}, ran: map[image.Ref]bool{}, held: map[peer.ID]map[image.Ref]bool{1: {}, 2: {}, 3: {}},
 	}}
-	l.run = newRun(w, directory.GroupID(stackID), sim.Config{Size: 3, RealDir: realDir(t), Open: openLedger, Boot: l.boot})
+	l.run = newRun(w, directory.GroupID(stackID), sim.Config{Size: nodes, RealDir: realDir(t), Open: openLedger, Boot: l.boot})
 	release := func(app.Release) (app.Release, error) { return app.Release{Idle: 150 * time.Millisecond}, nil }
 	if _, err := managerOf(l.Node(1).Process()).Deploy(context.Background(), stackID, release, stack.DeployOptions{NoStart: true}); err != nil {
 		w.Failf("deploy: %v", err)
@@ -38,7 +38,7 @@ func newLifeCycleRun(t *testing.T, w *sim.World) *lifeCycleRun {
 }
 
 var lifeCycleScenario = scenario{seeds: 8, run: func(t *testing.T, w *sim.World) int {
-	l := newLifeCycleRun(t, w)
+	l := newLifeCycleRun(t, w, 3)
 	defer l.stop()
 	l.client("swamper", func(p caller) { l.swamped[p.ID].Store(p.Chance(0.5)) })
 	l.client("tender", func(p caller) {
@@ -70,7 +70,7 @@ type lifeCycleRun struct {
 	*history
 	images      images
 	servedValue atomic.Int64   // the newest that has left the cache
-	swamped     [4]atomic.Bool // by node
+	swamped     [5]atomic.Bool // by node
 }
 
 func managerOf(p *sim.Process) *stack.Manager {

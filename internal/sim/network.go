@@ -80,6 +80,11 @@ func (c *Cluster) CutLink(a, b peer.ID) {
 	c.shape(false, func(from, to peer.ID) bool { return from == a && to == b || from == b && to == a })
 }
 
+// CutOff leaves one node unable to hear or reach any other, and all else well.
+func (c *Cluster) CutOff(node peer.ID) {
+	c.shape(false, func(from, to peer.ID) bool { return from == node || to == node })
+}
+
 // MessagesSent counts the groups' messages so far.
 func (c *Cluster) MessagesSent() int {
 	c.net.mu.Lock()

@@ -17,6 +17,7 @@ import (
 	"tidewell/internal/sim"
 	"tidewell/internal/stack"
 	"tidewell/internal/volume"
+	"tidewell/internal/wait"
 )
 
 // memory is what a fake part holds: the database its rows, and the cache one value.
@@ -32,6 +33,7 @@ type images struct {
 	held  map[peer.ID]map[image.Ref]bool
 	ran   map[image.Ref]bool
 	full  peer.ID // takes no copies
+	slow  peer.ID // takes a minute over each copy
 }
 
 // runner stands in for one process's host, bundles and standby.
@@ -67,8 +69,11 @@ func (*runner) FetchBlock(context.Context, app.ID, app.Part, image.Ref, image.Bl
 	return nil, errors.ErrUnsupported
 }
 
-func (r *runner) Push(_ context.Context, _ app.ID, sealed host.Sealed, to peer.ID) error {
+func (r *runner) Push(ctx context.Context, _ app.ID, sealed host.Sealed, to peer.ID) error {
 	r.take(200 * time.Millisecond)
+	if to == r.images.slow && !wait.For(ctx, time.Minute) {
+		return ctx.Err()
+	}
 	r.images.mu.Lock()
 	defer r.images.mu.Unlock()
 	if to == r.images.full {

@@ -3,6 +3,7 @@ package stack
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"tidewell/internal/failpoint"
@@ -87,7 +88,7 @@ func awaitBefore(ctx context.Context, done <-chan struct{}, deadline time.Time) 
 // been proposed, and waits for the thaw.
 func (s *session) enter(ctx context.Context) error {
 	if err := awaitBefore(ctx, s.claimed, s.began.Add(claimPatience)); errors.Is(err, errStuck) {
-		return err
+		return fmt.Errorf("%w, or %w", ledger.ErrNoQuorum, err)
 	} else if err != nil {
 		return errors.Join(ledger.ErrNoQuorum, err)
 	}

@@ -87,7 +87,8 @@ func (m *Manager) askInTurn(ctx context.Context, ask Ask, believed view, state l
 
 	if believed.Owner != m.self && believed.Owner != 0 {
 		hasImages := m.hasImages(ask.ID, state)
-		if slices.Contains(others, believed.Owner) {
+		// A replica that has missed the owner's epoch may have missed its joining too.
+		if slices.Contains(others, believed.Owner) || believed.Epoch > state.Epoch {
 			others = slices.DeleteFunc(others, func(id peer.ID) bool { return id == believed.Owner })
 			got, err := m.askOwner(ctx, believed.Owner, others, request, state.Open, hasImages)
 			if !passedOver(err) {

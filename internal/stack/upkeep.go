@@ -29,12 +29,6 @@ type upkeep struct {
 	done   chan struct{}
 }
 
-// standbyCopy says which node has taken a copy of the images that ended an epoch.
-type standbyCopy struct {
-	node  peer.ID
-	epoch uint64
-}
-
 // afterSeal drops the older images, and starts to copy and compact the new ones.
 // The stack's session must not have ended yet, so that no wake is using the folder.
 func (m *Manager) afterSeal(id app.ID, state ledger.State) {
@@ -86,24 +80,6 @@ func (m *Manager) startUpkeep(id app.ID, state ledger.State) {
 		m.mu.Unlock()
 		close(job.done)
 	})
-}
-
-// pushToStandby copies the images to the first other replica that takes them. The
-// order is stable, so that each copy is only of the pages that changed.
-func (m *Manager) pushToStandby(ctx context.Context, id app.ID, state ledger.State) (err error) {
-	others := m.otherReplicas(id)
-	if first := slices.Index(others, state.Former); first > 0 || first < 0 && id.UID()%2 == 1 {
-		slices.Reverse(others)
-	}
-	for _, node := range others {
-		if err = m.Standby.Push(ctx, id, state.Sealed, node); err == nil {
-			m.mu.Lock()
-			m.standbys[id] = standbyCopy{node, state.Epoch}
-			m.mu.Unlock()
-			break
-		}
-	}
-	return err
 }
 
 func (m *Manager) upkeepOf(id app.ID) *upkeep {
