@@ -1,0 +1,50 @@
+# The large runs
+
+[docs/scale.md](../docs/scale.md) has the figures. The builds of the runs on many machines were not noted, so it names the commits that recorded them; each build was somewhat older.
+
+## 827 machines
+
+- Registration was stopped after four minutes, short of 400,000 apps. The 120-node storms before it ran while the test network was being enlarged, which is why machines began late.
+- During set-up one stack lacked a seeded row. Its data is gone, so a lost write is not ruled out, but a fault in that run's reference app gives the same error: it skipped seeding if any row
+  existed, and the benchmark repeats a failed `/seed`. The node logged a lost ownership and a failed forwarded request; the saved log does not say for which stack. On three local nodes, killing or
+  pausing the owner during `/seed` reproduced the error 8 times of 8. In those trials, and 8 with an app that finishes the seeding, every batch that the app reported as committed survived.
+- 5% of the machines were then destroyed and 22 cut off under load, but the clients' records were not collected before the machines went. Nothing is known of that part.
+
+The runs led to [recovery](recovery.md), to [seeds that go first](membership.md), and to [queued deploys](directory.md#bulk-deploys).
+
+## The lost stage again, on one machine
+
+120 nodes in 60 network namespaces, with blackhole rules in a routing namespace between them. Three random machines would seldom strand one of 30 stacks, so the victims were a seed and two machines of one busy stack.
+
+A rehearsal (`af0ad7e`, 1,327 apps, 150 s) gave no wrong answer either. Its one silent stack had lost two replicas; 23 apps were recovered, and one had lost all three. It found two faults:
+
+- Its registration was aborted, and five names were left with no log behind them, for ever `unknown`. Making an app now outlasts its client.
+- A node that was cut off reported the directory as merely slow, which would have kept a deploy retrying for ten minutes. Slow now needs a replica that answers pings.
+
+The run proper was made once. Besides what the table says:
+
+- Five requests for stacks that had long been without a quorum got 504 after 5 s. That is allowed, but 503 would have told the client more.
+- The cut outlasted `--repair-after`, so the six nodes behind it were emptied, and about 500 moves filled them again after it healed.
+- The rules were removed one by one, and in those seconds nodes declared others down 54 times. The others denied it.
+- The three stacks that stayed silent on 171 machines remain unexplained. Here, in both runs, the only silent stack was the one that had lost two replicas.
+
+3,000 deploys at once, 6,000 in all, on those 120 nodes:
+
+| | Seconds | Failed at the directory | Client's connection timed out |
+|---|---|---|---|
+| Before the queue (`8e5cc0a`) | 26 | 32 | 0 |
+| With it, two runs | 34, 29 | 0, 0 | 6, 123 |
+
+This is a weak test of the queue: each pretend machine counts all five cores as its own, so 600 deploys ran at once. Why the connections timed out was not found.
+
+## Where a node's memory went
+
+The `idle` scenario gave 122 KB for each sleeping replica, against a goal of 2 KB. The guess was a leak; there was none. With every allocation profiled, 50 more sleeping stacks added 81 KB to a node, 24 KB of it
+the runtime's own. The rest: the group's slot 19, repair's note 7, the stored status 5.
+
+What the scenario saw was garbage. A node gave it back only once there was 12 MB, which over 100 stacks is the 122 KB. And with 4,000 replicas a node's own checks made too much for it to count as quiet: it kept 109 MB a minute
+after its start. A node that is waking nothing now trims from 1 MB, and while it allocates up to 48 MB in 10 s. Three empty nodes went from 15 to 6.5 MB each, and with 4,000 replicas to 15 MB.
+
+The scenario still cannot resolve 2 KB. With 36 stacks it gives 59 KB each, which is 2 MB in all.
+
+The 215 MB of a node that had just registered apps is mostly the 96 MB of room that keeps the collector off the wake path, and twice the live heap. On three nodes it is 146 MB, and 41 MB 25 s later; it used to stay at 145.
