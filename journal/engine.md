@@ -53,6 +53,9 @@ killed threads are unreaped.
   for Node. Both steps now run after the resume.
 - **A killed tree could run for a moment.** The kernel kills a namespace only after its init has exited, and the tracing
   thread let go before that. A frozen tree now has `PTRACE_O_EXITKILL`, and is not detached once it is being killed.
+- **Equal programs looked changed.** Mapped files were judged by size and modification time. With Redis copied to five machines by `cp`, every wake on another node lost the cache.
+  An image now also holds each file's digest, which a node computes once for each version of a file. It is compared only when the times differ: always comparing would make the
+  first wake after a restart read every runtime whole. So a file with the same size and time and other content still passes.
 
 ## Watchdogs: children first does not work
 

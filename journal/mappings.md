@@ -26,6 +26,18 @@ checks every hole, frees pieces and maps new ones in old holes, across sleeps.
 We first recognised V8 by `MADV_DONTFORK` and `MAP_NORESERVE` together. Node 26 has only the first, and would have lost
 the gain without any test failing.
 
+## The holes again, at a save
+
+Each piece that is touched brings two page-table pages of its own, nearly empty, and `PAGEMAP_SCAN` makes a call for every empty entry. With a 1 GB heap after one request:
+
+| Scan | CPU, ms (`perf`, busy machine, all three parts) |
+|---|---|
+| The whole address space in one call | 17 |
+| One call for each piece | 13: 4,500 calls cost nearly as much |
+| The same, but not for pieces whose pages are all still in the image. **Shipped** | 6 |
+
+`smaps` and the exit walk the same tables, for about 7 and 15 ms, and cannot be told to skip them.
+
 ## PostgreSQL
 
 Its six processes have about 225 mappings each, nearly all alike. Mapping them in each process cost 7.7 ms in `mmap`.

@@ -17,6 +17,10 @@ The first row is still there, as what happens when the pool runs dry (`--sandbox
   and attaches `/app` and `/data` as detached mounts, which sends no request to the FUSE volume that the node itself serves.
 - **It has a fixed size and refills in lulls.** Sizing it by the number of sleeping stacks would have cost a process per sleeping stack. It starts empty, so a node
   without stacks has none.
+- **Eight sets for each core, up to 64.** With 32, the second half of a burst of 64 made its own: 26 ms of CPU each, and a wait of up to 70 ms. A third of that CPU went into forking
+  the node, since each stub copies and then closes all of its descriptors. That adds 3 ms to a set for every 5,000. Forking stubs from a small process would avoid it, and was not built:
+  it would be one more process that all stacks depend on, to save work that is normally done in a lull.
+- **The stub attaches the folders.** A thread of the node's used to enter the cell and then had to end, three times in a wake.
 - **Cells copy a template mount namespace**, not the node's, which would pin every other stack's volume.
 - **A stub is born in its cgroup.** Moving a process waits for an RCU grace period, so under version 1 the forking thread moves itself, and version 2 has `CLONE_INTO_CGROUP`.
 - **Empty cgroups are reused, and only changed limits are written.** Writing all three at claim and at release was 6% of a set's CPU, half of it in setting the CPU

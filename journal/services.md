@@ -20,6 +20,24 @@ Both guesses were wrong. `perf` on new backends showed about 210 blocking page f
 The rounds differ by more than the settings do, and the order changes between them. So users keep PostgreSQL's usual sizes and autovacuum, and the work went into the pager.
 The few settings that we change remove state or replicated bytes, and make no claim about latency.
 
+## A cold start need not sync what is already durable
+
+**Problem.** The app boots only once its database serves, and that took 210 to 240 ms although the log showed 1 ms of redo. Before any recovery PostgreSQL opens and
+syncs each of its thousand files, in case the crash left a write in the page cache. Here each costs round trips through FUSE.
+
+A fresh mount holds only what the log has committed, so there the sync is idle. `recovery_init_sync_method=syncfs` skips it, because `syncfs` does not wait on FUSE. For the same
+reason it would be wrong for a second recovery on one mount. So the node gives that setting only to a part that has not yet run in this epoch, and with it
+`restart_after_crash=off`: a server that loses a process ends, and the node boots the next with the full sync.
+
+| Full-size stack on 32 vCPUs, three alternating runs of 4 cold starts | Wait for the database, ms | Slowest |
+|---|---|---|
+| `8e5cc0a` | 210 to 241 | 247 |
+| `c80deeb` | 97 to 120 | 131 |
+
+An earlier run over 20 stacks had put a cold start at 1 s more than the app's own boot. With one stack the same code gave 0.3 s, and we did not find the difference.
+Booting the app beside its database would hide the rest, and a long redo too. It was not built: an app that connects as it boots would be [relayed](links.md) until
+its next sleep, or give up if the redo outlasted its timeout.
+
 ## The node never touches the volume
 
 A process that is killed while it waits on a FUSE mount that it serves itself never dies. So the whole set-up of a database is a shell script in the database's own sandbox. It makes the cluster

@@ -89,6 +89,18 @@ func Restore(ctx context.Context, getStub func() (*stub.Init, error), opts Resto
 	return r, nil
 }
 
+type stopwatch struct {
+	trace func(phase string, took time.Duration) // may be nil
+	began time.Time
+}
+
+func (s *stopwatch) mark(phase string) {
+	if now := time.Now(); s.trace != nil {
+		s.trace(phase, now.Sub(s.began))
+		s.began = now
+	}
+}
+
 func (r *Restored) closeWhenDone() {
 	<-r.init.Done()
 	r.launched.Do(func() {

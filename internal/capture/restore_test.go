@@ -149,3 +149,16 @@ func TestManyRestoresRunBesideOtherChildren(t *testing.T) {
 		})
 	}
 }
+
+func TestAMissingStubIsNoFaultOfTheImage(t *testing.T) {
+	t.Parallel()
+	part := capturetest.Boot(t, "/", "/bin/cat")
+	require.Equal(t, "before", part.Ask("before"))
+	part.Sleep()
+
+	refused := errors.New("no sandbox")
+	_, err := capture.Restore(t.Context(), func() (*stub.Init, error) { return nil, refused }, part.RestoreOptions())
+	require.Equal(t, refused, err)
+	part.Wake()
+	require.Equal(t, "after", part.Ask("after"))
+}

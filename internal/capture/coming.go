@@ -1,10 +1,6 @@
 package capture
 
-import (
-	"time"
-
-	"tidewell/internal/stub"
-)
+import "tidewell/internal/stub"
 
 // comingStub is the pager's Keeper. It waits for a stub that may not be there yet.
 type comingStub func() (*stub.Init, error)
@@ -20,17 +16,5 @@ func (c comingStub) Hold(fd int) (release func(), err error) {
 func (c comingStub) Kill() {
 	if init, err := c(); err == nil {
 		init.Kill()
-	}
-}
-
-type stopwatch struct {
-	trace func(phase string, took time.Duration) // may be nil
-	began time.Time
-}
-
-func (s *stopwatch) mark(phase string) {
-	if now := time.Now(); s.trace != nil {
-		s.trace(phase, now.Sub(s.began))
-		s.began = now
 	}
 }
