@@ -135,10 +135,23 @@ func (w *Writer) gather(ids []BlockID, page func(i int) []byte) error {
 	if len(sourced) == 0 {
 		return nil
 	}
-	return w.source.Read(sourced, func(content []byte) {
-		copy(into[0], content)
-		into = into[1:]
+	return w.readSource(sourced, into)
+}
+
+// readSource fails if a block that stands for several pages is no longer what was appended. The kernel
+// may drop a page that a frozen process has freed lazily, and its zeros must not replace the others.
+func (w *Writer) readSource(ids []BlockID, into [][]byte) error {
+	filled := 0
+	err := w.source.Read(ids, func(content []byte) {
+		copy(into[filled], content)
+		filled++
 	})
+	for i, id := range ids {
+		if err == nil && w.shared[id] && w.byContent[digest(into[i])] != id {
+			return fmt.Errorf("block %x changed while it was being saved", id)
+		}
+	}
+	return err
 }
 
 // offerBaseHot takes what is still wanted from the base's hot file, in large reads.

@@ -17,6 +17,7 @@ type Writer struct {
 	offered   map[BlockID][]byte
 	source    Source
 	byContent map[[16]byte]BlockID // nil unless StoreEqualPagesOnce was called
+	shared    map[BlockID]bool     // those that Append has returned more than once
 }
 
 // NewWriter starts an image in dir. base may be nil; if not, it must lie in dir and stay open.
@@ -45,7 +46,9 @@ func sameFile(a, b *os.File) bool {
 }
 
 // StoreEqualPagesOnce makes Append return the earlier block for content that it has seen.
-func (w *Writer) StoreEqualPagesOnce() { w.byContent = map[[16]byte]BlockID{} }
+func (w *Writer) StoreEqualPagesOnce() {
+	w.byContent, w.shared = map[[16]byte]BlockID{}, map[BlockID]bool{}
+}
 
 // Append stores a page. Successive new blocks get successive IDs.
 func (w *Writer) Append(page []byte) (BlockID, error) {
@@ -53,6 +56,7 @@ func (w *Writer) Append(page []byte) (BlockID, error) {
 	if w.byContent != nil {
 		key := digest(page)
 		if earlier, seen := w.byContent[key]; seen {
+			w.shared[earlier] = true
 			return earlier, nil
 		}
 		w.byContent[key] = id
