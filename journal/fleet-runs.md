@@ -24,8 +24,8 @@ A rehearsal (`af0ad7e`, 1,327 apps, 150 s) gave no wrong answer either. Its one 
 The run proper was made once. Besides what the table says:
 
 - Five requests for stacks that had long been without a quorum got 504 after 5 s. That is allowed, but 503 would have told the client more.
-- The cut outlasted `--repair-after`, so the six nodes behind it were emptied, and about 500 moves filled them again after it healed.
-- The rules were removed one by one, and in those seconds nodes declared others down 54 times. The others denied it.
+- The cut outlasted `--repair-after`, so the replicas behind it were replaced. About 500 moves to even out load followed the healing, presumably to fill those six nodes again.
+- The rules were removed one by one over the last 20 s or so, and in that time nodes declared others down 54 times. The others denied it.
 - The three stacks that stayed silent on 171 machines remain unexplained. Here, in both runs, the only silent stack was the one that had lost two replicas.
 
 3,000 deploys at once, 6,000 in all, on those 120 nodes:
@@ -42,7 +42,7 @@ This is a weak test of the queue: each pretend machine counts all five cores as 
 The `idle` scenario gave 122 KB for each sleeping replica, against a goal of 2 KB. The guess was a leak; there was none. With every allocation profiled, 50 more sleeping stacks added 81 KB to a node, 24 KB of it
 the runtime's own. The rest: the group's slot 19, repair's note 7, the stored status 5.
 
-What the scenario saw was garbage. A node gave it back only once there was 12 MB, which over 100 stacks is the 122 KB. And with 4,000 replicas a node's own checks made too much for it to count as quiet: it kept 109 MB a minute
+What the scenario saw was garbage. A node gave it back only once there was 12 MB, which over 100 stacks would be the 122 KB. And with 4,000 replicas a node's own checks made too much for it to count as quiet: it kept 109 MB a minute
 after its start. A node that is waking nothing now trims from 1 MB, and while it allocates up to 48 MB in 10 s. Three empty nodes went from 15 to 6.5 MB each, and with 4,000 replicas to 15 MB.
 
 The scenario still cannot resolve 2 KB. With 36 stacks it gives 59 KB each, which is 2 MB in all.
