@@ -1,6 +1,7 @@
 package stack
 
 import (
+	"context"
 	"errors"
 	"math/bits"
 	"time"
@@ -18,7 +19,7 @@ const (
 	// A sample is late if this disk lacks what the others had committed two samples before.
 	// maxLateSamples makes the wait about as long as the boot that would end it.
 	maxLateSamples = 6
-	// stayAwayTime leaves the next request time to find another home.
+	// stayAwayTime is how long the next request has to find another home.
 	stayAwayTime = 30 * time.Second
 )
 
@@ -39,10 +40,24 @@ func (s *session) watchLag(log *group.Handle) {
 		switch due := probes.due(s); {
 		case s.idleFor() > 0 && !s.awaited.Load():
 		case late == maxLateSamples:
-			s.manager.stayAway(s.id, stayAwayTime)
-			s.end(errOutrun)
+			s.giveUp()
 		case due || stored < committed:
 			log.Probe()
+		}
+	}
+}
+
+// giveUp ends the session, and keeps the stack away until this replica has stored another home's epoch.
+func (s *session) giveUp() {
+	m := s.manager
+	comeBack := m.stayAway(s.id, stayAwayTime)
+	defer comeBack()
+	s.end(errOutrun)
+	ctx, cancel := context.WithTimeout(m.ctx, stayAwayTime)
+	defer cancel()
+	for wait.For(ctx, probeAfter) {
+		if state, err := m.Peek(s.id); err == nil && state.Epoch > s.tenure.Epoch() {
+			return
 		}
 	}
 }

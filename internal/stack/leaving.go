@@ -8,12 +8,20 @@ import (
 	"tidewell/internal/app"
 )
 
-// stayAway keeps the stack from starting on this node for at least so long.
-func (m *Manager) stayAway(id app.ID, d time.Duration) {
+// stayAway keeps the stack from starting on this node for so long, or until comeBack. A longer stay stands.
+func (m *Manager) stayAway(id app.ID, d time.Duration) (comeBack func()) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if until := time.Now().Add(d); until.After(m.leaving[id]) {
+	until := time.Now().Add(d)
+	if until.After(m.leaving[id]) {
 		m.leaving[id] = until
+	}
+	return func() {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		if m.leaving[id].Equal(until) {
+			delete(m.leaving, id)
+		}
 	}
 }
 
