@@ -40,7 +40,7 @@ func ParseConfig(data []byte) (Config, error) {
 	}
 	if malformed, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, _ := malformed.Position()
-		return Config{}, fmt.Errorf(`line %d: %w (text goes in quotes, as in idle = "5m")`, line, err)
+		return Config{}, fmt.Errorf(`line %d: %w (text goes in quotes and lists in brackets, as in idle = "5m", cpus = 2, exclude = ["*.log"])`, line, err)
 	}
 	return config, err
 }
