@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"syscall"
@@ -20,6 +21,8 @@ import (
 )
 
 type verbs struct {
+	Version kong.VersionFlag `help:"Print the commit that this program was built from."`
+
 	Deploy   deployVerb   `cmd:"" group:"Apps" help:"Deploy a folder or an image. Returns once the app answers."`
 	Status   statusVerb   `cmd:"" group:"Apps" help:"Show an app's state, without waking it."`
 	Ls       lsVerb       `cmd:"" group:"Apps" help:"List apps."`
@@ -66,6 +69,7 @@ func Main(args []string) int {
 	parser := kong.Must(&verbs{}, kong.Name("tidewell"),
 		kong.Description("Apps with PostgreSQL and Redis that sleep on disk and wake on their first request.\n\n"+
 			"Client verbs call the node at TIDEWELL_API (host:port) with TIDEWELL_TOKEN, or else a local dev cluster."),
+		kong.Vars{"version": buildVersion()},
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.BindTo(ctx, (*context.Context)(nil)), kong.BindToProvider(connect))
 	if len(args) == 0 || args[0] == "help" {
@@ -90,6 +94,14 @@ func Main(args []string) int {
 		return 1
 	}
 	return 0
+}
+
+// buildVersion is what the go command took from the checkout: a tag, or a commit and its date.
+func buildVersion() string {
+	if build, ok := debug.ReadBuildInfo(); ok {
+		return build.Main.Version
+	}
+	return "unknown"
 }
 
 // fenceOff puts -- before the arguments that belong to another program, because the
