@@ -5,6 +5,8 @@ import "time"
 const (
 	// usualWakeCost is what a restore asks of the disk: its working set, and a hundred small reads.
 	usualWakeCost = 4<<20 + 100*requestOverheadBytes
+	// swampedDelay is about what a wake waits behind the faults of earlier requests, once those queue.
+	swampedDelay = time.Second
 	// never is the delay of a node that would refuse the wake.
 	never = time.Hour
 )
@@ -17,7 +19,11 @@ func (s *Scheduler) WakeDelay() time.Duration {
 	if free, total := s.freeMemory(); free < total/refuseBelowShare {
 		return never
 	}
-	return s.jobs[WorkingSet].expectedWait() + s.disk.timeFor(usualWakeCost)
+	delay := s.jobs[WorkingSet].expectedWait() + s.disk.timeFor(usualWakeCost)
+	if s.disk.swamped() {
+		delay += swampedDelay
+	}
+	return delay
 }
 
 // WakesQueue reports whether a restore that began now would have to wait for its turn.

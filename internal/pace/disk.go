@@ -3,7 +3,6 @@ package pace
 import (
 	"cmp"
 	"context"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -20,18 +19,6 @@ const (
 	// leastAllowanceBytes keeps several small requests in flight even if the disk seems very slow,
 	// as it does when the callers are waiting for a processor.
 	leastAllowanceBytes = 768 << 10
-	// The disk is congested while faults take queueTarget on average. One stall must not count: the
-	// larger reads that follow would slow a fast disk enough to keep it so.
-	faultsAveraged   = 64
-	longestFaultRead = 3 * queueTarget
-	// congestedFor is how long that outlasts the last fault.
-	congestedFor = 200 * time.Millisecond
-	// starvedAfter is how long faults must queue on such a disk before requests that would add to them
-	// are refused. A request takes a hundred faults or several hundred, and must end within 5 s.
-	starvedAfter = 10 * time.Millisecond
-	// needsPagesFor is how long after a fault a stack's next request is expected to fault too.
-	needsPagesFor = 5 * time.Second
-
 	// restoreBacklog is how many reads of working sets, about three wakes' worth, may queue for the sake of faults.
 	restoreBacklog = 64
 
@@ -43,7 +30,7 @@ const (
 // request is one read or write.
 type request struct {
 	class          Class
-	rank           uint64 // orders requests of one class; equal ones go in the order of arrival
+	awaitedSince   time.Time // orders requests of one class; equal ones go in the order of arrival
 	stack          string
 	bytes          int
 	granted        chan struct{}
@@ -74,6 +61,7 @@ type disk struct {
 	urgent         [2]activity          // of the two latest distinct stacks, latest first
 	faultedAt      map[string]time.Time // by stack
 	usualFaultRead time.Duration        // from its arrival to its end
+	lateFaultAt    time.Time            // the latest for a request that was overdue
 	faultReadAt    time.Time
 	backgroundAt   time.Time // when the background has its next turn, if others are active
 	timer          *time.Timer
@@ -94,38 +82,6 @@ func (d *disk) laneOf(r *request) *lane {
 		return &d.faults
 	}
 	return &d.bulk
-}
-
-func (d *disk) congested() bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.faultsAreSlow()
-}
-
-func (d *disk) faultsAreSlow() bool {
-	return d.usualFaultRead > queueTarget && (d.faults.inFlight > 0 || time.Since(d.faultReadAt) < congestedFor)
-}
-
-func (d *disk) starved(stack string) bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	limit := congestedFor // the disk may hang, so that nothing has ended to show that it is slow
-	if d.faultsAreSlow() {
-		limit = starvedAfter
-	}
-	now := time.Now()
-	needsPages := now.Sub(d.faultedAt[stack]) < needsPagesFor
-	return slices.ContainsFunc(d.faults.waiting, func(r *request) bool {
-		return now.Sub(r.arrived) > limit && (needsPages || r.stack == stack)
-	})
-}
-
-// noteFault needs d.mu.
-func (d *disk) noteFault(stack string, now time.Time) {
-	if d.faultedAt[stack].IsZero() {
-		maps.DeleteFunc(d.faultedAt, func(_ string, at time.Time) bool { return now.Sub(at) > needsPagesFor })
-	}
-	d.faultedAt[stack] = now
 }
 
 func (d *disk) alone(stack string) bool {
@@ -149,14 +105,14 @@ func (d *disk) noteUrgent(stack string, now time.Time) {
 }
 
 func (d *disk) wait(ctx context.Context, r *request) (done func(), err error) {
-	r.granted, r.arrived = make(chan struct{}), time.Now()
+	r.granted = make(chan struct{})
 	l := d.laneOf(r)
 	d.mu.Lock()
 	if r.class == Fault {
-		d.noteFault(r.stack, r.arrived)
+		d.noteFault(r)
 	}
 	behind, _ := slices.BinarySearchFunc(l.waiting, r, func(w, r *request) int {
-		return cmp.Or(cmp.Compare(w.class, r.class), cmp.Compare(w.rank, r.rank), -1)
+		return cmp.Or(cmp.Compare(w.class, r.class), w.awaitedSince.Compare(r.awaitedSince), -1)
 	})
 	l.waiting = slices.Insert(l.waiting, behind, r)
 	d.grantIn(l, time.Now())

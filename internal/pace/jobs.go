@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -27,8 +26,7 @@ type jobQueue struct {
 
 	mu         sync.Mutex // guards the fields below, and the turns
 	turns      map[string]*turn
-	hurried    map[string]int // open first requests, by stack
-	waiting    []*turn        // by ticket
+	waiting    []*turn // by ticket
 	running    int
 	lastTicket uint64
 	typical    time.Duration // of a turn
@@ -46,7 +44,7 @@ type turn struct {
 }
 
 func newJobQueue(slots int, typical, lease time.Duration) *jobQueue {
-	return &jobQueue{slots: slots, typical: typical, lease: lease, turns: map[string]*turn{}, hurried: map[string]int{}}
+	return &jobQueue{slots: slots, typical: typical, lease: lease, turns: map[string]*turn{}}
 }
 
 func (q *jobQueue) admit(ctx context.Context, stack string) (release func(), err error) {
@@ -132,23 +130,5 @@ func (q *jobQueue) leave(t *turn) {
 	if t.jobs--; t.jobs == 0 {
 		q.waiting = slices.DeleteFunc(q.waiting, func(w *turn) bool { return w == t })
 		q.vacate(t)
-	}
-}
-
-// rankOf returns a stack's place in the disk's queue: its ticket until its first answer, and then the last.
-func (q *jobQueue) rankOf(stack string) uint64 {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if t := q.turns[stack]; t != nil && (t.jobs > 0 || q.hurried[stack] > 0 && time.Since(t.began) < ticketLife) {
-		return t.ticket
-	}
-	return math.MaxUint64
-}
-
-func (q *jobQueue) hurry(stack string, change int) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if q.hurried[stack] += change; q.hurried[stack] == 0 {
-		delete(q.hurried, stack)
 	}
 }

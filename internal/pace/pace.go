@@ -50,6 +50,7 @@ type Options struct {
 type Scheduler struct {
 	jobs       map[Class]*jobQueue
 	disk       *disk
+	callers    callers
 	freeMemory func() (free, total int64)
 }
 
@@ -69,12 +70,13 @@ func New(opts Options) *Scheduler {
 			Background: newJobQueue(max(2, opts.CPUs/4), 100*time.Millisecond, 5*time.Second),
 		},
 		disk:       newDisk(),
+		callers:    callers{began: map[string][]time.Time{}},
 		freeMemory: opts.FreeMemory,
 	}
 }
 
 // Admit waits for a job's turn. It returns ErrBusy as soon as it expects that turn to come after
-// ctx's deadline, or if memory has run out. Call release when the job's heavy part is over.
+// ctx's deadline, or if memory has run out or the disk is far behind. Call release when the job's heavy part is over.
 // Turns go to stacks: the jobs of one class of one stack run together.
 func (s *Scheduler) Admit(ctx context.Context, class Class, stack string, cost Cost) (release func(), err error) {
 	if err := ctx.Err(); err != nil {
@@ -87,6 +89,9 @@ func (s *Scheduler) Admit(ctx context.Context, class Class, stack string, cost C
 	if _, refusable := ctx.Deadline(); refusable && class < Load {
 		if free, total := s.freeMemory(); free-cost.MemoryBytes < total/refuseBelowShare {
 			return nil, fmt.Errorf("%w: only %d MB of memory are free", ErrBusy, free>>20)
+		}
+		if s.disk.overdue() {
+			return nil, fmt.Errorf("%w: earlier requests have waited %v for the disk", ErrBusy, overdueAfter)
 		}
 	}
 	return s.jobs[class].admit(ctx, stack)
@@ -101,21 +106,20 @@ func (s *Scheduler) IO(ctx context.Context, class Class, stack string, bytes int
 	if s == nil {
 		return nothing, nil
 	}
-	r := &request{class: class, stack: stack, bytes: bytes}
+	r := &request{class: class, stack: stack, bytes: bytes, arrived: time.Now()}
 	if class <= Likely {
-		r.rank = s.jobs[WorkingSet].rankOf(stack)
+		r.awaitedSince = s.callers.since(stack, r.arrived)
 	}
 	return s.disk.wait(ctx, r)
 }
 
-// Hurry says that a request is waking the stack. Until done, the stack's faults go
-// ahead of those of awake stacks and of later wakes.
+// Hurry says that a request waits for the stack. Until done, the stack's reads go
+// ahead of those of stacks that have been waited for less long, or not at all.
 func (s *Scheduler) Hurry(stack string) (done func()) {
 	if s == nil {
 		return nothing
 	}
-	s.jobs[WorkingSet].hurry(stack, 1)
-	return func() { s.jobs[WorkingSet].hurry(stack, -1) }
+	return s.callers.add(stack)
 }
 
 // Congested reports whether faults have lately been slow, because the disk takes no more

@@ -259,3 +259,36 @@ func TestAChainOfFaultsTakesTurnsWithARestore(t *testing.T) {
 		restored()
 	})
 }
+
+func TestTheLongestWaitGoesFirstAndAnOverdueOneStopsWakes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const faultBytes = 16 * 4096 // 3,000 a second
+		d := &fakeDisk{scheduler: newTwoSlots(), bytesPerSecond: 3000 * faultBytes}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer d.scheduler.Hurry("awake")()
+		time.Sleep(time.Millisecond)
+		var wakes sync.WaitGroup
+		for i := range 100 {
+			wakes.Go(func() {
+				defer d.scheduler.Hurry(strconv.Itoa(i))()
+				for d.do(ctx, Fault, strconv.Itoa(i), faultBytes) {
+				}
+			})
+		}
+		began := time.Now()
+		for range 100 {
+			require.True(t, d.do(ctx, Fault, "awake", faultBytes))
+		}
+		require.Less(t, time.Since(began), time.Second, "taking turns with the rest would take 3.3 s")
+		require.Greater(t, d.scheduler.WakeDelay(), swampedDelay)
+		release, err := d.scheduler.Admit(ctx, WorkingSet, "in time", Cost{})
+		require.NoError(t, err)
+		release()
+
+		time.Sleep(overdueAfter)
+		_, err = d.scheduler.Admit(ctx, WorkingSet, "too late", Cost{})
+		require.ErrorIs(t, err, ErrBusy)
+		cancel()
+		wakes.Wait()
+	})
+}

@@ -20,9 +20,10 @@ type Pass struct {
 	instance Instance
 	part     app.Part
 	asked    time.Time
-	quiet    bool   // a health check, which does not put sleep off
-	unhurry  func() // nil unless it is among the first requests
-	lead     *lead  // nil unless ConfirmAhead succeeded
+	quiet    bool // a health check, which does not put sleep off
+	first    bool // it came before the session's first answer
+	unhurry  func()
+	lead     *lead // nil unless ConfirmAhead succeeded
 	left     sync.Once
 }
 
@@ -104,7 +105,7 @@ func (p *Pass) Context() context.Context { return p.session.ctx }
 // are empty if the stack had answered before, and no part came up since the pass was asked for.
 func (p *Pass) Wake() (origin, timing string) {
 	wake := p.session.trace(p.instance)
-	if origin, timing = wake.headers(p.asked); origin != "" || p.unhurry != nil {
+	if origin, timing = wake.headers(p.asked); origin != "" || p.first {
 		timing = wake.paging(timing)
 	}
 	return origin, timing
@@ -133,9 +134,7 @@ func (p *Pass) Done() {
 
 func (p *Pass) leave() {
 	p.left.Do(func() {
-		if p.unhurry != nil {
-			p.unhurry()
-		}
+		p.unhurry()
 		p.session.leave(p.quiet)
 	})
 }
