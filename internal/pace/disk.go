@@ -19,9 +19,6 @@ const (
 	// leastAllowanceBytes keeps several small requests in flight even if the disk seems very slow,
 	// as it does when the callers are waiting for a processor.
 	leastAllowanceBytes = 768 << 10
-	// restoreBacklog is how many reads of working sets, about three wakes' worth, may queue for the sake of faults.
-	restoreBacklog = 64
-
 	initialBytesPerSecond = 200e6
 	// requestOverheadBytes makes small requests count for the seek or the IOPS that they cost.
 	requestOverheadBytes = 64 << 10
@@ -132,7 +129,7 @@ func (d *disk) grantIn(l *lane, now time.Time) {
 	allowance := max(d.doneCost/d.busySeconds*queueTarget.Seconds(), leastAllowanceBytes)
 	for i := 0; i < len(l.waiting); {
 		r := l.waiting[i]
-		if l.inFlight > 0 && (l.inFlightCost+r.cost() > allowance || l == &d.bulk && d.interleaves(now)) {
+		if l.inFlight > 0 && l.inFlightCost+r.cost() > allowance {
 			return
 		}
 		if r.class >= Load && d.turnOf(r.stack).After(now) {
@@ -156,13 +153,6 @@ func (d *disk) grantIn(l *lane, now time.Time) {
 		}
 		close(r.granted)
 	}
-}
-
-// interleaves reports whether large requests should go one at a time. A program's faults come one
-// after the other, and each waits behind all that is in flight. A long queue of restores matters more.
-func (d *disk) interleaves(now time.Time) bool {
-	faulting := d.faults.inFlight > 0 || now.Sub(d.faultReadAt) < time.Millisecond
-	return faulting && (len(d.bulk.waiting) <= restoreBacklog || d.bulk.waiting[restoreBacklog].class != WorkingSet)
 }
 
 // turnOf returns when a stack's background work may start, as things stand. It does not

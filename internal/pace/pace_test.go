@@ -244,22 +244,6 @@ func TestOneStallOfAFastDiskIsNoCongestion(t *testing.T) {
 	})
 }
 
-func TestAChainOfFaultsTakesTurnsWithARestore(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		d := &fakeDisk{scheduler: newTwoSlots(), bytesPerSecond: 2000 * megabyte}
-		ctx, cancel := context.WithCancel(t.Context())
-		restored := d.load(ctx, WorkingSet, "waking")
-		time.Sleep(time.Second)
-		began := time.Now()
-		for range 400 {
-			d.do(ctx, Fault, "awake", 4096)
-		}
-		require.Less(t, time.Since(began), 150*time.Millisecond, "behind four large reads each, they would take 400 ms")
-		cancel()
-		restored()
-	})
-}
-
 func TestTheLongestWaitGoesFirstAndAnOverdueOneStopsWakes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const faultBytes = 16 * 4096 // 3,000 a second
