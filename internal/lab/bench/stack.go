@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/lab/machine"
 	"tidewell/internal/lab/reference"
+	"tidewell/internal/lab/report"
 )
 
 const (
@@ -66,7 +68,14 @@ func (r *run) seed(ctx context.Context, s *stack) error {
 	}
 	s.boot, s.unsure = answer.Boot, false
 	s.mu.Unlock()
-	if sample := r.visit(ctx, s, s.data.Draw(0, usualFresh), request{due: time.Now()}); sample.Miss != "" {
+	var sample report.Sample
+	_ = insist(ctx, func() error { // only a refusal is repeated
+		if sample = r.visit(ctx, s, s.data.Draw(0, usualFresh), request{due: time.Now()}); sample.Miss == report.Refused {
+			return errors.New(sample.Detail)
+		}
+		return nil
+	})
+	if sample.Miss != "" {
 		return fmt.Errorf("first request to %s: %s: %s", s.name, sample.Miss, sample.Detail)
 	}
 	return nil
