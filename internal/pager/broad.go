@@ -79,11 +79,16 @@ func (src source) packsWell(m *image.Memory) bool {
 // rewrittenRuns counts the runs of stored pages that have other content in next.
 func (s *store) rewrittenRuns(next *image.Memory) (runs int) {
 	var runEnd uint64
-	for pages := range s.rewritten(next) {
-		if pages.Start != runEnd {
-			runs++
+	for _, now := range next.Extents {
+		for was := range s.within(between(now.Page, now.End())) {
+			if was.ID == now.Clip(was.Page, was.End()).ID {
+				continue
+			}
+			if was.Page != runEnd {
+				runs++
+			}
+			runEnd = was.End()
 		}
-		runEnd = pages.End
 	}
 	return runs
 }

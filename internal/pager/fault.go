@@ -158,7 +158,7 @@ func (s *space) readAround(at place) {
 			}
 			return b.each(func(_ int, first uint64, content []byte) error {
 				// Installed pages would hide from the working set which of them are used.
-				if _, noted, most := p.noteAllowance(); !p.untaught && noted.Load() < most && p.holdBack(at.store.usage, first, content) {
+				if _, noted, most := p.noteAllowance(); noted.Load() < most && p.holdBack(at.store.usage, first, content) {
 					return nil
 				}
 				return persist(p.ctx, func() error { return s.install(at.object, first, content) })

@@ -30,8 +30,7 @@ const (
 	youngWakes = 3
 )
 
-// record is what the working set knows about a page. One with no proof is a guess:
-// the first wake installs it, and the second gives it one trial.
+// record is what the working set knows about a page. The zero record is a guess that gets one trial.
 type record struct {
 	proofs uint8 // wakes in which it was seen in use
 	credit uint8 // wakes left as an installed page
@@ -91,8 +90,6 @@ type lesson struct {
 	firstCredit uint8
 	// calm is false if most of the memory was gone through, so that a write proves nothing.
 	calm bool
-	// byWrites is set after a first wake, which holds nothing back, so that only writes show what else it used.
-	byWrites bool
 }
 
 func (p *Pager) lesson() lesson {
@@ -100,7 +97,6 @@ func (p *Pager) lesson() lesson {
 	// If a collection has buried the requests' faults, a trial must tell them apart.
 	switch {
 	case l.calm && p.untaught:
-		l.byWrites = true
 		l.firstCredit = uint8(min(max(p.watch.early.Load()/trialsPerWake, 4), 64))
 	case l.calm && p.layout.Wakes < youngWakes:
 		l.firstCredit = 6
@@ -126,23 +122,10 @@ func (l lesson) nextWorkingSet(old *store, next *image.Memory) []image.HotPage {
 	old.usage.mu.Lock()
 	faulted := maps.Clone(old.usage.faulted)
 	old.usage.mu.Unlock()
-	if l.byWrites {
-		room := maxEarlyPages
-		for pages := range old.rewritten(next) {
-			for page := pages.Start; page < pages.End && room > 0; page, room = page+1, room-1 {
-				if _, seen := faulted[page]; !seen {
-					faulted[page] = true
-				}
-			}
-		}
-	}
 	var hot []image.HotPage
 	for _, h := range old.Hot {
 		r := recordOf(h)
 		if r.proofs == 0 {
-			if _, seen := faulted[h.Page]; !seen && r.credit > 0 {
-				hot = append(hot, record{}.hotPage(h.Page, next))
-			}
 			continue
 		}
 		early, seen := faulted[h.Page]
@@ -200,7 +183,7 @@ func seedWorkingSet(memories []image.Memory, areas [][]pageRange) {
 		m := &memories[c.memory]
 		for _, e := range c.extents {
 			for page := e.Page; page < e.End(); page++ {
-				m.Hot = append(m.Hot, record{credit: 1}.hotPage(page, m))
+				m.Hot = append(m.Hot, record{}.hotPage(page, m))
 			}
 		}
 	}

@@ -108,19 +108,6 @@ func (s *store) firstPending(r pageRange) (image.Extent, bool) {
 	return image.Extent{}, false
 }
 
-// rewritten yields the stored pages that have other content in next.
-func (s *store) rewritten(next *image.Memory) iter.Seq[pageRange] {
-	return func(yield func(pageRange) bool) {
-		for _, now := range next.Extents {
-			for was := range s.within(between(now.Page, now.End())) {
-				if was.ID != now.Clip(was.Page, was.End()).ID && !yield(between(was.Page, was.End())) {
-					return
-				}
-			}
-		}
-	}
-}
-
 func (s *store) discard(r pageRange) {
 	for e := range s.within(r) {
 		s.void.add(e.Ordinal, e.Count)
