@@ -18,7 +18,7 @@ const (
 
 	// leastAllowanceBytes keeps several small requests in flight even if the disk seems very slow,
 	// as it does when the callers are waiting for a processor.
-	leastAllowanceBytes = 768 << 10
+	leastAllowanceBytes   = 768 << 10
 	initialBytesPerSecond = 200e6
 	// requestOverheadBytes makes small requests count for the seek or the IOPS that they cost.
 	requestOverheadBytes = 64 << 10
