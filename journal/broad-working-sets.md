@@ -71,7 +71,7 @@ for the disk to bring both workers, though one serves the request. The figures b
 - **The second wake took 220 faults on the disk** although every page had been guessed. The heap had grown in the first, and new pages come 128 to a fault. Guessing them left 5.
 - **A worker is known by its stack.** The first idea was to look for pages in common with the parent, or for scattered writes. A server that does not preload has few of the first, and one that
   has served nothing has few of the second. A fork keeps the address of its stack, which every `exec` draws afresh. Redmine without preloading woke in 757 ms the first time.
-- **A single process is not guessed.** Nothing in its first image tells an interpreter from a heap of data, and a wrong guess hides the first wake's faults from learning. Redmine as one process takes
+- **A single process is not guessed.** Its first image does not tell an interpreter from Node or Redis, and a wrong guess hides the first wake's faults from learning. Redmine as one process takes
   1,092 ms the first time and is broad from then on.
 
 ## A heap of data is no heap of objects
@@ -91,7 +91,10 @@ Sharing could be kept by filling the parent before it forks its workers again. T
 
 ## What remains
 
-The current figures are in [compatibility.md](../docs/compatibility.md). A wake adds about 70 ms before the worker runs, and 20 ms of faults. The rest is Redmine's:
+The current figures are in [compatibility.md](../docs/compatibility.md). Three runs on its 32-core machine gave a p99 of 417, 347 and 307 ms. Three on the slower 8-core VM gave 463, 541 and 506,
+the last with 8, 16 or 32 reads in flight drawn for each wake. Those took 59, 51 and 49 ms for 200 pieces, so 16 was adopted: the earlier trial had drowned in a busy machine's noise.
+
+On that VM a wake adds about 70 ms before the worker runs, and 20 ms of faults. The rest is Redmine's:
 
 - Its first page view compiles templates, and takes 500 ms with no sleep at all. That is the slowest of the hundred wakes.
 - About once in a hundred wakes, a request takes some 200 ms longer with no more faults, as awake ones do too. We take it for Ruby's full collection. That is the second slowest, and so p99.
