@@ -58,7 +58,10 @@ in the test program, which holds the fork at exactly that point, hit it every ti
 Now a space remembers what its latest events took, and the child's own memory decides. An unmap is undone for the child, which finds out by itself if it lacks the area.
 A discard is undone if a loaded page of its range is still in the child's page tables. `mremap` waits for its target as well as its source.
 
-Two cases remain, both in [images.md](../docs/images.md#limits): a discard of a range with no loaded page, which leaves no evidence, and a node that dies between
+At first a discard was remembered until its range was filled again. That was wrong: `MADV_FREE` sends the same event and leaves the loaded page in place, so a much later fork brought back
+pages that had been emptied for good in between. The twin missed it because it refills what it frees. Now all is forgotten once no event is under way.
+
+Two cases remain, both in [images.md](../docs/images.md#limits): a discard that leaves no evidence, because no page of it was loaded or the copy falls between its report and its effect, and a node that dies between
 reading a fork and handing its descriptor to the stub. These would close them, and none was built:
 
 | Option | Why not |

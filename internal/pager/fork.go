@@ -31,6 +31,7 @@ func (l *loss) isUnmap() bool { return l.witness == 0 }
 
 // noteRemove is called before madvise's pages are discarded. It needs s.mu locked.
 func (s *space) noteRemove(r pageRange) {
+	s.noteRefill(r) // an earlier MADV_FREE has left its witness in memory
 	if _, ok := s.private.firstPending(r); !ok {
 		return
 	}
@@ -47,20 +48,19 @@ func (s *space) noteRemove(r pageRange) {
 // noteUnmap is called before r is forgotten. It needs s.mu locked.
 func (s *space) noteUnmap(r pageRange) {
 	l := &loss{pages: r, pending: slices.Collect(s.private.pending(r)), mappings: mappingsWithin(s.mappings, r)}
-	if len(l.pending)+len(l.mappings) == 0 {
-		return
+	if len(l.pending)+len(l.mappings) > 0 {
+		s.noteLoss(l)
 	}
-	if p := s.pager; !slices.ContainsFunc(s.losses, (*loss).isUnmap) {
-		p.tasks.Go(func() { _ = persist(p.ctx, s.confirmUnmaps) })
-	}
-	s.noteLoss(l)
 }
 
 func (s *space) noteLoss(l *loss) {
+	if p := s.pager; len(s.losses) == 0 {
+		p.tasks.Go(func() { _ = persist(p.ctx, s.confirmLosses) })
+	}
 	s.losses = append(s.losses[max(len(s.losses)+1-maxLosses, 0):], l)
 }
 
-// noteRefill says that r holds something new. It needs s.mu.
+// noteRefill says that r holds something new, if only zeros. It needs s.mu.
 func (s *space) noteRefill(r pageRange) {
 	for _, l := range s.losses {
 		if _, ok := l.pages.intersect(r); ok {
@@ -69,14 +69,14 @@ func (s *space) noteRefill(r pageRange) {
 	}
 }
 
-// confirmUnmaps makes the unmaps so far final, which they are once no event is under way.
-func (s *space) confirmUnmaps() error {
+// confirmLosses makes the losses so far final, which they are once no event is under way.
+func (s *space) confirmLosses() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.fd >= 0 && slices.ContainsFunc(s.losses, (*loss).isUnmap) && s.fd.probe(onePage(allPages.End-1)) == unix.EAGAIN {
+	if s.fd >= 0 && len(s.losses) > 0 && s.fd.probe(onePage(allPages.End-1)) == unix.EAGAIN {
 		return errLater
 	}
-	s.losses = slices.DeleteFunc(s.losses, (*loss).isUnmap)
+	s.losses = nil
 	return nil
 }
 

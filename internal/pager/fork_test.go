@@ -67,3 +67,17 @@ func TestAForkKeepsWhatAnotherThreadTakesAwayMeanwhile(t *testing.T) {
 		})
 	}
 }
+
+func TestAForkGetsZerosWhereLazilyFreedMemoryWasEmptied(t *testing.T) {
+	t.Parallel()
+	program := compile(t, "lazyfree")
+	for _, call := range []string{"dontneed", "wipeonfork", "mremap"} {
+		t.Run(call, func(t *testing.T) {
+			t.Parallel()
+			require.Equal(t, "ok", boot(t, program, call).Ask("go"), "without a sleep")
+			s := boot(t, program, call)
+			s.cycleOffTheClock()
+			require.Equal(t, "ok", s.Ask("go"))
+		})
+	}
+}

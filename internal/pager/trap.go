@@ -1,7 +1,6 @@
 package pager
 
 import (
-	"errors"
 	"fmt"
 	"os"
 
@@ -110,8 +109,9 @@ func (p *Pager) settle(call trappedCall) error {
 		ranges = append(ranges, userPages(call.args[4], call.args[2]))
 	}
 	return p.eachSpace(func(s *space) (err error) {
-		if moves {
-			err = errors.Join(persist(p.ctx, s.confirmUnmaps), persist(p.ctx, s.survey))
+		// The call may empty a range without an event, and a later fork must not bring that back.
+		if err = persist(p.ctx, s.confirmLosses); err == nil && moves {
+			err = persist(p.ctx, s.survey)
 		}
 		for _, r := range ranges {
 			if err == nil {

@@ -1,0 +1,34 @@
+// Frees memory lazily, empties a part of it for good as an allocator does, and forks.
+//
+//	lazyfree dontneed|wipeonfork|mremap
+//
+// It does so after a line of input. The child says whether that part is zeros: "ok" or "wrong".
+#define _GNU_SOURCE
+#include <stdio.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+enum { PAGE = 4096, PAGES = 8192, FREED = 4000, EMPTIED = 5000, COUNT = 64 };
+
+int main(int argc, char **argv) {
+	if (argc != 2) return 2;
+	char (*pages)[PAGE] = mmap(NULL, PAGES * PAGE, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+	memset(pages, 1, PAGES * PAGE);
+	dprintf(1, "ready\n");
+	getchar();
+	(void)*(volatile char *)pages[FREED];
+	int failed = madvise(pages[FREED], (PAGES - FREED) * PAGE, MADV_FREE);
+	if (!strcmp(argv[1], "dontneed")) failed |= madvise(pages[EMPTIED], COUNT * PAGE, MADV_DONTNEED);
+	if (!strcmp(argv[1], "wipeonfork")) failed |= madvise(pages[EMPTIED], COUNT * PAGE, MADV_WIPEONFORK);
+	if (!strcmp(argv[1], "mremap"))
+		failed |= mremap(pages[EMPTIED], COUNT * PAGE, COUNT * PAGE, MREMAP_MAYMOVE | MREMAP_DONTUNMAP, NULL) == MAP_FAILED;
+	if (!fork()) {
+		for (int i = EMPTIED; i < EMPTIED + COUNT; i++) failed |= pages[i][0];
+		dprintf(1, failed ? "wrong\n" : "ok\n");
+		_exit(0);
+	}
+	wait(NULL);
+	pause();
+}
