@@ -48,7 +48,7 @@ So a hand-written HTTP server would not pay. What is left is one round trip for 
 
 On a guest of 8 vCPUs, one client got a quarter of nginx's rate, and the profile was flat. A trace of the system calls showed why. Each
 hand-over to another process wakes an idle vCPU, for 60 to 200 µs, and nginx needs four. A request through another node needs six, and
-the gate two more. So with an app that does nothing, the ratio cannot pass a half by much, whatever the code does.
+the gate two more. So with an app that does nothing, a half is about the best ratio to expect of this shape.
 
 What the code does add is Go's scheduler. It wakes a spare thread at most hand-overs, and its monitor and its idle threads poll in sleeps
 of 20 and 3 µs, each of which sets a hardware timer. The monitor alone took a fifth of a committing node's CPU. Variants ran side by side
@@ -74,6 +74,10 @@ since the monitor is also what frees a slot from a blocked thread. It did not. O
 89 to 96 ms of CPU each against 105 to 114, with medians of 35 to 38 ms against 37 to 41. Their slowest wakes were worse (62 to 111 ms
 against 55 to 60), so the test was repeated on 8 vCPUs with 64 wakes a run: 69 to 83 against 77 to 86, and 407 to 434 against 442 to 653
 in bursts of 16. Tenants get the kernel's default slack back.
+
+In `tidelab bench awake`, over 15 pairs of runs, all of this took the ratio to nginx from 0.27 to 0.40 with one client, and from 0.55 down
+to 0.47 with 32. A download through another node runs at a quarter of the home's speed. That was not profiled; the first suspect is that the
+entry writes to the client once for each 16 KiB TLS record.
 
 ## Finding the home
 

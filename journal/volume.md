@@ -92,7 +92,7 @@ Growing the batch by `append` allocated 5.5 times the data written. Reserving it
 
 TPC-B with 8 clients ran at half the rate of PostgreSQL with a synchronous standby. With a log that commits at once it runs at 3,300
 to 3,800 a second, above that peer's 2,400, so FUSE is not the gap. The rest of this section is from three nodes on one guest of
-8 vCPUs. `perf` recorded the system calls of every process, and these are the medians over 500 commits of one client, on today's code.
+8 vCPUs. `perf` recorded the system calls of every process, and these are the medians over 500 commits of one client, with WAL compression.
 
 | From PostgreSQL's `fdatasync` until | µs |
 |---|---|
@@ -124,6 +124,9 @@ Compression is the one that avoids a cost. After each checkpoint PostgreSQL logs
 28 KiB the log syncs twice. The median is now one page of 8 KiB. `pgbench`'s rows are mostly blanks, so real data will gain less, and
 the benchmark's plain PostgreSQL has the same setting. `full_page_writes=off` would save more, but the kernel may write back half of a
 page in one batch and half in the next.
+
+In `tidelab bench awake`, over 15 pairs of runs, the ratio to the plain server went from 0.58 to 0.68 with 8 clients. With one client (0.79
+to 0.83) and for the load (0.79 to 0.71) the ranges mostly overlap.
 
 One design would close the gap: answer `fdatasync` at once, and hold the stack's output at the gate until the log has caught up.
 `synchronous_commit=off` shows its ceiling, 5,200 to 6,200 a second. It was not built. The app would be told of commits that can still
