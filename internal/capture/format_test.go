@@ -91,6 +91,9 @@ func FuzzMetadata(f *testing.F) {
 	seed, err := sample.encode()
 	require.NoError(f, err)
 	f.Add(seed)
+	version1, err := os.ReadFile("testdata/metadata-v1")
+	require.NoError(f, err)
+	f.Add(version1)
 	f.Fuzz(func(t *testing.T, metadata []byte) {
 		saved, err := decodeTree(metadata)
 		if err != nil {

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -64,4 +65,19 @@ func TestRemovedNodesThatVouchForEachOtherStillLoseTheirDisks(t *testing.T) {
 		require.NotEqual(t, lists[i].selfID, again[i].selfID)
 		require.DirExists(t, discardedDir(cfgs[i].GuardedDir))
 	}
+}
+
+func FuzzApplyRemoval(f *testing.F) {
+	const self, other = 1, 2
+	f.Add([]byte{self})
+	f.Add([]byte{other})
+	f.Fuzz(func(t *testing.T, value []byte) {
+		l := &List{view: newView(self)}
+		l.ctx, l.cancel = context.WithCancelCause(t.Context())
+		l.apply(record{Node: Node{ID: other, Name: "n"}}.entry())
+		l.applyRemoval(gossip.Entry{Value: value})
+		require.Equal(t, l.Removed(self), l.ctx.Err() != nil)
+		n, _ := l.Get(other)
+		require.Equal(t, l.Removed(other), n.ID != other || n.Health == Retired)
+	})
 }

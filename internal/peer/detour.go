@@ -28,8 +28,27 @@ type detour struct {
 }
 
 type waybill struct {
-	From, To     ID
-	ServiceBytes uint8
+	from, to ID
+	service  string
+}
+
+func (w waybill) encode() []byte {
+	b := binary.BigEndian.AppendUint64(nil, uint64(w.from))
+	b = binary.BigEndian.AppendUint64(b, uint64(w.to))
+	return append(append(b, uint8(len(w.service))), w.service...)
+}
+
+func readWaybill(r io.Reader) (waybill, error) {
+	var head struct {
+		From, To     ID
+		ServiceBytes uint8
+	}
+	if err := binary.Read(r, binary.BigEndian, &head); err != nil {
+		return waybill{}, err
+	}
+	service := make([]byte, head.ServiceBytes)
+	_, err := io.ReadFull(r, service)
+	return waybill{head.From, head.To, string(service)}, err
 }
 
 // Detour sends new streams to a node by way of another, until the node answers directly, the other
@@ -82,7 +101,7 @@ func (t *Transport) FirstHop(to ID) ID {
 }
 
 // dialHop opens a stream to the next node on a detour, and returns once the goal has taken it.
-func (t *Transport) dialHop(ctx context.Context, hop, from, to ID, service string) (*tls.Conn, error) {
+func (t *Transport) dialHop(ctx context.Context, hop ID, bill waybill) (*tls.Conn, error) {
 	tc, err := t.connect(ctx, "", hello{to: hop, service: relayService})
 	if err != nil {
 		return nil, err
@@ -90,9 +109,8 @@ func (t *Transport) dialHop(ctx context.Context, hop, from, to ID, service strin
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	keep := context.AfterFunc(ctx, func() { _ = tc.NetConn().Close() })
-	bill, _ := binary.Append(nil, binary.BigEndian, waybill{from, to, uint8(len(service))}) // its size is fixed
-	if _, err = tc.Write(append(bill, service...)); err == nil {
-		_, err = io.ReadFull(tc, bill[:1])
+	if _, err = tc.Write(bill.encode()); err == nil {
+		_, err = io.ReadFull(tc, make([]byte, 1))
 	}
 	if !keep() || err != nil {
 		_ = tc.NetConn().Close()
@@ -103,33 +121,28 @@ func (t *Transport) dialHop(ctx context.Context, hop, from, to ID, service strin
 
 // serveRelay takes a stream from the node before this one on a detour.
 func (t *Transport) serveRelay(s *stream) {
-	var bill waybill
 	_ = s.SetReadDeadline(time.Now().Add(acceptTimeout))
-	err := binary.Read(s, binary.BigEndian, &bill)
-	service := make([]byte, bill.ServiceBytes)
-	if err == nil {
-		_, err = io.ReadFull(s, service)
-	}
+	bill, err := readWaybill(s)
 	_ = s.SetReadDeadline(time.Time{})
-	_, offered := t.services.Load(string(service))
+	_, offered := t.services.Load(bill.service)
 	switch {
-	case err == nil && bill.To != t.opts.Self:
-		t.passOn(s, bill, string(service))
+	case err == nil && bill.to != t.opts.Self:
+		t.passOn(s, bill)
 	case err == nil && offered:
-		t.Detour(bill.From, s.peer) // the service may call back, as a deploy does for its files
-		s.peer = bill.From
+		t.Detour(bill.from, s.peer) // the service may call back, as a deploy does for its files
+		s.peer = bill.from
 		_, _ = s.Write([]byte{1}) // the service meets any error
-		t.offerStream(string(service), s)
+		t.offerStream(bill.service, s)
 		return
 	}
 	_ = s.Close()
 }
 
 // passOn copies both ways until the goal closes the stream, or either node is gone.
-func (t *Transport) passOn(caller *stream, bill waybill, service string) {
+func (t *Transport) passOn(caller *stream, bill waybill) {
 	ctx, cancel := context.WithCancel(t.ctx)
 	defer cancel()
-	for _, node := range []ID{bill.From, bill.To} {
+	for _, node := range []ID{bill.from, bill.to} {
 		gone, stop := t.Watch(node)
 		defer stop()
 		go func() {
@@ -137,11 +150,11 @@ func (t *Transport) passOn(caller *stream, bill waybill, service string) {
 			cancel()
 		}()
 	}
-	tc, err := t.dialHop(ctx, bill.To, bill.From, bill.To, service)
+	tc, err := t.dialHop(ctx, bill.to, bill)
 	if err != nil {
 		return
 	}
-	goal := t.newStream(tc, bill.To)
+	goal := t.newStream(tc, bill.to)
 	context.AfterFunc(ctx, func() { _, _ = goal.Close(), caller.Close() })
 	go func() {
 		if _, err := io.Copy(goal, caller); err != nil || goal.CloseWrite() != nil {

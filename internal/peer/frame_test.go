@@ -34,3 +34,13 @@ func FuzzParseHello(f *testing.F) {
 		}
 	})
 }
+
+func FuzzWaybill(f *testing.F) {
+	f.Add(append(waybill{1, 2, "who"}.encode(), "the stream"...))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		stream := bytes.NewBuffer(data)
+		if bill, err := readWaybill(stream); err == nil {
+			require.Equal(t, data, append(bill.encode(), stream.Bytes()...), "it must leave the rest to the service")
+		}
+	})
+}

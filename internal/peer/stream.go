@@ -25,7 +25,7 @@ func (t *Transport) Dial(ctx context.Context, to ID, service string) (net.Conn, 
 	var tc *tls.Conn
 	var err error
 	if hop := t.FirstHop(to); hop != to {
-		tc, err = t.dialHop(ctx, hop, t.opts.Self, to, service)
+		tc, err = t.dialHop(ctx, hop, waybill{t.opts.Self, to, service})
 	} else {
 		tc, err = t.connect(ctx, addr, hello{to: to, service: service})
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"syscall"
 	"testing"
@@ -147,6 +148,9 @@ func FuzzParse(f *testing.F) {
 	require.NoError(f, sample.Encode(&encoded))
 	f.Add(encoded.Bytes())
 	f.Add(fileOf(f, 3))
+	version1, err := os.ReadFile("testdata/version1.log")
+	require.NoError(f, err)
+	f.Add(version1)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if p, err := parse(data); err == nil {
 			require.NoError(t, p.Validate())
