@@ -67,7 +67,26 @@ those of the running kernel.
 | Linux, the userfaultfd guide | A copy could race an unmap or a fork | Reading an event lets its sender go on, so the pager holds its lock from the read until the event is applied |
 | | Landlock rules cannot be saved, and nothing shows that a process has any | The sandbox answers `ENOSYS`, which a test now holds |
 
+## Third reading: what was added for speed
+
+It covered the changes since release 0.1 to `pager`, `image`, `pace`, `capture`, `stub`, `sandbox`, `host`, `service` and `volume`. It went by
+what is known of the kernel and PostgreSQL, without their sources open. Both faults came with an earlier fix or speed-up, and both come from `MADV_FREE`.
+
+| The code assumed | In fact | Harm | Fix | |
+|---|---|---|---|---|
+| After a remove event, a page of that range is in a child only if the fork came first | `MADV_FREE` sends the same event and leaves its pages in memory | A part of the range that was then emptied for good came back from the image in every later child, where the kernel promises zeros | What an event took is forgotten once no event is under way, and before any trapped call | Seen, for `MADV_DONTNEED`, `MADV_WIPEONFORK` and `mremap` |
+| A frozen process reads the same twice | The kernel may drop a lazily freed page at any time | The hot file is a second read. Had the block also stood for a fork's equal page, that one would have woken as zeros, under a valid checksum | Such a block is compared with its digest, and the save fails | Read |
+
+The twin test missed the first because it writes to a range straight after `MADV_FREE`: until then either content is right, so it has nothing to compare.
+
+| Doubt | Why the code holds |
+|---|---|
+| The slab is outside Go's heap, so a buffer that is not released is lost for good | Every path releases once, a failed save's unwritten buffer too |
+| Pages installed behind a wake could race a save or a fork | A scan reads states and page tables under the space's lock, and the kernel refuses a copy while an event is under way |
+| PostgreSQL could skip its sync over writes that are not durable | A mount has one instance, which sets the flag only for the first run. That server cannot recover twice, since it ends when it loses a process |
+| What 0.1 stored might not open | A three-node cluster of 0.1 put the example to sleep four times and was stopped. The new build woke it from its images, with its three counters intact |
+
 ## Fuzzing
 
-Each of 21 fuzz tests ran for 15 s on two workers, with no failure. Go spends up to a minute shrinking each new input, so slow targets
+Each of 23 fuzz tests ran for 15 s on two workers, with no failure. Go spends up to a minute shrinking each new input, so slow targets
 barely run by default: `FuzzUnpack` made 13 runs in 15 s, and 17,378 in 10 s with `-fuzzminimizetime 1x`.
