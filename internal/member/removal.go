@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
-	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -14,15 +12,8 @@ import (
 	"tidewell/internal/peer"
 )
 
-const (
-	// A removal is a row of its own, as a node could overrule its record. It is kept for ever.
-	removalKeyPrefix = "removed/"
-
-	// retiredDays is how long a retired node stays in the list. One that is away for
-	// longer may bring back the record from before, which then shows as down.
-	retiredDays = 7
-	expiryGap   = time.Hour
-)
+// A removal is a row of its own, as a node could overrule its record. It is kept for ever.
+const removalKeyPrefix = "removed/"
 
 // ErrRemoved stops a node that the cluster has given up for good.
 var ErrRemoved = errors.New("this node was removed from its cluster")
@@ -97,46 +88,4 @@ func (v *view) Named(name string) (nodes []Node) {
 		}
 	}
 	return nodes
-}
-
-func today() int64 { return time.Now().Unix() / int64(24*time.Hour/time.Second) }
-
-// expired tells the table which rows to drop. A wrong clock only costs needless comparisons.
-func expired(e gossip.Entry) bool {
-	if Health(e.Version%uint64(healthCount)) != Retired || !strings.HasPrefix(e.Key, nodeKeyPrefix) {
-		return false
-	}
-	r, _ := decodeRecord(e)
-	return r.RetiredDay != 0 && today()-r.RetiredDay > retiredDays
-}
-
-// forgetRetired drops the nodes that have been retired for long enough. It also dates
-// the records that were retired without a day, and those of removed nodes that denied it.
-func (l *List) forgetRetired() {
-	var undated []record
-	l.mu.RLock()
-	for _, m := range l.members {
-		if m.Health == Retired && m.RetiredDay == 0 {
-			undated = append(undated, m.record)
-		}
-	}
-	l.mu.RUnlock()
-	for _, r := range undated {
-		r.incarnation++
-		l.declare(r, Retired)
-	}
-	l.Gossip.DropExpired()
-}
-
-// forget needs v.mu.
-func (v *view) forget(key string) {
-	for id, m := range v.members {
-		if nodeKeyPrefix+id.String() == key {
-			retired := m.record
-			retired.Health = Retired
-			v.list(retired)
-			delete(v.members, id)
-			delete(v.heardAt, id)
-		}
-	}
 }

@@ -1,0 +1,111 @@
+package pager
+
+import (
+	"cmp"
+	"slices"
+
+	"tidewell/internal/image"
+)
+
+func (p *Plan) chooseWorkingSet(sources []source, memories []image.Memory, spaces []spaceLayout) {
+	if p.prev == nil {
+		guessWorkers(sources, memories, spaces)
+		areas := make([][]pageRange, len(spaces))
+		for i, sp := range p.spaces {
+			if !spaces[i].Breadth.Broad {
+				areas[i] = sp.areas
+			}
+		}
+		seedWorkingSet(memories, areas)
+	} else {
+		lesson := p.prev.lesson()
+		for i, src := range sources {
+			if src.old != nil {
+				memories[i].Hot = lesson.nextWorkingSet(src.old, &memories[i])
+			}
+		}
+		for i, b := range p.prev.broaden(sources[:len(spaces)], memories) {
+			spaces[i].Breadth = b
+		}
+	}
+	var ordinary, broad []*image.Memory
+	for i := range memories {
+		if i < len(spaces) && spaces[i].Breadth.Broad {
+			broad = append(broad, &memories[i])
+		} else {
+			ordinary = append(ordinary, &memories[i])
+		}
+	}
+	capWorkingSet(ordinary, maxHotPages, maxRememberedPages)
+	slices.Reverse(broad) // the first worker, which wakes wait for, loses its guesses last
+	capWorkingSet(broad, maxBroadPages, maxBroadPages/4)
+}
+
+// seedWorkingSet guesses for a tree that has never slept. Small areas hold the stacks, the
+// globals, the generated code and the runtime's own heap; the large ones hold data.
+func seedWorkingSet(memories []image.Memory, areas [][]pageRange) {
+	type candidate struct {
+		memory  int
+		extents []image.Extent
+		pages   int
+	}
+	var candidates []candidate
+	for i := range areas {
+		for _, r := range areas[i] {
+			c := candidate{memory: i, extents: slices.Collect((&store{Memory: &memories[i]}).within(r))}
+			for _, e := range c.extents {
+				c.pages += int(e.Count)
+			}
+			candidates = append(candidates, c)
+		}
+	}
+	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.pages, b.pages) })
+	room := maxSeedPages
+	for _, c := range candidates {
+		if room -= c.pages; room < 0 {
+			break
+		}
+		m := &memories[c.memory]
+		for _, e := range c.extents {
+			for page := e.Page; page < e.End(); page++ {
+				m.Hot = append(m.Hot, record{}.hotPage(page, m))
+			}
+		}
+	}
+	for _, m := range memories {
+		slices.SortFunc(m.Hot, func(a, b image.HotPage) int { return cmp.Compare(a.Page, b.Page) })
+	}
+}
+
+func capWorkingSet(memories []*image.Memory, mostHot, mostRemembered int) {
+	dropLeastProven(memories, mostHot, func(h image.HotPage) bool { return h.ID != 0 || recordOf(h).credit > 0 })
+	dropLeastProven(memories, mostRemembered, func(h image.HotPage) bool { return h.ID == 0 && recordOf(h).credit == 0 })
+}
+
+func dropLeastProven(memories []*image.Memory, most int, counts func(image.HotPage) bool) {
+	worth := func(h image.HotPage) int { r := recordOf(h); return 64*int(r.proofs) - int(r.misses) }
+	var all []int
+	for _, m := range memories {
+		for _, h := range m.Hot {
+			if counts(h) {
+				all = append(all, worth(h))
+			}
+		}
+	}
+	excess := len(all) - most
+	if excess <= 0 {
+		return
+	}
+	slices.Sort(all)
+	bar := all[excess-1]
+	dropAtBar := excess - slices.Index(all, bar)
+	for i := range memories {
+		memories[i].Hot = slices.DeleteFunc(memories[i].Hot, func(h image.HotPage) bool {
+			if counts(h) && worth(h) == bar && dropAtBar > 0 {
+				dropAtBar--
+				return true
+			}
+			return counts(h) && worth(h) < bar
+		})
+	}
+}
