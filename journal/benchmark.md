@@ -37,13 +37,7 @@ made when it gets its first stack, and garbage not yet returned, divided by the 
 In `slow-disk` the traffic after the wakes matters more than the wakes. Each request draws 32 records, about 64 pages, so 46 stacks
 at 4 requests a second ask for four times the 3,000 reads that the disk allows.
 
-## The storm is not won
+## A guess about the storm
 
-A lone wake takes 55 ms, and a storm's takes 145 to 331 ms at the median. Part of the gap is that a storm asks for more than `lone`:
-its first requests spread over eight routes, so some meet records that the working set lacks, which is `unseen`'s work at 227 ms.
-Six at once are timed to the slowest, and took twice as long as the median wake. The traffic that follows then reads 149 MB and
-takes 2 s of CPU for each stack, against 9 MB and 0.14 s for a lone wake, and later wakes queue behind it. That is inferred from
-those figures; the storm was not profiled.
-
-The one-machine storm also refused 9% of that traffic on a disk with no cap, through the shedding that was added for `slow-disk`.
-The first thing to do next is to run both commits on one machine, to see how much is the commit and how much the host.
+Before any profile we blamed the storm's p99 on the traffic that follows each wake, at 149 MB and 2 s of CPU a stack. The processors turned out to be half idle;
+[storm.md](storm.md) has what it was.

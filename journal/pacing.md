@@ -69,3 +69,19 @@ The guess was wrong. Requests were refused even when no fault was held back, so 
 The table shows little else: every storm was easier than the one before, whichever variant ran, presumably as the working sets were
 learned. So the runs do not prove that 20 ms cures it. We chose it because a refusal is worse than a wait that short, and because the
 simulated disk of 3,000 IOPS still sheds at 20 ms; at 40 it does not. `slow-disk` has not been run with it.
+
+## Oldest request first
+
+The shedding above did not hold at the benchmark's full rate. Three 8-core VMs, each disk capped at 250 MB/s and 3,000 IOPS, all three runtimes, 4 requests a second after each wake:
+
+| Policy | Wakes: p50 / worst, s | Later requests: worst, s | Over 5 s | Refused |
+|---|---|---|---|---|
+| Wakes first; a starved stack takes three requests at a time | 0.8 / 2.1 | 8.6 | 45 of 1,774 | 531 |
+| Wakes first; no requests for any faulting stack while faults queue (two storms, younger stacks) | 1.0 / 5.7 | 13.3 | 139 of 3,751 | 1,297 |
+| Longest wait first; wakes go to the standby once faults queue, and are refused once a request has waited 1.5 s | 0.3 / 4.1 | 3.6 | 0 of 1,863 | 148, and one wake |
+
+We expected the second row to do it, and it was worse. The wakes alone kept the disk full for 12 s, and a request that had already been forwarded waited behind every one
+of them. No rule at the door helps a request that is inside. The third row's stacks were two wakes older than the second's, which flatters it; performance.md has new ones.
+
+The same traces showed Go's collector setting off the bulk load of chunk heads, which is meant for V8. In Go's heap that is 4,000 scattered reads, half the disk's requests for 6 s.
+A miss that follows a loaded page no longer counts towards it.

@@ -14,6 +14,37 @@ The first version (commit 1e2528b) installed every page that had faulted in the 
 
 Those two `lone` figures are 32 wakes of 1 GB stacks on an 8-core VM; mapping file pages and compression came in between them too.
 
+## Learning every route
+
+That design was tuned on one route. With eight, [a storm](storm.md) showed stacks faulting through routes that they had served in seven earlier wakes.
+A wake noted 768 pages, and only in its first 2 s; a small process then loaded itself whole after 512 faults, which hid the others.
+
+| Change | Why |
+|---|---|
+| Note 4,096 pages in the first burst and as many after it, for the whole wake | Six requests on new routes are 2,000 pages, and later clicks show the other routes |
+| Install what only later requests used behind the wake | It costs the first answer no wait. If the app gets there first, that fault moves the page ahead |
+| Trust one sighting in a part's first three wakes | Then most faults are on fixed pages. Later nearly all are on drawn records |
+| Load the rest at once only for faults in one burst, else after 10 s | Steady traffic was taken for a collection, at about 150 MB a stack in the middle of the storm |
+| A write renews a page only in the second wake in a row | Python writes to all that it reads, drawn records too |
+| Pages that every wake writes go in unprotected | Node took 1,800 write faults, 5 ms, before its first answer |
+
+Over the four storms of a new crowd, the median wake's faults fell as 317, 212, 146 and 121. A wake reads about twice as much as before.
+We thought of measuring how many first sightings come back, instead of counting wakes. On paper that trusts for about as long, and it needs more state.
+
+### The first wake
+
+A part's first wake holds its guesses back, to see which are used, and pays up to 2,600 short faults for that. Commit eb774c0 installs them instead, learns from
+faults and writes, and leaves the trial to the second wake. Two 512 MB stacks for each figure, in the order held, installed, held; milliseconds:
+
+| | Held back: first wake, second | Installed: first wake, second |
+|---|---|---|
+| Node | 130–354, 21–58 | 178–203, 134–136 |
+| Node, on a busier host | 317–956, 53–109 | 213–448, 186–221 |
+| Python and Go | 201–221, 57–75 | 161–179, 92–98 |
+
+It moves the cost and adds to it. The 600 faults that go to the disk are the same either way, so the guesses stay held back. Learning before the first sleep
+would avoid them, but the kernels that we run on have no idle-page tracking.
+
 ## The 99th percentile was V8's smallest collection
 
 About one wake in ten read hundreds of megabytes and took 300 to 650 ms. We took it for a full collection. The trace showed 4,000 faults in a row, every one on an address divisible by 256 KiB:

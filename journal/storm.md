@@ -1,0 +1,54 @@
+# The storm
+
+**Problem.** A lone wake took 55 ms, and a storm's p99 was over a second. We had guessed at why, and never profiled it.
+
+All figures are from `tidelab bench storm` on three 8-core VMs: 46 stacks, 8 of them full size, new for each run and woken twice before it.
+A throwaway patch logged every fault and every read, with its time in the queue and at the disk. The hosts drift by tens of percent
+within minutes, and each row is one run, so only the large steps are sure. Milliseconds.
+
+| Step | Apps | Wakes | p50 | p90 | Rough p99 | Next requests, p99 |
+|---|---|---|---|---|---|---|
+| At the start (8e5cc0a) | Node | 138 | 262 | 778 | 1,244 | 447 |
+| Learn every route (ccf0040) | Node | 184 | 179 | 593 | 1,194 | 529 |
+| Congestion by the average; two pages near a page's end | Node | 138 | 125 | 578 | 1,246 | 567 |
+| No convoy; four scheduler slots a core | Node | 138 | 151 | 443 | 978 | 1,476 |
+| Before those last two | All three | 184 | 180 | 533 | 1,234 | 708 |
+| With them, and reading around at once | All three | 184 | 154 | 444 | 973 | 598 |
+| Buffers in huge pages; large reads one at a time | All three | 184 | 108 | 261 | 590 | 164 |
+| No guessed working set for a heap that does not compress | All three | 92 | 117 | 342 | 1,342 | 377 |
+
+The last run has only the two youngest storms; its four wakes over 500 ms were all in the first. [performance.md](../docs/performance.md) has the long run.
+
+## What it was
+
+The machine was half idle throughout. A slow wake was a chain of faults, one after the other, and both their number and their price were wrong.
+
+1. **Routes were never learned.** In its eighth wake a stack still took 800 to 1,600 faults for six requests. See [working-set.md](working-set.md#learning-every-route).
+2. **The cure for a slow disk made a fast one slow.** One fault that queued for 2 ms marked the disk as congested, and then every fault read 16 to
+   64 pages. A fault went from 0.2 ms to 1.5 ms, which kept the queue long. The trace showed it switch on 0.4 s into a storm and stay on.
+   Congestion is now the average over 64 faults, with each capped, so that one stall cannot start it.
+3. **The scheduler was a convoy.** Passing an empty queue took 40 µs instead of 4. Each fault walked all waiting background reads, twice, and reset a timer for
+   each, under the one lock. Faults took 1.1 ms on average while the disk took 0.2.
+4. **Go's scheduler slots sat in system calls.** A finished read waited for one; see [wake-cpu.md](wake-cpu.md).
+5. **Reads landed in fresh memory.** Each collection emptied the buffer pool. A read of 256 KiB took 500 µs into a fresh buffer, 335 into a used one and 205 into a huge page,
+   and the virtual disk serves one request at a time, so every fault waited that much longer.
+6. **Small Python apps read their whole heaps**, 59 to 151 MB a wake. Alone that was quick. Twelve of them filled the disk for everyone; see [broad-working-sets.md](broad-working-sets.md).
+
+## What did not help
+
+| Tried | Result |
+|---|---|
+| Large reads one at a time while programs fault (81a34e9), so that a fault waits behind less | Switched on and off between six storms: faults took 197, 286 and 308 µs with it, and 210, 232 and 339 without. Working sets queued five times as long. Bursts of 64 ended after 919 to 997 ms with it, and 787 to 984 without. Removed. |
+| A least allowance of 8 MB at the disk instead of 768 KB | Perhaps 5% in a burst, within the drift. Not kept. |
+| Following the pointers at a fault's address, to read an object's children early | Not built. Most children are known only once their parent is read, so it would save hand-overs and not reads: a fifth, by our estimate, for more requests to a disk that is short of just those. |
+
+## The limit now
+
+In the first second of a young storm the disk does 12,000 to 17,000 faults and 200 MB of working sets, and a fault takes 0.35 to 0.5 ms where it takes 0.15 alone.
+Six requests draw 192 fresh records, which is 400 to 600 faults in a row for a single-threaded app, and a route that the stack has never served adds about 500.
+Nothing predicts those pages. So 150 ms at p99 needs a disk with several queues, or heaps in memory.
+
+## A mistake in the benchmark
+
+One run gave a p99 of 239 ms. Twelve stacks had moved to their standbys during the set-up and stayed there, so the hot node took 28 wakes and not 40.
+The benchmark now replaces such stacks between storms.
