@@ -22,6 +22,27 @@ Go cannot stop a thread in `vfork` for a garbage collection, and has by then sto
 and collect hung for good on 6.12, and ran 1,851 rounds in 4 s on 7.3. The node is safe only because it leaves every file on a
 volume to a helper process, a rule that was made for another reason.
 
+## A second pass, and the first upgrade
+
+The README was followed again in a new root, with a gunicorn app that keeps each note in a row, a file and a cache key and compares
+the three. `make demo` took under 3 minutes with its installs, and `make test` passed in one run. The root was made by `debootstrap` and
+entered with new mount and PID namespaces and `pivot_root`. Give it cgroups of its own too: a node names its cgroups by its pid, and
+clears away the empty ones whose pid it cannot see.
+
+The same app then went from release 0.1 to the new log and image formats, on Debian 12:
+
+| Way | Rows and files | Memory and cache |
+|---|---|---|
+| All nodes at once | Whole | Kept |
+| One node at a time, under writes, none of which failed | Whole | Kept |
+| After `kill -9` of every old node | Whole | Kept by the app that slept |
+| A drain from a new node to old ones | Whole | Lost: 0.1 cannot read the image |
+| Every node back to 0.1, and forward again | 503 meanwhile, then whole | Kept by the apps that did not wake on 0.1 |
+
+The fear was the last case: a replica that cannot be read is rebuilt, and three that did so together would lose everything. But 0.1
+tells a newer format from damage, and leaves it alone. The changelog gives the last two cases as upgrade steps. Nothing told which
+build a machine had, hence `--version`.
+
 ## Not the product
 
 Two guests panicked with `Oops: int3` in the scheduler, one of them 4 s into its boot, before any of this code ran. Both look like
