@@ -70,7 +70,7 @@ those of the running kernel.
 ## Third reading: what was added for speed
 
 It covered the changes since release 0.1 to `pager`, `image`, `pace`, `capture`, `stub`, `sandbox`, `host`, `service` and `volume`. It went by
-what is known of the kernel and PostgreSQL, without their sources open. Both faults came with an earlier fix or speed-up, and both come from `MADV_FREE`.
+what is known of the kernel and PostgreSQL; a fourth then [opened their sources](#fourth-reading-the-same-changes-with-the-sources-open). Both faults came with an earlier fix or speed-up, and both come from `MADV_FREE`.
 
 | The code assumed | In fact | Harm | Fix | |
 |---|---|---|---|---|
@@ -85,6 +85,37 @@ The twin test missed the first because it writes to a range straight after `MADV
 | Pages installed behind a wake could race a save or a fork | A scan reads states and page tables under the space's lock, and the kernel refuses a copy while an event is under way |
 | PostgreSQL could skip its sync over writes that are not durable | A mount has one instance, which sets the flag only for the first run. That server cannot recover twice, since it ends when it loses a process |
 | What 0.1 stored might not open | A three-node cluster of 0.1 put the example to sleep four times and was stopped. The new build woke it from its images, with its three counters intact |
+
+## Fourth reading: the same changes, with the sources open
+
+Another model looked up what those changes assume, and also those to `group`, `ledger`, `proxy`, `peer` and `node`. It found nothing new that
+loses a write or gives a wrong answer, and it ran no test. Linux's `userfaultfd.c` was a stored copy, read in long stretches. The rest of the kernel
+was excerpts of stored copies and of mailed patches, of mixed age. None was the running kernel's. PostgreSQL was 15.14 and 17.6, Go 1.26.8, Raft 3.7.0.
+
+| The code assumes | Source opened | Verdict |
+|---|---|---|
+| `EXACT_ADDRESS` changes only a fault's address | `linux/userfaultfd.h`, `userfault_msg` | Holds. The pager rounds it down for every call |
+| A page copied in unprotected is saved as changed | `mfill_atomic_install_pte`, `pagemap_page_category` | Holds: "written" means only that the protection bit is clear. A later patch calls empty entries written too; the scan asks first whether a page is in memory |
+| `EAGAIN` from a probe covers a whole fork, unmap or remap | `dup_userfaultfd`, `userfaultfd_event_wait_completion`, `userfaultfd_continue` | Holds. A counter rises before the copy or change, and falls once the event has been read |
+| It covers a discard too | `userfaultfd_remove`, `madvise_dontneed_free` | Only until the event is read: the pages go after that. A fork in between is the [known limit](../docs/images.md#limits) |
+| `EEXIST` from a zero fill shows that a child kept a page | `mfill_atomic_pte_zeropage`, `zap_install_uffd_wp_if_needed` | Holds. A marker would give it too, but a discard leaves none in anonymous memory |
+| `process_vm_readv` unshares a fork's pages, and `/proc/PID/mem` does not | `process_vm_rw_single_vec`, `gup_must_unshare`, `__access_remote_vm` | Holds: only the first pins |
+| The two read alike otherwise | `faultin_page`, `handle_userfault` | Not quite: the file cannot wait for the pager. If the kernel drops a woken fork's lazily freed page after the scan, that save fails |
+| `TCP_INFO` tells when a request arrived | `tcp_get_info`, `tcp_event_data_recv` | It tells the connection's last data, in ticks. So it is a lower bound: later HTTP/2 frames hide the wait, as does a connection that the kernel has not yet taken |
+| `ConnContext` reaches every handler | `net/http`, `server.go` and `h2_bundle.go` | Holds, for HTTP/2 with and without TLS too |
+| A refused hello shows as a "remote error" | `crypto/tls`, `conn.go` and `handshake_server.go` | Holds, for any alert |
+| `syncfs` replaces PostgreSQL's walk, and costs nothing on FUSE | `SyncDataDirectory`, `StartupXLOG`; Linux, `fuse_sync_fs` | Holds. Its one caller runs only after an unclean stop |
+| With `restart_after_crash=off` there is no second recovery | `postmaster.c`, `guc.h` | Holds: the server exits before it would reinitialise, and the command line outranks the settings files |
+| `wal_compression=lz4` is safe to switch on | `wal_compression_options`, `xlogreader.c` | Holds, since each page image names its method. A build without LZ4 refuses the setting |
+| One refused `getxattr` ends them, and a close makes attributes stale | go-fuse, `opcode.go`; Linux, `fuse_getxattr`, `fuse_flush` | Both hold, and only speed rests on them |
+| Raft takes a jump of 2³² in term and index | `newLogWithSize`, `loadState`, `findConflictByTerm`, `maybeSendAppend` | Holds. It looks like a compacted log: the search for a match stops at its base, and a snapshot follows |
+| The leader's own `Match` is what its disk has; an empty proposal is allowed | `appendEntry`, `send`, `stepLeader` | Both hold. Its answer to itself waits for the write |
+| A round may end before the read that it covers | Raft's handling of `MsgReadIndex` | Raft has the same order, for one read. That later input voids the round is [the gate's own rule](gate.md) |
+| One `fdatasync` covers a frame, its echo and a longer file | `fsync(2)` | Holds |
+| Timer slack passes to new threads, and not to tenants | `prctl(2)`, `copy_process`; Go, `AllThreadsSyscall` and `newm` | Holds. A child's default is its parent's current value, which the stub resets, and Go clones no thread from a locked one |
+| `MADV_DONTFORK` on the slab harms no child | `madvise(2)`; Go, `exec_linux.go` | Holds. Go's children share the address space until `exec`, so today the advice changes nothing |
+
+No source can show that a disk leaves a page's other sectors intact when it tears a write, which the log's header and narrow echoes need.
 
 ## Fuzzing
 
