@@ -64,6 +64,8 @@ One 25 s run for each guard, on three nodes and three stacks:
 
 The gate's count is small because a copy that is cut off soon gives up by itself. Only the calls of those few seconds can be stale.
 
+With `--node-flag=--no-standby` and killed nodes, `standby` reported 1 of its 11 cases in 130 s. Most cases prove little, as the fault spares the stack's home.
+
 ## What it found
 
 No run lost a write or gave a stale answer. These came out instead.
@@ -80,6 +82,9 @@ No run lost a write or gave a stale answer. These came out instead.
   another node booted the cache, and a request that held a pooled connection got the app's 500. It took `standby` and a drain in a calm stretch to show it. One machine
   cannot: its nodes share their files. Mapped files are now compared by digest, and the runs keep the unequal times.
 - **A deploy that met a drain failed**, once in 154 orders. It waited on the leaving home until the replica was gone, and then gave up. It now looks for the home again.
+- **One slow disk held stacks up in three ways.** With a node capped at 10 IOPS, a stack that woke there took 11 s to move, because an app that is stuck on its pages
+  writes nothing by which to compare disks. A drain of a healthy node held two stacks for over 20 s, while it copied their images to the slow one. And the slow node, which had missed
+  a change of members, had a healthy new owner deposed. The first run with this fault showed one of them and the second the other two, which needed a drain to fall inside it.
 
 ## Earlier runs
 
@@ -90,6 +95,9 @@ On five machines, as in [guarantees.md](../docs/guarantees.md#measured). None lo
 | `ba4d09e` | 30 | 43 | 263,528 | 14.1 s | `cache-kept` once, by a drain; `takeover` once and so `undisturbed`, by the starved cold start |
 | `fde792e` | 7 | 10 | 61,819 | 3.3 s after a fault of one node | None, but four drains are too few to show that a fault of one in ten is gone |
 | `8e5cc0a` | 32 | 42 | 294,165 | 5.1 s | `orders` once; `cache-kept` 5, `standby` 4 and `undisturbed` 4 times, all by the modification times, which were made equal after 12 minutes |
+| `894b05c` | 11 | 12, with 2 slow disks | 102,903 | 11.1 s | `takeover` once, on a slow disk |
+| `b008fe4` | 11 | 13, with 5 slow disks | 105,358 | 25.2 s | `takeover` twice and `standby` once, all during one drain beside a slow disk |
+| `069c9c9` | 10 | 10, with 6 slow disks | 97,775 | 5.5 s | None. The same seed as the last, and three drains beside a slow disk |
 
 On one machine of 32 AMD EPYC vCPUs, whose one disk all nodes shared with other heavy work, on commits from `7228438` to `fde792e`. No run gave a wrong answer
 or lost a write. These runs lose no power, so they say nothing about `fsync`. In seeds 5 to 8 `releases` did not cover WebSockets.
