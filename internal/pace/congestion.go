@@ -20,9 +20,6 @@ const (
 	needsPagesFor = 5 * time.Second
 	// overdueAfter is how long a request may have waited, while faults queue, before wakes are refused too.
 	overdueAfter = 1500 * time.Millisecond
-	// overdueAllowanceBytes is four small faults. A process has one in flight, so the
-	// longest wait gets a good share of the disk only if few others have.
-	overdueAllowanceBytes = 4 * (requestOverheadBytes + 4096)
 )
 
 func (d *disk) congested() bool {

@@ -127,9 +127,6 @@ func (d *disk) wait(ctx context.Context, r *request) (done func(), err error) {
 // twice, so it must not cost more when much waits in the other lane.
 func (d *disk) grantIn(l *lane, now time.Time) {
 	allowance := max(d.doneCost/d.busySeconds*queueTarget.Seconds(), leastAllowanceBytes)
-	if l == &d.faults && now.Sub(d.lateFaultAt) < congestedFor && d.faultsAreSlow() {
-		allowance = overdueAllowanceBytes
-	}
 	for i := 0; i < len(l.waiting); {
 		r := l.waiting[i]
 		if l.inFlight > 0 && l.inFlightCost+r.cost() > allowance {

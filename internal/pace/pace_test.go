@@ -299,26 +299,3 @@ func TestABusyStackIsStarvedByItsOwnBacklogOnASlowDiskOnly(t *testing.T) {
 		})
 	}
 }
-
-func TestAnOverdueRequestGetsALargerShareOfTheDisk(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		d := &fakeDisk{scheduler: newTwoSlots(), bytesPerSecond: 3000 * 4096}
-		ctx, cancel := context.WithCancel(t.Context())
-		defer d.scheduler.Hurry("overdue")()
-		var others sync.WaitGroup
-		for i := range 40 {
-			others.Go(func() {
-				for d.do(ctx, Fault, strconv.Itoa(i), 4096) {
-				}
-			})
-		}
-		time.Sleep(2 * overdueAfter)
-		began := time.Now()
-		for range 1000 {
-			require.True(t, d.do(ctx, Fault, "overdue", 4096))
-		}
-		require.Less(t, time.Since(began), 2*time.Second, "as one of eleven in flight it would take over 3.6 s")
-		cancel()
-		others.Wait()
-	})
-}
