@@ -32,6 +32,14 @@ The working set is compressed with S2; commit 040a580 has it raw. zstd packs too
 | S2 | 8.6 MB | 3.9 ms | 39 ms |
 
 A second S2 run gave 107 ms while the host was loaded, as did every variant in those minutes, so read the table as "no slower". Unpacking takes about 8 ms of CPU a wake.
-On a slow disk we have only the arithmetic: at 250 MB/s the 12 MB saved are 48 ms for each wake, and 0.8 s of the storm's first second.
+
+The two were later run alternately on the same stacks, with the raw pieces stored as S2 literals: bursts of 16 Node stacks with heaps of 64 to 256 MB on one 8-core VM, 48 wakes a run.
+
+| Disk | S2: p50 of each run, ms | Raw | MB read a wake: S2, raw |
+|---|---|---|---|
+| Not capped | 236, 283, 324 | 307, 293, 394 | 12–30, 32–40 |
+| 250 MB/s and 3,000 IOPS | 1,119, 913, 1,018 | 1,622, 1,518, 1,723 | 18–20, 32–34 |
+
+On the fast disk the ranges overlap. On the slow one compression takes a third off.
 
 Layers stay raw. A fault waits for one request whatever its size, and compressed blocks would need a table of offsets. Heaps less random than the reference app's would take less disk; that was not measured.

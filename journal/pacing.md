@@ -81,7 +81,21 @@ The shedding above did not hold at the benchmark's full rate. Three 8-core VMs, 
 | Longest wait first; wakes go to the standby once faults queue, and are refused once a request has waited 1.5 s | 0.3 / 4.1 | 3.6 | 0 of 1,863 | 148, and one wake |
 
 We expected the second row to do it, and it was worse. The wakes alone kept the disk full for 12 s, and a request that had already been forwarded waited behind every one
-of them. No rule at the door helps a request that is inside. The third row's stacks were two wakes older than the second's, which flatters it; performance.md has new ones.
+of them. No rule at the door helps a request that is inside. The third row's stacks were two wakes older than the second's, which flatters it, and so it turned out:
+
+| Policy | Storms | Wakes: worst, s | Later requests: worst, s | Over 5 s | Refused |
+|---|---|---|---|---|---|
+| The third row again, on new stacks | 1 | 2.8 | 3.6 | 0 of 1,893 | 231 |
+| … and their next two storms | 2 | 4.3 | 15.7 | 348 of 3,705 | 532 |
+| **Shipped:** also refuse a request behind its own stack's backlog (b8eada9) | 4 | 5.0 | 5.2 | 1 of 7,522 | 1,578 |
+| Also keep only four faults in flight while a request is overdue (b169b30) | 3 | 4.1 | 5.2 | 1 of 5,655 | 1,409 |
+| … on stacks that had been woken 24 times | 3 | 6.6 | 3.0 | 6 of 5,573 | 1,060 |
+
+One clean storm proved nothing. We did not trace the 15 s, but reasoned that a process has one fault in flight, so a stack that gets 40 requests a second falls behind
+however early its turn is, and nothing queues to show it. Counting each stack's own backlog ended those waits. Fewer faults in flight were meant to give the oldest
+request a larger share. That gained nothing, and in the worst storm a Go app's collector, with a fault on every thread, probably took all four. It was removed.
+
+What is left is single requests of 1,500 faults or more, on routes new to their stacks. Nothing at the door shows which those will be, so 5 s is not yet a bound.
 
 The same traces showed Go's collector setting off the bulk load of chunk heads, which is meant for V8. In Go's heap that is 4,000 scattered reads, half the disk's requests for 6 s.
 A miss that follows a loaded page no longer counts towards it.
