@@ -85,6 +85,9 @@ No run lost a write or gave a stale answer. These came out instead.
 - **One slow disk held stacks up in three ways.** With a node capped at 10 IOPS, a stack that woke there took 11 s to move, because an app that is stuck on its pages
   writes nothing by which to compare disks. A drain of a healthy node held two stacks for over 20 s, while it copied their images to the slow one. And the slow node, which had missed
   a change of members, had a healthy new owner deposed. The first run with this fault showed one of them and the second the other two, which needed a drain to fall inside it.
+- **Needless refusals, not fixed.** With `b8eada9`, which sheds behind a stack's own backlog of faults, 46 calls got 503 with no fault in force; the 33 minutes before it had none.
+  Six came 0.1 s after a wake, with about 15 requests open, which all ended within 370 ms. That fits the rule, which expects 128 faults of each and so a wait of over 1.5 s.
+  The other 40 hit five stacks at once on a node that was briefly slow. The older rule logs the same words, so the cause is inferred.
 
 ## Earlier runs
 
