@@ -32,13 +32,13 @@ func (c *callers) add(stack string) (done func()) {
 	}
 }
 
-// open counts the stack's requests, and returns when the oldest began. If it has none, that is later than any other's.
-func (c *callers) open(stack string, now time.Time) (count int, since time.Time) {
+// since returns when the stack's oldest open request began. If it has none, that is later than any other's.
+func (c *callers) since(stack string, now time.Time) time.Time {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	open := c.began[stack]
 	if i, _ := slices.BinarySearchFunc(open, now.Add(-streamAfter), time.Time.Compare); i < len(open) {
-		return len(open) - i, open[i]
+		return open[i]
 	}
-	return 0, now.Add(streamAfter)
+	return now.Add(streamAfter)
 }

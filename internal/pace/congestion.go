@@ -34,12 +34,11 @@ func (d *disk) swamped() bool {
 	return d.faultsAreSlow() && d.faultsQueue(anyRequest)
 }
 
-func (d *disk) starved(stack string, open int, waited time.Duration) bool {
+func (d *disk) starved(stack string) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	chain := d.chains[stack]
-	needsPages := time.Since(chain.arrived) < needsPagesFor
-	return chain.backlogged(open, waited) || d.faultsQueue(func(r *request) bool { return needsPages || r.stack == stack })
+	needsPages := time.Since(d.faultedAt[stack]) < needsPagesFor
+	return d.faultsQueue(func(r *request) bool { return needsPages || r.stack == stack })
 }
 
 func (d *disk) overdue() bool {
@@ -66,21 +65,10 @@ func (d *disk) faultsQueue(counts func(*request) bool) bool {
 
 // noteFault needs d.mu.
 func (d *disk) noteFault(r *request) {
-	chain, known := d.chains[r.stack]
-	if !known {
-		maps.DeleteFunc(d.chains, func(_ string, c faultChain) bool { return r.arrived.Sub(c.arrived) > needsPagesFor })
+	if d.faultedAt[r.stack].IsZero() {
+		maps.DeleteFunc(d.faultedAt, func(_ string, at time.Time) bool { return r.arrived.Sub(at) > needsPagesFor })
 	}
-	chain.arrived = r.arrived
-	if d.chains[r.stack] = chain; r.arrived.Sub(r.awaitedSince) > overdueAfter {
+	if d.faultedAt[r.stack] = r.arrived; r.arrived.Sub(r.awaitedSince) > overdueAfter {
 		d.lateFaultAt = r.arrived
 	}
-}
-
-// noteFaultRead needs d.mu.
-func (d *disk) noteFaultRead(r *request, now time.Time) {
-	d.usualFaultRead += (min(now.Sub(r.arrived), longestFaultRead) - d.usualFaultRead) / faultsAveraged
-	d.faultReadAt = now
-	chain := d.chains[r.stack]
-	chain.add(r.arrived, now)
-	d.chains[r.stack] = chain
 }

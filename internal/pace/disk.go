@@ -55,10 +55,10 @@ type disk struct {
 	mu             sync.Mutex // guards everything
 	faults, bulk   lane
 	backgroundBusy int
-	urgent         [2]activity           // of the two latest distinct stacks, latest first
-	chains         map[string]faultChain // by stack
-	usualFaultRead time.Duration         // from its arrival to its end
-	lateFaultAt    time.Time             // the latest for a request that was overdue
+	urgent         [2]activity          // of the two latest distinct stacks, latest first
+	faultedAt      map[string]time.Time // by stack
+	usualFaultRead time.Duration        // from its arrival to its end
+	lateFaultAt    time.Time            // the latest for a request that was overdue
 	faultReadAt    time.Time
 	backgroundAt   time.Time // when the background has its next turn, if others are active
 	timer          *time.Timer
@@ -71,7 +71,7 @@ type disk struct {
 
 func newDisk() *disk {
 	const seconds = 0.005 // the weight of the first guess
-	return &disk{doneCost: initialBytesPerSecond * seconds, busySeconds: seconds, chains: map[string]faultChain{}}
+	return &disk{doneCost: initialBytesPerSecond * seconds, busySeconds: seconds, faultedAt: map[string]time.Time{}}
 }
 
 func (d *disk) laneOf(r *request) *lane {
@@ -205,7 +205,8 @@ func (d *disk) finish(r *request) {
 	d.doneCost, d.busySeconds = d.doneCost*keep+r.cost(), max(d.busySeconds*keep, 1e-6)
 	l.inFlight, l.inFlightCost = l.inFlight-1, l.inFlightCost-r.cost()
 	if r.class == Fault {
-		d.noteFaultRead(r, now)
+		d.usualFaultRead += (min(now.Sub(r.arrived), longestFaultRead) - d.usualFaultRead) / faultsAveraged
+		d.faultReadAt = now
 	} else if r.class >= Load {
 		d.backgroundBusy--
 		d.backgroundAt = now.Add(min(now.Sub(r.began)*(backgroundShare-1), time.Second))

@@ -108,7 +108,7 @@ func (s *Scheduler) IO(ctx context.Context, class Class, stack string, bytes int
 	}
 	r := &request{class: class, stack: stack, bytes: bytes, arrived: time.Now()}
 	if class <= Likely {
-		_, r.awaitedSince = s.callers.open(stack, r.arrived)
+		r.awaitedSince = s.callers.since(stack, r.arrived)
 	}
 	return s.disk.wait(ctx, r)
 }
@@ -126,16 +126,8 @@ func (s *Scheduler) Hurry(stack string) (done func()) {
 // requests. A somewhat larger read then costs no more than a small one.
 func (s *Scheduler) Congested() bool { return s != nil && s.disk.congested() }
 
-// Starved reports whether the stack's newest request would wait too long for the disk:
-// faults queue and the stack has lately had some, or its earlier requests have many still to come.
-func (s *Scheduler) Starved(stack string) bool {
-	if s == nil {
-		return false
-	}
-	now := time.Now()
-	open, since := s.callers.open(stack, now)
-	return s.disk.starved(stack, open-1, now.Sub(since))
-}
+// Starved reports whether faults queue for long, and the stack has lately had some of its own.
+func (s *Scheduler) Starved(stack string) bool { return s != nil && s.disk.starved(stack) }
 
 // Alone reports whether no other stack is waking or faulting, so that this one may spend freely.
 func (s *Scheduler) Alone(stack string) bool { return s == nil || s.disk.alone(stack) }

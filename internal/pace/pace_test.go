@@ -276,26 +276,3 @@ func TestTheLongestWaitGoesFirstAndAnOverdueOneStopsWakes(t *testing.T) {
 		wakes.Wait()
 	})
 }
-
-func TestABusyStackIsStarvedByItsOwnBacklogOnASlowDiskOnly(t *testing.T) {
-	for readsPerSecond, starved := range map[int]bool{300: true, 8000: false} {
-		synctest.Test(t, func(t *testing.T) {
-			d := &fakeDisk{scheduler: newTwoSlots(), bytesPerSecond: readsPerSecond * 4096}
-			fault := func() {
-				for range 100 {
-					d.do(t.Context(), Fault, "busy", 4096)
-				}
-			}
-			d.scheduler.Hurry("busy")
-			fault()
-			require.False(t, d.scheduler.Starved("busy"), "it has one request, and no fault queues")
-			for range 200 {
-				d.scheduler.Hurry("busy")
-			}
-			fault()
-			require.Equal(t, starved, d.scheduler.Starved("busy"))
-			time.Sleep(time.Second)
-			require.False(t, d.scheduler.Starved("busy"), "its requests wait for something else")
-		})
-	}
-}
