@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -29,6 +29,7 @@ const (
 	readWrite = unix.MOUNT_ATTR_NOSUID | unix.MOUNT_ATTR_NODEV
 
 	maxImageTopEntries = 100
+	execWithin         = 5 * time.Second
 )
 
 var (
@@ -65,13 +66,22 @@ func enterNewRoot(fill func(*root)) error {
 	r.show("/sys/devices/system/cpu", "/sys/devices/system/cpu")
 	r.write(RubyShim, rubyShim)
 	fill(r)
-	r.do("make root read-only", func() error {
-		return unix.MountSetattr(unix.AT_FDCWD, staging, 0, &unix.MountAttr{Attr_set: unix.MOUNT_ATTR_RDONLY})
-	})
+	r.do("make root read-only", makeReadOnly)
 	r.do("enter root", func() error { return unix.Chdir(staging) })
 	r.do("pivot root", func() error { return unix.PivotRoot(".", ".") })
 	r.do("drop old root", func() error { return unix.Unmount(".", unix.MNT_DETACH) })
 	return r.err
+}
+
+// makeReadOnly waits out a child that was forked while one of the root's files was
+// being written: it holds that file open for writing until its exec.
+func makeReadOnly() error {
+	for deadline := time.Now().Add(execWithin); ; time.Sleep(time.Millisecond) {
+		err := unix.MountSetattr(unix.AT_FDCWD, staging, 0, &unix.MountAttr{Attr_set: unix.MOUNT_ATTR_RDONLY})
+		if !errors.Is(err, unix.EBUSY) || time.Now().After(deadline) {
+			return err
+		}
+	}
 }
 
 // checkIsRootOf makes sure that whoever enters the mount namespace gets the calling
@@ -198,11 +208,7 @@ func (r *root) mkdir(path string) {
 	r.do("make "+path, func() error { return os.MkdirAll(r.dir+path, 0o755) })
 }
 
-// write keeps forks out. A child would hold the file open for writing until its exec,
-// and meanwhile the mount could not be made read-only.
 func (r *root) write(path, text string) {
-	syscall.ForkLock.RLock()
-	defer syscall.ForkLock.RUnlock()
 	r.do("write "+path, func() error { return os.WriteFile(r.dir+path, []byte(text), 0o644) })
 }
 
