@@ -85,9 +85,9 @@ No run lost a write or gave a stale answer. These came out instead.
 - **One slow disk held stacks up in three ways.** With a node capped at 10 IOPS, a stack that woke there took 11 s to move, because an app that is stuck on its pages
   writes nothing by which to compare disks. A drain of a healthy node held two stacks for over 20 s, while it copied their images to the slow one. And the slow node, which had missed
   a change of members, had a healthy new owner deposed. The first run with this fault showed one of them and the second the other two, which needed a drain to fall inside it.
-- **Needless refusals, not fixed.** With `b8eada9`, which sheds behind a stack's own backlog of faults, 46 calls got 503 with no fault in force; the 33 minutes before it had none.
+- **Needless refusals.** With `b8eada9`, which sheds behind a stack's own backlog of faults, 46 calls got 503 with no fault in force; the 33 minutes before it had none.
   Six came 0.1 s after a wake, with about 15 requests open, which all ended within 370 ms. That fits the rule, which expects 128 faults of each and so a wait of over 1.5 s.
-  The other 40 hit five stacks at once on a node that was briefly slow. The older rule logs the same words, so the cause is inferred.
+  The other 40 hit five stacks at once on a node that was briefly slow. The older rule logs the same words, so the cause is inferred. The rule was taken out again.
 
 ## Earlier runs
 
@@ -101,6 +101,7 @@ On five machines, as in [guarantees.md](../docs/guarantees.md#measured). None lo
 | `894b05c` | 11 | 12, with 2 slow disks | 102,903 | 11.1 s | `takeover` once, on a slow disk |
 | `b008fe4` | 11 | 13, with 5 slow disks | 105,358 | 25.2 s | `takeover` twice and `standby` once, all during one drain beside a slow disk |
 | `069c9c9` | 10 | 10, with 6 slow disks | 97,775 | 5.5 s | None. The same seed as the last, and three drains beside a slow disk |
+| `b8eada9` | 20 | 22, with 4 slow disks | 184,451 | 5.4 s | `undisturbed`, by 46 of 184,502 calls |
 
 On one machine of 32 AMD EPYC vCPUs, whose one disk all nodes shared with other heavy work, on commits from `7228438` to `fde792e`. No run gave a wrong answer
 or lost a write. These runs lose no power, so they say nothing about `fsync`. In seeds 5 to 8 `releases` did not cover WebSockets.

@@ -85,9 +85,9 @@ of them. No rule at the door helps a request that is inside. The third row's sta
 
 | Policy | Storms | Wakes: worst, s | Later requests: worst, s | Over 5 s | Refused |
 |---|---|---|---|---|---|
-| The third row again, on new stacks | 1 | 2.8 | 3.6 | 0 of 1,893 | 231 |
+| **Shipped:** the third row again, on new stacks | 1 | 2.8 | 3.6 | 0 of 1,893 | 231 |
 | … and their next two storms | 2 | 4.3 | 15.7 | 348 of 3,705 | 532 |
-| **Shipped:** also refuse a request behind its own stack's backlog (b8eada9) | 4 | 5.0 | 5.2 | 1 of 7,522 | 1,578 |
+| Also refuse a request behind its own stack's backlog (b8eada9) | 4 | 5.0 | 5.2 | 1 of 7,522 | 1,578 |
 | Also keep only four faults in flight while a request is overdue (b169b30) | 3 | 4.1 | 5.2 | 1 of 5,655 | 1,409 |
 | … on stacks that had been woken 24 times | 3 | 6.6 | 3.0 | 6 of 5,573 | 1,060 |
 
@@ -95,7 +95,11 @@ One clean storm proved nothing. We did not trace the 15 s, but reasoned that a p
 however early its turn is, and nothing queues to show it. Counting each stack's own backlog ended those waits. Fewer faults in flight were meant to give the oldest
 request a larger share. That gained nothing, and in the worst storm a Go app's collector, with a fault on every thread, probably took all four. It was removed.
 
-What is left is single requests of 1,500 faults or more, on routes new to their stacks. Nothing at the door shows which those will be, so 5 s is not yet a bound.
+The backlog rule went too. The next fault run had 46 refusals on healthy nodes, of requests that would have been answered in about half a second: it expects 128 faults of
+each open request, and requests that come together share theirs. A needless 503 on a good disk is worse than a long wait on one that is too small for its load, and the rule
+had not met the 5 s either. The next thing to try is that rule with each stack's faults per request measured, not assumed.
+
+Even then single requests of 1,500 faults or more remain, on routes new to their stacks. Nothing at the door shows which those will be, so 5 s is not yet a bound.
 
 The same traces showed Go's collector setting off the bulk load of chunk heads, which is meant for V8. In Go's heap that is 4,000 scattered reads, half the disk's requests for 6 s.
 A miss that follows a loaded page no longer counts towards it.
