@@ -49,7 +49,7 @@ type lane struct {
 	inFlightCost float64
 }
 
-// disk orders I/O. Each caller keeps only a few requests waiting, so arrival order is fair between stacks.
+// disk orders I/O. Within a class the longest wait goes first; each caller keeps only a few requests waiting, so none crowds the others out.
 // Faults have a lane too: unbounded, they fill a slow disk's own queue, and every wake waits behind that.
 type disk struct {
 	mu             sync.Mutex // guards everything

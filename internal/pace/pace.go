@@ -27,7 +27,7 @@ type Class int
 const (
 	Fault      Class = iota // a running process waits for this page
 	WorkingSet              // a restore
-	Likely                  // the part of a working set that a restore does not wait for
+	Likely                  // pages that will probably be wanted soon, which nobody waits for; for IO only
 	ColdStart               // a boot
 	Load                    // the rest of a process that keeps faulting
 	Background              // saves, standby copies, repair, compaction

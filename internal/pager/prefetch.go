@@ -64,7 +64,7 @@ func (p *Pager) hotPieces(later bool, first int) (pieces []hotPiece) {
 }
 
 // prefetch reads the working set while the tree is rebuilt, and installs each piece once its
-// space is attached. The second half is read after that, and nobody waits for them.
+// space is attached. The second half is read after that, and nobody waits for it.
 func (p *Pager) prefetch() {
 	installed := p.hotPieces(false, 0)
 	later := p.hotPieces(true, len(installed))

@@ -74,21 +74,28 @@ func TestMissingStandbyCopyIsMadeUpFor(t *testing.T) {
 	})
 }
 
+// whileAwakeOn runs steps once a request has been open on that node for a second.
+func (l *lifeCycleRun) whileAwakeOn(node peer.ID, steps func()) {
+	home := l.Node(node).Process()
+	pass, err := managerOf(home).Admit(home.Ctx, stack.Ask{ID: stackID, Wake: app.Cache})
+	if err != nil {
+		l.Failf("admit: %v", err)
+		return
+	}
+	defer pass.Done()
+	l.Sleep(time.Second)
+	steps()
+}
+
 func TestCutLinkLeavesAnAwakeStackWhereItIs(t *testing.T) {
 	asleepOnNode1(t, func(l *lifeCycleRun) {
-		home := l.Node(1).Process()
-		pass, err := managerOf(home).Admit(home.Ctx, stack.Ask{ID: stackID, Wake: app.Cache})
-		if err != nil {
-			l.Failf("admit: %v", err)
-			return
-		}
-		defer pass.Done()
-		l.Sleep(time.Second)
-		l.CutLink(1, 2)
-		for range 5 {
-			l.wake(2, 1, "")
-			l.Sleep(2 * time.Second)
-		}
+		l.whileAwakeOn(1, func() {
+			l.CutLink(1, 2)
+			for range 5 {
+				l.wake(2, 1, "")
+				l.Sleep(2 * time.Second)
+			}
+		})
 	})
 }
 
@@ -243,15 +250,9 @@ func TestAReplicaWithOldMembersLeavesTheStackToANewOne(t *testing.T) {
 		l.Sleep(time.Second)
 		l.images.held[4] = l.images.held[1]
 		l.wake(4, 4, "image")
-		home := l.Node(4).Process()
-		pass, err := managerOf(home).Admit(home.Ctx, stack.Ask{ID: stackID, Wake: app.Cache})
-		if err != nil {
-			l.Failf("admit: %v", err)
-			return
-		}
-		defer pass.Done()
-		l.Sleep(time.Second)
-		l.CutOff(0)
-		l.wake(2, 4, "")
+		l.whileAwakeOn(4, func() {
+			l.CutOff(0)
+			l.wake(2, 4, "")
+		})
 	})
 }

@@ -44,6 +44,9 @@ func pageLoad(s *stack) []reference.Visit { return someVisits(s, pageLoadRequest
 // keepHot returns the crowd with new stacks for those that a hot node has handed to their
 // standbys. Each storm would otherwise be easier than the last.
 func (r *run) keepHot(ctx context.Context, stacks []*stack) ([]*stack, error) {
+	if len(r.StartAt) > 0 { // an agreed start leaves no time to make stacks
+		return stacks, nil
+	}
 	if err := each(ctx, stacks, setupParallel, r.locate); err != nil {
 		return nil, err
 	}
@@ -56,7 +59,7 @@ func (r *run) keepHot(ctx context.Context, stacks []*stack) ([]*stack, error) {
 			specs[i].home = stacks[i].home
 		}
 	}
-	if len(moved) == 0 || len(r.StartAt) > 0 {
+	if len(moved) == 0 {
 		return stacks, nil
 	}
 	r.report.AddFigure("made anew between storms, having left a hot node", "stacks", float64(len(moved)))
