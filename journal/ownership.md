@@ -60,6 +60,26 @@ takes it if it has them or has the lower ID, so the two do not depose each other
 enough for one cut link between two replicas, which took the stack from each other for as long as the cut lasted;
 [fault-tests.md](fault-tests.md) has that and the other corrections.
 
+## A node that was cut off knows nothing about the others
+
+`tidelab chaos run --seed 1 --duration 4m` booted a sleeping stack twice, it seemed. The record shows one boot. 150 ms after a partition of n3 healed, the stack woke from its
+images on n0 and answered twice. Then n3 took it from n0 and booted it. The second report, during a pause of n3, was the emptied cache, which no call had read in between.
+So the first guess, that the pause had a cause of its own, was wrong.
+
+While it was cut off, n3 had noted every other node as silent. The rule "before a boot the third replica tries the owner" was passed over if the third was silent too, on the
+argument that the claim would then fail for want of a quorum. But the quorum can return while the claim waits, or before the noted silence ends: a ping
+hung for up to 2 s on a connection that waited for TCP's next try, while Raft already flowed over one that the other end had dialled.
+
+| Option | Verdict |
+|---|---|
+| Forget silences when a quorum returns | It leaves the claim that is already waiting, and a node cannot tell when its quorum "returned" for dormant groups |
+| End a silence at any byte from the node | A node that can send and not receive would never count as silent |
+| **No boot without a second replica's word** | Shipped. It costs nothing, since the claim needs that replica's vote anyway. Without an answer the asker waits for a quorum, and starts over. |
+| **A ping moves to the connection that replaces its own** | Shipped too, or the second replica's word could be as stale as the first's |
+
+The simulation had missed it because a dial across a cut failed at once there, so no silence was ever noted. It now hangs and tries each second. Tests end a cut at 17 moments of
+an ask, for each replica, with the stack asleep and awake. They found a second way: a standby whose own claim ran out just as the cut ended passed the wake to the replica without images, unasked.
+
 ## Scheduled calls
 
 A due time is claimed by a record after the app is up and before the call is sent. The other order could call

@@ -105,22 +105,34 @@ func (c *conn) roundTrip(ctx context.Context, request frame) (frame, error) {
 	c.awaited[request.call] = reply
 	c.mu.Unlock()
 
+	var replaced <-chan struct{}
+	if request.name == pingCall { // the one call that may run twice
+		replaced = c.replaced
+	}
 	select {
 	case f := <-reply:
 		return f, nil
+	case <-replaced:
+		// After a partition this connection may hang for seconds more, and the node would pass for silent.
+		c.abandon(request)
+		return c.t.lockedConn(c.peer).roundTrip(ctx, request)
 	case <-c.ctx.Done():
 		if len(reply) > 0 {
 			return <-reply, nil
 		}
 		return frame{}, unreachable(c.peer, context.Cause(c.ctx))
 	case <-ctx.Done():
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		delete(c.awaited, request.call)
-		_ = c.write(frame{kind: kindCancel, call: request.call})
-		c.unanswered = true // impatient callers must not hide a dead connection
+		c.abandon(request)
 		return frame{}, ctx.Err()
 	}
+}
+
+func (c *conn) abandon(request frame) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	delete(c.awaited, request.call)
+	_ = c.write(frame{kind: kindCancel, call: request.call})
+	c.unanswered = true // impatient callers must not hide a dead connection
 }
 
 // startServing needs c.mu.

@@ -36,6 +36,7 @@ type conn struct {
 	cancel   context.CancelCauseFunc
 	heard    atomic.Bool   // bytes came since the last tick
 	drained  chan struct{} // wakes the pump
+	replaced chan struct{} // closed when the peer has made another connection, which takes the new traffic
 	arriving assembly      // used by the reader alone
 
 	mu       sync.Mutex
@@ -58,7 +59,7 @@ type conn struct {
 
 func newConn(t *Transport, peer ID) *conn {
 	c := &conn{
-		t: t, peer: peer, created: time.Now(), drained: make(chan struct{}, 1),
+		t: t, peer: peer, created: time.Now(), drained: make(chan struct{}, 1), replaced: make(chan struct{}),
 		awaited: map[uint64]chan frame{}, serving: map[uint64]context.CancelFunc{},
 	}
 	c.ctx, c.cancel = context.WithCancelCause(t.ctx)

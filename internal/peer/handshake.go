@@ -160,6 +160,9 @@ func (t *Transport) adopt(h hello) *conn {
 	defer t.mu.Unlock()
 	c := t.addConn(h.from)
 	if h.to != 0 && !shunned {
+		if old := t.current[h.from]; old != nil {
+			close(old.replaced)
+		}
 		t.current[h.from] = c
 	}
 	return c

@@ -180,6 +180,22 @@ func TestSilentConnectionIsReplaced(t *testing.T) {
 	require.NoError(t, a.Ping(t.Context(), 2))
 }
 
+// After a partition one end's dial can get through while the other's still waits to be retransmitted.
+func TestAPingFollowsANodeThatConnectsAnew(t *testing.T) {
+	network, dialling := new(peertest.Network), make(chan struct{}, 1)
+	a := network.Start(t, peer.Options{Self: 1, Dial: func(ctx context.Context, _, _ string) (net.Conn, error) {
+		dialling <- struct{}{}
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}})
+	b := network.Start(t, peer.Options{Self: 2})
+	pinged := make(chan error)
+	go func() { pinged <- a.Ping(t.Context(), 2) }()
+	<-dialling
+	b.Connect(1)
+	require.NoError(t, <-pinged)
+}
+
 func TestIdleConnectionsCloseWithoutFailingACall(t *testing.T) {
 	network := new(peertest.Network)
 	var nodes []*peer.Transport

@@ -104,8 +104,11 @@ func (l *lifeCycleRun) boot(p *sim.Process) (stop func()) {
 	peers, err := peer.New(peer.Options{
 		Self: p.ID, Key: []byte("the key of a simulated cluster"), Listener: door,
 		Resolve: func(id peer.ID) string { return strconv.Itoa(int(id)) },
-		Dial: func(_ context.Context, _, addr string) (net.Conn, error) {
+		Dial: func(ctx context.Context, _, addr string) (net.Conn, error) {
 			id, _ := strconv.Atoi(addr)
+			for l.Severed(p.ID, peer.ID(id)) && ctx.Err() == nil {
+				p.Sleep(time.Second) // until TCP tries again
+			}
 			near, far, receiver, err := p.Connect(peer.ID(id))
 			if err == nil {
 				door, _ := receiver.Local.Load("door")

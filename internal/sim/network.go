@@ -85,6 +85,13 @@ func (c *Cluster) CutOff(node peer.ID) {
 	c.shape(false, func(from, to peer.ID) bool { return from == node || to == node })
 }
 
+// Severed reports whether either direction between two nodes is cut.
+func (c *Cluster) Severed(a, b peer.ID) bool {
+	_, there, _ := c.route(a, b)
+	_, back, _ := c.route(b, a)
+	return there || back
+}
+
 // MessagesSent counts the groups' messages so far.
 func (c *Cluster) MessagesSent() int {
 	c.net.mu.Lock()

@@ -132,10 +132,10 @@ func (s *session) leave(quiet bool) {
 // own returns the stack's session for an operator's verb, taking the stack over if
 // its home is gone. The caller leaves it.
 func (m *Manager) own(ctx context.Context, ask Ask) (s *session, err error) {
-	answer, err := m.follow(ctx, ask, func(epoch uint64) (got reply, err error) {
+	answer, err := m.follow(ctx, search{Ask: ask, claims: true, here: func(epoch uint64) (got reply, err error) {
 		s, got.Newer, err = m.enter(ctx, ask, epoch)
 		return got, err
-	})
+	}})
 	if err == nil && s == nil {
 		err = &Elsewhere{answer.Node}
 	}

@@ -11,6 +11,7 @@ import (
 	"tidewell/internal/group"
 	"tidewell/internal/ledger"
 	"tidewell/internal/peer"
+	"tidewell/internal/wait"
 )
 
 const locateCall = "stack.locate"
@@ -58,22 +59,38 @@ func Locate(ctx context.Context, peers *peer.Transport, node peer.ID, ask Ask) (
 // Locate finds the stack's home and wakes the part there. Any replica can be
 // asked, any number of times: it relays to the home, or finds a new one.
 func (m *Manager) Locate(ctx context.Context, ask Ask) (Answer, error) {
-	return m.follow(ctx, ask, func(epoch uint64) (reply, error) { return m.serveHere(ctx, ask, epoch) })
+	here := func(epoch uint64) (reply, error) { return m.serveHere(ctx, ask, epoch) }
+	return m.follow(ctx, search{Ask: ask, here: here, claims: ask.Wake != ""})
 }
 
-// follow goes after the stack's owner, and calls here once this node is to be it.
-func (m *Manager) follow(ctx context.Context, ask Ask, here func(epoch uint64) (reply, error)) (Answer, error) {
-	state, err := m.Peek(ask.ID)
+// search is an Ask on the replica that looks for its home.
+type search struct {
+	Ask
+	// here serves it once this node is to be the home, and claims says whether that takes the stack.
+	here   func(epoch uint64) (reply, error)
+	claims bool
+}
+
+// follow goes after the stack's owner.
+func (m *Manager) follow(ctx context.Context, s search) (Answer, error) {
+	state, err := m.Peek(s.ID)
 	if errors.Is(err, ErrUnknown) {
 		return Answer{}, err
 	}
 	for believed := (view{state.Epoch, state.Owner}); ctx.Err() == nil; {
-		got, err := m.askInTurn(ctx, ask, believed, state, here)
-		if err != nil || got.Newer == nil {
+		switch got, err := m.askInTurn(ctx, s, believed, state); {
+		case errors.Is(err, errCutOff):
+			// A claim would wait for a quorum too, and then take the stack from an owner that was well all along.
+			if _, err := m.confirmed(ctx, s.ID); err != nil {
+				return Answer{}, err
+			}
+			wait.For(ctx, probeAfter)
+		case err != nil || got.Newer == nil:
 			return got.Answer, unavailable(err)
+		default:
+			believed = *got.Newer
 		}
-		believed = *got.Newer
-		state, _ = m.Peek(ask.ID)
+		state, _ = m.Peek(s.ID)
 		state.Open = state.Open || state.Epoch != believed.Epoch
 	}
 	return Answer{}, unavailable(ctx.Err())
@@ -81,12 +98,13 @@ func (m *Manager) follow(ctx context.Context, ask Ask, here func(epoch uint64) (
 
 // askInTurn tries the believed owner, then the replicas that would make a better
 // home than this one, and then this one.
-func (m *Manager) askInTurn(ctx context.Context, ask Ask, believed view, state ledger.State, here func(uint64) (reply, error)) (reply, error) {
-	others := m.otherReplicas(ask.ID)
-	request := relay{Ask: ask, Epoch: believed.Epoch}
+func (m *Manager) askInTurn(ctx context.Context, s search, believed view, state ledger.State) (reply, error) {
+	others := m.otherReplicas(s.ID)
+	request := relay{Ask: s.Ask, Epoch: believed.Epoch}
+	unwitnessed := false // the owner is silent, and no other replica has found the same
 
 	if believed.Owner != m.self && believed.Owner != 0 {
-		hasImages := m.hasImages(ask.ID, state)
+		hasImages := m.hasImages(s.ID, state)
 		// A replica that has missed the owner's epoch may have missed its joining too.
 		if slices.Contains(others, believed.Owner) || believed.Epoch > state.Epoch {
 			others = slices.DeleteFunc(others, func(id peer.ID) bool { return id == believed.Owner })
@@ -94,20 +112,33 @@ func (m *Manager) askInTurn(ctx context.Context, ask Ask, believed view, state l
 			if !passedOver(err) {
 				return got, err
 			}
+			unwitnessed = errors.Is(err, peer.ErrUnreachable)
 			if errors.Is(err, errLeaving) { // it may have sealed the stack meanwhile
-				state, _ = m.current(ctx, ask.ID)
-				hasImages = m.hasImages(ask.ID, state)
+				state, _ = m.current(ctx, s.ID)
+				hasImages = m.hasImages(s.ID, state)
 			}
+		}
+		if !hasImages && unwitnessed && s.Wake != "" {
+			return reply{}, errCutOff
 		}
 		if !hasImages { // a deploy wakes no part by name, but needs them as well
 			if got, err := m.relayToBest(ctx, others, request, m.self); !passedOver(err) {
 				return got, err
+			} else if unwitnessed && s.claims && errors.Is(err, peer.ErrUnreachable) {
+				return reply{}, errCutOff
 			}
 		}
 	}
-	got, err := here(believed.Epoch)
-	if !passedOver(err) || ask.Wake == "" && !errors.Is(err, errLeaving) {
+	got, err := s.here(believed.Epoch)
+	if !passedOver(err) || s.Wake == "" && !errors.Is(err, errLeaving) {
 		return got, err
+	}
+	if unwitnessed && s.Wake != "" { // the images that are here excused that, and the next home has none
+		if got, otherErr := m.askAround(ctx, believed.Owner, others, request, false, patienceAsleep); !passedOver(otherErr) {
+			return got, otherErr
+		} else if errors.Is(otherErr, peer.ErrUnreachable) {
+			return reply{}, err
+		}
 	}
 	if behind := (*group.Behind)(nil); errors.As(err, &behind) {
 		others = []peer.ID{behind.Node}

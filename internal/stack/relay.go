@@ -27,8 +27,13 @@ const (
 	anyNode peer.ID = 1
 )
 
-// errDeclined tells a relaying replica to look for another home.
-var errDeclined = errors.New("this node cannot take the stack now")
+var (
+	// errDeclined tells a relaying replica to look for another home.
+	errDeclined = errors.New("this node cannot take the stack now")
+	// errCutOff means that neither the owner nor any other replica answers. That says more
+	// about this node than about the owner, whose stack must not be booted on it.
+	errCutOff = errors.New("no other replica answers")
+)
 
 // relay passes an Ask from one replica to another.
 type relay struct {
@@ -54,7 +59,8 @@ type reply struct {
 
 // askOwner bears the owner's silence for as long as the stack's next best home deserves.
 // Before a boot it has the others try too: if only this link is cut, the replicas at its
-// two ends would take the stack from each other for ever.
+// two ends would take the stack from each other for ever. It fails with peer.ErrUnreachable
+// if the owner is silent on this node's word alone.
 func (m *Manager) askOwner(ctx context.Context, owner peer.ID, others []peer.ID, request relay, awake, hasImages bool) (reply, error) {
 	patience := patienceAsleep
 	if awake {
@@ -130,13 +136,17 @@ func (m *Manager) relayToBest(ctx context.Context, nodes []peer.ID, request rela
 	return m.relayToAny(ctx, nodes, request)
 }
 
+// relayToAny fails with errDeclined if some node has answered, and else with peer.ErrUnreachable.
 func (m *Manager) relayToAny(ctx context.Context, nodes []peer.ID, request relay) (reply, error) {
+	failure := peer.ErrUnreachable
 	for _, node := range nodes {
 		if got, err := m.relayTo(ctx, node, request, patienceAsleep); !passedOver(err) {
 			return got, err
+		} else if !errors.Is(err, peer.ErrUnreachable) {
+			failure = errDeclined
 		}
 	}
-	return reply{}, errDeclined
+	return reply{}, failure
 }
 
 // relayTo asks a node and waits for as long as it answers pings: a wake may be slow.
