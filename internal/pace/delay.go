@@ -5,8 +5,6 @@ import "time"
 const (
 	// usualWakeCost is what a restore asks of the disk: its working set, and a hundred small reads.
 	usualWakeCost = 4<<20 + 100*requestOverheadBytes
-	// swampedDelay is about what a wake waits behind the faults of earlier requests, once those queue.
-	swampedDelay = time.Second
 	// never is the delay of a node that would refuse the wake.
 	never = time.Hour
 )
@@ -19,11 +17,12 @@ func (s *Scheduler) WakeDelay() time.Duration {
 	if free, total := s.freeMemory(); free < total/refuseBelowShare {
 		return never
 	}
-	delay := s.jobs[WorkingSet].expectedWait() + s.disk.timeFor(usualWakeCost)
-	if s.disk.swamped() {
-		delay += swampedDelay
-	}
-	return delay
+	delay, d := s.jobs[WorkingSet].expectedWait(), s.disk
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	now := time.Now()
+	backlog, _ := d.backlog(now)
+	return delay + d.timeFor(backlog+usualWakeCost, now)
 }
 
 // WakesQueue reports whether a restore that began now would have to wait for its turn.
@@ -36,11 +35,4 @@ func (q *jobQueue) expectedWait() time.Duration {
 		return 0
 	}
 	return q.typical * time.Duration(len(q.waiting)+1) / time.Duration(q.slots)
-}
-
-func (d *disk) timeFor(cost float64) time.Duration {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.account(time.Now()) // so that a request that hangs counts already
-	return time.Duration(cost / d.doneCost * d.busySeconds * float64(time.Second))
 }

@@ -29,6 +29,7 @@ type request struct {
 	class          Class
 	awaitedSince   time.Time // orders requests of one class; equal ones go in the order of arrival
 	stack          string
+	demand         *demand // nil unless the stack waits for it
 	bytes          int
 	granted        chan struct{}
 	arrived, began time.Time
@@ -55,10 +56,12 @@ type disk struct {
 	mu             sync.Mutex // guards everything
 	faults, bulk   lane
 	backgroundBusy int
-	urgent         [2]activity          // of the two latest distinct stacks, latest first
-	faultedAt      map[string]time.Time // by stack
-	usualFaultRead time.Duration        // from its arrival to its end
-	lateFaultAt    time.Time            // the latest for a request that was overdue
+	urgent         [2]activity        // of the two latest distinct stacks, latest first
+	demands        map[string]*demand // by stack
+	held           []*caller          // at the door, in the order of their turns
+	rechecking     bool
+	longHoldAt     time.Time
+	usualFaultRead time.Duration // from its arrival to its end
 	faultReadAt    time.Time
 	backgroundAt   time.Time // when the background has its next turn, if others are active
 	timer          *time.Timer
@@ -71,7 +74,7 @@ type disk struct {
 
 func newDisk() *disk {
 	const seconds = 0.005 // the weight of the first guess
-	return &disk{doneCost: initialBytesPerSecond * seconds, busySeconds: seconds, faultedAt: map[string]time.Time{}}
+	return &disk{doneCost: initialBytesPerSecond * seconds, busySeconds: seconds, demands: map[string]*demand{}}
 }
 
 func (d *disk) laneOf(r *request) *lane {
@@ -105,8 +108,11 @@ func (d *disk) wait(ctx context.Context, r *request) (done func(), err error) {
 	r.granted = make(chan struct{})
 	l := d.laneOf(r)
 	d.mu.Lock()
-	if r.class == Fault {
-		d.noteFault(r)
+	if r.class <= Likely {
+		m := d.demandOf(r.stack, r.arrived)
+		if r.awaitedSince = m.awaitedSince(r.arrived); r.class < Likely {
+			r.demand, m.reads = m, m.reads+1
+		}
 	}
 	behind, _ := slices.BinarySearchFunc(l.waiting, r, func(w, r *request) int {
 		return cmp.Or(cmp.Compare(w.class, r.class), w.awaitedSince.Compare(r.awaitedSince), -1)
@@ -190,17 +196,27 @@ func (d *disk) account(now time.Time) {
 	d.accountedAt = now
 }
 
+// timeFor returns how long the disk needs for that cost.
+func (d *disk) timeFor(cost float64, now time.Time) time.Duration {
+	d.account(now) // so that a request that hangs counts already
+	return time.Duration(cost / d.doneCost * d.busySeconds * float64(time.Second))
+}
+
 // finish ends a request, granted or not.
 func (d *disk) finish(r *request) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	l := d.laneOf(r)
+	l, now := d.laneOf(r), time.Now()
+	if m := r.demand; m != nil {
+		if m.reads, m.activeAt = m.reads-1, now; r.class == Fault {
+			m.unanswered += r.cost()
+		}
+	}
 	if i := slices.Index(l.waiting, r); i >= 0 {
 		l.waiting = slices.Delete(l.waiting, i, i+1)
 		return
 	}
-	const keep = 255.0 / 256
-	now := time.Now()
+	const keep = 1023.0 / 1024 // a capped disk serves hundreds at full speed, and then pauses
 	d.account(now)
 	d.doneCost, d.busySeconds = d.doneCost*keep+r.cost(), max(d.busySeconds*keep, 1e-6)
 	l.inFlight, l.inFlightCost = l.inFlight-1, l.inFlightCost-r.cost()

@@ -1,11 +1,11 @@
 // Package pace shares one node's disk, processors and memory between its stacks.
 //
-// Whole jobs (a restore, a cold start, a save) ask Admit, and each read or write
-// asks IO. A nil *Scheduler is valid and lets everything go at once.
+// A client's request asks AdmitWake and AdmitRequest, whole jobs (a restore, a cold start, a save) ask
+// Admit, and each read or write asks IO. A nil *Scheduler is valid and lets everything go at once.
 //
 // The log and the volumes never ask: they go straight to a disk whose queue is kept short.
 //
-// Admit and IO work the same way: keep little in progress, so that what has begun finishes soon and
+// All work the same way: keep little in progress, so that what has begun finishes soon and
 // the urgent never waits behind much, and keep the rest in a queue here, where it can be ordered.
 package pace
 
@@ -50,7 +50,6 @@ type Options struct {
 type Scheduler struct {
 	jobs       map[Class]*jobQueue
 	disk       *disk
-	callers    callers
 	freeMemory func() (free, total int64)
 }
 
@@ -70,13 +69,12 @@ func New(opts Options) *Scheduler {
 			Background: newJobQueue(max(2, opts.CPUs/4), 100*time.Millisecond, 5*time.Second),
 		},
 		disk:       newDisk(),
-		callers:    callers{began: map[string][]time.Time{}},
 		freeMemory: opts.FreeMemory,
 	}
 }
 
 // Admit waits for a job's turn. It returns ErrBusy as soon as it expects that turn to come after
-// ctx's deadline, or if memory has run out or the disk is far behind. Call release when the job's heavy part is over.
+// ctx's deadline, or if memory has run out. Call release when the job's heavy part is over.
 // Turns go to stacks: the jobs of one class of one stack run together.
 func (s *Scheduler) Admit(ctx context.Context, class Class, stack string, cost Cost) (release func(), err error) {
 	if err := ctx.Err(); err != nil {
@@ -89,9 +87,6 @@ func (s *Scheduler) Admit(ctx context.Context, class Class, stack string, cost C
 	if _, refusable := ctx.Deadline(); refusable && class < Load {
 		if free, total := s.freeMemory(); free-cost.MemoryBytes < total/refuseBelowShare {
 			return nil, fmt.Errorf("%w: only %d MB of memory are free", ErrBusy, free>>20)
-		}
-		if s.disk.overdue() {
-			return nil, fmt.Errorf("%w: earlier requests have waited %v for the disk", ErrBusy, overdueAfter)
 		}
 	}
 	return s.jobs[class].admit(ctx, stack)
@@ -106,28 +101,8 @@ func (s *Scheduler) IO(ctx context.Context, class Class, stack string, bytes int
 	if s == nil {
 		return nothing, nil
 	}
-	r := &request{class: class, stack: stack, bytes: bytes, arrived: time.Now()}
-	if class <= Likely {
-		r.awaitedSince = s.callers.since(stack, r.arrived)
-	}
-	return s.disk.wait(ctx, r)
+	return s.disk.wait(ctx, &request{class: class, stack: stack, bytes: bytes, arrived: time.Now()})
 }
-
-// Hurry says that a request waits for the stack. Until done, the stack's reads go
-// ahead of those of stacks that have been waited for less long, or not at all.
-func (s *Scheduler) Hurry(stack string) (done func()) {
-	if s == nil {
-		return nothing
-	}
-	return s.callers.add(stack)
-}
-
-// Congested reports whether faults have lately been slow, because the disk takes no more
-// requests. A somewhat larger read then costs no more than a small one.
-func (s *Scheduler) Congested() bool { return s != nil && s.disk.congested() }
-
-// Starved reports whether faults queue for long, and the stack has lately had some of its own.
-func (s *Scheduler) Starved(stack string) bool { return s != nil && s.disk.starved(stack) }
 
 // Alone reports whether no other stack is waking or faulting, so that this one may spend freely.
 func (s *Scheduler) Alone(stack string) bool { return s == nil || s.disk.alone(stack) }

@@ -201,7 +201,6 @@ func TestShortMemory(t *testing.T) {
 
 func TestAWakeGetsThroughFaultsThatSwampTheDisk(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const faultBytes = 16 * 4096 // 3,000 a second
 		d := &fakeDisk{scheduler: newTwoSlots(), bytesPerSecond: 3000 * faultBytes}
 		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 		defer cancel()
@@ -214,11 +213,9 @@ func TestAWakeGetsThroughFaultsThatSwampTheDisk(t *testing.T) {
 		}
 		time.Sleep(time.Second)
 		require.True(t, d.scheduler.Congested())
-		require.True(t, d.scheduler.Starved("0"))
-		require.False(t, d.scheduler.Starved("waking"))
 
 		began := time.Now()
-		defer d.scheduler.Hurry("waking")()
+		require.NoError(t, d.scheduler.AdmitWake(ctx, "waking"))
 		admit(t, d.scheduler, "waking")()
 		for range 50 {
 			require.True(t, d.do(ctx, Fault, "waking", faultBytes))
@@ -226,7 +223,7 @@ func TestAWakeGetsThroughFaultsThatSwampTheDisk(t *testing.T) {
 		require.Less(t, time.Since(began), 500*time.Millisecond, "taking turns with the rest would take 1.7 s")
 		awake.Wait()
 		time.Sleep(congestedFor)
-		require.False(t, d.scheduler.Congested() || d.scheduler.Starved("0"))
+		require.False(t, d.scheduler.Congested())
 	})
 }
 
@@ -240,39 +237,5 @@ func TestOneStallOfAFastDiskIsNoCongestion(t *testing.T) {
 		}
 		stacks.Wait()
 		require.False(t, d.scheduler.Congested())
-		require.False(t, d.scheduler.Starved("15"))
-	})
-}
-
-func TestTheLongestWaitGoesFirstAndAnOverdueOneStopsWakes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const faultBytes = 16 * 4096 // 3,000 a second
-		d := &fakeDisk{scheduler: newTwoSlots(), bytesPerSecond: 3000 * faultBytes}
-		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-		defer d.scheduler.Hurry("awake")()
-		time.Sleep(time.Millisecond)
-		var wakes sync.WaitGroup
-		for i := range 100 {
-			wakes.Go(func() {
-				defer d.scheduler.Hurry(strconv.Itoa(i))()
-				for d.do(ctx, Fault, strconv.Itoa(i), faultBytes) {
-				}
-			})
-		}
-		began := time.Now()
-		for range 100 {
-			require.True(t, d.do(ctx, Fault, "awake", faultBytes))
-		}
-		require.Less(t, time.Since(began), time.Second, "taking turns with the rest would take 3.3 s")
-		require.Greater(t, d.scheduler.WakeDelay(), swampedDelay)
-		release, err := d.scheduler.Admit(ctx, WorkingSet, "in time", Cost{})
-		require.NoError(t, err)
-		release()
-
-		time.Sleep(overdueAfter)
-		_, err = d.scheduler.Admit(ctx, WorkingSet, "too late", Cost{})
-		require.ErrorIs(t, err, ErrBusy)
-		cancel()
-		wakes.Wait()
 	})
 }

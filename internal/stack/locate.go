@@ -166,7 +166,7 @@ func (m *Manager) serveHere(ctx context.Context, ask Ask, epoch uint64) (reply, 
 	if got, err := m.offerToStandby(ctx, ask, epoch); !passedOver(err) {
 		return got, err
 	}
-	pass, newer, err := m.admit(ctx, ask, epoch)
+	pass, newer, err := m.admit(ctx, ask, epoch, false)
 	if errors.Is(err, ErrHealthy) {
 		answer.Health = true
 		return reply{Answer: answer}, nil

@@ -20,10 +20,10 @@ type Pass struct {
 	instance Instance
 	part     app.Part
 	asked    time.Time
-	quiet    bool // a health check, which does not put sleep off
-	first    bool // it came before the session's first answer
-	unhurry  func()
-	lead     *lead // nil unless ConfirmAhead succeeded
+	quiet    bool   // a health check, which does not put sleep off
+	first    bool   // it came before the session's first answer
+	answered func() // tells the disk's scheduler; nil unless it let the request in
+	lead     *lead  // nil unless ConfirmAhead succeeded
 	left     sync.Once
 }
 
@@ -31,7 +31,7 @@ type Pass struct {
 // be. After an error nothing has reached the stack. The error may be ErrHealthy,
 // or *Elsewhere if the home has moved.
 func (m *Manager) Admit(ctx context.Context, ask Ask) (*Pass, error) {
-	pass, newer, err := m.admit(ctx, ask, 0)
+	pass, newer, err := m.admit(ctx, ask, 0, true)
 	switch {
 	case newer != nil:
 		return nil, &Elsewhere{newer.Owner}
@@ -42,16 +42,21 @@ func (m *Manager) Admit(ctx context.Context, ask Ask) (*Pass, error) {
 }
 
 // admit returns a pass, or a newer view if another node has taken the stack since epoch.
-func (m *Manager) admit(ctx context.Context, ask Ask, epoch uint64) (*Pass, *view, error) {
+// Unless something is to be sent to the part, it is only woken.
+func (m *Manager) admit(ctx context.Context, ask Ask, epoch uint64, toSend bool) (*Pass, *view, error) {
 	asked := time.Now().Add(-ask.Waited)
+	if m.session(ask.ID) == nil { // before the claim, which spends the images
+		if err := m.Pace.AdmitWake(ctx, string(ask.ID)); err != nil {
+			return nil, nil, err
+		}
+	}
 	for {
 		s, newer, err := m.enter(ctx, ask, epoch)
 		if s == nil {
 			return nil, newer, err
 		}
-		pass := &Pass{session: s, part: ask.Wake, asked: asked}
-		pass.hurry()
-		if err = pass.open(ctx, ask); err == nil {
+		pass := &Pass{session: s, part: ask.Wake, asked: asked, first: !s.answered.Load()}
+		if err = pass.open(ctx, ask, toSend); err == nil {
 			return pass, nil, nil
 		}
 		pass.leave()
@@ -63,7 +68,7 @@ func (m *Manager) admit(ctx context.Context, ask Ask, epoch uint64) (*Pass, *vie
 	}
 }
 
-func (p *Pass) open(ctx context.Context, ask Ask) (err error) {
+func (p *Pass) open(ctx context.Context, ask Ask, toSend bool) (err error) {
 	release, ok := p.session.tenure.Machine().State().Release()
 	if !ok {
 		return ErrNoRelease
@@ -82,8 +87,10 @@ func (p *Pass) open(ctx context.Context, ask Ask) (err error) {
 	if err := p.instance.Ensure(ctx, p.part); err != nil {
 		return fmt.Errorf("start %s: %w", p.part, err)
 	}
-	if err := p.shed(); err != nil {
-		return err
+	if toSend {
+		if p.answered, err = p.session.manager.Pace.AdmitRequest(ctx, string(p.session.id)); err != nil {
+			return err
+		}
 	}
 	return p.session.tenure.ConfirmIfQuiet(ctx)
 }
@@ -134,7 +141,9 @@ func (p *Pass) Done() {
 
 func (p *Pass) leave() {
 	p.left.Do(func() {
-		p.unhurry()
+		if p.answered != nil {
+			p.answered()
+		}
 		p.session.leave(p.quiet)
 	})
 }

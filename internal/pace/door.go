@@ -1,0 +1,175 @@
+package pace
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// A request that has reached its app can no longer be refused, and its faults take as long as they
+// take. So only as many go in as the disk can soon finish, and the others are held at the door.
+// Holding needs no exact forecast: a wrong one costs a wait, not a refusal.
+const (
+	// stackBacklog and nodeBacklog are the disk time that the requests inside may be expected to need.
+	stackBacklog = 250 * time.Millisecond
+	nodeBacklog  = 500 * time.Millisecond
+	// This many requests of a stack, and this many stacks, go in whatever the backlog. Each process
+	// waits for one page at a time, so fewer would leave the disk idle.
+	leastRequests = 2
+	leastStacks   = 3
+	// longestHold leaves the rest of 5 s for the request itself.
+	longestHold = time.Second
+	// overloadedFor is how long after a refusal the stack's next requests do not join those held.
+	overloadedFor = time.Second
+	recheckEvery  = 10 * time.Millisecond
+)
+
+// caller is a request or a wake at the door.
+type caller struct {
+	demand  *demand
+	wake    bool
+	arrived time.Time
+	in      chan struct{}
+}
+
+// AdmitWake waits until the disk has room for a sleeping stack, whose reads then go
+// ahead of those that have been waited for less long. It fails with ErrBusy.
+func (s *Scheduler) AdmitWake(ctx context.Context, stack string) error {
+	if s == nil {
+		return nil
+	}
+	return s.disk.knock(ctx, stack, &caller{wake: true})
+}
+
+// AdmitRequest is AdmitWake for one request to a running stack. Call done once it has been answered.
+func (s *Scheduler) AdmitRequest(ctx context.Context, stack string) (done func(), err error) {
+	if s == nil {
+		return nothing, nil
+	}
+	d, c := s.disk, &caller{}
+	if err := d.knock(ctx, stack, c); err != nil {
+		return nil, err
+	}
+	return func() {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		c.demand.leave(c.arrived)
+		d.openDoor(time.Now())
+	}, nil
+}
+
+func (d *disk) knock(ctx context.Context, stack string, c *caller) error {
+	if held, err := d.arrive(stack, c); !held {
+		return err
+	}
+	limit := time.NewTimer(longestHold)
+	defer limit.Stop()
+	select {
+	case <-c.in:
+		return nil
+	case <-limit.C:
+	case <-ctx.Done():
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	i := slices.Index(d.held, c)
+	if i < 0 {
+		return nil
+	}
+	d.held = slices.Delete(d.held, i, i+1)
+	if c.demand.held--; ctx.Err() == nil {
+		c.demand.refusedAt = time.Now()
+	}
+	return fmt.Errorf("%w: the disk had no room for %v", ErrBusy, time.Since(c.arrived).Round(time.Millisecond))
+}
+
+func (d *disk) arrive(stack string, c *caller) (held bool, err error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	now := time.Now()
+	c.demand, c.arrived = d.demandOf(stack, now), now
+	if c.wake {
+		c.demand.requestCost = firstRequestCost
+	}
+	if !d.isBehind(c, now) && (!c.needsRoom(now) || !d.isFull(now)) {
+		c.enter(now)
+		return false, nil
+	}
+	if !c.wake && c.demand.held > 0 && now.Sub(c.demand.refusedAt) < overloadedFor {
+		return false, fmt.Errorf("%w: the app's earlier requests still wait for the disk", ErrBusy)
+	}
+	// Wakes go first, in order. Of the rest the newest does: in an overload those that are served then have not waited long.
+	at := slices.IndexFunc(d.held, func(other *caller) bool { return !other.wake })
+	if at < 0 {
+		at = len(d.held)
+	}
+	c.in, c.demand.held, d.held = make(chan struct{}), c.demand.held+1, slices.Insert(d.held, at, c)
+	if !d.rechecking {
+		d.rechecking = true
+		time.AfterFunc(recheckEvery, d.recheck)
+	}
+	return true, nil
+}
+
+func (d *disk) recheck() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.openDoor(time.Now())
+	if d.rechecking = len(d.held) > 0; d.rechecking {
+		time.AfterFunc(recheckEvery, d.recheck)
+	}
+}
+
+// openDoor lets in those held who now have room. It needs d.mu.
+func (d *disk) openDoor(now time.Time) {
+	full := len(d.held) > 0 && d.isFull(now)
+	d.held = slices.DeleteFunc(d.held, func(c *caller) bool {
+		if now.Sub(c.arrived) > congestedFor {
+			d.longHoldAt = now
+		}
+		if d.isBehind(c, now) || full && c.needsRoom(now) {
+			return false
+		}
+		c.enter(now)
+		c.demand.held--
+		close(c.in)
+		full = d.isFull(now)
+		return true
+	})
+}
+
+// needsRoom is false for an app that works from memory, and for a wake that has been given room.
+func (c *caller) needsRoom(now time.Time) bool {
+	m := c.demand
+	return !m.isWaking(now) && (c.wake || m.requestCost+m.backlog(now) >= requestOverheadBytes)
+}
+
+func (c *caller) enter(now time.Time) {
+	if m := c.demand; !c.wake {
+		m.enter(c.arrived, now)
+	} else if !m.isWaking(now) {
+		m.wokeAt, m.activeAt = c.arrived, now
+	}
+}
+
+// isBehind reports whether the caller's own stack has too much left to read.
+func (d *disk) isBehind(c *caller, now time.Time) bool {
+	own := c.demand.backlog(now)
+	return !c.wake && c.demand.pending >= leastRequests && own >= requestOverheadBytes && d.timeFor(own, now) > stackBacklog
+}
+
+func (d *disk) isFull(now time.Time) bool {
+	cost, stacks := d.backlog(now)
+	return stacks >= leastStacks && d.timeFor(cost, now) > nodeBacklog
+}
+
+// backlog returns the cost that all requests inside are expected to have left, and how many stacks share it. It needs d.mu.
+func (d *disk) backlog(now time.Time) (cost float64, stacks int) {
+	for _, m := range d.demands {
+		if left := m.backlog(now); left >= requestOverheadBytes {
+			cost, stacks = cost+left, stacks+1
+		}
+	}
+	return cost, stacks
+}

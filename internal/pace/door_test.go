@@ -1,0 +1,165 @@
+package pace
+
+import (
+	"context"
+	"slices"
+	"strconv"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+const faultBytes = 16 * 4096
+
+// traffic sends requests to single-threaded apps on one disk.
+type traffic struct {
+	*fakeDisk
+	t       *testing.T
+	sending sync.WaitGroup
+
+	mu                sync.Mutex
+	threads           map[string]chan struct{}
+	answered, refused []time.Duration
+}
+
+func newTraffic(t *testing.T, faultsPerSecond int) *traffic {
+	return &traffic{
+		fakeDisk: &fakeDisk{scheduler: newTwoSlots(), bytesPerSecond: faultsPerSecond * faultBytes},
+		t:        t, threads: map[string]chan struct{}{},
+	}
+}
+
+// send wakes the stack if this is its first request.
+func (tr *traffic) send(stack string, faults int) {
+	tr.mu.Lock()
+	thread, awake := tr.threads[stack]
+	if !awake {
+		thread = make(chan struct{}, 1)
+		tr.threads[stack] = thread
+	}
+	tr.mu.Unlock()
+	tr.sending.Go(func() {
+		began, outcomes := time.Now(), &tr.answered
+		if err := tr.serve(stack, awake, thread, faults); err != nil {
+			assert.ErrorIs(tr.t, err, ErrBusy)
+			outcomes = &tr.refused
+		}
+		tr.mu.Lock()
+		defer tr.mu.Unlock()
+		*outcomes = append(*outcomes, time.Since(began))
+	})
+}
+
+func (tr *traffic) serve(stack string, awake bool, thread chan struct{}, faults int) error {
+	ctx := tr.t.Context()
+	if !awake {
+		if err := tr.scheduler.AdmitWake(ctx, stack); err != nil {
+			return err
+		}
+	}
+	done, err := tr.scheduler.AdmitRequest(ctx, stack)
+	if err != nil {
+		return err
+	}
+	defer done()
+	thread <- struct{}{}
+	defer func() { <-thread }()
+	for range faults {
+		tr.do(ctx, Fault, stack, faultBytes)
+	}
+	return nil
+}
+
+func TestNothingWaitsPastFiveSecondsOnASwampedDisk(t *testing.T) {
+	const faultsPerSecond, requests = 3000, 1500
+	for name, next := range map[string]func(i int) (stack string, faults int){
+		"one busy stack": func(int) (string, int) { return "busy", 100 },
+		"many stacks":    func(i int) (string, int) { return strconv.Itoa(i % 40), 100 },
+		"only wakes":     func(i int) (string, int) { return strconv.Itoa(i), 100 },
+		"some are heavy": func(i int) (string, int) { return strconv.Itoa(i % 41), 100 + 2000*(i%100/99) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				tr := newTraffic(t, faultsPerSecond)
+				for i := range requests { // five times what the disk can do, for 10 s
+					tr.send(next(i))
+					time.Sleep(10 * time.Second / requests)
+				}
+				tr.sending.Wait()
+				require.Less(t, slices.Max(tr.answered), 4*time.Second)
+				require.LessOrEqual(t, slices.Max(tr.refused), 2*longestHold)
+				require.Greater(t, len(tr.answered), 200, "the disk can serve 300 light ones")
+			})
+		})
+	}
+}
+
+func TestAFastDiskRefusesNoneOfACrowd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tr := newTraffic(t, 15000)
+		for i := range 1000 {
+			tr.send(strconv.Itoa(i%4), 5)
+		}
+		tr.sending.Wait()
+		require.Empty(t, tr.refused)
+		require.Less(t, slices.Max(tr.answered), 400*time.Millisecond, "their faults take 333 ms")
+	})
+}
+
+func TestStreamsDoNotShutTheDoor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newTwoSlots()
+		require.NoError(t, s.AdmitWake(t.Context(), "chat"))
+		var streams sync.WaitGroup
+		for range 1000 {
+			streams.Go(func() {
+				_, err := s.AdmitRequest(t.Context(), "chat")
+				assert.NoError(t, err)
+			})
+		}
+		streams.Wait()
+	})
+}
+
+func TestAnAppInMemoryPassesAShutDoor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tr := newTraffic(t, 3000)
+		for i := range 30 {
+			tr.send(strconv.Itoa(i), 1000)
+		}
+		time.Sleep(time.Second)
+		require.True(t, tr.scheduler.Congested())
+		require.Greater(t, tr.scheduler.WakeDelay(), nodeBacklog)
+
+		began := time.Now()
+		done, err := tr.scheduler.AdmitRequest(t.Context(), "in memory")
+		require.NoError(t, err)
+		done()
+		require.Zero(t, time.Since(began))
+
+		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+		defer cancel()
+		require.ErrorIs(t, tr.scheduler.AdmitWake(ctx, "asleep"), ErrBusy)
+		require.Equal(t, 100*time.Millisecond, time.Since(began))
+		tr.sending.Wait()
+	})
+}
+
+func TestTheLongestWaitGoesFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tr := newTraffic(t, 3000)
+		tr.send("first", 100)
+		time.Sleep(time.Millisecond)
+		for i := range 100 {
+			stack := strconv.Itoa(i)
+			tr.threads[stack] = make(chan struct{}, 1) // awake, so none is held
+			tr.send(stack, 100)
+		}
+		tr.sending.Wait()
+		require.Less(t, tr.answered[0], 500*time.Millisecond, "taking turns with the rest would take 3.3 s")
+	})
+}
