@@ -24,6 +24,7 @@ var ErrThawed = errors.New("the processes were thawed")
 type Frozen struct {
 	init      *stub.Init
 	pager     *pager.Pager
+	usage     *Usage           // may be nil
 	processes []*tracedProcess // parents first
 
 	jobs     chan func() // run by the tracing thread; nil ends it
@@ -40,10 +41,14 @@ type Frozen struct {
 // if the tree was booted. If a process will not stop in time, all run on and the
 // error is ErrBusy.
 func Freeze(ctx context.Context, init *stub.Init, served *pager.Pager) (*Frozen, error) {
+	return freeze(ctx, init, served, nil)
+}
+
+func freeze(ctx context.Context, init *stub.Init, served *pager.Pager, usage *Usage) (*Frozen, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, freezeTimeout, fmt.Errorf("%w: a process did not stop within %v", ErrBusy, freezeTimeout))
 	defer cancel()
 	for pause := newBackoff(ctx, init); ; {
-		f := &Frozen{init: init, pager: served, jobs: make(chan func()), released: make(chan struct{})}
+		f := &Frozen{init: init, pager: served, usage: usage, jobs: make(chan func()), released: make(chan struct{})}
 		f.thawed, f.thaw = context.WithCancel(context.Background())
 		stopped := make(chan error, 1)
 		go func() {
@@ -72,6 +77,9 @@ func (f *Frozen) trace(ctx context.Context, stopped chan<- error) {
 	defer close(f.released)
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(pollSlack.Nanoseconds()), 0, 0, 0) // at worst its polls are late
 	s := &stopper{init: f.init, byPID: map[int]*tracedProcess{}}
+	if f.usage != nil {
+		s.waits = f.usage.waits
+	}
 	defer s.release()
 	var err error
 	if f.processes, err = s.stopTree(ctx); err == nil {

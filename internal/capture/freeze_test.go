@@ -61,6 +61,10 @@ func TestUnsupportedStateIsNamedAndUnharmed(t *testing.T) {
 				return errors.As(err, &refusal)
 			}, patience, tick)
 			require.Contains(t, refusal.What, want)
+			if frozen, err := part.Usage.Freeze(t.Context()); err == nil {
+				_ = frozen.Survey(t.Context()) // it may or may not mind
+				frozen.Thaw()
+			}
 			require.Equal(t, "alive", part.Ask("alive"))
 		})
 	}

@@ -38,11 +38,14 @@ func (in *injection) addThread(tid int, steps func()) {
 	end := t.NewLabel()
 	t.OnError(end)
 	steps()
-	// A trap would do, but it resets the program's own action for SIGTRAP if that is "ignore".
 	t.Mark(end)
-	t.Call(unix.SYS_TKILL, tid, unix.SIGSTOP)
+	in.addStop(tid)
 	t.Jump(end)
 }
+
+// addStop has the thread wait for the tracer. A trap would do, but it resets the
+// program's own action for SIGTRAP if that is "ignore".
+func (in *injection) addStop(tid int) { in.table.Call(unix.SYS_TKILL, tid, unix.SIGSTOP) }
 
 func (in *injection) prepare() error {
 	in.memory = make([]byte, pageBytes+in.table.Size())
@@ -64,13 +67,15 @@ func (in *injection) prepare() error {
 
 // injector runs injections in step, so that a tree takes as many round trips as one process.
 type injector struct {
-	ctx  context.Context
-	init *stub.Init
+	ctx    context.Context
+	init   *stub.Init
+	midway func()
 }
 
 // inject runs the tables and leaves the processes as they were. If it cannot
-// put them back, it kills them. It runs on the tracing thread.
-func inject(init *stub.Init, injections []*injection) error {
+// put them back, it kills them. It runs on the tracing thread. If midway
+// is not nil, each thread's steps have one addStop, and it is called when all are there.
+func inject(init *stub.Init, injections []*injection, midway func()) error {
 	for _, in := range injections {
 		if err := in.prepare(); err != nil {
 			return err
@@ -78,7 +83,7 @@ func inject(init *stub.Init, injections []*injection) error {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), injectionTimeout)
 	defer cancel()
-	refusal, err := injector{ctx, init}.run(injections)
+	refusal, err := injector{ctx, init, midway}.run(injections)
 	if err != nil {
 		init.Kill()
 		return fmt.Errorf("query processes: %w", err)
@@ -182,6 +187,17 @@ func (j injector) runTables(injections []*injection) error {
 				return err
 			}
 			running = append(running, t)
+		}
+	}
+	if j.midway != nil {
+		if err := j.await(running, unix.SIGSTOP, unix.PtraceCont); err != nil {
+			return err
+		}
+		j.midway()
+		for _, t := range running {
+			if err := unix.PtraceCont(t.tid, 0); err != nil {
+				return err
+			}
 		}
 	}
 	if err := j.await(running, unix.SIGSTOP, unix.PtraceCont); err != nil {

@@ -62,6 +62,26 @@ func settleSystemCall(regs *unix.PtraceRegs) {
 	}
 }
 
+// timedWaits has the registers of the threads that a freeze last found in a wait whose time left only the
+// kernel knows. With them a thaw can let the wait go on, in restart_syscall, and the next freeze still tell what it is.
+type timedWaits map[int]unix.PtraceRegs
+
+// note reports whether the thread is in such a wait, and puts the original call back into regs.
+func (w timedWaits) note(tid int, regs *unix.PtraceRegs) bool {
+	if w == nil || int64(regs.Orig_rax) < 0 || regs.Rax != negated(restartFromBlock) {
+		return false
+	}
+	if earlier := w[tid]; regs.Orig_rax == unix.SYS_RESTART_SYSCALL && callOf(&earlier) == callOf(regs) {
+		regs.Orig_rax = earlier.Orig_rax
+	}
+	w[tid] = *regs
+	return true
+}
+
+func callOf(r *unix.PtraceRegs) [8]uint64 {
+	return [...]uint64{r.Rip, r.Rsp, r.Rdi, r.Rsi, r.Rdx, r.R10, r.R8, r.R9}
+}
+
 // restartSystemCall does what the kernel would on the way out of a stop, since
 // rt_sigreturn does not. next is the handler that runs first, if any.
 func restartSystemCall(regs *unix.PtraceRegs, next *action) {

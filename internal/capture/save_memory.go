@@ -92,7 +92,7 @@ func (l *layout) classify(pid int, m *mapping) (pager.Kind, error) {
 		// userfaultfd cannot serve a file mapping, so this comes back anonymous.
 		m.Backing, m.Offset = storedMemory, 0
 		return pager.Copied, nil
-	case m.name == "/dev/zero"+proc.DeletedSuffix, m.name == "/memfd:"+pager.SharedName+proc.DeletedSuffix, strings.HasPrefix(m.name, "[anon_shmem:"):
+	case m.isSharedAnonymous():
 		key := [2]uint64{m.device, m.inode}
 		if _, known := l.shared[key]; !known {
 			l.shared[key] = len(l.shared)

@@ -61,7 +61,7 @@ func (s *saver) queryThreads() error {
 		}
 		queries, injections = append(queries, q), append(injections, &q.injection)
 	}
-	if err := inject(s.init, injections); err != nil {
+	if err := inject(s.init, injections, nil); err != nil {
 		return err
 	}
 	for i, q := range queries {
@@ -78,13 +78,18 @@ func (s *saver) queryThreads() error {
 	return nil
 }
 
-func (t *tracee) readRegisters(th *thread) error {
+// leaveRseq prepares the thread for an injection, and returns its rseq settings.
+func (t *tracee) leaveRseq() (settings [3]uint64, err error) {
 	var rseq [rseqSettingsBytes]byte
 	if err := ptraceInto(unix.PTRACE_GET_RSEQ_CONFIGURATION, t.tid, rseqSettingsBytes, rseq[:]); err != nil {
-		return err
+		return settings, err
 	}
-	th.Rseq = [3]uint64{le.Uint64(rseq[:]), uint64(le.Uint32(rseq[8:])), uint64(le.Uint32(rseq[12:]))}
-	if err := t.leaveCriticalSection(th.Rseq[0]); err != nil {
+	settings = [3]uint64{le.Uint64(rseq[:]), uint64(le.Uint32(rseq[8:])), uint64(le.Uint32(rseq[12:]))}
+	return settings, t.leaveCriticalSection(settings[0])
+}
+
+func (t *tracee) readRegisters(th *thread) (err error) {
+	if th.Rseq, err = t.leaveRseq(); err != nil {
 		return err
 	}
 	th.Registers = bytes.Clone(bytesOf(&t.regs))

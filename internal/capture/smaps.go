@@ -23,6 +23,9 @@ type mapping struct {
 	mayWrite      bool // writes can reach its file
 	oddFlag       string
 	gaps          []pager.Gap // see joinScattered
+
+	residentBytes, touchedBytes, hugeBytes uint64
+	ownBytes                               uint64 // its share of the resident pages
 }
 
 // flagTraits has every VmFlags entry that can be restored. Those without a trait
@@ -34,24 +37,34 @@ var flagTraits = map[string]traits{
 }
 
 func readMappings(pid int) (list []mapping, err error) {
-	err = proc.With(pid, "smaps", func(file io.Reader) error {
+	err = eachMapping(pid, func(m *mapping) error {
+		list = append(list, *m)
+		return nil
+	})
+	return list, err
+}
+
+// eachMapping passes use the same mapping each time, with other content.
+func eachMapping(pid int, use func(*mapping) error) error {
+	return proc.With(pid, "smaps", func(file io.Reader) error {
 		lines := bufio.NewScanner(file)
 		lines.Buffer(make([]byte, 16<<10), bufio.MaxScanTokenSize)
+		var m mapping
 		for lines.Scan() {
-			line := lines.Bytes()
-			if len(list) > 0 && len(line) > 0 && 'A' <= line[0] && line[0] <= 'Z' {
-				list[len(list)-1].parseDetail(line)
-				continue
+			var err error
+			if line := lines.Bytes(); len(line) == 0 || line[0] < 'A' || 'Z' < line[0] {
+				if m, err = parseMapping(string(line)); err != nil {
+					err = fmt.Errorf("parse %q: %w", line, err)
+				}
+			} else if m.parseDetail(line); bytes.HasPrefix(line, []byte("VmFlags:")) { // an entry's last line
+				err = use(&m)
 			}
-			m, err := parseMapping(string(line))
 			if err != nil {
-				return fmt.Errorf("parse %q: %w", line, err)
+				return err
 			}
-			list = append(list, m)
 		}
 		return lines.Err()
 	})
-	return list, err
 }
 
 // parseMapping reads "start-end perms offset major:minor inode name".
@@ -92,6 +105,14 @@ func (m *mapping) parseDetail(line []byte) {
 	switch string(key) {
 	case "Anonymous", "Swap":
 		m.changed = m.changed || !bytes.HasSuffix(value, []byte(" 0 kB"))
+	case "Rss":
+		m.residentBytes = parseSize(value)
+	case "Pss":
+		m.ownBytes = parseSize(value)
+	case "Referenced":
+		m.touchedBytes = parseSize(value)
+	case "AnonHugePages", "ShmemPmdMapped":
+		m.hugeBytes += parseSize(value)
 	case "ProtectionKey":
 		number, _ := strconv.Atoi(string(bytes.TrimSpace(value)))
 		m.Protection |= uint8(number) << keyShift
@@ -105,6 +126,20 @@ func (m *mapping) parseDetail(line []byte) {
 			}
 		}
 	}
+}
+
+// parseSize returns the bytes in "  12 kB".
+func parseSize(value []byte) (size uint64) {
+	for _, c := range value {
+		if '0' <= c && c <= '9' {
+			size = 10*size + uint64(c-'0')
+		}
+	}
+	return size << 10
+}
+
+func (m *mapping) isSharedAnonymous() bool {
+	return m.name == "/dev/zero"+proc.DeletedSuffix || m.name == "/memfd:"+pager.SharedName+proc.DeletedSuffix || strings.HasPrefix(m.name, "[anon_shmem:")
 }
 
 func (m *mapping) isKernels() bool {

@@ -34,6 +34,10 @@ func bootProbe(t testing.TB, mode string) *capturetest.Part {
 func disturb(t *testing.T, part *capturetest.Part) {
 	for range 2 {
 		part.Freeze().Thaw()
+		if part.Usage != nil {
+			part.Usage.Forget()
+			require.NoError(t, part.Survey(t.Context()))
+		}
 		frozen := part.Freeze()
 		require.NoError(t, part.Save(frozen))
 		frozen.Thaw()

@@ -40,6 +40,7 @@ type tracee struct {
 	stopped    bool
 	jobStopped bool            // by a signal such as SIGSTOP
 	regs       unix.PtraceRegs // to run on with
+	inWait     bool            // it is in a call that timedWaits has noted
 }
 
 // stopper stops a tree. All its methods run on the tracing thread.
@@ -47,6 +48,7 @@ type stopper struct {
 	init            *stub.Init
 	byPID           map[int]*tracedProcess
 	leaderlessSince time.Time
+	waits           timedWaits // may be nil
 }
 
 // stopTree walks the tree until a walk has met every process of the namespace.
@@ -170,7 +172,7 @@ func (s *stopper) stopThreads(pause *backoff, p *tracedProcess) error {
 		_ = unix.PtraceInterrupt(tid) // poll notices a death
 	}
 	for {
-		p.threads = slices.DeleteFunc(p.threads, func(t *tracee) bool { return !t.stopped && t.pollStop() != nil })
+		p.threads = slices.DeleteFunc(p.threads, func(t *tracee) bool { return !t.stopped && t.pollStop(s.waits) != nil })
 		if !slices.ContainsFunc(p.threads, func(t *tracee) bool { return !t.stopped }) {
 			return nil
 		}
@@ -195,7 +197,7 @@ func (t *tracee) poll() (stop unix.WaitStatus, found bool, err error) {
 	return stop, tid != 0, nil
 }
 
-func (t *tracee) pollStop() error {
+func (t *tracee) pollStop(waits timedWaits) error {
 	stop, found, err := t.poll()
 	switch {
 	case !found:
@@ -204,6 +206,7 @@ func (t *tracee) pollStop() error {
 		// If this fails it is being killed, which checkStopped will find.
 		t.stopped, t.jobStopped = true, stop.StopSignal() != unix.SIGTRAP
 		_ = unix.PtraceGetRegs(t.tid, &t.regs)
+		t.inWait = waits.note(t.tid, &t.regs)
 		settleSystemCall(&t.regs)
 	default:
 		// A signal came first. Let it be delivered, and ask again: any stop uses up the request.
@@ -244,6 +247,9 @@ func (s *stopper) release() {
 	}
 	for _, p := range s.byPID {
 		for _, t := range p.threads {
+			if t.inWait {
+				t.regs = s.waits[t.tid]
+			}
 			if t.stopped && unix.PtraceSetRegs(t.tid, &t.regs) == nil {
 				_ = unix.PtraceDetach(t.tid)
 			}

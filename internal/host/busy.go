@@ -30,6 +30,7 @@ func (in *Instance) Busy(ctx context.Context) string {
 	if len(running) == 0 {
 		return ""
 	}
+	defer in.putOffSurveys()() // they run on the parts' CPU time
 	samples := []activity{observe(running)}
 	for range busySamples {
 		select {

@@ -42,6 +42,7 @@ type Instance struct {
 	webStarts int
 	guests    int           // candidates and one-off commands, which rule out a freeze
 	thawed    chan struct{} // not nil while frozen; closed by Thaw
+	traffic   traffic
 }
 
 // part is guarded by Instance.mu.

@@ -49,6 +49,7 @@ type process struct {
 	cell   *sandbox.Cell
 	output *outputPipe
 	pager  *pager.Pager // nil unless restored
+	study  *study       // nil unless booted
 
 	frozen   *capture.Frozen        // guarded by Instance.sleepMu
 	stopNote atomic.Pointer[string] // set once a clean stop has begun
@@ -129,6 +130,7 @@ func (p *process) boot(ctx context.Context) error {
 	if err := p.cell.Init.Spawn(cmd); err != nil {
 		return err
 	}
+	p.study = &study{Usage: capture.NewUsage(p.cell.Init, p.Limits.MemoryBytes)}
 	for began := time.Now(); p.probe(ctx) != nil; {
 		waited := time.Since(began)
 		if waited > p.BootTimeout {

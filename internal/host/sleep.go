@@ -43,7 +43,11 @@ func (in *Instance) freeze(ctx context.Context) error {
 		return err
 	}
 	failures := in.eachRunning(func(_ app.Part, proc *process) (err error) {
-		proc.frozen, err = capture.Freeze(ctx, proc.cell.Init, proc.pager)
+		if proc.study != nil {
+			proc.frozen, err = proc.study.Freeze(ctx)
+		} else {
+			proc.frozen, err = capture.Freeze(ctx, proc.cell.Init, proc.pager)
+		}
 		return err
 	})
 	for name, err := range failures {
@@ -220,6 +224,7 @@ func (in *Instance) saveFrozen(ctx context.Context) (_ Sealed, culprit app.Part,
 }
 
 func (in *Instance) savePart(ctx context.Context, name app.Part, proc *process, links *link.Save) (SealedPart, error) {
+	proc.surveyForSave(ctx)
 	proc.output.lent.Lock()
 	defer proc.output.lent.Unlock()
 	external := fdstate.ClaimPipe(proc.output.File, links.Claimer(name))

@@ -10,9 +10,10 @@ import (
 func (p *Plan) chooseWorkingSet(sources []source, memories []image.Memory, spaces []spaceLayout) {
 	if p.prev == nil {
 		guessWorkers(sources, memories, spaces)
+		p.addSurveyed(memories, spaces)
 		areas := make([][]pageRange, len(spaces))
 		for i, sp := range p.spaces {
-			if !spaces[i].Breadth.Broad {
+			if !spaces[i].Breadth.Broad && len(memories[i].Hot) == 0 {
 				areas[i] = sp.areas
 			}
 		}

@@ -97,12 +97,15 @@ func (p *Pager) lesson() lesson {
 	// If a collection has buried the requests' faults, a trial must tell them apart.
 	switch {
 	case l.calm && p.untaught:
-		l.firstCredit = uint8(min(max(p.watch.early.Load()/trialsPerWake, 4), 64))
+		l.firstCredit = creditFor(int(p.watch.early.Load()))
 	case l.calm && p.layout.Wakes < youngWakes:
 		l.firstCredit = 6
 	}
 	return l
 }
+
+// creditFor returns over how many wakes to spread the trials of pages that were learned together.
+func creditFor(pages int) uint8 { return uint8(min(max(pages/trialsPerWake, 4), 64)) }
 
 func (l lesson) firstSighting(early bool) record {
 	switch {

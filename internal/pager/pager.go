@@ -55,7 +55,7 @@ type Pager struct {
 	objects         []*object
 	stores          []*store // of the originals, then the objects
 	server          *server
-	untaught        bool // the working set installs nothing yet
+	untaught        bool // no wake has shaped the working set yet
 	workingSetBytes int64
 
 	ctx         context.Context // ends with the first failure, or at Close
@@ -120,7 +120,7 @@ func (p *Pager) start() (err error) {
 		}
 		p.objects, p.stores = append(p.objects, o), append(p.stores, o.store)
 	}
-	p.untaught = !slices.ContainsFunc(p.stores, func(st *store) bool {
+	p.untaught = p.layout.Wakes == 0 || !slices.ContainsFunc(p.stores, func(st *store) bool {
 		return slices.ContainsFunc(st.Hot, func(h image.HotPage) bool { return !h.Later })
 	})
 	p.prefetch()

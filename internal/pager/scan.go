@@ -37,7 +37,12 @@ type Area struct {
 type Space struct {
 	PID   int    // as this process sees it
 	Areas []Area // in address order
+	// Touched has, for each of at most 8 surveys of a booted tree, the memory that it saw in use.
+	Touched [][]Span
 }
+
+// Span is a range of addresses.
+type Span struct{ Start, End uint64 }
 
 const (
 	// maxFilePages caps what one process reads ahead from its programs and libraries.
@@ -56,7 +61,8 @@ type spacePlan struct {
 	layout  spaceLayout
 	areas   []pageRange // those of private memory
 	pieces  []piece     // in page order
-	old     *store      // a snapshot; nil unless the space was restored, or forked from one that was
+	touched [][]Span
+	old     *store // a snapshot; nil unless the space was restored, or forked from one that was
 	oldGaps gapList
 	rebuilt bool // the last wake made this very process, from pages of its own
 }
@@ -94,7 +100,7 @@ func Scan(ctx context.Context, prev *Pager, spaces []Space) (*Plan, error) {
 		if err := ctx.Err(); err != nil {
 			return nil, err
 		}
-		sp := &spacePlan{pid: s.PID}
+		sp := &spacePlan{pid: s.PID, touched: s.Touched}
 		if err := sp.scan(s.Areas, &unclaimed); err != nil {
 			return nil, fmt.Errorf("scan the memory of process %d: %w", s.PID, err)
 		}

@@ -23,6 +23,7 @@ type Pass struct {
 	quiet    bool   // a health check, which does not put sleep off
 	first    bool   // it came before the session's first answer
 	answered func() // tells the disk's scheduler; nil unless it let the request in
+	attended func() // tells the instance; nil until the request may reach it
 	lead     *lead  // nil unless ConfirmAhead succeeded
 	left     sync.Once
 }
@@ -92,6 +93,9 @@ func (p *Pass) open(ctx context.Context, ask Ask, toSend bool) (err error) {
 			return err
 		}
 	}
+	if !p.quiet {
+		p.attended = p.instance.Attend()
+	}
 	return p.session.tenure.ConfirmIfQuiet(ctx)
 }
 
@@ -143,6 +147,9 @@ func (p *Pass) leave() {
 	p.left.Do(func() {
 		if p.answered != nil {
 			p.answered()
+		}
+		if p.attended != nil {
+			p.attended()
 		}
 		p.session.leave(p.quiet)
 	})

@@ -30,6 +30,7 @@ type Instance interface {
 	Ensure(context.Context, app.Part) error
 	Dial(context.Context, app.Part) (net.Conn, error)
 	Parts() map[app.Part]host.PartStatus
+	Attend() (done func())
 	Busy(context.Context) string
 	Freeze(context.Context) error
 	Thaw()

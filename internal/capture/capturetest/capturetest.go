@@ -3,6 +3,7 @@ package capturetest
 
 import (
 	"bufio"
+	"context"
 	"fmt"
 	"os"
 	"strconv"
@@ -30,8 +31,9 @@ const answerTimeout = time.Minute
 // and network, but has its own /tmp. Its standard input and output, and its TCP
 // sockets, are kept open while it sleeps.
 type Part struct {
-	Init  *stub.Init   // nil while it sleeps
-	Pager *pager.Pager // nil unless it was restored
+	Init  *stub.Init     // nil while it sleeps
+	Pager *pager.Pager   // nil unless it was restored
+	Usage *capture.Usage // nil unless it was booted
 	Dir   string
 	Ref   image.Ref
 
@@ -88,6 +90,7 @@ func Boot(t testing.TB, dir string, argv ...string) *Part {
 		p.streams[stat.Ino] = true
 	}
 	p.Init = stubtest.Start(t, stub.Options{Seccomp: Without(unix.SYS_IO_URING_SETUP)})
+	p.Usage = capture.NewUsage(p.Init, 0)
 	require.NoError(t, p.Init.Spawn(stub.Command{
 		Argv: argv, Env: []string{"PATH=/usr/local/bin:/usr/bin:/bin", "HOME=/tmp"}, Dir: dir, UID: UID,
 		Stdin: stdin, Stdout: stdout, Stderr: stdout,
@@ -121,9 +124,20 @@ func (p *Part) Ask(line string) string {
 // Freeze stops the program.
 func (p *Part) Freeze() *capture.Frozen {
 	p.t.Helper()
-	frozen, err := capture.Freeze(p.t.Context(), p.Init, p.Pager)
+	freeze := p.Usage.Freeze
+	if p.Usage == nil {
+		freeze = func(ctx context.Context) (*capture.Frozen, error) { return capture.Freeze(ctx, p.Init, p.Pager) }
+	}
+	frozen, err := freeze(p.t.Context())
 	require.NoError(p.t, err)
 	return frozen
+}
+
+// Survey notes what the booted program has touched, and lets it run on.
+func (p *Part) Survey(ctx context.Context) error {
+	frozen := p.Freeze()
+	defer frozen.Thaw()
+	return frozen.Survey(ctx)
 }
 
 // Save writes the frozen program's image, and on success sets Ref.
@@ -143,7 +157,7 @@ func (p *Part) Kill() {
 	if p.Pager != nil {
 		p.Pager.Close()
 	}
-	p.Init, p.Pager = nil, nil
+	p.Init, p.Pager, p.Usage = nil, nil, nil
 }
 
 // Sleep saves the program and ends it.

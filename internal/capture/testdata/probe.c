@@ -6,6 +6,7 @@
 #include <linux/filter.h>
 #include <linux/membarrier.h>
 #include <linux/seccomp.h>
+#include <poll.h>
 #include <pthread.h>
 #include <sched.h>
 #include <setjmp.h>
@@ -368,6 +369,30 @@ static void scattered(void) {
     }
 }
 
+/* Each line "ROUTE PAGES" sums that many scattered pages of a private and of a shared heap. */
+static void routes(void) {
+    enum { PAGE_LONGS = 512, PAGES = 16384 };
+    long *heaps[2];
+    for (int h = 0; h < 2; h++) {
+        MUST(heaps[h] = mmap(NULL, PAGES * 4096L, PROT_READ | PROT_WRITE, MAP_ANONYMOUS | (h ? MAP_SHARED : MAP_PRIVATE), -1, 0));
+        madvise(heaps[h], PAGES * 4096L, MADV_NOHUGEPAGE);
+        for (long i = 0; i < PAGES; i++) heaps[h][i * PAGE_LONGS] = i + h + 1;
+    }
+    MUST(madvise(heaps[0], PAGES * 1024L, MADV_DONTDUMP));
+    for (ready(); next_line();) {
+        long route, pages, sum = 0;
+        sscanf(line, "%ld %ld", &route, &pages);
+        for (long i = 0; i < 2 * pages; i++) sum += heaps[i % 2][(route * 4099 + i / 2 * 53) % PAGES * PAGE_LONGS];
+        printf("%ld\n", sum);
+    }
+}
+
+static void timed_wait(void) {
+    ready();
+    printf("poll gave %d\n", poll(NULL, 0, 1500));
+    idle();
+}
+
 /* State that cannot be saved, or stopped. */
 
 static void *echo(void *unused) {
@@ -406,5 +431,6 @@ int main(int argc, char **argv) {
 #define MODE(name) if (strcmp(argv[1], #name) == 0) name()
     setlinebuf(stdout);
     MODE(settings); MODE(pending); MODE(timers); MODE(clocks); MODE(registers); MODE(family); MODE(churn); MODE(memory);
+    MODE(routes); MODE(timed_wait);
     MODE(scattered); MODE(own_filter); MODE(stopped_child); MODE(low_memory); MODE(own_folder); MODE(no_leader); MODE(stuck);
 }

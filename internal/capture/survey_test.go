@@ -1,0 +1,117 @@
+package capture_test
+
+import (
+	"context"
+	"fmt"
+	"regexp"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/capture"
+	"tidewell/internal/capture/capturetest"
+	"tidewell/internal/proc"
+)
+
+const routePages = 250 // of each of the probe's two heaps
+
+func askRoute(part *capturetest.Part, route int) string {
+	return part.Ask(fmt.Sprint(route, " ", routePages))
+}
+
+// faultsOf returns how many faults a route takes, and checks its answer.
+func faultsOf(t *testing.T, part *capturetest.Part, route int, want string) int {
+	before := part.Pager.Stats()
+	require.Equal(t, want, askRoute(part, route))
+	after := part.Pager.Stats()
+	return int(after.Faults + after.HeldFaults - before.Faults - before.HeldFaults)
+}
+
+func TestAFirstWakeHasThePagesThatSurveysSaw(t *testing.T) {
+	t.Parallel()
+	part := bootProbe(t, "routes")
+	var answers [3]string
+	for route := range answers {
+		part.Usage.Forget()
+		if answers[route] = askRoute(part, route); route > 0 {
+			require.NoError(t, part.Survey(t.Context()))
+		}
+	}
+	part.Ask("0 16384") // as a collection would
+	require.NoError(t, part.Survey(t.Context()))
+	part.Cycle()
+
+	// A processor does not mark again a page whose address it still has cached.
+	require.Less(t, faultsOf(t, part, 1, answers[1]), routePages/2)
+	require.Less(t, faultsOf(t, part, 2, answers[2]), routePages/2)
+	require.Greater(t, faultsOf(t, part, 0, answers[0]), routePages)
+	require.Less(t, part.Pager.Stats().WorkingSetBytes, int64(8*routePages*4096))
+}
+
+// layoutOf returns the bounds and flags of the main process's mappings.
+func layoutOf(t *testing.T, part *capturetest.Part) []string {
+	frozen := part.Freeze()
+	defer frozen.Thaw()
+	smaps, err := proc.Read(frozen.PIDs()[0], "smaps")
+	require.NoError(t, err)
+	return regexp.MustCompile(`(?m)^([0-9a-f]+-|VmFlags).*`).FindAllString(smaps, -1)
+}
+
+func TestASurveyLeavesTheMappingsAsTheyWereWheneverItEnds(t *testing.T) {
+	t.Parallel()
+	part := bootProbe(t, "routes")
+	answer := askRoute(part, 1)
+	layout := layoutOf(t, part)
+	for allowed := 100 * time.Microsecond; ; allowed += allowed / 4 {
+		part.Usage.Forget()
+		require.Equal(t, answer, askRoute(part, 1))
+		ctx, cancel := context.WithTimeout(t.Context(), allowed)
+		err := part.Survey(ctx)
+		cancel()
+		require.Equal(t, layout, layoutOf(t, part))
+		if err == nil {
+			return
+		}
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+	}
+}
+
+func TestSurveysDoNotPutOffATimedWait(t *testing.T) {
+	t.Parallel()
+	part := bootProbe(t, "timed_wait")
+	ctx, stop := context.WithCancel(t.Context())
+	stopped := make(chan struct{})
+	go func() {
+		defer close(stopped)
+		for ctx.Err() == nil {
+			if frozen, err := part.Usage.Freeze(ctx); err == nil {
+				_ = frozen.Survey(ctx) // the last is cut short
+				frozen.Thaw()
+			}
+		}
+	}()
+	defer func() { stop(); <-stopped }()
+	require.Equal(t, "poll gave 0", part.Line())
+}
+
+func TestATimedWaitThatWasSurveyedGoesOnAfterASleep(t *testing.T) {
+	t.Parallel()
+	part := bootProbe(t, "timed_wait")
+	for range 3 {
+		require.NoError(t, part.Survey(t.Context()))
+	}
+	part.Cycle()
+	require.Equal(t, "poll gave 0", part.Line())
+}
+
+func TestATreeNearItsMemoryLimitIsNotCutUp(t *testing.T) {
+	t.Parallel()
+	part := bootProbe(t, "routes")
+	part.Usage = capture.NewUsage(part.Init, 140<<20)
+	part.Usage.Forget()
+	answer := askRoute(part, 1)
+	require.NoError(t, part.Survey(t.Context()))
+	part.Cycle()
+	require.Greater(t, faultsOf(t, part, 1, answer), routePages)
+}

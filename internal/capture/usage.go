@@ -1,0 +1,109 @@
+package capture
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"tidewell/internal/pager"
+	"tidewell/internal/proc"
+	"tidewell/internal/stub"
+)
+
+// keptSurveys is how many surveys count towards a working set.
+const keptSurveys = 4
+
+// Usage finds out which pages a booted tree uses, so that its first image has a working set.
+// The processor marks each page that is touched. Forget clears the marks and Survey reads them.
+type Usage struct {
+	init        *stub.Init
+	memoryBytes int64
+	waits       timedWaits
+
+	mu      sync.Mutex
+	surveys [][]touches // oldest first
+}
+
+// touches are the pages that one process was seen to use.
+type touches struct {
+	pid, parent int
+	pages       []pager.Span
+}
+
+// NewUsage follows the tree under a stub. memoryBytes is its limit, or 0 if that is ample.
+func NewUsage(init *stub.Init, memoryBytes int64) *Usage {
+	return &Usage{init: init, memoryBytes: memoryBytes, waits: timedWaits{}}
+}
+
+// Forget makes the next survey leave out what the tree has touched so far. The tree runs on.
+func (u *Usage) Forget() {
+	var cleared sync.WaitGroup
+	defer cleared.Wait()
+	// What is missed here, or has ended, only makes a survey less telling.
+	for pids := childrenOf(u.init.PID()); len(pids) > 0; pids = append(pids[1:], childrenOf(pids[0])...) {
+		path := proc.Path(pids[0], "clear_refs")
+		cleared.Go(func() { _ = os.WriteFile(path, []byte("1"), 0) })
+	}
+}
+
+func childrenOf(pid int) (children []int) {
+	tids, _ := proc.List(pid, "task")
+	for _, tid := range tids {
+		list, _ := proc.Read(pid, "task/"+strconv.Itoa(tid)+"/children")
+		children = append(children, proc.Numbers(strings.Fields(list))...)
+	}
+	return children
+}
+
+// Freeze is the package's Freeze for this tree. Saves of what it returns include the surveys,
+// and a thaw lets timed waits end when they were due. Only one freeze may be under way.
+func (u *Usage) Freeze(ctx context.Context) (*Frozen, error) { return freeze(ctx, u.init, nil, u) }
+
+// Survey notes which pages a tree that Usage.Freeze stopped has touched since Forget.
+// The processes stay as they were. It returns soon after ctx ends.
+func (f *Frozen) Survey(ctx context.Context) error {
+	f.inspecting.Lock()
+	defer f.inspecting.Unlock()
+	if f.thawed.Err() != nil {
+		return ErrThawed
+	}
+	s := &saver{Frozen: f}
+	if err := s.readTree(); err != nil { // which refuses those that cannot take an injection
+		return fmt.Errorf("survey memory: %w", err)
+	}
+	found, err := s.survey(ctx)
+	if err != nil {
+		return fmt.Errorf("survey memory: %w", err)
+	}
+	u := f.usage
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if len(found) > 0 {
+		u.surveys = append(u.surveys[max(len(u.surveys)+1-keptSurveys, 0):], found)
+	}
+	return nil
+}
+
+// touchedBy returns what each survey saw a process use. The touches of a child that has ended
+// count for its parent, whose next fork is likely to repeat them. u may be nil.
+func (u *Usage) touchedBy(pid int, living []int) (bySurvey [][]pager.Span) {
+	if u == nil {
+		return nil
+	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for _, survey := range u.surveys {
+		var pages []pager.Span
+		for _, t := range survey {
+			if t.pid == pid || t.parent == pid && !slices.Contains(living, t.pid) {
+				pages = append(pages, t.pages...)
+			}
+		}
+		bySurvey = append(bySurvey, pages)
+	}
+	return bySurvey
+}

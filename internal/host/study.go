@@ -1,0 +1,151 @@
+package host
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewell/internal/app"
+	"tidewell/internal/capture"
+)
+
+// A part that was booted has no working set, since no wake has shown one. So its marks of use are
+// cleared before a request, and surveyed when the requests pause. That must not wait for the
+// sleep: an idle runtime collects its garbage, which touches everything.
+const (
+	// lull is the pause in the requests after which a survey begins.
+	lull = time.Second
+	// Marks are cleared at most this often, and ever more rarely: see study.begin.
+	leastStudyGap = time.Second
+	// surveyTimeout bounds the pause of a part that nobody asks for.
+	surveyTimeout = time.Second
+)
+
+// study follows the use of a booted process's memory.
+type study struct {
+	*capture.Usage
+	first, cleared time.Time   // when a request first came, and last had the marks cleared; guarded by Instance.mu
+	due            atomic.Bool // no survey has followed that yet
+	used           atomic.Bool // a request has come since the last survey
+}
+
+// begin notes a request, and reports whether to clear the marks first. The caller holds Instance.mu.
+func (s *study) begin(now time.Time) bool {
+	s.used.Store(true)
+	if s.first.IsZero() {
+		s.first = now
+	} else if now.Sub(s.cleared) < max(leastStudyGap, s.cleared.Sub(s.first)/2) {
+		return false
+	}
+	s.cleared = now
+	s.due.Store(true)
+	return true
+}
+
+// traffic is guarded by Instance.mu.
+type traffic struct {
+	open       int                // requests, and others that put surveys off
+	lull       *time.Timer        // starts the surveys
+	stopSurvey context.CancelFunc // nil until the first
+}
+
+// Attend says that a request or tunnel is about to reach the parts. Call done once, when it is over.
+func (in *Instance) Attend() (done func()) {
+	done = in.putOffSurveys()
+	var cleared sync.WaitGroup
+	in.mu.Lock()
+	now, alone := time.Now(), in.traffic.open == 1
+	for _, p := range in.parts {
+		if proc := p.running; in.ctx.Err() == nil && proc != nil && proc.study != nil && proc.study.begin(now) {
+			cleared.Add(1)
+			in.spawn(func() {
+				defer cleared.Done()
+				proc.study.Forget()
+			})
+		}
+	}
+	in.mu.Unlock()
+	if alone { // in a crowd, the requests that follow show the same
+		cleared.Wait()
+	}
+	return done
+}
+
+// putOffSurveys ends a survey that is under way, and lets none begin until a lull after done.
+func (in *Instance) putOffSurveys() (done func()) {
+	t := &in.traffic
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if t.open++; t.stopSurvey != nil {
+		t.stopSurvey()
+	}
+	return func() {
+		in.mu.Lock()
+		defer in.mu.Unlock()
+		switch t.open--; {
+		case t.open > 0 || !in.surveyIsDue():
+		case t.lull == nil:
+			t.lull = time.AfterFunc(lull, in.surveyInLull)
+		default:
+			t.lull.Reset(lull)
+		}
+	}
+}
+
+// surveyIsDue needs mu.
+func (in *Instance) surveyIsDue() bool {
+	for _, p := range in.parts {
+		if p.running != nil && p.running.study != nil && p.running.study.due.Load() {
+			return in.ctx.Err() == nil
+		}
+	}
+	return false
+}
+
+func (in *Instance) surveyInLull() {
+	in.sleepMu.Lock()
+	defer in.sleepMu.Unlock()
+	ctx, cancel := context.WithTimeout(in.ctx, surveyTimeout)
+	defer cancel()
+	in.mu.Lock()
+	quiet := in.traffic.open == 0 && in.thawed == nil && in.guests == 0 && in.surveyIsDue()
+	in.traffic.stopSurvey = cancel
+	in.mu.Unlock()
+	if !quiet {
+		return
+	}
+	failures := in.eachRunning(func(_ app.Part, proc *process) error {
+		// One attempt only, or requests that came in step with the surveys would all wait for one.
+		if proc.study == nil || proc.leaving() || !proc.study.due.Swap(false) {
+			return nil
+		}
+		frozen, err := proc.study.Freeze(ctx)
+		if err != nil {
+			return err
+		}
+		defer frozen.Thaw()
+		return proc.study.survey(ctx, frozen)
+	})
+	for name, err := range failures {
+		in.host.opts.Logger.Debug("part was not surveyed", "stack", in.spec.ID, "part", name, "error", err)
+	}
+}
+
+func (s *study) survey(ctx context.Context, frozen *capture.Frozen) error {
+	err := frozen.Survey(ctx)
+	if err == nil {
+		s.used.Store(false)
+		s.due.Store(false)
+	}
+	return err
+}
+
+// surveyForSave covers the requests since the last lull. The save finds out for itself what makes a survey fail.
+func (p *process) surveyForSave(ctx context.Context) {
+	if p.study != nil && p.study.used.Load() {
+		ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+		defer cancel()
+		_ = p.study.survey(ctx, p.frozen)
+	}
+}
