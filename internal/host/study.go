@@ -18,6 +18,10 @@ const (
 	lull = time.Second
 	// Marks are cleared at most this often, and ever more rarely: see study.begin.
 	leastStudyGap = time.Second
+	// A request that takes this long may have gone through much memory, as an import does. The next
+	// one then has the marks cleared out of turn, up to maxExtraClears times.
+	heavyWork      = 200 * time.Millisecond
+	maxExtraClears = 8
 	// surveyTimeout bounds the pause of a part that nobody asks for.
 	surveyTimeout = time.Second
 )
@@ -25,17 +29,24 @@ const (
 // study follows the use of a booted process's memory.
 type study struct {
 	*capture.Usage
-	first, cleared time.Time   // when a request first came, and last had the marks cleared; guarded by Instance.mu
-	due            atomic.Bool // no survey has followed that yet
-	used           atomic.Bool // a request has come since the last survey
+	due  atomic.Bool // no survey has followed that yet
+	used atomic.Bool // a request has come since the last survey
+
+	// Guarded by Instance.mu.
+	first, cleared time.Time // when a request first came, and last had the marks cleared
+	extraClears    int
 }
 
 // begin notes a request, and reports whether to clear the marks first. The caller holds Instance.mu.
-func (s *study) begin(now time.Time) bool {
+func (s *study) begin(now time.Time, afterHeavyWork bool) bool {
 	s.used.Store(true)
-	if s.first.IsZero() {
+	switch {
+	case s.first.IsZero():
 		s.first = now
-	} else if now.Sub(s.cleared) < max(leastStudyGap, s.cleared.Sub(s.first)/2) {
+	case now.Sub(s.cleared) >= max(leastStudyGap, s.cleared.Sub(s.first)/2):
+	case afterHeavyWork && s.extraClears < maxExtraClears:
+		s.extraClears++
+	default:
 		return false
 	}
 	s.cleared = now
@@ -45,7 +56,9 @@ func (s *study) begin(now time.Time) bool {
 
 // traffic is guarded by Instance.mu.
 type traffic struct {
-	open       int                // requests, and others that put surveys off
+	open       int // requests, and others that put surveys off
+	openSince  time.Time
+	lastSpell  time.Duration      // for how long any were open, before the latest pause
 	lull       *time.Timer        // starts the surveys
 	stopSurvey context.CancelFunc // nil until the first
 }
@@ -56,8 +69,9 @@ func (in *Instance) Attend() (done func()) {
 	var cleared sync.WaitGroup
 	in.mu.Lock()
 	now, alone := time.Now(), in.traffic.open == 1
+	heavy := alone && in.traffic.lastSpell >= heavyWork
 	for _, p := range in.parts {
-		if proc := p.running; in.ctx.Err() == nil && proc != nil && proc.study != nil && proc.study.begin(now) {
+		if proc := p.running; in.ctx.Err() == nil && proc != nil && proc.study != nil && proc.study.begin(now, heavy) {
 			cleared.Add(1)
 			in.spawn(func() {
 				defer cleared.Done()
@@ -77,14 +91,20 @@ func (in *Instance) putOffSurveys() (done func()) {
 	t := &in.traffic
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	if t.open++; t.stopSurvey != nil {
+	if t.open++; t.open == 1 {
+		t.openSince = time.Now()
+	}
+	if t.stopSurvey != nil {
 		t.stopSurvey()
 	}
 	return func() {
 		in.mu.Lock()
 		defer in.mu.Unlock()
-		switch t.open--; {
-		case t.open > 0 || !in.surveyIsDue():
+		if t.open--; t.open > 0 {
+			return
+		}
+		switch t.lastSpell = time.Since(t.openSince); {
+		case !in.surveyIsDue():
 		case t.lull == nil:
 			t.lull = time.AfterFunc(lull, in.surveyInLull)
 		default:

@@ -8,6 +8,10 @@ import (
 	"tidewell/internal/image"
 )
 
+// A run of bulkPages that one survey saw is more often a buffer, or data being loaded, than what each
+// request needs. It goes on trial within bulkCredit wakes, and as a whole, which takes few faults.
+const bulkPages, bulkCredit = 32, 3
+
 // addSurveyed starts the working set of a tree that has never slept with the pages that it was seen to use.
 func (p *Plan) addSurveyed(memories []image.Memory, spaces []spaceLayout) {
 	seen := make([]map[uint64]uint8, len(memories)) // for each page, a bit for each survey that saw it
@@ -36,17 +40,29 @@ func (p *Plan) addSurveyed(memories []image.Memory, spaces []spaceLayout) {
 	for _, pages := range seen {
 		total += len(pages)
 	}
-	once := lesson{firstCredit: creditFor(total)}
 	for i, pages := range seen {
-		if i < len(spaces) && spaces[i].Breadth.Broad {
-			continue
-		}
-		for _, page := range slices.Sorted(maps.Keys(pages)) {
-			r := once.firstSighting(true)
-			if bits.OnesCount8(pages[page]) > 1 {
-				r = r.proven()
-			}
-			memories[i].Hot = append(memories[i].Hot, r.hotPage(page, &memories[i]))
+		if i >= len(spaces) || !spaces[i].Breadth.Broad {
+			memories[i].Hot = surveyedWorkingSet(&memories[i], pages, creditFor(total))
 		}
 	}
+}
+
+func surveyedWorkingSet(m *image.Memory, seen map[uint64]uint8, credit uint8) (hot []image.HotPage) {
+	var runs []pageRange
+	for _, page := range slices.Sorted(maps.Keys(seen)) {
+		runs = appendRange(runs, onePage(page))
+	}
+	for _, run := range runs {
+		scattered, whole := lesson{firstCredit: credit}, lesson{firstCredit: bulkCredit}.firstSighting(true)
+		for page := run.Start; page < run.End; page++ {
+			r := scattered.firstSighting(true)
+			if bits.OnesCount8(seen[page]) > 1 {
+				r = r.proven()
+			} else if run.count() >= bulkPages {
+				r = whole
+			}
+			hot = append(hot, r.hotPage(page, m))
+		}
+	}
+	return hot
 }
