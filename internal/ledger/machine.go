@@ -9,10 +9,12 @@ import (
 	"maps"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"tidewell/internal/app"
 	"tidewell/internal/group"
 	"tidewell/internal/volume"
+	"tidewell/internal/wait"
 )
 
 // Machine is one replica of a stack: its State and its two volumes.
@@ -22,6 +24,8 @@ type Machine struct {
 	id  app.ID
 	dir string
 	set *Set
+
+	reads wait.Calls // of the volumes
 
 	mu         sync.Mutex
 	state      State
@@ -40,6 +44,9 @@ func (m *Machine) State() State {
 	return m.state
 }
 
+// LongestRead returns how long the oldest read of a volume has been waiting for the disk.
+func (m *Machine) LongestRead() time.Duration { return m.reads.Longest() }
+
 // Volume returns the replica of a durable part's volume.
 func (m *Machine) Volume(part app.Part) (*volume.Store, error) {
 	m.volumesMu.Lock()
@@ -55,6 +62,7 @@ func (m *Machine) Volume(part app.Part) (*volume.Store, error) {
 			return m.set.hooks().FetchBlock(ctx, m.id, part, block)
 		},
 		OnDamage: func(err error) { m.set.hooks().Damaged(m.id, err) },
+		Reads:    &m.reads,
 	})
 	if state := m.State(); err == nil && store.Index() < *state.written(part) {
 		err = errors.Join(fmt.Errorf("%w: it lacks writes after %d", volume.ErrCorrupt, store.Index()), store.Close())

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"path/filepath"
 
+	"tidewell/internal/failpoint"
 	"tidewell/internal/group"
 	"tidewell/internal/statefile"
 )
@@ -19,6 +20,7 @@ const (
 
 // readState returns the last checkpoint in dir, or the empty State if there is none.
 func readState(dir string) (s State, err error) {
+	failpoint.Hit("state.read")
 	switch err := stateFormat.Load(filepath.Join(dir, stateFile), &s); {
 	case err == nil, errors.Is(err, fs.ErrNotExist):
 		return s, nil

@@ -21,5 +21,5 @@ func (s *Scheduler) Congested() bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return time.Since(d.longHoldAt) < congestedFor ||
-		d.usualFaultRead > queueTarget && (d.faults.inFlight > 0 || time.Since(d.faultReadAt) < congestedFor)
+		d.usualFaultRead > queueTarget && (len(d.faults.running) > 0 || time.Since(d.faultReadAt) < congestedFor)
 }

@@ -46,7 +46,7 @@ type activity struct {
 // lane is a queue with an allowance of its own on the disk.
 type lane struct {
 	waiting      []*request // most urgent first
-	inFlight     int
+	running      []*request
 	inFlightCost float64
 }
 
@@ -135,7 +135,7 @@ func (d *disk) grantIn(l *lane, now time.Time) {
 	allowance := max(d.doneCost/d.busySeconds*queueTarget.Seconds(), leastAllowanceBytes)
 	for i := 0; i < len(l.waiting); {
 		r := l.waiting[i]
-		if l.inFlight > 0 && l.inFlightCost+r.cost() > allowance {
+		if len(l.running) > 0 && l.inFlightCost+r.cost() > allowance {
 			return
 		}
 		if r.class >= Load && d.turnOf(r.stack).After(now) {
@@ -151,7 +151,7 @@ func (d *disk) grantIn(l *lane, now time.Time) {
 		}
 		d.account(now)
 		l.waiting = slices.Delete(l.waiting, i, i+1)
-		l.inFlight, l.inFlightCost, r.began = l.inFlight+1, l.inFlightCost+r.cost(), now
+		l.running, l.inFlightCost, r.began = append(l.running, r), l.inFlightCost+r.cost(), now
 		if r.class >= Load {
 			d.backgroundBusy++
 		} else {
@@ -190,7 +190,7 @@ func (d *disk) grantAt(at time.Time) {
 
 // account adds the time since the last change, if the disk had work.
 func (d *disk) account(now time.Time) {
-	if d.faults.inFlight+d.bulk.inFlight > 0 {
+	if len(d.faults.running)+len(d.bulk.running) > 0 {
 		d.busySeconds += now.Sub(d.accountedAt).Seconds()
 	}
 	d.accountedAt = now
@@ -219,7 +219,7 @@ func (d *disk) finish(r *request) {
 	const keep = 1023.0 / 1024 // a capped disk serves hundreds at full speed, and then pauses
 	d.account(now)
 	d.doneCost, d.busySeconds = d.doneCost*keep+r.cost(), max(d.busySeconds*keep, 1e-6)
-	l.inFlight, l.inFlightCost = l.inFlight-1, l.inFlightCost-r.cost()
+	l.running, l.inFlightCost = slices.DeleteFunc(l.running, func(other *request) bool { return other == r }), l.inFlightCost-r.cost()
 	if r.class == Fault {
 		d.usualFaultRead += (min(now.Sub(r.arrived), longestFaultRead) - d.usualFaultRead) / faultsAveraged
 		d.faultReadAt = now

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"tidewell/internal/app"
 	"tidewell/internal/failpoint"
 	"tidewell/internal/ledger"
 	"tidewell/internal/wait"
@@ -15,6 +16,7 @@ import (
 const (
 	claimPatience    = claimTimeout + 100*time.Millisecond
 	tearDownPatience = time.Second
+	peekPatience     = 1500 * time.Millisecond
 	thawPatience     = 20 * time.Second
 )
 
@@ -59,6 +61,18 @@ func (m *Manager) enter(ctx context.Context, ask Ask, epoch uint64) (*session, *
 	}
 }
 
+// runs reports whether the part runs here, and is not about to sleep.
+func (m *Manager) runs(id app.ID, part app.Part) bool {
+	s := m.session(id)
+	if s == nil {
+		return false
+	}
+	s.mu.Lock()
+	instance, ending := s.instance, s.saving != nil || s.sealing || s.ctx.Err() != nil
+	s.mu.Unlock()
+	return instance != nil && !ending && instance.Parts()[part].State == app.Awake
+}
+
 // awaitEnd waits until the session has made way for the next. One that has left no
 // images, and is stuck, is not worth waiting for: any replica can boot the stack.
 func (s *session) awaitEnd(ctx context.Context) error {
@@ -69,6 +83,20 @@ func (s *session) awaitEnd(ctx context.Context) error {
 		return wait.On(ctx, s.done)
 	}
 	return declined(awaitBefore(ctx, s.done, time.Now().Add(tearDownPatience)))
+}
+
+// awaitReadable fails if the disk hangs on the state of a sleeping stack. This node would
+// answer every ping meanwhile, so a replica that relays to it would wait for ever.
+func (m *Manager) awaitReadable(ctx context.Context, id app.ID) error {
+	if m.Active(id) {
+		return nil
+	}
+	read := make(chan struct{})
+	go func() {
+		_, _ = m.Peek(id) // its errors are met again
+		close(read)
+	}()
+	return awaitBefore(ctx, read, time.Now().Add(peekPatience))
 }
 
 // awaitBefore fails with errStuck at the deadline.

@@ -19,16 +19,22 @@ const (
 	// A sample is late if this disk lacks what the others had committed two samples before.
 	// maxLateSamples makes the wait about as long as the boot that would end it.
 	maxLateSamples = 6
+	// longestRead is far beyond any read of a disk that works, however slowly: the node keeps its queue short.
+	longestRead = 5 * time.Second
 	// stayAwayTime is how long the next request has to find another home.
 	stayAwayTime = 30 * time.Second
 )
 
-var errOutrun = errors.New("this node's disk is far slower than those of the other replicas")
+var (
+	errOutrun   = errors.New("this node's disk is far slower than those of the other replicas")
+	errReadHung = errors.New("a read of this node's disk hangs")
+)
 
 // watchLag gives the stack up once someone has waited for seconds on this node's disk alone.
 func (s *session) watchLag(log *group.Handle) {
 	var earlier [2]uint64
 	var probes prober
+	var hang readHang
 	for late := 0; wait.For(s.ctx, lagSampleGap); {
 		stored, committed := log.Progress()
 		if stored < earlier[0] && committed != 0 {
@@ -37,22 +43,40 @@ func (s *session) watchLag(log *group.Handle) {
 			late = max(late-1, 0)
 		}
 		earlier = [2]uint64{earlier[1], committed}
+		hang.sample(s, committed)
 		switch due := probes.due(s); {
 		case s.idleFor() > 0 && !s.awaited.Load():
 		case late == maxLateSamples:
-			s.giveUp()
-		case due || stored < committed:
+			s.giveUp(errOutrun)
+		case hang.seen && committed > hang.committed && len(s.manager.otherReplicas(s.id)) > 0:
+			s.giveUp(errReadHung)
+		case due || stored < committed || hang.seen:
 			log.Probe()
 		}
 	}
 }
 
+// readHang is a read of the stack's images or volumes that does not end. The stack moves only if its
+// log commits meanwhile: storage that has stopped under all replicas at once leaves it nowhere to go.
+type readHang struct {
+	seen      bool
+	committed uint64 // when it was first seen
+}
+
+func (h *readHang) sample(s *session, committed uint64) {
+	if s.tenure.Machine().LongestRead() <= longestRead && !s.manager.Pace.Hung(string(s.id), longestRead) {
+		*h = readHang{}
+	} else if !h.seen {
+		*h = readHang{true, committed}
+	}
+}
+
 // giveUp ends the session, and keeps the stack away until this replica has stored another home's epoch.
-func (s *session) giveUp() {
+func (s *session) giveUp(cause error) {
 	m := s.manager
 	comeBack := m.stayAway(s.id, stayAwayTime)
 	defer comeBack()
-	s.end(errOutrun)
+	s.end(cause)
 	ctx, cancel := context.WithTimeout(m.ctx, stayAwayTime)
 	defer cancel()
 	for wait.For(ctx, probeAfter) {

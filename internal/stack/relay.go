@@ -175,6 +175,9 @@ func (m *Manager) serveRelay(ctx context.Context, _ peer.ID, request relay) (rep
 		}
 		return got, err
 	}
+	if err := m.awaitReadable(ctx, request.Ask.ID); err != nil {
+		return reply{}, declined(err)
+	}
 	if request.Revision != 0 {
 		hearing, cancel := context.WithTimeout(ctx, sealNewsTimeout)
 		m.awaitRevision(hearing, request.Ask.ID, request.Revision)

@@ -9,6 +9,7 @@ import (
 
 	"tidewell/internal/statefile"
 	"tidewell/internal/volume/cow"
+	"tidewell/internal/wait"
 )
 
 const (
@@ -28,7 +29,7 @@ func blocksPath(dir string, generation uint64) string {
 }
 
 // loadState opens the state of dir's checkpoint, or an empty one.
-func loadState(dir string) (*state, error) {
+func loadState(dir string, reads *wait.Calls) (*state, error) {
 	var c checkpoint
 	switch err := checkpointFormat.Load(filepath.Join(dir, checkpointName), &c); {
 	case errors.Is(err, fs.ErrNotExist):
@@ -44,13 +45,13 @@ func loadState(dir string) (*state, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	st := newState(cow.NewFile(file, c.Space), c.Summary)
+	st := newState(cow.NewFile(file, c.Space, reads), c.Summary)
 	st.hints = c.Hints
 	return st, nil
 }
 
 // createState makes an empty state that no checkpoint names yet.
-func createState(dir string, generation uint64) (*state, error) {
+func createState(dir string, generation uint64, reads *wait.Calls) (*state, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
@@ -61,7 +62,7 @@ func createState(dir string, generation uint64) (*state, error) {
 	if err := errors.Join(statefile.SyncDir(dir), statefile.SyncDir(filepath.Dir(dir))); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return newState(cow.NewFile(file, cow.Space{}), summary{Generation: generation}), nil
+	return newState(cow.NewFile(file, cow.Space{}, reads), summary{Generation: generation}), nil
 }
 
 // freeze flushes s and returns the checkpoint to write, and what to call after that.

@@ -232,7 +232,7 @@ func (s *Store) restore(r io.Reader) error {
 		return broken
 	}
 	// Two names take turns, so an interrupted restore leaves at most one stray file.
-	next, err := createState(s.dir, old.Generation^1)
+	next, err := createState(s.dir, old.Generation^1, s.opts.Reads)
 	if err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 
 	"tidewell/internal/statefile"
 	"tidewell/internal/volume/cow"
+	"tidewell/internal/wait"
 )
 
 // ErrCorrupt marks damage that this replica cannot mend by itself.
@@ -22,6 +23,8 @@ type Options struct {
 	FetchBlock func(ctx context.Context, id BlockID) ([]byte, error)
 	// OnDamage is called once, on its own goroutine, when the replica must be rebuilt.
 	OnDamage func(error)
+	// Reads times the reads of the disk.
+	Reads *wait.Calls
 }
 
 // Store is one replica of a volume.
@@ -44,7 +47,9 @@ type Store struct {
 
 // Open loads the last checkpoint in dir. It creates nothing until the first Apply.
 func Open(dir string, opts Options) (*Store, error) {
-	st, err := loadState(dir)
+	var st *state
+	var err error
+	opts.Reads.Time(func() { st, err = loadState(dir, opts.Reads) })
 	if err != nil {
 		return nil, fmt.Errorf("open volume %s: %w", dir, err)
 	}
@@ -84,7 +89,7 @@ func (s *Store) Apply(index uint64, batch []byte) error {
 				return nil
 			}
 			if st.file == nil {
-				if st, err = createState(s.dir, 0); err != nil {
+				if st, err = createState(s.dir, 0, s.opts.Reads); err != nil {
 					return err
 				}
 				s.state = st

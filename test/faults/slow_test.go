@@ -29,6 +29,45 @@ func TestSlowDiskOnTheHome(t *testing.T) {
 	a.awaitRest(c.Nodes...)
 }
 
+// The home's syncs are quick and it answers every ping.
+func TestReadsThatHangOnTheHome(t *testing.T) {
+	t.Parallel()
+	for _, step := range []string{"image.read", "volume.read"} {
+		t.Run(step, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t)
+			home, via := c.Nodes[0], c.Nodes[1]
+			a := deployTenant(t, c, "tally", home)
+			a.loadBallast()
+			a.sleep()
+			a.write(via)
+			trap, began := c.Arm(home, step, "delay 1h"), time.Now()
+			require.Equal(t, http.StatusBadGateway, c.Get(via, a.name, "/ballast/check").Status, "the open request ends")
+			a.readSince(began, via)
+			require.NotEqual(t, home, a.owner())
+
+			trap.Release()
+			a.write(home)
+			a.sleep()
+			a.awaitRest(c.Nodes...)
+		})
+	}
+}
+
+func TestHomeThatCannotReadASleepingStackLeavesItToItsStandby(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	home, via := c.Nodes[0], c.Nodes[1]
+	a := deployTenant(t, c, "tally", home)
+	before := a.read(via)
+	a.sleep()
+	a.awaitStandby()
+	a.awaitRest(c.Nodes...)
+	trap := c.Arm(home, "state.read", "delay 1h")
+	defer trap.Release()
+	require.Equal(t, before, a.readSince(time.Now(), via))
+}
+
 // A read of one stack's image hangs, which is all that the home knows of its disk when the other is asked for.
 func TestSwampedHomeOffersAWakeToItsStandby(t *testing.T) {
 	t.Parallel()

@@ -21,6 +21,9 @@ import (
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
+
+	"tidewell/internal/failpoint"
+	"tidewell/internal/wait"
 )
 
 // BlockBytes is the size of every block.
@@ -57,8 +60,9 @@ type Space struct {
 
 // File is the block file.
 type File struct {
-	file *os.File
-	hot  hotList
+	file  *os.File
+	reads *wait.Calls
+	hot   hotList
 
 	used, fresh bitmap
 	lowestFree  uint64   // no slot below it is free
@@ -70,11 +74,11 @@ type File struct {
 	queuedSlot uint64
 }
 
-// NewFile takes over file, whose last checkpoint recorded space.
-func NewFile(file *os.File, space Space) *File {
+// NewFile takes over file, whose last checkpoint recorded space. Its reads are timed in reads, which may be nil.
+func NewFile(file *os.File, space Space, reads *wait.Calls) *File {
 	// Neighbouring slots are seldom related, and the kernel reads ahead in the mount above.
 	_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_RANDOM)
-	f := &File{file: file, used: space.Used}
+	f := &File{file: file, reads: reads, used: space.Used}
 	f.used.set(0)
 	f.hot.load(space.Hot)
 	return f
@@ -98,7 +102,10 @@ func (f *File) Read(pointers []Pointer, dst []byte) (damaged []int, err error) {
 		}
 		slot := pointers[start].Slot
 		f.hot.touch(slot, end-start)
-		_, err := f.file.ReadAt(dst[start*BlockBytes:end*BlockBytes], int64(slot)*BlockBytes)
+		f.reads.Time(func() {
+			failpoint.Hit("volume.read")
+			_, err = f.file.ReadAt(dst[start*BlockBytes:end*BlockBytes], int64(slot)*BlockBytes)
+		})
 		if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, unix.EIO) {
 			return nil, fmt.Errorf("read blocks: %w", err)
 		}
