@@ -15,6 +15,8 @@ const (
 	holdTime = 4500 * time.Millisecond
 	// refusalTime is the promised 5 s, less a little for the answer to travel.
 	refusalTime = 4900 * time.Millisecond
+	// stallsPerRefusal is how often a starved node may lose the processor between a deadline and its 503.
+	stallsPerRefusal = 4
 )
 
 type socketKey struct{}
@@ -46,14 +48,13 @@ func queueTime(r *http.Request) (waited time.Duration) {
 }
 
 // hold returns the context of a request that may wait for its app until it is as old as limit.
-func (x *exchange) hold(limit time.Duration) (context.Context, context.CancelFunc) {
+// A starved node needs some of that time for the refusal, but half of what is left is always used.
+func (x *exchange) hold(limit, stall time.Duration) (context.Context, context.CancelFunc) {
 	x.queued = queueTime(x.r)
-	if x.queued < refusalTime {
-		// A node that was this slow to begin will be as slow to refuse. Half of the rest is always used.
-		limit -= x.queued
-		limit -= min(x.queued, max(limit/2, 0))
-	} // else it is too late to refuse, and serving it is the best that is left
-	return context.WithDeadline(x.r.Context(), x.began.Add(limit))
+	limit -= x.queued
+	// A node that was this slow to begin will be as slow to refuse.
+	reserve := max(x.queued, stallsPerRefusal*stall-(refusalTime-holdTime))
+	return context.WithDeadline(x.r.Context(), x.began.Add(limit-min(reserve, max(limit/2, 0))))
 }
 
 // tooLateToRefuse reports whether a 503 would break its promise. The entry alone can tell.

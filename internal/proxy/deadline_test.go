@@ -3,6 +3,7 @@ package proxy_test
 import (
 	"context"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -42,4 +43,21 @@ func TestARequestThatQueuedForFiveSecondsIsServedButNeverRefused(t *testing.T) {
 			require.Equal(t, status, resp.StatusCode)
 		})
 	}
+}
+
+// The entry stalls past the 5 s while it holds the request, and the app is up by then.
+func TestARequestThatCanNoLongerBeRefusedIsForwarded(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 0, echo)
+	var stalled atomic.Bool
+	r.admit = func() error {
+		if stalled.Swap(true) {
+			return nil
+		}
+		time.Sleep(5 * time.Second)
+		return context.DeadlineExceeded
+	}
+	_, body := r.post("/", "late")
+	require.Equal(t, "late", body)
+	require.EqualValues(t, 1, r.reached.Load())
 }

@@ -31,9 +31,16 @@ func (p *Proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		x.report(x.answer(Invalid, http.StatusBadRequest, "The request's body did not arrive whole."))
 		return
 	}
-	hold, cancel := x.hold(holdTime)
+	hold, cancel := x.hold(holdTime, p.lateness.recent())
 	defer cancel()
-	if err := p.deliver(hold, x); err != nil {
+	err := p.deliver(hold, x)
+	if err != nil && isRefusal(err) && x.tooLateToRefuse() && x.rewind() {
+		// The node has stalled. Forwarding the request is the one way left to keep the promise.
+		again, cancel := context.WithTimeout(r.Context(), holdTime)
+		defer cancel()
+		err = p.deliver(again, x)
+	}
+	if err != nil {
 		outcome := x.fail(err)
 		x.report(outcome)
 		if (outcome == Refused || outcome == Unknown) && r.Context().Err() == nil {
@@ -82,6 +89,7 @@ func (p *Proxy) locate(hold context.Context, x *exchange) error {
 		return errTooManyHeld
 	}
 	defer p.held.leave(x.name)
+	p.lateness.sample()
 	guess, err := p.opts.Router.Guess(hold, x.name)
 	if err != nil {
 		return err

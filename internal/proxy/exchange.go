@@ -32,6 +32,7 @@ type exchange struct {
 	// forEntry says that w leads to another node's proxy, not to the client.
 	forEntry bool
 	streamed *streamedBody // nil if the body is held, or there is none
+	offered  bool          // it has gone from an entry to a home
 
 	wake, timing string
 
@@ -82,8 +83,10 @@ func (x *exchange) rewind() bool {
 	if held, ok := x.r.Body.(upstream.HeldBody); ok {
 		_, _ = held.Seek(0, io.SeekStart)
 	}
-	return x.streamed == nil
+	return x.canRewind()
 }
+
+func (x *exchange) canRewind() bool { return x.streamed == nil || !x.offered }
 
 // closeIfBodyUnread keeps the server from waiting for the rest of a body before it
 // sends an early response, and from taking that rest for the next request.

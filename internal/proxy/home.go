@@ -21,13 +21,13 @@ const timingHeader = "Tidewell-Timing"
 func (p *Proxy) serveHome(w http.ResponseWriter, r *http.Request) {
 	id, millis, _ := strings.Cut(r.Header.Get(forwardHeader), " ")
 	left, _ := strconv.Atoi(millis) // without a time the request is refused
-	x := &exchange{w: w, r: r, began: time.Now(), forEntry: true}
+	x := &exchange{w: w, r: r, began: time.Now(), forEntry: true, offered: true}
 	x.ask = stack.Ask{ID: app.ID(id), Wake: app.Web, Cause: "request", Path: r.URL.Path}
 	if err := x.takeBody(); err != nil {
 		x.fail(notSent{err})
 		return
 	}
-	hold, cancel := x.hold(time.Duration(left) * time.Millisecond)
+	hold, cancel := x.hold(time.Duration(left)*time.Millisecond, 0) // the entry watches the 5 s
 	defer cancel()
 	switch err := p.sendToApp(hold, x); {
 	case err == nil:
@@ -43,7 +43,10 @@ func (p *Proxy) serveHome(w http.ResponseWriter, r *http.Request) {
 
 // sendToApp sends the request to the app on this node, and passes its response on.
 func (p *Proxy) sendToApp(hold context.Context, x *exchange) error {
-	pass, err := p.opts.Admit(hold, x.ask)
+	// A request that waited here for a wake would be lost with this node. The entry can wait in its place.
+	ask := x.ask
+	ask.IfRunning = x.canRewind()
+	pass, err := p.opts.Admit(hold, ask)
 	if err != nil {
 		return notSent{err}
 	}

@@ -3,7 +3,9 @@ package proxy
 import (
 	"context"
 	"errors"
+	"io"
 	"net/http"
+	"strconv"
 
 	"tidewell/internal/pace"
 	"tidewell/internal/route"
@@ -52,6 +54,11 @@ func wasNotSent(err error) bool {
 	return held || errors.Is(err, upstream.ErrNotSent)
 }
 
+// isRefusal reports whether err, in time, would be answered with 503.
+func isRefusal(err error) bool {
+	return wasNotSent(err) && !errors.Is(err, stack.ErrHealthy) && !errors.Is(err, route.ErrNoApp)
+}
+
 // mayBeElsewhere reports whether a request that was not sent could succeed at another home.
 func mayBeElsewhere(err error) bool {
 	return route.Passing(err) || errors.Is(err, errMisdirected) || errors.Is(err, upstream.ErrServerGone)
@@ -87,6 +94,10 @@ func (x *exchange) answer(outcome Outcome, status int, text string) Outcome {
 	}
 	x.w.Header().Set("Cache-Control", "no-store")
 	x.closeIfBodyUnread()
-	http.Error(x.w, text, status)
+	x.w.Header().Set("Content-Type", "text/plain; charset=utf-8")
+	x.w.Header().Set("Content-Length", strconv.Itoa(len(text)+1))
+	x.w.WriteHeader(status)
+	_, _ = io.WriteString(x.w, text+"\n")
+	_ = http.NewResponseController(x.w).Flush() // now, before a log or a metric can hold it up
 	return outcome
 }

@@ -81,6 +81,7 @@ func AdmitTo(stacks *stack.Manager) func(context.Context, stack.Ask) (Pass, erro
 type Proxy struct {
 	opts     Options
 	held     heldCount
+	lateness lateness
 	homes    *upstream.Peers
 	homeSide *http.Server
 	// failureLog keeps an outage from flooding the log.

@@ -37,6 +37,7 @@ func (p *Proxy) sendToHome(hold context.Context, x *exchange) error {
 	until, _ := hold.Deadline()
 	forward := string(x.ask.ID) + " " + strconv.FormatInt(time.Until(until).Milliseconds(), 10)
 	x.r.Header[forwardHeader] = []string{forward}
+	x.offered = true
 	resp, err := conn.Do(ctx, x.r, nil) // the home has gated it
 	if err != nil {
 		return err

@@ -28,6 +28,8 @@ type Ask struct {
 	// Waited is how long the request has been held. A repeated ask may find the wake
 	// already done, and must still report it.
 	Waited time.Duration `cbor:"5,keyasint,omitempty"`
+	// IfRunning makes Admit fail at once, and wake nothing, unless the part runs.
+	IfRunning bool `cbor:"-"`
 }
 
 // Answer says where a stack is.

@@ -32,6 +32,9 @@ type Pass struct {
 // be. After an error nothing has reached the stack. The error may be ErrHealthy,
 // or *Elsewhere if the home has moved.
 func (m *Manager) Admit(ctx context.Context, ask Ask) (*Pass, error) {
+	if ask.IfRunning && !m.runs(ask.ID, ask.Wake) {
+		return nil, fmt.Errorf("%w: its %s is not running", ErrUnavailable, ask.Wake)
+	}
 	pass, newer, err := m.admit(ctx, ask, 0, true)
 	switch {
 	case newer != nil:

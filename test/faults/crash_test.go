@@ -80,6 +80,26 @@ func deadOwner(t *testing.T) {
 	}
 }
 
+// The entry has only just had an answer from the home, so it sends the next request without asking.
+func TestHomeThatDiesBeforeTheAppRunsCostsNoRequest(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	a := deployTenant(t, c, "tally", c.Nodes[0])
+	for _, step := range []string{"wake.claiming", "wake.claimed", "resume.app"} {
+		a.sleep() // the next sleep has little to save
+		via := c.Others(a.owner())[0]
+		a.write(via)
+		home := a.owner()
+		trap := c.Arm(home, step, "kill")
+		a.write(via)
+		a.sleep()
+		require.NotEqual(t, unknown, a.tryWrite(via, 16), step)
+		trap.Await()
+		c.Restart(home)
+		a.read(via)
+	}
+}
+
 func noQuorum(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
