@@ -76,6 +76,7 @@ func New(opts Options) *API {
 	a.handleAtHome("GET /v1/apps/{name}", nil, a.status)
 	a.handleAtHome("DELETE /v1/apps/{name}", nil, a.destroy)
 	a.handleAtHome("POST /v1/apps/{name}/sleep", nil, a.sleep)
+	a.handleAtHome("POST /v1/apps/{name}/move", nil, a.move)
 	a.handleAtHome("GET /v1/apps/{name}/releases", nil, a.releases)
 	a.handleAtHome("POST /v1/apps/{name}/releases", a.createInTurn, a.deploy)
 	a.handleAtHome("POST /v1/apps/{name}/run", nil, a.run)

@@ -47,6 +47,7 @@ type verbs struct {
 	Node   nodeVerb   `cmd:"" group:"Cluster" help:"Run one node."`
 	Nodes  nodesVerb  `cmd:"" group:"Cluster" help:"List the cluster's nodes."`
 	Drain  drainVerb  `cmd:"" group:"Cluster" help:"Move everything off a node, so that it can be stopped."`
+	Move   moveVerb   `cmd:"" group:"Cluster" help:"Put an app to sleep, and make another of its replicas its home."`
 	Remove removeVerb `cmd:"" group:"Cluster" help:"Give up nodes that are lost for good, with their data."`
 	Tokens tokensVerb `cmd:"" group:"Cluster" help:"Show or change the tokens that are limited to given apps."`
 	Doctor doctorVerb `cmd:"" group:"Cluster" help:"Check that this machine can run a node."`

@@ -51,6 +51,12 @@ func (c *Client) Sleep(ctx context.Context, name string) error {
 	return err
 }
 
+// Move puts the app to sleep, and makes that node, which must hold a replica, its home.
+func (c *Client) Move(ctx context.Context, name, node string) error {
+	_, err := call[struct{}](ctx, c, http.MethodPost, appPath(name, "/move?node="+url.QueryEscape(node)), nil)
+	return err
+}
+
 // Destroy deletes the app, its data and its domains.
 func (c *Client) Destroy(ctx context.Context, name string) error {
 	_, err := call[struct{}](ctx, c, http.MethodDelete, appPath(name, ""), nil)

@@ -86,6 +86,7 @@ func New(opts Options) *Manager {
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	peer.Handle(m.Peers, locateCall, func(ctx context.Context, _ peer.ID, ask Ask) (Answer, error) { return m.Locate(ctx, ask) })
 	peer.Handle(m.Peers, relayCall, m.serveRelay)
+	peer.Handle(m.Peers, adoptCall, m.serveAdopt)
 	peer.Handle(m.Peers, revisionCall, m.serveRevision)
 	peer.Handle(m.Peers, volumeBlockCall, m.serveVolumeBlock)
 	return m

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"slices"
 
 	"tidewell/internal/lab/reference"
 )
@@ -41,35 +40,23 @@ func (r *run) trained(ctx context.Context, specs []spec) ([]*stack, error) {
 
 func pageLoad(s *stack) []reference.Visit { return someVisits(s, pageLoadRequests) }
 
-// keepHot returns the crowd with new stacks for those that a hot node has handed to their
-// standbys. Each storm would otherwise be easier than the last.
-func (r *run) keepHot(ctx context.Context, stacks []*stack) ([]*stack, error) {
-	if len(r.StartAt) > 0 { // an agreed start leaves no time to make stacks
-		return stacks, nil
+// keepHot brings back the stacks that a hot node has handed to their standbys.
+// Each storm would otherwise be easier than the last.
+func (r *run) keepHot(ctx context.Context, stacks []*stack) error {
+	if len(r.StartAt) > 0 { // an agreed start leaves no time for it
+		return nil
 	}
-	if err := each(ctx, stacks, setupParallel, r.locate); err != nil {
-		return nil, err
-	}
-	var moved []*stack
 	specs := r.crowdSpecs()
-	for i, want := range specs {
-		if r.takesHotWakes(want.home) && stacks[i].home != want.home {
-			moved = append(moved, stacks[i])
-		} else {
-			specs[i].home = stacks[i].home
+	return each(ctx, indexes(len(stacks)), len(stacks), func(ctx context.Context, i int) error {
+		s, home := stacks[i], specs[i].home
+		s.broughtBack = false
+		if err := r.locate(ctx, s); err != nil || s.home == home {
+			return err
 		}
-	}
-	if len(moved) == 0 {
-		return stacks, nil
-	}
-	r.report.AddFigure("made anew between storms, having left a hot node", "stacks", float64(len(moved)))
-	if err := r.destroy(ctx, moved); err != nil {
-		return nil, err
-	}
-	next, err := r.provide(ctx, specs)
-	if err != nil {
-		return nil, err
-	}
-	fresh := slices.DeleteFunc(slices.Clone(next), func(s *stack) bool { return slices.Contains(stacks, s) })
-	return next, r.train(ctx, fresh, r.Idle, pageLoad)
+		if err := r.idle(ctx, s, r.Idle); err != nil {
+			return err
+		}
+		s.broughtBack = true
+		return insist(ctx, func() error { return r.api.Move(ctx, s.name, home) })
+	})
 }

@@ -29,9 +29,10 @@ const keptBoot = "kept"
 // stack is one deployed reference stack.
 type stack struct {
 	spec
-	name, host string
-	id         app.ID
-	data       reference.Data
+	name, host  string
+	id          app.ID
+	data        reference.Data
+	broughtBack bool // to its home since the last storm, which left it asleep
 
 	mu       sync.Mutex // guards all below
 	boot     string     // of the app that answered last

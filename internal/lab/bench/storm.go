@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewell/internal/lab/machine"
@@ -61,6 +62,12 @@ func planStorm(stacks []*stack, window time.Duration, surgePercent int) []arriva
 	count := len(stacks)
 	plan := make([]arrival, count)
 	order, pageLoads, ranks, weights := rand.Perm(count), rand.Perm(count), rand.Perm(count), harmonic(count)
+	// Those to be saved come last, and must be awake.
+	for i, last := count-1, count-1; i >= 0 && last >= count-count*beingSavedPercent/100; i-- {
+		if !stacks[order[i]].broughtBack {
+			order[i], order[last], last = order[last], order[i], last-1
+		}
+	}
 	for i := range plan {
 		a := arrival{stack: stacks[order[i]], due: time.Second + rand.N(window-time.Second), requests: 1, savedAt: -1}
 		if i < (count*surgePercent+50)/100 {
@@ -120,7 +127,23 @@ func (r *run) blow(ctx context.Context, stacks []*stack, w weather) error {
 	err = each(ctx, plan, len(plan), func(ctx context.Context, a arrival) error { return r.arrive(ctx, a, start, w) })
 	if err == nil && w.victim == "" {
 		r.recordCost(w.series+" and its traffic", r.cost(stacks...).Minus(before), len(stacks))
+		err = r.countHandedOn(ctx, stacks, w.series)
 	}
+	return err
+}
+
+// countHandedOn notes how many of a storm's wakes went to a standby.
+func (r *run) countHandedOn(ctx context.Context, stacks []*stack, series string) error {
+	var moved atomic.Int64
+	err := each(ctx, stacks, setupParallel, func(ctx context.Context, s *stack) error {
+		home := s.home
+		err := r.locate(ctx, s)
+		if s.home != home {
+			moved.Add(1)
+		}
+		return err
+	})
+	r.report.AddFigure(series+": woken on their standbys", "stacks", float64(moved.Load()))
 	return err
 }
 
@@ -181,11 +204,11 @@ func (r *run) follow(ctx context.Context, a arrival, how request, series string)
 	}
 }
 
-func (r *run) storms(ctx context.Context, stacks []*stack, series string) (err error) {
+func (r *run) storms(ctx context.Context, stacks []*stack, series string) error {
 	r.headline(series)
 	timeIsUp := r.timeIsUp()
 	for wakes := 0; len(r.StartAt) > 0 || wakes < r.Wakes && !timeIsUp(); wakes += len(stacks) {
-		if stacks, err = r.keepHot(ctx, stacks); err != nil {
+		if err := r.keepHot(ctx, stacks); err != nil {
 			return err
 		}
 		if err := r.blow(ctx, stacks, weather{series: series}); err != nil {

@@ -1,0 +1,17 @@
+package api
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+)
+
+func (a *API) move(w http.ResponseWriter, call stackCall) error {
+	name, replicas := call.URL.Query().Get("node"), a.Stacks.Replicas(call.id)
+	names := a.names(replicas)
+	i := slices.Index(names, name)
+	if i < 0 {
+		return failure(http.StatusBadRequest, "%q holds no replica of %s; choose among %s", name, call.id.Name(), strings.Join(names, ", "))
+	}
+	return Answer(w, struct{}{}, a.Stacks.Move(call.Context(), call.id, replicas[i]))
+}

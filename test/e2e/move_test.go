@@ -1,0 +1,40 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/app"
+	"tidewell/test/harness"
+)
+
+func TestMoveTakesAnAppToEachReplicaWithItsImages(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{})
+	deployProbe(t, c, "probe")
+	last := readVisit(t, c.GetPatiently(c.Nodes[0], "probe", "/visit"))
+	require.Contains(t, c.Refused("move", "probe", "nobody"), "choose among")
+
+	home := c.Owner("probe")
+	for _, to := range append(c.Others(home), home, home) {
+		c.Tidewell("move", "probe", to.Name)
+		status := c.Status("probe")
+		require.Equal(t, app.Asleep, status.State)
+		require.Equal(t, to.Name, status.Owner)
+
+		reply := c.Get(c.Live(), "probe", "/visit")
+		last = last.next()
+		require.Equal(t, last, readVisit(t, reply))
+		require.Equal(t, "image", reply.Wake())
+	}
+}
+
+func TestMoveRefusesToLeaveTheImagesBehind(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{NodeFlags: []string{"--no-standby"}})
+	deployProbe(t, c, "probe")
+	last := readVisit(t, c.GetPatiently(c.Nodes[0], "probe", "/visit"))
+	require.Contains(t, c.Refused("move", "probe", c.Others(c.Owner("probe"))[0].Name), "--no-standby")
+	require.Equal(t, last.next(), readVisit(t, c.Get(c.Live(), "probe", "/visit")))
+}
