@@ -97,7 +97,7 @@ func (s *saver) inspect(ctx context.Context, external fdstate.Claimer) (*pager.P
 	spaces, living := make([]pager.Space, len(s.live)), s.PIDs()
 	for i, p := range s.live {
 		objects.Procs = append(objects.Procs, fdstate.Process{PID: p.pid, NSPID: p.innerID, Maps: p.space.unnamed})
-		spaces[i] = pager.Space{PID: p.pid, Areas: p.space.content, Touched: s.usage.touchedBy(p.pid, living)}
+		spaces[i] = pager.Space{PID: p.pid, Areas: p.space.content, Surveyed: s.usage.of(p.pid, living)}
 	}
 
 	var group errgroup.Group

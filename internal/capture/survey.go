@@ -1,6 +1,7 @@
 package capture
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/bits"
@@ -34,9 +35,9 @@ const (
 // surveyed is a process whose touched pages are being narrowed down.
 type surveyed struct {
 	*liveProcess
-	vdso    stub.Area
-	touched []pager.Span
-	open    []openArea
+	touches
+	vdso stub.Area
+	open []openArea
 }
 
 // openArea is a mapping with pieces that were touched in part.
@@ -46,14 +47,14 @@ type openArea struct {
 	cuts   []uint64  // of this round, from the area's start to its end
 }
 
-func (s *saver) survey(ctx context.Context) (found []touches, err error) {
+func (s *saver) survey(ctx context.Context, idle bool) (found []touches, err error) {
 	var processes []*surveyed
 	room := s.usage.memoryBytes - surveyBytes
 	for _, p := range s.live {
 		for i := range p.mappings {
 			room -= int64(p.mappings[i].ownBytes)
 		}
-		if sp := newSurveyed(p); sp != nil {
+		if sp := newSurveyed(p, idle, s.usage.startsOf(p.pid)); sp != nil {
 			processes = append(processes, sp)
 		}
 	}
@@ -67,49 +68,85 @@ func (s *saver) survey(ctx context.Context) (found []touches, err error) {
 		}
 	}
 	for _, p := range processes {
-		found = append(found, touches{pid: p.pid, parent: p.parent.pid, pages: p.touched})
+		found = append(found, p.touches)
 	}
 	return found, nil
 }
 
-// newSurveyed returns nil if there is nothing to learn from the process.
-func newSurveyed(live *liveProcess) *surveyed {
-	p, touchedPages := &surveyed{liveProcess: live}, uint64(0)
+// newSurveyed returns nil if the process has nothing to tell, or cannot take an injection.
+// earlier has where its mappings began at the last survey.
+func newSurveyed(live *liveProcess, idle bool, earlier []uint64) *surveyed {
+	p := &surveyed{liveProcess: live, touches: touches{of: live.pid, childOf: live.parent.pid}}
+	var areas []*mapping
 	for i := range p.mappings {
 		m := &p.mappings[i]
-		if m.name == "[vdso]" {
+		p.starts = append(p.starts, m.Start)
+		switch private := m.Traits&isShared == 0; {
+		case m.name == "[vdso]":
 			p.vdso = stub.Area{Start: m.Start, End: m.End}
-		}
-		private := m.Traits&isShared == 0
-		switch {
-		case m.isKernels() || m.oddFlag != "" || m.Traits&droppable != 0:
-		case private && m.device == 0 || !private && m.isSharedAnonymous():
-			if m.hugeBytes < m.touchedBytes { // a huge page has one mark for all of it
-				touchedPages += (m.touchedBytes - m.hugeBytes) / pageBytes
-			}
-			if p.isOpen(m) {
-				p.open = append(p.open, openArea{area: m, pieces: []mapping{*m}})
-			}
+		case m.isKernels() || m.oddFlag != "" || m.Traits&droppable != 0 || m.touchedBytes == 0:
+		case private && m.device == 0 || !private && !idle && m.isSharedAnonymous():
+			areas = append(areas, m)
 		case private && m.changed && m.touchedBytes*8 >= m.residentBytes: // not every file's mapping can be mended
-			p.touched = append(p.touched, pager.Span{Start: m.Start, End: m.End})
+			p.pages = append(p.pages, pager.Span{Start: m.Start, End: m.End})
 		}
 	}
 	// An injection ends with a SIGSTOP, which would discard a SIGCONT.
 	continued := slices.ContainsFunc(p.statuses, func(state proc.Fields) bool {
 		return (state.Number("SigPnd", 16)|state.Number("ShdPnd", 16))&signalBit(unix.SIGCONT) != 0
 	})
-	if touchedPages > maxTouchedPages || p.vdso.Start == 0 || continued {
+	if p.stirred = idle; idle {
+		areas = besideTheHeap(areas, earlier)
+	}
+	if p.vdso.Start == 0 || continued || touchedPages(areas...) > maxTouchedPages {
 		return nil
+	}
+	for _, m := range areas {
+		if p.isOpen(m) {
+			p.open = append(p.open, openArea{area: m, pieces: []mapping{*m}})
+		}
 	}
 	return p
 }
 
+// touchedPages leaves out huge pages, which have one mark each and are never taken.
+func touchedPages(areas ...*mapping) (pages uint64) {
+	for _, m := range areas {
+		pages += (max(m.touchedBytes, m.hugeBytes) - m.hugeBytes) / pageBytes
+	}
+	return pages
+}
+
+// besideTheHeap picks from the areas that an idle process has touched, most likely in a collection. It leaves
+// out the largest, and the old pieces of a scattered heap. What remains holds the objects that were
+// moved, and the collector's own records, which the next allocations go through.
+func besideTheHeap(areas []*mapping, earlier []uint64) []*mapping {
+	areas = slices.DeleteFunc(areas, func(m *mapping) bool {
+		_, old := slices.BinarySearch(earlier, m.Start)
+		return m.isScattered() && (old || earlier == nil)
+	})
+	slices.SortStableFunc(areas, func(a, b *mapping) int { return cmp.Compare(a.touchedBytes, b.touchedBytes) })
+	total := uint64(0)
+	areas = slices.DeleteFunc(areas, func(m *mapping) bool {
+		total += touchedPages(m)
+		return total > maxTouchedPages
+	})
+	slices.SortFunc(areas, func(a, b *mapping) int { return cmp.Compare(a.Start, b.Start) })
+	return areas
+}
+
 // isOpen notes a piece that was mostly touched, and reports whether it was touched only in part.
 func (p *surveyed) isOpen(m *mapping) bool {
+	quarters := uint64(3)
+	if p.stirred { // such pages are installed only once, so they are not worth more rounds
+		quarters = 1
+	}
+	// Shared memory may have pages that only other processes have in their tables.
+	allSeen := m.Traits&isShared == 0 || m.residentBytes*2 >= m.End-m.Start
 	switch {
 	case m.touchedBytes == 0, m.hugeBytes > 0 && m.hugeBytes == m.residentBytes:
-	case m.touchedBytes*4 >= m.residentBytes*3 && m.hugeBytes == 0 && (m.Traits&isShared == 0 || m.residentBytes*2 >= m.End-m.Start):
-		p.touched = append(p.touched, pager.Span{Start: m.Start, End: m.End})
+	case m.hugeBytes == 0 && allSeen && m.touchedBytes*4 >= m.residentBytes*quarters:
+		p.pages = append(p.pages, pager.Span{Start: m.Start, End: m.End})
 	default:
 		return true
 	}

@@ -86,7 +86,7 @@ func TestSurveysDoNotPutOffATimedWait(t *testing.T) {
 		defer close(stopped)
 		for ctx.Err() == nil {
 			if frozen, err := part.Usage.Freeze(ctx); err == nil {
-				_ = frozen.Survey(ctx) // the last is cut short
+				_ = frozen.Survey(ctx, false) // the last is cut short
 				frozen.Thaw()
 			}
 		}
@@ -114,4 +114,18 @@ func TestATreeNearItsMemoryLimitIsNotCutUp(t *testing.T) {
 	require.NoError(t, part.Survey(t.Context()))
 	part.Cycle()
 	require.Greater(t, faultsOf(t, part, 1, answer), routePages)
+}
+
+func TestOnlyTheFirstWakeInstallsWhatIdleWorkTouched(t *testing.T) {
+	t.Parallel()
+	part := bootProbe(t, "routes")
+	part.Usage.Forget()
+	answer := askRoute(part, 1)
+	frozen := part.Freeze()
+	require.NoError(t, frozen.Survey(t.Context(), true))
+	frozen.Thaw()
+	part.Cycle()
+	require.Less(t, faultsOf(t, part, 1, answer), routePages*3/2, "the private heap's pages are in")
+	part.Cycle()
+	require.Greater(t, faultsOf(t, part, 1, answer), routePages*3/4, "they are on trial")
 }

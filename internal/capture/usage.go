@@ -15,7 +15,7 @@ import (
 )
 
 // keptSurveys is how many surveys count towards a working set.
-const keptSurveys = 4
+const keptSurveys = 5
 
 // Usage finds out which pages a booted tree uses, so that its first image has a working set.
 // The processor marks each page that is touched. Forget clears the marks and Survey reads them.
@@ -30,8 +30,10 @@ type Usage struct {
 
 // touches are the pages that one process was seen to use.
 type touches struct {
-	pid, parent int
+	of, childOf int // pids
 	pages       []pager.Span
+	stirred     bool     // by idle work, rather than by requests
+	starts      []uint64 // of all its mappings
 }
 
 // NewUsage follows the tree under a stub. memoryBytes is its limit, or 0 if that is ample.
@@ -64,18 +66,20 @@ func childrenOf(pid int) (children []int) {
 func (u *Usage) Freeze(ctx context.Context) (*Frozen, error) { return freeze(ctx, u.init, nil, u) }
 
 // Survey notes which pages a tree that Usage.Freeze stopped has touched since Forget.
-// The processes stay as they were. It returns soon after ctx ends.
-func (f *Frozen) Survey(ctx context.Context) error {
+// idle says that it has had no request since. The processes stay as they were. It returns soon after ctx ends.
+func (f *Frozen) Survey(ctx context.Context, idle bool) error {
 	f.inspecting.Lock()
 	defer f.inspecting.Unlock()
 	if f.thawed.Err() != nil {
 		return ErrThawed
+	} else if ctx.Err() != nil {
+		return ctx.Err()
 	}
 	s := &saver{Frozen: f}
 	if err := s.readTree(); err != nil { // which refuses those that cannot take an injection
 		return fmt.Errorf("survey memory: %w", err)
 	}
-	found, err := s.survey(ctx)
+	found, err := s.survey(ctx, idle)
 	if err != nil {
 		return fmt.Errorf("survey memory: %w", err)
 	}
@@ -88,22 +92,36 @@ func (f *Frozen) Survey(ctx context.Context) error {
 	return nil
 }
 
-// touchedBy returns what each survey saw a process use. The touches of a child that has ended
+// startsOf returns where a process's mappings began at the last survey, or nil.
+func (u *Usage) startsOf(pid int) []uint64 {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for _, survey := range slices.Backward(u.surveys) {
+		if i := slices.IndexFunc(survey, func(t touches) bool { return t.of == pid }); i >= 0 {
+			return survey[i].starts
+		}
+	}
+	return nil
+}
+
+// of returns what the surveys saw a process use. The touches of a child that has ended
 // count for its parent, whose next fork is likely to repeat them. u may be nil.
-func (u *Usage) touchedBy(pid int, living []int) (bySurvey [][]pager.Span) {
+func (u *Usage) of(pid int, living []int) (seen pager.Surveyed) {
 	if u == nil {
-		return nil
+		return seen
 	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	for _, survey := range u.surveys {
 		var pages []pager.Span
 		for _, t := range survey {
-			if t.pid == pid || t.parent == pid && !slices.Contains(living, t.pid) {
+			if t.of == pid && t.stirred {
+				seen.Stirred = t.pages
+			} else if !t.stirred && (t.of == pid || t.childOf == pid && !slices.Contains(living, t.of)) {
 				pages = append(pages, t.pages...)
 			}
 		}
-		bySurvey = append(bySurvey, pages)
+		seen.Used = append(seen.Used, pages)
 	}
-	return bySurvey
+	return seen
 }

@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"io"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,8 +30,9 @@ const (
 // study follows the use of a booted process's memory.
 type study struct {
 	*capture.Usage
-	due  atomic.Bool // no survey has followed that yet
-	used atomic.Bool // a request has come since the last survey
+	due     atomic.Bool // no survey has followed that yet
+	used    atomic.Bool // a request has come since the last survey
+	unsaved atomic.Bool // and since the last attempt to save, whose reads mark every page
 
 	// Guarded by Instance.mu.
 	first, cleared time.Time // when a request first came, and last had the marks cleared
@@ -40,6 +42,7 @@ type study struct {
 // begin notes a request, and reports whether to clear the marks first. The caller holds Instance.mu.
 func (s *study) begin(now time.Time, afterHeavyWork bool) bool {
 	s.used.Store(true)
+	s.unsaved.Store(true)
 	switch {
 	case s.first.IsZero():
 		s.first = now
@@ -140,32 +143,57 @@ func (in *Instance) surveyInLull() {
 		if proc.study == nil || proc.leaving() || !proc.study.due.Swap(false) {
 			return nil
 		}
-		frozen, err := proc.study.Freeze(ctx)
-		if err != nil {
-			return err
-		}
-		defer frozen.Thaw()
-		return proc.study.survey(ctx, frozen)
+		return proc.surveyInLull(ctx)
 	})
 	for name, err := range failures {
 		in.host.opts.Logger.Debug("part was not surveyed", "stack", in.spec.ID, "part", name, "error", err)
 	}
 }
 
-func (s *study) survey(ctx context.Context, frozen *capture.Frozen) error {
-	err := frozen.Survey(ctx)
+func (p *process) surveyInLull(ctx context.Context) error {
+	defer p.rehearse(ctx)()
+	frozen, err := p.study.Freeze(ctx)
+	if err != nil {
+		return err
+	}
+	err = frozen.Survey(ctx, false)
 	if err == nil {
-		s.used.Store(false)
-		s.due.Store(false)
+		p.study.used.Store(false)
+	}
+	if frozen.Thaw(); err == nil && ctx.Err() == nil {
+		p.study.Forget() // so that the next survey shows only what has happened since
 	}
 	return err
 }
 
-// surveyForSave covers the requests since the last lull. The save finds out for itself what makes a survey fail.
+// rehearse opens a session for a survey to see, if the program has that need. After a wake the app's
+// pool opens new ones, while the requests that were surveyed may have used old ones.
+func (p *process) rehearse(ctx context.Context) (end func()) {
+	if p.Rehearse == nil {
+		return func() {}
+	}
+	conn, err := p.net.box.Probe(ctx, p.Port)
+	if err != nil {
+		return func() {}
+	}
+	_ = conn.SetDeadline(time.Now().Add(surveyTimeout))
+	leave, _ := p.Rehearse(conn) // the survey is of use even without it
+	return func() {
+		defer conn.Close()
+		_ = conn.SetDeadline(time.Now().Add(surveyTimeout))
+		if _, err := conn.Write(leave); err == nil {
+			_, _ = io.Copy(io.Discard, conn) // until its process has gone, so that no save meets it
+		}
+	}
+}
+
+// surveyForSave covers what the process has done since the last lull, unless it never had a request.
+// The save finds out for itself what makes a survey fail.
 func (p *process) surveyForSave(ctx context.Context) {
-	if p.study != nil && p.study.used.Load() {
+	if s := p.study; s != nil && s.unsaved.Swap(false) {
 		ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 		defer cancel()
-		_ = p.study.survey(ctx, p.frozen)
+		s.due.Store(false)
+		_ = p.frozen.Survey(ctx, !s.used.Swap(false))
 	}
 }

@@ -20,25 +20,44 @@ func TestAFirstWakeKnowsTheRequestsBeforeTheSleep(t *testing.T) {
 			t.Parallel()
 			s := puppetStack(t, Options{})
 			s.eval(fill)
-			study := s.running()[app.Web].study
 			var answer string
-			eventually(t, "a survey is complete", func() bool { // one may time out on a busy machine
+			if idles {
+				s.untilSurveyed(app.Web, func() { answer = s.eval(route) })
+				s.eval(sweep)
+			} else {
 				done := s.Attend()
 				answer = s.eval(route)
 				done()
-				if idles {
-					eventually(t, "a survey has begun", func() bool { return !study.due.Load() })
-					s.sleepMu.Lock()
-					defer s.sleepMu.Unlock()
-				}
-				return !idles || !study.used.Load()
-			})
-			if idles {
-				s.eval(sweep)
 			}
 			s.sleep()
 			require.Equal(t, answer, s.eval(route))
 			require.Less(t, s.Parts()[app.Web].Faults, int64(600))
 		})
 	}
+}
+
+func TestAFirstWakeKnowsWhatANewSessionNeeds(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	require.NoError(t, s.Ensure(s.context(), app.DB))
+	s.untilSurveyed(app.DB, func() {})
+	require.Empty(t, s.pids("postgres: app"), "the rehearsal is over")
+	s.sleep()
+	require.NoError(t, s.database().Ping(s.context()))
+	s.requireOrigins("", FromImage, "")
+	require.Less(t, s.running()[app.DB].pager.Stats().HeldFaults+s.Parts()[app.DB].Faults, int64(150))
+}
+
+// untilSurveyed repeats a request until a survey follows it, since one may time out on a busy machine.
+func (s *testStack) untilSurveyed(name app.Part, request func()) {
+	study := s.running()[name].study
+	eventually(s.t, "a survey is complete", func() bool {
+		done := s.Attend()
+		request()
+		done()
+		eventually(s.t, "a survey has begun", func() bool { return !study.due.Load() })
+		s.sleepMu.Lock()
+		defer s.sleepMu.Unlock()
+		return !study.used.Load()
+	})
 }

@@ -16,6 +16,7 @@ func (p *Plan) chooseWorkingSet(sources []source, memories []image.Memory, space
 			if !spaces[i].Breadth.Broad && len(memories[i].Hot) == 0 {
 				areas[i] = sp.areas
 			}
+			addStirred(&memories[i], sp.surveyed.Stirred)
 		}
 		seedWorkingSet(memories, areas)
 	} else {
@@ -46,15 +47,15 @@ func (p *Plan) chooseWorkingSet(sources []source, memories []image.Memory, space
 // globals, the generated code and the runtime's own heap; the large ones hold data.
 func seedWorkingSet(memories []image.Memory, areas [][]pageRange) {
 	type candidate struct {
-		memory  int
-		extents []image.Extent
-		pages   int
+		memory int
+		area   pageRange
+		pages  int
 	}
 	var candidates []candidate
 	for i := range areas {
 		for _, r := range areas[i] {
-			c := candidate{memory: i, extents: slices.Collect((&store{Memory: &memories[i]}).within(r))}
-			for _, e := range c.extents {
+			c := candidate{memory: i, area: r}
+			for e := range (&store{Memory: &memories[i]}).within(r) {
 				c.pages += int(e.Count)
 			}
 			candidates = append(candidates, c)
@@ -66,15 +67,10 @@ func seedWorkingSet(memories []image.Memory, areas [][]pageRange) {
 		if room -= c.pages; room < 0 {
 			break
 		}
-		m := &memories[c.memory]
-		for _, e := range c.extents {
-			for page := e.Page; page < e.End(); page++ {
-				m.Hot = append(m.Hot, record{}.hotPage(page, m))
-			}
-		}
+		addGuesses(&memories[c.memory], c.area, record{})
 	}
-	for _, m := range memories {
-		slices.SortFunc(m.Hot, func(a, b image.HotPage) int { return cmp.Compare(a.Page, b.Page) })
+	for i := range memories {
+		sortGuesses(&memories[i])
 	}
 }
 

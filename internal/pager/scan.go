@@ -35,14 +35,10 @@ type Area struct {
 
 // Space is one address space of a frozen tree.
 type Space struct {
-	PID   int    // as this process sees it
-	Areas []Area // in address order
-	// Touched has, for each of at most 8 surveys of a booted tree, the memory that it saw in use.
-	Touched [][]Span
+	PID      int    // as this process sees it
+	Areas    []Area // in address order
+	Surveyed Surveyed
 }
-
-// Span is a range of addresses.
-type Span struct{ Start, End uint64 }
 
 const (
 	// maxFilePages caps what one process reads ahead from its programs and libraries.
@@ -57,14 +53,14 @@ type Plan struct {
 }
 
 type spacePlan struct {
-	pid     int
-	layout  spaceLayout
-	areas   []pageRange // those of private memory
-	pieces  []piece     // in page order
-	touched [][]Span
-	old     *store // a snapshot; nil unless the space was restored, or forked from one that was
-	oldGaps gapList
-	rebuilt bool // the last wake made this very process, from pages of its own
+	pid      int
+	layout   spaceLayout
+	areas    []pageRange // those of private memory
+	pieces   []piece     // in page order
+	surveyed Surveyed
+	old      *store // a snapshot; nil unless the space was restored, or forked from one that was
+	oldGaps  gapList
+	rebuilt  bool // the last wake made this very process, from pages of its own
 }
 
 // mayShareWith reports whether a fork can have left two processes pages in common; see areForks.
@@ -100,7 +96,7 @@ func Scan(ctx context.Context, prev *Pager, spaces []Space) (*Plan, error) {
 		if err := ctx.Err(); err != nil {
 			return nil, err
 		}
-		sp := &spacePlan{pid: s.PID, touched: s.Touched}
+		sp := &spacePlan{pid: s.PID, surveyed: s.Surveyed}
 		if err := sp.scan(s.Areas, &unclaimed); err != nil {
 			return nil, fmt.Errorf("scan the memory of process %d: %w", s.PID, err)
 		}

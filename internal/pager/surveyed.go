@@ -1,6 +1,7 @@
 package pager
 
 import (
+	"cmp"
 	"maps"
 	"math/bits"
 	"slices"
@@ -8,9 +9,21 @@ import (
 	"tidewell/internal/image"
 )
 
+// Surveyed is what a process was seen to touch between its boot and its first sleep.
+type Surveyed struct {
+	Used    [][]Span // by requests, for each of at most 8 surveys
+	Stirred []Span   // by its idle work, such as a collection, which the next request may have to finish
+}
+
+// Span is a range of addresses.
+type Span struct{ Start, End uint64 }
+
 // A run of bulkPages that one survey saw is more often a buffer, or data being loaded, than what each
 // request needs. It goes on trial within bulkCredit wakes, and as a whole, which takes few faults.
 const bulkPages, bulkCredit = 32, 3
+
+// sharedCredit is short, because a fault on shared memory marks the 15 pages around it as well.
+const sharedCredit = 8
 
 // addSurveyed starts the working set of a tree that has never slept with the pages that it was seen to use.
 func (p *Plan) addSurveyed(memories []image.Memory, spaces []spaceLayout) {
@@ -26,7 +39,7 @@ func (p *Plan) addSurveyed(memories []image.Memory, spaces []spaceLayout) {
 		}
 	}
 	for i, sp := range p.spaces {
-		for survey, spans := range sp.touched {
+		for survey, spans := range sp.surveyed.Used {
 			for _, span := range spans {
 				r := pagesOf(span.Start, span.End)
 				note(i, r, survey)
@@ -41,8 +54,12 @@ func (p *Plan) addSurveyed(memories []image.Memory, spaces []spaceLayout) {
 		total += len(pages)
 	}
 	for i, pages := range seen {
-		if i >= len(spaces) || !spaces[i].Breadth.Broad {
-			memories[i].Hot = surveyedWorkingSet(&memories[i], pages, creditFor(total))
+		if m := &memories[i]; i >= len(spaces) {
+			for _, page := range slices.Sorted(maps.Keys(pages)) {
+				m.Hot = append(m.Hot, lesson{firstCredit: sharedCredit}.firstSighting(true).hotPage(page, m))
+			}
+		} else if !spaces[i].Breadth.Broad {
+			m.Hot = surveyedWorkingSet(m, pages, creditFor(total))
 		}
 	}
 }
@@ -65,4 +82,28 @@ func surveyedWorkingSet(m *image.Memory, seen map[uint64]uint8, credit uint8) (h
 		}
 	}
 	return hot
+}
+
+// addStirred has the first wake alone install those pages, and the second try them.
+func addStirred(m *image.Memory, spans []Span) {
+	once := record{proofs: 1, credit: 1, misses: stages[1].trial - 1}
+	for _, span := range spans {
+		addGuesses(m, pagesOf(span.Start, span.End), once)
+	}
+	sortGuesses(m)
+}
+
+// addGuesses appends the stored pages of r to the working set. sortGuesses must follow.
+func addGuesses(m *image.Memory, r pageRange, guess record) {
+	for e := range (&store{Memory: m}).within(r) {
+		for page := e.Page; page < e.End(); page++ {
+			m.Hot = append(m.Hot, guess.hotPage(page, m))
+		}
+	}
+}
+
+// sortGuesses keeps the earliest record of each page.
+func sortGuesses(m *image.Memory) {
+	slices.SortStableFunc(m.Hot, func(a, b image.HotPage) int { return cmp.Compare(a.Page, b.Page) })
+	m.Hot = slices.CompactFunc(m.Hot, func(a, b image.HotPage) bool { return a.Page == b.Page })
 }

@@ -82,6 +82,7 @@ func (p Programs) Postgres(allDurable bool) Service {
 		Dir:         sandbox.DataDir,
 		Port:        PostgresPort,
 		Probe:       probePostgres,
+		Rehearse:    rehearsePostgres,
 		BootTimeout: 10 * time.Minute,
 		StopSignal:  syscall.SIGINT, // a fast shutdown: it ends sessions, then checkpoints
 		StopTimeout: time.Minute,
@@ -90,29 +91,51 @@ func (p Programs) Postgres(allDurable bool) Service {
 
 // probePostgres logs in, because the port opens before recovery is over.
 func probePostgres(conn net.Conn) error {
-	client := pgproto3.NewFrontend(conn, conn)
-	client.SetMaxBodyLen(1 << 16)
-	client.Send(&pgproto3.StartupMessage{
+	refusal, err := logIn(conn)
+	const cannotConnectNow = "57P03"
+	switch {
+	case err == nil && refusal == nil:
+		_, err = conn.Write([]byte(PostgresFarewell))
+	case err == nil && refusal.Code == cannotConnectNow: // after any other it serves, though the tenant has locked itself out
+		err = fmt.Errorf("PostgreSQL says: %s", refusal.Message)
+	}
+	return err
+}
+
+// rehearsePostgres has a new backend plan and run a query, for which it reads much of the catalog.
+func rehearsePostgres(conn net.Conn) (farewell []byte, err error) {
+	const query = "SELECT count(*) FROM pg_catalog.pg_class c JOIN pg_catalog.pg_attribute a ON a.attrelid = c.oid WHERE c.relname = 'pg_am' AND a.attnum > 0"
+	refusal, err := logIn(conn)
+	if err == nil && refusal == nil {
+		_, err = exchange(conn, &pgproto3.Query{String: query})
+	}
+	return []byte(PostgresFarewell), err
+}
+
+func logIn(conn net.Conn) (refusal *pgproto3.ErrorResponse, err error) {
+	return exchange(conn, &pgproto3.StartupMessage{
 		ProtocolVersion: pgproto3.ProtocolVersion30,
 		Parameters:      map[string]string{"user": PostgresUser, "database": PostgresDatabase},
 	})
+}
+
+// exchange sends a message, and reads until the server is ready for the next or reports an error.
+func exchange(conn net.Conn, message pgproto3.FrontendMessage) (*pgproto3.ErrorResponse, error) {
+	client := pgproto3.NewFrontend(conn, conn)
+	client.SetMaxBodyLen(1 << 16)
+	client.Send(message)
 	if err := client.Flush(); err != nil {
-		return err
+		return nil, err
 	}
 	for {
-		message, err := client.Receive()
-		switch message := message.(type) {
+		answer, err := client.Receive()
+		switch answer := answer.(type) {
 		case nil:
-			return err
+			return nil, err
 		case *pgproto3.ErrorResponse:
-			const cannotConnectNow = "57P03"
-			if message.Code != cannotConnectNow {
-				return nil // it serves, though the tenant has locked itself out
-			}
-			return fmt.Errorf("PostgreSQL says: %s", message.Message)
+			return answer, nil
 		case *pgproto3.ReadyForQuery:
-			_, err := conn.Write([]byte(PostgresFarewell))
-			return err
+			return nil, nil
 		}
 	}
 }

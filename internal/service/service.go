@@ -27,6 +27,9 @@ type Service struct {
 	Port int
 	// Probe checks on a new connection that it serves. If nil, connecting is enough.
 	Probe func(net.Conn) error
+	// Rehearse, if set, does on a new connection what a client's first use would, and changes nothing.
+	// Even with an error it returns the message that ends the session.
+	Rehearse func(net.Conn) (farewell []byte, err error)
 	// BootTimeout is how long it may take to pass the probe.
 	BootTimeout time.Duration
 

@@ -137,7 +137,7 @@ func (p *Part) Freeze() *capture.Frozen {
 func (p *Part) Survey(ctx context.Context) error {
 	frozen := p.Freeze()
 	defer frozen.Thaw()
-	return frozen.Survey(ctx)
+	return frozen.Survey(ctx, false)
 }
 
 // Save writes the frozen program's image, and on success sets Ref.
