@@ -143,7 +143,8 @@ func (b *program) finishProcess(p *process) {
 		t.Call(unix.SYS_PRCTL, unix.PR_SET_DUMPABLE, 0)
 	}
 	// The program's own children need no copy of the workspace.
-	t.Call(unix.SYS_MADVISE, engineStart, engineEnd-engineStart, unix.MADV_DONTFORK, 0, 0, pager.Untrapped).Allow(unix.ENOMEM)
+	const clockEnd = pager.ClockStart + pager.ClockBytes
+	t.Call(unix.SYS_MADVISE, clockEnd, engineEnd-clockEnd, unix.MADV_DONTFORK, 0, 0, pager.Untrapped).Allow(unix.ENOMEM)
 	b.ready.countDown(t)
 	t.Call(unix.SYS_CLOSE, b.reportFD)
 }

@@ -1,110 +1,110 @@
 package pager
 
 import (
+	"errors"
 	"slices"
-	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
 	"tidewell/internal/image"
 )
 
-// A fork is reported after the address space was copied, so another thread's munmap or madvise can
-// be reported first and yet come too late for the child. A space therefore remembers what its latest
-// events took from the image, and the child's own areas and page tables say what it still has.
+var errUnordered = errors.New("cannot tell whether a fork came before a madvise")
 
-// maxLosses is far more than the threads of a process can have under way during one fork.
-const maxLosses = 256
-
-// loss is what one event took from the image.
-type loss struct {
-	pages    pageRange
-	pending  []image.Extent
-	mappings []mapping
-	// witness is a loaded page that madvise drops with the others. It is 0 for an unmap.
-	witness uint64
-	// refilled is set once the range has new content, so that the witness proves nothing.
-	refilled atomic.Bool
-}
-
-func (l *loss) isUnmap() bool { return l.witness == 0 }
-
-// noteRemove is called before madvise's pages are discarded. It needs s.mu locked.
-func (s *space) noteRemove(r pageRange) {
-	s.noteRefill(r) // an earlier MADV_FREE has left its witness in memory
-	if _, ok := s.private.firstPending(r); !ok {
-		return
-	}
-	for e := range s.private.outside(s.private.void, r) {
-		for i := range e.Count {
-			if s.private.settled.has(e.Ordinal + i) {
-				s.noteLoss(&loss{pages: r, pending: slices.Collect(s.private.pending(r)), witness: e.Page + uint64(i)})
-				return
-			}
-		}
-	}
-}
-
-// noteUnmap is called before r is forgotten. It needs s.mu locked.
-func (s *space) noteUnmap(r pageRange) {
-	l := &loss{pages: r, pending: slices.Collect(s.private.pending(r)), mappings: mappingsWithin(s.mappings, r)}
-	if len(l.pending)+len(l.mappings) > 0 {
-		s.noteLoss(l)
-	}
-}
-
-func (s *space) noteLoss(l *loss) {
-	if p := s.pager; len(s.losses) == 0 {
-		p.tasks.Go(func() { _ = persist(p.ctx, s.confirmLosses) })
-	}
-	s.losses = append(s.losses[max(len(s.losses)+1-maxLosses, 0):], l)
-}
-
-// noteRefill says that r holds something new, if only zeros. It needs s.mu.
-func (s *space) noteRefill(r pageRange) {
-	for _, l := range s.losses {
-		if _, ok := l.pages.intersect(r); ok {
-			l.refilled.Store(true)
-		}
-	}
-}
-
-// confirmLosses makes the losses so far final, which they are once no event is under way.
-func (s *space) confirmLosses() error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.fd >= 0 && len(s.losses) > 0 && s.fd.probe(onePage(allPages.End-1)) == unix.EAGAIN {
-		return errLater
-	}
-	s.losses = nil
-	return nil
+// doubt is a discard of the parent's, which a child may have come too early for.
+type doubt struct {
+	*loss
+	begun  bool    // the child is known to be copied after the call began
+	traces gapList // those left to look at
 }
 
 // fork returns the child that has that userfaultfd. It needs s.mu locked.
 func (s *space) fork(fd uffd) *space {
-	child := &space{private: s.private.clone(), fd: fd, mappings: s.mappings, unsurveyed: true}
+	child := &space{private: s.private.clone(), fd: fd, mappings: s.mappings, clock: s.clock.forked(fd), doubts: slices.Clone(s.doubts), unsurveyed: true}
+	giveBack := func(l *loss, traces *gapList) {
+		child.private.revive(l.pending)
+		if child.mappings = slices.Concat(child.mappings, l.mappings); l.isDiscard {
+			child.doubts = append(child.doubts, doubt{l, l.confirmed, *traces})
+		}
+	}
 	for _, l := range s.losses {
-		// An unmap needs no proof: a child that lacks the area finds out as it does for MADV_DONTFORK.
-		if !l.refilled.Load() && (l.isUnmap() || child.has(l.witness)) {
-			child.private.revive(l.pending)
-			child.mappings = slices.Concat(child.mappings, l.mappings)
+		giveBack(l, l.traces.Load())
+	}
+	for _, l := range s.traced {
+		if traces := l.traces.Load(); l.confirmed && len(*traces) > 0 {
+			giveBack(l, traces)
 		}
 	}
 	return child
 }
 
-// has reports whether a void page is in memory all the same. If not, it is filled with its zeros.
-func (s *space) has(page uint64) bool {
-	_, errno := s.fd.zero(onePage(page))
-	return errno == unix.EEXIST
+// resolveDoubts voids what a child was too late for. The child runs, so its own events can be in the way.
+func (s *space) resolveDoubts() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	copiedAt := map[uint64]uint64{} // by generation
+	for ; s.fd >= 0 && len(s.doubts) > 0; s.doubts = s.doubts[1:] {
+		d := &s.doubts[0]
+		if keep, err := s.keeps(d, copiedAt); err != nil {
+			return err
+		} else if !keep {
+			for _, e := range d.pending {
+				s.private.discard(between(e.Page, e.End()))
+			}
+		}
+	}
+	return nil
+}
+
+// keeps reports whether a child is to have the content that a discard took. It needs s.mu locked.
+func (s *space) keeps(d *doubt, copiedAt map[uint64]uint64) (keep bool, err error) {
+	if m := d.readAt; !d.begun && s.clock.canRead(m) {
+		if _, known := copiedAt[m.generation]; !known {
+			if copiedAt[m.generation], err = s.copiedAt(m.generation); err != nil {
+				return false, err
+			}
+		}
+		if copiedAt[m.generation] < m.ticks {
+			return true, nil
+		}
+		d.begun = copiedAt[m.generation] >= d.begunBy
+	}
+	if keep, err = s.hasAny(&d.traces); keep || err != nil {
+		return keep, err
+	}
+	if !d.begun {
+		return false, errUnordered
+	}
+	d.loss.traces.Store(new(gapList)) // later forks need not look
+	return false, nil
+}
+
+// hasAny reports whether one of the pages is in memory. It fills those before it with their zeros, and takes them off the list.
+func (s *space) hasAny(pages *gapList) (bool, error) {
+	for len(*pages) > 0 {
+		r := (*pages)[0]
+		done, errno := s.zeroInArea(r)
+		switch errno {
+		case 0:
+			r.End = r.Start + done
+		case unix.EEXIST:
+			return true, nil
+		case unix.ENOENT, unix.EINVAL: // it was not inherited
+		default:
+			return false, fillError(errno)
+		}
+		*pages = pages.without(r)
+	}
+	return false, nil
 }
 
 // revive makes pages pending again, in a store that nobody else uses yet.
 func (s *store) revive(extents []image.Extent) {
 	for _, e := range extents {
-		for i := e.Ordinal; i < e.Ordinal+e.Count; i++ {
-			s.settled[i/64].And(^(uint64(1) << (i % 64)))
-			s.void[i/64].And(^(uint64(1) << (i % 64)))
+		for i, end := e.Ordinal, e.Ordinal+e.Count; i < end; i += 64 - i%64 {
+			taken := ^uint64(0) >> (64 - min(end-i, 64)) << (i % 64)
+			s.settled[i/64].And(^taken)
+			s.void[i/64].And(^taken)
 		}
 	}
 }

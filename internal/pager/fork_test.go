@@ -3,6 +3,7 @@ package pager_test
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"testing"
@@ -11,6 +12,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"tidewell/internal/pager"
+	"tidewell/internal/proc"
+	"tidewell/internal/stub"
 )
 
 // forkGate takes the userfaultfd of testdata/overtake.c. While an event on it is unread, a fork
@@ -22,11 +27,7 @@ func (s *subject) forkGate() int {
 	)
 	number, err := strconv.Atoi(s.Ask("prepare"))
 	require.NoError(s.t, err)
-	children, err := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/children", s.Init.PID()))
-	require.NoError(s.t, err)
-	pid, err := strconv.Atoi(strings.TrimSpace(string(children)))
-	require.NoError(s.t, err)
-	pidfd, err := unix.PidfdOpen(pid, 0)
+	pidfd, err := unix.PidfdOpen(childOf(s.Init.PID()), 0)
 	require.NoError(s.t, err)
 	defer unix.Close(pidfd)
 	gate, err := unix.PidfdGetfd(pidfd, number, 0)
@@ -41,29 +42,100 @@ func (s *subject) forkGate() int {
 	return gate
 }
 
+// childOf returns a child of any of the process's threads, or 0.
+func childOf(pid int) (child int) {
+	lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", pid))
+	for _, list := range lists {
+		text, _ := os.ReadFile(list)
+		_, _ = fmt.Sscan(string(text), &child)
+	}
+	return child
+}
+
+// overtakeFork has testdata/overtake.c make its call during a fork. The fork is reported after goOn.
+func overtakeFork(t *testing.T, program, args string) (s *subject, goOn func()) {
+	s = boot(t, append([]string{program}, strings.Fields(args)...)...)
+	s.cycleOffTheClock()
+	gate := s.forkGate()
+	s.Send("fork")
+	for held := []unix.PollFd{{Fd: int32(gate), Events: unix.POLLIN}}; held[0].Revents == 0; {
+		_, _ = unix.Poll(held, -1)
+	}
+	if before := s.Pager.Stats().BytesRead; args == "mremap" { // it is held until its target is loaded
+		s.Send("call")
+		require.Eventually(t, func() bool { return s.Pager.Stats().BytesRead > before }, time.Minute, time.Millisecond)
+	} else {
+		require.Equal(t, "called", s.Ask("call"))
+	}
+	return s, func() {
+		_, err := unix.Read(gate, make([]byte, 32))
+		require.NoError(t, err)
+	}
+}
+
 func TestAForkKeepsWhatAnotherThreadTakesAwayMeanwhile(t *testing.T) {
 	t.Parallel()
 	program := compile(t, "overtake")
-	for _, call := range []string{"munmap", "mremap", "madvise"} {
+	for _, args := range []string{"munmap", "munmap singly", "mremap", "madvise", "madvise cold", "madvise cold singly"} {
+		t.Run(args, func(t *testing.T) {
+			t.Parallel()
+			s, goOn := overtakeFork(t, program, args)
+			goOn()
+			require.Equal(t, "ok", s.Line(), "the child")
+			require.Equal(t, "ok", s.Line(), "the parent")
+		})
+	}
+}
+
+func TestAForkKeepsItThoughItsOwnEventIsInTheWay(t *testing.T) {
+	t.Parallel()
+	s, goOn := overtakeFork(t, compile(t, "overtake"), "madvise cold busy")
+	// The pager looks at a child once the stub holds its descriptor.
+	require.NoError(t, unix.Kill(s.Init.PID(), unix.SIGSTOP))
+	goOn()
+	require.Eventually(t, func() bool {
+		call, _ := proc.Read(childOf(childOf(s.Init.PID())), "syscall")
+		return strings.HasPrefix(call, fmt.Sprint(unix.SYS_MUNMAP, " "))
+	}, time.Minute, time.Millisecond)
+	require.NoError(t, unix.Kill(s.Init.PID(), unix.SIGCONT))
+	require.Equal(t, "ok", s.Line(), "the child")
+	require.Equal(t, "ok", s.Line(), "the parent")
+}
+
+func TestAForkInUnknownOrderIsKilledBeforeItReads(t *testing.T) {
+	t.Parallel()
+	s, goOn := overtakeFork(t, compile(t, "overtake"), "madvise cold timeless")
+	goOn()
+	require.Eventually(t, func() bool { return s.Pager.Err() != nil }, time.Minute, time.Millisecond)
+	require.ErrorContains(t, s.Pager.Err(), "cannot tell whether a fork came before")
+	<-s.Init.Done()
+}
+
+// Each child must see what some instant of the discarding thread looked like.
+func TestForksSeeTheDiscardsOfAnotherThreadInOrderAndWhole(t *testing.T) {
+	t.Parallel()
+	program := compile(t, "race")
+	for _, mode := range []string{"cold", "loaded", "fresh", "alone", "chain"} {
+		t.Run(mode, func(t *testing.T) {
+			t.Parallel()
+			require.Equal(t, "ok", boot(t, program, mode).Ask("go"), "without a sleep")
+			s := boot(t, program, mode)
+			s.cycleOffTheClock()
+			require.Equal(t, "ok", s.Ask("go"))
+		})
+	}
+}
+
+// MADV_FREE stands for a madvise that stalls between its report and its effect: the pages stay.
+func TestAForkSeesAllOfARangeThatIsYetToBeEmptied(t *testing.T) {
+	t.Parallel()
+	program := compile(t, "lazyfree")
+	for _, call := range []string{"loaded", "fresh"} {
 		t.Run(call, func(t *testing.T) {
 			t.Parallel()
 			s := boot(t, program, call)
 			s.cycleOffTheClock()
-			gate := s.forkGate()
-			s.Send("fork")
-			for held := []unix.PollFd{{Fd: int32(gate), Events: unix.POLLIN}}; held[0].Revents == 0; {
-				_, _ = unix.Poll(held, -1)
-			}
-			if before := s.Pager.Stats().BytesRead; call == "mremap" { // it is held until its target is loaded
-				s.Send("call")
-				require.Eventually(t, func() bool { return s.Pager.Stats().BytesRead > before }, time.Minute, time.Millisecond)
-			} else {
-				require.Equal(t, "called", s.Ask("call"))
-			}
-			_, err := unix.Read(gate, make([]byte, 32))
-			require.NoError(t, err)
-			require.Equal(t, "ok", s.Line(), "the child")
-			require.Equal(t, "ok", s.Line(), "the parent")
+			require.Equal(t, "ok", s.Ask("go"))
 		})
 	}
 }
@@ -78,6 +150,53 @@ func TestAForkGetsZerosWhereLazilyFreedMemoryWasEmptied(t *testing.T) {
 			s := boot(t, program, call)
 			s.cycleOffTheClock()
 			require.Equal(t, "ok", s.Ask("go"))
+		})
+	}
+}
+
+// dyingStub has closed its descriptors, and has yet to kill its namespace.
+type dyingStub struct{}
+
+func (dyingStub) Hold(int) (func(), error) { return nil, stub.ErrGone }
+func (dyingStub) Kill()                    {}
+
+func TestADescriptorThatTheStubCannotHoldStaysOpenUntilTheTreeIsDead(t *testing.T) {
+	t.Parallel()
+	s := boot(t, compile(t, "heap"), "1")
+	s.Sleep()
+	p, err := pager.Open(t.Context(), s.Dir, s.Ref, pager.Options{Keeper: dyingStub{}})
+	require.NoError(t, err)
+	defer p.Close()
+	var pipe [2]int
+	require.NoError(t, unix.Pipe2(pipe[:], unix.O_NONBLOCK|unix.O_CLOEXEC))
+	defer unix.Close(pipe[0])
+	closed := func() bool {
+		_, err := unix.Read(pipe[0], make([]byte, 1))
+		return err == nil
+	}
+	require.ErrorIs(t, p.Attach(0, 0, pipe[1]), stub.ErrGone)
+	require.False(t, closed())
+	p.Close()
+	require.Eventually(t, closed, time.Minute, time.Millisecond) // another test's fork may have it for a moment
+}
+
+// BenchmarkEvent times the calls that wait for the pager, in a process that has just woken.
+func BenchmarkEvent(b *testing.B) {
+	const calls = 2000
+	program := compile(b, "events")
+	for _, call := range []string{"fork", "madvise", "zeros"} {
+		b.Run(call, func(b *testing.B) {
+			s := boot(b, program, call, strconv.Itoa(calls))
+			var took time.Duration
+			for b.Loop() {
+				s.Cycle()
+				began := time.Now()
+				require.Equal(b, "ok", s.Ask("go"))
+				took += time.Since(began)
+				require.Equal(b, "ok", s.Ask("refill"))
+			}
+			b.ReportMetric(0, "ns/op")
+			b.ReportMetric(float64(took.Microseconds())/float64(b.N*calls), "µs/call")
 		})
 	}
 }

@@ -19,6 +19,8 @@ const (
 
 // From linux/userfaultfd.h and linux/fs.h.
 const (
+	uffdioRegister     = 0xc020aa00
+	uffdioUnregister   = 0x8010aa01
 	uffdioWake         = 0x8010aa02
 	uffdioCopy         = 0xc028aa03
 	uffdioZeropage     = 0xc020aa04
@@ -61,10 +63,19 @@ type message struct {
 	args  [3]uint64
 }
 
-func (u uffd) read(into []message) ([]message, error) {
-	const size = int(unsafe.Sizeof(message{}))
-	n, err := unix.Read(int(u), unsafe.Slice((*byte)(unsafe.Pointer(&into[0])), len(into)*size))
-	return into[:max(n, 0)/size], err
+func (u uffd) read() (m message, err error) {
+	_, err = unix.Read(int(u), unsafe.Slice((*byte)(unsafe.Pointer(&m)), unsafe.Sizeof(m)))
+	return m, err
+}
+
+func (u uffd) register(r pageRange) unix.Errno {
+	_, errno := ioctl(int(u), uffdioRegister, &[4]uint64{r.Start * pageSize, r.count() * pageSize, SharedRegisterMode})
+	return errno
+}
+
+func (u uffd) unregister(r pageRange) unix.Errno {
+	_, errno := ioctl(int(u), uffdioUnregister, r.arg())
+	return errno
 }
 
 // copy fills missing pages and wakes their waiters. It returns how many it filled, or why none.

@@ -37,7 +37,11 @@ type space struct {
 	release  func()    // ends the Keeper's hold on fd
 	mappings []mapping // replaced, never changed
 	gaps     gapList   // a fork has none: they lie in MADV_DONTFORK areas
-	losses   []*loss   // oldest first
+	losses   []*loss   // since the last moment without an event under way
+	traced   []*loss   // the discards that may not have taken effect, oldest first
+	doubts   []doubt   // nothing is filled until they are resolved
+	clock    clock
+	info     *int // fd's file in /proc/self/fdinfo, from the first event on
 	// unsurveyed is set in a fork, which lacks its parent's MADV_DONTFORK areas without any event.
 	unsurveyed bool
 }
@@ -75,14 +79,14 @@ func (s *space) currentMappings() []mapping {
 	return s.mappings
 }
 
-// apply follows an event. It needs s.mu locked.
-func (s *space) apply(m message) error {
+// apply follows an event, whose sender may have been waiting at the last tick. It needs s.mu locked.
+func (s *space) apply(m message, waiting bool) error {
 	switch m.event {
 	case eventFork:
 		return s.pager.adopt(s.fork(uffd(int32(m.args[0]))))
 	case eventRemove: // MADV_DONTNEED keeps what is shared, and MADV_REMOVE was trapped
 		r := pagesOf(m.args[0], m.args[1])
-		s.noteRemove(r)
+		s.noteRemove(r, waiting)
 		s.private.discard(r)
 	case eventUnmap:
 		r := pagesOf(m.args[0], m.args[1])
@@ -90,7 +94,7 @@ func (s *space) apply(m message) error {
 		s.forget(r)
 	case eventRemap: // it was trapped, so what moved is loaded; the next save takes it as new
 		r := pagesOf(m.args[1], m.args[1]+m.args[2])
-		s.noteRefill(r)
+		s.dropTraces(r)
 		s.forget(r)
 	}
 	return nil
@@ -113,8 +117,8 @@ func (s *space) install(o *object, first uint64, content []byte) error {
 func (s *space) installAs(mode uint64, o *object, first uint64, content []byte) error {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	if s.fd < 0 {
-		return errGone
+	if err := s.fillable(); err != nil {
+		return err
 	}
 	given := between(first, first+uint64(len(content))/pageSize)
 	if o == nil {
@@ -181,8 +185,8 @@ func (s *space) copyIn(st *store, e image.Extent, at uint64, content []byte, mod
 func (s *space) fillZeros(page, count uint64) error {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	if s.fd < 0 {
-		return errGone
+	if err := s.fillable(); err != nil {
+		return err
 	}
 	if gap, ok := s.gaps.first(between(page, page+count)); ok && gap.Start == page {
 		return s.refuse(page)
@@ -196,19 +200,33 @@ func (s *space) fillZeros(page, count uint64) error {
 	if e, ok := at.store.firstPending(between(at.page, at.page+count)); ok {
 		count = e.Page - at.page
 	}
-	for ; count > 0; count /= 2 {
-		switch done, errno := s.fd.zero(between(page, page+count)); errno {
-		case 0:
-			s.noteRefill(between(page, page+done))
-			return nil
-		case unix.ENOENT, unix.EINVAL: // the area ends sooner
-		case unix.EEXIST, unix.EFAULT: // filled meanwhile, or past the end of a shared object
-			count = 0
-		default:
-			return fillError(errno)
-		}
+	switch done, errno := s.zeroInArea(between(page, page+count)); errno {
+	case 0:
+		s.noteZeros(between(page, page+done))
+	case unix.ENOENT, unix.EINVAL, unix.EEXIST, unix.EFAULT: // unmapped or filled meanwhile, or past the end of a shared object
+		s.fd.wake(page)
+	default:
+		return fillError(errno)
 	}
-	s.fd.wake(page)
+	return nil
+}
+
+// zeroInArea is uffd.zero for a range whose area may end sooner. It needs s.mu.
+func (s *space) zeroInArea(r pageRange) (done uint64, errno unix.Errno) {
+	errno = unix.ENOENT
+	for count := r.count(); count > 0 && (errno == unix.ENOENT || errno == unix.EINVAL); count /= 2 {
+		done, errno = s.fd.zero(between(r.Start, r.Start+count))
+	}
+	return done, errno
+}
+
+// fillable needs s.mu.
+func (s *space) fillable() error {
+	if s.fd < 0 {
+		return errGone
+	} else if len(s.doubts) > 0 {
+		return errLater
+	}
 	return nil
 }
 
@@ -261,6 +279,9 @@ func (s *space) close() {
 		s.pager.drop(s)
 		s.release()
 		unix.Close(int(s.fd))
+		if s.info != nil {
+			unix.Close(*s.info)
+		}
 		s.fd = -1
 	}
 }

@@ -114,6 +114,9 @@ func (p *Pager) settle(call trappedCall) error {
 			err = persist(p.ctx, s.survey)
 		}
 		for _, r := range ranges {
+			s.mu.Lock()
+			s.dropTraces(r)
+			s.mu.Unlock()
 			if err == nil {
 				err = s.settle(r, moves)
 			}

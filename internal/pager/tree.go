@@ -8,17 +8,19 @@ import (
 	"maps"
 	"slices"
 
-	"golang.org/x/sys/unix"
+	"tidewell/internal/failpoint"
 )
 
-// adopt starts to serve s. It closes s.fd if it fails.
-func (p *Pager) adopt(s *space) (err error) {
-	s.pager = p
-	if s.release, err = p.opts.Keeper.Hold(int(s.fd)); err != nil {
-		p.fail(fmt.Errorf("keep a userfaultfd: %w", err)) // the tree must die before its descriptor closes
-		unix.Close(int(s.fd))
-		return context.Cause(p.ctx)
+// adopt starts to serve s. Even if it fails, s.fd stays open until Close: a kill takes time,
+// and meanwhile the process would read zeros.
+func (p *Pager) adopt(s *space) error {
+	failpoint.Hit("pager.unheld")
+	release, err := p.opts.Keeper.Hold(int(s.fd))
+	if err != nil {
+		p.fail(fmt.Errorf("keep a userfaultfd: %w", err))
+		release = func() {}
 	}
+	s.pager, s.release = p, release
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	p.mu.Lock()
@@ -26,9 +28,15 @@ func (p *Pager) adopt(s *space) (err error) {
 	p.lastSerial++
 	s.serial = p.lastSerial
 	p.spaces[s.serial] = s
+	if err != nil {
+		return context.Cause(p.ctx)
+	}
 	if s.pid == 0 && len(p.spaces) >= p.reapAt {
 		p.reapAt = len(p.spaces) + reapSlack
 		p.tasks.Go(p.reap)
+	}
+	if len(s.doubts) > 0 {
+		p.tasks.Go(func() { p.fail(persist(p.ctx, s.resolveDoubts)) })
 	}
 	return p.server.watch(s)
 }
@@ -70,7 +78,11 @@ func (p *Pager) eachSpace(visit func(*space) error) error {
 				continue
 			}
 			last, found = s.serial, true
-			if err := visit(s); err != nil && !errors.Is(err, errGone) {
+			err := persist(p.ctx, s.resolveDoubts)
+			if err == nil || errors.Is(err, errGone) {
+				err = visit(s)
+			}
+			if err != nil && !errors.Is(err, errGone) {
 				return err
 			}
 			s.mu.Lock()

@@ -1,6 +1,11 @@
 // Takes memory away in one thread while another is in the middle of a fork.
 //
-//	overtake munmap|mremap|madvise
+//	overtake munmap|mremap|madvise [cold] [singly] [busy] [timeless]
+//
+//	cold      none of the pages is loaded
+//	singly    there is one call for each page
+//	busy      the child begins with a call that the pager must hear of
+//	timeless  the pager's clock is unmapped
 //
 // After a line of input it prints a userfaultfd for the page at GATE. Whoever asks that for fork
 // events holds the fork between copying the address space and telling the pager. Then:
@@ -18,8 +23,10 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
-enum { PAGE = 4096, PAGES = 8192, FIRST = 4000, COUNT = 64, USER_MODE_ONLY = 1 };
+enum { PAGE = 4096, PAGES = 8192, FIRST = 4000, COUNT = 512, USER_MODE_ONLY = 1 };
 #define GATE ((void *)0x10000000)
+#define CLOCK ((void *)0x4d0100000000)
+static int cold, singly, busy, timeless;
 static struct page { volatile int number, rest[PAGE / sizeof(int) - 1]; } *pages;
 
 static void *map(void *at, int count) {
@@ -39,25 +46,36 @@ static void check(int first, int count, int emptied) {
 
 // After the fork has begun this needs no page from the pager, which could not supply one.
 static void take_pages(const char *call, struct page *from) {
-	if (!strcmp(call, "munmap")) munmap(from, COUNT * PAGE);
-	if (!strcmp(call, "madvise")) madvise(from, COUNT * PAGE, MADV_DONTNEED);
+	for (int i = 0, step = singly ? 1 : COUNT; i < COUNT; i += step) {
+		if (!strcmp(call, "munmap")) munmap(from + i, step * PAGE);
+		if (!strcmp(call, "madvise")) madvise(from + i, step * PAGE, MADV_DONTNEED);
+	}
 	if (!strcmp(call, "mremap")) mremap(map(NULL, COUNT), COUNT * PAGE, COUNT * PAGE, MREMAP_MAYMOVE | MREMAP_FIXED, from);
 }
 
 static void *fork_and_check(void *unused) {
-	if (!syscall(SYS_fork)) check(FIRST, COUNT, 0), _exit(0);
+	if (!syscall(SYS_fork)) {
+		if (busy) syscall(SYS_munmap, &pages[FIRST - 1], PAGE);
+		check(FIRST, COUNT, 0);
+		_exit(0);
+	}
 	wait(NULL);
 	return unused;
 }
 
 int main(int argc, char **argv) {
-	if (argc != 2) return 2;
+	if (argc < 2) return 2;
+	for (int i = 2; i < argc; i++) {
+		cold |= !strcmp(argv[i], "cold"), singly |= !strcmp(argv[i], "singly");
+		busy |= !strcmp(argv[i], "busy"), timeless |= !strcmp(argv[i], "timeless");
+	}
 	pages = map(NULL, PAGES);
 	for (int i = 0; i < PAGES; i++) pages[i].number = i + 1;
 	dprintf(1, "ready\n");
 	await_line();
 	take_pages(argv[1], &pages[FIRST / 2]);
-	(void)pages[FIRST + COUNT / 2].number;
+	if (!cold) (void)pages[FIRST + COUNT / 2].number;
+	if (timeless) munmap(CLOCK, 4 << 20);
 	map(GATE, 1);
 	dprintf(1, "%ld\n", syscall(SYS_userfaultfd, O_CLOEXEC | O_NONBLOCK | USER_MODE_ONLY));
 	await_line();
