@@ -54,10 +54,11 @@ func (x *exchange) hold(limit, stall time.Duration) (context.Context, context.Ca
 	limit -= x.queued
 	// A node that was this slow to begin will be as slow to refuse.
 	reserve := max(x.queued, stallsPerRefusal*stall-(refusalTime-holdTime))
+	x.stall = min(stall, holdTime/stallsPerRefusal)
 	return context.WithDeadline(x.r.Context(), x.began.Add(limit-min(reserve, max(limit/2, 0))))
 }
 
 // tooLateToRefuse reports whether a 503 would break its promise. The entry alone can tell.
 func (x *exchange) tooLateToRefuse() bool {
-	return !x.forEntry && x.queued+time.Since(x.began) >= refusalTime
+	return !x.forEntry && x.queued+time.Since(x.began)+x.stall >= refusalTime
 }

@@ -41,6 +41,7 @@ func TestARequestThatQueuedForFiveSecondsIsServedButNeverRefused(t *testing.T) {
 			r.lag.Store(int64(5200 * time.Millisecond))
 			resp, _ := r.post("/", "late")
 			require.Equal(t, status, resp.StatusCode)
+			require.Equal(t, status != http.StatusOK, resp.Header.Get("Retry-After") != "", "it was not sent")
 		})
 	}
 }

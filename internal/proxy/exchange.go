@@ -28,6 +28,7 @@ type exchange struct {
 	r      *http.Request
 	began  time.Time
 	queued time.Duration // in the kernel, before it began
+	stall  time.Duration // how long its answer may wait for a processor
 	ask    stack.Ask
 	// forEntry says that w leads to another node's proxy, not to the client.
 	forEntry bool
