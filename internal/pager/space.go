@@ -10,6 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
+	"tidewell/internal/failpoint"
 	"tidewell/internal/image"
 )
 
@@ -83,6 +84,9 @@ func (s *space) currentMappings() []mapping {
 func (s *space) apply(m message, waiting bool) error {
 	switch m.event {
 	case eventFork:
+		// If the node dies here the child can read zeros, but the descriptor closes only after the
+		// node's last thread has ended, and nothing leaves a sandbox except through those.
+		failpoint.Hit("pager.forked")
 		return s.pager.adopt(s.fork(uffd(int32(m.args[0]))))
 	case eventRemove: // MADV_DONTNEED keeps what is shared, and MADV_REMOVE was trapped
 		r := pagesOf(m.args[0], m.args[1])

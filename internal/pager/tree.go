@@ -7,14 +7,11 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-
-	"tidewell/internal/failpoint"
 )
 
 // adopt starts to serve s. Even if it fails, s.fd stays open until Close: a kill takes time,
 // and meanwhile the process would read zeros.
 func (p *Pager) adopt(s *space) error {
-	failpoint.Hit("pager.unheld")
 	release, err := p.opts.Keeper.Hold(int(s.fd))
 	if err != nil {
 		p.fail(fmt.Errorf("keep a userfaultfd: %w", err))
