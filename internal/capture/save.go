@@ -94,10 +94,10 @@ func (s *saver) inspect(ctx context.Context, external fdstate.Claimer) (*pager.P
 		return nil, err
 	}
 	objects := fdstate.Tree{UID: s.uid}
-	spaces, living := make([]pager.Space, len(s.live)), s.PIDs()
+	spaces := make([]pager.Space, len(s.live))
 	for i, p := range s.live {
 		objects.Procs = append(objects.Procs, fdstate.Process{PID: p.pid, NSPID: p.innerID, Maps: p.space.unnamed})
-		spaces[i] = pager.Space{PID: p.pid, Areas: p.space.content, Surveyed: s.usage.of(p.pid, living)}
+		spaces[i] = pager.Space{PID: p.pid, Areas: p.space.content, Surveyed: s.usage.of(p, s.live)}
 	}
 
 	var group errgroup.Group

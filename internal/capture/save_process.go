@@ -14,6 +14,7 @@ import (
 // Places in process.Landmarks.
 const (
 	landmarkBreak          = 5 // the one that stat does not show
+	landmarkStack          = 6
 	landmarkArguments      = 7
 	landmarkEnvironmentEnd = 10
 )

@@ -25,7 +25,7 @@ const (
 	leastPieces, hugeMappingPages = 64, 4096
 	// maxPieces, over the tree and in one round, bounds the pause and the kernel's memory.
 	maxPieces = 24000
-	// maxTouchedPages is more than a request takes: a process with more has gone through its memory.
+	// maxTouchedPages is more than most requests take. A process with more is not narrowed down.
 	maxTouchedPages = 8192
 	// surveyBytes is the room that a survey needs under the tree's memory limit.
 	surveyBytes   = 32 << 20
@@ -49,7 +49,7 @@ type openArea struct {
 
 func (s *saver) survey(ctx context.Context, idle bool) (found []touches, err error) {
 	var processes []*surveyed
-	room := s.usage.memoryBytes - surveyBytes
+	room := s.usage.opts.MemoryBytes - surveyBytes
 	for _, p := range s.live {
 		for i := range p.mappings {
 			room -= int64(p.mappings[i].ownBytes)
@@ -60,7 +60,7 @@ func (s *saver) survey(ctx context.Context, idle bool) (found []touches, err err
 	}
 	for range surveyRounds {
 		busy := slices.DeleteFunc(slices.Clone(processes), func(p *surveyed) bool { return len(p.open) == 0 })
-		if len(busy) == 0 || s.usage.memoryBytes > 0 && room < 0 {
+		if len(busy) == 0 || s.usage.opts.MemoryBytes > 0 && room < 0 {
 			break
 		}
 		if err := s.onTracer(func() error { return s.narrow(ctx, busy) }); err != nil {
@@ -73,7 +73,7 @@ func (s *saver) survey(ctx context.Context, idle bool) (found []touches, err err
 	return found, nil
 }
 
-// newSurveyed returns nil if the process has nothing to tell, or cannot take an injection.
+// newSurveyed returns nil if the process cannot take an injection.
 // earlier has where its mappings began at the last survey.
 func newSurveyed(live *liveProcess, idle bool, earlier []uint64) *surveyed {
 	p := &surveyed{liveProcess: live, touches: touches{of: live.pid, childOf: live.parent.pid}}
@@ -98,8 +98,14 @@ func newSurveyed(live *liveProcess, idle bool, earlier []uint64) *surveyed {
 	if p.stirred = idle; idle {
 		areas = besideTheHeap(areas, earlier)
 	}
-	if p.vdso.Start == 0 || continued || touchedPages(areas...) > maxTouchedPages {
+	if p.vdso.Start == 0 || continued {
 		return nil
+	}
+	if pages := touchedPages(areas...); pages > maxTouchedPages {
+		// A collection or an import leaves little untouched. V8's requests are never this broad.
+		p.broad = pages*pageBytes <= p.privateBytes()*3/4 && !slices.ContainsFunc(areas, (*mapping).isScattered)
+		p.pages = nil
+		return p
 	}
 	for _, m := range areas {
 		if p.isOpen(m) {

@@ -108,7 +108,7 @@ func TestATimedWaitThatWasSurveyedGoesOnAfterASleep(t *testing.T) {
 func TestATreeNearItsMemoryLimitIsNotCutUp(t *testing.T) {
 	t.Parallel()
 	part := bootProbe(t, "routes")
-	part.Usage = capture.NewUsage(part.Init, 140<<20)
+	part.Usage = capture.NewUsage(part.Init, capture.UsageOptions{MemoryBytes: 140 << 20})
 	part.Usage.Forget()
 	answer := askRoute(part, 1)
 	require.NoError(t, part.Survey(t.Context()))
@@ -128,4 +128,28 @@ func TestOnlyTheFirstWakeInstallsWhatIdleWorkTouched(t *testing.T) {
 	require.Less(t, faultsOf(t, part, 1, answer), routePages*3/2, "the private heap's pages are in")
 	part.Cycle()
 	require.Greater(t, faultsOf(t, part, 1, answer), routePages*3/4, "they are on trial")
+}
+
+func TestAWorkerGetsThePagesThatItsFellowUsed(t *testing.T) {
+	t.Parallel()
+	part := bootProbe(t, "two_workers")
+	askRoute(part, 0)
+	askRoute(part, 0)
+	part.Usage.Forget()
+	answer := askRoute(part, 1)
+	require.NoError(t, part.Survey(t.Context()))
+	part.Cycle()
+	require.Less(t, faultsOf(t, part, 1, answer), routePages/2)
+}
+
+func TestAProcessWhoseRequestUsedMuchOfItIsLoadedWhole(t *testing.T) {
+	t.Parallel()
+	part := bootProbe(t, "routes")
+	answer := askRoute(part, 1)
+	part.Usage.Forget()
+	part.Ask("0 5000")
+	require.NoError(t, part.Survey(t.Context()))
+	part.Cycle()
+	require.Greater(t, part.Pager.Stats().WorkingSetBytes, int64(64<<20))
+	require.Equal(t, answer, askRoute(part, 1))
 }

@@ -17,12 +17,15 @@ import (
 // keptSurveys is how many surveys count towards a working set.
 const keptSurveys = 5
 
+// leastWorkerBytes leaves out forks that each have a job of their own, as PostgreSQL's do.
+const leastWorkerBytes = 6 << 20
+
 // Usage finds out which pages a booted tree uses, so that its first image has a working set.
 // The processor marks each page that is touched. Forget clears the marks and Survey reads them.
 type Usage struct {
-	init        *stub.Init
-	memoryBytes int64
-	waits       timedWaits
+	init  *stub.Init
+	opts  UsageOptions
+	waits timedWaits
 
 	mu      sync.Mutex
 	surveys [][]touches // oldest first
@@ -33,12 +36,19 @@ type touches struct {
 	of, childOf int // pids
 	pages       []pager.Span
 	stirred     bool     // by idle work, rather than by requests
+	broad       bool     // too many to list, yet well short of all
 	starts      []uint64 // of all its mappings
 }
 
-// NewUsage follows the tree under a stub. memoryBytes is its limit, or 0 if that is ample.
-func NewUsage(init *stub.Init, memoryBytes int64) *Usage {
-	return &Usage{init: init, memoryBytes: memoryBytes, waits: timedWaits{}}
+// UsageOptions describe a tree.
+type UsageOptions struct {
+	MemoryBytes int64 // its limit, or 0 if that is ample
+	MayBeBroad  bool  // it may be an interpreter, unlike a store of data
+}
+
+// NewUsage follows the tree under a stub.
+func NewUsage(init *stub.Init, opts UsageOptions) *Usage {
+	return &Usage{init: init, opts: opts, waits: timedWaits{}}
 }
 
 // Forget makes the next survey leave out what the tree has touched so far. The tree runs on.
@@ -106,7 +116,7 @@ func (u *Usage) startsOf(pid int) []uint64 {
 
 // of returns what the surveys saw a process use. The touches of a child that has ended
 // count for its parent, whose next fork is likely to repeat them. u may be nil.
-func (u *Usage) of(pid int, living []int) (seen pager.Surveyed) {
+func (u *Usage) of(p *liveProcess, living []*liveProcess) (seen pager.Surveyed) {
 	if u == nil {
 		return seen
 	}
@@ -115,13 +125,34 @@ func (u *Usage) of(pid int, living []int) (seen pager.Surveyed) {
 	for _, survey := range u.surveys {
 		var pages []pager.Span
 		for _, t := range survey {
-			if t.of == pid && t.stirred {
+			i := slices.IndexFunc(living, func(other *liveProcess) bool { return other.pid == t.of })
+			switch {
+			case t.stirred && t.of == p.pid:
 				seen.Stirred = t.pages
-			} else if !t.stirred && (t.of == pid || t.childOf == pid && !slices.Contains(living, t.of)) {
+			case t.stirred:
+			case t.of == p.pid, i < 0 && t.childOf == p.pid:
 				pages = append(pages, t.pages...)
+				seen.Broad = seen.Broad || t.broad && t.of == p.pid && u.opts.MayBeBroad
+			case i >= 0 && areFellowWorkers(p, living[i]):
+				seen.Borrowed = append(seen.Borrowed, t.pages...)
 			}
 		}
 		seen.Used = append(seen.Used, pages)
 	}
 	return seen
+}
+
+// areFellowWorkers reports whether two processes are large forks of one parent. They keep most things at
+// the same addresses, and the waking request may go to either. Each exec draws a new place for the stack.
+func areFellowWorkers(a, b *liveProcess) bool {
+	return a.parent == b.parent && a.saved.Landmarks[landmarkStack] == b.saved.Landmarks[landmarkStack] && min(a.privateBytes(), b.privateBytes()) >= leastWorkerBytes
+}
+
+func (p *liveProcess) privateBytes() (total uint64) {
+	for i := range p.mappings {
+		if m := &p.mappings[i]; m.device == 0 {
+			total += m.residentBytes
+		}
+	}
+	return total
 }

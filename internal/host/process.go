@@ -130,7 +130,7 @@ func (p *process) boot(ctx context.Context) error {
 	if err := p.cell.Init.Spawn(cmd); err != nil {
 		return err
 	}
-	p.study = &study{Usage: capture.NewUsage(p.cell.Init, p.Limits.MemoryBytes)}
+	p.study = &study{Usage: capture.NewUsage(p.cell.Init, capture.UsageOptions{MemoryBytes: p.Limits.MemoryBytes, MayBeBroad: p.volume == app.Web})}
 	for began := time.Now(); p.probe(ctx) != nil; {
 		waited := time.Since(began)
 		if waited > p.BootTimeout {

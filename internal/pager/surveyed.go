@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"math/bits"
+	"math/rand/v2"
 	"slices"
 
 	"tidewell/internal/image"
@@ -11,8 +12,10 @@ import (
 
 // Surveyed is what a process was seen to touch between its boot and its first sleep.
 type Surveyed struct {
-	Used    [][]Span // by requests, for each of at most 8 surveys
-	Stirred []Span   // by its idle work, such as a collection, which the next request may have to finish
+	Used     [][]Span // by requests, for each of at most 8 surveys
+	Borrowed []Span   // by the requests of its fellow workers
+	Stirred  []Span   // by its idle work, such as a collection, which the next request may have to finish
+	Broad    bool     // some requests used tens of megabytes, and are not in Used
 }
 
 // Span is a range of addresses.
@@ -24,6 +27,9 @@ const bulkPages, bulkCredit = 32, 3
 
 // sharedCredit is short, because a fault on shared memory marks the 15 pages around it as well.
 const sharedCredit = 8
+
+// surveyedCredit is the longest that a page is installed on the word of one survey.
+const surveyedCredit = 32
 
 // addSurveyed starts the working set of a tree that has never slept with the pages that it was seen to use.
 func (p *Plan) addSurveyed(memories []image.Memory, spaces []spaceLayout) {
@@ -59,7 +65,7 @@ func (p *Plan) addSurveyed(memories []image.Memory, spaces []spaceLayout) {
 				m.Hot = append(m.Hot, lesson{firstCredit: sharedCredit}.firstSighting(true).hotPage(page, m))
 			}
 		} else if !spaces[i].Breadth.Broad {
-			m.Hot = surveyedWorkingSet(m, pages, creditFor(total))
+			m.Hot = surveyedWorkingSet(m, pages, min(creditFor(total), surveyedCredit))
 		}
 	}
 }
@@ -71,6 +77,7 @@ func surveyedWorkingSet(m *image.Memory, seen map[uint64]uint8, credit uint8) (h
 	}
 	for _, run := range runs {
 		scattered, whole := lesson{firstCredit: credit}, lesson{firstCredit: bulkCredit}.firstSighting(true)
+		whole.misses = 1
 		for page := run.Start; page < run.End; page++ {
 			r := scattered.firstSighting(true)
 			if bits.OnesCount8(seen[page]) > 1 {
@@ -84,11 +91,13 @@ func surveyedWorkingSet(m *image.Memory, seen map[uint64]uint8, credit uint8) (h
 	return hot
 }
 
-// addStirred has the first wake alone install those pages, and the second try them.
-func addStirred(m *image.Memory, spans []Span) {
-	once := record{proofs: 1, credit: 1, misses: stages[1].trial - 1}
-	for _, span := range spans {
-		addGuesses(m, pagesOf(span.Start, span.End), once)
+// addSecondhand adds what no request of the process itself was seen to use. When the working set is full these go first.
+func (s Surveyed) addSecondhand(m *image.Memory) {
+	for _, span := range s.Borrowed {
+		addGuesses(m, pagesOf(span.Start, span.End), record{proofs: 1, credit: 1 + rand.N[uint8](surveyedCredit), misses: 1})
+	}
+	for _, span := range s.Stirred { // the first wake installs these, and the second tries them
+		addGuesses(m, pagesOf(span.Start, span.End), record{proofs: 1, credit: 1, misses: stages[1].trial - 1})
 	}
 	sortGuesses(m)
 }

@@ -25,12 +25,14 @@ func areForks(a, b *image.Memory) bool {
 	return len(a.Extents) > 0 && b.Pages() >= minBroadPages && top(a) == top(b)
 }
 
-// guessWorkers makes the workers of a tree that has never slept broad. Parents come first in memories.
-func guessWorkers(sources []source, memories []image.Memory, spaces []spaceLayout) {
+// guessBreadth makes the workers of a tree that has never slept broad, and the processes that a survey
+// found to be. Parents come first in memories.
+func (p *Plan) guessBreadth(sources []source, memories []image.Memory, spaces []spaceLayout) {
 	for i := range spaces {
 		m := &memories[i]
 		isWorker := slices.ContainsFunc(memories[:i], func(earlier image.Memory) bool { return areForks(&earlier, m) })
-		if isWorker && m.Pages() <= maxGuessPages && sources[i].packsWell(m) {
+		seenBroad := p.spaces[i].surveyed.Broad && m.Pages() >= minBroadPages
+		if (isWorker || seenBroad) && m.Pages() <= maxGuessPages && sources[i].packsWell(m) {
 			m.Hot, spaces[i].Breadth = withGuesses(m, func(uint64) bool { return true }), breadth{Broad: true}
 		}
 	}

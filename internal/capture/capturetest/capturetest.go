@@ -90,7 +90,7 @@ func Boot(t testing.TB, dir string, argv ...string) *Part {
 		p.streams[stat.Ino] = true
 	}
 	p.Init = stubtest.Start(t, stub.Options{Seccomp: Without(unix.SYS_IO_URING_SETUP)})
-	p.Usage = capture.NewUsage(p.Init, 0)
+	p.Usage = capture.NewUsage(p.Init, capture.UsageOptions{MayBeBroad: true})
 	require.NoError(t, p.Init.Spawn(stub.Command{
 		Argv: argv, Env: []string{"PATH=/usr/local/bin:/usr/bin:/bin", "HOME=/tmp"}, Dir: dir, UID: UID,
 		Stdin: stdin, Stdout: stdout, Stderr: stdout,

@@ -369,23 +369,32 @@ static void scattered(void) {
     }
 }
 
-/* Each line "ROUTE PAGES" sums that many scattered pages of a private and of a shared heap. */
-static void routes(void) {
+/* Each line "ROUTE PAGES" sums that many scattered pages of a private and of a shared heap.
+ * With workers, two forks take turns to answer, and the heaps do not compress. */
+static void serve_routes(int workers) {
+    int turns[2][2];
     enum { PAGE_LONGS = 512, PAGES = 16384 };
     long *heaps[2];
     for (int h = 0; h < 2; h++) {
         MUST(heaps[h] = mmap(NULL, PAGES * 4096L, PROT_READ | PROT_WRITE, MAP_ANONYMOUS | (h ? MAP_SHARED : MAP_PRIVATE), -1, 0));
         madvise(heaps[h], PAGES * 4096L, MADV_NOHUGEPAGE);
-        for (long i = 0; i < PAGES; i++) heaps[h][i * PAGE_LONGS] = i + h + 1;
+        for (long i = 0; i < PAGES * PAGE_LONGS; i += workers > 1 ? 1 : PAGE_LONGS) heaps[h][i] = random() << 31 ^ random();
     }
     MUST(madvise(heaps[0], PAGES * 1024L, MADV_DONTDUMP));
-    for (ready(); next_line();) {
-        long route, pages, sum = 0;
+    MUST(pipe(turns[0]) | pipe(turns[1]) | write(turns[0][1], "", 1));
+    ready();
+    int me = workers > 1 && fork() != 0;
+    if (me && fork() != 0) idle();
+    for (char turn; read(turns[me][0], &turn, 1) == 1 && next_line(); write(turns[(me + 1) % workers][1], "", 1)) {
+        unsigned long route, pages, sum = 0;
         sscanf(line, "%ld %ld", &route, &pages);
-        for (long i = 0; i < 2 * pages; i++) sum += heaps[i % 2][(route * 4099 + i / 2 * 53) % PAGES * PAGE_LONGS];
-        printf("%ld\n", sum);
+        for (unsigned long i = 0; i < 2 * pages; i++) sum += heaps[i % 2][(route * 4099 + i / 2 * 53) % PAGES * PAGE_LONGS];
+        printf("%lu\n", sum);
     }
 }
+
+static void routes(void) { serve_routes(1); }
+static void two_workers(void) { serve_routes(2); }
 
 static void timed_wait(void) {
     ready();
@@ -431,6 +440,6 @@ int main(int argc, char **argv) {
 #define MODE(name) if (strcmp(argv[1], #name) == 0) name()
     setlinebuf(stdout);
     MODE(settings); MODE(pending); MODE(timers); MODE(clocks); MODE(registers); MODE(family); MODE(churn); MODE(memory);
-    MODE(routes); MODE(timed_wait);
+    MODE(routes); MODE(two_workers); MODE(timed_wait);
     MODE(scattered); MODE(own_filter); MODE(stopped_child); MODE(low_memory); MODE(own_folder); MODE(no_leader); MODE(stuck);
 }
