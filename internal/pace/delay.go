@@ -5,6 +5,9 @@ import "time"
 const (
 	// usualWakeCost is what a restore asks of the disk: its working set, and a hundred small reads.
 	usualWakeCost = 4<<20 + 100*requestOverheadBytes
+	// backlogWeight is above 1 because a wake's faults come one at a time, and each waits behind the others'
+	// reads. It also slows those others, and the standby's disk is probably idle.
+	backlogWeight = 3
 	// never is the delay of a node that would refuse the wake.
 	never = time.Hour
 )
@@ -22,7 +25,7 @@ func (s *Scheduler) WakeDelay() time.Duration {
 	defer d.mu.Unlock()
 	now := time.Now()
 	backlog, _ := d.backlog(now)
-	return delay + d.timeFor(backlog+usualWakeCost, now)
+	return delay + d.timeFor(backlogWeight*backlog+usualWakeCost, now)
 }
 
 // WakesQueue reports whether a restore that began now would have to wait for its turn.
