@@ -39,7 +39,7 @@ With 20 stacks and half that disk, on a busy 32-core machine, one storm each:
 | | First answers, p50 / worst | Later requests, p50 / worst | Later requests over 5 s | Refused |
 |---|---|---|---|---|
 | Unpaced | 2.2 / 12.2 | 6.5 / 16.1, and 2 failed | 443 of 770 | 0 |
-| Shipped | 0.8 / 3.8 | 0.12 / 3.3 | 0 of 787 | 223, each within 12 ms |
+| With both | 0.8 / 3.8 | 0.12 / 3.3 | 0 of 787 | 223, each within 12 ms |
 
 Two more storms, just before the 768 KB floor: one had worst waits of 2.6 and 3.4 s. The other, with 400 runnable tasks on the machine, had 6.3 and 8.2 s. So 5 s is met here but not guaranteed.
 
@@ -85,7 +85,7 @@ of them. No rule at the door helps a request that is inside. The third row's sta
 
 | Policy | Storms | Wakes: worst, s | Later requests: worst, s | Over 5 s | Refused |
 |---|---|---|---|---|---|
-| **Shipped:** the third row again, on new stacks | 1 | 2.8 | 3.6 | 0 of 1,893 | 231 |
+| The third row again, on new stacks | 1 | 2.8 | 3.6 | 0 of 1,893 | 231 |
 | … and their next two storms | 2 | 4.3 | 15.7 | 348 of 3,705 | 532 |
 | Also refuse a request behind its own stack's backlog (b8eada9) | 4 | 5.0 | 5.2 | 1 of 7,522 | 1,578 |
 | Also keep only four faults in flight while a request is overdue (b169b30) | 3 | 4.1 | 5.2 | 1 of 5,655 | 1,409 |
@@ -97,9 +97,41 @@ request a larger share. That gained nothing, and in the worst storm a Go app's c
 
 The backlog rule went too. The next fault run had 46 refusals on healthy nodes, of requests that would have been answered in about half a second: it expects 128 faults of
 each open request, and requests that come together share theirs. A needless 503 on a good disk is worse than a long wait on one that is too small for its load, and the rule
-had not met the 5 s either. The next thing to try is that rule with each stack's faults per request measured, not assumed.
-
-Even then single requests of 1,500 faults or more remain, on routes new to their stacks. Nothing at the door shows which those will be, so 5 s is not yet a bound.
+had not met the 5 s either.
 
 The same traces showed Go's collector setting off the bulk load of chunk heads, which is meant for V8. In Go's heap that is 4,000 scattered reads, half the disk's requests for 6 s.
 A miss that follows a loaded page no longer counts towards it.
+
+## Holding, not refusing
+
+Every rule so far had to guess right at the instant a request arrived, since its only choices were to forward or to refuse. But the promise allows 5 s for a refusal.
+A request that is held can still go either way, so a forecast that is too dark costs a short wait and nothing else. That made room for a cautious one: a single backlog,
+from each stack's measured faults per request. It replaced three tests for a slow disk, and also tells when to [offer a wake to the standby](storm.md#using-the-standbys-disks).
+
+`tidelab bench slow-disk` with 28 stacks, no standbys, and all three nodes behind one cap, on 10 shared cores. The runs alternated on the same stacks. The door then held for 1.5 s.
+
+| Order | Policy | Requests/s a stack | Wakes: p50 / worst, s | Later requests: worst, s | Over 5 s | Refused |
+|---|---|---|---|---|---|---|
+| 1 | Refuse when faults queue | 6 | 0.6 / 5.1 | 11.3 | 65 of 5,270 | 435 |
+| 2 | Hold (83fa32f) | 6 | 0.2 / 1.2 | 3.2 | 0 of 5,114 | 0 |
+| 3 | Refuse when faults queue | 6 | 0.5 / 1.7 | 6.2 | 49 of 3,395 | 347 |
+| 4 | Hold | 12 | 0.4 / 1.6 | 3.7 | 0 of 6,831 | 800 |
+
+We expected about as many refusals as before, only later. At the same rate there were none. We did not trace why; short bursts that used to be refused now wait their turn.
+
+A simulated disk at five times its capacity, with one request in a hundred taking 2,100 faults, shaped the details:
+
+| Seen | Change |
+|---|---|
+| Stacks whose cost was unknown or forgotten went in as free: 5.1 s at worst | Expect the usual cost from the first knock, and remember a stack for 10 minutes |
+| A heavy request shared the disk with a dozen light ones for most of its life: 4.4 s, and 4.6 s with a hold of 1 s | Count the faults that it has taken twice, so that the door shuts sooner: 3.7 s |
+
+These were weighed and not built:
+
+| Idea | Why not |
+|---|---|
+| Keep only two faults in flight while the door is shut | On a disk with a long latency and many queues that lowers the measured speed, which keeps the door shut |
+| Serve those held in order of arrival | In an overload every request that is served would have waited the whole second |
+| Read a fault's neighbours in its layer, not in memory, once saves have scattered a heap | It would lessen refusals, not waits, and the standbys already end most of those |
+
+Nothing at the door shows how many faults a request will take. Beside two other stacks it gets about 1,000 a second of this disk, so one that needs over 4,000 still passes 5 s.

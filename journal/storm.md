@@ -42,13 +42,35 @@ The machine was half idle throughout. A slow wake was a chain of faults, one aft
 | A least allowance of 8 MB at the disk instead of 768 KB | Perhaps 5% in a burst, within the drift. Not kept. |
 | Following the pointers at a fault's address, to read an object's children early | Not built. Most children are known only once their parent is read, so it would save hand-overs and not reads: a fifth, by our estimate, for more requests to a disk that is short of just those. |
 
+## Using the standbys' disks
+
+In the first second of a young storm the hot node's disk does up to 17,000 faults and 200 to 500 MB of working sets, and a fault takes 0.35 to 1.5 ms where it takes 0.15 alone.
+No order of service helped, so the disk had to do less. A home could already offer a wake to its standby, but it judged by its queue of restores, which is short: a restore
+takes 16 ms, and the faults after it hundreds. It now counts the [backlog](pacing.md#holding-not-refusing) of those.
+
+Three clusters ran nine storms each, and changed the policy from storm to storm, each starting with another. Milliseconds:
+
+| Offer above | Wakes handed on, of 46 | Mean wait of each storm: median (range) | Slowest wake of each storm: median (range) |
+|---|---|---|---|
+| Never | 0 | 163 (131 to 221) | 447 (382 to 938) |
+| 100 ms of backlog and own reads | 0 to 13 | 130 (91 to 175) | 366 (215 to 560) |
+| 30 ms | 8 to 19 | 126 (79 to 161) | 360 (216 to 741) |
+
+The last two differ little here, where two standbys take all that is handed on. In a fleet each stack has other standbys, so we chose the readier one. Lowering the
+threshold itself would have moved lone wakes whenever a disk's measured speed dipped, so the backlog counts three times instead.
+
+On disks of 3,000 IOPS, one storm without offers refused 802 requests, and the next two, with them, none.
+
 ## The limit now
 
-In the first second of a young storm the disk does 12,000 to 17,000 faults and 200 MB of working sets, and a fault takes 0.35 to 0.5 ms where it takes 0.15 alone.
 Six requests draw 192 fresh records, which is 400 to 600 faults in a row for a single-threaded app, and a route that the stack has never served adds about 500.
-Nothing predicts those pages. So 150 ms at p99 needs a disk with several queues, or heaps in memory.
+Nothing predicts those pages. On an idle machine such a fault is 100 µs at the disk, 25 in the pager and 40 for the two wake-ups. So 150 ms at p99 needs a
+quicker disk than any that we have, or heaps in memory.
+
+For the Go and Python twins a new route lies in 140 to 160 MB of neighbouring pages, and reading all that would beat its faults by about a third, on paper. It was not built. V8 scatters
+its chunks, so Node would gain nothing, and pages that arrive unasked hide which ones the route uses, so every wake would pay again.
 
 ## A mistake in the benchmark
 
 One run gave a p99 of 239 ms. Twelve stacks had moved to their standbys during the set-up and stayed there, so the hot node took 28 wakes and not 40.
-The benchmark now replaces such stacks between storms.
+The benchmark now moves such stacks back between storms, without running them. At first it made new ones instead, which kept a crowd young for ever.
