@@ -1,6 +1,8 @@
 package capture_test
 
 import (
+	"context"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -63,6 +65,10 @@ func benchmarkCycles(b *testing.B, part *capturetest.Part, request func()) {
 		timed("kill", part.Kill)
 		require.NoError(b, image.Prune(part.Dir, part.Ref))
 	}
+	reportMedians(b, phases)
+}
+
+func reportMedians(b *testing.B, phases map[string][]time.Duration) {
 	for phase, times := range phases {
 		slices.Sort(times)
 		b.ReportMetric(times[len(times)/2].Seconds()*1000, phase)
@@ -90,4 +96,31 @@ func BenchmarkPostgres(b *testing.B) {
 		require.NoError(b, err)
 		require.NoError(b, conn.Close(b.Context()))
 	})
+}
+
+// BenchmarkSurvey reports, in milliseconds, the medians of clearing the marks and of a survey's
+// pause, and the median and the longest that a request which cuts a survey short has to wait.
+func BenchmarkSurvey(b *testing.B) {
+	for name, heapMB := range map[string]int{"Node64MB": 64, "Node1GB": 1024} {
+		b.Run(name, func(b *testing.B) {
+			part := bootNode(b, heapMB)
+			var clears, surveys, waits []time.Duration
+			for b.Loop() {
+				began := time.Now()
+				part.Usage.Forget()
+				clears = append(clears, time.Since(began))
+				part.Ask("sample")
+				began = time.Now()
+				require.NoError(b, part.Survey(b.Context()))
+				took := time.Since(began)
+
+				request := time.Now().Add(rand.N(took))
+				ctx, cancel := context.WithDeadline(b.Context(), request)
+				_ = part.Survey(ctx) // most are cut short
+				surveys, waits = append(surveys, took), append(waits, max(time.Since(request), 0))
+				cancel()
+			}
+			reportMedians(b, map[string][]time.Duration{"clear": clears, "survey": surveys, "wait": waits, "longest-wait": {slices.Max(waits)}})
+		})
+	}
 }

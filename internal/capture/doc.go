@@ -10,6 +10,8 @@
 // forks a builder, which forks the tree, and every process and thread rebuilds
 // itself from one table in shared memory, all in parallel. Each thread then
 // waits at a futex, and when it is resumed loads its registers with rt_sigreturn.
+//
+// Usage surveys which pages a booted tree touches, so that its first image has a working set.
 package capture
 
 import (

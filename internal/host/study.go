@@ -17,22 +17,22 @@ import (
 const (
 	// lull is the pause in the requests after which a survey begins.
 	lull = time.Second
-	// Marks are cleared at most this often, and ever more rarely: see study.begin.
+	// Marks are cleared at most this often, and each time after half as long again as requests have come.
 	leastStudyGap = time.Second
 	// A request that takes this long may have gone through much memory, as an import does. The next
 	// one then has the marks cleared out of turn, up to maxExtraClears times.
 	heavyWork      = 200 * time.Millisecond
 	maxExtraClears = 8
-	// surveyTimeout bounds the pause of a part that nobody asks for.
-	surveyTimeout = time.Second
+	// surveyTimeout bounds a part's pause, if no request ends it sooner.
+	surveyTimeout = 3 * time.Second
 )
 
 // study follows the use of a booted process's memory.
 type study struct {
 	*capture.Usage
-	due     atomic.Bool // no survey has followed that yet
+	due     atomic.Bool // the marks were cleared for a request, and no survey has followed
 	used    atomic.Bool // a request has come since the last survey
-	unsaved atomic.Bool // and since the last attempt to save, whose reads mark every page
+	unsaved atomic.Bool // one has come since the boot or the last save, both of which mark every page
 
 	// Guarded by Instance.mu.
 	first, cleared time.Time // when a request first came, and last had the marks cleared
@@ -41,11 +41,11 @@ type study struct {
 
 // begin notes a request, and reports whether to clear the marks first. The caller holds Instance.mu.
 func (s *study) begin(now time.Time, afterHeavyWork bool) bool {
-	s.used.Store(true)
-	s.unsaved.Store(true)
-	switch {
-	case s.first.IsZero():
+	if s.used.Store(true); s.first.IsZero() {
 		s.first = now
+	}
+	switch {
+	case !s.unsaved.Swap(true):
 	case now.Sub(s.cleared) >= max(leastStudyGap, s.cleared.Sub(s.first)/2):
 	case afterHeavyWork && s.extraClears < maxExtraClears:
 		s.extraClears++
@@ -191,8 +191,6 @@ func (p *process) rehearse(ctx context.Context) (end func()) {
 // The save finds out for itself what makes a survey fail.
 func (p *process) surveyForSave(ctx context.Context) {
 	if s := p.study; s != nil && s.unsaved.Swap(false) {
-		ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
-		defer cancel()
 		s.due.Store(false)
 		_ = p.frozen.Survey(ctx, !s.used.Swap(false))
 	}

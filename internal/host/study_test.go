@@ -31,7 +31,7 @@ func TestAFirstWakeKnowsTheRequestsBeforeTheSleep(t *testing.T) {
 			}
 			s.sleep()
 			require.Equal(t, answer, s.eval(route))
-			require.Less(t, s.Parts()[app.Web].Faults, int64(600))
+			require.Less(t, s.faults(app.Web), int64(600))
 		})
 	}
 }
@@ -45,7 +45,7 @@ func TestAFirstWakeKnowsWhatANewSessionNeeds(t *testing.T) {
 	s.sleep()
 	require.NoError(t, s.database().Ping(s.context()))
 	s.requireOrigins("", FromImage, "")
-	require.Less(t, s.running()[app.DB].pager.Stats().HeldFaults+s.Parts()[app.DB].Faults, int64(150))
+	require.Less(t, s.faults(app.DB), int64(150))
 }
 
 // untilSurveyed repeats a request until a survey follows it, since one may time out on a busy machine.
@@ -60,4 +60,9 @@ func (s *testStack) untilSurveyed(name app.Part, request func()) {
 		defer s.sleepMu.Unlock()
 		return !study.used.Load()
 	})
+}
+
+func (s *testStack) faults(name app.Part) int64 {
+	stats := s.running()[name].pager.Stats()
+	return stats.Faults + stats.HeldFaults
 }

@@ -21,6 +21,7 @@ function digest() {
 const commands = {
   digest,
   count: () => ++counter,
+  sample: () => Array.from({ length: 200 }, (_, i) => records[(i * 2654435761) % records.length].text[512]).join(''),
   gc: () => (globalThis.gc(), 'collected'),
   exec: () => execFileSync('/bin/echo', ['-n', 'child']).toString(),
   pool: () => require('node:fs/promises').readdir('/proc/self/task').then(() => 'pooled'),
