@@ -58,7 +58,7 @@ type driver struct {
 	nodes  []*entrance
 	domain string
 	stacks []*stack
-	busy   []*stack // all but the resting ones, which get no sessions, orders or schedules
+	busy   []*stack // all but the resting ones, which get no sessions, sleeps, deploys or schedules
 	names  []string // of the stacks
 	record *history.Writer
 	web    *http.Client
@@ -126,6 +126,10 @@ func prepare(ctx context.Context, cluster Cluster, opts Options, record *history
 		change := client.Change{
 			Code: &client.Code{Bundle: bundle, Web: []string{program}, Migrate: []string{program, "migrate"}},
 			Idle: &opts.Idle, Home: d.nodes[(opts.Seed+uint64(rank))%uint64(len(d.nodes))].Name,
+		}
+		if rank%4 == 3 && rank < opts.Stacks {
+			// It stays awake through some of its rests, in which a booted part's memory is sampled.
+			change.Idle = new(3 * opts.Idle)
 		}
 		if rank%2 == 1 && rank < opts.Stacks {
 			change.Schedules = &[]app.Schedule{{Cron: "* * * * *", Path: witness.SchedulePath}}
@@ -195,6 +199,9 @@ func (d *driver) drive(ctx context.Context) {
 		start(func(random *rand.Rand) { d.visit(ctx, random, s, 8*time.Second, 30*time.Second) })
 		start(func(random *rand.Rand) { d.followLog(ctx, random, s) })
 	}
+	// Half of the resting stacks stay where they are, so that faults also find some that nothing has touched.
+	movable := d.stacks[:len(d.busy)+d.opts.Resting/2]
+	start(func(random *rand.Rand) { d.orderMoves(ctx, random, movable) })
 	clients.Wait()
 }
 

@@ -80,8 +80,8 @@ func checkDrains(r *run, v *Verdict) {
 func checkOrders(r *run, v *Verdict) {
 	v.Evidence = "deploys and drains while no fault was in force"
 	for _, o := range r.Orders {
-		if o.Verb == history.Sleep || r.disturbed(o.Span) {
-			continue // a request may cancel a sleep
+		if o.Verb == history.Sleep || o.Verb == history.Move || r.disturbed(o.Span) {
+			continue // a request may cancel a sleep, and so a move
 		}
 		if v.Cases++; o.Error != "" {
 			v.violate("%v..%v %s %s: %.200s", o.Start, o.End, o.Verb, o.Target, o.Error)

@@ -26,6 +26,7 @@ const (
 	Images       = "images"
 	Releases     = "releases"
 	Drains       = "drains"
+	Moves        = "moves"
 	ScheduleOnce = "schedule-once"
 
 	RefusalTime  = "refusal-time"
@@ -53,6 +54,7 @@ var promises = []struct {
 	{Images, false, checkImages},
 	{Releases, false, checkReleases},
 	{Drains, false, checkDrains},
+	{Moves, false, checkMoves},
 	{ScheduleOnce, false, checkScheduleOnce},
 	{RefusalTime, true, checkRefusalTime},
 	{Takeover, true, checkTakeover},

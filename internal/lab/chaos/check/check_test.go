@@ -90,6 +90,14 @@ func (s *script) deploy(release string) {
 	s.Orders = append(s.Orders, &history.Order{Span: s.pass(time.Second), Verb: history.Deploy, Target: stack, Release: release})
 }
 
+// move sends the stack to n1 after a rest.
+func (s *script) move() *history.Order {
+	s.pass(2 * time.Second)
+	o := &history.Order{Span: s.pass(time.Second), Verb: history.Move, Target: stack, To: "n1", Home: "n1"}
+	s.Orders = append(s.Orders, o)
+	return o
+}
+
 func (s *script) refuseFor(d time.Duration) {
 	for until := s.now.Add(d); s.now < until; {
 		fail(s.send(witness.Read), 503)
@@ -152,6 +160,10 @@ func TestEachViolationIsReportedUnderItsPromise(t *testing.T) {
 		"a refused write that took effect": {func(s *script) {
 			s.crash()
 			fail(s.call(witness.Write), 503)
+		}, broken(check.Refusal)},
+		"a write that took effect after a 504 that invited a retry": {func(s *script) {
+			s.crash()
+			fail(s.call(witness.Write), 504).RetryAfter = true
 		}, broken(check.Refusal)},
 		"a late refusal": {func(s *script) {
 			s.crash()
@@ -226,6 +238,17 @@ func TestEachViolationIsReportedUnderItsPromise(t *testing.T) {
 		"a drain that left a replica": {func(s *script) {
 			s.Orders = append(s.Orders, &history.Order{Verb: history.Drain, Target: "n0", Left: s.Stacks})
 		}, broken(check.Drains)},
+		"a move":                         {func(s *script) { s.move() }, nil},
+		"a move that went nowhere":       {func(s *script) { s.move().Home = "n0" }, broken(check.Moves)},
+		"a move that failed for nothing": {func(s *script) { s.move().Error = "timeout" }, broken(check.Moves)},
+		"a move that a request cancelled": {func(s *script) {
+			o := s.move()
+			o.Error, o.End = "cancelled", s.call(witness.Read).End
+		}, nil},
+		"a move that emptied the cache": {func(s *script) {
+			s.move()
+			s.call(witness.CacheRead).Reply.Filling++
+		}, broken(check.CacheKept)},
 		"a due time called twice": {func(s *script) {
 			s.log(witness.Arrival{Boot: 2, Due: 60}, witness.Arrival{Boot: 3, Due: 60})
 		}, broken(check.ScheduleOnce)},

@@ -75,12 +75,17 @@ func checkOnce(r *run, v *Verdict) {
 
 func refused(c *history.Call) bool { return c.Status == http.StatusServiceUnavailable }
 
+// unsent reports whether the client was told that it may send its request again. A node that has stalled says so with 504.
+func unsent(c *history.Call) bool {
+	return refused(c) || c.Status == http.StatusGatewayTimeout && c.RetryAfter
+}
+
 func checkRefusal(r *run, v *Verdict) {
-	v.Evidence = "requests that got 503, sought in the apps' logs and data"
+	v.Evidence = "requests that were refused, sought in the apps' logs and data"
 	for _, stack := range r.Stacks {
 		times := r.traces(stack)
 		for _, c := range r.byStack[stack] {
-			if refused(c) {
+			if unsent(c) {
 				if v.Cases++; times[c.ID] > 0 {
 					v.violate("%s: it reached the app", describe(c))
 				}
@@ -94,7 +99,7 @@ func checkRefusalTime(r *run, v *Verdict) {
 	excused := 0
 	for _, c := range r.Calls {
 		switch {
-		case !refused(c):
+		case !unsent(c):
 		case c.Took() > refusalLimit && r.entranceFailed(c):
 			excused++
 		default:

@@ -101,6 +101,7 @@ const (
 	Sleep  Verb = "sleep"
 	Deploy Verb = "deploy"
 	Drain  Verb = "drain"
+	Move   Verb = "move"
 )
 
 // Order is one use of a verb.
@@ -110,8 +111,11 @@ type Order struct {
 	Target  string `json:"target"`            // a stack, or for Drain a node
 	Release string `json:"release,omitempty"` // what the deployed app will call itself
 	// Left lists the stacks that still had a replica on a node when its drain had returned.
-	Left  []string `json:"left,omitempty"`
-	Error string   `json:"error,omitempty"`
+	Left []string `json:"left,omitempty"`
+	// To is where a move was to take the stack, and Home is where that node then said that it was.
+	To    string `json:"to,omitempty"`
+	Home  string `json:"home,omitempty"`
+	Error string `json:"error,omitempty"`
 }
 
 // Kind is a kind of fault.
