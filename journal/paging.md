@@ -55,17 +55,96 @@ The kernel reports a fork only after it has copied the address space. Another th
 then started from a state in which those pages were void: it read zeros. A stress test of 2,048 calls against a forking thread never hit it. A second userfaultfd
 in the test program, which holds the fork at exactly that point, hit it every time for all three calls.
 
-Now a space remembers what its latest events took, and the child's own memory decides. An unmap is undone for the child, which finds out by itself if it lacks the area.
-A discard is undone if a loaded page of its range is still in the child's page tables. `mremap` waits for its target as well as its source.
+So a space remembers what its events took. A child gets all of it back, and before anything is filled the pager decides what it keeps. The first rule was
+that a discard is undone if a loaded page of its range is still in the child's page tables. It had these holes, and a test fails on each:
 
-At first a discard was remembered until its range was filled again. That was wrong: `MADV_FREE` sends the same event and leaves the loaded page in place, so a much later fork brought back
-pages that had been emptied for good in between. The twin missed it because it refills what it frees. Now all is forgotten once no event is under way.
-
-Two cases remain, both in [images.md](../docs/images.md#limits): a discard that leaves no evidence, because no page of it was loaded or the copy falls between its report and its effect, and a node that dies between
-reading a fork and handing its descriptor to the stub. These would close them, and none was built:
-
-| Option | Why not |
+| Hole | What the child saw |
 |---|---|
-| Hold `fork` or `MADV_DONTNEED` with the seccomp filter | A signal makes a held call fail with `EINTR`, which programs do not expect of either. The first would also have to load all that the child inherits |
-| Mark every pending page in the page tables | Page tables for the whole heap on every wake |
-| A second userfaultfd in each process, whose event holds the child back | More work for every process of a wake and for every fork, and it does not order a discard against the copy |
+| The range had no loaded page | Zeros, from a call that had not begun when it was copied |
+| Only 256 events were remembered. That is more than a process has threads, but one thread in a loop will do | The same |
+| The copy fell between the discard's report and its effect, and the pages in memory were new ones | Half of the range. A plain race of two threads found this in its ninth range |
+
+An earlier mistake went the other way: `MADV_FREE` sends the same event and leaves the loaded page in place, so a much later fork brought back pages that had been emptied for good
+in between. The twin missed it because it refills what it frees. Any later call on a range now ends the search for its pages.
+
+### What is legal
+
+Natively the two calls exclude each other. Zeros are right if `madvise` had begun when the copy was made, the old content is right if it had not returned, and while it is under way
+either is. The two cases that must be told apart are "copied, then discarded" and "discarded, then copied". Both give the same events in the same order. The second is everyday
+(`free`, then `fork`), so killing the part whenever in doubt was no answer.
+
+| Option | Verdict |
+|---|---|
+| Hold `fork` or `MADV_DONTNEED` with the seccomp filter | A signal makes a held call fail with `EINTR`, which programs do not expect of either |
+| Put a marker for every pending page in the page tables, so that each is its own evidence | Exact, but 5 to 14 ms a GB at every wake, and 3.5 ms to tear down (a C program, Linux 7.3) |
+| A second userfaultfd, whose count of events says that a fork is under way | A second round trip for every fork, and the answer is stale by the time of the read |
+| Look at the threads in `/proc` before each read | A read for each thread and event, and a fork's pid is not known |
+| **A clock in the address space** | Shipped. `UFFDIO_REGISTER` is the one call that changes an address space while events are under way. It takes 0.75 µs, under the lock that a fork copies under |
+
+The pager advances the clock while the sender waits in the queue, which is after its call began and before it has any effect. The child's copy of the clock then decides. Only if it says "under way
+or over" are the child's page tables asked: a page of the range in memory means that the effect had not come.
+
+The first clock was unary, a page for each event, and was cleared at a moment without events. A thread that discarded in a loop beside one that forked left no such moment,
+so its 16,384 pages ran out and the part was killed. Gray code never runs out. It needs a row for each generation, because a child runs at once, and its own events can come before the pager has read its parent's time.
+
+### Knowing that the sender waits
+
+A read cannot be undone and there is no peeking, so this rests on `poll`, which also reports faults. A signal can withdraw a fault, and the read then gets an event that came after the tick.
+The pager checks `poll`, that an event is under way, that `fdinfo` shows no unread fault, and `poll` again. If it reads an event all the same, it ticks afterwards, and a child that was copied between the two
+ticks and has no page as evidence gets the part killed. We tried to provoke that, with 4,000 discards against a forking thread and a third thread that takes faults and signals without pause:
+
+| Signals a second | Runs killed | Runs with wrong memory |
+|---|---|---|
+| None, and no third thread | 0 of 20 | 0 |
+| 1,000 | 2 of 40 | 0 |
+| 20,000 | 15 of 20 | 0 |
+
+This is evidence and not proof. It is fooled if each of the two polls sees a different fault and both are withdrawn, while another event is under way. For harm, a whole copy and the start of a `madvise` must
+then fit between the tick and the read, and the forking thread must stall before its report. We found no way to exclude that. The runs above did not produce it.
+
+### What it costs
+
+Five runs each on an idle machine of 32 vCPUs, Linux 6.18: `go test ./internal/pager -bench Event` and `go test ./internal/capture -bench Postgres`. Medians, with ranges.
+
+| | Without the clock | With it |
+|---|---|---|
+| `fork`, exit and wait, µs | 701 (605 to 752) | 725 (712 to 845) |
+| `madvise` of a pending page, µs | 34 (26 to 41) | 44 (39 to 53) |
+| A fault that needs no disk, µs | 23 (15 to 25) | 24 (20 to 26) |
+| PostgreSQL: restore, connect and update, ms | 15.3 (15.2 to 15.8) | 15.3 (14.7 to 16.3) |
+
+### What is left
+
+- A `madvise` that is under way can show in part. With these events on, the kernel drops its lock between mappings, so the loaded pages of the first are gone whatever a pager does. Within one mapping it
+  takes a stalled thread and also 256 later discards, or another call on the same range. Each page holds its old content or zeros, in a range that the program has given up.
+- `mremap` that grows in place sends no event. If it grows over another thread's unmap and a fork follows before that is read, the child's area looks like the one that was unmapped. Loading the neighbours on
+  every `realloc` would close it, and so would killing on any fork that races with such an unmap. Both would hurt far more programs than it does.
+
+## A fork as the node dies
+
+The read of a fork event makes the child's userfaultfd and lets the child run. If the node dies before the stub has a copy, the descriptor closes and the child's missing pages become zeros.
+
+| Option | Verdict |
+|---|---|
+| The stub does the read | Nothing tells beforehand that a message is a fork, so every fault would go through the stub |
+| A helper that shares the node's descriptor table | It also keeps the node's ports, locks and FUSE connections. Parts that wait for FUSE then cannot die, and a restart finds its ports taken |
+| `SIGKILL` from a pipe with `O_ASYNC` that closes first | It reaches one process group, and PostgreSQL's children leave theirs. Killing the stub is worse: it closes its copies before its namespace dies |
+| A second event that holds the child back | A round trip more for every fork |
+| **Show that nobody can find out** | Chosen |
+
+A descriptor table is released by the last thread that uses it, so by then the node runs no code. A sandbox has no network device and no writable mount but memory and the node's FUSE, and its output is a pipe to the node.
+`TestNothingLeavesAForkThatOutlivesItsNode` stops the stub, kills the node at that step, and waits until the child has read zeros and tried its client, its log and `/data`. It also fails if a sandbox gains a device or such a mount.
+
+The same window was open with the node alive, which is worse: if the stub was dying, the pager closed the descriptor that it could not hand over. It now keeps it until the tree is dead.
+
+## Found by reading the kernel
+
+We read Linux 6.12 for every way that a page can come or go unannounced. The first four were reproduced before they were fixed.
+
+| Path | What a process saw | Now |
+|---|---|---|
+| `remap_file_pages` makes an unregistered mapping, with no event | Zeros in shared memory | Held by the filter |
+| `shmat` with `SHM_REMAP` unmaps with no event | The old content, once a neighbour grew over the place | Held by the filter |
+| With `shmem_enabled=always`, a write to a memfd allocates 2 MB | Zeros around the pages that a held call loaded | The pager copies through a mapping of its own |
+| An unmap was undone for every fork until a moment without events | The old content, in an area that `mremap` had put there | The clock decides for unmaps too |
+| A fill looks for its area before it checks for events the second time | "Unmapped" could void a page that a fork under way still had | It checks again |

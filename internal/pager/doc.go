@@ -12,7 +12,7 @@
 //	void     was unmapped or discarded; the image's block says nothing about it any more
 //
 // A page never becomes pending again. A forked child starts with the states that its parent
-// had when the kernel copied it; see loss.
+// had when the kernel copied it; see loss and clock.
 // Calls whose effect userfaultfd reports too late or not at all are held by a seccomp filter
 // until nothing in their range is pending; see TrapFilter.
 //

@@ -11,7 +11,7 @@ import (
 
 var errUnordered = errors.New("cannot tell whether a fork came before a madvise")
 
-// doubt is a discard of the parent's, which a child may have come too early for.
+// doubt is a loss of the parent's, which a child may have come too early for.
 type doubt struct {
 	*loss
 	begun  bool    // the child is known to be copied after the call began
@@ -23,9 +23,8 @@ func (s *space) fork(fd uffd) *space {
 	child := &space{private: s.private.clone(), fd: fd, mappings: s.mappings, clock: s.clock.forked(fd), doubts: slices.Clone(s.doubts), unsurveyed: true}
 	giveBack := func(l *loss, traces *gapList) {
 		child.private.revive(l.pending)
-		if child.mappings = slices.Concat(child.mappings, l.mappings); l.isDiscard {
-			child.doubts = append(child.doubts, doubt{l, l.confirmed, *traces})
-		}
+		child.mappings = slices.Concat(child.mappings, l.mappings)
+		child.doubts = append(child.doubts, doubt{l, l.confirmed, *traces})
 	}
 	for _, l := range s.losses {
 		giveBack(l, l.traces.Load())
@@ -47,16 +46,16 @@ func (s *space) resolveDoubts() error {
 		d := &s.doubts[0]
 		if keep, err := s.keeps(d, copiedAt); err != nil {
 			return err
+		} else if !keep && d.isUnmap {
+			s.forget(d.pages)
 		} else if !keep {
-			for _, e := range d.pending {
-				s.private.discard(between(e.Page, e.End()))
-			}
+			s.private.discard(d.pages)
 		}
 	}
 	return nil
 }
 
-// keeps reports whether a child is to have the content that a discard took. It needs s.mu locked.
+// keeps reports whether a child is to have the content that a loss took. It needs s.mu locked.
 func (s *space) keeps(d *doubt, copiedAt map[uint64]uint64) (keep bool, err error) {
 	if m := d.readAt; !d.begun && s.clock.canRead(m) {
 		if _, known := copiedAt[m.generation]; !known {
@@ -68,6 +67,9 @@ func (s *space) keeps(d *doubt, copiedAt map[uint64]uint64) (keep bool, err erro
 			return true, nil
 		}
 		d.begun = copiedAt[m.generation] >= d.begunBy
+	}
+	if d.isUnmap { // its effect comes first: a child that lacks the area finds out as it does for MADV_DONTFORK
+		return !d.begun, nil
 	}
 	if keep, err = s.hasAny(&d.traces); keep || err != nil {
 		return keep, err
@@ -130,7 +132,7 @@ func (s *space) survey() error {
 	var bisect func(r pageRange)
 	bisect = func(r pageRange) {
 		switch errno, middle := s.fd.probe(r), r.Start+r.count()/2; {
-		case errno == unix.EAGAIN:
+		case errno == unix.EAGAIN, errno == unix.ENOENT && s.changing(): // as in copyIn
 			err = errLater
 		case errno != unix.ENOENT:
 		case r.count() == 1:

@@ -52,15 +52,26 @@ func childOf(pid int) (child int) {
 	return child
 }
 
+// awaitCall waits until a process sleeps in that system call.
+func awaitCall(t *testing.T, number int, pid func() int) {
+	require.Eventually(t, func() bool {
+		call, _ := proc.Read(pid(), "syscall")
+		return strings.HasPrefix(call, fmt.Sprint(number, " "))
+	}, time.Minute, time.Millisecond)
+}
+
 // overtakeFork has testdata/overtake.c make its call during a fork. The fork is reported after goOn.
 func overtakeFork(t *testing.T, program, args string) (s *subject, goOn func()) {
 	s = boot(t, append([]string{program}, strings.Fields(args)...)...)
 	s.cycleOffTheClock()
 	gate := s.forkGate()
 	s.Send("fork")
-	for held := []unix.PollFd{{Fd: int32(gate), Events: unix.POLLIN}}; held[0].Revents == 0; {
-		_, _ = unix.Poll(held, -1)
+	awaitFork := func() {
+		for held := []unix.PollFd{{Fd: int32(gate), Events: unix.POLLIN}}; held[0].Revents == 0; {
+			_, _ = unix.Poll(held, -1)
+		}
 	}
+	awaitFork()
 	if before := s.Pager.Stats().BytesRead; args == "mremap" { // it is held until its target is loaded
 		s.Send("call")
 		require.Eventually(t, func() bool { return s.Pager.Stats().BytesRead > before }, time.Minute, time.Millisecond)
@@ -68,6 +79,7 @@ func overtakeFork(t *testing.T, program, args string) (s *subject, goOn func()) 
 		require.Equal(t, "called", s.Ask("call"))
 	}
 	return s, func() {
+		awaitFork()
 		_, err := unix.Read(gate, make([]byte, 32))
 		require.NoError(t, err)
 	}
@@ -93,13 +105,19 @@ func TestAForkKeepsItThoughItsOwnEventIsInTheWay(t *testing.T) {
 	// The pager looks at a child once the stub holds its descriptor.
 	require.NoError(t, unix.Kill(s.Init.PID(), unix.SIGSTOP))
 	goOn()
-	require.Eventually(t, func() bool {
-		call, _ := proc.Read(childOf(childOf(s.Init.PID())), "syscall")
-		return strings.HasPrefix(call, fmt.Sprint(unix.SYS_MUNMAP, " "))
-	}, time.Minute, time.Millisecond)
+	awaitCall(t, unix.SYS_MUNMAP, func() int { return childOf(childOf(s.Init.PID())) })
 	require.NoError(t, unix.Kill(s.Init.PID(), unix.SIGCONT))
 	require.Equal(t, "ok", s.Line(), "the child")
 	require.Equal(t, "ok", s.Line(), "the parent")
+}
+
+func TestOnlyTheEarlierOfTwoForksKeepsWhatIsReplacedBetweenThem(t *testing.T) {
+	t.Parallel()
+	s, goOn := overtakeFork(t, compile(t, "overtake"), "munmap replaced")
+	awaitCall(t, unix.SYS_FORK, func() int { return childOf(s.Init.PID()) })
+	goOn()
+	goOn()
+	require.Equal(t, []string{"ok", "ok", "ok"}, []string{s.Line(), s.Line(), s.Line()})
 }
 
 func TestAForkInUnknownOrderIsKilledBeforeItReads(t *testing.T) {
@@ -118,10 +136,7 @@ func TestForksSeeTheDiscardsOfAnotherThreadInOrderAndWhole(t *testing.T) {
 	for _, mode := range []string{"cold", "loaded", "fresh", "alone", "chain"} {
 		t.Run(mode, func(t *testing.T) {
 			t.Parallel()
-			require.Equal(t, "ok", boot(t, program, mode).Ask("go"), "without a sleep")
-			s := boot(t, program, mode)
-			s.cycleOffTheClock()
-			require.Equal(t, "ok", s.Ask("go"))
+			requireOkWithAndWithoutASleep(t, program, mode)
 		})
 	}
 }
@@ -146,10 +161,7 @@ func TestAForkGetsZerosWhereLazilyFreedMemoryWasEmptied(t *testing.T) {
 	for _, call := range []string{"dontneed", "wipeonfork", "mremap"} {
 		t.Run(call, func(t *testing.T) {
 			t.Parallel()
-			require.Equal(t, "ok", boot(t, program, call).Ask("go"), "without a sleep")
-			s := boot(t, program, call)
-			s.cycleOffTheClock()
-			require.Equal(t, "ok", s.Ask("go"))
+			requireOkWithAndWithoutASleep(t, program, call)
 		})
 	}
 }

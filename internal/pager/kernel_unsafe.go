@@ -2,6 +2,7 @@ package pager
 
 import (
 	"encoding/binary"
+	"os"
 	"slices"
 	"unsafe"
 
@@ -19,6 +20,8 @@ const (
 
 // From linux/userfaultfd.h and linux/fs.h.
 const (
+	uffdVersion        = 0xaa
+	uffdioAPI          = 0xc018aa3f
 	uffdioRegister     = 0xc020aa00
 	uffdioUnregister   = 0x8010aa01
 	uffdioWake         = 0x8010aa02
@@ -88,6 +91,32 @@ func (u uffd) copy(page uint64, content []byte, mode uint64) (uint64, unix.Errno
 	}{dst: page * pageSize, src: &content[0], size: uint64(len(content)), mode: mode}
 	_, errno := ioctl(int(u), uffdioCopy, &arg)
 	return filled(arg.done, errno)
+}
+
+// fillFile puts content into a hole of a memfd. A write could allocate a huge page, and so turn the
+// pending pages around it into zeros. A copy through a mapping makes small pages, and each at once.
+func fillFile(file *os.File, page uint64, content []byte) error {
+	memory, err := unix.Mmap(int(file.Fd()), int64(page*pageSize), len(content), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = unix.Munmap(memory) }()
+	fd, _, errno := unix.Syscall(unix.SYS_USERFAULTFD, unix.O_CLOEXEC, 0, 0)
+	if errno != 0 {
+		return errno
+	}
+	defer unix.Close(int(fd))
+	rest := userPages(uint64(uintptr(unsafe.Pointer(&memory[0]))), uint64(len(content)))
+	if _, errno = ioctl(int(fd), uffdioAPI, &[3]uint64{uffdVersion}); errno == 0 {
+		errno = uffd(fd).register(rest)
+	}
+	for done := uint64(0); errno == 0; rest.Start, content = rest.Start+done, content[done*pageSize:] {
+		if len(content) == 0 {
+			return nil
+		}
+		done, errno = uffd(fd).copy(rest.Start, content, 0)
+	}
+	return errno
 }
 
 type rangeArg struct {

@@ -106,7 +106,7 @@ func (p *Pager) loadObject(o *object, r pageRange) error {
 		return b.each(func(i int, first uint64, content []byte) error {
 			for e := range o.pending(b.ranges[i]) {
 				part := content[(e.Page-first)*pageSize:][:e.Count*pageSize]
-				if _, err := o.file.WriteAt(part, int64(e.Page*pageSize)); err != nil {
+				if err := fillFile(o.file, e.Page, part); err != nil {
 					return fmt.Errorf("fill shared memory: %w", err)
 				}
 				o.noteHashes(e, part)

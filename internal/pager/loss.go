@@ -18,16 +18,14 @@ const maxTraced = 256
 
 // loss is what one event took from the image.
 type loss struct {
-	pages    pageRange
-	pending  []image.Extent
-	mappings []mapping
-	// The rest is for a discard. An unmap is reported after its effect, and needs no proof: a
-	// child that lacks the area finds out as it does for MADV_DONTFORK.
-	isDiscard bool
-	readAt    moment // the call had no effect before this
-	begunBy   uint64 // in ticks; nearly always readAt
+	pages     pageRange
+	pending   []image.Extent
+	mappings  []mapping
+	isUnmap   bool
+	readAt    moment
+	begunBy   uint64 // the tick by which the call had begun; nearly always readAt's
 	confirmed bool   // every fork that is yet to be reported began after the call did
-	// traces are pages that the call empties with the others, and that were not filled since.
+	// traces are pages that a discard empties with the others, and that were not filled since.
 	// A child that has one of them in memory was copied before the call took effect.
 	traces atomic.Pointer[gapList]
 }
@@ -35,21 +33,20 @@ type loss struct {
 // noteRemove is called before madvise's pages are discarded. It needs s.mu locked.
 func (s *space) noteRemove(r pageRange, waiting bool) {
 	s.dropTraces(r)
-	l := &loss{pages: r, pending: slices.Collect(s.private.pending(r)), isDiscard: true, readAt: s.clock.now, begunBy: math.MaxUint64}
+	l := &loss{pages: r, pending: slices.Collect(s.private.pending(r))}
 	if len(l.pending) == 0 {
 		return
 	}
-	if waiting || s.tick() {
-		l.begunBy = s.clock.now.ticks
+	s.noteLoss(l, waiting)
+	if len(s.doubts) > 0 { // some of l.pending may turn out to have been void
+		return
 	}
-	var traces gapList
-	if len(s.doubts) == 0 { // or some of l.pending may turn out to have been void
-		traces = s.private.traces(r, l.pending)
+	if traces := s.private.traces(r, l.pending); len(traces) > 0 {
+		l.traces.Store(&traces)
+		if s.traced = append(s.traced, l); len(s.traced) > maxTraced {
+			s.dropTraces(s.traced[0].pages)
+		}
 	}
-	if l.traces.Store(&traces); len(traces) > 0 {
-		s.traced = append(s.traced[max(len(s.traced)+1-maxTraced, 0):], l)
-	}
-	s.noteLoss(l)
 }
 
 // traces returns a loaded page of r. Failing that, it returns all that the program may have filled.
@@ -69,19 +66,24 @@ func (s *store) traces(r pageRange, pending []image.Extent) gapList {
 }
 
 // noteUnmap is called before r is forgotten. It needs s.mu locked.
-func (s *space) noteUnmap(r pageRange) {
+func (s *space) noteUnmap(r pageRange, waiting bool) {
 	s.dropTraces(r)
 	if _, ok := r.intersect(pagesOf(ClockStart, ClockStart+ClockBytes)); ok {
 		s.clock.broken = true
 	}
-	l := &loss{pages: r, pending: slices.Collect(s.private.pending(r)), mappings: mappingsWithin(s.mappings, r)}
+	l := &loss{pages: r, pending: slices.Collect(s.private.pending(r)), mappings: mappingsWithin(s.mappings, r), isUnmap: true}
 	if len(l.pending)+len(l.mappings) > 0 {
-		s.noteLoss(l)
+		s.noteLoss(l, waiting)
 	}
 }
 
 // noteLoss needs no bound of its own: a page is lost only once.
-func (s *space) noteLoss(l *loss) {
+func (s *space) noteLoss(l *loss, waiting bool) {
+	l.readAt, l.begunBy = s.clock.now, math.MaxUint64
+	if waiting || s.tick() {
+		l.begunBy = s.clock.now.ticks
+	}
+	l.traces.Store(new(gapList))
 	if p := s.pager; len(s.losses) == 0 {
 		p.tasks.Go(func() { _ = persist(p.ctx, s.confirmLosses) })
 	}

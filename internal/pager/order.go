@@ -113,7 +113,7 @@ func (u uffd) readable() bool {
 
 // hasUnreadFault is true if it cannot tell. It needs s.mu locked.
 func (s *space) hasUnreadFault() bool {
-	if s.info == nil { // opening takes four times as long as reading
+	if s.info == nil { // opening takes longer than reading
 		fd, err := unix.Open("/proc/self/fdinfo/"+strconv.Itoa(int(s.fd)), unix.O_RDONLY|unix.O_CLOEXEC, 0)
 		if err != nil {
 			return true

@@ -94,7 +94,7 @@ func (s *space) apply(m message, waiting bool) error {
 		s.private.discard(r)
 	case eventUnmap:
 		r := pagesOf(m.args[0], m.args[1])
-		s.noteUnmap(r)
+		s.noteUnmap(r, waiting)
 		s.forget(r)
 	case eventRemap: // it was trapped, so what moved is loaded; the next save takes it as new
 		r := pagesOf(m.args[1], m.args[1]+m.args[2])
@@ -173,6 +173,8 @@ func (s *space) copyIn(st *store, e image.Extent, at uint64, content []byte, mod
 			i++
 		case errno == unix.ENOENT && step > 1: // mprotect splits an area without an event
 			step /= 2
+		case errno == unix.ENOENT && s.changing(): // a fork that is yet to be reported may have the area
+			return errLater
 		case errno == unix.ENOENT:
 			if st == s.private {
 				st.discard(onePage(at + i))

@@ -17,18 +17,19 @@ const Untrapped = 0x7469646577656c6c
 const TrapFlags = unix.SECCOMP_FILTER_FLAG_NEW_LISTENER | unix.SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV |
 	unix.SECCOMP_FILTER_FLAG_SPEC_ALLOW
 
-const madviseGuardInstall = 102
+const madviseGuardInstall, shmRemap = 102, 0o40000
 
 // TrapFilter returns the seccomp program that every restored process must run under.
 // Its listener goes to Pager.Trap. It holds the calls that userfaultfd cannot follow:
 //
 //   - MADV_WIPEONFORK and MADV_GUARD_INSTALL send no event.
 //   - MADV_REMOVE sends the same event as MADV_DONTNEED, which keeps shared content.
+//   - remap_file_pages, and shmat with SHM_REMAP, replace a mapping without an event.
 //   - The events of mremap can overtake those of another thread that freed its target.
 func TrapFilter() []unix.SockFilter {
 	const (
-		numberAt, adviceAt, sixthAt = 0, 16 + 2*8, 16 + 5*8
-		notify, allow               = 12, 13 // places in the program
+		numberAt, thirdAt, sixthAt       = 0, 16 + 2*8, 16 + 5*8
+		attach, exemption, notify, allow = 10, 13, 17, 18 // places in the program
 	)
 	var program []unix.SockFilter
 	emit := func(code uint16, k uint32) { program = append(program, unix.SockFilter{Code: code, K: k}) }
@@ -38,15 +39,19 @@ func TrapFilter() []unix.SockFilter {
 		skip := func(target int) uint8 { return uint8(max(target-len(program)-1, 0)) }
 		program = append(program, unix.SockFilter{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: k, Jt: skip(ifEqual), Jf: skip(ifNot)})
 	}
-	const exemption = 8
 	load(numberAt)
 	jump(unix.SYS_MREMAP, exemption, 0)
+	jump(unix.SYS_REMAP_FILE_PAGES, notify, 0)
+	jump(unix.SYS_SHMAT, attach, 0)
 	jump(unix.SYS_MADVISE, 0, allow)
-	load(adviceAt)
+	load(thirdAt)
 	jump(unix.MADV_REMOVE, exemption, 0)
 	jump(unix.MADV_WIPEONFORK, exemption, 0)
 	jump(madviseGuardInstall, exemption, 0)
 	emit(unix.BPF_RET|unix.BPF_K, unix.SECCOMP_RET_ALLOW)
+	load(thirdAt)
+	emit(unix.BPF_ALU|unix.BPF_AND|unix.BPF_K, shmRemap)
+	jump(0, allow, notify)
 	load(sixthAt)
 	jump(Untrapped&(1<<32-1), 0, notify)
 	load(sixthAt + 4)
@@ -104,22 +109,29 @@ func (p *Pager) serveCalls(listener int) {
 // settle loads the ranges of a call. It does so in every space, as nothing tells which is the caller's.
 func (p *Pager) settle(call trappedCall) error {
 	moves := call.number == unix.SYS_MREMAP
-	ranges := []pageRange{userPages(call.args[0], call.args[1])}
-	if moves && call.args[3]&unix.MREMAP_FIXED != 0 { // a fork that is under way keeps what this replaces
-		ranges = append(ranges, userPages(call.args[4], call.args[2]))
+	mayGrow := moves || call.number == unix.SYS_REMAP_FILE_PAGES
+	source, target := userPages(call.args[0], call.args[1]), pageRange{}
+	if call.number == unix.SYS_SHMAT { // the call does not give the size
+		source = userPages(call.args[1], userAddressTop)
+	} else if moves && call.args[3]&unix.MREMAP_FIXED != 0 { // a fork that is under way keeps what this replaces
+		target = userPages(call.args[4], call.args[2])
 	}
 	return p.eachSpace(func(s *space) (err error) {
 		// The call may empty a range without an event, and a later fork must not bring that back.
 		if err = persist(p.ctx, s.confirmLosses); err == nil && moves {
 			err = persist(p.ctx, s.survey)
 		}
-		for _, r := range ranges {
-			s.mu.Lock()
-			s.dropTraces(r)
-			s.mu.Unlock()
+		for _, r := range []pageRange{source, target} {
 			if err == nil {
-				err = s.settle(r, moves)
+				err = s.settle(r, mayGrow)
 			}
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.dropTraces(source)
+		s.dropTraces(target)
+		if err == nil { // a fork that is reported before the move must not save what moved as unchanged
+			s.private.discard(target)
 		}
 		return err
 	})
