@@ -18,6 +18,7 @@ func (s *slot) reconcile(got reports) bool {
 	if !s.onDisk || len(members.Voters) == 0 {
 		return true // with no member to ask, a damaged replica waits until one calls
 	}
+	s.noteMissedMembers(own.Members, got)
 	if !members.Has(self) {
 		// Until a quorum of its heirs knows that they are on their own, they may need its vote.
 		if members.Quorum(func(id peer.ID) bool { return got[id].Members.Index == members.Index || got[id].Removed }) {

@@ -46,7 +46,27 @@ func (h *Host) Standing(id ID) (Standing, error) {
 		return Standing{}, ErrUnknown
 	}
 	status, err := s.awaitStatus()
-	return Standing{status.Members, status.Last, status.Presence == wire.Held && !status.NeedsCopy}, err
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return Standing{s.newestMembers(status.Members), status.Last, status.Presence == wire.Held && !status.NeedsCopy}, err
+}
+
+// noteMissedMembers keeps what former members say of their heirs. A replica that missed a move would
+// else count on the vote of one that has left, and never know that it is stranded. The caller holds s.mu.
+func (s *slot) noteMissedMembers(own wal.Members, got reports) {
+	for _, id := range got.nodes() {
+		if status := got[id]; status.Removed && status.Members.Index > s.newestMembers(own).Index {
+			s.missed = &status.Members
+		}
+	}
+}
+
+// newestMembers needs s.mu.
+func (s *slot) newestMembers(own wal.Members) wal.Members {
+	if s.missed != nil && s.missed.Index > own.Index {
+		return *s.missed
+	}
+	return own
 }
 
 // Salvage makes this replica the whole truth of a stranded group, and so may lose records that
@@ -72,14 +92,14 @@ func (s *slot) salvage(gone func(peer.ID) bool, voters []peer.ID) error {
 	}
 	s.mu.Lock()
 	status, _ := s.status()
-	err := s.unloadable()
+	members, err := s.newestMembers(status.Members), s.unloadable()
 	s.mu.Unlock()
 	switch {
 	case err != nil:
 		return err
 	case status.NeedsCopy:
 		return ErrDamaged
-	case !Standing{Members: status.Members}.Stranded(gone):
+	case !Standing{Members: members}.Stranded(gone):
 		return ErrNotStranded
 	}
 	s.halt(errors.New("replica is being salvaged"))
@@ -98,7 +118,9 @@ func (s *slot) salvage(gone func(peer.ID) bool, voters []peer.ID) error {
 	if fresh.LastRecord, err = s.salvageMachine(old, base.Index); err != nil {
 		return err
 	}
-	err = errors.Join(log.Rewrite(fresh, true), log.MarkSynced())
+	if err = log.Rewrite(fresh, true); err == nil { // or the new header would land on the old log
+		err = log.MarkSynced()
+	}
 	s.mu.Lock()
 	s.stored = nil
 	s.mu.Unlock()

@@ -61,7 +61,7 @@ func (r *Repairer) FindStranded(ctx context.Context) ([]Stranded, error) {
 	var found []Stranded
 	removed := func(id peer.ID) bool { return slices.Contains(req.Removed, id) } // as every node has saved
 	for _, id := range req.Groups {
-		if s, ok := judge(replicas[id], nodes, removed); ok {
+		if s, ok := Judge(replicas[id], nodes, removed); ok {
 			s.Group = id
 			found = append(found, s)
 		}
@@ -69,9 +69,9 @@ func (r *Repairer) FindStranded(ctx context.Context) ([]Stranded, error) {
 	return found, nil
 }
 
-// judge reports whether a group is stranded. Given the same replicas it chooses the same survivor,
+// Judge reports whether a group is stranded. Given the same replicas it chooses the same survivor,
 // so two recoveries at once cannot make two groups of one.
-func judge(replicas map[peer.ID]group.Standing, answering []peer.ID, removed func(peer.ID) bool) (s Stranded, stranded bool) {
+func Judge(replicas map[peer.ID]group.Standing, answering []peer.ID, removed func(peer.ID) bool) (s Stranded, stranded bool) {
 	var newest group.Standing
 	for _, node := range slices.Sorted(maps.Keys(replicas)) {
 		replica := replicas[node]

@@ -27,7 +27,7 @@ func TestJudge(t *testing.T) {
 		"the group has moved on": {replicas{3: replica(1, true, 1, 2, 3), 4: replica(7, true, 1, 4, 5)}, false, Stranded{Survivor: 4}},
 		"equals go by ID":        {replicas{4: replica(1, true, 1, 2, 3, 4), 3: replica(1, true, 1, 2, 3, 4)}, true, Stranded{Survivor: 3}},
 	} {
-		got, stranded := judge(tc.replicas, answering, removed)
+		got, stranded := Judge(tc.replicas, answering, removed)
 		require.Equal(t, tc.stranded, stranded, name)
 		require.Equal(t, tc.want.Survivor, got.Survivor, name)
 		require.ElementsMatch(t, tc.want.Awaited, got.Awaited, name)

@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"maps"
 	"slices"
 	"sync"
 
@@ -80,6 +81,21 @@ func (h *history) read(floor int, list []int) {
 	for position, item := range list {
 		h.learn(position, item)
 	}
+}
+
+func (h *history) wasTold(position, item int) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.known[position] == item
+}
+
+// forgetFrom excuses the loss of the items from a position on, and reports whether there were any.
+func (h *history) forgetFrom(position int) (forgot bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	maps.DeleteFunc(h.known, func(at, _ int) bool { return at >= position })
+	forgot, h.length = position < h.length, min(h.length, position)
+	return forgot
 }
 
 func (h *history) count() int {

@@ -27,7 +27,7 @@ func TestLifeCycle(t *testing.T) { lifeCycleScenario.check(t) }
 // newLifeCycleRun starts some nodes with one stack on the first three, which node 1 has deployed.
 func newLifeCycleRun(t *testing.T, w *sim.World, nodes int) *lifeCycleRun {
 	l := &lifeCycleRun{history: newHistory(w), images: images{
-		saved: map[image.Ref]memory{}, ran: map[image.Ref]bool{}, held: map[peer.ID]map[image.Ref]bool{1: {}, 2: {}, 3: {}},
+		saved: map[image.Ref]memory{}, ran: map[image.Ref]bool{}, held: map[peer.ID]map[image.Ref]bool{1: {}, 2: {}, 3: {}, 4: {}},
 	}}
 	l.run = newRun(w, directory.GroupID(stackID), sim.Config{Size: nodes, RealDir: realDir(t), Open: openLedger, Boot: l.boot})
 	release := func(app.Release) (app.Release, error) { return app.Release{Idle: 150 * time.Millisecond}, nil }

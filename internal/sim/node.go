@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -43,6 +44,7 @@ type Node struct {
 
 	process     atomic.Pointer[Process]
 	diskFault   atomic.Pointer[diskFault]
+	destroyed   atomic.Bool
 	pausedUntil time.Time // guarded by World.mu
 }
 
@@ -84,7 +86,7 @@ func (n *Node) Process() *Process { return n.process.Load() }
 
 // Start starts the node if it is down. It may fail on a faulty disk.
 func (n *Node) Start() {
-	if n.Process() != nil {
+	if n.Process() != nil || n.destroyed.Load() {
 		return
 	}
 	c := n.cluster
@@ -138,6 +140,17 @@ func LosePower(nodes ...*Node) {
 	for _, n := range nodes {
 		n.disk.LosePower(n.dice.Rand)
 	}
+}
+
+// Destroy is Kill for good.
+func (n *Node) Destroy() {
+	n.destroyed.Store(true)
+	Kill(n)
+}
+
+// Remaining returns the nodes that have not been destroyed.
+func (c *Cluster) Remaining() []*Node {
+	return slices.DeleteFunc(slices.Clone(c.Nodes), func(n *Node) bool { return n.destroyed.Load() })
 }
 
 // Pause holds the node's goroutines, timers and messages back for d.

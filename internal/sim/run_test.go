@@ -23,7 +23,7 @@ import (
 var (
 	firstSeed = flag.Uint64("seed", 1, "the first seed")
 	seedCount = flag.Int("seeds", 0, "how many seeds each scenario runs; 0 is its default")
-	tracing   = flag.Bool("trace", false, "print every fault, message and result")
+	tracing   = flag.Bool("events", false, "print every fault, message and result")
 )
 
 const (
@@ -76,7 +76,7 @@ func (s scenario) check(t *testing.T) {
 			out := s.once(t, seed)
 			acknowledged.Add(int64(out.acknowledged))
 			if len(out.failures) > 0 {
-				t.Errorf("%s\nreplay: go test ./internal/sim -run '^%s$' -seed %d -seeds 1 -trace",
+				t.Errorf("%s\nreplay: go test ./internal/sim -run '^%s$' -seed %d -seeds 1 -events",
 					strings.Join(out.failures[:min(3, len(out.failures))], "\n"), name, seed)
 			}
 		})
@@ -204,7 +204,7 @@ func (r *run) storm(damage bool, write func(p caller) bool) {
 func (r *run) eventually(failure string, succeeds func(p caller) bool) {
 	dice := r.Dice(failure)
 	for end := time.Now().Add(recoveryTime); time.Now().Before(end); {
-		if r.Sleep(200 * time.Millisecond); succeeds(caller{sim.Pick(dice, r.Nodes).Process(), dice}) {
+		if r.Sleep(200 * time.Millisecond); succeeds(caller{sim.Pick(dice, r.Remaining()).Process(), dice}) {
 			return
 		}
 	}
