@@ -78,7 +78,21 @@ Three nodes on one core beside busy loops; 2,000 requests in 20 s from another c
 | 60, three runs | 908, 877, 972; the slowest 9.2 s | 0, 5, 3; the slowest 5.5 s | 511, 422, 678 | 60, 63, 63 |
 | 150, one run | 600; 17.4 s | 12; 5.5 s | 1,380 | 381 |
 
-The rest are presumably processes that lost the processor between choosing 503 and writing it, which no deadline of their own can prevent.
+The rest lost the processor between choosing 503 and writing it. A request's own time in the kernel says little about that, so the entry now times a timer of 50 ms while it
+holds requests, and remembers the worst lateness for 5 s. It ends a hold four such stalls early, and chooses 503 for the last time one stall early. Feeding the estimate with the requests'
+queue times was rejected: a client that pipelines could then shorten everyone's hold. The answer is also flushed before it is logged. The same experiment on a shared machine, in turns:
+
+| Busy loops | Late 503s before | After | 504s before | After |
+|---|---|---|---|---|
+| 60, three runs | 5, 1, 2; the slowest 5.3 s | 1, 0, 0; 5.1 s | 59, 152, 56 | 80, 91, 57 |
+| 150, one run | 37; 7.0 s | 2; 5.3 s | 502 | 292 |
+
+Without the earlier last moment, one run with 60 loops still had 2, the slowest at 5.6 s. No deadline can remove them all.
+
+A request that is too late for a 503 used to get 504 at once, even after a pause at whose end its app was up. It is now held a second time, since forwarding is the only way left to keep the promise.
+The app above never listens, so its 504s stay; they carry `Retry-After`, to say that nothing was sent. A late 503 would say the same and break the one deadline that clients are given.
+
+With an app that answers, 60 loops leave the nodes just enough, and a run either keeps up or collapses. Of four runs each, the old code collapsed in one and the new in two, with 1,150 to 1,500 of the 2,000 refused.
 
 ## A slow home
 
@@ -95,7 +109,35 @@ stood still for 20 s made it give up.
 The home gives up after about 4 s of being over 1 s behind, and only while someone waits: a move costs a boot and the cache, so it should not wait much less
 than a boot takes. A stack that is stuck on its pages writes nothing to compare, so it appends empty entries while requests come and none ends. At first it did so only
 once the node expected a wake to take 2 s. On a real disk capped at 10 IOPS that estimate took 5 s to rise, and the takeover 11.1 s. With 8 s
-added to each sync of the home, the test app answered from another node 4.5 s after the fault. A disk that syncs quickly and hangs on reads is not caught.
+added to each sync of the home, the test app answered from another node 4.5 s after the fault.
+
+## A home whose reads hang
+
+Such a home commits as fast as the others, so the rule above never moved its stacks, and a request that met a page fault or a read of its volume waited for ever.
+
+| Option | Verdict |
+|---|---|
+| Probe the disk with a read of our own | It misses one bad sector, and costs every awake node reads |
+| A limit on a fault's whole wait | On a disk that is only overloaded the youngest requests' faults queue for long, and boots would add to the load |
+| **A limit on one read's time at the disk** | Shipped: 5 s. The node keeps that queue to milliseconds, so load does not reach it. A read that queues behind such a one counts too. |
+
+The stack moves only if its log has committed since, because storage that stalls under all three replicas leaves it nowhere to go. With the home's reads of images held for good, the test app
+answered from another node after 7.1 s, and with those of volumes after 6.1 s.
+
+Looking for other reads found a worse case. A home that hung on a sleeping stack's state file answered every ping, so the replicas that relayed to it waited too, and the stack
+got 503 for as long as the test ran. A relay now gives that read 1.5 s. Reads of a release's or the system's files go from the part to the kernel, and the node does not see them.
+
+## A home that dies during a wake
+
+On three machines, `failover` gave three 502s for stacks that it counted as asleep at the kill. The suspicion was that a request leaves its entry before the app runs. On the usual path it does not: the entry
+waits for the home's word that the app has resumed. With client and victim on one clock, 27 of 27 such wakes were answered, the slowest in 273 ms. A killed process cannot give that word, so those three had most likely
+been woken by a home that was killed later than the client thought; so had the one that booted, since a claim spends the images.
+
+There was one real gap. A request within 500 ms of the app's last answer went to the home unasked, and waited there if the app had been put to sleep or had crashed meanwhile. Killing the home at the claim then gave
+a 502. The home now hands such a request back, which costs it one round trip. What remains is the time that the app has the request, and requests sent on trust to a home that has just died.
+
+The longest waits, 4 to 6 s, are of stacks whose images were spent, so they boot. In the run on one clock a takeover's claim took 1 to 8 ms, PostgreSQL's recovery 86 to 136 ms, and the app's own boot most of the rest of
+the hold. The reference app takes 3.4 s to fill a heap of 1 GB, and the storm has heaps of 2 GB. Nothing of that was cut.
 
 ## A swamped home
 

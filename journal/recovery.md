@@ -23,4 +23,15 @@ before the log and the group is stranded until the log is replaced, so a crash i
 to take the order. Hence `node --remove`, which takes IDs only, since a flag outlives its purpose and a successor has the same name. And the verdict first used the removals
 known after the census, not those sent with it; the survivor's own check refused the order.
 
-**Left open.** A shard with no copy left could be refilled from the stacks, whose IDs hold their names; so could a name that a recovered shard lacks. Recovery is not in the simulation.
+**What the simulation found.** It destroys two voters while replicas move, and gives the order under kills, power losses and failing disks. A write may go missing only if the survivor
+had neither applied nor stored it. The scripted tests had given the order only on a healthy disk, to a survivor that knew its members.
+
+| Seen | Cause | Change |
+|---|---|---|
+| The order destroyed the last copy (1 of 1,000 seeds) | `errors.Join(Rewrite, MarkSynced)` runs both, so after a failed rewrite the new header landed on the old log. A full disk would do it. | In sequence. A test fails each disk call of a salvage in turn. |
+| A stranded stack was not taken for one (1 of 100 seeds) | The survivor had missed a move, and counted on a member that was alive but had given its replica up | It keeps the heirs that such a member names. Asking every node about every group with a dead member was the other way, and grows with the cluster. |
+
+A third failure was the test's own: a read that began before the order expected the writes that the order gave up. Since then 2,000 seeds of each scenario have passed. With the dropping of
+images taken out, 5 of 100 fail. The census and the directory's update are not simulated.
+
+**Left open.** A shard with no copy left could be refilled from the stacks, whose IDs hold their names; so could a name that a recovered shard lacks.
