@@ -256,3 +256,23 @@ func TestAReplicaWithOldMembersLeavesTheStackToANewOne(t *testing.T) {
 		})
 	})
 }
+
+func TestAHealthCheckOfASleepingStackTakesNoRoomOnTheDisk(t *testing.T) {
+	asleepOnNode1(t, func(l *lifeCycleRun) {
+		p := l.Node(1).Process()
+		home := managerOf(p)
+		addPath := func(r app.Release) (app.Release, error) {
+			r.HealthPath = "/health"
+			return r, nil
+		}
+		if _, err := home.Deploy(p.Ctx, stackID, addPath, stack.DeployOptions{NoStart: true}); err != nil {
+			l.Failf("deploy: %v", err)
+		}
+		l.Sleep(time.Minute)
+		before := home.Pace.WakeDelay()
+		answer, err := home.Locate(p.Ctx, stack.Ask{ID: stackID, Wake: app.Web, Path: "/health"})
+		if after := home.Pace.WakeDelay(); !answer.Health || after != before {
+			l.Failf("it got %+v (%v), and the delay of a wake went from %v to %v", answer, err, before, after)
+		}
+	})
+}

@@ -41,6 +41,11 @@ func (m *Manager) enter(ctx context.Context, ask Ask, epoch uint64) (*session, *
 			if release, _ := state.Release(); isHealthCheck(ask, release) && !state.Open {
 				return nil, nil, ErrHealthy
 			}
+			if ask.Wake != "" { // before the claim, which spends the images
+				if err := m.Pace.AdmitWake(ctx, string(ask.ID)); err != nil {
+					return nil, nil, err
+				}
+			}
 			if s, err = m.startSession(ask, state); err != nil {
 				return nil, nil, m.declineOnceCopied(ctx, ask.ID)
 			}

@@ -49,11 +49,6 @@ func (m *Manager) Admit(ctx context.Context, ask Ask) (*Pass, error) {
 // Unless something is to be sent to the part, it is only woken.
 func (m *Manager) admit(ctx context.Context, ask Ask, epoch uint64, toSend bool) (*Pass, *view, error) {
 	asked := time.Now().Add(-ask.Waited)
-	if m.session(ask.ID) == nil { // before the claim, which spends the images
-		if err := m.Pace.AdmitWake(ctx, string(ask.ID)); err != nil {
-			return nil, nil, err
-		}
-	}
 	for {
 		s, newer, err := m.enter(ctx, ask, epoch)
 		if s == nil {
