@@ -18,8 +18,11 @@ const (
 	// waits for one page at a time, so fewer would leave the disk idle.
 	leastRequests = 2
 	leastStacks   = 3
-	// longestHold leaves the rest of 5 s for the request itself.
-	longestHold = time.Second
+	// A hold leaves time for a heavy request, beside two others, to end within answerWithin. So
+	// a fast disk holds for about 3 s, which outlasts an app's full collection, and a slow one for leastHold.
+	answerWithin = 4 * time.Second
+	heavyCost    = leastStacks * 3000 * 2 * requestOverheadBytes
+	leastHold    = time.Second
 	// overloadedFor is how long after a refusal the stack's next requests do not join those held.
 	overloadedFor = time.Second
 	recheckEvery  = 10 * time.Millisecond
@@ -30,7 +33,7 @@ type caller struct {
 	demand  *demand
 	wake    bool
 	arrived time.Time
-	in      chan struct{}
+	outcome chan error
 }
 
 // AdmitWake waits until the disk has room for a sleeping stack, whose reads then go
@@ -63,25 +66,19 @@ func (d *disk) knock(ctx context.Context, stack string, c *caller) error {
 	if held, err := d.arrive(stack, c); !held {
 		return err
 	}
-	limit := time.NewTimer(longestHold)
-	defer limit.Stop()
 	select {
-	case <-c.in:
-		return nil
-	case <-limit.C:
+	case err := <-c.outcome:
+		return err
 	case <-ctx.Done():
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	i := slices.Index(d.held, c)
 	if i < 0 {
-		return nil
+		return <-c.outcome
 	}
-	d.held = slices.Delete(d.held, i, i+1)
-	if c.demand.held--; ctx.Err() == nil {
-		c.demand.refusedAt = time.Now()
-	}
-	return fmt.Errorf("%w: the disk had no room for %v", ErrBusy, time.Since(c.arrived).Round(time.Millisecond))
+	d.held, c.demand.held = slices.Delete(d.held, i, i+1), c.demand.held-1
+	return fmt.Errorf("%w: the disk had no room before the request's deadline", ErrBusy)
 }
 
 func (d *disk) arrive(stack string, c *caller) (held bool, err error) {
@@ -104,7 +101,7 @@ func (d *disk) arrive(stack string, c *caller) (held bool, err error) {
 	if at < 0 {
 		at = len(d.held)
 	}
-	c.in, c.demand.held, d.held = make(chan struct{}), c.demand.held+1, slices.Insert(d.held, at, c)
+	c.outcome, c.demand.held, d.held = make(chan error, 1), c.demand.held+1, slices.Insert(d.held, at, c)
 	if !d.rechecking {
 		d.rechecking = true
 		time.AfterFunc(recheckEvery, d.recheck)
@@ -121,20 +118,29 @@ func (d *disk) recheck() {
 	}
 }
 
-// openDoor lets in those held who now have room. It needs d.mu.
+// openDoor lets in those held who now have room, and refuses those who have waited too long. It needs d.mu.
 func (d *disk) openDoor(now time.Time) {
-	full := len(d.held) > 0 && d.isFull(now)
+	if len(d.held) == 0 {
+		return
+	}
+	full, longestHold := d.isFull(now), max(answerWithin-d.timeFor(heavyCost, now), leastHold)
 	d.held = slices.DeleteFunc(d.held, func(c *caller) bool {
-		if now.Sub(c.arrived) > congestedFor {
+		waited := now.Sub(c.arrived)
+		if waited > congestedFor && longestHold < 2*leastHold {
 			d.longHoldAt = now
 		}
-		if d.isBehind(c, now) || full && c.needsRoom(now) {
+		switch {
+		case !d.isBehind(c, now) && (!full || !c.needsRoom(now)):
+			c.enter(now)
+			c.outcome <- nil
+			full = d.isFull(now)
+		case waited >= longestHold:
+			c.demand.refusedAt = now
+			c.outcome <- fmt.Errorf("%w: the disk had no room for %v", ErrBusy, waited.Round(time.Millisecond))
+		default:
 			return false
 		}
-		c.enter(now)
 		c.demand.held--
-		close(c.in)
-		full = d.isFull(now)
 		return true
 	})
 }

@@ -91,7 +91,7 @@ func TestNothingWaitsPastFiveSecondsOnASwampedDisk(t *testing.T) {
 				}
 				tr.sending.Wait()
 				require.Less(t, slices.Max(tr.answered), 4*time.Second)
-				require.LessOrEqual(t, slices.Max(tr.refused), 2*longestHold)
+				require.LessOrEqual(t, slices.Max(tr.refused), 3*leastHold)
 				require.Greater(t, len(tr.answered), 200, "the disk can serve 300 light ones")
 			})
 		})
@@ -107,6 +107,19 @@ func TestAFastDiskRefusesNoneOfACrowd(t *testing.T) {
 		tr.sending.Wait()
 		require.Empty(t, tr.refused)
 		require.Less(t, slices.Max(tr.answered), 400*time.Millisecond, "their faults take 333 ms")
+	})
+}
+
+func TestAFastDiskHoldsRequestsThroughACollection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tr := newTraffic(t, 10000)
+		tr.send("app", 25000)
+		for range 100 {
+			time.Sleep(25 * time.Millisecond)
+			tr.send("app", 10)
+		}
+		tr.sending.Wait()
+		require.Empty(t, tr.refused)
 	})
 }
 
