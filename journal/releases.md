@@ -15,6 +15,9 @@ deploys the same files many times. And uploads come from tenants.
   `pg_restore --clean` leaves tables that the dump lacks and fails on their foreign keys, so a restore drops the schemas and replays the
   dump in one transaction, whose `COMMIT` is written only if the whole dump was read. A command's input ends only with an explicit end
   mark: a lost connection kills it instead, or `psql` would take half a dump for a whole one.
+- **A restore ends with a restart.** At first it only suggested one. A FastAPI app with SQLite in `/data` then acknowledged two writes to its
+  deleted database, and the suggested restart lost them. Stopping the app first would also keep it from saving over the restored files as it
+  exits, but needs server code and holds requests for the whole restore. It was not built.
 
 ## `.env` without a library
 

@@ -62,7 +62,7 @@ func (v *restoreVerb) Run(ctx context.Context, api *client.Client) error {
 	if err != nil {
 		return err
 	}
-	if err := v.Consent.confirm(ctx, name, fmt.Sprintf("This replaces the %s of %s.", replaced, name)); err != nil {
+	if err := v.Consent.confirm(ctx, name, fmt.Sprintf("This replaces the %s of %s, and restarts it.", replaced, name)); err != nil {
 		return err
 	}
 	if err := runTools(ctx, api, name, fmt.Sprintf(restoreDatabase, toSQL), bufio.NewReaderSize(dump, 256<<10), nil); err != nil {
@@ -73,7 +73,11 @@ func (v *restoreVerb) Run(ctx context.Context, api *client.Client) error {
 			return fmt.Errorf("the database is restored, but not /data: %w", err)
 		}
 	}
-	fmt.Printf("The %s of %s now come from %s. Its cache is unchanged; `tidewell restart %s` clears its memory.\n", replaced, name, v.Source, name)
+	// A process that ran on would write to the deleted files that it has open, and those writes would be lost.
+	if err := release(ctx, api, name, client.Change{Note: "restore"}); err != nil {
+		return fmt.Errorf("the data is restored, but the old process runs on, and what it writes to replaced files is lost: run `tidewell restart %s`: %w", name, err)
+	}
+	fmt.Printf("Restored the %s of %s from %s. Its cache is unchanged.\n", replaced, name, v.Source)
 	return nil
 }
 

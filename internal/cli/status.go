@@ -44,7 +44,7 @@ func (v *statusVerb) Run(ctx context.Context, api *client.Client) error {
 func describePart(state app.State, detail host.PartStatus) string {
 	text := string(state)
 	if detail.Origin != "" && !detail.Ready.IsZero() {
-		text += fmt.Sprintf("; last start: %s in %v, %d KiB read, %d faults",
+		text += fmt.Sprintf("; last start: %s, ready %v after it was needed, %d KiB read, %d faults",
 			detail.Origin, detail.Ready.Sub(detail.Asked).Round(100*time.Microsecond), detail.BytesRead>>10, detail.Faults)
 	}
 	var phases []string

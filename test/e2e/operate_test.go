@@ -24,6 +24,7 @@ func TestOperate(t *testing.T) {
 		"health":  healthPathWakesNothing,
 		"logs":    logsFollowAcrossSleeps,
 		"backup":  backupAndRestore,
+		"reopen":  writesAfterARestoreReachTheRestoredFile,
 		"destroy": destroyAsksAndFreesEverything,
 		"list":    listingsPageAndFilter,
 	})
@@ -173,6 +174,19 @@ func backupAndRestore(t *testing.T, c *harness.Cluster, name string) {
 	c.SQL(name, "DELETE FROM notes")
 	c.Tidewell("restore", name, filepath.Join(files, "whole.sql"), "--yes")
 	require.Equal(t, saved, state())
+}
+
+func writesAfterARestoreReachTheRestoredFile(t *testing.T, c *harness.Cluster, name string) {
+	c.Deploy(name, siteFolder(t, map[string]string{"site.js": `const fs = require("fs"), file = fs.openSync("/data/paths", "a");
+require("http").createServer((request, response) => response.end(String(fs.writeSync(file, request.url)))).listen(process.env.PORT);`}))
+	write := func(path string) { require.Equal(t, http.StatusOK, c.Get(c.Nodes[0], name, path).Status) }
+	backup := filepath.Join(harness.TempDir(t), "backup")
+	write("/saved")
+	c.Tidewell("backup", name, backup)
+	write("/undone")
+	c.Tidewell("restore", name, backup, "--yes")
+	write("/later")
+	require.Equal(t, "/saved/later", c.Tidewell("run", name, "cat", "/data/paths"))
 }
 
 func destroyAsksAndFreesEverything(t *testing.T, c *harness.Cluster, name string) {
