@@ -111,6 +111,15 @@ than a boot takes. A stack that is stuck on its pages writes nothing to compare,
 once the node expected a wake to take 2 s. On a real disk capped at 10 IOPS that estimate took 5 s to rise, and the takeover 11.1 s. With 8 s
 added to each sync of the home, the test app answered from another node 4.5 s after the fault.
 
+## A home that is only somewhat slow
+
+With one of five machines capped at 200 IOPS, two busy stacks stayed on it, and their requests waited for up to 32 s. A sync took 45 ms and the app waited for each, so the home was never a second behind.
+The queue was inside the app. So a disk of 10 IOPS was left in 5 s, and one of 200 never.
+
+Letting a commit return without the home's own sync would cure it at the root, and was rejected again for the reason above. Instead, while 16 users are inside and the home is seen behind, it looks at the log every 5 ms. It gives up after 4 s
+in which it alone held commits up for 80% of the time, and for 15 ms a sync. Each condition spares someone: the count a lone migration, the share a stack that its commits do not limit, and the 15 ms a quick disk that merely comes last.
+Time spent on page faults does not count, or a storm on slow disks would boot the stacks that it has just woken. The thresholds are reasoned, not tuned. With 100 ms added to the home's syncs and 32 writers, the stack moved after 4.2 s.
+
 ## A home whose reads hang
 
 Such a home commits as fast as the others, so the rule above never moved its stacks, and a request that met a page fault or a read of its volume waited for ever.

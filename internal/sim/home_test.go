@@ -196,6 +196,44 @@ func TestHomeKeepsAStackUnlessBothOtherDisksAreFaster(t *testing.T) {
 	}
 }
 
+func TestHomeGivesUpOnlyACrowdThatItsOwnSyncsHoldUp(t *testing.T) {
+	for _, c := range []struct {
+		users    int
+		syncTime time.Duration
+		slow     []peer.ID
+		stays    bool
+	}{
+		{32, 45 * time.Millisecond, []peer.ID{1}, false},
+		{4, 45 * time.Millisecond, []peer.ID{1}, true},
+		{32, 45 * time.Millisecond, []peer.ID{1, 2}, true},
+		{32, 45 * time.Millisecond, []peer.ID{1, 2, 3}, true},
+		{32, 8 * time.Millisecond, []peer.ID{1}, true},
+	} {
+		asleepOnNode1(t, func(l *lifeCycleRun) {
+			home := l.Node(1).Process()
+			var pass *stack.Pass
+			for range c.users {
+				var err error
+				if pass, err = managerOf(home).Admit(home.Ctx, stack.Ask{ID: stackID, Wake: app.DB}); err != nil {
+					l.Failf("admit: %v", err)
+					return
+				}
+				defer pass.Done()
+			}
+			for _, node := range c.slow {
+				l.Node(node).SlowSyncs(c.syncTime)
+			}
+			conn, _ := pass.Dial(home.Ctx)
+			began := time.Now()
+			for time.Since(began) < 15*time.Second && <-conn.(*part).mount.log.Append(rowBatch(0, 1)) == nil {
+			}
+			if took := time.Since(began); c.stays && took < 15*time.Second || !c.stays && took > 6*time.Second {
+				l.Failf("%+v: the commits ended after %v", c, took)
+			}
+		})
+	}
+}
+
 // A deploy names no part to wake, and must still end up beside the images.
 func TestDeployThatMeetsAHandOverFindsTheImages(t *testing.T) {
 	for via := range peer.ID(3) {

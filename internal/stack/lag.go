@@ -35,7 +35,8 @@ func (s *session) watchLag(log *group.Handle) {
 	var earlier [2]uint64
 	var probes prober
 	var hang readHang
-	for late := 0; wait.For(s.ctx, lagSampleGap); {
+	var queue backlog
+	for late := 0; queue.sample(s, log); {
 		stored, committed := log.Progress()
 		if stored < earlier[0] && committed != 0 {
 			late = min(late+1, maxLateSamples)
@@ -46,7 +47,7 @@ func (s *session) watchLag(log *group.Handle) {
 		hang.sample(s, committed)
 		switch due := probes.due(s); {
 		case s.idleFor() > 0 && !s.awaited.Load():
-		case late == maxLateSamples:
+		case late == maxLateSamples || queue.isChoked():
 			s.giveUp(errOutrun)
 		case hang.seen && committed > hang.committed && len(s.manager.otherReplicas(s.id)) > 0:
 			s.giveUp(errReadHung)

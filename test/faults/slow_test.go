@@ -3,12 +3,14 @@ package faults
 import (
 	"context"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
+	"tidewell/internal/dev"
 	"tidewell/test/harness"
 )
 
@@ -27,6 +29,20 @@ func TestSlowDiskOnTheHome(t *testing.T) {
 	trap.Release()
 	a.sleep()
 	a.awaitRest(c.Nodes...)
+}
+
+// Each sync takes as long as on a throttled cloud volume, so the log never falls far behind, and requests pile up.
+func TestThrottledDiskOnTheHome(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	slow, via := c.Nodes[0], c.Nodes[1]
+	a := deployTenant(t, c, "tally", slow)
+	stop := a.keepWriting(slices.Repeat([]*dev.Node{via}, 32)...)
+	trap, began := c.Arm(slow, "log.sync", "delay 100ms"), time.Now()
+	c.Eventually("the stack moves", func() bool { return a.owner() != slow })
+	stop()
+	a.readSince(began, via)
+	trap.Release()
 }
 
 // The home's syncs are quick and it answers every ping.

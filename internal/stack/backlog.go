@@ -1,0 +1,75 @@
+package stack
+
+import (
+	"time"
+
+	"tidewell/internal/group"
+	"tidewell/internal/wait"
+)
+
+// An app waits for each of its commits, so on a disk that is only somewhat slow its log never falls
+// far behind. Its requests queue instead, inside the app, where nothing can refuse them.
+const (
+	// crowdedUsers spares a migration or a report, which a move would cut off.
+	crowdedUsers = 16
+	backlogPoll  = 5 * time.Millisecond
+	// A sample is choked if in this share of its polls the home alone held a commit up, and each
+	// of its syncs did so for this many polls. A quick disk is often the last of three, but not for long.
+	chokedPercent = 80
+	chokedPolls   = 3
+	// maxChokedSamples leaves time for a boot within a takeover's 10 s.
+	maxChokedSamples = 8
+)
+
+// backlog tells when many users have waited for seconds on the home's syncs alone.
+type backlog struct{ chokedSamples int }
+
+func (b *backlog) isChoked() bool { return b.chokedSamples == maxChokedSamples }
+
+func (b *backlog) relieve() { b.chokedSamples = max(b.chokedSamples-2, 0) }
+
+// sample takes lagSampleGap, and reports false if the session has ended.
+func (b *backlog) sample(s *session, log *group.Handle) bool {
+	stored, committed := log.Progress()
+	if !s.isCrowded() || stored >= committed && b.chokedSamples == 0 {
+		b.relieve()
+		return wait.For(s.ctx, lagSampleGap)
+	}
+	switch before := s.faultTime(); {
+	case !s.syncsChoke(log):
+		b.relieve()
+	case s.faultTime()-before < lagSampleGap/4: // a wait for pages is the door's to deal with, and passes
+		b.chokedSamples = min(b.chokedSamples+1, maxChokedSamples)
+	}
+	return s.ctx.Err() == nil
+}
+
+func (s *session) syncsChoke(log *group.Handle) bool {
+	var polls, behind, syncs int
+	var last uint64
+	for end := time.Now().Add(lagSampleGap); time.Now().Before(end) && wait.For(s.ctx, backlogPoll); polls++ {
+		stored, committed := log.Progress()
+		if stored < committed {
+			behind++
+		}
+		if stored != last {
+			last, syncs = stored, syncs+1
+		}
+	}
+	return behind > 0 && 100*behind >= chokedPercent*polls && behind >= chokedPolls*syncs
+}
+
+func (s *session) isCrowded() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.users >= crowdedUsers
+}
+
+func (s *session) faultTime() (sum time.Duration) {
+	if instance := s.running(); instance != nil {
+		for _, part := range instance.Parts() {
+			sum += part.FaultTime
+		}
+	}
+	return sum
+}
