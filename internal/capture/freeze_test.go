@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -121,4 +122,17 @@ func TestAKilledFrozenTreeNeverRunsAgain(t *testing.T) {
 		part.Kill()
 		require.NoFileExists(t, dir+"/ran")
 	}
+}
+
+func TestAFreezeFailsNoCallWheneverItIsGivenUp(t *testing.T) {
+	t.Parallel()
+	part := bootProbe(t, "fragile_waits")
+	for allowed := range 300 {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Duration(allowed)*10*time.Microsecond)
+		if frozen, err := part.Usage.Freeze(ctx); err == nil {
+			frozen.Thaw()
+		}
+		cancel()
+	}
+	require.Equal(t, "0", part.Ask("returns"))
 }

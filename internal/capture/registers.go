@@ -34,7 +34,7 @@ func negated(code uint64) uint64 { return -code }
 var repeatable = []uint64{
 	unix.SYS_READ, unix.SYS_READV, unix.SYS_RECVFROM, unix.SYS_RECVMSG, unix.SYS_RECVMMSG, unix.SYS_ACCEPT,
 	unix.SYS_ACCEPT4, unix.SYS_WRITE, unix.SYS_WRITEV, unix.SYS_SENDTO, unix.SYS_SENDMSG, unix.SYS_SEMOP,
-	unix.SYS_SEMTIMEDOP, unix.SYS_RT_SIGTIMEDWAIT,
+	unix.SYS_SEMTIMEDOP, unix.SYS_RT_SIGTIMEDWAIT, unix.SYS_SENDMMSG, unix.SYS_SENDFILE, unix.SYS_SPLICE,
 }
 
 // settleSystemCall changes an interrupted call into one that can be repeated from
@@ -44,7 +44,8 @@ func settleSystemCall(regs *unix.PtraceRegs) {
 	if int64(regs.Orig_rax) < 0 {
 		return
 	}
-	pollsForEver := (regs.Orig_rax == unix.SYS_EPOLL_WAIT || regs.Orig_rax == unix.SYS_EPOLL_PWAIT) && int32(regs.R10) < 0
+	pollsForEver := (regs.Orig_rax == unix.SYS_EPOLL_WAIT || regs.Orig_rax == unix.SYS_EPOLL_PWAIT) && int32(regs.R10) < 0 ||
+		regs.Orig_rax == unix.SYS_EPOLL_PWAIT2 && regs.R10 == 0
 	if regs.Rax == negated(uint64(unix.EINTR)) && (pollsForEver || slices.Contains(repeatable, regs.Orig_rax)) {
 		regs.Rax = negated(restartIfUnhandled)
 	}

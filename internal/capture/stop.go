@@ -24,6 +24,9 @@ var errTreeChanged = errors.New("the tree changed")
 // before that is taken as its lasting state, and not as an exit in progress.
 const leaderlessPatience = 500 * time.Millisecond
 
+// stragglerPatience is how long an abandoned freeze waits for a thread that needs only a processor to stop.
+const stragglerPatience = 150 * time.Millisecond
+
 // tracedProcess is a stopped process or a zombie. Its ids are the node's.
 type tracedProcess struct {
 	pid     int
@@ -239,20 +242,32 @@ func (s *stopper) bindToTracer() {
 	}
 }
 
-// release lets every stopped thread run on, unless the tree is being killed. A
-// request fails only for a dead thread.
+// release lets every thread run on, unless the tree is being killed. One that was interrupted and has
+// not stopped yet is waited for, after the others have gone: left alone, its system call would fail.
 func (s *stopper) release() {
-	if wait.Closed(s.init.Dying()) {
-		return
-	}
+	var held []*tracee
 	for _, p := range s.byPID {
-		for _, t := range p.threads {
-			if t.inWait {
-				t.regs = s.waits[t.tid]
-			}
-			if t.stopped && unix.PtraceSetRegs(t.tid, &t.regs) == nil {
-				_ = unix.PtraceDetach(t.tid)
-			}
+		held = append(held, p.threads...)
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), stragglerPatience)
+	defer cancel()
+	for pause := newBackoff(ctx, s.init); !wait.Closed(s.init.Dying()); {
+		if held = slices.DeleteFunc(held, s.letGo); len(held) == 0 || pause.wait() != nil {
+			return
 		}
 	}
+}
+
+// letGo reports whether the thread is detached or dead. A request fails only for a dead thread.
+func (s *stopper) letGo(t *tracee) bool {
+	if !t.stopped && t.pollStop(s.waits) != nil {
+		return true
+	}
+	if t.inWait {
+		t.regs = s.waits[t.tid]
+	}
+	if t.stopped && unix.PtraceSetRegs(t.tid, &t.regs) == nil {
+		_ = unix.PtraceDetach(t.tid)
+	}
+	return t.stopped
 }

@@ -15,10 +15,12 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/auxv.h>
+#include <sys/epoll.h>
 #include <sys/mman.h>
 #include <sys/personality.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/time.h>
@@ -402,6 +404,29 @@ static void timed_wait(void) {
     idle();
 }
 
+/* Threads wait in calls that a stop makes fail. The answer is how often one has returned. */
+static _Atomic int waiters, returns;
+
+static void *wait_for_nothing(void *unused) {
+    int kind = waiters++ % 4, pair[2], poller = epoll_create1(0);
+    struct epoll_event event;
+    sigset_t none;
+    sigemptyset(&none);
+    MUST(socketpair(AF_UNIX, SOCK_STREAM, 0, pair));
+    MUST(setsockopt(pair[0], SOL_SOCKET, SO_RCVTIMEO, &(struct timeval){.tv_sec = 3600}, sizeof(struct timeval)));
+    for (;; returns++) {
+        if (kind == 0) recv(pair[0], &event, 1, 0);
+        if (kind == 1) sigwaitinfo(&none, NULL);
+        if (kind == 2) epoll_wait(poller, &event, 1, -1);
+        if (kind == 3) syscall(SYS_epoll_pwait2, poller, &event, 1, NULL, NULL, 0);
+    }
+}
+
+static void fragile_waits(void) {
+    for (int i = 0; i < 64; i++) start(wait_for_nothing);
+    for (ready(); next_line();) printf("%d\n", returns);
+}
+
 /* State that cannot be saved, or stopped. */
 
 static void *echo(void *unused) {
@@ -440,6 +465,6 @@ int main(int argc, char **argv) {
 #define MODE(name) if (strcmp(argv[1], #name) == 0) name()
     setlinebuf(stdout);
     MODE(settings); MODE(pending); MODE(timers); MODE(clocks); MODE(registers); MODE(family); MODE(churn); MODE(memory);
-    MODE(routes); MODE(two_workers); MODE(timed_wait);
+    MODE(routes); MODE(two_workers); MODE(timed_wait); MODE(fragile_waits);
     MODE(scattered); MODE(own_filter); MODE(stopped_child); MODE(low_memory); MODE(own_folder); MODE(no_leader); MODE(stuck);
 }
