@@ -89,16 +89,24 @@ func (in *Instance) Attend() (done func()) {
 	return done
 }
 
+// EndSurvey lets the parts run on if they are being surveyed. It is for a health check,
+// which must not wait, but teaches nothing and may come too often to leave a lull.
+func (in *Instance) EndSurvey() {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if stop := in.traffic.stopSurvey; stop != nil {
+		stop()
+	}
+}
+
 // putOffSurveys ends a survey that is under way, and lets none begin until a lull after done.
 func (in *Instance) putOffSurveys() (done func()) {
+	defer in.EndSurvey()
 	t := &in.traffic
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if t.open++; t.open == 1 {
 		t.openSince = time.Now()
-	}
-	if t.stopSurvey != nil {
-		t.stopSurvey()
 	}
 	return func() {
 		in.mu.Lock()

@@ -2,6 +2,7 @@ package host
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -46,6 +47,21 @@ func TestAFirstWakeKnowsWhatANewSessionNeeds(t *testing.T) {
 	require.NoError(t, s.database().Ping(s.context()))
 	s.requireOrigins("", FromImage, "")
 	require.Less(t, s.faults(app.DB), int64(150))
+}
+
+func TestAHealthCheckEndsASurvey(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	s.eval("0")
+	study := s.running()[app.Web].study
+	eventually(t, "a survey is cut short", func() bool {
+		s.Attend()()
+		require.Eventually(t, func() bool { return !study.due.Load() }, patience, 100*time.Microsecond) // a survey is brief
+		s.EndSurvey()
+		s.sleepMu.Lock()
+		defer s.sleepMu.Unlock()
+		return study.used.Load()
+	})
 }
 
 // untilSurveyed repeats a request until a survey follows it, since one may time out on a busy machine.

@@ -91,7 +91,9 @@ func (p *Pass) open(ctx context.Context, ask Ask, toSend bool) (err error) {
 			return err
 		}
 	}
-	if !p.quiet {
+	if p.quiet {
+		p.instance.EndSurvey()
+	} else {
 		p.attended = p.instance.Attend()
 	}
 	return p.session.tenure.ConfirmIfQuiet(ctx)

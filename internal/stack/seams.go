@@ -31,6 +31,7 @@ type Instance interface {
 	Dial(context.Context, app.Part) (net.Conn, error)
 	Parts() map[app.Part]host.PartStatus
 	Attend() (done func())
+	EndSurvey()
 	Busy(context.Context) string
 	Freeze(context.Context) error
 	Thaw()
