@@ -49,7 +49,7 @@ type openArea struct {
 
 func (s *saver) survey(ctx context.Context, idle bool) (found []touches, err error) {
 	var processes []*surveyed
-	room := s.usage.opts.MemoryBytes - surveyBytes
+	room := s.usage.opts.MemoryBytes - surveyBytes - s.usage.scratchBytes()
 	for _, p := range s.live {
 		for i := range p.mappings {
 			room -= int64(p.mappings[i].ownBytes)

@@ -3,6 +3,7 @@ package capture_test
 import (
 	"context"
 	"fmt"
+	"os"
 	"regexp"
 	"testing"
 	"time"
@@ -112,6 +113,20 @@ func TestATreeNearItsMemoryLimitIsNotCutUp(t *testing.T) {
 	part.Usage.Forget()
 	answer := askRoute(part, 1)
 	require.NoError(t, part.Survey(t.Context()))
+	part.Cycle()
+	require.Greater(t, faultsOf(t, part, 1, answer), routePages)
+}
+
+func TestFilesInMemoryCountTowardsTheLimit(t *testing.T) {
+	t.Parallel()
+	part := bootProbe(t, "routes")
+	part.Usage = capture.NewUsage(part.Init, capture.UsageOptions{MemoryBytes: 200 << 20})
+	file := proc.Path(part.Init.PID(), "root/tmp/upload")
+	require.NoError(t, os.WriteFile(file, make([]byte, 60<<20), 0o600))
+	part.Usage.Forget()
+	answer := askRoute(part, 1)
+	require.NoError(t, part.Survey(t.Context()))
+	require.NoError(t, os.Remove(file))
 	part.Cycle()
 	require.Greater(t, faultsOf(t, part, 1, answer), routePages)
 }

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"sync"
 
+	"golang.org/x/sys/unix"
+
 	"tidewell/internal/pager"
 	"tidewell/internal/proc"
 	"tidewell/internal/stub"
@@ -100,6 +102,17 @@ func (f *Frozen) Survey(ctx context.Context, idle bool) error {
 		u.surveys = append(u.surveys[max(len(u.surveys)+1-keptSurveys, 0):], found)
 	}
 	return nil
+}
+
+// scratchBytes is what the tree's files in memory take of its limit. Its mappings need not show them.
+func (u *Usage) scratchBytes() (total int64) {
+	for _, dir := range []string{"root/tmp", "root/dev/shm"} {
+		var fs unix.Statfs_t
+		if unix.Statfs(proc.Path(u.init.PID(), dir), &fs) == nil && fs.Type == unix.TMPFS_MAGIC {
+			total += int64(fs.Blocks-fs.Bfree) * fs.Bsize
+		}
+	}
+	return total
 }
 
 // startsOf returns where a process's mappings began at the last survey, or nil.
