@@ -126,6 +126,9 @@ A simulated disk at five times its capacity, with one request in a hundred takin
 | Stacks whose cost was unknown or forgotten went in as free: 5.1 s at worst | Expect the usual cost from the first knock, and remember a stack for 10 minutes |
 | A heavy request shared the disk with a dozen light ones for most of its life: 4.4 s, and 4.6 s with a hold of 1 s | Count the faults that it has taken twice, so that the door shuts sooner: 3.7 s |
 
+A hold of 1 s was then too short for a fast disk. While [two other changes](storm.md#what-did-not-help) were being tried, busy apps stalled for up to 1.8 s, and 136 requests were refused that
+would have been answered a moment later. The limit now leaves room for one heavy request at the measured speed, which is 1 s on the slow disk and about 3 s on the fast one.
+
 These were weighed and not built:
 
 | Idea | Why not |

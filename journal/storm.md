@@ -39,6 +39,8 @@ The machine was half idle throughout. A slow wake was a chain of faults, one aft
 | Tried | Result |
 |---|---|
 | Large reads one at a time while programs fault (81a34e9), so that a fault waits behind less | Switched on and off between six storms: faults took 197, 286 and 308 µs with it, and 210, 232 and 339 without. Working sets queued five times as long. Bursts of 64 ended after 919 to 997 ms with it, and 787 to 984 without. Removed. |
+| Reading the rest of a working set one piece at a time, or only when the background may, while others fault | Five storms each, in turn: mean waits of 111 to 156 and 117 to 177 ms, against 108 to 140. And a busy app stalled for over a second, probably in a full collection, in four storms of those ten, against none of five. Throwaway patches. |
+| Other neighbourhoods to read around, drawn at random for each wake of `unseen` | For heaps of 128, 512 and 1,024 MB the median chain of faults took 90, 141 and 145 ms as shipped (3 faults in 64 pages), and 96, 149 and 160 with none. Five other rules lay between 73 and 99, 135 and 161, and 130 and 157. The best for small heaps, 4 faults in 128 pages, reads more, which a storm cannot spare. |
 | A least allowance of 8 MB at the disk instead of 768 KB | Perhaps 5% in a burst, within the drift. Not kept. |
 | Following the pointers at a fault's address, to read an object's children early | Not built. Most children are known only once their parent is read, so it would save hand-overs and not reads: a fifth, by our estimate, for more requests to a disk that is short of just those. |
 

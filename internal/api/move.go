@@ -4,10 +4,15 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+
+	"tidewell/internal/stack"
 )
 
 func (a *API) move(w http.ResponseWriter, call stackCall) error {
 	name, replicas := call.URL.Query().Get("node"), a.Stacks.Replicas(call.id)
+	if len(replicas) == 0 {
+		return stack.ErrUnknown
+	}
 	names := a.names(replicas)
 	i := slices.Index(names, name)
 	if i < 0 {

@@ -16,7 +16,7 @@ const adoptCall = "stack.adopt"
 var ErrImagesStay = errors.New("the images did not reach that node; a home with --no-standby sends none")
 
 // Move puts the stack to sleep and makes another replica its home. No part runs for it.
-// It fails with *Elsewhere unless this node is the home.
+// It belongs on the node that Locate finds, which has the images even if the owner has left.
 func (m *Manager) Move(ctx context.Context, id app.ID, to peer.ID) error {
 	if err := m.Sleep(ctx, id); err != nil {
 		return err
@@ -28,13 +28,13 @@ func (m *Manager) Move(ctx context.Context, id app.ID, to peer.ID) error {
 	switch {
 	case err != nil || state.Owner == to:
 		return err
-	case state.Owner != m.self && state.Owner != 0:
-		return &Elsewhere{state.Owner}
 	case state.Open:
 		return ErrSleepCancelled
-	}
-	if m.hasImages(id, state) {
+	case m.hasImages(id, state):
 		if err := m.Standby.Push(ctx, id, state.Sealed, to); err != nil {
+			if now, _ := m.Peek(id); now.Revision > state.Revision {
+				return ErrSleepCancelled
+			}
 			return unavailable(err)
 		}
 	}

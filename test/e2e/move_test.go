@@ -38,3 +38,17 @@ func TestMoveRefusesToLeaveTheImagesBehind(t *testing.T) {
 	require.Contains(t, c.Refused("move", "probe", c.Others(c.Owner("probe"))[0].Name), "--no-standby")
 	require.Equal(t, last.next(), readVisit(t, c.Get(c.Live(), "probe", "/visit")))
 }
+
+func TestMoveNeedsNoOwner(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Nodes: 4})
+	deployProbe(t, c, "probe")
+	last := readVisit(t, c.GetPatiently(c.Nodes[0], "probe", "/visit"))
+	c.Sleep("probe")
+	c.Tidewell("drain", c.Owner("probe").Name)
+	for _, to := range c.Status("probe").Replicas {
+		c.Tidewell("move", "probe", to)
+		require.Equal(t, to, c.Status("probe").Owner)
+	}
+	require.Equal(t, last.next(), readVisit(t, c.Get(c.Live(), "probe", "/visit")))
+}
