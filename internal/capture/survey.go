@@ -27,6 +27,7 @@ const (
 	maxPieces = 24000
 	// maxTouchedPages is more than most requests take. A process with more is not narrowed down.
 	maxTouchedPages = 8192
+	sweptBytes = 128 << 10
 	// surveyBytes is the room that a survey needs under the tree's memory limit.
 	surveyBytes   = 32 << 20
 	hugePageBytes = 2 << 20
@@ -102,10 +103,14 @@ func newSurveyed(live *liveProcess, idle bool, earlier []uint64) *surveyed {
 		return nil
 	}
 	if pages := touchedPages(areas...); pages > maxTouchedPages {
-		// A collection or an import leaves little untouched. V8's requests are never this broad.
+		// A collection or an import leaves little untouched, and V8's requests are never this broad.
 		p.broad = pages*pageBytes <= p.privateBytes()*3/4 && !slices.ContainsFunc(areas, (*mapping).isScattered)
-		p.pages = nil
-		return p
+		// What was swept whole, such as a young generation, may hide a usual request.
+		areas = slices.DeleteFunc(areas, func(m *mapping) bool { return m.touchedBytes >= max(m.residentBytes, sweptBytes) })
+		if left := touchedPages(areas...); left > maxTouchedPages || left < pages/8 {
+			p.pages = nil
+			return p
+		}
 	}
 	for _, m := range areas {
 		if p.isOpen(m) {

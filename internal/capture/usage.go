@@ -148,6 +148,7 @@ func (u *Usage) of(p *liveProcess, living []*liveProcess) (seen pager.Surveyed) 
 				seen.Broad = seen.Broad || t.broad && t.of == p.pid && u.opts.MayBeBroad
 			case i >= 0 && areFellowWorkers(p, living[i]):
 				seen.Borrowed = append(seen.Borrowed, t.pages...)
+				seen.Broad = seen.Broad || t.broad && u.opts.MayBeBroad
 			}
 		}
 		seen.Used = append(seen.Used, pages)

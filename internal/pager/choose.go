@@ -9,14 +9,14 @@ import (
 
 func (p *Plan) chooseWorkingSet(sources []source, memories []image.Memory, spaces []spaceLayout) {
 	if p.prev == nil {
-		p.guessBreadth(sources, memories, spaces)
 		p.addSurveyed(memories, spaces)
+		p.guessBreadth(sources, memories, spaces)
 		areas := make([][]pageRange, len(spaces))
 		for i, sp := range p.spaces {
-			if !spaces[i].Breadth.Broad && len(memories[i].Hot) == 0 {
+			if len(memories[i].Hot) == 0 {
 				areas[i] = sp.areas
 			}
-			sp.surveyed.addSecondhand(&memories[i])
+			sp.surveyed.addStirred(&memories[i])
 		}
 		seedWorkingSet(memories, areas)
 	} else {

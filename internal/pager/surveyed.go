@@ -15,7 +15,7 @@ type Surveyed struct {
 	Used     [][]Span // by requests, for each of at most 8 surveys
 	Borrowed []Span   // by the requests of its fellow workers
 	Stirred  []Span   // by its idle work, such as a collection, which the next request may have to finish
-	Broad    bool     // some requests used tens of megabytes, and are not in Used
+	Broad    bool     // some requests, its own or theirs, used too much to list
 }
 
 // Span is a range of addresses.
@@ -64,8 +64,9 @@ func (p *Plan) addSurveyed(memories []image.Memory, spaces []spaceLayout) {
 			for _, page := range slices.Sorted(maps.Keys(pages)) {
 				m.Hot = append(m.Hot, lesson{firstCredit: sharedCredit}.firstSighting(true).hotPage(page, m))
 			}
-		} else if !spaces[i].Breadth.Broad {
+		} else {
 			m.Hot = surveyedWorkingSet(m, pages, min(creditFor(total), surveyedCredit))
+			p.spaces[i].surveyed.addBorrowed(m)
 		}
 	}
 }
@@ -91,12 +92,17 @@ func surveyedWorkingSet(m *image.Memory, seen map[uint64]uint8, credit uint8) (h
 	return hot
 }
 
-// addSecondhand adds what no request of the process itself was seen to use. When the working set is full these go first.
-func (s Surveyed) addSecondhand(m *image.Memory) {
+// addBorrowed starts the pages with a miss, so that they go first when the working set is full.
+func (s Surveyed) addBorrowed(m *image.Memory) {
 	for _, span := range s.Borrowed {
 		addGuesses(m, pagesOf(span.Start, span.End), record{proofs: 1, credit: 1 + rand.N[uint8](surveyedCredit), misses: 1})
 	}
-	for _, span := range s.Stirred { // the first wake installs these, and the second tries them
+	sortGuesses(m)
+}
+
+// addStirred has the first wake install the pages, and the second try them.
+func (s Surveyed) addStirred(m *image.Memory) {
+	for _, span := range s.Stirred {
 		addGuesses(m, pagesOf(span.Start, span.End), record{proofs: 1, credit: 1, misses: stages[1].trial - 1})
 	}
 	sortGuesses(m)

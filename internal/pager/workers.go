@@ -18,6 +18,9 @@ import (
 // request, and Ruby changes threads every 100 ms. A reserve that is seldom used is colder than the wait.
 const headStart = 150 * time.Millisecond
 
+// leastRequestPages is more than a large worker touches while it waits for a request.
+const leastRequestPages = 1024
+
 // areForks reports whether two large memories descend from one exec. Their highest page is the top
 // of the stack, which each exec draws afresh.
 func areForks(a, b *image.Memory) bool {
@@ -25,14 +28,22 @@ func areForks(a, b *image.Memory) bool {
 	return len(a.Extents) > 0 && b.Pages() >= minBroadPages && top(a) == top(b)
 }
 
-// guessBreadth makes the workers of a tree that has never slept broad, and the processes that a survey
-// found to be. Parents come first in memories.
+// guessBreadth makes processes of a tree that has never slept broad: those that a survey found to be,
+// and workers, unless the surveys have listed their requests' pages. Parents come first in memories.
 func (p *Plan) guessBreadth(sources []source, memories []image.Memory, spaces []spaceLayout) {
+	surveyedPages := 0
+	for i := range memories {
+		surveyedPages += len(memories[i].Hot)
+	}
 	for i := range spaces {
 		m := &memories[i]
 		isWorker := slices.ContainsFunc(memories[:i], func(earlier image.Memory) bool { return areForks(&earlier, m) })
+		listed := len(m.Hot) >= leastRequestPages && surveyedPages <= maxHotPages
 		seenBroad := p.spaces[i].surveyed.Broad && m.Pages() >= minBroadPages
-		if (isWorker || seenBroad) && m.Pages() <= maxGuessPages && sources[i].packsWell(m) {
+		if (isWorker && !listed || seenBroad) && m.Pages() <= maxGuessPages && sources[i].packsWell(m) {
+			for j, h := range m.Hot { // they are more than guesses, and must outlast a wrong one
+				m.Hot[j] = recordOf(h).proven().hotPage(h.Page, m)
+			}
 			m.Hot, spaces[i].Breadth = withGuesses(m, func(uint64) bool { return true }), breadth{Broad: true}
 		}
 	}
