@@ -27,7 +27,7 @@ const (
 	maxPieces = 24000
 	// maxTouchedPages is more than most requests take. A process with more is not narrowed down.
 	maxTouchedPages = 8192
-	sweptBytes = 128 << 10
+	sweptBytes      = 128 << 10
 	// surveyBytes is the room that a survey needs under the tree's memory limit.
 	surveyBytes   = 32 << 20
 	hugePageBytes = 2 << 20

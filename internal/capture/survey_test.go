@@ -145,16 +145,27 @@ func TestOnlyTheFirstWakeInstallsWhatIdleWorkTouched(t *testing.T) {
 	require.Greater(t, faultsOf(t, part, 1, answer), routePages*3/4, "they are on trial")
 }
 
-func TestAWorkerGetsThePagesThatItsFellowUsed(t *testing.T) {
+func TestAWorkerKeepsThePagesThatItsFellowUsed(t *testing.T) {
 	t.Parallel()
-	part := bootProbe(t, "two_workers")
-	askRoute(part, 0)
-	askRoute(part, 0)
-	part.Usage.Forget()
-	answer := askRoute(part, 1)
-	require.NoError(t, part.Survey(t.Context()))
-	part.Cycle()
-	require.Less(t, faultsOf(t, part, 1, answer), routePages/2)
+	// So few pages could be an idle worker's, so all are guessed, until a wake shows that to be wrong.
+	for pages, guessed := range map[int]bool{routePages: true, 1500: false} {
+		part := bootProbe(t, "two_workers")
+		request := fmt.Sprint("1 ", pages)
+		part.Ask("0 1")
+		part.Ask("0 1")
+		part.Usage.Forget()
+		answer := part.Ask(request)
+		require.NoError(t, part.Survey(t.Context()))
+		part.Cycle()
+		require.Equal(t, guessed, part.Pager.Stats().WorkingSetBytes > 64<<20)
+		require.Equal(t, answer, part.Ask(request))
+		require.Equal(t, answer, part.Ask(request))
+		part.Cycle()
+		require.Less(t, part.Pager.Stats().WorkingSetBytes, int64(64<<20))
+		require.Equal(t, answer, part.Ask(request))
+		stats := part.Pager.Stats()
+		require.Less(t, int(stats.Faults+stats.HeldFaults), pages/2)
+	}
 }
 
 func TestAProcessWhoseRequestUsedMuchOfItIsLoadedWhole(t *testing.T) {

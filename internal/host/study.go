@@ -23,6 +23,9 @@ const (
 	// one then has the marks cleared out of turn, up to maxExtraClears times.
 	heavyWork      = 200 * time.Millisecond
 	maxExtraClears = 8
+	// A stream of more than so many requests has them cleared more often, in the background:
+	// each request adds pages that the next will not need.
+	streamRequests = 16
 	// surveyTimeout bounds a part's pause, if no request ends it sooner.
 	surveyTimeout = 3 * time.Second
 )
@@ -35,26 +38,31 @@ type study struct {
 	unsaved atomic.Bool // one has come since the boot or the last save, both of which mark every page
 
 	// Guarded by Instance.mu.
-	first, cleared time.Time // when a request first came, and last had the marks cleared
-	extraClears    int
+	first, began, cleared time.Time // when a request first came, last made a survey due, and last had the marks cleared
+	requests              int       // since then
+	extraClears           int
 }
 
-// begin notes a request, and reports whether to clear the marks first. The caller holds Instance.mu.
-func (s *study) begin(now time.Time, afterHeavyWork bool) bool {
+// begin notes a request. It reports whether to clear the marks, and whether the request should
+// wait for that. The caller holds Instance.mu.
+func (s *study) begin(now time.Time, afterHeavyWork bool) (forget, first bool) {
 	if s.used.Store(true); s.first.IsZero() {
 		s.first = now
 	}
-	switch {
+	switch s.requests++; {
 	case !s.unsaved.Swap(true):
-	case now.Sub(s.cleared) >= max(leastStudyGap, s.cleared.Sub(s.first)/2):
+	case now.Sub(s.began) >= max(leastStudyGap, s.began.Sub(s.first)/2):
 	case afterHeavyWork && s.extraClears < maxExtraClears:
 		s.extraClears++
+	case s.requests > streamRequests && now.Sub(s.cleared) >= max(leastStudyGap/2, now.Sub(s.first)/16):
+		s.cleared, s.requests = now, 0
+		return true, false
 	default:
-		return false
+		return false, false
 	}
-	s.cleared = now
+	s.began, s.cleared, s.requests = now, now, 0
 	s.due.Store(true)
-	return true
+	return true, true
 }
 
 // traffic is guarded by Instance.mu.
@@ -74,18 +82,18 @@ func (in *Instance) Attend() (done func()) {
 	now, alone := time.Now(), in.traffic.open == 1
 	heavy := alone && in.traffic.lastSpell >= heavyWork
 	for _, p := range in.parts {
-		if proc := p.running; in.ctx.Err() == nil && proc != nil && proc.study != nil && proc.study.begin(now, heavy) {
-			cleared.Add(1)
-			in.spawn(func() {
-				defer cleared.Done()
-				proc.study.Forget()
-			})
+		if in.ctx.Err() != nil || p.running == nil || p.running.study == nil {
+			continue
+		}
+		study := p.running.study
+		if forget, first := study.begin(now, heavy); first && alone { // in a crowd, the requests that follow show the same
+			cleared.Go(study.Forget)
+		} else if forget {
+			in.spawn(study.Forget)
 		}
 	}
 	in.mu.Unlock()
-	if alone { // in a crowd, the requests that follow show the same
-		cleared.Wait()
-	}
+	cleared.Wait()
 	return done
 }
 

@@ -82,3 +82,22 @@ func (s *testStack) faults(name app.Part) int64 {
 	stats := s.running()[name].pager.Stats()
 	return stats.Faults + stats.HeldFaults
 }
+
+func TestSteadyRequestsAreHeldUpEverMoreRarely(t *testing.T) {
+	t.Parallel()
+	var s study
+	var held, clears int
+	start := time.Now()
+	for at := time.Duration(0); at < time.Hour; at += 10 * time.Millisecond {
+		forget, first := s.begin(start.Add(at), false)
+		if first {
+			held++
+		}
+		if forget {
+			clears++
+		}
+		require.LessOrEqual(t, start.Add(at).Sub(s.cleared), max(time.Second, at/8), "a survey would see too many requests")
+	}
+	require.Less(t, held, 25)
+	require.Less(t, clears, 150)
+}

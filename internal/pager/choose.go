@@ -38,7 +38,7 @@ func (p *Plan) chooseWorkingSet(sources []source, memories []image.Memory, space
 			ordinary = append(ordinary, &memories[i])
 		}
 	}
-	capWorkingSet(ordinary, maxHotPages, maxRememberedPages)
+	capWorkingSet(ordinary, hotPagesAllowed(memories[:len(spaces)]), maxRememberedPages)
 	slices.Reverse(broad) // the first worker, which wakes wait for, loses its guesses last
 	capWorkingSet(broad, maxBroadPages, maxBroadPages/4)
 }

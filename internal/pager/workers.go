@@ -28,8 +28,24 @@ func areForks(a, b *image.Memory) bool {
 	return len(a.Extents) > 0 && b.Pages() >= minBroadPages && top(a) == top(b)
 }
 
+// isWorker takes the memories of a tree's processes, parents first.
+func isWorker(processes []image.Memory, i int) bool {
+	return slices.ContainsFunc(processes[:i], func(earlier image.Memory) bool { return areForks(&earlier, &processes[i]) })
+}
+
+// hotPagesAllowed is the room in the ordinary working set. Each worker needs its own copy of a request's pages.
+func hotPagesAllowed(processes []image.Memory) int {
+	pages := maxHotPages
+	for i := range processes {
+		if isWorker(processes, i) {
+			pages += maxHotPages / 4
+		}
+	}
+	return min(pages, 2*maxHotPages)
+}
+
 // guessBreadth makes processes of a tree that has never slept broad: those that a survey found to be,
-// and workers, unless the surveys have listed their requests' pages. Parents come first in memories.
+// and workers, unless the surveys have listed their requests' pages.
 func (p *Plan) guessBreadth(sources []source, memories []image.Memory, spaces []spaceLayout) {
 	surveyedPages := 0
 	for i := range memories {
@@ -37,10 +53,9 @@ func (p *Plan) guessBreadth(sources []source, memories []image.Memory, spaces []
 	}
 	for i := range spaces {
 		m := &memories[i]
-		isWorker := slices.ContainsFunc(memories[:i], func(earlier image.Memory) bool { return areForks(&earlier, m) })
-		listed := len(m.Hot) >= leastRequestPages && surveyedPages <= maxHotPages
+		listed := len(m.Hot) >= leastRequestPages && surveyedPages <= hotPagesAllowed(memories[:len(spaces)])
 		seenBroad := p.spaces[i].surveyed.Broad && m.Pages() >= minBroadPages
-		if (isWorker && !listed || seenBroad) && m.Pages() <= maxGuessPages && sources[i].packsWell(m) {
+		if (isWorker(memories, i) && !listed || seenBroad) && m.Pages() <= maxGuessPages && sources[i].packsWell(m) {
 			for j, h := range m.Hot { // they are more than guesses, and must outlast a wrong one
 				m.Hot[j] = recordOf(h).proven().hotPage(h.Page, m)
 			}

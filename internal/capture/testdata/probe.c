@@ -372,7 +372,7 @@ static void scattered(void) {
 }
 
 /* Each line "ROUTE PAGES" sums that many scattered pages of a private and of a shared heap.
- * With workers, two forks take turns to answer, and the heaps do not compress. */
+ * With workers, two forks take turns to answer, from the private heap. */
 static void serve_routes(int workers) {
     int turns[2][2];
     enum { PAGE_LONGS = 512, PAGES = 16384 };
@@ -380,7 +380,7 @@ static void serve_routes(int workers) {
     for (int h = 0; h < 2; h++) {
         MUST(heaps[h] = mmap(NULL, PAGES * 4096L, PROT_READ | PROT_WRITE, MAP_ANONYMOUS | (h ? MAP_SHARED : MAP_PRIVATE), -1, 0));
         madvise(heaps[h], PAGES * 4096L, MADV_NOHUGEPAGE);
-        for (long i = 0; i < PAGES * PAGE_LONGS; i += workers > 1 ? 1 : PAGE_LONGS) heaps[h][i] = random() << 31 ^ random();
+        for (long i = 0; i < PAGES; i++) heaps[h][i * PAGE_LONGS] = random();
     }
     MUST(madvise(heaps[0], PAGES * 1024L, MADV_DONTDUMP));
     MUST(pipe(turns[0]) | pipe(turns[1]) | write(turns[0][1], "", 1));
@@ -390,7 +390,7 @@ static void serve_routes(int workers) {
     for (char turn; read(turns[me][0], &turn, 1) == 1 && next_line(); write(turns[(me + 1) % workers][1], "", 1)) {
         unsigned long route, pages, sum = 0;
         sscanf(line, "%ld %ld", &route, &pages);
-        for (unsigned long i = 0; i < 2 * pages; i++) sum += heaps[i % 2][(route * 4099 + i / 2 * 53) % PAGES * PAGE_LONGS];
+        for (unsigned long i = 0; i < 2 * pages; i++) sum += heaps[i % 2 && workers == 1][(route * 4099 + i / 2 * 53) % PAGES * PAGE_LONGS];
         printf("%lu\n", sum);
     }
 }
