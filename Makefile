@@ -29,9 +29,10 @@ test-long:
 	@scripts/setup scripts/packages-long.txt
 	$(SCOPE) go test -p $(AT_ONCE) -tags long -timeout 120m ./...
 
+# A count of runs, since Go 1.26 can report the end of a time limit as a failure.
 fuzz: setup
 	git grep -o '^func Fuzz[A-Za-z]*' -- '*_test.go' | while IFS=': ' read -r file _ target; do \
-		go test "./$${file%/*}" -run '^$$' -fuzz "^$$target$$" -fuzztime 15s -fuzzminimizetime 1x || exit; done
+		go test "./$${file%/*}" -run '^$$' -fuzz "^$$target$$" -fuzztime 20000x -fuzzminimizetime 1x || exit; done
 
 lint: setup
 	go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(LINT_VERSION) run ./...
