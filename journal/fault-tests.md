@@ -118,7 +118,11 @@ The queue was inside the app. So a disk of 10 IOPS was left in 5 s, and one of 2
 
 Letting a commit return without the home's own sync would cure it at the root, and was rejected again for the reason above. Instead, while 16 users are inside and the home is seen behind, it looks at the log every 5 ms. It gives up after 4 s
 in which it alone held commits up for 80% of the time, and for 15 ms a sync. Each condition spares someone: the count a lone migration, the share a stack that its commits do not limit, and the 15 ms a quick disk that merely comes last.
-Time spent on page faults does not count, or a storm on slow disks would boot the stacks that it has just woken. The thresholds are reasoned, not tuned. With 100 ms added to the home's syncs and 32 writers, the stack moved after 4.2 s.
+Time spent on page faults does not count, or a storm on slow disks would boot the stacks that it has just woken. The thresholds are reasoned, not tuned.
+
+Three machines of 4 vCPUs ran `tidelab chaos drive --seed 401`, with one at a time capped at 200 IOPS and 10 MiB/s for 30 to 35 s. The busiest stack, alone on its node, waited 4.4 s. Five stacks that shared a capped node each
+had to prove the disk slow for themselves, and the last waited 9.2 s. So for 30 s after one has left, 1 s of evidence is enough, paging or not. After that change the longest waits in two such caps were 7.3 and 8.8 s,
+both begun before the first stack left; those begun later were at most 2.2 s. These are single runs. The long waits probably belong to bursts that begin with a wake, whose paging does not count; that was not checked, and the margin to 10 s is thin.
 
 ## A home whose reads hang
 

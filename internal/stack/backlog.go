@@ -19,12 +19,22 @@ const (
 	chokedPolls   = 3
 	// maxChokedSamples leaves time for a boot within a takeover's 10 s.
 	maxChokedSamples = 8
+	// For slowDiskMemory after one stack has left for it, the disk is known to be slow, and the next need wait only this long.
+	knownChokedSamples = 2
+	slowDiskMemory     = 30 * time.Second
 )
 
 // backlog tells when many users have waited for seconds on the home's syncs alone.
 type backlog struct{ chokedSamples int }
 
-func (b *backlog) isChoked() bool { return b.chokedSamples == maxChokedSamples }
+func (b *backlog) isChoked(m *Manager) bool {
+	return b.chokedSamples == maxChokedSamples || b.chokedSamples >= knownChokedSamples && m.wasOutrunLately()
+}
+
+func (m *Manager) wasOutrunLately() bool {
+	at := m.outrunAt.Load()
+	return at != nil && time.Since(*at) < slowDiskMemory
+}
 
 func (b *backlog) relieve() { b.chokedSamples = max(b.chokedSamples-2, 0) }
 
@@ -38,7 +48,8 @@ func (b *backlog) sample(s *session, log *group.Handle) bool {
 	switch before := s.faultTime(); {
 	case !s.syncsChoke(log):
 		b.relieve()
-	case s.faultTime()-before < lagSampleGap/4: // a wait for pages is the door's to deal with, and passes
+	case s.faultTime()-before < lagSampleGap/4 || s.manager.wasOutrunLately():
+		// A wait for pages proves nothing by itself: it is the door's to deal with, and passes.
 		b.chokedSamples = min(b.chokedSamples+1, maxChokedSamples)
 	}
 	return s.ctx.Err() == nil

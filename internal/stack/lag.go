@@ -47,7 +47,8 @@ func (s *session) watchLag(log *group.Handle) {
 		hang.sample(s, committed)
 		switch due := probes.due(s); {
 		case s.idleFor() > 0 && !s.awaited.Load():
-		case late == maxLateSamples || queue.isChoked():
+		case late == maxLateSamples || queue.isChoked(s.manager):
+			s.manager.outrunAt.Store(new(time.Now()))
 			s.giveUp(errOutrun)
 		case hang.seen && committed > hang.committed && len(s.manager.otherReplicas(s.id)) > 0:
 			s.giveUp(errReadHung)

@@ -15,6 +15,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewell/internal/app"
@@ -64,6 +65,7 @@ type Manager struct {
 	cancel     context.CancelFunc
 	background sync.WaitGroup
 	silences   *Silences
+	outrunAt   atomic.Pointer[time.Time] // when a stack last left because this disk is slow
 
 	mu       sync.Mutex
 	sessions map[app.ID]*session
