@@ -58,3 +58,9 @@ of the home. None of those is counted above.
 
 The disk is the real price. The first try at this measurement, with stacks twice the size, filled the machine's 24 GB in its first run
 with standbys. `--no-standby` is for an operator whose apps boot quickly and who is short of disk.
+
+## A copy that is cut short
+
+In one of six failover storms a Python app answered 500, from a stack that was being saved when its home died. Its logs were gone by the time we looked. But the three
+images were copied in a random order, so the standby could have the app's and lack the database's. The app then wakes with pooled connections that are reset at once, and a
+plain pool hands one out. The app's image now goes last.

@@ -178,8 +178,11 @@ func (c *Copier) imageOptions(id app.ID) image.Options {
 	return image.Options{Pace: c.Pace, Stack: string(id)}
 }
 
+// eachImage takes the app last. If a copy is cut short, the app then boots with
+// the parts that must, and does not wake to find its pooled connections reset.
 func eachImage(id app.ID, sealed host.Sealed, verb string, do func(imageName) error) error {
-	for part, p := range sealed.Parts {
+	for _, part := range []app.Part{app.DB, app.Cache, app.Web} {
+		p := sealed.Parts[part]
 		if p.Image.IsZero() {
 			continue
 		}
