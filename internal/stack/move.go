@@ -10,7 +10,7 @@ import (
 	"tidewell/internal/peer"
 )
 
-const adoptCall = "stack.adopt"
+const adoptCall, causeMove = "stack.adopt", "move"
 
 // ErrImagesStay means that a move would have lost the images, and with them the cache.
 var ErrImagesStay = errors.New("the images did not reach that node; a home with --no-standby sends none")
@@ -18,6 +18,13 @@ var ErrImagesStay = errors.New("the images did not reach that node; a home with 
 // Move puts the stack to sleep and makes another replica its home. No part runs for it.
 // It belongs on the node that Locate finds, which has the images even if the owner has left.
 func (m *Manager) Move(ctx context.Context, id app.ID, to peer.ID) error {
+	if state, _ := m.Peek(id); state.Open && !m.Active(id) { // a crash may have left it so, and only an owner can seal
+		s, err := m.own(ctx, Ask{ID: id, Cause: causeMove})
+		if err != nil {
+			return err
+		}
+		s.leave(false)
+	}
 	if err := m.Sleep(ctx, id); err != nil {
 		return err
 	}
@@ -38,7 +45,7 @@ func (m *Manager) Move(ctx context.Context, id app.ID, to peer.ID) error {
 			return unavailable(err)
 		}
 	}
-	_, err = peer.Call[struct{}](ctx, m.Peers, to, adoptCall, relay{Ask: Ask{ID: id, Cause: "move"}, Epoch: state.Epoch, Revision: state.Revision})
+	_, err = peer.Call[struct{}](ctx, m.Peers, to, adoptCall, relay{Ask: Ask{ID: id, Cause: causeMove}, Epoch: state.Epoch, Revision: state.Revision})
 	return err
 }
 

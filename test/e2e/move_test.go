@@ -52,3 +52,19 @@ func TestMoveNeedsNoOwner(t *testing.T) {
 	}
 	require.Equal(t, last.next(), readVisit(t, c.Get(c.Live(), "probe", "/visit")))
 }
+
+func TestMoveFollowsACrash(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{})
+	deployProbe(t, c, "probe")
+	for _, homeIsBack := range []bool{true, false} {
+		readVisit(t, c.GetPatiently(c.Live(), "probe", "/visit"))
+		home := c.Owner("probe")
+		if home.Kill(); homeIsBack {
+			c.Restart(home)
+		}
+		to := c.Others(home)[1]
+		c.Tidewell("move", "probe", to.Name)
+		require.Equal(t, to, c.Owner("probe"))
+	}
+}
