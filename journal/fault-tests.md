@@ -42,6 +42,7 @@ With the gate, the epoch check or the spending of images taken out, they fail at
 | The same (1 of 6,000 seeds) | Three failed syncs in a row, while a log was being recovered, counted as an unreadable log. That made a second damaged replica out of a whole one. | Only failed reads count |
 | A deploy failed during a drain (1 of 99 orders on real machines) | It kept trying on the leaving node until the replica was gone. Reading on, a deploy after a drain could also land on the one replica without the images, and empty the cache. | A leaving home declines calls that wake no part too, and they follow the images |
 | A drain of a healthy node held two stacks' requests for 22 and 25 s (real machines) | Their standby's disk was capped, and the leaving home waited for that copy alone | After 1 s it sends the images to a second replica too. The wait has no limit, as a boot would cost the cache. |
+| A drain during the standby's restart booted a stack, 150 ms before its successor had the images (a local run with many moves) | The leaving home held requests for the copy to its standby, and not for the one to its successor | It holds them for that one too, unless a replica with the images would take the stack |
 | A stack was taken from a healthy home just after its wake (real machines) | Reproduced in the simulation: a slow replica had missed that home's joining, so it took the owner for one that had left, and offered the stack around | An owner that a replica knows only by hearsay is always asked |
 | A bad block in PostgreSQL's image failed a second request | New connections were held only once the dead server's sandbox was gone, and refused until then | They are held from the kill on |
 | A deploy after a crash held requests over a port conflict | The seal's links still had the listener of the spent image | They are reset first |
@@ -116,8 +117,8 @@ added to each sync of the home, the test app answered from another node 4.5 s af
 With one of five machines capped at 200 IOPS, two busy stacks stayed on it, and their requests waited for up to 32 s. A sync took 45 ms and the app waited for each, so the home was never a second behind.
 The queue was inside the app. So a disk of 10 IOPS was left in 5 s, and one of 200 never.
 
-Letting a commit return without the home's own sync would cure it at the root, and was rejected again for the reason above. Instead, while 16 users are inside and the home is seen behind, it looks at the log every 5 ms. It gives up after 4 s
-in which it alone held commits up for 80% of the time, and for 15 ms a sync. Each condition spares someone: the count a lone migration, the share a stack that its commits do not limit, and the 15 ms a quick disk that merely comes last.
+Letting a commit return without the home's own sync would cure it at the root, and was rejected again for the reason above. Instead, while 16 requests of under 8 s are open and the home is seen behind, it looks at the log every 5 ms. It gives up after 4 s
+in which it alone held commits up for 80% of the time, and for 15 ms a sync. Each condition spares someone: the count a lone migration, the age idle WebSockets (which the first version counted), the share a stack that its commits do not limit, and the 15 ms a quick disk that merely comes last.
 Time spent on page faults does not count, or a storm on slow disks would boot the stacks that it has just woken. The thresholds are reasoned, not tuned.
 
 Three machines of 4 vCPUs ran `tidelab chaos drive --seed 401`, with one at a time capped at 200 IOPS and 10 MiB/s for 30 to 35 s. The busiest stack, alone on its node, waited 4.4 s. Five stacks that shared a capped node each

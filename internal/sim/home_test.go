@@ -199,15 +199,17 @@ func TestHomeKeepsAStackUnlessBothOtherDisksAreFaster(t *testing.T) {
 func TestHomeGivesUpOnlyACrowdThatItsOwnSyncsHoldUp(t *testing.T) {
 	for _, c := range []struct {
 		users    int
+		idleFor  time.Duration // after which they are taken for streams
 		syncTime time.Duration
 		slow     []peer.ID
 		stays    bool
 	}{
-		{32, 45 * time.Millisecond, []peer.ID{1}, false},
-		{4, 45 * time.Millisecond, []peer.ID{1}, true},
-		{32, 45 * time.Millisecond, []peer.ID{1, 2}, true},
-		{32, 45 * time.Millisecond, []peer.ID{1, 2, 3}, true},
-		{32, 8 * time.Millisecond, []peer.ID{1}, true},
+		{32, 0, 45 * time.Millisecond, []peer.ID{1}, false},
+		{4, 0, 45 * time.Millisecond, []peer.ID{1}, true},
+		{32, 0, 45 * time.Millisecond, []peer.ID{1, 2}, true},
+		{32, 0, 45 * time.Millisecond, []peer.ID{1, 2, 3}, true},
+		{32, 10 * time.Second, 45 * time.Millisecond, []peer.ID{1}, true},
+		{32, 0, 8 * time.Millisecond, []peer.ID{1}, true},
 	} {
 		asleepOnNode1(t, func(l *lifeCycleRun) {
 			home := l.Node(1).Process()
@@ -220,6 +222,7 @@ func TestHomeGivesUpOnlyACrowdThatItsOwnSyncsHoldUp(t *testing.T) {
 				}
 				defer pass.Done()
 			}
+			l.Sleep(c.idleFor)
 			for _, node := range c.slow {
 				l.Node(node).SlowSyncs(c.syncTime)
 			}
@@ -267,6 +270,37 @@ func TestASlowStandbyDoesNotHoldUpAHandOver(t *testing.T) {
 			go func() { _ = managerOf(home).HandOver(home.Ctx, stackID, 5-slow) }()
 			l.Sleep(time.Millisecond)
 			if l.wake(slow, 5-slow, "image"); time.Since(began) > 4*time.Second {
+				l.Failf("the request waited %v", time.Since(began))
+			}
+		})
+	}
+}
+
+func TestALeavingHomeWithoutAStandbyHoldsRequestsForItsSuccessor(t *testing.T) {
+	for via := range 2 {
+		asleepOnNode1(t, func(l *lifeCycleRun) {
+			standby, successor := peer.ID(2), peer.ID(3)
+			if len(l.images.held[standby]) == 0 {
+				standby, successor = successor, standby
+			}
+			sim.Kill(l.Node(standby))
+			l.images.slow = successor
+			home := l.Node(1).Process()
+			go func() { _ = managerOf(home).HandOver(home.Ctx, stackID, successor) }()
+			l.Sleep(time.Millisecond)
+			l.wake([]peer.ID{1, successor}[via], successor, "image")
+		})
+	}
+}
+
+func TestASlowSuccessorHoldsNoRequestThatTheStandbyCanServe(t *testing.T) {
+	for via := range peer.ID(3) {
+		asleepOnNode1Of(t, 4, func(l *lifeCycleRun) {
+			l.images.slow = 4
+			home, began := l.Node(1).Process(), time.Now()
+			go func() { _ = managerOf(home).HandOver(home.Ctx, stackID, 4) }()
+			l.Sleep(time.Millisecond)
+			if l.wake(via+1, 0, "image"); time.Since(began) > time.Second {
 				l.Failf("the request waited %v", time.Since(began))
 			}
 		})

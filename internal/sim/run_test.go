@@ -13,6 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/group"
@@ -68,7 +69,7 @@ func (s scenario) check(t *testing.T) {
 	var acknowledged atomic.Int64
 	t.Cleanup(func() {
 		t.Logf("%d seeds, %d acknowledged writes", count, acknowledged.Load())
-		require.GreaterOrEqual(t, acknowledged.Load(), int64(10*count))
+		assert.GreaterOrEqual(t, acknowledged.Load(), int64(10*count)) // require would end the test without its report
 	})
 	for seed := *firstSeed; seed < *firstSeed+uint64(count); seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {

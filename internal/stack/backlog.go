@@ -10,9 +10,9 @@ import (
 // An app waits for each of its commits, so on a disk that is only somewhat slow its log never falls
 // far behind. Its requests queue instead, inside the app, where nothing can refuse them.
 const (
-	// crowdedUsers spares a migration or a report, which a move would cut off.
-	crowdedUsers = 16
-	backlogPoll  = 5 * time.Millisecond
+	// crowdedRequests spares a migration or a report, which a move would cut off. Streams do not count.
+	crowdedRequests = 16
+	backlogPoll     = 5 * time.Millisecond
 	// A sample is choked if in this share of its polls the home alone held a commit up, and each
 	// of its syncs did so for this many polls. A quick disk is often the last of three, but not for long.
 	chokedPercent = 80
@@ -24,7 +24,7 @@ const (
 	slowDiskMemory     = 30 * time.Second
 )
 
-// backlog tells when many users have waited for seconds on the home's syncs alone.
+// backlog tells when many requests have waited for seconds on the home's syncs alone.
 type backlog struct{ chokedSamples int }
 
 func (b *backlog) isChoked(m *Manager) bool {
@@ -41,7 +41,7 @@ func (b *backlog) relieve() { b.chokedSamples = max(b.chokedSamples-2, 0) }
 // sample takes lagSampleGap, and reports false if the session has ended.
 func (b *backlog) sample(s *session, log *group.Handle) bool {
 	stored, committed := log.Progress()
-	if !s.isCrowded() || stored >= committed && b.chokedSamples == 0 {
+	if s.manager.Pace.Waiting(string(s.id)) < crowdedRequests || stored >= committed && b.chokedSamples == 0 {
 		b.relieve()
 		return wait.For(s.ctx, lagSampleGap)
 	}
@@ -68,12 +68,6 @@ func (s *session) syncsChoke(log *group.Handle) bool {
 		}
 	}
 	return behind > 0 && 100*behind >= chokedPercent*polls && behind >= chokedPolls*syncs
-}
-
-func (s *session) isCrowded() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.users >= crowdedUsers
 }
 
 func (s *session) faultTime() (sum time.Duration) {

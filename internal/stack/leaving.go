@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewell/internal/app"
+	"tidewell/internal/wait"
 )
 
 // stayAway keeps the stack from starting on this node for so long, or until comeBack. A longer stay stands.
@@ -35,7 +36,41 @@ func (m *Manager) hasLeft(id app.ID) bool {
 	return m.sessions[id] == nil && m.keepsAway(id)
 }
 
-// declineOnceCopied turns an ask away, but not before the standby has the images to serve it with.
+// declineOnceCopied turns an ask away, but not before another replica has the images to serve it with.
 func (m *Manager) declineOnceCopied(ctx context.Context, id app.ID) error {
-	return declined(errors.Join(errLeaving, m.awaitUpkeep(ctx, id)))
+	return declined(errors.Join(errLeaving, m.awaitUpkeep(ctx, id), m.awaitSuccessor(ctx, id)))
+}
+
+func (m *Manager) beginHandOver(id app.ID) (end func()) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	over := make(chan struct{})
+	m.handOvers[id] = over
+	return func() {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		if close(over); m.handOvers[id] == over {
+			delete(m.handOvers, id)
+		}
+	}
+}
+
+// awaitSuccessor waits for a hand-over's copy, unless some replica would wake the stack from images
+// already. The standby may be away, or leaving too. Only the owner asks, so no two ask each other.
+func (m *Manager) awaitSuccessor(ctx context.Context, id app.ID) error {
+	m.mu.Lock()
+	over := m.handOvers[id]
+	m.mu.Unlock()
+	if over == nil {
+		return nil
+	}
+	state, _ := m.Peek(id)
+	if state.Owner != m.self || !m.hasImages(id, state) {
+		return nil
+	}
+	lookup := relay{Ask: Ask{ID: id}, Epoch: state.Epoch, Revision: state.Revision, Above: anyNode}
+	if _, err := m.relayToAny(ctx, m.otherReplicas(id), lookup); !passedOver(err) {
+		return err
+	}
+	return wait.On(ctx, over)
 }

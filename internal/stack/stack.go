@@ -67,23 +67,24 @@ type Manager struct {
 	silences   *Silences
 	outrunAt   atomic.Pointer[time.Time] // when a stack last left because this disk is slow
 
-	mu       sync.Mutex
-	sessions map[app.ID]*session
-	upkeep   map[app.ID]*upkeep
-	standbys map[app.ID]standbyCopy
-	openBids map[app.ID]bid
-	offers   map[app.ID]*offer
-	leaving  map[app.ID]time.Time // stacks handed over, and until when they may not start here
-	wakes    []Wake               // the most recent, oldest first
-	closing  bool
-	watching bool // whether watchMemory runs
+	mu        sync.Mutex
+	sessions  map[app.ID]*session
+	upkeep    map[app.ID]*upkeep
+	standbys  map[app.ID]standbyCopy
+	openBids  map[app.ID]bid
+	offers    map[app.ID]*offer
+	leaving   map[app.ID]time.Time     // stacks handed over, and until when they may not start here
+	handOvers map[app.ID]chan struct{} // each is closed when its copy to the successor has ended
+	wakes     []Wake                   // the most recent, oldest first
+	closing   bool
+	watching  bool // whether watchMemory runs
 }
 
 // New returns a manager and serves its peer calls.
 func New(opts Options) *Manager {
 	m := &Manager{Options: opts, self: opts.Peers.Self(), sessions: map[app.ID]*session{}, upkeep: map[app.ID]*upkeep{}}
 	m.standbys, m.offers, m.leaving = map[app.ID]standbyCopy{}, map[app.ID]*offer{}, map[app.ID]time.Time{}
-	m.openBids = map[app.ID]bid{}
+	m.openBids, m.handOvers = map[app.ID]bid{}, map[app.ID]chan struct{}{}
 	m.silences = NewSilences(m.Peers.Ping)
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	peer.Handle(m.Peers, locateCall, func(ctx context.Context, _ peer.ID, ask Ask) (Answer, error) { return m.Locate(ctx, ask) })

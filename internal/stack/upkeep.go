@@ -104,6 +104,7 @@ func (m *Manager) Awake() int { return len(m.allSessions()) }
 // HandOver prepares for the loss of this node's replica: it puts the stack to sleep
 // if it is awake here, and copies the images that are here to the given node.
 func (m *Manager) HandOver(ctx context.Context, id app.ID, to peer.ID) error {
+	defer m.beginHandOver(id)()
 	m.stayAway(id, leaveWithin)
 	if err := m.evict(ctx, id); err != nil {
 		return err
