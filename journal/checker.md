@@ -45,6 +45,12 @@ applied to an old record of 30 minutes, found no case at all. So six more stacks
 Listing the manual's promises a second time added three more checks: an app keeps its memory unless a fault or a deploy boots it, and
 with no fault in force neither a deploy, a drain, a tunnel nor a WebSocket fails.
 
+## Moves
+
+A move is ordered about every 2 s, for a busy stack or one of half the resting ones, and it excuses nothing in any other check. Most of a busy stack's are cancelled by a request, which is
+the race that matters. `moves` asks for success only of those that nothing met: no call, due time, drain or fault. Two busy stacks sleep after 3 s rather than 1 s, because a booted part's
+memory is sampled after a lull of 1 s, and with equal times the sleep would nearly always hide that.
+
 ## Faults on one machine
 
 A proxy between the nodes cannot drop packets in one direction, or silently. Firewall rules would change the machine for everyone. So the
@@ -88,6 +94,10 @@ No run lost a write or gave a stale answer. These came out instead.
 - **Needless refusals.** With `b8eada9`, which sheds behind a stack's own backlog of faults, 46 calls got 503 with no fault in force; the 33 minutes before it had none.
   Six came 0.1 s after a wake, with about 15 requests open, which all ended within 370 ms. That fits the rule, which expects 128 faults of each and so a wait of over 1.5 s.
   The other 40 hit five stacks at once on a node that was briefly slow. The older rule logs the same words, so the cause is inferred. The rule was taken out again.
+- **A disk that was slow, but not very.** The earlier runs capped disks at 10 IOPS, which a home notices within 5 s. At 200 IOPS it kept its stacks, and their database calls queued in the app for
+  up to 32 s. The app waited for the home's disk, and so never wrote enough for that disk to fall visibly behind. The worst value of a fault was not its extreme.
+- **A sleeping stack could not be moved once its home was drained.** Its state still named that node as the owner, and the move was sent there. It showed only on resting stacks: any wake mends it.
+- **A drain beside an orderly restart emptied a cache**, once in ten minutes with 13 times the usual moves. The leaving home turned a request away about 150 ms before its successor had the images.
 
 ## Earlier runs
 
@@ -102,6 +112,8 @@ On five machines, as in [guarantees.md](../docs/guarantees.md#measured). None lo
 | `b008fe4` | 11 | 13, with 5 slow disks | 105,358 | 25.2 s | `takeover` twice and `standby` once, all during one drain beside a slow disk |
 | `069c9c9` | 10 | 10, with 6 slow disks | 97,775 | 5.5 s | None. The same seed as the last, and three drains beside a slow disk |
 | `b8eada9` | 20 | 22, with 4 slow disks | 184,451 | 5.4 s | `undisturbed`, by 46 of 184,502 calls |
+| `6bc958d` | 33 | 40, with 3 slow disks | 303,952 | 5.0 s | None |
+| `5939f6e` | 13 | 12, with 2 slow disks | 122,198 | 32.3 s | `takeover` twice, at 200 IOPS; `moves` once, after a drain |
 
 On one machine of 32 AMD EPYC vCPUs, whose one disk all nodes shared with other heavy work, on commits from `7228438` to `fde792e`. No run gave a wrong answer
 or lost a write. These runs lose no power, so they say nothing about `fsync`. In seeds 5 to 8 `releases` did not cover WebSockets.
