@@ -43,6 +43,21 @@ The fear was the last case: a replica that cannot be read is rebuilt, and three 
 tells a newer format from damage, and leaves it alone. The changelog gives the last two cases as upgrade steps. Nothing told which
 build a machine had, hence `--version`.
 
+## Apps that nobody had tuned for
+
+A third new root ran four apps written from the manual alone: Django under three gunicorn workers, Express with Sequelize and 200,000 model
+objects, FastAPI with a WebSocket, a timer and SQLite, and Next.js built by `--build`. Each answer compared its counts in PostgreSQL and Redis.
+All four ran unchanged. Two faults showed that no test had:
+
+- A [restore](releases.md) left the app writing to its deleted SQLite file. The test had looked at `/data` through `run`, never through the app.
+- Django's first wake was quick and the next five were not. Its workers were guessed to be [broad](broad-working-sets.md), so their surveys were
+  set aside. Light requests then refuted the guess, and nothing was left. A measure of only the first and a late wake would have missed it.
+
+| Django, 3 workers (5 shared cores, warm page cache) | Wakes 1 to 6, in ms | Faults in wake 2 |
+|---|---|---|
+| Surveys set aside | 119, 324, 270, 243, 115, 325 | 724 |
+| Surveys trusted | 113, 73, 68, 61, 58, 57 | 9 |
+
 ## Not the product
 
 Two guests panicked with `Oops: int3` in the scheduler, one of them 4 s into its boot, before any of this code ran. Both look like
