@@ -117,7 +117,39 @@ was excerpts of stored copies and of mailed patches, of mixed age. None was the 
 
 No source can show that a disk leaves a page's other sectors intact when it tears a write, which the log's header and narrow echoes need.
 
+## Fifth reading: surveys, the door and moves
+
+Another model read the changes after `4b00ab4`, and tried each suspicion on real processes. It went by what is known of Linux, with excerpts of
+`signal(7)` and of older copies of `clear_refs_write`, and opened Go 1.26.8's fuzzing coordinator. Most faults are of one kind: a mechanism made for an
+idle stack or a real wake met something else.
+
+| The code assumed | In fact | Harm | Fix | |
+|---|---|---|---|---|
+| A freeze that is given up has touched only the threads that stopped | `PTRACE_INTERRUPT` has already broken the others' calls | A request that ended a survey gave the app `EINTR` from `recv` with a timeout, `sigwaitinfo` and an endless `epoll_wait` | The tracer lets the stopped threads go, and waits up to 150 ms to mend the rest | Seen |
+| The list of calls that a stop fails is whole | `epoll_pwait2` is one, and so are `sendmmsg`, `sendfile` and `splice` on a socket with a timeout | `EINTR` at every survey | They are repeated too | Seen for the first |
+| A tree's mappings show what it takes of its limit | Files in `/tmp` and `/dev/shm` count as well | A survey killed an app that had 2 MB left | They are counted | Seen |
+| Whoever waits for a surveyed app ends the survey | Health checks went round that, so as not to count as use | A check took 230 to 520 ms, and could take 3 s | It ends the survey, and still does not count | Seen |
+| Whoever asks for a stack with no session wakes it | A health check leaves it asleep | Each booked 8 MB of reads. Of 1,000 such bookings at once, an idle disk's door refused 760 | The door comes after that test | Seen |
+| Every user of a session waits for an answer | Sockets and tunnels stay open | 16 idle streams and one writer on a slowish disk made the home give the stack up | Only requests under 8 s old count | Seen in the simulation |
+| A stack with no session is sealed | A crash leaves its epoch open | `move` failed until the next request, and blamed a request | It takes the stack and seals it first | Seen |
+
+| Doubt | Run | Result |
+|---|---|---|
+| Two versions might not mix | Three nodes went from `4b00ab4` to the new build and back, one at a time, under load. Three more apps slept and woke through every node at each step, and one only at the ends | 11,225 requests counted in step in memory, cache and database, and no part booted. `move` fails while the home or the target is old, with a misleading 404 if it is the home |
+| A survey might harm a tree at work | 2,304 surveys, half with a deadline under 20 ms, of a Python program whose threads fork, kill, stop, pipe and `mremap` | No kill and no wrong result |
+| A request that is handed back might be lost, cut or repeated | 1,837 bodies of 100 bytes and 200 KB through all nodes, against 1,179 orders to sleep or move | Each arrived whole and once, with no 503. The slowest took 119 ms |
+| A thaw and a freeze in quick turn might save a thread that is about to call `restart_syscall` | 2,000 turns and then a sleep, 12 times | No wait ended early. The window is there by reading, and would cost one `EINTR` |
+
+Left as it is:
+
+- A survey paused a Node app of 1.5 million objects for 410 to 640 ms on a busy machine. A request that met one took up to 134 ms, where others took 24 to 65.
+- A blocking write or `MSG_WAITALL` read that a survey meets half done returns its short count, as after any stop.
+- A thread that gets no processor within those 150 ms can still see `EINTR`. Page tables and socket buffers are not counted towards the limit, and must fit the 32 MB of room.
+
 ## Fuzzing
 
-Each of 23 fuzz tests ran for 15 s on two workers, with no failure. Go spends up to a minute shrinking each new input, so slow targets
+Each of 25 fuzz tests ran 20,000 inputs with no failure. Go spends up to a minute shrinking each new input, so slow targets
 barely run by default: `FuzzUnpack` made 13 runs in 15 s, and 17,378 in 10 s with `-fuzzminimizetime 1x`.
+
+With a time limit, one target once failed just as its time ended. It left no failing input, and passed six more runs. Its message was not kept, but that fits a
+race in Go's coordinator (golang/go#75804), which 1.26.8 still has. `make fuzz` therefore counts runs.
