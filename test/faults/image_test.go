@@ -12,15 +12,20 @@ import (
 	"tidewell/test/harness"
 )
 
+// wakesToForget takes the ballast out of the first working set, which has its own copy of all that requests have touched.
+const wakesToForget = 5
+
 // lateDamage returns a stack with damage to pages that no wake reads ahead, and its reply to a request that needs them.
 // Each part gets a stack of its own, because a wake reads ahead whatever earlier wakes have used.
 func lateDamage(t *testing.T, c *harness.Cluster, part app.Part) (a *tenant, before view, reply harness.Reply) {
 	home := c.Nodes[0]
 	a = deployTenant(t, c, "tally-"+string(part), home)
 	a.loadBallast()
-	a.sleep() // the wake that follows takes the ballast out of the working set
-	before = a.writeAndRead(home)
 	a.sleep()
+	for range wakesToForget {
+		before = a.writeAndRead(home)
+		a.sleep()
+	}
 	if !slices.Contains(home.Argv, "--no-standby") {
 		a.awaitStandby()
 	}
