@@ -43,6 +43,7 @@ With the gate, the epoch check or the spending of images taken out, they fail at
 | A deploy failed during a drain (1 of 99 orders on real machines) | It kept trying on the leaving node until the replica was gone. Reading on, a deploy after a drain could also land on the one replica without the images, and empty the cache. | A leaving home declines calls that wake no part too, and they follow the images |
 | A drain of a healthy node held two stacks' requests for 22 and 25 s (real machines) | Their standby's disk was capped, and the leaving home waited for that copy alone | After 1 s it sends the images to a second replica too. The wait has no limit, as a boot would cost the cache. |
 | A drain during the standby's restart booted a stack, 150 ms before its successor had the images (a local run with many moves) | The leaving home held requests for the copy to its standby, and not for the one to its successor | It holds them for that one too, unless a replica with the images would take the stack |
+| A shutdown did not hand a stack over: "file exists" (the same run) | A move was sending the same image to the same node, into files of the same names | The receiver takes copies of one image in turn |
 | A stack was taken from a healthy home just after its wake (real machines) | Reproduced in the simulation: a slow replica had missed that home's joining, so it took the owner for one that had left, and offered the stack around | An owner that a replica knows only by hearsay is always asked |
 | A bad block in PostgreSQL's image failed a second request | New connections were held only once the dead server's sandbox was gone, and refused until then | They are held from the kill on |
 | A deploy after a crash held requests over a port conflict | The seal's links still had the listener of the spent image | They are reset first |

@@ -12,6 +12,8 @@ import (
 	"log/slog"
 	"net"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -20,11 +22,15 @@ import (
 	"tidewell/internal/image"
 	"tidewell/internal/pace"
 	"tidewell/internal/peer"
+	"tidewell/internal/wait"
 )
 
 const (
 	copyService = "standby.copy"
 	blockCall   = "standby.block"
+
+	// turnTimeout frees a sender to try another replica, if an earlier copy is stuck.
+	turnTimeout = 30 * time.Second
 )
 
 // Options connects a Copier to its node.
@@ -41,7 +47,10 @@ type Options struct {
 }
 
 // Copier sends and receives copies of images.
-type Copier struct{ Options }
+type Copier struct {
+	Options
+	receiving sync.Map // imageName to a channel that is closed when that copy has ended
+}
 
 // imageName names one image, and for a fetch one block of it.
 type imageName struct {
@@ -53,7 +62,7 @@ type imageName struct {
 
 // New returns a Copier that serves block fetches. Call Serve to take copies.
 func New(opts Options) *Copier {
-	c := &Copier{opts}
+	c := &Copier{Options: opts}
 	peer.Handle(c.Peers, blockCall, func(ctx context.Context, _ peer.ID, name imageName) ([]byte, error) {
 		return image.ReadBlock(ctx, c.ImageDir(name.ID, name.Part), name.Ref, name.Block)
 	})
@@ -65,18 +74,20 @@ func (c *Copier) Push(ctx context.Context, id app.ID, sealed host.Sealed, to pee
 	if c.Off {
 		return nil
 	}
-	gone, stop := c.Peers.Watch(c.Peers.FirstHop(to))
+	ctx, stop := c.whileAnswering(ctx, to)
 	defer stop()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go func() {
-		select {
-		case <-gone:
-			cancel()
-		case <-ctx.Done():
-		}
-	}()
 	return eachImage(id, sealed, "copy", func(name imageName) error { return c.send(ctx, name, to) })
+}
+
+// whileAnswering returns ctx, cut short if the node dies or falls silent.
+func (c *Copier) whileAnswering(ctx context.Context, node peer.ID) (_ context.Context, stop func()) {
+	gone, unwatch := c.Peers.Watch(c.Peers.FirstHop(node))
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		_ = wait.On(ctx, gone)
+		cancel()
+	}()
+	return ctx, func() { cancel(); unwatch() }
 }
 
 func (c *Copier) send(ctx context.Context, name imageName, to peer.ID) error {
@@ -107,6 +118,9 @@ func (c *Copier) Serve(ctx context.Context) {
 		}
 		go func() {
 			defer conn.Close()
+			sender, stop := c.whileAnswering(ctx, conn.RemoteAddr().(peer.Addr).Node)
+			defer stop()
+			context.AfterFunc(sender, func() { conn.Close() }) // or its next copy would wait behind this one
 			if err := c.receive(ctx, conn); err != nil && ctx.Err() == nil {
 				c.Logger.Info("standby copy was not completed", "error", err)
 			}
@@ -127,6 +141,11 @@ func (c *Copier) receive(ctx context.Context, conn net.Conn) error {
 	if err := cbor.Unmarshal(header, &name); err != nil {
 		return err
 	}
+	done, err := c.awaitTurn(ctx, name)
+	if err != nil {
+		return err
+	}
+	defer done()
 	if _, idle := c.Keep(name.ID); !idle || !slices.Contains(app.Parts, name.Part) {
 		return fmt.Errorf("no use for an image of %s here", name.ID)
 	}
@@ -143,6 +162,21 @@ func (c *Copier) receive(ctx context.Context, conn net.Conn) error {
 		return err
 	}
 	return image.Compact(ctx, dir, name.Ref, opts)
+}
+
+// awaitTurn waits for another copy of the same image, whose files would have the same names.
+func (c *Copier) awaitTurn(ctx context.Context, name imageName) (done func(), err error) {
+	ctx, cancel := context.WithTimeout(ctx, turnTimeout)
+	defer cancel()
+	for own := make(chan struct{}); ; {
+		other, busy := c.receiving.LoadOrStore(name, own)
+		if !busy {
+			return func() { c.receiving.Delete(name); close(own) }, nil
+		}
+		if err := wait.On(ctx, other.(chan struct{})); err != nil {
+			return nil, fmt.Errorf("wait for another copy of the image: %w", err)
+		}
+	}
 }
 
 // Compact gives back the space of the pages that this node's images no longer use.
