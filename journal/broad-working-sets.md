@@ -71,8 +71,8 @@ for the disk to bring both workers, though one serves the request. The figures b
 - **The second wake took 220 faults on the disk** although every page had been guessed. The heap had grown in the first, and new pages come 128 to a fault. Guessing them left 5.
 - **A worker is known by its stack.** The first idea was to look for pages in common with the parent, or for scattered writes. A server that does not preload has few of the first, and one that
   has served nothing has few of the second. A fork keeps the address of its stack, which every `exec` draws afresh. Redmine without preloading woke in 757 ms the first time.
-- **A single process is not guessed.** Its first image does not tell an interpreter from Node or Redis, and a wrong guess hides the first wake's faults from learning. Redmine as one process takes
-  1,092 ms the first time and is broad from then on.
+- **A single process is not guessed without [a survey](first-wake.md).** Its first image does not tell an interpreter from Node or Redis, and a wrong guess hides the first wake's faults from learning. Redmine as one process took
+  1,092 ms the first time and was broad from then on.
 
 ## A heap of data is no heap of objects
 

@@ -42,8 +42,8 @@ faults and writes, and leaves the trial to the second wake. Two 512 MB stacks fo
 | Node, on a busier host | 317–956, 53–109 | 213–448, 186–221 |
 | Python and Go | 201–221, 57–75 | 161–179, 92–98 |
 
-It moves the cost and adds to it. The 600 faults that go to the disk are the same either way, so the guesses stay held back. Learning before the first sleep
-would avoid them, but the kernels that we run on have no idle-page tracking.
+It moves the cost and adds to it. The 600 faults that go to the disk are the same either way, so the guesses stay held back. They are now the
+fallback for a process that had no request: the others [learn before their first sleep](first-wake.md).
 
 ## The 99th percentile was V8's smallest collection
 
@@ -73,4 +73,4 @@ Runs differ by about 15%. A second collection takes 150 ms in every variant.
   Waiting until faults have cost about as much as the load keeps the first answer, and cuts that collection to a third.
 - **Reading around gains less than we hoped.** Each page read ahead still takes a short fault, and its reads delay the others. On the whole reference stack it gave 206 against 213 ms (24 wakes each).
   Record bodies are spread one to a chunk, and nothing predicts them, so `unseen` keeps about 780 serial reads. Its p50 was 144 ms when the disk answered in 52 µs; the goal is 150 ms at p99.
-- **The first wake has nothing to go on.** Its smallest mappings are read and held back. Installing them would be faster once, but would hide which are used, and slow the following wakes.
+- **A first wake had nothing to go on** at that commit. Its smallest mappings were read and held back. Installing them would be faster once, but would hide which are used, and slow the following wakes.

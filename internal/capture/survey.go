@@ -1,7 +1,6 @@
 package capture
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"math/bits"
@@ -25,9 +24,6 @@ const (
 	leastPieces, hugeMappingPages = 64, 4096
 	// maxPieces, over the tree and in one round, bounds the pause and the kernel's memory.
 	maxPieces = 24000
-	// maxTouchedPages is more than most requests take. A process with more is not narrowed down.
-	maxTouchedPages = 8192
-	sweptBytes      = 128 << 10
 	// surveyBytes is the room that a survey needs under the tree's memory limit.
 	surveyBytes   = 32 << 20
 	hugePageBytes = 2 << 20
@@ -96,21 +92,14 @@ func newSurveyed(live *liveProcess, idle bool, earlier []uint64) *surveyed {
 	continued := slices.ContainsFunc(p.statuses, func(state proc.Fields) bool {
 		return (state.Number("SigPnd", 16)|state.Number("ShdPnd", 16))&signalBit(unix.SIGCONT) != 0
 	})
-	if p.stirred = idle; idle {
-		areas = besideTheHeap(areas, earlier)
-	}
 	if p.vdso.Start == 0 || continued {
 		return nil
 	}
-	if pages := touchedPages(areas...); pages > maxTouchedPages {
-		// A collection or an import leaves little untouched, and V8's requests are never this broad.
-		p.broad = pages*pageBytes <= p.privateBytes()*3/4 && !slices.ContainsFunc(areas, (*mapping).isScattered)
-		// What was swept whole, such as a young generation, may hide a usual request.
-		areas = slices.DeleteFunc(areas, func(m *mapping) bool { return m.touchedBytes >= max(m.residentBytes, sweptBytes) })
-		if left := touchedPages(areas...); left > maxTouchedPages || left < pages/8 {
-			p.pages = nil
-			return p
-		}
+	if p.stirred = idle; !idle {
+		areas = p.ofRequests(areas)
+	}
+	if p.stirred {
+		areas = besideTheHeap(areas, earlier)
 	}
 	for _, m := range areas {
 		if p.isOpen(m) {
@@ -118,32 +107,6 @@ func newSurveyed(live *liveProcess, idle bool, earlier []uint64) *surveyed {
 		}
 	}
 	return p
-}
-
-// touchedPages leaves out huge pages, which have one mark each and are never taken.
-func touchedPages(areas ...*mapping) (pages uint64) {
-	for _, m := range areas {
-		pages += (max(m.touchedBytes, m.hugeBytes) - m.hugeBytes) / pageBytes
-	}
-	return pages
-}
-
-// besideTheHeap picks from the areas that an idle process has touched, most likely in a collection. It leaves
-// out the largest, and the old pieces of a scattered heap. What remains holds the objects that were
-// moved, and the collector's own records, which the next allocations go through.
-func besideTheHeap(areas []*mapping, earlier []uint64) []*mapping {
-	areas = slices.DeleteFunc(areas, func(m *mapping) bool {
-		_, old := slices.BinarySearch(earlier, m.Start)
-		return m.isScattered() && (old || earlier == nil)
-	})
-	slices.SortStableFunc(areas, func(a, b *mapping) int { return cmp.Compare(a.touchedBytes, b.touchedBytes) })
-	total := uint64(0)
-	areas = slices.DeleteFunc(areas, func(m *mapping) bool {
-		total += touchedPages(m)
-		return total > maxTouchedPages
-	})
-	slices.SortFunc(areas, func(a, b *mapping) int { return cmp.Compare(a.Start, b.Start) })
-	return areas
 }
 
 // isOpen notes a piece that was mostly touched, and reports whether it was touched only in part.

@@ -37,7 +37,7 @@ type Usage struct {
 type touches struct {
 	of, childOf int // pids
 	pages       []pager.Span
-	stirred     bool     // by idle work, rather than by requests
+	stirred     bool     // by a collection or other idle work, rather than by requests
 	broad       bool     // too many to list, yet well short of all
 	starts      []uint64 // of all its mappings
 }

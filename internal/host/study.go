@@ -26,6 +26,8 @@ const (
 	// A stream of more than so many requests has them cleared more often, in the background:
 	// each request adds pages that the next will not need.
 	streamRequests = 16
+	// Clearing holds up the process's own changes to its mappings, so it gets only one part in so many of the time.
+	clearingShare = 100
 	// surveyTimeout bounds a part's pause, if no request ends it sooner.
 	surveyTimeout = 3 * time.Second
 )
@@ -33,9 +35,10 @@ const (
 // study follows the use of a booted process's memory.
 type study struct {
 	*capture.Usage
-	due     atomic.Bool // the marks were cleared for a request, and no survey has followed
-	used    atomic.Bool // a request has come since the last survey
-	unsaved atomic.Bool // one has come since the boot or the last save, both of which mark every page
+	due       atomic.Bool  // the marks were cleared for a request, and no survey has followed
+	used      atomic.Bool  // a request has come since the last survey
+	unsaved   atomic.Bool  // one has come since the boot or the last save, both of which mark every page
+	clearTook atomic.Int64 // the last time, in nanoseconds
 
 	// Guarded by Instance.mu.
 	first, began, cleared time.Time // when a request first came, last made a survey due, and last had the marks cleared
@@ -49,12 +52,16 @@ func (s *study) begin(now time.Time, afterHeavyWork bool) (forget, first bool) {
 	if s.used.Store(true); s.first.IsZero() {
 		s.first = now
 	}
-	switch s.requests++; {
+	s.requests++
+	stream, affordable := s.requests > streamRequests, now.Sub(s.cleared) >= clearingShare*time.Duration(s.clearTook.Load())
+	switch {
 	case !s.unsaved.Swap(true):
-	case now.Sub(s.began) >= max(leastStudyGap, s.began.Sub(s.first)/2):
 	case afterHeavyWork && s.extraClears < maxExtraClears:
 		s.extraClears++
-	case s.requests > streamRequests && now.Sub(s.cleared) >= max(leastStudyGap/2, now.Sub(s.first)/16):
+	case !affordable:
+		return false, false
+	case now.Sub(s.began) >= max(leastStudyGap, s.began.Sub(s.first)/2):
+	case stream && now.Sub(s.cleared) >= max(leastStudyGap/2, now.Sub(s.first)/16):
 		s.cleared, s.requests = now, 0
 		return true, false
 	default:
@@ -63,6 +70,12 @@ func (s *study) begin(now time.Time, afterHeavyWork bool) (forget, first bool) {
 	s.began, s.cleared, s.requests = now, now, 0
 	s.due.Store(true)
 	return true, true
+}
+
+func (s *study) forget() {
+	began := time.Now()
+	s.Forget()
+	s.clearTook.Store(int64(time.Since(began)))
 }
 
 // traffic is guarded by Instance.mu.
@@ -87,9 +100,9 @@ func (in *Instance) Attend() (done func()) {
 		}
 		study := p.running.study
 		if forget, first := study.begin(now, heavy); first && alone { // in a crowd, the requests that follow show the same
-			cleared.Go(study.Forget)
+			cleared.Go(study.forget)
 		} else if forget {
-			in.spawn(study.Forget)
+			in.spawn(study.forget)
 		}
 	}
 	in.mu.Unlock()

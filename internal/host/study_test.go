@@ -83,6 +83,21 @@ func (s *testStack) faults(name app.Part) int64 {
 	return stats.Faults + stats.HeldFaults
 }
 
+func TestALargeProcessHasItsMarksClearedMoreRarely(t *testing.T) {
+	t.Parallel()
+	const took, period = 40 * time.Millisecond, 20 * time.Second
+	var s study
+	s.clearTook.Store(int64(took))
+	var spent time.Duration
+	for start, at := time.Now(), time.Duration(0); at < period; at += time.Millisecond {
+		if forget, _ := s.begin(start.Add(at), false); forget {
+			spent += took
+		}
+	}
+	require.Positive(t, spent)
+	require.LessOrEqual(t, spent, period/100)
+}
+
 func TestSteadyRequestsAreHeldUpEverMoreRarely(t *testing.T) {
 	t.Parallel()
 	var s study

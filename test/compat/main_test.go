@@ -81,8 +81,8 @@ func percentile[T time.Duration | int64](values []T, p float64) T {
 // row formats the tally as a line of the table in docs/compatibility.md.
 func (r *tally) row(name string) string {
 	millis := func(p float64) float64 { return percentile(r.waits, p).Seconds() * 1000 }
-	return fmt.Sprintf("| %s | %d | %d | %d | %.0f | %.0f | %.0f | %.1f |", name, len(r.waits), r.coldStarts, r.failures,
-		r.waits[0].Seconds()*1000, millis(0.5), millis(0.99), float64(percentile(r.bytesRead, 0.5))/1e6)
+	return fmt.Sprintf("| %s | %d | %d | %d | %.0f | %.0f | %.1f |", name, len(r.waits), r.coldStarts, r.failures,
+		millis(0.5), millis(0.99), float64(percentile(r.bytesRead, 0.5))/1e6)
 }
 
 // cycle deploys a program, then puts it to sleep and uses it again, so many times.
@@ -123,6 +123,7 @@ func cycle(t *testing.T, c *harness.Cluster, p program, cycles int, asleep time.
 	defer func() {
 		if len(record.waits) > 0 {
 			t.Log(record.row(p.name))
+			t.Logf("its first wake took %v", record.waits[0])
 		}
 	}()
 	visit(send)
