@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -29,7 +30,7 @@ func TestCrashesKeepRowsAndEmptyTheCache(t *testing.T) {
 	require.Equal(t, visits{1, 1, 1}, s.visit())
 	s.requireOrigins(FromBoot, FromBoot, FromBoot)
 	require.Equal(t, map[app.Part]int{app.Web: 1, app.DB: 1, app.Cache: 1}, s.spent)
-	require.Contains(t, s.logText(), "app: listening on port")
+	eventually(t, "the app's output is in the log", func() bool { return strings.Contains(s.logText(), "app: listening on port") })
 
 	s.crash(app.Web)
 	require.Equal(t, PartStatus{State: app.Stopped, Note: "it exited with status 137"}, PartStatus{State: s.Parts()[app.Web].State, Note: s.Parts()[app.Web].Note})
