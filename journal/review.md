@@ -140,8 +140,9 @@ idle stack or a real wake met something else.
 | A request that is handed back might be lost, cut or repeated | 1,837 bodies of 100 bytes and 200 KB through all nodes, against 1,179 orders to sleep or move | Each arrived whole and once, with no 503. The slowest took 119 ms |
 | A thaw and a freeze in quick turn might save a thread that is about to call `restart_syscall` | 2,000 turns and then a sleep, 12 times | No wait ended early. The window is there by reading, and would cost one `EINTR` |
 
-Left as it is:
+The first three were run again on `936cfb2`, with the same outcome. Left as it is:
 
+- The door expects 128 faults of each request after a wake. With the scheduler alone, a burst of 100 to a stack that read nothing was held for 105 ms.
 - A survey paused a Node app of 1.5 million objects for 410 to 640 ms on a busy machine. A request that met one took up to 134 ms, where others took 24 to 65.
 - A blocking write or `MSG_WAITALL` read that a survey meets half done returns its short count, as after any stop.
 - A thread that gets no processor within those 150 ms can still see `EINTR`. Page tables and socket buffers are not counted towards the limit, and must fit the 32 MB of room.
