@@ -18,6 +18,7 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/directory"
 	"tidewell/internal/group"
+	"tidewell/internal/group/disk"
 	"tidewell/internal/member"
 	"tidewell/internal/peer"
 	"tidewell/internal/placement"
@@ -49,6 +50,8 @@ type Config struct {
 	OpenMachine        func(id app.ID, dir string) (group.Machine, error)
 	OnAdded, OnRemoved func(id app.ID)
 	Throttle           func(ctx context.Context, id group.ID, bytes int) error
+	// FS, if set, holds the logs.
+	FS disk.FS
 	// Hooks let stacks take part in drains and rebalancing.
 	Hooks repair.Hooks
 

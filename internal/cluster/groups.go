@@ -22,7 +22,7 @@ const (
 func startGroups(cfg Config, dir string, members *member.List, onAdded func()) (*group.Host, error) {
 	peers := members.Peers
 	host, err := group.NewHost(group.Options{
-		Dir: dir, Self: peers.Self(), Transport: groupTransport{peers, members},
+		Dir: dir, FS: cfg.FS, Self: peers.Self(), Transport: groupTransport{peers, members},
 		Open: func(id group.ID, dir string) (group.Machine, error) {
 			if stack, ok := directory.StackOf(id); ok {
 				return cfg.OpenMachine(stack, dir)

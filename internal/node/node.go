@@ -15,6 +15,7 @@ import (
 	"tidewell/internal/bundle"
 	"tidewell/internal/cluster"
 	"tidewell/internal/group"
+	"tidewell/internal/group/disk"
 	"tidewell/internal/host"
 	"tidewell/internal/ledger"
 	"tidewell/internal/metrics"
@@ -147,6 +148,7 @@ func (n *node) clusterConfig(key []byte) cluster.Config {
 		PeerAddr: c.Peer, Advertise: c.Advertise, HTTPAddr: c.HTTP, APIAddr: c.API, Join: c.Join,
 		RepairAfter: c.RepairAfter, Remove: c.Remove,
 		OpenMachine: n.ledgers.Open, OnAdded: n.onceWired(n.replicaAdded), OnRemoved: n.onceWired(n.replicaRemoved),
+		FS:    disk.Watched{FS: disk.OS{}, Syncing: n.pace.Syncing},
 		Hooks: repair.Hooks{Movable: n.movable, BeforeLeave: n.handOver},
 		Throttle: func(ctx context.Context, id group.ID, bytes int) error {
 			done, err := n.pace.IO(ctx, pace.Background, string(id), bytes)

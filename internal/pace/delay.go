@@ -8,11 +8,13 @@ const (
 	// backlogWeight is above 1 because a wake's faults come one at a time, and each waits behind the others'
 	// reads. It also slows those others, and the standby's disk is probably idle.
 	backlogWeight = 3
+	// crawlingWake is what usualWakeCost takes at about 700 requests a second.
+	crawlingWake = 250 * time.Millisecond
 	// never is the delay of a node that would refuse the wake.
 	never = time.Hour
 )
 
-// WakeDelay returns how long a restore that began now would wait for its turn and for the disk.
+// WakeDelay returns how long a restore that began now would wait for its turn, its claim and the disk.
 func (s *Scheduler) WakeDelay() time.Duration {
 	if s == nil {
 		return 0
@@ -20,12 +22,22 @@ func (s *Scheduler) WakeDelay() time.Duration {
 	if free, total := s.freeMemory(); free < total/refuseBelowShare {
 		return never
 	}
-	delay, d := s.jobs[WorkingSet].expectedWait(), s.disk
+	delay, d := s.jobs[WorkingSet].expectedWait()+s.syncs.stall(), s.disk
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	now := time.Now()
 	backlog, _ := d.backlog(now)
 	return delay + d.timeFor(backlogWeight*backlog+usualWakeCost, now)
+}
+
+// Crawls reports whether the disk is too slow for paging to pass, whatever the load.
+func (s *Scheduler) Crawls() bool {
+	if s == nil {
+		return false
+	}
+	s.disk.mu.Lock()
+	defer s.disk.mu.Unlock()
+	return s.disk.timeFor(usualWakeCost, time.Now()) > crawlingWake
 }
 
 // WakesQueue reports whether a restore that began now would have to wait for its turn.

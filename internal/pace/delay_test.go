@@ -36,3 +36,34 @@ func TestWakeDelayFollowsTheQueueAndTheDisk(t *testing.T) {
 		require.Greater(t, s.WakeDelay(), time.Second)
 	})
 }
+
+func TestStalledSyncsDelayAWakeUntilOneIsQuick(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newTwoSlots()
+		idle, done := s.WakeDelay(), s.Syncing()
+		time.Sleep(stalledSync / 2)
+		require.Equal(t, idle, s.WakeDelay())
+		time.Sleep(time.Second)
+		require.Greater(t, s.WakeDelay(), time.Second)
+		done()
+		require.Greater(t, s.WakeDelay(), time.Second)
+		s.Syncing()()
+		require.Equal(t, idle, s.WakeDelay())
+	})
+}
+
+func TestOnlyAThrottledDiskCrawls(t *testing.T) {
+	for perSecond, crawls := range map[int]bool{200: true, 3000: false} {
+		synctest.Test(t, func(t *testing.T) {
+			d := &fakeDisk{scheduler: newTwoSlots(), bytesPerSecond: 10000 * 4096}
+			for range 5000 {
+				d.do(t.Context(), Fault, "app", 4096)
+			}
+			d.bytesPerSecond = perSecond * 4096
+			for range 3 * perSecond {
+				d.do(t.Context(), Fault, "app", 4096)
+			}
+			require.Equal(t, crawls, d.scheduler.Crawls())
+		})
+	}
+}

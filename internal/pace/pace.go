@@ -50,6 +50,7 @@ type Options struct {
 type Scheduler struct {
 	jobs       map[Class]*jobQueue
 	disk       *disk
+	syncs      syncs
 	freeMemory func() (free, total int64)
 }
 

@@ -48,7 +48,7 @@ func (b *backlog) sample(s *session, log *group.Handle) bool {
 	switch before := s.faultTime(); {
 	case !s.syncsChoke(log):
 		b.relieve()
-	case s.faultTime()-before < lagSampleGap/4 || s.manager.wasOutrunLately():
+	case s.faultTime()-before < lagSampleGap/4 || s.manager.wasOutrunLately() || s.manager.Pace.Crawls():
 		// A wait for pages proves nothing by itself: it is the door's to deal with, and passes.
 		b.chokedSamples = min(b.chokedSamples+1, maxChokedSamples)
 	}

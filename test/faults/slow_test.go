@@ -113,3 +113,21 @@ func TestSwampedHomeOffersAWakeToItsStandby(t *testing.T) {
 	first.writeAndRead(home)
 	second.writeAndRead(home)
 }
+
+// Only another stack's commit shows the home that its disk has stalled. A claim of its own would spend the images.
+func TestHomeWhoseSyncsStallOffersAWakeToItsStandby(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	home, via := c.Nodes[0], c.Nodes[1]
+	busy, resting := deployTenant(t, c, "busy", home), deployTenant(t, c, "resting", home)
+	before := resting.read(via)
+	resting.sleep()
+	standby := resting.awaitStandby()
+	resting.awaitRest(c.Nodes...)
+
+	trap := c.Arm(home, "log.sync", "delay 8s")
+	defer trap.Release()
+	busy.tryWrite(via, 16)
+	require.Equal(t, before, resting.read(via), "its memory and its cache are kept")
+	require.Equal(t, standby, resting.owner())
+}
