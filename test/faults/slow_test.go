@@ -125,7 +125,7 @@ func TestHomeWhoseSyncsStallOffersAWakeToItsStandby(t *testing.T) {
 	standby := resting.awaitStandby()
 	resting.awaitRest(c.Nodes...)
 
-	trap := c.Arm(home, "log.sync", "delay 8s")
+	trap := c.Arm(home, "file.sync", "delay 8s")
 	defer trap.Release()
 	busy.tryWrite(via, 16)
 	require.Equal(t, before, resting.read(via), "its memory and its cache are kept")

@@ -1,5 +1,7 @@
 package disk
 
+import "tidewell/internal/failpoint"
+
 // Watched is a file system that tells of each file's sync.
 type Watched struct {
 	FS
@@ -26,5 +28,6 @@ func (w Watched) watch(f File, err error) (File, error) {
 
 func (f watchedFile) Sync() error {
 	defer f.syncing()()
+	failpoint.Hit("file.sync")
 	return f.File.Sync()
 }
