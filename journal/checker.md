@@ -98,6 +98,9 @@ No run lost a write or gave a stale answer. These came out instead.
   up to 32 s. The app waited for the home's disk, and so never wrote enough for that disk to fall visibly behind. The worst value of a fault was not its extreme.
 - **A sleeping stack could not be moved once its home was drained.** Its state still named that node as the owner, and the move was sent there. It showed only on resting stacks: any wake mends it.
 - **A drain beside an orderly restart emptied a cache**, once in ten minutes with 13 times the usual moves. The leaving home turned a request away about 150 ms before its successor had the images.
+- **Slow disks again, after those fixes.** The causes are inferred from the logs. Twice a stack had just woken on the capped disk, and its home took 12 and 22 s to give it up, because waits for pages
+  did not count against the disk. A home at 10 IOPS began a sleeping stack's wake, timed out on its own claim, and left the stack to boot. And a stack got only 503 for 18 s while its capped home was drained,
+  until the cap was lifted: a leaving home now holds requests until its successor has the images, which is the fix for the emptied cache above.
 
 ## Earlier runs
 
@@ -114,6 +117,7 @@ On five machines, as in [guarantees.md](../docs/guarantees.md#measured). None lo
 | `b8eada9` | 20 | 22, with 4 slow disks | 184,451 | 5.4 s | `undisturbed`, by 46 of 184,502 calls |
 | `6bc958d` | 33 | 40, with 3 slow disks | 303,952 | 5.0 s | None |
 | `5939f6e` | 13 | 12, with 2 slow disks | 122,198 | 32.3 s | `takeover` twice, at 200 IOPS; `moves` once, after a drain |
+| `936cfb2` | 33 | 37, with 8 slow disks | 311,122 | 17.9 s | `takeover` 3 times, at 200 IOPS; `standby` once, at 10 IOPS |
 
 On one machine of 32 AMD EPYC vCPUs, whose one disk all nodes shared with other heavy work, on commits from `7228438` to `fde792e`. No run gave a wrong answer
 or lost a write. These runs lose no power, so they say nothing about `fsync`. In seeds 5 to 8 `releases` did not cover WebSockets.
