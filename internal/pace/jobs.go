@@ -13,6 +13,7 @@ import (
 
 const (
 	maxQueuedStacks = 4096
+	forecastEvery   = 250 * time.Millisecond
 	// ticketLife is how long a stack keeps its place after its turn. The database that an
 	// app asks for a moment after waking must not queue behind the wakes that came since.
 	ticketLife = 8 * time.Second
@@ -53,16 +54,36 @@ func (q *jobQueue) admit(ctx context.Context, stack string) (release func(), err
 		return nil, err
 	}
 	release = sync.OnceFunc(func() { q.leave(t) })
-	select {
-	case <-t.granted:
-		return release, nil
-	case <-ctx.Done():
-		release()
-		if errors.Is(ctx.Err(), context.DeadlineExceeded) {
-			return nil, ErrBusy
+	// A burst's first turns show how slow they have become, and then its tail need not wait to be refused.
+	forecasts := time.NewTicker(forecastEvery)
+	defer forecasts.Stop()
+	for err == nil {
+		select {
+		case <-t.granted:
+			return release, nil
+		case <-forecasts.C:
+			q.mu.Lock()
+			if ahead := slices.Index(q.waiting, t); ahead >= 0 {
+				err = q.tooLate(ctx, ahead)
+			}
+			q.mu.Unlock()
+		case <-ctx.Done():
+			if err = ctx.Err(); errors.Is(err, context.DeadlineExceeded) {
+				err = ErrBusy
+			}
 		}
-		return nil, ctx.Err()
 	}
+	release()
+	return nil, err
+}
+
+// tooLate fails if a turn with so many ahead is expected after ctx's deadline. It needs q.mu.
+func (q *jobQueue) tooLate(ctx context.Context, ahead int) error {
+	wait := q.typical * time.Duration(ahead+1) / time.Duration(q.slots)
+	if deadline, ok := ctx.Deadline(); ok && wait > time.Until(deadline) || ahead >= maxQueuedStacks {
+		return fmt.Errorf("%w: %d stacks are ahead, for about %v", ErrBusy, ahead+q.running, wait.Round(time.Millisecond))
+	}
+	return nil
 }
 
 func (q *jobQueue) join(ctx context.Context, stack string) (*turn, error) {
@@ -87,9 +108,8 @@ func (q *jobQueue) join(ctx context.Context, stack string) (*turn, error) {
 	}
 	ahead, _ := slices.BinarySearchFunc(q.waiting, t, func(a, b *turn) int { return cmp.Compare(a.ticket, b.ticket) })
 	if q.running >= q.slots {
-		wait := q.typical * time.Duration(ahead+1) / time.Duration(q.slots)
-		if deadline, ok := ctx.Deadline(); ok && wait > time.Until(deadline) || ahead >= maxQueuedStacks {
-			return nil, fmt.Errorf("%w: %d stacks are ahead, for about %v", ErrBusy, ahead+q.running, wait.Round(time.Millisecond))
+		if err := q.tooLate(ctx, ahead); err != nil {
+			return nil, err
 		}
 	}
 	q.turns[stack], q.waiting = t, slices.Insert(q.waiting, ahead, t)

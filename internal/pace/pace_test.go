@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -55,6 +56,30 @@ func TestABurstIsServedInOrderAndTheExcessIsRefusedAtOnce(t *testing.T) {
 			require.True(t, refused[i])
 			require.Zero(t, finished[i])
 		}
+	})
+}
+
+func TestABurstThatTurnsOutSlowIsRefusedEarly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, began := newTwoSlots(), time.Now()
+		var jobs sync.WaitGroup
+		var served, refusedEarly atomic.Int64
+		for i := range 200 {
+			jobs.Go(func() {
+				ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
+				defer cancel()
+				if release, err := s.Admit(ctx, WorkingSet, strconv.Itoa(i), Cost{}); err == nil {
+					served.Add(1)
+					time.Sleep(100 * time.Millisecond) // five times the first guess
+					release()
+				} else if time.Since(began) <= time.Second {
+					refusedEarly.Add(1)
+				}
+			})
+		}
+		jobs.Wait()
+		require.GreaterOrEqual(t, served.Load(), int64(78), "80 fit")
+		require.Greater(t, refusedEarly.Load(), int64(105))
 	})
 }
 

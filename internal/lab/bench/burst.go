@@ -17,6 +17,9 @@ func (r *run) burst(ctx context.Context) error {
 	}
 	r.report.AddNote(describeStacks("bursts", specs))
 	stacks, err := r.trained(ctx, specs)
+	if err == nil { // kept stacks are seeded again, which must not be a burst itself
+		err = each(ctx, stacks, setupParallel, func(ctx context.Context, s *stack) error { return r.idle(ctx, s, 0) })
+	}
 	r.headline(fmt.Sprint("burst of ", len(specs)))
 	timeIsUp := r.timeIsUp()
 	for wakes := 0; err == nil && wakes < r.Wakes && !timeIsUp(); wakes += len(specs) {
