@@ -11,6 +11,7 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/group"
 	"tidewell/internal/ledger"
+	"tidewell/internal/pace"
 	"tidewell/internal/peer"
 	"tidewell/internal/sim"
 	"tidewell/internal/stack"
@@ -291,6 +292,25 @@ func TestALeavingHomeWithoutAStandbyHoldsRequestsForItsSuccessor(t *testing.T) {
 			l.wake([]peer.ID{1, successor}[via], successor, "image")
 		})
 	}
+}
+
+func TestALeavingHomeWhoseDiskCrawlsLetsTheStackBoot(t *testing.T) {
+	asleepOnNode1(t, func(l *lifeCycleRun) {
+		standby, successor := peer.ID(2), peer.ID(3)
+		if len(l.images.held[standby]) == 0 {
+			standby, successor = successor, standby
+		}
+		sim.Kill(l.Node(standby))
+		l.images.slow = successor
+		home, began := l.Node(1).Process(), time.Now()
+		done, _ := managerOf(home).Pace.IO(home.Ctx, pace.Background, "another", 4096)
+		defer done()
+		go func() { _ = managerOf(home).HandOver(home.Ctx, stackID, successor) }()
+		l.Sleep(time.Millisecond)
+		if l.wake(successor, successor, "cold"); time.Since(began) > 10*time.Second {
+			l.Failf("the request waited %v", time.Since(began))
+		}
+	})
 }
 
 func TestASlowSuccessorHoldsNoRequestThatTheStandbyCanServe(t *testing.T) {

@@ -9,6 +9,8 @@ import (
 	"tidewell/internal/wait"
 )
 
+const crawlingCopyPatience = 2 * time.Second
+
 // stayAway keeps the stack from starting on this node for so long, or until comeBack. A longer stay stands.
 func (m *Manager) stayAway(id app.ID, d time.Duration) (comeBack func()) {
 	m.mu.Lock()
@@ -37,7 +39,15 @@ func (m *Manager) hasLeft(id app.ID) bool {
 }
 
 // declineOnceCopied turns an ask away, but not before another replica has the images to serve it with.
+// From a disk that crawls they would come too late, and a boot is the quicker way.
 func (m *Manager) declineOnceCopied(ctx context.Context, id app.ID) error {
+	ctx, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	go func() {
+		defer giveUp()
+		for wait.For(ctx, crawlingCopyPatience) && !m.Pace.Crawls() {
+		}
+	}()
 	return declined(errors.Join(errLeaving, m.awaitUpkeep(ctx, id), m.awaitSuccessor(ctx, id)))
 }
 
