@@ -138,3 +138,19 @@ These were weighed and not built:
 | Read a fault's neighbours in its layer, not in memory, once saves have scattered a heap | It would lessen refusals, not waits, and the standbys already end most of those |
 
 Nothing at the door shows how many faults a request will take. Beside two other stacks it gets about 1,000 a second of this disk, so one that needs over 4,000 still passes 5 s.
+
+## Refusing a burst early
+
+No burst had been large enough to be refused, so we ran 128 on two cores. Two thirds of its 155 refusals came after 4.1 s. The queue made its forecast once, on arrival,
+and a burst arrives before any turn has shown how slow it is. Those who wait now look again every 250 ms. The same two bursts then had 162 refusals, all within 1.6 s,
+and the slowest answer fell from 5.6 to 4.7 s.
+
+## A disk that has just become slow
+
+A fault run on five machines broke two timed promises, in three ways. Each cause was read from its logs.
+
+| Seen | Cause | Change |
+|---|---|---|
+| A home at 10 IOPS spent a sleeping stack's images on a claim that timed out | The scheduler knew the disk only from images, and none had been read | It watches the logs' syncs too, and offers the wake once one takes 500 ms. A test with real nodes reproduces this |
+| A home at 200 IOPS kept a freshly woken stack for 12 and 22 s | Waits for pages excused the disk, so that a storm would move nothing | They do not once it does under about 700 requests a second |
+| A drain of such a node refused a stack for 18 s | Requests waited for its images' copy without limit | From such a disk they wait 2 s, and the stack boots elsewhere |
