@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"tidewell/internal/lab/chaos/check"
 	"tidewell/internal/lab/chaos/history"
@@ -39,6 +40,18 @@ func newRun(t *testing.T, binary, flags string) run {
 	require.NoError(t, err, "%s", output)
 	r.Cmd = exec.CommandContext(t.Context(), r.tidelab, append([]string{"chaos", "run", "--binary", binary, "--dir", r.dir}, strings.Fields(flags)...)...)
 	return r
+}
+
+// removeDir succeeds once the nodes are gone. One that is killed just as it mounts
+// its first volume leaves a dead mount for its next start, which never comes here.
+func (r run) removeDir() bool {
+	mounts, _ := filepath.Glob(filepath.Join(r.dir, "*", "mounts", "*"))
+	for _, mount := range mounts {
+		if unix.Statfs(mount, new(unix.Statfs_t)) == unix.ENOTCONN {
+			_ = unix.Unmount(mount, unix.MNT_DETACH)
+		}
+	}
+	return os.RemoveAll(r.dir) == nil
 }
 
 // verdicts judges as much of the record as there is.
@@ -87,7 +100,7 @@ func TestRemovedGuardsAreReported(t *testing.T) {
 			require.NoError(t, r.Start())
 			defer func() {
 				_, _ = r.Process.Kill(), r.Wait()
-				assert.Eventually(t, func() bool { return os.RemoveAll(r.dir) == nil }, harness.Patience, pollEvery, "the nodes end with the run")
+				assert.Eventually(t, r.removeDir, harness.Patience, pollEvery, "the nodes end with the run")
 			}()
 			require.Eventually(t, func() bool { return len(r.verdicts()[test.breaks].Violations) > 0 }, 2*harness.Patience, pollEvery)
 
