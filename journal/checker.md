@@ -101,7 +101,9 @@ No run lost a write or gave a stale answer. These came out instead.
 - **Slow disks again, after those fixes.** The causes are inferred from the logs. Twice a stack had just woken on the capped disk, and its home took 12 and 22 s to give it up, because waits for pages
   did not count against the disk. A home at 10 IOPS began a sleeping stack's wake, timed out on its own claim, and left the stack to boot. And a stack got only 503 for 18 s while its capped home was drained,
   until the cap was lifted: a leaving home now holds requests until its successor has the images, which is the fix for the emptied cache above.
-- **Still open at `5c6035c`**, which bounds that hold. A run aimed its caps at the nodes that were being drained, and one stack waited 10.2 s. A home at 200 IOPS still began a wake that it
+- **The same seed and faults on `108651b`**, which counts paging against a crawling disk, kept all 20 checks in 31 minutes. That is weak evidence: the faults fell up to two minutes apart from the first
+  run's, and one outage took 9.95 s. Waits of over 0.5 s with no fault in force rose from 3 to 18, and the longest from 0.9 to 3.4 s. The cause is not known; for 12 minutes the driving machine also drove the next run.
+- **Still open at `5c6035c`**, which bounds a leaving home's hold. A run aimed its caps at the nodes that were being drained, and one stack waited 10.2 s. A home at 200 IOPS still began a wake that it
   could not finish. A replica that had joined 14 s before its stack's home lost power took over with the cache's image alone. And three moves were refused, with no fault in force, by a node that
   had handed the stack over and become its replica again 0.8 s later: it was still keeping the stack away 45 s on. With four nodes, replicas come back that soon.
 
