@@ -36,7 +36,7 @@ type chaosRun struct {
 }
 
 func (v *chaosRun) Run(ctx context.Context) error {
-	if err := v.Plan.Check(); err != nil {
+	if err := v.Plan.Check(v.Cluster); err != nil {
 		return err
 	}
 	if !local.Isolated() {
@@ -59,11 +59,10 @@ func (v *chaosRun) Run(ctx context.Context) error {
 		return err
 	}
 	v.Load.Outbound = local.Outbound
-	err = chaos.Run(ctx, cluster.Addresses(), v.Load, record, func(ctx context.Context, stacks []string) error {
-		return cluster.Break(ctx, v.Plan, v.Load.Seed, stacks, record)
+	err = chaos.Run(ctx, cluster.Addresses(), v.Load, record, func(ctx context.Context, load chaos.Load) error {
+		return cluster.Break(ctx, v.Plan, v.Load.Seed, load, record)
 	})
-	cluster.Kill()
-	if err = errors.Join(err, record.Close()); err != nil {
+	if err = errors.Join(err, cluster.Close(), record.Close()); err != nil {
 		err = fmt.Errorf("the run failed: %w", err)
 	}
 	if err = errors.Join(err, (&chaosCheck{Files: []string{path}, Examples: 5}).Run()); err != nil {
@@ -118,7 +117,7 @@ func (v *chaosDrive) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	err = chaos.Run(ctx, cluster, v.Load, record, func(context.Context, []string) error {
+	err = chaos.Run(ctx, cluster, v.Load, record, func(context.Context, chaos.Load) error {
 		fmt.Printf("%v: the load has begun, on %d nodes\n", history.Now(), len(nodes))
 		return nil
 	})

@@ -38,7 +38,7 @@ func newRun(t *testing.T, binary, flags string) run {
 	r.record = filepath.Join(r.dir, "record.jsonl.gz")
 	output, err := exec.Command("go", "build", "-o", r.tidelab, "tidewell/cmd/tidelab").CombinedOutput()
 	require.NoError(t, err, "%s", output)
-	r.Cmd = exec.CommandContext(t.Context(), r.tidelab, append([]string{"chaos", "run", "--binary", binary, "--dir", r.dir}, strings.Fields(flags)...)...)
+	r.Cmd = exec.CommandContext(t.Context(), r.tidelab, append([]string{"chaos", "run", "--binary", binary, "--dir", r.dir, "--disk-gib", "0"}, strings.Fields(flags)...)...)
 	return r
 }
 

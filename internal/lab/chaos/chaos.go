@@ -52,6 +52,14 @@ type Cluster struct {
 	Token, Domain string
 }
 
+// Load is what a source of faults may ask of the clients.
+type Load interface {
+	// Busy names the stacks that seldom rest, the busiest first.
+	Busy() []string
+	// Drain empties a node and lets it fill again, unless the run drains none.
+	Drain(ctx context.Context, node string)
+}
+
 // driver is all the clients of one run.
 type driver struct {
 	opts   Options
@@ -65,7 +73,13 @@ type driver struct {
 	lastID atomic.Int64
 	// copies maps a request's ID to the call that its outbound copy will complete.
 	copies sync.Map
+	// draining is held from a drain to its undoing.
+	draining sync.Mutex
 }
+
+func (d *driver) Busy() []string { return d.names[:len(d.busy)] }
+
+func (d *driver) drains() bool { return len(d.nodes) > 3 && !d.opts.NoDrains }
 
 type entrance struct {
 	Node
@@ -81,7 +95,7 @@ type stack struct {
 
 // Run deploys the stacks, loads them while disturb runs, and then audits them. The load
 // ends early if disturb fails. The context of disturb ends with the load.
-func Run(ctx context.Context, cluster Cluster, opts Options, record *history.Writer, disturb func(ctx context.Context, stacks []string) error) error {
+func Run(ctx context.Context, cluster Cluster, opts Options, record *history.Writer, disturb func(context.Context, Load) error) error {
 	logging.Disable() // failures go into the record
 	d, err := prepare(ctx, cluster, opts, record)
 	if err != nil {
@@ -99,7 +113,7 @@ func Run(ctx context.Context, cluster Cluster, opts Options, record *history.Wri
 	loading, cancel := context.WithTimeout(ctx, opts.Duration)
 	defer cancel()
 	both, loading := errgroup.WithContext(loading)
-	both.Go(func() error { return disturb(loading, d.names[:opts.Stacks]) })
+	both.Go(func() error { return disturb(loading, d) })
 	d.drive(loading)
 	return errors.Join(both.Wait(), d.auditAll(context.WithoutCancel(ctx)))
 }
@@ -192,7 +206,7 @@ func (d *driver) drive(ctx context.Context) {
 	}
 	start(func(random *rand.Rand) { d.orderSleeps(ctx, random) })
 	start(func(random *rand.Rand) { d.orderDeploys(ctx, random) })
-	if len(d.nodes) > 3 && !d.opts.NoDrains {
+	if d.drains() {
 		start(func(random *rand.Rand) { d.orderDrains(ctx, random) })
 	}
 	for _, s := range d.stacks[len(d.busy):] {

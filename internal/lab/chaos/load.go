@@ -99,6 +99,7 @@ func (d *driver) send(via *entrance, call *history.Call) {
 		}
 		call.Status, call.Outcome = response.StatusCode, response.Header.Get(proxy.ErrorHeader)
 		call.Wake, call.RetryAfter = response.Header.Get(proxy.WakeHeader), response.Header.Get("Retry-After") != ""
+		call.Timing = response.Header.Get("Server-Timing")
 		if reply := new(witness.Reply); err == nil && json.Unmarshal(body, reply) == nil {
 			call.Reply = reply
 		}

@@ -72,18 +72,29 @@ func (d *driver) orderMoves(ctx context.Context, random *rand.Rand, stacks []*st
 
 // orderDrains empties one node at a time, and lets it fill again.
 func (d *driver) orderDrains(ctx context.Context, random *rand.Rand) {
-	repeat(ctx, random, time.Minute, func(limited context.Context) {
-		via, node := Pick(random, d.nodes), Pick(random, d.nodes)
-		order := &history.Order{Verb: history.Drain, Target: node.Name}
-		_ = d.order(order, func() error {
-			err := via.api.Drain(limited, node.Name, io.Discard)
-			if err == nil {
-				order.Left = d.heldBy(limited, node)
-			}
-			for d.undrain(node) != nil && wait.For(ctx, time.Second) {
-			}
-			return err
-		})
+	repeat(ctx, random, time.Minute, func(context.Context) { d.drain(ctx, Pick(random, d.nodes), Pick(random, d.nodes)) })
+}
+
+func (d *driver) Drain(ctx context.Context, node string) {
+	if at := slices.IndexFunc(d.nodes, func(n *entrance) bool { return n.Name == node }); d.drains() {
+		d.drain(ctx, d.nodes[(at+1)%len(d.nodes)], d.nodes[at])
+	}
+}
+
+func (d *driver) drain(ctx context.Context, via, node *entrance) {
+	d.draining.Lock()
+	defer d.draining.Unlock()
+	limited, cancel := context.WithTimeout(context.WithoutCancel(ctx), patience)
+	defer cancel()
+	order := &history.Order{Verb: history.Drain, Target: node.Name}
+	_ = d.order(order, func() error {
+		err := via.api.Drain(limited, node.Name, io.Discard)
+		if err == nil {
+			order.Left = d.heldBy(limited, node)
+		}
+		for d.undrain(node) != nil && wait.For(ctx, time.Second) {
+		}
+		return err
 	})
 }
 

@@ -13,20 +13,16 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Throttle is a cgroup, beneath this process's own, in which a disk is slow.
-type Throttle struct{ dir string }
-
-// NewThrottle caps the disk under dir, for reads and for writes. It needs the
-// blkio controller of cgroup v1, or v2's io controller enabled for this process's children.
-func NewThrottle(dir string, bytesPerSecond, iops int) (*Throttle, error) {
-	t, err := newThrottle(dir, bytesPerSecond, iops)
-	if err != nil {
-		return nil, fmt.Errorf("slow the disk with a cgroup (or cap it yourself and run storm): %w", err)
-	}
-	return t, nil
+// Throttle is a cgroup in which a disk can be slow. It needs the blkio controller
+// of cgroup v1, or v2's io controller.
+type Throttle struct {
+	dir, disk string
+	v1        bool
 }
 
-func newThrottle(dir string, bytesPerSecond, iops int) (*Throttle, error) {
+// OwnThrottle is this process's cgroup, for the disk under dir. If that is the root of
+// cgroup v1, a cap also holds for the file system's journal and write-back.
+func OwnThrottle(dir string) (*Throttle, error) {
 	disk, err := diskOf(dir)
 	if err != nil {
 		return nil, err
@@ -39,25 +35,46 @@ func newThrottle(dir string, bytesPerSecond, iops int) (*Throttle, error) {
 	if err != nil || len(groups) == 0 {
 		return nil, errors.Join(err, errors.New("this process is in no cgroup"))
 	}
-	parent := filepath.Join("/sys/fs/cgroup", groups[len(groups)-1].Path)
-	limits := map[string]string{"io.max": fmt.Sprintf("rbps=%[1]d wbps=%[1]d riops=%[2]d wiops=%[2]d", bytesPerSecond, iops)}
 	if i := slices.IndexFunc(groups, func(g procfs.Cgroup) bool { return slices.Contains(g.Controllers, "blkio") }); i >= 0 {
-		parent, limits = filepath.Join("/sys/fs/cgroup/blkio", groups[i].Path), map[string]string{}
+		return &Throttle{filepath.Join("/sys/fs/cgroup/blkio", groups[i].Path), disk, true}, nil
+	}
+	return &Throttle{filepath.Join("/sys/fs/cgroup", groups[len(groups)-1].Path), disk, false}, nil
+}
+
+// NewThrottle makes a cgroup beneath this process's own, and caps the disk under dir in it.
+func NewThrottle(dir string, bytesPerSecond, iops int) (*Throttle, error) {
+	t, err := OwnThrottle(dir)
+	if err == nil {
+		t.dir = filepath.Join(t.dir, fmt.Sprint("tidelab-", os.Getpid()))
+		err = os.Mkdir(t.dir, 0o755)
+	}
+	if err == nil {
+		if err = t.Cap(bytesPerSecond, iops); err == nil {
+			return t, nil
+		}
+		err = errors.Join(err, t.Remove())
+	}
+	return nil, fmt.Errorf("slow the disk with a cgroup (or cap it yourself and run storm): %w", err)
+}
+
+// Cap limits reads, and apart from them writes. Zero lifts a limit.
+func (t *Throttle) Cap(bytesPerSecond, iops int) (err error) {
+	set := func(file, limit string) {
+		err = errors.Join(err, os.WriteFile(filepath.Join(t.dir, file), []byte(t.disk+" "+limit), 0))
+	}
+	for unit, limit := range map[string]int{"bps": bytesPerSecond, "iops": iops} {
 		for _, way := range []string{"read", "write"} {
-			limits["blkio.throttle."+way+"_bps_device"] = strconv.Itoa(bytesPerSecond)
-			limits["blkio.throttle."+way+"_iops_device"] = strconv.Itoa(iops)
+			switch {
+			case t.v1:
+				set("blkio.throttle."+way+"_"+unit+"_device", strconv.Itoa(limit))
+			case limit == 0:
+				set("io.max", way[:1]+unit+"=max")
+			default:
+				set("io.max", fmt.Sprint(way[:1], unit, "=", limit))
+			}
 		}
 	}
-	t := &Throttle{dir: filepath.Join(parent, fmt.Sprint("tidelab-", os.Getpid()))}
-	if err := os.Mkdir(t.dir, 0o755); err != nil {
-		return nil, err
-	}
-	for file, limit := range limits {
-		if err := os.WriteFile(filepath.Join(t.dir, file), []byte(disk+" "+limit), 0); err != nil {
-			return nil, errors.Join(err, t.Remove())
-		}
-	}
-	return t, nil
+	return err
 }
 
 // diskOf returns the major:minor of the whole disk under dir.

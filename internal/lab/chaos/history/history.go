@@ -84,6 +84,7 @@ type Call struct {
 	Outcome    string `json:"outcome,omitempty"` // the Tidewell-Error header
 	RetryAfter bool   `json:"retry_after,omitempty"`
 	Wake       string `json:"wake,omitempty"`
+	Timing     string `json:"timing,omitempty"` // the Server-Timing header
 	// Reply is nil unless the app, or the tunnel's server, answered.
 	Reply *witness.Reply `json:"reply,omitempty"`
 	// Error says why the client got no whole response.

@@ -15,6 +15,7 @@ import (
 
 	"tidewell/internal/dev"
 	"tidewell/internal/lab/chaos"
+	"tidewell/internal/lab/machine"
 )
 
 const httpPort, apiPort, peerPort = "80", "7070", "7071"
@@ -29,11 +30,13 @@ type Options struct {
 	Binary   string   `default:"bin/tidewell" type:"existingfile" help:"The tidewell to test."`
 	Dir      string   `required:"" type:"path" help:"A new folder for the record, and the nodes' data and logs."`
 	Nodes    int      `default:"5" help:"How many nodes to run."`
+	DiskGiB  int64    `name:"disk-gib" default:"8" help:"The size of each node's own disk, a sparse file in --dir. With 0 the nodes use plain folders."`
 	NodeFlag []string `sep:"none" help:"A flag for every node."`
 }
 
 // Cluster is a running cluster.
 type Cluster struct {
+	opts  Options
 	dev   dev.Cluster
 	nodes []*node
 }
@@ -41,6 +44,7 @@ type Cluster struct {
 type node struct {
 	*dev.Node
 	host *host
+	disk *machine.Disk // nil if the node has a plain folder
 }
 
 // Start returns once all nodes know each other. The process must be Isolated.
@@ -48,7 +52,7 @@ func Start(ctx context.Context, opts Options) (*Cluster, error) {
 	if opts.Nodes < 3 || opts.Nodes > 200 {
 		return nil, fmt.Errorf("bad node count %d: use 3 to 200", opts.Nodes)
 	}
-	c := &Cluster{dev: dev.Cluster{Token: rand.Text() + rand.Text()}}
+	c := &Cluster{opts: opts, dev: dev.Cluster{Token: rand.Text() + rand.Text()}}
 	secret := filepath.Join(opts.Dir, "secret")
 	if err := errors.Join(becomeRouter(), os.WriteFile(secret, []byte(c.dev.Token), 0o600)); err != nil {
 		return nil, err
@@ -61,7 +65,10 @@ func Start(ctx context.Context, opts Options) (*Cluster, error) {
 		}
 		name, at := fmt.Sprint("n", i), func(port string) string { return net.JoinHostPort(h.ip.String(), port) }
 		n := &dev.Node{Name: name, Dir: filepath.Join(opts.Dir, name), HTTP: at(httpPort), API: at(apiPort), Peer: at(peerPort)}
-		c.nodes, c.dev.Nodes, seeds = append(c.nodes, &node{n, h}), append(c.dev.Nodes, n), append(seeds, n.Peer)
+		c.nodes, c.dev.Nodes, seeds = append(c.nodes, &node{Node: n, host: h}), append(c.dev.Nodes, n), append(seeds, n.Peer)
+	}
+	if err := c.plugDisks(opts.DiskGiB << 30); err != nil {
+		return nil, errors.Join(err, c.Close())
 	}
 	for _, n := range c.nodes {
 		n.Argv = slices.Concat(n.host.enter(), []string{
@@ -70,8 +77,7 @@ func Start(ctx context.Context, opts Options) (*Cluster, error) {
 		}, opts.NodeFlag)
 	}
 	if err := errors.Join(start(c.nodes), c.dev.Await(ctx, c.dev.Nodes...)); err != nil {
-		c.Kill()
-		return nil, err
+		return nil, errors.Join(err, c.Close())
 	}
 	return c, nil
 }
@@ -92,13 +98,21 @@ func (c *Cluster) Addresses() chaos.Cluster {
 	return cluster
 }
 
-// Kill ends every node at once.
-func (c *Cluster) Kill() { c.dev.Kill() }
+// Close ends every node at once, and unplugs the disks.
+func (c *Cluster) Close() (err error) {
+	c.dev.Kill()
+	for _, n := range c.nodes {
+		if n.disk != nil {
+			err = errors.Join(err, n.disk.Close())
+		}
+	}
+	return err
+}
 
-// RemoveData deletes the nodes' folders, and leaves their logs.
+// RemoveData deletes the nodes' folders and disks, and leaves their logs.
 func (c *Cluster) RemoveData() (err error) {
 	for _, n := range c.nodes {
-		err = errors.Join(err, os.RemoveAll(n.Dir))
+		err = errors.Join(err, os.RemoveAll(n.Dir), os.RemoveAll(n.diskFile()))
 	}
 	return err
 }

@@ -6,17 +6,109 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
+	"github.com/vishvananda/netlink"
+
 	"tidewell/internal/client"
+	"tidewell/internal/lab/chaos"
 	"tidewell/internal/lab/chaos/history"
+	"tidewell/internal/lab/machine"
 	"tidewell/internal/wait"
 )
 
-func (s *strike) wipe() error {
-	return s.loseDisk(history.Wipe, func() error { return os.RemoveAll(s.victim.Dir) })
+func (n *node) diskFile() string { return n.Dir + ".disk" }
+
+func (c *Cluster) plugDisks(bytes int64) (err error) {
+	if bytes == 0 {
+		return nil
+	}
+	for _, n := range c.nodes {
+		if n.disk, err = machine.NewDisk(n.diskFile(), n.Dir, bytes); err != nil {
+			return fmt.Errorf("%w\nwith --disk-gib 0 the nodes use plain folders, which can neither be slow nor lose power", err)
+		}
+	}
+	return nil
 }
+
+// keepEvicting has every other node's wakes read from its disk, until ctx ends.
+func (c *Cluster) keepEvicting(ctx context.Context, running *sync.WaitGroup) {
+	const every = 500 * time.Millisecond
+	for i, n := range c.nodes {
+		if i%2 == 1 && n.disk != nil {
+			running.Go(func() {
+				for wait.For(ctx, every) {
+					_ = machine.Nodes{n.Dir}.KeepEvicting(ctx, every) // it fails while the disk has no power
+				}
+			})
+		}
+	}
+}
+
+// slowDisk caps the victim's disk around meanwhile.
+func (s *strike) slowDisk(meanwhile func() error) error {
+	const bytesPerSecond = 10 << 20
+	iops := chaos.Pick(s.random, s.plan.IOPS)
+	return s.during(history.SlowDisk, fmt.Sprint(iops, " IOPS"), []*node{s.victim}, func() error {
+		if err := s.victim.disk.Cap(bytesPerSecond, iops); err != nil {
+			return err
+		}
+		return errors.Join(meanwhile(), s.victim.disk.Cap(0, 0))
+	})
+}
+
+// slowDrain drains a node whose disk has just become slow, or now and then one beside it.
+func (s *strike) slowDrain() error {
+	drained, delay := s.victim, chaos.Between(s.random, 0, min(4*time.Second, s.hold/2))
+	if s.random.IntN(4) == 0 {
+		drained = s.others[0]
+	}
+	var drain sync.WaitGroup
+	defer drain.Wait()
+	drain.Go(func() {
+		if wait.For(s.ctx, delay) {
+			s.load.Drain(s.ctx, drained.Name)
+		}
+	})
+	return s.slowDisk(s.sleep)
+}
+
+// cutPower ends nodes without a word to their peers, and drops what they have not synced.
+func (s *strike) cutPower(meanwhile func() error, nodes ...*node) error {
+	rest := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return slices.Contains(nodes, n) })
+	return s.rejoin(s.during(history.PowerLoss, "", nodes, func() error {
+		err := errors.Join(eachRoute(netlink.RuleAdd, nodes, rest), eachRoute(netlink.RuleAdd, rest, nodes))
+		var processes []process
+		for _, n := range nodes {
+			processes = append(processes, n.freeze()...)
+		}
+		for _, n := range nodes {
+			err = errors.Join(err, n.disk.CutPower())
+		}
+		for _, p := range processes {
+			_ = p.Kill() // it may have just ended
+		}
+		for _, n := range nodes {
+			<-n.Exited()
+			err = errors.Join(err, n.disk.Remount())
+		}
+		return errors.Join(err, meanwhile(), eachRoute(netlink.RuleDel, nodes, rest), eachRoute(netlink.RuleDel, rest, nodes), start(nodes))
+	}))
+}
+
+// empty leaves the node's folder itself, which may be a mount.
+func (n *node) empty() error {
+	entries, err := os.ReadDir(n.Dir)
+	for _, entry := range entries {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(n.Dir, entry.Name())))
+	}
+	return err
+}
+
+func (s *strike) wipe() error { return s.loseDisk(history.Wipe, s.victim.empty) }
 
 // rollBack copies a node's folder, lets the node work on, and puts the copy back.
 func (s *strike) rollBack() error {
@@ -28,7 +120,9 @@ func (s *strike) rollBack() error {
 	if err != nil || !wait.For(s.ctx, max(leastAge, s.hold)) {
 		return err
 	}
-	return s.loseDisk(history.Rollback, func() error { return errors.Join(os.RemoveAll(s.victim.Dir), os.Rename(old, s.victim.Dir)) })
+	return s.loseDisk(history.Rollback, func() error {
+		return errors.Join(s.victim.empty(), exec.Command("cp", "-aT", old, s.victim.Dir).Run(), exec.Command("sync", "-f", s.victim.Dir).Run())
+	})
 }
 
 // loseDisk returns once the loss is repaired, because a stack survives only one at a time.

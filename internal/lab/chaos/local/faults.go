@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -22,7 +23,8 @@ import (
 
 // Plan says how the cluster is broken: one fault at a time, and each kind once before any comes again.
 type Plan struct {
-	Faults []string      `placeholder:"KIND" help:"Only these: kill, kill-all, kill-part, restart, pause, partition, split, one-way, cut-link, wipe, rollback."`
+	Faults []string      `placeholder:"KIND" help:"Only these: kill, kill-all, kill-part, restart, pause, partition, split, one-way, cut-link, wipe, rollback, slow-disk, slow-drain, power-loss, power-loss-all, drain-kill."`
+	IOPS   []int         `name:"iops" default:"10,200" help:"The caps from which a slow disk draws one, beside 10 MiB/s."`
 	Hold   time.Duration `default:"12s" help:"About how long a fault lasts."`
 	Calm   time.Duration `default:"12s" help:"About how long the cluster is left alone between faults."`
 }
@@ -34,6 +36,8 @@ const healPatience = 2 * time.Minute
 type strike struct {
 	*Cluster
 	ctx    context.Context // ends the hold early
+	plan   Plan
+	load   chaos.Load
 	random *rand.Rand
 	hold   time.Duration
 	// victim is one node, often the owner of a stack, and others the rest in random order.
@@ -54,13 +58,35 @@ var faults = map[string]func(*strike) error{
 	"cut-link":  func(s *strike) error { return s.cut(history.CutLink, []*node{s.victim}, s.others[:1]) },
 	"wipe":      (*strike).wipe,
 	"rollback":  (*strike).rollBack,
+
+	"drain-kill":     (*strike).drainAndKill,
+	"slow-disk":      func(s *strike) error { return s.slowDisk(s.sleep) },
+	"slow-drain":     (*strike).slowDrain,
+	"power-loss":     func(s *strike) error { return s.cutPower(s.sleep, s.victim) },
+	"power-loss-all": func(s *strike) error { return s.cutPower(func() error { return nil }, s.nodes...) },
 }
 
-// Check reports a kind of fault that does not exist.
-func (p Plan) Check() error {
+// needDisks are the faults that plain folders cannot have.
+var needDisks = []string{"slow-disk", "slow-drain", "power-loss", "power-loss-all"}
+
+func (p Plan) kinds(cluster Options) []string {
+	if len(p.Faults) > 0 {
+		return slices.Clone(p.Faults)
+	}
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(faults)), func(kind string) bool { return cluster.DiskGiB == 0 && slices.Contains(needDisks, kind) })
+}
+
+// Check reports a kind of fault that does not exist, or that the cluster cannot have.
+func (p Plan) Check(cluster Options) error {
+	if len(p.IOPS) == 0 || slices.Min(p.IOPS) < 2 {
+		return fmt.Errorf("bad --iops %v: use 2 or more", p.IOPS)
+	}
 	for _, kind := range p.Faults {
 		if faults[kind] == nil {
 			return fmt.Errorf("unknown fault %q: use %s", kind, strings.Join(slices.Sorted(maps.Keys(faults)), ", "))
+		}
+		if cluster.DiskGiB == 0 && slices.Contains(needDisks, kind) {
+			return fmt.Errorf("%s needs a disk for each node: leave out --disk-gib 0", kind)
 		}
 	}
 	return nil
@@ -68,12 +94,14 @@ func (p Plan) Check() error {
 
 // Break injects faults until ctx ends, and leaves the cluster healed. It fails if a node
 // ends by itself or does not come back.
-func (c *Cluster) Break(ctx context.Context, plan Plan, seed uint64, stacks []string, record *history.Writer) error {
+func (c *Cluster) Break(ctx context.Context, plan Plan, seed uint64, load chaos.Load, record *history.Writer) error {
+	var evicting sync.WaitGroup
+	defer evicting.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	c.keepEvicting(ctx, &evicting)
 	random := rand.New(rand.NewPCG(seed, 0))
-	kinds := slices.Clone(plan.Faults)
-	if len(kinds) == 0 {
-		kinds = slices.Sorted(maps.Keys(faults))
-	}
+	kinds := plan.kinds(c.opts)
 	for turn := 0; wait.For(ctx, chaos.Between(random, plan.Calm/2, plan.Calm*3/2)); turn++ {
 		if turn%len(kinds) == 0 {
 			random.Shuffle(len(kinds), func(i, j int) { kinds[i], kinds[j] = kinds[j], kinds[i] })
@@ -81,9 +109,9 @@ func (c *Cluster) Break(ctx context.Context, plan Plan, seed uint64, stacks []st
 		if err := c.crashed(); err != nil {
 			return err
 		}
-		s := &strike{Cluster: c, ctx: ctx, random: rand.New(rand.NewPCG(random.Uint64(), 0)), record: record}
+		s := &strike{Cluster: c, ctx: ctx, plan: plan, load: load, random: rand.New(rand.NewPCG(random.Uint64(), 0)), record: record}
 		s.hold = chaos.Between(s.random, plan.Hold/2, plan.Hold*3/2)
-		s.aim(stacks)
+		s.aim(load.Busy())
 		if err := faults[kinds[turn%len(kinds)]](s); err != nil {
 			return fmt.Errorf("%s %s: %w", kinds[turn%len(kinds)], s.victim.Name, err)
 		}
@@ -130,7 +158,7 @@ func (s *strike) during(kind history.Kind, note string, nodes []*node, do func()
 func (s *strike) takeDown(kind history.Kind, meanwhile func() error, nodes ...*node) error {
 	ctx, cancel := context.WithTimeout(context.Background(), healPatience)
 	defer cancel()
-	err := s.during(kind, "", nodes, func() error {
+	return s.rejoin(s.during(kind, "", nodes, func() error {
 		for _, n := range nodes {
 			if kind == history.Restart {
 				n.Stop(ctx)
@@ -141,8 +169,26 @@ func (s *strike) takeDown(kind history.Kind, meanwhile func() error, nodes ...*n
 			<-n.Exited()
 		}
 		return errors.Join(meanwhile(), start(nodes))
-	})
-	return errors.Join(err, s.dev.Await(ctx, s.dev.Nodes...))
+	}))
+}
+
+// rejoin waits until all nodes know each other again, unless bringing them back has failed.
+func (s *strike) rejoin(failure error) error {
+	if failure != nil {
+		return failure
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), healPatience)
+	defer cancel()
+	return s.dev.Await(ctx, s.dev.Nodes...)
+}
+
+// drainAndKill ends a node while replicas that a drain has moved are still new.
+func (s *strike) drainAndKill() error {
+	s.load.Drain(s.ctx, s.others[0].Name)
+	if !wait.For(s.ctx, chaos.Between(s.random, 0, s.hold)) {
+		return nil
+	}
+	return s.takeDown(history.Kill, s.sleep, s.victim)
 }
 
 func (s *strike) killPart() error {
@@ -175,17 +221,23 @@ func (s *strike) cut(kind history.Kind, side, rest []*node) error {
 		outward, note = false, "deaf"
 	}
 	each := func(change func(*netlink.Rule) error) (err error) {
-		for _, a := range side {
-			for _, b := range rest {
-				if outward {
-					err = errors.Join(err, change(blackhole(a.host, b.host)))
-				}
-				if inward {
-					err = errors.Join(err, change(blackhole(b.host, a.host)))
-				}
-			}
+		if outward {
+			err = eachRoute(change, side, rest)
+		}
+		if inward {
+			err = errors.Join(err, eachRoute(change, rest, side))
 		}
 		return err
 	}
 	return s.during(kind, note, named, func() error { return errors.Join(each(netlink.RuleAdd), s.sleep(), each(netlink.RuleDel)) })
+}
+
+// eachRoute adds or deletes the rules that drop what some nodes send to others.
+func eachRoute(change func(*netlink.Rule) error, from, to []*node) (err error) {
+	for _, a := range from {
+		for _, b := range to {
+			err = errors.Join(err, change(blackhole(a.host, b.host)))
+		}
+	}
+	return err
 }

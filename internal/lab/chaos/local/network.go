@@ -24,8 +24,8 @@ func Isolated() bool {
 	return outer != "" && outer != own
 }
 
-// Isolate runs this program again, with the same arguments, in a new network namespace.
-// There it can route and cut traffic without touching the machine's own network.
+// Isolate runs this program again, with the same arguments, in new network and mount namespaces.
+// There it can cut traffic and mount disks without touching the machine's own.
 func Isolate(ctx context.Context) error {
 	outer, err := os.Readlink("/proc/self/ns/net")
 	if err != nil {
@@ -35,7 +35,7 @@ func Isolate(ctx context.Context) error {
 	defer runtime.UnlockOSThread()
 	cmd := exec.CommandContext(ctx, "/proc/self/exe", os.Args[1:]...)
 	cmd.Env, cmd.Stdout, cmd.Stderr = append(os.Environ(), isolatedVariable+"="+outer), os.Stdout, os.Stderr
-	cmd.SysProcAttr = &syscall.SysProcAttr{Cloneflags: unix.CLONE_NEWNET, Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	cmd.SysProcAttr = &syscall.SysProcAttr{Cloneflags: unix.CLONE_NEWNET, Unshareflags: unix.CLONE_NEWNS, Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
 	if err := cmd.Start(); err != nil {
 		return fmt.Errorf("make a network namespace (this needs root): %w", err)

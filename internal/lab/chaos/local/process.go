@@ -37,9 +37,14 @@ func family(pid int, visit func(process)) (all []process) {
 	return all
 }
 
-// pause stops a node with its stacks, as if its machine had stalled.
+// freeze stops a node with its stacks.
+func (n *node) freeze() []process {
+	return family(n.PID, func(p process) { _ = p.Signal(syscall.SIGSTOP) })
+}
+
+// pause is as if the node's machine had stalled.
 func (n *node) pause() (resume func()) {
-	stopped := family(n.PID, func(p process) { _ = p.Signal(syscall.SIGSTOP) })
+	stopped := n.freeze()
 	return func() {
 		for i := range stopped { // the node last
 			_ = stopped[len(stopped)-1-i].Signal(syscall.SIGCONT)
