@@ -46,10 +46,10 @@ type Config struct {
 	// ProbeGap is the time between probes of a healthy neighbour, and sets the pace of repair.
 	ProbeGap time.Duration
 
-	// OpenMachine, OnAdded, OnRemoved and Throttle are those of group.Options, for stacks.
-	OpenMachine        func(id app.ID, dir string) (group.Machine, error)
-	OnAdded, OnRemoved func(id app.ID)
-	Throttle           func(ctx context.Context, id group.ID, bytes int) error
+	// OpenMachine, OnAdded, OnMembers, OnRemoved and Throttle are those of group.Options, for stacks.
+	OpenMachine                   func(id app.ID, dir string) (group.Machine, error)
+	OnAdded, OnMembers, OnRemoved func(id app.ID)
+	Throttle                      func(ctx context.Context, id group.ID, bytes int) error
 	// FS, if set, holds the logs.
 	FS disk.FS
 	// Hooks let stacks take part in drains and rebalancing.

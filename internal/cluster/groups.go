@@ -33,8 +33,8 @@ func startGroups(cfg Config, dir string, members *member.List, onAdded func()) (
 			onAdded()
 			forStacks(cfg.OnAdded)(id)
 		},
-		OnRemoved: forStacks(cfg.OnRemoved),
-		Throttle:  cfg.Throttle, Logger: cfg.Logger,
+		OnMembers: forStacks(cfg.OnMembers), OnRemoved: forStacks(cfg.OnRemoved),
+		Throttle: cfg.Throttle, Logger: cfg.Logger,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open replicas: %w", err)

@@ -66,7 +66,7 @@ func TestLostNodesAreReplacedOneAfterAnother(t *testing.T) {
 func TestDrainHandsOverEveryStack(t *testing.T) {
 	nodes := newNodes(t, 4)
 	var attempts sync.Map
-	nodes[0].cfg.Hooks.BeforeLeave = func(_ context.Context, id app.ID, successor peer.ID) error {
+	nodes[0].cfg.Hooks.BeforeLeave = func(_ context.Context, id app.ID, successor peer.ID, _ uint64) error {
 		if _, again := attempts.LoadOrStore(id, successor); !again {
 			return errors.New("the first attempt fails")
 		}

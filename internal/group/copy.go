@@ -261,5 +261,6 @@ func (s *slot) install(staged string, log wal.Contents, forgotten int) error {
 	if added && opts.OnAdded != nil {
 		opts.OnAdded(s.id)
 	}
+	s.tellMembers()
 	return nil
 }

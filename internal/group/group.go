@@ -89,6 +89,8 @@ type Options struct {
 	Open func(id ID, dir string) (Machine, error)
 	// OnAdded, if set, is called when a replica has arrived as a copy of another.
 	OnAdded func(id ID)
+	// OnMembers, if set, is called when a replica's members may have changed. It must not block.
+	OnMembers func(id ID)
 	// OnRemoved, if set, is called when this node's replica is gone, because
 	// the group was destroyed or the replica replaced. A crash may repeat it.
 	OnRemoved func(id ID)

@@ -77,10 +77,13 @@ func (r *replica) run(call func(*core.Core)) bool {
 	if s.live != r {
 		return false
 	}
-	now := s.host.opts.Scheduler.Now()
+	now, members := s.host.opts.Scheduler.Now(), r.core.Members().Index
 	if err := r.advance(now, call); err != nil {
 		s.fail(err)
 		return true
+	}
+	if r.core.Members().Index != members {
+		s.tellMembers()
 	}
 	outbox := r.core.Outbox()
 	for i := range outbox {

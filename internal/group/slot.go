@@ -70,6 +70,12 @@ func (s *slot) holds() bool {
 	return s.onDisk
 }
 
+func (s *slot) tellMembers() {
+	if tell := s.host.opts.OnMembers; tell != nil {
+		tell(s.id)
+	}
+}
+
 // enqueue adds a job, which runs without s.mu. The caller holds s.mu.
 func (s *slot) enqueue(job func() error) <-chan error {
 	result := make(chan error, 1)

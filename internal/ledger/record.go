@@ -61,7 +61,7 @@ type Activation struct {
 	// on the activation fails, so racing wakes have one winner, and the winner may
 	// start rebuilding images before it knows that it has won.
 	Revision uint64 `cbor:"2,keyasint"`
-	// Nonce lets the node repeat an activation whose outcome it never learned.
+	// Nonce lets the node repeat an activation whose outcome it has not learned, or withdraw it.
 	Nonce uint64 `cbor:"3,keyasint"`
 	// Resume spends these parts' images at once, which saves a commit for each.
 	Resume []app.Part `cbor:"4,keyasint,omitempty"`

@@ -147,8 +147,8 @@ func (n *node) clusterConfig(key []byte) cluster.Config {
 		Dir: c.Dir, Key: key, Name: c.Name, Machine: c.Machine, Zone: c.Zone, Logger: n.logger,
 		PeerAddr: c.Peer, Advertise: c.Advertise, HTTPAddr: c.HTTP, APIAddr: c.API, Join: c.Join,
 		RepairAfter: c.RepairAfter, Remove: c.Remove,
-		OpenMachine: n.ledgers.Open, OnAdded: n.onceWired(n.replicaAdded), OnRemoved: n.onceWired(n.replicaRemoved),
-		FS:    disk.Watched{FS: disk.OS{}, Syncing: n.pace.Syncing},
+		OpenMachine: n.ledgers.Open, FS: disk.Watched{FS: disk.OS{}, Syncing: n.pace.Syncing},
+		OnAdded: n.onceWired(n.replicaAdded), OnMembers: n.onceWired(n.tend), OnRemoved: n.onceWired(n.replicaRemoved),
 		Hooks: repair.Hooks{Movable: n.movable, BeforeLeave: n.handOver},
 		Throttle: func(ctx context.Context, id group.ID, bytes int) error {
 			done, err := n.pace.IO(ctx, pace.Background, string(id), bytes)

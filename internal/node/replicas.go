@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewell/internal/app"
+	"tidewell/internal/directory"
 	"tidewell/internal/host"
 	"tidewell/internal/peer"
 	"tidewell/internal/stack"
@@ -51,6 +52,8 @@ func (n *node) replicaRemoved(id app.ID) {
 	}
 }
 
+func (n *node) tend(id app.ID) { n.stacks.Tend(n.ctx, id) }
+
 // movable lets rebalancing move only the replicas of stacks that do not run.
 func (n *node) movable(id app.ID) bool {
 	if !wait.Closed(n.wired) {
@@ -60,11 +63,11 @@ func (n *node) movable(id app.ID) bool {
 	return err == nil && !state.Open && !n.stacks.Active(id)
 }
 
-func (n *node) handOver(ctx context.Context, id app.ID, successor peer.ID) error {
+func (n *node) handOver(ctx context.Context, id app.ID, successor peer.ID, membersIndex uint64) error {
 	if err := wait.On(ctx, n.wired); err != nil {
 		return err
 	}
-	return n.stacks.HandOver(ctx, id, successor)
+	return n.stacks.HandOver(ctx, id, successor, membersIndex)
 }
 
 // onceWired returns a callback that waits, off the caller's goroutine, for the node to be whole.
@@ -110,9 +113,10 @@ func (n *node) sweep() error {
 	var unread error
 	for _, id := range n.stacks.Held() {
 		n.replicaAdded(id)
-		if err := n.stacks.Tend(n.ctx, id); err != nil && n.ctx.Err() == nil {
+		if err := n.cluster.Groups.Verify(directory.GroupID(id)); err != nil && n.ctx.Err() == nil {
 			n.logger.Warn("replica could not be checked", "stack", id, "error", err)
 		}
+		n.tend(id)
 		state, err := n.stacks.Peek(id)
 		unread = errors.Join(unread, err)
 		for _, release := range state.Releases {

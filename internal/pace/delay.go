@@ -2,14 +2,17 @@ package pace
 
 import "time"
 
+// CrawlingWake is what a wake takes of a disk that does about 700 requests a second.
+const CrawlingWake = 250 * time.Millisecond
+
 const (
 	// usualWakeCost is what a restore asks of the disk: its working set, and a hundred small reads.
 	usualWakeCost = 4<<20 + 100*requestOverheadBytes
+	// wakeSyncs are a claim's vote and record, and the first request's commit.
+	wakeSyncs = 3
 	// backlogWeight is above 1 because a wake's faults come one at a time, and each waits behind the others'
 	// reads. It also slows those others, and the standby's disk is probably idle.
 	backlogWeight = 3
-	// crawlingWake is what usualWakeCost takes at about 700 requests a second.
-	crawlingWake = 250 * time.Millisecond
 	// never is the delay of a node that would refuse the wake.
 	never = time.Hour
 )
@@ -22,23 +25,30 @@ func (s *Scheduler) WakeDelay() time.Duration {
 	if free, total := s.freeMemory(); free < total/refuseBelowShare {
 		return never
 	}
-	delay, d := s.jobs[WorkingSet].expectedWait()+s.syncs.stall(), s.disk
+	delay, d := s.jobs[WorkingSet].expectedWait()+s.DiskDelay(), s.disk
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	now := time.Now()
 	backlog, _ := d.backlog(now)
-	return delay + d.timeFor(backlogWeight*backlog+usualWakeCost, now)
+	return delay + d.timeFor(backlogWeight*backlog, now)
+}
+
+// DiskDelay returns how long the disk would take over a wake if it had no other. It compares one node's disk with another's.
+func (s *Scheduler) DiskDelay() time.Duration {
+	if s == nil {
+		return 0
+	}
+	return s.disk.wakeTime() + wakeSyncs*s.syncs.expected()
+}
+
+func (d *disk) wakeTime() time.Duration {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.timeFor(usualWakeCost, time.Now())
 }
 
 // Crawls reports whether the disk is too slow for paging to pass, whatever the load.
-func (s *Scheduler) Crawls() bool {
-	if s == nil {
-		return false
-	}
-	s.disk.mu.Lock()
-	defer s.disk.mu.Unlock()
-	return s.disk.timeFor(usualWakeCost, time.Now()) > crawlingWake
-}
+func (s *Scheduler) Crawls() bool { return s != nil && s.disk.wakeTime() > CrawlingWake }
 
 // WakesQueue reports whether a restore that began now would have to wait for its turn.
 func (s *Scheduler) WakesQueue() bool { return s != nil && s.jobs[WorkingSet].expectedWait() > 0 }

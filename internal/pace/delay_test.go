@@ -52,6 +52,26 @@ func TestStalledSyncsDelayAWakeUntilOneIsQuick(t *testing.T) {
 	})
 }
 
+func TestSlowSyncsCountOnlyWhileTheyAreTheRule(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newTwoSlots()
+		idle := s.DiskDelay()
+		syncAtOnce := func(count int) {
+			for range count {
+				defer s.Syncing()()
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+		syncAtOnce(20)
+		require.Equal(t, idle, s.DiskDelay(), "one hitch")
+		syncAtOnce(1)
+		syncAtOnce(1)
+		require.Greater(t, s.DiskDelay(), CrawlingWake)
+		time.Sleep(slowMemory)
+		require.Equal(t, idle, s.DiskDelay())
+	})
+}
+
 func TestOnlyAThrottledDiskCrawls(t *testing.T) {
 	for perSecond, crawls := range map[int]bool{200: true, 3000: false} {
 		synctest.Test(t, func(t *testing.T) {
@@ -64,6 +84,8 @@ func TestOnlyAThrottledDiskCrawls(t *testing.T) {
 				d.do(t.Context(), Fault, "app", 4096)
 			}
 			require.Equal(t, crawls, d.scheduler.Crawls())
+			time.Sleep(2 * slowMemory)
+			require.False(t, d.scheduler.Crawls(), "it has had no work since")
 		})
 	}
 }

@@ -48,13 +48,33 @@ func (d *disk) demandOf(stack string, now time.Time) *demand {
 
 func (m *demand) isWaking(now time.Time) bool { return now.Sub(m.wokeAt) < streamAfter }
 
+// timed returns the open requests that are no streams.
+func (m *demand) timed(now time.Time) []time.Time {
+	streams, _ := slices.BinarySearchFunc(m.open, now.Add(-streamAfter), time.Time.Compare)
+	return m.open[streams:]
+}
+
+// Waiting returns how many of the stack's requests are inside or at the door, streams aside.
+func (s *Scheduler) Waiting(stack string) int {
+	if s == nil {
+		return 0
+	}
+	s.disk.mu.Lock()
+	defer s.disk.mu.Unlock()
+	m := s.disk.demands[stack]
+	if m == nil {
+		return 0
+	}
+	return m.held + len(m.timed(time.Now()))
+}
+
 // awaitedSince returns when the stack's longest wait began. If it has none, that is later than any other's.
 func (m *demand) awaitedSince(now time.Time) time.Time {
 	if m.isWaking(now) {
 		return m.wokeAt
 	}
-	if i, _ := slices.BinarySearchFunc(m.open, now.Add(-streamAfter), time.Time.Compare); i < len(m.open) {
-		return m.open[i]
+	if timed := m.timed(now); len(timed) > 0 {
+		return timed[0]
 	}
 	return now.Add(streamAfter)
 }
@@ -62,17 +82,22 @@ func (m *demand) awaitedSince(now time.Time) time.Time {
 // backlog returns the cost that the stack's requests are expected to have left.
 // One that has faulted for long is expected to go on for twice as long.
 func (m *demand) backlog(now time.Time) float64 {
-	if m.reads == 0 && now.Sub(m.activeAt) > restingAfter {
-		for m.pending > 0 {
-			m.answer()
-		}
-		m.unanswered = 0
-		return 0
-	}
-	if m.pending == 0 && !m.isWaking(now) {
+	if m.settle(now) || m.pending == 0 && !m.isWaking(now) {
 		return 0
 	}
 	return float64(max(m.pending, 1))*m.requestCost + 2*m.unanswered
+}
+
+// settle counts the pending requests as answered if the stack is resting, and reports whether it is.
+func (m *demand) settle(now time.Time) (resting bool) {
+	if m.reads > 0 || now.Sub(m.activeAt) <= restingAfter {
+		return false
+	}
+	for m.pending > 0 {
+		m.answer()
+	}
+	m.unanswered = 0
+	return true
 }
 
 func (m *demand) answer() {
@@ -83,7 +108,7 @@ func (m *demand) answer() {
 }
 
 func (m *demand) enter(since, now time.Time) {
-	m.backlog(now) // ends a rest
+	m.settle(now)
 	i, _ := slices.BinarySearchFunc(m.open, since, time.Time.Compare)
 	m.open, m.pending, m.activeAt = slices.Insert(m.open, i, since), m.pending+1, now
 }

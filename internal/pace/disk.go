@@ -69,12 +69,18 @@ type disk struct {
 
 	// The speed is doneCost/busySeconds. Both decay, so it follows the disk.
 	doneCost, busySeconds float64
-	accountedAt           time.Time
+	accountedAt, workedAt time.Time
 }
 
 func newDisk() *disk {
-	const seconds = 0.005 // the weight of the first guess
-	return &disk{doneCost: initialBytesPerSecond * seconds, busySeconds: seconds, demands: map[string]*demand{}}
+	d := &disk{demands: map[string]*demand{}}
+	d.guessSpeed()
+	return d
+}
+
+func (d *disk) guessSpeed() {
+	const seconds = 0.005 // the guess's weight
+	d.doneCost, d.busySeconds = initialBytesPerSecond*seconds, seconds
 }
 
 func (d *disk) laneOf(r *request) *lane {
@@ -191,7 +197,9 @@ func (d *disk) grantAt(at time.Time) {
 // account adds the time since the last change, if the disk had work.
 func (d *disk) account(now time.Time) {
 	if len(d.faults.running)+len(d.bulk.running) > 0 {
-		d.busySeconds += now.Sub(d.accountedAt).Seconds()
+		d.busySeconds, d.workedAt = d.busySeconds+now.Sub(d.accountedAt).Seconds(), now
+	} else if now.Sub(d.workedAt) > slowMemory && usualWakeCost/d.doneCost*d.busySeconds > CrawlingWake.Seconds() {
+		d.guessSpeed()
 	}
 	d.accountedAt = now
 }

@@ -21,18 +21,3 @@ func (s *Scheduler) Hung(stack string, limit time.Duration) bool {
 		})
 	})
 }
-
-// Waiting returns how many of the stack's requests are inside or at the door, streams aside.
-func (s *Scheduler) Waiting(stack string) int {
-	if s == nil {
-		return 0
-	}
-	s.disk.mu.Lock()
-	defer s.disk.mu.Unlock()
-	m := s.disk.demands[stack]
-	if m == nil {
-		return 0
-	}
-	streams, _ := slices.BinarySearchFunc(m.open, time.Now().Add(-streamAfter), time.Time.Compare)
-	return m.held + len(m.open) - streams
-}

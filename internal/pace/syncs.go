@@ -7,18 +7,22 @@ import (
 )
 
 const (
-	// A log's sync that takes stalledSync is no hitch of a busy disk. It counts for syncMemory, or until the next has ended.
-	stalledSync = 500 * time.Millisecond
-	syncMemory  = 10 * time.Second
+	// One sync that takes stalledSync is no hitch of a busy disk. Shorter ones count only if they are the rule.
+	stalledSync  = 500 * time.Millisecond
+	syncsSampled = 5
+	// slowMemory is how long a disk that has had no work still counts as slow. Wakes avoid
+	// it, so nothing would show that it has recovered.
+	slowMemory = 10 * time.Second
 )
 
 // syncs watches the logs' syncs, which never queue here. On a node whose
 // stacks all sleep they are the only sign that its disk has become slow.
 type syncs struct {
-	mu       sync.Mutex  // guards the fields below
-	began    []time.Time // of those under way, oldest first
-	lastTook time.Duration
-	lastEnd  time.Time
+	mu    sync.Mutex  // guards the fields below
+	began []time.Time // of those under way, oldest first
+	// took is of the latest that did not overlap, latest first: one hitch holds up all that are under way.
+	took      [syncsSampled]time.Duration
+	sampledAt time.Time
 }
 
 // Syncing says that a log's sync begins.
@@ -32,23 +36,32 @@ func (s *Scheduler) Syncing() (done func()) {
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		i := slices.Index(w.began, began)
-		w.began, w.lastEnd = slices.Delete(w.began, i, i+1), time.Now()
-		w.lastTook = w.lastEnd.Sub(began)
+		if w.began = slices.Delete(w.began, i, i+1); began.Before(w.sampledAt) {
+			return
+		}
+		if began.Sub(w.sampledAt) > slowMemory {
+			clear(w.took[:])
+		}
+		copy(w.took[1:], w.took[:])
+		w.took[0], w.sampledAt = time.Since(began), time.Now()
 	}
 }
 
-// stall returns how long a sync takes if they are stalled, and else 0.
-func (w *syncs) stall() (took time.Duration) {
+// expected returns how long the next sync will take.
+func (w *syncs) expected() time.Duration {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if time.Since(w.lastEnd) < syncMemory {
-		took = w.lastTook
+	var took [syncsSampled]time.Duration
+	if time.Since(w.sampledAt) < slowMemory {
+		took = w.took
 	}
+	latest := took[0]
 	if len(w.began) > 0 {
-		took = max(took, time.Since(w.began[0]))
+		latest = max(latest, time.Since(w.began[0]))
 	}
-	if took < stalledSync {
-		return 0
+	if latest >= stalledSync {
+		return latest
 	}
-	return took
+	slices.Sort(took[:])
+	return took[syncsSampled/2]
 }

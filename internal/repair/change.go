@@ -73,7 +73,7 @@ func (r *Repairer) leave(ctx context.Context, id group.ID, members group.Members
 		}
 	}
 	if stack, _ := directory.StackOf(id); r.BeforeLeave != nil {
-		if err := r.BeforeLeave(ctx, stack, successor); err != nil {
+		if err := r.BeforeLeave(ctx, stack, successor, members.Index); err != nil {
 			return members, fmt.Errorf("hand over stack: %w", err)
 		}
 	}

@@ -48,9 +48,9 @@ type Hooks struct {
 	// Rebalancing asks, and a drain does not.
 	Movable func(id app.ID) bool
 	// BeforeLeave is called on a live node before its replica is dropped, once
-	// successor is a voter. It hands over the stack and its images. After an error
-	// the replica stays, and the call is repeated later.
-	BeforeLeave func(ctx context.Context, id app.ID, successor peer.ID) error
+	// successor is a voter, among the members of that index. It hands over the stack and
+	// its images. After an error the replica stays, and the call is repeated later.
+	BeforeLeave func(ctx context.Context, id app.ID, successor peer.ID, membersIndex uint64) error
 }
 
 // Pacing, in jobs at once on one node and in ticks.

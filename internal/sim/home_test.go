@@ -1,17 +1,13 @@
 package sim_test
 
 import (
-	"context"
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
-	"tidewell/internal/group"
 	"tidewell/internal/ledger"
-	"tidewell/internal/pace"
 	"tidewell/internal/peer"
 	"tidewell/internal/sim"
 	"tidewell/internal/stack"
@@ -67,9 +63,7 @@ func TestMissingStandbyCopyIsMadeUpFor(t *testing.T) {
 		clear(l.images.held[3])
 		l.Heal()
 		l.Sleep(time.Minute)
-		if err := managerOf(home.Process()).Tend(home.Process().Ctx, stackID); err != nil {
-			l.Failf("tend: %v", err)
-		}
+		managerOf(home.Process()).Tend(home.Process().Ctx, stackID)
 		sim.Kill(home)
 		l.wake(2, 0, "image")
 	})
@@ -121,26 +115,6 @@ func TestAnImageThatTheNextOwnerSpentIsNotOurs(t *testing.T) {
 			l.Failf("the image must be the second owner's alone")
 		}
 	})
-}
-
-// The request waits at the home while that seals the stack, so the others last heard that it was awake.
-func TestRequestThatMeetsAHandOverFindsTheImages(t *testing.T) {
-	for via := range peer.ID(3) {
-		asleepOnNode1(t, func(l *lifeCycleRun) {
-			l.images.full = 2 // so the standby is not the one that would go first without images
-			l.wake(1, 1, "image")
-			home := l.Node(1).Process()
-			pass, err := managerOf(home).Admit(home.Ctx, stack.Ask{ID: stackID, Wake: app.Cache})
-			if err != nil {
-				l.Failf("admit: %v", err)
-				return
-			}
-			go func() { _ = managerOf(home).HandOver(home.Ctx, stackID, 3) }()
-			l.Sleep(100 * time.Millisecond)
-			time.AfterFunc(100*time.Millisecond, pass.Done)
-			l.wake(via+1, 0, "image")
-		})
-	}
 }
 
 // holdOnSlowDisks keeps a request open on node 1, which writes nothing, and reports whether the stack stayed.
@@ -197,6 +171,19 @@ func TestHomeKeepsAStackUnlessBothOtherDisksAreFaster(t *testing.T) {
 	}
 }
 
+// The others commit one probe without the home, and then stall too, as on a device that all share.
+func TestHomeKeepsAStackWhenAllDisksStallOneAfterAnother(t *testing.T) {
+	asleepOnNode1(t, func(l *lifeCycleRun) {
+		time.AfterFunc(750*time.Millisecond, func() {
+			l.Node(2).SlowSyncs(8 * time.Second)
+			l.Node(3).SlowSyncs(8 * time.Second)
+		})
+		if !l.holdOnSlowDisks(8*time.Second, 1) {
+			l.Failf("the stack was given up")
+		}
+	})
+}
+
 func TestHomeGivesUpOnlyACrowdThatItsOwnSyncsHoldUp(t *testing.T) {
 	for _, c := range []struct {
 		users    int
@@ -238,106 +225,12 @@ func TestHomeGivesUpOnlyACrowdThatItsOwnSyncsHoldUp(t *testing.T) {
 	}
 }
 
-// A deploy names no part to wake, and must still end up beside the images.
-func TestDeployThatMeetsAHandOverFindsTheImages(t *testing.T) {
-	for via := range peer.ID(3) {
-		asleepOnNode1(t, func(l *lifeCycleRun) {
-			l.images.full = 2
-			l.wake(1, 1, "image")
-			home := l.Node(1).Process()
-			if err := managerOf(home).HandOver(home.Ctx, stackID, 3); err != nil {
-				l.Failf("hand over: %v", err)
-			}
-			var err error = &stack.Elsewhere{Node: via + 1}
-			var moved *stack.Elsewhere
-			for hops := 0; hops < 3 && errors.As(err, &moved); hops++ {
-				p := l.Node(moved.Node).Process()
-				_, err = managerOf(p).Deploy(p.Ctx, stackID, func(r app.Release) (app.Release, error) { return r, nil }, stack.DeployOptions{NoStart: true})
-			}
-			if err != nil || moved.Node != 3 {
-				l.Failf("the deploy ended on node %d: %v", moved.Node, err)
-			}
-		})
-	}
-}
-
-func TestASlowStandbyDoesNotHoldUpAHandOver(t *testing.T) {
-	for _, slow := range []peer.ID{2, 3} {
-		asleepOnNode1(t, func(l *lifeCycleRun) {
-			l.wake(1, 1, "image")
-			l.Sleep(time.Millisecond)
-			l.images.slow = slow
-			home, began := l.Node(1).Process(), time.Now()
-			go func() { _ = managerOf(home).HandOver(home.Ctx, stackID, 5-slow) }()
-			l.Sleep(time.Millisecond)
-			if l.wake(slow, 5-slow, "image"); time.Since(began) > 4*time.Second {
-				l.Failf("the request waited %v", time.Since(began))
-			}
-		})
-	}
-}
-
-func TestALeavingHomeWithoutAStandbyHoldsRequestsForItsSuccessor(t *testing.T) {
-	for via := range 2 {
-		asleepOnNode1(t, func(l *lifeCycleRun) {
-			standby, successor := peer.ID(2), peer.ID(3)
-			if len(l.images.held[standby]) == 0 {
-				standby, successor = successor, standby
-			}
-			sim.Kill(l.Node(standby))
-			l.images.slow = successor
-			home := l.Node(1).Process()
-			go func() { _ = managerOf(home).HandOver(home.Ctx, stackID, successor) }()
-			l.Sleep(time.Millisecond)
-			l.wake([]peer.ID{1, successor}[via], successor, "image")
-		})
-	}
-}
-
-func TestALeavingHomeWhoseDiskCrawlsLetsTheStackBoot(t *testing.T) {
-	asleepOnNode1(t, func(l *lifeCycleRun) {
-		standby, successor := peer.ID(2), peer.ID(3)
-		if len(l.images.held[standby]) == 0 {
-			standby, successor = successor, standby
-		}
-		sim.Kill(l.Node(standby))
-		l.images.slow = successor
-		home, began := l.Node(1).Process(), time.Now()
-		done, _ := managerOf(home).Pace.IO(home.Ctx, pace.Background, "another", 4096)
-		defer done()
-		go func() { _ = managerOf(home).HandOver(home.Ctx, stackID, successor) }()
-		l.Sleep(time.Millisecond)
-		if l.wake(successor, successor, "cold"); time.Since(began) > 10*time.Second {
-			l.Failf("the request waited %v", time.Since(began))
-		}
-	})
-}
-
-func TestASlowSuccessorHoldsNoRequestThatTheStandbyCanServe(t *testing.T) {
-	for via := range peer.ID(3) {
-		asleepOnNode1Of(t, 4, func(l *lifeCycleRun) {
-			l.images.slow = 4
-			home, began := l.Node(1).Process(), time.Now()
-			go func() { _ = managerOf(home).HandOver(home.Ctx, stackID, 4) }()
-			l.Sleep(time.Millisecond)
-			if l.wake(via+1, 0, "image"); time.Since(began) > time.Second {
-				l.Failf("the request waited %v", time.Since(began))
-			}
-		})
-	}
-}
-
 // Node 2 has missed that node 4 replaced node 1, and hears from node 3 that node 4 owns the stack.
 func TestAReplicaWithOldMembersLeavesTheStackToANewOne(t *testing.T) {
 	asleepOnNode1Of(t, 4, func(l *lifeCycleRun) {
 		l.Node(2).SlowSyncs(time.Minute)
-		p := l.Node(3).Process()
-		if err := l.withGroup(caller{p, l.Dice()}, 10*time.Second, func(ctx context.Context, g *group.Handle) error {
-			l.CutOff(2)
-			return errors.Join(g.Lead(ctx), g.Replace(ctx, 1, 4))
-		}); err != nil {
-			l.Failf("replace: %v", err)
-		}
+		l.CutOff(2)
+		l.replaceVia(3, 1, 4)
 		sim.Kill(l.Node(1))
 		l.Sleep(time.Second)
 		l.images.held[4] = l.images.held[1]

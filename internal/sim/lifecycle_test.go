@@ -44,7 +44,7 @@ var lifeCycleScenario = scenario{seeds: 8, run: func(t *testing.T, w *sim.World)
 	l.client("tender", func(p caller) {
 		ctx, cancel := within(p.Process, time.Second)
 		defer cancel()
-		_ = managerOf(p.Process).Tend(ctx, stackID)
+		managerOf(p.Process).Tend(ctx, stackID)
 	})
 	for i := range 2 {
 		l.client(fmt.Sprint("database", i), func(p caller) { l.useDatabase(p) })

@@ -14,7 +14,7 @@ import (
 
 // A call to a disk that hangs cannot be interrupted, so those who wait for a step have limits of their own.
 const (
-	claimPatience    = claimTimeout + 100*time.Millisecond
+	claimPatience    = claimTimeout + 2*withdrawPatience
 	tearDownPatience = time.Second
 	peekPatience     = 1500 * time.Millisecond
 	thawPatience     = 20 * time.Second
@@ -28,7 +28,7 @@ var errSealing = errors.New("the stack is going to sleep")
 // enter returns the stack's session with one more user, starting it if there is
 // none. If another node has taken the stack since epoch, it returns that view.
 func (m *Manager) enter(ctx context.Context, ask Ask, epoch uint64) (*session, *view, error) {
-	for {
+	for asked := ask.arrival(); ; {
 		s := m.session(ask.ID)
 		if s == nil {
 			state, err := m.Peek(ask.ID)
@@ -47,7 +47,7 @@ func (m *Manager) enter(ctx context.Context, ask Ask, epoch uint64) (*session, *
 				}
 			}
 			if s, err = m.startSession(ask, state); err != nil {
-				return nil, nil, m.declineOnceCopied(ctx, ask.ID)
+				return nil, nil, m.declineOnceCopied(ctx, ask.ID, asked)
 			}
 		}
 		err := s.enter(ctx)
@@ -60,7 +60,7 @@ func (m *Manager) enter(ctx context.Context, ask Ask, epoch uint64) (*session, *
 		if !errors.Is(err, errSealing) && !errors.Is(err, ledger.ErrOutdated) {
 			return nil, nil, declined(err)
 		}
-		if err := s.awaitEnd(ctx); err != nil {
+		if err := s.awaitHandOver(ctx, asked); err != nil {
 			return nil, nil, err
 		}
 	}

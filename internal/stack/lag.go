@@ -38,10 +38,10 @@ func (s *session) watchLag(log *group.Handle) {
 	var queue backlog
 	for late := 0; queue.sample(s, log); {
 		stored, committed := log.Progress()
-		if stored < earlier[0] && committed != 0 {
-			late = min(late+1, maxLateSamples)
-		} else {
+		if stored >= earlier[0] || committed == 0 {
 			late = max(late-1, 0)
+		} else if committed > earlier[1] { // or the others have stalled as well, just after this disk
+			late = min(late+1, maxLateSamples)
 		}
 		earlier = [2]uint64{earlier[1], committed}
 		hang.sample(s, committed)
@@ -76,8 +76,14 @@ func (h *readHang) sample(s *session, committed uint64) {
 // giveUp ends the session, and keeps the stack away until this replica has stored another home's epoch.
 func (s *session) giveUp(cause error) {
 	m := s.manager
-	comeBack := m.stayAway(s.id, stayAwayTime)
-	defer comeBack()
+	m.mu.Lock()
+	m.givenUp[s.id] = true
+	m.mu.Unlock()
+	defer func() {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		delete(m.givenUp, s.id)
+	}()
 	s.end(cause)
 	ctx, cancel := context.WithTimeout(m.ctx, stayAwayTime)
 	defer cancel()

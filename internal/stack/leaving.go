@@ -3,33 +3,63 @@ package stack
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"tidewell/internal/app"
+	"tidewell/internal/directory"
+	"tidewell/internal/peer"
 	"tidewell/internal/wait"
 )
 
-const crawlingCopyPatience = 2 * time.Second
+const (
+	// leaveWithin is how long a stack that was handed over stays away, should its replica not go after all.
+	leaveWithin = 2 * time.Minute
+	// outpacedPatience is how long a request waits for a slow disk to save and copy the stack. Then a boot is the quicker way.
+	outpacedPatience = 2 * time.Second
+)
 
-// stayAway keeps the stack from starting on this node for so long, or until comeBack. A longer stay stands.
-func (m *Manager) stayAway(id app.ID, d time.Duration) (comeBack func()) {
+// handOver keeps a stack from starting here while this node's replica is being dropped.
+type handOver struct {
+	began        time.Time
+	membersIndex uint64
+	copied       chan struct{} // closed when the copy to the successor has ended
+}
+
+// HandOver prepares for the loss of this node's replica, from among the members of that index: it puts
+// the stack to sleep if it is awake here, and copies the images that are here to the given node.
+func (m *Manager) HandOver(ctx context.Context, id app.ID, to peer.ID, membersIndex uint64) error {
+	h := &handOver{time.Now(), membersIndex, make(chan struct{})}
+	defer close(h.copied)
+	m.mu.Lock()
+	m.handOvers[id] = h
+	m.mu.Unlock()
+	if err := m.evict(ctx, id); err != nil {
+		return err
+	}
+	state, err := m.Peek(id)
+	if err != nil || !m.hasImages(id, state) {
+		return err
+	}
+	return m.Standby.Push(ctx, id, state.Sealed, to)
+}
+
+// noteReturn ends a hand-over if this node votes among later members. It may have been
+// taken back before it could remove its replica.
+func (m *Manager) noteReturn(id app.ID) {
+	members, _ := m.Groups.Members(directory.GroupID(id))
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	until := time.Now().Add(d)
-	if until.After(m.leaving[id]) {
-		m.leaving[id] = until
-	}
-	return func() {
-		m.mu.Lock()
-		defer m.mu.Unlock()
-		if m.leaving[id].Equal(until) {
-			delete(m.leaving, id)
-		}
+	if h := m.handOvers[id]; h != nil && members.Index > h.membersIndex && slices.Contains(members.Voters, m.self) {
+		delete(m.handOvers, id)
 	}
 }
 
 // keepsAway needs mu.
-func (m *Manager) keepsAway(id app.ID) bool { return m.closing || time.Now().Before(m.leaving[id]) }
+func (m *Manager) keepsAway(id app.ID) bool {
+	h := m.handOvers[id]
+	return m.closing || m.givenUp[id] || h != nil && time.Since(h.began) < leaveWithin
+}
 
 // hasLeft reports whether the stack neither runs here nor may start here.
 func (m *Manager) hasLeft(id app.ID) bool {
@@ -38,40 +68,33 @@ func (m *Manager) hasLeft(id app.ID) bool {
 	return m.sessions[id] == nil && m.keepsAway(id)
 }
 
-// declineOnceCopied turns an ask away, but not before another replica has the images to serve it with.
-// From a disk that crawls they would come too late, and a boot is the quicker way.
-func (m *Manager) declineOnceCopied(ctx context.Context, id app.ID) error {
-	ctx, giveUp := context.WithCancel(ctx)
-	defer giveUp()
-	go func() {
-		defer giveUp()
-		for wait.For(ctx, crawlingCopyPatience) && !m.Pace.Crawls() {
-		}
-	}()
-	return declined(errors.Join(errLeaving, m.awaitUpkeep(ctx, id), m.awaitSuccessor(ctx, id)))
+// awaitHandOver is awaitEnd for a request that arrived at asked, and may have met a home that is leaving.
+func (s *session) awaitHandOver(ctx context.Context, asked time.Time) error {
+	m := s.manager
+	m.mu.Lock()
+	leaving := m.keepsAway(s.id)
+	m.mu.Unlock()
+	if leaving {
+		defer m.onceOutpaced(ctx, asked.Add(outpacedPatience), m.otherReplicas(s.id), func() { s.end(errOutrun) })()
+	}
+	return s.awaitEnd(ctx)
 }
 
-func (m *Manager) beginHandOver(id app.ID) (end func()) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	over := make(chan struct{})
-	m.handOvers[id] = over
-	return func() {
-		m.mu.Lock()
-		defer m.mu.Unlock()
-		if close(over); m.handOvers[id] == over {
-			delete(m.handOvers, id)
-		}
-	}
+// declineOnceCopied turns an ask away, but not before another replica has the images to serve it with.
+func (m *Manager) declineOnceCopied(ctx context.Context, id app.ID, asked time.Time) error {
+	ctx, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	defer m.onceOutpaced(ctx, asked.Add(outpacedPatience), m.otherReplicas(id), giveUp)()
+	return declined(errors.Join(errLeaving, m.awaitUpkeep(ctx, id), m.awaitSuccessor(ctx, id)))
 }
 
 // awaitSuccessor waits for a hand-over's copy, unless some replica would wake the stack from images
 // already. The standby may be away, or leaving too. Only the owner asks, so no two ask each other.
 func (m *Manager) awaitSuccessor(ctx context.Context, id app.ID) error {
 	m.mu.Lock()
-	over := m.handOvers[id]
+	h := m.handOvers[id]
 	m.mu.Unlock()
-	if over == nil {
+	if h == nil || wait.Closed(h.copied) {
 		return nil
 	}
 	state, _ := m.Peek(id)
@@ -82,5 +105,5 @@ func (m *Manager) awaitSuccessor(ctx context.Context, id app.ID) error {
 	if _, err := m.relayToAny(ctx, m.otherReplicas(id), lookup); !passedOver(err) {
 		return err
 	}
-	return wait.On(ctx, over)
+	return wait.On(ctx, h.copied)
 }

@@ -32,6 +32,8 @@ type Ask struct {
 	IfRunning bool `cbor:"-"`
 }
 
+func (a Ask) arrival() time.Time { return time.Now().Add(-a.Waited) }
+
 // Answer says where a stack is.
 type Answer struct {
 	Node peer.ID `cbor:"1,keyasint"`
@@ -160,7 +162,7 @@ func (m *Manager) serveHere(ctx context.Context, ask Ask, epoch uint64) (reply, 
 	answer := Answer{Node: m.self, Replicas: m.Replicas(ask.ID)}
 	if ask.Wake == "" {
 		if m.hasLeft(ask.ID) {
-			return reply{}, m.declineOnceCopied(ctx, ask.ID)
+			return reply{}, m.declineOnceCopied(ctx, ask.ID, ask.arrival())
 		}
 		state, err := m.current(ctx, ask.ID)
 		return reply{answer, m.newerThan(epoch, state)}, declined(err)

@@ -20,9 +20,9 @@ type offer struct {
 // disk is slow, and that one expects to take under half as long. Else it returns errDeclined.
 func (m *Manager) offerToStandby(ctx context.Context, ask Ask, epoch uint64) (reply, error) {
 	m.mu.Lock()
-	standby, awake, current := m.standbys[ask.ID], m.sessions[ask.ID] != nil, m.offers[ask.ID]
+	copied, awake, current := m.standbys[ask.ID].node != 0, m.sessions[ask.ID] != nil, m.offers[ask.ID]
 	m.mu.Unlock()
-	if standby.node == 0 || awake {
+	if !copied || awake {
 		return reply{}, errDeclined
 	}
 	if current == nil {
@@ -32,8 +32,9 @@ func (m *Manager) offerToStandby(ctx context.Context, ask Ask, epoch uint64) (re
 		}
 		current = &offer{within: delay / 2}
 	}
-	// Only the home offers, so that two nodes never offer a stack to each other.
-	if state, err := m.Peek(ask.ID); err != nil || state.Owner != m.self || state.Epoch != standby.epoch {
+	state, _ := m.Peek(ask.ID)
+	standby := m.standbyOf(ask.ID, state)
+	if standby == 0 {
 		return reply{}, errDeclined
 	}
 	m.mu.Lock()
@@ -50,5 +51,5 @@ func (m *Manager) offerToStandby(ctx context.Context, ask Ask, epoch uint64) (re
 			delete(m.offers, ask.ID)
 		}
 	}()
-	return m.relayTo(ctx, standby.node, relay{Ask: ask, Epoch: epoch, Above: anyNode, Within: current.within}, patienceWithImage)
+	return m.relayTo(ctx, standby, relay{Ask: ask, Epoch: epoch, Above: anyNode, Within: current.within}, patienceWithImage)
 }

@@ -48,7 +48,7 @@ func (m *Manager) Admit(ctx context.Context, ask Ask) (*Pass, error) {
 // admit returns a pass, or a newer view if another node has taken the stack since epoch.
 // Unless something is to be sent to the part, it is only woken.
 func (m *Manager) admit(ctx context.Context, ask Ask, epoch uint64, toSend bool) (*Pass, *view, error) {
-	asked := time.Now().Add(-ask.Waited)
+	asked := ask.arrival()
 	for {
 		s, newer, err := m.enter(ctx, ask, epoch)
 		if s == nil {

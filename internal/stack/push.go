@@ -6,9 +6,13 @@ import (
 	"time"
 
 	"tidewell/internal/app"
+	"tidewell/internal/directory"
+	"tidewell/internal/host"
 	"tidewell/internal/ledger"
 	"tidewell/internal/peer"
 )
+
+const holdsCall = "stack.holds"
 
 // hedgePushAfter is how long a home that is leaving, and so holds requests until a standby
 // has the images, waits for one replica before it sends them to a second as well.
@@ -20,13 +24,56 @@ type standbyCopy struct {
 	epoch uint64
 }
 
-// pushToStandby copies the images to the first other replica that takes them. The
-// order is stable, so that each copy is only of the pages that changed.
-func (m *Manager) pushToStandby(ctx context.Context, id app.ID, state ledger.State) (err error) {
-	untried := m.otherReplicas(id)
-	if first := slices.Index(untried, state.Former); first > 0 || first < 0 && id.UID()%2 == 1 {
-		slices.Reverse(untried)
+// standbyOf returns the node that has a copy of the state's images, or 0. Only the
+// home is told, so that two nodes never leave a stack to each other.
+func (m *Manager) standbyOf(id app.ID, state ledger.State) peer.ID {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if copied := m.standbys[id]; copied.epoch == state.Epoch && state.Owner == m.self {
+		return copied.node
 	}
+	return 0
+}
+
+// holdsQuestion asks a replica whether it has these images.
+type holdsQuestion struct {
+	ID     app.ID      `cbor:"1,keyasint"`
+	Sealed host.Sealed `cbor:"2,keyasint"`
+}
+
+func (m *Manager) serveHolds(_ context.Context, _ peer.ID, q holdsQuestion) (bool, error) {
+	return m.Groups.Holds(directory.GroupID(q.ID)) && m.Runner.Has(q.ID, q.Sealed), nil
+}
+
+// findHolder returns another replica that has the images, or 0.
+func (m *Manager) findHolder(ctx context.Context, id app.ID, state ledger.State) peer.ID {
+	return firstToAgree(ctx, m.otherReplicas(id), patienceAsleep, func(ctx context.Context, node peer.ID) bool {
+		holds, _ := peer.Call[bool](ctx, m.Peers, node, holdsCall, holdsQuestion{id, state.Sealed})
+		return holds
+	})
+}
+
+// pushOrder starts with a replica that has most of the pages, so that the copy is only of those that changed.
+func (m *Manager) pushOrder(id app.ID, likeliest ...peer.ID) []peer.ID {
+	nodes := m.otherReplicas(id)
+	if id.UID()%2 == 1 {
+		slices.Reverse(nodes)
+	}
+	for _, node := range likeliest {
+		if at := slices.Index(nodes, node); at >= 0 {
+			nodes[0], nodes[at] = node, nodes[0]
+			break
+		}
+	}
+	return nodes
+}
+
+// pushToStandby copies the images to the first other replica that takes them. holder may be 0.
+func (m *Manager) pushToStandby(ctx context.Context, id app.ID, state ledger.State, holder peer.ID) (err error) {
+	m.mu.Lock()
+	last := m.standbys[id].node
+	m.mu.Unlock()
+	untried := m.pushOrder(id, holder, state.Former, last)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type result struct {

@@ -149,6 +149,27 @@ func (m *Manager) relayToAny(ctx context.Context, nodes []peer.ID, request relay
 	return reply{}, failure
 }
 
+// firstToAgree puts a question to all the nodes at once. It returns 0 if none agrees in time.
+func firstToAgree(ctx context.Context, nodes []peer.ID, patience time.Duration, agrees func(context.Context, peer.ID) bool) peer.ID {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	answers := make(chan peer.ID, len(nodes))
+	for _, node := range nodes {
+		go func() {
+			if !agrees(ctx, node) {
+				node = 0
+			}
+			answers <- node
+		}()
+	}
+	for range nodes {
+		if node := <-answers; node != 0 {
+			return node
+		}
+	}
+	return 0
+}
+
 // relayTo asks a node and waits for as long as it answers pings: a wake may be slow.
 func (m *Manager) relayTo(ctx context.Context, node peer.ID, request relay, patience time.Duration) (reply, error) {
 	if m.silences.Exceeds(node, patience) {

@@ -15,11 +15,16 @@ import (
 	"tidewell/internal/failpoint"
 	"tidewell/internal/group"
 	"tidewell/internal/ledger"
+	"tidewell/internal/peer"
 	"tidewell/internal/upstream"
 )
 
-// claimTimeout leaves a proxy time to try another replica within its 5 s.
-const claimTimeout = 3 * time.Second
+const (
+	// claimTimeout leaves a proxy time to try another replica within its 5 s.
+	claimTimeout = 3 * time.Second
+	// slowClaim may be the first sign that the disk has become slow. The standby can still have the wake.
+	slowClaim = 200 * time.Millisecond
+)
 
 var errLeaving = errors.New("this node is handing the stack over")
 
@@ -77,7 +82,7 @@ func (m *Manager) startSession(ask Ask, state ledger.State) (*session, error) {
 	}
 	s := &session{
 		manager: m, id: ask.ID, cause: ask.Cause, began: time.Now(), lastUsed: time.Now(),
-		bid:     m.takeBid(ask, state),
+		bid:     m.newBid(ask, state),
 		claimed: make(chan struct{}), sleepAsks: make(chan sleepAsk), done: make(chan struct{}),
 		vacant: make(chan struct{}, 1), released: make(chan struct{}, 1),
 		mounts: map[app.Part]*lazyMount{app.Web: {}, app.DB: {}},
@@ -95,6 +100,9 @@ func (m *Manager) startSession(ask Ask, state ledger.State) (*session, error) {
 
 func (s *session) run() {
 	log, err := s.claim()
+	if err != nil && !errors.Is(err, ledger.ErrOutdated) {
+		s.withdraw()
+	}
 	s.claimErr, s.claimTook = err, time.Since(s.began)
 	close(s.claimed)
 	if err == nil {
@@ -121,6 +129,9 @@ func (s *session) endWithTenure() {
 func (s *session) claim() (*group.Handle, error) {
 	ctx, cancel := context.WithTimeout(s.ctx, claimTimeout)
 	defer cancel()
+	if standby := s.manager.standbyOf(s.id, s.before); standby != 0 && len(s.likely) > 0 {
+		defer s.manager.onceOutpaced(ctx, s.began.Add(slowClaim), []peer.ID{standby}, cancel)()
+	}
 	if release, _ := s.before.Release(); len(s.likely) > 0 {
 		if _, err := s.instanceFor(ctx, release); err != nil {
 			return nil, err
@@ -143,6 +154,8 @@ func (s *session) claim() (*group.Handle, error) {
 	})
 	if err == nil {
 		failpoint.Hit("wake.claimed")
+	} else if errors.Is(ctx.Err(), context.Canceled) && s.ctx.Err() == nil {
+		err = errOutrun
 	}
 	return log, err
 }
@@ -171,9 +184,6 @@ func (s *session) tearDown(log *group.Handle) {
 	}
 	m.mu.Lock()
 	delete(m.sessions, s.id)
-	if s.tenure == nil && !errors.Is(s.claimErr, ledger.ErrOutdated) {
-		m.openBids[s.id] = s.bid
-	}
 	m.mu.Unlock()
 	close(s.done)
 }

@@ -65,17 +65,17 @@ type Manager struct {
 	cancel     context.CancelFunc
 	background sync.WaitGroup
 	silences   *Silences
+	withdrawn  withdrawals
 	outrunAt   atomic.Pointer[time.Time] // when a stack last left because this disk is slow
 
 	mu        sync.Mutex
 	sessions  map[app.ID]*session
 	upkeep    map[app.ID]*upkeep
 	standbys  map[app.ID]standbyCopy
-	openBids  map[app.ID]bid
 	offers    map[app.ID]*offer
-	leaving   map[app.ID]time.Time     // stacks handed over, and until when they may not start here
-	handOvers map[app.ID]chan struct{} // each is closed when its copy to the successor has ended
-	wakes     []Wake                   // the most recent, oldest first
+	handOvers map[app.ID]*handOver
+	givenUp   map[app.ID]bool // stacks that must find another home
+	wakes     []Wake          // the most recent, oldest first
 	closing   bool
 	watching  bool // whether watchMemory runs
 }
@@ -83,13 +83,16 @@ type Manager struct {
 // New returns a manager and serves its peer calls.
 func New(opts Options) *Manager {
 	m := &Manager{Options: opts, self: opts.Peers.Self(), sessions: map[app.ID]*session{}, upkeep: map[app.ID]*upkeep{}}
-	m.standbys, m.offers, m.leaving = map[app.ID]standbyCopy{}, map[app.ID]*offer{}, map[app.ID]time.Time{}
-	m.openBids, m.handOvers = map[app.ID]bid{}, map[app.ID]chan struct{}{}
+	m.standbys, m.offers = map[app.ID]standbyCopy{}, map[app.ID]*offer{}
+	m.handOvers, m.givenUp = map[app.ID]*handOver{}, map[app.ID]bool{}
 	m.silences = NewSilences(m.Peers.Ping)
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	peer.Handle(m.Peers, locateCall, func(ctx context.Context, _ peer.ID, ask Ask) (Answer, error) { return m.Locate(ctx, ask) })
 	peer.Handle(m.Peers, relayCall, m.serveRelay)
 	peer.Handle(m.Peers, adoptCall, m.serveAdopt)
+	peer.Handle(m.Peers, withdrawCall, m.serveWithdraw)
+	peer.Handle(m.Peers, holdsCall, m.serveHolds)
+	peer.Handle(m.Peers, diskDelayCall, m.serveDiskDelay)
 	peer.Handle(m.Peers, revisionCall, m.serveRevision)
 	peer.Handle(m.Peers, volumeBlockCall, m.serveVolumeBlock)
 	return m
@@ -114,10 +117,11 @@ func (m *Manager) Forget(id app.ID) error {
 	m.stop(id)
 	m.stopUpkeep(id)
 	m.mu.Lock()
-	delete(m.leaving, id)
+	delete(m.handOvers, id)
+	delete(m.givenUp, id)
 	delete(m.standbys, id)
-	delete(m.openBids, id)
 	m.mu.Unlock()
+	m.withdrawn.forget(id)
 	return m.Runner.Remove(id)
 }
 
@@ -129,7 +133,8 @@ func (m *Manager) stop(id app.ID) {
 	}
 }
 
-// Peek returns what this replica last knew, without loading the stack's log.
+// Peek returns what this replica last knew, without loading the stack's log. Of a claim
+// that was withdrawn it shows only the revision.
 func (m *Manager) Peek(id app.ID) (ledger.State, error) {
 	gid := directory.GroupID(id)
 	if !m.Groups.Holds(gid) {
@@ -139,7 +144,7 @@ func (m *Manager) Peek(id app.ID) (ledger.State, error) {
 	if errors.Is(err, group.ErrDamaged) {
 		m.Groups.Damaged(gid)
 	}
-	return state, unavailable(err)
+	return m.withdrawn.undo(id, state), unavailable(err)
 }
 
 // Held lists the stacks that have a replica here.

@@ -8,16 +8,12 @@ import (
 	"time"
 
 	"tidewell/internal/app"
-	"tidewell/internal/directory"
 	"tidewell/internal/ledger"
 	"tidewell/internal/peer"
 	"tidewell/internal/wait"
 )
 
 const (
-	// leaveWithin is how long a stack that was handed over stays away, should its replica not go after all.
-	leaveWithin = 2 * time.Minute
-
 	memoryCheckEvery = 500 * time.Millisecond
 	// minIdleToReclaim spares a stack whose user is only between two clicks.
 	minIdleToReclaim = time.Second
@@ -39,38 +35,45 @@ func (m *Manager) afterSeal(id app.ID, state ledger.State) {
 	if slices.ContainsFunc(app.Parts, state.HasImage) {
 		m.mu.Lock()
 		defer m.mu.Unlock()
-		m.startUpkeep(id, state)
+		m.startUpkeep(id, state, 0)
 	}
 }
 
-// Tend makes up for what a sleeping stack has lost without anyone noticing: its log on this
-// node, or the standby copy of its images. If all is known to be well it sends nothing.
-func (m *Manager) Tend(ctx context.Context, id app.ID) error {
-	if err := m.Groups.Verify(directory.GroupID(id)); err != nil {
-		return unavailable(err)
+// Tend follows a change of the stack's replicas: this node may be back among them, and the standby gone.
+// It also makes up for a copy that failed. If all is known to be well it sends nothing.
+func (m *Manager) Tend(ctx context.Context, id app.ID) {
+	m.noteReturn(id)
+	if m.awaitUpkeep(ctx, id) != nil { // it may be copying to the replica that has gone
+		return
 	}
 	state, err := m.Peek(id)
 	replicas := m.Replicas(id)
 	if err != nil || state.Owner != m.self && slices.Contains(replicas, state.Owner) || !m.hasImages(id, state) {
-		return err
+		return
 	}
 	m.mu.Lock()
-	copied := m.standbys[id].epoch == state.Epoch && slices.Contains(replicas, m.standbys[id].node)
-	if !copied && !m.closing && m.sessions[id] == nil && m.upkeep[id] == nil {
-		m.startUpkeep(id, state)
+	copied := m.standbys[id]
+	m.mu.Unlock()
+	if copied.epoch == state.Epoch && slices.Contains(replicas, copied.node) || m.hasLeft(id) {
+		return
+	}
+	holder := m.findHolder(ctx, id, state)
+	now, _ := m.Peek(id)
+	m.mu.Lock()
+	if now.Revision == state.Revision && !m.closing && m.sessions[id] == nil && m.upkeep[id] == nil {
+		m.startUpkeep(id, state, holder)
 	}
 	m.mu.Unlock()
-	return m.awaitUpkeep(ctx, id)
+	_ = m.awaitUpkeep(ctx, id)
 }
 
 // startUpkeep needs mu.
-func (m *Manager) startUpkeep(id app.ID, state ledger.State) {
+func (m *Manager) startUpkeep(id app.ID, state ledger.State, holder peer.ID) {
 	ctx, cancel := context.WithCancel(m.ctx)
 	job := &upkeep{cancel, make(chan struct{})}
 	m.upkeep[id] = job
-	delete(m.standbys, id)
 	m.background.Go(func() {
-		err := errors.Join(m.pushToStandby(ctx, id, state), m.Standby.Compact(ctx, id, state.Sealed))
+		err := errors.Join(m.pushToStandby(ctx, id, state, holder), m.Standby.Compact(ctx, id, state.Sealed))
 		if err != nil && ctx.Err() == nil {
 			m.Logger.Warn("images were not copied or compacted", "stack", id, "error", err)
 		}
@@ -101,21 +104,6 @@ func (m *Manager) Active(id app.ID) bool { return m.session(id) != nil }
 // Awake returns how many stacks have a session on this node.
 func (m *Manager) Awake() int { return len(m.allSessions()) }
 
-// HandOver prepares for the loss of this node's replica: it puts the stack to sleep
-// if it is awake here, and copies the images that are here to the given node.
-func (m *Manager) HandOver(ctx context.Context, id app.ID, to peer.ID) error {
-	defer m.beginHandOver(id)()
-	m.stayAway(id, leaveWithin)
-	if err := m.evict(ctx, id); err != nil {
-		return err
-	}
-	state, err := m.Peek(id)
-	if err != nil || !m.hasImages(id, state) {
-		return err
-	}
-	return m.Standby.Push(ctx, id, state.Sealed, to)
-}
-
 // evict puts the stack to sleep whatever it is doing, and waits for its standby copy.
 func (m *Manager) evict(ctx context.Context, id app.ID) error {
 	if s := m.session(id); s != nil {
@@ -145,7 +133,7 @@ func (m *Manager) Close(ctx context.Context) {
 			err := m.evict(ctx, id)
 			// An earlier copy may have failed. One that did not costs only a comparison.
 			if state, _ := m.Peek(id); err == nil && state.Owner == m.self && m.hasImages(id, state) {
-				err = m.pushToStandby(ctx, id, state)
+				err = m.pushToStandby(ctx, id, state, 0)
 			}
 			if err != nil {
 				m.Logger.Warn("stack was not handed over", "stack", id, "error", err)

@@ -132,3 +132,22 @@ func TestLostReplicaIsReplacedAsleep(t *testing.T) {
 	require.Equal(t, "second", a.read(fresh).Label)
 	a.ballast(fresh)
 }
+
+func TestLostStandbyIsMadeUpForBeforeTheHomeDies(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "--repair-after", "3s")
+	home := c.Nodes[0]
+	a := deployTenant(t, c, "tally", home)
+	before := a.read(home)
+	a.sleep()
+	lost := a.awaitStandby()
+	lost.Kill()
+	require.NoError(t, os.RemoveAll(lost.Dir))
+	fresh, err := c.AddNode(c.Context())
+	require.NoError(t, err)
+	a.awaitStandby()
+	a.awaitRest(c.Others(lost)...)
+
+	home.Kill()
+	require.Equal(t, before, a.read(fresh), "its memory and its cache are kept")
+}

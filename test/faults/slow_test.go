@@ -131,3 +131,24 @@ func TestHomeWhoseSyncsStallOffersAWakeToItsStandby(t *testing.T) {
 	require.Equal(t, before, resting.read(via), "its memory and its cache are kept")
 	require.Equal(t, standby, resting.owner())
 }
+
+// The wake's own claim is the first sign of the slow disk.
+func TestHomeWhoseClaimIsSlowLeavesTheImagesToItsStandby(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []string{"delay 700ms", "delay 2s"} {
+		t.Run(delay, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t)
+			home, via := c.Nodes[0], c.Nodes[1]
+			a := deployTenant(t, c, "tally", home)
+			before := a.read(via)
+			a.sleep()
+			standby := a.awaitStandby()
+			a.awaitRest(c.Nodes...)
+
+			defer c.Arm(home, "file.sync", delay).Release()
+			require.Equal(t, before, a.readSince(time.Now(), via), "its memory and its cache are kept")
+			require.Equal(t, standby, a.owner())
+		})
+	}
+}

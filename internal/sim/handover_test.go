@@ -1,0 +1,181 @@
+package sim_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"tidewell/internal/app"
+	"tidewell/internal/group"
+	"tidewell/internal/pace"
+	"tidewell/internal/peer"
+	"tidewell/internal/sim"
+	"tidewell/internal/stack"
+)
+
+// The request waits at the home while that seals the stack, so the others last heard that it was awake.
+func TestRequestThatMeetsAHandOverFindsTheImages(t *testing.T) {
+	for via := range peer.ID(3) {
+		asleepOnNode1(t, func(l *lifeCycleRun) {
+			l.images.full = 2 // so the standby is not the one that would go first without images
+			l.wake(1, 1, "image")
+			home := l.Node(1).Process()
+			pass, err := managerOf(home).Admit(home.Ctx, stack.Ask{ID: stackID, Wake: app.Cache})
+			if err != nil {
+				l.Failf("admit: %v", err)
+				return
+			}
+			go func() { _ = managerOf(home).HandOver(home.Ctx, stackID, 3, 1) }()
+			l.Sleep(100 * time.Millisecond)
+			time.AfterFunc(100*time.Millisecond, pass.Done)
+			l.wake(via+1, 0, "image")
+		})
+	}
+}
+
+// A deploy names no part to wake, and must still end up beside the images.
+func TestDeployThatMeetsAHandOverFindsTheImages(t *testing.T) {
+	for via := range peer.ID(3) {
+		asleepOnNode1(t, func(l *lifeCycleRun) {
+			l.images.full = 2
+			l.wake(1, 1, "image")
+			home := l.Node(1).Process()
+			if err := managerOf(home).HandOver(home.Ctx, stackID, 3, 1); err != nil {
+				l.Failf("hand over: %v", err)
+			}
+			var err error = &stack.Elsewhere{Node: via + 1}
+			var moved *stack.Elsewhere
+			for hops := 0; hops < 3 && errors.As(err, &moved); hops++ {
+				p := l.Node(moved.Node).Process()
+				_, err = managerOf(p).Deploy(p.Ctx, stackID, func(r app.Release) (app.Release, error) { return r, nil }, stack.DeployOptions{NoStart: true})
+			}
+			if err != nil || moved.Node != 3 {
+				l.Failf("the deploy ended on node %d: %v", moved.Node, err)
+			}
+		})
+	}
+}
+
+func TestASlowStandbyDoesNotHoldUpAHandOver(t *testing.T) {
+	for _, slow := range []peer.ID{2, 3} {
+		asleepOnNode1(t, func(l *lifeCycleRun) {
+			l.wake(1, 1, "image")
+			l.Sleep(time.Millisecond)
+			l.images.slow = slow
+			home, began := l.Node(1).Process(), time.Now()
+			go func() { _ = managerOf(home).HandOver(home.Ctx, stackID, 5-slow, 1) }()
+			l.Sleep(time.Millisecond)
+			if l.wake(slow, 5-slow, "image"); time.Since(began) > 4*time.Second {
+				l.Failf("the request waited %v", time.Since(began))
+			}
+		})
+	}
+}
+
+func TestALeavingHomeWithoutAStandbyHoldsRequestsForItsSuccessor(t *testing.T) {
+	for via := range 2 {
+		asleepOnNode1(t, func(l *lifeCycleRun) {
+			standby, successor := peer.ID(2), peer.ID(3)
+			if len(l.images.held[standby]) == 0 {
+				standby, successor = successor, standby
+			}
+			sim.Kill(l.Node(standby))
+			l.images.slow = successor
+			home := l.Node(1).Process()
+			go func() { _ = managerOf(home).HandOver(home.Ctx, stackID, successor, 1) }()
+			l.Sleep(time.Millisecond)
+			l.wake([]peer.ID{1, successor}[via], successor, "image")
+		})
+	}
+}
+
+func TestALeavingHomeWhoseDiskCrawlsLetsTheStackBoot(t *testing.T) {
+	asleepOnNode1(t, func(l *lifeCycleRun) {
+		standby, successor := peer.ID(2), peer.ID(3)
+		if len(l.images.held[standby]) == 0 {
+			standby, successor = successor, standby
+		}
+		sim.Kill(l.Node(standby))
+		l.images.slow = successor
+		home, began := l.Node(1).Process(), time.Now()
+		defer l.hangDisk(1)()
+		go func() { _ = managerOf(home).HandOver(home.Ctx, stackID, successor, 1) }()
+		l.Sleep(time.Millisecond)
+		if l.wake(successor, successor, "cold"); time.Since(began) > 10*time.Second {
+			l.Failf("the request waited %v", time.Since(began))
+		}
+	})
+}
+
+func TestASlowSuccessorHoldsNoRequestThatTheStandbyCanServe(t *testing.T) {
+	for via := range peer.ID(3) {
+		asleepOnNode1Of(t, 4, func(l *lifeCycleRun) {
+			l.images.slow = 4
+			home, began := l.Node(1).Process(), time.Now()
+			go func() { _ = managerOf(home).HandOver(home.Ctx, stackID, 4, 1) }()
+			l.Sleep(time.Millisecond)
+			if l.wake(via+1, 0, "image"); time.Since(began) > time.Second {
+				l.Failf("the request waited %v", time.Since(began))
+			}
+		})
+	}
+}
+
+// hangDisk makes a node's scheduler find its disk crawling.
+func (l *lifeCycleRun) hangDisk(node peer.ID) (release func()) {
+	p := l.Node(node).Process()
+	release, _ = managerOf(p).Pace.IO(p.Ctx, pace.Background, "another", 4096)
+	return release
+}
+
+func TestAHandOverWaitsForOpenRequestsUnlessItsDiskAloneCrawls(t *testing.T) {
+	for _, c := range []struct {
+		crawling []peer.ID
+		origin   string
+		within   time.Duration
+	}{{nil, "image", 11 * time.Second}, {[]peer.ID{1}, "cold", 3 * time.Second}, {[]peer.ID{1, 2, 3}, "image", 11 * time.Second}} {
+		asleepOnNode1(t, func(l *lifeCycleRun) {
+			l.whileAwakeOn(1, func() {
+				for _, node := range c.crawling {
+					defer l.hangDisk(node)()
+				}
+				home, began := l.Node(1).Process(), time.Now()
+				go func() { _ = managerOf(home).HandOver(home.Ctx, stackID, 3, 1) }()
+				l.Sleep(time.Millisecond)
+				if l.wake(2, 0, c.origin); time.Since(began) > c.within {
+					l.Failf("%+v: the request waited %v", c, time.Since(began))
+				}
+			})
+		})
+	}
+}
+
+func (l *lifeCycleRun) replaceVia(node, old, fresh peer.ID) {
+	if err := l.withGroup(caller{l.Node(node).Process(), l.Dice()}, 10*time.Second, func(ctx context.Context, g *group.Handle) error {
+		return errors.Join(g.Lead(ctx), g.Replace(ctx, old, fresh))
+	}); err != nil {
+		l.Failf("replace %d with %d: %v", old, fresh, err)
+	}
+}
+
+func TestAHandOverEndsWhenTheNodeIsAReplicaAgain(t *testing.T) {
+	asleepOnNode1Of(t, 4, func(l *lifeCycleRun) {
+		p := l.Node(1).Process()
+		home := managerOf(p)
+		if err := home.HandOver(p.Ctx, stackID, 3, 1); err != nil {
+			l.Failf("hand over: %v", err)
+		}
+		home.Tend(p.Ctx, stackID)
+		l.wake(1, 0, "image")
+		l.Sleep(5 * time.Second)
+		l.replaceVia(2, 1, 4)
+		l.replaceVia(2, 4, 1)
+		l.Sleep(5 * time.Second)
+		home.Tend(p.Ctx, stackID)
+		state, _ := home.Peek(stackID)
+		if err := managerOf(l.Node(state.Owner).Process()).Move(p.Ctx, stackID, 1); err != nil {
+			l.Failf("move: %v", err)
+		}
+	})
+}
