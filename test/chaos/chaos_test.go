@@ -14,10 +14,10 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
 
 	"tidewell/internal/lab/chaos/check"
 	"tidewell/internal/lab/chaos/history"
+	"tidewell/internal/lab/machine"
 	"tidewell/test/harness"
 )
 
@@ -38,20 +38,28 @@ func newRun(t *testing.T, binary, flags string) run {
 	r.record = filepath.Join(r.dir, "record.jsonl.gz")
 	output, err := exec.Command("go", "build", "-o", r.tidelab, "tidewell/cmd/tidelab").CombinedOutput()
 	require.NoError(t, err, "%s", output)
-	r.Cmd = exec.CommandContext(t.Context(), r.tidelab, append([]string{"chaos", "run", "--binary", binary, "--dir", r.dir, "--disk-gib", "0"}, strings.Fields(flags)...)...)
+	r.Cmd = exec.CommandContext(t.Context(), r.tidelab, append([]string{"chaos", "run", "--binary", binary, "--dir", r.dir}, strings.Fields(flags)...)...)
 	return r
 }
 
-// removeDir succeeds once the nodes are gone. One that is killed just as it mounts
-// its first volume leaves a dead mount for its next start, which never comes here.
-func (r run) removeDir() bool {
-	mounts, _ := filepath.Glob(filepath.Join(r.dir, "*", "mounts", "*"))
-	for _, mount := range mounts {
-		if unix.Statfs(mount, new(unix.Statfs_t)) == unix.ENOTCONN {
-			_ = unix.Unmount(mount, unix.MNT_DETACH)
-		}
+// removeDir succeeds once the nodes are gone.
+func (r run) removeDir() bool { return os.RemoveAll(r.dir) == nil }
+
+// diskFaults returns the faults that need a disk for each node, as far as this machine can make them.
+func diskFaults(t *testing.T) (kinds string) {
+	t.Helper()
+	dir := harness.TempDir(t)
+	disk, err := machine.NewDisk(filepath.Join(dir, "disk"), filepath.Join(dir, "mount"), 16<<20)
+	if err != nil {
+		t.Log("no power losses or slow disks:", err)
+		return ""
 	}
-	return os.RemoveAll(r.dir) == nil
+	defer func() { require.NoError(t, disk.Close()) }()
+	if err := disk.Cap(0, 200); err != nil {
+		t.Log("no slow disks:", err)
+		return "power-loss,power-loss-all"
+	}
+	return "power-loss,power-loss-all,slow-disk"
 }
 
 // verdicts judges as much of the record as there is.
@@ -68,8 +76,21 @@ func (r run) verdicts() map[string]check.Verdict {
 // Deadlines are left to the measured runs, because tests share their machine.
 func TestPromisesHoldUnderFaults(t *testing.T) {
 	t.Parallel()
-	r := newRun(t, harness.Binary(t, false),
-		"--seed 1 --nodes 4 --stacks 3 --resting 1 --rate 60 --duration 30s --hold 3s --calm 2s --faults kill,kill-all,pause,partition,one-way,wipe")
+	requirePromises(t, "--disk-gib 0 --nodes 4 --duration 30s --faults kill,kill-all,pause,partition,one-way,wipe")
+}
+
+func TestPromisesHoldUnderFaultsOfDisks(t *testing.T) {
+	t.Parallel()
+	kinds := diskFaults(t)
+	if kinds == "" {
+		t.Skip()
+	}
+	requirePromises(t, "--nodes 3 --duration 20s --iops 200 --faults "+kinds)
+}
+
+func requirePromises(t *testing.T, flags string) {
+	t.Helper()
+	r := newRun(t, harness.Binary(t, false), "--seed 1 --stacks 3 --resting 1 --rate 60 --hold 3s --calm 2s "+flags)
 	output, err := r.CombinedOutput()
 	t.Logf("%s", output)
 	require.NotContains(t, string(output), "the run failed", "a node crashed, or a stack stayed away")
@@ -95,7 +116,7 @@ func TestRemovedGuardsAreReported(t *testing.T) {
 	} {
 		t.Run(test.guard, func(t *testing.T) {
 			t.Parallel()
-			r := newRun(t, harness.Binary(t, true), "--seed 1 --nodes 3 --stacks 3 --resting 0 --rate 100 --duration 1h --hold 5s --calm 6s --faults "+test.faults)
+			r := newRun(t, harness.Binary(t, true), "--disk-gib 0 --seed 1 --nodes 3 --stacks 3 --resting 0 --rate 100 --duration 1h --hold 5s --calm 6s --faults "+test.faults)
 			r.Env, r.Stderr = append(os.Environ(), "TIDEWELL_SABOTAGE="+test.guard), t.Output()
 			require.NoError(t, r.Start())
 			defer func() {

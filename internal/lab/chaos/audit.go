@@ -53,6 +53,9 @@ func (d *driver) auditAll(ctx context.Context) error {
 }
 
 func (d *driver) audit(ctx context.Context, s *stack) error {
+	// The audit's own wake would not show that images were lost in the last rest.
+	first := d.nodes[s.rank%len(d.nodes)]
+	d.send(first, d.newCall(s, first, witness.CacheRead))
 	for try := 0; ; try++ {
 		via, audit := d.nodes[try%len(d.nodes)], history.Audit{Stack: s.name}
 		response, body, err := d.post(ctx, via, s.name, witness.AuditPath, nil)

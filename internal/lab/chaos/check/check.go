@@ -34,6 +34,10 @@ const (
 	Undisturbed  = "undisturbed"
 	Orders       = "orders"
 	Standby      = "standby"
+	Sleeps       = "sleeps"
+	WakeTime     = "wake-time"
+	Restarts     = "restarts"
+	Detours      = "detours"
 	ScheduleKept = "schedule-kept"
 )
 
@@ -61,6 +65,10 @@ var promises = []struct {
 	{Undisturbed, true, checkUndisturbed},
 	{Orders, true, checkOrders},
 	{Standby, true, checkStandby},
+	{Sleeps, true, checkSleeps},
+	{WakeTime, true, checkWakeTime},
+	{Restarts, true, checkRestarts},
+	{Detours, true, checkDetours},
 	{ScheduleKept, true, checkScheduleKept},
 }
 
@@ -150,6 +158,13 @@ func (r *run) disturbed(span history.Span, harmless ...history.Kind) bool {
 	span.Start = span.Start.Add(-aftermath)
 	return slices.ContainsFunc(r.Faults, func(f *history.Fault) bool {
 		return f.Overlaps(span) && f.Kind != history.ClockJump && !slices.Contains(harmless, f.Kind)
+	})
+}
+
+// ordered reports whether an order with the verb touches the span. An empty target matches all.
+func (r *run) ordered(verb history.Verb, target string, span history.Span) bool {
+	return slices.ContainsFunc(r.Orders, func(o *history.Order) bool {
+		return o.Verb == verb && (target == "" || o.Target == target) && o.Overlaps(span)
 	})
 }
 

@@ -105,6 +105,13 @@ func (s *script) refuseFor(d time.Duration) {
 	s.call(witness.Read)
 }
 
+func (s *script) wakeSlowlyOnceIn(wakes int) {
+	for range wakes {
+		s.call(witness.CacheRead).Wake = "image"
+	}
+	s.Calls[len(s.Calls)-1].End = s.pass(time.Second).End
+}
+
 // sleepThroughCrash leaves the stack alone for a while before a node crashes, and then reads the cache.
 func (s *script) sleepThroughCrash(alone time.Duration) *history.Call {
 	s.pass(alone)
@@ -145,7 +152,7 @@ func TestEachViolationIsReportedUnderItsPromise(t *testing.T) {
 				held = append(held, s.call([]witness.Op{witness.Read, witness.Read, witness.Read, witness.Write}[i%4]))
 			}
 			for i, c := range held {
-				c.Start, c.End = s.now-history.Time(i), s.now.Add(time.Millisecond)
+				c.Start, c.End, c.Wake = s.now-history.Time(i), s.now.Add(time.Millisecond), "image"
 			}
 		}, nil},
 		"two writers": {func(s *script) {
@@ -257,6 +264,27 @@ func TestEachViolationIsReportedUnderItsPromise(t *testing.T) {
 			s.pass(80 * time.Second)
 			s.call(witness.Read)
 		}, broken(check.ScheduleKept)},
+		"a stack that slept":       {func(s *script) { s.pass(time.Minute); s.call(witness.Read).Wake = "image" }, nil},
+		"a stack that never slept": {func(s *script) { s.pass(time.Minute); s.call(witness.Read) }, broken(check.Sleeps)},
+		"one slow wake in 99":      {func(s *script) { s.wakeSlowlyOnceIn(99) }, broken(check.WakeTime)},
+		"one slow wake in 100":     {func(s *script) { s.wakeSlowlyOnceIn(100) }, nil},
+		"a refusal during a restart": {func(s *script) {
+			s.fault(history.Restart, time.Minute, "n1")
+			fail(s.send(witness.Read), 503)
+		}, nil},
+		"a request that a restart broke off": {func(s *script) {
+			s.fault(history.Restart, time.Minute, "n1")
+			fail(s.send(witness.Read), 502)
+		}, broken(check.Restarts)},
+		"a request that was open when a link was cut": {func(s *script) {
+			s.fault(history.CutLink, time.Minute, "n0", "n1")
+			fail(s.send(witness.Read), 502)
+		}, nil},
+		"a request that found no way around a cut link": {func(s *script) {
+			s.fault(history.CutLink, time.Minute, "n0", "n1")
+			s.pass(10 * time.Second)
+			fail(s.send(witness.Read), 503)
+		}, broken(check.Detours)},
 		"a takeover in time": {func(s *script) { s.crash(); s.refuseFor(9 * time.Second) }, nil},
 		"a late takeover":    {func(s *script) { s.crash(); s.refuseFor(11 * time.Second) }, broken(check.Takeover)},
 		"a late takeover that ran into the loss of the quorum": {func(s *script) {

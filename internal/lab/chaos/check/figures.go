@@ -75,9 +75,13 @@ func spread(took []time.Duration) string {
 	if len(took) == 0 {
 		return "none"
 	}
+	return fmt.Sprintf("%d, %s", len(took), percentiles(took))
+}
+
+func percentiles(took []time.Duration) string {
 	slices.Sort(took)
 	at := func(percent int) time.Duration { return took[(len(took)*percent+99)/100-1].Round(time.Millisecond) }
-	return fmt.Sprintf("%d, p50 %v, p99 %v, longest %v", len(took), at(50), at(99), at(100))
+	return fmt.Sprintf("p50 %v, p99 %v, longest %v", at(50), at(99), at(100))
 }
 
 // Timeline lists the faults, outages, drains and failed deploys, for finding a violation's cause.
@@ -93,7 +97,11 @@ func Timeline(record *history.Run) (lines []string) {
 	r := index(record)
 	for _, stack := range r.Stacks {
 		for _, outage := range r.outages(stack) {
-			lines = append(lines, fmt.Sprintf("%v..%v     %s waits %v", outage.Start, outage.End, stack, outage.Took().Round(time.Millisecond)))
+			line := fmt.Sprintf("%v..%v     %s waits %v", outage.Start, outage.End, stack, outage.Took().Round(time.Millisecond))
+			if !r.disturbed(outage) {
+				line += " with no fault in force"
+			}
+			lines = append(lines, line)
 		}
 	}
 	slices.Sort(lines)

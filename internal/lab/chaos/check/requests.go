@@ -3,7 +3,6 @@ package check
 import (
 	"fmt"
 	"net/http"
-	"slices"
 	"time"
 
 	"tidewell/internal/lab/chaos/history"
@@ -139,7 +138,6 @@ func checkOutcomes(r *run, v *Verdict) {
 // checkUndisturbed wants every call answered while no fault is in force, whatever sleeps and
 // deploys go on. A drain may refuse requests and end sessions, as it hands a stack over.
 func checkUndisturbed(r *run, v *Verdict) {
-	drains := slices.DeleteFunc(slices.Clone(r.Orders), func(o *history.Order) bool { return o.Verb != history.Drain })
 	drained := 0
 	for _, c := range r.Calls {
 		if r.disturbed(c.Span) {
@@ -148,7 +146,7 @@ func checkUndisturbed(r *run, v *Verdict) {
 		v.Cases++
 		switch {
 		case c.Acknowledged():
-		case (refused(c) || c.Channel != history.Response) && slices.ContainsFunc(drains, func(o *history.Order) bool { return o.Overlaps(c.Span) }):
+		case (refused(c) || c.Channel != history.Response) && r.ordered(history.Drain, "", c.Span):
 			drained++
 		default:
 			v.violate("%s", describe(c))

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -50,6 +51,49 @@ func checkStandby(r *run, v *Verdict) {
 	}
 }
 
+// checkSleeps wants a stack that was left alone to be asleep, whatever logs were read and
+// whatever moved it, and a response to say so.
+func checkSleeps(r *run, v *Verdict) {
+	v.Evidence = "visits after a rest with no fault in force, each of which must wake the stack"
+	for _, stack := range r.Stacks {
+		all := visits(r.byStack[stack])
+		for i := 1; i < len(all) && !slices.Contains(r.Scheduled, stack); i++ {
+			first := all[i].calls[0]
+			rest := history.Span{Start: all[i-1].End, End: first.End}
+			if first.Channel != history.Response || !first.Acknowledged() || r.disturbed(rest) || r.ordered(history.Deploy, stack, rest) {
+				continue
+			}
+			if v.Cases++; !slices.ContainsFunc(all[i].calls, func(c *history.Call) bool { return c.Wake != "" }) {
+				v.violate("%s: no wake, though the stack had been left alone since %v", describe(first), rest.Start)
+			}
+		}
+	}
+}
+
+// checkWakeTime holds the wakes from images with no fault in force to their limit at p99.
+func checkWakeTime(r *run, v *Verdict) {
+	const limit = 500 * time.Millisecond
+	var took []time.Duration
+	var late []*history.Call
+	for _, calls := range r.byStack {
+		for _, c := range wakes(calls, "image") {
+			if r.disturbed(c.Span) {
+				continue
+			}
+			if took = append(took, c.Took()); c.Took() > limit {
+				late = append(late, c)
+			}
+		}
+	}
+	v.Cases, v.Evidence = len(took), "wakes from images with no fault in force"
+	if len(took) > 0 {
+		v.Evidence = fmt.Sprintf("%s, %d of them over %v; %s", v.Evidence, len(late), limit, percentiles(took))
+	}
+	for i := 0; len(late) > len(took)/100 && i < len(late); i++ {
+		v.violate("%s: %s", describe(late[i]), late[i].Timing)
+	}
+}
+
 // visit is a stack's calls from one long rest to the next.
 type visit struct {
 	history.Span
@@ -91,7 +135,7 @@ func (v *visit) forgottenBy(later *history.Call) bool {
 // between them, once the stack had settled.
 func (r *run) faultFoundAsleep(stack string, before, after history.Span) bool {
 	both := history.Span{Start: before.Start, End: after.End}
-	if slices.ContainsFunc(r.Orders, func(o *history.Order) bool { return o.Verb == history.Deploy && o.Target == stack && o.Overlaps(both) }) {
+	if r.ordered(history.Deploy, stack, both) {
 		return false
 	}
 	faults := slices.DeleteFunc(slices.Clone(r.Faults), func(f *history.Fault) bool { return f.Kind == history.ClockJump || !f.Overlaps(both) })

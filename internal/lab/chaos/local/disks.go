@@ -79,8 +79,8 @@ func (s *strike) slowDrain() error {
 // cutPower ends nodes without a word to their peers, and drops what they have not synced.
 func (s *strike) cutPower(meanwhile func() error, nodes ...*node) error {
 	rest := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return slices.Contains(nodes, n) })
-	return s.rejoin(s.during(history.PowerLoss, "", nodes, func() error {
-		err := errors.Join(eachRoute(netlink.RuleAdd, nodes, rest), eachRoute(netlink.RuleAdd, rest, nodes))
+	return s.during(history.PowerLoss, "", nodes, func() error {
+		err := errors.Join(s.eachRoute(netlink.RuleAdd, nodes, rest), s.eachRoute(netlink.RuleAdd, rest, nodes))
 		var processes []process
 		for _, n := range nodes {
 			processes = append(processes, n.freeze()...)
@@ -95,8 +95,8 @@ func (s *strike) cutPower(meanwhile func() error, nodes ...*node) error {
 			<-n.Exited()
 			err = errors.Join(err, n.disk.Remount())
 		}
-		return errors.Join(err, meanwhile(), eachRoute(netlink.RuleDel, nodes, rest), eachRoute(netlink.RuleDel, rest, nodes), start(nodes))
-	}))
+		return errors.Join(err, meanwhile(), s.eachRoute(netlink.RuleDel, nodes, rest), s.eachRoute(netlink.RuleDel, rest, nodes), start(nodes))
+	})
 }
 
 // empty leaves the node's folder itself, which may be a mount.
@@ -116,7 +116,7 @@ func (s *strike) rollBack() error {
 	const leastAge = 4 * time.Second
 	old := s.victim.Dir + ".old"
 	defer os.RemoveAll(old)
-	err := s.takeDown(history.Kill, exec.Command("cp", "-a", s.victim.Dir, old).Run, s.victim)
+	err := s.rejoin(s.takeDown(history.Kill, exec.Command("cp", "-a", s.victim.Dir, old).Run, s.victim))
 	if err != nil || !wait.For(s.ctx, max(leastAge, s.hold)) {
 		return err
 	}
@@ -127,7 +127,7 @@ func (s *strike) rollBack() error {
 
 // loseDisk returns once the loss is repaired, because a stack survives only one at a time.
 func (s *strike) loseDisk(kind history.Kind, change func() error) error {
-	if err := s.takeDown(kind, change, s.victim); err != nil {
+	if err := s.rejoin(s.takeDown(kind, change, s.victim)); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), healPatience)

@@ -21,12 +21,13 @@ import (
 	"tidewell/internal/wait"
 )
 
-// Plan says how the cluster is broken: one fault at a time, and each kind once before any comes again.
+// Plan says how the cluster is broken: one fault after another, and each kind once before any comes again.
 type Plan struct {
-	Faults []string      `placeholder:"KIND" help:"Only these: kill, kill-all, kill-part, restart, pause, partition, split, one-way, cut-link, wipe, rollback, slow-disk, slow-drain, power-loss, power-loss-all, drain-kill."`
-	IOPS   []int         `name:"iops" default:"10,200" help:"The caps from which a slow disk draws one, beside 10 MiB/s."`
-	Hold   time.Duration `default:"12s" help:"About how long a fault lasts."`
-	Calm   time.Duration `default:"12s" help:"About how long the cluster is left alone between faults."`
+	Faults  []string      `placeholder:"KIND" help:"Only these: kill, kill-all, kill-part, restart, pause, partition, split, one-way, cut-link, wipe, rollback, slow-disk, slow-drain, power-loss, power-loss-all, drain-kill."`
+	IOPS    []int         `name:"iops" default:"10,200" help:"The caps from which a slow disk draws one, beside 10 MiB/s."`
+	Hold    time.Duration `default:"12s" help:"About how long a fault lasts."`
+	Calm    time.Duration `default:"12s" help:"About how long the cluster is left alone between faults."`
+	Overlap float64       `placeholder:"SHARE" help:"The share of lasting faults, from 0 to 1, during which a second strikes another node."`
 }
 
 // healPatience bounds the wait for a node to rejoin, and for its replicas to be replaced.
@@ -44,6 +45,10 @@ type strike struct {
 	victim *node
 	others []*node
 	record *history.Writer
+	// second, if set, strikes while this fault is held.
+	second func() error
+	// depth is 1 in such a second fault.
+	depth int
 }
 
 var faults = map[string]func(*strike) error{
@@ -81,6 +86,9 @@ func (p Plan) Check(cluster Options) error {
 	if len(p.IOPS) == 0 || slices.Min(p.IOPS) < 2 {
 		return fmt.Errorf("bad --iops %v: use 2 or more", p.IOPS)
 	}
+	if p.Overlap < 0 || p.Overlap > 1 {
+		return fmt.Errorf("bad --overlap %v: use 0 to 1", p.Overlap)
+	}
 	for _, kind := range p.Faults {
 		if faults[kind] == nil {
 			return fmt.Errorf("unknown fault %q: use %s", kind, strings.Join(slices.Sorted(maps.Keys(faults)), ", "))
@@ -112,7 +120,10 @@ func (c *Cluster) Break(ctx context.Context, plan Plan, seed uint64, load chaos.
 		s := &strike{Cluster: c, ctx: ctx, plan: plan, load: load, random: rand.New(rand.NewPCG(random.Uint64(), 0)), record: record}
 		s.hold = chaos.Between(s.random, plan.Hold/2, plan.Hold*3/2)
 		s.aim(load.Busy())
-		if err := faults[kinds[turn%len(kinds)]](s); err != nil {
+		if plan.Overlap > 0 && s.random.Float64() < plan.Overlap {
+			s.addSecond(kinds)
+		}
+		if err := s.rejoin(faults[kinds[turn%len(kinds)]](s)); err != nil {
 			return fmt.Errorf("%s %s: %w", kinds[turn%len(kinds)], s.victim.Name, err)
 		}
 	}
@@ -137,9 +148,28 @@ func (s *strike) status(via *node, stack string) (client.Status, error) {
 	return api.Status(ctx, stack)
 }
 
-func (s *strike) sleep() error {
-	wait.For(s.ctx, s.hold)
-	return nil
+// addSecond draws one of the kinds, among those that strike one node and lose no disk.
+func (s *strike) addSecond(kinds []string) {
+	single := []string{"kill", "kill-part", "pause", "partition", "one-way", "cut-link", "slow-disk", "power-loss"}
+	single = slices.DeleteFunc(single, func(kind string) bool { return !slices.Contains(kinds, kind) })
+	if len(single) == 0 {
+		return
+	}
+	second, last := *s, len(s.others)-1
+	second.victim, second.others, second.depth = s.others[last], append(slices.Clone(s.others[:last]), s.victim), 1
+	second.hold = chaos.Between(s.random, s.hold/4, s.hold/2)
+	strike := faults[chaos.Pick(s.random, single)]
+	s.second = func() error { return strike(&second) }
+}
+
+// sleep holds the fault.
+func (s *strike) sleep() (err error) {
+	until := time.Now().Add(s.hold)
+	if s.second != nil && wait.For(s.ctx, chaos.Between(s.random, 0, s.hold/2)) {
+		err = s.second()
+	}
+	wait.For(s.ctx, time.Until(until))
+	return err
 }
 
 // during records a fault around do.
@@ -154,11 +184,11 @@ func (s *strike) during(kind history.Kind, note string, nodes []*node, do func()
 	return err
 }
 
-// takeDown ends nodes, calls meanwhile, and returns once they have joined again.
+// takeDown ends nodes, calls meanwhile, and starts them again.
 func (s *strike) takeDown(kind history.Kind, meanwhile func() error, nodes ...*node) error {
 	ctx, cancel := context.WithTimeout(context.Background(), healPatience)
 	defer cancel()
-	return s.rejoin(s.during(kind, "", nodes, func() error {
+	return s.during(kind, "", nodes, func() error {
 		for _, n := range nodes {
 			if kind == history.Restart {
 				n.Stop(ctx)
@@ -169,7 +199,7 @@ func (s *strike) takeDown(kind history.Kind, meanwhile func() error, nodes ...*n
 			<-n.Exited()
 		}
 		return errors.Join(meanwhile(), start(nodes))
-	}))
+	})
 }
 
 // rejoin waits until all nodes know each other again, unless bringing them back has failed.
@@ -222,10 +252,10 @@ func (s *strike) cut(kind history.Kind, side, rest []*node) error {
 	}
 	each := func(change func(*netlink.Rule) error) (err error) {
 		if outward {
-			err = eachRoute(change, side, rest)
+			err = s.eachRoute(change, side, rest)
 		}
 		if inward {
-			err = errors.Join(err, eachRoute(change, rest, side))
+			err = errors.Join(err, s.eachRoute(change, rest, side))
 		}
 		return err
 	}
@@ -233,10 +263,12 @@ func (s *strike) cut(kind history.Kind, side, rest []*node) error {
 }
 
 // eachRoute adds or deletes the rules that drop what some nodes send to others.
-func eachRoute(change func(*netlink.Rule) error, from, to []*node) (err error) {
+func (s *strike) eachRoute(change func(*netlink.Rule) error, from, to []*node) (err error) {
 	for _, a := range from {
 		for _, b := range to {
-			err = errors.Join(err, change(blackhole(a.host, b.host)))
+			rule := blackhole(a.host, b.host)
+			rule.Priority = 1 + s.depth // two faults may cut the same route
+			err = errors.Join(err, change(rule))
 		}
 	}
 	return err
