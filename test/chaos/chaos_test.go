@@ -17,11 +17,17 @@ import (
 
 	"tidewell/internal/lab/chaos/check"
 	"tidewell/internal/lab/chaos/history"
+	"tidewell/internal/lab/chaos/witness"
 	"tidewell/internal/lab/machine"
+	"tidewell/internal/wait"
 	"tidewell/test/harness"
 )
 
-const pollEvery = 500 * time.Millisecond
+const (
+	pollEvery = 500 * time.Millisecond
+	// leastCases is how many chances to fail a promise must have had.
+	leastCases = 50
+)
 
 func TestMain(m *testing.M) { harness.Main(m) }
 
@@ -73,10 +79,42 @@ func (r run) verdicts() map[string]check.Verdict {
 	return verdicts
 }
 
+// hasSeen reports whether that many faults are over, and enough calls to the database and the cache were answered.
+func (r run) hasSeen(faults int) bool {
+	record, err := history.Load(r.record)
+	if err != nil {
+		return false
+	}
+	answered := map[witness.Op]int{}
+	for _, c := range record.Calls {
+		if c.Acknowledged() {
+			answered[c.Op]++
+		}
+	}
+	return len(record.Faults) >= faults && min(answered[witness.Write], answered[witness.CacheRead]) > 4*leastCases
+}
+
+// untilSeen ends the load by what has happened, not by the clock: on a busy machine one fault can take half a minute.
+func (r run) untilSeen(t *testing.T, faults int) (output string, err error) {
+	t.Helper()
+	var text bytes.Buffer
+	r.Stdout, r.Stderr = &text, &text
+	require.NoError(t, r.Start())
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		err = r.Wait()
+	}()
+	assert.Eventually(t, func() bool { return wait.Closed(ended) || r.hasSeen(faults) }, 4*harness.Patience, pollEvery)
+	_ = r.Process.Signal(os.Interrupt) // it may have failed already
+	<-ended
+	return text.String(), err
+}
+
 // Deadlines are left to the measured runs, because tests share their machine.
 func TestPromisesHoldUnderFaults(t *testing.T) {
 	t.Parallel()
-	requirePromises(t, "--disk-gib 0 --nodes 4 --duration 30s --faults kill,kill-all,pause,partition,one-way,wipe")
+	requirePromises(t, "--disk-gib 0 --nodes 4", "kill,kill-all,pause,partition,one-way,wipe")
 }
 
 func TestPromisesHoldUnderFaultsOfDisks(t *testing.T) {
@@ -85,15 +123,16 @@ func TestPromisesHoldUnderFaultsOfDisks(t *testing.T) {
 	if kinds == "" {
 		t.Skip()
 	}
-	requirePromises(t, "--nodes 3 --duration 20s --iops 200 --faults "+kinds)
+	requirePromises(t, "--nodes 3 --iops 200", kinds)
 }
 
-func requirePromises(t *testing.T, flags string) {
+// requirePromises injects each kind of fault at least once.
+func requirePromises(t *testing.T, flags, kinds string) {
 	t.Helper()
-	r := newRun(t, harness.Binary(t, false), "--seed 1 --stacks 3 --resting 1 --rate 60 --hold 3s --calm 2s "+flags)
-	output, err := r.CombinedOutput()
-	t.Logf("%s", output)
-	require.NotContains(t, string(output), "the run failed", "a node crashed, or a stack stayed away")
+	r := newRun(t, harness.Binary(t, false), "--seed 1 --stacks 3 --resting 1 --rate 60 --hold 3s --calm 2s --duration 1h --faults "+kinds+" "+flags)
+	output, err := r.untilSeen(t, len(strings.Split(kinds, ",")))
+	t.Log(output)
+	require.NotContains(t, output, "the run failed", "a node crashed, or a stack stayed away")
 	verdicts, missedDeadline := r.verdicts(), false
 	for promise, v := range verdicts {
 		require.True(t, v.Timed || len(v.Violations) == 0, promise)
@@ -101,7 +140,7 @@ func requirePromises(t *testing.T, flags string) {
 	}
 	require.Equal(t, missedDeadline, err != nil, "the exit status follows the report: %v", err)
 	for _, promise := range []string{check.Durable, check.Linearizable, check.CacheOrder, check.Once} {
-		require.Greater(t, verdicts[promise].Cases, 50, "%s was hardly tested", promise)
+		require.Greater(t, verdicts[promise].Cases, leastCases, "%s was hardly tested", promise)
 	}
 }
 
