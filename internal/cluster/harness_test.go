@@ -103,9 +103,24 @@ func (n *node) wipe() {
 
 func (n *node) id() peer.ID { return n.Peers.Self() }
 
+// eventually outlasts its last check, which testify abandons. The clean-up would stop the nodes
+// under it, and a race or a panic would hide the failure.
 func eventually(t *testing.T, check func(*assert.CollectT)) {
 	t.Helper()
-	require.EventuallyWithT(t, check, patience, 20*time.Millisecond)
+	var checking sync.Mutex
+	over := false
+	defer func() {
+		checking.Lock()
+		defer checking.Unlock()
+		over = true
+	}()
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		checking.Lock()
+		defer checking.Unlock()
+		if !over {
+			check(c)
+		}
+	}, patience, 20*time.Millisecond)
 }
 
 // deploy makes a stack whose log holds its own name.
