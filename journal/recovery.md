@@ -34,4 +34,12 @@ had neither applied nor stored it. The scripted tests had given the order only o
 A third failure was the test's own: a read that began before the order expected the writes that the order gave up. Since then 2,000 seeds of each scenario have passed. With the dropping of
 images taken out, 5 of 100 fail. The census and the directory's update are not simulated.
 
+**What busy cores found.** The tests in `internal/cluster` kill two nodes while a new cluster still spreads its shards. Eight copies at once on six cores, under `-race`, failed 5 runs of 319.
+
+| Seen | Cause | Change |
+|---|---|---|
+| The recovered stack had no name (2 runs) | No stall, as first guessed. The claim was milliseconds old and on the two lost nodes only, as in 3 of 246 runs that looked. Recovery may lose that. | The tests wait until every voter has the claim. Giving a recovered stack its name back would also revive one that `destroy --lost` had ended. |
+| The survivor held no copy (2 runs) | It had just left the shard, and deleted its copy after the census, on answers that the lost nodes gave before they died | The order takes a new census of that group |
+| A wait timed out, and a race with the clean-up hid why (1 run) | Unknown. By reading, a copy that missed a move was listed only once a check of its own had run, so `recover --all` could leave a shard out. | In a census each replica first asks its own members: two messages, whatever the cluster's size |
+
 **Left open.** A shard with no copy left could be refilled from the stacks, whose IDs hold their names; so could a name that a recovered shard lacks.

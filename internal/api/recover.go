@@ -108,11 +108,11 @@ func (a *API) recoverStranded(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (a *API) recoverOne(ctx context.Context, s repair.Stranded, out io.Writer) bool {
-	err := a.Cluster.Repair.Recover(ctx, s)
+	survivor, err := a.Cluster.Repair.Recover(ctx, s)
 	if err != nil {
 		fmt.Fprintf(out, "%s: %v\n", strandedName(s), err)
 	} else {
-		fmt.Fprintf(out, "%s: recovered from %s\n", strandedName(s), a.Cluster.Members.Name(s.Survivor))
+		fmt.Fprintf(out, "%s: recovered from %s\n", strandedName(s), a.Cluster.Members.Name(survivor))
 	}
 	return err == nil
 }

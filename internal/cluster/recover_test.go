@@ -28,6 +28,34 @@ func deployOn(name string, nodes ...*node) directory.App {
 	return a
 }
 
+// requireStored waits until each voter of a shard has all that any had at the call. A claim needs only
+// two of them, and a recovery from the third would rightly lose the name.
+func requireStored(nodes []*node) {
+	reached := map[group.ID]uint64{}
+	visit := func(check func(id group.ID, n *node, standing group.Standing)) {
+		for shard := range directory.Shard(directory.Shards) {
+			for _, n := range nodes {
+				if standing, err := n.Groups.Standing(shard.Group()); err == nil && standing.Members.Has(n.id()) {
+					check(shard.Group(), n, standing)
+				}
+			}
+		}
+	}
+	visit(func(id group.ID, _ *node, standing group.Standing) {
+		reached[id] = max(reached[id], standing.Last.Index)
+	})
+	eventually(nodes[0].t, func(c *assert.CollectT) {
+		visit(func(id group.ID, n *node, standing group.Standing) {
+			require.GreaterOrEqual(c, standing.Last.Index, reached[id], "%s on %s", id, n.cfg.Name)
+		})
+	})
+}
+
+func (n *node) recover(s repair.Stranded) error {
+	_, err := n.Repair.Recover(n.t.Context(), s)
+	return err
+}
+
 // stranded waits until the node finds the stack without a quorum.
 func (n *node) stranded(id app.ID) (all []repair.Stranded, stack repair.Stranded) {
 	eventually(n.t, func(c *assert.CollectT) {
@@ -46,6 +74,7 @@ func TestStrandedGroupsComeBackOnlyOnceTheirLostNodesAreRemoved(t *testing.T) {
 	start(nodes...)
 	a := deployOn("shop", nodes[:3]...)
 	requireOnly(nodes, a)
+	requireStored(nodes)
 	lost, survivor := []peer.ID{nodes[0].id(), nodes[1].id()}, nodes[2]
 	nodes[1].stop()
 	nodes[0].write(a.ID, "last") // the survivor need not know that this has committed
@@ -57,16 +86,16 @@ func TestStrandedGroupsComeBackOnlyOnceTheirLostNodesAreRemoved(t *testing.T) {
 	nodes[3].Members.Retire(lost[1])
 	_, s := nodes[3].stranded(a.ID)
 	require.Equal(t, repair.Stranded{Group: s.Group, Survivor: survivor.id(), Awaited: lost[1:]}, s)
-	require.ErrorIs(t, nodes[3].Repair.Recover(ctx, s), repair.ErrUnaccounted)
+	require.ErrorIs(t, nodes[3].recover(s), repair.ErrUnaccounted)
 	s.Awaited = nil
-	require.ErrorIs(t, nodes[3].Repair.Recover(ctx, s), group.ErrNotStranded, "the survivor checks for itself")
+	require.ErrorIs(t, nodes[3].recover(s), group.ErrNotStranded, "the survivor checks for itself")
 
 	require.NoError(t, nodes[3].Members.Remove(lost[1]))
 	all, s := nodes[3].stranded(a.ID)
 	for _, s := range slices.Backward(all) { // shards first
-		require.NoError(t, nodes[3].Repair.Recover(ctx, s))
+		require.NoError(t, nodes[3].recover(s))
 	}
-	require.ErrorIs(t, nodes[3].Repair.Recover(ctx, s), group.ErrNotStranded, "an order that is repeated does nothing")
+	require.ErrorIs(t, nodes[3].recover(s), group.ErrNotStranded, "an order that is repeated does nothing")
 	holders := slices.DeleteFunc(slices.Clone(nodes[2:]), func(n *node) bool { return !n.Groups.Holds(s.Group) })
 	require.GreaterOrEqual(t, len(holders), 2)
 	requireOnly(nodes[2:], a)
@@ -103,12 +132,13 @@ func TestAReplicaThatMissedAMoveIsNotTakenForTheLastCopy(t *testing.T) {
 }
 
 func TestTheNewerOfTwoSurvivorsPrevails(t *testing.T) {
-	nodes, ctx := newNodes(t, 5), t.Context()
+	nodes := newNodes(t, 5)
 	start(nodes...)
 	requireOnly(nodes)
 	a, stale := deployOn("shop", nodes[:4]...), nodes[3]
 	nodes[0].write(a.ID, "older")
 	stale.requireHas(a.ID, "older")
+	requireStored(nodes)
 	stale.stop()
 	nodes[0].write(a.ID, "newer")
 	nodes[0].stop()
@@ -118,9 +148,13 @@ func TestTheNewerOfTwoSurvivorsPrevails(t *testing.T) {
 
 	all, s := stale.stranded(a.ID)
 	require.Equal(t, nodes[2].id(), s.Survivor)
-	for _, s := range slices.Backward(all) {
-		require.NoError(t, stale.Repair.Recover(ctx, s))
+	for _, s := range slices.Backward(all[1:]) {
+		require.NoError(t, stale.recover(s))
 	}
+	s.Survivor = nodes[4].id() // as if it had given up its copy since the census
+	survivor, err := stale.Repair.Recover(t.Context(), s)
+	require.NoError(t, err)
+	require.Equal(t, nodes[2].id(), survivor)
 	requireOnly(nodes[2:], a)
 	stale.requireHas(a.ID, "newer")
 }

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 
 	"tidewell/internal/group/core"
-	"tidewell/internal/group/wire"
 	"tidewell/internal/peer"
 	"tidewell/internal/wait"
 )
@@ -110,9 +109,8 @@ func (g *Handle) FindLeader(ctx context.Context, except ...peer.ID) (peer.ID, er
 	if err != nil {
 		return 0, err
 	}
-	ask := wire.Message{Kind: wire.Ask, Group: string(g.slot.id), Status: &own}
 	nodes := slices.DeleteFunc(own.Members.All(), func(id peer.ID) bool { return slices.Contains(except, id) })
-	got, err := g.slot.host.surveys.await(ctx, ask, nodes, answerTimeout, func(got reports) bool {
+	got, err := g.slot.ask(ctx, own, nodes, func(got reports) bool {
 		return got.leader() != 0 && own.Members.Quorum(got.answered)
 	})
 	return got.leader(), err

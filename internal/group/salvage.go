@@ -1,6 +1,7 @@
 package group
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -51,13 +52,35 @@ func (h *Host) Standing(id ID) (Standing, error) {
 	return Standing{s.newestMembers(status.Members), status.Last, status.Presence == wire.Held && !status.NeedsCopy}, err
 }
 
-// noteMissedMembers keeps what former members say of their heirs. A replica that missed a move would
+// Consult is Standing once the members that are not gone have been asked about changes that this replica missed.
+func (h *Host) Consult(ctx context.Context, id ID, gone func(peer.ID) bool) (Standing, error) {
+	for asked := uint64(0); ; {
+		standing, err := h.Standing(id)
+		if err != nil || standing.Members.Index <= asked {
+			return standing, err
+		}
+		s := h.find(id)
+		own, err := s.awaitStatus()
+		if err != nil {
+			return standing, err
+		}
+		others := slices.DeleteFunc(standing.Members.All(), func(id peer.ID) bool { return id == h.opts.Self || gone(id) })
+		got, err := s.ask(ctx, own, others, nil)
+		if err != nil {
+			return standing, err
+		}
+		asked = standing.Members.Index
+		s.mu.Lock()
+		s.noteMissedMembers(own.Members, got)
+		s.mu.Unlock()
+	}
+}
+
+// noteMissedMembers keeps the newest members that others name. A replica that missed a move would
 // else count on the vote of one that has left, and never know that it is stranded. The caller holds s.mu.
 func (s *slot) noteMissedMembers(own wal.Members, got reports) {
-	for _, id := range got.nodes() {
-		if status := got[id]; status.Removed && status.Members.Index > s.newestMembers(own).Index {
-			s.missed = &status.Members
-		}
+	if newest := got.newestMembers(); newest.Index > s.newestMembers(own).Index {
+		s.missed = &newest
 	}
 }
 

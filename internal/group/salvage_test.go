@@ -42,8 +42,20 @@ func TestNoFailedCallOfASalvageSpoilsTheLastCopy(t *testing.T) {
 	}
 }
 
-// Node 1 still counts on node 2, which has given its replica to node 4.
 func TestAReplicaThatMissedAMoveLearnsThatItIsStranded(t *testing.T) {
+	salvageAfterAMissedMove(t, func(*cluster, func(peer.ID) bool) { time.Sleep(time.Minute) })
+}
+
+func TestAReplicaThatMissedAMoveIsFoundStrandedAtOnce(t *testing.T) {
+	salvageAfterAMissedMove(t, func(c *cluster, gone func(peer.ID) bool) {
+		standing, err := c.host(1).Consult(c.ctx(), testGroup, gone)
+		require.NoError(c.t, err)
+		require.True(c.t, standing.Stranded(gone))
+	})
+}
+
+// Node 1 still counts on node 2, which has given its replica to node 4.
+func salvageAfterAMissedMove(t *testing.T, learn func(c *cluster, gone func(peer.ID) bool)) {
 	inCluster(t, 4, func(c *cluster) {
 		c.create(1, 2, 3)
 		c.write(1, 0, 3)
@@ -58,8 +70,9 @@ func TestAReplicaThatMissedAMoveLearnsThatItIsStranded(t *testing.T) {
 		c.nodes[4].kill()
 
 		c.nodes[1].start()
-		time.Sleep(time.Minute)
-		require.NoError(t, c.host(1).Salvage(testGroup, func(id peer.ID) bool { return id > 2 }, 2))
+		gone := func(id peer.ID) bool { return id > 2 }
+		learn(c, gone)
+		require.NoError(t, c.host(1).Salvage(testGroup, gone, 2))
 		c.write(1, 3, 1)
 		c.requireRecords(1, 4)
 	})

@@ -44,7 +44,7 @@ type slot struct {
 	unreadable  int          // reads of the log that have failed in a row
 	heirs       *wal.Members // of a removed replica; nil until read
 	lastMembers wal.Members  // whom to ask if the log is lost with its header
-	missed      *wal.Members // the newest heirs that former members have named
+	missed      *wal.Members // the newest members that other nodes have named
 	stored      *wire.Status // of the unloaded replica; nil until read
 
 	live    *replica

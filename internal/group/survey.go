@@ -142,6 +142,11 @@ func (ss *surveys) await(ctx context.Context, question wire.Message, nodes []pee
 	}
 }
 
+// ask tells some nodes of this replica, and returns what they say of theirs.
+func (s *slot) ask(ctx context.Context, own wire.Status, nodes []peer.ID, enough func(reports) bool) (reports, error) {
+	return s.host.surveys.await(ctx, wire.Message{Kind: wire.Ask, Group: string(s.id), Status: &own}, nodes, answerTimeout, enough)
+}
+
 // insist repeats a Create or a Destroy until a quorum reports the wanted presence, and
 // this node too if it is a member.
 func (h *Host) insist(ctx context.Context, order wire.Message, members wal.Members, want wire.Presence) error {

@@ -49,13 +49,17 @@ type censusRequest struct {
 // FindStranded returns the groups that have lost their quorum, in order. It asks every node: a
 // survivor may have missed the last changes of members, and then names the wrong ones.
 func (r *Repairer) FindStranded(ctx context.Context) ([]Stranded, error) {
-	nodes, req := placement.IDs(r.Members.All()), censusRequest{Removed: r.Members.Removals()}
-	replicas, err := r.census(ctx, nodes, req)
-	if err != nil || len(replicas) == 0 {
+	suspects, err := r.census(ctx, placement.IDs(r.Members.All()), censusRequest{Removed: r.Members.Removals()})
+	if err != nil || len(suspects) == 0 {
 		return nil, err
 	}
-	req.Groups = slices.Sorted(maps.Keys(replicas))
-	if replicas, err = r.census(ctx, nodes, req); err != nil {
+	return r.strandedAmong(ctx, slices.Sorted(maps.Keys(suspects))...)
+}
+
+func (r *Repairer) strandedAmong(ctx context.Context, groups ...group.ID) ([]Stranded, error) {
+	nodes, req := placement.IDs(r.Members.All()), censusRequest{Removed: r.Members.Removals(), Groups: groups}
+	replicas, err := r.census(ctx, nodes, req)
+	if err != nil {
 		return nil, err
 	}
 	var found []Stranded
@@ -119,7 +123,7 @@ func (r *Repairer) census(ctx context.Context, nodes []peer.ID, req censusReques
 	return replicas, nil
 }
 
-func (r *Repairer) serveCensus(_ context.Context, _ peer.ID, req censusRequest) (map[group.ID]group.Standing, error) {
+func (r *Repairer) serveCensus(ctx context.Context, _ peer.ID, req censusRequest) (map[group.ID]group.Standing, error) {
 	if err := r.Members.Remove(req.Removed...); err != nil {
 		return nil, err
 	}
@@ -127,31 +131,45 @@ func (r *Repairer) serveCensus(_ context.Context, _ peer.ID, req censusRequest) 
 	if len(ids) == 0 {
 		ids = r.Groups.List()
 	}
+	down := func(id peer.ID) bool { return !r.isUp(id) }
+	var mu sync.Mutex // guards held
 	held := map[group.ID]group.Standing{}
+	asks, ctx := errgroup.WithContext(ctx)
+	asks.SetLimit(censusParallel)
 	for _, id := range ids {
-		standing, err := r.Groups.Standing(id)
-		switch {
-		case errors.Is(err, group.ErrUnknown):
-		case err != nil:
-			return nil, fmt.Errorf("read replica %s: %w", id, err)
-		case len(req.Groups) > 0 || standing.Stranded(func(id peer.ID) bool { return !r.isUp(id) }):
-			held[id] = standing
-		}
+		asks.Go(func() error {
+			standing, err := r.Groups.Consult(ctx, id, down)
+			switch {
+			case errors.Is(err, group.ErrUnknown):
+			case err != nil:
+				return fmt.Errorf("read replica %s: %w", id, err)
+			case len(req.Groups) > 0 || standing.Stranded(down):
+				mu.Lock()
+				defer mu.Unlock()
+				held[id] = standing
+			}
+			return nil
+		})
 	}
-	return held, nil
+	return held, asks.Wait()
 }
 
-// Recover brings a stranded group back from its survivor, and returns once a second node has a copy
+// Recover brings a stranded group back, and returns the survivor that it used once a second node has a copy
 // too. The group's last writes may be missing. Nothing calls this but the operator's order.
-func (r *Repairer) Recover(ctx context.Context, s Stranded) error {
+func (r *Repairer) Recover(ctx context.Context, s Stranded) (survivor peer.ID, _ error) {
 	switch {
 	case len(s.Awaited) > 0:
-		return fmt.Errorf("%w, and these may yet return with newer copies: %s", ErrUnaccounted, strings.Trim(fmt.Sprint(s.Awaited), "[]"))
+		return 0, fmt.Errorf("%w, and these may yet return with newer copies: %s", ErrUnaccounted, strings.Trim(fmt.Sprint(s.Awaited), "[]"))
 	case s.Survivor == 0:
-		return errors.New("every copy that is left is damaged")
+		return 0, errors.New("every copy that is left is damaged")
 	}
 	_, err := peer.Call[struct{}](ctx, r.Members.Peers, s.Survivor, salvageCall, s.Group)
-	return err
+	if errors.Is(err, group.ErrUnknown) { // it had left the group, and has given up its copy since the census
+		if again, _ := r.strandedAmong(ctx, s.Group); len(again) == 1 && again[0].Survivor != s.Survivor {
+			return r.Recover(ctx, again[0])
+		}
+	}
+	return s.Survivor, err
 }
 
 func (r *Repairer) serveSalvage(ctx context.Context, _ peer.ID, id group.ID) (struct{}, error) {
