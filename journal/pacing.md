@@ -154,3 +154,5 @@ A fault run on five machines broke two timed promises, in three ways. Each cause
 | A home at 10 IOPS spent a sleeping stack's images on a claim that timed out | The scheduler knew the disk only from images, and none had been read | It watches the logs' syncs too, and offers the wake once one takes 500 ms. A test with real nodes reproduces this |
 | A home at 200 IOPS kept a freshly woken stack for 12 and 22 s | Waits for pages excused the disk, so that a storm would move nothing | They do not once it does under about 700 requests a second |
 | A drain of such a node refused a stack for 18 s | Requests waited for its images' copy without limit | From such a disk they wait 2 s, and the stack boots elsewhere |
+
+The repeated run showed the first and the last of these to be incomplete, and [the next entry](slow-home.md) starts from there.

@@ -44,17 +44,25 @@ func TestDeployThatMeetsAHandOverFindsTheImages(t *testing.T) {
 			if err := managerOf(home).HandOver(home.Ctx, stackID, 3, 1); err != nil {
 				l.Failf("hand over: %v", err)
 			}
-			var err error = &stack.Elsewhere{Node: via + 1}
-			var moved *stack.Elsewhere
-			for hops := 0; hops < 3 && errors.As(err, &moved); hops++ {
-				p := l.Node(moved.Node).Process()
-				_, err = managerOf(p).Deploy(p.Ctx, stackID, func(r app.Release) (app.Release, error) { return r, nil }, stack.DeployOptions{NoStart: true})
-			}
-			if err != nil || moved.Node != 3 {
-				l.Failf("the deploy ended on node %d: %v", moved.Node, err)
+			if ended := l.deployVia(via + 1); ended != 3 {
+				l.Failf("the deploy ended on node %d", ended)
 			}
 		})
 	}
+}
+
+// deployVia follows a deploy from node to node, and returns the last.
+func (l *lifeCycleRun) deployVia(node peer.ID) peer.ID {
+	var err error = &stack.Elsewhere{Node: node}
+	var moved *stack.Elsewhere
+	for hops := 0; hops < 3 && errors.As(err, &moved); hops++ {
+		p := l.Node(moved.Node).Process()
+		_, err = managerOf(p).Deploy(p.Ctx, stackID, func(r app.Release) (app.Release, error) { return r, nil }, stack.DeployOptions{NoStart: true})
+	}
+	if err != nil {
+		l.Failf("deploy: %v", err)
+	}
+	return moved.Node
 }
 
 func TestASlowStandbyDoesNotHoldUpAHandOver(t *testing.T) {
@@ -129,24 +137,77 @@ func (l *lifeCycleRun) hangDisk(node peer.ID) (release func()) {
 	return release
 }
 
-func TestAHandOverWaitsForOpenRequestsUnlessItsDiskAloneCrawls(t *testing.T) {
+// keepAsking sends one request after another through node 2 for so long, and returns the longest wait and the wakes that they met.
+func (l *lifeCycleRun) keepAsking(duration time.Duration) (longest time.Duration, origins string) {
+	p := l.Node(2).Process()
+	for began := time.Now(); time.Since(began) < duration; l.Sleep(50 * time.Millisecond) {
+		asked := time.Now()
+		answer, err := managerOf(p).Locate(p.Ctx, stack.Ask{ID: stackID, Wake: app.Cache})
+		if longest, origins = max(longest, time.Since(asked)), origins+answer.Wake; err != nil {
+			l.Failf("locate: %v", err)
+		}
+	}
+	return longest, origins
+}
+
+func TestAStackServesWhileItsHandOverWaitsForAStream(t *testing.T) {
+	for _, streamFor := range []time.Duration{7 * time.Second, time.Minute} {
+		asleepOnNode1(t, func(l *lifeCycleRun) {
+			home := l.Node(1).Process()
+			stream, err := managerOf(home).Admit(home.Ctx, stack.Ask{ID: stackID, Wake: app.Cache})
+			if err != nil {
+				l.Failf("admit: %v", err)
+				return
+			}
+			defer stream.Done()
+			time.AfterFunc(streamFor, stream.Done)
+			time.AfterFunc(min(streamFor, 10*time.Second)-time.Millisecond, func() {
+				if stream.Context().Err() != nil {
+					l.Failf("the stream was cut off early")
+				}
+			})
+			go func() { _ = managerOf(home).HandOver(home.Ctx, stackID, 3, 1) }()
+			if longest, origins := l.keepAsking(12 * time.Second); longest > time.Second || origins != "image" || managerOf(home).Active(stackID) {
+				l.Failf("a request waited %v, and the wakes were %q", longest, origins)
+			}
+		})
+	}
+}
+
+func TestAHandOverWaitsForItsSaveUnlessItsDiskAloneCrawls(t *testing.T) {
 	for _, c := range []struct {
 		crawling []peer.ID
 		origin   string
 		within   time.Duration
-	}{{nil, "image", 11 * time.Second}, {[]peer.ID{1}, "cold", 3 * time.Second}, {[]peer.ID{1, 2, 3}, "image", 11 * time.Second}} {
+	}{{nil, "image", 9 * time.Second}, {[]peer.ID{1}, "cold", 3 * time.Second}, {[]peer.ID{1, 2, 3}, "image", 9 * time.Second}} {
 		asleepOnNode1(t, func(l *lifeCycleRun) {
-			l.whileAwakeOn(1, func() {
-				for _, node := range c.crawling {
-					defer l.hangDisk(node)()
-				}
-				home, began := l.Node(1).Process(), time.Now()
-				go func() { _ = managerOf(home).HandOver(home.Ctx, stackID, 3, 1) }()
-				l.Sleep(time.Millisecond)
-				if l.wake(2, 0, c.origin); time.Since(began) > c.within {
-					l.Failf("%+v: the request waited %v", c, time.Since(began))
-				}
-			})
+			l.wake(1, 1, "image")
+			l.images.saveTime = 8 * time.Second
+			for _, node := range c.crawling {
+				defer l.hangDisk(node)()
+			}
+			home, began := l.Node(1).Process(), time.Now()
+			go func() { _ = managerOf(home).HandOver(home.Ctx, stackID, 3, 1) }()
+			l.Sleep(time.Millisecond)
+			if l.wake(2, 0, c.origin); time.Since(began) > c.within {
+				l.Failf("%+v: the request waited %v", c, time.Since(began))
+			}
+		})
+	}
+}
+
+// It has left the replicas and come back since it sealed the stack.
+func TestAnOwnerWithoutTheImagesLeavesTheStackToTheirHolder(t *testing.T) {
+	for via := range peer.ID(3) {
+		asleepOnNode1(t, func(l *lifeCycleRun) {
+			clear(l.images.held[1])
+			l.wake(via+1, 0, "image")
+		})
+		asleepOnNode1(t, func(l *lifeCycleRun) {
+			clear(l.images.held[1])
+			if home := l.deployVia(via + 1); len(l.images.held[home]) == 0 {
+				l.Failf("the deploy ended on node %d", home)
+			}
 		})
 	}
 }

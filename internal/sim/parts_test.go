@@ -28,12 +28,13 @@ type memory struct {
 
 // images is every node's image folder.
 type images struct {
-	mu    sync.Mutex
-	saved map[image.Ref]memory
-	held  map[peer.ID]map[image.Ref]bool
-	ran   map[image.Ref]bool
-	full  peer.ID // takes no copies
-	slow  peer.ID // takes a minute over each copy
+	mu       sync.Mutex
+	saved    map[image.Ref]memory
+	held     map[peer.ID]map[image.Ref]bool
+	ran      map[image.Ref]bool
+	full     peer.ID       // takes no copies
+	slow     peer.ID       // takes a minute over each copy
+	saveTime time.Duration // is added to each save
 }
 
 // runner stands in for one process's host, bundles and standby.
@@ -234,7 +235,7 @@ func (i *instance) Freeze(context.Context) error {
 // Save keeps the images of parts that never ran.
 func (i *instance) Save(ctx context.Context) (host.Sealed, error) {
 	r := i.runner
-	if r.take(100 * time.Millisecond); ctx.Err() != nil || i.ctx.Err() != nil {
+	if r.take(100 * time.Millisecond); !wait.For(ctx, r.images.saveTime) || i.ctx.Err() != nil {
 		return host.Sealed{}, errors.New("the save was cut short")
 	}
 	sealed := host.Sealed{Parts: map[app.Part]host.SealedPart{}}

@@ -41,6 +41,9 @@ func (m *Manager) enter(ctx context.Context, ask Ask, epoch uint64) (*session, *
 			if release, _ := state.Release(); isHealthCheck(ask, release) && !state.Open {
 				return nil, nil, ErrHealthy
 			}
+			if err := m.declineWithoutImages(ctx, ask.ID, state); err != nil {
+				return nil, nil, err
+			}
 			if ask.Wake != "" { // before the claim, which spends the images
 				if err := m.Pace.AdmitWake(ctx, string(ask.ID)); err != nil {
 					return nil, nil, err
@@ -73,16 +76,26 @@ func (m *Manager) runs(id app.ID, part app.Part) bool {
 		return false
 	}
 	s.mu.Lock()
-	instance, ending := s.instance, s.saving != nil || s.sealing || s.ctx.Err() != nil
+	instance, ending := s.instance, s.saving != nil || s.barred != nil || s.ctx.Err() != nil
 	s.mu.Unlock()
 	return instance != nil && !ending && instance.Parts()[part].State == app.Awake
 }
 
-// awaitEnd waits until the session has made way for the next. One that has left no
-// images, and is stuck, is not worth waiting for: any replica can boot the stack.
+// awaitEnd waits until the session has made way for the next, or takes users again. One that
+// has left no images, and is stuck, is not worth waiting for: any replica can boot the stack.
 func (s *session) awaitEnd(ctx context.Context) error {
-	if err := wait.On(ctx, s.ctx.Done()); err != nil {
-		return err
+	s.mu.Lock()
+	barred := s.barred
+	s.mu.Unlock()
+	if barred == nil && s.ctx.Err() == nil && s.claimErr == nil {
+		return nil
+	}
+	select {
+	case <-barred:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-s.ctx.Done():
 	}
 	if errors.Is(context.Cause(s.ctx), errAsleep) {
 		return wait.On(ctx, s.done)
@@ -129,7 +142,7 @@ func (s *session) enter(ctx context.Context) error {
 		return s.claimErr
 	}
 	s.mu.Lock()
-	if s.sealing || s.ctx.Err() != nil {
+	if s.barred != nil || s.ctx.Err() != nil {
 		s.mu.Unlock()
 		s.awaited.Store(true)
 		failpoint.Hit("request.meets-sleep")
@@ -157,9 +170,7 @@ func (s *session) leave(quiet bool) {
 	if !quiet {
 		s.lastUsed, s.keptAwake = time.Now(), ""
 	}
-	if s.users == 0 {
-		wait.Notify(s.vacant)
-	}
+	wait.Notify(s.userLeft)
 }
 
 // own returns the stack's session for an operator's verb, taking the stack over if

@@ -85,7 +85,7 @@ func (m *Manager) declineOnceCopied(ctx context.Context, id app.ID, asked time.T
 	ctx, giveUp := context.WithCancel(ctx)
 	defer giveUp()
 	defer m.onceOutpaced(ctx, asked.Add(outpacedPatience), m.otherReplicas(id), giveUp)()
-	return declined(errors.Join(errLeaving, m.awaitUpkeep(ctx, id), m.awaitSuccessor(ctx, id)))
+	return declined(errors.Join(errLeaving, m.awaitStandbyCopy(ctx, id), m.awaitSuccessor(ctx, id)))
 }
 
 // awaitSuccessor waits for a hand-over's copy, unless some replica would wake the stack from images

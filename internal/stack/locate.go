@@ -154,7 +154,11 @@ func (m *Manager) askInTurn(ctx context.Context, s search, believed view, state 
 }
 
 func (m *Manager) hasImages(id app.ID, state ledger.State) bool {
-	return !state.Open && slices.ContainsFunc(app.Parts, state.HasImage) && m.Runner.Has(id, state.Sealed)
+	return sleepsInImages(state) && m.Runner.Has(id, state.Sealed)
+}
+
+func sleepsInImages(state ledger.State) bool {
+	return !state.Open && slices.ContainsFunc(app.Parts, state.HasImage)
 }
 
 // serveHere answers an Ask on this node, unless another has taken the stack since epoch.
@@ -165,7 +169,10 @@ func (m *Manager) serveHere(ctx context.Context, ask Ask, epoch uint64) (reply, 
 			return reply{}, m.declineOnceCopied(ctx, ask.ID, ask.arrival())
 		}
 		state, err := m.current(ctx, ask.ID)
-		return reply{answer, m.newerThan(epoch, state)}, declined(err)
+		if err != nil {
+			return reply{}, declined(err)
+		}
+		return reply{answer, m.newerThan(epoch, state)}, m.declineWithoutImages(ctx, ask.ID, state)
 	}
 	if got, err := m.offerToStandby(ctx, ask, epoch); !passedOver(err) {
 		return got, err

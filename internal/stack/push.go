@@ -22,6 +22,14 @@ const hedgePushAfter = time.Second
 type standbyCopy struct {
 	node  peer.ID
 	epoch uint64
+	// membersIndex is of the members before the copy. Among later ones the node may have left, even if it is back.
+	membersIndex uint64
+}
+
+func (m *Manager) noteStandby(id app.ID, copied standbyCopy) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.standbys[id] = copied
 }
 
 // standbyOf returns the node that has a copy of the state's images, or 0. Only the
@@ -42,10 +50,10 @@ type holdsQuestion struct {
 }
 
 func (m *Manager) serveHolds(_ context.Context, _ peer.ID, q holdsQuestion) (bool, error) {
-	return m.Groups.Holds(directory.GroupID(q.ID)) && m.Runner.Has(q.ID, q.Sealed), nil
+	return m.Groups.Holds(directory.GroupID(q.ID)) && !m.hasLeft(q.ID) && m.Runner.Has(q.ID, q.Sealed), nil
 }
 
-// findHolder returns another replica that has the images, or 0.
+// findHolder returns another replica that has the images and may wake them, or 0.
 func (m *Manager) findHolder(ctx context.Context, id app.ID, state ledger.State) peer.ID {
 	return firstToAgree(ctx, m.otherReplicas(id), patienceAsleep, func(ctx context.Context, node peer.ID) bool {
 		holds, _ := peer.Call[bool](ctx, m.Peers, node, holdsCall, holdsQuestion{id, state.Sealed})
@@ -53,13 +61,25 @@ func (m *Manager) findHolder(ctx context.Context, id app.ID, state ledger.State)
 	})
 }
 
+// declineWithoutImages fails if this node owns a sleeping stack whose images only another replica has,
+// as after it has left the replicas and come back. The others ask the owner first, and it would boot.
+func (m *Manager) declineWithoutImages(ctx context.Context, id app.ID, state ledger.State) error {
+	if state.Owner == m.self && sleepsInImages(state) && !m.Runner.Has(id, state.Sealed) && m.findHolder(ctx, id, state) != 0 {
+		return declined(errLeaving)
+	}
+	return nil
+}
+
 // pushOrder starts with a replica that has most of the pages, so that the copy is only of those that changed.
-func (m *Manager) pushOrder(id app.ID, likeliest ...peer.ID) []peer.ID {
+func (m *Manager) pushOrder(id app.ID, state ledger.State) []peer.ID {
+	m.mu.Lock()
+	last := m.standbys[id].node
+	m.mu.Unlock()
 	nodes := m.otherReplicas(id)
 	if id.UID()%2 == 1 {
 		slices.Reverse(nodes)
 	}
-	for _, node := range likeliest {
+	for _, node := range []peer.ID{state.Former, last} {
 		if at := slices.Index(nodes, node); at >= 0 {
 			nodes[0], nodes[at] = node, nodes[0]
 			break
@@ -68,12 +88,10 @@ func (m *Manager) pushOrder(id app.ID, likeliest ...peer.ID) []peer.ID {
 	return nodes
 }
 
-// pushToStandby copies the images to the first other replica that takes them. holder may be 0.
-func (m *Manager) pushToStandby(ctx context.Context, id app.ID, state ledger.State, holder peer.ID) (err error) {
-	m.mu.Lock()
-	last := m.standbys[id].node
-	m.mu.Unlock()
-	untried := m.pushOrder(id, holder, state.Former, last)
+// pushToStandby copies the images to the first other replica that takes them.
+func (m *Manager) pushToStandby(ctx context.Context, id app.ID, state ledger.State) (err error) {
+	members, _ := m.Groups.Members(directory.GroupID(id))
+	untried := m.pushOrder(id, state)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type result struct {
@@ -97,9 +115,7 @@ func (m *Manager) pushToStandby(ctx context.Context, id app.ID, state ledger.Sta
 				continue
 			}
 			if err = got.err; err == nil {
-				m.mu.Lock()
-				m.standbys[id] = standbyCopy{got.node, state.Epoch}
-				m.mu.Unlock()
+				m.noteStandby(id, standbyCopy{got.node, state.Epoch, members.Index})
 				copied, untried = true, nil
 				cancel()
 			}

@@ -47,7 +47,7 @@ type session struct {
 	tenure    *ledger.Tenure
 
 	sleepAsks chan sleepAsk
-	vacant    chan struct{} // gets a token when the last user leaves
+	userLeft  chan struct{} // gets a token when a user leaves
 	released  chan struct{} // gets a token after each deploy
 	done      chan struct{} // closed once nothing of the session is left
 
@@ -66,8 +66,8 @@ type session struct {
 	entries   uint64 // counts every user that ever entered
 	lastUsed  time.Time
 	saving    *saving
-	sealing   bool   // no user may enter any more
-	keptAwake string // why the last try to sleep failed
+	barred    chan struct{} // unless nil, no user may enter; closed if they may after all
+	keptAwake string        // why the last try to sleep failed
 }
 
 // startSession begins a session on the given state, or returns the one that got there first.
@@ -84,7 +84,7 @@ func (m *Manager) startSession(ask Ask, state ledger.State) (*session, error) {
 		manager: m, id: ask.ID, cause: ask.Cause, began: time.Now(), lastUsed: time.Now(),
 		bid:     m.newBid(ask, state),
 		claimed: make(chan struct{}), sleepAsks: make(chan sleepAsk), done: make(chan struct{}),
-		vacant: make(chan struct{}, 1), released: make(chan struct{}, 1),
+		userLeft: make(chan struct{}, 1), released: make(chan struct{}, 1),
 		mounts: map[app.Part]*lazyMount{app.Web: {}, app.DB: {}},
 	}
 	s.ctx, s.end = context.WithCancelCause(m.ctx)

@@ -163,25 +163,22 @@ func (s *session) sleepInTurn(unusedSince time.Time) error {
 	return s.sleep(false)
 }
 
-func (s *session) sleepOnOrder(evict bool) error {
-	s.mu.Lock()
-	s.sealing = evict
-	s.mu.Unlock()
+func (s *session) sleepOnOrder(evict bool) (err error) {
 	ctx, cancel := context.WithTimeout(s.ctx, vacateTimeout)
 	defer cancel()
-	for s.idleFor() == 0 && wait.On(ctx, s.vacant) == nil {
+	if evict {
+		s.vacate(ctx)
+	} else if s.awaitFewerUsers(ctx, 1) > 0 {
+		err = fmt.Errorf("%w: requests or tunnels were still open after %v", ErrSleepCancelled, vacateTimeout)
 	}
 	if s.ctx.Err() != nil {
 		return unavailable(context.Cause(s.ctx))
 	}
-	if s.idleFor() == 0 && !evict {
-		return fmt.Errorf("%w: requests or tunnels were still open after %v", ErrSleepCancelled, vacateTimeout)
+	if err == nil {
+		err = s.sleep(evict)
 	}
-	err := s.sleep(evict)
 	if err != nil {
-		s.mu.Lock()
-		s.sealing = false
-		s.mu.Unlock()
+		s.unbar()
 	}
 	return err
 }
@@ -216,7 +213,9 @@ func (s *session) sleep(evenInUse bool) error {
 	} else if ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}
-	s.sealing = s.sealing || err == nil
+	if err == nil && s.barred == nil {
+		s.barred = make(chan struct{})
+	}
 	s.mu.Unlock()
 	if err != nil {
 		if frozen && s.ctx.Err() == nil {

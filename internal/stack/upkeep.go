@@ -8,8 +8,10 @@ import (
 	"time"
 
 	"tidewell/internal/app"
+	"tidewell/internal/directory"
+	"tidewell/internal/group"
 	"tidewell/internal/ledger"
-	"tidewell/internal/peer"
+	"tidewell/internal/placement"
 	"tidewell/internal/wait"
 )
 
@@ -22,6 +24,7 @@ const (
 // upkeep is the background work that follows a seal.
 type upkeep struct {
 	cancel context.CancelFunc
+	copied chan struct{} // closed when the copy has ended, well or not
 	done   chan struct{}
 }
 
@@ -35,7 +38,7 @@ func (m *Manager) afterSeal(id app.ID, state ledger.State) {
 	if slices.ContainsFunc(app.Parts, state.HasImage) {
 		m.mu.Lock()
 		defer m.mu.Unlock()
-		m.startUpkeep(id, state, 0)
+		m.startUpkeep(id, state)
 	}
 }
 
@@ -46,34 +49,47 @@ func (m *Manager) Tend(ctx context.Context, id app.ID) {
 	if m.awaitUpkeep(ctx, id) != nil { // it may be copying to the replica that has gone
 		return
 	}
-	state, err := m.Peek(id)
-	replicas := m.Replicas(id)
-	if err != nil || state.Owner != m.self && slices.Contains(replicas, state.Owner) || !m.hasImages(id, state) {
+	state, _ := m.Peek(id)
+	members, _ := m.Groups.Members(directory.GroupID(id))
+	if !m.doubtsStandby(id, state, members) {
 		return
 	}
-	m.mu.Lock()
-	copied := m.standbys[id]
-	m.mu.Unlock()
-	if copied.epoch == state.Epoch && slices.Contains(replicas, copied.node) || m.hasLeft(id) {
+	if holder := m.findHolder(ctx, id, state); holder != 0 {
+		m.noteStandby(id, standbyCopy{holder, state.Epoch, members.Index})
 		return
 	}
-	holder := m.findHolder(ctx, id, state)
 	now, _ := m.Peek(id)
 	m.mu.Lock()
 	if now.Revision == state.Revision && !m.closing && m.sessions[id] == nil && m.upkeep[id] == nil {
-		m.startUpkeep(id, state, holder)
+		m.startUpkeep(id, state)
 	}
 	m.mu.Unlock()
 	_ = m.awaitUpkeep(ctx, id)
 }
 
+// doubtsStandby reports whether it is for this node to see that its images have a second copy.
+func (m *Manager) doubtsStandby(id app.ID, state ledger.State, members group.Members) bool {
+	if len(members.Learners)+len(members.Leaving) > 0 || len(members.Voters) > placement.Copies {
+		return false // the end of the change tells who should have it
+	}
+	changed := members.Index > state.Revision // so the owner may be gone, or back without its images
+	m.mu.Lock()
+	copied := m.standbys[id]
+	m.mu.Unlock()
+	known := copied.epoch == state.Epoch && copied.membersIndex >= members.Index
+	return (state.Owner == m.self || changed) && !known && m.hasImages(id, state) && !m.hasLeft(id)
+}
+
 // startUpkeep needs mu.
-func (m *Manager) startUpkeep(id app.ID, state ledger.State, holder peer.ID) {
+func (m *Manager) startUpkeep(id app.ID, state ledger.State) {
 	ctx, cancel := context.WithCancel(m.ctx)
-	job := &upkeep{cancel, make(chan struct{})}
+	job := &upkeep{cancel, make(chan struct{}), make(chan struct{})}
 	m.upkeep[id] = job
 	m.background.Go(func() {
-		err := errors.Join(m.pushToStandby(ctx, id, state, holder), m.Standby.Compact(ctx, id, state.Sealed))
+		err := m.pushToStandby(ctx, id, state)
+		if close(job.copied); !m.hasLeft(id) {
+			err = errors.Join(err, m.Standby.Compact(ctx, id, state.Sealed))
+		}
 		if err != nil && ctx.Err() == nil {
 			m.Logger.Warn("images were not copied or compacted", "stack", id, "error", err)
 		}
@@ -114,6 +130,13 @@ func (m *Manager) evict(ctx context.Context, id app.ID) error {
 	return m.awaitUpkeep(ctx, id)
 }
 
+func (m *Manager) awaitStandbyCopy(ctx context.Context, id app.ID) error {
+	if job := m.upkeepOf(id); job != nil {
+		return wait.On(ctx, job.copied)
+	}
+	return nil
+}
+
 func (m *Manager) awaitUpkeep(ctx context.Context, id app.ID) error {
 	if job := m.upkeepOf(id); job != nil {
 		return wait.On(ctx, job.done)
@@ -133,7 +156,7 @@ func (m *Manager) Close(ctx context.Context) {
 			err := m.evict(ctx, id)
 			// An earlier copy may have failed. One that did not costs only a comparison.
 			if state, _ := m.Peek(id); err == nil && state.Owner == m.self && m.hasImages(id, state) {
-				err = m.pushToStandby(ctx, id, state, 0)
+				err = m.pushToStandby(ctx, id, state)
 			}
 			if err != nil {
 				m.Logger.Warn("stack was not handed over", "stack", id, "error", err)

@@ -1,0 +1,43 @@
+# Leaving a home whose disk is slow
+
+**Problem.** A fault run on four machines aimed disk caps at nodes that were being drained. Nothing was lost, but it broke three promises: a stack waited 10.2 s,
+two sleeping stacks booted though they had images, and three moves were refused. We had [just fixed](pacing.md#a-disk-that-has-just-become-slow) two of those, or thought so.
+So `tidelab chaos run` first got a loop disk for each node, which can be capped on one machine. The causes below were then seen and not inferred.
+
+## A claim that times out
+
+A wake's `activate` spends the images. On a disk that has just become slow the home gives up on it after 3 s, and it commits all the same.
+
+| Option | Verdict |
+|---|---|
+| Offer the wake to the standby once a sync has been slow | What we had. The first slow sync can be the claim's own |
+| Wait for the claim however long it takes | Keeps the images, and breaks the 10 s |
+| A record that gives the images back | It needs the slow home to write, or a new format. Not built |
+| The home tells the others that it will never act on the claim | Chosen. The next `activate` names the revision that it rests on, so only one can follow the withdrawn claim |
+
+A withdrawal is a fact about a process and not about a disk, so it needs no storage. It also makes giving up cheap, so a home whose disk is clearly the slower one now does so after 200 ms.
+With real nodes and a claim that hangs, the standby answered from images in 0.72 s. In 100 simulated seeds 35,542 images ran, and none twice.
+
+"Slow" was at first a fixed limit. That would have every node give way to every other when all disks are slow, or share one device. A home now asks its peers, and gives way
+only to one that is four times quicker.
+
+## A drain behind a stream
+
+The checker's runs had always shown waits of 0.5 to 2.6 s with no fault in force, which we had put down to busy processors. Most were drains, and one was 8 s. A leaving home held
+every new request while it gave open ones 10 s to end, and a WebSocket never ends.
+
+| Option | Verdict |
+|---|---|
+| Cut streams at once | Breaks long uploads and downloads that would have ended |
+| Serve new requests throughout, and cut everything at 10 s | A busy stack is never empty, so requests that had just begun would be cut |
+| Hold for 0.5 s; if someone is left, serve again until one of those has gone, and retry | Chosen. After 10 s a last hold of 2 s lets the newcomers end |
+
+In the simulation the longest wait beside a stream is now under 1 s.
+
+## Images after a change of replicas
+
+A rebalance and two drains in a row left a stack's owner a replica again, with an empty folder. The others ask the owner first, and it booted. It now asks who holds the images,
+and declines if anyone does. And whoever holds them looks for a second copy when a change of members ends.
+
+Our first version looked at every step of such a change. A scripted test then killed the home after seeing the new copy, before the repair had ended, and the stack had no quorum.
+A copy made that early buys nothing for the same reason, so the product waits for the end.
