@@ -29,8 +29,8 @@ func Main(m *testing.M) {
 }
 
 var builds = map[bool]func() (string, error){
-	false: sync.OnceValues(func() (string, error) { return build("") }),
-	true:  sync.OnceValues(func() (string, error) { return build("faults") }),
+	false: sync.OnceValues(func() (string, error) { return build("", buildDir, "") }),
+	true:  sync.OnceValues(func() (string, error) { return build("", buildDir, "faults") }),
 }
 
 // Binary returns the path of tidewell, built once. TIDEWELL_RACE=1 builds it with the
@@ -43,10 +43,24 @@ func Binary(t testing.TB, faults bool) string {
 	return path
 }
 
-func build(tags string) (string, error) {
-	path := filepath.Join(buildDir, "tidewell"+tags)
+// BinaryAt returns the path of tidewell as an earlier commit built it. It needs the repository's history.
+func BinaryAt(t testing.TB, commit string) string {
+	t.Helper()
+	source := TempDir(t)
+	export := exec.Command("bash", "-o", "pipefail", "-c", `git -C "$(git rev-parse --show-toplevel)" archive "$0" | tar -x -C "$1"`, commit, source)
+	output, err := export.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	path, err := build(source, source, "")
+	require.NoError(t, err)
+	return path
+}
+
+// build compiles the module that holds the folder source, or this one if that is empty.
+func build(source, into, tags string) (string, error) {
+	path := filepath.Join(into, "tidewell"+tags)
 	race := os.Getenv("TIDEWELL_RACE") != ""
 	cmd := exec.Command("go", "build", "-tags="+tags, fmt.Sprint("-race=", race), "-o", path, "tidewell/cmd/tidewell")
+	cmd.Dir = source
 	if !race {
 		cmd.Env = append(os.Environ(), "CGO_ENABLED=0")
 	}

@@ -37,8 +37,9 @@ const Patience = 2 * time.Minute
 
 // Options describes a test's cluster.
 type Options struct {
-	Nodes     int  // default 3
-	Faults    bool // build with the faults tag, so that Arm works
+	Nodes     int    // default 3
+	Faults    bool   // build with the faults tag, so that Arm works
+	Binary    string // default: this tree's
 	NodeFlags []string
 	Env       []string // KEY=VALUE, for the nodes
 }
@@ -59,7 +60,10 @@ func Start(t testing.TB, opts Options) *Cluster {
 	if opts.Nodes == 0 {
 		opts.Nodes = 3
 	}
-	c := &Cluster{Binary: Binary(t, opts.Faults), Dir: TempDir(t), t: t}
+	if opts.Binary == "" {
+		opts.Binary = Binary(t, opts.Faults)
+	}
+	c := &Cluster{Binary: opts.Binary, Dir: TempDir(t), t: t}
 	require.NoError(t, os.Mkdir(c.failpoints(), 0o755))
 	var err error
 	c.Cluster, err = dev.Start(c.Context(), dev.Options{

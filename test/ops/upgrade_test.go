@@ -17,6 +17,11 @@ import (
 func TestRollingRestartLosesNoRequestAndNoImage(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, harness.Options{})
+	rollOver(t, c, func(got counters, want int) bool { return got == counters{want, want, want} })
+}
+
+// rollOver restarts each node with this tree's binary, while one app is called and another sleeps.
+func rollOver(t *testing.T, c *harness.Cluster, inStep func(got counters, want int) bool) {
 	folder := harness.NodeApp(t, nil)
 	c.Deploy("hello", folder)
 	c.Deploy("sleeper", folder)
@@ -33,7 +38,7 @@ func TestRollingRestartLosesNoRequestAndNoImage(t *testing.T) {
 		for want := 1; !finished.Load(); want++ {
 			reply, err := harness.Send(ctx, entry.Load(), http.MethodGet, "hello", "/", "")
 			var got counters
-			if err != nil || json.Unmarshal([]byte(reply.Body), &got) != nil || got != (counters{want, want, want}) {
+			if err != nil || json.Unmarshal([]byte(reply.Body), &got) != nil || !inStep(got, want) {
 				outcome <- fmt.Errorf("request %d: %d %s (error: %w)", want, reply.Status, reply.Body, err)
 				return
 			}
@@ -52,6 +57,7 @@ func TestRollingRestartLosesNoRequestAndNoImage(t *testing.T) {
 		loadGoesOn()
 		n.Stop(c.Context())
 		loadGoesOn()
+		n.Argv[0] = harness.Binary(t, false)
 		c.Restart(n)
 	}
 	restart(c.Owner("hello"))
