@@ -41,5 +41,6 @@ images taken out, 5 of 100 fail. The census and the directory's update are not s
 | The recovered stack had no name (2 runs) | No stall, as first guessed. The claim was milliseconds old and on the two lost nodes only, as in 3 of 246 runs that looked. Recovery may lose that. | The tests wait until every voter has the claim. Giving a recovered stack its name back would also revive one that `destroy --lost` had ended. |
 | The survivor held no copy (2 runs) | It had just left the shard, and deleted its copy after the census, on answers that the lost nodes gave before they died | The order takes a new census of that group |
 | A wait timed out, and a race with the clean-up hid why (1 run) | Unknown. By reading, a copy that missed a move was listed only once a check of its own had run, so `recover --all` could leave a shard out. | In a census each replica first asks its own members: two messages, whatever the cluster's size |
+| A shard kept a fourth copy for a minute (1 of 108 later runs) | By reading, and then in a scripted test: a node that is dropped while it fetches its copy answers the farewell with "none here", and then installs it. It kept that copy until its next start. | A new copy is compared with its members once |
 
 **Left open.** A shard with no copy left could be refilled from the stacks, whose IDs hold their names; so could a name that a recovered shard lacks.

@@ -258,6 +258,7 @@ func (s *slot) install(staged string, log wal.Contents, forgotten int) error {
 		return err
 	}
 	opts.Logger.Debug("copied replica", "group", s.id, "index", log.Checkpoint)
+	s.host.checks.add(s.id) // this node may have been dropped meanwhile, and told so while it had nothing to delete
 	if added && opts.OnAdded != nil {
 		opts.OnAdded(s.id)
 	}

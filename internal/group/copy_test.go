@@ -2,6 +2,7 @@ package group_test
 
 import (
 	"fmt"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -72,5 +73,29 @@ func TestALogThatCanBeReadIsNotGivenUpForFailedSyncs(t *testing.T) {
 		c.open(1).Close()
 		c.isolate(1, false)
 		c.write(1, 3, 1)
+	})
+}
+
+// The members' farewell finds no replica on the node, and they never call again.
+func TestACopyThatEndsAfterItsNodeWasDroppedIsRemoved(t *testing.T) {
+	inCluster(t, 4, func(c *cluster) {
+		c.create(1, 2, 3)
+		c.write(1, 0, 3)
+		dropped := make(chan struct{})
+		c.nodes[4].hookDisk(func(op, path string) error {
+			if op == "rename" && strings.HasSuffix(path, "@copy") {
+				<-dropped
+			}
+			return nil
+		})
+		g := c.lead(1)
+		require.Error(t, g.Replace(c.ctx(), 3, 4))
+		require.NoError(t, g.Replace(c.ctx(), 4, 0))
+		g.Close()
+		time.Sleep(time.Minute)
+		close(dropped)
+		c.requireDormant()
+		require.EqualValues(t, 1, c.nodes[4].added.Load())
+		require.False(t, c.host(4).Holds(testGroup))
 	})
 }
