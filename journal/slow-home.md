@@ -30,9 +30,10 @@ every new request while it gave open ones 10 s to end, and a WebSocket never end
 |---|---|
 | Cut streams at once | Breaks long uploads and downloads that would have ended |
 | Serve new requests throughout, and cut everything at 10 s | A busy stack is never empty, so requests that had just begun would be cut |
-| Hold for 0.5 s; if someone is left, serve again until one of those has gone, and retry | Chosen. After 10 s a last hold of 2 s lets the newcomers end |
+| Hold for 0.5 s; if someone is left, serve again until the count falls, and retry (`d43aaef`) | Wrong. Under steady load the count never falls: of 200 requests that took 3 s, it cut 26. And each trial put a wake over 500 ms |
+| Serve until those who were inside have gone; then hold, for those who came meanwhile and are no streams | Chosen. It needs the proxy to say what is a stream, which the third option had tried to guess from time |
 
-In the simulation the longest wait beside a stream is now under 1 s.
+Each of the two steps has 10 s. A long poll that arrives in the first looks like any request, and can still hold the others through the second.
 
 ## Images after a change of replicas
 

@@ -40,6 +40,7 @@ func (a *API) tunnel(w http.ResponseWriter, call stackCall) error {
 		return err
 	}
 	defer pass.Done()
+	pass.Streams()
 	server, err := pass.Dial(waking)
 	if err != nil {
 		return fmt.Errorf("connect to %s: %w", part, err)

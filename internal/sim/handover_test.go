@@ -3,6 +3,7 @@ package sim_test
 import (
 	"context"
 	"errors"
+	"sync"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"tidewell/internal/peer"
 	"tidewell/internal/sim"
 	"tidewell/internal/stack"
+	"tidewell/internal/wait"
 )
 
 // The request waits at the home while that seals the stack, so the others last heard that it was awake.
@@ -21,14 +23,9 @@ func TestRequestThatMeetsAHandOverFindsTheImages(t *testing.T) {
 			l.images.full = 2 // so the standby is not the one that would go first without images
 			l.wake(1, 1, "image")
 			home := l.Node(1).Process()
-			pass, err := managerOf(home).Admit(home.Ctx, stack.Ask{ID: stackID, Wake: app.Cache})
-			if err != nil {
-				l.Failf("admit: %v", err)
-				return
-			}
+			l.images.saveTime = 200 * time.Millisecond
 			go func() { _ = managerOf(home).HandOver(home.Ctx, stackID, 3, 1) }()
 			l.Sleep(100 * time.Millisecond)
-			time.AfterFunc(100*time.Millisecond, pass.Done)
 			l.wake(via+1, 0, "image")
 		})
 	}
@@ -167,11 +164,64 @@ func TestAStackServesWhileItsHandOverWaitsForAStream(t *testing.T) {
 				}
 			})
 			go func() { _ = managerOf(home).HandOver(home.Ctx, stackID, 3, 1) }()
-			if longest, origins := l.keepAsking(12 * time.Second); longest > time.Second || origins != "image" || managerOf(home).Active(stackID) {
+			if longest, origins := l.keepAsking(12 * time.Second); longest > 500*time.Millisecond || origins != "image" || managerOf(home).Active(stackID) {
 				l.Failf("a request waited %v, and the wakes were %q", longest, origins)
 			}
 		})
 	}
+}
+
+func TestAHandOverBreaksNoRequestOffUnderSteadyLoad(t *testing.T) {
+	for _, takes := range []time.Duration{300 * time.Millisecond, 800 * time.Millisecond, 3 * time.Second, 9 * time.Second} {
+		for _, besideStream := range []bool{false, true} {
+			asleepOnNode1(t, func(l *lifeCycleRun) {
+				l.wake(1, 1, "image")
+				home := l.Node(1).Process()
+				var requests sync.WaitGroup
+				for i := range 400 {
+					if i == 100 {
+						go func() { _ = managerOf(home).HandOver(home.Ctx, stackID, 3, 1) }()
+					}
+					requests.Go(func() {
+						pass, err := managerOf(home).Admit(home.Ctx, stack.Ask{ID: stackID, Wake: app.Cache})
+						if err != nil {
+							return
+						}
+						defer pass.Done()
+						if besideStream && i%50 == 0 {
+							pass.Streams()
+							<-pass.Context().Done()
+						} else if !wait.For(pass.Context(), takes) {
+							l.Failf("request %d of %v was broken off", i, takes)
+						}
+					})
+					l.Sleep(100 * time.Millisecond)
+				}
+				requests.Wait()
+			})
+		}
+	}
+}
+
+func TestAStreamThatOpensDuringAHandOverHoldsNobody(t *testing.T) {
+	asleepOnNode1(t, func(l *lifeCycleRun) {
+		home := l.Node(1).Process()
+		openStream := func() {
+			pass, err := managerOf(home).Admit(home.Ctx, stack.Ask{ID: stackID, Wake: app.Cache})
+			if err != nil {
+				l.Failf("admit: %v", err)
+				return
+			}
+			pass.Streams()
+			context.AfterFunc(pass.Context(), pass.Done)
+		}
+		openStream()
+		time.AfterFunc(9*time.Second, openStream)
+		go func() { _ = managerOf(home).HandOver(home.Ctx, stackID, 3, 1) }()
+		if longest, _ := l.keepAsking(12 * time.Second); longest > 500*time.Millisecond || managerOf(home).Active(stackID) {
+			l.Failf("a request waited %v", longest)
+		}
+	})
 }
 
 func TestAHandOverWaitsForItsSaveUnlessItsDiskAloneCrawls(t *testing.T) {

@@ -25,9 +25,9 @@ var errStuck = errors.New("this node is stuck, perhaps on its disk")
 // errSealing means that a session takes no more users, and that its successor will.
 var errSealing = errors.New("the stack is going to sleep")
 
-// enter returns the stack's session with one more user, starting it if there is
+// enter returns a new user of the stack's session, starting that if there is
 // none. If another node has taken the stack since epoch, it returns that view.
-func (m *Manager) enter(ctx context.Context, ask Ask, epoch uint64) (*session, *view, error) {
+func (m *Manager) enter(ctx context.Context, ask Ask, epoch uint64) (*user, *view, error) {
 	for asked := ask.arrival(); ; {
 		s := m.session(ask.ID)
 		if s == nil {
@@ -53,9 +53,9 @@ func (m *Manager) enter(ctx context.Context, ask Ask, epoch uint64) (*session, *
 				return nil, nil, m.declineOnceCopied(ctx, ask.ID, asked)
 			}
 		}
-		err := s.enter(ctx)
+		entered, err := s.enter(ctx)
 		if err == nil {
-			return s, nil, nil
+			return entered, nil, nil
 		}
 		if ctx.Err() != nil {
 			return nil, nil, err
@@ -132,50 +132,44 @@ func awaitBefore(ctx context.Context, done <-chan struct{}, deadline time.Time) 
 
 // enter adds a user once the epoch is ours. It cancels a sleep whose seal has not
 // been proposed, and waits for the thaw.
-func (s *session) enter(ctx context.Context) error {
+func (s *session) enter(ctx context.Context) (*user, error) {
 	if err := awaitBefore(ctx, s.claimed, s.began.Add(claimPatience)); errors.Is(err, errStuck) {
-		return fmt.Errorf("%w, or %w", ledger.ErrNoQuorum, err)
+		return nil, fmt.Errorf("%w, or %w", ledger.ErrNoQuorum, err)
 	} else if err != nil {
-		return errors.Join(ledger.ErrNoQuorum, err)
+		return nil, errors.Join(ledger.ErrNoQuorum, err)
 	}
 	if s.claimErr != nil {
-		return s.claimErr
+		return nil, s.claimErr
 	}
 	s.mu.Lock()
 	if s.barred != nil || s.ctx.Err() != nil {
 		s.mu.Unlock()
 		s.awaited.Store(true)
 		failpoint.Hit("request.meets-sleep")
-		return errSealing
+		return nil, errSealing
 	}
+	entered := &user{session: s, late: s.vacating}
 	s.users++
 	s.entries++
+	if entered.late {
+		s.latecomers++
+	}
 	saving := s.saving
 	s.mu.Unlock()
 	if saving != nil {
 		saving.cancel(ErrSleepCancelled)
 		failpoint.Hit("request.meets-sleep")
 		if err := wait.On(ctx, saving.over); err != nil {
-			s.leave(false)
-			return err
+			entered.leave(false)
+			return nil, err
 		}
 	}
-	return nil
+	return entered, nil
 }
 
-func (s *session) leave(quiet bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.users--
-	if !quiet {
-		s.lastUsed, s.keptAwake = time.Now(), ""
-	}
-	wait.Notify(s.userLeft)
-}
-
-// own returns the stack's session for an operator's verb, taking the stack over if
+// own enters the stack's session for an operator's verb, taking the stack over if
 // its home is gone. The caller leaves it.
-func (m *Manager) own(ctx context.Context, ask Ask) (s *session, err error) {
+func (m *Manager) own(ctx context.Context, ask Ask) (s *user, err error) {
 	answer, err := m.follow(ctx, search{Ask: ask, claims: true, here: func(epoch uint64) (got reply, err error) {
 		s, got.Newer, err = m.enter(ctx, ask, epoch)
 		return got, err

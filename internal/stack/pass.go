@@ -16,7 +16,7 @@ import (
 
 // Pass admits one request or tunnel to a running part, and keeps the stack awake.
 type Pass struct {
-	session  *session
+	session  *user
 	instance Instance
 	part     app.Part
 	asked    time.Time
@@ -134,6 +134,9 @@ func (p *Pass) ClaimDue(due time.Time) (bool, error) {
 	err := s.tenure.Commit(ledger.Record{Kind: ledger.KindFire, DueUnix: due.Unix()})
 	return err == nil, err
 }
+
+// Streams says that the pass may stay open for ever, as a tunnel or a WebSocket does.
+func (p *Pass) Streams() { p.session.lingers() }
 
 // Done ends the pass.
 func (p *Pass) Done() {

@@ -9,11 +9,14 @@ import (
 )
 
 // Guest keeps a stack on this node, and awake, for a one-off command.
-type Guest struct{ session *session }
+type Guest struct{ session *user }
 
 // AdmitGuest fails with *Elsewhere if the stack's home is another node.
 func (m *Manager) AdmitGuest(ctx context.Context, id app.ID) (Guest, error) {
 	s, err := m.own(ctx, Ask{ID: id, Cause: "run"})
+	if err == nil {
+		s.lingers()
+	}
 	return Guest{s}, err
 }
 

@@ -46,10 +46,10 @@ type session struct {
 	claimTook time.Duration
 	tenure    *ledger.Tenure
 
-	sleepAsks chan sleepAsk
-	userLeft  chan struct{} // gets a token when a user leaves
-	released  chan struct{} // gets a token after each deploy
-	done      chan struct{} // closed once nothing of the session is left
+	sleepAsks  chan sleepAsk
+	fewerUsers chan struct{} // gets a token when users or latecomers falls
+	released   chan struct{} // gets a token after each deploy
+	done       chan struct{} // closed once nothing of the session is left
 
 	deploying sync.Mutex
 	firing    sync.Mutex
@@ -60,14 +60,16 @@ type session struct {
 	served    atomic.Bool             // a pass is done since watchLag last looked
 	mounts    map[app.Part]*lazyMount // the map itself never changes
 
-	mu        sync.Mutex
-	instance  Instance // nil until something must run
-	users     int
-	entries   uint64 // counts every user that ever entered
-	lastUsed  time.Time
-	saving    *saving
-	barred    chan struct{} // unless nil, no user may enter; closed if they may after all
-	keptAwake string        // why the last try to sleep failed
+	mu         sync.Mutex
+	instance   Instance // nil until something must run
+	users      int
+	vacating   bool // a user that enters is a latecomer
+	latecomers int
+	entries    uint64 // counts every user that ever entered
+	lastUsed   time.Time
+	saving     *saving
+	barred     chan struct{} // unless nil, no user may enter; closed if they may after all
+	keptAwake  string        // why the last try to sleep failed
 }
 
 // startSession begins a session on the given state, or returns the one that got there first.
@@ -84,7 +86,7 @@ func (m *Manager) startSession(ask Ask, state ledger.State) (*session, error) {
 		manager: m, id: ask.ID, cause: ask.Cause, began: time.Now(), lastUsed: time.Now(),
 		bid:     m.newBid(ask, state),
 		claimed: make(chan struct{}), sleepAsks: make(chan sleepAsk), done: make(chan struct{}),
-		userLeft: make(chan struct{}, 1), released: make(chan struct{}, 1),
+		fewerUsers: make(chan struct{}, 1), released: make(chan struct{}, 1),
 		mounts: map[app.Part]*lazyMount{app.Web: {}, app.DB: {}},
 	}
 	s.ctx, s.end = context.WithCancelCause(m.ctx)

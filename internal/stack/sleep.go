@@ -164,11 +164,9 @@ func (s *session) sleepInTurn(unusedSince time.Time) error {
 }
 
 func (s *session) sleepOnOrder(evict bool) (err error) {
-	ctx, cancel := context.WithTimeout(s.ctx, vacateTimeout)
-	defer cancel()
 	if evict {
-		s.vacate(ctx)
-	} else if s.awaitFewerUsers(ctx, 1) > 0 {
+		s.vacate()
+	} else if !s.awaitUsers(func() bool { return s.users == 0 }) {
 		err = fmt.Errorf("%w: requests or tunnels were still open after %v", ErrSleepCancelled, vacateTimeout)
 	}
 	if s.ctx.Err() != nil {

@@ -7,35 +7,50 @@ import (
 	"tidewell/internal/wait"
 )
 
-const (
-	// trialHold is how long new users are held for open ones to end. A stream, a tunnel or a
-	// long request outlasts it, and is then waited for while the stack goes on serving.
-	trialHold = 500 * time.Millisecond
-	// lastHold is for those who came in meanwhile, once the long ones have had their time.
-	lastHold = 2 * time.Second
-)
-
-// vacate returns with new users barred, once none is left or those that are have had until ctx ended.
-func (s *session) vacate(ctx context.Context) {
-	long := 0
-	for ctx.Err() == nil {
-		if long = s.holdNewUsers(trialHold, 0); long == 0 {
-			return
-		}
-		s.unbar()
-		s.awaitFewerUsers(ctx, long)
-	}
-	s.holdNewUsers(lastHold, long)
+// user is one request, tunnel or verb inside a session.
+type user struct {
+	*session
+	late bool // it came while the session was being vacated, and should end by itself; needs mu
 }
 
-// holdNewUsers bars them, waits until no more than so many are inside, and returns how many are.
-func (s *session) holdNewUsers(patience time.Duration, inside int) int {
+func (u *user) leave(quiet bool) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.users--
+	if !quiet {
+		u.lastUsed, u.keptAwake = time.Now(), ""
+	}
+	u.dropFromLatecomers()
+}
+
+// lingers says that the user may never end by itself, so nobody is held while it is waited for.
+func (u *user) lingers() {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.dropFromLatecomers()
+}
+
+// dropFromLatecomers needs mu.
+func (u *user) dropFromLatecomers() {
+	if u.late {
+		u.late = false
+		u.latecomers--
+	}
+	wait.Notify(u.fewerUsers)
+}
+
+// vacate returns with new users barred. The stack goes on serving while those who are inside get
+// their time, since one may be a stream. New users are held only for those who came meanwhile.
+func (s *session) vacate() {
 	s.mu.Lock()
-	s.barred = make(chan struct{})
+	s.vacating = true
 	s.mu.Unlock()
-	ctx, cancel := context.WithTimeout(s.ctx, patience)
-	defer cancel()
-	return s.awaitFewerUsers(ctx, inside+1)
+	s.awaitUsers(func() bool { return s.users == s.latecomers })
+
+	s.mu.Lock()
+	s.vacating, s.barred = false, make(chan struct{})
+	s.mu.Unlock()
+	s.awaitUsers(func() bool { return s.latecomers == 0 })
 }
 
 func (s *session) unbar() {
@@ -48,15 +63,16 @@ func (s *session) unbar() {
 	}
 }
 
-// awaitFewerUsers returns how many there are, once that is below the limit or ctx has ended.
-func (s *session) awaitFewerUsers(ctx context.Context, limit int) int {
+// awaitUsers reports whether gone, which runs under mu, came true within vacateTimeout.
+func (s *session) awaitUsers(gone func() bool) bool {
+	ctx, cancel := context.WithTimeout(s.ctx, vacateTimeout)
+	defer cancel()
 	for {
 		s.mu.Lock()
-		users := s.users
+		done := gone()
 		s.mu.Unlock()
-		if users < limit || ctx.Err() != nil {
-			return users
+		if done || wait.On(ctx, s.fewerUsers) != nil {
+			return done
 		}
-		_ = wait.On(ctx, s.userLeft)
 	}
 }
