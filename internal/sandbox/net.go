@@ -11,6 +11,7 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"sync"
 
 	"github.com/cilium/ebpf"
 	"github.com/vishvananda/netlink"
@@ -42,6 +43,7 @@ type Net struct {
 	namespace, home *os.File
 	steering        *ebpf.Map
 	resources       []io.Closer
+	connecting      sync.Mutex
 }
 
 func newNet(home *os.File) (*Net, error) {
@@ -127,26 +129,6 @@ func (n *Net) visit(move, fn func() error) error {
 	}
 	runtime.UnlockOSThread()
 	return err
-}
-
-// Dial connects to a port on the namespace's loopback.
-func (n *Net) Dial(ctx context.Context, port int) (*net.TCPConn, error) {
-	return n.dial(ctx, netip.AddrPort{}, port)
-}
-
-// Probe is like Dial, but reaches a port that is diverted.
-func (n *Net) Probe(ctx context.Context, port int) (*net.TCPConn, error) {
-	return n.dial(ctx, netip.AddrPortFrom(probeAddr, 0), port)
-}
-
-func (n *Net) dial(ctx context.Context, from netip.AddrPort, port int) (*net.TCPConn, error) {
-	dialer := net.Dialer{KeepAlive: -1}
-	var conn *net.TCPConn
-	err := n.Do(func() (err error) {
-		conn, err = dialer.DialTCP(ctx, "tcp4", from, netip.AddrPortFrom(loopback, uint16(port)))
-		return err
-	})
-	return conn, err
 }
 
 // ListeningPorts returns, in order, the TCP ports on which tenants listen.

@@ -1,0 +1,71 @@
+package sandbox
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"os"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A listener whose queue is full drops a SYN, and the kernel would repeat it only after a whole second.
+// Loopback answers at once or not at all, so a dial starts afresh after gaps that grow between these.
+const firstDialGap, maxDialGap = 2 * time.Millisecond, 32 * time.Millisecond
+
+var errQueueFull = errors.New("the listener's queue is full")
+
+// Dial connects to a port on the namespace's loopback.
+func (n *Net) Dial(ctx context.Context, port int) (*net.TCPConn, error) {
+	return n.dial(ctx, netip.Addr{}, port)
+}
+
+// Probe is like Dial, but reaches a port that is diverted.
+func (n *Net) Probe(ctx context.Context, port int) (*net.TCPConn, error) {
+	return n.dial(ctx, probeAddr, port)
+}
+
+func (n *Net) dial(ctx context.Context, from netip.Addr, port int) (*net.TCPConn, error) {
+	to := netip.AddrPortFrom(loopback, uint16(port))
+	for gap := firstDialGap; ; gap = min(2*gap, maxDialGap) {
+		// The dialer's own connect then finds the socket connected.
+		dialer := net.Dialer{KeepAlive: -1, Control: func(_, _ string, socket syscall.RawConn) (err error) {
+			_ = socket.Control(func(fd uintptr) { err = n.connect(int(fd), from, to, gap) }) // it is not closed
+			return err
+		}}
+		var conn net.Conn
+		err := n.Do(func() (err error) {
+			conn, err = dialer.DialContext(ctx, "tcp4", to.String())
+			return err
+		})
+		if err == nil {
+			return conn.(*net.TCPConn), nil
+		} else if !errors.Is(err, errQueueFull) {
+			return nil, err
+		}
+	}
+}
+
+// connect returns once the handshake has ended, well or badly. The kernel keeps the time,
+// since a deadline of Go's would also end a good dial whose thread was kept waiting.
+func (n *Net) connect(fd int, from netip.Addr, to netip.AddrPort, patience time.Duration) error {
+	if from.IsValid() {
+		if err := unix.Bind(fd, &unix.SockaddrInet4{Addr: from.As4()}); err != nil {
+			return os.NewSyscallError("bind", err)
+		}
+	}
+	// Two at once could both be promised a queue's last place. The loser would seem connected, and not be read for seconds.
+	n.connecting.Lock()
+	err := unix.Connect(fd, &unix.SockaddrInet4{Addr: to.Addr().As4(), Port: int(to.Port())})
+	n.connecting.Unlock()
+	if !errors.Is(err, unix.EINPROGRESS) {
+		return os.NewSyscallError("connect", err)
+	}
+	if ready, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLOUT}}, int(patience.Milliseconds())); ready <= 0 {
+		return errQueueFull
+	}
+	return nil
+}
