@@ -147,10 +147,19 @@ func (in *Instance) Dial(ctx context.Context, name app.Part) (net.Conn, error) {
 
 // Parts describes each part.
 func (in *Instance) Parts() map[app.Part]PartStatus {
+	parts := make(map[app.Part]PartStatus, len(app.Parts))
+	for i, status := range in.appendStatuses(make([]PartStatus, 0, len(app.Parts))) {
+		parts[app.Parts[i]] = status
+	}
+	return parts
+}
+
+// appendStatuses must not allocate: that can mean a turn at garbage collection, and every request waits for mu.
+func (in *Instance) appendStatuses(statuses []PartStatus) []PartStatus {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	parts := make(map[app.Part]PartStatus, len(in.parts))
-	for name, p := range in.parts {
+	for _, name := range app.Parts {
+		p := in.parts[name]
 		status := p.status
 		switch {
 		case p.running != nil && in.thawed != nil:
@@ -168,9 +177,9 @@ func (in *Instance) Parts() map[app.Part]PartStatus {
 			stats := p.last.pager.Stats()
 			status.BytesRead, status.Faults, status.FaultTime = stats.BytesRead, stats.Faults, stats.FaultTime
 		}
-		parts[name] = status
+		statuses = append(statuses, status)
 	}
-	return parts
+	return statuses
 }
 
 // Kill ends every process of the stack and returns when they are gone. A process

@@ -60,36 +60,48 @@ func (p *Proxy) deliver(hold context.Context, x *exchange) error {
 	x.ask = stack.Ask{Wake: app.Web, Cause: "request", Path: x.r.URL.Path}
 	for tries := 0; ; tries++ {
 		// A streamed body can be offered only once, so its home is always asked first.
-		if x.home = p.opts.Router.Trusted(name); x.home == nil || tries > 0 || x.streamed != nil {
-			if err := p.locate(hold, x); err != nil {
-				return notSent{err}
-			}
-		}
-		if x.ask.ID = x.home.ID; only != "" && only != x.home.ID {
-			return notSent{route.ErrNoApp}
-		}
-		if x.home.Node == p.opts.Peers.Self() {
-			err = p.sendToApp(hold, x)
-		} else {
-			err = p.sendToHome(hold, x)
-		}
-		if err == nil {
+		if err = p.offer(hold, x, only, tries > 0 || x.streamed != nil); err == nil {
 			return nil
 		}
-		x.home.Doubt()
-		if !wasNotSent(err) || !mayBeElsewhere(err) || !x.rewind() || !wait.For(hold, time.Duration(tries)*retryGap) {
+		elsewhere := wasNotSent(err) && mayBeElsewhere(err)
+		if x.home == nil {
+			return err
+		} else if elsewhere || !wasNotSent(err) { // a refusal says nothing against the home, and asking adds to its load
+			x.home.Doubt()
+		}
+		if !elsewhere || !x.rewind() || !wait.For(hold, time.Duration(tries)*retryGap) {
 			return err
 		}
 	}
 }
 
+// offer sends the request to its app's home, which it leaves in x.home. If only is set, no other app will do.
+func (p *Proxy) offer(hold context.Context, x *exchange, only app.ID, askFirst bool) error {
+	x.home = nil
+	if err := p.lobby.enter(hold, x); err != nil {
+		return notSent{err}
+	}
+	defer p.lobby.leave(x)
+	p.lateness.sample()
+	if !askFirst {
+		x.home = p.opts.Router.Trusted(x.name)
+	}
+	if x.home == nil {
+		if err := p.locate(hold, x); err != nil {
+			return notSent{err}
+		}
+	}
+	if x.ask.ID = x.home.ID; only != "" && only != x.home.ID {
+		return notSent{route.ErrNoApp}
+	}
+	if x.home.Node == p.opts.Peers.Self() {
+		return p.sendToApp(hold, x)
+	}
+	return p.sendToHome(hold, x)
+}
+
 // locate holds the request until its app is awake somewhere.
 func (p *Proxy) locate(hold context.Context, x *exchange) error {
-	if !p.held.enter(x.name) {
-		return errTooManyHeld
-	}
-	defer p.held.leave(x.name)
-	p.lateness.sample()
 	guess, err := p.opts.Router.Guess(hold, x.name)
 	if err != nil {
 		return err

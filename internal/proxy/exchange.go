@@ -29,7 +29,9 @@ type exchange struct {
 	began  time.Time
 	queued time.Duration // in the kernel, before it began
 	stall  time.Duration // how long its answer may wait for a processor
+	name   string        // of the app
 	ask    stack.Ask
+	seated bool // in the lobby
 	// forEntry says that w leads to another node's proxy, not to the client.
 	forEntry bool
 	streamed *streamedBody // nil if the body is held, or there is none
@@ -38,7 +40,6 @@ type exchange struct {
 	wake, timing string
 
 	// On the entry only.
-	name    string
 	home    *route.Home
 	observe func(Observation)
 }

@@ -23,12 +23,18 @@ func (p *Proxy) serveHome(w http.ResponseWriter, r *http.Request) {
 	left, _ := strconv.Atoi(millis) // without a time the request is refused
 	x := &exchange{w: w, r: r, began: time.Now(), forEntry: true, offered: true}
 	x.ask = stack.Ask{ID: app.ID(id), Wake: app.Web, Cause: "request", Path: r.URL.Path}
+	x.name = x.ask.ID.Name()
 	if err := x.takeBody(); err != nil {
 		x.fail(notSent{err})
 		return
 	}
 	hold, cancel := x.hold(time.Duration(left)*time.Millisecond, 0) // the entry watches the 5 s
 	defer cancel()
+	if err := p.lobby.enter(hold, x); err != nil {
+		x.fail(notSent{err})
+		return
+	}
+	defer p.lobby.leave(x)
 	switch err := p.sendToApp(hold, x); {
 	case err == nil:
 	case wasNotSent(err) && mayBeElsewhere(err):
@@ -36,7 +42,7 @@ func (p *Proxy) serveHome(w http.ResponseWriter, r *http.Request) {
 	default:
 		x.fail(err)
 		if !errors.Is(err, stack.ErrHealthy) && r.Context().Err() == nil {
-			p.failureLog.Do(func() { p.opts.Logger.Warn("forwarded request failed", "app", x.ask.ID.Name(), "error", err) })
+			p.failureLog.Do(func() { p.opts.Logger.Warn("forwarded request failed", "app", x.name, "error", err) })
 		}
 	}
 }
@@ -58,6 +64,7 @@ func (p *Proxy) sendToApp(hold context.Context, x *exchange) error {
 		}
 		return notSent{err}
 	}
+	p.lobby.leave(x)
 	ctx, release := upstream.WhileAlive(x.r.Context(), pass.Context())
 	defer release()
 	delete(x.r.Header, forwardHeader)

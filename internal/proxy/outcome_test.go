@@ -20,6 +20,7 @@ import (
 	"tidewell/internal/pace"
 	"tidewell/internal/proxy"
 	"tidewell/internal/stack"
+	"tidewell/internal/upstream"
 )
 
 func requireOutcome(t *testing.T, resp *http.Response, status int, outcome proxy.Outcome) {
@@ -219,4 +220,37 @@ func TestGateRunsAheadOnlyOnceTheClientCanSendNoMore(t *testing.T) {
 			require.EqualValues(t, c.ahead, r.ahead.Swap(0), "request %d", i)
 		}
 	})
+}
+
+func TestRequestsThatWaitForAConnectionAreBoundedAndThoseInTheAppAreNot(t *testing.T) {
+	const waiting = proxy.MaxHeldPerApp
+	answer, connect := make(chan struct{}), make(chan struct{})
+	r := newRig(t, 1, func(_ http.ResponseWriter, req *http.Request) {
+		if req.URL.Path == "/slow" {
+			<-answer
+		}
+	})
+	r.pool = upstream.NewPool(func(context.Context) (net.Conn, error) {
+		<-connect
+		return net.Dial("tcp", r.app.Listener.Addr().String())
+	})
+	var clients sync.WaitGroup
+	defer clients.Wait()
+	defer close(answer)
+	for range waiting {
+		req := r.request(http.MethodGet, "/slow", nil)
+		clients.Go(func() {
+			if resp, err := once.Do(req); assert.NoError(t, err) {
+				assert.Equal(t, http.StatusOK, resp.StatusCode)
+				_ = resp.Body.Close()
+			}
+		})
+	}
+	require.Eventually(t, func() bool { return r.passes.Load() == waiting }, 10*time.Second, time.Millisecond)
+	resp, _ := r.post("/", "")
+	close(connect)
+	requireOutcome(t, resp, http.StatusServiceUnavailable, proxy.Refused)
+	require.Eventually(t, func() bool { return r.reached.Load() == waiting }, 10*time.Second, time.Millisecond)
+	resp, _ = r.post("/", "")
+	requireOutcome(t, resp, http.StatusOK, "")
 }

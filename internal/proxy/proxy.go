@@ -18,7 +18,6 @@ import (
 	"log/slog"
 	"net/http"
 	"net/netip"
-	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -29,12 +28,8 @@ import (
 	"tidewell/internal/upstream"
 )
 
-// Limits. A request that passes one is refused at once.
-const (
-	MaxHeaderBytes = 64 << 10
-	MaxHeld        = 10000 // requests that wait for a wake, on one node
-	MaxHeldPerApp  = 1000
-)
+// MaxHeaderBytes bounds a request's header.
+const MaxHeaderBytes = 64 << 10
 
 const (
 	slowClientTime = 30 * time.Second // for a header, and for a body that is held
@@ -80,7 +75,7 @@ func AdmitTo(stacks *stack.Manager) func(context.Context, stack.Ask) (Pass, erro
 // Proxy is the entry for clients, and the home for other nodes' proxies.
 type Proxy struct {
 	opts     Options
-	held     heldCount
+	lobby    lobby
 	lateness lateness
 	homes    *upstream.Peers
 	homeSide *http.Server
@@ -93,7 +88,7 @@ func New(opts Options) *Proxy {
 	if opts.Logger == nil {
 		opts.Logger = slog.Default()
 	}
-	p := &Proxy{opts: opts, held: heldCount{byApp: map[string]int{}}, homes: upstream.NewPeers(opts.Peers, homeService)}
+	p := &Proxy{opts: opts, lobby: lobby{seated: map[string]int{}}, homes: upstream.NewPeers(opts.Peers, homeService)}
 	p.failureLog.Interval = 100 * time.Millisecond
 	p.homeSide = &http.Server{
 		Handler: http.HandlerFunc(p.serveHome), MaxHeaderBytes: 2 * MaxHeaderBytes, IdleTimeout: keepAliveTime,
@@ -119,30 +114,3 @@ func (p *Proxy) Server() *http.Server {
 
 // Shutdown stops serving other nodes, once their requests have ended or ctx has.
 func (p *Proxy) Shutdown(ctx context.Context) error { return p.homeSide.Shutdown(ctx) }
-
-// heldCount bounds the requests that wait for a wake.
-type heldCount struct {
-	mu    sync.Mutex
-	total int
-	byApp map[string]int
-}
-
-func (h *heldCount) enter(name string) bool {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if h.total >= MaxHeld || h.byApp[name] >= MaxHeldPerApp {
-		return false
-	}
-	h.total++
-	h.byApp[name]++
-	return true
-}
-
-func (h *heldCount) leave(name string) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.total--
-	if h.byApp[name]--; h.byApp[name] == 0 {
-		delete(h.byApp, name)
-	}
-}

@@ -32,6 +32,7 @@ func (p *Proxy) sendToHome(hold context.Context, x *exchange) error {
 	if err != nil {
 		return notSent{fmt.Errorf("%w: %w", upstream.ErrServerGone, err)}
 	}
+	p.lobby.leave(x)
 	ctx, release := upstream.WhileAlive(x.r.Context(), home.Alive)
 	defer release()
 	until, _ := hold.Deadline()

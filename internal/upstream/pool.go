@@ -9,6 +9,7 @@ package upstream
 import (
 	"bufio"
 	"context"
+	"fmt"
 	"io"
 	"net"
 	"slices"
@@ -24,6 +25,10 @@ const (
 	// A request that crosses the server's close could not be resent.
 	appIdleTime  = time.Second
 	maxIdleConns = 1024
+	// MaxDials is how many connections a pool makes at once. A new one costs as much as ten requests, so
+	// without a limit a node that has fallen behind does nothing but dial. A limit on the
+	// connections in use would cap slow apps instead, which cost it nothing.
+	MaxDials = 16
 )
 
 // Pool keeps connections to one server. An empty pool has no goroutine or timer.
@@ -32,7 +37,9 @@ type Pool struct {
 	// only for a server that never closes an idle connection.
 	IdleTime time.Duration
 
-	dial func(context.Context) (net.Conn, error)
+	dial     func(context.Context) (net.Conn, error)
+	dials    chan struct{} // has a token for each that is under way
+	handOver chan *Conn    // to the caller of Get that has waited longest
 
 	mu         sync.Mutex
 	idle       []*Conn     // oldest first
@@ -42,7 +49,7 @@ type Pool struct {
 
 // NewPool returns a pool that makes its connections with dial.
 func NewPool(dial func(context.Context) (net.Conn, error)) *Pool {
-	return &Pool{IdleTime: appIdleTime, dial: dial}
+	return &Pool{IdleTime: appIdleTime, dial: dial, dials: make(chan struct{}, MaxDials), handOver: make(chan *Conn)}
 }
 
 // CloseIdle closes the idle connections, and those in use once their requests end.
@@ -69,19 +76,17 @@ func (p *Pool) Warm(ctx context.Context) {
 // Get returns a kept connection or a new one. The context bounds only this call.
 func (p *Pool) Get(ctx context.Context) (*Conn, error) {
 	for {
-		p.mu.Lock()
-		generation, last := p.generation, len(p.idle)-1
-		if last < 0 {
-			p.mu.Unlock()
-			socket, err := p.dial(ctx)
-			if err != nil {
-				return nil, err
+		c := p.takeIdle()
+		if c == nil {
+			select {
+			case c = <-p.handOver:
+			case p.dials <- struct{}{}:
+				defer func() { <-p.dials }()
+				return p.open(ctx)
+			case <-ctx.Done():
+				return nil, fmt.Errorf("wait for a connection: %w", ctx.Err())
 			}
-			return p.newConn(socket, generation), nil
 		}
-		c := p.idle[last]
-		p.idle = slices.Delete(p.idle, last, last+1)
-		p.mu.Unlock()
 		if time.Since(c.idleSince) < p.IdleTime && c.quiet() {
 			return c, nil
 		}
@@ -89,20 +94,49 @@ func (p *Pool) Get(ctx context.Context) (*Conn, error) {
 	}
 }
 
+func (p *Pool) takeIdle() (c *Conn) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if last := len(p.idle) - 1; last >= 0 {
+		c = p.idle[last]
+		p.idle = slices.Delete(p.idle, last, last+1)
+	}
+	return c
+}
+
+func (p *Pool) open(ctx context.Context) (*Conn, error) {
+	p.mu.Lock()
+	generation := p.generation
+	p.mu.Unlock()
+	socket, err := p.dial(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return p.newConn(socket, generation), nil
+}
+
 func (p *Pool) put(c *Conn) {
 	c.idleSince, c.Meanwhile = time.Now(), nil
+	if !p.keep(c) {
+		_ = c.socket.Close()
+	}
+}
+
+func (p *Pool) keep(c *Conn) bool {
 	p.mu.Lock()
-	keep := c.generation == p.generation && len(p.idle) < maxIdleConns
-	if keep {
+	defer p.mu.Unlock()
+	if c.generation != p.generation || len(p.idle) >= maxIdleConns {
+		return false
+	}
+	select {
+	case p.handOver <- c:
+	default:
 		p.idle = append(p.idle, c)
 		if p.sweeper == nil {
 			p.sweeper = time.AfterFunc(p.IdleTime, p.sweep)
 		}
 	}
-	p.mu.Unlock()
-	if !keep {
-		_ = c.socket.Close()
-	}
+	return true
 }
 
 func (p *Pool) sweep() {

@@ -1,0 +1,64 @@
+package proxy
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"tidewell/internal/wait"
+)
+
+// How many requests a node holds, whether for a wake or for a connection.
+const (
+	MaxHeld       = 10000
+	MaxHeldPerApp = 1000
+)
+
+// standingTime is how long a request that finds no seat waits before its second and last try. That lets
+// a burst pass, and keeps clients that repeat a refused request at once from taking the processors.
+const standingTime = 500 * time.Millisecond
+
+// lobby bounds the requests that have yet to be sent on. Seats are counted for each app,
+// so that one app's flood is refused and its neighbours' requests are not.
+type lobby struct {
+	mu       sync.Mutex
+	total    int
+	seated   map[string]int
+	standing int
+}
+
+// enter gives the request a seat, or fails with errTooManyHeld.
+func (l *lobby) enter(hold context.Context, x *exchange) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.hasSeat(x.name) && l.standing < MaxHeld {
+		l.standing++
+		l.mu.Unlock()
+		wait.For(hold, standingTime)
+		l.mu.Lock()
+		l.standing--
+	}
+	if !l.hasSeat(x.name) {
+		return errTooManyHeld
+	}
+	l.total++
+	l.seated[x.name]++
+	x.seated = true
+	return nil
+}
+
+func (l *lobby) hasSeat(name string) bool { return l.total < MaxHeld && l.seated[name] < MaxHeldPerApp }
+
+// leave frees the request's seat, if it has one.
+func (l *lobby) leave(x *exchange) {
+	if !x.seated {
+		return
+	}
+	x.seated = false
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.total--
+	if l.seated[x.name]--; l.seated[x.name] == 0 {
+		delete(l.seated, x.name)
+	}
+}

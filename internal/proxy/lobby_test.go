@@ -1,0 +1,50 @@
+package proxy
+
+import (
+	"strconv"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestLobbyRefusesAFloodAndSeatsItsNeighbour(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := lobby{seated: map[string]int{}}
+		enter := func(name string) (*exchange, time.Duration, error) {
+			x, began := &exchange{name: name}, time.Now()
+			err := l.enter(t.Context(), x)
+			return x, time.Since(began), err
+		}
+		fill := func(name string) (last *exchange) {
+			for range MaxHeldPerApp {
+				last, _, _ = enter(name)
+				require.True(t, last.seated)
+			}
+			return last
+		}
+		seated := fill("flooded")
+		refused, took, err := enter("flooded")
+		require.ErrorIs(t, err, errTooManyHeld)
+		require.Equal(t, standingTime, took)
+		l.leave(refused)
+
+		neighbour, took, err := enter("quiet")
+		require.NoError(t, err)
+		require.Zero(t, took)
+		l.leave(neighbour)
+		l.leave(neighbour)
+		require.Equal(t, map[string]int{"flooded": MaxHeldPerApp}, l.seated)
+
+		time.AfterFunc(standingTime/2, func() { l.leave(seated) })
+		_, _, err = enter("flooded")
+		require.NoError(t, err, "a seat came free while it stood")
+
+		for i := 1; i < MaxHeld/MaxHeldPerApp; i++ {
+			fill(strconv.Itoa(i))
+		}
+		_, _, err = enter("quiet")
+		require.ErrorIs(t, err, errTooManyHeld)
+	})
+}
