@@ -84,7 +84,7 @@ func (p *Proxy) offer(hold context.Context, x *exchange, only app.ID, askFirst b
 	defer p.lobby.leave(x)
 	p.lateness.sample()
 	if !askFirst {
-		x.home = p.opts.Router.Trusted(x.name)
+		x.home = p.trustedHome(hold, x.name)
 	}
 	if x.home == nil {
 		if err := p.locate(hold, x); err != nil {
@@ -98,6 +98,14 @@ func (p *Proxy) offer(hold context.Context, x *exchange, only app.ID, askFirst b
 		return p.sendToApp(hold, x)
 	}
 	return p.sendToHome(hold, x)
+}
+
+// trustedHome returns nil unless the app has just answered, on a node that is still there.
+func (p *Proxy) trustedHome(hold context.Context, name string) *route.Home {
+	if home := p.opts.Router.Trusted(name); home != nil && (home.Node == p.opts.Peers.Self() || p.opts.Router.IsAlive(hold, home)) {
+		return home
+	}
+	return nil
 }
 
 // locate holds the request until its app is awake somewhere.

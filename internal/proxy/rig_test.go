@@ -40,9 +40,12 @@ type rig struct {
 	ahead   atomic.Int64 // rounds of the gate that were asked for before the output
 
 	locate func(context.Context) (stack.Answer, error)
+	ping   func(context.Context) error // of the home; nil if it always answers
 	admit  func() error
 	gate   func(context.Context) error
 	wake   [2]string
+
+	replicas []peer.ID // unless cutOff
 
 	pool  *upstream.Pool
 	epoch context.Context
@@ -76,7 +79,8 @@ func everyWay(t *testing.T, test func(t *testing.T, start func(http.HandlerFunc)
 
 func newRig(t testing.TB, entry int, app http.HandlerFunc) *rig {
 	r := &rig{
-		t: t, entry: entry, admit: func() error { return nil }, gate: func(context.Context) error { return nil },
+		t: t, entry: entry, replicas: []peer.ID{homeID},
+		admit: func() error { return nil }, gate: func(context.Context) error { return nil },
 		locate: func(context.Context) (stack.Answer, error) { return stack.Answer{Node: homeID, Ready: true}, nil },
 	}
 	network := new(peertest.Network)
@@ -126,7 +130,7 @@ func (r *rig) Lookup(_ context.Context, name string) (directory.App, error) {
 	if r.cutOff {
 		return directory.App{ID: "shop.1", Replicas: []peer.ID{relayID}}, nil
 	}
-	return directory.App{ID: "shop.1", Replicas: []peer.ID{homeID}}, nil
+	return directory.App{ID: "shop.1", Replicas: r.replicas}, nil
 }
 
 func (r *rig) Hint(ctx context.Context, key string) (directory.Entry, error) { return r.Get(ctx, key) }
@@ -146,9 +150,12 @@ func (r *rig) Locate(ctx context.Context, node peer.ID, _ stack.Ask) (stack.Answ
 	return r.locate(ctx)
 }
 
-func (r *rig) Ping(_ context.Context, node peer.ID) error {
+func (r *rig) Ping(ctx context.Context, node peer.ID) error {
 	if r.cutOff && node == homeID {
 		return peer.ErrUnreachable
+	}
+	if r.ping != nil && node == homeID {
+		return r.ping(ctx)
 	}
 	return nil
 }

@@ -22,10 +22,12 @@ import (
 
 const (
 	cacheEntries = 16384
-	// trustTime is how long after its last answer a home gets requests without being
-	// asked first. A request sent to a home that has just gone silent cannot be
-	// retried, so this bounds how many a fault can turn into 502s.
+	// trustTime is how long after its last answer a home gets requests without being asked where the app is.
 	trustTime = 500 * time.Millisecond
+	// freshTime is how long it gets them without a ping. A request sent to a home that has gone
+	// silent cannot be retried, so this bounds how many a fault can turn into 502s. The sockets
+	// of a killed process can take requests for a fifth of a second more.
+	freshTime = 20 * time.Millisecond
 )
 
 // ErrNoApp means that a quorum of the directory knows no such app.
@@ -99,6 +101,13 @@ func (r *Router) Trusted(name string) *Home {
 		return home
 	}
 	return nil
+}
+
+// IsAlive reports whether a trusted home has answered a request within freshTime, or
+// answers a ping before the trust runs out. Requests for all of a node's apps share the ping.
+func (r *Router) IsAlive(ctx context.Context, home *Home) bool {
+	left := time.Duration(home.trustedUntil.Load() - sinceStart())
+	return left > trustTime-freshTime || r.silences.Answers(ctx, home.Node, left)
 }
 
 // Guess returns the app's last known home, or the one that it prefers.
