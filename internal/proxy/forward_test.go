@@ -165,3 +165,28 @@ func TestHTTP2(t *testing.T) {
 	defer resp.Body.Close()
 	requireOutcome(t, resp, http.StatusBadRequest, proxy.Invalid)
 }
+
+func TestTheStackIsToldOfResponsesThatMayNeverEnd(t *testing.T) {
+	everyWay(t, func(t *testing.T, start func(http.HandlerFunc) *rig) {
+		r := start(func(w http.ResponseWriter, req *http.Request) {
+			w.Header().Set("Content-Type", req.Header.Get("Accept"))
+			if req.Header.Get("Upgrade") != "" {
+				w.Header()["Connection"], w.Header()["Upgrade"] = req.Header["Connection"], req.Header["Upgrade"]
+				w.WriteHeader(http.StatusSwitchingProtocols)
+			}
+		})
+		for _, c := range []struct {
+			header  http.Header
+			streams int
+		}{
+			{http.Header{"Accept": {"text/html"}}, 0},
+			{http.Header{"Accept": {"Text/Event-Stream; charset=utf-8"}}, 1},
+			{http.Header{"Connection": {"Upgrade"}, "Upgrade": {"websocket"}}, 1},
+		} {
+			req := r.request(http.MethodGet, "/", nil)
+			req.Header = c.header
+			require.Less(t, r.open(req).StatusCode, http.StatusMultipleChoices)
+			require.EqualValues(t, c.streams, r.streams.Swap(0), c.header)
+		}
+	})
+}

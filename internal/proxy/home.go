@@ -74,6 +74,15 @@ func (p *Proxy) sendToApp(hold context.Context, x *exchange) error {
 		return err
 	}
 	defer resp.Close()
+	if isStream(resp.Response) {
+		pass.Streams()
+	}
 	x.noteWake(pass.Wake())
 	return x.relay(ctx, resp)
+}
+
+// isStream reports whether a response may go on for ever.
+func isStream(resp *http.Response) bool {
+	kind, _, _ := strings.Cut(resp.Header.Get("Content-Type"), ";")
+	return resp.StatusCode == http.StatusSwitchingProtocols || strings.EqualFold(strings.TrimSpace(kind), "text/event-stream")
 }

@@ -43,6 +43,7 @@ type Pass interface {
 	Confirm(context.Context) error
 	Context() context.Context
 	Wake() (origin, serverTiming string)
+	Streams()
 	Done()
 }
 

@@ -37,6 +37,7 @@ type rig struct {
 	lag     atomic.Int64 // how long the entry leaves a new connection unread, as a time.Duration
 	reached atomic.Int64 // requests that the app has seen
 	passes  atomic.Int64 // that are open
+	streams atomic.Int64 // passes that were said to be streams
 	ahead   atomic.Int64 // rounds of the gate that were asked for before the output
 
 	locate func(context.Context) (stack.Answer, error)
@@ -166,6 +167,7 @@ func (r *rig) ConfirmAhead(context.Context)      { r.ahead.Add(1) }
 func (r *rig) Confirm(ctx context.Context) error { return r.gate(ctx) }
 func (r *rig) Context() context.Context          { return r.epoch }
 func (r *rig) Wake() (origin, timing string)     { return r.wake[0], r.wake[1] }
+func (r *rig) Streams()                          { r.streams.Add(1) }
 func (r *rig) Done()                             { r.passes.Add(-1) }
 
 // once never resends: net/http does so only on a connection that it has kept.
