@@ -19,14 +19,14 @@ The prototype left two holes: `MADV_WIPEONFORK` sends no event, and `MADV_REMOVE
 | Load all shared memory before running | PostgreSQL's 128 MB of buffers on each wake |
 
 Chosen: a seccomp filter holds these calls, the pager loads their range, and the call goes on. After that one rule covers them all: a page that was loaded once and faults again is zeros.
-It also means that extents never move, so a process's state is two bitmaps over the image's own table, and a fork copies only those.
+It also means that extents never move, so a process's state is a few bitmaps over the image's own table, and a fork copies only those. Markers have since replaced the hold on `MADV_WIPEONFORK`.
 
 The twin test passed 100 seeds at once, which proved little until we took the guards out. Of 6 seeds, all 6 failed without the hold on `MADV_WIPEONFORK`, on `MADV_REMOVE` or on `mremap`.
 Three failed without the check for areas that a fork did not inherit (`MADV_DONTFORK`, which V8 sets on its whole heap, and which sends no event either).
 
 ## Smaller decisions
 
-- **Which userfaultfd belongs to which fork.** The event has no pid. A save write-protects one page through the process's `pagemap`, and sees which descriptor can lift that. It costs one page saved again.
+- **Which userfaultfd belongs to which fork.** The event has no pid. The pager registers a spare page through each descriptor in turn, and sees in the process's `pagemap` which one shows.
 - **Shared memory is compared by hash.** Write protection lives in a process's page tables, so a backend that wrote and exited would take the evidence with it.
 - **A save never resets the protection.** Each is relative to the image that was restored, so a cancelled save needs no undoing. A repeat writes the same pages again.
 - **Zero faults fill 128 pages** with the kernel's shared zero page. The prototype took 28,000 of them, one at a time, for a Redis reload.
@@ -75,50 +75,50 @@ either is. The two cases that must be told apart are "copied, then discarded" an
 
 | Option | Verdict |
 |---|---|
-| Hold `fork` or `MADV_DONTNEED` with the seccomp filter | A signal makes a held call fail with `EINTR`, which programs do not expect of either |
-| Put a marker for every pending page in the page tables, so that each is its own evidence | Exact, but 5 to 14 ms a GB at every wake, and 3.5 ms to tear down (a C program, Linux 7.3) |
+| Hold every `fork` or `MADV_DONTNEED` with the seccomp filter | A signal makes a held call fail with `EINTR`, which programs do not expect of either. A shell gets `SIGCHLD` as it forks a pipeline |
 | A second userfaultfd, whose count of events says that a fork is under way | A second round trip for every fork, and the answer is stale by the time of the read |
 | Look at the threads in `/proc` before each read | A read for each thread and event, and a fork's pid is not known |
-| **A clock in the address space** | Shipped. `UFFDIO_REGISTER` is the one call that changes an address space while events are under way. It takes 0.75 µs, under the lock that a fork copies under |
+| A clock in the address space | Shipped first, and last in `5a566da`. Not exact |
+| A marker for every pending page in the page tables, so that each is its own evidence | Exact, but it costs what the heap holds |
+| **Markers, and for a large process only once it forks** | Shipped |
 
-The pager advances the clock while the sender waits in the queue, which is after its call began and before it has any effect. The child's copy of the clock then decides. Only if it says "under way
-or over" are the child's page tables asked: a page of the range in memory means that the effect had not come.
+### The clock
 
-The first clock was unary, a page for each event, and was cleared at a moment without events. A thread that discarded in a loop beside one that forked left no such moment,
-so its 16,384 pages ran out and the part was killed. Gray code never runs out. It needs a row for each generation, because a child runs at once, and its own events can come before the pager has read its parent's time.
+`UFFDIO_REGISTER` changes an address space even while events are under way, so the pager counted in Gray code on spare pages, while the sender waited in the queue. The child's copy of the count gave the order.
+It added 10 µs to a `madvise`, and nothing to a wake. But a read cannot be undone and there is no peeking, so "the sender waits" rested on `poll`, which also reports faults, and a signal can withdraw a fault.
 
-### Knowing that the sender waits
+| What was wrong with it | Test |
+|---|---|
+| `mremap` grew in place over another thread's unmap, and a fork followed before that was read: the child had the old content | `regrow.c`: wrong in 2 runs of 2 |
+| After 256 later discards, a `madvise` that had yet to take effect showed in part | `lazyfree.c crowded`: wrong in 4 of 4 |
+| With signals the order could be unknown, and the part was killed: 2 runs of 40 at 1,000 signals a second, 15 of 20 at 20,000 | `race.c signalled`: failed in 1 of 4 |
+| Two withdrawn faults in a row could have passed for a waiting sender, and given a child zeros | Never seen, and we could not exclude it |
 
-A read cannot be undone and there is no peeking, so this rests on `poll`, which also reports faults. A signal can withdraw a fault, and the read then gets an event that came after the tick.
-The pager checks `poll`, that an event is under way, that `fdinfo` shows no unread fault, and `poll` again. If it reads an event all the same, it ticks afterwards, and a child that was copied between the two
-ticks and has no page as evidence gets the part killed. We tried to provoke that, with 4,000 discards against a forking thread and a third thread that takes faults and signals without pause:
+### Markers
 
-| Signals a second | Runs killed | Runs with wrong memory |
+Write protection on an empty entry leaves a marker, which a fork copies and `MADV_DONTNEED` drops under the same locks as a page. A child's pid is not known, so its markers cannot be read. But `UFFDIO_ZEROPAGE`
+fails on a marker and `UFFDIO_COPY` does not: the pager offers zeros first, and copies the content if they are refused. Every marking checks that the kernel still does so. `MADV_DONTFORK` and `MADV_WIPEONFORK` then need no care at all.
+
+Marking takes 8 ms a GB and tearing down 6 (a C program, Linux 7.3). Through `PAGEMAP_SCAN` the marking takes 6. The first version marked every process at the wake.
+`tidelab bench lone --runtimes python,go --stacks 2 --wakes 50 --idle 0s --rest 300ms`, 1 GB heaps, 32 cores, Linux 6.18, alternating:
+
+| | p50, ms | CPU a wake, ms |
 |---|---|---|
-| None, and no third thread | 0 of 20 | 0 |
-| 1,000 | 2 of 40 | 0 |
-| 20,000 | 15 of 20 | 0 |
+| The clock (`5a566da`) | 47.0, 42.1, 39.2, 41.0 | 106, 99, 103, 118 |
+| Markers at every wake | 45.0, 46.4, 39.3, 39.9 | 115, 120, 113, 112 |
 
-This is evidence and not proof. It is fooled if each of the two polls sees a different fault and both are withdrawn, while another event is under way. For harm, a whole copy and the start of a `madvise` must
-then fit between the tick and the read, and the forking thread must stall before its report. We found no way to exclude that. The runs above did not produce it.
+The wait hid it, but a storm is short of CPU, and the cost grows with the heap. Ways to spare the large processes, most of which never fork:
 
-### What it costs
-
-Five runs each on an idle machine of 32 vCPUs, Linux 6.18: `go test ./internal/pager -bench Event` and `go test ./internal/capture -bench Postgres`. Medians, with ranges.
-
-| | Without the clock | With it |
-|---|---|---|
-| `fork`, exit and wait, µs | 701 (605 to 752) | 725 (712 to 845) |
-| `madvise` of a pending page, µs | 34 (26 to 41) | 44 (39 to 53) |
-| A fault that needs no disk, µs | 23 (15 to 25) | 24 (20 to 26) |
-| PostgreSQL: restore, connect and update, ms | 15.3 (15.2 to 15.8) | 15.3 (14.7 to 16.3) |
+| Option | Verdict |
+|---|---|
+| Mark at the first event | Allocators send one in many wakes, and then a request waits for it |
+| No markers until a fork, and kill if that fork is in doubt | `free` and then `fork` is in doubt whenever the pager is off the CPU in between |
+| Hold only the forks that are called from the large process's own code, if its handlers restart calls | Chosen. A program that it starts has its code elsewhere. A server's master has its workers' code, so its handlers count too: a test failed without that |
 
 ### What is left
 
-- A `madvise` that is under way can show in part. With these events on, the kernel drops its lock between mappings, so the loaded pages of the first are gone whatever a pager does. Within one mapping it
-  takes a stalled thread and also 256 later discards, or another call on the same range. Each page holds its old content or zeros, in a range that the program has given up.
-- `mremap` that grows in place sends no event. If it grows over another thread's unmap and a fork follows before that is read, the child's area looks like the one that was unmapped. Loading the neighbours on
-  every `realloc` would close it, and so would killing on any fork that races with such an unmap. Both would hurt far more programs than it does.
+A `madvise` that is under way can show in part. With these events on, the kernel drops its lock between mappings, so the loaded pages of the first are gone whatever a pager does.
+The same holds if a process gets its markers between a `madvise`'s report and its effect. Each page holds its old content or zeros, in a range that the program has given up.
 
 ## A fork as the node dies
 
@@ -146,5 +146,5 @@ We read Linux 6.12 for every way that a page can come or go unannounced. The fir
 | `remap_file_pages` makes an unregistered mapping, with no event | Zeros in shared memory | Held by the filter |
 | `shmat` with `SHM_REMAP` unmaps with no event | The old content, once a neighbour grew over the place | Held by the filter |
 | With `shmem_enabled=always`, a write to a memfd allocates 2 MB | Zeros around the pages that a held call loaded | The pager copies through a mapping of its own |
-| An unmap was undone for every fork until a moment without events | The old content, in an area that `mremap` had put there | The clock decides for unmaps too |
-| A fill looks for its area before it checks for events the second time | "Unmapped" could void a page that a fork under way still had | It checks again |
+| An unmap was undone for every fork until a moment without events | The old content, in an area that `mremap` had put there | That area has no markers |
+| A fill looks for its area before it checks for events the second time | "Unmapped" could void a page that a fork under way still had | The fork's own markers decide |

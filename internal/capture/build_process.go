@@ -143,8 +143,8 @@ func (b *program) finishProcess(p *process) {
 		t.Call(unix.SYS_PRCTL, unix.PR_SET_DUMPABLE, 0)
 	}
 	// The program's own children need no copy of the workspace.
-	const clockEnd = pager.ClockStart + pager.ClockBytes
-	t.Call(unix.SYS_MADVISE, clockEnd, engineEnd-clockEnd, unix.MADV_DONTFORK, 0, 0, pager.Untrapped).Allow(unix.ENOMEM)
+	const tagEnd = pager.TagAddress + pageBytes
+	t.Call(unix.SYS_MADVISE, tagEnd, engineEnd-tagEnd, unix.MADV_DONTFORK, 0, 0, pager.Untrapped).Allow(unix.ENOMEM)
 	b.ready.countDown(t)
 	t.Call(unix.SYS_CLOSE, b.reportFD)
 }

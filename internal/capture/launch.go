@@ -40,7 +40,7 @@ func (r *Restored) launch() (*os.File, error) {
 
 	file := t.Take(r.workspace.fd)
 	t.Take(treeEnd)
-	t.InstallFilter(pager.TrapFilter(), pager.TrapFlags).Expect(inheritedTrapFD)
+	t.InstallFilter(r.pager.TrapFilter(), pager.TrapFlags).Expect(inheritedTrapFD)
 	builder, failed, forked := t.NewLabel(), t.NewLabel(), t.NewLabel()
 	t.Fork(0, unix.SIGCHLD, r.program.family.builder.pid, builder)
 	t.Jump(forked)

@@ -227,6 +227,7 @@ func (r *Restored) plan(opts RestoreOptions) (*program, error) {
 		}
 		in.hardLimits[resource] = limit.Max
 	}
+	r.pager.PlanForks(saved.forkers())
 	return newProgram(in), nil
 }
 

@@ -51,7 +51,7 @@ func (w *workspace) enter(t *stub.Table, file stub.Step) {
 	const flags = unix.MAP_SHARED | unix.MAP_FIXED_NOREPLACE
 	t.Call(unix.SYS_MMAP, w.base, pageBytes, unix.PROT_READ|unix.PROT_EXEC, flags, file, 0)
 	t.Call(unix.SYS_MMAP, w.base+pageBytes, len(w.memory)-pageBytes, unix.PROT_READ|unix.PROT_WRITE, flags, file, pageBytes)
-	t.Call(unix.SYS_MMAP, pager.ClockStart, pager.ClockBytes, unix.PROT_NONE, flags, file, 0)
+	t.Call(unix.SYS_MMAP, pager.TagAddress, pageBytes, unix.PROT_NONE, flags, file, 0)
 	t.Enter(w.base, w.base+pageBytes)
 }
 

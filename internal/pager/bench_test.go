@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"tidewell/internal/capture/capturetest"
 )
@@ -82,4 +83,28 @@ func BenchmarkNode(b *testing.B) {
 		slices.Sort(samples[name])
 		b.ReportMetric(samples[name][len(samples[name])/2], name)
 	}
+}
+
+// BenchmarkMark times the wake of a 1 GB heap that a fork would copy, and then its first fork.
+func BenchmarkMark(b *testing.B) {
+	s := boot(b, compile(b, "heap"), strconv.Itoa(1024))
+	s.Cycle()
+	var took, cpu, forked time.Duration
+	for b.Loop() {
+		s.Sleep()
+		var before, after unix.Rusage
+		require.NoError(b, unix.Getrusage(unix.RUSAGE_SELF, &before))
+		began := time.Now()
+		s.Wake()
+		took += time.Since(began)
+		require.NoError(b, unix.Getrusage(unix.RUSAGE_SELF, &after))
+		cpu += time.Duration(after.Utime.Nano() + after.Stime.Nano() - before.Utime.Nano() - before.Stime.Nano())
+		began = time.Now()
+		s.do("fork", 0, 0)
+		forked += time.Since(began)
+	}
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(took.Seconds()*1000/float64(b.N), "ms/wake")
+	b.ReportMetric(cpu.Seconds()*1000/float64(b.N), "cpu-ms/wake")
+	b.ReportMetric(forked.Seconds()*1000/float64(b.N), "ms/fork")
 }

@@ -63,3 +63,18 @@ func (p *Pager) Reserves() (count int) {
 	}
 	return count
 }
+
+// Stall keeps the first space's messages unread until goOn.
+func (p *Pager) Stall() (goOn func()) {
+	s := p.originals[0].space
+	s.mu.Lock()
+	return s.mu.Unlock
+}
+
+// Marked reports whether the first space has its markers.
+func (p *Pager) Marked() bool {
+	s := p.originals[0].space
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.mayFork
+}

@@ -31,9 +31,7 @@ func (s *space) fault(address uint64, scratch []byte) error {
 		return nil
 	}
 	p, page, began := s.pager, address/pageSize, time.Now()
-	s.mu.RLock()
 	at := s.resolve(page)
-	s.mu.RUnlock()
 
 	var content []byte
 	used, first := onePage(at.page), at.page

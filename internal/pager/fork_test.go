@@ -72,12 +72,7 @@ func overtakeFork(t *testing.T, program, args string) (s *subject, goOn func()) 
 		}
 	}
 	awaitFork()
-	if before := s.Pager.Stats().BytesRead; args == "mremap" { // it is held until its target is loaded
-		s.Send("call")
-		require.Eventually(t, func() bool { return s.Pager.Stats().BytesRead > before }, time.Minute, time.Millisecond)
-	} else {
-		require.Equal(t, "called", s.Ask("call"))
-	}
+	require.Equal(t, "called", s.Ask("call"))
 	return s, func() {
 		awaitFork()
 		_, err := unix.Read(gate, make([]byte, 32))
@@ -86,17 +81,17 @@ func overtakeFork(t *testing.T, program, args string) (s *subject, goOn func()) 
 }
 
 func TestAForkKeepsWhatAnotherThreadTakesAwayMeanwhile(t *testing.T) {
-	t.Parallel()
-	program := compile(t, "overtake")
-	for _, args := range []string{"munmap", "munmap singly", "mremap", "madvise", "madvise cold", "madvise cold singly"} {
-		t.Run(args, func(t *testing.T) {
-			t.Parallel()
-			s, goOn := overtakeFork(t, program, args)
-			goOn()
-			require.Equal(t, "ok", s.Line(), "the child")
-			require.Equal(t, "ok", s.Line(), "the parent")
-		})
-	}
+	inBothSizes(t, "overtake", func(t *testing.T, program string) {
+		for _, args := range []string{"munmap", "munmap singly", "mremap", "madvise", "madvise cold", "madvise cold singly"} {
+			t.Run(args, func(t *testing.T) {
+				t.Parallel()
+				s, goOn := overtakeFork(t, program, args)
+				goOn()
+				require.Equal(t, "ok", s.Line(), "the child")
+				require.Equal(t, "ok", s.Line(), "the parent")
+			})
+		}
+	})
 }
 
 func TestAForkKeepsItThoughItsOwnEventIsInTheWay(t *testing.T) {
@@ -120,32 +115,36 @@ func TestOnlyTheEarlierOfTwoForksKeepsWhatIsReplacedBetweenThem(t *testing.T) {
 	require.Equal(t, []string{"ok", "ok", "ok"}, []string{s.Line(), s.Line(), s.Line()})
 }
 
-func TestAForkInUnknownOrderIsKilledBeforeItReads(t *testing.T) {
+func TestAForkGetsZerosWhereAMappingGrewOverAnUnmapThatIsYetToBeHeardOf(t *testing.T) {
 	t.Parallel()
-	s, goOn := overtakeFork(t, compile(t, "overtake"), "madvise cold timeless")
-	goOn()
-	require.Eventually(t, func() bool { return s.Pager.Err() != nil }, time.Minute, time.Millisecond)
-	require.ErrorContains(t, s.Pager.Err(), "cannot tell whether a fork came before")
-	<-s.Init.Done()
+	s := boot(t, compile(t, "regrow"))
+	s.cycleOffTheClock()
+	require.Equal(t, "armed", s.Ask("arm"))
+	func() {
+		defer s.Pager.Stall()()
+		s.Send("go")
+		awaitCall(t, unix.SYS_FORK, func() int { return childOf(s.Init.PID()) })
+	}()
+	require.Equal(t, "ok", s.Line())
 }
 
 // Each child must see what some instant of the discarding thread looked like.
 func TestForksSeeTheDiscardsOfAnotherThreadInOrderAndWhole(t *testing.T) {
-	t.Parallel()
-	program := compile(t, "race")
-	for _, mode := range []string{"cold", "loaded", "fresh", "alone", "chain"} {
-		t.Run(mode, func(t *testing.T) {
-			t.Parallel()
-			requireOkWithAndWithoutASleep(t, program, mode)
-		})
-	}
+	inBothSizes(t, "race", func(t *testing.T, program string) {
+		for _, mode := range []string{"cold", "loaded", "fresh", "alone", "chain", "signalled"} {
+			t.Run(mode, func(t *testing.T) {
+				t.Parallel()
+				requireOkWithAndWithoutASleep(t, program, mode)
+			})
+		}
+	})
 }
 
 // MADV_FREE stands for a madvise that stalls between its report and its effect: the pages stay.
 func TestAForkSeesAllOfARangeThatIsYetToBeEmptied(t *testing.T) {
 	t.Parallel()
 	program := compile(t, "lazyfree")
-	for _, call := range []string{"loaded", "fresh"} {
+	for _, call := range []string{"loaded", "fresh", "crowded"} {
 		t.Run(call, func(t *testing.T) {
 			t.Parallel()
 			s := boot(t, program, call)
@@ -156,14 +155,14 @@ func TestAForkSeesAllOfARangeThatIsYetToBeEmptied(t *testing.T) {
 }
 
 func TestAForkGetsZerosWhereLazilyFreedMemoryWasEmptied(t *testing.T) {
-	t.Parallel()
-	program := compile(t, "lazyfree")
-	for _, call := range []string{"dontneed", "wipeonfork", "mremap"} {
-		t.Run(call, func(t *testing.T) {
-			t.Parallel()
-			requireOkWithAndWithoutASleep(t, program, call)
-		})
-	}
+	inBothSizes(t, "lazyfree", func(t *testing.T, program string) {
+		for _, call := range []string{"dontneed", "wipeonfork", "mremap"} {
+			t.Run(call, func(t *testing.T) {
+				t.Parallel()
+				requireOkWithAndWithoutASleep(t, program, call)
+			})
+		}
+	})
 }
 
 // dyingStub has closed its descriptors, and has yet to kill its namespace.

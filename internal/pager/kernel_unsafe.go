@@ -1,7 +1,6 @@
 package pager
 
 import (
-	"encoding/binary"
 	"os"
 	"slices"
 	"unsafe"
@@ -31,6 +30,7 @@ const (
 	uffdioContinue     = 0xc020aa07
 	uffdioPoison       = 0xc020aa08
 	copyProtected      = 1 << 1
+	protectOn          = 1 << 0
 
 	eventFault  = 0x12
 	eventFork   = 0x13
@@ -39,13 +39,11 @@ const (
 	eventUnmap  = 0x16
 
 	pagemapScan     = 0xc0606610
-	scanProtect     = 1 << 0
 	pageTracked     = 1 << 0 // its area is registered for write protection
 	pageWritten     = 1 << 1
 	pagePresent     = 1 << 3
 	pageSwapped     = 1 << 4
 	pageZero        = 1 << 5 // the kernel's shared page of zeros
-	entryProtected  = 1 << 57
 	userAddressTop  = 1<<47 - pageSize
 	maxIovecs       = 1024
 	scanBatchRanges = 512
@@ -66,13 +64,15 @@ type message struct {
 	args  [3]uint64
 }
 
-func (u uffd) read() (m message, err error) {
-	_, err = unix.Read(int(u), unsafe.Slice((*byte)(unsafe.Pointer(&m)), unsafe.Sizeof(m)))
-	return m, err
+// read returns the messages that are waiting, as far as they fit.
+func (u uffd) read(batch []message) ([]message, error) {
+	const size = int(unsafe.Sizeof(message{}))
+	n, err := unix.Read(int(u), unsafe.Slice((*byte)(unsafe.Pointer(&batch[0])), len(batch)*size))
+	return batch[:max(n, 0)/size], err
 }
 
-func (u uffd) register(r pageRange) unix.Errno {
-	_, errno := ioctl(int(u), uffdioRegister, &[4]uint64{r.Start * pageSize, r.count() * pageSize, SharedRegisterMode})
+func (u uffd) register(r pageRange, mode uint64) unix.Errno {
+	_, errno := ioctl(int(u), uffdioRegister, &[4]uint64{r.Start * pageSize, r.count() * pageSize, mode})
 	return errno
 }
 
@@ -108,7 +108,7 @@ func fillFile(file *os.File, page uint64, content []byte) error {
 	defer unix.Close(int(fd))
 	rest := userPages(uint64(uintptr(unsafe.Pointer(&memory[0]))), uint64(len(content)))
 	if _, errno = ioctl(int(fd), uffdioAPI, &[3]uint64{uffdVersion}); errno == 0 {
-		errno = uffd(fd).register(rest)
+		errno = uffd(fd).register(rest, SharedRegisterMode)
 	}
 	for done := uint64(0); errno == 0; rest.Start, content = rest.Start+done, content[done*pageSize:] {
 		if len(content) == 0 {
@@ -150,13 +150,20 @@ func (u uffd) poison(page uint64) unix.Errno {
 	return errno
 }
 
-func (u uffd) unprotect(page uint64) unix.Errno {
-	_, errno := ioctl(int(u), uffdioWriteprotect, onePage(page).arg())
+// protect write-protects r, and puts a marker where it has no page.
+func (u uffd) protect(r pageRange) unix.Errno {
+	_, errno := ioctl(int(u), uffdioWriteprotect, &[3]uint64{r.Start * pageSize, r.count() * pageSize, protectOn})
 	return errno
 }
 
-// probe changes no content. It returns ESRCH if the address space is gone, and ENOENT
-// unless r lies within one registered area.
+// unprotect returns ENOENT unless r is registered private memory.
+func (u uffd) unprotect(r pageRange) unix.Errno {
+	_, errno := ioctl(int(u), uffdioWriteprotect, r.arg())
+	return errno
+}
+
+// probe changes no content. It returns ESRCH if the address space is gone, ENOENT
+// unless r lies within one registered area, and EINVAL if that is private.
 func (u uffd) probe(r pageRange) unix.Errno {
 	_, errno := ioctl(int(u), uffdioContinue, r.arg())
 	return errno
@@ -168,8 +175,11 @@ type pageRun struct {
 	flags uint64
 }
 
-// scanPages runs PAGEMAP_SCAN over r, and appends what it finds to runs. Unmapped pages are left out.
-func scanPages(runs []pageRun, pagemap int, r pageRange, mode uint64) ([]pageRun, error) {
+func (r pageRun) isTracked() bool { return r.flags&pageTracked != 0 }
+
+// scanPages runs PAGEMAP_SCAN over r, and appends what it finds to runs. Unmapped pages are left out,
+// and so are those without the required flags.
+func scanPages(runs []pageRun, pagemap int, r pageRange, required uint64) ([]pageRun, error) {
 	for start, end := r.Start*pageSize, r.End*pageSize; start < end; {
 		room := min(scanBatchRanges, (end-start)/pageSize)
 		runs = slices.Grow(runs, int(room))
@@ -179,7 +189,7 @@ func scanPages(runs []pageRun, pagemap int, r pageRange, mode uint64) ([]pageRun
 			out                             *pageRun
 			outLen, maxPages                uint64
 			inverted, all, anyOf, returned  uint64
-		}{mode: mode, start: start, end: end, out: &batch[0], outLen: room,
+		}{start: start, end: end, out: &batch[0], outLen: room, all: required,
 			returned: pageTracked | pageWritten | pagePresent | pageSwapped | pageZero}
 		arg.size = uint64(unsafe.Sizeof(arg))
 		n, errno := ioctl(pagemap, pagemapScan, &arg)
@@ -193,12 +203,6 @@ func scanPages(runs []pageRun, pagemap int, r pageRange, mode uint64) ([]pageRun
 		}
 	}
 	return runs, nil
-}
-
-func isProtected(pagemap int, page uint64) (bool, error) {
-	var entry [8]byte
-	_, err := unix.Pread(pagemap, entry[:], int64(page)*8)
-	return binary.LittleEndian.Uint64(entry[:])&entryProtected != 0, err
 }
 
 func remoteIovecs(ranges []pageRange) []unix.RemoteIovec {
@@ -219,7 +223,8 @@ func adviseWillNeed(pidfd int, ranges []pageRange) {
 // trappedCall is a struct seccomp_notif.
 type trappedCall struct {
 	id     uint64
-	_      [2]uint32 // pid and flags
+	thread int32
+	_      uint32 // flags
 	number int32
 	_      [3]uint32 // architecture and instruction pointer
 	args   [6]uint64
@@ -229,6 +234,11 @@ func receiveCall(listener int) (trappedCall, unix.Errno) {
 	var call trappedCall
 	_, errno := ioctl(listener, unix.SECCOMP_IOCTL_NOTIF_RECV, &call)
 	return call, errno
+}
+
+func isStillHeld(listener int, id uint64) bool {
+	_, errno := ioctl(listener, unix.SECCOMP_IOCTL_NOTIF_ID_VALID, &id)
+	return errno != unix.ENOENT
 }
 
 // continueCall fails only if the caller has gone.

@@ -53,7 +53,7 @@ type layout struct {
 
 type spaceLayout struct {
 	Mappings  []mapping   `cbor:"1,keyasint"`
-	Wiped     []pageRange `cbor:"2,keyasint"` // MADV_WIPEONFORK is set
+	Wiped     []pageRange `cbor:"2,keyasint"` // MADV_WIPEONFORK is set; only earlier versions need to know
 	FilePages []pageRange `cbor:"3,keyasint"` // the file-backed working set
 	Gaps      gapList     `cbor:"4,keyasint"`
 	Breadth   breadth     `cbor:"5,keyasint"`
@@ -68,6 +68,16 @@ type mapping struct {
 
 // objectPages returns the object's pages that are mapped.
 func (m mapping) objectPages() pageRange { return between(m.First, m.First+m.Pages.count()) }
+
+// mappingsWithin returns the parts of the mappings that lie in r.
+func mappingsWithin(mappings []mapping, r pageRange) (parts []mapping) {
+	for _, m := range mappings {
+		if part, ok := m.Pages.intersect(r); ok {
+			parts = append(parts, mapping{Pages: part, Object: m.Object, First: m.First + part.Start - m.Pages.Start})
+		}
+	}
+	return parts
+}
 
 func decodeLayout(b []byte, memories int) (layout, error) {
 	var l layout

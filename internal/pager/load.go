@@ -63,7 +63,7 @@ func (s *space) loadRest(at place) {
 func (p *Pager) loadAll() error {
 	return p.eachSpace(func(s *space) error {
 		err := p.loadFast(pace.WorkingSet, s, nil, allPages)
-		for _, m := range s.currentMappings() {
+		for _, m := range s.mappings {
 			if err == nil {
 				err = p.loadFast(pace.WorkingSet, s, p.objects[m.Object], m.objectPages())
 			}

@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tidewell/internal/image"
-	"tidewell/internal/pace"
 )
 
 // SharedName is the name of the memfds that SharedObject returns.
@@ -57,6 +56,7 @@ type Pager struct {
 	server          *server
 	untaught        bool // no wake has shaped the working set yet
 	workingSetBytes int64
+	heldCode        []Span // forks that are called from here are held
 
 	ctx         context.Context // ends with the first failure, or at Close
 	cancel      context.CancelCauseFunc
@@ -67,6 +67,7 @@ type Pager struct {
 	collected   atomic.Bool   // the tree has gone through its memory, as a collection does
 	mayRun      chan struct{} // closed by WaitWorkingSet
 	closeOnce   sync.Once
+	tagging     sync.Mutex // held while a space has its tag registered
 
 	faults, heldFaults, zeroFaults, faultNanos atomic.Int64
 
@@ -79,9 +80,11 @@ type Pager struct {
 
 // original is a space that the image describes.
 type original struct {
-	attached chan struct{}
-	space    *space   // set before attached is closed
-	reserve  *reserve // nil for most
+	attached  chan struct{}
+	space     *space   // set before attached is closed
+	reserve   *reserve // nil for most
+	toMark    []pageRange
+	marksLate bool // at its first fork
 }
 
 // Open checks the image and starts to read its working set. ctx covers only the call.
@@ -160,16 +163,19 @@ func (p *Pager) Attach(index, pid, fd int) error {
 		return fmt.Errorf("attach space %d: the image has no such space, or it is attached", index)
 	}
 	o, l := p.originals[index], p.layout.Spaces[index]
-	s := &space{pid: pid, private: p.stores[index], fd: uffd(fd), mappings: l.Mappings, gaps: l.Gaps, reserve: o.reserve}
+	s := &space{pid: pid, private: p.stores[index], fd: uffd(fd), mappings: l.Mappings, gaps: l.Gaps, reserve: o.reserve, toMark: o.toMark}
 	if err := p.adopt(s); err != nil {
 		return err
 	}
 	o.space = s
-	close(o.attached)
-	// A child must find zeros in these, which holds only for pages that are not pending.
-	for _, r := range l.Wiped {
-		p.beforeRunning(func() error { return p.load(p.ctx, pace.WorkingSet, s, nil, r) })
+	if o.marksLate {
+		close(o.attached)
+		return nil
 	}
+	p.beforeRunning(func() error {
+		defer close(o.attached) // the working set would break up the runs to mark
+		return persist(p.ctx, s.mark)
+	})
 	return nil
 }
 

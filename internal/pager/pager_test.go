@@ -29,9 +29,13 @@ const (
 	heapPages     = heapMegabytes * megabyte / image.PageSize
 )
 
-func compile(t testing.TB, name string) string {
-	program := filepath.Join(capturetest.Folder(t), name)
-	out, err := exec.Command("gcc", "-O1", "-Wall", "-Werror", "-pthread", "-o", program, "testdata/"+name+".c").CombinedOutput()
+func compile(t testing.TB, names ...string) string {
+	program := filepath.Join(capturetest.Folder(t), names[0])
+	args := []string{"-O1", "-Wall", "-Werror", "-pthread", "-o", program}
+	for _, name := range names {
+		args = append(args, "testdata/"+name+".c")
+	}
+	out, err := exec.Command("gcc", args...).CombinedOutput()
 	require.NoError(t, err, "%s", out)
 	return program
 }

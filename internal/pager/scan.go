@@ -2,7 +2,6 @@ package pager
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sort"
@@ -112,7 +111,7 @@ func Scan(ctx context.Context, prev *Pager, spaces []Space) (*Plan, error) {
 }
 
 func (sp *spacePlan) scan(areas []Area, unclaimed *[]*space) error {
-	pagemap, err := unix.Open(fmt.Sprintf("/proc/%d/pagemap", sp.pid), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	pagemap, err := openPagemap(sp.pid)
 	if err != nil {
 		return err
 	}
@@ -126,8 +125,8 @@ func (sp *spacePlan) scan(areas []Area, unclaimed *[]*space) error {
 	if err != nil {
 		return err
 	}
-	if i := slices.IndexFunc(runs, func(r pageRun) bool { return r.flags&pageTracked != 0 }); i >= 0 {
-		s, err := identify(pagemap, sp.pid, runs[i].Start, *unclaimed)
+	if slices.ContainsFunc(runs, pageRun.isTracked) {
+		s, err := identify(pagemap, sp.pid, *unclaimed)
 		if err != nil {
 			return err
 		}
@@ -165,44 +164,6 @@ func scanSpace(pagemap int, s *space) (runs []pageRun, err error) {
 	return runs, nil
 }
 
-// attachedFor returns the space that the process was restored with, or nil. A space that
-// still lives still belongs to that process. The candidates must be locked.
-func attachedFor(pid int, candidates []*space) *space {
-	if i := slices.IndexFunc(candidates, func(s *space) bool { return s.pid == pid }); i >= 0 && !candidates[i].goneLocked() {
-		return candidates[i]
-	}
-	return nil
-}
-
-// identify finds a process's userfaultfd, which nothing else reveals for a fork. It protects
-// one page by way of the process, and sees which userfaultfd can lift that. The page is left
-// looking written, which is always safe. The candidates must be locked.
-func identify(pagemap, pid int, page uint64, candidates []*space) (*space, error) {
-	if s := attachedFor(pid, candidates); s != nil {
-		return s, nil
-	}
-	for _, s := range candidates { // so that it counts as changed even if no candidate lifts the protection
-		if _, pending := s.private.firstPending(onePage(page)); !pending {
-			s.private.discard(onePage(page))
-		}
-	}
-	if _, err := scanPages(nil, pagemap, onePage(page), scanProtect); err != nil {
-		return nil, err
-	}
-	if protected, err := isProtected(pagemap, page); err != nil || !protected {
-		return nil, errors.Join(err, errors.New("a page could not be write-protected"))
-	}
-	for _, s := range candidates {
-		if s.fd < 0 || s.pid != 0 || s.fd.unprotect(page) != 0 {
-			continue
-		}
-		if protected, err := isProtected(pagemap, page); err != nil || !protected {
-			return s, err
-		}
-	}
-	return nil, errors.New("it uses a userfaultfd of its own")
-}
-
 // addArea plans an area, given the page runs from its start on.
 func (sp *spacePlan) addArea(a Area, runs []pageRun) {
 	area := pagesOf(a.Start, a.End)
@@ -227,13 +188,16 @@ func (sp *spacePlan) addArea(a Area, runs []pageRun) {
 			break
 		}
 		inMemory := run.flags&(pagePresent|pageSwapped) != 0
-		tracked := run.flags&pageTracked != 0
+		tracked := run.isTracked()
 		switch {
 		case !ok || run.flags&pageZero != 0:
 		case a.Kind == File && inMemory:
 			sp.layout.FilePages = appendRange(sp.layout.FilePages, r)
 		case a.Kind != Private:
 		case inMemory && tracked && run.flags&pageWritten == 0:
+			if run.flags&pagePresent == 0 { // a marker looks swapped out, and must not be read
+				sp.old.revive(r)
+			}
 			for e := range sp.old.outside(sp.old.void, r) {
 				sp.addChanged(between(r.Start, e.Page))
 				sp.addUnchanged(e)
@@ -242,7 +206,7 @@ func (sp *spacePlan) addArea(a Area, runs []pageRun) {
 			sp.addChanged(r)
 		case inMemory:
 			sp.addChanged(r)
-		case tracked:
+		case tracked && sp.rebuilt: // what a fork has of the image has a marker
 			for e := range sp.old.pending(r) {
 				sp.addUnchanged(e)
 			}

@@ -146,30 +146,25 @@ func (s *space) serve(batch []message, scratch []byte) error {
 }
 
 // receive reads up to a batch of messages, applies the events and returns the faults.
-// It reads one at a time, since each event needs a tick of its own.
 func (s *space) receive(batch []message) (faults []message, more bool, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.fd < 0 {
 		return nil, false, nil
 	}
+	messages, err := s.fd.read(batch)
+	if errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EINTR) {
+		return nil, errors.Is(err, unix.EINTR), nil
+	} else if err != nil {
+		return nil, false, fmt.Errorf("read a userfaultfd: %w", err)
+	}
 	faults = batch[:0]
-	for range batch {
-		readable, waiting := s.tickBeforeRead()
-		if !readable {
-			return faults, false, nil
-		}
-		switch m, err := s.fd.read(); {
-		case errors.Is(err, unix.EAGAIN), errors.Is(err, unix.EINTR):
-		case err != nil:
-			return nil, false, fmt.Errorf("read a userfaultfd: %w", err)
-		case m.event == eventFault:
+	for _, m := range messages {
+		if m.event == eventFault {
 			faults = append(faults, m)
-		default:
-			if err := s.apply(m, waiting); err != nil {
-				return nil, false, err
-			}
+		} else {
+			err = errors.Join(err, s.apply(m)) // every fork's descriptor must be taken over
 		}
 	}
-	return faults, true, nil
+	return faults, true, err
 }

@@ -29,22 +29,18 @@ type space struct {
 	pid     int   // 0 for a fork: the event does not say
 	private *store
 	reserve *reserve // nil for most
+	// mappings are the image's, and some may be gone; see mapsObject.
+	mappings []mapping
 
 	// mu is locked from reading an event until it is applied, since the read already lets the
 	// sender go on. It is read-locked from finding a page pending until it is marked as loaded.
 	// It guards the fields below.
-	mu       sync.RWMutex
-	fd       uffd      // -1 once closed
-	release  func()    // ends the Keeper's hold on fd
-	mappings []mapping // replaced, never changed
-	gaps     gapList   // a fork has none: they lie in MADV_DONTFORK areas
-	losses   []*loss   // since the last moment without an event under way
-	traced   []*loss   // the discards that may not have taken effect, oldest first
-	doubts   []doubt   // nothing is filled until they are resolved
-	clock    clock
-	info     *int // fd's file in /proc/self/fdinfo, from the first event on
-	// unsurveyed is set in a fork, which lacks its parent's MADV_DONTFORK areas without any event.
-	unsurveyed bool
+	mu      sync.RWMutex
+	fd      uffd    // -1 once closed
+	release func()  // ends the Keeper's hold on fd
+	gaps    gapList // a fork has none: they lie in MADV_DONTFORK areas
+	toMark  []pageRange
+	mayFork bool // nothing is left to mark
 }
 
 // place is a page of a space, seen as a page of the store behind it.
@@ -55,7 +51,7 @@ type place struct {
 	limit  pageRange // the store's pages that the space sees there
 }
 
-// resolve finds what is at a page of the space. It needs s.mu.
+// resolve finds what is at a page of the space.
 func (s *space) resolve(page uint64) place {
 	for _, m := range s.mappings {
 		if m.Pages.contains(page) {
@@ -74,14 +70,8 @@ func (s *space) storeOf(o *object) *store {
 	return o.store
 }
 
-func (s *space) currentMappings() []mapping {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	return s.mappings
-}
-
-// apply follows an event, whose sender may have been waiting at the last tick. It needs s.mu locked.
-func (s *space) apply(m message, waiting bool) error {
+// apply follows an event. It needs s.mu locked.
+func (s *space) apply(m message) error {
 	switch m.event {
 	case eventFork:
 		// If the node dies here the child can read zeros, but the descriptor closes only after the
@@ -89,26 +79,14 @@ func (s *space) apply(m message, waiting bool) error {
 		failpoint.Hit("pager.forked")
 		return s.pager.adopt(s.fork(uffd(int32(m.args[0]))))
 	case eventRemove: // MADV_DONTNEED keeps what is shared, and MADV_REMOVE was trapped
-		r := pagesOf(m.args[0], m.args[1])
-		s.noteRemove(r, waiting)
-		s.private.discard(r)
+		s.private.discard(pagesOf(m.args[0], m.args[1]))
 	case eventUnmap:
 		r := pagesOf(m.args[0], m.args[1])
-		s.noteUnmap(r, waiting)
-		s.forget(r)
-	case eventRemap: // it was trapped, so what moved is loaded; the next save takes it as new
-		r := pagesOf(m.args[1], m.args[1]+m.args[2])
-		s.dropTraces(r)
-		s.forget(r)
+		s.private.discard(r)
+		s.gaps = s.gaps.without(r)
+	case eventRemap: // only shared memory moves while it is registered, and it was loaded
 	}
 	return nil
-}
-
-// forget notes that nothing of the image is mapped at r. It needs s.mu locked.
-func (s *space) forget(r pageRange) {
-	s.private.discard(r)
-	s.gaps = s.gaps.without(r)
-	s.mappings = append(mappingsWithin(s.mappings, between(0, r.Start)), mappingsWithin(s.mappings, between(r.End, allPages.End))...)
 }
 
 // install copies in those of the given pages that are still pending. They belong to o,
@@ -121,11 +99,16 @@ func (s *space) install(o *object, first uint64, content []byte) error {
 func (s *space) installAs(mode uint64, o *object, first uint64, content []byte) error {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	if err := s.fillable(); err != nil {
-		return err
+	if s.fd < 0 {
+		return errGone
 	}
 	given := between(first, first+uint64(len(content))/pageSize)
 	if o == nil {
+		if s.pid == 0 {
+			if err := s.dropUnmarked(given); err != nil {
+				return err
+			}
+		}
 		for e := range s.private.pending(given) {
 			if err := s.copyIn(s.private, e, e.Page, content[(e.Page-first)*pageSize:], mode); err != nil {
 				return err
@@ -161,21 +144,27 @@ func (o *object) noteHashes(e image.Extent, content []byte) {
 func (s *space) copyIn(st *store, e image.Extent, at uint64, content []byte, mode uint64) error {
 	total := uint64(e.Count)
 	for i, step := uint64(0), total; i < total; {
+		if st != s.private {
+			if ok, err := s.mapsObject(at + i); err != nil {
+				return err
+			} else if !ok {
+				i++
+				continue
+			}
+		}
 		step = min(step, total-i)
 		done, errno := s.fd.copy(at+i, content[i*pageSize:(i+step)*pageSize], mode)
 		switch {
 		case done > 0:
-			st.settled.add(e.Ordinal+uint32(i), uint32(done))
+			st.noteLoaded(e.Ordinal+uint32(i), uint32(done))
 			i, step = i+done, total
 		case errno == unix.EEXIST:
-			st.settled.add(e.Ordinal+uint32(i), 1)
+			st.noteLoaded(e.Ordinal+uint32(i), 1)
 			s.fd.wake(at + i)
 			i++
 		case errno == unix.ENOENT && step > 1: // mprotect splits an area without an event
 			step /= 2
-		case errno == unix.ENOENT && s.changing(): // a fork that is yet to be reported may have the area
-			return errLater
-		case errno == unix.ENOENT:
+		case errno == unix.ENOENT, errno == unix.EINVAL && s.pid == 0 && st == s.private: // shared memory has moved there
 			if st == s.private {
 				st.discard(onePage(at + i))
 			}
@@ -191,8 +180,8 @@ func (s *space) copyIn(st *store, e image.Extent, at uint64, content []byte, mod
 func (s *space) fillZeros(page, count uint64) error {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	if err := s.fillable(); err != nil {
-		return err
+	if s.fd < 0 {
+		return errGone
 	}
 	if gap, ok := s.gaps.first(between(page, page+count)); ok && gap.Start == page {
 		return s.refuse(page)
@@ -206,34 +195,25 @@ func (s *space) fillZeros(page, count uint64) error {
 	if e, ok := at.store.firstPending(between(at.page, at.page+count)); ok {
 		count = e.Page - at.page
 	}
-	switch done, errno := s.zeroInArea(between(page, page+count)); errno {
-	case 0:
-		s.noteZeros(between(page, page+done))
-	case unix.ENOENT, unix.EINVAL, unix.EEXIST, unix.EFAULT: // unmapped or filled meanwhile, or past the end of a shared object
+	done, errno := uint64(0), unix.ENOENT
+	for ; count > 0 && (errno == unix.ENOENT || errno == unix.EINVAL); count /= 2 { // the area may end sooner
+		done, errno = s.fd.zero(between(page, page+count))
+	}
+	if errno == unix.EEXIST && s.private.mayBeMarked(page) { // MADV_FREE leaves a marker, and only a copy replaces one
+		done, errno = s.fd.copy(page, zeroPage[:], 0)
+	}
+	s.private.noteZeros(between(page, page+done))
+	if errno == unix.EEXIST || isOutsideArea(errno) { // filled or unmapped meanwhile
 		s.fd.wake(page)
-	default:
+	} else if errno != 0 {
 		return fillError(errno)
 	}
 	return nil
 }
 
-// zeroInArea is uffd.zero for a range whose area may end sooner. It needs s.mu.
-func (s *space) zeroInArea(r pageRange) (done uint64, errno unix.Errno) {
-	errno = unix.ENOENT
-	for count := r.count(); count > 0 && (errno == unix.ENOENT || errno == unix.EINVAL); count /= 2 {
-		done, errno = s.fd.zero(between(r.Start, r.Start+count))
-	}
-	return done, errno
-}
-
-// fillable needs s.mu.
-func (s *space) fillable() error {
-	if s.fd < 0 {
-		return errGone
-	} else if len(s.doubts) > 0 {
-		return errLater
-	}
-	return nil
+// isOutsideArea reports whether a fill found no area, one of another kind, or the end of a shared object.
+func isOutsideArea(errno unix.Errno) bool {
+	return errno == unix.ENOENT || errno == unix.EINVAL || errno == unix.EFAULT
 }
 
 func fillError(errno unix.Errno) error {
@@ -285,9 +265,6 @@ func (s *space) close() {
 		s.pager.drop(s)
 		s.release()
 		unix.Close(int(s.fd))
-		if s.info != nil {
-			unix.Close(*s.info)
-		}
 		s.fd = -1
 	}
 }

@@ -9,16 +9,31 @@ import (
 	"tidewell/internal/image"
 )
 
-// bitmap is a set of ordinals that only grows. It may be read and added to concurrently.
+// bitmap is a set of ordinals. It may be read and added to concurrently.
 type bitmap []atomic.Uint64
 
 func (b bitmap) has(i uint32) bool { return b[i/64].Load()&(1<<(i%64)) != 0 }
 
 func (b bitmap) add(first, count uint32) {
-	for count > 0 {
-		n := min(count, 64-first%64)
-		b[first/64].Or(^uint64(0) >> (64 - n) << (first % 64))
-		first, count = first+n, count-n
+	for word, bits := range b.words(first, count) {
+		word.Or(bits)
+	}
+}
+
+func (b bitmap) remove(first, count uint32) {
+	for word, bits := range b.words(first, count) {
+		word.And(^bits)
+	}
+}
+
+// words yields the words that hold a run of ordinals, each with the run's bits.
+func (b bitmap) words(first, count uint32) iter.Seq2[*atomic.Uint64, uint64] {
+	return func(yield func(*atomic.Uint64, uint64) bool) {
+		for i, end := first, first+count; i < end; i += 64 - i%64 {
+			if !yield(&b[i/64], ^uint64(0)>>(64-min(end-i, 64))<<(i%64)) {
+				return
+			}
+		}
 	}
 }
 
@@ -35,8 +50,10 @@ type store struct {
 	*image.Memory
 	settled bitmap // loaded or void, by image.Extent.Ordinal
 	void    bitmap
-	heads   atomic.Int64 // see countHead
-	usage   *usage       // shared with forks, whose faults predict those of the next fork
+	// unmarked are the settled pages that no fork can have a marker for.
+	unmarked bitmap
+	heads    atomic.Int64 // see countHead
+	usage    *usage       // shared with forks, whose faults predict those of the next fork
 
 	misses, burstMisses atomic.Int64 // faults that went to the disk: all, and those of one burst
 	burst               atomic.Int64 // which one
@@ -45,11 +62,11 @@ type store struct {
 
 func newStore(m *image.Memory) *store {
 	words := (m.Pages() + 63) / 64
-	return &store{Memory: m, settled: make(bitmap, words), void: make(bitmap, words), usage: newUsage()}
+	return &store{Memory: m, settled: make(bitmap, words), void: make(bitmap, words), unmarked: make(bitmap, words), usage: newUsage()}
 }
 
 func (s *store) clone() *store {
-	return &store{Memory: s.Memory, settled: s.settled.clone(), void: s.void.clone(), usage: s.usage}
+	return &store{Memory: s.Memory, settled: s.settled.clone(), void: s.void.clone(), unmarked: s.unmarked.clone(), usage: s.usage}
 }
 
 // within yields the stored parts of r.
@@ -106,6 +123,32 @@ func (s *store) firstPending(r pageRange) (image.Extent, bool) {
 		return e, true
 	}
 	return image.Extent{}, false
+}
+
+func (s *store) noteLoaded(first, count uint32) {
+	s.unmarked.add(first, count)
+	s.settled.add(first, count)
+}
+
+// noteZeros says that r was empty and has been filled.
+func (s *store) noteZeros(r pageRange) {
+	for e := range s.within(r) {
+		s.void.add(e.Ordinal, e.Count)
+		s.noteLoaded(e.Ordinal, e.Count)
+	}
+}
+
+func (s *store) mayBeMarked(page uint64) bool {
+	e, stored := s.At(page)
+	return stored && !s.unmarked.has(e.Ordinal)
+}
+
+// revive makes r pending again, in a snapshot.
+func (s *store) revive(r pageRange) {
+	for e := range s.within(r) {
+		s.settled.remove(e.Ordinal, e.Count)
+		s.void.remove(e.Ordinal, e.Count)
+	}
 }
 
 func (s *store) discard(r pageRange) {

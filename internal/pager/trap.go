@@ -1,6 +1,8 @@
 package pager
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"os"
 
@@ -22,11 +24,15 @@ const madviseGuardInstall, shmRemap = 102, 0o40000
 // TrapFilter returns the seccomp program that every restored process must run under.
 // Its listener goes to Pager.Trap. It holds the calls that userfaultfd cannot follow:
 //
-//   - MADV_WIPEONFORK and MADV_GUARD_INSTALL send no event.
+//   - MADV_DOFORK lets forks copy pending pages that have no markers.
+//   - MADV_GUARD_INSTALL sends no event.
 //   - MADV_REMOVE sends the same event as MADV_DONTNEED, which keeps shared content.
 //   - remap_file_pages, and shmat with SHM_REMAP, replace a mapping without an event.
-//   - The events of mremap can overtake those of another thread that freed its target.
-func TrapFilter() []unix.SockFilter {
+//   - mremap takes pages to other addresses, and grows shared memory without an event.
+//   - A large process gets its markers when it first forks.
+//
+// The sandbox must refuse process_madvise and io_uring, which would give the same advice unseen.
+func (p *Pager) TrapFilter() []unix.SockFilter {
 	const (
 		numberAt, thirdAt, sixthAt       = 0, 16 + 2*8, 16 + 5*8
 		attach, exemption, notify, allow = 10, 13, 17, 18 // places in the program
@@ -46,7 +52,7 @@ func TrapFilter() []unix.SockFilter {
 	jump(unix.SYS_MADVISE, 0, allow)
 	load(thirdAt)
 	jump(unix.MADV_REMOVE, exemption, 0)
-	jump(unix.MADV_WIPEONFORK, exemption, 0)
+	jump(unix.MADV_DOFORK, exemption, 0)
 	jump(madviseGuardInstall, exemption, 0)
 	emit(unix.BPF_RET|unix.BPF_K, unix.SECCOMP_RET_ALLOW)
 	load(thirdAt)
@@ -57,8 +63,42 @@ func TrapFilter() []unix.SockFilter {
 	load(sixthAt + 4)
 	jump(Untrapped>>32, allow, 0)
 	emit(unix.BPF_RET|unix.BPF_K, unix.SECCOMP_RET_USER_NOTIF)
-	emit(unix.BPF_RET|unix.BPF_K, unix.SECCOMP_RET_ALLOW)
-	return program
+	return append(program, forkFilter(p.heldCode)...)
+}
+
+// forkFilter holds the calls from that code which copy an address space, and allows all else.
+// Programs that the tree starts inherit the filter, but have their code elsewhere.
+func forkFilter(code []Span) []unix.SockFilter {
+	const (
+		numberAt, callerAt, firstAt = 0, 8, 16
+		load, jump                  = unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, unix.BPF_JMP | unix.BPF_K
+		lowHalf                     = 1<<32 - 1
+	)
+	allow := unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ALLOW}
+	if len(code) == 0 {
+		return []unix.SockFilter{allow}
+	}
+	program := []unix.SockFilter{
+		{Code: load, K: numberAt},
+		{Code: jump | unix.BPF_JEQ, K: unix.SYS_FORK, Jt: 4},
+		{Code: jump | unix.BPF_JEQ, K: unix.SYS_CLONE, Jf: 2},
+		{Code: load, K: firstAt},
+		{Code: jump | unix.BPF_JSET, K: unix.CLONE_VM, Jf: 1},
+		allow,
+	}
+	for _, span := range code {
+		for start := span.Start; start <= span.End; start = (start | lowHalf) + 1 { // the address is that after the call
+			program = append(program, []unix.SockFilter{
+				{Code: load, K: callerAt + 4},
+				{Code: jump | unix.BPF_JEQ, K: uint32(start >> 32), Jf: 4},
+				{Code: load, K: callerAt},
+				{Code: jump | unix.BPF_JGE, K: uint32(start), Jf: 2},
+				{Code: jump | unix.BPF_JGT, K: uint32(min(span.End, start|lowHalf)), Jt: 1},
+				{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_USER_NOTIF},
+			}...)
+		}
+	}
+	return append(program, allow)
 }
 
 // Trap takes over, even if it fails, the listener of TrapFilter. Call it before the tree runs.
@@ -98,60 +138,109 @@ func (p *Pager) serveCalls(listener int) {
 		if errno != 0 {
 			continue // a signal interrupted the caller, or this thread
 		}
-		if err := p.settle(call); err != nil {
-			p.fail(err)
+		if err := p.settle(call); err != nil && !errors.Is(err, errGone) && isStillHeld(listener, call.id) {
+			p.fail(fmt.Errorf("prepare for system call %d: %w", call.number, err))
 			return
 		}
 		continueCall(listener, call.id)
 	}
 }
 
-// settle loads the ranges of a call. It does so in every space, as nothing tells which is the caller's.
+// settle does what must come before a call.
 func (p *Pager) settle(call trappedCall) error {
-	moves := call.number == unix.SYS_MREMAP
-	mayGrow := moves || call.number == unix.SYS_REMAP_FILE_PAGES
-	source, target := userPages(call.args[0], call.args[1]), pageRange{}
-	if call.number == unix.SYS_SHMAT { // the call does not give the size
-		source = userPages(call.args[1], userAddressTop)
-	} else if moves && call.args[3]&unix.MREMAP_FIXED != 0 { // a fork that is under way keeps what this replaces
-		target = userPages(call.args[4], call.args[2])
+	if call.number == unix.SYS_FORK || call.number == unix.SYS_CLONE {
+		return p.markAll()
 	}
-	return p.eachSpace(func(s *space) (err error) {
-		// The call may empty a range without an event, and a later fork must not bring that back.
-		if err = persist(p.ctx, s.confirmLosses); err == nil && moves {
-			err = persist(p.ctx, s.survey)
-		}
-		for _, r := range []pageRange{source, target} {
-			if err == nil {
-				err = s.settle(r, mayGrow)
-			}
-		}
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.dropTraces(source)
-		s.dropTraces(target)
-		if err == nil { // a fork that is reported before the move must not save what moved as unchanged
-			s.private.discard(target)
-		}
+	r, flags := userPages(call.args[0], call.args[1]), call.args[3]
+	remaps := call.number == unix.SYS_MREMAP || call.number == unix.SYS_REMAP_FILE_PAGES
+	if call.number == unix.SYS_SHMAT { // the call does not give the size
+		r = userPages(call.args[1], userAddressTop)
+	}
+	if err := p.loadShared(r, remaps); err != nil {
 		return err
-	})
+	}
+	if call.number != unix.SYS_MREMAP {
+		return p.loadPrivate(int(call.thread), r, call.number == unix.SYS_MADVISE && int32(call.args[2]) == madviseGuardInstall)
+	}
+	grows := call.args[2] > call.args[1]
+	if flags&unix.MREMAP_MAYMOVE != 0 && grows || flags&(unix.MREMAP_FIXED|unix.MREMAP_DONTUNMAP) != 0 {
+		return p.loadPrivate(int(call.thread), r, true)
+	}
+	return nil
 }
 
 func userPages(address, sizeBytes uint64) pageRange {
 	start := min(address, userAddressTop)
-	return pagesOf(start, start+min(max(sizeBytes, 1), userAddressTop))
+	return pagesOf(start, start+min(max(sizeBytes, 1), userAddressTop-start))
 }
 
-func (s *space) settle(r pageRange, mayGrow bool) error {
-	p := s.pager
-	for _, m := range mappingsWithin(s.currentMappings(), r) {
-		needed := m.objectPages()
-		if mayGrow {
-			needed = allPages
+// loadShared loads the shared memory that any process had at r. If that is to be remapped, it can
+// show any part of its object, and in the place of any other, so all are loaded.
+func (p *Pager) loadShared(r pageRange, remaps bool) (err error) {
+	var parts []mapping
+	for _, l := range p.layout.Spaces {
+		parts = append(parts, mappingsWithin(l.Mappings, r)...)
+	}
+	if remaps && len(parts) > 0 {
+		for _, o := range p.objects {
+			err = cmp.Or(err, p.loadObject(o, allPages))
 		}
-		if err := p.loadObject(p.objects[m.Object], needed); err != nil {
-			return err
+		return err
+	}
+	for _, m := range parts {
+		err = cmp.Or(err, p.loadObject(p.objects[m.Object], m.objectPages()))
+	}
+	return err
+}
+
+// loadPrivate loads what a thread has of the image at r. With forGood it is then served no longer,
+// so that nothing in a registered area is ever taken for a marker, or for an unchanged page, that is not one.
+func (p *Pager) loadPrivate(thread int, r pageRange, forGood bool) error {
+	pagemap, err := openPagemap(thread)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(pagemap)
+	runs, err := scanPages(nil, pagemap, r, pageTracked)
+	if err != nil || len(runs) == 0 {
+		return err
+	}
+	var caller *space
+	err = p.eachSpace(func(s *space) error {
+		s.mu.RLock()
+		defer s.mu.RUnlock()
+		if caller != nil {
+			return nil
+		}
+		ok, err := s.belongsTo(pagemap)
+		if ok {
+			caller = s
+		}
+		return err
+	})
+	if err != nil || caller == nil {
+		return cmp.Or(err, errForeign)
+	}
+	if err := p.load(p.ctx, pace.Fault, caller, nil, r); err != nil || !forGood {
+		return err
+	}
+	return caller.stopServing(runs)
+}
+
+// stopServing unregisters loaded pages. The next save takes them as new.
+func (s *space) stopServing(runs []pageRun) error {
+	var areas []pageRange
+	for _, run := range runs {
+		areas = appendRange(areas, run.pageRange)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, r := range areas {
+		if s.fd < 0 {
+			return errGone
+		} else if errno := s.fd.unregister(r); errno != 0 && errno != unix.EINVAL { // or it has been unmapped
+			return fmt.Errorf("unregister memory: %w", errno)
 		}
 	}
-	return p.load(p.ctx, pace.Fault, s, nil, r)
+	return nil
 }

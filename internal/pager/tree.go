@@ -32,9 +32,6 @@ func (p *Pager) adopt(s *space) error {
 		p.reapAt = len(p.spaces) + reapSlack
 		p.tasks.Go(p.reap)
 	}
-	if len(s.doubts) > 0 {
-		p.tasks.Go(func() { p.fail(persist(p.ctx, s.resolveDoubts)) })
-	}
 	return p.server.watch(s)
 }
 
@@ -75,11 +72,7 @@ func (p *Pager) eachSpace(visit func(*space) error) error {
 				continue
 			}
 			last, found = s.serial, true
-			err := persist(p.ctx, s.resolveDoubts)
-			if err == nil || errors.Is(err, errGone) {
-				err = visit(s)
-			}
-			if err != nil && !errors.Is(err, errGone) {
+			if err := visit(s); err != nil && !errors.Is(err, errGone) {
 				return err
 			}
 			s.mu.Lock()

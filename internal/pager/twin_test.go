@@ -23,7 +23,7 @@ var (
 // read the same bytes whether or not it is put to sleep, at any moment.
 func TestSleepingLeavesTheSameMemoryAsATwinThatNeverSlept(t *testing.T) {
 	const rounds = 20
-	program := compile(t, "twin")
+	programs := []string{compile(t, "twin"), compile(t, "twin", "ballast")}
 	for range *twinSeeds {
 		seed := rand.Uint64()
 		if *twinSeed != 0 {
@@ -31,7 +31,7 @@ func TestSleepingLeavesTheSameMemoryAsATwinThatNeverSlept(t *testing.T) {
 		}
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			t.Parallel()
-			argv := []string{program, strconv.FormatUint(seed, 10)}
+			argv := []string{programs[seed%4/3], strconv.FormatUint(seed, 10)}
 			plain, sleeper := capturetest.Boot(t, "/", argv...), capturetest.Boot(t, "/", argv...)
 			require.Equal(t, plain.Line(), sleeper.Line())
 			random := rand.New(rand.NewPCG(seed, 0))

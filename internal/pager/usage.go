@@ -31,12 +31,12 @@ type watch struct {
 	lastFault   atomic.Int64 // the end of the latest, in nanoseconds since epoch; 0 until Resumed
 	early, late atomic.Int64 // pages noted
 	pagesAround atomic.Int64 // read around the faults of this burst
+	heldPages   atomic.Int64 // offered to holdBack
 	epoch       time.Time
 	holdOver    chan struct{} // closed, under mu, once nothing is held back any more
 
-	mu        sync.Mutex // guards the fields below
-	timer     *time.Timer
-	heldPages int
+	mu    sync.Mutex // guards timer
+	timer *time.Timer
 }
 
 // usage is what this wake has shown about a store's pages.
@@ -107,16 +107,16 @@ func (p *Pager) noteAllowance() (early bool, noted *atomic.Int64, most int64) {
 
 // holdBack keeps a copy of some pages for their faults, and reports false if it is too late or too many.
 func (p *Pager) holdBack(u *usage, page uint64, content []byte) bool {
-	w := &p.watch
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if wait.Closed(w.holdOver) || w.heldPages >= maxHeldPages {
+	w, pages := &p.watch, int64(len(content)/pageSize)
+	if wait.Closed(w.holdOver) || w.heldPages.Add(pages)-pages >= maxHeldPages {
 		return false
 	}
-	w.heldPages += len(content) / pageSize
 	content = bytes.Clone(content)
 	u.mu.Lock()
 	defer u.mu.Unlock()
+	if u.held == nil { // the hold has ended meanwhile
+		return false
+	}
 	for ; len(content) > 0; page, content = page+1, content[pageSize:] {
 		u.held[page] = content[:pageSize]
 	}

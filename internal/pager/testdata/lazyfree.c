@@ -1,10 +1,10 @@
 // Frees memory lazily, empties a part of it for good as an allocator does, and forks.
 //
-//	lazyfree dontneed|wipeonfork|mremap|loaded|fresh
+//	lazyfree dontneed|wipeonfork|mremap|loaded|fresh|crowded
 //
 // It does so after a line of input. The child says whether that part is zeros: "ok" or "wrong".
-// The last two empty nothing, and the child expects the old content. They differ in the one freed
-// page that is in memory: it is from the image, or new.
+// The last three empty nothing, and the child expects the old content. They differ in the one freed
+// page that is in memory: it is from the image, or new. "crowded" is loaded, and many other ranges are freed next.
 #define _GNU_SOURCE
 #include <stdio.h>
 #include <string.h>
@@ -18,7 +18,7 @@ int main(int argc, char **argv) {
 	if (argc != 2) return 2;
 	char (*pages)[PAGE] = mmap(NULL, PAGES * PAGE, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
 	memset(pages, 1, PAGES * PAGE);
-	int fresh = !strcmp(argv[1], "fresh"), kept = fresh || !strcmp(argv[1], "loaded");
+	int fresh = !strcmp(argv[1], "fresh"), crowded = !strcmp(argv[1], "crowded"), kept = fresh || crowded || !strcmp(argv[1], "loaded");
 	if (fresh) madvise(pages[FREED], PAGE, MADV_DONTNEED);
 	dprintf(1, "ready\n");
 	getchar();
@@ -28,7 +28,8 @@ int main(int argc, char **argv) {
 	if (!strcmp(argv[1], "wipeonfork")) failed |= madvise(pages[EMPTIED], COUNT * PAGE, MADV_WIPEONFORK);
 	if (!strcmp(argv[1], "mremap"))
 		failed |= mremap(pages[EMPTIED], COUNT * PAGE, COUNT * PAGE, MREMAP_MAYMOVE | MREMAP_DONTUNMAP, NULL) == MAP_FAILED;
-	if (kept) mremap(pages, PAGE, PAGE, 0); // it returns once the pager has seen that no fork is under way
+	for (int i = FREED - 8; crowded && i >= 0; i -= 8) *(volatile char *)pages[i] = 1, failed |= madvise(pages[i], 8 * PAGE, MADV_FREE);
+	if (kept) mremap(pages, PAGE, PAGE, 0); // it returns once the pager has caught up
 	if (!fork()) {
 		for (int i = EMPTIED; i < EMPTIED + COUNT; i++) failed |= pages[i][0] != kept;
 		dprintf(1, failed ? "wrong\n" : "ok\n");

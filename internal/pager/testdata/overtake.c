@@ -1,18 +1,17 @@
 // Takes memory away in one thread while another is in the middle of a fork.
 //
-//	overtake munmap|mremap|madvise [cold] [singly] [busy] [timeless] [replaced]
+//	overtake munmap|mremap|madvise [cold] [singly] [busy] [replaced]
 //
 //	cold      none of the pages is loaded
 //	singly    there is one call for each page
 //	busy      the child begins with a call that the pager must hear of
-//	timeless  the pager's clock is unmapped
 //	replaced  after "called" empty pages move to the range, and a second fork checks them
 //
 // After a line of input it prints a userfaultfd for the page at GATE. Whoever asks that for fork
 // events holds the fork between copying the address space and telling the pager. Then:
 //
 //	a line starts the fork
-//	a line makes the call, and munmap and madvise answer "called"
+//	a line makes the call, and is answered with "called"
 //	when the fork goes on, the child and then the parent check their pages: "ok" or "wrong"
 #define _GNU_SOURCE
 #include <fcntl.h>
@@ -27,8 +26,7 @@
 enum { PAGE = 4096, PAGES = 8192, FIRST = 4000, COUNT = 512, USER_MODE_ONLY = 1 };
 #define GATE ((void *)0x10000000)
 #define UNTRAPPED 0x7469646577656c6c
-#define CLOCK ((void *)0x4d0100000000)
-static int cold, singly, busy, timeless, replaced;
+static int cold, singly, busy, replaced;
 static struct page { volatile int number, rest[PAGE / sizeof(int) - 1]; } *pages;
 
 static void *map(void *at, int count) {
@@ -70,7 +68,7 @@ int main(int argc, char **argv) {
 	for (int i = 2; i < argc; i++) {
 		cold |= !strcmp(argv[i], "cold"), singly |= !strcmp(argv[i], "singly");
 		replaced |= !strcmp(argv[i], "replaced");
-		busy |= !strcmp(argv[i], "busy"), timeless |= !strcmp(argv[i], "timeless");
+		busy |= !strcmp(argv[i], "busy");
 	}
 	pages = map(NULL, PAGES);
 	for (int i = 0; i < PAGES; i++) pages[i].number = i + 1;
@@ -79,7 +77,6 @@ int main(int argc, char **argv) {
 	take_pages(argv[1], &pages[FIRST / 2]);
 	if (!cold) (void)pages[FIRST + COUNT / 2].number;
 	if (replaced) take_pages("madvise", pages);
-	if (timeless) munmap(CLOCK, 4 << 20);
 	map(GATE, 1);
 	dprintf(1, "%ld\n", syscall(SYS_userfaultfd, O_CLOEXEC | O_NONBLOCK | USER_MODE_ONLY));
 	await_line();
@@ -87,7 +84,7 @@ int main(int argc, char **argv) {
 	pthread_create(&thread, NULL, fork_and_check, NULL);
 	await_line();
 	take_pages(argv[1], &pages[FIRST]);
-	if (strcmp(argv[1], "mremap")) dprintf(1, "called\n");
+	dprintf(1, "called\n");
 	if (replaced) { // as if the pager had let the move go just before the unmap
 		syscall(SYS_mremap, pages, COUNT * PAGE, COUNT * PAGE, MREMAP_MAYMOVE | MREMAP_FIXED, &pages[FIRST], UNTRAPPED);
 		if (!syscall(SYS_fork)) check(FIRST, COUNT, 1), _exit(0);

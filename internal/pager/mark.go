@@ -1,0 +1,151 @@
+package pager
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+)
+
+// Markers cost about 9 ms a GB, and most large processes never fork. So a large one gets them only
+// when it does: the seccomp filter holds the forks that are called from its code.
+
+const (
+	// markAtOncePages take about 0.5 ms.
+	markAtOncePages = 64 << 20 / pageSize
+	// markPages is how many one thread marks at a time.
+	markPages = 4096
+	// Code that is closer than codeGapBytes counts as one span. A filter has room for maxCodeSpans.
+	codeGapBytes, maxCodeSpans = 64 << 20, 64
+)
+
+// Forker says what a fork of a restored process would involve. Spans are in address order.
+type Forker struct {
+	Copied []Span // the Private and Copied areas without MADV_DONTFORK
+	Code   []Span // the executable areas
+	// Interruptible means that an everyday signal would make a held fork fail with EINTR.
+	Interruptible bool
+}
+
+// PlanForks takes a Forker for each space. Call it before TrapFilter and Attach.
+func (p *Pager) PlanForks(forkers []Forker) {
+	for i, f := range forkers[:min(len(forkers), len(p.originals))] {
+		o, pages := p.originals[i], uint32(0)
+		for _, a := range f.Copied {
+			r := pagesOf(a.Start, a.End)
+			o.toMark = slices.AppendSeq(o.toMark, p.stores[i].pieces(r, markPages))
+			for e := range p.stores[i].within(r) {
+				pages += e.Count
+			}
+		}
+		if pages <= markAtOncePages {
+			continue
+		}
+		if code := joinCode(slices.Concat(p.heldCode, f.Code)); fitsFilter(code) && !interrupts(forkers, code) {
+			p.heldCode, o.marksLate = code, true
+		}
+	}
+}
+
+// interrupts reports whether an Interruptible process has some of that code, as a server's master has its workers'.
+func interrupts(forkers []Forker, code []Span) bool {
+	for _, f := range forkers {
+		for _, own := range f.Code {
+			if f.Interruptible && slices.ContainsFunc(code, func(c Span) bool { return c.Start < own.End && own.Start < c.End }) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// fitsFilter counts a span once for each 4 GB that it touches, as forkFilter does.
+func fitsFilter(code []Span) bool {
+	var spans uint64
+	for _, span := range code {
+		spans += span.End>>32 - span.Start>>32 + 1
+	}
+	return spans <= maxCodeSpans
+}
+
+func joinCode(spans []Span) (joined []Span) {
+	slices.SortFunc(spans, func(a, b Span) int { return cmp.Compare(a.Start, b.Start) })
+	for _, span := range spans {
+		if last := len(joined) - 1; last >= 0 && span.Start < joined[last].End+codeGapBytes {
+			joined[last].End = max(joined[last].End, span.End)
+		} else {
+			joined = append(joined, span)
+		}
+	}
+	return joined
+}
+
+// markAll prepares for a held fork. Finding the caller would cost each later fork more than this does.
+func (p *Pager) markAll() error {
+	for i, o := range p.originals {
+		if !o.marksLate {
+			continue
+		}
+		s, err := p.waitAttached(i)
+		if err == nil {
+			err = persist(p.ctx, s.mark)
+		}
+		if err != nil && !errors.Is(err, errGone) {
+			return err
+		}
+	}
+	return nil
+}
+
+// mark puts markers on the pending pages that a fork would copy. After errLater it goes on where it stopped.
+func (s *space) mark() error {
+	s.mu.Lock() // protecting a page that has just come in would hide a write to it
+	defer s.mu.Unlock()
+	if s.fd < 0 {
+		return errGone
+	} else if s.mayFork {
+		return nil
+	}
+	var group errgroup.Group
+	group.SetLimit(loadReaders)
+	var err error
+	for i := range s.toMark {
+		if piece := &s.toMark[i]; piece.count() >= markPages {
+			group.Go(func() error { return s.markPiece(piece) })
+		} else if err = s.markPiece(piece); err != nil {
+			break
+		}
+	}
+	if err = cmp.Or(group.Wait(), err); err != nil {
+		return err
+	}
+	if s.fd.probe(onePage(allPages.End-1)) == unix.EAGAIN { // it may be a fork that came too early
+		return errLater
+	}
+	s.toMark, s.mayFork = nil, true
+	return nil
+}
+
+// markPiece takes what it has marked off the piece. It needs s.mu locked.
+func (s *space) markPiece(piece *pageRange) error {
+	var runs []pageRange
+	for e := range s.private.pending(*piece) {
+		runs = appendRange(runs, between(e.Page, e.End()))
+	}
+	for _, r := range runs {
+		if errno := s.fd.protect(r); errno != 0 {
+			return fmt.Errorf("mark pages: %w", fillError(errno))
+		}
+		piece.Start = r.End
+	}
+	if piece.Start = piece.End; len(runs) == 0 {
+		return nil
+	}
+	if _, errno := s.fd.zero(onePage(runs[0].Start)); errno == 0 { // dropUnmarked relies on this
+		return errors.New("this kernel fills a marked page with zeros, so a fork could not be followed")
+	}
+	return nil
+}

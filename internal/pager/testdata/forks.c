@@ -1,0 +1,47 @@
+// Forks after a line of input, and says "ok" if every fork worked and its child had the parent's memory.
+//
+//	forks plain|timed|fresh
+//
+//	timed  forks often, under a fast timer whose handler does not restart calls, beside a child without one
+//	fresh  forks from code that is mapped after that line
+#define _GNU_SOURCE
+#include <errno.h>
+#include <signal.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <sys/time.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+enum { PAGE = 4096, PAGES = 1024 };
+
+static void ignore(int signal) {}
+
+static pid_t fork_afresh(void) {
+	static const unsigned char code[] = {0xb8, SYS_fork, 0, 0, 0, 0x0f, 0x05, 0xc3}; // mov eax; syscall; ret
+	void *page = mmap((void *)0x310000000000, PAGE, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+	return ((pid_t(*)(void))memcpy(page, code, sizeof code))();
+}
+
+int main(int argc, char **argv) {
+	if (argc != 2) return 2;
+	int timed = !strcmp(argv[1], "timed"), status = 0;
+	char (*pages)[PAGE] = mmap(NULL, PAGES * PAGE, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+	memset(pages, 1, PAGES * PAGE);
+	if (timed && !fork()) pause();
+	if (timed) sigaction(SIGALRM, &(struct sigaction){.sa_handler = ignore}, NULL);
+	dprintf(1, "ready\n");
+	getchar();
+	if (timed) setitimer(ITIMER_REAL, &(struct itimerval){{0, 500}, {0, 500}}, NULL);
+	for (int i = 0; i < (timed ? 300 : 1) && !status; i++) {
+		pid_t child = strcmp(argv[1], "fresh") ? fork() : fork_afresh();
+		if (!child) _exit(pages[PAGES / 2 + i][0] != 1);
+		if (child < 0) status = 1;
+		while (child > 0 && wait(&status) < 0 && errno == EINTR) {}
+	}
+	setitimer(ITIMER_REAL, &(struct itimerval){}, NULL);
+	dprintf(1, status ? "wrong\n" : "ok\n");
+	for (;;) pause();
+}
