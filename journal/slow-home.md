@@ -42,3 +42,10 @@ and declines if anyone does. And whoever holds them looks for a second copy when
 
 Our first version looked at every step of such a change. A scripted test then killed the home after seeing the new copy, before the repair had ended, and the stack had no quorum.
 A copy made that early buys nothing for the same reason, so the product waits for the end.
+
+## What the next run found
+
+| Seen | Cause | Change |
+|---|---|---|
+| A stack woke on a capped disk after a drain, and then booted elsewhere | Only an owner offered wakes, so that two nodes could not pass one to and fro, and the owner had gone | Any holder offers. An offered wake is never offered on |
+| A stack that had just woken stayed 17 s on a disk at 200 IOPS | The proof of a slow disk was the stack's own log, and an app that waits for pages hardly commits | A crowd on a disk whose reads crawl, beside a replica that is four times quicker, is proof as well |

@@ -270,6 +270,31 @@ func (l *lifeCycleRun) replaceVia(node, old, fresh peer.ID) {
 	}
 }
 
+func TestAfterADrainEitherHolderOffersTheWakeToTheOther(t *testing.T) {
+	for _, standbyIsSlow := range []bool{true, false} {
+		asleepOnNode1Of(t, 4, func(l *lifeCycleRun) {
+			slow, quick := peer.ID(2), peer.ID(4)
+			if len(l.images.held[slow]) == 0 {
+				slow = 3
+			}
+			if !standbyIsSlow {
+				slow, quick = quick, slow
+			}
+			home := l.Node(1).Process()
+			l.replaceVia(2, 0, 4)
+			if err := managerOf(home).HandOver(home.Ctx, stackID, 4, 1); err != nil {
+				l.Failf("hand over: %v", err)
+			}
+			l.replaceVia(2, 1, 0)
+			l.Sleep(5 * time.Second)
+			holder := l.Node(slow).Process()
+			managerOf(holder).Tend(holder.Ctx, stackID)
+			l.swamped[slow].Store(true)
+			l.wake(slow, quick, "image")
+		})
+	}
+}
+
 func TestAHandOverEndsWhenTheNodeIsAReplicaAgain(t *testing.T) {
 	asleepOnNode1Of(t, 4, func(l *lifeCycleRun) {
 		p := l.Node(1).Process()

@@ -225,6 +225,32 @@ func TestHomeGivesUpOnlyACrowdThatItsOwnSyncsHoldUp(t *testing.T) {
 	}
 }
 
+func TestHomeGivesUpACrowdThatOnlyItsDiskIsTooSlowToPageIn(t *testing.T) {
+	for _, c := range []struct {
+		users    int
+		crawling []peer.ID
+		stays    bool
+	}{{32, []peer.ID{1}, false}, {4, []peer.ID{1}, true}, {32, []peer.ID{1, 2, 3}, true}} {
+		asleepOnNode1(t, func(l *lifeCycleRun) {
+			home := l.Node(1).Process()
+			for range c.users {
+				pass, err := managerOf(home).Admit(home.Ctx, stack.Ask{ID: stackID, Wake: app.Cache})
+				if err != nil {
+					l.Failf("admit: %v", err)
+					return
+				}
+				defer pass.Done()
+			}
+			for _, node := range c.crawling {
+				defer l.hangDisk(node)()
+			}
+			if l.Sleep(6 * time.Second); managerOf(home).Active(stackID) != c.stays {
+				l.Failf("%+v: the home did the opposite", c)
+			}
+		})
+	}
+}
+
 // Node 2 has missed that node 4 replaced node 1, and hears from node 3 that node 4 owns the stack.
 func TestAReplicaWithOldMembersLeavesTheStackToANewOne(t *testing.T) {
 	asleepOnNode1Of(t, 4, func(l *lifeCycleRun) {

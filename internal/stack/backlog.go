@@ -24,7 +24,7 @@ const (
 	slowDiskMemory     = 30 * time.Second
 )
 
-// backlog tells when many requests have waited for seconds on the home's syncs alone.
+// backlog tells when many requests have waited for seconds on the home's disk alone.
 type backlog struct{ chokedSamples int }
 
 func (b *backlog) isChoked(m *Manager) bool {
@@ -36,21 +36,28 @@ func (m *Manager) wasOutrunLately() bool {
 	return at != nil && time.Since(*at) < slowDiskMemory
 }
 
+func (b *backlog) choke()   { b.chokedSamples = min(b.chokedSamples+1, maxChokedSamples) }
 func (b *backlog) relieve() { b.chokedSamples = max(b.chokedSamples-2, 0) }
 
 // sample takes lagSampleGap, and reports false if the session has ended.
 func (b *backlog) sample(s *session, log *group.Handle) bool {
-	stored, committed := log.Progress()
-	if s.manager.Pace.Waiting(string(s.id)) < crowdedRequests || stored >= committed && b.chokedSamples == 0 {
+	m := s.manager
+	crowded := m.Pace.Waiting(string(s.id)) >= crowdedRequests
+	// An app that is stuck on its pages commits too little for its log to tell.
+	if crowded && m.Pace.Crawls() && m.isOutpaced(s.ctx, m.otherReplicas(s.id)) {
+		b.choke()
+		return wait.For(s.ctx, lagSampleGap)
+	}
+	if stored, committed := log.Progress(); !crowded || stored >= committed && b.chokedSamples == 0 {
 		b.relieve()
 		return wait.For(s.ctx, lagSampleGap)
 	}
 	switch before := s.faultTime(); {
 	case !s.syncsChoke(log):
 		b.relieve()
-	case s.faultTime()-before < lagSampleGap/4 || s.manager.wasOutrunLately() || s.manager.Pace.Crawls():
+	case s.faultTime()-before < lagSampleGap/4 || m.wasOutrunLately():
 		// A wait for pages proves nothing by itself: it is the door's to deal with, and passes.
-		b.chokedSamples = min(b.chokedSamples+1, maxChokedSamples)
+		b.choke()
 	}
 	return s.ctx.Err() == nil
 }

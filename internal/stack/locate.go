@@ -163,7 +163,6 @@ func sleepsInImages(state ledger.State) bool {
 
 // serveHere answers an Ask on this node, unless another has taken the stack since epoch.
 func (m *Manager) serveHere(ctx context.Context, ask Ask, epoch uint64) (reply, error) {
-	answer := Answer{Node: m.self, Replicas: m.Replicas(ask.ID)}
 	if ask.Wake == "" {
 		if m.hasLeft(ask.ID) {
 			return reply{}, m.declineOnceCopied(ctx, ask.ID, ask.arrival())
@@ -172,11 +171,18 @@ func (m *Manager) serveHere(ctx context.Context, ask Ask, epoch uint64) (reply, 
 		if err != nil {
 			return reply{}, declined(err)
 		}
-		return reply{answer, m.newerThan(epoch, state)}, m.declineWithoutImages(ctx, ask.ID, state)
+		return reply{m.answerHere(ask.ID), m.newerThan(epoch, state)}, m.declineWithoutImages(ctx, ask.ID, state)
 	}
 	if got, err := m.offerToStandby(ctx, ask, epoch); !passedOver(err) {
 		return got, err
 	}
+	return m.wakeHere(ctx, ask, epoch)
+}
+
+func (m *Manager) answerHere(id app.ID) Answer { return Answer{Node: m.self, Replicas: m.Replicas(id)} }
+
+func (m *Manager) wakeHere(ctx context.Context, ask Ask, epoch uint64) (reply, error) {
+	answer := m.answerHere(ask.ID)
 	pass, newer, err := m.admit(ctx, ask, epoch, false)
 	if errors.Is(err, ErrHealthy) {
 		answer.Health = true

@@ -16,7 +16,8 @@ import (
 
 // Pass admits one request or tunnel to a running part, and keeps the stack awake.
 type Pass struct {
-	session  *user
+	session  *session
+	user     *user
 	instance Instance
 	part     app.Part
 	asked    time.Time
@@ -54,7 +55,7 @@ func (m *Manager) admit(ctx context.Context, ask Ask, epoch uint64, toSend bool)
 		if s == nil {
 			return nil, newer, err
 		}
-		pass := &Pass{session: s, part: ask.Wake, asked: asked, first: !s.answered.Load()}
+		pass := &Pass{session: s.session, user: s, part: ask.Wake, asked: asked, first: !s.answered.Load()}
 		if err = pass.open(ctx, ask, toSend); err == nil {
 			return pass, nil, nil
 		}
@@ -136,7 +137,7 @@ func (p *Pass) ClaimDue(due time.Time) (bool, error) {
 }
 
 // Streams says that the pass may stay open for ever, as a tunnel or a WebSocket does.
-func (p *Pass) Streams() { p.session.lingers() }
+func (p *Pass) Streams() { p.user.lingers() }
 
 // Done ends the pass.
 func (p *Pass) Done() {
@@ -154,6 +155,6 @@ func (p *Pass) leave() {
 		if p.attended != nil {
 			p.attended()
 		}
-		p.session.leave(p.quiet)
+		p.user.leave(p.quiet)
 	})
 }

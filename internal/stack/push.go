@@ -32,12 +32,11 @@ func (m *Manager) noteStandby(id app.ID, copied standbyCopy) {
 	m.standbys[id] = copied
 }
 
-// standbyOf returns the node that has a copy of the state's images, or 0. Only the
-// home is told, so that two nodes never leave a stack to each other.
+// standbyOf returns another node that is known to have the state's images, or 0.
 func (m *Manager) standbyOf(id app.ID, state ledger.State) peer.ID {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if copied := m.standbys[id]; copied.epoch == state.Epoch && state.Owner == m.self {
+	if copied := m.standbys[id]; copied.epoch == state.Epoch {
 		return copied.node
 	}
 	return 0

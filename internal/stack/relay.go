@@ -209,8 +209,11 @@ func (m *Manager) serveRelay(ctx context.Context, _ peer.ID, request relay) (rep
 			return reply{}, errDeclined
 		}
 	}
-	if request.Within != 0 && !m.Active(request.Ask.ID) && m.Pace.WakeDelay() > request.Within {
+	if request.Within == 0 {
+		return m.serveHere(ctx, request.Ask, request.Epoch)
+	}
+	if !m.Active(request.Ask.ID) && m.Pace.WakeDelay() > request.Within {
 		return reply{}, errDeclined
 	}
-	return m.serveHere(ctx, request.Ask, request.Epoch)
+	return m.wakeHere(ctx, request.Ask, request.Epoch) // an offer goes no further, or two could pass it to and fro
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // Guest keeps a stack on this node, and awake, for a one-off command.
-type Guest struct{ session *user }
+type Guest struct{ user *user }
 
 // AdmitGuest fails with *Elsewhere if the stack's home is another node.
 func (m *Manager) AdmitGuest(ctx context.Context, id app.ID) (Guest, error) {
@@ -21,12 +21,12 @@ func (m *Manager) AdmitGuest(ctx context.Context, id app.ID) (Guest, error) {
 }
 
 // Leave must be called once.
-func (g Guest) Leave() { g.session.leave(false) }
+func (g Guest) Leave() { g.user.leave(false) }
 
 // Run runs a command beside the app and returns its exit status. It fills
 // in spec's release, unless spec names one, and its folder.
 func (g Guest) Run(ctx context.Context, spec host.RunSpec) (int, error) {
-	s := g.session
+	s := g.user.session
 	current, ok := s.tenure.Machine().State().Release()
 	if !ok {
 		return 0, ErrNoRelease
