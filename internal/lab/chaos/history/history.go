@@ -134,6 +134,7 @@ const (
 	CutLink   Kind = "cut-link"  // two nodes lose only each other
 	ClockJump Kind = "clock-jump"
 	SlowDisk  Kind = "slow-disk"
+	FullDisk  Kind = "full-disk"
 	Wipe      Kind = "wipe" // also a machine that is destroyed and replaced
 	Rollback  Kind = "rollback"
 )

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
 
 	"tidewell/internal/client"
 	"tidewell/internal/lab/chaos"
@@ -74,6 +75,28 @@ func (s *strike) slowDrain() error {
 		}
 	})
 	return s.slowDisk(s.sleep)
+}
+
+// fillDisk takes all the free space of the victim's disk, and soon any that the node frees.
+func (s *strike) fillDisk() error {
+	const every = 100 * time.Millisecond
+	return s.during(history.FullDisk, "", []*node{s.victim}, func() error {
+		filler, err := os.OpenFile(s.victim.Dir, os.O_RDWR|unix.O_TMPFILE, 0o600)
+		if err != nil {
+			return fmt.Errorf("fill a disk: %w", err)
+		}
+		ctx, stop := context.WithCancel(s.ctx)
+		var filling sync.WaitGroup
+		filling.Go(func() {
+			for again := true; again; again = wait.For(ctx, every) {
+				_ = unix.Fallocate(int(filler.Fd()), 0, 0, s.opts.DiskGiB<<30) // it fails, and keeps what it got
+			}
+		})
+		err = s.sleep()
+		stop()
+		filling.Wait()
+		return errors.Join(err, filler.Close())
+	})
 }
 
 // cutPower ends nodes without a word to their peers, and drops what they have not synced.

@@ -23,7 +23,7 @@ import (
 
 // Plan says how the cluster is broken: one fault after another, and each kind once before any comes again.
 type Plan struct {
-	Faults  []string      `placeholder:"KIND" help:"Only these: kill, kill-all, kill-part, restart, pause, partition, split, one-way, cut-link, wipe, rollback, slow-disk, slow-drain, power-loss, power-loss-all, drain-kill."`
+	Faults  []string      `placeholder:"KIND" help:"Only these: kill, kill-all, kill-part, restart, pause, partition, split, one-way, cut-link, wipe, rollback, full-disk, slow-disk, slow-drain, power-loss, power-loss-all, drain-kill."`
 	IOPS    []int         `name:"iops" default:"10,200" help:"The caps from which a slow disk draws one, beside 10 MiB/s."`
 	Hold    time.Duration `default:"12s" help:"About how long a fault lasts."`
 	Calm    time.Duration `default:"12s" help:"About how long the cluster is left alone between faults."`
@@ -65,6 +65,7 @@ var faults = map[string]func(*strike) error{
 	"rollback":  (*strike).rollBack,
 
 	"drain-kill":     (*strike).drainAndKill,
+	"full-disk":      (*strike).fillDisk,
 	"slow-disk":      func(s *strike) error { return s.slowDisk(s.sleep) },
 	"slow-drain":     (*strike).slowDrain,
 	"power-loss":     func(s *strike) error { return s.cutPower(s.sleep, s.victim) },
@@ -72,7 +73,7 @@ var faults = map[string]func(*strike) error{
 }
 
 // needDisks are the faults that plain folders cannot have.
-var needDisks = []string{"slow-disk", "slow-drain", "power-loss", "power-loss-all"}
+var needDisks = []string{"full-disk", "slow-disk", "slow-drain", "power-loss", "power-loss-all"}
 
 func (p Plan) kinds(cluster Options) []string {
 	if len(p.Faults) > 0 {

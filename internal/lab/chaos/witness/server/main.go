@@ -51,7 +51,11 @@ func run() error {
 		return err
 	}
 	options.PoolSize = poolSize
-	s := &server{db: db, cache: witness.NewCache(*options), ballast: newBallast(), boot: rand.Uint32()}
+	memory, err := newBallast()
+	if err != nil {
+		return err
+	}
+	s := &server{db: db, cache: witness.NewCache(*options), ballast: memory, boot: rand.Uint32()}
 	http.HandleFunc(witness.CallPath, s.call)
 	http.HandleFunc(witness.SocketPath, s.socket)
 	http.HandleFunc(witness.SchedulePath, s.due)
