@@ -41,6 +41,10 @@ A freeze used to restart `poll` with its whole timeout, which repeated surveys c
 A review found that a freeze given up halfway could fail a call with `EINTR`, that a health check waited out a whole survey, and that files in `/tmp` were missed in
 the room under the memory limit. All three are fixed. It also ran 2,300 surveys, half cut short, over a tree that forks, kills and remaps, with no wrong result.
 
+A stop also ended a blocked `write` of 4 MB after 219,264 bytes. A partial transfer cannot be restarted from the registers, so a survey now looks at the threads first and keeps away from one.
+We found no way around the stop itself. Only `UFFDIO_REGISTER` can cut another process's mappings, and a running program's `mremap` would fail across a cut. `epoll_wait` keeps its `EINTR`:
+the time left cannot be read, and starting the timeout again would make the program's timers late.
+
 ## Result
 
 Against `4b00ab4`, three alternating runs each; milliseconds, as the range over runs and stacks.

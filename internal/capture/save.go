@@ -84,7 +84,7 @@ func (s *saver) inspect(ctx context.Context, external fdstate.Claimer) (*pager.P
 	if s.thawed.Err() != nil {
 		return nil, ErrThawed
 	}
-	if err := s.readTree(); err != nil {
+	if err := s.readTree(ctx); err != nil {
 		return nil, err
 	}
 	if err := s.readLayout(); err != nil {
@@ -121,7 +121,7 @@ func (s *saver) inspect(ctx context.Context, external fdstate.Claimer) (*pager.P
 }
 
 // readTree records all that /proc shows.
-func (s *saver) readTree() (err error) {
+func (s *saver) readTree(ctx context.Context) (err error) {
 	if s.tree.Machine, err = thisMachine(); err != nil {
 		return err
 	}
@@ -139,7 +139,7 @@ func (s *saver) readTree() (err error) {
 		if !traced.isZombie() {
 			s.live = append(s.live, p)
 			group.Go(func() (err error) {
-				p.mappings, err = readMappings(p.pid)
+				p.mappings, err = readMappings(ctx, p.pid)
 				return err
 			})
 		}

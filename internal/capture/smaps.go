@@ -3,6 +3,7 @@ package capture
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"strconv"
@@ -36,10 +37,10 @@ var flagTraits = map[string]traits{
 	"dd": dontDump, "hg": hugePages, "nh": noHugePages, "mg": mergeable, "rr": readRandomly, "sr": readInOrder,
 }
 
-func readMappings(pid int) (list []mapping, err error) {
+func readMappings(ctx context.Context, pid int) (list []mapping, err error) {
 	err = eachMapping(pid, func(m *mapping) error {
 		list = append(list, *m)
-		return nil
+		return context.Cause(ctx)
 	})
 	return list, err
 }

@@ -4,11 +4,15 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"path/filepath"
 	"regexp"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"tidewell/internal/capture"
 	"tidewell/internal/capture/capturetest"
@@ -94,6 +98,32 @@ func TestSurveysDoNotPutOffATimedWait(t *testing.T) {
 	}()
 	defer func() { stop(); <-stopped }()
 	require.Equal(t, "poll gave 0", part.Line())
+}
+
+func TestAPauseLeavesABlockedTransferWhole(t *testing.T) {
+	t.Parallel()
+	for mode, want := range map[string]struct{ call, moved int }{"long_send": {unix.SYS_WRITE, 4 << 20}, "long_receive": {unix.SYS_RECVFROM, 2}} {
+		part := bootProbe(t, mode)
+		require.Eventually(t, func() bool { return hasThreadIn(part.Init.PID(), want.call) }, time.Minute, time.Millisecond)
+		frozen, err := part.Usage.Pause(t.Context())
+		if err == nil {
+			frozen.Thaw()
+		}
+		require.Equal(t, fmt.Sprint("moved ", want.moved), part.Ask("go on"))
+		require.ErrorIs(t, err, capture.ErrBusy)
+		frozen, err = part.Usage.Pause(t.Context())
+		require.NoError(t, err)
+		frozen.Thaw()
+	}
+}
+
+// hasThreadIn reports whether a thread of the stub's namespace sleeps in that system call.
+func hasThreadIn(stub, call int) bool {
+	paths, _ := filepath.Glob(proc.Path(stub, "root/proc/[0-9]*/task/*/syscall"))
+	return slices.ContainsFunc(paths, func(path string) bool {
+		text, _ := os.ReadFile(path)
+		return strings.HasPrefix(string(text), fmt.Sprint(call, " "))
+	})
 }
 
 func TestATimedWaitThatWasSurveyedGoesOnAfterASleep(t *testing.T) {

@@ -58,10 +58,17 @@ func (u *Usage) Forget() {
 	var cleared sync.WaitGroup
 	defer cleared.Wait()
 	// What is missed here, or has ended, only makes a survey less telling.
-	for pids := childrenOf(u.init.PID()); len(pids) > 0; pids = append(pids[1:], childrenOf(pids[0])...) {
-		path := proc.Path(pids[0], "clear_refs")
-		cleared.Go(func() { _ = os.WriteFile(path, []byte("1"), 0) })
+	for _, pid := range descendantsOf(u.init.PID()) {
+		cleared.Go(func() { _ = os.WriteFile(proc.Path(pid, "clear_refs"), []byte("1"), 0) })
 	}
+}
+
+func descendantsOf(pid int) []int {
+	pids := childrenOf(pid)
+	for i := 0; i < len(pids); i++ {
+		pids = append(pids, childrenOf(pids[i])...)
+	}
+	return pids
 }
 
 func childrenOf(pid int) (children []int) {
@@ -88,7 +95,7 @@ func (f *Frozen) Survey(ctx context.Context, idle bool) error {
 		return ctx.Err()
 	}
 	s := &saver{Frozen: f}
-	if err := s.readTree(); err != nil { // which refuses those that cannot take an injection
+	if err := s.readTree(ctx); err != nil { // which refuses those that cannot take an injection
 		return fmt.Errorf("survey memory: %w", err)
 	}
 	found, err := s.survey(ctx, idle)

@@ -181,7 +181,7 @@ func (in *Instance) surveyInLull() {
 
 func (p *process) surveyInLull(ctx context.Context) error {
 	defer p.rehearse(ctx)()
-	frozen, err := p.study.Freeze(ctx)
+	frozen, err := p.study.Pause(ctx)
 	if err != nil {
 		return err
 	}

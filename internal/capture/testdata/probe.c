@@ -404,6 +404,28 @@ static void timed_wait(void) {
     idle();
 }
 
+/* A thread waits in the middle of a transfer. The answer is what it has moved, once the other end goes on. */
+static int transfer_ends[2];
+static char transferred[4 << 20];
+
+static void *send_all(void *unused) { return (void *)write(transfer_ends[0], transferred, sizeof transferred); }
+static void *receive_all(void *unused) { return (void *)recv(transfer_ends[0], transferred, 2, MSG_WAITALL); }
+
+static void finish_transfer(int sends) {
+    void *moved;
+    MUST(socketpair(AF_UNIX, SOCK_STREAM, 0, transfer_ends));
+    MUST(write(transfer_ends[1], "a", 1));
+    pthread_t thread = start(sends ? send_all : receive_all);
+    ready();
+    next_line();
+    MUST(write(transfer_ends[1], "b", 1));
+    while (pthread_tryjoin_np(thread, &moved)) recv(transfer_ends[1], line, sizeof line, MSG_DONTWAIT);
+    printf("moved %ld\n", (long)moved);
+    idle();
+}
+static void long_send(void) { finish_transfer(1); }
+static void long_receive(void) { finish_transfer(0); }
+
 /* Threads wait in calls that a stop makes fail. The answer is how often one has returned. */
 static _Atomic int waiters, returns;
 
@@ -465,6 +487,6 @@ int main(int argc, char **argv) {
 #define MODE(name) if (strcmp(argv[1], #name) == 0) name()
     setlinebuf(stdout);
     MODE(settings); MODE(pending); MODE(timers); MODE(clocks); MODE(registers); MODE(family); MODE(churn); MODE(memory);
-    MODE(routes); MODE(two_workers); MODE(timed_wait); MODE(fragile_waits);
+    MODE(routes); MODE(two_workers); MODE(timed_wait); MODE(fragile_waits); MODE(long_send); MODE(long_receive);
     MODE(scattered); MODE(own_filter); MODE(stopped_child); MODE(low_memory); MODE(own_folder); MODE(no_leader); MODE(stuck);
 }
