@@ -14,6 +14,8 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/dev"
 	"tidewell/internal/directory"
+	"tidewell/internal/group/disk"
+	"tidewell/internal/group/wal"
 	"tidewell/internal/ledger"
 )
 
@@ -40,6 +42,21 @@ func (a *tenant) awaitRest(nodes ...*dev.Node) {
 			_, undamaged := os.Stat(filepath.Join(a.replicaDir(n), "damaged"))
 			state := a.checkpoint(n)
 			return undamaged == nil || state.Epoch != epoch || state.Open
+		})
+	})
+}
+
+// awaitVoters waits until each of the nodes has stored that they, and no others, are the stack's voters.
+func (a *tenant) awaitVoters(nodes ...*dev.Node) {
+	a.t.Helper()
+	a.Eventually("the replicas of "+a.name+" have finished changing", func() bool {
+		var first wal.Members
+		return !slices.ContainsFunc(nodes, func(n *dev.Node) bool {
+			log, err := wal.Read(disk.OS{}, a.replicaDir(n))
+			if n == nodes[0] {
+				first = log.Members
+			}
+			return err != nil || log.Members.Index != first.Index || first.Joint() || len(first.Learners) > 0 || len(first.Voters) != len(nodes)
 		})
 	})
 }

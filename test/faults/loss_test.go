@@ -147,6 +147,7 @@ func TestLostStandbyIsMadeUpForBeforeTheHomeDies(t *testing.T) {
 	require.NoError(t, err)
 	a.awaitStandby()
 	a.awaitRest(c.Others(lost)...)
+	a.awaitVoters(c.Others(lost)...) // until then the lost node's vote counts, and the home would be the second of three
 
 	home.Kill()
 	require.Equal(t, before, a.read(fresh), "its memory and its cache are kept")
