@@ -42,5 +42,7 @@ images taken out, 5 of 100 fail. The census and the directory's update are not s
 | The survivor held no copy (2 runs) | It had just left the shard, and deleted its copy after the census, on answers that the lost nodes gave before they died | The order takes a new census of that group |
 | A wait timed out, and a race with the clean-up hid why (1 run) | Unknown. By reading, a copy that missed a move was listed only once a check of its own had run, so `recover --all` could leave a shard out. | In a census each replica first asks its own members: two messages, whatever the cluster's size |
 | A shard kept a fourth copy for a minute (1 of 108 later runs) | By reading, and then in a scripted test: a node that is dropped while it fetches its copy answers the farewell with "none here", and then installs it. It kept that copy until its next start. | A new copy is compared with its members once |
+| Recovering the shards had not ended after 9 minutes (1 of 24 runs of the package) | Seven leaders had lost their quorum in mid-move. Each kept offering a copy that it could not vouch for, and held one of the receiver's four turns to fetch for 5 s at a time. The moves also held repair's slots, for up to an hour. | No offer while a vouch is unanswered. A move ends once most of its voters are down. |
+| Drains stalled after a slow disk (3 of 9, in a chaos run) | Not proved for those runs. In a scripted test, a draining node that held the copy of an abandoned move waited 10 minutes for its removal. | Such a copy is dropped at once |
 
 **Left open.** A shard with no copy left could be refilled from the stacks, whose IDs hold their names; so could a name that a recovered shard lacks.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/directory"
+	"tidewell/internal/group"
 	"tidewell/internal/peer"
 	"tidewell/internal/repair"
 )
@@ -107,4 +109,58 @@ func TestReplicasMoveToNewMachinesAndEvenOut(t *testing.T) {
 		}
 	})
 	requireOnly(nodes, apps...)
+}
+
+// A node runs only a few changes at once, and other groups may need them.
+func TestAMoveIsGivenUpWithItsQuorum(t *testing.T) {
+	nodes := newNodes(t, 4)
+	var copying atomic.Bool
+	nodes[3].cfg.OpenMachine = func(id app.ID, dir string) (group.Machine, error) {
+		copying.Store(true)
+		<-t.Context().Done()
+		return openTape(id, dir)
+	}
+	start(nodes...)
+	a := deployOn("shop", nodes[:3]...)
+	nodes[0].write(a.ID, "leads")
+	g, err := nodes[0].Groups.Open(directory.GroupID(a.ID))
+	require.NoError(t, err)
+	defer g.Close()
+	require.NoError(t, nodes[0].Members.SetDraining(true))
+	eventually(t, func(c *assert.CollectT) { require.True(c, copying.Load()) })
+	nodes[1].stop()
+	nodes[2].stop()
+
+	eventually(t, func(c *assert.CollectT) {
+		// This changes nothing, but is refused during another change.
+		if err := g.Replace(t.Context(), 0, nodes[0].id()); err != nil {
+			require.ErrorIs(c, err, group.ErrNotLeader)
+		}
+	})
+}
+
+func TestADrainDoesNotWaitOutAnAbandonedMove(t *testing.T) {
+	nodes := newNodes(t, 4)
+	for _, n := range nodes {
+		n.cfg.ProbeGap *= 2 // so that a move may take twice the patience
+	}
+	start(nodes...)
+	a, target := deployOn("shop", nodes[:3]...), nodes[3].id()
+	nodes[3].stop()
+	eventually(t, func(c *assert.CollectT) {
+		require.NoError(c, nodes[0].lead(a.ID, func(ctx context.Context, g *group.Handle) error {
+			ctx, cancel := context.WithTimeout(ctx, 100*time.Millisecond)
+			defer cancel()
+			assert.Error(c, g.Replace(ctx, nodes[2].id(), target))
+			assert.NotEmpty(c, g.Members().Learners)
+			return nil
+		}))
+	})
+	start(nodes[3])
+	nodes[0].write(a.ID, "fills the learner")
+	eventually(t, func(c *assert.CollectT) { require.True(c, nodes[3].Groups.Holds(directory.GroupID(a.ID))) })
+
+	require.NoError(t, nodes[3].Members.SetDraining(true))
+	requireOnly(nodes[:3], a)
+	eventually(t, func(c *assert.CollectT) { require.Empty(c, nodes[3].Groups.List()) })
 }

@@ -45,6 +45,7 @@ type node struct {
 	onDisk         atomic.Pointer[func(op, path string) error]
 	offline        atomic.Bool
 	added, removed atomic.Int64
+	dials          atomic.Int64
 }
 
 func inCluster(t *testing.T, size int, test func(c *cluster)) {
@@ -140,6 +141,7 @@ func (n *node) Send(to peer.ID, _ group.ID, payload []byte) {
 }
 
 func (n *node) Dial(_ context.Context, to peer.ID) (net.Conn, error) {
+	n.dials.Add(1)
 	host := n.cluster.nodes[to].host.Load()
 	if host == nil || !n.reaches(to) {
 		return nil, errors.New("unreachable")

@@ -99,3 +99,22 @@ func TestACopyThatEndsAfterItsNodeWasDroppedIsRemoved(t *testing.T) {
 		require.False(t, c.host(4).Holds(testGroup))
 	})
 }
+
+// Each attempt takes one of the node's few turns to fetch, for as long as the leader waits for its quorum.
+func TestALeaderWithoutAQuorumStopsOfferingCopies(t *testing.T) {
+	inCluster(t, 4, func(c *cluster) {
+		c.create(1, 2, 3)
+		c.isolate(4, true)
+		g := c.lead(1)
+		defer g.Close()
+		require.Error(t, g.Replace(c.ctx(), 3, 4))
+		c.isolate(2, true)
+		c.isolate(3, true)
+		c.isolate(4, false)
+		time.Sleep(time.Minute)
+		require.EqualValues(t, 1, c.nodes[4].dials.Load())
+
+		c.isolate(2, false)
+		require.NoError(t, g.Replace(c.ctx(), 3, 4))
+	})
+}

@@ -9,8 +9,10 @@ import (
 
 	"tidewell/internal/directory"
 	"tidewell/internal/group"
+	"tidewell/internal/group/wal"
 	"tidewell/internal/member"
 	"tidewell/internal/peer"
+	"tidewell/internal/wait"
 )
 
 const (
@@ -118,10 +120,20 @@ func (r *Repairer) serveChange(ctx context.Context, _ peer.ID, req changeRequest
 	}
 	ctx, stop := r.whileAnswering(ctx, req.Change.Fresh)
 	defer stop()
+	go r.stopWithoutQuorum(ctx, req.Voters, stop)
 	if err := g.Replace(ctx, req.Change.Old, req.Change.Fresh); err != nil {
 		return group.Members{}, fmt.Errorf("replace member: %w", err)
 	}
 	return g.Members(), nil
+}
+
+// stopWithoutQuorum frees the slot of a change that cannot commit, for groups that can still be saved.
+func (r *Repairer) stopWithoutQuorum(ctx context.Context, voters []peer.ID, stop context.CancelFunc) {
+	for wait.For(ctx, r.Tick) {
+		if !(wal.Members{Voters: voters}).Quorum(r.isUp) {
+			stop()
+		}
+	}
 }
 
 // whileAnswering returns a context that ends if a node, unless zero, goes silent.

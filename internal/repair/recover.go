@@ -132,13 +132,16 @@ func (r *Repairer) serveCensus(ctx context.Context, _ peer.ID, req censusRequest
 		ids = r.Groups.List()
 	}
 	down := func(id peer.ID) bool { return !r.isUp(id) }
+	// A member that has just gone silent costs each group a second, and must not make this node look silent too.
+	askUntil := time.Now().Add(censusTimeout / 2)
+	unasked := func(id peer.ID) bool { return down(id) || time.Now().After(askUntil) }
 	var mu sync.Mutex // guards held
 	held := map[group.ID]group.Standing{}
 	asks, ctx := errgroup.WithContext(ctx)
 	asks.SetLimit(censusParallel)
 	for _, id := range ids {
 		asks.Go(func() error {
-			standing, err := r.Groups.Consult(ctx, id, down)
+			standing, err := r.Groups.Consult(ctx, id, unasked)
 			switch {
 			case errors.Is(err, group.ErrUnknown):
 			case err != nil:
@@ -165,7 +168,9 @@ func (r *Repairer) Recover(ctx context.Context, s Stranded) (survivor peer.ID, _
 	}
 	_, err := peer.Call[struct{}](ctx, r.Members.Peers, s.Survivor, salvageCall, s.Group)
 	if errors.Is(err, group.ErrUnknown) { // it had left the group, and has given up its copy since the census
-		if again, _ := r.strandedAmong(ctx, s.Group); len(again) == 1 && again[0].Survivor != s.Survivor {
+		if again, err := r.strandedAmong(ctx, s.Group); err != nil {
+			return 0, err
+		} else if len(again) == 1 && again[0].Survivor != s.Survivor {
 			return r.Recover(ctx, again[0])
 		}
 	}

@@ -179,7 +179,10 @@ func (s *survey) plan(id group.ID, n *note, members group.Members, v voters) (j 
 	}
 	switch {
 	case len(members.Learners) > 0:
-		return job{why: "drop an abandoned copy", change: change{Old: members.Learners[0]}}, waitTicks + surplusTicks
+		if learner, _ := s.Members.Get(members.Learners[0]); !learner.Draining { // else no move will use it, and its drain waits
+			waitTicks += surplusTicks
+		}
+		return job{why: "drop an abandoned copy", change: change{Old: members.Learners[0]}}, waitTicks
 	case !isShard && n.listed < members.Index && v.count() <= placement.Copies && members.Index > creationIndex:
 		return job{why: "update the directory"}, waitTicks + quietTicks
 	}

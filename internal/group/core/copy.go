@@ -34,7 +34,9 @@ func (c *Core) offerCopy(to peer.ID) {
 		}
 	} else if f := c.reign.followers[to]; f != nil {
 		f.needsCopy = true
-		if c.now.Sub(f.offeredAt) >= offerInterval {
+		// Without a quorum the copy would only wait, and keep other groups' copies from that node.
+		awaitsQuorum := len(c.reign.rounds.vouches) > 0 && !c.paired(to)
+		if c.now.Sub(f.offeredAt) >= offerInterval && !awaitsQuorum {
 			f.offeredAt = c.now
 			c.send(to, wire.Message{Kind: wire.Offer})
 		}
