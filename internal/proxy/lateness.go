@@ -12,7 +12,7 @@ const (
 )
 
 // lateness knows how long work that was due has lately waited for a processor on this node.
-// It has no timer unless requests are being held.
+// It has no timer unless requests are arriving.
 type lateness struct {
 	sampling atomic.Bool
 
@@ -23,7 +23,7 @@ type lateness struct {
 
 // sample times a timer, unless one is being timed.
 func (l *lateness) sample() {
-	if l.sampling.Swap(true) {
+	if l.sampling.Load() || l.sampling.Swap(true) {
 		return
 	}
 	due := time.Now().Add(latenessSampleGap)

@@ -8,6 +8,7 @@ package upstream
 
 import (
 	"bufio"
+	"container/list"
 	"context"
 	"fmt"
 	"io"
@@ -37,19 +38,19 @@ type Pool struct {
 	// only for a server that never closes an idle connection.
 	IdleTime time.Duration
 
-	dial     func(context.Context) (net.Conn, error)
-	dials    chan struct{} // has a token for each that is under way
-	handOver chan *Conn    // to the caller of Get that has waited longest
+	dial  func(context.Context) (net.Conn, error)
+	dials chan struct{} // has a token for each that is under way
 
 	mu         sync.Mutex
 	idle       []*Conn     // oldest first
+	waiting    list.List   // of chan *Conn, oldest first; empty unless idle is
 	sweeper    *time.Timer // nil when no sweep is due
 	generation int         // connections of an earlier one are not kept
 }
 
 // NewPool returns a pool that makes its connections with dial.
 func NewPool(dial func(context.Context) (net.Conn, error)) *Pool {
-	return &Pool{IdleTime: appIdleTime, dial: dial, dials: make(chan struct{}, MaxDials), handOver: make(chan *Conn)}
+	return &Pool{IdleTime: appIdleTime, dial: dial, dials: make(chan struct{}, MaxDials)}
 }
 
 // CloseIdle closes the idle connections, and those in use once their requests end.
@@ -76,16 +77,11 @@ func (p *Pool) Warm(ctx context.Context) {
 // Get returns a kept connection or a new one. The context bounds only this call.
 func (p *Pool) Get(ctx context.Context) (*Conn, error) {
 	for {
-		c := p.takeIdle()
-		if c == nil {
-			select {
-			case c = <-p.handOver:
-			case p.dials <- struct{}{}:
-				defer func() { <-p.dials }()
-				return p.open(ctx)
-			case <-ctx.Done():
-				return nil, fmt.Errorf("wait for a connection: %w", ctx.Err())
-			}
+		c, err := p.take(ctx)
+		if err != nil {
+			return nil, fmt.Errorf("wait for a connection: %w", err)
+		} else if c == nil {
+			return p.open(ctx)
 		}
 		if time.Since(c.idleSince) < p.IdleTime && c.quiet() {
 			return c, nil
@@ -94,17 +90,38 @@ func (p *Pool) Get(ctx context.Context) (*Conn, error) {
 	}
 }
 
-func (p *Pool) takeIdle() (c *Conn) {
+// take waits for a kept connection, or returns nil once the caller has a turn to open one.
+func (p *Pool) take(ctx context.Context) (c *Conn, err error) {
 	p.mu.Lock()
-	defer p.mu.Unlock()
 	if last := len(p.idle) - 1; last >= 0 {
+		defer p.mu.Unlock()
 		c = p.idle[last]
 		p.idle = slices.Delete(p.idle, last, last+1)
+		return c, nil
 	}
-	return c
+	handed := make(chan *Conn, 1)
+	place := p.waiting.PushBack(handed)
+	p.mu.Unlock()
+	select {
+	case c = <-handed:
+		return c, nil
+	case p.dials <- struct{}{}:
+	case <-ctx.Done():
+		err = ctx.Err()
+	}
+	p.mu.Lock()
+	p.waiting.Remove(place)
+	p.mu.Unlock()
+	if len(handed) == 0 {
+		return nil, err
+	} else if err == nil {
+		<-p.dials
+	}
+	return <-handed, nil
 }
 
 func (p *Pool) open(ctx context.Context) (*Conn, error) {
+	defer func() { <-p.dials }()
 	p.mu.Lock()
 	generation := p.generation
 	p.mu.Unlock()
@@ -128,13 +145,13 @@ func (p *Pool) keep(c *Conn) bool {
 	if c.generation != p.generation || len(p.idle) >= maxIdleConns {
 		return false
 	}
-	select {
-	case p.handOver <- c:
-	default:
-		p.idle = append(p.idle, c)
-		if p.sweeper == nil {
-			p.sweeper = time.AfterFunc(p.IdleTime, p.sweep)
-		}
+	if first := p.waiting.Front(); first != nil {
+		p.waiting.Remove(first).(chan *Conn) <- c
+		return true
+	}
+	p.idle = append(p.idle, c)
+	if p.sweeper == nil {
+		p.sweeper = time.AfterFunc(p.IdleTime, p.sweep)
 	}
 	return true
 }

@@ -65,3 +65,19 @@ func TestWaiterTakesAConnectionThatComesBackOrGivesUp(t *testing.T) {
 		time.Sleep(time.Second)
 	})
 }
+
+func TestConnectionThatComesBackAsGetBeginsIsNotMissed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, _ := slowPool(nil)
+		used, err := p.Get(t.Context())
+		require.NoError(t, err)
+		ask(t.Context(), p, MaxDials)
+		for range 100_000 {
+			go p.put(used)
+			got, err := p.Get(t.Context())
+			require.NoError(t, err)
+			require.Same(t, used, got)
+		}
+		time.Sleep(time.Second)
+	})
+}
