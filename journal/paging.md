@@ -115,6 +115,9 @@ The wait hid it, but a storm is short of CPU, and the cost grows with the heap. 
 | No markers until a fork, and kill if that fork is in doubt | `free` and then `fork` is in doubt whenever the pager is off the CPU in between |
 | Hold only the forks that are called from the large process's own code, if its handlers restart calls | Chosen. A program that it starts has its code elsewhere. A server's master has its workers' code, so its handlers count too: a test failed without that |
 
+Every event of another thread stops the marking. While the retries backed off to 10 ms, a fork with 8,192 runs of pages beside a thread that kept discarding was held for 1.0 to 1.5 s in four runs of five.
+They now start afresh after any progress: 29 to 81 ms.
+
 ### What is left
 
 A `madvise` that is under way can show in part. With these events on, the kernel drops its lock between mappings, so the loaded pages of the first are gone whatever a pager does.

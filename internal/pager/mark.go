@@ -91,13 +91,29 @@ func (p *Pager) markAll() error {
 		}
 		s, err := p.waitAttached(i)
 		if err == nil {
-			err = persist(p.ctx, s.mark)
+			err = s.markPatiently()
 		}
 		if err != nil && !errors.Is(err, errGone) {
 			return err
 		}
 	}
 	return nil
+}
+
+// markPatiently starts its pauses afresh after any progress: each event of another thread stops the marking.
+func (s *space) markPatiently() error {
+	for {
+		var outcome error
+		if err := persist(s.pager.ctx, func() error {
+			before := s.markedRuns.Load()
+			if outcome = s.mark(); s.markedRuns.Load() > before {
+				return nil
+			}
+			return outcome
+		}); err != nil || !errors.Is(outcome, errLater) {
+			return cmp.Or(err, outcome)
+		}
+	}
 }
 
 // mark puts markers on the pending pages that a fork would copy. After errLater it goes on where it stopped.
@@ -140,6 +156,7 @@ func (s *space) markPiece(piece *pageRange) error {
 			return fmt.Errorf("mark pages: %w", fillError(errno))
 		}
 		piece.Start = r.End
+		s.markedRuns.Add(1)
 	}
 	if piece.Start = piece.End; len(runs) == 0 {
 		return nil

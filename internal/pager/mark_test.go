@@ -32,6 +32,13 @@ func TestALargeProcessIsMarkedOnlyWhenItForks(t *testing.T) {
 	require.True(t, s.Pager.Marked())
 }
 
+func TestMarkingGetsThroughAnotherThreadsDiscards(t *testing.T) {
+	s := wakeLargeForker(t, "busy")
+	began := time.Now()
+	require.Equal(t, "ok", s.Ask("go"))
+	t.Log("the fork took", time.Since(began))
+}
+
 func TestAForkThatASignalCouldCutShortIsNotHeld(t *testing.T) {
 	require.Equal(t, "ok", wakeLargeForker(t, "timed").Ask("go"))
 }

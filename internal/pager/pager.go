@@ -174,7 +174,7 @@ func (p *Pager) Attach(index, pid, fd int) error {
 	}
 	p.beforeRunning(func() error {
 		defer close(o.attached) // the working set would break up the runs to mark
-		return persist(p.ctx, s.mark)
+		return s.markPatiently()
 	})
 	return nil
 }

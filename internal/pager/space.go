@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -30,7 +31,8 @@ type space struct {
 	private *store
 	reserve *reserve // nil for most
 	// mappings are the image's, and some may be gone; see mapsObject.
-	mappings []mapping
+	mappings   []mapping
+	markedRuns atomic.Int64
 
 	// mu is locked from reading an event until it is applied, since the read already lets the
 	// sender go on. It is read-locked from finding a page pending until it is marked as loaded.
