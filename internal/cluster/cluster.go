@@ -13,8 +13,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"tidewell/internal/app"
 	"tidewell/internal/directory"
 	"tidewell/internal/group"
@@ -23,6 +21,7 @@ import (
 	"tidewell/internal/peer"
 	"tidewell/internal/placement"
 	"tidewell/internal/repair"
+	"tidewell/internal/statefile"
 	"tidewell/internal/wait"
 )
 
@@ -169,9 +168,8 @@ func (c *Cluster) Close() error {
 }
 
 func measureLoad(dir string, groups *group.Host) (load member.Load) {
-	var fs unix.Statfs_t
-	if unix.Statfs(dir, &fs) == nil {
-		load.FreeBytes = int64(fs.Bavail)*fs.Bsize + 1 // zero would mean unknown
+	if free, err := statefile.FreeBytes(dir); err == nil {
+		load.FreeBytes = free + 1 // zero would mean unknown
 	}
 	if groups == nil {
 		return load

@@ -52,7 +52,7 @@ func Run(ctx context.Context, config Config) error {
 	running, stop := context.WithCancel(context.Background())
 	defer stop()
 	n := &node{
-		config: config, ctx: running, wired: make(chan struct{}), pace: pace.New(pace.Options{}), metrics: metrics.New(),
+		config: config, ctx: running, wired: make(chan struct{}), pace: pace.New(pace.Options{Dir: config.Dir}), metrics: metrics.New(),
 		logger: slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})),
 	}
 	slog.SetDefault(n.logger)

@@ -1,6 +1,10 @@
 package pace
 
-import "time"
+import (
+	"time"
+
+	"tidewell/internal/statefile"
+)
 
 // CrawlingWake is what a wake takes of a disk that does about 700 requests a second.
 const CrawlingWake = 250 * time.Millisecond
@@ -13,7 +17,9 @@ const (
 	// backlogWeight is above 1 because a wake's faults come one at a time, and each waits behind the others'
 	// reads. It also slows those others, and the standby's disk is probably idle.
 	backlogWeight = 3
-	// never is the delay of a node that would refuse the wake.
+	// leastFreeDisk is about what one wake and its sleep write.
+	leastFreeDisk = 32 << 20
+	// never is the delay of a node that would refuse the wake, or fail it.
 	never = time.Hour
 )
 
@@ -23,6 +29,9 @@ func (s *Scheduler) WakeDelay() time.Duration {
 		return 0
 	}
 	if free, total := s.freeMemory(); free < total/refuseBelowShare {
+		return never
+	}
+	if free, err := statefile.FreeBytes(s.dir); err == nil && free < leastFreeDisk {
 		return never
 	}
 	delay, d := s.jobs[WorkingSet].expectedWait()+s.DiskDelay(), s.disk

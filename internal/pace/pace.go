@@ -44,6 +44,8 @@ type Options struct {
 	// FreeMemory returns the free and the total bytes. The default asks the
 	// machine and the node's cgroup, so nodes that share a machine share its memory.
 	FreeMemory func() (free, total int64)
+	// Dir, if set, is on the disk that stacks write to.
+	Dir string
 }
 
 // Scheduler is one node's queue for disk and memory. It runs no goroutine or timer while idle.
@@ -52,6 +54,7 @@ type Scheduler struct {
 	disk       *disk
 	syncs      syncs
 	freeMemory func() (free, total int64)
+	dir        string
 }
 
 // New returns an idle Scheduler.
@@ -71,6 +74,7 @@ func New(opts Options) *Scheduler {
 		},
 		disk:       newDisk(),
 		freeMemory: opts.FreeMemory,
+		dir:        opts.Dir,
 	}
 }
 

@@ -228,10 +228,18 @@ func TestHomeGivesUpOnlyACrowdThatItsOwnSyncsHoldUp(t *testing.T) {
 func TestHomeGivesUpACrowdThatOnlyItsDiskIsTooSlowToPageIn(t *testing.T) {
 	for _, c := range []struct {
 		users    int
+		paging   bool
 		crawling []peer.ID
 		stays    bool
-	}{{32, []peer.ID{1}, false}, {4, []peer.ID{1}, true}, {32, []peer.ID{1, 2, 3}, true}} {
+	}{
+		{32, true, []peer.ID{1}, false},
+		{32, false, []peer.ID{1}, true},
+		{4, true, []peer.ID{1}, true},
+		{32, true, nil, true},
+		{32, true, []peer.ID{1, 2, 3}, true},
+	} {
 		asleepOnNode1(t, func(l *lifeCycleRun) {
+			l.images.paging.Store(c.paging)
 			home := l.Node(1).Process()
 			for range c.users {
 				pass, err := managerOf(home).Admit(home.Ctx, stack.Ask{ID: stackID, Wake: app.Cache})

@@ -8,6 +8,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewell/internal/app"
@@ -35,6 +36,7 @@ type images struct {
 	full     peer.ID       // takes no copies
 	slow     peer.ID       // takes a minute over each copy
 	saveTime time.Duration // is added to each save
+	paging   atomic.Bool   // parts wait for their pages without a break
 }
 
 // runner stands in for one process's host, bundles and standby.
@@ -212,7 +214,11 @@ func (i *instance) Parts() map[app.Part]host.PartStatus {
 	statuses := map[app.Part]host.PartStatus{}
 	for name, p := range i.parts {
 		if p.origin != "" {
-			statuses[name] = host.PartStatus{State: app.Awake, Origin: p.origin, Ready: p.ready}
+			status := host.PartStatus{State: app.Awake, Origin: p.origin, Ready: p.ready}
+			if i.runner.images.paging.Load() {
+				status.FaultTime = time.Since(p.ready)
+			}
+			statuses[name] = status
 		}
 	}
 	return statuses

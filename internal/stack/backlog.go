@@ -42,22 +42,24 @@ func (b *backlog) relieve() { b.chokedSamples = max(b.chokedSamples-2, 0) }
 // sample takes lagSampleGap, and reports false if the session has ended.
 func (b *backlog) sample(s *session, log *group.Handle) bool {
 	m := s.manager
-	crowded := m.Pace.Waiting(string(s.id)) >= crowdedRequests
-	// An app that is stuck on its pages commits too little for its log to tell.
-	if crowded && m.Pace.Crawls() && m.isOutpaced(s.ctx, m.otherReplicas(s.id)) {
-		b.choke()
-		return wait.For(s.ctx, lagSampleGap)
-	}
-	if stored, committed := log.Progress(); !crowded || stored >= committed && b.chokedSamples == 0 {
+	if m.Pace.Waiting(string(s.id)) < crowdedRequests {
 		b.relieve()
 		return wait.For(s.ctx, lagSampleGap)
 	}
-	switch before := s.faultTime(); {
-	case !s.syncsChoke(log):
-		b.relieve()
-	case s.faultTime()-before < lagSampleGap/4 || m.wasOutrunLately():
-		// A wait for pages proves nothing by itself: it is the door's to deal with, and passes.
+	before, syncs := s.faultTime(), false
+	if stored, committed := log.Progress(); stored < committed || b.chokedSamples > 0 {
+		syncs = s.syncsChoke(log)
+	} else {
+		wait.For(s.ctx, lagSampleGap)
+	}
+	switch pages := s.faultTime()-before >= lagSampleGap/4; {
+	case syncs && (!pages || m.wasOutrunLately()):
 		b.choke()
+	// A wait for pages is the door's to deal with, and passes, unless the disk is of another order than the others.
+	case pages && m.Pace.Crawls() && m.isOutpaced(s.ctx, m.otherReplicas(s.id)):
+		b.choke()
+	case !syncs:
+		b.relieve()
 	}
 	return s.ctx.Err() == nil
 }

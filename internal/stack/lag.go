@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"time"
 
+	"tidewell/internal/app"
 	"tidewell/internal/group"
 	"tidewell/internal/wait"
 )
@@ -77,18 +78,25 @@ func (h *readHang) sample(s *session, committed uint64) {
 func (s *session) giveUp(cause error) {
 	m := s.manager
 	m.mu.Lock()
+	defer m.mu.Unlock()
+	if s.ctx.Err() != nil {
+		return
+	}
 	m.givenUp[s.id] = true
-	m.mu.Unlock()
-	defer func() {
+	s.end(cause)
+	m.background.Go(func() {
+		m.awaitEpochAfter(s.id, s.tenure.Epoch())
 		m.mu.Lock()
 		defer m.mu.Unlock()
 		delete(m.givenUp, s.id)
-	}()
-	s.end(cause)
+	})
+}
+
+func (m *Manager) awaitEpochAfter(id app.ID, epoch uint64) {
 	ctx, cancel := context.WithTimeout(m.ctx, stayAwayTime)
 	defer cancel()
 	for wait.For(ctx, probeAfter) {
-		if state, err := m.Peek(s.id); err == nil && state.Epoch > s.tenure.Epoch() {
+		if state, err := m.Peek(id); err == nil && state.Epoch > epoch {
 			return
 		}
 	}

@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	revisionCall = "stack.revision"
+	revisionCall      = "stack.revision"
+	knownRevisionCall = "stack.known-revision"
 
 	// refreshTimeout bounds the wait for a quorum when a stack is only being looked at.
 	refreshTimeout = 1500 * time.Millisecond
@@ -25,13 +26,28 @@ const (
 // current returns the confirmed state, or failing a quorum what this replica knows. It
 // fails if other replicas are known to know better.
 func (m *Manager) current(ctx context.Context, id app.ID) (ledger.State, error) {
-	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+	refreshing, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
-	state, err := m.catchUp(ctx, id)
+	state, err := m.catchUp(refreshing, id)
 	if _, behind := errors.AsType[*group.Behind](err); err == nil || behind || errors.Is(err, group.ErrDamaged) || errors.Is(err, ErrUnknown) {
 		return state, err
 	}
-	return m.Peek(id)
+	if state, err = m.Peek(id); err != nil {
+		return state, err
+	}
+	// The fault may be this replica's alone, such as a full disk.
+	if better := firstToAgree(ctx, m.otherReplicas(id), leaderTimeout, func(ctx context.Context, node peer.ID) bool {
+		revision, _ := peer.Call[uint64](ctx, m.Peers, node, knownRevisionCall, id)
+		return revision > state.Revision
+	}); better != 0 {
+		return ledger.State{}, unavailable(&group.Behind{Node: better})
+	}
+	return state, nil
+}
+
+func (m *Manager) serveKnownRevision(_ context.Context, _ peer.ID, id app.ID) (uint64, error) {
+	state, err := m.Peek(id)
+	return state.Revision, err
 }
 
 // confirmed returns a state that reflects every record, writes aside, committed before the call.

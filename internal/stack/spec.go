@@ -86,7 +86,11 @@ func (s *session) mountVolume(ctx context.Context, part app.Part, quotaBytes int
 			Dir: fmt.Sprintf("%s.%d.%s", s.id, s.tenure.Epoch(), part), UID: s.id.UID(), QuotaBytes: cmp.Or(lazy.quotaBytes, quotaBytes),
 		})
 		if err != nil {
-			return "", fmt.Errorf("mount %s volume: %w", part, err)
+			err = fmt.Errorf("mount %s volume: %w", part, err)
+			if len(s.manager.otherReplicas(s.id)) > 0 { // the fault is this node's, such as a full disk
+				s.giveUp(err)
+			}
+			return "", err
 		}
 		lazy.mount = mount
 	}

@@ -94,6 +94,7 @@ func New(opts Options) *Manager {
 	peer.Handle(m.Peers, holdsCall, m.serveHolds)
 	peer.Handle(m.Peers, diskDelayCall, m.serveDiskDelay)
 	peer.Handle(m.Peers, revisionCall, m.serveRevision)
+	peer.Handle(m.Peers, knownRevisionCall, m.serveKnownRevision)
 	peer.Handle(m.Peers, volumeBlockCall, m.serveVolumeBlock)
 	return m
 }

@@ -3,6 +3,7 @@
 package faults
 
 import (
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"tidewell/internal/dev"
 	"tidewell/test/harness"
 )
 
@@ -61,14 +63,45 @@ var losses = []damage{
 func TestLostFilesOnTheHome(t *testing.T)        { healEach(t, true, losses) }
 func TestDamagedReplicaOnAFollower(t *testing.T) { healEach(t, false, slices.Concat(damages, losses)) }
 
+func giveOwnDisk(t *testing.T, c *harness.Cluster, n *dev.Node) {
+	device := filepath.Join(harness.TempDir(t), "disk")
+	run(t, "mkfs.ext4", "-q", device, "1G")
+	changeDisk(t, c, n, "-o", "loop", device)
+}
+
+// The log has room in hand, so the home's claim would commit.
+func TestSleepingStacksWakeElsewhereIfTheirHomeIsFull(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	full, via := c.Nodes[0], c.Nodes[1]
+	giveOwnDisk(t, c, full)
+	copied, alone := deployTenant(t, c, "copied", full), deployTenant(t, c, "alone", full)
+	before := copied.read(via)
+	for _, a := range []*tenant{copied, alone} {
+		a.sleep()
+		a.awaitStandby()
+		a.awaitRest(c.Nodes...)
+	}
+	alone.removeImages(alone.awaitStandby())
+
+	fill(t, filepath.Join(full.Dir, "filler"))
+	for range 1000 { // the blocks that only a folder can still get
+		_, _ = os.MkdirTemp(full.Dir, "filler")
+	}
+	require.Equal(t, before, copied.readSince(time.Now(), via), "its memory and its cache are kept")
+	alone.readSince(time.Now(), via)
+	for _, a := range []*tenant{copied, alone} {
+		a.writeAndRead(via)
+		require.NotEqual(t, full, a.owner())
+	}
+}
+
 // The node lives and answers pings, but none of its writes ends.
 func TestHungDiskOnTheHome(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
 	hung, via := c.Nodes[0], c.Nodes[1]
-	device := filepath.Join(harness.TempDir(t), "disk")
-	run(t, "mkfs.ext4", "-q", device, "1G")
-	changeDisk(t, c, hung, "-o", "loop", device)
+	giveOwnDisk(t, c, hung)
 	running, sleeping, saving := deployTenant(t, c, "running", hung), deployTenant(t, c, "sleeping", hung), deployTenant(t, c, "saving", hung)
 	sleeping.sleep()
 	sleeping.awaitStandby()
