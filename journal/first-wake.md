@@ -44,6 +44,7 @@ the room under the memory limit. All three are fixed. It also ran 2,300 surveys,
 A stop also ended a blocked `write` of 4 MB after 219,264 bytes. A partial transfer cannot be restarted from the registers, so a survey now looks at the threads first and keeps away from one.
 We found no way around the stop itself. Only `UFFDIO_REGISTER` can cut another process's mappings, and a running program's `mremap` would fail across a cut. `epoll_wait` keeps its `EINTR`:
 the time left cannot be read, and starting the timeout again would make the program's timers late.
+A request that ended a pause waited longest during the first reading of `smaps`. That now ends with the survey: the longest of 30 waits fell from 102, 68 and 105 ms to 16, 29 and 24 (`-bench Survey`, 1 GB, alternating).
 
 ## Result
 
