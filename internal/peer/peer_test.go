@@ -233,6 +233,40 @@ func TestStreamsHalfClose(t *testing.T) {
 	}
 }
 
+func TestStreamReadsAllThatHasArrivedAndWaitsForNoMore(t *testing.T) {
+	nodes := peertest.New(t, 2)
+	listener := nodes[1].Listen("bulk")
+	out, err := nodes[0].Dial(t.Context(), 2, "bulk")
+	require.NoError(t, err)
+	in, err := listener.Accept()
+	require.NoError(t, err)
+	require.NoError(t, in.SetReadDeadline(time.Now().Add(time.Minute)))
+
+	const record = 16 << 10
+	sent, buffer, largest := make([]byte, 8<<20), make([]byte, 1<<20), 0
+	_, _ = rand.Read(sent)
+	for _, size := range []int{record, 2 * record, 2*record + 1, 1, len(sent)} {
+		go func() { _, _ = out.Write(sent[:size]) }()
+		var got []byte
+		for len(got) < size {
+			n, err := in.Read(buffer)
+			require.NoError(t, err)
+			got, largest = append(got, buffer[:n]...), max(largest, n)
+		}
+		require.True(t, bytes.Equal(sent[:size], got), size)
+	}
+	require.Greater(t, largest, record)
+
+	_, err = out.Write(sent[:record])
+	require.NoError(t, err)
+	require.NoError(t, out.(interface{ NetConn() net.Conn }).NetConn().Close())
+	n, err := in.Read(buffer)
+	require.NoError(t, err)
+	require.Equal(t, record, n)
+	_, err = in.Read(buffer)
+	require.ErrorIs(t, err, io.EOF)
+}
+
 func BenchmarkMessageRoundTrip(b *testing.B) {
 	nodes := peertest.New(b, 2)
 	back := make(chan struct{}, 1)

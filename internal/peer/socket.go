@@ -1,7 +1,9 @@
 package peer
 
 import (
+	"errors"
 	"net"
+	"os"
 	"sync"
 	"syscall"
 
@@ -14,6 +16,8 @@ import (
 type socket struct {
 	net.Conn
 	drained chan<- struct{} // told when the background writer has caught up
+	// impatient makes Read time out at once if it would wait, which TLS can resume from.
+	impatient bool
 
 	mu       sync.Mutex
 	raw      syscall.RawConn // set by unblock; until then Write passes through
@@ -27,6 +31,26 @@ func (s *socket) SyscallConn() (syscall.RawConn, error) {
 		return sc.SyscallConn()
 	}
 	return nil, syscall.ENOTSOCK
+}
+
+func (s *socket) Read(p []byte) (n int, err error) {
+	if !s.impatient {
+		return s.Conn.Read(p)
+	}
+	err = syscall.EAGAIN
+	if raw, notSocket := s.SyscallConn(); notSocket == nil {
+		// The next patient read meets a closed socket or a deadline again.
+		_ = raw.Read(func(fd uintptr) bool {
+			n, err = syscall.Read(int(fd), p)
+			return true
+		})
+	}
+	if n > 0 {
+		return n, nil
+	} else if err == nil || errors.Is(err, syscall.EAGAIN) || errors.Is(err, syscall.EINTR) {
+		return 0, os.ErrDeadlineExceeded
+	}
+	return 0, os.NewSyscallError("read", err)
 }
 
 // unblock makes Write queue its bytes for flush from now on.

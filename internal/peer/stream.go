@@ -93,9 +93,10 @@ type secureConn interface {
 
 type stream struct {
 	secureConn
-	t      *Transport
-	peer   ID
-	forget sync.Once
+	t       *Transport
+	peer    ID
+	forget  sync.Once
+	reading sync.Mutex // guards the socket's impatient
 }
 
 func (t *Transport) newStream(tc *tls.Conn, peer ID) *stream {
@@ -110,6 +111,27 @@ func (t *Transport) newStream(tc *tls.Conn, peer ID) *stream {
 }
 
 func (s *stream) RemoteAddr() net.Addr { return Addr{s.peer} }
+
+// recordBytes is the most that TLS returns from one read.
+const recordBytes = 16 << 10
+
+// Read goes on after a full record for as long as more have arrived, so that a caller
+// which passes bulk on does not pay for a write to each record.
+func (s *stream) Read(p []byte) (int, error) {
+	s.reading.Lock()
+	defer s.reading.Unlock()
+	n, err := s.secureConn.Read(p)
+	if n < recordBytes || err != nil {
+		return n, err
+	}
+	sock := s.NetConn().(*socket)
+	sock.impatient = true
+	for more := 0; err == nil && n < len(p); n += more {
+		more, err = s.secureConn.Read(p[n:])
+	}
+	sock.impatient = false
+	return n, nil // TLS repeats any error but a timeout
+}
 
 // Close skips the TLS farewell, which would block for seconds on a stuck peer.
 // The other end still reads a plain EOF.
