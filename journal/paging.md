@@ -97,7 +97,7 @@ It added 10 µs to a `madvise`, and nothing to a wake. But a read cannot be undo
 ### Markers
 
 Write protection on an empty entry leaves a marker, which a fork copies and `MADV_DONTNEED` drops under the same locks as a page. A child's pid is not known, so its markers cannot be read. But `UFFDIO_ZEROPAGE`
-fails on a marker and `UFFDIO_COPY` does not: the pager offers zeros first, and copies the content if they are refused. Every marking checks that the kernel still does so. `MADV_DONTFORK` and `MADV_WIPEONFORK` then need no care at all.
+fails on a marker and `UFFDIO_COPY` does not: the pager offers zeros first, and copies the content if they are refused. The first marking of a node checks that the kernel still does so. `MADV_DONTFORK` and `MADV_WIPEONFORK` then need no care at all.
 
 Marking takes 8 ms a GB and tearing down 6 (a C program, Linux 7.3). Through `PAGEMAP_SCAN` the marking takes 6. The first version marked every process at the wake.
 `tidelab bench lone --runtimes python,go --stacks 2 --wakes 50 --idle 0s --rest 300ms`, 1 GB heaps, 32 cores, Linux 6.18, alternating:

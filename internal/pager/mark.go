@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -21,6 +22,9 @@ const (
 	// Code that is closer than codeGapBytes counts as one span. A filter has room for maxCodeSpans.
 	codeGapBytes, maxCodeSpans = 64 << 20, 64
 )
+
+// markersRefuseZeros is set once the kernel has shown what dropUnmarked relies on.
+var markersRefuseZeros atomic.Bool
 
 // Forker says what a fork of a restored process would involve. Spans are in address order.
 type Forker struct {
@@ -158,10 +162,12 @@ func (s *space) markPiece(piece *pageRange) error {
 		piece.Start = r.End
 		s.markedRuns.Add(1)
 	}
-	if piece.Start = piece.End; len(runs) == 0 {
+	if piece.Start = piece.End; len(runs) == 0 || markersRefuseZeros.Load() {
 		return nil
 	}
-	if _, errno := s.fd.zero(onePage(runs[0].Start)); errno == 0 { // dropUnmarked relies on this
+	if _, errno := s.fd.zero(onePage(runs[0].Start)); errno == unix.EEXIST {
+		markersRefuseZeros.Store(true)
+	} else if errno == 0 {
 		return errors.New("this kernel fills a marked page with zeros, so a fork could not be followed")
 	}
 	return nil
