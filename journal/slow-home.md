@@ -51,3 +51,5 @@ A copy made that early buys nothing for the same reason, so the product waits fo
 | A stack that had just woken stayed 17 s on a disk at 200 IOPS | The proof of a slow disk was the stack's own log, and an app that waits for pages hardly commits | A crowd that waits for pages on a disk whose reads crawl, beside a replica that is four times quicker, is proof as well. The first version forgot to ask about the pages, and would have moved an app that needed no disk |
 | A sleeping stack got 503 for as long as its home's disk was full | The log has room in hand, so the claim committed, and then no mount point could be made | A nearly full disk offers its wakes, and a failed mount gives the stack up |
 | The test for that got an old owner from `status` | A replica that cannot confirm its state answered from what it knew, which is meant for a lost quorum | It first asks whether another knows more |
+| Requests for a sleeping stack waited for as long as its home had 10 IOPS | Our own new check for missing images opened three manifests for each request, past the page cache. Every wake paid that too | Routing only looks whether the files are there |
+| The same, for a stack that had just been sealed | The session's clean-up was waited for without limit | From an outpaced disk it is waited for 2 s |

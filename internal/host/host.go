@@ -128,10 +128,15 @@ func (h *Host) ImageDir(id app.ID, part app.Part) string {
 	return filepath.Join(h.opts.Dir, "images", string(id), string(part))
 }
 
-// Has reports whether this machine holds every image that sealed names.
-func (h *Host) Has(id app.ID, sealed Sealed) bool {
+// Has reports whether this machine holds every image that sealed names. It is cheap, as requests ask it.
+func (h *Host) Has(id app.ID, sealed Sealed) bool { return h.allImages(id, sealed, image.Listed) }
+
+// CanOpen is Has, but reads the manifests and so finds most damage.
+func (h *Host) CanOpen(id app.ID, sealed Sealed) bool { return h.allImages(id, sealed, image.Has) }
+
+func (h *Host) allImages(id app.ID, sealed Sealed, are func(dir string, ref image.Ref) bool) bool {
 	for part, s := range sealed.Parts {
-		if !s.Image.IsZero() && !image.Has(h.ImageDir(id, part), s.Image) {
+		if !s.Image.IsZero() && !are(h.ImageDir(id, part), s.Image) {
 			return false
 		}
 	}

@@ -122,14 +122,14 @@ func compactStep(ctx context.Context, dir string, ref Ref, opts Options) (again 
 	if err := img.carryOver(out, blocks, tidy); err != nil {
 		return false, err
 	}
-	aside := newName() + ".next"
-	if err := out.writeManifest(aside, img.encoded); err != nil {
+	aside, err := out.writeManifest(img.encoded)
+	if err != nil {
 		return false, err
 	}
 	if err := out.sync(); err != nil || !img.folder.tryExclusive() {
 		return false, err
 	}
-	if err := os.Rename(img.folder.path(aside), img.folder.path(ref.Name+manifestSuffix)); err != nil {
+	if err := os.Rename(aside, img.folder.path(ref.Name+manifestSuffix)); err != nil {
 		return false, err
 	}
 	committed = true

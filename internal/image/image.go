@@ -101,6 +101,12 @@ func (img *Image) Close() {
 	img.hot.Close()
 }
 
+// Listed reports whether dir has the image's manifest, which gets its name last. It reads no file.
+func Listed(dir string, ref Ref) bool {
+	_, err := os.Stat(filepath.Join(dir, ref.Name+manifestSuffix))
+	return err == nil
+}
+
 // Has reports whether dir holds the image, without reading its pages.
 func Has(dir string, ref Ref) bool {
 	img, err := Open(dir, ref, Options{})

@@ -115,14 +115,8 @@ func (f *outputFile) flush() {
 	})
 }
 
-// sync makes every file and its name durable. The syncs run together, to share a journal commit.
+// sync follows writeManifest, and makes every file and its name durable. The syncs run together, to share a journal commit.
 func (o *output) sync() error {
-	for _, f := range o.files {
-		f.flush()
-	}
-	if err := o.writes.Wait(); err != nil {
-		return err
-	}
 	var syncs errgroup.Group
 	for _, f := range o.files {
 		syncs.Go(f.file.Sync)

@@ -109,28 +109,39 @@ func (w *Writer) commit(ref Ref, c *Content, encoded []byte) error {
 			return err
 		}
 	}
-	if err := w.out.writeManifest(ref.Name+manifestSuffix, encoded); err != nil {
+	aside, err := w.out.writeManifest(encoded)
+	if err != nil {
+		return err
+	}
+	manifest := w.out.folder.path(ref.Name + manifestSuffix)
+	if err := os.Rename(aside, manifest); err != nil {
 		return err
 	}
 	if err := w.out.sync(); err != nil {
+		_ = os.Remove(manifest)
 		return err
 	}
 	return w.out.close(true)
 }
 
-func (o *output) writeManifest(name string, content []byte) error {
+// writeManifest ends all writes. The manifest is not under its own name yet, as that says that the image is whole.
+func (o *output) writeManifest(content []byte) (path string, err error) {
 	b := encodeManifest(content, o.placement)
 	if len(b) > maxManifestBytes {
-		return fmt.Errorf("the manifest would take %d bytes; the limit is %d", len(b), maxManifestBytes)
+		return "", fmt.Errorf("the manifest would take %d bytes; the limit is %d", len(b), maxManifestBytes)
 	}
 	if err := o.placement.check(); err != nil {
-		return err
+		return "", err
 	}
-	f, err := o.create(name)
-	if err == nil {
-		f.write(b)
+	f, err := o.create(newName() + ".next")
+	if err != nil {
+		return "", err
 	}
-	return err
+	f.write(b)
+	for _, f := range o.files {
+		f.flush()
+	}
+	return f.file.Name(), o.writes.Wait()
 }
 
 // Close removes what was written, unless it was committed.

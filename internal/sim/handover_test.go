@@ -246,6 +246,28 @@ func TestAHandOverWaitsForItsSaveUnlessItsDiskAloneCrawls(t *testing.T) {
 	}
 }
 
+func TestARequestWaitsForTheEndOfASleepUnlessThatDiskAloneCrawls(t *testing.T) {
+	for _, crawls := range []bool{false, true} {
+		for via := range peer.ID(3) {
+			asleepOnNode1(t, func(l *lifeCycleRun) {
+				l.wake(1, 1, "image")
+				l.images.pruneTime = 20 * time.Second
+				home := l.Node(1).Process()
+				go func() { _ = managerOf(home).Sleep(home.Ctx, stackID) }()
+				if l.Sleep(time.Second); !crawls {
+					l.wake(via+1, 1, "image")
+					return
+				}
+				defer l.hangDisk(1)()
+				began := time.Now()
+				if l.wake(via+1, 0, "cold"); time.Since(began) > 3*time.Second {
+					l.Failf("the request waited %v", time.Since(began))
+				}
+			})
+		}
+	}
+}
+
 // It has left the replicas and come back since it sealed the stack.
 func TestAnOwnerWithoutTheImagesLeavesTheStackToTheirHolder(t *testing.T) {
 	for via := range peer.ID(3) {

@@ -29,14 +29,15 @@ type memory struct {
 
 // images is every node's image folder.
 type images struct {
-	mu       sync.Mutex
-	saved    map[image.Ref]memory
-	held     map[peer.ID]map[image.Ref]bool
-	ran      map[image.Ref]bool
-	full     peer.ID       // takes no copies
-	slow     peer.ID       // takes a minute over each copy
-	saveTime time.Duration // is added to each save
-	paging   atomic.Bool   // parts wait for their pages without a break
+	mu        sync.Mutex
+	saved     map[image.Ref]memory
+	held      map[peer.ID]map[image.Ref]bool
+	ran       map[image.Ref]bool
+	full      peer.ID       // takes no copies
+	slow      peer.ID       // takes a minute over each copy
+	saveTime  time.Duration // is added to each save
+	pruneTime time.Duration
+	paging    atomic.Bool // parts wait for their pages without a break
 }
 
 // runner stands in for one process's host, bundles and standby.
@@ -62,8 +63,14 @@ func (r *runner) Has(_ app.ID, sealed host.Sealed) bool {
 	return !slices.ContainsFunc(slices.Collect(maps.Values(sealed.Parts)), func(p host.SealedPart) bool { return !r.images.held[r.ID][p.Image] })
 }
 
+func (r *runner) CanOpen(id app.ID, sealed host.Sealed) bool { return r.Has(id, sealed) }
+
 // Prune keeps everything, so that old images are always at hand to be misused.
-func (*runner) Prune(app.ID, host.Sealed) error                           { return nil }
+func (r *runner) Prune(app.ID, host.Sealed) error {
+	wait.For(r.Ctx, r.images.pruneTime)
+	return nil
+}
+
 func (*runner) Remove(app.ID) error                                       { return nil }
 func (*runner) Compact(context.Context, app.ID, host.Sealed) error        { return nil }
 func (*runner) Ensure(context.Context, string, []peer.ID) (string, error) { return "bundle", nil }

@@ -63,7 +63,7 @@ func (m *Manager) enter(ctx context.Context, ask Ask, epoch uint64) (*user, *vie
 		if !errors.Is(err, errSealing) && !errors.Is(err, ledger.ErrOutdated) {
 			return nil, nil, declined(err)
 		}
-		if err := s.awaitHandOver(ctx, asked); err != nil {
+		if err := s.awaitEndUnlessOutpaced(ctx, asked); err != nil {
 			return nil, nil, err
 		}
 	}
@@ -79,6 +79,22 @@ func (m *Manager) runs(id app.ID, part app.Part) bool {
 	instance, ending := s.instance, s.saving != nil || s.barred != nil || s.ctx.Err() != nil
 	s.mu.Unlock()
 	return instance != nil && !ending && instance.Parts()[part].State == app.Awake
+}
+
+// awaitEndUnlessOutpaced has a request that arrived at asked go elsewhere, if it is a slow disk that draws the sleep out.
+func (s *session) awaitEndUnlessOutpaced(ctx context.Context, asked time.Time) error {
+	m := s.manager
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	defer m.onceOutpaced(ctx, asked.Add(outpacedPatience), m.otherReplicas(s.id), func() {
+		giveUp(errOutrun)
+		s.end(errOutrun)
+	})()
+	err := s.awaitEnd(ctx)
+	if errors.Is(context.Cause(ctx), errOutrun) {
+		return declined(errors.Join(errLeaving, errOutrun))
+	}
+	return err
 }
 
 // awaitEnd waits until the session has made way for the next, or takes users again. One that
@@ -111,7 +127,8 @@ func (m *Manager) awaitReadable(ctx context.Context, id app.ID) error {
 	}
 	read := make(chan struct{})
 	go func() {
-		_, _ = m.Peek(id) // its errors are met again
+		state, _ := m.Peek(id) // its errors are met again
+		m.hasImages(id, state)
 		close(read)
 	}()
 	return awaitBefore(ctx, read, time.Now().Add(peekPatience))

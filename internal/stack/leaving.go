@@ -68,18 +68,6 @@ func (m *Manager) hasLeft(id app.ID) bool {
 	return m.sessions[id] == nil && m.keepsAway(id)
 }
 
-// awaitHandOver is awaitEnd for a request that arrived at asked, and may have met a home that is leaving.
-func (s *session) awaitHandOver(ctx context.Context, asked time.Time) error {
-	m := s.manager
-	m.mu.Lock()
-	leaving := m.keepsAway(s.id)
-	m.mu.Unlock()
-	if leaving {
-		defer m.onceOutpaced(ctx, asked.Add(outpacedPatience), m.otherReplicas(s.id), func() { s.end(errOutrun) })()
-	}
-	return s.awaitEnd(ctx)
-}
-
 // declineOnceCopied turns an ask away, but not before another replica has the images to serve it with.
 func (m *Manager) declineOnceCopied(ctx context.Context, id app.ID, asked time.Time) error {
 	ctx, giveUp := context.WithCancel(ctx)

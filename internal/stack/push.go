@@ -49,7 +49,7 @@ type holdsQuestion struct {
 }
 
 func (m *Manager) serveHolds(_ context.Context, _ peer.ID, q holdsQuestion) (bool, error) {
-	return m.Groups.Holds(directory.GroupID(q.ID)) && !m.hasLeft(q.ID) && m.Runner.Has(q.ID, q.Sealed), nil
+	return m.Groups.Holds(directory.GroupID(q.ID)) && !m.hasLeft(q.ID) && m.Runner.CanOpen(q.ID, q.Sealed), nil
 }
 
 // findHolder returns another replica that has the images and may wake them, or 0.

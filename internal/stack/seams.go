@@ -21,6 +21,7 @@ type Runner interface {
 	Start(host.Spec) (Instance, error)
 	Mount(store *volume.Store, log volume.Log, opts volume.MountOptions) (Mount, error)
 	Has(app.ID, host.Sealed) bool
+	CanOpen(app.ID, host.Sealed) bool
 	Prune(id app.ID, keep host.Sealed) error
 	Remove(app.ID) error
 }
