@@ -17,6 +17,14 @@ func (p Pages) Count() int { return len(p.Bytes) / PageSize }
 // Page returns the page with that index.
 func (p Pages) Page(i int) []byte { return p.Bytes[i*PageSize : (i+1)*PageSize] }
 
+// reserve makes room for that many pages, unless it has.
+func (p *Pages) reserve(count int) {
+	if p.buffer == nil {
+		p.buffer = borrowBuffer(count * PageSize)
+		p.Bytes = p.buffer.bytes[:count*PageSize]
+	}
+}
+
 // Release gives the buffer back.
 func (p Pages) Release() {
 	if p.buffer != nil {

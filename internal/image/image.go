@@ -44,12 +44,15 @@ type Image struct {
 	hot       *os.File
 	hotPieces [][]BlockID // the blocks in hot
 	bytesRead atomic.Int64
+	shelf     *windowShelf
+	// windows are on the shelf, and guarded by its lock. Each is listed under the one or two rows that it overlaps.
+	windows map[position][]*window
 }
 
 // Open checks the manifest against ref, and that every file is there in full.
 // Blocks are checked as they are read.
 func Open(dir string, ref Ref, opts Options) (*Image, error) {
-	img := &Image{ref: ref, opts: opts}
+	img := &Image{ref: ref, opts: opts, shelf: &nodeShelf}
 	if err := img.open(dir); err != nil {
 		img.Close()
 		return nil, fmt.Errorf("%w: %w", ErrUnusable, err)
@@ -94,6 +97,7 @@ func (img *Image) BytesRead() int64 { return img.bytesRead.Load() }
 
 // Close releases the files. No read may be running.
 func (img *Image) Close() {
+	img.shelf.clear(img)
 	img.folder.close()
 	for _, f := range img.layers {
 		f.Close()

@@ -19,25 +19,42 @@ const (
 	fetchTimeout     = 3 * time.Second
 )
 
+// position is where a block lies.
+type position struct{ layer, slot uint16 }
+
 // wanted is a block to be read.
 type wanted struct {
-	layer, slot uint16
-	index       int // of its page in the result
+	position
+	index int // of its page in the result
+}
+
+func (img *Image) locate(id BlockID) (position, error) {
+	runs := img.placement.from(id)
+	if len(runs) == 0 || runs[0].ID > id {
+		return position{}, fmt.Errorf("%w: block %x is in no layer", ErrUnusable, id)
+	}
+	return position{runs[0].Layer, runs[0].Slot + uint16(id-runs[0].ID)}, nil
 }
 
 // Read returns the pages of up to MaxReadPages blocks. Blocks that lie close together
-// in a layer take one request, however the saves have interleaved them in memory.
+// in a layer take one request, however the saves have interleaved them in memory, and shelved ones take none.
 func (img *Image) Read(ctx context.Context, class pace.Class, ids []BlockID) (Pages, error) {
-	blocks := make([]wanted, len(ids))
+	var pages Pages
+	blocks := make([]wanted, 0, len(ids))
 	for i, id := range ids {
-		runs := img.placement.from(id)
-		if len(runs) == 0 || runs[0].ID > id {
-			return Pages{}, fmt.Errorf("%w: block %x is in no layer", ErrUnusable, id)
+		at, err := img.locate(id)
+		if err != nil {
+			pages.Release()
+			return Pages{}, err
 		}
-		blocks[i] = wanted{runs[0].Layer, runs[0].Slot + uint16(id-runs[0].ID), i}
+		if w := img.shelf.find(img, at); w != nil {
+			if pages.reserve(len(ids)); w.copyOut(id, at, pages.Page(i)) {
+				continue
+			}
+		}
+		blocks = append(blocks, wanted{at, i})
 	}
 	slices.SortFunc(blocks, func(a, b wanted) int { return cmp.Or(cmp.Compare(a.layer, b.layer), cmp.Compare(a.slot, b.slot)) })
-	var pages Pages
 	for len(blocks) > 0 {
 		n := 1
 		for n < len(blocks) && blocks[n].layer == blocks[0].layer &&
@@ -60,10 +77,7 @@ func (img *Image) readTogether(ctx context.Context, class pace.Class, blocks []w
 		return err
 	}
 	defer buf.release()
-	if into.buffer == nil { // only now, so that a read holds no memory while it queues
-		into.buffer = borrowBuffer(len(ids) * PageSize)
-		into.Bytes = into.buffer.bytes[:len(ids)*PageSize]
-	}
+	into.reserve(len(ids)) // only now, so that a read holds no memory while it queues
 	for _, b := range blocks {
 		id, block := ids[b.index], blockAt(read, int(b.slot)-first)
 		if !intact(id, block) {
@@ -76,21 +90,35 @@ func (img *Image) readTogether(ctx context.Context, class pace.Class, blocks []w
 	return nil
 }
 
-// readBytes returns a part of a file, in a borrowed buffer. A failed read is a short one:
-// the blocks that it lacks are treated like damaged ones.
+// readBytes returns a part of a file, in a borrowed buffer.
 func (img *Image) readBytes(ctx context.Context, class pace.Class, file *os.File, offset, size int) ([]byte, *buffer, error) {
-	skip := offset % img.folder.sectorBytes
-	aligned := roundUp(skip+size, img.folder.sectorBytes)
-	done, err := img.opts.Pace.IO(ctx, class, img.opts.Stack, aligned)
+	done, err := img.awaitTurn(ctx, class, offset, size)
 	if err != nil {
 		return nil, nil, err
 	}
-	failpoint.Hit("image.read")
+	defer done()
 	buf := borrowBuffer(size)
+	return img.readInto(buf, file, offset, size), buf, nil
+}
+
+func (img *Image) awaitTurn(ctx context.Context, class pace.Class, offset, size int) (done func(), err error) {
+	_, aligned := img.inSectors(offset, size)
+	return img.opts.Pace.IO(ctx, class, img.opts.Stack, aligned)
+}
+
+// inSectors returns how far before offset a read must begin, and how long it then is.
+func (img *Image) inSectors(offset, size int) (skip, aligned int) {
+	skip = offset % img.folder.sectorBytes
+	return skip, roundUp(skip+size, img.folder.sectorBytes)
+}
+
+// readInto returns what it has read. A failed read is a short one: the blocks that it lacks are treated like damaged ones.
+func (img *Image) readInto(buf *buffer, file *os.File, offset, size int) []byte {
+	failpoint.Hit("image.read")
+	skip, aligned := img.inSectors(offset, size)
 	n, _ := file.ReadAt(buf.bytes[:aligned], int64(offset-skip))
-	done()
 	img.bytesRead.Add(int64(n))
-	return buf.bytes[skip:max(skip, min(n, skip+size))], buf, nil
+	return buf.bytes[skip:max(skip, min(n, skip+size))]
 }
 
 // heal fetches a block from another copy of the image, and tries to mend this one.

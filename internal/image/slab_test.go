@@ -10,13 +10,13 @@ import (
 
 func TestTheSlabRunsOutAndGivesItsMemoryBackOnlyWhenIdle(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var s slab
+		s := slab{bytes: slabBytes, bufferPages: MaxReadPages}
 		var lent []*buffer
 		for b := s.borrow(); b != nil; b = s.borrow() {
 			b.bytes[0] = 1
 			lent = append(lent, b)
 		}
-		require.Len(t, lent, slabBytes/slabBufferBytes)
+		require.Len(t, lent, slabBytes/s.bufferBytes())
 		for _, b := range lent[1:] {
 			b.release()
 		}

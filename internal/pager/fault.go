@@ -35,13 +35,21 @@ func (s *space) fault(address uint64, scratch []byte) error {
 
 	var content []byte
 	used, first := onePage(at.page), at.page
-	if e, ok := at.store.firstPending(between(at.page, at.page+at.readAhead(address))); !ok || e.Page != at.page {
+	if e, ok := at.wanted(address); !ok {
 		p.zeroFaults.Add(1)
 	} else if content = at.store.usage.appendHeld(scratch[:0], trialOf(e)); len(content) > 0 {
 		p.heldFaults.Add(1)
 		used.End = first + uint64(len(content)/pageSize)
+	} else if content = p.appendShelved(scratch[:0], e); len(content) > 0 {
+		p.heldFaults.Add(1)
+		used.End = first + uint64(len(content)/pageSize)
+		defer s.afterHit(at)
 	} else {
-		if used.End = e.End(); p.opts.Pace.Congested() {
+		used.End = e.End()
+		m := s.judgeMiss(at)
+		if m.around {
+			p.shelve(pace.Fault, at)
+		} else if m.congested {
 			e = at.widen(e)
 		}
 		pages, err := p.image.Read(p.ctx, pace.Fault, appendBlocks(nil, e))
@@ -49,12 +57,15 @@ func (s *space) fault(address uint64, scratch []byte) error {
 			return err
 		}
 		defer pages.Release()
-		defer s.afterMiss(at)
+		defer s.afterMiss(m, pages.Page(int(at.page-e.Page)))
 		p.faults.Add(1)
 		first, content = e.Page, pages.Bytes
 	}
 	if p.watch.tick(began); !at.inHeadWalk() {
 		p.noteFault(at.store.usage, used)
+	}
+	if len(content) > 0 && at.object == nil {
+		s.followPointers(content[address&^7-first*pageSize:])
 	}
 	fill := func() error {
 		if len(content) == 0 {
@@ -76,6 +87,12 @@ func (s *space) fault(address uint64, scratch []byte) error {
 	return err
 }
 
+// wanted returns the pending pages that a fault at that address is taken to need, if its own is one.
+func (at place) wanted(address uint64) (image.Extent, bool) {
+	e, ok := at.store.firstPending(between(at.page, at.page+at.readAhead(address)))
+	return e, ok && e.Page == at.page
+}
+
 // readAhead returns how many pages to read for a fault: more, the more of the
 // pages just before it are in. So a scan doubles its reads, and a random access reads one page,
 // or two if what it begins to read may well go on in the next.
@@ -88,14 +105,17 @@ func (at place) readAhead(address uint64) uint64 {
 	for behind < min(e.Ordinal, maxReadAheadPages) && at.store.settled.has(e.Ordinal-behind-1) {
 		behind++
 	}
-	least := 1 + (address%pageSize+usualObjectBytes)/pageSize
+	least := 1 + crossesPage(address)
 	return min(max(uint64(behind), least), at.limit.End-at.page)
 }
+
+// crossesPage returns 1 if an object at that address may well go on in the next page, and else 0.
+func crossesPage(address uint64) uint64 { return (address%pageSize + usualObjectBytes) / pageSize }
 
 // widen returns as much around e as one request to a congested disk can bring at no extra cost.
 // A store that faults on and on gets more: it has a backlog, and only one fault in the queue at a time.
 func (at place) widen(e image.Extent) image.Extent {
-	width := uint64(congestedReadPages) << min(at.store.misses.Load()/missesPerDoubling, 2)
+	width := uint64(congestedReadPages) << min(at.store.cost.Load()/missCost/missesPerDoubling, 2)
 	start := e.Page - e.Page%width
 	return at.store.From(e.Page)[0].Clip(start, max(start+width, e.End()))
 }
@@ -107,16 +127,4 @@ func trialOf(e image.Extent) pageRange {
 		return onePage(e.Page)
 	}
 	return between(e.Page, e.End())
-}
-
-// afterMiss reads more than was asked for, once the faults show that it will pay.
-func (s *space) afterMiss(at place) {
-	p := s.pager
-	s.countTowardsRest(at)
-	if at.object == nil && at.store.countHead(at.page) {
-		p.tasks.Go(s.loadHeads)
-	}
-	if at.store.usage.countMiss(at.page) >= missesBeforeAround {
-		s.readAround(at)
-	}
 }

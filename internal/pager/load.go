@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,23 +16,32 @@ import (
 
 const loadReaders = 8
 
-// countTowardsRest counts a fault that went to the disk, and loads the store whole once its faults
+// What serving a fault costs, relative to one that needs no disk.
+const hitCost, missCost, aroundCost = 1, 4, 2
+
+// burstSoFar returns what the store's faults have cost in the current burst.
+func (p *Pager) burstSoFar(st *store) int64 {
+	if burst := p.watch.bursts.Load(); st.burst.Swap(burst) != burst {
+		st.burstCost.Store(0)
+	}
+	return st.burstCost.Load()
+}
+
+// countTowardsRest counts a fault that nothing had foreseen, and loads the store whole once its faults
 // have cost about as much as that would. If they came in one burst, as in a collection, it does so
 // at once. Otherwise it lets the wake's first requests, and a storm around them, go by.
-func (s *space) countTowardsRest(at place) {
+func (s *space) countTowardsRest(at place, cost int64) {
 	p, st := s.pager, at.store
-	enough := int64(max(st.Pages()/64, 512))
+	enough := missCost * int64(max(st.Pages()/64, 512))
 	if st.Pages() > 256<<20/pageSize { // loading it takes the disk and the memory from other wakes
-		enough = 4096
+		enough = missCost * 4096
 	}
-	if burst := p.watch.bursts.Load(); st.burst.Swap(burst) != burst {
-		st.burstMisses.Store(0)
-	}
-	misses := st.misses.Add(1)
-	if st.burstMisses.Add(1) == enough {
+	reaches := func(sum *atomic.Int64) bool { now := sum.Add(cost); return now >= enough && now-cost < enough }
+	p.burstSoFar(st)
+	if inAll := reaches(&st.cost); reaches(&st.burstCost) {
 		p.collected.Store(true)
 		p.tasks.Go(func() { s.loadRest(at) })
-	} else if misses == enough {
+	} else if inAll {
 		p.tasks.Go(func() {
 			<-p.watch.holdOver
 			s.loadRest(at)

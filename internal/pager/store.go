@@ -55,9 +55,9 @@ type store struct {
 	heads    atomic.Int64 // see countHead
 	usage    *usage       // shared with forks, whose faults predict those of the next fork
 
-	misses, burstMisses atomic.Int64 // faults that went to the disk: all, and those of one burst
-	burst               atomic.Int64 // which one
-	loadsRest           atomic.Bool
+	cost, burstCost atomic.Int64 // of the faults that nothing had foreseen: all, and those of one burst
+	burst           atomic.Int64 // which one
+	loadsRest       atomic.Bool
 }
 
 func newStore(m *image.Memory) *store {

@@ -30,7 +30,8 @@ type watch struct {
 	bursts      atomic.Int64 // that are over
 	lastFault   atomic.Int64 // the end of the latest, in nanoseconds since epoch; 0 until Resumed
 	early, late atomic.Int64 // pages noted
-	pagesAround atomic.Int64 // read around the faults of this burst
+	pagesAround atomic.Int64 // installed around the faults of this burst
+	shelfHits   atomic.Int64 // faults of this burst
 	heldPages   atomic.Int64 // offered to holdBack
 	epoch       time.Time
 	holdOver    chan struct{} // closed, under mu, once nothing is held back any more
@@ -72,6 +73,7 @@ func (w *watch) tick(began time.Time) {
 		if began.Sub(w.epoch)-time.Duration(last) > burstPause {
 			w.bursts.Add(1)
 			w.pagesAround.Store(0)
+			w.shelfHits.Store(0)
 		}
 		w.lastFault.Store(int64(time.Since(w.epoch)))
 	}

@@ -10,6 +10,8 @@
 //	scan   checks that many pages in order, from the page SEED on
 //	heads  checks the first page of that many aligned 256 KiB chunks
 //	thin   zeroes what no check looks at in that many pages, so that they compress
+//	link   fills that many pages with pointers, each to the page that many later
+//	chase  reads 300 of those pages, drawn by the seed, and checks where they point
 //	fork   is a read in a new child
 //	share  hands over to a new child, and waits for it
 //	crew   hands over to that many children, which take lines as they come
@@ -35,6 +37,14 @@ static uint64_t mix(uint64_t x) {
 
 static void run(const char *verb, uint64_t seed, uint64_t count) {
 	int right = 1;
+	if (!strcmp(verb, "link"))
+		for (uint64_t w = 0; w < count * WORDS; w++) heap[w] = w % WORDS % 85 == 1 ? heap[w] : (uint64_t)&heap[(w / WORDS + count) * WORDS];
+	if (!strcmp(verb, "chase"))
+		for (uint64_t i = 0; i < 300; i++) {
+			uint64_t page = mix(mix(seed) + i) % count;
+			right &= ((uint64_t *)heap[page * WORDS])[1] == mix((page + count) * WORDS + 1);
+		}
+	if (!strcmp(verb, "link") || !strcmp(verb, "chase")) count = 0;
 	for (uint64_t i = 0; i < count; i++) {
 		uint64_t first = (strcmp(verb, "scan") ? mix(mix(seed) + i) : seed + i) % pages * WORDS;
 		if (!strcmp(verb, "thin")) {

@@ -1,0 +1,62 @@
+package pager
+
+import (
+	"encoding/binary"
+	"iter"
+	"slices"
+)
+
+const (
+	// An eighth of a page's words make it full of pointers. Text and random data have none.
+	leastPointers = pageSize / 8 / 8
+	// fieldBytes is how far past a fault the fields of the same object are taken to reach.
+	fieldBytes = 64
+	// maxFollowed bounds the objects that one fault brings along.
+	maxFollowed = 4
+)
+
+// pointers yields the words that could be addresses. They are the tenant's data, and only ever choose which of its own pages come in.
+func pointers(content []byte) iter.Seq[uint64] {
+	const lowest = 1 << 22
+	return func(yield func(uint64) bool) {
+		for ; len(content) >= 8; content = content[8:] {
+			if word := binary.LittleEndian.Uint64(content); word >= lowest && word < userAddressTop && !yield(word) {
+				return
+			}
+		}
+	}
+}
+
+func isFullOfPointers(page []byte) bool {
+	count := 0
+	for range pointers(page) {
+		count++
+	}
+	return count >= leastPointers
+}
+
+// followPointers installs the shelved pages that the object at the start of content refers to, and theirs
+// in turn. That takes a tenth of the time of the faults that it spares, and never the disk.
+func (s *space) followPointers(content []byte) {
+	p, followed := s.pager, 0
+	var room [4 * maxFollowed]uint64
+	queue := slices.AppendSeq(room[:0], fields(content))
+	buffer := readBuffers.Get().(*readBuffer)
+	defer readBuffers.Put(buffer)
+	for i := 0; i < len(queue) && followed < maxFollowed; i++ {
+		address := queue[i] &^ 7 // the low bits may be a tag
+		at := place{store: s.private, page: address / pageSize, limit: allPages}
+		e, ok := at.wanted(address)
+		if !ok {
+			continue
+		}
+		content = p.appendShelved(buffer[:0], e.Clip(e.Page, e.Page+1+crossesPage(address)))
+		if len(content) == 0 || s.install(nil, at.page, content) != nil { // then it faults
+			continue
+		}
+		p.noteFault(at.store.usage, between(at.page, at.page+uint64(len(content)/pageSize)))
+		queue, followed = slices.AppendSeq(queue, fields(content[address%pageSize:])), followed+1
+	}
+}
+
+func fields(object []byte) iter.Seq[uint64] { return pointers(object[:min(len(object), fieldBytes)]) }
