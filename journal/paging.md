@@ -113,7 +113,11 @@ The wait hid it, but a storm is short of CPU, and the cost grows with the heap. 
 |---|---|
 | Mark at the first event | Allocators send one in many wakes, and then a request waits for it |
 | No markers until a fork, and kill if that fork is in doubt | `free` and then `fork` is in doubt whenever the pager is off the CPU in between |
-| Hold only the forks that are called from the large process's own code, if its handlers restart calls | Chosen. A program that it starts has its code elsewhere. A server's master has its workers' code, so its handlers count too: a test failed without that |
+| Hold only the forks that are called from the large process's own code, if its handlers restart calls | Chosen. A program that it starts has its code elsewhere. |
+
+A server's master has its workers' code, and gunicorn's handles `SIGCHLD` without `SA_RESTART`. At first such a tree was marked at the wake (`04cd8e5`), which spared the reference app in Python nothing:
+the same command gave a p50 of 46.7, 43.9, 42.0 and 40.8 ms against the clock's 42.9, 40.4, 38.3 and 40.0, and 109 to 113 ms of CPU against 93 to 99. A chain of filters can have only one listener, so in a tree with
+a large process each process now installs its own, after forking its children.
 
 Every event of another thread stops the marking. While the retries backed off to 10 ms, a fork with 8,192 runs of pages beside a thread that kept discarding was held for 1.0 to 1.5 s in four runs of five.
 They now start afresh after any progress: 29 to 81 ms.

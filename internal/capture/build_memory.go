@@ -32,6 +32,10 @@ func (b *program) addMemory(p *process, mapped areas) {
 	b.Call(unix.SYS_IOCTL, b.uffdFD, uffdioAPI, b.Words(uffdVersion, pager.Features, 0)).Note("enable userfaultfd features")
 	b.register(p.Areas)
 	sendReport(&b.Table, b.reportFD, b.spaces[p.PID], b.uffdFD)
+	if b.ownFilter != nil { // its children are born, and its threads are yet to come
+		b.move(b.InstallFilter(b.ownFilter(b.spaces[p.PID]), pager.TrapFlags), b.uffdFD)
+		sendReport(&b.Table, b.reportFD, reportTrap, b.uffdFD)
+	}
 
 	for _, a := range missing {
 		if !a.isServed() {

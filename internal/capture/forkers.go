@@ -8,9 +8,9 @@ import (
 	"tidewell/internal/pager"
 )
 
-// rareSignals end a program, or come from the thread's own instructions.
+// rareSignals end a program, need a terminal, or come from the thread's own instructions.
 var rareSignals = []unix.Signal{
-	unix.SIGHUP, unix.SIGINT, unix.SIGQUIT, unix.SIGTERM, unix.SIGABRT,
+	unix.SIGHUP, unix.SIGINT, unix.SIGQUIT, unix.SIGTERM, unix.SIGABRT, unix.SIGWINCH,
 	unix.SIGILL, unix.SIGTRAP, unix.SIGBUS, unix.SIGFPE, unix.SIGSEGV, unix.SIGSYS, unix.SIGPIPE,
 }
 

@@ -227,7 +227,12 @@ func (r *Restored) plan(opts RestoreOptions) (*program, error) {
 		}
 		in.hardLimits[resource] = limit.Max
 	}
-	r.pager.PlanForks(saved.forkers())
+	if err := r.pager.PlanForks(saved.forkers()); err != nil {
+		return nil, err
+	}
+	if r.pager.FiltersApart() {
+		in.ownFilter = r.pager.TrapFilter
+	}
 	return newProgram(in), nil
 }
 

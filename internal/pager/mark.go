@@ -9,6 +9,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"tidewell/internal/image"
 )
 
 // Markers cost about 9 ms a GB, and most large processes never fork. So a large one gets them only
@@ -35,8 +37,11 @@ type Forker struct {
 }
 
 // PlanForks takes a Forker for each space. Call it before TrapFilter and Attach.
-func (p *Pager) PlanForks(forkers []Forker) {
-	for i, f := range forkers[:min(len(forkers), len(p.originals))] {
+func (p *Pager) PlanForks(forkers []Forker) error {
+	if len(forkers) == 0 || len(forkers) != len(p.originals) {
+		return fmt.Errorf("%w: it has %d processes and %d address spaces", image.ErrUnusable, len(forkers), len(p.originals))
+	}
+	for i, f := range forkers {
 		o, pages := p.originals[i], uint32(0)
 		for _, a := range f.Copied {
 			r := pagesOf(a.Start, a.End)
@@ -45,25 +50,20 @@ func (p *Pager) PlanForks(forkers []Forker) {
 				pages += e.Count
 			}
 		}
-		if pages <= markAtOncePages {
+		if pages <= markAtOncePages || f.Interruptible {
 			continue
 		}
-		if code := joinCode(slices.Concat(p.heldCode, f.Code)); fitsFilter(code) && !interrupts(forkers, code) {
-			p.heldCode, o.marksLate = code, true
+		if code := joinCode(f.Code); fitsFilter(code) {
+			o.heldCode, o.marksLate = code, true
 		}
 	}
+	return nil
 }
 
-// interrupts reports whether an Interruptible process has some of that code, as a server's master has its workers'.
-func interrupts(forkers []Forker, code []Span) bool {
-	for _, f := range forkers {
-		for _, own := range f.Code {
-			if f.Interruptible && slices.ContainsFunc(code, func(c Span) bool { return c.Start < own.End && own.Start < c.End }) {
-				return true
-			}
-		}
-	}
-	return false
+// FiltersApart reports whether each space needs a TrapFilter of its own. A server's master has the
+// same code as its workers, and a SIGCHLD must not fail its forks because theirs are held.
+func (p *Pager) FiltersApart() bool {
+	return len(p.originals) > 1 && slices.ContainsFunc(p.originals, func(o *original) bool { return o.marksLate })
 }
 
 // fitsFilter counts a span once for each 4 GB that it touches, as forkFilter does.
@@ -76,10 +76,9 @@ func fitsFilter(code []Span) bool {
 }
 
 func joinCode(spans []Span) (joined []Span) {
-	slices.SortFunc(spans, func(a, b Span) int { return cmp.Compare(a.Start, b.Start) })
 	for _, span := range spans {
 		if last := len(joined) - 1; last >= 0 && span.Start < joined[last].End+codeGapBytes {
-			joined[last].End = max(joined[last].End, span.End)
+			joined[last].End = span.End
 		} else {
 			joined = append(joined, span)
 		}

@@ -40,7 +40,10 @@ func TestMarkingGetsThroughAnotherThreadsDiscards(t *testing.T) {
 }
 
 func TestAForkThatASignalCouldCutShortIsNotHeld(t *testing.T) {
-	require.Equal(t, "ok", wakeLargeForker(t, "timed").Ask("go"))
+	s := wakeLargeForker(t, "timed")
+	require.True(t, s.Pager.FiltersApart(), "its child's forks are held")
+	s.Cycle()
+	require.Equal(t, "ok", s.Ask("go"))
 }
 
 func TestAForkThatSlipsPastTheFilterIsKilledBeforeItReads(t *testing.T) {

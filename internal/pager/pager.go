@@ -56,7 +56,6 @@ type Pager struct {
 	server          *server
 	untaught        bool // no wake has shaped the working set yet
 	workingSetBytes int64
-	heldCode        []Span // forks that are called from here are held
 
 	ctx         context.Context // ends with the first failure, or at Close
 	cancel      context.CancelCauseFunc
@@ -75,7 +74,7 @@ type Pager struct {
 	spaces     map[int32]*space
 	lastSerial int32
 	reapAt     int // the number of spaces at which to look for dead ones
-	listener   *os.File
+	listeners  []*os.File
 }
 
 // original is a space that the image describes.
@@ -84,7 +83,8 @@ type original struct {
 	space     *space   // set before attached is closed
 	reserve   *reserve // nil for most
 	toMark    []pageRange
-	marksLate bool // at its first fork
+	marksLate bool   // at its first fork
+	heldCode  []Span // forks that are called from here are held
 }
 
 // Open checks the image and starts to read its working set. ctx covers only the call.
@@ -191,7 +191,7 @@ func (p *Pager) beforeRunning(task func() error) {
 // WaitWorkingSet returns once the tree may run. Every space must be attached, and have its files mapped.
 func (p *Pager) WaitWorkingSet(ctx context.Context) error {
 	p.mu.Lock()
-	trapped := p.listener != nil
+	trapped := len(p.listeners) > 0 && (!p.FiltersApart() || len(p.listeners) == len(p.originals))
 	p.mu.Unlock()
 	if !trapped || slices.ContainsFunc(p.originals, func(o *original) bool { return o.space == nil }) {
 		return errors.New("wait for the working set: Trap or Attach was not called")
@@ -243,9 +243,11 @@ func (p *Pager) Close() {
 		p.cancel(errClosed)
 		p.server.stop()
 		p.mu.Lock()
-		listener := p.listener
+		listeners := p.listeners
 		p.mu.Unlock()
-		listener.Close()
+		for _, listener := range listeners {
+			listener.Close()
+		}
 		p.stopHolding()
 		p.tasks.Wait()
 		for _, s := range p.listSpaces() {

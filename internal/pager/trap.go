@@ -21,8 +21,8 @@ const TrapFlags = unix.SECCOMP_FILTER_FLAG_NEW_LISTENER | unix.SECCOMP_FILTER_FL
 
 const madviseGuardInstall, shmRemap = 102, 0o40000
 
-// TrapFilter returns the seccomp program that every restored process must run under.
-// Its listener goes to Pager.Trap. It holds the calls that userfaultfd cannot follow:
+// TrapFilter returns the seccomp program that a restored process must run under. Unless FiltersApart,
+// the first serves the whole tree. Its listener goes to Pager.Trap. It holds the calls that userfaultfd cannot follow:
 //
 //   - MADV_DOFORK lets forks copy pending pages that have no markers.
 //   - MADV_GUARD_INSTALL sends no event.
@@ -32,7 +32,7 @@ const madviseGuardInstall, shmRemap = 102, 0o40000
 //   - A large process gets its markers when it first forks.
 //
 // The sandbox must refuse process_madvise and io_uring, which would give the same advice unseen.
-func (p *Pager) TrapFilter() []unix.SockFilter {
+func (p *Pager) TrapFilter(space int) []unix.SockFilter {
 	const (
 		numberAt, thirdAt, sixthAt       = 0, 16 + 2*8, 16 + 5*8
 		attach, exemption, notify, allow = 10, 13, 17, 18 // places in the program
@@ -63,7 +63,7 @@ func (p *Pager) TrapFilter() []unix.SockFilter {
 	load(sixthAt + 4)
 	jump(Untrapped>>32, allow, 0)
 	emit(unix.BPF_RET|unix.BPF_K, unix.SECCOMP_RET_USER_NOTIF)
-	return append(program, forkFilter(p.heldCode)...)
+	return append(program, forkFilter(p.originals[space].heldCode)...)
 }
 
 // forkFilter holds the calls from that code which copy an address space, and allows all else.
@@ -101,7 +101,7 @@ func forkFilter(code []Span) []unix.SockFilter {
 	return append(program, allow)
 }
 
-// Trap takes over, even if it fails, the listener of TrapFilter. Call it before the tree runs.
+// Trap takes over, even if it fails, the listener of a TrapFilter. Call it before the tree runs.
 func (p *Pager) Trap(listener int) error {
 	if err := unix.SetNonblock(listener, true); err != nil {
 		unix.Close(listener)
@@ -109,7 +109,7 @@ func (p *Pager) Trap(listener int) error {
 	}
 	file := os.NewFile(uintptr(listener), "seccomp listener")
 	p.mu.Lock()
-	p.listener = file
+	p.listeners = append(p.listeners, file)
 	p.mu.Unlock()
 	conn, err := file.SyscallConn()
 	if err != nil {
