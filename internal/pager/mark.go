@@ -128,43 +128,67 @@ func (s *space) mark() error {
 	} else if s.mayFork {
 		return nil
 	}
-	var group errgroup.Group
-	group.SetLimit(loadReaders)
-	var err error
-	for i := range s.toMark {
-		if piece := &s.toMark[i]; piece.count() >= markPages {
-			group.Go(func() error { return s.markPiece(piece) })
-		} else if err = s.markPiece(piece); err != nil {
-			break
+	if s.markedRuns.Load() == 0 && !s.changing() {
+		s.markInParallel()
+	}
+	// Between another thread's events there is time for little more than one call.
+	for ; len(s.toMark) > 0; s.toMark = s.toMark[1:] {
+		if err := s.markPiece(&s.toMark[0]); err != nil {
+			return err
 		}
 	}
-	if err = cmp.Or(group.Wait(), err); err != nil {
-		return err
-	}
-	if s.fd.probe(onePage(allPages.End-1)) == unix.EAGAIN { // it may be a fork that came too early
+	if s.changing() { // it may be a fork that came too early
 		return errLater
 	}
 	s.toMark, s.mayFork = nil, true
 	return nil
 }
 
+// changing reports whether an event is under way, from the start of its call until after it is read. It needs s.mu.
+func (s *space) changing() bool { return s.fd.probe(onePage(allPages.End-1)) == unix.EAGAIN }
+
+// markInParallel gets as far as it can with the large pieces. It needs s.mu locked.
+func (s *space) markInParallel() {
+	var group errgroup.Group
+	group.SetLimit(loadReaders)
+	for i := range s.toMark {
+		if piece := &s.toMark[i]; piece.count() >= markPages {
+			group.Go(func() error { return s.markPiece(piece) })
+		}
+	}
+	_ = group.Wait() // what failed is left to mark
+}
+
 // markPiece takes what it has marked off the piece. It needs s.mu locked.
 func (s *space) markPiece(piece *pageRange) error {
-	var runs []pageRange
+	var run pageRange
 	for e := range s.private.pending(*piece) {
-		runs = appendRange(runs, between(e.Page, e.End()))
-	}
-	for _, r := range runs {
-		if errno := s.fd.protect(r); errno != 0 {
-			return fmt.Errorf("mark pages: %w", fillError(errno))
+		if e.Page != run.End {
+			if err := s.markRun(run); err != nil {
+				return err
+			}
+			piece.Start, run.Start = e.Page, e.Page
 		}
-		piece.Start = r.End
-		s.markedRuns.Add(1)
+		run.End = e.End()
 	}
-	if piece.Start = piece.End; len(runs) == 0 || markersRefuseZeros.Load() {
+	if err := s.markRun(run); err != nil {
+		return err
+	}
+	piece.Start = piece.End
+	return nil
+}
+
+func (s *space) markRun(r pageRange) error {
+	if r.count() == 0 {
 		return nil
 	}
-	if _, errno := s.fd.zero(onePage(runs[0].Start)); errno == unix.EEXIST {
+	if errno := s.fd.protect(r); errno != 0 {
+		return fmt.Errorf("mark pages: %w", fillError(errno))
+	}
+	if s.markedRuns.Add(1); markersRefuseZeros.Load() {
+		return nil
+	}
+	if _, errno := s.fd.zero(onePage(r.Start)); errno == unix.EEXIST {
 		markersRefuseZeros.Store(true)
 	} else if errno == 0 {
 		return errors.New("this kernel fills a marked page with zeros, so a fork could not be followed")
