@@ -8,6 +8,8 @@
   On one-core machines, six cold starts at once put tens of megabytes in it, and other stacks' claims and pings waited for seconds: needless takeovers and refusals.
   A second connection would double the handshakes on a wake's path, so the queue stays in the process, and `TCP_NOTSENT_LOWAT` keeps the kernel's short.
 - **A stream is a connection of its own**, not a channel in a multiplexer. Bulk data then never sits ahead of a commit, and flow control and half-close are the kernel's. It costs a handshake.
+- **A stream's read takes all the records that have arrived.** TLS returns 16 KiB at a time, and the entry wrote each to its client. In five alternating runs a download through another node went from
+  580 to 676 MiB/s up to 689 to 870. Gathering records into large writes gained nothing, and large reads under TLS under a tenth more, so neither was kept.
 - **The hello rides in the handshake**, as the protocols offered and chosen. A separate exchange would add a third round trip to each first contact.
 - **Silence is counted in timer ticks**, not read off a clock. A node that was paused for 20 s would otherwise wake up and drop every connection before reading from it.
 - **Idle connections close by mutual goodbye.** A one-sided close fails any call that crosses it, with an unknown outcome.

@@ -76,13 +76,59 @@ against 55 to 60), so the test was repeated on 8 vCPUs with 64 wakes a run: 69 t
 in bursts of 16. Tenants get the kernel's default slack back.
 
 In `tidelab bench awake`, over 15 pairs of runs, all of this took the ratio to nginx from 0.27 to 0.40 with one client, and from 0.55 down
-to 0.47 with 32. A download through another node runs at a quarter of the home's speed. That was not profiled; the first suspect is that the
-entry writes to the client once for each 16 KiB TLS record.
+to 0.47 with 32.
+
+A later search for the rest found no single cause. With 32 clients the nodes spend 22% of their time writing to sockets, 21% in Go's scheduler, about 15% on the gate
+and 11% allocating. Throwaway builds took one thing out each. They ran side by side on 4 vCPUs, loaded in turn through another node, 15 times for 1 s:
+
+| Build | One client | CPU a request, µs | 32 clients |
+|---|---|---|---|
+| As shipped | 2,760 (1,886 to 4,041) | 486 | 17,200 (8,700 to 22,200) |
+| Peer messages written outside the connection's lock | 3,168 (1,491 to 3,624) | 448 | 14,900 (10,600 to 20,600) |
+| The gate asks one follower, not two | 2,686 (1,733 to 4,225) | 402 | 13,700 (9,800 to 23,600) |
+| `net/http` without the goroutine that watches for a client that leaves | 3,313 (1,941 to 4,209) | 394 | 15,300 (9,300 to 23,200) |
+| That, and no gate at all | 3,933 (2,098 to 4,609) | 202 | 22,600 (13,000 to 34,800) |
+
+Nothing that could ship stands out from the noise, nor did one confirmation in flight or one scheduler slot a core in an earlier series. The watcher's cost showed in both series
+(1,540 against 1,014 in the first), but `net/http` has no switch for it. Even the last build gains only 1.3 to 1.4 times, where the goal needs nearly twice.
+
+## Overload
+
+With 8,000 connections through another node, on 4 vCPUs, answers fell from 14,000 a second to under 2,000. Each request that found no idle connection
+began a TLS handshake, which made the others later still. Then the home's trust ran out, or a refusal ended it, and every request asked where the app was.
+
+| Option | Verdict |
+|---|---|
+| Limit the connections in use | It caps slow apps and streams, which cost a node nothing. Not built. |
+| Stop a pool's growth when its dials are slow, and let requests share one search for the home | Built, 330 lines. Its one trial was on a crowded machine and proved nothing. The simpler option was enough. |
+| Limit the dials, and count those who wait for a connection as held | Shipped. The count is for each app, so a flood does not get its neighbours refused. |
+
+A request that finds no room waits 0.5 s before it is refused, or clients that repeat at once would keep the node busy refusing. Timed alternately, answers a second:
+
+| 8,000 connections | Before (`237492d`) | After |
+|---|---|---|
+| Through another node | 871, 494, 1,743; p99 5.7 to 6.5 s | 10,673, 9,764, 12,093; p99 0.9 to 1.0 s |
+| Through the home | 8,675, 9,073, 6,280; p99 2.5 to 3.4 s | 18,906, 18,161, 19,583; p99 0.8 to 0.9 s |
+
+Single runs in an open loop, on three cores: at 12,000 requests a second the old code answered 371 a second and gave 7,689 504s in 20 s, and the new code kept up for 60 s.
+At 22,000, of which the client could send 16,000, it answered 7,200 a second for 60 s, and its slowest refusal took 1.9 s. A pool still grows under overload, ever more slowly;
+no run lasted longer than a minute. The price is paid by a sudden crowd at a slow app: with 2,000 requests a second that take 1 s each, p99 went from 1.27 to 1.32 s.
+
+## Lost SYNs
+
+Python's `http.server` has a listen queue of five. The slowest of 32 requests at once took 1,004 to 1,466 ms in 15 bursts, because the kernel repeats a dropped SYN
+after a second. With our own retries it takes 12 to 84 ms. Enlarging the app's queue would have moved requests to where they can no longer be refused.
+
+We expected this to explain the storm's slowest wakes, of 1.1 and 2.1 s. It does not seem to: the reference apps' queues hold 511 or more, and in 120 light storm wakes
+with the old code the stacks' counters showed no overflow and no repeated SYN in 2,384 connections.
 
 ## Finding the home
 
 - Asking first (`Locate`) keeps a request refusable when its home has gone silent, but costs a round trip. A home that has answered within
-  500 ms is not asked. That bounds the requests that a pause turns into 502s.
+  500 ms is not asked, and after 20 ms it is pinged. With 100 requests a second and the home paused, 32, 35 and 34 got a 502 without the ping, and one in each run with it.
+- A request that was written to a dying home stays a 502. A killed process that had not read it sends a reset, but so does a machine that served it and
+  restarted. A FIN that acknowledges none of the request would be proof, but covers one round trip only, and was not built. A sleeping stack's request is sent
+  just after its home has answered, so the one such 502 in `failover` was probably in the handler when the node died.
 - A plain timed hedge would make a second replica load the stack's log on every slow wake, just when nodes are busiest. So after 100 ms
   the entry pings, and hedges only if the ping is late too, or after 1 s.
 - Bodies of up to 32 KiB are held, so a request that one home turns away can be offered to the next. That is what lets a node shut down
