@@ -35,6 +35,10 @@ every new request while it gave open ones 10 s to end, and a WebSocket never end
 
 Each of the two steps has 10 s. A long poll that arrives in the first looks like any request, and can still hold the others through the second.
 
+The hold then lasts for the save and the copy, which ran as background work: a tenth of the disk's time while any other stack faults. Both nodes now rank them with cold starts.
+The test was SIGTERM for the home of an app that had rewritten 200 MB, beside four stacks that woke and slept without a pause on the other two nodes, all on 8 busy cores.
+In alternating runs the longest gap between its answers fell from 1.9, 2.8 and 2.0 s to 1.0, 1.3 and 1.1.
+
 ## Images after a change of replicas
 
 A rebalance and two drains in a row left a stack's owner a replica again, with an empty folder. The others ask the owner first, and it booted. It now asks who holds the images,

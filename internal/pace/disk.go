@@ -58,6 +58,7 @@ type disk struct {
 	backgroundBusy int
 	urgent         [2]activity        // of the two latest distinct stacks, latest first
 	demands        map[string]*demand // by stack
+	hurried        map[string]int     // callers of Hurry, by stack
 	held           []*caller          // at the door, in the order of their turns
 	rechecking     bool
 	longHoldAt     time.Time
@@ -73,7 +74,7 @@ type disk struct {
 }
 
 func newDisk() *disk {
-	d := &disk{demands: map[string]*demand{}}
+	d := &disk{demands: map[string]*demand{}, hurried: map[string]int{}}
 	d.guessSpeed()
 	return d
 }
@@ -114,6 +115,9 @@ func (d *disk) wait(ctx context.Context, r *request) (done func(), err error) {
 	r.granted = make(chan struct{})
 	l := d.laneOf(r)
 	d.mu.Lock()
+	if r.class == Background && d.hurried[r.stack] > 0 {
+		r.class = ColdStart
+	}
 	if r.class <= Likely {
 		m := d.demandOf(r.stack, r.arrived)
 		if r.awaitedSince = m.awaitedSince(r.arrived); r.class < Likely {

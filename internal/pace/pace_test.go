@@ -182,11 +182,13 @@ func TestFaultsWaitBehindLittleOnAnyDisk(t *testing.T) {
 
 func TestTheBackgroundMakesWayButNeverStops(t *testing.T) {
 	const speed = 250 * megabyte
-	shareBeside := func(faulting string) (share float64) {
+	shareBeside := func(faulting, hurried string) (share float64) {
 		synctest.Test(t, func(t *testing.T) {
 			d := &fakeDisk{scheduler: newTwoSlots(), bytesPerSecond: speed}
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			defer cancel()
+			d.scheduler.Hurry("saving")()
+			defer d.scheduler.Hurry(hurried)()
 			total := d.load(ctx, Background, "saving")
 			for d.do(ctx, Fault, faulting, 4096) {
 				time.Sleep(time.Millisecond)
@@ -195,8 +197,9 @@ func TestTheBackgroundMakesWayButNeverStops(t *testing.T) {
 		})
 		return share
 	}
-	require.InDelta(t, 1.0/backgroundShare, shareBeside("another"), 0.03)
-	require.Greater(t, shareBeside("saving"), 0.9)
+	require.InDelta(t, 1.0/backgroundShare, shareBeside("another", "a third"), 0.03)
+	require.Greater(t, shareBeside("saving", "a third"), 0.9)
+	require.Greater(t, shareBeside("another", "saving"), 0.9)
 }
 
 func TestShortMemory(t *testing.T) {

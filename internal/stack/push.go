@@ -36,7 +36,7 @@ func (m *Manager) noteStandby(id app.ID, copied standbyCopy) {
 func (m *Manager) standbyOf(id app.ID, state ledger.State) peer.ID {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if copied := m.standbys[id]; copied.epoch == state.Epoch {
+	if copied := m.standbys[id]; copied.epoch >= state.Epoch { // a full disk may have kept an older state
 		return copied.node
 	}
 	return 0

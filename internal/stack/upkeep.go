@@ -123,6 +123,7 @@ func (m *Manager) Awake() int { return len(m.allSessions()) }
 // evict puts the stack to sleep whatever it is doing, and waits for its standby copy.
 func (m *Manager) evict(ctx context.Context, id app.ID) error {
 	if s := m.session(id); s != nil {
+		defer m.Pace.Hurry(string(id))()
 		if err := s.orderSleep(ctx, true); err != nil {
 			return err
 		}

@@ -60,6 +60,12 @@ type imageName struct {
 	Block image.BlockID `cbor:"4,keyasint,omitempty"`
 }
 
+// copyHeader opens a copy. Hurried says that requests are held for it.
+type copyHeader struct {
+	imageName
+	Hurried bool `cbor:"5,keyasint,omitempty"`
+}
+
 // New returns a Copier that serves block fetches. Call Serve to take copies.
 func New(opts Options) *Copier {
 	c := &Copier{Options: opts}
@@ -91,7 +97,7 @@ func (c *Copier) whileAnswering(ctx context.Context, node peer.ID) (_ context.Co
 }
 
 func (c *Copier) send(ctx context.Context, name imageName, to peer.ID) error {
-	header, err := cbor.Marshal(name)
+	header, err := cbor.Marshal(copyHeader{name, c.Pace.Hurried(string(name.ID))})
 	if err != nil {
 		return err
 	}
@@ -137,10 +143,11 @@ func (c *Copier) receive(ctx context.Context, conn net.Conn) error {
 	if _, err := io.ReadFull(conn, header); err != nil {
 		return err
 	}
-	var name imageName
-	if err := cbor.Unmarshal(header, &name); err != nil {
+	var asked copyHeader
+	if err := cbor.Unmarshal(header, &asked); err != nil {
 		return err
 	}
+	name := asked.imageName
 	done, err := c.awaitTurn(ctx, name)
 	if err != nil {
 		return err
@@ -149,8 +156,7 @@ func (c *Copier) receive(ctx context.Context, conn net.Conn) error {
 	if _, idle := c.Keep(name.ID); !idle || !slices.Contains(app.Parts, name.Part) {
 		return fmt.Errorf("no use for an image of %s here", name.ID)
 	}
-	dir, opts := c.ImageDir(name.ID, name.Part), c.imageOptions(name.ID)
-	if err := image.Receive(ctx, conn, dir, name.Ref, opts); err != nil {
+	if err := c.takeImage(ctx, conn, asked); err != nil {
 		return err
 	}
 	// A copy can arrive late, so it must not push out what the log names now.
@@ -158,10 +164,18 @@ func (c *Copier) receive(ctx context.Context, conn net.Conn) error {
 	if !idle {
 		return nil
 	}
+	dir := c.ImageDir(name.ID, name.Part)
 	if err := image.Prune(dir, name.Ref, kept.Parts[name.Part].Image); err != nil {
 		return err
 	}
-	return image.Compact(ctx, dir, name.Ref, opts)
+	return image.Compact(ctx, dir, name.Ref, c.imageOptions(name.ID))
+}
+
+func (c *Copier) takeImage(ctx context.Context, conn net.Conn, asked copyHeader) error {
+	if asked.Hurried {
+		defer c.Pace.Hurry(string(asked.ID))()
+	}
+	return image.Receive(ctx, conn, c.ImageDir(asked.ID, asked.Part), asked.Ref, c.imageOptions(asked.ID))
 }
 
 // awaitTurn waits for another copy of the same image, whose files would have the same names.
