@@ -56,7 +56,7 @@ func (b *backlog) sample(s *session, log *group.Handle) bool {
 	case syncs && (!pages || m.wasOutrunLately()):
 		b.choke()
 	// A wait for pages is the door's to deal with, and passes, unless the disk is of another order than the others.
-	case pages && m.Pace.Crawls() && m.isOutpaced(s.ctx, m.otherReplicas(s.id)):
+	case pages && (syncs || m.Pace.Crawls()) && m.isOutpaced(s.ctx, m.otherReplicas(s.id)):
 		b.choke()
 	case !syncs:
 		b.relieve()

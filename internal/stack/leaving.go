@@ -72,6 +72,7 @@ func (m *Manager) hasLeft(id app.ID) bool {
 func (m *Manager) declineOnceCopied(ctx context.Context, id app.ID, asked time.Time) error {
 	ctx, giveUp := context.WithCancel(ctx)
 	defer giveUp()
+	defer m.Pace.Hurry(string(id))()
 	defer m.onceOutpaced(ctx, asked.Add(outpacedPatience), m.otherReplicas(id), giveUp)()
 	return declined(errors.Join(errLeaving, m.awaitStandbyCopy(ctx, id), m.awaitSuccessor(ctx, id)))
 }
