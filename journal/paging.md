@@ -118,9 +118,16 @@ The wait hid it, but a storm is short of CPU, and the cost grows with the heap. 
 A server's master has its workers' code, and gunicorn's handles `SIGCHLD` without `SA_RESTART`. At first such a tree was marked at the wake (`04cd8e5`), which spared the reference app in Python nothing:
 the same command gave a p50 of 46.7, 43.9, 42.0 and 40.8 ms against the clock's 42.9, 40.4, 38.3 and 40.0, and 109 to 113 ms of CPU against 93 to 99. A chain of filters can have only one listener, so in a tree with
 a large process each process now installs its own, after forking its children.
+The worker's inherited handlers for `SIGTTIN` and `SIGTTOU` kept it marked even so, until the terminal's signals counted as rare.
+With that (`75e4fe8`, less the other changes since `5a60578`), `--db-mb 32 --wakes 30` on 4 vCPUs of a busy guest with Linux 7.3 shows no cost:
+
+| | p50, ms | CPU a wake, ms |
+|---|---|---|
+| The clock (`5a60578`) | 62.9, 58.6, 52.5, 49.1 | 114, 110, 108, 97 |
+| Markers at the first fork | 62.4, 56.3, 52.7, 50.9 | 111, 100, 103, 102 |
 
 Every event of another thread stops the marking. While the retries backed off to 10 ms, a fork with 8,192 runs of pages beside a thread that kept discarding was held for 1.0 to 1.5 s in four runs of five.
-They now start afresh after any progress: 29 to 81 ms.
+They now start afresh after any progress: 29 to 81 ms. Under the race detector that still starved, because a retry listed its runs before its first call, and the next event was always sooner. It now marks each run as it finds it.
 
 ### What is left
 
