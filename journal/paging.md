@@ -162,3 +162,4 @@ We read Linux 6.12 for every way that a page can come or go unannounced. The fir
 | With `shmem_enabled=always`, a write to a memfd allocates 2 MB | Zeros around the pages that a held call loaded | The pager copies through a mapping of its own |
 | An unmap was undone for every fork until a moment without events | The old content, in an area that `mremap` had put there | That area has no markers |
 | A fill looks for its area before it checks for events the second time | "Unmapped" could void a page that a fork under way still had | The fork's own markers decide |
+| A seccomp listener's `poll` reports an error if a signal interrupts it, and Go's poller then gives the descriptor up | Every later held call hung. A test that signals the node's threads reproduced it | A thread of its own takes over |

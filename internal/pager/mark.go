@@ -129,7 +129,9 @@ func (s *space) mark() error {
 		return nil
 	}
 	if s.markedRuns.Load() == 0 && !s.changing() {
-		s.markInParallel()
+		if err := s.markInParallel(); err != nil {
+			return err
+		}
 	}
 	// Between another thread's events there is time for little more than one call.
 	for ; len(s.toMark) > 0; s.toMark = s.toMark[1:] {
@@ -148,15 +150,20 @@ func (s *space) mark() error {
 func (s *space) changing() bool { return s.fd.probe(onePage(allPages.End-1)) == unix.EAGAIN }
 
 // markInParallel gets as far as it can with the large pieces. It needs s.mu locked.
-func (s *space) markInParallel() {
+func (s *space) markInParallel() error {
 	var group errgroup.Group
 	group.SetLimit(loadReaders)
 	for i := range s.toMark {
 		if piece := &s.toMark[i]; piece.count() >= markPages {
-			group.Go(func() error { return s.markPiece(piece) })
+			group.Go(func() error {
+				if err := s.markPiece(piece); !errors.Is(err, errLater) {
+					return err
+				}
+				return nil // the rest is left to mark
+			})
 		}
 	}
-	_ = group.Wait() // what failed is left to mark
+	return group.Wait()
 }
 
 // markPiece takes what it has marked off the piece. It needs s.mu locked.

@@ -121,7 +121,23 @@ func (p *Pager) Trap(listener int) error {
 			p.serveCalls(int(fd))
 			return false
 		})
+		// It also ends, for good, if a signal meets Go's poller inside the listener's poll, which then reports an error.
+		_ = conn.Control(func(fd uintptr) { p.fail(p.serveCallsBlocking(int(fd))) })
 	})
+	return nil
+}
+
+// serveCallsBlocking takes up a thread until Close, or until no process has the filter.
+func (p *Pager) serveCallsBlocking(listener int) error {
+	for p.ctx.Err() == nil {
+		p.serveCalls(listener)
+		state := []unix.PollFd{{Fd: int32(listener), Events: unix.POLLIN}, {Fd: int32(p.server.stopper), Events: unix.POLLIN}}
+		if _, err := unix.Poll(state, -1); err != nil && !errors.Is(err, unix.EINTR) {
+			return fmt.Errorf("watch trapped calls: %w", err)
+		} else if state[0].Revents&unix.POLLHUP != 0 {
+			break
+		}
+	}
 	return nil
 }
 
