@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tidewell/internal/pace"
+	"tidewell/internal/wait"
 )
 
 const (
@@ -54,10 +55,11 @@ func shelfBytes() int {
 }
 
 // Shelve reads a window into memory, in one request, for later calls of Read and Shelved. It begins
-// that many blocks before the given one. It is a hint: nothing happens if that fails, or the block is shelved.
+// that many blocks before the given one. It is a hint: nothing happens if that fails,
+// the block is shelved, or the node is short of memory.
 func (img *Image) Shelve(ctx context.Context, class pace.Class, id BlockID, before int) {
 	at, err := img.locate(id)
-	if err != nil {
+	if err != nil || img.opts.Pace.Shortfall() > 0 {
 		return
 	}
 	start := int(at.slot) - before
@@ -76,13 +78,18 @@ func (img *Image) Shelve(ctx context.Context, class pace.Class, id BlockID, befo
 }
 
 // Shelved copies a block's page from the shelf, if it is there and intact. It waits for a read that is under way.
-func (img *Image) Shelved(id BlockID, page []byte) bool {
+func (img *Image) Shelved(id BlockID, page []byte) bool { return img.fromShelf(id, page, true) }
+
+// ShelvedAlready is Shelved without the wait.
+func (img *Image) ShelvedAlready(id BlockID, page []byte) bool { return img.fromShelf(id, page, false) }
+
+func (img *Image) fromShelf(id BlockID, page []byte, patient bool) bool {
 	at, err := img.locate(id)
 	if err != nil {
 		return false
 	}
 	w := img.shelf.find(img, at)
-	return w != nil && w.copyOut(id, at, page)
+	return w != nil && (patient || wait.Closed(w.read)) && w.copyOut(id, at, page)
 }
 
 func (w *window) copyOut(id BlockID, at position, page []byte) bool {

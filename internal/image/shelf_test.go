@@ -83,3 +83,10 @@ func TestReadersGetTheRightPagesWhileTheyPushEachOtherOffTheShelf(t *testing.T) 
 	img.Close()
 	require.Zero(t, img.shelf.windows.Len())
 }
+
+func TestNothingIsShelvedWhileMemoryIsShort(t *testing.T) {
+	img := newHeap(t, WindowPages).open(Options{Pace: pace.New(pace.Options{FreeMemory: func() (int64, int64) { return 1, 100 }})})
+	defer img.Close()
+	img.Shelve(t.Context(), pace.Fault, blockOf(img, 2), 0)
+	require.False(t, img.Shelved(blockOf(img, 2), make([]byte, PageSize)))
+}

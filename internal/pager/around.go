@@ -74,11 +74,11 @@ func (p *Pager) shelve(class pace.Class, at place) {
 	p.image.Shelve(p.ctx, class, e.ID, int(at.page%neighbourhoodPages))
 }
 
-// appendShelved appends the shelved pages at the start of e.
-func (p *Pager) appendShelved(content []byte, e image.Extent) []byte {
+// appendShelved appends the pages at the start of e that take finds on the shelf.
+func appendShelved(content []byte, e image.Extent, take func(image.BlockID, []byte) bool) []byte {
 	for i := range image.BlockID(e.Count) {
 		grown := slices.Grow(content, pageSize)[:len(content)+pageSize]
-		if !p.image.Shelved(e.ID+i, grown[len(content):]) {
+		if !take(e.ID+i, grown[len(content):]) {
 			break
 		}
 		content = grown

@@ -40,7 +40,7 @@ func (s *space) fault(address uint64, scratch []byte) error {
 	} else if content = at.store.usage.appendHeld(scratch[:0], trialOf(e)); len(content) > 0 {
 		p.heldFaults.Add(1)
 		used.End = first + uint64(len(content)/pageSize)
-	} else if content = p.appendShelved(scratch[:0], e); len(content) > 0 {
+	} else if content = appendShelved(scratch[:0], e, p.image.Shelved); len(content) > 0 {
 		p.heldFaults.Add(1)
 		used.End = first + uint64(len(content)/pageSize)
 		defer s.afterHit(at)

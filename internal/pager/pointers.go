@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"iter"
 	"slices"
+	"sync"
 )
 
 const (
@@ -14,6 +15,8 @@ const (
 	// maxFollowed bounds the objects that one fault brings along.
 	maxFollowed = 4
 )
+
+var objectBuffers = sync.Pool{New: func() any { return new([2 * pageSize]byte) }}
 
 // pointers yields the words that could be addresses. They are the tenant's data, and only ever choose which of its own pages come in.
 func pointers(content []byte) iter.Seq[uint64] {
@@ -36,13 +39,13 @@ func isFullOfPointers(page []byte) bool {
 }
 
 // followPointers installs the shelved pages that the object at the start of content refers to, and theirs
-// in turn. That takes a tenth of the time of the faults that it spares, and never the disk.
+// in turn. That spares faults, and never waits for the disk.
 func (s *space) followPointers(content []byte) {
 	p, followed := s.pager, 0
 	var room [4 * maxFollowed]uint64
 	queue := slices.AppendSeq(room[:0], fields(content))
-	buffer := readBuffers.Get().(*readBuffer)
-	defer readBuffers.Put(buffer)
+	buffer := objectBuffers.Get().(*[2 * pageSize]byte)
+	defer objectBuffers.Put(buffer)
 	for i := 0; i < len(queue) && followed < maxFollowed; i++ {
 		address := queue[i] &^ 7 // the low bits may be a tag
 		at := place{store: s.private, page: address / pageSize, limit: allPages}
@@ -50,7 +53,7 @@ func (s *space) followPointers(content []byte) {
 		if !ok {
 			continue
 		}
-		content = p.appendShelved(buffer[:0], e.Clip(e.Page, e.Page+1+crossesPage(address)))
+		content = appendShelved(buffer[:0], e.Clip(e.Page, e.Page+1+crossesPage(address)), p.image.ShelvedAlready)
 		if len(content) == 0 || s.install(nil, at.page, content) != nil { // then it faults
 			continue
 		}
