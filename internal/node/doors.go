@@ -13,6 +13,7 @@ import (
 	"tidewell/internal/api"
 	"tidewell/internal/certs"
 	"tidewell/internal/dashboard"
+	"tidewell/internal/peer"
 	"tidewell/internal/proxy"
 	"tidewell/internal/route"
 	"tidewell/internal/wait"
@@ -123,8 +124,8 @@ func (n *node) isClusterPort(addr netip.AddrPort) bool {
 	return false
 }
 
-// drain lets the requests that entered here finish. The API's streams may never end, so they are cut.
-func (d *doors) drain(ctx context.Context) {
+// drain lets the requests that entered here or pass through finish. The API's streams may never end, so they are cut.
+func (d *doors) drain(ctx context.Context, peers *peer.Transport) {
 	ctx, cancel := context.WithTimeout(ctx, drainTimeout)
 	defer cancel()
 	for _, door := range []*door{d.http, d.https} {
@@ -133,6 +134,7 @@ func (d *doors) drain(ctx context.Context) {
 		}
 	}
 	_ = d.proxy.Shutdown(ctx)
+	peers.AwaitRelays(ctx)
 }
 
 func (d *doors) close() {

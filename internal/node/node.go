@@ -104,7 +104,7 @@ func Run(ctx context.Context, config Config) error {
 	grace, cancel := context.WithTimeout(n.cluster.Context(), config.ShutdownGrace)
 	defer cancel()
 	n.stacks.Close(grace)
-	doors.drain(grace)
+	doors.drain(grace, n.cluster.Peers)
 	return failure
 }
 

@@ -138,8 +138,16 @@ func (t *Transport) serveRelay(s *stream) {
 	_ = s.Close()
 }
 
+// AwaitRelays returns once no other node's stream goes by way of this one, or ctx has ended.
+func (t *Transport) AwaitRelays(ctx context.Context) {
+	for t.relayed.Load() > 0 && wait.For(ctx, 10*time.Millisecond) {
+	}
+}
+
 // passOn copies both ways until the goal closes the stream, or either node is gone.
 func (t *Transport) passOn(caller *stream, bill waybill) {
+	t.relayed.Add(1)
+	defer t.relayed.Add(-1)
 	ctx, cancel := context.WithCancel(t.ctx)
 	defer cancel()
 	for _, node := range []ID{bill.from, bill.to} {

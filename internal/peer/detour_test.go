@@ -77,6 +77,24 @@ func TestStreamsGoAroundACutLinkUntilItHeals(t *testing.T) {
 	requireStream(t, a, b)
 }
 
+func TestARelayKnowsWhenItsStreamsHaveEnded(t *testing.T) {
+	t.Parallel()
+	a, b, via, _ := cutTrio(t)
+	serveCallerID(b)
+	a.Detour(b.Self(), via.Self())
+	conn, err := a.Dial(t.Context(), b.Self(), "who")
+	require.NoError(t, err)
+	waitsFor := func(patience time.Duration) error {
+		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		defer cancel()
+		via.AwaitRelays(ctx)
+		return ctx.Err()
+	}
+	require.Error(t, waitsFor(100*time.Millisecond))
+	require.NoError(t, conn.Close())
+	require.NoError(t, waitsFor(time.Minute))
+}
+
 func TestADetourEndsWithEitherNodeOnIt(t *testing.T) {
 	t.Parallel()
 	a, b, via, _ := cutTrio(t)

@@ -81,6 +81,7 @@ type Transport struct {
 	cancel    context.CancelFunc
 	ready     atomic.Bool
 	strangers atomic.Int32 // see maxStrangers
+	relayed   atomic.Int32 // streams that are being passed on
 
 	channels sync.Map // name -> func(ID, []byte)
 	handlers sync.Map // name -> handler

@@ -51,6 +51,8 @@ func (p *Peers) Watch(node peer.ID) (_ *Remote, stop func()) {
 	defer p.mu.Unlock()
 	if r := p.remotes[node]; r != nil && r.gone == gone {
 		return r, stop
+	} else if r != nil {
+		r.CloseIdle() // the way has changed, and a relay that is stopping waits for these
 	}
 	alive, lose := context.WithCancel(context.Background())
 	r = &Remote{gone: gone, Alive: alive, Pool: NewPool(func(ctx context.Context) (net.Conn, error) {
