@@ -106,8 +106,7 @@ func TestHungDiskOnTheHome(t *testing.T) {
 	sleeping.sleep()
 	sleeping.awaitStandby()
 	held := c.Arm(hung, "sleep.flushed", "wait")
-	slept := saving.beginSleep(hung)
-	held.Await()
+	slept := saving.sleepInto(held, hung)
 
 	thaw := sync.OnceValue(exec.Command("fsfreeze", "--unfreeze", hung.Dir).Run)
 	run(t, "fsfreeze", "--freeze", hung.Dir)

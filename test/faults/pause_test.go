@@ -58,11 +58,13 @@ func doubleActivation(t *testing.T, steps []string) (old *dev.Node, twins []*twi
 	old, other := c.Nodes[0], c.Nodes[1]
 	for _, step := range steps {
 		w := &twin{tenant: deployTenant(t, c, strings.ReplaceAll(step, ".", "-"), old), step: step}
-		if step != awake {
-			w.sleep() // leaves a standby with images that are out of date
-			w.awaitStandby()
+		if step == awake {
+			w.before = w.writeAndRead(other)
+		} else {
+			w.before = w.wakeOn(old, other) // leaves a standby with images that are out of date
 		}
-		w.before, w.oldCopy = w.writeAndRead(other), w.processes(old)
+		w.oldCopy = w.processes(old)
+		require.NotEmpty(t, w.oldCopy)
 		twins = append(twins, w)
 	}
 
@@ -76,9 +78,8 @@ func doubleActivation(t *testing.T, steps []string) (old *dev.Node, twins []*twi
 		if i == len(twins)-1 {
 			action = "stop"
 		}
-		trap, api, ctx := c.Arm(old, w.step, action), c.API(old), t.Context()
-		w.slept = inBackground(func() error { return api.Sleep(ctx, w.name) })
-		trap.Await()
+		trap := c.Arm(old, w.step, action)
+		w.slept = w.sleepInto(trap, old)
 		traps = append(traps, trap)
 	}
 	old.Signal(syscall.SIGSTOP)
@@ -125,6 +126,23 @@ func doubleActivation(t *testing.T, steps []string) (old *dev.Node, twins []*twi
 	}
 	checks.Wait()
 	return old, twins
+}
+
+// wakeOn has the stack sleep, and wake on its home with a write. A busy home offers the wake to the standby.
+func (a *tenant) wakeOn(home, via *dev.Node) (got view) {
+	a.t.Helper()
+	a.sleep()
+	a.Eventually(a.name+" wakes on "+home.Name, func() bool {
+		a.awaitStandby()
+		got = a.writeAndRead(via)
+		owner := a.owner()
+		if owner != home {
+			a.t.Logf("%s woke on %s", a.name, owner.Name)
+			a.Tidewell("move", a.name, home.Name)
+		}
+		return owner == home
+	})
+	return got
 }
 
 func (w *twin) checkFenced(old *dev.Node, paused time.Time) {

@@ -78,6 +78,18 @@ func (a *tenant) beginSleep(via *dev.Node) func() error {
 	return inBackground(func() error { return api.Sleep(ctx, a.name) })
 }
 
+// sleepInto is beginSleep that returns once the trap has fired. A sleep that ends short of it says why.
+func (a *tenant) sleepInto(trap *harness.Trap, via *dev.Node) func() error {
+	a.t.Helper()
+	slept, result := a.beginSleep(via), make(chan error, 1)
+	go func() { result <- slept() }()
+	a.Eventually("the sleep of "+a.name+" reaches its step", func() bool { return len(result) > 0 || trap.Fired() })
+	if !trap.Fired() {
+		require.FailNow(a.t, "the sleep ended before its step", "%s: %v", a.name, <-result)
+	}
+	return func() error { return <-result }
+}
+
 func (a *tenant) beginWrite(via *dev.Node) func() outcome {
 	return inBackground(func() outcome { return a.tryWrite(via, 16) })
 }
@@ -127,8 +139,7 @@ func killInDeploy(k *crashes, home *dev.Node, step string) {
 func killAfterRace(k *crashes, home *dev.Node, step string) {
 	before := k.read(home)
 	held, met := k.Arm(home, step, "wait"), k.Arm(home, "request.meets-sleep", "wait")
-	slept := k.beginSleep(home)
-	held.Await()
+	slept := k.sleepInto(held, home)
 	raced := k.beginWrite(home)
 	if slices.Index(sleepSteps, step) >= slices.Index(sleepSteps, "sleep.saved") {
 		k.oldImages = k.copyImages(home) // the very images that the request makes stale
