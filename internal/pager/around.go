@@ -15,8 +15,8 @@ const (
 	// A neighbourhood is read at its third scattered fault, and on new ground at its second.
 	missesBeforeAround = 3
 	// newGroundMisses in one burst are more than a known request takes, so many more are to come.
-	// Half of that is enough in a young tree, which knows few of its routes.
-	newGroundMisses = 128
+	// Fewer are enough in a young tree, which knows few of its routes.
+	newGroundMisses, youngGroundMisses = 128, 96
 	// A burst that has cost a miss for so many pages of a store, and has come back to
 	// the shelf that often, is dense: a neighbourhood is read at its first fault.
 	densePagesPerMiss, denseHits = 256, 16
@@ -40,7 +40,7 @@ func (s *space) judgeMiss(at place) miss {
 		return miss{place: at, congested: true}
 	}
 	soFar := p.burstSoFar(at.store) / missCost
-	m := miss{place: at, newGround: soFar >= newGroundMisses || p.layout.Wakes < youngWakes && soFar >= newGroundMisses/2}
+	m := miss{place: at, newGround: soFar >= newGroundMisses || p.layout.Wakes < youngWakes && soFar >= youngGroundMisses}
 	enough := uint8(missesBeforeAround)
 	if m.newGround && soFar >= int64(at.store.Pages()/densePagesPerMiss) && p.watch.shelfHits.Load() >= denseHits {
 		enough = 1
