@@ -103,13 +103,25 @@ No run lost a write or gave a stale answer. These came out instead.
   until the cap was lifted: a leaving home now holds requests until its successor has the images, which is the fix for the emptied cache above.
 - **The same seed and faults on `108651b`**, which counts paging against a crawling disk, kept all 20 checks in 31 minutes. That is weak evidence: the faults fell up to two minutes apart from the first
   run's, and one outage took 9.95 s. Waits of over 0.5 s with no fault in force rose from 3 to 18, and the longest from 0.9 to 3.4 s. The cause is not known; for 12 minutes the driving machine also drove the next run.
-- **Still open at `5c6035c`**, which bounds a leaving home's hold. A run aimed its caps at the nodes that were being drained, and one stack waited 10.2 s. A home at 200 IOPS still began a wake that it
+- **`5c6035c`** bounds a leaving home's hold. A run aimed its caps at the nodes that were being drained, and one stack waited 10.2 s. A home at 200 IOPS still began a wake that it
   could not finish. A replica that had joined 14 s before its stack's home lost power took over with the cache's image alone. And three moves were refused, with no fault in force, by a node that
   had handed the stack over and become its replica again 0.8 s later: it was still keeping the stack away 45 s on. With four nodes, replicas come back that soon.
 
+With a disk for each node, all of that could be tried on one machine; [slow-home.md](slow-home.md) has the fixes. The same seed, 601, then ran after each of them, and twice a fix brought a new fault.
+
+- **A hand-over held requests for 0.5 s** to see whether a stream would end, which broke `wake-time` by construction. It now serves until those inside have gone.
+- **A replica that had the images but was not the owner** woke a stack on its crawling disk, since only an owner offered wakes. The stack was then given up, and booted.
+- **Each held request read three manifests**, past the page cache and before any time limit began. At 10 IOPS that lasted as long as the cap: 15.8 s, and 18.6 s during a drain. The check came
+  with the fix for an owner without images. The logs said only "deadline exceeded", and the first guesses were a standby copy and the door. A goroutine dump, taken as that line appeared, showed 34 callers in one `pread`.
+- **Leaving a disk of 200 IOPS took 7 to 9 s** in half the cases, after a fix that was meant to hasten it: time in which a stack waited for both pages and syncs did not count. No check fired. It showed in the times from cap to give-up, which are now 4 to 5 s for the first stack.
+- **A full disk kept a stack away for as long as it was full.** The claim fitted into the log's last block, and then the folder for the mount could not be made. The scripted test had always failed at the log. It showed in the first run with that fault.
+- **Drains stalled after a slow disk had healed**, in 3 of 9 cases. Two causes were fixed. The first drain of seed 601, whose node had 10 IOPS for 26 s, still takes over 20 s more, where a healthy one takes 7 s in all. A guess is repair's back-off.
+- **Two connections to PostgreSQL were refused** within 13 ms of its being killed, before the node had noticed. The manual had said that none is.
+- **Still open at `b6a7a4f`: the door can hide a crowd.** A stack woke on a disk 0.5 s after it was capped at 200 IOPS. The door let 19 requests in and refused the rest, and 9 stayed stuck on pages. A home leaves only for 16, so it took 12.0 s. The cause is inferred from the record.
+
 ## Earlier runs
 
-On five machines, as in [guarantees.md](../docs/guarantees.md#measured). None lost a write, gave a stale answer, or delivered a request twice or after a 503.
+On five machines (the last on four), as in [guarantees.md](../docs/guarantees.md#measured). None lost a write, gave a stale answer, or delivered a request twice or after a 503.
 
 | Commit | Minutes | Faults | Acknowledged writes | Longest outage | Broken |
 |---|---|---|---|---|---|
@@ -123,6 +135,32 @@ On five machines, as in [guarantees.md](../docs/guarantees.md#measured). None lo
 | `6bc958d` | 33 | 40, with 3 slow disks | 303,952 | 5.0 s | None |
 | `5939f6e` | 13 | 12, with 2 slow disks | 122,198 | 32.3 s | `takeover` twice, at 200 IOPS; `moves` once, after a drain |
 | `936cfb2` | 33 | 37, with 8 slow disks | 311,122 | 17.9 s | `takeover` 3 times, at 200 IOPS; `standby` once, at 10 IOPS |
+| `5c6035c` | 12 | 10, with 7 slow disks | 114,947 | 10.2 s | `takeover` once, `standby` twice and `moves` 3 times, with the caps aimed at drains |
+
+On 8 vCPUs of one busy machine, each node with a loop disk on a tmpfs. None lost a write, gave a stale answer, or delivered a request twice or after a 503. Seed 601 is
+`--nodes 4 --hold 20s --faults slow-drain,slow-disk,slow-drain`, and 602 is `--nodes 4 --calm 16s --faults drain-kill`. Seeds 702 and 704 had a smaller load. The nodes of seeds 704 to 709, and of the last two of 601 and the second of 702, also had `--profile`.
+
+| Commit | Seed | Nodes | Minutes | Faults | Acknowledged writes | Longest outage | Broken |
+|---|---|---|---|---|---|---|---|
+| `5a566da` | 601 | 4 | 6 | 8 | 40,841 | 41.8 s | Eight checks, `cache-kept` and `memory-kept` among them. Six more clusters shared its cores, by mistake, and nodes fell silent |
+| `776c944` | 602 | 4 | 5 | 6 | 45,281 | 1.2 s | `wake-time`, by 7 of 351 wakes |
+| `639aa63` | 601 | 4 | 6 | 8 | 53,032 | 10.8 s | `takeover` and `standby` once; `wake-time`, by 3 of 224 |
+| `639aa63` | 602 | 4 | 6 | 8 | 54,171 | 1.9 s | |
+| `5a60578` | 701 | 5 | 8 | 25 of all kinds | 70,391 | 6.6 s | |
+| `5a60578` | 702 | 4 | 2.5 | 6 full disks | 6,300 | 10.4 s | `takeover` once |
+| `b08b0bc` | 601 | 4 | 6 | 9 | 52,969 | 18.6 s | `takeover` twice; `wake-time`, by 2 of 187 |
+| `25e6d98` | 703 | 5 | 8 | 25 of all kinds | 71,645 | 4.8 s | |
+| `25e6d98` | 704 | 4 | 6 | 21 at 10 IOPS | 10,035 | 7.3 s | |
+| `90c5c67` | 602 | 4 | 5 | 6 | 45,362 | Under 0.5 s | |
+| `90c5c67` | 702 | 4 | 5 | 10 full disks | 13,529 | 2.0 s | `standby` once, after a move onto the full disk |
+| `1db4cd3` | 601 | 4 | 6 | 10 | 53,489 | 8.6 s | |
+| `59629b4` | 705 | 5 | 7 | 22, overlapping | 64,214 | 5.9 s | |
+| `96645fd` | 706 | 3 | 6 | 49 of all kinds | 75,196 | 5.1 s | |
+| `193e463` | 707 | 4 | 7 | 13 slow or full disks | 64,224 | 5.6 s | |
+| `ac74376` | 601 | 4 | 6 | 9 | 53,719 | 5.9 s | |
+| `81cb168` | 708 | 5 | 7 | 25 of all kinds | 63,723 | 4.8 s | `wake-time`, by 2 of 150, both hand-overs in a drain |
+| `65fcd73` | 709 | 4 | 3 | 12 restarts and cut links | 31,426 | 0.8 s | |
+| `b6a7a4f` | 801 | 5 | 7 | 24 of all kinds | 60,924 | 12.0 s | `takeover` once. It was to be the final run, and was ended because the code changed, before its report was seen |
 
 On one machine of 32 AMD EPYC vCPUs, whose one disk all nodes shared with other heavy work, on commits from `7228438` to `fde792e`. No run gave a wrong answer
 or lost a write. These runs lose no power, so they say nothing about `fsync`. In seeds 5 to 8 `releases` did not cover WebSockets.
@@ -149,3 +187,4 @@ inside the app. The 8 requests had been forwarded; the client gave up on them af
   WebSocket, which turned the check off for those; now only a socket that was open before the deploy returned has them.
 - It excused a whole outage if a split overlapped its end, and so passed one of 42 s. Now only the time without a quorum is left out.
 - The sabotage tests first ran for a fixed 20 s, and on a busy machine one saw no wake from an image at all. They now run until the violation shows.
+- The test of the shipped binary ran for a fixed 30 s too. On a busy machine one restart of all nodes took most of that, and five kinds of fault never struck. It now runs until each has.
