@@ -156,3 +156,16 @@ A fault run on five machines broke two timed promises, in three ways. Each cause
 | A drain of such a node refused a stack for 18 s | Requests waited for its images' copy without limit | From such a disk they wait 2 s, and the stack boots elsewhere |
 
 The repeated run showed the first and the last of these to be incomplete, and [the next entry](slow-home.md) starts from there.
+
+## A crowd at a stack that has just woken
+
+300 clients that rewrote random objects of a 600 MB Node heap got about ten answers a second after a wake, and at times thousands of 503s for up to 11 s. Loading the whole process took
+0.05 to 0.5 s, but waited for 4,096 faults. Whenever the disk counted as congested, each of those read 16 to 64 pages and took four times as long. We had first suspected the wait of 10 s
+that spares storms; a trace showed one unbroken burst.
+
+So 64 waiting requests now load the rest after 256 faults, if no other stack needs the disk. Nine wakes each, in alternating threes, with everything on 4 cores of a busy machine:
+
+| | Answers in the first second: median (range) | In the second | Wakes with refusals |
+|---|---|---|---|
+| `9d4aa86` | 15 (0 to 27) | 1,479 (0 to 3,264) | 2 |
+| With the rule | 905 (4 to 1,898) | 3,655 (2,275 to 4,907) | 0 |

@@ -4,6 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"tidewell/internal/image"
+	"tidewell/internal/pace"
+
 	"github.com/stretchr/testify/require"
 )
 
@@ -52,6 +55,30 @@ func TestFaultsSpreadOverRequestsLoadTheRestOnlyLater(t *testing.T) {
 	}
 	require.Greater(t, s.Pager.PendingPages(), heapPages/2)
 	s.Pager.StopHolding()
+	require.Eventually(t, func() bool { return s.Pager.PendingPages() == 0 }, time.Minute, time.Millisecond)
+	s.do("scan", 0, heapPages)
+}
+
+func TestACrowdOfRequestsLoadsTheRestAtOnce(t *testing.T) {
+	t.Parallel()
+	s, scheduler := bootHeap(t), pace.New(pace.Options{FreeMemory: func() (free, total int64) { return 1 << 30, 1 << 30 }})
+	s.cyclePaced(image.Options{Pace: scheduler, Stack: "crowded"})
+	request := 0
+	readOneBurst := func() {
+		request++
+		s.do("read", request, 30)
+		s.Pager.EndBurst()
+	}
+	for range 12 {
+		readOneBurst()
+	}
+	require.Positive(t, s.Pager.PendingPages())
+	for scheduler.Waiting("crowded") < 100 {
+		_, _ = scheduler.AdmitRequest(t.Context(), "crowded") // a refusal is not counted
+	}
+	for range 8 {
+		readOneBurst()
+	}
 	require.Eventually(t, func() bool { return s.Pager.PendingPages() == 0 }, time.Minute, time.Millisecond)
 	s.do("scan", 0, heapPages)
 }

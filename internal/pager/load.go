@@ -14,7 +14,11 @@ import (
 	"tidewell/internal/pace"
 )
 
-const loadReaders = 8
+const (
+	loadReaders = 8
+	// So many waiting requests, after so many faults on the disk, will go through most of a store.
+	crowdRequests, crowdMisses = 64, 256
+)
 
 // What serving a fault costs, relative to one that needs no disk.
 const hitCost, missCost, aroundCost = 1, 4, 2
@@ -46,7 +50,14 @@ func (s *space) countTowardsRest(at place, cost int64) {
 			<-p.watch.holdOver
 			s.loadRest(at)
 		})
+	} else if st.cost.Load() >= crowdMisses*missCost && !st.loadsRest.Load() && p.holdsCrowdUp() {
+		p.tasks.Go(func() { s.loadRest(at) })
 	}
+}
+
+// holdsCrowdUp reports whether many requests wait for this stack, while no other needs the disk.
+func (p *Pager) holdsCrowdUp() bool {
+	return p.opts.Pace.Waiting(p.opts.Stack) >= crowdRequests && p.opts.Pace.Alone(p.opts.Stack)
 }
 
 // loadRest loads all of the store that s has faulted on, unless that has begun or memory is short.

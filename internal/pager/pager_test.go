@@ -103,9 +103,13 @@ func TestAWakeReadsWhatIsTouchedAndASleepWritesWhatChanged(t *testing.T) {
 }
 
 // cycleOffTheClock is Cycle for a wake whose lesson does not depend on how busy the machine is.
-func (s *subject) cycleOffTheClock() {
+func (s *subject) cycleOffTheClock() { s.cyclePaced(image.Options{}) }
+
+func (s *subject) cyclePaced(pacing image.Options) {
 	s.Sleep()
-	restored, err := s.Restore(stubtest.Start(s.t, stub.Options{}), s.RestoreOptions())
+	opts := s.RestoreOptions()
+	opts.Image = pacing
+	restored, err := s.Restore(stubtest.Start(s.t, stub.Options{}), opts)
 	require.NoError(s.t, err)
 	s.Pager.WatchForever()
 	require.Eventually(s.t, s.Pager.TrialIsRead, time.Minute, time.Millisecond)
