@@ -58,3 +58,4 @@ A copy made that early buys nothing for the same reason, so the product waits fo
 | Requests for a sleeping stack waited for as long as its home had 10 IOPS | Our own new check for missing images opened three manifests for each request, past the page cache. Every wake paid that too | Routing only looks whether the files are there |
 | The same, for a stack that had just been sealed | The session's clean-up was waited for without limit | From an outpaced disk it is waited for 2 s |
 | At 200 IOPS half the moves came after 7 to 9 s, not 4 | The measured speed of reads takes seconds to follow a cap, and until then waits for pages excused the disk | Slow syncs beside a quicker replica count at once |
+| A stack that woke just after a cap stayed 12 s | The door refused all but 9 requests, so there never was a crowd | On a crawling disk, refusals count as one |

@@ -68,6 +68,17 @@ func (s *Scheduler) Waiting(stack string) int {
 	return m.held + len(m.timed(time.Now()))
 }
 
+// Refuses reports whether the door is turning the stack's requests away, so that few are left to wait.
+func (s *Scheduler) Refuses(stack string) bool {
+	if s == nil {
+		return false
+	}
+	s.disk.mu.Lock()
+	defer s.disk.mu.Unlock()
+	m := s.disk.demands[stack]
+	return m != nil && time.Since(m.refusedAt) < overloadedFor+leastHold
+}
+
 // awaitedSince returns when the stack's longest wait began. If it has none, that is later than any other's.
 func (m *demand) awaitedSince(now time.Time) time.Time {
 	if m.isWaking(now) {

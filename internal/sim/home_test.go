@@ -8,6 +8,7 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/ledger"
+	"tidewell/internal/pace"
 	"tidewell/internal/peer"
 	"tidewell/internal/sim"
 	"tidewell/internal/stack"
@@ -257,6 +258,28 @@ func TestHomeGivesUpACrowdThatOnlyItsDiskIsTooSlowToPageIn(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestHomeGivesUpAStackWhoseCrowdItsCrawlingDiskRefuses(t *testing.T) {
+	asleepOnNode1(t, func(l *lifeCycleRun) {
+		l.images.paging.Store(true)
+		l.whileAwakeOn(1, func() {
+			home := l.Node(1).Process()
+			scheduler := managerOf(home).Pace
+			for range 28 {
+				faulted, _ := scheduler.IO(home.Ctx, pace.Fault, string(stackID), 4096)
+				go func() { _, _ = scheduler.AdmitRequest(home.Ctx, string(stackID)) }()
+				l.Sleep(250 * time.Millisecond)
+				faulted()
+				if waiting := scheduler.Waiting(string(stackID)); waiting > 10 {
+					l.Failf("the door let %d wait", waiting)
+				}
+			}
+			if managerOf(home).Active(stackID) {
+				l.Failf("the home kept the stack")
+			}
+		})
+	})
 }
 
 // Node 2 has missed that node 4 replaced node 1, and hears from node 3 that node 4 owns the stack.

@@ -42,7 +42,7 @@ func (b *backlog) relieve() { b.chokedSamples = max(b.chokedSamples-2, 0) }
 // sample takes lagSampleGap, and reports false if the session has ended.
 func (b *backlog) sample(s *session, log *group.Handle) bool {
 	m := s.manager
-	if m.Pace.Waiting(string(s.id)) < crowdedRequests {
+	if turnedAway := m.Pace.Crawls() && m.Pace.Refuses(string(s.id)); !turnedAway && m.Pace.Waiting(string(s.id)) < crowdedRequests {
 		b.relieve()
 		return wait.For(s.ctx, lagSampleGap)
 	}
