@@ -42,7 +42,7 @@ The machine was half idle throughout. A slow wake was a chain of faults, one aft
 | Reading the rest of a working set one piece at a time, or only when the background may, while others fault | Five storms each, in turn: mean waits of 111 to 156 and 117 to 177 ms, against 108 to 140. And a busy app stalled for over a second, probably in a full collection, in four storms of those ten, against none of five. Throwaway patches. |
 | Other neighbourhoods to read around, drawn at random for each wake of `unseen` | For heaps of 128, 512 and 1,024 MB the median chain of faults took 90, 141 and 145 ms as shipped (3 faults in 64 pages), and 96, 149 and 160 with none. Five other rules lay between 73 and 99, 135 and 161, and 130 and 157. The best for small heaps, 4 faults in 128 pages, reads more, which a storm cannot spare. |
 | A least allowance of 8 MB at the disk instead of 768 KB | Perhaps 5% in a burst, within the drift. Not kept. |
-| Following the pointers at a fault's address, to read an object's children early | Not built. Most children are known only once their parent is read, so it would save hand-overs and not reads: a fifth, by our estimate, for more requests to a disk that is short of just those. |
+| Following the pointers at a fault's address, to read an object's children early | Built later, [for pages already read](#a-new-crowd). Most children are known only once their parent is read, so it would save hand-overs and not reads: a fifth, by our estimate, for more requests to a disk that is short of just those. |
 
 ## Using the standbys' disks
 
@@ -63,14 +63,52 @@ threshold itself would have moved lone wakes whenever a disk's measured speed di
 
 On disks of 3,000 IOPS, one storm without offers refused 802 requests, and the next two, with them, none.
 
+## A new crowd
+
+Its first storms still missed 500 ms. To get many first storms from one crowd, a throwaway patch kept saves from learning, switched variants between storms, and gave each the
+same arrivals and routes. These ran on 32 vCPUs with 8 for each node, one disk, and no wake handed on. A fault took 200 µs at the median, 145 of them at the disk, and hardly queued.
+
+**Reading around had in effect been off.** A part had four readers for it. The first four neighbourhoods, found before a burst counted as long, went into the background's queue and
+sat there for seconds with all four. So a 64 MB Python heap took up to 2,450 faults on the disk. A second trace, of pure demand paging, was replayed against 13 rules with 250 µs a
+fault and 2.6 µs a page. Small heaps wanted every neighbourhood at its first fault. The largest wanted only those whose page is full of pointers, which cut the chain by a further fifth.
+
+| Variant of the old pager, 184 wakes each | Mean | p90 |
+|---|---|---|
+| As it was | 262 | 458 |
+| No reading around | 262 | 460 |
+| The pager's threads at nice -10, with a short slice | 276 | 459 |
+| Polling for faults while others fault too | 252 | 421 |
+| No early load of the rest | 255 | 418 |
+| Reading around pages full of pointers, with the same four readers; and installing them | 257; 241 | 444; 411 |
+| The second fault in a neighbourhood reads it all itself, and installs it | 199 | 370 |
+
+Installing hides which pages a route uses, and holding them back meant checking and copying 64 pages to use three. Hence the shelf (ef24d2b): the raw blocks stay where the disk put them, and are checked on the way out.
+
+| Another machine, 138 wakes each (276 as built) | Mean | p90 | Faults on the disk |
+|---|---|---|---|
+| The old pager | 226 | 430 | 700 |
+| The shelf, as built | 154 | 255 | 267 |
+| Without following pointers | 161 | 270 | 264 |
+| Following pointers to the disk too, before the process goes on | 165 | 256 | 213 |
+| Installing wholesale after 128 hits, not 1,024 | 156 | 264 | 257 |
+| New ground after 24 faults, not 64 | 148 | 237 | 242 |
+| Every neighbourhood at its first fault | 150 | 247 | 246 |
+
+Only the first step is clear of the noise. Following pointers was kept for its counts: in `unseen` it took faults on shelved pages from about 990 to 610 (Python), 820 to 450 (Go) and 660 to 500 (Node).
+
+The threshold for new ground then went the other way. A known request of a full-size stack takes about 80 faults, so settled stacks wait for 128 (658a222). With 64, a young stack's 100 scattered
+touches read over 2 MB in a few runs of a hundred, which a test caught, so young ones wait for 96 (9d4aa86). The storms in [performance.md](../docs/performance.md#new-crowds) ran with 64.
+
+Two checks on a busy machine showed no harm. Redmine's first wake took 437 and 510 ms against 566 and 612. One pair of `slow-disk` runs, 92 wakes each on one shared cap, refused 1 wake and 11 later requests, against 7 and 139.
+Counting syncs in a wake's expected delay (d30fa33) did not hand more wakes on: a run's median storm had 12 to 14 of 46, and 13 to 15 before.
+
 ## The limit now
 
-Six requests draw 192 fresh records, which is 400 to 600 faults in a row for a single-threaded app, and a route that the stack has never served adds about 500.
-Nothing predicts those pages. On an idle machine such a fault is 100 µs at the disk, 25 in the pager and 40 for the two wake-ups. So 150 ms at p99 needs a
-quicker disk than any that we have, or heaps in memory.
+Six requests draw 192 fresh records, and a route that the stack has never served adds 200. In a large heap each record's body is a fault on the disk that nothing predicts, and a
+single-threaded app takes them in a row: about 900 for six requests to a new full-size stack, where it was 1,300. At 0.25 to 0.45 ms each in a storm, such wakes still pass 500 ms,
+and 150 ms at p99 needs a quicker disk than any that we have, or heaps in memory. One took 2,377 ms, the slowest of either version. It was not traced; that run waited longest for its host's processors.
 
-For the Go and Python twins a new route lies in 140 to 160 MB of neighbouring pages, and reading all that would beat its faults by about a third, on paper. It was not built. V8 scatters
-its chunks, so Node would gain nothing, and pages that arrive unasked hide which ones the route uses, so every wake would pay again.
+Streaming a route's whole part of a 1 GB heap would take the disk about twice as long as its faults do, on paper, which a storm cannot spare. V8 also scatters its chunks, so there is no such part to find. It was not built.
 
 ## A mistake in the benchmark
 

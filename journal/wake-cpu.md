@@ -63,6 +63,9 @@ so only less work can help. `perf record -a` over two bursts, for each wake:
 
 Making the next set of sandboxes costs about 25 ms more, in a lull.
 
+A later profile, of bursts of 32 light stacks from their ninth wake on, with images on tmpfs, found 110 ms a wake and no single large part. Working sets were 15 to decompress, 18 to install and 7 to read;
+the rebuilt tasks took 15, faults 7, fork markers 4.5, and the programs themselves 14. Reaching 50 ms needs working sets of well under half the size. Nothing was changed for it.
+
 ## The sleep
 
 A save copied the working set into the heap on one thread, compressed it, and only then wrote. Now each compressor reads its own pages from the frozen process, and
