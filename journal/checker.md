@@ -117,7 +117,7 @@ With a disk for each node, all of that could be tried on one machine; [slow-home
 - **A full disk kept a stack away for as long as it was full.** The claim fitted into the log's last block, and then the folder for the mount could not be made. The scripted test had always failed at the log. It showed in the first run with that fault.
 - **Drains stalled after a slow disk had healed**, in 3 of 9 cases. Two causes were fixed. The first drain of seed 601, whose node had 10 IOPS for 26 s, still takes over 20 s more, where a healthy one takes 7 s in all. A guess is repair's back-off.
 - **Two connections to PostgreSQL were refused** within 13 ms of its being killed, before the node had noticed. The manual had said that none is.
-- **Still open at `b6a7a4f`: the door can hide a crowd.** A stack woke on a disk 0.5 s after it was capped at 200 IOPS. The door let 19 requests in and refused the rest, and 9 stayed stuck on pages. A home leaves only for 16, so it took 12.0 s. The cause is inferred from the record.
+- **The door could hide a crowd.** A stack woke on a disk 0.5 s after it was capped at 200 IOPS. The door let 19 requests in and refused the rest, and 9 stayed stuck on pages. A home leaves only for 16, so it took 12.0 s. The cause is inferred from the record. `61da853` counts the refused too.
 
 ## Earlier runs
 
@@ -161,6 +161,8 @@ On 8 vCPUs of one busy machine, each node with a loop disk on a tmpfs. None lost
 | `81cb168` | 708 | 5 | 7 | 25 of all kinds | 63,723 | 4.8 s | `wake-time`, by 2 of 150, both hand-overs in a drain |
 | `65fcd73` | 709 | 4 | 3 | 12 restarts and cut links | 31,426 | 0.8 s | |
 | `b6a7a4f` | 801 | 5 | 7 | 24 of all kinds | 60,924 | 12.0 s | `takeover` once. It was to be the final run, and was ended because the code changed, before its report was seen |
+
+The three runs after those are in the manual.
 
 On one machine of 32 AMD EPYC vCPUs, whose one disk all nodes shared with other heavy work, on commits from `7228438` to `fde792e`. No run gave a wrong answer
 or lost a write. These runs lose no power, so they say nothing about `fsync`. In seeds 5 to 8 `releases` did not cover WebSockets.
