@@ -41,7 +41,7 @@ func (s *space) countTowardsRest(at place, cost int64) {
 		enough = missCost * 4096
 	}
 	reaches := func(sum *atomic.Int64) bool { now := sum.Add(cost); return now >= enough && now-cost < enough }
-	p.burstSoFar(st)
+	p.burstSoFar(st) // which starts the count afresh in a new burst
 	if inAll := reaches(&st.cost); reaches(&st.burstCost) {
 		p.collected.Store(true)
 		p.tasks.Go(func() { s.loadRest(at) })

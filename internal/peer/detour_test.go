@@ -77,13 +77,18 @@ func TestStreamsGoAroundACutLinkUntilItHeals(t *testing.T) {
 	requireStream(t, a, b)
 }
 
-func TestARelayKnowsWhenItsStreamsHaveEnded(t *testing.T) {
-	t.Parallel()
-	a, b, via, _ := cutTrio(t)
+func streamOnADetour(t *testing.T) (a, b, via *peer.Transport, conn net.Conn) {
+	a, b, via, _ = cutTrio(t)
 	serveCallerID(b)
 	a.Detour(b.Self(), via.Self())
 	conn, err := a.Dial(t.Context(), b.Self(), "who")
 	require.NoError(t, err)
+	return a, b, via, conn
+}
+
+func TestARelayKnowsWhenItsStreamsHaveEnded(t *testing.T) {
+	t.Parallel()
+	_, _, via, conn := streamOnADetour(t)
 	waitsFor := func(patience time.Duration) error {
 		ctx, cancel := context.WithTimeout(t.Context(), patience)
 		defer cancel()
@@ -97,15 +102,11 @@ func TestARelayKnowsWhenItsStreamsHaveEnded(t *testing.T) {
 
 func TestADetourEndsWithEitherNodeOnIt(t *testing.T) {
 	t.Parallel()
-	a, b, via, _ := cutTrio(t)
-	serveCallerID(b)
-	a.Detour(b.Self(), via.Self())
-	conn, err := a.Dial(t.Context(), b.Self(), "who")
-	require.NoError(t, err)
+	a, b, via, conn := streamOnADetour(t)
 	defer conn.Close()
 	require.NoError(t, b.Close())
 	require.NoError(t, conn.SetReadDeadline(time.Now().Add(time.Minute)))
-	_, err = io.ReadAll(conn)
+	_, err := io.ReadAll(conn)
 	require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
 
 	require.NoError(t, via.Close())

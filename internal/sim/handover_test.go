@@ -81,10 +81,7 @@ func TestASlowStandbyDoesNotHoldUpAHandOver(t *testing.T) {
 func TestALeavingHomeWithoutAStandbyHoldsRequestsForItsSuccessor(t *testing.T) {
 	for via := range 2 {
 		asleepOnNode1(t, func(l *lifeCycleRun) {
-			standby, successor := peer.ID(2), peer.ID(3)
-			if len(l.images.held[standby]) == 0 {
-				standby, successor = successor, standby
-			}
+			standby, successor := l.standbyAndThird()
 			sim.Kill(l.Node(standby))
 			l.images.slow = successor
 			home := l.Node(1).Process()
@@ -97,10 +94,7 @@ func TestALeavingHomeWithoutAStandbyHoldsRequestsForItsSuccessor(t *testing.T) {
 
 func TestALeavingHomeWhoseDiskCrawlsLetsTheStackBoot(t *testing.T) {
 	asleepOnNode1(t, func(l *lifeCycleRun) {
-		standby, successor := peer.ID(2), peer.ID(3)
-		if len(l.images.held[standby]) == 0 {
-			standby, successor = successor, standby
-		}
+		standby, successor := l.standbyAndThird()
 		sim.Kill(l.Node(standby))
 		l.images.slow = successor
 		home, began := l.Node(1).Process(), time.Now()
@@ -125,6 +119,14 @@ func TestASlowSuccessorHoldsNoRequestThatTheStandbyCanServe(t *testing.T) {
 			}
 		})
 	}
+}
+
+// standbyAndThird tells the other two replicas of a stack on node 1 apart.
+func (l *lifeCycleRun) standbyAndThird() (standby, third peer.ID) {
+	if len(l.images.held[2]) == 0 {
+		return 3, 2
+	}
+	return 2, 3
 }
 
 // hangDisk makes a node's scheduler find its disk crawling.
@@ -295,10 +297,8 @@ func (l *lifeCycleRun) replaceVia(node, old, fresh peer.ID) {
 func TestAfterADrainEitherHolderOffersTheWakeToTheOther(t *testing.T) {
 	for _, standbyIsSlow := range []bool{true, false} {
 		asleepOnNode1Of(t, 4, func(l *lifeCycleRun) {
-			slow, quick := peer.ID(2), peer.ID(4)
-			if len(l.images.held[slow]) == 0 {
-				slow = 3
-			}
+			slow, _ := l.standbyAndThird()
+			quick := peer.ID(4)
 			if !standbyIsSlow {
 				slow, quick = quick, slow
 			}

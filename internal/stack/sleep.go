@@ -29,8 +29,7 @@ const (
 	minRecheck, maxRecheck = 100 * time.Millisecond, 30 * time.Second
 )
 
-// sleepAsk orders a sleep. With evict, new requests wait for the stack's next
-// session instead of cancelling the sleep, and open ones are cut off in the end.
+// sleepAsk orders a sleep. With evict, no request cancels it: see vacate.
 type sleepAsk struct {
 	evict  bool
 	result chan error
