@@ -15,7 +15,7 @@ looked up by a helper process.
 ## What /tmp costs
 
 `/tmp` is saved whole inside the image's metadata. The pager cannot serve it lazily, since userfaultfd does not see `read`.
-`go test -bench Temp ./internal/fdstate` times the wake of `cat`, with the image on tmpfs, five runs each on a busy 32-core guest:
+`go test -bench Temp ./internal/engine/fdstate` times the wake of `cat`, with the image on tmpfs, five runs each on a busy 32-core guest:
 
 | In /tmp | Wake, at first | With the call buffer sized ahead |
 |---|---|---|

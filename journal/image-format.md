@@ -4,7 +4,7 @@
 
 - **Checksums lie with their blocks.** A table of them is 4 MB for a 2 GB heap: read at each wake or an extra read on each fault, and rewritten at each sleep. A block is therefore 4,104 bytes, read
   as nine or ten sectors. The checksum is mixed with the block's id, so a stale or misplaced block fails too. The table was ruled out by that arithmetic, not built.
-- **The index is used where it lies.** `go test ./internal/image -bench Open`, 2 GB with 2,000 changed pages, read from the disk, on an 8-core VM: 0.66 ms, with opening its 17 layers.
+- **The index is used where it lies.** `go test ./internal/engine/image -bench Open`, 2 GB with 2,000 changed pages, read from the disk, on an 8-core VM: 0.66 ms, with opening its 17 layers.
   The prototype's gob took 8 ms at 4 GB.
 - **Content and placement are separate.** The first idea was one digest over the whole manifest. Then compaction could happen only inside a save, and a standby would have to mirror the home's layers.
   With ids for blocks and a digest of the content alone, each copy compacts when it likes, and a transfer is "which ids do you lack".

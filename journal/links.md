@@ -21,7 +21,7 @@ The first two were not built.
 new namespace, so no sequence number needs to survive. A plain `connect` and `accept` on the old addresses, then a write of the
 unread bytes from the other end, gives the program the same view. Repair mode is used only to read a send queue that is not empty.
 
-`go test -bench Open ./internal/link`, 30 runs each on a shared 32-core guest:
+`go test -bench Open ./internal/host/link`, 30 runs each on a shared 32-core guest:
 
 | Pooled connections | Time to make and watch all sockets | Saved bytes |
 |---|---|---|

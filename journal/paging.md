@@ -33,7 +33,7 @@ Three failed without the check for areas that a fork did not inherit (`MADV_DONT
 
 ## What a fault costs
 
-`go test ./internal/pager -bench Fault`: serial random faults on a 1 GB heap, 8-core VM, Linux 7.3, 6,000 faults each.
+`go test ./internal/engine/pager -bench Fault`: serial random faults on a 1 GB heap, 8-core VM, Linux 7.3, 6,000 faults each.
 
 | Variant | µs a fault | Of that, in the pager |
 |---|---|---|

@@ -7,7 +7,7 @@ a stack before a quorum has confirmed its epoch. And an awake app should get 0.8
 
 `http.Transport` resends an idempotent request when a kept connection fails, and its errors do not say whether anything was written.
 Turning keep-alives off cures the first at the price of a connection for each request. This was decided from the library's behaviour,
-not by measuring it. `internal/upstream` splits the exchange in two: `Get` (nothing sent; a failure may be retried or refused) and `Do`
+not by measuring it. `internal/front/upstream` splits the exchange in two: `Get` (nothing sent; a failure may be retried or refused) and `Do`
 (anything after it is unknown). Parsing is still `http.ReadResponse`.
 
 Without resends, a request that crosses the app's closing of an idle connection would be a 502. So connections to an app are kept for
@@ -38,7 +38,7 @@ Measured with `wrk`, 64 connections, nginx returning 1 KiB as the app, entering 
 The expected culprits were `net/http` and the collector. Both guesses were wrong: without the gate the proxy beat nginx, and the CPU
 profile showed only system calls and scheduling. A lone request paid 0.28 ms for the gate (0.48 against 0.20 ms), but under load each
 paid 2 ms. Rounds were already batched inside the log, yet every request took the log's lock twice to join one, and that lock is held
-while messages are written. Sharing a confirmation before touching the log (`internal/ledger/gate.go`) doubled throughput. The machine's
+while messages are written. Sharing a confirmation before touching the log (`internal/stack/ledger/gate.go`) doubled throughput. The machine's
 noise was larger than any difference between 1, 2 and 4 in flight; 2 ships so that on a real network a request need not sit out a whole
 round before its own begins. One later run with `GOGC=400` gave 77,300, so the collector may matter now; that was not pursued.
 

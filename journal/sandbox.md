@@ -3,7 +3,7 @@
 **Problem.** A wake needs a network namespace and, for each of three parts, four more namespaces, a root, a cgroup, a filter and a stub. The prototype paid
 1.3 ms for bare namespaces, so we guessed that a pool was a small tuning. With everything that isolation needs, a stack's set takes 10 to 12 ms to make.
 
-Figures are from a shared 32-core virtual machine under other load (`go test -bench . ./internal/sandbox ./internal/host`). Medians of the hello app with a
+Figures are from a shared 32-core virtual machine under other load (`go test -bench . ./internal/host/sandbox ./internal/host`). Medians of the hello app with a
 warm page cache, in two runs:
 
 | | Wait for the app's sandbox, ms | Whole wake, ms |

@@ -11,7 +11,7 @@ A prototype (a loopback file system without replication, one noisy run) said tha
 writeback cache. Read-only `pgbench` made 2,412 a second without it and 6,773 with it, against about 7,500 on plain files; the bulk
 load took 12.5 s against 2.7 s.
 
-Figures below are from `go test ./internal/volume -run - -bench .` on a quiet guest with 32 vCPUs, one run, unless they say otherwise.
+Figures below are from `go test ./internal/store/volume -run - -bench .` on a quiet guest with 32 vCPUs, one run, unless they say otherwise.
 
 ## One copy-on-write file, not a backing file per inode
 
@@ -53,7 +53,7 @@ so before a sleep the helper opens every file that the kernel holds, by handle, 
 ## The whole directory, or only the WAL
 
 The other way keeps the data files on a plain disk and ships their changed pages to the volume after each checkpoint. Commit `17b2f72`
-has it, in `BenchmarkPostgres` and `internal/volume/ship_test.go`. It runs `pgbench` at scale 13 with a log that commits at once.
+has it, in `BenchmarkPostgres` and `internal/store/volume/ship_test.go`. It runs `pgbench` at scale 13 with a log that commits at once.
 These are the ranges of three alternating runs on 8 vCPUs.
 
 | | Whole directory | WAL only |

@@ -53,7 +53,7 @@ Now six such faults load all the headers, which a save stores side by side. Thos
 
 ## Each piece, taken out
 
-`go test ./internal/pager -bench Node -benchtime 3x`: a 1 GB Node heap, 32 cores, Linux 6.18. Milliseconds, the median of three runs. A usual request reads 200 fixed records and 32 drawn ones; an unseen one draws 500.
+`go test ./internal/engine/pager -bench Node -benchtime 3x`: a 1 GB Node heap, 32 cores, Linux 6.18. Milliseconds, the median of three runs. A usual request reads 200 fixed records and 32 drawn ones; an unseen one draws 500.
 Each variant is one changed line at commit f414171, in `save.go`, `fault.go` or `pager.go`.
 
 | Variant | Wake and usual request | MB read | Second click | Wake and unseen request | First full collection |

@@ -12,11 +12,11 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"tidewell/internal/client"
 	"tidewell/internal/lab/chaos"
 	"tidewell/internal/lab/chaos/check"
 	"tidewell/internal/lab/chaos/history"
 	"tidewell/internal/lab/chaos/local"
+	"tidewell/internal/user/client"
 )
 
 func init() {

@@ -9,9 +9,9 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"tidewell/internal/client"
-	"tidewell/internal/dev"
 	"tidewell/internal/lab/fleet"
+	"tidewell/internal/user/client"
+	"tidewell/internal/user/dev"
 )
 
 func init() {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/moby/sys/reexec"
 
-	"tidewell/internal/cli"
+	"tidewell/internal/user/cli"
 )
 
 func main() {

@@ -14,14 +14,14 @@ import (
 	"time"
 
 	"tidewell/internal/app"
-	"tidewell/internal/directory"
-	"tidewell/internal/group"
-	"tidewell/internal/group/disk"
-	"tidewell/internal/member"
-	"tidewell/internal/peer"
-	"tidewell/internal/placement"
-	"tidewell/internal/repair"
-	"tidewell/internal/statefile"
+	"tidewell/internal/cluster/directory"
+	"tidewell/internal/cluster/member"
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/cluster/placement"
+	"tidewell/internal/cluster/repair"
+	"tidewell/internal/store/group"
+	"tidewell/internal/store/group/disk"
+	"tidewell/internal/store/statefile"
 	"tidewell/internal/wait"
 )
 

@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewell/internal/app"
-	"tidewell/internal/directory"
+	"tidewell/internal/cluster/directory"
 )
 
 func TestDirectory(t *testing.T) {

@@ -19,12 +19,12 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster"
-	"tidewell/internal/directory"
-	"tidewell/internal/group"
-	"tidewell/internal/member"
-	"tidewell/internal/peer"
-	"tidewell/internal/peer/peertest"
-	"tidewell/internal/statefile"
+	"tidewell/internal/cluster/directory"
+	"tidewell/internal/cluster/member"
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/cluster/peer/peertest"
+	"tidewell/internal/store/group"
+	"tidewell/internal/store/statefile"
 )
 
 const patience = 60 * time.Second

@@ -9,11 +9,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
-	"tidewell/internal/directory"
-	"tidewell/internal/group"
-	"tidewell/internal/member"
-	"tidewell/internal/peer"
-	"tidewell/internal/repair"
+	"tidewell/internal/cluster/directory"
+	"tidewell/internal/cluster/member"
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/cluster/repair"
+	"tidewell/internal/store/group"
 )
 
 // deployOn makes a stack on exactly these nodes, which keep it.

@@ -14,10 +14,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
-	"tidewell/internal/directory"
-	"tidewell/internal/group"
-	"tidewell/internal/peer"
-	"tidewell/internal/repair"
+	"tidewell/internal/cluster/directory"
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/cluster/repair"
+	"tidewell/internal/store/group"
 )
 
 // deploySome makes stacks on up to three nodes, each with its name as its last record.

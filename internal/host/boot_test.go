@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
-	"tidewell/internal/service"
+	"tidewell/internal/host/service"
 	"tidewell/internal/wait"
 )
 

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"tidewell/internal/app"
-	"tidewell/internal/sandbox"
-	"tidewell/internal/service"
+	"tidewell/internal/host/sandbox"
+	"tidewell/internal/host/service"
 )
 
 // Busy watches for busySamples steps. A worker that polls is caught at work in a sample

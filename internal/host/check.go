@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"tidewell/internal/sandbox"
+	"tidewell/internal/host/sandbox"
 )
 
 // Check lists what this machine lacks for running stacks, or returns nil. It makes

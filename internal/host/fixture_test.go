@@ -29,7 +29,7 @@ import (
 
 	"tidewell/examples"
 	"tidewell/internal/app"
-	"tidewell/internal/applog"
+	"tidewell/internal/host/applog"
 )
 
 const patience = 60 * time.Second

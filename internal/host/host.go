@@ -17,12 +17,12 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tidewell/internal/app"
-	"tidewell/internal/applog"
-	"tidewell/internal/egress"
-	"tidewell/internal/image"
+	"tidewell/internal/engine/image"
+	"tidewell/internal/host/applog"
+	"tidewell/internal/host/egress"
+	"tidewell/internal/host/sandbox"
+	"tidewell/internal/host/service"
 	"tidewell/internal/pace"
-	"tidewell/internal/sandbox"
-	"tidewell/internal/service"
 )
 
 // DefaultPoolSize covers the wakes that a node can take in the first second of a storm.

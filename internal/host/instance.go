@@ -8,9 +8,9 @@ import (
 	"sync"
 
 	"tidewell/internal/app"
-	"tidewell/internal/applog"
-	"tidewell/internal/image"
-	"tidewell/internal/service"
+	"tidewell/internal/engine/image"
+	"tidewell/internal/host/applog"
+	"tidewell/internal/host/service"
 )
 
 // webPorts is how many ports the versions of an app take turns on.

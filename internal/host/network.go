@@ -8,10 +8,10 @@ import (
 	"slices"
 
 	"tidewell/internal/app"
-	"tidewell/internal/egress"
-	"tidewell/internal/link"
-	"tidewell/internal/sandbox"
-	"tidewell/internal/service"
+	"tidewell/internal/host/egress"
+	"tidewell/internal/host/link"
+	"tidewell/internal/host/sandbox"
+	"tidewell/internal/host/service"
 )
 
 // network is what a stack's parts share.

@@ -16,7 +16,7 @@ import (
 	"golang.org/x/net/dns/dnsmessage"
 
 	"tidewell/internal/app"
-	"tidewell/internal/sandbox"
+	"tidewell/internal/host/sandbox"
 )
 
 // world stands for all that is outside a node. It is a network namespace of its own, in

@@ -12,11 +12,11 @@ import (
 	"time"
 
 	"tidewell/internal/app"
-	"tidewell/internal/capture"
-	"tidewell/internal/pager"
-	"tidewell/internal/sandbox"
-	"tidewell/internal/service"
-	"tidewell/internal/stub"
+	"tidewell/internal/engine/capture"
+	"tidewell/internal/engine/pager"
+	"tidewell/internal/engine/stub"
+	"tidewell/internal/host/sandbox"
+	"tidewell/internal/host/service"
 	"tidewell/internal/wait"
 )
 

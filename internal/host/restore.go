@@ -8,12 +8,12 @@ import (
 	"time"
 
 	"tidewell/internal/app"
-	"tidewell/internal/capture"
+	"tidewell/internal/engine/capture"
+	"tidewell/internal/engine/fdstate"
+	"tidewell/internal/engine/stub"
 	"tidewell/internal/failpoint"
-	"tidewell/internal/fdstate"
+	"tidewell/internal/host/sandbox"
 	"tidewell/internal/pace"
-	"tidewell/internal/sandbox"
-	"tidewell/internal/stub"
 )
 
 const (

@@ -12,9 +12,9 @@ import (
 	"reflect"
 
 	"tidewell/internal/app"
-	"tidewell/internal/egress"
-	"tidewell/internal/sandbox"
-	"tidewell/internal/stub"
+	"tidewell/internal/engine/stub"
+	"tidewell/internal/host/egress"
+	"tidewell/internal/host/sandbox"
 )
 
 // Run runs a one-off command and returns its exit status. Ending ctx kills it.

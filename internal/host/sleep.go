@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"tidewell/internal/app"
-	"tidewell/internal/capture"
+	"tidewell/internal/engine/capture"
+	"tidewell/internal/engine/fdstate"
 	"tidewell/internal/failpoint"
-	"tidewell/internal/fdstate"
-	"tidewell/internal/link"
+	"tidewell/internal/host/link"
 	"tidewell/internal/wait"
 )
 

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"tidewell/internal/app"
-	"tidewell/internal/image"
+	"tidewell/internal/engine/image"
 )
 
 // Errors that callers tell apart.

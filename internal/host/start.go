@@ -10,10 +10,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewell/internal/app"
+	"tidewell/internal/engine/image"
 	"tidewell/internal/failpoint"
-	"tidewell/internal/image"
+	"tidewell/internal/host/sandbox"
 	"tidewell/internal/pace"
-	"tidewell/internal/sandbox"
 )
 
 // bootTurn is how long a boot keeps its turn among the node's cold starts. One that

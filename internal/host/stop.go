@@ -9,8 +9,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tidewell/internal/app"
-	"tidewell/internal/image"
-	"tidewell/internal/sandbox"
+	"tidewell/internal/engine/image"
+	"tidewell/internal/host/sandbox"
 )
 
 // watch waits for a part's process to end, and leaves the part ready to boot.

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"tidewell/internal/app"
-	"tidewell/internal/capture"
+	"tidewell/internal/engine/capture"
 )
 
 // A part that was booted has no working set, since no wake has shown one. So its marks of use are

@@ -4,8 +4,8 @@ import (
 	"net/netip"
 	"time"
 
-	"tidewell/internal/certs"
-	"tidewell/internal/service"
+	"tidewell/internal/front/certs"
+	"tidewell/internal/host/service"
 )
 
 // Config is the flags of `tidewell node`.

@@ -6,7 +6,7 @@ import (
 	"net/http"
 	"time"
 
-	"tidewell/internal/proxy"
+	"tidewell/internal/front/proxy"
 )
 
 // door is a listener whose connections go first to a server that refuses, and then to the real one.

@@ -10,12 +10,12 @@ import (
 	"strings"
 	"time"
 
-	"tidewell/internal/api"
-	"tidewell/internal/certs"
-	"tidewell/internal/dashboard"
-	"tidewell/internal/peer"
-	"tidewell/internal/proxy"
-	"tidewell/internal/route"
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/front/api"
+	"tidewell/internal/front/certs"
+	"tidewell/internal/front/dashboard"
+	"tidewell/internal/front/proxy"
+	"tidewell/internal/front/route"
 	"tidewell/internal/wait"
 )
 

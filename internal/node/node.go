@@ -12,18 +12,18 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"tidewell/internal/bundle"
 	"tidewell/internal/cluster"
-	"tidewell/internal/group"
-	"tidewell/internal/group/disk"
+	"tidewell/internal/cluster/repair"
+	"tidewell/internal/front/metrics"
 	"tidewell/internal/host"
-	"tidewell/internal/ledger"
-	"tidewell/internal/metrics"
 	"tidewell/internal/pace"
-	"tidewell/internal/repair"
-	"tidewell/internal/schedule"
 	"tidewell/internal/stack"
-	"tidewell/internal/standby"
+	"tidewell/internal/stack/bundle"
+	"tidewell/internal/stack/ledger"
+	"tidewell/internal/stack/schedule"
+	"tidewell/internal/stack/standby"
+	"tidewell/internal/store/group"
+	"tidewell/internal/store/group/disk"
 )
 
 type node struct {

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"tidewell/internal/app"
-	"tidewell/internal/directory"
+	"tidewell/internal/cluster/directory"
+	"tidewell/internal/cluster/peer"
 	"tidewell/internal/host"
-	"tidewell/internal/peer"
 	"tidewell/internal/stack"
 	"tidewell/internal/wait"
 )

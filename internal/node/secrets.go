@@ -13,8 +13,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"tidewell/internal/peer"
-	"tidewell/internal/statefile"
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/store/statefile"
 )
 
 // clusterKey reads the key, or makes one for a node that joins nobody.

@@ -3,7 +3,7 @@ package pace
 import (
 	"time"
 
-	"tidewell/internal/statefile"
+	"tidewell/internal/store/statefile"
 )
 
 // CrawlingWake is what a wake takes of a disk that does about 700 requests a second.

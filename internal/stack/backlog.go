@@ -3,7 +3,7 @@ package stack
 import (
 	"time"
 
-	"tidewell/internal/group"
+	"tidewell/internal/store/group"
 	"tidewell/internal/wait"
 )
 

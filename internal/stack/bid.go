@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"tidewell/internal/app"
-	"tidewell/internal/ledger"
+	"tidewell/internal/stack/ledger"
 )
 
 // bid is what a session claims the stack with.

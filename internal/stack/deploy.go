@@ -10,7 +10,7 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/failpoint"
 	"tidewell/internal/host"
-	"tidewell/internal/ledger"
+	"tidewell/internal/stack/ledger"
 	"tidewell/internal/wait"
 )
 

@@ -8,7 +8,7 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/failpoint"
-	"tidewell/internal/ledger"
+	"tidewell/internal/stack/ledger"
 	"tidewell/internal/wait"
 )
 

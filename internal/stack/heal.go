@@ -4,11 +4,11 @@ import (
 	"context"
 
 	"tidewell/internal/app"
-	"tidewell/internal/directory"
-	"tidewell/internal/ledger"
-	"tidewell/internal/peer"
-	"tidewell/internal/standby"
-	"tidewell/internal/volume"
+	"tidewell/internal/cluster/directory"
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/stack/ledger"
+	"tidewell/internal/stack/standby"
+	"tidewell/internal/store/volume"
 )
 
 const volumeBlockCall = "stack.volume-block"

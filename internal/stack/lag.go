@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"tidewell/internal/app"
-	"tidewell/internal/group"
+	"tidewell/internal/store/group"
 	"tidewell/internal/wait"
 )
 

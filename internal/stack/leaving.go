@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"tidewell/internal/app"
-	"tidewell/internal/directory"
-	"tidewell/internal/peer"
+	"tidewell/internal/cluster/directory"
+	"tidewell/internal/cluster/peer"
 	"tidewell/internal/wait"
 )
 

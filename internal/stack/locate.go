@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"tidewell/internal/app"
-	"tidewell/internal/group"
-	"tidewell/internal/ledger"
-	"tidewell/internal/peer"
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/stack/ledger"
+	"tidewell/internal/store/group"
 	"tidewell/internal/wait"
 )
 

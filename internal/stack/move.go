@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"tidewell/internal/app"
-	"tidewell/internal/peer"
+	"tidewell/internal/cluster/peer"
 )
 
 const adoptCall, causeMove = "stack.adopt", "move"

@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
+	"tidewell/internal/cluster/peer"
 	"tidewell/internal/pace"
-	"tidewell/internal/peer"
 	"tidewell/internal/wait"
 )
 

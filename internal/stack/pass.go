@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"tidewell/internal/app"
-	"tidewell/internal/ledger"
-	"tidewell/internal/upstream"
+	"tidewell/internal/front/upstream"
+	"tidewell/internal/stack/ledger"
 )
 
 // Pass admits one request or tunnel to a running part, and keeps the stack awake.

@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"tidewell/internal/app"
-	"tidewell/internal/directory"
-	"tidewell/internal/group"
-	"tidewell/internal/ledger"
-	"tidewell/internal/peer"
+	"tidewell/internal/cluster/directory"
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/stack/ledger"
+	"tidewell/internal/store/group"
 	"tidewell/internal/wait"
 )
 

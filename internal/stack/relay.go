@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"tidewell/internal/peer"
+	"tidewell/internal/cluster/peer"
 	"tidewell/internal/wait"
 )
 

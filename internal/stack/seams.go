@@ -10,10 +10,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tidewell/internal/app"
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/engine/image"
 	"tidewell/internal/host"
-	"tidewell/internal/image"
-	"tidewell/internal/peer"
-	"tidewell/internal/volume"
+	"tidewell/internal/store/volume"
 )
 
 // Runner is the machine that stacks run on. Its methods are those of host.Host.

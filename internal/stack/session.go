@@ -11,12 +11,12 @@ import (
 	"time"
 
 	"tidewell/internal/app"
-	"tidewell/internal/directory"
+	"tidewell/internal/cluster/directory"
+	"tidewell/internal/cluster/peer"
 	"tidewell/internal/failpoint"
-	"tidewell/internal/group"
-	"tidewell/internal/ledger"
-	"tidewell/internal/peer"
-	"tidewell/internal/upstream"
+	"tidewell/internal/front/upstream"
+	"tidewell/internal/stack/ledger"
+	"tidewell/internal/store/group"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"tidewell/internal/peer"
+	"tidewell/internal/cluster/peer"
 )
 
 const (

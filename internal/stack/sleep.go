@@ -10,8 +10,8 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/failpoint"
 	"tidewell/internal/host"
-	"tidewell/internal/ledger"
 	"tidewell/internal/pace"
+	"tidewell/internal/stack/ledger"
 	"tidewell/internal/wait"
 )
 

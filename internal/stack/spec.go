@@ -7,10 +7,10 @@ import (
 	"sync"
 
 	"tidewell/internal/app"
+	"tidewell/internal/engine/image"
 	"tidewell/internal/failpoint"
 	"tidewell/internal/host"
-	"tidewell/internal/image"
-	"tidewell/internal/volume"
+	"tidewell/internal/store/volume"
 	"tidewell/internal/wait"
 )
 

@@ -19,11 +19,11 @@ import (
 	"time"
 
 	"tidewell/internal/app"
-	"tidewell/internal/directory"
-	"tidewell/internal/group"
-	"tidewell/internal/ledger"
+	"tidewell/internal/cluster/directory"
+	"tidewell/internal/cluster/peer"
 	"tidewell/internal/pace"
-	"tidewell/internal/peer"
+	"tidewell/internal/stack/ledger"
+	"tidewell/internal/store/group"
 )
 
 // Errors that callers tell apart. They keep their identity across peer calls.

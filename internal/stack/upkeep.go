@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"tidewell/internal/app"
-	"tidewell/internal/directory"
-	"tidewell/internal/group"
-	"tidewell/internal/ledger"
-	"tidewell/internal/placement"
+	"tidewell/internal/cluster/directory"
+	"tidewell/internal/cluster/placement"
+	"tidewell/internal/stack/ledger"
+	"tidewell/internal/store/group"
 	"tidewell/internal/wait"
 )
 

@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"tidewell/internal/app"
-	"tidewell/internal/directory"
+	"tidewell/internal/cluster/directory"
+	"tidewell/internal/cluster/peer"
 	"tidewell/internal/host"
-	"tidewell/internal/ledger"
-	"tidewell/internal/peer"
+	"tidewell/internal/stack/ledger"
 )
 
 const (

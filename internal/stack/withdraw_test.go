@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"tidewell/internal/ledger"
+	"tidewell/internal/stack/ledger"
 )
 
 func TestAWithdrawalCoversOnlyItsOwnClaims(t *testing.T) {

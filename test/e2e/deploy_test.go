@@ -14,7 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewell/internal/app"
-	"tidewell/internal/bundle"
+	"tidewell/internal/stack/bundle"
 	"tidewell/test/harness"
 )
 

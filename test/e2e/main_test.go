@@ -7,7 +7,7 @@ import (
 	"maps"
 	"testing"
 
-	"tidewell/internal/dev"
+	"tidewell/internal/user/dev"
 	"tidewell/test/harness"
 )
 

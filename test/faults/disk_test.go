@@ -12,11 +12,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
-	"tidewell/internal/dev"
-	"tidewell/internal/directory"
-	"tidewell/internal/group/disk"
-	"tidewell/internal/group/wal"
-	"tidewell/internal/ledger"
+	"tidewell/internal/cluster/directory"
+	"tidewell/internal/stack/ledger"
+	"tidewell/internal/store/group/disk"
+	"tidewell/internal/store/group/wal"
+	"tidewell/internal/user/dev"
 )
 
 func (a *tenant) imageDir(n *dev.Node) string { return filepath.Join(n.Dir, "images", string(a.id)) }

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"tidewell/internal/client"
+	"tidewell/internal/user/client"
 	"tidewell/test/harness"
 )
 

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
-	"tidewell/internal/proxy"
+	"tidewell/internal/front/proxy"
 	"tidewell/test/harness"
 )
 

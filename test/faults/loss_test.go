@@ -10,8 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"tidewell/internal/client"
-	"tidewell/internal/dev"
+	"tidewell/internal/user/client"
+	"tidewell/internal/user/dev"
 	"tidewell/test/harness"
 )
 

@@ -20,8 +20,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
-	"tidewell/internal/client"
-	"tidewell/internal/dev"
+	"tidewell/internal/user/client"
+	"tidewell/internal/user/dev"
 	"tidewell/test/harness"
 )
 

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
-	"tidewell/internal/dev"
+	"tidewell/internal/user/dev"
 	"tidewell/test/harness"
 )
 

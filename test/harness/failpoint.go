@@ -8,7 +8,7 @@ import (
 	"github.com/google/renameio/v2"
 	"github.com/stretchr/testify/require"
 
-	"tidewell/internal/dev"
+	"tidewell/internal/user/dev"
 )
 
 func (c *Cluster) failpoints() string { return filepath.Join(c.Dir, "failpoints") }

@@ -28,8 +28,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
-	"tidewell/internal/client"
-	"tidewell/internal/dev"
+	"tidewell/internal/user/client"
+	"tidewell/internal/user/dev"
 )
 
 // Patience bounds every wait for something that must happen. It is no deadline of the product's.

@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/examples"
-	"tidewell/internal/dev"
+	"tidewell/internal/user/dev"
 )
 
 // Folder returns a new folder with the given files, by name.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"tidewell/internal/dev"
+	"tidewell/internal/user/dev"
 	"tidewell/test/harness"
 )
 

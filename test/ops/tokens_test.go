@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"tidewell/internal/dev"
+	"tidewell/internal/user/dev"
 	"tidewell/test/harness"
 )
 

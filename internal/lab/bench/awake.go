@@ -12,8 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewell/internal/client"
 	"tidewell/internal/lab/reference"
+	"tidewell/internal/user/client"
 )
 
 const awakeRounds = 5

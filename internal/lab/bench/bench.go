@@ -18,9 +18,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"tidewell/internal/client"
 	"tidewell/internal/lab/machine"
 	"tidewell/internal/lab/report"
+	"tidewell/internal/user/client"
 	"tidewell/internal/wait"
 )
 

@@ -11,9 +11,9 @@ import (
 	"slices"
 	"time"
 
-	"tidewell/internal/client"
-	"tidewell/internal/dev"
 	"tidewell/internal/lab/machine"
+	"tidewell/internal/user/client"
+	"tidewell/internal/user/dev"
 )
 
 const (

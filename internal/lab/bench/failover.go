@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"tidewell/internal/client"
-	"tidewell/internal/dev"
 	"tidewell/internal/lab/report"
+	"tidewell/internal/user/client"
+	"tidewell/internal/user/dev"
 )
 
 // A request that was due this long before the node died may have reached it.

@@ -18,9 +18,9 @@ import (
 
 	"tidewell/examples"
 	"tidewell/internal/app"
-	"tidewell/internal/client"
 	"tidewell/internal/lab/reference"
-	"tidewell/internal/procfile"
+	"tidewell/internal/user/client"
+	"tidewell/internal/user/procfile"
 )
 
 const (

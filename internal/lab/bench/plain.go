@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"tidewell/examples"
-	"tidewell/internal/dev"
+	"tidewell/internal/host/service"
 	"tidewell/internal/lab/reference"
-	"tidewell/internal/service"
+	"tidewell/internal/user/dev"
 )
 
 const nobody = 65534

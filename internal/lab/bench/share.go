@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"tidewell/internal/client"
+	"tidewell/internal/user/client"
 )
 
 // Share makes a run one of many that together blow one storm over a large

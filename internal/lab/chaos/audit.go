@@ -9,9 +9,9 @@ import (
 	"net/http"
 	"time"
 
-	"tidewell/internal/client"
 	"tidewell/internal/lab/chaos/history"
 	"tidewell/internal/lab/chaos/witness"
+	"tidewell/internal/user/client"
 	"tidewell/internal/wait"
 )
 

@@ -11,9 +11,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewell/internal/front/proxy"
 	"tidewell/internal/lab/chaos/history"
 	"tidewell/internal/lab/chaos/witness"
-	"tidewell/internal/proxy"
 	"tidewell/internal/wait"
 )
 

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"tidewell/internal/client"
 	"tidewell/internal/lab/chaos/history"
+	"tidewell/internal/user/client"
 	"tidewell/internal/wait"
 )
 

@@ -10,9 +10,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"tidewell/internal/client"
-	"tidewell/internal/dev"
-	"tidewell/internal/placement"
+	"tidewell/internal/cluster/placement"
+	"tidewell/internal/user/client"
+	"tidewell/internal/user/dev"
 	"tidewell/internal/wait"
 )
 

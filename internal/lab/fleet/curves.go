@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"tidewell/internal/client"
-	"tidewell/internal/dev"
+	"tidewell/internal/user/client"
+	"tidewell/internal/user/dev"
 	"tidewell/internal/wait"
 )
 

@@ -18,8 +18,8 @@ import (
 	"github.com/google/renameio/v2"
 	"golang.org/x/sync/errgroup"
 
-	"tidewell/internal/client"
-	"tidewell/internal/dev"
+	"tidewell/internal/user/client"
+	"tidewell/internal/user/dev"
 	"tidewell/internal/wait"
 )
 

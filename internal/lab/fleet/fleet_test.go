@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"tidewell/internal/peer/peertest"
+	"tidewell/internal/cluster/peer/peertest"
 )
 
 func TestRealNodesGrowRestartAndRepair(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
-	"tidewell/internal/dev"
+	"tidewell/internal/user/dev"
 	"tidewell/internal/wait"
 )
 

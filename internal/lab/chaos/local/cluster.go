@@ -13,9 +13,9 @@ import (
 	"slices"
 	"strings"
 
-	"tidewell/internal/dev"
 	"tidewell/internal/lab/chaos"
 	"tidewell/internal/lab/machine"
+	"tidewell/internal/user/dev"
 )
 
 const httpPort, apiPort, peerPort = "80", "7070", "7071"

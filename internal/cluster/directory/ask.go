@@ -1,0 +1,153 @@
+package directory
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"tidewell/internal/cluster/member"
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/wait"
+)
+
+const (
+	// hintHedge is how long a replica may take over a hint before the next is asked too.
+	hintHedge = 50 * time.Millisecond
+	// Asking a second replica for a quorum may start a rival election, which on slow
+	// disks starves both. So one that answers pings in time is given quorumPatience.
+	pingAfter      = 100 * time.Millisecond
+	pingTimeout    = 600 * time.Millisecond
+	quorumPatience = 3 * time.Second
+
+	retryGap    = 25 * time.Millisecond
+	callTimeout = 10 * time.Second
+)
+
+// attempt is news of one call. One that has stalled may still bring a reply later.
+type attempt struct {
+	node    peer.ID
+	stalled bool
+	slow    bool // it has stalled, but answers pings
+	reply   reply
+	err     error
+}
+
+// askReplicas goes round a shard's replicas until one succeeds. Every request is safe to repeat.
+func (d *Directory) askReplicas(ctx context.Context, req request) (reply, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	news := make(chan attempt)
+	busy, slow := map[peer.ID]bool{}, false
+	lastErr := errors.New("no replica answered")
+	var queue []peer.ID
+	next := time.NewTimer(0)
+	defer next.Stop()
+	for rounds := 0; ; {
+		select {
+		case <-ctx.Done():
+			return reply{}, d.unavailable(req.Shard, slow, lastErr)
+		case got := <-news:
+			slow = slow || got.slow
+			switch busy[got.node] = got.stalled; {
+			case got.err != nil:
+				lastErr = got.err
+			case got.reply.Leader != 0:
+				queue = append([]peer.ID{got.reply.Leader, got.node}, queue...)
+			case !got.stalled:
+				return got.reply, nil
+			}
+			if len(queue) > 0 {
+				next.Reset(0)
+			} else {
+				next.Reset(time.Duration(min(rounds, 8)) * rand.N(2*retryGap))
+			}
+		case <-next.C:
+			if len(queue) == 0 {
+				queue, rounds = d.askOrder(req), rounds+1
+				req.Tried = slices.DeleteFunc(slices.Clone(queue), func(id peer.ID) bool { return d.health(id) == member.Up && !busy[id] })
+			}
+			if queue = slices.DeleteFunc(queue, func(id peer.ID) bool { return busy[id] }); len(queue) == 0 {
+				next.Reset(retryGap) // all are being asked, or gossip has not brought the map yet
+				continue
+			}
+			go d.try(ctx, queue[0], req, news)
+			busy[queue[0]], req.Tried, queue = true, append(slices.Clip(req.Tried), queue[0]), queue[1:]
+		}
+	}
+}
+
+// unavailable tells a shard that is overrun from one that lacks its quorum: a quorum is up, and one of them was slow.
+func (d *Directory) unavailable(shard Shard, slow bool, lastErr error) error {
+	voters := d.Voters(shard)
+	up := slices.DeleteFunc(slices.Clone(voters), func(id peer.ID) bool { return d.health(id) != member.Up })
+	if slow && 2*len(up) > len(voters) {
+		return fmt.Errorf("%w: shard %d: %w", ErrUnavailable, shard, ErrSlow)
+	}
+	return fmt.Errorf("%w: shard %d: %s", ErrUnavailable, shard, lastErr.Error())
+}
+
+func (d *Directory) try(ctx context.Context, node peer.ID, req request, news chan<- attempt) {
+	tell := func(ctx context.Context, a attempt) {
+		select {
+		case news <- a:
+		case <-ctx.Done():
+		}
+	}
+	calling, answered := context.WithCancel(ctx)
+	watched := make(chan struct{})
+	go func() {
+		defer close(watched)
+		if asked := time.Now(); d.stalls(calling, node, req) {
+			tell(calling, attempt{node: node, stalled: true, slow: time.Since(asked) >= quorumPatience})
+		}
+	}()
+	reply, err := peer.Call[reply](ctx, d.members.Peers, node, serveCall, req)
+	answered()
+	<-watched
+	tell(ctx, attempt{node: node, reply: reply, err: err})
+}
+
+// stalls reports true once it is time to ask another replica, or false if ctx ends first.
+func (d *Directory) stalls(ctx context.Context, node peer.ID, req request) bool {
+	if req.Hint != nil {
+		return wait.For(ctx, hintHedge)
+	}
+	for asked := time.Now(); time.Since(asked) < quorumPatience && wait.For(ctx, pingAfter+time.Since(asked)/2); {
+		if !answersPing(ctx, d.members.Peers, node) {
+			break
+		}
+	}
+	return ctx.Err() == nil
+}
+
+func answersPing(ctx context.Context, peers *peer.Transport, node peer.ID) bool {
+	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
+	defer cancel()
+	return peers.Ping(ctx, node) == nil
+}
+
+// askOrder puts nodes that are up first. For a quorum all nodes ask in the same
+// order, so that one replica keeps the lead. For a hint the nearest goes first.
+func (d *Directory) askOrder(req request) []peer.ID {
+	voters := d.Voters(req.Shard)
+	if len(voters) == 0 {
+		return nil
+	}
+	self, first := d.members.Peers.Self(), int(req.Shard)%len(voters)
+	if req.Hint != nil {
+		if first = slices.Index(voters, self); first < 0 {
+			first = int(self>>8) % len(voters)
+		}
+	}
+	order := slices.Concat(voters[first:], voters[:first])
+	slices.SortStableFunc(order, func(a, b peer.ID) int { return int(d.health(a)) - int(d.health(b)) })
+	return order
+}
+
+func (d *Directory) health(id peer.ID) member.Health {
+	n, _ := d.members.Get(id)
+	return n.Health
+}

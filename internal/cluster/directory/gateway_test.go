@@ -1,0 +1,70 @@
+package directory
+
+import (
+	"context"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/cluster/member"
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/cluster/peer/peertest"
+	"tidewell/internal/store/group"
+)
+
+// The first node stands in for the leader of a shard.
+func TestFewNodesOfALargeClusterCallALeader(t *testing.T) {
+	const nodes = 80
+	lists, dirs := make([]*member.List, nodes), map[peer.ID]*Directory{}
+	seed := peertest.ReserveAddr(t)
+	for i := range lists {
+		dir, addr := t.TempDir(), seed
+		if i > 0 {
+			addr = "127.0.0.1:0"
+		}
+		list, err := member.Start(t.Context(), member.Config{
+			Dir: dir, GuardedDir: filepath.Join(dir, "groups"), Key: peertest.Key, PeerAddr: addr, Join: []string{seed}, Logger: slog.New(slog.DiscardHandler),
+		})
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = list.Close() })
+		list.Peers.SetReady()
+		lists[i], dirs[list.Self().ID] = list, New(list, nil)
+	}
+	leader := lists[0].Self().ID
+	var callers sync.Map
+	peer.Handle(lists[0].Peers, serveCall, func(_ context.Context, from peer.ID, _ request) (reply, error) {
+		callers.Store(from, true)
+		return reply{Version: 1}, nil
+	})
+	dirs[leader].Announce(shardOf("key"), group.Members{Voters: []peer.ID{leader}})
+	put := func(d *Directory) error {
+		_, err := d.Put(t.Context(), "key", nil, AnyVersion)
+		return err
+	}
+	// A gateway that is slow is gone around, so on a busy machine this may take more than one round.
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		callers.Clear()
+		for _, d := range dirs {
+			require.NoError(c, put(d))
+		}
+		count := 0
+		for range callers.Range {
+			count++
+		}
+		require.LessOrEqual(c, count, 8)
+	}, time.Minute, 20*time.Millisecond)
+
+	for _, d := range dirs {
+		if gateway := d.gateway(); gateway != 0 && gateway != leader {
+			require.NoError(t, dirs[gateway].members.Close())
+			require.NoError(t, put(d), "a node whose gateway has died calls the leader itself")
+			return
+		}
+	}
+	t.Fatal("no node has a gateway")
+}

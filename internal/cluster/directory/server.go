@@ -1,0 +1,162 @@
+package directory
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/store/group"
+)
+
+const (
+	serveCall = "directory.serve"
+	// linger keeps a shard loaded, and so its leader elected, between requests.
+	linger = time.Minute
+)
+
+// request has exactly one of its pointers set.
+type request struct {
+	Shard  Shard   `cbor:"1,keyasint"`
+	Hint   *string `cbor:"2,keyasint,omitempty"`
+	Get    *string `cbor:"3,keyasint,omitempty"`
+	Scan   *scan   `cbor:"4,keyasint,omitempty"`
+	Change *change `cbor:"5,keyasint,omitempty"`
+	// Tried lists replicas that the caller need not be sent to.
+	Tried   []peer.ID `cbor:"6,keyasint,omitempty"`
+	Relayed bool      `cbor:"7,keyasint,omitempty"`
+}
+
+type scan struct {
+	Prefix string `cbor:"1,keyasint"`
+	After  string `cbor:"2,keyasint"`
+	Limit  int    `cbor:"3,keyasint"`
+}
+
+type reply struct {
+	Entries []Entry `cbor:"1,keyasint,omitempty"`
+	More    bool    `cbor:"2,keyasint,omitempty"` // the scan stopped short
+	Version uint64  `cbor:"3,keyasint,omitempty"`
+	// Leader, if set, means that nothing was done: ask there.
+	Leader peer.ID `cbor:"4,keyasint,omitempty"`
+}
+
+var errNotLoaded = errors.New("shard is not loaded")
+
+// server answers requests from the shards on this node.
+type server struct {
+	peers  *peer.Transport
+	groups *group.Host
+
+	mu     sync.Mutex
+	pinned map[Shard]*pin
+}
+
+type pin struct {
+	handle *group.Handle
+	expiry *time.Timer
+}
+
+func newServer(peers *peer.Transport, groups *group.Host) *server {
+	s := &server{peers: peers, groups: groups, pinned: map[Shard]*pin{}}
+	peer.Handle(peers, serveCall, s.serve)
+	return s
+}
+
+func (s *server) serve(ctx context.Context, _ peer.ID, req request) (reply, error) {
+	shard, err := s.groups.Open(req.Shard.Group())
+	if err != nil {
+		return reply{}, err
+	}
+	defer s.keep(req.Shard, shard)
+	if leader := shard.Leader(); req.Hint == nil && leader != 0 && leader != s.peers.Self() && !req.Relayed {
+		if !slices.Contains(req.Tried, leader) {
+			return reply{Leader: leader}, nil
+		}
+		// One caller's trouble in reaching the leader is no reason to depose it.
+		if answersPing(ctx, s.peers, leader) {
+			req.Relayed = true
+			// It may fail because that node leads no more, or has left the shard.
+			if r, err := peer.Call[reply](ctx, s.peers, leader, serveCall, req); err == nil || ctx.Err() != nil {
+				return r, err
+			}
+		}
+	}
+	r, err := answer(ctx, shard, req)
+	if behind, ok := errors.AsType[*group.Behind](err); ok && !slices.Contains(req.Tried, behind.Node) {
+		return reply{Leader: behind.Node}, nil
+	}
+	return r, err
+}
+
+func answer(ctx context.Context, shard *group.Handle, req request) (reply, error) {
+	if req.Hint != nil {
+		return read(shard, req)
+	}
+	if err := shard.Lead(ctx); err != nil {
+		return reply{}, fmt.Errorf("lead shard: %w", err)
+	}
+	if req.Change != nil {
+		record, err := changeFormat.Encode(req.Change)
+		if err != nil {
+			return reply{}, err
+		}
+		_, verdict, err := shard.Propose(record).Wait(ctx)
+		version, _ := verdict.(uint64)
+		return reply{Version: version}, err
+	}
+	if err := shard.Confirm(ctx); err != nil {
+		return reply{}, fmt.Errorf("confirm shard: %w", err)
+	}
+	return read(shard, req)
+}
+
+func read(shard *group.Handle, req request) (reply, error) {
+	deposed := shard.Deposed()
+	store, ok := shard.Machine().(*store)
+	if !ok {
+		return reply{}, errNotLoaded
+	}
+	if req.Hint != nil {
+		return store.get(*req.Hint), nil
+	}
+	select {
+	case <-deposed: // the machine may be a reloaded one that has not caught up
+		return reply{}, group.ErrNotLeader
+	default:
+	}
+	switch {
+	case req.Get != nil:
+		return store.get(*req.Get), nil
+	case req.Scan != nil:
+		return store.scan(*req.Scan), nil
+	}
+	return reply{}, errors.New("empty directory request")
+}
+
+// keep takes over an open handle, in place of the shard's last one.
+func (s *server) keep(shard Shard, handle *group.Handle) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if old := s.pinned[shard]; old != nil {
+		old.release()
+	}
+	s.pinned[shard] = &pin{handle, time.AfterFunc(linger, handle.Close)}
+}
+
+func (p *pin) release() {
+	if p.expiry.Stop() {
+		p.handle.Close()
+	}
+}
+
+func (s *server) close() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, p := range s.pinned {
+		p.release()
+	}
+}

@@ -1,0 +1,211 @@
+package member
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"tidewell/internal/cluster/gossip"
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/store/statefile"
+	"tidewell/internal/wait"
+)
+
+const (
+	identityFormat statefile.Format = "tidewell identity 1"
+	tableFormat    statefile.Format = "tidewell gossip 1"
+
+	identityName = ".identity"
+	tableName    = "gossip"
+
+	// counterGap bounds the rollback that can go unseen on a busy node.
+	// On a swamped disk it stretches, so that saving takes a tenth of the time at most.
+	counterGap       = time.Second
+	maxCounterGap    = 15 * time.Second
+	saveShareInverse = 10
+	// Neighbours' counters are saved less often: one is lost only if all its witnesses crash too.
+	witnessedSaveTicks = 5
+)
+
+type identity struct {
+	ID      peer.ID `cbor:"1,keyasint"`
+	Cluster uint64  `cbor:"2,keyasint"` // zero until the node has joined
+	// Counter rises at each start, and as long as the node takes part in groups.
+	Counter uint64 `cbor:"3,keyasint"`
+	// Witnessed holds the highest counter that each neighbour has shown.
+	Witnessed map[peer.ID]uint64 `cbor:"4,keyasint"`
+	Draining  bool               `cbor:"5,keyasint,omitempty"`
+	Founders  []peer.ID          `cbor:"6,keyasint,omitempty"`
+	Seedless  bool               `cbor:"7,keyasint,omitempty"`
+	// YieldTo is an address in the cluster that this node should have joined.
+	YieldTo string `cbor:"8,keyasint,omitempty"`
+}
+
+// identityFile shows a change only once it is on disk, as a neighbour must never
+// witness a counter that a crash could take back.
+type identityFile struct {
+	path   string
+	saveMu sync.Mutex // taken before mu
+
+	mu        sync.Mutex
+	saved     identity
+	witnessed map[peer.ID]uint64 // runs ahead of saved.Witnessed
+}
+
+// loadIdentity returns a fresh, unsaved identity if dir has none, and then leaves dir empty.
+func loadIdentity(dir string) (*identityFile, error) {
+	f := &identityFile{path: filepath.Join(dir, identityName), witnessed: map[peer.ID]uint64{}}
+	err := identityFormat.Load(f.path, &f.saved)
+	switch {
+	case err == nil && f.saved.YieldTo == "":
+		maps.Copy(f.witnessed, f.saved.Witnessed)
+		return f, nil
+	case err != nil && !errors.Is(err, fs.ErrNotExist):
+		return nil, fmt.Errorf("load %s: %w; to rejoin as a new node, move %s away", f.path, err, dir)
+	}
+	f.saved = identity{ID: peer.NewID(), YieldTo: f.saved.YieldTo}
+	if entries, _ := os.ReadDir(dir); len(entries) > 0 {
+		if err := discard(dir); err != nil {
+			return nil, err
+		}
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	return f, statefile.SyncDir(filepath.Dir(dir))
+}
+
+func discardedDir(dir string) string { return dir + ".discarded" }
+
+// discard sets a folder aside in one step, identity and all. The last one is kept for the operator.
+func discard(dir string) error {
+	if err := os.RemoveAll(discardedDir(dir)); err != nil {
+		return err
+	}
+	if err := os.Rename(dir, discardedDir(dir)); err != nil {
+		return fmt.Errorf("set old replicas aside: %w", err)
+	}
+	return statefile.SyncDir(filepath.Dir(dir))
+}
+
+func (f *identityFile) get() identity {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.saved
+}
+
+func (f *identityFile) update(change func(*identity)) error {
+	f.saveMu.Lock()
+	defer f.saveMu.Unlock()
+	f.mu.Lock()
+	next := f.saved
+	next.Witnessed = maps.Clone(f.witnessed)
+	f.mu.Unlock()
+	change(&next)
+	if err := identityFormat.Save(f.path, next); err != nil {
+		return err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.saved = next
+	return nil
+}
+
+func (f *identityFile) raiseCounter() error { return f.update(func(i *identity) { i.Counter++ }) }
+
+// witness notes another node's counter, and returns the highest that it has shown.
+func (f *identityFile) witness(id peer.ID, counter uint64) uint64 {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.witnessed[id] = max(f.witnessed[id], counter)
+	return f.witnessed[id]
+}
+
+// flush saves what was witnessed since the last save.
+func (f *identityFile) flush() error {
+	f.mu.Lock()
+	clean := maps.Equal(f.witnessed, f.saved.Witnessed)
+	f.mu.Unlock()
+	if clean {
+		return nil
+	}
+	return f.update(func(*identity) {})
+}
+
+// loadTable restores the last run's table. A node that has lost its identity
+// keeps only some addresses from it, to find its cluster again.
+func (l *List) loadTable() {
+	var entries []gossip.Entry
+	if err := tableFormat.Load(filepath.Join(l.cfg.Dir, tableName), &entries); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		l.cfg.Logger.Warn("ignoring the saved list of nodes", "error", err)
+	}
+	identity := l.identity.get()
+	switch {
+	case identity.Cluster != 0:
+		l.Gossip.Merge(entries)
+	case identity.YieldTo != "":
+		l.joining.addSighting(identity.YieldTo)
+	default:
+		for _, e := range entries {
+			if r, ok := decodeRecord(e); ok && r.Health != Retired && r.PeerAddr != l.cfg.Advertise {
+				l.joining.addSighting(r.PeerAddr)
+			}
+		}
+	}
+}
+
+// SaveTable makes the gossip table durable now. It is also saved as it changes.
+func (l *List) SaveTable() error {
+	l.saveMu.Lock()
+	defer l.saveMu.Unlock()
+	digest := l.Gossip.Digest()
+	if digest == l.savedDigest {
+		return nil
+	}
+	if err := tableFormat.Save(filepath.Join(l.cfg.Dir, tableName), l.Gossip.All()); err != nil {
+		return err
+	}
+	l.savedDigest = digest
+	return nil
+}
+
+// Touch says that the guarded folder may be changing, so the counter must rise soon.
+func (l *List) Touch() {
+	if !l.touched.Load() {
+		l.touched.Store(true)
+	}
+}
+
+// persistLoop writes nothing while the node and the cluster are idle.
+func (l *List) persistLoop() {
+	failing, gap := false, counterGap
+	var lastExpiry time.Time
+	for tick := 0; wait.For(l.ctx, gap); tick++ {
+		var err error
+		began := time.Now()
+		if time.Since(lastExpiry) > expiryGap {
+			lastExpiry = began
+			l.forgetRetired()
+		}
+		if l.touched.Swap(false) {
+			err = l.identity.raiseCounter()
+			l.wakeProbes()
+		}
+		if tick%witnessedSaveTicks == 0 {
+			err = errors.Join(err, l.identity.flush())
+		}
+		if tick%(1+l.Count()/200) == 0 { // a large table is saved less often
+			err = errors.Join(err, l.SaveTable())
+		}
+		if err != nil && !failing {
+			l.cfg.Logger.Warn("could not save membership state", "error", err)
+		}
+		failing = err != nil
+		gap = min(max(counterGap, time.Since(began)*saveShareInverse), maxCounterGap)
+	}
+}

@@ -1,0 +1,113 @@
+package member
+
+import (
+	"github.com/fxamacker/cbor/v2"
+
+	"tidewell/internal/cluster/gossip"
+	"tidewell/internal/cluster/peer"
+)
+
+// Node is one member of the cluster.
+type Node struct {
+	ID       peer.ID `cbor:"1,keyasint"`
+	Name     string  `cbor:"2,keyasint"`
+	Machine  string  `cbor:"3,keyasint"`
+	Zone     string  `cbor:"4,keyasint,omitempty"`
+	PeerAddr string  `cbor:"5,keyasint"`
+	HTTPAddr string  `cbor:"6,keyasint,omitempty"`
+	APIAddr  string  `cbor:"7,keyasint,omitempty"`
+	Draining bool    `cbor:"8,keyasint,omitempty"`
+	Health   Health  `cbor:"-"`
+}
+
+// Health is what the cluster believes of a node. A node that hears itself called
+// anything but Up says otherwise.
+type Health uint8
+
+// The healths, each overruling those before it.
+const (
+	Up      Health = iota
+	Down           // its neighbours get no answer
+	Retired        // not expected back: a new node has its address, or it was drained and stopped
+	healthCount
+)
+
+func (h Health) String() string { return [...]string{"up", "down", "retired"}[h] }
+
+// Load is what placement weighs. It changes too often for gossip, so it travels
+// on probes and only neighbours know it.
+type Load struct {
+	FreeBytes int64 `cbor:"1,keyasint"`
+	Replicas  int   `cbor:"2,keyasint"` // of stacks
+	// Drained says that the node holds no replica of any group.
+	Drained bool `cbor:"3,keyasint,omitempty"`
+}
+
+// record is a node's row in the gossip table. Only the node itself raises the
+// incarnation; anyone may worsen the health within one.
+type record struct {
+	Node
+	// Started is the disk's counter at the node's last start.
+	Started uint64 `cbor:"20,keyasint"`
+	// Seedless marks a node that would found a cluster if it lost its disk.
+	Seedless bool `cbor:"21,keyasint,omitempty"`
+	// RetiredDay is the Unix day on which it was retired, if it is.
+	RetiredDay int64 `cbor:"22,keyasint,omitempty"`
+
+	incarnation uint64
+}
+
+const nodeKeyPrefix = "node/"
+
+func (r record) entry() gossip.Entry {
+	value, _ := cbor.Marshal(r) // strings, numbers and flags always encode
+	return gossip.Entry{
+		Key:     nodeKeyPrefix + r.ID.String(),
+		Version: r.incarnation*uint64(healthCount) + uint64(r.Health),
+		Value:   value,
+	}
+}
+
+func decodeRecord(e gossip.Entry) (r record, ok bool) {
+	if cbor.Unmarshal(e.Value, &r) != nil || r.ID == 0 {
+		return record{}, false
+	}
+	r.incarnation, r.Health = e.Version/uint64(healthCount), Health(e.Version%uint64(healthCount))
+	return r, true
+}
+
+// announce publishes this node's record unless the table has it as it is.
+func (l *List) announce() {
+	l.announceMu.Lock()
+	defer l.announceMu.Unlock()
+	listed, _ := l.record(l.self.ID)
+	if l.self.incarnation = listed.incarnation; l.self != listed && !l.Removed(l.selfID) {
+		l.self.incarnation++
+		l.Gossip.Publish(l.self.entry())
+	}
+}
+
+// declare publishes a worse health for another node.
+func (l *List) declare(r record, health Health) {
+	if r.Health = health; health == Retired {
+		r.RetiredDay = today()
+	}
+	l.Gossip.Publish(r.entry())
+}
+
+// Retire gives up on a node, so that its replicas are replaced at once. If it
+// comes back after all, it says so and is a member again.
+func (l *List) Retire(id peer.ID) {
+	if r, ok := l.record(id); ok && r.RetiredDay == 0 {
+		l.declare(r, Retired)
+	}
+}
+
+// retirePredecessors spares repair the wait for nodes whose place this one took.
+func (l *List) retirePredecessors() {
+	for _, n := range l.All() {
+		if n.ID != l.selfID && n.PeerAddr == l.cfg.Advertise {
+			l.Retire(n.ID)
+		}
+	}
+}

@@ -1,0 +1,171 @@
+package member
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"tidewell/internal/cluster/peer"
+)
+
+const (
+	// sideNeighbours is how many nodes on each side of the ring are neighbours.
+	sideNeighbours = 4
+	// Up to reach nodes further on each side are searched for other failure
+	// domains, until the neighbours span wantedDomains zones and machines.
+	reach         = 32
+	wantedDomains = 4
+	// shortcuts across the ring give gossip a logarithmic diameter.
+	shortcuts = 3
+)
+
+// neighbourhood is the bounded set of nodes that one node keeps in touch with.
+type neighbourhood struct {
+	near     []peer.ID // up: probed, witnesses of the counter, and drawn from by placement
+	partners []peer.ID // up: told the news
+	absent   []peer.ID // down, but would be near: probed so that a partition heals
+}
+
+// walk yields each node once, from a point on the ring, clockwise for step 1 and
+// the other way for -1. It needs v.mu.
+func (v *view) walk(point peer.ID, step int) iter.Seq[*member] {
+	return func(yield func(*member) bool) {
+		at, _ := v.ringIndex(point)
+		at += min(step, 0)
+		for i, n := 0, len(v.ring); i < n && yield(v.ring[(at+i*step+n)%n]); i++ {
+		}
+	}
+}
+
+// othersFrom needs v.mu.
+func (v *view) othersFrom(point peer.ID, step, limit int, onlyUp bool) (found []*member) {
+	for m := range v.walk(point, step) {
+		if m.ID != v.selfID && (m.Health == Up || !onlyUp) {
+			if found = append(found, m); len(found) == limit {
+				break
+			}
+		}
+	}
+	return found
+}
+
+func (v *view) neighbourhood() *neighbourhood {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.near != nil {
+		return v.near
+	}
+	n := new(neighbourhood)
+	zones, machines := map[string]bool{}, map[string]bool{}
+	addNear := func(m *member) {
+		n.near = appendNew(n.near, m.ID)
+		if !m.Draining {
+			zones[m.Zone], machines[m.Machine] = true, true
+		}
+	}
+	var further []*member
+	for _, step := range []int{1, -1} {
+		for i, m := range v.othersFrom(v.selfID, step, reach, true) {
+			if i == 0 {
+				n.partners = appendNew(n.partners, m.ID)
+			}
+			if i < sideNeighbours {
+				addNear(m)
+			} else if !m.Draining {
+				further = append(further, m)
+			}
+		}
+		for _, m := range v.othersFrom(v.selfID, step, sideNeighbours, false) {
+			if m.Health == Down {
+				n.absent = appendNew(n.absent, m.ID)
+			}
+		}
+	}
+	for _, m := range further {
+		if !zones[m.Zone] && len(zones) < wantedDomains || !machines[m.Machine] && len(machines) < wantedDomains {
+			addNear(m)
+		}
+	}
+	for i := range uint64(shortcuts) {
+		for _, m := range v.othersFrom(Point(v.selfID.String(), i), 1, 1, true) {
+			n.partners = appendNew(n.partners, m.ID)
+		}
+	}
+	v.near = n
+	return n
+}
+
+func (v *view) gossipPartners() []peer.ID { return v.neighbourhood().partners }
+
+// all returns every node that is probed.
+func (n *neighbourhood) all() []peer.ID {
+	return appendNew(slices.Concat(n.near, n.absent), n.partners...)
+}
+
+func appendNew(ids []peer.ID, more ...peer.ID) []peer.ID {
+	for _, id := range more {
+		if !slices.Contains(ids, id) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// Point returns the place on the ring that a name and a number hash to.
+func Point(name string, number uint64) peer.ID {
+	return peer.ID(xxh3.HashStringSeed(name, number) >> 1)
+}
+
+// From returns up to limit nodes clockwise from a point on the ring, with the
+// health that gossip gives them, so that all nodes come to the same answer.
+func (v *view) From(point peer.ID, limit int) (nodes []Node) {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	for m := range v.walk(point, 1) {
+		if nodes = append(nodes, m.Node); len(nodes) == limit {
+			break
+		}
+	}
+	return nodes
+}
+
+// Neighbour is a node whose load and health are known first hand.
+type Neighbour struct {
+	Node
+	Load
+	// Sharers is the number of nodes on its machine, itself included.
+	Sharers int
+}
+
+// FreeShare is the node's part of its machine's free space.
+func (n Neighbour) FreeShare() float64 { return float64(n.FreeBytes) / float64(max(n.Sharers, 1)) }
+
+// Neighbours returns this node and those near it. One that missed its last probe is Down.
+func (l *List) Neighbours() []Neighbour {
+	n := l.neighbourhood()
+	return l.describe(slices.Concat([]peer.ID{l.selfID}, n.near, n.absent))
+}
+
+// Acquaintances returns Neighbours and the few far nodes that this one also probes.
+func (l *List) Acquaintances() []Neighbour {
+	return l.describe(append([]peer.ID{l.selfID}, l.neighbourhood().all()...))
+}
+
+func (l *List) describe(ids []peer.ID) []Neighbour {
+	own := l.cfg.Load()
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	neighbours := make([]Neighbour, len(ids))
+	for i, id := range ids {
+		m := l.known(id)
+		n := Neighbour{m.Node, m.load, l.perMachine[m.Machine]}
+		if id == l.selfID {
+			n.Health, n.Load = Up, own
+		} else if m.misses > 0 {
+			n.Health = max(n.Health, Down)
+		}
+		neighbours[i] = n
+	}
+	return neighbours
+}

@@ -1,0 +1,148 @@
+// Package placement chooses the nodes that hold a group's replicas.
+//
+// A stack's replicas come from the neighbourhood of one random node. That bounds
+// how many nodes each one talks to, and the number of node triples whose loss
+// would take a stack with it. Within a neighbourhood, separate zones come first,
+// then separate machines, then free space.
+package placement
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"tidewell/internal/cluster/member"
+	"tidewell/internal/cluster/peer"
+)
+
+// Copies is the number of replicas that a group has, given enough nodes.
+const Copies = 3
+
+const (
+	pickCall    = "placement.pick"
+	pickTimeout = time.Second
+	anchorTries = 3
+)
+
+// ErrNoRoom means that too few nodes are up for a new stack to have a quorum.
+var ErrNoRoom = errors.New("too few nodes are up and not draining")
+
+// ErrNoSuchNode refuses a home that cannot take a stack.
+var ErrNoSuchNode = errors.New("no such node")
+
+// Placer places stacks.
+type Placer struct{ members *member.List }
+
+// New returns a Placer, and serves other nodes' picks from this node's neighbourhood.
+func New(members *member.List) *Placer {
+	peer.Handle(members.Peers, pickCall, func(_ context.Context, _ peer.ID, home peer.ID) ([]peer.ID, error) {
+		return pickAmong(members.Neighbours(), home)
+	})
+	return &Placer{members}
+}
+
+// Pick returns the replicas for a new stack, its preferred home first.
+func (p *Placer) Pick(ctx context.Context) ([]peer.ID, error) {
+	local := p.members.Neighbours()
+	for try := 0; try < anchorTries && len(local) < p.members.Count(); try++ {
+		anchor := p.members.Random()
+		if anchor.Health != member.Up {
+			continue
+		}
+		callCtx, cancel := context.WithTimeout(ctx, pickTimeout)
+		replicas, err := peer.Call[[]peer.ID](callCtx, p.members.Peers, anchor.ID, pickCall, peer.ID(0))
+		cancel()
+		if err == nil || ctx.Err() != nil {
+			return replicas, err
+		}
+	}
+	return pickAmong(local, 0)
+}
+
+// PickAt is Pick with a home that the user chose, by name.
+func (p *Placer) PickAt(ctx context.Context, name string) ([]peer.ID, error) {
+	home, ok := p.members.ByName(name)
+	if !ok || home.Health != member.Up || home.Draining {
+		return nil, fmt.Errorf("%w: %q is not among those that `tidewell nodes` lists as up", ErrNoSuchNode, name)
+	}
+	return peer.Call[[]peer.ID](ctx, p.members.Peers, home.ID, pickCall, home.ID)
+}
+
+// pickAmong fills up with nodes that are down, if it must and a quorum is up: in a
+// small cluster they are the only third copy to be had.
+func pickAmong(neighbours []member.Neighbour, home peer.ID) ([]peer.ID, error) {
+	var chosen, up, down []member.Node
+	for _, n := range ByFreeSpace(neighbours) {
+		switch {
+		case n.Draining:
+		case n.ID == home:
+			chosen = append(chosen, n)
+		case n.Health == member.Up:
+			up = append(up, n)
+		default:
+			down = append(down, n)
+		}
+	}
+	chosen = Spread(chosen, up, Copies)
+	if len(chosen) == 0 || len(chosen) == 1 && len(down) > 0 {
+		return nil, ErrNoRoom
+	}
+	return IDs(Spread(chosen, down, Copies)), nil
+}
+
+// ByFreeSpace shuffles nodes so that each comes first in proportion to its share
+// of its machine's free space.
+func ByFreeSpace(neighbours []member.Neighbour) []member.Node {
+	// A node that has not been probed yet counts as average.
+	var average float64
+	for _, n := range neighbours {
+		average += n.FreeShare() / float64(len(neighbours))
+	}
+	nodes, keys := make([]member.Node, len(neighbours)), map[peer.ID]float64{}
+	for i, n := range neighbours {
+		nodes[i], keys[n.ID] = n.Node, rand.ExpFloat64()/cmp.Or(n.FreeShare(), average, 1)
+	}
+	slices.SortFunc(nodes, func(a, b member.Node) int { return cmp.Compare(keys[a.ID], keys[b.ID]) })
+	return nodes
+}
+
+// Spread adds candidates to held until it has size nodes or they run out. Each time
+// it takes the first that shares the fewest failure domains with those before it.
+func Spread(held, candidates []member.Node, size int) []member.Node {
+	held = slices.Clone(held)
+	for len(held) < size {
+		rest := slices.DeleteFunc(slices.Clone(candidates), func(c member.Node) bool { return slices.Contains(IDs(held), c.ID) })
+		if len(rest) == 0 {
+			break
+		}
+		held = append(held, slices.MinFunc(rest, func(a, b member.Node) int { return Overlap(held, a) - Overlap(held, b) }))
+	}
+	return held
+}
+
+// Overlap scores how much of n's fate the held nodes share. One machine counts
+// for more than any number of zones.
+func Overlap(held []member.Node, n member.Node) (score int) {
+	for _, h := range held {
+		if h.Machine == n.Machine {
+			score += 2 * Copies
+		}
+		if h.Zone == n.Zone {
+			score++
+		}
+	}
+	return score
+}
+
+// IDs returns the nodes' IDs, in order.
+func IDs(nodes []member.Node) []peer.ID {
+	ids := make([]peer.ID, len(nodes))
+	for i, n := range nodes {
+		ids[i] = n.ID
+	}
+	return ids
+}

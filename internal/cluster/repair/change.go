@@ -1,0 +1,154 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"tidewell/internal/cluster/directory"
+	"tidewell/internal/cluster/member"
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/store/group"
+	"tidewell/internal/store/group/wal"
+	"tidewell/internal/wait"
+)
+
+const (
+	changeCall  = "repair.change"
+	leadTimeout = 5 * time.Second
+	// jobTimeout only frees a slot that is stuck. It allows for a large, paced copy.
+	jobTimeout = time.Hour
+)
+
+var errOutdated = errors.New("the group's members have changed meanwhile")
+
+type changeRequest struct {
+	Group  group.ID  `cbor:"1,keyasint"`
+	Voters []peer.ID `cbor:"2,keyasint"` // the condition
+	Change change    `cbor:"3,keyasint"`
+}
+
+func (r *Repairer) run(id group.ID, j job) (err error) {
+	ctx, cancel := context.WithTimeout(r.ctx, jobTimeout)
+	defer cancel()
+	members := j.members
+	switch {
+	case j.leave:
+		members, err = r.leave(ctx, id, members, j.Fresh)
+	case j.change != change{}:
+		members, err = r.changeAtLeader(ctx, changeRequest{id, members.Voters, j.change})
+	}
+	if err != nil {
+		return err
+	}
+	if shard, ok := directory.ShardOf(id); ok {
+		r.Directory.Announce(shard, members)
+		return nil
+	}
+	stack, _ := directory.StackOf(id)
+	if j.change != (change{}) {
+		r.Logger.Info("moved a replica", "app", stack.Name(), "why", j.why, "from", r.nameOf(j.Old), "to", r.nameOf(j.Fresh))
+	}
+	return r.Directory.SetReplicas(ctx, stack, members)
+}
+
+func (r *Repairer) isUp(id peer.ID) bool {
+	n, known := r.Members.Get(id)
+	return known && n.Health == member.Up
+}
+
+func (r *Repairer) nameOf(id peer.ID) string {
+	if id == 0 {
+		return "-"
+	}
+	return r.Members.Name(id)
+}
+
+// leave adds the successor before it drops this node, so that the stack and its
+// images can be handed to a node that already votes.
+func (r *Repairer) leave(ctx context.Context, id group.ID, members group.Members, successor peer.ID) (_ group.Members, err error) {
+	if !slices.Contains(members.Voters, successor) {
+		if members, err = r.changeAtLeader(ctx, changeRequest{id, members.Voters, change{Fresh: successor}}); err != nil {
+			return members, err
+		}
+	}
+	if stack, _ := directory.StackOf(id); r.BeforeLeave != nil {
+		if err := r.BeforeLeave(ctx, stack, successor, members.Index); err != nil {
+			return members, fmt.Errorf("hand over stack: %w", err)
+		}
+	}
+	return r.changeAtLeader(ctx, changeRequest{id, members.Voters, change{Old: r.self}})
+}
+
+// changeAtLeader leaves the lead where it is, as an awake stack depends on it.
+func (r *Repairer) changeAtLeader(ctx context.Context, req changeRequest) (group.Members, error) {
+	g, err := r.Groups.Open(req.Group)
+	if err != nil {
+		return group.Members{}, err
+	}
+	defer g.Close()
+	findCtx, cancel := context.WithTimeout(ctx, leadTimeout)
+	defer cancel()
+	leader, err := g.FindLeader(findCtx, slices.DeleteFunc(slices.Clone(req.Voters), r.isUp)...)
+	if err != nil {
+		return group.Members{}, fmt.Errorf("find leader: %w", err)
+	}
+	if leader == 0 {
+		leader = r.self
+		if latest := g.Leader(); r.isUp(latest) && slices.Contains(req.Voters, latest) {
+			leader = latest // it may have been elected while the others were asked
+		}
+	}
+	return peer.Call[group.Members](ctx, r.Members.Peers, leader, changeCall, req)
+}
+
+func (r *Repairer) serveChange(ctx context.Context, _ peer.ID, req changeRequest) (group.Members, error) {
+	g, err := r.Groups.Open(req.Group)
+	if err != nil {
+		return group.Members{}, err
+	}
+	defer g.Close()
+	leadCtx, cancel := context.WithTimeout(ctx, leadTimeout)
+	defer cancel()
+	if err := g.Lead(leadCtx); err != nil {
+		return group.Members{}, fmt.Errorf("lead group: %w", err)
+	}
+	if !slices.Equal(g.Members().Voters, req.Voters) {
+		return group.Members{}, errOutdated
+	}
+	ctx, stop := r.whileAnswering(ctx, req.Change.Fresh)
+	defer stop()
+	go r.stopWithoutQuorum(ctx, req.Voters, stop)
+	if err := g.Replace(ctx, req.Change.Old, req.Change.Fresh); err != nil {
+		return group.Members{}, fmt.Errorf("replace member: %w", err)
+	}
+	return g.Members(), nil
+}
+
+// stopWithoutQuorum frees the slot of a change that cannot commit, for groups that can still be saved.
+func (r *Repairer) stopWithoutQuorum(ctx context.Context, voters []peer.ID, stop context.CancelFunc) {
+	for wait.For(ctx, r.Tick) {
+		if !(wal.Members{Voters: voters}).Quorum(r.isUp) {
+			stop()
+		}
+	}
+}
+
+// whileAnswering returns a context that ends if a node, unless zero, goes silent.
+func (r *Repairer) whileAnswering(ctx context.Context, id peer.ID) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	if id != 0 {
+		gone, stop := r.Members.Peers.Watch(id)
+		go func() {
+			defer stop()
+			defer cancel()
+			select {
+			case <-gone:
+			case <-ctx.Done():
+			}
+		}()
+	}
+	return ctx, cancel
+}

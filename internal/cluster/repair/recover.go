@@ -1,0 +1,204 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewell/internal/cluster/directory"
+	"tidewell/internal/cluster/member"
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/cluster/placement"
+	"tidewell/internal/store/group"
+)
+
+const (
+	censusCall  = "repair.census"
+	salvageCall = "repair.salvage"
+
+	censusTimeout  = 20 * time.Second
+	censusParallel = 64
+)
+
+// ErrUnaccounted refuses a recovery while a node may hold a newer copy, or come back to vote.
+var ErrUnaccounted = errors.New("every node must answer or be removed")
+
+// Stranded is a group that has no quorum among the nodes that answer.
+type Stranded struct {
+	Group group.ID
+	// Survivor has the newest copy that is whole, or is zero if none is.
+	Survivor peer.ID
+	// Awaited lists its voters that do not answer, if enough of them may still come back.
+	Awaited []peer.ID
+}
+
+type censusRequest struct {
+	// Removed is saved before the node answers, so that no node can go on to serve one of them.
+	Removed []peer.ID `cbor:"1,keyasint"`
+	// Groups are asked about. If there are none, the question is for all that lack a quorum.
+	Groups []group.ID `cbor:"2,keyasint,omitempty"`
+}
+
+// FindStranded returns the groups that have lost their quorum, in order. It asks every node: a
+// survivor may have missed the last changes of members, and then names the wrong ones.
+func (r *Repairer) FindStranded(ctx context.Context) ([]Stranded, error) {
+	suspects, err := r.census(ctx, placement.IDs(r.Members.All()), censusRequest{Removed: r.Members.Removals()})
+	if err != nil || len(suspects) == 0 {
+		return nil, err
+	}
+	return r.strandedAmong(ctx, slices.Sorted(maps.Keys(suspects))...)
+}
+
+func (r *Repairer) strandedAmong(ctx context.Context, groups ...group.ID) ([]Stranded, error) {
+	nodes, req := placement.IDs(r.Members.All()), censusRequest{Removed: r.Members.Removals(), Groups: groups}
+	replicas, err := r.census(ctx, nodes, req)
+	if err != nil {
+		return nil, err
+	}
+	var found []Stranded
+	removed := func(id peer.ID) bool { return slices.Contains(req.Removed, id) } // as every node has saved
+	for _, id := range req.Groups {
+		if s, ok := Judge(replicas[id], nodes, removed); ok {
+			s.Group = id
+			found = append(found, s)
+		}
+	}
+	return found, nil
+}
+
+// Judge reports whether a group is stranded. Given the same replicas it chooses the same survivor,
+// so two recoveries at once cannot make two groups of one.
+func Judge(replicas map[peer.ID]group.Standing, answering []peer.ID, removed func(peer.ID) bool) (s Stranded, stranded bool) {
+	var newest group.Standing
+	for _, node := range slices.Sorted(maps.Keys(replicas)) {
+		replica := replicas[node]
+		if replica.Members.Index > newest.Members.Index {
+			newest = replica
+		}
+		if replica.Whole && (s.Survivor == 0 || replicas[s.Survivor].Last.Before(replica.Last)) {
+			s.Survivor = node
+		}
+	}
+	silent := func(id peer.ID) bool { return !slices.Contains(answering, id) }
+	s.Awaited = slices.DeleteFunc(newest.Members.All(), func(id peer.ID) bool { return !silent(id) || removed(id) })
+	return s, len(newest.Members.Voters) > 0 && newest.Stranded(silent)
+}
+
+func (r *Repairer) census(ctx context.Context, nodes []peer.ID, req censusRequest) (map[group.ID]map[peer.ID]group.Standing, error) {
+	var mu sync.Mutex // guards replicas and silent
+	replicas := map[group.ID]map[peer.ID]group.Standing{}
+	var silent []string
+	var calls errgroup.Group
+	calls.SetLimit(censusParallel)
+	for _, node := range nodes {
+		calls.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, censusTimeout)
+			defer cancel()
+			held, err := peer.Call[map[group.ID]group.Standing](ctx, r.Members.Peers, node, censusCall, req)
+			mu.Lock()
+			defer mu.Unlock()
+			if err != nil {
+				silent = append(silent, r.Members.Name(node))
+			}
+			for id, standing := range held {
+				if replicas[id] == nil {
+					replicas[id] = map[peer.ID]group.Standing{}
+				}
+				replicas[id][node] = standing
+			}
+			return err
+		})
+	}
+	if err := calls.Wait(); err != nil {
+		slices.Sort(silent)
+		return nil, fmt.Errorf("%w, and these did not: %s (first error: %s)", ErrUnaccounted, strings.Join(silent, " "), err.Error())
+	}
+	return replicas, nil
+}
+
+func (r *Repairer) serveCensus(ctx context.Context, _ peer.ID, req censusRequest) (map[group.ID]group.Standing, error) {
+	if err := r.Members.Remove(req.Removed...); err != nil {
+		return nil, err
+	}
+	ids := req.Groups
+	if len(ids) == 0 {
+		ids = r.Groups.List()
+	}
+	down := func(id peer.ID) bool { return !r.isUp(id) }
+	// A member that has just gone silent costs each group a second, and must not make this node look silent too.
+	askUntil := time.Now().Add(censusTimeout / 2)
+	unasked := func(id peer.ID) bool { return down(id) || time.Now().After(askUntil) }
+	var mu sync.Mutex // guards held
+	held := map[group.ID]group.Standing{}
+	asks, ctx := errgroup.WithContext(ctx)
+	asks.SetLimit(censusParallel)
+	for _, id := range ids {
+		asks.Go(func() error {
+			standing, err := r.Groups.Consult(ctx, id, unasked)
+			switch {
+			case errors.Is(err, group.ErrUnknown):
+			case err != nil:
+				return fmt.Errorf("read replica %s: %w", id, err)
+			case len(req.Groups) > 0 || standing.Stranded(down):
+				mu.Lock()
+				defer mu.Unlock()
+				held[id] = standing
+			}
+			return nil
+		})
+	}
+	return held, asks.Wait()
+}
+
+// Recover brings a stranded group back, and returns the survivor that it used once a second node has a copy
+// too. The group's last writes may be missing. Nothing calls this but the operator's order.
+func (r *Repairer) Recover(ctx context.Context, s Stranded) (survivor peer.ID, _ error) {
+	switch {
+	case len(s.Awaited) > 0:
+		return 0, fmt.Errorf("%w, and these may yet return with newer copies: %s", ErrUnaccounted, strings.Trim(fmt.Sprint(s.Awaited), "[]"))
+	case s.Survivor == 0:
+		return 0, errors.New("every copy that is left is damaged")
+	}
+	_, err := peer.Call[struct{}](ctx, r.Members.Peers, s.Survivor, salvageCall, s.Group)
+	if errors.Is(err, group.ErrUnknown) { // it had left the group, and has given up its copy since the census
+		if again, err := r.strandedAmong(ctx, s.Group); err != nil {
+			return 0, err
+		} else if len(again) == 1 && again[0].Survivor != s.Survivor {
+			return r.Recover(ctx, again[0])
+		}
+	}
+	return s.Survivor, err
+}
+
+func (r *Repairer) serveSalvage(ctx context.Context, _ peer.ID, id group.ID) (struct{}, error) {
+	self := []member.Node{r.Members.Self()}
+	partner, _ := recruit(self, self, placement.ByFreeSpace(r.Members.Neighbours()))
+	if err := r.Groups.Salvage(id, r.Members.Removed, partner.ID); err != nil {
+		return struct{}{}, err
+	}
+	r.Logger.Warn("recovered a group from this node's copy, on the operator's order; its last writes may be missing", "group", id)
+	defer r.Nudge()
+	g, err := r.Groups.Open(id)
+	if err != nil {
+		return struct{}{}, err
+	}
+	defer g.Close()
+	ctx, stop := r.whileAnswering(ctx, partner.ID)
+	defer stop()
+	if err := g.Lead(ctx); err != nil {
+		return struct{}{}, fmt.Errorf("wait for a second copy on %s: %w", r.nameOf(partner.ID), err)
+	}
+	if stack, ok := directory.StackOf(id); ok {
+		return struct{}{}, r.Directory.SetReplicas(ctx, stack, g.Members())
+	}
+	shard, _ := directory.ShardOf(id)
+	r.Directory.Announce(shard, g.Members())
+	return struct{}{}, nil
+}

@@ -1,0 +1,204 @@
+// Package repair keeps every group on three healthy nodes, in separate failure
+// domains, without a coordinator and without waking a stack.
+//
+// Each node looks only at the groups that it holds. When a voter is lost or
+// missing, one of the survivors recruits a new one. A node that drains, is
+// overloaded or shares a machine with another replica moves its own replica away.
+// Every step is a change in the group's own log, made on condition that the
+// membership is still the one it was planned for, so a wrong or stale idea of the
+// cluster costs a needless copy and never data.
+package repair
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"tidewell/internal/app"
+	"tidewell/internal/cluster/directory"
+	"tidewell/internal/cluster/member"
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/store/group"
+	"tidewell/internal/wait"
+)
+
+// DefaultAfter is how long a node may be down before its replicas are replaced.
+// It outlasts a reboot.
+const DefaultAfter = 5 * time.Minute
+
+// Options configures a Repairer.
+type Options struct {
+	Members   *member.List
+	Groups    *group.Host
+	Directory *directory.Directory
+	Hooks
+	// After is how long a node may be down; zero means DefaultAfter.
+	After time.Duration
+	// Tick is the time between looks for work, and scales all other pacing.
+	Tick   time.Duration
+	Logger *slog.Logger
+}
+
+// Hooks let the stacks on a node take part in moves. Either may be nil.
+type Hooks struct {
+	// Movable reports whether this node's replica can move without anyone noticing.
+	// Rebalancing asks, and a drain does not.
+	Movable func(id app.ID) bool
+	// BeforeLeave is called on a live node before its replica is dropped, once
+	// successor is a voter, among the members of that index. It hands over the stack and
+	// its images. After an error the replica stays, and the call is repeated later.
+	BeforeLeave func(ctx context.Context, id app.ID, successor peer.ID, membersIndex uint64) error
+}
+
+// Pacing, in jobs at once on one node and in ticks.
+const (
+	maxStackJobs = 6 // shared by the nodes of one machine
+	maxShardJobs = 16
+
+	rescanTicks     = 60  // between scans when nothing is known to be amiss
+	quietTicks      = 5   // without news of nodes before shards move
+	maxWaitTicks    = 60  // after which they move anyway
+	standInTicks    = 10  // that each voter leaves to those before it
+	surplusTicks    = 600 // that a move may take before others finish it
+	rebalanceTicks  = 3   // between moves that only even out load
+	maxBackoffTicks = 30
+)
+
+// Repairer does one node's share of repair.
+type Repairer struct {
+	Options
+	self   peer.ID
+	ctx    context.Context
+	cancel context.CancelFunc
+	wake   chan struct{}
+	loops  sync.WaitGroup
+	done   chan outcome
+
+	// The rest belongs to the loop.
+	notes                map[group.ID]*note
+	unlisted             map[peer.ID]time.Time // voters that the list lacks, and since when
+	running              map[bool]int          // by whether the group is a shard
+	sharers              int                   // nodes on this machine
+	generation           uint64
+	lastNews, firstNews  time.Time
+	lastScan, lastEvened time.Time
+	unsettled            bool // the last scan left something to come back to
+}
+
+// note is what the loop remembers of one group.
+type note struct {
+	busy       bool
+	amissSince time.Time
+	failures   int
+	notBefore  time.Time
+	listed     uint64  // index of the membership that the directory is known to have
+	successor  peer.ID // of this node's own move in progress
+}
+
+type outcome struct {
+	group group.ID
+	job   job
+	err   error
+}
+
+// Start begins repairing.
+func Start(opts Options) *Repairer {
+	opts.After, opts.Tick = cmp.Or(opts.After, DefaultAfter), cmp.Or(opts.Tick, time.Second)
+	opts.Logger = cmp.Or(opts.Logger, slog.Default())
+	r := &Repairer{
+		Options: opts, self: opts.Members.Peers.Self(),
+		wake: make(chan struct{}, 1), done: make(chan outcome),
+		notes: map[group.ID]*note{}, unlisted: map[peer.ID]time.Time{}, running: map[bool]int{}, lastEvened: time.Now(),
+	}
+	r.ctx, r.cancel = context.WithCancel(context.Background())
+	peer.Handle(opts.Members.Peers, changeCall, r.serveChange)
+	peer.Handle(opts.Members.Peers, drainCall, r.serveDrain)
+	peer.Handle(opts.Members.Peers, censusCall, r.serveCensus)
+	peer.Handle(opts.Members.Peers, salvageCall, r.serveSalvage)
+	opts.Members.OnChange(r.Nudge)
+	r.loops.Go(r.loop)
+	return r
+}
+
+// Nudge asks for a scan soon, as after a replica has arrived. It does not block.
+func (r *Repairer) Nudge() { wait.Notify(r.wake) }
+
+// Close abandons the work in progress, which others or the next run take up.
+func (r *Repairer) Close() {
+	r.cancel()
+	r.loops.Wait()
+}
+
+func (r *Repairer) ticks(n int) time.Duration { return time.Duration(n) * r.Tick }
+
+func (r *Repairer) loop() {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	var cost time.Duration
+	// However busy the cluster is, scans take at most a tenth of a core.
+	soon := func(gap time.Duration) { timer.Reset(max(gap, 10*cost) - time.Since(r.lastScan)) }
+	for {
+		select {
+		case <-r.ctx.Done():
+			return
+		case <-r.wake:
+			soon(r.Tick / 10)
+		case o := <-r.done:
+			r.finish(o)
+			soon(r.Tick / 100)
+		case <-timer.C:
+			r.lastScan = time.Now()
+			r.scan()
+			if cost = time.Since(r.lastScan); r.unsettled {
+				soon(r.Tick)
+			} else {
+				soon(r.ticks(rescanTicks)/2 + rand.N(r.ticks(rescanTicks)))
+			}
+		}
+	}
+}
+
+// launch starts a job unless its group is backing off or the node is busy enough.
+func (r *Repairer) launch(id group.ID, n *note, j job) {
+	_, isShard := directory.ShardOf(id)
+	limit := max(1, maxStackJobs/r.sharers)
+	if isShard {
+		limit = maxShardJobs
+	}
+	if r.running[isShard] >= limit || time.Now().Before(n.notBefore) {
+		return
+	}
+	r.running[isShard]++
+	n.busy = true
+	if j.leave {
+		n.successor = j.Fresh
+	}
+	r.loops.Go(func() {
+		select {
+		case r.done <- outcome{id, j, r.run(id, j)}:
+		case <-r.ctx.Done():
+		}
+	})
+}
+
+func (r *Repairer) finish(o outcome) {
+	_, isShard := directory.ShardOf(o.group)
+	r.running[isShard]--
+	n := r.notes[o.group]
+	n.busy = false
+	if o.err == nil {
+		n.failures, n.successor, n.amissSince = 0, 0, time.Time{}
+		n.listed = max(n.listed, o.job.members.Index)
+		return
+	}
+	n.failures++
+	n.notBefore = time.Now().Add(rand.N(r.ticks(min(1<<min(n.failures-1, 8), maxBackoffTicks))))
+	level := slog.LevelDebug // losing the lead to a wake is routine
+	if n.failures%5 == 3 {
+		level = slog.LevelWarn
+	}
+	r.Logger.Log(r.ctx, level, "repair failed and will be tried again", "group", o.group, "why", o.job.why, "failures", n.failures, "error", o.err)
+}

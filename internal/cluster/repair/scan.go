@@ -1,0 +1,240 @@
+package repair
+
+import (
+	"cmp"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"tidewell/internal/cluster/directory"
+	"tidewell/internal/cluster/member"
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/cluster/placement"
+	"tidewell/internal/store/group"
+)
+
+const (
+	// shardReach is how many nodes after its point a shard chooses its homes from.
+	shardReach = 32
+	// Up to creationIndex a stack has the members that its name was claimed with.
+	creationIndex = 1
+)
+
+// job is work on one group. With no change it only brings the directory up to date.
+type job struct {
+	why     string
+	members group.Members // what it was planned for
+	change
+	leave bool // this node hands over, then drops its own replica
+}
+
+// dueJob is a job that waits for a free slot.
+type dueJob struct {
+	group group.ID
+	job
+	danger  int
+	records uint64
+}
+
+// compare puts the group nearest to losing its quorum first, and then the one with most
+// to lose: in a fleet most apps have never started, and a deploy can make those again.
+func (a dueJob) compare(b dueJob) int {
+	return cmp.Or(cmp.Compare(b.danger, a.danger), cmp.Compare(b.records, a.records))
+}
+
+// survey is the cluster as one scan sees it.
+type survey struct {
+	*Repairer
+	node       member.Node
+	neighbours []member.Neighbour
+	lighter    []member.Node
+	quiet      bool // nodes have stopped coming and going, or have done so for too long
+	// shardsShort gives the directory a head start, as every app depends on it.
+	shardsShort bool
+	due         []dueJob
+}
+
+func (r *Repairer) scan() {
+	if generation := r.Members.Generation(); generation != r.generation {
+		if r.generation, r.lastNews = generation, time.Now(); r.firstNews.IsZero() {
+			r.firstNews = r.lastNews
+		}
+	}
+	s := survey{Repairer: r, node: r.Members.Self(), neighbours: r.Members.Neighbours(), lighter: lighter(r.Members.Acquaintances())}
+	r.sharers = r.Members.Sharers()
+	settled := time.Since(r.lastNews) > r.ticks(quietTicks)
+	if s.quiet = settled || time.Since(r.firstNews) > r.ticks(maxWaitTicks); settled {
+		r.firstNews = time.Time{}
+	}
+	r.unsettled = !settled
+
+	maps.DeleteFunc(r.unlisted, func(id peer.ID, _ time.Time) bool { return r.isUp(id) })
+	held := r.Groups.List()
+	maps.DeleteFunc(r.notes, func(id group.ID, n *note) bool { return !n.busy && !r.Groups.Holds(id) })
+	s.shardsShort = slices.ContainsFunc(held, func(id group.ID) bool {
+		shard, ok := directory.ShardOf(id)
+		return ok && len(s.classify(r.Directory.Voters(shard)).kept) < placement.Copies
+	})
+	for _, i := range rand.Perm(len(held)) {
+		s.visit(held[i])
+	}
+	slices.SortStableFunc(s.due, dueJob.compare)
+	for _, d := range s.due {
+		s.launch(d.group, s.notes[d.group], d.job)
+	}
+}
+
+func (s *survey) visit(id group.ID) {
+	n := s.notes[id]
+	if n == nil {
+		n = new(note)
+		s.notes[id] = n
+	}
+	if n.busy {
+		return
+	}
+	members, err := s.Groups.Members(id)
+	if err != nil || !slices.Contains(members.Voters, s.self) {
+		return // it is being filled, rebuilt or removed
+	}
+	v := s.classify(members.Voters)
+	if shard, ok := directory.ShardOf(id); ok {
+		s.Directory.Announce(shard, members)
+		v.want = shardCopies(s.Members.Count())
+	}
+	s.unsettled = s.unsettled || len(v.up()) < len(v.kept) // a node that is down may turn out lost
+	j, waitTicks := s.plan(id, n, members, v)
+	if j.why == "" {
+		n.amissSince = time.Time{}
+		return
+	}
+	if s.unsettled = true; n.amissSince.IsZero() {
+		n.amissSince = time.Now()
+	}
+	if j.members = members; time.Since(n.amissSince) >= s.ticks(waitTicks) {
+		standing, _ := s.Groups.Standing(id)
+		s.due = append(s.due, dueJob{id, j, v.danger(), standing.Last.Index})
+	}
+}
+
+func (s *survey) classify(ids []peer.ID) (v voters) {
+	v.want = placement.Copies
+	for _, id := range ids {
+		n, known := s.Members.Get(id)
+		switch {
+		case s.Members.Lost(id, s.After), !known && s.unlistedFor(id) >= s.After:
+			v.lost = append(v.lost, id)
+		case known:
+			v.kept = append(v.kept, n)
+		default:
+			v.kept = append(v.kept, member.Node{ID: id, Health: member.Down})
+		}
+	}
+	return v
+}
+
+// unlistedFor returns how long a voter has been missing from the list. It has either just
+// joined, or was retired long ago.
+func (s *survey) unlistedFor(id peer.ID) time.Duration {
+	if s.unlisted[id].IsZero() {
+		s.unlisted[id] = time.Now()
+	}
+	return time.Since(s.unlisted[id])
+}
+
+// plan returns what a group needs, if anything, and how long this node leaves it to others.
+func (s *survey) plan(id group.ID, n *note, members group.Members, v voters) (j job, waitTicks int) {
+	if !v.hasQuorum() {
+		return job{}, 0
+	}
+	// Voters take turns, in an order that differs by group so that the work spreads.
+	up := placement.IDs(v.up())
+	turn := (max(slices.Index(up, s.self), 0) + int(member.Point(string(id), 0)%peer.ID(len(up)))) % len(up)
+	waitTicks = turn * standInTicks
+	shard, isShard := directory.ShardOf(id)
+
+	if len(members.Leaving) > 0 {
+		return job{why: "finish a change", change: change{Fresh: s.self}}, waitTicks + quietTicks
+	}
+	// A shard's extra copies can wait until it is clear where they belong.
+	if len(v.lost) > 0 || v.count() < placement.Copies || v.count() < v.want && s.quiet {
+		candidates := placement.ByFreeSpace(s.neighbours)
+		if isShard {
+			candidates = s.ringOf(shard)
+		}
+		if c, ok := v.restore(s.learnersFirst(members, candidates)); ok {
+			if !isShard && s.shardsShort {
+				waitTicks += quietTicks
+			}
+			return job{why: "restore copies", change: c}, waitTicks
+		}
+	}
+	if !isShard {
+		if j, waitTicks := s.planLeaving(id, n, members, v); j.why != "" {
+			return j, waitTicks
+		}
+	} else if c, ok := v.homeward(s.ringOf(shard)); ok && s.quiet && v.healthy() {
+		return job{why: "spread shards", change: c}, waitTicks
+	}
+	switch {
+	case len(members.Learners) > 0:
+		if learner, _ := s.Members.Get(members.Learners[0]); !learner.Draining { // else no move will use it, and its drain waits
+			waitTicks += surplusTicks
+		}
+		return job{why: "drop an abandoned copy", change: change{Old: members.Learners[0]}}, waitTicks
+	case !isShard && n.listed < members.Index && v.count() <= placement.Copies && members.Index > creationIndex:
+		return job{why: "update the directory"}, waitTicks + quietTicks
+	}
+	return job{}, 0
+}
+
+// planLeaving decides whether this node gives up its replica of a stack.
+func (s *survey) planLeaving(id group.ID, n *note, members group.Members, v voters) (j job, waitTicks int) {
+	leave := func(why string, successor peer.ID) job {
+		return job{why: why, change: change{Old: s.self, Fresh: successor}, leave: true}
+	}
+	if v.count() > placement.Copies && v.healthy() {
+		if slices.Contains(members.Voters, n.successor) {
+			return leave("finish a move", n.successor), 0
+		}
+		if v.surplus().ID != s.self {
+			return job{}, 0
+		}
+		if !s.node.Draining {
+			waitTicks = surplusTicks
+		}
+		return leave("drop a surplus copy", without(v.kept, s.self)[0].ID), waitTicks
+	}
+	if !v.healthy() || !s.node.Draining && (!s.quiet || len(members.Learners) > 0) {
+		return job{}, 0
+	}
+	successor, gain, ok := v.successor(s.node, s.learnersFirst(members, placement.ByFreeSpace(s.neighbours)))
+	if ok && s.node.Draining {
+		return leave("drain", successor.ID), 0
+	}
+	why := "separate failure domains"
+	if !ok || gain <= 0 {
+		why = "even out load"
+		if successor, gain, ok = v.successor(s.node, s.lighter); !ok || gain < 0 {
+			return job{}, 0
+		}
+	}
+	s.unsettled = true
+	stack, _ := directory.StackOf(id)
+	if time.Since(s.lastEvened) < s.ticks(rebalanceTicks) || s.running[false] > 0 || s.Movable != nil && !s.Movable(stack) {
+		return job{}, 0
+	}
+	s.lastEvened = time.Now()
+	return leave(why, successor.ID), 0
+}
+
+// learnersFirst prefers a node that already has part of a copy.
+func (s *survey) learnersFirst(members group.Members, candidates []member.Node) []member.Node {
+	return append(s.classify(members.Learners).kept, candidates...)
+}
+
+func (s *survey) ringOf(shard directory.Shard) []member.Node {
+	ring := s.Members.From(member.Point("shard", uint64(shard)), shardReach)
+	return slices.DeleteFunc(ring, func(n member.Node) bool { return s.Members.Lost(n.ID, s.After) })
+}

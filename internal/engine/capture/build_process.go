@@ -1,0 +1,222 @@
+package capture
+
+import (
+	"fmt"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"tidewell/internal/engine/pager"
+	"tidewell/internal/engine/stub"
+)
+
+const (
+	threadFlags = unix.CLONE_VM | unix.CLONE_FS | unix.CLONE_FILES | unix.CLONE_SIGHAND | unix.CLONE_THREAD | unix.CLONE_SYSVSEM
+
+	setGSBase        = 0x1001 // ARCH_SET_GS
+	setFSBase        = 0x1002 // ARCH_SET_FS
+	maxArgumentBytes = 2 << 20
+	ignoredHandler   = 1 // SIG_IGN; SIG_DFL is 0
+)
+
+// addProcess adds all that follows the memory: descriptors, settings and threads.
+func (b *program) addProcess(p *process) {
+	t := &b.Table
+	b.pathsOpen.await(t)
+	b.latePaths = append(b.latePaths, p.Dir)
+	dir := b.open(p.Dir, unix.O_PATH|unix.O_DIRECTORY)
+	t.Call(unix.SYS_FCHDIR, dir).Note("enter " + p.Dir)
+	t.Call(unix.SYS_CLOSE, dir)
+	score := t.Call(unix.SYS_OPEN, "/proc/self/oom_score_adj", unix.O_WRONLY).Allow()
+	t.Call(unix.SYS_WRITE, score, p.OOMScoreAdj, len(p.OOMScoreAdj)).Allow() // it may only be raised
+	t.Call(unix.SYS_CLOSE, score).Allow()
+	// Growing the descriptor table stalls a process that has threads, so this comes first.
+	b.latePaths = append(b.latePaths, b.addCalls(b.descriptors.Process(p.PID))...)
+	b.furnished.countDown(t)
+
+	t.Call(unix.SYS_UMASK, p.Umask)
+	for _, a := range p.Actions {
+		t.Call(unix.SYS_RT_SIGACTION, a.Signal, t.Words(a.Handler, a.Flags, a.Restorer, a.Mask), 0, 8)
+	}
+	for command := 1; command < askRegistrations; command <<= 1 {
+		if p.Membarrier&command != 0 {
+			t.Call(unix.SYS_MEMBARRIER, command).Note("register for memory barriers")
+		}
+	}
+	if p.THPDisabled != 0 {
+		t.Call(unix.SYS_PRCTL, unix.PR_SET_THP_DISABLE, 1, p.THPDisabled&^1)
+	}
+	if p.Subreaper {
+		t.Call(unix.SYS_PRCTL, unix.PR_SET_CHILD_SUBREAPER, 1)
+	}
+
+	starts := make([]stub.Label, len(p.Threads))
+	for i := 1; i < len(p.Threads); i++ {
+		starts[i] = t.NewLabel()
+		t.Fork(threadFlags, 0, p.Threads[i].TID, starts[i])
+	}
+	handlers := firstHandlers(p)
+	settled := newLatch(t, len(p.Threads))
+	for i, th := range p.Threads {
+		if i > 0 {
+			t.Mark(starts[i])
+		}
+		b.addThread(p, th)
+		settled.countDown(t)
+		if i == 0 {
+			settled.await(t)
+			b.finishProcess(p)
+		}
+		b.addResume(p, th, handlers[i])
+	}
+}
+
+// addResume adds a thread's wait and its last steps. Those that touch the program's
+// memory come here, where the working set has arrived, and not before it.
+func (b *program) addResume(p *process, th *thread, handler *action) {
+	t := &b.Table
+	t.OnError(b.exit) // the report socket is closed
+	b.gates[p.PID].await(t)
+	if th.TID == p.PID {
+		b.startTimers(p)
+		// Reading /proc/self/cmdline or environ does not wait for the pager.
+		if start, end := p.Landmarks[landmarkArguments]&^(pageBytes-1), p.Landmarks[landmarkEnvironmentEnd]; start < end {
+			t.Call(unix.SYS_MADVISE, start, min(end-start, maxArgumentBytes), unix.MADV_POPULATE_READ, 0, 0, pager.Untrapped).Allow()
+		}
+	}
+	if th.Rseq[0] != 0 {
+		t.Call(unix.SYS_RSEQ, th.Rseq[0], th.Rseq[1], 0, th.Rseq[2])
+	}
+	if th.DeathSignal != 0 {
+		t.Call(unix.SYS_PRCTL, unix.PR_SET_PDEATHSIG, th.DeathSignal)
+	}
+	regs := th.registers()
+	restartSystemCall(&regs, handler)
+	t.Sigreturn(signalFrame(t, th, &regs))
+}
+
+// addThread adds a thread's own settings. All its signals are still blocked.
+func (b *program) addThread(p *process, th *thread) {
+	t := &b.Table
+	t.SetCapabilities(0)
+	regs := th.registers()
+	t.Call(unix.SYS_ARCH_PRCTL, setFSBase, regs.Fs_base)
+	if regs.Gs_base != 0 {
+		t.Call(unix.SYS_ARCH_PRCTL, setGSBase, regs.Gs_base)
+	}
+	t.Call(unix.SYS_PRCTL, unix.PR_SET_NAME, th.Name)
+	t.Call(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, th.SlackNs)
+	t.Call(unix.SYS_SET_TID_ADDRESS, th.ClearTID)
+	if th.RobustList[0] != 0 {
+		t.Call(unix.SYS_SET_ROBUST_LIST, th.RobustList[0], th.RobustList[1])
+	}
+	if th.Personality != 0 {
+		t.Call(unix.SYS_PERSONALITY, th.Personality)
+	}
+	// This node may run its parts at a lower priority, or on other CPUs, than the last did.
+	if th.Policy != unix.SCHED_NORMAL {
+		t.Call(unix.SYS_SCHED_SETSCHEDULER, 0, th.Policy, t.Words(0)).Allow(unix.EPERM)
+	}
+	if th.Nice != 0 {
+		t.Call(unix.SYS_SETPRIORITY, unix.PRIO_PROCESS, 0, th.Nice).Allow(unix.EACCES)
+	}
+	if th.Affinity != nil {
+		t.Call(unix.SYS_SCHED_SETAFFINITY, 0, len(th.Affinity), th.Affinity).Allow(unix.EINVAL)
+	}
+	for _, info := range th.Pending {
+		t.Call(unix.SYS_RT_TGSIGQUEUEINFO, p.PID, th.TID, signalOf(info), info).Note("queue a signal")
+	}
+}
+
+// finishProcess adds what the leader does once all threads exist and have no capabilities.
+func (b *program) finishProcess(p *process) {
+	t := &b.Table
+	b.createTimers(p)
+	for _, info := range p.Pending {
+		t.Call(unix.SYS_RT_SIGQUEUEINFO, p.PID, signalOf(info), info).Note("queue a signal")
+	}
+	for resource, limit := range p.Limits {
+		most := b.hardLimits[resource]
+		t.Call(unix.SYS_SETRLIMIT, resource, t.Words(min(limit[0], most), min(limit[1], most)))
+	}
+	if !p.Dumpable {
+		t.Call(unix.SYS_PRCTL, unix.PR_SET_DUMPABLE, 0)
+	}
+	// The program's own children need no copy of the workspace.
+	const tagEnd = pager.TagAddress + pageBytes
+	t.Call(unix.SYS_MADVISE, tagEnd, engineEnd-tagEnd, unix.MADV_DONTFORK, 0, 0, pager.Untrapped).Allow(unix.ENOMEM)
+	b.ready.countDown(t)
+	t.Call(unix.SYS_CLOSE, b.reportFD)
+}
+
+// createTimers gives each POSIX timer its id. The kernel counts ids up, so the
+// gaps are filled with timers that are deleted at once.
+func (b *program) createTimers(p *process) {
+	t := &b.Table
+	const eventBytes = 64
+	event := func(words ...any) stub.Ref {
+		ref := t.Words(words...)
+		t.Space(eventBytes - 8*len(words))
+		return ref
+	}
+	next := 0
+	for _, timer := range p.Timers {
+		id := t.Space(8)
+		if gap := timer.ID - next; gap > 0 {
+			filler, left := t.Words(next-1), t.Words(gap)
+			again, done := t.Here(), t.NewLabel()
+			t.Call(unix.SYS_TIMER_CREATE, unix.CLOCK_MONOTONIC, event(0, notifyNone<<32), id)
+			t.Call(unix.SYS_TIMER_DELETE, t.Add(filler, 1))
+			t.Add(left, -1)
+			t.JumpIf(0, done)
+			t.Jump(again)
+			t.Mark(done)
+		}
+		what := fmt.Sprint("make timer ", timer.ID)
+		t.Call(unix.SYS_TIMER_CREATE, timer.Clock, event(timer.Value, timer.Signal|timer.Notify<<32, timer.Thread), id).Note(what)
+		t.Call(unix.SYS_TIMER_GETOVERRUN, timer.ID).Note(what)
+		next = timer.ID + 1
+	}
+}
+
+// startTimers runs at resume, so that no timer expires while the process waits for it.
+func (b *program) startTimers(p *process) {
+	for which, setting := range p.IntervalTimers {
+		// A periodic timer shows no time left while its signal is pending.
+		if setting[2] == 0 && setting[3] == 0 {
+			setting[2], setting[3] = setting[0], setting[1]
+		}
+		if setting != [4]int64{} {
+			b.Call(unix.SYS_SETITIMER, which, bytesOf(&setting))
+		}
+	}
+	for _, timer := range p.Timers {
+		b.Call(unix.SYS_TIMER_SETTIME, timer.ID, 0, bytesOf(&timer.Setting)).Allow(unix.ESRCH)
+	}
+}
+
+// firstHandlers returns, by thread, the action of a pending signal that it will handle on resuming.
+func firstHandlers(p *process) []*action {
+	handlers := make([]*action, len(p.Threads))
+	deliver := func(i int, info []byte) bool {
+		signal := signalOf(info)
+		if p.Threads[i].Blocked&signalBit(signal) != 0 {
+			return false
+		}
+		at := slices.IndexFunc(p.Actions, func(a action) bool { return a.Signal == int(signal) && a.Handler > ignoredHandler })
+		if at >= 0 && handlers[i] == nil {
+			handlers[i] = &p.Actions[at]
+		}
+		return true
+	}
+	for i, th := range p.Threads {
+		for _, info := range th.Pending {
+			deliver(i, info)
+		}
+	}
+	for _, info := range p.Pending {
+		for i := 0; i < len(p.Threads) && !deliver(i, info); i++ {
+		}
+	}
+	return handlers
+}

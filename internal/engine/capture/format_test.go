@@ -1,0 +1,108 @@
+package capture
+
+import (
+	"bytes"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/engine/fdstate"
+	"tidewell/internal/engine/image"
+	"tidewell/internal/engine/stub"
+)
+
+func sampleTree(t testing.TB) *tree {
+	here, err := thisMachine()
+	require.NoError(t, err)
+	th := &thread{TID: 2, Name: "\xff", XState: make([]byte, xsaveMinBytes), Pending: [][]byte{bytes.Repeat([]byte{10}, siginfoBytes)}}
+	return &tree{
+		Machine: here, MainPID: 2, Files: []mappedFile{{Path: "/bin/sh", Digest: digest{7}}}, Descriptors: &fdstate.State{},
+		Processes: []*process{
+			{
+				PID: 2, Parent: initPID, Group: 2, Session: 2, VDSOStart: 0x600000, Threads: []*thread{th}, Timers: []posixTimer{{ID: 3}},
+				Areas: areas{{Start: 0x400000, End: 0x401000, Backing: namedFile}, {Start: 0x500000, End: 0x501000, Backing: storedMemory, Traits: dontFork}},
+			},
+			{PID: 5, Parent: 2, Group: 4, Session: 2, Zombie: true, Areas: areas{}},
+		},
+	}
+}
+
+func TestMetadataRoundTrips(t *testing.T) {
+	encoded, err := sampleTree(t).encode()
+	require.NoError(t, err)
+	decoded, err := decodeTree(encoded)
+	require.NoError(t, err)
+	require.Equal(t, sampleTree(t), decoded)
+
+	encoded[0]++
+	_, err = decodeTree(encoded)
+	require.ErrorIs(t, err, image.ErrUnusable)
+	require.ErrorContains(t, err, "version")
+}
+
+func TestMetadataOfVersion1IsRead(t *testing.T) {
+	stored, err := os.ReadFile("testdata/metadata-v1")
+	require.NoError(t, err)
+	decoded, err := decodeTree(stored)
+	require.NoError(t, err)
+	want := sampleTree(t)
+	want.Machine, want.Files[0].Digest, want.Descriptors = machine{Kernel: "any"}, digest{}, decoded.Descriptors
+	require.Equal(t, want, decoded)
+}
+
+func TestMetadataCannotMapOverTheEngine(t *testing.T) {
+	for name, change := range map[string]func(*process){
+		"area": func(p *process) { p.Areas[1].End = engineStart + pageBytes },
+		"vdso": func(p *process) { p.VDSOStart = engineStart + 1<<35 },
+	} {
+		saved := sampleTree(t)
+		change(saved.Processes[0])
+		require.Error(t, saved.validate(), name)
+	}
+}
+
+func TestAnotherKernelOrCPUIsUnusable(t *testing.T) {
+	here := sampleTree(t).Machine
+	require.NoError(t, here.check())
+	for want, other := range map[string]machine{
+		`kernel "2.6"`:     {Kernel: "2.6", CPUFeatures: here.CPUFeatures},
+		"differs in avx99": {Kernel: here.Kernel, CPUFeatures: here.CPUFeatures + " avx99"},
+	} {
+		require.ErrorIs(t, other.check(), image.ErrUnusable)
+		require.ErrorContains(t, other.check(), want)
+	}
+}
+
+type noDescriptors struct{}
+
+func (noDescriptors) External() []int            { return nil }
+func (noDescriptors) ExternalFD(int) int         { return 0 }
+func (noDescriptors) Limit() int                 { return inheritedFDs }
+func (noDescriptors) ObjectFD(int) int           { return 0 }
+func (noDescriptors) Shared() []fdstate.Call     { return nil }
+func (noDescriptors) Process(int) []fdstate.Call { return nil }
+func (noDescriptors) Finish() []fdstate.Call     { return nil }
+
+// Whatever decodes must also plan into a table.
+func FuzzMetadata(f *testing.F) {
+	sample := sampleTree(f)
+	sample.Machine = machine{} // long, and of no interest here
+	seed, err := sample.encode()
+	require.NoError(f, err)
+	f.Add(seed)
+	version1, err := os.ReadFile("testdata/metadata-v1")
+	require.NoError(f, err)
+	f.Add(version1)
+	f.Fuzz(func(t *testing.T, metadata []byte) {
+		saved, err := decodeTree(metadata)
+		if err != nil {
+			require.ErrorIs(t, err, image.ErrUnusable)
+			return
+		}
+		if family, err := planFamily(saved); err == nil {
+			b := newProgram(programInput{tree: saved, family: family, descriptors: noDescriptors{}})
+			require.NoError(t, b.Place(make([]byte, b.Size()), engineStart, stub.Key(0)))
+		}
+	})
+}

@@ -1,0 +1,138 @@
+package capture_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/engine/capture"
+	"tidewell/internal/engine/capture/capturetest"
+	"tidewell/internal/engine/stub"
+)
+
+func TestForksExitsAndSignalsDuringTheFreeze(t *testing.T) {
+	t.Parallel()
+	part := bootProbe(t, "churn")
+	for range 40 {
+		for range 5 {
+			part.Freeze().Thaw()
+		}
+		part.Cycle()
+		require.Equal(t, "damage 0", part.Ask(""))
+	}
+}
+
+func TestAFreezeThatCannotFinishIsAbandoned(t *testing.T) {
+	t.Parallel()
+	part := bootProbe(t, "stuck")
+	_, err := capture.Freeze(t.Context(), part.Init, nil)
+	require.ErrorIs(t, err, capture.ErrBusy)
+	cancelled, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, err = capture.Freeze(cancelled, part.Init, nil)
+	require.ErrorIs(t, err, context.Canceled)
+
+	require.Equal(t, "ready", part.Ask("let the parent go"))
+	part.Cycle()
+	require.Equal(t, "alive", part.Ask("alive"))
+}
+
+func TestUnsupportedStateIsNamedAndUnharmed(t *testing.T) {
+	t.Parallel()
+	for mode, want := range map[string]string{
+		"own_filter":    "a seccomp filter of its own",
+		"stopped_child": "a stop by a signal",
+		"low_memory":    "reserved address 0x100000",
+		"own_folder":    "a thread with its own descriptors or working folder",
+		"no_leader":     "main thread has exited",
+	} {
+		t.Run(mode, func(t *testing.T) {
+			t.Parallel()
+			part := bootProbe(t, mode)
+			var refusal *capture.Unsupported
+			require.Eventually(t, func() bool { // no_leader says "ready" while its main thread is exiting
+				frozen, err := capture.Freeze(t.Context(), part.Init, nil)
+				if err == nil {
+					err = part.Save(frozen)
+					frozen.Thaw()
+				}
+				return errors.As(err, &refusal)
+			}, patience, tick)
+			require.Contains(t, refusal.What, want)
+			if frozen, err := part.Usage.Freeze(t.Context()); err == nil {
+				_ = frozen.Survey(t.Context(), false) // it may or may not mind
+				frozen.Thaw()
+			}
+			require.Equal(t, "alive", part.Ask("alive"))
+		})
+	}
+}
+
+func TestAThawAtAnyMomentOfASaveLosesNothing(t *testing.T) {
+	t.Parallel()
+	part := bootNode(t, 16)
+	digest := part.Ask("digest")
+	for round := range 20 {
+		frozen := part.Freeze()
+		saved := make(chan error)
+		go func() { saved <- part.Save(frozen) }()
+		for range round * 4 { // each round trip takes a little longer into the save
+			require.NoError(t, part.Init.Run(&stub.Table{}))
+		}
+		frozen.Thaw()
+		require.Equal(t, "collected", part.Ask("gc"))
+		if err := <-saved; err != nil {
+			require.ErrorIs(t, err, capture.ErrThawed)
+		}
+		require.ErrorIs(t, part.Save(frozen), capture.ErrThawed)
+		if round%5 == 0 {
+			part.Cycle()
+		}
+	}
+	part.Cycle()
+	require.Equal(t, digest, part.Ask("digest"))
+}
+
+func TestAFrozenTreeCanBeKilled(t *testing.T) {
+	t.Parallel()
+	part := capturetest.Boot(t, "/", "/bin/sh", "-c", "sleep 1000 & echo up; wait")
+	require.Equal(t, "up", part.Line())
+	frozen, init := part.Freeze(), part.Init
+	require.Len(t, frozen.PIDs(), 2)
+	part.Kill()
+	require.Error(t, part.Save(frozen))
+	frozen.Thaw()
+	_, err := capture.Freeze(t.Context(), init, nil)
+	require.ErrorIs(t, err, stub.ErrGone)
+}
+
+func TestAKilledFrozenTreeNeverRunsAgain(t *testing.T) {
+	t.Parallel()
+	for range 30 {
+		dir := capturetest.Folder(t)
+		part := capturetest.Boot(t, dir, "/bin/sh", "-c", "echo up; read line; : > ran")
+		require.Equal(t, "up", part.Line())
+		frozen := part.Freeze()
+		part.Send("")
+		part.Init.Kill()
+		frozen.Thaw()
+		part.Kill()
+		require.NoFileExists(t, dir+"/ran")
+	}
+}
+
+func TestAFreezeFailsNoCallWheneverItIsGivenUp(t *testing.T) {
+	t.Parallel()
+	part := bootProbe(t, "fragile_waits")
+	for allowed := range 300 {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Duration(allowed)*10*time.Microsecond)
+		if frozen, err := part.Usage.Freeze(ctx); err == nil {
+			frozen.Thaw()
+		}
+		cancel()
+	}
+	require.Equal(t, "0", part.Ask("returns"))
+}

@@ -1,0 +1,110 @@
+package capture
+
+import (
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"tidewell/internal/engine/pager"
+	"tidewell/internal/engine/stub"
+)
+
+const clockOffsetsPath = "/proc/self/timens_offsets"
+
+// launch has the stub fork the builder, and returns the socket on which the tree reports.
+func (r *Restored) launch() (*os.File, error) {
+	saved := r.program.tree
+	offsets, err := clockOffsets(saved)
+	if err != nil {
+		return nil, err
+	}
+	reports, treeEnd, err := reportSocket()
+	if err != nil {
+		return nil, err
+	}
+	defer unix.Close(treeEnd)
+
+	t := &stub.Table{}
+	t.Call(unix.SYS_UNSHARE, unix.CLONE_NEWTIME).Note("make a time namespace")
+	clocks := t.Call(unix.SYS_OPEN, clockOffsetsPath, unix.O_WRONLY).Note("open " + clockOffsetsPath)
+	t.Call(unix.SYS_WRITE, clocks, offsets, len(offsets)).Note("set the clocks")
+	t.Call(unix.SYS_CLOSE, clocks)
+	lastPID := strconv.Itoa(saved.LastPID)
+	pids := t.Call(unix.SYS_OPEN, lastPIDPath, unix.O_WRONLY).Allow()
+	t.Call(unix.SYS_WRITE, pids, lastPID, len(lastPID)).Allow()
+	t.Call(unix.SYS_CLOSE, pids).Allow()
+
+	file := t.Take(r.workspace.fd)
+	t.Take(treeEnd)
+	apart := r.program.ownFilter != nil
+	if !apart {
+		t.InstallFilter(r.pager.TrapFilter(0), pager.TrapFlags).Expect(inheritedTrapFD)
+	}
+	builder, failed, forked := t.NewLabel(), t.NewLabel(), t.NewLabel()
+	t.Fork(0, unix.SIGCHLD, r.program.family.builder.pid, builder)
+	t.Jump(forked)
+
+	t.Mark(builder)
+	t.OnError(failed)
+	r.workspace.enter(t, file)
+	t.Mark(failed)
+	t.Call(unix.SYS_EXIT_GROUP, 1)
+
+	t.Mark(forked)
+	if apart { // a save expects the stub to have as many filters as the others
+		t.InstallFilter([]unix.SockFilter{{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ALLOW}}, 0)
+	} else {
+		t.Call(unix.SYS_CLOSE, inheritedTrapFD)
+	}
+	r.init.SetMainPID(saved.MainPID)
+	if err := r.init.Run(t); err != nil {
+		reports.Close()
+		return nil, err
+	}
+	return reports, nil
+}
+
+// clockOffsets returns the settings of a time namespace whose clocks go on from where they were saved.
+func clockOffsets(saved *tree) (string, error) {
+	own, err := nodeClockOffsets()
+	if err != nil {
+		return "", err
+	}
+	var text strings.Builder
+	for _, clock := range []struct {
+		id      int32
+		name    string
+		savedNs int64
+	}{{unix.CLOCK_MONOTONIC, "monotonic", saved.MonotonicNs}, {unix.CLOCK_BOOTTIME, "boottime", saved.BoottimeNs}} {
+		var now unix.Timespec
+		if err := unix.ClockGettime(clock.id, &now); err != nil {
+			return "", fmt.Errorf("read the %s clock: %w", clock.name, err)
+		}
+		offset := unix.NsecToTimespec(clock.savedNs - now.Nano() + own[clock.name])
+		fmt.Fprintln(&text, clock.id, offset.Sec, offset.Nsec)
+	}
+	return text.String(), nil
+}
+
+// nodeClockOffsets is needed because offsets count from the machine's clocks, and
+// the node may itself run in a time namespace.
+var nodeClockOffsets = sync.OnceValues(func() (map[string]int64, error) {
+	text, err := os.ReadFile(clockOffsetsPath)
+	if err != nil {
+		return nil, fmt.Errorf("read the node's clock offsets: %w", err)
+	}
+	offsets := map[string]int64{}
+	for line := range strings.Lines(string(text)) {
+		var name string
+		var offset unix.Timespec
+		if _, err := fmt.Sscan(line, &name, &offset.Sec, &offset.Nsec); err != nil {
+			return nil, fmt.Errorf("parse clock offset %q: %w", line, err)
+		}
+		offsets[name] = offset.Nano()
+	}
+	return offsets, nil
+})

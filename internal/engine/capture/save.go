@@ -1,0 +1,190 @@
+package capture
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"tidewell/internal/engine/fdstate"
+	"tidewell/internal/engine/image"
+	"tidewell/internal/engine/pager"
+	"tidewell/internal/engine/proc"
+	"tidewell/internal/engine/stub"
+)
+
+const (
+	lastPIDPath = "/proc/sys/kernel/ns_last_pid"
+	procReaders = 4
+)
+
+// SaveOptions configures Save.
+type SaveOptions struct {
+	Dir      string // the part's image folder; for a restored tree, the one that it came from
+	Image    image.Options
+	External fdstate.Claimer // may be nil
+}
+
+// Save writes the tree as a durable image. The processes stay as they were, so
+// they can be thawed, and saved again later. The error is an *Unsupported if they
+// hold state that cannot be saved, and ErrBusy if that will pass.
+func (f *Frozen) Save(ctx context.Context, opts SaveOptions) (image.Ref, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(f.thawed, cancel)()
+	ref, err := f.save(ctx, opts)
+	if f.thawed.Err() != nil {
+		err = ErrThawed
+	}
+	if err != nil {
+		return image.Ref{}, fmt.Errorf("save processes: %w", err)
+	}
+	return ref, nil
+}
+
+func (f *Frozen) save(ctx context.Context, opts SaveOptions) (image.Ref, error) {
+	s := &saver{Frozen: f}
+	plan, err := s.inspect(ctx, opts.External)
+	if err != nil {
+		return image.Ref{}, err
+	}
+	metadata, err := s.tree.encode()
+	if err != nil {
+		return image.Ref{}, err
+	}
+	return plan.Write(ctx, opts.Dir, metadata, opts.Image)
+}
+
+// saver gathers the state of a frozen tree.
+type saver struct {
+	*Frozen
+	tree       tree
+	live       []*liveProcess
+	uid        int
+	initStatus proc.Fields
+}
+
+// liveProcess is a process that is not a zombie, as it is being saved.
+type liveProcess struct {
+	*tracedProcess
+	saved    *process
+	statuses []proc.Fields // by thread
+	mappings []mapping
+	space    addressSpace
+}
+
+// inspect fills in s.tree and plans the writing of pages.
+func (s *saver) inspect(ctx context.Context, external fdstate.Claimer) (*pager.Plan, error) {
+	s.inspecting.Lock()
+	defer s.inspecting.Unlock()
+	if s.thawed.Err() != nil {
+		return nil, ErrThawed
+	}
+	if err := s.readTree(ctx); err != nil {
+		return nil, err
+	}
+	if err := s.readLayout(); err != nil {
+		return nil, err
+	}
+	if _, err := planFamily(&s.tree); err != nil {
+		return nil, err
+	}
+	objects := fdstate.Tree{UID: s.uid}
+	spaces := make([]pager.Space, len(s.live))
+	for i, p := range s.live {
+		objects.Procs = append(objects.Procs, fdstate.Process{PID: p.pid, NSPID: p.innerID, Maps: p.space.unnamed})
+		spaces[i] = pager.Space{PID: p.pid, Areas: p.space.content, Surveyed: s.usage.of(p, s.live)}
+	}
+
+	var group errgroup.Group
+	group.Go(func() (err error) {
+		s.tree.Descriptors, err = fdstate.Capture(objects, external)
+		return err
+	})
+	// Running a thread writes to its rseq area, so pages are scanned afterwards.
+	var plan *pager.Plan
+	err := s.onTracer(s.queryThreads)
+	if err == nil {
+		plan, err = pager.Scan(ctx, s.pager, spaces)
+	}
+	if err = errors.Join(err, group.Wait()); err != nil {
+		return nil, err
+	}
+	for i, p := range s.live {
+		settleAreas(p.saved, p.space.unnamed, func(start, end uint64) bool { return plan.Stored(i, start, end) })
+	}
+	return plan, nil
+}
+
+// readTree records all that /proc shows.
+func (s *saver) readTree(ctx context.Context) (err error) {
+	if s.tree.Machine, err = thisMachine(); err != nil {
+		return err
+	}
+	if s.initStatus, err = proc.Status(s.init.PID()); err != nil {
+		return err
+	}
+	s.tree.MainPID = s.init.MainPID()
+	var group errgroup.Group
+	group.SetLimit(procReaders)
+	for _, traced := range s.processes {
+		saved := &process{PID: traced.innerID, Parent: traced.parent.innerID}
+		s.tree.Processes = append(s.tree.Processes, saved)
+		p := &liveProcess{tracedProcess: traced, saved: saved}
+		group.Go(p.readProcess)
+		if !traced.isZombie() {
+			s.live = append(s.live, p)
+			group.Go(func() (err error) {
+				p.mappings, err = readMappings(ctx, p.pid)
+				return err
+			})
+		}
+	}
+	group.Go(s.readLastPID)
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	s.uid = s.live[0].statuses[0].Int("Uid")
+	for _, p := range s.live {
+		if err := p.checkOrdinary(s.uid, s.initStatus); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readLastPID lets new processes go on getting new pids after a restore. Only
+// a member of the namespace can ask.
+func (s *saver) readLastPID() error {
+	t := &stub.Table{}
+	const digits = 16
+	text := t.Space(digits)
+	file := t.Call(unix.SYS_OPEN, lastPIDPath, unix.O_RDONLY).Allow()
+	t.Call(unix.SYS_READ, file, text, digits).Allow()
+	t.Call(unix.SYS_CLOSE, file).Allow()
+	if err := s.init.Run(t); err != nil {
+		return err
+	}
+	// A sandbox may hide the file. Pids then start again from the lowest free one.
+	s.tree.LastPID, _ = strconv.Atoi(strings.TrimSpace(unix.ByteSliceToString(t.Data(text, digits))))
+	return nil
+}
+
+func (s *saver) readLayout() error {
+	mounts, err := proc.Mounts(s.init.PID())
+	if err != nil {
+		return err
+	}
+	l := &layout{uid: s.uid, volumes: proc.FUSEDevices(mounts), byInode: map[fileKey]int{}, shared: map[[2]uint64]int{}}
+	for _, p := range s.live {
+		if p.space, err = l.add(p.pid, p.saved, p.mappings); err != nil {
+			return err
+		}
+	}
+	s.tree.Files = l.files
+	return nil
+}

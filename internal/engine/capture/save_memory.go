@@ -1,0 +1,179 @@
+package capture
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"tidewell/internal/engine/fdstate"
+	"tidewell/internal/engine/pager"
+	"tidewell/internal/engine/proc"
+	"tidewell/internal/engine/stub"
+)
+
+// layout sorts the mappings of a tree by who restores their content.
+type layout struct {
+	uid     int
+	volumes map[uint64]bool
+	files   []mappedFile
+	byInode map[fileKey]int   // index in files
+	shared  map[[2]uint64]int // device and inode to the pager's object number
+}
+
+type fileKey struct {
+	device, inode uint64
+	writable      bool
+}
+
+// addressSpace is one process's share of a layout.
+type addressSpace struct {
+	vdso    stub.Area
+	content []pager.Area
+	unnamed []fdstate.Mapping
+}
+
+func (l *layout) add(pid int, p *process, mappings []mapping) (space addressSpace, err error) {
+	mappings = joinScattered(pid, mappings)
+	p.Areas = make(areas, 0, len(mappings))
+	space.content = make([]pager.Area, 0, len(mappings))
+	for _, m := range mappings {
+		switch {
+		case m.isKernels():
+			if p.VDSOStart == 0 {
+				p.VDSOStart = m.Start
+			}
+			if m.name == "[vdso]" {
+				space.vdso = stub.Area{Start: m.Start, End: m.End}
+			}
+			continue
+		case m.Start >= engineStart && m.End <= engineEnd && strings.HasPrefix(m.name, "/memfd:"+workspaceName):
+			continue
+		case !isTenantRange(m.Start, m.End):
+			return space, unsupported("memory at the reserved address %#x in process %d", m.Start, p.PID)
+		case m.oddFlag != "":
+			return space, unsupported("memory with flag %q (%s) in process %d", m.oddFlag, m.name, p.PID)
+		}
+		content, err := l.classify(pid, &m)
+		if err != nil {
+			return space, err
+		}
+		if content != 0 {
+			space.content = append(space.content, pager.Area{
+				Start: m.Start, End: m.End, Kind: content, Object: int(m.Source), Offset: m.Offset,
+				WipeOnFork: m.Traits&wipeOnFork != 0, Gaps: m.gaps,
+			})
+		}
+		if m.Backing == unnamedFile || m.Backing == sysvSegment {
+			space.unnamed = append(space.unnamed, fdstate.Mapping{Start: m.Start, End: m.End, Dev: m.device, Inode: m.inode, Path: m.name})
+		}
+		p.Areas = append(p.Areas, m.area)
+	}
+	if space.vdso.Start == 0 || !isTenantRange(p.VDSOStart, space.vdso.End) {
+		return space, unsupported("process %d, which has moved its vdso", p.PID)
+	}
+	p.Executable, err = l.executable(pid)
+	return space, err
+}
+
+// classify sets the mapping's backing, and returns how the pager is to treat it, if at all.
+func (l *layout) classify(pid int, m *mapping) (pager.Kind, error) {
+	shared := m.Traits&isShared != 0
+	switch {
+	case m.Traits&droppable != 0:
+		m.Backing = emptyMemory // its owner must expect to lose it at any time
+		return 0, nil
+	case !shared && (m.device == 0 || m.name == "/dev/zero"):
+		m.Backing, m.Offset = storedMemory, 0
+		return pager.Private, nil
+	case !shared && m.changed:
+		// userfaultfd cannot serve a file mapping, so this comes back anonymous.
+		m.Backing, m.Offset = storedMemory, 0
+		return pager.Copied, nil
+	case m.isSharedAnonymous():
+		key := [2]uint64{m.device, m.inode}
+		if _, known := l.shared[key]; !known {
+			l.shared[key] = len(l.shared)
+		}
+		m.Backing, m.Source = sharedMemory, uint32(l.shared[key])
+		return pager.Shared, nil
+	case strings.HasPrefix(m.name, "/SYSV") && strings.HasSuffix(m.name, proc.DeletedSuffix):
+		m.Backing, m.Source = sysvSegment, uint32(m.inode)
+		return 0, nil
+	case strings.HasSuffix(m.name, proc.DeletedSuffix):
+		m.Backing = unnamedFile
+		return 0, nil
+	case !strings.HasPrefix(m.name, "/"):
+		return 0, unsupported("a mapping of %s", m.name)
+	}
+	key := fileKey{m.device, m.inode, m.mayWrite}
+	index, known := l.byInode[key]
+	if !known {
+		var err error
+		link := proc.MappedFile(pid, m.Start, m.End)
+		if index, err = l.addFile(link, l.volumes[m.device], m.mayWrite); err != nil {
+			return 0, err
+		}
+		l.byInode[key] = index
+	}
+	m.Backing, m.Source = namedFile, uint32(index)
+	if l.volumes[m.device] || m.mayWrite {
+		return 0, nil
+	}
+	return pager.File, nil
+}
+
+// addFile records the file behind a link in /proc.
+func (l *layout) addFile(link string, onVolume, writable bool) (index int, err error) {
+	file := mappedFile{Writable: writable, OnVolume: onVolume}
+	if file.Path, err = os.Readlink(link); err != nil {
+		return 0, fmt.Errorf("name a mapped file: %w", err)
+	}
+	if !onVolume {
+		var stat unix.Stat_t
+		if err := unix.Stat(link, &stat); err != nil {
+			return 0, fmt.Errorf("examine %s: %w", file.Path, err)
+		}
+		if stat.Mode&unix.S_IFMT != unix.S_IFREG {
+			return 0, unsupported("a mapping of the device %s", file.Path)
+		}
+		file.SizeBytes, file.ModifiedNs = stat.Size, stat.Mtim.Nano()
+		// A file of the tenant's own is saved with its times.
+		if !writable && int(stat.Uid) != l.uid {
+			file.Digest = digestOf(link, &stat)
+		}
+	}
+	l.files = append(l.files, file)
+	return len(l.files) - 1, nil
+}
+
+func (l *layout) executable(pid int) (index int, err error) {
+	path, err := os.Readlink(proc.Path(pid, "exe"))
+	if err != nil {
+		return 0, fmt.Errorf("name a program: %w", err)
+	}
+	index = slices.IndexFunc(l.files, func(f mappedFile) bool { return f.Path == path && !f.Writable })
+	if index < 0 {
+		return 0, unsupported("the program %s, which is deleted or no longer mapped", path)
+	}
+	return index, nil
+}
+
+// settleAreas completes a process's areas with what the pager and fdstate have found.
+func settleAreas(p *process, unnamed []fdstate.Mapping, stored func(start, end uint64) bool) {
+	for i := range p.Areas {
+		switch a := &p.Areas[i]; a.Backing {
+		case storedMemory:
+			if !stored(a.Start, a.End) {
+				a.Backing = emptyMemory
+			}
+		case unnamedFile:
+			a.Source = uint32(unnamed[0].Object)
+			fallthrough
+		case sysvSegment:
+			unnamed = unnamed[1:]
+		}
+	}
+}

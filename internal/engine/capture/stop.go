@@ -1,0 +1,273 @@
+package capture
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"tidewell/internal/engine/proc"
+	"tidewell/internal/engine/stub"
+	"tidewell/internal/wait"
+)
+
+// errTreeChanged means that a thread died or was not ready while the tree was
+// being stopped. The freeze starts over.
+var errTreeChanged = errors.New("the tree changed")
+
+// leaderlessPatience is how long a process may have threads but a dead leader
+// before that is taken as its lasting state, and not as an exit in progress.
+const leaderlessPatience = 500 * time.Millisecond
+
+// stragglerPatience is how long an abandoned freeze waits for a thread that needs only a processor to stop.
+const stragglerPatience = 150 * time.Millisecond
+
+// tracedProcess is a stopped process or a zombie. Its ids are the node's.
+type tracedProcess struct {
+	pid     int
+	innerID int // in its own namespace
+	parent  *tracedProcess
+	threads []*tracee // the leader first; none for a zombie
+}
+
+func (p *tracedProcess) isZombie() bool { return len(p.threads) == 0 }
+
+// tracee is a seized thread.
+type tracee struct {
+	tid        int
+	stopped    bool
+	jobStopped bool            // by a signal such as SIGSTOP
+	regs       unix.PtraceRegs // to run on with
+	inWait     bool            // it is in a call that timedWaits has noted
+}
+
+// stopper stops a tree. All its methods run on the tracing thread.
+type stopper struct {
+	init            *stub.Init
+	byPID           map[int]*tracedProcess
+	leaderlessSince time.Time
+	waits           timedWaits // may be nil
+}
+
+// stopTree walks the tree until a walk has met every process of the namespace.
+// Parents stop before their children, since one in vfork needs its child to run.
+func (s *stopper) stopTree(ctx context.Context) ([]*tracedProcess, error) {
+	for pause := newBackoff(ctx, s.init); ; {
+		root := &tracedProcess{pid: s.init.PID(), innerID: initPID, threads: []*tracee{{tid: s.init.PID()}}}
+		found := []*tracedProcess{root}
+		for next := 0; next < len(found); next++ {
+			children, err := s.stopChildren(ctx, found[next])
+			if err != nil {
+				return nil, err
+			}
+			found = append(found, children...)
+		}
+		// Lists of children are unreliable while orphans come and go; this one is not.
+		all, err := proc.List(root.pid, "root/proc")
+		if err != nil {
+			return nil, fmt.Errorf("%w: %w", errTreeChanged, err)
+		}
+		met := make([]int, len(found))
+		for i, p := range found {
+			met[i] = p.innerID
+		}
+		slices.Sort(met)
+		if slices.Sort(all); slices.Equal(met, all) && slices.Contains(met, s.init.MainPID()) {
+			return found[1:], checkStopped(found[1:])
+		}
+		if err := pause.wait(); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (s *stopper) stopChildren(ctx context.Context, parent *tracedProcess) (children []*tracedProcess, err error) {
+	for _, t := range parent.threads {
+		list, err := proc.Read(parent.pid, "task/"+strconv.Itoa(t.tid)+"/children")
+		if err != nil {
+			return nil, fmt.Errorf("%w: %w", errTreeChanged, err)
+		}
+		for _, pid := range proc.Numbers(strings.Fields(list)) {
+			p, err := s.stopProcess(ctx, pid)
+			if err != nil {
+				return nil, err
+			}
+			// The stub is about to reap its own zombies.
+			if p != nil && (!p.isZombie() || parent.innerID != initPID) {
+				p.parent = parent
+				children = append(children, p)
+			}
+		}
+	}
+	return children, nil
+}
+
+// stopProcess returns nil if the process is gone, or in the middle of exiting.
+func (s *stopper) stopProcess(ctx context.Context, pid int) (*tracedProcess, error) {
+	if p := s.byPID[pid]; p != nil {
+		return p, nil
+	}
+	state, err := proc.Status(pid)
+	if err != nil {
+		return nil, nil
+	}
+	p := &tracedProcess{pid: pid, innerID: state.Int("NSpid")}
+	if hasExited(state) {
+		if state.Int("Threads") <= 1 {
+			return p, nil
+		}
+		if s.leaderlessSince.IsZero() {
+			s.leaderlessSince = time.Now()
+		} else if time.Since(s.leaderlessSince) > leaderlessPatience {
+			return nil, unsupported("process %d, whose main thread has exited", p.innerID)
+		}
+		return nil, nil
+	}
+
+	s.byPID[pid] = p
+	// A listing can miss a thread while others exit; the count cannot.
+	for pause := newBackoff(ctx, s.init); len(p.threads) != state.Int("Threads") || len(p.threads) == 0; {
+		if err := s.stopThreads(pause, p); err != nil {
+			return nil, err
+		}
+		if len(p.threads) == 0 {
+			delete(s.byPID, pid)
+			return nil, nil
+		}
+		if state, err = proc.Status(pid); err != nil || p.threads[0].tid != pid {
+			return nil, errTreeChanged
+		}
+		if len(p.threads) != state.Int("Threads") {
+			if err := pause.wait(); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return p, nil
+}
+
+func hasExited(status proc.Fields) bool {
+	state := status.Text("State")
+	return strings.HasPrefix(state, "Z") || strings.HasPrefix(state, "X")
+}
+
+// stopThreads stops the threads that exist now, and forgets those that exit first.
+func (s *stopper) stopThreads(pause *backoff, p *tracedProcess) error {
+	tids, _ := proc.List(p.pid, "task") // none if it is gone
+	for _, tid := range tids {
+		if slices.ContainsFunc(p.threads, func(t *tracee) bool { return t.tid == tid }) {
+			continue
+		}
+		if err := seize(tid); err != nil {
+			state, readErr := proc.Status(tid)
+			if readErr != nil || hasExited(state) || errors.Is(err, unix.ESRCH) {
+				continue
+			}
+			// Most likely the thread of an abandoned freeze has not yet ended.
+			return fmt.Errorf("%w: trace thread %d: %w", errTreeChanged, tid, err)
+		}
+		p.threads = append(p.threads, &tracee{tid: tid})
+		_ = unix.PtraceInterrupt(tid) // poll notices a death
+	}
+	for {
+		p.threads = slices.DeleteFunc(p.threads, func(t *tracee) bool { return !t.stopped && t.pollStop(s.waits) != nil })
+		if !slices.ContainsFunc(p.threads, func(t *tracee) bool { return !t.stopped }) {
+			return nil
+		}
+		if pause.delay == slowestPoll {
+			// A dead leader is not reported while its other threads are traced.
+			if state, err := proc.Status(p.pid); err != nil || hasExited(state) {
+				return errTreeChanged
+			}
+		}
+		if err := pause.wait(); err != nil {
+			return err
+		}
+	}
+}
+
+// poll returns the thread's new stop, if it has one. An error means that it is dead.
+func (t *tracee) poll() (stop unix.WaitStatus, found bool, err error) {
+	tid, err := unix.Wait4(t.tid, &stop, unix.WALL|unix.WNOHANG, nil)
+	if err != nil || tid != 0 && !stop.Stopped() {
+		return 0, false, fmt.Errorf("thread %d has died", t.tid)
+	}
+	return stop, tid != 0, nil
+}
+
+func (t *tracee) pollStop(waits timedWaits) error {
+	stop, found, err := t.poll()
+	switch {
+	case !found:
+		return err
+	case stop>>16 == unix.PTRACE_EVENT_STOP:
+		// If this fails it is being killed, which checkStopped will find.
+		t.stopped, t.jobStopped = true, stop.StopSignal() != unix.SIGTRAP
+		_ = unix.PtraceGetRegs(t.tid, &t.regs)
+		t.inWait = waits.note(t.tid, &t.regs)
+		settleSystemCall(&t.regs)
+	default:
+		// A signal came first. Let it be delivered, and ask again: any stop uses up the request.
+		_ = unix.PtraceInterrupt(t.tid)
+		_ = unix.PtraceCont(t.tid, int(stop.StopSignal()))
+	}
+	return nil
+}
+
+// checkStopped proves that no thread was killed after it had stopped, and that
+// none was resumed so lately that it is still in the engine's code.
+func checkStopped(processes []*tracedProcess) error {
+	for _, p := range processes {
+		for _, t := range p.threads {
+			if unix.PtraceSetRegs(t.tid, &t.regs) != nil || engineStart <= t.regs.Rip && t.regs.Rip < engineEnd {
+				return errTreeChanged
+			}
+		}
+	}
+	return nil
+}
+
+// bindToTracer has the kernel kill the stopped tree if the tracing thread ends,
+// so that a tree whose image may have been sealed never runs by accident.
+func (s *stopper) bindToTracer() {
+	for _, p := range s.byPID {
+		for _, t := range p.threads {
+			_ = unix.PtraceSetOptions(t.tid, unix.PTRACE_O_TRACESYSGOOD|unix.PTRACE_O_EXITKILL) // fails only if it is dead
+		}
+	}
+}
+
+// release lets every thread run on, unless the tree is being killed. One that was interrupted and has
+// not stopped yet is waited for, after the others have gone: left alone, its system call would fail.
+func (s *stopper) release() {
+	var held []*tracee
+	for _, p := range s.byPID {
+		held = append(held, p.threads...)
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), stragglerPatience)
+	defer cancel()
+	for pause := newBackoff(ctx, s.init); !wait.Closed(s.init.Dying()); {
+		if held = slices.DeleteFunc(held, s.letGo); len(held) == 0 || pause.wait() != nil {
+			return
+		}
+	}
+}
+
+// letGo reports whether the thread is detached or dead. A request fails only for a dead thread.
+func (s *stopper) letGo(t *tracee) bool {
+	if !t.stopped && t.pollStop(s.waits) != nil {
+		return true
+	}
+	if t.inWait {
+		t.regs = s.waits[t.tid]
+	}
+	if t.stopped && unix.PtraceSetRegs(t.tid, &t.regs) == nil {
+		_ = unix.PtraceDetach(t.tid)
+	}
+	return t.stopped
+}

@@ -1,0 +1,114 @@
+package fdstate
+
+import (
+	"fmt"
+	"os"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"tidewell/internal/engine/proc"
+)
+
+const memoryDeviceMajor = 1 // null, zero, full, random and urandom, which have no state
+
+// describeFile handles a descriptor whose link in /proc is a path.
+func (c *capturer) describeFile(h held, path string, d *description) (err error) {
+	mount := c.mounts[h.info.Int("mnt_id")]
+	d.Kind, d.Path, d.Offset = kindPath, []byte(path), h.info.Int("pos")
+	if d.Flags&unix.O_TMPFILE == unix.O_TMPFILE {
+		d.Flags &^= unix.O_TMPFILE
+	}
+	marked := strings.HasSuffix(path, proc.DeletedSuffix)
+	if proc.IsFUSE(mount) {
+		if marked {
+			d.Kind, d.Path = kindObject, nil
+			d.Index, err = c.saveFUSEObject(h.path(), path, fileID{proc.Device(mount), h.info.Number("ino", 10)})
+		} else {
+			c.fuseLinks = append(c.fuseLinks, h.path())
+		}
+		return err
+	}
+	var st unix.Stat_t
+	if err := unix.Stat(h.path(), &st); err != nil {
+		return fmt.Errorf("stat %s: %w", path, err)
+	}
+	switch format := st.Mode & unix.S_IFMT; {
+	case mount != nil && (mount.FSType == "mqueue" || mount.FSType == "hugetlbfs"):
+		return unsupported("%s, a file of type %s", path, mount.FSType)
+	case format == unix.S_IFCHR && unix.Major(st.Rdev) == memoryDeviceMajor:
+		d.Offset = 0
+	case format == unix.S_IFCHR || format == unix.S_IFBLK:
+		return unsupported("the open device %s", path)
+	case marked && format == unix.S_IFREG && (mount == nil || mount.FSType != "proc"):
+		d.Kind, d.Path = kindObject, nil
+		d.Index, err = c.saveObject(h.path(), path)
+	case marked || mount == nil:
+		return unsupported("%s, which is open but has no path in the sandbox", path)
+	case mount.FSType == "proc" && isOfLaterThread(path):
+		return busy(path + ", which belongs to a thread, is open")
+	case format == unix.S_IFIFO && d.Flags&unix.O_PATH == 0:
+		return c.describePipe(h, path, d)
+	case format == unix.S_IFREG && strings.HasPrefix(mount.Options, "ro") && st.Blocks > 0:
+		d.Stamp = stampOf(&st)
+	}
+	return err
+}
+
+// isOfLaterThread reports whether a path in /proc names a thread other than its
+// process's first. A rebuild opens files before it makes those threads.
+func isOfLaterThread(path string) bool {
+	var pid, tid int
+	_, err := fmt.Sscanf(path, "/proc/%d/task/%d", &pid, &tid)
+	return err == nil && tid != pid
+}
+
+// checkFUSEFiles has the helper make sure of what /proc does not tell: that none
+// of the files open on FUSE mounts is a named pipe.
+func (c *capturer) checkFUSEFiles() error {
+	if _, plain := c.claimer.(dropDeleted); plain || len(c.fuseLinks) == 0 {
+		return nil
+	}
+	_, err := askHelper(helperRequest{Examine: c.fuseLinks})
+	return err
+}
+
+func refusePipes(links []string) error {
+	for _, link := range links {
+		if info, err := os.Stat(link); err != nil {
+			return err
+		} else if info.Mode()&os.ModeNamedPipe != 0 {
+			path, _ := os.Readlink(link)
+			return unsupported("the named pipe %s, which is outside /tmp and /dev/shm", path)
+		}
+	}
+	return nil
+}
+
+func stampOf(st *unix.Stat_t) *stamp {
+	return &stamp{SizeBytes: st.Size, ModifiedNanos: st.Mtim.Nano()}
+}
+
+// checkStamp fails if a read-only file is not the one that was open at capture.
+func checkStamp(initPID int, d *description) error {
+	root, err := unix.Open(proc.Path(initPID, "root"), unix.O_PATH|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return fmt.Errorf("open sandbox root: %w", err)
+	}
+	defer unix.Close(root)
+	fd, err := unix.Openat2(root, string(d.Path), &unix.OpenHow{
+		Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_IN_ROOT | unix.RESOLVE_NO_SYMLINKS,
+	})
+	if err != nil {
+		return fmt.Errorf("find open file %s: %w", d.Path, err)
+	}
+	defer unix.Close(fd)
+	var st unix.Stat_t
+	if err := unix.Fstat(fd, &st); err != nil {
+		return fmt.Errorf("stat %s: %w", d.Path, err)
+	}
+	if *stampOf(&st) != *d.Stamp {
+		return fmt.Errorf("open file %s has changed since the image was made", d.Path)
+	}
+	return nil
+}

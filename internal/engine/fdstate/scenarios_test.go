@@ -1,0 +1,129 @@
+package fdstate_test
+
+import (
+	_ "embed"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/moby/sys/reexec"
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/engine/capture/capturetest"
+	"tidewell/internal/engine/fdstate"
+	"tidewell/internal/store/volume"
+)
+
+//go:embed testdata/scenarios.py
+var scenarios string
+
+func TestMain(m *testing.M) {
+	if !reexec.Init() {
+		os.Exit(m.Run())
+	}
+}
+
+// localLog applies a volume's batches with no replication.
+type localLog struct {
+	mu    sync.Mutex
+	store *volume.Store
+}
+
+func (l *localLog) Append(batch []byte) <-chan error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	done := make(chan error, 1)
+	done <- l.store.Apply(l.store.Index()+1, batch)
+	return done
+}
+
+// start runs a scenario up to its pause, with a real volume that this process serves.
+func start(t *testing.T, name string) *capturetest.Part {
+	dir := capturetest.Folder(t)
+	store, err := volume.Open(t.TempDir(), volume.Options{})
+	require.NoError(t, err)
+	t.Cleanup(func() { store.Close() })
+	mounted, err := volume.Mount(store, &localLog{store: store}, volume.MountOptions{Dir: filepath.Join(dir, "volume"), UID: capturetest.UID})
+	require.NoError(t, err)
+	t.Cleanup(mounted.Abort)
+	p := capturetest.Boot(t, dir, "/usr/bin/python3", "-c", scenarios, name, mounted.Dir())
+	output := fmt.Sprintf("/proc/%d/root/proc/%d/fd/1", p.Init.PID(), p.Init.MainPID())
+	require.NoError(t, os.Chmod(output, 0o666), "let it open its output again")
+	require.Equal(t, "paused", p.Ask(""))
+	return p
+}
+
+func finish(t *testing.T, p *capturetest.Part) { require.Equal(t, "passed", p.Ask("")) }
+
+// each runs fn for the scenarios with a prefix, with the docstring of each.
+func each(t *testing.T, prefix string, fn func(t *testing.T, p *capturetest.Part, doc string)) {
+	t.Parallel()
+	found := regexp.MustCompile(`(?m)^def (`+prefix+`\w+)\(\) -> None:\n(?:    """(.*)""")?`).FindAllStringSubmatch(scenarios, -1)
+	require.NotEmpty(t, found)
+	for _, match := range found {
+		t.Run(strings.TrimPrefix(match[1], prefix), func(t *testing.T) {
+			t.Parallel()
+			p := start(t, match[1])
+			fn(t, p, match[2])
+			finish(t, p)
+		})
+	}
+}
+
+func saveAndThaw(p *capturetest.Part) error {
+	frozen := p.Freeze()
+	defer frozen.Thaw()
+	return p.Save(frozen)
+}
+
+func TestStateSurvivesSleeps(t *testing.T) {
+	each(t, "test_", func(_ *testing.T, p *capturetest.Part, _ string) {
+		for range 3 {
+			p.Cycle()
+		}
+	})
+}
+
+func TestCaptureDisturbsNothing(t *testing.T) {
+	each(t, "test_", func(t *testing.T, p *capturetest.Part, _ string) {
+		require.NoError(t, saveAndThaw(p))
+		require.NoError(t, saveAndThaw(p))
+	})
+}
+
+func TestUnsupportedStateIsNamed(t *testing.T) {
+	each(t, "refuse_", func(t *testing.T, p *capturetest.Part, what string) {
+		var unsupported *fdstate.Unsupported
+		require.ErrorAs(t, saveAndThaw(p), &unsupported)
+		require.Contains(t, unsupported.What, what)
+	})
+}
+
+func TestPassingStateIsBusy(t *testing.T) {
+	each(t, "busy_", func(t *testing.T, p *capturetest.Part, what string) {
+		err := saveAndThaw(p)
+		require.ErrorIs(t, err, fdstate.ErrBusy)
+		require.ErrorContains(t, err, what)
+	})
+}
+
+// BenchmarkTemp times the wake of a program that has files in /tmp.
+func BenchmarkTemp(b *testing.B) {
+	for _, load := range []struct{ files, kilobytes int }{{0, 0}, {1000, 4}, {1, 10_000}, {1, 100_000}} {
+		b.Run(fmt.Sprintf("%d files of %d KB", load.files, load.kilobytes), func(b *testing.B) {
+			const script = "for i in $(seq $0); do head -c ${1}000 /dev/urandom > /tmp/$i; done; echo ready; exec cat"
+			p := capturetest.Boot(b, "/", "/bin/sh", "-c", script, fmt.Sprint(load.files), fmt.Sprint(load.kilobytes))
+			require.Equal(b, "ready", p.Line())
+			for b.Loop() {
+				b.StopTimer()
+				p.Sleep()
+				b.StartTimer()
+				p.Wake()
+			}
+		})
+	}
+}

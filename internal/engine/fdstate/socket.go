@@ -1,0 +1,82 @@
+package fdstate
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net/netip"
+
+	"golang.org/x/sys/unix"
+
+	"tidewell/internal/engine/sockopt"
+)
+
+func (c *capturer) describeSocket(fd int, d *description) error {
+	var family, socketType, protocol int
+	for name, value := range map[int]*int{unix.SO_DOMAIN: &family, unix.SO_TYPE: &socketType, unix.SO_PROTOCOL: &protocol} {
+		var err error
+		if *value, err = unix.GetsockoptInt(fd, unix.SOL_SOCKET, name); err != nil {
+			return fmt.Errorf("identify socket: %w", err)
+		}
+	}
+	internet := family == unix.AF_INET || family == unix.AF_INET6
+	switch {
+	case family == unix.AF_UNIX:
+		d.Kind, d.Unix = kindUnix, &unixSocket{Type: socketType} // the rest once all are known
+		return nil
+	case internet && protocol == unix.IPPROTO_UDP:
+		return describeUDP(fd, d)
+	case internet && protocol == unix.IPPROTO_TCP:
+		if claimed, err := c.claim(fd, d); claimed || err != nil {
+			return err
+		}
+		return unsupported("a TCP socket that nothing outside the program looks after")
+	case family == unix.AF_NETLINK:
+		return unsupported("a netlink socket")
+	}
+	return unsupported("a socket of family %d, type %d and protocol %d", family, socketType, protocol)
+}
+
+// describeUDP leaves out unread datagrams: to the program they were lost on the way.
+func describeUDP(fd int, d *description) error {
+	local, err := unix.Getsockname(fd)
+	if err != nil {
+		return fmt.Errorf("read UDP address: %w", err)
+	}
+	remote, err := unix.Getpeername(fd)
+	if err != nil && !errors.Is(err, unix.ENOTCONN) {
+		return fmt.Errorf("read UDP peer: %w", err)
+	}
+	d.Kind, d.UDP = kindUDP, &udpSocket{Local: sockopt.AddrPort(local), Remote: sockopt.AddrPort(remote)}
+	d.UDP.Options, err = sockopt.Read(fd)
+	return err
+}
+
+func (s *script) openUDP(d *description, cloexec, at int) {
+	u := d.UDP
+	s.expect(at, "make UDP socket", unix.SYS_SOCKET, sockopt.Family(u.Local), unix.SOCK_DGRAM|cloexec, 0)
+	s.setOptions(at, u.Options)
+	if u.Local.Port() != 0 {
+		address := cInternetAddress(u.Local)
+		s.call("bind UDP socket to "+u.Local.String(), unix.SYS_BIND, at, address, len(address))
+	}
+	if u.Remote.IsValid() {
+		address := cInternetAddress(u.Remote)
+		s.call("connect UDP socket to "+u.Remote.String(), unix.SYS_CONNECT, at, address, len(address))
+	}
+	s.setNewFlags(at, d.Flags)
+}
+
+func (s *script) setOptions(fd int, options []sockopt.Option) {
+	for _, o := range options {
+		s.call("set socket option", unix.SYS_SETSOCKOPT, fd, o.Level, o.Name, o.Value, len(o.Value))
+	}
+}
+
+func cInternetAddress(a netip.AddrPort) []byte {
+	port := binary.NativeEndian.Uint16(binary.BigEndian.AppendUint16(nil, a.Port()))
+	if a.Addr().Is4() {
+		return cStruct(unix.RawSockaddrInet4{Family: unix.AF_INET, Port: port, Addr: a.Addr().As4()})
+	}
+	return cStruct(unix.RawSockaddrInet6{Family: unix.AF_INET6, Port: port, Addr: a.Addr().As16()})
+}

@@ -1,0 +1,208 @@
+package fdstate
+
+import (
+	"net/netip"
+
+	"tidewell/internal/engine/sockopt"
+)
+
+const stateVersion = 1
+
+// State is everything that Capture found. Lists refer to each other by index.
+type State struct {
+	Version      int           `cbor:"1,keyasint"`
+	Tables       []table       `cbor:"2,keyasint,omitempty"`
+	Descriptions []description `cbor:"3,keyasint,omitempty"`
+	Externals    []string      `cbor:"4,keyasint,omitempty"` // tokens
+	Pipes        []pipe        `cbor:"5,keyasint,omitempty"`
+	Objects      []object      `cbor:"6,keyasint,omitempty"`
+	Temp         []tempEntry   `cbor:"7,keyasint,omitempty"` // parents first
+	IPC          sysV          `cbor:"8,keyasint"`
+}
+
+// table is one process's descriptor table, in ascending order.
+type table struct {
+	_     struct{} `cbor:",toarray"`
+	NSPID int
+	FDs   []descriptor
+}
+
+type descriptor struct {
+	_           struct{} `cbor:",toarray"`
+	Number      int
+	Description int
+	CloseOnExec bool
+	Locks       []lock
+}
+
+type kind uint8
+
+const (
+	kindPath     kind = iota + 1 // Path, Offset, Stamp
+	kindObject                   // Index into Objects, Offset
+	kindPipe                     // Index into Pipes
+	kindExternal                 // Index into Externals
+	kindEventFD                  // Value is the count
+	kindSemaphoreFD
+	kindSignalFD // Value is the mask
+	kindPidFD    // Value is the pid
+	kindTimerFD
+	kindEpoll
+	kindInotify
+	kindUnix
+	kindUDP
+)
+
+// description is an open file description: what dup and fork share.
+type description struct {
+	Kind    kind           `cbor:"1,keyasint"`
+	Flags   int            `cbor:"2,keyasint,omitempty"`
+	Path    []byte         `cbor:"3,keyasint,omitempty"` // paths need not be UTF-8
+	Offset  int            `cbor:"4,keyasint,omitempty"`
+	Index   int            `cbor:"5,keyasint,omitempty"`
+	Value   uint64         `cbor:"6,keyasint,omitempty"`
+	Stamp   *stamp         `cbor:"7,keyasint,omitempty"`
+	Owner   *owner         `cbor:"8,keyasint,omitempty"`
+	Timer   *timer         `cbor:"9,keyasint,omitempty"`
+	Watches []epollWatch   `cbor:"10,keyasint,omitempty"`
+	Notify  []inotifyWatch `cbor:"11,keyasint,omitempty"`
+	Unix    *unixSocket    `cbor:"12,keyasint,omitempty"`
+	UDP     *udpSocket     `cbor:"13,keyasint,omitempty"`
+}
+
+// stamp identifies the version of a read-only file, such as a JAR, that the
+// program may have indexed.
+type stamp struct {
+	_             struct{} `cbor:",toarray"`
+	SizeBytes     int64
+	ModifiedNanos int64
+}
+
+// owner says who is signalled when a description becomes ready.
+type owner struct {
+	_      struct{} `cbor:",toarray"`
+	Type   int
+	NSPID  int
+	Signal int
+}
+
+type lockClass uint8
+
+const (
+	lockPOSIX lockClass = iota
+	lockOFD
+	lockFlock
+)
+
+type lock struct {
+	_      struct{} `cbor:",toarray"`
+	Class  lockClass
+	Write  bool
+	Start  int64
+	Length int64 // 0 reaches to the end of the file
+}
+
+type timer struct {
+	_             struct{} `cbor:",toarray"`
+	Clock         int
+	SetFlags      int
+	ValueNanos    int64 // a wall-clock time if SetFlags says so, otherwise the time left
+	IntervalNanos int64
+	Ticks         uint64
+}
+
+type epollWatch struct {
+	_           struct{} `cbor:",toarray"`
+	Number      int      // the descriptor that it was added under
+	Description int
+	Events      uint32
+	Data        uint64
+}
+
+type inotifyWatch struct {
+	_    struct{} `cbor:",toarray"`
+	ID   int
+	Mask uint32
+	Path []byte
+}
+
+type pipe struct {
+	_         struct{} `cbor:",toarray"`
+	Path      []byte   // of a named pipe
+	SizeBytes int
+	Unread    []byte
+}
+
+// Values of unixSocket.Peer that are not descriptions.
+const (
+	peerNone   = -1
+	peerClosed = -2
+)
+
+type unixSocket struct {
+	_         struct{} `cbor:",toarray"`
+	Type      int
+	Name      []byte // an absolute path, or an abstract name after a zero byte
+	Listening bool
+	Backlog   int
+	Peer      int
+	Shutdown  uint8
+	Unread    [][]byte
+	Options   []sockopt.Option
+}
+
+type udpSocket struct {
+	_       struct{} `cbor:",toarray"`
+	Local   netip.AddrPort
+	Remote  netip.AddrPort
+	Options []sockopt.Option
+}
+
+// object is a file without a name: a memfd, or a file deleted while in use.
+type object struct {
+	_       struct{} `cbor:",toarray"`
+	Name    []byte
+	Seals   int
+	Content content
+}
+
+// tempEntry is one file, folder, link or node under /tmp or /dev/shm.
+type tempEntry struct {
+	_             struct{} `cbor:",toarray"`
+	Path          []byte
+	Mode          uint32 // with the type bits
+	ModifiedNanos int64
+	Target        []byte // of a symbolic link, or an earlier name of the same file
+	Content       content
+}
+
+type sysV struct {
+	Segments   []segment      `cbor:"1,keyasint,omitempty"`
+	Semaphores []semaphoreSet `cbor:"2,keyasint,omitempty"`
+	Queues     []messageQueue `cbor:"3,keyasint,omitempty"`
+}
+
+type ipcIdentity struct {
+	_    struct{} `cbor:",toarray"`
+	Key  int
+	ID   int
+	Mode int
+}
+
+type segment struct {
+	_        struct{} `cbor:",toarray"`
+	Identity ipcIdentity
+	Content  content
+}
+
+type semaphoreSet struct {
+	_        struct{} `cbor:",toarray"`
+	Identity ipcIdentity
+	Values   []byte // two bytes each, as GETALL gives them
+}
+
+type messageQueue struct {
+	_        struct{} `cbor:",toarray"`
+	Identity ipcIdentity
+	Messages [][]byte // each starts with its 8-byte type
+}

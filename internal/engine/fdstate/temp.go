@@ -1,0 +1,185 @@
+package fdstate
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path"
+	"slices"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"tidewell/internal/engine/proc"
+)
+
+// tempFolders are saved if they are in memory, since they then end with the tree.
+var tempFolders = []string{"/tmp", "/dev/shm"}
+
+// entryOverheadBytes is charged for each name, which bounds how many there can be.
+const entryOverheadBytes = 2048
+
+func (c *capturer) isTempDevice(dev uint64) bool {
+	for _, m := range c.mounts {
+		if m.FSType == "tmpfs" && proc.Device(m) == dev && slices.Contains(tempFolders, m.Mountpoint) {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *capturer) saveTemp() error {
+	mounted := map[string]bool{}
+	for _, m := range c.mounts {
+		mounted[m.Mountpoint] = true
+	}
+	for _, folder := range tempFolders {
+		var st unix.Stat_t
+		if !mounted[folder] || unix.Stat(proc.Path(c.anyPID(), "root")+folder, &st) != nil || !c.isTempDevice(st.Dev) {
+			continue
+		}
+		root, err := os.OpenRoot(proc.Path(c.anyPID(), "root") + folder)
+		if err == nil {
+			err = c.saveTempFolder(root, folder, mounted)
+			root.Close()
+		}
+		if err != nil {
+			return fmt.Errorf("save %s: %w", folder, err)
+		}
+	}
+	return nil
+}
+
+func (c *capturer) saveTempFolder(dir *os.Root, folder string, mounted map[string]bool) error {
+	f, err := dir.Open(".")
+	if err != nil {
+		return err
+	}
+	names, err := f.Readdirnames(-1)
+	f.Close()
+	if err != nil {
+		return err
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		full := path.Join(folder, name)
+		if mounted[full] {
+			continue
+		}
+		if len(full) >= unix.PathMax {
+			return unsupported("a path of more than %d bytes in %.40s", unix.PathMax, full)
+		}
+		info, err := dir.Lstat(name)
+		if err == nil {
+			err = c.saveTempEntry(dir, full, info)
+		}
+		if err == nil && info.IsDir() {
+			var sub *os.Root
+			if sub, err = dir.OpenRoot(name); err == nil {
+				err = c.saveTempFolder(sub, full, mounted)
+				sub.Close()
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *capturer) saveTempEntry(dir *os.Root, full string, info fs.FileInfo) (err error) {
+	st := info.Sys().(*syscall.Stat_t)
+	if int(st.Uid) != c.tree.UID {
+		return nil // the sandbox put it there, and will again
+	}
+	entry := tempEntry{Path: []byte(full), Mode: st.Mode, ModifiedNanos: info.ModTime().UnixNano()}
+	id := fileID{st.Dev, st.Ino}
+	earlier, linked := c.tempPaths[id]
+	switch {
+	case info.Mode()&fs.ModeSymlink != 0:
+		var target string
+		target, err = dir.Readlink(info.Name())
+		entry.Target = []byte(target)
+	case linked:
+		entry.Target = []byte(earlier)
+	case info.Mode().IsRegular():
+		entry.Content, err = c.readTempFile(dir, full, info)
+	}
+	if err != nil {
+		return err
+	}
+	if !linked {
+		c.tempPaths[id] = full
+	}
+	c.state.Temp = append(c.state.Temp, entry)
+	return c.budget.spend(entryOverheadBytes + len(full))
+}
+
+func (c *capturer) readTempFile(dir *os.Root, full string, info fs.FileInfo) (content, error) {
+	f, err := dir.OpenFile(info.Name(), os.O_RDONLY|unix.O_NONBLOCK|unix.O_NOATIME, 0)
+	if err != nil {
+		return content{}, err
+	}
+	defer f.Close()
+	attributes := make([]byte, 256)
+	n, err := unix.Flistxattr(int(f.Fd()), attributes)
+	if errors.Is(err, unix.ERANGE) || err == nil && hasUserAttribute(attributes[:n]) {
+		return content{}, unsupported("the extended attributes of %s", full)
+	}
+	return readContent(int(f.Fd()), info.Size(), &c.budget)
+}
+
+// hasUserAttribute skips labels that a security module puts on every file.
+func hasUserAttribute(list []byte) bool {
+	names := bytes.FieldsFunc(list, func(r rune) bool { return r == 0 })
+	return slices.ContainsFunc(names, func(name []byte) bool { return !bytes.HasPrefix(name, []byte("security.")) })
+}
+
+// makeTemp recreates every entry but the sockets that are about to be bound.
+// Until Finish the owner may do anything with them, as the program might have
+// when it opened them.
+func (p *Plan) makeTemp() {
+	bound := map[string]bool{}
+	for i, d := range p.state.Descriptions {
+		if d.Kind == kindUnix && !p.state.isPair(i) {
+			bound[string(d.Unix.Name)] = true
+		}
+	}
+	s := &p.shared
+	for _, e := range p.state.Temp {
+		name, what := cString(e.Path), "restore "+string(e.Path)
+		switch format := int(e.Mode & unix.S_IFMT); {
+		case format == unix.S_IFLNK:
+			s.call(what, unix.SYS_SYMLINK, cString(e.Target), name)
+		case len(e.Target) > 0, bound[string(e.Path)]:
+		case format == unix.S_IFDIR:
+			s.call(what, unix.SYS_MKDIR, name, 0o700)
+		case format == unix.S_IFREG:
+			fd := p.scratch[0]
+			s.expect(fd, what, unix.SYS_OPENAT, unix.AT_FDCWD, name, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL, 0o700)
+			s.fill(fd, e.Content)
+			s.close(fd)
+		default:
+			s.call(what, unix.SYS_MKNOD, name, format|0o600, 0)
+		}
+	}
+}
+
+// finishTemp adds hard links, times and modes, once every file exists.
+func (p *Plan) finishTemp() {
+	for _, e := range p.state.Temp {
+		if len(e.Target) > 0 && e.Mode&unix.S_IFMT != unix.S_IFLNK {
+			p.shared.call("restore "+string(e.Path), unix.SYS_LINK, cString(e.Target), cString(e.Path))
+		}
+	}
+	for _, e := range slices.Backward(p.state.Temp) {
+		name, what := cString(e.Path), "restore "+string(e.Path)
+		modified := unix.NsecToTimespec(e.ModifiedNanos)
+		p.shared.call(what, unix.SYS_UTIMENSAT, unix.AT_FDCWD, name, cStruct([2]unix.Timespec{modified, modified}), unix.AT_SYMLINK_NOFOLLOW)
+		if e.Mode&unix.S_IFMT != unix.S_IFLNK {
+			p.finish.call(what, unix.SYS_CHMOD, name, int(e.Mode&^unix.S_IFMT))
+		}
+	}
+}

@@ -1,0 +1,109 @@
+package fdstate
+
+import (
+	"encoding/binary"
+
+	"golang.org/x/sys/unix"
+
+	"tidewell/internal/engine/sockopt"
+)
+
+// openUnixSockets makes the sockets that have no partner first, so that
+// connections can be made through their listeners.
+func (p *Plan) openUnixSockets() {
+	var all []int
+	listeners := map[string]int{}
+	for i, d := range p.state.Descriptions {
+		if d.Kind != kindUnix {
+			continue
+		}
+		all = append(all, i)
+		if !p.state.isPair(i) {
+			p.slots[i] = p.openLoneUnix(d.Unix)
+			if d.Unix.Listening && len(d.Unix.Name) > 0 {
+				listeners[string(d.Unix.Name)] = p.slots[i]
+			}
+		}
+	}
+	for _, i := range all {
+		if u := p.state.Descriptions[i].Unix; !p.state.isPair(i) && u.Peer >= 0 {
+			p.shared.connectUnix(p.slots[i], p.state.Descriptions[u.Peer].Unix.Name)
+		} else if p.slots[i] == 0 {
+			p.openUnixPair(i, listeners)
+		}
+	}
+	for _, i := range all {
+		d := &p.state.Descriptions[i]
+		if how := d.Unix.Shutdown & (shutRead | shutWrite); how != 0 {
+			p.shared.call("shut down Unix socket", unix.SYS_SHUTDOWN, p.slots[i], int(how)-1)
+		}
+		p.shared.setNewFlags(p.slots[i], d.Flags)
+	}
+}
+
+func (p *Plan) openLoneUnix(u *unixSocket) int {
+	s := &p.shared
+	fd := p.stage(func(at int) { s.expect(at, "make Unix socket", unix.SYS_SOCKET, unix.AF_UNIX, u.Type, 0) })
+	s.setOptions(fd, u.Options)
+	if len(u.Name) > 0 || u.Listening { // without a name the kernel picks one
+		address := cUnixAddress(u.Name)
+		s.call("bind Unix socket to "+string(u.Name), unix.SYS_BIND, fd, address, len(address))
+	}
+	if u.Listening {
+		s.call("listen on Unix socket", unix.SYS_LISTEN, fd, u.Backlog)
+	}
+	return fd
+}
+
+// openUnixPair makes a connected socket and its peer, and refills both.
+func (p *Plan) openUnixPair(index int, listeners map[string]int) {
+	s := &p.shared
+	// A peer that is closed is made for long enough to send what it had sent.
+	ends := [2]*unixSocket{
+		p.state.Descriptions[index].Unix,
+		{Options: []sockopt.Option{sockopt.Int(unix.SOL_SOCKET, unix.SO_SNDBUF, maxContentBytes)}},
+	}
+	peer := ends[0].Peer
+	if peer >= 0 {
+		ends[1] = p.state.Descriptions[peer].Unix
+	}
+	fds := p.stagePair(func(at [2]int) {
+		for server, u := range ends {
+			if listener, ok := listeners[string(u.Name)]; ok {
+				s.expect(at[0], "make Unix socket", unix.SYS_SOCKET, unix.AF_UNIX, u.Type, 0)
+				s.connectUnix(at[0], u.Name)
+				s.expect(at[1], "accept on Unix socket", unix.SYS_ACCEPT, listener, 0, 0)
+				if server == 0 {
+					ends[0], ends[1], index, peer = ends[1], ends[0], peer, index
+				}
+				return
+			}
+		}
+		s.call("make Unix socket pair", unix.SYS_SOCKETPAIR, unix.AF_UNIX, ends[0].Type, 0, make([]byte, 8))
+	})
+	for i, u := range ends {
+		s.setOptions(fds[i], u.Options)
+	}
+	for i, u := range ends {
+		for _, message := range u.Unread {
+			s.expect(len(message), "refill Unix socket", unix.SYS_SENDTO,
+				fds[1-i], message, len(message), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
+		}
+	}
+	for i, description := range [2]int{index, peer} {
+		if description >= 0 {
+			p.slots[description] = fds[i]
+		} else {
+			s.close(fds[i])
+		}
+	}
+}
+
+func (s *script) connectUnix(fd int, name []byte) {
+	address := cUnixAddress(name)
+	s.call("connect Unix socket to "+string(name), unix.SYS_CONNECT, fd, address, len(address))
+}
+
+func cUnixAddress(name []byte) []byte {
+	return append(binary.NativeEndian.AppendUint16(nil, unix.AF_UNIX), name...)
+}

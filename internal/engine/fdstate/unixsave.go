@@ -1,0 +1,152 @@
+package fdstate
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"tidewell/internal/engine/sockopt"
+)
+
+// Bits of unixSocket.Shutdown.
+const (
+	shutRead  = 1
+	shutWrite = 2
+)
+
+func (c *capturer) saveUnixSockets() error {
+	byInode := map[uint64]int{}
+	for i, d := range c.state.Descriptions {
+		if d.Kind == kindUnix {
+			byInode[c.holders[i].info.Number("ino", 10)] = i
+		}
+	}
+	if len(byInode) == 0 {
+		return nil
+	}
+	diag, err := openUnixDiag(c.anyPID())
+	if err != nil {
+		return err
+	}
+	defer unix.Close(diag)
+	facts := map[int]unixFacts{}
+	for inode, i := range byInode {
+		if facts[i], err = queryUnix(diag, inode); err != nil {
+			return fmt.Errorf("examine Unix socket: %w", err)
+		}
+		if facts[i].listening && facts[i].unread > 0 {
+			return busy("a connection to a Unix socket waits to be accepted")
+		}
+	}
+	err = c.eachOfKind(kindUnix, func(i int, h held, d *description) error {
+		if h.info.Number("scm_fds", 10) > 0 {
+			return busy("descriptors are in flight on a Unix socket")
+		}
+		if err := c.describeUnix(d.Unix, facts[i], byInode); err != nil {
+			return err
+		}
+		return h.borrow(func(fd int) (err error) {
+			if d.Unix.Options, err = sockopt.Read(fd); err != nil || d.Unix.Listening {
+				return err
+			}
+			d.Unix.Unread, err = peekUnix(fd, d.Unix.Type, facts[i].unread, &c.budget)
+			return err
+		})
+	})
+	if err != nil {
+		return err
+	}
+	return c.eachOfKind(kindUnix, c.checkDatagrams)
+}
+
+func (c *capturer) describeUnix(u *unixSocket, facts unixFacts, byInode map[uint64]int) error {
+	u.Listening, u.Shutdown, u.Name, u.Peer = facts.listening, facts.shutdown, facts.name, peerNone
+	if u.Listening {
+		u.Backlog = facts.backlog
+	}
+	if facts.connected {
+		var inTree bool
+		u.Peer, inTree = byInode[facts.peerInode]
+		if facts.peerInode == 0 && (u.Type == unix.SOCK_DGRAM || u.Shutdown == shutRead|shutWrite) {
+			u.Peer = peerClosed
+		} else if !inTree {
+			return unsupported("a Unix socket that is connected to another program")
+		}
+	}
+	if facts.file == (fileID{}) {
+		return nil
+	}
+	// The name that it was bound under may be relative, or stale. One whose file
+	// is gone cannot be reached, and needs no name.
+	u.Name = []byte(c.tempPaths[facts.file])
+	accepted := facts.connected && u.Type != unix.SOCK_DGRAM
+	if !accepted && !c.isTempDevice(facts.file.dev) {
+		return unsupported("the Unix socket %s, which is outside /tmp and /dev/shm", bytes.TrimRight(facts.name, "\x00"))
+	}
+	if len(u.Name) >= len(unix.RawSockaddrUnix{}.Path) {
+		return unsupported("the Unix socket %s, whose full path is too long to bind", u.Name)
+	}
+	return nil
+}
+
+// checkDatagrams refuses what only a pair of sockets could be given back.
+func (c *capturer) checkDatagrams(index int, _ held, d *description) error {
+	u := d.Unix
+	if u.Type != unix.SOCK_DGRAM || c.state.isPair(index) {
+		return nil
+	}
+	if len(u.Unread) > 0 {
+		return busy("unread datagrams on a Unix socket")
+	}
+	if u.Peer >= 0 && len(c.state.Descriptions[u.Peer].Unix.Name) == 0 {
+		return unsupported("a datagram socket that is connected to a Unix socket without a name")
+	}
+	return nil
+}
+
+// isPair reports whether a Unix socket can be made together with its peer.
+func (s *State) isPair(index int) bool {
+	u := s.Descriptions[index].Unix
+	if u.Peer < 0 {
+		return u.Peer == peerClosed && (u.Type != unix.SOCK_DGRAM || len(u.Name) == 0)
+	}
+	peer := s.Descriptions[u.Peer].Unix
+	return peer.Peer == index && u.Peer != index && (u.Type != unix.SOCK_DGRAM || len(u.Name)+len(peer.Name) == 0)
+}
+
+// peekUnix copies the messages that wait on a socket. unread counts their bytes,
+// but on a datagram socket only those of the first.
+func peekUnix(fd, socketType, unread int, b *budget) (messages [][]byte, err error) {
+	if unread == 0 && socketType != unix.SOCK_DGRAM {
+		return nil, nil
+	}
+	previous, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PEEK_OFF)
+	if err == nil {
+		err = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PEEK_OFF, 0)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("set peek offset: %w", err)
+	}
+	defer func() { err = errors.Join(err, unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PEEK_OFF, previous)) }()
+	buffer := make([]byte, MaxArgumentBytes)
+	for unread > 0 || socketType == unix.SOCK_DGRAM {
+		n, _, flags, _, err := unix.Recvmsg(fd, buffer, nil, unix.MSG_PEEK|unix.MSG_DONTWAIT)
+		switch {
+		case errors.Is(err, unix.EAGAIN) && socketType == unix.SOCK_DGRAM:
+			return messages, nil
+		case err != nil:
+			return nil, fmt.Errorf("copy unread bytes of a Unix socket: %w", err)
+		case flags&unix.MSG_TRUNC != 0:
+			return nil, busy("a very large unread message on a Unix socket")
+		}
+		// Charging for empty messages also bounds the loop.
+		if err := b.spend(n + pageBytes); err != nil {
+			return nil, err
+		}
+		messages, unread = append(messages, slices.Clone(buffer[:n])), unread-n
+	}
+	return messages, nil
+}

@@ -1,0 +1,110 @@
+package pager_test
+
+import (
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"tidewell/internal/engine/capture/capturetest"
+)
+
+// BenchmarkFault times serial faults on random pages of a freshly woken 1 GB heap.
+func BenchmarkFault(b *testing.B) {
+	const faults = 500
+	s := boot(b, compile(b, "heap"), strconv.Itoa(1024))
+	s.Sleep()
+	var waited, served time.Duration
+	var count int64
+	for seed := 0; b.Loop(); seed++ {
+		s.Wake()
+		s.do("read", 0, 0)
+		before, began := s.Pager.Stats(), time.Now()
+		s.do("read", seed, faults)
+		waited += time.Since(began)
+		after := s.Pager.Stats()
+		served, count = served+after.FaultTime-before.FaultTime, count+faults
+		s.Sleep()
+	}
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(float64(waited.Microseconds())/float64(count), "µs/fault")
+	b.ReportMetric(float64(served.Microseconds())/float64(count), "µs-in-pager/fault")
+}
+
+// BenchmarkNode times what follows the wake of a 1 GB Node heap. Each round is four wakes:
+// two usual ones, one whose request is new, and one that ends in a full collection.
+func BenchmarkNode(b *testing.B) {
+	node, err := exec.LookPath("node")
+	require.NoError(b, err)
+	dir := capturetest.Folder(b)
+	require.NoError(b, os.CopyFS(dir, os.DirFS("testdata")))
+	s := boot(b, node, "--expose-gc", "--no-memory-reducer", "--max-old-space-size=2048", filepath.Join(dir, "heap.js"), "1024")
+	samples := map[string][]float64{}
+	timed := func(name string, step func()) {
+		began := time.Now()
+		step()
+		samples[name+"-ms"] = append(samples[name+"-ms"], time.Since(began).Seconds()*1000)
+	}
+	seed := 0
+	click := func(fresh int) {
+		seed++
+		s.do("read", 0, 200)
+		s.do("read", seed, fresh)
+	}
+	wake := func(name string, fresh int) {
+		s.Sleep()
+		timed(name, func() { s.Wake(); click(fresh) })
+		samples[name+"-MB"] = append(samples[name+"-MB"], float64(s.Pager.Stats().BytesRead)/1e6)
+	}
+	const sweeping = time.Second // V8 goes on with it after a collection
+	time.Sleep(sweeping)
+	wake("first-ever", 32)
+	for b.Loop() {
+		wake("usual", 32)
+		wake("usual", 32)
+		time.Sleep(200 * time.Millisecond)
+		timed("second-click", func() { click(32) })
+		wake("unseen", 500)
+		wake("usual", 32)
+		time.Sleep(200 * time.Millisecond)
+		timed("collection", func() { s.do("collect", 0, 0) })
+		timed("next-collection", func() { s.do("collect", 0, 0) })
+		time.Sleep(sweeping)
+	}
+	b.ReportMetric(0, "ns/op")
+	for _, name := range slices.Sorted(maps.Keys(samples)) {
+		slices.Sort(samples[name])
+		b.ReportMetric(samples[name][len(samples[name])/2], name)
+	}
+}
+
+// BenchmarkMark times the wake of a 1 GB heap that a fork would copy, and then its first fork.
+func BenchmarkMark(b *testing.B) {
+	s := boot(b, compile(b, "heap"), strconv.Itoa(1024))
+	s.Cycle()
+	var took, cpu, forked time.Duration
+	for b.Loop() {
+		s.Sleep()
+		var before, after unix.Rusage
+		require.NoError(b, unix.Getrusage(unix.RUSAGE_SELF, &before))
+		began := time.Now()
+		s.Wake()
+		took += time.Since(began)
+		require.NoError(b, unix.Getrusage(unix.RUSAGE_SELF, &after))
+		cpu += time.Duration(after.Utime.Nano() + after.Stime.Nano() - before.Utime.Nano() - before.Stime.Nano())
+		began = time.Now()
+		s.do("fork", 0, 0)
+		forked += time.Since(began)
+	}
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(took.Seconds()*1000/float64(b.N), "ms/wake")
+	b.ReportMetric(cpu.Seconds()*1000/float64(b.N), "cpu-ms/wake")
+	b.ReportMetric(forked.Seconds()*1000/float64(b.N), "ms/fork")
+}

@@ -1,0 +1,262 @@
+package pager
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"tidewell/internal/engine/image"
+)
+
+// SharedName is the name of the memfds that SharedObject returns.
+const SharedName = "tidewell-shared"
+
+// Keeper is the tree's pid 1. If the last copy of a userfaultfd closed while the tree
+// lived, its missing pages would turn to zeros. With a copy open, it blocks instead.
+type Keeper interface {
+	// Hold keeps a copy of fd open until release, or until the whole tree is dead.
+	Hold(fd int) (release func(), err error)
+	// Kill ends the whole tree.
+	Kill()
+}
+
+// Options configure a Pager.
+type Options struct {
+	image.Options
+	Keeper Keeper
+	Eager  bool // WaitWorkingSet loads the whole image
+	// MemoryBytes is the tree's memory limit, or 0 if that is ample.
+	MemoryBytes int64
+}
+
+// Stats count a Pager's work so far.
+type Stats struct {
+	Faults, HeldFaults, ZeroFaults int64         // served from the disk; from pages read in advance; with zeros
+	FaultTime                      time.Duration // spent serving all of those
+	WorkingSetBytes, BytesRead     int64         // BytesRead includes the working set
+}
+
+var errClosed = errors.New("the pager is closed")
+
+// Pager serves one restored tree.
+type Pager struct {
+	opts            Options
+	image           *image.Image
+	layout          layout
+	originals       []*original
+	objects         []*object
+	stores          []*store // of the originals, then the objects
+	server          *server
+	untaught        bool // no wake has shaped the working set yet
+	workingSetBytes int64
+
+	ctx         context.Context // ends with the first failure, or at Close
+	cancel      context.CancelCauseFunc
+	tasks       sync.WaitGroup
+	workingSet  sync.WaitGroup // the tasks that must end before the tree runs
+	watch       watch
+	aroundTurns chan struct{}
+	collected   atomic.Bool   // the tree has gone through its memory, as a collection does
+	mayRun      chan struct{} // closed by WaitWorkingSet
+	closeOnce   sync.Once
+	tagging     sync.Mutex // held while a space has its tag registered
+
+	faults, heldFaults, zeroFaults, faultNanos atomic.Int64
+
+	mu         sync.Mutex // guards the fields below
+	spaces     map[int32]*space
+	lastSerial int32
+	reapAt     int // the number of spaces at which to look for dead ones
+	listeners  []*os.File
+}
+
+// original is a space that the image describes.
+type original struct {
+	attached  chan struct{}
+	space     *space   // set before attached is closed
+	reserve   *reserve // nil for most
+	toMark    []pageRange
+	marksLate bool   // at its first fork
+	heldCode  []Span // forks that are called from here are held
+}
+
+// Open checks the image and starts to read its working set. ctx covers only the call.
+func Open(ctx context.Context, dir string, ref image.Ref, opts Options) (*Pager, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	img, err := image.Open(dir, ref, opts.Options)
+	if err != nil {
+		return nil, err
+	}
+	p := &Pager{opts: opts, image: img, spaces: map[int32]*space{}, aroundTurns: make(chan struct{}, aroundReaders)}
+	p.watch.epoch, p.watch.holdOver = time.Now(), make(chan struct{})
+	p.mayRun = make(chan struct{})
+	p.ctx, p.cancel = context.WithCancelCause(context.Background())
+	if err := p.start(); err != nil {
+		p.Close()
+		return nil, err
+	}
+	return p, nil
+}
+
+func (p *Pager) start() (err error) {
+	if p.layout, err = decodeLayout(p.image.Layout, len(p.image.Memories)); err != nil {
+		return fmt.Errorf("%w: %w", image.ErrUnusable, err)
+	}
+	for i, l := range p.layout.Spaces {
+		p.originals = append(p.originals, &original{attached: make(chan struct{})})
+		p.stores = append(p.stores, newStore(&p.image.Memories[i]))
+		p.stores[i].usage.breadth = l.Breadth
+	}
+	for i, size := range p.layout.ObjectBytes {
+		o, err := newObject(&p.image.Memories[len(p.originals)+i], size)
+		if err != nil {
+			return fmt.Errorf("make shared memory: %w", err)
+		}
+		p.objects, p.stores = append(p.objects, o), append(p.stores, o.store)
+	}
+	p.untaught = p.layout.Wakes == 0 || !slices.ContainsFunc(p.stores, func(st *store) bool {
+		return slices.ContainsFunc(st.Hot, func(h image.HotPage) bool { return !h.Later })
+	})
+	p.prefetch()
+	p.server, err = startServer(p)
+	return err
+}
+
+func newObject(m *image.Memory, sizeBytes int64) (*object, error) {
+	fd, err := unix.MemfdCreate(SharedName, unix.MFD_CLOEXEC)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Ftruncate(fd, sizeBytes); err != nil {
+		unix.Close(fd)
+		return nil, err
+	}
+	return &object{store: newStore(m), file: os.NewFile(uintptr(fd), SharedName), hashes: make([]atomic.Uint64, m.Pages())}, nil
+}
+
+// Meta returns what was passed to Plan.Write.
+func (p *Pager) Meta() []byte { return p.image.Meta }
+
+// SharedObject returns the memfd to map for a Shared area. The Pager owns it.
+func (p *Pager) SharedObject(object int) (fd int, err error) {
+	if object < 0 || object >= len(p.objects) {
+		return -1, fmt.Errorf("%w: it has no shared object %d", image.ErrUnusable, object)
+	}
+	return int(p.objects[object].file.Fd()), nil
+}
+
+// Attach takes over, even if it fails, the registered userfaultfd of the space with that index
+// in Scan's list, and has the Keeper hold it. From here on the space's faults are served;
+// nothing may have touched a stored area before.
+func (p *Pager) Attach(index, pid, fd int) error {
+	if index < 0 || index >= len(p.originals) || p.originals[index].space != nil {
+		unix.Close(fd)
+		return fmt.Errorf("attach space %d: the image has no such space, or it is attached", index)
+	}
+	o, l := p.originals[index], p.layout.Spaces[index]
+	s := &space{pid: pid, private: p.stores[index], fd: uffd(fd), mappings: l.Mappings, gaps: l.Gaps, reserve: o.reserve, toMark: o.toMark}
+	if err := p.adopt(s); err != nil {
+		return err
+	}
+	o.space = s
+	if o.marksLate {
+		close(o.attached)
+		return nil
+	}
+	p.beforeRunning(func() error {
+		defer close(o.attached) // the working set would break up the runs to mark
+		return s.markPatiently()
+	})
+	return nil
+}
+
+// beforeRunning starts a task that WaitWorkingSet waits for.
+func (p *Pager) beforeRunning(task func() error) {
+	p.workingSet.Add(1)
+	p.tasks.Go(func() {
+		defer p.workingSet.Done()
+		p.fail(task())
+	})
+}
+
+// WaitWorkingSet returns once the tree may run. Every space must be attached, and have its files mapped.
+func (p *Pager) WaitWorkingSet(ctx context.Context) error {
+	p.mu.Lock()
+	trapped := len(p.listeners) > 0 && (!p.FiltersApart() || len(p.listeners) == len(p.originals))
+	p.mu.Unlock()
+	if !trapped || slices.ContainsFunc(p.originals, func(o *original) bool { return o.space == nil }) {
+		return errors.New("wait for the working set: Trap or Attach was not called")
+	}
+	for i, o := range p.originals {
+		p.tasks.Go(func() {
+			readAheadFiles(o.space.pid, p.layout.Spaces[i].FilePages)
+			if !p.untaught { // a booted process has far more mapped than a request needs
+				mapFiles(o.space.pid, p.layout.Spaces[i].FilePages)
+			}
+		})
+	}
+	defer context.AfterFunc(ctx, func() { p.cancel(context.Cause(ctx)) })()
+	p.workingSet.Wait()
+	if p.opts.Eager {
+		p.fail(p.loadAll())
+	}
+	close(p.mayRun)
+	return context.Cause(p.ctx)
+}
+
+// fail kills the tree: it must not run on without a page that it needs.
+func (p *Pager) fail(err error) {
+	if err != nil && !errors.Is(err, errGone) && p.ctx.Err() == nil {
+		p.cancel(err)
+		p.opts.Keeper.Kill()
+	}
+}
+
+// Err returns why the Pager killed the tree, or nil.
+func (p *Pager) Err() error {
+	if err := context.Cause(p.ctx); !errors.Is(err, errClosed) {
+		return err
+	}
+	return nil
+}
+
+// Stats returns the counters.
+func (p *Pager) Stats() Stats {
+	return Stats{
+		Faults: p.faults.Load(), HeldFaults: p.heldFaults.Load(), ZeroFaults: p.zeroFaults.Load(),
+		FaultTime: time.Duration(p.faultNanos.Load()), WorkingSetBytes: p.workingSetBytes, BytesRead: p.image.BytesRead(),
+	}
+}
+
+// Close frees everything. Call it once the tree is dead.
+func (p *Pager) Close() {
+	p.closeOnce.Do(func() {
+		p.cancel(errClosed)
+		p.server.stop()
+		p.mu.Lock()
+		listeners := p.listeners
+		p.mu.Unlock()
+		for _, listener := range listeners {
+			listener.Close()
+		}
+		p.stopHolding()
+		p.tasks.Wait()
+		for _, s := range p.listSpaces() {
+			s.close()
+		}
+		p.server.close()
+		for _, o := range p.objects {
+			o.file.Close()
+		}
+		p.image.Close()
+	})
+}

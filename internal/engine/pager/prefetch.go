@@ -1,0 +1,189 @@
+package pager
+
+import (
+	"context"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewell/internal/engine/image"
+	"tidewell/internal/pace"
+)
+
+const (
+	// hotReadsInFlight keeps a fast disk and several decompressors busy.
+	hotReadsInFlight = 16
+	// piecesPerLateReader leaves the disk to the running tree's faults, unless the list is long.
+	piecesPerLateReader = 8
+)
+
+// hotPiece is one read of the hot file.
+type hotPiece struct {
+	batch
+	index, count int
+	memories     []int       // of each range
+	treatments   []treatment // of each range
+}
+
+// treatment is what a wake does with a page of the hot file.
+type treatment uint8
+
+const (
+	heldBack treatment = iota
+	protected
+	unprotected
+)
+
+func treatmentOf(h image.HotPage) treatment {
+	switch r := recordOf(h); {
+	case r.unprotected():
+		return unprotected
+	case r.credit > 0:
+		return protected
+	}
+	return heldBack
+}
+
+// hotPieces lists one of the hot file's two halves, whose first piece has that index.
+func (p *Pager) hotPieces(later bool, first int) (pieces []hotPiece) {
+	for memory, h := range p.image.HotPages(later) {
+		if len(pieces) == 0 || pieces[len(pieces)-1].count == image.MaxReadPages {
+			pieces = append(pieces, hotPiece{index: first + len(pieces)})
+		}
+		piece := &pieces[len(pieces)-1]
+		how := treatmentOf(h)
+		if n := len(piece.ranges) - 1; n >= 0 && piece.memories[n] == memory && piece.treatments[n] == how && piece.ranges[n].End == h.Page {
+			piece.ranges[n].End++
+		} else {
+			piece.ranges, piece.memories, piece.treatments = append(piece.ranges, onePage(h.Page)), append(piece.memories, memory), append(piece.treatments, how)
+		}
+		piece.count++
+		p.workingSetBytes += pageSize
+	}
+	return pieces
+}
+
+// prefetch reads the working set while the tree is rebuilt, and installs each piece once its
+// space is attached. The second half is read after that, and nobody waits for it.
+func (p *Pager) prefetch() {
+	installed := p.hotPieces(false, 0)
+	later := p.hotPieces(true, len(installed))
+	p.findReserves()
+	installed, later = p.withoutReserves(installed), p.withoutReserves(later)
+	turns := make(chan struct{}, hotReadsInFlight)
+	var reads sync.WaitGroup
+	reads.Add(len(installed))
+	for _, piece := range installed {
+		p.beforeRunning(func() (err error) {
+			turns <- struct{}{}
+			piece.Pages, err = p.image.ReadHot(p.ctx, pace.WorkingSet, piece.index)
+			<-turns
+			reads.Done()
+			if err != nil {
+				return err
+			}
+			return p.installPiece(piece)
+		})
+	}
+	p.beforeRunning(p.prefetchZeros)
+	if p.opts.Eager {
+		return
+	}
+	p.tasks.Go(func() {
+		reads.Wait()
+		p.tasks.Go(p.loadReserves)
+		class := pace.Likely
+		if len(later) > maxHotPages/image.MaxReadPages { // most are what only a broad process's collections need
+			class = pace.Load
+		}
+		p.loadPieces(later, class, min(1+len(later)/piecesPerLateReader, hotReadsInFlight))
+	})
+}
+
+// loadPieces reads and installs pieces that nobody waits for. What cannot be read stays pending.
+func (p *Pager) loadPieces(pieces []hotPiece, class pace.Class, atOnce int) {
+	var group errgroup.Group
+	group.SetLimit(atOnce)
+	for _, piece := range pieces {
+		group.Go(func() (err error) {
+			if piece.Pages, err = p.image.ReadHot(p.ctx, class, piece.index); err != nil {
+				return err
+			}
+			return p.installPiece(piece)
+		})
+	}
+	_ = group.Wait()
+}
+
+func (p *Pager) installPiece(piece hotPiece) error {
+	defer piece.Release()
+	return piece.each(func(i int, first uint64, content []byte) error {
+		switch memory := piece.memories[i]; piece.treatments[i] {
+		case protected:
+			return p.installHot(copyProtected, memory, first, content)
+		case unprotected:
+			return p.installHot(0, memory, first, content)
+		default:
+			p.holdBack(p.stores[memory].usage, first, content)
+			return nil
+		}
+	})
+}
+
+// viewer returns a space through which a memory's page can be filled, and the page as that space
+// sees it. The space is nil if nobody maps the page.
+func (p *Pager) viewer(memory int, page uint64) (*space, uint64, error) {
+	if memory < len(p.originals) {
+		s, err := p.waitAttached(memory)
+		return s, page, err
+	}
+	for i, l := range p.layout.Spaces {
+		for _, m := range l.Mappings {
+			if m.Object == memory-len(p.originals) && m.objectPages().contains(page) {
+				s, err := p.waitAttached(i)
+				return s, page - m.First + m.Pages.Start, err
+			}
+		}
+	}
+	return nil, 0, nil
+}
+
+func (p *Pager) installHot(mode uint64, memory int, first uint64, content []byte) error {
+	s, _, err := p.viewer(memory, first)
+	if s == nil {
+		return err
+	}
+	var shared *object
+	if memory >= len(p.originals) {
+		shared = p.objects[memory-len(p.originals)]
+	}
+	return persist(p.ctx, func() error { return s.installAs(mode, shared, first, content) })
+}
+
+func (p *Pager) prefetchZeros() error {
+	for i, st := range p.stores {
+		for _, h := range st.Hot {
+			if h.ID != 0 || h.Later {
+				continue
+			}
+			s, page, err := p.viewer(i, h.Page)
+			if s != nil {
+				err = persist(p.ctx, func() error { return s.fillZeros(page, zeroAheadPages) })
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (p *Pager) waitAttached(index int) (*space, error) {
+	o := p.originals[index]
+	select {
+	case <-o.attached:
+		return o.space, nil
+	case <-p.ctx.Done():
+		return nil, context.Cause(p.ctx)
+	}
+}

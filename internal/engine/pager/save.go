@@ -1,0 +1,145 @@
+package pager
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"tidewell/internal/engine/image"
+	"tidewell/internal/engine/proc"
+)
+
+var zeroPage [pageSize]byte
+
+func isZero(page []byte) bool { return bytes.Equal(page, zeroPage[:]) }
+
+// Write stores the image durably in dir, which must be prev's folder.
+func (p *Plan) Write(ctx context.Context, dir string, meta []byte, opts image.Options) (image.Ref, error) {
+	var base *image.Image
+	if p.prev != nil {
+		base = p.prev.image
+	}
+	w, err := image.NewWriter(ctx, dir, base, opts)
+	if err != nil {
+		return image.Ref{}, err
+	}
+	defer w.Close()
+	if len(p.spaces) > 1 { // forks have most of their pages in common
+		w.StoreEqualPagesOnce()
+	}
+	sources, err := p.openSources()
+	for _, src := range sources {
+		defer src.reader.file.Close()
+	}
+	var content image.Content
+	if err == nil {
+		content, err = p.writePages(ctx, w, sources)
+	}
+	if err != nil {
+		return image.Ref{}, fmt.Errorf("save memory: %w", err)
+	}
+	w.TakeFrom(findResident(ctx, sources, content.Memories))
+	content.Meta = meta
+	return w.Commit(content)
+}
+
+// source is a frozen memory that is being saved.
+type source struct {
+	reader *pageReader
+	old    *store // may be nil
+}
+
+// openSources opens the spaces and then the objects. It returns those that it has opened, even with an error.
+func (p *Plan) openSources() (sources []source, err error) {
+	for _, sp := range p.spaces {
+		file, err := os.Open(proc.Path(sp.pid, "mem"))
+		if err != nil {
+			return sources, err
+		}
+		sources = append(sources, source{&pageReader{pid: sp.pid, file: file, forked: slices.ContainsFunc(p.spaces, sp.mayShareWith)}, sp.old})
+	}
+	for _, path := range p.objects {
+		file, err := os.Open(path)
+		if err != nil {
+			return sources, err
+		}
+		sources = append(sources, source{reader: &pageReader{file: file}})
+	}
+	return sources, nil
+}
+
+func (p *Plan) writePages(ctx context.Context, w *image.Writer, sources []source) (image.Content, error) {
+	l := layout{Version: layoutVersion}
+	if p.prev != nil {
+		l.Wakes = p.prev.layout.Wakes + 1
+	}
+	memories := make([]image.Memory, len(p.spaces)+len(p.objects))
+	for i, sp := range p.spaces {
+		reader := sources[i].reader
+		heads, err := sp.writeHeads(ctx, w, reader)
+		if err == nil {
+			err = writePieces(ctx, w, reader, sp.pieces, &memories[i], func(page uint64, _ []byte) image.BlockID { return heads[page] })
+		}
+		if err != nil {
+			return image.Content{}, fmt.Errorf("process %d: %w", sp.pid, err)
+		}
+		saved := sp.layout
+		saved.FilePages = firstPages(saved.FilePages, maxFilePages)
+		l.Spaces = append(l.Spaces, saved)
+	}
+	for i, path := range p.objects {
+		size, err := p.writeObject(ctx, w, &sources[len(p.spaces)+i], &memories[len(p.spaces)+i])
+		if err != nil {
+			return image.Content{}, fmt.Errorf("shared memory %s: %w", path, err)
+		}
+		l.ObjectBytes = append(l.ObjectBytes, size)
+	}
+	p.chooseWorkingSet(sources, memories, l.Spaces)
+	encoded, err := cbor.Marshal(l)
+	return image.Content{Layout: encoded, Memories: memories}, err
+}
+
+func firstPages(ranges []pageRange, most uint64) []pageRange {
+	for i, r := range ranges {
+		if r.count() > most {
+			return append(ranges[:i:i], between(r.Start, r.Start+most))
+		}
+		most -= r.count()
+	}
+	return ranges
+}
+
+// writePieces adds the pieces to m, reading and storing the changed ones. known,
+// if not nil, may recognise a page that was read, and returns its block.
+func writePieces(ctx context.Context, w *image.Writer, reader *pageReader, pieces []piece, m *image.Memory,
+	known func(page uint64, content []byte) image.BlockID) error {
+	rest := pieces
+	addUnchangedBefore := func(page uint64) {
+		for ; len(rest) > 0 && rest[0].End <= page; rest = rest[1:] {
+			if p := rest[0]; p.id != 0 {
+				m.Add(p.Start, p.id, uint32(p.count()))
+			}
+		}
+	}
+	err := reader.each(ctx, pieces, func(page uint64, content []byte) (err error) {
+		addUnchangedBefore(page)
+		if isZero(content) {
+			return nil
+		}
+		var id image.BlockID
+		if known != nil {
+			id = known(page, content)
+		}
+		if id == 0 {
+			id, err = w.Append(content)
+		}
+		m.Add(page, id, 1)
+		return err
+	})
+	addUnchangedBefore(^uint64(0))
+	return err
+}

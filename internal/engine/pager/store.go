@@ -1,0 +1,170 @@
+package pager
+
+import (
+	"iter"
+	"os"
+	"sync"
+	"sync/atomic"
+
+	"tidewell/internal/engine/image"
+)
+
+// bitmap is a set of ordinals. It may be read and added to concurrently.
+type bitmap []atomic.Uint64
+
+func (b bitmap) has(i uint32) bool { return b[i/64].Load()&(1<<(i%64)) != 0 }
+
+func (b bitmap) add(first, count uint32) {
+	for word, bits := range b.words(first, count) {
+		word.Or(bits)
+	}
+}
+
+func (b bitmap) remove(first, count uint32) {
+	for word, bits := range b.words(first, count) {
+		word.And(^bits)
+	}
+}
+
+// words yields the words that hold a run of ordinals, each with the run's bits.
+func (b bitmap) words(first, count uint32) iter.Seq2[*atomic.Uint64, uint64] {
+	return func(yield func(*atomic.Uint64, uint64) bool) {
+		for i, end := first, first+count; i < end; i += 64 - i%64 {
+			if !yield(&b[i/64], ^uint64(0)>>(64-min(end-i, 64))<<(i%64)) {
+				return
+			}
+		}
+	}
+}
+
+func (b bitmap) clone() bitmap {
+	c := make(bitmap, len(b))
+	for i := range b {
+		c[i].Store(b[i].Load())
+	}
+	return c
+}
+
+// store is the state of each page that the image has for one address space or shared object.
+type store struct {
+	*image.Memory
+	settled bitmap // loaded or void, by image.Extent.Ordinal
+	void    bitmap
+	// unmarked are the settled pages that no fork can have a marker for.
+	unmarked bitmap
+	heads    atomic.Int64 // see countHead
+	usage    *usage       // shared with forks, whose faults predict those of the next fork
+
+	cost, burstCost atomic.Int64 // of the faults that nothing had foreseen: all, and those of one burst
+	burst           atomic.Int64 // which one
+	loadsRest       atomic.Bool
+}
+
+func newStore(m *image.Memory) *store {
+	words := (m.Pages() + 63) / 64
+	return &store{Memory: m, settled: make(bitmap, words), void: make(bitmap, words), unmarked: make(bitmap, words), usage: newUsage()}
+}
+
+func (s *store) clone() *store {
+	return &store{Memory: s.Memory, settled: s.settled.clone(), void: s.void.clone(), unmarked: s.unmarked.clone(), usage: s.usage}
+}
+
+// within yields the stored parts of r.
+func (s *store) within(r pageRange) iter.Seq[image.Extent] {
+	return func(yield func(image.Extent) bool) {
+		for _, e := range s.From(r.Start) {
+			if e.Page >= r.End || r.Start >= r.End || !yield(e.Clip(r.Start, r.End)) {
+				return
+			}
+		}
+	}
+}
+
+// pieces splits r into ranges of that many stored pages, and the rest.
+func (s *store) pieces(r pageRange, pages uint32) iter.Seq[pageRange] {
+	return func(yield func(pageRange) bool) {
+		start, room := r.Start, pages
+		for e := range s.within(r) {
+			for ; e.Count >= room; room = pages {
+				end := e.Page + uint64(room)
+				if !yield(between(start, end)) {
+					return
+				}
+				start, e.Page, e.Count = end, end, e.Count-room
+			}
+			room -= e.Count
+		}
+		yield(between(start, r.End))
+	}
+}
+
+// outside yields the stored parts of r that are not in set.
+func (s *store) outside(set bitmap, r pageRange) iter.Seq[image.Extent] {
+	return func(yield func(image.Extent) bool) {
+		for e := range s.within(r) {
+			for i := uint32(0); i < e.Count; i++ {
+				first := i
+				for i < e.Count && !set.has(e.Ordinal+i) {
+					i++
+				}
+				if i > first && !yield(e.Clip(e.Page+uint64(first), e.Page+uint64(i))) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// pending yields the parts of r that are only in the image.
+func (s *store) pending(r pageRange) iter.Seq[image.Extent] { return s.outside(s.settled, r) }
+
+func (s *store) firstPending(r pageRange) (image.Extent, bool) {
+	for e := range s.pending(r) {
+		return e, true
+	}
+	return image.Extent{}, false
+}
+
+func (s *store) noteLoaded(first, count uint32) {
+	s.unmarked.add(first, count)
+	s.settled.add(first, count)
+}
+
+// noteZeros says that r was empty and has been filled.
+func (s *store) noteZeros(r pageRange) {
+	for e := range s.within(r) {
+		s.void.add(e.Ordinal, e.Count)
+		s.noteLoaded(e.Ordinal, e.Count)
+	}
+}
+
+func (s *store) mayBeMarked(page uint64) bool {
+	e, stored := s.At(page)
+	return stored && !s.unmarked.has(e.Ordinal)
+}
+
+// revive makes r pending again, in a snapshot.
+func (s *store) revive(r pageRange) {
+	for e := range s.within(r) {
+		s.settled.remove(e.Ordinal, e.Count)
+		s.void.remove(e.Ordinal, e.Count)
+	}
+}
+
+func (s *store) discard(r pageRange) {
+	for e := range s.within(r) {
+		s.void.add(e.Ordinal, e.Count)
+		s.settled.add(e.Ordinal, e.Count)
+	}
+}
+
+// object is shared anonymous memory, kept in a memfd.
+type object struct {
+	*store
+	file *os.File
+	// hashes tell a save which loaded pages are unchanged. Write protection cannot:
+	// what it noted about a process's writes is gone when that process exits.
+	hashes []atomic.Uint64 // by ordinal
+	// mu is read-locked from finding a page pending until it is marked as loaded.
+	mu sync.RWMutex
+}

@@ -1,0 +1,65 @@
+package pager_test
+
+import (
+	"flag"
+	"math/rand/v2"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/engine/capture"
+	"tidewell/internal/engine/capture/capturetest"
+	"tidewell/internal/engine/image"
+)
+
+var (
+	twinSeeds = flag.Int("twin.seeds", 4, "how many fresh seeds the twin test tries")
+	twinSeed  = flag.Uint64("twin.seed", 0, "a seed to replay")
+)
+
+// A program that maps, moves, discards, protects, forks and writes at random must
+// read the same bytes whether or not it is put to sleep, at any moment.
+func TestSleepingLeavesTheSameMemoryAsATwinThatNeverSlept(t *testing.T) {
+	const rounds = 20
+	programs := []string{compile(t, "twin"), compile(t, "twin", "ballast")}
+	for range *twinSeeds {
+		seed := rand.Uint64()
+		if *twinSeed != 0 {
+			seed = *twinSeed
+		}
+		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
+			t.Parallel()
+			argv := []string{programs[seed%4/3], strconv.FormatUint(seed, 10)}
+			plain, sleeper := capturetest.Boot(t, "/", argv...), capturetest.Boot(t, "/", argv...)
+			require.Equal(t, plain.Line(), sleeper.Line())
+			random := rand.New(rand.NewPCG(seed, 0))
+			disturb := func() {
+				if random.IntN(4) == 0 { // a request cancels this sleep
+					frozen := sleeper.Freeze()
+					require.NoError(t, sleeper.Save(frozen))
+					frozen.Thaw()
+					return
+				}
+				sleeper.Sleep()
+				require.NoError(t, image.Compact(t.Context(), sleeper.Dir, sleeper.Ref, image.Options{}))
+				require.NoError(t, wakeWith(t, sleeper, func(o *capture.RestoreOptions) { o.Eager = random.IntN(12) == 0 }))
+			}
+			for round := range rounds {
+				sleeper.Send("work")
+				if random.IntN(3) == 0 {
+					time.Sleep(time.Duration(random.IntN(4000)) * time.Microsecond) // into the round
+					disturb()
+				}
+				want := plain.Ask("work")
+				require.Regexp(t, "^round ", want)
+				require.Equal(t, want, sleeper.Line(), "round %d", round)
+				if random.IntN(4) != 0 {
+					disturb()
+				}
+			}
+			require.Equal(t, plain.Ask("all"), sleeper.Ask("all"))
+		})
+	}
+}

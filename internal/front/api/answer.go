@@ -1,0 +1,119 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"tidewell/internal/cluster/directory"
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/cluster/placement"
+	"tidewell/internal/cluster/repair"
+	"tidewell/internal/front/route"
+	"tidewell/internal/stack"
+	"tidewell/internal/stack/bundle"
+	"tidewell/internal/user/client"
+)
+
+func failure(status int, format string, args ...any) *client.Error {
+	return &client.Error{Status: status, Message: strings.ToValidUTF8(fmt.Sprintf(format, args...), "?")} // an Event's text must be UTF-8
+}
+
+func badRequest(err error) error { return failure(http.StatusBadRequest, "%v", err) }
+
+// explain gives an error its status, and the user a next step.
+func explain(err error) *client.Error {
+	if explained, ok := errors.AsType[*client.Error](err); ok {
+		return explained
+	}
+	is := func(kinds ...error) bool {
+		return slices.ContainsFunc(kinds, func(kind error) bool { return errors.Is(err, kind) })
+	}
+	switch {
+	case is(route.ErrNoApp):
+		return failure(http.StatusNotFound, "%v; `tidewell ls` lists the apps, and `tidewell deploy` makes one", err)
+	case is(bundle.ErrInvalid, placement.ErrNoSuchNode):
+		return failure(http.StatusBadRequest, "%v", err)
+	case is(stack.ErrDeploying, stack.ErrNoRelease, stack.ErrSleepCancelled, stack.ErrImagesStay, directory.ErrConflict, repair.ErrTooFewNodes):
+		return failure(http.StatusConflict, "%v", err)
+	case is(repair.ErrUnaccounted):
+		return failure(http.StatusConflict, "%v; start them, or give them up with `tidewell remove`", err)
+	case is(stack.ErrUnavailable, stack.ErrUnknown, directory.ErrUnavailable, peer.ErrUnreachable, placement.ErrNoRoom, context.DeadlineExceeded):
+		return failure(http.StatusServiceUnavailable, "%v; see `tidewell nodes`, and try again", err)
+	}
+	return failure(http.StatusInternalServerError, "%v", err)
+}
+
+func (a *API) answering(handler Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if err := handler(w, r); err != nil {
+			explained := explain(err)
+			if explained.Status >= 500 && r.Context().Err() == nil {
+				a.Logger.Warn("API call failed", "method", r.Method, "path", r.URL.Path, "error", err)
+			}
+			writeJSON(w, explained.Status, explained)
+		}
+	})
+}
+
+// Answer writes value as a call's JSON answer, unless err is set.
+func Answer(w http.ResponseWriter, value any, err error) error {
+	if err == nil {
+		writeJSON(w, http.StatusOK, value)
+	}
+	return err
+}
+
+func writeJSON(w http.ResponseWriter, status int, value any) {
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(value) // fails only if the client has gone
+}
+
+// streamed answers with the Events of work. An error before any output is returned
+// instead, so that the call can still be taken to another node.
+func streamed(w http.ResponseWriter, work func(*client.EventWriter) (client.End, error)) error {
+	w.Header().Set("Content-Type", "application/cbor-seq")
+	control := http.NewResponseController(w)
+	events := client.NewEventWriter(impatientWriter{w, control.SetWriteDeadline, control.Flush})
+	end, err := work(events)
+	if err != nil && events.Withdraw() {
+		return err
+	}
+	finish(events, end, err)
+	return nil
+}
+
+// outputPatience is how long a client may leave output unread, while its command waits.
+const outputPatience = 30 * time.Second
+
+type impatientWriter struct {
+	w           io.Writer
+	setDeadline func(time.Time) error
+	flush       func() error // may be nil
+}
+
+func (i impatientWriter) Write(p []byte) (int, error) {
+	_ = i.setDeadline(time.Now().Add(outputPatience))
+	// HTTP/2 resets a stream at its deadline even if nothing is being written.
+	defer func() { _ = i.setDeadline(time.Time{}) }()
+	n, err := i.w.Write(p)
+	if err == nil && i.flush != nil {
+		err = i.flush()
+	}
+	return n, err
+}
+
+func finish(events *client.EventWriter, end client.End, err error) {
+	if err != nil {
+		end = client.End{Error: explain(err)}
+	}
+	_ = events.End(end) // a client that has gone learns nothing, and knows it
+}

@@ -1,0 +1,121 @@
+// Package api serves the calls of package client, behind the token.
+//
+// Any node takes any call. One that acts on a stack is written once, against the
+// local stack manager, and the whole request is forwarded to the stack's home.
+package api
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"net"
+	"net/http"
+	"runtime"
+	"time"
+
+	"tidewell/internal/app"
+	"tidewell/internal/cluster"
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/front/route"
+	"tidewell/internal/front/upstream"
+	"tidewell/internal/host"
+	"tidewell/internal/stack"
+	"tidewell/internal/stack/bundle"
+)
+
+// Options connects the API to its node.
+type Options struct {
+	Cluster *cluster.Cluster
+	Stacks  *stack.Manager
+	Host    *host.Host
+	Bundles *bundle.Store
+	Router  *route.Router
+	// Token may do everything.
+	Token  string
+	Logger *slog.Logger
+}
+
+// API is one node's API.
+type API struct {
+	Options
+	peers     *peer.Transport
+	homes     *upstream.Peers
+	creations *creations
+	// public takes clients' requests, and forwarded those from other nodes.
+	public, forwarded *http.ServeMux
+}
+
+// Handler serves a call. If it fails before it has answered, the error is the answer.
+type Handler func(http.ResponseWriter, *http.Request) error
+
+// New returns an API that already serves other nodes. Server serves clients.
+func New(opts Options) *API {
+	opts.Logger = cmp.Or(opts.Logger, slog.Default())
+	a := &API{Options: opts, peers: opts.Cluster.Peers, public: http.NewServeMux(), forwarded: http.NewServeMux()}
+	a.homes = upstream.NewPeers(a.peers, forwardService)
+	a.creations = newCreations(runtime.NumCPU())
+
+	a.Handle("GET /v1/nodes", a.listNodes)
+	a.Handle("POST /v1/nodes/{node}/drain", a.drain)
+	a.Handle("DELETE /v1/nodes/{node}/drain", a.drain)
+	a.Handle("DELETE /v1/nodes/{node}", a.removeNode)
+	a.Handle("GET /v1/stranded", a.listStranded)
+	a.Handle("POST /v1/stranded/recover", a.recoverStranded)
+	a.Handle(uploadPattern, a.upload)
+	a.Handle("GET /v1/tokens", a.listTokens)
+	a.Handle("POST /v1/tokens", a.createToken)
+	a.Handle("DELETE /v1/tokens/{token}", a.revokeToken)
+	a.Handle("GET /v1/wakes", a.listWakes)
+	a.Handle("GET /v1/apps", a.listApps)
+	a.Handle("GET /v1/apps/{name}/logs", a.logs)
+	a.Handle("POST /v1/apps/{name}/abandon", a.abandon)
+	a.Handle("GET /v1/apps/{name}/domains", a.listDomains)
+	a.Handle("PUT /v1/apps/{name}/domains/{host}", a.addDomain)
+	a.Handle("DELETE /v1/apps/{name}/domains/{host}", a.removeDomain)
+
+	a.handleAtHome("GET /v1/apps/{name}", nil, a.status)
+	a.handleAtHome("DELETE /v1/apps/{name}", nil, a.destroy)
+	a.handleAtHome("POST /v1/apps/{name}/sleep", nil, a.sleep)
+	a.handleAtHome("POST /v1/apps/{name}/move", nil, a.move)
+	a.handleAtHome("GET /v1/apps/{name}/releases", nil, a.releases)
+	a.handleAtHome("POST /v1/apps/{name}/releases", a.createInTurn, a.deploy)
+	a.handleAtHome("POST /v1/apps/{name}/run", nil, a.run)
+	a.handleAtHome("POST /v1/apps/{name}/tunnel/{part}", nil, a.tunnel)
+
+	a.forwarded.Handle("GET /logs/{id}", a.answering(a.serveLogs))
+	peer.Handle(a.peers, summariesCall, a.serveSummaries)
+	peer.Handle(a.peers, wakesCall, a.serveWakes)
+	fromPeers, listener := a.server(a.forwarded), a.peers.Listen(forwardService)
+	go func() { _ = fromPeers.Serve(listener) }() // until the transport is closed
+	return a
+}
+
+// Server returns a new server for clients.
+func (a *API) Server() *http.Server { return a.server(a.public) }
+
+func (a *API) server(handler http.Handler) *http.Server {
+	return &http.Server{
+		Handler: handler, ReadHeaderTimeout: 30 * time.Second, IdleTimeout: 2 * time.Minute,
+		BaseContext: func(net.Listener) context.Context { return a.Cluster.Context() },
+		ErrorLog:    slog.NewLogLogger(a.Logger.Handler(), slog.LevelWarn),
+	}
+}
+
+// Handle adds a call behind the token. A {name} in the pattern is an app's name.
+func (a *API) Handle(pattern string, handler Handler) {
+	a.public.Handle(pattern, a.answering(func(w http.ResponseWriter, r *http.Request) error {
+		name := r.PathValue("name")
+		if err := a.authorize(w, r, name); err != nil {
+			return err
+		}
+		if name != "" {
+			if err := app.CheckName(name); err != nil {
+				return badRequest(err)
+			}
+		}
+		return handler(w, r)
+	}))
+}
+
+// HandleOpen adds something that needs no token, such as a page that asks for one.
+func (a *API) HandleOpen(pattern string, handler http.Handler) { a.public.Handle(pattern, handler) }

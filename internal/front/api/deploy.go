@@ -1,0 +1,208 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"tidewell/internal/app"
+	"tidewell/internal/cluster/directory"
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/host"
+	"tidewell/internal/stack"
+	"tidewell/internal/stack/bundle"
+	"tidewell/internal/user/client"
+	"tidewell/internal/wait"
+)
+
+// upload stores a bundle on this node, from where the deploy that follows fetches it.
+func (a *API) upload(w http.ResponseWriter, r *http.Request) error {
+	digest := r.PathValue("digest")
+	if err := bundle.CheckDigest(digest); err != nil {
+		return badRequest(err)
+	}
+	if _, ok := a.Bundles.Dir(digest); ok {
+		return Answer(w, struct{}{}, nil)
+	}
+	if r.ContentLength > bundle.MaxArchiveBytes {
+		return failure(http.StatusRequestEntityTooLarge, "the upload is %d MiB and the limit is %d: leave files out with .tidewellignore",
+			r.ContentLength>>20, bundle.MaxArchiveBytes>>20)
+	}
+	_, err := a.Bundles.Put(r.Body, digest)
+	return Answer(w, struct{}{}, err)
+}
+
+func readChange(call stackCall) (change client.Change, err error) {
+	decoder := json.NewDecoder(bytes.NewReader(call.body))
+	decoder.DisallowUnknownFields()
+	if err = decoder.Decode(&change); err == nil {
+		err = change.Check()
+	}
+	if err != nil {
+		return change, badRequest(err)
+	}
+	return change, nil
+}
+
+// createIfNew claims the name and makes the stack's log.
+// It finishes the work of a node that died between the two.
+func (a *API) createIfNew(call *stackCall, change client.Change) error {
+	// A client that gives up must not leave a name with no log behind it.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(call.Context()), wakeTimeout)
+	defer cancel()
+	name := call.PathValue("name")
+	entry, err := a.Cluster.Directory.Lookup(ctx, name)
+	if errors.Is(err, directory.ErrNotFound) {
+		entry = directory.App{ID: app.NewID(name)}
+		if change.Home != "" {
+			entry.Replicas, err = a.Cluster.Placement.PickAt(ctx, change.Home)
+		} else {
+			entry.Replicas, err = a.Cluster.Placement.Pick(ctx)
+		}
+		if err == nil {
+			entry, err = a.Cluster.Directory.Claim(ctx, entry)
+		}
+	} else if err == nil && (entry.MovedAt != 0 || a.summaries(ctx, []directory.App{entry})[entry.ID].Epoch != 0) {
+		return nil
+	}
+	if err == nil {
+		err = a.Stacks.Create(ctx, entry.ID, entry.Replicas)
+	}
+	if err != nil {
+		return fmt.Errorf("create %s: %w", name, err)
+	}
+	a.Router.Note(entry)
+	if a.awaitReplica(ctx, entry.ID, entry.Replicas[0]) {
+		call.id, call.home = entry.ID, entry.Replicas[0]
+	}
+	return nil
+}
+
+// awaitReplica gives a node a moment to make its replica. Create needs only a quorum, so
+// without this a preferred home that is a little slow would lose the app to the next.
+func (a *API) awaitReplica(ctx context.Context, id app.ID, node peer.ID) bool {
+	ctx, cancel := context.WithTimeout(ctx, summariesTimeout)
+	defer cancel()
+	for {
+		held, err := peer.Call[map[app.ID]summary](ctx, a.peers, node, summariesCall, []app.ID{id})
+		if err != nil || len(held) > 0 || !wait.For(ctx, 5*time.Millisecond) {
+			return len(held) > 0
+		}
+	}
+}
+
+func (a *API) deploy(w http.ResponseWriter, call stackCall) error {
+	change, err := readChange(call)
+	if err != nil {
+		return err
+	}
+	return streamed(w, func(events *client.EventWriter) (client.End, error) {
+		out, begun, first := events.Stderr(), false, false
+		deploy := func() (app.Release, error) {
+			return a.Stacks.Deploy(call.Context(), call.id, func(current app.Release) (app.Release, error) {
+				begun, first = true, current.Version == 0
+				if change.Home != "" && !first {
+					fmt.Fprintln(out, "Ignoring --node: it places only a new app.")
+				}
+				return a.nextRelease(call, change, current, out)
+			}, stack.DeployOptions{NoStart: change.NoStart, Migrate: change.Code != nil, Out: out})
+		}
+		// A claim gives up early, for a held request's sake. A deploy can wait for slow disks.
+		giveUp := time.Now().Add(findTimeout)
+		release, err := deploy()
+		for errors.Is(err, stack.ErrUnavailable) && !begun && time.Now().Before(giveUp) && wait.For(call.Context(), 200*time.Millisecond) {
+			release, err = deploy()
+		}
+		if err != nil && begun {
+			err = explain(err) // and so final, whatever caused it
+		}
+		if err != nil && first {
+			a.undoCreate(call)
+		}
+		return client.End{Version: release.Version, URL: a.url(call)}, err
+	})
+}
+
+// nextRelease works out the release, and puts its files on a majority of the replicas.
+func (a *API) nextRelease(call stackCall, change client.Change, base app.Release, out io.Writer) (next app.Release, err error) {
+	if change.Rollback != 0 {
+		if base, err = a.earlierRelease(call.id, change.Rollback, base.Version); err != nil {
+			return next, err
+		}
+		change.Note = fmt.Sprintf("rollback to v%d", base.Version)
+	}
+	if next, err = change.Apply(base); err != nil {
+		return next, badRequest(err)
+	}
+	if change.NoStart && change.Code != nil && len(next.Migrate) > 0 {
+		return next, failure(http.StatusBadRequest, "--no-start would skip the Procfile's release line: deploy without one or the other")
+	}
+	ctx, replicas := call.Context(), a.Stacks.Replicas(call.id)
+	if _, err := a.Bundles.Ensure(ctx, next.Bundle, append([]peer.ID{call.entry}, replicas...)); err != nil {
+		return next, err
+	}
+	if change.Code != nil && len(change.Code.Build) > 0 {
+		if next.Bundle, err = a.build(ctx, host.BuildSpec{ID: call.id, Release: next, Argv: change.Code.Build, Output: out}); err != nil {
+			return next, err
+		}
+	}
+	return next, a.Bundles.Replicate(ctx, next.Bundle, replicas)
+}
+
+func (a *API) earlierRelease(id app.ID, version, current int) (app.Release, error) {
+	state, err := a.Stacks.Peek(id)
+	if err != nil {
+		return app.Release{}, err
+	}
+	if version < 0 {
+		version = current - 1
+	}
+	at := slices.IndexFunc(state.Releases, func(r app.Release) bool { return r.Version == version })
+	if at < 0 {
+		return app.Release{}, failure(http.StatusNotFound, "there is no release v%d to go back to: `tidewell releases %s` lists those that are kept", version, id.Name())
+	}
+	return state.Releases[at], nil
+}
+
+// build runs the build command on a copy of the release's files, and stores the result.
+func (a *API) build(ctx context.Context, spec host.BuildSpec) (digest string, err error) {
+	scratch, err := a.Bundles.Scratch()
+	if err != nil {
+		return "", fmt.Errorf("make a folder to build in: %w", err)
+	}
+	defer os.RemoveAll(scratch)
+	spec.Dir = filepath.Join(scratch, "app")
+	if err := a.Bundles.Extract(spec.Release.Bundle, spec.Dir); err != nil {
+		return "", err
+	}
+	if err := a.Host.Build(ctx, spec); err != nil {
+		return "", failure(http.StatusUnprocessableEntity, "%v; the app was not changed", err)
+	}
+	return a.Bundles.PutFolder(spec.Dir)
+}
+
+// undoCreate takes back the name and the log after a first deploy has failed.
+func (a *API) undoCreate(call stackCall) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(call.Context()), wakeTimeout)
+	defer cancel()
+	destroyed, err := a.Stacks.DestroyIfNeverDeployed(ctx, call.id)
+	if destroyed {
+		err = a.freeNames(ctx, call.id)
+	}
+	if err != nil {
+		a.Logger.Warn("app was not removed after its first deploy failed", "stack", call.id, "error", err)
+	}
+}
+
+func (a *API) releases(w http.ResponseWriter, call stackCall) error {
+	releases, err := a.Stacks.Releases(call.Context(), call.id)
+	return Answer(w, append([]app.Release{}, releases...), err)
+}

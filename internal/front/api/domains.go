@@ -1,0 +1,131 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+
+	"tidewell/internal/app"
+	"tidewell/internal/cluster/directory"
+	"tidewell/internal/front/route"
+)
+
+// A domain has two directory keys: route.DomainKey decides who has it, and the app's
+// list finds it again. The list is written first and cleared last, so it never misses one.
+
+const maxDomainsPerApp = 100
+
+func domainListKey(id app.ID) string { return "domains-of/" + string(id) }
+
+// editDomainList stores what edit makes of the app's list, and tries again if it has changed.
+func (a *API) editDomainList(ctx context.Context, id app.ID, edit func([]string) []string) ([]string, error) {
+	dir, key := a.Cluster.Directory, domainListKey(id)
+	for {
+		entry, err := dir.Get(ctx, key)
+		if errors.Is(err, directory.ErrNotFound) {
+			entry, err = directory.Entry{Version: directory.Absent}, nil
+		}
+		if err != nil {
+			return nil, fmt.Errorf("read the app's domains: %w", err)
+		}
+		hosts := edit(strings.Fields(string(entry.Value)))
+		switch value := strings.Join(hosts, " "); {
+		case value == string(entry.Value):
+		case len(hosts) > maxDomainsPerApp:
+			return nil, failure(http.StatusBadRequest, "an app can have %d domains: remove one first", maxDomainsPerApp)
+		case value == "":
+			err = dir.Delete(ctx, key, entry.Version)
+		default:
+			_, err = dir.Put(ctx, key, []byte(value), entry.Version)
+		}
+		if !errors.Is(err, directory.ErrConflict) {
+			return hosts, err
+		}
+	}
+}
+
+func (a *API) domainsOf(ctx context.Context, id app.ID) ([]string, error) {
+	return a.editDomainList(ctx, id, func(hosts []string) []string { return hosts })
+}
+
+func (a *API) listDomains(w http.ResponseWriter, r *http.Request) error {
+	home, err := a.Router.Refresh(r.Context(), r.PathValue("name"))
+	if err != nil {
+		return err
+	}
+	hosts, err := a.domainsOf(r.Context(), home.ID)
+	return Answer(w, append([]string{}, hosts...), err)
+}
+
+func (a *API) readDomainCall(r *http.Request) (app.ID, string, error) {
+	host, err := a.Router.CheckDomain(r.PathValue("host"))
+	if err != nil {
+		return "", "", badRequest(err)
+	}
+	home, err := a.Router.Refresh(r.Context(), r.PathValue("name"))
+	if err != nil {
+		return "", "", err
+	}
+	return home.ID, host, nil
+}
+
+func (a *API) addDomain(w http.ResponseWriter, r *http.Request) error {
+	ctx := r.Context()
+	id, host, err := a.readDomainCall(r)
+	if err != nil {
+		return err
+	}
+	if _, err := a.editDomainList(ctx, id, func(hosts []string) []string {
+		return slices.Compact(slices.Sorted(slices.Values(append(hosts, host))))
+	}); err != nil {
+		return err
+	}
+	for version := directory.Absent; ; {
+		if _, err := a.Cluster.Directory.Put(ctx, route.DomainKey(host), []byte(id), version); !errors.Is(err, directory.ErrConflict) {
+			return Answer(w, struct{}{}, err)
+		}
+		entry, err := a.Cluster.Directory.Get(ctx, route.DomainKey(host))
+		if err != nil {
+			return err
+		}
+		// The holder may be this app already, or one that was destroyed as it added the domain.
+		holder := app.ID(entry.Value)
+		named, err := a.Cluster.Directory.Lookup(ctx, holder.Name())
+		if err != nil && !errors.Is(err, directory.ErrNotFound) {
+			return err
+		}
+		if named.ID == holder && holder != id {
+			return errors.Join(failure(http.StatusConflict, "%s belongs to the app %s: remove it there first", host, holder.Name()), a.releaseDomain(ctx, id, host))
+		}
+		version = entry.Version
+	}
+}
+
+func (a *API) removeDomain(w http.ResponseWriter, r *http.Request) error {
+	id, host, err := a.readDomainCall(r)
+	if err != nil {
+		return err
+	}
+	if hosts, err := a.domainsOf(r.Context(), id); err == nil && !slices.Contains(hosts, host) {
+		return failure(http.StatusNotFound, "%s is not a domain of %s: see `tidewell domains list %[2]s`", host, id.Name())
+	}
+	return Answer(w, struct{}{}, a.releaseDomain(r.Context(), id, host))
+}
+
+// releaseDomain leaves alone a domain that another app has.
+func (a *API) releaseDomain(ctx context.Context, id app.ID, host string) error {
+	entry, err := a.Cluster.Directory.Get(ctx, route.DomainKey(host))
+	if err == nil && app.ID(entry.Value) == id {
+		err = a.Cluster.Directory.Delete(ctx, route.DomainKey(host), entry.Version)
+	}
+	if err != nil && !errors.Is(err, directory.ErrNotFound) {
+		return fmt.Errorf("free %s: %w", host, err)
+	}
+	_, err = a.editDomainList(ctx, id, func(hosts []string) []string {
+		return slices.DeleteFunc(hosts, func(other string) bool { return other == host })
+	})
+	return err
+}

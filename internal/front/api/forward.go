@@ -1,0 +1,176 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"time"
+
+	"tidewell/internal/app"
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/failpoint"
+	"tidewell/internal/front/upstream"
+	"tidewell/internal/stack"
+)
+
+const (
+	forwardService = "api"
+	stackHeader    = "Tidewell-Stack"
+	// movedHeader comes with status 421, from a node that has done nothing because
+	// the node that it names is the home. Zero names none, so the search starts again.
+	movedHeader = "Tidewell-Home"
+
+	maxBodyBytes = 1 << 20
+	findTimeout  = 10 * time.Second
+	wakeTimeout  = time.Minute
+	maxHops      = 5
+)
+
+// stackCall is a request about one stack, on its home.
+type stackCall struct {
+	*http.Request
+	id   app.ID
+	body []byte
+	// entry is the node that the client called, which has what it uploaded.
+	entry peer.ID
+	// home, if set along with id, is where to take the call first.
+	home peer.ID
+}
+
+// homeHandler serves a call on a stack's home. It may return *stack.Elsewhere or
+// stack.ErrUnknown only if it has answered nothing, and can be repeated.
+type homeHandler func(http.ResponseWriter, stackCall) error
+
+// handleAtHome adds a call that runs on the app's home. Prepare, if set, runs first on
+// the node that was called.
+func (a *API) handleAtHome(pattern string, prepare func(*stackCall) error, serve homeHandler) {
+	handler := func(w http.ResponseWriter, call stackCall) error {
+		failpoint.Hit("api.at-home")
+		err := serve(w, call)
+		if errors.Is(err, stack.ErrUnknown) {
+			return &stack.Elsewhere{} // the replica has left since it was found
+		}
+		return err
+	}
+	a.Handle(pattern, func(w http.ResponseWriter, r *http.Request) error {
+		call, err := readCall(w, r, a.peers.Self())
+		if err == nil && prepare != nil {
+			err = prepare(&call)
+		}
+		if err != nil {
+			return err
+		}
+		return a.takeHome(w, call, handler)
+	})
+	a.forwarded.Handle(pattern, a.answering(func(w http.ResponseWriter, r *http.Request) error {
+		entry, _ := peer.ParseID(r.RemoteAddr) // a stream's address is a node's ID
+		call, err := readCall(w, r, entry)
+		if err != nil {
+			return err
+		}
+		call.id = app.ID(r.Header.Get(stackHeader))
+		err = handler(w, call)
+		if moved, ok := errors.AsType[*stack.Elsewhere](err); ok {
+			w.Header().Set(movedHeader, moved.Node.String())
+			return failure(http.StatusMisdirectedRequest, "%v", err)
+		}
+		return err
+	}))
+}
+
+func readCall(w http.ResponseWriter, r *http.Request, entry peer.ID) (stackCall, error) {
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxBodyBytes))
+	if err != nil {
+		return stackCall{}, failure(http.StatusRequestEntityTooLarge, "read the request, of at most %d bytes: %v", maxBodyBytes, err)
+	}
+	return stackCall{Request: r, body: body, entry: entry}, nil
+}
+
+func (a *API) takeHome(w http.ResponseWriter, call stackCall, handler homeHandler) (err error) {
+	if call.home != 0 {
+		err = &stack.Elsewhere{Node: call.home}
+	}
+	var node peer.ID
+	for range maxHops {
+		if moved, ok := errors.AsType[*stack.Elsewhere](err); ok && moved.Node != 0 {
+			node = moved.Node
+		} else if call.id, node, err = a.findHome(call.Request); err != nil {
+			return err
+		}
+		if node == a.peers.Self() {
+			err = handler(w, call)
+		} else {
+			err = a.forward(w, call, node)
+		}
+		if _, moved := errors.AsType[*stack.Elsewhere](err); !moved && !errors.Is(err, upstream.ErrNotSent) {
+			return err
+		}
+	}
+	return fmt.Errorf("%w: its home keeps moving: %w", stack.ErrUnavailable, err)
+}
+
+// findHome wakes the part that a tunnel's path names, because that picks the best home for it.
+func (a *API) findHome(r *http.Request) (app.ID, peer.ID, error) {
+	ask, patience := stack.Ask{}, findTimeout
+	if part := app.Part(r.PathValue("part")); part == app.DB || part == app.Cache {
+		ask, patience = stack.Ask{Wake: part, Cause: causeTunnel}, wakeTimeout
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), patience)
+	defer cancel()
+	guess, err := a.Router.Guess(ctx, r.PathValue("name"))
+	if err != nil {
+		return "", 0, err
+	}
+	home, _, err := a.Router.Locate(ctx, guess, ask)
+	if err != nil {
+		return "", 0, err
+	}
+	return home.ID, home.Node, nil
+}
+
+// callPeer sends a request to another node's API. The exchange ends if that node does.
+func (a *API) callPeer(ctx context.Context, node peer.ID, req *http.Request, read func(context.Context, *upstream.Response) error) error {
+	remote, stop := a.homes.Watch(node)
+	defer stop()
+	ctx, release := upstream.WhileAlive(ctx, remote.Alive)
+	defer release()
+	resp, err := remote.Do(ctx, req, nil)
+	if errors.Is(err, upstream.ErrNotSent) {
+		return err
+	}
+	if err != nil {
+		return failure(http.StatusBadGateway, "lost node %s before it answered; check with `tidewell status`: %v", a.Cluster.Members.Name(node), err)
+	}
+	defer resp.Close()
+	return read(ctx, resp)
+}
+
+func (a *API) forward(w http.ResponseWriter, call stackCall, node peer.ID) error {
+	req := &http.Request{
+		Method: call.Method, URL: call.URL, Host: forwardService,
+		Header: http.Header{stackHeader: {string(call.id)}},
+		Body:   upstream.HeldBody{Reader: bytes.NewReader(call.body)}, ContentLength: int64(len(call.body)),
+	}
+	return a.callPeer(call.Context(), node, req, func(ctx context.Context, resp *upstream.Response) error {
+		if resp.StatusCode == http.StatusMisdirectedRequest {
+			home, _ := peer.ParseID(resp.Header.Get(movedHeader))
+			return &stack.Elsewhere{Node: home}
+		}
+		maps.Copy(w.Header(), resp.Header)
+		if resp.StatusCode == http.StatusSwitchingProtocols {
+			caller, err := upstream.Switch(w)
+			if err == nil {
+				upstream.Splice(ctx, caller, resp.Upgraded())
+			}
+			return err
+		}
+		w.WriteHeader(resp.StatusCode)
+		// The client notices an answer that is cut short: JSON and Events both mark their end.
+		_ = resp.CopyTo(w, func() { _ = http.NewResponseController(w).Flush() })
+		return nil
+	})
+}

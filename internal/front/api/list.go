@@ -1,0 +1,154 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewell/internal/app"
+	"tidewell/internal/cluster/directory"
+	"tidewell/internal/cluster/member"
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/stack"
+	"tidewell/internal/user/client"
+)
+
+const (
+	summariesCall    = "api.summaries"
+	summariesTimeout = 2 * time.Second
+
+	stateUnknown app.State = "unknown"
+)
+
+// summary is what one replica knows of a stack without loading its log.
+type summary struct {
+	State    app.State `cbor:"1,keyasint"`
+	Owner    peer.ID   `cbor:"2,keyasint"`
+	Epoch    uint64    `cbor:"3,keyasint"`
+	Version  int       `cbor:"4,keyasint"`
+	Replicas []peer.ID `cbor:"5,keyasint"`
+}
+
+func summarize(s stack.Status) summary {
+	return summary{State: s.State, Owner: s.Owner, Epoch: s.Epoch, Version: s.Release.Version, Replicas: s.Replicas}
+}
+
+func (a *API) serveSummaries(_ context.Context, _ peer.ID, ids []app.ID) (map[app.ID]summary, error) {
+	known := map[app.ID]summary{}
+	for _, id := range ids {
+		if status, err := a.Stacks.Summary(id); err == nil {
+			known[id] = summarize(status)
+		}
+	}
+	return known, nil
+}
+
+// summaries asks each replica's node once, and keeps for each stack the word of the
+// newest epoch's owner, or failing that of any replica that knows that epoch.
+func (a *API) summaries(ctx context.Context, apps []directory.App) map[app.ID]summary {
+	held := map[peer.ID][]app.ID{}
+	for _, entry := range apps {
+		for _, node := range entry.Replicas {
+			held[node] = append(held[node], entry.ID)
+		}
+	}
+	var mu sync.Mutex // guards best
+	best := map[app.ID]summary{}
+	var calls errgroup.Group
+	calls.SetLimit(128)
+	for node, ids := range held {
+		calls.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, summariesTimeout)
+			defer cancel()
+			known, _ := peer.Call[map[app.ID]summary](ctx, a.peers, node, summariesCall, ids) // the other replicas may answer
+			mu.Lock()
+			defer mu.Unlock()
+			for id, s := range known {
+				if old, ok := best[id]; !ok || s.Epoch > old.Epoch || s.Epoch == old.Epoch && s.Owner == node {
+					best[id] = s
+				}
+			}
+			return nil
+		})
+	}
+	_ = calls.Wait()
+	return best
+}
+
+func readPaging(r *http.Request) (client.Paging, error) {
+	paging := client.Paging{Prefix: r.FormValue("prefix"), After: r.FormValue("after"), Limit: client.MaxPage}
+	if text := r.FormValue("limit"); text != "" {
+		var err error
+		if paging.Limit, err = strconv.Atoi(text); err != nil || paging.Limit < 1 || paging.Limit > client.MaxPage {
+			return paging, failure(http.StatusBadRequest, "bad limit %q: a page holds 1 to %d", text, client.MaxPage)
+		}
+	}
+	return paging, nil
+}
+
+func (a *API) listApps(w http.ResponseWriter, r *http.Request) error {
+	paging, err := readPaging(r)
+	if err != nil {
+		return err
+	}
+	state, node, scan := app.State(r.FormValue("state")), r.FormValue("node"), paging.Limit
+	if state != "" || node != "" {
+		scan = client.MaxPage
+	}
+	apps, err := a.Cluster.Directory.Apps(r.Context(), paging.Prefix, paging.After, scan)
+	if err != nil {
+		return err
+	}
+	page := client.Page[client.App]{Items: []client.App{}}
+	if len(apps) == scan {
+		page.Next = apps[scan-1].ID.Name()
+	}
+	apps = slices.DeleteFunc(apps, func(entry directory.App) bool { return node != "" && !slices.Contains(a.names(entry.Replicas), node) })
+	known := a.summaries(r.Context(), apps)
+	for _, entry := range apps {
+		s, answered := known[entry.ID]
+		item := a.describe(entry.ID, s)
+		if !answered {
+			item.State, item.Replicas, item.Error = stateUnknown, a.names(entry.Replicas), "no replica answers"
+		}
+		if state == "" || item.State == state {
+			if page.Items = append(page.Items, item); len(page.Items) == paging.Limit {
+				page.Next = item.Name
+				break
+			}
+		}
+	}
+	return Answer(w, page, nil)
+}
+
+func (a *API) listNodes(w http.ResponseWriter, r *http.Request) error {
+	paging, err := readPaging(r)
+	if err != nil {
+		return err
+	}
+	state, zone := r.FormValue("state"), r.FormValue("zone")
+	page := client.Page[client.Node]{Items: []client.Node{}}
+	for _, n := range a.Cluster.Members.All() {
+		item := client.Node{Name: n.Name, ID: n.ID.String(), State: "up", Zone: n.Zone, Machine: n.Machine, HTTP: n.HTTPAddr, API: n.APIAddr, Peer: n.PeerAddr}
+		if n.Health != member.Up {
+			item.State = "down"
+		} else if n.Draining {
+			item.State = "draining"
+		}
+		if n.Name <= paging.After || !strings.HasPrefix(n.Name, paging.Prefix) || state != "" && item.State != state || zone != "" && n.Zone != zone {
+			continue
+		}
+		if len(page.Items) == paging.Limit {
+			page.Next = page.Items[paging.Limit-1].Name
+			break
+		}
+		page.Items = append(page.Items, item)
+	}
+	return Answer(w, page, nil)
+}

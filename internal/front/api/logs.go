@@ -1,0 +1,171 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"tidewell/internal/app"
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/front/route"
+	"tidewell/internal/front/upstream"
+	"tidewell/internal/host/applog"
+	"tidewell/internal/user/client"
+	"tidewell/internal/wait"
+)
+
+// A stack's output stays on the node where it was written, so every replica is read.
+
+const (
+	maxLogLines = 100_000
+	// catchUpLines is how far back a follower looks when it connects to a node.
+	catchUpLines = 2000
+	// followGap is how often a follower looks for new replicas, and retries lost ones.
+	followGap = time.Second
+)
+
+// logCursor is the last line that was read from one node: the count-th of its time.
+type logCursor struct {
+	time  time.Time
+	count int
+}
+
+// advance moves the cursor to the next line.
+func (c *logCursor) advance(line applog.Line) {
+	if !line.Time.Equal(c.time) {
+		*c = logCursor{time: line.Time}
+	}
+	c.count++
+}
+
+func (c logCursor) after(other logCursor) bool {
+	return c.time.After(other.time) || c.time.Equal(other.time) && c.count > other.count
+}
+
+func (a *API) logs(w http.ResponseWriter, r *http.Request) error {
+	count, err := strconv.Atoi(r.FormValue("lines"))
+	if err != nil || count < 0 || count > maxLogLines {
+		return failure(http.StatusBadRequest, "bad number of lines %q: use 0 to %d", r.FormValue("lines"), maxLogLines)
+	}
+	home, err := a.Router.Refresh(r.Context(), r.PathValue("name"))
+	if err != nil {
+		return err
+	}
+	if r.Header.Get("Accept") == "application/json" {
+		lines, _ := a.storedLines(r.Context(), home, count)
+		return Answer(w, append([]applog.Line{}, lines...), nil)
+	}
+	return streamed(w, func(events *client.EventWriter) (client.End, error) {
+		lines, cursors := a.storedLines(r.Context(), home, count)
+		err := writeLines(events.Stdout(), lines)
+		if err == nil && r.FormValue("follow") == "true" {
+			err = a.follow(r.Context(), home, cursors, events.Stdout())
+		}
+		return client.End{}, err
+	})
+}
+
+// storedLines returns the last lines from all replicas in order of time, followed by
+// a line for each replica that could not be read.
+func (a *API) storedLines(ctx context.Context, home *route.Home, count int) (lines []applog.Line, cursors map[peer.ID]*logCursor) {
+	cursors = map[peer.ID]*logCursor{}
+	stored, failures := make([][]applog.Line, len(home.Replicas)), make([]error, len(home.Replicas))
+	var reads sync.WaitGroup
+	for i, node := range home.Replicas {
+		cursor := &logCursor{}
+		cursors[node] = cursor
+		reads.Go(func() {
+			failures[i] = a.readLog(ctx, node, home.ID, applog.Query{Tail: max(count, catchUpLines)}, func(line applog.Line) {
+				stored[i] = append(stored[i], line)
+				cursor.advance(line)
+			})
+		})
+	}
+	reads.Wait()
+	lines = slices.Concat(stored...)
+	slices.SortStableFunc(lines, func(x, y applog.Line) int { return x.Time.Compare(y.Time) })
+	lines = lines[max(0, len(lines)-count):]
+	for i, node := range home.Replicas {
+		if failures[i] != nil {
+			text := fmt.Sprintf("node %s does not answer, so any lines written there are missing", a.Cluster.Members.Name(node))
+			lines = append(lines, applog.Line{Time: time.Now(), Source: applog.Platform, Text: text})
+		}
+	}
+	return lines, cursors
+}
+
+// follow writes new lines from wherever the stack runs, until ctx ends or it is destroyed.
+func (a *API) follow(ctx context.Context, home *route.Home, cursors map[peer.ID]*logCursor, out io.Writer) error {
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var reading sync.Map // peer.ID: its reader has the node's cursor to itself
+	for id := home.ID; ; {
+		for _, node := range home.Replicas {
+			if _, busy := reading.LoadOrStore(node, true); busy {
+				continue
+			}
+			if cursors[node] == nil {
+				cursors[node] = &logCursor{}
+			}
+			shown := cursors[node]
+			readers.Go(func() {
+				defer reading.Delete(node)
+				at, caughtUp := logCursor{}, false
+				_ = a.readLog(ctx, node, id, applog.Query{Tail: catchUpLines, Follow: true}, func(line applog.Line) {
+					at.advance(line)
+					if caughtUp = caughtUp || at.after(*shown); caughtUp {
+						*shown = at
+						_ = writeLines(out, []applog.Line{line}) // ctx ends when the client leaves
+					}
+				})
+			})
+		}
+		if !wait.For(ctx, followGap) {
+			return ctx.Err()
+		}
+		if fresh, err := a.Router.Refresh(ctx, id.Name()); errors.Is(err, route.ErrNoApp) || err == nil && fresh.ID != id {
+			return nil
+		} else if err == nil {
+			home = fresh
+		}
+	}
+}
+
+func writeLines(w io.Writer, lines []applog.Line) error {
+	var encoded bytes.Buffer
+	for _, line := range lines {
+		_ = json.NewEncoder(&encoded).Encode(line) // strings and a time always encode
+	}
+	_, err := encoded.WriteTo(w)
+	return err
+}
+
+func (a *API) readLog(ctx context.Context, node peer.ID, id app.ID, q applog.Query, each func(applog.Line)) error {
+	target := fmt.Sprintf("/logs/%s?tail=%d&follow=%t", id, q.Tail, q.Follow)
+	req := &http.Request{Method: http.MethodGet, RequestURI: target, Host: forwardService}
+	return a.callPeer(ctx, node, req, func(_ context.Context, resp *upstream.Response) error {
+		if resp.StatusCode != http.StatusOK {
+			return fmt.Errorf("read log: %s", resp.Status)
+		}
+		return client.ReadLogLines(resp, each)
+	})
+}
+
+// serveLogs reads this node's part of a stack's log for another node.
+func (a *API) serveLogs(w http.ResponseWriter, r *http.Request) error {
+	tail, _ := strconv.Atoi(r.FormValue("tail"))
+	query := applog.Query{Tail: tail, Follow: r.FormValue("follow") == "true"}
+	return a.Host.Logs().Read(r.Context(), app.ID(r.PathValue("id")), query, func(lines []applog.Line) error {
+		return errors.Join(writeLines(w, lines), http.NewResponseController(w).Flush())
+	})
+}

@@ -1,0 +1,118 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewell/internal/cluster/directory"
+	"tidewell/internal/cluster/member"
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/cluster/placement"
+	"tidewell/internal/cluster/repair"
+	"tidewell/internal/user/client"
+)
+
+const (
+	removePingTimeout = 3 * time.Second
+	recoverParallel   = 16
+)
+
+// removeNode gives up, for good, every node of that name that does not answer. So after a wipe
+// the name stands for the node's former self.
+func (a *API) removeNode(w http.ResponseWriter, r *http.Request) error {
+	name := r.PathValue("node")
+	named := a.Cluster.Members.Named(name)
+	if id, err := peer.ParseID(name); len(named) == 0 && err == nil && id.String() == name {
+		named = []member.Node{{ID: id, Health: member.Retired}} // it has left the list, but groups may still name it
+	}
+	if len(named) == 0 {
+		return failure(http.StatusNotFound, "no node is called %q: `tidewell nodes` lists them", name)
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), removePingTimeout)
+	defer cancel()
+	gone := slices.DeleteFunc(named, func(n member.Node) bool { return n.Health == member.Up || a.peers.Ping(ctx, n.ID) == nil })
+	if len(gone) == 0 {
+		return failure(http.StatusConflict, "%s is up: drain it, or switch it off for good and wait until `tidewell nodes` lists it as down", name)
+	}
+	if err := r.Context().Err(); err != nil {
+		return err
+	}
+	return Answer(w, struct{}{}, a.Cluster.Members.Remove(placement.IDs(gone)...))
+}
+
+func strandedName(s repair.Stranded) string {
+	if id, ok := directory.StackOf(s.Group); ok {
+		return id.Name()
+	}
+	shard, _ := directory.ShardOf(s.Group)
+	return fmt.Sprint("directory/", shard)
+}
+
+func (a *API) listStranded(w http.ResponseWriter, r *http.Request) error {
+	found, err := a.Cluster.Repair.FindStranded(r.Context())
+	list := []client.Stranded{}
+	for _, s := range found {
+		item := client.Stranded{Name: strandedName(s), Awaited: []string{}}
+		if s.Survivor != 0 {
+			item.Survivor = a.Cluster.Members.Name(s.Survivor)
+		}
+		for _, id := range s.Awaited {
+			item.Awaited = append(item.Awaited, id.String())
+		}
+		list = append(list, item)
+	}
+	return Answer(w, list, err)
+}
+
+// recoverStranded takes the app's name from the query, so that a token for that app does not allow it.
+func (a *API) recoverStranded(w http.ResponseWriter, r *http.Request) error {
+	name := r.FormValue("only")
+	found, err := a.Cluster.Repair.FindStranded(r.Context())
+	if err != nil {
+		return err
+	}
+	found = slices.DeleteFunc(found, func(s repair.Stranded) bool { return name != "" && strandedName(s) != name })
+	if len(found) == 0 && name != "" {
+		return failure(http.StatusConflict, "%s has its quorum, or no copy at all: `tidewell recover --list` shows what can be recovered", name)
+	}
+	return streamed(w, func(events *client.EventWriter) (client.End, error) {
+		var failed atomic.Int64
+		// Shards go first, as a stack's recovery ends with a write to the directory.
+		for _, shards := range []bool{true, false} {
+			var recoveries errgroup.Group
+			recoveries.SetLimit(recoverParallel)
+			for _, s := range found {
+				if _, isShard := directory.ShardOf(s.Group); isShard == shards {
+					recoveries.Go(func() error {
+						if !a.recoverOne(r.Context(), s, events.Stderr()) {
+							failed.Add(1)
+						}
+						return nil
+					})
+				}
+			}
+			_ = recoveries.Wait()
+		}
+		if failed.Load() > 0 {
+			return client.End{}, failure(http.StatusConflict, "%d of %d were not recovered", failed.Load(), len(found))
+		}
+		return client.End{}, nil
+	})
+}
+
+func (a *API) recoverOne(ctx context.Context, s repair.Stranded, out io.Writer) bool {
+	survivor, err := a.Cluster.Repair.Recover(ctx, s)
+	if err != nil {
+		fmt.Fprintf(out, "%s: %v\n", strandedName(s), err)
+	} else {
+		fmt.Fprintf(out, "%s: recovered from %s\n", strandedName(s), a.Cluster.Members.Name(survivor))
+	}
+	return err == nil
+}

@@ -1,0 +1,136 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"tidewell/internal/app"
+	"tidewell/internal/front/upstream"
+	"tidewell/internal/host"
+	"tidewell/internal/stack"
+	"tidewell/internal/user/client"
+	"tidewell/internal/wait"
+)
+
+const (
+	causeTunnel = "tunnel"
+	pingEvery   = time.Second
+)
+
+func switchToStream(w http.ResponseWriter) (upstream.Stream, error) {
+	w.Header().Set("Connection", "Upgrade")
+	w.Header().Set("Upgrade", client.Protocol)
+	return upstream.Switch(w)
+}
+
+// tunnel joins the caller to the database or the cache. Every reply passes the gate.
+func (a *API) tunnel(w http.ResponseWriter, call stackCall) error {
+	part := app.Part(call.PathValue("part"))
+	if part != app.DB && part != app.Cache {
+		return failure(http.StatusBadRequest, "no tunnel leads to %q: use %s or %s", part, app.DB, app.Cache)
+	}
+	waking, cancel := context.WithTimeout(call.Context(), wakeTimeout)
+	defer cancel()
+	pass, err := a.Stacks.Admit(waking, stack.Ask{ID: call.id, Wake: part, Cause: causeTunnel})
+	if err != nil {
+		return err
+	}
+	defer pass.Done()
+	pass.Streams()
+	server, err := pass.Dial(waking)
+	if err != nil {
+		return fmt.Errorf("connect to %s: %w", part, err)
+	}
+	defer server.Close()
+	caller, err := switchToStream(w)
+	if err == nil {
+		upstream.Splice(pass.Context(), caller, upstream.Gated(pass.Context(), server, pass.Confirm))
+	}
+	return err
+}
+
+// run runs a command, with Events going both ways: the caller's carry its input.
+func (a *API) run(w http.ResponseWriter, call stackCall) error {
+	var command client.Command
+	if err := json.Unmarshal([]byte(call.URL.Query().Get("command")), &command); err != nil || len(command.Argv) == 0 {
+		return failure(http.StatusBadRequest, "no command was given")
+	}
+	spec := host.RunSpec{Argv: command.Argv}
+	if command.Tools {
+		releases, err := a.Stacks.Releases(call.Context(), call.id)
+		if err != nil {
+			return err
+		}
+		if len(releases) > 0 {
+			spec.Release = releases[len(releases)-1]
+			spec.Release.OwnRoot, spec.Release.WorkDir, spec.Release.ImageEnv, spec.Release.Env = false, "", nil, nil
+		}
+	}
+	guest, err := a.Stacks.AdmitGuest(call.Context(), call.id) // first, while the call can still go elsewhere
+	if err != nil {
+		return err
+	}
+	caller, err := switchToStream(w)
+	if err != nil {
+		guest.Leave()
+		return err
+	}
+	defer caller.Close()
+
+	ctx, kill := context.WithCancel(call.Context())
+	defer kill()
+	input, feed := io.Pipe()
+	defer input.Close()
+	callerLeft := make(chan struct{})
+	go func() {
+		defer close(callerLeft)
+		defer kill()
+		// Input that is cut off never reaches its end, where a command would take it for whole.
+		if _, err := client.ReadEvents(caller, lenientWriter{feed}, nil); err == nil {
+			_ = feed.Close()
+			_, _ = io.Copy(io.Discard, caller)
+		}
+	}()
+	events := client.NewEventWriter(impatientWriter{caller, caller.SetWriteDeadline, nil})
+	go func() { // behind input that the command leaves unread, only a write shows that the caller has left
+		for wait.For(ctx, pingEvery) && events.Ping() == nil {
+		}
+		kill()
+	}()
+	spec.Stdin, spec.Stdout, spec.Stderr = input, killOnError{events.Stdout(), kill}, killOnError{events.Stderr(), kill}
+	exit, err := guest.Run(ctx, spec)
+	guest.Leave()
+	finish(events, client.End{Exit: exit}, err)
+
+	// Closing with input unread would reset the connection, and could lose the End.
+	_ = input.Close()
+	_ = caller.SetReadDeadline(time.Now().Add(findTimeout))
+	<-callerLeft
+	return nil
+}
+
+// lenientWriter drops what a command no longer reads.
+type lenientWriter struct{ io.Writer }
+
+func (l lenientWriter) Write(p []byte) (int, error) {
+	_, _ = l.Writer.Write(p)
+	return len(p), nil
+}
+
+// killOnError ends a command whose output is being lost.
+type killOnError struct {
+	w    io.Writer
+	kill func()
+}
+
+func (k killOnError) Write(p []byte) (int, error) {
+	n, err := k.w.Write(p)
+	if err != nil {
+		k.kill()
+	}
+	return n, err
+}

@@ -1,0 +1,64 @@
+package api
+
+import (
+	"cmp"
+	"net"
+	"net/http"
+
+	"tidewell/internal/app"
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/user/client"
+)
+
+func (a *API) status(w http.ResponseWriter, call stackCall) error {
+	found, err := a.Stacks.Status(call.Context(), call.id)
+	if err != nil {
+		return err
+	}
+	status := client.Status{
+		App: a.describe(call.id, summarize(found)), ID: call.id, URL: a.url(call), Epoch: found.Epoch,
+		AwakeBecause: found.AwakeBecause, Parts: map[app.Part]app.State{}, Details: found.Parts,
+	}
+	for part, detail := range found.Parts {
+		status.Parts[part] = detail.State
+		if wake := found.LastWake; wake != nil && detail.Origin == "" {
+			last := wake.Parts[part]
+			last.State, last.Note = detail.State, cmp.Or(detail.Note, last.Note)
+			status.Details[part] = last
+		}
+	}
+	if found.LastWake != nil && found.State != app.Asleep && found.State != app.Stopped {
+		status.WokenBy = found.LastWake.Cause
+	}
+	return Answer(w, status, nil)
+}
+
+func (a *API) describe(id app.ID, s summary) client.App {
+	described := client.App{Name: id.Name(), State: s.State, Version: s.Version, Replicas: a.names(s.Replicas)}
+	if s.Owner != 0 {
+		described.Owner = a.Cluster.Members.Name(s.Owner)
+	}
+	return described
+}
+
+func (a *API) names(nodes []peer.ID) []string {
+	names := make([]string, len(nodes))
+	for i, node := range nodes {
+		names[i] = a.Cluster.Members.Name(node)
+	}
+	return names
+}
+
+// url returns where the node that the client called serves the app.
+func (a *API) url(call stackCall) string {
+	host := a.Router.Host(call.id.Name())
+	entry, _ := a.Cluster.Members.Get(call.entry)
+	if _, port, err := net.SplitHostPort(entry.HTTPAddr); err == nil && port != "80" {
+		host = net.JoinHostPort(host, port)
+	}
+	return "http://" + host + "/"
+}
+
+func (a *API) sleep(w http.ResponseWriter, call stackCall) error {
+	return Answer(w, struct{}{}, a.Stacks.Sleep(call.Context(), call.id))
+}

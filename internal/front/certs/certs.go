@@ -1,0 +1,123 @@
+// Package certs provides the certificates for HTTPS: the operator's own, and those
+// that an ACME server issues for a host name on its first handshake. Issued
+// certificates and challenges live in the directory, so any node serves any name.
+package certs
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"os"
+
+	"github.com/caddyserver/certmagic"
+	"go.uber.org/zap"
+	"go.uber.org/zap/zapcore"
+
+	"tidewell/internal/cluster/directory"
+)
+
+// Config is the node's flags for certificates.
+type Config struct {
+	TLSCert   []string `name:"tls-cert" type:"path" placeholder:"FILE" help:"Your own certificate chain, in PEM. Repeat for more."`
+	TLSKey    []string `name:"tls-key" type:"path" placeholder:"FILE" help:"The key of each --tls-cert, in the same order."`
+	ACMEEmail string   `name:"acme-email" help:"Get other certificates by ACME under this address, agreeing to the issuer's terms."`
+	ACMEURL   string   `name:"acme-url" help:"The issuer's ACME directory. Default: Let's Encrypt."`
+	ACMERoot  string   `name:"acme-root" type:"path" placeholder:"FILE" help:"Certificates to trust for --acme-url, in PEM."`
+}
+
+// Source picks the certificate for each handshake.
+type Source struct {
+	config Config
+	own    []tls.Certificate
+	roots  *x509.CertPool
+
+	cache  *certmagic.Cache
+	magic  *certmagic.Config
+	issuer *certmagic.ACMEIssuer
+}
+
+// Load reads the files that config names.
+func Load(config Config) (*Source, error) {
+	if len(config.TLSCert) != len(config.TLSKey) {
+		return nil, errors.New("give one --tls-key for each --tls-cert")
+	}
+	if len(config.TLSCert) == 0 && config.ACMEEmail == "" {
+		return nil, errors.New("TLS needs certificates: add --acme-email, or --tls-cert and --tls-key")
+	}
+	s := &Source{config: config}
+	for i, file := range config.TLSCert {
+		pair, err := tls.LoadX509KeyPair(file, config.TLSKey[i])
+		if err != nil {
+			return nil, fmt.Errorf("load --tls-cert %s: %w", file, err)
+		}
+		s.own = append(s.own, pair)
+	}
+	if config.ACMERoot != "" {
+		pem, err := os.ReadFile(config.ACMERoot)
+		if s.roots = x509.NewCertPool(); !s.roots.AppendCertsFromPEM(pem) {
+			return nil, errors.Join(fmt.Errorf("no certificate in --acme-root %s", config.ACMERoot), err)
+		}
+	}
+	return s, nil
+}
+
+// StartACME turns on issuing, if it is configured, for the host names that served
+// returns nil for. The ports are those on which this node already listens.
+func (s *Source) StartACME(dir *directory.Directory, httpPort, httpsPort int, served func(context.Context, string) error) {
+	if s.config.ACMEEmail == "" {
+		return
+	}
+	encoding := zap.NewProductionEncoderConfig()
+	encoding.TimeKey, encoding.EncodeTime, encoding.EncodeLevel = slog.TimeKey, zapcore.RFC3339NanoTimeEncoder, zapcore.CapitalLevelEncoder
+	logger := zap.New(zapcore.NewCore(zapcore.NewJSONEncoder(encoding), os.Stderr, zap.InfoLevel))
+	s.cache = certmagic.NewCache(certmagic.CacheOptions{
+		Capacity: 10_000, Logger: logger,
+		GetConfigForCert: func(certmagic.Certificate) (*certmagic.Config, error) { return s.magic, nil },
+	})
+	s.magic = certmagic.New(s.cache, certmagic.Config{
+		Storage: &storage{directory: dir}, Logger: logger, OnDemand: &certmagic.OnDemandConfig{DecisionFunc: served},
+	})
+	url := cmp.Or(s.config.ACMEURL, certmagic.LetsEncryptProductionCA)
+	s.issuer = certmagic.NewACMEIssuer(s.magic, certmagic.ACMEIssuer{
+		CA: url, Email: s.config.ACMEEmail, Agreed: true, TrustedRoots: s.roots,
+		AltHTTPPort: httpPort, AltTLSALPNPort: httpsPort, Logger: logger,
+	})
+	s.magic.Issuers = []certmagic.Issuer{s.issuer}
+}
+
+// TLSConfig returns a server's configuration.
+func (s *Source) TLSConfig() *tls.Config {
+	return &tls.Config{GetCertificate: s.certificate, NextProtos: []string{"h2", "http/1.1", "acme-tls/1"}}
+}
+
+func (s *Source) certificate(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+	for i := range s.own {
+		if hello.SupportsCertificate(&s.own[i]) == nil {
+			return &s.own[i], nil
+		}
+	}
+	if s.magic == nil {
+		return nil, fmt.Errorf("no certificate for %q", hello.ServerName)
+	}
+	return s.magic.GetCertificate(hello)
+}
+
+// AnswerChallenges answers the ACME challenges of any node, and passes the rest to next.
+func (s *Source) AnswerChallenges(next http.Handler) http.Handler {
+	if s.issuer == nil {
+		return next
+	}
+	return s.issuer.HTTPChallengeHandler(next)
+}
+
+// Close stops renewing certificates.
+func (s *Source) Close() {
+	if s.cache != nil {
+		s.cache.Stop()
+	}
+}

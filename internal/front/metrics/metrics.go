@@ -1,0 +1,99 @@
+// Package metrics exports a node's figures to Prometheus. No label names an app,
+// so the number of series does not grow with the fleet.
+package metrics
+
+import (
+	"cmp"
+	"net/http"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"tidewell/internal/cluster"
+	"tidewell/internal/cluster/member"
+	"tidewell/internal/front/proxy"
+	"tidewell/internal/stack"
+)
+
+// Metrics collects one node's figures.
+type Metrics struct {
+	registry  *prometheus.Registry
+	define    promauto.Factory
+	requests  *prometheus.CounterVec
+	waited    *prometheus.HistogramVec
+	starts    *prometheus.CounterVec
+	readBytes prometheus.Counter
+	faults    prometheus.Counter
+}
+
+// New returns metrics with the counters that events feed. Watch adds the gauges.
+func New() *Metrics {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	define := promauto.With(prometheus.WrapRegistererWithPrefix("tidewell_", registry))
+	return &Metrics{
+		registry: registry, define: define,
+		requests: define.NewCounterVec(prometheus.CounterOpts{
+			Name: "requests_total", Help: "Requests that entered at this node, by outcome.",
+		}, []string{"outcome"}),
+		waited: define.NewHistogramVec(prometheus.HistogramOpts{
+			Name: "request_wait_seconds", Help: "Time to the app's response header, by the kind of wake waited for.",
+			Buckets: []float64{.001, .005, .01, .025, .05, .1, .15, .25, .5, 1, 2.5, 5, 10},
+		}, []string{"wake"}),
+		starts: define.NewCounterVec(prometheus.CounterOpts{
+			Name: "part_starts_total", Help: "Parts that came up for the first request of a wake, by origin.",
+		}, []string{"part", "origin"}),
+		readBytes: define.NewCounter(prometheus.CounterOpts{Name: "wake_read_bytes_total", Help: "Image bytes read for first requests."}),
+		faults:    define.NewCounter(prometheus.CounterOpts{Name: "wake_faults_total", Help: "Page faults served for first requests."}),
+	}
+}
+
+// Watch adds the figures that are read from the node at each scrape.
+func (m *Metrics) Watch(c *cluster.Cluster, stacks *stack.Manager) {
+	gauge := func(name, help string, read func() int) {
+		m.define.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(read()) })
+	}
+	gauge("replicas", "Stacks with a replica on this node.", func() int { return len(stacks.Held()) })
+	gauge("stacks_awake", "Stacks that run on this node.", stacks.Awake)
+	gauge("peer_connections", "Open connections to other nodes.", func() int { return c.Peers.Stats().Connections })
+	gauge("nodes", "Nodes in the cluster, as this one knows.", c.Members.Count)
+	gauge("nodes_down", "Nodes that gossip says are down.", func() (down int) {
+		for _, node := range c.Members.All() {
+			if node.Health != member.Up {
+				down++
+			}
+		}
+		return down
+	})
+	m.define.NewCounterFunc(prometheus.CounterOpts{Name: "peer_messages_total", Help: "Messages and calls sent to other nodes."}, func() float64 {
+		stats := c.Peers.Stats()
+		return float64(stats.MessagesSent + stats.CallsSent)
+	})
+}
+
+// ObserveRequest is proxy.Options.Observe.
+func (m *Metrics) ObserveRequest(o proxy.Observation) {
+	m.requests.WithLabelValues(string(o.Outcome)).Inc()
+	if o.Outcome == proxy.Forwarded {
+		m.waited.WithLabelValues(cmp.Or(o.Wake, "none")).Observe(o.Waited.Seconds())
+	}
+}
+
+// ObserveWake is stack.Options.OnWake.
+func (m *Metrics) ObserveWake(wake stack.Wake) {
+	for name, part := range wake.Parts {
+		if part.Origin != "" {
+			m.starts.WithLabelValues(string(name), string(part.Origin)).Inc()
+			m.readBytes.Add(float64(part.BytesRead))
+			m.faults.Add(float64(part.Faults))
+		}
+	}
+}
+
+// Serve answers a scrape.
+func (m *Metrics) Serve(w http.ResponseWriter, r *http.Request) error {
+	promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{}).ServeHTTP(w, r)
+	return nil
+}

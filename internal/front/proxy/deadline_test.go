@@ -1,0 +1,64 @@
+package proxy_test
+
+import (
+	"context"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/front/proxy"
+	"tidewell/internal/stack"
+)
+
+func neverWakes(ctx context.Context) (stack.Answer, error) {
+	<-ctx.Done()
+	return stack.Answer{}, ctx.Err()
+}
+
+func TestTimeInTheKernelsQueueCountsTowardsARefusal(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 0, echo)
+	r.locate = neverWakes
+	r.lag.Store(int64(2 * time.Second))
+	began := time.Now()
+	resp, _ := r.post("/", "late")
+	requireOutcome(t, resp, http.StatusServiceUnavailable, proxy.Refused)
+	require.Less(t, time.Since(began), 5*time.Second)
+}
+
+func TestARequestThatQueuedForFiveSecondsIsServedButNeverRefused(t *testing.T) {
+	for status, locate := range map[int]func(context.Context) (stack.Answer, error){
+		http.StatusOK:             func(context.Context) (stack.Answer, error) { return stack.Answer{Node: homeID, Ready: true}, nil },
+		http.StatusGatewayTimeout: func(context.Context) (stack.Answer, error) { return stack.Answer{}, stack.ErrNoRelease },
+	} {
+		t.Run(http.StatusText(status), func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, 0, echo)
+			r.locate = locate
+			r.lag.Store(int64(5200 * time.Millisecond))
+			resp, _ := r.post("/", "late")
+			require.Equal(t, status, resp.StatusCode)
+			require.Equal(t, status != http.StatusOK, resp.Header.Get("Retry-After") != "", "it was not sent")
+		})
+	}
+}
+
+// The entry stalls past the 5 s while it holds the request, and the app is up by then.
+func TestARequestThatCanNoLongerBeRefusedIsForwarded(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 0, echo)
+	var stalled atomic.Bool
+	r.admit = func() error {
+		if stalled.Swap(true) {
+			return nil
+		}
+		time.Sleep(5 * time.Second)
+		return context.DeadlineExceeded
+	}
+	_, body := r.post("/", "late")
+	require.Equal(t, "late", body)
+	require.EqualValues(t, 1, r.reached.Load())
+}

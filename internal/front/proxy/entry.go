@@ -1,0 +1,134 @@
+package proxy
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+
+	"tidewell/internal/app"
+	"tidewell/internal/front/route"
+	"tidewell/internal/stack"
+	"tidewell/internal/wait"
+)
+
+// retryGap spaces the tries of a request that homes keep turning away.
+const retryGap = 20 * time.Millisecond
+
+// ServeHTTP is the entry side.
+func (p *Proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	x := &exchange{w: w, r: r, observe: p.opts.Observe, began: time.Now()}
+	if r.Method == http.MethodConnect {
+		x.report(x.answer(Invalid, http.StatusMethodNotAllowed, "This is not a forward proxy."))
+		return
+	}
+	if !fitsHTTP1(r) {
+		x.report(x.answer(Invalid, http.StatusBadRequest, "The request's method, path or host is malformed."))
+		return
+	}
+	prepareRequest(r, p.opts.TrustedProxies)
+	if err := x.takeBody(); err != nil {
+		x.report(x.answer(Invalid, http.StatusBadRequest, "The request's body did not arrive whole."))
+		return
+	}
+	hold, cancel := x.hold(holdTime, p.lateness.recent())
+	defer cancel()
+	err := p.deliver(hold, x)
+	if err != nil && isRefusal(err) && x.tooLateToRefuse() && x.rewind() {
+		// The node has stalled. Forwarding the request is the one way left to keep the promise.
+		again, cancel := context.WithTimeout(r.Context(), holdTime)
+		defer cancel()
+		err = p.deliver(again, x)
+	}
+	if err != nil {
+		outcome := x.fail(err)
+		x.report(outcome)
+		if (outcome == Refused || outcome == Unknown) && r.Context().Err() == nil {
+			p.failureLog.Do(func() { p.opts.Logger.Warn("request failed", "app", x.name, "outcome", outcome, "error", err) })
+		}
+	}
+}
+
+// deliver returns nil once the app's response has been passed on. It tries again
+// only after a failure that proves that the request was not sent.
+func (p *Proxy) deliver(hold context.Context, x *exchange) error {
+	name, only, err := p.opts.Router.Resolve(hold, x.r.Host)
+	if err != nil {
+		return notSent{err}
+	}
+	x.name = name
+	x.ask = stack.Ask{Wake: app.Web, Cause: "request", Path: x.r.URL.Path}
+	for tries := 0; ; tries++ {
+		// A streamed body can be offered only once, so its home is always asked first.
+		if err = p.offer(hold, x, only, tries > 0 || x.streamed != nil); err == nil {
+			return nil
+		}
+		elsewhere := wasNotSent(err) && mayBeElsewhere(err)
+		if x.home == nil {
+			return err
+		} else if elsewhere || !wasNotSent(err) { // a refusal says nothing against the home, and asking adds to its load
+			x.home.Doubt()
+		}
+		if !elsewhere || !x.rewind() || !wait.For(hold, time.Duration(tries)*retryGap) {
+			return err
+		}
+	}
+}
+
+// offer sends the request to its app's home, which it leaves in x.home. If only is set, no other app will do.
+func (p *Proxy) offer(hold context.Context, x *exchange, only app.ID, askFirst bool) error {
+	x.home = nil
+	if err := p.lobby.enter(hold, x); err != nil {
+		return notSent{err}
+	}
+	defer p.lobby.leave(x)
+	p.lateness.sample()
+	if !askFirst {
+		x.home = p.trustedHome(hold, x.name)
+	}
+	if x.home == nil {
+		if err := p.locate(hold, x); err != nil {
+			return notSent{err}
+		}
+	}
+	if x.ask.ID = x.home.ID; only != "" && only != x.home.ID {
+		return notSent{route.ErrNoApp}
+	}
+	if x.home.Node == p.opts.Peers.Self() {
+		return p.sendToApp(hold, x)
+	}
+	return p.sendToHome(hold, x)
+}
+
+// trustedHome returns nil unless the app has just answered, on a node that is still there.
+func (p *Proxy) trustedHome(hold context.Context, name string) *route.Home {
+	if home := p.opts.Router.Trusted(name); home != nil && (home.Node == p.opts.Peers.Self() || p.opts.Router.IsAlive(hold, home)) {
+		return home
+	}
+	return nil
+}
+
+// locate holds the request until its app is awake somewhere.
+func (p *Proxy) locate(hold context.Context, x *exchange) error {
+	guess, err := p.opts.Router.Guess(hold, x.name)
+	if err != nil {
+		return err
+	}
+	lookedUp := time.Since(x.began)
+	if guess.Node != p.opts.Peers.Self() {
+		go p.warm(hold, guess.Node)
+	}
+	home, answer, err := p.opts.Router.Locate(hold, guess, x.ask)
+	if err != nil {
+		return err
+	}
+	if answer.Health {
+		return stack.ErrHealthy
+	}
+	x.home = home
+	if answer.Wake != "" {
+		x.noteWake(answer.Wake, fmt.Sprintf("lookup;dur=%.2f, held;dur=%.2f", lookedUp.Seconds()*1000, time.Since(x.began).Seconds()*1000))
+		x.noteWake(answer.Wake, answer.Timing)
+	}
+	return nil
+}

@@ -1,0 +1,88 @@
+package proxy
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"tidewell/internal/app"
+	"tidewell/internal/front/upstream"
+	"tidewell/internal/stack"
+)
+
+// timingHeader carries the wake's Server-Timing from home to entry, apart from the app's own.
+const timingHeader = "Tidewell-Timing"
+
+// serveHome serves a request that another node's proxy has sent here.
+func (p *Proxy) serveHome(w http.ResponseWriter, r *http.Request) {
+	id, millis, _ := strings.Cut(r.Header.Get(forwardHeader), " ")
+	left, _ := strconv.Atoi(millis) // without a time the request is refused
+	x := &exchange{w: w, r: r, began: time.Now(), forEntry: true, offered: true}
+	x.ask = stack.Ask{ID: app.ID(id), Wake: app.Web, Cause: "request", Path: r.URL.Path}
+	x.name = x.ask.ID.Name()
+	if err := x.takeBody(); err != nil {
+		x.fail(notSent{err})
+		return
+	}
+	hold, cancel := x.hold(time.Duration(left)*time.Millisecond, 0) // the entry watches the 5 s
+	defer cancel()
+	if err := p.lobby.enter(hold, x); err != nil {
+		x.fail(notSent{err})
+		return
+	}
+	defer p.lobby.leave(x)
+	switch err := p.sendToApp(hold, x); {
+	case err == nil:
+	case wasNotSent(err) && mayBeElsewhere(err):
+		x.answer(misdirected, http.StatusServiceUnavailable, "")
+	default:
+		x.fail(err)
+		if !errors.Is(err, stack.ErrHealthy) && r.Context().Err() == nil {
+			p.failureLog.Do(func() { p.opts.Logger.Warn("forwarded request failed", "app", x.name, "error", err) })
+		}
+	}
+}
+
+// sendToApp sends the request to the app on this node, and passes its response on.
+func (p *Proxy) sendToApp(hold context.Context, x *exchange) error {
+	// A request that waited here for a wake would be lost with this node. The entry can wait in its place.
+	ask := x.ask
+	ask.IfRunning = x.canRewind()
+	pass, err := p.opts.Admit(hold, ask)
+	if err != nil {
+		return notSent{err}
+	}
+	defer pass.Done()
+	conn, err := pass.Transport().Get(hold)
+	if err != nil {
+		if pass.Context().Err() != nil {
+			err = fmt.Errorf("%w: %w", upstream.ErrServerGone, err)
+		}
+		return notSent{err}
+	}
+	p.lobby.leave(x)
+	ctx, release := upstream.WhileAlive(x.r.Context(), pass.Context())
+	defer release()
+	delete(x.r.Header, forwardHeader)
+	conn.Meanwhile = pass.ConfirmAhead
+	resp, err := conn.Do(ctx, x.r, pass.Confirm)
+	if err != nil {
+		return err
+	}
+	defer resp.Close()
+	if isStream(resp.Response) {
+		pass.Streams()
+	}
+	x.noteWake(pass.Wake())
+	return x.relay(ctx, resp)
+}
+
+// isStream reports whether a response may go on for ever.
+func isStream(resp *http.Response) bool {
+	kind, _, _ := strings.Cut(resp.Header.Get("Content-Type"), ";")
+	return resp.StatusCode == http.StatusSwitchingProtocols || strings.EqualFold(strings.TrimSpace(kind), "text/event-stream")
+}

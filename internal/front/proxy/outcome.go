@@ -1,0 +1,104 @@
+package proxy
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"strconv"
+
+	"tidewell/internal/front/route"
+	"tidewell/internal/front/upstream"
+	"tidewell/internal/pace"
+	"tidewell/internal/stack"
+)
+
+// Headers that only the platform sets.
+const (
+	// WakeHeader is "image" or "cold" on a response that waited for a wake.
+	WakeHeader = "Tidewell-Wake"
+	// ErrorHeader holds the Outcome of a request that the app did not answer.
+	ErrorHeader = "Tidewell-Error"
+)
+
+// Outcome is how a request ended.
+type Outcome string
+
+// The outcomes.
+const (
+	Forwarded Outcome = "forwarded" // the app answered
+	Refused   Outcome = "refused"   // 503: it did not reach the app
+	Unknown   Outcome = "unknown"   // 502 or 504: it may have
+	NoApp     Outcome = "no-app"    // 404
+	Invalid   Outcome = "invalid"   // 400 or 405
+	Healthy   Outcome = "healthy"   // 200 for the health path of a sleeping app
+
+	// misdirected is a home's refusal after which the entry should look for the app again.
+	misdirected Outcome = "misdirected"
+)
+
+var (
+	errTooManyHeld = errors.New("too many requests are held")
+	errMisdirected = errors.New("the app's last home turned the request away")
+	errHomeRefused = errors.New("the app's home refused the request")
+)
+
+// notSent is a failure after which no byte of the request has reached the app, and
+// none will. Any other failure to forward leaves that open.
+type notSent struct{ error }
+
+func (n notSent) Unwrap() error { return n.error }
+
+func wasNotSent(err error) bool {
+	_, held := errors.AsType[notSent](err)
+	return held || errors.Is(err, upstream.ErrNotSent)
+}
+
+// isRefusal reports whether err, in time, would be answered with 503.
+func isRefusal(err error) bool {
+	return wasNotSent(err) && !errors.Is(err, stack.ErrHealthy) && !errors.Is(err, route.ErrNoApp)
+}
+
+// mayBeElsewhere reports whether a request that was not sent could succeed at another home.
+func mayBeElsewhere(err error) bool {
+	return route.Passing(err) || errors.Is(err, errMisdirected) || errors.Is(err, upstream.ErrServerGone)
+}
+
+// fail answers a request that the app did not. The text names no internals, as anyone
+// may read it; the node's log has the cause.
+func (x *exchange) fail(err error) Outcome {
+	switch {
+	case !wasNotSent(err):
+		return x.answer(Unknown, http.StatusBadGateway, "The app or its node failed before it answered. The request may have taken effect.")
+	case errors.Is(err, stack.ErrHealthy):
+		return x.answer(Healthy, http.StatusOK, "ok")
+	case errors.Is(err, route.ErrNoApp):
+		return x.answer(NoApp, http.StatusNotFound, "No app is served at this host name.")
+	case x.tooLateToRefuse():
+		// Only a stalled node gets here. A 503 is promised within 5 s, and 504 promises nothing.
+		x.w.Header().Set("Retry-After", "1")
+		return x.answer(Unknown, http.StatusGatewayTimeout, "The node stalled. The request did not reach the app, and can be sent again.")
+	}
+	x.w.Header().Set("Retry-After", "1")
+	reason := "The app is not available."
+	if errors.Is(err, errTooManyHeld) || errors.Is(err, pace.ErrBusy) {
+		reason = "Too many requests are waiting."
+	} else if errors.Is(err, context.DeadlineExceeded) {
+		reason = "The app is not ready yet."
+	}
+	return x.answer(Refused, http.StatusServiceUnavailable, reason+" The request did not reach it, and can be sent again.")
+}
+
+func (x *exchange) answer(outcome Outcome, status int, text string) Outcome {
+	if outcome != Healthy {
+		x.w.Header().Set(ErrorHeader, string(outcome))
+	}
+	x.w.Header().Set("Cache-Control", "no-store")
+	x.closeIfBodyUnread()
+	x.w.Header().Set("Content-Type", "text/plain; charset=utf-8")
+	x.w.Header().Set("Content-Length", strconv.Itoa(len(text)+1))
+	x.w.WriteHeader(status)
+	_, _ = io.WriteString(x.w, text+"\n")
+	_ = http.NewResponseController(x.w).Flush() // now, before a log or a metric can hold it up
+	return outcome
+}

@@ -1,0 +1,117 @@
+// Package proxy holds each request while its app wakes, and then sends it once.
+//
+//	client ─► entry (any node) ─► home (where the app runs) ─► app
+//
+// The entry finds the home, which may be itself; the home admits the request and
+// gates the app's output. A request ends in one of three ways:
+//
+//   - the app's response;
+//   - 503, within 5 s, if no byte of it reached the app and none will;
+//   - 502 or 504, or a cut connection once the response has begun, if it may have.
+//
+// The platform's own answers carry ErrorHeader, which the home removes from the
+// app's. So an app cannot make the entry believe that a request may be sent again.
+package proxy
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"net/netip"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/front/route"
+	"tidewell/internal/front/upstream"
+	"tidewell/internal/stack"
+)
+
+// MaxHeaderBytes bounds a request's header.
+const MaxHeaderBytes = 64 << 10
+
+const (
+	slowClientTime = 30 * time.Second // for a header, and for a body that is held
+	keepAliveTime  = 2 * time.Minute
+)
+
+// Pass admits one request to a stack on this node; see stack.Pass.
+type Pass interface {
+	Transport() *upstream.Pool
+	ConfirmAhead(context.Context)
+	Confirm(context.Context) error
+	Context() context.Context
+	Wake() (origin, serverTiming string)
+	Streams()
+	Done()
+}
+
+// Options configures a Proxy.
+type Options struct {
+	Router *route.Router
+	Peers  *peer.Transport
+	// Admit is AdmitTo(manager).
+	Admit func(context.Context, stack.Ask) (Pass, error)
+	// TrustedProxies are the clients whose X-Forwarded-* headers are believed.
+	TrustedProxies []netip.Prefix
+	// Observe, if set, is told of each request that entered here, once its outcome is known.
+	Observe func(Observation)
+	Logger  *slog.Logger
+}
+
+// Observation describes one request.
+type Observation struct {
+	App     string // empty if the host name led nowhere
+	Outcome Outcome
+	Wake    string        // as in WakeHeader
+	Waited  time.Duration // until the response's header
+}
+
+// AdmitTo adapts a stack manager to Options.Admit.
+func AdmitTo(stacks *stack.Manager) func(context.Context, stack.Ask) (Pass, error) {
+	return func(ctx context.Context, ask stack.Ask) (Pass, error) { return stacks.Admit(ctx, ask) }
+}
+
+// Proxy is the entry for clients, and the home for other nodes' proxies.
+type Proxy struct {
+	opts     Options
+	lobby    lobby
+	lateness lateness
+	homes    *upstream.Peers
+	homeSide *http.Server
+	// failureLog keeps an outage from flooding the log.
+	failureLog rate.Sometimes
+}
+
+// New returns a proxy that already serves other nodes. Server serves clients.
+func New(opts Options) *Proxy {
+	if opts.Logger == nil {
+		opts.Logger = slog.Default()
+	}
+	p := &Proxy{opts: opts, lobby: lobby{seated: map[string]int{}}, homes: upstream.NewPeers(opts.Peers, homeService)}
+	p.failureLog.Interval = 100 * time.Millisecond
+	p.homeSide = &http.Server{
+		Handler: http.HandlerFunc(p.serveHome), MaxHeaderBytes: 2 * MaxHeaderBytes, IdleTimeout: keepAliveTime,
+		ConnContext: noteSocket, DisableGeneralOptionsHandler: true, ErrorLog: slog.NewLogLogger(opts.Logger.Handler(), slog.LevelWarn),
+	}
+	listener := opts.Peers.Listen(homeService)
+	go func() { _ = p.homeSide.Serve(listener) }() // until Shutdown, or the transport's end
+	return p
+}
+
+// Server returns a new server for clients, with the limits set. It speaks HTTP/1,
+// and HTTP/2 with or without TLS.
+func (p *Proxy) Server() *http.Server {
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	protocols.SetHTTP2(true)
+	protocols.SetUnencryptedHTTP2(true)
+	return &http.Server{
+		Handler: p, Protocols: &protocols, MaxHeaderBytes: MaxHeaderBytes, ReadHeaderTimeout: slowClientTime, IdleTimeout: keepAliveTime,
+		ConnContext: noteSocket, ErrorLog: slog.NewLogLogger(p.opts.Logger.Handler(), slog.LevelDebug),
+	}
+}
+
+// Shutdown stops serving other nodes, once their requests have ended or ctx has.
+func (p *Proxy) Shutdown(ctx context.Context) error { return p.homeSide.Shutdown(ctx) }

@@ -1,0 +1,149 @@
+// Package route finds the node that serves an app: from a host name to the app's
+// name, from the name to its replicas, and from a replica to its home.
+//
+// Everything kept here is a hint. The home checks each request against the stack's
+// own log, so a stale entry costs a retry and never a wrong answer.
+package route
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"tidewell/internal/cluster/directory"
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/stack"
+)
+
+const (
+	cacheEntries = 16384
+	// trustTime is how long after its last answer a home gets requests without being asked where the app is.
+	trustTime = 500 * time.Millisecond
+	// freshTime is how long it gets them without a ping. A request sent to a home that has gone
+	// silent cannot be retried, so this bounds how many a fault can turn into 502s. The sockets
+	// of a killed process can take requests for a fifth of a second more.
+	freshTime = 20 * time.Millisecond
+)
+
+// ErrNoApp means that a quorum of the directory knows no such app.
+var ErrNoApp = errors.New("no such app")
+
+// Directory is what a Router reads of the cluster's directory.
+type Directory interface {
+	HintApp(ctx context.Context, name string) (directory.App, error)
+	Lookup(ctx context.Context, name string) (directory.App, error)
+	Hint(ctx context.Context, key string) (directory.Entry, error)
+	Get(ctx context.Context, key string) (directory.Entry, error)
+}
+
+// Replicas is how a Router reaches the nodes that hold a stack.
+type Replicas interface {
+	Locate(ctx context.Context, node peer.ID, ask stack.Ask) (stack.Answer, error)
+	Ping(ctx context.Context, node peer.ID) error
+	Detour(to, via peer.ID)
+}
+
+// OverPeers returns the Replicas that a node reaches through its transport.
+func OverPeers(peers *peer.Transport) Replicas { return overPeers{peers} }
+
+type overPeers struct{ *peer.Transport }
+
+func (o overPeers) Locate(ctx context.Context, node peer.ID, ask stack.Ask) (stack.Answer, error) {
+	return stack.Locate(ctx, o.Transport, node, ask)
+}
+
+// Router finds homes. It is safe for concurrent use.
+type Router struct {
+	directory Directory
+	replicas  Replicas
+	silences  *stack.Silences
+	suffix    string // ".DOMAIN"
+	homes     *lru.Cache[string, *Home]
+	domains   *lru.Cache[string, domainOwner]
+}
+
+// New returns a router for apps that are served at NAME.domain.
+func New(dir Directory, replicas Replicas, domain string) *Router {
+	homes, _ := lru.New[string, *Home](cacheEntries) // fails only for a size below 1
+	domains, _ := lru.New[string, domainOwner](cacheEntries)
+	return &Router{
+		directory: dir, replicas: replicas, silences: stack.NewSilences(replicas.Ping),
+		suffix: "." + CanonicalHost(domain), homes: homes, domains: domains,
+	}
+}
+
+// Home is where an app was last found.
+type Home struct {
+	directory.App
+	Node peer.ID
+
+	trustedUntil atomic.Int64 // on the clock of sinceStart
+}
+
+var started = time.Now()
+
+func sinceStart() int64 { return int64(time.Since(started)) }
+
+// Answered notes that the app has just answered a request at this home.
+func (h *Home) Answered() { h.trustedUntil.Store(sinceStart() + int64(trustTime)) }
+
+// Doubt makes the next request ask where the app is.
+func (h *Home) Doubt() { h.trustedUntil.Store(0) }
+
+// Trusted returns the app's home if it has only just answered, and otherwise nil.
+func (r *Router) Trusted(name string) *Home {
+	if home, ok := r.homes.Peek(name); ok && sinceStart() < home.trustedUntil.Load() {
+		return home
+	}
+	return nil
+}
+
+// IsAlive reports whether a trusted home has answered a request within freshTime, or
+// answers a ping before the trust runs out. Requests for all of a node's apps share the ping.
+func (r *Router) IsAlive(ctx context.Context, home *Home) bool {
+	left := time.Duration(home.trustedUntil.Load() - sinceStart())
+	return left > trustTime-freshTime || r.silences.Answers(ctx, home.Node, left)
+}
+
+// Guess returns the app's last known home, or the one that it prefers.
+func (r *Router) Guess(ctx context.Context, name string) (*Home, error) {
+	if home, ok := r.homes.Get(name); ok {
+		return home, nil
+	}
+	return r.load(ctx, name, r.directory.HintApp)
+}
+
+// Refresh is Guess from a quorum of the directory, not from what is kept.
+func (r *Router) Refresh(ctx context.Context, name string) (*Home, error) {
+	return r.load(ctx, name, r.directory.Lookup)
+}
+
+func (r *Router) load(ctx context.Context, name string, read func(context.Context, string) (directory.App, error)) (*Home, error) {
+	entry, err := read(ctx, name)
+	if errors.Is(err, directory.ErrNotFound) {
+		r.homes.Remove(name)
+		return nil, fmt.Errorf("%w: %s", ErrNoApp, name)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("look up %s: %w", name, err)
+	}
+	if len(entry.Replicas) == 0 {
+		return nil, fmt.Errorf("look up %s: its directory entry names no replica", name)
+	}
+	return r.Note(entry), nil
+}
+
+// Note keeps a directory entry, and returns the app's likely home.
+func (r *Router) Note(entry directory.App) *Home {
+	home := &Home{App: entry, Node: entry.Replicas[0]}
+	if old, ok := r.homes.Peek(entry.ID.Name()); ok && old.ID == entry.ID && slices.Contains(entry.Replicas, old.Node) {
+		home.Node = old.Node
+	}
+	r.homes.Add(entry.ID.Name(), home)
+	return home
+}

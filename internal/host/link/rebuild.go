@@ -1,0 +1,177 @@
+package link
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"tidewell/internal/engine/sockopt"
+)
+
+// builder makes sockets in the stack's network namespace, while nothing runs there.
+type builder struct {
+	ends []end
+	uid  int
+	fds  []int // by end; -1 until made
+	// scaffolds are listeners that exist only to make connections through, by the address asked for.
+	scaffolds map[netip.AddrPort]int
+}
+
+// rebuild returns a socket for each end. Those with a fixed address come first,
+// so that the kernel cannot give their ports to the others.
+func rebuild(ends []end, uid int) ([]int, error) {
+	b := builder{ends: ends, uid: uid, fds: slices.Repeat([]int{-1}, len(ends)), scaffolds: map[netip.AddrPort]int{}}
+	err := b.each(b.makePair, paired)
+	if err == nil {
+		err = b.each(b.makeLone, listening, unused)
+	}
+	if err == nil {
+		err = b.each(b.makeWidow, orphaned, reset)
+	}
+	for i, fd := range b.fds {
+		if err == nil {
+			err = b.finish(fd, ends[i])
+		}
+	}
+	if err != nil {
+		for _, fd := range b.fds {
+			if fd >= 0 {
+				abort(fd)
+			}
+		}
+		return nil, err
+	}
+	return b.fds, nil
+}
+
+func (b *builder) each(build func(i int) error, conditions ...condition) error {
+	defer func() {
+		for _, fd := range b.scaffolds {
+			abort(fd) // a close would leave it listening in any child that the node is forking
+		}
+		clear(b.scaffolds)
+	}()
+	for i, e := range b.ends {
+		if b.fds[i] < 0 && slices.Contains(conditions, e.Condition) {
+			if err := build(i); err != nil {
+				return fmt.Errorf("socket %s of %s: %w", e.Local, e.Part, err)
+			}
+		}
+	}
+	return nil
+}
+
+func (b *builder) makeLone(i int) (err error) {
+	if e := b.ends[i]; e.Condition == listening {
+		b.fds[i], err = listen(e)
+	} else {
+		b.fds[i], err = bindShared(e)
+	}
+	return err
+}
+
+// makePair makes both ends of a connection. Once it stands it no longer matters
+// who dialled; taking the lower port as the server's lets a pool share a scaffold.
+func (b *builder) makePair(server int) (err error) {
+	client := b.ends[server].Peer
+	if b.ends[client].Local.Port() < b.ends[server].Local.Port() {
+		server, client = client, server
+	}
+	if b.fds[client], b.fds[server], err = b.connection(b.ends[client].Local, b.ends[server].Local); err != nil {
+		return err
+	}
+	return errors.Join(refill(b.fds[client], b.ends[server].Unread), refill(b.fds[server], b.ends[client].Unread))
+}
+
+// makeWidow makes an end whose peer is gone, by giving it one for a moment.
+func (b *builder) makeWidow(i int) (err error) {
+	anyPort := netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), 0)
+	own := anyPort
+	if !b.ends[i].Local.Addr().Is4() {
+		own = netip.AddrPortFrom(netip.AddrFrom16(anyPort.Addr().As16()), 0)
+	}
+	var peer int
+	if b.fds[i], peer, err = b.connection(own, anyPort); err != nil {
+		return err
+	}
+	if b.ends[i].Condition == reset {
+		abort(peer)
+		return nil
+	}
+	defer unix.Close(peer)
+	return refill(peer, b.ends[i].Unread)
+}
+
+func (b *builder) connection(from, to netip.AddrPort) (client, server int, err error) {
+	scaffold, ok := b.scaffolds[to]
+	if !ok {
+		if scaffold, err = listen(end{Local: to, Backlog: 1}); err != nil {
+			return -1, -1, err
+		}
+		b.scaffolds[to] = scaffold
+	}
+	if to.Port() == 0 {
+		given, err := localAddress(scaffold)
+		if err != nil {
+			return -1, -1, err
+		}
+		to = netip.AddrPortFrom(to.Addr(), given.Port())
+	}
+	if client, err = newSocket(from, reuseAddress); err != nil {
+		return -1, -1, err
+	}
+	if err := connect(client, from, to); err != nil {
+		return client, -1, err
+	}
+	for {
+		if server, _, err = unix.Accept4(scaffold, unix.SOCK_CLOEXEC); !errors.Is(err, unix.EINTR) {
+			return client, server, os.NewSyscallError("accept", err)
+		}
+	}
+}
+
+// refill writes what the peer has yet to read. What the peer's buffer does not
+// take waits in this one, which is made large enough for the moment.
+func refill(fd int, data []byte) error {
+	if len(data) == 0 {
+		return nil
+	}
+	if err := unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, len(data)+64<<10); err != nil {
+		return fmt.Errorf("enlarge send buffer: %w", err)
+	}
+	for len(data) > 0 {
+		n, err := unix.SendmsgN(fd, data, nil, nil, unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL)
+		if err != nil {
+			return fmt.Errorf("put back unread bytes: %w", err)
+		}
+		data = data[n:]
+	}
+	return os.NewSyscallError("unlock buffer size", unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_BUF_LOCK, 0))
+}
+
+// finish gives a socket its owner and its own options, now that no port is left to share.
+func (b *builder) finish(fd int, e end) error {
+	if err := unix.Fchown(fd, b.uid, b.uid); err != nil {
+		return fmt.Errorf("give socket to the tenant: %w", err)
+	}
+	var options []sockopt.Option
+	if !slices.ContainsFunc(e.Options, func(o sockopt.Option) bool { return o.Is(unix.SOL_SOCKET, unix.SO_REUSEADDR) }) {
+		options = append(options, sockopt.Int(unix.SOL_SOCKET, unix.SO_REUSEADDR, 0))
+	}
+	if e.Condition == paired || e.Condition == orphaned {
+		options = append(options, slices.DeleteFunc(slices.Clone(e.Options), isForSetup)...)
+	}
+	if err := setOptions(fd, options); err != nil || !e.Shut {
+		return err
+	}
+	return os.NewSyscallError("shutdown", unix.Shutdown(fd, unix.SHUT_WR))
+}
+
+// isForSetup picks the options that the kernel refuses on a connection that stands.
+func isForSetup(o sockopt.Option) bool {
+	return o.Is(unix.IPPROTO_IPV6, unix.IPV6_V6ONLY) || o.Is(unix.IPPROTO_TCP, unix.TCP_FASTOPEN)
+}

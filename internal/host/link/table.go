@@ -1,0 +1,194 @@
+package link
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"tidewell/internal/app"
+	"tidewell/internal/engine/fdstate"
+)
+
+// Options says where a Table lives and whom it tells.
+type Options struct {
+	// InNet runs a function on a thread in the stack's network namespace.
+	InNet func(func() error) error
+	// UID owns the sockets.
+	UID int
+	// OnWake says that a sleeping part has a connection, a byte, or an answer to
+	// give. It runs on a goroutine of its own, and may be called again.
+	OnWake func(app.Part)
+	// Farewell has an entry for each part that is a server: what its clients say
+	// before they hang up, if anything. Such a part is not woken for a farewell.
+	// The table hangs up for it, as it will itself once it runs.
+	Farewell map[app.Part][]byte
+}
+
+// Table holds the sockets of one stack's sleeping parts.
+type Table struct {
+	options Options
+
+	mu      sync.Mutex // guards all below
+	held    map[int]*socket
+	watcher *watcher // made with the first held socket
+	// waiting has the connections that were in a part's accept queue when it was Reset.
+	waiting map[app.Part][]int
+	relays  map[*relay]bool
+	// debts remembers Owing, by socket cookie, for connections that this table made.
+	debts  map[uint64]debt
+	closed bool
+}
+
+// socket is an end that the table has open.
+type socket struct {
+	fd        int
+	part      app.Part
+	token     string
+	listening bool
+	owedTo    app.Part // the part that waits for its answer, if any
+}
+
+// Open makes the sockets that a Save recorded. saved may be empty.
+func Open(saved []byte, options Options) (*Table, error) {
+	ends, err := decode(saved)
+	if err != nil {
+		return nil, fmt.Errorf("decode links: %w", err)
+	}
+	t := &Table{
+		options: options, held: map[int]*socket{}, waiting: map[app.Part][]int{},
+		relays: map[*relay]bool{}, debts: map[uint64]debt{},
+	}
+	if len(ends) == 0 {
+		return t, nil
+	}
+	var fds []int
+	if err := options.InNet(func() (err error) { fds, err = rebuild(ends, options.UID); return err }); err != nil {
+		return nil, fmt.Errorf("restore links: %w", err)
+	}
+	if err := t.holdAll(ends, fds); err != nil {
+		t.Close()
+		return nil, fmt.Errorf("restore links: %w", err)
+	}
+	return t, nil
+}
+
+func (t *Table) holdAll(ends []end, fds []int) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for i, e := range ends {
+		t.held[fds[i]] = &socket{fd: fds[i], part: e.Part, token: e.Token, listening: e.Condition == listening}
+	}
+	for i, e := range ends {
+		if e.Condition == paired {
+			if err := t.rememberDebt(fds[i], e.Owing); err != nil {
+				return err
+			}
+			if e.Owing {
+				t.held[fds[i]].owedTo = ends[e.Peer].Part
+			}
+		}
+		// Nothing more can arrive on the others.
+		if e.Condition == paired || e.Condition == listening {
+			if err := t.watch(fds[i]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// Supplier lends a part's sockets to its restore. The table goes on watching them until Release.
+func (t *Table) Supplier(part app.Part) fdstate.Supplier { return supplier{t, part} }
+
+type supplier struct {
+	table *Table
+	part  app.Part
+}
+
+func (s supplier) Supply(token string) (int, error) {
+	s.table.mu.Lock()
+	defer s.table.mu.Unlock()
+	for fd, h := range s.table.held {
+		if h.part == s.part && h.token == token {
+			return fd, nil
+		}
+	}
+	return -1, fmt.Errorf("the seal has no socket %s of %s", token, s.part)
+}
+
+// Release leaves a restored part's sockets to it. Any server that owes the part
+// an answer is woken, since no byte will come to do that.
+func (t *Table) Release(part app.Part) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, s := range t.held {
+		if s.part == part {
+			t.drop(s)
+		} else if _, server := t.options.Farewell[s.part]; server && s.owedTo == part {
+			go t.options.OnWake(s.part)
+		}
+	}
+}
+
+// Reset prepares for a part to boot afresh: it resets the part's connections and
+// frees its ports. Connections that were not accepted yet are kept for Forward.
+func (t *Table) Reset(part app.Part) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, s := range t.held {
+		if s.part != part {
+			continue
+		}
+		if s.listening {
+			t.waiting[part] = slices.Concat(t.waiting[part], acceptAll(s.fd))
+		}
+		// Closing would not do: a discarded restore may still have a copy.
+		disconnect(s.fd)
+		t.drop(s)
+	}
+}
+
+// Refuse resets the connections that Reset kept, for a part that failed to boot.
+func (t *Table) Refuse(part app.Part) {
+	for _, fd := range t.takeWaiting(part) {
+		abort(fd)
+	}
+}
+
+func (t *Table) takeWaiting(part app.Part) []int {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	waiting := t.waiting[part]
+	delete(t.waiting, part)
+	return waiting
+}
+
+func (t *Table) drop(s *socket) {
+	t.unwatch(s.fd)
+	delete(t.held, s.fd)
+	unix.Close(s.fd)
+}
+
+// Close closes every socket and relay, and stops watching.
+func (t *Table) Close() {
+	t.mu.Lock()
+	for _, s := range t.held {
+		t.drop(s)
+	}
+	for _, fds := range t.waiting {
+		for _, fd := range fds {
+			abort(fd)
+		}
+	}
+	for r := range t.relays {
+		r.abort()
+	}
+	w := t.watcher
+	t.watcher, t.waiting, t.closed = nil, map[app.Part][]int{}, true
+	t.mu.Unlock()
+	if w != nil {
+		w.file.Close() // waits for the watcher, which may be waiting for the lock
+	}
+}

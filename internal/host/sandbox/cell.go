@@ -1,0 +1,224 @@
+package sandbox
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"tidewell/internal/engine/stub"
+)
+
+// scratchOptions bounds /tmp and /dev/shm. Their pages also count as the cell's memory.
+const scratchOptions = "mode=1777,size=1g,nr_inodes=65536"
+
+// Limits bounds a cell. Zero means no limit.
+type Limits struct {
+	MemoryBytes int64
+	CPUs        float64
+	Processes   int // threads count too
+}
+
+// Tenant says whom a cell is for.
+type Tenant struct {
+	UID int
+	// User is the name of UID in the cell's /etc/passwd.
+	User   string
+	Limits Limits
+	// ImageRoot is an unpacked container image to show instead of the system's folders.
+	ImageRoot string
+}
+
+// Cell is the place of one process tree. Its Init has no child yet when it is claimed.
+type Cell struct {
+	Init *stub.Init
+
+	passwd, group *os.File
+	cgroup        *cgroup
+	closeOnce     sync.Once
+}
+
+// Claim returns an empty cell for the tenant.
+func (b *Box) Claim(t Tenant) (*Cell, error) {
+	cell, err := b.takeCell(t.ImageRoot)
+	if err != nil {
+		return nil, err
+	}
+	err = nameUser(cell.passwd, cell.group, t)
+	if err == nil {
+		err = cell.cgroup.limit(t.Limits)
+	}
+	if err != nil {
+		cell.Close()
+		return nil, fmt.Errorf("claim sandbox: %w", err)
+	}
+	return cell, nil
+}
+
+func (b *Box) takeCell(imageRoot string) (*Cell, error) {
+	if imageRoot == "" {
+		select {
+		case cell := <-b.spare:
+			return cell, nil
+		default:
+		}
+	}
+	return b.newCell(imageRoot)
+}
+
+func (b *Box) newCell(imageRoot string) (*Cell, error) {
+	c := &Cell{}
+	err := stub.OnOwnThread(func() (err error) {
+		opts := stub.Options{Seccomp: b.factory.filter}
+		if c.cgroup, err = b.factory.cgroups.take(); err != nil {
+			return err
+		}
+		join, err := c.cgroup.open(&opts)
+		if err != nil {
+			return err
+		}
+		defer join.close()
+		if err := b.enterNamespaces(imageRoot); err != nil {
+			return err
+		}
+		if err := c.mountOwnFiles(b.factory.opts.HiddenDirs); err != nil {
+			return err
+		}
+		c.Init, err = join.during(func() (*stub.Init, error) { return stub.Start(opts) })
+		return err
+	})
+	if err != nil {
+		c.Close()
+		return nil, fmt.Errorf("make sandbox: %w", err)
+	}
+	return c, nil
+}
+
+func (b *Box) enterNamespaces(imageRoot string) error {
+	err := enter(b.namespace, unix.CLONE_NEWNET)
+	if err != nil {
+		return err
+	}
+	fresh := unix.CLONE_NEWIPC | unix.CLONE_NEWUTS
+	if imageRoot != "" {
+		err = enterNewRoot(func(r *root) { r.showImage(imageRoot) })
+	} else {
+		fresh |= unix.CLONE_NEWNS
+		err = enter(b.factory.template, unix.CLONE_NEWNS)
+	}
+	if err != nil {
+		return err
+	}
+	if err := unix.Unshare(fresh); err != nil {
+		return fmt.Errorf("make namespaces: %w", err)
+	}
+	return unix.Sethostname([]byte(hostname))
+}
+
+// mountOwnFiles gives the calling thread's mount namespace what no two cells share.
+func (c *Cell) mountOwnFiles(hidden []string) error {
+	unix.Umask(0o022)
+	const flags = unix.MS_NOSUID | unix.MS_NODEV
+	r := &root{}
+	r.tmpfs(TempDir, flags, scratchOptions)
+	r.tmpfs("/dev/shm", flags, scratchOptions)
+	c.passwd, c.group = r.coverEtc(hidden)
+	return r.err
+}
+
+// Attach shows the node's folder dir at AppDir or DataDir. It sends no request to
+// the file system of dir, which the node may be serving itself.
+func (c *Cell) Attach(dir, path string, writable bool) error {
+	attributes := uint64(readOnly)
+	if writable {
+		attributes = readWrite
+	}
+	tree, err := cloneTree(dir, attributes)
+	if err != nil {
+		return fmt.Errorf("attach %s: %w", path, err)
+	}
+	defer unix.Close(tree)
+	// The stub is in the namespace already. A thread of the node's that entered it could never leave.
+	t := &stub.Table{}
+	t.Call(unix.SYS_MOVE_MOUNT, t.Take(tree), "", unix.AT_FDCWD, path, unix.MOVE_MOUNT_F_EMPTY_PATH).Note("move the mount")
+	// A cell that has died is no fault of the folder's. Its next use tells why it did.
+	if err := c.Init.Run(t); err != nil && !errors.Is(err, stub.ErrGone) {
+		return fmt.Errorf("attach %s: %w", path, err)
+	}
+	return nil
+}
+
+// OpenDir opens TempDir or /proc as the cell sees it. The folder stays readable after
+// the cell's processes have ended.
+func (c *Cell) OpenDir(path string) (*os.Root, error) {
+	dir, err := os.OpenRoot(fmt.Sprintf("/proc/%d/root%s", c.Init.PID(), path))
+	if err != nil {
+		return nil, err
+	}
+	select {
+	case <-c.Init.Dying(): // the pid may be another's by now
+		_ = dir.Close()
+		return nil, stub.ErrGone
+	default:
+		return dir, nil
+	}
+}
+
+// LookPath finds a program as a shell in the cell would. It may touch whatever is
+// attached, so call it before DataDir is.
+func (c *Cell) LookPath(name, workDir string, searchPath []string) (string, error) {
+	absolute := func(path string) string {
+		if filepath.IsAbs(path) {
+			return path
+		}
+		return filepath.Join(workDir, path)
+	}
+	if strings.Contains(name, "/") {
+		return absolute(name), nil
+	}
+	root, err := openHandle(fmt.Sprintf("/proc/%d/root", c.Init.PID()), unix.O_PATH)
+	if err != nil {
+		return "", err
+	}
+	defer root.Close()
+	for _, dir := range searchPath {
+		path := absolute(filepath.Join(dir, name))
+		if isProgram(root, path) {
+			return path, nil
+		}
+	}
+	return "", fmt.Errorf("there is no program %q in %s", name, strings.Join(searchPath, ":"))
+}
+
+func isProgram(root *os.File, path string) bool {
+	how := unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_IN_ROOT | unix.RESOLVE_NO_MAGICLINKS}
+	fd, err := unix.Openat2(int(root.Fd()), path, &how)
+	for tries := 0; err == unix.EAGAIN && tries < 100; tries++ { // a mount anywhere raced a ".."
+		fd, err = unix.Openat2(int(root.Fd()), path, &how)
+	}
+	if err != nil {
+		return false
+	}
+	defer unix.Close(fd)
+	var info unix.Stat_t
+	return unix.Fstat(fd, &info) == nil && info.Mode&unix.S_IFMT == unix.S_IFREG && info.Mode&0o111 != 0
+}
+
+// OutOfMemory reports whether the memory limit made the kernel kill a process.
+func (c *Cell) OutOfMemory() bool { return c.cgroup.outOfMemory() }
+
+// Close kills the cell's processes and waits until they are gone.
+func (c *Cell) Close() {
+	c.closeOnce.Do(func() {
+		if c.Init != nil {
+			c.Init.Kill()
+			<-c.Init.Done()
+		}
+		_, _ = c.passwd.Close(), c.group.Close()
+		c.cgroup.release()
+	})
+}

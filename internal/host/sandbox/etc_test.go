@@ -1,0 +1,42 @@
+package sandbox
+
+import (
+	"errors"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"tidewell/internal/engine/stub"
+)
+
+func TestEtcStaysCoveredWhenTheMachineReplacesAFile(t *testing.T) {
+	dir := t.TempDir()
+	machine, view := dir+"/machine", dir+"/view"
+	for _, path := range []string{machine + "/private", view + "/etc", view + "/run"} {
+		require.NoError(t, os.MkdirAll(path, 0o755))
+	}
+	for _, name := range []string{"hosts", "hosts.new", "motd", "private/key"} {
+		require.NoError(t, os.WriteFile(machine+"/"+name, []byte("the machine's"), 0o644))
+	}
+	var hosts, motd []byte
+	var keyErr error
+	require.NoError(t, stub.OnOwnThread(func() error {
+		if err := unix.Unshare(unix.CLONE_NEWNS); err != nil {
+			return err
+		}
+		r := &root{dir: view}
+		r.do("stop sharing mounts", func() error { return unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, "") })
+		r.bind(machine, "/etc", readOnly)
+		passwd, group := r.coverEtc([]string{"/etc/private", "/elsewhere"})
+		err := errors.Join(r.err, passwd.Close(), group.Close(), os.Rename(machine+"/hosts.new", machine+"/hosts"))
+		hosts, _ = os.ReadFile(view + "/etc/hosts")
+		motd, _ = os.ReadFile(view + "/etc/motd")
+		_, keyErr = os.Stat(view + "/etc/private/key")
+		return err
+	}))
+	require.Equal(t, etcFiles["hosts"], string(hosts))
+	require.Equal(t, "the machine's", string(motd))
+	require.ErrorIs(t, keyErr, os.ErrNotExist)
+}

@@ -1,0 +1,66 @@
+package sandbox
+
+import (
+	"io"
+	"io/fs"
+	"iter"
+	"os"
+	"strconv"
+	"time"
+
+	"tidewell/internal/engine/proc"
+)
+
+// clockTick is the unit of times in /proc.
+const clockTick = 10 * time.Millisecond
+
+// Member is a process of a cell. Its methods return zero once it has ended.
+type Member struct {
+	root *os.Root
+	pid  string
+}
+
+// Members yields the cell's processes, the stub among them. Each is valid during its turn.
+func (c *Cell) Members() iter.Seq[Member] {
+	return func(yield func(Member) bool) {
+		root, err := c.OpenDir("/proc")
+		if err != nil {
+			return // the cell has ended
+		}
+		defer root.Close()
+		entries, _ := fs.ReadDir(root.FS(), ".")
+		for _, entry := range entries {
+			if _, err := strconv.Atoi(entry.Name()); err == nil && !yield(Member{root, entry.Name()}) {
+				return
+			}
+		}
+	}
+}
+
+func (m Member) read(name string) string {
+	file, err := m.root.Open(m.pid + "/" + name)
+	if err != nil {
+		return ""
+	}
+	defer file.Close()
+	text, _ := io.ReadAll(io.LimitReader(file, 1024))
+	return string(text)
+}
+
+// Title returns the start of the process's command line.
+func (m Member) Title() string { return m.read("cmdline") }
+
+// CPU returns the time used by the process and by the children that it has reaped.
+func (m Member) CPU() time.Duration {
+	_, stat, err := proc.ParseStat(m.read("stat"))
+	if err != nil {
+		return 0
+	}
+	ticks := stat[proc.StatUserTicks] + stat[proc.StatSystemTicks] + stat[proc.StatChildUserTicks] + stat[proc.StatChildSystemTicks]
+	return time.Duration(ticks) * clockTick
+}
+
+// WrittenBytes returns how much the process has passed to write calls.
+func (m Member) WrittenBytes() int64 {
+	return int64(proc.Fields(m.read("io")).Number("wchar", 10))
+}

@@ -1,0 +1,190 @@
+// Package sandbox makes the places where tenants' programs run.
+//
+// A Box is one stack's network namespace. A Cell in it holds one process tree: its
+// own pid, mount, ipc and uts namespaces, a cgroup, a seccomp filter, and a stub as
+// pid 1. Nothing in a box depends on the tenant until a cell is claimed, so the
+// Factory keeps a fixed number of them ready, each with a cell for every part.
+// A box serves one tenant and is never used again.
+package sandbox
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"tidewell/internal/app"
+	"tidewell/internal/engine/stub"
+	"tidewell/internal/wait"
+)
+
+// Making a box takes several milliseconds of CPU, which wakes need more. So the pool is
+// refilled once no box has been taken for refillLull, or else after refillLatest.
+const refillLull, refillLatest = 200 * time.Millisecond, 2 * time.Second
+
+// Options configures a Factory.
+type Options struct {
+	// SharedDirs are shown read-only at their own paths, beside the system's folders.
+	SharedDirs []string
+	// HiddenDirs look empty even if they lie in a folder that is shown.
+	HiddenDirs []string
+	NoCgroups  bool
+	// PoolSize is how many boxes Fill keeps ready.
+	PoolSize int
+	Logger   *slog.Logger
+}
+
+// Factory makes boxes.
+type Factory struct {
+	opts     Options
+	homeNet  *os.File
+	template *os.File // a mount namespace with the system's folders, copied for each cell
+	filter   []unix.SockFilter
+	cgroups  *cgroupTree // nil without limits
+
+	ready  chan *Box
+	wanted chan struct{}
+	closed chan struct{}
+	filler sync.WaitGroup
+}
+
+// New prepares a factory. Its pool stays empty until the first Fill or Take.
+func New(opts Options) (*Factory, error) {
+	opts.SharedDirs, opts.HiddenDirs = realPaths(opts.SharedDirs), realPaths(opts.HiddenDirs)
+	f := &Factory{
+		opts:   opts,
+		ready:  make(chan *Box, opts.PoolSize),
+		wanted: make(chan struct{}, 1),
+		closed: make(chan struct{}),
+	}
+	var err error
+	if f.filter, err = seccompFilter(); err != nil {
+		return nil, fmt.Errorf("build seccomp filter: %w", err)
+	}
+	err = stub.OnOwnThread(func() error {
+		if f.homeNet, err = openNamespace("net"); err != nil {
+			return err
+		}
+		if err := enterNewRoot(func(r *root) { r.showSystem(opts.SharedDirs, opts.HiddenDirs) }); err != nil {
+			return err
+		}
+		if f.template, err = openNamespace("mnt"); err != nil {
+			return err
+		}
+		return checkIsRootOf(f.template)
+	})
+	if err != nil {
+		_, _ = f.template.Close(), f.homeNet.Close()
+		return nil, fmt.Errorf("make the sandbox's root: %w", err)
+	}
+	if !opts.NoCgroups {
+		if f.cgroups, err = openCgroups(); err != nil {
+			err = fmt.Errorf("make cgroups for the apps' limits: give the node a cgroup of its own (Delegate=yes under systemd), "+
+				"or run without limits with --no-cgroups: %w", err)
+			return nil, errors.Join(err, f.template.Close(), f.homeNet.Close())
+		}
+		if f.cgroups.noCPU {
+			opts.Logger.Warn("apps with a CPU limit cannot run here", "error", errNoCPU)
+		}
+	}
+	f.filler.Go(f.keepFull)
+	return f, nil
+}
+
+// Fill tops the pool up in the background.
+func (f *Factory) Fill() { wait.Notify(f.wanted) }
+
+// Take returns an unused box.
+func (f *Factory) Take() (*Box, error) {
+	defer f.Fill()
+	select {
+	case box := <-f.ready:
+		return box, nil
+	default:
+		return f.newBox(0)
+	}
+}
+
+// Close frees the pool. Close every box first.
+func (f *Factory) Close() error {
+	close(f.closed)
+	f.filler.Wait()
+	var boxes sync.WaitGroup
+	for range len(f.ready) {
+		boxes.Go((<-f.ready).Close)
+	}
+	boxes.Wait()
+	return errors.Join(f.cgroups.close(), f.template.Close(), f.homeNet.Close())
+}
+
+func (f *Factory) keepFull() {
+	for {
+		select {
+		case <-f.wanted:
+		case <-f.closed:
+			return
+		}
+		if !f.awaitLull() {
+			return
+		}
+		for len(f.ready) < cap(f.ready) && !wait.Closed(f.closed) {
+			box, err := f.newBox(len(app.Parts))
+			if err != nil {
+				f.opts.Logger.Warn("cannot make a sandbox ahead of time", "error", err)
+				break
+			}
+			f.ready <- box
+		}
+	}
+}
+
+// awaitLull reports false if the factory was closed.
+func (f *Factory) awaitLull() bool {
+	for latest := time.After(refillLatest); ; {
+		select {
+		case <-f.wanted:
+		case <-time.After(refillLull):
+			return true
+		case <-latest:
+			return true
+		case <-f.closed:
+			return false
+		}
+	}
+}
+
+// Box is one stack's network, and the cells made ahead of time in it.
+type Box struct {
+	*Net
+	factory *Factory
+	spare   chan *Cell
+}
+
+func (f *Factory) newBox(cells int) (*Box, error) {
+	network, err := newNet(f.homeNet)
+	if err != nil {
+		return nil, fmt.Errorf("make network namespace: %w", err)
+	}
+	box := &Box{Net: network, factory: f, spare: make(chan *Cell, cells)}
+	for range cells {
+		cell, err := box.newCell("")
+		if err != nil {
+			box.Close()
+			return nil, err
+		}
+		box.spare <- cell
+	}
+	return box, nil
+}
+
+// Close frees the box. Close the cells that were claimed first.
+func (b *Box) Close() {
+	for range len(b.spare) {
+		(<-b.spare).Close()
+	}
+	b.close()
+}

@@ -1,0 +1,164 @@
+package service
+
+import (
+	_ "embed"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"tidewell/internal/host/sandbox"
+)
+
+// PostgresPort is where the database listens on a stack's loopback.
+const PostgresPort = 5432
+
+// The app's role and database. The role needs no password, because nothing but its
+// own stack can reach the port.
+const (
+	PostgresUser     = "app"
+	PostgresDatabase = "app"
+)
+
+// PostgresFarewell is the message with which a client leaves. It is no reason to wake.
+const PostgresFarewell = "X\x00\x00\x00\x04"
+
+var databaseURL = fmt.Sprintf("postgresql://%s@127.0.0.1:%d/%s?sslmode=disable", PostgresUser, PostgresPort, PostgresDatabase)
+
+//go:embed postgres_boot.sh
+var postgresBootScript string
+
+// postgresSettings are given at each boot, so they never depend on the volume's age.
+var postgresSettings = []string{
+	fmt.Sprint("port=", PostgresPort),
+	"listen_addresses=127.0.0.1",
+	"unix_socket_directories=",
+	"log_line_prefix=",
+	"log_checkpoints=off",
+
+	// Less to save and rebuild: no replication launcher, no LLVM, no huge pages, and
+	// statistics in the main shared memory instead of files in /dev/shm.
+	"wal_level=minimal",
+	"max_wal_senders=0",
+	"max_logical_replication_workers=0",
+	"jit=off",
+	"huge_pages=off",
+	"min_dynamic_shared_memory=8MB",
+
+	// Every byte written is replicated, so write no zeros, reuse no old segment, and compress the whole pages in the WAL.
+	"wal_init_zero=off",
+	"wal_recycle=off",
+	"wal_compression=lz4",
+	// Bounds the recovery that a cold start must do.
+	"max_wal_size=256MB",
+}
+
+// Before a recovery PostgreSQL syncs each of its thousand files, in case one holds a write that
+// is not durable. These settings skip that, since syncfs does not wait on FUSE. They hold for one
+// recovery only, so a server that loses a process ends, and the node boots the next.
+var durableFilesSettings = []string{"recovery_init_sync_method=syncfs", "restart_after_crash=off"}
+
+// Postgres describes the database. Its first boot makes the cluster. allDurable
+// says that nothing has written to the volume since it was mounted.
+func (p Programs) Postgres(allDurable bool) Service {
+	argv, settings := []string{"/bin/sh", "-c", postgresBootScript, "boot"}, postgresSettings
+	if allDurable {
+		settings = slices.Concat(settings, durableFilesSettings)
+	}
+	for _, setting := range settings {
+		argv = append(argv, "-c", setting)
+	}
+	env := baseEnv()
+	env["PATH"], env["TZ"] = p.PostgresBin+":"+systemPath, "UTC"
+	return Service{
+		User:        "postgres",
+		Limits:      sandbox.Limits{MemoryBytes: 2 << 30, Processes: 256},
+		Argv:        argv,
+		Env:         envList(env),
+		Dir:         sandbox.DataDir,
+		Port:        PostgresPort,
+		Probe:       probePostgres,
+		Rehearse:    rehearsePostgres,
+		BootTimeout: 10 * time.Minute,
+		StopSignal:  syscall.SIGINT, // a fast shutdown: it ends sessions, then checkpoints
+		StopTimeout: time.Minute,
+	}
+}
+
+// probePostgres logs in, because the port opens before recovery is over.
+func probePostgres(conn net.Conn) error {
+	refusal, err := logIn(conn)
+	const cannotConnectNow = "57P03"
+	switch {
+	case err == nil && refusal == nil:
+		_, err = conn.Write([]byte(PostgresFarewell))
+	case err == nil && refusal.Code == cannotConnectNow: // after any other it serves, though the tenant has locked itself out
+		err = fmt.Errorf("PostgreSQL says: %s", refusal.Message)
+	}
+	return err
+}
+
+// rehearsePostgres has a new backend plan and run a query, for which it reads much of the catalog.
+func rehearsePostgres(conn net.Conn) (farewell []byte, err error) {
+	const query = "SELECT count(*) FROM pg_catalog.pg_class c JOIN pg_catalog.pg_attribute a ON a.attrelid = c.oid WHERE c.relname = 'pg_am' AND a.attnum > 0"
+	refusal, err := logIn(conn)
+	if err == nil && refusal == nil {
+		_, err = exchange(conn, &pgproto3.Query{String: query})
+	}
+	return []byte(PostgresFarewell), err
+}
+
+func logIn(conn net.Conn) (refusal *pgproto3.ErrorResponse, err error) {
+	return exchange(conn, &pgproto3.StartupMessage{
+		ProtocolVersion: pgproto3.ProtocolVersion30,
+		Parameters:      map[string]string{"user": PostgresUser, "database": PostgresDatabase},
+	})
+}
+
+// exchange sends a message, and reads until the server is ready for the next or reports an error.
+func exchange(conn net.Conn, message pgproto3.FrontendMessage) (*pgproto3.ErrorResponse, error) {
+	client := pgproto3.NewFrontend(conn, conn)
+	client.SetMaxBodyLen(1 << 16)
+	client.Send(message)
+	if err := client.Flush(); err != nil {
+		return nil, err
+	}
+	for {
+		answer, err := client.Receive()
+		switch answer := answer.(type) {
+		case nil:
+			return nil, err
+		case *pgproto3.ErrorResponse:
+			return answer, nil
+		case *pgproto3.ReadyForQuery:
+			return nil, nil
+		}
+	}
+}
+
+// Session is what a PostgreSQL process is doing, as far as sleep is concerned.
+type Session int
+
+// The kinds of session.
+const (
+	NotASession Session = iota // the server's own processes
+	Idle
+	InTransaction // a statement runs, or a transaction is open
+)
+
+// ParseSession reads a process title, such as "postgres: app app 127.0.0.1(4711) idle".
+func ParseSession(title string) Session {
+	_, rest, found := strings.Cut(title, " 127.0.0.1(")
+	if !found {
+		return NotASession
+	}
+	_, activity, _ := strings.Cut(rest, ")")
+	if strings.Trim(activity, " \x00") == "idle" {
+		return Idle
+	}
+	return InTransaction
+}

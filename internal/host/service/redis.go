@@ -1,0 +1,62 @@
+package service
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+
+	"tidewell/internal/host/sandbox"
+)
+
+// RedisPort is where the cache listens on a stack's loopback.
+const RedisPort = 6379
+
+const redisDataFile = "dump.rdb"
+
+var redisURL = fmt.Sprintf("redis://127.0.0.1:%d", RedisPort)
+
+// Redis describes the cache. It never saves unasked, and its folder dies with it, so
+// after a crash it finds no file with older values.
+func (p Programs) Redis() Service {
+	env := baseEnv()
+	if prefix := filepath.Dir(filepath.Dir(p.RedisServer)); prefix != "/usr" && prefix != "/" {
+		env["LD_LIBRARY_PATH"] = prefix + "/lib:" + prefix + "/lib/x86_64-linux-gnu" // of an unpacked package
+	}
+	return Service{
+		User:   "redis",
+		Limits: sandbox.Limits{MemoryBytes: 2 << 30, Processes: 64},
+		Argv: []string{
+			p.RedisServer,
+			"--bind", "127.0.0.1", "--port", strconv.Itoa(RedisPort), "--tcp-keepalive", "0", "--protected-mode", "no",
+			"--save", "", "--appendonly", "no", "--dir", sandbox.TempDir, "--dbfilename", redisDataFile,
+			"--maxmemory", "512mb", "--maxmemory-policy", "volatile-lru",
+			"--loglevel", "warning",
+		},
+		Env:         envList(env),
+		Dir:         sandbox.TempDir,
+		Port:        RedisPort,
+		Probe:       probeRedis,
+		BootTimeout: time.Minute,
+		// One command saves and exits, so no write can come after the save.
+		StopRequest: []byte("SHUTDOWN SAVE\r\n"),
+		StopTimeout: time.Minute,
+		DataFile:    redisDataFile,
+	}
+}
+
+func probeRedis(conn net.Conn) error {
+	if _, err := io.WriteString(conn, "PING\r\n"); err != nil {
+		return err
+	}
+	reply, err := bufio.NewReader(io.LimitReader(conn, 256)).ReadString('\n')
+	if err == nil && strings.HasPrefix(reply, "-LOADING") {
+		return errors.New("the cache is loading its data")
+	}
+	return err
+}

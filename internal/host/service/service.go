@@ -1,0 +1,48 @@
+package service
+
+import (
+	"net"
+	"syscall"
+	"time"
+
+	"tidewell/internal/host/sandbox"
+)
+
+const (
+	systemPath       = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"
+	defaultProcesses = 1024
+)
+
+// Service describes one program in a sandbox.
+type Service struct {
+	// User is the name that the stack's uid has in the sandbox.
+	User   string
+	Limits sandbox.Limits
+
+	Argv []string
+	Env  []string
+	Dir  string
+
+	// Port is where it listens on the stack's loopback.
+	Port int
+	// Probe checks on a new connection that it serves. If nil, connecting is enough.
+	Probe func(net.Conn) error
+	// Rehearse, if set, does on a new connection what a client's first use would, and changes nothing.
+	// Even with an error it returns the message that ends the session.
+	Rehearse func(net.Conn) (farewell []byte, err error)
+	// BootTimeout is how long it may take to pass the probe.
+	BootTimeout time.Duration
+
+	// A clean stop sends StopSignal or, if there is none, StopRequest on a new
+	// connection. The program is killed if it has not left after StopTimeout.
+	StopSignal  syscall.Signal
+	StopRequest []byte
+	StopTimeout time.Duration
+	// DataFile, if set, is a file in sandbox.TempDir that a clean stop leaves, and
+	// that a boot loads if it is there.
+	DataFile string
+}
+
+func baseEnv() map[string]string {
+	return map[string]string{"PATH": systemPath, "HOME": sandbox.TempDir}
+}

@@ -1,0 +1,104 @@
+package service
+
+import (
+	"cmp"
+	"maps"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"tidewell/internal/app"
+	"tidewell/internal/host/sandbox"
+)
+
+// FirstWebPort is the app's PORT, unless an older version still has it.
+const FirstWebPort = 8080
+
+// FixedPort returns the PORT that the user set, for an app that cannot be told another.
+func FixedPort(release app.Release) (port int, fixed bool) {
+	number, err := strconv.ParseUint(release.Env["PORT"], 10, 16)
+	return int(number), err == nil && number != 0
+}
+
+// Web describes a release's server, listening on port unless the user fixed another.
+func (p Programs) Web(release app.Release, port int) Service {
+	if own, fixed := FixedPort(release); fixed {
+		port = own
+	}
+	s := p.Command(withRubyShim(release), release.Web)
+	s.Env = append(s.Env, "PORT="+strconv.Itoa(port))
+	s.Port = port
+	s.BootTimeout = 60 * time.Second
+	s.StopSignal, s.StopTimeout = syscall.SIGTERM, 10*time.Second
+	return s
+}
+
+// withRubyShim adds to RUBYOPT, and keeps what the user has put there.
+func withRubyShim(release app.Release) app.Release {
+	own := cmp.Or(release.Env["RUBYOPT"], release.ImageEnv["RUBYOPT"])
+	env := map[string]string{}
+	maps.Copy(env, release.Env)
+	env["RUBYOPT"] = strings.TrimSpace(own + " -r" + sandbox.RubyShim)
+	release.Env = env
+	return release
+}
+
+// Command describes any command that runs with a release's files and environment.
+func (p Programs) Command(release app.Release, argv []string) Service {
+	env, dir := baseEnv(), path.Join("/", release.WorkDir)
+	if !release.OwnRoot {
+		dir = sandbox.AppDir
+		env["PATH"] = p.PostgresBin + ":" + systemPath
+		env["LANG"] = "C.UTF-8"
+	}
+	maps.Copy(env, release.ImageEnv)
+	env["DATABASE_URL"], env["REDIS_URL"] = databaseURL, redisURL
+	maps.Copy(env, release.Env)
+	delete(env, "PORT") // only the server gets one
+	return Service{
+		User: "app",
+		Limits: sandbox.Limits{
+			MemoryBytes: cmp.Or(release.Limits.MemoryBytes, app.DefaultMemoryBytes),
+			CPUs:        release.Limits.CPUs,
+			Processes:   cmp.Or(release.Limits.Processes, defaultProcesses),
+		},
+		Argv: withoutIdleShell(argv),
+		Env:  envList(env),
+		Dir:  dir,
+	}
+}
+
+// withoutIdleShell makes a shell that runs one plain command replace itself with it.
+// Left in place, the shell would take the stop signal and cost a process at each wake.
+func withoutIdleShell(argv []string) []string {
+	if len(argv) != 3 || argv[0] != "/bin/sh" || argv[1] != "-c" || strings.ContainsAny(argv[2], ";&|(`\n") {
+		return argv
+	}
+	words := strings.Fields(argv[2])
+	builtins := []string{"exec", "exit", "eval", "command", "cd", "export", "set", "ulimit", "umask", "type", ".", ":", "!"}
+	if len(words) == 0 || strings.Contains(words[0], "=") || slices.Contains(builtins, words[0]) {
+		return argv
+	}
+	return []string{argv[0], argv[1], "exec " + argv[2]}
+}
+
+// Path returns the folders in which the service's program is looked for.
+func (s Service) Path() []string {
+	for _, variable := range s.Env {
+		if value, found := strings.CutPrefix(variable, "PATH="); found {
+			return strings.Split(value, ":")
+		}
+	}
+	return nil
+}
+
+func envList(env map[string]string) []string {
+	var list []string
+	for _, name := range slices.Sorted(maps.Keys(env)) {
+		list = append(list, name+"="+env[name])
+	}
+	return list
+}

@@ -1,0 +1,268 @@
+package sim_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewell/internal/app"
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/engine/image"
+	"tidewell/internal/host"
+	"tidewell/internal/lab/sim"
+	"tidewell/internal/stack"
+	"tidewell/internal/store/volume"
+	"tidewell/internal/wait"
+)
+
+// memory is what a fake part holds: the database its rows, and the cache one value.
+type memory struct {
+	rows  []int
+	value int
+}
+
+// images is every node's image folder.
+type images struct {
+	mu        sync.Mutex
+	saved     map[image.Ref]memory
+	held      map[peer.ID]map[image.Ref]bool
+	ran       map[image.Ref]bool
+	full      peer.ID       // takes no copies
+	slow      peer.ID       // takes a minute over each copy
+	saveTime  time.Duration // is added to each save
+	pruneTime time.Duration
+	paging    atomic.Bool // parts wait for their pages without a break
+}
+
+// runner stands in for one process's host, bundles and standby.
+type runner struct {
+	*sim.Process
+	world  *sim.World
+	dice   sim.Dice
+	images *images
+	mounts sync.Map // folder to *mount
+}
+
+func (r *runner) take(most time.Duration) { r.Sleep(r.dice.Between(0, most)) }
+
+func (r *runner) Start(spec host.Spec) (stack.Instance, error) {
+	i := &instance{runner: r, spec: spec, parts: map[app.Part]*part{}}
+	i.ctx, i.kill = context.WithCancel(r.Ctx)
+	return i, nil
+}
+
+func (r *runner) Has(_ app.ID, sealed host.Sealed) bool {
+	r.images.mu.Lock()
+	defer r.images.mu.Unlock()
+	return !slices.ContainsFunc(slices.Collect(maps.Values(sealed.Parts)), func(p host.SealedPart) bool { return !r.images.held[r.ID][p.Image] })
+}
+
+func (r *runner) CanOpen(id app.ID, sealed host.Sealed) bool { return r.Has(id, sealed) }
+
+// Prune keeps everything, so that old images are always at hand to be misused.
+func (r *runner) Prune(app.ID, host.Sealed) error {
+	wait.For(r.Ctx, r.images.pruneTime)
+	return nil
+}
+
+func (*runner) Remove(app.ID) error                                       { return nil }
+func (*runner) Compact(context.Context, app.ID, host.Sealed) error        { return nil }
+func (*runner) Ensure(context.Context, string, []peer.ID) (string, error) { return "bundle", nil }
+
+func (*runner) FetchBlock(context.Context, app.ID, app.Part, image.Ref, image.BlockID, []peer.ID) ([]byte, error) {
+	return nil, errors.ErrUnsupported
+}
+
+func (r *runner) Push(ctx context.Context, _ app.ID, sealed host.Sealed, to peer.ID) error {
+	r.take(200 * time.Millisecond)
+	if to == r.images.slow && !wait.For(ctx, time.Minute) {
+		return ctx.Err()
+	}
+	r.images.mu.Lock()
+	defer r.images.mu.Unlock()
+	if to == r.images.full {
+		return errors.New("the disk is full")
+	}
+	for _, p := range sealed.Parts {
+		r.images.held[to][p.Image] = r.images.held[to][p.Image] || r.images.held[r.ID][p.Image] && r.Ctx.Err() == nil
+	}
+	return nil
+}
+
+// mount has no cache: its part waits for each write.
+type mount struct {
+	dir   string
+	store *volume.Store
+	log   volume.Log
+}
+
+func (r *runner) Mount(store *volume.Store, log volume.Log, opts volume.MountOptions) (stack.Mount, error) {
+	m := &mount{opts.Dir, store, log}
+	r.mounts.Store(m.dir, m)
+	return m, nil
+}
+
+func (m *mount) Dir() string               { return m.dir }
+func (*mount) SetQuota(int64)              {}
+func (*mount) Flush(context.Context) error { return nil }
+func (*mount) Abort()                      {}
+
+type instance struct {
+	stack.Instance // deploys that boot, and commands, are not simulated
+	runner         *runner
+	spec           host.Spec
+	ctx            context.Context
+	kill           context.CancelFunc
+
+	mu     sync.Mutex
+	parts  map[app.Part]*part
+	frozen bool
+}
+
+// part is the connection that Dial returns, too.
+type part struct {
+	net.Conn
+	instance *instance
+	turn     chan struct{} // holds a token while the part starts or serves
+	mount    *mount
+
+	origin host.Origin // guarded by instance.mu, as are the rest
+	ready  time.Time
+	memory
+}
+
+func (i *instance) part(name app.Part) *part {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	if i.parts[name] == nil {
+		i.parts[name] = &part{instance: i, turn: make(chan struct{}, 1)}
+	}
+	return i.parts[name]
+}
+
+// serve runs one piece of work in the part.
+func (p *part) serve(work func() error) error {
+	p.turn <- struct{}{}
+	defer func() { <-p.turn }()
+	i := p.instance
+	if i.runner.take(5 * time.Millisecond); i.ctx.Err() != nil {
+		return errors.New("the part was killed")
+	}
+	i.mu.Lock()
+	frozen := i.frozen
+	i.mu.Unlock()
+	if frozen {
+		return errors.New("the part is frozen")
+	}
+	return work()
+}
+
+func (i *instance) Ensure(_ context.Context, name app.Part) error {
+	p := i.part(name)
+	return p.serve(func() error {
+		if i.Parts()[name].Origin != "" {
+			return nil
+		}
+		i.runner.take(30 * time.Millisecond)
+		if err := i.spec.Spend(i.ctx, name); err != nil {
+			return err
+		}
+		return p.start(name)
+	})
+}
+
+func (p *part) start(name app.Part) (err error) {
+	i, r := p.instance, p.instance.runner
+	if name == app.DB {
+		dir, err := i.spec.Volume(i.ctx, name)
+		if err != nil {
+			return err
+		}
+		mounted, _ := r.mounts.Load(dir)
+		p.mount = mounted.(*mount)
+	}
+	ref, origin := i.spec.Sealed.Parts[name].Image, host.Origin("cold")
+	var loaded memory
+	r.images.mu.Lock()
+	if r.images.held[r.ID][ref] {
+		if r.images.ran[ref] {
+			r.world.Failf("image %s runs a second time", ref.Name)
+		}
+		loaded, origin, r.images.ran[ref] = r.images.saved[ref], host.FromImage, true
+	}
+	r.images.mu.Unlock()
+	if name == app.DB && origin != host.FromImage {
+		if loaded.rows, err = readRows(r.world, p.mount.store); err != nil {
+			return err
+		}
+	}
+	r.world.Notef("node %d starts %s: %s %s", r.ID, name, origin, ref.Name)
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	p.memory, p.origin, p.ready = loaded, origin, time.Now()
+	return nil
+}
+
+func (i *instance) Dial(_ context.Context, name app.Part) (net.Conn, error) { return i.part(name), nil }
+func (*instance) EndSurvey()                                                {}
+func (*instance) Attend() func()                                            { return func() {} }
+func (*instance) Busy(context.Context) string                               { return "" }
+func (i *instance) Kill()                                                   { i.kill() }
+
+func (i *instance) Parts() map[app.Part]host.PartStatus {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	statuses := map[app.Part]host.PartStatus{}
+	for name, p := range i.parts {
+		if p.origin != "" {
+			status := host.PartStatus{State: app.Awake, Origin: p.origin, Ready: p.ready}
+			if i.runner.images.paging.Load() {
+				status.FaultTime = time.Since(p.ready)
+			}
+			statuses[name] = status
+		}
+	}
+	return statuses
+}
+
+func (i *instance) setFrozen(frozen bool) {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	i.frozen = frozen
+}
+
+func (i *instance) Thaw() { i.setFrozen(false) }
+
+func (i *instance) Freeze(context.Context) error {
+	i.setFrozen(true)
+	i.runner.take(20 * time.Millisecond)
+	return nil
+}
+
+// Save keeps the images of parts that never ran.
+func (i *instance) Save(ctx context.Context) (host.Sealed, error) {
+	r := i.runner
+	if r.take(100 * time.Millisecond); !wait.For(ctx, r.images.saveTime) || i.ctx.Err() != nil {
+		return host.Sealed{}, errors.New("the save was cut short")
+	}
+	sealed := host.Sealed{Parts: map[app.Part]host.SealedPart{}}
+	maps.Copy(sealed.Parts, i.spec.Sealed.Parts)
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	r.images.mu.Lock()
+	defer r.images.mu.Unlock()
+	for _, name := range app.Parts {
+		if p := i.parts[name]; p != nil && p.origin != "" {
+			ref := image.Ref{Name: fmt.Sprint(name, len(r.images.saved))}
+			r.images.saved[ref], r.images.held[r.ID][ref] = memory{slices.Clip(p.rows), p.value}, true
+			sealed.Parts[name] = host.SealedPart{Image: ref, Version: i.spec.Release.Version}
+		}
+	}
+	return sealed, nil
+}

@@ -1,0 +1,201 @@
+// Package bundle stores the files of releases, by content.
+//
+// A bundle is a zstd-compressed tar archive, named by its SHA-256, so identical
+// releases are stored once on a node however many apps use them:
+//
+//	DIR/v1/<digest>/archive.tar.zst   what peers fetch
+//	DIR/v1/<digest>/files/            the archive unpacked, the same on every node
+//	DIR/tmp/                          work in progress, emptied at start
+//
+// A bundle's folder appears by one rename, after everything in it is on disk. Its
+// modification time says when it was last asked for.
+package bundle
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/store/statefile"
+)
+
+// Limits on one bundle.
+const (
+	MaxArchiveBytes  = 2 << 30
+	MaxUnpackedBytes = 8 << 30
+	MaxEntries       = 1_000_000
+)
+
+const (
+	archiveName = "archive.tar.zst"
+	filesName   = "files"
+)
+
+var (
+	// ErrInvalid marks an archive that is damaged, unsafe or over a limit.
+	ErrInvalid = errors.New("bad archive")
+	// ErrMissing means that no node that was asked has the bundle.
+	ErrMissing = errors.New("release files not found")
+)
+
+// Store holds one node's bundles.
+type Store struct {
+	bundles, scratch string
+	peers            *peer.Transport
+	fetches          singleflight.Group
+
+	// collecting keeps Collect from removing a bundle between the check that it
+	// exists and the note that it was asked for.
+	collecting sync.RWMutex
+}
+
+// Open opens the store in dir and serves its bundles to peers. With nil peers the
+// store stands alone.
+func Open(dir string, peers *peer.Transport) (*Store, error) {
+	s := &Store{bundles: filepath.Join(dir, "v1"), scratch: filepath.Join(dir, "tmp"), peers: peers}
+	if err := errors.Join(os.RemoveAll(s.scratch), os.MkdirAll(s.scratch, 0o755), os.MkdirAll(s.bundles, 0o755)); err != nil {
+		return nil, fmt.Errorf("open release store: %w", err)
+	}
+	if peers != nil {
+		s.servePeers()
+	}
+	return s, nil
+}
+
+// CheckDigest reports whether digest can name a bundle.
+func CheckDigest(digest string) error {
+	if raw, err := hex.DecodeString(digest); err != nil || len(raw) != sha256.Size {
+		return fmt.Errorf("bad release digest %q: want 64 hexadecimal digits", digest)
+	}
+	return nil
+}
+
+// Dir returns the folder with the bundle's files if this node has it, and puts
+// off its collection.
+func (s *Store) Dir(digest string) (dir string, ok bool) {
+	if CheckDigest(digest) != nil {
+		return "", false
+	}
+	s.collecting.RLock()
+	defer s.collecting.RUnlock()
+	home := filepath.Join(s.bundles, digest)
+	info, err := os.Stat(home)
+	if err != nil {
+		return "", false
+	}
+	if now := time.Now(); now.Sub(info.ModTime()) > time.Minute { // spare most wakes the disk write
+		_ = os.Chtimes(home, now, now) // a read-only disk can still serve the files
+	}
+	return filepath.Join(home, filesName), true
+}
+
+// Put stores the archive durably and returns its digest. If want is set, it stores
+// nothing with another digest.
+func (s *Store) Put(archive io.Reader, want string) (digest string, err error) {
+	work, err := s.Scratch()
+	if err != nil {
+		return "", fmt.Errorf("store release: %w", err)
+	}
+	defer os.RemoveAll(work)
+	file, err := os.OpenFile(filepath.Join(work, archiveName), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return "", fmt.Errorf("store release: %w", err)
+	}
+	defer file.Close()
+
+	hash := sha256.New()
+	size, err := io.Copy(io.MultiWriter(file, hash), io.LimitReader(archive, MaxArchiveBytes+1))
+	if err != nil {
+		return "", fmt.Errorf("receive release: %w", err)
+	}
+	if size > MaxArchiveBytes {
+		return "", fmt.Errorf("%w: over %d GiB compressed", ErrInvalid, MaxArchiveBytes>>30)
+	}
+	digest = hex.EncodeToString(hash.Sum(nil))
+	if want != "" && digest != want {
+		return "", fmt.Errorf("%w: got %d bytes with another digest", ErrInvalid, size)
+	}
+	if _, ok := s.Dir(digest); ok {
+		return digest, nil
+	}
+	if err := Unpack(io.NewSectionReader(file, 0, size), filepath.Join(work, filesName)); err != nil {
+		return "", err
+	}
+	return digest, s.publish(work, digest)
+}
+
+func (s *Store) publish(work, digest string) error {
+	if err := errors.Join(os.Chmod(work, 0o755), syncTree(work)); err != nil {
+		return fmt.Errorf("sync release: %w", err)
+	}
+	// Losing the race to an identical bundle is as good as winning it.
+	if err := os.Rename(work, filepath.Join(s.bundles, digest)); err != nil && !errors.Is(err, os.ErrExist) {
+		return fmt.Errorf("store release: %w", err)
+	}
+	return statefile.SyncDir(s.bundles)
+}
+
+// Scratch returns a new empty folder on the store's disk, which the caller removes.
+func (s *Store) Scratch() (string, error) {
+	return os.MkdirTemp(s.scratch, "work")
+}
+
+// Extract unpacks a private, writable copy of a bundle that this node has into dir.
+func (s *Store) Extract(digest, dir string) error {
+	archive, err := s.openArchive(digest)
+	if err != nil {
+		return err
+	}
+	defer archive.Close()
+	return Unpack(archive, dir)
+}
+
+// PutFolder packs dir and stores it.
+func (s *Store) PutFolder(dir string) (digest string, err error) {
+	r, w := io.Pipe()
+	defer r.Close()
+	go func() { w.CloseWithError(Pack(w, dir, nil)) }()
+	return s.Put(r, "")
+}
+
+func (s *Store) openArchive(digest string) (*os.File, error) {
+	if _, ok := s.Dir(digest); !ok {
+		return nil, ErrMissing
+	}
+	return os.Open(filepath.Join(s.bundles, digest, archiveName))
+}
+
+// Collect removes the bundles that are not in use and that nobody has asked for
+// within grace, which must outlast a deploy: its files arrive before its record.
+func (s *Store) Collect(inUse map[string]bool, grace time.Duration) error {
+	entries, err := os.ReadDir(s.bundles)
+	if err != nil {
+		return fmt.Errorf("list releases: %w", err)
+	}
+	trash, err := s.Scratch()
+	if err != nil {
+		return fmt.Errorf("collect releases: %w", err)
+	}
+	s.collecting.Lock()
+	for _, entry := range entries {
+		info, statErr := entry.Info()
+		if statErr == nil && !inUse[entry.Name()] && time.Since(info.ModTime()) >= grace {
+			err = errors.Join(err, os.Rename(filepath.Join(s.bundles, entry.Name()), filepath.Join(trash, entry.Name())))
+		}
+	}
+	s.collecting.Unlock()
+	// A crash must not bring back a folder whose files are half deleted.
+	if err := errors.Join(err, statefile.SyncDir(s.bundles)); err != nil {
+		return fmt.Errorf("collect releases: %w", err)
+	}
+	return os.RemoveAll(trash)
+}

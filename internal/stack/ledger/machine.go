@@ -1,0 +1,236 @@
+package ledger
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"tidewell/internal/app"
+	"tidewell/internal/store/group"
+	"tidewell/internal/store/volume"
+	"tidewell/internal/wait"
+)
+
+// Machine is one replica of a stack: its State and its two volumes.
+//
+// Lock order: volumesMu, then mu.
+type Machine struct {
+	id  app.ID
+	dir string
+	set *Set
+
+	reads wait.Calls // of the volumes
+
+	mu         sync.Mutex
+	state      State
+	superseded chan struct{} // closed when the present epoch is replaced or the machine closes
+
+	volumesMu sync.Mutex
+	volumes   map[app.Part]*volume.Store // opened on first use; nil once closed
+}
+
+var errMachineClosed = errors.New("replica was unloaded")
+
+// State returns the state as of the last applied record.
+func (m *Machine) State() State {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.state
+}
+
+// LongestRead returns how long the oldest read of a volume has been waiting for the disk.
+func (m *Machine) LongestRead() time.Duration { return m.reads.Longest() }
+
+// Volume returns the replica of a durable part's volume.
+func (m *Machine) Volume(part app.Part) (*volume.Store, error) {
+	m.volumesMu.Lock()
+	defer m.volumesMu.Unlock()
+	if m.volumes == nil {
+		return nil, errMachineClosed
+	}
+	if store := m.volumes[part]; store != nil {
+		return store, nil
+	}
+	store, err := volume.Open(filepath.Join(m.dir, string(part)), volume.Options{
+		FetchBlock: func(ctx context.Context, block volume.BlockID) ([]byte, error) {
+			return m.set.hooks().FetchBlock(ctx, m.id, part, block)
+		},
+		OnDamage: func(err error) { m.set.hooks().Damaged(m.id, err) },
+		Reads:    &m.reads,
+	})
+	if state := m.State(); err == nil && store.Index() < *state.written(part) {
+		err = errors.Join(fmt.Errorf("%w: it lacks writes after %d", volume.ErrCorrupt, store.Index()), store.Close())
+	}
+	if errors.Is(err, volume.ErrCorrupt) {
+		go m.set.hooks().Damaged(m.id, err)
+	}
+	if err != nil {
+		return nil, volumeError("open", part, err)
+	}
+	m.volumes[part] = store
+	return store, nil
+}
+
+func volumeError(verb string, part app.Part, err error) error {
+	if errors.Is(err, volume.ErrCorrupt) {
+		err = fmt.Errorf("%w: %w", group.ErrDamaged, err)
+	}
+	return fmt.Errorf("%s %s volume: %w", verb, part, err)
+}
+
+// Applied implements group.Machine.
+func (m *Machine) Applied() uint64 { return m.State().Applied }
+
+// Apply implements group.Machine. The verdict is a Verdict.
+func (m *Machine) Apply(index uint64, encoded []byte) (any, error) {
+	record, err := Decode(encoded)
+	if err != nil {
+		return nil, err
+	}
+	next := m.State()
+	verdict := next.Apply(index, record)
+	if verdict == Accepted && record.Kind == KindWrite {
+		store, err := m.Volume(record.Part)
+		if err != nil {
+			return nil, err
+		}
+		if err := store.Apply(index, record.Batch); err != nil {
+			return nil, volumeError("write", record.Part, err)
+		}
+	}
+	// The state follows the volume, so that a checkpoint never claims a write that it lacks.
+	m.mu.Lock()
+	if !next.Holds(m.state.Epoch) && next.Epoch != m.state.Epoch {
+		m.supersede()
+	}
+	m.state = next
+	m.mu.Unlock()
+	if verdict == Accepted && record.Kind == KindRelease {
+		m.set.hooks().Released(m.id, record.Release)
+	}
+	return verdict, nil
+}
+
+// supersede needs mu.
+func (m *Machine) supersede() {
+	close(m.superseded)
+	m.superseded = make(chan struct{})
+}
+
+func (m *Machine) openVolumes() map[app.Part]*volume.Store {
+	m.volumesMu.Lock()
+	defer m.volumesMu.Unlock()
+	return maps.Clone(m.volumes)
+}
+
+// Checkpoint implements group.Machine. A volume may end up ahead of the state,
+// and then skips the writes that are applied again.
+func (m *Machine) Checkpoint() error {
+	state := m.State()
+	for part, store := range m.openVolumes() {
+		if err := store.Checkpoint(); err != nil {
+			return volumeError("checkpoint", part, err)
+		}
+	}
+	return writeState(m.dir, state)
+}
+
+// snapshot is the state followed by each volume that was ever written.
+type snapshot struct {
+	state   []byte
+	volumes []*volume.Snapshot
+}
+
+// Snapshot implements group.Machine.
+func (m *Machine) Snapshot() (uint64, group.SnapshotData, error) {
+	state := m.State()
+	encoded, err := encodeState(state)
+	if err != nil {
+		return 0, nil, err
+	}
+	snap := &snapshot{state: encoded}
+	err = m.eachWrittenVolume(state, "copy", func(store *volume.Store) error {
+		pinned, err := store.Snapshot()
+		if err == nil {
+			snap.volumes = append(snap.volumes, pinned)
+		}
+		return err
+	})
+	if err != nil {
+		return 0, nil, errors.Join(err, snap.Close())
+	}
+	return state.Applied, snap, nil
+}
+
+func (m *Machine) eachWrittenVolume(state State, verb string, do func(*volume.Store) error) error {
+	for _, part := range app.Durable {
+		if *state.written(part) == 0 {
+			continue
+		}
+		store, err := m.Volume(part)
+		if err != nil {
+			return err
+		}
+		if err := do(store); err != nil {
+			return volumeError(verb, part, err)
+		}
+	}
+	return nil
+}
+
+func (s *snapshot) WriteTo(w io.Writer) (int64, error) {
+	total, err := bytes.NewReader(s.state).WriteTo(w)
+	for _, pinned := range s.volumes {
+		if err != nil {
+			break
+		}
+		var n int64
+		n, err = pinned.WriteTo(w)
+		total += n
+	}
+	return total, err
+}
+
+func (s *snapshot) Close() (err error) {
+	for _, pinned := range s.volumes {
+		err = errors.Join(err, pinned.Close())
+	}
+	return err
+}
+
+// Restore implements group.Machine.
+func (m *Machine) Restore(index uint64, data io.Reader) error {
+	state, err := decodeState(data)
+	if err != nil {
+		return fmt.Errorf("receive ledger state: %w", err)
+	}
+	if err := m.eachWrittenVolume(state, "receive", func(store *volume.Store) error { return store.Restore(data) }); err != nil {
+		return err
+	}
+	state.Applied = index
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.state = state
+	return nil
+}
+
+// Close implements group.Machine. It ends the tenure of an owner on this machine.
+func (m *Machine) Close() (err error) {
+	m.set.forget(m)
+	m.volumesMu.Lock()
+	defer m.volumesMu.Unlock()
+	m.mu.Lock()
+	m.supersede()
+	m.mu.Unlock()
+	for _, store := range m.volumes {
+		err = errors.Join(err, store.Close())
+	}
+	m.volumes = nil
+	return err
+}

@@ -1,0 +1,130 @@
+// Package ledger is a stack's log: the records that order ownership, data and
+// images, the state that every replica derives from them, and the owner's end of it.
+//
+// A record is a header and a body:
+//
+//	version u8 | kind u8 | part u8 | epoch u64 | sequence u64 | body
+//
+// Integers are big-endian. The body of a write is a volume batch; any other is CBOR.
+package ledger
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"tidewell/internal/app"
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/host"
+)
+
+const (
+	formatVersion = 1
+	headerBytes   = 19
+)
+
+// Kind says what a record does.
+type Kind uint8
+
+// The kinds of record. Their values are stored.
+const (
+	KindActivate Kind = iota + 1
+	KindWrite
+	KindResume
+	KindSeal
+	KindRelease
+	KindFire
+)
+
+// Record is one entry of a stack's log. All but an activation carry the epoch of
+// the owner that wrote them, and their place in its sequence.
+type Record struct {
+	Kind  Kind     `cbor:"-"`
+	Part  app.Part `cbor:"-"` // of a write or a resume
+	Epoch uint64   `cbor:"-"`
+	Seq   uint64   `cbor:"-"`
+	Batch []byte   `cbor:"-"`
+
+	Activate Activation  `cbor:"1,keyasint,omitzero"`
+	Seal     Seal        `cbor:"2,keyasint,omitzero"`
+	Release  app.Release `cbor:"3,keyasint,omitzero"`
+	DueUnix  int64       `cbor:"4,keyasint,omitzero"` // the due time that a fire claims
+}
+
+// Activation makes a node the owner.
+type Activation struct {
+	Owner peer.ID `cbor:"1,keyasint"`
+	// Revision is that of the State which the node acted on. If the stack has moved
+	// on the activation fails, so racing wakes have one winner, and the winner may
+	// start rebuilding images before it knows that it has won.
+	Revision uint64 `cbor:"2,keyasint"`
+	// Nonce lets the node repeat an activation whose outcome it has not learned, or withdraw it.
+	Nonce uint64 `cbor:"3,keyasint"`
+	// Resume spends these parts' images at once, which saves a commit for each.
+	Resume []app.Part `cbor:"4,keyasint,omitempty"`
+}
+
+// Seal ends an epoch, with the images that match the volumes as of this record.
+type Seal struct {
+	Sealed host.Sealed `cbor:"1,keyasint"`
+	// Used lists the parts that the next wake is likely to need.
+	Used []app.Part `cbor:"2,keyasint,omitempty"`
+}
+
+// storedParts gives each part its stored number.
+var storedParts = []app.Part{"", app.Web, app.DB, app.Cache}
+
+var errBadRecord = errors.New("bad ledger record")
+
+// decoding takes any bytes as text: a note may quote a tenant's file name.
+var decoding, _ = cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid}.DecMode()
+
+// Encode returns the record as it is stored. It refuses what Decode would, since such
+// a record would stop every replica for good.
+func (r Record) Encode() ([]byte, error) {
+	body := r.Batch
+	if r.Kind != KindWrite {
+		var err error
+		if body, err = cbor.Marshal(r); err != nil {
+			return nil, fmt.Errorf("encode record: %w", err)
+		}
+	}
+	b := make([]byte, 0, headerBytes+len(body))
+	b = append(b, formatVersion, byte(r.Kind), byte(slices.Index(storedParts, r.Part)))
+	b = binary.BigEndian.AppendUint64(b, r.Epoch)
+	b = binary.BigEndian.AppendUint64(b, r.Seq)
+	b = append(b, body...)
+	if _, err := Decode(b); err != nil {
+		return nil, fmt.Errorf("encode record: %w", err)
+	}
+	return b, nil
+}
+
+// Decode reads a stored record. A write's Batch shares b's memory.
+func Decode(b []byte) (Record, error) {
+	if len(b) < headerBytes {
+		return Record{}, fmt.Errorf("%w: only %d bytes", errBadRecord, len(b))
+	}
+	if b[0] != formatVersion {
+		return Record{}, fmt.Errorf("%w: format %d needs a newer Tidewell", errBadRecord, b[0])
+	}
+	kind := Kind(b[1])
+	if kind < KindActivate || kind > KindFire || int(b[2]) >= len(storedParts) {
+		return Record{}, fmt.Errorf("%w: kind %d, part %d", errBadRecord, b[1], b[2])
+	}
+	r := Record{Kind: kind, Part: storedParts[b[2]], Epoch: binary.BigEndian.Uint64(b[3:]), Seq: binary.BigEndian.Uint64(b[11:])}
+	if kind == KindWrite {
+		if !slices.Contains(app.Durable, r.Part) {
+			return Record{}, fmt.Errorf("%w: part %q has no volume", errBadRecord, r.Part)
+		}
+		r.Batch = b[headerBytes:]
+		return r, nil
+	}
+	if err := decoding.Unmarshal(b[headerBytes:], &r); err != nil {
+		return Record{}, fmt.Errorf("%w: %w", errBadRecord, err)
+	}
+	return r, nil
+}

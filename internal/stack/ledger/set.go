@@ -1,0 +1,69 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	"tidewell/internal/app"
+	"tidewell/internal/store/group"
+	"tidewell/internal/store/volume"
+)
+
+// Hooks connect the replicas to the rest of the node.
+type Hooks interface {
+	// FetchBlock gets a volume block from another replica.
+	FetchBlock(ctx context.Context, id app.ID, part app.Part, block volume.BlockID) ([]byte, error)
+	// Damaged reports a replica that must be rebuilt from the others.
+	Damaged(id app.ID, cause error)
+	// Released reports an applied release. It must not block.
+	Released(id app.ID, release app.Release)
+}
+
+// Set is the stack replicas of one node. The zero value is ready to use.
+type Set struct {
+	attached atomic.Pointer[Hooks]
+	loaded   sync.Map // folder to *Machine
+}
+
+// Attach installs the hooks. Replicas are opened while the node still joins its
+// cluster, before anything could serve them.
+func (s *Set) Attach(hooks Hooks) { s.attached.Store(&hooks) }
+
+// Open loads the replica in dir.
+func (s *Set) Open(id app.ID, dir string) (group.Machine, error) {
+	state, err := readState(dir)
+	if err != nil {
+		return nil, err
+	}
+	m := &Machine{id: id, dir: dir, set: s, state: state, superseded: make(chan struct{}), volumes: map[app.Part]*volume.Store{}}
+	s.loaded.Store(dir, m)
+	return m, nil
+}
+
+// Peek returns what the replica in dir last knew, without loading its log. It is
+// a hint: the replica may be behind the others.
+func (s *Set) Peek(dir string) (State, error) {
+	if m, ok := s.loaded.Load(dir); ok {
+		return m.(*Machine).State(), nil
+	}
+	return readState(dir)
+}
+
+func (s *Set) forget(m *Machine) { s.loaded.CompareAndDelete(m.dir, m) }
+
+func (s *Set) hooks() Hooks {
+	if hooks := s.attached.Load(); hooks != nil {
+		return *hooks
+	}
+	return detached{}
+}
+
+type detached struct{}
+
+func (detached) FetchBlock(context.Context, app.ID, app.Part, volume.BlockID) ([]byte, error) {
+	return nil, errors.New("the node is still starting")
+}
+func (detached) Damaged(app.ID, error)        {}
+func (detached) Released(app.ID, app.Release) {}

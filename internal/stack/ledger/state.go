@@ -1,0 +1,163 @@
+package ledger
+
+import (
+	"maps"
+	"slices"
+
+	"tidewell/internal/app"
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/failpoint"
+	"tidewell/internal/host"
+)
+
+// How much history a stack keeps.
+const (
+	KeptReleases = 10
+	keptFires    = 16
+)
+
+// State is what a stack's records add up to, apart from its volumes. Apply never
+// changes a map or slice in place, so a copy of a State is a snapshot.
+type State struct {
+	Applied uint64 `cbor:"1,keyasint"`
+	// Revision is the index of the last accepted record that was not a write.
+	Revision uint64 `cbor:"2,keyasint"`
+
+	// Epoch is the index of the last activation. It is Open until its seal.
+	Epoch uint64  `cbor:"3,keyasint"`
+	Open  bool    `cbor:"4,keyasint,omitempty"`
+	Owner peer.ID `cbor:"5,keyasint"`
+	Nonce uint64  `cbor:"6,keyasint"`
+	Seq   uint64  `cbor:"7,keyasint"`
+	// Former is the last other node that owned the stack. It has most of the pages.
+	Former peer.ID `cbor:"8,keyasint,omitempty"`
+
+	// Sealed holds the images that are not spent.
+	Sealed host.Sealed `cbor:"9,keyasint"`
+	Used   []app.Part  `cbor:"10,keyasint,omitempty"`
+
+	Releases  []app.Release `cbor:"11,keyasint,omitempty"` // oldest first
+	FiredUnix []int64       `cbor:"12,keyasint,omitempty"` // not one high-water mark, which a wrong clock could push years ahead
+
+	// The index of each volume's last write, to notice a volume that is older.
+	DataWritten uint64 `cbor:"13,keyasint,omitempty"`
+	DBWritten   uint64 `cbor:"14,keyasint,omitempty"`
+}
+
+// Verdict is what the replicas make of a record. They all reach the same one.
+type Verdict string
+
+// The verdicts. Only an accepted record changes anything.
+const (
+	Accepted  Verdict = "accepted"
+	Duplicate Verdict = "duplicate" // accepted earlier
+	Gap       Verdict = "gap"       // an earlier record of the sequence is missing
+	Fenced    Verdict = "fenced"    // the epoch is over, or the activation came too late
+	Refused   Verdict = "refused"   // it breaks a rule that no owner should
+)
+
+// Committed reports whether the record is part of the stack's history.
+func (v Verdict) Committed() bool { return v == Accepted || v == Duplicate }
+
+// Release returns the current release, if there is one.
+func (s State) Release() (app.Release, bool) {
+	if len(s.Releases) == 0 {
+		return app.Release{}, false
+	}
+	return s.Releases[len(s.Releases)-1], true
+}
+
+// HasImage reports whether the part can wake from an image.
+func (s State) HasImage(part app.Part) bool {
+	sealed := s.Sealed.Parts[part]
+	release, _ := s.Release()
+	return !sealed.Image.IsZero() && (part != app.Web || sealed.Version == release.Version)
+}
+
+// Holds reports whether the owner of epoch may still write and answer.
+func (s State) Holds(epoch uint64) bool {
+	return s.Epoch == epoch && s.Open || failpoint.Removed(failpoint.Epoch)
+}
+
+// Apply judges the record at index and, if it is accepted, takes it in.
+func (s *State) Apply(index uint64, r Record) Verdict {
+	s.Applied = index
+	verdict := s.judge(r)
+	if verdict != Accepted {
+		return verdict
+	}
+	if r.Epoch == s.Epoch {
+		s.Seq = r.Seq
+	}
+	if r.Kind != KindWrite {
+		s.Revision = index
+	}
+	switch r.Kind {
+	case KindActivate:
+		if s.Owner != r.Activate.Owner {
+			s.Former = s.Owner
+		}
+		s.Epoch, s.Open, s.Seq = index, true, 0
+		s.Owner, s.Nonce = r.Activate.Owner, r.Activate.Nonce
+		s.spend(r.Activate.Resume...)
+	case KindWrite:
+		*s.written(r.Part) = index
+	case KindResume:
+		s.spend(r.Part)
+	case KindSeal:
+		s.Open, s.Sealed, s.Used = false, r.Seal.Sealed, r.Seal.Used
+	case KindRelease:
+		s.Releases = appendKeeping(s.Releases, r.Release, KeptReleases)
+	case KindFire:
+		s.FiredUnix = appendKeeping(s.FiredUnix, r.DueUnix, keptFires)
+	}
+	return Accepted
+}
+
+func (s *State) judge(r Record) Verdict {
+	if r.Kind == KindActivate {
+		switch {
+		case s.Epoch != 0 && r.Activate.Owner == s.Owner && r.Activate.Nonce == s.Nonce:
+			return Duplicate
+		case r.Activate.Revision != s.Revision:
+			return Fenced
+		}
+		return Accepted
+	}
+	_, sealed := s.Sealed.Parts[r.Part]
+	current, _ := s.Release()
+	switch {
+	case r.Epoch == s.Epoch && r.Seq <= s.Seq:
+		return Duplicate
+	case !s.Holds(r.Epoch):
+		return Fenced
+	case r.Epoch == s.Epoch && r.Seq != s.Seq+1:
+		return Gap
+	case r.Kind == KindWrite && sealed && !failpoint.Removed(failpoint.Spend):
+		return Refused // the part's image would no longer match its files
+	case r.Kind == KindRelease && r.Release.Version != current.Version+1:
+		return Refused
+	}
+	return Accepted
+}
+
+func (s *State) spend(parts ...app.Part) {
+	if failpoint.Removed(failpoint.Spend) {
+		return
+	}
+	s.Sealed.Parts = maps.Clone(s.Sealed.Parts)
+	for _, part := range parts {
+		delete(s.Sealed.Parts, part)
+	}
+}
+
+func (s *State) written(part app.Part) *uint64 {
+	if part == app.DB {
+		return &s.DBWritten
+	}
+	return &s.DataWritten
+}
+
+func appendKeeping[T any](list []T, item T, most int) []T {
+	return slices.Concat(list[max(0, len(list)+1-most):], []T{item})
+}

@@ -1,0 +1,174 @@
+// Package schedule calls paths on apps at the times that their cron lines name.
+//
+// Every replica of a stack keeps its schedules. The stack's home tries at the due
+// time and the others a little later, and the stack's log lets one of them through.
+// A node has one timer for all its stacks.
+package schedule
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/robfig/cron/v3"
+
+	"tidewell/internal/app"
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/stack"
+	"tidewell/internal/wait"
+)
+
+const (
+	fireCall = "schedule.fire"
+	// backupDelay is how long the other replicas leave a due time to the home.
+	backupDelay = 3 * time.Second
+	retryPause  = time.Second
+	// giveUpAfter bounds the tries to wake the stack, and callTimeout the app's answer.
+	giveUpAfter = 5 * time.Minute
+	callTimeout = 15 * time.Minute
+)
+
+// Scheduler fires the schedules of the stacks that have a replica on this node.
+type Scheduler struct {
+	stacks *stack.Manager
+	domain string
+	logger *slog.Logger
+
+	mu      sync.Mutex
+	byStack map[app.ID][]app.Schedule
+}
+
+type firing struct {
+	ID      app.ID `cbor:"1,keyasint"`
+	DueUnix int64  `cbor:"2,keyasint"`
+}
+
+// New returns a scheduler that calls apps under their names in domain.
+func New(ctx context.Context, stacks *stack.Manager, domain string) *Scheduler {
+	s := &Scheduler{stacks: stacks, domain: domain, logger: stacks.Logger, byStack: map[app.ID][]app.Schedule{}}
+	peer.Handle(stacks.Peers, fireCall, func(call context.Context, _ peer.ID, f firing) (struct{}, error) {
+		return struct{}{}, s.fireHere(ctx, call, f.ID, time.Unix(f.DueUnix, 0))
+	})
+	return s
+}
+
+// Set replaces a stack's schedules.
+func (s *Scheduler) Set(id app.ID, schedules []app.Schedule) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(schedules) == 0 {
+		delete(s.byStack, id)
+	} else {
+		s.byStack[id] = schedules
+	}
+}
+
+// Run fires schedules until ctx ends.
+func (s *Scheduler) Run(ctx context.Context) {
+	for {
+		due := time.Now().Truncate(time.Minute).Add(time.Minute)
+		if !wait.For(ctx, time.Until(due)) {
+			return
+		}
+		s.mu.Lock()
+		for id, schedules := range s.byStack {
+			if len(pathsDue(schedules, due)) > 0 {
+				go s.ensureFired(ctx, id, due)
+			}
+		}
+		s.mu.Unlock()
+	}
+}
+
+func pathsDue(schedules []app.Schedule, due time.Time) (paths []string) {
+	for _, schedule := range schedules {
+		parsed, err := cron.ParseStandard(schedule.Cron) // checked by the deploy
+		if err == nil && parsed.Next(due.UTC().Add(-time.Second)).Equal(due) {
+			paths = append(paths, schedule.Path)
+		}
+	}
+	return paths
+}
+
+func (s *Scheduler) ensureFired(ctx context.Context, id app.ID, due time.Time) {
+	ctx, cancel := context.WithTimeout(ctx, giveUpAfter)
+	defer cancel()
+	delay := backupDelay
+	if state, _ := s.stacks.Peek(id); state.Owner == s.stacks.Peers.Self() {
+		delay = 0
+	}
+	var failure error
+	for ; wait.For(ctx, delay); delay = retryPause {
+		state, err := s.stacks.Peek(id)
+		if errors.Is(err, stack.ErrUnknown) || slices.Contains(state.FiredUnix, due.Unix()) {
+			return
+		}
+		var home stack.Answer
+		if home, failure = s.stacks.Locate(ctx, wakeFor(id)); failure != nil {
+			continue
+		}
+		if _, failure = peer.Call[struct{}](ctx, s.stacks.Peers, home.Node, fireCall, firing{id, due.Unix()}); failure == nil {
+			return
+		}
+	}
+	s.logger.Warn("schedule was not fired from here", "stack", id, "due", due, "error", failure)
+}
+
+func wakeFor(id app.ID) stack.Ask { return stack.Ask{ID: id, Wake: app.Web, Cause: "schedule"} }
+
+// fireHere claims the due time once the app is up, so that only a crash in the moment
+// between the claim and the call can lose it. The calls last as long as node does.
+func (s *Scheduler) fireHere(node, call context.Context, id app.ID, due time.Time) error {
+	pass, err := s.stacks.Admit(call, wakeFor(id))
+	if err != nil {
+		return err
+	}
+	claimed, err := pass.ClaimDue(due)
+	if !claimed {
+		pass.Done()
+		return err
+	}
+	state, _ := s.stacks.Peek(id)
+	release, _ := state.Release()
+	go func() {
+		defer pass.Done()
+		var calls sync.WaitGroup
+		for _, path := range pathsDue(release.Schedules, due) {
+			calls.Go(func() {
+				if err := s.call(node, pass, id, path, due); err != nil {
+					s.logger.Warn("scheduled call failed", "stack", id, "path", path, "error", err)
+				}
+			})
+		}
+		calls.Wait()
+	}()
+	return nil
+}
+
+func (s *Scheduler) call(ctx context.Context, pass *stack.Pass, id app.ID, path string, due time.Time) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+id.Name()+"."+s.domain+path, nil)
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Tidewell-Schedule", due.UTC().Format(time.RFC3339))
+	response, err := pass.Transport().Do(ctx, request, nil)
+	if err != nil {
+		return err
+	}
+	defer response.Close()
+	if _, err := io.Copy(io.Discard, response); err != nil {
+		return err
+	}
+	if response.StatusCode >= http.StatusBadRequest {
+		return fmt.Errorf("the app answered %s", response.Status)
+	}
+	return nil
+}

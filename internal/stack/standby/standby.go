@@ -1,0 +1,242 @@
+// Package standby keeps a second copy of a sleeping stack's images on another
+// replica, so that the stack can wake there, and so that a damaged block can be
+// fetched. A copy is only bytes: whether it may run is for the stack's log to say.
+package standby
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"tidewell/internal/app"
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/engine/image"
+	"tidewell/internal/host"
+	"tidewell/internal/pace"
+	"tidewell/internal/wait"
+)
+
+const (
+	copyService = "standby.copy"
+	blockCall   = "standby.block"
+
+	// turnTimeout frees a sender to try another replica, if an earlier copy is stuck.
+	turnTimeout = 30 * time.Second
+)
+
+// Options connects a Copier to its node.
+type Options struct {
+	Peers    *peer.Transport
+	Pace     *pace.Scheduler
+	Logger   *slog.Logger
+	ImageDir func(app.ID, app.Part) string
+	// Keep returns the images that this node's replica still names. It reports false
+	// if the stack is running here, when its folders are not to be touched.
+	Keep func(app.ID) (host.Sealed, bool)
+	// Off makes this node send no copies.
+	Off bool
+}
+
+// Copier sends and receives copies of images.
+type Copier struct {
+	Options
+	receiving sync.Map // imageName to a channel that is closed when that copy has ended
+}
+
+// imageName names one image, and for a fetch one block of it.
+type imageName struct {
+	ID    app.ID        `cbor:"1,keyasint"`
+	Part  app.Part      `cbor:"2,keyasint"`
+	Ref   image.Ref     `cbor:"3,keyasint"`
+	Block image.BlockID `cbor:"4,keyasint,omitempty"`
+}
+
+// copyHeader opens a copy. Hurried says that requests are held for it.
+type copyHeader struct {
+	imageName
+	Hurried bool `cbor:"5,keyasint,omitempty"`
+}
+
+// New returns a Copier that serves block fetches. Call Serve to take copies.
+func New(opts Options) *Copier {
+	c := &Copier{Options: opts}
+	peer.Handle(c.Peers, blockCall, func(ctx context.Context, _ peer.ID, name imageName) ([]byte, error) {
+		return image.ReadBlock(ctx, c.ImageDir(name.ID, name.Part), name.Ref, name.Block)
+	})
+	return c
+}
+
+// Push copies the images to a node, which takes only the blocks that it lacks.
+func (c *Copier) Push(ctx context.Context, id app.ID, sealed host.Sealed, to peer.ID) error {
+	if c.Off {
+		return nil
+	}
+	ctx, stop := c.whileAnswering(ctx, to)
+	defer stop()
+	return eachImage(id, sealed, "copy", func(name imageName) error { return c.send(ctx, name, to) })
+}
+
+// whileAnswering returns ctx, cut short if the node dies or falls silent.
+func (c *Copier) whileAnswering(ctx context.Context, node peer.ID) (_ context.Context, stop func()) {
+	gone, unwatch := c.Peers.Watch(c.Peers.FirstHop(node))
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		_ = wait.On(ctx, gone)
+		cancel()
+	}()
+	return ctx, func() { cancel(); unwatch() }
+}
+
+func (c *Copier) send(ctx context.Context, name imageName, to peer.ID) error {
+	header, err := cbor.Marshal(copyHeader{name, c.Pace.Hurried(string(name.ID))})
+	if err != nil {
+		return err
+	}
+	conn, err := c.Peers.Dial(ctx, to, copyService)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	if _, err := conn.Write(append(binary.BigEndian.AppendUint16(nil, uint16(len(header))), header...)); err != nil {
+		return err
+	}
+	return image.Send(ctx, conn, c.ImageDir(name.ID, name.Part), name.Ref, c.imageOptions(name.ID))
+}
+
+// Serve takes copies from other nodes until ctx ends.
+func (c *Copier) Serve(ctx context.Context) {
+	listener := c.Peers.Listen(copyService)
+	context.AfterFunc(ctx, func() { listener.Close() })
+	for {
+		conn, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		go func() {
+			defer conn.Close()
+			sender, stop := c.whileAnswering(ctx, conn.RemoteAddr().(peer.Addr).Node)
+			defer stop()
+			context.AfterFunc(sender, func() { conn.Close() }) // or its next copy would wait behind this one
+			if err := c.receive(ctx, conn); err != nil && ctx.Err() == nil {
+				c.Logger.Info("standby copy was not completed", "error", err)
+			}
+		}()
+	}
+}
+
+func (c *Copier) receive(ctx context.Context, conn net.Conn) error {
+	var size uint16
+	if err := binary.Read(conn, binary.BigEndian, &size); err != nil {
+		return err
+	}
+	header := make([]byte, size)
+	if _, err := io.ReadFull(conn, header); err != nil {
+		return err
+	}
+	var asked copyHeader
+	if err := cbor.Unmarshal(header, &asked); err != nil {
+		return err
+	}
+	name := asked.imageName
+	done, err := c.awaitTurn(ctx, name)
+	if err != nil {
+		return err
+	}
+	defer done()
+	if _, idle := c.Keep(name.ID); !idle || !slices.Contains(app.Parts, name.Part) {
+		return fmt.Errorf("no use for an image of %s here", name.ID)
+	}
+	if err := c.takeImage(ctx, conn, asked); err != nil {
+		return err
+	}
+	// A copy can arrive late, so it must not push out what the log names now.
+	kept, idle := c.Keep(name.ID)
+	if !idle {
+		return nil
+	}
+	dir := c.ImageDir(name.ID, name.Part)
+	if err := image.Prune(dir, name.Ref, kept.Parts[name.Part].Image); err != nil {
+		return err
+	}
+	return image.Compact(ctx, dir, name.Ref, c.imageOptions(name.ID))
+}
+
+func (c *Copier) takeImage(ctx context.Context, conn net.Conn, asked copyHeader) error {
+	if asked.Hurried {
+		defer c.Pace.Hurry(string(asked.ID))()
+	}
+	return image.Receive(ctx, conn, c.ImageDir(asked.ID, asked.Part), asked.Ref, c.imageOptions(asked.ID))
+}
+
+// awaitTurn waits for another copy of the same image, whose files would have the same names.
+func (c *Copier) awaitTurn(ctx context.Context, name imageName) (done func(), err error) {
+	ctx, cancel := context.WithTimeout(ctx, turnTimeout)
+	defer cancel()
+	for own := make(chan struct{}); ; {
+		other, busy := c.receiving.LoadOrStore(name, own)
+		if !busy {
+			return func() { c.receiving.Delete(name); close(own) }, nil
+		}
+		if err := wait.On(ctx, other.(chan struct{})); err != nil {
+			return nil, fmt.Errorf("wait for another copy of the image: %w", err)
+		}
+	}
+}
+
+// Compact gives back the space of the pages that this node's images no longer use.
+func (c *Copier) Compact(ctx context.Context, id app.ID, sealed host.Sealed) error {
+	return eachImage(id, sealed, "compact", func(name imageName) error {
+		return image.Compact(ctx, c.ImageDir(id, name.Part), name.Ref, c.imageOptions(id))
+	})
+}
+
+// FetchBlock gets one block of an image from whichever other node has it.
+func (c *Copier) FetchBlock(ctx context.Context, id app.ID, part app.Part, ref image.Ref, block image.BlockID, from []peer.ID) ([]byte, error) {
+	return AskOthers(ctx, c.Peers, from, blockCall, imageName{id, part, ref, block})
+}
+
+// AskOthers makes a call on each of the nodes but this one, and returns the first
+// bytes that any sends back.
+func AskOthers(ctx context.Context, peers *peer.Transport, nodes []peer.ID, call string, request any) ([]byte, error) {
+	failures := errors.New("no other replica has the block")
+	for _, node := range nodes {
+		if node == peers.Self() {
+			continue
+		}
+		block, err := peer.Call[[]byte](ctx, peers, node, call, request)
+		if err == nil {
+			return block, nil
+		}
+		failures = errors.Join(failures, err)
+	}
+	return nil, failures
+}
+
+func (c *Copier) imageOptions(id app.ID) image.Options {
+	return image.Options{Pace: c.Pace, Stack: string(id)}
+}
+
+// eachImage takes the app last. If a copy is cut short, the app then boots with
+// the parts that must, and does not wake to find its pooled connections reset.
+func eachImage(id app.ID, sealed host.Sealed, verb string, do func(imageName) error) error {
+	for _, part := range []app.Part{app.DB, app.Cache, app.Web} {
+		p := sealed.Parts[part]
+		if p.Image.IsZero() {
+			continue
+		}
+		if err := do(imageName{ID: id, Part: part, Ref: p.Image}); err != nil {
+			return fmt.Errorf("%s the image of %s: %w", verb, part, err)
+		}
+	}
+	return nil
+}

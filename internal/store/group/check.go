@@ -1,0 +1,202 @@
+package group
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/store/group/wire"
+)
+
+// A dormant group has no timer, so something else must finish what it left
+// undone. A host keeps a list of the groups that may differ between their
+// members, and compares each with them, without loading it, until they agree.
+// A group joins the list when it is made, destroyed or damaged, when it unloads
+// with a straggler or loses a member, and when the node of any member starts. While all is
+// well the list is empty and its one timer is off.
+
+const (
+	firstCheckDelay = time.Second
+	maxCheckDelay   = 20 * time.Second
+	// A node that is no member any more is usually dead. If not, it checks by itself when it restarts.
+	maxFarewellDelay = 5 * time.Minute
+	farewellPatience = 24 * time.Hour
+
+	// At most checkBatch checks begin in each checkInterval.
+	checkBatch    = 8
+	checkInterval = 50 * time.Millisecond
+)
+
+type check struct {
+	dueAt    time.Time
+	delay    time.Duration
+	running  bool
+	again    bool                  // something happened while it ran
+	farewell map[peer.ID]time.Time // nodes to tell that they are out, and since when
+}
+
+type checks struct {
+	host *Host
+
+	mu      sync.Mutex
+	pending map[ID]*check
+	lives   map[peer.ID]uint64 // the latest that each node has named
+	wakeAt  time.Time
+	cancel  func()
+}
+
+func (cs *checks) count() int {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	return len(cs.pending)
+}
+
+func (cs *checks) sweep(ids []ID) {
+	for _, id := range ids {
+		cs.add(id)
+	}
+}
+
+// noteLife lists the groups that are shared with a node which has restarted. It checks
+// those that it finds on its disk, but cannot miss one that it has lost.
+func (cs *checks) noteLife(node peer.ID, life uint64) {
+	cs.mu.Lock()
+	last := cs.lives[node]
+	cs.lives[node] = life
+	cs.mu.Unlock()
+	if last == 0 || last == life {
+		return
+	}
+	cs.host.spawn(func() {
+		for _, s := range cs.host.allSlots() {
+			s.mu.Lock()
+			if status, known := s.status(); s.onDisk && (!known || status.Members.Has(node)) {
+				cs.add(s.id)
+			}
+			s.mu.Unlock()
+		}
+	})
+}
+
+// add lists a group, with any nodes that have left it.
+func (cs *checks) add(id ID, departed ...peer.ID) {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	now := cs.host.opts.Scheduler.Now()
+	c := cs.pending[id]
+	if c == nil {
+		c = &check{farewell: map[peer.ID]time.Time{}}
+		cs.pending[id] = c
+	}
+	if c.delay == 0 || c.delay > maxCheckDelay || len(departed) > 0 {
+		c.delay, c.dueAt = firstCheckDelay, now.Add(firstCheckDelay)
+	}
+	for _, node := range departed {
+		c.farewell[node] = now
+	}
+	c.again = true
+	cs.wake(c.dueAt)
+}
+
+// wake has run called no later than at. The caller holds cs.mu.
+func (cs *checks) wake(at time.Time) {
+	if cs.host.ctx.Err() != nil || !cs.wakeAt.IsZero() && !at.Before(cs.wakeAt) {
+		return
+	}
+	if cs.cancel != nil {
+		cs.cancel()
+	}
+	cs.wakeAt, cs.cancel = at, cs.host.opts.Scheduler.After(at.Sub(cs.host.opts.Scheduler.Now()), cs.run)
+}
+
+func (cs *checks) stop() {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	if cs.cancel != nil {
+		cs.cancel()
+	}
+}
+
+func (cs *checks) run() {
+	cs.mu.Lock()
+	now := cs.host.opts.Scheduler.Now()
+	cs.wakeAt = time.Time{}
+	ids := slices.Sorted(maps.Keys(cs.pending))
+	ids = slices.DeleteFunc(ids, func(id ID) bool { return cs.pending[id].running })
+	slices.SortStableFunc(ids, func(a, b ID) int { return cs.pending[a].dueAt.Compare(cs.pending[b].dueAt) })
+	var begins []func()
+	for _, id := range ids {
+		c := cs.pending[id]
+		if c.dueAt.After(now) || len(begins) == checkBatch {
+			cs.wake(now.Add(max(c.dueAt.Sub(now), checkInterval)))
+			break
+		}
+		c.running, c.again = true, false
+		farewell := slices.Sorted(maps.Keys(c.farewell))
+		begins = append(begins, func() { cs.begin(cs.host.find(id), farewell) })
+	}
+	cs.mu.Unlock()
+	for _, begin := range begins {
+		begin()
+	}
+}
+
+// begin asks the members, and the nodes that have left, about their replicas.
+func (cs *checks) begin(s *slot, farewell []peer.ID) {
+	h := cs.host
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.withStatus(func(own wire.Status, err error) {
+		if err != nil {
+			cs.end(s.id, false, nil)
+			return
+		}
+		question := wire.Message{Kind: wire.Ask, Group: string(s.id), Status: &own}
+		nodes := slices.Compact(slices.Sorted(slices.Values(append(own.Members.All(), farewell...))))
+		if own.Presence == wire.Destroyed {
+			question, nodes = wire.Message{Kind: wire.Destroy, Group: string(s.id)}, farewell
+		}
+		nodes = slices.DeleteFunc(nodes, func(id peer.ID) bool { return id == h.opts.Self })
+		h.spawn(func() {
+			h.surveys.begin(question, nodes, answerTimeout, nil, func(got reports) { cs.widen(s, question, own, got) })
+		})
+	})
+}
+
+// widen also asks the members that only the answers have named, then concludes.
+func (cs *checks) widen(s *slot, question wire.Message, own wire.Status, got reports) {
+	got[cs.host.opts.Self] = own
+	newest := got.newestMembers()
+	unasked := slices.DeleteFunc(newest.All(), func(id peer.ID) bool { return got.answered(id) || own.Members.Has(id) })
+	cs.host.surveys.begin(question, unasked, answerTimeout, nil, func(more reports) {
+		if maps.Copy(got, more); got.newestMembers().Index > newest.Index {
+			cs.widen(s, question, own, got)
+		} else {
+			cs.end(s.id, s.reconcile(got), got)
+		}
+	})
+}
+
+// end drops a check that found all well, or else schedules it again.
+func (cs *checks) end(id ID, settled bool, got reports) {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	now := cs.host.opts.Scheduler.Now()
+	c := cs.pending[id]
+	maps.DeleteFunc(c.farewell, func(node peer.ID, since time.Time) bool {
+		return got.answered(node) || now.Sub(since) > farewellPatience
+	})
+	switch {
+	case settled && !c.again && len(c.farewell) == 0:
+		delete(cs.pending, id)
+		return
+	case settled && !c.again:
+		c.delay = min(2*c.delay, maxFarewellDelay)
+	default:
+		c.delay = min(2*c.delay, maxCheckDelay)
+	}
+	c.running, c.dueAt = false, now.Add(c.delay)
+	cs.wake(c.dueAt)
+}

@@ -1,0 +1,296 @@
+package group
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/store/group/core"
+	"tidewell/internal/store/group/disk"
+	"tidewell/internal/store/group/wal"
+	"tidewell/internal/store/group/wire"
+	"tidewell/internal/store/statefile"
+)
+
+// A host's folder holds, for a group:
+//
+//	ID/log        the Raft log
+//	ID/machine/   the machine's files
+//	ID/damaged    marks the machine as lost
+//	ID@destroyed.DAY  marks the group as gone since that Unix day, for members that were away
+//	ID@removed    marks a replica that was here, so that a late Create cannot bring back an empty
+//	              one; it names the members that came after, for others that were away for longer
+//	ID@new/, ID@copy/, ID@trash/   a replica on its way in or out
+const (
+	machineName = "machine"
+	damagedName = "damaged"
+
+	destroyedSuffix = "@destroyed"
+	removedSuffix   = "@removed"
+	newSuffix       = "@new"
+	copySuffix      = "@copy"
+	trashSuffix     = "@trash"
+
+	removedFormat statefile.Format = "tidewell removed replica 1"
+
+	// destroyedDays is how long a destruction is remembered. A member that is away for longer
+	// keeps its files, but finds no quorum.
+	destroyedDays = 30
+)
+
+// MachineDir returns the folder of a group's machine.
+func (h *Host) MachineDir(id ID) string { return filepath.Join(h.opts.Dir, string(id), machineName) }
+
+func (s *slot) path(suffix string) string { return filepath.Join(s.host.opts.Dir, string(s.id)+suffix) }
+
+func (h *Host) today() int64 {
+	return h.opts.Scheduler.Now().Unix() / int64(24*time.Hour/time.Second)
+}
+
+// scan makes a slot for each group on disk, and has what a crash left behind cleared.
+func (h *Host) scan() error {
+	fsys, dir := h.opts.FS, h.opts.Dir
+	if err := fsys.MkdirAll(dir); err != nil {
+		return err
+	}
+	// The last process may have been killed between a rename and its sync.
+	if err := errors.Join(fsys.SyncDir(dir), fsys.SyncDir(filepath.Dir(dir))); err != nil {
+		return err
+	}
+	names, err := fsys.List(dir)
+	if err != nil {
+		return err
+	}
+	littered := map[*slot]bool{}
+	for _, name := range names {
+		id, _, _ := strings.Cut(name, "@")
+		if wire.CheckGroup(id) != nil {
+			continue
+		}
+		suffix, day, _ := strings.Cut(name[len(id):], ".")
+		if since, err := strconv.ParseInt(day, 10, 64); err == nil && h.today()-since > destroyedDays && !slices.Contains(names, id) {
+			if fsys.RemoveAll(filepath.Join(dir, name)) == nil {
+				continue
+			}
+		}
+		switch s := h.ensure(ID(id)); suffix {
+		case "":
+			s.onDisk = true
+		case destroyedSuffix:
+			s.destroyed = true
+		case removedSuffix:
+			s.removed = true
+		case trashSuffix:
+			s.trashed, littered[s] = true, true
+		default:
+			littered[s] = true
+		}
+	}
+	for _, s := range h.allSlots() {
+		if littered[s] || s.destroyed && s.onDisk {
+			s.mu.Lock()
+			s.enqueue(s.clearLitter)
+			s.mu.Unlock()
+		}
+	}
+	return nil
+}
+
+// The functions below are jobs: see slot.enqueue.
+
+func (s *slot) clearLitter() error {
+	fsys := s.host.opts.FS
+	err := errors.Join(fsys.RemoveAll(s.path(newSuffix)), fsys.RemoveAll(s.path(copySuffix)), s.emptyTrash())
+	s.mu.Lock()
+	destroyed := s.destroyed
+	s.mu.Unlock()
+	if destroyed {
+		return errors.Join(err, s.discard())
+	}
+	return err
+}
+
+// create makes an empty replica, if this node has never had one.
+func (s *slot) create(voters []peer.ID) error {
+	s.mu.Lock()
+	known := s.onDisk || s.destroyed || s.removed
+	s.mu.Unlock()
+	if known {
+		return s.syncName()
+	}
+	founding := core.Founding(voters)
+	if err := founding.Validate(); err != nil || !founding.Members.Votes(s.host.opts.Self) {
+		return fmt.Errorf("create replica: voters %v are invalid or lack this node", voters)
+	}
+	staged, err := s.stage(newSuffix)
+	if err == nil {
+		err = wal.Create(s.host.opts.FS, staged, founding)
+	}
+	if err == nil {
+		err = s.publish(staged, &founding)
+	}
+	if err != nil {
+		return fmt.Errorf("create replica: %w", err)
+	}
+	if len(voters) > 1 {
+		s.host.checks.add(s.id) // another voter may have missed it
+	}
+	return nil
+}
+
+// stage makes an empty replica folder beside the real one.
+func (s *slot) stage(suffix string) (string, error) {
+	staged := s.path(suffix)
+	if err := s.host.opts.FS.RemoveAll(staged); err != nil {
+		return "", err
+	}
+	return staged, s.host.opts.FS.MkdirAll(filepath.Join(staged, machineName))
+}
+
+// publish makes a staged folder the replica. The old one, if any, is left under the staged name.
+func (s *slot) publish(staged string, log *wal.Contents) error {
+	err := fs.ErrNotExist
+	if s.holds() {
+		err = s.host.opts.FS.Swap(staged, s.path(""))
+	}
+	if errors.Is(err, fs.ErrNotExist) { // also if the folder was lost
+		err = s.host.opts.FS.Rename(staged, s.path(""))
+	}
+	if err != nil {
+		return err
+	}
+	s.mu.Lock()
+	s.onDisk, s.logLost, s.machineLost, s.nameUnsynced, s.failure = true, false, false, true, nil
+	s.stored, s.lastMembers = storedStatus(log), log.Members
+	s.mu.Unlock()
+	return s.syncName()
+}
+
+// syncName makes the replica's name durable, if that is still to do.
+func (s *slot) syncName() error {
+	if !s.nameUnsynced {
+		return nil
+	}
+	err := s.host.opts.FS.SyncDir(s.host.opts.Dir)
+	s.nameUnsynced = err != nil
+	return err
+}
+
+// mark durably makes an empty file.
+func (s *slot) mark(path string) error {
+	f, err := s.host.opts.FS.Create(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Close(), s.host.opts.FS.SyncDir(filepath.Dir(path)))
+}
+
+// machineMarkedLost reports whether Damaged was called before this process began.
+func (s *slot) machineMarkedLost() (bool, error) {
+	f, err := s.host.opts.FS.Open(filepath.Join(s.path(""), damagedName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	return true, f.Close()
+}
+
+// destroy ends the group on this node, and has the other members told.
+func (s *slot) destroy() error {
+	_ = s.readStatus() // for the members; the group goes even if they cannot be read
+	s.mu.Lock()
+	status, _ := s.status()
+	done := s.destroyed
+	s.mu.Unlock()
+	if !done {
+		// The day is in the name, since an empty file can be made on a full disk.
+		if err := s.mark(s.path(fmt.Sprint(destroyedSuffix, ".", s.host.today()))); err != nil {
+			return fmt.Errorf("destroy replica: %w", err)
+		}
+		s.mu.Lock()
+		s.destroyed = true
+		s.stop(ErrUnknown)
+		s.stored = &wire.Status{Members: status.Members}
+		s.mu.Unlock()
+		s.host.checks.add(s.id, status.Members.All()...)
+	}
+	return s.discard()
+}
+
+// remove deletes the replica of a node that is not among the heirs, unless it knows better by now.
+func (s *slot) remove(heirs wal.Members) error {
+	s.mu.Lock()
+	status, known := s.status()
+	s.mu.Unlock()
+	if !known || status.Members.Index > heirs.Index {
+		return nil
+	}
+	marker, err := removedFormat.Encode(heirs)
+	if err == nil {
+		err = disk.WriteFile(s.host.opts.FS, s.path(removedSuffix), marker)
+	}
+	if err != nil {
+		return fmt.Errorf("remove replica: %w", err)
+	}
+	s.mu.Lock()
+	s.removed, s.heirs = true, &heirs
+	s.mu.Unlock()
+	return s.discard()
+}
+
+// readHeirs loads a removed replica's marker. One that is damaged names nobody.
+func (s *slot) readHeirs() error {
+	f, err := s.host.opts.FS.Open(s.path(removedSuffix))
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	var heirs wal.Members
+	if err := removedFormat.Decode(io.NewSectionReader(f, 0, 4096), &heirs); err != nil && !errors.Is(err, statefile.ErrDamaged) {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.heirs = &heirs
+	return nil
+}
+
+func (s *slot) discard() error {
+	if err := s.emptyTrash(); err != nil || !s.holds() {
+		return err
+	}
+	s.halt(ErrUnknown)
+	if err := s.host.opts.FS.Rename(s.path(""), s.path(trashSuffix)); err != nil {
+		return fmt.Errorf("delete replica: %w", err)
+	}
+	s.mu.Lock()
+	s.onDisk, s.logLost, s.machineLost, s.failure = false, false, false, nil
+	s.forgotten++
+	s.mu.Unlock()
+	s.trashed = true
+	return s.emptyTrash()
+}
+
+func (s *slot) emptyTrash() error {
+	if !s.trashed {
+		return nil
+	}
+	opts := &s.host.opts
+	if err := opts.FS.SyncDir(opts.Dir); err != nil {
+		return err
+	}
+	if opts.OnRemoved != nil && !s.holds() {
+		opts.OnRemoved(s.id)
+	}
+	err := opts.FS.RemoveAll(s.path(trashSuffix))
+	s.trashed = err != nil
+	return err
+}

@@ -1,0 +1,105 @@
+// Package grouptest has a simple machine for tests of replicated groups.
+package grouptest
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"tidewell/internal/store/group"
+	"tidewell/internal/store/group/disk"
+)
+
+// Item is one applied record.
+type Item struct {
+	Index uint64
+	Data  []byte
+}
+
+// List is a machine that keeps every record. Its verdict is how many it then holds.
+type List struct {
+	fs  disk.FS
+	dir string
+
+	mu    sync.Mutex
+	items []Item
+}
+
+// OpenList opens the list that was last checkpointed in dir.
+func OpenList(fsys disk.FS, dir string) (*List, error) {
+	l := &List{fs: fsys, dir: dir}
+	f, err := fsys.Open(filepath.Join(dir, "list"))
+	if errors.Is(err, fs.ErrNotExist) {
+		return l, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	data, err := disk.ReadAll(f)
+	if err != nil {
+		return nil, err
+	}
+	if err := cbor.Unmarshal(data, &l.items); err != nil {
+		return nil, fmt.Errorf("%w: %w", group.ErrDamaged, err)
+	}
+	return l, nil
+}
+
+// Items returns the records so far.
+func (l *List) Items() []Item {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.Clip(l.items)
+}
+
+func lastIndex(items []Item) uint64 {
+	if len(items) == 0 {
+		return 0
+	}
+	return items[len(items)-1].Index
+}
+
+// Applied implements group.Machine.
+func (l *List) Applied() uint64 { return lastIndex(l.Items()) }
+
+// Apply implements group.Machine.
+func (l *List) Apply(index uint64, record []byte) (any, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.items = append(l.items, Item{index, record})
+	return len(l.items), nil
+}
+
+// Checkpoint implements group.Machine.
+func (l *List) Checkpoint() error {
+	data, err := cbor.Marshal(l.Items())
+	if err != nil {
+		return err
+	}
+	return disk.WriteFile(l.fs, filepath.Join(l.dir, "list"), data)
+}
+
+type snapshot struct {
+	io.WriterTo
+	io.Closer
+}
+
+// Snapshot implements group.Machine.
+func (l *List) Snapshot() (uint64, group.SnapshotData, error) {
+	items := l.Items()
+	data, err := cbor.Marshal(items)
+	return lastIndex(items), snapshot{bytes.NewReader(data), io.NopCloser(nil)}, err
+}
+
+// Restore implements group.Machine.
+func (l *List) Restore(_ uint64, data io.Reader) error { return cbor.NewDecoder(data).Decode(&l.items) }
+
+// Close implements group.Machine.
+func (l *List) Close() error { return nil }

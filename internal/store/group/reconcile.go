@@ -1,0 +1,62 @@
+package group
+
+import (
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/store/group/wire"
+)
+
+// reconcile acts on what the members said, and reports whether this node has no more to do.
+func (s *slot) reconcile(got reports) bool {
+	self := s.host.opts.Self
+	own, members := got[self], got.newestMembers()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.destroyed && s.onDisk {
+		s.enqueue(s.destroy)
+		return false
+	}
+	if !s.onDisk || len(members.Voters) == 0 {
+		return true // with no member to ask, a damaged replica waits until one calls
+	}
+	s.noteMissedMembers(own.Members, got)
+	if !members.Has(self) {
+		// Until a quorum of its heirs knows that they are on their own, they may need its vote.
+		if members.Quorum(func(id peer.ID) bool { return got[id].Members.Index == members.Index || got[id].Removed }) {
+			s.enqueue(func() error { return s.remove(members) })
+		}
+		return false
+	}
+	whole := func(status wire.Status) bool { return status.Presence == wire.Held && !status.NeedsCopy }
+	var best peer.ID
+	var differ, silent, led bool
+	for _, id := range members.All() {
+		status := got[id]
+		if !got.answered(id) {
+			silent = true
+			continue
+		}
+		led = led || status.Led
+		differ = differ || !whole(status) || status.Last != own.Last || status.Commit != status.Last.Index ||
+			status.Members.Index != members.Index || members.Joint()
+		if whole(status) && status.Members.Votes(id) && (best == 0 || got[best].Last.Before(status.Last)) {
+			best = id
+		}
+	}
+	switch leader := got.leader(); {
+	case !differ:
+		return !silent
+	case got[leader].NeedsCopy && best != 0:
+		s.nudge(best) // that leader has no copy to give
+	case leader != 0:
+		s.nudge(leader)
+		return whole(own) && leader != self // a leader checks for itself if it leaves a straggler
+	case best != 0 && !led:
+		s.nudge(best)
+	}
+	return false
+}
+
+// nudge has a replica lead and bring the others up to date. The caller holds s.mu.
+func (s *slot) nudge(id peer.ID) {
+	s.host.send(id, &wire.Message{Kind: wire.Nudge, Group: string(s.id)})
+}

@@ -1,0 +1,176 @@
+package group
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/store/group/wal"
+	"tidewell/internal/store/group/wire"
+)
+
+// salvageLeap is added to the term and the index of a salvaged log. It passes all that the lost
+// members can have reached, so nothing that is numbered by an index is numbered twice, and any
+// other replica that is left takes the salvaged one for newer than its own.
+const salvageLeap = 1 << 32
+
+// ErrNotStranded refuses to salvage a group whose quorum may still return.
+var ErrNotStranded = errors.New("its voters that are not gone for good are a quorum")
+
+// Salvager is a Machine with state that is unsafe to use once later records have been lost.
+type Salvager interface {
+	// Salvage drops that state. The next record will come after index.
+	Salvage(index uint64)
+}
+
+// Standing is how far one replica has come.
+type Standing struct {
+	Members wal.Members  `cbor:"1,keyasint"`
+	Last    wal.Position `cbor:"2,keyasint"`
+	// Whole says that neither its log nor its machine is known to be damaged.
+	Whole bool `cbor:"3,keyasint"`
+}
+
+// Stranded reports whether the replica's members have no quorum without those that are gone.
+func (s Standing) Stranded(gone func(peer.ID) bool) bool {
+	return !s.Members.Quorum(func(id peer.ID) bool { return !gone(id) })
+}
+
+// Standing describes a replica without loading it.
+func (h *Host) Standing(id ID) (Standing, error) {
+	s := h.find(id)
+	if s == nil || !s.holds() {
+		return Standing{}, ErrUnknown
+	}
+	status, err := s.awaitStatus()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return Standing{s.newestMembers(status.Members), status.Last, status.Presence == wire.Held && !status.NeedsCopy}, err
+}
+
+// Consult is Standing once the members that are not gone have been asked about changes that this replica missed.
+func (h *Host) Consult(ctx context.Context, id ID, gone func(peer.ID) bool) (Standing, error) {
+	for asked := uint64(0); ; {
+		standing, err := h.Standing(id)
+		if err != nil || standing.Members.Index <= asked {
+			return standing, err
+		}
+		s := h.find(id)
+		own, err := s.awaitStatus()
+		if err != nil {
+			return standing, err
+		}
+		others := slices.DeleteFunc(standing.Members.All(), func(id peer.ID) bool { return id == h.opts.Self || gone(id) })
+		got, err := s.ask(ctx, own, others, nil)
+		if err != nil {
+			return standing, err
+		}
+		asked = standing.Members.Index
+		s.mu.Lock()
+		s.noteMissedMembers(own.Members, got)
+		s.mu.Unlock()
+	}
+}
+
+// noteMissedMembers keeps the newest members that others name. A replica that missed a move would
+// else count on the vote of one that has left, and never know that it is stranded. The caller holds s.mu.
+func (s *slot) noteMissedMembers(own wal.Members, got reports) {
+	if newest := got.newestMembers(); newest.Index > s.newestMembers(own).Index {
+		s.missed = &newest
+	}
+}
+
+// newestMembers needs s.mu.
+func (s *slot) newestMembers(own wal.Members) wal.Members {
+	if s.missed != nil && s.missed.Index > own.Index {
+		return *s.missed
+	}
+	return own
+}
+
+// Salvage makes this replica the whole truth of a stranded group, and so may lose records that
+// were acknowledged. The caller vouches that the nodes which are gone never vote again, and that
+// no replica is ahead of this one. The voters are then this node and partner, unless that is zero:
+// a pair commits nothing until both have a copy.
+func (h *Host) Salvage(id ID, gone func(peer.ID) bool, partner peer.ID) error {
+	s := h.find(id)
+	if s == nil {
+		return fmt.Errorf("salvage group %s: %w", id, ErrUnknown)
+	}
+	voters := []peer.ID{h.opts.Self}
+	if partner != 0 {
+		voters = slices.Sorted(slices.Values(append(voters, partner)))
+	}
+	return annotate("salvage group "+string(id), s.awaitJob(func() error { return s.salvage(gone, voters) }))
+}
+
+// salvage is a job. Until the log is replaced the group is still stranded, so it can be repeated after a crash.
+func (s *slot) salvage(gone func(peer.ID) bool, voters []peer.ID) error {
+	if err := s.readStatus(); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	status, _ := s.status()
+	members, err := s.newestMembers(status.Members), s.unloadable()
+	s.mu.Unlock()
+	switch {
+	case err != nil:
+		return err
+	case status.NeedsCopy:
+		return ErrDamaged
+	case !Standing{Members: members}.Stranded(gone):
+		return ErrNotStranded
+	}
+	s.halt(errors.New("replica is being salvaged"))
+	log, old, err := wal.Open(s.host.opts.FS, s.path(""))
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	base := wal.Position{Term: old.Term + salvageLeap, Index: old.Last().Index + salvageLeap}
+	fresh := wal.Contents{Base: base, State: wal.State{
+		Term: base.Term, Commit: base.Index, Checkpoint: base.Index, Members: wal.Members{Index: base.Index, Voters: voters},
+	}}
+	if err := fresh.Validate(); err != nil {
+		return err
+	}
+	if fresh.LastRecord, err = s.salvageMachine(old, base.Index); err != nil {
+		return err
+	}
+	if err = log.Rewrite(fresh, true); err == nil { // or the new header would land on the old log
+		err = log.MarkSynced()
+	}
+	s.mu.Lock()
+	s.stored = nil
+	s.mu.Unlock()
+	s.host.checks.add(s.id, slices.DeleteFunc(old.Members.All(), func(id peer.ID) bool { return gone(id) || fresh.Members.Has(id) })...)
+	return err
+}
+
+// salvageMachine applies the whole log, and returns the last record's index. What this replica
+// does not know to be committed may well have been acknowledged.
+func (s *slot) salvageMachine(log wal.Contents, nextIndex uint64) (_ uint64, err error) {
+	machine, err := s.host.opts.Open(s.id, s.host.MachineDir(s.id))
+	if err != nil {
+		return 0, fmt.Errorf("open machine: %w", err)
+	}
+	defer func() { err = errors.Join(err, machine.Close()) }()
+	if machine.Applied() < log.LastRecord || machine.Applied() > log.Last().Index {
+		return 0, fmt.Errorf("%w: its machine does not fit its log", ErrDamaged)
+	}
+	for _, entry := range log.Entries {
+		if entry.GetType() == raftpb.EntryNormal && len(entry.GetData()) > 0 && entry.GetIndex() > machine.Applied() {
+			if _, err := machine.Apply(entry.GetIndex(), entry.GetData()); err != nil {
+				return 0, fmt.Errorf("apply record %d: %w", entry.GetIndex(), err)
+			}
+		}
+	}
+	if salvager, ok := machine.(Salvager); ok {
+		salvager.Salvage(nextIndex)
+	}
+	return machine.Applied(), annotate("checkpoint", machine.Checkpoint())
+}

@@ -1,0 +1,291 @@
+package wal
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"path/filepath"
+	"sync"
+	"syscall"
+
+	"tidewell/internal/failpoint"
+	"tidewell/internal/store/group/disk"
+)
+
+// FileName is the log's name in its folder.
+const FileName = "log"
+
+const (
+	spareName = "log.spare"
+
+	// Zeros are written ahead of the frames, because a sync that neither grows
+	// the file nor fills a hole needs no commit of the file system's journal.
+	minPaddingBytes = 8 << 10
+	maxPaddingBytes = 1 << 20
+	// A frame this large pays for its own journal commit, and padding would write it twice.
+	bulkFrameBytes = 128 << 10
+)
+
+var (
+	zeros   = make([]byte, maxPaddingBytes)
+	buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+)
+
+// Log is an open log. It is not safe for concurrent use, and after an error it
+// can only be closed.
+type Log struct {
+	fs  disk.FS
+	dir string
+
+	file, spare file // spare is the log before the last Rewrite, kept for its blocks
+	header      header
+	endBytes    int64
+	lastSum     uint64
+	turn        int // which slot of a pair has the latest echo
+}
+
+type file struct {
+	disk.File
+	sizeBytes int64
+}
+
+// Create makes a durable log in an existing folder, whose own name the caller must sync.
+func Create(fsys disk.FS, dir string, c Contents) error {
+	l := &Log{fs: fsys, dir: dir}
+	created, err := fsys.Create(filepath.Join(dir, FileName))
+	if err != nil {
+		return fmt.Errorf("create log: %w", err)
+	}
+	l.file.File = created
+	defer l.file.Close()
+	if err := l.fill(&l.file, c); err != nil {
+		return fmt.Errorf("write log: %w", err)
+	}
+	if err := fsys.SyncDir(dir); err != nil {
+		return fmt.Errorf("sync log folder: %w", err)
+	}
+	return l.MarkSynced()
+}
+
+// Read returns what a log holds and changes nothing. With ErrDamaged it still
+// returns the members, if they survived.
+func Read(fsys disk.FS, dir string) (Contents, error) {
+	f, p, err := load(fsys, dir)
+	if err == nil {
+		err = f.Close()
+	}
+	return p.Contents, err
+}
+
+// Open is Read, but also makes all that it returns durable, and opens the log for writing.
+func Open(fsys disk.FS, dir string) (*Log, Contents, error) {
+	f, p, err := load(fsys, dir)
+	if err != nil {
+		return nil, p.Contents, err
+	}
+	l := &Log{fs: fsys, dir: dir, file: file{f, int64(len(p.file))}, header: p.header, endBytes: p.endBytes, lastSum: p.lastSum}
+	// The mark may be only in the page cache too. A log that came to rest has one frame, which needs none.
+	if p.endBytes > p.header.SyncedBytes || p.frames > 1 {
+		l.header.Members = p.Members
+		if err := l.settle(p.file); err != nil {
+			_ = f.Close()
+			return nil, Contents{}, fmt.Errorf("recover log: %w", err)
+		}
+	}
+	return l, p.Contents, nil
+}
+
+func load(fsys disk.FS, dir string) (f disk.File, p parsed, err error) {
+	if f, err = fsys.Open(filepath.Join(dir, FileName)); err == nil {
+		var data []byte
+		if data, err = disk.ReadAll(f); err == nil {
+			p, err = parse(data)
+		}
+		if err != nil {
+			_ = f.Close()
+		}
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("%w: %w", ErrDamaged, err)
+	} else if errors.Is(err, syscall.EIO) {
+		err = fmt.Errorf("%w: %w", ErrUnreadable, err)
+	}
+	if err != nil {
+		err = fmt.Errorf("read log: %w", err)
+	}
+	return f, p, err
+}
+
+// settle syncs a tail that may exist only in the page cache. It writes the tail
+// again, because the kernel marks pages clean when their sync has failed.
+func (l *Log) settle(data []byte) error {
+	from := l.header.SyncedBytes
+	if _, err := l.file.WriteAt(data[from:l.endBytes], from); err != nil {
+		return err
+	}
+	if err := l.file.Sync(); err != nil {
+		return err
+	}
+	if from == 0 {
+		if err := l.fs.SyncDir(l.dir); err != nil {
+			return err
+		}
+	}
+	return l.markDurably()
+}
+
+func (l *Log) markDurably() error {
+	if err := l.MarkSynced(); err != nil {
+		return err
+	}
+	return l.sync()
+}
+
+func (l *Log) sync() error {
+	if failpoint.Removed(failpoint.Fsync) {
+		return nil
+	}
+	failpoint.Hit("log.sync")
+	return l.file.Sync()
+}
+
+// Append durably stores the state, and the entries that follow part.Base.
+func (l *Log) Append(part Contents) error {
+	buf := buffers.Get().(*bytes.Buffer)
+	defer buffers.Put(buf)
+	buf.Reset()
+	sum, err := appendFrame(buf, l.lastSum, &part)
+	if err == nil {
+		l.lastSum, l.header.Members = sum, part.Members
+		err = l.store(buf.Bytes())
+	}
+	if err != nil {
+		return fmt.Errorf("append to log: %w", err)
+	}
+	return nil
+}
+
+// MarkSynced records in the header that all frames are durable. Call it after
+// each Append or Rewrite, once the acknowledgements are on their way. The mark
+// reaches the disk with the next sync, or when the kernel writes it back.
+func (l *Log) MarkSynced() error {
+	if failpoint.Removed(failpoint.Fsync) {
+		return nil // a true mark would turn the missing sync into damage, which heals
+	}
+	l.header.SyncedBytes = l.endBytes
+	data, err := l.header.encode()
+	if err == nil {
+		_, err = l.file.WriteAt(data, 0)
+	}
+	if err != nil {
+		return fmt.Errorf("update log header: %w", err)
+	}
+	return nil
+}
+
+// Rewrite durably replaces the whole log. Unless shrink is set, it reuses the
+// blocks of the log before last.
+func (l *Log) Rewrite(c Contents, shrink bool) error {
+	if err := l.rewrite(c, shrink); err != nil {
+		return fmt.Errorf("rewrite log: %w", err)
+	}
+	return nil
+}
+
+func (l *Log) rewrite(c Contents, shrink bool) error {
+	sparePath := filepath.Join(l.dir, spareName)
+	if l.spare.File == nil || shrink {
+		l.closeSpare()
+		created, err := l.fs.Create(sparePath)
+		if err != nil {
+			return err
+		}
+		l.spare = file{File: created}
+	}
+	if err := l.fill(&l.spare, c); err != nil {
+		return err
+	}
+	if err := l.fs.Swap(sparePath, filepath.Join(l.dir, FileName)); err != nil {
+		return err
+	}
+	l.file, l.spare = l.spare, l.file
+	if err := l.fs.SyncDir(l.dir); err != nil || !shrink {
+		return err
+	}
+	l.closeSpare()
+	return l.fs.RemoveAll(sparePath)
+}
+
+// fill writes and syncs a whole log, and makes it the one that l appends to.
+func (l *Log) fill(f *file, c Contents) (err error) {
+	l.header = header{Salt: rand.Uint64(), Members: c.Members, version: version}
+	head, err := l.header.encode()
+	if err != nil {
+		return err
+	}
+	buf := buffers.Get().(*bytes.Buffer)
+	defer buffers.Put(buf)
+	buf.Reset()
+	buf.Write(head)
+	buf.Write(zeros[:firstFrameOffset-len(head)])
+	if l.lastSum, err = appendFrame(buf, l.header.Salt, &c); err != nil {
+		return err
+	}
+	l.endBytes = int64(buf.Len())
+	if err := f.write(buf.Bytes(), 0); err != nil {
+		return err
+	}
+	return f.Sync()
+}
+
+// write stores data, and pads the file if that made it grow.
+func (f *file) write(data []byte, offset int64) error {
+	if _, err := f.WriteAt(data, offset); err != nil {
+		return err
+	}
+	end := offset + int64(len(data))
+	if end <= f.sizeBytes {
+		return nil
+	}
+	f.sizeBytes = end
+	if offset > 0 && len(data) >= bulkFrameBytes {
+		return nil
+	}
+	padding := min(max(offset-firstFrameOffset, minPaddingBytes), maxPaddingBytes-4096)
+	padding += -(end + padding) & 4095
+	f.sizeBytes += padding
+	_, err := f.WriteAt(zeros[:padding], end)
+	return err
+}
+
+// SizeBytes returns how much of the file is in use.
+func (l *Log) SizeBytes() int64 { return l.endBytes }
+
+func (l *Log) closeSpare() {
+	if l.spare.File != nil {
+		_ = l.spare.Close() // nothing in it is needed
+		l.spare = file{}
+	}
+}
+
+// Close releases the log's files.
+func (l *Log) Close() error {
+	l.closeSpare()
+	return l.file.Close()
+}
+
+// Discard makes a log that is known to have lost entries read as damaged from
+// now on. It keeps the members.
+func Discard(fsys disk.FS, dir string) error {
+	l, _, err := Open(fsys, dir)
+	if errors.Is(err, ErrDamaged) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer l.Close()
+	l.header.Salt++
+	return l.markDurably()
+}

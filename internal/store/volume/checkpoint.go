@@ -1,0 +1,119 @@
+package volume
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"tidewell/internal/store/statefile"
+	"tidewell/internal/store/volume/cow"
+	"tidewell/internal/wait"
+)
+
+const (
+	checkpointName   = "checkpoint"
+	checkpointFormat = statefile.Format("tidewell volume 1")
+	maxLoadedInodes  = 8192 // more than this are dropped from memory at a checkpoint
+)
+
+type checkpoint struct {
+	Summary summary         `cbor:"1,keyasint"`
+	Space   cow.Space       `cbor:"2,keyasint"`
+	Hints   map[string]hint `cbor:"3,keyasint,omitempty"`
+}
+
+func blocksPath(dir string, generation uint64) string {
+	return filepath.Join(dir, fmt.Sprintf("blocks.%d", generation))
+}
+
+// loadState opens the state of dir's checkpoint, or an empty one.
+func loadState(dir string, reads *wait.Calls) (*state, error) {
+	var c checkpoint
+	switch err := checkpointFormat.Load(filepath.Join(dir, checkpointName), &c); {
+	case errors.Is(err, fs.ErrNotExist):
+		return newState(nil, summary{}), nil
+	case errors.Is(err, statefile.ErrDamaged):
+		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
+	case err != nil:
+		return nil, err
+	}
+	file, err := os.OpenFile(blocksPath(dir, c.Summary.Generation), os.O_RDWR, 0)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
+	} else if err != nil {
+		return nil, err
+	}
+	st := newState(cow.NewFile(file, c.Space, reads), c.Summary)
+	st.hints = c.Hints
+	return st, nil
+}
+
+// createState makes an empty state that no checkpoint names yet.
+func createState(dir string, generation uint64, reads *wait.Calls) (*state, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	file, err := os.OpenFile(blocksPath(dir, generation), os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(statefile.SyncDir(dir), statefile.SyncDir(filepath.Dir(dir))); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return newState(cow.NewFile(file, cow.Space{}, reads), summary{Generation: generation}), nil
+}
+
+// freeze flushes s and returns the checkpoint to write, and what to call after that.
+func (s *state) freeze() (c checkpoint, durable func(), err error) {
+	if c.Summary, err = s.flush(); err != nil {
+		return c, nil, err
+	}
+	if len(s.inodes) > maxLoadedInodes {
+		s.unload()
+	}
+	c.Space, durable = s.file.Freeze()
+	c.Hints = s.hints
+	return c, durable, nil
+}
+
+// write makes c the checkpoint of dir, after the blocks that it reaches.
+func (c checkpoint) write(dir string, file *cow.File) error {
+	if err := file.Sync(); err != nil {
+		return err
+	}
+	return checkpointFormat.Save(filepath.Join(dir, checkpointName), c)
+}
+
+// Checkpoint makes everything applied so far durable, at the cost of what changed
+// since the last one. Reads and Apply go on while it waits for the disk.
+func (s *Store) Checkpoint() error {
+	s.saving.Lock()
+	defer s.saving.Unlock()
+	var c checkpoint
+	var file *cow.File
+	var durable func()
+	err := s.change(func(st *state) (err error) {
+		if st.Index != s.savedIndex {
+			file = st.file
+			c, durable, err = st.freeze()
+		}
+		return err
+	})
+	if err == nil && file != nil {
+		// A failed sync may have dropped dirty pages, so it must poison the store too.
+		written := c.write(s.dir, file)
+		err = s.change(func(*state) error {
+			if written == nil {
+				s.savedIndex = c.Summary.Index
+				durable()
+			}
+			return written
+		})
+	}
+	if err != nil {
+		return fmt.Errorf("checkpoint volume: %w", err)
+	}
+	return nil
+}

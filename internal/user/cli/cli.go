@@ -1,0 +1,130 @@
+// Package cli is the command line of tidewell. Each verb is a struct in a file of
+// its own: its fields are the flags, and Run does the work.
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"syscall"
+	"unicode/utf8"
+
+	"github.com/alecthomas/kong"
+
+	"tidewell/internal/user/client"
+	"tidewell/internal/user/dev"
+)
+
+type verbs struct {
+	Version kong.VersionFlag `help:"Print the commit that this program was built from."`
+
+	Deploy   deployVerb   `cmd:"" group:"Apps" help:"Deploy a folder or an image. Returns once the app answers."`
+	Status   statusVerb   `cmd:"" group:"Apps" help:"Show an app's state, without waking it."`
+	Ls       lsVerb       `cmd:"" group:"Apps" help:"List apps."`
+	Logs     logsVerb     `cmd:"" group:"Apps" help:"Show an app's output, without waking it."`
+	Sleep    sleepVerb    `cmd:"" group:"Apps" help:"Put an app to sleep now. Returns once it is sealed."`
+	Restart  restartVerb  `cmd:"" group:"Apps" help:"Boot an app afresh, without dropping requests."`
+	Releases releasesVerb `cmd:"" group:"Apps" help:"List an app's releases."`
+	Rollback rollbackVerb `cmd:"" group:"Apps" help:"Deploy an earlier release again."`
+	Env      envVerb      `cmd:"" group:"Apps" help:"Show or change an app's environment."`
+	Domains  domainsVerb  `cmd:"" group:"Apps" help:"Show or change an app's host names."`
+	Run      runVerb      `cmd:"" group:"Apps" help:"Run a one-off command beside an app."`
+	Destroy  destroyVerb  `cmd:"" group:"Apps" help:"Delete an app and all its data."`
+
+	Psql    psqlVerb    `cmd:"" group:"Data" help:"Run psql on an app's database."`
+	Redis   redisVerb   `cmd:"" group:"Data" help:"Run redis-cli on an app's cache."`
+	Tunnel  tunnelVerb  `cmd:"" group:"Data" help:"Offer an app's database or cache on a local port, for other tools."`
+	Backup  backupVerb  `cmd:"" group:"Data" help:"Save an app's database and /data to a new folder."`
+	Restore restoreVerb `cmd:"" group:"Data" help:"Replace an app's data from a backup, or from any pg_dump file."`
+	Recover recoverVerb `cmd:"" group:"Data" help:"Bring an app that has lost its quorum for good back from its last copy."`
+
+	Dev    devVerb    `cmd:"" group:"Cluster" help:"Run a cluster on this machine, until Ctrl-C."`
+	Node   nodeVerb   `cmd:"" group:"Cluster" help:"Run one node."`
+	Nodes  nodesVerb  `cmd:"" group:"Cluster" help:"List the cluster's nodes."`
+	Drain  drainVerb  `cmd:"" group:"Cluster" help:"Move everything off a node, so that it can be stopped."`
+	Move   moveVerb   `cmd:"" group:"Cluster" help:"Put an app to sleep, and make another of its replicas its home."`
+	Remove removeVerb `cmd:"" group:"Cluster" help:"Give up nodes that are lost for good, with their data."`
+	Tokens tokensVerb `cmd:"" group:"Cluster" help:"Show or change the tokens that are limited to given apps."`
+	Doctor doctorVerb `cmd:"" group:"Cluster" help:"Check that this machine can run a node."`
+}
+
+// appArg is the first argument of the verbs that act on one app.
+type appArg struct {
+	Name string `arg:"" help:"The app's name."`
+}
+
+// exitStatus ends the program with the status of a command that has said why itself.
+type exitStatus int
+
+func (s exitStatus) Error() string { return fmt.Sprintf("exit status %d", int(s)) }
+
+// Main runs the verb that args name and returns the program's exit status.
+func Main(args []string) int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	parser := kong.Must(&verbs{}, kong.Name("tidewell"),
+		kong.Description("Apps with PostgreSQL and Redis that sleep on disk and wake on their first request.\n\n"+
+			"Client verbs call the node at TIDEWELL_API (host:port) with TIDEWELL_TOKEN, or else a local dev cluster."),
+		kong.Vars{"version": buildVersion()},
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
+		kong.BindTo(ctx, (*context.Context)(nil)), kong.BindToProvider(connect))
+	if len(args) == 0 || args[0] == "help" {
+		args = append(args[min(1, len(args)):], "--help")
+	}
+	// The parser passes values through JSON, which silently replaces such bytes.
+	if at := slices.IndexFunc(args, func(arg string) bool { return !utf8.ValidString(arg) }); at >= 0 {
+		fmt.Fprintf(os.Stderr, "tidewell: argument %d is not UTF-8 text: convert or encode it\n", at+1)
+		return 2
+	}
+	verb, err := parser.Parse(fenceOff(args))
+	if err != nil {
+		fmt.Fprintf(os.Stderr, "tidewell: %v\nRun the same verb with --help for its arguments.\n", err)
+		return 2
+	}
+	err = verb.Run()
+	if status, ok := errors.AsType[exitStatus](err); ok {
+		return int(status)
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "tidewell:", printable(err.Error()))
+		return 1
+	}
+	return 0
+}
+
+// buildVersion is what the go command took from the checkout: a tag, or a commit and its date.
+func buildVersion() string {
+	if build, ok := debug.ReadBuildInfo(); ok {
+		return build.Main.Version
+	}
+	return "unknown"
+}
+
+// fenceOff puts -- before the arguments that belong to another program, because the
+// parser would take a first one such as -Atc apart.
+func fenceOff(args []string) []string {
+	if len(args) > 2 && slices.Contains([]string{"psql", "redis", "run"}, args[0]) && !strings.HasPrefix(args[1], "-") && args[2] != "--" {
+		return slices.Insert(slices.Clone(args), 2, "--")
+	}
+	return args
+}
+
+// connect finds the cluster for the verbs whose Run asks for a client.
+func connect() (*client.Client, error) {
+	addr, token := os.Getenv("TIDEWELL_API"), os.Getenv("TIDEWELL_TOKEN")
+	if addr != "" && token != "" {
+		return client.New(addr, token), nil
+	}
+	if api, ok := dev.Find(addr); ok {
+		return api, nil
+	}
+	if addr != "" {
+		return nil, errors.New("TIDEWELL_API is set but TIDEWELL_TOKEN is not: set it to the cluster's API token")
+	}
+	return nil, errors.New("no cluster found: start one with `tidewell dev`, or set TIDEWELL_API (host:port of any node) and TIDEWELL_TOKEN")
+}

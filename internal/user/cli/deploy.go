@@ -1,0 +1,151 @@
+package cli
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/docker/go-units"
+	"golang.org/x/term"
+
+	"tidewell/internal/app"
+	"tidewell/internal/user/client"
+	"tidewell/internal/user/oci"
+	"tidewell/internal/user/procfile"
+)
+
+type deployVerb struct {
+	App     appArg          `embed:""`
+	Folder  string          `arg:"" optional:"" help:"The folder with the Procfile (default: this one)."`
+	Env     []string        `short:"e" sep:"none" placeholder:"KEY=VALUE" help:"Set an environment variable. Repeat for more."`
+	EnvFile string          `placeholder:"FILE" help:"Read variables from this file, not from the folder's .env."`
+	Flags   procfile.Config `embed:""`
+	Image   string          `placeholder:"REF|FILE" help:"Deploy an OCI image from a registry or a 'docker save' archive. FOLDER then gives only settings."`
+	Node    string          `placeholder:"NAME" help:"Put a new app on this node and its neighbours."`
+	NoStart bool            `help:"Register the app without running it. Its first request does."`
+}
+
+func (v *deployVerb) Run(ctx context.Context, api *client.Client) error {
+	if err := app.CheckName(v.App.Name); err != nil {
+		return err
+	}
+	if v.Image == "" {
+		v.Folder = cmp.Or(v.Folder, ".")
+	}
+	project, err := readProject(v.Folder, v.EnvFile, v.Flags, v.Env)
+	if err != nil {
+		return err
+	}
+	change, err := project.change()
+	if err != nil {
+		return err
+	}
+	if v.Image != "" {
+		change.Note = "deploy " + v.Image
+		change.Code, err = v.uploadImage(ctx, api, project)
+	} else {
+		change.Note = "deploy"
+		change.Code, err = v.uploadFolder(ctx, api, project)
+	}
+	if err != nil {
+		return err
+	}
+	change.NoStart, change.Home = v.NoStart, v.Node
+	return release(ctx, api, v.App.Name, change)
+}
+
+func (v *deployVerb) uploadFolder(ctx context.Context, api *client.Client, p project) (*client.Code, error) {
+	if p.commands.Web == "" {
+		path, _ := filepath.Abs(filepath.Join(v.Folder, "Procfile"))
+		return nil, fmt.Errorf(`%s is missing: create it with a line such as "web: node server.js", or give the app's folder after its name`, path)
+	}
+	for _, command := range []string{p.commands.Web, p.commands.Release, p.config.Build} {
+		if err := checkScript(v.Folder, command); err != nil && (p.config.Build == "" || command == p.config.Build) { // a build may mend the others
+			return nil, err
+		}
+	}
+	digest, err := api.UploadFolder(ctx, v.Folder, p.config.Exclude, showProgress())
+	return &client.Code{
+		Bundle: digest, Web: client.Shell(p.commands.Web), Migrate: client.Shell(p.commands.Release), Build: client.Shell(p.config.Build),
+	}, err
+}
+
+// checkScript catches a command whose script has a CRLF after its #! line. The shell
+// would say only that the script is not found.
+func checkScript(folder, command string) error {
+	program, _, _ := strings.Cut(command, " ")
+	path := filepath.Join(folder, program)
+	if info, err := os.Stat(path); !strings.Contains(program, "/") || !filepath.IsLocal(program) || err != nil || !info.Mode().IsRegular() {
+		return nil
+	}
+	script, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer script.Close()
+	line, _ := bufio.NewReader(script).ReadSlice('\n')
+	if bytes.HasPrefix(line, []byte("#!")) && bytes.HasSuffix(line, []byte("\r\n")) && !bytes.Contains(line, []byte(" -")) { // options may ignore it
+		return fmt.Errorf("%s has CRLF line ends, with which Linux cannot run it: save it with LF", path)
+	}
+	return nil
+}
+
+func (v *deployVerb) uploadImage(ctx context.Context, api *client.Client, p project) (*client.Code, error) {
+	if p.config.Build != "" {
+		return nil, errors.New("a build command is for folders, not for --image: put its steps in the image")
+	}
+	image, err := oci.Open(ctx, v.Image)
+	if err != nil {
+		return nil, err
+	}
+	code := &client.Code{Web: image.Argv, OwnRoot: true, WorkDir: image.WorkDir, Env: image.Env}
+	if p.commands.Web != "" {
+		code.Web, code.Migrate = client.Shell(p.commands.Web), client.Shell(p.commands.Release)
+	}
+	if len(code.Web) == 0 {
+		return nil, fmt.Errorf("image %s has no CMD or ENTRYPOINT: add one, or name a folder with a Procfile", v.Image)
+	}
+	fmt.Fprintln(os.Stderr, "Reading image", v.Image)
+	code.Bundle, err = api.Upload(ctx, image.Pack, showProgress())
+	return code, err
+}
+
+// release applies a change and reports it. Every verb that makes a release ends here.
+func release(ctx context.Context, api *client.Client, name string, change client.Change) error {
+	end, err := api.Deploy(ctx, name, change, os.Stderr)
+	if err != nil {
+		return err
+	}
+	if change.NoStart {
+		fmt.Printf("%s v%d starts on its first request, at %s\n", name, end.Version, end.URL)
+	} else {
+		fmt.Printf("%s v%d answers at %s\n", name, end.Version, end.URL)
+	}
+	return nil
+}
+
+// showProgress redraws one line on a terminal, and prints a few lines anywhere else.
+func showProgress() client.Progress {
+	gap, lineEnd := 2*time.Second, "\n"
+	if term.IsTerminal(int(os.Stderr.Fd())) {
+		gap, lineEnd = 100*time.Millisecond, "\x1b[K\r"
+	}
+	shown := time.Now()
+	return func(sent, total int64) {
+		if sent < total && time.Since(shown) < gap {
+			return
+		}
+		shown = time.Now()
+		fmt.Fprintf(os.Stderr, "Uploading %s of %s (%d%%)%s", units.BytesSize(float64(sent)), units.BytesSize(float64(total)), 100*sent/total, lineEnd)
+		if sent == total && lineEnd != "\n" {
+			fmt.Fprintln(os.Stderr)
+		}
+	}
+}

@@ -1,0 +1,30 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+
+	"tidewell/internal/user/client"
+)
+
+type destroyVerb struct {
+	App     appArg      `embed:""`
+	Consent consentFlag `embed:""`
+	Lost    bool        `help:"Only free the name, of an app whose replicas are gone for good."`
+}
+
+func (v *destroyVerb) Run(ctx context.Context, api *client.Client) error {
+	name := v.App.Name
+	if err := v.Consent.confirm(ctx, name, "This deletes "+name+" with its database and /data, for good."); err != nil {
+		return err
+	}
+	destroy := api.Destroy
+	if v.Lost {
+		destroy = api.Abandon
+	}
+	if err := destroy(ctx, name); err != nil {
+		return err
+	}
+	fmt.Println(name, "is destroyed")
+	return nil
+}

@@ -1,0 +1,62 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"tidewell/internal/user/client"
+	"tidewell/internal/user/procfile"
+)
+
+type envVerb struct {
+	List  envListVerb  `cmd:"" help:"Show the variables, with their values."`
+	Set   envSetVerb   `cmd:"" help:"Set variables, as a new release."`
+	Unset envUnsetVerb `cmd:"" help:"Remove variables, as a new release."`
+}
+
+type envListVerb struct {
+	App    appArg   `embed:""`
+	Format jsonFlag `embed:""`
+}
+
+func (v *envListVerb) Run(ctx context.Context, api *client.Client) error {
+	releases, err := api.Releases(ctx, v.App.Name)
+	if err != nil {
+		return err
+	}
+	env := map[string]string{}
+	if len(releases) > 0 {
+		maps.Copy(env, releases[len(releases)-1].Env)
+	}
+	if v.Format.JSON {
+		return printJSON(env)
+	}
+	fmt.Print(printable(procfile.FormatEnv(env)))
+	return nil
+}
+
+type envSetVerb struct {
+	App         appArg   `embed:""`
+	Assignments []string `arg:"" sep:"none" name:"KEY=VALUE" help:"The variables to set."`
+}
+
+func (v *envSetVerb) Run(ctx context.Context, api *client.Client) error {
+	env, err := parseAssignments(v.Assignments)
+	if err != nil {
+		return err
+	}
+	note := "set " + strings.Join(slices.Sorted(maps.Keys(env)), ", ")
+	return release(ctx, api, v.App.Name, client.Change{Note: note, SetEnv: env})
+}
+
+type envUnsetVerb struct {
+	App  appArg   `embed:""`
+	Keys []string `arg:"" name:"KEY" help:"The variables to remove."`
+}
+
+func (v *envUnsetVerb) Run(ctx context.Context, api *client.Client) error {
+	return release(ctx, api, v.App.Name, client.Change{Note: "unset " + strings.Join(v.Keys, ", "), UnsetEnv: v.Keys})
+}

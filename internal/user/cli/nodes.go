@@ -1,0 +1,22 @@
+package cli
+
+import (
+	"context"
+
+	"tidewell/internal/user/client"
+)
+
+type nodesVerb struct {
+	Query  client.NodeQuery `embed:""`
+	Format jsonFlag         `embed:""`
+}
+
+func (v *nodesVerb) Run(ctx context.Context, api *client.Client) error {
+	nodes, err := api.Nodes(ctx, v.Query)
+	if err != nil {
+		return err
+	}
+	return printList(v.Format, nodes, []string{"NAME", "STATE", "HTTP", "API", "PEER", "ZONE"}, func(n client.Node) []string {
+		return []string{n.Name, n.State, n.HTTP, n.API, n.Peer, n.Zone}
+	})
+}

@@ -1,0 +1,136 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"tidewell/internal/app"
+	"tidewell/internal/user/client"
+	"tidewell/internal/user/procfile"
+)
+
+// alwaysExcluded are left out of an upload unless a later pattern brings them back.
+var alwaysExcluded = []string{".git", "/.env"}
+
+// project is what a folder's files and the flags of deploy say together.
+type project struct {
+	commands procfile.Procfile
+	config   procfile.Config
+}
+
+// readProject reads the files of folder, if one is given. Flags win over files, and
+// among variables -e wins over .env, and .env over tidewell.toml.
+func readProject(folder, envFile string, flags procfile.Config, assignments []string) (project, error) {
+	if info, err := os.Stat(folder); folder != "" && (err != nil || !info.IsDir()) {
+		return project{}, fmt.Errorf("%s is not a folder: give the one that holds the app's Procfile", folder)
+	}
+	commands, commandsErr := readOptional(folder, "Procfile", procfile.Parse)
+	file, configErr := readOptional(folder, "tidewell.toml", procfile.ParseConfig)
+	ignored, ignoreErr := readOptional(folder, ".tidewellignore", procfile.ParseIgnore)
+	dotenv, dotenvErr := readOptional(folder, ".env", procfile.ParseEnv)
+	if envFile != "" {
+		dotenv, dotenvErr = readFile(envFile, procfile.ParseEnv)
+	}
+	assigned, assignErr := parseAssignments(assignments)
+	if err := errors.Join(commandsErr, configErr, ignoreErr, dotenvErr, assignErr); err != nil {
+		return project{}, err
+	}
+
+	// A .env is usually written for the developer's own machine.
+	for _, name := range []string{"PORT", "DATABASE_URL", "REDIS_URL"} {
+		if _, set := dotenv[name]; set {
+			fmt.Fprintf(os.Stderr, "Ignoring %s in %s: the platform sets it, unless -e does.\n", name, cmp.Or(envFile, ".env"))
+			delete(dotenv, name)
+		}
+	}
+	config := procfile.Config{
+		Idle: cmp.Or(flags.Idle, file.Idle), Memory: cmp.Or(flags.Memory, file.Memory), Disk: cmp.Or(flags.Disk, file.Disk),
+		CPUs: cmp.Or(flags.CPUs, file.CPUs), Processes: cmp.Or(flags.Processes, file.Processes),
+		HealthPath: cmp.Or(flags.HealthPath, file.HealthPath), Build: cmp.Or(flags.Build, file.Build), Cron: file.Cron,
+		Exclude: slices.Concat(alwaysExcluded, ignored, file.Exclude, flags.Exclude), Env: map[string]string{},
+	}
+	if flags.Cron != nil {
+		config.Cron = flags.Cron
+	}
+	for _, env := range []map[string]string{file.Env, dotenv, assigned} {
+		maps.Copy(config.Env, env)
+	}
+	return project{commands: commands, config: config}, nil
+}
+
+func readOptional[T any](folder, name string, parse func([]byte) (T, error)) (parsed T, err error) {
+	if folder == "" {
+		return parsed, nil
+	}
+	if parsed, err = readFile(filepath.Join(folder, name), parse); errors.Is(err, fs.ErrNotExist) {
+		return parsed, nil
+	}
+	return parsed, err
+}
+
+func readFile[T any](path string, parse func([]byte) (T, error)) (parsed T, err error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return parsed, err
+	}
+	defer file.Close()
+	if info, err := file.Stat(); err == nil && info.IsDir() { // .env is a common name for a Python virtualenv
+		return parsed, fmt.Errorf("%s is a folder: %w", path, fs.ErrNotExist)
+	}
+	data, err := io.ReadAll(io.LimitReader(file, procfile.MaxFileBytes+1))
+	if err != nil {
+		return parsed, err
+	}
+	if parsed, err = parse(data); err != nil {
+		return parsed, fmt.Errorf("%s: %w", path, err)
+	}
+	return parsed, nil
+}
+
+func parseAssignments(assignments []string) (map[string]string, error) {
+	env := map[string]string{}
+	for _, assignment := range assignments {
+		key, value, ok := strings.Cut(assignment, "=")
+		if !ok {
+			return nil, fmt.Errorf("%q has no value: write KEY=VALUE", assignment)
+		}
+		env[key] = value
+	}
+	return env, nil
+}
+
+// change returns the project's settings, checked before anything is uploaded.
+func (p project) change() (client.Change, error) {
+	c := p.config
+	change := client.Change{SetEnv: c.Env, CPUs: c.CPUs, Processes: c.Processes, HealthPath: c.HealthPath}
+	if c.Idle != nil {
+		change.Idle = &c.Idle.Duration
+	}
+	if c.Memory != nil {
+		change.MemoryBytes = &c.Memory.Bytes
+	}
+	if c.Disk != nil {
+		change.DiskBytes = &c.Disk.Bytes
+	}
+	if c.Cron != nil {
+		schedules := []app.Schedule{}
+		for _, line := range c.Cron {
+			if fields := strings.Fields(line); len(fields) >= 2 {
+				last := len(fields) - 1
+				schedules = append(schedules, app.Schedule{Cron: strings.Join(fields[:last], " "), Path: fields[last]})
+			} else if line != "none" {
+				return change, fmt.Errorf("bad cron line %q: write a schedule and a path, as in '0 3 * * * /nightly'", line)
+			}
+		}
+		change.Schedules = &schedules
+	}
+	return change, change.Check()
+}

@@ -1,0 +1,15 @@
+package cli
+
+import (
+	"context"
+
+	"tidewell/internal/user/client"
+)
+
+type restartVerb struct {
+	App appArg `embed:""`
+}
+
+func (v *restartVerb) Run(ctx context.Context, api *client.Client) error {
+	return release(ctx, api, v.App.Name, client.Change{Note: "restart"})
+}

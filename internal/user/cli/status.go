@@ -1,0 +1,61 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"tidewell/internal/app"
+	"tidewell/internal/host"
+	"tidewell/internal/user/client"
+)
+
+type statusVerb struct {
+	App    appArg   `embed:""`
+	Format jsonFlag `embed:""`
+}
+
+func (v *statusVerb) Run(ctx context.Context, api *client.Client) error {
+	status, err := api.Status(ctx, v.App.Name)
+	if err != nil {
+		return err
+	}
+	if v.Format.JSON {
+		return printJSON(status)
+	}
+	var rows [][]string
+	for _, row := range [][]string{
+		{"name", status.Name}, {"url", status.URL}, {"state", string(status.State)}, {"release", "v" + strconv.Itoa(status.Version)},
+		{"owner", status.Owner}, {"replicas", strings.Join(status.Replicas, ", ")},
+		{"woken by", status.WokenBy}, {"awake because", status.AwakeBecause},
+	} {
+		if row[1] != "" {
+			rows = append(rows, row)
+		}
+	}
+	for _, part := range app.Parts {
+		rows = append(rows, []string{string(part), describePart(status.Parts[part], status.Details[part])})
+	}
+	return printTable(rows)
+}
+
+func describePart(state app.State, detail host.PartStatus) string {
+	text := string(state)
+	if detail.Origin != "" && !detail.Ready.IsZero() {
+		text += fmt.Sprintf("; last start: %s, ready %v after it was needed, %d KiB read, %d faults",
+			detail.Origin, detail.Ready.Sub(detail.Asked).Round(100*time.Microsecond), detail.BytesRead>>10, detail.Faults)
+	}
+	var phases []string
+	for _, phase := range detail.Phases {
+		phases = append(phases, fmt.Sprint(phase.Name, " ", phase.Took.Round(100*time.Microsecond)))
+	}
+	if len(phases) > 0 {
+		text += " (" + strings.Join(phases, ", ") + ")"
+	}
+	if detail.Note != "" {
+		text += "; " + detail.Note
+	}
+	return text
+}

@@ -1,0 +1,120 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"syscall"
+
+	"tidewell/internal/app"
+	"tidewell/internal/front/upstream"
+	"tidewell/internal/user/client"
+)
+
+type tunnelVerb struct {
+	App  appArg   `embed:""`
+	Part app.Part `arg:"" enum:"db,cache" help:"db or cache."`
+	Port int      `help:"The port on 127.0.0.1, which every user of this machine can reach (default: any free one)."`
+}
+
+func (v *tunnelVerb) Run(ctx context.Context, api *client.Client) error {
+	if _, err := api.Status(ctx, v.App.Name); err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", v.Port))
+	if err != nil {
+		return fmt.Errorf("open the tunnel's port: %w", err)
+	}
+	defer listener.Close()
+	if v.Part == app.DB {
+		fmt.Printf("postgres://%s@%s/%s\n", client.DatabaseName, listener.Addr(), client.DatabaseName)
+	} else {
+		fmt.Printf("redis://%s\n", listener.Addr())
+	}
+	go serveTunnel(ctx, listener, func() (net.Conn, error) { return api.Dial(ctx, v.App.Name, v.Part) })
+	<-ctx.Done()
+	return nil
+}
+
+// serveTunnel joins each connection to one from dial, until the listener is closed.
+func serveTunnel(ctx context.Context, listener net.Listener, dial func() (net.Conn, error)) {
+	for local, err := listener.Accept(); err == nil; local, err = listener.Accept() {
+		go func() {
+			defer local.Close()
+			remote, err := dial()
+			if err != nil {
+				fmt.Fprintln(os.Stderr, "tidewell:", printable(err.Error()))
+				return
+			}
+			upstream.Splice(ctx, upstream.Stream{Conn: local, Reader: local}, upstream.Stream{Conn: remote, Reader: remote})
+		}()
+	}
+}
+
+// dataTool is a client program that reaches a part through a Unix socket.
+type dataTool struct {
+	part       app.Part
+	program    string
+	debianName string
+	socketName string
+	// args gives the arguments that point the program at the socket.
+	args func(socket string) []string
+}
+
+// run runs the tool with a tunnel that only this user can reach.
+func (t dataTool) run(ctx context.Context, api *client.Client, name string, userArgs []string) error {
+	if _, err := exec.LookPath(t.program); err != nil {
+		return fmt.Errorf("%s is not installed here: install %s, or use `tidewell tunnel` with another client", t.program, t.debianName)
+	}
+	// The first connection is made now, so that a refusal is ours to explain.
+	first, err := api.Dial(ctx, name, t.part)
+	if err != nil {
+		return err
+	}
+	defer first.Close()
+	spare := make(chan net.Conn, 1)
+	spare <- first
+
+	dir, err := os.MkdirTemp("", "tidewell")
+	if err != nil {
+		return fmt.Errorf("open the tunnel's socket: %w", err)
+	}
+	defer os.RemoveAll(dir)
+	socket := filepath.Join(dir, t.socketName)
+	listener, err := net.Listen("unix", socket)
+	if err != nil {
+		return fmt.Errorf("open the tunnel's socket: %w", err)
+	}
+	defer listener.Close()
+	session := context.WithoutCancel(ctx) // Ctrl-C belongs to the tool: psql cancels its query
+	go serveTunnel(session, listener, func() (net.Conn, error) {
+		select {
+		case conn := <-spare:
+			return conn, nil
+		default:
+			return api.Dial(session, name, t.part)
+		}
+	})
+	return runInForeground(exec.Command(t.program, append(t.args(socket), userArgs...)...))
+}
+
+func runInForeground(cmd *exec.Cmd) error {
+	cmd.Stdin, cmd.Stdout, cmd.Stderr = os.Stdin, os.Stdout, os.Stderr
+	terminate := make(chan os.Signal, 1)
+	signal.Notify(terminate, syscall.SIGTERM)
+	defer signal.Stop(terminate)
+	if err := cmd.Start(); err != nil {
+		return fmt.Errorf("run %s: %w", cmd.Path, err)
+	}
+	go func() { _ = cmd.Process.Signal(<-terminate) }()
+	err := cmd.Wait()
+	if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.Exited() {
+		return exitStatus(exit.ExitCode())
+	}
+	return err
+}

@@ -1,0 +1,116 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+
+	"tidewell/internal/app"
+	"tidewell/internal/host"
+	"tidewell/internal/host/applog"
+)
+
+// App is one line of a listing.
+type App struct {
+	Name  string    `json:"name"`
+	State app.State `json:"state"`
+	// Owner is the node that runs the app, or that last did.
+	Owner    string   `json:"owner"`
+	Replicas []string `json:"replicas"`
+	Version  int      `json:"version"`
+	// Error says why State is "unknown": no replica answered.
+	Error string `json:"error,omitempty"`
+}
+
+// Status describes one app.
+type Status struct {
+	App
+	Parts map[app.Part]app.State `json:"parts"`
+	ID    app.ID                 `json:"id"`
+	URL   string                 `json:"url"`
+	Epoch uint64                 `json:"epoch"`
+	// WokenBy and AwakeBecause say why an awake app is so.
+	WokenBy      string `json:"woken_by,omitempty"`
+	AwakeBecause string `json:"awake_because,omitempty"`
+	// Details traces each part's latest start, and says why one has no image.
+	Details map[app.Part]host.PartStatus `json:"details"`
+}
+
+// Status describes the app without waking it.
+func (c *Client) Status(ctx context.Context, name string) (Status, error) {
+	return call[Status](ctx, c, http.MethodGet, appPath(name, ""), nil)
+}
+
+// Sleep puts the app to sleep, and returns once it is sealed.
+func (c *Client) Sleep(ctx context.Context, name string) error {
+	_, err := call[struct{}](ctx, c, http.MethodPost, appPath(name, "/sleep"), nil)
+	return err
+}
+
+// Move puts the app to sleep, and makes that node, which must hold a replica, its home.
+func (c *Client) Move(ctx context.Context, name, node string) error {
+	_, err := call[struct{}](ctx, c, http.MethodPost, appPath(name, "/move?node="+url.QueryEscape(node)), nil)
+	return err
+}
+
+// Destroy deletes the app, its data and its domains.
+func (c *Client) Destroy(ctx context.Context, name string) error {
+	_, err := call[struct{}](ctx, c, http.MethodDelete, appPath(name, ""), nil)
+	return err
+}
+
+// Abandon frees the name and the domains of an app whose replicas are lost. It deletes no data.
+func (c *Client) Abandon(ctx context.Context, name string) error {
+	_, err := call[struct{}](ctx, c, http.MethodPost, appPath(name, "/abandon"), nil)
+	return err
+}
+
+// LogLine is one line of an app's output.
+type LogLine = applog.Line
+
+// Logs gives each of the last lines of the app's output to each. With follow it goes
+// on until ctx ends. It wakes nothing.
+func (c *Client) Logs(ctx context.Context, name string, lines int, follow bool, each func(LogLine)) error {
+	query := url.Values{"lines": {strconv.Itoa(lines)}, "follow": {strconv.FormatBool(follow)}}
+	r, w := io.Pipe()
+	defer r.Close()
+	go func() {
+		_, err := c.watch(ctx, http.MethodGet, appPath(name, "/logs?"+query.Encode()), nil, w)
+		w.CloseWithError(err)
+	}()
+	return ReadLogLines(r, each)
+}
+
+// ReadLogLines decodes lines in JSON until r ends.
+func ReadLogLines(r io.Reader, each func(LogLine)) error {
+	for decoder := json.NewDecoder(r); ; {
+		var line LogLine
+		if err := decoder.Decode(&line); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		each(line)
+	}
+}
+
+// Domains lists the host names that lead to the app, beside its own.
+func (c *Client) Domains(ctx context.Context, name string) ([]string, error) {
+	return call[[]string](ctx, c, http.MethodGet, appPath(name, "/domains"), nil)
+}
+
+// AddDomain makes every node serve the app at domain.
+func (c *Client) AddDomain(ctx context.Context, name, domain string) error {
+	_, err := call[struct{}](ctx, c, http.MethodPut, appPath(name, "/domains/"+url.PathEscape(domain)), nil)
+	return err
+}
+
+// RemoveDomain undoes AddDomain.
+func (c *Client) RemoveDomain(ctx context.Context, name, domain string) error {
+	_, err := call[struct{}](ctx, c, http.MethodDelete, appPath(name, "/domains/"+url.PathEscape(domain)), nil)
+	return err
+}

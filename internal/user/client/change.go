@@ -1,0 +1,187 @@
+package client
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"github.com/robfig/cron/v3"
+
+	"tidewell/internal/app"
+	"tidewell/internal/stack/bundle"
+)
+
+// Change describes a new release by how it differs from the current one, or from
+// the defaults for a new app. An empty Change restarts the app.
+type Change struct {
+	Note string `json:"note,omitempty"`
+	// Code replaces the app's files and commands. A new app needs it.
+	Code *Code `json:"code,omitempty"`
+	// Rollback starts from this version instead of the current one; -1 is the one before.
+	Rollback int `json:"rollback,omitempty"`
+
+	SetEnv   map[string]string `json:"set_env,omitempty"`
+	UnsetEnv []string          `json:"unset_env,omitempty"`
+
+	Idle        *time.Duration  `json:"idle_ns,omitempty"`
+	MemoryBytes *int64          `json:"memory_bytes,omitempty"`
+	DiskBytes   *int64          `json:"disk_bytes,omitempty"`
+	CPUs        *float64        `json:"cpus,omitempty"`
+	Processes   *int            `json:"processes,omitempty"`
+	HealthPath  *string         `json:"health_path,omitempty"`
+	Schedules   *[]app.Schedule `json:"schedules,omitempty"`
+
+	// Home names the node that a new app prefers. An app that exists stays where it is.
+	Home string `json:"home,omitempty"`
+	// NoStart records the release without running it; the first request does.
+	NoStart bool `json:"no_start,omitempty"`
+}
+
+// Code is an uploaded bundle and how to run it.
+type Code struct {
+	Bundle  string   `json:"bundle"` // from Upload, on the same node
+	Web     []string `json:"web"`
+	Migrate []string `json:"migrate,omitempty"`
+	Build   []string `json:"build,omitempty"`
+	OwnRoot bool     `json:"own_root,omitempty"`
+	WorkDir string   `json:"work_dir,omitempty"`
+	// Env holds an image's own variables, which yield to the user's.
+	Env map[string]string `json:"env,omitempty"`
+}
+
+// Limits on a release's settings, which live in the app's log.
+const (
+	MaxEnvBytes  = 128 << 10
+	MaxSchedules = 32
+
+	maxProcesses   = 1 << 22 // the most that the kernel takes
+	minMemoryBytes = 16 << 20
+	minDiskBytes   = 128 << 20 // an empty PostgreSQL takes about 40 MiB
+)
+
+var (
+	variableName = regexp.MustCompile(`^[A-Za-z_][A-Za-z0-9_.]*$`)
+	requestPath  = regexp.MustCompile(`^/[!-~]{0,999}$`)
+)
+
+// Check reports the first setting that no app could have.
+func (c Change) Check() error {
+	for name, value := range c.SetEnv {
+		switch {
+		case !variableName.MatchString(name):
+			return fmt.Errorf("bad variable name %q: use letters, digits and underscores, and no digit first", name)
+		case !isText(value):
+			return fmt.Errorf("the value of %s is not UTF-8 text: encode it, in base64 for example", name)
+		}
+	}
+	switch {
+	case c.Idle != nil && *c.Idle <= 0:
+		return fmt.Errorf("bad idle time %v: use a time above zero, such as 5m", *c.Idle)
+	case c.MemoryBytes != nil && *c.MemoryBytes < minMemoryBytes:
+		return fmt.Errorf("the memory limit is too small: use %dM or more", minMemoryBytes>>20)
+	case c.DiskBytes != nil && *c.DiskBytes < minDiskBytes:
+		return fmt.Errorf("the disk limit is too small: use %dM or more", minDiskBytes>>20)
+	case c.CPUs != nil && *c.CPUs != 0 && !(*c.CPUs >= 0.01 && *c.CPUs <= 1024):
+		return fmt.Errorf("bad CPU limit %v: use 0.01 to 1024, or 0 for the default", *c.CPUs)
+	case c.Processes != nil && (*c.Processes < 0 || *c.Processes > maxProcesses):
+		return fmt.Errorf("bad process limit %d: use up to %d, or 0 for the default", *c.Processes, maxProcesses)
+	case c.HealthPath != nil && *c.HealthPath != "" && (!requestPath.MatchString(*c.HealthPath) || strings.Contains(*c.HealthPath, "?")):
+		return fmt.Errorf("bad health path %q: use a path with no query, such as /healthz", *c.HealthPath)
+	case c.Code != nil && len(c.Code.Web) == 0:
+		return errors.New("the release has no web command")
+	case c.Code != nil && checkArgv(slices.Concat(c.Code.Web, c.Code.Migrate, c.Code.Build)) != nil:
+		return checkArgv(slices.Concat(c.Code.Web, c.Code.Migrate, c.Code.Build))
+	case c.Code != nil && bundle.CheckDigest(c.Code.Bundle) != nil:
+		return bundle.CheckDigest(c.Code.Bundle)
+	case c.Schedules != nil:
+		return checkSchedules(*c.Schedules)
+	}
+	return nil
+}
+
+// isText reports whether s reaches a program as it is. JSON would silently replace bytes that are not UTF-8.
+func isText(s string) bool { return utf8.ValidString(s) && !strings.ContainsRune(s, 0) }
+
+func checkArgv(argv []string) error {
+	for _, arg := range argv {
+		if !isText(arg) {
+			return fmt.Errorf("the argument %.60q is not UTF-8 text: have a shell make it, with printf", arg)
+		}
+	}
+	return nil
+}
+
+func checkSchedules(schedules []app.Schedule) error {
+	if len(schedules) > MaxSchedules {
+		return fmt.Errorf("%d cron lines: the limit is %d", len(schedules), MaxSchedules)
+	}
+	for _, s := range schedules {
+		if !requestPath.MatchString(s.Path) {
+			return fmt.Errorf("bad cron path %q: end the line with a path, as in '0 3 * * * /nightly'", s.Path)
+		}
+		if strings.Contains(s.Cron, "TZ=") {
+			return fmt.Errorf("bad cron schedule %q: leave out the time zone and write the times in UTC", s.Cron)
+		}
+		if strings.HasPrefix(s.Cron, "@every") {
+			return fmt.Errorf("bad cron schedule %q: write fixed times, such as '*/5 * * * *'", s.Cron)
+		}
+		parsed, err := cron.ParseStandard(s.Cron)
+		if err != nil {
+			return fmt.Errorf("bad cron schedule %q: %w; write minute, hour, day, month and weekday, or @hourly", s.Cron, err)
+		}
+		if parsed.Next(time.Now()).IsZero() {
+			return fmt.Errorf("cron schedule %q is never due: check its day and month", s.Cron)
+		}
+	}
+	return nil
+}
+
+// Apply returns base, which is zero for a new app, with the change made.
+func (c Change) Apply(base app.Release) (app.Release, error) {
+	r := base
+	r.Note = c.Note
+	if code := c.Code; code != nil {
+		r.Bundle, r.Web, r.Migrate, r.OwnRoot, r.WorkDir, r.ImageEnv = code.Bundle, code.Web, code.Migrate, code.OwnRoot, code.WorkDir, code.Env
+	}
+	if r.Bundle == "" {
+		return r, errors.New("the app has no release yet: run `tidewell deploy` first")
+	}
+	r.Env = map[string]string{}
+	maps.Copy(r.Env, base.Env)
+	maps.Copy(r.Env, c.SetEnv)
+	for _, name := range c.UnsetEnv {
+		if _, set := base.Env[name]; !set {
+			return r, fmt.Errorf("%s is not set: see `tidewell env list`", name)
+		}
+		delete(r.Env, name)
+	}
+	size := 0
+	for name, value := range r.Env {
+		size += len(name) + len(value) + len("=\x00")
+	}
+	if size > MaxEnvBytes {
+		return r, fmt.Errorf("the environment would take %d bytes and the limit is %d: keep large values in files", size, MaxEnvBytes)
+	}
+	r.Idle = given(c.Idle, cmp.Or(r.Idle, app.DefaultIdle))
+	r.Limits = app.Limits{
+		MemoryBytes: given(c.MemoryBytes, cmp.Or(r.Limits.MemoryBytes, app.DefaultMemoryBytes)),
+		DiskBytes:   given(c.DiskBytes, cmp.Or(r.Limits.DiskBytes, app.DefaultDiskBytes)),
+		CPUs:        given(c.CPUs, r.Limits.CPUs),
+		Processes:   given(c.Processes, r.Limits.Processes),
+	}
+	r.HealthPath, r.Schedules = given(c.HealthPath, r.HealthPath), given(c.Schedules, r.Schedules)
+	return r, nil
+}
+
+func given[T any](value *T, otherwise T) T {
+	if value == nil {
+		return otherwise
+	}
+	return *value
+}

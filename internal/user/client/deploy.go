@@ -1,0 +1,111 @@
+package client
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"time"
+
+	"tidewell/internal/app"
+	"tidewell/internal/stack/bundle"
+	"tidewell/internal/wait"
+)
+
+const (
+	firstBusyGap = 250 * time.Millisecond
+	maxBusyGap   = 8 * time.Second
+	busyPatience = 10 * time.Minute
+)
+
+// Shell returns the argv that runs a shell command, or nil for an empty one.
+func Shell(command string) []string {
+	if command == "" {
+		return nil
+	}
+	return []string{"/bin/sh", "-c", command}
+}
+
+// Deploy makes a release, and the app if it is new. It returns once the release
+// answers, with its Version and URL. Build and migration output goes to out.
+// While the cluster is too busy to begin, it waits and asks again.
+func (c *Client) Deploy(ctx context.Context, name string, change Change, out io.Writer) (End, error) {
+	if err := change.Check(); err != nil {
+		return End{}, err
+	}
+	began := time.Now()
+	for gap := firstBusyGap; ; gap = min(2*gap, maxBusyGap) {
+		end, err := c.watch(ctx, http.MethodPost, appPath(name, "/releases"), change, out)
+		refusal, _ := errors.AsType[*Error](err)
+		if refusal == nil || refusal.Status != http.StatusTooManyRequests || time.Since(began) > busyPatience {
+			return end, err
+		}
+		if gap == firstBusyGap && out != nil {
+			fmt.Fprintln(out, "The cluster is busy; waiting for a turn.")
+		}
+		if !wait.For(ctx, gap/2+rand.N(gap)) {
+			return end, err
+		}
+	}
+}
+
+// Releases lists the app's releases, oldest first.
+func (c *Client) Releases(ctx context.Context, name string) ([]app.Release, error) {
+	return call[[]app.Release](ctx, c, http.MethodGet, appPath(name, "/releases"), nil)
+}
+
+// Progress is told how many bytes of the total have been sent.
+type Progress func(sentBytes, totalBytes int64)
+
+// UploadFolder packs dir and uploads it. Progress may be nil.
+func (c *Client) UploadFolder(ctx context.Context, dir string, exclude []string, progress Progress) (digest string, err error) {
+	return c.Upload(ctx, func(w io.Writer) error { return bundle.Pack(w, dir, exclude) }, progress)
+}
+
+// Upload stores the archive that pack writes on the node, unless it has it already.
+func (c *Client) Upload(ctx context.Context, pack func(io.Writer) error, progress Progress) (digest string, err error) {
+	archive, err := os.CreateTemp("", "tidewell-upload")
+	if err != nil {
+		return "", fmt.Errorf("pack release: %w", err)
+	}
+	defer archive.Close()
+	_ = os.Remove(archive.Name()) // gone however this process ends
+	hash := sha256.New()
+	if err := pack(io.MultiWriter(archive, hash)); err != nil {
+		return "", err
+	}
+	size, err := archive.Seek(0, io.SeekCurrent)
+	if err != nil {
+		return "", fmt.Errorf("pack release: %w", err)
+	}
+	digest = hex.EncodeToString(hash.Sum(nil))
+	body := &progressReader{from: io.NewSectionReader(archive, 0, size), total: size, report: progress}
+	req, err := c.newRequest(ctx, http.MethodPut, "/bundles/"+digest, body)
+	if err != nil {
+		return "", err
+	}
+	// A node that has the bundle, or refuses it, answers without asking for the body.
+	req.ContentLength = size
+	req.Header.Set("Expect", "100-continue")
+	_, err = decode[struct{}](c.do(req))
+	return digest, err
+}
+
+type progressReader struct {
+	from        io.Reader
+	sent, total int64
+	report      Progress
+}
+
+func (p *progressReader) Read(b []byte) (int, error) {
+	n, err := p.from.Read(b)
+	if p.sent += int64(n); p.report != nil && n > 0 {
+		p.report(p.sent, p.total)
+	}
+	return n, err
+}

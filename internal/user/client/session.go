@@ -1,0 +1,98 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptrace"
+	"net/url"
+
+	"tidewell/internal/app"
+	"tidewell/internal/front/upstream"
+)
+
+// Protocol is the Upgrade token of a call that turns into a two-way stream.
+const Protocol = "tidewell"
+
+// DatabaseName is both the database and the user that a tunnel's client asks for.
+const DatabaseName = "app"
+
+// Dial opens a tunnel to the app's database or cache, and wakes that part. The app
+// stays awake until the connection is closed. The context bounds the dial only.
+func (c *Client) Dial(ctx context.Context, name string, part app.Part) (net.Conn, error) {
+	return c.upgrade(ctx, appPath(name, "/tunnel/"+string(part)))
+}
+
+func (c *Client) upgrade(ctx context.Context, path string) (upstream.Stream, error) {
+	var socket net.Conn
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) { socket = got.Conn }})
+	req, err := c.newRequest(ctx, http.MethodPost, path, nil)
+	if err != nil {
+		return upstream.Stream{}, err
+	}
+	req.Header.Set("Connection", "Upgrade")
+	req.Header.Set("Upgrade", Protocol)
+	resp, err := c.do(req)
+	if err != nil {
+		return upstream.Stream{}, err
+	}
+	if resp.StatusCode != http.StatusSwitchingProtocols {
+		_ = resp.Body.Close()
+		return upstream.Stream{}, fmt.Errorf("open a stream: the node answered %s", resp.Status)
+	}
+	return upstream.Stream{Conn: socket, Reader: resp.Body}, nil
+}
+
+// Command is a one-off command beside an app, with its environment, /data, database and cache.
+type Command struct {
+	Argv []string `json:"argv"`
+	// Tools runs it on the node's system, which has PostgreSQL's programs, even if
+	// the app brings its own root.
+	Tools bool `json:"tools,omitempty"`
+}
+
+// Run runs a command and returns its exit status. Any of the streams may be nil.
+// The command is killed if ctx ends or stdin fails, so it never takes a broken
+// input for a whole one.
+func (c *Client) Run(ctx context.Context, name string, command Command, stdin io.Reader, stdout, stderr io.Writer) (exit int, err error) {
+	if err := checkArgv(command.Argv); err != nil {
+		return 0, err
+	}
+	encoded, err := json.Marshal(command)
+	if err != nil {
+		return 0, fmt.Errorf("encode command: %w", err)
+	}
+	stream, err := c.upgrade(ctx, appPath(name, "/run?command="+url.QueryEscape(string(encoded))))
+	if err != nil {
+		return 0, err
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	context.AfterFunc(ctx, func() { _ = stream.Close() })
+	go func() {
+		if err := sendInput(NewEventWriter(stream), stdin); err != nil {
+			cancel(err)
+		}
+	}()
+	end, err := ReadEvents(stream, stdout, stderr)
+	if err != nil && ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	return end.Exit, err
+}
+
+// sendInput sends stdin as Events. It fails only if stdin does: a command may end
+// without reading everything.
+func sendInput(events *EventWriter, stdin io.Reader) error {
+	if stdin != nil {
+		if _, err := io.Copy(events.Stdout(), stdin); err != nil && !errors.Is(err, errEventLost) {
+			return fmt.Errorf("read input: %w", err)
+		}
+	}
+	_ = events.End(End{})
+	return nil
+}
