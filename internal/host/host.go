@@ -49,6 +49,8 @@ type Options struct {
 	ClusterPort func(netip.AddrPort) bool
 	// EagerRestore loads whole images before a part runs, for comparison.
 	EagerRestore bool
+	// TraceDir, if set, gets a trace of each wake, in STACK/PART. Such wakes read nothing ahead.
+	TraceDir string
 	// PoolSize is how many sandboxes are made ahead of time, once the node has had
 	// a stack. Zero means DefaultPoolSize, and a negative number none.
 	PoolSize int

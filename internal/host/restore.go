@@ -96,6 +96,7 @@ func (r *rebuild) run(ctx context.Context, in *Instance, name app.Part, program 
 			External:    externals{r, name},
 			Eager:       in.host.opts.EagerRestore,
 			MemoryBytes: in.spec.Release.Limits.MemoryBytes, // only the app has workers
+			TraceDir:    in.traceDir(name),
 			Trace: func(step string, took time.Duration) {
 				r.trace.add(Phase{Name: "rebuild-" + step, Start: time.Now().Add(-took), Took: took})
 			},

@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"io"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -87,14 +88,17 @@ type traffic struct {
 	stopSurvey context.CancelFunc // nil until the first
 }
 
-// Attend says that a request or tunnel is about to reach the parts. Call done once, when it is over.
-func (in *Instance) Attend() (done func()) {
-	done = in.putOffSurveys()
+// Attend says that a request for that path, or a tunnel, is about to reach the parts. Call done once, when it is over.
+func (in *Instance) Attend(path string) (done func()) {
+	ends := []func(){in.putOffSurveys()}
 	var cleared sync.WaitGroup
 	in.mu.Lock()
 	now, alone := time.Now(), in.traffic.open == 1
 	heavy := alone && in.traffic.lastSpell >= heavyWork
 	for _, p := range in.parts {
+		if p.running != nil && p.running.pager != nil {
+			ends = append(ends, p.running.pager.Attend(path))
+		}
 		if in.ctx.Err() != nil || p.running == nil || p.running.study == nil {
 			continue
 		}
@@ -107,7 +111,18 @@ func (in *Instance) Attend() (done func()) {
 	}
 	in.mu.Unlock()
 	cleared.Wait()
-	return done
+	return func() {
+		for _, end := range ends {
+			end()
+		}
+	}
+}
+
+func (in *Instance) traceDir(name app.Part) string {
+	if in.host.opts.TraceDir == "" {
+		return ""
+	}
+	return filepath.Join(in.host.opts.TraceDir, string(in.spec.ID), string(name))
 }
 
 // EndSurvey lets the parts run on if they are being surveyed. It is for a health check,

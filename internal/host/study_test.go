@@ -26,7 +26,7 @@ func TestAFirstWakeKnowsTheRequestsBeforeTheSleep(t *testing.T) {
 				s.untilSurveyed(app.Web, func() { answer = s.eval(route) })
 				s.eval(sweep)
 			} else {
-				done := s.Attend()
+				done := s.Attend("")
 				answer = s.eval(route)
 				done()
 			}
@@ -55,7 +55,7 @@ func TestAHealthCheckEndsASurvey(t *testing.T) {
 	s.eval("0")
 	study := s.running()[app.Web].study
 	eventually(t, "a survey is cut short", func() bool {
-		s.Attend()()
+		s.Attend("")()
 		require.Eventually(t, func() bool { return !study.due.Load() }, patience, 100*time.Microsecond) // a survey is brief
 		s.EndSurvey()
 		s.sleepMu.Lock()
@@ -68,7 +68,7 @@ func TestAHealthCheckEndsASurvey(t *testing.T) {
 func (s *testStack) untilSurveyed(name app.Part, request func()) {
 	study := s.running()[name].study
 	eventually(s.t, "a survey is complete", func() bool {
-		done := s.Attend()
+		done := s.Attend("")
 		request()
 		done()
 		eventually(s.t, "a survey has begun", func() bool { return !study.due.Load() })

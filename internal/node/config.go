@@ -40,6 +40,7 @@ type Config struct {
 	NoCgroups    bool           `help:"Leave cgroups alone: no limits on apps' memory, CPU or processes."`
 	NoStandby    bool           `help:"Keep no second copy of images: half the disk, but a takeover is a cold start."`
 	EagerRestore bool           `help:"Load whole images before they run. Slower; for comparison."`
+	TraceWakes   string         `type:"path" placeholder:"DIR" help:"Record the pages that each wake touches, for 'tidelab replay'. Much slower."`
 	SandboxPool  int            `help:"Sandboxes made ahead of time. 0 is the default number, -1 none."`
 
 	LogLevel string `default:"info" enum:"debug,info,warn,error" help:"Least level of the node's own log: ${enum}."`

@@ -137,7 +137,7 @@ func (n *node) hostOptions() host.Options {
 		Dir: c.Dir, Pace: n.pace, Logger: n.logger,
 		Programs: c.Programs.Paths(), ClusterPort: n.isClusterPort,
 		SharedDirs: c.Share, AllowedRanges: c.AllowRange,
-		NoCgroups: c.NoCgroups, EagerRestore: c.EagerRestore, PoolSize: c.SandboxPool,
+		NoCgroups: c.NoCgroups, EagerRestore: c.EagerRestore, TraceDir: c.TraceWakes, PoolSize: c.SandboxPool,
 	}
 }
 

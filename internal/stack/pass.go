@@ -95,7 +95,7 @@ func (p *Pass) open(ctx context.Context, ask Ask, toSend bool) (err error) {
 	if p.quiet {
 		p.instance.EndSurvey()
 	} else {
-		p.attended = p.instance.Attend()
+		p.attended = p.instance.Attend(ask.Path)
 	}
 	return p.session.tenure.ConfirmIfQuiet(ctx)
 }

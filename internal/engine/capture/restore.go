@@ -32,6 +32,7 @@ type RestoreOptions struct {
 	Eager    bool             // load every page before returning
 	// MemoryBytes is the tree's memory limit, or 0 if that is ample.
 	MemoryBytes int64
+	TraceDir    string // see pager.Options
 
 	// BeforeOpen, if not nil, must return before the path is opened in the
 	// sandbox. Memory is rebuilt while it blocks, unless the file is mapped or shared.
@@ -58,7 +59,9 @@ func Restore(ctx context.Context, getStub func() (*stub.Init, error), opts Resto
 	phases := &stopwatch{trace: opts.Trace, began: time.Now()}
 	coming := comingStub(sync.OnceValues(getStub))
 	go func() { _, _ = coming() }()
-	served, err := pager.Open(ctx, opts.Dir, opts.Ref, pager.Options{Options: opts.Image, Keeper: coming, Eager: opts.Eager, MemoryBytes: opts.MemoryBytes})
+	served, err := pager.Open(ctx, opts.Dir, opts.Ref, pager.Options{
+		Options: opts.Image, Keeper: coming, Eager: opts.Eager, MemoryBytes: opts.MemoryBytes, TraceDir: opts.TraceDir,
+	})
 	init, stubErr := coming()
 	if stubErr != nil {
 		if served != nil {

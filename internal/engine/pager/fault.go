@@ -27,7 +27,9 @@ const (
 
 // fault serves one fault. scratch is memory that it may use.
 func (s *space) fault(address uint64, scratch []byte) error {
-	if s.putOff(address) {
+	if s.pager.recorder != nil {
+		return s.recordFault(address)
+	} else if s.putOff(address) {
 		return nil
 	}
 	p, page, began := s.pager, address/pageSize, time.Now()
@@ -67,6 +69,12 @@ func (s *space) fault(address uint64, scratch []byte) error {
 	if len(content) > 0 && at.object == nil {
 		s.followPointers(content[address&^7-first*pageSize:])
 	}
+	defer func() { p.faultNanos.Add(int64(time.Since(began))) }()
+	return s.answer(page, at, first, content)
+}
+
+// answer ends the fault on a page, with content for at's store from the page first on, or else with zeros.
+func (s *space) answer(page uint64, at place, first uint64, content []byte) error {
 	fill := func() error {
 		if len(content) == 0 {
 			return s.fillZeros(page, zeroAheadPages)
@@ -75,13 +83,12 @@ func (s *space) fault(address uint64, scratch []byte) error {
 	}
 	err := fill()
 	if errors.Is(err, errLater) {
-		ctx, cancel := context.WithTimeout(p.ctx, faultPatience)
+		ctx, cancel := context.WithTimeout(s.pager.ctx, faultPatience)
 		defer cancel()
 		if err = persist(ctx, fill); errors.Is(err, context.DeadlineExceeded) {
 			err = nil
 		}
 	}
-	p.faultNanos.Add(int64(time.Since(began)))
 	// Its thread still waits if another filled the page through another mapping, or if nobody could.
 	s.wake(page)
 	return err

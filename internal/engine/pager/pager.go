@@ -34,6 +34,8 @@ type Options struct {
 	Eager  bool // WaitWorkingSet loads the whole image
 	// MemoryBytes is the tree's memory limit, or 0 if that is ample.
 	MemoryBytes int64
+	// TraceDir, if set, gets a trace of the wake, which then reads nothing ahead.
+	TraceDir string
 }
 
 // Stats count a Pager's work so far.
@@ -54,7 +56,8 @@ type Pager struct {
 	objects         []*object
 	stores          []*store // of the originals, then the objects
 	server          *server
-	untaught        bool // no wake has shaped the working set yet
+	recorder        *recorder // nil unless Options.TraceDir is set
+	untaught        bool      // no wake has shaped the working set yet
 	workingSetBytes int64
 
 	ctx         context.Context // ends with the first failure, or at Close
@@ -126,7 +129,11 @@ func (p *Pager) start() (err error) {
 	p.untaught = p.layout.Wakes == 0 || !slices.ContainsFunc(p.stores, func(st *store) bool {
 		return slices.ContainsFunc(st.Hot, func(h image.HotPage) bool { return !h.Later })
 	})
-	p.prefetch()
+	if p.opts.TraceDir != "" {
+		p.recorder = &recorder{began: time.Now()}
+	} else {
+		p.prefetch()
+	}
 	p.server, err = startServer(p)
 	return err
 }
@@ -257,6 +264,7 @@ func (p *Pager) Close() {
 		for _, o := range p.objects {
 			o.file.Close()
 		}
+		p.writeTrace()
 		p.image.Close()
 	})
 }

@@ -76,6 +76,7 @@ func (p *Plan) writePages(ctx context.Context, w *image.Writer, sources []source
 	l := layout{Version: layoutVersion}
 	if p.prev != nil {
 		l.Wakes = p.prev.layout.Wakes + 1
+		defer p.prev.recordHeirs(sources)
 	}
 	memories := make([]image.Memory, len(p.spaces)+len(p.objects))
 	for i, sp := range p.spaces {

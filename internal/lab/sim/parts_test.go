@@ -211,7 +211,7 @@ func (p *part) start(name app.Part) (err error) {
 
 func (i *instance) Dial(_ context.Context, name app.Part) (net.Conn, error) { return i.part(name), nil }
 func (*instance) EndSurvey()                                                {}
-func (*instance) Attend() func()                                            { return func() {} }
+func (*instance) Attend(string) func()                                      { return func() {} }
 func (*instance) Busy(context.Context) string                               { return "" }
 func (i *instance) Kill()                                                   { i.kill() }
 
