@@ -52,7 +52,6 @@ type part struct {
 	start   *start
 	running *process
 	last    *process // the latest to run
-	hasRun  bool     // in this instance, if only in a start that failed
 	status  PartStatus
 }
 
@@ -221,7 +220,7 @@ func (in *Instance) program(name app.Part, webPort int) program {
 	programs := in.host.opts.Programs
 	switch name {
 	case app.DB:
-		return program{Service: programs.Postgres(!in.parts[name].hasRun), source: string(name), volume: name}
+		return program{Service: programs.Postgres(), source: string(name), volume: name}
 	case app.Cache:
 		return program{Service: programs.Redis(), source: string(name)}
 	}

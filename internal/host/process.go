@@ -15,6 +15,7 @@ import (
 	"tidewell/internal/engine/capture"
 	"tidewell/internal/engine/pager"
 	"tidewell/internal/engine/stub"
+	"tidewell/internal/engine/trap"
 	"tidewell/internal/host/sandbox"
 	"tidewell/internal/host/service"
 	"tidewell/internal/wait"
@@ -107,6 +108,14 @@ func (p *process) attachVolume(ctx context.Context) error {
 	return p.cell.Attach(dir, sandbox.DataDir, true)
 }
 
+// syncer answers the program's calls of sync and the like.
+func (in *Instance) syncer(p program) trap.Syncer {
+	if p.volume == "" || in.spec.Sync == nil {
+		return nil
+	}
+	return func() error { return in.spec.Sync(in.ctx, p.volume) }
+}
+
 // command returns what starts the service in the cell. Call it before the volume is
 // attached, so that looking for the program cannot touch it.
 func command(cell *sandbox.Cell, s service.Service, uid int, output *os.File) (stub.Command, error) {
@@ -127,6 +136,7 @@ func (p *process) boot(ctx context.Context) error {
 	if err := p.attachVolume(ctx); err != nil {
 		return err
 	}
+	cmd.Sync = p.in.syncer(p.program)
 	if err := p.cell.Init.Spawn(cmd); err != nil {
 		return err
 	}

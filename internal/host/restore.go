@@ -97,6 +97,7 @@ func (r *rebuild) run(ctx context.Context, in *Instance, name app.Part, program 
 			Eager:       in.host.opts.EagerRestore,
 			MemoryBytes: in.spec.Release.Limits.MemoryBytes, // only the app has workers
 			TraceDir:    in.traceDir(name),
+			Sync:        in.syncer(program),
 			Trace: func(step string, took time.Duration) {
 				r.trace.add(Phase{Name: "rebuild-" + step, Start: time.Now().Add(-took), Took: took})
 			},

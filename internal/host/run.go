@@ -48,6 +48,7 @@ func (in *Instance) Run(ctx context.Context, spec RunSpec) (int, error) {
 	if err := proc.attachVolume(ctx); err != nil {
 		return 0, err
 	}
+	cmd.Sync = in.syncer(program)
 	status, err := runToEnd(ctx, proc.cell, cmd, spec.Stdin, stdout, stderr)
 	if in.ctx.Err() != nil {
 		return 0, ErrKilled // the status is the kill's, or the output is cut short

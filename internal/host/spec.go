@@ -31,8 +31,11 @@ type Spec struct {
 
 	// Volume returns the folder of a durable part's volume, whose root must belong
 	// to ID.UID(). It may block until the epoch is ours, and is called for each
-	// start of the part. When it is first returned, all that it holds must be durable.
+	// start of the part.
 	Volume func(context.Context, app.Part) (dir string, err error)
+	// Sync returns once all that was written to the part's volume is durable. If it
+	// fails, the instance must be killed. It may be nil.
+	Sync func(context.Context, app.Part) error
 	// Spend must return nil before a part runs, from its image or from a boot.
 	Spend func(context.Context, app.Part) error
 	// Gate must return nil before outbound bytes leave the stack.

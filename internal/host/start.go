@@ -166,8 +166,7 @@ func (in *Instance) ensureAll(ctx context.Context, names ...app.Part) error {
 func (s *start) forgetImage() {
 	s.in.mu.Lock()
 	defer s.in.mu.Unlock()
-	p := s.in.parts[s.name]
-	p.sealed, p.hasRun = SealedPart{Note: s.note}, true
+	s.in.parts[s.name].sealed = SealedPart{Note: s.note}
 }
 
 func (s *start) boot(ctx context.Context) (*process, error) {

@@ -19,7 +19,7 @@ import (
 func (s *session) spec(release app.Release, bundleDir string) host.Spec {
 	return host.Spec{
 		ID: s.id, Release: release, BundleDir: bundleDir, Sealed: s.before.Sealed, Likely: s.likely,
-		Spend: s.spend,
+		Spend: s.spend, Sync: s.flushVolume,
 		Volume: func(ctx context.Context, part app.Part) (string, error) {
 			return s.mountVolume(ctx, part, release.Limits.DiskBytes)
 		},
@@ -124,16 +124,25 @@ func (l *lazyMount) abort() {
 
 // flush returns once all that the parts have written is committed.
 func (s *session) flush(ctx context.Context) error {
-	for part, lazy := range s.mounts {
-		if mount := lazy.get(); mount != nil {
-			if err := mount.Flush(ctx); err != nil {
-				err = fmt.Errorf("flush %s volume: %w", part, err)
-				if ctx.Err() == nil {
-					s.end(err) // the parts remember writes that the volume lacks, so they must never be sealed
-				}
-				return err
-			}
+	for part := range s.mounts {
+		if err := s.flushVolume(ctx, part); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+func (s *session) flushVolume(ctx context.Context, part app.Part) error {
+	mount := s.mounts[part].get()
+	if mount == nil {
+		return nil
+	}
+	err := mount.Flush(ctx)
+	if err != nil {
+		err = fmt.Errorf("flush %s volume: %w", part, err)
+		if ctx.Err() == nil {
+			s.end(err) // the parts remember writes that the volume lacks, so they must never be sealed
+		}
+	}
+	return err
 }

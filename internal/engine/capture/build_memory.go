@@ -7,6 +7,7 @@ import (
 
 	"tidewell/internal/engine/pager"
 	"tidewell/internal/engine/stub"
+	"tidewell/internal/engine/trap"
 )
 
 const (
@@ -33,7 +34,7 @@ func (b *program) addMemory(p *process, mapped areas) {
 	b.register(p.Areas)
 	sendReport(&b.Table, b.reportFD, b.spaces[p.PID], b.uffdFD)
 	if b.ownFilter != nil { // its children are born, and its threads are yet to come
-		b.move(b.InstallFilter(b.ownFilter(b.spaces[p.PID]), pager.TrapFlags), b.uffdFD)
+		b.move(b.InstallFilter(b.ownFilter(b.spaces[p.PID]), trap.Flags), b.uffdFD)
 		sendReport(&b.Table, b.reportFD, reportTrap, b.uffdFD)
 	}
 

@@ -9,8 +9,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"tidewell/internal/engine/pager"
 	"tidewell/internal/engine/stub"
+	"tidewell/internal/engine/trap"
 )
 
 const clockOffsetsPath = "/proc/self/timens_offsets"
@@ -42,7 +42,7 @@ func (r *Restored) launch() (*os.File, error) {
 	t.Take(treeEnd)
 	apart := r.program.ownFilter != nil
 	if !apart {
-		t.InstallFilter(r.pager.TrapFilter(0), pager.TrapFlags).Expect(inheritedTrapFD)
+		t.InstallFilter(r.pager.TrapFilter(0), trap.Flags).Expect(inheritedTrapFD)
 	}
 	builder, failed, forked := t.NewLabel(), t.NewLabel(), t.NewLabel()
 	t.Fork(0, unix.SIGCHLD, r.program.family.builder.pid, builder)

@@ -219,35 +219,3 @@ func adviseWillNeed(pidfd int, ranges []pageRange) {
 	_, _, _ = unix.Syscall6(unix.SYS_PROCESS_MADVISE, uintptr(pidfd), uintptr(unsafe.Pointer(&iovecs[0])),
 		uintptr(len(iovecs)), unix.MADV_WILLNEED, 0, 0)
 }
-
-// trappedCall is a struct seccomp_notif.
-type trappedCall struct {
-	id     uint64
-	thread int32
-	_      uint32 // flags
-	number int32
-	_      [3]uint32 // architecture and instruction pointer
-	args   [6]uint64
-}
-
-func receiveCall(listener int) (trappedCall, unix.Errno) {
-	var call trappedCall
-	_, errno := ioctl(listener, unix.SECCOMP_IOCTL_NOTIF_RECV, &call)
-	return call, errno
-}
-
-func isStillHeld(listener int, id uint64) bool {
-	_, errno := ioctl(listener, unix.SECCOMP_IOCTL_NOTIF_ID_VALID, &id)
-	return errno != unix.ENOENT
-}
-
-// continueCall fails only if the caller has gone.
-func continueCall(listener int, id uint64) {
-	reply := struct {
-		id, value    uint64
-		errno, flags uint32
-	}{id: id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}
-	for errno := unix.EINTR; errno == unix.EINTR; {
-		_, errno = ioctl(listener, unix.SECCOMP_IOCTL_NOTIF_SEND, &reply)
-	}
-}

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tidewell/internal/engine/image"
+	"tidewell/internal/engine/trap"
 )
 
 // SharedName is the name of the memfds that SharedObject returns.
@@ -36,6 +37,7 @@ type Options struct {
 	MemoryBytes int64
 	// TraceDir, if set, gets a trace of the wake, which then reads nothing ahead.
 	TraceDir string
+	Sync     trap.Syncer
 }
 
 // Stats count a Pager's work so far.

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 
+	"tidewell/internal/engine/trap"
 	"tidewell/internal/pace"
 )
 
@@ -15,14 +17,10 @@ import (
 // It is for the calls that rebuild a process. A tenant that uses it harms only its own memory.
 const Untrapped = 0x7469646577656c6c
 
-// TrapFlags are the flags to install TrapFilter with. A signal does not cut a held call short.
-const TrapFlags = unix.SECCOMP_FILTER_FLAG_NEW_LISTENER | unix.SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV |
-	unix.SECCOMP_FILTER_FLAG_SPEC_ALLOW
-
 const madviseGuardInstall, shmRemap = 102, 0o40000
 
 // TrapFilter returns the seccomp program that a restored process must run under. Unless FiltersApart,
-// the first serves the whole tree. Its listener goes to Pager.Trap. It holds the calls that userfaultfd cannot follow:
+// the first serves the whole tree. Its listener goes to Pager.Trap. It holds syncs, and the calls that userfaultfd cannot follow:
 //
 //   - MADV_DOFORK lets forks copy pending pages that have no markers.
 //   - MADV_GUARD_INSTALL sends no event.
@@ -63,7 +61,7 @@ func (p *Pager) TrapFilter(space int) []unix.SockFilter {
 	load(sixthAt + 4)
 	jump(Untrapped>>32, allow, 0)
 	emit(unix.BPF_RET|unix.BPF_K, unix.SECCOMP_RET_USER_NOTIF)
-	return append(program, forkFilter(p.originals[space].heldCode)...)
+	return trap.HoldSyncs(append(program, forkFilter(p.originals[space].heldCode)...)...)
 }
 
 // forkFilter holds the calls from that code which copy an address space, and allows all else.
@@ -118,19 +116,19 @@ func (p *Pager) Trap(listener int) error {
 	p.tasks.Go(func() {
 		// The read ends when Close closes the file.
 		_ = conn.Read(func(fd uintptr) bool {
-			p.serveCalls(int(fd))
+			p.serveCalls(conn, int(fd))
 			return false
 		})
 		// It also ends, for good, if a signal meets Go's poller inside the listener's poll, which then reports an error.
-		_ = conn.Control(func(fd uintptr) { p.fail(p.serveCallsBlocking(int(fd))) })
+		_ = conn.Control(func(fd uintptr) { p.fail(p.serveCallsBlocking(conn, int(fd))) })
 	})
 	return nil
 }
 
 // serveCallsBlocking takes up a thread until Close, or until no process has the filter.
-func (p *Pager) serveCallsBlocking(listener int) error {
+func (p *Pager) serveCallsBlocking(conn syscall.RawConn, listener int) error {
 	for p.ctx.Err() == nil {
-		p.serveCalls(listener)
+		p.serveCalls(conn, listener)
 		state := []unix.PollFd{{Fd: int32(listener), Events: unix.POLLIN}, {Fd: int32(p.server.stopper), Events: unix.POLLIN}}
 		if _, err := unix.Poll(state, -1); err != nil && !errors.Is(err, unix.EINTR) {
 			return fmt.Errorf("watch trapped calls: %w", err)
@@ -142,7 +140,7 @@ func (p *Pager) serveCallsBlocking(listener int) error {
 }
 
 // serveCalls handles the calls that are waiting. Receiving blocks whatever the flags, so it polls first.
-func (p *Pager) serveCalls(listener int) {
+func (p *Pager) serveCalls(conn syscall.RawConn, listener int) {
 	for p.ctx.Err() == nil {
 		state := []unix.PollFd{{Fd: int32(listener), Events: unix.POLLIN}}
 		if _, err := unix.Poll(state, 0); err == nil && state[0].Revents&(unix.POLLIN|unix.POLLERR) == 0 {
@@ -150,37 +148,37 @@ func (p *Pager) serveCalls(listener int) {
 		} else if state[0].Revents&unix.POLLIN == 0 {
 			continue // a signal cut the poll short
 		}
-		call, errno := receiveCall(listener)
-		if errno != 0 {
-			continue // a signal interrupted the caller, or this thread
+		call, ok := trap.Receive(listener)
+		if !ok || p.opts.Sync.Takes(conn, call) {
+			continue
 		}
-		if err := p.settle(call); err != nil && !errors.Is(err, errGone) && isStillHeld(listener, call.id) {
-			p.fail(fmt.Errorf("prepare for system call %d: %w", call.number, err))
+		if err := p.settle(call); err != nil && !errors.Is(err, errGone) && call.IsStillHeld(listener) {
+			p.fail(fmt.Errorf("prepare for system call %d: %w", call.Number, err))
 			return
 		}
-		continueCall(listener, call.id)
+		call.Continue(listener)
 	}
 }
 
 // settle does what must come before a call.
-func (p *Pager) settle(call trappedCall) error {
-	if call.number == unix.SYS_FORK || call.number == unix.SYS_CLONE {
+func (p *Pager) settle(call trap.Call) error {
+	if call.Number == unix.SYS_FORK || call.Number == unix.SYS_CLONE {
 		return p.markAll()
 	}
-	r, flags := userPages(call.args[0], call.args[1]), call.args[3]
-	remaps := call.number == unix.SYS_MREMAP || call.number == unix.SYS_REMAP_FILE_PAGES
-	if call.number == unix.SYS_SHMAT { // the call does not give the size
-		r = userPages(call.args[1], userAddressTop)
+	r, flags := userPages(call.Args[0], call.Args[1]), call.Args[3]
+	remaps := call.Number == unix.SYS_MREMAP || call.Number == unix.SYS_REMAP_FILE_PAGES
+	if call.Number == unix.SYS_SHMAT { // the call does not give the size
+		r = userPages(call.Args[1], userAddressTop)
 	}
 	if err := p.loadShared(r, remaps); err != nil {
 		return err
 	}
-	if call.number != unix.SYS_MREMAP {
-		return p.loadPrivate(int(call.thread), r, call.number == unix.SYS_MADVISE && int32(call.args[2]) == madviseGuardInstall)
+	if call.Number != unix.SYS_MREMAP {
+		return p.loadPrivate(int(call.Thread), r, call.Number == unix.SYS_MADVISE && int32(call.Args[2]) == madviseGuardInstall)
 	}
-	grows := call.args[2] > call.args[1]
+	grows := call.Args[2] > call.Args[1]
 	if flags&unix.MREMAP_MAYMOVE != 0 && grows || flags&(unix.MREMAP_FIXED|unix.MREMAP_DONTUNMAP) != 0 {
-		return p.loadPrivate(int(call.thread), r, true)
+		return p.loadPrivate(int(call.Thread), r, true)
 	}
 	return nil
 }

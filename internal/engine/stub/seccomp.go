@@ -1,9 +1,12 @@
 package stub
 
 import (
+	"fmt"
 	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"tidewell/internal/engine/trap"
 )
 
 // Key is a stub's secret. Its tables put it in the unused sixth argument of the
@@ -60,4 +63,24 @@ func (t *Table) InstallFilter(program []unix.SockFilter, flags int) Step {
 	}
 	return t.Call(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, flags|unix.SECCOMP_FILTER_FLAG_SPEC_ALLOW,
 		t.Words(len(program), encoded)).Note("install a seccomp filter")
+}
+
+// holdSyncs makes the syncs of the stub's later children wait for sync.
+func (i *Init) holdSyncs(sync trap.Syncer) error {
+	const stubsCopy = 0 // its lowest free descriptor
+	t := &Table{}
+	t.InstallFilter(trap.HoldSyncs(unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ALLOW}), trap.Flags).Expect(stubsCopy)
+	if err := i.Run(t); err != nil {
+		return err
+	}
+	i.pidfdMu.Lock()
+	listener, err := unix.PidfdGetfd(i.pidfd, stubsCopy, 0)
+	i.pidfdMu.Unlock()
+	if err != nil {
+		return fmt.Errorf("take the listener for syncs: %w", err)
+	}
+	go trap.ServeSyncs(listener, sync)
+	t = &Table{}
+	t.Call(unix.SYS_CLOSE, stubsCopy)
+	return i.Run(t)
 }

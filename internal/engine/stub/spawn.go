@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"tidewell/internal/engine/trap"
 )
 
 // firstChildPID is the pid that a fresh namespace gives to the stub's first child.
@@ -27,6 +29,8 @@ type Command struct {
 
 	// Limits are by resource, such as unix.RLIMIT_NPROC. They can only be lowered.
 	Limits map[int]unix.Rlimit
+
+	Sync trap.Syncer // may be nil
 }
 
 // Spawn starts the stub's main child, in a session of its own, with no
@@ -41,6 +45,11 @@ func (i *Init) Spawn(c Command) error {
 	}
 	if !i.mainPID.CompareAndSwap(0, firstChildPID) {
 		return fmt.Errorf("spawn %s: the namespace already has a main process", c.Argv[0])
+	}
+
+	if err := i.holdSyncs(c.Sync); err != nil {
+		i.Kill()
+		return fmt.Errorf("spawn %s: %w", c.Argv[0], err)
 	}
 
 	// Until it executes, the child shares the stub's memory, so the reply shows which of its steps failed.

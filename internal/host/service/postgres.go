@@ -4,7 +4,6 @@ import (
 	_ "embed"
 	"fmt"
 	"net"
-	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -55,21 +54,16 @@ var postgresSettings = []string{
 	"wal_compression=lz4",
 	// Bounds the recovery that a cold start must do.
 	"max_wal_size=256MB",
+	// Before a recovery, one call commits the volume, in place of an fsync for each of a thousand files.
+	"recovery_init_sync_method=syncfs",
+	// A server that loses a process ends, so that every recovery is part of a boot.
+	"restart_after_crash=off",
 }
 
-// Before a recovery PostgreSQL syncs each of its thousand files, in case one holds a write that
-// is not durable. These settings skip that, since syncfs does not wait on FUSE. They hold for one
-// recovery only, so a server that loses a process ends, and the node boots the next.
-var durableFilesSettings = []string{"recovery_init_sync_method=syncfs", "restart_after_crash=off"}
-
-// Postgres describes the database. Its first boot makes the cluster. allDurable
-// says that nothing has written to the volume since it was mounted.
-func (p Programs) Postgres(allDurable bool) Service {
-	argv, settings := []string{"/bin/sh", "-c", postgresBootScript, "boot"}, postgresSettings
-	if allDurable {
-		settings = slices.Concat(settings, durableFilesSettings)
-	}
-	for _, setting := range settings {
+// Postgres describes the database. Its first boot makes the cluster.
+func (p Programs) Postgres() Service {
+	argv := []string{"/bin/sh", "-c", postgresBootScript, "boot"}
+	for _, setting := range postgresSettings {
 		argv = append(argv, "-c", setting)
 	}
 	env := baseEnv()
