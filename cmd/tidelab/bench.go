@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"time"
@@ -19,7 +21,25 @@ func init() {
 	verbs = append(verbs,
 		kong.DynamicCommand("bench", "Time wakes and other work, and check every answer.", "", &benchVerb{}),
 		kong.DynamicCommand("report", "Pool the results of several bench runs.", "", &reportVerb{}),
-		kong.DynamicCommand("evict", "Keep sleeping stacks out of this machine's page cache, for a bench run from another.", "", &evictVerb{}))
+		kong.DynamicCommand("evict", "Keep sleeping stacks out of this machine's page cache, for a bench run from another.", "", &evictVerb{}),
+		kong.Resolvers(kong.ResolverFunc(scenarioDefault)))
+}
+
+// scenarioDefault gives a flag of bench that is not set the value that its scenario wants.
+func scenarioDefault(line *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
+	var scenarios []string
+	quick := false
+	for _, word := range line.Path {
+		if word.Positional != nil && word.Positional.Name == "scenarios" {
+			scenarios, _ = line.Value(word).Interface().([]string)
+		} else if word.Flag != nil && word.Flag.Name == "quick" {
+			quick = line.Value(word).Bool()
+		}
+	}
+	if value := bench.Preset(scenarios, quick, flag.Name); value != "" {
+		return value, nil
+	}
+	return nil, nil
 }
 
 type benchVerb struct {
@@ -59,8 +79,17 @@ func (v *reportVerb) Run() error {
 type evictVerb struct {
 	Dirs  []string      `name:"dir" required:"" type:"path" placeholder:"DIR" help:"A node's folder, as in its --dir. Repeat for more."`
 	Every time.Duration `default:"300ms" help:"How often to look. Keep it well below bench's --rest."`
+	Meter string        `placeholder:"HOST:PORT" help:"Tell here how much processor time this machine has used, for bench cycle."`
 }
 
 func (v *evictVerb) Run(ctx context.Context) error {
+	if v.Meter != "" {
+		listener, err := net.Listen("tcp", v.Meter)
+		if err != nil {
+			return fmt.Errorf("listen on --meter: %w", err)
+		}
+		defer listener.Close()
+		go func() { _ = http.Serve(listener, http.HandlerFunc(bench.ServeMeter)) }()
+	}
 	return machine.Nodes(v.Dirs).KeepEvicting(ctx, v.Every)
 }

@@ -27,7 +27,8 @@ import (
 // Config is the command line of a run. Results of different versions are
 // compared with it, so flags keep their names and meanings.
 type Config struct {
-	Scenarios []string `arg:"" optional:"" help:"What to run: lone, unseen, peers, storm (the default four), kept, slow-disk, burst, failover, cold, awake, sleep, idle, verbs."`
+	Scenarios []string `arg:"" optional:"" help:"What to run: lone, unseen, peers, storm (the default four), kept, slow-disk, burst, failover, cold, awake, sleep, idle, verbs; or one of cycle and small, which have defaults of their own."`
+	Quick     bool     `help:"Cut a scenario that has defaults of its own down to under three minutes."`
 
 	Binary    string   `group:"Cluster" type:"path" help:"The tidewell program (default: the one beside this)."`
 	Dir       string   `group:"Cluster" type:"path" default:"/var/tmp/tidelab" help:"Where the cluster lives. A full-size stack takes about 3 GB."`
@@ -37,6 +38,8 @@ type Config struct {
 	API       string   `group:"Cluster" placeholder:"HOST:PORT" help:"Drive this running cluster instead. Run 'tidelab evict' on its other machines."`
 	Token     string   `group:"Cluster" env:"TIDEWELL_TOKEN" help:"Its API token."`
 	NodeDirs  []string `group:"Cluster" name:"node-dir" type:"path" placeholder:"DIR" help:"The folders of those of its nodes that are on this machine."`
+	Meters    []string `group:"Cluster" name:"meter" placeholder:"HOST:PORT" help:"For cycle: the --meter of 'tidelab evict' on each of its other machines."`
+	Cores     int      `group:"Cluster" help:"Keep this program and the nodes that it starts to this many cores (default: all)."`
 	Hot       string   `group:"Cluster" placeholder:"NODE" help:"The first hot node (default: the first by name). With --api, failover expects you to kill it."`
 
 	HeapMB   int      `group:"Stacks" default:"1024" help:"The app's live heap. The storm mixes half, once and twice this."`
@@ -66,7 +69,7 @@ type Config struct {
 var scenarios = map[string]func(*run, context.Context) error{
 	"lone": (*run).lone, "unseen": (*run).unseen, "kept": (*run).kept, "peers": (*run).peers, "cold": (*run).cold,
 	"sleep": (*run).sleep, "storm": (*run).storm, "slow-disk": (*run).slowDisk, "failover": (*run).failover, "burst": (*run).burst,
-	"awake": (*run).awake, "idle": (*run).idleCost, "verbs": (*run).verbs,
+	"awake": (*run).awake, "idle": (*run).idleCost, "verbs": (*run).verbs, "cycle": (*run).cycle, "small": (*run).small,
 }
 
 // Validate checks the flags, and is called by the command-line parser.
@@ -74,6 +77,9 @@ func (c *Config) Validate() error {
 	for _, name := range c.Scenarios {
 		if scenarios[name] == nil {
 			return fmt.Errorf("no scenario %q: use %s", name, strings.Join(slices.Sorted(maps.Keys(scenarios)), ", "))
+		}
+		if _, own := presets[name]; own && len(c.Scenarios) > 1 {
+			return fmt.Errorf("%s has defaults of its own: run it alone", name)
 		}
 	}
 	for flag, value := range map[string]int{
@@ -90,6 +96,9 @@ func (c *Config) Validate() error {
 	if c.Rate <= 0 {
 		return fmt.Errorf("--rate %v: use more than 0", c.Rate)
 	}
+	if c.API != "" && slices.Contains(c.Scenarios, "cycle") && len(c.NodeDirs)+len(c.Meters) == 0 {
+		return errors.New("cycle with --api cannot see the nodes' work: name this machine's with --node-dir, and the other machines with --meter")
+	}
 	if c.API != "" && c.Token == "" {
 		return errors.New("--api needs the cluster's token: set --token or TIDEWELL_TOKEN")
 	}
@@ -104,6 +113,7 @@ type run struct {
 	out    io.Writer // for progress
 	began  time.Time
 	stacks []*stack
+	meter  *machine.Meter          // nil unless it is needed and the nodes are this run's own
 	code   map[string]*client.Code // by runtime
 
 	mu    sync.Mutex // guards out and shown
@@ -119,6 +129,17 @@ func Run(ctx context.Context, config Config, out io.Writer) (_ *report.Report, e
 	r := &run{Config: config, report: &report.Report{}, out: out, began: time.Now(), code: map[string]*client.Code{}}
 	if err := os.MkdirAll(r.Dir, 0o755); err != nil {
 		return nil, fmt.Errorf("make --dir: %w", err)
+	}
+	if r.Cores > 0 {
+		if err := machine.Confine(r.Cores); err != nil {
+			return nil, err
+		}
+	}
+	if r.API == "" && slices.Contains(r.Scenarios, "cycle") {
+		if r.meter, err = machine.NewMeter(); err != nil {
+			return nil, err
+		}
+		defer func() { err = errors.Join(err, r.meter.Close()) }()
 	}
 	if r.cluster, err = openCluster(ctx, config); err != nil {
 		return nil, err

@@ -123,7 +123,7 @@ func (r *run) visit(ctx context.Context, s *stack, v reference.Visit, how reques
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	resp, err := r.sendUntilAdmitted(ctx, s, http.MethodPost, v.Path(), how)
-	sample := report.Sample{WaitMS: milliseconds(resp.finished.Sub(how.due))}
+	sample := report.Sample{WaitMS: milliseconds(resp.finished.Sub(how.due)), At: how.due, What: s.name}
 	miss := func(kind report.Miss, detail any) report.Sample {
 		sample.Miss, sample.Detail = kind, fmt.Sprint(detail)
 		return sample
@@ -198,7 +198,9 @@ func (r *run) wake(ctx context.Context, s *stack, how request, visits ...referen
 	for _, one := range samples {
 		woke = woke || one.Miss != report.NotAWake // one that came late may have found the stack awake
 		if one.WaitMS > all.WaitMS {
-			all.WaitMS, all.PhasesMS, all.Tags, all.ReadMB, all.Faults = one.WaitMS, one.PhasesMS, one.Tags, one.ReadMB, one.Faults
+			miss, detail := all.Miss, all.Detail
+			all = one
+			all.Miss, all.Detail = miss, detail
 		}
 		if one.Miss != report.NotAWake && (all.Miss == "" || one.Miss == report.Wrong) {
 			all.Miss, all.Detail = one.Miss, one.Detail

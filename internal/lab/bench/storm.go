@@ -226,6 +226,21 @@ func (r *run) storm(ctx context.Context) error {
 	return r.storms(ctx, stacks, "storm")
 }
 
+// small is storm for one small machine's share of the fleet, on which no node is hotter than another.
+func (r *run) small(ctx context.Context) error {
+	if len(r.Homes) == 0 {
+		r.Homes = map[string]int{}
+		for i := range r.Stacks {
+			r.Homes[r.nodes[i%len(r.nodes)].Name]++
+		}
+	}
+	stacks, err := r.crowd(ctx)
+	if err != nil {
+		return err
+	}
+	return r.storms(ctx, stacks, "small")
+}
+
 // slowDisk is storm with all nodes together capped as one slow disk.
 func (r *run) slowDisk(ctx context.Context) (err error) {
 	stacks, err := r.crowd(ctx)

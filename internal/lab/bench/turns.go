@@ -78,7 +78,7 @@ func (r *run) takeTurns(ctx context.Context, t turns) error {
 	q := &queue{left: t.wakes, timeIsUp: r.timeIsUp(), gap: max(t.idle/time.Duration(len(stacks)), minWakeGap)}
 	return each(ctx, stacks, len(stacks), func(ctx context.Context, s *stack) error {
 		for q.claim() {
-			if err := r.cycle(ctx, s, t, q); err != nil {
+			if err := r.takeTurn(ctx, s, t, q); err != nil {
 				return err
 			}
 			r.progress("%s: wake %d of %d", cmp.Or(t.series, "sleep"), done.Add(1), t.wakes)
@@ -116,8 +116,8 @@ func (q *queue) book() time.Time {
 	return due
 }
 
-// cycle takes an awake stack through one sleep and one wake.
-func (r *run) cycle(ctx context.Context, s *stack, t turns, q *queue) error {
+// takeTurn takes an awake stack through one sleep and one wake.
+func (r *run) takeTurn(ctx context.Context, s *stack, t turns, q *queue) error {
 	if err := r.idle(ctx, s, t.idle); err != nil {
 		return err
 	}

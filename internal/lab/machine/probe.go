@@ -7,7 +7,6 @@ import (
 	mathrand "math/rand/v2"
 	"net"
 	"os"
-	"runtime"
 	"slices"
 	"time"
 
@@ -57,7 +56,7 @@ func Probe(dir, addr string) (Facts, error) {
 	var system unix.Sysinfo_t
 	var name unix.Utsname
 	err := errors.Join(unix.Sysinfo(&system), unix.Uname(&name))
-	f := Facts{Cores: runtime.NumCPU(), MemoryGiB: system.Totalram >> 30, Kernel: unix.ByteSliceToString(name.Release[:])}
+	f := Facts{Cores: cores(), MemoryGiB: system.Totalram >> 30, Kernel: unix.ByteSliceToString(name.Release[:])}
 	if err == nil {
 		err = f.probeDisk(dir)
 	}

@@ -5,19 +5,17 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
 // Throttle is a cgroup in which a disk can be slow. It needs the blkio controller
 // of cgroup v1, or v2's io controller.
 type Throttle struct {
-	dir, disk string
-	v1        bool
+	cgroup
+	disk string
 }
 
 // OwnThrottle is this process's cgroup, for the disk under dir. If that is the root of
@@ -27,26 +25,18 @@ func OwnThrottle(dir string) (*Throttle, error) {
 	if err != nil {
 		return nil, err
 	}
-	self, err := procfs.Self()
+	own, err := ownCgroup("blkio")
 	if err != nil {
 		return nil, err
 	}
-	groups, err := self.Cgroups()
-	if err != nil || len(groups) == 0 {
-		return nil, errors.Join(err, errors.New("this process is in no cgroup"))
-	}
-	if i := slices.IndexFunc(groups, func(g procfs.Cgroup) bool { return slices.Contains(g.Controllers, "blkio") }); i >= 0 {
-		return &Throttle{filepath.Join("/sys/fs/cgroup/blkio", groups[i].Path), disk, true}, nil
-	}
-	return &Throttle{filepath.Join("/sys/fs/cgroup", groups[len(groups)-1].Path), disk, false}, nil
+	return &Throttle{own, disk}, nil
 }
 
 // NewThrottle makes a cgroup beneath this process's own, and caps the disk under dir in it.
 func NewThrottle(dir string, bytesPerSecond, iops int) (*Throttle, error) {
 	t, err := OwnThrottle(dir)
 	if err == nil {
-		t.dir = filepath.Join(t.dir, fmt.Sprint("tidelab-", os.Getpid()))
-		err = os.Mkdir(t.dir, 0o755)
+		err = t.descend()
 	}
 	if err == nil {
 		if err = t.Cap(bytesPerSecond, iops); err == nil {
@@ -93,9 +83,6 @@ func diskOf(dir string) (string, error) {
 
 // Inside runs start in the cgroup, so that the processes it starts stay there.
 func (t *Throttle) Inside(start func() error) error {
-	enter := func(dir string) error {
-		return os.WriteFile(filepath.Join(dir, "cgroup.procs"), []byte(strconv.Itoa(os.Getpid())), 0)
-	}
 	if err := enter(t.dir); err != nil {
 		return err
 	}

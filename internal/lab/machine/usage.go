@@ -31,12 +31,7 @@ func Measure(pids ...int) (u Usage) {
 		if err != nil {
 			continue
 		}
-		// The process's CPU clock counts nanoseconds, where /proc counts ticks.
-		const schedulerClock = 2
-		var cpu unix.Timespec
-		if unix.ClockGettime(int32(^pid<<3|schedulerClock), &cpu) == nil {
-			u.CPU += time.Duration(cpu.Nano())
-		}
+		u.CPU += cpuTime(pid)
 		io, _ := proc.IO()
 		u.ReadBytes += int64(io.ReadBytes)
 		u.WrittenBytes += int64(io.WriteBytes)
@@ -48,6 +43,14 @@ func Measure(pids ...int) (u Usage) {
 		u.Threads += int64(stat.NumThreads)
 	}
 	return u
+}
+
+// cpuTime reads a process's CPU clock, which counts nanoseconds where /proc counts ticks.
+func cpuTime(pid int) time.Duration {
+	const schedulerClock = 2
+	var cpu unix.Timespec
+	_ = unix.ClockGettime(int32(^pid<<3|schedulerClock), &cpu) // one that is gone reads as 0
+	return time.Duration(cpu.Nano())
 }
 
 // LoopbackBytes returns what all programs on this machine have sent to each other, or 0 if that is not known.

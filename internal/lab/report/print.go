@@ -49,18 +49,18 @@ func (r *Report) Print(w io.Writer) {
 	for _, series := range r.Series {
 		series.printPhases(w)
 	}
+	for _, series := range r.Series {
+		if r.Headline != "" && strings.HasPrefix(series.Name, r.Headline) {
+			series.printSlowest(w)
+		}
+	}
 	fmt.Fprintln(w, r.Machine)
 	for _, note := range r.Notes {
 		fmt.Fprintln(w, note)
 	}
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	for _, f := range r.Figures {
-		values := slices.Sorted(slices.Values(f.Values))
-		fmt.Fprintf(table, "%s\t%s %s", f.Name, number(percentile(values, 50)), f.Unit)
-		if len(values) > 1 {
-			fmt.Fprintf(table, " (%s to %s, n=%d)", number(values[0]), number(values[len(values)-1]), len(values))
-		}
-		fmt.Fprintln(table)
+		fmt.Fprintf(table, "%s\t%s\n", f.Name, f.summary())
 	}
 	_ = table.Flush()
 	if len(r.Series) > 0 {
@@ -76,6 +76,21 @@ func (r *Report) Print(w io.Writer) {
 			fmt.Fprintf(w, "\n%s: %d wakes, misses %s, p50 %s ms, p99 %s ms\n", series.Name, len(s.waitsMS), s.missed(), s.at(50), s.at(99))
 		}
 	}
+	for _, f := range r.Figures {
+		if f.Name == r.Score {
+			fmt.Fprintf(w, "%s: %s\n", f.Name, f.summary())
+		}
+	}
+}
+
+// summary gives the median and the range.
+func (f *Figure) summary() string {
+	values := slices.Sorted(slices.Values(f.Values))
+	text := number(percentile(values, 50)) + " " + f.Unit
+	if len(values) > 1 {
+		text += fmt.Sprintf(" (%s to %s, n=%d)", number(values[0]), number(values[len(values)-1]), len(values))
+	}
+	return text
 }
 
 func (s *Series) printRows(w io.Writer) {

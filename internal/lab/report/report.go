@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"time"
 
 	"tidewell/internal/lab/machine"
 )
@@ -28,15 +29,25 @@ const (
 
 // Sample is one wake, or one request to a stack that is awake.
 type Sample struct {
-	WaitMS float64 `json:"wait_ms"` // from when it was due to its last byte
-	Miss   Miss    `json:"miss,omitempty"`
-	Detail string  `json:"detail,omitempty"`
+	WaitMS float64   `json:"wait_ms"`        // from when it was due to its last byte
+	At     time.Time `json:"at,omitzero"`    // when it was due
+	What   string    `json:"what,omitempty"` // the stack and the route
+	Miss   Miss      `json:"miss,omitempty"`
+	Detail string    `json:"detail,omitempty"`
 	// Tags name the subsets of its series that are reported apart.
 	Tags     []string           `json:"tags,omitempty"`
 	PhasesMS map[string]float64 `json:"phases_ms,omitempty"` // from Server-Timing
 	// ReadMB and Faults are what the images of all parts had cost by the time of a wake's answer.
 	ReadMB float64 `json:"read_mb,omitempty"`
 	Faults int     `json:"faults,omitempty"`
+}
+
+// countedMS is the wait, which is endless for a miss.
+func (s Sample) countedMS() float64 {
+	if s.Miss != "" {
+		return math.Inf(1)
+	}
+	return s.WaitMS
 }
 
 // Series is samples of one kind.
@@ -56,8 +67,9 @@ type Figure struct {
 type Report struct {
 	Version  int           `json:"version"`
 	Machine  machine.Facts `json:"machine"`
-	Notes    []string      `json:"notes"`    // the conditions of the run
-	Headline string        `json:"headline"` // the name of a series
+	Notes    []string      `json:"notes"`           // the conditions of the run
+	Headline string        `json:"headline"`        // the name of a series
+	Score    string        `json:"score,omitempty"` // the name of a figure that matters more
 	Series   []*Series     `json:"series"`
 	Figures  []*Figure     `json:"figures"`
 
@@ -131,7 +143,7 @@ func Pool(paths ...string) (*Report, error) {
 		if err != nil {
 			return nil, fmt.Errorf("read results %s: %w", path, err)
 		}
-		pooled.Machine, pooled.Headline = r.Machine, r.Headline
+		pooled.Machine, pooled.Headline, pooled.Score = r.Machine, r.Headline, r.Score
 		for _, note := range r.Notes {
 			pooled.AddNote(note)
 		}
@@ -156,9 +168,8 @@ func summarize(samples []Sample) summary {
 	for _, sample := range samples {
 		if sample.Miss != "" {
 			s.misses[sample.Miss]++
-			sample.WaitMS = math.Inf(1)
 		}
-		s.waitsMS = append(s.waitsMS, sample.WaitMS)
+		s.waitsMS = append(s.waitsMS, sample.countedMS())
 	}
 	slices.Sort(s.waitsMS)
 	return s

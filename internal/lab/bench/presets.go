@@ -1,0 +1,33 @@
+package bench
+
+import "strings"
+
+// presets are the flags that give a scenario its shape, and those that --quick changes to end it within three minutes.
+var presets = map[string]struct{ full, quick string }{
+	"cycle": {
+		"burst=16 stacks=3 db-mb=32 cache-mb=32 idle=11s rest=3s wakes=160",
+		"train=1 wakes=64",
+	},
+	"small": {
+		"cores=2 runtimes=node,python stacks=15 heap-mb=128 db-mb=25 cache-mb=12 idle=11s train=0 window=60s follow=6s wakes=75",
+		"window=12s wakes=30",
+	},
+}
+
+// Preset returns a scenario's own default for a flag, or "" if the usual one holds.
+func Preset(scenarios []string, quick bool, flag string) (value string) {
+	if len(scenarios) != 1 {
+		return ""
+	}
+	preset := presets[scenarios[0]]
+	settings := preset.full
+	if quick {
+		settings += " " + preset.quick
+	}
+	for setting := range strings.FieldsSeq(settings) {
+		if given, found := strings.CutPrefix(setting, flag+"="); found {
+			value = given
+		}
+	}
+	return value
+}

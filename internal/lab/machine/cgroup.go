@@ -1,0 +1,45 @@
+package machine
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"github.com/prometheus/procfs"
+)
+
+// cgroup is the folder of a control group.
+type cgroup struct {
+	dir string
+	v1  bool
+}
+
+// ownCgroup returns this process's group under a controller of version 1, or else under version 2.
+func ownCgroup(controller string) (cgroup, error) {
+	self, err := procfs.Self()
+	if err != nil {
+		return cgroup{}, err
+	}
+	groups, err := self.Cgroups()
+	if err != nil || len(groups) == 0 {
+		return cgroup{}, errors.Join(err, errors.New("this process is in no cgroup"))
+	}
+	if i := slices.IndexFunc(groups, func(g procfs.Cgroup) bool { return slices.Contains(g.Controllers, controller) }); i >= 0 {
+		return cgroup{filepath.Join("/sys/fs/cgroup", controller, groups[i].Path), true}, nil
+	}
+	return cgroup{filepath.Join("/sys/fs/cgroup", groups[len(groups)-1].Path), false}, nil
+}
+
+// descend makes a group for this run beneath g, and turns g into it.
+func (g *cgroup) descend() error {
+	g.dir = filepath.Join(g.dir, fmt.Sprint("tidelab-", os.Getpid()))
+	return os.Mkdir(g.dir, 0o755)
+}
+
+// enter moves this process to a group. Those that it starts stay there.
+func enter(dir string) error {
+	return os.WriteFile(filepath.Join(dir, "cgroup.procs"), []byte(strconv.Itoa(os.Getpid())), 0)
+}

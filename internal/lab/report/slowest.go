@@ -1,0 +1,52 @@
+package report
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+)
+
+const (
+	slowestShown = 5
+	// A phase that took less than this share of a wait does not explain it.
+	tellingShare = 0.05
+)
+
+// printSlowest lists the longest waits, misses first, each with its longest phases. Phases may overlap.
+func (s *Series) printSlowest(w io.Writer) {
+	samples := slices.Clone(s.Samples)
+	slices.SortFunc(samples, func(a, b Sample) int {
+		return cmp.Or(cmp.Compare(b.countedMS(), a.countedMS()), cmp.Compare(b.WaitMS, a.WaitMS))
+	})
+	fmt.Fprintf(w, "%s, the slowest, in ms:\n", s.Name)
+	for _, sample := range samples[:min(len(samples), slowestShown)] {
+		fmt.Fprintf(w, "%6s  %s %s%s\n", number(sample.WaitMS), sample.At.Format("15:04:05.000"), sample.What, sample.explain())
+	}
+	fmt.Fprintln(w)
+}
+
+func (s Sample) explain() (text string) {
+	if len(s.Tags) > 0 {
+		text = " (" + strings.Join(strings.Fields(strings.Join(s.Tags, ", ")), " ") + ")"
+	}
+	if s.Miss != "" {
+		text += fmt.Sprintf(": %s: %.100s", s.Miss, s.Detail)
+	}
+	var parts []string
+	longestFirst := func(a, b string) int { return cmp.Compare(s.PhasesMS[b], s.PhasesMS[a]) }
+	for _, name := range slices.SortedFunc(maps.Keys(s.PhasesMS), longestFirst) {
+		if s.PhasesMS[name] >= tellingShare*s.WaitMS {
+			parts = append(parts, fmt.Sprintf("%s %.0f", name, s.PhasesMS[name]))
+		}
+	}
+	if s.ReadMB > 0 {
+		parts = append(parts, fmt.Sprintf("%s MB read, %d faults", number(s.ReadMB), s.Faults))
+	}
+	if len(parts) > 0 {
+		text += "\n        " + strings.Join(parts, ", ")
+	}
+	return text
+}
