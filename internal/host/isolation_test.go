@@ -40,6 +40,7 @@ func TestTenantsHaveNoPrivileges(t *testing.T) {
 		{fmt.Sprint(unix.SYS_UNSHARE, ", ", unix.CLONE_NEWUSER), unix.EPERM},
 		{fmt.Sprint(unix.SYS_CLONE, ", ", unix.CLONE_NEWUSER|unix.CLONE_FS, ", 0"), unix.EPERM}, // else EINVAL
 		{fmt.Sprint(unix.SYS_SOCKET, ", ", unix.AF_PACKET, ", 2, 0"), unix.EAFNOSUPPORT},        // else EPERM
+		{fmt.Sprint(unix.SYS_SOCKETPAIR, ", ", unix.AF_PACKET, ", 2, 0, $pair = q(x) x 8"), unix.EAFNOSUPPORT},
 	} {
 		require.Equal(t, fmt.Sprint(int(c.want)), s.mustRun("perl -e 'syscall("+c.call+"); print $!+0'"), c.call)
 	}

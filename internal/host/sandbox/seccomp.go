@@ -42,6 +42,7 @@ func seccompFilter() ([]unix.SockFilter, error) {
 		{Action: refuse(unix.EPERM), Names: forbiddenCalls},
 		{Action: refuse(unix.EPERM), NamesWithCondtions: []seccomp.NameWithConditions{{Name: "clone", Conditions: newUserNamespace}}},
 		{Action: refuse(unix.EAFNOSUPPORT), NamesWithCondtions: []seccomp.NameWithConditions{{Name: "socket", Conditions: otherFamily}}},
+		{Action: refuse(unix.EAFNOSUPPORT), NamesWithCondtions: []seccomp.NameWithConditions{{Name: "socketpair", Conditions: otherFamily}}},
 		{Action: refuse(unix.EINVAL), NamesWithCondtions: []seccomp.NameWithConditions{{Name: "madvise", Conditions: guardPages}}},
 	}
 
