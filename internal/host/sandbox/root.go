@@ -65,6 +65,7 @@ func enterNewRoot(fill func(*root)) error {
 	r.bind("/proc", "/proc", 0)
 	r.show("/sys/devices/system/cpu", "/sys/devices/system/cpu")
 	r.write(RubyShim, rubyShim)
+	r.write(NodeShim, nodeShim)
 	fill(r)
 	r.do("make root read-only", makeReadOnly)
 	r.do("enter root", func() error { return unix.Chdir(staging) })

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -31,7 +32,8 @@ func TestEnvironmentOrder(t *testing.T) {
 		Env:      map[string]string{"REDIS_URL": "user", "MODE": "user"},
 	}
 	s := Programs{}.Web(release, 8081)
-	require.ElementsMatch(t, []string{"PORT=8081", "DATABASE_URL=" + databaseURL, "PATH=/image", "MODE=user", "REDIS_URL=user", "HOME=/tmp", "LANG=C.UTF-8", "RUBYOPT=-r/.tidewell.rb"}, s.Env)
+	require.ElementsMatch(t, []string{"PORT=8081", "DATABASE_URL=" + databaseURL, "PATH=/image", "MODE=user", "REDIS_URL=user", "HOME=/tmp", "LANG=C.UTF-8", "RUBYOPT=-r/.tidewell.rb",
+		"NODE_OPTIONS=--require /.tidewell.cjs", "ERL_AFLAGS=+c false"}, s.Env)
 
 	release.Env["PORT"] = "80"
 	s = Programs{}.Web(release, 8081)
@@ -49,4 +51,9 @@ func TestParseSession(t *testing.T) {
 	} {
 		require.Equal(t, want, ParseSession(title), title)
 	}
+}
+
+func TestNodeGetsNoShimUnderItsPermissionModel(t *testing.T) {
+	s := Programs{}.Web(app.Release{Web: []string{"node", "--permission", "--allow-fs-read=/app", "server.js"}}, FirstWebPort)
+	require.NotContains(t, strings.Join(s.Env, " "), "NODE_OPTIONS")
 }

@@ -28,22 +28,12 @@ func (p Programs) Web(release app.Release, port int) Service {
 	if own, fixed := FixedPort(release); fixed {
 		port = own
 	}
-	s := p.Command(withRubyShim(release), release.Web)
+	s := p.Command(withRuntimeOptions(release), release.Web)
 	s.Env = append(s.Env, "PORT="+strconv.Itoa(port))
 	s.Port = port
 	s.BootTimeout = 60 * time.Second
 	s.StopSignal, s.StopTimeout = syscall.SIGTERM, 10*time.Second
 	return s
-}
-
-// withRubyShim adds to RUBYOPT, and keeps what the user has put there.
-func withRubyShim(release app.Release) app.Release {
-	own := cmp.Or(release.Env["RUBYOPT"], release.ImageEnv["RUBYOPT"])
-	env := map[string]string{}
-	maps.Copy(env, release.Env)
-	env["RUBYOPT"] = strings.TrimSpace(own + " -r" + sandbox.RubyShim)
-	release.Env = env
-	return release
 }
 
 // Command describes any command that runs with a release's files and environment.
