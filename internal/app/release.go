@@ -33,10 +33,14 @@ type Release struct {
 	Idle   time.Duration `cbor:"10,keyasint" json:"idle_ns"`
 	Limits Limits        `cbor:"11,keyasint" json:"limits"`
 
-	// HealthPath is answered by the platform while the app sleeps.
+	// HealthPath must pass before a boot gets requests. The platform answers it while the app sleeps.
 	HealthPath string     `cbor:"12,keyasint,omitempty" json:"health_path,omitempty"`
 	Schedules  []Schedule `cbor:"13,keyasint,omitempty" json:"schedules,omitempty"`
 }
+
+// PassesHealthCheck judges an app's answer to its health path. A redirect, a 404 or a demand
+// to log in passes: the app is serving, and may just not know the path or the caller.
+func PassesHealthCheck(status int) bool { return status < 500 }
 
 // Limits bounds what a stack may use. Zero CPUs or Processes means the node's default.
 type Limits struct {

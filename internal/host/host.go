@@ -36,6 +36,8 @@ type Options struct {
 	// Dir is the node's folder. The host uses images/ and logs/ in it.
 	Dir  string
 	Pace *pace.Scheduler
+	// Domain is that of the apps' own host names, which their health checks ask for.
+	Domain string
 	// Programs says where PostgreSQL and Redis are, if not in the usual places.
 	Programs service.Programs
 	// SharedDirs are folders that every app may read, beside the system's own.

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -53,6 +54,8 @@ type part struct {
 	running *process
 	last    *process // the latest to run
 	status  PartStatus
+	// predecessor, unless nil, is closed once an old version has freed a port that the next boot needs.
+	predecessor <-chan struct{}
 }
 
 // Start makes the instance of a stack for one epoch. It does not block, and
@@ -224,7 +227,16 @@ func (in *Instance) program(name app.Part, webPort int) program {
 	case app.Cache:
 		return program{Service: programs.Redis(), source: string(name)}
 	}
-	return appProgram(programs.Web(in.release, webPort), string(name), in.release, in.bundleDir)
+	return in.webProgram(in.release, in.bundleDir, webPort)
+}
+
+func (in *Instance) webProgram(release app.Release, bundleDir string, port int) program {
+	server := in.host.opts.Programs.Web(release, port)
+	if release.HealthPath != "" {
+		server.Probe = service.HealthProbe(in.spec.ID.Name()+"."+cmp.Or(in.host.opts.Domain, "localhost"), release.HealthPath)
+		server.ProbeGap = service.HealthProbeGap
+	}
+	return appProgram(server, string(app.Web), release, bundleDir)
 }
 
 // nextWebPort returns a port that no version of the app has. The caller holds mu.

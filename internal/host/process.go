@@ -9,7 +9,6 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"tidewell/internal/app"
 	"tidewell/internal/engine/capture"
@@ -141,54 +140,7 @@ func (p *process) boot(ctx context.Context) error {
 		return err
 	}
 	p.study = &study{Usage: capture.NewUsage(p.cell.Init, capture.UsageOptions{MemoryBytes: p.Limits.MemoryBytes, MayBeBroad: p.volume == app.Web})}
-	for began := time.Now(); p.probe(ctx) != nil; {
-		waited := time.Since(began)
-		if waited > p.BootTimeout {
-			return p.neverListened()
-		}
-		select {
-		case <-time.After(p.probePause(waited)):
-		case <-p.cell.Init.Done():
-			if p.in.ctx.Err() != nil {
-				return ErrKilled // ctx may hear of it only later
-			}
-			return fmt.Errorf("%s before it listened on port %d", p.fate(), p.Port)
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		}
-	}
-	return nil
-}
-
-// probePause is short for a program that is only connected to, which costs it nothing until it listens.
-func (p *process) probePause(waited time.Duration) time.Duration {
-	if p.Probe == nil {
-		waited /= 8
-	}
-	return min(2*time.Millisecond+waited/32, 100*time.Millisecond)
-}
-
-func (p *process) probe(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
-	defer cancel()
-	conn, err := p.net.box.Probe(ctx, p.Port)
-	if err != nil {
-		return err
-	}
-	defer conn.Close()
-	if p.Probe == nil {
-		return nil
-	}
-	context.AfterFunc(ctx, func() { _ = conn.Close() })
-	return p.Probe(conn)
-}
-
-func (p *process) neverListened() error {
-	problem := fmt.Sprintf("it did not listen on port %d within %s", p.Port, p.BootTimeout)
-	if others := p.in.strayPorts(p.net); len(others) > 0 {
-		problem += fmt.Sprintf(", but something listens on %v", others)
-	}
-	return errors.New(problem + ": make it listen at 127.0.0.1 or 0.0.0.0 on the port in the PORT variable, or set PORT to its own")
+	return p.awaitServing(ctx)
 }
 
 // fate says how an ended process ended.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidewell/internal/app"
+	"tidewell/internal/host/service"
 )
 
 // How long an old version may keep its connections: beside the new one, or while
@@ -74,7 +75,7 @@ type Candidate struct {
 }
 
 // Replace boots another release of the app beside the current one, copying its
-// output to out, and returns once it accepts connections. If the two would want the
+// output to out, and returns once it serves. If the two would want the
 // same port, the current one is stopped first, and Ensure waits for the outcome.
 func (in *Instance) Replace(ctx context.Context, release app.Release, bundleDir string, out io.Writer) (*Candidate, error) {
 	ctx, cancel := in.bound(ctx)
@@ -104,7 +105,7 @@ func (c *Candidate) boot(ctx context.Context, out io.Writer) error {
 		network.links.Reset(app.Web) // after a crash it still has the listener of the spent image
 	}
 	in.mu.Lock()
-	server := in.host.opts.Programs.Web(c.release, in.nextWebPort())
+	server := in.webProgram(c.release, c.bundleDir, in.nextWebPort())
 	in.mu.Unlock()
 	if port, contested := in.contestedPort(network, server.Port); contested {
 		if out != nil {
@@ -114,8 +115,11 @@ func (c *Candidate) boot(ctx context.Context, out io.Writer) error {
 			return err
 		}
 	}
-	if c.proc, err = in.newProcess(appProgram(server, string(app.Web), c.release, c.bundleDir), out); err != nil {
+	if c.proc, err = in.newProcess(server, out); err != nil {
 		return err
+	}
+	if out != nil && c.release.HealthPath != "" {
+		fmt.Fprintf(out, "Waiting up to %v for GET %s to pass.\n", server.BootTimeout, c.release.HealthPath)
 	}
 	if err := in.bootInTurn(ctx, c.proc); err != nil {
 		return fmt.Errorf("start the new version: %w", err)
@@ -142,14 +146,44 @@ func (in *Instance) contestedPort(n *network, own int) (port int, contested bool
 func (c *Candidate) evict(ctx context.Context, n *network) error {
 	in, p := c.in, c.in.parts[app.Web]
 	in.mu.Lock()
-	old := c.displace(n, evictionDrainLimit)
+	old := in.unseat(n, evictionDrainLimit)
 	c.standIn = newStandIn()
-	p.start, p.running, p.sealed = c.standIn, nil, SealedPart{Note: "it was stopped for a deploy"}
+	p.start = c.standIn
 	in.mu.Unlock()
 	if old == nil {
 		return nil
 	}
 	return in.wait(ctx, old.gone)
+}
+
+// SetRelease retires the current version, and has the app's next start boot another release.
+func (in *Instance) SetRelease(release app.Release, bundleDir string) {
+	network, err := in.network()
+	if err != nil {
+		return // nothing can run in this instance
+	}
+	port, _ := service.FixedPort(release)
+	_, contested := in.contestedPort(network, port)
+	if in.lockAwake(in.ctx) != nil {
+		return
+	}
+	defer in.mu.Unlock()
+	in.work.Add(1)
+	defer in.work.Done()
+	in.release, in.bundleDir = release, bundleDir
+	if !contested {
+		in.unseat(network, drainLimit)
+	} else if old := in.unseat(network, evictionDrainLimit); old != nil {
+		in.parts[app.Web].predecessor = old.gone
+	}
+}
+
+// unseat is displace for a successor that does not run yet.
+func (in *Instance) unseat(n *network, drain time.Duration) *process {
+	old, p := in.displace(n, drain), in.parts[app.Web]
+	p.running, p.sealed = nil, SealedPart{Note: "it was stopped for a deploy"}
+	p.status.Note = p.sealed.Note
+	return old
 }
 
 // newStandIn returns a start that does nothing. Those who wait for it look again when it is done.
@@ -159,8 +193,8 @@ func newStandIn() *start {
 
 // displace ends whatever the app part has: a start, an image or a process, which it
 // returns. The caller holds mu, which displace may let go of for a while.
-func (c *Candidate) displace(n *network, drain time.Duration) *process {
-	in, p := c.in, c.in.parts[app.Web]
+func (in *Instance) displace(n *network, drain time.Duration) *process {
+	p := in.parts[app.Web]
 	if s := p.start; s != nil {
 		// Without a stand-in, those who wait for the start would begin the next before mu is ours again.
 		p.start = newStandIn()
@@ -213,7 +247,7 @@ func (c *Candidate) Promote() {
 		defer in.mu.Unlock()
 		in.release, in.bundleDir = c.release, c.bundleDir
 		c.stepDown()
-		c.displace(c.proc.net, drainLimit)
+		in.displace(c.proc.net, drainLimit)
 		p.status = PartStatus{Note: "it was deployed", Asked: time.Now()}
 		in.install(app.Web, c.proc)
 	})

@@ -61,8 +61,8 @@ type SealedPart struct {
 	Note string `cbor:"2,keyasint,omitempty"`
 	// DataOnly says that Image holds no process, only a file to boot from.
 	DataOnly bool `cbor:"3,keyasint,omitempty"`
-	// Version is that of the release which the app's image runs. An image of
-	// another version than Spec.Release is not used.
+	// Version is that of the release which the app's image runs, or which was stopped cleanly
+	// to sleep. An image of another version than Spec.Release is not used.
 	Version int `cbor:"4,keyasint,omitempty"`
 	// Port is where the app's image listens.
 	Port int `cbor:"5,keyasint,omitempty"`

@@ -176,8 +176,13 @@ func (s *start) boot(ctx context.Context) (*process, error) {
 	if s.name == app.Web {
 		port = in.nextWebPort()
 	}
-	program := in.program(s.name, port)
+	program, predecessor := in.program(s.name, port), in.parts[s.name].predecessor
 	in.mu.Unlock()
+	if predecessor != nil {
+		if err := in.wait(ctx, predecessor); err != nil {
+			return nil, err
+		}
+	}
 	s.forgetImage()
 	proc, err := in.newProcess(program, nil)
 	if err != nil {

@@ -53,7 +53,7 @@ func (in *Instance) remains(name app.Part, proc *process) SealedPart {
 	if note == nil {
 		return SealedPart{Note: proc.fate()}
 	} else if proc.scratch == nil {
-		return SealedPart{Note: *note}
+		return SealedPart{Note: *note, Version: proc.version}
 	}
 	defer proc.scratch.Close()
 	ref, err := in.saveData(name, proc)
@@ -97,7 +97,9 @@ func (p *process) stop(note string) {
 }
 
 func (p *process) askToLeave() error {
-	if p.StopRequest == nil {
+	if p.StopAll {
+		return p.cell.Init.Dismiss(p.StopSignal)
+	} else if p.StopRequest == nil {
 		return p.cell.Init.Signal(p.StopSignal)
 	}
 	conn, err := p.net.box.Dial(p.in.ctx, p.Port)

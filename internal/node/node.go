@@ -134,7 +134,7 @@ func lockDir(dir string) (*os.File, error) {
 func (n *node) hostOptions() host.Options {
 	c := n.config
 	return host.Options{
-		Dir: c.Dir, Pace: n.pace, Logger: n.logger,
+		Dir: c.Dir, Domain: c.Domain, Pace: n.pace, Logger: n.logger,
 		Programs: c.Programs.Paths(), ClusterPort: n.isClusterPort,
 		SharedDirs: c.Share, AllowedRanges: c.AllowRange,
 		NoCgroups: c.NoCgroups, EagerRestore: c.EagerRestore, TraceDir: c.TraceWakes, PoolSize: c.SandboxPool,

@@ -1,10 +1,12 @@
 package stack
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"tidewell/internal/app"
@@ -16,6 +18,9 @@ import (
 
 // ErrDeploying means that another deploy of the app is running.
 var ErrDeploying = errors.New("another deploy of this app is running; try again when it has ended")
+
+// errUndecided must not be taken for a failure that changed nothing.
+var errUndecided = errors.New("the release may or may not have been recorded: `tidewell releases` tells which, once the app's replicas answer")
 
 const causeDeploy = "deploy"
 
@@ -30,8 +35,8 @@ type DeployOptions struct {
 }
 
 // Deploy makes the result of edit the next release. The old version serves until
-// the new one accepts connections, and a failure changes nothing. For an app's first
-// deploy, edit gets the zero Release.
+// the new one is ready. A failure changes nothing, unless it says that it may have: once the
+// release is recorded, nothing fails the deploy. For an app's first deploy, edit gets the zero Release.
 func (m *Manager) Deploy(ctx context.Context, id app.ID, edit func(current app.Release) (app.Release, error), opts DeployOptions) (app.Release, error) {
 	s, err := m.own(ctx, Ask{ID: id, Cause: causeDeploy})
 	if err != nil {
@@ -39,8 +44,8 @@ func (m *Manager) Deploy(ctx context.Context, id app.ID, edit func(current app.R
 	}
 	release, err := s.deploy(ctx, edit, opts)
 	s.leave(false)
-	if err == nil && opts.NoStart {
-		err = s.orderSleep(ctx, true)
+	if err == nil && opts.NoStart && s.awaitUsers(0, func() bool { return s.users == 0 }) {
+		_ = s.orderSleep(ctx, false) // or else it sleeps when it is idle
 	}
 	return release, err
 }
@@ -57,7 +62,7 @@ func (s *session) deploy(ctx context.Context, edit func(app.Release) (app.Releas
 	}
 	next.Version, next.Created = current.Version+1, time.Now().UTC()
 	if opts.NoStart {
-		return next, s.commitRelease(next)
+		return next, s.deferRelease(ctx, next)
 	}
 	if !deployed {
 		current = next
@@ -76,7 +81,7 @@ func (s *session) deploy(ctx context.Context, edit func(app.Release) (app.Releas
 	}
 	defer candidate.Abandon()
 	failpoint.Hit("deploy.tried")
-	if err := s.commitRelease(next); err != nil {
+	if err := s.commitRelease(ctx, next); err != nil {
 		return app.Release{}, err
 	}
 	failpoint.Hit("deploy.committed")
@@ -108,13 +113,58 @@ func (s *session) try(ctx context.Context, current, next app.Release, opts Deplo
 	return instance.Replace(ctx, next, bundleDir, out)
 }
 
-func (s *session) commitRelease(release app.Release) error {
-	if err := s.tenure.Commit(ledger.Record{Kind: ledger.KindRelease, Release: release}); err != nil {
+// deferredRelease was recorded without being tried. An instance that starts afterwards must
+// have it, also for a request that looked the release up before.
+type deferredRelease struct {
+	release   app.Release
+	bundleDir string
+}
+
+// deferRelease records a release, and retires the current version so that the next request boots it.
+func (s *session) deferRelease(ctx context.Context, next app.Release) error {
+	bundleDir, err := s.manager.bundleDir(ctx, s.id, next)
+	if err != nil {
+		return err
+	}
+	if err := s.commitRelease(ctx, next); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	instance := s.instance
+	s.deferred = &deferredRelease{next, bundleDir}
+	s.mu.Unlock()
+	if instance != nil {
+		instance.SetRelease(next, bundleDir)
+		s.pool.CloseIdle()
+	}
+	return nil
+}
+
+func (s *session) commitRelease(ctx context.Context, release app.Release) error {
+	if err := cmp.Or(ctx.Err(), context.Cause(s.tenure.Context())); err != nil {
 		return unavailable(fmt.Errorf("record the release: %w", err))
 	}
+	if err := s.tenure.Commit(ledger.Record{Kind: ledger.KindRelease, Release: release}); err != nil {
+		return s.learnFate(ctx, release, err)
+	}
 	s.setQuota(release.Limits.DiskBytes)
+	s.unwell.Store(false)
 	wait.Notify(s.released)
 	return nil
+}
+
+// learnFate asks the replicas about a release that was on its way to them when the epoch ended. It returns nil if they have it.
+func (s *session) learnFate(ctx context.Context, release app.Release, cause error) error {
+	state, err := s.manager.confirmed(ctx, s.id)
+	switch {
+	case slices.ContainsFunc(state.Releases, func(r app.Release) bool {
+		return r.Version == release.Version && r.Created.Unix() == release.Created.Unix() && r.Bundle == release.Bundle && r.Note == release.Note
+	}):
+		return nil
+	case err == nil && !state.Holds(s.tenure.Epoch()):
+		return unavailable(fmt.Errorf("record the release: %w", cause))
+	}
+	return fmt.Errorf("%w: %w", cause, errUndecided)
 }
 
 // Releases returns the releases that are kept, oldest first.

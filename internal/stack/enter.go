@@ -38,7 +38,7 @@ func (m *Manager) enter(ctx context.Context, ask Ask, epoch uint64) (*user, *vie
 			if newer := m.newerThan(epoch, state); newer != nil {
 				return nil, newer, nil
 			}
-			if release, _ := state.Release(); isHealthCheck(ask, release) && !state.Open {
+			if release, _ := state.Release(); isHealthCheck(ask, release) && !state.Open && state.SleepsWell() {
 				return nil, nil, ErrHealthy
 			}
 			if err := m.declineWithoutImages(ctx, ask.ID, state); err != nil {
@@ -53,7 +53,7 @@ func (m *Manager) enter(ctx context.Context, ask Ask, epoch uint64) (*user, *vie
 				return nil, nil, m.declineOnceCopied(ctx, ask.ID, asked)
 			}
 		}
-		entered, err := s.enter(ctx)
+		entered, err := s.enter(ctx, ask.Route)
 		if err == nil {
 			return entered, nil, nil
 		}
@@ -63,26 +63,26 @@ func (m *Manager) enter(ctx context.Context, ask Ask, epoch uint64) (*user, *vie
 		if !errors.Is(err, errSealing) && !errors.Is(err, ledger.ErrOutdated) {
 			return nil, nil, declined(err)
 		}
-		if err := s.awaitEndUnlessOutpaced(ctx, asked); err != nil {
+		if err := s.awaitEndUnlessOutpaced(ctx, ask.Route, asked); err != nil {
 			return nil, nil, err
 		}
 	}
 }
 
-// runs reports whether the part runs here, and is not about to sleep.
-func (m *Manager) runs(id app.ID, part app.Part) bool {
-	s := m.session(id)
+// runs reports whether the wanted part runs here, and is not about to sleep.
+func (m *Manager) runs(ask Ask) bool {
+	s := m.session(ask.ID)
 	if s == nil {
 		return false
 	}
 	s.mu.Lock()
-	instance, ending := s.instance, s.saving != nil || s.barred != nil || s.ctx.Err() != nil
+	instance, ending := s.instance, s.saving != nil || s.barred.holds(ask.Route) || s.ctx.Err() != nil
 	s.mu.Unlock()
-	return instance != nil && !ending && instance.Parts()[part].State == app.Awake
+	return instance != nil && !ending && instance.Parts()[ask.Wake].State == app.Awake
 }
 
 // awaitEndUnlessOutpaced has a request that arrived at asked go elsewhere, if it is a slow disk that draws the sleep out.
-func (s *session) awaitEndUnlessOutpaced(ctx context.Context, asked time.Time) error {
+func (s *session) awaitEndUnlessOutpaced(ctx context.Context, route string, asked time.Time) error {
 	m := s.manager
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
@@ -90,7 +90,7 @@ func (s *session) awaitEndUnlessOutpaced(ctx context.Context, asked time.Time) e
 		giveUp(errOutrun)
 		s.end(errOutrun)
 	})()
-	err := s.awaitEnd(ctx)
+	err := s.awaitEnd(ctx, route)
 	if errors.Is(context.Cause(ctx), errOutrun) {
 		return declined(errors.Join(errLeaving, errOutrun))
 	}
@@ -99,15 +99,18 @@ func (s *session) awaitEndUnlessOutpaced(ctx context.Context, asked time.Time) e
 
 // awaitEnd waits until the session has made way for the next, or takes users again. One that
 // has left no images, and is stuck, is not worth waiting for: any replica can boot the stack.
-func (s *session) awaitEnd(ctx context.Context) error {
+func (s *session) awaitEnd(ctx context.Context, route string) error {
+	var lifted chan struct{}
 	s.mu.Lock()
-	barred := s.barred
+	if s.barred.holds(route) {
+		lifted = s.barred.lifted
+	}
 	s.mu.Unlock()
-	if barred == nil && s.ctx.Err() == nil && s.claimErr == nil {
+	if lifted == nil && s.ctx.Err() == nil && s.claimErr == nil {
 		return nil
 	}
 	select {
-	case <-barred:
+	case <-lifted:
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()
@@ -149,7 +152,7 @@ func awaitBefore(ctx context.Context, done <-chan struct{}, deadline time.Time) 
 
 // enter adds a user once the epoch is ours. It cancels a sleep whose seal has not
 // been proposed, and waits for the thaw.
-func (s *session) enter(ctx context.Context) (*user, error) {
+func (s *session) enter(ctx context.Context, route string) (*user, error) {
 	if err := awaitBefore(ctx, s.claimed, s.began.Add(claimPatience)); errors.Is(err, errStuck) {
 		return nil, fmt.Errorf("%w, or %w", ledger.ErrNoQuorum, err)
 	} else if err != nil {
@@ -159,17 +162,17 @@ func (s *session) enter(ctx context.Context) (*user, error) {
 		return nil, s.claimErr
 	}
 	s.mu.Lock()
-	if s.barred != nil || s.ctx.Err() != nil {
+	if s.barred.holds(route) || s.ctx.Err() != nil {
 		s.mu.Unlock()
 		s.awaited.Store(true)
 		failpoint.Hit("request.meets-sleep")
 		return nil, errSealing
 	}
-	entered := &user{session: s, late: s.vacating}
+	entered := &user{session: s, route: route}
 	s.users++
 	s.entries++
-	if entered.late {
-		s.latecomers++
+	if s.latecomers != nil {
+		s.latecomers[entered] = true
 	}
 	saving := s.saving
 	s.mu.Unlock()

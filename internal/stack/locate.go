@@ -23,11 +23,13 @@ type Ask struct {
 	Wake app.Part `cbor:"2,keyasint,omitempty"`
 	// Cause is shown by status as what woke the stack.
 	Cause string `cbor:"3,keyasint,omitempty"`
-	// Path is that of an HTTP request, which may be the app's health path.
+	// Path is that of an HTTP request which only reads, and so may be a health check.
 	Path string `cbor:"4,keyasint,omitempty"`
 	// Waited is how long the request has been held. A repeated ask may find the wake
 	// already done, and must still report it.
 	Waited time.Duration `cbor:"5,keyasint,omitempty"`
+	// Route is the method and path of any HTTP request.
+	Route string `cbor:"6,keyasint,omitempty"`
 	// IfRunning makes Admit fail at once, and wake nothing, unless the part runs.
 	IfRunning bool `cbor:"-"`
 }

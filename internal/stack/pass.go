@@ -33,7 +33,7 @@ type Pass struct {
 // be. After an error nothing has reached the stack. The error may be ErrHealthy,
 // or *Elsewhere if the home has moved.
 func (m *Manager) Admit(ctx context.Context, ask Ask) (*Pass, error) {
-	if ask.IfRunning && !m.runs(ask.ID, ask.Wake) {
+	if ask.IfRunning && !m.runs(ask) {
 		return nil, fmt.Errorf("%w: its %s is not running", ErrUnavailable, ask.Wake)
 	}
 	pass, newer, err := m.admit(ctx, ask, 0, true)
@@ -69,16 +69,16 @@ func (m *Manager) admit(ctx context.Context, ask Ask, epoch uint64, toSend bool)
 }
 
 func (p *Pass) open(ctx context.Context, ask Ask, toSend bool) (err error) {
-	release, ok := p.session.tenure.Machine().State().Release()
+	state := p.session.tenure.Machine().State()
+	release, ok := state.Release()
 	if !ok {
 		return ErrNoRelease
 	}
-	p.quiet = isHealthCheck(ask, release)
+	if p.quiet = isHealthCheck(ask, release); p.quiet && state.SleepsWell() {
+		return ErrHealthy
+	}
 	if p.instance, err = p.session.instanceFor(ctx, release); err != nil {
 		return err
-	}
-	if p.quiet && p.instance.Parts()[app.Web].State != app.Awake {
-		return ErrHealthy
 	}
 	// Before the wait as well as after: an owner that was replaced should start nothing.
 	if err := p.session.tenure.ConfirmIfQuiet(ctx); err != nil {
@@ -100,10 +100,6 @@ func (p *Pass) open(ctx context.Context, ask Ask, toSend bool) (err error) {
 	return p.session.tenure.ConfirmIfQuiet(ctx)
 }
 
-func isHealthCheck(ask Ask, release app.Release) bool {
-	return ask.Wake == app.Web && release.HealthPath != "" && ask.Path == release.HealthPath
-}
-
 // Dial connects to the part. What is read from it must pass Confirm.
 func (p *Pass) Dial(ctx context.Context) (net.Conn, error) { return p.instance.Dial(ctx, p.part) }
 
@@ -112,6 +108,9 @@ func (p *Pass) Transport() *upstream.Pool { return p.session.pool }
 
 // Context ends when this node stops owning the stack.
 func (p *Pass) Context() context.Context { return p.session.ctx }
+
+// InTouch ends once the other replicas have been silent for longer than a request should wait.
+func (p *Pass) InTouch() context.Context { return p.session.tenure.InTouch() }
 
 // Wake returns the values of the Tidewell-Wake and Server-Timing headers, which
 // are empty if the stack had answered before, and no part came up since the pass was asked for.

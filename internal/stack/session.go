@@ -58,18 +58,19 @@ type session struct {
 	calledOut atomic.Bool             // the stack has opened a connection or sent a query, so answers may come at any time
 	awaited   atomic.Bool             // a request waits for the session to end
 	served    atomic.Bool             // a pass is done since watchLag last looked
+	unwell    atomic.Bool             // the app failed its last health check
 	mounts    map[app.Part]*lazyMount // the map itself never changes
 
 	mu         sync.Mutex
 	instance   Instance // nil until something must run
 	users      int
-	vacating   bool // a user that enters is a latecomer
-	latecomers int
-	entries    uint64 // counts every user that ever entered
+	latecomers map[*user]bool // not nil while it is vacated: those who came meanwhile, and should end by themselves
+	entries    uint64         // counts every user that ever entered
 	lastUsed   time.Time
 	saving     *saving
-	barred     chan struct{} // unless nil, no user may enter; closed if they may after all
-	keptAwake  string        // why the last try to sleep failed
+	barred     *bar // nil if all may enter
+	deferred   *deferredRelease
+	keptAwake  string // why the last try to sleep failed
 }
 
 // startSession begins a session on the given state, or returns the one that got there first.
@@ -89,6 +90,7 @@ func (m *Manager) startSession(ask Ask, state ledger.State) (*session, error) {
 		fewerUsers: make(chan struct{}, 1), released: make(chan struct{}, 1),
 		mounts: map[app.Part]*lazyMount{app.Web: {}, app.DB: {}},
 	}
+	s.unwell.Store(state.Unwell)
 	s.ctx, s.end = context.WithCancelCause(m.ctx)
 	s.pool = upstream.NewPool(func(ctx context.Context) (net.Conn, error) { return s.running().Dial(ctx, app.Web) })
 	m.sessions[ask.ID] = s
@@ -210,6 +212,9 @@ func (s *session) instanceFor(ctx context.Context, release app.Release) (Instanc
 	defer s.mu.Unlock()
 	if s.instance != nil || s.ctx.Err() != nil {
 		return s.instance, context.Cause(s.ctx)
+	}
+	if d := s.deferred; d != nil && d.release.Version > release.Version {
+		release, bundleDir = d.release, d.bundleDir
 	}
 	instance, err := s.manager.Runner.Start(s.spec(release, bundleDir))
 	if err != nil {

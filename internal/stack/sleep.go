@@ -165,7 +165,7 @@ func (s *session) sleepInTurn(unusedSince time.Time) error {
 func (s *session) sleepOnOrder(evict bool) (err error) {
 	if evict {
 		s.vacate()
-	} else if !s.awaitUsers(func() bool { return s.users == 0 }) {
+	} else if !s.awaitUsers(vacateTimeout, func() bool { return s.users == 0 }) {
 		err = fmt.Errorf("%w: requests or tunnels were still open after %v", ErrSleepCancelled, vacateTimeout)
 	}
 	if s.ctx.Err() != nil {
@@ -211,7 +211,7 @@ func (s *session) sleep(evenInUse bool) error {
 		err = context.Cause(ctx)
 	}
 	if err == nil && s.barred == nil {
-		s.barred = make(chan struct{})
+		s.setBar(&bar{lifted: make(chan struct{})})
 	}
 	s.mu.Unlock()
 	if err != nil {
@@ -225,6 +225,7 @@ func (s *session) sleep(evenInUse bool) error {
 	}
 
 	failpoint.Hit("sleep.sealing")
+	seal.Unwell = s.unwell.Load()
 	committed := s.tenure.Append(ledger.Record{Kind: ledger.KindSeal, Seal: seal})
 	failpoint.Hit("sleep.proposed")
 	if err := <-committed; err != nil {

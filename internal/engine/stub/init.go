@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
+
+	"tidewell/internal/wait"
 )
 
 // ErrGone means that the stub has died, and its namespace with it.
@@ -28,6 +30,9 @@ type Init struct {
 	mainPID  atomic.Int64 // inside the namespace; 0 before the first child
 	exitCode atomic.Int64
 
+	dismissed atomic.Bool   // the main child's exit no longer ends the namespace
+	reaped    chan struct{} // has a token after a child's exit
+
 	runMu sync.Mutex // one command at a time
 
 	pidfdMu sync.Mutex // guards pidfd; never held with runMu
@@ -37,7 +42,7 @@ type Init struct {
 func newInit(pid, pidfd int, control *os.File) *Init {
 	i := &Init{
 		pid: pid, pidfd: pidfd, control: control,
-		replies: make(chan []byte, 1), dying: make(chan struct{}), done: make(chan struct{}),
+		replies: make(chan []byte, 1), dying: make(chan struct{}), done: make(chan struct{}), reaped: make(chan struct{}, 1),
 	}
 	i.exitCode.Store(128 + int64(unix.SIGKILL))
 	go i.watch()
@@ -89,6 +94,28 @@ func (i *Init) Signal(signal unix.Signal) error {
 	t := &Table{}
 	t.Call(unix.SYS_KILL, pid, signal).Note("signal main process")
 	return i.Run(t)
+}
+
+// Dismiss sends a signal to every process of the namespace, and returns once they have all
+// left or were killed. Until then the main child's exit ends nothing.
+func (i *Init) Dismiss(signal unix.Signal) error {
+	i.dismissed.Store(true)
+	defer i.Kill()
+	// The last to leave is always the stub's child. Signal 0 only asks whether any is left.
+	for ; ; signal = 0 {
+		t := &Table{}
+		t.Call(unix.SYS_KILL, -1, signal).Note("signal all processes")
+		if err := i.Run(t); errors.Is(err, unix.ESRCH) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		select {
+		case <-i.reaped:
+		case <-i.dying:
+			return nil
+		}
+	}
 }
 
 // Run has the stub run the table, and returns the error of the step that failed.
@@ -170,10 +197,15 @@ func (i *Init) watch() {
 		}
 		if len(message) != exitReportBytes {
 			i.replies <- message
-		} else if int(le.Uint64(message[atResult:])) == i.MainPID() {
-			i.exitCode.Store(int64(exitCode(unix.WaitStatus(le.Uint32(message[entryBytes:])))))
-			i.Kill()
+			continue
 		}
+		if int(le.Uint64(message[atResult:])) == i.MainPID() {
+			i.exitCode.Store(int64(exitCode(unix.WaitStatus(le.Uint32(message[entryBytes:])))))
+			if !i.dismissed.Load() {
+				i.Kill()
+			}
+		}
+		wait.Notify(i.reaped)
 	}
 	close(i.replies)
 	i.Kill()

@@ -57,7 +57,7 @@ func (p *Proxy) deliver(hold context.Context, x *exchange) error {
 		return notSent{err}
 	}
 	x.name = name
-	x.ask = stack.Ask{Wake: app.Web, Cause: "request", Path: x.r.URL.Path}
+	x.ask = stack.RequestAsk(x.r)
 	for tries := 0; ; tries++ {
 		// A streamed body can be offered only once, so its home is always asked first.
 		if err = p.offer(hold, x, only, tries > 0 || x.streamed != nil); err == nil {

@@ -22,7 +22,8 @@ func (p *Proxy) serveHome(w http.ResponseWriter, r *http.Request) {
 	id, millis, _ := strings.Cut(r.Header.Get(forwardHeader), " ")
 	left, _ := strconv.Atoi(millis) // without a time the request is refused
 	x := &exchange{w: w, r: r, began: time.Now(), forEntry: true, offered: true}
-	x.ask = stack.Ask{ID: app.ID(id), Wake: app.Web, Cause: "request", Path: r.URL.Path}
+	x.ask = stack.RequestAsk(r)
+	x.ask.ID = app.ID(id)
 	x.name = x.ask.ID.Name()
 	if err := x.takeBody(); err != nil {
 		x.fail(notSent{err})
@@ -69,11 +70,17 @@ func (p *Proxy) sendToApp(hold context.Context, x *exchange) error {
 	defer release()
 	delete(x.r.Header, forwardHeader)
 	conn.Meanwhile = pass.ConfirmAhead
+	// Without a quorum no answer can pass the gate. A response that has begun may outlast a short cut.
+	bearSilence := context.AfterFunc(pass.InTouch(), release)
 	resp, err := conn.Do(ctx, x.r, pass.Confirm)
-	if err != nil {
+	inTouch := bearSilence()
+	if err != nil && !inTouch {
+		return fmt.Errorf("%w: %w", errOutOfTouch, err)
+	} else if err != nil {
 		return err
 	}
 	defer resp.Close()
+	pass.Responded(resp.StatusCode)
 	if isStream(resp.Response) {
 		pass.Streams()
 	}

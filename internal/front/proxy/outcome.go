@@ -40,6 +40,7 @@ const (
 var (
 	errTooManyHeld = errors.New("too many requests are held")
 	errMisdirected = errors.New("the app's last home turned the request away")
+	errOutOfTouch  = errors.New("the app's other replicas do not answer")
 	errHomeRefused = errors.New("the app's home refused the request")
 )
 

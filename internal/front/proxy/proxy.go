@@ -42,6 +42,8 @@ type Pass interface {
 	ConfirmAhead(context.Context)
 	Confirm(context.Context) error
 	Context() context.Context
+	InTouch() context.Context
+	Responded(status int)
 	Wake() (origin, serverTiming string)
 	Streams()
 	Done()

@@ -166,6 +166,8 @@ func (r *rig) Transport() *upstream.Pool         { return r.pool }
 func (r *rig) ConfirmAhead(context.Context)      { r.ahead.Add(1) }
 func (r *rig) Confirm(ctx context.Context) error { return r.gate(ctx) }
 func (r *rig) Context() context.Context          { return r.epoch }
+func (r *rig) InTouch() context.Context          { return r.epoch }
+func (r *rig) Responded(int)                     {}
 func (r *rig) Wake() (origin, timing string)     { return r.wake[0], r.wake[1] }
 func (r *rig) Streams()                          { r.streams.Add(1) }
 func (r *rig) Done()                             { r.passes.Add(-1) }

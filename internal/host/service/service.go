@@ -27,6 +27,8 @@ type Service struct {
 	Port int
 	// Probe checks on a new connection that it serves. If nil, connecting is enough.
 	Probe func(net.Conn) error
+	// ProbeGap is the least time between a Probe that fails and the next.
+	ProbeGap time.Duration
 	// Rehearse, if set, does on a new connection what a client's first use would, and changes nothing.
 	// Even with an error it returns the message that ends the session.
 	Rehearse func(net.Conn) (farewell []byte, err error)
@@ -38,6 +40,8 @@ type Service struct {
 	StopSignal  syscall.Signal
 	StopRequest []byte
 	StopTimeout time.Duration
+	// StopAll has every process get StopSignal, and be waited for: the first may be only a shell or npm.
+	StopAll bool
 	// DataFile, if set, is a file in sandbox.TempDir that a clean stop leaves, and
 	// that a boot loads if it is there.
 	DataFile string

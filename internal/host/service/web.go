@@ -32,7 +32,7 @@ func (p Programs) Web(release app.Release, port int) Service {
 	s.Env = append(s.Env, "PORT="+strconv.Itoa(port))
 	s.Port = port
 	s.BootTimeout = 60 * time.Second
-	s.StopSignal, s.StopTimeout = syscall.SIGTERM, 10*time.Second
+	s.StopSignal, s.StopAll, s.StopTimeout = syscall.SIGTERM, true, 10*time.Second
 	return s
 }
 
@@ -62,7 +62,7 @@ func (p Programs) Command(release app.Release, argv []string) Service {
 }
 
 // withoutIdleShell makes a shell that runs one plain command replace itself with it.
-// Left in place, the shell would take the stop signal and cost a process at each wake.
+// Left in place, the shell would cost a process at each wake.
 func withoutIdleShell(argv []string) []string {
 	if len(argv) != 3 || argv[0] != "/bin/sh" || argv[1] != "-c" || strings.ContainsAny(argv[2], ";&|(`\n") {
 		return argv

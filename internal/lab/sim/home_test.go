@@ -310,9 +310,13 @@ func TestAHealthCheckOfASleepingStackTakesNoRoomOnTheDisk(t *testing.T) {
 		if _, err := home.Deploy(p.Ctx, stackID, addPath, stack.DeployOptions{NoStart: true}); err != nil {
 			l.Failf("deploy: %v", err)
 		}
+		check := stack.Ask{ID: stackID, Wake: app.Web, Path: "/health"}
+		if answer, err := home.Locate(p.Ctx, check); !answer.Ready {
+			l.Failf("a release that has never run got %+v (%v)", answer, err)
+		}
 		l.Sleep(time.Minute)
 		before := home.Pace.WakeDelay()
-		answer, err := home.Locate(p.Ctx, stack.Ask{ID: stackID, Wake: app.Web, Path: "/health"})
+		answer, err := home.Locate(p.Ctx, check)
 		if after := home.Pace.WakeDelay(); !answer.Health || after != before {
 			l.Failf("it got %+v (%v), and the delay of a wake went from %v to %v", answer, err, before, after)
 		}

@@ -215,6 +215,13 @@ func (*instance) Attend(string) func()                                      { re
 func (*instance) Busy(context.Context) string                               { return "" }
 func (i *instance) Kill()                                                   { i.kill() }
 
+func (i *instance) SetRelease(release app.Release, _ string) {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	i.spec.Release = release
+	delete(i.parts, app.Web)
+}
+
 func (i *instance) Parts() map[app.Part]host.PartStatus {
 	i.mu.Lock()
 	defer i.mu.Unlock()

@@ -72,6 +72,8 @@ type Seal struct {
 	Sealed host.Sealed `cbor:"1,keyasint"`
 	// Used lists the parts that the next wake is likely to need.
 	Used []app.Part `cbor:"2,keyasint,omitempty"`
+	// Unwell says that the app failed its last health check.
+	Unwell bool `cbor:"3,keyasint,omitempty"`
 }
 
 // storedParts gives each part its stored number.

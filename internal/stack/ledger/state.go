@@ -35,6 +35,7 @@ type State struct {
 	// Sealed holds the images that are not spent.
 	Sealed host.Sealed `cbor:"9,keyasint"`
 	Used   []app.Part  `cbor:"10,keyasint,omitempty"`
+	Unwell bool        `cbor:"15,keyasint,omitempty"`
 
 	Releases  []app.Release `cbor:"11,keyasint,omitempty"` // oldest first
 	FiredUnix []int64       `cbor:"12,keyasint,omitempty"` // not one high-water mark, which a wrong clock could push years ahead
@@ -74,6 +75,12 @@ func (s State) HasImage(part app.Part) bool {
 	return !sealed.Image.IsZero() && (part != app.Web || sealed.Version == release.Version)
 }
 
+// SleepsWell reports whether the current release was serving when it was put to sleep, and has not run since.
+func (s State) SleepsWell() bool {
+	release, deployed := s.Release()
+	return deployed && s.Sealed.Parts[app.Web].Version == release.Version && !s.Unwell
+}
+
 // Holds reports whether the owner of epoch may still write and answer.
 func (s State) Holds(epoch uint64) bool {
 	return s.Epoch == epoch && s.Open || failpoint.Removed(failpoint.Epoch)
@@ -105,7 +112,7 @@ func (s *State) Apply(index uint64, r Record) Verdict {
 	case KindResume:
 		s.spend(r.Part)
 	case KindSeal:
-		s.Open, s.Sealed, s.Used = false, r.Seal.Sealed, r.Seal.Used
+		s.Open, s.Sealed, s.Used, s.Unwell = false, r.Seal.Sealed, r.Seal.Used, r.Seal.Unwell
 	case KindRelease:
 		s.Releases = appendKeeping(s.Releases, r.Release, KeptReleases)
 	case KindFire:

@@ -27,6 +27,8 @@ const (
 	// time, so that a node which was only paused does not give up as it resumes.
 	roundTimeout    = time.Second
 	maxSilentRounds = 10
+	// Requests give up after this many, so that they are answered within 5 s.
+	outOfTouchRounds = 3
 	// A record that a live quorum does not commit in this many rounds is stuck on a disk.
 	maxStalledRounds = 20
 	retryPause       = 20 * time.Millisecond
@@ -42,6 +44,7 @@ type Tenure struct {
 	machine *Machine
 	epoch   uint64
 	gate    gate
+	contact atomic.Pointer[contact]
 	ctx     context.Context
 	end     context.CancelCauseFunc
 
@@ -91,6 +94,7 @@ func Claim(ctx context.Context, log *group.Handle, activation Activation) (*Tenu
 	}
 	t := &Tenure{log: log, machine: machine, epoch: state.Epoch, superseded: superseded, began: began, queued: make(chan struct{}, 1)}
 	t.ctx, t.end = context.WithCancelCause(context.Background())
+	t.contact.Store(t.newContact())
 	go t.settle()
 	return t, nil
 }
@@ -139,11 +143,14 @@ func (t *Tenure) confirm(ctx context.Context) error {
 			t.end(ErrFenced)
 		case err == nil:
 			t.heard.Store(int64(started))
+			t.regainContact()
 			return context.Cause(t.ctx)
 		case ctx.Err() != nil:
 			return fmt.Errorf("%w: %w", ErrNoQuorum, ctx.Err())
 		case silent+1 >= maxSilentRounds:
 			t.end(ErrNoQuorum)
+		case silent+1 >= outOfTouchRounds:
+			t.contact.Load().lose()
 		}
 	}
 	return context.Cause(t.ctx)

@@ -1,0 +1,119 @@
+package sim_test
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"tidewell/internal/app"
+	"tidewell/internal/stack"
+	"tidewell/internal/wait"
+)
+
+func TestAStackServesWhileItsHandOverWaitsForAStream(t *testing.T) {
+	for _, streamFor := range []time.Duration{7 * time.Second, time.Minute} {
+		asleepOnNode1(t, func(l *lifeCycleRun) {
+			home := l.Node(1).Process()
+			stream, err := managerOf(home).Admit(home.Ctx, stack.Ask{ID: stackID, Wake: app.Cache})
+			if err != nil {
+				l.Failf("admit: %v", err)
+				return
+			}
+			defer stream.Done()
+			time.AfterFunc(streamFor, stream.Done)
+			time.AfterFunc(min(streamFor, 10*time.Second)-time.Millisecond, func() {
+				if stream.Context().Err() != nil {
+					l.Failf("the stream was cut off early")
+				}
+			})
+			go func() { _ = managerOf(home).HandOver(home.Ctx, stackID, 3, 1) }()
+			if longest, origins := l.keepAsking(12 * time.Second); longest > 500*time.Millisecond || origins != "image" || managerOf(home).Active(stackID) {
+				l.Failf("a request waited %v, and the wakes were %q", longest, origins)
+			}
+		})
+	}
+}
+
+func TestAHandOverBreaksNoRequestOffUnderSteadyLoad(t *testing.T) {
+	for _, takes := range []time.Duration{300 * time.Millisecond, 800 * time.Millisecond, 3 * time.Second, 9 * time.Second} {
+		for _, besideStream := range []bool{false, true} {
+			asleepOnNode1(t, func(l *lifeCycleRun) {
+				l.wake(1, 1, "image")
+				home := l.Node(1).Process()
+				var requests sync.WaitGroup
+				for i := range 400 {
+					if i == 100 {
+						go func() { _ = managerOf(home).HandOver(home.Ctx, stackID, 3, 1) }()
+					}
+					requests.Go(func() {
+						pass, err := managerOf(home).Admit(home.Ctx, stack.Ask{ID: stackID, Wake: app.Cache})
+						if err != nil {
+							return
+						}
+						defer pass.Done()
+						if besideStream && i%50 == 0 {
+							pass.Streams()
+							<-pass.Context().Done()
+						} else if !wait.For(pass.Context(), takes) {
+							l.Failf("request %d of %v was broken off", i, takes)
+						}
+					})
+					l.Sleep(100 * time.Millisecond)
+				}
+				requests.Wait()
+			})
+		}
+	}
+}
+
+func TestAStreamThatOpensDuringAHandOverHoldsNobody(t *testing.T) {
+	asleepOnNode1(t, func(l *lifeCycleRun) {
+		home := l.Node(1).Process()
+		openStream := func() {
+			pass, err := managerOf(home).Admit(home.Ctx, stack.Ask{ID: stackID, Wake: app.Cache})
+			if err != nil {
+				l.Failf("admit: %v", err)
+				return
+			}
+			pass.Streams()
+			context.AfterFunc(pass.Context(), pass.Done)
+		}
+		openStream()
+		time.AfterFunc(9*time.Second, openStream)
+		go func() { _ = managerOf(home).HandOver(home.Ctx, stackID, 3, 1) }()
+		if longest, _ := l.keepAsking(12 * time.Second); longest > 500*time.Millisecond || managerOf(home).Active(stackID) {
+			l.Failf("a request waited %v", longest)
+		}
+	})
+}
+
+func TestLongPollsThatArriveDuringAHandOverHoldOnlyTheirLike(t *testing.T) {
+	for _, pollFor := range []time.Duration{3 * time.Second, 9 * time.Second, time.Minute} {
+		asleepOnNode1(t, func(l *lifeCycleRun) {
+			l.wake(1, 1, "image")
+			home := l.Node(1).Process()
+			var polls sync.WaitGroup
+			for i := range 20 {
+				polls.Go(func() {
+					l.Sleep(time.Duration(i) * 700 * time.Millisecond)
+					ask := stack.Ask{ID: stackID, Wake: app.Cache, Route: fmt.Sprintf("GET /rooms/%d/poll", i)}
+					if pass, err := managerOf(home).Admit(home.Ctx, ask); err == nil {
+						defer pass.Done()
+						began := time.Now()
+						if !wait.For(pass.Context(), pollFor) && time.Since(began) < 10*time.Second {
+							l.Failf("poll %d was broken off early", i)
+						}
+					}
+				})
+			}
+			l.Sleep(100 * time.Millisecond)
+			go func() { _ = managerOf(home).HandOver(home.Ctx, stackID, 3, 1) }()
+			if longest, _ := l.keepAsking(25 * time.Second); longest > time.Second || managerOf(home).Active(stackID) {
+				l.Failf("beside polls of %v a request waited %v", pollFor, longest)
+			}
+			polls.Wait()
+		})
+	}
+}
