@@ -80,6 +80,23 @@ func (t groupTransport) Send(to peer.ID, flow group.ID, payload []byte) {
 	}
 }
 
+// Dial returns a stream that breaks when the donor falls silent, so that another can take its place.
 func (t groupTransport) Dial(ctx context.Context, to peer.ID) (net.Conn, error) {
-	return t.peers.Dial(ctx, to, groupCopyService)
+	conn, err := t.peers.Dial(ctx, to, groupCopyService)
+	if err != nil {
+		return nil, err
+	}
+	answering, stop := t.peers.WhileAnswering(context.Background(), to)
+	context.AfterFunc(answering, func() { _ = conn.Close() })
+	return watchedStream{conn, stop}, nil
+}
+
+type watchedStream struct {
+	net.Conn
+	stop func()
+}
+
+func (s watchedStream) Close() error {
+	s.stop()
+	return s.Conn.Close()
 }

@@ -70,6 +70,7 @@ func (m *Manager) declineWithoutImages(ctx context.Context, id app.ID, state led
 }
 
 // pushOrder starts with a replica that has most of the pages, so that the copy is only of those that changed.
+// One whose log lags comes last: it could not wake the images until it has caught up.
 func (m *Manager) pushOrder(id app.ID, state ledger.State) []peer.ID {
 	m.mu.Lock()
 	last := m.standbys[id].node
@@ -84,7 +85,8 @@ func (m *Manager) pushOrder(id app.ID, state ledger.State) []peer.ID {
 			break
 		}
 	}
-	return nodes
+	lagging := slices.DeleteFunc(m.Groups.Lagging(directory.GroupID(id)), func(node peer.ID) bool { return !slices.Contains(nodes, node) })
+	return append(slices.DeleteFunc(nodes, func(node peer.ID) bool { return slices.Contains(lagging, node) }), lagging...)
 }
 
 // pushToStandby copies the images to the first other replica that takes them.

@@ -5,6 +5,8 @@ import (
 	"crypto/tls"
 	"net"
 	"sync"
+
+	"tidewell/internal/wait"
 )
 
 // Addr is the RemoteAddr of a stream: the node at its other end.
@@ -16,7 +18,7 @@ func (a Addr) String() string { return a.Node.String() }
 
 // Dial opens a stream to a service of a node, which may be this one. The context
 // bounds the dial only. The stream has CloseWrite. It does not notice a silent
-// node by itself: set deadlines, or Watch its FirstHop.
+// node by itself: set deadlines, or use WhileAnswering.
 func (t *Transport) Dial(ctx context.Context, to ID, service string) (net.Conn, error) {
 	addr := ""
 	if to == t.opts.Self {
@@ -36,6 +38,17 @@ func (t *Transport) Dial(ctx context.Context, to ID, service string) (net.Conn, 
 		return nil, unreachable(to, err)
 	}
 	return t.newStream(tc, to), nil
+}
+
+// WhileAnswering returns ctx, cut short if the other end of a stream to the node dies or falls silent.
+func (t *Transport) WhileAnswering(ctx context.Context, node ID) (_ context.Context, stop func()) {
+	gone, unwatch := t.Watch(t.FirstHop(node))
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		_ = wait.On(ctx, gone)
+		cancel()
+	}()
+	return ctx, func() { cancel(); unwatch() }
 }
 
 // Listen offers a service to other nodes' Dial, until the listener is closed.

@@ -1,11 +1,9 @@
 package ledger
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"path/filepath"
 	"sync"
@@ -133,90 +131,18 @@ func (m *Machine) openVolumes() map[app.Part]*volume.Store {
 // and then skips the writes that are applied again.
 func (m *Machine) Checkpoint() error {
 	state := m.State()
+	if err := m.checkpointVolumes(); err != nil {
+		return err
+	}
+	return writeState(m.dir, stateFile, state)
+}
+
+func (m *Machine) checkpointVolumes() error {
 	for part, store := range m.openVolumes() {
 		if err := store.Checkpoint(); err != nil {
 			return volumeError("checkpoint", part, err)
 		}
 	}
-	return writeState(m.dir, state)
-}
-
-// snapshot is the state followed by each volume that was ever written.
-type snapshot struct {
-	state   []byte
-	volumes []*volume.Snapshot
-}
-
-// Snapshot implements group.Machine.
-func (m *Machine) Snapshot() (uint64, group.SnapshotData, error) {
-	state := m.State()
-	encoded, err := encodeState(state)
-	if err != nil {
-		return 0, nil, err
-	}
-	snap := &snapshot{state: encoded}
-	err = m.eachWrittenVolume(state, "copy", func(store *volume.Store) error {
-		pinned, err := store.Snapshot()
-		if err == nil {
-			snap.volumes = append(snap.volumes, pinned)
-		}
-		return err
-	})
-	if err != nil {
-		return 0, nil, errors.Join(err, snap.Close())
-	}
-	return state.Applied, snap, nil
-}
-
-func (m *Machine) eachWrittenVolume(state State, verb string, do func(*volume.Store) error) error {
-	for _, part := range app.Durable {
-		if *state.written(part) == 0 {
-			continue
-		}
-		store, err := m.Volume(part)
-		if err != nil {
-			return err
-		}
-		if err := do(store); err != nil {
-			return volumeError(verb, part, err)
-		}
-	}
-	return nil
-}
-
-func (s *snapshot) WriteTo(w io.Writer) (int64, error) {
-	total, err := bytes.NewReader(s.state).WriteTo(w)
-	for _, pinned := range s.volumes {
-		if err != nil {
-			break
-		}
-		var n int64
-		n, err = pinned.WriteTo(w)
-		total += n
-	}
-	return total, err
-}
-
-func (s *snapshot) Close() (err error) {
-	for _, pinned := range s.volumes {
-		err = errors.Join(err, pinned.Close())
-	}
-	return err
-}
-
-// Restore implements group.Machine.
-func (m *Machine) Restore(index uint64, data io.Reader) error {
-	state, err := decodeState(data)
-	if err != nil {
-		return fmt.Errorf("receive ledger state: %w", err)
-	}
-	if err := m.eachWrittenVolume(state, "receive", func(store *volume.Store) error { return store.Restore(data) }); err != nil {
-		return err
-	}
-	state.Applied = index
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.state = state
 	return nil
 }
 

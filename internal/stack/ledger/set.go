@@ -33,7 +33,7 @@ func (s *Set) Attach(hooks Hooks) { s.attached.Store(&hooks) }
 
 // Open loads the replica in dir.
 func (s *Set) Open(id app.ID, dir string) (group.Machine, error) {
-	state, err := readState(dir)
+	state, err := readState(dir, stateFile)
 	if err != nil {
 		return nil, err
 	}
@@ -48,7 +48,7 @@ func (s *Set) Peek(dir string) (State, error) {
 	if m, ok := s.loaded.Load(dir); ok {
 		return m.(*Machine).State(), nil
 	}
-	return readState(dir)
+	return readState(dir, stateFile)
 }
 
 func (s *Set) forget(m *Machine) { s.loaded.CompareAndDelete(m.dir, m) }

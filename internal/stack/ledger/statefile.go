@@ -14,14 +14,15 @@ import (
 )
 
 const (
-	stateFile                    = "state"
-	stateFormat statefile.Format = "tidewell ledger 1"
+	stateFile                         = "state"
+	patchedStateFile                  = "state.patched" // as of the last diff
+	stateFormat      statefile.Format = "tidewell ledger 1"
 )
 
-// readState returns the last checkpoint in dir, or the empty State if there is none.
-func readState(dir string) (s State, err error) {
+// readState returns a state that was saved in dir, or the empty State if there is none.
+func readState(dir, name string) (s State, err error) {
 	failpoint.Hit("state.read")
-	switch err := stateFormat.Load(filepath.Join(dir, stateFile), &s); {
+	switch err := stateFormat.Load(filepath.Join(dir, name), &s); {
 	case err == nil, errors.Is(err, fs.ErrNotExist):
 		return s, nil
 	case errors.Is(err, statefile.ErrDamaged):
@@ -31,8 +32,8 @@ func readState(dir string) (s State, err error) {
 	}
 }
 
-func writeState(dir string, s State) error {
-	return stateFormat.Save(filepath.Join(dir, stateFile), s)
+func writeState(dir, name string, s State) error {
+	return stateFormat.Save(filepath.Join(dir, name), s)
 }
 
 // encodeState returns the head of a snapshot: the state file behind its length, a big-endian u32.

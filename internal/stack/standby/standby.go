@@ -80,20 +80,9 @@ func (c *Copier) Push(ctx context.Context, id app.ID, sealed host.Sealed, to pee
 	if c.Off {
 		return nil
 	}
-	ctx, stop := c.whileAnswering(ctx, to)
+	ctx, stop := c.Peers.WhileAnswering(ctx, to)
 	defer stop()
 	return eachImage(id, sealed, "copy", func(name imageName) error { return c.send(ctx, name, to) })
-}
-
-// whileAnswering returns ctx, cut short if the node dies or falls silent.
-func (c *Copier) whileAnswering(ctx context.Context, node peer.ID) (_ context.Context, stop func()) {
-	gone, unwatch := c.Peers.Watch(c.Peers.FirstHop(node))
-	ctx, cancel := context.WithCancel(ctx)
-	go func() {
-		_ = wait.On(ctx, gone)
-		cancel()
-	}()
-	return ctx, func() { cancel(); unwatch() }
 }
 
 func (c *Copier) send(ctx context.Context, name imageName, to peer.ID) error {
@@ -124,7 +113,7 @@ func (c *Copier) Serve(ctx context.Context) {
 		}
 		go func() {
 			defer conn.Close()
-			sender, stop := c.whileAnswering(ctx, conn.RemoteAddr().(peer.Addr).Node)
+			sender, stop := c.Peers.WhileAnswering(ctx, conn.RemoteAddr().(peer.Addr).Node)
 			defer stop()
 			context.AfterFunc(sender, func() { conn.Close() }) // or its next copy would wait behind this one
 			if err := c.receive(ctx, conn); err != nil && ctx.Err() == nil {

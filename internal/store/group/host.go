@@ -29,10 +29,11 @@ type Host struct {
 	cancel context.CancelFunc
 	work   sync.WaitGroup // the slots' jobs, and copies being fetched
 
-	mu      sync.Mutex
-	slots   map[ID]*slot // never shrinks: a group that is gone leaves a tombstone
-	fetches int
-	closed  bool
+	copyTurns, diffTurns chan struct{} // hold a token for each fetch
+
+	mu     sync.Mutex
+	slots  map[ID]*slot // never shrinks: a group that is gone leaves a tombstone
+	closed bool
 }
 
 // NewHost lists the groups on disk and loads none.
@@ -47,6 +48,7 @@ func NewHost(opts Options) (*Host, error) {
 	opts.Seed = cmp.Or(opts.Seed, rand.Uint64())
 	h := &Host{opts: opts, slots: map[ID]*slot{}, life: opts.Seed ^ uint64(opts.Scheduler.Now().UnixNano())}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
+	h.copyTurns, h.diffTurns = make(chan struct{}, maxFetches), make(chan struct{}, maxFetches)
 	h.surveys = surveys{host: h, open: map[uint64]*survey{}, lastRound: opts.Seed >> 1}
 	h.checks = checks{host: h, pending: map[ID]*check{}, lives: map[peer.ID]uint64{}}
 	if err := h.scan(); err != nil {
@@ -177,6 +179,15 @@ func (h *Host) Members(id ID) (Members, error) {
 		err = ErrDamaged
 	}
 	return publicMembers(status.Members), err
+}
+
+// Lagging returns the voters that lack more than the last few entries, or have not been heard in this
+// term. It asks nobody, and only a leader knows of any.
+func (h *Host) Lagging(id ID) (nodes []peer.ID) {
+	if s := h.find(id); s != nil {
+		(&Handle{slot: s}).look(func(c *core.Core) { nodes = c.Lagging() })
+	}
+	return nodes
 }
 
 func publicMembers(m wal.Members) Members {

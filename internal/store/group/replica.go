@@ -27,7 +27,7 @@ type replica struct {
 	opened  chan struct{} // closed once machine or openErr is set
 	machine Machine
 	openErr error
-	applyMu sync.Mutex // keeps Apply and Snapshot apart
+	applyMu sync.Mutex // keeps Apply, Snapshot and Patch apart
 
 	// Guarded by slot.mu.
 	writing, applying bool
@@ -224,11 +224,7 @@ func (r *replica) openMachine(leastIndex, lastIndex uint64) {
 		}
 	}
 	if err == nil {
-		if index := r.machine.Applied(); index < leastIndex {
-			err = fmt.Errorf("%w: machine is at record %d, and had checkpointed %d", ErrDamaged, index, leastIndex)
-		} else if index > lastIndex {
-			err = fmt.Errorf("%w: %w: it ends at %d, and its machine is at %d", core.ErrForgot, ErrDamaged, lastIndex, index)
-		}
+		err = fitMachine(r.machine, leastIndex, lastIndex)
 	}
 	r.openErr = annotate("open machine", err)
 	r.finish(r.openErr, func(*core.Core) { s.machine, r.applying = r.machine, false })

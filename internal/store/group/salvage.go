@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"tidewell/internal/cluster/peer"
+	"tidewell/internal/store/group/core"
 	"tidewell/internal/store/group/wal"
 	"tidewell/internal/store/group/wire"
 )
@@ -16,7 +17,7 @@ import (
 // salvageLeap is added to the term and the index of a salvaged log. It passes all that the lost
 // members can have reached, so nothing that is numbered by an index is numbered twice, and any
 // other replica that is left takes the salvaged one for newer than its own.
-const salvageLeap = 1 << 32
+const salvageLeap = 2 * core.MaxDiffEntries
 
 // ErrNotStranded refuses to salvage a group whose quorum may still return.
 var ErrNotStranded = errors.New("its voters that are not gone for good are a quorum")
@@ -159,8 +160,8 @@ func (s *slot) salvageMachine(log wal.Contents, nextIndex uint64) (_ uint64, err
 		return 0, fmt.Errorf("open machine: %w", err)
 	}
 	defer func() { err = errors.Join(err, machine.Close()) }()
-	if machine.Applied() < log.LastRecord || machine.Applied() > log.Last().Index {
-		return 0, fmt.Errorf("%w: its machine does not fit its log", ErrDamaged)
+	if err := fitMachine(machine, log.LastRecord, log.Last().Index); err != nil {
+		return 0, err
 	}
 	for _, entry := range log.Entries {
 		if entry.GetType() == raftpb.EntryNormal && len(entry.GetData()) > 0 && entry.GetIndex() > machine.Applied() {

@@ -14,7 +14,8 @@ import (
 
 const (
 	checkpointName   = "checkpoint"
-	checkpointFormat = statefile.Format("tidewell volume 1")
+	checkpointFormat = statefile.Format("tidewell volume 2")
+	undatedFormat    = statefile.Format("tidewell volume 1")
 	maxLoadedInodes  = 8192 // more than this are dropped from memory at a checkpoint
 )
 
@@ -31,7 +32,13 @@ func blocksPath(dir string, generation uint64) string {
 // loadState opens the state of dir's checkpoint, or an empty one.
 func loadState(dir string, reads *wait.Calls) (*state, error) {
 	var c checkpoint
-	switch err := checkpointFormat.Load(filepath.Join(dir, checkpointName), &c); {
+	path := filepath.Join(dir, checkpointName)
+	err := checkpointFormat.Load(path, &c)
+	if errors.Is(err, statefile.ErrDamaged) {
+		err = undatedFormat.Load(path, &c)
+		c.Summary.Undated = c.Summary.Index
+	}
+	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return newState(nil, summary{}), nil
 	case errors.Is(err, statefile.ErrDamaged):

@@ -71,9 +71,7 @@ func decodeInode(file *cow.File, record []byte) *inode {
 			mode: le.Uint32(record), links: le.Uint32(record[4:]), size: le.Uint64(record[8:]),
 			atimeNS: int64(le.Uint64(record[16:])), mtimeNS: int64(le.Uint64(record[24:])), ctimeNS: int64(le.Uint64(record[32:])),
 		},
-		content: file.Tree(cow.Root{
-			Pointer: cow.Pointer{Slot: le.Uint64(record[40:]), Sum: le.Uint64(record[48:])}, Height: record[56],
-		}),
+		content:       file.Tree(cow.Root{Pointer: cow.DecodePointer(record[40:]), Height: record[56]}),
 		listingBlocks: le.Uint32(record[60:]),
 	}
 }
@@ -88,10 +86,10 @@ func (n *inode) flush(record []byte) error {
 	root, err := n.content.Flush()
 	le := binary.LittleEndian
 	b := le.AppendUint32(le.AppendUint32(record[:0], n.mode), n.links)
-	for _, field := range []uint64{n.size, uint64(n.atimeNS), uint64(n.mtimeNS), uint64(n.ctimeNS), root.Pointer.Slot, root.Pointer.Sum} {
+	for _, field := range []uint64{n.size, uint64(n.atimeNS), uint64(n.mtimeNS), uint64(n.ctimeNS)} {
 		b = le.AppendUint64(b, field)
 	}
-	le.AppendUint32(le.AppendUint32(b, uint32(root.Height)), n.listingBlocks)
+	le.AppendUint32(le.AppendUint32(root.Pointer.Append(b), uint32(root.Height)), n.listingBlocks)
 	return err
 }
 

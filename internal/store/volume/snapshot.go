@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"sync"
 
 	"github.com/zeebo/xxh3"
@@ -73,6 +72,7 @@ func (s *Snapshot) Close() error {
 // frameWriter packs operations into frames. Its first error sticks.
 type frameWriter struct {
 	w       io.Writer
+	scratch []byte // for one run of blocks
 	batch   []byte
 	batches uint64
 	written int64
@@ -105,20 +105,24 @@ func (f *frameWriter) endBatch() {
 
 // WriteTo streams the snapshot. The stream marks its own end.
 func (s *Snapshot) WriteTo(w io.Writer) (int64, error) {
-	le, st, out := binary.LittleEndian, s.state, &frameWriter{w: w}
-	out.frame(le.AppendUint64(le.AppendUint64([]byte{snapshotVersion}, st.Index), st.LastInode))
-	scratch := make([]byte, fullBatchBytes)
-	err := st.file.Tree(st.Table).Walk(func(first uint64, pointers []cow.Pointer) error {
-		defer st.unload()
-		for i, p := range pointers {
-			for j := uint64(0); p.Slot != 0 && j < inodesPerBlock; j++ {
-				if err := s.writeInode(out, (first+uint64(i))*inodesPerBlock+j, scratch); err != nil {
-					return err
-				}
+	return s.stream(w, snapshotVersion, func(out *frameWriter) error {
+		return s.state.file.Tree(s.state.Table).Walk(s.eachInode(func(number uint64, n *inode) error {
+			if n.mode == 0 {
+				return nil
 			}
-		}
-		return nil
+			if out.add(op{kind: opAttr, inode: number, attr: n.attr}); n.isDir() {
+				return out.addNames(number, n)
+			}
+			return n.content.Walk(s.blockWriter(out, number))
+		}))
 	})
+}
+
+// stream writes the first frame and the last, and has body write those between.
+func (s *Snapshot) stream(w io.Writer, version byte, body func(*frameWriter) error) (int64, error) {
+	le, out := binary.LittleEndian, &frameWriter{w: w, scratch: make([]byte, fullBatchBytes)}
+	out.frame(le.AppendUint64(le.AppendUint64([]byte{version}, s.state.Index), s.state.LastInode))
+	err := body(out)
 	if err == nil {
 		out.endBatch()
 		out.frame(le.AppendUint64([]byte{0}, out.batches))
@@ -130,22 +134,39 @@ func (s *Snapshot) WriteTo(w io.Writer) (int64, error) {
 	return out.written, nil
 }
 
-func (s *Snapshot) writeInode(out *frameWriter, number uint64, scratch []byte) error {
-	n, err := s.state.inode(number)
-	if err != nil || n.mode == 0 {
-		return err
-	}
-	out.add(op{kind: opAttr, inode: number, attr: n.attr})
-	if n.isDir() {
-		names, err := n.listing()
-		for name, e := range names {
-			out.add(op{kind: opEntry, inode: number, entry: e, bytes: []byte(name)})
+// eachInode returns a visitor of the inode table's blocks.
+func (s *Snapshot) eachInode(visit func(number uint64, n *inode) error) func(uint64, []cow.Pointer) error {
+	return func(first uint64, pointers []cow.Pointer) error {
+		defer s.state.unload()
+		for i, p := range pointers {
+			for j := uint64(0); p.Slot != 0 && j < inodesPerBlock; j++ {
+				number := (first+uint64(i))*inodesPerBlock + j
+				n, err := s.state.inode(number)
+				if err == nil {
+					err = visit(number, n)
+				}
+				if err != nil {
+					return err
+				}
+			}
 		}
-		return err
+		return nil
 	}
-	return n.content.Walk(func(first uint64, pointers []cow.Pointer) error {
-		block := func(i int) []byte { return scratch[i*blockBytes : (i+1)*blockBytes] }
-		damaged, err := s.state.file.Read(pointers, scratch)
+}
+
+func (f *frameWriter) addNames(number uint64, dir *inode) error {
+	names, err := dir.listing()
+	for name, e := range names {
+		f.add(op{kind: opEntry, inode: number, entry: e, bytes: []byte(name)})
+	}
+	return err
+}
+
+// blockWriter returns a visitor of a file's blocks.
+func (s *Snapshot) blockWriter(out *frameWriter, number uint64) func(uint64, []cow.Pointer) error {
+	return func(first uint64, pointers []cow.Pointer) error {
+		block := func(i int) []byte { return out.scratch[i*blockBytes : (i+1)*blockBytes] }
+		damaged, err := s.state.file.Read(pointers, out.scratch)
 		for j := 0; j < len(damaged) && err == nil; j++ {
 			i := damaged[j]
 			err = s.store.heal(context.Background(), number, first+uint64(i), pointers[i], block(i))
@@ -154,109 +175,10 @@ func (s *Snapshot) writeInode(out *frameWriter, number uint64, scratch []byte) e
 			return err
 		}
 		for i, p := range pointers {
-			if p.Slot != 0 {
+			if p != (cow.Pointer{}) {
 				out.add(op{kind: opBlock, inode: number, block: first + uint64(i), bytes: trimZeros(block(i))})
 			}
 		}
 		return out.err
-	})
-}
-
-func readFrame(r io.Reader) ([]byte, error) {
-	var size uint32
-	if err := binary.Read(r, binary.LittleEndian, &size); err != nil {
-		return nil, fmt.Errorf("read frame: %w", err)
 	}
-	if size <= sumBytes || size > maxBatchBytes {
-		return nil, errBadSnapshot
-	}
-	frame := make([]byte, size)
-	if _, err := io.ReadFull(r, frame); err != nil {
-		return nil, fmt.Errorf("read frame: %w", err)
-	}
-	body, intact := cutSum(frame)
-	if !intact {
-		return nil, errBadSnapshot
-	}
-	return body, nil
-}
-
-// receive builds a snapshot in the empty state st.
-func (st *state) receive(r io.Reader) error {
-	le := binary.LittleEndian
-	header, err := readFrame(r)
-	if err != nil {
-		return err
-	}
-	if header[0] != snapshotVersion || len(header) != snapshotHeaderBytes {
-		return fmt.Errorf("snapshot version %d, but this program reads %d", header[0], snapshotVersion)
-	}
-	st.Index, st.LastInode = le.Uint64(header[1:]), le.Uint64(header[9:])
-	for batches := uint64(0); ; batches++ {
-		frame, err := readFrame(r)
-		if err != nil {
-			return err
-		}
-		if frame[0] == 0 {
-			if len(frame) != 1+8 || le.Uint64(frame[1:]) != batches {
-				return errBadSnapshot
-			}
-			return nil
-		}
-		ops, err := decodeBatch(frame)
-		if err != nil {
-			return err
-		}
-		if err := st.apply(ops); err != nil {
-			return err
-		}
-	}
-}
-
-// Restore durably replaces the store by a snapshot, and leaves it as it was if
-// the stream is bad. It reads no byte past the snapshot's end. Abort any mount first.
-func (s *Store) Restore(r io.Reader) error {
-	if err := s.restore(r); err != nil {
-		return fmt.Errorf("restore volume: %w", err)
-	}
-	return nil
-}
-
-func (s *Store) restore(r io.Reader) error {
-	s.saving.Lock()
-	defer s.saving.Unlock()
-	s.mu.Lock()
-	old, broken := s.state, s.broken
-	s.mu.Unlock()
-	if broken != nil && !errors.Is(broken, ErrCorrupt) {
-		return broken
-	}
-	// Two names take turns, so an interrupted restore leaves at most one stray file.
-	next, err := createState(s.dir, old.Generation^1, s.opts.Reads)
-	if err != nil {
-		return err
-	}
-	var c checkpoint
-	var durable func()
-	if err = next.receive(r); err == nil {
-		c, durable, err = next.freeze()
-	}
-	if err != nil {
-		return errors.Join(err, next.file.Close(), os.Remove(blocksPath(s.dir, next.Generation)))
-	}
-	err = c.write(s.dir, next.file)
-	durable()
-	next.unload()
-
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if old = s.state; old.file != nil {
-		_ = old.file.Close()
-	}
-	s.state, s.savedIndex, s.broken = next, next.Index, err
-	if err != nil {
-		return err // either checkpoint may be on the disk, so both block files stay
-	}
-	_ = os.Remove(blocksPath(s.dir, old.Generation)) // an empty store has none
-	return nil
 }

@@ -18,6 +18,8 @@ type summary struct {
 	UsedBytes  int64           `cbor:"4,keyasint"`
 	Orphans    map[uint64]bool `cbor:"5,keyasint"` // no name, but open when last heard of
 	Generation uint64          `cbor:"6,keyasint"` // the N of blocks.N
+	// Undated is the last index whose blocks do not say when they were born.
+	Undated uint64 `cbor:"20,keyasint,omitempty"`
 }
 
 // state is a volume's inodes over one block file. It is not safe for concurrent use.

@@ -81,27 +81,32 @@ func (s *Store) Apply(index uint64, batch []byte) error {
 	ops, err := decodeBatch(batch)
 	if err == nil {
 		s.Warm()
-		err = s.settled()
-	}
-	if err == nil {
-		err = s.change(func(st *state) (err error) {
-			if index <= st.Index {
-				return nil
-			}
-			if st.file == nil {
-				if st, err = createState(s.dir, 0, s.opts.Reads); err != nil {
-					return err
-				}
-				s.state = st
-			}
-			st.Index = index
-			return st.apply(ops)
-		})
+		err = s.advance(index, func(st *state) error { return st.apply(ops) })
 	}
 	if err != nil {
 		return fmt.Errorf("apply batch %d: %w", index, err)
 	}
 	return nil
+}
+
+// advance makes a change as of an index, unless the store has that index already.
+func (s *Store) advance(index uint64, fn func(*state) error) error {
+	if err := s.settled(); err != nil {
+		return err
+	}
+	return s.change(func(st *state) (err error) {
+		if index <= st.Index {
+			return nil
+		}
+		if st.file == nil {
+			if st, err = createState(s.dir, 0, s.opts.Reads); err != nil {
+				return err
+			}
+			s.state = st
+		}
+		st.Index, st.file.Now = index, uint32(index)
+		return fn(st)
+	})
 }
 
 // Warm starts reading the blocks that recent wakes needed, and returns at once.

@@ -22,7 +22,15 @@ import (
 // can then rest on what was forgotten, and whatever the node acknowledged is in
 // the donor's log or can no longer commit.
 
-const offerInterval = 100 * time.Millisecond
+const (
+	offerInterval = 100 * time.Millisecond
+	// installTime is how long after a copy the entries that follow it are still kept for its receiver.
+	installTime = 5 * time.Second
+)
+
+// MaxDiffEntries bounds how far back a diff reaches. A salvaged log leaps further, since
+// its history may differ from the one that other replicas have applied.
+const MaxDiffEntries = 1 << 31
 
 func (c *Core) offerCopy(to peer.ID) {
 	if c.cfg.MachineLost {
@@ -57,16 +65,22 @@ func (c *Core) paired(other peer.ID) bool {
 type Copy struct {
 	// Vouched ends without an error once the donor may take its machine's snapshot.
 	Vouched *Request
+	// Since, unless 0, is a record of this replica's history that the receiver's machine has applied.
+	Since uint64
 
 	to     peer.ID
 	paired bool
 	term   uint64
 }
 
-// BeginCopy starts a copy for a node that has just asked. EndCopy must follow.
-func (c *Core) BeginCopy(to peer.ID) *Copy {
+// BeginCopy starts a copy for a node that has just asked, and has applied the records up to since.
+// EndCopy must follow.
+func (c *Core) BeginCopy(to peer.ID, since uint64) *Copy {
 	c.copies++
 	cp := &Copy{to: to, paired: c.paired(to), term: c.state.Term}
+	if since <= c.state.Commit && c.state.Commit-since < MaxDiffEntries {
+		cp.Since = since
+	}
 	switch {
 	case !c.state.Members.Has(to):
 		cp.Vouched = Failed(fmt.Errorf("node %v is not a member", to))
@@ -102,10 +116,13 @@ func (c *Core) CopyLog(cp *Copy, snapshotIndex uint64) (wal.Contents, error) {
 	return log, nil
 }
 
-// EndCopy reports that a copy has been sent or given up.
+// BeginPatch keeps the replica loaded while its machine takes a diff. EndCopy must follow.
+func (c *Core) BeginPatch() { c.copies++ }
+
+// EndCopy reports that a copy has been sent, taken or given up.
 func (c *Core) EndCopy() {
 	c.copies--
-	c.activeAt = c.now
+	c.activeAt, c.copiedAt = c.now, c.now
 }
 
 // Merge returns the log that a replica with an intact log of its own keeps when it

@@ -108,7 +108,8 @@ type Core struct {
 	writes    writes
 	applies   applies
 	proposals []*Request // appended and not yet applied, by index
-	copies    int        // being sent
+	copies    int        // being sent or taken
+	copiedAt  time.Time  // when the last one ended
 
 	probing bool // the message just stepped makes Raft look for the end of a follower's log
 	outbox  []Outgoing

@@ -87,7 +87,7 @@ func (c *Core) pursueChange() {
 	_ = c.raft.ProposeConfChange(&next) // a dropped step leaves the caller to its deadline
 }
 
-// filled reports whether a learner has a machine and nearly all of the log.
+// filled reports whether a member has a machine and nearly all of the log.
 func (c *Core) filled(id peer.ID) bool {
 	f := c.reign.followers[id]
 	return !f.needsCopy && f.match >= max(c.state.Members.Index, c.log.base()) &&

@@ -198,7 +198,7 @@ func (c *Core) Checkpointed() {
 	c.applies.checkpointing = nil
 	c.writes.rewrite, c.writes.appended = true, true
 	retainBytes := 8 * c.cfg.RetainBytes
-	if c.copies > 0 {
+	if c.copies > 0 || c.now.Sub(c.copiedAt) < installTime {
 		retainBytes *= 8
 	}
 	c.log.dropThrough(c.retainAfter(retainBytes))

@@ -35,9 +35,15 @@ type List struct {
 // OpenList opens the list that was last checkpointed in dir.
 func OpenList(fsys disk.FS, dir string) (*List, error) {
 	l := &List{fs: fsys, dir: dir}
-	f, err := fsys.Open(filepath.Join(dir, "list"))
+	var err error
+	l.items, err = l.load("list")
+	return l, err
+}
+
+func (l *List) load(name string) (items []Item, err error) {
+	f, err := l.fs.Open(filepath.Join(l.dir, name))
 	if errors.Is(err, fs.ErrNotExist) {
-		return l, nil
+		return nil, nil
 	} else if err != nil {
 		return nil, err
 	}
@@ -46,10 +52,18 @@ func OpenList(fsys disk.FS, dir string) (*List, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := cbor.Unmarshal(data, &l.items); err != nil {
+	if err := cbor.Unmarshal(data, &items); err != nil {
 		return nil, fmt.Errorf("%w: %w", group.ErrDamaged, err)
 	}
-	return l, nil
+	return items, nil
+}
+
+func (l *List) save(name string, items []Item) error {
+	data, err := cbor.Marshal(items)
+	if err != nil {
+		return err
+	}
+	return disk.WriteFile(l.fs, filepath.Join(l.dir, name), data)
 }
 
 // Items returns the records so far.
@@ -78,13 +92,7 @@ func (l *List) Apply(index uint64, record []byte) (any, error) {
 }
 
 // Checkpoint implements group.Machine.
-func (l *List) Checkpoint() error {
-	data, err := cbor.Marshal(l.Items())
-	if err != nil {
-		return err
-	}
-	return disk.WriteFile(l.fs, filepath.Join(l.dir, "list"), data)
-}
+func (l *List) Checkpoint() error { return l.save("list", l.Items()) }
 
 type snapshot struct {
 	io.WriterTo
@@ -92,14 +100,42 @@ type snapshot struct {
 }
 
 // Snapshot implements group.Machine.
-func (l *List) Snapshot() (uint64, group.SnapshotData, error) {
+func (l *List) Snapshot() (uint64, group.SnapshotData, error) { return l.Diff(0) }
+
+func after(items []Item, index uint64) []Item {
+	return slices.DeleteFunc(slices.Clone(items), func(item Item) bool { return item.Index <= index })
+}
+
+// Diff implements group.Patcher.
+func (l *List) Diff(since uint64) (uint64, group.SnapshotData, error) {
 	items := l.Items()
-	data, err := cbor.Marshal(items)
+	data, err := cbor.Marshal(after(items, since))
 	return lastIndex(items), snapshot{bytes.NewReader(data), io.NopCloser(nil)}, err
 }
 
 // Restore implements group.Machine.
 func (l *List) Restore(_ uint64, data io.Reader) error { return cbor.NewDecoder(data).Decode(&l.items) }
+
+// Patch implements group.Patcher.
+func (l *List) Patch(_ uint64, data io.Reader) error {
+	var news []Item
+	if err := cbor.NewDecoder(data).Decode(&news); err != nil {
+		return err
+	}
+	items := l.Items()
+	return l.save("patched", append(items, after(news, lastIndex(items))...))
+}
+
+// Adopt implements group.Patcher.
+func (l *List) Adopt(index uint64) error {
+	items, err := l.load("patched")
+	items = slices.DeleteFunc(items, func(item Item) bool { return item.Index > index })
+	if err != nil || lastIndex(items) != index {
+		return err
+	}
+	l.items = items
+	return l.Checkpoint()
+}
 
 // Close implements group.Machine.
 func (l *List) Close() error { return nil }

@@ -14,9 +14,15 @@ import (
 )
 
 // A copy of a replica travels on a stream of its own. The receiver sends one
-// section, a CopyRequest. The donor sends three: a refusal (empty if it
-// agrees), its log, and its machine's snapshot. A section is a run of pieces
-// (length u32, XXH3 u64, bytes), and ends with an empty piece.
+// section, a CopyRequest. The donor sends three: its answer, its log, and its
+// machine's snapshot or diff. A section is a run of pieces (length u32, XXH3 u64,
+// bytes), and ends with an empty piece.
+
+// The answers. Any other is the text of a refusal, and nothing follows it.
+const (
+	SendingCopy = ""
+	SendingDiff = "\x00diff"
+)
 
 // MaxPieceBytes is the most that one piece of a section holds.
 const MaxPieceBytes = 256 << 10
@@ -28,11 +34,14 @@ type CopyRequest struct {
 	Version int     `cbor:"1,keyasint"`
 	Group   string  `cbor:"2,keyasint"`
 	For     peer.ID `cbor:"3,keyasint"`
+	// Since, if set, is the last record in the receiver's machine, and lets the donor send a diff.
+	Since uint64 `cbor:"4,keyasint,omitempty"`
 }
 
 // WriteCopyRequest begins a copy.
-func WriteCopyRequest(w io.Writer, group string, self peer.ID) error {
-	data, err := cbor.Marshal(CopyRequest{Version: version, Group: group, For: self})
+func WriteCopyRequest(w io.Writer, request CopyRequest) error {
+	request.Version = version
+	data, err := cbor.Marshal(request)
 	if err != nil {
 		return err
 	}

@@ -53,7 +53,7 @@ func TestSectionIsWholeOrAnError(t *testing.T) {
 
 func FuzzCopyRequest(f *testing.F) {
 	var stream bytes.Buffer
-	require.NoError(f, WriteCopyRequest(&stream, "g", 1))
+	require.NoError(f, WriteCopyRequest(&stream, CopyRequest{Group: "g", For: 1}))
 	f.Add(stream.Bytes())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if request, err := ReadCopyRequest(bytes.NewReader(data)); err == nil {

@@ -16,6 +16,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"slices"
 
@@ -45,6 +46,8 @@ var zeros [BlockBytes]byte
 type Pointer struct {
 	Slot uint64 `cbor:"1,keyasint"`
 	Sum  uint64 `cbor:"2,keyasint"`
+	// Born is the File's Now when the block was written. A page is at least as young as all below it.
+	Born uint32 `cbor:"3,keyasint,omitempty"`
 }
 
 // Matches reports whether block is the content that p stands for.
@@ -60,6 +63,9 @@ type Space struct {
 
 // File is the block file.
 type File struct {
+	// Now dates the blocks that are written. It may wrap around.
+	Now uint32
+
 	file  *os.File
 	reads *wait.Calls
 	hot   hotList
@@ -144,6 +150,9 @@ func (f *File) replace(old Pointer, block []byte) (Pointer, error) {
 	slot := old.Slot
 	if !f.fresh.has(slot) {
 		slot = f.used.firstClear(f.lowestFree)
+		if slot > math.MaxUint32 {
+			return Pointer{}, fmt.Errorf("write blocks: %w", unix.EFBIG)
+		}
 		f.lowestFree = slot + 1
 		f.used.set(slot)
 		f.fresh.set(slot)
@@ -157,7 +166,7 @@ func (f *File) replace(old Pointer, block []byte) (Pointer, error) {
 		f.queuedSlot = slot
 	}
 	f.queued = append(append(f.queued, block...), zeros[len(block):]...)
-	return Pointer{Slot: slot, Sum: xxh3.Hash(f.queued[len(f.queued)-BlockBytes:])}, nil
+	return Pointer{Slot: slot, Sum: xxh3.Hash(f.queued[len(f.queued)-BlockBytes:]), Born: f.Now}, nil
 }
 
 func (f *File) release(p Pointer) {

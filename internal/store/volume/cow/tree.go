@@ -1,7 +1,5 @@
 package cow
 
-import "encoding/binary"
-
 const (
 	pointerBytes = 16
 	fanOutBits   = 8
@@ -19,7 +17,7 @@ type Root struct {
 }
 
 // Tree is a sparse array of blocks: a radix tree of pages of 256 Pointers, each
-// a little-endian slot and checksum. Pages load on demand and stay in memory.
+// as Pointer.Append stores it. Pages load on demand and stay in memory.
 type Tree struct {
 	file   *File
 	height uint8
@@ -32,16 +30,9 @@ type page struct {
 	dirty    bool
 }
 
-func (p *page) get(i int) Pointer {
-	b := p.entries[i*pointerBytes:]
-	return Pointer{Slot: binary.LittleEndian.Uint64(b), Sum: binary.LittleEndian.Uint64(b[8:])}
-}
+func (p *page) get(i int) Pointer { return DecodePointer(p.entries[i*pointerBytes:]) }
 
-func (p *page) set(i int, to Pointer) {
-	b := p.entries[i*pointerBytes:]
-	binary.LittleEndian.PutUint64(b, to.Slot)
-	binary.LittleEndian.PutUint64(b[8:], to.Sum)
-}
+func (p *page) set(i int, to Pointer) { to.Append(p.entries[i*pointerBytes:][:0]) }
 
 func (p *page) len() int { return len(p.entries) / pointerBytes }
 
@@ -121,30 +112,35 @@ func (t *Tree) Write(block uint64, content []byte) error {
 
 // Cut drops every block from the given one on.
 func (t *Tree) Cut(from uint64) error {
-	err := t.cut(&t.top, t.height, 0, from)
+	err := t.Punch(from, MaxBlocks)
 	if from == 0 {
 		t.height = 0
 	}
 	return err
 }
 
-func (t *Tree) cut(p *page, level uint8, base, from uint64) error {
+// Punch drops the blocks in [from, to). It counts as a change even where they are holes already.
+func (t *Tree) Punch(from, to uint64) error { return t.cut(&t.top, t.height, 0, from, to) }
+
+func (t *Tree) cut(p *page, level uint8, base, from, to uint64) error {
 	for i := range p.len() {
 		first := base + uint64(i)*span(level)
-		if first+span(level) <= from || p.isHole(i) {
+		if first+span(level) <= from || first >= to {
 			continue
 		}
-		p.dirty = true
+		if p.dirty = true; p.isHole(i) {
+			continue
+		}
 		if level > 0 {
 			child, err := t.child(p, i)
 			if err != nil {
 				return err
 			}
-			if err := t.cut(child, level-1, first, from); err != nil {
+			if err := t.cut(child, level-1, first, from, to); err != nil {
 				return err
 			}
 		}
-		if first >= from {
+		if first >= from && first+span(level) <= to {
 			t.file.release(p.get(i))
 			p.set(i, Pointer{})
 			delete(p.children, i)

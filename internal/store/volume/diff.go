@@ -1,0 +1,150 @@
+package volume
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+
+	"tidewell/internal/store/volume/cow"
+)
+
+// A diff is framed like a snapshot, and brings a replica from any index within its period to the
+// end of it. Every block says when it was born, so the cost is that of what changed. Among its
+// batches are frames of holes: holesMark, then an inode and a stretch of blocks as varints.
+const (
+	diffVersion = 2
+	holesMark   = 0xff
+	tableInode  = 0 // stands for the inode table
+)
+
+// Diff is what has changed in a snapshot since an earlier index.
+type Diff struct {
+	*Snapshot
+	since uint64
+}
+
+// Diff is Snapshot for a replica that has all batches up to since. It fails with
+// errors.ErrUnsupported if the blocks' dates do not reach back that far.
+func (s *Store) Diff(since uint64) (Diff, error) {
+	snap, err := s.Snapshot()
+	if err != nil {
+		return Diff{}, err
+	}
+	since = min(since, snap.state.Index)
+	if since < snap.state.Undated || snap.state.Index-since > math.MaxUint32 {
+		return Diff{}, errors.Join(errors.ErrUnsupported, snap.Close())
+	}
+	return Diff{snap, since}, nil
+}
+
+// WriteTo streams the diff. The stream marks its own end.
+func (d Diff) WriteTo(w io.Writer) (int64, error) {
+	st := d.state
+	period := cow.Period{Since: uint32(d.since), Until: uint32(st.Index)}
+	return d.stream(w, diffVersion, func(out *frameWriter) error {
+		return st.file.Tree(st.Table).Diff(period, d.eachInode(func(number uint64, n *inode) error {
+			if number == 0 || number > st.LastInode {
+				return nil
+			}
+			relisted := n.isDir() && n.content.Changed(period)
+			if n.mode == 0 || relisted {
+				out.add(op{kind: opFree, inode: number})
+			}
+			if n.mode != 0 {
+				out.add(op{kind: opAttr, inode: number, attr: n.attr})
+			}
+			if relisted {
+				return out.addNames(number, n)
+			} else if n.mode == 0 || n.isDir() {
+				return nil
+			}
+			return n.content.Diff(period, d.blockWriter(out, number), out.holeWriter(number))
+		}), out.holeWriter(tableInode))
+	})
+}
+
+func (f *frameWriter) holeWriter(number uint64) func(from, to uint64) error {
+	return func(from, to uint64) error {
+		f.endBatch()
+		f.batch = append(f.batch, holesMark)
+		for _, field := range []uint64{number, from, to} {
+			f.batch = binary.AppendUvarint(f.batch, field)
+		}
+		f.endBatch()
+		return f.err
+	}
+}
+
+// Patch applies a diff whose period includes this store's index, or skips one that it is past. It
+// reads no byte beyond the diff's end. No checkpoint holds a part of it, and after an error
+// the Store must be opened again. Nothing else may be applied meanwhile.
+func (s *Store) Patch(r io.Reader) error {
+	s.saving.Lock()
+	defer s.saving.Unlock()
+	index, lastInode, err := readHeader(r, diffVersion)
+	if err == nil {
+		err = s.patch(r, index, lastInode)
+	}
+	if err != nil {
+		return fmt.Errorf("patch volume: %w", err)
+	}
+	return nil
+}
+
+func (s *Store) patch(r io.Reader, index, lastInode uint64) error {
+	if index <= s.Index() {
+		return readBody(r, func([]byte) error { return nil })
+	}
+	err := s.advance(index, func(st *state) error {
+		st.LastInode = max(st.LastInode, lastInode)
+		_, err := st.flush() // so that the table shows every inode
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	err = readBody(r, func(frame []byte) error {
+		return s.change(func(st *state) error {
+			if frame[0] == holesMark {
+				return st.applyHoles(frame[1:])
+			}
+			return st.applyFrame(frame)
+		})
+	})
+	return s.change(func(*state) error { return err })
+}
+
+func (st *state) applyHoles(fields []byte) error {
+	d := decoder{rest: fields}
+	number, from, to := d.number(maxInodes-1), d.number(cow.MaxBlocks), d.number(cow.MaxBlocks)
+	if d.bad || len(d.rest) > 0 {
+		return errBadSnapshot
+	}
+	if number == tableInode {
+		return st.freeInodes(from, to)
+	}
+	n, err := st.inode(number)
+	if err != nil {
+		return err
+	}
+	st.changed[number] = n
+	return n.content.Punch(from, to)
+}
+
+// freeInodes empties the blocks of the inode table in [from, to).
+func (st *state) freeInodes(from, to uint64) error {
+	for block := from; block < to && block <= st.LastInode/inodesPerBlock; block++ {
+		p, err := st.table.Find(block)
+		for number := block * inodesPerBlock; err == nil && p.Slot != 0 && number < (block+1)*inodesPerBlock; number++ {
+			if number > rootInode && number <= st.LastInode {
+				err = st.applyOne(op{kind: opFree, inode: number})
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return st.table.Punch(from, to)
+}
