@@ -8,10 +8,13 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/alecthomas/kong"
 
+	"tidewell/examples"
 	"tidewell/internal/lab/bench"
 	"tidewell/internal/lab/machine"
 	"tidewell/internal/lab/report"
@@ -20,6 +23,7 @@ import (
 func init() {
 	verbs = append(verbs,
 		kong.DynamicCommand("bench", "Time wakes and other work, and check every answer.", "", &benchVerb{}),
+		kong.DynamicCommand("apps", "Build the apps of bench, for a machine that cannot.", "", &appsVerb{}),
 		kong.DynamicCommand("report", "Pool the results of several bench runs.", "", &reportVerb{}),
 		kong.DynamicCommand("evict", "Keep sleeping stacks out of this machine's page cache, for a bench run from another.", "", &evictVerb{}),
 		kong.Resolvers(kong.ResolverFunc(scenarioDefault)))
@@ -57,6 +61,30 @@ func (v *benchVerb) Run(ctx context.Context) error {
 		results.Print(os.Stdout)
 	}
 	return err
+}
+
+type appsVerb struct {
+	Dir   string   `arg:"" type:"path" help:"A folder for bench's --apps."`
+	Names []string `arg:"" optional:"" help:"Which apps (default: all). Each replaces its folder there."`
+}
+
+func (v *appsVerb) Run(ctx context.Context) error {
+	if len(v.Names) == 0 {
+		v.Names = examples.Names()
+	}
+	for _, name := range v.Names {
+		if !slices.Contains(examples.Names(), name) {
+			return fmt.Errorf("no app %q: use %s", name, strings.Join(examples.Names(), ", "))
+		}
+		dir := filepath.Join(v.Dir, name)
+		if err := os.RemoveAll(dir); err != nil {
+			return err
+		}
+		if err := examples.Unpack(ctx, name, dir); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 type reportVerb struct {

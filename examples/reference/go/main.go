@@ -15,6 +15,7 @@ import (
 	"log"
 	"net/http"
 	"os"
+	"runtime"
 	"strconv"
 	"strings"
 	"time"
@@ -26,19 +27,16 @@ import (
 
 const (
 	routes       = 8
-	fixedRecords = 200
 	recordsPerMB = 1024
 	recordBytes  = 896
-	keyBytes     = 16
 	batchRecords = 1024
 )
-
-type record struct{ key, body string }
 
 type answer struct {
 	Heap   string  `json:"heap,omitempty"`
 	Cache  string  `json:"cache,omitempty"`
 	Row    string  `json:"row,omitempty"`
+	Sum    int     `json:"sum,omitempty"`
 	Nonces []int64 `json:"nonces,omitempty"`
 	Boot   string  `json:"boot"`
 	BootMS int64   `json:"boot_ms"`
@@ -47,7 +45,7 @@ type answer struct {
 type server struct {
 	db      *pgxpool.Pool
 	cache   *redis.Client
-	records []*record
+	records []record
 }
 
 func number(text string) int {
@@ -134,16 +132,22 @@ func (s *server) seed(r *http.Request, _ *answer) error {
 
 func (s *server) visit(r *http.Request, a *answer) error {
 	ctx, query := r.Context(), r.URL.Query()
+	switch query.Get("sweep") {
+	case "collect":
+		runtime.GC()
+	case "read":
+		for _, record := range s.records {
+			a.Sum += record.weight()
+		}
+	}
 	share := len(s.records) / routes
 	part := s.records[number(r.PathValue("route"))*share:][:share]
 	heap := sha1.New()
-	for i := range fixedRecords {
-		fixed := part[(number(query.Get("set"))+i*2654435761)%share]
-		heap.Write([]byte(fixed.key + fixed.body))
+	for i := range number(query.Get("fixed")) {
+		heap.Write(part[(number(query.Get("set"))+i*2654435761)%share].content())
 	}
 	for id := range strings.SplitSeq(query.Get("ids"), ",") {
-		drawn := part[number(id)]
-		heap.Write([]byte(drawn.key + drawn.body))
+		heap.Write(part[number(id)].content())
 	}
 	cached, err := s.cache.Get(ctx, "item:"+query.Get("key")).Bytes()
 	if errors.Is(err, redis.Nil) {
@@ -174,7 +178,7 @@ func main() {
 	s := &server{db: db, cache: redis.NewClient(cacheOptions)}
 	for _, batch := range batches("heap", os.Getenv("HEAP_MB")) {
 		for _, data := range batch {
-			s.records = append(s.records, &record{key: string(data[:keyBytes]), body: string(data[keyBytes:])})
+			s.records = append(s.records, newRecord(data))
 		}
 	}
 	identity := answer{Boot: rand.Text(), BootMS: time.Since(started).Milliseconds()}

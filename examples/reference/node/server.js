@@ -2,15 +2,19 @@
 'use strict';
 const crypto = require('node:crypto');
 const http = require('node:http');
+const v8 = require('node:v8');
+const vm = require('node:vm');
 const Redis = require('ioredis');
 const { Pool } = require('pg');
 
 const ROUTES = 8;
-const FIXED_RECORDS = 200;
 const RECORDS_PER_MB = 1024;
 const RECORD_BYTES = 896; // with its object, a record takes about 1 KiB
 const KEY_BYTES = 16;
+const TEXT_WORDS = 160;
 const BATCH = 1024;
+const WORDS = process.env.WORDS.split(' ');
+const { HEAP, ENTRIES } = process.env;
 
 const db = new Pool({ connectionString: process.env.DATABASE_URL });
 const cache = new Redis(process.env.REDIS_URL);
@@ -33,13 +37,37 @@ function* batches(stream, sizeMB) {
   }
 }
 
-/** @type {{id: number, key: string, body: string}[]} */
+/** @typedef {{id: number, key?: string, body?: string, entries?: {name: string, count: number}[]}} Item */
+
+/** @param {number} id @param {Buffer} bytes @returns {Item} */
+function item(id, bytes) {
+  if (HEAP === 'objects') {
+    const entry = (_, i) => ({ name: [WORDS[bytes[4 * i]], WORDS[bytes[4 * i + 1]]].join('-'), count: bytes.readUInt16BE(4 * i + 2) });
+    return { id, entries: Array.from({ length: Number(ENTRIES) }, entry) };
+  }
+  if (HEAP === 'text') {
+    let text = WORDS[bytes[0]];
+    for (let i = 1; i < TEXT_WORDS; i++) text += ` ${WORDS[bytes[i]]}`;
+    bytes = Buffer.from(text, 'latin1');
+  }
+  return { id, key: bytes.toString('latin1', 0, KEY_BYTES), body: bytes.toString('latin1', KEY_BYTES) };
+}
+
+/** @param {Item} record @returns {string[]} */
+const content = ({ key, body, entries }) => (entries ? entries.map(({ name, count }) => `${name}:${count};`) : [key, body]);
+
+/** @param {Item} record @returns {number} */
+const weight = ({ key, body, entries }) =>
+  entries ? entries.reduce((sum, { name, count }) => sum + count + name.charCodeAt(0), 0) : key.charCodeAt(0) + body.charCodeAt(body.length - 1);
+
+/** @type {Item[]} */
 const records = [];
 for (const batch of batches('heap', process.env.HEAP_MB)) {
-  for (const [id, bytes] of batch) {
-    records.push({ id, key: bytes.toString('latin1', 0, KEY_BYTES), body: bytes.toString('latin1', KEY_BYTES) });
-  }
+  for (const [id, bytes] of batch) records.push(item(id, bytes));
 }
+v8.setFlagsFromString('--expose-gc');
+/** @type {(() => void) | undefined} */
+let collect;
 const boot = crypto.randomUUID();
 const bootMs = process.uptime() * 1000;
 
@@ -73,17 +101,18 @@ async function seed() {
 
 /** @param {number} route @param {URLSearchParams} query @returns {Promise<object>} */
 async function visit(route, query) {
+  if (query.get('sweep') === 'collect') (collect ??= vm.runInNewContext('gc'))();
+  const sum = query.get('sweep') === 'read' ? records.reduce((total, record) => total + weight(record), 0) : 0;
   const share = records.length / ROUTES;
-  const fixed = Array.from({ length: FIXED_RECORDS }, (_, i) => (Number(query.get('set')) + i * 2654435761) % share);
+  const fixed = Array.from({ length: Number(query.get('fixed')) }, (_, i) => (Number(query.get('set')) + i * 2654435761) % share);
   const heap = crypto.createHash('sha1');
   for (const id of fixed.concat(query.get('ids').split(',').map(Number))) {
-    const record = records[route * share + id];
-    heap.update(record.key, 'latin1').update(record.body, 'latin1');
+    for (const text of content(records[route * share + id])) heap.update(text, 'latin1');
   }
   const cached = await cache.getBuffer(`item:${query.get('key')}`);
   const { rows } = await db.query('SELECT body FROM items WHERE id = $1', [query.get('row')]);
   await db.query('INSERT INTO visits (nonce) VALUES ($1)', [query.get('nonce')]);
-  return { heap: heap.digest('hex'), cache: digest(cached), row: digest(rows[0].body), boot, boot_ms: bootMs };
+  return { heap: heap.digest('hex'), cache: digest(cached), row: digest(rows[0].body), sum, boot, boot_ms: bootMs };
 }
 
 /** @param {URL} url @returns {Promise<object | undefined>} */

@@ -1,8 +1,12 @@
 """The reference app, on Debian's Python packages. ../README.md describes it."""
 
+import functools
+import gc
 import hashlib
 import json
+import operator
 import os
+import struct
 import time
 import uuid
 from collections.abc import Callable, Iterator
@@ -15,14 +19,16 @@ import redis
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
 ROUTES = 8
-FIXED_RECORDS = 200
 RECORDS_PER_MB = 1024
 RECORD_BYTES = 896
 KEY_BYTES = 16
+TEXT_WORDS = 160
 BATCH = 1024
+WORDS = os.environ["WORDS"].split()
+ENTRY_BYTES = 4 * int(os.environ["ENTRIES"])
+HEAP = os.environ["HEAP"]
 
 started = time.monotonic()
-db = psycopg2.pool.ThreadedConnectionPool(1, 8, os.environ["DATABASE_URL"])
 cache = redis.Redis.from_url(os.environ["REDIS_URL"])
 
 
@@ -30,6 +36,37 @@ cache = redis.Redis.from_url(os.environ["REDIS_URL"])
 class Record:
     key: bytes
     body: bytes
+
+    def content(self) -> bytes:
+        return self.key + self.body
+
+    def weight(self) -> int:
+        return self.key[0] + self.body[-1]
+
+
+@dataclass(slots=True)
+class Entry:
+    name: str
+    count: int
+
+
+@dataclass(slots=True)
+class Nested:
+    entries: list[Entry]
+
+    def content(self) -> bytes:
+        return "".join(f"{entry.name}:{entry.count};" for entry in self.entries).encode()
+
+    def weight(self) -> int:
+        return sum(entry.count + ord(entry.name[0]) for entry in self.entries)
+
+
+def record(data: bytes) -> Record | Nested:
+    if HEAP == "objects":
+        return Nested([Entry(f"{WORDS[a]}-{WORDS[b]}", count) for a, b, count in struct.iter_unpack(">BBH", data[:ENTRY_BYTES])])
+    if HEAP == "text":
+        data = " ".join(operator.itemgetter(*data[:TEXT_WORDS])(WORDS)).encode()
+    return Record(data[:KEY_BYTES], data[KEY_BYTES:])
 
 
 def batches(stream: str, size_mb: str) -> Iterator[list[tuple[int, bytes]]]:
@@ -41,11 +78,18 @@ def batches(stream: str, size_mb: str) -> Iterator[list[tuple[int, bytes]]]:
         yield [(first + i, data[i * RECORD_BYTES : (i + 1) * RECORD_BYTES]) for i in range(BATCH)]
 
 
-records = [Record(b[:KEY_BYTES], b[KEY_BYTES:]) for batch in batches("heap", os.environ["HEAP_MB"]) for _, b in batch]
+records = [record(data) for batch in batches("heap", os.environ["HEAP_MB"]) for _, data in batch]
 identity = {"boot": str(uuid.uuid4()), "boot_ms": (time.monotonic() - started) * 1000}
 
 
+@functools.cache
+def pool() -> psycopg2.pool.ThreadedConnectionPool:
+    """Made on first use, so that each forked worker has its own."""
+    return psycopg2.pool.ThreadedConnectionPool(1, 8, os.environ["DATABASE_URL"])
+
+
 def sql(statement: str, *args: Any) -> list[tuple[Any, ...]]:
+    db = pool()
     connection = db.getconn()
     try:
         connection.autocommit = True
@@ -78,16 +122,18 @@ def seed() -> dict[str, Any]:
 
 
 def visit(route: int, query: dict[str, str]) -> dict[str, Any]:
+    if query.get("sweep") == "collect":
+        gc.collect()
+    total = sum(each.weight() for each in records) if query.get("sweep") == "read" else 0
     share = len(records) // ROUTES
-    fixed = [(int(query["set"]) + i * 2654435761) % share for i in range(FIXED_RECORDS)]
+    fixed = [(int(query["set"]) + i * 2654435761) % share for i in range(int(query["fixed"]))]
     heap = hashlib.sha1()
     for number in fixed + [int(drawn) for drawn in query["ids"].split(",")]:
-        record = records[route * share + number]
-        heap.update(record.key + record.body)
+        heap.update(records[route * share + number].content())
     cached = cache.get(f"item:{query['key']}")
     [(body,)] = sql("SELECT body FROM items WHERE id = %s", int(query["row"]))
     sql("INSERT INTO visits (nonce) VALUES (%s)", int(query["nonce"]))
-    return {"heap": heap.hexdigest(), "cache": digest(cached), "row": digest(body), **identity}
+    return {"heap": heap.hexdigest(), "cache": digest(cached), "row": digest(body), "sum": total, **identity}
 
 
 def app(environ: dict[str, Any], start_response: Callable[..., Any]) -> list[bytes]:

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewell/internal/lab/realapp"
 	"tidewell/internal/lab/reference"
 	"tidewell/internal/user/client"
 )
@@ -42,7 +43,7 @@ func (r *run) awake(ctx context.Context) (err error) {
 	}
 	s := stacks[0]
 	r.say("awake: starting the plain programs")
-	p, err := startPlain(ctx, r.Dir, s.runtime, s.data)
+	p, err := startPlain(ctx, r.Dir, s.data)
 	defer func() { err = errors.Join(err, p.stop()) }()
 	if err != nil {
 		return err
@@ -52,7 +53,7 @@ func (r *run) awake(ctx context.Context) (err error) {
 	theirs.shell = func(ctx context.Context, script string) ([]byte, error) {
 		return p.command(ctx, script).CombinedOutput()
 	}
-	if _, err := send(ctx, newConnections, http.MethodPost, p.proxy, s.host, "/seed", nil); err != nil {
+	if _, err := send(ctx, newConnections, p.proxy, s.host, realapp.Request{Method: http.MethodPost, Path: "/seed"}); err != nil {
 		return err
 	}
 	if err := r.idle(ctx, s, 0); err != nil {
@@ -134,7 +135,7 @@ func rateIn(script, pattern string) func(context.Context, side) (float64, error)
 }
 
 func (s side) call(ctx context.Context, method, path string) (reference.Answer, error) {
-	resp, err := send(ctx, keptConnections, method, s.proxy(), s.host, path, nil)
+	resp, err := send(ctx, keptConnections, s.proxy(), s.host, realapp.Request{Method: method, Path: path})
 	if err != nil {
 		return reference.Answer{}, err
 	}
@@ -147,7 +148,7 @@ func ping(ctx context.Context, s side) error {
 }
 
 func checkedVisit(ctx context.Context, s side) error {
-	visit := usualVisit(s.data)
+	visit := s.data.Draw(0, usualFresh)
 	answer, err := s.call(ctx, http.MethodPost, visit.Path())
 	if err != nil {
 		return err

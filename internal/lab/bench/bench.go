@@ -1,5 +1,5 @@
 // Package bench measures a cluster from outside, as its users would: it deploys
-// reference stacks, puts them to sleep, and times and checks every answer.
+// stacks, puts them to sleep, and times and checks every answer.
 // docs/performance.md describes the scenarios and the rules that they keep.
 package bench
 
@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewell/internal/lab/machine"
+	"tidewell/internal/lab/reference"
 	"tidewell/internal/lab/report"
 	"tidewell/internal/user/client"
 	"tidewell/internal/wait"
@@ -27,7 +28,7 @@ import (
 // Config is the command line of a run. Results of different versions are
 // compared with it, so flags keep their names and meanings.
 type Config struct {
-	Scenarios []string `arg:"" optional:"" help:"What to run: lone, unseen, peers, storm (the default four), kept, slow-disk, burst, failover, cold, awake, sleep, idle, verbs; or one of cycle and small, which have defaults of their own."`
+	Scenarios []string `arg:"" optional:"" help:"What to run: lone, unseen, peers, storm (the default four), kept, slow-disk, burst, failover, cold, awake, sleep, idle, verbs; or one of cycle, small, sweep and variety, which have defaults of their own."`
 	Quick     bool     `help:"Cut a scenario that has defaults of its own down to under three minutes."`
 
 	Binary    string   `group:"Cluster" type:"path" help:"The tidewell program (default: the one beside this)."`
@@ -48,11 +49,14 @@ type Config struct {
 	Stacks   int      `group:"Stacks" default:"8" help:"How many stacks have those sizes. The rest of a storm or burst are light."`
 	Lighter  int      `group:"Stacks" default:"16" help:"How many times smaller a light stack is."`
 	Sleepers int      `group:"Stacks" default:"100" help:"How many tiny stacks the idle scenario adds. Each takes about 150 MB."`
-	Runtimes []string `group:"Stacks" default:"node,python,go" enum:"node,python,go" help:"The apps to mix: node, python, go."`
+	Runtimes []string `group:"Stacks" default:"node,python,go" help:"The apps to mix: redmine, miniflux, gitea, or the reference app in node, python, go, java or ruby. Add -text or -objects for such a heap, and then -forked for workers in python or ruby."`
+	Apps     string   `group:"Stacks" type:"path" placeholder:"DIR" help:"Take the apps from where 'tidelab apps' built them (default: build them now)."`
 
 	Wakes     int           `group:"Load" default:"1000" help:"Wakes for each scenario. Cold boots and whole-image loads get a twentieth."`
 	Idle      time.Duration `group:"Load" default:"15s" help:"How long a stack idles before each sleep. After 10s Node's pool has closed its connections. A new stack idles 5 times as long."`
 	Rest      time.Duration `group:"Load" default:"1s" help:"The least time that a stack sleeps."`
+	OwnTimer  bool          `group:"Load" negatable:"" help:"Stacks fall asleep by themselves after --idle, and are not told to."`
+	LongRest  time.Duration `group:"Load" help:"After each storm a few stacks sit out the next ones for this long."`
 	Train     int           `group:"Load" default:"2" help:"Unmeasured wakes of each stack before a scenario."`
 	HotWakes  int           `group:"Load" default:"40" help:"Wakes that a hot node takes in one storm."`
 	Window    time.Duration `group:"Load" default:"12s" help:"How long a storm lasts; 40% of its wakes land in the first second. 60s is gentler."`
@@ -70,6 +74,7 @@ var scenarios = map[string]func(*run, context.Context) error{
 	"lone": (*run).lone, "unseen": (*run).unseen, "kept": (*run).kept, "peers": (*run).peers, "cold": (*run).cold,
 	"sleep": (*run).sleep, "storm": (*run).storm, "slow-disk": (*run).slowDisk, "failover": (*run).failover, "burst": (*run).burst,
 	"awake": (*run).awake, "idle": (*run).idleCost, "verbs": (*run).verbs, "cycle": (*run).cycle, "small": (*run).small,
+	"sweep": (*run).sweep, "variety": (*run).variety,
 }
 
 // Validate checks the flags, and is called by the command-line parser.
@@ -93,6 +98,17 @@ func (c *Config) Validate() error {
 	if c.Window <= time.Second || c.Follow <= 0 {
 		return fmt.Errorf("--window %v, --follow %v: use more than 1s and more than 0s", c.Window, c.Follow)
 	}
+	for _, runtime := range c.Runtimes {
+		if _, ok := reference.ParseKind(runtime); !ok && !isReal(runtime) {
+			return fmt.Errorf("--runtimes: no app %q: see --help", runtime)
+		}
+		if isReal(runtime) && (slices.Contains(c.Scenarios, "sweep") || slices.Contains(c.Scenarios, "awake")) {
+			return fmt.Errorf("--runtimes %s: sweep and awake need the reference app", runtime)
+		}
+	}
+	if c.OwnTimer && c.Idle < time.Second {
+		return fmt.Errorf("--idle %v: use 1s or more with --own-timer", c.Idle)
+	}
 	if c.Rate <= 0 {
 		return fmt.Errorf("--rate %v: use more than 0", c.Rate)
 	}
@@ -114,7 +130,7 @@ type run struct {
 	began  time.Time
 	stacks []*stack
 	meter  *machine.Meter          // nil unless it is needed and the nodes are this run's own
-	code   map[string]*client.Code // by runtime
+	code   map[string]*client.Code // by program
 
 	mu    sync.Mutex // guards out and shown
 	shown time.Time

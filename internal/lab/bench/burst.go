@@ -52,7 +52,7 @@ func (r *run) wakeAll(ctx context.Context, stacks []*stack, series string) error
 	r.say("%s", series)
 	before, due := r.cost(), time.Now().Add(20*time.Millisecond)
 	err := each(ctx, stacks, len(stacks), func(ctx context.Context, s *stack) error {
-		visit := usualVisit(s.data)
+		visit := usualVisit(s)
 		if err := sleepUntil(ctx, due); err != nil {
 			return err
 		}

@@ -4,15 +4,21 @@ import (
 	"context"
 	"fmt"
 	"math"
-
-	"tidewell/internal/lab/reference"
 )
 
 // crowd returns trained stacks for a storm.
 func (r *run) crowd(ctx context.Context) ([]*stack, error) {
+	stacks, err := r.newCrowd(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return stacks, r.train(ctx, stacks, r.Idle, pageLoad)
+}
+
+func (r *run) newCrowd(ctx context.Context) ([]*stack, error) {
 	specs := r.crowdSpecs()
 	r.report.AddNote(describeStacks(fmt.Sprintf("storms of %v, then %v requests/s a stack", r.Window, r.Rate), specs))
-	return r.trained(ctx, specs)
+	return r.provide(ctx, specs)
 }
 
 func (r *run) crowdSpecs() (specs []spec) {
@@ -37,8 +43,6 @@ func (r *run) trained(ctx context.Context, specs []spec) ([]*stack, error) {
 	}
 	return stacks, r.train(ctx, stacks, r.Idle, pageLoad)
 }
-
-func pageLoad(s *stack) []reference.Visit { return someVisits(s, pageLoadRequests) }
 
 // keepHot brings back the stacks that a hot node has handed to their standbys.
 // Each storm would otherwise be easier than the last.

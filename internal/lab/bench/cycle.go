@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidewell/internal/lab/machine"
+	"tidewell/internal/lab/realapp"
 )
 
 // cycleScore is the cycle scenario's headline.
@@ -70,7 +71,7 @@ func (r *run) processorTime(ctx context.Context) (total time.Duration, err error
 	}
 	for _, addr := range r.Meters {
 		var busy time.Duration
-		resp, err := send(ctx, newConnections, http.MethodGet, addr, addr, "/", nil)
+		resp, err := send(ctx, newConnections, addr, addr, realapp.Request{Path: "/"})
 		if err == nil {
 			busy, err = time.ParseDuration(string(resp.body))
 		}

@@ -75,11 +75,11 @@ func (r *run) outliveNode(ctx context.Context, a arrival, how request, died time
 		return err
 	}
 	how.due = died
-	sample := r.wake(ctx, a.stack, how, usualVisit(a.data))
+	sample := r.wake(ctx, a.stack, how, usualVisit(a.stack))
 	// A killed process can keep its sockets open for a while, and what is sent to it then has an unknown outcome.
 	if sample.Miss == report.Failed {
 		r.record("failover: requests that met the dying node", a.stack, sample)
-		sample = r.wake(ctx, a.stack, how, usualVisit(a.data))
+		sample = r.wake(ctx, a.stack, how, usualVisit(a.stack))
 	}
 	r.record("failover: its awake stacks, since its death", a.stack, sample)
 	return ctx.Err()

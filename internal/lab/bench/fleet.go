@@ -8,19 +8,15 @@ import (
 	"io"
 	"maps"
 	"net/url"
-	"os"
-	"path/filepath"
 	"runtime"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
-	"tidewell/examples"
 	"tidewell/internal/app"
 	"tidewell/internal/lab/reference"
 	"tidewell/internal/user/client"
-	"tidewell/internal/user/procfile"
 )
 
 const (
@@ -33,14 +29,19 @@ var setupParallel = min(6, runtime.NumCPU()+1)
 
 // spec is a stack that a scenario needs.
 type spec struct {
-	runtime string
+	runtime string        // one of --runtimes
+	timer   time.Duration // after which it sleeps by itself, or 0 if it sleeps when it is told
 	size    reference.Size
 	home    string // a node's name
 }
 
 // fullSize returns the i-th stack of a pool at the configured size.
 func (r *run) fullSize(i int) spec {
-	return spec{runtime: r.Runtimes[i%len(r.Runtimes)], size: reference.Size{HeapMB: r.HeapMB, DBMB: r.DBMB, CacheMB: r.CacheMB}, home: r.nodes[0].Name}
+	s := spec{runtime: r.Runtimes[i%len(r.Runtimes)], size: reference.Size{HeapMB: r.HeapMB, DBMB: r.DBMB, CacheMB: r.CacheMB}, home: r.nodes[0].Name}
+	if r.OwnTimer {
+		s.timer = r.Idle
+	}
+	return s
 }
 
 func (r *run) lighten(s spec) spec {
@@ -63,7 +64,11 @@ func (r *run) mixed(i int, home string) spec {
 func describeStacks(role string, specs []spec) string {
 	counts := map[string]int{}
 	for _, s := range specs {
-		counts[fmt.Sprintf("%d/%d/%d", s.size.HeapMB, s.size.DBMB, s.size.CacheMB)]++
+		if isReal(s.runtime) {
+			counts[s.runtime]++
+		} else {
+			counts[fmt.Sprintf("%d/%d/%d", s.size.HeapMB, s.size.DBMB, s.size.CacheMB)]++
+		}
 	}
 	text := role + ", stacks by heap/database/cache MB:"
 	for _, size := range slices.Sorted(maps.Keys(counts)) {
@@ -92,7 +97,9 @@ func (r *run) provide(ctx context.Context, specs []spec) ([]*stack, error) {
 	}
 	take(func(s *stack, want spec) bool { return s.spec == want })
 	if r.Keep { // a stack that has moved since is still the one that was made for this
-		take(func(s *stack, want spec) bool { return s.runtime == want.runtime && s.size == want.size })
+		take(func(s *stack, want spec) bool {
+			return s.runtime == want.runtime && s.size == want.size && s.timer == want.timer
+		})
 	}
 	if !r.Keep && len(missing) > 0 {
 		if err := r.destroy(ctx, spare); err != nil {
@@ -100,7 +107,7 @@ func (r *run) provide(ctx context.Context, specs []spec) ([]*stack, error) {
 		}
 	}
 	for _, i := range missing {
-		if _, err := r.upload(ctx, specs[i].runtime); err != nil {
+		if _, err := r.upload(ctx, programOf(specs[i].runtime)); err != nil {
 			return nil, err
 		}
 	}
@@ -108,6 +115,9 @@ func (r *run) provide(ctx context.Context, specs []spec) ([]*stack, error) {
 		start := time.Now()
 		if stacks[i], err = r.deploy(ctx, specs[i]); err == nil {
 			err = r.seed(ctx, stacks[i])
+		}
+		if err == nil {
+			err = r.holdAwake(ctx, stacks[i])
 		}
 		if err == nil {
 			r.progress("made stack %d of %d (%s, %d MB) in %.1fs", i+1, len(specs), specs[i].runtime, specs[i].size.HeapMB, time.Since(start).Seconds())
@@ -133,47 +143,16 @@ func (r *run) destroy(ctx context.Context, doomed []*stack) error {
 	return each(ctx, doomed, setupParallel, func(ctx context.Context, s *stack) error { return r.api.Destroy(ctx, s.name) })
 }
 
-// upload is not safe for concurrent use, unless the runtime has been uploaded before.
-func (r *run) upload(ctx context.Context, runtime string) (*client.Code, error) {
-	if c := r.code[runtime]; c != nil {
-		return c, nil
-	}
-	dir, err := os.MkdirTemp(r.Dir, "app")
-	if err != nil {
-		return nil, err
-	}
-	defer os.RemoveAll(dir)
-	if err := examples.UnpackReference(ctx, runtime, dir); err != nil {
-		return nil, err
-	}
-	c, err := r.uploadFolder(ctx, dir)
-	r.code[runtime] = c
-	return c, err
-}
-
-func (r *run) uploadFolder(ctx context.Context, dir string) (*client.Code, error) {
-	text, err := os.ReadFile(filepath.Join(dir, "Procfile"))
-	if err != nil {
-		return nil, err
-	}
-	commands, err := procfile.Parse(text)
-	if err != nil {
-		return nil, err
-	}
-	digest, err := r.api.UploadFolder(ctx, dir, nil, nil)
-	if err != nil {
-		return nil, fmt.Errorf("upload the app: %w", err)
-	}
-	return &client.Code{Bundle: digest, Web: client.Shell(commands.Web)}, nil
-}
-
 func (r *run) deploy(ctx context.Context, want spec) (*stack, error) {
-	s := &stack{spec: want, name: namePrefix + strings.ToLower(rand.Text()[:8]), data: reference.Data{Size: want.size, Seed: rand.Text()}}
+	s := newStack(namePrefix+strings.ToLower(rand.Text()[:8]), want, rand.Text())
 	env := s.data.Env()
 	env["RUNTIME"] = want.runtime
 	change := client.Change{
-		Code: r.code[want.runtime], SetEnv: env, NoStart: true, Home: want.home,
-		Idle: new(neverIdle), MemoryBytes: new(max(app.DefaultMemoryBytes, int64(want.size.HeapMB)*2<<20+512<<20)),
+		Code: r.code[programOf(want.runtime)], SetEnv: env, NoStart: s.real == nil, Home: want.home, // a real app has tables to make
+		Idle: new(cmp.Or(want.timer, neverIdle)), MemoryBytes: new(max(app.DefaultMemoryBytes, s.data.MemoryBytes())),
+	}
+	if s.real != nil {
+		maps.Copy(env, s.real.Env)
 	}
 	if err := insist(ctx, func() error { _, err := r.api.Deploy(ctx, s.name, change, io.Discard); return err }); err != nil {
 		return nil, fmt.Errorf("deploy %s: %w", s.name, err)
@@ -211,13 +190,15 @@ func (r *run) adopt(ctx context.Context) error {
 		if len(releases) == 0 {
 			continue
 		}
-		env := releases[len(releases)-1].Env
+		last := releases[len(releases)-1]
+		env := last.Env
 		megabytes := func(name string) int { n, _ := strconv.Atoi(env[name]); return n }
 		size := reference.Size{HeapMB: megabytes("HEAP_MB"), DBMB: megabytes("DB_MB"), CacheMB: megabytes("CACHE_MB")}
-		r.stacks = append(r.stacks, &stack{
-			spec: spec{runtime: env["RUNTIME"], size: size}, name: a.Name, data: reference.Data{Size: size, Seed: env["SEED"]},
-			boot: keptBoot, unsure: true,
-		})
+		s := newStack(a.Name, spec{runtime: env["RUNTIME"], size: size}, env["SEED"])
+		if s.boot, s.unsure = keptBoot, true; last.Idle != neverIdle {
+			s.timer = last.Idle
+		}
+		r.stacks = append(r.stacks, s)
 	}
 	return nil
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"tidewell/internal/lab/machine"
-	"tidewell/internal/lab/reference"
 )
 
 func (r *run) lone(ctx context.Context) error {
@@ -17,8 +16,7 @@ func (r *run) lone(ctx context.Context) error {
 
 func (r *run) unseen(ctx context.Context) error {
 	r.headline("unseen")
-	draw := func(d reference.Data) reference.Visit { return d.DrawUnseen(unseenFresh) }
-	return r.takeTurns(ctx, turns{series: "unseen", wakes: r.Wakes, idle: r.Idle, draw: draw})
+	return r.takeTurns(ctx, turns{series: "unseen", wakes: r.Wakes, idle: r.Idle, draw: unseenVisit})
 }
 
 // kept is lone for stacks that fall asleep before their pools close any connection.

@@ -46,7 +46,7 @@ func port(addr string) string {
 }
 
 // startPlain's result must be stopped, also after an error.
-func startPlain(ctx context.Context, parent, runtime string, data reference.Data) (*plain, error) {
+func startPlain(ctx context.Context, parent string, data reference.Data) (*plain, error) {
 	p := &plain{dir: filepath.Join(parent, "plain")}
 	programs, err := service.Programs{}.Find()
 	if err != nil {
@@ -68,7 +68,7 @@ func startPlain(ctx context.Context, parent, runtime string, data reference.Data
 	if err := os.Mkdir(p.dir, 0o755); err != nil {
 		return p, err
 	}
-	if err := examples.UnpackReference(ctx, runtime, p.dir); err != nil {
+	if err := examples.Unpack(ctx, data.Runtime, p.dir); err != nil {
 		return p, err
 	}
 	if err := os.WriteFile(filepath.Join(p.dir, "nginx.conf"), fmt.Appendf(nil, nginxConfig, web, p.proxy), 0o644); err != nil {

@@ -2,10 +2,12 @@ package bench
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"regexp"
 	"strconv"
@@ -13,15 +15,13 @@ import (
 	"sync"
 	"time"
 
-	"tidewell/internal/app"
+	"tidewell/internal/lab/realapp"
 	"tidewell/internal/lab/reference"
 	"tidewell/internal/lab/report"
 	"tidewell/internal/wait"
 )
 
 const (
-	usualFresh     = 32 // freshly drawn records in a request
-	unseenFresh    = 300
 	requestTimeout = 30 * time.Second
 	setupTries     = 5
 	setupTimeout   = 5 * time.Minute
@@ -47,12 +47,13 @@ type response struct {
 	finished time.Time
 }
 
-func send(ctx context.Context, transport http.RoundTripper, method, addr, host, path string, body io.Reader) (response, error) {
-	req, err := http.NewRequestWithContext(ctx, method, "http://"+addr+path, body)
+func send(ctx context.Context, transport http.RoundTripper, addr, host string, what realapp.Request) (response, error) {
+	req, err := http.NewRequestWithContext(ctx, what.Method, "http://"+addr+what.Path, strings.NewReader(what.Body))
 	if err != nil {
 		return response{}, err
 	}
 	req.Host = host
+	maps.Copy(req.Header, what.Header)
 	resp, err := transport.RoundTrip(req)
 	if err != nil {
 		return response{finished: time.Now()}, err
@@ -63,13 +64,13 @@ func send(ctx context.Context, transport http.RoundTripper, method, addr, host, 
 }
 
 // sendUntilAdmitted sends a request once, unless it is refused and a cold start is planned.
-func (r *run) sendUntilAdmitted(ctx context.Context, s *stack, method, path string, how request) (response, error) {
+func (r *run) sendUntilAdmitted(ctx context.Context, s *stack, what realapp.Request, how request) (response, error) {
 	transport := keptConnections
 	if how.wakes {
 		transport = newConnections
 	}
 	for {
-		resp, err := send(ctx, transport, method, r.entryFor(s, how.avoid), s.host, path, nil)
+		resp, err := send(ctx, transport, r.entryFor(s, how.avoid), s.host, what)
 		s.mu.Lock()
 		s.lastUsed = time.Now()
 		s.mu.Unlock()
@@ -84,9 +85,16 @@ func (r *run) sendUntilAdmitted(ctx context.Context, s *stack, method, path stri
 	}
 }
 
+func (resp response) failure() error {
+	if resp.StatusCode != http.StatusOK && resp.StatusCode != http.StatusCreated {
+		return fmt.Errorf("%s: %.200s", resp.Status, strings.TrimSpace(string(resp.body)))
+	}
+	return nil
+}
+
 func (resp response) decode() (answer reference.Answer, err error) {
-	if resp.StatusCode != http.StatusOK {
-		return answer, fmt.Errorf("%s: %.200s", resp.Status, strings.TrimSpace(string(resp.body)))
+	if err := resp.failure(); err != nil {
+		return answer, err
 	}
 	return answer, json.Unmarshal(resp.body, &answer)
 }
@@ -102,72 +110,71 @@ func insist(ctx context.Context, step func() error) (err error) {
 }
 
 // ask sends a request that is not measured.
-func (r *run) ask(ctx context.Context, s *stack, method, path string) (answer reference.Answer, err error) {
+func (r *run) ask(ctx context.Context, s *stack, what realapp.Request) (resp response, err error) {
 	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
 	defer cancel()
-	err = insist(ctx, func() error {
-		resp, err := r.sendUntilAdmitted(ctx, s, method, path, request{wakes: true, mayBoot: true})
-		if err == nil {
-			answer, err = resp.decode()
+	err = insist(ctx, func() (err error) {
+		if resp, err = r.sendUntilAdmitted(ctx, s, what, request{wakes: true, mayBoot: true}); err != nil {
+			return err
 		}
-		return err
+		return resp.failure()
 	})
-	if err != nil {
-		return answer, fmt.Errorf("%s %s of %s: %w", method, path, s.name, err)
+	if err == nil {
+		err = what.Check(resp.body)
 	}
-	return answer, nil
+	if err != nil {
+		return resp, fmt.Errorf("%s %s of %s (%s): %w", cmp.Or(what.Method, http.MethodGet), what.Path, s.name, s.runtime, err)
+	}
+	return resp, nil
+}
+
+func (r *run) askReference(ctx context.Context, s *stack, method, path string) (reference.Answer, error) {
+	resp, err := r.ask(ctx, s, realapp.Request{Method: method, Path: path})
+	if err != nil {
+		return reference.Answer{}, err
+	}
+	return resp.decode()
 }
 
 // visit sends one request and judges the answer.
-func (r *run) visit(ctx context.Context, s *stack, v reference.Visit, how request) report.Sample {
+func (r *run) visit(ctx context.Context, s *stack, v visit, how request) report.Sample {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	resp, err := r.sendUntilAdmitted(ctx, s, http.MethodPost, v.Path(), how)
-	sample := report.Sample{WaitMS: milliseconds(resp.finished.Sub(how.due)), At: how.due, What: s.name}
+	resp, err := r.sendUntilAdmitted(ctx, s, v.Request, how)
+	sample := report.Sample{WaitMS: milliseconds(resp.finished.Sub(how.due)), At: how.due, What: s.name + ", " + v.Route}
 	miss := func(kind report.Miss, detail any) report.Sample {
 		sample.Miss, sample.Detail = kind, fmt.Sprint(detail)
 		return sample
 	}
-	var answer reference.Answer
 	if err == nil {
-		answer, err = resp.decode()
+		err = resp.failure()
 	}
-	// Of several requests at once, only some carry the header that tells of a boot.
-	cacheBooted := err == nil && how.wakes && !how.mayBoot && answer.Cache == "" && r.cacheBooted(ctx, s)
 	s.mu.Lock()
 	if err != nil {
 		s.unsure = true // a part may have crashed
-		s.mu.Unlock()
-		if resp.Response != nil && resp.StatusCode == http.StatusServiceUnavailable {
-			return miss(report.Refused, err)
-		}
+	} else if v.Nonce != 0 {
+		s.acked = append(s.acked, v.Nonce)
+	}
+	s.mu.Unlock()
+	if err != nil && resp.Response != nil && resp.StatusCode == http.StatusServiceUnavailable {
+		return miss(report.Refused, err)
+	} else if err != nil {
 		return miss(report.Failed, err)
 	}
-	origin := resp.Header.Get("Tidewell-Wake")
-	booted := origin == "cold" || cacheBooted || answer.Boot != s.boot
-	s.unsure = s.unsure || booted || how.mayBoot && answer.Cache == ""
-	cacheMayBeEmpty := s.unsure
-	s.boot, s.bootMS, s.acked = answer.Boot, answer.BootMS, append(s.acked, v.Nonce)
-	s.mu.Unlock()
-
 	addTiming(&sample, strings.Join(resp.Header.Values("Server-Timing"), ","))
+	booted, wrong := r.judge(ctx, s, v, resp, how)
 	if booted {
 		sample.Tags = []string{"cold start"}
 	}
-	switch err := s.data.Check(v, answer, cacheMayBeEmpty); {
-	case err != nil:
-		return miss(report.Wrong, err)
+	switch {
+	case wrong != nil:
+		return miss(report.Wrong, wrong)
 	case booted && !how.mayBoot:
 		return miss(report.Cold, r.whyCold(ctx, s))
-	case how.wakes && origin == "" && !how.mayBoot:
+	case how.wakes && resp.Header.Get("Tidewell-Wake") == "" && !how.mayBoot:
 		return miss(report.NotAWake, "no Tidewell-Wake header")
 	}
 	return sample
-}
-
-func (r *run) cacheBooted(ctx context.Context, s *stack) bool {
-	status, err := r.api.Status(ctx, s.name)
-	return err == nil && status.Details[app.Cache].Origin == "cold"
 }
 
 func (r *run) whyCold(ctx context.Context, s *stack) string {
@@ -184,9 +191,20 @@ func (r *run) whyCold(ctx context.Context, s *stack) string {
 	return strings.Join(notes, "; ")
 }
 
-// wake sends some visits at once to a sleeping stack. It lasts as long as the slowest.
-func (r *run) wake(ctx context.Context, s *stack, how request, visits ...reference.Visit) report.Sample {
+// wake is visitAll for a sleeping stack.
+func (r *run) wake(ctx context.Context, s *stack, how request, visits ...visit) report.Sample {
 	how.wakes = true
+	rested := s.unusedFor()
+	sample := r.visitAll(ctx, s, how, visits)
+	sample.Tags, sample.AwakeMS = append(sample.Tags, s.tags()...), s.awakeMS[kindOf(visits)]
+	if r.LongRest > 0 && rested >= r.LongRest {
+		sample.Tags = append(sample.Tags, "after a long rest")
+	}
+	return sample
+}
+
+// visitAll sends some visits at once. It lasts as long as the slowest.
+func (r *run) visitAll(ctx context.Context, s *stack, how request, visits []visit) report.Sample {
 	samples := make([]report.Sample, len(visits))
 	var sending sync.WaitGroup
 	for i, v := range visits {
@@ -209,7 +227,6 @@ func (r *run) wake(ctx context.Context, s *stack, how request, visits ...referen
 	if !woke {
 		all.Miss, all.Detail = report.NotAWake, samples[0].Detail
 	}
-	all.Tags = append(all.Tags, s.tags()...)
 	return all
 }
 

@@ -4,13 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
+	"io"
 	"slices"
 	"sync"
 	"time"
 
 	"tidewell/internal/app"
 	"tidewell/internal/lab/machine"
+	"tidewell/internal/lab/realapp"
 	"tidewell/internal/lab/reference"
 	"tidewell/internal/lab/report"
 )
@@ -26,13 +27,18 @@ const (
 // keptBoot stands for the unknown boot of a stack from an earlier run.
 const keptBoot = "kept"
 
-// stack is one deployed reference stack.
+// stack is one deployed app, with its database and cache.
 type stack struct {
 	spec
 	name, host  string
 	id          app.ID
 	data        reference.Data
-	broughtBack bool // to its home since the last storm, which left it asleep
+	real        *realapp.App       // nil for a reference stack
+	varied      bool               // its routes have footprints of their own
+	awakeMS     map[string]float64 // by kindOf
+	hold        io.Closer          // keeps it awake until its first idle is nearly over
+	restsLong   bool               // after its next or last wake
+	broughtBack bool               // to its home since the last storm, which left it asleep
 
 	mu       sync.Mutex // guards all below
 	boot     string     // of the app that answered last
@@ -43,7 +49,21 @@ type stack struct {
 	acked    []int64 // nonces that no audit has seen yet
 }
 
+func newStack(name string, want spec, seed string) *stack {
+	kind, _ := reference.ParseKind(want.runtime) // a real app has none
+	return &stack{spec: want, name: name, data: reference.Data{Size: want.size, Kind: kind, Seed: seed}, real: realapp.New(want.runtime, seed)}
+}
+
+func (s *stack) unusedFor() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return time.Since(s.lastUsed)
+}
+
 func (s *stack) tags() []string {
+	if s.real != nil {
+		return []string{s.runtime}
+	}
 	return []string{s.runtime, fmt.Sprintf("heap %4d MB", s.size.HeapMB)}
 }
 
@@ -59,19 +79,19 @@ func (s *stack) idleUntil(idle time.Duration) time.Time {
 
 // seed fills the database and cache, starting the stack if need be, and uses the first route.
 func (r *run) seed(ctx context.Context, s *stack) error {
-	answer, err := r.ask(ctx, s, http.MethodPost, "/seed")
+	boot, err := r.fill(ctx, s)
 	if err != nil {
 		return err
 	}
 	s.mu.Lock()
-	if s.boot != keptBoot {
+	if s.boot != keptBoot && s.boot != boot {
 		s.seeded = time.Now()
 	}
-	s.boot, s.unsure = answer.Boot, false
+	s.boot, s.unsure = boot, false
 	s.mu.Unlock()
 	var sample report.Sample
 	_ = insist(ctx, func() error { // only a refusal is repeated
-		if sample = r.visit(ctx, s, s.data.Draw(0, usualFresh), request{due: time.Now()}); sample.Miss == report.Refused {
+		if sample = r.visit(ctx, s, usualVisit(s), request{due: time.Now()}); sample.Miss == report.Refused {
 			return errors.New(sample.Detail)
 		}
 		return nil
@@ -82,20 +102,33 @@ func (r *run) seed(ctx context.Context, s *stack) error {
 	return nil
 }
 
-// idle returns once s has its cache, and has had no request for the given time.
-func (r *run) idle(ctx context.Context, s *stack, idle time.Duration) error {
+// refill seeds a stack again if it may have lost its cache.
+func (r *run) refill(ctx context.Context, s *stack) error {
 	s.mu.Lock()
 	unsure := s.unsure
 	s.mu.Unlock()
 	if unsure {
-		if err := r.seed(ctx, s); err != nil {
-			return err
-		}
+		return r.seed(ctx, s)
+	}
+	return nil
+}
+
+// idle returns once s has its cache, and has had no request for the given time.
+func (r *run) idle(ctx context.Context, s *stack, idle time.Duration) error {
+	if err := r.refill(ctx, s); err != nil {
+		return err
+	}
+	if s.hold != nil {
+		_ = sleepUntil(ctx, s.idleUntil(idle).Add(-s.timer)) // the next one reports an error
+		_, s.hold = s.hold.Close(), nil
 	}
 	return sleepUntil(ctx, s.idleUntil(idle))
 }
 
 func (r *run) seal(ctx context.Context, s *stack) error {
+	if s.timer > 0 {
+		return r.awaitOwnSleep(ctx, s)
+	}
 	if err := insist(ctx, func() error { return r.api.Sleep(ctx, s.name) }); err != nil {
 		return fmt.Errorf("put %s to sleep: %w", s.name, err)
 	}
@@ -148,16 +181,16 @@ func (r *run) audit(ctx context.Context, stacks []*stack) error {
 		if len(s.acked) == 0 {
 			return nil
 		}
-		answer, err := r.ask(ctx, s, http.MethodGet, "/audit")
+		nonces, err := r.committed(ctx, s)
 		if err != nil {
 			return err
 		}
-		slices.Sort(answer.Nonces)
+		slices.Sort(nonces)
 		for _, nonce := range s.acked {
-			at, found := slices.BinarySearch(answer.Nonces, nonce)
+			at, found := slices.BinarySearch(nonces, nonce)
 			if !found {
 				return fmt.Errorf("%s lost the acknowledged row %d", s.name, nonce)
-			} else if at+1 < len(answer.Nonces) && answer.Nonces[at+1] == nonce {
+			} else if at+1 < len(nonces) && nonces[at+1] == nonce {
 				return fmt.Errorf("%s got the request %d twice", s.name, nonce)
 			}
 		}

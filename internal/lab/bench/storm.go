@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"tidewell/internal/lab/machine"
-	"tidewell/internal/lab/reference"
 )
 
 // The Monday storm: of 15,000 wakes on 3,000 nodes, 150 hot nodes take 40 each and the rest share 9,000.
@@ -39,14 +38,6 @@ func harmonic(n int) (sum float64) {
 		sum += 1 / float64(k+1)
 	}
 	return sum
-}
-
-func someVisits(s *stack, count int) []reference.Visit {
-	visits := make([]reference.Visit, count)
-	for i := range visits {
-		visits[i] = s.data.Draw(zipf(reference.Routes), usualFresh)
-	}
-	return visits
 }
 
 // arrival is one stack's part in a storm. Its times count from the storm's start.
@@ -103,11 +94,14 @@ func (r *run) blow(ctx context.Context, stacks []*stack, w weather) error {
 		if err := r.locate(ctx, a.stack); err != nil {
 			return err
 		}
-		if a.savedAt >= 0 {
+		if a.savedAt >= 0 && a.timer == 0 {
 			return r.idle(ctx, a.stack, r.Idle)
 		}
 		return r.putToSleep(ctx, a.stack, r.Idle)
 	})
+	if err == nil {
+		err = r.windTimers(ctx, plan, w.series)
+	}
 	if err == nil { // again, in case a node has touched one since
 		err = each(ctx, plan, setupParallel, func(ctx context.Context, a arrival) error {
 			if a.savedAt >= 0 {
@@ -197,7 +191,7 @@ func (r *run) follow(ctx context.Context, a arrival, how request, series string)
 		}
 		sending.Go(func() {
 			if sample := r.visit(ctx, a.stack, visit, how); ctx.Err() == nil {
-				sample.PhasesMS = nil
+				sample.PhasesMS, sample.Tags = nil, append(sample.Tags, a.runtime)
 				r.record(series, a.stack, sample)
 			}
 		})
@@ -207,13 +201,15 @@ func (r *run) follow(ctx context.Context, a arrival, how request, series string)
 func (r *run) storms(ctx context.Context, stacks []*stack, series string) error {
 	r.headline(series)
 	timeIsUp := r.timeIsUp()
-	for wakes := 0; len(r.StartAt) > 0 || wakes < r.Wakes && !timeIsUp(); wakes += len(stacks) {
+	for wakes := 0; len(r.StartAt) > 0 || wakes < r.Wakes && !timeIsUp(); {
 		if err := r.keepHot(ctx, stacks); err != nil {
 			return err
 		}
-		if err := r.blow(ctx, stacks, weather{series: series}); err != nil {
+		woken := r.takePart(stacks)
+		if err := r.blow(ctx, woken, weather{series: series}); err != nil {
 			return err
 		}
+		wakes += len(woken)
 	}
 	return nil
 }

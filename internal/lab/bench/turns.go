@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewell/internal/lab/reference"
+	"tidewell/internal/lab/report"
 )
 
 // slowShare is how many times fewer wakes the scenarios get in which one takes seconds.
@@ -20,14 +20,14 @@ type turns struct {
 	series string
 	wakes  int
 	idle   time.Duration
-	draw   func(reference.Data) reference.Visit
+	draw   func(*stack) visit
+	// sort names the series of a wake, if not all belong to the same.
+	sort func(*stack, visit, *report.Sample) string
 	// spoil damages a sleeping stack's images, so that it must boot.
 	spoil func(*stack) error
 	// seal replaces run.seal.
 	seal func(context.Context, *stack) error
 }
-
-func usualVisit(d reference.Data) reference.Visit { return d.Draw(0, usualFresh) }
 
 func (r *run) pool(ctx context.Context) ([]*stack, error) {
 	specs := make([]spec, r.Stacks)
@@ -39,7 +39,7 @@ func (r *run) pool(ctx context.Context) ([]*stack, error) {
 }
 
 // train takes stacks through unmeasured wakes, so that their images know their usual routes. It leaves them awake.
-func (r *run) train(ctx context.Context, stacks []*stack, idle time.Duration, visits func(*stack) []reference.Visit) error {
+func (r *run) train(ctx context.Context, stacks []*stack, idle time.Duration, visits func(*stack) []visit) error {
 	r.say("training %d stacks", len(stacks))
 	sealing := make(chan struct{}, setupParallel) // a first sleep writes all of a stack's memory
 	return each(ctx, stacks, len(stacks), func(ctx context.Context, s *stack) error {
@@ -66,7 +66,7 @@ func (r *run) train(ctx context.Context, stacks []*stack, idle time.Duration, vi
 func (r *run) takeTurns(ctx context.Context, t turns) error {
 	stacks, err := r.pool(ctx)
 	if err == nil && t.spoil == nil {
-		err = r.train(ctx, stacks, t.idle, func(s *stack) []reference.Visit { return []reference.Visit{usualVisit(s.data)} })
+		err = r.train(ctx, stacks, t.idle, func(s *stack) []visit { return []visit{usualVisit(s)} })
 	}
 	if err != nil {
 		return err
@@ -147,14 +147,18 @@ func (r *run) wakeAlone(ctx context.Context, s *stack, t turns) error {
 	if err := r.evict(ctx, s); err != nil {
 		return err
 	}
-	visit, before := t.draw(s.data), r.cost()
+	visit, before := t.draw(s), r.cost()
 	sample := r.wake(ctx, s, request{due: time.Now(), mayBoot: t.spoil != nil}, visit)
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	r.recordCost(t.series, r.cost(s).Minus(before), 1)
+	used := r.cost(s).Minus(before)
+	if t.sort != nil {
+		t.series = t.sort(s, visit, &sample)
+	}
+	r.recordCost(t.series, used, 1)
 	r.record(t.series, s, sample)
-	if t.spoil != nil && sample.Miss == "" {
+	if t.spoil != nil && sample.Miss == "" && s.real == nil {
 		r.report.AddFigure("the app's own boot, "+s.runtime, "ms", s.bootMS)
 	}
 	return nil

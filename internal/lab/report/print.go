@@ -63,8 +63,12 @@ func (r *Report) Print(w io.Writer) {
 		fmt.Fprintf(table, "%s\t%s\n", f.Name, f.summary())
 	}
 	_ = table.Flush()
+	awakeHeading := ""
+	if slices.ContainsFunc(r.Series, func(s *Series) bool { return awakeColumns(s.Samples) != "" }) {
+		awakeHeading = "\tawake: p50\tmax\tp99 beyond it"
+	}
 	if len(r.Series) > 0 {
-		fmt.Fprintf(table, "\nwait in ms (~: under %d samples)\tn\tp50\tp90\tp99\tmax\tmisses\n", samplesForP99)
+		fmt.Fprintf(table, "\nwait in ms (~: under %d samples)\tn\tp50\tp90\tp99\tmax\tmisses%s\n", samplesForP99, awakeHeading)
 	}
 	for _, series := range r.Series {
 		series.printRows(table)
@@ -96,7 +100,7 @@ func (f *Figure) summary() string {
 func (s *Series) printRows(w io.Writer) {
 	row := func(name string, samples []Sample) {
 		sum := summarize(samples)
-		fmt.Fprintf(w, "%s\t%d\t%s\t%s\t%s\t%s\t%s\n", name, len(samples), sum.at(50), sum.at(90), sum.p99(), sum.at(100), sum.missed())
+		fmt.Fprintf(w, "%s\t%d\t%s\t%s\t%s\t%s\t%s%s\n", name, len(samples), sum.at(50), sum.at(90), sum.p99(), sum.at(100), sum.missed(), awakeColumns(samples))
 	}
 	row(s.Name, s.Samples)
 	tagged := map[string][]Sample{}
@@ -110,6 +114,21 @@ func (s *Series) printRows(w io.Writer) {
 			row("  "+tag, tagged[tag])
 		}
 	}
+}
+
+// awakeColumns sets samples beside the times of the same requests with no wake, if those are known.
+func awakeColumns(samples []Sample) string {
+	var awake, beyond []Sample
+	for _, sample := range samples {
+		if sample.AwakeMS > 0 {
+			awake = append(awake, Sample{WaitMS: sample.AwakeMS})
+			beyond = append(beyond, Sample{WaitMS: sample.WaitMS - sample.AwakeMS, Miss: sample.Miss})
+		}
+	}
+	if len(awake) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("\t%s\t%s\t%s", summarize(awake).at(50), summarize(awake).at(100), summarize(beyond).p99())
 }
 
 func (s *Series) printPhases(w io.Writer) {

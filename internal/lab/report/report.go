@@ -37,6 +37,7 @@ type Sample struct {
 	// Tags name the subsets of its series that are reported apart.
 	Tags     []string           `json:"tags,omitempty"`
 	PhasesMS map[string]float64 `json:"phases_ms,omitempty"` // from Server-Timing
+	AwakeMS  float64            `json:"awake_ms,omitempty"`  // what the same request took with no wake, if that was timed
 	// ReadMB and Faults are what the images of all parts had cost by the time of a wake's answer.
 	ReadMB float64 `json:"read_mb,omitempty"`
 	Faults int     `json:"faults,omitempty"`

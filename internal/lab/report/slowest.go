@@ -42,6 +42,9 @@ func (s Sample) explain() (text string) {
 			parts = append(parts, fmt.Sprintf("%s %.0f", name, s.PhasesMS[name]))
 		}
 	}
+	if s.AwakeMS > 0 {
+		parts = append(parts, fmt.Sprintf("awake it takes %.0f", s.AwakeMS))
+	}
 	if s.ReadMB > 0 {
 		parts = append(parts, fmt.Sprintf("%s MB read, %d faults", number(s.ReadMB), s.Faults))
 	}
