@@ -24,18 +24,42 @@ const (
 	lockPoll     = 250 * time.Millisecond
 )
 
+// entries is what storage uses of the directory.
+type entries interface {
+	Get(ctx context.Context, key string) (directory.Entry, error)
+	Put(ctx context.Context, key string, value []byte, ifVersion uint64) (uint64, error)
+	Delete(ctx context.Context, key string, ifVersion uint64) error
+	Walk(ctx context.Context, prefix string, visit func(directory.Entry) error) error
+}
+
 // storage is certmagic.Storage on the directory.
 type storage struct {
-	directory *directory.Directory
+	directory entries
 	held      sync.Map // lock name to the version of its entry
 }
 
 func (s *storage) Store(ctx context.Context, key string, value []byte) error {
+	if isSiteKey(key) {
+		if err := s.keepSiteKey(ctx, key); err != nil {
+			return err
+		}
+	}
+	return s.write(ctx, key, value)
+}
+
+func (s *storage) Load(ctx context.Context, key string) ([]byte, error) {
+	if isSiteKey(key) {
+		return s.loadSiteKey(ctx, key)
+	}
+	return s.read(ctx, key)
+}
+
+func (s *storage) write(ctx context.Context, key string, value []byte) error {
 	_, err := s.directory.Put(ctx, filePrefix+key, value, directory.AnyVersion)
 	return err
 }
 
-func (s *storage) Load(ctx context.Context, key string) ([]byte, error) {
+func (s *storage) read(ctx context.Context, key string) ([]byte, error) {
 	entry, err := s.directory.Get(ctx, filePrefix+key)
 	if errors.Is(err, directory.ErrNotFound) {
 		err = fs.ErrNotExist
@@ -45,7 +69,7 @@ func (s *storage) Load(ctx context.Context, key string) ([]byte, error) {
 
 func (s *storage) Delete(ctx context.Context, key string) error {
 	remove := func(entry directory.Entry) error { return s.directory.Delete(ctx, entry.Key, directory.AnyVersion) }
-	if _, err := s.Load(ctx, key); err == nil {
+	if _, err := s.read(ctx, key); err == nil {
 		return remove(directory.Entry{Key: filePrefix + key})
 	}
 	return s.directory.Walk(ctx, filePrefix+key+"/", remove)
