@@ -17,7 +17,7 @@ const retryGap = 20 * time.Millisecond
 
 // ServeHTTP is the entry side.
 func (p *Proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	x := &exchange{w: w, r: r, observe: p.opts.Observe, began: time.Now()}
+	x := &exchange{w: w, r: r, observe: p.opts.Observe, began: time.Now(), connection: r.Header["Connection"]}
 	if r.Method == http.MethodConnect {
 		x.report(x.answer(Invalid, http.StatusMethodNotAllowed, "This is not a forward proxy."))
 		return
@@ -31,19 +31,20 @@ func (p *Proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		x.report(x.answer(Invalid, http.StatusBadRequest, "The request's body did not arrive whole."))
 		return
 	}
+	defer x.watchClient()()
 	hold, cancel := x.hold(holdTime, p.lateness.recent())
 	defer cancel()
 	err := p.deliver(hold, x)
 	if err != nil && isRefusal(err) && x.tooLateToRefuse() && x.rewind() {
 		// The node has stalled. Forwarding the request is the one way left to keep the promise.
-		again, cancel := context.WithTimeout(r.Context(), holdTime)
+		again, cancel := context.WithTimeout(x.r.Context(), holdTime)
 		defer cancel()
 		err = p.deliver(again, x)
 	}
 	if err != nil {
 		outcome := x.fail(err)
 		x.report(outcome)
-		if (outcome == Refused || outcome == Unknown) && r.Context().Err() == nil {
+		if (outcome == Refused || outcome == Unknown) && x.r.Context().Err() == nil {
 			p.failureLog.Do(func() { p.opts.Logger.Warn("request failed", "app", x.name, "outcome", outcome, "error", err) })
 		}
 	}

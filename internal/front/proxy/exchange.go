@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/http"
 	"strings"
@@ -33,13 +34,15 @@ type exchange struct {
 	ask    stack.Ask
 	seated bool // in the lobby
 	// forEntry says that w leads to another node's proxy, not to the client.
-	forEntry bool
-	streamed *streamedBody // nil if the body is held, or there is none
-	offered  bool          // it has gone from an entry to a home
+	forEntry   bool
+	streamed   *streamedBody // nil if the body is held, or there is none
+	connection []string      // the client's Connection header
+	offered    bool          // it has gone from an entry to a home
 
 	wake, timing string
 
 	// On the entry only.
+	client  *client // nil for HTTP/2
 	home    *route.Home
 	observe func(Observation)
 }
@@ -47,26 +50,34 @@ type exchange struct {
 type streamedBody struct {
 	io.ReadCloser
 	ended atomic.Bool
+	atEnd func()
 }
 
 func (b *streamedBody) Read(p []byte) (int, error) {
 	n, err := b.ReadCloser.Read(p)
-	b.ended.Store(err == io.EOF)
+	if err == io.EOF && !b.ended.Swap(true) {
+		b.atEnd()
+	}
 	return n, err
 }
 
 // takeBody makes x.r a copy of the request whose body is ready to be sent.
 func (x *exchange) takeBody() error {
 	r := x.r
-	if r.ContentLength == 0 {
+	if r.ContentLength == 0 && len(r.Trailer) == 0 {
 		return nil
 	}
 	copied := *r // the server goes on using its own
 	x.r = &copied
+	if len(r.Trailer) > 0 {
+		copied.ContentLength = -1 // HTTP/2 can have both, but HTTP/1.1 needs chunks for a trailer
+	}
 	control := http.NewResponseController(x.w)
-	if r.ContentLength < 0 || r.ContentLength > maxHeldBodyBytes {
+	if copied.ContentLength < 0 || copied.ContentLength > maxHeldBodyBytes {
 		_ = control.EnableFullDuplex() // HTTP/2 always is
-		x.streamed = &streamedBody{ReadCloser: r.Body}
+		// The server's has the announced names now, and all fields once the body has ended.
+		copied.Trailer = passedTrailer(r.Trailer, x.connection)
+		x.streamed = &streamedBody{ReadCloser: r.Body, atEnd: func() { maps.Copy(copied.Trailer, passedTrailer(r.Trailer, x.connection)) }}
 		x.r.Body = x.streamed
 		return nil
 	}
@@ -124,6 +135,7 @@ func (x *exchange) relay(ctx context.Context, resp *upstream.Response) error {
 		x.home.Answered()
 	}
 	x.report(Forwarded)
+	x.client.willAnswer(isEventStream(resp.Response))
 	header := x.w.Header()
 	copyResponseHeader(header, resp.Response)
 	if x.wake != "" {
@@ -152,8 +164,12 @@ func (x *exchange) relay(ctx context.Context, resp *upstream.Response) error {
 		// The only way that net/http offers to end a response so that it does not look whole.
 		panic(http.ErrAbortHandler)
 	}
-	for name, values := range resp.Trailer {
-		header[http.TrailerPrefix+name] = values
+	if len(resp.Trailer) > 0 {
+		_ = control.Flush() // or the server gives a short body a Content-Length, which leaves no place for a trailer
+		for name, values := range passedTrailer(resp.Trailer, resp.Header["Connection"]) {
+			delete(header, name) // or the server repeats a header field of that name
+			header[http.TrailerPrefix+name] = values
+		}
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"maps"
 	"net"
 	"net/http"
 	"net/netip"
@@ -39,9 +40,6 @@ func prepareRequest(r *http.Request, trusted []netip.Prefix) {
 	}
 	if wantsTrailers {
 		header["Te"] = []string{"trailers"}
-	}
-	for name := range r.Trailer {
-		header.Add("Trailer", name)
 	}
 
 	scheme, port := "http", "80"
@@ -92,7 +90,21 @@ func copyResponseHeader(to http.Header, resp *http.Response) {
 			to[name] = values
 		}
 	}
-	for name := range resp.Trailer {
-		to.Add("Trailer", name)
+	if len(resp.Trailer) > 0 {
+		to["Trailer"] = slices.Sorted(maps.Keys(passedTrailer(resp.Trailer, connection)))
 	}
+}
+
+// passedTrailer returns the fields of a trailer that go on. Some servers merge them into the header, so
+// they include none that a header would lose, and none that frames, routes or authenticates a message.
+func passedTrailer(trailer http.Header, connection []string) http.Header {
+	passed := http.Header{}
+	for name, values := range trailer {
+		read := asAppsRead(name)
+		if httpguts.ValidHeaderFieldName(name) && httpguts.ValidTrailerHeader(read) &&
+			!ownHeader(read) && !describesClient(read) && !httpguts.HeaderValuesContainsToken(connection, name) {
+			passed[name] = values
+		}
+	}
+	return passed
 }

@@ -90,6 +90,10 @@ func (p *Proxy) sendToApp(hold context.Context, x *exchange) error {
 
 // isStream reports whether a response may go on for ever.
 func isStream(resp *http.Response) bool {
+	return resp.StatusCode == http.StatusSwitchingProtocols || isEventStream(resp)
+}
+
+func isEventStream(resp *http.Response) bool {
 	kind, _, _ := strings.Cut(resp.Header.Get("Content-Type"), ";")
-	return resp.StatusCode == http.StatusSwitchingProtocols || strings.EqualFold(strings.TrimSpace(kind), "text/event-stream")
+	return strings.EqualFold(strings.TrimSpace(kind), "text/event-stream")
 }

@@ -82,7 +82,7 @@ func writeHeader(w *bufio.Writer, req *http.Request) {
 	}
 	writeStrings(w, req.Method, " ", target, " HTTP/1.1\r\nHost: ", req.Host, "\r\n")
 	for name, values := range req.Header {
-		if name != "Content-Length" {
+		if name != "Content-Length" && name != "Host" { // HTTP/2 leaves a host field among the others
 			for _, value := range values {
 				writeStrings(w, name, ": ", value, "\r\n")
 			}
@@ -91,6 +91,9 @@ func writeHeader(w *bufio.Writer, req *http.Request) {
 	switch {
 	case req.ContentLength < 0:
 		writeStrings(w, "Transfer-Encoding: chunked\r\n")
+		for name := range req.Trailer {
+			writeStrings(w, "Trailer: ", name, "\r\n")
+		}
 	case req.ContentLength > 0 || req.Method != http.MethodGet && req.Method != http.MethodHead:
 		writeStrings(w, "Content-Length: ", strconv.FormatInt(req.ContentLength, 10), "\r\n")
 	}
