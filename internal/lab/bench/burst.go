@@ -17,7 +17,9 @@ func (r *run) burst(ctx context.Context) error {
 	for wakes := 0; err == nil && wakes < r.Wakes && !timeIsUp(); wakes += len(stacks) {
 		for i := 0; i < len(r.Burst) && err == nil; i++ {
 			if err = r.putAllToSleep(ctx, stacks[:r.Burst[i]]); err == nil {
-				err = r.wakeAll(ctx, stacks[:r.Burst[i]], fmt.Sprint("burst of ", r.Burst[i]))
+				series, before := fmt.Sprint("burst of ", r.Burst[i]), r.cost()
+				err = r.wakeAll(ctx, stacks[:r.Burst[i]], series)
+				r.recordCost(series, r.cost(stacks[:r.Burst[i]]...).Minus(before), r.Burst[i])
 			}
 		}
 	}
@@ -50,8 +52,8 @@ func (r *run) putAllToSleep(ctx context.Context, stacks []*stack) error {
 // wakeAll wakes stacks in one instant.
 func (r *run) wakeAll(ctx context.Context, stacks []*stack, series string) error {
 	r.say("%s", series)
-	before, due := r.cost(), time.Now().Add(20*time.Millisecond)
-	err := each(ctx, stacks, len(stacks), func(ctx context.Context, s *stack) error {
+	due := time.Now().Add(20 * time.Millisecond)
+	return each(ctx, stacks, len(stacks), func(ctx context.Context, s *stack) error {
 		visit := usualVisit(s)
 		if err := sleepUntil(ctx, due); err != nil {
 			return err
@@ -63,6 +65,4 @@ func (r *run) wakeAll(ctx context.Context, stacks []*stack, series string) error
 		r.record(series, s, sample)
 		return ctx.Err()
 	})
-	r.recordCost(series, r.cost(stacks...).Minus(before), len(stacks))
-	return err
 }

@@ -52,7 +52,9 @@ func (r *run) cycle(ctx context.Context) error {
 		}
 		r.report.AddFigure(cycleScore, "ms", milliseconds(last-first)/float64(len(stacks)))
 		if len(r.local) == len(r.nodes) {
-			r.report.AddFigure("cycle: written per wake", "MB", megabytes(r.cost().Minus(disk).WrittenBytes)/float64(len(stacks)))
+			disk = r.cost().Minus(disk)
+			r.report.AddFigure("cycle: read per wake", "MB", megabytes(disk.ReadBytes)/float64(len(stacks)))
+			r.report.AddFigure("cycle: written per wake", "MB", megabytes(disk.WrittenBytes)/float64(len(stacks)))
 		}
 	}
 	return err

@@ -56,7 +56,7 @@ func (r *run) scoreSweep(s *stack, v visit, sample *report.Sample) (series strin
 		streamMS := float64(s.size.HeapMB<<20) / r.report.Machine.ReadMBs / 1000
 		times := (sample.WaitMS - sample.AwakeMS) / streamMS
 		r.report.AddFigure(sweepScore, "×", times)
-		r.report.AddFigure("  "+name, "×", times)
+		r.report.AddFigure("sweep: that ratio for "+name, "×", times)
 	}
 	return "sweep"
 }

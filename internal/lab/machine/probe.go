@@ -88,8 +88,8 @@ func (f *Facts) probeDisk(dir string) error {
 	defer func() { _ = unix.Munmap(aligned) }()
 	_, _ = rand.Read(aligned)
 
-	bandwidth := func(transfer func([]byte, int64) (int, error)) (float64, error) {
-		took, err := median(1, func(int) (err error) {
+	bandwidth := func(passes int, transfer func([]byte, int64) (int, error)) (float64, error) {
+		took, err := median(passes, func(int) (err error) {
 			for i := int64(0); i < probeChunks && err == nil; i++ {
 				_, err = transfer(aligned, i*probeChunkBytes)
 			}
@@ -99,8 +99,8 @@ func (f *Facts) probeDisk(dir string) error {
 	}
 	somePage := func() int64 { return mathrand.Int64N(probeChunks*probeChunkBytes/pageBytes) * pageBytes }
 	var errs [4]error
-	f.WriteMBs, errs[0] = bandwidth(file.WriteAt)
-	f.ReadMBs, errs[1] = bandwidth(file.ReadAt)
+	f.WriteMBs, errs[0] = bandwidth(1, file.WriteAt)
+	f.ReadMBs, errs[1] = bandwidth(5, file.ReadAt) // sweep is judged by this
 	f.PageRead, errs[2] = median(probeRepeats, func(int) error {
 		_, err := file.ReadAt(aligned[:pageBytes], somePage())
 		return err
