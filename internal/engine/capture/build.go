@@ -184,6 +184,9 @@ func (b *program) checkFiles(initPID int) error {
 			return unusable("%s has changed since it was saved", file.Path)
 		}
 	}
+	if err := b.tree.Descriptors.CheckDevices(initPID); err != nil {
+		return unusable("%w", err)
+	}
 	return nil
 }
 

@@ -3,6 +3,7 @@ package capture
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -191,7 +192,14 @@ func (b *program) startTimers(p *process) {
 		}
 	}
 	for _, timer := range p.Timers {
-		b.Call(unix.SYS_TIMER_SETTIME, timer.ID, 0, bytesOf(&timer.Setting)).Allow(unix.ESRCH)
+		flags, setting := 0, timer.Setting
+		// These clocks count the sleep, so the timer is due when it was.
+		savedNs := map[int]int64{unix.CLOCK_REALTIME: b.tree.Descriptors.SavedNanos, unix.CLOCK_BOOTTIME: b.tree.BoottimeNs}[timer.Clock]
+		if savedNs != 0 && (setting[2] != 0 || setting[3] != 0) {
+			due := time.Unix(setting[2], setting[3]).Add(time.Duration(savedNs))
+			flags, setting[2], setting[3] = unix.TIMER_ABSTIME, due.Unix(), int64(due.Nanosecond())
+		}
+		b.Call(unix.SYS_TIMER_SETTIME, timer.ID, flags, bytesOf(&setting)).Allow(unix.ESRCH)
 	}
 }
 

@@ -68,7 +68,8 @@ func (r *Restored) launch() (*os.File, error) {
 	return reports, nil
 }
 
-// clockOffsets returns the settings of a time namespace whose clocks go on from where they were saved.
+// clockOffsets returns the settings of a time namespace like a suspended machine's: the monotonic clock
+// goes on from where it was saved, and the boot clock has counted the sleep.
 func clockOffsets(saved *tree) (string, error) {
 	own, err := nodeClockOffsets()
 	if err != nil {
@@ -79,7 +80,7 @@ func clockOffsets(saved *tree) (string, error) {
 		id      int32
 		name    string
 		savedNs int64
-	}{{unix.CLOCK_MONOTONIC, "monotonic", saved.MonotonicNs}, {unix.CLOCK_BOOTTIME, "boottime", saved.BoottimeNs}} {
+	}{{unix.CLOCK_MONOTONIC, "monotonic", saved.MonotonicNs}, {unix.CLOCK_BOOTTIME, "boottime", saved.BoottimeNs + saved.Descriptors.Slept().Nanoseconds()}} {
 		var now unix.Timespec
 		if err := unix.ClockGettime(clock.id, &now); err != nil {
 			return "", fmt.Errorf("read the %s clock: %w", clock.name, err)

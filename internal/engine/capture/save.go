@@ -93,7 +93,7 @@ func (s *saver) inspect(ctx context.Context, external fdstate.Claimer) (*pager.P
 	if _, err := planFamily(&s.tree); err != nil {
 		return nil, err
 	}
-	objects := fdstate.Tree{UID: s.uid}
+	objects := fdstate.Tree{InitPID: s.init.PID(), UID: s.uid}
 	spaces := make([]pager.Space, len(s.live))
 	for i, p := range s.live {
 		objects.Procs = append(objects.Procs, fdstate.Process{PID: p.pid, NSPID: p.innerID, Maps: p.space.unnamed})

@@ -89,7 +89,7 @@ func TestTimersGoOn(t *testing.T) {
 	require.Equal(t, "timer 3 value 42, hours 5 7", part.Ask(""))
 }
 
-func TestMonotonicClocksSkipTheSleep(t *testing.T) {
+func TestOnlyTheMonotonicClockSkipsTheSleep(t *testing.T) {
 	t.Parallel()
 	part := bootProbe(t, "clocks")
 	read := func() (monotonicMs, boottimeMs, wallMs int64) {
@@ -100,17 +100,17 @@ func TestMonotonicClocksSkipTheSleep(t *testing.T) {
 	for range 2 {
 		const asleep = 500 * time.Millisecond
 		began := time.Now()
-		monotonic, boottime, _ := read()
+		monotonic, boottime, wallBefore := read()
 		part.Sleep()
 		time.Sleep(asleep) // the passing of time is what is tested
 		woken := time.Now().UnixMilli()
 		part.Wake()
 		monotonicAfter, boottimeAfter, wall := read()
 		awakeMs := (time.Since(began) - asleep).Milliseconds() + 2
-		for _, passedMs := range []int64{monotonicAfter - monotonic, boottimeAfter - boottime} {
-			require.GreaterOrEqual(t, passedMs, int64(0))
-			require.LessOrEqual(t, passedMs, awakeMs)
-		}
+		require.GreaterOrEqual(t, monotonicAfter, monotonic)
+		require.LessOrEqual(t, monotonicAfter-monotonic, awakeMs)
+		require.GreaterOrEqual(t, boottimeAfter-boottime, asleep.Milliseconds())
+		require.InDelta(t, wall-wallBefore, boottimeAfter-boottime, float64(awakeMs))
 		require.GreaterOrEqual(t, wall, woken)
 	}
 }

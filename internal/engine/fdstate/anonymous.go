@@ -85,7 +85,7 @@ func readTimer(h held, fd int) (*timer, error) {
 
 // openAnonymous makes a description that needs no other, as descriptor at.
 // Every one of these calls spells O_NONBLOCK and O_CLOEXEC as open does.
-func (s *script) openAnonymous(d *description, cloexec, at int) {
+func (s *script) openAnonymous(d *description, slept time.Duration, cloexec, at int) {
 	flags := d.Flags&unix.O_NONBLOCK | cloexec
 	value := binary.NativeEndian.AppendUint64(nil, d.Value)
 	switch d.Kind {
@@ -112,7 +112,11 @@ func (s *script) openAnonymous(d *description, cloexec, at int) {
 	case kindTimerFD:
 		t := d.Timer
 		s.expect(at, "make timerfd", unix.SYS_TIMERFD_CREATE, t.Clock, flags)
-		spec := unix.ItimerSpec{Interval: unix.NsecToTimespec(t.IntervalNanos), Value: unix.NsecToTimespec(t.ValueNanos)}
+		value := t.ValueNanos
+		if t.Clock == unix.CLOCK_BOOTTIME && value > 0 {
+			value = max(value-slept.Nanoseconds(), 1)
+		}
+		spec := unix.ItimerSpec{Interval: unix.NsecToTimespec(t.IntervalNanos), Value: unix.NsecToTimespec(value)}
 		s.call("arm timerfd", unix.SYS_TIMERFD_SETTIME, at, t.SetFlags, cStruct(spec), 0)
 		if t.Ticks > 0 {
 			s.call("count timerfd", unix.SYS_IOCTL, at, timerSetTicks, cStruct(t.Ticks))

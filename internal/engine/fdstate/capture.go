@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
@@ -16,8 +17,9 @@ import (
 
 // Tree is a frozen process tree whose processes share their namespaces.
 type Tree struct {
-	UID   int       // the tenant; files in /tmp that belong to others are not saved
-	Procs []Process // parents first, without zombies
+	InitPID int       // its stub, as the caller sees it
+	UID     int       // the tenant; files in /tmp that belong to others are not saved
+	Procs   []Process // parents first, without zombies
 }
 
 // Process is one process of a Tree.
@@ -74,14 +76,15 @@ type capturer struct {
 	pipes     map[fileID]int
 	objects   map[fileID]int
 	tempPaths map[fileID]string
-	fuseLinks []string // in /proc, to the files that are open on FUSE mounts
+	onVolumes []volumeFile
 }
 
 // Capture records the kernel state of a frozen tree and leaves it as it was.
 // external may be nil.
 func Capture(tree Tree, external Claimer) (*State, error) {
 	c := &capturer{
-		tree: tree, claimer: external, state: State{Version: stateVersion}, budget: maxContentBytes,
+		tree: tree, claimer: external, state: State{Version: stateVersion, SavedNanos: time.Now().UnixNano(), Linkable: map[int]linkable{}},
+		budget:  maxContentBytes,
 		byInode: map[uint64][]int{}, externals: map[string]int{},
 		pipes: map[fileID]int{}, objects: map[fileID]int{}, tempPaths: map[fileID]string{},
 	}
@@ -104,7 +107,7 @@ func Capture(tree Tree, external Claimer) (*State, error) {
 	}
 	// Inotify goes before /tmp, which may be watched for reads; sockets need the paths found there.
 	steps := []func() error{
-		c.checkFUSEFiles, c.saveEpollWatches, c.saveInotifyWatches, c.saveTemp, c.saveUnixSockets, c.saveMappings, c.saveSysV,
+		c.checkVolumeFiles, c.saveEpollWatches, c.saveInotifyWatches, c.saveTemp, c.saveUnixSockets, c.saveMappings, c.saveSysV,
 	}
 	for _, step := range steps {
 		if err := step(); err != nil {

@@ -2,7 +2,6 @@ package fdstate
 
 import (
 	"fmt"
-	"os"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -25,7 +24,7 @@ func (c *capturer) describeFile(h held, path string, d *description) (err error)
 			d.Kind, d.Path = kindObject, nil
 			d.Index, err = c.saveFUSEObject(h.path(), path, fileID{proc.Device(mount), h.info.Number("ino", 10)})
 		} else {
-			c.fuseLinks = append(c.fuseLinks, h.path())
+			c.onVolumes = append(c.onVolumes, volumeFile{Link: h.path(), Path: d.Path, Flags: d.Flags, Device: proc.Device(mount)})
 		}
 		return err
 	}
@@ -43,6 +42,9 @@ func (c *capturer) describeFile(h held, path string, d *description) (err error)
 	case marked && format == unix.S_IFREG && (mount == nil || mount.FSType != "proc"):
 		d.Kind, d.Path = kindObject, nil
 		d.Index, err = c.saveObject(h.path(), path)
+		if strings.HasSuffix(path, fmt.Sprintf("/#%d%s", st.Ino, proc.DeletedSuffix)) && c.isTempDevice(st.Dev) { // how O_TMPFILE names it
+			c.state.Linkable[d.Index] = linkable{Folder: []byte(mount.Mountpoint), Mode: int(st.Mode &^ unix.S_IFMT)}
+		}
 	case marked || mount == nil:
 		return unsupported("%s, which is open but has no path in the sandbox", path)
 	case mount.FSType == "proc" && isOfLaterThread(path):
@@ -51,6 +53,8 @@ func (c *capturer) describeFile(h held, path string, d *description) (err error)
 		return c.describePipe(h, path, d)
 	case format == unix.S_IFREG && strings.HasPrefix(mount.Options, "ro") && st.Blocks > 0:
 		d.Stamp = stampOf(&st)
+	case format == unix.S_IFREG && c.isTempDevice(st.Dev) && isDatabase(h.path(), d.Flags):
+		return unsupported("the SQLite database %s, which is open outside a volume", path)
 	}
 	return err
 }
@@ -61,28 +65,6 @@ func isOfLaterThread(path string) bool {
 	var pid, tid int
 	_, err := fmt.Sscanf(path, "/proc/%d/task/%d", &pid, &tid)
 	return err == nil && tid != pid
-}
-
-// checkFUSEFiles has the helper make sure of what /proc does not tell: that none
-// of the files open on FUSE mounts is a named pipe.
-func (c *capturer) checkFUSEFiles() error {
-	if _, plain := c.claimer.(dropDeleted); plain || len(c.fuseLinks) == 0 {
-		return nil
-	}
-	_, err := askHelper(helperRequest{Examine: c.fuseLinks})
-	return err
-}
-
-func refusePipes(links []string) error {
-	for _, link := range links {
-		if info, err := os.Stat(link); err != nil {
-			return err
-		} else if info.Mode()&os.ModeNamedPipe != 0 {
-			path, _ := os.Readlink(link)
-			return unsupported("the named pipe %s, which is outside /tmp and /dev/shm", path)
-		}
-	}
-	return nil
 }
 
 func stampOf(st *unix.Stat_t) *stamp {

@@ -5,9 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"syscall"
 
 	"github.com/fxamacker/cbor/v2"
 	"github.com/moby/sys/reexec"
+	"golang.org/x/sys/unix"
+
+	"tidewell/internal/engine/proc"
 )
 
 // The helper is this program run again, to look at files that may be on a FUSE
@@ -17,22 +21,22 @@ const helperName = "tidewell-fdstate"
 func init() { reexec.Register(helperName, runHelper) }
 
 // helperRequest asks for one of three things: an object, the paths of some
-// inodes, or a look at the types of some files.
+// inodes, or a look at the files that are open on volumes.
 type helperRequest struct {
 	Link   string
 	Name   []byte
 	Budget budget
 
-	PID  int
-	Find []watchedInode
-
-	Examine []string
+	PID, UID int // a process of the tree, and its user
+	Find     []watchedInode
+	Examine  []volumeFile
 }
 
 type helperReply struct {
-	Object object
-	Budget budget
-	Paths  [][]byte
+	Object    object
+	Budget    budget
+	Paths     [][]byte
+	Databases []database
 
 	Failure     []byte
 	Unsupported bool
@@ -70,9 +74,9 @@ func runHelper() {
 	case request.Link != "":
 		reply.Object, err = readObject(request.Link, string(request.Name), &reply.Budget)
 	case request.Find != nil:
-		reply.Paths, err = findInodes(request.PID, request.Find)
+		reply.Paths, err = findInodes(request.PID, request.UID, request.Find)
 	default:
-		err = refusePipes(request.Examine)
+		reply.Databases, err = examine(request.PID, request.UID, request.Examine)
 	}
 	if u, ok := errors.AsType[*Unsupported](err); ok {
 		reply = helperReply{Failure: []byte(u.What), Unsupported: true}
@@ -83,4 +87,19 @@ func runHelper() {
 		os.Exit(1)
 	}
 	os.Exit(0)
+}
+
+// enterSandbox gives the helper pid's root folder, and makes tenantMay answer for uid.
+// All else is still done as root.
+func enterSandbox(pid, uid int) error {
+	err := errors.Join(unix.Chroot(proc.Path(pid, "root")), syscall.Setgroups(nil), syscall.Setresgid(uid, 0, 0), syscall.Setresuid(uid, 0, 0))
+	if err != nil {
+		return fmt.Errorf("enter sandbox: %w", err)
+	}
+	return nil
+}
+
+// tenantMay reports whether a rebuild, which runs as the tenant, would get that access to a path.
+func tenantMay(path string, access uint32) bool {
+	return unix.Faccessat2(unix.AT_FDCWD, path, access, unix.AT_SYMLINK_NOFOLLOW) == nil
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -54,7 +55,7 @@ func (c *capturer) saveInotifyWatches() error {
 	if err != nil || len(inodes) == 0 {
 		return err
 	}
-	reply, err := askHelper(helperRequest{PID: c.anyPID(), Find: inodes})
+	reply, err := askHelper(helperRequest{PID: c.anyPID(), UID: c.tree.UID, Find: inodes})
 	for i, path := range reply.Paths {
 		watches[i].Path = path
 	}
@@ -71,9 +72,9 @@ func parseHandle(line string) (handleType int32, handle []byte) {
 	return handleType, handle
 }
 
-// findInodes returns a path in pid's sandbox for each inode. It changes the
-// root folder, so it runs only in the helper.
-func findInodes(pid int, inodes []watchedInode) ([][]byte, error) {
+// findInodes returns, for each inode, a path by which the tenant can watch it. The kernel
+// may name any of a file's hard links, also one that is out of reach. It runs only in the helper.
+func findInodes(pid, uid int, inodes []watchedInode) ([][]byte, error) {
 	mounts, err := proc.Mounts(pid)
 	if err != nil {
 		return nil, err
@@ -82,8 +83,8 @@ func findInodes(pid int, inodes []watchedInode) ([][]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := unix.Chroot(proc.Path(pid, "root")); err != nil {
-		return nil, fmt.Errorf("enter sandbox: %w", err)
+	if err := enterSandbox(pid, uid); err != nil {
+		return nil, err
 	}
 	paths := make([][]byte, len(inodes))
 	missing := map[fileID][]int{}
@@ -97,11 +98,11 @@ func findInodes(pid int, inodes []watchedInode) ([][]byte, error) {
 			missing[id] = append(missing[id], i)
 		}
 	}
-	if len(missing) > 0 {
-		searchTree(missing, paths)
+	for _, m := range mounts {
+		searchMount(m, missing, paths)
 	}
 	if len(missing) > 0 {
-		return nil, unsupported("an inotify watch on a file that has no path in the sandbox")
+		return nil, unsupported("an inotify watch on a file that the program can no longer reach")
 	}
 	return paths, nil
 }
@@ -120,28 +121,33 @@ func pathOfHandle(ownFDs *os.Root, m *mountinfo.Info, in watchedInode) []byte {
 	defer unix.Close(fd)
 	path, err := ownFDs.Readlink(fmt.Sprint(fd))
 	var st unix.Stat_t
-	if err != nil || unix.Lstat(path, &st) != nil || idOf(&st) != (fileID{in.Dev, in.Inode}) {
+	if err != nil || unix.Lstat(path, &st) != nil || idOf(&st) != (fileID{in.Dev, in.Inode}) || !tenantMay(path, unix.R_OK) {
 		return nil
 	}
 	return []byte(path)
 }
 
-// searchTree walks the sandbox until it has met every missing inode.
-func searchTree(missing map[fileID][]int, paths [][]byte) {
-	left := maxSearchEntries
-	_ = filepath.WalkDir("/", func(path string, _ fs.DirEntry, _ error) error {
-		if path == "/proc" || path == "/sys" {
-			return fs.SkipDir
-		}
+// searchMount walks what the tenant can reach of one mount, until no inode of its device is missing.
+func searchMount(m *mountinfo.Info, missing map[fileID][]int, paths [][]byte) {
+	device, left := proc.Device(m), maxSearchEntries
+	wanted := slices.DeleteFunc(slices.Collect(maps.Keys(missing)), func(id fileID) bool { return id.dev != device })
+	found := 0
+	_ = filepath.WalkDir(m.Mountpoint, func(path string, entry fs.DirEntry, _ error) error {
 		var st unix.Stat_t
-		if unix.Lstat(path, &st) == nil {
-			for _, i := range missing[idOf(&st)] {
+		if left--; left == 0 || found == len(wanted) {
+			return fs.SkipAll
+		} else if unix.Lstat(path, &st) != nil {
+			return nil
+		}
+		if id := idOf(&st); id.dev == device && missing[id] != nil && tenantMay(path, unix.R_OK) {
+			for _, i := range missing[id] {
 				paths[i] = []byte(path)
 			}
-			delete(missing, idOf(&st))
+			delete(missing, id)
+			found++
 		}
-		if left--; left == 0 || len(missing) == 0 {
-			return fs.SkipAll
+		if entry != nil && entry.IsDir() && (st.Dev != device || !tenantMay(path, unix.X_OK)) {
+			return fs.SkipDir
 		}
 		return nil
 	})
@@ -155,6 +161,7 @@ func (s *script) addInotifyWatches(fd int, watches []inotifyWatch) {
 			s.call("number inotify watch", unix.SYS_IOCTL, fd, inotifySetNextID, w.ID)
 		}
 		s.expect(w.ID, "watch "+string(w.Path), unix.SYS_INOTIFY_ADD_WATCH, fd, cString(w.Path), int(w.Mask|unix.IN_DONT_FOLLOW))
+		s.needs(w.Path)
 		next = w.ID + 1
 	}
 }

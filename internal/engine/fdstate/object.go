@@ -109,14 +109,21 @@ func readObject(link, name string, b *budget) (object, error) {
 	return o, nil
 }
 
-// openObjects makes each object a memfd, whatever it was before.
+// openObjects makes each object a memfd, unless it may yet get a name.
 func (p *Plan) openObjects() {
-	for _, o := range p.state.Objects {
+	for i, o := range p.state.Objects {
+		unnamed, mayLink := p.state.Linkable[i]
 		fd := p.stage(func(at int) {
-			p.shared.expect(at, "make memfd", unix.SYS_MEMFD_CREATE, cString(o.Name), unix.MFD_ALLOW_SEALING)
+			if mayLink {
+				p.shared.expect(at, "make temporary file", unix.SYS_OPEN, cString(unnamed.Folder), unix.O_TMPFILE|unix.O_RDWR, 0o600)
+			} else {
+				p.shared.expect(at, "make memfd", unix.SYS_MEMFD_CREATE, cString(o.Name), unix.MFD_ALLOW_SEALING)
+			}
 		})
 		p.shared.fill(fd, o.Content)
-		if o.Seals != 0 {
+		if mayLink {
+			p.finish.call("set a temporary file's mode", unix.SYS_FCHMOD, fd, unnamed.Mode)
+		} else if o.Seals != 0 {
 			p.shared.call("seal memfd", unix.SYS_FCNTL, fd, unix.F_ADD_SEALS, o.Seals)
 		}
 	}

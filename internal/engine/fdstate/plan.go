@@ -147,7 +147,7 @@ func (p *Plan) openAlone(s *script, d *description, cloexec, at int) {
 	case kindUDP:
 		s.openUDP(d, cloexec, at)
 	default:
-		s.openAnonymous(d, cloexec, at)
+		s.openAnonymous(d, p.state.Slept(), cloexec, at)
 	}
 	if d.Offset != 0 {
 		s.call("seek in "+string(d.Path), unix.SYS_LSEEK, at, d.Offset, unix.SEEK_SET)

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/moby/sys/reexec"
 	"github.com/stretchr/testify/require"
@@ -86,6 +87,15 @@ func TestStateSurvivesSleeps(t *testing.T) {
 			p.Cycle()
 		}
 	})
+}
+
+func TestTimersCountALongSleep(t *testing.T) {
+	t.Parallel()
+	p := start(t, "test_timers_on_clocks_that_count_the_sleep")
+	p.Sleep()
+	time.Sleep(2 * time.Second) // twice what the scenario lets a timer be off
+	p.Wake()
+	finish(t, p)
 }
 
 func TestCaptureDisturbsNothing(t *testing.T) {

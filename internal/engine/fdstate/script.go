@@ -39,8 +39,11 @@ func (s *script) call(what string, nr uintptr, args ...any) { s.expect(AnyResult
 func (s *script) open(path []byte, flags, at int) {
 	how := cStruct(unix.OpenHow{Flags: uint64(flags &^ creatingFlags), Resolve: unix.RESOLVE_NO_MAGICLINKS})
 	s.expect(at, "open "+string(path), unix.SYS_OPENAT2, unix.AT_FDCWD, cString(path), how, len(how))
-	(*s)[len(*s)-1].Path = string(path)
+	s.needs(path)
 }
+
+// needs says that the last call looks up a path.
+func (s *script) needs(path []byte) { (*s)[len(*s)-1].Path = string(path) }
 
 // reopen makes a new description of the file behind a staged descriptor.
 func (s *script) reopen(fd, flags, at int) {

@@ -37,8 +37,11 @@ func (c *capturer) describeSocket(fd int, d *description) error {
 	return unsupported("a socket of family %d, type %d and protocol %d", family, socketType, protocol)
 }
 
-// describeUDP leaves out unread datagrams: to the program they were lost on the way.
 func describeUDP(fd int, d *description) error {
+	ready := []unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}
+	if _, err := unix.Poll(ready, 0); err == nil && ready[0].Revents&unix.POLLIN != 0 {
+		return busy("an unread UDP datagram")
+	}
 	local, err := unix.Getsockname(fd)
 	if err != nil {
 		return fmt.Errorf("read UDP address: %w", err)

@@ -2,6 +2,7 @@ package fdstate
 
 import (
 	"net/netip"
+	"time"
 
 	"tidewell/internal/engine/sockopt"
 )
@@ -18,6 +19,19 @@ type State struct {
 	Objects      []object      `cbor:"6,keyasint,omitempty"`
 	Temp         []tempEntry   `cbor:"7,keyasint,omitempty"` // parents first
 	IPC          sysV          `cbor:"8,keyasint"`
+
+	// Older images lack the following, and older readers skip them.
+	SavedNanos int64            `cbor:"9,keyasint,omitempty"`  // the wall clock
+	Linkable   map[int]linkable `cbor:"10,keyasint,omitempty"` // by object
+	Databases  []database       `cbor:"11,keyasint,omitempty"`
+}
+
+// Slept returns the time since the capture, or 0 if that is unknown.
+func (s *State) Slept() time.Duration {
+	if s.SavedNanos == 0 {
+		return 0
+	}
+	return max(time.Since(time.Unix(0, s.SavedNanos)), 0)
 }
 
 // table is one process's descriptor table, in ascending order.
@@ -164,6 +178,20 @@ type object struct {
 	Name    []byte
 	Seals   int
 	Content content
+}
+
+// linkable is what else an object needs if O_TMPFILE made it.
+type linkable struct {
+	_      struct{} `cbor:",toarray"`
+	Folder []byte
+	Mode   int
+}
+
+// database is an SQLite database that is open on a volume.
+type database struct {
+	_      struct{} `cbor:",toarray"`
+	Path   []byte
+	Device uint64
 }
 
 // tempEntry is one file, folder, link or node under /tmp or /dev/shm.

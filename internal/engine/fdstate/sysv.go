@@ -62,6 +62,9 @@ func (c *capturer) saveSysV() error {
 				return err
 			}),
 			semaphores.each(func(id ipcIdentity, count int) error {
+				if c.mayUndoSemaphores() {
+					return unsupported("a System V semaphore, in a program that has used SEM_UNDO or has threads")
+				}
 				values := make([]byte, 2*count)
 				ipc.Semaphores = append(ipc.Semaphores, semaphoreSet{Identity: id, Values: values})
 				return errors.Join(semaphores.command(id.ID, semaphoreGetAll, values), c.budget.spend(len(values)))
@@ -72,6 +75,16 @@ func (c *capturer) saveSysV() error {
 				return err
 			}),
 		)
+	})
+}
+
+// mayUndoSemaphores reports whether a process has a list of adjustments for its exit, which cannot be read.
+// A process gets one, if only an empty one, with its first SEM_UNDO or its first thread. The stub has none.
+func (c *capturer) mayUndoSemaphores() bool {
+	const sameUndoList = 6 // KCMP_SYSVSEM
+	return slices.ContainsFunc(c.tree.Procs, func(p Process) bool {
+		order, _, errno := unix.Syscall6(unix.SYS_KCMP, uintptr(p.PID), uintptr(c.tree.InitPID), sameUndoList, 0, 0, 0)
+		return errno != 0 || order != 0
 	})
 }
 

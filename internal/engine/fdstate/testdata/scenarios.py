@@ -13,6 +13,7 @@ import os
 import select
 import signal
 import socket
+import sqlite3
 import struct
 import sys
 import threading
@@ -228,6 +229,49 @@ def test_inotify_and_locks_on_a_volume() -> None:
     watch_and_lock(VOLUME)
 
 
+def test_inotify_on_a_file_with_a_link_out_of_reach() -> None:
+    os.mkdir(VOLUME + "/closed")
+    fd, notify = create(VOLUME + "/watched"), c(libc.inotify_init1(0))
+    os.link(VOLUME + "/watched", VOLUME + "/closed/link")
+    os.chmod(VOLUME + "/closed", 0)
+    watch = c(libc.inotify_add_watch(notify, VOLUME.encode() + b"/watched", IN_MODIFY))
+    pause()
+    os.write(fd, b"y")
+    same(struct.unpack_from("iI", os.read(notify, 4096)), (watch, IN_MODIFY))
+
+
+def test_temporary_file_gets_its_name_later() -> None:
+    fd = os.open("/tmp", os.O_TMPFILE | os.O_WRONLY, 0o440)
+    os.write(fd, b"whole")
+    pause()
+    at_cwd, follow = -100, 0x400
+    c(libc.linkat(at_cwd, b"/proc/self/fd/%d" % fd, at_cwd, b"/tmp/named", follow))
+    same((open("/tmp/named").read(), os.stat("/tmp/named").st_mode & 0o777), ("whole", 0o440))
+
+
+def test_timers_on_clocks_that_count_the_sleep() -> None:
+    hour, absolute, setting = 3600, 1, ctypes.create_string_buffer(32)
+
+    def due(clock: int) -> float:
+        before = time.clock_gettime(clock)
+        _, _, seconds, nanos = struct.unpack("4q", setting.raw)
+        return before + seconds + nanos / 1e9
+
+    timers, deadlines = {}, {clock: int(time.clock_gettime(clock)) + hour for clock in (time.CLOCK_REALTIME, time.CLOCK_BOOTTIME)}
+    for clock, deadline in deadlines.items():
+        timers[clock] = ctypes.c_void_p()
+        c(libc.timer_create(clock, None, ctypes.byref(timers[clock])))
+        c(libc.timer_settime(timers[clock], absolute, struct.pack("4q", 0, 0, deadline, 0), None))
+    fd = c(libc.timerfd_create(time.CLOCK_BOOTTIME, 0))
+    c(libc.timerfd_settime(fd, absolute, struct.pack("4q", 0, 0, deadlines[time.CLOCK_BOOTTIME], 0), None))
+    pause()
+    for clock, deadline in deadlines.items():
+        c(libc.timer_gettime(timers[clock], setting))
+        assert abs(due(clock) - deadline) < 1, (clock, due(clock) - deadline)
+    c(libc.timerfd_gettime(fd, setting))
+    assert abs(due(time.CLOCK_BOOTTIME) - deadlines[time.CLOCK_BOOTTIME]) < 1
+
+
 def test_files_without_names() -> None:
     deleted = [create(folder + "/gone", b"deleted") for folder in ("/tmp", VOLUME)]
     views = [mmap.mmap(fd, 7) for fd in deleted]
@@ -398,6 +442,43 @@ def refuse_many_attributes() -> None:
     for number in range(10):
         os.setxattr(fd, f"user.{number:040}", b"x")
     pause()
+
+
+def refuse_semaphore_that_an_exit_would_undo() -> None:
+    """SEM_UNDO"""
+    undo = 0x1000
+    c(libc.semop(c(libc.semget(0, 1, IPC_CREAT | 0o600)), struct.pack("Hhh", 0, 1, undo), 1))
+    pause()
+
+
+def refuse_file_that_could_not_be_opened_again() -> None:
+    """its permissions no longer allow"""
+    os.open(VOLUME + "/pack", os.O_WRONLY | os.O_CREAT, 0o444)
+    pause()
+
+
+def refuse_database_in_tmp() -> None:
+    """the SQLite database /tmp/db"""
+    with sqlite3.connect("/tmp/db") as db:
+        db.execute("CREATE TABLE t (n)")
+        pause()
+
+
+def refuse_database_on_a_passing_device() -> None:
+    """no device number of its own"""
+    with sqlite3.connect(VOLUME + "/db") as db:
+        db.execute("CREATE TABLE t (n)")
+        pause()
+
+
+def busy_unread_datagram() -> None:
+    """an unread UDP datagram"""
+    inbox = socket.socket(type=socket.SOCK_DGRAM)
+    inbox.bind(("127.0.0.1", 0))
+    inbox.sendto(b"mail", inbox.getsockname())
+    select.select([inbox], [], [])
+    pause()
+    same(inbox.recv(9), b"mail")
 
 
 def busy_file_of_a_thread() -> None:
