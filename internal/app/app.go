@@ -25,12 +25,18 @@ func (id ID) Name() string {
 	return name
 }
 
-// UID returns the user and group that the stack's processes run as. It is the
-// same on every node, because a process image remembers it.
+// Tenants have the upper half of the positive 32-bit uids.
+const firstUID, uidCount = 1 << 30, 1 << 30
+
+// NextUID returns the tenants' uid that follows another.
+func NextUID(uid int) int { return firstUID + (uid+1)%uidCount }
+
+// UID returns the user and group that the stack's processes run as, unless another stack
+// on the node has the same. It is alike on every node, because a program may remember it.
 func (id ID) UID() int {
 	h := fnv.New32a()
 	_, _ = h.Write([]byte(id))
-	return 1<<30 + int(h.Sum32()>>2)
+	return firstUID + int(h.Sum32()>>2)
 }
 
 var namePattern = regexp.MustCompile(`^[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?$`)

@@ -101,7 +101,7 @@ func newStack(t testing.TB, h *Host, bundleDir string) *testStack {
 		ID:        app.NewID("test"),
 		Release:   app.Release{Version: 1, Web: shell("node server.js")},
 		BundleDir: bundleDir,
-		Volume:    func(_ context.Context, part app.Part) (string, error) { return s.volume[part], nil },
+		Volume:    func(_ context.Context, part app.Part, _ int) (string, error) { return s.volume[part], nil },
 		Gate:      func(context.Context) error { return nil },
 		Spend: func(_ context.Context, part app.Part) error {
 			s.spendMu.Lock()

@@ -64,6 +64,7 @@ type Host struct {
 	opts      Options
 	sandboxes *sandbox.Factory
 	logs      *applog.Store
+	uids      *uids
 	outbound  egress.Options // what all stacks' gateways share
 }
 
@@ -80,6 +81,7 @@ func New(opts Options) (*Host, error) {
 	}
 	h := &Host{
 		opts:     opts,
+		uids:     newUIDs(),
 		logs:     applog.NewStore(filepath.Join(opts.Dir, "logs")),
 		outbound: egress.Options{Policy: egress.Policy{Allowed: opts.AllowedRanges, Reserved: opts.ClusterPort}},
 	}

@@ -26,6 +26,9 @@ type Instance struct {
 	spec Spec
 	log  *applog.Log
 
+	uid        int
+	releaseUID func()
+
 	ctx      context.Context // ends at Kill
 	cancel   context.CancelCauseFunc
 	work     sync.WaitGroup // all that Kill waits for; see spawn
@@ -74,6 +77,7 @@ func (h *Host) Start(spec Spec) (*Instance, error) {
 		processes: map[*process]struct{}{},
 	}
 	in.ctx, in.cancel = context.WithCancelCause(context.Background())
+	in.uid, in.releaseUID = h.uids.lease(spec.ID)
 	in.network = sync.OnceValues(in.openNetwork)
 
 	in.mu.Lock()
@@ -202,6 +206,7 @@ func (in *Instance) Kill() {
 			network.close()
 		}
 		in.log.Close()
+		in.releaseUID()
 	})
 }
 

@@ -31,7 +31,7 @@ func (in *Instance) openNetwork() (*network, error) {
 	}
 	opts := link.Options{
 		InNet:    box.Do,
-		UID:      in.spec.ID.UID(),
+		UID:      in.uid,
 		OnWake:   in.wakeByLink,
 		Farewell: map[app.Part][]byte{app.DB: []byte(service.PostgresFarewell), app.Cache: nil},
 	}

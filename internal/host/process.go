@@ -70,7 +70,7 @@ func (in *Instance) newProcess(p program, echo io.Writer) (*process, error) {
 	if err != nil {
 		return nil, err
 	}
-	uid := in.spec.ID.UID()
+	uid := in.uid
 	cell, err := network.box.Claim(sandbox.Tenant{UID: uid, User: p.User, Limits: p.Limits, ImageRoot: p.imageRoot})
 	if err != nil {
 		return nil, err
@@ -100,7 +100,7 @@ func (p *process) attachVolume(ctx context.Context) error {
 	if p.volume == "" {
 		return nil
 	}
-	dir, err := p.in.spec.Volume(ctx, p.volume)
+	dir, err := p.in.spec.Volume(ctx, p.volume, p.in.uid)
 	if err != nil {
 		return fmt.Errorf("mount volume: %w", err)
 	}
@@ -128,7 +128,7 @@ func command(cell *sandbox.Cell, s service.Service, uid int, output *os.File) (s
 
 // boot starts the program and waits until it serves.
 func (p *process) boot(ctx context.Context) error {
-	cmd, err := command(p.cell, p.Service, p.in.spec.ID.UID(), p.output.File)
+	cmd, err := command(p.cell, p.Service, p.in.uid, p.output.File)
 	if err != nil {
 		return err
 	}

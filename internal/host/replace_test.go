@@ -101,9 +101,9 @@ func TestHeldRequestsDoNotStartTheOldVersionAgain(t *testing.T) {
 	s.spec.Release.Web = shell("sleep 1000")
 	var starts atomic.Int64
 	volume := s.spec.Volume
-	s.spec.Volume = func(ctx context.Context, part app.Part) (string, error) {
+	s.spec.Volume = func(ctx context.Context, part app.Part, uid int) (string, error) {
 		starts.Add(1)
-		return volume(ctx, part)
+		return volume(ctx, part, uid)
 	}
 	s.restart()
 	var held errgroup.Group

@@ -92,7 +92,7 @@ func (r *rebuild) run(ctx context.Context, in *Instance, name app.Part, program 
 			Dir:         in.host.ImageDir(in.spec.ID, name),
 			Ref:         sealed.Image,
 			Image:       in.imageOptions(name),
-			UID:         in.spec.ID.UID(),
+			UID:         in.uid,
 			External:    externals{r, name},
 			Eager:       in.host.opts.EagerRestore,
 			MemoryBytes: in.spec.Release.Limits.MemoryBytes, // only the app has workers

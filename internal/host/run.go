@@ -41,7 +41,7 @@ func (in *Instance) Run(ctx context.Context, spec RunSpec) (int, error) {
 		return 0, err
 	}
 	defer proc.close()
-	cmd, err := command(proc.cell, proc.Service, in.spec.ID.UID(), nil)
+	cmd, err := command(proc.cell, proc.Service, in.uid, nil)
 	if err != nil {
 		return 0, err
 	}
@@ -58,7 +58,8 @@ func (in *Instance) Run(ctx context.Context, spec RunSpec) (int, error) {
 
 // Build runs a build command, and fails unless it exits with status 0.
 func (h *Host) Build(ctx context.Context, spec BuildSpec) error {
-	uid := spec.ID.UID()
+	uid, release := h.uids.lease(spec.ID)
+	defer release()
 	err := filepath.WalkDir(spec.Dir, func(path string, _ fs.DirEntry, err error) error {
 		if err != nil {
 			return err

@@ -30,9 +30,9 @@ type Spec struct {
 	Likely []app.Part
 
 	// Volume returns the folder of a durable part's volume, whose root must belong
-	// to ID.UID(). It may block until the epoch is ours, and is called for each
+	// to uid. It may block until the epoch is ours, and is called for each
 	// start of the part.
-	Volume func(context.Context, app.Part) (dir string, err error)
+	Volume func(ctx context.Context, part app.Part, uid int) (dir string, err error)
 	// Sync returns once all that was written to the part's volume is durable. If it
 	// fails, the instance must be killed. It may be nil.
 	Sync func(context.Context, app.Part) error
@@ -120,7 +120,7 @@ type BuildSpec struct {
 	ID      app.ID
 	Release app.Release // for Env and Limits
 	// Dir is the app's folder, which the command may change. Its files belong to
-	// ID.UID() afterwards. It must be a private copy.
+	// the stack's uid afterwards. It must be a private copy.
 	Dir    string
 	Argv   []string
 	Output io.Writer

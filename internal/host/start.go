@@ -237,7 +237,7 @@ func (s *start) loadData(ctx context.Context, proc *process) {
 		if err != nil {
 			return err
 		}
-		uid := s.in.spec.ID.UID()
+		uid := s.in.uid
 		err = image.ReadStream(ctx, s.in.host.ImageDir(s.in.spec.ID, s.name), s.sealed.Image, file, s.in.imageOptions(s.name))
 		return errors.Join(err, file.Chown(uid, uid), file.Close())
 	})

@@ -20,8 +20,8 @@ func (s *session) spec(release app.Release, bundleDir string) host.Spec {
 	return host.Spec{
 		ID: s.id, Release: release, BundleDir: bundleDir, Sealed: s.before.Sealed, Likely: s.likely,
 		Spend: s.spend, Sync: s.flushVolume,
-		Volume: func(ctx context.Context, part app.Part) (string, error) {
-			return s.mountVolume(ctx, part, release.Limits.DiskBytes)
+		Volume: func(ctx context.Context, part app.Part, uid int) (string, error) {
+			return s.mountVolume(ctx, part, uid, release.Limits.DiskBytes)
 		},
 		Gate: func(ctx context.Context) error {
 			s.calledOut.Store(true)
@@ -66,7 +66,7 @@ type lazyMount struct {
 	quotaBytes int64
 }
 
-func (s *session) mountVolume(ctx context.Context, part app.Part, quotaBytes int64) (string, error) {
+func (s *session) mountVolume(ctx context.Context, part app.Part, uid int, quotaBytes int64) (string, error) {
 	// Whoever has the files can change them, and the part's image would not match.
 	if err := s.spend(ctx, part); err != nil {
 		return "", err
@@ -83,7 +83,8 @@ func (s *session) mountVolume(ctx context.Context, part app.Part, quotaBytes int
 			return "", err
 		}
 		mount, err := s.manager.Runner.Mount(store, s.tenure.VolumeLog(part), volume.MountOptions{
-			Dir: fmt.Sprintf("%s.%d.%s", s.id, s.tenure.Epoch(), part), UID: s.id.UID(), QuotaBytes: cmp.Or(lazy.quotaBytes, quotaBytes),
+			Dir: fmt.Sprintf("%s.%d.%s", s.id, s.tenure.Epoch(), part), UID: uid, QuotaBytes: cmp.Or(lazy.quotaBytes, quotaBytes),
+			DeviceName: s.deviceName(part, store),
 		})
 		if err != nil {
 			err = fmt.Errorf("mount %s volume: %w", part, err)

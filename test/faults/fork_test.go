@@ -67,7 +67,7 @@ func requireNoWayOutButTheNode(t *testing.T, p process) {
 	for mount := range strings.Lines(p.file("mounts")) {
 		fields := strings.Fields(mount)
 		if kind, _, _ := strings.Cut(fields[2], "."); strings.HasPrefix(fields[3], "rw") {
-			require.Contains(t, []string{"tmpfs", "proc", "fuse"}, kind, mount)
+			require.Contains(t, []string{"tmpfs", "proc", "fuse", "fuseblk"}, kind, mount)
 		}
 	}
 }

@@ -180,7 +180,7 @@ func (i *instance) Ensure(_ context.Context, name app.Part) error {
 func (p *part) start(name app.Part) (err error) {
 	i, r := p.instance, p.instance.runner
 	if name == app.DB {
-		dir, err := i.spec.Volume(i.ctx, name)
+		dir, err := i.spec.Volume(i.ctx, name, i.spec.ID.UID())
 		if err != nil {
 			return err
 		}

@@ -35,6 +35,7 @@ func helperMain() {
 	nodePID, err := strconv.Atoi(os.Args[len(os.Args)-1])
 	if err == nil {
 		err = unmountAll(mountSource(nodePID))
+		removeIdleDevices()
 	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "unmount a dead node's volumes:", err)
@@ -141,7 +142,9 @@ func syncInode(root int, number uint64) error {
 // unmountAll aborts the mounts of one source. A restarted node may be mounting
 // at the same paths meanwhile, so each is pinned and identified first.
 func unmountAll(source string) error {
-	mounts, err := mountinfo.GetMounts(func(m *mountinfo.Info) (skip, stop bool) { return m.Source != source, false })
+	mounts, err := mountinfo.GetMounts(func(m *mountinfo.Info) (skip, stop bool) {
+		return m.Source != source && m.FSType != "fuseblk."+source, false
+	})
 	for _, m := range mounts {
 		fd, openErr := unix.Open(m.Mountpoint, unix.O_PATH, 0)
 		if openErr != nil {

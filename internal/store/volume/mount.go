@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -32,15 +33,18 @@ type Log interface {
 
 // MountOptions configures Mount.
 type MountOptions struct {
-	Dir        string // the mount point, made if missing, and removed by Abort
-	UID        int    // user and group that own every file
-	QuotaBytes int64  // zero: no limit
+	Dir string // the mount point, made if missing, and removed by Abort
+	UID int    // user and group that own every file
+	// DeviceName, if not empty, gives the files the same device number as in every mount with that name.
+	DeviceName string
+	QuotaBytes int64 // zero: no limit
 }
 
 // Mounted is a volume that this node may write, for one epoch.
 type Mounted struct {
 	dir   string
 	fs    *fileSystem
+	named bool // see DeviceName
 	abort sync.Once
 }
 
@@ -81,8 +85,7 @@ func mount(store *Store, log Log, opts MountOptions) (*Mounted, error) {
 	}
 	data := fmt.Sprintf("fd=%d,rootmode=%o,user_id=0,group_id=0,allow_other,default_permissions,max_read=%d",
 		device, unix.S_IFDIR, maxRequestBytes)
-	flags := uintptr(unix.MS_NOSUID | unix.MS_NODEV | unix.MS_NOATIME)
-	if err := unix.Mount(mountSource(os.Getpid()), dir, "fuse."+fileSystemType, flags, data); err != nil {
+	if err := mountConnection(opts.DeviceName, dir, data); err != nil {
 		return nil, errors.Join(err, unix.Close(device))
 	}
 	server, err := fuse.NewServer(fs, fmt.Sprintf("/dev/fd/%d", device), &fuse.MountOptions{
@@ -105,7 +108,7 @@ func mount(store *Store, log Log, opts MountOptions) (*Mounted, error) {
 	if len(fetches) > 0 {
 		go func() { _ = askHelper(helperRequest{Dir: dir, Fetch: fetches}) }() // it only saves time
 	}
-	return &Mounted{dir: dir, fs: fs}, nil
+	return &Mounted{dir: dir, fs: fs, named: opts.DeviceName != ""}, nil
 }
 
 func mountSource(nodePID int) string { return fmt.Sprintf("%s-%d", fileSystemType, nodePID) }
@@ -184,5 +187,8 @@ func (m *Mounted) Abort() {
 			slog.Warn("unmount volume", "dir", m.dir, "err", err)
 		}
 		m.fs.store.cool()
+		if m.named {
+			time.AfterFunc(loopLinger, removeIdleDevices)
+		}
 	})
 }

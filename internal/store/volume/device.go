@@ -1,0 +1,103 @@
+package volume
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"log/slog"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A program may remember a file by its device and inode numbers, as SQLite does for its locks. The kernel gives
+// a plain FUSE mount whichever device number is free. A fuseblk mount has that of a block device, which it never
+// reads. So the volume is mounted on an empty loop device, whose number follows from a name.
+const (
+	loopControl = "/dev/loop-control"
+	// The upper half of the loop devices' numbers, which nothing else gets to.
+	firstLoop, loopCount = 1 << 19, 1 << 19
+	// loopPatience is how long the volume's last mount may take to let go of the device.
+	loopPatience = 300 * time.Millisecond
+	// loopLinger lets the sandboxes that have the mount end first.
+	loopLinger = 2 * time.Second
+)
+
+// mountConnection mounts a FUSE connection, with a device number of its own if it has a name.
+// If that number cannot be had, an app that depends on it sleeps by a clean stop.
+func mountConnection(name, dir, options string) error {
+	if name != "" {
+		err := mountOnOwnDevice(name, dir, options)
+		if err == nil {
+			return nil
+		}
+		slog.Warn("a volume's device number will not last", "dir", dir, "err", err)
+	}
+	return unix.Mount(mountSource(os.Getpid()), dir, "fuse."+fileSystemType, unix.MS_NOSUID|unix.MS_NODEV|unix.MS_NOATIME, options)
+}
+
+func mountOnOwnDevice(name, dir, options string) error {
+	number := firstLoop + int(crc32.ChecksumIEEE([]byte(name))%loopCount)
+	for deadline := time.Now().Add(loopPatience); ; time.Sleep(2 * time.Millisecond) {
+		if err := controlLoop(unix.LOOP_CTL_ADD, number); err != nil && !errors.Is(err, unix.EEXIST) {
+			return fmt.Errorf("add loop device %d: %w", number, err)
+		}
+		err := mountExclusively(fmt.Sprint("/dev/loop", number), dir, options)
+		if err == nil {
+			return nil
+		} else if time.Now().After(deadline) {
+			return fmt.Errorf("mount on loop device %d: %w", number, err)
+		}
+	}
+}
+
+// mountExclusively fails if the device is mounted already. The mount call would show that mount's files.
+func mountExclusively(device, dir, options string) error {
+	config, err := unix.Fsopen("fuseblk", unix.FSOPEN_CLOEXEC)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(config)
+	for option := range strings.SplitSeq(options+",source="+device+",subtype="+mountSource(os.Getpid()), ",") {
+		if key, value, hasValue := strings.Cut(option, "="); hasValue {
+			err = errors.Join(err, unix.FsconfigSetString(config, key, value))
+		} else {
+			err = errors.Join(err, unix.FsconfigSetFlag(config, key))
+		}
+	}
+	if err != nil {
+		return err
+	}
+	const createExclusively = 8 // FSCONFIG_CMD_CREATE_EXCL
+	if _, _, errno := unix.Syscall6(unix.SYS_FSCONFIG, uintptr(config), createExclusively, 0, 0, 0, 0); errno != 0 {
+		return errno
+	}
+	mount, err := unix.Fsmount(config, unix.FSMOUNT_CLOEXEC, unix.MOUNT_ATTR_NOSUID|unix.MOUNT_ATTR_NODEV|unix.MOUNT_ATTR_NOATIME)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(mount)
+	return unix.MoveMount(mount, "", unix.AT_FDCWD, dir, unix.MOVE_MOUNT_F_EMPTY_PATH)
+}
+
+func controlLoop(request uint, number int) error {
+	control, err := unix.Open(loopControl, unix.O_RDWR|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return fmt.Errorf("open %s: %w", loopControl, err)
+	}
+	defer unix.Close(control)
+	return unix.IoctlSetInt(control, request, number)
+}
+
+// removeIdleDevices removes the loop devices that no volume is mounted on. The kernel refuses the others.
+func removeIdleDevices() {
+	devices, _ := os.ReadDir("/sys/block") // what stays is used again, or removed next time
+	for _, device := range devices {
+		if number, err := strconv.Atoi(strings.TrimPrefix(device.Name(), "loop")); err == nil && number >= firstLoop {
+			_ = controlLoop(unix.LOOP_CTL_REMOVE, number)
+		}
+	}
+}

@@ -1,0 +1,25 @@
+package compat
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"tidewell/test/harness"
+)
+
+// SQLite tells by device and inode number that two connections have the same file.
+func TestSQLiteConnectionsFromBeforeAndAfterASleepExcludeEachOther(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Nodes: 1})
+	d, neighbour := deploy(t, c, "pool", source(t, "pool")), deploy(t, c, "neighbour", source(t, "pool"))
+	for range 3 {
+		// Left to itself, the kernel gives a mount the lowest free device number.
+		d.sleep()
+		neighbour.sleep()
+		d, neighbour = neighbour, d
+		for _, woken := range []deployed{d, neighbour} {
+			require.Equal(t, "database is locked", woken.wake("/").Body)
+		}
+	}
+}
