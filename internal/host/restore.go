@@ -79,7 +79,7 @@ func (r *rebuild) run(ctx context.Context, in *Instance, name app.Part, program 
 			ctx, cancel = context.WithTimeout(ctx, queueLimit)
 			defer cancel()
 		}
-		release, err = in.host.opts.Pace.Admit(ctx, pace.WorkingSet, string(in.spec.ID), pace.Cost{})
+		release, err = in.host.opts.Pace.Admit(ctx, pace.WorkingSet, string(in.spec.ID))
 		return err
 	})
 	if err != nil {

@@ -214,7 +214,7 @@ func (s *start) bootBehindHold(ctx context.Context, proc *process) error {
 }
 
 func (in *Instance) bootInTurn(ctx context.Context, proc *process) error {
-	release, err := in.host.opts.Pace.Admit(ctx, pace.ColdStart, string(in.spec.ID), pace.Cost{})
+	release, err := in.host.opts.Pace.Admit(ctx, pace.ColdStart, string(in.spec.ID))
 	if err != nil {
 		return err
 	}

@@ -151,11 +151,7 @@ func (n *node) clusterConfig(key []byte) cluster.Config {
 		OnAdded: n.onceWired(n.replicaAdded), OnMembers: n.onceWired(n.tend), OnRemoved: n.onceWired(n.replicaRemoved),
 		Hooks: repair.Hooks{Movable: n.movable, BeforeLeave: n.handOver},
 		Throttle: func(ctx context.Context, id group.ID, bytes int) error {
-			done, err := n.pace.IO(ctx, pace.Background, string(id), bytes)
-			if err == nil {
-				done()
-			}
-			return err
+			return n.pace.Throttle(ctx, string(id), bytes)
 		},
 	}
 }

@@ -5,7 +5,6 @@ import "time"
 const (
 	// The disk is congested while faults take queueTarget on average. One stall must not count: the
 	// larger reads that follow would slow a fast disk enough to keep it so.
-	faultsAveraged   = 64
 	longestFaultRead = 3 * queueTarget
 	// congestedFor is how long that outlasts the last fault. A request that a slow disk holds as long shows it too.
 	congestedFor = 200 * time.Millisecond

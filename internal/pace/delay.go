@@ -6,14 +6,17 @@ import (
 	"tidewell/internal/store/statefile"
 )
 
-// CrawlingWake is what a wake takes of a disk that does about 700 requests a second.
-const CrawlingWake = 250 * time.Millisecond
+// SlowDisk is the DiskDelay of a disk that does about 700 requests a second, which is too few to page from.
+const SlowDisk = 250 * time.Millisecond
+
+// WakeSyncs are a claim's vote and record, and the first request's commit.
+const WakeSyncs = 3
 
 const (
 	// usualWakeCost is what a restore asks of the disk: its working set, and a hundred small reads.
 	usualWakeCost = 4<<20 + 100*requestOverheadBytes
-	// wakeSyncs are a claim's vote and record, and the first request's commit.
-	wakeSyncs = 3
+	// usualWakeCPU is what it asks of the processors.
+	usualWakeCPU = 100 * time.Millisecond
 	// backlogWeight is above 1 because a wake's faults come one at a time, and each waits behind the others'
 	// reads. It also slows those others, and the standby's disk is probably idle.
 	backlogWeight = 3
@@ -23,15 +26,12 @@ const (
 	never = time.Hour
 )
 
-// WakeDelay returns how long a restore that began now would wait for its turn, its claim and the disk.
+// WakeDelay returns how long a restore that began now would wait for its turn, the processors and the disk.
 func (s *Scheduler) WakeDelay() time.Duration {
 	if s == nil {
 		return 0
 	}
-	if free, total := s.freeMemory(); free < total/refuseBelowShare {
-		return never
-	}
-	if free, err := statefile.FreeBytes(s.dir); err == nil && free < leastFreeDisk {
+	if free, err := statefile.FreeBytes(s.dir); err == nil && free < leastFreeDisk || s.outOfMemory() != nil {
 		return never
 	}
 	delay, d := s.jobs[WorkingSet].expectedWait()+s.DiskDelay(), s.disk
@@ -39,7 +39,13 @@ func (s *Scheduler) WakeDelay() time.Duration {
 	defer d.mu.Unlock()
 	now := time.Now()
 	backlog, _ := d.backlog(now)
-	return delay + d.timeFor(backlogWeight*backlog, now)
+	work := usualWakeCPU
+	for _, m := range d.demands {
+		if m.isWaking(now) && !m.settle(now) {
+			work += usualWakeCPU
+		}
+	}
+	return delay + d.timeFor(backlogWeight*backlog, now) + d.processors.delay(work)
 }
 
 // DiskDelay returns how long the disk would take over a wake if it had no other. It compares one node's disk with another's.
@@ -47,26 +53,41 @@ func (s *Scheduler) DiskDelay() time.Duration {
 	if s == nil {
 		return 0
 	}
-	return s.disk.wakeTime() + wakeSyncs*s.syncs.expected()
-}
-
-func (d *disk) wakeTime() time.Duration {
+	d := s.disk
+	syncs := WakeSyncs * s.syncs.expected()
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.timeFor(usualWakeCost, time.Now())
+	return d.timeFor(usualWakeCost, time.Now()) + syncs
 }
 
-// Crawls reports whether the disk is too slow for paging to pass, whatever the load.
-func (s *Scheduler) Crawls() bool { return s != nil && s.disk.wakeTime() > CrawlingWake }
+// Demand is what one stack wants of the disk just now.
+type Demand struct {
+	// Waiting counts its requests that are inside or at the door, streams aside.
+	Waiting int
+	// Refused says that the door has just turned some away, so that fewer wait than want to.
+	Refused bool
+	// Reading says that it waits for a read. Stalled is then the age of the oldest that is at the disk, whoever's it is.
+	Reading bool
+	Stalled time.Duration
+}
 
-// WakesQueue reports whether a restore that began now would have to wait for its turn.
-func (s *Scheduler) WakesQueue() bool { return s != nil && s.jobs[WorkingSet].expectedWait() > 0 }
-
-func (q *jobQueue) expectedWait() time.Duration {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if q.running < q.slots {
-		return 0
+// Demand describes a stack.
+func (s *Scheduler) Demand(stack string) Demand {
+	if s == nil {
+		return Demand{}
 	}
-	return q.typical * time.Duration(len(q.waiting)+1) / time.Duration(q.slots)
+	d, now := s.disk, time.Now()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	m := d.demands[stack]
+	if m == nil {
+		return Demand{}
+	}
+	wants := Demand{Waiting: m.held + len(m.timed(now)), Refused: now.Sub(m.refusedAt) < overloadedFor+leastHold, Reading: m.reads > 0}
+	for _, l := range []*lane{&d.faults, &d.bulk} {
+		if wants.Reading && len(l.running) > 0 {
+			wants.Stalled = max(wants.Stalled, now.Sub(l.running[0].began))
+		}
+	}
+	return wants
 }

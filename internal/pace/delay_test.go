@@ -66,7 +66,7 @@ func TestSlowSyncsCountOnlyWhileTheyAreTheRule(t *testing.T) {
 		require.Equal(t, idle, s.DiskDelay(), "one hitch")
 		syncAtOnce(1)
 		syncAtOnce(1)
-		require.Greater(t, s.DiskDelay(), CrawlingWake)
+		require.Greater(t, s.DiskDelay(), SlowDisk)
 		time.Sleep(slowMemory)
 		require.Equal(t, idle, s.DiskDelay())
 	})
@@ -83,9 +83,9 @@ func TestOnlyAThrottledDiskCrawls(t *testing.T) {
 			for range 3 * perSecond {
 				d.do(t.Context(), Fault, "app", 4096)
 			}
-			require.Equal(t, crawls, d.scheduler.Crawls())
+			require.Equal(t, crawls, d.scheduler.DiskDelay() > SlowDisk)
 			time.Sleep(2 * slowMemory)
-			require.False(t, d.scheduler.Crawls(), "it has had no work since")
+			require.False(t, d.scheduler.DiskDelay() > SlowDisk, "it has had no work since")
 		})
 	}
 }

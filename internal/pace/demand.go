@@ -55,29 +55,7 @@ func (m *demand) timed(now time.Time) []time.Time {
 }
 
 // Waiting returns how many of the stack's requests are inside or at the door, streams aside.
-func (s *Scheduler) Waiting(stack string) int {
-	if s == nil {
-		return 0
-	}
-	s.disk.mu.Lock()
-	defer s.disk.mu.Unlock()
-	m := s.disk.demands[stack]
-	if m == nil {
-		return 0
-	}
-	return m.held + len(m.timed(time.Now()))
-}
-
-// Refuses reports whether the door is turning the stack's requests away, so that few are left to wait.
-func (s *Scheduler) Refuses(stack string) bool {
-	if s == nil {
-		return false
-	}
-	s.disk.mu.Lock()
-	defer s.disk.mu.Unlock()
-	m := s.disk.demands[stack]
-	return m != nil && time.Since(m.refusedAt) < overloadedFor+leastHold
-}
+func (s *Scheduler) Waiting(stack string) int { return s.Demand(stack).Waiting }
 
 // awaitedSince returns when the stack's longest wait began. If it has none, that is later than any other's.
 func (m *demand) awaitedSince(now time.Time) time.Time {

@@ -11,17 +11,15 @@ import (
 const (
 	// queueTarget is how much work the disk is given at once from each lane, and so what a fault waits behind.
 	queueTarget = 2 * time.Millisecond
+	// leastAllowanceBytes keeps several small requests in flight even if the disk seems very slow.
+	leastAllowanceBytes = 768 << 10
 	// quietAfter is how long after a stack's last urgent I/O the background still makes way for it.
-	quietAfter = 10 * time.Millisecond
-	// backgroundShare is the part of the disk's time that the background gets however busy it is.
+	// When the processors are short its reads come further apart, by up to longestCompute.
+	quietAfter, longestCompute = 10 * time.Millisecond, 200 * time.Millisecond
+	// backgroundShare is the part of the disk and the processors that the background gets however busy they are.
 	backgroundShare = 10
-
-	// leastAllowanceBytes keeps several small requests in flight even if the disk seems very slow,
-	// as it does when the callers are waiting for a processor.
-	leastAllowanceBytes   = 768 << 10
-	initialBytesPerSecond = 200e6
-	// requestOverheadBytes makes small requests count for the seek or the IOPS that they cost.
-	requestOverheadBytes = 64 << 10
+	// backgroundCPU is what the background spends on each MB that it moves: finding, packing and checking pages.
+	backgroundCPU = 4 * time.Millisecond
 )
 
 // request is one read or write.
@@ -31,6 +29,7 @@ type request struct {
 	stack          string
 	demand         *demand // nil unless the stack waits for it
 	bytes          int
+	unmeasured     bool // the caller does its I/O after the turn has ended
 	granted        chan struct{}
 	arrived, began time.Time
 }
@@ -68,20 +67,8 @@ type disk struct {
 	timer          *time.Timer
 	timerAt        time.Time // zero unless it is set
 
-	// The speed is doneCost/busySeconds. Both decay, so it follows the disk.
-	doneCost, busySeconds float64
-	accountedAt, workedAt time.Time
-}
-
-func newDisk() *disk {
-	d := &disk{demands: map[string]*demand{}, hurried: map[string]int{}}
-	d.guessSpeed()
-	return d
-}
-
-func (d *disk) guessSpeed() {
-	const seconds = 0.005 // the guess's weight
-	d.doneCost, d.busySeconds = initialBytesPerSecond*seconds, seconds
+	speed      speed
+	processors processors
 }
 
 func (d *disk) laneOf(r *request) *lane {
@@ -94,7 +81,12 @@ func (d *disk) laneOf(r *request) *lane {
 func (d *disk) alone(stack string) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return time.Since(d.latestBesides(stack).at) > quietAfter
+	return time.Now().After(d.quietFrom(stack))
+}
+
+// quietFrom returns when the other stacks will have left the node alone, if they do no more.
+func (d *disk) quietFrom(stack string) time.Time {
+	return d.latestBesides(stack).at.Add(quietAfter + seconds(d.processors.pressure()*longestCompute.Seconds()))
 }
 
 func (d *disk) latestBesides(stack string) activity {
@@ -142,7 +134,7 @@ func (d *disk) wait(ctx context.Context, r *request) (done func(), err error) {
 // grantIn starts what may start. It needs d.mu. Every fault comes through here
 // twice, so it must not cost more when much waits in the other lane.
 func (d *disk) grantIn(l *lane, now time.Time) {
-	allowance := max(d.doneCost/d.busySeconds*queueTarget.Seconds(), leastAllowanceBytes)
+	allowance := max(d.speed.doneCost/d.speed.busySeconds*queueTarget.Seconds(), leastAllowanceBytes)
 	for i := 0; i < len(l.waiting); {
 		r := l.waiting[i]
 		if len(l.running) > 0 && l.inFlightCost+r.cost() > allowance {
@@ -174,7 +166,7 @@ func (d *disk) grantIn(l *lane, now time.Time) {
 // turnOf returns when a stack's background work may start, as things stand. It does not
 // make way for that stack itself: loading the rest is what ends its faults.
 func (d *disk) turnOf(stack string) time.Time {
-	quiet := d.latestBesides(stack).at.Add(quietAfter)
+	quiet := d.quietFrom(stack)
 	if d.backgroundBusy == 0 && d.backgroundAt.Before(quiet) {
 		return d.backgroundAt
 	}
@@ -198,20 +190,14 @@ func (d *disk) grantAt(at time.Time) {
 	})
 }
 
-// account adds the time since the last change, if the disk had work.
 func (d *disk) account(now time.Time) {
-	if len(d.faults.running)+len(d.bulk.running) > 0 {
-		d.busySeconds, d.workedAt = d.busySeconds+now.Sub(d.accountedAt).Seconds(), now
-	} else if now.Sub(d.workedAt) > slowMemory && usualWakeCost/d.doneCost*d.busySeconds > CrawlingWake.Seconds() {
-		d.guessSpeed()
-	}
-	d.accountedAt = now
+	d.speed.account(now, len(d.faults.running)+len(d.bulk.running) > 0, d.processors.pressure())
 }
 
 // timeFor returns how long the disk needs for that cost.
 func (d *disk) timeFor(cost float64, now time.Time) time.Duration {
 	d.account(now) // so that a request that hangs counts already
-	return time.Duration(cost / d.doneCost * d.busySeconds * float64(time.Second))
+	return d.speed.timeFor(cost)
 }
 
 // finish ends a request, granted or not.
@@ -228,16 +214,19 @@ func (d *disk) finish(r *request) {
 		l.waiting = slices.Delete(l.waiting, i, i+1)
 		return
 	}
-	const keep = 1023.0 / 1024 // a capped disk serves hundreds at full speed, and then pauses
-	d.account(now)
-	d.doneCost, d.busySeconds = d.doneCost*keep+r.cost(), max(d.busySeconds*keep, 1e-6)
+	if !r.unmeasured {
+		d.account(now)
+		d.speed.complete(r.cost(), d.processors.pressure())
+	}
 	l.running, l.inFlightCost = slices.DeleteFunc(l.running, func(other *request) bool { return other == r }), l.inFlightCost-r.cost()
 	if r.class == Fault {
-		d.usualFaultRead += (min(now.Sub(r.arrived), longestFaultRead) - d.usualFaultRead) / faultsAveraged
+		d.usualFaultRead += (min(ownTime(now.Sub(r.arrived), d.processors.pressure()), longestFaultRead) - d.usualFaultRead) / faultsAveraged
 		d.faultReadAt = now
+		d.speed.noteFault(now.Sub(r.arrived))
 	} else if r.class >= Load {
 		d.backgroundBusy--
-		d.backgroundAt = now.Add(min(now.Sub(r.began)*(backgroundShare-1), time.Second))
+		used := max(now.Sub(r.began), d.speed.timeFor(r.cost()), d.processors.delay(backgroundCPU*time.Duration(r.bytes)>>20))
+		d.backgroundAt = now.Add(min(used*(backgroundShare-1), time.Second))
 	}
 	d.grantIn(l, now)
 }

@@ -11,7 +11,7 @@ import (
 func TestOnlyAReadThatStandsStillIsHung(t *testing.T) {
 	for readTime, hung := range map[time.Duration]bool{time.Second: false, time.Minute: true} {
 		synctest.Test(t, func(t *testing.T) {
-			s := New(Options{})
+			s := newTwoSlots()
 			read := func(class Class, stack string) {
 				go func() {
 					if done, err := s.IO(t.Context(), class, stack, 1<<20); err == nil {
@@ -27,7 +27,7 @@ func TestOnlyAReadThatStandsStillIsHung(t *testing.T) {
 			read(Background, "unawaited")
 			time.Sleep(6 * time.Second)
 			for stack, want := range map[string]bool{"first": hung, "behind": hung, "unawaited": false, "other": false} {
-				require.Equal(t, want, s.Hung(stack, 5*time.Second), stack)
+				require.Equal(t, want, s.Demand(stack).Stalled > 5*time.Second, stack)
 			}
 		})
 	}

@@ -79,7 +79,7 @@ func (q *jobQueue) admit(ctx context.Context, stack string) (release func(), err
 
 // tooLate fails if a turn with so many ahead is expected after ctx's deadline. It needs q.mu.
 func (q *jobQueue) tooLate(ctx context.Context, ahead int) error {
-	wait := q.typical * time.Duration(ahead+1) / time.Duration(q.slots)
+	wait := q.waitBehind(ahead)
 	if deadline, ok := ctx.Deadline(); ok && wait > time.Until(deadline) || ahead >= maxQueuedStacks {
 		return fmt.Errorf("%w: %d stacks are ahead, for about %v", ErrBusy, ahead+q.running, wait.Round(time.Millisecond))
 	}
@@ -151,4 +151,17 @@ func (q *jobQueue) leave(t *turn) {
 		q.waiting = slices.DeleteFunc(q.waiting, func(w *turn) bool { return w == t })
 		q.vacate(t)
 	}
+}
+
+func (q *jobQueue) expectedWait() time.Duration {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.running < q.slots {
+		return 0
+	}
+	return q.waitBehind(len(q.waiting))
+}
+
+func (q *jobQueue) waitBehind(ahead int) time.Duration {
+	return q.typical * time.Duration(ahead+1) / time.Duration(q.slots)
 }

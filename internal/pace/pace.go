@@ -15,6 +15,8 @@ import (
 	"fmt"
 	"runtime"
 	"time"
+
+	"tidewell/internal/wait"
 )
 
 // ErrBusy means that a job could not start in time. Nothing of it has run.
@@ -33,17 +35,14 @@ const (
 	Background              // saves, standby copies, repair, compaction
 )
 
-// Cost is what a job expects to use. Zero means "little or unknown".
-type Cost struct {
-	MemoryBytes int64
-}
-
 // Options configure a Scheduler. The zero value suits most nodes.
 type Options struct {
 	CPUs int // default: all
 	// FreeMemory returns the free and the total bytes. The default asks the
 	// machine and the node's cgroup, so nodes that share a machine share its memory.
 	FreeMemory func() (free, total int64)
+	// Pressure returns the share of the time in which threads wait for a processor. The default asks the kernel.
+	Pressure func() float64
 	// Dir, if set, is on the disk that stacks write to.
 	Dir string
 }
@@ -65,6 +64,9 @@ func New(opts Options) *Scheduler {
 	if opts.FreeMemory == nil {
 		opts.FreeMemory = newMemoryGauge("/").read
 	}
+	if opts.Pressure == nil {
+		opts.Pressure = (&pressureGauge{root: "/"}).read
+	}
 	return &Scheduler{
 		jobs: map[Class]*jobQueue{
 			WorkingSet: newJobQueue(max(2, opts.CPUs), 20*time.Millisecond, time.Second),
@@ -72,7 +74,10 @@ func New(opts Options) *Scheduler {
 			Load:       newJobQueue(2, 500*time.Millisecond, 2*time.Second),
 			Background: newJobQueue(max(2, opts.CPUs/4), 100*time.Millisecond, 5*time.Second),
 		},
-		disk:       newDisk(),
+		disk: &disk{
+			demands: map[string]*demand{}, hurried: map[string]int{},
+			speed: guessedSpeed(), processors: processors{opts.CPUs, opts.Pressure},
+		},
 		freeMemory: opts.FreeMemory,
 		dir:        opts.Dir,
 	}
@@ -81,7 +86,7 @@ func New(opts Options) *Scheduler {
 // Admit waits for a job's turn. It returns ErrBusy as soon as it expects that turn to come after
 // ctx's deadline, or if memory has run out. Call release when the job's heavy part is over.
 // Turns go to stacks: the jobs of one class of one stack run together.
-func (s *Scheduler) Admit(ctx context.Context, class Class, stack string, cost Cost) (release func(), err error) {
+func (s *Scheduler) Admit(ctx context.Context, class Class, stack string) (release func(), err error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
@@ -90,11 +95,26 @@ func (s *Scheduler) Admit(ctx context.Context, class Class, stack string, cost C
 	}
 	// A job without a deadline belongs to a request that can no longer be refused.
 	if _, refusable := ctx.Deadline(); refusable && class < Load {
-		if free, total := s.freeMemory(); free-cost.MemoryBytes < total/refuseBelowShare {
-			return nil, fmt.Errorf("%w: only %d MB of memory are free", ErrBusy, free>>20)
+		if err := s.outOfMemory(); err != nil {
+			return nil, err
 		}
 	}
+	if class == Background {
+		s.makeWay(ctx, stack)
+	}
 	return s.jobs[class].admit(ctx, stack)
+}
+
+// makeWay puts a save off while wakes want the processors, since it takes as much of them as a wake does.
+func (s *Scheduler) makeWay(ctx context.Context, stack string) {
+	const longest, recheck, short = 2 * time.Second, 50 * time.Millisecond, 0.5
+	ctx, cancel := context.WithTimeout(ctx, longest)
+	defer cancel()
+	wanted := func() bool {
+		return s.jobs[WorkingSet].expectedWait() > 0 || s.disk.processors.pressure() > short && !s.Alone(stack)
+	}
+	for wanted() && wait.For(ctx, recheck) {
+	}
 }
 
 // IO waits for the turn of one read or write. Faults wait only for other
@@ -107,6 +127,15 @@ func (s *Scheduler) IO(ctx context.Context, class Class, stack string, bytes int
 		return nothing, nil
 	}
 	return s.disk.wait(ctx, &request{class: class, stack: stack, bytes: bytes, arrived: time.Now()})
+}
+
+// Throttle is IO for background bytes whose reads and writes the caller cannot time, and so say nothing of the disk.
+func (s *Scheduler) Throttle(ctx context.Context, stack string, bytes int) error {
+	done, err := s.disk.wait(ctx, &request{class: Background, stack: stack, bytes: bytes, unmeasured: true, arrived: time.Now()})
+	if err == nil {
+		done()
+	}
+	return err
 }
 
 // Alone reports whether no other stack is waking or faulting, so that this one may spend freely.
@@ -126,6 +155,13 @@ func (s *Scheduler) Shortfall() int64 {
 	}
 	free, total := s.freeMemory()
 	return max(total/reclaimBelowShare-free, 0)
+}
+
+func (s *Scheduler) outOfMemory() error {
+	if free, total := s.freeMemory(); free < total/refuseBelowShare {
+		return fmt.Errorf("%w: only %d MB of memory are free", ErrBusy, free>>20)
+	}
+	return nil
 }
 
 func nothing() {}

@@ -19,11 +19,11 @@ const megabyte = 1 << 20
 
 // newTwoSlots returns a Scheduler with two slots a class and plenty of memory.
 func newTwoSlots() *Scheduler {
-	return New(Options{CPUs: 2, FreeMemory: func() (int64, int64) { return 1 << 40, 1 << 40 }})
+	return New(Options{CPUs: 2, FreeMemory: func() (int64, int64) { return 1 << 40, 1 << 40 }, Pressure: func() float64 { return 0 }})
 }
 
 func admit(t *testing.T, s *Scheduler, stack string) (release func()) {
-	release, err := s.Admit(t.Context(), WorkingSet, stack, Cost{})
+	release, err := s.Admit(t.Context(), WorkingSet, stack)
 	assert.NoError(t, err)
 	return release
 }
@@ -37,7 +37,7 @@ func TestABurstIsServedInOrderAndTheExcessIsRefusedAtOnce(t *testing.T) {
 			jobs.Go(func() {
 				ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 				defer cancel()
-				release, err := s.Admit(ctx, WorkingSet, strconv.Itoa(i), Cost{})
+				release, err := s.Admit(ctx, WorkingSet, strconv.Itoa(i))
 				if refused[i] = err != nil; refused[i] {
 					assert.ErrorIs(t, err, ErrBusy)
 				} else {
@@ -68,7 +68,7 @@ func TestABurstThatTurnsOutSlowIsRefusedEarly(t *testing.T) {
 			jobs.Go(func() {
 				ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
 				defer cancel()
-				if release, err := s.Admit(ctx, WorkingSet, strconv.Itoa(i), Cost{}); err == nil {
+				if release, err := s.Admit(ctx, WorkingSet, strconv.Itoa(i)); err == nil {
 					served.Add(1)
 					time.Sleep(100 * time.Millisecond) // five times the first guess
 					release()
@@ -116,7 +116,7 @@ func TestStuckAndCancelledJobsBlockNobody(t *testing.T) {
 		defer admit(t, s, "stuck too")()
 		ctx, cancel := context.WithCancel(t.Context())
 		time.AfterFunc(time.Millisecond, cancel)
-		_, err := s.Admit(ctx, WorkingSet, "cancelled", Cost{})
+		_, err := s.Admit(ctx, WorkingSet, "cancelled")
 		require.ErrorIs(t, err, context.Canceled)
 		admit(t, s, "next")()
 		synctest.Wait()
@@ -220,9 +220,10 @@ func TestShortMemory(t *testing.T) {
 
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	_, err := s.Admit(ctx, WorkingSet, "large", Cost{MemoryBytes: 50000})
+	s = New(Options{FreeMemory: func() (int64, int64) { return 10000, 1000000 }})
+	_, err := s.Admit(ctx, WorkingSet, "large")
 	require.ErrorIs(t, err, ErrBusy)
-	release, err := s.Admit(ctx, Background, "large", Cost{MemoryBytes: 50000})
+	release, err := s.Admit(ctx, Background, "large")
 	require.NoError(t, err, "a save frees memory")
 	release()
 }

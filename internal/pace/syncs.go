@@ -10,9 +10,6 @@ const (
 	// One sync that takes stalledSync is no hitch of a busy disk. Shorter ones count only if they are the rule.
 	stalledSync  = 500 * time.Millisecond
 	syncsSampled = 5
-	// slowMemory is how long a disk that has had no work still counts as slow. Wakes avoid
-	// it, so nothing would show that it has recovered.
-	slowMemory = 10 * time.Second
 )
 
 // syncs watches the logs' syncs, which never queue here. On a node whose
@@ -43,7 +40,7 @@ func (s *Scheduler) Syncing() (done func()) {
 			clear(w.took[:])
 		}
 		copy(w.took[1:], w.took[:])
-		w.took[0], w.sampledAt = time.Since(began), time.Now()
+		w.took[0], w.sampledAt = ownTime(time.Since(began), s.disk.processors.pressure()), time.Now()
 	}
 }
 

@@ -86,13 +86,13 @@ func (s *session) awaitEndUnlessOutpaced(ctx context.Context, route string, aske
 	m := s.manager
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
-	defer m.onceOutpaced(ctx, asked.Add(outpacedPatience), m.otherReplicas(s.id), func() {
-		giveUp(errOutrun)
-		s.end(errOutrun)
+	defer m.onceOutpaced(ctx, sealing, asked, m.otherReplicas(s.id), func() {
+		giveUp(errOutpaced)
+		s.end(errOutpaced)
 	})()
 	err := s.awaitEnd(ctx, route)
-	if errors.Is(context.Cause(ctx), errOutrun) {
-		return declined(errors.Join(errLeaving, errOutrun))
+	if errors.Is(context.Cause(ctx), errOutpaced) {
+		return declined(errors.Join(errLeaving, errOutpaced))
 	}
 	return err
 }

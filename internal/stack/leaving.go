@@ -15,8 +15,8 @@ import (
 const (
 	// leaveWithin is how long a stack that was handed over stays away, should its replica not go after all.
 	leaveWithin = 2 * time.Minute
-	// outpacedPatience is how long a request waits for a slow disk to save and copy the stack. Then a boot is the quicker way.
-	outpacedPatience = 2 * time.Second
+	// stayAwayTime is how long the next request has to find another home for one that was given up.
+	stayAwayTime = 30 * time.Second
 )
 
 // handOver keeps a stack from starting here while this node's replica is being dropped.
@@ -31,9 +31,7 @@ type handOver struct {
 func (m *Manager) HandOver(ctx context.Context, id app.ID, to peer.ID, membersIndex uint64) error {
 	h := &handOver{time.Now(), membersIndex, make(chan struct{})}
 	defer close(h.copied)
-	m.mu.Lock()
-	m.handOvers[id] = h
-	m.mu.Unlock()
+	m.note(id, func(n *notes) { n.handOver = h })
 	if err := m.evict(ctx, id); err != nil {
 		return err
 	}
@@ -48,17 +46,43 @@ func (m *Manager) HandOver(ctx context.Context, id app.ID, to peer.ID, membersIn
 // taken back before it could remove its replica.
 func (m *Manager) noteReturn(id app.ID) {
 	members, _ := m.Groups.Members(directory.GroupID(id))
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if h := m.handOvers[id]; h != nil && members.Index > h.membersIndex && slices.Contains(members.Voters, m.self) {
-		delete(m.handOvers, id)
+	m.note(id, func(n *notes) {
+		if n.handOver != nil && members.Index > n.handOver.membersIndex && slices.Contains(members.Voters, m.self) {
+			n.handOver = nil
+		}
+	})
+}
+
+// giveUp ends the session, and keeps the stack away until this replica has stored another home's epoch.
+func (s *session) giveUp(cause error) {
+	m := s.manager
+	m.note(s.id, func(n *notes) {
+		if s.ctx.Err() != nil {
+			return
+		}
+		n.givenUp = true
+		s.end(cause)
+		m.background.Go(func() {
+			m.awaitEpochAfter(s.id, s.tenure.Epoch())
+			m.note(s.id, func(n *notes) { n.givenUp = false })
+		})
+	})
+}
+
+func (m *Manager) awaitEpochAfter(id app.ID, epoch uint64) {
+	ctx, cancel := context.WithTimeout(m.ctx, stayAwayTime)
+	defer cancel()
+	for wait.For(ctx, probeAfter) {
+		if state, err := m.Peek(id); err == nil && state.Epoch > epoch {
+			return
+		}
 	}
 }
 
 // keepsAway needs mu.
 func (m *Manager) keepsAway(id app.ID) bool {
-	h := m.handOvers[id]
-	return m.closing || m.givenUp[id] || h != nil && time.Since(h.began) < leaveWithin
+	n := m.notes[id]
+	return m.closing || n.givenUp || n.handOver != nil && time.Since(n.handOver.began) < leaveWithin
 }
 
 // hasLeft reports whether the stack neither runs here nor may start here.
@@ -73,16 +97,14 @@ func (m *Manager) declineOnceCopied(ctx context.Context, id app.ID, asked time.T
 	ctx, giveUp := context.WithCancel(ctx)
 	defer giveUp()
 	defer m.Pace.Hurry(string(id))()
-	defer m.onceOutpaced(ctx, asked.Add(outpacedPatience), m.otherReplicas(id), giveUp)()
+	defer m.onceOutpaced(ctx, sealing, asked, m.otherReplicas(id), giveUp)()
 	return declined(errors.Join(errLeaving, m.awaitStandbyCopy(ctx, id), m.awaitSuccessor(ctx, id)))
 }
 
 // awaitSuccessor waits for a hand-over's copy, unless some replica would wake the stack from images
 // already. The standby may be away, or leaving too. Only the owner asks, so no two ask each other.
 func (m *Manager) awaitSuccessor(ctx context.Context, id app.ID) error {
-	m.mu.Lock()
-	h := m.handOvers[id]
-	m.mu.Unlock()
+	h := m.notesOn(id).handOver
 	if h == nil || wait.Closed(h.copied) {
 		return nil
 	}

@@ -2,26 +2,33 @@ package stack
 
 import (
 	"context"
+	"errors"
+	"math/bits"
 	"time"
 
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/pace"
+	"tidewell/internal/store/group"
 	"tidewell/internal/wait"
 )
 
 const (
 	diskDelayCall = "stack.disk-delay"
-	// outpacedFactor is more than disks differ by chance, when all are slow or share one device.
-	outpacedFactor = 4
-	compareEvery   = 100 * time.Millisecond
+	compareEvery  = 100 * time.Millisecond
+	// Samples of a serving stack are counted, not timed, so that a node which was only paused gives nothing up.
+	sampleGap, lagPoll = 250 * time.Millisecond, 10 * time.Millisecond
+	// slowDiskMemory is how long the disk is known to be slow after a stack has left it.
+	slowDiskMemory = 30 * time.Second
 )
 
-// onceOutpaced calls giveWay as soon as, from the given time on, this node's disk crawls and that of one of the others does not.
-func (m *Manager) onceOutpaced(ctx context.Context, from time.Time, others []peer.ID, giveWay func()) (stop func()) {
+var errOutpaced = errors.New("this node's disk is far slower than those of the other replicas")
+
+// onceOutpaced calls giveWay as soon as a request that has waited since asked should go to one of the others.
+func (m *Manager) onceOutpaced(ctx context.Context, p phase, asked time.Time, others []peer.ID, giveWay func()) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
-	timer := time.AfterFunc(time.Until(from), func() {
+	timer := time.AfterFunc(time.Until(asked.Add(terms[p].patience)), func() {
 		for ok := true; ok; ok = wait.For(ctx, compareEvery) {
-			if m.isOutpaced(ctx, others) {
+			if m.anyBeats(ctx, others, decide(snapshot{phase: p, delay: m.Pace.DiskDelay(), waited: time.Since(asked)})) {
 				giveWay()
 				return
 			}
@@ -30,14 +37,90 @@ func (m *Manager) onceOutpaced(ctx context.Context, from time.Time, others []pee
 	return func() { timer.Stop(); cancel() }
 }
 
-func (m *Manager) isOutpaced(ctx context.Context, others []peer.ID) bool {
-	own := m.Pace.DiskDelay()
-	return own > pace.CrawlingWake && firstToAgree(ctx, others, patienceAsleep, func(ctx context.Context, node peer.ID) bool {
+// anyBeats reports whether the disk of one of the nodes has less than that delay.
+func (m *Manager) anyBeats(ctx context.Context, nodes []peer.ID, limit time.Duration) bool {
+	return limit > 0 && firstToAgree(ctx, nodes, patienceAsleep, func(ctx context.Context, node peer.ID) bool {
 		delay, err := peer.Call[time.Duration](ctx, m.Peers, node, diskDelayCall, struct{}{})
-		return err == nil && outpacedFactor*delay < own
+		return err == nil && delay < limit
 	}) != 0
 }
 
 func (m *Manager) serveDiskDelay(context.Context, peer.ID, struct{}) (time.Duration, error) {
 	return m.Pace.DiskDelay(), nil
+}
+
+// watchDisk gives a serving stack up once it is outpaced. Only waits during which the others go on
+// committing count: storage that has stopped under all replicas at once leaves it nowhere to go.
+func (s *session) watchDisk(log *group.Handle) {
+	m, id := s.manager, string(s.id)
+	var history progress
+	var probes prober
+	for waited := time.Duration(0); history.sample(s.ctx, log.Progress); {
+		demand, longestRead := m.Pace.Demand(id), s.tenure.Machine().LongestRead()
+		now := snapshot{phase: serving, delay: pace.WakeSyncs * history.lag, waiting: max(demand.Waiting, 1)}
+		lags := now.slowerThan() > 0 // the log has made the comparison
+		if demand.Reading || longestRead > 0 {
+			now.delay = max(now.delay, m.Pace.DiskDelay(), demand.Stalled, longestRead)
+		}
+		if probes.due(s) || now.slowerThan() > 0 {
+			log.Probe()
+		}
+		if !history.othersCommit() || !lags && !m.anyBeats(s.ctx, m.otherReplicas(s.id), now.slowerThan()) {
+			waited = max(waited-2*sampleGap, 0)
+			continue
+		}
+		waited = min(waited+sampleGap, terms[serving].patience)
+		now.waited, now.refused, now.knownSlow = waited, demand.Refused, m.wasOutpacedLately()
+		if decide(now) > 0 && (s.idleFor() == 0 || s.awaited.Load()) {
+			m.outpacedAt.Store(new(time.Now()))
+			s.giveUp(errOutpaced)
+		}
+	}
+}
+
+func (m *Manager) wasOutpacedLately() bool {
+	at := m.outpacedAt.Load()
+	return at != nil && time.Since(*at) < slowDiskMemory
+}
+
+// progress follows a log, which all replicas write alike. It shows a write that hangs as well as a sync.
+type progress struct {
+	awaited      uint64        // an index that the others have committed
+	lag          time.Duration // for which this disk has lacked it
+	committed    uint64
+	commitsStill int // samples since that moved
+}
+
+// sample takes sampleGap, and reports false if ctx has ended.
+func (p *progress) sample(ctx context.Context, read func() (stored, committed uint64)) bool {
+	stored, committed := read()
+	if stored >= p.awaited || committed == 0 {
+		p.awaited, p.lag = committed, 0
+	}
+	began := time.Now()
+	for stored < p.awaited && time.Since(began) < sampleGap && wait.For(ctx, lagPoll) {
+		stored, _ = read()
+	}
+	p.lag += min(time.Since(began), sampleGap)
+	if p.commitsStill++; committed != p.committed {
+		p.committed, p.commitsStill = committed, 0
+	}
+	return wait.For(ctx, sampleGap-time.Since(began)) && ctx.Err() == nil
+}
+
+func (p *progress) othersCommit() bool { return p.commitsStill <= 2 }
+
+// prober picks the samples at which to give the disks something to compare. An app that is stuck
+// on a file of the machine's writes nothing. Nor does one whose connections idle, so the gaps double.
+type prober struct {
+	entries    uint64
+	sinceEntry uint64 // in samples
+}
+
+func (p *prober) due(s *session) bool {
+	if entries, _ := s.seclusion(); entries != p.entries {
+		*p = prober{entries: entries}
+	}
+	p.sinceEntry++
+	return !s.served.Swap(false) && s.idleFor() == 0 && p.sinceEntry > 1 && bits.OnesCount64(p.sinceEntry) == 1
 }

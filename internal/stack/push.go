@@ -27,16 +27,12 @@ type standbyCopy struct {
 }
 
 func (m *Manager) noteStandby(id app.ID, copied standbyCopy) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.standbys[id] = copied
+	m.note(id, func(n *notes) { n.standby = copied })
 }
 
 // standbyOf returns another node that is known to have the state's images, or 0.
 func (m *Manager) standbyOf(id app.ID, state ledger.State) peer.ID {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if copied := m.standbys[id]; copied.epoch >= state.Epoch { // a full disk may have kept an older state
+	if copied := m.notesOn(id).standby; copied.epoch >= state.Epoch { // a full disk may have kept an older state
 		return copied.node
 	}
 	return 0
@@ -72,9 +68,7 @@ func (m *Manager) declineWithoutImages(ctx context.Context, id app.ID, state led
 // pushOrder starts with a replica that has most of the pages, so that the copy is only of those that changed.
 // One whose log lags comes last: it could not wake the images until it has caught up.
 func (m *Manager) pushOrder(id app.ID, state ledger.State) []peer.ID {
-	m.mu.Lock()
-	last := m.standbys[id].node
-	m.mu.Unlock()
+	last := m.notesOn(id).standby.node
 	nodes := m.otherReplicas(id)
 	if id.UID()%2 == 1 {
 		slices.Reverse(nodes)

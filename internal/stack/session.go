@@ -19,12 +19,8 @@ import (
 	"tidewell/internal/store/group"
 )
 
-const (
-	// claimTimeout leaves a proxy time to try another replica within its 5 s.
-	claimTimeout = 3 * time.Second
-	// slowClaim may be the first sign that the disk has become slow. The standby can still have the wake.
-	slowClaim = 200 * time.Millisecond
-)
+// claimTimeout leaves a proxy time to try another replica within its 5 s.
+const claimTimeout = 3 * time.Second
 
 var errLeaving = errors.New("this node is handing the stack over")
 
@@ -57,7 +53,7 @@ type session struct {
 	answered  atomic.Bool             // a pass is done
 	calledOut atomic.Bool             // the stack has opened a connection or sent a query, so answers may come at any time
 	awaited   atomic.Bool             // a request waits for the session to end
-	served    atomic.Bool             // a pass is done since watchLag last looked
+	served    atomic.Bool             // a pass is done since watchDisk last looked
 	unwell    atomic.Bool             // the app failed its last health check
 	mounts    map[app.Part]*lazyMount // the map itself never changes
 
@@ -111,7 +107,7 @@ func (s *session) run() {
 	close(s.claimed)
 	if err == nil {
 		context.AfterFunc(s.tenure.Context(), s.endWithTenure)
-		s.manager.background.Go(func() { s.watchLag(log) })
+		s.manager.background.Go(func() { s.watchDisk(log) })
 		s.stayAwake()
 	} else {
 		s.end(err)
@@ -134,7 +130,7 @@ func (s *session) claim() (*group.Handle, error) {
 	ctx, cancel := context.WithTimeout(s.ctx, claimTimeout)
 	defer cancel()
 	if standby := s.manager.standbyOf(s.id, s.before); standby != 0 && len(s.likely) > 0 {
-		defer s.manager.onceOutpaced(ctx, s.began.Add(slowClaim), []peer.ID{standby}, cancel)()
+		defer s.manager.onceOutpaced(ctx, claiming, s.began, []peer.ID{standby}, cancel)()
 	}
 	if release, _ := s.before.Release(); len(s.likely) > 0 {
 		if _, err := s.instanceFor(ctx, release); err != nil {
@@ -159,7 +155,7 @@ func (s *session) claim() (*group.Handle, error) {
 	if err == nil {
 		failpoint.Hit("wake.claimed")
 	} else if errors.Is(ctx.Err(), context.Canceled) && s.ctx.Err() == nil {
-		err = errOutrun
+		err = errOutpaced
 	}
 	return log, err
 }

@@ -23,8 +23,6 @@ var errAsleep = errors.New("the stack is asleep")
 const (
 	// vacateTimeout is how long an ordered sleep waits for open requests to end.
 	vacateTimeout = 10 * time.Second
-	// longestPostponement is how long an idle stack's save makes way for wakes. An ordered sleep waits behind it.
-	longestPostponement = 2 * time.Second
 	// A stack that would not sleep is looked at again after its idle time, within these bounds.
 	minRecheck, maxRecheck = 100 * time.Millisecond, 30 * time.Second
 )
@@ -139,19 +137,10 @@ func (s *session) sleepIfIdle() {
 	s.keptAwake = reason
 }
 
-// makeWayForWakes waits while wakes queue, since a save takes as much CPU as one or two of them.
-func (s *session) makeWayForWakes() {
-	ctx, cancel := context.WithTimeout(s.ctx, longestPostponement)
-	defer cancel()
-	for s.manager.Pace.WakesQueue() && wait.For(ctx, minRecheck) {
-	}
-}
-
 // sleepInTurn waits, unfrozen, until the node has time for a save, and goes on if
 // nobody has used the stack meanwhile.
 func (s *session) sleepInTurn(unusedSince time.Time) error {
-	s.makeWayForWakes()
-	release, err := s.manager.Pace.Admit(s.ctx, pace.Background, string(s.id), pace.Cost{})
+	release, err := s.manager.Pace.Admit(s.ctx, pace.Background, string(s.id))
 	if err != nil {
 		return err
 	}
@@ -162,18 +151,19 @@ func (s *session) sleepInTurn(unusedSince time.Time) error {
 	return s.sleep(false)
 }
 
-func (s *session) sleepOnOrder(evict bool) (err error) {
+func (s *session) sleepOnOrder(evict bool) error {
 	if evict {
 		s.vacate()
-	} else if !s.awaitUsers(vacateTimeout, func() bool { return s.users == 0 }) {
-		err = fmt.Errorf("%w: requests or tunnels were still open after %v", ErrSleepCancelled, vacateTimeout)
+	} else if !s.awaitUsers(vacateTimeout, func() bool { return s.users == 0 }) && s.ctx.Err() == nil {
+		return fmt.Errorf("%w: requests or tunnels were still open after %v", ErrSleepCancelled, vacateTimeout)
 	}
-	if s.ctx.Err() != nil {
+	switch {
+	case s.ctx.Err() != nil:
 		return unavailable(context.Cause(s.ctx))
+	case !evict:
+		return s.sleepInTurn(time.Now())
 	}
-	if err == nil {
-		err = s.sleep(evict)
-	}
+	err := s.sleep(true)
 	if err != nil {
 		s.unbar()
 	}

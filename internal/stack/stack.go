@@ -66,25 +66,19 @@ type Manager struct {
 	background sync.WaitGroup
 	silences   *Silences
 	withdrawn  withdrawals
-	outrunAt   atomic.Pointer[time.Time] // when a stack last left because this disk is slow
+	outpacedAt atomic.Pointer[time.Time] // when a stack last left because this disk is slow
 
-	mu        sync.Mutex
-	sessions  map[app.ID]*session
-	upkeep    map[app.ID]*upkeep
-	standbys  map[app.ID]standbyCopy
-	offers    map[app.ID]*offer
-	handOvers map[app.ID]*handOver
-	givenUp   map[app.ID]bool // stacks that must find another home
-	wakes     []Wake          // the most recent, oldest first
-	closing   bool
-	watching  bool // whether watchMemory runs
+	mu       sync.Mutex
+	sessions map[app.ID]*session
+	notes    map[app.ID]notes
+	wakes    []Wake // the most recent, oldest first
+	closing  bool
+	watching bool // whether watchMemory runs
 }
 
 // New returns a manager and serves its peer calls.
 func New(opts Options) *Manager {
-	m := &Manager{Options: opts, self: opts.Peers.Self(), sessions: map[app.ID]*session{}, upkeep: map[app.ID]*upkeep{}}
-	m.standbys, m.offers = map[app.ID]standbyCopy{}, map[app.ID]*offer{}
-	m.handOvers, m.givenUp = map[app.ID]*handOver{}, map[app.ID]bool{}
+	m := &Manager{Options: opts, self: opts.Peers.Self(), sessions: map[app.ID]*session{}, notes: map[app.ID]notes{}}
 	m.silences = NewSilences(m.Peers.Ping)
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	peer.Handle(m.Peers, locateCall, func(ctx context.Context, _ peer.ID, ask Ask) (Answer, error) { return m.Locate(ctx, ask) })
@@ -117,11 +111,7 @@ func (m *Manager) Destroy(ctx context.Context, id app.ID) error {
 func (m *Manager) Forget(id app.ID) error {
 	m.stop(id)
 	m.stopUpkeep(id)
-	m.mu.Lock()
-	delete(m.handOvers, id)
-	delete(m.givenUp, id)
-	delete(m.standbys, id)
-	m.mu.Unlock()
+	m.note(id, func(n *notes) { *n = notes{} })
 	m.withdrawn.forget(id)
 	return m.Runner.Remove(id)
 }

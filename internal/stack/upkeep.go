@@ -36,9 +36,7 @@ func (m *Manager) afterSeal(id app.ID, state ledger.State) {
 		m.Logger.Warn("old images could not be removed", "stack", id, "error", err)
 	}
 	if slices.ContainsFunc(app.Parts, state.HasImage) {
-		m.mu.Lock()
-		defer m.mu.Unlock()
-		m.startUpkeep(id, state)
+		m.note(id, func(n *notes) { n.upkeep = m.startUpkeep(id, state) })
 	}
 }
 
@@ -59,11 +57,11 @@ func (m *Manager) Tend(ctx context.Context, id app.ID) {
 		return
 	}
 	now, _ := m.Peek(id)
-	m.mu.Lock()
-	if now.Revision == state.Revision && !m.closing && m.sessions[id] == nil && m.upkeep[id] == nil {
-		m.startUpkeep(id, state)
-	}
-	m.mu.Unlock()
+	m.note(id, func(n *notes) {
+		if now.Revision == state.Revision && !m.closing && m.sessions[id] == nil && n.upkeep == nil {
+			n.upkeep = m.startUpkeep(id, state)
+		}
+	})
 	_ = m.awaitUpkeep(ctx, id)
 }
 
@@ -73,18 +71,15 @@ func (m *Manager) doubtsStandby(id app.ID, state ledger.State, members group.Mem
 		return false // the end of the change tells who should have it
 	}
 	changed := members.Index > state.Revision // so the owner may be gone, or back without its images
-	m.mu.Lock()
-	copied := m.standbys[id]
-	m.mu.Unlock()
+	copied := m.notesOn(id).standby
 	known := copied.epoch == state.Epoch && copied.membersIndex >= members.Index
 	return (state.Owner == m.self || changed) && !known && m.hasImages(id, state) && !m.hasLeft(id)
 }
 
 // startUpkeep needs mu.
-func (m *Manager) startUpkeep(id app.ID, state ledger.State) {
+func (m *Manager) startUpkeep(id app.ID, state ledger.State) *upkeep {
 	ctx, cancel := context.WithCancel(m.ctx)
 	job := &upkeep{cancel, make(chan struct{}), make(chan struct{})}
-	m.upkeep[id] = job
 	m.background.Go(func() {
 		err := m.pushToStandby(ctx, id, state)
 		if close(job.copied); !m.hasLeft(id) {
@@ -94,21 +89,14 @@ func (m *Manager) startUpkeep(id app.ID, state ledger.State) {
 			m.Logger.Warn("images were not copied or compacted", "stack", id, "error", err)
 		}
 		cancel()
-		m.mu.Lock()
-		delete(m.upkeep, id)
-		m.mu.Unlock()
+		m.note(id, func(n *notes) { n.upkeep = nil })
 		close(job.done)
 	})
-}
-
-func (m *Manager) upkeepOf(id app.ID) *upkeep {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return m.upkeep[id]
+	return job
 }
 
 func (m *Manager) stopUpkeep(id app.ID) {
-	if job := m.upkeepOf(id); job != nil {
+	if job := m.notesOn(id).upkeep; job != nil {
 		job.cancel()
 		<-job.done
 	}
@@ -132,14 +120,14 @@ func (m *Manager) evict(ctx context.Context, id app.ID) error {
 }
 
 func (m *Manager) awaitStandbyCopy(ctx context.Context, id app.ID) error {
-	if job := m.upkeepOf(id); job != nil {
+	if job := m.notesOn(id).upkeep; job != nil {
 		return wait.On(ctx, job.copied)
 	}
 	return nil
 }
 
 func (m *Manager) awaitUpkeep(ctx context.Context, id app.ID) error {
-	if job := m.upkeepOf(id); job != nil {
+	if job := m.notesOn(id).upkeep; job != nil {
 		return wait.On(ctx, job.done)
 	}
 	return nil

@@ -66,7 +66,7 @@ func (s *space) loadRest(at place) {
 	if at.store.loadsRest.Swap(true) {
 		return
 	}
-	release, err := p.opts.Pace.Admit(p.ctx, pace.Load, p.opts.Stack, pace.Cost{})
+	release, err := p.opts.Pace.Admit(p.ctx, pace.Load, p.opts.Stack)
 	if err != nil {
 		return
 	}

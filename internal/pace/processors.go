@@ -1,0 +1,43 @@
+package pace
+
+import (
+	"strings"
+	"sync"
+	"time"
+)
+
+// processors are the machine's cores, which the node shares with its tenants.
+type processors struct {
+	count    int
+	pressure func() float64
+}
+
+// delay returns how long so much work keeps others from the processors. While they have room, that is no time.
+func (p processors) delay(work time.Duration) time.Duration {
+	return seconds(p.pressure() * work.Seconds() / float64(p.count))
+}
+
+// pressureGauge reads for what share of the time runnable threads have lately waited for a processor.
+// It is the kernel's count for the whole machine, so it sees tenants and other nodes as well.
+type pressureGauge struct {
+	root string
+
+	mu       sync.Mutex // guards the fields below
+	readAt   time.Time
+	waited   time.Duration // since the machine started
+	pressure float64
+}
+
+func (g *pressureGauge) read() float64 {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	elapsed := time.Since(g.readAt)
+	if elapsed < gaugeFresh {
+		return g.pressure
+	}
+	_, total, _ := strings.Cut(readFile(g.root, "proc/pressure/cpu"), "total=")
+	total, _, _ = strings.Cut(total, "\n")
+	waited := time.Duration(number(total)) * time.Microsecond
+	g.readAt, g.waited, g.pressure = time.Now(), waited, min(max(float64(waited-g.waited)/float64(elapsed), 0), 1)
+	return g.pressure
+}

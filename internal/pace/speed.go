@@ -1,0 +1,89 @@
+package pace
+
+import "time"
+
+const (
+	// requestOverheadBytes makes small requests count for the seek or the IOPS that they cost.
+	requestOverheadBytes = 64 << 10
+	// A disk that has done nothing yet is taken for a modest SSD. The guess weighs as much as guessSeconds of work.
+	guessedBytesPerSecond, guessSeconds = 500e6, 0.005
+	// requestsRemembered is large because a capped disk serves hundreds at full speed, and then pauses.
+	requestsRemembered = 1024
+	// slowMemory is how long a disk that has had no work still counts as slow. Wakes avoid
+	// it, so nothing would show that it has recovered.
+	slowMemory = 10 * time.Second
+	// processorWait is how long a thread whose I/O has ended may wait to run, when the processors are never free.
+	processorWait = 10 * time.Millisecond
+	// faultsAveraged keeps one stall of a fast disk from passing for its usual latency.
+	faultsAveraged = 64
+)
+
+// speed estimates the disk from the requests that it completes. A cost is bytes, plus the overhead of each request.
+type speed struct {
+	doneCost, busySeconds float64 // both decay, so that their ratio follows the disk
+	faultSeconds          float64 // usual, from a fault's asking to its end
+	accountedAt, workedAt time.Time
+	silentSince           time.Time // the latest completion, or the end of a rest
+}
+
+func guessedSpeed() speed {
+	return speed{doneCost: guessedBytesPerSecond * guessSeconds, busySeconds: guessSeconds, faultSeconds: requestOverheadBytes / guessedBytesPerSecond}
+}
+
+func (s *speed) timeFor(cost float64) time.Duration {
+	return seconds(cost / s.doneCost * s.busySeconds)
+}
+
+// account adds the time since the last change, if the disk had work. While the processors are short,
+// a brief silence is theirs rather than the disk's; complete then counts the guess in its place.
+func (s *speed) account(now time.Time, busy bool, pressure float64) {
+	if busy {
+		added := ownTime(now.Sub(s.silentSince), pressure) - ownTime(s.accountedAt.Sub(s.silentSince), pressure)
+		s.busySeconds, s.workedAt = s.busySeconds+added.Seconds(), now
+	} else {
+		if now.Sub(s.workedAt) > slowMemory && s.timeFor(usualWakeCost) > SlowDisk {
+			*s = guessedSpeed()
+		}
+		s.silentSince = now
+	}
+	s.accountedAt = now
+}
+
+func (s *speed) complete(cost, pressure float64) {
+	const keep = 1 - 1.0/requestsRemembered
+	s.silentSince = s.accountedAt
+	s.doneCost, s.busySeconds = s.doneCost*keep+cost, max(s.busySeconds*keep+pressure*cost/guessedBytesPerSecond, 1e-6)
+}
+
+func (s *speed) noteFault(took time.Duration) {
+	s.faultSeconds += (min(took.Seconds(), 4*s.faultSeconds) - s.faultSeconds) / faultsAveraged
+}
+
+// ownTime returns the part of a wait for the disk that short processors cannot explain.
+func ownTime(took time.Duration, pressure float64) time.Duration {
+	return took - seconds(pressure*min(took, processorWait).Seconds())
+}
+
+func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
+
+// Prices are what paging costs on this node at present.
+type Prices struct {
+	// Fault is how long a small read lasts for the one who waits, with its queues for the disk and the processors.
+	Fault time.Duration
+	// Request and MB are the disk's time for one more request, and for each MB in it.
+	Request, MB time.Duration
+	// Pressure is the share of the time, from 0 to 1, in which threads wait for a processor.
+	Pressure float64
+}
+
+// Prices returns the present prices. It is cheap enough to ask at every fault.
+func (s *Scheduler) Prices() Prices {
+	known, pressure := guessedSpeed(), 0.0
+	if s != nil {
+		s.disk.mu.Lock()
+		known = s.disk.speed
+		s.disk.mu.Unlock()
+		pressure = s.disk.processors.pressure()
+	}
+	return Prices{seconds(known.faultSeconds), known.timeFor(requestOverheadBytes), known.timeFor(1 << 20), pressure}
+}

@@ -1,0 +1,65 @@
+package stack
+
+import (
+	"time"
+
+	"tidewell/internal/pace"
+)
+
+// A home that is slow answers every ping, so only it can tell that a stack would be better off elsewhere.
+// It gives way once waiting for it has cost as much as the move would, if another replica is clearly quicker.
+
+// phase is where a stack is in its life on this node, which sets the cost of a move.
+type phase int
+
+const (
+	asleep   phase = iota // a standby has the images, so a move costs a round trip and colder caches
+	claiming              // it costs a withdrawal as well
+	sealing               // requests are held for a save or a copy, and a move costs a boot
+	serving               // it costs a boot, the cache, and the requests that are inside
+)
+
+// terms are what a move takes in each phase.
+var terms = map[phase]struct {
+	patience time.Duration // how long requests must have waited for this node
+	slowness time.Duration // the least delay here that is worth leaving
+	factor   time.Duration // how much quicker the other must be; disks that are alike differ by less than 4
+}{
+	asleep:   {0, 100 * time.Millisecond, 2},
+	claiming: {200 * time.Millisecond, pace.SlowDisk, 4},
+	sealing:  {2 * time.Second, pace.SlowDisk, 4},
+	serving:  {4 * time.Second, pace.SlowDisk, 4}, // which leaves time for a boot within a takeover's 10 s
+}
+
+// unbearable is the queue at which a serving stack moves. One slow migration or report is left to finish.
+const unbearable = 3 * time.Second
+
+// snapshot is all that the decision rests on.
+type snapshot struct {
+	phase     phase
+	delay     time.Duration // that this node is expected to add to one request
+	waited    time.Duration // for this node, so far
+	waiting   int           // requests
+	refused   bool          // more would wait, were they not turned away
+	knownSlow bool          // another stack has just left this disk, so a queue need not prove it again
+}
+
+// slowerThan returns the delay that another replica must beat for this node to count as outpaced, or 0 if none can.
+func (s snapshot) slowerThan() time.Duration {
+	if t := terms[s.phase]; s.delay >= t.slowness {
+		return s.delay / t.factor
+	}
+	return 0
+}
+
+// decide returns the delay that another replica must beat to get the stack now, or 0 if it stays.
+func decide(s snapshot) time.Duration {
+	patience := terms[s.phase].patience
+	if s.knownSlow && s.waiting > 1 {
+		patience /= 4
+	}
+	if s.waited < patience || s.phase == serving && !s.refused && s.delay*time.Duration(s.waiting) < unbearable {
+		return 0
+	}
+	return s.slowerThan()
+}

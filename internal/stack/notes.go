@@ -1,0 +1,30 @@
+package stack
+
+import "tidewell/internal/app"
+
+// notes are what a node keeps in mind about one stack, besides its session. To lose them costs only time.
+type notes struct {
+	standby  standbyCopy
+	upkeep   *upkeep
+	offer    *offer
+	handOver *handOver
+	givenUp  bool // it must find another home
+}
+
+func (m *Manager) notesOn(id app.ID) notes {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.notes[id]
+}
+
+// note changes the notes on a stack. Empty ones take no memory.
+func (m *Manager) note(id app.ID, change func(*notes)) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	n := m.notes[id]
+	if change(&n); n == (notes{}) {
+		delete(m.notes, id)
+	} else {
+		m.notes[id] = n
+	}
+}
