@@ -2,10 +2,8 @@
 package oci
 
 import (
-	"archive/tar"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -15,7 +13,6 @@ import (
 	"github.com/google/go-containerregistry/pkg/authn"
 	"github.com/google/go-containerregistry/pkg/name"
 	v1 "github.com/google/go-containerregistry/pkg/v1"
-	"github.com/google/go-containerregistry/pkg/v1/mutate"
 	"github.com/google/go-containerregistry/pkg/v1/remote"
 	"github.com/google/go-containerregistry/pkg/v1/tarball"
 
@@ -70,30 +67,23 @@ func locate(ctx context.Context, source string) (v1.Image, error) {
 
 // Pack writes the image's flattened layers as a bundle archive.
 func (i *Image) Pack(w io.Writer) error {
-	flat := mutate.Extract(i.layers)
-	defer flat.Close()
-	return bundle.Write(w, func(archive *tar.Writer) error {
-		entries := tar.NewReader(flat)
-		for {
-			header, err := entries.Next()
-			if errors.Is(err, io.EOF) {
-				_, err = io.Copy(io.Discard, flat) // a failed layer shows only after the end marker
-				return err
-			}
-			if err != nil {
-				return err
-			}
-			header.Name = "./" + header.Name // some builders write absolute names
-			if header.Typeflag == tar.TypeLink {
-				header.Linkname = "./" + header.Linkname
-			}
-			header.Format = tar.FormatPAX
-			if err := archive.WriteHeader(header); err != nil {
-				return err
-			}
-			if _, err := io.Copy(archive, entries); err != nil {
-				return err
-			}
+	layers, err := i.layers.Layers()
+	if err != nil {
+		return fmt.Errorf("list the image's layers: %w", err)
+	}
+	spool, err := os.CreateTemp("", "tidewell-image")
+	if err != nil {
+		return fmt.Errorf("unpack the image: %w", err)
+	}
+	defer spool.Close()
+	if err := os.Remove(spool.Name()); err != nil {
+		return fmt.Errorf("unpack the image: %w", err)
+	}
+	files := newTree(spool)
+	for number, layer := range layers {
+		if err := files.apply(layer); err != nil {
+			return fmt.Errorf("unpack layer %d of the image: %w", number+1, err)
 		}
-	})
+	}
+	return bundle.Write(w, files.write)
 }

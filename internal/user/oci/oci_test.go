@@ -1,0 +1,98 @@
+package oci
+
+import (
+	"archive/tar"
+	"bytes"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/google/go-containerregistry/pkg/v1/empty"
+	"github.com/google/go-containerregistry/pkg/v1/mutate"
+	"github.com/google/go-containerregistry/pkg/v1/tarball"
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/stack/bundle"
+)
+
+// imageOf makes layers, which | separates, of files a=text, folders a/, symbolic links a->b and hard links a=>b.
+func imageOf(t *testing.T, layers string) *Image {
+	image := empty.Image
+	for entries := range strings.SplitSeq(layers, "|") {
+		var content bytes.Buffer
+		archive := tar.NewWriter(&content)
+		for entry := range strings.FieldsSeq(entries) {
+			name, text, _ := strings.Cut(entry, "=")
+			header := &tar.Header{Name: name, Mode: 0o755, Size: int64(len(text))}
+			for arrow, kind := range map[string]byte{"=>": tar.TypeLink, "->": tar.TypeSymlink} {
+				if name, target, found := strings.Cut(entry, arrow); found {
+					header = &tar.Header{Name: name, Typeflag: kind, Linkname: target}
+				}
+			}
+			require.NoError(t, archive.WriteHeader(header))
+			_, _ = io.WriteString(archive, text[:header.Size])
+		}
+		require.NoError(t, archive.Close())
+		layer, err := tarball.LayerFromOpener(func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(content.Bytes())), nil })
+		require.NoError(t, err)
+		image, err = mutate.AppendLayers(image, layer)
+		require.NoError(t, err)
+	}
+	return &Image{layers: image}
+}
+
+func TestLayersAreAppliedInOrder(t *testing.T) {
+	for layers, want := range map[string]string{
+		"a=old b=>a":                                     "a=old b=old",
+		"z=old b=>z":                                     "b=old z=old",
+		"a=old b=>a | a=new":                             "a=new b=old",
+		"a=old b=>a c=>b | .wh.a":                        "b=old c=old",
+		"a=old | b=>a":                                   "a=old b=old",
+		"a=old | b=>/a | .wh.a":                          "b=old",
+		"a=old | .wh.a a=new":                            "a=new",
+		"a=old | a=new .wh.a":                            "a=new",
+		"a=first a=second":                               "a=second",
+		"d/a=1 | .wh.d | d/b=2":                          "d/b=2",
+		"d/a=1 | .wh.d d/ d/b=2":                         "d/b=2",
+		"d/a=1 d/e/f=2 | d/e/g=3 d/.wh..wh..opq":         "d/e/g=3",
+		"d/a=1 | d/ d/b=2":                               "d/a=1 d/b=2",
+		"d/a=1 | d=file":                                 "d=file",
+		"d/a=1 | d=file | d/ d/b=2":                      "d/b=2",
+		"usr/lib/a=1 lib->usr/lib | lib/b=2 lib/.wh.a":   "lib->usr/lib usr/lib/b=2",
+		"run/ var/run->/run | var/run/pid=1":             "run/pid=1 var/run->/run",
+		"e/a=1 d->e | d/ d/.wh..wh..opq d/b=2":           "d/b=2 e/a=1",
+		"up->../../.. | up/a=1 ../b=2 /c=3 ./.wh.absent": "a=1 b=2 c=3 up->../../..",
+		"a->nowhere b=>a":                                "a->nowhere b->nowhere",
+	} {
+		t.Run(layers, func(t *testing.T) {
+			var packed bytes.Buffer
+			dir := t.TempDir()
+			require.NoError(t, imageOf(t, layers).Pack(&packed))
+			require.NoError(t, bundle.Unpack(&packed, dir))
+			var found []string
+			require.NoError(t, fs.WalkDir(os.DirFS(dir), ".", func(name string, entry fs.DirEntry, err error) error {
+				if target, notLink := os.Readlink(filepath.Join(dir, name)); notLink == nil {
+					found = append(found, name+"->"+target)
+				} else if text, notFile := os.ReadFile(filepath.Join(dir, name)); notFile == nil {
+					found = append(found, name+"="+string(text))
+				}
+				return err
+			}))
+			require.Equal(t, want, strings.Join(found, " "))
+		})
+	}
+}
+
+func TestImpossibleLayersAreRefused(t *testing.T) {
+	for layers, want := range map[string]string{
+		"a=>missing":       "which is no file",
+		"d/ a=>d":          "which is no file",
+		"a=file | a/b=1":   "is not a folder",
+		"a->b b->a | a/c=": "is not a folder",
+	} {
+		require.ErrorContains(t, imageOf(t, layers).Pack(io.Discard), want, layers)
+	}
+}

@@ -1,0 +1,196 @@
+package oci
+
+import (
+	"archive/tar"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	v1 "github.com/google/go-containerregistry/pkg/v1"
+)
+
+const (
+	whiteoutPrefix = ".wh."
+	opaqueWhiteout = ".wh..wh..opq"
+	maxLinkHops    = 40 // as in Linux
+)
+
+// tree is the file system that applying layers in order gives. Files' contents are in the spool.
+type tree struct {
+	root       *file
+	spool      *os.File
+	spoolBytes int64
+}
+
+// file is an inode: hard links share one.
+type file struct {
+	header   *tar.Header
+	spooled  int64
+	children map[string]*file // nil unless it is a folder
+	archived string           // its first name in the output
+}
+
+func newTree(spool *os.File) *tree { return &tree{root: impliedFolder(), spool: spool} }
+
+func impliedFolder() *file {
+	return &file{header: &tar.Header{Typeflag: tar.TypeDir, Mode: 0o755, ModTime: time.Unix(0, 0)}, children: map[string]*file{}}
+}
+
+// apply carries out a layer's whiteouts first, wherever they stand in it: they hide only lower layers.
+func (t *tree) apply(layer v1.Layer) error {
+	entries, err := t.read(layer)
+	if err != nil {
+		return err
+	}
+	// Where the layer puts a folder in the place of a link, its whiteouts must not follow the link.
+	for _, f := range entries {
+		if parent, old := t.lookUp(f.header.Name); f.header.Typeflag == tar.TypeDir && old != nil && old.children == nil {
+			delete(parent.children, path.Base(f.header.Name))
+		}
+	}
+	entries = slices.DeleteFunc(entries, t.whiteOut)
+	for _, f := range entries {
+		if err := t.add(f); err != nil {
+			return fmt.Errorf("%.200q: %w", f.header.Name, err)
+		}
+	}
+	return nil
+}
+
+// read spools a layer, and returns its entries with clean, absolute names.
+func (t *tree) read(layer v1.Layer) (entries []*file, _ error) {
+	content, err := layer.Uncompressed()
+	if err != nil {
+		return nil, err
+	}
+	defer content.Close()
+	for archive := tar.NewReader(content); ; {
+		header, err := archive.Next()
+		if errors.Is(err, io.EOF) {
+			_, err = io.Copy(io.Discard, content) // a wrong digest shows only after the end marker
+			return entries, err
+		} else if err != nil {
+			return nil, err
+		}
+		header.Name = path.Join("/", header.Name)
+		if header.Name == "/" || header.Typeflag == tar.TypeXGlobalHeader {
+			continue
+		}
+		entries = append(entries, &file{header: header, spooled: t.spoolBytes})
+		if header.Size, err = io.Copy(t.spool, archive); err != nil {
+			return nil, err
+		}
+		t.spoolBytes += header.Size
+	}
+}
+
+// whiteOut removes what f hides, and reports whether it is a whiteout.
+func (t *tree) whiteOut(f *file) bool {
+	name := path.Base(f.header.Name)
+	hidden, isWhiteout := strings.CutPrefix(name, whiteoutPrefix)
+	if !isWhiteout {
+		return false
+	}
+	if parent, _ := t.lookUp(f.header.Name); parent != nil && name == opaqueWhiteout {
+		clear(parent.children)
+	} else if parent != nil {
+		delete(parent.children, hidden)
+	}
+	return true
+}
+
+func (t *tree) add(f *file) error {
+	dir, name := path.Split(f.header.Name)
+	parent, err := t.folder(dir, true)
+	if err != nil {
+		return err
+	}
+	switch old := parent.children[name]; f.header.Typeflag {
+	case tar.TypeDir:
+		if f.children = map[string]*file{}; old != nil && old.children != nil {
+			f.children = old.children
+		}
+	case tar.TypeLink:
+		target := f.header.Linkname
+		if _, f = t.lookUp(path.Join("/", target)); f == nil || f.children != nil {
+			return fmt.Errorf("it is a hard link to %.200q, which is no file", target)
+		}
+	case tar.TypeGNUSparse, tar.TypeCont:
+		f.header.Typeflag = tar.TypeReg
+	}
+	parent.children[name] = f
+	return nil
+}
+
+// lookUp returns a file and its folder, or nil for those that do not exist.
+func (t *tree) lookUp(name string) (parent, f *file) {
+	parent, err := t.folder(path.Dir(name), false)
+	if err != nil {
+		return nil, nil
+	}
+	return parent, parent.children[path.Base(name)]
+}
+
+// folder finds a folder as a process inside the image would, through symbolic links, and may make it.
+func (t *tree) folder(dir string, create bool) (*file, error) {
+	trail, ahead := []*file{t.root}, strings.Split(dir, "/")
+	for hops := 0; len(ahead) > 0; {
+		here, name := trail[len(trail)-1], ahead[0]
+		ahead = ahead[1:]
+		switch next := here.children[name]; {
+		case name == "" || name == ".":
+		case name == "..":
+			trail = trail[:max(len(trail)-1, 1)]
+		case next == nil && create:
+			here.children[name] = impliedFolder()
+			trail = append(trail, here.children[name])
+		case next != nil && next.children != nil:
+			trail = append(trail, next)
+		case next != nil && next.header.Typeflag == tar.TypeSymlink && hops < maxLinkHops:
+			if hops++; path.IsAbs(next.header.Linkname) {
+				trail = trail[:1]
+			}
+			ahead = append(strings.Split(next.header.Linkname, "/"), ahead...)
+		default:
+			return nil, fmt.Errorf("%.200q is not a folder", name)
+		}
+	}
+	return trail[len(trail)-1], nil
+}
+
+// write archives the tree, each folder before its files and each file before its other names.
+func (t *tree) write(archive *tar.Writer) error { return t.writeFolder(archive, "./", t.root) }
+
+func (t *tree) writeFolder(archive *tar.Writer, dir string, folder *file) error {
+	for _, name := range slices.Sorted(maps.Keys(folder.children)) {
+		f := folder.children[name]
+		header := &tar.Header{Name: dir + name, Typeflag: tar.TypeLink, Linkname: f.archived, Format: tar.FormatPAX}
+		switch f.header.Typeflag {
+		case tar.TypeReg, tar.TypeDir, tar.TypeSymlink:
+		default:
+			continue // devices and pipes, which a release does not keep
+		}
+		if f.archived == "" {
+			f.archived = header.Name
+			header.Typeflag, header.Linkname, header.Size = f.header.Typeflag, f.header.Linkname, f.header.Size
+			header.Mode, header.ModTime = f.header.Mode, f.header.ModTime
+		}
+		err := archive.WriteHeader(header)
+		if err == nil {
+			_, err = io.Copy(archive, io.NewSectionReader(t.spool, f.spooled, header.Size))
+		}
+		if err == nil {
+			err = t.writeFolder(archive, header.Name+"/", f)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
