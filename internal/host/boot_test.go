@@ -2,6 +2,7 @@ package host
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -39,7 +40,10 @@ func TestCrashesKeepRowsAndEmptyTheCache(t *testing.T) {
 	// The app's own connections boot its neighbours again.
 	s.crash(app.DB)
 	require.Equal(t, visits{2, 3, 3}, s.visit())
-	require.NoError(t, s.redis("SAVE").Err())
+	require.NoError(t, s.redis("CONFIG", "SET", "save", "1 1").Err())
+	eventually(t, "Redis has written a file", func() bool {
+		return strings.Contains(fmt.Sprint(s.redis("INFO", "persistence").Val()), "rdb_changes_since_last_save:0")
+	})
 	s.crash(app.Cache)
 	require.Equal(t, visits{3, 1, 4}, s.visit(), "Redis must not load what it saved earlier")
 	require.Equal(t, map[app.Part]int{app.Web: 2, app.DB: 2, app.Cache: 2}, s.spent)

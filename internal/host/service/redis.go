@@ -19,10 +19,14 @@ const RedisPort = 6379
 
 const redisDataFile = "dump.rdb"
 
+// noAppendOnlyFolder is too long for a folder's name, so CONFIG SET appendonly yes fails, and the log
+// quotes it. An ACL could only refuse all of CONFIG SET, which apps use for notifications and eviction.
+var noAppendOnlyFolder = "the_cache_keeps_no_file" + strings.Repeat("_", 255)
+
 var redisURL = fmt.Sprintf("redis://127.0.0.1:%d", RedisPort)
 
-// Redis describes the cache. It never saves unasked, and its folder dies with it, so
-// after a crash it finds no file with older values.
+// Redis describes the cache. Its folder dies with it, so after a crash it finds no file
+// with older values. It refuses to save, since that would keep nothing.
 func (p Programs) Redis() Service {
 	env := baseEnv()
 	if prefix := filepath.Dir(filepath.Dir(p.RedisServer)); prefix != "/usr" && prefix != "/" {
@@ -35,6 +39,8 @@ func (p Programs) Redis() Service {
 			p.RedisServer,
 			"--bind", "127.0.0.1", "--port", strconv.Itoa(RedisPort), "--tcp-keepalive", "0", "--protected-mode", "no",
 			"--save", "", "--appendonly", "no", "--dir", sandbox.TempDir, "--dbfilename", redisDataFile,
+			"--user", "default", "on", "nopass", "~*", "&*", "+@all", "-save", "-bgsave", "-bgrewriteaof",
+			"--appenddirname", noAppendOnlyFolder,
 			"--maxmemory", "512mb", "--maxmemory-policy", "volatile-lru",
 			"--loglevel", "warning",
 		},
