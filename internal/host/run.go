@@ -36,6 +36,11 @@ func (in *Instance) Run(ctx context.Context, spec RunSpec) (int, error) {
 	}
 	defer leave()
 	program := appProgram(in.host.opts.Programs.Command(spec.Release, spec.Argv), "run", spec.Release, spec.BundleDir)
+	return in.runGuest(ctx, program, spec.Stdin, stdout, stderr)
+}
+
+// runGuest runs a program to its end. The caller has been admitted as a guest.
+func (in *Instance) runGuest(ctx context.Context, program program, stdin io.Reader, stdout, stderr io.Writer) (int, error) {
 	proc, err := in.newProcess(program, nil)
 	if err != nil {
 		return 0, err
@@ -49,7 +54,7 @@ func (in *Instance) Run(ctx context.Context, spec RunSpec) (int, error) {
 		return 0, err
 	}
 	cmd.Sync = in.syncer(program)
-	status, err := runToEnd(ctx, proc.cell, cmd, spec.Stdin, stdout, stderr)
+	status, err := runToEnd(ctx, proc.cell, cmd, stdin, stdout, stderr)
 	if in.ctx.Err() != nil {
 		return 0, ErrKilled // the status is the kill's, or the output is cut short
 	}

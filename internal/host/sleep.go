@@ -42,14 +42,7 @@ func (in *Instance) freeze(ctx context.Context) error {
 	if err := in.holdStarts(ctx); err != nil {
 		return err
 	}
-	failures := in.eachRunning(func(_ app.Part, proc *process) (err error) {
-		if proc.study != nil {
-			proc.frozen, err = proc.study.Freeze(ctx)
-		} else {
-			proc.frozen, err = capture.Freeze(ctx, proc.cell.Init, proc.pager)
-		}
-		return err
-	})
+	failures := in.eachRunning(func(_ app.Part, proc *process) error { return proc.freeze(ctx) })
 	for name, err := range failures {
 		in.thaw()
 		if proc := in.running()[name]; proc != nil && isUnsupported(err) {
@@ -120,6 +113,15 @@ func (in *Instance) thaw() {
 		close(in.thawed)
 		in.thawed = nil
 	}
+}
+
+func (p *process) freeze(ctx context.Context) (err error) {
+	if p.study != nil {
+		p.frozen, err = p.study.Freeze(ctx)
+	} else {
+		p.frozen, err = capture.Freeze(ctx, p.cell.Init, p.pager)
+	}
+	return err
 }
 
 func (p *process) thaw() {

@@ -16,8 +16,8 @@ import (
 	"tidewell/internal/wait"
 )
 
-// ErrDeploying means that another deploy of the app is running.
-var ErrDeploying = errors.New("another deploy of this app is running; try again when it has ended")
+// ErrDeploying means that another deploy of the app is running, or a restore.
+var ErrDeploying = errors.New("another deploy of this app is running, or a restore; try again when it has ended")
 
 // errUndecided must not be taken for a failure that changed nothing.
 var errUndecided = errors.New("the release may or may not have been recorded: `tidewell releases` tells which, once the app's replicas answer")

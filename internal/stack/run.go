@@ -27,11 +27,7 @@ func (g Guest) Leave() { g.user.leave(false) }
 // in spec's release, unless spec names one, and its folder.
 func (g Guest) Run(ctx context.Context, spec host.RunSpec) (int, error) {
 	s := g.user.session
-	current, ok := s.tenure.Machine().State().Release()
-	if !ok {
-		return 0, ErrNoRelease
-	}
-	instance, err := s.instanceFor(ctx, current)
+	instance, current, err := g.instance(ctx)
 	if err != nil {
 		return 0, err
 	}

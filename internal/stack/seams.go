@@ -41,6 +41,9 @@ type Instance interface {
 	Replace(ctx context.Context, release app.Release, bundleDir string, out io.Writer) (*host.Candidate, error)
 	SetRelease(release app.Release, bundleDir string)
 	Run(context.Context, host.RunSpec) (int, error)
+	PauseApp(context.Context) (resume func())
+	DumpDatabase(ctx context.Context, dump, notes io.Writer) error
+	LoadBackup(context.Context, host.Backup) error
 }
 
 // Mount is a volume that an instance may write. Its methods are those of volume.Mounted.

@@ -80,6 +80,9 @@ func New(opts Options) *API {
 	a.handleAtHome("GET /v1/apps/{name}/releases", nil, a.releases)
 	a.handleAtHome("POST /v1/apps/{name}/releases", a.createInTurn, a.deploy)
 	a.handleAtHome("POST /v1/apps/{name}/run", nil, a.run)
+	a.handleAtHome("POST /v1/apps/{name}/backup/database", nil, a.dumpDatabase)
+	a.handleAtHome("POST /v1/apps/{name}/backup/data", nil, a.archiveData)
+	a.handleAtHome("POST /v1/apps/{name}/restore", nil, a.restore)
 	a.handleAtHome("POST /v1/apps/{name}/tunnel/{part}", nil, a.tunnel)
 
 	a.forwarded.Handle("GET /logs/{id}", a.answering(a.serveLogs))

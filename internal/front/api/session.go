@@ -53,7 +53,7 @@ func (a *API) tunnel(w http.ResponseWriter, call stackCall) error {
 	return err
 }
 
-// run runs a command, with Events going both ways: the caller's carry its input.
+// run runs a command.
 func (a *API) run(w http.ResponseWriter, call stackCall) error {
 	var command client.Command
 	if err := json.Unmarshal([]byte(call.URL.Query().Get("command")), &command); err != nil || len(command.Argv) == 0 {
@@ -70,6 +70,20 @@ func (a *API) run(w http.ResponseWriter, call stackCall) error {
 			spec.Release.OwnRoot, spec.Release.WorkDir, spec.Release.ImageEnv, spec.Release.Env = false, "", nil, nil
 		}
 	}
+	return a.serveGuest(w, call, func(ctx context.Context, guest stack.Guest, s streams) (int, error) {
+		spec.Stdin, spec.Stdout, spec.Stderr = s.in, s.out, s.errs
+		return guest.Run(ctx, spec)
+	})
+}
+
+// streams are a guest's input and outputs.
+type streams struct {
+	in        io.Reader
+	out, errs io.Writer
+}
+
+// serveGuest does work beside the app, with Events going both ways: the caller's carry its input.
+func (a *API) serveGuest(w http.ResponseWriter, call stackCall, work func(context.Context, stack.Guest, streams) (exit int, err error)) error {
 	guest, err := a.Stacks.AdmitGuest(call.Context(), call.id) // first, while the call can still go elsewhere
 	if err != nil {
 		return err
@@ -101,8 +115,7 @@ func (a *API) run(w http.ResponseWriter, call stackCall) error {
 		}
 		kill()
 	}()
-	spec.Stdin, spec.Stdout, spec.Stderr = input, killOnError{events.Stdout(), kill}, killOnError{events.Stderr(), kill}
-	exit, err := guest.Run(ctx, spec)
+	exit, err := work(ctx, guest, streams{input, killOnError{events.Stdout(), kill}, killOnError{events.Stderr(), kill}})
 	guest.Leave()
 	finish(events, client.End{Exit: exit}, err)
 

@@ -4,6 +4,8 @@ import (
 	_ "embed"
 	"fmt"
 	"net"
+	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -33,7 +35,6 @@ var postgresBootScript string
 
 // postgresSettings are given at each boot, so they never depend on the volume's age.
 var postgresSettings = []string{
-	fmt.Sprint("port=", PostgresPort),
 	"listen_addresses=127.0.0.1",
 	"unix_socket_directories=",
 	"log_line_prefix=",
@@ -61,20 +62,28 @@ var postgresSettings = []string{
 }
 
 // Postgres describes the database. Its first boot makes the cluster.
-func (p Programs) Postgres() Service {
-	argv := []string{"/bin/sh", "-c", postgresBootScript, "boot"}
-	for _, setting := range postgresSettings {
+// Unless a restore may be running, a boot removes what an interrupted one has left.
+func (p Programs) Postgres(mayBeRestoring bool) Service {
+	s := p.postgres("pg", PostgresPort, nil)
+	s.Env = append(s.Env, fmt.Sprint("MAY_BE_RESTORING=", mayBeRestoring))
+	return s
+}
+
+// postgres describes the server of the cluster in a folder of the volume.
+func (p Programs) postgres(cluster string, port int, moreSettings []string) Service {
+	argv := []string{"/bin/sh", "-c", postgresBootScript, "boot", "-p", strconv.Itoa(port)}
+	for _, setting := range slices.Concat(postgresSettings, moreSettings) {
 		argv = append(argv, "-c", setting)
 	}
 	env := baseEnv()
-	env["PATH"], env["TZ"] = p.PostgresBin+":"+systemPath, "UTC"
+	env["PATH"], env["TZ"], env["CLUSTER"] = p.PostgresBin+":"+systemPath, "UTC", cluster
 	return Service{
 		User:        "postgres",
 		Limits:      sandbox.Limits{MemoryBytes: 2 << 30, Processes: 256},
 		Argv:        argv,
 		Env:         envList(env),
 		Dir:         sandbox.DataDir,
-		Port:        PostgresPort,
+		Port:        port,
 		Probe:       probePostgres,
 		Rehearse:    rehearsePostgres,
 		BootTimeout: 10 * time.Minute,

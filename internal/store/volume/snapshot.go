@@ -165,20 +165,24 @@ func (f *frameWriter) addNames(number uint64, dir *inode) error {
 // blockWriter returns a visitor of a file's blocks.
 func (s *Snapshot) blockWriter(out *frameWriter, number uint64) func(uint64, []cow.Pointer) error {
 	return func(first uint64, pointers []cow.Pointer) error {
-		block := func(i int) []byte { return out.scratch[i*blockBytes : (i+1)*blockBytes] }
-		damaged, err := s.state.file.Read(pointers, out.scratch)
-		for j := 0; j < len(damaged) && err == nil; j++ {
-			i := damaged[j]
-			err = s.store.heal(context.Background(), number, first+uint64(i), pointers[i], block(i))
-		}
-		if err != nil {
+		if err := s.readBlocks(context.Background(), number, first, pointers, out.scratch); err != nil {
 			return err
 		}
 		for i, p := range pointers {
 			if p != (cow.Pointer{}) {
-				out.add(op{kind: opBlock, inode: number, block: first + uint64(i), bytes: trimZeros(block(i))})
+				out.add(op{kind: opBlock, inode: number, block: first + uint64(i), bytes: trimZeros(out.scratch[i*blockBytes:][:blockBytes])})
 			}
 		}
 		return out.err
 	}
+}
+
+// readBlocks fills dst with a file's blocks from first on, and heals those that are damaged.
+func (s *Snapshot) readBlocks(ctx context.Context, number, first uint64, pointers []cow.Pointer, dst []byte) error {
+	damaged, err := s.state.file.Read(pointers, dst)
+	for j := 0; j < len(damaged) && err == nil; j++ {
+		i := damaged[j]
+		err = s.store.heal(ctx, number, first+uint64(i), pointers[i], dst[i*blockBytes:][:blockBytes])
+	}
+	return err
 }

@@ -34,16 +34,17 @@ func (v *backupVerb) Run(ctx context.Context, api *client.Client) error {
 		return fmt.Errorf("make the backup's folder: %w", err)
 	}
 	defer os.RemoveAll(partial)
-	for _, step := range [][2]string{
-		{databaseFile, `pg_dump --format=custom --no-owner --no-acl "$DATABASE_URL"`},
-		{dataFile, `tar -C /data -cf - . || [ $? = 1 ]`}, // 1: the running app changed a file meanwhile
-	} {
-		file, err := os.Create(filepath.Join(partial, step[0]))
+	// The files come last, so those that a row names are there.
+	for _, step := range []struct {
+		name string
+		save func(ctx context.Context, app string, content, notes io.Writer) error
+	}{{databaseFile, api.DumpDatabase}, {dataFile, api.ArchiveData}} {
+		file, err := os.Create(filepath.Join(partial, step.name))
 		if err == nil {
-			err = errors.Join(runTools(ctx, api, v.App.Name, step[1], nil, file), file.Sync(), file.Close())
+			err = errors.Join(step.save(ctx, v.App.Name, file, os.Stderr), file.Sync(), file.Close())
 		}
 		if err != nil {
-			return fmt.Errorf("save %s: %w", step[0], err)
+			return fmt.Errorf("save %s: %w", step.name, err)
 		}
 	}
 	if err := errors.Join(statefile.SyncDir(partial), os.Rename(partial, folder), statefile.SyncDir(filepath.Dir(folder))); err != nil {
@@ -51,14 +52,4 @@ func (v *backupVerb) Run(ctx context.Context, api *client.Client) error {
 	}
 	fmt.Printf("%s is saved in %s\n", v.App.Name, folder)
 	return nil
-}
-
-// runTools runs a bash script beside the app, where PostgreSQL's programs match its server.
-func runTools(ctx context.Context, api *client.Client, name, script string, stdin io.Reader, stdout io.Writer) error {
-	command := client.Command{Argv: []string{"/bin/bash", "-euo", "pipefail", "-c", script}, Tools: true}
-	exit, err := api.Run(ctx, name, command, stdin, stdout, os.Stderr)
-	if err == nil && exit != 0 {
-		return fmt.Errorf("it failed with status %d, for the reason above", exit)
-	}
-	return err
 }

@@ -1,100 +1,149 @@
 package cli
 
 import (
+	"archive/tar"
 	"bufio"
 	"bytes"
+	"compress/bzip2"
+	"compress/gzip"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+
+	"github.com/klauspost/compress/zstd"
+	"github.com/pierrec/lz4/v4"
+	"github.com/ulikunitz/xz"
 
 	"tidewell/internal/user/client"
 )
 
 type restoreVerb struct {
 	App     appArg      `embed:""`
-	Source  string      `arg:"" type:"path" help:"A folder from 'tidewell backup', or a file from pg_dump in its custom or plain format."`
+	Source  string      `arg:"" type:"path" help:"A folder from 'tidewell backup', or what pg_dump made, in any format and compressed or not. Give - for standard input."`
 	Consent consentFlag `embed:""`
 }
 
-// restoreDatabase empties and fills the database in one transaction, which commits
-// only if the program given for %s has turned the whole dump into SQL. A dump wraps its
-// large objects in a transaction of their own, whose COMMIT would end ours early.
-const restoreDatabase = `{
-cat <<'SQL'
-BEGIN;
-SET client_min_messages = warning;
-SELECT format('DROP SCHEMA %%I CASCADE', nspname) FROM pg_namespace WHERE nspname !~ '^pg_' AND nspname <> 'information_schema' \gexec
-SELECT lo_unlink(oid) FROM pg_largeobject_metadata;
-CREATE SCHEMA public;
-SQL
-%s | LC_ALL=C sed -E '/^-- Data for Name: .*; Type: BLOBS;/,/^COMMIT;$/{/^(BEGIN|COMMIT);$/d}' && printf '\nCOMMIT;\n'
-} | psql --no-psqlrc --quiet --set ON_ERROR_STOP=1 --output /dev/null "$DATABASE_URL"`
-
-// restoreData removes the old files only once the new ones are all there. Syncing
-// each file is what puts it on a quorum's disks.
-const restoreData = `cd /data
-new=$(mktemp -d .restore.XXXXXX)
-trap 'rm -rf "$new"' EXIT
-tar -C "$new" -xf -
-find "$new" -type f -exec sync {} +
-find . -mindepth 1 -maxdepth 1 ! -name "$new" -exec rm -rf {} +
-find "$new" -mindepth 1 -maxdepth 1 -exec mv -t . {} +
-sync .`
-
 func (v *restoreVerb) Run(ctx context.Context, api *client.Client) error {
-	name, dumpPath, replaced := v.App.Name, v.Source, "database"
-	var data *os.File
-	if info, err := os.Stat(v.Source); err == nil && info.IsDir() {
-		dumpPath, replaced = filepath.Join(v.Source, databaseFile), "database and /data"
-		if data, err = os.Open(filepath.Join(v.Source, dataFile)); err != nil {
-			return fmt.Errorf("open the backup: %w", err)
-		}
-		defer data.Close()
+	if v.Source == "-" && !v.Consent.Yes {
+		return errors.New("standard input holds the dump, so it cannot confirm: add --yes")
 	}
-	dump, err := os.Open(dumpPath)
+	var source backupSource
+	defer source.close()
+	input, err := source.open(v.Source)
 	if err != nil {
 		return fmt.Errorf("open the backup: %w", err)
 	}
-	defer dump.Close()
-	toSQL, err := dumpReader(dump)
-	if err != nil {
-		return err
+	name, replaced := v.App.Name, "database"
+	if source.dataBytes > 0 {
+		replaced = "database and /data"
 	}
 	if err := v.Consent.confirm(ctx, name, fmt.Sprintf("This replaces the %s of %s, and restarts it.", replaced, name)); err != nil {
 		return err
 	}
-	if err := runTools(ctx, api, name, fmt.Sprintf(restoreDatabase, toSQL), bufio.NewReaderSize(dump, 256<<10), nil); err != nil {
-		return fmt.Errorf("restore the database: %w", err)
-	}
-	if data != nil {
-		if err := runTools(ctx, api, name, restoreData, data, nil); err != nil {
-			return fmt.Errorf("the database is restored, but not /data: %w", err)
-		}
-	}
-	// A process that ran on would write to the deleted files that it has open, and those writes would be lost.
-	if err := release(ctx, api, name, client.Change{Note: "restore"}); err != nil {
-		return fmt.Errorf("the data is restored, but the old process runs on, and what it writes to replaced files is lost: run `tidewell restart %s`: %w", name, err)
+	if err := api.Restore(ctx, name, input, source.dataBytes, os.Stderr); err != nil {
+		return fmt.Errorf("restore %s: %w", name, err)
 	}
 	fmt.Printf("Restored the %s of %s from %s. Its cache is unchanged.\n", replaced, name, v.Source)
 	return nil
 }
 
-// dumpReader names the program that turns the dump into SQL. A plain dump has no
-// checksums, so it must end as pg_dump ends one.
-func dumpReader(dump *os.File) (string, error) {
-	info, err := dump.Stat()
+// backupSource turns what the user names into the input of Client.Restore.
+type backupSource struct {
+	dataBytes int64
+	opened    []io.Closer
+}
+
+func (s *backupSource) close() {
+	for _, file := range s.opened {
+		_ = file.Close()
+	}
+}
+
+func (s *backupSource) open(path string) (io.Reader, error) {
+	if path == "-" {
+		return decompress(os.Stdin)
+	}
+	if info, err := os.Stat(path); err != nil || !info.IsDir() {
+		return s.openDump(path)
+	}
+	if _, err := os.Stat(filepath.Join(path, "toc.dat")); err == nil {
+		return s.packDump(path), nil
+	}
+	dump, err := s.openDump(filepath.Join(path, databaseFile))
 	if err != nil {
-		return "", fmt.Errorf("open the backup: %w", err)
+		return nil, err
 	}
-	head, _ := io.ReadAll(io.NewSectionReader(dump, 0, 5))
-	tail, _ := io.ReadAll(io.NewSectionReader(dump, max(0, info.Size()-1024), 1024))
-	switch {
-	case string(head) == "PGDMP":
-		return "pg_restore --no-owner --no-acl --no-tablespaces --file -", nil
-	case bytes.Contains(tail, []byte("PostgreSQL database dump complete")):
-		return "cat", nil
+	data, err := s.openData(filepath.Join(path, dataFile))
+	return io.MultiReader(data, dump), err
+}
+
+func (s *backupSource) openDump(path string) (io.Reader, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
 	}
-	return "", fmt.Errorf("%s is not a whole pg_dump file: make one with `pg_dump --format=custom`", dump.Name())
+	s.opened = append(s.opened, file)
+	return decompress(file)
+}
+
+// openData insists on the zeros that end an archive: tar takes one that is cut between two files for whole.
+func (s *backupSource) openData(path string) (io.Reader, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	s.opened = append(s.opened, file)
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	s.dataBytes = info.Size()
+	end := make([]byte, 1024)
+	if _, err := file.ReadAt(end, s.dataBytes-int64(len(end))); err != nil || len(bytes.Trim(end, "\x00")) > 0 {
+		return nil, fmt.Errorf("%s is not a whole tar archive", path)
+	}
+	return io.LimitReader(file, s.dataBytes), nil
+}
+
+// packDump streams a dump in the directory format as a tar archive.
+func (s *backupSource) packDump(dir string) io.Reader {
+	packed, w := io.Pipe()
+	s.opened = append(s.opened, packed)
+	go func() {
+		archive := tar.NewWriter(w)
+		w.CloseWithError(errors.Join(archive.AddFS(os.DirFS(dir)), archive.Close()))
+	}()
+	return packed
+}
+
+// decompress removes every layer of compression, which it knows by its first bytes.
+func decompress(r io.Reader) (_ io.Reader, err error) {
+	buffered := bufio.NewReaderSize(r, 256<<10)
+	head, err := buffered.Peek(4)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	switch starts := func(magic string) bool { return bytes.HasPrefix(head, []byte(magic)) }; {
+	case starts("\x1f\x8b"):
+		r, err = gzip.NewReader(buffered)
+	case starts("\x28\xb5\x2f\xfd"):
+		r, err = zstd.NewReader(buffered, zstd.WithDecoderConcurrency(1))
+	case starts("\xfd7zX"):
+		r, err = xz.NewReader(buffered)
+	case starts("\x04\x22\x4d\x18"):
+		r = lz4.NewReader(buffered)
+	case starts("BZh"):
+		r = bzip2.NewReader(buffered)
+	case starts("PK\x03\x04"):
+		err = errors.New("it is a zip archive: unpack it first")
+	default:
+		return buffered, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	return decompress(r)
 }

@@ -66,7 +66,12 @@ func (c *Client) Run(ctx context.Context, name string, command Command, stdin io
 	if err != nil {
 		return 0, fmt.Errorf("encode command: %w", err)
 	}
-	stream, err := c.upgrade(ctx, appPath(name, "/run?command="+url.QueryEscape(string(encoded))))
+	return c.exchange(ctx, appPath(name, "/run?command="+url.QueryEscape(string(encoded))), stdin, stdout, stderr)
+}
+
+// exchange makes a call whose Events go both ways.
+func (c *Client) exchange(ctx context.Context, path string, stdin io.Reader, stdout, stderr io.Writer) (exit int, err error) {
+	stream, err := c.upgrade(ctx, path)
 	if err != nil {
 		return 0, err
 	}

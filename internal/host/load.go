@@ -1,0 +1,201 @@
+package host
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewell/internal/app"
+	"tidewell/internal/host/pgdump"
+	"tidewell/internal/host/service"
+	"tidewell/internal/wait"
+)
+
+// Backup is what LoadBackup puts in the place of a stack's data.
+type Backup struct {
+	// Input is DataBytes of a tar archive of /data, then a dump in the plain, custom or tar format.
+	Input io.Reader
+	// DataBytes is zero if /data stays as it is.
+	DataBytes int64
+	// Notes is told what is skipped.
+	Notes io.Writer
+	// Flush returns once all that was written to the volumes is durable.
+	Flush func(context.Context) error
+}
+
+// LoadBackup builds a new database and /data beside the old ones, while the app serves.
+// Only when both are whole does it stop the app and swap them in; ctx no longer ends that.
+func (in *Instance) LoadBackup(ctx context.Context, b Backup) error {
+	ctx, cancel := in.bound(ctx)
+	defer cancel()
+	notes, finishNotes := detach(in.ctx, b.Notes)
+	defer finishNotes()
+	b.Notes = notes
+	leave, err := in.admitGuest(ctx)
+	if err != nil {
+		return err
+	}
+	defer leave()
+	if err := in.stageBackup(ctx, b); err != nil {
+		return errors.Join(fmt.Errorf("nothing was changed: %w", err),
+			in.backupStep(in.ctx, app.Web, nil, nil, "drop_staged"), in.backupStep(in.ctx, app.DB, nil, nil, "drop_cluster"))
+	}
+	if err := in.swapInBackup(in.ctx, b); err != nil {
+		return fmt.Errorf("the restore was interrupted, so run it again; replaced files are kept in /data/%s: %w", service.StagingFolder, err)
+	}
+	cleanUp := "drop_staged"
+	if b.DataBytes > 0 {
+		cleanUp = "drop_old_data"
+	}
+	if err := errors.Join(in.backupStep(in.ctx, app.Web, nil, nil, cleanUp), b.Flush(in.ctx), in.Ensure(ctx, app.Web)); err != nil {
+		return fmt.Errorf("the data is restored, but: %w", err)
+	}
+	return nil
+}
+
+func (in *Instance) stageBackup(ctx context.Context, b Backup) error {
+	// Unlike the caller's input, a pipe can be ended while it is being read.
+	input, feed := io.Pipe()
+	defer input.Close()
+	defer context.AfterFunc(ctx, func() { feed.CloseWithError(context.Cause(ctx)) })()
+	go func() {
+		_, err := io.Copy(feed, b.Input)
+		feed.CloseWithError(err)
+	}()
+	if b.DataBytes > 0 {
+		if err := in.feedStep(ctx, io.LimitReader(input, b.DataBytes), nil, "stage", "data"); err != nil {
+			return fmt.Errorf("unpack the files: %w", err)
+		}
+	}
+	if err := in.stageDatabase(ctx, bufio.NewReaderSize(input, 64<<10), b.Notes); err != nil {
+		return fmt.Errorf("load the database: %w", err)
+	}
+	return b.Flush(ctx)
+}
+
+// feedStep runs a step on the app's volume, and reads its input to the end even if the step does not.
+func (in *Instance) feedStep(ctx context.Context, input io.Reader, stdout io.Writer, step ...string) error {
+	stdin, feed := io.Pipe()
+	fed := make(chan error, 1)
+	go func() {
+		_, err := io.Copy(feed, input)
+		if feed.CloseWithError(err); errors.Is(err, io.ErrClosedPipe) {
+			_, err = io.Copy(io.Discard, input)
+		}
+		fed <- err
+	}()
+	err := in.backupStep(ctx, app.Web, stdin, stdout, step...)
+	_ = stdin.Close()
+	if err != nil {
+		return err
+	}
+	return <-fed
+}
+
+// stageDatabase fills a new cluster, and stops it cleanly.
+func (in *Instance) stageDatabase(ctx context.Context, dump *bufio.Reader, notes io.Writer) error {
+	settings, err := in.askDatabase(ctx, "settings")
+	if err != nil {
+		return err
+	}
+	server, err := in.newProcess(program{Service: in.host.opts.Programs.RestoringPostgres(), source: "restore", volume: app.DB}, nil)
+	if err != nil {
+		return err
+	}
+	defer server.close()
+	if err := in.bootInTurn(ctx, server); err != nil {
+		return fmt.Errorf("make a new cluster (see `tidewell logs`): %w", err)
+	}
+	conn, err := server.net.box.Dial(ctx, server.Port)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	loader, err := pgdump.NewLoader(ctx, conn, service.PostgresUser, service.PostgresDatabase, notes)
+	if err != nil {
+		return err
+	}
+	for setting := range strings.SplitSeq(settings, "\x00") {
+		loader.Keep(setting)
+	}
+	if err := in.loadDump(ctx, loader, dump); err != nil {
+		return err
+	}
+	server.stop("it is filled")
+	if err := wait.On(ctx, server.cell.Init.Done()); err != nil {
+		return err
+	}
+	if server.cell.Init.ExitCode() != 0 {
+		return fmt.Errorf("stop the new cluster: %s", server.fate())
+	}
+	return nil
+}
+
+// loadDump has pg_restore turn an archive into SQL on the way.
+func (in *Instance) loadDump(ctx context.Context, loader *pgdump.Loader, dump *bufio.Reader) error {
+	step, isArchive := map[pgdump.Format]string{pgdump.Custom: "archive_to_sql", pgdump.Tar: "tar_to_sql"}[pgdump.Detect(dump)]
+	if !isArchive {
+		return loader.Load(ctx, dump)
+	}
+	sql, sqlInput := io.Pipe()
+	both, ctx := errgroup.WithContext(ctx)
+	context.AfterFunc(ctx, func() { _ = sql.Close() })
+	both.Go(func() error {
+		err := in.feedStep(ctx, dump, sqlInput, step)
+		if err == nil {
+			return sqlInput.Close()
+		} else if strings.Contains(err.Error(), "unsupported version") {
+			return fmt.Errorf("%w: a later PostgreSQL than the node's made this archive, so make SQL of it with that version's `pg_restore --file=dump.sql`", err)
+		}
+		return err
+	})
+	both.Go(func() error { return loader.Load(ctx, sql) })
+	return both.Wait()
+}
+
+// swapInBackup stops the app first, since it has the old files open and may save as it leaves. Requests wait.
+func (in *Instance) swapInBackup(ctx context.Context, b Backup) error {
+	network, err := in.network()
+	if err != nil {
+		return err
+	}
+	vacancy := &Candidate{in: in, leave: func() {}}
+	defer vacancy.Abandon()
+	if err := vacancy.evict(ctx, network); err != nil {
+		return err
+	}
+	for _, gone := range in.oldVersions() {
+		if err := wait.On(ctx, gone); err != nil {
+			return err
+		}
+	}
+	if b.DataBytes > 0 {
+		if err := in.backupStep(ctx, app.Web, nil, nil, "swap_data"); err != nil {
+			return err
+		}
+	}
+	if err := in.backupStep(ctx, app.DB, nil, nil, "commit_cluster"); err != nil {
+		return err
+	}
+	if err := b.Flush(ctx); err != nil {
+		return err
+	}
+	return in.restartDatabase(ctx, "it was restored")
+}
+
+// oldVersions returns a channel for each replaced version of the app, which is closed when it is gone.
+func (in *Instance) oldVersions() (gone []<-chan struct{}) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	for proc := range in.processes {
+		if proc.drained != nil {
+			gone = append(gone, proc.gone)
+		}
+	}
+	return gone
+}

@@ -1,0 +1,155 @@
+package pgdump
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"regexp"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+// Loader runs SQL on one connection.
+type Loader struct {
+	conn           *pgconn.PgConn
+	user, database string
+	notes          io.Writer
+
+	settings       []string       // made last, since they may name what the dump creates
+	skipped        map[string]int // by kind of foreign statement
+	source, filled string         // the dump's names for its current database, and for the one that had content
+}
+
+// NewLoader logs in on conn, which stays the caller's to close. Notes is told what Load skips.
+func NewLoader(ctx context.Context, conn net.Conn, user, database string, notes io.Writer) (*Loader, error) {
+	config, err := pgconn.ParseConfig("host=127.0.0.1 sslmode=disable")
+	if err != nil {
+		return nil, err
+	}
+	config.User, config.Database, config.RuntimeParams = user, database, nil
+	config.DialFunc = func(context.Context, string, string) (net.Conn, error) { return conn, nil }
+	config.MaxProtocolMessageBodyLen = maxStatementBytes
+	session, err := pgconn.ConnectConfig(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	return &Loader{conn: session, user: user, database: database, notes: notes, skipped: map[string]int{}}, nil
+}
+
+// Keep adds a statement that makes a setting, which those in the dump override.
+func (l *Loader) Keep(setting string) { l.settings = append(l.settings, setting) }
+
+// Load runs a dump in the plain format. After an error the database holds a part of it.
+func (l *Loader) Load(ctx context.Context, dump io.Reader) error {
+	script := &scanner{text: asWritten(dump)}
+	for {
+		script.backslashes = l.conn.ParameterStatus("standard_conforming_strings") == "off"
+		statement, err := script.next()
+		if errors.Is(err, io.EOF) {
+			return l.finish(ctx)
+		} else if err != nil {
+			return err
+		}
+		if err := l.run(ctx, statement, script); err != nil {
+			return fmt.Errorf("line %d, %s: %w", script.line, excerpt(statement), err)
+		}
+	}
+}
+
+func (l *Loader) finish(ctx context.Context) error {
+	if l.inTransaction() {
+		return errors.New("the dump leaves a transaction open")
+	}
+	for _, setting := range l.settings {
+		if err := l.try(ctx, setting, anything); err != nil {
+			return err
+		}
+	}
+	for _, kind := range foreign {
+		if count := l.skipped[kind.what]; count > 0 {
+			fmt.Fprintf(l.notes, "Skipped %s (statements: %d)\n", kind.what, count)
+		}
+	}
+	return nil
+}
+
+func (l *Loader) inTransaction() bool { return l.conn.TxStatus() != 'I' }
+
+func (l *Loader) run(ctx context.Context, statement string, script *scanner) error {
+	if match := connect.FindStringSubmatch(statement); match != nil {
+		l.source = match[1]
+		return nil
+	} else if psqlOnly.MatchString(statement) {
+		return nil
+	}
+	if match := databaseSetting.FindStringSubmatch(statement); match != nil && match[1] == "" {
+		l.Keep(fmt.Sprintf("ALTER DATABASE %s %s", l.database, match[2]))
+		return nil
+	} else if match != nil && match[1] == l.user {
+		l.Keep(fmt.Sprintf("ALTER ROLE %s IN DATABASE %s %s", l.user, l.database, match[2]))
+		return nil
+	}
+	for _, kind := range foreign {
+		if kind.like.MatchString(statement) {
+			if !l.saysNothingNew(statement) {
+				l.skipped[kind.what]++
+			}
+			return nil
+		}
+	}
+	if fills.MatchString(statement) {
+		if l.filled != "" && l.filled != l.source {
+			return fmt.Errorf("the dump holds several databases, %s and %s: make one of a single database with pg_dump", l.filled, l.source)
+		}
+		l.filled = l.source
+	}
+	if !copyIn.MatchString(statement) {
+		return l.try(ctx, statement, optional)
+	}
+	_, err := l.conn.CopyFrom(ctx, script.rows(), statement)
+	return explain(err)
+}
+
+// saysNothingNew recognises what every backup of an app says about its database.
+func (l *Loader) saysNothingNew(statement string) bool {
+	return strings.HasPrefix(statement, "CREATE DATABASE "+l.database+" ") && strings.Contains(statement, "'C.UTF-8'")
+}
+
+// try runs a statement, and returns its error unless the dump can do without it.
+func (l *Loader) try(ctx context.Context, statement string, skippable *regexp.Regexp) error {
+	err := l.conn.Exec(ctx, statement).Close()
+	refusal, refused := errors.AsType[*pgconn.PgError](err)
+	if !refused || l.inTransaction() || isTrouble(refusal) {
+		return explain(err)
+	}
+	switch {
+	case needless.MatchString(statement):
+	case skippable.MatchString(statement):
+		fmt.Fprintf(l.notes, "Skipped %s: %s\n", excerpt(statement), refusal.Message)
+	default:
+		return explain(err)
+	}
+	return nil
+}
+
+// isTrouble tells the server's own failures, such as a full disk, from its verdict on a statement.
+func isTrouble(refusal *pgconn.PgError) bool {
+	const missingFile = "58P01" // of an extension that is not installed
+	return refusal.Code != missingFile && (refusal.Code >= "53" && refusal.Code < "55" || refusal.Code >= "57" && refusal.Code < "F0" || refusal.Code >= "XX")
+}
+
+// explain adds where in a COPY or a function an error arose.
+func explain(err error) error {
+	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok && refusal.Where+refusal.Detail != "" {
+		return fmt.Errorf("%w: %.300s", err, strings.TrimSpace(refusal.Detail+" "+refusal.Where))
+	}
+	return err
+}
+
+func excerpt(statement string) string {
+	line, _, _ := strings.Cut(statement, "\n")
+	return fmt.Sprintf("`%.100s`", strings.TrimSuffix(line, ";"))
+}

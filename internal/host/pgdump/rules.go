@@ -1,0 +1,44 @@
+package pgdump
+
+import "regexp"
+
+// name matches an identifier, quoted or not.
+const name = `(?:"(?:[^"]|"")*"|(?:[\w$]|[^\x00-\x7f])+)`
+
+func statementLike(pattern string) *regexp.Regexp {
+	return regexp.MustCompile(`(?is)^(?:` + pattern + `)`)
+}
+
+// The kinds of statement that are never run, since the app has one role and one database.
+var foreign = []struct {
+	what string
+	like *regexp.Regexp
+}{
+	{"owners", statementLike(`ALTER\s.*\sOWNER\s+TO\s+` + name + `\s*;$|(RE)?SET\s+SESSION\s+AUTHORIZATION\s`)},
+	{"grants", statementLike(`GRANT\s|REVOKE\s|ALTER\s+DEFAULT\s+PRIVILEGES\s`)},
+	{"roles", statementLike(`(CREATE|ALTER|DROP)\s+(ROLE|USER\s+` + name + `\s*;)|COMMENT\s+ON\s+ROLE\s`)},
+	{"the database's name and locale", statementLike(`(CREATE|ALTER|DROP)\s+DATABASE\s|COMMENT\s+ON\s+DATABASE\s|UPDATE\s+pg_catalog\.pg_database\s`)},
+	{"tablespaces", statementLike(`(CREATE|ALTER|DROP)\s+TABLESPACE\s|SET\s+default_tablespace\s*=\s*[^'\s]`)},
+	{"subscriptions", statementLike(`(CREATE|ALTER|DROP)\s+SUBSCRIPTION\s`)},
+}
+
+var (
+	copyIn = statementLike(`COPY\s.*\sFROM\s+stdin\b[^"']*$`)
+	// A setting of the dumped database, or of a role in it, becomes the app's.
+	databaseSetting = statementLike(`ALTER\s+(?:ROLE\s+(` + name + `)\s+IN\s+)?DATABASE\s+` + name + `\s+(SET\s.*)`)
+	connect         = statementLike(`\\c(?:onnect)?\s+(.*)`)
+	// These guard psql's commands, none of which is run here, or tell it what the server is told too.
+	psqlOnly = statementLike(`\\(?:restrict|unrestrict|encoding|set\s+ON_ERROR_STOP)\b`)
+	// fills puts something in the database.
+	fills = statementLike(`CREATE\s|COPY\s|INSERT\s`)
+
+	// needless may fail unremarked. It removes what --clean expects to find, makes what an empty
+	// database has, or lifts a timeout that this version lacks.
+	needless = statementLike(`DROP\s|ALTER\s+(?:FOREIGN\s+)?TABLE\s+(?:IF\s+EXISTS\s+)?(?:ONLY\s+)?` + name + `(?:\.` + name + `)*\s+(?:ALTER\s+COLUMN\s+` + name + `\s+)?DROP\s` +
+		`|SELECT\s+pg_catalog\.lo_unlink\(|CREATE\s+SCHEMA\s+"?public"?\s*;|SET\s+\w+_timeout\s*=\s*0\s*;`)
+	// optional may fail, and is named if it does. It holds no data, and often needs a superuser.
+	// Whatever depends on it fails in its turn.
+	optional = statementLike(`SET\s+default_\w+\s|COMMENT\s+ON\s|SECURITY\s+LABEL\s|(?:CREATE|ALTER)\s+(?:EXTENSION|EVENT\s+TRIGGER|PUBLICATION)\s` +
+		`|CREATE\s+(?:OR\s+REPLACE\s+)?PROCEDURAL\s+LANGUAGE\s|SELECT\s+\*\s+FROM\s+pg_catalog\.pg_restore_\w+_stats\(`)
+	anything = statementLike(``)
+)

@@ -1,0 +1,41 @@
+package service
+
+import (
+	_ "embed"
+	"path"
+	"strconv"
+
+	"tidewell/internal/host/sandbox"
+)
+
+// StagingFolder is where in /data a restore keeps files that are not in place yet.
+const StagingFolder = ".tidewell-restore"
+
+// restoringPort is where the cluster that a restore fills listens.
+const restoringPort = 25432
+
+//go:embed backup_steps.sh
+var backupSteps string
+
+// BackupStep describes one step of backup_steps.sh, given by its name and arguments.
+func (p Programs) BackupStep(step ...string) Service {
+	env := baseEnv()
+	env["PATH"], env["LC_ALL"], env["STAGING"] = p.PostgresBin+":"+systemPath, "C.UTF-8", path.Join(sandbox.DataDir, StagingFolder)
+	env["PGHOST"], env["PGPORT"], env["PGUSER"], env["PGDATABASE"] = "127.0.0.1", strconv.Itoa(PostgresPort), PostgresUser, PostgresDatabase
+	return Service{
+		User:   "app",
+		Limits: sandbox.Limits{MemoryBytes: 4 << 30, Processes: 64}, // pg_dump holds a whole row, as text, twice
+		Argv:   append([]string{"/bin/bash", "-c", backupSteps, "backup"}, step...),
+		Env:    envList(env),
+		Dir:    sandbox.TempDir,
+	}
+}
+
+// RestoringPostgres describes a new, empty cluster beside the app's, of the same major version.
+// It is kept only after a clean stop, so its commits need not wait.
+func (p Programs) RestoringPostgres() Service {
+	return p.postgres("restoring", restoringPort, []string{
+		"synchronous_commit=off", "max_wal_size=32MB", "checkpoint_warning=0",
+		"autovacuum=off", "maintenance_work_mem=256MB", "max_locks_per_transaction=1024", "log_min_messages=panic",
+	})
+}

@@ -1,0 +1,96 @@
+package stack
+
+import (
+	"bufio"
+	"context"
+	"io"
+
+	"tidewell/internal/app"
+	"tidewell/internal/host"
+	"tidewell/internal/host/service"
+	"tidewell/internal/store/volume"
+)
+
+// instance returns the stack's instance and its release, once the epoch is ours.
+func (g Guest) instance(ctx context.Context) (Instance, app.Release, error) {
+	s := g.user.session
+	if err := s.awaitClaim(ctx); err != nil {
+		return nil, app.Release{}, unavailable(err)
+	}
+	current, ok := s.tenure.Machine().State().Release()
+	if !ok {
+		return nil, current, ErrNoRelease
+	}
+	instance, err := s.instanceFor(ctx, current)
+	return instance, current, err
+}
+
+// DumpDatabase writes the database in pg_dump's custom format.
+func (g Guest) DumpDatabase(ctx context.Context, dump, notes io.Writer) error {
+	instance, _, err := g.instance(ctx)
+	if err != nil {
+		return err
+	}
+	s := g.user.session
+	return instance.DumpDatabase(ctx, s.gated(ctx, dump), s.gated(ctx, notes))
+}
+
+// ArchiveData writes /data as of one instant, as a tar archive.
+func (g Guest) ArchiveData(ctx context.Context, archive io.Writer) error {
+	instance, _, err := g.instance(ctx)
+	if err != nil {
+		return err
+	}
+	s := g.user.session
+	snapshot, err := s.snapshotData(ctx, instance)
+	if err != nil {
+		return unavailable(err)
+	}
+	defer snapshot.Close()
+	buffered := bufio.NewWriterSize(s.gated(ctx, archive), 256<<10)
+	if err := snapshot.WriteTar(ctx, buffered, service.StagingFolder); err != nil {
+		return err
+	}
+	return buffered.Flush()
+}
+
+func (s *session) snapshotData(ctx context.Context, instance Instance) (*volume.Snapshot, error) {
+	store, err := s.tenure.Machine().Volume(app.Web)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.flush(ctx); err != nil { // so that little is left for the pause
+		return nil, err
+	}
+	defer instance.PauseApp(ctx)()
+	if err := s.flush(ctx); err != nil {
+		return nil, err
+	}
+	return store.Snapshot()
+}
+
+// LoadBackup replaces the database, and perhaps /data, and restarts the app. It fills in backup's Flush.
+func (g Guest) LoadBackup(ctx context.Context, backup host.Backup) error {
+	s := g.user.session
+	if !s.deploying.TryLock() {
+		return ErrDeploying
+	}
+	defer s.deploying.Unlock()
+	instance, current, err := g.instance(ctx)
+	if err != nil {
+		return err
+	}
+	// The old data stays until the new is whole, so it must not count against it.
+	limit, oldBytes := current.Limits.DiskBytes, int64(0)
+	for part := range s.mounts {
+		store, err := s.tenure.Machine().Volume(part)
+		if err != nil {
+			return err
+		}
+		oldBytes = max(oldBytes, store.UsedBytes())
+	}
+	s.setQuota(limit + min(oldBytes, limit))
+	defer s.setQuota(limit)
+	backup.Notes, backup.Flush = s.gated(ctx, backup.Notes), s.flush
+	return instance.LoadBackup(ctx, backup)
+}
