@@ -11,9 +11,8 @@ import (
 // take. So only as many go in as the disk can soon finish, and the others are held at the door.
 // Holding needs no exact forecast: a wrong one costs a wait, not a refusal.
 const (
-	// stackBacklog and nodeBacklog are the disk time that the requests inside may be expected to need.
-	stackBacklog = 250 * time.Millisecond
-	nodeBacklog  = 500 * time.Millisecond
+	// nodeBacklog is the disk time that the requests inside may be expected to need. One stack may have half.
+	nodeBacklog = 500 * time.Millisecond
 	// This many requests of a stack, and this many stacks, go in whatever the backlog. Each process
 	// waits for one page at a time, so fewer would leave the disk idle.
 	leastRequests = 2
@@ -89,7 +88,7 @@ func (d *disk) arrive(stack string, c *caller) (held bool, err error) {
 	if c.wake {
 		c.demand.requestCost = firstRequestCost
 	}
-	if !d.isBehind(c, now) && (!c.needsRoom(now) || !d.isFull(now)) {
+	if d.hasRoom(c, now, func() bool { return d.isFull(now) }) {
 		c.enter(now)
 		return false, nil
 	}
@@ -130,7 +129,7 @@ func (d *disk) openDoor(now time.Time) {
 			d.longHoldAt = now
 		}
 		switch {
-		case !d.isBehind(c, now) && (!full || !c.needsRoom(now)):
+		case d.hasRoom(c, now, func() bool { return full }):
 			c.enter(now)
 			c.outcome <- nil
 			full = d.isFull(now)
@@ -145,12 +144,6 @@ func (d *disk) openDoor(now time.Time) {
 	})
 }
 
-// needsRoom is false for an app that works from memory, and for a wake that has been given room.
-func (c *caller) needsRoom(now time.Time) bool {
-	m := c.demand
-	return !m.isWaking(now) && (c.wake || m.requestCost+m.backlog(now) >= requestOverheadBytes)
-}
-
 func (c *caller) enter(now time.Time) {
 	if m := c.demand; !c.wake {
 		m.enter(c.arrived, now)
@@ -159,10 +152,14 @@ func (c *caller) enter(now time.Time) {
 	}
 }
 
-// isBehind reports whether the caller's own stack has too much left to read.
-func (d *disk) isBehind(c *caller, now time.Time) bool {
-	own := c.demand.backlog(now)
-	return !c.wake && c.demand.pending >= leastRequests && own >= requestOverheadBytes && d.timeFor(own, now) > stackBacklog
+// hasRoom is the one rule of admission: the disk can soon finish what is inside, for this stack and for the node.
+// An app that works from memory needs no room, nor does a wake that has been given it.
+func (d *disk) hasRoom(c *caller, now time.Time, nodeIsFull func() bool) bool {
+	m, own := c.demand, c.demand.backlog(now)
+	if !c.wake && m.pending >= leastRequests && own >= requestOverheadBytes && d.timeFor(own, now) > nodeBacklog/2 {
+		return false
+	}
+	return m.isWaking(now) || !c.wake && m.requestCost+own < requestOverheadBytes || !nodeIsFull()
 }
 
 func (d *disk) isFull(now time.Time) bool {

@@ -7,6 +7,7 @@ const (
 	requestOverheadBytes = 64 << 10
 	// A disk that has done nothing yet is taken for a modest SSD. The guess weighs as much as guessSeconds of work.
 	guessedBytesPerSecond, guessSeconds = 500e6, 0.005
+	goodBytesPerSecond                  = 2e9
 	// requestsRemembered is large because a capped disk serves hundreds at full speed, and then pauses.
 	requestsRemembered = 1024
 	// slowMemory is how long a disk that has had no work still counts as slow. Wakes avoid
@@ -35,7 +36,7 @@ func (s *speed) timeFor(cost float64) time.Duration {
 }
 
 // account adds the time since the last change, if the disk had work. While the processors are short,
-// a brief silence is theirs rather than the disk's; complete then counts the guess in its place.
+// a brief silence is theirs rather than the disk's; complete then counts a good disk's time in its place.
 func (s *speed) account(now time.Time, busy bool, pressure float64) {
 	if busy {
 		added := ownTime(now.Sub(s.silentSince), pressure) - ownTime(s.accountedAt.Sub(s.silentSince), pressure)
@@ -52,7 +53,7 @@ func (s *speed) account(now time.Time, busy bool, pressure float64) {
 func (s *speed) complete(cost, pressure float64) {
 	const keep = 1 - 1.0/requestsRemembered
 	s.silentSince = s.accountedAt
-	s.doneCost, s.busySeconds = s.doneCost*keep+cost, max(s.busySeconds*keep+pressure*cost/guessedBytesPerSecond, 1e-6)
+	s.doneCost, s.busySeconds = s.doneCost*keep+cost, max(s.busySeconds*keep+pressure*cost/goodBytesPerSecond, 1e-6)
 }
 
 func (s *speed) noteFault(took time.Duration) {
