@@ -15,7 +15,7 @@ var presets = map[string]struct{ full, quick string }{
 	"variety": {
 		"runtimes=redmine,gitea,miniflux,node,python-objects-forked,go-objects,java-objects,ruby-text-forked,node-objects,python-text,java,ruby-objects,go-text " +
 			"stacks=13 hot-wakes=22 heap-mb=384 db-mb=32 cache-mb=16 lighter=8 train=0 own-timer=true long-rest=3m",
-		"hot-wakes=11 heap-mb=128 db-mb=8 cache-mb=4 idle=3s window=4s follow=2s long-rest=30s wakes=60",
+		"hot-wakes=11 heap-mb=128 db-mb=8 cache-mb=4 idle=3s window=4s follow=2s long-rest=30s wakes=48",
 	},
 	"small": {
 		"cores=2 runtimes=node,python stacks=15 heap-mb=128 db-mb=25 cache-mb=12 idle=11s train=0 window=60s follow=6s wakes=75",

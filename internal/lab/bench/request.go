@@ -71,9 +71,7 @@ func (r *run) sendUntilAdmitted(ctx context.Context, s *stack, what realapp.Requ
 	}
 	for {
 		resp, err := send(ctx, transport, r.entryFor(s, how.avoid), s.host, what)
-		s.mu.Lock()
-		s.lastUsed = time.Now()
-		s.mu.Unlock()
+		s.noteUse()
 		if err != nil || resp.StatusCode != http.StatusServiceUnavailable || !how.mayBoot {
 			return resp, err
 		}

@@ -54,6 +54,12 @@ func newStack(name string, want spec, seed string) *stack {
 	return &stack{spec: want, name: name, data: reference.Data{Size: want.size, Kind: kind, Seed: seed}, real: realapp.New(want.runtime, seed)}
 }
 
+func (s *stack) noteUse() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.lastUsed = time.Now()
+}
+
 func (s *stack) unusedFor() time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -121,6 +127,7 @@ func (r *run) idle(ctx context.Context, s *stack, idle time.Duration) error {
 	if s.hold != nil {
 		_ = sleepUntil(ctx, s.idleUntil(idle).Add(-s.timer)) // the next one reports an error
 		_, s.hold = s.hold.Close(), nil
+		s.noteUse()
 	}
 	return sleepUntil(ctx, s.idleUntil(idle))
 }

@@ -77,7 +77,7 @@ func (r *run) takeTurns(ctx context.Context, t turns) error {
 	var done atomic.Int64
 	q := &queue{left: t.wakes, timeIsUp: r.timeIsUp(), gap: max(t.idle/time.Duration(len(stacks)), minWakeGap)}
 	return each(ctx, stacks, len(stacks), func(ctx context.Context, s *stack) error {
-		for q.claim() {
+		for turn := 0; turn*len(stacks) < t.wakes && q.claim(); turn++ { // a quick stack takes no other's turns
 			if err := r.takeTurn(ctx, s, t, q); err != nil {
 				return err
 			}
