@@ -33,7 +33,11 @@ every new request while it gave open ones 10 s to end, and a WebSocket never end
 | Hold for 0.5 s; if someone is left, serve again until the count falls, and retry (`d43aaef`) | Wrong. Under steady load the count never falls: of 200 requests that took 3 s, it cut 26. And each trial put a wake over 500 ms |
 | Serve until those who were inside have gone; then hold, for those who came meanwhile and are no streams | Chosen. It needs the proxy to say what is a stream, which the third option had tried to guess from time |
 
-Each of the two steps has 10 s. A long poll that arrives in the first looks like any request, and can still hold the others through the second.
+Each of the two steps has 10 s. A long poll that arrived in the first looked like any request, and held the others through the second: in the simulation, polls of 3 s held them for 3.1 s.
+No limit on time tells a poll from a slow request, so a shorter second step would cut both. What differs is who has to wait: only a request of the same route is likely to be
+as slow. So after 0.5 s the hold narrows to the routes of those who are left, with segments that contain a digit taken as equal, and they get their 10 s while the rest are served.
+That cuts nothing that was not cut before, and no other request waits a second, whether the polls last 3 s or a minute. After two such rounds the hold is complete, so that a drain ends.
+An app with a single route for everything gains nothing.
 
 The hold then lasts for the save and the copy, which ran as background work: a tenth of the disk's time while any other stack faults. Both nodes now rank them with cold starts.
 The test was SIGTERM for the home of an app that had rewritten 200 MB, beside four stacks that woke and slept without a pause on the other two nodes, all on 8 busy cores.
