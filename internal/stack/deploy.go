@@ -32,6 +32,8 @@ type DeployOptions struct {
 	Migrate bool
 	// Out gets the output of the migration and of the new version's boot. It may be nil.
 	Out io.Writer
+	// Recording, if set, is told of the release just before it is recorded. Its error calls the deploy off.
+	Recording func(app.Release) error
 }
 
 // Deploy makes the result of edit the next release. The old version serves until
@@ -62,7 +64,7 @@ func (s *session) deploy(ctx context.Context, edit func(app.Release) (app.Releas
 	}
 	next.Version, next.Created = current.Version+1, time.Now().UTC()
 	if opts.NoStart {
-		return next, s.deferRelease(ctx, next)
+		return next, s.deferRelease(ctx, next, opts)
 	}
 	if !deployed {
 		current = next
@@ -81,7 +83,7 @@ func (s *session) deploy(ctx context.Context, edit func(app.Release) (app.Releas
 	}
 	defer candidate.Abandon()
 	failpoint.Hit("deploy.tried")
-	if err := s.commitRelease(ctx, next); err != nil {
+	if err := s.commitRelease(ctx, next, opts); err != nil {
 		return app.Release{}, err
 	}
 	failpoint.Hit("deploy.committed")
@@ -121,12 +123,12 @@ type deferredRelease struct {
 }
 
 // deferRelease records a release, and retires the current version so that the next request boots it.
-func (s *session) deferRelease(ctx context.Context, next app.Release) error {
+func (s *session) deferRelease(ctx context.Context, next app.Release, opts DeployOptions) error {
 	bundleDir, err := s.manager.bundleDir(ctx, s.id, next)
 	if err != nil {
 		return err
 	}
-	if err := s.commitRelease(ctx, next); err != nil {
+	if err := s.commitRelease(ctx, next, opts); err != nil {
 		return err
 	}
 	s.mu.Lock()
@@ -140,9 +142,14 @@ func (s *session) deferRelease(ctx context.Context, next app.Release) error {
 	return nil
 }
 
-func (s *session) commitRelease(ctx context.Context, release app.Release) error {
+func (s *session) commitRelease(ctx context.Context, release app.Release, opts DeployOptions) error {
 	if err := cmp.Or(ctx.Err(), context.Cause(s.tenure.Context())); err != nil {
 		return unavailable(fmt.Errorf("record the release: %w", err))
+	}
+	if opts.Recording != nil {
+		if err := opts.Recording(release); err != nil {
+			return err
+		}
 	}
 	if err := s.tenure.Commit(ledger.Record{Kind: ledger.KindRelease, Release: release}); err != nil {
 		return s.learnFate(ctx, release, err)
@@ -155,6 +162,13 @@ func (s *session) commitRelease(ctx context.Context, release app.Release) error 
 
 // learnFate asks the replicas about a release that was on its way to them when the epoch ended. It returns nil if they have it.
 func (s *session) learnFate(ctx context.Context, release app.Release, cause error) error {
+	// Only a later epoch rules out that the record is still to commit.
+	s.end(cause)
+	if awaitBefore(ctx, s.done, time.Now().Add(tearDownPatience)) == nil {
+		if next, err := s.manager.own(ctx, Ask{ID: s.id, Cause: causeDeploy}); err == nil {
+			defer next.leave(false)
+		}
+	}
 	state, err := s.manager.confirmed(ctx, s.id)
 	switch {
 	case slices.ContainsFunc(state.Releases, func(r app.Release) bool {

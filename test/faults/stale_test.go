@@ -124,10 +124,11 @@ func killInWake(k *crashes, home *dev.Node, step string) {
 func killInDeploy(k *crashes, home *dev.Node, step string) {
 	before := k.read(home)
 	trap := k.Arm(home, step, "kill")
+	calledHome := k.Live() == home
 	deploy := k.Command("deploy", k.name, tallyFolder(k.t), "-e", "LABEL="+step)
 	output, err := deploy.CombinedOutput()
 	after := k.recoverFrom(trap, home)
-	require.Error(k.t, err, "%s", output)
+	require.Equal(k.t, step == "deploy.committed" && !calledHome, err == nil, "%s", output)
 	if step == "deploy.committed" {
 		require.Equal(k.t, step, after.Label)
 	} else {

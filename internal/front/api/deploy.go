@@ -106,6 +106,9 @@ func (a *API) deploy(w http.ResponseWriter, call stackCall) error {
 	}
 	return streamed(w, func(events *client.EventWriter) (client.End, error) {
 		out, begun, first := events.Stderr(), false, false
+		announce := func(next app.Release) error {
+			return events.Announce(client.Recording{CreatedUnix: next.Created.Unix(), IfRecorded: client.End{Version: next.Version, URL: a.url(call)}})
+		}
 		deploy := func() (app.Release, error) {
 			return a.Stacks.Deploy(call.Context(), call.id, func(current app.Release) (app.Release, error) {
 				begun, first = true, current.Version == 0
@@ -113,7 +116,7 @@ func (a *API) deploy(w http.ResponseWriter, call stackCall) error {
 					fmt.Fprintln(out, "Ignoring --node: it places only a new app.")
 				}
 				return a.nextRelease(call, change, current, out)
-			}, stack.DeployOptions{NoStart: change.NoStart, Migrate: change.Code != nil, Out: out})
+			}, stack.DeployOptions{NoStart: change.NoStart, Migrate: change.Code != nil, Out: out, Recording: announce})
 		}
 		// A claim gives up early, for a held request's sake. A deploy can wait for slow disks.
 		giveUp := time.Now().Add(findTimeout)

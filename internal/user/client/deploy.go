@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os"
+	"slices"
 	"time"
 
 	"tidewell/internal/app"
@@ -21,6 +22,8 @@ const (
 	firstBusyGap = 250 * time.Millisecond
 	maxBusyGap   = 8 * time.Second
 	busyPatience = 10 * time.Minute
+	// fatePatience outlasts a takeover.
+	fatePatience = 15 * time.Second
 )
 
 // Shell returns the argv that runs a shell command, or nil for an empty one.
@@ -41,6 +44,9 @@ func (c *Client) Deploy(ctx context.Context, name string, change Change, out io.
 	began := time.Now()
 	for gap := firstBusyGap; ; gap = min(2*gap, maxBusyGap) {
 		end, err := c.watch(ctx, http.MethodPost, appPath(name, "/releases"), change, out)
+		if lost, ok := errors.AsType[*streamLost](err); ok && lost.recording != nil {
+			return c.learnFate(ctx, name, *lost.recording, lost.cause)
+		}
 		refusal, _ := errors.AsType[*Error](err)
 		if refusal == nil || refusal.Status != http.StatusTooManyRequests || time.Since(began) > busyPatience {
 			return end, err
@@ -52,6 +58,24 @@ func (c *Client) Deploy(ctx context.Context, name string, change Change, out io.
 			return end, err
 		}
 	}
+}
+
+// learnFate looks for a release that was being recorded when its node was lost.
+func (c *Client) learnFate(ctx context.Context, name string, r Recording, cause error) (End, error) {
+	ctx, cancel := context.WithTimeout(ctx, fatePatience)
+	defer cancel()
+	isOurs := func(found app.Release) bool {
+		return found.Version == r.IfRecorded.Version && found.Created.Unix() == r.CreatedUnix
+	}
+	for ok := true; ok; ok = wait.For(ctx, firstBusyGap) {
+		releases, err := c.Releases(ctx, name)
+		if slices.ContainsFunc(releases, isOurs) {
+			return r.IfRecorded, nil
+		} else if _, answered := errors.AsType[*Error](err); err != nil && !answered {
+			break // the node that was called has gone too
+		}
+	}
+	return End{}, fmt.Errorf("lost the node as it recorded v%d, which may or may not have taken effect: `tidewell releases %s` tells which: %w", r.IfRecorded.Version, name, cause)
 }
 
 // Releases lists the app's releases, oldest first.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -15,7 +16,27 @@ type Event struct {
 	Stdout []byte `cbor:"1,keyasint,omitempty"`
 	Stderr []byte `cbor:"2,keyasint,omitempty"`
 	End    *End   `cbor:"3,keyasint,omitempty"`
+	// Recording comes just before a deploy's release is recorded.
+	Recording *Recording `cbor:"4,keyasint,omitempty"`
 }
+
+// Recording identifies a release, so that a client which loses the stream can look for it.
+type Recording struct {
+	CreatedUnix int64 `cbor:"1,keyasint"`
+	IfRecorded  End   `cbor:"2,keyasint"`
+}
+
+// streamLost is the error of a stream without an End.
+type streamLost struct {
+	cause     error
+	recording *Recording // nil unless one was announced
+}
+
+func (l *streamLost) Error() string {
+	return "lost the node before it said how the call ended; check with `tidewell status`: " + l.cause.Error()
+}
+
+func (l *streamLost) Unwrap() error { return l.cause }
 
 // End says how a streamed call ended.
 type End struct {
@@ -32,6 +53,7 @@ const maxEventBytes = 256 << 10
 func ReadEvents(stream io.Reader, stdout, stderr io.Writer) (End, error) {
 	limited := &io.LimitedReader{R: stream}
 	events := cbor.NewDecoder(limited)
+	var recording *Recording
 	for {
 		limited.N = 4 * maxEventBytes
 		var event Event
@@ -39,8 +61,9 @@ func ReadEvents(stream io.Reader, stdout, stderr io.Writer) (End, error) {
 			if errors.Is(err, io.EOF) {
 				err = io.ErrUnexpectedEOF
 			}
-			return End{}, fmt.Errorf("lost the node before it said how the call ended; check with `tidewell status`: %w", err)
+			return End{}, &streamLost{err, recording}
 		}
+		recording = cmp.Or(event.Recording, recording)
 		if err := writeOutput(stdout, event.Stdout); err != nil {
 			return End{}, err
 		}
@@ -87,6 +110,9 @@ func (w *EventWriter) Stderr() io.Writer { return outputWriter{events: w, stderr
 
 // Ping writes an empty Event, which fails soon after the other end has gone.
 func (w *EventWriter) Ping() error { return w.write(Event{}) }
+
+// Announce writes a Recording.
+func (w *EventWriter) Announce(r Recording) error { return w.write(Event{Recording: &r}) }
 
 // End writes the last Event. Later output is refused.
 func (w *EventWriter) End(end End) error { return w.write(Event{End: &end}) }

@@ -1,0 +1,17 @@
+package faults
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestADeployThatLosesItsHomeAfterTheCommitSucceeds(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	a := deployTenant(t, c, "tally", c.Nodes[1]) // the client calls the first node
+	trap := c.Arm(c.Nodes[1], "deploy.committed", "kill")
+	require.Contains(t, c.Tidewell("env", "set", a.name, "LABEL=second"), "v2")
+	require.True(t, trap.Fired())
+	require.Equal(t, "second", a.read(c.Nodes[0]).Label)
+}
