@@ -65,8 +65,7 @@ type programInput struct {
 	descriptors   descriptorPlan
 	uid           int
 	vdso          []stub.Area
-	sharedObjects []int                             // the node's descriptors
-	ownFilter     func(space int) []unix.SockFilter // nil if all inherit the stub's
+	sharedObjects []int // the node's descriptors
 	hardLimits    [limitCount]uint64
 }
 
@@ -139,9 +138,7 @@ func (b *program) addCalls(calls []fdstate.Call) (paths []string) {
 // that the tree will inherit.
 func (b *program) prepareBuilder() {
 	b.Call(unix.SYS_DUP2, inheritedReportFD, b.reportFD).Note("renumber a descriptor")
-	if b.ownFilter == nil {
-		sendReport(&b.Table, b.reportFD, reportTrap, inheritedTrapFD)
-	}
+	sendReport(&b.Table, b.reportFD, reportTrap, inheritedTrapFD)
 	b.Call(unix.SYS_CLOSE_RANGE, 0, inheritedFDs-1)
 	for i, fd := range b.descriptors.External() {
 		b.receive(fd, b.descriptors.ExternalFD(i))

@@ -7,7 +7,6 @@ import (
 
 	"tidewell/internal/engine/pager"
 	"tidewell/internal/engine/stub"
-	"tidewell/internal/engine/trap"
 )
 
 const (
@@ -33,10 +32,6 @@ func (b *program) addMemory(p *process, mapped areas) {
 	b.Call(unix.SYS_IOCTL, b.uffdFD, uffdioAPI, b.Words(uffdVersion, pager.Features, 0)).Note("enable userfaultfd features")
 	b.register(p.Areas)
 	sendReport(&b.Table, b.reportFD, b.spaces[p.PID], b.uffdFD)
-	if b.ownFilter != nil { // its children are born, and its threads are yet to come
-		b.move(b.InstallFilter(b.ownFilter(b.spaces[p.PID]), trap.Flags), b.uffdFD)
-		sendReport(&b.Table, b.reportFD, reportTrap, b.uffdFD)
-	}
 
 	for _, a := range missing {
 		if !a.isServed() {
@@ -45,7 +40,7 @@ func (b *program) addMemory(p *process, mapped areas) {
 	}
 	for _, part := range b.vdso {
 		size, to := part.End-part.Start, p.VDSOStart+part.Start-stub.VDSOStart
-		b.Call(unix.SYS_MREMAP, part.Start, size, size, unix.MREMAP_MAYMOVE|unix.MREMAP_FIXED, to, pager.Untrapped).Note("move the vdso")
+		b.Call(unix.SYS_MREMAP, part.Start, size, size, unix.MREMAP_MAYMOVE|unix.MREMAP_FIXED, to).Note("move the vdso")
 	}
 	for _, a := range p.Areas {
 		b.protect(a, p.ProtectionKeys)
@@ -90,7 +85,7 @@ func (b *program) attachSegment(a area) {
 func (b *program) advise(a area) {
 	for _, entry := range advices {
 		if a.Traits&entry.trait != 0 {
-			b.Call(unix.SYS_MADVISE, a.Start, a.size(), entry.advice, 0, 0, pager.Untrapped)
+			b.Call(unix.SYS_MADVISE, a.Start, a.size(), entry.advice)
 		}
 	}
 }

@@ -82,7 +82,7 @@ func (b *program) addResume(p *process, th *thread, handler *action) {
 		b.startTimers(p)
 		// Reading /proc/self/cmdline or environ does not wait for the pager.
 		if start, end := p.Landmarks[landmarkArguments]&^(pageBytes-1), p.Landmarks[landmarkEnvironmentEnd]; start < end {
-			t.Call(unix.SYS_MADVISE, start, min(end-start, maxArgumentBytes), unix.MADV_POPULATE_READ, 0, 0, pager.Untrapped).Allow()
+			t.Call(unix.SYS_MADVISE, start, min(end-start, maxArgumentBytes), unix.MADV_POPULATE_READ).Allow()
 		}
 	}
 	if th.Rseq[0] != 0 {
@@ -145,7 +145,7 @@ func (b *program) finishProcess(p *process) {
 	}
 	// The program's own children need no copy of the workspace.
 	const tagEnd = pager.TagAddress + pageBytes
-	t.Call(unix.SYS_MADVISE, tagEnd, engineEnd-tagEnd, unix.MADV_DONTFORK, 0, 0, pager.Untrapped).Allow(unix.ENOMEM)
+	t.Call(unix.SYS_MADVISE, tagEnd, engineEnd-tagEnd, unix.MADV_DONTFORK).Allow(unix.ENOMEM)
 	b.ready.countDown(t)
 	t.Call(unix.SYS_CLOSE, b.reportFD)
 }

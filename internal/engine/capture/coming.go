@@ -18,3 +18,11 @@ func (c comingStub) Kill() {
 		init.Kill()
 	}
 }
+
+func (c comingStub) PID() int {
+	init, err := c()
+	if err != nil {
+		return 0
+	}
+	return init.PID()
+}

@@ -3,6 +3,7 @@ package capture
 import (
 	"os"
 	"regexp"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -62,3 +63,27 @@ func mayJoin(pid int) bool {
 }
 
 var unlimitedMemory = regexp.MustCompile(`(?s)Max data size +unlimited.*Max address space +unlimited`)
+
+// storedAreas describes the living processes, in the order of the pager's spaces.
+func (t *tree) storedAreas() (list []pager.StoredAreas) {
+	for _, p := range t.Processes {
+		if p.Zombie {
+			continue
+		}
+		joined := slices.ContainsFunc(p.Areas, func(a area) bool { return a.looksScattered() && a.Traits&noReserve != 0 })
+		var stored pager.StoredAreas
+		for _, a := range p.Areas {
+			if span := (pager.Span{Start: a.Start, End: a.End}); joined && a.looksScattered() {
+				stored.Bare = append(stored.Bare, span)
+			} else if a.Backing == storedMemory {
+				stored.Marked = append(stored.Marked, span)
+			}
+		}
+		list = append(list, stored)
+	}
+	return list
+}
+
+func (a area) looksScattered() bool {
+	return a.Backing == storedMemory && a.Traits&dontFork != 0 && a.End <= scatteredEnd
+}

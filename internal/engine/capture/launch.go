@@ -40,10 +40,7 @@ func (r *Restored) launch() (*os.File, error) {
 
 	file := t.Take(r.workspace.fd)
 	t.Take(treeEnd)
-	apart := r.program.ownFilter != nil
-	if !apart {
-		t.InstallFilter(r.pager.TrapFilter(0), trap.Flags).Expect(inheritedTrapFD)
-	}
+	t.InstallFilter(r.pager.TrapFilter(), trap.Flags).Expect(inheritedTrapFD)
 	builder, failed, forked := t.NewLabel(), t.NewLabel(), t.NewLabel()
 	t.Fork(0, unix.SIGCHLD, r.program.family.builder.pid, builder)
 	t.Jump(forked)
@@ -55,11 +52,7 @@ func (r *Restored) launch() (*os.File, error) {
 	t.Call(unix.SYS_EXIT_GROUP, 1)
 
 	t.Mark(forked)
-	if apart { // a save expects the stub to have as many filters as the others
-		t.InstallFilter([]unix.SockFilter{{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ALLOW}}, 0)
-	} else {
-		t.Call(unix.SYS_CLOSE, inheritedTrapFD)
-	}
+	t.Call(unix.SYS_CLOSE, inheritedTrapFD)
 	r.init.SetMainPID(saved.MainPID)
 	if err := r.init.Run(t); err != nil {
 		reports.Close()

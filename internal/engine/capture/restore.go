@@ -232,11 +232,8 @@ func (r *Restored) plan(opts RestoreOptions) (*program, error) {
 		}
 		in.hardLimits[resource] = limit.Max
 	}
-	if err := r.pager.PlanForks(saved.forkers()); err != nil {
+	if err := r.pager.PlanMarkers(saved.storedAreas()); err != nil {
 		return nil, err
-	}
-	if r.pager.FiltersApart() {
-		in.ownFilter = r.pager.TrapFilter
 	}
 	return newProgram(in), nil
 }

@@ -11,10 +11,10 @@
 //	loaded   was copied in once; if it faults again the kernel dropped it, so it is zeros
 //	void     was unmapped or discarded; the image's block says nothing about it any more
 //
-// A page never becomes pending again. A forked child starts with all that its parent never
-// loaded as pending, and markers in its page tables tell which of those it has; see space.fork.
-// Calls whose effect userfaultfd reports too late or not at all are held by a seccomp filter
-// until nothing in their range is pending; see TrapFilter.
+// A loaded page never becomes pending again. Events are only hints, so each pending page has a marker in
+// the page tables, which tells whether a process, or its fork, still has it; see dropUnmarked. mremap changes
+// only where a page is shown; see followMove. A few rare calls that neither can follow are held by a seccomp
+// filter until nothing in their range is pending; see TrapFilter.
 //
 // Lock order: space.mu, then object.mu, then Pager.mu or Pager.tagging; watch.mu, then usage.mu. No lock is held during a disk read.
 package pager

@@ -70,11 +70,3 @@ func (p *Pager) Stall() (goOn func()) {
 	s.mu.Lock()
 	return s.mu.Unlock
 }
-
-// Marked reports whether the first space has its markers.
-func (p *Pager) Marked() bool {
-	s := p.originals[0].space
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	return s.mayFork
-}

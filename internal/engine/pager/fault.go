@@ -67,7 +67,7 @@ func (s *space) fault(address uint64, scratch []byte) error {
 		p.noteFault(at.store.usage, used)
 	}
 	if len(content) > 0 && at.object == nil {
-		s.followPointers(content[address&^7-first*pageSize:])
+		s.followPointers(content[(at.page-first)*pageSize+address%pageSize&^7:])
 	}
 	defer func() { p.faultNanos.Add(int64(time.Since(began))) }()
 	return s.answer(page, at, first, content)

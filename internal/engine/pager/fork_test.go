@@ -81,17 +81,17 @@ func overtakeFork(t *testing.T, program, args string) (s *subject, goOn func()) 
 }
 
 func TestAForkKeepsWhatAnotherThreadTakesAwayMeanwhile(t *testing.T) {
-	inBothSizes(t, "overtake", func(t *testing.T, program string) {
-		for _, args := range []string{"munmap", "munmap singly", "mremap", "madvise", "madvise cold", "madvise cold singly"} {
-			t.Run(args, func(t *testing.T) {
-				t.Parallel()
-				s, goOn := overtakeFork(t, program, args)
-				goOn()
-				require.Equal(t, "ok", s.Line(), "the child")
-				require.Equal(t, "ok", s.Line(), "the parent")
-			})
-		}
-	})
+	t.Parallel()
+	program := compile(t, "overtake")
+	for _, args := range []string{"munmap", "munmap singly", "mremap", "madvise", "madvise cold", "madvise cold singly"} {
+		t.Run(args, func(t *testing.T) {
+			t.Parallel()
+			s, goOn := overtakeFork(t, program, args)
+			goOn()
+			require.Equal(t, "ok", s.Line(), "the child")
+			require.Equal(t, "ok", s.Line(), "the parent")
+		})
+	}
 }
 
 func TestAForkKeepsItThoughItsOwnEventIsInTheWay(t *testing.T) {
@@ -130,14 +130,14 @@ func TestAForkGetsZerosWhereAMappingGrewOverAnUnmapThatIsYetToBeHeardOf(t *testi
 
 // Each child must see what some instant of the discarding thread looked like.
 func TestForksSeeTheDiscardsOfAnotherThreadInOrderAndWhole(t *testing.T) {
-	inBothSizes(t, "race", func(t *testing.T, program string) {
-		for _, mode := range []string{"cold", "loaded", "fresh", "alone", "chain", "signalled"} {
-			t.Run(mode, func(t *testing.T) {
-				t.Parallel()
-				requireOkWithAndWithoutASleep(t, program, mode)
-			})
-		}
-	})
+	t.Parallel()
+	program := compile(t, "race")
+	for _, mode := range []string{"cold", "loaded", "fresh", "alone", "chain", "signalled"} {
+		t.Run(mode, func(t *testing.T) {
+			t.Parallel()
+			requireOkWithAndWithoutASleep(t, program, mode)
+		})
+	}
 }
 
 // MADV_FREE stands for a madvise that stalls between its report and its effect: the pages stay.
@@ -155,20 +155,21 @@ func TestAForkSeesAllOfARangeThatIsYetToBeEmptied(t *testing.T) {
 }
 
 func TestAForkGetsZerosWhereLazilyFreedMemoryWasEmptied(t *testing.T) {
-	inBothSizes(t, "lazyfree", func(t *testing.T, program string) {
-		for _, call := range []string{"dontneed", "wipeonfork", "mremap"} {
-			t.Run(call, func(t *testing.T) {
-				t.Parallel()
-				requireOkWithAndWithoutASleep(t, program, call)
-			})
-		}
-	})
+	t.Parallel()
+	program := compile(t, "lazyfree")
+	for _, call := range []string{"dontneed", "wipeonfork", "mremap"} {
+		t.Run(call, func(t *testing.T) {
+			t.Parallel()
+			requireOkWithAndWithoutASleep(t, program, call)
+		})
+	}
 }
 
 // dyingStub has closed its descriptors, and has yet to kill its namespace.
 type dyingStub struct{}
 
 func (dyingStub) Hold(int) (func(), error) { return nil, stub.ErrGone }
+func (dyingStub) PID() int                 { return 0 }
 func (dyingStub) Kill()                    {}
 
 func TestADescriptorThatTheStubCannotHoldStaysOpenUntilTheTreeIsDead(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 // It stays out of bounds after the restore: touching it raises SIGBUS, or EFAULT in a system call.
 type Gap struct{ Start, End uint64 }
 
-// gapList is sorted, and replaced rather than changed.
+// gapList is a sorted list of ranges, such as gaps. It is replaced rather than changed.
 type gapList []pageRange
 
 // from returns the gaps that end after page.
@@ -41,16 +41,20 @@ func (g gapList) first(r pageRange) (pageRange, bool) {
 	return pageRange{}, false
 }
 
-// around returns all that is not a gap.
-func (g gapList) around() []pageRange {
-	ranges, start := make([]pageRange, 0, len(g)+1), allPages.Start
-	for _, gap := range g {
-		if start < gap.Start {
-			ranges = append(ranges, between(start, gap.Start))
+// outside yields the parts of r that are not gaps.
+func (g gapList) outside(r pageRange) iter.Seq[pageRange] {
+	return func(yield func(pageRange) bool) {
+		start := r.Start
+		for gap := range g.within(r) {
+			if start < gap.Start && !yield(between(start, gap.Start)) {
+				return
+			}
+			start = gap.End
 		}
-		start = gap.End
+		if start < r.End {
+			yield(between(start, r.End))
+		}
 	}
-	return append(ranges, between(start, allPages.End))
 }
 
 func (g gapList) without(r pageRange) gapList {

@@ -32,6 +32,7 @@ const (
 	copyProtected      = 1 << 1
 	protectOn          = 1 << 0
 
+	noMessage   = 0
 	eventFault  = 0x12
 	eventFork   = 0x13
 	eventRemap  = 0x14
@@ -64,11 +65,10 @@ type message struct {
 	args  [3]uint64
 }
 
-// read returns the messages that are waiting, as far as they fit.
-func (u uffd) read(batch []message) ([]message, error) {
-	const size = int(unsafe.Sizeof(message{}))
-	n, err := unix.Read(int(u), unsafe.Slice((*byte)(unsafe.Pointer(&batch[0])), len(batch)*size))
-	return batch[:max(n, 0)/size], err
+// read returns one message. A sender goes on once its event is read, and one that has another must wait again.
+func (u uffd) read() (m message, err error) {
+	_, err = unix.Read(int(u), unsafe.Slice((*byte)(unsafe.Pointer(&m)), unsafe.Sizeof(m)))
+	return m, err
 }
 
 func (u uffd) register(r pageRange, mode uint64) unix.Errno {
@@ -177,6 +177,21 @@ type pageRun struct {
 
 func (r pageRun) isTracked() bool { return r.flags&pageTracked != 0 }
 
+// hasPageOrMarker tells a marker from a guard region, which also looks swapped out, by its protection.
+func (r pageRun) hasPageOrMarker() bool {
+	return r.flags&pagePresent != 0 || r.flags&(pageSwapped|pageWritten) == pageSwapped
+}
+
+// rangesOf joins the runs that pass the test.
+func rangesOf(runs []pageRun, test func(pageRun) bool) (ranges gapList) {
+	for _, run := range runs {
+		if test(run) {
+			ranges = appendRange(ranges, run.pageRange)
+		}
+	}
+	return ranges
+}
+
 // scanPages runs PAGEMAP_SCAN over r, and appends what it finds to runs. Unmapped pages are left out,
 // and so are those without the required flags.
 func scanPages(runs []pageRun, pagemap int, r pageRange, required uint64) ([]pageRun, error) {
@@ -193,7 +208,9 @@ func scanPages(runs []pageRun, pagemap int, r pageRange, required uint64) ([]pag
 			returned: pageTracked | pageWritten | pagePresent | pageSwapped | pageZero}
 		arg.size = uint64(unsafe.Sizeof(arg))
 		n, errno := ioctl(pagemap, pagemapScan, &arg)
-		if errno != 0 {
+		if errno == unix.ESRCH {
+			return nil, errGone
+		} else if errno != 0 {
 			return nil, errno
 		}
 		start = arg.walkEnd

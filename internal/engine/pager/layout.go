@@ -59,26 +59,6 @@ type spaceLayout struct {
 	Breadth   breadth     `cbor:"5,keyasint"`
 }
 
-// mapping says that a space sees a shared object at Pages.
-type mapping struct {
-	Pages  pageRange `cbor:"1,keyasint"`
-	Object int       `cbor:"2,keyasint"`
-	First  uint64    `cbor:"3,keyasint"` // the object's page at Pages.Start
-}
-
-// objectPages returns the object's pages that are mapped.
-func (m mapping) objectPages() pageRange { return between(m.First, m.First+m.Pages.count()) }
-
-// mappingsWithin returns the parts of the mappings that lie in r.
-func mappingsWithin(mappings []mapping, r pageRange) (parts []mapping) {
-	for _, m := range mappings {
-		if part, ok := m.Pages.intersect(r); ok {
-			parts = append(parts, mapping{Pages: part, Object: m.Object, First: m.First + part.Start - m.Pages.Start})
-		}
-	}
-	return parts
-}
-
 func decodeLayout(b []byte, memories int) (layout, error) {
 	var l layout
 	if err := codec.Decode(b, &l); err != nil {

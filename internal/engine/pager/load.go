@@ -84,7 +84,7 @@ func (s *space) loadRest(at place) {
 func (p *Pager) loadAll() error {
 	return p.eachSpace(func(s *space) error {
 		err := p.loadFast(pace.WorkingSet, s, nil, allPages)
-		for _, m := range s.mappings {
+		for _, m := range s.shared {
 			if err == nil {
 				err = p.loadFast(pace.WorkingSet, s, p.objects[m.Object], m.objectPages())
 			}

@@ -1,7 +1,6 @@
 package pager
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,178 +10,80 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tidewell/internal/engine/image"
+	"tidewell/internal/wait"
 )
 
-// Markers cost about 9 ms a GB, and most large processes never fork. So a large one gets them only
-// when it does: the seccomp filter holds the forks that are called from its code.
+// Events do not say what a process has. Each is reported with no lock held, so another thread's munmap
+// or madvise can be read before a fork that came first, or after one that came later. A munmap that fails
+// sends one too, and MADV_DONTFORK, MADV_WIPEONFORK, guard regions and SHM_REMAP send none.
+//
+// So every pending page has a marker in the page tables: write protection on an empty entry. The kernel
+// copies, moves and drops it just as it would the page, and the image's content goes only where there is one.
+//
+// V8's heap is the exception, and is called bare. It is so scattered that its markers would take longer than
+// a wake. Forks leave it out, and the few calls that could change it unseen are held; see TrapFilter.
 
-const (
-	// markAtOncePages take about 0.5 ms.
-	markAtOncePages = 64 << 20 / pageSize
-	// markPages is how many one thread marks at a time.
-	markPages = 4096
-	// Code that is closer than codeGapBytes counts as one span. A filter has room for maxCodeSpans.
-	codeGapBytes, maxCodeSpans = 64 << 20, 64
-)
+// markPages is how many one thread marks at a time.
+const markPages = 4096
 
-// markersRefuseZeros is set once the kernel has shown what dropUnmarked relies on.
+// markersRefuseZeros is set once the kernel has shown what offerZeros relies on.
 var markersRefuseZeros atomic.Bool
 
-// Forker says what a fork of a restored process would involve. Spans are in address order.
-type Forker struct {
-	Copied []Span // the Private and Copied areas without MADV_DONTFORK
-	Code   []Span // the executable areas
-	// Interruptible means that an everyday signal would make a held fork fail with EINTR.
-	Interruptible bool
+// StoredAreas are the Private and Copied areas of a space that have pages or gaps, in address order.
+type StoredAreas struct {
+	Marked []Span
+	Bare   []Span // with MADV_DONTFORK, and where the kernel puts no mapping by itself
 }
 
-// PlanForks takes a Forker for each space. Call it before TrapFilter and Attach.
-func (p *Pager) PlanForks(forkers []Forker) error {
-	if len(forkers) == 0 || len(forkers) != len(p.originals) {
-		return fmt.Errorf("%w: it has %d processes and %d address spaces", image.ErrUnusable, len(forkers), len(p.originals))
+// PlanMarkers takes the areas of each space. Call it before TrapFilter and Attach.
+func (p *Pager) PlanMarkers(spaces []StoredAreas) error {
+	if len(spaces) == 0 || len(spaces) != len(p.originals) {
+		return fmt.Errorf("%w: it has %d processes and %d address spaces", image.ErrUnusable, len(spaces), len(p.originals))
 	}
-	for i, f := range forkers {
-		o, pages := p.originals[i], uint32(0)
-		for _, a := range f.Copied {
-			r := pagesOf(a.Start, a.End)
-			o.toMark = slices.AppendSeq(o.toMark, p.stores[i].pieces(r, markPages))
-			for e := range p.stores[i].within(r) {
-				pages += e.Count
-			}
+	for i, areas := range spaces {
+		o := p.originals[i]
+		for _, a := range areas.Marked {
+			o.toMark = slices.AppendSeq(o.toMark, p.stores[i].pieces(pagesOf(a.Start, a.End), markPages))
 		}
-		if pages <= markAtOncePages || f.Interruptible {
-			continue
-		}
-		if code := joinCode(f.Code); fitsFilter(code) {
-			o.heldCode, o.marksLate = code, true
+		for _, a := range areas.Bare {
+			o.bare = appendRange(o.bare, pagesOf(a.Start, a.End))
 		}
 	}
 	return nil
 }
 
-// FiltersApart reports whether each space needs a TrapFilter of its own. A server's master has the
-// same code as its workers, and a SIGCHLD must not fail its forks because theirs are held.
-func (p *Pager) FiltersApart() bool {
-	return len(p.originals) > 1 && slices.ContainsFunc(p.originals, func(o *original) bool { return o.marksLate })
-}
-
-// fitsFilter counts a span once for each 4 GB that it touches, as forkFilter does.
-func fitsFilter(code []Span) bool {
-	var spans uint64
-	for _, span := range code {
-		spans += span.End>>32 - span.Start>>32 + 1
-	}
-	return spans <= maxCodeSpans
-}
-
-func joinCode(spans []Span) (joined []Span) {
-	for _, span := range spans {
-		if last := len(joined) - 1; last >= 0 && span.Start < joined[last].End+codeGapBytes {
-			joined[last].End = span.End
-		} else {
-			joined = append(joined, span)
-		}
-	}
-	return joined
-}
-
-// markAll prepares for a held fork. Finding the caller would cost each later fork more than this does.
-func (p *Pager) markAll() error {
-	for i, o := range p.originals {
-		if !o.marksLate {
-			continue
-		}
-		s, err := p.waitAttached(i)
-		if err == nil {
-			err = s.markPatiently()
-		}
-		if err != nil && !errors.Is(err, errGone) {
-			return err
-		}
-	}
-	return nil
-}
-
-// markPatiently starts its pauses afresh after any progress: each event of another thread stops the marking.
-func (s *space) markPatiently() error {
-	for {
-		var outcome error
-		if err := persist(s.pager.ctx, func() error {
-			before := s.markedRuns.Load()
-			if outcome = s.mark(); s.markedRuns.Load() > before {
-				return nil
-			}
-			return outcome
-		}); err != nil || !errors.Is(outcome, errLater) {
-			return cmp.Or(err, outcome)
-		}
-	}
-}
-
-// mark puts markers on the pending pages that a fork would copy. After errLater it goes on where it stopped.
-func (s *space) mark() error {
+// mark puts markers on the pending pages of the pieces, before the process runs.
+func (s *space) mark(pieces []pageRange) error {
 	s.mu.Lock() // protecting a page that has just come in would hide a write to it
 	defer s.mu.Unlock()
 	if s.fd < 0 {
 		return errGone
-	} else if s.mayFork {
-		return nil
 	}
-	if s.markedRuns.Load() == 0 && !s.changing() {
-		if err := s.markInParallel(); err != nil {
-			return err
-		}
-	}
-	// Between another thread's events there is time for little more than one call.
-	for ; len(s.toMark) > 0; s.toMark = s.toMark[1:] {
-		if err := s.markPiece(&s.toMark[0]); err != nil {
-			return err
-		}
-	}
-	if s.changing() { // it may be a fork that came too early
-		return errLater
-	}
-	s.toMark, s.mayFork = nil, true
-	return nil
-}
-
-// changing reports whether an event is under way, from the start of its call until after it is read. It needs s.mu.
-func (s *space) changing() bool { return s.fd.probe(onePage(allPages.End-1)) == unix.EAGAIN }
-
-// markInParallel gets as far as it can with the large pieces. It needs s.mu locked.
-func (s *space) markInParallel() error {
 	var group errgroup.Group
 	group.SetLimit(loadReaders)
-	for i := range s.toMark {
-		if piece := &s.toMark[i]; piece.count() >= markPages {
-			group.Go(func() error {
-				if err := s.markPiece(piece); !errors.Is(err, errLater) {
-					return err
-				}
-				return nil // the rest is left to mark
-			})
+	var err error
+	for _, piece := range pieces {
+		if piece.count() >= markPages {
+			group.Go(func() error { return s.markPiece(piece) })
+		} else if err == nil {
+			err = s.markPiece(piece)
 		}
 	}
-	return group.Wait()
+	return errors.Join(err, group.Wait())
 }
 
-// markPiece takes what it has marked off the piece. It needs s.mu locked.
-func (s *space) markPiece(piece *pageRange) error {
+func (s *space) markPiece(piece pageRange) error {
 	var run pageRange
-	for e := range s.private.pending(*piece) {
+	for e := range s.private.pending(piece) {
 		if e.Page != run.End {
 			if err := s.markRun(run); err != nil {
 				return err
 			}
-			piece.Start, run.Start = e.Page, e.Page
+			run.Start = e.Page
 		}
 		run.End = e.End()
 	}
-	if err := s.markRun(run); err != nil {
-		return err
-	}
-	piece.Start = piece.End
-	return nil
+	return s.markRun(run)
 }
 
 func (s *space) markRun(r pageRange) error {
@@ -192,7 +93,7 @@ func (s *space) markRun(r pageRange) error {
 	if errno := s.fd.protect(r); errno != 0 {
 		return fmt.Errorf("mark pages: %w", fillError(errno))
 	}
-	if s.markedRuns.Add(1); markersRefuseZeros.Load() {
+	if markersRefuseZeros.Load() {
 		return nil
 	}
 	if _, errno := s.fd.zero(onePage(r.Start)); errno == unix.EEXIST {
@@ -201,4 +102,68 @@ func (s *space) markRun(r pageRange) error {
 		return errors.New("this kernel fills a marked page with zeros, so a fork could not be followed")
 	}
 	return nil
+}
+
+// dropUnmarked voids the pending ones among those pages of the store, which m shows, if their markers are gone.
+// A call that takes a marker away and sends an event lets no fill through until that is read. It needs s.mu.
+func (s *space) dropUnmarked(m mapping, stored pageRange) error {
+	if s.pagemap < 0 {
+		return s.offerZeros(m, stored)
+	} else if !wait.Closed(s.pager.mayRun) {
+		return nil
+	}
+	for r := range s.bare.outside(between(m.toSpace(stored.Start), m.toSpace(stored.End))) {
+		var room [4]pageRun
+		runs, err := scanPages(room[:0], s.pagemap, r, pageTracked)
+		if err != nil {
+			return fmt.Errorf("look for markers: %w", err)
+		}
+		for empty := range rangesOf(runs, pageRun.hasPageOrMarker).outside(r) {
+			if errno := s.fd.probe(onePage(allPages.End - 1)); errno == unix.EAGAIN || errno == unix.ESRCH {
+				return fillError(errno) // it may have moved
+			}
+			for e := range s.private.pending(m.clip(empty).objectPages()) {
+				s.private.noteEmpty(between(e.Page, e.End()))
+			}
+		}
+	}
+	return nil
+}
+
+// offerZeros is dropUnmarked for a fork, whose page tables cannot be read as its pid is not known. A marker refuses them.
+func (s *space) offerZeros(m mapping, stored pageRange) error {
+	for e := range s.private.pending(stored) {
+		for page := e.Page; page < e.End(); page++ {
+			switch _, errno := s.fd.zero(onePage(m.toSpace(page))); {
+			case errno == unix.EEXIST:
+			case errno == 0:
+				s.private.noteEmpty(onePage(page))
+			case isOutsideArea(errno):
+				s.private.doubt(onePage(page)) // it may have begun to move
+			default:
+				return fillError(errno)
+			}
+		}
+	}
+	return nil
+}
+
+// mapsObject reports whether a page where the image has shared memory still is that. Shared memory has
+// no markers, but nothing of it is pending once any has moved or grown, so only private memory
+// can have taken its place. That is given its zeros. It needs s.mu.
+func (s *space) mapsObject(page uint64) (bool, error) {
+	switch errno := s.fd.probe(onePage(page)); errno {
+	case unix.EAGAIN, unix.ESRCH:
+		return false, fillError(errno)
+	case unix.ENOENT:
+		return false, nil
+	case unix.EINVAL: // shared memory could give that too, and must not get zeros
+		if errno = s.fd.unprotect(onePage(page)); errno == 0 {
+			_, _ = s.fd.zero(onePage(page)) // if it fails, the page faults again
+			return false, nil
+		} else if errno != unix.ENOENT {
+			return false, fillError(errno)
+		}
+	}
+	return true, nil
 }

@@ -11,18 +11,18 @@ import (
 
 // The twin forks from one thread. Here several fork while the others change their mappings.
 func TestThreadsThatAllForkAndRemapKeepTheirMemory(t *testing.T) {
-	inBothSizes(t, "mob", func(t *testing.T, program string) {
-		seed := strconv.Itoa(rand.IntN(1e6))
-		s := boot(t, program, seed)
-		for round := range 3 {
+	t.Parallel()
+	program := compile(t, "mob")
+	seed := strconv.Itoa(rand.IntN(1e6))
+	s := boot(t, program, seed)
+	for round := range 3 {
+		s.Cycle()
+		s.Send("work")
+		for range rand.IntN(3) {
+			time.Sleep(rand.N(100 * time.Millisecond)) // into the round
 			s.Cycle()
-			s.Send("work")
-			for range rand.IntN(3) {
-				time.Sleep(rand.N(100 * time.Millisecond)) // into the round
-				s.Cycle()
-			}
-			require.Equal(t, "ok", s.Line(), "seed %s, round %d", seed, round)
 		}
-		require.Equal(t, "ok", s.Ask("all"), "seed %s", seed)
-	})
+		require.Equal(t, "ok", s.Line(), "seed %s, round %d", seed, round)
+	}
+	require.Equal(t, "ok", s.Ask("all"), "seed %s", seed)
 }

@@ -26,6 +26,8 @@ type Keeper interface {
 	Hold(fd int) (release func(), err error)
 	// Kill ends the whole tree.
 	Kill()
+	// PID returns its own. Its root has the tree's /proc.
+	PID() int
 }
 
 // Options configure a Pager.
@@ -79,17 +81,16 @@ type Pager struct {
 	spaces     map[int32]*space
 	lastSerial int32
 	reapAt     int // the number of spaces at which to look for dead ones
-	listeners  []*os.File
+	listener   *os.File
 }
 
 // original is a space that the image describes.
 type original struct {
-	attached  chan struct{}
-	space     *space   // set before attached is closed
-	reserve   *reserve // nil for most
-	toMark    []pageRange
-	marksLate bool   // at its first fork
-	heldCode  []Span // forks that are called from here are held
+	attached chan struct{}
+	space    *space   // set before attached is closed
+	reserve  *reserve // nil for most
+	toMark   []pageRange
+	bare     gapList
 }
 
 // Open checks the image and starts to read its working set. ctx covers only the call.
@@ -136,6 +137,9 @@ func (p *Pager) start() (err error) {
 	} else {
 		p.prefetch()
 	}
+	if !p.holdsShared() {
+		p.beforeRunning(p.loadObjects)
+	}
 	p.server, err = startServer(p)
 	return err
 }
@@ -172,18 +176,18 @@ func (p *Pager) Attach(index, pid, fd int) error {
 		return fmt.Errorf("attach space %d: the image has no such space, or it is attached", index)
 	}
 	o, l := p.originals[index], p.layout.Spaces[index]
-	s := &space{pid: pid, private: p.stores[index], fd: uffd(fd), mappings: l.Mappings, gaps: l.Gaps, reserve: o.reserve, toMark: o.toMark}
-	if err := p.adopt(s); err != nil {
+	pagemap, pagemapErr := openPagemap(pid)
+	s := &space{
+		pid: pid, private: p.stores[index], reserve: o.reserve, pagemap: pagemap, bare: o.bare,
+		fd: uffd(fd), gaps: l.Gaps, view: view{private: unmoved, shared: l.Mappings},
+	}
+	if err := errors.Join(p.adopt(s), pagemapErr); err != nil {
 		return err
 	}
 	o.space = s
-	if o.marksLate {
-		close(o.attached)
-		return nil
-	}
 	p.beforeRunning(func() error {
 		defer close(o.attached) // the working set would break up the runs to mark
-		return s.markPatiently()
+		return persist(p.ctx, func() error { return s.mark(o.toMark) })
 	})
 	return nil
 }
@@ -200,7 +204,7 @@ func (p *Pager) beforeRunning(task func() error) {
 // WaitWorkingSet returns once the tree may run. Every space must be attached, and have its files mapped.
 func (p *Pager) WaitWorkingSet(ctx context.Context) error {
 	p.mu.Lock()
-	trapped := len(p.listeners) > 0 && (!p.FiltersApart() || len(p.listeners) == len(p.originals))
+	trapped := p.listener != nil
 	p.mu.Unlock()
 	if !trapped || slices.ContainsFunc(p.originals, func(o *original) bool { return o.space == nil }) {
 		return errors.New("wait for the working set: Trap or Attach was not called")
@@ -252,11 +256,9 @@ func (p *Pager) Close() {
 		p.cancel(errClosed)
 		p.server.stop()
 		p.mu.Lock()
-		listeners := p.listeners
+		listener := p.listener
 		p.mu.Unlock()
-		for _, listener := range listeners {
-			listener.Close()
-		}
+		_ = listener.Close() // it may be nil
 		p.stopHolding()
 		p.tasks.Wait()
 		for _, s := range p.listSpaces() {

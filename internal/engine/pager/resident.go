@@ -30,11 +30,13 @@ func findResident(ctx context.Context, sources []source, memories []image.Memory
 }
 
 func (src source) onlyInImage(h image.HotPage) bool {
-	if src.old == nil {
-		return false
+	for m := range mappingsFrom(src.shown, onePage(h.Page)) {
+		if src.old != nil {
+			e, pending := src.old.firstPending(onePage(m.toStore(h.Page)))
+			return pending && e.ID == h.ID
+		}
 	}
-	e, pending := src.old.firstPending(onePage(h.Page))
-	return pending && e.ID == h.ID
+	return false
 }
 
 func (r resident) Has(id image.BlockID) bool { return r.pages[id].reader != nil }

@@ -50,7 +50,8 @@ func (p *Plan) Write(ctx context.Context, dir string, meta []byte, opts image.Op
 // source is a frozen memory that is being saved.
 type source struct {
 	reader *pageReader
-	old    *store // may be nil
+	old    *store    // may be nil
+	shown  []mapping // where it has the pages of old
 }
 
 // openSources opens the spaces and then the objects. It returns those that it has opened, even with an error.
@@ -60,14 +61,14 @@ func (p *Plan) openSources() (sources []source, err error) {
 		if err != nil {
 			return sources, err
 		}
-		sources = append(sources, source{&pageReader{pid: sp.pid, file: file, forked: slices.ContainsFunc(p.spaces, sp.mayShareWith)}, sp.old})
+		sources = append(sources, source{&pageReader{pid: sp.pid, file: file, forked: slices.ContainsFunc(p.spaces, sp.mayShareWith)}, sp.old, sp.shown})
 	}
 	for _, path := range p.objects {
 		file, err := os.Open(path)
 		if err != nil {
 			return sources, err
 		}
-		sources = append(sources, source{reader: &pageReader{file: file}})
+		sources = append(sources, source{reader: &pageReader{file: file}, shown: unmoved})
 	}
 	return sources, nil
 }

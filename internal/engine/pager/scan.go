@@ -59,7 +59,9 @@ type spacePlan struct {
 	surveyed Surveyed
 	old      *store // a snapshot; nil unless the space was restored, or forked from one that was
 	oldGaps  gapList
-	rebuilt  bool // the last wake made this very process, from pages of its own
+	oldBare  gapList
+	shown    []mapping // where the space has the pages of old
+	rebuilt  bool      // the last wake made this very process, from pages of its own
 }
 
 // mayShareWith reports whether a fork can have left two processes pages in common; see areForks.
@@ -130,7 +132,8 @@ func (sp *spacePlan) scan(areas []Area, unclaimed *[]*space) error {
 		if err != nil {
 			return err
 		}
-		sp.old, sp.oldGaps, sp.rebuilt = s.private.clone(), s.gaps, s.pid == sp.pid
+		sp.old, sp.shown, sp.rebuilt = s.private.clone(), s.view.private, s.pid == sp.pid
+		sp.oldGaps, sp.oldBare = s.gaps, s.bare
 		*unclaimed = slices.DeleteFunc(slices.Clone(*unclaimed), func(o *space) bool { return o == s })
 	}
 	for _, a := range areas {
@@ -150,12 +153,12 @@ func scanSpace(pagemap int, s *space) (runs []pageRun, err error) {
 	if s == nil {
 		return scanPages(nil, pagemap, allPages, 0)
 	}
-	for _, r := range s.gaps.around() {
+	for r := range s.gaps.outside(allPages) {
 		missing := r.count()
 		for e := range s.private.pending(r) {
 			missing -= uint64(e.Count)
 		}
-		if missing == 0 {
+		if bare, _ := s.bare.first(r); missing == 0 && bare == r {
 			runs = append(runs, pageRun{r, pageTracked})
 		} else if runs, err = scanPages(runs, pagemap, r, 0); err != nil {
 			return nil, err
@@ -195,23 +198,38 @@ func (sp *spacePlan) addArea(a Area, runs []pageRun) {
 			sp.layout.FilePages = appendRange(sp.layout.FilePages, r)
 		case a.Kind != Private:
 		case inMemory && tracked && run.flags&pageWritten == 0:
-			if run.flags&pagePresent == 0 { // a marker looks swapped out, and must not be read
-				sp.old.revive(r)
-			}
-			for e := range sp.old.outside(sp.old.void, r) {
-				sp.addChanged(between(r.Start, e.Page))
-				sp.addUnchanged(e)
-				r.Start = e.End()
-			}
-			sp.addChanged(r)
+			sp.addProtected(r, run.flags&pagePresent == 0)
 		case inMemory:
 			sp.addChanged(r)
-		case tracked && sp.rebuilt: // what a fork has of the image has a marker
-			for e := range sp.old.pending(r) {
-				sp.addUnchanged(e)
+		case tracked:
+			for bare := range sp.oldBare.within(r) {
+				for e := range sp.old.pending(bare) {
+					sp.addUnchanged(e)
+				}
 			}
 		}
 	}
+}
+
+// addProtected plans pages that have not been written to since they came in, or markers. Those look swapped out, and must not be read.
+func (sp *spacePlan) addProtected(r pageRange, markers bool) {
+	addRestBefore := func(page uint64) {
+		if !markers {
+			sp.addChanged(between(r.Start, page))
+		}
+	}
+	for _, m := range mappingsWithin(sp.shown, r) {
+		if markers {
+			sp.old.revive(m.objectPages())
+		}
+		for e := range sp.old.outside(sp.old.void, m.objectPages()) {
+			e.Page = m.toSpace(e.Page)
+			addRestBefore(e.Page)
+			sp.addUnchanged(e)
+			r.Start = e.End()
+		}
+	}
+	addRestBefore(r.End)
 }
 
 func (sp *spacePlan) addChanged(r pageRange) {

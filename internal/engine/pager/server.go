@@ -82,7 +82,6 @@ func (sv *server) addWorker(timeoutMillis int) {
 func (sv *server) work(timeoutMillis int) error {
 	p := sv.pager
 	var ready [1]unix.EpollEvent
-	var batch [16]message
 	scratch := make([]byte, maxReadAheadPages*pageSize)
 	for servedAt := (time.Time{}); ; servedAt = time.Now() {
 		n, err := sv.wait(ready[:], servedAt, timeoutMillis)
@@ -98,7 +97,7 @@ func (sv *server) work(timeoutMillis int) error {
 		s := p.spaces[ready[0].Fd]
 		p.mu.Unlock()
 		if s != nil {
-			p.fail(s.serve(batch[:], scratch))
+			p.fail(s.serve(scratch))
 		}
 		sv.idling.Add(1)
 	}
@@ -125,46 +124,41 @@ func (sv *server) wait(ready []unix.EpollEvent, servedAt time.Time, timeoutMilli
 }
 
 // serve handles messages until there are none.
-func (s *space) serve(batch []message, scratch []byte) error {
-	for p := s.pager; p.ctx.Err() == nil; {
-		faults, more, err := s.receive(batch)
-		if err != nil {
-			return err
+func (s *space) serve(scratch []byte) error {
+	var room [16]uint64
+	for p, more := s.pager, true; more && p.ctx.Err() == nil; {
+		faults := room[:0]
+		for range room {
+			m, err := s.receive()
+			if err != nil {
+				return err
+			} else if more = m.event != noMessage; !more {
+				break
+			} else if m.event == eventFault {
+				faults = append(faults, m.args[1])
+			}
 		}
-		for i, m := range faults {
-			if address := m.args[1]; i < len(faults)-1 {
+		for i, address := range faults {
+			if i < len(faults)-1 {
 				p.tasks.Go(func() { p.fail(s.fault(address, nil)) })
 			} else if err := s.fault(address, scratch); err != nil {
 				return err
 			}
 		}
-		if !more {
-			break
-		}
 	}
 	return nil
 }
 
-// receive reads up to a batch of messages, applies the events and returns the faults.
-func (s *space) receive(batch []message) (faults []message, more bool, err error) {
+// receive reads a message, and follows it if it is an event.
+func (s *space) receive() (message, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.fd < 0 {
-		return nil, false, nil
+		return message{}, errGone
 	}
-	messages, err := s.fd.read(batch)
-	if errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EINTR) {
-		return nil, errors.Is(err, unix.EINTR), nil
-	} else if err != nil {
-		return nil, false, fmt.Errorf("read a userfaultfd: %w", err)
+	m, err := s.fd.read()
+	if err != nil && !errors.Is(err, unix.EAGAIN) {
+		return m, fmt.Errorf("read a userfaultfd: %w", err)
 	}
-	faults = batch[:0]
-	for _, m := range messages {
-		if m.event == eventFault {
-			faults = append(faults, m)
-		} else {
-			err = errors.Join(err, s.apply(m)) // every fork's descriptor must be taken over
-		}
-	}
-	return faults, true, err
+	return m, s.apply(m)
 }

@@ -5,14 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
 	"tidewell/internal/engine/image"
-	"tidewell/internal/failpoint"
 )
 
 var (
@@ -30,9 +28,8 @@ type space struct {
 	pid     int   // 0 for a fork: the event does not say
 	private *store
 	reserve *reserve // nil for most
-	// mappings are the image's, and some may be gone; see mapsObject.
-	mappings   []mapping
-	markedRuns atomic.Int64
+	pagemap int      // -1 for a fork
+	bare    gapList  // the areas without markers; a fork has none, since they are MADV_DONTFORK
 
 	// mu is locked from reading an event until it is applied, since the read already lets the
 	// sender go on. It is read-locked from finding a page pending until it is marked as loaded.
@@ -40,28 +37,10 @@ type space struct {
 	mu      sync.RWMutex
 	fd      uffd    // -1 once closed
 	release func()  // ends the Keeper's hold on fd
-	gaps    gapList // a fork has none: they lie in MADV_DONTFORK areas
-	toMark  []pageRange
-	mayFork bool // nothing is left to mark
-}
-
-// place is a page of a space, seen as a page of the store behind it.
-type place struct {
-	store  *store
-	object *object // nil for private memory
-	page   uint64
-	limit  pageRange // the store's pages that the space sees there
-}
-
-// resolve finds what is at a page of the space.
-func (s *space) resolve(page uint64) place {
-	for _, m := range s.mappings {
-		if m.Pages.contains(page) {
-			o := s.pager.objects[m.Object]
-			return place{store: o.store, object: o, page: page - m.Pages.Start + m.First, limit: m.objectPages()}
-		}
-	}
-	return place{store: s.private, page: page, limit: allPages}
+	gaps    gapList // a fork has none
+	tasks   string  // see findTasks
+	view
+	moves
 }
 
 // storeOf returns the store of o, or that of the space's private memory if o is nil.
@@ -70,25 +49,6 @@ func (s *space) storeOf(o *object) *store {
 		return s.private
 	}
 	return o.store
-}
-
-// apply follows an event. It needs s.mu locked.
-func (s *space) apply(m message) error {
-	switch m.event {
-	case eventFork:
-		// If the node dies here the child can read zeros, but the descriptor closes only after the
-		// node's last thread has ended, and nothing leaves a sandbox except through those.
-		failpoint.Hit("pager.forked")
-		return s.pager.adopt(s.fork(uffd(int32(m.args[0]))))
-	case eventRemove: // MADV_DONTNEED keeps what is shared, and MADV_REMOVE was trapped
-		s.private.discard(pagesOf(m.args[0], m.args[1]))
-	case eventUnmap:
-		r := pagesOf(m.args[0], m.args[1])
-		s.private.discard(r)
-		s.gaps = s.gaps.without(r)
-	case eventRemap: // only shared memory moves while it is registered, and it was loaded
-	}
-	return nil
 }
 
 // install copies in those of the given pages that are still pending. They belong to o,
@@ -105,30 +65,29 @@ func (s *space) installAs(mode uint64, o *object, first uint64, content []byte) 
 		return errGone
 	}
 	given := between(first, first+uint64(len(content))/pageSize)
-	if o == nil {
-		if s.pid == 0 {
-			if err := s.dropUnmarked(given); err != nil {
-				return err
-			}
-		}
-		for e := range s.private.pending(given) {
-			if err := s.copyIn(s.private, e, e.Page, content[(e.Page-first)*pageSize:], mode); err != nil {
-				return err
-			}
-		}
-		return nil
+	st, shown := s.private, s.view.private
+	if o != nil {
+		o.mu.RLock()
+		defer o.mu.RUnlock()
+		st, shown = o.store, s.shared
+		mode = 0
 	}
-	o.mu.RLock()
-	defer o.mu.RUnlock()
-	for _, m := range s.mappings {
+	for _, m := range shown {
 		seen, ok := given.intersect(m.objectPages())
-		if !ok || s.pager.objects[m.Object] != o {
+		if !ok || o != nil && s.pager.objects[m.Object] != o {
 			continue
 		}
-		for e := range o.pending(seen) {
+		if o == nil {
+			if err := s.dropUnmarked(m, seen); err != nil {
+				return err
+			}
+		}
+		for e := range st.pending(seen) {
 			rest := content[(e.Page-first)*pageSize:]
-			o.noteHashes(e, rest)
-			if err := s.copyIn(o.store, e, e.Page-m.First+m.Pages.Start, rest, 0); err != nil {
+			if o != nil {
+				o.noteHashes(e, rest)
+			}
+			if err := s.copyIn(st, e, m.toSpace(e.Page), rest, mode); err != nil {
 				return err
 			}
 		}
@@ -168,7 +127,7 @@ func (s *space) copyIn(st *store, e image.Extent, at uint64, content []byte, mod
 			step /= 2
 		case errno == unix.ENOENT, errno == unix.EINVAL && s.pid == 0 && st == s.private: // shared memory has moved there
 			if st == s.private {
-				st.discard(onePage(at + i))
+				st.doubt(onePage(e.Page + i)) // it may have begun to move
 			}
 			i++
 		default:
@@ -190,7 +149,7 @@ func (s *space) fillZeros(page, count uint64) error {
 	} else if ok {
 		count = gap.Start - page
 	}
-	at := s.resolve(page)
+	at := s.resolveLocked(page)
 	if at.object != nil {
 		count = 1 // these would take real memory
 	}
@@ -201,10 +160,16 @@ func (s *space) fillZeros(page, count uint64) error {
 	for ; count > 0 && (errno == unix.ENOENT || errno == unix.EINVAL); count /= 2 { // the area may end sooner
 		done, errno = s.fd.zero(between(page, page+count))
 	}
-	if errno == unix.EEXIST && s.private.mayBeMarked(page) { // MADV_FREE leaves a marker, and only a copy replaces one
-		done, errno = s.fd.copy(page, zeroPage[:], 0)
+	if errno == unix.EEXIST && at.object == nil { // a marker, or the page has been filled meanwhile
+		if s.private.isDoubted(at.page) { // the unmap failed, or was of what had been here before
+			s.trust(between(page, page+zeroAheadPages))
+		} else { // MADV_FREE leaves a marker, and only a copy replaces one
+			done, errno = s.fd.copy(page, zeroPage[:], 0)
+		}
 	}
-	s.private.noteZeros(between(page, page+done))
+	for stored := range s.storedAt(between(page, page+done)) {
+		s.private.noteEmpty(stored)
+	}
 	if errno == unix.EEXIST || isOutsideArea(errno) { // filled or unmapped meanwhile
 		s.fd.wake(page)
 	} else if errno != 0 {
@@ -267,6 +232,9 @@ func (s *space) close() {
 		s.pager.drop(s)
 		s.release()
 		unix.Close(int(s.fd))
+		if s.pagemap >= 0 {
+			unix.Close(s.pagemap)
+		}
 		s.fd = -1
 	}
 }

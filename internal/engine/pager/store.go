@@ -52,8 +52,10 @@ type store struct {
 	void    bitmap
 	// unmarked are the settled pages that no fork can have a marker for.
 	unmarked bitmap
-	heads    atomic.Int64 // see countHead
-	usage    *usage       // shared with forks, whose faults predict those of the next fork
+	// doubted were pending when their unmap was reported. They are void unless their markers say otherwise.
+	doubted bitmap
+	heads   atomic.Int64 // see countHead
+	usage   *usage       // shared with forks, whose faults predict those of the next fork
 
 	cost, burstCost atomic.Int64 // of the faults that nothing had foreseen: all, and those of one burst
 	burst           atomic.Int64 // which one
@@ -62,11 +64,13 @@ type store struct {
 
 func newStore(m *image.Memory) *store {
 	words := (m.Pages() + 63) / 64
-	return &store{Memory: m, settled: make(bitmap, words), void: make(bitmap, words), unmarked: make(bitmap, words), usage: newUsage()}
+	return &store{Memory: m, settled: make(bitmap, words), void: make(bitmap, words), unmarked: make(bitmap, words),
+		doubted: make(bitmap, words), usage: newUsage()}
 }
 
 func (s *store) clone() *store {
-	return &store{Memory: s.Memory, settled: s.settled.clone(), void: s.void.clone(), unmarked: s.unmarked.clone(), usage: s.usage}
+	return &store{Memory: s.Memory, settled: s.settled.clone(), void: s.void.clone(), unmarked: s.unmarked.clone(),
+		doubted: s.doubted.clone(), usage: s.usage}
 }
 
 // within yields the stored parts of r.
@@ -130,17 +134,39 @@ func (s *store) noteLoaded(first, count uint32) {
 	s.settled.add(first, count)
 }
 
-// noteZeros says that r was empty and has been filled.
-func (s *store) noteZeros(r pageRange) {
+// noteEmpty says that r was found to have neither pages nor markers.
+func (s *store) noteEmpty(r pageRange) {
 	for e := range s.within(r) {
 		s.void.add(e.Ordinal, e.Count)
 		s.noteLoaded(e.Ordinal, e.Count)
 	}
 }
 
-func (s *store) mayBeMarked(page uint64) bool {
+func (s *store) isDoubted(page uint64) bool {
 	e, stored := s.At(page)
-	return stored && !s.unmarked.has(e.Ordinal)
+	return stored && s.doubted.has(e.Ordinal) && !s.unmarked.has(e.Ordinal)
+}
+
+// doubt voids r, in a way that trust can undo.
+func (s *store) doubt(r pageRange) {
+	for e := range s.pending(r) {
+		s.doubted.add(e.Ordinal, e.Count)
+	}
+	for e := range s.within(r) {
+		s.void.add(e.Ordinal, e.Count)
+		s.settled.add(e.Ordinal, e.Count)
+	}
+}
+
+// trust makes the doubted pages of r pending again. They stay void, so a save stores those that come in.
+func (s *store) trust(r pageRange) {
+	for e := range s.outside(s.unmarked, r) {
+		for i := e.Ordinal; i < e.Ordinal+e.Count; i++ {
+			if s.doubted.has(i) {
+				s.settled.remove(i, 1)
+			}
+		}
+	}
 }
 
 // revive makes r pending again, in a snapshot.
@@ -153,6 +179,7 @@ func (s *store) revive(r pageRange) {
 
 func (s *store) discard(r pageRange) {
 	for e := range s.within(r) {
+		s.doubted.remove(e.Ordinal, e.Count)
 		s.void.add(e.Ordinal, e.Count)
 		s.settled.add(e.Ordinal, e.Count)
 	}

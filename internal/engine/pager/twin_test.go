@@ -19,11 +19,11 @@ var (
 	twinSeed  = flag.Uint64("twin.seed", 0, "a seed to replay")
 )
 
-// A program that maps, moves, discards, protects, forks and writes at random must
+// A program that maps, moves, discards, protects, forks, writes and fails calls at random must
 // read the same bytes whether or not it is put to sleep, at any moment.
 func TestSleepingLeavesTheSameMemoryAsATwinThatNeverSlept(t *testing.T) {
 	const rounds = 20
-	programs := []string{compile(t, "twin"), compile(t, "twin", "ballast")}
+	program := compile(t, "twin")
 	for range *twinSeeds {
 		seed := rand.Uint64()
 		if *twinSeed != 0 {
@@ -31,10 +31,15 @@ func TestSleepingLeavesTheSameMemoryAsATwinThatNeverSlept(t *testing.T) {
 		}
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			t.Parallel()
-			argv := []string{programs[seed%4/3], strconv.FormatUint(seed, 10)}
+			argv := []string{program, strconv.FormatUint(seed, 10)}
 			plain, sleeper := capturetest.Boot(t, "/", argv...), capturetest.Boot(t, "/", argv...)
 			require.Equal(t, plain.Line(), sleeper.Line())
 			random := rand.New(rand.NewPCG(seed, 0))
+			defer func() {
+				if t.Failed() && sleeper.Pager != nil {
+					t.Log("the pager:", sleeper.Pager.Err())
+				}
+			}()
 			disturb := func() {
 				if random.IntN(4) == 0 { // a request cancels this sleep
 					frozen := sleeper.Freeze()

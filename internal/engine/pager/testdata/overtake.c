@@ -25,7 +25,6 @@
 
 enum { PAGE = 4096, PAGES = 8192, FIRST = 4000, COUNT = 512, USER_MODE_ONLY = 1 };
 #define GATE ((void *)0x10000000)
-#define UNTRAPPED 0x7469646577656c6c
 static int cold, singly, busy, replaced;
 static struct page { volatile int number, rest[PAGE / sizeof(int) - 1]; } *pages;
 
@@ -85,8 +84,8 @@ int main(int argc, char **argv) {
 	await_line();
 	take_pages(argv[1], &pages[FIRST]);
 	dprintf(1, "called\n");
-	if (replaced) { // as if the pager had let the move go just before the unmap
-		syscall(SYS_mremap, pages, COUNT * PAGE, COUNT * PAGE, MREMAP_MAYMOVE | MREMAP_FIXED, &pages[FIRST], UNTRAPPED);
+	if (replaced) {
+		syscall(SYS_mremap, pages, COUNT * PAGE, COUNT * PAGE, MREMAP_MAYMOVE | MREMAP_FIXED, &pages[FIRST]);
 		if (!syscall(SYS_fork)) check(FIRST, COUNT, 1), _exit(0);
 	}
 	pthread_join(thread, NULL);

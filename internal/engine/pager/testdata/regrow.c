@@ -11,7 +11,6 @@
 #include <unistd.h>
 
 enum { PAGE = 4096, PAGES = 8192, KEPT = 4000, COUNT = 512 };
-#define UNTRAPPED 0x7469646577656c6c
 static char (*pages)[PAGE];
 static volatile int go;
 
@@ -32,8 +31,7 @@ int main(void) {
 	dprintf(1, "armed\n");
 	syscall(SYS_read, 0, line, sizeof line);
 	go = 1;
-	// As if the pager had let the call go just before the unmap.
-	while (syscall(SYS_mremap, pages, KEPT * PAGE, (KEPT + COUNT) * PAGE, 0, 0, UNTRAPPED) == -1) syscall(SYS_sched_yield);
+	while (syscall(SYS_mremap, pages, KEPT * PAGE, (KEPT + COUNT) * PAGE, 0) == -1) syscall(SYS_sched_yield);
 	if (!syscall(SYS_fork)) {
 		int old = 0;
 		for (int i = KEPT; i < KEPT + COUNT; i++) old |= pages[i][0];

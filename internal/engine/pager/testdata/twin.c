@@ -15,7 +15,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
-enum { PAGE = 4096, WORDS = PAGE / 8, PAGES = 3072, MAX_RUN = 48, MAX_CHILDREN = 2, MAX_DEPTH = 2, READERS = 3 };
+enum { PAGE = 4096, WORDS = PAGE / 8, PAGES = 3072, MAX_RUN = 48, MAX_CHILDREN = 2, MAX_DEPTH = 2, READERS = 3, SYS_MSEAL = 462 };
 enum command { WORK, READ_ALL, QUIT };
 
 // What the kernel should have at a page. Neighbours that are equal can be one area.
@@ -127,6 +127,12 @@ static void regrow(int last) {
 	extend(last, extra);
 }
 
+// refuse makes a call that fails, over all the pages from first on. The one after the last is sealed.
+static void refuse(int first) {
+	if (below(2)) return MUST(munmap(at(first), bytes(PAGES + 1 - first)) != 0);
+	MUST(mmap(at(first), bytes(PAGES + 1 - first), PROT_READ, MAP_FIXED | MAP_ANONYMOUS | MAP_PRIVATE, -1, 0) == MAP_FAILED);
+}
+
 static void *read_pages(void *seed) {
 	uint64_t h = 0;
 	for (int i = 0; i < 12; i++) {
@@ -233,6 +239,7 @@ static void step(void) {
 		else if (!c->pid && depth < MAX_DEPTH) spawn(c);
 		break;
 	}
+	case 17: if (!below(4)) refuse(first); break;
 	default:
 		for (int i = 0; i < count && i < 6 && p.prot; i++) digest = mix(digest, hash(at(first + i)));
 	}
@@ -268,6 +275,7 @@ int main(int argc, char **argv) {
 		MUST(madvise(at(first), bytes(24), MADV_DONTFORK) == 0);
 		for (int i = 0; i < 24; i++) pages[first + i].dontfork = 1;
 	}
+	MUST(mmap(at(PAGES), PAGE, PROT_NONE, MAP_FIXED | MAP_ANONYMOUS | MAP_PRIVATE, -1, 0) != MAP_FAILED && syscall(SYS_MSEAL, at(PAGES), PAGE, 0) == 0);
 	note("ready", 0);
 	for (char line[16]; fgets(line, sizeof line, stdin);) {
 		obey(strcmp(line, "all\n") ? WORK : READ_ALL);

@@ -1,0 +1,70 @@
+package pager
+
+import (
+	"fmt"
+
+	"tidewell/internal/failpoint"
+)
+
+// apply follows an event. It needs s.mu locked.
+func (s *space) apply(m message) error {
+	switch m.event {
+	case eventFork:
+		// If the node dies here the child can read zeros, but the descriptor closes only after the
+		// node's last thread has ended, and nothing leaves a sandbox except through those.
+		failpoint.Hit("pager.forked")
+		return s.pager.adopt(s.fork(uffd(int32(m.args[0]))))
+	case eventRemove: // MADV_DONTNEED keeps what is shared, and MADV_REMOVE was trapped
+		for stored := range s.storedAt(pagesOf(m.args[0], m.args[1])) {
+			s.private.discard(stored)
+		}
+	case eventUnmap:
+		return s.followUnmap(pagesOf(m.args[0], m.args[1]))
+	case eventRemap:
+		return s.followMove(userPages(m.args[0], m.args[2]), userPages(m.args[1], m.args[2]))
+	}
+	return nil
+}
+
+// fork returns the child that has that userfaultfd. No fill succeeds between a fork's copy and its
+// report, so the pages that are unmarked now were so in the copy. It needs s.mu locked.
+func (s *space) fork(fd uffd) *space {
+	private := s.private.clone()
+	private.settled = s.private.unmarked.clone()
+	return &space{private: private, fd: fd, pagemap: -1, view: s.viewForFork()}
+}
+
+// followUnmap takes the event as a hint, since a call that fails sends it too. A marked page is asked
+// about when it faults. Nothing that is registered ever moves into a bare area, so that can be asked now.
+func (s *space) followUnmap(r pageRange) error {
+	s.closeMove(r)
+	for marked := range s.bare.outside(r) {
+		s.doubt(marked)
+		s.gaps = s.gaps.without(marked)
+	}
+	for part := range s.bare.within(r) {
+		runs, err := scanPages(nil, s.pagemap, part, pageTracked)
+		if err != nil {
+			return fmt.Errorf("check an unmap: %w", err)
+		}
+		for gone := range rangesOf(runs, pageRun.isTracked).outside(part) {
+			s.private.discard(gone)
+			s.gaps = s.gaps.without(gone)
+		}
+	}
+	return nil
+}
+
+// doubt voids what is shown at r, unless its markers should turn out to be there. It needs s.mu locked.
+func (s *space) doubt(r pageRange) {
+	for stored := range s.storedAt(r) {
+		s.private.doubt(stored)
+	}
+}
+
+// trust makes the doubted pages at r pending. Each still needs its marker to come in. It needs s.mu.
+func (s *space) trust(r pageRange) {
+	for stored := range s.storedAt(r) {
+		s.private.trust(stored)
+	}
+}

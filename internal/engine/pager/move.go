@@ -1,0 +1,104 @@
+package pager
+
+import "slices"
+
+// mremap takes markers along, so a pending page only has to be shown at its new address.
+//
+// A call reports its move some time after it has made it. By then another thread may have moved
+// something into the room, or forked, and reported that first. But a mover goes on to report the unmap
+// of its source, and waits until that is read; MREMAP_DONTUNMAP does not, and is held instead. So before a move is followed, the process's other
+// threads are asked what they have yet to report.
+
+// moves is what a space knows of the calls that are under way.
+type moves struct {
+	open      []pageRange // the sources of moves that have been read, while their unmaps have not
+	overtaken []overtaken // oldest first
+	forkViews []view      // for the next forks, which were copied before the latest moves had returned
+}
+
+// overtaken is what an unread move took from a range that a later move has filled.
+type overtaken struct {
+	mover
+	pages pageRange
+	taken []mapping
+}
+
+// closeMove notes an unmap.
+func (m *moves) closeMove(r pageRange) {
+	if i := slices.Index(m.open, r); i >= 0 {
+		m.open = slices.Delete(m.open, i, i+1)
+	}
+}
+
+// followMove shows at to what was at from. It needs s.mu locked.
+func (s *space) followMove(from, to pageRange) error {
+	s.open = append(s.open, from)
+	takenEarlier := slices.ContainsFunc(s.overtaken, func(o overtaken) bool { return o.source.Start == from.Start })
+	if !takenEarlier && !s.mayHaveMarkers(from) && !s.mayHaveMarkers(to) {
+		s.doubt(from) // the next save takes both as changed, so the order is of no account
+		s.doubt(to)
+		return nil
+	}
+	unread, err := s.unreadCalls()
+	if err != nil {
+		return err
+	}
+	for len(s.forkViews) < unread.forks {
+		s.forkViews = append(s.forkViews, s.view)
+	}
+	// A thread that has gone on had moved memory that is not registered.
+	s.overtaken = slices.DeleteFunc(s.overtaken, func(o overtaken) bool { return !slices.Contains(unread.movers, o.mover) })
+	carried := s.takeMoved(from, unread.moves)
+	for i, m := range carried {
+		carried[i].Pages = between(m.Pages.Start-from.Start+to.Start, m.Pages.End-from.Start+to.Start)
+	}
+	for _, m := range unread.moves {
+		if filled, ok := m.source.intersect(to); ok {
+			s.overtaken = append(s.overtaken, overtaken{m, filled, mappingsWithin(s.view.private, filled)})
+			s.view.private = replaceMappings(s.view.private, filled)
+		}
+	}
+	s.doubt(to)
+	s.view = view{private: replaceMappings(s.view.private, to, carried...), shared: replaceMappings(s.shared, to)}
+	return nil
+}
+
+// takeMoved removes from the view, and returns, what the move from that range took along.
+func (s *space) takeMoved(from pageRange, unread []mover) []mapping {
+	carried := mappingsWithin(s.view.private, from)
+	for _, m := range unread {
+		if m.source.Start > from.Start { // it left first, and this mapping grew over its place
+			carried = replaceMappings(carried, m.source)
+		}
+	}
+	var earlier []mapping
+	s.overtaken = slices.DeleteFunc(s.overtaken, func(o overtaken) bool {
+		if o.source.Start == from.Start {
+			carried, earlier = replaceMappings(carried, o.pages), append(earlier, mappingsWithin(o.taken, from)...)
+		}
+		return o.source.Start == from.Start
+	})
+	for _, m := range carried {
+		s.view.private = replaceMappings(s.view.private, m.Pages)
+	}
+	return append(carried, earlier...)
+}
+
+func (s *space) mayHaveMarkers(r pageRange) bool {
+	for stored := range s.storedAt(r) {
+		for range s.private.outside(s.private.unmarked, stored) {
+			return true
+		}
+	}
+	return false
+}
+
+// viewForFork returns the view of the fork that has just been read.
+func (s *space) viewForFork() view {
+	if len(s.forkViews) == 0 {
+		return s.view
+	}
+	first := s.forkViews[0]
+	s.forkViews = s.forkViews[1:]
+	return first
+}
