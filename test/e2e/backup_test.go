@@ -85,6 +85,9 @@ func anyDatabaseComesBack(t *testing.T, c *harness.Cluster, name string) {
 		ALTER TABLE guarded ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY; CREATE PUBLICATION changes FOR TABLE guarded;
 		CREATE TABLE hidden AS SELECT 2 AS n; REVOKE ALL ON hidden FROM app; CREATE UNLOGGED TABLE unlogged AS SELECT 3 AS n;
 		CREATE EXTENSION citext; CREATE MATERIALIZED VIEW summary AS SELECT n FROM unlogged;
+		CREATE FUNCTION inner_fn(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN n; END';
+		CREATE FUNCTION outer_fn(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN inner_fn(n); END';
+		ALTER TABLE unlogged ADD CHECK (outer_fn(n) > 0);
 		ALTER DATABASE app SET search_path = "my schema", public; ALTER ROLE app SET timezone = 'Asia/Tokyo'`)
 	backup := backUp(t, c, name)
 	c.SQL(name, "DROP TABLE guarded, hidden; ALTER DATABASE app RESET ALL; SELECT lo_create(0)")

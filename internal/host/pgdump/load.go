@@ -82,15 +82,11 @@ func (l *Loader) run(ctx context.Context, statement string, script *scanner) err
 	if match := connect.FindStringSubmatch(statement); match != nil {
 		l.source = match[1]
 		return nil
-	} else if psqlOnly.MatchString(statement) {
+	} else if psqlOnly.MatchString(statement) || noSearchPath.MatchString(statement) {
 		return nil
 	}
-	if match := databaseSetting.FindStringSubmatch(statement); match != nil && match[1] == "" {
-		l.Keep(fmt.Sprintf("ALTER DATABASE %s %s", l.database, match[2]))
-		return nil
-	} else if match != nil && match[1] == l.user {
-		l.Keep(fmt.Sprintf("ALTER ROLE %s IN DATABASE %s %s", l.user, l.database, match[2]))
-		return nil
+	if match := databaseSetting.FindStringSubmatch(statement); match != nil && (match[1] == "" || match[1] == l.user) {
+		return l.adoptSetting(ctx, match[1] != "", match[2])
 	}
 	for _, kind := range foreign {
 		if kind.like.MatchString(statement) {
@@ -111,6 +107,19 @@ func (l *Loader) run(ctx context.Context, statement string, script *scanner) err
 	}
 	_, err := l.conn.CopyFrom(ctx, script.rows(), statement)
 	return explain(err)
+}
+
+// adoptSetting gives the app's database, or its role there, a SET clause of the dumped one.
+func (l *Loader) adoptSetting(ctx context.Context, ofRole bool, clause string) error {
+	whose := "DATABASE " + l.database
+	if ofRole {
+		whose = "ROLE " + l.user + " IN " + whose
+	}
+	l.Keep("ALTER " + whose + " " + clause)
+	if setSearchPath.MatchString(clause) {
+		return l.try(ctx, clause, anything)
+	}
+	return nil
 }
 
 // saysNothingNew recognises what every backup of an app says about its database.

@@ -29,6 +29,9 @@ var (
 	connect         = statementLike(`\\c(?:onnect)?\s+(.*)`)
 	// These guard psql's commands, none of which is run here, or tell it what the server is told too.
 	psqlOnly = statementLike(`\\(?:restrict|unrestrict|encoding|set\s+ON_ERROR_STOP)\b`)
+	// A dump empties the search path, but the app's functions count on it, and indexes and checks call them during the load.
+	noSearchPath  = statementLike(`SELECT\s+pg_catalog\.set_config\('search_path',\s*'',`)
+	setSearchPath = statementLike(`SET\s+"?search_path\b`)
 	// fills puts something in the database.
 	fills = statementLike(`CREATE\s|COPY\s|INSERT\s`)
 

@@ -1,0 +1,49 @@
+package ops
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/host/service"
+	"tidewell/test/harness"
+)
+
+// laterPostgres returns the bin folder of a stand-in for a later version, whose SQL names a setting
+// that the installed one lacks, and whose server and pg_dump must not be used.
+func laterPostgres(t *testing.T) string {
+	installed, err := service.Programs{}.Find()
+	require.NoError(t, err)
+	bin := filepath.Join(harness.TempDir(t), "bin")
+	require.NoError(t, os.Mkdir(bin, 0o755))
+	const onlyVersion = `[ "$1" = --version ] && echo "${0##*/} (PostgreSQL) 99.1"`
+	for name, script := range map[string]string{
+		"postgres": onlyVersion, "initdb": onlyVersion, "pg_dump": onlyVersion,
+		"pg_restore": `echo 'SET later_timeout = 0;'; exec ` + installed.PostgresBin + `/pg_restore "$@"`,
+	} {
+		require.NoError(t, os.WriteFile(filepath.Join(bin, name), []byte("#!/bin/sh\n"+script+"\n"), 0o755))
+	}
+	return bin
+}
+
+func TestRestoreInPlaceBesideALaterPostgres(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{})
+	c.Deploy("hello", harness.NodeApp(t, nil))
+	const state = "SELECT note, version() FROM notes"
+	saved := c.SQL("hello", "CREATE TABLE notes AS SELECT 'saved' AS note; "+state)
+	bin := laterPostgres(t)
+	for _, n := range c.Nodes {
+		n.Argv = append(n.Argv, "--postgres-bin", bin)
+	}
+	c.Restart(c.Nodes...)
+	c.GetPatiently(c.Nodes[0], "hello", "/")
+
+	backup := filepath.Join(harness.TempDir(t), "backup")
+	c.Tidewell("backup", "hello", backup)
+	c.SQL("hello", "DELETE FROM notes")
+	c.Tidewell("restore", "hello", backup, "--yes")
+	require.Equal(t, saved, c.SQL("hello", state))
+}
