@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"fmt"
-	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -152,9 +151,9 @@ require("http").createServer((request, response) => { fs.writeFileSync("/data/st
 	backup := backUp(t, c, name)
 	c.Get(c.Nodes[0], name, "/undone")
 	c.Tidewell("restore", name, backup, "--yes")
+	c.Sleep(name) // which waits until the old process has left
+	require.Equal(t, "/saved", inData(c, name, "cat state"))
 	require.Equal(t, "/saved/later", c.Get(c.Nodes[0], name, "/later").Body)
-	c.Sleep(name)
-	require.Equal(t, http.StatusOK, c.Get(c.Nodes[1], name, "/").Status)
 }
 
 func restoreNeedsNoSpareQuota(t *testing.T, c *harness.Cluster, name string) {

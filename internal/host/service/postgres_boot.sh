@@ -32,7 +32,7 @@ fi
 single() { postgres --single -c exit_on_error=on -c log_checkpoints=off -c default_transaction_read_only=off -D "$@" >/dev/null; }
 
 # A backup reads every row, also where the app has forced row security on itself.
-backup_role='DO $$BEGIN CREATE ROLE backup LOGIN BYPASSRLS IN ROLE app, pg_read_all_data; EXCEPTION WHEN duplicate_object THEN END$$'
+backup_role="DO 'BEGIN IF to_regrole(''backup'') IS NULL THEN CREATE ROLE backup LOGIN BYPASSRLS IN ROLE app, pg_read_all_data; END IF; END'"
 backup_login='host app backup 127.0.0.0/8 trust'
 
 # The cluster is made aside and renamed once it is on disk, so a crash half-way
@@ -67,7 +67,7 @@ rm -f "$CLUSTER/postmaster.pid"
 # A backup asks for this, if the cluster is older than the role. The app can change nothing in template1.
 if [ -e "$CLUSTER/add_backup_role" ]; then
 	rm "$CLUSTER/add_backup_role"
+	grep -qxF "$backup_login" "$CLUSTER/pg_hba.conf" || echo "$backup_login" >>"$CLUSTER/pg_hba.conf"
 	echo "$backup_role" | single "$CLUSTER" template1
-	echo "$backup_login" >>"$CLUSTER/pg_hba.conf"
 fi
 exec postgres -D "/data/$CLUSTER" "$@"
