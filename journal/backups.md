@@ -26,6 +26,10 @@ The node splits the SQL itself and sends it over a connection. With `psql`, erro
 string that holds `\connect` or `GRANT`. Most statements that may be skipped are tried first, so no list of allowed extensions is kept.
 Decompression happens in the client, and `pg_restore` and `tar` run in sandboxes.
 
+A dump of the app's own database can still fail in plain `pg_restore`. It empties the search path, on which functions in checks and indexes count, so the
+loader keeps it. And a check may read the clock or another table, so such checks are lifted until the rows are in. Lifting all checks was simpler, but each
+round through SQL can respell an expression, which schema tools then report as a change.
+
 ## Reading every row
 
 The owner of a table cannot dump it under forced row security, and `--enable-row-security` would silently leave rows out. Dumping from a snapshot of the

@@ -19,6 +19,7 @@ func TestBackups(t *testing.T) {
 		"instant":  dataIsFromOneInstant,
 		"files":    everyKindOfFileComesBack,
 		"database": anyDatabaseComesBack,
+		"checks":   rowsThatACheckNowRefusesComeBack,
 		"failure":  failedRestoreLosesNothing,
 		"farewell": whatTheAppSavesAsItStopsIsReplacedToo,
 		"room":     restoreNeedsNoSpareQuota,
@@ -96,6 +97,20 @@ func anyDatabaseComesBack(t *testing.T, c *harness.Cluster, name string) {
 	require.Equal(t, `20000|0|2|3|changes|"my schema", public|Asia/Tokyo`, c.SQL(name, `SELECT (SELECT count(*) FROM pg_largeobject_metadata), (SELECT count(*) FROM guarded),
 		(TABLE hidden), (TABLE summary), (SELECT pubname FROM pg_publication), current_setting('search_path'), current_setting('timezone')`))
 	require.Equal(t, "1", c.SQL(name, "SET my.tenant = 1; TABLE guarded"))
+}
+
+func rowsThatACheckNowRefusesComeBack(t *testing.T, c *harness.Cluster, name string) {
+	c.Deploy(name, siteFolder(t, nil))
+	c.SQL(name, `CREATE TABLE z AS SELECT 1 AS n; CREATE FUNCTION known(int) RETURNS bool LANGUAGE sql AS 'SELECT $1 IN (TABLE z)';
+		CREATE TABLE a (n int CONSTRAINT in_z CHECK (known(n)), due timestamptz CONSTRAINT ahead CHECK (due >= now())) PARTITION BY LIST (n);
+		CREATE TABLE a1 PARTITION OF a DEFAULT; COMMENT ON CONSTRAINT in_z ON a IS 'kept'; INSERT INTO a VALUES (1, now())`)
+	output, exit := through(c, 0, "", "restore", name, backUp(t, c, name), "--yes")
+	require.Zero(t, exit, output)
+	require.Regexp(t, "Skipped the validation of .*ahead", output)
+	require.Equal(t, "1", c.SQL(name, "SELECT n FROM a"))
+	require.Equal(t, "ahead|f|\nin_z|t|kept", c.SQL(name, "SELECT conname, convalidated, obj_description(oid) FROM pg_constraint WHERE conrelid = 'a'::regclass ORDER BY 1"))
+	require.Contains(t, c.Refused("psql", name, "-c", "INSERT INTO a1 VALUES (1, '2000-01-01')"), "ahead")
+	c.Tidewell("restore", name, backUp(t, c, name), "--yes")
 }
 
 func failedRestoreLosesNothing(t *testing.T, c *harness.Cluster, name string) {

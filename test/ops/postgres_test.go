@@ -47,3 +47,30 @@ func TestRestoreInPlaceBesideALaterPostgres(t *testing.T) {
 	c.Tidewell("restore", "hello", backup, "--yes")
 	require.Equal(t, saved, c.SQL("hello", state))
 }
+
+func TestNodeThatDiesDuringARestoreLosesNothing(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{})
+	c.Deploy("hello", harness.NodeApp(t, nil))
+	c.SQL("hello", "CREATE TABLE notes AS SELECT 'saved' AS note")
+	backup := filepath.Join(harness.TempDir(t), "backup")
+	c.Tidewell("backup", "hello", backup)
+	c.SQL("hello", "UPDATE notes SET note = 'latest'")
+
+	// The skipped extension is reported once the new cluster is being filled.
+	slow := harness.Folder(t, map[string]string{"slow.sql": "CREATE EXTENSION absent; SELECT pg_sleep(1000);\n-- PostgreSQL database dump complete\n"})
+	cmd := c.Command("restore", "hello", filepath.Join(slow, "slow.sql"), "--yes")
+	notes, err := cmd.StderrPipe()
+	require.NoError(t, err)
+	require.NoError(t, cmd.Start())
+	_, err = notes.Read(make([]byte, 1))
+	require.NoError(t, err)
+	home := c.Owner("hello")
+	home.Kill()
+	require.Error(t, cmd.Wait())
+
+	c.GetPatiently(c.Others(home)[0], "hello", "/")
+	require.Equal(t, "latest", c.SQL("hello", "TABLE notes"))
+	c.Tidewell("restore", "hello", backup, "--yes")
+	require.Equal(t, "saved", c.SQL("hello", "TABLE notes"))
+}

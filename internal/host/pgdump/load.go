@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -18,7 +19,10 @@ type Loader struct {
 	user, database string
 	notes          io.Writer
 
-	settings       []string       // made last, since they may name what the dump creates
+	settings       []string // made last, since they may name what the dump creates
+	lifted         []liftedCheck
+	hasRows        bool
+	heldBytes      int
 	skipped        map[string]int // by kind of foreign statement
 	source, filled string         // the dump's names for its current database, and for the one that had content
 }
@@ -63,6 +67,9 @@ func (l *Loader) finish(ctx context.Context) error {
 	if l.inTransaction() {
 		return errors.New("the dump leaves a transaction open")
 	}
+	if err := l.replaceChecks(ctx); err != nil {
+		return err
+	}
 	for _, setting := range l.settings {
 		if err := l.try(ctx, setting, anything); err != nil {
 			return err
@@ -102,6 +109,11 @@ func (l *Loader) run(ctx context.Context, statement string, script *scanner) err
 		}
 		l.filled = l.source
 	}
+	if addsRows.MatchString(statement) {
+		if err := l.liftChecks(ctx); err != nil {
+			return err
+		}
+	}
 	if !copyIn.MatchString(statement) {
 		return l.try(ctx, statement, optional)
 	}
@@ -116,8 +128,16 @@ func (l *Loader) adoptSetting(ctx context.Context, ofRole bool, clause string) e
 		whose = "ROLE " + l.user + " IN " + whose
 	}
 	l.Keep("ALTER " + whose + " " + clause)
-	if setSearchPath.MatchString(clause) {
-		return l.try(ctx, clause, anything)
+	if err := l.hold(whose + clause); err != nil || !setSearchPath.MatchString(clause) {
+		return err
+	}
+	return l.try(ctx, clause, anything)
+}
+
+// hold counts SQL that the node keeps in memory until the end.
+func (l *Loader) hold(sql string) error {
+	if l.heldBytes += len(sql); l.heldBytes > maxStatementBytes {
+		return fmt.Errorf("the dump's settings and checks are over %d MiB", maxStatementBytes>>20)
 	}
 	return nil
 }
@@ -130,8 +150,8 @@ func (l *Loader) saysNothingNew(statement string) bool {
 // try runs a statement, and returns its error unless the dump can do without it.
 func (l *Loader) try(ctx context.Context, statement string, skippable *regexp.Regexp) error {
 	err := l.conn.Exec(ctx, statement).Close()
-	refusal, refused := errors.AsType[*pgconn.PgError](err)
-	if !refused || l.inTransaction() || isTrouble(refusal) {
+	refusal, refused := verdict(err)
+	if !refused || l.inTransaction() {
 		return explain(err)
 	}
 	switch {
@@ -144,10 +164,12 @@ func (l *Loader) try(ctx context.Context, statement string, skippable *regexp.Re
 	return nil
 }
 
-// isTrouble tells the server's own failures, such as a full disk, from its verdict on a statement.
-func isTrouble(refusal *pgconn.PgError) bool {
+// verdict returns the server's refusal of a statement, as against a failure of its own, such as a full disk.
+func verdict(err error) (*pgconn.PgError, bool) {
 	const missingFile = "58P01" // of an extension that is not installed
-	return refusal.Code != missingFile && (refusal.Code >= "53" && refusal.Code < "55" || refusal.Code >= "57" && refusal.Code < "F0" || refusal.Code >= "XX")
+	ownFailures := []string{"08", "53", "57", "58", "XX"}
+	refusal, ok := errors.AsType[*pgconn.PgError](err)
+	return refusal, ok && (refusal.Code == missingFile || !slices.Contains(ownFailures, fmt.Sprintf("%.2s", refusal.Code)))
 }
 
 // explain adds where in a COPY or a function an error arose.
