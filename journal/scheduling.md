@@ -49,13 +49,13 @@ Replica copies asked for a turn and gave it back at once, so the disk seemed to 
 
 The five detectors were: the log is a second behind; a crowd waits for slow syncs or pages; a read hangs; a claim or hand-over is slow beside a quicker peer; a wake expects a delay.
 All ask whether to go on paying rent or to buy: has waiting cost as much as the move would, and is another node clearly quicker? Only the cost of the move differs, with the stack's phase.
-So there is one table of four phases, one pure `decide`, and one sampler for a stack that serves. The 16 requests that made a crowd became "3 s of the disk together", which also covers one request on a disk that hangs.
+So there is one table of four phases, one pure `decide`, and one sampler for a stack that serves.
 
 | Tried | Result |
 |---|---|
 | Take the delay from the measured syncs alone | The throttled-disk fault test never moved its stack. A wait can lie outside the sync, as a capped write's does. The log's own lag behind the others shows all of them, and is a comparison already |
 | Count polls, not time, within a sample | At a load average of 35, 25 polls of 10 ms took 400, and a move came after 6.5 s. Samples are still counted, so that a paused node gives nothing up |
-| Let any stack leave after 1 s once another has left | One request was then enough to cost a stack its cache. It is for queues only, as before |
+| One product, requests times the disk's delay, in place of "a crowd or a standstill" (`f8cb201`) | Neater, and two simulated fault tests failed. A crowd stayed on syncs of 45 ms, and four requests left a disk on which only another stack's read hung |
+| Let any stack leave after 1 s once another has left | One request was then enough to cost a stack its cache. It is for crowds only, as before |
 
-Given up: a crowd no longer leaves a home whose syncs are 15 to 80 ms slower than the others'. That is an ordinary network disk, and the move costs the cache.
 Idle stacks no longer append probe entries to their logs.

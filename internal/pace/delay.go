@@ -9,10 +9,9 @@ import (
 // SlowDisk is the DiskDelay of a disk that does about 700 requests a second, which is too few to page from.
 const SlowDisk = 250 * time.Millisecond
 
-// WakeSyncs are a claim's vote and record, and the first request's commit.
-const WakeSyncs = 3
-
 const (
+	// wakeSyncs are a claim's vote and record, and the first request's commit.
+	wakeSyncs = 3
 	// usualWakeCost is what a restore asks of the disk: its working set, and a hundred small reads.
 	usualWakeCost = 4<<20 + 100*requestOverheadBytes
 	// usualWakeCPU is what it asks of the processors.
@@ -54,7 +53,7 @@ func (s *Scheduler) DiskDelay() time.Duration {
 		return 0
 	}
 	d := s.disk
-	syncs := WakeSyncs * s.syncs.expected()
+	syncs := wakeSyncs * s.syncs.expected()
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return d.timeFor(usualWakeCost, time.Now()) + syncs
@@ -66,8 +65,7 @@ type Demand struct {
 	Waiting int
 	// Refused says that the door has just turned some away, so that fewer wait than want to.
 	Refused bool
-	// Reading says that it waits for a read. Stalled is then the age of the oldest that is at the disk, whoever's it is.
-	Reading bool
+	// Stalled is, if it waits for a read, the age of the oldest that is at the disk, whoever's that is.
 	Stalled time.Duration
 }
 
@@ -83,9 +81,9 @@ func (s *Scheduler) Demand(stack string) Demand {
 	if m == nil {
 		return Demand{}
 	}
-	wants := Demand{Waiting: m.held + len(m.timed(now)), Refused: now.Sub(m.refusedAt) < overloadedFor+leastHold, Reading: m.reads > 0}
+	wants := Demand{Waiting: m.held + len(m.timed(now)), Refused: now.Sub(m.refusedAt) < overloadedFor+leastHold}
 	for _, l := range []*lane{&d.faults, &d.bulk} {
-		if wants.Reading && len(l.running) > 0 {
+		if m.reads > 0 && len(l.running) > 0 {
 			wants.Stalled = max(wants.Stalled, now.Sub(l.running[0].began))
 		}
 	}

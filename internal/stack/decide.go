@@ -1,6 +1,7 @@
 package stack
 
 import (
+	"math"
 	"time"
 
 	"tidewell/internal/pace"
@@ -31,34 +32,46 @@ var terms = map[phase]struct {
 	serving:  {4 * time.Second, pace.SlowDisk, 4}, // which leaves time for a boot within a takeover's 10 s
 }
 
-// unbearable is the queue at which a serving stack moves. One slow migration or report is left to finish.
-const unbearable = 3 * time.Second
+const (
+	// A stack that serves moves only for a crowd, or for a step that stands still. One slow migration is left to finish.
+	crowd, standstill = 16, time.Second
+	// slowCommit is a lag that no quick disk keeps up, although one is often the last of three.
+	slowCommit = 15 * time.Millisecond
+	anyDelay   = time.Duration(math.MaxInt64)
+)
 
 // snapshot is all that the decision rests on.
 type snapshot struct {
-	phase     phase
-	delay     time.Duration // that this node is expected to add to one request
-	waited    time.Duration // for this node, so far
+	phase  phase
+	delay  time.Duration // that this node is expected to add to a wake
+	waited time.Duration // by requests, for this node, so far
+
+	// The rest is known only of a stack that serves.
+	lag       time.Duration // of each commit here, behind the other replicas
+	stalled   time.Duration // the age of the read that it waits for
 	waiting   int           // requests
 	refused   bool          // more would wait, were they not turned away
-	knownSlow bool          // another stack has just left this disk, so a queue need not prove it again
+	knownSlow bool          // another stack has just left this disk, so a crowd need not prove it again
 }
 
 // slowerThan returns the delay that another replica must beat for this node to count as outpaced, or 0 if none can.
 func (s snapshot) slowerThan() time.Duration {
-	if t := terms[s.phase]; s.delay >= t.slowness {
-		return s.delay / t.factor
+	switch t, delay := terms[s.phase], max(s.delay, s.stalled); {
+	case s.lag >= slowCommit: // the log has made the comparison
+		return anyDelay
+	case delay >= t.slowness:
+		return delay / t.factor
 	}
 	return 0
 }
 
 // decide returns the delay that another replica must beat to get the stack now, or 0 if it stays.
 func decide(s snapshot) time.Duration {
-	patience := terms[s.phase].patience
-	if s.knownSlow && s.waiting > 1 {
+	patience, crowded := terms[s.phase].patience, s.waiting >= crowd || s.refused
+	if crowded && s.knownSlow {
 		patience /= 4
 	}
-	if s.waited < patience || s.phase == serving && !s.refused && s.delay*time.Duration(s.waiting) < unbearable {
+	if s.waited < patience || s.phase == serving && !crowded && max(s.lag, s.stalled) < standstill {
 		return 0
 	}
 	return s.slowerThan()

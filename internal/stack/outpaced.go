@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"tidewell/internal/cluster/peer"
-	"tidewell/internal/pace"
 	"tidewell/internal/store/group"
 	"tidewell/internal/wait"
 )
@@ -16,7 +15,7 @@ const (
 	diskDelayCall = "stack.disk-delay"
 	compareEvery  = 100 * time.Millisecond
 	// Samples of a serving stack are counted, not timed, so that a node which was only paused gives nothing up.
-	sampleGap, lagPoll = 250 * time.Millisecond, 10 * time.Millisecond
+	sampleGap, lagPoll = 250 * time.Millisecond, 5 * time.Millisecond
 	// slowDiskMemory is how long the disk is known to be slow after a stack has left it.
 	slowDiskMemory = 30 * time.Second
 )
@@ -55,27 +54,37 @@ func (s *session) watchDisk(log *group.Handle) {
 	m, id := s.manager, string(s.id)
 	var history progress
 	var probes prober
-	for waited := time.Duration(0); history.sample(s.ctx, log.Progress); {
-		demand, longestRead := m.Pace.Demand(id), s.tenure.Machine().LongestRead()
-		now := snapshot{phase: serving, delay: pace.WakeSyncs * history.lag, waiting: max(demand.Waiting, 1)}
-		lags := now.slowerThan() > 0 // the log has made the comparison
-		if demand.Reading || longestRead > 0 {
-			now.delay = max(now.delay, m.Pace.DiskDelay(), demand.Stalled, longestRead)
+	for waited, paged := time.Duration(0), s.faultTime(); history.sample(s.ctx, log.Progress); {
+		demand, pagedBefore := m.Pace.Demand(id), paged
+		now := snapshot{
+			phase: serving, lag: history.lag, stalled: max(demand.Stalled, s.tenure.Machine().LongestRead()),
+			waiting: demand.Waiting, refused: demand.Refused, knownSlow: m.wasOutpacedLately(),
+		}
+		if paged = s.faultTime(); paged-pagedBefore >= sampleGap/4 {
+			now.delay = m.Pace.DiskDelay()
 		}
 		if probes.due(s) || now.slowerThan() > 0 {
 			log.Probe()
 		}
-		if !history.othersCommit() || !lags && !m.anyBeats(s.ctx, m.otherReplicas(s.id), now.slowerThan()) {
+		if !history.othersCommit() || !m.anyBeats(s.ctx, m.otherReplicas(s.id), now.slowerThan()) {
 			waited = max(waited-2*sampleGap, 0)
 			continue
 		}
 		waited = min(waited+sampleGap, terms[serving].patience)
-		now.waited, now.refused, now.knownSlow = waited, demand.Refused, m.wasOutpacedLately()
-		if decide(now) > 0 && (s.idleFor() == 0 || s.awaited.Load()) {
+		if now.waited = waited; decide(now) > 0 && (s.idleFor() == 0 || s.awaited.Load()) {
 			m.outpacedAt.Store(new(time.Now()))
 			s.giveUp(errOutpaced)
 		}
 	}
+}
+
+func (s *session) faultTime() (sum time.Duration) {
+	if instance := s.running(); instance != nil {
+		for _, part := range instance.Parts() {
+			sum += part.FaultTime
+		}
+	}
+	return sum
 }
 
 func (m *Manager) wasOutpacedLately() bool {
@@ -85,27 +94,43 @@ func (m *Manager) wasOutpacedLately() bool {
 
 // progress follows a log, which all replicas write alike. It shows a write that hangs as well as a sync.
 type progress struct {
-	awaited      uint64        // an index that the others have committed
-	lag          time.Duration // for which this disk has lacked it
-	committed    uint64
-	commitsStill int // samples since that moved
+	stored, committed uint64
+	// lag is how long each step of this disk has held a commit up. It is 0 unless the disk was behind nearly all the time.
+	lag          time.Duration
+	stepAge      time.Duration // of the step that is under way
+	commitsStill int           // samples since committed moved
 }
 
 // sample takes sampleGap, and reports false if ctx has ended.
 func (p *progress) sample(ctx context.Context, read func() (stored, committed uint64)) bool {
-	stored, committed := read()
-	if stored >= p.awaited || committed == 0 {
-		p.awaited, p.lag = committed, 0
+	end := time.Now().Add(sampleGap)
+	var polls, level, steps int
+	for p.commitsStill++; level <= int(sampleGap/lagPoll)/5 && time.Now().Before(end); wait.For(ctx, lagPoll) {
+		stored, committed := read()
+		if polls++; stored >= committed {
+			level++
+		}
+		if stored != p.stored {
+			steps++
+		}
+		if committed != p.committed {
+			p.commitsStill = 0
+		}
+		p.stored, p.committed = stored, committed
+		if polls == level && p.lag == 0 || ctx.Err() != nil {
+			break // a healthy log is read once
+		}
 	}
-	began := time.Now()
-	for stored < p.awaited && time.Since(began) < sampleGap && wait.For(ctx, lagPoll) {
-		stored, _ = read()
+	switch {
+	case 5*level > polls:
+		p.lag, p.stepAge = 0, 0
+	case steps > 0: // by polls, which come as late as the steps do when the processors are short
+		p.lag, p.stepAge = max(lagPoll*time.Duration(polls/steps), p.stepAge), 0
+	default:
+		p.stepAge += sampleGap
+		p.lag = max(p.lag, p.stepAge)
 	}
-	p.lag += min(time.Since(began), sampleGap)
-	if p.commitsStill++; committed != p.committed {
-		p.committed, p.commitsStill = committed, 0
-	}
-	return wait.For(ctx, sampleGap-time.Since(began)) && ctx.Err() == nil
+	return wait.For(ctx, time.Until(end)) && ctx.Err() == nil
 }
 
 func (p *progress) othersCommit() bool { return p.commitsStill <= 2 }

@@ -123,7 +123,7 @@ func (l *lifeCycleRun) boot(p *sim.Process) (stop func()) {
 	parts := &runner{Process: p, world: l.world, dice: l.world.Dice("parts", p.ID, time.Now()), images: &l.images}
 	manager := stack.New(stack.Options{
 		Peers: peers, Groups: p.Groups, Ledgers: ledgersOf(p), Runner: parts, Bundles: parts, Standby: parts, Logger: p.Logger,
-		Pace: pace.New(pace.Options{FreeMemory: func() (free, total int64) {
+		Pace: pace.New(pace.Options{Pressure: func() float64 { return 0 }, FreeMemory: func() (free, total int64) {
 			if l.swamped[p.ID].Load() {
 				return 0, 1 << 30
 			}
