@@ -22,6 +22,9 @@ Backups reported success and then did not restore. `tar` read `/data` while the 
 The price is an `initdb` and a restart of PostgreSQL for each restore. The new cluster keeps the old major version: a restore is no time for an
 upgrade that the other replicas may not be able to run. The two volumes cannot change in one step, so the replaced files stay until both have.
 
+The first quota for a restore was the limit plus the old data. That failed now and then: the load's WAL counts too, and on a busy machine checkpoints
+fall behind it. The quota is now three times the limit, and what the load has left is checked against the limit before the swap.
+
 The node splits the SQL itself and sends it over a connection. With `psql`, errors could be all fatal or all ignored, and filtering by line would damage a
 string that holds `\connect` or `GRANT`. Most statements that may be skipped are tried first, so no list of allowed extensions is kept.
 Decompression happens in the client, and `pg_restore` and `tar` run in sandboxes.

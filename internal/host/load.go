@@ -26,6 +26,8 @@ type Backup struct {
 	Notes io.Writer
 	// Flush returns once all that was written to the volumes is durable.
 	Flush func(context.Context) error
+	// CheckSize refuses what has been added to the volumes, if that alone is over their limit.
+	CheckSize func() error
 }
 
 // LoadBackup builds a new database and /data beside the old ones, while the app serves.
@@ -75,7 +77,13 @@ func (in *Instance) stageBackup(ctx context.Context, b Backup) error {
 	if err := in.stageDatabase(ctx, bufio.NewReaderSize(input, 64<<10), b.Notes); err != nil {
 		return fmt.Errorf("load the database: %w", err)
 	}
-	return b.Flush(ctx)
+	if err := in.backupStep(ctx, app.Web, nil, nil, "drop_dump"); err != nil {
+		return err
+	}
+	if err := b.Flush(ctx); err != nil {
+		return err
+	}
+	return b.CheckSize()
 }
 
 // feedStep runs a step on the app's volume, and reads its input to the end even if the step does not.
@@ -123,7 +131,9 @@ func (in *Instance) stageDatabase(ctx context.Context, dump *bufio.Reader, notes
 	for setting := range strings.SplitSeq(settings, "\x00") {
 		loader.Keep(setting)
 	}
-	if err := in.loadDump(ctx, loader, dump); err != nil {
+	if err := in.loadDump(ctx, loader, dump); errors.Is(err, io.ErrUnexpectedEOF) {
+		return fmt.Errorf("the new cluster stopped, perhaps at the disk limit (see `tidewell logs`): %w", err)
+	} else if err != nil {
 		return err
 	}
 	server.stop("it is filled")
@@ -131,7 +141,7 @@ func (in *Instance) stageDatabase(ctx context.Context, dump *bufio.Reader, notes
 		return err
 	}
 	if server.cell.Init.ExitCode() != 0 {
-		return fmt.Errorf("stop the new cluster: %s", server.fate())
+		return fmt.Errorf("stop the new cluster (see `tidewell logs`): %s", server.fate())
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package stack
 import (
 	"bufio"
 	"context"
+	"fmt"
 	"io"
 
 	"tidewell/internal/app"
@@ -69,7 +70,7 @@ func (s *session) snapshotData(ctx context.Context, instance Instance) (*volume.
 	return store.Snapshot()
 }
 
-// LoadBackup replaces the database, and perhaps /data, and restarts the app. It fills in backup's Flush.
+// LoadBackup replaces the database, and perhaps /data, and restarts the app. It fills in backup's functions.
 func (g Guest) LoadBackup(ctx context.Context, backup host.Backup) error {
 	s := g.user.session
 	if !s.deploying.TryLock() {
@@ -80,17 +81,35 @@ func (g Guest) LoadBackup(ctx context.Context, backup host.Backup) error {
 	if err != nil {
 		return err
 	}
-	// The old data stays until the new is whole, so it must not count against it.
-	limit, oldBytes := current.Limits.DiskBytes, int64(0)
+	limit := current.Limits.DiskBytes
+	before, err := s.usedBytes()
+	if err != nil {
+		return err
+	}
+	// Room for the old data, the new, and the WAL and temporary files that loading it takes.
+	s.setQuota(3 * limit)
+	defer s.setQuota(limit)
+	backup.Notes, backup.Flush = s.gated(ctx, backup.Notes), s.flush
+	backup.CheckSize = func() error {
+		after, err := s.usedBytes()
+		for part := range after {
+			if added := after[part] - before[part]; limit > 0 && added > max(limit, before[part]) {
+				return fmt.Errorf("it takes %d MiB of the %s volume, whose limit is %d: raise that with `tidewell deploy --disk`", added>>20, part, limit>>20)
+			}
+		}
+		return err
+	}
+	return instance.LoadBackup(ctx, backup)
+}
+
+func (s *session) usedBytes() (map[app.Part]int64, error) {
+	used := map[app.Part]int64{}
 	for part := range s.mounts {
 		store, err := s.tenure.Machine().Volume(part)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		oldBytes = max(oldBytes, store.UsedBytes())
+		used[part] = store.UsedBytes()
 	}
-	s.setQuota(limit + min(oldBytes, limit))
-	defer s.setQuota(limit)
-	backup.Notes, backup.Flush = s.gated(ctx, backup.Notes), s.flush
-	return instance.LoadBackup(ctx, backup)
+	return used, nil
 }

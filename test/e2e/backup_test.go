@@ -174,10 +174,14 @@ require("http").createServer((request, response) => { fs.writeFileSync("/data/st
 func restoreNeedsNoSpareQuota(t *testing.T, c *harness.Cluster, name string) {
 	c.Deploy(name, siteFolder(t, nil), "--disk", "128M")
 	const digest = "SELECT md5(string_agg(md5(pad), '' ORDER BY i)) FROM big"
-	c.SQL(name, "CREATE TABLE big AS SELECT i, repeat(md5(i::text), 30) AS pad FROM generate_series(1, 55000) i")
+	c.SQL(name, "CREATE TABLE big AS SELECT i, repeat(md5(i::text), 30) AS pad FROM generate_series(1, 85000) i")
 	saved := c.SQL(name, digest) + inData(c, name, "head -c 70M /dev/urandom > big; md5sum big")
 	c.Tidewell("restore", name, backUp(t, c, name), "--yes")
 	require.Equal(t, saved, c.SQL(name, digest)+inData(c, name, "md5sum big"))
+	output, exit := through(c, 0, "CREATE TABLE huge AS SELECT repeat(md5(i::text), 30) FROM generate_series(1, 130000) i;\n"+dumpEnd, "restore", name, "-", "--yes")
+	require.Equal(t, 1, exit, output)
+	require.Contains(t, output, "--disk")
+	require.Equal(t, "85000", c.SQL(name, "SELECT count(*) FROM big"))
 	require.Contains(t, c.Refused("run", name, "--", "sh", "-c", "head -c 70M /dev/urandom > /data/more && sync /data/more"), "o space left")
 }
 

@@ -36,6 +36,6 @@ func (p Programs) BackupStep(step ...string) Service {
 func (p Programs) RestoringPostgres() Service {
 	return p.postgres("restoring", restoringPort, []string{
 		"synchronous_commit=off", "max_wal_size=32MB", "checkpoint_warning=0",
-		"autovacuum=off", "maintenance_work_mem=256MB", "max_locks_per_transaction=1024", "log_min_messages=panic",
+		"autovacuum=off", "maintenance_work_mem=256MB", "max_locks_per_transaction=1024", "log_min_messages=fatal",
 	})
 }

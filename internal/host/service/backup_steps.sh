@@ -74,9 +74,11 @@ swap_data() {
 	move_all "$STAGING/data" /data
 }
 
+drop_dump() { remove "$STAGING/dump"; }
+
 drop_staged() {
 	remove "$STAGING/data"
-	remove "$STAGING/dump"
+	drop_dump
 	[ ! -d "$STAGING" ] || rmdir --ignore-fail-on-non-empty "$STAGING"
 }
 
