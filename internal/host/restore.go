@@ -95,7 +95,8 @@ func (r *rebuild) run(ctx context.Context, in *Instance, name app.Part, program 
 			UID:         in.uid,
 			External:    externals{r, name},
 			Eager:       in.host.opts.EagerRestore,
-			MemoryBytes: in.spec.Release.Limits.MemoryBytes, // only the app has workers
+			MemoryBytes: program.Limits.MemoryBytes,
+			Allow:       func(extraBytes int64) error { return r.proc.cell.Allow(extraBytes) },
 			TraceDir:    in.traceDir(name),
 			Sync:        in.syncer(program),
 			Trace: func(step string, took time.Duration) {

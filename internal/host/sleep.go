@@ -234,9 +234,10 @@ func (in *Instance) savePart(ctx context.Context, name app.Part, proc *process, 
 		external = fdstate.DropDeleted(external)
 	}
 	ref, err := proc.frozen.Save(ctx, capture.SaveOptions{
-		Dir:      in.host.ImageDir(in.spec.ID, name),
-		Image:    in.imageOptions(name),
-		External: external,
+		Dir:         in.host.ImageDir(in.spec.ID, name),
+		Image:       in.imageOptions(name),
+		External:    external,
+		MemoryBytes: proc.Limits.MemoryBytes,
 	})
 	failpoint.Hit("saved." + string(name))
 	return SealedPart{Image: ref, Version: proc.version, Port: proc.Port}, err

@@ -55,12 +55,13 @@ func TestWithoutCgroupsAnAppStaysInThoseOfItsNode(t *testing.T) {
 	d.Eventually("the cgroups are the same", func() bool { return cgroupsOf(t, pids[0]) == cgroupsOf(t, d.Live().PID) })
 }
 
-// crew is a server whose four workers share 64 MB with their parent.
+// crew is a server whose four workers share 64 MB with their parent, and read all of it for each request.
 const crew = `import http.server, os
 shared = b"tide" * (16 << 20)
 class Handler(http.server.BaseHTTPRequestHandler):
     def do_GET(self):
-        self.send_response(200)
+        kept = b"x" * (140 << 20) if self.path == "/eat" else None
+        self.send_response(200 if shared.count(b"tide") == 16 << 20 else 500)
         self.end_headers()
         self.wfile.write(b"%d" % os.getpid())
 server = http.server.HTTPServer(("", int(os.environ["PORT"])), Handler)
@@ -70,22 +71,37 @@ for _ in range(4):
 os.wait()
 `
 
+func deployCrew(t *testing.T, program, memory string) deployed {
+	dir := harness.TempDir(t)
+	harness.WriteFiles(t, dir, map[string]string{"Procfile": "web: /usr/bin/python3 server.py\n", "server.py": program})
+	return deploy(t, harness.Start(t, harness.Options{Nodes: 1}), "crew", dir, "--memory", memory)
+}
+
 func TestWorkersThatFitByTheirSharingStillFitAfterAWake(t *testing.T) {
 	t.Parallel()
-	dir := harness.TempDir(t)
-	harness.WriteFiles(t, dir, map[string]string{"Procfile": "web: /usr/bin/python3 server.py\n", "server.py": crew})
-	d := deploy(t, harness.Start(t, harness.Options{Nodes: 1}), "crew", dir, "--memory", "160M")
-	d.sleep()
-	workers := map[string]bool{d.wake("/").Body: true}
-	d.Eventually("every worker has answered", func() bool {
-		reply := d.get("/")
-		require.Empty(t, reply.Wake(), "%+v", d.Status(d.name).Details)
-		workers[reply.Body] = true
-		return len(workers) == 4
-	})
-	alive := slices.DeleteFunc(harness.Processes(d.Status(d.name).ID), func(pid int) bool {
-		name, _ := os.ReadFile(fmt.Sprintf("/proc/%d/comm", pid))
-		return string(name) != "python3\n"
-	})
-	require.Len(t, alive, 5)
+	d := deployCrew(t, crew, "160M")
+	for range 2 {
+		d.sleep()
+		workers := map[string]bool{d.wake("/").Body: true}
+		d.Eventually("every worker has answered", func() bool {
+			reply := d.get("/")
+			require.Empty(t, reply.Wake(), "%+v", d.Status(d.name).Details)
+			workers[reply.Body] = true
+			return len(workers) == 4
+		})
+		alive := slices.DeleteFunc(harness.Processes(d.Status(d.name).ID), func(pid int) bool {
+			name, _ := os.ReadFile(fmt.Sprintf("/proc/%d/comm", pid))
+			return string(name) != "python3\n"
+		})
+		require.Len(t, alive, 5)
+	}
+	require.GreaterOrEqual(t, d.Get(d.Live(), d.name, "/eat").Status, 500, "the limit still holds for what is the app's own")
+}
+
+func TestWorkersWhoseCopiesWouldFillTheNodeSleepByACleanStop(t *testing.T) {
+	t.Parallel()
+	d := deployCrew(t, strings.Replace(crew, "range(4)", "range(16)", 1), "160M")
+	d.Tidewell("sleep", d.name)
+	require.Contains(t, d.Status(d.name).Details[app.Web].Note, "a copy each")
+	require.Equal(t, 200, d.GetPatiently(d.Live(), d.name, "/").Status)
 }

@@ -33,8 +33,9 @@ type RestoreOptions struct {
 	Eager    bool             // load every page before returning
 	// MemoryBytes is the tree's memory limit, or 0 if that is ample.
 	MemoryBytes int64
-	TraceDir    string      // see pager.Options
-	Sync        trap.Syncer // may be nil
+	Allow       func(extraBytes int64) error // see pager.Options
+	TraceDir    string                       // see pager.Options
+	Sync        trap.Syncer                  // may be nil
 
 	// BeforeOpen, if not nil, must return before the path is opened in the
 	// sandbox. Memory is rebuilt while it blocks, unless the file is mapped or shared.
@@ -62,7 +63,8 @@ func Restore(ctx context.Context, getStub func() (*stub.Init, error), opts Resto
 	coming := comingStub(sync.OnceValues(getStub))
 	go func() { _, _ = coming() }()
 	served, err := pager.Open(ctx, opts.Dir, opts.Ref, pager.Options{
-		Options: opts.Image, Keeper: coming, Eager: opts.Eager, MemoryBytes: opts.MemoryBytes, TraceDir: opts.TraceDir, Sync: opts.Sync,
+		Options: opts.Image, Keeper: coming, Eager: opts.Eager, MemoryBytes: opts.MemoryBytes, Allow: opts.Allow,
+		TraceDir: opts.TraceDir, Sync: opts.Sync,
 	})
 	init, stubErr := coming()
 	if stubErr != nil {

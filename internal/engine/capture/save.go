@@ -27,6 +27,8 @@ type SaveOptions struct {
 	Dir      string // the part's image folder; for a restored tree, the one that it came from
 	Image    image.Options
 	External fdstate.Claimer // may be nil
+	// MemoryBytes is the tree's memory limit, or 0 if that is ample.
+	MemoryBytes int64
 }
 
 // Save writes the tree as a durable image. The processes stay as they were, so
@@ -51,6 +53,9 @@ func (f *Frozen) save(ctx context.Context, opts SaveOptions) (image.Ref, error) 
 	plan, err := s.inspect(ctx, opts.External)
 	if err != nil {
 		return image.Ref{}, err
+	}
+	if opts.MemoryBytes > 0 && plan.Bytes() > pager.MostCopies*opts.MemoryBytes {
+		return image.Ref{}, unsupported("forks that would take %d MiB with a copy each of the memory that they share", plan.Bytes()>>20)
 	}
 	metadata, err := s.tree.encode()
 	if err != nil {

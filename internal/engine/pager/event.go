@@ -31,6 +31,7 @@ func (s *space) apply(m message) error {
 func (s *space) fork(fd uffd) *space {
 	private := s.private.clone()
 	private.settled = s.private.unmarked.clone()
+	s.private.shareWith(private)
 	return &space{private: private, fd: fd, pagemap: -1, view: s.viewForFork()}
 }
 

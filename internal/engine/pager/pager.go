@@ -37,6 +37,8 @@ type Options struct {
 	Eager  bool // WaitWorkingSet loads the whole image
 	// MemoryBytes is the tree's memory limit, or 0 if that is ample.
 	MemoryBytes int64
+	// Allow, if not nil, sets how far the tree may pass that limit; see copies.
+	Allow func(extraBytes int64) error
 	// TraceDir, if set, gets a trace of the wake, which then reads nothing ahead.
 	TraceDir string
 	Sync     trap.Syncer
@@ -72,6 +74,7 @@ type Pager struct {
 	aroundTurns chan struct{}
 	collected   atomic.Bool   // the tree has gone through its memory, as a collection does
 	mayRun      chan struct{} // closed by WaitWorkingSet
+	copies      copies
 	closeOnce   sync.Once
 	tagging     sync.Mutex // held while a space has its tag registered
 

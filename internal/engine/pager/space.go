@@ -59,6 +59,11 @@ func (s *space) install(o *object, first uint64, content []byte) error {
 
 // installAs is install with a mode for private pages. A save takes unprotected ones as changed.
 func (s *space) installAs(mode uint64, o *object, first uint64, content []byte) error {
+	if o == nil {
+		if err := s.pager.makeRoom(len(content) / pageSize); err != nil {
+			return err
+		}
+	}
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	if s.fd < 0 {

@@ -54,6 +54,7 @@ type store struct {
 	unmarked bitmap
 	// doubted were pending when their unmap was reported. They are void unless their markers say otherwise.
 	doubted bitmap
+	common  bitmap       // another process has them too, or may; see copies
 	heads   atomic.Int64 // see countHead
 	usage   *usage       // shared with forks, whose faults predict those of the next fork
 
@@ -65,12 +66,12 @@ type store struct {
 func newStore(m *image.Memory) *store {
 	words := (m.Pages() + 63) / 64
 	return &store{Memory: m, settled: make(bitmap, words), void: make(bitmap, words), unmarked: make(bitmap, words),
-		doubted: make(bitmap, words), usage: newUsage()}
+		doubted: make(bitmap, words), common: make(bitmap, words), usage: newUsage()}
 }
 
 func (s *store) clone() *store {
 	return &store{Memory: s.Memory, settled: s.settled.clone(), void: s.void.clone(), unmarked: s.unmarked.clone(),
-		doubted: s.doubted.clone(), usage: s.usage}
+		doubted: s.doubted.clone(), common: make(bitmap, len(s.common)), usage: s.usage}
 }
 
 // within yields the stored parts of r.

@@ -40,6 +40,9 @@ type Cell struct {
 	passwd, group *os.File
 	cgroup        *cgroup
 	closeOnce     sync.Once
+
+	limitMu sync.Mutex
+	limits  Limits // the tenant's, while the cgroup is the cell's
 }
 
 // Claim returns an empty cell for the tenant.
@@ -50,7 +53,7 @@ func (b *Box) Claim(t Tenant) (*Cell, error) {
 	}
 	err = nameUser(cell.passwd, cell.group, t)
 	if err == nil {
-		err = cell.cgroup.limit(t.Limits)
+		cell.limits, err = t.Limits, cell.cgroup.limit(t.Limits)
 	}
 	if err != nil {
 		cell.Close()
@@ -208,6 +211,18 @@ func isProgram(root *os.File, path string) bool {
 	return unix.Fstat(fd, &info) == nil && info.Mode&unix.S_IFMT == unix.S_IFREG && info.Mode&0o111 != 0
 }
 
+// Allow lets the cell take that much memory beyond its tenant's limit. It does nothing once the cell is closed.
+func (c *Cell) Allow(extraBytes int64) error {
+	c.limitMu.Lock()
+	defer c.limitMu.Unlock()
+	limits := c.limits
+	if limits.MemoryBytes == 0 {
+		return nil
+	}
+	limits.MemoryBytes += extraBytes
+	return c.cgroup.limit(limits)
+}
+
 // OutOfMemory reports whether the memory limit made the kernel kill a process.
 func (c *Cell) OutOfMemory() bool { return c.cgroup.outOfMemory() }
 
@@ -219,6 +234,9 @@ func (c *Cell) Close() {
 			<-c.Init.Done()
 		}
 		_, _ = c.passwd.Close(), c.group.Close()
+		c.limitMu.Lock()
+		defer c.limitMu.Unlock()
+		c.limits = Limits{}
 		c.cgroup.release()
 	})
 }
