@@ -3,6 +3,7 @@ package capture
 import (
 	"fmt"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -13,6 +14,9 @@ import (
 	"tidewell/internal/engine/proc"
 	"tidewell/internal/engine/stub"
 )
+
+// programData names the files that are part of a program, and may have no code: libraries, and the JVM's class archives.
+var programData = regexp.MustCompile(`\.(so(\.\d+)*|jsa)$`)
 
 // layout sorts the mappings of a tree by who restores their content.
 type layout struct {
@@ -39,6 +43,12 @@ func (l *layout) add(pid int, p *process, mappings []mapping) (space addressSpac
 	mappings = joinScattered(pid, mappings)
 	p.Areas = make(areas, 0, len(mappings))
 	space.content = make([]pager.Area, 0, len(mappings))
+	code := map[[2]uint64]bool{} // by device and inode
+	for i := range mappings {
+		if m := &mappings[i]; m.device != 0 && m.protection()&unix.PROT_EXEC != 0 {
+			code[[2]uint64{m.device, m.inode}] = true
+		}
+	}
 	for _, m := range mappings {
 		switch {
 		case m.isKernels():
@@ -56,9 +66,12 @@ func (l *layout) add(pid int, p *process, mappings []mapping) (space addressSpac
 		case m.oddFlag != "":
 			return space, unsupported("memory with flag %q (%s) in process %d", m.oddFlag, m.name, p.PID)
 		}
-		content, err := l.classify(pid, &m)
+		content, err := l.classify(pid, &m, m.changed && m.device != 0 && (code[[2]uint64{m.device, m.inode}] || programData.MatchString(m.name)))
 		if err != nil {
 			return space, err
+		}
+		if m.changed && m.Traits&isShared == 0 && (m.Backing == namedFile || m.Backing == unnamedFile) {
+			content = pager.Patched
 		}
 		if content != 0 {
 			space.content = append(space.content, pager.Area{
@@ -79,7 +92,7 @@ func (l *layout) add(pid int, p *process, mappings []mapping) (space addressSpac
 }
 
 // classify sets the mapping's backing, and returns how the pager is to treat it, if at all.
-func (l *layout) classify(pid int, m *mapping) (pager.Kind, error) {
+func (l *layout) classify(pid int, m *mapping, ofProgram bool) (pager.Kind, error) {
 	shared := m.Traits&isShared != 0
 	switch {
 	case m.Traits&droppable != 0:
@@ -88,8 +101,8 @@ func (l *layout) classify(pid int, m *mapping) (pager.Kind, error) {
 	case !shared && (m.device == 0 || m.name == "/dev/zero"):
 		m.Backing, m.Offset = storedMemory, 0
 		return pager.Private, nil
-	case !shared && m.changed:
-		// userfaultfd cannot serve a file mapping, so this comes back anonymous.
+	case !shared && m.changed && ofProgram:
+		// userfaultfd cannot serve a file mapping, so this comes back anonymous. No loader asks for the file's pages again.
 		m.Backing, m.Offset = storedMemory, 0
 		return pager.Copied, nil
 	case m.isSharedAnonymous():

@@ -42,6 +42,7 @@ const (
 	pagemapScan     = 0xc0606610
 	pageTracked     = 1 << 0 // its area is registered for write protection
 	pageWritten     = 1 << 1
+	pageOfFile      = 1 << 2
 	pagePresent     = 1 << 3
 	pageSwapped     = 1 << 4
 	pageZero        = 1 << 5 // the kernel's shared page of zeros
@@ -176,6 +177,8 @@ type pageRun struct {
 }
 
 func (r pageRun) isTracked() bool { return r.flags&pageTracked != 0 }
+
+func (r pageRun) isInMemory() bool { return r.flags&(pagePresent|pageSwapped) != 0 }
 
 // hasPageOrMarker tells a marker from a guard region, which also looks swapped out, by its protection.
 func (r pageRun) hasPageOrMarker() bool {

@@ -41,7 +41,8 @@ func appendRange(ranges []pageRange, r pageRange) []pageRange {
 	return append(ranges, r)
 }
 
-const layoutVersion = 1
+// A layout has version 2 only if it has patches, which a reader of version 1 would leave out.
+const layoutVersion, patchedVersion = 1, 2
 
 // layout is the pager's part of a manifest. The image's memories are the spaces, then the objects.
 type layout struct {
@@ -53,8 +54,9 @@ type layout struct {
 
 type spaceLayout struct {
 	Mappings  []mapping   `cbor:"1,keyasint"`
-	Wiped     []pageRange `cbor:"2,keyasint"` // MADV_WIPEONFORK is set; only earlier versions need to know
-	FilePages []pageRange `cbor:"3,keyasint"` // the file-backed working set
+	Wiped     []pageRange `cbor:"2,keyasint"`           // MADV_WIPEONFORK is set; only earlier versions need to know
+	FilePages []pageRange `cbor:"3,keyasint"`           // the file-backed working set
+	Patches   []pageRange `cbor:"6,keyasint,omitempty"` // the changed pages of Patched areas
 	Gaps      gapList     `cbor:"4,keyasint"`
 	Breadth   breadth     `cbor:"5,keyasint"`
 }
@@ -64,7 +66,7 @@ func decodeLayout(b []byte, memories int) (layout, error) {
 	if err := codec.Decode(b, &l); err != nil {
 		return layout{}, err
 	}
-	if l.Version != layoutVersion || len(l.Spaces)+len(l.ObjectBytes) != memories {
+	if l.Version != layoutVersion && l.Version != patchedVersion || len(l.Spaces)+len(l.ObjectBytes) != memories {
 		return layout{}, errors.New("layout is not in this version's format")
 	}
 	for _, s := range l.Spaces {

@@ -123,6 +123,7 @@ func (p *Pager) start() (err error) {
 	for i, l := range p.layout.Spaces {
 		p.originals = append(p.originals, &original{attached: make(chan struct{})})
 		p.stores = append(p.stores, newStore(&p.image.Memories[i]))
+		p.stores[i].setPatchesAside(p.layout.Spaces[i].Patches)
 		p.stores[i].usage.breadth = l.Breadth
 	}
 	for i, size := range p.layout.ObjectBytes {
@@ -213,6 +214,9 @@ func (p *Pager) WaitWorkingSet(ctx context.Context) error {
 		return errors.New("wait for the working set: Trap or Attach was not called")
 	}
 	for i, o := range p.originals {
+		if patches := p.layout.Spaces[i].Patches; len(patches) > 0 {
+			p.beforeRunning(func() error { return o.space.patch(patches) })
+		}
 		p.tasks.Go(func() {
 			readAheadFiles(o.space.pid, p.layout.Spaces[i].FilePages)
 			if !p.untaught { // a booted process has far more mapped than a request needs

@@ -91,7 +91,9 @@ func (p *Plan) writePages(ctx context.Context, w *image.Writer, sources []source
 		}
 		saved := sp.layout
 		saved.FilePages = firstPages(saved.FilePages, maxFilePages)
-		l.Spaces = append(l.Spaces, saved)
+		if l.Spaces = append(l.Spaces, saved); len(saved.Patches) > 0 {
+			l.Version = patchedVersion
+		}
 	}
 	for i, path := range p.objects {
 		size, err := p.writeObject(ctx, w, &sources[len(p.spaces)+i], &memories[len(p.spaces)+i])

@@ -17,9 +17,10 @@ type Kind uint8
 // The kinds of area.
 const (
 	Private Kind = iota + 1 // anonymous
-	Copied                  // a private file mapping, saved whole and restored anonymous
+	Copied                  // a program's private file mapping, saved whole and restored anonymous
 	Shared                  // shared anonymous memory
 	File                    // an unchanged file mapping, to be read ahead; never a file on a volume
+	Patched                 // any other private file mapping with changed pages
 )
 
 // Area is one mapping, exactly as the kernel lists it, or several Private ones and the Gaps between them.
@@ -140,7 +141,11 @@ func (sp *spacePlan) scan(areas []Area, unclaimed *[]*space) error {
 		for len(runs) > 0 && runs[0].End*pageSize <= a.Start {
 			runs = runs[1:]
 		}
-		sp.addArea(a, runs)
+		if a.Kind != Patched {
+			sp.addArea(a, runs)
+		} else if err := sp.addPatches(pagemap, pagesOf(a.Start, a.End)); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -190,7 +195,7 @@ func (sp *spacePlan) addArea(a Area, runs []pageRun) {
 		if run.Start >= area.End {
 			break
 		}
-		inMemory := run.flags&(pagePresent|pageSwapped) != 0
+		inMemory := run.isInMemory()
 		tracked := run.isTracked()
 		switch {
 		case !ok || run.flags&pageZero != 0:

@@ -42,3 +42,18 @@ func TestThreadsThatMoveIntoEachOthersRoomKeepTheirPages(t *testing.T) {
 	}
 	require.Equal(t, "ok", s.Ask("check"))
 }
+
+func TestAPrivateFileMappingStaysOne(t *testing.T) {
+	t.Parallel()
+	program := compile(t, "patched")
+	for _, file := range []string{"named", "memfd"} {
+		t.Run(file, func(t *testing.T) {
+			t.Parallel()
+			s := boot(t, program, file)
+			for range 3 {
+				require.Equal(t, "ok", s.Ask("go"))
+				s.Cycle()
+			}
+		})
+	}
+}
