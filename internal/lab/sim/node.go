@@ -97,8 +97,10 @@ func (n *Node) Start() {
 	p.Groups, err = group.NewHost(group.Options{
 		Dir: n.dir, Self: n.ID, Transport: p, Logger: p.Logger, FS: p.FS, Scheduler: n, Seed: n.dice.Uint64(),
 		// Small limits bring checkpoints, copies and dormancy into every run.
-		Tuning: core.Tuning{Linger: 300 * time.Millisecond, PinnedLinger: 2 * time.Second, CheckpointBytes: 4 << 10, RetainBytes: 512},
-		Open:   func(id group.ID, dir string) (group.Machine, error) { return c.Open(p, id, dir) },
+		Tuning: core.Tuning{
+			Linger: 300 * time.Millisecond, PinnedLinger: 2 * time.Second, CheckpointBytes: 4 << 10, RetainBytes: 512, PacedBytesPerSecond: 4 << 10,
+		},
+		Open: func(id group.ID, dir string) (group.Machine, error) { return c.Open(p, id, dir) },
 	})
 	c.Notef("node %d starts: %v", n.ID, err == nil)
 	if err != nil {

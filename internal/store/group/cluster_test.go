@@ -51,7 +51,7 @@ type node struct {
 func inCluster(t *testing.T, size int, test func(c *cluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &cluster{t: t, tuning: core.DefaultTuning, nodes: map[peer.ID]*node{}, cut: map[peer.ID]bool{}}
-		c.tuning.CheckpointBytes, c.tuning.RetainBytes = 8<<10, 2<<10
+		c.tuning.CheckpointBytes, c.tuning.RetainBytes, c.tuning.PacedBytesPerSecond = 8<<10, 2<<10, 16<<10
 		stop := make(chan struct{})
 		defer close(stop)
 		for id := peer.ID(1); id <= peer.ID(size); id++ {

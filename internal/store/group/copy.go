@@ -78,7 +78,7 @@ func (h *Host) ServeCopy(conn net.Conn) {
 	if !errors.Is(err, ErrDamaged) {
 		err = nil // the receiver logs it
 	}
-	r.finish(err, (*core.Core).EndCopy)
+	r.finish(err, func(c *core.Core) { c.EndCopy(cp) })
 }
 
 func (r *replica) sendCopy(w io.Writer, cp *core.Copy) error {

@@ -37,23 +37,23 @@ func diffOrSnapshot(machine Machine, since uint64) (index uint64, data SnapshotD
 
 // takeDiff patches the machine in place. Meanwhile the replica votes as before.
 func (f *fetch) takeDiff(log wal.Contents, diff io.Reader) error {
-	r, live := f.behind, false
+	var cp *core.Copy
+	r := f.behind
 	r.finish(nil, func(c *core.Core) {
-		live = true
-		c.BeginPatch()
+		cp = c.BeginPatch()
 		r.tasks.Add(1)
 	})
-	if !live {
+	if cp == nil {
 		return errResting
 	}
-	if err := r.patch(log.LastRecord, diff); err != nil {
+	if err := r.patch(cp, log.LastRecord, diff); err != nil {
 		return err
 	}
 	return f.awaitJob(func() error { return f.replaceLog(log) })
 }
 
 // patch ends the task that its caller has added.
-func (r *replica) patch(index uint64, diff io.Reader) error {
+func (r *replica) patch(cp *core.Copy, index uint64, diff io.Reader) error {
 	defer r.tasks.Done()
 	r.applyMu.Lock()
 	defer r.applyMu.Unlock()
@@ -62,7 +62,7 @@ func (r *replica) patch(index uint64, diff io.Reader) error {
 		_, err = io.Copy(io.Discard, diff) // only the section's end proves that it is whole
 	}
 	if err = annotate("patch machine", err); err == nil || errors.Is(err, ErrDamaged) {
-		r.finish(err, (*core.Core).EndCopy)
+		r.finish(err, func(c *core.Core) { c.EndCopy(cp) })
 		return err
 	}
 	// The fault is most likely the donor's, so the replica may be loaded again at once.

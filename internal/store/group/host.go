@@ -181,15 +181,6 @@ func (h *Host) Members(id ID) (Members, error) {
 	return publicMembers(status.Members), err
 }
 
-// Lagging returns the voters that lack more than the last few entries, or have not been heard in this
-// term. It asks nobody, and only a leader knows of any.
-func (h *Host) Lagging(id ID) (nodes []peer.ID) {
-	if s := h.find(id); s != nil {
-		(&Handle{slot: s}).look(func(c *core.Core) { nodes = c.Lagging() })
-	}
-	return nodes
-}
-
 func publicMembers(m wal.Members) Members {
 	leaving := slices.DeleteFunc(slices.Clone(m.Outgoing), func(id peer.ID) bool { return slices.Contains(m.Voters, id) })
 	return Members{Voters: slices.Clone(m.Voters), Leaving: leaving, Learners: slices.Clone(m.Learners), Index: m.Index}

@@ -68,9 +68,10 @@ type Copy struct {
 	// Since, unless 0, is a record of this replica's history that the receiver's machine has applied.
 	Since uint64
 
-	to     peer.ID
-	paired bool
-	term   uint64
+	to      peer.ID
+	paired  bool
+	term    uint64
+	patched *follower // nil unless this leader sends it a diff
 }
 
 // BeginCopy starts a copy for a node that has just asked, and has applied the records up to since.
@@ -80,6 +81,11 @@ func (c *Core) BeginCopy(to peer.ID, since uint64) *Copy {
 	cp := &Copy{to: to, paired: c.paired(to), term: c.state.Term}
 	if since <= c.state.Commit && c.state.Commit-since < MaxDiffEntries {
 		cp.Since = since
+	}
+	if c.reign != nil && cp.Since > 0 {
+		if cp.patched = c.reign.followers[to]; cp.patched != nil {
+			cp.patched.takingDiff = true
+		}
 	}
 	switch {
 	case !c.state.Members.Has(to):
@@ -117,10 +123,16 @@ func (c *Core) CopyLog(cp *Copy, snapshotIndex uint64) (wal.Contents, error) {
 }
 
 // BeginPatch keeps the replica loaded while its machine takes a diff. EndCopy must follow.
-func (c *Core) BeginPatch() { c.copies++ }
+func (c *Core) BeginPatch() *Copy {
+	c.copies++
+	return &Copy{}
+}
 
 // EndCopy reports that a copy has been sent, taken or given up.
-func (c *Core) EndCopy() {
+func (c *Core) EndCopy(cp *Copy) {
+	if f := cp.patched; f != nil {
+		f.takingDiff, f.advancedAt = false, c.now
+	}
 	c.copies--
 	c.activeAt, c.copiedAt = c.now, c.now
 }

@@ -58,10 +58,14 @@ type Tuning struct {
 	// for a member that lacks it. Eight times as much is kept in memory, and 64
 	// times as much while a copy is being sent.
 	RetainBytes int
+	// PacedBytesPerSecond is how fast a leader applies records while a voter is catching up.
+	PacedBytesPerSecond int
 }
 
 // DefaultTuning is what a node runs with.
-var DefaultTuning = Tuning{Linger: 2 * time.Second, PinnedLinger: 30 * time.Second, CheckpointBytes: 16 << 20, RetainBytes: 4 << 20}
+var DefaultTuning = Tuning{
+	Linger: 2 * time.Second, PinnedLinger: 30 * time.Second, CheckpointBytes: 16 << 20, RetainBytes: 4 << 20, PacedBytesPerSecond: 16 << 20,
+}
 
 // Config configures a Core.
 type Config struct {
@@ -105,11 +109,12 @@ type Core struct {
 	campaign     campaign
 	reign        *reign // nil unless this replica leads
 
-	writes    writes
-	applies   applies
-	proposals []*Request // appended and not yet applied, by index
-	copies    int        // being sent or taken
-	copiedAt  time.Time  // when the last one ended
+	writes     writes
+	applies    applies
+	proposals  []*Request // appended and not yet applied, by index
+	copies     int        // being sent or taken
+	copiedAt   time.Time  // when the last one ended
+	pacedUntil time.Time
 
 	probing bool // the message just stepped makes Raft look for the end of a follower's log
 	outbox  []Outgoing
@@ -223,6 +228,9 @@ func (c *Core) Deadline() time.Time {
 	next := c.campaign.retryAt
 	if c.reign != nil {
 		next = c.reign.tickAt
+	}
+	if len(c.applies.queued) > 0 && c.paced() && (next.IsZero() || c.pacedUntil.Before(next)) {
+		next = c.pacedUntil
 	}
 	if !next.IsZero() && (deadline.IsZero() || next.Before(deadline)) {
 		return next

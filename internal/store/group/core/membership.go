@@ -68,7 +68,7 @@ func (c *Core) pursueChange() {
 		next.Changes = append(next.Changes, step(raftpb.ConfChangeAddLearnerNode, ch.fresh))
 	case slices.Contains(members.Learners, ch.old):
 		next.Changes = append(next.Changes, step(raftpb.ConfChangeRemoveNode, ch.old))
-	case ch.fresh != 0 && !members.Votes(ch.fresh) && !c.filled(ch.fresh):
+	case ch.fresh != 0 && !members.Votes(ch.fresh) && !c.within(ch.fresh, promoteLagBytes):
 		return
 	case ch.fresh == 0 && len(members.Voters) == 1:
 		c.reign.change = nil
@@ -85,13 +85,6 @@ func (c *Core) pursueChange() {
 	}
 	ch.proposedAt = c.log.last().Index + 1
 	_ = c.raft.ProposeConfChange(&next) // a dropped step leaves the caller to its deadline
-}
-
-// filled reports whether a member has a machine and nearly all of the log.
-func (c *Core) filled(id peer.ID) bool {
-	f := c.reign.followers[id]
-	return !f.needsCopy && f.match >= max(c.state.Members.Index, c.log.base()) &&
-		c.log.bytesBetween(min(f.match, c.state.Commit), c.state.Commit) <= promoteLagBytes
 }
 
 func (c *Core) finishChange() {

@@ -5,8 +5,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
-
-	"tidewell/internal/cluster/peer"
 )
 
 // Progress returns how far a leader's log is on its own disk, and how far on a quorum's.
@@ -29,12 +27,4 @@ func (c *Core) Probe() {
 	if c.reign != nil && c.state.Commit == c.log.last().Index && slices.Contains(c.state.Members.Voters, c.cfg.Self) {
 		_ = c.raft.Propose(nil) // the next probe makes up for one that is dropped
 	}
-}
-
-// Lagging returns the voters that a leader does not know to have nearly all of its log.
-func (c *Core) Lagging() []peer.ID {
-	if c.reign == nil {
-		return nil
-	}
-	return slices.DeleteFunc(slices.Clone(c.state.Members.Voters), func(id peer.ID) bool { return id == c.cfg.Self || c.filled(id) })
 }

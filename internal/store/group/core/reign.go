@@ -46,6 +46,9 @@ type follower struct {
 	round     uint64 // the last that it confirmed
 	needsCopy bool
 	offeredAt time.Time
+
+	takingDiff bool
+	advancedAt time.Time // when it last made progress, or had none to make
 }
 
 func (c *Core) beginReign() {
@@ -132,8 +135,9 @@ func (c *Core) govern() {
 	r := c.reign
 	floor := c.state.Commit
 	c.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if f := r.followers[peer.ID(id)]; f != nil {
-			f.match, floor = progress.Match, min(floor, progress.Match)
+		if r.followers[peer.ID(id)] != nil {
+			c.noteMatch(peer.ID(id), progress.Match)
+			floor = min(floor, progress.Match)
 		}
 	})
 	c.floor = max(c.floor, floor)

@@ -145,17 +145,20 @@ type Record struct {
 // NextApply returns the records to apply, if any. Call Applied with them afterwards.
 func (c *Core) NextApply() (records []Record, ok bool) {
 	a := &c.applies
-	if len(a.inProgress) > 0 || len(a.queued) == 0 {
+	if len(a.inProgress) > 0 || len(a.queued) == 0 || c.paced() {
 		return nil, false
 	}
 	a.inProgress, a.queued = a.queued, nil
+	bytes := 0
 	for _, m := range a.inProgress {
 		for _, entry := range m.GetEntries() {
 			if entry.GetType() == raftpb.EntryNormal && len(entry.GetData()) > 0 {
 				records = append(records, Record{Index: entry.GetIndex(), Data: entry.GetData()})
+				bytes += len(entry.GetData())
 			}
 		}
 	}
+	c.charge(bytes)
 	return records, true
 }
 

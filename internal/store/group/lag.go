@@ -1,0 +1,25 @@
+package group
+
+import (
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/store/group/core"
+)
+
+// Lagging returns the voters that are far behind, or have not been heard in this term.
+// It asks nobody, and only a leader knows of any.
+func (h *Host) Lagging(id ID) (nodes []peer.ID) {
+	h.useLoaded(id, func(c *core.Core) { nodes = c.Lagging() })
+	return nodes
+}
+
+// CatchingUp reports whether any of the lagging voters is making progress.
+func (h *Host) CatchingUp(id ID) (some bool) {
+	h.useLoaded(id, func(c *core.Core) { some = c.CatchingUp() })
+	return some
+}
+
+func (h *Host) useLoaded(id ID, call func(*core.Core)) {
+	if s := h.find(id); s != nil {
+		(&Handle{slot: s}).use(call)
+	}
+}
