@@ -65,6 +65,8 @@ type Cluster struct {
 	Directory *directory.Directory
 	Placement *placement.Placer
 	Repair    *repair.Repairer
+
+	dir string
 }
 
 const (
@@ -91,7 +93,7 @@ func Start(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Cluster{Peers: members.Peers, Members: members}
+	c := &Cluster{Peers: members.Peers, Members: members, dir: cfg.Dir}
 	var repairer atomic.Pointer[repair.Repairer]
 	onAdded := func() {
 		if r := repairer.Load(); r != nil {
@@ -165,6 +167,14 @@ func (c *Cluster) Close() error {
 	}
 	c.Directory.Close()
 	return errors.Join(c.Groups.Close(), c.Members.Close())
+}
+
+// DiskFree returns the room on this node's disk or on a neighbour's, or zero if that is not known.
+func (c *Cluster) DiskFree(node peer.ID) int64 {
+	if node == c.Peers.Self() {
+		return measureLoad(c.dir, nil).FreeBytes
+	}
+	return c.Members.LoadOf(node).FreeBytes
 }
 
 func measureLoad(dir string, groups *group.Host) (load member.Load) {

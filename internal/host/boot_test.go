@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -52,27 +53,27 @@ func TestCrashesKeepRowsAndEmptyTheCache(t *testing.T) {
 	require.Equal(t, visits{1, 1, 5}, s.visit())
 }
 
-func TestRecoverySyncsEveryFileUnlessTheVolumeIsUntouched(t *testing.T) {
+// Only a boot lifts the volume's limits, which a recovery may need.
+func TestDatabaseThatLosesAProcessRecoversInABoot(t *testing.T) {
 	t.Parallel()
 	s := puppetStack(t, Options{})
-	syncMethod := func() (method string) {
-		query := "SELECT current_setting('recovery_init_sync_method')"
-		require.NoError(t, s.database().QueryRow(t.Context(), query).Scan(&method))
-		return method
+	var lifted, limited atomic.Int32
+	s.spec.Unlimit = func(app.Part) func() {
+		lifted.Add(1)
+		return func() { limited.Add(1) }
 	}
-	for _, fromImage := range []bool{false, true} {
-		s.restart()
-		require.Equal(t, "syncfs", syncMethod())
+	s.restart()
+	for boots, fromImage := range []bool{false, true} {
+		require.NoError(t, s.database().Ping(t.Context()))
 		if fromImage {
 			s.sleep()
-			syncMethod()
+			require.NoError(t, s.database().Ping(t.Context()))
 		}
-
-		// A server that recovered by itself would skip the sync, with writes outstanding.
 		server := s.running()[app.DB]
 		require.NoError(t, syscall.Kill(s.pids("walwriter")[0], syscall.SIGKILL))
 		eventually(t, "the server has ended", func() bool { return wait.Closed(server.gone) })
-		require.Equal(t, "fsync", syncMethod())
+		require.NoError(t, s.database().Ping(t.Context()))
+		require.EqualValues(t, []int32{int32(boots + 2), int32(boots + 2)}, []int32{lifted.Load(), limited.Load()})
 	}
 }
 

@@ -36,6 +36,8 @@ type Spec struct {
 	// Sync returns once all that was written to the part's volume is durable. If it
 	// fails, the instance must be killed. It may be nil.
 	Sync func(context.Context, app.Part) error
+	// Unlimit lifts the limits of the part's volume until limit is called. It may be nil.
+	Unlimit func(app.Part) (limit func())
 	// Spend must return nil before a part runs, from its image or from a boot.
 	Spend func(context.Context, app.Part) error
 	// Gate must return nil before outbound bytes leave the stack.

@@ -168,8 +168,8 @@ func (n *node) startStacks() (err error) {
 	machine.ClearMounts()
 	n.stacks = stack.New(stack.Options{
 		Peers: peers, Groups: n.cluster.Groups, Ledgers: &n.ledgers, Bundles: n.bundles, Standby: copier,
-		Runner: machine,
-		Pace:   n.pace, Logger: n.logger,
+		Runner: machine, DiskFree: n.cluster.DiskFree,
+		Pace: n.pace, Logger: n.logger,
 		OnWake: func(w stack.Wake) {
 			n.woke.Store(true)
 			n.metrics.ObserveWake(w)

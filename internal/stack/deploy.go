@@ -69,7 +69,7 @@ func (s *session) deploy(ctx context.Context, edit func(app.Release) (app.Releas
 	if !deployed {
 		current = next
 	}
-	// A full database cannot start, so a larger limit must hold while the release is tried.
+	// An app may need room to boot or migrate, so a larger limit must hold while the release is tried.
 	if next.Limits.DiskBytes > current.Limits.DiskBytes {
 		s.setQuota(next.Limits.DiskBytes)
 		defer func() {

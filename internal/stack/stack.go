@@ -53,6 +53,8 @@ type Options struct {
 	Standby Standby
 	Pace    *pace.Scheduler // may be nil
 	Logger  *slog.Logger
+	// DiskFree, if set, returns the room on a node's disk, or zero if that is not known.
+	DiskFree func(peer.ID) int64
 	// OnWake, if set, is told of each wake once its first request has ended.
 	OnWake func(Wake)
 }

@@ -14,13 +14,16 @@ import (
 
 // Status describes a stack.
 type Status struct {
-	ID       app.ID
-	State    app.State
-	Owner    peer.ID
-	Epoch    uint64
-	Replicas []peer.ID
-	Release  app.Release // zero before the first deploy
-	Parts    map[app.Part]host.PartStatus
+	ID            app.ID
+	State         app.State
+	Owner         peer.ID
+	Epoch         uint64
+	Replicas      []peer.ID
+	Release       app.Release // zero before the first deploy
+	Parts         map[app.Part]host.PartStatus
+	DiskUsedBytes map[app.Part]int64
+	// Full has a sentence for each volume that has no room.
+	Full []string
 	// AwakeBecause says why a stack that is awake does not sleep.
 	AwakeBecause string
 	// LastWake is the stack's latest wake on this node, if the node remembers it.
@@ -47,6 +50,7 @@ func (m *Manager) Summary(id app.ID) (Status, error) {
 		Parts: map[app.Part]host.PartStatus{}, LastWake: m.lastWake(id),
 	}
 	status.Release, _ = state.Release()
+	m.describeVolumes(state, &status)
 	for _, part := range app.Parts {
 		sealed := state.Sealed.Parts[part]
 		described := host.PartStatus{State: app.Stopped, Note: sealed.Note}

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"path/filepath"
 	"strconv"
 	"testing"
 
@@ -9,22 +10,46 @@ import (
 	"tidewell/test/harness"
 )
 
-func TestFullDatabaseComesBackWithALargerLimit(t *testing.T) {
+func TestFullDatabaseCanBeReadBackedUpAndEmptied(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, harness.Options{Nodes: 1})
 	dir := siteFolder(t, nil)
 	c.Deploy("site", dir, "--disk", "128M")
-	c.SQL("site", "CREATE TABLE t (body text); ALTER TABLE t ALTER body SET STORAGE EXTERNAL")
+	c.SQL("site", "CREATE TABLE t (id serial PRIMARY KEY, body text); ALTER TABLE t ALTER body SET STORAGE EXTERNAL")
 	const rowsEach = 1000
+	insert := "INSERT INTO t (body) SELECT repeat('x', 3200) FROM generate_series(1, " + strconv.Itoa(rowsEach) + ")"
 	acknowledged := 0
-	for c.Command("psql", "site", "-c", "INSERT INTO t SELECT repeat('x', 3200) FROM generate_series(1, "+strconv.Itoa(rowsEach)+")").Run() == nil {
-		acknowledged += rowsEach
-		require.Less(t, acknowledged, 100*rowsEach, "the limit does not hold")
+	fill := func() {
+		for c.Command("psql", "site", "-c", "CHECKPOINT", "-c", insert).Run() == nil {
+			acknowledged += rowsEach
+			require.Less(t, acknowledged, 100*rowsEach, "the limit does not hold")
+		}
 	}
-	c.Eventually("PostgreSQL has given up", func() bool { return c.Status("site").Details["db"].Note != "" })
+	requireAllRows := func() {
+		require.Equal(t, strconv.Itoa(acknowledged), c.SQL("site", "SELECT count(*) FROM t WHERE length(body) = 3200"))
+	}
+	fill()
+	require.Contains(t, c.Refused("psql", "site", "-c", insert), "No space left on device")
+	c.Sleep("site")
+	require.Contains(t, c.Tidewell("status", "site"), "the database is full")
+	require.Contains(t, c.Tidewell("ls"), "the database is full")
+	requireAllRows()
+	spill := "WITH x AS MATERIALIZED (SELECT repeat(md5(g::text), 30) p FROM generate_series(1, 200000) g) SELECT count(a.p), (SELECT count(p) FROM x) FROM x a"
+	require.Contains(t, c.Refused("psql", "site", "-c", spill), "No space left on device")
 
+	c.Restart(c.Nodes[0])
+	requireAllRows()
+	c.Tidewell("backup", "site", filepath.Join(harness.TempDir(t), "backup"))
+	c.SQL("site", "DELETE FROM t WHERE id % 2 = 0")
+	c.SQL("site", "VACUUM t")
+	c.SQL("site", "TRUNCATE t")
+	c.SQL("site", "CHECKPOINT")
+	require.NotContains(t, c.Tidewell("status", "site"), "full")
+
+	acknowledged = 0
+	fill()
 	c.Deploy("site", dir, "--disk", "1G")
-	rows, err := strconv.Atoi(c.SQL("site", "SELECT count(*) FROM t"))
-	require.NoError(t, err)
-	require.GreaterOrEqual(t, rows, acknowledged)
+	require.NotContains(t, c.Tidewell("ls"), "full")
+	requireAllRows()
+	c.SQL("site", insert)
 }

@@ -152,6 +152,9 @@ func (l *List) Acquaintances() []Neighbour {
 	return l.describe(append([]peer.ID{l.selfID}, l.neighbourhood().all()...))
 }
 
+// LoadOf returns what another node last reported. It is zero for one that this node does not probe.
+func (l *List) LoadOf(id peer.ID) Load { return l.firstHand(id).load }
+
 func (l *List) describe(ids []peer.ID) []Neighbour {
 	own := l.cfg.Load()
 	l.mu.RLock()

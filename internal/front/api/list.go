@@ -33,10 +33,11 @@ type summary struct {
 	Epoch    uint64    `cbor:"3,keyasint"`
 	Version  int       `cbor:"4,keyasint"`
 	Replicas []peer.ID `cbor:"5,keyasint"`
+	Full     []string  `cbor:"6,keyasint,omitempty"`
 }
 
 func summarize(s stack.Status) summary {
-	return summary{State: s.State, Owner: s.Owner, Epoch: s.Epoch, Version: s.Release.Version, Replicas: s.Replicas}
+	return summary{State: s.State, Owner: s.Owner, Epoch: s.Epoch, Version: s.Release.Version, Replicas: s.Replicas, Full: s.Full}
 }
 
 func (a *API) serveSummaries(_ context.Context, _ peer.ID, ids []app.ID) (map[app.ID]summary, error) {

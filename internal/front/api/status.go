@@ -18,6 +18,7 @@ func (a *API) status(w http.ResponseWriter, call stackCall) error {
 	status := client.Status{
 		App: a.describe(call.id, summarize(found)), ID: call.id, URL: a.url(call), Epoch: found.Epoch,
 		AwakeBecause: found.AwakeBecause, Parts: map[app.Part]app.State{}, Details: found.Parts,
+		DiskUsedBytes: found.DiskUsedBytes, DiskLimitBytes: found.Release.Limits.DiskBytes,
 	}
 	for part, detail := range found.Parts {
 		status.Parts[part] = detail.State
@@ -34,7 +35,7 @@ func (a *API) status(w http.ResponseWriter, call stackCall) error {
 }
 
 func (a *API) describe(id app.ID, s summary) client.App {
-	described := client.App{Name: id.Name(), State: s.State, Version: s.Version, Replicas: a.names(s.Replicas)}
+	described := client.App{Name: id.Name(), State: s.State, Version: s.Version, Replicas: a.names(s.Replicas), Full: s.Full}
 	if s.Owner != 0 {
 		described.Owner = a.Cluster.Members.Name(s.Owner)
 	}

@@ -53,8 +53,6 @@ var postgresSettings = []string{
 	"wal_init_zero=off",
 	"wal_recycle=off",
 	"wal_compression=lz4",
-	// Bounds the recovery that a cold start must do.
-	"max_wal_size=256MB",
 	// Before a recovery, one call commits the volume, in place of an fsync for each of a thousand files.
 	"recovery_init_sync_method=syncfs",
 	// A server that loses a process ends, so that every recovery is part of a boot.
@@ -63,8 +61,8 @@ var postgresSettings = []string{
 
 // Postgres describes the database. Its first boot makes the cluster.
 // Unless a restore may be running, a boot removes what an interrupted one has left.
-func (p Programs) Postgres(mayBeRestoring bool) Service {
-	s := p.postgres("pg", PostgresPort, nil)
+func (p Programs) Postgres(diskBytes int64, mayBeRestoring bool) Service {
+	s := p.postgres("pg", PostgresPort, []string{maxWALSetting(diskBytes)})
 	s.Env = append(s.Env, fmt.Sprint("MAY_BE_RESTORING=", mayBeRestoring))
 	return s
 }

@@ -101,6 +101,7 @@ func (m *Machine) Apply(index uint64, encoded []byte) (any, error) {
 		if err := store.Apply(index, record.Batch); err != nil {
 			return nil, volumeError("write", record.Part, err)
 		}
+		*next.VolumeBytes(record.Part) = store.UsedBytes()
 	}
 	// The state follows the volume, so that a checkpoint never claims a write that it lacks.
 	m.mu.Lock()

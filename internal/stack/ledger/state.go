@@ -43,6 +43,9 @@ type State struct {
 	// The index of each volume's last write, to notice a volume that is older.
 	DataWritten uint64 `cbor:"13,keyasint,omitempty"`
 	DBWritten   uint64 `cbor:"14,keyasint,omitempty"`
+	// What each volume holds, so that a listing need not open it. Nothing is decided by these.
+	DataBytes int64 `cbor:"30,keyasint,omitempty"`
+	DBBytes   int64 `cbor:"31,keyasint,omitempty"`
 }
 
 // Verdict is what the replicas make of a record. They all reach the same one.
@@ -163,6 +166,14 @@ func (s *State) written(part app.Part) *uint64 {
 		return &s.DBWritten
 	}
 	return &s.DataWritten
+}
+
+// VolumeBytes points to what a part's volume counted against its quota after its last write.
+func (s *State) VolumeBytes(part app.Part) *int64 {
+	if part == app.DB {
+		return &s.DBBytes
+	}
+	return &s.DataBytes
 }
 
 func appendKeeping[T any](list []T, item T, most int) []T {

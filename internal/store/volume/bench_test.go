@@ -26,6 +26,18 @@ func BenchmarkOverwriteAndSync(b *testing.B) {
 	}
 }
 
+func BenchmarkSmallAppends(b *testing.B) {
+	f := newFixture(b)
+	f.log.forget = true
+	file, line := f.create("log"), randomBytes(100)
+	for b.Loop() {
+		_, err := file.Write(line)
+		require.NoError(b, err)
+	}
+	require.NoError(b, file.Sync())
+	b.ReportMetric(float64(f.log.bytes)/float64(b.N), "B-logged/op")
+}
+
 func BenchmarkBulkWrite(b *testing.B) {
 	f := newFixture(b)
 	f.log.forget = true
@@ -51,7 +63,7 @@ func dropFromPageCache(b *testing.B, dir string) {
 func BenchmarkWake(b *testing.B) {
 	for _, ahead := range []string{"nothing", "blocks", "blocks+names"} {
 		b.Run("ahead="+ahead, func(b *testing.B) {
-			f := mountAs(b, openStore(b, b.TempDir(), Options{}), nobody)
+			f := mountDatabase(b, openStore(b, b.TempDir(), Options{}))
 			f.log.forget = true
 			pg := newPostgres(b, f.dir)
 			pg.start()
@@ -103,7 +115,7 @@ func BenchmarkWake(b *testing.B) {
 
 // BenchmarkPostgres shows what FUSE costs a database when replication costs nothing.
 func BenchmarkPostgres(b *testing.B) {
-	f := mountAs(b, openStore(b, b.TempDir(), Options{}), nobody)
+	f := mountDatabase(b, openStore(b, b.TempDir(), Options{}))
 	f.log.forget = true
 	pg := newPostgres(b, f.dir, "--wal-segsize=4")
 	pg.start("-c", "wal_init_zero=off", "-c", "wal_recycle=off", "-c", "max_wal_size=256MB")

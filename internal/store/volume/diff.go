@@ -129,7 +129,7 @@ func (st *state) applyHoles(fields []byte) error {
 	if err != nil {
 		return err
 	}
-	st.changed[number] = n
+	defer st.edit(number, n)()
 	return n.content.Punch(from, to)
 }
 

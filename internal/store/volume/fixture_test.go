@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"testing"
 
@@ -111,7 +112,7 @@ func (l *testLog) history() [][]byte {
 type fixture struct {
 	*Mounted
 	t     testing.TB
-	uid   int
+	opts  MountOptions
 	store *Store
 	log   *testLog
 }
@@ -125,18 +126,25 @@ func openStore(t testing.TB, dir string, opts Options) *Store {
 
 func newFixture(t testing.TB) *fixture { return mountStore(t, openStore(t, t.TempDir(), Options{})) }
 
-func mountStore(t testing.TB, store *Store) *fixture { return mountAs(t, store, testUID) }
+func mountStore(t testing.TB, store *Store) *fixture {
+	return mountWith(t, store, MountOptions{UID: testUID})
+}
 
-func mountAs(t testing.TB, store *Store, uid int) *fixture {
-	f := &fixture{t: t, uid: uid, store: store, log: &testLog{store: store}}
+// asDatabase makes a database's volume in which no file is special.
+func asDatabase(string, uint64) int64 { return 0 }
+
+func mountWith(t testing.TB, store *Store, opts MountOptions) *fixture {
+	f := &fixture{t: t, opts: opts, store: store, log: &testLog{store: store}}
 	f.mount(t.TempDir())
+	require.NoError(t, os.Chmod(filepath.Dir(f.dir), 0o755))
 	t.Cleanup(func() { f.Abort() })
 	return f
 }
 
 func (f *fixture) mount(dir string) {
 	var err error
-	f.Mounted, err = Mount(f.store, f.log, MountOptions{Dir: dir, UID: f.uid})
+	f.opts.Dir = dir
+	f.Mounted, err = Mount(f.store, f.log, f.opts)
 	require.NoError(f.t, err)
 }
 
@@ -155,6 +163,34 @@ func (f *fixture) sleep() {
 	f.store = openStore(f.t, f.store.dir, f.store.opts)
 	f.log.store = f.store
 	f.mount(f.dir)
+}
+
+// eachKind runs a test on an app's volume and on a database's.
+func eachKind(t *testing.T, opts MountOptions, test func(*testing.T, *fixture)) {
+	for name, overdraft := range map[string]func(string, uint64) int64{"app": nil, "database": asDatabase} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			opts := opts
+			opts.UID, opts.Overdraft = testUID, overdraft
+			f := mountWith(t, openStore(t, t.TempDir(), Options{}), opts)
+			test(t, f)
+		})
+	}
+}
+
+// asTenant runs fn without root's powers over files, which include writing to the cache of a full volume.
+func asTenant(fn func()) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	_ = unix.Setfsuid(testUID)
+	defer func() { _ = unix.Setfsuid(0) }()
+	fn()
+}
+
+func (f *fixture) usedBytes() int64 {
+	f.fs.mu.Lock()
+	defer f.fs.mu.Unlock()
+	return f.fs.usedBytes
 }
 
 func (f *fixture) path(name string) string { return filepath.Join(f.dir, name) }
@@ -230,7 +266,7 @@ func describe(t testing.TB, root string) map[string]string {
 			target, err = os.Readlink(path)
 			content = []byte(target)
 		}
-		files[path[len(root):]] = fmt.Sprintf("%v %o links=%d size=%d %.6x", d.Type(), st.Mode, st.Nlink, len(content), sha256.Sum256(content))
+		files[path[len(root):]] = fmt.Sprintf("%v %o links=%d size=%d %.6x", d.Type(), st.Mode&^writeThroughMode, st.Nlink, len(content), sha256.Sum256(content))
 		return err
 	}))
 	return files

@@ -24,10 +24,12 @@ const (
 )
 
 type helperRequest struct {
-	ID    uint64
-	Dir   string   // a mount point
-	Sync  []uint64 // inodes to fsync, if the kernel still holds them
-	Fetch []fetch
+	ID   uint64
+	Dir  string   // a mount point
+	Sync []uint64 // inodes to fsync, if the kernel still holds them
+	// NoWait only starts writing their dirty pages back.
+	NoWait bool
+	Fetch  []fetch
 }
 
 type helperReply struct {

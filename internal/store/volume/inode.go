@@ -28,18 +28,28 @@ type attr struct {
 
 func (a attr) isDir() bool { return a.mode&unix.S_IFMT == unix.S_IFDIR }
 
+func (a attr) isFile() bool { return a.mode&unix.S_IFMT == unix.S_IFREG }
+
 func blocksFor(bytes uint64) uint64 { return (bytes + blockBytes - 1) / blockBytes }
 
-// costBytes is what an inode counts against the quota. Holes count too, so
-// that writing inside a file never fails: PostgreSQL reserves space with zeros.
-func (a attr) costBytes() int64 {
+// holding is how many blocks a file holds: those that were written or reserved, if only with zeros.
+type holding struct {
+	blocks uint64
+	// dense marks a file from a release that kept no count. It holds every block up to its end.
+	dense bool
+}
+
+// costBytes is what an inode counts against the quota.
+func (a attr) costBytes(held holding) int64 {
 	switch {
 	case a.mode == 0:
 		return 0
 	case a.isDir():
 		return blockBytes + int64(a.size)*entryCostBytes
-	default:
+	case held.dense:
 		return int64(1+blocksFor(a.size)) * blockBytes
+	default:
+		return int64(1+held.blocks) * blockBytes
 	}
 }
 
@@ -57,23 +67,28 @@ func entryFor(inode uint64, mode uint32) entry {
 type inode struct {
 	attr
 	content *cow.Tree
+	dense   bool // see holding
 
 	// A folder's content is its listing: the fields of one opEntry after another.
-	listingBlocks uint32
-	names         map[string]entry // nil until loaded
-	namesChanged  bool
+	names        map[string]entry // nil until loaded
+	namesChanged bool
 }
 
+func (n *inode) holding() holding { return holding{blocks: n.content.Held, dense: n.dense} }
+
+// A record ends in the tree's height, a flag that is set unless the file is dense, two
+// spare bytes, and the number of blocks that the listing or the file holds.
 func decodeInode(file *cow.File, record []byte) *inode {
 	le := binary.LittleEndian
-	return &inode{
+	n := &inode{
 		attr: attr{
 			mode: le.Uint32(record), links: le.Uint32(record[4:]), size: le.Uint64(record[8:]),
 			atimeNS: int64(le.Uint64(record[16:])), mtimeNS: int64(le.Uint64(record[24:])), ctimeNS: int64(le.Uint64(record[32:])),
 		},
-		content:       file.Tree(cow.Root{Pointer: cow.DecodePointer(record[40:]), Height: record[56]}),
-		listingBlocks: le.Uint32(record[60:]),
+		content: file.Tree(cow.Root{Pointer: cow.DecodePointer(record[40:]), Height: record[56]}),
 	}
+	n.dense, n.content.Held = n.mode != 0 && record[57] == 0, uint64(le.Uint32(record[60:]))
+	return n
 }
 
 // flush writes what changed in n's content, and encodes n into record.
@@ -89,7 +104,11 @@ func (n *inode) flush(record []byte) error {
 	for _, field := range []uint64{n.size, uint64(n.atimeNS), uint64(n.mtimeNS), uint64(n.ctimeNS)} {
 		b = le.AppendUint64(b, field)
 	}
-	le.AppendUint32(le.AppendUint32(root.Pointer.Append(b), uint32(root.Height)), n.listingBlocks)
+	b = append(root.Pointer.Append(b), root.Height, 0, 0, 0)
+	if n.mode != 0 && !n.dense {
+		b[57] = 1
+	}
+	le.AppendUint32(b, uint32(n.content.Held))
 	return err
 }
 
@@ -100,14 +119,15 @@ func (n *inode) writeListing() error {
 		listing = append(binary.AppendUvarint(listing, e.inode), e.kind)
 		listing = append(binary.AppendUvarint(listing, uint64(len(name))), name...)
 	}
-	n.listingBlocks, n.namesChanged = 0, false
+	n.namesChanged = false
+	var blocks uint64
 	for block := range slices.Chunk(listing, blockBytes) {
-		if err := n.content.Write(uint64(n.listingBlocks), block); err != nil {
+		if err := n.content.Hold(blocks, block); err != nil {
 			return err
 		}
-		n.listingBlocks++
+		blocks++
 	}
-	return n.content.Cut(uint64(n.listingBlocks))
+	return n.content.Cut(blocks)
 }
 
 // listing returns a folder's names. The map stays n's.
@@ -115,8 +135,8 @@ func (n *inode) listing() (map[string]entry, error) {
 	if n.names != nil {
 		return n.names, nil
 	}
-	listing := make([]byte, int(n.listingBlocks)*blockBytes)
-	for i := range int(n.listingBlocks) {
+	listing := make([]byte, int(n.content.Held)*blockBytes)
+	for i := range int(n.content.Held) {
 		if err := n.content.Read(uint64(i), listing[i*blockBytes:(i+1)*blockBytes]); err != nil {
 			return nil, fmt.Errorf("read folder: %w", err)
 		}

@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,7 +38,14 @@ type MountOptions struct {
 	UID int    // user and group that own every file
 	// DeviceName, if not empty, gives the files the same device number as in every mount with that name.
 	DeviceName string
-	QuotaBytes int64 // zero: no limit
+	QuotaBytes int64 // zero: no limit, not even DiskFree's
+	// DiskFree returns the least room that a replica's disk has left. It may be nil.
+	DiskFree func() int64
+	// Overdraft makes this a database's volume; see cache.go. It says by how much the
+	// volume may pass its limits for the sake of a file with this name and size.
+	Overdraft func(name string, sizeBytes uint64) int64
+	// OnLoss is told when the mount fails for a reason other than its Log or Abort. It may be nil.
+	OnLoss func(error)
 }
 
 // Mounted is a volume that this node may write, for one epoch.
@@ -64,6 +72,7 @@ func mount(store *Store, log Log, opts MountOptions) (*Mounted, error) {
 	if err != nil {
 		return nil, err
 	}
+	opts.Dir = dir
 	fs, err := newFileSystem(store, log, opts)
 	if err != nil {
 		return nil, err
@@ -88,14 +97,14 @@ func mount(store *Store, log Log, opts MountOptions) (*Mounted, error) {
 	if err := mountConnection(opts.DeviceName, dir, data); err != nil {
 		return nil, errors.Join(err, unix.Close(device))
 	}
-	server, err := fuse.NewServer(fs, fmt.Sprintf("/dev/fd/%d", device), &fuse.MountOptions{
+	fs.server, err = fuse.NewServer(fs, fmt.Sprintf("/dev/fd/%d", device), &fuse.MountOptions{
 		MaxWrite: maxRequestBytes, MaxBackground: maxBackground,
-		ExtraCapabilities: fuse.CAP_WRITEBACK_CACHE, ExplicitDataCacheControl: true, EnableSymlinkCaching: true,
+		ExtraCapabilities: fs.cacheCapabilities(), ExplicitDataCacheControl: true, EnableSymlinkCaching: true,
 		DisableXAttrs: true, DisableReadDirPlus: true, DisableSplice: true,
 		Logger: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 		PanicHandler: func(cause any) fuse.Status {
 			slog.Error("volume request panicked", "dir", dir, "cause", cause)
-			fs.fail(fmt.Errorf("serve request: %v", cause))
+			fs.lose(fmt.Errorf("serve request: %v", cause))
 			return fuse.EIO
 		},
 	})
@@ -104,7 +113,8 @@ func mount(store *Store, log Log, opts MountOptions) (*Mounted, error) {
 	}
 	var fetches []fetch
 	fs.learner, fetches = newLearner(fs.hints)
-	go server.Serve()
+	fs.startCache()
+	go fs.server.Serve()
 	if len(fetches) > 0 {
 		go func() { _ = askHelper(helperRequest{Dir: dir, Fetch: fetches}) }() // it only saves time
 	}
@@ -123,17 +133,18 @@ func (m *Mounted) Dir() string { return m.dir }
 // SetQuota changes the limit.
 func (m *Mounted) SetQuota(bytes int64) {
 	m.fs.mu.Lock()
-	defer m.fs.mu.Unlock()
 	m.fs.quotaBytes = bytes
+	steered := m.fs.steerWrites()
+	m.fs.mu.Unlock()
+	steered()
 }
 
 // Flush returns once all that was written before the call is committed, dirty
 // pages and shared mappings included. After an error the programs' memory may be
-// ahead of the volume, so no image of them may be sealed. ENOSPC means that
-// writes beyond the quota were dropped.
+// ahead of the volume, so no image of them may be sealed.
 func (m *Mounted) Flush(ctx context.Context) error {
 	done := make(chan error, 1)
-	go func() { done <- m.fs.flush(m.dir) }()
+	go func() { done <- m.fs.flush() }()
 	select {
 	case <-ctx.Done():
 		return fmt.Errorf("flush volume: %w", ctx.Err())
@@ -145,37 +156,21 @@ func (m *Mounted) Flush(ctx context.Context) error {
 	}
 }
 
-func (f *fileSystem) flush(dir string) (err error) {
+func (f *fileSystem) flush() (err error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.store.setHints(maps.Clone(f.learner.after))
 	// The kernel does not say which files are dirty, and syncfs does not wait on FUSE.
-	var files []uint64
-	for _, n := range f.nodes {
-		if n.lookups > 0 && n.mode&unix.S_IFMT == unix.S_IFREG {
-			files = append(files, n.number)
-		}
-	}
-	if len(files) > 0 && f.failure() == nil {
-		f.flushes++
+	if files := f.cachedFiles(); len(files) > 0 && f.failure() == nil {
 		f.mu.Unlock()
-		err = askHelper(helperRequest{Dir: dir, Sync: files})
+		err = askHelper(helperRequest{Dir: f.opts.Dir, Sync: files})
 		f.mu.Lock()
-		f.flushes--
 	}
 	last := f.open.number
 	if len(f.open.nodes) == 0 {
 		last-- // freeing orphans can wait, and a sealed volume takes no batch
 	}
-	if err := f.commit(last); err != nil {
-		return err
-	}
-	for _, n := range f.nodes {
-		if n.refused {
-			return fmt.Errorf("write back inode %d: %w", n.number, unix.ENOSPC)
-		}
-	}
-	return err
+	return cmp.Or(f.commit(last), err)
 }
 
 // Abort fails every waiting and later call, drops what is not committed, and

@@ -128,27 +128,6 @@ func TestUnlinkedFileLivesWhileOpen(t *testing.T) {
 	require.EqualValues(t, 0, usedMiB())
 }
 
-func TestQuota(t *testing.T) {
-	f := newFixture(t)
-	f.SetQuota(1 << 20)
-	kept := randomBytes(512 << 10)
-	f.write("kept", kept)
-	require.ErrorIs(t, unix.Truncate(f.path("kept"), 2<<20), unix.ENOSPC)
-
-	big := f.create("big")
-	_, err := big.Write(randomBytes(2 << 20))
-	require.NoError(t, err, "the page cache takes it")
-	require.ErrorIs(t, f.Flush(t.Context()), unix.ENOSPC, "an image must not outlive writes that were dropped")
-	require.ErrorIs(t, big.Sync(), unix.ENOSPC)
-	require.LessOrEqual(t, f.store.UsedBytes(), int64(1<<20))
-	f.write("kept", kept) // writing inside a file needs no room
-
-	require.NoError(t, big.Truncate(0))
-	f.write("small", kept[:256<<10])
-	f.sleep()
-	f.requireContent("kept", kept)
-}
-
 func TestRefusesWhatItCannotKeep(t *testing.T) {
 	f := newFixture(t)
 	f.write("file", nil)
@@ -241,7 +220,7 @@ func TestFdatasyncOfAJournalCommitsEveryWrite(t *testing.T) {
 			require.NoError(t, err)
 			want = append(want, record...)
 			require.NoError(t, unix.Fdatasync(int(file.Fd())))
-			stored, err := f.store.attr(2)
+			stored, _, err := f.store.attr(2)
 			require.NoError(t, err)
 			require.EqualValues(t, len(want), stored.size)
 		}

@@ -29,9 +29,9 @@ func (f *fileSystem) child(dir *node, name string) (*node, error) {
 }
 
 // hand gives the kernel a reference to n.
-func (f *fileSystem) hand(dir, n *node, out *fuse.EntryOut) {
+func (f *fileSystem) hand(dir *node, name string, n *node, out *fuse.EntryOut) {
 	n.lookups++
-	n.parent = dir.number
+	n.parent, n.name = dir.number, name
 	out.NodeId = n.number
 	f.fillAttr(n, &out.Attr)
 	out.SetEntryTimeout(cacheTimeout)
@@ -40,7 +40,7 @@ func (f *fileSystem) hand(dir, n *node, out *fuse.EntryOut) {
 
 // attach gives n a name that is free, and detach takes one away.
 func (f *fileSystem) attach(dir *node, name string, n *node) {
-	n.parent = dir.number
+	n.parent, n.name = dir.number, name
 	f.putEntry(dir, name, entryFor(n.number, n.mode))
 	f.countName(dir, n, +1)
 }
@@ -48,6 +48,7 @@ func (f *fileSystem) attach(dir *node, name string, n *node) {
 func (f *fileSystem) detach(dir *node, name string, n *node) {
 	f.putEntry(dir, name, entry{})
 	f.countName(dir, n, -1)
+	f.deletedAt = time.Now()
 }
 
 func (f *fileSystem) countName(dir, n *node, delta int) {
@@ -69,7 +70,7 @@ func (f *fileSystem) checkFree(dir *node, name string) error {
 	} else if err != nil {
 		return err
 	}
-	return f.checkRoom(entryCostBytes)
+	return f.checkRoom(name, 0, entryCostBytes)
 }
 
 // create makes an inode, with no name if name is empty.
@@ -80,15 +81,15 @@ func (f *fileSystem) create(parent uint64, name string, mode uint32, content str
 		if err := f.checkFree(dir, name); err != nil {
 			return err
 		}
-		if err := f.checkRoom(a.costBytes() + entryCostBytes); err != nil {
+		n := &node{attr: a, held: holding{blocks: blocksFor(a.size)}, number: f.lastInode + 1}
+		if err := f.checkRoom(name, 0, n.cost()+entryCostBytes); err != nil {
 			return err
 		}
 		if f.lastInode+1 >= maxInodes {
 			return refusal(unix.ENOSPC)
 		}
 		f.lastInode++
-		f.usedBytes += a.costBytes()
-		n := &node{attr: a, number: f.lastInode}
+		f.usedBytes += n.cost()
 		f.nodes[n.number] = n
 		f.touch(n)
 		if content != "" {
@@ -97,7 +98,7 @@ func (f *fileSystem) create(parent uint64, name string, mode uint32, content str
 		if name != "" {
 			f.attach(dir, name, n)
 		}
-		f.hand(dir, n, out)
+		f.hand(dir, name, n, out)
 		return nil
 	})
 }
@@ -106,7 +107,7 @@ func (f *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, o
 	return f.view(in.NodeId, func(dir *node) error {
 		n, err := f.child(dir, name)
 		if n != nil {
-			f.hand(dir, n, out)
+			f.hand(dir, name, n, out)
 		} else {
 			out.SetEntryTimeout(cacheTimeout) // with node 0, the kernel remembers that there is none
 		}
@@ -152,7 +153,7 @@ func (f *fileSystem) Link(_ <-chan struct{}, in *fuse.LinkIn, name string, out *
 		}
 		if err == nil {
 			f.attach(dir, name, n)
-			f.hand(dir, n, out)
+			f.hand(dir, name, n, out)
 		}
 		return err
 	})

@@ -17,42 +17,18 @@ const (
 	maxBatchInodes = 4096
 	// unsyncedDelay is how long data and names that nobody syncs stay out of the log.
 	unsyncedDelay = 2 * time.Second
+	// pendingBlockBytes is what a block takes in the overlay, even one of zeros.
+	pendingBlockBytes = 64
 )
 
-// node is an inode that the kernel holds, or that has changes not yet applied.
-// Those are tagged with their batch's number, and dropped once the Store has it.
-type node struct {
-	attr
-	number  uint64
-	parent  uint64
-	lookups uint64 // the kernel's references
-	batch   uint64 // the last that changes it
-	// dataBatch is the last that changes more than its times, which fdatasync does not wait for.
-	dataBatch uint64
-	// journal says that its last write was synced alone, as a database's log is.
-	// The next is then sent at once, while the kernel is still on its way to fsync.
-	// A stored file starts so, for the sake of a wake's first commit.
-	journal        bool
-	unsyncedWrites int
-	// refused says that the kernel wrote pages back beyond the quota, and the
-	// program, whose write call had long succeeded, may not know yet.
-	refused bool
-
-	blocks map[uint64]pending[[]byte]
-	names  map[string]pending[entry]
-	cuts   []pending[uint64] // the Store's blocks from there on are void
-}
-
-type pending[T any] struct {
-	value T
-	batch uint64
-}
-
 type batch struct {
-	number uint64
-	ops    []byte
-	nodes  map[uint64]*node
+	number     uint64
+	ops        []byte
+	nodes      map[uint64]*node
+	asideBytes int // what it holds in memory beside ops
 }
+
+func (b batch) bytes() int { return len(b.ops) + b.asideBytes }
 
 // fileSystem is the mount's view of a volume: the Store, and over it the changes
 // that the log has not applied yet. Its exported methods answer the kernel.
@@ -63,22 +39,22 @@ type fileSystem struct {
 	fuse.RawFileSystem
 	store  *Store
 	log    Log
-	uid    uint32
+	opts   MountOptions
+	server *fuse.Server
 	alive  context.Context // ends with the first failure
 	cancel context.CancelCauseFunc
 
 	mu       sync.Mutex // guards all below, and every node
 	progress sync.Cond  // a batch was applied, or the mount failed
 	origin
-	learner     *learner
-	quotaBytes  int64
+	learner *learner
+	limits
 	nodes       map[uint64]*node
 	open        batch
 	sent        []batch
 	sentBytes   int
 	applied     uint64
 	timer       *time.Timer                // runs while the open batch has changes
-	flushes     int                        // in progress
 	dirs        map[uint64][]fuse.DirEntry // listings, by handle
 	listedNames int
 	lastDir     uint64
@@ -91,7 +67,7 @@ func newFileSystem(store *Store, log Log, opts MountOptions) (*fileSystem, error
 	}
 	f := &fileSystem{
 		RawFileSystem: fuse.NewDefaultRawFileSystem(),
-		store:         store, log: log, uid: uint32(opts.UID), origin: from, quotaBytes: opts.QuotaBytes,
+		store:         store, log: log, opts: opts, origin: from, limits: limits{quotaBytes: opts.QuotaBytes},
 		nodes: map[uint64]*node{}, dirs: map[uint64][]fuse.DirEntry{},
 		open: batch{number: 1, nodes: map[uint64]*node{}},
 	}
@@ -117,17 +93,25 @@ func (f *fileSystem) fail(cause error) {
 	f.progress.Broadcast()
 }
 
+// lose is fail for a mount that can no longer keep what programs were told, so they must end too.
+func (f *fileSystem) lose(cause error) {
+	if f.failure() == nil && f.opts.OnLoss != nil {
+		f.opts.OnLoss(cause)
+	}
+	f.fail(cause)
+}
+
 func (f *fileSystem) failure() error { return context.Cause(f.alive) }
 
 func (f *fileSystem) node(number uint64) (*node, error) {
 	if n := f.nodes[number]; n != nil {
 		return n, nil
 	}
-	a, err := f.store.attr(number)
+	a, held, err := f.store.attr(number)
 	if err != nil {
 		return nil, err
 	}
-	n := &node{attr: a, number: number, parent: rootInode, journal: true}
+	n := &node{attr: a, held: held, number: number, parent: rootInode, journal: true}
 	f.nodes[number] = n
 	return n, nil
 }
@@ -137,11 +121,11 @@ func (f *fileSystem) dropIfUnused(n *node) {
 	switch {
 	case n.lookups > 0 || n.number == rootInode:
 	case n.mode != 0 && n.links == 0:
-		f.usedBytes -= n.costBytes()
+		f.usedBytes -= n.cost()
 		n.attr = attr{}
 		f.open.ops = appendOp(f.open.ops, op{kind: opFree, inode: n.number})
 		delete(f.nodes, n.number)
-	case n.batch <= f.applied && !n.refused && f.nodes[n.number] == n:
+	case n.batch <= f.applied && f.nodes[n.number] == n:
 		delete(f.nodes, n.number)
 	}
 }
@@ -170,15 +154,28 @@ func (f *fileSystem) reserve(bytes int) {
 func (f *fileSystem) putBlock(n *node, block uint64, content []byte) {
 	content = trimZeros(content)
 	f.record(n, op{kind: opBlock, block: block, bytes: content})
-	if n.blocks == nil {
-		n.blocks = map[uint64]pending[[]byte]{}
+	f.open.asideBytes += pendingBlockBytes
+	n.setBlock(block, f.open.ops[len(f.open.ops)-len(content):])
+	delete(n.loose, block)
+}
+
+// putLoose is putBlock for a whole block that the caller gives away, and may change while it is loose.
+func (f *fileSystem) putLoose(n *node, block uint64, content []byte) {
+	f.touch(n)
+	n.setBlock(block, content)
+	if n.loose == nil {
+		n.loose = map[uint64]bool{}
 	}
-	n.blocks[block] = pending[[]byte]{f.open.ops[len(f.open.ops)-len(content):], n.batch}
+	if !n.loose[block] {
+		n.loose[block] = true
+		f.open.asideBytes += blockBytes
+	}
 }
 
 func (f *fileSystem) cutBlocks(n *node, from uint64) {
 	f.record(n, op{kind: opCut, block: from})
 	maps.DeleteFunc(n.blocks, func(block uint64, _ pending[[]byte]) bool { return block >= from })
+	maps.DeleteFunc(n.loose, func(block uint64, _ bool) bool { return block >= from })
 	n.cuts = slices.DeleteFunc(n.cuts, func(c pending[uint64]) bool { return c.value >= from })
 	n.cuts = append(n.cuts, pending[uint64]{from, n.batch})
 }
@@ -191,21 +188,12 @@ func (f *fileSystem) putEntry(dir *node, name string, e entry) {
 	dir.names[name] = pending[entry]{e, dir.batch}
 }
 
-// pendingBlock returns a block, without its trailing zeros, if the Store's is out of date.
-func (n *node) pendingBlock(block uint64) ([]byte, bool) {
-	if p, ok := n.blocks[block]; ok {
-		return p.value, true
-	}
-	// Cuts are in rising order.
-	return nil, block >= blocksFor(n.size) || len(n.cuts) > 0 && block >= n.cuts[0].value
-}
-
 // endChange follows each whole change, so that a batch never holds half of one.
 func (f *fileSystem) endChange() {
 	switch {
-	case len(f.open.ops) >= fullBatchBytes || len(f.open.nodes) >= maxBatchInodes:
+	case f.open.bytes() >= fullBatchBytes || len(f.open.nodes) >= maxBatchInodes:
 		f.send()
-	case f.timer == nil && len(f.open.nodes) > 0 && len(f.open.ops) > 0:
+	case f.timer == nil && len(f.open.nodes) > 0 && f.open.bytes() > 0:
 		f.timer = time.AfterFunc(unsyncedDelay, func() {
 			f.mu.Lock()
 			defer f.mu.Unlock()
@@ -227,15 +215,19 @@ func (f *fileSystem) send() {
 	b := f.open
 	for _, n := range b.nodes {
 		if n.mode != 0 {
+			for _, block := range slices.Sorted(maps.Keys(n.loose)) {
+				b.ops = appendOp(b.ops, op{kind: opBlock, inode: n.number, block: block, bytes: trimZeros(n.blocks[block].value)})
+			}
 			b.ops = appendOp(b.ops, op{kind: opAttr, inode: n.number, attr: n.attr})
 		}
+		clear(n.loose)
 	}
 	if len(b.ops) == 0 || f.failure() != nil {
 		return
 	}
 	f.open = batch{number: b.number + 1, nodes: map[uint64]*node{}}
 	f.sent = append(f.sent, b)
-	f.sentBytes += len(b.ops)
+	f.sentBytes += b.bytes()
 	done := f.log.Append(b.ops)
 	go func() {
 		select {
@@ -257,7 +249,7 @@ func (f *fileSystem) retire(applied uint64) {
 	for len(f.sent) > 0 && f.sent[0].number <= applied {
 		b := f.sent[0]
 		f.sent = slices.Delete(f.sent, 0, 1)
-		f.sentBytes -= len(b.ops)
+		f.sentBytes -= b.bytes()
 		f.applied = b.number
 		for _, n := range b.nodes {
 			n.retire(b.number)
@@ -265,16 +257,6 @@ func (f *fileSystem) retire(applied uint64) {
 		}
 	}
 	f.progress.Broadcast()
-}
-
-func (n *node) retire(applied uint64) {
-	if n.batch <= applied {
-		n.blocks, n.names, n.cuts = nil, nil, nil
-		return
-	}
-	maps.DeleteFunc(n.blocks, func(_ uint64, p pending[[]byte]) bool { return p.batch <= applied })
-	maps.DeleteFunc(n.names, func(_ string, p pending[entry]) bool { return p.batch <= applied })
-	n.cuts = slices.DeleteFunc(n.cuts, func(p pending[uint64]) bool { return p.batch <= applied })
 }
 
 // commit returns once the given batch is applied. It releases the lock meanwhile.

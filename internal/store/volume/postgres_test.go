@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"sync/atomic"
@@ -21,6 +20,10 @@ import (
 
 const nobody = 65534 // initdb needs a user with a name
 
+func mountDatabase(t testing.TB, store *Store) *fixture {
+	return mountWith(t, store, MountOptions{UID: nobody, QuotaBytes: 10 << 30, Overdraft: asDatabase})
+}
+
 // postgres is a real server on a folder.
 type postgres struct {
 	t       testing.TB
@@ -30,7 +33,6 @@ type postgres struct {
 }
 
 func newPostgres(t testing.TB, dir string, initFlags ...string) *postgres {
-	require.NoError(t, os.Chmod(filepath.Dir(dir), 0o755))
 	p := &postgres{t: t, dir: dir, port: "5432"}
 	p.run("initdb", append(initFlags, "-D", dir, "-A", "trust", "-U", "postgres", "--no-sync")...)
 	t.Cleanup(p.kill)
@@ -82,7 +84,7 @@ func (p *postgres) connect() *pgx.Conn {
 func TestPostgresKeepsEveryAcknowledgedRowOnAnotherReplica(t *testing.T) {
 	t.Parallel()
 	ctx := t.Context()
-	owner := mountAs(t, openStore(t, t.TempDir(), Options{}), nobody)
+	owner := mountDatabase(t, openStore(t, t.TempDir(), Options{}))
 	pg := newPostgres(t, owner.dir, "--wal-segsize=1", "--data-checksums")
 	require.NoError(t, owner.Flush(ctx))
 	pg.start()
@@ -117,7 +119,7 @@ func TestPostgresKeepsEveryAcknowledgedRowOnAnotherReplica(t *testing.T) {
 	for i, batch := range owner.log.history() {
 		require.NoError(t, replica.Apply(uint64(i+1), batch))
 	}
-	pg.dir = mountAs(t, replica, nobody).dir
+	pg.dir = mountDatabase(t, replica).dir
 	pg.start()
 	for _, ids := range acked {
 		var found int

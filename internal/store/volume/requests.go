@@ -51,7 +51,15 @@ func (f *fileSystem) change(number uint64, fn func(*node) error) fuse.Status {
 		f.progress.Wait()
 	}
 	defer f.endChange()
-	return f.run(number, fn)
+	defer f.steerWrites()
+	for {
+		if status := f.run(number, fn); status != fuse.Status(unix.ENOSPC) || !f.roomIsComing() {
+			return status
+		}
+		f.mu.Unlock()
+		time.Sleep(forgetPatience / 100)
+		f.mu.Lock()
+	}
 }
 
 func (f *fileSystem) run(number uint64, fn func(*node) error) fuse.Status {
@@ -65,30 +73,24 @@ func (f *fileSystem) run(number uint64, fn func(*node) error) fuse.Status {
 	return f.status(err)
 }
 
-// checkRoom refuses growth beyond the quota.
-func (f *fileSystem) checkRoom(bytes int64) error {
-	if bytes > 0 && f.quotaBytes > 0 && f.usedBytes+bytes > f.quotaBytes {
-		return refusal(unix.ENOSPC)
-	}
-	return nil
-}
-
 func (f *fileSystem) setSize(n *node, size uint64) {
-	f.usedBytes -= n.costBytes()
+	f.usedBytes -= n.cost()
 	n.size = size
-	f.usedBytes += n.costBytes()
+	f.usedBytes += n.cost()
 	f.touch(n)
 }
 
 func (f *fileSystem) fillAttr(n *node, out *fuse.Attr) {
 	*out = fuse.Attr{
 		Ino: n.number, Size: n.size, Mode: n.mode, Nlink: n.links, Blksize: blockBytes,
-		Owner: fuse.Owner{Uid: f.uid, Gid: f.uid},
+		Owner: fuse.Owner{Uid: uint32(f.opts.UID), Gid: uint32(f.opts.UID)}, Blocks: uint64(n.cost()) / 512,
 	}
 	if n.isDir() {
 		out.Size = blockBytes
 	}
-	out.Blocks = blocksFor(out.Size) * (blockBytes / 512)
+	if f.writeThrough && n.isFile() {
+		out.Mode |= writeThroughMode
+	}
 	atime, mtime, ctime := time.Unix(0, n.atimeNS), time.Unix(0, n.mtimeNS), time.Unix(0, n.ctimeNS)
 	out.SetTimes(&atime, &mtime, &ctime)
 }
@@ -107,7 +109,7 @@ func (f *fileSystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.At
 	return f.change(in.NodeId, func(n *node) error {
 		uid, setsUID := in.GetUID()
 		gid, setsGID := in.GetGID()
-		if setsUID && uid != f.uid || setsGID && gid != f.uid {
+		if setsUID && int(uid) != f.opts.UID || setsGID && int(gid) != f.opts.UID {
 			return refusal(unix.EPERM)
 		}
 		if size, ok := in.GetSize(); ok {
@@ -160,10 +162,6 @@ func (f *fileSystem) Flush(<-chan struct{}, *fuse.FlushIn) fuse.Status { return 
 // Fsync commits all changes up to the file's last, so also the name it was made under.
 func (f *fileSystem) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	return f.view(in.NodeId, func(n *node) error {
-		if n.refused {
-			n.refused = f.flushes > 0 // an answer to Flush tells the program nothing
-			return refusal(unix.ENOSPC)
-		}
 		if failpoint.Removed(failpoint.Fsync) {
 			return nil
 		}
@@ -179,19 +177,4 @@ func (f *fileSystem) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 
 func (f *fileSystem) FsyncDir(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	return f.Fsync(cancel, in)
-}
-
-func (f *fileSystem) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	total := f.quotaBytes
-	if total == 0 {
-		total = maxFileBytes
-	}
-	blocks, free := uint64(total/blockBytes), uint64(max(total-f.usedBytes, 0)/blockBytes)
-	*out = fuse.StatfsOut{
-		Blocks: blocks, Bfree: free, Bavail: free, Files: blocks, Ffree: free,
-		Bsize: blockBytes, Frsize: blockBytes, NameLen: maxNameBytes,
-	}
-	return fuse.OK
 }

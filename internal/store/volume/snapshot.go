@@ -169,7 +169,7 @@ func (s *Snapshot) blockWriter(out *frameWriter, number uint64) func(uint64, []c
 			return err
 		}
 		for i, p := range pointers {
-			if p != (cow.Pointer{}) {
+			if !p.IsHole() {
 				out.add(op{kind: opBlock, inode: number, block: first + uint64(i), bytes: trimZeros(out.scratch[i*blockBytes:][:blockBytes])})
 			}
 		}

@@ -85,18 +85,25 @@ func (s *state) apply(ops []op) error {
 	return s.file.Drain()
 }
 
+// edit precedes a change to an inode, and done follows it.
+func (s *state) edit(number uint64, n *inode) (done func()) {
+	s.changed[number] = n
+	before := n.costBytes(n.holding())
+	return func() { s.UsedBytes += n.costBytes(n.holding()) - before }
+}
+
 func (s *state) applyOne(o op) error {
 	n, err := s.inode(o.inode)
 	if err != nil {
 		return err
 	}
-	s.changed[o.inode] = n
 	s.LastInode = max(s.LastInode, o.inode)
+	defer s.edit(o.inode, n)()
 	switch o.kind {
 	case opAttr:
 		s.setAttr(o.inode, n, o.attr)
 	case opBlock:
-		return n.content.Write(o.block, o.bytes)
+		return n.content.Hold(o.block, o.bytes)
 	case opCut:
 		return n.content.Cut(o.block)
 	case opEntry:
@@ -109,7 +116,9 @@ func (s *state) applyOne(o op) error {
 	case opFree:
 		s.setAttr(o.inode, n, attr{})
 		*n = inode{content: n.content}
-		return n.content.Cut(0)
+		err = n.content.Cut(0)
+		n.content.Held = 0 // a dense file's count means nothing
+		return err
 	}
 	return nil
 }
@@ -123,7 +132,6 @@ func setEntry(names map[string]entry, name string, e entry) {
 }
 
 func (s *state) setAttr(number uint64, n *inode, to attr) {
-	s.UsedBytes += to.costBytes() - n.costBytes()
 	n.attr = to
 	if to.mode != 0 && to.links == 0 {
 		s.Orphans[number] = true

@@ -188,12 +188,12 @@ func (s *Store) viewInode(number uint64, fn func(*inode) error) error {
 	})
 }
 
-func (s *Store) attr(number uint64) (a attr, err error) {
+func (s *Store) attr(number uint64) (a attr, held holding, err error) {
 	err = s.viewInode(number, func(n *inode) error {
-		a = n.attr
+		a, held = n.attr, n.holding()
 		return nil
 	})
-	return a, err
+	return a, held, err
 }
 
 func (s *Store) lookup(dir uint64, name string) (e entry, err error) {

@@ -1,19 +1,25 @@
 package volume
 
 import (
-	"bytes"
+	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 )
 
-// randomStep returns one system call or a few, to be made alike below two roots.
-func randomStep(r *rand.Rand) (name string, step func(root string) (any, error)) {
+// step is one system call or a few, to be made alike below two roots. It writes at most limit
+// bytes, and then returns an int, so that the twin can follow a write that was cut short.
+type step func(root string, limit int) (any, error)
+
+func randomStep(r *rand.Rand) (name string, s step) {
 	somePath := func() string {
 		return []string{"", "", "d/", "e/", "d/e/"}[r.IntN(5)] + []string{"a", "b", "c", "d", "e"}[r.IntN(5)]
 	}
@@ -21,38 +27,41 @@ func randomStep(r *rand.Rand) (name string, step func(root string) (any, error))
 		return []int{r.IntN(100), r.IntN(5) * blockBytes, r.IntN(40 << 10), r.IntN(1200 << 10)}[r.IntN(4)]
 	}
 	a, b, offset, length := somePath(), somePath(), int64(someSize()), someSize()/4+1
-	withFile := func(flags int, fn func(*os.File) (any, error)) func(string) (any, error) {
-		return func(root string) (any, error) {
+	withFile := func(flags int, fn func(fd, limit int) (any, error)) step {
+		return func(root string, limit int) (any, error) {
 			file, err := open(filepath.Join(root, a), flags|unix.O_NOFOLLOW)
 			if err != nil {
 				return nil, err
 			}
 			defer file.Close()
-			return fn(file)
+			return fn(int(file.Fd()), min(limit, length))
 		}
 	}
-	call := func(fn func(a, b string) error) func(string) (any, error) {
-		return func(root string) (any, error) { return nil, fn(filepath.Join(root, a), filepath.Join(root, b)) }
+	call := func(fn func(a, b string) error) step {
+		return func(root string, _ int) (any, error) { return nil, fn(filepath.Join(root, a), filepath.Join(root, b)) }
 	}
 	data := randomBytes(length)
 	if r.IntN(4) == 0 {
 		clear(data[r.IntN(length):])
 	}
 	renameFlags := []uint{0, 0, unix.RENAME_NOREPLACE, unix.RENAME_EXCHANGE}[r.IntN(4)]
-	write := withFile(unix.O_RDWR|unix.O_CREAT, func(f *os.File) (any, error) { return unix.Pwrite(int(f.Fd()), data, offset) })
-	read := withFile(unix.O_RDONLY, func(f *os.File) (any, error) {
-		// Closing wrote the pages back, so this sends the read to the overlay and the Store.
-		_ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED)
+	write := withFile(unix.O_RDWR, func(fd, limit int) (any, error) { return unix.Pwrite(fd, data[:limit], offset) })
+	create := withFile(unix.O_RDWR|unix.O_CREAT, func(int, int) (any, error) { return nil, nil })
+	read := withFile(unix.O_RDONLY, func(fd, _ int) (any, error) {
+		if offset%3 > 0 { // closing wrote the pages back, so this sends the read to the overlay and the Store
+			_ = unix.Fadvise(fd, 0, 0, unix.FADV_DONTNEED)
+		}
 		buf := make([]byte, 2<<20)
-		n, err := unix.Pread(int(f.Fd()), buf, 0)
+		n, err := unix.Pread(fd, buf, 0)
 		return string(buf[:max(n, 0)]), err
 	})
-	steps := []func(string) (any, error){
-		write, write, write, read, read, read,
-		withFile(unix.O_RDWR, func(f *os.File) (any, error) { return nil, unix.Ftruncate(int(f.Fd()), offset) }),
-		withFile(unix.O_RDWR, func(f *os.File) (any, error) { return nil, unix.Fallocate(int(f.Fd()), 0, offset, int64(length)) }),
-		withFile(unix.O_RDWR|unix.O_APPEND, func(f *os.File) (any, error) { return f.Write(data) }),
-		withFile(unix.O_RDWR|unix.O_TRUNC, func(f *os.File) (any, error) { return nil, f.Chmod(0o751) }),
+	steps := []step{
+		create, create, create, create, write, write, write, write, write, write, read, read, read,
+		withFile(unix.O_RDWR, func(fd, _ int) (any, error) { return nil, unix.Ftruncate(fd, offset) }),
+		withFile(unix.O_RDWR, func(fd, _ int) (any, error) { return nil, unix.Fallocate(fd, 0, offset, int64(length)) }),
+		withFile(unix.O_RDWR|unix.O_APPEND, func(fd, limit int) (any, error) { return unix.Write(fd, data[:limit]) }),
+		withFile(unix.O_RDWR, func(fd, _ int) (any, error) { return nil, storeMapped(fd, offset, data, unix.MS_ASYNC) }),
+		withFile(unix.O_RDWR|unix.O_TRUNC, func(fd, _ int) (any, error) { return nil, unix.Fchmod(fd, 0o751) }),
 		call(func(a, _ string) error { return unix.Mkdir(a, 0o755) }),
 		call(func(a, _ string) error { return unix.Rmdir(a) }),
 		call(func(a, _ string) error { return unix.Unlink(a) }),
@@ -66,116 +75,141 @@ func randomStep(r *rand.Rand) (name string, step func(root string) (any, error))
 	return fmt.Sprintf("step kind %d on %s, %s at %d+%d", i, a, b, offset, length), steps[i]
 }
 
-// The log lags by a random amount, so that reads meet every mix of overlay and Store.
+// syncedWrites are the ways to overwrite a file durably, as flags to open it with and what to do then.
+var syncedWrites = []struct {
+	flags int
+	write func(fd int, data []byte) error
+}{
+	{0, func(fd int, data []byte) error { return errors.Join(pwrite(fd, data, 0), unix.Fsync(fd)) }},
+	{0, func(fd int, data []byte) error { return errors.Join(pwrite(fd, data, 0), unix.Fdatasync(fd)) }},
+	{0, func(fd int, data []byte) error { return pwrite(fd, data, unix.RWF_DSYNC) }},
+	{0, func(fd int, data []byte) error { return storeMapped(fd, 0, data, unix.MS_SYNC) }},
+	{unix.O_SYNC, func(fd int, data []byte) error { return pwrite(fd, data, 0) }},
+	{unix.O_DSYNC | unix.O_DIRECT, func(fd int, data []byte) error { return pwrite(fd, data, 0) }},
+}
+
+func pwrite(fd int, data []byte, flags int) error {
+	_, err := unix.Pwritev2(fd, [][]byte{data}, 0, flags)
+	return err
+}
+
+// newTwin returns a plain file system that counts a file's blocks exactly.
+func newTwin(t *testing.T) string {
+	dir := t.TempDir()
+	require.NoError(t, unix.Mount("tmpfs", dir, "tmpfs", 0, "huge=never,mode=777"))
+	t.Cleanup(func() { require.NoError(t, unix.Unmount(dir, unix.MNT_DETACH)) })
+	return dir
+}
+
+// costOf returns what the files below root should count against a quota.
+func costOf(t *testing.T, root string) (total int64) {
+	seen := map[uint64]bool{}
+	require.NoError(t, filepath.Walk(root, func(path string, info os.FileInfo, err error) error {
+		if err != nil || path == root {
+			return err
+		}
+		total += entryCostBytes
+		if st := info.Sys().(*syscall.Stat_t); !seen[st.Ino] {
+			seen[st.Ino] = true
+			if total += blockBytes + st.Blocks*512; info.Mode().Type() == os.ModeSymlink {
+				total += blockBytes
+			}
+		}
+		return nil
+	}))
+	return total
+}
+
+// The log lags by a random amount, so that reads meet every mix of overlay and Store. The twin
+// has no quota, and skips what the volume refused: so a refusal must have changed nothing.
 func TestBehavesLikeAPlainFolder(t *testing.T) {
-	for seed := range uint64(4) {
+	for seed := range uint64(3) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			r := rand.New(rand.NewPCG(seed, 1))
-			f, twin := newFixture(t), t.TempDir()
-			f.log.hold(true)
-			for range 1500 {
-				name, step := randomStep(r)
-				want, wantErr := step(twin)
-				got, gotErr := step(f.dir)
-				require.Equal(t, wantErr, gotErr, name)
-				require.True(t, want == got, name)
-
-				switch dice := r.IntN(200); {
-				case dice < 40:
-					f.fs.mu.Lock()
-					f.fs.send()
-					f.fs.mu.Unlock()
-				case dice < 70:
-					f.log.commit(1 + r.IntN(2))
-				case dice < 72:
-					require.NoError(t, f.store.Checkpoint())
-				case dice < 73:
-					f.log.hold(false)
-					f.sleep()
-					f.log.hold(true)
-					require.Equal(t, describe(t, twin), describe(t, f.dir))
-				}
-				if _, bytes := f.log.waiting(); bytes > maxOverlayBytes/2 {
-					f.log.commit(10)
-				}
-			}
-			f.log.hold(false)
-			f.sleep()
-			want := describe(t, twin)
-			require.Equal(t, want, describe(t, f.dir))
-			require.Equal(t, want, describeStore(t, replayWithCrashes(t, r, f.log.history())))
-			require.Equal(t, want, describeStore(t, copyBySnapshot(t, f.store)))
-
-			for name := range want {
-				require.NoError(t, os.RemoveAll(f.path(name)))
-			}
-			f.sleep()
-			f.write("frees the orphans", nil)
-			require.NoError(t, f.store.Checkpoint())
-			require.EqualValues(t, blockBytes+entryCostBytes, f.store.UsedBytes())
-			require.LessOrEqual(t, usedSlots(t, f.store), 5, "slots leaked")
+			eachKind(t, MountOptions{}, func(t *testing.T, f *fixture) { followTwin(t, f, rand.New(rand.NewPCG(seed, 1))) })
 		})
 	}
 }
 
-func usedSlots(t *testing.T, store *Store) (count int) {
-	var c checkpoint
-	require.NoError(t, checkpointFormat.Load(filepath.Join(store.dir, checkpointName), &c))
-	for i := 1; i < len(c.Space.Used)*8; i++ {
-		count += int(c.Space.Used[i/8] >> (i % 8) & 1)
-	}
-	return count
-}
-
-// replayWithCrashes builds a replica that often loses power. Each block written
-// since the last checkpoint then holds its old bytes, its new ones, or garbage.
-func replayWithCrashes(t *testing.T, r *rand.Rand, batches [][]byte) *Store {
-	dir := t.TempDir()
-	store := openStore(t, dir, Options{})
-	var synced []byte
-	for next, crashes := 0, 0; next < len(batches); {
-		require.NoError(t, store.Apply(uint64(next+1), batches[next]))
-		next++
-		switch dice := r.IntN(30); {
-		case dice < 2:
-			require.NoError(t, store.Checkpoint())
-			synced, _ = os.ReadFile(blocksPath(dir, 0))
-		case dice < 3 && crashes < 10:
-			crashes++
-			require.NoError(t, store.Close())
-			disk, _ := os.ReadFile(blocksPath(dir, 0))
-			synced = append(synced, make([]byte, max(len(disk)-len(synced), 0))...)
-			for at := 0; at < len(disk); at += blockBytes {
-				if old := synced[at : at+blockBytes]; !bytes.Equal(old, disk[at:at+blockBytes]) {
-					copy(disk[at:], [][]byte{old, nil, randomBytes(512)}[r.IntN(3)])
-				}
-			}
-			require.NoError(t, os.WriteFile(blocksPath(dir, 0), disk, 0o600))
-			synced = disk
-			store = openStore(t, dir, Options{})
-			next = r.IntN(int(store.Index()) + 1) // the log may replay from well before the checkpoint
+func followTwin(t *testing.T, f *fixture, r *rand.Rand) {
+	const mostPerStep = 320 << 10
+	twin, refusals := newTwin(t), 0
+	overwrite := func(way int) {
+		data := randomBytes(512)
+		for _, root := range []string{twin, f.dir} {
+			file, err := open(filepath.Join(root, "marker"), unix.O_RDWR|unix.O_CREAT|syncedWrites[way].flags)
+			require.NoError(t, err)
+			require.NoError(t, errors.Join(syncedWrites[way].write(int(file.Fd()), data), file.Close()))
 		}
 	}
-	return store
-}
+	overwrite(0)
+	f.log.hold(true)
+	for i := range 2000 {
+		if i%50 == 0 {
+			f.opts.QuotaBytes = costOf(t, twin) + []int64{1 << 30, 8 << 10, 40 << 10}[i/50%3]
+			f.SetQuota(f.opts.QuotaBytes)
+		}
+		name, step := randomStep(r)
+		asTenant(func() {
+			limit := math.MaxInt
+			got, gotErr := step(f.dir, limit)
+			if errors.Is(gotErr, unix.ENOSPC) {
+				refusals++
+				require.Greater(t, costOf(t, twin)+mostPerStep, f.opts.QuotaBytes, name)
+				return
+			} else if written, ok := got.(int); ok && gotErr == nil {
+				limit = written
+			}
+			want, wantErr := step(twin, limit)
+			require.Equal(t, wantErr, gotErr, name)
+			require.True(t, want == got, name)
+		})
+		cost := costOf(t, twin)
+		for deadline := time.Now().Add(patience); f.usedBytes() != cost && time.Now().Before(deadline); {
+			time.Sleep(poll) // for the kernel to forget a deleted file
+		}
+		require.Equal(t, cost, f.usedBytes(), name)
 
-func copyBySnapshot(t *testing.T, from *Store) *Store {
-	snap, err := from.Snapshot()
-	require.NoError(t, err)
-	defer snap.Close()
-	return restoreSnapshot(t, snap)
-}
+		switch dice := r.IntN(200); {
+		case dice < 40:
+			f.fs.mu.Lock()
+			f.fs.send()
+			f.fs.mu.Unlock()
+		case dice < 70:
+			f.log.commit(1 + r.IntN(2))
+		case dice < 72:
+			require.NoError(t, f.store.Checkpoint())
+		case dice < 76:
+			f.log.hold(false)
+			if dice == 72 {
+				f.sleep()
+			} else { // a kill, after a sync that commits all that came before it
+				overwrite(r.IntN(len(syncedWrites)))
+				f.remount()
+			}
+			f.log.hold(true)
+			require.Equal(t, describe(t, twin), describe(t, f.dir))
+		}
+		if _, bytes := f.log.waiting(); bytes > maxOverlayBytes/2 {
+			f.log.commit(10)
+		}
+	}
+	require.Greater(t, refusals, 10)
+	f.log.hold(false)
+	f.sleep()
+	want := describe(t, twin)
+	require.Equal(t, want, describe(t, f.dir))
+	for _, replica := range []*Store{replayWithCrashes(t, r, f.log.history()), copyBySnapshot(t, f.store)} {
+		require.Equal(t, want, describeStore(t, replica))
+		require.Equal(t, f.store.UsedBytes(), replica.UsedBytes())
+	}
 
-func restoreSnapshot(t *testing.T, snap *Snapshot) *Store {
-	var stream bytes.Buffer
-	written, err := snap.WriteTo(&stream)
-	require.NoError(t, err)
-	require.EqualValues(t, stream.Len(), written)
-	stream.WriteString("what follows")
-	to := openStore(t, t.TempDir(), Options{})
-	require.NoError(t, to.Restore(&stream))
-	require.Equal(t, "what follows", stream.String())
-	require.NoError(t, to.Close())
-	return openStore(t, to.dir, Options{})
+	for name := range want {
+		require.NoError(t, os.RemoveAll(f.path(name)))
+	}
+	f.sleep()
+	f.write("frees the orphans", nil)
+	require.NoError(t, f.store.Checkpoint())
+	require.EqualValues(t, blockBytes+entryCostBytes, f.store.UsedBytes())
+	require.LessOrEqual(t, usedSlots(t, f.store), 5, "slots leaked")
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"strconv"
 	"strings"
@@ -19,6 +20,6 @@ func (v *lsVerb) Run(ctx context.Context, api *client.Client) error {
 		return err
 	}
 	return printList(v.Format, apps, []string{"NAME", "STATE", "RELEASE", "OWNER", "REPLICAS"}, func(a client.App) []string {
-		return []string{a.Name, string(a.State), "v" + strconv.Itoa(a.Version), a.Owner, strings.Join(a.Replicas, ","), a.Error}
+		return []string{a.Name, string(a.State), "v" + strconv.Itoa(a.Version), a.Owner, strings.Join(a.Replicas, ","), cmp.Or(a.Error, strings.Join(a.Full, "; "))}
 	})
 }

@@ -29,6 +29,9 @@ func (v *statusVerb) Run(ctx context.Context, api *client.Client) error {
 	for _, row := range [][]string{
 		{"name", status.Name}, {"url", status.URL}, {"state", string(status.State)}, {"release", "v" + strconv.Itoa(status.Version)},
 		{"owner", status.Owner}, {"replicas", strings.Join(status.Replicas, ", ")},
+		{"disk", fmt.Sprintf("database %d MiB, /data %d MiB, of %d MiB each",
+			status.DiskUsedBytes[app.DB]>>20, status.DiskUsedBytes[app.Web]>>20, status.DiskLimitBytes>>20)},
+		{"warning", strings.Join(status.Full, "; ")},
 		{"woken by", status.WokenBy}, {"awake because", status.AwakeBecause},
 	} {
 		if row[1] != "" {

@@ -22,6 +22,8 @@ type App struct {
 	Owner    string   `json:"owner"`
 	Replicas []string `json:"replicas"`
 	Version  int      `json:"version"`
+	// Full has a sentence for each volume that has no room.
+	Full []string `json:"full,omitempty"`
 	// Error says why State is "unknown": no replica answered.
 	Error string `json:"error,omitempty"`
 }
@@ -36,6 +38,9 @@ type Status struct {
 	// WokenBy and AwakeBecause say why an awake app is so.
 	WokenBy      string `json:"woken_by,omitempty"`
 	AwakeBecause string `json:"awake_because,omitempty"`
+	// DiskUsedBytes is what the database and the app's /data hold. Each may hold DiskLimitBytes.
+	DiskUsedBytes  map[app.Part]int64 `json:"disk_used_bytes"`
+	DiskLimitBytes int64              `json:"disk_limit_bytes"`
 	// Details traces each part's latest start, and says why one has no image.
 	Details map[app.Part]host.PartStatus `json:"details"`
 }

@@ -18,7 +18,7 @@ func DecodePointer(b []byte) Pointer {
 type Period struct{ Since, Until uint32 }
 
 // Covers reports whether what p stands for may have changed in the period. A hole has no date, so it may.
-func (d Period) Covers(p Pointer) bool { return p == Pointer{} || p.Born-d.Since-1 < d.Until-d.Since }
+func (d Period) Covers(p Pointer) bool { return p.IsHole() || p.Born-d.Since-1 < d.Until-d.Since }
 
 // Changed reports whether a flushed tree may have changed in the period.
 func (t *Tree) Changed(d Period) bool { return d.Covers(t.top.get(0)) }
@@ -64,7 +64,7 @@ func (w *differ) walk(p *page, level uint8, base uint64) (err error) {
 }
 
 func (w *differ) add(from, to uint64, p Pointer) (err error) {
-	hole := p == Pointer{}
+	hole := p.IsHole()
 	if from != w.to || hole != (len(w.run) == 0) || len(w.run) == fanOut {
 		err = w.endRun()
 		w.from, w.run = from, w.run[:0]

@@ -50,6 +50,10 @@ type Pointer struct {
 	Born uint32 `cbor:"3,keyasint,omitempty"`
 }
 
+// IsHole reports whether p stands for nothing, not even for a reserved block: one of zeros,
+// which has no slot either, but a checksum of 1.
+func (p Pointer) IsHole() bool { return p.Slot == 0 && p.Sum == 0 }
+
 // Matches reports whether block is the content that p stands for.
 func (p Pointer) Matches(block []byte) bool {
 	return len(block) == BlockBytes && xxh3.Hash(block) == p.Sum

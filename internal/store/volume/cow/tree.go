@@ -19,6 +19,9 @@ type Root struct {
 // Tree is a sparse array of blocks: a radix tree of pages of 256 Pointers, each
 // as Pointer.Append stores it. Pages load on demand and stay in memory.
 type Tree struct {
+	// Held goes up and down with the number of blocks that are no holes. The caller stores it.
+	Held uint64
+
 	file   *File
 	height uint8
 	top    page // entry 0 is the root, so that it is no special case
@@ -36,7 +39,7 @@ func (p *page) set(i int, to Pointer) { to.Append(p.entries[i*pointerBytes:][:0]
 
 func (p *page) len() int { return len(p.entries) / pointerBytes }
 
-func (p *page) isHole(i int) bool { return p.get(i).Slot == 0 && p.children[i] == nil }
+func (p *page) isHole(i int) bool { return p.get(i).IsHole() && p.children[i] == nil }
 
 // span returns how many blocks one entry covers, in a page that is level pages above the lowest.
 func span(level uint8) uint64 { return 1 << (fanOutBits * uint(level)) }
@@ -88,8 +91,15 @@ func (t *Tree) Read(block uint64, dst []byte) error {
 	return t.file.ReadOne(p, dst)
 }
 
-// Write sets a block, below MaxBlocks, to content padded with zeros.
-func (t *Tree) Write(block uint64, content []byte) error {
+// Write sets a block, below MaxBlocks, to content padded with zeros. Only zeros make a hole.
+func (t *Tree) Write(block uint64, content []byte) error { return t.write(block, content, Pointer{}) }
+
+// Hold is Write, but only zeros make a reserved block.
+func (t *Tree) Hold(block uint64, content []byte) error {
+	return t.write(block, content, Pointer{Sum: 1, Born: t.file.Now})
+}
+
+func (t *Tree) write(block uint64, content []byte, ifZeros Pointer) error {
 	for ; block >= span(t.height); t.height++ {
 		grown := &page{entries: make([]byte, BlockBytes), children: t.top.children, dirty: true}
 		grown.set(0, t.top.get(0))
@@ -106,8 +116,22 @@ func (t *Tree) Write(block uint64, content []byte) error {
 		i = int(block / span(level-1) % fanOut)
 	}
 	written, err := t.file.replace(p.get(i), content)
-	p.set(i, written)
+	if written.IsHole() {
+		written = ifZeros
+	}
+	t.setBlock(p, i, written)
 	return err
+}
+
+// setBlock changes an entry of a lowest page.
+func (t *Tree) setBlock(p *page, i int, to Pointer) {
+	if !p.get(i).IsHole() {
+		t.Held--
+	}
+	if !to.IsHole() {
+		t.Held++
+	}
+	p.set(i, to)
 }
 
 // Cut drops every block from the given one on.
@@ -142,6 +166,9 @@ func (t *Tree) cut(p *page, level uint8, base, from, to uint64) error {
 		}
 		if first >= from && first+span(level) <= to {
 			t.file.release(p.get(i))
+			if level == 0 {
+				t.Held--
+			}
 			p.set(i, Pointer{})
 			delete(p.children, i)
 		}
@@ -174,30 +201,33 @@ func (t *Tree) flush(p *page) error {
 }
 
 // Walk calls fn, in order, for each run of up to 256 blocks that may hold data.
-func (t *Tree) Walk(fn func(first uint64, pointers []Pointer) error) error {
-	return t.walk(&t.top, t.height, 0, fn)
+func (t *Tree) Walk(fn func(first uint64, pointers []Pointer) error) error { return t.WalkFrom(0, fn) }
+
+// WalkFrom is Walk without the runs that end before a block.
+func (t *Tree) WalkFrom(from uint64, fn func(first uint64, pointers []Pointer) error) error {
+	return t.walk(&t.top, t.height, 0, from, fn)
 }
 
-func (t *Tree) walk(p *page, level uint8, base uint64, fn func(uint64, []Pointer) error) error {
+func (t *Tree) walk(p *page, level uint8, base, from uint64, fn func(uint64, []Pointer) error) error {
 	if level == 0 {
 		pointers := make([]Pointer, p.len())
 		for i := range pointers {
 			pointers[i] = p.get(i)
 		}
-		for len(pointers) > 0 && pointers[len(pointers)-1].Slot == 0 {
+		for len(pointers) > 0 && pointers[len(pointers)-1].IsHole() {
 			pointers = pointers[:len(pointers)-1]
 		}
 		return fn(base, pointers)
 	}
 	for i := range p.len() {
-		if p.isHole(i) {
+		if p.isHole(i) || base+uint64(i+1)*span(level) <= from {
 			continue
 		}
 		child, err := t.child(p, i)
 		if err != nil {
 			return err
 		}
-		if err := t.walk(child, level-1, base+uint64(i)*span(level), fn); err != nil {
+		if err := t.walk(child, level-1, base+uint64(i)*span(level), from, fn); err != nil {
 			return err
 		}
 	}

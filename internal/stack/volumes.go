@@ -1,0 +1,160 @@
+package stack
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync"
+
+	"tidewell/internal/app"
+	"tidewell/internal/host/service"
+	"tidewell/internal/stack/ledger"
+	"tidewell/internal/store/volume"
+)
+
+// lazyMount is a volume that is mounted at most once in an epoch, on first use.
+type lazyMount struct {
+	mu    sync.Mutex
+	mount Mount
+	// quotaBytes is at first the limit of the release that the instance began with.
+	quotaBytes int64
+	unlimited  int // callers for whom the limit is lifted
+}
+
+func (l *lazyMount) quota() int64 {
+	if l.unlimited > 0 {
+		return 0
+	}
+	return l.quotaBytes
+}
+
+// changeQuota works whether or not the volume is mounted yet.
+func (l *lazyMount) changeQuota(change func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if change(); l.mount != nil {
+		l.mount.SetQuota(l.quota())
+	}
+}
+
+func (s *session) mountVolume(ctx context.Context, part app.Part, uid int, quotaBytes int64) (string, error) {
+	// Whoever has the files can change them, and the part's image would not match.
+	if err := s.spend(ctx, part); err != nil {
+		return "", err
+	}
+	lazy := s.mounts[part]
+	lazy.mu.Lock()
+	defer lazy.mu.Unlock()
+	if err := context.Cause(s.ctx); err != nil {
+		return "", err
+	}
+	if lazy.mount == nil {
+		store, err := s.tenure.Machine().Volume(part)
+		if err != nil {
+			return "", err
+		}
+		lazy.quotaBytes = cmp.Or(lazy.quotaBytes, quotaBytes)
+		opts := volume.MountOptions{
+			Dir: fmt.Sprintf("%s.%d.%s", s.id, s.tenure.Epoch(), part), UID: uid, QuotaBytes: lazy.quota(),
+			DeviceName: s.deviceName(part, store),
+			DiskFree:   func() int64 { return s.manager.diskFree(s.id) },
+			OnLoss:     func(err error) { s.end(fmt.Errorf("%s volume: %w", part, err)) },
+		}
+		if part == app.DB {
+			opts.Overdraft = service.PostgresOverdraft
+		}
+		mount, err := s.manager.Runner.Mount(store, s.tenure.VolumeLog(part), opts)
+		if err != nil {
+			err = fmt.Errorf("mount %s volume: %w", part, err)
+			if len(s.manager.otherReplicas(s.id)) > 0 { // the fault is this node's, such as a full disk
+				s.giveUp(err)
+			}
+			return "", err
+		}
+		lazy.mount = mount
+	}
+	return lazy.mount.Dir(), nil
+}
+
+// setQuota changes the limit of both volumes.
+func (s *session) setQuota(bytes int64) {
+	for _, lazy := range s.mounts {
+		lazy.changeQuota(func() { lazy.quotaBytes = bytes })
+	}
+}
+
+// unlimit lifts the limits of a part's volume until limit is called.
+func (s *session) unlimit(part app.Part) (limit func()) {
+	lazy := s.mounts[part]
+	lazy.changeQuota(func() { lazy.unlimited++ })
+	return func() { lazy.changeQuota(func() { lazy.unlimited-- }) }
+}
+
+// get returns nil if the volume was never mounted.
+func (l *lazyMount) get() Mount {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.mount
+}
+
+// abort must follow the end of the session's context, which keeps new mounts out.
+func (l *lazyMount) abort() {
+	if mount := l.get(); mount != nil {
+		mount.Abort()
+	}
+}
+
+// flush returns once all that the parts have written is committed.
+func (s *session) flush(ctx context.Context) error {
+	for part := range s.mounts {
+		if err := s.flushVolume(ctx, part); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *session) flushVolume(ctx context.Context, part app.Part) error {
+	mount := s.mounts[part].get()
+	if mount == nil {
+		return nil
+	}
+	err := mount.Flush(ctx)
+	if err != nil {
+		err = fmt.Errorf("flush %s volume: %w", part, err)
+		if ctx.Err() == nil {
+			s.end(err) // the parts remember writes that the volume lacks, so they must never be sealed
+		}
+	}
+	return err
+}
+
+// diskFree returns the least room that a disk with one of the stack's replicas is known to have.
+func (m *Manager) diskFree(id app.ID) int64 {
+	least := int64(volume.Unlimited)
+	for _, node := range m.Replicas(id) {
+		if m.DiskFree != nil {
+			least = min(least, cmp.Or(m.DiskFree(node), least))
+		}
+	}
+	return least
+}
+
+// describeVolumes says how much each volume holds, and why any is full.
+func (m *Manager) describeVolumes(state ledger.State, status *Status) {
+	limit, free := status.Release.Limits.DiskBytes, m.diskFree(status.ID)
+	status.DiskUsedBytes = map[app.Part]int64{}
+	for _, part := range app.Durable {
+		used, name := *state.VolumeBytes(part), "/data"
+		if part == app.DB {
+			name = "the database"
+		}
+		status.DiskUsedBytes[part] = used
+		switch quota, disk := volume.Full(used, cmp.Or(limit, volume.Unlimited), free); {
+		case quota:
+			status.Full = append(status.Full, name+" is full: delete data, or deploy with a larger --disk")
+		case disk:
+			status.Full = append(status.Full, name+" is full, because a node is short of disk: delete data, or add disk")
+		}
+	}
+}

@@ -1,0 +1,146 @@
+package volume
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+)
+
+// Unlimited is more room than any volume takes, and can still be added to.
+const Unlimited = math.MaxInt64 / 4
+
+const (
+	// A volume leaves as much free on each replica's disk as it holds itself, up to
+	// mostLeftBytes. So the largest stop first, and the rest keep room for their logs and images.
+	mostLeftBytes = 8 << 30
+	// smallVolumeBytes is what any volume may hold. It could not help a full disk by stopping.
+	smallVolumeBytes = 64 << 20
+	// mappedOverdraftBytes is how far stores into a mapped hole, which nothing can refuse, may pass the limits.
+	mappedOverdraftBytes = 64 << 20
+	// fullBytes is the room below which a volume is called full.
+	fullBytes = 1 << 20
+
+	// forgetPatience bounds the wait for the kernel to say that nobody has a deleted file open.
+	forgetPatience = 100 * time.Millisecond
+
+	diskReadingGap  = 20 * time.Millisecond
+	diskReadingLife = 10 * time.Second // longer than other nodes take to report
+)
+
+// limits is what a mount knows of its room.
+type limits struct {
+	quotaBytes   int64
+	writeThrough bool // see cache.go
+	deletedAt    time.Time
+
+	// Other replicas report their disks only now and then, so what was taken since the last change counts too.
+	diskFree, takenSince int64
+	readAt, changedAt    time.Time
+}
+
+// diskRoom returns how much a volume may grow on disks that have that much free. It may be negative.
+func diskRoom(usedBytes, freeBytes int64) int64 {
+	return max(smallVolumeBytes-usedBytes, (freeBytes-usedBytes)/2, freeBytes-mostLeftBytes)
+}
+
+// Full reports whether a volume has all but reached its quota, or its share of a replica's disk.
+func Full(usedBytes, quotaBytes, diskFreeBytes int64) (quota, disk bool) {
+	return quotaBytes-usedBytes < fullBytes, diskRoom(usedBytes, diskFreeBytes) < fullBytes
+}
+
+// room returns what is left of the quota and of the disks.
+func (f *fileSystem) room() (quota, disk int64) {
+	if f.quotaBytes == 0 {
+		return Unlimited, Unlimited
+	}
+	if f.opts.DiskFree == nil {
+		return f.quotaBytes - f.usedBytes, Unlimited
+	}
+	if now := time.Now(); now.Sub(f.readAt) >= diskReadingGap {
+		f.readAt = now
+		if free := f.opts.DiskFree(); free != f.diskFree || now.Sub(f.changedAt) >= diskReadingLife {
+			f.diskFree, f.takenSince, f.changedAt = free, 0, now
+		}
+	}
+	return f.quotaBytes - f.usedBytes, diskRoom(f.usedBytes, f.diskFree-f.takenSince)
+}
+
+func (f *fileSystem) overdraft(name string, sizeBytes uint64) int64 {
+	if f.opts.Overdraft == nil {
+		return 0
+	}
+	return min(f.opts.Overdraft(name, sizeBytes), Unlimited)
+}
+
+// roomIsComing reports whether a file was deleted just now and still counts. The kernel
+// forgets it in the background, but the program expects the room as soon as unlink returns.
+func (f *fileSystem) roomIsComing() bool {
+	return time.Since(f.deletedAt) < forgetPatience &&
+		slices.ContainsFunc(f.cachedFiles(), func(number uint64) bool { return f.nodes[number].links == 0 })
+}
+
+// checkRoom refuses growth beyond the limits, for a file that will have that name and size.
+func (f *fileSystem) checkRoom(name string, sizeBytes uint64, growthBytes int64) error {
+	if quota, disk := f.room(); growthBytes > max(0, min(quota, disk)+f.overdraft(name, sizeBytes)) {
+		return refusal(unix.ENOSPC)
+	}
+	return nil
+}
+
+// affordable returns how many of the blocks from first on may be written.
+func (f *fileSystem) affordable(n *node, first uint64, states []blockState, dirty bool) int {
+	var overdraft int64
+	var promised uint64 // the blocks before this one are never refused
+	switch {
+	case f.cachesWrites() && dirty:
+		return len(states) // steerWrites bounds them
+	case f.cachesWrites():
+		promised = blocksFor(n.size) // a checkpoint must be able to write any page that a table has
+		overdraft = f.overdraft(n.name, (first+uint64(len(states)))*blockBytes)
+	case dirty:
+		overdraft = mappedOverdraftBytes
+	}
+	quota, disk := f.room()
+	for i, state := range states {
+		if state == stored {
+			continue
+		}
+		if disk -= blockBytes; state == hole {
+			quota -= blockBytes
+		}
+		if first+uint64(i) >= promised && (disk < -overdraft || state == hole && quota < -overdraft) {
+			return i
+		}
+	}
+	return len(states)
+}
+
+// charge counts blocks that were in these states and have been written.
+func (f *fileSystem) charge(n *node, states []blockState) {
+	held := n.held.blocks
+	for _, state := range states {
+		if state != stored {
+			f.takenSince += blockBytes
+		}
+		if state == hole {
+			held++
+		}
+	}
+	f.setHeld(n, held)
+}
+
+func (f *fileSystem) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	quota, disk := f.room()
+	quota = min(quota, maxFileBytes-f.usedBytes)
+	blocks, free := uint64(f.usedBytes+quota)/blockBytes, uint64(max(quota, 0))/blockBytes
+	*out = fuse.StatfsOut{
+		Blocks: blocks, Bfree: free, Bavail: min(free, uint64(max(disk, 0))/blockBytes), Files: blocks, Ffree: free,
+		Bsize: blockBytes, Frsize: blockBytes, NameLen: maxNameBytes,
+	}
+	return fuse.OK
+}
