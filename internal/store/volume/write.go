@@ -15,7 +15,9 @@ const fallocateStepBlocks = fullBatchBytes / pendingBlockBytes
 // pages. The program was told long ago that those are written, so the mount keeps them or fails.
 func (f *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (written uint32, status fuse.Status) {
 	dirty := in.WriteFlags&fuse.WRITE_CACHE != 0
+	var sizeBytes uint64
 	status = f.change(in.NodeId, func(n *node) error {
+		sizeBytes = n.size
 		taken, err := f.write(n, in.Offset, data, dirty)
 		if written = uint32(taken); err != nil {
 			return err
@@ -34,6 +36,8 @@ func (f *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (wr
 	})
 	if dirty && !status.Ok() {
 		f.lose(fmt.Errorf("keep the changed pages of a file: %w", unix.Errno(status)))
+	} else if int(written) < len(data) {
+		f.dropRefused(in.NodeId, in.Offset+uint64(written), in.Offset+uint64(len(data)), sizeBytes)
 	}
 	return written, status
 }
