@@ -42,6 +42,7 @@ func (p Programs) Redis() Service {
 			"--user", "default", "on", "nopass", "~*", "&*", "+@all", "-save", "-bgsave", "-bgrewriteaof",
 			"--appenddirname", noAppendOnlyFolder,
 			"--maxmemory", "512mb", "--maxmemory-policy", "volatile-lru",
+			"--hz", "4", // its idle ticks cost more than its wake. A blocked command's timeout is late by up to one
 			"--loglevel", "warning",
 		},
 		Env:         envList(env),
