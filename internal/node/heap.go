@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -21,9 +22,11 @@ const (
 	// passed with less than quietBytes allocated. Without wakes, up to choresBytes still counts as
 	// quiet: checking a few thousand replicas makes garbage too, and nobody waits for that.
 	trimBytes   = 1 << 20
-	quietBytes  = 4 << 20
-	choresBytes = 48 << 20
-	quietTime   = 10 * time.Second
+	quietBytes  = 8 << 20
+	choresBytes = 96 << 20
+	// Giving the slack back and touching it again costs as much as a wake or two, so a pause between wakes must not do it.
+	quietTime  = 20 * time.Second
+	quietSteps = 5
 )
 
 // trimDue decides from the bytes allocated since the last trim and in the last quietTime.
@@ -45,10 +48,17 @@ func tendHeap(ctx context.Context, woke *atomic.Bool) {
 		metrics.Read(sample)
 		return sample[0].Value.Uint64()
 	}
-	for trimmed, last := allocated(), allocated(); wait.For(ctx, quietTime); last = allocated() {
-		if now := allocated(); trimDue(now-trimmed, now-last, woke.Swap(false)) {
+	trimmed := allocated()
+	marks := slices.Repeat([]uint64{trimmed}, quietSteps) // of the last quietTime, oldest first
+	for stepsSinceWake := quietSteps; wait.For(ctx, quietTime/quietSteps); stepsSinceWake++ {
+		if woke.Swap(false) {
+			stepsSinceWake = 0
+		}
+		now := allocated()
+		if trimDue(now-trimmed, now-marks[0], stepsSinceWake < quietSteps) {
 			debug.FreeOSMemory()
 			trimmed = now
 		}
+		marks = append(marks[1:], now)
 	}
 }
