@@ -117,6 +117,7 @@ func newFactory(opts Options) (*sandbox.Factory, error) {
 		HiddenDirs: hidden,
 		NoCgroups:  opts.NoCgroups,
 		PoolSize:   max(cmp.Or(opts.PoolSize, DefaultPoolSize), 0),
+		Pace:       opts.Pace,
 		Logger:     opts.Logger,
 	})
 }

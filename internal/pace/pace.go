@@ -100,13 +100,16 @@ func (s *Scheduler) Admit(ctx context.Context, class Class, stack string) (relea
 		}
 	}
 	if class == Background {
-		s.makeWay(ctx, stack)
+		s.MakeWay(ctx, stack)
 	}
 	return s.jobs[class].admit(ctx, stack)
 }
 
-// makeWay puts a save off while wakes want the processors, since it takes as much of them as a wake does.
-func (s *Scheduler) makeWay(ctx context.Context, stack string) {
+// MakeWay puts a save or a chore off while wakes want the processors, since it takes as much of them as a wake does.
+func (s *Scheduler) MakeWay(ctx context.Context, stack string) {
+	if s == nil {
+		return
+	}
 	const longest, recheck, short = 2 * time.Second, 50 * time.Millisecond, 0.5
 	ctx, cancel := context.WithTimeout(ctx, longest)
 	defer cancel()

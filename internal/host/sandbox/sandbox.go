@@ -8,6 +8,7 @@
 package sandbox
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -19,6 +20,7 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/engine/stub"
+	"tidewell/internal/pace"
 	"tidewell/internal/wait"
 )
 
@@ -35,7 +37,9 @@ type Options struct {
 	NoCgroups  bool
 	// PoolSize is how many boxes Fill keeps ready.
 	PoolSize int
-	Logger   *slog.Logger
+	// Pace makes the refill wait while wakes want the processors. It may be nil.
+	Pace   *pace.Scheduler
+	Logger *slog.Logger
 }
 
 // Factory makes boxes.
@@ -132,6 +136,7 @@ func (f *Factory) keepFull() {
 			return
 		}
 		for len(f.ready) < cap(f.ready) && !wait.Closed(f.closed) {
+			f.opts.Pace.MakeWay(context.Background(), "")
 			box, err := f.newBox(len(app.Parts))
 			if err != nil {
 				f.opts.Logger.Warn("cannot make a sandbox ahead of time", "error", err)
