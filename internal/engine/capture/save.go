@@ -114,6 +114,9 @@ func (s *saver) inspect(ctx context.Context, external fdstate.Claimer) (*pager.P
 	var plan *pager.Plan
 	err := s.onTracer(s.queryThreads)
 	if err == nil {
+		for i, p := range s.live {
+			spaces[i].Needed = p.exitWords()
+		}
 		plan, err = pager.Scan(ctx, s.pager, spaces)
 	}
 	if err = errors.Join(err, group.Wait()); err != nil {

@@ -57,3 +57,9 @@ func TestAPrivateFileMappingStaysOne(t *testing.T) {
 		})
 	}
 }
+
+// The kernel does not wait for the pager on behalf of a thread that is exiting.
+func TestRobustMutexesThatWereHeldThroughASleepOutliveTheirOwner(t *testing.T) {
+	t.Parallel()
+	requireOkWithAndWithoutASleep(t, compile(t, "robust"))
+}

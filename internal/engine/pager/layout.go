@@ -56,6 +56,7 @@ type spaceLayout struct {
 	Mappings  []mapping   `cbor:"1,keyasint"`
 	Wiped     []pageRange `cbor:"2,keyasint"`           // MADV_WIPEONFORK is set; only earlier versions need to know
 	FilePages []pageRange `cbor:"3,keyasint"`           // the file-backed working set
+	Needed    []uint64    `cbor:"7,keyasint,omitempty"` // the pages of Space.Needed
 	Patches   []pageRange `cbor:"6,keyasint,omitempty"` // the changed pages of Patched areas
 	Gaps      gapList     `cbor:"4,keyasint"`
 	Breadth   breadth     `cbor:"5,keyasint"`

@@ -214,8 +214,8 @@ func (p *Pager) WaitWorkingSet(ctx context.Context) error {
 		return errors.New("wait for the working set: Trap or Attach was not called")
 	}
 	for i, o := range p.originals {
-		if patches := p.layout.Spaces[i].Patches; len(patches) > 0 {
-			p.beforeRunning(func() error { return o.space.patch(patches) })
+		if l := &p.layout.Spaces[i]; len(l.Patches)+len(l.Needed) > 0 {
+			p.beforeRunning(func() error { return errors.Join(o.space.patch(l.Patches), o.space.loadNeeded(l.Needed)) })
 		}
 		p.tasks.Go(func() {
 			readAheadFiles(o.space.pid, p.layout.Spaces[i].FilePages)

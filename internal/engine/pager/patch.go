@@ -40,6 +40,9 @@ func (s *store) setPatchesAside(patches []pageRange) {
 
 // patch needs the process's files to be mapped.
 func (s *space) patch(patches []pageRange) error {
+	if len(patches) == 0 {
+		return nil
+	}
 	memory, err := os.OpenFile(proc.Path(s.pid, "mem"), os.O_WRONLY, 0)
 	if err != nil {
 		return err
@@ -72,4 +75,15 @@ func (s *space) writePatch(memory *os.File, r pageRange) error {
 	}
 	_, err := memory.WriteAt(content, int64(r.Start*pageSize))
 	return err
+}
+
+// loadNeeded loads the pages that the kernel may use without waiting for them.
+func (s *space) loadNeeded(pages []uint64) error {
+	for _, page := range pages {
+		at := s.resolve(page)
+		if err := s.pager.load(s.pager.ctx, pace.WorkingSet, s, at.object, onePage(at.page)); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -38,6 +38,7 @@ type Space struct {
 	PID      int    // as this process sees it
 	Areas    []Area // in address order
 	Surveyed Surveyed
+	Needed   []uint64 // addresses whose pages must be in before it runs
 }
 
 const (
@@ -99,6 +100,11 @@ func Scan(ctx context.Context, prev *Pager, spaces []Space) (*Plan, error) {
 			return nil, err
 		}
 		sp := &spacePlan{pid: s.PID, surveyed: s.Surveyed}
+		for _, address := range s.Needed {
+			sp.layout.Needed = append(sp.layout.Needed, address/pageSize)
+		}
+		slices.Sort(sp.layout.Needed)
+		sp.layout.Needed = slices.Compact(sp.layout.Needed)
 		if err := sp.scan(s.Areas, &unclaimed); err != nil {
 			return nil, fmt.Errorf("scan the memory of process %d: %w", s.PID, err)
 		}
