@@ -9,6 +9,8 @@ And nothing would tell us which pages a wake used.
 
 ## The calls that userfaultfd cannot follow
 
+Most of the holds on this page were later removed: see [following-memory.md](following-memory.md).
+
 The prototype left two holes: `MADV_WIPEONFORK` sends no event, and `MADV_REMOVE` sends the same one as `MADV_DONTNEED`. Reading the kernel's order of events gave a third:
 `mremap` reports its move and its unmap separately, so another thread's move into the freed range can arrive between them.
 
