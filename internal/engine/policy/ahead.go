@@ -1,0 +1,119 @@
+package policy
+
+import (
+	"time"
+
+	"tidewell/internal/engine/image"
+)
+
+const (
+	// handOverMicros is what it costs to stop a process and hand it a page that has been read.
+	handOverMicros = 76
+	// installMicros is what one more page in a process costs, with its part of the next save and of the exit.
+	installMicros = 7
+
+	// BurstPause without a fault ends a burst, and what its faults have shown.
+	BurstPause = 100 * time.Millisecond
+	// A burst is expected to go on for up to horizon times as long as it has: once for each routineFaults
+	// that it has taken, since a few dozen are only the fresh data of one known request.
+	horizon, routineFaults = 4, 32
+
+	// objectBytes is how far past a fault a program is expected to read on.
+	objectBytes = 1024
+
+	// mostRead is the largest range that is read and not installed, in pages. Such reads wait in the node's memory.
+	mostRead = 1 << 10
+)
+
+// ObjectPages returns on how many pages an object at that address may well lie.
+func ObjectPages(address uint64) int {
+	return 1 + int((address%image.PageSize+objectBytes)/image.PageSize)
+}
+
+// Prices are what the disk costs at present, in microseconds, and what memory allows.
+type Prices struct {
+	Read float64 // to wait for it once
+	Page float64 // to read one more page
+	Room int     // how many pages the process may be given at once
+}
+
+// Range is the blocks at the positions [Start, End) of an image's layers.
+type Range struct{ Start, End int }
+
+// Size returns the number of blocks.
+func (r Range) Size() int { return r.End - r.Start }
+
+// Around returns the aligned range of that size which holds the position.
+func Around(position, size int) Range {
+	return Range{position - position%size, position - position%size + size}
+}
+
+// Advice says what to bring besides a fault's page. Each range is empty, or holds that page.
+type Advice struct {
+	Read    Range // into the node's memory, so that a fault there needs no disk
+	Install Range // into the process
+	Rest    bool  // all that the process lacks, when that is in nobody's way
+}
+
+// Forecast follows the faults of one process. It has one rule, for aligned ranges of 4, 16, 64 and more pages:
+// bring a range when the faults that are still expected in it would cost more than its bytes.
+//
+//	4 faults, apart: nothing     |x...|....|.x..|....|....|..x.|....|x...|
+//	some together: their range   |....|....|x.xx|....|
+//	several such: the next size  |xx.x|....|x.xx|.x..|....|....|....|....|
+//	                             '-------------------'
+//
+// The zero value is ready. It is not safe for concurrent use.
+type Forecast struct {
+	last            time.Duration
+	faults          int // of this burst
+	reads, installs ledger
+	lost            float64 // by all faults
+	restAdvised     bool
+}
+
+// Fault notes a fault on a block that the working set did not foresee. The process has that many pages in its image.
+func (f *Forecast) Fault(at time.Duration, position, pages int, p Prices) (a Advice) {
+	if f.faults == 0 || at-f.last > BurstPause {
+		f.faults, f.reads, f.installs = 0, ledger{}, ledger{}
+	}
+	f.faults, f.last, f.lost = f.faults+1, at, f.lost+handOverMicros+p.Read
+	toCome := min(max(float64(f.faults)/routineFaults, 1), horizon)
+	var coming bool
+	if a.Install, coming = f.installs.charge(position, handOverMicros, toCome, installMicros+p.Page, p.Room); !coming {
+		a.Read, _ = f.reads.charge(position, p.Read, toCome, p.Page, mostRead)
+	}
+	if !f.restAdvised && pages <= p.Room && f.lost >= float64(pages)*installMicros {
+		a.Rest, f.restAdvised = true, true
+	}
+	return a
+}
+
+// ledger has an account for each range that has had a fault.
+type ledger map[Range]account
+
+// account is what the faults in a range have lost, if each of its quarters had been brought as soon as that paid.
+type account struct {
+	lost    float64
+	worst   float64 // of one quarter, which says nothing about the other three
+	brought bool
+}
+
+// charge books a fault's loss on all ranges that hold it. It returns the largest that has now become worth its
+// price, unless the position had been brought already.
+func (l ledger) charge(position int, loss, toCome, pagePrice float64, most int) (bring Range, brought bool) {
+	before, after := 0.0, loss // of the quarter
+	for size := 4; size <= most; size *= 4 {
+		r, price := Around(position, size), float64(size)*pagePrice
+		old := l[r]
+		now := account{old.lost + after - before, max(old.worst, after), old.brought}
+		if old.brought {
+			bring, brought = Range{}, true
+		} else if toCome*(now.lost-now.worst) >= price {
+			bring, brought = r, false
+			now.lost, now.brought = max(now.lost, price+loss), true // its faults may no longer show
+		}
+		l[r], before, after = now, min(old.lost, price+loss), min(now.lost, price+loss)
+	}
+	return bring, brought
+}
