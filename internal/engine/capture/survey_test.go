@@ -161,7 +161,7 @@ func TestFilesInMemoryCountTowardsTheLimit(t *testing.T) {
 	require.Greater(t, faultsOf(t, part, 1, answer), routePages)
 }
 
-func TestOnlyTheFirstWakeInstallsWhatIdleWorkTouched(t *testing.T) {
+func TestTheFirstWakeInstallsWhatIdleWorkTouchedAndLaterOnesDropIt(t *testing.T) {
 	t.Parallel()
 	part := bootProbe(t, "routes")
 	part.Usage.Forget()
@@ -171,14 +171,16 @@ func TestOnlyTheFirstWakeInstallsWhatIdleWorkTouched(t *testing.T) {
 	frozen.Thaw()
 	part.Cycle()
 	require.Less(t, faultsOf(t, part, 1, answer), routePages*3/2, "the private heap's pages are in")
-	part.Cycle()
-	require.Greater(t, faultsOf(t, part, 1, answer), routePages*3/4, "they are on trial")
+	first := part.Pager.Stats().WorkingSetBytes
+	for range 12 {
+		part.Cycle()
+	}
+	require.Less(t, part.Pager.Stats().WorkingSetBytes, first/2)
 }
 
 func TestAWorkerKeepsThePagesThatItsFellowUsed(t *testing.T) {
 	t.Parallel()
-	// So few pages could be an idle worker's, so all are guessed, until a wake shows that to be wrong.
-	for pages, guessed := range map[int]bool{routePages: true, 1500: false} {
+	for _, pages := range []int{routePages, 1500} {
 		part := bootProbe(t, "two_workers")
 		request := fmt.Sprint("1 ", pages)
 		part.Ask("0 1")
@@ -187,7 +189,7 @@ func TestAWorkerKeepsThePagesThatItsFellowUsed(t *testing.T) {
 		answer := part.Ask(request)
 		require.NoError(t, part.Survey(t.Context()))
 		part.Cycle()
-		require.Equal(t, guessed, part.Pager.Stats().WorkingSetBytes > 64<<20)
+		require.Less(t, part.Pager.Stats().WorkingSetBytes, int64(64<<20))
 		require.Equal(t, answer, part.Ask(request))
 		require.Equal(t, answer, part.Ask(request))
 		part.Cycle()

@@ -45,8 +45,8 @@ type Image struct {
 	hotPieces [][]BlockID // the blocks in hot
 	bytesRead atomic.Int64
 	shelf     *windowShelf
-	// windows are on the shelf, and guarded by its lock. Each is listed under the one or two rows that it overlaps.
-	windows map[position][]*window
+	// windows are on the shelf, and guarded by its lock. A row has one at most.
+	windows map[int]*window
 }
 
 // Open checks the manifest against ref, and that every file is there in full.

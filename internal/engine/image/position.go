@@ -1,9 +1,29 @@
 package image
 
-import "iter"
+import (
+	"fmt"
+	"iter"
+)
 
-// Positions yields where the blocks of an extent lie, as parts of it and the position of each. Positions number
-// the slots of all layers, so blocks that one read can bring have positions close together.
+// position is where a block lies. Positions number the slots of all layers, so blocks that one read can
+// bring have positions close together.
+type position int
+
+func (r run) position() position { return position(int(r.Layer)*layerSlots + int(r.Slot)) }
+
+func (p position) layer() int { return int(p) / layerSlots }
+
+func (p position) slot() int { return int(p) % layerSlots }
+
+func (img *Image) locate(id BlockID) (position, error) {
+	runs := img.placement.from(id)
+	if len(runs) == 0 || runs[0].ID > id {
+		return 0, fmt.Errorf("%w: block %x is in no layer", ErrUnusable, id)
+	}
+	return runs[0].position() + position(id-runs[0].ID), nil
+}
+
+// Positions yields where the blocks of an extent lie, as parts of it and the position of each.
 func (img *Image) Positions(e Extent) iter.Seq2[Extent, int] {
 	return func(yield func(Extent, int) bool) {
 		blocks := span{e.ID, e.ID + BlockID(e.Count)}
@@ -13,7 +33,7 @@ func (img *Image) Positions(e Extent) iter.Seq2[Extent, int] {
 			}
 			r = r.clip(blocks)
 			first := e.Page + uint64(r.ID-e.ID)
-			if !yield(e.Clip(first, first+uint64(r.Count)), int(r.Layer)*layerSlots+int(r.Slot)) {
+			if !yield(e.Clip(first, first+uint64(r.Count)), int(r.position())) {
 				return
 			}
 		}

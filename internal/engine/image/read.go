@@ -19,21 +19,10 @@ const (
 	fetchTimeout     = 3 * time.Second
 )
 
-// position is where a block lies.
-type position struct{ layer, slot uint16 }
-
 // wanted is a block to be read.
 type wanted struct {
 	position
 	index int // of its page in the result
-}
-
-func (img *Image) locate(id BlockID) (position, error) {
-	runs := img.placement.from(id)
-	if len(runs) == 0 || runs[0].ID > id {
-		return position{}, fmt.Errorf("%w: block %x is in no layer", ErrUnusable, id)
-	}
-	return position{runs[0].Layer, runs[0].Slot + uint16(id-runs[0].ID)}, nil
 }
 
 // Read returns the pages of up to MaxReadPages blocks. Blocks that lie close together
@@ -54,11 +43,11 @@ func (img *Image) Read(ctx context.Context, class pace.Class, ids []BlockID) (Pa
 		}
 		blocks = append(blocks, wanted{at, i})
 	}
-	slices.SortFunc(blocks, func(a, b wanted) int { return cmp.Or(cmp.Compare(a.layer, b.layer), cmp.Compare(a.slot, b.slot)) })
+	slices.SortFunc(blocks, func(a, b wanted) int { return cmp.Compare(a.position, b.position) })
 	for len(blocks) > 0 {
 		n := 1
-		for n < len(blocks) && blocks[n].layer == blocks[0].layer &&
-			blocks[n].slot-blocks[n-1].slot <= maxSkippedBlocks+1 && blocks[n].slot-blocks[0].slot < MaxReadPages {
+		for n < len(blocks) && blocks[n].layer() == blocks[0].layer() &&
+			blocks[n].position-blocks[n-1].position <= maxSkippedBlocks+1 && blocks[n].position-blocks[0].position < MaxReadPages {
 			n++
 		}
 		if err := img.readTogether(ctx, class, blocks[:n], ids, &pages); err != nil {
@@ -71,7 +60,7 @@ func (img *Image) Read(ctx context.Context, class pace.Class, ids []BlockID) (Pa
 }
 
 func (img *Image) readTogether(ctx context.Context, class pace.Class, blocks []wanted, ids []BlockID, into *Pages) error {
-	file, first, last := img.layers[blocks[0].layer], int(blocks[0].slot), int(blocks[len(blocks)-1].slot)
+	file, first, last := img.layers[blocks[0].layer()], blocks[0].slot(), blocks[len(blocks)-1].slot()
 	read, buf, err := img.readBytes(ctx, class, file, first*blockBytes, (last+1-first)*blockBytes)
 	if err != nil {
 		return err
@@ -79,9 +68,9 @@ func (img *Image) readTogether(ctx context.Context, class pace.Class, blocks []w
 	defer buf.release()
 	into.reserve(len(ids)) // only now, so that a read holds no memory while it queues
 	for _, b := range blocks {
-		id, block := ids[b.index], blockAt(read, int(b.slot)-first)
+		id, block := ids[b.index], blockAt(read, b.slot()-first)
 		if !intact(id, block) {
-			if block, err = img.heal(ctx, id, file, int(b.slot)); err != nil {
+			if block, err = img.heal(ctx, id, file, b.slot()); err != nil {
 				return err
 			}
 		}

@@ -3,7 +3,7 @@ package image
 import (
 	"container/list"
 	"context"
-	"slices"
+	"runtime"
 	"sync"
 	"time"
 
@@ -14,22 +14,22 @@ import (
 )
 
 const (
-	// WindowPages is how many blocks Shelve reads. A disk takes about twice as long for them as for one.
+	// WindowPages is the most that Shelve reads. A disk takes about half as long again for them as for one.
 	WindowPages = 64
 
-	// The shelf takes at most maxShelfBytes, and that share of the machine's memory.
-	maxShelfBytes, shelfShare = 256 << 20, 64
-	shelfLife                 = 10 * time.Second
+	// The shelf takes so much for each processor, up to maxShelfBytes and that share of the machine's memory.
+	shelfBytesPerCPU, maxShelfBytes, shelfShare = 24 << 20, 256 << 20, 32
+	// A window stays for shelfLife, but from shelfTurn on gives its memory to a new one: untouched memory is dear.
+	shelfLife, shelfTurn = 10 * time.Second, time.Second
 )
 
 // window is a stretch of a layer that was read on a guess. Its blocks are
-// checked and copied only when asked for, so a wrong guess costs no processor time.
+// checked and copied only when asked for, so a wrong guess costs little processor time.
 type window struct {
-	image  *Image
-	first  position
-	count  int
-	readAt time.Time
-	read   chan struct{} // closed once blocks is set
+	image      *Image
+	first, end position // within one row
+	readAt     time.Time
+	read       chan struct{} // closed once blocks is set
 
 	// Guarded by the shelf's lock:
 	blocks []byte // nil again once it is off the shelf
@@ -41,8 +41,8 @@ type window struct {
 type windowShelf struct {
 	slab slab
 
-	mu      sync.Mutex // guards the fields below, and Image.windows
-	windows list.List  // those that have been read, oldest first
+	mu      sync.RWMutex // guards the fields below, and Image.windows
+	windows list.List    // those that have been read, oldest first
 	sweep   *time.Timer
 }
 
@@ -51,31 +51,35 @@ var nodeShelf = windowShelf{slab: slab{bytes: shelfBytes(), bufferPages: WindowP
 func shelfBytes() int {
 	var machine unix.Sysinfo_t
 	_ = unix.Sysinfo(&machine) // it fails only for a bad pointer
-	return min(int(machine.Totalram)*int(machine.Unit)/shelfShare, maxShelfBytes)
+	return min(int(machine.Totalram)*int(machine.Unit)/shelfShare, runtime.NumCPU()*shelfBytesPerCPU, maxShelfBytes)
 }
 
-// Shelve reads a window into memory, in one request, for later calls of Read and Shelved. It begins
-// that many blocks before the given one. It is a hint: nothing happens if that fails,
-// the block is shelved, or the node is short of memory.
-func (img *Image) Shelve(ctx context.Context, class pace.Class, id BlockID, before int) {
-	at, err := img.locate(id)
-	if err != nil || img.opts.Pace.Shortfall() > 0 {
+// Shelve reads the blocks at the positions [start, end) into memory, in one request, for later calls of Read and
+// Shelved. They must lie in one row of WindowPages. It is a hint: nothing happens if that fails, or they are shelved.
+func (img *Image) Shelve(ctx context.Context, class pace.Class, start, end int) {
+	w := &window{image: img, first: position(start), read: make(chan struct{})}
+	layer := w.first.layer()
+	if layer >= len(img.layers) {
 		return
 	}
-	start := int(at.slot) - before
-	first, end := max(start, 0), min(start+WindowPages, int(img.placement.layers[at.layer].Slots))
-	offset, size := first*blockBytes, (end-first)*blockBytes
+	w.end = position(min(end, layer*layerSlots+int(img.placement.layers[layer].Slots)))
+	if w.first >= w.end || img.shelf.find(img, w.first).covers(w) {
+		return
+	}
+	offset, size := w.first.slot()*blockBytes, int(w.end-w.first)*blockBytes
 	done, err := img.awaitTurn(ctx, class, offset, size)
 	if err != nil {
 		return
 	}
 	defer done()
 	// Only now can it be found, so that a fault never waits in a slower class's queue.
-	w := &window{image: img, first: position{at.layer, uint16(first)}, count: end - first, read: make(chan struct{})}
-	if img.shelf.begin(w, at) {
-		img.shelf.finish(w, img.readInto(w.buffer, img.layers[at.layer], offset, size))
+	if img.shelf.begin(w) {
+		img.shelf.finish(w, img.readInto(w.buffer, img.layers[layer], offset, size))
 	}
 }
+
+// IsShelved reports whether the block at a position is on the shelf, or on its way there.
+func (img *Image) IsShelved(at int) bool { return img.shelf.find(img, position(at)) != nil }
 
 // Shelved copies a block's page from the shelf, if it is there and intact. It waits for a read that is under way.
 func (img *Image) Shelved(id BlockID, page []byte) bool { return img.fromShelf(id, page, true) }
@@ -94,61 +98,52 @@ func (img *Image) fromShelf(id BlockID, page []byte, patient bool) bool {
 
 func (w *window) copyOut(id BlockID, at position, page []byte) bool {
 	<-w.read
-	w.image.shelf.mu.Lock()
-	block := blockAt(w.blocks, int(at.slot-w.first.slot))
-	if block == nil {
-		w.image.shelf.mu.Unlock()
-		return false
-	}
-	copy(page, block[:PageSize])
-	sum := [8]byte(block[PageSize:])
-	w.image.shelf.mu.Unlock()
-	return checksum(id, page[:PageSize]) == sum
+	w.image.shelf.mu.RLock()
+	defer w.image.shelf.mu.RUnlock()
+	block := blockAt(w.blocks, int(at-w.first))
+	copy(page[:PageSize], block)
+	return intact(id, block)
 }
 
-func (p position) row() position { return position{p.layer, p.slot / WindowPages} }
-
-func (w *window) rows() []position {
-	return slices.Compact([]position{w.first.row(), position{w.first.layer, w.first.slot + uint16(w.count-1)}.row()})
+// covers takes nil for no window.
+func (w *window) covers(other *window) bool {
+	return w != nil && w.first <= other.first && other.end <= w.end
 }
+
+func (p position) row() int { return int(p) / WindowPages }
 
 func (s *windowShelf) find(img *Image, at position) *window {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return img.windowAt(at)
-}
-
-// windowAt needs the shelf's lock.
-func (img *Image) windowAt(at position) *window {
-	for _, w := range img.windows[at.row()] {
-		if at.slot >= w.first.slot && int(at.slot-w.first.slot) < w.count {
-			return w
-		}
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if w := img.windows[at.row()]; w != nil && w.first <= at && at < w.end {
+		return w
 	}
 	return nil
 }
 
-// begin gives w a buffer, the oldest window's if need be, unless another window has the block that it is for.
-func (s *windowShelf) begin(w *window, at position) bool {
+// begin gives w a buffer, and the place of its row's window. It refuses if that one is being read, or has all of w.
+func (s *windowShelf) begin(w *window) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	img := w.image
-	if img.windowAt(at) != nil {
+	if old := img.windows[w.first.row()]; old != nil && (old.place == nil || old.covers(w)) {
 		return false
+	} else if old != nil {
+		s.remove(old)
+	} else if oldest := s.oldest(); oldest != nil && time.Since(oldest.readAt) > shelfTurn {
+		s.remove(oldest)
 	}
 	if w.buffer = s.slab.borrow(); w.buffer == nil && s.windows.Len() > 0 {
-		s.remove(s.windows.Front().Value.(*window))
+		s.remove(s.oldest())
 		w.buffer = s.slab.borrow()
 	}
 	if w.buffer == nil {
 		return false
 	}
 	if img.windows == nil {
-		img.windows = map[position][]*window{}
+		img.windows = map[int]*window{}
 	}
-	for _, row := range w.rows() {
-		img.windows[row] = append(img.windows[row], w)
-	}
+	img.windows[w.first.row()] = w
 	return true
 }
 
@@ -162,15 +157,17 @@ func (s *windowShelf) finish(w *window, blocks []byte) {
 	}
 }
 
+// oldest needs s.mu. It returns nil if the shelf is empty.
+func (s *windowShelf) oldest() *window {
+	if s.windows.Len() == 0 {
+		return nil
+	}
+	return s.windows.Front().Value.(*window)
+}
+
 // remove needs s.mu.
 func (s *windowShelf) remove(w *window) {
-	for _, row := range w.rows() {
-		if rest := slices.DeleteFunc(w.image.windows[row], func(other *window) bool { return other == w }); len(rest) > 0 {
-			w.image.windows[row] = rest
-		} else {
-			delete(w.image.windows, row)
-		}
-	}
+	delete(w.image.windows, w.first.row())
 	s.windows.Remove(w.place)
 	w.blocks = nil
 	w.buffer.release()
@@ -179,8 +176,7 @@ func (s *windowShelf) remove(w *window) {
 func (s *windowShelf) removeOld() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for s.windows.Len() > 0 {
-		w := s.windows.Front().Value.(*window)
+	for w := s.oldest(); w != nil; w = s.oldest() {
 		if time.Since(w.readAt) < shelfLife {
 			s.sweep.Reset(shelfLife)
 			return
@@ -194,9 +190,7 @@ func (s *windowShelf) removeOld() {
 func (s *windowShelf) clear(img *Image) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for row := range img.windows {
-		for len(img.windows[row]) > 0 {
-			s.remove(img.windows[row][0])
-		}
+	for _, w := range img.windows {
+		s.remove(w)
 	}
 }

@@ -32,10 +32,10 @@ func TestShelvedBlocksNeedNoReadUntilTheyExpire(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		img, page := openOnOwnShelf(h, 4), make([]byte, PageSize)
 		defer img.Close()
-		img.Shelve(t.Context(), pace.Fault, blockOf(img, 70), 5)
+		img.Shelve(t.Context(), pace.Fault, WindowPages, 2*WindowPages)
 		before := img.BytesRead()
-		img.Shelve(t.Context(), pace.Fault, blockOf(img, 71), 0)
-		for number := uint64(65); number < 65+WindowPages; number++ {
+		img.Shelve(t.Context(), pace.Fault, WindowPages+4, WindowPages+8)
+		for number := uint64(65); number < 2*WindowPages; number++ {
 			require.NoError(t, img.readPage(t.Context(), pace.Fault, blockOf(img, number), page))
 			require.Equal(t, pageOf(h.seeds[number]), page)
 		}
@@ -56,7 +56,7 @@ func TestADamagedBlockDoesNotComeOffTheShelf(t *testing.T) {
 	require.NoError(t, os.WriteFile(layers[0], content, 0o600))
 	img, page := openOnOwnShelf(h, 1), make([]byte, PageSize)
 	defer img.Close()
-	img.Shelve(t.Context(), pace.Fault, blockOf(img, 2), 10)
+	img.Shelve(t.Context(), pace.Fault, 0, 16)
 	require.True(t, img.Shelved(blockOf(img, 2), page))
 	require.False(t, img.Shelved(blockOf(img, 3), page))
 	require.ErrorIs(t, img.readPage(t.Context(), pace.Fault, blockOf(img, 3), page), ErrUnusable)
@@ -72,7 +72,9 @@ func TestReadersGetTheRightPagesWhileTheyPushEachOtherOffTheShelf(t *testing.T) 
 			page := make([]byte, PageSize)
 			for number, seed := range h.seeds {
 				if rand.N(4) == 0 {
-					img.Shelve(t.Context(), pace.Fault, blockOf(img, number), rand.N(WindowPages))
+					at, _ := img.locate(blockOf(img, number))
+					size := 4 << (2 * rand.N(3))
+					img.Shelve(t.Context(), pace.Fault, int(at)/size*size, int(at)/size*size+size)
 				}
 				assert.NoError(t, img.readPage(t.Context(), pace.Fault, blockOf(img, number), page))
 				assert.Equal(t, pageOf(seed), page)
@@ -82,11 +84,4 @@ func TestReadersGetTheRightPagesWhileTheyPushEachOtherOffTheShelf(t *testing.T) 
 	readers.Wait()
 	img.Close()
 	require.Zero(t, img.shelf.windows.Len())
-}
-
-func TestNothingIsShelvedWhileMemoryIsShort(t *testing.T) {
-	img := newHeap(t, WindowPages).open(Options{Pace: pace.New(pace.Options{FreeMemory: func() (int64, int64) { return 1, 100 }})})
-	defer img.Close()
-	img.Shelve(t.Context(), pace.Fault, blockOf(img, 2), 0)
-	require.False(t, img.Shelved(blockOf(img, 2), make([]byte, PageSize)))
 }

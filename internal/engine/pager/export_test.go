@@ -1,16 +1,10 @@
 package pager
 
-import "time"
+import (
+	"time"
 
-// HeadsPending reports whether the first space still lacks any head.
-func (p *Pager) HeadsPending() bool {
-	for e := range p.stores[0].pending(allPages) {
-		if len(appendHeads(nil, between(e.Page, e.End()))) > 0 {
-			return true
-		}
-	}
-	return false
-}
+	"tidewell/internal/engine/policy"
+)
 
 // WatchForever, called before Resumed, makes the whole wake count as its first burst.
 func (p *Pager) WatchForever() {
@@ -21,9 +15,12 @@ func (p *Pager) WatchForever() {
 
 // TrialIsRead reports whether every page of the hot file's second half is installed or held back.
 func (p *Pager) TrialIsRead() bool {
+	if p.watch.held.Load() > mostWatched {
+		return true
+	}
 	for memory, h := range p.image.HotPages(true) {
 		st := p.stores[memory]
-		if _, pending := st.firstPending(onePage(h.Page)); pending && st.usage.appendHeld(nil, onePage(h.Page)) == nil {
+		if _, pending := st.firstPending(onePage(h.Page)); pending && st.usage.appendHeld(nil, h.Page) == nil {
 			return false
 		}
 	}
@@ -31,7 +28,10 @@ func (p *Pager) TrialIsRead() bool {
 }
 
 // EndBurst stands for a pause between two requests.
-func (p *Pager) EndBurst() { p.watch.bursts.Add(1) }
+func (p *Pager) EndBurst() {
+	p.watch.answered.Store(true)
+	time.Sleep(policy.BurstPause)
+}
 
 // StopHolding stands for the end of a wake's first seconds.
 func (p *Pager) StopHolding() { p.stopHolding() }
@@ -47,7 +47,7 @@ func (p *Pager) PendingPages() (pages int) {
 // HotPages counts the pages that a wake waits for, and those among them that go in unprotected.
 func (p *Pager) HotPages() (ahead, unprotected int) {
 	for _, h := range p.image.HotPages(false) {
-		if ahead++; recordOf(h).unprotected() {
+		if ahead++; policy.TreatmentOf(h) == policy.Unprotected {
 			unprotected++
 		}
 	}

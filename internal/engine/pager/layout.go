@@ -59,7 +59,7 @@ type spaceLayout struct {
 	Needed    []uint64    `cbor:"7,keyasint,omitempty"` // the pages of Space.Needed
 	Patches   []pageRange `cbor:"6,keyasint,omitempty"` // the changed pages of Patched areas
 	Gaps      gapList     `cbor:"4,keyasint"`
-	Breadth   breadth     `cbor:"5,keyasint"`
+	// Key 5 was in use.
 }
 
 func decodeLayout(b []byte, memories int) (layout, error) {

@@ -3,82 +3,13 @@ package pager
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"log/slog"
-	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
 	"tidewell/internal/engine/image"
 	"tidewell/internal/pace"
 )
-
-const (
-	loadReaders = 8
-	// So many waiting requests, after so many faults on the disk, will go through most of a store.
-	crowdRequests, crowdMisses = 64, 256
-)
-
-// What serving a fault costs, relative to one that needs no disk.
-const hitCost, missCost, aroundCost = 1, 4, 2
-
-// burstSoFar returns what the store's faults have cost in the current burst.
-func (p *Pager) burstSoFar(st *store) int64 {
-	if burst := p.watch.bursts.Load(); st.burst.Swap(burst) != burst {
-		st.burstCost.Store(0)
-	}
-	return st.burstCost.Load()
-}
-
-// countTowardsRest counts a fault that nothing had foreseen, and loads the store whole once its faults
-// have cost about as much as that would. If they came in one burst, as in a collection, it does so
-// at once. Otherwise it lets the wake's first requests, and a storm around them, go by.
-func (s *space) countTowardsRest(at place, cost int64) {
-	p, st := s.pager, at.store
-	enough := missCost * int64(max(st.Pages()/64, 512))
-	if st.Pages() > 256<<20/pageSize { // loading it takes the disk and the memory from other wakes
-		enough = missCost * 4096
-	}
-	reaches := func(sum *atomic.Int64) bool { now := sum.Add(cost); return now >= enough && now-cost < enough }
-	p.burstSoFar(st) // which starts the count afresh in a new burst
-	if inAll := reaches(&st.cost); reaches(&st.burstCost) {
-		p.collected.Store(true)
-		p.tasks.Go(func() { s.loadRest(at) })
-	} else if inAll {
-		p.tasks.Go(func() {
-			<-p.watch.holdOver
-			s.loadRest(at)
-		})
-	} else if st.cost.Load() >= crowdMisses*missCost && !st.loadsRest.Load() && p.holdsCrowdUp() {
-		p.tasks.Go(func() { s.loadRest(at) })
-	}
-}
-
-// holdsCrowdUp reports whether many requests wait for this stack, while no other needs the disk.
-func (p *Pager) holdsCrowdUp() bool {
-	return p.opts.Pace.Waiting(p.opts.Stack) >= crowdRequests && p.opts.Pace.Alone(p.opts.Stack)
-}
-
-// loadRest loads all of the store that s has faulted on, unless that has begun or memory is short.
-func (s *space) loadRest(at place) {
-	p := s.pager
-	if at.store.loadsRest.Swap(true) {
-		return
-	}
-	release, err := p.opts.Pace.Admit(p.ctx, pace.Load, p.opts.Stack)
-	if err != nil {
-		return
-	}
-	defer release()
-	if p.opts.Pace.Shortfall() > 0 {
-		return
-	}
-	// What cannot be read stays pending: the tree may never need it.
-	if err := p.loadFast(pace.Load, s, at.object, at.limit); errors.Is(err, image.ErrUnusable) {
-		slog.Warn("could not load the rest of an image", "stack", p.opts.Stack, "error", err)
-	}
-}
 
 // loadAll loads every pending page of every space.
 func (p *Pager) loadAll() error {
@@ -96,7 +27,7 @@ func (p *Pager) loadAll() error {
 // loadFast is load with several reads in flight.
 func (p *Pager) loadFast(class pace.Class, s *space, o *object, r pageRange) error {
 	group, ctx := errgroup.WithContext(p.ctx)
-	group.SetLimit(loadReaders)
+	group.SetLimit(readers)
 	st := s.storeOf(o)
 	for piece := range st.pieces(r, image.MaxReadPages) {
 		if _, ok := st.firstPending(piece); ok && ctx.Err() == nil {

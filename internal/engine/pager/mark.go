@@ -60,7 +60,7 @@ func (s *space) mark(pieces []pageRange) error {
 		return errGone
 	}
 	var group errgroup.Group
-	group.SetLimit(loadReaders)
+	group.SetLimit(readers)
 	var err error
 	for _, piece := range pieces {
 		if piece.count() >= markPages {

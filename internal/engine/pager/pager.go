@@ -63,7 +63,6 @@ type Pager struct {
 	stores          []*store // of the originals, then the objects
 	server          *server
 	recorder        *recorder // nil unless Options.TraceDir is set
-	untaught        bool      // no wake has shaped the working set yet
 	workingSetBytes int64
 
 	ctx         context.Context // ends with the first failure, or at Close
@@ -71,8 +70,7 @@ type Pager struct {
 	tasks       sync.WaitGroup
 	workingSet  sync.WaitGroup // the tasks that must end before the tree runs
 	watch       watch
-	aroundTurns chan struct{}
-	collected   atomic.Bool   // the tree has gone through its memory, as a collection does
+	readerTurns chan struct{}
 	mayRun      chan struct{} // closed by WaitWorkingSet
 	copies      copies
 	closeOnce   sync.Once
@@ -105,7 +103,7 @@ func Open(ctx context.Context, dir string, ref image.Ref, opts Options) (*Pager,
 	if err != nil {
 		return nil, err
 	}
-	p := &Pager{opts: opts, image: img, spaces: map[int32]*space{}, aroundTurns: make(chan struct{}, aroundReaders)}
+	p := &Pager{opts: opts, image: img, spaces: map[int32]*space{}, readerTurns: make(chan struct{}, readers)}
 	p.watch.epoch, p.watch.holdOver = time.Now(), make(chan struct{})
 	p.mayRun = make(chan struct{})
 	p.ctx, p.cancel = context.WithCancelCause(context.Background())
@@ -120,11 +118,10 @@ func (p *Pager) start() (err error) {
 	if p.layout, err = decodeLayout(p.image.Layout, len(p.image.Memories)); err != nil {
 		return fmt.Errorf("%w: %w", image.ErrUnusable, err)
 	}
-	for i, l := range p.layout.Spaces {
+	for i := range p.layout.Spaces {
 		p.originals = append(p.originals, &original{attached: make(chan struct{})})
 		p.stores = append(p.stores, newStore(&p.image.Memories[i]))
 		p.stores[i].setPatchesAside(p.layout.Spaces[i].Patches)
-		p.stores[i].usage.breadth = l.Breadth
 	}
 	for i, size := range p.layout.ObjectBytes {
 		o, err := newObject(&p.image.Memories[len(p.originals)+i], size)
@@ -133,9 +130,6 @@ func (p *Pager) start() (err error) {
 		}
 		p.objects, p.stores = append(p.objects, o), append(p.stores, o.store)
 	}
-	p.untaught = p.layout.Wakes == 0 || !slices.ContainsFunc(p.stores, func(st *store) bool {
-		return slices.ContainsFunc(st.Hot, func(h image.HotPage) bool { return !h.Later })
-	})
 	if p.opts.TraceDir != "" {
 		p.recorder = &recorder{began: time.Now()}
 	} else {
@@ -219,7 +213,7 @@ func (p *Pager) WaitWorkingSet(ctx context.Context) error {
 		}
 		p.tasks.Go(func() {
 			readAheadFiles(o.space.pid, p.layout.Spaces[i].FilePages)
-			if !p.untaught { // a booted process has far more mapped than a request needs
+			if p.layout.Wakes > 0 { // a booted process has far more mapped than a request needs
 				mapFiles(o.space.pid, p.layout.Spaces[i].FilePages)
 			}
 		})

@@ -103,13 +103,9 @@ func TestAWakeReadsWhatIsTouchedAndASleepWritesWhatChanged(t *testing.T) {
 }
 
 // cycleOffTheClock is Cycle for a wake whose lesson does not depend on how busy the machine is.
-func (s *subject) cycleOffTheClock() { s.cyclePaced(image.Options{}) }
-
-func (s *subject) cyclePaced(pacing image.Options) {
+func (s *subject) cycleOffTheClock() {
 	s.Sleep()
-	opts := s.RestoreOptions()
-	opts.Image = pacing
-	restored, err := s.Restore(stubtest.Start(s.t, stub.Options{}), opts)
+	restored, err := s.Restore(stubtest.Start(s.t, stub.Options{}), s.RestoreOptions())
 	require.NoError(s.t, err)
 	s.Pager.WatchForever()
 	require.Eventually(s.t, s.Pager.TrialIsRead, time.Minute, time.Millisecond)
@@ -240,17 +236,6 @@ func TestForksLeaveNoDescriptorsBehind(t *testing.T) {
 	held, err := os.ReadDir(fmt.Sprintf("/proc/%d/fd", s.Init.PID()))
 	require.NoError(t, err)
 	require.Less(t, len(held), 50)
-}
-
-func TestAWalkOverChunkHeadsIsLoadedAhead(t *testing.T) {
-	t.Parallel()
-	s := bootHeap(t)
-	s.Cycle()
-	s.do("heads", 0, 20)
-	require.Eventually(t, func() bool { return !s.Pager.HeadsPending() }, time.Minute, time.Millisecond)
-	before := s.Pager.Stats().Faults
-	s.do("heads", 0, heapPages/64)
-	require.Less(t, s.Pager.Stats().Faults, before+10)
 }
 
 func TestWhatForksShareIsStoredOnce(t *testing.T) {

@@ -53,7 +53,7 @@ func (s *space) followPointers(content []byte) {
 		if !ok {
 			continue
 		}
-		content = appendShelved(buffer[:0], e.Clip(e.Page, e.Page+1+crossesPage(address)), p.image.ShelvedAlready)
+		content = appendShelved(buffer[:0], e, p.image.ShelvedAlready)
 		if len(content) == 0 || s.install(nil, at.page, content) != nil { // then it faults
 			continue
 		}

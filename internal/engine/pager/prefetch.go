@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewell/internal/engine/image"
+	"tidewell/internal/engine/policy"
 	"tidewell/internal/pace"
 )
 
@@ -21,27 +22,8 @@ const (
 type hotPiece struct {
 	batch
 	index, count int
-	memories     []int       // of each range
-	treatments   []treatment // of each range
-}
-
-// treatment is what a wake does with a page of the hot file.
-type treatment uint8
-
-const (
-	heldBack treatment = iota
-	protected
-	unprotected
-)
-
-func treatmentOf(h image.HotPage) treatment {
-	switch r := recordOf(h); {
-	case r.unprotected():
-		return unprotected
-	case r.credit > 0:
-		return protected
-	}
-	return heldBack
+	memories     []int              // of each range
+	treatments   []policy.Treatment // of each range
 }
 
 // hotPieces lists one of the hot file's two halves, whose first piece has that index.
@@ -51,7 +33,7 @@ func (p *Pager) hotPieces(later bool, first int) (pieces []hotPiece) {
 			pieces = append(pieces, hotPiece{index: first + len(pieces)})
 		}
 		piece := &pieces[len(pieces)-1]
-		how := treatmentOf(h)
+		how := policy.TreatmentOf(h)
 		if n := len(piece.ranges) - 1; n >= 0 && piece.memories[n] == memory && piece.treatments[n] == how && piece.ranges[n].End == h.Page {
 			piece.ranges[n].End++
 		} else {
@@ -93,7 +75,7 @@ func (p *Pager) prefetch() {
 		reads.Wait()
 		p.tasks.Go(p.loadReserves)
 		class := pace.Likely
-		if len(later) > maxHotPages/image.MaxReadPages { // most are what only a broad process's collections need
+		if len(later) > largeSetPages/image.MaxReadPages { // it must not be in the way of other wakes
 			class = pace.Load
 		}
 		p.loadPieces(later, class, min(1+len(later)/piecesPerLateReader, hotReadsInFlight))
@@ -119,9 +101,9 @@ func (p *Pager) installPiece(piece hotPiece) error {
 	defer piece.Release()
 	return piece.each(func(i int, first uint64, content []byte) error {
 		switch memory := piece.memories[i]; piece.treatments[i] {
-		case protected:
+		case policy.Protected:
 			return p.installHot(copyProtected, memory, first, content)
-		case unprotected:
+		case policy.Unprotected:
 			return p.installHot(0, memory, first, content)
 		default:
 			p.holdBack(p.stores[memory].usage, first, content)
@@ -163,7 +145,7 @@ func (p *Pager) installHot(mode uint64, memory int, first uint64, content []byte
 func (p *Pager) prefetchZeros() error {
 	for i, st := range p.stores {
 		for _, h := range st.Hot {
-			if h.ID != 0 || h.Later {
+			if h.ID != 0 || h.Later || policy.TreatmentOf(h) == policy.Held {
 				continue
 			}
 			s, page, err := p.viewer(i, h.Page)

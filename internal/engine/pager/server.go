@@ -82,7 +82,7 @@ func (sv *server) addWorker(timeoutMillis int) {
 func (sv *server) work(timeoutMillis int) error {
 	p := sv.pager
 	var ready [1]unix.EpollEvent
-	scratch := make([]byte, maxReadAheadPages*pageSize)
+	scratch := make([]byte, 2*pageSize)
 	for servedAt := (time.Time{}); ; servedAt = time.Now() {
 		n, err := sv.wait(ready[:], servedAt, timeoutMillis)
 		if errors.Is(err, unix.EINTR) {

@@ -53,14 +53,10 @@ type store struct {
 	// unmarked are the settled pages that no fork can have a marker for.
 	unmarked bitmap
 	// doubted were pending when their unmap was reported. They are void unless their markers say otherwise.
-	doubted bitmap
-	common  bitmap       // another process has them too, or may; see copies
-	heads   atomic.Int64 // see countHead
-	usage   *usage       // shared with forks, whose faults predict those of the next fork
-
-	cost, burstCost atomic.Int64 // of the faults that nothing had foreseen: all, and those of one burst
-	burst           atomic.Int64 // which one
-	loadsRest       atomic.Bool
+	doubted  bitmap
+	common   bitmap // another process has them too, or may; see copies
+	usage    *usage // shared with forks, whose faults predict those of the next fork
+	forecast forecast
 }
 
 func newStore(m *image.Memory) *store {

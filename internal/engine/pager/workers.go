@@ -11,57 +11,21 @@ import (
 )
 
 // Large forks of one process are the workers of a server such as Puma or gunicorn. Any of them can take
-// the waking request, so a wake waits for one broad worker only. The others are reserves: each is
+// the waking request, so a wake waits for only one with a large working set. The others are reserves: each is
 // kept from running until its own working set is in, since it would take requests and fault through them.
 
 // headStart is how long the first worker runs alone. It may have a job to finish before it accepts the
 // request, and Ruby changes threads every 100 ms. A reserve that is seldom used is colder than the wait.
 const headStart = 150 * time.Millisecond
 
-// leastRequestPages is more than a large worker touches while it waits for a request.
-const leastRequestPages = 1024
+// largeSetPages take about as long to install as the rest of a wake does.
+const largeSetPages = 32 << 20 / pageSize
 
 // areForks reports whether two large memories descend from one exec. Their highest page is the top
 // of the stack, which each exec draws afresh.
 func areForks(a, b *image.Memory) bool {
 	top := func(m *image.Memory) uint64 { return m.Extents[len(m.Extents)-1].End() }
-	return len(a.Extents) > 0 && b.Pages() >= minBroadPages && top(a) == top(b)
-}
-
-// isWorker takes the memories of a tree's processes, parents first.
-func isWorker(processes []image.Memory, i int) bool {
-	return slices.ContainsFunc(processes[:i], func(earlier image.Memory) bool { return areForks(&earlier, &processes[i]) })
-}
-
-// hotPagesAllowed is the room in the ordinary working set. Each worker needs its own copy of a request's pages.
-func hotPagesAllowed(processes []image.Memory) int {
-	pages := maxHotPages
-	for i := range processes {
-		if isWorker(processes, i) {
-			pages += maxHotPages / 4
-		}
-	}
-	return min(pages, 2*maxHotPages)
-}
-
-// guessBreadth makes processes of a tree that has never slept broad: those that a survey found to be,
-// and workers, unless the surveys have listed their requests' pages.
-func (p *Plan) guessBreadth(sources []source, memories []image.Memory, spaces []spaceLayout) {
-	surveyedPages := 0
-	for i := range memories {
-		surveyedPages += len(memories[i].Hot)
-	}
-	for i := range spaces {
-		m := &memories[i]
-		listed := len(m.Hot) >= leastRequestPages && surveyedPages <= hotPagesAllowed(memories[:len(spaces)])
-		seenBroad := p.spaces[i].surveyed.Broad && m.Pages() >= minBroadPages
-		if (isWorker(memories, i) && !listed || seenBroad) && m.Pages() <= maxGuessPages && sources[i].packsWell(m) {
-			for j, h := range m.Hot { // they are more than guesses, and must outlast a wrong one
-				m.Hot[j] = recordOf(h).proven().hotPage(h.Page, m)
-			}
-			m.Hot, spaces[i].Breadth = withGuesses(m, func(uint64) bool { return true }), breadth{Broad: true}
-		}
-	}
+	return len(a.Extents) > 0 && b.Pages() >= largeSetPages && top(a) == top(b)
 }
 
 // reserve is a worker that the wake does not wait for.
@@ -70,8 +34,18 @@ type reserve struct {
 	ready  chan struct{} // closed once the pieces are installed, or have failed
 }
 
+func hasLargeSet(m image.Memory) bool {
+	awaited := 0
+	for _, h := range m.Hot {
+		if !h.Later {
+			awaited++
+		}
+	}
+	return awaited >= largeSetPages
+}
+
 func (p *Pager) findReserves() {
-	first := slices.IndexFunc(p.layout.Spaces, func(l spaceLayout) bool { return l.Breadth.Broad })
+	first := slices.IndexFunc(p.image.Memories[:len(p.originals)], hasLargeSet)
 	if first < 0 || p.opts.Eager {
 		return
 	}

@@ -1,0 +1,83 @@
+package pager_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/engine/capture"
+	"tidewell/internal/engine/image"
+	"tidewell/internal/pace"
+)
+
+func (s *subject) allFaults() int {
+	stats := s.Pager.Stats()
+	return int(stats.Faults + stats.HeldFaults)
+}
+
+func TestANewRouteIsReadInRangesAndLeavesTheRestAlone(t *testing.T) {
+	t.Parallel()
+	const linked, touched = 1024, 520 // 300 draws find about 260 pairs of pages
+	s := bootHeap(t)
+	s.do("link", 0, linked)
+	s.cycleOffTheClock()
+	s.do("chase", 1, linked)
+	require.Less(t, s.Pager.Stats().Faults, int64(touched/3))
+	require.Greater(t, s.Pager.PendingPages(), heapPages/2)
+
+	for range 8 {
+		s.cycleOffTheClock()
+		s.do("chase", 1, linked)
+	}
+	require.Less(t, s.allFaults(), touched/5)
+	ahead, _ := s.Pager.HotPages()
+	require.Less(t, ahead, touched*3/2, "what came along on a guess is not kept")
+	s.do("scan", 0, heapPages)
+}
+
+func TestGoingThroughTheHeapTakesFewReads(t *testing.T) {
+	t.Parallel()
+	for _, verb := range []string{"scan", "read"} { // in order, and at random
+		s := bootHeap(t)
+		s.cycleOffTheClock()
+		s.do(verb, 0, heapPages)
+		require.Less(t, s.Pager.Stats().BytesRead, int64(2*heapMegabytes*megabyte), verb)
+		require.Eventually(t, func() bool { return s.Pager.PendingPages() < heapPages/8 }, time.Minute, time.Millisecond, verb)
+		require.Less(t, s.Pager.Stats().Faults, int64(heapPages/8), verb)
+	}
+}
+
+func TestAWalkOverChunkHeadsReadsLittleElse(t *testing.T) {
+	t.Parallel()
+	s := bootHeap(t)
+	s.cycleOffTheClock()
+	s.do("heads", 0, heapPages/64)
+	require.Greater(t, s.Pager.PendingPages(), heapPages*7/8)
+}
+
+func TestFaultsSpreadOverRequestsLoadTheRestOnlyLater(t *testing.T) {
+	t.Parallel()
+	s := bootHeap(t)
+	s.cycleOffTheClock()
+	for request := range 12 {
+		s.do("read", request, 60)
+		s.Pager.EndBurst()
+	}
+	require.Greater(t, s.Pager.PendingPages(), heapPages/2)
+	s.Pager.StopHolding()
+	require.Eventually(t, func() bool { return s.Pager.PendingPages() == 0 }, time.Minute, time.Millisecond)
+	s.do("scan", 0, heapPages)
+}
+
+func TestNothingIsReadAheadWhileMemoryIsShort(t *testing.T) {
+	t.Parallel()
+	const touched = 2000
+	s := bootHeap(t)
+	s.Sleep()
+	require.NoError(t, wakeWith(t, s.Part, func(o *capture.RestoreOptions) {
+		o.Image.Pace = pace.New(pace.Options{FreeMemory: func() (free, total int64) { return 5, 100 }})
+	}))
+	s.do("read", 1, touched)
+	require.Less(t, s.Pager.Stats().BytesRead, int64(2*touched*image.PageSize))
+}
