@@ -60,9 +60,6 @@ type disk struct {
 	hurried        map[string]int     // callers of Hurry, by stack
 	held           []*caller          // at the door, in the order of their turns
 	rechecking     bool
-	longHoldAt     time.Time
-	usualFaultRead time.Duration // from its arrival to its end
-	faultReadAt    time.Time
 	backgroundAt   time.Time // when the background has its next turn, if others are active
 	timer          *time.Timer
 	timerAt        time.Time // zero unless it is set
@@ -220,8 +217,6 @@ func (d *disk) finish(r *request) {
 	}
 	l.running, l.inFlightCost = slices.DeleteFunc(l.running, func(other *request) bool { return other == r }), l.inFlightCost-r.cost()
 	if r.class == Fault {
-		d.usualFaultRead += (min(ownTime(now.Sub(r.arrived), d.processors.pressure()), longestFaultRead) - d.usualFaultRead) / faultsAveraged
-		d.faultReadAt = now
 		d.speed.noteFault(now.Sub(r.arrived))
 	} else if r.class >= Load {
 		d.backgroundBusy--

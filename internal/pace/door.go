@@ -125,9 +125,6 @@ func (d *disk) openDoor(now time.Time) {
 	full, longestHold := d.isFull(now), max(answerWithin-d.timeFor(heavyCost, now), leastHold)
 	d.held = slices.DeleteFunc(d.held, func(c *caller) bool {
 		waited := now.Sub(c.arrived)
-		if waited > congestedFor && longestHold < 2*leastHold {
-			d.longHoldAt = now
-		}
 		switch {
 		case d.hasRoom(c, now, func() bool { return full }):
 			c.enter(now)

@@ -145,7 +145,6 @@ func TestAnAppInMemoryPassesAShutDoor(t *testing.T) {
 			tr.send(strconv.Itoa(i), 1000)
 		}
 		time.Sleep(time.Second)
-		require.True(t, tr.scheduler.Congested())
 		require.Greater(t, tr.scheduler.WakeDelay(), nodeBacklog)
 
 		began := time.Now()

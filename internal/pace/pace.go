@@ -31,7 +31,7 @@ const (
 	WorkingSet              // a restore
 	Likely                  // pages that will probably be wanted soon, which nobody waits for; for IO only
 	ColdStart               // a boot
-	Load                    // the rest of a process that keeps faulting
+	Load                    // the rest of a process that keeps faulting; for IO only
 	Background              // saves, standby copies, repair, compaction
 )
 
@@ -71,7 +71,6 @@ func New(opts Options) *Scheduler {
 		jobs: map[Class]*jobQueue{
 			WorkingSet: newJobQueue(max(2, opts.CPUs), 20*time.Millisecond, time.Second),
 			ColdStart:  newJobQueue(max(2, opts.CPUs), time.Second, 3*time.Second),
-			Load:       newJobQueue(2, 500*time.Millisecond, 2*time.Second),
 			Background: newJobQueue(max(2, opts.CPUs/4), 100*time.Millisecond, 5*time.Second),
 		},
 		disk: &disk{

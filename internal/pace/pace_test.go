@@ -241,7 +241,7 @@ func TestAWakeGetsThroughFaultsThatSwampTheDisk(t *testing.T) {
 			})
 		}
 		time.Sleep(time.Second)
-		require.True(t, d.scheduler.Congested())
+		require.Greater(t, d.scheduler.Prices().Fault, queueTarget)
 
 		began := time.Now()
 		require.NoError(t, d.scheduler.AdmitWake(ctx, "waking"))
@@ -251,12 +251,10 @@ func TestAWakeGetsThroughFaultsThatSwampTheDisk(t *testing.T) {
 		}
 		require.Less(t, time.Since(began), 500*time.Millisecond, "taking turns with the rest would take 1.7 s")
 		awake.Wait()
-		time.Sleep(congestedFor)
-		require.False(t, d.scheduler.Congested())
 	})
 }
 
-func TestOneStallOfAFastDiskIsNoCongestion(t *testing.T) {
+func TestOneStallOfAFastDiskIsNotItsPrice(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := &fakeDisk{scheduler: newTwoSlots(), bytesPerSecond: 1000 * megabyte}
 		d.freeAt = time.Now().Add(50 * time.Millisecond)
@@ -265,6 +263,6 @@ func TestOneStallOfAFastDiskIsNoCongestion(t *testing.T) {
 			stacks.Go(func() { d.do(t.Context(), Fault, strconv.Itoa(i), 4096) })
 		}
 		stacks.Wait()
-		require.False(t, d.scheduler.Congested())
+		require.Less(t, d.scheduler.Prices().Fault, queueTarget)
 	})
 }
