@@ -135,6 +135,48 @@ be lost, its logs are not gated, and every read would wait for other requests' d
 In a bulk load the backend is busy 84% of the time, half of it copying into new pages of the page cache, while three replicas on the
 same machine do the same. That was left alone.
 
+## A full volume
+
+With the writeback cache, a write past the quota returned success and its page was refused later. The first design passed that error to the next `fsync`, as NFS
+does. That is not enough: the page reads back as zeros once it is evicted, and a second `fsync` succeeds. PostgreSQL lost acknowledged rows, a query that spilled
+counted 237,485 of 3,000,000, and SQLite was damaged. The rule now is that a write is refused before it returns or never. A dirty page that cannot be kept ends the stack.
+
+`BenchmarkPostgres` on a busy guest with 32 vCPUs, in alternating runs:
+
+| | Load | TPC-B, 1 client | 8 clients | Reads, 8 clients |
+|---|---|---|---|---|
+| Cache, as released (six runs) | 1.7 to 4.9 s | 358 to 836/s | 2,327 to 4,078/s | 36,800 to 63,800/s |
+| No cache (two) | 11.3 to 14.1 s | 518 to 776/s | 4,117 to 4,160/s | 11,300 to 12,500/s |
+| Cache until 32 MiB are left (three) | 2.0 to 2.7 s | 481 to 839/s | 2,866 to 4,818/s | 50,700 to 62,900/s |
+
+The reads write hint bits. So the database needs the cache, and a way out of it while files are open. The cache is negotiated once for a mount, `FOPEN_DIRECT_IO`
+only reaches later opens, and an error from `getattr` would fail reads and seeks too. What works: with `HANDLE_KILLPRIV_V2` the kernel writes through to a set-user-ID
+file. The mount shows that bit near the limit, and caps its dirty pages at the same 32 MiB. The default cap is a five-hundredth of the machine's memory.
+
+An app would see that bit, and copy it. Hiding it from `stat` alone is a race. So `/data` has no writeback cache at all. Bulk writes are as fast (566 to 998 MB/s before,
+592 to 809 now), but a 100-byte append takes 36 to 84 µs. Each would also have logged its whole block, so partly written blocks now change in place until their batch closes: 101.5 bytes logged an append.
+
+The twin test, with a `tmpfs` that has no quota and skips what the volume refused, found what reading the 6.12 source had not. On 7.3 a failed write leaves its bytes in the page cache, marked
+valid, and a read of the hole returned them. The mount now drops those pages before it answers. The first try deadlocked, because the kernel keeps a partly written page locked
+until the answer, unless it was valid before. The mount cannot tell which, so for that one page it waits 50 ms at most.
+
+Holes had counted so that PostgreSQL's zero-filled pages were paid for. Now a written block of zeros is a pointer with no slot but a checksum, which counts, and batches are unchanged.
+Counting the blocks of an old file would mean reading its whole tree in a wake, so old files stay charged by length.
+
+PostgreSQL panics if it cannot write its WAL or finish a recovery, so one limit for all files is what kept a full database from starting. Files are told apart by name. A fixed reserve for
+recovery was dropped on paper: replaying a table that was filled and dropped needs its whole size. A boot therefore has no limit, and the server ends when it loses a process, so that every recovery is a boot.
+
+## A full disk
+
+A floor of free space that stops everyone punishes the neighbours for one tenant. The rule is the one that switches use for shared buffers: a volume may not hold more than is left free. On 900 MB
+disks the filler stopped at 355 MB, with 352 MB free. Followers report their space every 3 s, in which a tenant can write a gigabyte, so the mount subtracts what it has written since the figure last changed.
+The first version also obeyed a disk that something else had filled to the last byte. The stack was then refused for ever, where before it had moved away at its first failed write.
+
+## Syncs that FUSE does not pass on
+
+`sync`, `syncfs` and `sync_file_range` returned at once. The kernel sends `FUSE_SYNCFS` only for virtiofs and block mounts, and go-fuse has no handler for it. Failing them is no answer, since `sync` has no result.
+A seccomp filter holds them until the volume is flushed. A process can have one listener, so in a restored tree the pager's serves them too.
+
 ## Traps
 
 - A process killed while it waits on its own mount stays in state D, and keeps `/dev/fuse` open, so nothing ever aborts the
@@ -143,6 +185,5 @@ same machine do the same. That was left alone.
 - Go's `os.Open` adds the file to epoll without giving up its processor, and on FUSE that sends a request. If a collection starts just
   then, the node waits for itself. Code in the node opens volume files with `unix.Open`.
 - go-fuse opens `/dev/fuse` without `O_CLOEXEC` when it mounts, so the volume mounts by itself.
-- With the writeback cache, a write beyond the quota fails long after its call returned. The kernel tells the next `fsync`, but a
-  sleep reopens every file, which would lose the error while PostgreSQL believed the page was written. So the mount remembers it, and
-  refuses the flush that a seal needs.
+- A process that unmaps dirty pages of its own mount waits for the server while it holds its address space's lock, and the server's next page fault waits for that.
+  The tests map files in a child.

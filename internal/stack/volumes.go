@@ -129,12 +129,18 @@ func (s *session) flushVolume(ctx context.Context, part app.Part) error {
 	return err
 }
 
-// diskFree returns the least room that a disk with one of the stack's replicas is known to have.
+// exhaustedDiskBytes is less than any volume leaves free. Such a disk has failed, and the stack goes on without it.
+const exhaustedDiskBytes = 32 << 20
+
+// diskFree returns the least room that a working disk with one of the stack's replicas is known to have.
 func (m *Manager) diskFree(id app.ID) int64 {
 	least := int64(volume.Unlimited)
+	if m.DiskFree == nil {
+		return least
+	}
 	for _, node := range m.Replicas(id) {
-		if m.DiskFree != nil {
-			least = min(least, cmp.Or(m.DiskFree(node), least))
+		if free := m.DiskFree(node); free >= exhaustedDiskBytes {
+			least = min(least, free)
 		}
 	}
 	return least

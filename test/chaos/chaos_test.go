@@ -91,7 +91,7 @@ func (r run) hasSeen(faults int) bool {
 			answered[c.Op]++
 		}
 	}
-	return len(record.Faults) >= faults && min(answered[witness.Write], answered[witness.CacheRead]) > 4*leastCases
+	return len(record.Faults) >= faults && answered[witness.Fill] > 0 && min(answered[witness.Write], answered[witness.CacheRead]) > 4*leastCases
 }
 
 // untilSeen ends the load by what has happened, not by the clock: on a busy machine one fault can take half a minute.
@@ -129,7 +129,7 @@ func TestPromisesHoldUnderFaultsOfDisks(t *testing.T) {
 // requirePromises injects each kind of fault at least once.
 func requirePromises(t *testing.T, flags, kinds string) {
 	t.Helper()
-	r := newRun(t, harness.Binary(t, false), "--seed 1 --stacks 3 --resting 1 --rate 60 --hold 3s --calm 2s --duration 1h --faults "+kinds+" "+flags)
+	r := newRun(t, harness.Binary(t, false), "--seed 1 --stacks 3 --resting 1 --rate 60 --hold 3s --calm 2s --fill-every 5s --duration 1h --faults "+kinds+" "+flags)
 	output, err := r.untilSeen(t, len(strings.Split(kinds, ",")))
 	t.Log(output)
 	require.NotContains(t, output, "the run failed", "a node crashed, or a stack stayed away")
@@ -155,7 +155,7 @@ func TestRemovedGuardsAreReported(t *testing.T) {
 	} {
 		t.Run(test.guard, func(t *testing.T) {
 			t.Parallel()
-			r := newRun(t, harness.Binary(t, true), "--disk-gib 0 --seed 1 --nodes 3 --stacks 3 --resting 0 --rate 100 --duration 1h --hold 5s --calm 6s --faults "+test.faults)
+			r := newRun(t, harness.Binary(t, true), "--disk-gib 0 --seed 1 --nodes 3 --stacks 3 --resting 0 --rate 100 --fill-every 0 --duration 1h --hold 5s --calm 6s --faults "+test.faults)
 			r.Env, r.Stderr = append(os.Environ(), "TIDEWELL_SABOTAGE="+test.guard), t.Output()
 			require.NoError(t, r.Start())
 			defer func() {

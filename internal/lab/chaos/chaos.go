@@ -40,6 +40,7 @@ type Options struct {
 	App       string        `type:"existingfile" help:"The test app, built from internal/lab/chaos/witness/server. Default: build it."`
 	AuditWait time.Duration `default:"2m" help:"How long a stack may take to answer once all is healed."`
 	Outbound  string        `placeholder:"ADDR" help:"An address of this machine for the apps to connect to, which the nodes must allow. A local run supplies one."`
+	FillEvery time.Duration `default:"20s" help:"How often the last of the stacks fills both its volumes to their quota. 0: never."`
 	NoDrains  bool          `help:"Drain no nodes. With fewer than four, none is drained anyway."`
 }
 
@@ -149,6 +150,9 @@ func prepare(ctx context.Context, cluster Cluster, opts Options, record *history
 			change.Schedules = &[]app.Schedule{{Cron: "* * * * *", Path: witness.SchedulePath}}
 			header.Scheduled = append(header.Scheduled, s.name)
 		}
+		if rank == opts.Stacks-1 && opts.FillEvery > 0 {
+			change.DiskBytes = new(int64(filledDiskBytes))
+		}
 		deploys.Go(func() error {
 			if _, err := d.nodes[0].api.Status(ctx, s.name); err == nil {
 				return fmt.Errorf("%s exists already: give another --seed", s.name)
@@ -206,6 +210,9 @@ func (d *driver) drive(ctx context.Context) {
 	}
 	start(func(random *rand.Rand) { d.orderSleeps(ctx, random) })
 	start(func(random *rand.Rand) { d.orderDeploys(ctx, random) })
+	if d.opts.FillEvery > 0 {
+		start(func(random *rand.Rand) { d.fillVolumes(ctx, random, d.busy[len(d.busy)-1]) })
+	}
 	if d.drains() {
 		start(func(random *rand.Rand) { d.orderDrains(ctx, random) })
 	}

@@ -23,7 +23,8 @@ const (
 	// slowestRate keeps a stack in demand, so that an outage's length can be told.
 	slowestRate = 8
 	// writesPerKey bounds the history that is searched for one linearization.
-	writesPerKey = 2000
+	writesPerKey    = 2000
+	filledDiskBytes = 128 << 20
 )
 
 var mix = []witness.Op{
@@ -68,6 +69,13 @@ func (d *driver) visit(ctx context.Context, random *rand.Rand, s *stack, leastRe
 			return
 		}
 	}
+}
+
+func (d *driver) fillVolumes(ctx context.Context, random *rand.Rand, s *stack) {
+	repeat(ctx, random, d.opts.FillEvery, func(context.Context) {
+		via := Pick(random, d.nodes)
+		d.send(via, d.newCall(s, via, witness.Fill))
+	})
 }
 
 func (d *driver) newCall(s *stack, via *entrance, op witness.Op) *history.Call {

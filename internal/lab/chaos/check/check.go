@@ -27,6 +27,7 @@ const (
 	Releases     = "releases"
 	Drains       = "drains"
 	Moves        = "moves"
+	FullVolumes  = "full-volumes"
 	ScheduleOnce = "schedule-once"
 
 	RefusalTime  = "refusal-time"
@@ -59,6 +60,7 @@ var promises = []struct {
 	{Releases, false, checkReleases},
 	{Drains, false, checkDrains},
 	{Moves, false, checkMoves},
+	{FullVolumes, false, checkFullVolumes},
 	{ScheduleOnce, false, checkScheduleOnce},
 	{RefusalTime, true, checkRefusalTime},
 	{Takeover, true, checkTakeover},

@@ -126,11 +126,12 @@ func TestEachViolationIsReportedUnderItsPromise(t *testing.T) {
 		play func(*script)
 		want []string
 	}{
-		"a sound run":   {func(*script) {}, nil},
-		"a lost row":    {func(s *script) { s.audit().Rows = s.audit().Rows[:1] }, broken(check.Durable)},
-		"a lost append": {func(s *script) { s.audit().Appended = nil }, broken(check.Durable)},
-		"a damaged row": {func(s *script) { s.audit().Rows[0].Damaged = true }, broken(check.Durable)},
-		"no audit":      {func(s *script) { s.Audits = nil }, broken(check.Durable)},
+		"a sound run":                        {func(*script) {}, nil},
+		"a lost row":                         {func(s *script) { s.audit().Rows = s.audit().Rows[:1] }, broken(check.Durable)},
+		"a lost append":                      {func(s *script) { s.audit().Appended = nil }, broken(check.Durable)},
+		"a damaged row":                      {func(s *script) { s.audit().Rows[0].Damaged = true }, broken(check.Durable)},
+		"no audit":                           {func(s *script) { s.Audits = nil }, broken(check.Durable)},
+		"a write that a full volume dropped": {func(s *script) { s.call(witness.Fill).Reply.Dropped = "a row" }, broken(check.FullVolumes)},
 		"a stale read": {func(s *script) {
 			c := s.call(witness.Read)
 			c.Reply.Count, c.Reply.Last = 1, 1

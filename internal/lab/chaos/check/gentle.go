@@ -11,7 +11,7 @@ import (
 // metOnly returns the calls through working proxies that faults of one kind touch, and no others.
 func (r *run) metOnly(kind history.Kind) []*history.Call {
 	return slices.DeleteFunc(slices.Clone(r.Calls), func(c *history.Call) bool {
-		return !r.disturbed(c.Span) || r.disturbed(c.Span, kind) || r.entranceFailed(c)
+		return !r.disturbed(c.Span) || r.disturbed(c.Span, kind) || r.entranceFailed(c) || r.metFullVolume(c)
 	})
 }
 

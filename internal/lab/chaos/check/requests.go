@@ -145,7 +145,7 @@ func checkUndisturbed(r *run, v *Verdict) {
 		}
 		v.Cases++
 		switch {
-		case c.Acknowledged():
+		case c.Acknowledged() || r.metFullVolume(c):
 		case (refused(c) || c.Channel != history.Response) && r.ordered(history.Drain, "", c.Span):
 			drained++
 		default:

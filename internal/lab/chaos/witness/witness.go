@@ -15,13 +15,14 @@ import (
 // Op is what a request does.
 type Op string
 
-// The operations. Only the app can do Append.
+// The operations. Only the app can do Append and Fill.
 const (
 	Write      Op = "write"
 	Read       Op = "read"
 	CacheWrite Op = "cache-write"
 	CacheRead  Op = "cache-read"
 	Append     Op = "append" // to a file in /data, with fsync
+	Fill       Op = "fill"   // both volumes until they refuse, for a moment
 )
 
 // UsesDB reports whether the operation needs PostgreSQL.
@@ -56,6 +57,8 @@ type Reply struct {
 	Error string `json:"error,omitempty"`
 	// Damage describes memory that did not hold what was put there.
 	Damage string `json:"damage,omitempty"`
+	// Dropped describes what a full volume had accepted and did not give back.
+	Dropped string `json:"dropped,omitempty"`
 }
 
 // Arrival is a request as the app saw it.
@@ -105,6 +108,9 @@ const (
 
 	ReleaseVariable = "WITNESS_RELEASE"
 )
+
+// NoSpace is in the text of a full volume's error, from the app or from PostgreSQL.
+const NoSpace = "space left on device"
 
 // Program is the name of the app's executable.
 const Program = "witness"

@@ -123,6 +123,8 @@ func (s *server) do(ctx context.Context, request witness.Request) (witness.Reply
 	switch {
 	case request.Op.UsesDB():
 		return witness.AskDB(ctx, s.db, request)
+	case request.Op == witness.Fill:
+		return fill(ctx)
 	case request.Op.UsesCache():
 		return witness.AskCache(ctx, s.cache, request)
 	}

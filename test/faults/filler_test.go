@@ -1,0 +1,31 @@
+package faults
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/store/statefile"
+)
+
+// The small disk is a follower's, of which the filler's home hears only every few seconds.
+func TestOneTenantCannotFillADisk(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	home, small := c.Nodes[0], c.Nodes[1]
+	changeDisk(t, c, small, "-t", "tmpfs", "-o", "size=700m", "tmpfs")
+	neighbour := deployTenant(t, c, "neighbour", small)
+	deployTenant(t, c, "filler", home)
+
+	output := c.Refused("run", "filler", "--", "dd", "if=/dev/urandom", "of=/data/fill", "bs=1M", "count=1000", "conv=fsync")
+	require.Contains(t, output, "No space left on device")
+	free, err := statefile.FreeBytes(small.Dir)
+	require.NoError(t, err)
+	require.Greater(t, free, int64(100<<20))
+
+	before := neighbour.writeAndRead(small)
+	neighbour.sleep()
+	require.Equal(t, before, neighbour.read(small))
+	c.Tidewell("run", "filler", "--", "rm", "/data/fill")
+	require.False(t, logged(small, "no space left"))
+}
