@@ -68,4 +68,4 @@ The node still pays for the copies. So they are bounded, and a tree that could p
 ## What is left
 
 Calls on large shared memory and on V8's heap are still held, and can fail with `EINTR`. A child that is forked while another thread is inside `mremap` has no way to know the new address,
-and finds it empty. The pager relies on the kernel's name for the function in which a sender waits; `movers.c` fails without it.
+and finds it empty. The pager relies on the kernel's name for the function in which a sender waits; without it `movers.c` failed in 1 run of 4.
