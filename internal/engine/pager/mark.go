@@ -130,7 +130,7 @@ func (s *space) dropUnmarked(m mapping, stored pageRange) error {
 	return nil
 }
 
-// offerZeros is dropUnmarked for a fork, whose page tables cannot be read as its pid is not known. A marker refuses them.
+// offerZeros is dropUnmarked for a fork whose page tables cannot be read, as its pid is not known. A marker refuses them.
 func (s *space) offerZeros(m mapping, stored pageRange) error {
 	for e := range s.private.pending(stored) {
 		for page := e.Page; page < e.End(); page++ {

@@ -33,11 +33,11 @@ func (m *moves) closeMove(r pageRange) {
 // followMove shows at to what was at from. It needs s.mu locked.
 func (s *space) followMove(from, to pageRange) error {
 	s.open = append(s.open, from)
-	takenEarlier := slices.ContainsFunc(s.overtaken, func(o overtaken) bool { return o.source.Start == from.Start })
-	if !takenEarlier && !s.mayHaveMarkers(from) && !s.mayHaveMarkers(to) {
+	if marked, err := s.broughtMarkers(from, to); err != nil || !marked {
+		s.overtaken = slices.DeleteFunc(s.overtaken, func(o overtaken) bool { return o.source.Start == from.Start })
 		s.doubt(from) // the next save takes both as changed, so the order is of no account
 		s.doubt(to)
-		return nil
+		return err
 	}
 	unread, err := s.unreadCalls()
 	if err != nil {
@@ -84,13 +84,22 @@ func (s *space) takeMoved(from pageRange, unread []mover) []mapping {
 	return append(carried, earlier...)
 }
 
-func (s *space) mayHaveMarkers(r pageRange) bool {
-	for stored := range s.storedAt(r) {
+// broughtMarkers asks the page tables about a move that may have. Its thread is held, so nothing else can have changed them.
+func (s *space) broughtMarkers(from, to pageRange) (bool, error) {
+	may := slices.ContainsFunc(s.overtaken, func(o overtaken) bool { return o.source.Start == from.Start })
+	for stored := range s.storedAt(from) {
 		for range s.private.outside(s.private.unmarked, stored) {
-			return true
+			may = true
+			break
 		}
 	}
-	return false
+	if !may {
+		return false, nil
+	} else if s.pagemap < 0 && !s.findProcess() {
+		return false, s.lost()
+	}
+	runs, err := scanPages(nil, s.pagemap, to, pageTracked|pageSwapped)
+	return len(runs) > 0, err
 }
 
 // viewForFork returns the view of the fork that has just been read.

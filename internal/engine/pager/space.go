@@ -28,7 +28,6 @@ type space struct {
 	pid     int   // 0 for a fork: the event does not say
 	private *store
 	reserve *reserve // nil for most
-	pagemap int      // -1 for a fork
 	bare    gapList  // the areas without markers; a fork has none, since they are MADV_DONTFORK
 
 	// mu is locked from reading an event until it is applied, since the read already lets the
@@ -38,7 +37,8 @@ type space struct {
 	fd      uffd    // -1 once closed
 	release func()  // ends the Keeper's hold on fd
 	gaps    gapList // a fork has none
-	tasks   string  // see findTasks
+	pagemap int     // -1 for a fork, until findProcess
+	tasks   string  // the folder of a fork's threads, beneath the Keeper's in /proc
 	view
 	moves
 }

@@ -2,6 +2,8 @@ package pager
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -32,9 +34,7 @@ type mover struct {
 func (s *space) unreadCalls() (unread unreadCalls, err error) {
 	root, tasks := s.pid, "task"
 	if s.pid == 0 {
-		if root, tasks = s.pager.opts.Keeper.PID(), s.findTasks(); tasks == "" {
-			return unread, nil // it is dying
-		}
+		root, tasks = s.pager.opts.Keeper.PID(), s.tasks
 	}
 	threads := listThreads(root, tasks)
 	unsettled := slices.Clone(threads)
@@ -121,12 +121,9 @@ func (t *thread) hasSettled() bool {
 	return len(t.runtimes) == 2 && ran-t.runtimes[1] > reportWithin
 }
 
-// findTasks returns the folder of a fork's threads, beneath that of the Keeper in /proc. It needs s.mu locked.
-func (s *space) findTasks() string {
+// findProcess looks for a fork in the tree's /proc, and keeps its pagemap. It needs s.mu locked.
+func (s *space) findProcess() bool {
 	root := s.pager.opts.Keeper.PID()
-	if s.tasks != "" {
-		return s.tasks
-	}
 	pids, _ := proc.List(root, "root/proc")
 	for _, pid := range slices.Backward(pids) {
 		tasks := fmt.Sprint("root/proc/", pid, "/task")
@@ -135,14 +132,29 @@ func (s *space) findTasks() string {
 			if err != nil {
 				continue // the thread has ended
 			}
-			found, _ := s.belongsTo(pagemap)
-			unix.Close(pagemap)
-			if found {
-				s.tasks = tasks
-				return tasks
+			if found, _ := s.belongsTo(pagemap); found {
+				s.pagemap, s.tasks = pagemap, tasks
+				return true
 			}
+			unix.Close(pagemap)
 			break
 		}
 	}
-	return ""
+	return false
+}
+
+// lost says why findProcess has failed, once a process that is exiting has let go of its memory. It needs s.mu.
+func (s *space) lost() error {
+	ctx, cancel := context.WithTimeout(s.pager.ctx, time.Second)
+	defer cancel()
+	err := persist(ctx, func() error {
+		if s.goneLocked() {
+			return errGone
+		}
+		return errLater
+	})
+	if errors.Is(err, context.DeadlineExceeded) {
+		return errForeign
+	}
+	return err
 }
