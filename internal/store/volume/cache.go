@@ -43,7 +43,7 @@ func (f *fileSystem) cacheCapabilities() uint64 {
 func (f *fileSystem) startCache() {
 	if f.cachesWrites() {
 		f.steerWrites()
-		go limitDirtyPages(f.opts.Dir)
+		limitDirtyPages(f.opts.Dir)
 	}
 }
 
