@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewell/internal/app"
+	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/host"
 	"tidewell/internal/wait"
@@ -22,6 +23,8 @@ type Status struct {
 	Release       app.Release // zero before the first deploy
 	Parts         map[app.Part]host.PartStatus
 	DiskUsedBytes map[app.Part]int64
+	// Behind lists the replicas that lack much of the data, or are not heard from. Summary leaves it out.
+	Behind []peer.ID
 	// Full has a sentence for each volume that has no room.
 	Full []string
 	// AwakeBecause says why a stack that is awake does not sleep.
@@ -36,7 +39,21 @@ func (m *Manager) Status(ctx context.Context, id app.ID) (Status, error) {
 	if _, err := m.current(ctx, id); err != nil {
 		return Status{}, err
 	}
-	return m.Summary(id)
+	behind := m.behind(ctx, id)
+	status, err := m.Summary(id)
+	status.Behind = behind
+	return status, err
+}
+
+// behind gives the replicas a moment to answer, since the log may have elected its leader just now.
+func (m *Manager) behind(ctx context.Context, id app.ID) []peer.ID {
+	ctx, cancel := context.WithTimeout(ctx, sealNewsTimeout)
+	defer cancel()
+	for {
+		if lagging := m.Groups.Lagging(directory.GroupID(id)); len(lagging) == 0 || !wait.For(ctx, 2*time.Millisecond) {
+			return lagging
+		}
+	}
 }
 
 // Summary is Status from what this node already knows, without loading the log.

@@ -17,7 +17,7 @@ func (a *API) status(w http.ResponseWriter, call stackCall) error {
 	}
 	status := client.Status{
 		App: a.describe(call.id, summarize(found)), ID: call.id, URL: a.url(call), Epoch: found.Epoch,
-		AwakeBecause: found.AwakeBecause, Parts: map[app.Part]app.State{}, Details: found.Parts,
+		Behind: a.names(found.Behind), AwakeBecause: found.AwakeBecause, Parts: map[app.Part]app.State{}, Details: found.Parts,
 		DiskUsedBytes: found.DiskUsedBytes, DiskLimitBytes: found.Release.Limits.DiskBytes,
 	}
 	for part, detail := range found.Parts {

@@ -35,6 +35,8 @@ type Status struct {
 	ID    app.ID                 `json:"id"`
 	URL   string                 `json:"url"`
 	Epoch uint64                 `json:"epoch"`
+	// Behind names the replicas that lack much of the data, or are not heard from.
+	Behind []string `json:"behind,omitempty"`
 	// WokenBy and AwakeBecause say why an awake app is so.
 	WokenBy      string `json:"woken_by,omitempty"`
 	AwakeBecause string `json:"awake_because,omitempty"`
