@@ -13,12 +13,17 @@ import (
 
 func TestMain(m *testing.M) { harness.Main(m) }
 
-// requireNoMiss runs scenarios, and wants the given number of samples in each series.
-func requireNoMiss(t *testing.T, runtimes, scenarios []string, want map[string]int) {
-	results, err := bench.Run(t.Context(), bench.Config{
-		Scenarios: scenarios, Runtimes: runtimes, Binary: harness.Binary(t, false), Dir: t.TempDir(), Nodes: 3,
+// tiny returns the least run of some scenarios.
+func tiny(t *testing.T, runtimes []string, scenarios ...string) bench.Config {
+	return bench.Config{
+		Scenarios: scenarios, Runtimes: runtimes, Binary: harness.Binary(t, false), Dir: harness.TempDir(t), Nodes: 3,
 		HeapMB: 8, DBMB: 1, CacheMB: 1, Stacks: 3, Lighter: 1, Wakes: 3, HotWakes: 3, Window: 2 * time.Second, Follow: time.Second, Rate: 4,
-	}, t.Output())
+	}
+}
+
+// requireNoMiss wants the given number of samples in each series, and returns the score's values.
+func requireNoMiss(t *testing.T, config bench.Config, want map[string]int) (scores []float64) {
+	results, err := bench.Run(t.Context(), config, t.Output())
 	require.NoError(t, err)
 	for _, series := range results.Series {
 		for _, sample := range series.Samples {
@@ -30,8 +35,14 @@ func requireNoMiss(t *testing.T, runtimes, scenarios []string, want map[string]i
 		}
 	}
 	require.Empty(t, want)
+	for _, figure := range results.Figures {
+		if figure.Name == results.Score {
+			scores = figure.Values
+		}
+	}
+	return scores
 }
 
 func TestEveryWakeIsCountedAndRight(t *testing.T) {
-	requireNoMiss(t, []string{"node"}, []string{"unseen", "storm"}, map[string]int{"unseen": 3, "storm": 3})
+	requireNoMiss(t, tiny(t, []string{"node"}, "unseen", "storm"), map[string]int{"unseen": 3, "storm": 3})
 }

@@ -18,6 +18,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"tidewell/examples"
 	"tidewell/test/harness"
 )
 
@@ -26,8 +27,6 @@ var (
 	longSleeps = flag.Int("long-sleeps", 5, "sleeps of each program in TestLongSleeps")
 	nodeFlags  = flag.String("node-flags", "", "flags for its nodes")
 )
-
-const minifluxModule = "miniflux.app/v2@v2.3.5"
 
 var (
 	puma = runtime("puma", 2, source)
@@ -60,11 +59,16 @@ var (
 	everything = []program{node, nodeCurrent, npm, gunicorn, asyncio, sqlite, puma, php, java, golang, redmine, miniflux}
 )
 
+// example builds one of the benchmark's apps.
+func example(t *testing.T, name string) string {
+	dir := harness.TempDir(t)
+	require.NoError(t, examples.Unpack(t.Context(), name, dir))
+	return dir
+}
+
 // deployRedmine files an issue on each visit, after reading the page of the last one.
 func deployRedmine(t *testing.T, c *harness.Cluster, name string) use {
-	dir := source(t, name)
-	run(t, dir, "sh", "-c", `tar -C /usr/share/redmine -ch --exclude ./instances --exclude ./Gemfile.lock . | tar -x --skip-old-files`)
-	run(t, dir, "bundle", "lock", "--local")
+	dir := example(t, "redmine")
 	c.Deploy(name, dir, "-e", "SECRET_KEY_BASE="+rand.Text(), "-e", "RAILS_ENV=production")
 	key := fmt.Sprintf("%x", rand.Text()[:20])
 	c.SQL(name, `INSERT INTO settings (name, value) VALUES ('rest_api_enabled', '1');
@@ -86,8 +90,7 @@ func deployRedmine(t *testing.T, c *harness.Cluster, name string) use {
 
 // deployMiniflux adds a category on each visit, after listing them all.
 func deployMiniflux(t *testing.T, c *harness.Cluster, name string) use {
-	dir, password := source(t, name), rand.Text()
-	run(t, dir, "env", "CGO_ENABLED=0", "GOBIN="+dir, "go", "install", minifluxModule)
+	dir, password := example(t, "miniflux"), rand.Text()
 	c.Deploy(name, dir, "-e", "RUN_MIGRATIONS=1", "-e", "CREATE_ADMIN=1", "-e", "ADMIN_USERNAME=admin", "-e", "ADMIN_PASSWORD="+password)
 	var key struct{ Token string }
 	categories := 1 // it starts with "All"

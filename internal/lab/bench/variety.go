@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -84,7 +85,7 @@ func (r *run) awaitOwnSleep(ctx context.Context, s *stack) error {
 			return nil
 		}
 		if time.Now().After(deadline) {
-			return fmt.Errorf("%s (%s) does not fall asleep: %s, %s, error %v", s.name, s.runtime, status.State, status.AwakeBecause, err)
+			return errors.Join(fmt.Errorf("%s (%s) does not fall asleep: it is %s: %s", s.name, s.runtime, status.State, status.AwakeBecause), err)
 		}
 		if err := sleepUntil(ctx, time.Now().Add(3*settlePoll)); err != nil {
 			return err

@@ -15,6 +15,10 @@ func TestCheckNoticesEachWrongPart(t *testing.T) {
 	}
 	right, other := answerOf(d), answerOf(Data{Size: d.Size, Seed: "another stack's"})
 	require.NoError(t, d.Check(v, right, false))
+	sweep := v
+	sweep.Sweep = Read
+	require.ErrorContains(t, d.Check(sweep, right, false), "sum")
+	require.Error(t, Data{Size: d.Size, Seed: d.Seed, Kind: Kind{Heap: "text"}}.Check(v, right, false))
 	require.NoError(t, d.Check(v, Answer{Heap: right.Heap, Row: right.Row}, true))
 	require.Error(t, d.Check(v, Answer{Heap: right.Heap, Row: right.Row}, false))
 	require.Error(t, d.Check(v, Answer{Heap: other.Heap, Row: right.Row, Cache: right.Cache}, true))

@@ -50,3 +50,14 @@ func TestPoolJoinsSamplesAndNotPercentiles(t *testing.T) {
 	_, err = Pool(plot)
 	require.ErrorContains(t, err, "waits.svg")
 }
+
+func TestTheSlowestWakesComeWithTheirLongPhasesAndTheScoreIsLast(t *testing.T) {
+	r := &Report{Headline: "cycle", Score: "CPU"}
+	r.AddSamples("cycle", Sample{WaitMS: 900, What: "slow", PhasesMS: map[string]float64{"claim": 100, "lookup": 1, "app-faults": 700}})
+	r.AddSamples("cycle", Sample{WaitMS: 10, What: "quick"}, Sample{WaitMS: 1, What: "turned away", Miss: Refused})
+	r.AddFigure("CPU", "ms", 300, 100, 200)
+	var out strings.Builder
+	r.Print(&out)
+	require.Regexp(t, `turned away: refused.*\n.*slow\n +app-faults 700, claim 100\n.*quick\n`, out.String())
+	require.Equal(t, "CPU: 200 ms (100 to 300, n=3)", lastLine(r))
+}

@@ -1,3 +1,0 @@
-production:
-  adapter: postgresql
-  url: <%= ENV["DATABASE_URL"] %>
