@@ -19,6 +19,9 @@ func init() {
 }
 
 type fleetVerb struct {
+	Play     fleetRun      `cmd:"" name:"run" help:"Play this machine's part in a whole run: join, make stacks, register, storms, faults and audit."`
+	Times    fleetTimes    `cmd:"" help:"Print when each stage and fault of a run is due."`
+	Check    fleetCheck    `cmd:"" help:"Pool the machines' records of a run, and check them against the promises."`
 	Curves   fleetCurves   `cmd:"" help:"On one machine: grow in nodes, then in apps, sampling each step; then restart and kill nodes."`
 	Up       fleetUp       `cmd:"" help:"Run this machine's nodes until interrupted."`
 	Converge fleetConverge `cmd:"" help:"Wait until this machine's nodes all list a given number of nodes as up."`
@@ -101,7 +104,7 @@ func (v *fleetRegister) Run(ctx context.Context) error {
 		return err
 	}
 	started := time.Now()
-	repeats, err := fleet.Register(ctx, c, v.Apps, v.First, v.First+v.Count, os.Stderr)
+	_, repeats, err := fleet.Register(ctx, c, v.Apps, v.First, v.First+v.Count, os.Stderr)
 	return printResult(map[string]any{"apps": v.Count, "repeats": repeats, "seconds": time.Since(started).Seconds()}, err)
 }
 
@@ -132,7 +135,7 @@ func (v *fleetInspect) Run(ctx context.Context) error {
 	api := client.New(c.Nodes[0].API, c.Token)
 	defer api.Close()
 	if v.Wait {
-		return printResult(fleet.AwaitRepair(ctx, api, v.Prefix, os.Stderr))
+		return printResult(fleet.AwaitRepair(ctx, api, v.Prefix, time.Second, os.Stderr))
 	}
 	return printResult(fleet.Inspect(ctx, api, v.Prefix))
 }

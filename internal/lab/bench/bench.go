@@ -128,6 +128,7 @@ type run struct {
 	report *report.Report
 	out    io.Writer // for progress
 	began  time.Time
+	prefix string // of its stacks' names
 	stacks []*stack
 	meter  *machine.Meter          // nil unless it is needed and the nodes are this run's own
 	code   map[string]*client.Code // by program
@@ -136,13 +137,17 @@ type run struct {
 	shown time.Time
 }
 
+func newRun(config Config, results *report.Report, out io.Writer) *run {
+	return &run{Config: config, report: results, out: out, began: time.Now(), prefix: namePrefix, code: map[string]*client.Code{}}
+}
+
 // Run runs the scenarios and shows its progress on out. Even with an error, it
 // returns what it measured until then, if it got as far as starting a cluster.
 func Run(ctx context.Context, config Config, out io.Writer) (_ *report.Report, err error) {
 	if len(config.Scenarios) == 0 {
 		config.Scenarios = []string{"lone", "unseen", "peers", "storm"}
 	}
-	r := &run{Config: config, report: &report.Report{}, out: out, began: time.Now(), code: map[string]*client.Code{}}
+	r := newRun(config, &report.Report{}, out)
 	if err := os.MkdirAll(r.Dir, 0o755); err != nil {
 		return nil, fmt.Errorf("make --dir: %w", err)
 	}

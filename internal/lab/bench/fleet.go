@@ -144,7 +144,7 @@ func (r *run) destroy(ctx context.Context, doomed []*stack) error {
 }
 
 func (r *run) deploy(ctx context.Context, want spec) (*stack, error) {
-	s := newStack(namePrefix+strings.ToLower(rand.Text()[:8]), want, rand.Text())
+	s := newStack(r.prefix+strings.ToLower(rand.Text()[:8]), want, rand.Text())
 	env := s.data.Env()
 	env["RUNTIME"] = want.runtime
 	change := client.Change{

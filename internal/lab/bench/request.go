@@ -9,6 +9,7 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"net/http/httptrace"
 	"regexp"
 	"strconv"
 	"strings"
@@ -45,9 +46,12 @@ type response struct {
 	*http.Response
 	body     []byte
 	finished time.Time
+	dialled  time.Duration // until the client had its connection
 }
 
 func send(ctx context.Context, transport http.RoundTripper, addr, host string, what realapp.Request) (response, error) {
+	began, dialled := time.Now(), time.Duration(0)
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { dialled = time.Since(began) }})
 	req, err := http.NewRequestWithContext(ctx, what.Method, "http://"+addr+what.Path, strings.NewReader(what.Body))
 	if err != nil {
 		return response{}, err
@@ -60,7 +64,7 @@ func send(ctx context.Context, transport http.RoundTripper, addr, host string, w
 	}
 	defer resp.Body.Close()
 	content, err := io.ReadAll(resp.Body)
-	return response{resp, content, time.Now()}, err
+	return response{resp, content, time.Now(), dialled}, err
 }
 
 // sendUntilAdmitted sends a request once, unless it is refused and a cold start is planned.
@@ -160,6 +164,7 @@ func (r *run) visit(ctx context.Context, s *stack, v visit, how request) report.
 		return miss(report.Failed, err)
 	}
 	addTiming(&sample, strings.Join(resp.Header.Values("Server-Timing"), ","))
+	sample.PhasesMS[report.Connect] = milliseconds(resp.dialled)
 	booted, wrong := r.judge(ctx, s, v, resp, how)
 	if booted {
 		sample.Tags = []string{"cold start"}

@@ -182,6 +182,8 @@ func (r *run) putToSleep(ctx context.Context, s *stack, idle time.Duration) erro
 	return r.settle(ctx, s)
 }
 
+var errBadRows = errors.New("audit failed")
+
 // audit checks that every commit that was acknowledged is still there.
 func (r *run) audit(ctx context.Context, stacks []*stack) error {
 	return each(ctx, stacks, setupParallel, func(ctx context.Context, s *stack) error {
@@ -196,9 +198,9 @@ func (r *run) audit(ctx context.Context, stacks []*stack) error {
 		for _, nonce := range s.acked {
 			at, found := slices.BinarySearch(nonces, nonce)
 			if !found {
-				return fmt.Errorf("%s lost the acknowledged row %d", s.name, nonce)
+				return fmt.Errorf("%w: %s lost the acknowledged row %d", errBadRows, s.name, nonce)
 			} else if at+1 < len(nonces) && nonces[at+1] == nonce {
-				return fmt.Errorf("%s got the request %d twice", s.name, nonce)
+				return fmt.Errorf("%w: %s got the request %d twice", errBadRows, s.name, nonce)
 			}
 		}
 		s.acked = nil

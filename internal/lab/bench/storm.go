@@ -90,15 +90,7 @@ func (r *run) blow(ctx context.Context, stacks []*stack, w weather) error {
 	var surge int
 	surge, w.series = r.nextShape(w.series)
 	plan := planStorm(stacks, r.Window, surge)
-	err := each(ctx, plan, len(plan), func(ctx context.Context, a arrival) error {
-		if err := r.locate(ctx, a.stack); err != nil {
-			return err
-		}
-		if a.savedAt >= 0 && a.timer == 0 {
-			return r.idle(ctx, a.stack, r.Idle)
-		}
-		return r.putToSleep(ctx, a.stack, r.Idle)
-	})
+	err := each(ctx, plan, len(plan), r.makeReady)
 	if err == nil {
 		err = r.windTimers(ctx, plan, w.series)
 	}
@@ -124,6 +116,17 @@ func (r *run) blow(ctx context.Context, stacks []*stack, w weather) error {
 		err = r.countHandedOn(ctx, stacks, w.series)
 	}
 	return err
+}
+
+// makeReady puts a stack to sleep, unless the storm itself is to.
+func (r *run) makeReady(ctx context.Context, a arrival) error {
+	if err := r.locate(ctx, a.stack); err != nil {
+		return err
+	}
+	if a.savedAt >= 0 && a.timer == 0 {
+		return r.idle(ctx, a.stack, r.Idle)
+	}
+	return r.putToSleep(ctx, a.stack, r.Idle)
 }
 
 // countHandedOn notes how many of a storm's wakes went to a standby.

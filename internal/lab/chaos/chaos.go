@@ -51,10 +51,14 @@ type Node struct{ Name, HTTP, API string }
 type Cluster struct {
 	Nodes         []Node
 	Token, Domain string
+	// Homes are the nodes that the stacks begin on, in turn. Default: all.
+	Homes []Node
 }
 
 // Load is what a source of faults may ask of the clients.
 type Load interface {
+	// Stacks names them all.
+	Stacks() []string
 	// Busy names the stacks that seldom rest, the busiest first.
 	Busy() []string
 	// Drain empties a node and lets it fill again, unless the run drains none.
@@ -77,6 +81,8 @@ type driver struct {
 	// draining is held from a drain to its undoing.
 	draining sync.Mutex
 }
+
+func (d *driver) Stacks() []string { return d.names }
 
 func (d *driver) Busy() []string { return d.names[:len(d.busy)] }
 
@@ -132,6 +138,10 @@ func prepare(ctx context.Context, cluster Cluster, opts Options, record *history
 	if err != nil {
 		return nil, err
 	}
+	homes := cluster.Homes
+	if len(homes) == 0 {
+		homes = cluster.Nodes
+	}
 	header := history.Header{Version: history.Version, Seed: opts.Seed}
 	deploys, ctx := errgroup.WithContext(ctx)
 	for rank := range opts.Stacks + opts.Resting {
@@ -140,7 +150,7 @@ func prepare(ctx context.Context, cluster Cluster, opts Options, record *history
 		program := "./" + witness.Program
 		change := client.Change{
 			Code: &client.Code{Bundle: bundle, Web: []string{program}, Migrate: []string{program, "migrate"}},
-			Idle: &opts.Idle, Home: d.nodes[(opts.Seed+uint64(rank))%uint64(len(d.nodes))].Name,
+			Idle: &opts.Idle, Home: homes[(opts.Seed+uint64(rank))%uint64(len(homes))].Name,
 		}
 		if rank%4 == 3 && rank < opts.Stacks {
 			// It stays awake through some of its rests, in which a booted part's memory is sampled.

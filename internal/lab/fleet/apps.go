@@ -29,9 +29,9 @@ type Apps struct {
 const deployTries = 8
 
 // Register deploys the apps numbered from first up to end without starting them,
-// through c's nodes in turn. It returns how many deploys had to be repeated.
-func Register(ctx context.Context, c *dev.Cluster, apps Apps, first, end int, progress io.Writer) (repeats int64, err error) {
-	var next, repeated atomic.Int64
+// through c's nodes in turn. It returns how many it made, and how many deploys had to be repeated.
+func Register(ctx context.Context, c *dev.Cluster, apps Apps, first, end int, progress io.Writer) (made, repeats int64, err error) {
+	var next, done, repeated atomic.Int64
 	next.Store(int64(first))
 	workers, ctx := errgroup.WithContext(ctx)
 	entries := min(apps.Parallel, len(c.Nodes))
@@ -44,7 +44,7 @@ func Register(ctx context.Context, c *dev.Cluster, apps Apps, first, end int, pr
 		api := client.New(node.API, c.Token)
 		defer api.Close()
 		if digest, err = api.UploadFolder(ctx, apps.Folder, nil, nil); err != nil {
-			return 0, fmt.Errorf("upload %s: %w", apps.Folder, err)
+			return 0, 0, fmt.Errorf("upload %s: %w", apps.Folder, err)
 		}
 		apis = append(apis, api)
 	}
@@ -67,15 +67,15 @@ func Register(ctx context.Context, c *dev.Cluster, apps Apps, first, end int, pr
 					repeated.Add(1)
 					fmt.Fprintf(progress, "deploying %s again: %v\n", name, err)
 				}
-				if (i+1)%5000 == 0 {
-					fmt.Fprintf(progress, "%d apps\n", i+1)
+				if count := done.Add(1); count%5000 == 0 {
+					fmt.Fprintf(progress, "%d apps\n", count)
 				}
 			}
 			return nil
 		})
 	}
 	err = workers.Wait()
-	return repeated.Load(), err
+	return done.Load(), repeated.Load(), err
 }
 
 // Health counts apps by the state of their replicas.
@@ -128,14 +128,14 @@ func Inspect(ctx context.Context, api *client.Client, prefix string) (h Health, 
 }
 
 // AwaitRepair inspects until no app that has a quorum is short of replicas.
-func AwaitRepair(ctx context.Context, api *client.Client, prefix string, progress io.Writer) (Health, error) {
+func AwaitRepair(ctx context.Context, api *client.Client, prefix string, gap time.Duration, progress io.Writer) (Health, error) {
 	for {
 		h, err := Inspect(ctx, api, prefix)
 		if err == nil && h.Short == 0 {
 			return h, nil
 		}
 		fmt.Fprintf(progress, "%d of %d apps are short of replicas (error: %v)\n", h.Short, h.Apps, err)
-		if !wait.For(ctx, time.Second) {
+		if !wait.For(ctx, gap) {
 			return h, fmt.Errorf("wait for repair: %w", ctx.Err())
 		}
 	}

@@ -72,7 +72,7 @@ func (f *Fleet) Run(ctx context.Context, plan Plan, progress io.Writer) (r Repor
 		return r, err
 	}
 	r.NoticeSeconds = time.Since(killed).Seconds()
-	r.Repaired, err = AwaitRepair(ctx, api, plan.Apps.Prefix, progress)
+	r.Repaired, err = AwaitRepair(ctx, api, plan.Apps.Prefix, time.Second, progress)
 	r.RepairSeconds = time.Since(killed).Seconds()
 	return r, err
 }
@@ -105,7 +105,7 @@ func (f *Fleet) growInSteps(ctx context.Context, plan Plan, progress io.Writer) 
 	}
 	for _, count := range plan.AppCounts {
 		if err := step(func() (err error) {
-			_, err = Register(ctx, &f.Cluster, plan.Apps, apps, count, progress)
+			_, _, err = Register(ctx, &f.Cluster, plan.Apps, apps, count, progress)
 			apps = count
 			return err
 		}); err != nil {

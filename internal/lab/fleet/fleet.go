@@ -85,12 +85,14 @@ func (f *Fleet) Grow(count int) error {
 	return renameio.WriteFile(ClusterFile(f.opts.Dir), listing, 0o600)
 }
 
+func nodeName(host string, i int) string { return fmt.Sprintf("%s-%d", host, i) }
+
 func (f *Fleet) layOut(i int) *dev.Node {
 	host, machine := f.opts.Host, f.opts.Host
 	if f.opts.PerMachine > 0 {
 		machine = fmt.Sprintf("%s-m%d", host, i/f.opts.PerMachine)
 	}
-	n := &dev.Node{Name: fmt.Sprintf("%s-%d", host, i), Peer: f.addr(host, i, 0), HTTP: f.addr(host, i, 1), API: f.addr(host, i, 2)}
+	n := &dev.Node{Name: nodeName(host, i), Peer: f.addr(host, i, 0), HTTP: f.addr(host, i, 1), API: f.addr(host, i, 2)}
 	n.Dir = filepath.Join(f.opts.Dir, strconv.Itoa(i))
 	n.Argv = slices.Concat([]string{
 		f.opts.Binary, "node", "--name", n.Name, "--machine", machine, "--dir", n.Dir,
@@ -103,7 +105,7 @@ func (f *Fleet) layOut(i int) *dev.Node {
 // Converge waits until each of c's nodes lists exactly that many nodes as up.
 func Converge(ctx context.Context, c *dev.Cluster, up int) error {
 	// A large listing is not free, so each node is asked less often as the cluster grows.
-	gap := pollGap + time.Duration(up*len(c.Nodes))*10*time.Microsecond
+	gap := pollGap + time.Duration(up*min(len(c.Nodes), 30))*100*time.Microsecond
 	waits, ctx := errgroup.WithContext(ctx)
 	for _, n := range c.Nodes {
 		waits.Go(func() error {

@@ -27,6 +27,9 @@ const (
 	NotAWake Miss = "no-wake" // the stack was not asleep
 )
 
+// Connect is the phase in which the client connects to a node, which no node can see.
+const Connect = "connect"
+
 // Sample is one wake, or one request to a stack that is awake.
 type Sample struct {
 	WaitMS float64   `json:"wait_ms"`        // from when it was due to its last byte
@@ -144,18 +147,34 @@ func Pool(paths ...string) (*Report, error) {
 		if err != nil {
 			return nil, fmt.Errorf("read results %s: %w", path, err)
 		}
-		pooled.Machine, pooled.Headline, pooled.Score = r.Machine, r.Headline, r.Score
-		for _, note := range r.Notes {
-			pooled.AddNote(note)
-		}
-		for _, s := range r.Series {
-			pooled.AddSamples(s.Name, s.Samples...)
-		}
-		for _, f := range r.Figures {
-			pooled.AddFigure(f.Name, f.Unit, f.Values...)
-		}
+		pooled.Add(&r)
 	}
 	return pooled, nil
+}
+
+// Add pools what another report holds so far with this one.
+func (r *Report) Add(other *Report) {
+	other.mu.Lock()
+	defer other.mu.Unlock()
+	r.Machine, r.Headline, r.Score = other.Machine, other.Headline, other.Score
+	for _, note := range other.Notes {
+		r.AddNote(note)
+	}
+	for _, s := range other.Series {
+		r.AddSamples(s.Name, s.Samples...)
+	}
+	for _, f := range other.Figures {
+		r.AddFigure(f.Name, f.Unit, f.Values...)
+	}
+}
+
+// P99 returns a series' wait at that percentile in ms, and how many of its samples missed.
+func (s *Series) P99() (waitMS float64, misses int) {
+	sum := summarize(s.Samples)
+	for _, count := range sum.misses {
+		misses += count
+	}
+	return percentile(sum.waitsMS, 99), misses
 }
 
 // summary is a set of samples in which each miss counts as an endless wait.

@@ -33,7 +33,7 @@ func (s Sample) explain() (text string) {
 		text = " (" + strings.Join(strings.Fields(strings.Join(s.Tags, ", ")), " ") + ")"
 	}
 	if s.Miss != "" {
-		text += fmt.Sprintf(": %s: %.100s", s.Miss, s.Detail)
+		text += fmt.Sprintf(": %s: %.300s", s.Miss, s.Detail)
 	}
 	var parts []string
 	longestFirst := func(a, b string) int { return cmp.Compare(s.PhasesMS[b], s.PhasesMS[a]) }

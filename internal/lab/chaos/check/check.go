@@ -83,6 +83,8 @@ type Verdict struct {
 	Cases      int
 	Evidence   string
 	Violations []string
+	// Longest is the worst case of a promise that limits a time.
+	Longest time.Duration
 }
 
 func (v *Verdict) violate(format string, args ...any) {

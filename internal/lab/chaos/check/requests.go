@@ -94,7 +94,6 @@ func checkRefusal(r *run, v *Verdict) {
 }
 
 func checkRefusalTime(r *run, v *Verdict) {
-	var slowest time.Duration
 	excused := 0
 	for _, c := range r.Calls {
 		switch {
@@ -103,12 +102,12 @@ func checkRefusalTime(r *run, v *Verdict) {
 			excused++
 		default:
 			v.Cases++
-			if slowest = max(slowest, c.Took()); c.Took() > refusalLimit {
+			if v.Longest = max(v.Longest, c.Took()); c.Took() > refusalLimit {
 				v.violate("%s: too late", describe(c))
 			}
 		}
 	}
-	v.Evidence = fmt.Sprintf("refusals, the slowest in %v; %d more waited outside a paused proxy", slowest.Round(time.Millisecond), excused)
+	v.Evidence = fmt.Sprintf("refusals, the slowest in %v; %d more waited outside a paused proxy", v.Longest.Round(time.Millisecond), excused)
 }
 
 func checkOutcomes(r *run, v *Verdict) {

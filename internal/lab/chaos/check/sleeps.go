@@ -89,10 +89,12 @@ func checkWakeTime(r *run, v *Verdict) {
 	if len(took) > 0 {
 		v.Evidence = fmt.Sprintf("%s, %d of them over %v; %s", v.Evidence, len(late), limit, percentiles(took))
 	}
-	for i := 0; len(late) > len(took)/100 && i < len(late); i++ {
+	for i := 0; !withinP99(len(late), len(took)) && i < len(late); i++ {
 		v.violate("%s: %s", describe(late[i]), late[i].Timing)
 	}
 }
+
+func withinP99(late, all int) bool { return late <= all/100 }
 
 // visit is a stack's calls from one long rest to the next.
 type visit struct {

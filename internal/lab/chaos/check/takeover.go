@@ -48,14 +48,20 @@ func (r *run) outages(stack string) (all []history.Span) {
 	return all
 }
 
-// quorumless returns, in order, the times when two or more nodes were away.
-func (r *run) quorumless() (spans []history.Span) {
+// quorumless returns, in order, the times when two or more of a stack's replicas may have been away.
+func (r *run) quorumless(stack string) (spans []history.Span) {
+	away := func(f *history.Fault) []string {
+		return slices.DeleteFunc(slices.Clone(f.Away()), func(node string) bool {
+			return r.Replicas[stack] != nil && !slices.Contains(r.Replicas[stack], node)
+		})
+	}
 	for i, f := range r.Faults {
-		if len(f.Away()) > 1 {
+		now := away(f)
+		if len(now) > 1 {
 			spans = append(spans, f.Span)
 		}
 		for _, earlier := range r.Faults[:i] {
-			if len(f.Away()) == 1 && len(earlier.Away()) == 1 && f.Nodes[0] != earlier.Nodes[0] && f.Overlaps(earlier.Span) {
+			if before := away(earlier); len(now) == 1 && len(before) == 1 && now[0] != before[0] && f.Overlaps(earlier.Span) {
 				spans = append(spans, history.Span{Start: f.Start, End: min(f.End, earlier.End)})
 			}
 		}
@@ -66,8 +72,9 @@ func (r *run) quorumless() (spans []history.Span) {
 // checkTakeover bounds each outage. While a fault may have taken the quorum away the clock
 // is stopped, and it starts afresh when that fault ends.
 func checkTakeover(r *run, v *Verdict) {
-	took, quorumless := map[string][]time.Duration{}, r.quorumless()
+	took := map[string][]time.Duration{}
 	for _, stack := range r.Stacks {
+		quorumless := r.quorumless(stack)
 		for _, outage := range r.outages(stack) {
 			cause, from, longest := "no fault", outage.Start, time.Duration(0)
 			for _, f := range r.Faults {
@@ -81,7 +88,7 @@ func checkTakeover(r *run, v *Verdict) {
 				}
 			}
 			longest = max(longest, outage.End.Sub(from))
-			v.Cases++
+			v.Cases, v.Longest = v.Cases+1, max(v.Longest, longest)
 			if took[cause] = append(took[cause], longest); longest > takeoverLimit {
 				v.violate("%v %s: no answer for %v (%s)", outage.Start, stack, longest.Round(time.Millisecond), cause)
 			}

@@ -63,12 +63,13 @@ type Run struct {
 	Faults   []*Fault
 	Arrivals []*Arrivals
 	Audits   map[string]*Audit
+	Replicas map[string][]string // by stack, where they are known
 }
 
 // Load reads a record, and further files of entries, such as the faults that someone
 // else injected. Each may be gzipped or plain. A gzipped one may be unfinished.
 func Load(paths ...string) (*Run, error) {
-	run := &Run{Audits: map[string]*Audit{}}
+	run := &Run{Audits: map[string]*Audit{}, Replicas: map[string][]string{}}
 	for _, path := range paths {
 		if err := run.load(path); err != nil {
 			return nil, fmt.Errorf("read %s: %w", path, err)
@@ -120,6 +121,8 @@ func (r *Run) add(e Entry) {
 		r.Faults = append(r.Faults, e.Fault)
 	case e.Arrivals != nil:
 		r.Arrivals = append(r.Arrivals, e.Arrivals)
+	case e.Placed != nil:
+		r.Replicas[e.Placed.Stack] = e.Placed.Replicas
 	case e.Audit != nil:
 		r.Audits[e.Audit.Stack] = e.Audit
 	}

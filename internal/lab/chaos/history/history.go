@@ -21,6 +21,7 @@ type Entry struct {
 	Fault    *Fault    `json:"fault,omitempty"`
 	Arrivals *Arrivals `json:"arrivals,omitempty"`
 	Audit    *Audit    `json:"audit,omitempty"`
+	Placed   *Placed   `json:"placed,omitempty"`
 }
 
 // Header begins a record.
@@ -29,6 +30,12 @@ type Header struct {
 	Seed      uint64   `json:"seed"`
 	Stacks    []string `json:"stacks"`
 	Scheduled []string `json:"scheduled"` // the stacks that are due every minute
+}
+
+// Placed names a stack's replicas, in a run that moves none. Without it, any node may be one.
+type Placed struct {
+	Stack    string   `json:"stack"`
+	Replicas []string `json:"replicas"`
 }
 
 // Time is in microseconds since 1970.
@@ -131,6 +138,7 @@ const (
 	Pause     Kind = "pause"
 	Partition Kind = "partition" // the nodes are cut off from all others
 	OneWay    Kind = "one-way"   // the same, in one direction
+	Isolate   Kind = "isolate"   // a partition that cuts them off from the clients too
 	CutLink   Kind = "cut-link"  // two nodes lose only each other
 	ClockJump Kind = "clock-jump"
 	SlowDisk  Kind = "slow-disk"
@@ -149,7 +157,7 @@ type Fault struct {
 
 // Stops reports whether the fault keeps a node from answering its own clients.
 func (f *Fault) Stops(node string) bool {
-	return slices.Contains([]Kind{Kill, Restart, PowerLoss, Pause, Wipe, Rollback}, f.Kind) && slices.Contains(f.Nodes, node)
+	return slices.Contains([]Kind{Kill, Restart, PowerLoss, Pause, Isolate, Wipe, Rollback}, f.Kind) && slices.Contains(f.Nodes, node)
 }
 
 // Away returns the nodes that the fault takes out of their quorums.

@@ -1,0 +1,205 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewell/internal/lab/reference"
+	"tidewell/internal/lab/report"
+	"tidewell/internal/user/client"
+	"tidewell/internal/wait"
+)
+
+// Part is one machine's part in storms that a timetable sets for a whole fleet. Unlike a run of its
+// own, it waits for nothing past its time, and a stack that fails does not hold the others up.
+type Part struct {
+	r    *run
+	made sync.Mutex // lets Stacks be called during Make
+}
+
+// NewPart drives the cluster at config.API, and adds what it measures to results.
+func NewPart(config Config, prefix string, results *report.Report, out io.Writer) *Part {
+	r := newRun(config, results, out)
+	r.prefix = prefix
+	return &Part{r: r}
+}
+
+// listNodes lets requests enter at the nodes that are up now.
+func (p *Part) listNodes(ctx context.Context) error {
+	c, err := openCluster(ctx, p.r.Config)
+	if err == nil {
+		p.r.cluster = c
+	}
+	return err
+}
+
+// forAll runs do for every item, whatever becomes of the others.
+func forAll[T any](items []T, limit int, do func(T) error) (err error) {
+	var mu sync.Mutex
+	_ = each(context.Background(), items, limit, func(_ context.Context, item T) error {
+		failure := do(item)
+		mu.Lock()
+		defer mu.Unlock()
+		err = errors.Join(err, failure)
+		return nil
+	})
+	return err
+}
+
+// Make deploys and seeds the stacks of config.Homes, as far as ctx lasts.
+func (p *Part) Make(ctx context.Context) error {
+	r := p.r
+	if err := p.listNodes(ctx); err != nil {
+		return err
+	}
+	specs := r.sharedCrowd()
+	r.report.AddNote(describeStacks("on each machine", specs))
+	for _, runtime := range r.Runtimes {
+		if err := insist(ctx, func() error { _, err := r.upload(ctx, programOf(runtime)); return err }); err != nil {
+			return err
+		}
+	}
+	made := make([]*stack, len(specs))
+	err := forAll(indexes(len(specs)), setupParallel, func(i int) error {
+		start := time.Now()
+		s, err := r.deploy(ctx, specs[i])
+		if err == nil {
+			err = r.seed(ctx, s)
+		}
+		if err == nil {
+			made[i] = s
+			r.report.AddFigure("make and seed a stack", "s", time.Since(start).Seconds())
+		}
+		return err
+	})
+	p.made.Lock()
+	defer p.made.Unlock()
+	r.stacks = slices.DeleteFunc(made, func(s *stack) bool { return s == nil })
+	return err
+}
+
+// Storm is the shape of one storm.
+type Storm struct {
+	Series       string
+	Start        time.Time
+	SurgePercent int  // of the wakes land in the first second
+	AtHome       bool // requests enter at each stack's home
+}
+
+// Blow puts the stacks to sleep until the storm's start, and wakes each, whether or not it got to sleep.
+func (p *Part) Blow(ctx context.Context, storm Storm) error {
+	r := p.r
+	if err := p.listNodes(ctx); err != nil {
+		return err
+	}
+	r.enterAtHome = storm.AtHome
+	defer func() { r.enterAtHome = false }()
+	early, cancel := context.WithDeadline(ctx, storm.Start)
+	defer cancel()
+	plan := planStorm(r.stacks, r.Window, storm.SurgePercent)
+	unready := forAll(plan, len(plan), func(a arrival) error {
+		a.seeded = time.Time{} // the timetable decides how long a new stack idles
+		if err := r.makeReady(early, a); err != nil {
+			return fmt.Errorf("%s was not ready: %w", a.name, err)
+		}
+		return nil
+	})
+	r.report.AddFigure(storm.Series+": ready before the start", "s", time.Until(storm.Start).Seconds())
+	failed := forAll(plan, len(plan), func(a arrival) error {
+		err := r.arrive(ctx, a, storm.Start, weather{series: storm.Series})
+		if err != nil { // it counts all the same
+			r.record(storm.Series, a.stack, report.Sample{What: a.name, Miss: report.Failed, Detail: err.Error()})
+		}
+		return err
+	})
+	return errors.Join(unready, failed, r.countHandedOn(ctx, r.stacks, storm.Series))
+}
+
+// Sleep puts all the stacks to sleep.
+func (p *Part) Sleep(ctx context.Context) error {
+	return forAll(p.r.stacks, setupParallel, func(s *stack) error { return p.r.seal(ctx, s) })
+}
+
+// Churn keeps some stack falling asleep until ctx ends, so that a fault finds one in the act.
+func (p *Part) Churn(ctx context.Context) {
+	r := p.r
+	for i := 0; len(r.stacks) > 0 && wait.For(ctx, settlePoll); i++ {
+		s := r.stacks[i%len(r.stacks)]
+		r.record("", s, r.visit(ctx, s, usualVisit(s), request{due: time.Now(), mayBoot: true}))
+		_ = r.api.Sleep(ctx, s.name) // the fault may break it off
+	}
+}
+
+// Kept is all that it takes to audit a stack.
+type Kept struct {
+	Name    string         `json:"name"`
+	Runtime string         `json:"runtime"`
+	Size    reference.Size `json:"size"`
+	Seed    string         `json:"seed"`
+	Boot    string         `json:"boot"`
+	Acked   []int64        `json:"acked"`
+}
+
+// Stacks describes the stacks as they are now.
+func (p *Part) Stacks() (all []Kept) {
+	p.made.Lock()
+	defer p.made.Unlock()
+	for _, s := range p.r.stacks {
+		s.mu.Lock()
+		all = append(all, Kept{s.name, s.runtime, s.size, s.data.Seed, s.boot, slices.Clone(s.acked)})
+		s.mu.Unlock()
+	}
+	return all
+}
+
+// Audit wakes stacks that any machine has made, and seeks every write that they acknowledged.
+// Each is one sample of the series: a miss if the stack is silent or wrong.
+func (p *Part) Audit(ctx context.Context, series string, stacks []Kept) error {
+	if err := p.listNodes(ctx); err != nil {
+		return err
+	}
+	return forAll(stacks, setupParallel, func(k Kept) error {
+		s := newStack(k.Name, spec{runtime: k.Runtime, size: k.Size}, k.Seed)
+		s.boot, s.acked, s.unsure = k.Boot, slices.Clone(k.Acked), true
+		p.r.report.AddFigure("acknowledged writes sought in a stack", "rows", float64(len(k.Acked)))
+		p.r.record(series, s, p.auditOne(ctx, s))
+		return nil
+	})
+}
+
+func (p *Part) auditOne(ctx context.Context, s *stack) report.Sample {
+	r, sample := p.r, report.Sample{What: s.name}
+	err := r.locate(ctx, s)
+	if err == nil {
+		sample = r.visit(ctx, s, usualVisit(s), request{due: time.Now(), mayBoot: true})
+		err = r.audit(ctx, []*stack{s})
+	}
+	if errors.Is(err, errBadRows) {
+		sample.Miss, sample.Detail = report.Wrong, err.Error()
+	} else if err != nil {
+		sample.Miss, sample.Detail = cmp.Or(sample.Miss, report.Failed), cmp.Or(sample.Detail, err.Error())
+	}
+	if sample.Miss != "" {
+		sample.Detail += "; " + explain(context.WithoutCancel(ctx), r.api, s.name)
+	} else if len(sample.Tags) > 0 {
+		sample.Detail = r.whyCold(ctx, s)
+	}
+	return sample
+}
+
+// explain says where a stack is, while its machines can still be asked.
+func explain(ctx context.Context, api *client.Client, name string) string {
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	apps, err := api.Apps(ctx, client.AppQuery{Paging: client.Paging{Prefix: name}})
+	if err != nil {
+		return err.Error()
+	}
+	return fmt.Sprintf("listed as %+v", apps)
+}

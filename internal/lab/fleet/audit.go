@@ -1,0 +1,103 @@
+package fleet
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"tidewell/internal/lab/bench"
+	"tidewell/internal/lab/chaos/history"
+	"tidewell/internal/wait"
+)
+
+// repairPoll is long, since every machine asks every shard of the directory.
+const repairPoll = 5 * time.Second
+
+func (p *player) recordAddr(host string) string {
+	return net.JoinHostPort(host, strconv.Itoa(p.opts.Port-1))
+}
+
+func (p *player) serveRecord(w http.ResponseWriter, r *http.Request) {
+	http.ServeFile(w, r, recordPath(p.Out, p.opts.Host))
+}
+
+// inherit copies the record of a ward that is about to be destroyed, and returns it.
+func (p *player) inherit(ctx context.Context) (last *Record) {
+	doom, ward := p.times.faultOf(history.Wipe), p.times.ward(p.opts.Host)
+	if !slices.Contains(doom.hosts, ward) {
+		return nil
+	}
+	p.stage(ctx, "copy a doomed machine's record", doom.start, func(ctx context.Context) (err error) {
+		for ok := true; ok; ok = wait.For(ctx, time.Second) {
+			var r Record
+			if r, err = p.fetchRecord(ctx, ward); err != nil {
+				continue
+			}
+			r.Done = slices.ContainsFunc(r.Stages, func(s Stage) bool { return s.Name == lastSleepStage })
+			if last = &r; r.Done {
+				break
+			}
+		}
+		if last == nil {
+			return err
+		}
+		copied := *last
+		copied.Stacks = nil
+		return copied.save(p.Out)
+	})
+	return last
+}
+
+func (p *player) fetchRecord(ctx context.Context, host string) (Record, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+p.recordAddr(host), nil)
+	if err != nil {
+		return Record{}, err
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return Record{}, err
+	}
+	defer response.Body.Close()
+	return decodeRecord(response.Body)
+}
+
+// audit checks the stacks and the apps of this machine, and of one that was destroyed.
+func (p *player) audit(ctx context.Context, inherited *Record) {
+	t, doom := p.times, p.times.faultOf(history.Wipe)
+	if slices.Contains(doom.hosts, p.opts.Host) {
+		<-ctx.Done() // another machine does it
+		return
+	}
+	var stacks []bench.Kept
+	p.update(func(r *Record) { stacks = r.Stacks })
+	hosts, end := []string{p.opts.Host}, t.loadEnd().Add(t.Audit)
+	if inherited != nil {
+		stacks, hosts = slices.Concat(stacks, inherited.Stacks), append(hosts, inherited.Host)
+	}
+	wait.For(ctx, time.Until(t.loadEnd()))
+	var both sync.WaitGroup
+	defer both.Wait()
+	both.Go(func() {
+		p.stage(ctx, auditSeries, end, func(ctx context.Context) error { return p.part.Audit(ctx, auditSeries, stacks) })
+	})
+	p.stage(ctx, "repair", end, func(ctx context.Context) error {
+		for _, host := range hosts {
+			health, err := AwaitRepair(ctx, p.api, p.prefix(host), repairPoll, p.progress)
+			p.count("apps listed at the end", health.Apps)
+			p.count(appsShort, health.Short)
+			p.count(appsStranded, health.NoQuorum)
+			p.count("apps with two replicas on one machine", health.Crowded)
+			if err != nil {
+				return err
+			}
+		}
+		if len(doom.hosts) > 0 {
+			p.record.Results.AddFigure("from the destruction until a machine's apps were seen repaired", "s", time.Since(doom.start).Seconds())
+		}
+		return nil
+	})
+}

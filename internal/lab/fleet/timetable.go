@@ -1,0 +1,146 @@
+package fleet
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"tidewell/internal/lab/bench"
+	"tidewell/internal/lab/chaos/history"
+)
+
+// Timetable is what all machines of a run are told alike. They never wait for each other:
+// each works out from it what to do, and when. Its tags make it flags.
+type Timetable struct {
+	Machines []string `required:"" placeholder:"HOST" help:"Every machine's address. The first three are the seeds."`
+	Start    int64    `required:"" placeholder:"UNIX-TIME" help:"When the nodes start."`
+
+	JoinFor  time.Duration `default:"60s" help:"The longest wait for every node to be listed."`
+	Make     time.Duration `default:"100s" help:"From the start until registering begins. Joining and making the stacks fill it."`
+	Register time.Duration `default:"60s" help:"Time for registering, while the new stacks idle. It is cut off there."`
+	Settle   time.Duration `default:"40s" help:"Time for the stacks' first sleep."`
+	Storms   []string      `default:"even,even,sharp" enum:"even,sharp,at-home" help:"Wakes come evenly; 40% in the first second; or evenly, each at its own node."`
+	Window   time.Duration `default:"60s" help:"How long a storm lasts."`
+	Lull     time.Duration `default:"27s" help:"Time after a storm for its last requests, and for the stacks to idle and sleep."`
+
+	PowerLoss []string      `group:"Faults, which you inject on time" placeholder:"HOST" help:"Lose power, and run the same command again."`
+	Isolate   []string      `group:"Faults, which you inject on time" placeholder:"HOST" help:"Are cut off from all others."`
+	Pause     []string      `group:"Faults, which you inject on time" placeholder:"HOST" help:"Are paused while stacks fall asleep."`
+	Destroy   []string      `group:"Faults, which you inject on time" placeholder:"HOST" help:"Are lost for good. Keep them to one zone."`
+	Outage    time.Duration `group:"Faults, which you inject on time" default:"20s" help:"How long each fault lasts."`
+	Slack     time.Duration `group:"Faults, which you inject on time" default:"5s" help:"How late a fault may begin or end."`
+	Calm      time.Duration `group:"Faults, which you inject on time" default:"12s" help:"Load with no fault in force, before each."`
+
+	RepairAfter time.Duration `default:"30s" help:"The nodes' flag."`
+	Audit       time.Duration `default:"3m" help:"The longest that the audit and the repair may take after the load."`
+}
+
+// Validate is called by the command-line parser.
+func (t *Timetable) Validate() error {
+	victims := t.victims()
+	for i, host := range victims {
+		if !slices.Contains(t.Machines, host) || slices.Contains(victims[:i], host) {
+			return fmt.Errorf("%s: give each fault other machines, from among --machines", host)
+		}
+	}
+	if 2*len(victims) > len(t.Machines) {
+		return errors.New("at most half of the machines may meet a fault, as each needs another to load its stacks")
+	}
+	if t.Window <= time.Second {
+		return fmt.Errorf("--window %v: use more than 1s", t.Window)
+	}
+	return nil
+}
+
+func (t *Timetable) victims() []string {
+	return slices.Concat(t.Destroy, t.PowerLoss, t.Isolate, t.Pause)
+}
+
+// ward returns the machine whose stacks host loads through the faults, or "". A client that met a fault
+// would lose its record or its sense of time, so a victim is looked after by a machine that meets none.
+func (t *Timetable) ward(host string) string {
+	victims := t.victims()
+	spared := slices.DeleteFunc(slices.Clone(t.Machines), func(m string) bool { return slices.Contains(victims, m) })
+	switch rank := slices.Index(spared, host); {
+	case rank < 0:
+		return ""
+	case len(spared)-1-rank < len(victims): // from the end, as the seeds have work enough
+		return victims[len(spared)-1-rank]
+	}
+	return host
+}
+
+func (t *Timetable) start() time.Time      { return time.Unix(t.Start, 0) }
+func (t *Timetable) registered() time.Time { return t.start().Add(t.Make + t.Register) }
+
+func (t *Timetable) stormStart(i int) time.Time {
+	return t.registered().Add(t.Settle + time.Duration(i)*(t.Window+t.Lull))
+}
+
+func (t *Timetable) storm(i int) bench.Storm {
+	storm := bench.Storm{Series: fmt.Sprintf("%s %d, %s", stormSeries, i+1, t.Storms[i]), Start: t.stormStart(i), AtHome: t.Storms[i] == "at-home"}
+	if t.Storms[i] == "sharp" {
+		storm.SurgePercent = 40
+	}
+	return storm
+}
+
+// The load begins as the last storm's requests end, and its calm gives the stacks time to sleep.
+func (t *Timetable) loadStart() time.Time { return t.stormStart(len(t.Storms)).Add(-t.Lull / 2) }
+func (t *Timetable) loadEnd() time.Time   { return t.faultStart(len(t.faults())) }
+
+func (t *Timetable) faultStart(i int) time.Time {
+	return t.loadStart().Add(t.Calm + time.Duration(i)*(t.Outage+t.Slack+t.Calm))
+}
+
+type fault struct {
+	kind  history.Kind
+	hosts []string
+	start time.Time
+}
+
+func (t *Timetable) faults() (all []fault) {
+	for _, f := range []fault{
+		{kind: history.PowerLoss, hosts: t.PowerLoss}, {kind: history.Isolate, hosts: t.Isolate},
+		{kind: history.Pause, hosts: t.Pause}, {kind: history.Wipe, hosts: t.Destroy},
+	} {
+		if f.start = t.faultStart(len(all)); len(f.hosts) > 0 {
+			all = append(all, f)
+		}
+	}
+	return all
+}
+
+// faultOf returns the fault of a kind, which has no hosts if none is planned.
+func (t *Timetable) faultOf(kind history.Kind) fault {
+	for _, f := range t.faults() {
+		if f.kind == kind {
+			return f
+		}
+	}
+	return fault{}
+}
+
+// Print lists what is due when: the Unix time, the seconds from the start, and the event.
+func (t *Timetable) Print(w io.Writer) {
+	line := func(at time.Time, event ...string) {
+		fmt.Fprintf(w, "%d %4.0f %s\n", at.Unix(), at.Sub(t.start()).Seconds(), strings.Join(event, " "))
+	}
+	line(t.start(), "join")
+	line(t.start().Add(t.Make), "register")
+	line(t.registered(), "first-sleep")
+	for i := range t.Storms {
+		line(t.stormStart(i), t.storm(i).Series)
+	}
+	line(t.loadStart(), "load")
+	for _, f := range t.faults() {
+		if line(f.start, string(f.kind), strings.Join(f.hosts, ",")); f.kind != history.Wipe {
+			line(f.start.Add(t.Outage), "undo-"+string(f.kind))
+		}
+	}
+	line(t.loadEnd(), "audit")
+	line(t.loadEnd().Add(t.Audit), "end-at-latest")
+}
