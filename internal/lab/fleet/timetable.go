@@ -90,9 +90,10 @@ func (t *Timetable) storm(i int) bench.Storm {
 
 // The load begins as the last storm's requests end, and its calm gives the stacks time to sleep.
 func (t *Timetable) loadStart() time.Time { return t.stormStart(len(t.Storms)).Add(-t.Lull / 2) }
-func (t *Timetable) loadEnd() time.Time   { return t.faultStart(len(t.faults())) }
+func (t *Timetable) loadEnd() time.Time   { return t.FaultStart(len(t.faults())) }
 
-func (t *Timetable) faultStart(i int) time.Time {
+// FaultStart returns when the i-th of the planned faults is due.
+func (t *Timetable) FaultStart(i int) time.Time {
 	return t.loadStart().Add(t.Calm + time.Duration(i)*(t.Outage+t.Slack+t.Calm))
 }
 
@@ -107,7 +108,7 @@ func (t *Timetable) faults() (all []fault) {
 		{kind: history.PowerLoss, hosts: t.PowerLoss}, {kind: history.Isolate, hosts: t.Isolate},
 		{kind: history.Pause, hosts: t.Pause}, {kind: history.Wipe, hosts: t.Destroy},
 	} {
-		if f.start = t.faultStart(len(all)); len(f.hosts) > 0 {
+		if f.start = t.FaultStart(len(all)); len(f.hosts) > 0 {
 			all = append(all, f)
 		}
 	}
