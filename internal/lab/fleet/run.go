@@ -9,10 +9,12 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
 
+	"tidewell/internal/engine/capture"
 	"tidewell/internal/lab/bench"
 	"tidewell/internal/lab/chaos/history"
 	"tidewell/internal/lab/machine"
@@ -109,6 +111,7 @@ func (p *player) openRecord() (resumed bool, err error) {
 	}
 	p.record = Record{Host: p.opts.Host, Machines: len(p.times.Machines), Counts: map[string]int{}, Results: &report.Report{Headline: stormSeries}}
 	p.record.Planned.Stacks, p.record.Planned.Apps = p.Share.Nodes*p.Stacks, p.Apps
+	p.record.Counts[fmt.Sprintf("machines with %d cores, of platform %08x", runtime.NumCPU(), capture.Platform()>>32)] = 1
 	return false, os.MkdirAll(p.Out, 0o755)
 }
 

@@ -54,7 +54,9 @@ func (r *Report) Print(w io.Writer) {
 			series.printSlowest(w)
 		}
 	}
-	fmt.Fprintln(w, r.Machine)
+	if r.Machine.Cores > 0 {
+		fmt.Fprintln(w, r.Machine)
+	}
 	for _, note := range r.Notes {
 		fmt.Fprintln(w, note)
 	}

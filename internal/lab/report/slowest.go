@@ -17,7 +17,10 @@ const (
 
 // printSlowest lists the longest waits, misses first, each with its longest phases. Phases may overlap.
 func (s *Series) printSlowest(w io.Writer) {
-	samples := slices.Clone(s.Samples)
+	samples := slices.DeleteFunc(slices.Clone(s.Samples), func(s Sample) bool { return s.What == "" })
+	if len(samples) == 0 {
+		return
+	}
 	slices.SortFunc(samples, func(a, b Sample) int {
 		return cmp.Or(cmp.Compare(b.countedMS(), a.countedMS()), cmp.Compare(b.WaitMS, a.WaitMS))
 	})
