@@ -32,6 +32,8 @@ type Config struct {
 	Key []byte
 	// Name defaults to the host name and port, and Machine to the host name.
 	Name, Machine, Zone string
+	// Platform is the same on nodes that can run each other's images.
+	Platform uint64
 	// PeerAddr is listened on. Advertise is what others dial, if that differs.
 	PeerAddr, Advertise string
 	HTTPAddr, APIAddr   string
@@ -85,7 +87,7 @@ func Start(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 	var groups atomic.Pointer[group.Host]
 	members, err := member.Start(ctx, member.Config{
 		Dir: cfg.Dir, GuardedDir: groupsDir, Key: cfg.Key, Join: cfg.Join, Remove: cfg.Remove,
-		Name: cfg.Name, Machine: cfg.Machine, Zone: cfg.Zone,
+		Name: cfg.Name, Machine: cfg.Machine, Zone: cfg.Zone, Platform: cfg.Platform,
 		PeerAddr: cfg.PeerAddr, Advertise: cfg.Advertise, HTTPAddr: cfg.HTTPAddr, APIAddr: cfg.APIAddr,
 		ProbeGap: cfg.ProbeGap, Logger: cfg.Logger,
 		Load: func() member.Load { return measureLoad(cfg.Dir, groups.Load()) },

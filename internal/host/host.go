@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tidewell/internal/app"
+	"tidewell/internal/engine/capture"
 	"tidewell/internal/engine/image"
 	"tidewell/internal/host/applog"
 	"tidewell/internal/host/egress"
@@ -135,7 +136,7 @@ func (h *Host) ImageDir(id app.ID, part app.Part) string {
 	return filepath.Join(h.opts.Dir, "images", string(id), string(part))
 }
 
-// Has reports whether this machine holds every image that sealed names. It is cheap, as requests ask it.
+// Has reports whether this machine holds every image that sealed names, and can run them. It is cheap, as requests ask it.
 func (h *Host) Has(id app.ID, sealed Sealed) bool { return h.allImages(id, sealed, image.Listed) }
 
 // CanOpen is Has, but reads the manifests and so finds most damage.
@@ -147,7 +148,7 @@ func (h *Host) allImages(id app.ID, sealed Sealed, are func(dir string, ref imag
 			return false
 		}
 	}
-	return true
+	return sealed.RunsOn(capture.Platform())
 }
 
 // Prune deletes the stack's images except those in keep. No instance may be running.

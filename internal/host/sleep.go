@@ -240,7 +240,7 @@ func (in *Instance) savePart(ctx context.Context, name app.Part, proc *process, 
 		MemoryBytes: proc.Limits.MemoryBytes,
 	})
 	failpoint.Hit("saved." + string(name))
-	return SealedPart{Image: ref, Version: proc.version, Port: proc.Port}, err
+	return SealedPart{Image: ref, Version: proc.version, Port: proc.Port, Platform: capture.Platform()}, err
 }
 
 // runFor thaws the stack for a moment.

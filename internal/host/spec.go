@@ -68,6 +68,18 @@ type SealedPart struct {
 	Version int `cbor:"4,keyasint,omitempty"`
 	// Port is where the app's image listens.
 	Port int `cbor:"5,keyasint,omitempty"`
+	// Platform is the only capture.Platform that the image runs on, or zero if that is not known or any will do.
+	Platform uint64 `cbor:"6,keyasint,omitempty"`
+}
+
+// RunsOn reports whether no image is known to need another platform. Zero is one that is not known.
+func (s Sealed) RunsOn(platform uint64) bool {
+	for _, part := range s.Parts {
+		if part.Platform != platform && part.Platform != 0 && platform != 0 && !part.Image.IsZero() {
+			return false
+		}
+	}
+	return true
 }
 
 // Origin says how a part came up.

@@ -14,6 +14,7 @@ import (
 
 	"tidewell/internal/cluster"
 	"tidewell/internal/cluster/repair"
+	"tidewell/internal/engine/capture"
 	"tidewell/internal/front/metrics"
 	"tidewell/internal/host"
 	"tidewell/internal/pace"
@@ -144,7 +145,7 @@ func (n *node) hostOptions() host.Options {
 func (n *node) clusterConfig(key []byte) cluster.Config {
 	c := n.config
 	return cluster.Config{
-		Dir: c.Dir, Key: key, Name: c.Name, Machine: c.Machine, Zone: c.Zone, Logger: n.logger,
+		Dir: c.Dir, Key: key, Name: c.Name, Machine: c.Machine, Zone: c.Zone, Platform: capture.Platform(), Logger: n.logger,
 		PeerAddr: c.Peer, Advertise: c.Advertise, HTTPAddr: c.HTTP, APIAddr: c.API, Join: c.Join,
 		RepairAfter: c.RepairAfter, Remove: c.Remove,
 		OpenMachine: n.ledgers.Open, FS: disk.Watched{FS: disk.OS{}, Syncing: n.pace.Syncing},
@@ -168,7 +169,7 @@ func (n *node) startStacks() (err error) {
 	machine.ClearMounts()
 	n.stacks = stack.New(stack.Options{
 		Peers: peers, Groups: n.cluster.Groups, Ledgers: &n.ledgers, Bundles: n.bundles, Standby: copier,
-		Runner: machine, DiskFree: n.cluster.DiskFree,
+		Runner: machine, DiskFree: n.cluster.DiskFree, Platform: n.cluster.Members.PlatformOf,
 		Pace: n.pace, Logger: n.logger,
 		OnWake: func(w stack.Wake) {
 			n.woke.Store(true)

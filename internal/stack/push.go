@@ -30,12 +30,16 @@ func (m *Manager) noteStandby(id app.ID, copied standbyCopy) {
 	m.note(id, func(n *notes) { n.standby = copied })
 }
 
-// standbyOf returns another node that is known to have the state's images, or 0.
+// standbyOf returns another node that is known to have the state's images and can run them, or 0.
 func (m *Manager) standbyOf(id app.ID, state ledger.State) peer.ID {
-	if copied := m.notesOn(id).standby; copied.epoch >= state.Epoch { // a full disk may have kept an older state
+	if copied := m.notesOn(id).standby; copied.epoch >= state.Epoch && m.canRun(copied.node, state) { // a full disk may have kept an older state
 		return copied.node
 	}
 	return 0
+}
+
+func (m *Manager) canRun(node peer.ID, state ledger.State) bool {
+	return m.Platform == nil || state.Sealed.RunsOn(m.Platform(node))
 }
 
 // holdsQuestion asks a replica whether it has these images.
@@ -65,11 +69,11 @@ func (m *Manager) declineWithoutImages(ctx context.Context, id app.ID, state led
 	return nil
 }
 
-// pushOrder starts with a replica that has most of the pages, so that the copy is only of those that changed.
+// pushOrder lists the replicas that can run the images. It starts with one that has most of the pages, so that the copy is only of those that changed.
 // One whose log lags comes last: it could not wake the images until it has caught up.
 func (m *Manager) pushOrder(id app.ID, state ledger.State) []peer.ID {
 	last := m.notesOn(id).standby.node
-	nodes := m.otherReplicas(id)
+	nodes := slices.DeleteFunc(m.otherReplicas(id), func(node peer.ID) bool { return !m.canRun(node, state) })
 	if id.UID()%2 == 1 {
 		slices.Reverse(nodes)
 	}

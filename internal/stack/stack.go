@@ -55,6 +55,8 @@ type Options struct {
 	Logger  *slog.Logger
 	// DiskFree, if set, returns the room on a node's disk, or zero if that is not known.
 	DiskFree func(peer.ID) int64
+	// Platform, if set, returns what a node's images run on, or zero if that is not known.
+	Platform func(peer.ID) uint64
 	// OnWake, if set, is told of each wake once its first request has ended.
 	OnWake func(Wake)
 }

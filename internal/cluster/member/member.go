@@ -44,6 +44,7 @@ type Config struct {
 	Remove []string
 
 	Name, Machine, Zone string
+	Platform            uint64
 	HTTPAddr, APIAddr   string
 
 	// Load reports this node's load to its neighbours.
@@ -124,7 +125,7 @@ func open(cfg *Config) (*List, error) {
 	id := identity.get().ID
 	l := &List{view: newView(id), cfg: *cfg, identity: identity}
 	l.self.Node = Node{
-		ID: id, Name: cfg.Name, Machine: cfg.Machine, Zone: cfg.Zone,
+		ID: id, Name: cfg.Name, Machine: cfg.Machine, Zone: cfg.Zone, Platform: cfg.Platform,
 		PeerAddr: cfg.Advertise, HTTPAddr: cfg.HTTPAddr, APIAddr: cfg.APIAddr,
 	}
 	l.Peers, err = peer.New(peer.Options{

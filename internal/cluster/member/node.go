@@ -17,7 +17,9 @@ type Node struct {
 	HTTPAddr string  `cbor:"6,keyasint,omitempty"`
 	APIAddr  string  `cbor:"7,keyasint,omitempty"`
 	Draining bool    `cbor:"8,keyasint,omitempty"`
-	Health   Health  `cbor:"-"`
+	// Platform is the same on nodes that can run each other's images.
+	Platform uint64 `cbor:"9,keyasint,omitempty"`
+	Health   Health `cbor:"-"`
 }
 
 // Health is what the cluster believes of a node. A node that hears itself called

@@ -13,7 +13,8 @@ const (
 	// sideNeighbours is how many nodes on each side of the ring are neighbours.
 	sideNeighbours = 4
 	// Up to reach nodes further on each side are searched for other failure
-	// domains, until the neighbours span wantedDomains zones and machines.
+	// domains, until the neighbours span wantedDomains zones and machines, and
+	// those that could run this node's images as many zones.
 	reach         = 32
 	wantedDomains = 4
 	// shortcuts across the ring give gossip a logarithmic diameter.
@@ -58,10 +59,15 @@ func (v *view) neighbourhood() *neighbourhood {
 	}
 	n := new(neighbourhood)
 	zones, machines := map[string]bool{}, map[string]bool{}
+	self, alikeZones := v.known(v.selfID), map[string]bool{}
+	alike := func(m *member) bool { return m.Platform == self.Platform && m.Machine != self.Machine }
 	addNear := func(m *member) {
 		n.near = appendNew(n.near, m.ID)
 		if !m.Draining {
 			zones[m.Zone], machines[m.Machine] = true, true
+			if alike(m) {
+				alikeZones[m.Zone] = true
+			}
 		}
 	}
 	var further []*member
@@ -83,7 +89,7 @@ func (v *view) neighbourhood() *neighbourhood {
 		}
 	}
 	for _, m := range further {
-		if !zones[m.Zone] && len(zones) < wantedDomains || !machines[m.Machine] && len(machines) < wantedDomains {
+		if widens(zones, m.Zone) || widens(machines, m.Machine) || alike(m) && widens(alikeZones, m.Zone) {
 			addNear(m)
 		}
 	}
@@ -94,6 +100,10 @@ func (v *view) neighbourhood() *neighbourhood {
 	}
 	v.near = n
 	return n
+}
+
+func widens(domains map[string]bool, domain string) bool {
+	return !domains[domain] && len(domains) < wantedDomains
 }
 
 func (v *view) gossipPartners() []peer.ID { return v.neighbourhood().partners }

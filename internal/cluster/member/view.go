@@ -122,6 +122,9 @@ func (v *view) Get(id peer.ID) (Node, bool) {
 	return Node{}, false
 }
 
+// PlatformOf returns a node's platform, or zero if that is not known.
+func (v *view) PlatformOf(id peer.ID) uint64 { return v.firstHand(id).Platform }
+
 // Name returns a node's name, or its ID as text if it is unknown. A retired node's
 // name is marked, as its successor usually has the same.
 func (v *view) Name(id peer.ID) string {

@@ -3,7 +3,7 @@
 // A stack's replicas come from the neighbourhood of one random node. That bounds
 // how many nodes each one talks to, and the number of node triples whose loss
 // would take a stack with it. Within a neighbourhood, separate zones come first,
-// then separate machines, then free space.
+// then separate machines, then a replica that can run the home's images, then free space.
 package placement
 
 import (
@@ -87,7 +87,9 @@ func pickAmong(neighbours []member.Neighbour, home peer.ID) ([]peer.ID, error) {
 			down = append(down, n)
 		}
 	}
-	chosen = Spread(chosen, up, Copies)
+	for range Copies - len(chosen) {
+		chosen = Add(chosen, up)
+	}
 	if len(chosen) == 0 || len(chosen) == 1 && len(down) > 0 {
 		return nil, ErrNoRoom
 	}
@@ -108,6 +110,20 @@ func ByFreeSpace(neighbours []member.Neighbour) []member.Node {
 	}
 	slices.SortFunc(nodes, func(a, b member.Node) int { return cmp.Compare(keys[a.ID], keys[b.ID]) })
 	return nodes
+}
+
+// Add is Spread for one more node. Of the best, it takes one that can run the images of
+// the first held node which has no such partner yet.
+func Add(held, candidates []member.Node) []member.Node {
+	rank := func(c member.Node) int {
+		isAlike := func(h member.Node) bool { return h.Platform == c.Platform }
+		if first := slices.IndexFunc(held, isAlike); first >= 0 && !slices.ContainsFunc(held[first+1:], isAlike) {
+			return first
+		}
+		return len(held)
+	}
+	candidates = slices.SortedStableFunc(slices.Values(candidates), func(a, b member.Node) int { return rank(a) - rank(b) })
+	return Spread(held, candidates, len(held)+1)
 }
 
 // Spread adds candidates to held until it has size nodes or they run out. Each time

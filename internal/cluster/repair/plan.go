@@ -67,7 +67,7 @@ func recruit(held, taken, candidates []member.Node) (member.Node, bool) {
 	candidates = slices.DeleteFunc(slices.Clone(candidates), func(n member.Node) bool {
 		return n.Health != member.Up || n.Draining || slices.Contains(takenIDs, n.ID)
 	})
-	if grown := placement.Spread(held, candidates, len(held)+1); len(grown) > len(held) {
+	if grown := placement.Add(held, candidates); len(grown) > len(held) {
 		return grown[len(held)], true
 	}
 	return member.Node{}, false
@@ -123,6 +123,7 @@ func (v voters) successor(self member.Node, candidates []member.Node) (n member.
 
 // lighter returns the nodes that the first one should shed a replica to, emptiest
 // first. The margins keep the chance unevenness of placement from causing moves.
+// None is of another platform, where the replica's images would be of no use.
 func lighter(nodes []member.Neighbour) (targets []member.Node) {
 	self := nodes[0]
 	nodes = slices.DeleteFunc(slices.Clone(nodes), func(n member.Neighbour) bool {
@@ -142,7 +143,7 @@ func lighter(nodes []member.Neighbour) (targets []member.Node) {
 	}
 	slices.SortFunc(nodes, func(a, b member.Neighbour) int { return a.Replicas - b.Replicas })
 	for _, n := range nodes {
-		if float64(n.Replicas) < limit && 2*n.FreeShare() >= self.FreeShare() {
+		if float64(n.Replicas) < limit && 2*n.FreeShare() >= self.FreeShare() && n.Platform == self.Platform {
 			targets = append(targets, n.Node)
 		}
 	}

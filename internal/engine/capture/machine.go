@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+
+	"github.com/zeebo/xxh3"
 )
 
 // machine is what a process assumes of its host: the vdso's code belongs to one
@@ -37,6 +39,16 @@ var thisMachine = sync.OnceValues(func() (machine, error) {
 		}
 	}
 	return machine{}, fmt.Errorf("read CPU features: %s lists none", info.Name())
+})
+
+// Platform stands for this machine's kernel and processor. An image runs only on its own platform.
+// It is zero if they cannot be told, when no image can be saved either.
+var Platform = sync.OnceValue(func() uint64 {
+	here, err := thisMachine()
+	if err != nil {
+		return 0
+	}
+	return xxh3.HashString(here.Kernel + "\n" + here.CPUFeatures)
 })
 
 // check returns an error unless an image from m can run here.
