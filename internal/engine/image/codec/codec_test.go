@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
 )
 
 // plainUnpack is the format, byte by byte.
@@ -15,109 +14,100 @@ func plainUnpack(packed []byte) (page Page, ok bool) {
 	if len(packed) == PageSize {
 		return Page(packed), true
 	}
-	if len(packed) < 9 || packed[0] > maxStride {
+	if len(packed) < 128 || len(packed) > PageSize {
 		return page, false
 	}
-	back := int(packed[0]) * 8
-	left, lines := packed[1:len(packed)-8], packed[len(packed)-8:]
-	var kept [PageSize / 8]byte
-	for line := 63; line >= 0; line-- {
-		if lines[line/8]>>(line%8)&1 != 0 {
-			if len(left) < 8 {
-				return page, false
-			}
-			left = left[:len(left)-copy(kept[line*8:], left[len(left)-8:])]
+	rest, ok := packed[128:], true
+	take := func() (b byte) {
+		if ok = ok && len(rest) > 0; ok {
+			b, rest = rest[0], rest[1:]
+		}
+		return b
+	}
+	var tags, tokens [512]byte
+	for word := range tags {
+		if tags[word] = packed[word/4] >> (word % 4 * 2) & 3; tags[word] != tagZero {
+			tokens[word] = take()
 		}
 	}
 	for i := range page {
-		if kept[i/8]>>(i%8)&1 != 0 {
-			if len(left) == 0 {
-				return page, false
-			}
-			page[i], left = left[0], left[1:]
+		tag, token := tags[i/8], int(tokens[i/8])
+		if earlier := i + (token-256)*8; earlier >= 0 && (tag == tagSame || tag == tagNear) {
+			page[i] = page[earlier]
 		}
-		if back > 0 && i >= 128 {
-			page[i] ^= page[i-back]
+		if tag == tagNear && i%8 < 2 || tag == tagLiteral && token>>(i%8)&1 != 0 {
+			page[i] ^= take()
 		}
 	}
-	return page, len(left) == 0
+	return page, ok && len(rest) == 0
 }
 
-// objects is a page of like objects of that many words, in which some bytes differ.
-func objects(words int, differing float64) *Page {
+// heapPage has zeros, a few classes, addresses, small numbers, and that share of random words.
+func heapPage(random float64) *Page {
 	var page Page
-	for i := range page {
-		if page[i] = byte(rand.Uint32()); i >= words*8 && rand.Float64() >= differing {
-			page[i] = page[i-words*8]
+	for i := 0; i < PageSize; i += 8 {
+		word := []uint64{0, 0x55d0c0ffee00 + rand.Uint64N(4)<<20, 0x7f12_3456_0000 + rand.Uint64N(1<<18), rand.Uint64N(999) << (rand.N(2) * 32)}[rand.N(4)]
+		if rand.Float64() < random {
+			word = rand.Uint64()
 		}
+		binary.LittleEndian.PutUint64(page[i:], word)
 	}
 	return &page
 }
 
-// fenced returns memory with nothing mapped on either side.
-func fenced(t testing.TB) *Page {
-	memory, err := unix.Mmap(-1, 0, 3*PageSize, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
-	require.NoError(t, err)
-	t.Cleanup(func() { _ = unix.Munmap(memory) })
-	require.NoError(t, unix.Mprotect(memory[PageSize:2*PageSize], unix.PROT_READ|unix.PROT_WRITE))
-	return (*Page)(memory[PageSize:])
-}
-
-func TestTheStrideOfLikeObjectsIsFound(t *testing.T) {
-	for words := 1; words <= maxStride; words++ {
-		packed := Pack(nil, objects(words, 0.1))
-		require.Less(t, len(packed), PageSize/3)
-		require.EqualValues(t, words, packed[0])
-	}
-	require.Len(t, Pack(nil, &zeros), 9)
-	require.Len(t, Pack(nil, objects(1, 1)), PageSize)
+func TestHeapsShrinkAndNothingGrows(t *testing.T) {
+	var c Codec
+	require.Less(t, len(c.Pack(nil, heapPage(0))), PageSize/3)
+	require.Len(t, c.Pack(nil, new(Page)), tagBytes)
+	require.Len(t, c.Pack(nil, heapPage(1)), PageSize)
 }
 
 func FuzzPack(f *testing.F) {
-	for words := 1; words < 20; words++ {
-		f.Add(objects(words, rand.Float64())[:])
+	for range 50 {
+		f.Add(heapPage(rand.Float64())[:rand.N(PageSize)+1])
 	}
-	f.Add([]byte{1})
-	page, got := fenced(f), fenced(f)
+	var c Codec
 	f.Fuzz(func(t *testing.T, content []byte) {
-		clear(page[copy(page[:], content):])
-		packed := Pack([]byte("before"), page)
-		require.LessOrEqual(t, len(packed), 6+PageSize)
-		twin, ok := plainUnpack(packed[6:])
-		require.True(t, ok && twin == *page && bytes.HasPrefix(packed, []byte("before")))
-		require.True(t, Unpack(got, packed[6:]) && *got == *page)
+		var page, got Page
+		copy(page[:], content)
+		packed, kept := bytes.CutPrefix(c.Pack([]byte("before"), &page), []byte("before"))
+		twin, ok := plainUnpack(packed)
+		require.True(t, kept && ok && twin == page)
+		require.True(t, c.Unpack(&got, packed) && got == page)
 	})
 }
 
 func FuzzUnpack(f *testing.F) {
-	for words := range 20 {
-		packed := Pack(nil, objects(1+words, 0.02))
+	var c Codec
+	for range 50 {
+		packed := c.Pack(nil, heapPage(rand.Float64()/4))
+		packed[rand.N(len(packed))] ^= 1 << rand.N(8)
 		f.Add(packed)
 		f.Add(packed[:rand.N(len(packed))])
-		f.Add(binary.LittleEndian.AppendUint64(packed[:len(packed)-8:len(packed)-8], rand.Uint64()))
 	}
-	room, got := fenced(f), fenced(f)
+	f.Add(bytes.Repeat([]byte{0xff}, PageSize-1))
+	f.Add(append(bytes.Repeat([]byte{0x55}, tagBytes), make([]byte, pageWords)...))
 	f.Fuzz(func(t *testing.T, packed []byte) {
-		if len(packed) <= PageSize {
-			packed = append(room[PageSize-len(packed):][:0], packed...)
-		}
+		var got Page
 		want, ok := plainUnpack(packed)
-		require.Equal(t, ok, Unpack(got, packed))
-		require.True(t, !ok || *got == want)
+		require.Equal(t, ok, c.Unpack(&got, packed))
+		require.True(t, !ok || got == want)
+		require.Zero(t, c.history)
 	})
 }
 
 func BenchmarkCodec(b *testing.B) {
-	page := objects(5, 0.3)
-	packed := Pack(nil, page)
+	var c Codec
+	page := heapPage(0.1)
+	packed := c.Pack(nil, page)
 	b.Run("pack", func(b *testing.B) {
 		for b.Loop() {
-			packed = Pack(packed[:0], page)
+			packed = c.Pack(packed[:0], page)
 		}
 	})
 	b.Run("unpack", func(b *testing.B) {
 		for b.Loop() {
-			Unpack(page, packed)
+			c.Unpack(page, packed)
 		}
 	})
 }
