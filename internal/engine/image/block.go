@@ -12,7 +12,8 @@ const (
 	// MaxReadPages is the most that one Read or ReadHot returns.
 	MaxReadPages = 128
 
-	blockBytes = PageSize + 8
+	checksumBytes = 8
+	blockBytes    = PageSize + checksumBytes
 )
 
 // BlockID names one version of one page, in every copy of an image. It is never 0.
@@ -22,13 +23,13 @@ const maxBlockID = 1 << 63
 
 func validBlocks(id BlockID, count uint32) bool { return id != 0 && id < maxBlockID && count != 0 }
 
-func checksum(id BlockID, page []byte) (sum [8]byte) {
+func checksum(id BlockID, page []byte) (sum [checksumBytes]byte) {
 	binary.LittleEndian.PutUint64(sum[:], xxh3.Hash(page)^uint64(id))
 	return sum
 }
 
 func intact(id BlockID, block []byte) bool {
-	return len(block) == blockBytes && checksum(id, block[:PageSize]) == [8]byte(block[PageSize:])
+	return len(block) == blockBytes && checksum(id, block[:PageSize]) == [checksumBytes]byte(block[PageSize:])
 }
 
 // blockAt returns the block with that index, or nil if blocks ends before it does.

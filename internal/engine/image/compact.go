@@ -70,13 +70,9 @@ func (p *placement) victims(live []run, limit tolerance) map[uint16]bool {
 	return chosen
 }
 
-// carryOver places the given blocks of img in out: by naming the layers that they lie in,
+// carryOver places the given runs of img in out: by naming the layers that they lie in,
 // or by copying them out of layers that are too untidy. out takes no more blocks afterwards.
-func (img *Image) carryOver(out *output, blocks []span, limit tolerance) error {
-	live, lacking := img.placement.split(blocks)
-	if len(lacking) > 0 {
-		return fmt.Errorf("%w: block %x is in no layer", ErrUnusable, lacking[0].Start)
-	}
+func (img *Image) carryOver(out *output, live []run, limit tolerance) error {
 	victims := img.placement.victims(live, limit)
 	var kept []run
 	var moved []span
@@ -111,15 +107,15 @@ func compactStep(ctx context.Context, dir string, ref Ref, opts Options) (again 
 		return false, err
 	}
 	defer img.Close()
-	blocks := img.liveBlocks()
-	if live, _ := img.placement.split(blocks); len(img.placement.victims(live, tidy)) == 0 {
+	live, _ := img.placement.split(img.liveBlocks())
+	if len(img.placement.victims(live, tidy)) == 0 {
 		return false, nil
 	}
 	out := newOutput(ctx, img.folder, opts)
-	out.placement.hotEnds = img.placement.hotEnds
+	out.placement.hotPlacement = img.placement.hotPlacement
 	committed := false
 	defer func() { err = errors.Join(err, out.close(committed)) }()
-	if err := img.carryOver(out, blocks, tidy); err != nil {
+	if err := img.carryOver(out, live, tidy); err != nil {
 		return false, err
 	}
 	aside, err := out.writeManifest(img.encoded)

@@ -1,10 +1,8 @@
 package image
 
 import (
-	"cmp"
 	"errors"
 	"math"
-	"slices"
 	"sort"
 
 	"github.com/zeebo/xxh3"
@@ -106,9 +104,6 @@ func (m *Memory) check() error {
 	return nil
 }
 
-// span is a range of blocks.
-type span struct{ Start, End BlockID }
-
 // liveBlocks returns the blocks that c uses, sorted and merged.
 func (c *Content) liveBlocks() []span {
 	var all []span
@@ -117,16 +112,7 @@ func (c *Content) liveBlocks() []span {
 			all = append(all, span{e.ID, e.ID + BlockID(e.Count)})
 		}
 	}
-	slices.SortFunc(all, func(a, b span) int { return cmp.Compare(a.Start, b.Start) })
-	merged := all[:0]
-	for _, s := range all {
-		if n := len(merged); n > 0 && s.Start <= merged[n-1].End {
-			merged[n-1].End = max(merged[n-1].End, s.End)
-		} else {
-			merged = append(merged, s)
-		}
-	}
-	return merged
+	return merge(all)
 }
 
 func (c *Content) encode() []byte {

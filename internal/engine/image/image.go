@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 
 	"tidewell/internal/pace"
@@ -41,8 +42,7 @@ type Image struct {
 	encoded   []byte // Content, as Ref.Digest covers it
 	placement placement
 	layers    []*os.File // in the order of placement.layers
-	hot       *os.File
-	hotPieces [][]BlockID // the blocks in hot
+	hot       hotSet
 	bytesRead atomic.Int64
 	shelf     *windowShelf
 	// windows are on the shelf, and guarded by its lock. A row has one at most.
@@ -83,14 +83,16 @@ func (img *Image) open(dir string) (err error) {
 		}
 		img.layers = append(img.layers, f)
 	}
-	if img.hotPieces = img.listHotPieces(); len(img.hotPieces) != len(img.placement.hotEnds) {
-		return errors.New("the hot file does not match the working set")
+	if err := img.openHot(); err != nil {
+		return err
 	}
-	if img.hot, err = openPadded(filepath.Join(dir, img.ref.Name+hotSuffix), img.placement.hotBytes()); err == nil {
-		img.folder.learnSector(img.hot)
+	if files := img.files(); len(files) > 0 {
+		img.folder.learnSector(files[0])
 	}
-	return err
+	return nil
 }
+
+func (img *Image) files() []*os.File { return slices.Concat(img.layers, img.hot.files) }
 
 // BytesRead returns how much has been read from disk so far.
 func (img *Image) BytesRead() int64 { return img.bytesRead.Load() }
@@ -99,10 +101,9 @@ func (img *Image) BytesRead() int64 { return img.bytesRead.Load() }
 func (img *Image) Close() {
 	img.shelf.clear(img)
 	img.folder.close()
-	for _, f := range img.layers {
+	for _, f := range img.files() {
 		f.Close()
 	}
-	img.hot.Close()
 }
 
 // Listed reports whether dir has the image's manifest, which gets its name last. It reads no file.

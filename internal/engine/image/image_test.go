@@ -25,10 +25,16 @@ type heap struct {
 	dir   string
 	ref   Ref
 	seeds map[uint64]uint64
+	isHot func(page uint64) (hot, later bool)
+	opts  Options // of a save's base
 }
 
 func newHeap(t testing.TB, pages int) *heap {
-	h := &heap{t: t, dir: filepath.Join(t.TempDir(), "stack", "part"), seeds: map[uint64]uint64{}}
+	return newHeapWith(t, pages, func(page uint64) (hot, later bool) { return page%100 == 0, false })
+}
+
+func newHeapWith(t testing.TB, pages int, isHot func(page uint64) (hot, later bool)) *heap {
+	h := &heap{isHot: isHot, t: t, dir: filepath.Join(t.TempDir(), "stack", "part"), seeds: map[uint64]uint64{}}
 	changed := make([]uint64, pages)
 	for i := range changed {
 		changed[i] = uint64(i + i/64) // a hole after every 64 pages, as in V8's heap
@@ -37,42 +43,64 @@ func newHeap(t testing.TB, pages int) *heap {
 	return h
 }
 
+// pageOf returns random bytes, and zeros after them in some pages.
 func pageOf(seed uint64) []byte {
 	page := make([]byte, PageSize)
-	_, _ = rand.NewChaCha8([32]byte(tableBytes([]span{{Start: BlockID(seed)}, {}}))).Read(page)
+	_, _ = rand.NewChaCha8([32]byte(tableBytes([]span{{Start: BlockID(seed)}, {}}))).Read(page[:PageSize>>(seed%3)])
 	return page
 }
 
-// save writes an image in which these pages are new. Every hundredth page is hot.
+// written is the Source of a save.
+type written map[BlockID][]byte
+
+func (w written) Has(id BlockID) bool { return w[id] != nil }
+
+func (w written) Read(ids []BlockID, use func(page []byte)) error {
+	for _, id := range ids {
+		use(w[id])
+	}
+	return nil
+}
+
+// save writes an image in which these pages are new.
 func (h *heap) save(changed []uint64) {
 	var base *Image
+	wasHot := map[uint64]bool{}
 	if !h.ref.IsZero() {
-		base = h.open(Options{})
+		base = h.open(h.opts)
 		defer base.Close()
+		for _, page := range base.Memories[0].Hot {
+			wasHot[page.Page] = true
+		}
 	}
 	w, err := NewWriter(h.t.Context(), h.dir, base, Options{})
 	require.NoError(h.t, err)
 	defer w.Close()
-	fresh := map[uint64]bool{}
+	fresh, source := map[uint64]bool{}, written{}
 	for _, page := range changed {
 		h.seeds[page], fresh[page] = rand.Uint64(), true
 	}
 	var m Memory
 	for _, page := range slices.Sorted(maps.Keys(h.seeds)) {
 		var e Extent
-		if fresh[page] {
+		hot, later := h.isHot(page)
+		switch {
+		case !fresh[page]:
+			e, _ = base.Memories[0].At(page)
+		case wasHot[page]:
+			e.ID = w.AppendHot(pageOf(h.seeds[page]))
+		default:
 			content := pageOf(h.seeds[page])
-			if e.ID, err = w.Append(content); page%100 == 0 {
-				w.Offer(e.ID, content)
+			if e.ID, err = w.Append(content); hot {
+				source[e.ID] = content
 			}
 			require.NoError(h.t, err)
-		} else {
-			e, _ = base.Memories[0].At(page)
 		}
-		if m.Add(page, e.ID, 1); page%100 == 0 {
-			m.Hot = append(m.Hot, HotPage{Page: page, ID: e.ID})
+		if m.Add(page, e.ID, 1); hot {
+			m.Hot = append(m.Hot, HotPage{Page: page, ID: e.ID, Later: later})
 		}
 	}
+	w.TakeFrom(source)
 	h.ref, err = w.Commit(Content{Meta: []byte("meta"), Memories: []Memory{m}})
 	require.NoError(h.t, err)
 }
@@ -113,13 +141,20 @@ func (h *heap) read(dir string, opts Options) error {
 	if err != nil {
 		return err
 	}
-	hot, err := img.ReadHot(h.t.Context(), pace.WorkingSet, 0)
-	if err != nil {
-		return err
+	var hot []byte
+	for piece := range img.hot.pieces {
+		pages, err := img.ReadHot(h.t.Context(), pace.WorkingSet, piece)
+		if err != nil {
+			return err
+		}
+		hot = append(hot, pages.Bytes...)
+		pages.Release()
 	}
-	defer hot.Release()
-	for i, page := range m.Hot {
-		require.True(h.t, bytes.Equal(pageOf(h.seeds[page.Page]), hot.Page(i)))
+	for _, later := range []bool{false, true} {
+		for _, page := range img.HotPages(later) {
+			require.True(h.t, bytes.Equal(pageOf(h.seeds[page.Page]), hot[:PageSize]))
+			hot = hot[PageSize:]
+		}
 	}
 	return nil
 }
@@ -140,12 +175,14 @@ func (c *countingConn) Write(b []byte) (int, error) {
 	return c.Conn.Write(b)
 }
 
-func (h *heap) copyTo(dir string) (sentBytes int) {
+func (h *heap) copyTo(dir string) (sentBytes int) { return h.copyAs(true, dir) }
+
+func (h *heap) copyAs(packs bool, dir string) (sentBytes int) {
 	near, far := net.Pipe()
 	received := make(chan error)
 	go func() {
 		defer far.Close()
-		received <- Receive(h.t.Context(), far, dir, h.ref, Options{})
+		received <- Receive(h.t.Context(), far, packs, dir, h.ref, Options{})
 	}()
 	conn := &countingConn{Conn: near}
 	err := Send(h.t.Context(), conn, h.dir, h.ref, Options{})
@@ -236,9 +273,7 @@ func TestAnOlderImageUnderTheNewNameIsRefused(t *testing.T) {
 	h := newHeap(t, 300)
 	older := h.ref
 	h.change(1)
-	for _, suffix := range []string{manifestSuffix, hotSuffix} {
-		require.NoError(t, os.Rename(filepath.Join(h.dir, older.Name+suffix), filepath.Join(h.dir, h.ref.Name+suffix)))
-	}
+	require.NoError(t, os.Rename(filepath.Join(h.dir, older.Name+manifestSuffix), filepath.Join(h.dir, h.ref.Name+manifestSuffix)))
 	require.ErrorIs(t, h.read(h.dir, Options{}), ErrUnusable)
 	_, err := Open(h.dir, Ref{Name: "../other"}, Options{})
 	require.ErrorIs(t, err, ErrUnusable)
@@ -315,6 +350,7 @@ func TestStreamsComeBackExactly(t *testing.T) {
 func FuzzManifest(f *testing.F) {
 	content := Content{Memories: []Memory{{Extents: []Extent{{Page: 1, ID: 5, Count: 3}}, Hot: []HotPage{{Page: 1, ID: 5}}}}}
 	f.Add(content.encode(), appendSections(nil, tableBytes([]layer{{1, 3}}), tableBytes([]run{{ID: 5, Count: 3}}), tableBytes([]uint64{99})))
+	f.Add(content.encode(), appendSections(nil, nil, nil, nil, tableBytes([]hotFile{{Bytes: 99}}), tableBytes([]hotPlace{{Size: 99}})))
 	f.Fuzz(func(t *testing.T, content, placed []byte) {
 		_, _ = decodeManifest(slices.Clone(content))
 		sum := digest(placed)
@@ -340,12 +376,12 @@ func FuzzReceive(f *testing.F) {
 	defer img.Close()
 	var sent bytes.Buffer
 	var replies bytes.Buffer
-	require.NoError(f, writeMessages(bufio.NewWriter(&replies), tableBytes(img.liveBlocks()), nil))
+	require.NoError(f, writeMessages(bufio.NewWriter(&replies), []byte(packedTag), tableBytes(img.hot.placed()), tableBytes(img.liveBlocks()), nil))
 	require.NoError(f, img.send(f.Context(), bufio.NewReadWriter(bufio.NewReader(&replies), bufio.NewWriterSize(&sent, 1))))
 	f.Add(sent.Bytes())
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		dir, peer := t.TempDir(), bufio.NewReadWriter(bufio.NewReader(bytes.NewReader(stream)), bufio.NewWriter(io.Discard))
-		if err := Receive(t.Context(), peer, dir, h.ref, Options{}); err == nil {
+		if err := Receive(t.Context(), peer, true, dir, h.ref, Options{}); err == nil {
 			require.NoError(t, (&heap{t: t, ref: h.ref, seeds: h.seeds}).read(dir, Options{}))
 		} else {
 			require.False(t, Has(dir, h.ref) || bytes.Equal(stream, sent.Bytes()))

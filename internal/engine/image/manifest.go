@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// magic ends in the version of the manifest, the layers, the hot file and the transfer.
+	// magic ends in the version of the content and the blocks.
 	magic            = "tidewell image 1"
 	maxManifestBytes = 1 << 30
 )
@@ -20,7 +20,7 @@ type manifest struct {
 }
 
 func encodeManifest(content []byte, p placement) []byte {
-	placed := appendSections(nil, tableBytes(p.layers), tableBytes(p.runs), tableBytes(p.hotEnds))
+	placed := appendSections(nil, tableBytes(p.layers), tableBytes(p.runs), tableBytes(p.s2Ends), tableBytes(p.hotFiles), tableBytes(p.hotPlaces))
 	sum := digest(placed)
 	return appendSections(nil, []byte(magic), content, placed, sum[:])
 }
@@ -48,7 +48,10 @@ func decodeManifest(b []byte) (manifest, error) {
 		return manifest{}, errors.New("manifest is damaged")
 	}
 	r = sectionReader{rest: placed}
-	p := placement{layers: nextTable[layer](&r), runs: nextTable[run](&r), hotEnds: nextTable[uint64](&r)}
+	p := placement{layers: nextTable[layer](&r), runs: nextTable[run](&r)}
+	if p.s2Ends = nextTable[uint64](&r); len(r.rest) > 0 {
+		p.hotFiles, p.hotPlaces = nextTable[hotFile](&r), nextTable[hotPlace](&r)
+	}
 	return manifest{content: content, placement: p, fileBytes: len(b)}, errors.Join(r.err, p.check())
 }
 

@@ -2,124 +2,136 @@ package image
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 
-	"github.com/klauspost/compress/s2"
 	"golang.org/x/sync/errgroup"
-
-	"tidewell/internal/pace"
 )
 
-const compressors = 4
+const (
+	// gatherers is how many pieces are read and packed at once.
+	gatherers = 4
+	// leastKeptBytes of the base are worth a request of their own to a wake.
+	leastKeptBytes = 16 << 10
+	// deadWeight is how many written bytes a dead one counts for, as wakes read it along.
+	deadWeight = 2
+)
 
-func (w *Writer) writeHot(name string, pieces [][]BlockID) error {
-	if err := w.offerBaseHot(pieces); err != nil {
-		return err
+// keepBase returns the places in the old base at which the blocks can stay, and that file. It returns nothing once
+// the dead records, and the unchanged ones that each delta repeats, have together cost as much as a new base would.
+func (h *hotSet) keepBase(base hotFile, pieces [][]BlockID) ([]hotPlace, hotFile) {
+	places := h.placesOf(slices.Concat(pieces...))
+	var kept, unchanged uint64
+	for i, at := range places {
+		if unchanged += uint64(at.Size); at.File != 0 {
+			places[i] = hotPlace{}
+		}
 	}
-	f, err := w.out.create(name)
-	if err != nil {
-		return err
+	for _, piece := range cutLike(pieces, places) {
+		for together := range hotReads(piece) {
+			size := 0
+			for _, i := range together {
+				size += int(piece[i].Size)
+			}
+			if size >= leastKeptBytes {
+				kept += uint64(size)
+				continue
+			}
+			for _, i := range together {
+				piece[i] = hotPlace{}
+			}
+		}
 	}
-	var end uint64
+	if base.Waste += deadWeight*(base.Bytes-min(kept, base.Bytes)) + unchanged - kept; base.Waste >= unchanged || h.damaged.Load() {
+		return nil, hotFile{}
+	}
+	return places, base
+}
+
+// hotOutput appends records to the new hot files.
+type hotOutput struct {
+	*output
+	writers [2]*outputFile // of placement.hotFiles; nil for one that is kept
+}
+
+func (o *hotOutput) add(file int, record []byte) (_ hotPlace, err error) {
+	p := &o.placement
+	if file == len(p.hotFiles) {
+		p.hotFiles = append(p.hotFiles, hotFile{Name: rand.Uint64()})
+	}
+	f := &p.hotFiles[file]
+	if o.writers[file] == nil {
+		if o.writers[file], err = o.create(f.fileName()); err != nil {
+			return hotPlace{}, err
+		}
+	}
+	o.writers[file].write(record)
+	f.Bytes += uint64(len(record))
+	return hotPlace{Offset: uint32(f.Bytes) - uint32(len(record)), Size: uint16(len(record)), File: uint16(file)}, nil
+}
+
+// writeHot writes a delta with what the base lacks. If the base is new too, it gets all but the fresh blocks, which will change again.
+func (w *Writer) writeHot(pieces [][]BlockID) error {
+	all, p := slices.Concat(pieces...), &w.out.placement
+	var base hotFile
+	if w.base != nil && len(w.base.placement.hotFiles) > 0 {
+		p.hotPlaces, base = w.base.hot.keepBase(w.base.placement.hotFiles[0], pieces)
+	}
+	kept := p.hotPlaces != nil
+	if kept {
+		p.hotFiles = []hotFile{base}
+	} else if p.hotPlaces = make([]hotPlace, len(all)); slices.ContainsFunc(all, func(id BlockID) bool { return w.fresh.byID[id] == nil }) {
+		p.hotFiles = []hotFile{{Name: rand.Uint64()}}
+	}
+	out, delta := hotOutput{output: w.out}, len(p.hotFiles)
 	var group errgroup.Group
-	group.SetLimit(compressors)
+	group.SetLimit(gatherers)
 	written := make(chan struct{}) // closed once the pieces so far are
 	close(written)
-	for _, ids := range pieces {
-		turn, done := written, make(chan struct{})
+	for piece, places := range cutLike(pieces, p.hotPlaces) {
+		ids, turn, done := pieces[piece], written, make(chan struct{})
 		written = done
 		group.Go(func() error {
 			defer close(done)
-			buf := borrowBuffer(maxPieceBytes)
-			defer buf.release()
-			piece, err := w.packPiece(ids, buf)
+			older := newRecords(w.out.opts)
+			defer older.release()
+			err := w.gatherOlder(older, ids, places)
 			<-turn
-			f.write(piece)
-			end += uint64(len(piece))
-			w.out.placement.hotEnds = append(w.out.placement.hotEnds, end)
+			for i, id := range ids {
+				switch record := w.fresh.byID[id]; {
+				case err != nil || places[i].Size > 0:
+				case record != nil:
+					places[i], err = out.add(delta, record)
+				case kept:
+					places[i], err = out.add(delta, older.byID[id])
+				default:
+					places[i], err = out.add(0, older.byID[id])
+				}
+			}
 			return err
 		})
 	}
-	err = group.Wait()
-	f.flush()
-	return err
+	return group.Wait()
 }
 
-func (w *Writer) packPiece(ids []BlockID, packed *buffer) ([]byte, error) {
-	plain := borrowBuffer(maxPieceBytes)
-	defer plain.release()
-	if err := w.gather(ids, func(i int) []byte { return plain.bytes[i*blockBytes:][:PageSize] }); err != nil {
-		return nil, err
-	}
+// gatherOlder gets the blocks that have no place and are not fresh. It fails if one that stands for several pages is no longer
+// what was appended: the kernel may drop a page that a frozen process has freed lazily, and its zeros must not replace the others.
+func (w *Writer) gatherOlder(into *records, ids []BlockID, places []hotPlace) error {
+	var wanted []BlockID
 	for i, id := range ids {
-		block := plain.bytes[i*blockBytes:][:blockBytes]
-		*(*[8]byte)(block[PageSize:]) = checksum(id, block[:PageSize])
-	}
-	return s2.Encode(packed.bytes, plain.bytes[:len(ids)*blockBytes]), nil
-}
-
-// gather fills each block's page from the cheapest place that has it.
-func (w *Writer) gather(ids []BlockID, page func(i int) []byte) error {
-	var sourced []BlockID
-	var into [][]byte
-	for i, id := range ids {
-		if w.sourceHas(id) {
-			sourced, into = append(sourced, id), append(into, page(i))
-		} else if content, ok := w.offered[id]; ok {
-			copy(page(i), content)
-		} else if w.base == nil {
-			return fmt.Errorf("block %x of the working set was not offered", id)
-		} else if err := w.base.readPage(w.out.ctx, pace.Background, id, page(i)); err != nil {
-			return err
+		if places[i].Size == 0 && w.fresh.byID[id] == nil {
+			wanted = append(wanted, id)
 		}
 	}
-	if len(sourced) == 0 {
-		return nil
+	if err := into.gather(w.out.ctx, wanted, w.base, w.source); err != nil {
+		return err
 	}
-	return w.readSource(sourced, into)
-}
-
-// readSource fails if a block that stands for several pages is no longer what was appended. The kernel
-// may drop a page that a frozen process has freed lazily, and its zeros must not replace the others.
-func (w *Writer) readSource(ids []BlockID, into [][]byte) error {
-	filled := 0
-	err := w.source.Read(ids, func(content []byte) {
-		copy(into[filled], content)
-		filled++
-	})
-	for i, id := range ids {
-		if err == nil && w.shared[id] && w.byContent[digest(into[i])] != id {
-			return fmt.Errorf("block %x changed while it was being saved", id)
-		}
-	}
-	return err
-}
-
-// offerBaseHot takes what is still wanted from the base's hot file, in large reads.
-func (w *Writer) offerBaseHot(pieces [][]BlockID) error {
-	if w.base == nil {
-		return nil
-	}
-	wanted := map[BlockID]bool{}
-	for _, id := range slices.Concat(pieces...) {
-		if w.offered[id] == nil && !w.sourceHas(id) {
-			wanted[id] = true
-		}
-	}
-	for piece, ids := range w.base.hotPieces {
-		if !slices.ContainsFunc(ids, func(id BlockID) bool { return wanted[id] }) {
-			continue
-		}
-		pages, err := w.base.ReadHot(w.out.ctx, pace.Background, piece)
-		if err != nil {
-			return err
-		}
-		for i, id := range ids {
-			if wanted[id] {
-				w.Offer(id, pages.Page(i))
+	for _, id := range wanted {
+		if w.shared[id] {
+			if page, _ := into.page(id); w.byContent[digest(page)] != id {
+				return fmt.Errorf("block %x changed while it was being saved", id)
 			}
 		}
-		pages.Release()
 	}
 	return nil
 }

@@ -9,9 +9,9 @@ import (
 
 // placement says where one copy of an image keeps its blocks. It may still list dead ones.
 type placement struct {
-	layers  []layer
-	runs    []run    // in ID order
-	hotEnds []uint64 // where each piece of the hot file ends
+	layers []layer
+	runs   []run // in ID order
+	hotPlacement
 }
 
 type layer struct {
@@ -46,12 +46,8 @@ func (p *placement) check() error {
 	if len(p.layers) > maxLayers || slices.ContainsFunc(p.layers, func(l layer) bool { return l.Slots > layerSlots }) {
 		return errors.New("layers are too many or too large")
 	}
-	var hotEnd uint64
-	for _, next := range p.hotEnds {
-		if next <= hotEnd || next-hotEnd > maxPieceBytes {
-			return errors.New("a piece of the hot file has an impossible size")
-		}
-		hotEnd = next
+	if err := p.hotPlacement.check(); err != nil {
+		return err
 	}
 	var end BlockID
 	for _, r := range p.runs {
@@ -62,13 +58,6 @@ func (p *placement) check() error {
 		end = r.end()
 	}
 	return nil
-}
-
-func (p *placement) hotBytes() int {
-	if len(p.hotEnds) == 0 {
-		return 0
-	}
-	return int(p.hotEnds[len(p.hotEnds)-1])
 }
 
 // from returns the runs that end after id.
@@ -115,5 +104,9 @@ func (p *placement) adopt(from *placement, runs []run) {
 		r.Layer = index[r.Layer]
 		p.runs = append(p.runs, r)
 	}
+	p.sortRuns()
+}
+
+func (p *placement) sortRuns() {
 	slices.SortFunc(p.runs, func(a, b run) int { return cmp.Compare(a.ID, b.ID) })
 }

@@ -1,9 +1,6 @@
 package image
 
-import (
-	"fmt"
-	"iter"
-)
+import "iter"
 
 // position is where a block lies. Positions number the slots of all layers, so blocks that one read can
 // bring have positions close together.
@@ -15,15 +12,17 @@ func (p position) layer() int { return int(p) / layerSlots }
 
 func (p position) slot() int { return int(p) % layerSlots }
 
-func (img *Image) locate(id BlockID) (position, error) {
-	runs := img.placement.from(id)
+// locate reports false for a block that is in no layer.
+func (p *placement) locate(id BlockID) (position, bool) {
+	runs := p.from(id)
 	if len(runs) == 0 || runs[0].ID > id {
-		return 0, fmt.Errorf("%w: block %x is in no layer", ErrUnusable, id)
+		return 0, false
 	}
-	return runs[0].position() + position(id-runs[0].ID), nil
+	return runs[0].position() + position(id-runs[0].ID), true
 }
 
 // Positions yields where the blocks of an extent lie, as parts of it and the position of each.
+// It leaves out those that only the hot files have.
 func (img *Image) Positions(e Extent) iter.Seq2[Extent, int] {
 	return func(yield func(Extent, int) bool) {
 		blocks := span{e.ID, e.ID + BlockID(e.Count)}

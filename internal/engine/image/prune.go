@@ -48,7 +48,10 @@ func (f *folder) sweep(keep func(name string) bool) error {
 		if err != nil {
 			return err // its layers are unknown, so all of them stay
 		}
-		needed[e.Name()], needed[name+hotSuffix] = true, true
+		needed[e.Name()] = true
+		for _, h := range m.placement.hotFilesOf(name) {
+			needed[h.fileName()] = true
+		}
 		for _, l := range m.placement.layers {
 			needed[l.fileName()] = true
 		}

@@ -29,12 +29,13 @@ type wanted struct {
 // in a layer take one request, however the saves have interleaved them in memory, and shelved ones take none.
 func (img *Image) Read(ctx context.Context, class pace.Class, ids []BlockID) (Pages, error) {
 	var pages Pages
+	unlayered := false
 	blocks := make([]wanted, 0, len(ids))
 	for i, id := range ids {
-		at, err := img.locate(id)
-		if err != nil {
-			pages.Release()
-			return Pages{}, err
+		at, inLayer := img.placement.locate(id)
+		if !inLayer {
+			unlayered = true
+			continue
 		}
 		if w := img.shelf.find(img, at); w != nil {
 			if pages.reserve(len(ids)); w.copyOut(id, at, pages.Page(i)) {
@@ -55,6 +56,12 @@ func (img *Image) Read(ctx context.Context, class pace.Class, ids []BlockID) (Pa
 			return Pages{}, err
 		}
 		blocks = blocks[n:]
+	}
+	if unlayered {
+		if err := img.readUnlayered(ctx, class, ids, &pages); err != nil {
+			pages.Release()
+			return Pages{}, err
+		}
 	}
 	return pages, nil
 }
@@ -110,9 +117,9 @@ func (img *Image) readInto(buf *buffer, file *os.File, offset, size int) []byte 
 	return buf.bytes[skip:max(skip, min(n, skip+size))]
 }
 
-// heal fetches a block from another copy of the image, and tries to mend this one.
-func (img *Image) heal(ctx context.Context, id BlockID, file *os.File, slot int) ([]byte, error) {
-	damaged := fmt.Errorf("%w: block %d of %s is damaged", ErrUnusable, slot, file.Name())
+// fetch gets a block that is damaged in the file from another copy of the image.
+func (img *Image) fetch(ctx context.Context, id BlockID, file *os.File) ([]byte, error) {
+	damaged := fmt.Errorf("%w: block %x of %s is damaged", ErrUnusable, id, file.Name())
 	if img.opts.FetchBlock == nil {
 		return nil, damaged
 	}
@@ -126,6 +133,15 @@ func (img *Image) heal(ctx context.Context, id BlockID, file *os.File, slot int)
 		return nil, fmt.Errorf("%w, and no other copy came: %s", damaged, err.Error())
 	case !intact(id, block):
 		return nil, fmt.Errorf("%w, and so is the other copy", damaged)
+	}
+	return block, nil
+}
+
+// heal fetches a block of a layer, and tries to mend it here.
+func (img *Image) heal(ctx context.Context, id BlockID, file *os.File, slot int) ([]byte, error) {
+	block, err := img.fetch(ctx, id, file)
+	if err != nil {
+		return nil, err
 	}
 	if f, err := os.OpenFile(file.Name(), os.O_WRONLY, 0); err == nil {
 		_, _ = f.WriteAt(block, int64(slot)*blockBytes) // if it fails, the next read fetches again

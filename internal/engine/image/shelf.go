@@ -88,8 +88,8 @@ func (img *Image) Shelved(id BlockID, page []byte) bool { return img.fromShelf(i
 func (img *Image) ShelvedAlready(id BlockID, page []byte) bool { return img.fromShelf(id, page, false) }
 
 func (img *Image) fromShelf(id BlockID, page []byte, patient bool) bool {
-	at, err := img.locate(id)
-	if err != nil {
+	at, inLayer := img.placement.locate(id)
+	if !inLayer {
 		return false
 	}
 	w := img.shelf.find(img, at)

@@ -72,7 +72,7 @@ func TestReadersGetTheRightPagesWhileTheyPushEachOtherOffTheShelf(t *testing.T) 
 			page := make([]byte, PageSize)
 			for number, seed := range h.seeds {
 				if rand.N(4) == 0 {
-					at, _ := img.locate(blockOf(img, number))
+					at, _ := img.placement.locate(blockOf(img, number))
 					size := 4 << (2 * rand.N(3))
 					img.Shelve(t.Context(), pace.Fault, int(at)/size*size, int(at)/size*size+size)
 				}

@@ -7,14 +7,19 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+
+	"tidewell/internal/pace"
 )
+
+var errNotStored = errors.New("the content uses blocks that were not stored")
 
 // Writer makes one image out of new blocks and those of a base image.
 type Writer struct {
 	out       *output
 	base      *Image // may be nil
 	next      BlockID
-	offered   map[BlockID][]byte
+	nextHot   BlockID
+	fresh     *records // of the working set, and not in the base's hot files
 	source    Source
 	byContent map[[16]byte]BlockID // nil unless StoreEqualPagesOnce was called
 	shared    map[BlockID]bool     // those that Append has returned more than once
@@ -36,7 +41,7 @@ func NewWriter(ctx context.Context, dir string, base *Image, opts Options) (*Wri
 	}
 	// Random ranges of IDs never meet, even between a dropped save and its repeat, or two nodes.
 	first := BlockID(1 + rand.Uint64N(maxBlockID/2))
-	return &Writer{out: newOutput(ctx, f, opts), base: base, next: first, offered: map[BlockID][]byte{}}, nil
+	return &Writer{out: newOutput(ctx, f, opts), base: base, next: first, nextHot: first + maxBlockID/4, fresh: newRecords(opts)}, nil
 }
 
 func sameFile(a, b *os.File) bool {
@@ -52,22 +57,34 @@ func (w *Writer) StoreEqualPagesOnce() {
 
 // Append stores a page. Successive new blocks get successive IDs.
 func (w *Writer) Append(page []byte) (BlockID, error) {
-	id := w.next
+	id, isNew := w.name(page, &w.next)
+	if !isNew {
+		return id, nil
+	}
+	return id, w.out.addBlock(id, page)
+}
+
+// AppendHot is Append for a page that will probably be in the working set. It then takes no room in a layer.
+func (w *Writer) AppendHot(page []byte) BlockID {
+	id, isNew := w.name(page, &w.nextHot)
+	if isNew {
+		w.fresh.pack(id, page)
+	}
+	return id
+}
+
+func (w *Writer) name(page []byte, next *BlockID) (_ BlockID, isNew bool) {
 	if w.byContent != nil {
 		key := digest(page)
 		if earlier, seen := w.byContent[key]; seen {
 			w.shared[earlier] = true
-			return earlier, nil
+			return earlier, false
 		}
-		w.byContent[key] = id
+		w.byContent[key] = *next
 	}
-	w.next++
-	return id, w.out.addBlock(id, page)
+	*next++
+	return *next - 1, true
 }
-
-// Offer hands over the content of a page in the working set. It is needed for new
-// blocks, and saves a read for those of the base.
-func (w *Writer) Offer(id BlockID, page []byte) { w.offered[id] = slices.Clone(page) }
 
 // Source supplies pages of the working set during Commit, to several goroutines at once.
 type Source interface {
@@ -76,10 +93,8 @@ type Source interface {
 	Read(ids []BlockID, use func(page []byte)) error
 }
 
-// TakeFrom is like an Offer of all that the source has, without a copy of it all in memory.
+// TakeFrom is needed for the working set's blocks that came through Append. For those of the base it saves reads.
 func (w *Writer) TakeFrom(source Source) { w.source = source }
-
-func (w *Writer) sourceHas(id BlockID) bool { return w.source != nil && w.source.Has(id) }
 
 // Commit makes the image durable.
 func (w *Writer) Commit(c Content) (Ref, error) {
@@ -88,26 +103,19 @@ func (w *Writer) Commit(c Content) (Ref, error) {
 	if _, err := decodeContent(encoded, ref); err != nil {
 		return Ref{}, fmt.Errorf("write image: %w", err)
 	}
-	if err := w.commit(ref, &c, encoded); err != nil {
+	if err := w.commit(ref, c.listHotPieces(), c.liveBlocks(), encoded); err != nil {
 		return Ref{}, fmt.Errorf("write image: %w", err)
 	}
 	return ref, nil
 }
 
 // commit needs no rename: nobody looks for the name before it returns, and a torn manifest fails its check.
-func (w *Writer) commit(ref Ref, c *Content, encoded []byte) error {
-	if err := w.writeHot(ref.Name+hotSuffix, c.listHotPieces()); err != nil {
+func (w *Writer) commit(ref Ref, pieces [][]BlockID, live []span, encoded []byte) error {
+	if err := w.writeHot(pieces); err != nil {
 		return err
 	}
-	_, inherited := w.out.placement.split(c.liveBlocks())
-	if len(inherited) > 0 {
-		if w.base == nil {
-			return errors.New("the content uses blocks that were not stored")
-		}
-		// Compact normally keeps the layers far fewer. This bounds them if it never gets its turn.
-		if err := w.base.carryOver(w.out, inherited, overdue); err != nil {
-			return err
-		}
+	if err := w.completeLayers(live, pieces); err != nil {
+		return err
 	}
 	aside, err := w.out.writeManifest(encoded)
 	if err != nil {
@@ -122,6 +130,36 @@ func (w *Writer) commit(ref Ref, c *Content, encoded []byte) error {
 		return err
 	}
 	return w.out.close(true)
+}
+
+// completeLayers sees to it that each live block is in a layer or in the working set.
+func (w *Writer) completeLayers(live []span, pieces [][]BlockID) error {
+	_, lacking := w.out.placement.split(live)
+	var inherited []run
+	if w.base != nil {
+		inherited, lacking = w.base.placement.split(lacking)
+	}
+	var cooled []span
+	for ids := range batches(without(lacking, spansOf(slices.Concat(pieces...)))) {
+		for _, id := range ids {
+			if page, ok := w.fresh.page(id); !ok {
+				cooled = append(cooled, span{id, id + 1})
+			} else if err := w.out.addBlock(id, page); err != nil {
+				return err
+			}
+		}
+	}
+	if w.base == nil {
+		if w.out.placement.sortRuns(); len(cooled) > 0 {
+			return errNotStored
+		}
+		return nil
+	}
+	if err := w.base.eachPage(w.out.ctx, pace.Background, cooled, w.out.addBlock); err != nil {
+		return err
+	}
+	// Compact normally keeps the layers far fewer. This bounds them if it never gets its turn.
+	return w.base.carryOver(w.out, inherited, overdue)
 }
 
 // writeManifest ends all writes. The manifest is not under its own name yet, as that says that the image is whole.
@@ -148,4 +186,5 @@ func (o *output) writeManifest(content []byte) (path string, err error) {
 func (w *Writer) Close() {
 	_ = w.out.close(false)
 	w.out.folder.close()
+	w.fresh.release()
 }

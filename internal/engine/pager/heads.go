@@ -20,7 +20,7 @@ func appendHeads(heads []pageRange, r pageRange) []pageRange {
 
 // writeHeads stores the changed heads of a chunked heap ahead of its other pages,
 // so that they lie together. It returns their blocks, by page.
-func (sp *spacePlan) writeHeads(ctx context.Context, w *image.Writer, reader *pageReader) (map[uint64]image.BlockID, error) {
+func (sp *spacePlan) writeHeads(ctx context.Context, w *image.Writer, src source) (map[uint64]image.BlockID, error) {
 	if len(sp.layout.Gaps) < chunkPages { // only such a heap has this many mappings
 		return nil, nil
 	}
@@ -35,9 +35,9 @@ func (sp *spacePlan) writeHeads(ctx context.Context, w *image.Writer, reader *pa
 		heads = append(heads, piece{pageRange: r})
 	}
 	blocks := map[uint64]image.BlockID{}
-	return blocks, reader.each(ctx, heads, func(page uint64, content []byte) (err error) {
+	return blocks, src.reader.each(ctx, heads, func(page uint64, content []byte) (err error) {
 		if !isZero(content) {
-			blocks[page], err = w.Append(content)
+			blocks[page], err = src.store(w, page, content)
 		}
 		return err
 	})

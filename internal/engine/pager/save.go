@@ -2,6 +2,7 @@ package pager
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -54,6 +55,16 @@ type source struct {
 	shown  []mapping // where it has the pages of old
 }
 
+// store appends a changed page. One that was in the working set is likely to stay in it, and to change again.
+func (src source) store(w *image.Writer, page uint64, content []byte) (image.BlockID, error) {
+	if src.old != nil {
+		if _, listed := slices.BinarySearchFunc(src.old.Hot, page, func(h image.HotPage, page uint64) int { return cmp.Compare(h.Page, page) }); listed {
+			return w.AppendHot(content), nil
+		}
+	}
+	return w.Append(content)
+}
+
 // openSources opens the spaces and then the objects. It returns those that it has opened, even with an error.
 func (p *Plan) openSources() (sources []source, err error) {
 	for _, sp := range p.spaces {
@@ -81,10 +92,9 @@ func (p *Plan) writePages(ctx context.Context, w *image.Writer, sources []source
 	}
 	memories := make([]image.Memory, len(p.spaces)+len(p.objects))
 	for i, sp := range p.spaces {
-		reader := sources[i].reader
-		heads, err := sp.writeHeads(ctx, w, reader)
+		heads, err := sp.writeHeads(ctx, w, sources[i])
 		if err == nil {
-			err = writePieces(ctx, w, reader, sp.pieces, &memories[i], func(page uint64, _ []byte) image.BlockID { return heads[page] })
+			err = writePieces(ctx, w, sources[i], sp.pieces, &memories[i], func(page uint64, _ []byte) image.BlockID { return heads[page] })
 		}
 		if err != nil {
 			return image.Content{}, fmt.Errorf("process %d: %w", sp.pid, err)
@@ -119,7 +129,7 @@ func firstPages(ranges []pageRange, most uint64) []pageRange {
 
 // writePieces adds the pieces to m, reading and storing the changed ones. known,
 // if not nil, may recognise a page that was read, and returns its block.
-func writePieces(ctx context.Context, w *image.Writer, reader *pageReader, pieces []piece, m *image.Memory,
+func writePieces(ctx context.Context, w *image.Writer, src source, pieces []piece, m *image.Memory,
 	known func(page uint64, content []byte) image.BlockID) error {
 	rest := pieces
 	addUnchangedBefore := func(page uint64) {
@@ -129,7 +139,7 @@ func writePieces(ctx context.Context, w *image.Writer, reader *pageReader, piece
 			}
 		}
 	}
-	err := reader.each(ctx, pieces, func(page uint64, content []byte) (err error) {
+	err := src.reader.each(ctx, pieces, func(page uint64, content []byte) (err error) {
 		addUnchangedBefore(page)
 		if isZero(content) {
 			return nil
@@ -139,7 +149,7 @@ func writePieces(ctx context.Context, w *image.Writer, reader *pageReader, piece
 			id = known(page, content)
 		}
 		if id == 0 {
-			id, err = w.Append(content)
+			id, err = src.store(w, page, content)
 		}
 		m.Add(page, id, 1)
 		return err

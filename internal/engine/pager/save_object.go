@@ -56,7 +56,7 @@ func (p *Plan) writeObject(ctx context.Context, w *image.Writer, src *source, m 
 		}
 	}
 	addFilledBefore(allPages.End)
-	return info.Size(), writePieces(ctx, w, src.reader, plan.pieces, m, unchanged)
+	return info.Size(), writePieces(ctx, w, *src, plan.pieces, m, unchanged)
 }
 
 // findObject returns the object that has that memfd, or nil. p may be nil.

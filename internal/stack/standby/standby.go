@@ -64,6 +64,7 @@ type imageName struct {
 type copyHeader struct {
 	imageName
 	Hurried bool `cbor:"5,keyasint,omitempty"`
+	Packs   bool `cbor:"6,keyasint,omitempty"` // see image.Receive
 }
 
 // New returns a Copier that serves block fetches. Call Serve to take copies.
@@ -86,7 +87,7 @@ func (c *Copier) Push(ctx context.Context, id app.ID, sealed host.Sealed, to pee
 }
 
 func (c *Copier) send(ctx context.Context, name imageName, to peer.ID) error {
-	header, err := cbor.Marshal(copyHeader{name, c.Pace.Hurried(string(name.ID))})
+	header, err := cbor.Marshal(copyHeader{imageName: name, Hurried: c.Pace.Hurried(string(name.ID)), Packs: true})
 	if err != nil {
 		return err
 	}
@@ -164,7 +165,7 @@ func (c *Copier) takeImage(ctx context.Context, conn net.Conn, asked copyHeader)
 	if asked.Hurried {
 		defer c.Pace.Hurry(string(asked.ID))()
 	}
-	return image.Receive(ctx, conn, c.ImageDir(asked.ID, asked.Part), asked.Ref, c.imageOptions(asked.ID))
+	return image.Receive(ctx, conn, asked.Packs, c.ImageDir(asked.ID, asked.Part), asked.Ref, c.imageOptions(asked.ID))
 }
 
 // awaitTurn waits for another copy of the same image, whose files would have the same names.

@@ -1,4 +1,4 @@
-// Package codec packs one page of memory at a time, word by word and without a branch.
+// Package codec packs one page of memory at a time, word by word and several times as fast as S2.
 //
 // The 8-byte words of a heap are mostly zeros, small numbers, and addresses that are the same
 // as an earlier one or near it. Each word has a tag of two bits, and most have a token and bytes:
@@ -9,14 +9,15 @@
 //	near     which has the same upper six bytes    the XOR of the lower two
 //	literal  a mask of its bytes that are not 0    those
 //
-// A packed page is all tags, then all tokens, then all bytes. Words before the page count as zeros.
-// A page that this does not shrink is stored as it is, and known by its length.
+// A packed page is a byte that names the method, then all tags, all tokens and all bytes. Words before the page count as zeros.
+// Text has no such words, so the method may be S2 instead. A page that does not shrink is stored as it is, and known by its length.
 package codec
 
 import (
 	"encoding/binary"
 	"math/bits"
 
+	"github.com/klauspost/compress/s2"
 	"golang.org/x/sys/cpu"
 )
 
@@ -30,6 +31,13 @@ const (
 	historyBytes = 256 * wordBytes
 	// worthUnpacking is the size up to which a page is packed.
 	worthUnpacking = PageSize * 7 / 8
+	// worthS2 is the same for S2, which takes longer.
+	worthS2 = PageSize * 3 / 4
+)
+
+const (
+	byWords = iota
+	byS2
 )
 
 // Page is a page of memory.
@@ -41,11 +49,16 @@ var canShuffle = cpu.X86.HasSSSE3
 // Codec is the room for packing or unpacking, by one goroutine at a time. The assembly works
 // in nothing else, and no input can lead it out. The zero Codec is ready.
 type Codec struct {
+	// Thrifty tries S2 on what the words do not shrink. That saves a page of text about 1,800 bytes, for
+	// 3 µs more to unpack it, so it is for disks slower than 600 MB/s. See journal/page-codec.md.
+	Thrifty bool
+
+	_       [0]uint64
 	history [historyBytes]byte // stays zeros
 	page    Page
 	tags    [tagBytes]byte
 	tokens  [pageWords + 1]byte
-	bytes   [PageSize + wordBytes]byte
+	bytes   [PageSize + 2*wordBytes]byte
 	// Where a word with that hash was last seen, modulo 256: the whole of it, and its upper bytes.
 	same, near [1024]byte
 }
@@ -55,7 +68,12 @@ func (c *Codec) Pack(b []byte, page *Page) []byte {
 	if canShuffle {
 		c.page = *page
 		if tokens, bytes := pack(c); tagBytes+tokens+bytes <= worthUnpacking {
-			return append(append(append(b, c.tags[:]...), c.tokens[:tokens]...), c.bytes[:bytes]...)
+			return append(append(append(append(b, byWords), c.tags[:]...), c.tokens[:tokens]...), c.bytes[:bytes]...)
+		}
+	}
+	if c.Thrifty {
+		if packed := s2.Encode(c.bytes[:], page[:]); len(packed) <= worthS2 {
+			return append(append(b, byS2), packed...)
 		}
 	}
 	return append(b, page[:]...)
@@ -63,11 +81,24 @@ func (c *Codec) Pack(b []byte, page *Page) []byte {
 
 // Unpack fills the page, and reports whether packed is well formed. Damage may still give a wrong page.
 func (c *Codec) Unpack(page *Page, packed []byte) bool {
-	if len(packed) == PageSize {
+	switch {
+	case len(packed) == PageSize:
 		*page = Page(packed)
 		return true
+	case len(packed) == 0 || len(packed) > PageSize:
+		return false
+	case packed[0] == byS2:
+		size, err := s2.DecodedLen(packed[1:])
+		if err == nil && size == PageSize {
+			_, err = s2.Decode(page[:], packed[1:])
+		}
+		return err == nil && size == PageSize
 	}
-	if len(packed) < tagBytes || len(packed) > PageSize || !canShuffle {
+	return packed[0] == byWords && c.unpackWords(page, packed[1:])
+}
+
+func (c *Codec) unpackWords(page *Page, packed []byte) bool {
+	if len(packed) < tagBytes || !canShuffle {
 		return false
 	}
 	c.tags, packed = [tagBytes]byte(packed), packed[tagBytes:]

@@ -3,9 +3,13 @@ package codec
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"testing"
 
+	"github.com/klauspost/compress/s2"
 	"github.com/stretchr/testify/require"
 )
 
@@ -14,9 +18,10 @@ func plainUnpack(packed []byte) (page Page, ok bool) {
 	if len(packed) == PageSize {
 		return Page(packed), true
 	}
-	if len(packed) < 128 || len(packed) > PageSize {
+	if len(packed) < 129 || len(packed) > PageSize || packed[0] != byWords {
 		return page, false
 	}
+	packed = packed[1:]
 	rest, ok := packed[128:], true
 	take := func() (b byte) {
 		if ok = ok && len(rest) > 0; ok {
@@ -58,7 +63,24 @@ func heapPage(random float64) *Page {
 func TestHeapsShrinkAndNothingGrows(t *testing.T) {
 	var c Codec
 	require.Less(t, len(c.Pack(nil, heapPage(0))), PageSize/3)
-	require.Len(t, c.Pack(nil, new(Page)), tagBytes)
+	require.Len(t, c.Pack(nil, new(Page)), 1+tagBytes)
+	require.Len(t, c.Pack(nil, heapPage(1)), PageSize)
+}
+
+func TestOnlyAThriftyCodecPacksText(t *testing.T) {
+	words := strings.Fields("sleeping stacks answer sooner whenever their working pages arrive already checked, because nothing remains undone")
+	var text []byte
+	for len(text) < PageSize {
+		text = fmt.Appendf(text, "%s%d ", words[rand.N(len(words))], rand.N(10))
+	}
+	c, page := Codec{Thrifty: true}, Page(text)
+	packed := c.Pack(nil, &page)
+	require.Less(t, len(packed), len(new(Codec).Pack(nil, &page)))
+	var got Page
+	require.True(t, c.Unpack(&got, packed) && got == page)
+	for size := range packed {
+		require.False(t, c.Unpack(&got, packed[:size]))
+	}
 	require.Len(t, c.Pack(nil, heapPage(1)), PageSize)
 }
 
@@ -85,13 +107,16 @@ func FuzzUnpack(f *testing.F) {
 		f.Add(packed)
 		f.Add(packed[:rand.N(len(packed))])
 	}
-	f.Add(bytes.Repeat([]byte{0xff}, PageSize-1))
-	f.Add(append(bytes.Repeat([]byte{0x55}, tagBytes), make([]byte, pageWords)...))
+	f.Add(slices.Concat([]byte{byWords}, bytes.Repeat([]byte{0xff}, PageSize-2)))
+	f.Add(slices.Concat([]byte{byWords}, bytes.Repeat([]byte{0x55}, tagBytes), make([]byte, pageWords)))
+	f.Add(slices.Concat([]byte{byS2}, s2.Encode(nil, heapPage(0)[:])))
 	f.Fuzz(func(t *testing.T, packed []byte) {
 		var got Page
 		want, ok := plainUnpack(packed)
-		require.Equal(t, ok, c.Unpack(&got, packed))
-		require.True(t, !ok || got == want)
+		if unpacked := c.Unpack(&got, packed); ok || len(packed) == 0 || packed[0] != byS2 {
+			require.Equal(t, ok, unpacked)
+			require.True(t, !ok || got == want)
+		}
 		require.Zero(t, c.history)
 	})
 }

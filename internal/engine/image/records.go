@@ -1,0 +1,124 @@
+package image
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewell/internal/engine/image/codec"
+	"tidewell/internal/pace"
+)
+
+// thriftyFrom is the disk's time for an MB from which the bytes that S2 saves are worth its processor time.
+const thriftyFrom = 2500 * time.Microsecond
+
+// packer turns pages into records and back. A record is a block whose page is packed.
+type packer struct {
+	codec.Codec
+	scratch codec.Page
+}
+
+var packers = sync.Pool{New: func() any { return new(packer) }}
+
+// unpack fills the page, and reports whether it is that block's.
+func (p *packer) unpack(page []byte, id BlockID, record []byte) bool {
+	size := len(record) - checksumBytes
+	return size > 0 && p.Unpack((*codec.Page)(page), record[:size]) && checksum(id, page) == [checksumBytes]byte(record[size:])
+}
+
+// records holds sound records in borrowed buffers. While nothing is added, byID may be read concurrently.
+type records struct {
+	byID    map[BlockID][]byte
+	packer  *packer
+	buffers []*buffer
+	room    []byte // empty, at the free end of the last buffer
+}
+
+func newRecords(opts Options) *records {
+	p := packers.Get().(*packer)
+	p.Thrifty = opts.Pace.Prices().MB >= thriftyFrom
+	return &records{byID: map[BlockID][]byte{}, packer: p}
+}
+
+func (r *records) release() {
+	for _, b := range r.buffers {
+		b.release()
+	}
+	if r.packer != nil {
+		packers.Put(r.packer)
+	}
+	*r = records{}
+}
+
+// keep stores the record that appendTo makes.
+func (r *records) keep(id BlockID, appendTo func([]byte) []byte) {
+	if r.byID[id] != nil {
+		return
+	}
+	if cap(r.room) < blockBytes {
+		b := borrowBuffer(maxPieceBytes)
+		r.buffers, r.room = append(r.buffers, b), b.bytes[:0]
+	}
+	record := appendTo(r.room)
+	r.byID[id], r.room = record, record[len(record):]
+}
+
+func (r *records) pack(id BlockID, page []byte) {
+	sum := checksum(id, page)
+	r.keep(id, func(b []byte) []byte { return append(r.packer.Pack(b, (*codec.Page)(page)), sum[:]...) })
+}
+
+// add keeps a record as it is, if it is sound.
+func (r *records) add(id BlockID, record []byte) bool {
+	if !r.packer.unpack(r.packer.scratch[:], id, record) {
+		return false
+	}
+	r.keep(id, func(b []byte) []byte { return append(b, record...) })
+	return true
+}
+
+// page returns a block's page, which the next call overwrites.
+func (r *records) page(id BlockID) (_ []byte, ok bool) {
+	page := r.packer.scratch[:]
+	return page, r.packer.unpack(page, id, r.byID[id])
+}
+
+// gather adds up to MaxReadPages blocks, each from the cheapest place: img's hot files, the source, or the rest of img.
+// Either may be nil.
+func (r *records) gather(ctx context.Context, ids []BlockID, img *Image, source Source) error {
+	if img != nil {
+		err := img.eachRecord(ctx, pace.Background, img.hot.placesOf(ids), func(i int, record []byte) { r.add(ids[i], record) })
+		if err != nil {
+			return err
+		}
+	}
+	var sourced, rest []BlockID
+	for _, id := range slices.DeleteFunc(slices.Clone(ids), func(id BlockID) bool { return r.byID[id] != nil }) {
+		if source != nil && source.Has(id) {
+			sourced = append(sourced, id)
+		} else {
+			rest = append(rest, id)
+		}
+	}
+	if len(sourced) > 0 {
+		err := source.Read(sourced, func(page []byte) {
+			r.pack(sourced[0], page)
+			sourced = sourced[1:]
+		})
+		if err != nil {
+			return err
+		}
+	}
+	if len(rest) == 0 {
+		return nil
+	} else if img == nil {
+		return errNotStored
+	}
+	pages, err := img.Read(ctx, pace.Background, rest)
+	for i := range pages.Count() {
+		r.pack(rest[i], pages.Page(i))
+	}
+	pages.Release()
+	return err
+}
