@@ -22,3 +22,10 @@ func TestRollingUpgradeLosesNoRequestAndNoEarlierImage(t *testing.T) {
 		})
 	}
 }
+
+// Images go both ways between the two builds, so no part boots.
+func TestRollingUpgradeFromTheLastReleaseLosesNoImage(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Binary: harness.BinaryAt(t, "c14f7b6")})
+	rollOver(t, c, func(got counters, want int) bool { return got == counters{want, want, want} })
+}
