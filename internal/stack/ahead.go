@@ -42,7 +42,6 @@ func (p *Pass) Confirm(ctx context.Context) error {
 
 // seclusion returns how many users have ever entered, and whether a single one is the stack's only source of input.
 func (s *session) seclusion() (entries uint64, alone bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.entries, s.users == 1 && !s.calledOut.Load()
+	now := s.turnstile.read()
+	return now.entries, now.users == 1 && !s.calledOut.Load()
 }

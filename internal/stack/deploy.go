@@ -46,7 +46,7 @@ func (m *Manager) Deploy(ctx context.Context, id app.ID, edit func(current app.R
 	}
 	release, err := s.deploy(ctx, edit, opts)
 	s.leave(false)
-	if err == nil && opts.NoStart && s.awaitUsers(0, func() bool { return s.users == 0 }) {
+	if err == nil && opts.NoStart && s.turnstile.read().users == 0 {
 		_ = s.orderSleep(ctx, false) // or else it sleeps when it is idle
 	}
 	return release, err

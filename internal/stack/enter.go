@@ -75,9 +75,8 @@ func (m *Manager) runs(ask Ask) bool {
 	if s == nil {
 		return false
 	}
-	s.mu.Lock()
-	instance, ending := s.instance, s.saving != nil || s.barred.holds(ask.Route) || s.ctx.Err() != nil
-	s.mu.Unlock()
+	instance := s.running()
+	ending := s.turnstile.read().stage == saving || s.turnstile.heldUntil(ask.Route) != nil || s.ctx.Err() != nil
 	return instance != nil && !ending && instance.Parts()[ask.Wake].State == app.Awake
 }
 
@@ -100,12 +99,7 @@ func (s *session) awaitEndUnlessOutpaced(ctx context.Context, route string, aske
 // awaitEnd waits until the session has made way for the next, or takes users again. One that
 // has left no images, and is stuck, is not worth waiting for: any replica can boot the stack.
 func (s *session) awaitEnd(ctx context.Context, route string) error {
-	var lifted chan struct{}
-	s.mu.Lock()
-	if s.barred.holds(route) {
-		lifted = s.barred.lifted
-	}
-	s.mu.Unlock()
+	lifted := s.turnstile.heldUntil(route)
 	if lifted == nil && s.ctx.Err() == nil && s.claimErr == nil {
 		return nil
 	}
@@ -161,25 +155,20 @@ func (s *session) enter(ctx context.Context, route string) (*user, error) {
 	if s.claimErr != nil {
 		return nil, s.claimErr
 	}
-	s.mu.Lock()
-	if s.barred.holds(route) || s.ctx.Err() != nil {
-		s.mu.Unlock()
-		s.awaited.Store(true)
+	entered := &user{session: s, route: route}
+	interrupted, ok := s.turnstile.enter(entered)
+	if ok && s.ctx.Err() != nil {
+		entered.leave(true)
+		ok = false
+	}
+	if !ok {
 		failpoint.Hit("request.meets-sleep")
 		return nil, errSealing
 	}
-	entered := &user{session: s, route: route}
-	s.users++
-	s.entries++
-	if s.latecomers != nil {
-		s.latecomers[entered] = true
-	}
-	saving := s.saving
-	s.mu.Unlock()
-	if saving != nil {
-		saving.cancel(ErrSleepCancelled)
+	if interrupted != nil {
+		interrupted.cancel(ErrSleepCancelled)
 		failpoint.Hit("request.meets-sleep")
-		if err := wait.On(ctx, saving.over); err != nil {
+		if err := wait.On(ctx, interrupted.over); err != nil {
 			entered.leave(false)
 			return nil, err
 		}

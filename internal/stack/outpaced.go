@@ -67,11 +67,13 @@ func (s *session) watchDisk(log *group.Handle) {
 			log.Probe()
 		}
 		if !history.othersCommit() || !m.anyBeats(s.ctx, m.otherReplicas(s.id), now.slowerThan()) {
-			waited = max(waited-2*sampleGap, 0)
+			if waited = max(waited-2*sampleGap, 0); waited == 0 && !s.turnstile.read().wanted() {
+				_ = wait.On(s.ctx, s.turnstile.knocks)
+			}
 			continue
 		}
 		waited = min(waited+sampleGap, terms[serving].patience)
-		if now.waited = waited; decide(now) > 0 && (s.idleFor() == 0 || s.awaited.Load()) {
+		if now.waited = waited; decide(now) > 0 && s.turnstile.read().wanted() {
 			m.outpacedAt.Store(new(time.Now()))
 			s.giveUp(errOutpaced)
 		}
@@ -143,9 +145,10 @@ type prober struct {
 }
 
 func (p *prober) due(s *session) bool {
-	if entries, _ := s.seclusion(); entries != p.entries {
-		*p = prober{entries: entries}
+	inside := s.turnstile.read()
+	if inside.entries != p.entries {
+		*p = prober{entries: inside.entries}
 	}
 	p.sinceEntry++
-	return !s.served.Swap(false) && s.idleFor() == 0 && p.sinceEntry > 1 && bits.OnesCount64(p.sinceEntry) == 1
+	return !s.served.Swap(false) && inside.users > 0 && p.sinceEntry > 1 && bits.OnesCount64(p.sinceEntry) == 1
 }

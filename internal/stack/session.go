@@ -26,13 +26,14 @@ var errLeaving = errors.New("this node is handing the stack over")
 
 // session is one epoch of a stack on this node, from the claim to the seal or the fence.
 type session struct {
-	manager *Manager
-	id      app.ID
-	cause   string
-	began   time.Time
-	ctx     context.Context
-	end     context.CancelCauseFunc
-	pool    *upstream.Pool
+	manager   *Manager
+	id        app.ID
+	cause     string
+	began     time.Time
+	ctx       context.Context
+	end       context.CancelCauseFunc
+	pool      *upstream.Pool
+	turnstile *turnstile
 
 	bid
 
@@ -42,31 +43,22 @@ type session struct {
 	claimTook time.Duration
 	tenure    *ledger.Tenure
 
-	sleepAsks  chan sleepAsk
-	fewerUsers chan struct{} // gets a token when users or latecomers falls
-	released   chan struct{} // gets a token after each deploy
-	done       chan struct{} // closed once nothing of the session is left
+	sleepAsks chan sleepAsk
+	released  chan struct{} // gets a token after each deploy
+	done      chan struct{} // closed once nothing of the session is left
 
 	deploying sync.Mutex
 	firing    sync.Mutex
 	reported  sync.Once
 	answered  atomic.Bool             // a pass is done
 	calledOut atomic.Bool             // the stack has opened a connection or sent a query, so answers may come at any time
-	awaited   atomic.Bool             // a request waits for the session to end
 	served    atomic.Bool             // a pass is done since watchDisk last looked
 	unwell    atomic.Bool             // the app failed its last health check
 	mounts    map[app.Part]*lazyMount // the map itself never changes
 
-	mu         sync.Mutex
-	instance   Instance // nil until something must run
-	users      int
-	latecomers map[*user]bool // not nil while it is vacated: those who came meanwhile, and should end by themselves
-	entries    uint64         // counts every user that ever entered
-	lastUsed   time.Time
-	saving     *saving
-	barred     *bar // nil if all may enter
-	deferred   *deferredRelease
-	keptAwake  string // why the last try to sleep failed
+	mu       sync.Mutex // guards the fields below
+	instance Instance   // nil until something must run
+	deferred *deferredRelease
 }
 
 // startSession begins a session on the given state, or returns the one that got there first.
@@ -80,11 +72,11 @@ func (m *Manager) startSession(ask Ask, state ledger.State) (*session, error) {
 		return nil, errLeaving
 	}
 	s := &session{
-		manager: m, id: ask.ID, cause: ask.Cause, began: time.Now(), lastUsed: time.Now(),
+		manager: m, id: ask.ID, cause: ask.Cause, began: time.Now(), turnstile: newTurnstile(),
 		bid:     m.newBid(ask, state),
 		claimed: make(chan struct{}), sleepAsks: make(chan sleepAsk), done: make(chan struct{}),
-		fewerUsers: make(chan struct{}, 1), released: make(chan struct{}, 1),
-		mounts: map[app.Part]*lazyMount{app.Web: {}, app.DB: {}},
+		released: make(chan struct{}, 1),
+		mounts:   map[app.Part]*lazyMount{app.Web: {}, app.DB: {}},
 	}
 	s.unwell.Store(state.Unwell)
 	s.ctx, s.end = context.WithCancelCause(m.ctx)

@@ -33,12 +33,6 @@ type sleepAsk struct {
 	result chan error
 }
 
-// saving is a sleep that can still be cancelled.
-type saving struct {
-	cancel context.CancelCauseFunc
-	over   chan struct{}
-}
-
 // Sleep puts the stack to sleep now, and returns once it is sealed and its
 // processes are gone.
 func (m *Manager) Sleep(ctx context.Context, id app.ID) error {
@@ -89,7 +83,7 @@ func (s *session) stayAwake() {
 			ask.result <- s.sleepOnOrder(ask.evict)
 		case <-timer.C:
 			idle := time.Duration(float64(s.idleTimeout()) * spread)
-			left := idle - s.idleFor()
+			left := idle - s.turnstile.read().idleFor
 			if left <= 0 {
 				s.sleepIfIdle()
 				left = idle
@@ -108,16 +102,6 @@ func (s *session) idleTimeout() time.Duration {
 	return app.DefaultIdle
 }
 
-// idleFor returns how long the session has had no user.
-func (s *session) idleFor() time.Duration {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.users > 0 {
-		return 0
-	}
-	return time.Since(s.lastUsed)
-}
-
 func (s *session) sleepIfIdle() {
 	since := time.Now()
 	reason := ""
@@ -132,50 +116,48 @@ func (s *session) sleepIfIdle() {
 		reason = "could not be saved: " + err.Error()
 		s.manager.Logger.Warn("stack could not be saved", "stack", s.id, "error", err)
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.keptAwake = reason
+	s.turnstile.keepAwake(reason)
 }
 
 // sleepInTurn waits, unfrozen, until the node has time for a save, and goes on if
 // nobody has used the stack meanwhile.
 func (s *session) sleepInTurn(unusedSince time.Time) error {
-	release, err := s.manager.Pace.Admit(s.ctx, pace.Background, string(s.id))
-	if err != nil {
-		return err
+	if s.running() != nil {
+		release, err := s.manager.Pace.Admit(s.ctx, pace.Background, string(s.id))
+		if err != nil {
+			return err
+		}
+		defer release()
 	}
-	defer release()
-	if waited := time.Since(unusedSince); s.idleFor() < waited {
+	if waited := time.Since(unusedSince); s.turnstile.read().idleFor < waited {
 		return ErrSleepCancelled
 	}
-	return s.sleep(false)
+	return s.sleep()
 }
 
 func (s *session) sleepOnOrder(evict bool) error {
+	t := s.turnstile
 	if evict {
-		s.vacate()
-	} else if !s.awaitUsers(vacateTimeout, func() bool { return s.users == 0 }) && s.ctx.Err() == nil {
-		return fmt.Errorf("%w: requests or tunnels were still open after %v", ErrSleepCancelled, vacateTimeout)
+		t.vacate(s.ctx)
 	}
+	ready := evict || t.await(s.ctx, vacateTimeout, func() bool { return t.users == 0 })
 	switch {
 	case s.ctx.Err() != nil:
 		return unavailable(context.Cause(s.ctx))
-	case !evict:
-		return s.sleepInTurn(time.Now())
+	case !ready:
+		return fmt.Errorf("%w: requests or tunnels were still open after %v", ErrSleepCancelled, vacateTimeout)
+	case evict:
+		return s.sleep()
 	}
-	err := s.sleep(true)
-	if err != nil {
-		s.unbar()
-	}
-	return err
+	return s.sleepInTurn(time.Now())
 }
 
 // sleep saves the stack and seals it. Until the seal is proposed a request cancels
 // it. A proposal cannot be withdrawn, so from then on the session ends either way.
-func (s *session) sleep(evenInUse bool) error {
+func (s *session) sleep() error {
 	ctx, cancel := context.WithCancelCause(s.ctx)
 	defer cancel(nil)
-	attempt := &saving{cancel, make(chan struct{})}
+	attempt := &save{cancel, make(chan struct{})}
 	defer close(attempt.over)
 	context.AfterFunc(ctx, func() {
 		if err := awaitBefore(s.ctx, attempt.over, time.Now().Add(thawPatience)); err != nil {
@@ -183,34 +165,19 @@ func (s *session) sleep(evenInUse bool) error {
 		}
 	})
 
-	s.mu.Lock()
-	if s.users > 0 && !evenInUse {
-		s.mu.Unlock()
+	if !s.turnstile.beginSave(attempt) {
 		return ErrSleepCancelled
 	}
-	s.saving = attempt
-	instance := s.instance
-	s.mu.Unlock()
-
+	instance := s.running()
 	seal, frozen, err := s.save(ctx, instance)
-
-	s.mu.Lock()
-	if s.users > 0 && !evenInUse {
-		err = ErrSleepCancelled
-	} else if ctx.Err() != nil {
-		err = context.Cause(ctx)
+	if err == nil || ctx.Err() != nil {
+		err = s.turnstile.closeForSeal(ctx)
 	}
-	if err == nil && s.barred == nil {
-		s.setBar(&bar{lifted: make(chan struct{})})
-	}
-	s.mu.Unlock()
 	if err != nil {
 		if frozen && s.ctx.Err() == nil {
 			instance.Thaw()
 		}
-		s.mu.Lock()
-		s.saving = nil
-		s.mu.Unlock()
+		s.turnstile.reopen()
 		return err
 	}
 

@@ -4,7 +4,7 @@
 // A stack that is awake here has a session, which lasts one epoch. A sleeping
 // stack has nothing in memory.
 //
-// Lock order: Manager.mu, then session.mu.
+// Lock order: Manager.mu, then session.mu or turnstile.mu.
 package stack
 
 import (

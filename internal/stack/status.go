@@ -86,9 +86,7 @@ func (m *Manager) Summary(id app.ID) (Status, error) {
 }
 
 func (s *session) describe(status *Status) {
-	s.mu.Lock()
-	instance, users, saving := s.instance, s.users, s.saving != nil
-	s.mu.Unlock()
+	instance, inside := s.running(), s.turnstile.read()
 	if instance == nil {
 		return
 	}
@@ -97,7 +95,7 @@ func (s *session) describe(status *Status) {
 		return slices.ContainsFunc(app.Parts, func(part app.Part) bool { return status.Parts[part].State == state })
 	}
 	switch {
-	case saving:
+	case inside.stage == saving || inside.stage == closed:
 		status.State = app.Saving
 		return
 	case !in(app.Awake) && (in(app.Waking) || !wait.Closed(s.claimed)):
@@ -107,18 +105,12 @@ func (s *session) describe(status *Status) {
 	status.State = app.Awake
 	wake := s.trace(instance)
 	status.LastWake = &wake
-	switch reason := s.busyWith(); {
-	case users > 0:
-		status.AwakeBecause = fmt.Sprintf("open requests, tunnels or commands: %d", users)
-	case reason != "":
-		status.AwakeBecause = reason
+	switch {
+	case inside.users > 0:
+		status.AwakeBecause = fmt.Sprintf("open requests, tunnels or commands: %d", inside.users)
+	case inside.keptAwake != "":
+		status.AwakeBecause = inside.keptAwake
 	default:
-		status.AwakeBecause = fmt.Sprintf("last used %v ago; it sleeps after %v", s.idleFor().Round(time.Second), status.Release.Idle)
+		status.AwakeBecause = fmt.Sprintf("last used %v ago; it sleeps after %v", inside.idleFor.Round(time.Second), status.Release.Idle)
 	}
-}
-
-func (s *session) busyWith() string {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.keptAwake
 }

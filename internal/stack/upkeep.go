@@ -177,8 +177,8 @@ func (m *Manager) reclaimIdlest() bool {
 	var idlest *session
 	longest := minIdleToReclaim
 	for _, s := range m.allSessions() {
-		if idle := s.idleFor(); idle > longest && s.busyWith() == "" {
-			idlest, longest = s, idle
+		if now := s.turnstile.read(); now.idleFor > longest && now.keptAwake == "" {
+			idlest, longest = s, now.idleFor
 		}
 	}
 	return idlest != nil && idlest.orderSleep(m.ctx, false) == nil
