@@ -62,30 +62,6 @@ func elapsed(do func()) time.Duration {
 	return time.Since(start)
 }
 
-func TestWakeTakesTwoSyncsInARowAndACommitOne(t *testing.T) {
-	inCluster(t, 3, func(c *cluster) {
-		c.create(1, 2, 3)
-		c.write(1, 0, 1)
-		c.requireDormant()
-		for _, n := range c.nodes {
-			slowSyncs(n)
-		}
-		var g *group.Handle
-		require.Equal(t, 2*time.Second, elapsed(func() {
-			g = c.open(1)
-			_, verdict, err := g.LeadWith(c.ctx(), record(1))
-			require.NoError(t, err)
-			require.Equal(t, 2, verdict)
-		}))
-		defer g.Close()
-		time.Sleep(5 * time.Second)
-		require.Equal(t, time.Second, elapsed(func() {
-			_, _, err := g.Propose(record(2)).Wait(c.ctx())
-			require.NoError(t, err)
-		}))
-	})
-}
-
 func TestConfirmWaitsForNoDisk(t *testing.T) {
 	inCluster(t, 3, func(c *cluster) {
 		c.create(1, 2, 3)

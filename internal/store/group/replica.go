@@ -40,9 +40,10 @@ type replica struct {
 func startReplica(s *slot, log *wal.Log, stored wal.Contents) error {
 	opts := &s.host.opts
 	c, err := core.New(core.Config{
-		Tuning: opts.Tuning, Group: string(s.id), Self: opts.Self, MachineLost: s.machineLost,
+		Tuning: opts.Tuning, Group: string(s.id), Self: opts.Self, MachineLost: s.machineLost, Mandate: s.mandate,
 		Seed: opts.Seed + stored.Term, Logger: opts.Logger,
 	}, stored, opts.Scheduler.Now())
+	s.mandate = core.Mandate{}
 	if err == nil {
 		err = s.unloadable()
 	}

@@ -46,6 +46,7 @@ type slot struct {
 	lastMembers wal.Members  // whom to ask if the log is lost with its header
 	missed      *wal.Members // the newest members that other nodes have named
 	stored      *wire.Status // of the unloaded replica; nil until read
+	mandate     core.Mandate // of a replica that has rested, until it is loaded
 
 	live    *replica
 	stopped *replica // to be closed before the next job
@@ -126,7 +127,7 @@ func (s *slot) stop(cause error) {
 	if errors.Is(cause, errResting) {
 		status := r.core.Status()
 		status.Leading, status.Led = false, false
-		s.stored = &status
+		s.stored, s.mandate = &status, r.core.Mandate()
 	}
 	if s.pins == 0 {
 		s.machine = nil

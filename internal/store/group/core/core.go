@@ -74,6 +74,7 @@ type Config struct {
 	Self  peer.ID
 	// MachineLost makes the replica vote and store entries, but not apply, and lead only to pass entries on.
 	MachineLost bool
+	Mandate     Mandate
 	Seed        uint64
 	Logger      *slog.Logger
 }
@@ -138,16 +139,19 @@ func New(cfg Config, stored wal.Contents, now time.Time) (*Core, error) {
 	}
 	c.log = newMemoryLog(stored, &c.state)
 	c.applies.index = stored.Checkpoint
-	var err error
+	return c, c.startRaft()
+}
+
+func (c *Core) startRaft() (err error) {
 	c.raft, err = raft.NewRawNode(&raft.Config{
-		ID: uint64(cfg.Self), Storage: c.log, Applied: stored.Checkpoint, Logger: raftLogger{cfg.Logger},
+		ID: uint64(c.cfg.Self), Storage: c.log, Applied: c.applies.index, Logger: raftLogger{c.cfg.Logger},
 		// Only leaders tick, so Raft's own election timer, with its unseedable randomness, never runs.
 		ElectionTick: math.MaxInt32, HeartbeatTick: 1,
 		PreVote: true, AsyncStorageWrites: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
 		MaxSizePerMsg: maxAppendBytes, MaxCommittedSizePerReady: maxApplyBytes,
 		MaxInflightMsgs: 4096, MaxInflightBytes: maxInflightBytes,
 	})
-	return c, err
+	return err
 }
 
 // At sets the time for the calls that follow.

@@ -28,6 +28,7 @@ type campaign struct {
 	retryAt  time.Time
 	attempts int
 	ballots  []*raftpb.Message // this term's requests for votes
+	backers  []peer.ID         // have granted this attempt's pre-vote
 	refused  bool              // a voter has refused one of them
 
 	ahead     peer.ID // refused, and has a better log
@@ -128,7 +129,7 @@ func (c *Core) pursueLeadership() {
 		c.notices.Doubt = c.notices.Doubt || k.nudges > 0
 		k.ahead, k.nudges, k.nudgeTerm = 0, k.nudges+1, committedTerm
 	default:
-		k.ballots, k.refused = nil, false
+		k.ballots, k.backers, k.refused = nil, nil, false
 		_ = c.raft.Campaign() // never fails
 	}
 }

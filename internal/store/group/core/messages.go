@@ -78,6 +78,8 @@ func (c *Core) stepRaft(from peer.ID, envelope *wire.Message) {
 	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
 		if m.GetReject() {
 			c.refusedBy(from, envelope)
+		} else if m.GetType() == raftpb.MsgPreVoteResp && c.resumedBy(from, envelope.Term) {
+			return
 		}
 	}
 	_ = c.raft.Step(m) // fails only for an answer from a node that is no member
