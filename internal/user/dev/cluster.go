@@ -42,7 +42,7 @@ type Options struct {
 	Binary string // tidewell
 	Dir    string
 	Nodes  int // at least this many: a folder that has more keeps them
-	// Port is node 0's proxy port, and the others follow it. Zero picks free ports.
+	// Port is node 0's proxy port, and the others follow it, and after a gap the API and peer ports. Zero picks free ports.
 	Port      int
 	NodeFlags []string
 	Env       []string // added to the nodes' environment
@@ -114,20 +114,16 @@ func create(dir string) (*Cluster, error) {
 // layOut grows the list of nodes to count, and gives each its addresses and argv.
 func (c *Cluster) layOut(count int) error {
 	for i := len(c.Nodes); i < count; i++ {
-		addrs, err := FreeAddrs(3)
-		if err != nil {
-			return err
-		}
-		c.Nodes = append(c.Nodes, &Node{Name: fmt.Sprintf("node%d", i), HTTP: addrs[0], API: addrs[1], Peer: addrs[2]})
+		c.Nodes = append(c.Nodes, &Node{Name: fmt.Sprintf("node%d", i)})
+	}
+	if err := c.assignAddrs(); err != nil {
+		return err
 	}
 	var seeds []string
 	for _, n := range c.Nodes[:min(3, len(c.Nodes))] {
 		seeds = append(seeds, n.Peer)
 	}
-	for i, n := range c.Nodes {
-		if c.opts.Port != 0 {
-			n.HTTP = fmt.Sprintf("127.0.0.1:%d", c.opts.Port+i)
-		}
+	for _, n := range c.Nodes {
 		n.Dir, n.env = filepath.Join(c.opts.Dir, n.Name), c.opts.Env
 		n.Argv = slices.Concat([]string{
 			c.opts.Binary, "node", "--name", n.Name, "--dir", n.Dir, "--http", n.HTTP, "--api", n.API, "--peer", n.Peer,
