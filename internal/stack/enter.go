@@ -61,7 +61,7 @@ func (m *Manager) enter(ctx context.Context, ask Ask, epoch uint64) (*user, *vie
 			return nil, nil, err
 		}
 		if !errors.Is(err, errSealing) && !errors.Is(err, ledger.ErrOutdated) {
-			return nil, nil, declined(err)
+			return nil, nil, m.declineUnlessCatchingUp(ask.ID, err)
 		}
 		if err := s.awaitEndUnlessOutpaced(ctx, ask.Route, asked); err != nil {
 			return nil, nil, err

@@ -142,6 +142,7 @@ func (m *Manager) Close(ctx context.Context) {
 	var evictions sync.WaitGroup
 	for _, id := range m.Held() {
 		evictions.Go(func() {
+			m.awaitCatchUp(ctx, id)
 			err := m.evict(ctx, id)
 			// An earlier copy may have failed. One that did not costs only a comparison.
 			if state, _ := m.Peek(id); err == nil && state.Owner == m.self && m.hasImages(id, state) {

@@ -3,6 +3,7 @@ package faults
 import (
 	"fmt"
 	"os"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -12,45 +13,42 @@ import (
 	"tidewell/internal/user/dev"
 )
 
-// The home goes while a follower lacks more than any log keeps, so nothing commits until that has caught up.
-func TestTakeoverWithALaggingFollower(t *testing.T) {
-	t.Parallel()
-	for name, signal := range map[string]syscall.Signal{"kill": syscall.SIGKILL, "restart": syscall.SIGTERM} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			c := startCluster(t)
-			home := c.Nodes[0]
-			a := deployTenant(t, c, "lag", home)
-			a.wakeOn(home, home)
-			a.sleep()
-			lagging := a.awaitStandby() // the home's first choice for its next images
-			other := a.Others(home)[0]
-			if other == lagging {
-				other = a.Others(home)[1]
-			}
-			before, blocks := a.wakeOn(home, home), a.databaseBlocks(lagging)
-			require.Empty(t, c.Status(a.name).Behind)
+const importedRows = 64 << 10 // of a kilobyte, which is more than any log keeps
 
-			lagging.Signal(syscall.SIGSTOP)
-			const importMB = 64
-			c.SQL(a.name, fmt.Sprintf("CREATE TABLE imported AS SELECT repeat(md5(n::text), 32) FROM generate_series(1, %d) n", importMB<<10))
-			require.Equal(t, []string{lagging.Name}, c.Status(a.name).Behind)
+// laggard is an awake stack with a stopped follower that has missed an import.
+type laggard struct {
+	*tenant
+	home, lagging, other *dev.Node
+	before               view
+	blocks               os.FileInfo // of the follower's database, before the import
+}
 
-			home.Signal(signal)
-			<-home.Exited()
-			lagging.Signal(syscall.SIGCONT)
-			after := a.readSince(time.Now(), other)
-			if signal == syscall.SIGTERM {
-				require.Equal(t, before, after, "the app's memory or the cache was lost")
-			}
-			require.True(t, os.SameFile(blocks, a.databaseBlocks(lagging)), "the follower fetched the whole database")
+func startLaggard(t *testing.T) laggard {
+	c := startCluster(t)
+	l := laggard{tenant: deployTenant(t, c, "lag", c.Nodes[0]), home: c.Nodes[0]}
+	l.sleep()
+	l.lagging = l.awaitStandby() // the home's first choice for its next images
+	l.other = slices.DeleteFunc(c.Others(l.home), func(n *dev.Node) bool { return n == l.lagging })[0]
+	l.before, l.blocks = l.wakeOn(l.home, l.home), l.databaseBlocks(l.lagging)
+	l.awaitNoneBehind()
 
-			c.Restart(home)
-			c.Eventually("no replica is behind", func() bool { return len(c.Status(a.name).Behind) == 0 })
-			a.proveReplica(lagging)
-			require.Equal(t, fmt.Sprint(importMB<<10), c.SQL(a.name, "SELECT count(DISTINCT imported) FROM imported"))
-		})
-	}
+	l.lagging.Signal(syscall.SIGSTOP)
+	c.SQL(l.name, fmt.Sprintf("CREATE TABLE imported AS SELECT repeat(md5(n::text), 32) FROM generate_series(1, %d) n", importedRows))
+	require.Equal(t, []string{l.lagging.Name}, c.Status(l.name).Behind)
+	return l
+}
+
+func (l laggard) awaitNoneBehind() {
+	l.Eventually("no replica is behind", func() bool { return len(l.Status(l.name).Behind) == 0 })
+}
+
+// checkPatched restarts the home, and has the follower serve the import.
+func (l laggard) checkPatched() {
+	require.True(l.t, os.SameFile(l.blocks, l.databaseBlocks(l.lagging)), "the follower fetched the whole database")
+	l.Restart(l.home)
+	l.awaitNoneBehind()
+	l.proveReplica(l.lagging)
+	require.Equal(l.t, fmt.Sprint(importedRows), l.SQL(l.name, "SELECT count(DISTINCT imported) FROM imported"))
 }
 
 // databaseBlocks returns the file of a node's replica. It is held open, so that no other can get its number.
@@ -63,4 +61,48 @@ func (a *tenant) databaseBlocks(n *dev.Node) os.FileInfo {
 	info, err := file.Stat()
 	require.NoError(a.t, err)
 	return info
+}
+
+func TestTakeoverWithALaggingFollower(t *testing.T) {
+	t.Parallel()
+	l := startLaggard(t)
+	l.home.Kill()
+	l.lagging.Signal(syscall.SIGCONT)
+	l.readSince(time.Now(), l.other)
+	l.checkPatched()
+}
+
+func TestRestartKeepsTheCacheHoweverLongAFollowerLags(t *testing.T) {
+	t.Parallel()
+	l := startLaggard(t)
+	l.home.Stop(l.Context())
+	patching := l.Arm(l.lagging, "replica.patching", "wait")
+	l.lagging.Signal(syscall.SIGCONT)
+	_, answered := l.beginRead(l.other)()
+	require.False(t, answered)
+	patching.Await()
+
+	waiting := l.beginRead(l.lagging)
+	time.Sleep(refusalDeadline - 1500*time.Millisecond) // a claim has given up, and the request has not
+	patching.Release()
+	waiting()
+	require.Equal(t, l.before, l.read(l.lagging), "the app's memory or the cache was lost")
+	l.checkPatched()
+}
+
+func TestAHomeServesUntilAFollowerHasCaughtUpAndThenLeaves(t *testing.T) {
+	t.Parallel()
+	l := startLaggard(t)
+	patching := l.Arm(l.lagging, "replica.patching", "wait")
+	l.lagging.Signal(syscall.SIGCONT)
+	patching.Await()
+	l.home.Signal(syscall.SIGTERM)
+	for began := time.Now(); time.Since(began) < refusalDeadline; time.Sleep(100 * time.Millisecond) {
+		require.Equal(t, acknowledged, l.tryWrite(l.other, 16))
+	}
+	before := l.read(l.other)
+	patching.Release()
+	<-l.home.Exited()
+	require.Equal(t, before, l.readSince(time.Now(), l.other))
+	l.checkPatched()
 }

@@ -75,10 +75,11 @@ func (h *Host) ServeCopy(conn net.Conn) {
 	defer r.tasks.Done()
 	defer context.AfterFunc(r.ctx, func() { _ = conn.Close() })()
 	err = r.sendCopy(h.newStream(r.ctx, r.slot.id, conn), cp)
+	whole := err == nil
 	if !errors.Is(err, ErrDamaged) {
 		err = nil // the receiver logs it
 	}
-	r.finish(err, func(c *core.Core) { c.EndCopy(cp) })
+	r.finish(err, func(c *core.Core) { c.EndCopy(cp, whole) })
 }
 
 func (r *replica) sendCopy(w io.Writer, cp *core.Copy) error {

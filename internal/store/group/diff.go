@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 
+	"tidewell/internal/failpoint"
 	"tidewell/internal/store/group/core"
 	"tidewell/internal/store/group/wal"
 	"tidewell/internal/store/group/wire"
@@ -55,6 +56,7 @@ func (f *fetch) takeDiff(log wal.Contents, diff io.Reader) error {
 // patch ends the task that its caller has added.
 func (r *replica) patch(cp *core.Copy, index uint64, diff io.Reader) error {
 	defer r.tasks.Done()
+	failpoint.Hit("replica.patching")
 	r.applyMu.Lock()
 	defer r.applyMu.Unlock()
 	err := r.machine.(Patcher).Patch(index, diff)
@@ -62,7 +64,7 @@ func (r *replica) patch(cp *core.Copy, index uint64, diff io.Reader) error {
 		_, err = io.Copy(io.Discard, diff) // only the section's end proves that it is whole
 	}
 	if err = annotate("patch machine", err); err == nil || errors.Is(err, ErrDamaged) {
-		r.finish(err, func(c *core.Core) { c.EndCopy(cp) })
+		r.finish(err, func(c *core.Core) { c.EndCopy(cp, true) })
 		return err
 	}
 	// The fault is most likely the donor's, so the replica may be loaded again at once.

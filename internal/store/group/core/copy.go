@@ -128,10 +128,12 @@ func (c *Core) BeginPatch() *Copy {
 	return &Copy{}
 }
 
-// EndCopy reports that a copy has been sent, taken or given up.
-func (c *Core) EndCopy(cp *Copy) {
+// EndCopy reports that a copy has been sent or taken whole, or given up.
+func (c *Core) EndCopy(cp *Copy, whole bool) {
 	if f := cp.patched; f != nil {
-		f.takingDiff, f.advancedAt = false, c.now
+		if f.takingDiff = false; whole {
+			f.advancedAt = c.now
+		}
 	}
 	c.copies--
 	c.activeAt, c.copiedAt = c.now, c.now
