@@ -122,7 +122,8 @@ func (d *disk) openDoor(now time.Time) {
 	if len(d.held) == 0 {
 		return
 	}
-	full, longestHold := d.isFull(now), max(answerWithin-d.timeFor(heavyCost, now), leastHold)
+	// Refusing frees a slow disk for those inside. Short processors pass with the burst, so they are waited for.
+	full, longestHold := d.isFull(now), max(answerWithin-d.timeFor(heavyCost*(1-d.speed.pressure), now), leastHold)
 	d.held = slices.DeleteFunc(d.held, func(c *caller) bool {
 		waited := now.Sub(c.arrived)
 		switch {

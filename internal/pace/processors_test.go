@@ -70,6 +70,24 @@ func TestANodeShortOfProcessorsRefusesNothingThatItCanAnswer(t *testing.T) {
 	})
 }
 
+func TestRequestsAreHeldThroughLongWaitsForProcessors(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStarved()
+		slowFaults(t.Context(), s, "app", 500, time.Millisecond)
+		var requests sync.WaitGroup
+		for _, faults := range []int{90, 90, 1, 1, 1, 1} {
+			requests.Go(func() {
+				if done, err := s.AdmitRequest(t.Context(), "app"); assert.NoError(t, err) {
+					slowFaults(t.Context(), s, "app", faults, 30*time.Millisecond)
+					done()
+				}
+			})
+			time.Sleep(400 * time.Millisecond)
+		}
+		requests.Wait()
+	})
+}
+
 func TestShortProcessorsDoNotHideASlowDisk(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newStarved()

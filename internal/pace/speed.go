@@ -22,6 +22,7 @@ const (
 // speed estimates the disk from the requests that it completes. A cost is bytes, plus the overhead of each request.
 type speed struct {
 	doneCost, busySeconds float64 // both decay, so that their ratio follows the disk
+	pressure              float64 // usual, as requests complete
 	faultSeconds          float64 // usual, from a fault's asking to its end
 	accountedAt, workedAt time.Time
 	silentSince           time.Time // the latest completion, or the end of a rest
@@ -52,7 +53,7 @@ func (s *speed) account(now time.Time, busy bool, pressure float64) {
 
 func (s *speed) complete(cost, pressure float64) {
 	const keep = 1 - 1.0/requestsRemembered
-	s.silentSince = s.accountedAt
+	s.silentSince, s.pressure = s.accountedAt, s.pressure+(pressure-s.pressure)/faultsAveraged
 	s.doneCost, s.busySeconds = s.doneCost*keep+cost, max(s.busySeconds*keep+pressure*cost/goodBytesPerSecond, 1e-6)
 }
 
