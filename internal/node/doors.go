@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"net/netip"
+	"runtime"
 	"strconv"
 	"strings"
 	"time"
@@ -44,6 +45,8 @@ func (n *node) listen() (*doors, error) {
 	}
 	if c.Profile != "" {
 		d.profiler = open("--profile", c.Profile)
+	} else {
+		runtime.MemProfileRate = 0 // linking the profiler has turned the sampling of allocations on
 	}
 	switch {
 	case failures != nil:
