@@ -71,7 +71,7 @@ func (in *Instance) newProcess(p program, echo io.Writer) (*process, error) {
 		return nil, err
 	}
 	uid := in.uid
-	cell, err := network.box.Claim(sandbox.Tenant{UID: uid, User: p.User, Limits: p.Limits, ImageRoot: p.imageRoot})
+	cell, err := network.box.Claim(sandbox.Tenant{UID: uid, User: p.User, Limits: p.Limits, ShowLimits: p.volume == app.Web, ImageRoot: p.imageRoot})
 	if err != nil {
 		return nil, err
 	}

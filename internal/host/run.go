@@ -87,7 +87,7 @@ func (h *Host) Build(ctx context.Context, spec BuildSpec) error {
 	defer egress.Serve(box.Exit, box.Resolver, outbound).Close()
 
 	s := h.opts.Programs.Command(spec.Release, spec.Argv)
-	cell, err := box.Claim(sandbox.Tenant{UID: uid, User: s.User, Limits: s.Limits})
+	cell, err := box.Claim(sandbox.Tenant{UID: uid, User: s.User, Limits: s.Limits, ShowLimits: true})
 	if err != nil {
 		return err
 	}

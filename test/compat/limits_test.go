@@ -3,6 +3,7 @@ package compat
 import (
 	"fmt"
 	"os"
+	goruntime "runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -104,4 +105,30 @@ func TestWorkersWhoseCopiesWouldFillTheNodeSleepByACleanStop(t *testing.T) {
 	d.Tidewell("sleep", d.name)
 	require.Contains(t, d.Status(d.name).Details[app.Web].Note, "a copy each")
 	require.Equal(t, 200, d.GetPatiently(d.Live(), d.name, "/").Status)
+}
+
+func TestNodeReadsItsMemoryLimitBeforeAndAfterAWake(t *testing.T) {
+	t.Parallel()
+	dir := harness.TempDir(t)
+	harness.WriteFiles(t, dir, map[string]string{
+		"Procfile":  "web: node server.js\n",
+		"server.js": `require("http").createServer((_, r) => r.end(String(process.constrainedMemory() / 2 ** 20))).listen(process.env.PORT);`,
+	})
+	d := deploy(t, harness.Start(t, harness.Options{Nodes: 1}), "modest", dir, "--memory", "300M")
+	require.Equal(t, "300", d.get("/").Body)
+	d.sleep()
+	require.Equal(t, "300", d.wake("/").Body)
+}
+
+// Go keeps the files of its CPU limit open, and reads them again every second.
+func TestGoReadsItsCPULimitBeforeAndAfterAWake(t *testing.T) {
+	t.Parallel()
+	dir := harness.TempDir(t)
+	harness.WriteFiles(t, dir, map[string]string{"Procfile": "web: ./server\n"})
+	run(t, ".", "env", "CGO_ENABLED=0", "go", "build", "-o", dir+"/server", "./testdata/slots")
+	d := deploy(t, harness.Start(t, harness.Options{Nodes: 1}), "modest", dir, "--cpus", "2")
+	want := fmt.Sprint(min(2, goruntime.NumCPU()))
+	require.Equal(t, want, d.get("/").Body)
+	d.sleep()
+	require.Equal(t, want, d.wake("/").Body)
 }

@@ -29,6 +29,8 @@ type Tenant struct {
 	// User is the name of UID in the cell's /etc/passwd.
 	User   string
 	Limits Limits
+	// ShowLimits mounts the cell's cgroup, read-only, where runtimes look for it.
+	ShowLimits bool
 	// ImageRoot is an unpacked container image to show instead of the system's folders.
 	ImageRoot string
 }
@@ -54,6 +56,9 @@ func (b *Box) Claim(t Tenant) (*Cell, error) {
 	err = nameUser(cell.passwd, cell.group, t)
 	if err == nil {
 		cell.limits, err = t.Limits, cell.cgroup.limit(t.Limits)
+	}
+	if err == nil && t.ShowLimits {
+		err = cell.showLimits()
 	}
 	if err != nil {
 		cell.Close()

@@ -32,6 +32,7 @@ var (
 type cgroupLayout struct {
 	unified bool
 	dirs    map[string]string // by controller
+	viewed  map[string]string // the same for viewedControllers, under version 1
 }
 
 func openCgroups() (*cgroupTree, error) {
@@ -60,28 +61,37 @@ func findLayout(membership, mountinfo string) (cgroupLayout, error) {
 			}
 		}
 	}
-	v1, v2 := map[string]string{}, map[string]string{}
+	v1, v2, viewed := map[string]string{}, map[string]string{}, map[string]string{}
 	for line := range strings.Lines(mountinfo) {
 		before, after, _ := strings.Cut(line, " - ")
 		mount, super := strings.Fields(before), strings.Fields(after)
 		if len(mount) < 5 || len(super) < 3 {
 			continue
 		}
-		for _, controller := range controllers {
-			dirs, path := v2, cmp.Or(strings.TrimSuffix(own[""], "/"+membersLeaf), "/")
-			if super[0] == "cgroup" && slices.Contains(strings.Split(super[2], ","), controller) {
-				dirs, path = v1, own[controller]
-			} else if super[0] != "cgroup2" {
-				continue
-			}
+		find := func(dirs map[string]string, controller, path string) {
 			if relative, err := filepath.Rel(mount[3], path); err == nil && filepath.IsLocal(relative) {
 				dirs[controller] = filepath.Join(mount[4], relative)
+			}
+		}
+		switch super[0] {
+		case "cgroup2":
+			for _, controller := range controllers {
+				find(v2, controller, cmp.Or(strings.TrimSuffix(own[""], "/"+membersLeaf), "/"))
+			}
+		case "cgroup":
+			for controller := range strings.SplitSeq(super[2], ",") {
+				if slices.Contains(controllers, controller) {
+					find(v1, controller, own[controller])
+				}
+				if slices.Contains(viewedControllers, controller) {
+					find(viewed, controller, own[controller])
+				}
 			}
 		}
 	}
 	switch len(controllers) {
 	case len(v1):
-		return cgroupLayout{dirs: v1}, nil
+		return cgroupLayout{dirs: v1, viewed: viewed}, nil
 	case len(v2):
 		return cgroupLayout{unified: true, dirs: v2}, nil
 	}

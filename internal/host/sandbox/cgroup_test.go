@@ -28,7 +28,10 @@ func TestFindLayout(t *testing.T) {
 		"32 1 0:3 /box /cg/memory rw - cgroup cgroup rw,memory\n"+
 		"33 1 0:4 / /cg/pids rw - cgroup cgroup rw,pids\n")
 	require.NoError(t, err)
-	require.Equal(t, cgroupLayout{dirs: map[string]string{"cpu": "/cg/cpu", "memory": "/cg/memory/inner", "pids": "/cg/pids/box"}}, layout)
+	require.Equal(t, cgroupLayout{
+		dirs:   map[string]string{"cpu": "/cg/cpu", "memory": "/cg/memory/inner", "pids": "/cg/pids/box"},
+		viewed: map[string]string{"cpu": "/cg/cpu", "cpuacct": "/cg/cpu", "memory": "/cg/memory/inner"},
+	}, layout)
 
 	_, err = findLayout("0::/\n", "20 1 0:9 / /proc rw - proc proc rw\n")
 	require.ErrorContains(t, err, "no cgroup file system")

@@ -64,6 +64,9 @@ func enterNewRoot(fill func(*root)) error {
 	r.addDevices()
 	r.bind("/proc", "/proc", 0)
 	r.show("/sys/devices/system/cpu", "/sys/devices/system/cpu")
+	for _, controller := range viewedControllers {
+		r.mkdir(filepath.Join(cgroupDir, controller))
+	}
 	r.write(RubyShim, rubyShim)
 	r.write(NodeShim, nodeShim)
 	fill(r)
