@@ -153,7 +153,7 @@ func (list *areas) UnmarshalBinary(b []byte) error {
 // validate makes sure above all that no area can replace the engine's code,
 // which runs with capabilities.
 func (list areas) validate(files int) error {
-	end := uint64(stub.ReservedEnd)
+	var end uint64
 	for _, a := range list {
 		if a.Start < end || !isTenantRange(a.Start, a.End) || a.Backing >= backingCount ||
 			a.Backing == namedFile && int(a.Source) >= files {
@@ -165,5 +165,5 @@ func (list areas) validate(files int) error {
 }
 
 func isTenantRange(start, end uint64) bool {
-	return stub.ReservedEnd <= start && start < end && end <= stub.UserEnd && (end <= engineStart || start >= engineEnd)
+	return start < end && end <= stub.UserEnd && (end <= engineStart || start >= engineEnd)
 }

@@ -146,7 +146,7 @@ func (b *program) prepareBuilder() {
 	for i, fd := range b.sharedObjects {
 		b.receive(fd, b.sharedFD+i)
 	}
-	b.Call(unix.SYS_MUNMAP, 0, stub.VDSOStart)
+	b.Call(unix.SYS_MUNMAP, stub.SegmentStart, stub.VDSOStart-stub.SegmentStart)
 
 	b.Call(unix.SYS_PRCTL, unix.PR_SET_KEEPCAPS, 1)
 	b.Call(unix.SYS_SETRESGID, b.uid, b.uid, b.uid)

@@ -205,7 +205,7 @@ func (p *process) validate(files int) error {
 	if len(p.Threads) == 0 || p.Executable < 0 || p.Executable >= files {
 		return fmt.Errorf("%d threads, executable %d", len(p.Threads), p.Executable)
 	}
-	if !isTenantRange(p.VDSOStart, p.VDSOStart+pageBytes) {
+	if p.VDSOStart == 0 || !isTenantRange(p.VDSOStart, p.VDSOStart+pageBytes) {
 		return fmt.Errorf("vdso at %#x", p.VDSOStart)
 	}
 	for _, timer := range p.Timers {

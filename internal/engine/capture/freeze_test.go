@@ -43,11 +43,11 @@ func TestAFreezeThatCannotFinishIsAbandoned(t *testing.T) {
 func TestUnsupportedStateIsNamedAndUnharmed(t *testing.T) {
 	t.Parallel()
 	for mode, want := range map[string]string{
-		"own_filter":    "a seccomp filter of its own",
-		"stopped_child": "a stop by a signal",
-		"low_memory":    "reserved address 0x100000",
-		"own_folder":    "a thread with its own descriptors or working folder",
-		"no_leader":     "main thread has exited",
+		"own_filter":      "a seccomp filter of its own",
+		"stopped_child":   "a stop by a signal",
+		"reserved_memory": "reserved address 0x4d8000000000",
+		"own_folder":      "a thread with its own descriptors or working folder",
+		"no_leader":       "main thread has exited",
 	} {
 		t.Run(mode, func(t *testing.T) {
 			t.Parallel()

@@ -211,7 +211,7 @@ func (r *Restored) plan(opts RestoreOptions) (*program, error) {
 		return nil, unusable("plan the process tree: %v", err)
 	}
 	in.descriptors, err = fdstate.Open(saved.Descriptors, fdstate.OpenOptions{
-		InitPID: r.init.PID(), UID: opts.UID, Supply: opts.External, Scratch: [2]int{0, 1}, Floor: inheritedFDs,
+		InitPID: r.init.PID(), UID: opts.UID, Supply: opts.External, Paged: r.pager.OpenedObject, Scratch: [2]int{0, 1}, Floor: inheritedFDs,
 	})
 	if err != nil {
 		return nil, err

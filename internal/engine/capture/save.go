@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
@@ -71,6 +72,8 @@ type saver struct {
 	live       []*liveProcess
 	uid        int
 	initStatus proc.Fields
+	mounts     map[int]*mountinfo.Info
+	shared     map[[2]uint64]int // see layout
 }
 
 // liveProcess is a process that is not a zombie, as it is being saved.
@@ -98,7 +101,7 @@ func (s *saver) inspect(ctx context.Context, external fdstate.Claimer) (*pager.P
 	if _, err := planFamily(&s.tree); err != nil {
 		return nil, err
 	}
-	objects := fdstate.Tree{InitPID: s.init.PID(), UID: s.uid}
+	objects := fdstate.Tree{InitPID: s.init.PID(), UID: s.uid, Mounts: s.mounts, Paged: s.shared}
 	spaces := make([]pager.Space, len(s.live))
 	for i, p := range s.live {
 		objects.Procs = append(objects.Procs, fdstate.Process{PID: p.pid, NSPID: p.innerID, Maps: p.space.unnamed})
@@ -182,17 +185,19 @@ func (s *saver) readLastPID() error {
 	return nil
 }
 
-func (s *saver) readLayout() error {
-	mounts, err := proc.Mounts(s.init.PID())
-	if err != nil {
+func (s *saver) readLayout() (err error) {
+	if s.mounts, err = proc.Mounts(s.init.PID()); err != nil {
 		return err
 	}
-	l := &layout{uid: s.uid, volumes: proc.FUSEDevices(mounts), byInode: map[fileKey]int{}, shared: map[[2]uint64]int{}}
+	l := &layout{uid: s.uid, volumes: proc.FUSEDevices(s.mounts), byInode: map[fileKey]int{}, shared: map[[2]uint64]int{}}
+	if l.paged, err = findPagedMemfds(s.live); err != nil {
+		return err
+	}
 	for _, p := range s.live {
 		if p.space, err = l.add(p.pid, p.saved, p.mappings); err != nil {
 			return err
 		}
 	}
-	s.tree.Files = l.files
+	s.tree.Files, s.shared = l.files, l.shared
 	return nil
 }

@@ -23,8 +23,9 @@ type layout struct {
 	uid     int
 	volumes map[uint64]bool
 	files   []mappedFile
-	byInode map[fileKey]int   // index in files
-	shared  map[[2]uint64]int // device and inode to the pager's object number
+	byInode map[fileKey]int    // index in files
+	shared  map[[2]uint64]int  // device and inode to the pager's object number
+	paged   map[[2]uint64]bool // see findPagedMemfds
 }
 
 type fileKey struct {
@@ -105,7 +106,9 @@ func (l *layout) classify(pid int, m *mapping, ofProgram bool) (pager.Kind, erro
 		// userfaultfd cannot serve a file mapping, so this comes back anonymous. No loader asks for the file's pages again.
 		m.Backing, m.Offset = storedMemory, 0
 		return pager.Copied, nil
-	case m.isSharedAnonymous():
+	case !shared && m.isSharedAnonymous():
+		return 0, unsupported("a private mapping of a large memfd")
+	case m.isSharedAnonymous() || l.paged[[2]uint64{m.device, m.inode}]:
 		key := [2]uint64{m.device, m.inode}
 		if _, known := l.shared[key]; !known {
 			l.shared[key] = len(l.shared)
@@ -126,7 +129,7 @@ func (l *layout) classify(pid int, m *mapping, ofProgram bool) (pager.Kind, erro
 	if !known {
 		var err error
 		link := proc.MappedFile(pid, m.Start, m.End)
-		if index, err = l.addFile(link, l.volumes[m.device], m.mayWrite); err != nil {
+		if index, err = l.addFile(m.name, link, l.volumes[m.device], m.mayWrite); err != nil {
 			return 0, err
 		}
 		l.byInode[key] = index
@@ -138,11 +141,13 @@ func (l *layout) classify(pid int, m *mapping, ofProgram bool) (pager.Kind, erro
 	return pager.File, nil
 }
 
-// addFile records the file behind a link in /proc.
-func (l *layout) addFile(link string, onVolume, writable bool) (index int, err error) {
-	file := mappedFile{Writable: writable, OnVolume: onVolume}
-	if file.Path, err = os.Readlink(link); err != nil {
-		return 0, fmt.Errorf("name a mapped file: %w", err)
+// addFile records the file behind a link in /proc, to which smaps gives that name.
+func (l *layout) addFile(name, link string, onVolume, writable bool) (index int, err error) {
+	file := mappedFile{Path: name, Writable: writable, OnVolume: onVolume}
+	if strings.Contains(name, `\012`) { // a line break, or just that
+		if file.Path, err = os.Readlink(link); err != nil {
+			return 0, fmt.Errorf("name a mapped file: %w", err)
+		}
 	}
 	if !onVolume {
 		var stat unix.Stat_t

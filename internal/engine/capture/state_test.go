@@ -1,13 +1,16 @@
 package capture_test
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -52,6 +55,9 @@ func describe(t *testing.T, part *capturetest.Part, file, pattern string) (lines
 	for _, path := range paths {
 		if !strings.Contains(path, "/root/proc/1/") {
 			text, err := os.ReadFile(path)
+			if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ESRCH) {
+				continue // the builder, which has exited
+			}
 			require.NoError(t, err)
 			lines = append(lines, regexp.MustCompile(pattern).FindAllString(string(text), -1)...)
 		}

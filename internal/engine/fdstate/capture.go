@@ -17,9 +17,12 @@ import (
 
 // Tree is a frozen process tree whose processes share their namespaces.
 type Tree struct {
-	InitPID int       // its stub, as the caller sees it
-	UID     int       // the tenant; files in /tmp that belong to others are not saved
-	Procs   []Process // parents first, without zombies
+	InitPID int                     // its stub, as the caller sees it
+	UID     int                     // the tenant; files in /tmp that belong to others are not saved
+	Procs   []Process               // parents first, without zombies
+	Mounts  map[int]*mountinfo.Info // as from proc.Mounts
+	// Paged numbers, by device and inode, the memfds whose content the caller saves.
+	Paged map[[2]uint64]int
 }
 
 // Process is one process of a Tree.
@@ -83,17 +86,13 @@ type capturer struct {
 // external may be nil.
 func Capture(tree Tree, external Claimer) (*State, error) {
 	c := &capturer{
-		tree: tree, claimer: external, state: State{Version: stateVersion, SavedNanos: time.Now().UnixNano(), Linkable: map[int]linkable{}},
+		tree: tree, mounts: tree.Mounts, claimer: external, state: State{Version: stateVersion, SavedNanos: time.Now().UnixNano(), Linkable: map[int]linkable{}},
 		budget:  maxContentBytes,
 		byInode: map[uint64][]int{}, externals: map[string]int{},
 		pipes: map[fileID]int{}, objects: map[fileID]int{}, tempPaths: map[fileID]string{},
 	}
 	if len(tree.Procs) == 0 {
 		return &c.state, nil
-	}
-	var err error
-	if c.mounts, err = proc.Mounts(c.anyPID()); err != nil {
-		return nil, err
 	}
 	for _, p := range tree.Procs {
 		pidfd, err := unix.PidfdOpen(p.PID, 0)

@@ -1,8 +1,11 @@
 package fdstate
 
 import (
+	"errors"
 	"fmt"
 	"os"
+	"strconv"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -21,7 +24,10 @@ type Supplier interface {
 	Supply(token string) (fd int, err error)
 }
 
-const pipeToken = "pipe"
+const (
+	pipeToken   = "pipe"
+	pagedPrefix = "paged:" // and then the memfd's number in Tree.Paged
+)
 
 // ClaimPipe claims the pipe that w writes to, and leaves the rest to next, which may be nil.
 func ClaimPipe(w *os.File, next Claimer) Claimer { return pipeClaimer{w, next} }
@@ -84,6 +90,11 @@ func (c *capturer) claim(fd int, d *description) (bool, error) {
 	if token == "" || err != nil {
 		return false, err
 	}
+	c.makeExternal(d, token)
+	return true, nil
+}
+
+func (c *capturer) makeExternal(d *description, token string) {
 	index, ok := c.externals[token]
 	if !ok {
 		index = len(c.state.Externals)
@@ -91,15 +102,28 @@ func (c *capturer) claim(fd int, d *description) (bool, error) {
 		c.state.Externals = append(c.state.Externals, token)
 	}
 	d.Kind, d.Index = kindExternal, index
-	return true, nil
+}
+
+func (o OpenOptions) supply(token string) (fd int, err error) {
+	if number, paged := strings.CutPrefix(token, pagedPrefix); paged && o.Paged != nil {
+		index, err := strconv.Atoi(number)
+		if err != nil {
+			return -1, err
+		}
+		return o.Paged(index)
+	} else if o.Supply == nil {
+		return -1, errors.New("no supplier")
+	}
+	return o.Supply.Supply(token)
 }
 
 // openExternal gives the first description of an external the supplied
 // descriptor. Any other was opened through /proc, as nginx does with /dev/stderr.
+// A paged memfd is always opened anew, as the supplied description stays in use.
 func (p *Plan) openExternal(index int, used map[int]bool) {
 	d := &p.state.Descriptions[index]
-	if used[d.Index] {
-		p.slots[index] = p.stage(func(at int) { p.shared.reopen(p.ExternalFD(d.Index), d.Flags, at) })
+	if used[d.Index] || strings.HasPrefix(p.state.Externals[d.Index], pagedPrefix) {
+		p.slots[index] = p.stage(func(at int) { p.openAlone(&p.shared, d, 0, at) })
 		return
 	}
 	used[d.Index] = true

@@ -2,6 +2,7 @@ package fdstate
 
 import (
 	"fmt"
+	"strconv"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -32,7 +33,11 @@ func (c *capturer) describeFile(h held, path string, d *description) (err error)
 	if err := unix.Stat(h.path(), &st); err != nil {
 		return fmt.Errorf("stat %s: %w", path, err)
 	}
+	paged, isPaged := c.tree.Paged[[2]uint64{st.Dev, st.Ino}]
 	switch format := st.Mode & unix.S_IFMT; {
+	case isPaged:
+		d.Path = nil
+		c.makeExternal(d, pagedPrefix+strconv.Itoa(paged))
 	case mount != nil && (mount.FSType == "mqueue" || mount.FSType == "hugetlbfs"):
 		return unsupported("%s, a file of type %s", path, mount.FSType)
 	case format == unix.S_IFCHR && unix.Major(st.Rdev) == memoryDeviceMajor:

@@ -2,7 +2,6 @@ package fdstate
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -14,6 +13,8 @@ type OpenOptions struct {
 	InitPID int      // a process in the new tree's mount and IPC namespaces
 	UID     int      // the tenant
 	Supply  Supplier // may be nil if nothing was claimed
+	// Paged lends a memfd of Tree.Paged, which must be whole before the tree runs.
+	Paged func(number int) (fd int, err error)
 	// Scratch holds the two lowest free descriptors, in order, of the process
 	// that runs Shared. Staging starts no lower than Floor.
 	Scratch [2]int
@@ -52,10 +53,7 @@ func Open(state *State, options OpenOptions) (*Plan, error) {
 	}
 	p := newPlan(state, options.Scratch, max(highest+1, options.Scratch[1]+1, options.Floor))
 	for _, token := range state.Externals {
-		if options.Supply == nil {
-			return nil, errors.New("restore external descriptors: no supplier")
-		}
-		fd, err := options.Supply.Supply(token)
+		fd, err := options.supply(token)
 		if err != nil {
 			return nil, fmt.Errorf("restore external descriptor: %w", err)
 		}
@@ -144,6 +142,8 @@ func (p *Plan) openAlone(s *script, d *description, cloexec, at int) {
 		s.open(d.Path, d.Flags|cloexec, at)
 	case kindObject:
 		s.reopen(p.ObjectFD(d.Index), d.Flags|cloexec, at)
+	case kindExternal:
+		s.reopen(p.ExternalFD(d.Index), d.Flags|cloexec, at)
 	case kindUDP:
 		s.openUDP(d, cloexec, at)
 	default:

@@ -10,21 +10,21 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// The stub's address space is one segment and the vdso, all below ReservedEnd.
+// The stub's address space is one segment and the vdso. They lie where kernels and runtimes put nothing by themselves.
 const (
-	segmentStart = 0x10000
-	entryPoint   = segmentStart + 0x100
-	runnerStart  = segmentStart + 0x200
-	loopStart    = segmentStart + 0x800
-	rightsStart  = segmentStart + 0x1f00 // the control message that came with a command
-	commandStart = segmentStart + 0x2000
+	// SegmentStart is the stub's lowest address.
+	SegmentStart = 0x4d02_0000_0000
+	entryPoint   = SegmentStart + 0x100
+	runnerStart  = SegmentStart + 0x200
+	loopStart    = SegmentStart + 0x800
+	rightsStart  = SegmentStart + 0x1f00 // the control message that came with a command
+	commandStart = SegmentStart + 0x2000
 	commandBytes = 1 << 20
 	segmentEnd   = commandStart + commandBytes
 
 	// VDSOStart is where the stub keeps its [vvar] and [vdso] areas.
-	VDSOStart = 0x1c0000
-	// ReservedEnd is the lowest address at which common linkers put a program.
-	ReservedEnd = 0x200000
+	VDSOStart   = SegmentStart + 0x1c0000
+	reservedEnd = SegmentStart + 0x200000
 	// UserEnd is the end of a process's addresses.
 	UserEnd = 0x7ffffffff000
 )
@@ -98,7 +98,7 @@ func mainLoop() *Table {
 
 // executable returns a sealed memfd with the stub as a static ELF program.
 var executable = sync.OnceValues(func() (*os.File, error) {
-	image := make([]byte, commandStart-segmentStart)
+	image := make([]byte, commandStart-SegmentStart)
 	headers := struct {
 		elf.Header64
 		Segment elf.Prog64
@@ -110,18 +110,18 @@ var executable = sync.OnceValues(func() (*os.File, error) {
 		},
 		elf.Prog64{
 			Type: uint32(elf.PT_LOAD), Flags: uint32(elf.PF_R | elf.PF_W | elf.PF_X), Align: 0x1000,
-			Vaddr: segmentStart, Filesz: uint64(len(image)), Memsz: segmentEnd - segmentStart,
+			Vaddr: SegmentStart, Filesz: uint64(len(image)), Memsz: segmentEnd - SegmentStart,
 		},
 	}
 	if _, err := binary.Encode(image, le, headers); err != nil {
 		return nil, fmt.Errorf("encode stub program: %w", err)
 	}
-	const moveToEBX, jumpRelative, startBytes = 0xbb, 0xe9, 10
-	start := le.AppendUint32([]byte{moveToEBX}, bootEntry)
+	const wide, moveToBX, jumpRelative, startBytes = 0x48, 0xbb, 0xe9, 15
+	start := le.AppendUint64([]byte{wide, moveToBX}, bootEntry)
 	start = le.AppendUint32(append(start, jumpRelative), runnerStart-entryPoint-startBytes)
-	copy(image[entryPoint-segmentStart:], start)
-	copy(image[runnerStart-segmentStart:loopStart-segmentStart], Runner())
-	if err := mainLoop().Place(image[loopStart-segmentStart:rightsStart-segmentStart], loopStart, 0); err != nil {
+	copy(image[entryPoint-SegmentStart:], start)
+	copy(image[runnerStart-SegmentStart:loopStart-SegmentStart], Runner())
+	if err := mainLoop().Place(image[loopStart-SegmentStart:rightsStart-SegmentStart], loopStart, 0); err != nil {
 		return nil, err
 	}
 

@@ -80,7 +80,7 @@ func Start(opts Options) (*Init, error) {
 	return init, nil
 }
 
-// setUp leaves the stub with nothing above ReservedEnd and default signal
+// setUp leaves the stub with nothing above its vdso and default signal
 // actions, so that a fork of it is an empty process.
 func (i *Init) setUp(opts Options) error {
 	var secret [8]byte
@@ -112,7 +112,7 @@ func (i *Init) setUp(opts Options) error {
 		t.Call(unix.SYS_MREMAP, area.Start, size, size, unix.MREMAP_MAYMOVE|unix.MREMAP_FIXED, to).Note("move the vdso")
 		i.vdso = append(i.vdso, Area{to, to + size})
 	}
-	t.Call(unix.SYS_MUNMAP, ReservedEnd, UserEnd-ReservedEnd)
+	t.Call(unix.SYS_MUNMAP, reservedEnd, UserEnd-reservedEnd)
 	defaultAction := t.Space(32)
 	for signal := range 64 {
 		t.Call(unix.SYS_RT_SIGACTION, signal+1, defaultAction, 0, 8).Allow(unix.EINVAL)

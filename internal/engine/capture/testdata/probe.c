@@ -322,6 +322,9 @@ static void memory(void) {
                      map(rw, MAP_PRIVATE, file, MADV_NORMAL), map(rw | PROT_EXEC, MAP_PRIVATE, -1, MADV_NORMAL)};
     for (int i = 0; i < 6; i++) areas[i][0] = i + 1;
     MUST(mprotect(areas[0] + 4096, 4096, PROT_NONE) + mlock(areas[5], 4096));
+    char *low = mmap((void *)0x10000, 0x1f0000, rw, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0); /* as Shenandoah does */
+    MUST(low);
+    low[0] = low[0x1c0000] = 7;
     /* These need Linux 6.10 and 6.11. A recent glibc keeps its random state in droppable memory. */
     enum { mseal_call = 462, map_droppable = 0x08 };
     syscall(mseal_call, areas[5] + 4096, 4096, 0);
@@ -332,6 +335,7 @@ static void memory(void) {
         for (int i = 0; i < 6; i++) printf("%d ", areas[i][0]++);
         MUST(pread(file, &in_file, 1, 0));
         printf("file=%d grew=%d", in_file, recurse(depth += 200));
+        if (low[0] != 7 || low[0x1c0000] != 7) printf(" low memory is lost");
         MUST(sbrk(1 << 20));
     }
 }
@@ -468,8 +472,8 @@ static void stopped_child(void) {
     echo(NULL);
 }
 
-static void low_memory(void) {
-    MUST(mmap((void *)0x100000, 4096, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0));
+static void reserved_memory(void) {
+    MUST(mmap((void *)0x4d8000000000, 4096, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0));
     echo(NULL);
 }
 
@@ -488,5 +492,5 @@ int main(int argc, char **argv) {
     setlinebuf(stdout);
     MODE(settings); MODE(pending); MODE(timers); MODE(clocks); MODE(registers); MODE(family); MODE(churn); MODE(memory);
     MODE(routes); MODE(two_workers); MODE(timed_wait); MODE(fragile_waits); MODE(long_send); MODE(long_receive);
-    MODE(scattered); MODE(own_filter); MODE(stopped_child); MODE(low_memory); MODE(own_folder); MODE(no_leader); MODE(stuck);
+    MODE(scattered); MODE(own_filter); MODE(stopped_child); MODE(reserved_memory); MODE(own_folder); MODE(no_leader); MODE(stuck);
 }

@@ -293,6 +293,25 @@ def test_files_without_names() -> None:
     same((shared[:2], open("/dev/shm/shared", "rb").read(2)), (b"D.", b"D."))
 
 
+def test_large_memfds() -> None:
+    size, punch_hole = 16 << 20, 3
+    opened, closed = os.memfd_create("opened"), os.memfd_create("closed")
+    for fd in (opened, closed):
+        os.write(fd, b"x" * size)
+    views = [mmap.mmap(opened, size), mmap.mmap(opened, 4096, offset=8192)]
+    libc.mmap.restype = ctypes.c_void_p
+    address = libc.mmap(None, size, mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED, closed, 0)
+    os.close(closed)
+    finish = child(lambda: (views[1].write(b"child"), ctypes.memmove(address + size - 1, b"c", 1)))
+    pause()
+    same((os.lseek(opened, 0, os.SEEK_CUR), os.pread(opened, 2 * size, 0) == b"x" * size), (size, True))
+    finish()
+    same((os.pread(opened, 6, 8192), views[0][8192:8198], ctypes.string_at(address + size - 2, 2)), (b"childx", b"childx", b"xc"))
+    c(libc.fallocate(opened, punch_hole, 4096, 4096))
+    os.write(opened, b"more")
+    same((views[0][4095:4097], mmap.mmap(opened, 4, offset=size)[:]), (b"x\0", b"more"))
+
+
 def test_temporary_files() -> None:
     def listing() -> list[tuple[bytes, int, int, int, int, int, bytes]]:
         found = []
