@@ -98,7 +98,7 @@ func TestDatabaseIsMadeAgainAfterACrashHalfWay(t *testing.T) {
 	t.Parallel()
 	s := newStack(t, newHost(t, Options{}), "testdata/puppet")
 	go func(in *Instance) { _ = in.Ensure(t.Context(), app.DB) }(s.Instance)
-	eventually(t, "initdb is under way", func() bool {
+	eventually(t, "the cluster is being made", func() bool {
 		_, err := os.Stat(filepath.Join(s.volume[app.DB], "new", "global", "pg_control"))
 		return err == nil
 	})
@@ -118,6 +118,28 @@ func TestDatabaseIsMadeAgainAfterACrashHalfWay(t *testing.T) {
 	require.Contains(t, output, "no pg_hba.conf entry")
 	s.mustRun(`pg_amcheck --heapallindexed "$DATABASE_URL"`)
 	require.NotContains(t, s.mustRun(`pg_dump --no-acl "$DATABASE_URL"`), "amcheck")
+}
+
+func TestNewDatabasesAreCopiesWithIdentitiesOfTheirOwn(t *testing.T) {
+	t.Parallel()
+	h := newHost(t, Options{})
+	identifiers, births := map[int64]bool{}, map[string]bool{}
+	for range 2 {
+		s := newStack(t, h, "testdata/puppet")
+		var identifier int64
+		db := s.database()
+		require.NoError(t, db.QueryRow(t.Context(), "SELECT system_identifier FROM pg_control_system()").Scan(&identifier))
+		_, err := db.Exec(t.Context(), "CREATE TABLE t AS SELECT 1")
+		require.NoError(t, err)
+		s.restart() // a recovery checks the WAL's identifier
+		_, err = s.database().Exec(t.Context(), "DROP TABLE t")
+		require.NoError(t, err)
+		birth, err := os.Stat(filepath.Join(h.opts.Dir, "prepared", "pg", "PG_VERSION"))
+		require.NoError(t, err)
+		identifiers[identifier], births[birth.ModTime().String()] = true, true
+	}
+	require.Len(t, identifiers, 2)
+	require.Len(t, births, 1)
 }
 
 func TestNothingBootsUnlessSpent(t *testing.T) {

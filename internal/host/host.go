@@ -34,7 +34,7 @@ const configDir = "/etc/tidewell"
 
 // Options configures a Host. Only Dir is required.
 type Options struct {
-	// Dir is the node's folder. The host uses images/ and logs/ in it.
+	// Dir is the node's folder. The host uses images/, logs/ and prepared/ in it.
 	Dir  string
 	Pace *pace.Scheduler
 	// Domain is that of the apps' own host names, which their health checks ask for.
@@ -66,6 +66,7 @@ type Host struct {
 	sandboxes *sandbox.Factory
 	logs      *applog.Store
 	uids      *uids
+	prepared  prepared
 	outbound  egress.Options // what all stacks' gateways share
 }
 

@@ -135,6 +135,11 @@ func (p *process) boot(ctx context.Context) error {
 	if err := p.attachVolume(ctx); err != nil {
 		return err
 	}
+	if p.volume == app.DB {
+		if err := p.offerPrepared(ctx); err != nil {
+			return err
+		}
+	}
 	if p.volume == app.DB && p.in.spec.Unlimit != nil {
 		defer p.in.spec.Unlimit(p.volume)() // a recovery may need room for tables that it then drops again
 	}

@@ -15,6 +15,7 @@ import (
 	"tidewell/internal/engine/stub"
 	"tidewell/internal/host/egress"
 	"tidewell/internal/host/sandbox"
+	"tidewell/internal/host/service"
 )
 
 // Run runs a one-off command and returns its exit status. Ending ctx kills it.
@@ -86,26 +87,30 @@ func (h *Host) Build(ctx context.Context, spec BuildSpec) error {
 	outbound.Gate = func(context.Context) error { return nil } // a build has no state that could be stale
 	defer egress.Serve(box.Exit, box.Resolver, outbound).Close()
 
-	s := h.opts.Programs.Command(spec.Release, spec.Argv)
-	cell, err := box.Claim(sandbox.Tenant{UID: uid, User: s.User, Limits: s.Limits, ShowLimits: true})
-	if err != nil {
-		return err
-	}
-	defer cell.Close()
-	if err := cell.Attach(spec.Dir, sandbox.AppDir, true); err != nil {
-		return err
-	}
-	cmd, err := command(cell, s, uid, nil)
-	if err != nil {
-		return err
-	}
 	ctx, stop := whileWithin(ctx, spec.Dir, cmp.Or(spec.Release.Limits.DiskBytes, app.DefaultDiskBytes))
 	defer stop()
-	status, err := runToEnd(ctx, cell, cmd, nil, spec.Output, spec.Output)
+	status, err := runOnFolder(ctx, box, h.opts.Programs.Command(spec.Release, spec.Argv), uid, spec.Dir, sandbox.AppDir, spec.Output)
 	if err == nil && status != 0 {
 		err = fmt.Errorf("the build command exited with status %d", status)
 	}
 	return err
+}
+
+// runOnFolder runs a command that may change one of the node's folders, which it sees at path.
+func runOnFolder(ctx context.Context, box *sandbox.Box, s service.Service, uid int, dir, path string, output io.Writer) (int, error) {
+	cell, err := box.Claim(sandbox.Tenant{UID: uid, User: s.User, Limits: s.Limits, ShowLimits: true})
+	if err != nil {
+		return 0, err
+	}
+	defer cell.Close()
+	if err := cell.Attach(dir, path, true); err != nil {
+		return 0, err
+	}
+	cmd, err := command(cell, s, uid, nil)
+	if err != nil {
+		return 0, err
+	}
+	return runToEnd(ctx, cell, cmd, nil, output, output)
 }
 
 // runToEnd returns once the command has ended and its output is written. If stdout and

@@ -67,6 +67,9 @@ func (p Programs) Postgres(diskBytes int64, mayBeRestoring bool) Service {
 	return s
 }
 
+// PreparePostgres describes a command that leaves in /data the cluster that first boots copy.
+func (p Programs) PreparePostgres() Service { return p.postgres("prepared", 0, nil) }
+
 // postgres describes the server of the cluster in a folder of the volume.
 func (p Programs) postgres(cluster string, port int, moreSettings []string) Service {
 	argv := []string{"/bin/sh", "-c", postgresBootScript, "boot", "-p", strconv.Itoa(port)}

@@ -1,5 +1,6 @@
 # Boots PostgreSQL on the volume, in its sandbox. The arguments are the server's.
 # $CLUSTER is pg, the app's database, or restoring, which a restore fills beside it.
+# Or it is prepared: the node's empty one, which a first boot finds at /app/pg.
 set -eu
 cd /data
 
@@ -35,10 +36,7 @@ single() { postgres --single -c exit_on_error=on -c log_checkpoints=off -c defau
 backup_role="DO 'BEGIN IF to_regrole(''backup'') IS NULL THEN CREATE ROLE backup LOGIN BYPASSRLS IN ROLE app, pg_read_all_data; END IF; END'"
 backup_login='host app backup 127.0.0.0/8 trust'
 
-# The cluster is made aside and renamed once it is on disk, so a crash half-way
-# leaves nothing that could be taken for a database.
-if [ ! -d "$CLUSTER" ]; then
-	rm -rf new
+make_cluster() {
 	initdb --pgdata=new --no-sync --username=postgres --auth=reject \
 		--encoding=UTF8 --locale=C.UTF-8 --wal-segsize=4 >/dev/null
 	# Nobody can log in as the superuser.
@@ -56,7 +54,30 @@ if [ ! -d "$CLUSTER" ]; then
 		CREATE EXTENSION amcheck SCHEMA pg_catalog
 		GRANT EXECUTE ON FUNCTION verify_heapam, bt_index_check(regclass, boolean), bt_index_parent_check(regclass, boolean, boolean) TO app
 	SQL
-	initdb --pgdata=new --sync-only >/dev/null
+}
+
+# The copy gets a system identifier of its own, the first field of pg_control. Then
+# pg_resetwal mends that file's checksum, and begins a WAL that bears the identifier.
+copy_cluster() (
+	umask 077
+	cp -R /app/pg new
+	dd if=/dev/urandom of=new/global/pg_control bs=7 count=1 conv=notrunc status=none
+	output=$(pg_resetwal --force new 2>&1) || { echo "$output" >&2; exit 1; }
+)
+
+if [ "$CLUSTER" = prepared ]; then
+	make_cluster
+	rm new/pg_wal/0*
+	chmod -R a+rX new
+	exec mv new pg
+fi
+
+# The cluster is made aside and renamed once it is on disk, so a crash half-way
+# leaves nothing that could be taken for a database.
+if [ ! -d "$CLUSTER" ]; then
+	rm -rf new
+	if [ -d /app/pg ]; then copy_cluster; else make_cluster; fi
+	sync
 	mv new "$CLUSTER"
 fi
 sync .
