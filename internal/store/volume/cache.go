@@ -80,7 +80,7 @@ func (f *fileSystem) steerWrites() (told func()) {
 	if len(files) > 0 {
 		go func() {
 			told()
-			_ = askHelper(helperRequest{Dir: f.opts.Dir, Sync: files, NoWait: true}) // so that what is dirty gets counted
+			_ = askHelper(helperRequest{Dir: f.opts.Dir, Sync: files}) // so that what is dirty gets counted
 		}()
 	}
 	return told

@@ -14,7 +14,7 @@ import (
 )
 
 // A node has one helper process, which does not hold /dev/fuse and so can do two
-// things that the node cannot. It syncs and reads ahead: a process that is killed while it
+// things that the node cannot. It writes back and reads ahead: a process that is killed while it
 // waits on its own mount stays in state D for ever. And when the node dies, it
 // aborts the node's mounts, which frees any thread that was caught that way.
 const (
@@ -24,12 +24,10 @@ const (
 )
 
 type helperRequest struct {
-	ID   uint64
-	Dir  string   // a mount point
-	Sync []uint64 // inodes to fsync, if the kernel still holds them
-	// NoWait only starts writing their dirty pages back.
-	NoWait bool
-	Fetch  []fetch
+	ID    uint64
+	Dir   string   // a mount point
+	Sync  []uint64 // inodes whose dirty pages must reach the mount, if the kernel still holds them
+	Fetch []fetch
 }
 
 type helperReply struct {

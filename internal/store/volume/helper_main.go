@@ -57,7 +57,7 @@ func serveRequests() {
 			reply := helperReply{ID: request.ID}
 			if len(request.Fetch) > 0 {
 				fetchAll(request.Dir, request.Fetch)
-			} else if err := syncInodes(request.Dir, request.Sync, request.NoWait); err != nil {
+			} else if err := syncInodes(request.Dir, request.Sync); err != nil {
 				reply.Error = err.Error()
 			}
 			replying.Lock()
@@ -103,7 +103,7 @@ func finishFetch(file, pathFD int, sizeBytes int64) {
 
 func fdPath(fd int) string { return fmt.Sprint("/proc/self/fd/", fd) }
 
-func syncInodes(dir string, inodes []uint64, noWait bool) error {
+func syncInodes(dir string, inodes []uint64) error {
 	root, err := unix.Open(dir, unix.O_RDONLY|unix.O_DIRECTORY, 0)
 	if err != nil {
 		return fmt.Errorf("open %s: %w", dir, err)
@@ -113,7 +113,7 @@ func syncInodes(dir string, inodes []uint64, noWait bool) error {
 	group.SetLimit(parallelSyncs)
 	for _, number := range inodes {
 		group.Go(func() error {
-			if err := syncInode(root, number, noWait); err != nil {
+			if err := syncInode(root, number); err != nil {
 				return fmt.Errorf("sync inode %d: %w", number, err)
 			}
 			return nil
@@ -124,7 +124,7 @@ func syncInodes(dir string, inodes []uint64, noWait bool) error {
 
 // syncInode opens by handle, which reaches files without a name too, and only
 // those that the kernel has in memory: no other can be dirty.
-func syncInode(root int, number uint64, noWait bool) error {
+func syncInode(root int, number uint64) error {
 	var handle []byte
 	for _, word := range []uint32{uint32(number >> 32), uint32(number), 0} { // the last is the generation
 		handle = binary.NativeEndian.AppendUint32(handle, word)
@@ -135,11 +135,8 @@ func syncInode(root int, number uint64, noWait bool) error {
 	} else if err != nil {
 		return err
 	}
-	defer unix.Close(fd)
-	if noWait {
-		return unix.SyncFileRange(fd, 0, 0, unix.SYNC_FILE_RANGE_WRITE)
-	}
-	return unix.Fsync(fd)
+	// Unlike fsync, neither sends a request for a clean file. Before Linux 6.16 only the close waits for the mount.
+	return errors.Join(unix.SyncFileRange(fd, 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT), unix.Close(fd))
 }
 
 // unmountAll aborts the mounts of one source. A restarted node may be mounting

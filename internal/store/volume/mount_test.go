@@ -75,7 +75,10 @@ func TestWritersWaitForRoomInTheOverlay(t *testing.T) {
 }
 
 func TestFlushCommitsDirtyPagesAndMappings(t *testing.T) {
-	f := newFixture(t)
+	eachKind(t, MountOptions{}, flushDirtyPages)
+}
+
+func flushDirtyPages(t *testing.T, f *fixture) {
 	content := randomBytes(3<<20 + 5)
 	_, err := f.create("written").Write(content)
 	require.NoError(t, err)
