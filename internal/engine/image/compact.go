@@ -70,23 +70,21 @@ func (p *placement) victims(live []run, limit tolerance) map[uint16]bool {
 	return chosen
 }
 
-// carryOver places the given runs of img in out: by naming the layers that they lie in,
-// or by copying them out of layers that are too untidy. out takes no more blocks afterwards.
-func (img *Image) carryOver(out *output, live []run, limit tolerance) error {
-	victims := img.placement.victims(live, limit)
-	var kept []run
-	var moved []span
-	for _, r := range live {
-		if victims[r.Layer] {
-			moved = append(moved, span{r.ID, r.end()})
-		} else {
-			kept = append(kept, r)
+// carryOver places those blocks of the memories that img's layers have in out; live are their runs. It names the layers
+// that they lie in, or copies them out of layers that are too untidy. out takes no more blocks afterwards.
+func (img *Image) carryOver(out *output, memories []Memory, live []run, limit tolerance) error {
+	if victims := img.placement.victims(live, limit); len(victims) > 0 {
+		moved := img.blocksToMove(memories, victims)
+		if err := img.eachPage(out.ctx, pace.Background, moved, out.addBlock); err != nil {
+			return err
 		}
+		all := make([]span, len(live))
+		for i, r := range live {
+			all[i] = span{r.ID, r.end()}
+		}
+		live, _ = img.placement.split(without(all, merge(moved)))
 	}
-	if err := img.eachPage(out.ctx, pace.Background, moved, out.addBlock); err != nil {
-		return err
-	}
-	out.placement.adopt(&img.placement, kept)
+	out.placement.adopt(&img.placement, live)
 	return nil
 }
 
@@ -115,7 +113,7 @@ func compactStep(ctx context.Context, dir string, ref Ref, opts Options) (again 
 	out.placement.hotPlacement = img.placement.hotPlacement
 	committed := false
 	defer func() { err = errors.Join(err, out.close(committed)) }()
-	if err := img.carryOver(out, live, tidy); err != nil {
+	if err := img.carryOver(out, img.Memories, live, tidy); err != nil {
 		return false, err
 	}
 	aside, err := out.writeManifest(img.encoded)

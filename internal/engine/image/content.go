@@ -43,6 +43,8 @@ const maxPage = 1 << 57 / PageSize
 // End returns the page after the extent's last.
 func (e Extent) End() uint64 { return e.Page + uint64(e.Count) }
 
+func (e Extent) blocks() span { return span{e.ID, e.ID + BlockID(e.Count)} }
+
 // Clip returns the part of e within the pages [start, end), which must overlap it.
 func (e Extent) Clip(start, end uint64) Extent {
 	start, end = max(start, e.Page), min(end, e.End())
@@ -109,7 +111,7 @@ func (c *Content) liveBlocks() []span {
 	var all []span
 	for _, m := range c.Memories {
 		for _, e := range m.Extents {
-			all = append(all, span{e.ID, e.ID + BlockID(e.Count)})
+			all = append(all, e.blocks())
 		}
 	}
 	return merge(all)

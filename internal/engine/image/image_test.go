@@ -129,7 +129,7 @@ func (h *heap) read(dir string, opts Options) error {
 	require.Len(h.t, h.seeds, m.Pages())
 	var spans []span
 	for _, e := range m.Extents {
-		spans = append(spans, span{e.ID, e.ID + BlockID(e.Count)})
+		spans = append(spans, e.blocks())
 	}
 	numbers := slices.Sorted(maps.Keys(h.seeds))
 	err = img.eachPage(h.t.Context(), pace.Fault, spans, func(id BlockID, page []byte) error {

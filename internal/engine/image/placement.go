@@ -88,10 +88,16 @@ func (p *placement) split(spans []span) (held []run, lacking []span) {
 // adopt adds runs of another placement, and the layers that they lie in. Runs that
 // only dead blocks separate become one, which keeps the table short.
 func (p *placement) adopt(from *placement, runs []run) {
+	p.sortRuns()
+	own := placement{runs: p.runs}
+	ownBetween := func(a, b run) bool {
+		next := own.from(a.ID)
+		return len(next) > 0 && next[0].ID < b.ID
+	}
 	index := map[uint16]uint16{}
 	var previous run
 	for i, r := range runs {
-		if i > 0 && r.Layer == previous.Layer && from.from(previous.ID)[0].end() >= r.end() {
+		if i > 0 && r.Layer == previous.Layer && from.from(previous.ID)[0].end() >= r.end() && !ownBetween(previous, r) {
 			last := &p.runs[len(p.runs)-1]
 			last.Count = uint32(r.end() - last.ID)
 			continue

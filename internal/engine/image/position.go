@@ -25,7 +25,7 @@ func (p *placement) locate(id BlockID) (position, bool) {
 // It leaves out those that only the hot files have.
 func (img *Image) Positions(e Extent) iter.Seq2[Extent, int] {
 	return func(yield func(Extent, int) bool) {
-		blocks := span{e.ID, e.ID + BlockID(e.Count)}
+		blocks := e.blocks()
 		for _, r := range img.placement.from(e.ID) {
 			if r.ID >= blocks.End {
 				return

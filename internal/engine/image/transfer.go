@@ -149,8 +149,8 @@ func receive(ctx context.Context, peer io.ReadWriter, senderPacks bool, dir stri
 		return err
 	}
 	defer w.Close()
-	pieces, live := content.listHotPieces(), content.liveBlocks()
-	packed, bare := base.lacks(live, slices.Concat(pieces...))
+	blocks := listBlocks(&content)
+	packed, bare := base.lacks(blocks.live, slices.Concat(blocks.pieces...))
 	if senderPacks {
 		err = writeMessages(reply, []byte(packedTag), tableBytes(packed), tableBytes(bare))
 	} else {
@@ -163,7 +163,7 @@ func receive(ctx context.Context, peer io.ReadWriter, senderPacks bool, dir stri
 	if err := w.receiveBlocks(peer, senderPacks, packed, bare); err != nil {
 		return err
 	}
-	if err := w.commit(ref, pieces, live, encoded); err != nil {
+	if err := w.commit(ref, blocks, encoded); err != nil {
 		if base != nil && errors.Is(err, ErrUnusable) {
 			// A damaged base would fail every later transfer too.
 			_ = os.Remove(base.folder.path(base.ref.Name + manifestSuffix))

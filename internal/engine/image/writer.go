@@ -103,18 +103,27 @@ func (w *Writer) Commit(c Content) (Ref, error) {
 	if _, err := decodeContent(encoded, ref); err != nil {
 		return Ref{}, fmt.Errorf("write image: %w", err)
 	}
-	if err := w.commit(ref, c.listHotPieces(), c.liveBlocks(), encoded); err != nil {
+	if err := w.commit(ref, listBlocks(&c), encoded); err != nil {
 		return Ref{}, fmt.Errorf("write image: %w", err)
 	}
 	return ref, nil
 }
 
+// listing is a content with its blocks.
+type listing struct {
+	*Content
+	live   []span
+	pieces [][]BlockID // of the working set
+}
+
+func listBlocks(c *Content) listing { return listing{c, c.liveBlocks(), c.listHotPieces()} }
+
 // commit needs no rename: nobody looks for the name before it returns, and a torn manifest fails its check.
-func (w *Writer) commit(ref Ref, pieces [][]BlockID, live []span, encoded []byte) error {
-	if err := w.writeHot(pieces); err != nil {
+func (w *Writer) commit(ref Ref, c listing, encoded []byte) error {
+	if err := w.writeHot(c.pieces); err != nil {
 		return err
 	}
-	if err := w.completeLayers(live, pieces); err != nil {
+	if err := w.completeLayers(c); err != nil {
 		return err
 	}
 	aside, err := w.out.writeManifest(encoded)
@@ -133,14 +142,14 @@ func (w *Writer) commit(ref Ref, pieces [][]BlockID, live []span, encoded []byte
 }
 
 // completeLayers sees to it that each live block is in a layer or in the working set.
-func (w *Writer) completeLayers(live []span, pieces [][]BlockID) error {
-	_, lacking := w.out.placement.split(live)
+func (w *Writer) completeLayers(c listing) error {
+	_, lacking := w.out.placement.split(c.live)
 	var inherited []run
 	if w.base != nil {
 		inherited, lacking = w.base.placement.split(lacking)
 	}
 	var cooled []span
-	for ids := range batches(without(lacking, spansOf(slices.Concat(pieces...)))) {
+	for ids := range batches(without(lacking, spansOf(slices.Concat(c.pieces...)))) {
 		for _, id := range ids {
 			if page, ok := w.fresh.page(id); !ok {
 				cooled = append(cooled, span{id, id + 1})
@@ -159,7 +168,7 @@ func (w *Writer) completeLayers(live []span, pieces [][]BlockID) error {
 		return err
 	}
 	// Compact normally keeps the layers far fewer. This bounds them if it never gets its turn.
-	return w.base.carryOver(w.out, inherited, overdue)
+	return w.base.carryOver(w.out, c.Memories, inherited, overdue)
 }
 
 // writeManifest ends all writes. The manifest is not under its own name yet, as that says that the image is whole.
