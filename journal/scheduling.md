@@ -36,7 +36,7 @@ Three mistakes followed from having no idea of the processors.
 | The block device's own counters | They miss a cgroup's cap, which holds requests before they are counted |
 | The quickest recent reads, as BBR takes the least round trip | A capped disk serves hundreds at full speed and then pauses, so its quickest reads are a fast disk's |
 | The reading thread's run-queue delay, from `schedstat`, before and after | Exact, but two more file reads for each sample, it needs the read to begin and end on one thread, and it misses the wait for a slot in Go's scheduler |
-| The machine's processor pressure, read at most every 20 ms | Chosen. It also sees tenants and other nodes. At full pressure the first 10 ms of each silence of the disk are not its fault |
+| The machine's processor pressure, read at most every 50 ms | Chosen. It also sees tenants and other nodes. At full pressure the first 10 ms of each silence of the disk are not its fault |
 
 The first version credited a request that the processors had hidden with the disk's *present* estimate. That has no way down: at full pressure each longer stall adds to it for good. It now gets a good disk's time.
 It also took the 10 ms off each *accounting*, and the door asks every 10 ms, so a hung disk would have been invisible under load. It is now taken off each silence.

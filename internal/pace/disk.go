@@ -217,7 +217,7 @@ func (d *disk) finish(r *request) {
 	}
 	l.running, l.inFlightCost = slices.DeleteFunc(l.running, func(other *request) bool { return other == r }), l.inFlightCost-r.cost()
 	if r.class == Fault {
-		d.speed.noteFault(now.Sub(r.arrived))
+		d.speed.noteFault(now.Sub(r.arrived), d.processors.pressure())
 	} else if r.class >= Load {
 		d.backgroundBusy--
 		used := max(now.Sub(r.began), d.speed.timeFor(r.cost()), d.processors.delay(backgroundCPU*time.Duration(r.bytes)>>20))

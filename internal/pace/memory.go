@@ -12,7 +12,7 @@ import (
 )
 
 // gaugeFresh keeps a storm of wakes from reading the same files over and over.
-const gaugeFresh = 20 * time.Millisecond
+const gaugeFresh = 50 * time.Millisecond
 
 // memoryGauge reads how much memory is left to the node: the least of what
 // the machine and each limited cgroup above the node have.

@@ -64,7 +64,7 @@ func TestANodeShortOfProcessorsRefusesNothingThatItCanAnswer(t *testing.T) {
 			time.Sleep(25 * time.Millisecond)
 		}
 		require.Greater(t, s.WakeDelay(), 100*time.Millisecond, "a standby would be quicker")
-		require.Greater(t, s.Prices().Fault, 4*time.Millisecond)
+		require.Less(t, s.Prices().Fault, s.Prices().MB, "bytes are dear, and faults no dearer")
 		requests.Wait()
 		require.Less(t, s.DiskDelay(), SlowDisk/10)
 	})

@@ -17,6 +17,8 @@ const (
 	processorWait = 10 * time.Millisecond
 	// faultsAveraged keeps one stall of a fast disk from passing for its usual latency.
 	faultsAveraged = 64
+	// What the processors spend on a fault's read, and on reading an MB into memory that was not in use.
+	faultCPU, readCPUPerMB = 100 * time.Microsecond, 500 * time.Microsecond
 )
 
 // speed estimates the disk from the requests that it completes. A cost is bytes, plus the overhead of each request.
@@ -57,7 +59,9 @@ func (s *speed) complete(cost, pressure float64) {
 	s.doneCost, s.busySeconds = s.doneCost*keep+cost, max(s.busySeconds*keep+pressure*cost/goodBytesPerSecond, 1e-6)
 }
 
-func (s *speed) noteFault(took time.Duration) {
+// noteFault leaves out the wait for a processor, which reading ahead would only pass on to other stacks.
+func (s *speed) noteFault(took time.Duration, pressure float64) {
+	took = max(ownTime(took, pressure), min(took, faultCPU))
 	s.faultSeconds += (min(took.Seconds(), 4*s.faultSeconds) - s.faultSeconds) / faultsAveraged
 }
 
@@ -70,10 +74,10 @@ func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Se
 
 // Prices are what paging costs on this node at present.
 type Prices struct {
-	// Fault is how long a small read lasts for the one who waits, with its queues for the disk and the processors.
+	// Fault is how long a small read lasts for the one who waits, with its queue for the disk.
 	Fault time.Duration
-	// Request and MB are the disk's time for one more request, and for each MB in it.
-	Request, MB time.Duration
+	// MB is the time for one more MB in a read: the disk's, and the processors' as far as they are short.
+	MB time.Duration
 	// Pressure is the share of the time, from 0 to 1, in which threads wait for a processor.
 	Pressure float64
 }
@@ -87,5 +91,5 @@ func (s *Scheduler) Prices() Prices {
 		s.disk.mu.Unlock()
 		pressure = s.disk.processors.pressure()
 	}
-	return Prices{seconds(known.faultSeconds), known.timeFor(requestOverheadBytes), known.timeFor(1 << 20), pressure}
+	return Prices{seconds(known.faultSeconds), known.timeFor(1<<20) + seconds(pressure*readCPUPerMB.Seconds()), pressure}
 }
