@@ -20,6 +20,7 @@ func TestBackups(t *testing.T) {
 		"files":    everyKindOfFileComesBack,
 		"database": anyDatabaseComesBack,
 		"checks":   rowsThatACheckNowRefusesComeBack,
+		"derived":  whatFollowsFromRowsDoesNotKeepThemOut,
 		"failure":  failedRestoreLosesNothing,
 		"farewell": whatTheAppSavesAsItStopsIsReplacedToo,
 		"room":     restoreNeedsNoSpareQuota,
@@ -110,6 +111,25 @@ func rowsThatACheckNowRefusesComeBack(t *testing.T, c *harness.Cluster, name str
 	require.Equal(t, "1", c.SQL(name, "SELECT n FROM a"))
 	require.Equal(t, "ahead|f|\nin_z|t|kept", c.SQL(name, "SELECT conname, convalidated, obj_description(oid) FROM pg_constraint WHERE conrelid = 'a'::regclass ORDER BY 1"))
 	require.Contains(t, c.Refused("psql", name, "-c", "INSERT INTO a1 VALUES (1, '2000-01-01')"), "ahead")
+	c.Tidewell("restore", name, backUp(t, c, name), "--yes")
+}
+
+func whatFollowsFromRowsDoesNotKeepThemOut(t *testing.T, c *harness.Cluster, name string) {
+	c.Deploy(name, siteFolder(t, nil))
+	c.SQL(name, `CREATE TABLE z (n int PRIMARY KEY); INSERT INTO z VALUES (1), (2); CREATE FUNCTION known(int) RETURNS bool LANGUAGE sql AS 'SELECT $1 IN (TABLE z)';
+		CREATE DOMAIN listed int CONSTRAINT in_z CHECK (known(VALUE)); COMMENT ON CONSTRAINT in_z ON DOMAIN listed IS 'kept';
+		CREATE DOMAIN soon timestamptz CONSTRAINT ahead CHECK (VALUE >= CURRENT_TIMESTAMP); SET timezone = 'Asia/Tokyo';
+		CREATE TABLE a (n listed, due soon[], day timestamptz CONSTRAINT midnight CHECK (extract(hour FROM day) = 0), parent int CONSTRAINT orphan REFERENCES z ON DELETE CASCADE);
+		INSERT INTO a VALUES (1, ARRAY[now()], '2020-01-01', 2); CREATE MATERIALIZED VIEW share AS SELECT 1 / (count(*) - 1) FROM z;
+		CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+		CREATE TRIGGER keep BEFORE DELETE ON a FOR EACH ROW EXECUTE FUNCTION keep(); DELETE FROM z WHERE n = 2`)
+	output, exit := through(c, 0, "", "restore", name, backUp(t, c, name), "--yes")
+	require.Zero(t, exit, output)
+	require.Regexp(t, "(?s)validation of .*orphan.*Skipped `REFRESH MATERIALIZED VIEW public.share`", output)
+	require.Equal(t, "1|2", c.SQL(name, "SELECT n, parent FROM a"))
+	require.Equal(t, "ahead|f|\nin_z|t|kept\nmidnight|f|\norphan|f|",
+		c.SQL(name, "SELECT conname, convalidated, obj_description(oid) FROM pg_constraint WHERE connamespace = 'public'::regnamespace AND contype <> 'p' ORDER BY 1"))
+	require.Contains(t, c.Refused("psql", name, "-c", "SELECT '2000-01-01'::soon"), "ahead")
 	c.Tidewell("restore", name, backUp(t, c, name), "--yes")
 }
 

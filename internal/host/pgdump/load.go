@@ -114,7 +114,9 @@ func (l *Loader) run(ctx context.Context, statement string, script *scanner) err
 			return err
 		}
 	}
-	if !copyIn.MatchString(statement) {
+	if addsForeignKey.MatchString(statement) {
+		return l.constrain(ctx, strings.TrimSuffix(statement, ";"))
+	} else if !copyIn.MatchString(statement) {
 		return l.try(ctx, statement, optional)
 	}
 	_, err := l.conn.CopyFrom(ctx, script.rows(), statement)

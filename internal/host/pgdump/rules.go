@@ -35,14 +35,16 @@ var (
 	// fills puts something in the database.
 	fills    = statementLike(`CREATE\s|COPY\s|INSERT\s`)
 	addsRows = statementLike(`COPY\s|INSERT\s`)
+	// A trigger can keep a row whose parent is deleted.
+	addsForeignKey = statementLike(`ALTER\s+TABLE\s.*\sADD\s+CONSTRAINT\s+` + name + `\s+FOREIGN\s+KEY\s`)
 
 	// needless may fail unremarked. It removes what --clean expects to find, makes what an empty
 	// database has, lifts a timeout that this version lacks, or sets statistics that ANALYZE gathers again.
 	needless = statementLike(`DROP\s|ALTER\s+(?:FOREIGN\s+)?TABLE\s+(?:IF\s+EXISTS\s+)?(?:ONLY\s+)?` + name + `(?:\.` + name + `)*\s+(?:ALTER\s+COLUMN\s+` + name + `\s+)?DROP\s` +
 		`|SELECT\s+pg_catalog\.lo_unlink\(|CREATE\s+SCHEMA\s+"?public"?\s*;|SET\s+\w+_timeout\s*=\s*0\s*;|SELECT\s+\*\s+FROM\s+pg_catalog\.pg_restore_\w+_stats\(`)
-	// optional may fail, and is named if it does. It holds no data, and often needs a superuser.
+	// optional may fail, and is named if it does. It holds no data of its own, and often needs a superuser.
 	// Whatever depends on it fails in its turn.
 	optional = statementLike(`SET\s+default_\w+\s|COMMENT\s+ON\s|SECURITY\s+LABEL\s|(?:CREATE|ALTER)\s+(?:EXTENSION|EVENT\s+TRIGGER|PUBLICATION)\s` +
-		`|CREATE\s+(?:OR\s+REPLACE\s+)?PROCEDURAL\s+LANGUAGE\s`)
+		`|CREATE\s+(?:OR\s+REPLACE\s+)?PROCEDURAL\s+LANGUAGE\s|REFRESH\s+MATERIALIZED\s+VIEW\s`)
 	anything = statementLike(``)
 )
