@@ -20,7 +20,12 @@ Backups reported success and then did not restore. `tar` read `/data` while the 
 | A second cluster in the same volume | Chosen. It needs no transaction, starts truly empty, and has settings of its own. One rename commits it. |
 
 The price is an `initdb` and a restart of PostgreSQL for each restore. The new cluster keeps the old major version: a restore is no time for an
-upgrade that the other replicas may not be able to run. The two volumes cannot change in one step, so the replaced files stay until both have.
+upgrade that the other replicas may not be able to run.
+
+The two volumes cannot change in one step. At first a node that died between them left the new files with the old database, or half of the files, and the app
+booted on that until someone restored again; one that died earlier left the staged files to fill the quota. A log record for both volumes would change the ledger
+for one rare verb, and would still need one rename for all of `/data`. So the cluster's rename is the only commit: the staged files carry the restore's name, and so does the new cluster.
+Before a boot or a command gets `/data`, the node looks for the staging folder in its replica, which costs no mount, and finishes or drops what is there.
 
 The first quota for a restore was the limit plus the old data. That failed now and then: the load's WAL counts too, and on a busy machine checkpoints
 fall behind it. The quota is now three times the limit, and what the load has left is checked against the limit before the swap.
@@ -31,7 +36,9 @@ Decompression happens in the client, and `pg_restore` and `tar` run in sandboxes
 
 A dump of the app's own database can still fail in plain `pg_restore`. It empties the search path, on which functions in checks and indexes count, so the
 loader keeps it. And a check may read the clock or another table, so such checks are lifted until the rows are in. Lifting all checks was simpler, but each
-round through SQL can respell an expression, which schema tools then report as a change.
+round through SQL can respell an expression, which schema tools then report as a change. A list of the clock's functions missed a check that depends on the time zone, so the
+catalog's word on volatility decides. Domains, foreign keys that a trigger has kept from cascading, and materialized views whose query now fails turned out to be of the same kind.
+Still open: an index or generated column on a function that is wrongly declared immutable, and a `regclass` value that names an index.
 
 ## Reading every row
 

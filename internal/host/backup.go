@@ -46,7 +46,7 @@ func (in *Instance) DumpDatabase(ctx context.Context, dump, notes io.Writer) err
 		return err
 	}
 	defer leave()
-	needs, err := in.askDatabase(ctx, "dump_needs")
+	needs, err := in.askStep(ctx, "", "dump_needs")
 	if err != nil {
 		return err
 	}
@@ -62,7 +62,7 @@ func (in *Instance) DumpDatabase(ctx context.Context, dump, notes io.Writer) err
 	return in.backupStep(ctx, "", nil, dump, "dump")
 }
 
-// backupStep runs a step of a backup or a restore, with a part's volume if one is named. The caller is a guest.
+// backupStep runs a step of a backup or a restore, with a part's volume if one is named. The caller is a guest or a start.
 func (in *Instance) backupStep(ctx context.Context, volume app.Part, stdin io.Reader, stdout io.Writer, step ...string) error {
 	var complaints headBuffer
 	tool := program{Service: in.host.opts.Programs.BackupStep(step...), source: "backup", volume: volume}
@@ -73,10 +73,10 @@ func (in *Instance) backupStep(ctx context.Context, volume app.Part, stdin io.Re
 	return err
 }
 
-// askDatabase returns the output of a step that queries the app's database.
-func (in *Instance) askDatabase(ctx context.Context, step string) (string, error) {
+// askStep is backupStep that returns the step's output.
+func (in *Instance) askStep(ctx context.Context, volume app.Part, step ...string) (string, error) {
 	var answer headBuffer
-	err := in.backupStep(ctx, "", nil, &answer, step)
+	err := in.backupStep(ctx, volume, nil, &answer, step...)
 	return answer.String(), err
 }
 

@@ -37,6 +37,7 @@ type Instance struct {
 
 	// sleepMu is held by Freeze, Save and Thaw. It comes before mu.
 	sleepMu sync.Mutex
+	staging staging
 
 	mu        sync.Mutex
 	parts     map[app.Part]*part

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewell/internal/app"
+	"tidewell/internal/failpoint"
 	"tidewell/internal/host/pgdump"
 	"tidewell/internal/host/service"
 	"tidewell/internal/wait"
@@ -43,18 +44,16 @@ func (in *Instance) LoadBackup(ctx context.Context, b Backup) error {
 		return err
 	}
 	defer leave()
+	in.staging.setInUse(true)
+	defer in.staging.setInUse(false)
 	if err := in.stageBackup(ctx, b); err != nil {
 		return errors.Join(fmt.Errorf("nothing was changed: %w", err),
-			in.backupStep(in.ctx, app.Web, nil, nil, "drop_staged"), in.backupStep(in.ctx, app.DB, nil, nil, "drop_cluster"))
+			in.backupStep(in.ctx, app.Web, nil, nil, "drop_staging"), in.backupStep(in.ctx, app.DB, nil, nil, "drop_cluster"))
 	}
 	if err := in.swapInBackup(in.ctx, b); err != nil {
-		return fmt.Errorf("the restore was interrupted, so run it again; replaced files are kept in /data/%s: %w", service.StagingFolder, err)
+		return fmt.Errorf("the restore was interrupted, and has replaced all or nothing, so run it again: %w", err)
 	}
-	cleanUp := "drop_staged"
-	if b.DataBytes > 0 {
-		cleanUp = "drop_old_data"
-	}
-	if err := errors.Join(in.backupStep(in.ctx, app.Web, nil, nil, cleanUp), b.Flush(in.ctx), in.Ensure(ctx, app.Web)); err != nil {
+	if err := errors.Join(in.backupStep(in.ctx, app.Web, nil, nil, "drop_staging"), b.Flush(in.ctx), in.Ensure(ctx, app.Web)); err != nil {
 		return fmt.Errorf("the data is restored, but: %w", err)
 	}
 	return nil
@@ -83,6 +82,7 @@ func (in *Instance) stageBackup(ctx context.Context, b Backup) error {
 	if err := b.Flush(ctx); err != nil {
 		return err
 	}
+	failpoint.Hit("restore.staged")
 	return b.CheckSize()
 }
 
@@ -107,7 +107,7 @@ func (in *Instance) feedStep(ctx context.Context, input io.Reader, stdout io.Wri
 
 // stageDatabase fills a new cluster, and stops it cleanly.
 func (in *Instance) stageDatabase(ctx context.Context, dump *bufio.Reader, notes io.Writer) error {
-	settings, err := in.askDatabase(ctx, "settings")
+	settings, err := in.askStep(ctx, "", "settings")
 	if err != nil {
 		return err
 	}
@@ -166,46 +166,4 @@ func (in *Instance) loadDump(ctx context.Context, loader *pgdump.Loader, dump *b
 	})
 	both.Go(func() error { return loader.Load(ctx, sql) })
 	return both.Wait()
-}
-
-// swapInBackup stops the app first, since it has the old files open and may save as it leaves. Requests wait.
-func (in *Instance) swapInBackup(ctx context.Context, b Backup) error {
-	network, err := in.network()
-	if err != nil {
-		return err
-	}
-	vacancy := &Candidate{in: in, leave: func() {}}
-	defer vacancy.Abandon()
-	if err := vacancy.evict(ctx, network); err != nil {
-		return err
-	}
-	for _, gone := range in.oldVersions() {
-		if err := wait.On(ctx, gone); err != nil {
-			return err
-		}
-	}
-	if b.DataBytes > 0 {
-		if err := in.backupStep(ctx, app.Web, nil, nil, "swap_data"); err != nil {
-			return err
-		}
-	}
-	if err := in.backupStep(ctx, app.DB, nil, nil, "commit_cluster"); err != nil {
-		return err
-	}
-	if err := b.Flush(ctx); err != nil {
-		return err
-	}
-	return in.restartDatabase(ctx, "it was restored")
-}
-
-// oldVersions returns a channel for each replaced version of the app, which is closed when it is gone.
-func (in *Instance) oldVersions() (gone []<-chan struct{}) {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	for proc := range in.processes {
-		if proc.drained != nil {
-			gone = append(gone, proc.gone)
-		}
-	}
-	return gone
 }

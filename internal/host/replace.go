@@ -36,7 +36,10 @@ func (in *Instance) admitGuest(ctx context.Context) (leave func(), err error) {
 		err = in.ensureAll(ctx, app.DB, app.Cache)
 	}
 	if err == nil {
-		err = in.leaveNoWebImage(ctx)
+		err = in.LeaveNoWebImage(ctx)
+	}
+	if err == nil {
+		err = in.settleRestore(ctx)
 	}
 	if err != nil {
 		leave()
@@ -45,10 +48,10 @@ func (in *Instance) admitGuest(ctx context.Context) (leave func(), err error) {
 	return leave, nil
 }
 
-// leaveNoWebImage wakes the app if it is in an image, which holds none of its file locks.
+// LeaveNoWebImage wakes the app if it is in an image, which holds none of its file locks and hears no SIGTERM.
 // A guest would take /data for its own, and the app later write from what it remembers.
 // An app that does not come up is no obstacle once its image is gone: a deploy may be its cure.
-func (in *Instance) leaveNoWebImage(ctx context.Context) error {
+func (in *Instance) LeaveNoWebImage(ctx context.Context) error {
 	inImage := func() bool {
 		in.mu.Lock()
 		defer in.mu.Unlock()

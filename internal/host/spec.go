@@ -38,6 +38,8 @@ type Spec struct {
 	Sync func(context.Context, app.Part) error
 	// Unlimit lifts the limits of the part's volume until limit is called. It may be nil.
 	Unlimit func(app.Part) (limit func())
+	// HasStaging reports whether /data durably has service.StagingFolder. It may be nil; if not, neither are Sync and Unlimit.
+	HasStaging func() (bool, error)
 	// Spend must return nil before a part runs, from its image or from a boot.
 	Spend func(context.Context, app.Part) error
 	// Gate must return nil before outbound bytes leave the stack.

@@ -184,6 +184,11 @@ func (s *start) boot(ctx context.Context) (*process, error) {
 		}
 	}
 	s.forgetImage()
+	if s.name == app.Web {
+		if err := in.settleRestore(ctx); err != nil {
+			return nil, err
+		}
+	}
 	proc, err := in.newProcess(program, nil)
 	if err != nil {
 		return nil, err

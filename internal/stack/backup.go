@@ -102,6 +102,14 @@ func (g Guest) LoadBackup(ctx context.Context, backup host.Backup) error {
 	return instance.LoadBackup(ctx, backup)
 }
 
+func (s *session) hasStaging() (bool, error) {
+	store, err := s.tenure.Machine().Volume(app.Web)
+	if err != nil {
+		return false, err
+	}
+	return store.Has(service.StagingFolder)
+}
+
 func (s *session) usedBytes() (map[app.Part]int64, error) {
 	used := map[app.Part]int64{}
 	for part := range s.mounts {

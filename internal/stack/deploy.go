@@ -64,7 +64,7 @@ func (s *session) deploy(ctx context.Context, edit func(app.Release) (app.Releas
 	}
 	next.Version, next.Created = current.Version+1, time.Now().UTC()
 	if opts.NoStart {
-		return next, s.deferRelease(ctx, next, opts)
+		return next, s.deferRelease(ctx, current, next, opts)
 	}
 	if !deployed {
 		current = next
@@ -123,10 +123,19 @@ type deferredRelease struct {
 }
 
 // deferRelease records a release, and retires the current version so that the next request boots it.
-func (s *session) deferRelease(ctx context.Context, next app.Release, opts DeployOptions) error {
+func (s *session) deferRelease(ctx context.Context, current, next app.Release, opts DeployOptions) error {
 	bundleDir, err := s.manager.bundleDir(ctx, s.id, next)
 	if err != nil {
 		return err
+	}
+	if !s.before.Sealed.Parts[app.Web].Image.IsZero() { // it may have work to save as it stops
+		instance, err := s.instanceFor(ctx, current)
+		if err == nil {
+			err = instance.LeaveNoWebImage(ctx)
+		}
+		if err != nil {
+			return err
+		}
 	}
 	if err := s.commitRelease(ctx, next, opts); err != nil {
 		return err

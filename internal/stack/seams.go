@@ -39,6 +39,7 @@ type Instance interface {
 	Save(context.Context) (host.Sealed, error)
 	Kill()
 	Replace(ctx context.Context, release app.Release, bundleDir string, out io.Writer) (*host.Candidate, error)
+	LeaveNoWebImage(context.Context) error
 	SetRelease(release app.Release, bundleDir string)
 	Run(context.Context, host.RunSpec) (int, error)
 	PauseApp(context.Context) (resume func())

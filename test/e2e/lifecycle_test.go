@@ -22,6 +22,7 @@ func TestHealthAndStops(t *testing.T) {
 		"clean-stop": anAppThatSleepsByAStopSavesAndIsHealthy,
 		"gate":       bootsAndDeploysWaitForTheHealthPath,
 		"no-start":   noStartReplacesAnAppThatIsInUse,
+		"asleep":     noStartLetsASleepingAppSave,
 		"sigterm":    everyProcessGetsItsTimeToStop,
 	})
 }
@@ -126,6 +127,14 @@ func noStartReplacesAnAppThatIsInUse(t *testing.T, c *harness.Cluster, name stri
 	require.Equal(t, "3", got.Version)
 	require.Contains(t, got.Stops, "saved-2", "it had to leave before its port was free")
 	c.Eventually("the first version has saved", func() bool { return strings.Contains(getMood(t, c, name).Stops, "saved-1") })
+}
+
+func noStartLetsASleepingAppSave(t *testing.T, c *harness.Cluster, name string) {
+	deployMoody(t, c, name, "-e", "VERSION=1")
+	c.Sleep(name)
+	deployMoody(t, c, name, "-e", "VERSION=2", "--no-start")
+	c.Sleep(name)
+	require.Equal(t, mood{Version: "2", Stops: "saved-1 ", Warm: true}, getMood(t, c, name))
 }
 
 func everyProcessGetsItsTimeToStop(t *testing.T, c *harness.Cluster, name string) {

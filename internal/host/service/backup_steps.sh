@@ -67,22 +67,25 @@ move_all() {
 	for name in "${locked[@]}"; do chmod u-w "$2/$name"; done
 }
 
+# Ties the staged files to the restore that is named. They are due once its cluster is committed.
+pledge_data() { ln --symbolic "$1" "$STAGING/pledge"; }
+
+pledged_restore() { [ ! -L "$STAGING/pledge" ] || readlink "$STAGING/pledge"; }
+
+# Goes on wherever it was interrupted.
 swap_data() {
-	local old
-	old=$(mktemp --directory "$STAGING/old.XXXXXX")
-	move_all /data "$old"
-	move_all "$STAGING/data" /data
+	if [ -d "$STAGING/data" ]; then
+		mkdir -p "$STAGING/old"
+		move_all /data "$STAGING/old"
+		mv "$STAGING/data" "$STAGING/new"
+	fi
+	move_all "$STAGING/new" /data
+	rm "$STAGING/pledge"
 }
 
 drop_dump() { remove "$STAGING/dump"; }
 
-drop_staged() {
-	remove "$STAGING/data"
-	drop_dump
-	[ ! -d "$STAGING" ] || rmdir --ignore-fail-on-non-empty "$STAGING"
-}
-
-drop_old_data() { remove "$STAGING"; }
+drop_staging() { remove "$STAGING"; }
 
 # These have the database's volume. The next boot acts on what they leave.
 
@@ -91,7 +94,13 @@ prepare_dump() {
 	touch /data/pg/add_backup_role
 }
 
-commit_cluster() { mv --no-target-directory /data/restoring /data/restored; }
+commit_cluster() {
+	touch "/data/restoring/restore.$1"
+	mv --no-target-directory /data/restoring /data/restored
+}
+
+# Prints something if the named restore has committed. A boot may be renaming its cluster, so the order matters.
+find_commit() { if [ -e "/data/restored/restore.$1" ] || [ -e "/data/pg/restore.$1" ]; then echo found; fi; }
 
 drop_cluster() { rm -rf /data/restoring /data/new; }
 

@@ -215,6 +215,8 @@ func (*instance) Attend(string) func()                                      { re
 func (*instance) Busy(context.Context) string                               { return "" }
 func (i *instance) Kill()                                                   { i.kill() }
 
+func (*instance) LeaveNoWebImage(context.Context) error { return nil }
+
 func (i *instance) SetRelease(release app.Release, _ string) {
 	i.mu.Lock()
 	defer i.mu.Unlock()

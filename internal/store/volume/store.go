@@ -196,6 +196,12 @@ func (s *Store) attr(number uint64) (a attr, held holding, err error) {
 	return a, held, err
 }
 
+// Has reports whether the volume's root has a name.
+func (s *Store) Has(name string) (bool, error) {
+	e, err := s.lookup(rootInode, name)
+	return e.inode != 0, err
+}
+
 func (s *Store) lookup(dir uint64, name string) (e entry, err error) {
 	err = s.viewInode(dir, func(n *inode) error {
 		names, err := n.listing()

@@ -1,0 +1,110 @@
+package host
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"sync"
+
+	"tidewell/internal/app"
+	"tidewell/internal/failpoint"
+	"tidewell/internal/wait"
+)
+
+// A restore changes two volumes, and commits by one rename in the database's. The files that it has staged
+// in /data are pledged to it before that, and moved into place after. If it is interrupted, nothing
+// of the app's sees /data until settleRestore has moved or dropped them.
+
+// staging guards the folder of /data in which a restore keeps its files.
+type staging struct {
+	mu    sync.Mutex
+	inUse bool // by a restore that will see to it
+}
+
+func (s *staging) setInUse(inUse bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.inUse = inUse
+}
+
+// swapInBackup stops the app first, since it has the old files open and may save as it leaves. Requests wait.
+func (in *Instance) swapInBackup(ctx context.Context, b Backup) (err error) {
+	network, err := in.network()
+	if err != nil {
+		return err
+	}
+	vacancy := &Candidate{in: in, leave: func() {}}
+	defer func() {
+		in.staging.setInUse(err == nil) // before a boot can begin
+		vacancy.Abandon()
+	}()
+	if err := vacancy.evict(ctx, network); err != nil {
+		return err
+	}
+	for _, gone := range in.oldVersions() {
+		if err := wait.On(ctx, gone); err != nil {
+			return err
+		}
+	}
+	restore := rand.Text()
+	step := func(volume app.Part, name string) error {
+		if volume == app.Web && b.DataBytes == 0 {
+			return nil
+		} else if err := in.backupStep(ctx, volume, nil, nil, name, restore); err != nil {
+			return err
+		}
+		defer failpoint.Hit("restore." + name)
+		return b.Flush(ctx)
+	}
+	if err := step(app.Web, "pledge_data"); err != nil {
+		return err
+	}
+	if err := step(app.DB, "commit_cluster"); err != nil {
+		return err
+	}
+	// The old server goes first, as its next boot discards what it takes from here on.
+	if err := in.restartDatabase(ctx, "it was restored"); err != nil {
+		return err
+	}
+	return step(app.Web, "swap_data")
+}
+
+// oldVersions returns a channel for each replaced version of the app, which is closed when it is gone.
+func (in *Instance) oldVersions() (gone []<-chan struct{}) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	for proc := range in.processes {
+		if proc.drained != nil {
+			gone = append(gone, proc.gone)
+		}
+	}
+	return gone
+}
+
+// settleRestore finishes an interrupted restore if it had committed, and removes what it has left.
+func (in *Instance) settleRestore(ctx context.Context) error {
+	in.staging.mu.Lock()
+	defer in.staging.mu.Unlock()
+	if in.staging.inUse || in.spec.HasStaging == nil {
+		return nil
+	}
+	if left, err := in.spec.HasStaging(); err != nil || !left {
+		return err
+	}
+	defer in.spec.Unlimit(app.Web)() // the volume holds both the old files and the new
+	var commit string
+	restore, err := in.askStep(ctx, app.Web, "pledged_restore")
+	if err == nil && restore != "" {
+		commit, err = in.askStep(ctx, app.DB, "find_commit", restore)
+	}
+	if err == nil && commit != "" {
+		err = in.backupStep(ctx, app.Web, nil, nil, "swap_data")
+	}
+	if err == nil {
+		err = in.backupStep(ctx, app.Web, nil, nil, "drop_staging")
+	}
+	if err != nil {
+		return fmt.Errorf("settle an interrupted restore: %w", err)
+	}
+	return in.spec.Sync(ctx, app.Web)
+}
