@@ -25,6 +25,8 @@ type output struct {
 	writes *errgroup.Group
 	files  []*outputFile
 
+	packer    packer
+	record    [blockBytes]byte
 	placement placement   // of the blocks added so far
 	layer     *outputFile // the last of placement.layers
 }
@@ -39,6 +41,7 @@ type outputFile struct {
 
 func newOutput(ctx context.Context, f *folder, opts Options) *output {
 	o := &output{folder: f, opts: opts}
+	o.packer.Thrifty = opts.Pace.Prices().MB >= thriftyFrom
 	o.writes, o.ctx = errgroup.WithContext(ctx)
 	o.writes.SetLimit(writesInFlight)
 	return o
@@ -65,7 +68,7 @@ func (o *output) addBlock(id BlockID, page []byte) (err error) {
 		if o.layer, err = o.create(l.fileName()); err != nil {
 			return err
 		}
-		p.layers = append(p.layers, l)
+		p.layers, p.sizes = append(p.layers, l), append(p.sizes, nil)
 	}
 	index := len(p.layers) - 1
 	slot := p.layers[index].Slots
@@ -76,8 +79,9 @@ func (o *output) addBlock(id BlockID, page []byte) (err error) {
 		p.runs = append(p.runs, run{ID: id, Count: 1, Layer: uint16(index), Slot: uint16(slot)})
 	}
 	sum := checksum(id, page)
-	o.layer.write(page)
-	o.layer.write(sum[:])
+	record := append(o.packer.Pack(o.record[:0], (*[PageSize]byte)(page)), sum[:]...)
+	o.layer.write(record)
+	p.sizes[index] = append(p.sizes[index], uint16(len(record)))
 	return context.Cause(o.ctx)
 }
 
