@@ -42,7 +42,6 @@ type Image struct {
 	encoded   []byte // Content, as Ref.Digest covers it
 	placement placement
 	layers    []*os.File // in the order of placement.layers
-	offsets   [][]uint32 // of each layer's records, and its end
 	hot       hotSet
 	bytesRead atomic.Int64
 	shelf     *windowShelf
@@ -77,13 +76,8 @@ func (img *Image) open(dir string) (err error) {
 	if img.Content, err = decodeContent(m.content, img.ref); err != nil {
 		return err
 	}
-	for i, l := range img.placement.layers {
-		offsets := make([]uint32, l.Slots+1)
-		for slot, size := range img.placement.sizes[i] {
-			offsets[slot+1] = offsets[slot] + uint32(size)
-		}
-		img.offsets = append(img.offsets, offsets)
-		f, err := openPadded(filepath.Join(dir, l.fileName()), int(offsets[l.Slots]))
+	for _, l := range img.placement.layers {
+		f, err := openPadded(filepath.Join(dir, l.fileName()), int(l.Slots)*blockBytes)
 		if err != nil {
 			return err
 		}

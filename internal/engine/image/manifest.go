@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 )
 
 const (
@@ -22,9 +21,6 @@ type manifest struct {
 
 func encodeManifest(content []byte, p placement) []byte {
 	placed := appendSections(nil, tableBytes(p.layers), tableBytes(p.runs), tableBytes(p.s2Ends), tableBytes(p.hotFiles), tableBytes(p.hotPlaces))
-	for _, sizes := range p.sizes {
-		placed = appendSections(placed, tableBytes(sizes))
-	}
 	sum := digest(placed)
 	return appendSections(nil, []byte(magic), content, placed, sum[:])
 }
@@ -55,16 +51,6 @@ func decodeManifest(b []byte) (manifest, error) {
 	p := placement{layers: nextTable[layer](&r), runs: nextTable[run](&r)}
 	if p.s2Ends = nextTable[uint64](&r); len(r.rest) > 0 {
 		p.hotFiles, p.hotPlaces = nextTable[hotFile](&r), nextTable[hotPlace](&r)
-	}
-	for _, l := range p.layers {
-		sizes := slices.Repeat([]uint16{blockBytes}, int(min(l.Slots, layerSlots)))
-		if len(r.rest) > 0 {
-			sizes = nextTable[uint16](&r)
-		}
-		if len(sizes) != int(l.Slots) || slices.ContainsFunc(sizes, func(size uint16) bool { return size > blockBytes }) {
-			return manifest{}, errors.New("a layer's records have impossible sizes")
-		}
-		p.sizes = append(p.sizes, sizes)
 	}
 	return manifest{content: content, placement: p, fileBytes: len(b)}, errors.Join(r.err, p.check())
 }

@@ -25,8 +25,6 @@ type output struct {
 	writes *errgroup.Group
 	files  []*outputFile
 
-	packer    packer
-	record    [blockBytes]byte
 	placement placement   // of the blocks added so far
 	layer     *outputFile // the last of placement.layers
 }
@@ -41,7 +39,6 @@ type outputFile struct {
 
 func newOutput(ctx context.Context, f *folder, opts Options) *output {
 	o := &output{folder: f, opts: opts}
-	o.packer.Thrifty = opts.Pace.Prices().MB >= thriftyFrom
 	o.writes, o.ctx = errgroup.WithContext(ctx)
 	o.writes.SetLimit(writesInFlight)
 	return o
@@ -68,7 +65,7 @@ func (o *output) addBlock(id BlockID, page []byte) (err error) {
 		if o.layer, err = o.create(l.fileName()); err != nil {
 			return err
 		}
-		p.layers, p.sizes = append(p.layers, l), append(p.sizes, nil)
+		p.layers = append(p.layers, l)
 	}
 	index := len(p.layers) - 1
 	slot := p.layers[index].Slots
@@ -79,9 +76,8 @@ func (o *output) addBlock(id BlockID, page []byte) (err error) {
 		p.runs = append(p.runs, run{ID: id, Count: 1, Layer: uint16(index), Slot: uint16(slot)})
 	}
 	sum := checksum(id, page)
-	record := append(o.packer.Pack(o.record[:0], (*[PageSize]byte)(page)), sum[:]...)
-	o.layer.write(record)
-	p.sizes[index] = append(p.sizes[index], uint16(len(record)))
+	o.layer.write(page)
+	o.layer.write(sum[:])
 	return context.Cause(o.ctx)
 }
 

@@ -10,8 +10,7 @@ import (
 // placement says where one copy of an image keeps its blocks. It may still list dead ones.
 type placement struct {
 	layers []layer
-	runs   []run      // in ID order
-	sizes  [][]uint16 // of each layer's records
+	runs   []run // in ID order
 	hotPlacement
 }
 
@@ -107,7 +106,6 @@ func (p *placement) adopt(from *placement, runs []run) {
 		if _, ok := index[r.Layer]; !ok {
 			index[r.Layer] = uint16(len(p.layers))
 			p.layers = append(p.layers, from.layers[r.Layer])
-			p.sizes = append(p.sizes, from.sizes[r.Layer])
 		}
 		r.Layer = index[r.Layer]
 		p.runs = append(p.runs, r)

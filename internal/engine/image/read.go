@@ -67,39 +67,23 @@ func (img *Image) Read(ctx context.Context, class pace.Class, ids []BlockID) (Pa
 }
 
 func (img *Image) readTogether(ctx context.Context, class pace.Class, blocks []wanted, ids []BlockID, into *Pages) error {
-	file, first := img.layers[blocks[0].layer()], blocks[0].position
-	offset, size := img.stretch(first, blocks[len(blocks)-1].position+1)
-	read, buf, err := img.readBytes(ctx, class, file, offset, size)
+	file, first, last := img.layers[blocks[0].layer()], blocks[0].slot(), blocks[len(blocks)-1].slot()
+	read, buf, err := img.readBytes(ctx, class, file, first*blockBytes, (last+1-first)*blockBytes)
 	if err != nil {
 		return err
 	}
 	defer buf.release()
 	into.reserve(len(ids)) // only now, so that a read holds no memory while it queues
 	for _, b := range blocks {
-		if id := ids[b.index]; !img.unpackAt(into.Page(b.index), id, read, first, b.position) {
-			block, err := img.fetch(ctx, id, file)
-			if err != nil {
+		id, block := ids[b.index], blockAt(read, b.slot()-first)
+		if !intact(id, block) {
+			if block, err = img.heal(ctx, id, file, b.slot()); err != nil {
 				return err
 			}
-			copy(into.Page(b.index), block)
 		}
+		copy(into.Page(b.index), block)
 	}
 	return nil
-}
-
-// stretch returns where the records at the positions [first, end) lie in their layer.
-func (img *Image) stretch(first, end position) (offset, size int) {
-	offsets := img.offsets[first.layer()][first.slot():]
-	return int(offsets[0]), int(offsets[end-first] - offsets[0])
-}
-
-// unpackAt takes a page out of what was read from the position first on.
-func (img *Image) unpackAt(page []byte, id BlockID, read []byte, first, at position) bool {
-	_, skip := img.stretch(first, at)
-	_, size := img.stretch(at, at+1)
-	p := packers.Get().(*packer)
-	defer packers.Put(p)
-	return skip+size <= len(read) && p.unpack(page, id, read[skip:][:size])
 }
 
 // readBytes returns a part of a file, in a borrowed buffer.
@@ -149,6 +133,19 @@ func (img *Image) fetch(ctx context.Context, id BlockID, file *os.File) ([]byte,
 		return nil, fmt.Errorf("%w, and no other copy came: %s", damaged, err.Error())
 	case !intact(id, block):
 		return nil, fmt.Errorf("%w, and so is the other copy", damaged)
+	}
+	return block, nil
+}
+
+// heal fetches a block of a layer, and tries to mend it here.
+func (img *Image) heal(ctx context.Context, id BlockID, file *os.File, slot int) ([]byte, error) {
+	block, err := img.fetch(ctx, id, file)
+	if err != nil {
+		return nil, err
+	}
+	if f, err := os.OpenFile(file.Name(), os.O_WRONLY, 0); err == nil {
+		_, _ = f.WriteAt(block, int64(slot)*blockBytes) // if it fails, the next read fetches again
+		f.Close()
 	}
 	return block, nil
 }

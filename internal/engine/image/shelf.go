@@ -66,7 +66,7 @@ func (img *Image) Shelve(ctx context.Context, class pace.Class, start, end int) 
 	if w.first >= w.end || img.shelf.find(img, w.first).covers(w) {
 		return
 	}
-	offset, size := img.stretch(w.first, w.end)
+	offset, size := w.first.slot()*blockBytes, int(w.end-w.first)*blockBytes
 	done, err := img.awaitTurn(ctx, class, offset, size)
 	if err != nil {
 		return
@@ -100,7 +100,9 @@ func (w *window) copyOut(id BlockID, at position, page []byte) bool {
 	<-w.read
 	w.image.shelf.mu.RLock()
 	defer w.image.shelf.mu.RUnlock()
-	return w.image.unpackAt(page[:PageSize], id, w.blocks, w.first, at)
+	block := blockAt(w.blocks, int(at-w.first))
+	copy(page[:PageSize], block)
+	return intact(id, block)
 }
 
 // covers takes nil for no window.
