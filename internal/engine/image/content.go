@@ -108,7 +108,11 @@ func (m *Memory) check() error {
 
 // liveBlocks returns the blocks that c uses, sorted and merged.
 func (c *Content) liveBlocks() []span {
-	var all []span
+	extents := 0
+	for _, m := range c.Memories {
+		extents += len(m.Extents)
+	}
+	all := make([]span, 0, extents)
 	for _, m := range c.Memories {
 		for _, e := range m.Extents {
 			all = append(all, e.blocks())
@@ -118,11 +122,11 @@ func (c *Content) liveBlocks() []span {
 }
 
 func (c *Content) encode() []byte {
-	b := appendSections(nil, c.Meta, c.Layout)
+	sections := [][]byte{c.Meta, c.Layout}
 	for _, m := range c.Memories {
-		b = appendSections(b, tableBytes(m.Extents), tableBytes(m.Hot))
+		sections = append(sections, tableBytes(m.Extents), tableBytes(m.Hot))
 	}
-	return b
+	return appendSections(nil, sections...)
 }
 
 func digest(b []byte) [16]byte { return xxh3.Hash128(b).Bytes() }

@@ -3,12 +3,15 @@
 // Each part has one folder, which only its owner can read. An image is three kinds of file:
 //
 //	NAME.image   the manifest
-//	NAME.hot     a copy of the working set's blocks, in pieces compressed with S2
+//	FILE.hot     the working set's blocks, packed: a base, which later images share, and a delta
 //	LAYER.layer  blocks; never changed, and shared with the images that follow
 //
 // A block is a page followed by its checksum, so a fault costs one read and no table:
 //
 //	| 4096 bytes | xxh3(page) XOR BlockID |
+//
+// A hot file is a list of records: blocks whose page the codec package has packed. A page that changed
+// while it was in the working set is in no layer, until it leaves that set.
 //
 // Every saved version of a page has a BlockID of its own. A block that is stale, misplaced
 // or foreign therefore fails its check just as a damaged one does.
@@ -18,7 +21,7 @@
 //
 //	magic and version
 //	content:   meta | layout | extents, hot pages (once per memory)    what the image says
-//	placement: layers | runs | ends of pieces                          where this copy keeps it
+//	placement: layers | runs | ends of S2 pieces | hot files | places  where this copy keeps it
 //	xxh3-128(placement)
 //
 // A Ref holds the digest of the content alone. So compaction, and a standby on another node,

@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// HotPages yields the pages in one half of the hot file, in order, each with its memory's index.
+// HotPages yields the pages in one half of the working set, in order, each with its memory's index.
 // Each half is cut into pieces of MaxReadPages, and a shorter last one.
 func (c *Content) HotPages(later bool) iter.Seq2[int, HotPage] {
 	return func(yield func(int, HotPage) bool) {
@@ -19,15 +19,19 @@ func (c *Content) HotPages(later bool) iter.Seq2[int, HotPage] {
 	}
 }
 
-// listHotPieces lists the blocks of each piece of the hot file.
+// listHotPieces lists the blocks of each piece of the working set.
 func (c *Content) listHotPieces() [][]BlockID {
+	listed := 0
+	for _, m := range c.Memories {
+		listed += len(m.Hot)
+	}
 	var pieces [][]BlockID
+	ids := make([]BlockID, 0, listed)
 	for _, later := range []bool{false, true} {
-		var ids []BlockID
 		for _, h := range c.HotPages(later) {
 			ids = append(ids, h.ID)
 		}
-		pieces = slices.AppendSeq(pieces, slices.Chunk(ids, MaxReadPages))
+		pieces, ids = slices.AppendSeq(pieces, slices.Chunk(ids, MaxReadPages)), ids[len(ids):]
 	}
 	return pieces
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 )
 
 const (
@@ -56,6 +57,11 @@ func decodeManifest(b []byte) (manifest, error) {
 }
 
 func appendSections(b []byte, sections ...[]byte) []byte {
+	size := 0
+	for _, s := range sections {
+		size += 8 + roundUp(len(s), 8)
+	}
+	b = slices.Grow(b, size)
 	for _, s := range sections {
 		b = binary.LittleEndian.AppendUint64(b, uint64(len(s)))
 		b = append(b, s...)
