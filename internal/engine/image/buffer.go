@@ -53,7 +53,7 @@ var buffers [8]sync.Pool
 // borrowBuffer returns room to read up to maxPieceBytes from any offset.
 func borrowBuffer(size int) *buffer {
 	if size >= leastSlabBytes {
-		if b := largeBuffers.borrow(); b != nil {
+		if b := largeBuffers.borrow(size); b != nil {
 			return b
 		}
 	}

@@ -1,18 +1,12 @@
 package image
 
 import (
-	"cmp"
-	"context"
 	"errors"
-	"fmt"
-	"iter"
 	"math"
 	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
-
-	"tidewell/internal/pace"
 )
 
 // hotPlacement says where one copy of an image keeps its working set.
@@ -126,108 +120,4 @@ func (h *hotSet) placesOf(ids []BlockID) []hotPlace {
 		}
 	}
 	return places
-}
-
-// hotReads groups the indexes of the places by the read that brings them, each in the order of its file.
-func hotReads(places []hotPlace) iter.Seq[[]int] {
-	return func(yield func([]int) bool) {
-		order := make([]int, 0, len(places))
-		for i, at := range places {
-			if at.Size > 0 {
-				order = append(order, i)
-			}
-		}
-		key := func(i int) uint64 { return uint64(places[i].File)<<32 | uint64(places[i].Offset) }
-		slices.SortFunc(order, func(a, b int) int { return cmp.Compare(key(a), key(b)) })
-		for len(order) > 0 {
-			first, n := places[order[0]], 1
-			for ; n < len(order); n++ {
-				at := places[order[n]]
-				if at.File != first.File || at.end()-int(first.Offset) > maxPieceBytes ||
-					int(at.Offset)-places[order[n-1]].end() > maxSkippedBlocks*blockBytes {
-					break
-				}
-			}
-			if !yield(order[:n]) {
-				return
-			}
-			order = order[n:]
-		}
-	}
-}
-
-// eachRecord passes use what lies at each place, unchecked. It is nil if the file would not give it.
-func (img *Image) eachRecord(ctx context.Context, class pace.Class, places []hotPlace, use func(i int, record []byte)) error {
-	for together := range hotReads(places) {
-		first, last := places[together[0]], places[together[len(together)-1]]
-		start := int(first.Offset)
-		read, buf, err := img.readBytes(ctx, class, img.hot.files[first.File], start, last.end()-start)
-		if err != nil {
-			return err
-		}
-		for _, i := range together {
-			var record []byte
-			if at := places[i]; at.end()-start <= len(read) {
-				record = read[int(at.Offset)-start:][:at.Size]
-			}
-			use(i, record)
-		}
-		buf.release()
-	}
-	return nil
-}
-
-// unpackRecords fills the pages of those blocks that have a place. It returns the indexes of the damaged ones.
-func (img *Image) unpackRecords(ctx context.Context, class pace.Class, ids []BlockID, places []hotPlace, into *Pages) (damaged []int, err error) {
-	p := packers.Get().(*packer)
-	defer packers.Put(p)
-	err = img.eachRecord(ctx, class, places, func(i int, record []byte) {
-		if into.reserve(len(ids)); !p.unpack(into.Page(i), ids[i], record) {
-			damaged = append(damaged, i)
-			img.hot.damaged.Store(true)
-		}
-	})
-	return damaged, err
-}
-
-// ReadHot returns one piece of the working set; see HotPages. What is damaged there comes from the layers or another copy.
-func (img *Image) ReadHot(ctx context.Context, class pace.Class, piece int) (pages Pages, err error) {
-	ids := img.hot.pieces[piece]
-	var damaged []int
-	if img.hot.places == nil {
-		damaged, err = img.unpackS2(ctx, class, piece, &pages)
-	} else {
-		damaged, err = img.unpackRecords(ctx, class, ids, img.hot.places[piece], &pages)
-	}
-	for _, i := range damaged {
-		if err == nil {
-			err = img.readPage(ctx, class, ids[i], pages.Page(i))
-		}
-	}
-	if err != nil {
-		pages.Release()
-		return Pages{}, err
-	}
-	return pages, nil
-}
-
-// readUnlayered fills the pages of those blocks that lie in no layer.
-func (img *Image) readUnlayered(ctx context.Context, class pace.Class, ids []BlockID, into *Pages) error {
-	places := img.hot.placesOf(ids)
-	for i, id := range ids {
-		if _, inLayer := img.placement.locate(id); inLayer {
-			places[i] = hotPlace{}
-		} else if places[i].Size == 0 {
-			return fmt.Errorf("%w: block %x is in no file", ErrUnusable, id)
-		}
-	}
-	damaged, err := img.unpackRecords(ctx, class, ids, places, into)
-	for _, i := range damaged {
-		if err == nil {
-			var block []byte
-			block, err = img.fetch(ctx, ids[i], img.hot.files[places[i].File])
-			copy(into.Page(i), block)
-		}
-	}
-	return err
 }

@@ -3,6 +3,7 @@ package image
 import (
 	"context"
 	"errors"
+	"slices"
 	"strconv"
 
 	"github.com/klauspost/compress/s2"
@@ -33,28 +34,21 @@ func (p *hotPlacement) checkS2() error {
 	return nil
 }
 
-// unpackS2 is unpackRecords for a piece of such a file.
-func (img *Image) unpackS2(ctx context.Context, class pace.Class, piece int, into *Pages) (damaged []int, err error) {
-	ids, ends, start := img.hot.pieces[piece], img.placement.s2Ends, 0
+// readS2 is readRecords for a piece of such a file. A block is a record too.
+func (img *Image) readS2(ctx context.Context, class pace.Class, piece int) (stored, error) {
+	count, ends, start := len(img.hot.pieces[piece]), img.placement.s2Ends, 0
 	if piece > 0 {
 		start = int(ends[piece-1])
 	}
-	packed, stored, err := img.readBytes(ctx, class, img.hot.files[0], start, int(ends[piece])-start)
+	packed, read, err := img.readBytes(ctx, class, img.hot.files[0], start, int(ends[piece])-start)
 	if err != nil {
-		return nil, err
+		return stored{}, err
 	}
-	defer stored.release()
-	into.reserve(len(ids))
-	var blocks []byte
-	if size, err := s2.DecodedLen(packed); err == nil && size == len(ids)*blockBytes {
-		blocks, _ = s2.Decode(into.buffer.bytes, packed) // it has slack for the checksums
+	defer read.release()
+	buf := borrowBuffer(count * blockBytes)
+	blocks := buf.bytes[:count*blockBytes]
+	if size, err := s2.DecodedLen(packed); err == nil && size == len(blocks) {
+		_, _ = s2.Decode(blocks, packed) // each block is checked later
 	}
-	for i, id := range ids {
-		if block := blockAt(blocks, i); intact(id, block) {
-			copy(into.Page(i), block)
-		} else {
-			damaged = append(damaged, i)
-		}
-	}
-	return damaged, nil
+	return stored{slices.Collect(slices.Chunk(blocks, blockBytes)), []*buffer{buf}}, nil
 }

@@ -96,7 +96,7 @@ func TestADamagedRecordIsFetchedAndNotKept(t *testing.T) {
 	require.NoError(t, h.read(h.dir, h.opts))
 	base := h.open(h.opts)
 	defer base.Close()
-	pages, err := base.ReadHot(t.Context(), 0, 0)
+	pages, err := unpackHot(t.Context(), base, 0)
 	require.NoError(t, err)
 	pages.Release()
 	w, err := NewWriter(t.Context(), h.dir, base, Options{})
@@ -133,7 +133,7 @@ func TestAnImageWithAHotFileOfS2IsReadSavedAndCopied(t *testing.T) {
 	old := openNewest(h.dir, Options{})
 	require.NotNil(t, old)
 	h.ref = old.ref
-	pages, err := old.ReadHot(t.Context(), 0, 0)
+	pages, err := unpackHot(t.Context(), old, 0)
 	require.NoError(t, err)
 	require.Less(t, old.BytesRead(), int64(len(pages.Bytes)), "the hot file is of use")
 	pages.Release()

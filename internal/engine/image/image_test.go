@@ -143,7 +143,7 @@ func (h *heap) read(dir string, opts Options) error {
 	}
 	var hot []byte
 	for piece := range img.hot.pieces {
-		pages, err := img.ReadHot(h.t.Context(), pace.WorkingSet, piece)
+		pages, err := unpackHot(h.t.Context(), img, piece)
 		if err != nil {
 			return err
 		}
@@ -157,6 +157,15 @@ func (h *heap) read(dir string, opts Options) error {
 		}
 	}
 	return nil
+}
+
+func unpackHot(ctx context.Context, img *Image, index int) (Pages, error) {
+	piece, err := img.ReadHot(ctx, pace.WorkingSet, index)
+	if err != nil {
+		return Pages{}, err
+	}
+	defer piece.Release()
+	return piece.Unpack(ctx)
 }
 
 func (h *heap) tidyUp(dir string) {

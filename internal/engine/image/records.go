@@ -88,10 +88,14 @@ func (r *records) page(id BlockID) (_ []byte, ok bool) {
 // Either may be nil.
 func (r *records) gather(ctx context.Context, ids []BlockID, img *Image, source Source) error {
 	if img != nil {
-		err := img.eachRecord(ctx, pace.Background, img.hot.placesOf(ids), func(i int, record []byte) { r.add(ids[i], record) })
+		read, err := img.readRecords(ctx, pace.Background, img.hot.placesOf(ids))
 		if err != nil {
 			return err
 		}
+		for i, record := range read.records {
+			r.add(ids[i], record)
+		}
+		read.release()
 	}
 	var sourced, rest []BlockID
 	for _, id := range slices.DeleteFunc(slices.Clone(ids), func(id BlockID) bool { return r.byID[id] != nil }) {

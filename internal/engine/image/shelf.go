@@ -46,7 +46,7 @@ type windowShelf struct {
 	sweep   *time.Timer
 }
 
-var nodeShelf = windowShelf{slab: slab{bytes: shelfBytes(), bufferPages: WindowPages}}
+var nodeShelf = windowShelf{slab: slab{bytes: shelfBytes()}}
 
 func shelfBytes() int {
 	var machine unix.Sysinfo_t
@@ -133,9 +133,9 @@ func (s *windowShelf) begin(w *window) bool {
 	} else if oldest := s.oldest(); oldest != nil && time.Since(oldest.readAt) > shelfTurn {
 		s.remove(oldest)
 	}
-	if w.buffer = s.slab.borrow(); w.buffer == nil && s.windows.Len() > 0 {
+	size := int(w.end-w.first) * blockBytes
+	for w.buffer = s.slab.borrow(size); w.buffer == nil && s.windows.Len() > 0; w.buffer = s.slab.borrow(size) {
 		s.remove(s.oldest())
-		w.buffer = s.slab.borrow()
 	}
 	if w.buffer == nil {
 		return false

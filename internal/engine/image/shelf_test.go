@@ -17,8 +17,7 @@ import (
 
 func openOnOwnShelf(h *heap, windows int) *Image {
 	img := h.open(Options{})
-	img.shelf = &windowShelf{slab: slab{bufferPages: WindowPages}}
-	img.shelf.slab.bytes = windows * img.shelf.slab.bufferBytes()
+	img.shelf = &windowShelf{slab: slab{bytes: windows * unitsFor(WindowPages*blockBytes) * unitBytes}}
 	return img
 }
 

@@ -1,6 +1,7 @@
 package image
 
 import (
+	"bytes"
 	"sync"
 	"time"
 
@@ -9,41 +10,51 @@ import (
 
 const (
 	slabBytes = 64 << 20
+	unitBytes = 4 * PageSize
 	// slabIdleTime is how long the slab keeps its memory after its last use.
 	slabIdleTime = 30 * time.Second
 )
 
 // slab lends large buffers. It lies in huge pages outside Go's heap, and is not collected
 // in the middle of a storm: a disk fills such memory over twice as fast as fresh small pages.
+// It always lends the first room that fits, since memory that a guest has never touched is dear.
 type slab struct {
-	bytes, bufferPages int
+	bytes int
 
 	mu     sync.Mutex // guards the fields below
 	memory []byte     // nil until the first use
-	free   []*buffer  // the one used last is lent first
+	lent   []byte     // 1 for each unit that is
+	loans  int
 	trim   *time.Timer
 }
 
-var largeBuffers = slab{bytes: slabBytes, bufferPages: MaxReadPages}
+var largeBuffers = slab{bytes: slabBytes}
 
-// bufferBytes is room to read that many blocks from any offset.
-func (s *slab) bufferBytes() int {
-	return s.bufferPages*PageSize + checksumSlackBytes + sectorSlackBytes
+// unitsFor is room to read that many bytes from any offset.
+func unitsFor(size int) int {
+	return (size + checksumSlackBytes + sectorSlackBytes + unitBytes - 1) / unitBytes
 }
 
-// borrow returns nil if every buffer is in use.
-func (s *slab) borrow() *buffer {
+// borrow returns room for up to maxPieceBytes, or nil if none is left.
+func (s *slab) borrow(size int) *buffer {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.memory == nil {
 		s.allocate()
 	}
-	if len(s.free) == 0 {
+	var free [maxPieceBytes/unitBytes + 2]byte
+	count := unitsFor(size)
+	first := bytes.Index(s.lent, free[:count])
+	if first < 0 {
 		return nil
 	}
-	b := s.free[len(s.free)-1]
-	s.free = s.free[:len(s.free)-1]
-	return b
+	units := s.lent[first:][:count]
+	for i := range units {
+		units[i] = 1
+	}
+	s.loans++
+	end := (first + count) * unitBytes
+	return &buffer{bytes: s.memory[first*unitBytes : end : end], giveBack: func(*buffer) { s.giveBack(units) }}
 }
 
 func (s *slab) allocate() {
@@ -53,22 +64,19 @@ func (s *slab) allocate() {
 	}
 	_ = unix.Madvise(memory, unix.MADV_HUGEPAGE)
 	_ = unix.Madvise(memory, unix.MADV_DONTFORK)
-	s.memory, s.trim = memory, time.AfterFunc(slabIdleTime, s.trimIfIdle)
-	size := s.bufferBytes()
-	for i := s.bytes/size - 1; i >= 0; i-- {
-		s.free = append(s.free, &buffer{bytes: memory[i*size:][:size:size], giveBack: s.giveBack})
-	}
+	s.memory, s.lent, s.trim = memory, make([]byte, s.bytes/unitBytes), time.AfterFunc(slabIdleTime, s.trimIfIdle)
 }
 
-func (s *slab) giveBack(b *buffer) {
+func (s *slab) giveBack(units []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.free = append(s.free, b); s.idle() {
+	clear(units)
+	if s.loans--; s.idle() {
 		s.trim.Reset(slabIdleTime)
 	}
 }
 
-func (s *slab) idle() bool { return len(s.free) == s.bytes/s.bufferBytes() }
+func (s *slab) idle() bool { return s.loans == 0 }
 
 func (s *slab) trimIfIdle() {
 	s.mu.Lock()

@@ -10,13 +10,13 @@ import (
 
 func TestTheSlabRunsOutAndGivesItsMemoryBackOnlyWhenIdle(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := slab{bytes: slabBytes, bufferPages: MaxReadPages}
+		s := slab{bytes: slabBytes}
 		var lent []*buffer
-		for b := s.borrow(); b != nil; b = s.borrow() {
+		for b := s.borrow(maxPieceBytes); b != nil; b = s.borrow(maxPieceBytes) {
 			b.bytes[0] = 1
 			lent = append(lent, b)
 		}
-		require.Len(t, lent, slabBytes/s.bufferBytes())
+		require.Len(t, lent, slabBytes/unitBytes/unitsFor(maxPieceBytes))
 		for _, b := range lent[1:] {
 			b.release()
 		}
@@ -24,6 +24,15 @@ func TestTheSlabRunsOutAndGivesItsMemoryBackOnlyWhenIdle(t *testing.T) {
 		require.EqualValues(t, 1, lent[0].bytes[0])
 		lent[0].release()
 		time.Sleep(2 * slabIdleTime)
-		require.Zero(t, s.borrow().bytes[0])
+		require.Zero(t, s.borrow(maxPieceBytes).bytes[0])
 	})
+}
+
+func TestTheSlabLendsItsFirstBytesAgain(t *testing.T) {
+	s := slab{bytes: slabBytes}
+	first, second := s.borrow(40*PageSize), s.borrow(20*PageSize)
+	require.Same(t, &s.memory[len(first.bytes)], &second.bytes[0])
+	first.release()
+	require.Same(t, &s.memory[len(first.bytes)+len(second.bytes)], &s.borrow(50 * PageSize).bytes[0])
+	require.Same(t, &s.memory[0], &s.borrow(30 * PageSize).bytes[0])
 }

@@ -56,15 +56,15 @@ func (p *Pager) prefetch() {
 	var reads sync.WaitGroup
 	reads.Add(len(installed))
 	for _, piece := range installed {
-		p.beforeRunning(func() (err error) {
+		p.beforeRunning(func() error {
 			turns <- struct{}{}
-			piece.Pages, err = p.image.ReadHot(p.ctx, pace.WorkingSet, piece.index)
+			packed, err := p.image.ReadHot(p.ctx, pace.WorkingSet, piece.index)
 			<-turns
 			reads.Done()
 			if err != nil {
 				return err
 			}
-			return p.installPiece(piece)
+			return p.installPiece(piece, packed)
 		})
 	}
 	p.beforeRunning(p.prefetchZeros)
@@ -87,17 +87,26 @@ func (p *Pager) loadPieces(pieces []hotPiece, class pace.Class, atOnce int) {
 	var group errgroup.Group
 	group.SetLimit(atOnce)
 	for _, piece := range pieces {
-		group.Go(func() (err error) {
-			if piece.Pages, err = p.image.ReadHot(p.ctx, class, piece.index); err != nil {
+		group.Go(func() error {
+			packed, err := p.image.ReadHot(p.ctx, class, piece.index)
+			if err != nil {
 				return err
 			}
-			return p.installPiece(piece)
+			return p.installPiece(piece, packed)
 		})
 	}
 	_ = group.Wait()
 }
 
-func (p *Pager) installPiece(piece hotPiece) error {
+// installPiece leaves the piece packed until it can go in, so that few buffers of pages are in use at once.
+func (p *Pager) installPiece(piece hotPiece, packed image.Piece) error {
+	_, _, err := p.viewer(piece.memories[0], piece.ranges[0].Start)
+	if err == nil {
+		piece.Pages, err = packed.Unpack(p.ctx)
+	}
+	if packed.Release(); err != nil {
+		return err
+	}
 	defer piece.Release()
 	return piece.each(func(i int, first uint64, content []byte) error {
 		switch memory := piece.memories[i]; piece.treatments[i] {
