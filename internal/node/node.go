@@ -60,7 +60,6 @@ func Run(ctx context.Context, config Config) error {
 	allowBlockingThreads()
 	loosenTimers()
 	go tendHeap(running, &n.woke)
-	go holdDeepStack(running, deepFrames)
 	if err := host.Check(n.hostOptions()); err != nil {
 		return err
 	}
