@@ -8,6 +8,17 @@ import (
 	"tidewell/test/harness"
 )
 
+func TestAnOpenDatabaseMovesWithItsImage(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{})
+	d := deploy(t, c, "pool", source(t, "pool"))
+	for _, to := range c.Others(c.Owner(d.name)) {
+		d.Tidewell("move", d.name, to.Name)
+		d.sleep()
+		require.Equal(t, "database is locked", d.wake("/").Body)
+	}
+}
+
 // SQLite tells by device and inode number that two connections have the same file.
 func TestSQLiteConnectionsFromBeforeAndAfterASleepExcludeEachOther(t *testing.T) {
 	t.Parallel()
