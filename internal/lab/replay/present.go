@@ -24,15 +24,14 @@ type present struct {
 
 type process struct{ memory, serial int }
 
-func (p *present) begin(w *wake, _ []trace.Request) float64 { return w.start(p.plan(w)) }
-
-func (p *present) plan(w *wake) (ahead, behind []hotPage) {
+func (p *present) begin(w *wake, _ []trace.Request) float64 {
 	if p.memories == nil { // what the surveys saw
 		for _, m := range w.Memories {
 			p.memories = append(p.memories, m.Memory)
 		}
 	}
 	*p = present{draws: p.draws, memories: p.memories, wakes: p.wakes, forecasts: map[process]*policy.Forecast{}}
+	var ahead, behind []hotPage
 	for i, m := range p.memories {
 		p.touched = append(p.touched, map[uint64]bool{})
 		for _, h := range m.Hot {
@@ -44,7 +43,7 @@ func (p *present) plan(w *wake) (ahead, behind []hotPage) {
 			}
 		}
 	}
-	return ahead, behind
+	return w.start(ahead, behind)
 }
 
 func (p *present) attend(*wake, trace.Request) {}

@@ -20,20 +20,20 @@ type rules interface {
 }
 
 // Policies are those that Run knows.
-var Policies = []string{"previous", "present", "by-route", "hindsight"}
+var Policies = []string{"previous", "present", "hindsight"}
 
 func newRules(name string) rules {
 	draws := rand.New(rand.NewPCG(1, 2))
-	return map[string]rules{"previous": &previous{rand: draws}, "present": &present{draws: draws}, "by-route": &byRoute{present: present{draws: draws}, bits: map[string]uint64{}}, "hindsight": &hindsight{}}[name]
+	return map[string]rules{"previous": &previous{rand: draws}, "present": &present{draws: draws}, "hindsight": &hindsight{}}[name]
 }
 
 // Cost is what one wake took. Times are in microseconds.
 type Cost struct {
-	First                          float64   // the wait of the requests that woke it
-	Next                           []float64 // those of the others
-	CPU, PagesRead                 float64
-	Misses, Hits                   float64 // faults that needed the disk, and those on pages already read
-	Ahead, Behind, Installed, Used float64 // pages
+	First                  float64   // the wait of the requests that woke it
+	Next                   []float64 // those of the others
+	CPU, PagesRead         float64
+	Misses, Hits           float64 // faults that needed the disk, and those on pages already read
+	Ahead, Installed, Used float64 // pages
 }
 
 // Run plays one part's wakes in order. After a gap in them, the policy starts afresh.

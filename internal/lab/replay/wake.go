@@ -129,7 +129,6 @@ func (w *wake) work(at, cpu float64) float64 {
 func (w *wake) start(ahead, behind []hotPage) (ready float64) {
 	ready, w.cost.Ahead = w.load(0, ahead), float64(len(ahead))
 	w.load(ready, behind)
-	w.cost.Behind = float64(len(behind))
 	return ready
 }
 
