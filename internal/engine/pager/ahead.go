@@ -76,6 +76,9 @@ func (p *Pager) room() (pages int) {
 // around the fault, which takes hardly longer than the page. Once the fault is answered, afterwards starts the rest.
 func (s *space) readAhead(at place) (read bool, afterwards func()) {
 	p, st := s.pager, at.store
+	if policy.IsBehind(st.Memory, at.page) && p.watch.missedBehind.Add(1) == policy.MissesForBehind {
+		close(p.watch.wantsBehind)
+	}
 	var room [2]run
 	near := p.appendRuns(room[:0], st.From(at.page)[0].Clip(at.page-min(at.page, image.WindowPages), at.page+image.WindowPages))
 	i := slices.IndexFunc(near, func(r run) bool { return r.contains(at.page) })

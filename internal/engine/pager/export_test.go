@@ -13,8 +13,13 @@ func (p *Pager) WatchForever() {
 	p.watch.timer = time.NewTimer(time.Hour)
 }
 
-// TrialIsRead reports whether every page of the hot file's second half is installed or held back.
+// TrialIsRead asks for the hot file's second half, and reports whether every page of it is installed or held back.
 func (p *Pager) TrialIsRead() bool {
+	for p.watch.missedBehind.Load() < policy.MissesForBehind {
+		if p.watch.missedBehind.Add(1) == policy.MissesForBehind {
+			close(p.watch.wantsBehind)
+		}
+	}
 	if p.watch.held.Load() > mostWatched {
 		return true
 	}

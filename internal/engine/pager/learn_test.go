@@ -2,6 +2,7 @@ package pager_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -39,4 +40,18 @@ func TestPagesThatEveryWakeWritesGoInUnprotected(t *testing.T) {
 	_, unprotected = s.Pager.HotPages()
 	require.Less(t, unprotected, pages/10, "they are written no more")
 	s.do("scan", 0, heapPages)
+}
+
+func TestWhatLaterRequestsUsedIsReadOnlyOnceOneComes(t *testing.T) {
+	t.Parallel()
+	const routePages = 600
+	s := bootHeap(t)
+	s.cycleOffTheClock()
+	s.Pager.EndBurst()
+	s.do("read", 2, routePages)
+
+	s.Cycle()
+	require.Greater(t, s.Pager.PendingPages(), heapPages-routePages/2)
+	s.do("read", 2, routePages/10)
+	require.Eventually(t, func() bool { return s.Pager.PendingPages() < heapPages-routePages/2 }, time.Minute, time.Millisecond)
 }

@@ -104,7 +104,7 @@ func Open(ctx context.Context, dir string, ref image.Ref, opts Options) (*Pager,
 		return nil, err
 	}
 	p := &Pager{opts: opts, image: img, spaces: map[int32]*space{}, readerTurns: make(chan struct{}, readers)}
-	p.watch.epoch, p.watch.holdOver = time.Now(), make(chan struct{})
+	p.watch.epoch, p.watch.holdOver, p.watch.wantsBehind = time.Now(), make(chan struct{}), make(chan struct{})
 	p.mayRun = make(chan struct{})
 	p.ctx, p.cancel = context.WithCancelCause(context.Background())
 	if err := p.start(); err != nil {

@@ -9,6 +9,7 @@ import (
 	"tidewell/internal/engine/image"
 	"tidewell/internal/engine/policy"
 	"tidewell/internal/pace"
+	"tidewell/internal/wait"
 )
 
 const (
@@ -46,7 +47,7 @@ func (p *Pager) hotPieces(later bool, first int) (pieces []hotPiece) {
 }
 
 // prefetch reads the working set while the tree is rebuilt, and installs each piece once its
-// space is attached. The second half is read after that, and nobody waits for it.
+// space is attached. The second half is read once faults ask for it, and nobody waits for it.
 func (p *Pager) prefetch() {
 	installed := p.hotPieces(false, 0)
 	later := p.hotPieces(true, len(installed))
@@ -74,6 +75,9 @@ func (p *Pager) prefetch() {
 	p.tasks.Go(func() {
 		reads.Wait()
 		p.tasks.Go(p.loadReserves)
+		if wait.On(p.ctx, p.watch.wantsBehind) != nil {
+			return
+		}
 		class := pace.Likely
 		if len(later) > largeSetPages/image.MaxReadPages { // it must not be in the way of other wakes
 			class = pace.Load

@@ -3,6 +3,7 @@ package policy
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"tidewell/internal/engine/image"
 )
@@ -29,6 +30,16 @@ func TreatmentOf(h image.HotPage) Treatment {
 		return Unprotected
 	}
 	return Protected
+}
+
+// MissesForBehind is after how many faults on the second half of the hot file a wake reads that half.
+// Many wakes answer one request and never need it, and a few such faults are chance.
+const MissesForBehind = 8
+
+// IsBehind reports whether a page is in the second half of the hot file.
+func IsBehind(m *image.Memory, page uint64) bool {
+	i, listed := slices.BinarySearchFunc(m.Hot, image.HotPage{Page: page}, byPage)
+	return listed && m.Hot[i].Later && m.Hot[i].ID != 0
 }
 
 // record is what the working set knows about a page. Its form in HotPage.Usage is

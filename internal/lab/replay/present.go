@@ -16,10 +16,12 @@ type present struct {
 	memories []image.Memory // with the policy's working sets
 	wakes    int
 
-	forecasts map[process]*policy.Forecast
-	touched   []map[uint64]bool
-	lastFault float64
-	answered  bool
+	forecasts    map[process]*policy.Forecast
+	touched      []map[uint64]bool
+	lastFault    float64
+	answered     bool
+	behind       []hotPage
+	missedBehind int
 }
 
 type process struct{ memory, serial int }
@@ -31,7 +33,7 @@ func (p *present) begin(w *wake, _ []trace.Request) float64 {
 		}
 	}
 	*p = present{draws: p.draws, memories: p.memories, wakes: p.wakes, forecasts: map[process]*policy.Forecast{}}
-	var ahead, behind []hotPage
+	var ahead []hotPage
 	for i, m := range p.memories {
 		p.touched = append(p.touched, map[uint64]bool{})
 		for _, h := range m.Hot {
@@ -39,11 +41,11 @@ func (p *present) begin(w *wake, _ []trace.Request) float64 {
 			if !h.Later {
 				ahead = append(ahead, page)
 			} else if h.ID != 0 {
-				behind = append(behind, page)
+				p.behind = append(p.behind, page)
 			}
 		}
 	}
-	return w.start(ahead, behind)
+	return w.start(ahead, nil)
 }
 
 func (p *present) attend(*wake, trace.Request) {}
@@ -63,6 +65,11 @@ func (p *present) fault(f fault) {
 	if f.isHeld(f.ordinal) {
 		note(f.Page, f.serve(1, policy.Range{}))
 		return
+	}
+	if policy.IsBehind(&p.memories[f.Memory], f.Page) {
+		if p.missedBehind++; p.missedBehind == policy.MissesForBehind {
+			f.load(f.now, p.behind)
+		}
 	}
 	key := process{f.Memory, f.m.serial(f.Process)}
 	if p.forecasts[key] == nil {
