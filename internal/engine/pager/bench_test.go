@@ -2,6 +2,7 @@ package pager_test
 
 import (
 	"maps"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,7 +14,11 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"tidewell/internal/engine/capture"
 	"tidewell/internal/engine/capture/capturetest"
+	"tidewell/internal/engine/image"
+	"tidewell/internal/engine/pager"
+	"tidewell/internal/pace"
 )
 
 // BenchmarkFault times serial faults on random pages of a freshly woken 1 GB heap.
@@ -107,4 +112,28 @@ func BenchmarkMark(b *testing.B) {
 	b.ReportMetric(took.Seconds()*1000/float64(b.N), "ms/wake")
 	b.ReportMetric(cpu.Seconds()*1000/float64(b.N), "cpu-ms/wake")
 	b.ReportMetric(forked.Seconds()*1000/float64(b.N), "ms/fork")
+}
+
+// BenchmarkSweep times going through a freshly woken heap of 512 MB, in order and at random.
+func BenchmarkSweep(b *testing.B) {
+	const megabytes = 512
+	for _, verb := range []string{"scan", "read"} {
+		b.Run(verb, func(b *testing.B) {
+			s, scheduler := boot(b, compile(b, "heap"), strconv.Itoa(megabytes)), pace.New(pace.Options{})
+			var took time.Duration
+			var stats pager.Stats
+			for b.Loop() {
+				s.Sleep()
+				require.NoError(b, wakeWith(b, s.Part, func(o *capture.RestoreOptions) { o.Image.Pace = scheduler }))
+				began := time.Now()
+				s.do(verb, rand.N(1<<30), megabytes*megabyte/image.PageSize)
+				took, stats = took+time.Since(began), s.Pager.Stats()
+			}
+			b.ReportMetric(0, "ns/op")
+			b.ReportMetric(took.Seconds()*1000/float64(b.N), "ms")
+			b.ReportMetric(float64(stats.Faults), "reads")
+			b.ReportMetric(float64(stats.HeldFaults), "other-faults")
+			b.ReportMetric(float64(stats.BytesRead/megabyte), "MB")
+		})
+	}
 }

@@ -1,0 +1,193 @@
+package policy
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/engine/image"
+)
+
+const heapPages = 1 << 18 // 1 GB
+
+var (
+	fastDisk = Prices{Read: 140, Page: 1.1, Room: heapPages}
+	slowDisk = Prices{Read: 430, Page: 16, Room: heapPages}
+)
+
+// outcome counts what following the advice comes to, if that takes no time.
+type outcome struct{ faults, reads, pagesRead, installed int }
+
+func follow(prices Prices, gap time.Duration, touches []int) (o outcome) {
+	var f Forecast
+	read, installed := make([]bool, heapPages), make([]bool, heapPages)
+	bring := func(r Range, into []bool, count *int) {
+		for i := r.Start; i < r.End; i++ {
+			if !into[i] {
+				into[i], *count = true, *count+1
+			}
+		}
+	}
+	for _, position := range touches {
+		if installed[position] {
+			continue
+		}
+		if o.faults++; !read[position] {
+			o.reads++
+		}
+		advice := f.Fault(time.Duration(o.faults)*gap, position, heapPages, prices)
+		for _, r := range []Range{Around(position, 1), advice.Install, advice.Read} {
+			bring(r, read, &o.pagesRead)
+		}
+		bring(Around(position, 1), installed, &o.installed)
+		bring(advice.Install, installed, &o.installed)
+	}
+	return o
+}
+
+func scattered(count, over int) []int { return rand.New(rand.NewPCG(1, 1)).Perm(over)[:count] }
+
+func TestAFewScatteredFaultsReadLittleMoreThanTheirPages(t *testing.T) {
+	o := follow(fastDisk, time.Millisecond, scattered(60, heapPages))
+	require.Less(t, o.pagesRead, heapPages/200)
+	require.Less(t, o.installed, 70)
+}
+
+func TestManyFaultsInAPartReadThatPartAndInstallLittleOfIt(t *testing.T) {
+	const part, touched = heapPages / 8, 700
+	o := follow(fastDisk, time.Millisecond, scattered(touched, part))
+	require.Less(t, o.reads, touched/4)
+	require.LessOrEqual(t, o.pagesRead, part)
+	require.Less(t, o.installed, part/4)
+
+	require.Less(t, follow(slowDisk, time.Millisecond, scattered(touched, part)).pagesRead, o.pagesRead*2/3, "bytes are dear")
+	require.Equal(t, touched, follow(fastDisk, 2*BurstPause, scattered(touched, part)).pagesRead, "nobody waits long")
+}
+
+func TestGoingThroughTheHeapEndsInStreamingIt(t *testing.T) {
+	inOrder, byChunk := make([]int, heapPages), make([]int, heapPages)
+	chunks := scattered(heapPages/64, heapPages/64)
+	for i := range inOrder {
+		inOrder[i], byChunk[i] = i, chunks[i/64]*64+i%64
+	}
+	for name, touches := range map[string][]int{"in order": inOrder, "by chunk": byChunk, "at random": scattered(heapPages, heapPages)} {
+		for _, prices := range []Prices{fastDisk, slowDisk} {
+			o := follow(prices, time.Millisecond, touches)
+			t.Log(name, o)
+			require.Less(t, o.faults, heapPages/10, name)
+		}
+	}
+}
+
+func TestNoMoreIsInstalledAtOnceThanThereIsRoomFor(t *testing.T) {
+	var f Forecast
+	for position := range heapPages / 8 {
+		advice := f.Fault(0, position, heapPages, Prices{Read: 140, Page: 1, Room: 64})
+		require.LessOrEqual(t, advice.Install.Size(), 64)
+		require.False(t, advice.Rest)
+	}
+}
+
+// tenant is a memory of 4,096 pages that goes through wakes.
+type tenant struct {
+	image.Memory
+	wakes int
+	draws *rand.Rand
+}
+
+func newTenant() *tenant {
+	p := &tenant{draws: rand.New(rand.NewPCG(2, 2))}
+	p.Add(0, 1, 4096)
+	return p
+}
+
+// wake touches the pages [start, end) and some others, and returns how many faulted and how many were installed.
+func (p *tenant) wake(start, end uint64, others ...uint64) (faults, installed int) {
+	in, touched := map[uint64]bool{}, map[uint64]bool{}
+	for _, h := range p.Hot {
+		if TreatmentOf(h) != Held {
+			in[h.Page] = true
+		}
+	}
+	for page := start; page < end; page++ {
+		others = append(others, page)
+	}
+	for _, page := range others {
+		if !in[page] {
+			touched[page] = true
+		}
+	}
+	lesson := Lesson{Wakes: p.wakes, Touched: touched, Pending: func(page uint64) bool { return !in[page] && !touched[page] }}
+	p.Hot, p.wakes = lesson.Learn(&p.Memory, &p.Memory, p.draws), p.wakes+1
+	return len(touched), len(in)
+}
+
+func TestWhatEveryWakeTouchesIsKeptAndWhatEachDrawsIsNot(t *testing.T) {
+	p := newTenant()
+	for wake := range uint64(100) {
+		faults, installed := p.wake(0, 1000, 1000+wake*20, 1005+wake*20, 1010+wake*20, 1015+wake*20)
+		if wake > 0 {
+			require.Less(t, faults, 60)
+			require.Less(t, installed, 1050)
+		}
+	}
+}
+
+func TestAnOldSetGivesWayToANewOne(t *testing.T) {
+	p := newTenant()
+	for range 30 {
+		p.wake(0, 1000)
+	}
+	p.wake(2000, 3000)
+	p.wake(2000, 3000)
+	faults, _ := p.wake(2000, 3000)
+	require.Less(t, faults, 60)
+	for range 60 {
+		p.wake(2000, 3000)
+	}
+	_, installed := p.wake(2000, 3000)
+	require.Less(t, installed, 1100)
+}
+
+func TestAFewTrialsShowAWholeGuessToBeRightOrWrong(t *testing.T) {
+	for used, stays := range map[uint64]bool{4096: true, 40: false} {
+		p, prior := newTenant(), Prior{}
+		prior.Add(&p.Memory, 0, 4096, Nearby)
+		p.Hot = prior.WorkingSet(&p.Memory)
+		faults, _ := p.wake(0, used)
+		require.Zero(t, faults, "a first wake holds nothing back")
+		for range 3 {
+			p.wake(0, used)
+		}
+		faults, installed := p.wake(0, used)
+		require.Less(t, faults, 100)
+		require.Equal(t, stays, installed > 400)
+	}
+}
+
+func TestTheRecordsOfEarlierVersionsKeepTheirTreatmentAndTheirPlace(t *testing.T) {
+	p := newTenant()
+	for page, usage := range [][7]byte{{3, 50, 0, 9}, {2, 10, 0, 0}, {1, 0, 1, 0}, {0, 0, 0, 0}} {
+		p.Hot = append(p.Hot, image.HotPage{Page: uint64(page), ID: image.BlockID(page + 1), Later: usage[1] == 0, Usage: usage})
+		require.Equal(t, []Treatment{Unprotected, Protected, Held, Held}[page], TreatmentOf(p.Hot[page]))
+	}
+	p.wake(0, 2)
+	require.False(t, p.Hot[0].Later || p.Hot[1].Later)
+	require.Less(t, recordOf(p.Hot[2]).chance, worthWaiting)
+}
+
+func TestTheLeastLikelyPagesGoWhenASetIsTooLarge(t *testing.T) {
+	memories := make([]image.Memory, 3)
+	for i, evidence := range []Evidence{Nearby, Nearby, Requested} {
+		prior := Prior{}
+		memories[i].Add(0, 1, mostPages*2/5)
+		prior.Add(&memories[i], 0, mostPages, evidence)
+		memories[i].Hot = prior.WorkingSet(&memories[i])
+	}
+	Limit(memories)
+	require.Len(t, memories[0].Hot, mostPages*2/5)
+	require.Len(t, memories[1].Hot, mostPages-mostPages*2/5*2)
+	require.Len(t, memories[2].Hot, mostPages*2/5)
+}
