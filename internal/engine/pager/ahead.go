@@ -72,30 +72,34 @@ func (p *Pager) room() (pages int) {
 	return 4 * pages
 }
 
-// readAhead does what the policy advises for a fault that the working set did not foresee. It reads up to a window
-// around the fault, which takes hardly longer than the page. Once the fault is answered, afterwards starts the rest.
-func (s *space) readAhead(at place) (read bool, afterwards func()) {
+// readAhead does what the policy advises for a fault. It reads up to a window around
+// the fault, which takes hardly longer than the page. Once the fault is answered, afterwards starts the rest.
+func (s *space) readAhead(at place, held bool) (read bool, afterwards func()) {
 	p, st := s.pager, at.store
-	if policy.IsBehind(st.Memory, at.page) && p.watch.missedBehind.Add(1) == policy.MissesForBehind {
+	if !held && policy.IsBehind(st.Memory, at.page) && p.watch.missedBehind.Add(1) == policy.MissesForBehind {
 		close(p.watch.wantsBehind)
 	}
 	var room [2]run
 	near := p.appendRuns(room[:0], st.From(at.page)[0].Clip(at.page-min(at.page, image.WindowPages), at.page+image.WindowPages))
 	i := slices.IndexFunc(near, func(r run) bool { return r.contains(at.page) })
-	if i < 0 { // the fault's own read will report it
+	if i < 0 { // only the hot file has it
 		return false, func() {}
 	}
-	own, disk := near[i], p.opts.Pace.Prices()
-	position := own.position + int(at.page-own.Start)
-	prices := policy.Prices{Read: disk.Fault.Seconds() * 1e6, Page: disk.MB.Seconds() * 1e6 * pageSize / (1 << 20), Room: p.room()}
+	own := near[i]
+	position, from, prices := own.position+int(at.page-own.Start), policy.FromDisk, policy.PricesAt(p.opts.Pace.Prices(), p.room())
+	if held {
+		from = policy.FromTrial
+	} else if p.image.IsShelved(position) {
+		from = policy.FromShelf
+	}
 	st.forecast.mu.Lock()
-	advice := st.forecast.Fault(time.Since(p.watch.epoch), position, st.Pages(), prices)
+	advice := st.forecast.Fault(time.Since(p.watch.epoch), position, st.Pages(), from, prices)
 	st.forecast.mu.Unlock()
 	if advice == (policy.Advice{}) || p.opts.Pace.Shortfall() > 0 {
 		return false, func() {}
 	}
 	var window policy.Range
-	if size := max(advice.Read.Size(), advice.Install.Size()); size > 0 && !p.image.IsShelved(position) {
+	if size := max(advice.Read.Size(), advice.Install.Size()); size > 0 && from == policy.FromDisk {
 		window = policy.Around(position, min(size, image.WindowPages))
 		p.image.Shelve(p.ctx, pace.Fault, window.Start, window.End)
 	}

@@ -31,12 +31,14 @@ func (s *space) fault(address uint64, scratch []byte) error {
 	var content []byte
 	if e, ok := at.wanted(address); !ok {
 		p.zeroFaults.Add(1)
-	} else if content = at.store.usage.appendHeld(scratch[:0], at.page); len(content) > 0 {
-		p.heldFaults.Add(1)
 	} else {
-		read, afterwards := s.readAhead(at)
+		content = at.store.usage.appendHeld(scratch[:0], at.page)
+		read, afterwards := s.readAhead(at, len(content) > 0)
 		defer afterwards()
-		if content = appendShelved(scratch[:0], e, p.image.Shelved); len(content) == 0 {
+		if len(content) == 0 {
+			content = appendShelved(scratch[:0], e, p.image.Shelved)
+		}
+		if len(content) == 0 {
 			pages, err := p.image.Read(p.ctx, pace.Fault, appendBlocks(nil, e))
 			if err != nil {
 				return err

@@ -4,13 +4,16 @@ import (
 	"time"
 
 	"tidewell/internal/engine/image"
+	"tidewell/internal/pace"
 )
 
 const (
 	// handOverMicros is what it costs to stop a process and hand it a page that has been read.
 	handOverMicros = 76
 	// installMicros is what one more page in a process costs, with its part of the next save and of the exit.
-	installMicros = 7
+	installMicros = 10
+	// latencyMicros is how long a read takes beyond the disk's own time for it, when nothing is in its way.
+	latencyMicros = 150
 
 	// BurstPause without a fault ends a burst, and what its faults have shown.
 	BurstPause = 100 * time.Millisecond
@@ -30,11 +33,23 @@ func ObjectPages(address uint64) int {
 	return 1 + int((address%image.PageSize+objectBytes)/image.PageSize)
 }
 
-// Prices are what the disk costs at present, in microseconds, and what memory allows.
+// Prices are what paging costs at present, in microseconds, and what memory allows.
 type Prices struct {
-	Read float64 // to wait for it once
-	Page float64 // to read one more page
-	Room int     // how many pages the process may be given at once
+	read    float64 // to wait for the disk once
+	page    float64 // to read one more page
+	install float64 // to give the process one more page
+	room    int     // how many pages it may be given at once
+}
+
+// PricesAt returns the prices on a node, for a process that may be given so many pages at once.
+// A fault's time in queues is left out: reading more would only make them longer.
+func PricesAt(node pace.Prices, room int) Prices {
+	micros := func(d time.Duration) float64 { return d.Seconds() * 1e6 }
+	// Short processors raise the price of all that they do for a guess, such as clearing memory for it.
+	return Prices{
+		read: min(micros(node.Fault), latencyMicros+micros(node.Request)), room: room,
+		page: micros(node.MB) * image.PageSize / (1 << 20) * (1 + 2*node.Pressure), install: installMicros * (1 + node.Pressure),
+	}
 }
 
 // Range is the blocks at the positions [Start, End) of an image's layers.
@@ -72,27 +87,51 @@ type Forecast struct {
 	restAdvised     bool
 }
 
-// Fault notes a fault on a block that the working set did not foresee. The process has that many pages in its image.
-func (f *Forecast) Fault(at time.Duration, position, pages int, p Prices) (a Advice) {
+// Source is where a fault finds its page.
+type Source int
+
+// The sources.
+const (
+	FromDisk Source = iota
+	FromShelf
+	FromTrial // the working set held it back
+)
+
+// Fault notes a fault on a stored page. The process has that many pages in its image.
+func (f *Forecast) Fault(at time.Duration, position, pages int, from Source, p Prices) (a Advice) {
 	if f.faults == 0 || at-f.last > BurstPause {
-		f.faults, f.reads, f.installs = 0, ledger{}, ledger{}
+		f.faults = 0
+		f.reads, f.installs = ledger{accounts: map[Range]account{}}, ledger{accounts: map[Range]account{}, hidesFaults: true}
 	}
-	f.faults, f.last, f.lost = f.faults+1, at, f.lost+handOverMicros+p.Read
-	toCome := min(max(float64(f.faults)/routineFaults, 1), horizon)
-	var coming bool
-	if a.Install, coming = f.installs.charge(position, handOverMicros, toCome, installMicros+p.Page, p.Room); !coming {
-		a.Read, _ = f.reads.charge(position, p.Read, toCome, p.Page, mostRead)
+	f.faults, f.last = f.faults+1, at
+	toCome, loss := min(max(float64(f.faults)/routineFaults, 1), horizon), float64(handOverMicros)
+	var read, installed bool
+	if from != FromTrial {
+		a.Read, read = f.reads.charge(position, p.read, toCome, p.page, mostRead)
 	}
-	if !f.restAdvised && pages <= p.Room && f.lost >= float64(pages)*installMicros {
+	if read && from == FromDisk { // reading ahead is too slow, or the shelf too small
+		loss += p.read
+	}
+	if a.Install, installed = f.installs.charge(position, loss, toCome, p.install+p.page, p.room); installed {
+		a.Read = Range{}
+	}
+	if f.lost += handOverMicros; from == FromDisk {
+		f.lost += p.read
+	}
+	if !f.restAdvised && pages <= p.room && f.lost >= float64(pages)*installMicros/2 {
 		a.Rest, f.restAdvised = true, true
 	}
 	return a
 }
 
 // ledger has an account for each range that has had a fault.
-type ledger map[Range]account
+type ledger struct {
+	accounts map[Range]account
+	// hidesFaults is set if a range has none once it is brought. What it has cost must then stand for them.
+	hidesFaults bool
+}
 
-// account is what the faults in a range have lost, if each of its quarters had been brought as soon as that paid.
+// account is what the faults in a range have cost, or would have if each quarter had been brought as soon as that paid.
 type account struct {
 	lost    float64
 	worst   float64 // of one quarter, which says nothing about the other three
@@ -105,15 +144,16 @@ func (l ledger) charge(position int, loss, toCome, pagePrice float64, most int) 
 	before, after := 0.0, loss // of the quarter
 	for size := 4; size <= most; size *= 4 {
 		r, price := Around(position, size), float64(size)*pagePrice
-		old := l[r]
+		old := l.accounts[r]
 		now := account{old.lost + after - before, max(old.worst, after), old.brought}
 		if old.brought {
 			bring, brought = Range{}, true
 		} else if toCome*(now.lost-now.worst) >= price {
-			bring, brought = r, false
-			now.lost, now.brought = max(now.lost, price+loss), true // its faults may no longer show
+			bring, brought, now.lost, now.brought = r, false, now.lost+price, true
 		}
-		l[r], before, after = now, min(old.lost, price+loss), min(now.lost, price+loss)
+		if l.accounts[r], before, after = now, old.lost, now.lost; !l.hidesFaults {
+			before, after = min(before, price+loss), min(after, price+loss)
+		}
 	}
 	return bring, brought
 }

@@ -121,8 +121,9 @@ func (l Lesson) tally(old *image.Memory) map[int]trials {
 	return byOdds
 }
 
+// adjust at most doubles the odds: a collection uses every page, and says little about the next wake.
 func (t trials) adjust(chance float64) float64 {
-	return min(chance*(t.used+priorUses)/(t.expected+priorUses), (1+chance)/2)
+	return min(chance*(t.used+priorUses)/(t.expected+priorUses), 2*chance/(1+chance))
 }
 
 // Limit drops the least likely pages of a tree's working sets, if they are too many. Among equals the last memories lose theirs.

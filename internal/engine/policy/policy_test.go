@@ -8,13 +8,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/engine/image"
+	"tidewell/internal/pace"
 )
 
 const heapPages = 1 << 18 // 1 GB
 
 var (
-	fastDisk = Prices{Read: 140, Page: 1.1, Room: heapPages}
-	slowDisk = Prices{Read: 430, Page: 16, Room: heapPages}
+	fastDisk = PricesAt(pace.Prices{Fault: 150 * time.Microsecond, Request: 25 * time.Microsecond, MB: 300 * time.Microsecond}, heapPages)
+	slowDisk = PricesAt(pace.Prices{Fault: 20 * time.Millisecond, Request: 333 * time.Microsecond, MB: 4 * time.Millisecond}, heapPages)
 )
 
 // outcome counts what following the advice comes to, if that takes no time.
@@ -34,10 +35,11 @@ func follow(prices Prices, gap time.Duration, touches []int) (o outcome) {
 		if installed[position] {
 			continue
 		}
+		from := FromShelf
 		if o.faults++; !read[position] {
-			o.reads++
+			from, o.reads = FromDisk, o.reads+1
 		}
-		advice := f.Fault(time.Duration(o.faults)*gap, position, heapPages, prices)
+		advice := f.Fault(time.Duration(o.faults)*gap, position, heapPages, from, prices)
 		for _, r := range []Range{Around(position, 1), advice.Install, advice.Read} {
 			bring(r, read, &o.pagesRead)
 		}
@@ -62,7 +64,7 @@ func TestManyFaultsInAPartReadThatPartAndInstallLittleOfIt(t *testing.T) {
 	require.LessOrEqual(t, o.pagesRead, part)
 	require.Less(t, o.installed, part/4)
 
-	require.Less(t, follow(slowDisk, time.Millisecond, scattered(touched, part)).pagesRead, o.pagesRead*2/3, "bytes are dear")
+	require.Less(t, follow(slowDisk, time.Millisecond, scattered(touched/4, part)).pagesRead, follow(fastDisk, time.Millisecond, scattered(touched/4, part)).pagesRead/4, "bytes are dear")
 	require.Equal(t, touched, follow(fastDisk, 2*BurstPause, scattered(touched, part)).pagesRead, "nobody waits long")
 }
 
@@ -75,7 +77,6 @@ func TestGoingThroughTheHeapEndsInStreamingIt(t *testing.T) {
 	for name, touches := range map[string][]int{"in order": inOrder, "by chunk": byChunk, "at random": scattered(heapPages, heapPages)} {
 		for _, prices := range []Prices{fastDisk, slowDisk} {
 			o := follow(prices, time.Millisecond, touches)
-			t.Log(name, o)
 			require.Less(t, o.faults, heapPages/10, name)
 		}
 	}
@@ -84,7 +85,7 @@ func TestGoingThroughTheHeapEndsInStreamingIt(t *testing.T) {
 func TestNoMoreIsInstalledAtOnceThanThereIsRoomFor(t *testing.T) {
 	var f Forecast
 	for position := range heapPages / 8 {
-		advice := f.Fault(0, position, heapPages, Prices{Read: 140, Page: 1, Room: 64})
+		advice := f.Fault(0, position, heapPages, FromDisk, PricesAt((*pace.Scheduler)(nil).Prices(), 64))
 		require.LessOrEqual(t, advice.Install.Size(), 64)
 		require.False(t, advice.Rest)
 	}

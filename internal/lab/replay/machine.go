@@ -1,6 +1,12 @@
 package replay
 
-import "tidewell/internal/engine/policy"
+import (
+	"time"
+
+	"tidewell/internal/engine/image"
+	"tidewell/internal/engine/policy"
+	"tidewell/internal/pace"
+)
 
 // Machine is what things take on a node, in microseconds.
 type Machine struct {
@@ -25,5 +31,7 @@ const (
 )
 
 func (m Machine) prices() policy.Prices {
-	return policy.Prices{Read: m.Latency + m.Request, Page: m.Page, Room: 1 << 20}
+	duration := func(micros float64) time.Duration { return time.Duration(micros * float64(time.Microsecond)) }
+	node := pace.Prices{Fault: duration(m.Latency + m.Request), Request: duration(m.Request), MB: duration(m.Page * (1 << 20) / image.PageSize)}
+	return policy.PricesAt(node, 1<<20)
 }

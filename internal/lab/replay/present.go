@@ -62,11 +62,13 @@ func (p *present) note(w *wake, memory int, page uint64, count int) {
 
 func (p *present) fault(f fault) {
 	note := func(page uint64, count int) { p.note(f.wake, f.Memory, page, count) }
+	from, pages := policy.FromDisk, policy.ObjectPages(uint64(f.Offset))
 	if f.isHeld(f.ordinal) {
-		note(f.Page, f.serve(1, policy.Range{}))
-		return
+		from, pages = policy.FromTrial, 1
+	} else if f.isShelved(f.ordinal) {
+		from = policy.FromShelf
 	}
-	if policy.IsBehind(&p.memories[f.Memory], f.Page) {
+	if from != policy.FromTrial && policy.IsBehind(&p.memories[f.Memory], f.Page) {
 		if p.missedBehind++; p.missedBehind == policy.MissesForBehind {
 			f.load(f.now, p.behind)
 		}
@@ -75,12 +77,12 @@ func (p *present) fault(f fault) {
 	if p.forecasts[key] == nil {
 		p.forecasts[key] = new(policy.Forecast)
 	}
-	advice := p.forecasts[key].Fault(time.Duration(f.now*1000), f.position, f.m.Pages(), f.prices())
+	advice := p.forecasts[key].Fault(time.Duration(f.now*1000), f.position, f.m.Pages(), from, f.prices())
 	var window policy.Range
-	if size := max(advice.Read.Size(), advice.Install.Size()); size > 0 && !f.isShelved(f.ordinal) {
+	if size := max(advice.Read.Size(), advice.Install.Size()); size > 0 && from == policy.FromDisk {
 		window = policy.Around(f.position, min(size, image.WindowPages))
 	}
-	note(f.Page, f.serve(policy.ObjectPages(uint64(f.Offset)), window))
+	note(f.Page, f.serve(pages, window))
 	f.follow(note)
 	f.queue(f.m, f.onwards(advice.Install), f.m.of(f.Process))
 	if advice.Read.Size() > max(advice.Install.Size(), window.Size()) {
