@@ -76,6 +76,8 @@ func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Se
 type Prices struct {
 	// Fault is how long a small read lasts for the one who waits, with its queue for the disk.
 	Fault time.Duration
+	// Request is the disk's own time for one more read.
+	Request time.Duration
 	// MB is the time for one more MB in a read: the disk's, and the processors' as far as they are short.
 	MB time.Duration
 	// Pressure is the share of the time, from 0 to 1, in which threads wait for a processor.
@@ -91,5 +93,5 @@ func (s *Scheduler) Prices() Prices {
 		s.disk.mu.Unlock()
 		pressure = s.disk.processors.pressure()
 	}
-	return Prices{seconds(known.faultSeconds), known.timeFor(1<<20) + seconds(pressure*readCPUPerMB.Seconds()), pressure}
+	return Prices{seconds(known.faultSeconds), known.timeFor(requestOverheadBytes), known.timeFor(1<<20) + seconds(pressure*readCPUPerMB.Seconds()), pressure}
 }

@@ -171,11 +171,10 @@ func TestTheFirstWakeInstallsWhatIdleWorkTouchedAndLaterOnesDropIt(t *testing.T)
 	frozen.Thaw()
 	part.Cycle()
 	require.Less(t, faultsOf(t, part, 1, answer), routePages*3/2, "the private heap's pages are in")
-	first := part.Pager.Stats().WorkingSetBytes
 	for range 12 {
 		part.Cycle()
 	}
-	require.Less(t, part.Pager.Stats().WorkingSetBytes, first/2)
+	require.Greater(t, faultsOf(t, part, 1, answer), routePages*3/4, "they have had their trials")
 }
 
 func TestAWorkerKeepsThePagesThatItsFellowUsed(t *testing.T) {

@@ -45,10 +45,11 @@ type Prices struct {
 // A fault's time in queues is left out: reading more would only make them longer.
 func PricesAt(node pace.Prices, room int) Prices {
 	micros := func(d time.Duration) float64 { return d.Seconds() * 1e6 }
-	// Short processors raise the price of all that they do for a guess, such as clearing memory for it.
+	// What short processors do for a wrong guess, another wake waits for.
+	scarcity := 1 + 2*node.Pressure
 	return Prices{
 		read: min(micros(node.Fault), latencyMicros+micros(node.Request)), room: room,
-		page: micros(node.MB) * image.PageSize / (1 << 20) * (1 + 2*node.Pressure), install: installMicros * (1 + node.Pressure),
+		page: micros(node.MB) * image.PageSize / (1 << 20) * scarcity, install: installMicros * scarcity,
 	}
 }
 
