@@ -44,7 +44,7 @@ It unpacks in 0.53 µs against the stride codec's 0.44, and packs in 2.1 against
 ## Text
 
 Words leave a page of text as it is. S2 saves about 1,800 bytes of it, for 3 µs more at each wake and 8 more once. That is 7 µs of a 250 MB/s disk and under 1 µs of a fast one.
-So the choice is made for each page, when it is packed: S2 is tried on what the words leave if the node's disk is slower than 400 MB/s, by `pace`'s estimate.
+So the choice is made for each page, when it is packed: S2 is tried on what the words leave if the node's disk is slower than 350 MB/s, by `pace`'s estimate.
 A page keeps its form on the standby, and until it changes.
 
 ## Safety

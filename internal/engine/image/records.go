@@ -11,7 +11,7 @@ import (
 )
 
 // thriftyFrom is the disk's time for an MB from which the bytes that S2 saves are worth its processor time.
-const thriftyFrom = 2500 * time.Microsecond
+const thriftyFrom = 3 * time.Millisecond
 
 // packer turns pages into records and back. A record is a block whose page is packed.
 type packer struct {

@@ -60,7 +60,7 @@ type Codec struct {
 	tokens  [pageWords + 1]byte
 	bytes   [PageSize + 2*wordBytes]byte
 	// Where a word with that hash was last seen, modulo 256: the whole of it, and its upper bytes.
-	same, near [1024]byte
+	same, near [1024]byte //nolint:unused // the assembly does
 }
 
 // Pack appends the packed page to b.
