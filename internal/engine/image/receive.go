@@ -1,0 +1,160 @@
+package image
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+)
+
+// Receive copies the image into dir, asking only for the blocks that dir's newest image lacks.
+// senderPacks is false for a sender from before packed blocks. Prune and Compact the folder afterwards, as after a save.
+func Receive(ctx context.Context, peer io.ReadWriter, senderPacks bool, dir string, ref Ref, opts Options) error {
+	if err := receive(ctx, peer, senderPacks, dir, ref, opts); err != nil {
+		return fmt.Errorf("receive image: %w", err)
+	}
+	return nil
+}
+
+func receive(ctx context.Context, peer io.ReadWriter, senderPacks bool, dir string, ref Ref, opts Options) error {
+	if !isName(ref.Name) {
+		return fmt.Errorf("%q is not the name of an image", ref.Name)
+	}
+	if version, err := readMessage(peer); err != nil {
+		return err
+	} else if string(version) != magic {
+		return errors.New("the peer uses another image format")
+	}
+	encoded, err := readMessage(peer)
+	if err != nil {
+		return err
+	}
+	content, err := decodeContent(encoded, ref)
+	if err != nil {
+		return err
+	}
+	reply := bufio.NewWriter(peer)
+	if Has(dir, ref) {
+		return writeMessages(reply, nil, nil)
+	}
+	_ = os.Remove(filepath.Join(dir, ref.Name+manifestSuffix)) // what a crash or damage left
+
+	base := openNewest(dir, opts)
+	if base != nil {
+		defer base.Close()
+	}
+	w, err := NewWriter(ctx, dir, base, opts)
+	if err != nil {
+		return err
+	}
+	defer w.Close()
+	blocks := listBlocks(&content)
+	packed, bare := base.lacks(blocks.live, slices.Concat(blocks.pieces...))
+	if senderPacks {
+		err = writeMessages(reply, []byte(packedTag), tableBytes(packed), tableBytes(bare))
+	} else {
+		bare = merge(slices.Concat(bare, spansOf(packed)))
+		err = writeMessages(reply, tableBytes(bare))
+	}
+	if err != nil {
+		return err
+	}
+	if err := w.receiveBlocks(peer, senderPacks, packed, bare); err != nil {
+		return err
+	}
+	if err := w.commit(ref, blocks, encoded); err != nil {
+		if base != nil && errors.Is(err, ErrUnusable) {
+			// A damaged base would fail every later transfer too.
+			_ = os.Remove(base.folder.path(base.ref.Name + manifestSuffix))
+		}
+		return err
+	}
+	return writeMessages(reply, nil)
+}
+
+// lacks returns what a receiver that has img, which may be nil, needs for its hot files and for its layers.
+func (img *Image) lacks(live []span, hot []BlockID) (packed []BlockID, bare []span) {
+	var held []run
+	if img != nil {
+		held, bare = img.placement.split(live)
+	}
+	if len(held) == 0 { // as a first save does, it puts every block beside its neighbours
+		return hot, live
+	}
+	for _, id := range hot {
+		if !img.hot.has(id) {
+			packed = append(packed, id)
+		}
+	}
+	return packed, without(bare, spansOf(slices.Concat(hot, img.hot.placed())))
+}
+
+func (w *Writer) receiveBlocks(peer io.Reader, senderPacks bool, packed []BlockID, bare []span) error {
+	r := bufio.NewReaderSize(peer, streamBytes) // nothing follows the blocks
+	toPack := map[BlockID]bool{}
+	block := make([]byte, blockBytes)
+	for _, id := range packed {
+		if !senderPacks {
+			toPack[id] = true
+			continue
+		}
+		size, err := readSize(r, blockBytes)
+		if err == nil {
+			_, err = io.ReadFull(r, block[:size])
+		}
+		if err != nil {
+			return err
+		}
+		if !w.fresh.add(id, block[:size]) {
+			return fmt.Errorf("block %x arrived damaged", id)
+		}
+	}
+	for _, s := range bare {
+		for id := s.Start; id < s.End; id++ {
+			if _, err := io.ReadFull(r, block); err != nil {
+				return err
+			}
+			if !intact(id, block) {
+				return fmt.Errorf("block %x arrived damaged", id)
+			}
+			if toPack[id] {
+				w.fresh.pack(id, block[:PageSize])
+			}
+			if w.base != nil {
+				if _, inLayer := w.base.placement.locate(id); inLayer {
+					continue
+				}
+			}
+			if err := w.out.addBlock(id, block[:PageSize]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// openNewest returns dir's last written image, or nil. Any image is a safe
+// base, as a block is checked against its ID when it is read.
+func openNewest(dir string, opts Options) *Image {
+	entries, _ := os.ReadDir(dir)
+	var newest string
+	var newestTime time.Time
+	for _, e := range entries {
+		name, ok := strings.CutSuffix(e.Name(), manifestSuffix)
+		if info, err := e.Info(); ok && err == nil && info.ModTime().After(newestTime) {
+			newest, newestTime = name, info.ModTime()
+		}
+	}
+	m, err := readManifest(filepath.Join(dir, newest+manifestSuffix))
+	if err != nil {
+		return nil
+	}
+	img, _ := Open(dir, Ref{Name: newest, Digest: digest(m.content)}, opts)
+	return img
+}
