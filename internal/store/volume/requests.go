@@ -51,7 +51,7 @@ func (f *fileSystem) change(number uint64, fn func(*node) error) fuse.Status {
 		f.progress.Wait()
 	}
 	defer f.endChange()
-	defer f.steerWrites()
+	defer func() { f.steerWrites() }() // the kernel is told in the background
 	for {
 		if status := f.run(number, fn); status != fuse.Status(unix.ENOSPC) || !f.roomIsComing() {
 			return status
