@@ -58,7 +58,6 @@ func (s *session) mountVolume(ctx context.Context, part app.Part, uid int, quota
 			Dir: fmt.Sprintf("%s.%d.%s", s.id, s.tenure.Epoch(), part), UID: uid, QuotaBytes: lazy.quota(),
 			DeviceName: s.deviceName(part, store),
 			DiskFree:   func() int64 { return s.manager.diskFree(s.id) },
-			Busy:       s.manager.Pace.Prices().Pressure > 0.5,
 			OnLoss:     func(err error) { s.end(fmt.Errorf("%s volume: %w", part, err)) },
 		}
 		if part == app.DB {

@@ -44,8 +44,6 @@ type MountOptions struct {
 	// Overdraft makes this a database's volume; see cache.go. It says by how much the
 	// volume may pass its limits for the sake of a file with this name and size.
 	Overdraft func(name string, sizeBytes uint64) int64
-	// Busy says that the processors are short. Reading ahead then only takes them from the programs.
-	Busy bool
 	// OnLoss is told when the mount fails for a reason other than its Log or Abort. It may be nil.
 	OnLoss func(error)
 }
@@ -117,7 +115,7 @@ func mount(store *Store, log Log, opts MountOptions) (*Mounted, error) {
 	fs.learner, fetches = newLearner(fs.hints)
 	fs.startCache()
 	go fs.server.Serve()
-	if len(fetches) > 0 && !opts.Busy {
+	if len(fetches) > 0 {
 		go func() { _ = askHelper(helperRequest{Dir: dir, Fetch: fetches}) }() // it only saves time
 	}
 	return &Mounted{dir: dir, fs: fs, named: opts.DeviceName != ""}, nil
