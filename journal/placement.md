@@ -38,3 +38,17 @@ Copysets make a small accident rarer and, by as much, larger; the ring already h
 agreement on the sets. Five replicas would cost every commit and two thirds more disk. So placement stays. What helps is `--zone`, a short time at two copies, and [recovery](recovery.md).
 
 Repair used to take groups in random order. It now ranks them by spare votes, shared failure domains and length of log. In a fleet where 96% of the apps never started, the last matters most.
+
+## Machines that differ
+
+On 827 machines with two kernels, wakes in a fault-free storm were cold: a busy home had offered them to a standby that could not run their images. Nothing knew that before the restore failed, with the images spent.
+
+| Option | Verdict |
+|---|---|
+| The standby reads the image's header when it is asked | A disk read on the wake path, and the copy has been wasted by then |
+| Compare the two nodes' platforms | Wrong once either has been upgraded. The images then belong to neither, or only to the standby |
+| Nodes gossip their platform, and the seal names the images' | Chosen. "Has the images" now means "and can run them", so offers, takeovers, moves and a home that came back changed all follow from one test |
+| Choose all three replicas of one platform | A fleet in mid-upgrade would fill its rarer machines. One partner is enough for a standby |
+| Rank the platform above the zone | A zone's loss would then cost a quorum, to save a cache |
+
+A rare platform may have no second machine among a node's eight neighbours, so the search for other zones, 32 nodes each way, also looks for it.

@@ -37,7 +37,9 @@ const (
 	crowd, standstill = 16, time.Second
 	// slowCommit is a lag that no quick disk keeps up, although one is often the last of three.
 	slowCommit = 15 * time.Millisecond
-	anyDelay   = time.Duration(math.MaxInt64)
+	// A node that waits this long for a processor lags whatever its disk does, by up to so many such waits.
+	starvation, waitsPerStep = 50 * time.Millisecond, 10
+	anyDelay                 = time.Duration(math.MaxInt64)
 )
 
 // snapshot is all that the decision rests on.
@@ -49,6 +51,7 @@ type snapshot struct {
 	// The rest is known only of a stack that serves.
 	lag       time.Duration // of each commit here, behind the other replicas
 	stalled   time.Duration // the age of the read that it waits for
+	starved   time.Duration // the longest that this node has lately waited for a processor
 	waiting   int           // requests
 	refused   bool          // more would wait, were they not turned away
 	knownSlow bool          // another stack has just left this disk, so a crowd need not prove it again
@@ -57,6 +60,7 @@ type snapshot struct {
 // slowerThan returns the delay that another replica must beat for this node to count as outpaced, or 0 if none can.
 func (s snapshot) slowerThan() time.Duration {
 	switch t, delay := terms[s.phase], max(s.delay, s.stalled); {
+	case s.starved >= starvation && max(s.lag, delay) < waitsPerStep*s.starved: // a boot would only add to the load
 	case s.lag >= slowCommit: // the log has made the comparison
 		return anyDelay
 	case delay >= t.slowness:

@@ -28,6 +28,8 @@ func TestAStackMovesOnlyWhenStayingCostsMore(t *testing.T) {
 		"a crowd leaves a log that lags":          {snapshot{phase: serving, lag: 45 * ms, waited: 4000 * ms, waiting: 16}, anyDelay},
 		"one request leaves a disk that hangs":    {snapshot{phase: serving, stalled: 4000 * ms, waited: 4000 * ms, waiting: 1}, 1000 * ms},
 		"refusals count as a crowd":               {snapshot{phase: serving, delay: 400 * ms, waited: 4000 * ms, waiting: 2, refused: true}, 100 * ms},
+		"a starved node's lag is not its disk's":  {snapshot{phase: serving, lag: 1000 * ms, starved: 200 * ms, waited: time.Hour, waiting: 16}, 0},
+		"unless the disk hangs":                   {snapshot{phase: serving, lag: 4000 * ms, starved: 200 * ms, waited: 4000 * ms, waiting: 1}, anyDelay},
 		"the next crowd needs less proof":         {snapshot{phase: serving, delay: 400 * ms, waited: 1000 * ms, waiting: 16, knownSlow: true}, 100 * ms},
 	} {
 		require.Equal(t, c.toBeat, decide(c.snapshot), name)

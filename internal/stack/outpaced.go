@@ -57,7 +57,7 @@ func (s *session) watchDisk(log *group.Handle) {
 	for waited, paged := time.Duration(0), s.faultTime(); history.sample(s.ctx, log.Progress); {
 		demand, pagedBefore := m.Pace.Demand(id), paged
 		now := snapshot{
-			phase: serving, lag: history.lag, stalled: max(demand.Stalled, s.tenure.Machine().LongestRead()),
+			phase: serving, lag: history.lag, starved: history.starved, stalled: max(demand.Stalled, s.tenure.Machine().LongestRead()),
 			waiting: demand.Waiting, refused: demand.Refused, knownSlow: m.wasOutpacedLately(),
 		}
 		if paged = s.faultTime(); paged-pagedBefore >= sampleGap/4 {
@@ -101,13 +101,15 @@ type progress struct {
 	lag          time.Duration
 	stepAge      time.Duration // of the step that is under way
 	commitsStill int           // samples since committed moved
+	starved      time.Duration // how late this goroutine has lately been to wake
 }
 
 // sample takes sampleGap, and reports false if ctx has ended.
 func (p *progress) sample(ctx context.Context, read func() (stored, committed uint64)) bool {
 	end := time.Now().Add(sampleGap)
 	var polls, level, steps int
-	for p.commitsStill++; level <= int(sampleGap/lagPoll)/5 && time.Now().Before(end); wait.For(ctx, lagPoll) {
+	p.starved -= p.starved / 4
+	for p.commitsStill++; level <= int(sampleGap/lagPoll)/5 && time.Now().Before(end); p.pause(ctx, lagPoll) {
 		stored, committed := read()
 		if polls++; stored >= committed {
 			level++
@@ -132,7 +134,14 @@ func (p *progress) sample(ctx context.Context, read func() (stored, committed ui
 		p.stepAge += sampleGap
 		p.lag = max(p.lag, p.stepAge)
 	}
-	return wait.For(ctx, time.Until(end)) && ctx.Err() == nil
+	p.pause(ctx, max(time.Until(end), 0))
+	return ctx.Err() == nil
+}
+
+func (p *progress) pause(ctx context.Context, d time.Duration) {
+	due := time.Now().Add(d)
+	wait.For(ctx, d)
+	p.starved = max(p.starved, time.Since(due))
 }
 
 func (p *progress) othersCommit() bool { return p.commitsStill <= 2 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewell/internal/cluster/peer"
+	"tidewell/internal/wait"
 )
 
 const (
@@ -14,6 +15,9 @@ const (
 	silentPing = 2 * time.Second
 	// silenceMemory is how long a silent node is still pinged after anyone last asked about it.
 	silenceMemory = 30 * time.Second
+	// A silence is counted every silenceTick. Of a longer gap than silenceStall the rest
+	// does not count: this node was not running, and the answer may lie unread.
+	silenceTick, silenceStall = 50 * time.Millisecond, 100 * time.Millisecond
 )
 
 // Silences knows since when each node has left pings unanswered, so that only the first
@@ -26,10 +30,25 @@ type Silences struct {
 }
 
 type silence struct {
-	since   time.Time
-	askedAt time.Time // guarded by Silences.mu
-	over    chan struct{}
-	err     error // set before over is closed
+	over chan struct{}
+	err  error // set before over is closed
+
+	// Guarded by Silences.mu:
+	length             time.Duration
+	countedAt, askedAt time.Time
+}
+
+// count needs Silences.mu.
+func (s *silence) count() time.Duration {
+	now := time.Now()
+	s.length, s.countedAt = s.length+min(now.Sub(s.countedAt), silenceStall), now
+	return s.length
+}
+
+func (s *Silences) count(current *silence) time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return current.count()
 }
 
 // NewSilences returns a Silences that has no goroutine while all nodes answer.
@@ -46,7 +65,7 @@ func (s *Silences) Exceeds(node peer.ID, patience time.Duration) bool {
 		return false
 	}
 	current.askedAt = time.Now()
-	return time.Since(current.since) >= patience
+	return current.count() >= patience
 }
 
 // Answers reports whether the node answers a ping before it has been silent for the given
@@ -55,25 +74,33 @@ func (s *Silences) Answers(ctx context.Context, node peer.ID, patience time.Dura
 	s.mu.Lock()
 	current := s.open[node]
 	if current == nil {
-		current = &silence{since: time.Now(), over: make(chan struct{})}
+		current = &silence{countedAt: time.Now(), over: make(chan struct{})}
 		s.open[node] = current
 		go s.probe(node, current)
 	}
 	current.askedAt = time.Now()
 	s.mu.Unlock()
 
-	ctx, cancel := context.WithDeadline(ctx, current.since.Add(patience))
-	defer cancel()
-	select {
-	case <-current.over:
-		return current.err == nil
-	case <-ctx.Done():
-		return false
+	for left := patience - s.count(current); left > 0 && ctx.Err() == nil; left = patience - s.count(current) {
+		select {
+		case <-current.over:
+			return current.err == nil
+		case <-time.After(left):
+		case <-ctx.Done():
+		}
 	}
+	return false
 }
 
 func (s *Silences) probe(node peer.ID, current *silence) {
 	defer close(current.over)
+	counting, stop := context.WithCancel(context.Background())
+	defer stop()
+	go func() {
+		for wait.For(counting, silenceTick) {
+			s.count(current)
+		}
+	}()
 	for again := true; again; {
 		began := time.Now()
 		ctx, cancel := context.WithTimeout(context.Background(), silentPing)

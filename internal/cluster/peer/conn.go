@@ -34,7 +34,7 @@ type conn struct {
 	created  time.Time
 	ctx      context.Context // ends with the connection; its cause says why
 	cancel   context.CancelCauseFunc
-	heard    atomic.Bool   // bytes came since the last tick
+	reads    atomic.Uint64 // that brought bytes
 	drained  chan struct{} // wakes the pump
 	replaced chan struct{} // closed when the peer has made another connection, which takes the new traffic
 	arriving assembly      // used by the reader alone
@@ -53,6 +53,7 @@ type conn struct {
 	ticking     bool // the timer counts silence; otherwise it waits for the idle timeout
 	unanswered  bool // a message was sent and nothing heard since
 	silentTicks int
+	readsAtTick uint64
 	saidBye     bool
 	heardBye    bool
 }
@@ -122,7 +123,7 @@ func (c *conn) attach(tc *tls.Conn) error {
 // Read notes every sign of life, also in the middle of a large frame.
 func (c *conn) Read(p []byte) (int, error) {
 	n, err := c.tls.Read(p)
-	c.heard.Store(true)
+	c.reads.Add(1)
 	return n, err
 }
 
@@ -217,9 +218,10 @@ func (c *conn) tick() {
 	if c.ctx.Err() != nil {
 		return
 	}
-	heard := c.heard.Swap(false)
+	reads := c.reads.Load()
+	heard := reads != c.readsAtTick
 	if heard {
-		c.silentTicks, c.unanswered = 0, false
+		c.readsAtTick, c.silentTicks, c.unanswered = reads, 0, false
 	}
 	needed := len(c.awaited) > 0 || c.watchers > 0 || len(c.bulk.messages) > 0
 	if !needed && !c.saidBye && (c.heardBye || !c.ticking) {

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"tidewell/internal/wait"
 )
 
 const (
@@ -15,8 +17,9 @@ const (
 	holdTime = 4500 * time.Millisecond
 	// refusalTime is the promised 5 s, less a little for the answer to travel.
 	refusalTime = 4900 * time.Millisecond
-	// stallsPerRefusal is how often a starved node may lose the processor between a deadline and its 503.
-	stallsPerRefusal = 4
+	// A node counts as starved by what its stalls exceed busyStall. It may lose
+	// the processor stallsPerRefusal times between a deadline and its 503.
+	busyStall, stallsPerRefusal = 100 * time.Millisecond, 16
 )
 
 type socketKey struct{}
@@ -64,14 +67,33 @@ func queueTime(r *http.Request) time.Duration {
 }
 
 // hold returns the context of a request that may wait for its app until it is as old as limit.
-// A starved node needs some of that time for the refusal, but half of what is left is always used.
 func (x *exchange) hold(limit, stall time.Duration) (context.Context, context.CancelFunc) {
 	x.queued = queueTime(x.r)
+	x.stall = min(stall, holdTime/4)
+	return context.WithDeadline(x.r.Context(), x.holdEnd(limit, stall))
+}
+
+// holdEnd leaves a starved node some of the time for the refusal, but half of what is left is always used.
+func (x *exchange) holdEnd(limit, stall time.Duration) time.Time {
 	limit -= x.queued
 	// A node that was this slow to begin will be as slow to refuse.
-	reserve := max(x.queued, stallsPerRefusal*stall-(refusalTime-holdTime))
-	x.stall = min(stall, holdTime/stallsPerRefusal)
-	return context.WithDeadline(x.r.Context(), x.began.Add(limit-min(reserve, max(limit/2, 0))))
+	reserve := max(x.queued, stallsPerRefusal*(stall-busyStall))
+	return x.began.Add(limit - min(reserve, max(limit/2, 0)))
+}
+
+// cutShort also ends a hold early if the node has begun to starve since the request came.
+func (p *Proxy) cutShort(hold context.Context, x *exchange) (_ context.Context, stop func()) {
+	if x.heldAgain {
+		return hold, func() {}
+	}
+	ctx, cancel := context.WithCancel(hold)
+	timer := time.AfterFunc(time.Until(x.holdEnd(holdTime, holdTime)), func() {
+		for time.Now().Before(x.holdEnd(holdTime, p.lateness.recent())) && wait.For(ctx, latenessSampleGap) {
+			p.lateness.sample()
+		}
+		cancel()
+	})
+	return ctx, func() { timer.Stop(); cancel() }
 }
 
 // tooLateToRefuse reports whether a 503 would break its promise. The entry alone can tell.

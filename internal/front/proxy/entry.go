@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"time"
@@ -39,6 +40,7 @@ func (p *Proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		// The node has stalled. Forwarding the request is the one way left to keep the promise.
 		again, cancel := context.WithTimeout(x.r.Context(), holdTime)
 		defer cancel()
+		x.heldAgain = true
 		err = p.deliver(again, x)
 	}
 	if err != nil {
@@ -119,8 +121,12 @@ func (p *Proxy) locate(hold context.Context, x *exchange) error {
 	if guess.Node != p.opts.Peers.Self() {
 		go p.warm(hold, guess.Node)
 	}
-	home, answer, err := p.opts.Router.Locate(hold, guess, x.ask)
-	if err != nil {
+	waiting, stop := p.cutShort(hold, x)
+	defer stop()
+	home, answer, err := p.opts.Router.Locate(waiting, guess, x.ask)
+	if errors.Is(err, context.Canceled) && x.r.Context().Err() == nil {
+		return fmt.Errorf("wait for %s: %w", x.name, context.DeadlineExceeded)
+	} else if err != nil {
 		return err
 	}
 	if answer.Health {

@@ -29,7 +29,8 @@ func (p *Proxy) serveHome(w http.ResponseWriter, r *http.Request) {
 		x.fail(notSent{err})
 		return
 	}
-	hold, cancel := x.hold(time.Duration(left)*time.Millisecond, 0) // the entry watches the 5 s
+	p.lateness.sample()
+	hold, cancel := x.hold(time.Duration(left)*time.Millisecond, p.lateness.recent()) // the entry watches the 5 s, but waits for this refusal
 	defer cancel()
 	if err := p.lobby.enter(hold, x); err != nil {
 		x.fail(notSent{err})

@@ -8,7 +8,7 @@ import (
 
 const (
 	latenessSampleGap = 50 * time.Millisecond
-	latenessMemory    = 5 * time.Second
+	latenessMemory    = 15 * time.Second
 )
 
 // lateness knows how long work that was due has lately waited for a processor on this node.

@@ -22,8 +22,8 @@ func TestAStarvedNodeRefusesSoonerForAWhile(t *testing.T) {
 		}
 		node.note(100 * time.Millisecond)
 		require.Equal(t, holdTime, held(), "a busy node is not a starved one")
-		node.note(400 * time.Millisecond)
-		require.Equal(t, refusalTime-stallsPerRefusal*400*time.Millisecond, held())
+		node.note(175 * time.Millisecond)
+		require.Equal(t, 3300*time.Millisecond, held())
 		node.note(time.Minute)
 		require.Equal(t, holdTime/2, held())
 		time.Sleep(latenessMemory)
