@@ -88,8 +88,9 @@ func (p *Part) Make(ctx context.Context) error {
 type Storm struct {
 	Series       string
 	Start        time.Time
-	SurgePercent int  // of the wakes land in the first second
-	AtHome       bool // requests enter at each stack's home
+	SleepBy      time.Time // cuts short the long idling of a new stack
+	SurgePercent int       // of the wakes land in the first second
+	AtHome       bool      // requests enter at each stack's home
 }
 
 // Blow puts the stacks to sleep until the storm's start, and wakes each, whether or not it got to sleep.
@@ -104,7 +105,9 @@ func (p *Part) Blow(ctx context.Context, storm Storm) error {
 	defer cancel()
 	plan := planStorm(r.stacks, r.Window, storm.SurgePercent)
 	unready := forAll(plan, len(plan), func(a arrival) error {
-		a.seeded = time.Time{} // the timetable decides how long a new stack idles
+		if latest := storm.SleepBy.Add(-firstIdleTimes * r.Idle); a.seeded.After(latest) {
+			a.seeded = latest
+		}
 		if err := r.makeReady(early, a); err != nil {
 			return fmt.Errorf("%s was not ready: %w", a.name, err)
 		}

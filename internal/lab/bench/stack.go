@@ -152,7 +152,7 @@ func (r *run) settle(ctx context.Context, s *stack) error {
 
 // evict waits until s has no process, open file or cached page on this machine.
 func (r *run) evict(ctx context.Context, s *stack) error {
-	for deadline := time.Now().Add(settleTimeout); len(r.local) > 0; {
+	for gap, deadline := settlePoll, time.Now().Add(settleTimeout); len(r.local) > 0; gap = min(gap*3/2, time.Second) { // each look reads all of /proc
 		left := machine.Observe(r.pids).Of(s.id)
 		if left == "" {
 			pages, err := machine.Evict(r.local.Paths(s.id))
@@ -164,7 +164,7 @@ func (r *run) evict(ctx context.Context, s *stack) error {
 		if time.Now().After(deadline) {
 			return fmt.Errorf("%s is sealed, but after %v there is still this: %s", s.name, settleTimeout, left)
 		}
-		if err := sleepUntil(ctx, time.Now().Add(settlePoll)); err != nil {
+		if err := sleepUntil(ctx, time.Now().Add(gap)); err != nil {
 			return err
 		}
 	}

@@ -24,7 +24,7 @@ const (
 // load deploys test stacks on the ward's nodes, loads them through the faults, and judges their history.
 func (p *player) load(ctx context.Context, ward string) {
 	t, path := p.times, filepath.Join(p.opts.Dir, "history.jsonl.gz")
-	p.stage(ctx, "load", t.loadEnd().Add(t.Audit), func(ctx context.Context) error {
+	p.stage(ctx, "load (beside all other stages)", t.loadEnd().Add(t.Audit), func(ctx context.Context) error {
 		nodes, err := p.api.Nodes(ctx, client.NodeQuery{State: "up"})
 		if err != nil {
 			return err
@@ -34,8 +34,9 @@ func (p *player) load(ctx context.Context, ward string) {
 			return err
 		}
 		p.noteFaults(record)
+		start := t.loadStart().Add(rand.N(t.Calm / 4)) // or every test stack would wake in one instant
 		err = chaos.Run(ctx, p.entrances(nodes, ward), chaos.Options{
-			Seed: uint64(slices.Index(t.Machines, ward)), StartAt: t.loadStart(), Duration: t.loadEnd().Sub(t.loadStart()),
+			Seed: uint64(slices.Index(t.Machines, ward)), StartAt: start, Duration: t.loadEnd().Sub(start),
 			Stacks: 1, Resting: 2, Rate: p.Rate, Idle: time.Second, App: p.Witness, AuditWait: t.Audit, NoDrains: true,
 		}, record, func(ctx context.Context, load chaos.Load) error {
 			for _, name := range load.Stacks() {

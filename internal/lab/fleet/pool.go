@@ -51,7 +51,7 @@ func newPool(records map[string]Record) *pool {
 		}
 		for _, s := range r.Stages {
 			if p.stages[s.Name] = append(p.stages[s.Name], s); s.Error != "" {
-				p.troubles = append(p.troubles, fmt.Sprintf("%s, %s: %s", host, s.Name, s.Error))
+				p.troubles = append(p.troubles, fmt.Sprintf("%s, %s: %s", host, s.Name, strings.ReplaceAll(s.Error, "\n", "; ")))
 			}
 		}
 	}
@@ -75,7 +75,7 @@ func Check(records map[string]Record, examples int, w io.Writer) error {
 	for _, series := range p.results.Series {
 		var lines []string
 		for _, s := range series.Samples {
-			if s.Miss != "" || s.Detail != "" {
+			if s.What != "" && (s.Miss != "" || s.Detail != "") {
 				lines = append(lines, fmt.Sprintf("%s %s: %s %s", s.At.UTC().Format(time.TimeOnly), s.What, s.Miss, s.Detail))
 			}
 		}

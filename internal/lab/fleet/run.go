@@ -148,7 +148,6 @@ func (p *player) playAll(ctx context.Context) {
 	})
 	wait.For(ctx, time.Until(t.start().Add(t.Make)))
 	p.stage(ctx, "register", t.registered(), p.register)
-	wait.For(ctx, time.Until(t.registered()))
 	for i := range t.Storms {
 		storm := t.storm(i)
 		p.stage(ctx, storm.Series, storm.Start.Add(t.Window+t.Lull), func(ctx context.Context) error {

@@ -19,9 +19,9 @@ type Timetable struct {
 	Start    int64    `required:"" placeholder:"UNIX-TIME" help:"When the nodes start."`
 
 	JoinFor  time.Duration `default:"60s" help:"The longest wait for every node to be listed."`
-	Make     time.Duration `default:"100s" help:"From the start until registering begins. Joining and making the stacks fill it."`
-	Register time.Duration `default:"60s" help:"Time for registering, while the new stacks idle. It is cut off there."`
-	Settle   time.Duration `default:"40s" help:"Time for the stacks' first sleep."`
+	Make     time.Duration `default:"130s" help:"From the start until registering begins. Joining and making the stacks fill it."`
+	Register time.Duration `default:"70s" help:"Time for registering, while the new stacks idle. It is cut off there."`
+	Settle   time.Duration `default:"60s" help:"The least time for the stacks' first sleep."`
 	Storms   []string      `default:"even,even,sharp" enum:"even,sharp,at-home" help:"Wakes come evenly; 40% in the first second; or evenly, each at its own node."`
 	Window   time.Duration `default:"60s" help:"How long a storm lasts."`
 	Lull     time.Duration `default:"27s" help:"Time after a storm for its last requests, and for the stacks to idle and sleep."`
@@ -82,14 +82,16 @@ func (t *Timetable) stormStart(i int) time.Time {
 
 func (t *Timetable) storm(i int) bench.Storm {
 	storm := bench.Storm{Series: fmt.Sprintf("%s %d, %s", stormSeries, i+1, t.Storms[i]), Start: t.stormStart(i), AtHome: t.Storms[i] == "at-home"}
+	if i == 0 {
+		storm.SleepBy = t.registered()
+	}
 	if t.Storms[i] == "sharp" {
 		storm.SurgePercent = 40
 	}
 	return storm
 }
 
-// The load begins as the last storm's requests end, and its calm gives the stacks time to sleep.
-func (t *Timetable) loadStart() time.Time { return t.stormStart(len(t.Storms)).Add(-t.Lull / 2) }
+func (t *Timetable) loadStart() time.Time { return t.stormStart(len(t.Storms)) }
 func (t *Timetable) loadEnd() time.Time   { return t.FaultStart(len(t.faults())) }
 
 // FaultStart returns when the i-th of the planned faults is due.
@@ -132,7 +134,6 @@ func (t *Timetable) Print(w io.Writer) {
 	}
 	line(t.start(), "join")
 	line(t.start().Add(t.Make), "register")
-	line(t.registered(), "first-sleep")
 	for i := range t.Storms {
 		line(t.stormStart(i), t.storm(i).Series)
 	}
