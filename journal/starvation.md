@@ -12,7 +12,9 @@ Each row adds to the one before. The machine was shared, at a load average of 10
 | A lag that the node's own stalls explain is not blamed on its disk | 4 | 0 | All | 0, 3, 0, 1 |
 | A hold is cut short if starving begins during it | 4 | 0 | All but one | 0, 2, 3, 1 |
 | 16 stalls in reserve for a refusal, not 4 | 4 | 0 | All | 0, 0, 0, 1 |
-| The home keeps that reserve too | RUNS | 0 | All | LATE |
+| The home keeps that reserve too | 4 | 0 | All | 0, 0, 1, and 2 that may have been 502s |
+| Stalls are remembered for 15 s, not 5; the home alone is starved | 2 | 0 | All | 0, 0 |
+| The same; all three nodes are | 6 | 0 | Not counted | 0, 0, 0, 1, 4, and 2 that may have been 502s |
 
 - **Pings were the wrong question.** A ping's handler waits in Go's run queue behind all other work, so a node that sent Raft messages and answers all the while counted as silent for 1.5 s. The takeover then booted
   the stack on a node that was as short, and that load caused the next one. The transport already took any byte as a sign of life; now `stack` does too.
@@ -26,4 +28,7 @@ Each row adds to the one before. The machine was shared, at a load average of 10
 | Answer pings from a real-time thread | A goroutine still waits for a slot in Go's scheduler, and a separate process would vouch for a node that hangs |
 | More patience for a node that has lately been slow | It delays every real takeover of a busy node, and does nothing when starving begins suddenly |
 
-What is left: a node that sends nothing for 1.5 s is taken over, whatever the reason. From outside that is a pause.
+**What is left.** With all three nodes on that core, no 503 came late, but about one run in three has a few 504s, which are late refusals under another number. One run had nine 502s.
+A request that has been forwarded cannot be refused until its home says that it has not taken it, and the stalls have a long tail: 20 ms in one second, 380 in the next. The test allows those only when every node is starved.
+
+A node that sends nothing for 1.5 s is taken over, whatever the reason. From outside that is a pause.
