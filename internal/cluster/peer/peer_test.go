@@ -286,13 +286,3 @@ func BenchmarkCall(b *testing.B) {
 		require.NoError(b, err)
 	}
 }
-
-func BenchmarkFirstCall(b *testing.B) {
-	network := new(peertest.Network)
-	a := network.Start(b, peer.Options{Self: 1})
-	serveEcho(network.Start(b, peer.Options{Self: 2}))
-	for b.Loop() {
-		_, err := peer.CallAddr[[]byte](b.Context(), a, network.Addr(2), "echo", make([]byte, 100))
-		require.NoError(b, err)
-	}
-}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/peer"
@@ -50,6 +51,12 @@ func twoPages(fill byte) (batch []byte) {
 // BenchmarkCycle takes stacks through a wake, a commit, a seal and their replicas' rest, one phase at a
 // time. It reports the CPU time of all three hosts, which share the real disk and talk over TLS on loopback.
 func BenchmarkCycle(b *testing.B) {
+	for _, atOnce := range []int{1, 16} {
+		b.Run(fmt.Sprint("atOnce=", atOnce), func(b *testing.B) { benchmarkCycle(b, atOnce) })
+	}
+}
+
+func benchmarkCycle(b *testing.B, atOnce int) {
 	dir, tuning := b.TempDir(), core.DefaultTuning
 	tuning.Linger = 3 * time.Second // outlasts the seals
 	var hosts []*group.Host
@@ -74,13 +81,18 @@ func BenchmarkCycle(b *testing.B) {
 		}
 		return sum
 	}
-	phase := func(name string, step func(i int)) {
+	phase := func(name string, step func(i int) error) {
 		cpu, sent, waits := cpuTime(), messages(), make([]time.Duration, b.N)
+		var steps errgroup.Group
+		steps.SetLimit(atOnce)
 		for i := range b.N {
-			began := time.Now()
-			step(i)
-			waits[i] = time.Since(began)
+			steps.Go(func() error {
+				began := time.Now()
+				defer func() { waits[i] = time.Since(began) }()
+				return step(i)
+			})
 		}
+		require.NoError(b, steps.Wait())
 		time.Sleep(300 * time.Millisecond) // for the messages that follow
 		b.ReportMetric(float64((cpuTime()-cpu).Microseconds())/float64(b.N), name+"-cpu-µs")
 		b.ReportMetric(float64(messages()-sent)/float64(b.N), name+"-messages")
@@ -90,27 +102,27 @@ func BenchmarkCycle(b *testing.B) {
 	}
 	logs, tenures := make([]*group.Handle, b.N), make([]*ledger.Tenure, b.N)
 	for round := range 2 { // the second counts
-		phase("claim", func(i int) {
-			var err error
-			logs[i], err = hosts[0].Open(group.ID(fmt.Sprint(i)))
-			require.NoError(b, err)
+		phase("claim", func(i int) (err error) {
+			if logs[i], err = hosts[0].Open(group.ID(fmt.Sprint(i))); err != nil {
+				return err
+			}
 			revision := logs[i].Machine().(*ledger.Machine).State().Revision
 			tenures[i], err = ledger.Claim(b.Context(), logs[i], ledger.Activation{Owner: 1, Revision: revision, Nonce: uint64(round)})
-			require.NoError(b, err)
+			return err
 		})
-		phase("commit", func(i int) {
-			require.NoError(b, <-tenures[i].VolumeLog(app.DB).Append(twoPages(byte(2*round))))
-			require.NoError(b, tenures[i].Confirm(b.Context()))
+		phase("commit", func(i int) error {
+			return errors.Join(<-tenures[i].VolumeLog(app.DB).Append(twoPages(byte(2*round))), tenures[i].Confirm(b.Context()))
 		})
-		phase("seal", func(i int) {
-			require.NoError(b, tenures[i].Commit(ledger.Record{Kind: ledger.KindSeal}))
-			tenures[i].End(nil)
-			logs[i].Close()
+		phase("seal", func(i int) error {
+			defer logs[i].Close()
+			defer tenures[i].End(nil)
+			return tenures[i].Commit(ledger.Record{Kind: ledger.KindSeal})
 		})
-		phase("rest", func(int) {
+		phase("rest", func(int) error {
 			for slices.ContainsFunc(hosts, func(h *group.Host) bool { return h.Stats() != group.Stats{Held: b.N} }) {
 				time.Sleep(500 * time.Millisecond)
 			}
+			return nil
 		})
 	}
 }
