@@ -35,7 +35,6 @@ type conn struct {
 	ctx      context.Context // ends with the connection; its cause says why
 	cancel   context.CancelCauseFunc
 	reads    atomic.Uint64 // that brought bytes
-	flushDue atomic.Bool
 	drained  chan struct{} // wakes the pump
 	replaced chan struct{} // closed when the peer has made another connection, which takes the new traffic
 	arriving assembly      // used by the reader alone
@@ -197,12 +196,7 @@ func (c *conn) write(f frame) error {
 		c.closeLocked(err)
 		return unreachable(c.peer, err)
 	}
-	if !c.flushDue.Swap(true) { // what is written until the goroutine runs shares its system call
-		go func() {
-			c.flushDue.Store(false)
-			c.sock.flush()
-		}()
-	}
+	c.sock.flush()
 	return nil
 }
 
