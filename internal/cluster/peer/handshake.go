@@ -78,7 +78,7 @@ func (t *Transport) connect(ctx context.Context, addr string, h hello) (*tls.Con
 	if t.opts.Seed {
 		offered = append(offered, seedMark)
 	}
-	tc := tls.Client(&socket{Conn: raw}, t.keys.config(h, offered...))
+	tc := tls.Client(&socket{Conn: raw}, t.keys.config(offered...))
 	if err = tc.HandshakeContext(ctx); err == nil {
 		switch tc.ConnectionState().NegotiatedProtocol {
 		case protocol:
@@ -137,12 +137,12 @@ func (t *Transport) greet(raw net.Conn) (tc *tls.Conn, h hello, ok bool) {
 				return nil, err
 			}
 			if h.to != 0 && h.to != t.opts.Self {
-				return t.keys.config(h, refuseOtherNode), nil
+				return t.keys.config(refuseOtherNode), nil
 			}
 			if _, offered := t.services.Load(h.service); !offered && h.service != "" && h.service != relayService {
-				return t.keys.config(h, refuseNoService), nil
+				return t.keys.config(refuseNoService), nil
 			}
-			return t.keys.config(h, protocol), nil
+			return t.keys.config(protocol), nil
 		},
 	})
 	ctx, cancel := context.WithTimeout(t.ctx, acceptTimeout)
