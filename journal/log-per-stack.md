@@ -11,8 +11,22 @@ would otherwise never finish.
 first, so electing and then proposing is three syncs in a row. `LeadWith` adds the record to that first message and needs two,
 which a test with one-second syncs pins. `BenchmarkWake` runs both ways from a cold page cache: p50 1.9 ms against 4.2 ms, and
 6.6 ms against 15.7 ms when the machine was busier (100 wakes each).
-Keeping leadership across a sleep would not get below two, since the leader must durably note that it is using the old term again
-before it sends anything. That was not built.
+
+**A leader that has rested resumes its term.** We had ruled this out: it would have to note durably that it is using the old term again, or after a crash it could send two entries for one index.
+That was wrong. If the right to resume lives only in the node's memory, a crash ends it for free. It costs 24 bytes a replica. The gate's rounds must go on counting, or a late answer from before the sleep would confirm a new one.
+
+The pre-vote stays, though it is a round trip. Without it a home behind a one-way cut would get its claim stored by the others and hear nothing, and the standby would find the images spent.
+
+| A claim, with CPU for three replicas; three runs of 150 on an idle 32-core machine | p50, ms | CPU, ms | Messages | Syncs |
+|---|---|---|---|---|
+| Elected | 2.19, 2.19, 2.07 | 4.0, 4.2, 4.1 | 18 | 6 |
+| **Resumed** | 1.59, 1.58, 1.73 | 3.4, 3.4, 3.6 | 14 | 3 |
+
+**Batching a burst's claims gained nothing.** Each stack has its own file, so only messages can be shared. Leaving the write to a goroutine lets all that comes meanwhile go with it. With 16 claims at once on 4 cores and
+three nodes, which is the best case, a claim took 2.15, 1.88 and 2.25 ms of CPU against 2.29, 2.07 and 2.15. In a fleet the claims of one node go to a dozen others. It was removed.
+
+**What a cycle still costs** (`BenchmarkCycle` in `stack/ledger`): the claim 3.4 ms, a first commit with its gate 3.1, the seal 1.5, and coming to rest 11 to 15. The last is 21 syncs and nine files that are replaced by name, with all stacks resting at once.
+Skipping the volumes' checkpoint would move that work into the next wake. Reusing the replaced files was not tried.
 
 **The gate has rounds of its own.** In the library's source, `ReadIndex` rides on heartbeats, and each answer makes the leader send
 an append to any follower that lags. With a round for every response, a slow follower would be sent the same megabyte again and

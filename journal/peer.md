@@ -19,3 +19,23 @@
 
 On loopback of a shared 32-core virtual machine (`go test -bench . ./internal/cluster/peer`): a message there and back 66 µs, a call 98 µs, a first call with its
 handshake 1.25 ms. The queue-and-writer shape and a multiplexer were not built, so there are no figures for them.
+
+## First contact
+
+In a large fleet a wake makes three handshakes: with a replica of the directory, with the home for the call, and with the home for the request's stream, beside the wake. Each replica that is not a ring neighbour of the home adds one,
+about half a handshake on average by our arithmetic. So the request waits for two first calls in a row, which is six round trips, before the wake begins.
+
+The alternative is to relay over a bounded set of kept connections. `BenchmarkFirstContact` measures one call each way, on loopback of an idle 32-core machine; medians of three runs.
+
+| To reach any of 3,000 nodes | Kept connections for each node | Round trips | ms on loopback | CPU on all nodes, ms |
+|---|---|---|---|---|
+| **Dial it** | None | 3 | 1.38 | 1.8 |
+| Dial it, with one TLS ticket that every node accepts | None | 3 | 1.15 | 1.6 |
+| One relay, on a grid | 110 | 2 | 0.10 | 0.11 |
+| Three relays | About 28 | 4 | 0.19 | 0.21 |
+| Five relays, as in Chord | 12 | 6 | 0.35 | 0.40 |
+
+Only the grid wins on round trips, and by one. For a wake's two calls it would save about 2.5 ms and two round trips of some 100 ms. But it needs eight times today's connections, probed to stay trustworthy. Each relay is also a machine in the same storm,
+where a thread waits milliseconds for a core, and its death would look like the home's. The stream would still be dialled. So nodes dial. The routing tables were not built, only the relayed call.
+
+We expected signatures to be half of a handshake. They are a tenth of a first call, and the rest is the key exchange, the sockets and the goroutines, so the tickets were removed again.

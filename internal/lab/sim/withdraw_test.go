@@ -1,12 +1,14 @@
 package sim_test
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
 
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/lab/sim"
+	"tidewell/internal/store/group"
 )
 
 // The home's vote is stored in time, and its claim only on the other two disks.
@@ -19,18 +21,33 @@ func TestAClaimThatTimesOutLeavesTheImagesToTheStandby(t *testing.T) {
 	}
 }
 
+// Either way the claim would take 600 ms: an election needs two syncs in a row, and a resumed term one.
 func TestASlowClaimOnADiskThatCrawlsGivesWayEarly(t *testing.T) {
-	for via := range peer.ID(3) {
-		asleepOnNode1(t, func(l *lifeCycleRun) {
-			l.Node(1).SlowSyncs(300 * time.Millisecond)
-			hung, began := make(chan func(), 1), time.Now()
-			time.AfterFunc(350*time.Millisecond, func() { hung <- l.hangDisk(1) })
-			if l.wake(via+1, 0, "image"); time.Since(began) > time.Second {
-				l.Failf("the request waited %v", time.Since(began))
-			}
-			(<-hung)()
-		})
+	for _, syncs := range []time.Duration{1, 2} {
+		for via := range peer.ID(3) {
+			asleepOnNode1(t, func(l *lifeCycleRun) {
+				if syncs == 2 {
+					l.leadOnce(2)
+				}
+				l.Node(1).SlowSyncs(600 * time.Millisecond / syncs)
+				hung, began := make(chan func(), 1), time.Now()
+				time.AfterFunc(350*time.Millisecond, func() { hung <- l.hangDisk(1) })
+				if l.wake(via+1, 0, "image"); time.Since(began) > time.Second {
+					l.Failf("the request waited %v", time.Since(began))
+				}
+				(<-hung)()
+			})
+		}
 	}
+}
+
+// leadOnce has a node lead the log, and lets that come to rest again.
+func (l *lifeCycleRun) leadOnce(node peer.ID) {
+	lead := func(ctx context.Context, g *group.Handle) error { return g.Lead(ctx) }
+	if err := l.withGroup(caller{l.Node(node).Process(), l.Dice("lead")}, time.Second, lead); err != nil {
+		l.Failf("lead on node %d: %v", node, err)
+	}
+	l.Sleep(time.Minute)
 }
 
 // Disks that turn slow one by one have many claims withdrawn. The fake parts report an image that runs twice.
