@@ -25,9 +25,8 @@ The few settings that we change remove state or replicated bytes, and make no cl
 **Problem.** The app boots only once its database serves, and that took 210 to 240 ms although the log showed 1 ms of redo. Before any recovery PostgreSQL opens and
 syncs each of its thousand files, in case the crash left a write in the page cache. Here each costs round trips through FUSE.
 
-A fresh mount holds only what the log has committed, so there the sync is idle. `recovery_init_sync_method=syncfs` skips it, because `syncfs` does not wait on FUSE. For the same
-reason it would be wrong for a second recovery on one mount. So the node gives that setting only to a part that has not yet run in this epoch, and with it
-`restart_after_crash=off`: a server that loses a process ends, and the node boots the next with the full sync.
+A fresh mount holds only what the log has committed, so there the sync is idle. `recovery_init_sync_method=syncfs` makes it one call. That was at first given only to a fresh
+mount, because `syncfs` did not wait on FUSE. [Now it does](volume.md#syncs-that-fuse-does-not-pass-on), and every boot has the setting.
 
 | Full-size stack on 32 vCPUs, three alternating runs of 4 cold starts | Wait for the database, ms | Slowest |
 |---|---|---|
@@ -37,6 +36,23 @@ reason it would be wrong for a second recovery on one mount. So the node gives t
 An earlier run over 20 stacks had put a cold start at 1 s more than the app's own boot. With one stack the same code gave 0.3 s, and we did not find the difference.
 Booting the app beside its database would hide the rest, and a long redo too. It was not built: an app that connects as it boots would be [relayed](links.md) until
 its next sleep, or give up if the redo outlasted its timeout.
+
+## New databases are copies
+
+**Problem.** On two cores the first request to a new app took over 2 s, nearly all of it `initdb` and two single-user runs, through FUSE.
+
+A node now runs those once, on its own disk, and a first boot copies the result with `cp`. Copies must not share a system identifier, or tools would take one's WAL for another's. No program sets
+it, so the boot writes seven random bytes over it, and `pg_resetwal` mends the checksum and starts a new WAL. The prepared cluster therefore needs none.
+
+| Three nodes and a small Node app on two cores, alternating runs | First request, one app at a time | Three at once |
+|---|---|---|
+| `initdb` (two runs) | 1.9 to 2.4 s, and twice over 3.9 | 3.4 to 5.6 s |
+| A copy (three runs; two with three at once) | 0.8 to 1.4 s | 1.2 to 2.2 s |
+| The first on each node, which prepares | 1.6 to 2.7 s | |
+
+The prepared cluster lasts only as long as the node's process. It then needs no sync, no checksum and no version. Making it at the node's start would hide the last row, but a fleet
+with hundreds of nodes on a machine would pay 22 MB and a second of CPU for each. What is left is flat: `cp` and its FUSE requests take about a quarter, and the rest is three replicas storing 22 MB,
+the programs' own boots, and the survey of their memory. Dropping the two template databases would save two thirds of the bytes, but `pg_upgrade` and some clients need them.
 
 ## The node never touches the volume
 

@@ -48,7 +48,24 @@ and then left out once, to see whether it is missed. It takes two wakes in a row
 
 Opens that send no message have two consequences. A file is known to be in use only until the kernel forgets it, which turned out
 to be exactly the rule that unlinked files need. And the mount does not know which files are dirty. `syncfs` does not wait on FUSE,
-so before a sleep the helper opens every file that the kernel holds, by handle, and syncs it.
+so before a sleep the helper opens every file that the kernel holds, by handle, and writes it back.
+
+## What a wake and a sleep cost in CPU
+
+`tidelab bench cycle` under `perf`, with 16 small stacks on 8 vCPUs, put the volumes at 23 to 31 ms of each wake and sleep, over three nodes. That is about 3% of all samples, and no piece is large:
+
+| Piece | ms | Change |
+|---|---|---|
+| Checkpoints on three replicas, mostly their three syncs | 5.1 | None: fewer syncs need a new format |
+| FUSE's round trips, in the node | 5.5 | Fewer, by the next row |
+| The helper's `fsync` of each file before a sleep | 2.1 | `sync_file_range` and `close` send no request for a clean file: 0.8 ms. `BenchmarkWake`'s sleep went from 9.4, 11.7 and 12.0 ms to 7.8, 9.5 and 7.0. |
+| Two mounts, their folders and their removal | 4.1 | None |
+| The helper's read-ahead of names | 1.5 | Skipping it while the processors are short was built and removed |
+
+The guess was that read-ahead is waste in a burst, where latency hidden is CPU spent. But a new backend then makes the same requests itself: the volumes had 672, 611 and 545 samples with it, and 559 and 932 without.
+
+An unused `/data` costs about 2 ms, half of it in the wake, beside the rebuild and not after it. It cannot be mounted later, since nothing would hold the program's first `open`. Mounting it in the
+pool of sandboxes would move 1 ms out of the burst and save none, and each waiting mount would keep a thread and its buffers. That was not built.
 
 ## The whole directory, or only the WAL
 

@@ -98,7 +98,7 @@ func TestDatabaseIsMadeAgainAfterACrashHalfWay(t *testing.T) {
 	t.Parallel()
 	s := newStack(t, newHost(t, Options{}), "testdata/puppet")
 	go func(in *Instance) { _ = in.Ensure(t.Context(), app.DB) }(s.Instance)
-	eventually(t, "the cluster is being made", func() bool {
+	eventually(t, "initdb is under way", func() bool {
 		_, err := os.Stat(filepath.Join(s.volume[app.DB], "new", "global", "pg_control"))
 		return err == nil
 	})
@@ -126,6 +126,8 @@ func TestNewDatabasesAreCopiesWithIdentitiesOfTheirOwn(t *testing.T) {
 	identifiers, births := map[int64]bool{}, map[string]bool{}
 	for range 2 {
 		s := newStack(t, h, "testdata/puppet")
+		s.spec.NewDatabase = true
+		s.restart()
 		var identifier int64
 		db := s.database()
 		require.NoError(t, db.QueryRow(t.Context(), "SELECT system_identifier FROM pg_control_system()").Scan(&identifier))

@@ -9,8 +9,6 @@ import (
 	"path/filepath"
 	"sync"
 
-	"golang.org/x/sys/unix"
-
 	"tidewell/internal/app"
 	"tidewell/internal/host/sandbox"
 )
@@ -25,10 +23,6 @@ type prepared struct {
 // offerPrepared shows the prepared database to a first boot. Without it, that boot runs initdb.
 func (p *process) offerPrepared(ctx context.Context) error {
 	h := p.in.host
-	volume, err := p.in.spec.Volume(ctx, app.DB, p.in.uid)
-	if err != nil || unix.Access(filepath.Join(volume, "pg"), unix.F_OK) != unix.ENOENT {
-		return err
-	}
 	dir := filepath.Join(h.opts.Dir, "prepared")
 	h.prepared.mu.Lock()
 	defer h.prepared.mu.Unlock()

@@ -135,7 +135,7 @@ func (p *process) boot(ctx context.Context) error {
 	if err := p.attachVolume(ctx); err != nil {
 		return err
 	}
-	if p.volume == app.DB {
+	if p.volume == app.DB && p.in.spec.NewDatabase {
 		if err := p.offerPrepared(ctx); err != nil {
 			return err
 		}

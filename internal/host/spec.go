@@ -28,6 +28,8 @@ type Spec struct {
 	Sealed Sealed
 	// Likely lists the parts to rebuild at once, before anything asks for them.
 	Likely []app.Part
+	// NewDatabase says that the database's volume was empty. It only decides how fast a boot makes the cluster.
+	NewDatabase bool
 
 	// Volume returns the folder of a durable part's volume, whose root must belong
 	// to uid. It may block until the epoch is ours, and is called for each
