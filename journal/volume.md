@@ -52,7 +52,7 @@ so before a sleep the helper opens every file that the kernel holds, by handle, 
 
 ## What a wake and a sleep cost in CPU
 
-`tidelab bench cycle` under `perf`, with 16 small stacks on 8 vCPUs, put the volumes at 23 to 31 ms of each wake and sleep, over three nodes. That is about 3% of all samples, and no piece is large:
+`tidelab bench cycle` under `perf`, with 16 small stacks on 8 vCPUs, put the volumes at roughly 25 to 30 ms of each wake and sleep, over three nodes. That is about 3% of all samples, and no piece is large:
 
 | Piece | ms | Change |
 |---|---|---|
@@ -166,7 +166,10 @@ counted 237,485 of 3,000,000, and SQLite was damaged. The rule now is that a wri
 | No cache (two) | 11.3 to 14.1 s | 518 to 776/s | 4,117 to 4,160/s | 11,300 to 12,500/s |
 | Cache until 32 MiB are left (three) | 2.0 to 2.7 s | 481 to 839/s | 2,866 to 4,818/s | 50,700 to 62,900/s |
 
-The reads write hint bits. So the database needs the cache, and a way out of it while files are open. The cache is negotiated once for a mount, `FOPEN_DIRECT_IO`
+On three real nodes with 8 quiet vCPUs, the medians of five alternating runs of `c14f7b6` and of this were: load 2.5 and 2.1 s; TPC-B 252 and 268 a second with one
+client, 1,977 and 1,866 with eight (1,145 to 2,071, and 1,218 to 2,098); reads 39,200 and 39,800.
+
+Without the cache even reads are slow, since they write hint bits. So the database needs the cache, and a way out of it while files are open. The cache is negotiated once for a mount, `FOPEN_DIRECT_IO`
 only reaches later opens, and an error from `getattr` would fail reads and seeks too. What works: with `HANDLE_KILLPRIV_V2` the kernel writes through to a set-user-ID
 file. The mount shows that bit near the limit, and caps its dirty pages at the same 32 MiB. The default cap is a five-hundredth of the machine's memory.
 
