@@ -13,29 +13,30 @@ import (
 
 // The home's vote is stored in time, and its claim only on the other two disks.
 func TestAClaimThatTimesOutLeavesTheImagesToTheStandby(t *testing.T) {
-	for via := range peer.ID(3) {
-		asleepOnNode1(t, func(l *lifeCycleRun) {
-			l.Node(1).SlowSyncs(2 * time.Second)
-			l.wake(via+1, 0, "image")
-		})
-	}
+	eachSlowClaim(t, 4*time.Second, func(l *lifeCycleRun, via peer.ID) { l.wake(via, 0, "image") })
 }
 
-// Either way the claim would take 600 ms: an election needs two syncs in a row, and a resumed term one.
 func TestASlowClaimOnADiskThatCrawlsGivesWayEarly(t *testing.T) {
+	eachSlowClaim(t, 600*time.Millisecond, func(l *lifeCycleRun, via peer.ID) {
+		hung, began := make(chan func(), 1), time.Now()
+		time.AfterFunc(350*time.Millisecond, func() { hung <- l.hangDisk(1) })
+		if l.wake(via, 0, "image"); time.Since(began) > time.Second {
+			l.Failf("the request waited %v", time.Since(began))
+		}
+		(<-hung)()
+	})
+}
+
+// eachSlowClaim makes the home's next claim take so long: in one sync if it resumes its term, and in two if it must be elected.
+func eachSlowClaim(t *testing.T, claimTime time.Duration, check func(l *lifeCycleRun, via peer.ID)) {
 	for _, syncs := range []time.Duration{1, 2} {
 		for via := range peer.ID(3) {
 			asleepOnNode1(t, func(l *lifeCycleRun) {
 				if syncs == 2 {
 					l.leadOnce(2)
 				}
-				l.Node(1).SlowSyncs(600 * time.Millisecond / syncs)
-				hung, began := make(chan func(), 1), time.Now()
-				time.AfterFunc(350*time.Millisecond, func() { hung <- l.hangDisk(1) })
-				if l.wake(via+1, 0, "image"); time.Since(began) > time.Second {
-					l.Failf("the request waited %v", time.Since(began))
-				}
-				(<-hung)()
+				l.Node(1).SlowSyncs(claimTime / syncs)
+				check(l, via+1)
 			})
 		}
 	}
