@@ -25,7 +25,7 @@ import (
 func TestAFleetsRunOutlastsItsMachines(t *testing.T) {
 	dir, binary := harness.TempDir(t), harness.Binary(t, false)
 	share := fleet.Share{
-		Programs: dir, Witness: filepath.Join(dir, witness.Program), Nodes: 1, Apps: 10, Parallel: 2, Stacks: 1,
+		Programs: dir, Witness: filepath.Join(dir, witness.Program), NodeCount: 1, Apps: 10, Parallel: 2, Stacks: 1,
 		Runtimes: []string{"node"}, HeapMB: 8, DBMB: 1, CacheMB: 1, Idle: time.Second, Follow: time.Second, Rate: 8,
 	}
 	require.NoError(t, examples.Unpack(t.Context(), "node", filepath.Join(dir, "node")))

@@ -37,6 +37,22 @@ func TestPicksSpanAsManyDomainsAsExist(t *testing.T) {
 	})
 }
 
+func TestAHomeGetsOnePartnerOfItsPlatformIfTheZonesAllow(t *testing.T) {
+	var all []member.Neighbour
+	for i, zone := range "aabbbccc" {
+		all = append(all, member.Neighbour{Node: member.Node{ID: peer.ID(i + 1), Machine: fmt.Sprint(i), Zone: string(zone), Platform: 1}})
+	}
+	all[0].Platform, all[1].Platform, all[4].Platform, all[7].Platform = 2, 2, 2, 2
+	thirds := map[peer.ID]bool{}
+	for range 200 {
+		picked, err := pickAmong(all, 1)
+		require.NoError(t, err)
+		require.Contains(t, []peer.ID{5, 8}, picked[1])
+		thirds[picked[2]] = true
+	}
+	require.Len(t, thirds, 6, "the third is any node of the last zone")
+}
+
 func TestNodesThatAreDownOnlyFillUpAQuorum(t *testing.T) {
 	nodes := []member.Neighbour{{Node: member.Node{ID: 1}}, {Node: member.Node{ID: 2, Health: member.Down}}, {Node: member.Node{ID: 3, Draining: true}}}
 	_, err := pickAmong(nodes, 0)

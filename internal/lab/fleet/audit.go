@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"tidewell/internal/lab/bench"
-	"tidewell/internal/lab/chaos/history"
 	"tidewell/internal/wait"
 )
 
@@ -27,7 +26,7 @@ func (p *player) serveRecord(w http.ResponseWriter, r *http.Request) {
 
 // inherit copies the record of a ward that is about to be destroyed, and returns it.
 func (p *player) inherit(ctx context.Context) (last *Record) {
-	doom, ward := p.times.faultOf(history.Wipe), p.times.ward(p.opts.Host)
+	doom, ward := p.times.doom(), p.times.ward(p.opts.Host)
 	if !slices.Contains(doom.hosts, ward) {
 		return nil
 	}
@@ -67,7 +66,7 @@ func (p *player) fetchRecord(ctx context.Context, host string) (Record, error) {
 
 // audit checks the stacks and the apps of this machine, and of one that was destroyed.
 func (p *player) audit(ctx context.Context, inherited *Record) {
-	t, doom := p.times, p.times.faultOf(history.Wipe)
+	t, doom := p.times, p.times.doom()
 	if slices.Contains(doom.hosts, p.opts.Host) {
 		<-ctx.Done() // another machine does it
 		return

@@ -17,7 +17,7 @@ import (
 
 const (
 	otherEntrances = 9 // beside this machine's nodes and its ward's
-	judgeEvery     = 30 * time.Second
+	judgeEvery     = 15 * time.Second
 	examplesKept   = 3
 )
 
@@ -39,12 +39,12 @@ func (p *player) load(ctx context.Context, ward string) {
 			Seed: uint64(slices.Index(t.Machines, ward)), StartAt: start, Duration: t.loadEnd().Sub(start),
 			Stacks: 1, Resting: 2, Rate: p.Rate, Idle: time.Second, App: p.Witness, AuditWait: t.Audit, NoDrains: true,
 		}, record, func(ctx context.Context, load chaos.Load) error {
-			for _, name := range load.Stacks() {
-				if status, err := p.api.Status(ctx, name); err == nil {
-					record.Add(history.Entry{Placed: &history.Placed{Stack: name, Replicas: status.Replicas}})
+			for going := true; going; going = wait.For(ctx, judgeEvery) {
+				for _, name := range load.Stacks() {
+					if status, err := p.api.Status(ctx, name); err == nil {
+						record.Add(history.Entry{Placed: &history.Placed{Stack: name, Replicas: status.Replicas}})
+					}
 				}
-			}
-			for wait.For(ctx, judgeEvery) {
 				_ = p.judge(path) // the last call reports
 			}
 			return nil
@@ -84,7 +84,7 @@ func (p *player) noteFaults(record *history.Writer) {
 		}
 		planned := history.Fault{Kind: f.kind, Span: history.Span{Start: history.Time(f.start.UnixMicro()), End: history.Time(end.UnixMicro())}}
 		for _, host := range f.hosts {
-			for i := range p.Share.Nodes {
+			for i := range p.NodeCount {
 				planned.Nodes = append(planned.Nodes, nodeName(host, i))
 			}
 		}

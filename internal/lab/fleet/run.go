@@ -16,7 +16,6 @@ import (
 
 	"tidewell/internal/engine/capture"
 	"tidewell/internal/lab/bench"
-	"tidewell/internal/lab/chaos/history"
 	"tidewell/internal/lab/machine"
 	"tidewell/internal/lab/report"
 	"tidewell/internal/user/client"
@@ -25,20 +24,20 @@ import (
 
 // Share is what each machine adds to the fleet. Its tags make it flags.
 type Share struct {
-	Out      string        `required:"" type:"path" help:"Folder for this machine's record. It must outlast a loss of power."`
-	Programs string        `required:"" type:"existingdir" help:"Where 'tidelab apps' built the apps."`
-	Witness  string        `required:"" type:"existingfile" help:"The test app, built from internal/lab/chaos/witness/server."`
-	Nodes    int           `default:"3" help:"Nodes on each machine."`
-	Apps     int           `default:"400" help:"Apps that each machine registers and never starts."`
-	Parallel int           `default:"8" help:"How many of those it deploys at once."`
-	Stacks   int           `default:"5" help:"Reference stacks for each node, which the storms wake."`
-	Runtimes []string      `default:"node,python" help:"Their apps, as in bench."`
-	HeapMB   int           `default:"128" help:"Their heaps are half, once and twice this."`
-	DBMB     int           `name:"db-mb" default:"25" help:"Their data in PostgreSQL."`
-	CacheMB  int           `default:"12" help:"Their data in Redis."`
-	Idle     time.Duration `default:"11s" help:"How long they idle before each sleep."`
-	Follow   time.Duration `default:"6s" help:"How long requests follow each wake."`
-	Rate     float64       `default:"16" help:"Requests a second to the busiest stack of the load that meets the faults."`
+	Out       string        `required:"" type:"path" help:"Folder for this machine's record. It must outlast a loss of power."`
+	Programs  string        `required:"" type:"existingdir" help:"Where 'tidelab apps' built the apps."`
+	Witness   string        `required:"" type:"existingfile" help:"The test app, built from internal/lab/chaos/witness/server."`
+	NodeCount int           `name:"nodes" default:"3" help:"Nodes on each machine."`
+	Apps      int           `default:"400" help:"Apps that each machine registers and never starts."`
+	Parallel  int           `default:"8" help:"How many of those it deploys at once."`
+	Stacks    int           `default:"5" help:"Reference stacks for each node, which the storms wake."`
+	Runtimes  []string      `default:"node,python" help:"Their apps, as in bench."`
+	HeapMB    int           `default:"128" help:"Their heaps are half, once and twice this."`
+	DBMB      int           `name:"db-mb" default:"25" help:"Their data in PostgreSQL."`
+	CacheMB   int           `default:"12" help:"Their data in Redis."`
+	Idle      time.Duration `default:"11s" help:"How long they idle before each sleep."`
+	Follow    time.Duration `default:"6s" help:"How long requests follow each wake."`
+	Rate      float64       `default:"16" help:"Requests a second to the busiest stack of the load that meets the faults."`
 }
 
 // player is one machine's part in a run.
@@ -60,7 +59,7 @@ func Play(ctx context.Context, opts Options, times *Timetable, share Share, prog
 	if !slices.Contains(times.Machines, opts.Host) {
 		return fmt.Errorf("--host %s: it is not among --machines", opts.Host)
 	}
-	if min(share.Nodes, share.Parallel, share.Stacks, share.HeapMB, share.DBMB, share.CacheMB) < 1 || share.Apps < 0 {
+	if min(share.NodeCount, share.Parallel, share.Stacks, share.HeapMB, share.DBMB, share.CacheMB) < 1 || share.Apps < 0 {
 		return errors.New("use 1 or more for --nodes, --parallel, --stacks and the sizes")
 	}
 	opts.NodeFlags = append(opts.NodeFlags, fmt.Sprint("--repair-after=", times.RepairAfter))
@@ -88,7 +87,7 @@ func Play(ctx context.Context, opts Options, times *Timetable, share Share, prog
 	go func() { _ = http.Serve(listener, http.HandlerFunc(p.serveRecord)) }()
 
 	wait.For(ctx, time.Until(times.start()))
-	if err := f.Grow(share.Nodes); err != nil {
+	if err := f.Grow(share.NodeCount); err != nil {
 		return err
 	}
 	p.part = bench.NewPart(p.benchConfig(), p.prefix(opts.Host)+"ref-", p.record.Results, progress)
@@ -110,7 +109,7 @@ func (p *player) openRecord() (resumed bool, err error) {
 		return true, err
 	}
 	p.record = Record{Host: p.opts.Host, Machines: len(p.times.Machines), Counts: map[string]int{}, Results: &report.Report{Headline: stormSeries}}
-	p.record.Planned.Stacks, p.record.Planned.Apps = p.Share.Nodes*p.Stacks, p.Apps
+	p.record.Planned.Stacks, p.record.Planned.Apps = p.NodeCount*p.Stacks, p.Apps
 	p.record.Counts[fmt.Sprintf("machines with %d cores, of platform %08x", runtime.NumCPU(), capture.Platform()>>32)] = 1
 	return false, os.MkdirAll(p.Out, 0o755)
 }
@@ -122,12 +121,12 @@ func (p *player) prefix(host string) string {
 
 func (p *player) benchConfig() bench.Config {
 	config := bench.Config{
-		API: p.Fleet.Nodes[0].API, Token: p.Token, Dir: p.opts.Dir, Apps: p.Programs, Runtimes: p.Runtimes,
+		API: p.Nodes[0].API, Token: p.Token, Dir: p.opts.Dir, Apps: p.Programs, Runtimes: p.Runtimes,
 		HeapMB: p.HeapMB, DBMB: p.DBMB, CacheMB: p.CacheMB, Stacks: p.record.Planned.Stacks, HotWakes: p.Stacks + 1,
 		Idle: p.Idle, Rest: time.Second, Window: p.times.Window, Follow: p.Follow, Rate: 4,
 		Share: bench.Share{Homes: map[string]int{}},
 	}
-	for _, n := range p.Fleet.Nodes {
+	for _, n := range p.Nodes {
 		config.NodeDirs, config.Homes[n.Name] = append(config.NodeDirs, n.Dir), p.Stacks
 	}
 	return config
@@ -136,7 +135,7 @@ func (p *player) benchConfig() bench.Config {
 func (p *player) playAll(ctx context.Context) {
 	t := p.times
 	p.stage(ctx, "join", t.start().Add(t.JoinFor), func(ctx context.Context) error {
-		return Converge(ctx, &p.Cluster, len(t.Machines)*p.Share.Nodes)
+		return Converge(ctx, &p.Cluster, len(t.Machines)*p.NodeCount)
 	})
 	var loading sync.WaitGroup
 	if ward := t.ward(p.opts.Host); ward != "" {
@@ -157,11 +156,14 @@ func (p *player) playAll(ctx context.Context) {
 			return p.part.Blow(ctx, storm)
 		})
 	}
-	p.stage(ctx, lastSleepStage, t.loadEnd(), p.part.Sleep)
-	if pause := t.faultOf(history.Pause); slices.Contains(pause.hosts, p.opts.Host) {
-		wait.For(ctx, time.Until(pause.start.Add(-t.Calm/2)))
-		p.stage(ctx, "sleeps under the pause", pause.start.Add(t.Outage+t.Slack), p.churn)
+	var meeting sync.WaitGroup
+	for _, f := range t.faults() {
+		if slices.Contains(f.hosts, p.opts.Host) {
+			meeting.Go(func() { p.meet(ctx, f) })
+		}
 	}
+	p.stage(ctx, lastSleepStage, t.loadEnd(), p.part.Sleep)
+	meeting.Wait()
 	p.audit(ctx, p.inherit(ctx))
 	loading.Wait()
 }

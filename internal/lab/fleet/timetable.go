@@ -59,11 +59,15 @@ func (t *Timetable) victims() []string {
 	return slices.Concat(t.Destroy, t.PowerLoss, t.Isolate, t.Pause)
 }
 
+func (t *Timetable) spared() []string {
+	victims := t.victims()
+	return slices.DeleteFunc(slices.Clone(t.Machines), func(m string) bool { return slices.Contains(victims, m) })
+}
+
 // ward returns the machine whose stacks host loads through the faults, or "". A client that met a fault
 // would lose its record or its sense of time, so a victim is looked after by a machine that meets none.
 func (t *Timetable) ward(host string) string {
-	victims := t.victims()
-	spared := slices.DeleteFunc(slices.Clone(t.Machines), func(m string) bool { return slices.Contains(victims, m) })
+	victims, spared := t.victims(), t.spared()
 	switch rank := slices.Index(spared, host); {
 	case rank < 0:
 		return ""
@@ -117,12 +121,10 @@ func (t *Timetable) faults() (all []fault) {
 	return all
 }
 
-// faultOf returns the fault of a kind, which has no hosts if none is planned.
-func (t *Timetable) faultOf(kind history.Kind) fault {
-	for _, f := range t.faults() {
-		if f.kind == kind {
-			return f
-		}
+// doom returns the destruction, which has no hosts if none is planned.
+func (t *Timetable) doom() fault {
+	if all := t.faults(); len(t.Destroy) > 0 {
+		return all[len(all)-1]
 	}
 	return fault{}
 }

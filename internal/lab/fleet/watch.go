@@ -2,14 +2,17 @@ package fleet
 
 import (
 	"context"
+	"errors"
 	"math"
 	"math/rand/v2"
 	"net"
+	"sync"
 	"time"
 
 	"github.com/prometheus/procfs"
 
 	"tidewell/internal/lab/bench"
+	"tidewell/internal/lab/chaos/history"
 	"tidewell/internal/lab/report"
 	"tidewell/internal/wait"
 )
@@ -21,7 +24,7 @@ func (p *player) watch(ctx context.Context, storm bench.Storm) {
 	wait.For(ctx, time.Until(storm.Start))
 	go p.probeNetwork(ctx)
 	busyBefore, allBefore := processorTime()
-	cost, err := Sample(ctx, p.Fleet.Nodes, p.times.Window)
+	cost, err := Sample(ctx, p.Nodes, p.times.Window)
 	if err != nil {
 		return
 	}
@@ -57,17 +60,31 @@ func (p *player) probeNetwork(ctx context.Context) {
 	}
 }
 
-// churn keeps stacks falling asleep, and notes the longest time for which this process stood still.
-func (p *player) churn(ctx context.Context) error {
-	done := make(chan struct{})
-	go func() { defer close(done); p.part.Churn(ctx) }()
-	var longest time.Duration
-	for going := true; going; {
-		last := time.Now()
-		going = wait.For(ctx, 100*time.Millisecond)
-		longest = max(longest, time.Since(last))
-	}
-	<-done
-	p.record.Results.AddFigure("a paused machine stood still for", "s", longest.Seconds())
-	return nil
+// meet fails unless a fault keeps this process from another machine for about as long as is planned.
+// One that kills it leaves nothing to tell. Under a pause, stacks keep falling asleep.
+func (p *player) meet(ctx context.Context, f fault) {
+	t, spared := p.times, p.times.spared()
+	wait.For(ctx, time.Until(f.start.Add(-t.Calm/2)))
+	p.stage(ctx, "meet "+string(f.kind), f.start.Add(t.Outage+t.Slack), func(during context.Context) error {
+		var churning sync.WaitGroup
+		defer churning.Wait()
+		if f.kind == history.Pause {
+			churning.Go(func() { p.part.Churn(during) })
+		}
+		other, dialer := p.recordAddr(spared[rand.IntN(len(spared))]), net.Dialer{Timeout: time.Second}
+		var longest time.Duration
+		for reached, going := time.Now(), true; going; {
+			going = wait.For(during, 250*time.Millisecond)
+			conn, err := dialer.DialContext(during, "tcp", other)
+			if longest = max(longest, time.Since(reached)); err == nil {
+				reached = time.Now()
+				conn.Close()
+			}
+		}
+		p.record.Results.AddFigure(string(f.kind)+" lasted", "s", longest.Seconds())
+		if longest < t.Outage/2 && ctx.Err() == nil {
+			return errors.New("the fault did not come in its time")
+		}
+		return nil
+	})
 }

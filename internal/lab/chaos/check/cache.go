@@ -70,7 +70,7 @@ func checkCacheKept(r *run, v *Verdict) {
 func (r *run) findUnexcusedEnds(all []life, v *Verdict, symptom string) {
 	for i := 1; i < len(all); i++ {
 		last, first := all[i-1].lastToSend, all[i].firstAnswered
-		if !r.disturbed(history.Span{Start: min(last.Start, first.Start), End: first.End}, history.Restart) {
+		if !r.around(first.Stack).disturbed(history.Span{Start: min(last.Start, first.Start), End: first.End}, history.Restart) {
 			v.violate("%s: %s, with no fault since %s", describe(first), symptom, describe(last))
 		}
 	}

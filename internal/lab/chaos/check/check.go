@@ -165,6 +165,19 @@ func (r *run) disturbed(span history.Span, harmless ...history.Kind) bool {
 	})
 }
 
+func (r *run) mayHold(node, stack string) bool {
+	return r.Replicas[stack] == nil || slices.Contains(r.Replicas[stack], node)
+}
+
+// around returns the run without the faults that are known to have spared a stack's replicas.
+func (r *run) around(stack string) *run {
+	narrowed := *r.Run
+	narrowed.Faults = slices.DeleteFunc(slices.Clone(r.Faults), func(f *history.Fault) bool {
+		return len(f.Nodes) > 0 && !slices.ContainsFunc(f.Nodes, func(node string) bool { return r.mayHold(node, stack) })
+	})
+	return &run{&narrowed, r.byStack}
+}
+
 // ordered reports whether an order with the verb touches the span. An empty target matches all.
 func (r *run) ordered(verb history.Verb, target string, span history.Span) bool {
 	return slices.ContainsFunc(r.Orders, func(o *history.Order) bool {

@@ -304,6 +304,17 @@ func TestEachViolationIsReportedUnderItsPromise(t *testing.T) {
 			s.fault(history.ClockJump, 20*time.Second, "n2")
 			s.refuseFor(25 * time.Second)
 		}, broken(check.Takeover)},
+		"a late takeover while other stacks' nodes are away": {func(s *script) {
+			s.Replicas = map[string][]string{stack: {"n0", "n1", "n3"}}
+			s.fault(history.Partition, 20*time.Second, "n1", "n2")
+			s.refuseFor(25 * time.Second)
+		}, broken(check.Takeover)},
+		"a cache emptied while other stacks' nodes are away": {func(s *script) {
+			s.Replicas = map[string][]string{stack: {"n0", "n1", "n3"}}
+			s.fault(history.Kill, 20*time.Second, "n2")
+			s.cached, s.filling = 0, 2
+			s.call(witness.CacheWrite)
+		}, broken(check.CacheKept)},
 		"a wait for a quorum": {func(s *script) {
 			s.fault(history.Partition, 20*time.Second, "n1", "n2")
 			s.refuseFor(25 * time.Second)

@@ -51,9 +51,7 @@ func (r *run) outages(stack string) (all []history.Span) {
 // quorumless returns, in order, the times when two or more of a stack's replicas may have been away.
 func (r *run) quorumless(stack string) (spans []history.Span) {
 	away := func(f *history.Fault) []string {
-		return slices.DeleteFunc(slices.Clone(f.Away()), func(node string) bool {
-			return r.Replicas[stack] != nil && !slices.Contains(r.Replicas[stack], node)
-		})
+		return slices.DeleteFunc(slices.Clone(f.Away()), func(node string) bool { return !r.mayHold(node, stack) })
 	}
 	for i, f := range r.Faults {
 		now := away(f)

@@ -122,7 +122,7 @@ func (r *Run) add(e Entry) {
 	case e.Arrivals != nil:
 		r.Arrivals = append(r.Arrivals, e.Arrivals)
 	case e.Placed != nil:
-		r.Replicas[e.Placed.Stack] = e.Placed.Replicas
+		r.Replicas[e.Placed.Stack] = append(r.Replicas[e.Placed.Stack], e.Placed.Replicas...)
 	case e.Audit != nil:
 		r.Audits[e.Audit.Stack] = e.Audit
 	}

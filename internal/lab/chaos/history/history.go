@@ -32,7 +32,8 @@ type Header struct {
 	Scheduled []string `json:"scheduled"` // the stacks that are due every minute
 }
 
-// Placed names a stack's replicas, in a run that moves none. Without it, any node may be one.
+// Placed names a stack's replicas at some time. A record that has any names all that the stack had;
+// without one, any node may be a replica.
 type Placed struct {
 	Stack    string   `json:"stack"`
 	Replicas []string `json:"replicas"`
