@@ -16,6 +16,7 @@ import (
 // Names in a record that its reader relies on.
 const (
 	lastSleepStage = "last sleep"
+	stormFigure    = "in a storm, "
 
 	stacksMade   = "stacks made"
 	appsMade     = "apps registered"
@@ -66,6 +67,7 @@ func Check(records map[string]Record, examples int, w io.Writer) error {
 	p.addWaitsOnceConnected()
 	p.results.Print(w)
 	fmt.Fprintf(w, "\nrecords of %d of %d machines, %d of them finished\n", len(records), p.machines, p.done)
+	printSome(w, "machines with wakes over the limit in an even storm", slowMachines(records), examples)
 	p.printStages(w)
 	for _, name := range slices.Sorted(maps.Keys(p.counts)) {
 		fmt.Fprintf(w, "%s: %d\n", name, p.counts[name])
@@ -108,6 +110,36 @@ func (p *pool) printStages(w io.Writer) {
 	}
 }
 
+// slowMachines describes those that had late wakes, the worst first. A tail often belongs to a few.
+func slowMachines(records map[string]Record) (lines []string) {
+	for host, r := range records {
+		late := 0
+		for _, series := range r.Results.Series {
+			for i := 0; isWakes(series) && isEven(series) && i < len(series.Samples); i++ {
+				if series.Samples[i].WaitMS > wakeLimitMS {
+					late++
+				}
+			}
+		}
+		line := fmt.Sprintf("%3d on %s", late, host)
+		for _, f := range r.Results.Figures {
+			if strings.HasPrefix(f.Name, stormFigure) && strings.HasPrefix(f.Unit, "%") {
+				line += fmt.Sprintf("; %s %v %s", strings.TrimPrefix(f.Name, stormFigure), f.Values, f.Unit)
+			}
+		}
+		if late > 0 {
+			lines = append(lines, line)
+		}
+	}
+	slices.Sort(lines)
+	slices.Reverse(lines)
+	return lines
+}
+
+func isEven(s *report.Series) bool {
+	return strings.HasPrefix(s.Name, stormSeries) && !strings.Contains(s.Name, "sharp")
+}
+
 func isWakes(s *report.Series) bool {
 	return strings.HasPrefix(s.Name, stormSeries) && !strings.Contains(s.Name, ":")
 }
@@ -142,7 +174,7 @@ func (p *pool) misses(verdicts check.Report) (all []string) {
 		if series.Name == auditSeries {
 			answered = len(series.Samples) - misses
 		}
-		if !strings.HasPrefix(series.Name, stormSeries) || strings.Contains(series.Name, "sharp") {
+		if !isEven(series) {
 			continue
 		}
 		want(series.Name+": misses", misses, 0)

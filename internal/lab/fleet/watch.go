@@ -23,27 +23,28 @@ const networkProbes = 6
 func (p *player) watch(ctx context.Context, storm bench.Storm) {
 	wait.For(ctx, time.Until(storm.Start))
 	go p.probeNetwork(ctx)
-	busyBefore, allBefore := processorTime()
+	busyBefore, stolenBefore, allBefore := processorTime()
 	cost, err := Sample(ctx, p.Nodes, p.times.Window)
 	if err != nil {
 		return
 	}
-	busy, all := processorTime()
+	busy, stolen, all := processorTime()
 	add := func(name, unit string, value float64) {
-		p.record.Results.AddFigure("in a storm, "+name, unit, math.Round(value))
+		p.record.Results.AddFigure(stormFigure+name, unit, math.Round(value))
 	}
 	add("a machine's processors", "% busy", 100*(busy-busyBefore)/max(all-allBefore, 1))
+	add("its host took them away", "% of the time", 100*(stolen-stolenBefore)/max(all-allBefore, 1))
 	add("its busiest node", "% of a core", cost.CPUPercent.Max)
 	add("its largest node", "MB", cost.ResidentMB.Max)
 	add("its most connected node", "connections", cost.Connections.Max)
 }
 
-func processorTime() (busy, all float64) {
+func processorTime() (busy, stolen, all float64) {
 	proc, _ := procfs.NewDefaultFS()
 	stat, _ := proc.Stat()
 	cpu := stat.CPUTotal
 	busy = cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal
-	return busy, busy + cpu.Idle + cpu.Iowait
+	return busy, cpu.Steal, busy + cpu.Idle + cpu.Iowait
 }
 
 // probeNetwork connects twice to some machines. Only kernels take part, so this is the network's own delay.
