@@ -112,6 +112,7 @@ func (p Piece) Unpack(ctx context.Context) (pages Pages, err error) {
 			return Pages{}, err
 		}
 	}
+	p.image.given.note(p.ids, pages.Bytes)
 	return pages, nil
 }
 

@@ -43,6 +43,7 @@ type Image struct {
 	placement placement
 	layers    []*os.File // in the order of placement.layers
 	hot       hotSet
+	given     givenPages
 	bytesRead atomic.Int64
 	shelf     *windowShelf
 	// windows are on the shelf, and guarded by its lock. A row has one at most.
@@ -52,7 +53,7 @@ type Image struct {
 // Open checks the manifest against ref, and that every file is there in full.
 // Blocks are checked as they are read.
 func Open(dir string, ref Ref, opts Options) (*Image, error) {
-	img := &Image{ref: ref, opts: opts, shelf: &nodeShelf}
+	img := &Image{ref: ref, opts: opts, shelf: &nodeShelf, given: givenPages{rows: map[BlockID]*[givenRow]uint64{}}}
 	if err := img.open(dir); err != nil {
 		img.Close()
 		return nil, fmt.Errorf("%w: %w", ErrUnusable, err)

@@ -28,6 +28,14 @@ type wanted struct {
 // Read returns the pages of up to MaxReadPages blocks. Blocks that lie close together
 // in a layer take one request, however the saves have interleaved them in memory, and shelved ones take none.
 func (img *Image) Read(ctx context.Context, class pace.Class, ids []BlockID) (Pages, error) {
+	pages, err := img.read(ctx, class, ids)
+	if err == nil {
+		img.given.note(ids, pages.Bytes)
+	}
+	return pages, err
+}
+
+func (img *Image) read(ctx context.Context, class pace.Class, ids []BlockID) (Pages, error) {
 	var pages Pages
 	unlayered := false
 	blocks := make([]wanted, 0, len(ids))
@@ -151,7 +159,7 @@ func (img *Image) heal(ctx context.Context, id BlockID, file *os.File, slot int)
 }
 
 func (img *Image) readPage(ctx context.Context, class pace.Class, id BlockID, page []byte) error {
-	pages, err := img.Read(ctx, class, []BlockID{id})
+	pages, err := img.read(ctx, class, []BlockID{id})
 	if err == nil {
 		copy(page, pages.Bytes)
 		pages.Release()
@@ -177,7 +185,7 @@ func ReadBlock(ctx context.Context, dir string, ref Ref, id BlockID) ([]byte, er
 // eachPage reads the blocks of the spans in order.
 func (img *Image) eachPage(ctx context.Context, class pace.Class, spans []span, use func(id BlockID, page []byte) error) error {
 	for ids := range batches(spans) {
-		pages, err := img.Read(ctx, class, ids)
+		pages, err := img.read(ctx, class, ids)
 		if err != nil {
 			return err
 		}

@@ -119,7 +119,7 @@ func (r *records) gather(ctx context.Context, ids []BlockID, img *Image, source 
 	} else if img == nil {
 		return errNotStored
 	}
-	pages, err := img.Read(ctx, pace.Background, rest)
+	pages, err := img.read(ctx, pace.Background, rest)
 	for i := range pages.Count() {
 		r.pack(rest[i], pages.Page(i))
 	}

@@ -93,7 +93,11 @@ func (img *Image) fromShelf(id BlockID, page []byte, patient bool) bool {
 		return false
 	}
 	w := img.shelf.find(img, at)
-	return w != nil && (patient || wait.Closed(w.read)) && w.copyOut(id, at, page)
+	if w == nil || !patient && !wait.Closed(w.read) || !w.copyOut(id, at, page) {
+		return false
+	}
+	img.given.note([]BlockID{id}, page)
+	return true
 }
 
 func (w *window) copyOut(id BlockID, at position, page []byte) bool {

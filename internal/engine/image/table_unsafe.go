@@ -22,6 +22,9 @@ func tableOf[Row row](b []byte) ([]Row, bool) {
 	return unsafe.Slice((*Row)(unsafe.Pointer(&b[0])), len(b)/size), true
 }
 
+// stringOf is a view of b, and must not be kept.
+func stringOf(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
+
 // alignedBytes returns memory that direct I/O accepts.
 func alignedBytes(size int) []byte {
 	b := make([]byte, size+PageSize)

@@ -1,9 +1,12 @@
 package image
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/pace"
 )
 
 // samePage is a Source that has one content for every block.
@@ -37,4 +40,27 @@ func TestPageDroppedDuringASaveDoesNotReplaceItsEquals(t *testing.T) {
 	}
 	require.NoError(t, commit(pageOf(1)))
 	require.ErrorContains(t, commit(make([]byte, PageSize)), "changed while it was being saved")
+}
+
+func TestOnlyAPageThatWasGivenOutAndIsTheSameIsUnchanged(t *testing.T) {
+	h := newHeap(t, 300)
+	base := h.open(Options{})
+	defer base.Close()
+	w, err := NewWriter(t.Context(), h.dir, base, Options{})
+	require.NoError(t, err)
+	defer w.Close()
+	hot, err := unpackHot(t.Context(), base, 0)
+	require.NoError(t, err)
+	hot.Release()
+	read, err := base.Read(t.Context(), pace.Fault, []BlockID{blockOf(base, 1)})
+	require.NoError(t, err)
+	read.Release()
+	base.Shelve(t.Context(), pace.Fault, 0, WindowPages)
+	require.True(t, base.Shelved(blockOf(base, 2), make([]byte, PageSize)))
+	for number := range uint64(4) {
+		page := pageOf(h.seeds[number])
+		require.Equal(t, number < 3, w.Unchanged(blockOf(base, number), page), number)
+		page[rand.N(PageSize)]++
+		require.False(t, w.Unchanged(blockOf(base, number), page))
+	}
 }

@@ -53,11 +53,19 @@ type source struct {
 	reader *pageReader
 	old    *store    // may be nil
 	shown  []mapping // where it has the pages of old
+	// rewritten gets the pages that were written to and are as before. It is nil for an object, whose writes are not noted.
+	rewritten map[uint64]bool
 }
 
-// store appends a changed page. One that was in the working set is likely to stay in it, and to change again.
+// store returns the block of a page that may have changed. One that was in the working set is likely to stay in it, and to change again.
 func (src source) store(w *image.Writer, page uint64, content []byte) (image.BlockID, error) {
 	if src.old != nil {
+		if e, stored := src.old.At(page); stored && w.Unchanged(e.ID, content) {
+			if src.rewritten != nil {
+				src.rewritten[page] = true
+			}
+			return e.ID, nil
+		}
 		if _, listed := slices.BinarySearchFunc(src.old.Hot, page, func(h image.HotPage, page uint64) int { return cmp.Compare(h.Page, page) }); listed {
 			return w.AppendHot(content), nil
 		}
@@ -72,7 +80,7 @@ func (p *Plan) openSources() (sources []source, err error) {
 		if err != nil {
 			return sources, err
 		}
-		sources = append(sources, source{&pageReader{pid: sp.pid, file: file, forked: slices.ContainsFunc(p.spaces, sp.mayShareWith)}, sp.old, sp.shown})
+		sources = append(sources, source{&pageReader{pid: sp.pid, file: file, forked: slices.ContainsFunc(p.spaces, sp.mayShareWith)}, sp.old, sp.shown, map[uint64]bool{}})
 	}
 	for _, path := range p.objects {
 		file, err := os.Open(path)
@@ -94,7 +102,7 @@ func (p *Plan) writePages(ctx context.Context, w *image.Writer, sources []source
 	for i, sp := range p.spaces {
 		heads, err := sp.writeHeads(ctx, w, sources[i])
 		if err == nil {
-			err = writePieces(ctx, w, sources[i], sp.pieces, &memories[i], func(page uint64, _ []byte) image.BlockID { return heads[page] })
+			err = writePieces(ctx, w, sources[i], sp.pieces, &memories[i], heads)
 		}
 		if err != nil {
 			return image.Content{}, fmt.Errorf("process %d: %w", sp.pid, err)
@@ -127,10 +135,8 @@ func firstPages(ranges []pageRange, most uint64) []pageRange {
 	return ranges
 }
 
-// writePieces adds the pieces to m, reading and storing the changed ones. known,
-// if not nil, may recognise a page that was read, and returns its block.
-func writePieces(ctx context.Context, w *image.Writer, src source, pieces []piece, m *image.Memory,
-	known func(page uint64, content []byte) image.BlockID) error {
+// writePieces adds the pieces to m, reading and storing the changed ones unless they are among those written.
+func writePieces(ctx context.Context, w *image.Writer, src source, pieces []piece, m *image.Memory, written map[uint64]image.BlockID) error {
 	rest := pieces
 	addUnchangedBefore := func(page uint64) {
 		for ; len(rest) > 0 && rest[0].End <= page; rest = rest[1:] {
@@ -144,10 +150,7 @@ func writePieces(ctx context.Context, w *image.Writer, src source, pieces []piec
 		if isZero(content) {
 			return nil
 		}
-		var id image.BlockID
-		if known != nil {
-			id = known(page, content)
-		}
+		id := written[page]
 		if id == 0 {
 			id, err = src.store(w, page, content)
 		}

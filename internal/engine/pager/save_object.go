@@ -5,7 +5,6 @@ import (
 	"errors"
 	"os"
 
-	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
 	"tidewell/internal/engine/image"
@@ -17,18 +16,11 @@ func (p *Plan) writeObject(ctx context.Context, w *image.Writer, src *source, m 
 		return 0, err
 	}
 	old := newStore(&image.Memory{})
-	var unchanged func(uint64, []byte) image.BlockID
 	if o := p.prev.findObject(info); o != nil {
 		o.mu.Lock()
 		old = o.clone()
 		o.mu.Unlock()
 		src.old = old
-		unchanged = func(page uint64, content []byte) image.BlockID {
-			if e, ok := old.At(page); ok && o.hashes[e.Ordinal].Load() == xxh3.Hash(content) {
-				return e.ID
-			}
-			return 0
-		}
 	}
 	filled, err := filledPages(src.reader.file)
 	if err != nil {
@@ -56,7 +48,7 @@ func (p *Plan) writeObject(ctx context.Context, w *image.Writer, src *source, m 
 		}
 	}
 	addFilledBefore(allPages.End)
-	return info.Size(), writePieces(ctx, w, *src, plan.pieces, m, unchanged)
+	return info.Size(), writePieces(ctx, w, *src, plan.pieces, m, nil)
 }
 
 // findObject returns the object that has that memfd, or nil. p may be nil.

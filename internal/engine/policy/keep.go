@@ -35,6 +35,8 @@ const (
 type Lesson struct {
 	Wakes   int             // that came before it
 	Touched map[uint64]bool // the pages that faulted: true if before the first answer
+	// Rewritten pages were written to, but have kept their content and so their block.
+	Rewritten map[uint64]bool
 	// Pending reports whether a stored page never came in. The others may have been used without a fault.
 	Pending func(page uint64) bool
 }
@@ -55,7 +57,7 @@ func (l Lesson) Learn(old, next *image.Memory, draws *rand.Rand) (hot []image.Ho
 		was, wasStored := old.At(h.Page)
 		now, stored := next.At(h.Page)
 		unprotected := TreatmentOf(h) == Unprotected
-		written := stored && wasStored && now.ID != was.ID && !unprotected
+		written := stored && wasStored && (now.ID != was.ID || l.Rewritten[h.Page]) && !unprotected
 		switch {
 		case wasStored && !stored:
 			continue
