@@ -90,14 +90,12 @@ func (h *Host) Start(spec Spec) (*Instance, error) {
 		}
 		p := &part{sealed: sealed, status: PartStatus{Note: sealed.Note}}
 		in.parts[name] = p
-		if sealed.hasProcess() && slices.Contains(spec.Likely, name) {
+		if sealed.HasProcess() && slices.Contains(spec.Likely, name) {
 			in.rebuildAhead(name, p)
 		}
 	}
 	return in, nil
 }
-
-func (s SealedPart) hasProcess() bool { return !s.Image.IsZero() && !s.DataOnly }
 
 // spawn runs fn in a goroutine that Kill waits for. The caller holds mu and has seen
 // that the instance is not killed, or is itself such a goroutine.

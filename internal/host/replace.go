@@ -55,7 +55,7 @@ func (in *Instance) LeaveNoWebImage(ctx context.Context) error {
 	inImage := func() bool {
 		in.mu.Lock()
 		defer in.mu.Unlock()
-		return in.parts[app.Web].sealed.hasProcess()
+		return in.parts[app.Web].sealed.HasProcess()
 	}
 	if !inImage() {
 		return nil
@@ -104,7 +104,7 @@ func (c *Candidate) boot(ctx context.Context, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	if !in.spec.Sealed.Parts[app.Web].hasProcess() {
+	if !in.spec.Sealed.Parts[app.Web].HasProcess() {
 		network.links.Reset(app.Web) // after a crash it still has the listener of the spent image
 	}
 	in.mu.Lock()

@@ -227,7 +227,7 @@ func (in *Instance) mustBoot() []app.Part {
 	var names []app.Part
 	for _, name := range []app.Part{app.DB, app.Cache} {
 		p := in.parts[name]
-		if p.running == nil && (!p.sealed.hasProcess() || (p.ahead != nil && p.ahead.failed())) {
+		if p.running == nil && (!p.sealed.HasProcess() || (p.ahead != nil && p.ahead.failed())) {
 			names = append(names, name)
 		}
 	}

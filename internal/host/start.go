@@ -125,7 +125,7 @@ func (s *start) run(ctx context.Context, ahead *rebuild) (*process, error) {
 	spent := s.in.inBackground(func() error {
 		return s.trace.time("spend", func() error { return s.in.spec.Spend(ctx, s.name) })
 	})
-	if s.sealed.hasProcess() {
+	if s.sealed.HasProcess() {
 		proc, err := s.restore(ctx, ahead, spent)
 		var failed *restoreError
 		if ctx.Err() != nil || !errors.As(err, &failed) {

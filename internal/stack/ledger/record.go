@@ -18,7 +18,7 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/peer"
-	"tidewell/internal/host"
+	"tidewell/internal/engine/image"
 )
 
 const (
@@ -69,7 +69,7 @@ type Activation struct {
 
 // Seal ends an epoch, with the images that match the volumes as of this record.
 type Seal struct {
-	Sealed host.Sealed `cbor:"1,keyasint"`
+	Sealed image.Sealed `cbor:"1,keyasint"`
 	// Used lists the parts that the next wake is likely to need.
 	Used []app.Part `cbor:"2,keyasint,omitempty"`
 	// Unwell says that the app failed its last health check.

@@ -6,8 +6,8 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/peer"
+	"tidewell/internal/engine/image"
 	"tidewell/internal/failpoint"
-	"tidewell/internal/host"
 )
 
 // How much history a stack keeps.
@@ -33,9 +33,9 @@ type State struct {
 	Former peer.ID `cbor:"8,keyasint,omitempty"`
 
 	// Sealed holds the images that are not spent.
-	Sealed host.Sealed `cbor:"9,keyasint"`
-	Used   []app.Part  `cbor:"10,keyasint,omitempty"`
-	Unwell bool        `cbor:"15,keyasint,omitempty"`
+	Sealed image.Sealed `cbor:"9,keyasint"`
+	Used   []app.Part   `cbor:"10,keyasint,omitempty"`
+	Unwell bool         `cbor:"15,keyasint,omitempty"`
 
 	Releases  []app.Release `cbor:"11,keyasint,omitempty"` // oldest first
 	FiredUnix []int64       `cbor:"12,keyasint,omitempty"` // not one high-water mark, which a wrong clock could push years ahead

@@ -9,7 +9,6 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/engine/image"
-	"tidewell/internal/host"
 )
 
 // history applies records the way a replica does: encoded, at rising indexes.
@@ -41,11 +40,11 @@ func write(epoch, seq uint64) Record {
 }
 
 func seal(epoch, seq uint64) Record {
-	parts := map[app.Part]host.SealedPart{}
+	parts := map[app.Part]image.SealedPart{}
 	for _, part := range app.Parts {
-		parts[part] = host.SealedPart{Image: image.Ref{Name: string(part)}}
+		parts[part] = image.SealedPart{Image: image.Ref{Name: string(part)}}
 	}
-	return Record{Kind: KindSeal, Epoch: epoch, Seq: seq, Seal: Seal{Sealed: host.Sealed{Parts: parts}}}
+	return Record{Kind: KindSeal, Epoch: epoch, Seq: seq, Seal: Seal{Sealed: image.Sealed{Parts: parts}}}
 }
 
 func TestRacingActivationsHaveOneWinner(t *testing.T) {
@@ -141,7 +140,7 @@ func TestStateSurvivesASnapshotAndDamageIsFound(t *testing.T) {
 }
 
 func TestNoRecordIsEncodedThatCannotBeDecoded(t *testing.T) {
-	notText := Record{Kind: KindSeal, Seal: Seal{Sealed: host.Sealed{Parts: map[app.Part]host.SealedPart{app.Web: {Note: "caf\xe9"}}}}}
+	notText := Record{Kind: KindSeal, Seal: Seal{Sealed: image.Sealed{Parts: map[app.Part]image.SealedPart{app.Web: {Note: "caf\xe9"}}}}}
 	encoded, err := notText.Encode()
 	require.NoError(t, err)
 	decoded, err := Decode(encoded)

@@ -1,0 +1,42 @@
+package image
+
+import "tidewell/internal/app"
+
+// Sealed is all that a sleeping stack needs to wake, beside its images and
+// volumes. It is stored in the stack's log, so fields keep their keys for ever.
+type Sealed struct {
+	Parts map[app.Part]SealedPart `cbor:"1,keyasint,omitempty"`
+	// Links holds the listeners and connections between the parts. It stays valid
+	// when a part is left out of Parts: that part's connections are reset.
+	Links []byte `cbor:"2,keyasint,omitempty"`
+}
+
+// SealedPart is one part of a sleeping stack.
+type SealedPart struct {
+	// Image is zero if the part has none and must boot.
+	Image Ref `cbor:"1,keyasint"`
+	// Note says why the part was stopped cleanly instead of captured.
+	Note string `cbor:"2,keyasint,omitempty"`
+	// DataOnly says that Image holds no process, only a file to boot from.
+	DataOnly bool `cbor:"3,keyasint,omitempty"`
+	// Version is that of the release which the app's image runs, or which was stopped cleanly
+	// to sleep. An image of another version than the current is not used.
+	Version int `cbor:"4,keyasint,omitempty"`
+	// Port is where the app's image listens.
+	Port int `cbor:"5,keyasint,omitempty"`
+	// Platform is the only capture.Platform that the image runs on, or zero if that is not known or any will do.
+	Platform uint64 `cbor:"6,keyasint,omitempty"`
+}
+
+// RunsOn reports whether no image is known to need another platform. Zero is one that is not known.
+func (s Sealed) RunsOn(platform uint64) bool {
+	for _, part := range s.Parts {
+		if part.Platform != platform && part.Platform != 0 && platform != 0 && !part.Image.IsZero() {
+			return false
+		}
+	}
+	return true
+}
+
+// HasProcess reports whether the part can wake, and need not boot.
+func (s SealedPart) HasProcess() bool { return !s.Image.IsZero() && !s.DataOnly }
