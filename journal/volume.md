@@ -62,7 +62,7 @@ so before a sleep the helper opens every file that the kernel holds, by handle, 
 | Two mounts, their folders and their removal | 4.1 | None |
 | The helper's read-ahead of names | 1.5 | Skipping it while the processors are short was built and removed |
 
-The guess was that read-ahead is waste in a burst, where latency hidden is CPU spent. But a new backend then makes the same requests itself: the volumes had 672, 611 and 545 samples with it, and 559 and 932 without.
+The guess was that read-ahead is waste in a burst, where latency hidden is CPU spent. But a new backend then makes the same requests itself: the volumes had 672, 611 and 545 samples with it, and 559, 932 and 499 without.
 
 An unused `/data` costs about 2 ms, half of it in the wake, beside the rebuild and not after it. It cannot be mounted later, since nothing would hold the program's first `open`. Mounting it in the
 pool of sandboxes would move 1 ms out of the burst and save none, and each waiting mount would keep a thread and its buffers. That was not built.

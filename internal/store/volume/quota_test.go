@@ -11,13 +11,15 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+const chunkBytes = 50_000
+
 // fill appends to a new file until a write fails, and returns what the writes had accepted.
 func (f *fixture) fill(name string, mostBytes int) (file *os.File, accepted []byte) {
 	asTenant(func() {
 		file = f.create(name)
 		var err error
 		for err == nil {
-			chunk, n := randomBytes(50_000), 0
+			chunk, n := randomBytes(chunkBytes), 0
 			n, err = file.Write(chunk)
 			accepted = append(accepted, chunk[:n]...)
 			require.Less(f.t, len(accepted), mostBytes, "the limit does not hold")
@@ -32,7 +34,7 @@ func TestWhatAFullVolumeAcceptedIsStored(t *testing.T) {
 	eachKind(t, MountOptions{QuotaBytes: quota}, func(t *testing.T, f *fixture) {
 		f.log.forget = true
 		file, accepted := f.fill("big", quota+maxDirtyBytes)
-		require.Greater(t, len(accepted), quota-4*blockBytes)
+		require.Greater(t, len(accepted), quota-chunkBytes-2*blockBytes)
 		require.NoError(t, file.Sync())
 		require.NoError(t, unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
 		f.requireContent("big", accepted)
@@ -46,9 +48,18 @@ func TestRoomComesBackAtOnce(t *testing.T) {
 	eachKind(t, MountOptions{QuotaBytes: 256 << 10}, func(t *testing.T, f *fixture) {
 		for range 200 {
 			file, accepted := f.fill("file", 256<<10)
-			require.Len(t, accepted, 248<<10)
+			require.Greater(t, len(accepted), 248<<10-chunkBytes)
 			require.NoError(t, errors.Join(file.Close(), unix.Unlink(f.path("file"))))
 		}
+	})
+}
+
+func TestADatabasesPageIsRefusedWhole(t *testing.T) {
+	f := mountWith(t, openStore(t, t.TempDir(), Options{}), MountOptions{UID: testUID, QuotaBytes: 2*blockBytes + entryCostBytes, Overdraft: asDatabase})
+	asTenant(func() {
+		written, err := f.create("table").Write(randomBytes(2 * blockBytes))
+		require.ErrorIs(t, err, unix.ENOSPC)
+		require.Zero(t, written)
 	})
 }
 

@@ -56,7 +56,8 @@ func (f *fileSystem) write(n *node, offset uint64, data []byte, dirty bool) (int
 		return 0, err
 	}
 	count := f.affordable(n, first, states, dirty)
-	if count == 0 || count < len(states) && (dirty || f.roomIsComing()) {
+	whole := dirty || f.cachesWrites() // a database has no use for half a page
+	if count == 0 || count < len(states) && (whole || f.roomIsComing()) {
 		return 0, refusal(unix.ENOSPC)
 	}
 	states = states[:count]
