@@ -90,14 +90,30 @@ func TestAWakeReadsWhatIsTouchedAndASleepWritesWhatChanged(t *testing.T) {
 	s.do("write", 1, 100)
 	require.Less(t, s.Pager.Stats().BytesRead, int64(2*megabyte))
 
-	before, written := s.files(), 0
+	require.Less(t, s.bytesOfSleep(), 2*megabyte)
+	s.Wake()
+	s.do("scan", 0, heapPages)
+}
+
+// bytesOfSleep sleeps, and returns the size of the new files.
+func (s *subject) bytesOfSleep() (written int) {
+	before := s.files()
 	s.Sleep()
 	for path, size := range s.files() {
 		if _, old := before[path]; !old {
 			written += size
 		}
 	}
-	require.Less(t, written, 2*megabyte)
+	return written
+}
+
+func TestAPageThatIsWrittenToAndEndsAsItWasIsNotStoredAgain(t *testing.T) {
+	t.Parallel()
+	s := bootHeap(t)
+	s.do("thin", 0, heapPages/4)
+	s.Cycle()
+	s.do("thin", 0, heapPages/4)
+	require.Less(t, s.bytesOfSleep(), 2*megabyte)
 	s.Wake()
 	s.do("scan", 0, heapPages)
 }
