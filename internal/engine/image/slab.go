@@ -13,6 +13,8 @@ const (
 	unitBytes = 4 * PageSize
 	// slabIdleTime is how long the slab keeps its memory after its last use.
 	slabIdleTime = 30 * time.Second
+	// keptBytes are never given back. A guest may pass them on to its host, and then pays 3 ms for each MB in the next storm.
+	keptBytes = 16 << 20
 )
 
 // slab lends large buffers. It lies in huge pages outside Go's heap, and is not collected
@@ -82,6 +84,6 @@ func (s *slab) trimIfIdle() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.idle() {
-		_ = unix.Madvise(s.memory, unix.MADV_DONTNEED)
+		_ = unix.Madvise(s.memory[min(keptBytes, len(s.memory)):], unix.MADV_DONTNEED)
 	}
 }

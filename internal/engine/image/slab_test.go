@@ -17,14 +17,16 @@ func TestTheSlabRunsOutAndGivesItsMemoryBackOnlyWhenIdle(t *testing.T) {
 			lent = append(lent, b)
 		}
 		require.Len(t, lent, slabBytes/unitBytes/unitsFor(maxPieceBytes))
-		for _, b := range lent[1:] {
+		last := lent[len(lent)-1]
+		for _, b := range lent[:len(lent)-1] {
 			b.release()
 		}
 		time.Sleep(2 * slabIdleTime)
-		require.EqualValues(t, 1, lent[0].bytes[0])
-		lent[0].release()
+		require.EqualValues(t, 1, last.bytes[0])
+		last.release()
 		time.Sleep(2 * slabIdleTime)
-		require.Zero(t, s.borrow(maxPieceBytes).bytes[0])
+		require.Zero(t, last.bytes[0])
+		require.EqualValues(t, 1, lent[0].bytes[0], "the start is kept")
 	})
 }
 
