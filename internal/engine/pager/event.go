@@ -1,10 +1,52 @@
 package pager
 
 import (
+	"errors"
 	"fmt"
+
+	"golang.org/x/sys/unix"
 
 	"tidewell/internal/failpoint"
 )
+
+// serve handles one message. Another worker takes the next meanwhile, unless the tree has many.
+func (s *space) serve(scratch []byte) error {
+	crowded := s.pager.serving.Load() > mostServing
+	m, err := s.receive(!crowded)
+	if err == nil && m.event == eventFault {
+		err = s.fault(m.args[1], scratch)
+	}
+	if err != nil || !crowded {
+		return err
+	}
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.arm()
+}
+
+// receive reads a message, if there is one, and follows it if it is an event.
+func (s *space) receive(arm bool) (m message, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.fd < 0 {
+		return m, errGone
+	}
+	if m, err = s.fd.read(); err != nil && !errors.Is(err, unix.EAGAIN) {
+		return m, fmt.Errorf("read a userfaultfd: %w", err)
+	}
+	if err = s.apply(m); err == nil && arm {
+		err = s.arm()
+	}
+	return m, err
+}
+
+// arm needs s.mu.
+func (s *space) arm() error {
+	if s.fd < 0 {
+		return errGone
+	}
+	return s.pager.server.urgent.arm(&s.watched)
+}
 
 // apply follows an event. It needs s.mu locked.
 func (s *space) apply(m message) error {

@@ -32,7 +32,6 @@ const (
 	copyProtected      = 1 << 1
 	protectOn          = 1 << 0
 
-	noMessage   = 0
 	eventFault  = 0x12
 	eventFork   = 0x13
 	eventRemap  = 0x14

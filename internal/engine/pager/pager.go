@@ -76,13 +76,14 @@ type Pager struct {
 	closeOnce   sync.Once
 	tagging     sync.Mutex // held while a space has its tag registered
 
+	serving                                    atomic.Int32 // workers
 	faults, heldFaults, zeroFaults, faultNanos atomic.Int64
 
 	mu         sync.Mutex // guards the fields below
 	spaces     map[int32]*space
 	lastSerial int32
 	reapAt     int // the number of spaces at which to look for dead ones
-	listener   *os.File
+	listener   *listener
 }
 
 // original is a space that the image describes.
@@ -99,11 +100,15 @@ func Open(ctx context.Context, dir string, ref image.Ref, opts Options) (*Pager,
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
+	sv, err := theServer()
+	if err != nil {
+		return nil, err
+	}
 	img, err := image.Open(dir, ref, opts.Options)
 	if err != nil {
 		return nil, err
 	}
-	p := &Pager{opts: opts, image: img, spaces: map[int32]*space{}, readerTurns: make(chan struct{}, readers)}
+	p := &Pager{opts: opts, image: img, server: sv, spaces: map[int32]*space{}, readerTurns: make(chan struct{}, readers)}
 	p.watch.epoch, p.watch.holdOver, p.watch.wantsBehind = time.Now(), make(chan struct{}), make(chan struct{})
 	p.mayRun = make(chan struct{})
 	p.ctx, p.cancel = context.WithCancelCause(context.Background())
@@ -138,8 +143,7 @@ func (p *Pager) start() (err error) {
 	if !p.holdsShared() {
 		p.beforeRunning(p.loadObjects)
 	}
-	p.server, err = startServer(p)
-	return err
+	return nil
 }
 
 func newObject(m *image.Memory, sizeBytes int64) (*object, error) {
@@ -255,17 +259,13 @@ func (p *Pager) Stats() Stats {
 func (p *Pager) Close() {
 	p.closeOnce.Do(func() {
 		p.cancel(errClosed)
-		p.server.stop()
-		p.mu.Lock()
-		listener := p.listener
-		p.mu.Unlock()
-		_ = listener.Close() // it may be nil
+		p.server.letGo()
 		p.stopHolding()
 		p.tasks.Wait()
 		for _, s := range p.listSpaces() {
 			s.close()
 		}
-		p.server.close()
+		p.listener.close()
 		for _, o := range p.objects {
 			o.file.Close()
 		}

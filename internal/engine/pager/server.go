@@ -3,115 +3,180 @@ package pager
 import (
 	"errors"
 	"fmt"
+	"os"
 	"runtime"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
 
+func X(word string) bool { return strings.Contains(xs, ","+word+",") }
+
+var xs = "," + os.Getenv("TWX") + ","
+
 const (
-	maxWorkers        = 8
-	spareWorkerMillis = 1000 // how long a second worker waits before it ends
-	stopSerial        = 0
+	// mostServing is how many workers a tree keeps busy before its processes get one each.
+	mostServing = 32
+	// spareWorkerMillis is how long a worker waits for work before it ends, unless it is the last.
+	spareWorkerMillis = 30_000
 
 	// spinFor is how long a worker polls for the next fault before it sleeps. Faults come in
 	// chains, and waking an idle processor costs a third of a disk read.
 	spinFor = 80 * time.Microsecond
 )
 
-// spinTurns bounds the processors that poll at one time, over all pagers.
+// spinTurns bounds the processors that poll at one time.
 var spinTurns = make(chan struct{}, runtime.NumCPU()/4)
 
-// server waits for the messages of all the tree's userfaultfds. Its workers block in epoll_wait
-// themselves, and serve a fault where they read it: every hand-over between threads would add a
-// wake-up, which costs about as much as the disk read.
+// server waits for the descriptors of all trees. Its workers block in epoll_wait themselves, and serve
+// a fault where they read it: every hand-over between threads would add a wake-up.
 type server struct {
-	pager           *Pager
-	epoll, stopper  int
-	workers, idling atomic.Int32
+	urgent, ordinary lane
+
+	mu      sync.Mutex // guards the fields below
+	watches map[int32]*watched
+	lastKey int32
 }
 
-func startServer(p *Pager) (*server, error) {
-	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-	if err != nil {
-		return nil, fmt.Errorf("start the fault server: %w", err)
+// lane is a pool of workers. It grows so that one is always waiting.
+type lane struct {
+	server  *server
+	epoll   int
+	waiting atomic.Int32
+}
+
+// watched is a descriptor. It is armed for one message at a time, so each wakes one worker.
+type watched struct {
+	pager  *Pager
+	fd     int
+	key    int32
+	handle func(scratch []byte) error // it must arm the descriptor again
+}
+
+var theServer = sync.OnceValues(func() (*server, error) {
+	sv := &server{watches: map[int32]*watched{}}
+	for _, l := range []*lane{&sv.urgent, &sv.ordinary} {
+		epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+		if err != nil {
+			return nil, fmt.Errorf("start the fault server: %w", err)
+		}
+		l.server, l.epoll = sv, epoll
+		l.addWorker()
 	}
-	sv := &server{pager: p, epoll: epoll}
-	if sv.stopper, err = unix.Eventfd(0, unix.EFD_CLOEXEC); err == nil {
-		err = unix.EpollCtl(epoll, unix.EPOLL_CTL_ADD, sv.stopper, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: stopSerial})
-	}
-	if err != nil {
-		sv.close()
-		return nil, fmt.Errorf("start the fault server: %w", err)
-	}
-	sv.addWorker(-1)
 	return sv, nil
-}
+})
 
-func (sv *server) watch(s *space) error {
-	return unix.EpollCtl(sv.epoll, unix.EPOLL_CTL_ADD, int(s.fd), &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: s.serial})
-}
-
-func (sv *server) unwatch(s *space) { _ = unix.EpollCtl(sv.epoll, unix.EPOLL_CTL_DEL, int(s.fd), nil) }
-
-func (sv *server) stop() {
-	if sv != nil {
-		_, _ = unix.Write(sv.stopper, []byte{1, 0, 0, 0, 0, 0, 0, 0})
+func (sv *server) watch(w *watched) {
+	sv.mu.Lock()
+	defer sv.mu.Unlock()
+	for sv.lastKey++; sv.watches[sv.lastKey] != nil; sv.lastKey++ {
 	}
+	w.key, sv.watches[sv.lastKey] = sv.lastKey, w
 }
 
-func (sv *server) close() {
-	if sv != nil {
-		unix.Close(sv.epoll)
-		unix.Close(sv.stopper)
+// unwatch must come before the descriptor is closed.
+func (sv *server) unwatch(w *watched) {
+	for _, l := range []*lane{&sv.urgent, &sv.ordinary} {
+		_ = unix.EpollCtl(l.epoll, unix.EPOLL_CTL_DEL, w.fd, nil) // it may never have been in that lane
 	}
+	sv.mu.Lock()
+	defer sv.mu.Unlock()
+	delete(sv.watches, w.key)
 }
 
-// addWorker starts a worker that ends after that long without work.
-func (sv *server) addWorker(timeoutMillis int) {
-	sv.workers.Add(1)
-	sv.idling.Add(1)
-	sv.pager.tasks.Go(func() {
-		defer sv.workers.Add(-1)
-		defer sv.idling.Add(-1)
-		sv.pager.fail(sv.work(timeoutMillis))
-	})
+// arm has a worker of the lane handle the descriptor's next message.
+func (l *lane) arm(w *watched) error {
+	event := &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT, Fd: w.key}
+	err := unix.EpollCtl(l.epoll, unix.EPOLL_CTL_MOD, w.fd, event)
+	if errors.Is(err, unix.ENOENT) {
+		err = unix.EpollCtl(l.epoll, unix.EPOLL_CTL_ADD, w.fd, event)
+	}
+	if err != nil {
+		return fmt.Errorf("watch a descriptor: %w", err)
+	}
+	return nil
 }
 
-func (sv *server) work(timeoutMillis int) error {
-	p := sv.pager
+func (l *lane) addWorker() {
+	l.waiting.Add(1)
+	go func() {
+		if l == &l.server.urgent && X("lock") {
+			runtime.LockOSThread()
+			a := unix.SchedAttr{Flags: unix.SCHED_FLAG_RESET_ON_FORK}
+			if X("nice") {
+				a.Nice = -20
+			}
+			if X("slice") {
+				a.Runtime = 100_000
+			}
+			if X("fifo") {
+				a.Policy, a.Priority = unix.SCHED_FIFO, 1
+			}
+			if err := unix.SchedSetAttr(0, &a, 0); err != nil {
+				panic(err)
+			}
+		}
+		l.work()
+	}()
+}
+
+func (l *lane) work() {
 	var ready [1]unix.EpollEvent
 	scratch := make([]byte, 2*pageSize)
-	for servedAt := (time.Time{}); ; servedAt = time.Now() {
-		n, err := sv.wait(ready[:], servedAt, timeoutMillis)
-		if errors.Is(err, unix.EINTR) {
+	for spin := false; ; {
+		n, err := l.wait(ready[:], spin)
+		if spin = false; err != nil { // a signal
 			continue
-		} else if err != nil || n == 0 || ready[0].Fd == stopSerial {
-			return err
 		}
-		if sv.idling.Add(-1) == 0 && sv.workers.Load() < maxWorkers {
-			sv.addWorker(spareWorkerMillis)
+		if last := l.waiting.Add(-1) == 0; n == 0 && !last {
+			return
+		} else if n > 0 {
+			if last {
+				l.addWorker()
+			}
+			if w := l.server.take(ready[0].Fd); w != nil {
+				p := w.pager
+				p.fail(w.handle(scratch))
+				spin = X("spin") && p.opts.Pace.Alone(p.opts.Stack) // or else others have a use for the processors
+				p.serving.Add(-1)
+				p.tasks.Done()
+			}
 		}
-		p.mu.Lock()
-		s := p.spaces[ready[0].Fd]
-		p.mu.Unlock()
-		if s != nil {
-			p.fail(s.serve(scratch))
-		}
-		sv.idling.Add(1)
+		l.waiting.Add(1)
 	}
 }
 
-func (sv *server) wait(ready []unix.EpollEvent, servedAt time.Time, timeoutMillis int) (int, error) {
-	turns, opts := spinTurns, &sv.pager.opts
-	if !opts.Pace.Alone(opts.Stack) {
-		turns = nil // others have a use for the processors
+// take returns a descriptor whose Pager is open, and keeps it so.
+func (sv *server) take(key int32) *watched {
+	sv.mu.Lock()
+	defer sv.mu.Unlock()
+	w := sv.watches[key]
+	if w == nil || w.pager.ctx.Err() != nil {
+		return nil
+	}
+	w.pager.tasks.Add(1)
+	w.pager.serving.Add(1)
+	return w
+}
+
+// letGo comes after a Pager's context has ended. From then on no worker adds to its tasks.
+func (sv *server) letGo() {
+	sv.mu.Lock()
+	sv.mu.Unlock() //nolint:staticcheck // waits for a take that is under way
+}
+
+func (l *lane) wait(ready []unix.EpollEvent, spin bool) (int, error) {
+	turns := spinTurns
+	if !spin {
+		turns = nil
 	}
 	select {
 	case turns <- struct{}{}:
-		for time.Since(servedAt) < spinFor {
-			if n, err := unix.EpollWait(sv.epoll, ready, 0); n != 0 {
+		for began := time.Now(); time.Since(began) < spinFor; {
+			if n, err := unix.EpollWait(l.epoll, ready, 0); n != 0 {
 				<-spinTurns
 				return n, err
 			}
@@ -120,45 +185,5 @@ func (sv *server) wait(ready []unix.EpollEvent, servedAt time.Time, timeoutMilli
 		<-spinTurns
 	default:
 	}
-	return unix.EpollWait(sv.epoll, ready, timeoutMillis)
-}
-
-// serve handles messages until there are none.
-func (s *space) serve(scratch []byte) error {
-	var room [16]uint64
-	for p, more := s.pager, true; more && p.ctx.Err() == nil; {
-		faults := room[:0]
-		for range room {
-			m, err := s.receive()
-			if err != nil {
-				return err
-			} else if more = m.event != noMessage; !more {
-				break
-			} else if m.event == eventFault {
-				faults = append(faults, m.args[1])
-			}
-		}
-		for i, address := range faults {
-			if i < len(faults)-1 {
-				p.tasks.Go(func() { p.fail(s.fault(address, nil)) })
-			} else if err := s.fault(address, scratch); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-// receive reads a message, and follows it if it is an event.
-func (s *space) receive() (message, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.fd < 0 {
-		return message{}, errGone
-	}
-	m, err := s.fd.read()
-	if err != nil && !errors.Is(err, unix.EAGAIN) {
-		return m, fmt.Errorf("read a userfaultfd: %w", err)
-	}
-	return m, s.apply(m)
+	return unix.EpollWait(l.epoll, ready, spareWorkerMillis)
 }

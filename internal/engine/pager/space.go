@@ -24,6 +24,7 @@ var allPages = between(0, userAddressTop/pageSize)
 // space is one living address space.
 type space struct {
 	pager   *Pager
+	watched watched
 	serial  int32 // its key in Pager.spaces
 	pid     int   // 0 for a fork: the event does not say
 	private *store

@@ -14,64 +14,48 @@ import (
 	"tidewell/internal/pace"
 )
 
+// listener receives the calls that a TrapFilter holds.
+type listener struct {
+	watched
+	file *os.File
+	conn syscall.RawConn
+}
+
 // Trap takes over, even if it fails, the listener of a TrapFilter. Call it before the tree runs.
-func (p *Pager) Trap(listener int) error {
-	if err := unix.SetNonblock(listener, true); err != nil {
-		unix.Close(listener)
-		return fmt.Errorf("watch trapped calls: %w", err)
-	}
-	file := os.NewFile(uintptr(listener), "seccomp listener")
+func (p *Pager) Trap(fd int) error {
+	l := &listener{file: os.NewFile(uintptr(fd), "seccomp listener")}
+	l.conn, _ = l.file.SyscallConn() // fails only for a nil file
+	l.watched = watched{pager: p, fd: fd, handle: l.serve}
 	p.mu.Lock()
-	p.listener = file
-	p.mu.Unlock()
-	conn, err := file.SyscallConn()
-	if err != nil {
-		return fmt.Errorf("watch trapped calls: %w", err)
-	}
-	p.tasks.Go(func() {
-		// The read ends when Close closes the file.
-		_ = conn.Read(func(fd uintptr) bool {
-			p.serveCalls(conn, int(fd))
-			return false
-		})
-		// It also ends, for good, if a signal meets Go's poller inside the listener's poll, which then reports an error.
-		_ = conn.Control(func(fd uintptr) { p.fail(p.serveCallsBlocking(conn, int(fd))) })
-	})
-	return nil
+	defer p.mu.Unlock()
+	p.listener = l
+	p.server.watch(&l.watched)
+	return p.server.ordinary.arm(&l.watched)
 }
 
-// serveCallsBlocking takes up a thread until Close, or until no process has the filter.
-func (p *Pager) serveCallsBlocking(conn syscall.RawConn, listener int) error {
-	for p.ctx.Err() == nil {
-		p.serveCalls(conn, listener)
-		state := []unix.PollFd{{Fd: int32(listener), Events: unix.POLLIN}, {Fd: int32(p.server.stopper), Events: unix.POLLIN}}
-		if _, err := unix.Poll(state, -1); err != nil && !errors.Is(err, unix.EINTR) {
-			return fmt.Errorf("watch trapped calls: %w", err)
-		} else if state[0].Revents&unix.POLLHUP != 0 {
-			break
+// serve handles a call, if one is waiting. Receiving blocks whatever the flags, so it polls first.
+func (l *listener) serve([]byte) error {
+	p, state := l.pager, []unix.PollFd{{Fd: int32(l.fd), Events: unix.POLLIN}}
+	_, _ = unix.Poll(state, 0) // if a signal cuts it short, it is repeated
+	if state[0].Revents&unix.POLLHUP != 0 {
+		return nil // no process has the filter
+	}
+	if state[0].Revents&unix.POLLIN != 0 {
+		if call, ok := trap.Receive(l.fd); ok && !p.opts.Sync.Takes(l.conn, call) {
+			if err := p.settle(call); err != nil && !errors.Is(err, errGone) && call.IsStillHeld(l.fd) {
+				return fmt.Errorf("prepare for system call %d: %w", call.Number, err)
+			}
+			call.Continue(l.fd)
 		}
 	}
-	return nil
+	return p.server.ordinary.arm(&l.watched)
 }
 
-// serveCalls handles the calls that are waiting. Receiving blocks whatever the flags, so it polls first.
-func (p *Pager) serveCalls(conn syscall.RawConn, listener int) {
-	for p.ctx.Err() == nil {
-		state := []unix.PollFd{{Fd: int32(listener), Events: unix.POLLIN}}
-		if _, err := unix.Poll(state, 0); err == nil && state[0].Revents&(unix.POLLIN|unix.POLLERR) == 0 {
-			return
-		} else if state[0].Revents&unix.POLLIN == 0 {
-			continue // a signal cut the poll short
-		}
-		call, ok := trap.Receive(listener)
-		if !ok || p.opts.Sync.Takes(conn, call) {
-			continue
-		}
-		if err := p.settle(call); err != nil && !errors.Is(err, errGone) && call.IsStillHeld(listener) {
-			p.fail(fmt.Errorf("prepare for system call %d: %w", call.Number, err))
-			return
-		}
-		call.Continue(listener)
+// close does nothing for nil.
+func (l *listener) close() {
+	if l != nil {
+		l.pager.server.unwatch(&l.watched)
+		l.file.Close()
 	}
 }
 

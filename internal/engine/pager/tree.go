@@ -32,7 +32,9 @@ func (p *Pager) adopt(s *space) error {
 		p.reapAt = len(p.spaces) + reapSlack
 		p.tasks.Go(p.reap)
 	}
-	return p.server.watch(s)
+	s.watched = watched{pager: p, fd: int(s.fd), handle: s.serve}
+	p.server.watch(&s.watched)
+	return s.arm()
 }
 
 // reapSlack is how many forks may pile up before the dead ones are looked for.
@@ -50,7 +52,7 @@ func (p *Pager) reap() {
 }
 
 func (p *Pager) drop(s *space) {
-	p.server.unwatch(s)
+	p.server.unwatch(&s.watched)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	delete(p.spaces, s.serial)
