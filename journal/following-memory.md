@@ -32,7 +32,8 @@ It is not free. `go test ./internal/engine/pager -bench Mark`, a 1 GB heap, alte
 Processes under 64 MB were marked at the wake before, and V8's heap still is not. In return a tree has one filter and not one for each process, and a `realloc` of a large buffer no longer loads it.
 
 With markers everywhere, an unmap can be a mere hint: its pages are *doubted*, and the first fault that meets a marker there takes that back.
-Guard regions and `SHM_REMAP`, which send no event, need no hold either, since every install first looks for its markers.
+At first every install looked for its markers, which also covered guard regions and `SHM_REMAP`. That cost a call for each install, and a save had to scan every marker.
+Now those two are held again (the C library's one use of guard regions survives a failure), and a process is asked only after a move or a wrong doubt.
 
 ## Moves that overtake each other
 

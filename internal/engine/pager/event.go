@@ -74,7 +74,9 @@ func (s *space) fork(fd uffd) *space {
 	private := s.private.clone()
 	private.settled = s.private.unmarked.clone()
 	s.private.shareWith(private)
-	return &space{private: private, fd: fd, pagemap: -1, view: s.viewForFork()}
+	child := &space{private: private, fd: fd, pagemap: -1, view: s.viewForFork()}
+	child.unsure.Store(true)
+	return child
 }
 
 // followUnmap takes the event as a hint, since a call that fails sends it too. A marked page is asked
@@ -107,6 +109,7 @@ func (s *space) doubt(r pageRange) {
 
 // trust makes the doubted pages at r pending. Each still needs its marker to come in. It needs s.mu.
 func (s *space) trust(r pageRange) {
+	s.unsure.Store(true)
 	for stored := range s.storedAt(r) {
 		s.private.trust(stored)
 	}

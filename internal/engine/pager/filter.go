@@ -18,16 +18,19 @@ const (
 )
 
 // TrapFilter returns the seccomp program that a restored tree must run under. Its listener goes to
-// Pager.Trap. It holds syncs, and the calls that userfaultfd cannot follow on memory that has no markers,
-// which is V8's heap and large shared memory:
+// Pager.Trap. It holds syncs, and the rare calls that userfaultfd cannot follow:
 //
-//   - MADV_DOFORK lets forks copy pending pages.
-//   - MADV_GUARD_INSTALL sends no event.
-//   - MADV_REMOVE sends the same event as MADV_DONTNEED, which keeps shared content.
-//   - remap_file_pages, and shmat with SHM_REMAP, replace a mapping without an event.
+//   - MADV_GUARD_INSTALL, and shmat with SHM_REMAP, send no event.
+//   - MREMAP_DONTUNMAP does not wait after its event; see followMove.
+//
+// A signal can make a held call fail with EINTR. So the others are held only on memory
+// that has no markers, which is V8's heap and large shared memory:
+//
 //   - mremap takes pages to other addresses, and grows a mapping without an event.
+//   - MADV_DOFORK lets forks copy pending pages.
+//   - MADV_REMOVE sends the same event as MADV_DONTNEED, which keeps shared content.
+//   - remap_file_pages replaces a mapping without an event.
 //
-// It goes by their addresses, as a signal can make a held call fail with EINTR. Only MREMAP_DONTUNMAP is held everywhere.
 // The sandbox must refuse process_madvise and io_uring, which would give the same advice unseen.
 func (p *Pager) TrapFilter() []unix.SockFilter {
 	var bare, shared []pageRange
@@ -42,19 +45,19 @@ func (p *Pager) TrapFilter() []unix.SockFilter {
 	}
 	bare = cover(bare, 1)
 	unmarked := append(cover(shared, maxSharedSpans), bare...)
-	program := onlyIf(numberAt, unix.BPF_JEQ, []uint32{unix.SYS_MREMAP}, holdWithFlag(3, unix.MREMAP_DONTUNMAP))
+	program := slices.Concat(
+		inCall(unix.SYS_MADVISE, onlyIf(argumentAt(2), unix.BPF_JEQ, []uint32{madviseGuardInstall}, []unix.SockFilter{hold}),
+			allowUnless(argumentAt(2), unix.MADV_REMOVE, unix.MADV_DOFORK)),
+		inCall(unix.SYS_SHMAT, holdWithFlag(2, shmRemap)),
+		inCall(unix.SYS_MREMAP, holdWithFlag(3, unix.MREMAP_DONTUNMAP)),
+	)
 	if len(unmarked) > 0 {
-		program = slices.Concat(program,
-			onlyIf(numberAt, unix.BPF_JEQ, []uint32{unix.SYS_MADVISE}, allowUnless(argumentAt(2), unix.MADV_REMOVE, unix.MADV_DOFORK, madviseGuardInstall)),
-			onlyIf(numberAt, unix.BPF_JEQ, []uint32{unix.SYS_MADVISE, unix.SYS_MREMAP, unix.SYS_REMAP_FILE_PAGES}, holdOverlap(0, 1, unmarked)),
-		)
+		calls := []uint32{unix.SYS_MADVISE, unix.SYS_MREMAP, unix.SYS_REMAP_FILE_PAGES}
+		program = append(program, onlyIf(numberAt, unix.BPF_JEQ, calls, holdOverlap(0, 1, unmarked))...)
 	}
-	if len(bare) > 0 {
-		program = slices.Concat(program,
-			onlyIf(numberAt, unix.BPF_JEQ, []uint32{unix.SYS_SHMAT}, holdWithFlag(2, shmRemap)),
-			onlyIf(numberAt, unix.BPF_JEQ, []uint32{unix.SYS_MREMAP}, slices.Concat(
-				holdOverlap(0, 2, bare), onlyIf(argumentAt(3), unix.BPF_JSET, []uint32{unix.MREMAP_FIXED}, holdOverlap(4, 2, bare)))),
-		)
+	if len(bare) > 0 { // nothing may grow or move into it either
+		program = append(program, inCall(unix.SYS_MREMAP, holdOverlap(0, 2, bare),
+			onlyIf(argumentAt(3), unix.BPF_JSET, []uint32{unix.MREMAP_FIXED}, holdOverlap(4, 2, bare)))...)
 	}
 	return trap.HoldSyncs(append(program, allow)...)
 }
@@ -110,6 +113,10 @@ func onlyIf(at uint32, test uint16, values []uint32, body []unix.SockFilter) []u
 	}
 	program[len(values)].Jf = uint8(len(body))
 	return append(program, body...)
+}
+
+func inCall(number uint32, body ...[]unix.SockFilter) []unix.SockFilter {
+	return onlyIf(numberAt, unix.BPF_JEQ, []uint32{number}, slices.Concat(body...))
 }
 
 func holdWithFlag(argument, flag uint32) []unix.SockFilter {

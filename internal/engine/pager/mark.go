@@ -10,12 +10,11 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tidewell/internal/engine/image"
-	"tidewell/internal/wait"
 )
 
 // Events do not say what a process has. Each is reported with no lock held, so another thread's munmap
 // or madvise can be read before a fork that came first, or after one that came later. A munmap that fails
-// sends one too, and MADV_DONTFORK, MADV_WIPEONFORK, guard regions and SHM_REMAP send none.
+// sends one too, and MADV_DONTFORK and MADV_WIPEONFORK send none.
 //
 // So every pending page has a marker in the page tables: write protection on an empty entry. The kernel
 // copies, moves and drops it just as it would the page, and the image's content goes only where there is one.
@@ -73,23 +72,15 @@ func (s *space) mark(pieces []pageRange) error {
 }
 
 func (s *space) markPiece(piece pageRange) error {
-	var run pageRange
-	for e := range s.private.pending(piece) {
-		if e.Page != run.End {
-			if err := s.markRun(run); err != nil {
-				return err
-			}
-			run.Start = e.Page
+	for run := range s.private.pendingRuns(piece) {
+		if err := s.markRun(run); err != nil {
+			return err
 		}
-		run.End = e.End()
 	}
-	return s.markRun(run)
+	return nil
 }
 
 func (s *space) markRun(r pageRange) error {
-	if r.count() == 0 {
-		return nil
-	}
 	if errno := s.fd.protect(r); errno != 0 {
 		return fmt.Errorf("mark pages: %w", fillError(errno))
 	}
@@ -109,7 +100,7 @@ func (s *space) markRun(r pageRange) error {
 func (s *space) dropUnmarked(m mapping, stored pageRange) error {
 	if s.pagemap < 0 {
 		return s.offerZeros(m, stored)
-	} else if !wait.Closed(s.pager.mayRun) {
+	} else if !s.unsure.Load() {
 		return nil
 	}
 	for r := range s.bare.outside(between(m.toSpace(stored.Start), m.toSpace(stored.End))) {

@@ -39,6 +39,7 @@ func (s *space) followMove(from, to pageRange) error {
 		s.doubt(to)
 		return err
 	}
+	s.unsure.Store(true)
 	unread, err := s.unreadCalls()
 	if err != nil {
 		return err

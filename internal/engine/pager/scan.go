@@ -3,6 +3,7 @@ package pager
 import (
 	"context"
 	"fmt"
+	"iter"
 	"slices"
 	"sort"
 
@@ -44,6 +45,8 @@ type Space struct {
 const (
 	// maxFilePages caps what one process reads ahead from its programs and libraries.
 	maxFilePages = 16384
+	// skippedPages take the kernel as long to scan as a call does.
+	skippedPages = 64
 )
 
 // Plan is what a save will write. The tree must stay frozen until Write returns.
@@ -141,6 +144,7 @@ func (sp *spacePlan) scan(areas []Area, unclaimed *[]*space) error {
 		}
 		sp.old, sp.shown, sp.rebuilt = s.private.clone(), s.view.private, s.pid == sp.pid
 		sp.oldGaps, sp.oldBare = s.gaps, s.bare
+		sp.pieces = make([]piece, 0, len(sp.old.Extents)+len(runs))
 		*unclaimed = slices.DeleteFunc(slices.Clone(*unclaimed), func(o *space) bool { return o == s })
 	}
 	for _, a := range areas {
@@ -158,24 +162,35 @@ func (sp *spacePlan) scan(areas []Area, unclaimed *[]*space) error {
 
 // scanSpace describes a process's pages. s is its locked space, if known.
 //
-// In gaps the kernel would visit each empty entry of the page tables, a thousand for every piece of a
-// scattered heap that is in use. So it is asked piece by piece, and not about those that never came in.
+// The kernel visits each entry of the page tables, also the empty ones: a thousand for every piece of a
+// scattered heap. So it is not asked about gaps, nor about long runs that are sure to be pending.
 func scanSpace(pagemap int, s *space) (runs []pageRun, err error) {
 	if s == nil {
 		return scanPages(nil, pagemap, allPages, 0)
 	}
 	for r := range s.gaps.outside(allPages) {
-		missing := r.count()
-		for e := range s.private.pending(r) {
-			missing -= uint64(e.Count)
+		for run := range s.surelyPending(r) {
+			if run.count() < skippedPages && run != r {
+				continue
+			}
+			if runs, err = scanPages(runs, pagemap, between(r.Start, run.Start), 0); err != nil {
+				return nil, err
+			}
+			runs, r.Start = append(runs, pageRun{run, pageTracked | pageSwapped}), run.End // as markers look
 		}
-		if bare, _ := s.bare.first(r); missing == 0 && bare == r {
-			runs = append(runs, pageRun{r, pageTracked})
-		} else if runs, err = scanPages(runs, pagemap, r, 0); err != nil {
+		if runs, err = scanPages(runs, pagemap, r, 0); err != nil {
 			return nil, err
 		}
 	}
 	return runs, nil
+}
+
+// surelyPending yields the runs of pending pages at r, unless only markers can tell.
+func (s *space) surelyPending(r pageRange) iter.Seq[pageRange] {
+	if s.unsure.Load() {
+		r = pageRange{}
+	}
+	return s.private.pendingRuns(r)
 }
 
 // addArea plans an area, given the page runs from its start on.
@@ -229,8 +244,8 @@ func (sp *spacePlan) addProtected(r pageRange, markers bool) {
 			sp.addChanged(between(r.Start, page))
 		}
 	}
-	for _, m := range mappingsWithin(sp.shown, r) {
-		if markers {
+	for m := range mappingsFrom(sp.shown, r) {
+		if m = m.clip(r); markers {
 			sp.old.revive(m.objectPages())
 		}
 		for e := range sp.old.outside(sp.old.void, m.objectPages()) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -29,7 +30,9 @@ type space struct {
 	pid     int   // 0 for a fork: the event does not say
 	private *store
 	reserve *reserve // nil for most
-	bare    gapList  // the areas without markers; a fork has none, since they are MADV_DONTFORK
+	// unsure is set once a pending page may lack its marker: in a fork, and after a move or a doubt that was wrong.
+	unsure atomic.Bool
+	bare   gapList // the areas without markers; a fork has none, since they are MADV_DONTFORK
 
 	// mu is locked from reading an event until it is applied, since the read already lets the
 	// sender go on. It is read-locked from finding a page pending until it is marked as loaded.

@@ -9,42 +9,6 @@ import (
 	"tidewell/internal/engine/image"
 )
 
-// bitmap is a set of ordinals. It may be read and added to concurrently.
-type bitmap []atomic.Uint64
-
-func (b bitmap) has(i uint32) bool { return b[i/64].Load()&(1<<(i%64)) != 0 }
-
-func (b bitmap) add(first, count uint32) {
-	for word, bits := range b.words(first, count) {
-		word.Or(bits)
-	}
-}
-
-func (b bitmap) remove(first, count uint32) {
-	for word, bits := range b.words(first, count) {
-		word.And(^bits)
-	}
-}
-
-// words yields the words that hold a run of ordinals, each with the run's bits.
-func (b bitmap) words(first, count uint32) iter.Seq2[*atomic.Uint64, uint64] {
-	return func(yield func(*atomic.Uint64, uint64) bool) {
-		for i, end := first, first+count; i < end; i += 64 - i%64 {
-			if !yield(&b[i/64], ^uint64(0)>>(64-min(end-i, 64))<<(i%64)) {
-				return
-			}
-		}
-	}
-}
-
-func (b bitmap) clone() bitmap {
-	c := make(bitmap, len(b))
-	for i := range b {
-		c[i].Store(b[i].Load())
-	}
-	return c
-}
-
 // store is the state of each page that the image has for one address space or shared object.
 type store struct {
 	*image.Memory
@@ -103,12 +67,9 @@ func (s *store) pieces(r pageRange, pages uint32) iter.Seq[pageRange] {
 func (s *store) outside(set bitmap, r pageRange) iter.Seq[image.Extent] {
 	return func(yield func(image.Extent) bool) {
 		for e := range s.within(r) {
-			for i := uint32(0); i < e.Count; i++ {
-				first := i
-				for i < e.Count && !set.has(e.Ordinal+i) {
-					i++
-				}
-				if i > first && !yield(e.Clip(e.Page+uint64(first), e.Page+uint64(i))) {
+			for i, end := e.Ordinal, e.Ordinal+e.Count; i < end; {
+				first := set.skip(i, end, true)
+				if i = set.skip(first, end, false); i > first && !yield(e.Clip(e.Page+uint64(first-e.Ordinal), e.Page+uint64(i-e.Ordinal))) {
 					return
 				}
 			}
@@ -118,6 +79,25 @@ func (s *store) outside(set bitmap, r pageRange) iter.Seq[image.Extent] {
 
 // pending yields the parts of r that are only in the image.
 func (s *store) pending(r pageRange) iter.Seq[image.Extent] { return s.outside(s.settled, r) }
+
+// pendingRuns is pending, with the extents that touch joined.
+func (s *store) pendingRuns(r pageRange) iter.Seq[pageRange] {
+	return func(yield func(pageRange) bool) {
+		var run pageRange
+		for e := range s.pending(r) {
+			if e.Page != run.End {
+				if run.count() > 0 && !yield(run) {
+					return
+				}
+				run.Start = e.Page
+			}
+			run.End = e.End()
+		}
+		if run.count() > 0 {
+			yield(run)
+		}
+	}
+}
 
 func (s *store) firstPending(r pageRange) (image.Extent, bool) {
 	for e := range s.pending(r) {
