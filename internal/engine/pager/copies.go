@@ -28,8 +28,9 @@ type copies struct {
 }
 
 // makeRoom comes before that many private pages are installed. No space may be locked.
-func (p *Pager) makeRoom(pages int) error {
-	c, limit := &p.copies, p.opts.MemoryBytes/pageSize
+func (t *tree) makeRoom(pages int) error {
+	p, c := t.pager, &t.copies
+	limit := p.opts.MemoryBytes / pageSize
 	step := limit / reckonings
 	if p.opts.Allow == nil || limit == 0 || c.installed.Add(int64(pages)) < c.reckonAt.Load()+step {
 		return nil
@@ -46,7 +47,7 @@ func (p *Pager) makeRoom(pages int) error {
 		markCommon(p.stores[:len(p.originals)])
 	}
 	var all, most int64
-	for _, s := range p.listSpaces() {
+	for _, s := range t.list() {
 		if held := s.private.commonPagesLoaded(); held > 0 && !s.gone() {
 			all, most = all+held, max(most, held)
 		}

@@ -55,7 +55,7 @@ func (s *space) apply(m message) error {
 		// If the node dies here the child can read zeros, but the descriptor closes only after the
 		// node's last thread has ended, and nothing leaves a sandbox except through those.
 		failpoint.Hit("pager.forked")
-		return s.pager.adopt(s.fork(uffd(int32(m.args[0]))))
+		return s.pager.tree.adopt(s.fork(uffd(int32(m.args[0]))))
 	case eventRemove: // MADV_DONTNEED keeps what is shared, and MADV_REMOVE was trapped
 		for stored := range s.storedAt(pagesOf(m.args[0], m.args[1])) {
 			s.private.discard(stored)

@@ -21,8 +21,8 @@ func openPagemap(pid int) (int, error) {
 // belongsTo reports whether s is the address space that a pagemap shows, which nothing else reveals for
 // a fork. It registers the page at TagAddress for a moment, and sees whether the pagemap follows. It needs s.mu.
 func (s *space) belongsTo(pagemap int) (bool, error) {
-	s.pager.tagging.Lock()
-	defer s.pager.tagging.Unlock()
+	s.pager.tree.tagging.Lock()
+	defer s.pager.tree.tagging.Unlock()
 	tag := onePage(TagAddress / pageSize)
 	if s.fd < 0 || s.fd.register(tag, RegisterMode) != 0 {
 		return false, nil

@@ -13,7 +13,7 @@ import (
 
 // loadAll loads every pending page of every space.
 func (p *Pager) loadAll() error {
-	return p.eachSpace(func(s *space) error {
+	return p.tree.each(func(s *space) error {
 		err := p.loadFast(pace.WorkingSet, s, nil, allPages)
 		for _, m := range s.shared {
 			if err == nil {

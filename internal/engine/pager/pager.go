@@ -62,6 +62,8 @@ type Pager struct {
 	objects         []*object
 	stores          []*store // of the originals, then the objects
 	server          *server
+	tree            tree
+	listener        atomic.Pointer[listener]
 	recorder        *recorder // nil unless Options.TraceDir is set
 	workingSetBytes int64
 
@@ -72,18 +74,10 @@ type Pager struct {
 	watch       watch
 	readerTurns chan struct{}
 	mayRun      chan struct{} // closed by WaitWorkingSet
-	copies      copies
 	closeOnce   sync.Once
-	tagging     sync.Mutex // held while a space has its tag registered
 
 	serving                                    atomic.Int32 // workers
 	faults, heldFaults, zeroFaults, faultNanos atomic.Int64
-
-	mu         sync.Mutex // guards the fields below
-	spaces     map[int32]*space
-	lastSerial int32
-	reapAt     int // the number of spaces at which to look for dead ones
-	listener   *listener
 }
 
 // original is a space that the image describes.
@@ -108,8 +102,9 @@ func Open(ctx context.Context, dir string, ref image.Ref, opts Options) (*Pager,
 	if err != nil {
 		return nil, err
 	}
-	p := &Pager{opts: opts, image: img, server: sv, spaces: map[int32]*space{}, readerTurns: make(chan struct{}, readers)}
+	p := &Pager{opts: opts, image: img, server: sv, readerTurns: make(chan struct{}, readers)}
 	p.watch.epoch, p.watch.holdOver, p.watch.wantsBehind = time.Now(), make(chan struct{}), make(chan struct{})
+	p.tree.pager, p.tree.spaces = p, map[int32]*space{}
 	p.mayRun = make(chan struct{})
 	p.ctx, p.cancel = context.WithCancelCause(context.Background())
 	if err := p.start(); err != nil {
@@ -183,7 +178,7 @@ func (p *Pager) Attach(index, pid, fd int) error {
 		pid: pid, private: p.stores[index], reserve: o.reserve, pagemap: pagemap, bare: o.bare,
 		fd: uffd(fd), gaps: l.Gaps, view: view{private: unmoved, shared: l.Mappings},
 	}
-	if err := errors.Join(p.adopt(s), pagemapErr); err != nil {
+	if err := errors.Join(p.tree.adopt(s), pagemapErr); err != nil {
 		return err
 	}
 	o.space = s
@@ -205,10 +200,7 @@ func (p *Pager) beforeRunning(task func() error) {
 
 // WaitWorkingSet returns once the tree may run. Every space must be attached, and have its files mapped.
 func (p *Pager) WaitWorkingSet(ctx context.Context) error {
-	p.mu.Lock()
-	trapped := p.listener != nil
-	p.mu.Unlock()
-	if !trapped || slices.ContainsFunc(p.originals, func(o *original) bool { return o.space == nil }) {
+	if p.listener.Load() == nil || slices.ContainsFunc(p.originals, func(o *original) bool { return o.space == nil }) {
 		return errors.New("wait for the working set: Trap or Attach was not called")
 	}
 	for i, o := range p.originals {
@@ -262,10 +254,10 @@ func (p *Pager) Close() {
 		p.server.letGo()
 		p.stopHolding()
 		p.tasks.Wait()
-		for _, s := range p.listSpaces() {
+		for _, s := range p.tree.list() {
 			s.close()
 		}
-		p.listener.close()
+		p.listener.Load().close()
 		for _, o := range p.objects {
 			o.file.Close()
 		}

@@ -70,7 +70,7 @@ func (s *space) writePatch(memory *os.File, r pageRange) error {
 		pages.Release()
 		s.private.noteLoaded(e.Ordinal, e.Count)
 	}
-	if err := p.makeRoom(int(r.count())); err != nil {
+	if err := p.tree.makeRoom(int(r.count())); err != nil {
 		return err
 	}
 	_, err := memory.WriteAt(content, int64(r.Start*pageSize))

@@ -93,7 +93,7 @@ func Scan(ctx context.Context, prev *Pager, spaces []Space) (*Plan, error) {
 		if err := context.Cause(prev.ctx); err != nil {
 			return nil, fmt.Errorf("scan memory: %w", err)
 		}
-		_ = prev.eachSpace(func(s *space) error {
+		_ = prev.tree.each(func(s *space) error {
 			unclaimed = append(unclaimed, s)
 			return nil
 		})

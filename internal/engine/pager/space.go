@@ -26,7 +26,7 @@ var allPages = between(0, userAddressTop/pageSize)
 type space struct {
 	pager   *Pager
 	watched watched
-	serial  int32 // its key in Pager.spaces
+	serial  int32 // its key in tree.spaces
 	pid     int   // 0 for a fork: the event does not say
 	private *store
 	reserve *reserve // nil for most
@@ -64,7 +64,7 @@ func (s *space) install(o *object, first uint64, content []byte) error {
 // installAs is install with a mode for private pages. A save takes unprotected ones as changed.
 func (s *space) installAs(mode uint64, o *object, first uint64, content []byte) error {
 	if o == nil {
-		if err := s.pager.makeRoom(len(content) / pageSize); err != nil {
+		if err := s.pager.tree.makeRoom(len(content) / pageSize); err != nil {
 			return err
 		}
 	}
@@ -238,7 +238,7 @@ func (s *space) close() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.fd >= 0 {
-		s.pager.drop(s)
+		s.pager.tree.drop(s)
 		s.release()
 		unix.Close(int(s.fd))
 		if s.pagemap >= 0 {

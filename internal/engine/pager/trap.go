@@ -26,10 +26,8 @@ func (p *Pager) Trap(fd int) error {
 	l := &listener{file: os.NewFile(uintptr(fd), "seccomp listener")}
 	l.conn, _ = l.file.SyscallConn() // fails only for a nil file
 	l.watched = watched{pager: p, fd: fd, handle: l.serve}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.listener = l
 	p.server.watch(&l.watched)
+	p.listener.Store(l)
 	return p.server.ordinary.arm(&l.watched)
 }
 
@@ -42,7 +40,7 @@ func (l *listener) serve([]byte) error {
 	}
 	if state[0].Revents&unix.POLLIN != 0 {
 		if call, ok := trap.Receive(l.fd); ok && !p.opts.Sync.Takes(l.conn, call) {
-			if err := p.settle(call); err != nil && !errors.Is(err, errGone) && call.IsStillHeld(l.fd) {
+			if err := l.settle(call); err != nil && !errors.Is(err, errGone) && call.IsStillHeld(l.fd) {
 				return fmt.Errorf("prepare for system call %d: %w", call.Number, err)
 			}
 			call.Continue(l.fd)
@@ -60,20 +58,20 @@ func (l *listener) close() {
 }
 
 // settle does what must come before a call.
-func (p *Pager) settle(call trap.Call) error {
+func (l *listener) settle(call trap.Call) error {
 	r, flags := userPages(call.Args[0], call.Args[1]), call.Args[3]
 	remaps := call.Number == unix.SYS_MREMAP || call.Number == unix.SYS_REMAP_FILE_PAGES
 	if call.Number == unix.SYS_SHMAT { // the call does not give the size
 		r = userPages(call.Args[1], userAddressTop)
 	}
-	if err := p.loadShared(r, remaps); err != nil {
+	if err := l.loadShared(r, remaps); err != nil {
 		return err
 	}
 	if call.Number != unix.SYS_MREMAP {
-		return p.loadPrivate(int(call.Thread), r, call.Number == unix.SYS_MADVISE && int32(call.Args[2]) == madviseGuardInstall)
+		return l.loadPrivate(int(call.Thread), r, call.Number == unix.SYS_MADVISE && int32(call.Args[2]) == madviseGuardInstall)
 	}
 	if call.Args[2] > call.Args[1] || flags&(unix.MREMAP_FIXED|unix.MREMAP_DONTUNMAP) != 0 {
-		return p.loadPrivate(int(call.Thread), r, true)
+		return l.loadPrivate(int(call.Thread), r, true)
 	}
 	return nil
 }
@@ -85,10 +83,11 @@ func userPages(address, sizeBytes uint64) pageRange {
 
 // loadShared loads the shared memory that any process had at r. If that is to be remapped, it can
 // show any part of its object, and in the place of any other, so all are loaded.
-func (p *Pager) loadShared(r pageRange, remaps bool) (err error) {
+func (l *listener) loadShared(r pageRange, remaps bool) (err error) {
+	p := l.pager
 	var parts []mapping
-	for _, l := range p.layout.Spaces {
-		parts = append(parts, mappingsWithin(l.Mappings, r)...)
+	for _, space := range p.layout.Spaces {
+		parts = append(parts, mappingsWithin(space.Mappings, r)...)
 	}
 	if remaps && len(parts) > 0 {
 		return p.loadObjects()
@@ -108,7 +107,7 @@ func (p *Pager) loadObjects() (err error) {
 
 // loadPrivate loads what a thread has of the image at r. With forGood it is then served no longer,
 // so that nothing in a registered area is ever taken for a marker, or for an unchanged page, that is not one.
-func (p *Pager) loadPrivate(thread int, r pageRange, forGood bool) error {
+func (l *listener) loadPrivate(thread int, r pageRange, forGood bool) error {
 	pagemap, err := openPagemap(thread)
 	if err != nil {
 		return err
@@ -118,8 +117,9 @@ func (p *Pager) loadPrivate(thread int, r pageRange, forGood bool) error {
 	if err != nil || len(runs) == 0 {
 		return err
 	}
+	p := l.pager
 	var caller *space
-	err = p.eachSpace(func(s *space) error {
+	err = p.tree.each(func(s *space) error {
 		s.mu.RLock()
 		defer s.mu.RUnlock()
 		if caller != nil {

@@ -7,11 +7,25 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 )
+
+// tree is a Pager's living spaces: those of the image, and their forks.
+type tree struct {
+	pager   *Pager
+	tagging sync.Mutex // held while a space has its tag registered
+	copies  copies
+
+	mu         sync.Mutex // guards the fields below
+	spaces     map[int32]*space
+	lastSerial int32
+	reapAt     int // the number of spaces at which to look for dead ones
+}
 
 // adopt starts to serve s. Even if it fails, s.fd stays open until Close: a kill takes time,
 // and meanwhile the process would read zeros.
-func (p *Pager) adopt(s *space) error {
+func (t *tree) adopt(s *space) error {
+	p := t.pager
 	release, err := p.opts.Keeper.Hold(int(s.fd))
 	if err != nil {
 		p.fail(fmt.Errorf("keep a userfaultfd: %w", err))
@@ -20,17 +34,17 @@ func (p *Pager) adopt(s *space) error {
 	s.pager, s.release = p, release
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.lastSerial++
-	s.serial = p.lastSerial
-	p.spaces[s.serial] = s
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.lastSerial++
+	s.serial = t.lastSerial
+	t.spaces[s.serial] = s
 	if err != nil {
 		return context.Cause(p.ctx)
 	}
-	if s.pid == 0 && len(p.spaces) >= p.reapAt {
-		p.reapAt = len(p.spaces) + reapSlack
-		p.tasks.Go(p.reap)
+	if s.pid == 0 && len(t.spaces) >= t.reapAt {
+		t.reapAt = len(t.spaces) + reapSlack
+		p.tasks.Go(t.reap)
 	}
 	s.watched = watched{pager: p, fd: int(s.fd), handle: s.serve}
 	p.server.watch(&s.watched)
@@ -40,36 +54,36 @@ func (p *Pager) adopt(s *space) error {
 // reapSlack is how many forks may pile up before the dead ones are looked for.
 const reapSlack = 8
 
-func (p *Pager) reap() {
-	for _, s := range p.listSpaces() {
+func (t *tree) reap() {
+	for _, s := range t.list() {
 		if s.gone() {
 			s.close()
 		}
 	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.reapAt = len(p.spaces) + reapSlack
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.reapAt = len(t.spaces) + reapSlack
 }
 
-func (p *Pager) drop(s *space) {
-	p.server.unwatch(&s.watched)
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	delete(p.spaces, s.serial)
+func (t *tree) drop(s *space) {
+	t.pager.server.unwatch(&s.watched)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	delete(t.spaces, s.serial)
 }
 
-// listSpaces returns the spaces, oldest first.
-func (p *Pager) listSpaces() []*space {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return slices.SortedFunc(maps.Values(p.spaces), func(a, b *space) int { return cmp.Compare(a.serial, b.serial) })
+// list returns the spaces, oldest first.
+func (t *tree) list() []*space {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return slices.SortedFunc(maps.Values(t.spaces), func(a, b *space) int { return cmp.Compare(a.serial, b.serial) })
 }
 
-// eachSpace visits every space, also those that are forked before their parent's visit is over.
-func (p *Pager) eachSpace(visit func(*space) error) error {
+// each visits every space, also those that are forked before their parent's visit is over.
+func (t *tree) each(visit func(*space) error) error {
 	for last, found := int32(0), true; found; {
 		found = false
-		for _, s := range p.listSpaces() {
+		for _, s := range t.list() {
 			if s.serial <= last {
 				continue
 			}
