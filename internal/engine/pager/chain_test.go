@@ -54,7 +54,6 @@ func keepBusy(b *testing.B, threads, programs int) (stop func()) {
 func BenchmarkChain(b *testing.B) {
 	const faults = 400
 	cores := runtime.NumCPU()
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4 * cores)) // as a node does
 	s := boot(b, compile(b, "chain"), "1024")
 	s.Sleep()
 	seed := 0
@@ -63,6 +62,7 @@ func BenchmarkChain(b *testing.B) {
 		threads, programs int
 	}{{"idle", 0, 0}, {"node", 2 * cores, 0}, {"others", 0, 2 * cores}} {
 		b.Run(load.name, func(b *testing.B) {
+			defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4 * cores)) // as a node does
 			var micros []float64
 			var sum float64
 			var cpu time.Duration
