@@ -9,7 +9,8 @@ const maxRobustFutexes = 2048
 // thread's id, and to release the robust futexes that it holds. It does not wait for the pager then.
 func (p *liveProcess) exitWords() (addresses []uint64) {
 	for _, th := range p.saved.Threads {
-		if th.ClearTID/pageBytes != th.Rseq[0]/pageBytes { // a wake writes to that one
+		// A wake writes to the rseq area. A leader's id is awaited only after pthread_exit, which touches it.
+		if th.TID != p.saved.PID && th.ClearTID/pageBytes != th.Rseq[0]/pageBytes {
 			addresses = append(addresses, th.ClearTID)
 		}
 		var head struct{ next, toFutex, underWay uint64 } // struct robust_list_head

@@ -88,6 +88,9 @@ func (s *space) followUnmap(r pageRange) error {
 		s.gaps = s.gaps.without(marked)
 	}
 	for part := range s.bare.within(r) {
+		if err := s.findProcess(); err != nil {
+			return err
+		}
 		runs, err := scanPages(nil, s.pagemap, part, pageTracked)
 		if err != nil {
 			return fmt.Errorf("check an unmap: %w", err)

@@ -1,8 +1,11 @@
 package pager
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -55,4 +58,45 @@ func identify(pagemap, pid int, candidates []*space) (*space, error) {
 		}
 	}
 	return nil, errForeign
+}
+
+// findProcess sets s.pagemap and s.tasks, which most wakes never need. It needs s.mu locked.
+func (s *space) findProcess() error {
+	// One that is exiting leaves /proc a moment before it lets go of its memory.
+	ctx, cancel := context.WithTimeoutCause(s.pager.ctx, time.Second, errForeign)
+	defer cancel()
+	err := persist(ctx, func() error {
+		if s.pagemap >= 0 || s.search() {
+			return nil
+		} else if s.goneLocked() {
+			return errGone
+		}
+		return errLater
+	})
+	if errors.Is(err, context.DeadlineExceeded) {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+// search tries each process in the tree's /proc.
+func (s *space) search() bool {
+	root := s.pager.opts.Keeper.PID()
+	pids, _ := proc.List(root, "root/proc")
+	for _, pid := range slices.Backward(pids) {
+		tasks := fmt.Sprint("root/proc/", pid, "/task")
+		for _, t := range listThreads(root, tasks) {
+			pagemap, err := unix.Open(proc.Path(root, t.dir+"pagemap"), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+			if err != nil {
+				continue // the thread has ended
+			}
+			if found, _ := s.belongsTo(pagemap); found {
+				s.pagemap, s.tasks = pagemap, tasks
+				return true
+			}
+			unix.Close(pagemap)
+			break
+		}
+	}
+	return false
 }

@@ -179,11 +179,6 @@ func (r pageRun) isTracked() bool { return r.flags&pageTracked != 0 }
 
 func (r pageRun) isInMemory() bool { return r.flags&(pagePresent|pageSwapped) != 0 }
 
-// hasPageOrMarker tells a marker from a guard region, which also looks swapped out, by its protection.
-func (r pageRun) hasPageOrMarker() bool {
-	return r.flags&pagePresent != 0 || r.flags&(pageSwapped|pageWritten) == pageSwapped
-}
-
 // rangesOf joins the runs that pass the test.
 func rangesOf(runs []pageRun, test func(pageRun) bool) (ranges gapList) {
 	for _, run := range runs {

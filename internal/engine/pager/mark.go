@@ -98,32 +98,40 @@ func (s *space) markRun(r pageRange) error {
 // dropUnmarked voids the pending ones among those pages of the store, which m shows, if their markers are gone.
 // A call that takes a marker away and sends an event lets no fill through until that is read. It needs s.mu.
 func (s *space) dropUnmarked(m mapping, stored pageRange) error {
-	if s.pagemap < 0 {
-		return s.offerZeros(m, stored)
-	} else if !s.unsure.Load() {
+	if !s.unsure.Load() {
 		return nil
 	}
+	drop := s.scanMarkers
+	if s.pagemap < 0 {
+		drop = s.offerZeros
+	}
 	for r := range s.bare.outside(between(m.toSpace(stored.Start), m.toSpace(stored.End))) {
-		var room [4]pageRun
-		runs, err := scanPages(room[:0], s.pagemap, r, pageTracked)
-		if err != nil {
-			return fmt.Errorf("look for markers: %w", err)
-		}
-		for empty := range rangesOf(runs, pageRun.hasPageOrMarker).outside(r) {
-			if errno := s.fd.probe(onePage(allPages.End - 1)); errno == unix.EAGAIN || errno == unix.ESRCH {
-				return fillError(errno) // it may have moved
-			}
-			for e := range s.private.pending(m.clip(empty).objectPages()) {
-				s.private.noteEmpty(between(e.Page, e.End()))
-			}
+		if err := drop(m.clip(r)); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// offerZeros is dropUnmarked for a fork whose page tables cannot be read, as its pid is not known. A marker refuses them.
-func (s *space) offerZeros(m mapping, stored pageRange) error {
-	for e := range s.private.pending(stored) {
+func (s *space) scanMarkers(m mapping) error {
+	runs, err := scanPages(nil, s.pagemap, m.Pages, pageTracked)
+	if err != nil {
+		return fmt.Errorf("look for markers: %w", err)
+	}
+	for empty := range rangesOf(runs, pageRun.isInMemory).outside(m.Pages) {
+		if errno := s.fd.probe(onePage(allPages.End - 1)); errno == unix.EAGAIN || errno == unix.ESRCH {
+			return fillError(errno) // it may have moved
+		}
+		for run := range s.private.pendingRuns(m.clip(empty).objectPages()) {
+			s.private.noteEmpty(run)
+		}
+	}
+	return nil
+}
+
+// offerZeros needs no pagemap, which is dear to find for a fork. A marker refuses them.
+func (s *space) offerZeros(m mapping) error {
+	for e := range s.private.pending(m.objectPages()) {
 		for page := e.Page; page < e.End(); page++ {
 			switch _, errno := s.fd.zero(onePage(m.toSpace(page))); {
 			case errno == unix.EEXIST:

@@ -96,8 +96,8 @@ func (s *space) broughtMarkers(from, to pageRange) (bool, error) {
 	}
 	if !may {
 		return false, nil
-	} else if s.pagemap < 0 && !s.findProcess() {
-		return false, s.lost()
+	} else if err := s.findProcess(); err != nil {
+		return false, err
 	}
 	runs, err := scanPages(nil, s.pagemap, to, pageTracked|pageSwapped)
 	return len(runs) > 0, err

@@ -173,12 +173,11 @@ func (p *Pager) Attach(index, pid, fd int) error {
 		return fmt.Errorf("attach space %d: the image has no such space, or it is attached", index)
 	}
 	o, l := p.originals[index], p.layout.Spaces[index]
-	pagemap, pagemapErr := openPagemap(pid)
 	s := &space{
-		pid: pid, private: p.stores[index], reserve: o.reserve, pagemap: pagemap, bare: o.bare,
+		pid: pid, private: p.stores[index], reserve: o.reserve, pagemap: -1, bare: o.bare,
 		fd: uffd(fd), gaps: l.Gaps, view: view{private: unmoved, shared: l.Mappings},
 	}
-	if err := errors.Join(p.tree.adopt(s), pagemapErr); err != nil {
+	if err := p.tree.adopt(s); err != nil {
 		return err
 	}
 	o.space = s

@@ -41,8 +41,8 @@ type space struct {
 	fd      uffd    // -1 once closed
 	release func()  // ends the Keeper's hold on fd
 	gaps    gapList // a fork has none
-	pagemap int     // -1 for a fork, until findProcess
-	tasks   string  // the folder of a fork's threads, beneath the Keeper's in /proc
+	pagemap int     // -1 until findProcess
+	tasks   string  // the folder of its threads, beneath the Keeper's in /proc
 	view
 	moves
 }

@@ -2,8 +2,6 @@ package pager
 
 import (
 	"cmp"
-	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -32,11 +30,7 @@ type mover struct {
 
 // unreadCalls asks the space's threads. It needs s.mu locked, which keeps them waiting.
 func (s *space) unreadCalls() (unread unreadCalls, err error) {
-	root, tasks := s.pid, "task"
-	if s.pid == 0 {
-		root, tasks = s.pager.opts.Keeper.PID(), s.tasks
-	}
-	threads := listThreads(root, tasks)
+	threads := listThreads(s.pager.opts.Keeper.PID(), s.tasks)
 	unsettled := slices.Clone(threads)
 	err = persist(s.pager.ctx, func() error {
 		if unsettled = slices.DeleteFunc(unsettled, (*thread).hasSettled); len(unsettled) > 0 {
@@ -119,42 +113,4 @@ func (t *thread) hasSettled() bool {
 		t.runtimes = append(t.runtimes, ran)
 	}
 	return len(t.runtimes) == 2 && ran-t.runtimes[1] > reportWithin
-}
-
-// findProcess looks for a fork in the tree's /proc, and keeps its pagemap. It needs s.mu locked.
-func (s *space) findProcess() bool {
-	root := s.pager.opts.Keeper.PID()
-	pids, _ := proc.List(root, "root/proc")
-	for _, pid := range slices.Backward(pids) {
-		tasks := fmt.Sprint("root/proc/", pid, "/task")
-		for _, t := range listThreads(root, tasks) {
-			pagemap, err := unix.Open(proc.Path(root, t.dir+"pagemap"), unix.O_RDONLY|unix.O_CLOEXEC, 0)
-			if err != nil {
-				continue // the thread has ended
-			}
-			if found, _ := s.belongsTo(pagemap); found {
-				s.pagemap, s.tasks = pagemap, tasks
-				return true
-			}
-			unix.Close(pagemap)
-			break
-		}
-	}
-	return false
-}
-
-// lost says why findProcess has failed, once a process that is exiting has let go of its memory. It needs s.mu.
-func (s *space) lost() error {
-	ctx, cancel := context.WithTimeout(s.pager.ctx, time.Second)
-	defer cancel()
-	err := persist(ctx, func() error {
-		if s.goneLocked() {
-			return errGone
-		}
-		return errLater
-	})
-	if errors.Is(err, context.DeadlineExceeded) {
-		return errForeign
-	}
-	return err
 }
