@@ -45,7 +45,7 @@ func (s *space) arm() error {
 	if s.fd < 0 {
 		return errGone
 	}
-	return s.pager.server.urgent.arm(&s.watched)
+	return s.pager.server.laneFor(s.pager).arm(&s.watched)
 }
 
 // apply follows an event. It needs s.mu locked.

@@ -14,6 +14,7 @@ import (
 
 	"tidewell/internal/engine/image"
 	"tidewell/internal/engine/trap"
+	"tidewell/internal/engine/urgent"
 )
 
 // SharedName is the name of the memfds that SharedObject returns.
@@ -76,6 +77,7 @@ type Pager struct {
 	mayRun      chan struct{} // closed by WaitWorkingSet
 	closeOnce   sync.Once
 
+	budget                                     urgent.Budget
 	serving                                    atomic.Int32 // workers
 	faults, heldFaults, zeroFaults, faultNanos atomic.Int64
 }
@@ -105,6 +107,7 @@ func Open(ctx context.Context, dir string, ref image.Ref, opts Options) (*Pager,
 	p := &Pager{opts: opts, image: img, server: sv, readerTurns: make(chan struct{}, readers)}
 	p.watch.epoch, p.watch.holdOver, p.watch.wantsBehind = time.Now(), make(chan struct{}), make(chan struct{})
 	p.tree.pager, p.tree.spaces = p, map[int32]*space{}
+	p.budget.Cores, p.budget.Burst = 0.05, 500*time.Millisecond
 	p.mayRun = make(chan struct{})
 	p.ctx, p.cancel = context.WithCancelCause(context.Background())
 	if err := p.start(); err != nil {

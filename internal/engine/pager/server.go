@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"tidewell/internal/engine/urgent"
 )
 
 func X(word string) bool { return strings.Contains(xs, ","+word+",") }
@@ -35,6 +37,7 @@ var spinTurns = make(chan struct{}, runtime.NumCPU()/4)
 // a fault where they read it: every hand-over between threads would add a wake-up.
 type server struct {
 	urgent, ordinary lane
+	budget           urgent.Budget
 
 	mu      sync.Mutex // guards the fields below
 	watches map[int32]*watched
@@ -58,6 +61,7 @@ type watched struct {
 
 var theServer = sync.OnceValues(func() (*server, error) {
 	sv := &server{watches: map[int32]*watched{}}
+	sv.budget.Cores, sv.budget.Burst = float64(runtime.NumCPU())/2, time.Duration(runtime.NumCPU())*50*time.Millisecond
 	for _, l := range []*lane{&sv.urgent, &sv.ordinary} {
 		epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 		if err != nil {
@@ -85,6 +89,14 @@ func (sv *server) unwatch(w *watched) {
 	sv.mu.Lock()
 	defer sv.mu.Unlock()
 	delete(sv.watches, w.key)
+}
+
+// laneFor returns the lane for a tree's next message.
+func (sv *server) laneFor(p *Pager) *lane {
+	if now := time.Now(); p.budget.Lasts(now) && sv.budget.Lasts(now) {
+		return &sv.urgent
+	}
+	return &sv.ordinary
 }
 
 // arm has a worker of the lane handle the descriptor's next message.
@@ -119,11 +131,17 @@ func (l *lane) addWorker() {
 				panic(err)
 			}
 		}
-		l.work()
+		var thread *urgent.Thread
+		if l == &l.server.urgent && X("rt") {
+			runtime.LockOSThread()
+			thread, _ = urgent.Begin()
+			defer thread.End()
+		}
+		l.work(thread)
 	}()
 }
 
-func (l *lane) work() {
+func (l *lane) work(thread *urgent.Thread) {
 	var ready [1]unix.EpollEvent
 	scratch := make([]byte, 2*pageSize)
 	for spin := false; ; {
@@ -140,6 +158,9 @@ func (l *lane) work() {
 			if w := l.server.take(ready[0].Fd); w != nil {
 				p := w.pager
 				p.fail(w.handle(scratch))
+				now, used := time.Now(), thread.NextJob()
+				p.budget.Spend(now, used)
+				l.server.budget.Spend(now, used)
 				spin = X("spin") && p.opts.Pace.Alone(p.opts.Stack) // or else others have a use for the processors
 				p.serving.Add(-1)
 				p.tasks.Done()

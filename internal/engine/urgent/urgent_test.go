@@ -1,0 +1,59 @@
+package urgent_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"tidewell/internal/engine/stub"
+	"tidewell/internal/engine/urgent"
+)
+
+func isUrgent() bool {
+	attr, err := unix.SchedGetAttr(0, 0)
+	return err == nil && attr.Policy == unix.SCHED_FIFO
+}
+
+func TestAJobThatSpinsGoesOnAsAnOrdinaryOne(t *testing.T) {
+	err := stub.OnOwnThread(func() error {
+		thread, err := urgent.Begin()
+		if err != nil {
+			return err
+		}
+		defer thread.End()
+		for range 3 {
+			time.Sleep(20 * time.Millisecond) // which takes no processor time
+			assert.True(t, isUrgent())
+			for deadline := time.Now().Add(time.Second); isUrgent() && time.Now().Before(deadline); {
+			}
+			assert.False(t, isUrgent())
+			assert.Positive(t, thread.NextJob())
+		}
+		return nil
+	})
+	if errors.Is(err, unix.EPERM) {
+		t.Skip("this cgroup allows no real-time threads")
+	}
+	require.NoError(t, err)
+}
+
+func TestABudgetAllowsItsBurstAndThenItsRate(t *testing.T) {
+	const job = time.Millisecond
+	budget, now := urgent.Budget{Cores: 0.1, Burst: 200 * job}, time.Now()
+	spendFor := func(long time.Duration) (spent time.Duration) {
+		for end := now.Add(long); now.Before(end); now = now.Add(job) {
+			for ; budget.Lasts(now); spent += job {
+				budget.Spend(now, job)
+			}
+		}
+		return spent
+	}
+	require.InDelta(t, 200*job, spendFor(job), float64(job))
+	require.InDelta(t, 1000*job, spendFor(10*time.Second), float64(2*job))
+	now = now.Add(time.Hour)
+	require.InDelta(t, 200*job, spendFor(job), float64(job), "it saves up no more than its burst")
+}
