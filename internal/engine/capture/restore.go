@@ -152,19 +152,6 @@ func (r *Restored) rebuild(ctx context.Context, opts RestoreOptions, phases *sto
 	if r.workspace, err = newWorkspace(&r.program.Table, r.init.Key()); err != nil {
 		return err
 	}
-	if pager.X("tslice") {
-		_ = unix.SchedSetAttr(r.init.PID(), &unix.SchedAttr{Runtime: 200_000}, 0)
-	}
-	if pager.X("nslice") {
-		tids, _ := os.ReadDir("/proc/self/task")
-		for _, t := range tids {
-			var tid int
-			fmt.Sscan(t.Name(), &tid)
-			if a, _ := unix.SchedGetAttr(tid, 0); a != nil && a.Policy == 0 && a.Nice == 0 {
-				_ = unix.SchedSetAttr(tid, &unix.SchedAttr{Runtime: 100_000}, 0)
-			}
-		}
-	}
 	phases.mark("plan")
 	if err := r.runProgram(opts.BeforeOpen); err != nil {
 		return err

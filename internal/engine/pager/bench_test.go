@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
 
 	"tidewell/internal/engine/capture"
 	"tidewell/internal/engine/capture/capturetest"
@@ -20,28 +19,6 @@ import (
 	"tidewell/internal/engine/pager"
 	"tidewell/internal/pace"
 )
-
-// BenchmarkFault times serial faults on random pages of a freshly woken 1 GB heap.
-func BenchmarkFault(b *testing.B) {
-	const faults = 500
-	s := boot(b, compile(b, "heap"), strconv.Itoa(1024))
-	s.Sleep()
-	var waited, served time.Duration
-	var count int64
-	for seed := 0; b.Loop(); seed++ {
-		s.Wake()
-		s.do("read", 0, 0)
-		before, began := s.Pager.Stats(), time.Now()
-		s.do("read", seed, faults)
-		waited += time.Since(began)
-		after := s.Pager.Stats()
-		served, count = served+after.FaultTime-before.FaultTime, count+faults
-		s.Sleep()
-	}
-	b.ReportMetric(0, "ns/op")
-	b.ReportMetric(float64(waited.Microseconds())/float64(count), "µs/fault")
-	b.ReportMetric(float64(served.Microseconds())/float64(count), "µs-in-pager/fault")
-}
 
 // BenchmarkNode times what follows the wake of a 1 GB Node heap. Each round is four wakes:
 // two usual ones, one whose request is new, and one that ends in a full collection.
@@ -97,13 +74,11 @@ func BenchmarkMark(b *testing.B) {
 	var took, cpu, forked time.Duration
 	for b.Loop() {
 		s.Sleep()
-		var before, after unix.Rusage
-		require.NoError(b, unix.Getrusage(unix.RUSAGE_SELF, &before))
+		cpu -= cpuTime(b)
 		began := time.Now()
 		s.Wake()
 		took += time.Since(began)
-		require.NoError(b, unix.Getrusage(unix.RUSAGE_SELF, &after))
-		cpu += time.Duration(after.Utime.Nano() + after.Stime.Nano() - before.Utime.Nano() - before.Stime.Nano())
+		cpu += cpuTime(b)
 		began = time.Now()
 		s.do("fork", 0, 0)
 		forked += time.Since(began)

@@ -3,6 +3,7 @@ package pager_test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -62,4 +63,17 @@ func TestAPrivateFileMappingStaysOne(t *testing.T) {
 func TestRobustMutexesThatWereHeldThroughASleepOutliveTheirOwner(t *testing.T) {
 	t.Parallel()
 	requireOkWithAndWithoutASleep(t, compile(t, "robust"))
+}
+
+func TestATreeThatCallsOnThePagerWithoutEndLosesItsPriorityAndIsStillServed(t *testing.T) {
+	t.Parallel()
+	s := boot(t, compile(t, "events"), "madvise", "2000")
+	s.Cycle()
+	for deadline := time.Now().Add(time.Minute); s.Pager.IsUrgent(); {
+		require.True(t, time.Now().Before(deadline), "it is still served first")
+		require.Equal(t, "ok", s.Ask("go"))
+	}
+	for range 2 {
+		require.Equal(t, "ok", s.Ask("go"))
+	}
 }

@@ -75,3 +75,6 @@ func (p *Pager) Stall() (goOn func()) {
 	s.mu.Lock()
 	return s.mu.Unlock
 }
+
+// IsUrgent reports whether the tree's next fault would be served ahead of other work.
+func (p *Pager) IsUrgent() bool { return p.server.laneFor(p) == &p.server.urgent }

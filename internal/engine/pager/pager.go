@@ -107,7 +107,7 @@ func Open(ctx context.Context, dir string, ref image.Ref, opts Options) (*Pager,
 	p := &Pager{opts: opts, image: img, server: sv, readerTurns: make(chan struct{}, readers)}
 	p.watch.epoch, p.watch.holdOver, p.watch.wantsBehind = time.Now(), make(chan struct{}), make(chan struct{})
 	p.tree.pager, p.tree.spaces = p, map[int32]*space{}
-	p.budget.Cores, p.budget.Burst = 0.05, 500*time.Millisecond
+	p.budget.Cores, p.budget.Burst = treeUrgentCores, treeUrgentBurst
 	p.mayRun = make(chan struct{})
 	p.ctx, p.cancel = context.WithCancelCause(context.Background())
 	if err := p.start(); err != nil {

@@ -3,21 +3,17 @@ package pager
 import (
 	"errors"
 	"fmt"
-	"os"
+	"log/slog"
 	"runtime"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"tidewell/internal/engine/stub"
 	"tidewell/internal/engine/urgent"
 )
-
-func X(word string) bool { return strings.Contains(xs, ","+word+",") }
-
-var xs = "," + os.Getenv("TWX") + ","
 
 const (
 	// mostServing is how many workers a tree keeps busy before its processes get one each.
@@ -25,16 +21,17 @@ const (
 	// spareWorkerMillis is how long a worker waits for work before it ends, unless it is the last.
 	spareWorkerMillis = 30_000
 
-	// spinFor is how long a worker polls for the next fault before it sleeps. Faults come in
-	// chains, and waking an idle processor costs a third of a disk read.
-	spinFor = 80 * time.Microsecond
+	// A tree's urgent time covers the longest chains of a wake, and later a trickle.
+	treeUrgentCores, treeUrgentBurst = 0.05, 500 * time.Millisecond
+	// All trees together get half of each core, so the log and the proxy always have the rest.
+	nodeUrgentShare, nodeUrgentBurst = 0.5, 20 * time.Millisecond
 )
-
-// spinTurns bounds the processors that poll at one time.
-var spinTurns = make(chan struct{}, runtime.NumCPU()/4)
 
 // server waits for the descriptors of all trees. Its workers block in epoll_wait themselves, and serve
 // a fault where they read it: every hand-over between threads would add a wake-up.
+//
+// A fault wakes its worker twice, and on busy cores each time would wait for a turn. So workers
+// are urgent threads, for as long as the budgets of the tree and the node last.
 type server struct {
 	urgent, ordinary lane
 	budget           urgent.Budget
@@ -61,7 +58,7 @@ type watched struct {
 
 var theServer = sync.OnceValues(func() (*server, error) {
 	sv := &server{watches: map[int32]*watched{}}
-	sv.budget.Cores, sv.budget.Burst = float64(runtime.NumCPU())/2, time.Duration(runtime.NumCPU())*50*time.Millisecond
+	sv.budget.Cores, sv.budget.Burst = nodeUrgentShare*float64(runtime.NumCPU()), nodeUrgentBurst*time.Duration(runtime.NumCPU())
 	for _, l := range []*lane{&sv.urgent, &sv.ordinary} {
 		epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 		if err != nil {
@@ -114,59 +111,47 @@ func (l *lane) arm(w *watched) error {
 
 func (l *lane) addWorker() {
 	l.waiting.Add(1)
+	if l != &l.server.urgent {
+		go l.work(nil)
+		return
+	}
 	go func() {
-		if l == &l.server.urgent && X("lock") {
-			runtime.LockOSThread()
-			a := unix.SchedAttr{Flags: unix.SCHED_FLAG_RESET_ON_FORK}
-			if X("nice") {
-				a.Nice = -20
+		_ = stub.OnOwnThread(func() error {
+			thread, err := urgent.Begin()
+			if err != nil {
+				warnOnce.Do(func() { slog.Warn("page faults will wait for a processor like other work", "error", err) })
 			}
-			if X("slice") {
-				a.Runtime = 100_000
-			}
-			if X("fifo") {
-				a.Policy, a.Priority = unix.SCHED_FIFO, 1
-			}
-			if err := unix.SchedSetAttr(0, &a, 0); err != nil {
-				panic(err)
-			}
-		}
-		var thread *urgent.Thread
-		if l == &l.server.urgent && X("rt") {
-			runtime.LockOSThread()
-			thread, _ = urgent.Begin()
 			defer thread.End()
-		}
-		l.work(thread)
+			l.work(thread)
+			return nil
+		})
 	}()
 }
 
+var warnOnce sync.Once
+
+// work takes a nil thread if it is an ordinary one.
 func (l *lane) work(thread *urgent.Thread) {
 	var ready [1]unix.EpollEvent
 	scratch := make([]byte, 2*pageSize)
-	for spin := false; ; {
-		n, err := l.wait(ready[:], spin)
-		if spin = false; err != nil { // a signal
-			continue
-		}
+	for ; ; l.waiting.Add(1) {
+		n, _ := unix.EpollWait(l.epoll, ready[:], spareWorkerMillis) // -1 after a signal
 		if last := l.waiting.Add(-1) == 0; n == 0 && !last {
 			return
-		} else if n > 0 {
-			if last {
-				l.addWorker()
-			}
-			if w := l.server.take(ready[0].Fd); w != nil {
-				p := w.pager
-				p.fail(w.handle(scratch))
-				now, used := time.Now(), thread.NextJob()
-				p.budget.Spend(now, used)
-				l.server.budget.Spend(now, used)
-				spin = X("spin") && p.opts.Pace.Alone(p.opts.Stack) // or else others have a use for the processors
-				p.serving.Add(-1)
-				p.tasks.Done()
-			}
+		} else if n <= 0 {
+			continue
+		} else if last {
+			l.addWorker()
 		}
-		l.waiting.Add(1)
+		if w := l.server.take(ready[0].Fd); w != nil {
+			p := w.pager
+			p.fail(w.handle(scratch))
+			now, used := time.Now(), thread.NextJob()
+			p.budget.Spend(now, used)
+			l.server.budget.Spend(now, used)
+			p.serving.Add(-1)
+			p.tasks.Done()
+		}
 	}
 }
 
@@ -187,24 +172,4 @@ func (sv *server) take(key int32) *watched {
 func (sv *server) letGo() {
 	sv.mu.Lock()
 	sv.mu.Unlock() //nolint:staticcheck // waits for a take that is under way
-}
-
-func (l *lane) wait(ready []unix.EpollEvent, spin bool) (int, error) {
-	turns := spinTurns
-	if !spin {
-		turns = nil
-	}
-	select {
-	case turns <- struct{}{}:
-		for began := time.Now(); time.Since(began) < spinFor; {
-			if n, err := unix.EpollWait(l.epoll, ready, 0); n != 0 {
-				<-spinTurns
-				return n, err
-			}
-			_, _, _ = unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // the thread just served may want this processor
-		}
-		<-spinTurns
-	default:
-	}
-	return unix.EpollWait(l.epoll, ready, spareWorkerMillis)
 }
