@@ -96,12 +96,13 @@ func Open(ctx context.Context, dir string, ref image.Ref, opts Options) (*Pager,
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	sv, err := theServer()
+	img, err := image.Open(dir, ref, opts.Options)
 	if err != nil {
 		return nil, err
 	}
-	img, err := image.Open(dir, ref, opts.Options)
+	sv, err := useServer()
 	if err != nil {
+		img.Close()
 		return nil, err
 	}
 	p := &Pager{opts: opts, image: img, server: sv, readerTurns: make(chan struct{}, readers)}
@@ -260,6 +261,7 @@ func (p *Pager) Close() {
 			s.close()
 		}
 		p.listener.Load().close()
+		p.server.release()
 		for _, o := range p.objects {
 			o.file.Close()
 		}

@@ -3,15 +3,12 @@ package pager
 import (
 	"errors"
 	"fmt"
-	"log/slog"
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
 
-	"tidewell/internal/engine/stub"
 	"tidewell/internal/engine/urgent"
 )
 
@@ -20,6 +17,7 @@ const (
 	mostServing = 32
 	// spareWorkerMillis is how long a worker waits for work before it ends, unless it is the last.
 	spareWorkerMillis = 30_000
+	stopKey           = 0
 
 	// A tree's urgent time covers the longest chains of a wake, and later a trickle.
 	treeUrgentCores, treeUrgentBurst = 0.05, 500 * time.Millisecond
@@ -35,17 +33,12 @@ const (
 type server struct {
 	urgent, ordinary lane
 	budget           urgent.Budget
+	stopper          int
+	workers          sync.WaitGroup
 
 	mu      sync.Mutex // guards the fields below
 	watches map[int32]*watched
 	lastKey int32
-}
-
-// lane is a pool of workers. It grows so that one is always waiting.
-type lane struct {
-	server  *server
-	epoll   int
-	waiting atomic.Int32
 }
 
 // watched is a descriptor. It is armed for one message at a time, so each wakes one worker.
@@ -56,24 +49,59 @@ type watched struct {
 	handle func(scratch []byte) error // it must arm the descriptor again
 }
 
-var theServer = sync.OnceValues(func() (*server, error) {
-	sv := &server{watches: map[int32]*watched{}}
-	sv.budget.Cores, sv.budget.Burst = nodeUrgentShare*float64(runtime.NumCPU()), nodeUrgentBurst*time.Duration(runtime.NumCPU())
-	for _, l := range []*lane{&sv.urgent, &sv.ordinary} {
-		epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-		if err != nil {
+// running is the process's server, while any Pager is open.
+var running struct {
+	sync.Mutex
+	server *server
+	pagers int
+}
+
+// useServer must be followed by release, unless it fails.
+func useServer() (_ *server, err error) {
+	running.Lock()
+	defer running.Unlock()
+	if running.pagers == 0 {
+		if running.server, err = startServer(); err != nil {
 			return nil, fmt.Errorf("start the fault server: %w", err)
 		}
-		l.server, l.epoll = sv, epoll
-		l.addWorker()
+	}
+	running.pagers++
+	return running.server, nil
+}
+
+func (sv *server) release() {
+	running.Lock()
+	defer running.Unlock()
+	if running.pagers--; running.pagers == 0 {
+		go sv.stop()
+	}
+}
+
+func startServer() (_ *server, err error) {
+	sv, cores := &server{watches: map[int32]*watched{}}, runtime.NumCPU()
+	sv.budget.Cores, sv.budget.Burst = nodeUrgentShare*float64(cores), nodeUrgentBurst*time.Duration(cores)
+	if sv.stopper, err = unix.Eventfd(0, unix.EFD_CLOEXEC); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(sv.urgent.start(sv), sv.ordinary.start(sv)); err != nil {
+		sv.stop()
+		return nil, err
 	}
 	return sv, nil
-})
+}
+
+func (sv *server) stop() {
+	_, _ = unix.Write(sv.stopper, []byte{1, 0, 0, 0, 0, 0, 0, 0})
+	sv.workers.Wait()
+	for _, fd := range []int{sv.urgent.epoll, sv.ordinary.epoll, sv.stopper} {
+		unix.Close(fd)
+	}
+}
 
 func (sv *server) watch(w *watched) {
 	sv.mu.Lock()
 	defer sv.mu.Unlock()
-	for sv.lastKey++; sv.watches[sv.lastKey] != nil; sv.lastKey++ {
+	for sv.lastKey++; sv.lastKey == stopKey || sv.watches[sv.lastKey] != nil; sv.lastKey++ {
 	}
 	w.key, sv.watches[sv.lastKey] = sv.lastKey, w
 }
@@ -94,65 +122,6 @@ func (sv *server) laneFor(p *Pager) *lane {
 		return &sv.urgent
 	}
 	return &sv.ordinary
-}
-
-// arm has a worker of the lane handle the descriptor's next message.
-func (l *lane) arm(w *watched) error {
-	event := &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT, Fd: w.key}
-	err := unix.EpollCtl(l.epoll, unix.EPOLL_CTL_MOD, w.fd, event)
-	if errors.Is(err, unix.ENOENT) {
-		err = unix.EpollCtl(l.epoll, unix.EPOLL_CTL_ADD, w.fd, event)
-	}
-	if err != nil {
-		return fmt.Errorf("watch a descriptor: %w", err)
-	}
-	return nil
-}
-
-func (l *lane) addWorker() {
-	l.waiting.Add(1)
-	if l != &l.server.urgent {
-		go l.work(nil)
-		return
-	}
-	go func() {
-		_ = stub.OnOwnThread(func() error {
-			thread, err := urgent.Begin()
-			if err != nil {
-				warnOnce.Do(func() { slog.Warn("page faults will wait for a processor like other work", "error", err) })
-			}
-			defer thread.End()
-			l.work(thread)
-			return nil
-		})
-	}()
-}
-
-var warnOnce sync.Once
-
-// work takes a nil thread if it is an ordinary one.
-func (l *lane) work(thread *urgent.Thread) {
-	var ready [1]unix.EpollEvent
-	scratch := make([]byte, 2*pageSize)
-	for ; ; l.waiting.Add(1) {
-		n, _ := unix.EpollWait(l.epoll, ready[:], spareWorkerMillis) // -1 after a signal
-		if last := l.waiting.Add(-1) == 0; n == 0 && !last {
-			return
-		} else if n <= 0 {
-			continue
-		} else if last {
-			l.addWorker()
-		}
-		if w := l.server.take(ready[0].Fd); w != nil {
-			p := w.pager
-			p.fail(w.handle(scratch))
-			now, used := time.Now(), thread.NextJob()
-			p.budget.Spend(now, used)
-			l.server.budget.Spend(now, used)
-			p.serving.Add(-1)
-			p.tasks.Done()
-		}
-	}
 }
 
 // take returns a descriptor whose Pager is open, and keeps it so.
