@@ -103,7 +103,7 @@ func (n *node) serveProxy(d *doors, router *route.Router) {
 		})
 		plain.Handler = d.certs.AnswerChallenges(plain.Handler)
 		secure := d.proxy.Server()
-		secure.TLSConfig = d.certs.TLSConfig()
+		secure.TLSConfig = d.proxy.Expecting(d.certs.TLSConfig())
 		d.https.serve(secure)
 	}
 	d.http.serve(plain)

@@ -9,6 +9,7 @@ type notes struct {
 	offer    *offer
 	handOver *handOver
 	givenUp  bool // it must find another home
+	expected bool // its images have been read early in this sleep
 }
 
 func (m *Manager) notesOn(id app.ID) notes {

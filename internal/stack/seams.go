@@ -22,6 +22,7 @@ type Runner interface {
 	Mount(store *volume.Store, log volume.Log, opts volume.MountOptions) (Mount, error)
 	Has(app.ID, host.Sealed) bool
 	CanOpen(app.ID, host.Sealed) bool
+	Expect(app.ID, app.Part, host.Sealed)
 	Prune(id app.ID, keep host.Sealed) error
 	Remove(app.ID) error
 }

@@ -36,7 +36,7 @@ func (m *Manager) afterSeal(id app.ID, state ledger.State) {
 		m.Logger.Warn("old images could not be removed", "stack", id, "error", err)
 	}
 	if slices.ContainsFunc(app.Parts, state.HasImage) {
-		m.note(id, func(n *notes) { n.upkeep = m.startUpkeep(id, state) })
+		m.note(id, func(n *notes) { n.upkeep, n.expected = m.startUpkeep(id, state), false })
 	}
 }
 

@@ -61,6 +61,17 @@ func startPebble(t *testing.T, httpAddr, httpsAddr string) (server *httptest.Ser
 	return server, authority.GetRootCert(0).Cert
 }
 
+// ownCertificate writes out httptest's certificate, for example.com and 127.0.0.1, as the operator's own.
+func ownCertificate(t *testing.T, server *httptest.Server) (certFile, keyFile string) {
+	key, err := x509.MarshalPKCS8PrivateKey(server.TLS.Certificates[0].PrivateKey)
+	require.NoError(t, err)
+	files := harness.Folder(t, map[string]string{
+		"cert": string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw})),
+		"key":  string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})),
+	})
+	return filepath.Join(files, "cert"), filepath.Join(files, "key")
+}
+
 func TestHTTPSWithIssuedAndOwnCertificates(t *testing.T) {
 	c := harness.Start(t, harness.Options{})
 	c.Deploy("shop", harness.Folder(t, map[string]string{"Procfile": "web: node server.js", "server.js": echoHeaders}))
@@ -70,16 +81,9 @@ func TestHTTPSWithIssuedAndOwnCertificates(t *testing.T) {
 	// Challenges go to node 0, and the first handshake to node 1.
 	secure := freeAddrs(t, 3)
 	issuer, root := startPebble(t, c.Nodes[0].HTTP, secure[0])
-	// httptest's certificate, for example.com and 127.0.0.1, doubles as the operator's own.
-	key, err := x509.MarshalPKCS8PrivateKey(issuer.TLS.Certificates[0].PrivateKey)
-	require.NoError(t, err)
-	files := harness.Folder(t, map[string]string{
-		"cert": string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: issuer.Certificate().Raw})),
-		"key":  string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})),
-	})
-	ownCert := filepath.Join(files, "cert")
+	ownCert, ownKey := ownCertificate(t, issuer)
 	for i, n := range c.Nodes {
-		n.Argv = append(n.Argv, "--https", secure[i], "--tls-cert", ownCert, "--tls-key", filepath.Join(files, "key"),
+		n.Argv = append(n.Argv, "--https", secure[i], "--tls-cert", ownCert, "--tls-key", ownKey,
 			"--acme-email", "ops@shop.test", "--acme-url", issuer.URL+wfe.DirectoryPath, "--acme-root", ownCert)
 	}
 	c.Restart(c.Nodes...)

@@ -44,6 +44,7 @@ type Image struct {
 	layers    []*os.File // in the order of placement.layers
 	hot       hotSet
 	given     givenPages
+	early     early
 	bytesRead atomic.Int64
 	shelf     *windowShelf
 	// windows are on the shelf, and guarded by its lock. A row has one at most.
@@ -53,6 +54,9 @@ type Image struct {
 // Open checks the manifest against ref, and that every file is there in full.
 // Blocks are checked as they are read.
 func Open(dir string, ref Ref, opts Options) (*Image, error) {
+	if img := takeExpected(dir, ref, opts); img != nil {
+		return img, nil
+	}
 	img := &Image{ref: ref, opts: opts, shelf: &nodeShelf, given: givenPages{rows: map[BlockID]*[givenRow]uint64{}}}
 	if err := img.open(dir); err != nil {
 		img.Close()
@@ -100,6 +104,7 @@ func (img *Image) BytesRead() int64 { return img.bytesRead.Load() }
 
 // Close releases the files. No read may be running.
 func (img *Image) Close() {
+	img.early.release()
 	img.shelf.clear(img)
 	img.folder.close()
 	for _, f := range img.files() {

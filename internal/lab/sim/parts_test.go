@@ -63,6 +63,8 @@ func (r *runner) Has(_ app.ID, sealed host.Sealed) bool {
 	return !slices.ContainsFunc(slices.Collect(maps.Values(sealed.Parts)), func(p host.SealedPart) bool { return !r.images.held[r.ID][p.Image] })
 }
 
+func (r *runner) Expect(app.ID, app.Part, host.Sealed) {}
+
 func (r *runner) CanOpen(id app.ID, sealed host.Sealed) bool { return r.Has(id, sealed) }
 
 // Prune keeps everything, so that old images are always at hand to be misused.
