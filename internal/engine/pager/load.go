@@ -61,7 +61,6 @@ func (p *Pager) loadObject(o *object, r pageRange) error {
 				if err := fillFile(o.file, e.Page, part); err != nil {
 					return fmt.Errorf("fill shared memory: %w", err)
 				}
-				o.noteHashes(e, part)
 				o.settled.add(e.Ordinal, e.Count)
 			}
 			return nil

@@ -154,7 +154,7 @@ func newObject(m *image.Memory, sizeBytes int64) (*object, error) {
 		unix.Close(fd)
 		return nil, err
 	}
-	return &object{store: newStore(m), file: os.NewFile(uintptr(fd), SharedName), hashes: make([]atomic.Uint64, m.Pages())}, nil
+	return &object{store: newStore(m), file: os.NewFile(uintptr(fd), SharedName)}, nil
 }
 
 // Meta returns what was passed to Plan.Write.

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
 	"tidewell/internal/engine/image"
@@ -92,22 +91,12 @@ func (s *space) installAs(mode uint64, o *object, first uint64, content []byte) 
 			}
 		}
 		for e := range st.pending(seen) {
-			rest := content[(e.Page-first)*pageSize:]
-			if o != nil {
-				o.noteHashes(e, rest)
-			}
-			if err := s.copyIn(st, e, m.toSpace(e.Page), rest, mode); err != nil {
+			if err := s.copyIn(st, e, m.toSpace(e.Page), content[(e.Page-first)*pageSize:], mode); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
-}
-
-func (o *object) noteHashes(e image.Extent, content []byte) {
-	for i := range e.Count {
-		o.hashes[e.Ordinal+i].Store(xxh3.Hash(content[i*pageSize:][:pageSize]))
-	}
 }
 
 // copyIn puts the extent e of st at a page of the space, and marks it. It needs s.mu.

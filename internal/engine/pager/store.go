@@ -4,7 +4,6 @@ import (
 	"iter"
 	"os"
 	"sync"
-	"sync/atomic"
 
 	"tidewell/internal/engine/image"
 )
@@ -166,9 +165,6 @@ func (s *store) discard(r pageRange) {
 type object struct {
 	*store
 	file *os.File
-	// hashes tell a save which loaded pages are unchanged. Write protection cannot:
-	// what it noted about a process's writes is gone when that process exits.
-	hashes []atomic.Uint64 // by ordinal
 	// mu is read-locked from finding a page pending until it is marked as loaded.
 	mu sync.RWMutex
 }
