@@ -76,7 +76,7 @@ func (p *Pager) room() (pages int) {
 // the fault, which takes hardly longer than the page. Once the fault is answered, afterwards starts the rest.
 func (s *space) readAhead(at place, held bool) (read bool, afterwards func()) {
 	p, st := s.pager, at.store
-	if !held && policy.IsBehind(st.Memory, at.page) && p.watch.missedBehind.Add(1) == policy.MissesForBehind {
+	if !held && policy.IsBehind(st.Memory, at.page) && p.watch.toMissBehind.Add(-1) == 0 {
 		close(p.watch.wantsBehind)
 	}
 	var room [2]run

@@ -15,10 +15,8 @@ func (p *Pager) WatchForever() {
 
 // TrialIsRead asks for the hot file's second half, and reports whether every page of it is installed or held back.
 func (p *Pager) TrialIsRead() bool {
-	for p.watch.missedBehind.Load() < policy.MissesForBehind {
-		if p.watch.missedBehind.Add(1) == policy.MissesForBehind {
-			close(p.watch.wantsBehind)
-		}
+	if p.watch.toMissBehind.Swap(0) > 0 {
+		close(p.watch.wantsBehind)
 	}
 	if p.watch.held.Load() > mostWatched {
 		return true

@@ -12,12 +12,8 @@ import (
 	"tidewell/internal/wait"
 )
 
-const (
-	// hotReadsInFlight keeps a fast disk and several decompressors busy.
-	hotReadsInFlight = 16
-	// piecesPerLateReader leaves the disk to the running tree's faults, unless the list is long.
-	piecesPerLateReader = 8
-)
+// hotReadsInFlight keeps a fast disk and several decompressors busy.
+const hotReadsInFlight = 16
 
 // hotPiece is one read of the hot file.
 type hotPiece struct {
@@ -53,6 +49,7 @@ func (p *Pager) prefetch() {
 	later := p.hotPieces(true, len(installed))
 	p.findReserves()
 	installed, later = p.withoutReserves(installed), p.withoutReserves(later)
+	p.watch.toMissBehind.Store(int64(policy.MissesForBehind(len(later) * image.MaxReadPages)))
 	turns := make(chan struct{}, hotReadsInFlight)
 	var reads sync.WaitGroup
 	reads.Add(len(installed))
@@ -75,24 +72,19 @@ func (p *Pager) prefetch() {
 	p.tasks.Go(func() {
 		reads.Wait()
 		p.tasks.Go(p.loadReserves)
-		if wait.On(p.ctx, p.watch.wantsBehind) != nil {
-			return
+		if wait.On(p.ctx, p.watch.wantsBehind) == nil {
+			p.loadPieces(later)
 		}
-		class := pace.Likely
-		if len(later) > largeSetPages/image.MaxReadPages { // it must not be in the way of other wakes
-			class = pace.Load
-		}
-		p.loadPieces(later, class, min(1+len(later)/piecesPerLateReader, hotReadsInFlight))
 	})
 }
 
 // loadPieces reads and installs pieces that nobody waits for. What cannot be read stays pending.
-func (p *Pager) loadPieces(pieces []hotPiece, class pace.Class, atOnce int) {
+func (p *Pager) loadPieces(pieces []hotPiece) {
 	var group errgroup.Group
-	group.SetLimit(atOnce)
+	group.SetLimit(readers)
 	for _, piece := range pieces {
 		group.Go(func() error {
-			packed, err := p.image.ReadHot(p.ctx, class, piece.index)
+			packed, err := p.image.ReadHot(p.ctx, pace.Likely, piece.index)
 			if err != nil {
 				return err
 			}

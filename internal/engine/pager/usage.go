@@ -22,8 +22,8 @@ type watch struct {
 	answered     atomic.Bool   // the first burst of faults is over, which is taken to be the first answer's
 	lastFault    atomic.Int64  // the end of the latest, in nanoseconds since epoch; 0 until Resumed
 	noted, held  atomic.Int64  // pages
-	missedBehind atomic.Int64  // faults on the second half of the hot file, before it was in
-	wantsBehind  chan struct{} // closed once they are enough
+	toMissBehind atomic.Int64  // faults on the second half of the hot file, until it is read
+	wantsBehind  chan struct{} // closed then
 	epoch        time.Time
 	holdOver     chan struct{} // closed, under mu, once nothing is held back any more
 

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tidewell/internal/engine/image"
-	"tidewell/internal/pace"
 	"tidewell/internal/wait"
 )
 
@@ -83,7 +82,7 @@ func (p *Pager) loadReserves() {
 		}
 		headStartOver()
 		if fits {
-			p.loadPieces(o.reserve.pieces, pace.Likely, hotReadsInFlight)
+			p.loadPieces(o.reserve.pieces)
 		}
 		close(o.reserve.ready)
 	}

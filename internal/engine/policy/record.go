@@ -32,9 +32,13 @@ func TreatmentOf(h image.HotPage) Treatment {
 	return Protected
 }
 
-// MissesForBehind is after how many faults on the second half of the hot file a wake reads that half.
+const leastMisses, pagesPerMiss = 8, 512
+
+// MissesForBehind returns after how many faults on the second half of the hot file a wake reads that half, which has so many pages.
 // Many wakes answer one request and never need it, and a few such faults are chance.
-const MissesForBehind = 8
+func MissesForBehind(pages int) int {
+	return max(leastMisses, pages/pagesPerMiss)
+}
 
 // IsBehind reports whether a page is in the second half of the hot file.
 func IsBehind(m *image.Memory, page uint64) bool {

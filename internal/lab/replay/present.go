@@ -69,7 +69,7 @@ func (p *present) fault(f fault) {
 		from = policy.FromShelf
 	}
 	if from != policy.FromTrial && policy.IsBehind(&p.memories[f.Memory], f.Page) {
-		if p.missedBehind++; p.missedBehind == policy.MissesForBehind {
+		if p.missedBehind++; p.missedBehind == policy.MissesForBehind(len(p.behind)) {
 			f.load(f.now, p.behind)
 		}
 	}
