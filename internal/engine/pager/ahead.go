@@ -8,7 +8,6 @@ import (
 	"sort"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -86,14 +85,14 @@ func (s *space) readAhead(at place, held bool) (read bool, afterwards func()) {
 		return false, func() {}
 	}
 	own := near[i]
-	position, from, prices := own.position+int(at.page-own.Start), policy.FromDisk, policy.PricesAt(p.opts.Pace.Prices(), p.room())
+	position, from, prices := own.position+int(at.page-own.Start), policy.FromDisk, policy.PricesAt(p.opts.Pace.Prices(), p.opts.Pace.Demand(p.opts.Stack).Waiting, p.room())
 	if held {
 		from = policy.FromTrial
 	} else if p.image.IsShelved(position) {
 		from = policy.FromShelf
 	}
 	st.forecast.mu.Lock()
-	advice := st.forecast.Fault(time.Since(p.watch.epoch), position, st.Pages(), from, prices)
+	advice := st.forecast.Fault(p.watch.age(), position, st.Pages(), from, prices)
 	st.forecast.mu.Unlock()
 	if advice == (policy.Advice{}) || p.opts.Pace.Shortfall() > 0 {
 		return false, func() {}
@@ -167,12 +166,9 @@ func (s *space) installRuns(at place, runs []run, positions policy.Range, from i
 	})
 }
 
-// installRest lets the wake's first requests, and a storm around them, go by.
+// installRest loads all of the store that s has faulted on.
 func (s *space) installRest(at place) {
 	p := s.pager
-	if <-p.watch.holdOver; p.ctx.Err() != nil || p.opts.Pace.Shortfall() > 0 {
-		return
-	}
 	if err := p.loadFast(pace.Load, s, at.object, at.limit); errors.Is(err, image.ErrUnusable) {
 		slog.Warn("could not load the rest of an image", "stack", p.opts.Stack, "error", err)
 	}

@@ -56,17 +56,39 @@ func TestAWalkOverChunkHeadsReadsLittleElse(t *testing.T) {
 	require.Greater(t, s.Pager.PendingPages(), heapPages*7/8)
 }
 
-func TestFaultsSpreadOverRequestsLoadTheRestOnlyLater(t *testing.T) {
+// readInBursts stands for requests that come now and then.
+func (s *subject) readInBursts(first, count int) {
+	for request := range count {
+		s.do("read", first+request, 30)
+		s.Pager.EndBurst()
+	}
+}
+
+func TestFaultsSpreadOverRequestsLoadTheRestOnlyIfTheyGoOn(t *testing.T) {
 	t.Parallel()
 	s := bootHeap(t)
 	s.cycleOffTheClock()
-	for request := range 12 {
-		s.do("read", request, 60)
-		s.Pager.EndBurst()
-	}
+	s.readInBursts(0, 24)
 	require.Greater(t, s.Pager.PendingPages(), heapPages/2)
-	s.Pager.StopHolding()
+	s.Pager.Settle()
+	s.readInBursts(100, 24)
 	require.Eventually(t, func() bool { return s.Pager.PendingPages() == 0 }, time.Minute, time.Millisecond)
+	s.do("scan", 0, heapPages)
+}
+
+func TestACrowdOfRequestsLoadsTheRestAtOnce(t *testing.T) {
+	t.Parallel()
+	s, scheduler := bootHeap(t), pace.New(pace.Options{FreeMemory: func() (free, total int64) { return 1 << 30, 1 << 30 }})
+	s.Sleep()
+	require.NoError(t, wakeWith(t, s.Part, func(o *capture.RestoreOptions) { o.Image = image.Options{Pace: scheduler, Stack: "crowded"} }))
+	s.do("read", 0, 150)
+	s.Pager.EndBurst()
+	require.Greater(t, s.Pager.PendingPages(), heapPages/2)
+	for scheduler.Demand("crowded").Waiting < 100 {
+		_, _ = scheduler.AdmitRequest(t.Context(), "crowded") // a refusal is not counted
+	}
+	s.do("read", 1, 600)
+	require.Eventually(t, func() bool { return s.Pager.PendingPages() < heapPages/16 }, time.Minute, time.Millisecond)
 	s.do("scan", 0, heapPages)
 }
 

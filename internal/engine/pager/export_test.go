@@ -33,11 +33,11 @@ func (p *Pager) TrialIsRead() bool {
 // EndBurst stands for a pause between two requests.
 func (p *Pager) EndBurst() {
 	p.watch.answered.Store(true)
-	time.Sleep(policy.BurstPause)
+	p.watch.skipped.Add(int64(2 * policy.BurstPause))
 }
 
-// StopHolding stands for the end of a wake's first seconds.
-func (p *Pager) StopHolding() { p.stopHolding() }
+// Settle stands for the end of a wake's first seconds.
+func (p *Pager) Settle() { p.watch.skipped.Add(int64(policy.Settled)) }
 
 // PendingPages counts what the first space still lacks.
 func (p *Pager) PendingPages() (pages int) {

@@ -10,12 +10,8 @@ import (
 	"tidewell/internal/wait"
 )
 
-const (
-	// holdFor is how long after a wake pages are held back.
-	holdFor = 10 * time.Second
-	// mostWatched bounds the pages that a wake holds back, and those that it notes.
-	mostWatched = 8192
-)
+// mostWatched bounds the pages that a wake holds back, and those that it notes.
+const mostWatched = 8192
 
 // watch follows a wake's faults, over the whole tree.
 type watch struct {
@@ -24,6 +20,7 @@ type watch struct {
 	noted, held  atomic.Int64  // pages
 	toMissBehind atomic.Int64  // faults on the second half of the hot file, until it is read
 	wantsBehind  chan struct{} // closed then
+	skipped      atomic.Int64  // nanoseconds, by tests
 	epoch        time.Time
 	holdOver     chan struct{} // closed, under mu, once nothing is held back any more
 
@@ -49,18 +46,21 @@ func (p *Pager) Resumed() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.timer == nil {
-		w.lastFault.Store(int64(time.Since(w.epoch)))
-		w.timer = time.AfterFunc(holdFor, p.stopHolding)
+		w.lastFault.Store(int64(w.age()))
+		w.timer = time.AfterFunc(policy.Settled, p.stopHolding)
 	}
 }
+
+// age returns how long ago the image was opened.
+func (w *watch) age() time.Duration { return time.Since(w.epoch) + time.Duration(w.skipped.Load()) }
 
 // tick counts a fault that began at that time, and has just been read, into a burst.
 func (w *watch) tick(began time.Time) {
 	if last := w.lastFault.Load(); last != 0 {
-		if began.Sub(w.epoch)-time.Duration(last) > policy.BurstPause {
+		if w.age()-time.Since(began)-time.Duration(last) > policy.BurstPause {
 			w.answered.Store(true)
 		}
-		w.lastFault.Store(int64(time.Since(w.epoch)))
+		w.lastFault.Store(int64(w.age()))
 	}
 }
 

@@ -4,19 +4,13 @@ import (
 	"time"
 
 	"tidewell/internal/engine/image"
-	"tidewell/internal/pace"
 )
 
 const (
-	// handOverMicros is what it costs to stop a process and hand it a page that has been read.
-	handOverMicros = 76
-	// installMicros is what one more page in a process costs, with its part of the next save and of the exit.
-	installMicros = 10
-	// latencyMicros is how long a read takes beyond the disk's own time for it, when nothing is in its way.
-	latencyMicros = 150
-
 	// BurstPause without a fault ends a burst, and what its faults have shown.
 	BurstPause = 100 * time.Millisecond
+	// Settled is how long after a wake its first requests, and a storm around them, are taken to be over.
+	Settled = 10 * time.Second
 	// A burst is expected to go on for up to horizon times as long as it has: once for each routineFaults
 	// that it has taken, since a few dozen are only the fresh data of one known request.
 	horizon, routineFaults = 4, 32
@@ -31,26 +25,6 @@ const (
 // ObjectPages returns on how many pages an object at that address may well lie.
 func ObjectPages(address uint64) int {
 	return 1 + int((address%image.PageSize+objectBytes)/image.PageSize)
-}
-
-// Prices are what paging costs at present, in microseconds, and what memory allows.
-type Prices struct {
-	read    float64 // to wait for the disk once
-	page    float64 // to read one more page
-	install float64 // to give the process one more page
-	room    int     // how many pages it may be given at once
-}
-
-// PricesAt returns the prices on a node, for a process that may be given so many pages at once.
-// A fault's time in queues is left out: reading more would only make them longer.
-func PricesAt(node pace.Prices, room int) Prices {
-	micros := func(d time.Duration) float64 { return d.Seconds() * 1e6 }
-	// What short processors do for a wrong guess, another wake waits for.
-	scarcity := 1 + 2*node.Pressure
-	return Prices{
-		read: min(micros(node.Fault), latencyMicros+micros(node.Request)), room: room,
-		page: micros(node.MB) * image.PageSize / (1 << 20) * scarcity, install: installMicros * scarcity,
-	}
 }
 
 // Range is the blocks at the positions [Start, End) of an image's layers.
@@ -68,7 +42,7 @@ func Around(position, size int) Range {
 type Advice struct {
 	Read    Range // into the node's memory, so that a fault there needs no disk
 	Install Range // into the process
-	Rest    bool  // all that the process lacks, when that is in nobody's way
+	Rest    bool  // all that the process lacks, when that is in nobody's way: it stays awake, and keeps faulting
 }
 
 // Forecast follows the faults of one process. It has one rule, for aligned ranges of 4, 16, 64 and more pages:
@@ -84,7 +58,7 @@ type Forecast struct {
 	last            time.Duration
 	faults          int // of this burst
 	reads, installs ledger
-	lost            float64 // by all faults
+	lost            float64 // by the faults since it settled
 	restAdvised     bool
 }
 
@@ -98,7 +72,7 @@ const (
 	FromTrial // the working set held it back
 )
 
-// Fault notes a fault on a stored page. The process has that many pages in its image.
+// Fault notes a fault on a stored page, that long after the wake. The process has that many pages in its image.
 func (f *Forecast) Fault(at time.Duration, position, pages int, from Source, p Prices) (a Advice) {
 	if f.faults == 0 || at-f.last > BurstPause {
 		f.faults = 0
@@ -106,6 +80,9 @@ func (f *Forecast) Fault(at time.Duration, position, pages int, from Source, p P
 	}
 	f.faults, f.last = f.faults+1, at
 	toCome, loss := min(max(float64(f.faults)/routineFaults, 1), horizon), float64(handOverMicros)
+	if toCome == horizon { // each of a crowd brings more faults, and waits for those of all the others
+		toCome *= p.crowd * p.crowd
+	}
 	var read, installed bool
 	if from != FromTrial {
 		a.Read, read = f.reads.charge(position, p.read, toCome, p.page, mostRead)
@@ -116,8 +93,8 @@ func (f *Forecast) Fault(at time.Duration, position, pages int, from Source, p P
 	if a.Install, installed = f.installs.charge(position, loss, toCome, p.install+p.page, p.room); installed {
 		a.Read = Range{}
 	}
-	if f.lost += handOverMicros; from == FromDisk {
-		f.lost += p.read
+	if at > Settled {
+		f.lost += handOverMicros + p.read
 	}
 	if !f.restAdvised && pages <= p.room && f.lost >= float64(pages)*installMicros/2 {
 		a.Rest, f.restAdvised = true, true

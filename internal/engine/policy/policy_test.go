@@ -14,8 +14,8 @@ import (
 const heapPages = 1 << 18 // 1 GB
 
 var (
-	fastDisk = PricesAt(pace.Prices{Fault: 150 * time.Microsecond, Request: 25 * time.Microsecond, MB: 300 * time.Microsecond}, heapPages)
-	slowDisk = PricesAt(pace.Prices{Fault: 20 * time.Millisecond, Request: 333 * time.Microsecond, MB: 4 * time.Millisecond}, heapPages)
+	fastDisk = PricesAt(pace.Prices{Fault: 150 * time.Microsecond, Request: 25 * time.Microsecond, MB: 300 * time.Microsecond}, 1, heapPages)
+	slowDisk = PricesAt(pace.Prices{Fault: 20 * time.Millisecond, Request: 333 * time.Microsecond, MB: 4 * time.Millisecond}, 1, heapPages)
 )
 
 // outcome counts what following the advice comes to, if that takes no time.
@@ -82,10 +82,17 @@ func TestGoingThroughTheHeapEndsInStreamingIt(t *testing.T) {
 	}
 }
 
+func TestACrowdHasAllInstalledAfterFewFaults(t *testing.T) {
+	node, touches := pace.Prices{Fault: 300 * time.Microsecond, Request: 50 * time.Microsecond, MB: time.Millisecond, Pressure: 0.5}, scattered(300, heapPages)
+	require.Equal(t, heapPages, follow(PricesAt(node, 300, heapPages), time.Millisecond, touches).installed)
+	require.Less(t, follow(PricesAt(node, 300, heapPages), time.Millisecond, touches[:50]).installed, 100, "its pages were mostly in")
+	require.Less(t, follow(PricesAt(node, 6, heapPages), time.Millisecond, touches).installed, 400)
+}
+
 func TestNoMoreIsInstalledAtOnceThanThereIsRoomFor(t *testing.T) {
 	var f Forecast
 	for position := range heapPages / 8 {
-		advice := f.Fault(0, position, heapPages, FromDisk, PricesAt((*pace.Scheduler)(nil).Prices(), 64))
+		advice := f.Fault(2*Settled, position, heapPages, FromDisk, PricesAt((*pace.Scheduler)(nil).Prices(), 1, 64))
 		require.LessOrEqual(t, advice.Install.Size(), 64)
 		require.False(t, advice.Rest)
 	}
