@@ -8,6 +8,9 @@ import (
 
 // For waits for d, and reports whether ctx is still live.
 func For(ctx context.Context, d time.Duration) bool {
+	if d <= 0 { // in a simulation, timers that are already due can crash the race detector (go.dev/issue/78156)
+		return ctx.Err() == nil
+	}
 	select {
 	case <-time.After(d):
 		return ctx.Err() == nil
