@@ -17,9 +17,6 @@ const (
 
 	// objectBytes is how far past a fault a program is expected to read on.
 	objectBytes = 1024
-
-	// mostRead is the largest range that is read and not installed, in pages. Such reads wait in the node's memory.
-	mostRead = 1 << 10
 )
 
 // ObjectPages returns on how many pages an object at that address may well lie.
@@ -85,7 +82,7 @@ func (f *Forecast) Fault(at time.Duration, position, pages int, from Source, p P
 	}
 	var read, installed bool
 	if from != FromTrial {
-		a.Read, read = f.reads.charge(position, p.read, toCome, p.page, mostRead)
+		a.Read, read = f.reads.charge(position, p.read, toCome, p.page, p.reach)
 	}
 	if read && from == FromDisk { // reading ahead is too slow, or the shelf too small
 		loss += p.read
