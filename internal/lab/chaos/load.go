@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -20,6 +21,8 @@ import (
 const (
 	// patience outlasts a pause, so that what a resumed node says is heard.
 	patience = 45 * time.Second
+	// dialPatience is for a machine that is gone. A paused one still accepts connections.
+	dialPatience = 10 * time.Second
 	// slowestRate keeps a stack in demand, so that an outage's length can be told.
 	slowestRate = 8
 	// writesPerKey bounds the history that is searched for one linearization.
@@ -35,7 +38,8 @@ var mix = []witness.Op{
 // newWebClient returns a client that sends a POST once. It keeps idle connections only
 // briefly, so that one to a machine that lost power does not fail long afterwards.
 func newWebClient() *http.Client {
-	return &http.Client{Timeout: patience, Transport: &http.Transport{MaxIdleConnsPerHost: 32, IdleConnTimeout: time.Second}}
+	dialer := &net.Dialer{Timeout: dialPatience}
+	return &http.Client{Timeout: patience, Transport: &http.Transport{DialContext: dialer.DialContext, MaxIdleConnsPerHost: 32, IdleConnTimeout: time.Second}}
 }
 
 // visit sends bursts of requests. Between them it rests, beyond the stack's idle time. With
