@@ -48,3 +48,24 @@ after its start. A node that is waking nothing now trims from 1 MB, and while it
 The scenario still cannot resolve 2 KB. With 36 stacks it gives 59 KB each, which is 2 MB in all.
 
 The 215 MB of a node that had just registered apps is mostly the 96 MB of room that keeps the collector off the wake path, and twice the live heap. On three nodes it is 146 MB, and 41 MB 25 s later; it used to stay at 145.
+
+## One timetable
+
+The run on 827 machines was driven by hand, step by step, and lost its last stage. A thousand machines can be had for about a quarter of an hour, so the next run had to need nobody.
+
+| Question | Chosen | Against |
+|---|---|---|
+| How do machines agree on a stage? | By the clock. One that is late plays with the stacks that it has, and the shortfall is reported | Barriers wait for the slowest of a thousand, and need a coordinator that the faults spare |
+| Who loads a machine that will meet a fault? | Another that meets none | A client that loses power forgets its open calls, and the checker then finds writes that nobody sent. A paused one times nothing rightly |
+| Where is the history judged? | On the machine that recorded it; only verdicts travel | 2,800 requests a machine, with their logs and audits, are several times the 64 KB that can be fetched from each of a thousand |
+| When was a fault in force? | As planned, plus slack. The victim reports if it was never out of reach | Asking the cluster who is down lets the system under test excuse itself |
+| Which faults excuse a stack? | For a lost cache or a late takeover, only those on its own replicas | With several nodes away at all times, the old rule excused everything |
+| How does a doomed machine's record survive? | Its keeper copies it after the storms | A fetch by hand in the minutes before the fault is the step that was missed last time |
+
+**The first try on 16 machines lost its fault stage too,** to a mistake in the script that timed the faults: all came within 4 s, in the third storm. The records of the first two storms survived, as intended. It also showed:
+
+- Making 15 stacks took 98 s at the median and 151 s at worst, and the first sleeps did not fit into 40 s. They now begin as soon as a machine has registered its apps and a stack has idled for 55 s.
+- The driver took 13 s of processor time around the first storm, and 4 s around the second. Each stack that waited to be gone read all of `/proc` ten times a second. Backing off made that 5.8 s and 2.5 s.
+- A simulated loss of power also kills the helper that unmounts a dead node's volumes, and those mounts then hold the disk. A real one leaves no mounts. The test machines keep `mounts` on another disk.
+
+**Machines that are sold as alike are not.** For the same work in the same storm, one was 14% busy and another 61%. Three of 16 had 54 of the 115 wakes over 500 ms in the even storms of the second run. `fleet check` lists late wakes by machine for that reason.

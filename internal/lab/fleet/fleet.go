@@ -104,6 +104,10 @@ func (f *Fleet) layOut(i int) *dev.Node {
 
 // Converge waits until each of c's nodes lists exactly that many nodes as up.
 func Converge(ctx context.Context, c *dev.Cluster, up int) error {
+	return awaitListings(ctx, c, up, func(listed int) bool { return listed == up })
+}
+
+func awaitListings(ctx context.Context, c *dev.Cluster, up int, enough func(listed int) bool) error {
 	// A large listing is not free, so each node is asked less often as the cluster grows.
 	gap := pollGap + time.Duration(up*min(len(c.Nodes), 30))*100*time.Microsecond
 	waits, ctx := errgroup.WithContext(ctx)
@@ -113,7 +117,7 @@ func Converge(ctx context.Context, c *dev.Cluster, up int) error {
 			defer api.Close()
 			for {
 				listed, err := api.Nodes(ctx, client.NodeQuery{State: "up"})
-				if err == nil && len(listed) == up {
+				if err == nil && enough(len(listed)) {
 					return nil
 				}
 				if n.Exited() != nil && !n.Running() || !wait.For(ctx, gap) {

@@ -52,15 +52,13 @@ type Stage struct {
 
 func recordPath(dir, host string) string { return filepath.Join(dir, host+recordSuffix) }
 
-// save replaces the record's file. Of an answer that was no wake and no miss, it keeps only the wait.
+// save replaces the record's file.
 func (r Record) save(dir string) error {
 	results := &report.Report{}
 	results.Add(r.Results)
 	for _, series := range results.Series {
 		for i, s := range series.Samples {
-			if s.Miss == "" && s.PhasesMS == nil {
-				series.Samples[i] = report.Sample{WaitMS: math.Ceil(10*s.WaitMS) / 10}
-			}
+			series.Samples[i] = brief(s, isWakes(series))
 		}
 	}
 	r.Results = results
@@ -70,6 +68,19 @@ func (r Record) save(dir string) error {
 		return err
 	}
 	return renameio.WriteFile(recordPath(dir, r.Host), packed.Bytes(), 0o644)
+}
+
+// brief keeps a storm's wakes and whatever went wrong, to the millisecond. Of the rest it keeps only the wait.
+func brief(s report.Sample, isWake bool) report.Sample {
+	if !isWake && s.Miss == "" && s.Detail == "" {
+		return report.Sample{WaitMS: math.Ceil(10*s.WaitMS) / 10}
+	}
+	phases := map[string]float64{}
+	for name, tookMS := range s.PhasesMS {
+		phases[name] = math.Round(tookMS)
+	}
+	s.PhasesMS, s.At = phases, s.At.Truncate(time.Millisecond)
+	return s
 }
 
 func decodeRecord(packed io.Reader) (r Record, err error) {

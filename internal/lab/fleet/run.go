@@ -134,9 +134,7 @@ func (p *player) benchConfig() bench.Config {
 
 func (p *player) playAll(ctx context.Context) {
 	t := p.times
-	p.stage(ctx, "join", t.start().Add(t.JoinFor), func(ctx context.Context) error {
-		return Converge(ctx, &p.Cluster, len(t.Machines)*p.NodeCount)
-	})
+	p.stage(ctx, "join", t.registered(), p.join)
 	var loading sync.WaitGroup
 	if ward := t.ward(p.opts.Host); ward != "" {
 		loading.Go(func() { p.load(ctx, ward) })
@@ -166,6 +164,17 @@ func (p *player) playAll(ctx context.Context) {
 	meeting.Wait()
 	p.audit(ctx, p.inherit(ctx))
 	loading.Wait()
+}
+
+// join waits for every node, and after its time only for most: some machine of a thousand never starts.
+func (p *player) join(ctx context.Context) error {
+	all, late := len(p.times.Machines)*p.NodeCount, p.times.start().Add(p.times.JoinFor)
+	err := awaitListings(ctx, &p.Cluster, all, func(listed int) bool { return listed >= all || time.Now().After(late) && 10*listed >= 9*all })
+	if err == nil && time.Now().After(late) {
+		nodes, _ := p.api.Nodes(ctx, client.NodeQuery{State: "up"})
+		return fmt.Errorf("%d of %d nodes are listed, after more than %v", len(nodes), all, p.times.JoinFor)
+	}
+	return err
 }
 
 func (p *player) register(ctx context.Context) error {

@@ -18,7 +18,7 @@ type Timetable struct {
 	Machines []string `required:"" placeholder:"HOST" help:"Every machine's address. The first three are the seeds."`
 	Start    int64    `required:"" placeholder:"UNIX-TIME" help:"When the nodes start."`
 
-	JoinFor  time.Duration `default:"60s" help:"The longest wait for every node to be listed."`
+	JoinFor  time.Duration `default:"60s" help:"How long to wait for every node to be listed. After that, nine in ten will do."`
 	Make     time.Duration `default:"130s" help:"From the start until registering begins. Joining and making the stacks fill it."`
 	Register time.Duration `default:"70s" help:"Time for registering, while the new stacks idle. It is cut off there."`
 	Settle   time.Duration `default:"60s" help:"The least time for the stacks' first sleep."`
