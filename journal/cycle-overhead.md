@@ -22,6 +22,18 @@ Redis at one tick a second would save 6 more. But a blocked command times out on
 
 The sandbox pool's refill began 200 ms after the last claim, which in a burst is while the wakes still run. It now waits as a save does. That moves work and saves none, and we have no measurement of it.
 
+**The whole did not show these gains.** On a guest that ran nothing else, we alternated three runs each of the same load with and without the ticks, the slack, the sampling and the refill:
+
+| Median of four rounds | Without | With |
+|---|---|---|
+| Until the last answer | 157, 94, 98 | 93, 103, 108 |
+| From then until the sleep | 143, 75, 67 | 46, 56, 56 |
+| The sleep | 206, 130, 149 | 143, 175, 172 |
+| All | 503, 299, 318 | 290, 336, 339 |
+
+The first run without them waited 12 s for its host's processors. The idle phase is 10 to 20 ms cheaper, as the profile said. The other phases vary by more than that from run to run, and we cannot rule out
+that a collection, which the trim used to do while idle, now falls into the sleep.
+
 ## What is left, and why
 
 | Part | ms | What it is |
