@@ -15,9 +15,6 @@ const (
 	// that it has taken, since a few dozen are only the fresh data of one known request.
 	horizon, routineFaults = 4, 32
 
-	// sweepPages in large ranges are as good a sign of more to come as all the faults before.
-	sweepPages = 16 << 20 / image.PageSize
-
 	// objectBytes is how far past a fault a program is expected to read on.
 	objectBytes = 1024
 )
@@ -56,7 +53,7 @@ type Advice struct {
 // The zero value is ready. It is not safe for concurrent use.
 type Forecast struct {
 	last            time.Duration
-	faults, swept   int // of this burst: the second counts the pages of large ranges that it has had installed
+	faults          int // of this burst
 	reads, installs ledger
 	lost            float64 // by the faults since it settled
 	restAdvised     bool
@@ -75,7 +72,7 @@ const (
 // Fault notes a fault on a stored page, that long after the wake. The process has that many pages in its image.
 func (f *Forecast) Fault(at time.Duration, position, pages int, from Source, p Prices) (a Advice) {
 	if f.faults == 0 || at-f.last > BurstPause {
-		f.faults, f.swept = 0, 0
+		f.faults = 0
 		f.reads, f.installs = ledger{accounts: map[Range]account{}}, ledger{accounts: map[Range]account{}, hidesFaults: true}
 	}
 	f.faults, f.last = f.faults+1, at
@@ -90,12 +87,8 @@ func (f *Forecast) Fault(at time.Duration, position, pages int, from Source, p P
 	if read && from == FromDisk { // reading ahead is too slow, or the shelf too small
 		loss += p.read
 	}
-	// A process that has gone through megabytes is likely to go through all, which an idle node can afford to find out.
-	toCome *= max(min(1+float64(f.swept)/sweepPages, horizon)/p.scarcity, 1)
 	if a.Install, installed = f.installs.charge(position, loss, toCome, p.install+p.page, p.room); installed {
 		a.Read = Range{}
-	} else if a.Install.Size() >= mostRead {
-		f.swept += a.Install.Size()
 	}
 	if at > Settled {
 		f.lost += handOverMicros + p.read

@@ -77,7 +77,7 @@ func TestGoingThroughTheHeapEndsInStreamingIt(t *testing.T) {
 	for name, touches := range map[string][]int{"in order": inOrder, "by chunk": byChunk, "at random": scattered(heapPages, heapPages)} {
 		for _, prices := range []Prices{fastDisk, slowDisk} {
 			o := follow(prices, time.Millisecond, touches)
-			require.Less(t, o.faults, heapPages/16, name)
+			require.Less(t, o.faults, heapPages/10, name)
 		}
 	}
 }

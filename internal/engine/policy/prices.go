@@ -25,13 +25,12 @@ const (
 
 // Prices are what paging costs at present, in microseconds.
 type Prices struct {
-	read     float64 // to wait for the disk once
-	page     float64 // to read one more page
-	install  float64 // to give the process one more page
-	scarcity float64 // how busy the node is; at least 1
-	crowd    float64 // how many visitors wait for it; at least 1
-	reach    int     // how many pages may be read at once: on a busy node, only what a fault's own read can bring
-	room     int     // how many pages it may be given at once
+	read    float64 // to wait for the disk once
+	page    float64 // to read one more page
+	install float64 // to give the process one more page
+	crowd   float64 // how many visitors wait for it; at least 1
+	reach   int     // how many pages may be read at once: on a busy node, only what a fault's own read can bring
+	room    int     // how many pages it may be given at once
 }
 
 // PricesAt returns the prices on a node, for a process that so many requests wait for, and that may be given so many pages at once.
@@ -44,7 +43,7 @@ func PricesAt(node pace.Prices, waiting, room int) Prices {
 	scarcity := max(min(micros(node.Fault)/read, mostForDisk), processors)
 	return Prices{
 		read: read / scarcity, page: micros(node.MB) * image.PageSize / (1 << 20), install: installMicros * processors,
-		crowd: max(float64(waiting)/pageLoadRequests, 1), room: room, scarcity: scarcity,
+		crowd: max(float64(waiting)/pageLoadRequests, 1), room: room,
 		reach: max(mostRead>>int(2*math.Round(scarcity-1)), image.WindowPages),
 	}
 }
