@@ -18,7 +18,7 @@ One build had a switch for each step, and the rows ran in turn, twice. Figures a
 | A changed page of the working set is in no layer; pieces stay packed until they go in | 73, 73 | 14.4, 14.5 | 32, 34 | 429, 423 |
 | A page that is as before is not stored | 61, 52 | 11.7, 9.6 | 30, 28 | 412, 401 |
 
-- **The codec** halves the CPU, and costs a fifth more bytes. That row's switch also had a changed page's first packing happen earlier, so it is not the codec quite alone.
+- **The codec** halves the CPU, and costs a fifth more bytes. That row also stops repacking what is unchanged, so it is not the codec alone.
 - **Sending pages as they are lost by itself**, since the standby's layers still needed them raw and they travelled twice. It pays only with the next step, which was not in the plan.
 - **Keeping pieces packed** until their process is there cut the most that a node had in buffers from 29–42 MB to 22–27.
 - The last column varies by a fifth from run to run, so it shows only the first step.
@@ -49,4 +49,22 @@ Counts of references go up and down again, and some pages go in unprotected with
 The block's checksum would have been free, but whoever fills a page can choose its xxh3, and a collision would undo a write. The hash is keyed anew in each process. Shared memory, which was compared by xxh3, uses it too.
 The working set still learns that such a page was written to.
 
-ROOF
+## The roofline of a sleep
+
+All processors of the 8-core VM under `perf record -a`, for 48 cycles of `cycle --stacks 1 --heap-mb 512 --burst 8 --train 3 --idle 2s --rest 1s`. These are young stacks, whose working sets still grow and whose
+Node heaps are collected. There was one run of each build. The floors are estimated, for 2,000 dirty pages of which half have changed.
+
+| CPU for one stack, ms | `c14f7b6` | `fe90bbc` | Floor | What the floor is, and what is left above it |
+|---|---|---|---|---|
+| Writing the images | 183 | 60 | 12 | Reading, hashing and packing the pages, and syncing nine files on each node. Left: new bases, learning the working set, and collections that change a whole heap |
+| The copy and compaction | 56 | 38 | 8 | Three handshakes, and 3 MB through TLS, checked. Left: the same collections, and listing the blocks anew for each step |
+| Removing old images | 2 | 2 | 2 | |
+| Reading `smaps` | 21 | 21 | 5 | The list of mappings, without a walk through their pages |
+| Freezing, threads and descriptors | 22 | 25 | 10 | |
+| The processes' exit | 29 | 32 | 10 | 0.5 µs a page, and more when many exit at once |
+| **These together** | **313** | **178** | **47** | |
+| The benchmark's own figure for the sleep | 394 | 234 | | It adds the log, the volumes, Go's runtime and the kernel's threads |
+| … and for the whole cycle | 612 | 497 | | |
+| Written on all nodes, MB | 39.5 | 17.1 | 6 | |
+
+The sleep fell to 0.6 here, and the whole cycle only to 0.8. The image files are now about two fifths of a sleep.

@@ -9,6 +9,8 @@ client on one guest of 8 vCPUs (AMD EPYC, Linux 7.3) whose disk writes 1.4 to 1.
 
 ## The cost
 
+A copy has since become [much cheaper](sleep.md).
+
     tidelab bench sleep --keep --stacks 1 --wakes 200 --idle 11s
 
 One full-size stack (1 GB of heap, 200 MB of database, 100 MB of cache), put to sleep after one request, ten times. Medians and ranges.
