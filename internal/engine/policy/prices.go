@@ -15,8 +15,8 @@ const (
 	installMicros = 10
 	// latencyMicros is how long a read takes beyond the disk's own time for it, when nothing is in its way.
 	latencyMicros = 150
-	// These bound how much dearer a busy node makes a guess. A full disk gains from reads that are spared, as it loses from bytes.
-	mostForProcessors, mostForDisk = 8, 3
+	// mostScarcity bounds how much dearer short processors make a guess.
+	mostScarcity = 8
 	// mostRead is the largest range that is read and not installed, in pages. Such reads wait in the node's memory.
 	mostRead = 1 << 10
 	// pageLoadRequests come at once from one visitor. More are a crowd.
@@ -29,7 +29,7 @@ type Prices struct {
 	page    float64 // to read one more page
 	install float64 // to give the process one more page
 	crowd   float64 // how many visitors wait for it; at least 1
-	reach   int     // how many pages may be read at once: on a busy node, only what a fault's own read can bring
+	reach   int     // how many pages may be read at once: with short processors, only what a fault's own read can bring
 	room    int     // how many pages it may be given at once
 }
 
@@ -38,11 +38,10 @@ func PricesAt(node pace.Prices, waiting, room int) Prices {
 	micros := func(d time.Duration) float64 { return d.Seconds() * 1e6 }
 	// A fault's time in the disk's queue is left out: reading more would only make that longer.
 	read := min(micros(node.Fault), latencyMicros+micros(node.Request))
-	// Work for a wrong guess holds up all who queue for the processors or the disk, so a spared wait is worth less of it.
-	processors := min(1/(1-node.Pressure), mostForProcessors)
-	scarcity := max(min(micros(node.Fault)/read, mostForDisk), processors)
+	// What short processors do for a wrong guess, all others wait for.
+	scarcity := min(1/(1-node.Pressure), mostScarcity)
 	return Prices{
-		read: read / scarcity, page: micros(node.MB) * image.PageSize / (1 << 20), install: installMicros * processors,
+		read: read / scarcity, page: micros(node.MB) * image.PageSize / (1 << 20), install: installMicros * scarcity,
 		crowd: max(float64(waiting)/pageLoadRequests, 1), room: room,
 		reach: max(mostRead>>int(2*math.Round(scarcity-1)), image.WindowPages),
 	}
