@@ -22,6 +22,8 @@ const (
 	firstLoop, loopCount = 1 << 19, 1 << 19
 	// loopPatience is how long the volume's last mount may take to let go of the device.
 	loopPatience = 300 * time.Millisecond
+	// removalPatience is longer because a removal always ends, though on a swamped machine it takes seconds.
+	removalPatience = 5 * time.Second
 	// loopLinger lets the sandboxes that have the mount end first.
 	loopLinger = 2 * time.Second
 )
@@ -41,14 +43,18 @@ func mountConnection(name, dir, options string) error {
 
 func mountOnOwnDevice(name, dir, options string) error {
 	number := firstLoop + int(crc32.ChecksumIEEE([]byte(name))%loopCount)
-	for deadline := time.Now().Add(loopPatience); ; time.Sleep(2 * time.Millisecond) {
+	for began := time.Now(); ; time.Sleep(2 * time.Millisecond) {
 		if err := controlLoop(unix.LOOP_CTL_ADD, number); err != nil && !errors.Is(err, unix.EEXIST) {
 			return fmt.Errorf("add loop device %d: %w", number, err)
 		}
 		err := mountExclusively(fmt.Sprint("/dev/loop", number), dir, options)
+		patience := loopPatience
+		if errors.Is(err, unix.ENXIO) {
+			patience = removalPatience
+		}
 		if err == nil {
 			return nil
-		} else if time.Now().After(deadline) {
+		} else if time.Since(began) > patience {
 			return fmt.Errorf("mount on loop device %d: %w", number, err)
 		}
 	}
