@@ -59,3 +59,24 @@ So there is one table of four phases, one pure `decide`, and one sampler for a s
 | Let any stack leave after 1 s once another has left | One request was then enough to cost a stack its cache. It is for crowds only, as before |
 
 Idle stacks no longer append probe entries to their logs.
+
+## What it gained
+
+`small` on four or five two-core machines, a new crowd's first two storms, 30 wakes a machine. Each row is one run, and the hosts drift by more than the rows differ in their medians.
+
+| Code | p50 by machine, ms | Slowest by machine | Refused |
+|---|---|---|---|
+| `c14f7b6`, three storms, other machines | 386 to 657 | 3,079 to 5,249 | 5 wakes and 104 later requests, of 225 and 5,387 |
+| This entry's changes alone (`0af2ac0`), beside one machine that was far slower | 408 to 692 | 2,184 to 6,674 | No wake; 8 of one machine's 749 later requests |
+| With the first version of the new paging policy (`133b047`) | 373 to 533 | 2,512 to 4,284 | None |
+| With faults priced without their wait for a processor (`acb6f58`) | 554 to 741 | 2,711 to 2,916 | None |
+
+So it ended the refusals of wakes and did not shorten the waits. With the new policy, saves took 123 and 169 ms of a storm's first 3 s, against 475; alone, the entry's changes left them at 451.
+The machine is simply full: the programs and the tunnel take a third of it, and no order of service makes the rest smaller.
+
+Two more mistakes showed in those runs.
+
+- Waits for a processor pass 10 ms on a shared host, so the door still refused after 1 s. The hold now lengthens with the usual pressure: short processors pass with the burst, and a slow disk does not.
+- The pager was told a fault's whole time, queue included. Faults then seemed dear and bytes cheap, and the median wake read 76 MB where it had read 28. Reading ahead only hands that queue to other stacks. Without it, 35 to 42 MB.
+
+Holding later requests behind older wakes, so that wakes finish one after another, was weighed and not built. A node sees only its own third of a machine's wakes, and the last of a burst ends no sooner.
