@@ -1,5 +1,7 @@
 # Broad working sets: why Redmine woke slowly
 
+Of its rules only the guess after a survey and the reserves remain; see [paging-policy.md](paging-policy.md).
+
 Redmine under Puma took 1,199 ms at p50 and read 554 MB on every wake, where the other programs took 20 to 40 ms. All times here
 are from a 32-core guest shared with other work, at load averages of 25 to 200. Counts of pages and bytes are the firmer evidence.
 

@@ -1,5 +1,7 @@
 # What to read ahead, and when to load the rest
 
+Its tiers and its rules for reading around have been replaced; see [paging-policy.md](paging-policy.md).
+
 **Problem.** A fault costs 0.1 to 0.2 ms, and a Node request touches 1,900 pages. Most are the same every time; about 100 are drawn afresh. Once a page is installed in advance, nothing shows whether it is still read.
 
 ## Learning

@@ -84,8 +84,8 @@ func (s *space) readAhead(at place, held bool) (read bool, afterwards func()) {
 	if i < 0 { // only the hot file has it
 		return false, func() {}
 	}
-	own := near[i]
-	position, from, prices := own.position+int(at.page-own.Start), policy.FromDisk, policy.PricesAt(p.opts.Pace.Prices(), p.opts.Pace.Demand(p.opts.Stack).Waiting, p.room())
+	own, prices := near[i], policy.PricesAt(p.opts.Pace.Prices(), p.opts.Pace.Demand(p.opts.Stack).Waiting, p.room())
+	position, from := own.position+int(at.page-own.Start), policy.FromDisk
 	if held {
 		from = policy.FromTrial
 	} else if p.image.IsShelved(position) {

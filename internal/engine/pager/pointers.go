@@ -8,8 +8,6 @@ import (
 )
 
 const (
-	// An eighth of a page's words make it full of pointers. Text and random data have none.
-	leastPointers = pageSize / 8 / 8
 	// fieldBytes is how far past a fault the fields of the same object are taken to reach.
 	fieldBytes = 64
 	// maxFollowed bounds the objects that one fault brings along.
@@ -18,24 +16,16 @@ const (
 
 var objectBuffers = sync.Pool{New: func() any { return new([2 * pageSize]byte) }}
 
-// pointers yields the words that could be addresses. They are the tenant's data, and only ever choose which of its own pages come in.
-func pointers(content []byte) iter.Seq[uint64] {
+// fields yields those words at the start of an object that could be addresses. They are the tenant's data, and only ever choose which of its own pages come in.
+func fields(object []byte) iter.Seq[uint64] {
 	const lowest = 1 << 22
 	return func(yield func(uint64) bool) {
-		for ; len(content) >= 8; content = content[8:] {
+		for content := object[:min(len(object), fieldBytes)]; len(content) >= 8; content = content[8:] {
 			if word := binary.LittleEndian.Uint64(content); word >= lowest && word < userAddressTop && !yield(word) {
 				return
 			}
 		}
 	}
-}
-
-func isFullOfPointers(page []byte) bool {
-	count := 0
-	for range pointers(page) {
-		count++
-	}
-	return count >= leastPointers
 }
 
 // followPointers installs the shelved pages that the object at the start of content refers to, and theirs
@@ -61,5 +51,3 @@ func (s *space) followPointers(content []byte) {
 		queue, followed = slices.AppendSeq(queue, fields(content[address%pageSize:])), followed+1
 	}
 }
-
-func fields(object []byte) iter.Seq[uint64] { return pointers(object[:min(len(object), fieldBytes)]) }

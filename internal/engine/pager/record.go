@@ -33,7 +33,7 @@ func (s *space) recordFault(address uint64) error {
 		defer pages.Release()
 		p.faults.Add(1)
 		content = pages.Bytes
-		f.Rich, f.Points = isFullOfPointers(content), slices.Collect(fields(content[f.Offset&^7:]))
+		f.Points = slices.Collect(fields(content[f.Offset&^7:]))
 	}
 	f.Zeros, f.Until = content == nil, time.Since(r.began)
 	r.mu.Lock()
@@ -83,7 +83,7 @@ func (p *Pager) writeTrace() {
 	if r.wake.Heirs == nil {
 		return
 	}
-	r.wake.Number, r.wake.Layout = p.layout.Wakes, p.layout.Version
+	r.wake.Number = p.layout.Wakes
 	for i, st := range p.stores {
 		m := trace.Memory{Memory: *st.Memory, Shared: i >= len(p.originals)}
 		for _, e := range st.Extents {

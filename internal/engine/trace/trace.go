@@ -18,7 +18,6 @@ import (
 // Wake is one part's life from a restore to its end.
 type Wake struct {
 	Number   int // how many wakes the image has been through
-	Layout   int // the version of the notes in the working set
 	Memories []Memory
 	Faults   []Fault // in order of time
 	Requests []Request
@@ -49,7 +48,6 @@ type Fault struct {
 	Page      uint64
 	Offset    int
 	Zeros     bool     // the page had no content
-	Rich      bool     // it is full of addresses
 	Points    []uint64 // the addresses that follow at Offset
 }
 

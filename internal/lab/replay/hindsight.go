@@ -31,18 +31,18 @@ func (h *hindsight) begin(w *wake, first []trace.Request) float64 {
 	}
 	var ahead, behind []hotPage
 	for _, t := range w.Faults {
-		if page := (hotPage{t.Memory, t.Page, true}); !h.seen[t.Memory][t.Page] || h.due[t.Memory][t.Page] {
-		} else if len(first) > 0 && t.At <= first[len(first)-1].Until {
+		page, listed := hotPage{t.Memory, t.Page, true}, h.seen[t.Memory][t.Page] && !h.due[t.Memory][t.Page]
+		if listed && len(first) > 0 && t.At <= first[len(first)-1].Until {
 			ahead = append(ahead, page)
-		} else {
+		} else if listed {
 			behind = append(behind, page)
 		}
 		h.due[t.Memory][t.Page] = true
 	}
-	return w.start(ahead, behind)
+	ready := w.load(0, ahead)
+	w.load(ready, behind)
+	return ready
 }
-
-func (*hindsight) attend(*wake, trace.Request) {}
 
 func (*hindsight) zeros(*wake, *trace.Fault) {}
 

@@ -45,10 +45,8 @@ func (p *present) begin(w *wake, _ []trace.Request) float64 {
 			}
 		}
 	}
-	return w.start(ahead, nil)
+	return w.load(0, ahead)
 }
-
-func (p *present) attend(*wake, trace.Request) {}
 
 func (p *present) zeros(w *wake, t *trace.Fault) { p.note(w, t.Memory, t.Page, 1) }
 

@@ -12,7 +12,6 @@ import (
 type rules interface {
 	// begin loads the working set for the requests that wake the part, and returns when the part may run.
 	begin(w *wake, first []trace.Request) float64
-	attend(w *wake, r trace.Request)
 	zeros(w *wake, t *trace.Fault)
 	fault(f fault)
 	// learn ends a wake, whose sleep has saved those memories.
@@ -20,20 +19,20 @@ type rules interface {
 }
 
 // Policies are those that Run knows.
-var Policies = []string{"previous", "present", "hindsight"}
+var Policies = []string{"present", "hindsight"}
 
 func newRules(name string) rules {
 	draws := rand.New(rand.NewPCG(1, 2))
-	return map[string]rules{"previous": &previous{rand: draws}, "present": &present{draws: draws}, "hindsight": &hindsight{}}[name]
+	return map[string]rules{"present": &present{draws: draws}, "hindsight": &hindsight{}}[name]
 }
 
 // Cost is what one wake took. Times are in microseconds.
 type Cost struct {
-	First                  float64   // the wait of the requests that woke it
-	Next                   []float64 // those of the others
-	CPU, PagesRead         float64
-	Misses, Hits           float64 // faults that needed the disk, and those on pages already read
-	Ahead, Installed, Used float64 // pages
+	First           float64   // the wait of the requests that woke it
+	Next            []float64 // those of the others
+	CPU, PagesRead  float64
+	Misses, Hits    float64 // faults that needed the disk, and those on pages already read
+	Installed, Used float64 // pages
 }
 
 // Run plays one part's wakes in order. After a gap in them, the policy starts afresh.

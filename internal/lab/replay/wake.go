@@ -12,8 +12,13 @@ import (
 	"tidewell/internal/engine/trace"
 )
 
-// handOver is the part of a recorded gap between two faults that was not the program's own work.
-const handOver = 50 * time.Microsecond
+const (
+	// handOver is the part of a recorded gap between two faults that was not the program's own work.
+	handOver = 50 * time.Microsecond
+	// Requests that come together with the first have waited for the wake too.
+	together = 20 * time.Millisecond
+	instant  = 500 * time.Microsecond
+)
 
 var never = math.Inf(1)
 
@@ -125,13 +130,6 @@ func (w *wake) work(at, cpu float64) float64 {
 	return max(w.coresFree, at+cpu)
 }
 
-// start loads the two halves of a hot file, and returns when the first is in.
-func (w *wake) start(ahead, behind []hotPage) (ready float64) {
-	ready, w.cost.Ahead = w.load(0, ahead), float64(len(ahead))
-	w.load(ready, behind)
-	return ready
-}
-
 // load brings pages of the hot file from that time on, and returns when the last is in.
 func (w *wake) load(at float64, pages []hotPage) (end float64) {
 	end, busy := at, w.diskFree
@@ -219,22 +217,18 @@ func (w *wake) catchUp() {
 func (w *wake) play(rules rules) Cost {
 	requests := slices.SortedFunc(slices.Values(w.Requests), func(a, b trace.Request) int { return cmp.Compare(a.At, b.At) })
 	// A node that only asks for a wake, to send its request afterwards, is attended to for an instant.
-	requests = slices.DeleteFunc(requests, func(r trace.Request) bool { return r.Until-r.At < 500*time.Microsecond })
+	requests = slices.DeleteFunc(requests, func(r trace.Request) bool { return r.Until-r.At < instant })
 	waits := make([]float64, len(requests))
 	var first []trace.Request // those that woke it
 	for _, r := range requests {
-		if r.At < requests[0].At+20*time.Millisecond && r.At < requests[0].Until {
+		if r.At < requests[0].At+together && r.At < requests[0].Until {
 			first = append(first, r)
 		}
 	}
 	w.now = rules.begin(w, first)
-	ahead, begun, last := w.now, len(first), time.Duration(0)
+	ahead, last := w.now, time.Duration(0)
 	for i := range w.Faults {
 		t := &w.Faults[i]
-		for ; begun < len(requests) && requests[begun].At <= t.At; begun++ {
-			w.now, last = w.now+micros(max(requests[begun].At-last, 0)), max(last, requests[begun].At)
-			rules.attend(w, requests[begun])
-		}
 		if i > 0 {
 			w.now += micros(max(t.At-last-handOver, 0))
 		}
@@ -242,8 +236,8 @@ func (w *wake) play(rules rules) Cost {
 		w.catchUp()
 		before := w.now
 		w.touch(t, rules)
-		for j, r := range requests[:begun] {
-			if t.At <= r.Until {
+		for j, r := range requests {
+			if (j < len(first) || r.At <= t.At) && t.At <= r.Until {
 				waits[j] += w.now - before
 			}
 		}
