@@ -12,7 +12,9 @@ const (
 	seedMark = "seed"
 	// maxStrangers bounds the handshakes in progress with nodes that know this one only by its address.
 	// Thousands of them come to a seed when a fleet starts. Served all at once, none would finish in time.
-	maxStrangers = 16
+	// A seed that is still starting serves few, since the other seeds must get through. Later it must serve many: a
+	// handshake mostly waits for the stranger, which is starting too.
+	maxStrangers, maxEarlyStrangers = 256, 16
 )
 
 // ErrCrowded is an ErrUnreachable from a node that has turned a call by address away.
@@ -28,11 +30,12 @@ func turnedAway(h hello, handshakeErr error) bool {
 type stranger struct{ among *atomic.Int32 }
 
 // admit turns a caller away while that still costs no cryptography.
-func (s *stranger) admit(count *atomic.Int32, h hello, offered []string) error {
+func (s *stranger) admit(t *Transport, h hello, offered []string) error {
 	if h.to != 0 || s.among != nil || slices.Contains(offered, seedMark) {
 		return nil
 	}
-	if count.Add(1) > maxStrangers {
+	count := &t.strangers
+	if now := count.Add(1); now > maxStrangers || now > maxEarlyStrangers && !t.ready.Load() {
 		count.Add(-1)
 		return ErrCrowded
 	}

@@ -133,7 +133,7 @@ func (t *Transport) greet(raw net.Conn) (tc *tls.Conn, h hello, ok bool) {
 			if h, err = parseHello(info.SupportedProtos); err != nil {
 				return nil, err
 			}
-			if err := place.admit(&t.strangers, h, info.SupportedProtos); err != nil {
+			if err := place.admit(t, h, info.SupportedProtos); err != nil {
 				return nil, err
 			}
 			if h.to != 0 && h.to != t.opts.Self {
