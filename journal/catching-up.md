@@ -21,6 +21,8 @@ would stay on a third replica that catches up from it. The twin test has four st
 **One step decides.** A copy is built in a second folder, which needs the space twice. A diff goes into the live volumes, which were always allowed to be ahead of their state. The new state waits in a file of its own, and takes effect when
 the machine is next opened beside a log that names it. So the normal path and the one after a crash are the same, and a test cuts the power at each disk call.
 
+At first a lock kept the applier out while the diff arrived. About one simulation seed in 100 then hung, since a goroutine that waits for a lock stops the simulated clock. The core now withholds that work instead.
+
 ## A diff was not enough
 
 We took the stall for the cause. On three 4-core virtual machines a 10 GB import ran at 125 MB/s, and one follower could store only about 55. With no fault at all it was 4 GB behind when the import ended, fetching one diff after another.

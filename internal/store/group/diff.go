@@ -19,7 +19,7 @@ type Patcher interface {
 	// It fails with errors.ErrUnsupported if it cannot tell what has changed since then.
 	Diff(since uint64) (index uint64, data SnapshotData, err error)
 	// Patch durably stores a diff, in such a way that the machine still goes on from Applied. It does
-	// not run at the same time as Apply or Snapshot. After an error the machine is closed.
+	// not run at the same time as Apply, Checkpoint or Snapshot. After an error the machine is closed.
 	Patch(index uint64, data io.Reader) error
 	// Adopt durably makes index the machine's Applied, if it is that of the last Patch. It is only
 	// called on a machine that was just opened.
@@ -38,33 +38,34 @@ func diffOrSnapshot(machine Machine, since uint64) (index uint64, data SnapshotD
 
 // takeDiff patches the machine in place. Meanwhile the replica votes as before.
 func (f *fetch) takeDiff(log wal.Contents, diff io.Reader) error {
-	var cp *core.Copy
+	var turn *core.Request
 	r := f.behind
 	r.finish(nil, func(c *core.Core) {
-		cp = c.BeginPatch()
+		turn = c.BeginPatch()
 		r.tasks.Add(1)
 	})
-	if cp == nil {
+	if turn == nil {
 		return errResting
 	}
-	if err := r.patch(cp, log.LastRecord, diff); err != nil {
+	if err := r.patch(turn, log.LastRecord, diff); err != nil {
 		return err
 	}
 	return f.awaitJob(func() error { return f.replaceLog(log) })
 }
 
 // patch ends the task that its caller has added.
-func (r *replica) patch(cp *core.Copy, index uint64, diff io.Reader) error {
+func (r *replica) patch(turn *core.Request, index uint64, diff io.Reader) error {
 	defer r.tasks.Done()
 	failpoint.Hit("replica.patching")
-	r.applyMu.Lock()
-	defer r.applyMu.Unlock()
+	if err := r.slot.host.awaitShared(r.ctx, turn); err != nil {
+		return err
+	}
 	err := r.machine.(Patcher).Patch(index, diff)
 	if err == nil {
 		_, err = io.Copy(io.Discard, diff) // only the section's end proves that it is whole
 	}
 	if err = annotate("patch machine", err); err == nil || errors.Is(err, ErrDamaged) {
-		r.finish(err, func(c *core.Core) { c.EndCopy(cp, true) })
+		r.finish(err, (*core.Core).EndPatch)
 		return err
 	}
 	// The fault is most likely the donor's, so the replica may be loaded again at once.

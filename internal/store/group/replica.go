@@ -27,7 +27,7 @@ type replica struct {
 	opened  chan struct{} // closed once machine or openErr is set
 	machine Machine
 	openErr error
-	applyMu sync.Mutex // keeps Apply, Snapshot and Patch apart
+	applyMu sync.Mutex // keeps Apply and Snapshot apart
 
 	// Guarded by slot.mu.
 	writing, applying bool

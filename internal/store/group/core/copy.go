@@ -9,6 +9,7 @@ import (
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/store/group/wal"
 	"tidewell/internal/store/group/wire"
+	"tidewell/internal/wait"
 )
 
 // A copy is a donor's whole replica: its term, a snapshot of its machine, and
@@ -92,6 +93,8 @@ func (c *Core) BeginCopy(to peer.ID, since uint64) *Copy {
 		cp.Vouched = Failed(fmt.Errorf("node %v is not a member", to))
 	case c.cfg.MachineLost:
 		cp.Vouched = Failed(ErrDamaged)
+	case c.patch != nil:
+		cp.Vouched = Failed(errors.New("replica is catching up"))
 	case cp.paired:
 		cp.Vouched = Failed(nil)
 	case c.reign == nil:
@@ -122,13 +125,23 @@ func (c *Core) CopyLog(cp *Copy, snapshotIndex uint64) (wal.Contents, error) {
 	return log, nil
 }
 
-// BeginPatch keeps the replica loaded while its machine takes a diff. EndCopy must follow.
-func (c *Core) BeginPatch() *Copy {
-	c.copies++
-	return &Copy{}
+// BeginPatch keeps the replica loaded, and hands out no more work for its machine. The
+// request ends once the machine has none in progress. EndPatch or Stop must follow.
+func (c *Core) BeginPatch() *Request {
+	c.patch = newRequest()
+	return c.patch
 }
 
-// EndCopy reports that a copy has been sent or taken whole, or given up.
+func (c *Core) pursuePatch() {
+	if a := &c.applies; c.patch != nil && !wait.Closed(c.patch.done) && len(a.inProgress) == 0 && a.checkpointing == nil && c.copies == 0 {
+		c.patch.finish(nil)
+	}
+}
+
+// EndPatch lets the machine's other work go on.
+func (c *Core) EndPatch() { c.patch, c.activeAt = nil, c.now }
+
+// EndCopy reports that a copy has been sent whole, or given up.
 func (c *Core) EndCopy(cp *Copy, whole bool) {
 	if f := cp.patched; f != nil {
 		if f.takingDiff = false; whole {

@@ -113,8 +113,9 @@ type Core struct {
 	writes     writes
 	applies    applies
 	proposals  []*Request // appended and not yet applied, by index
-	copies     int        // being sent or taken
+	copies     int        // being sent
 	copiedAt   time.Time  // when the last one ended
+	patch      *Request   // nil unless the machine is taking a diff
 	pacedUntil time.Time
 
 	probing bool // the message just stepped makes Raft look for the end of a follower's log
@@ -175,6 +176,7 @@ func (c *Core) Advance() error {
 		c.govern()
 		c.drain()
 	}
+	c.pursuePatch()
 	c.probing = false
 	return c.failure
 }

@@ -145,7 +145,7 @@ type Record struct {
 // NextApply returns the records to apply, if any. Call Applied with them afterwards.
 func (c *Core) NextApply() (records []Record, ok bool) {
 	a := &c.applies
-	if len(a.inProgress) > 0 || len(a.queued) == 0 || c.paced() {
+	if len(a.inProgress) > 0 || len(a.queued) == 0 || c.paced() || c.patch != nil {
 		return nil, false
 	}
 	a.inProgress, a.queued = a.queued, nil
@@ -187,7 +187,7 @@ func (c *Core) checkpointDue() bool {
 // NextCheckpoint reports whether the machine should checkpoint now. Call Checkpointed afterwards.
 func (c *Core) NextCheckpoint() bool {
 	a := &c.applies
-	if a.checkpointing != nil || !c.checkpointDue() {
+	if a.checkpointing != nil || !c.checkpointDue() || c.patch != nil {
 		return false
 	}
 	a.checkpointing = &wal.State{Checkpoint: a.index, LastRecord: a.lastRecord}
@@ -223,7 +223,7 @@ func (c *Core) quiet() bool {
 // Rested reports whether the replica can be unloaded: unused, checkpointed, and with its log cut.
 func (c *Core) Rested() bool {
 	w := &c.writes
-	return !c.pinned && c.quiet() && c.copies == 0 && !c.campaigning() &&
+	return !c.pinned && c.quiet() && c.copies == 0 && c.patch == nil && !c.campaigning() &&
 		!c.checkpointDue() && c.applies.checkpointing == nil && !w.dirty && !w.inProgress && !w.appended
 }
 
