@@ -25,3 +25,6 @@ every timeout added a hedge. Two changes:
   repeat, so a refusal, or a timeout on a shard whose nodes are up, is a 429 that the client retries. A shard that lacks its quorum is still a 503.
 - **Gateways.** Sending callers to a shard's followers would divide the leader's connections by seven; a gateway for each stretch of the ring makes it the square root, and the caller keeps one warm connection in place of 64
   cold ones. Hints are on a wake's path, and still go direct.
+
+**The shards are not what limits registering.** 400,000 apps in three minutes is 35 writes a second for each shard, and a group commits over a thousand. On three local nodes an app cost 31 ms of CPU on all of them
+together (one run of 1,000): a quarter to write logs, a sixth to make the replicas' folders, a tenth to send messages. That is 12 s for a machine's 400 apps, so nothing was changed.

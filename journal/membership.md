@@ -56,3 +56,13 @@ The first step alone did less than expected: a refusal still costs an accept and
 **Forgetting retired nodes.** They stayed for ever, about 200 bytes each. Deleting a row is not enough, as the next comparison brings it back. A retired record now carries its day, and after seven every node
 drops it and refuses it by its own clock; a wrong clock costs only comparisons. Keeping the newest few hundred needs no clock, but retiring more than that at once would drop rows before they had
 overruled the old ones. Repair had to learn that a voter which is in nobody's list is lost.
+
+**A seed that is ready greets more.** A handshake holds its place until the stranger has answered, so 16 places turned newcomers away from a seed that had time for them, for up to 20 s each.
+Once a node is ready it now serves 256. `BenchmarkJoin -nodes 3000` starts the member lists alone, in 63 processes on an idle 32-core machine:
+
+| Places | Seconds until the seeds had joined | Until every node listed all | CPU for each node, ms |
+|---|---|---|---|
+| 16 | 0.7, 0.5, 0.8 | 29, 24, 24 | 200, 142, 147 |
+| **16, then 256** | 0.7, 1.0, 1.1 | 27, 20, 19 | 130, 133, 127 |
+
+Both keep about half of the machine busy. Loopback has hidden a collapse before, so this does not stand for a run on many machines.

@@ -26,6 +26,11 @@ func (m *mute) Write(p []byte) (int, error) {
 }
 
 func TestSeedsAndMembersPassACrowdOfNewcomers(t *testing.T) {
+	t.Run("starting", func(t *testing.T) { passACrowd(t, true, maxEarlyStrangers) })
+	t.Run("ready", func(t *testing.T) { passACrowd(t, false, maxStrangers) })
+}
+
+func passACrowd(t *testing.T, starting bool, strangers int32) {
 	open := func(opts Options) *Transport {
 		var err error
 		opts.Self, opts.Key = NewID(), []byte("a key that is long enough")
@@ -36,7 +41,7 @@ func TestSeedsAndMembersPassACrowdOfNewcomers(t *testing.T) {
 		t.Cleanup(func() { _ = transport.Close() })
 		return transport
 	}
-	seed := open(Options{})
+	seed := open(Options{Starting: starting})
 	addr := seed.opts.Listener.Addr().String()
 	greet := func(ctx context.Context, from *Transport) error {
 		_, err := CallAddr[bool](ctx, from, addr, pingCall, struct{}{})
@@ -48,15 +53,16 @@ func TestSeedsAndMembersPassACrowdOfNewcomers(t *testing.T) {
 		conn, err := net.Dial(network, addr)
 		return &mute{Conn: conn, ctx: ctx}, err
 	}})
-	for range maxStrangers {
+	for range strangers {
 		go func() { _, _ = crowd.connect(ctx, addr, hello{}) }()
 	}
-	require.Eventually(t, func() bool { return seed.strangers.Load() == maxStrangers }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return seed.strangers.Load() == strangers }, time.Minute, time.Millisecond)
 
 	newcomer := open(Options{})
 	require.ErrorIs(t, greet(t.Context(), newcomer), ErrCrowded)
 	require.NoError(t, greet(t.Context(), open(Options{Seed: true})))
-	require.NoError(t, open(Options{Resolve: func(ID) string { return addr }}).Ping(t.Context(), seed.Self()))
+	_, err := Call[bool](t.Context(), open(Options{Resolve: func(ID) string { return addr }}), seed.Self(), pingCall, struct{}{})
+	require.NoError(t, err)
 	disperse()
 	require.Eventually(t, func() bool { return greet(t.Context(), newcomer) == nil }, time.Minute, time.Millisecond)
 }
