@@ -14,6 +14,7 @@ func TestRestartsKeepIdentityAndData(t *testing.T) {
 	nodes := newNodes(t, 3)
 	start(nodes...)
 	apps := deploySome(nodes[0], 1)
+	requireOnly(nodes, apps...) // a stack is made once a quorum has it
 	id := nodes[1].id()
 	for _, n := range nodes {
 		n.stop()
