@@ -36,6 +36,9 @@ func (in *Instance) Run(ctx context.Context, spec RunSpec) (int, error) {
 		return 0, err
 	}
 	defer leave()
+	if spec.Starting != nil {
+		spec.Starting()
+	}
 	program := appProgram(in.host.opts.Programs.Command(spec.Release, spec.Argv), "run", spec.Release, spec.BundleDir)
 	return in.runGuest(ctx, program, spec.Stdin, stdout, stderr)
 }

@@ -97,6 +97,8 @@ type RunSpec struct {
 	Release   app.Release
 	BundleDir string
 	Argv      []string
+	// Starting, if set, is called once the parts are up, before the command starts.
+	Starting func()
 	// Any of the streams may be nil.
 	Stdin          io.Reader
 	Stdout, Stderr io.Writer

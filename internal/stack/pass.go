@@ -20,6 +20,7 @@ type Pass struct {
 	user     *user
 	instance Instance
 	part     app.Part
+	cause    string
 	asked    time.Time
 	quiet    bool   // a health check, which does not put sleep off
 	first    bool   // it came before the session's first answer
@@ -55,7 +56,7 @@ func (m *Manager) admit(ctx context.Context, ask Ask, epoch uint64, toSend bool)
 		if s == nil {
 			return nil, newer, err
 		}
-		pass := &Pass{session: s.session, user: s, part: ask.Wake, asked: asked, first: !s.answered.Load()}
+		pass := &Pass{session: s.session, user: s, part: ask.Wake, cause: ask.Cause, asked: asked, first: !s.answered.Load()}
 		if err = pass.open(ctx, ask, toSend); err == nil {
 			return pass, nil, nil
 		}
@@ -136,13 +137,16 @@ func (p *Pass) ClaimDue(due time.Time) (bool, error) {
 }
 
 // Streams says that the pass may stay open for ever, as a tunnel or a WebSocket does.
-func (p *Pass) Streams() { p.user.lingers() }
+func (p *Pass) Streams() {
+	p.reportWake()
+	p.user.lingers()
+}
 
 // Done ends the pass.
 func (p *Pass) Done() {
 	p.session.answered.Store(true)
 	p.session.served.Store(true)
-	p.session.reported.Do(func() { p.session.manager.recordWake(p.session.trace(p.instance)) })
+	p.reportWake()
 	p.leave()
 }
 

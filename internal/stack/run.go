@@ -3,17 +3,20 @@ package stack
 import (
 	"context"
 	"io"
+	"time"
 
 	"tidewell/internal/app"
 	"tidewell/internal/host"
 )
+
+const causeRun = "run"
 
 // Guest keeps a stack on this node, and awake, for a one-off command.
 type Guest struct{ user *user }
 
 // AdmitGuest fails with *Elsewhere if the stack's home is another node.
 func (m *Manager) AdmitGuest(ctx context.Context, id app.ID) (Guest, error) {
-	s, err := m.own(ctx, Ask{ID: id, Cause: "run"})
+	s, err := m.own(ctx, Ask{ID: id, Cause: causeRun})
 	if err == nil {
 		s.lingers()
 	}
@@ -38,6 +41,15 @@ func (g Guest) Run(ctx context.Context, spec host.RunSpec) (int, error) {
 		return 0, err
 	}
 	spec.Stdout, spec.Stderr = s.gated(ctx, spec.Stdout), s.gated(ctx, spec.Stderr)
+	if s.cause == causeRun {
+		spec.Starting = func() {
+			s.reported.Do(func() {
+				wake := s.trace(instance)
+				wake.Took = time.Since(wake.Began)
+				s.manager.recordWake(wake)
+			})
+		}
+	}
 	status, err := instance.Run(ctx, spec)
 	if err != nil {
 		return 0, err

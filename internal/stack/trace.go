@@ -14,6 +14,9 @@ import (
 // keptWakes is how many wakes a node remembers, over all its stacks.
 const keptWakes = 256
 
+// lull is longer than a held request takes to reach a part that was woken for it.
+const lull = time.Second
+
 // Wake is the trace of one wake.
 type Wake struct {
 	ID    app.ID    `json:"id"`
@@ -21,7 +24,7 @@ type Wake struct {
 	Began time.Time `json:"began"`
 	// Claim is how long the activation took to commit. The parts are rebuilt meanwhile.
 	Claim time.Duration `json:"claim_ns"`
-	// Took is the time until the first request had ended, or zero until then.
+	// Took is the time until the first response's header, a tunnel's opening or a command's start. It is zero until then.
 	Took  time.Duration                `json:"took_ns,omitempty"`
 	Parts map[app.Part]host.PartStatus `json:"parts"`
 }
@@ -70,11 +73,30 @@ func metric(name string, took time.Duration) string {
 	return fmt.Sprintf("%s;dur=%.2f", name, took.Seconds()*1000)
 }
 
-func (m *Manager) recordWake(wake Wake) {
-	if wake.Cause == causeDeploy {
-		return
+// endedBy completes a session's trace at its first answer, which part gave at now to someone who had asked at asked.
+func (w Wake) endedBy(cause string, part app.Part, asked, now time.Time) Wake {
+	status := w.Parts[part]
+	if cause != w.Cause { // the stack was claimed for something else, perhaps long ago
+		w.Cause, w.Began, w.Claim = cause, status.Asked, 0
 	}
-	wake.Took = time.Since(wake.Began)
+	if asked.Sub(status.Ready) > lull { // whoever woke it has left
+		now = status.Ready
+	}
+	w.Took = now.Sub(w.Began)
+	return w
+}
+
+// reportWake records the wake, if this is the session's first answer.
+func (p *Pass) reportWake() {
+	s := p.session
+	s.reported.Do(func() {
+		if s.cause != causeDeploy {
+			s.manager.recordWake(s.trace(p.instance).endedBy(p.cause, p.part, p.asked, time.Now()))
+		}
+	})
+}
+
+func (m *Manager) recordWake(wake Wake) {
 	m.mu.Lock()
 	m.wakes = append(m.wakes[max(0, len(m.wakes)+1-keptWakes):], wake)
 	m.mu.Unlock()

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"tidewell/internal/app"
 	"tidewell/internal/cluster/member"
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/stack"
@@ -31,14 +32,28 @@ func (a *API) serveWakes(context.Context, peer.ID, struct{}) ([]byte, error) {
 	return json.Marshal(a.Stacks.RecentWakes())
 }
 
-// listWakes answers with recent wakes, newest first.
+// listWakes answers with recent wakes, newest first: those of one app, or a sample of all.
 func (a *API) listWakes(w http.ResponseWriter, r *http.Request) error {
+	nodes := a.Cluster.Members.From(a.peers.Self(), maxWakeNodes)
+	var only app.ID
+	if name := r.FormValue("app"); name != "" {
+		entry, err := a.Cluster.Directory.Lookup(r.Context(), name)
+		if err != nil {
+			return err
+		}
+		only, nodes = entry.ID, nil
+		for _, id := range entry.Replicas {
+			if node, ok := a.Cluster.Members.Get(id); ok {
+				nodes = append(nodes, node)
+			}
+		}
+	}
 	ctx, cancel := context.WithTimeout(r.Context(), summariesTimeout)
 	defer cancel()
 	var mu sync.Mutex // guards all
 	all := []nodeWake{}
 	var calls sync.WaitGroup
-	for _, node := range a.Cluster.Members.From(a.peers.Self(), maxWakeNodes) {
+	for _, node := range nodes {
 		if node.Health != member.Up {
 			continue
 		}
@@ -51,7 +66,9 @@ func (a *API) listWakes(w http.ResponseWriter, r *http.Request) error {
 			mu.Lock()
 			defer mu.Unlock()
 			for _, wake := range wakes {
-				all = append(all, nodeWake{wake, wake.ID.Name(), node.Name})
+				if only == "" || wake.ID == only {
+					all = append(all, nodeWake{wake, wake.ID.Name(), node.Name})
+				}
 			}
 		})
 	}

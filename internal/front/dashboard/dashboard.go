@@ -12,7 +12,7 @@ import (
 var assets embed.FS
 
 // Patterns lists the paths that Handler serves.
-var Patterns = []string{"GET /{$}", "GET /dashboard.js", "GET /charts.js", "GET /dom.js", "GET /dashboard.css"}
+var Patterns = []string{"GET /{$}", "GET /dashboard.js", "GET /charts.js", "GET /waterfall.js", "GET /panel.js", "GET /dom.js", "GET /dashboard.css"}
 
 // Handler serves the page and its files.
 func Handler() http.Handler {

@@ -1,44 +1,20 @@
 // @ts-check
-// Draws wakes: each as a waterfall of its parts, and all as points in time.
-import { html, svg } from "./dom.js";
+// Draws and sums up many wakes.
+import { svg } from "./dom.js";
 
 /**
  * @typedef {{name: string, start: string, took_ns: number}} Phase
- * @typedef {{origin?: string, asked: string, ready: string, phases?: Phase[]}} Part
+ * @typedef {{origin?: string, asked: string, ready: string, phases?: Phase[], faults: number, fault_ns: number}} Part
  * @typedef {{name: string, node: string, cause: string, began: string, claim_ns: number, took_ns: number, parts: Record<string, Part>}} Wake
  */
 
 const WIDTH = 600;
 
 /** @param {number} ns */
-const ms = (ns) => ns / 1e6;
+export const ms = (ns) => ns / 1e6;
 
 /** @param {Wake} wake */
-const kind = (wake) => (Object.values(wake.parts).some((part) => part.origin === "cold") ? "cold" : "image");
-
-/**
- * @param {Wake} wake
- * @returns {Element}
- */
-export function waterfall(wake) {
-  const total = ms(wake.took_ns);
-  /** @param {string} time */
-  const offset = (time) => Date.parse(time) - Date.parse(wake.began);
-  /** @type {(row: number, name: string, from: number, took: number, label: string) => Element} */
-  const bar = (row, name, from, took, label) =>
-    svg("rect", { class: name, x: (WIDTH * from) / total, y: row * 8, width: Math.max(2, (WIDTH * took) / total), height: 6 },
-      svg("title", {}, `${label}: ${took.toFixed(1)} ms`));
-
-  const bars = [bar(0, "claim", 0, ms(wake.claim_ns), "claim")];
-  ["app", "db", "cache"].forEach((name, i) => {
-    const part = wake.parts[name];
-    for (const phase of part?.origin ? (part.phases ?? []) : []) {
-      bars.push(bar(i + 1, name, offset(phase.start), ms(phase.took_ns), `${name} ${phase.name}`));
-    }
-  });
-  const caption = ` ${total.toFixed(0)} ms, ${kind(wake)}, on ${wake.node}, for a ${wake.cause}, at ${new Date(wake.began).toLocaleTimeString()}`;
-  return html("figure", {}, html("figcaption", {}, html("b", {}, wake.name), caption), svg("svg", { viewBox: `0 0 ${WIDTH} 30` }, ...bars));
-}
+export const kind = (wake) => (Object.values(wake.parts).some((part) => part.origin === "cold") ? "cold" : "image");
 
 /**
  * @param {Wake[]} wakes newest first, at least one
@@ -72,5 +48,6 @@ export function latencyPlot(wakes) {
  */
 export function percentiles(wakes) {
   const sorted = wakes.map((wake) => ms(wake.took_ns)).sort((a, b) => a - b);
-  return `${sorted.length} wakes: median ${sorted[sorted.length >> 1].toFixed(0)} ms, slowest ${sorted[sorted.length - 1].toFixed(0)} ms`;
+  const median = (sorted[(sorted.length - 1) >> 1] + sorted[sorted.length >> 1]) / 2;
+  return `${sorted.length} ${sorted.length === 1 ? "wake" : "wakes"}: median ${median.toFixed(0)} ms, slowest ${sorted[sorted.length - 1].toFixed(0)} ms`;
 }

@@ -1,100 +1,175 @@
 // @ts-check
 // Signs in, and keeps the page up to date from the API. Looking wakes no app.
-import { latencyPlot, percentiles, waterfall } from "./charts.js";
-import { byId, html } from "./dom.js";
+import { latencyPlot, percentiles } from "./charts.js";
+import { badge, byId, html, update } from "./dom.js";
+import { clearPanel, showPanel } from "./panel.js";
+import { waterfall } from "./waterfall.js";
 
 /**
- * @typedef {{name: string, state: string, version: number, owner: string, replicas: string[]}} App
+ * @typedef {{name: string, state: string, version: number, owner: string, replicas: string[], failure?: string, error?: string}} App
  * @typedef {{name: string, state: string, http: string, zone: string}} ClusterNode
- * @typedef {{time: string, source: string, text: string}} LogLine
+ * @typedef {(path: string) => Promise<any>} Get
  */
 
 const REFRESH_MS = 3000;
+const PATIENCE_MS = 6000;
 const PAGE = 25;
 
 /** @param {string} id */
 const input = (id) => /** @type {HTMLInputElement} */ (byId(id));
 
+const chosenName = () => location.hash.slice(1);
+
 /**
  * @param {string} path
+ * @param {AbortSignal} signal
  * @returns {Promise<any>}
  */
-async function get(path) {
-  const response = await fetch(`v1/${path}`, { headers: { Authorization: `Bearer ${sessionStorage.token}`, Accept: "application/json" } });
+async function fetchJSON(path, signal) {
+  const response = await fetch(`v1/${path}`, { signal, headers: { Authorization: `Bearer ${sessionStorage.token}`, Accept: "application/json" } });
   const body = await response.json();
   if (response.status === 401 || response.status === 403) sessionStorage.removeItem("token");
-  if (!response.ok) throw new Error(body.error);
+  if (!response.ok) throw new Error(body.error, { cause: response.status });
   return body;
 }
 
-/** @param {(Node | string)[]} cells */
-const row = (...cells) => html("tr", {}, ...cells.map((cell) => html("td", {}, cell)));
+/** @type {(key: string, ...cells: (Node | string)[]) => Element} */
+const row = (key, ...cells) => html("tr", { "data-key": key }, ...cells.map((cell) => html("td", {}, cell)));
 
-/** @param {string} state */
-const badge = (state) => html("span", { class: "state", "data-state": state }, state);
+/** @type {string[]} the name that each page so far has ended with */
+let pageEnds = [];
+let pageEnd = "";
 
-async function showApps() {
+/** @param {Get} get */
+async function showApps(get) {
+  // One more than a page tells whether another follows.
+  const query = { limit: `${PAGE + 1}`, prefix: input("prefix").value.trim().toLowerCase(), state: input("state").value, after: pageEnds.at(-1) ?? "" };
   /** @type {{items: App[], next?: string}} */
-  const page = await get(`apps?limit=${PAGE}&prefix=${encodeURIComponent(input("prefix").value.toLowerCase())}`);
-  byId("apps").replaceChildren(...page.items.map((app) =>
-    row(html("a", { href: `#${app.name}` }, app.name), badge(app.state), `v${app.version}`, app.owner, app.replicas.join(", "))));
-  byId("more-apps").textContent = page.next ? `The first ${PAGE}: type the start of a name to see others.` : page.items.length ? "" : "No apps.";
+  const page = await get(`apps?${new URLSearchParams(query)}`);
+  const apps = page.items.slice(0, PAGE);
+  pageEnd = page.items.length > PAGE ? apps[PAGE - 1].name : (page.next ?? "");
+  update(byId("apps"), apps.map((app) => {
+    const state = html("span", { title: app.error ?? app.failure ?? "" }, badge(app.state));
+    return row(app.name, html("a", { href: `#${app.name}` }, app.name), state, `v${app.version}`, app.owner, app.replicas.join(", "));
+  }));
+  input("previous").disabled = !pageEnds.length;
+  input("next").disabled = !pageEnd;
+  update(byId("page"), [apps.length ? `Page ${pageEnds.length + 1}` : pageEnd ? `None up to ${pageEnd}. Next searches on.` : "No apps."]);
 }
 
-async function showNodes() {
+/** @param {Get} get */
+async function showNodes(get) {
   /** @type {{items: ClusterNode[], next?: string}[]} */
   const [down, all] = await Promise.all([get(`nodes?limit=${PAGE}&state=down`), get(`nodes?limit=${PAGE}`)]);
   const nodes = [...down.items, ...all.items.filter((node) => node.state !== "down")];
-  byId("nodes").replaceChildren(...nodes.map((node) => row(node.name, badge(node.state), node.http, node.zone)));
-  byId("more-nodes").textContent = all.next ? `Those that are down, and the first ${PAGE}.` : "";
+  update(byId("nodes"), nodes.map((node) => row(node.name, node.name, badge(node.state), node.http, node.zone)));
+  update(byId("more-nodes"), all.next ? [`Those that are down, and the first ${PAGE}.`] : []);
 }
 
-async function showChosenApp() {
-  const name = location.hash.slice(1);
+/** @param {Get} get */
+async function showChosenApp(get) {
+  const name = encodeURIComponent(chosenName());
   byId("app").hidden = !name;
   if (!name) return;
-  const path = `apps/${encodeURIComponent(name)}`;
-  /** @type {[any, LogLine[]]} */
-  const [status, lines] = await Promise.all([get(path), get(`${path}/logs?lines=40`)]);
-  /** @type {[string, string | undefined][]} */
-  const facts = [["URL", status.url], ["Woken by", status.woken_by], ["Awake because", status.awake_because]];
-  for (const [part, detail] of Object.entries(status.details)) facts.push([part, [detail.state, detail.note].filter(Boolean).join(": ")]);
-  byId("app-name").replaceChildren(status.name, badge(status.state));
-  byId("app-facts").replaceChildren(...facts.flatMap(([term, fact]) => (fact ? [html("dt", {}, term), html("dd", {}, fact)] : [])));
-  byId("app-log").textContent = lines.map((line) => `${new Date(line.time).toLocaleTimeString()} ${line.source}: ${line.text}`).join("\n");
+  try {
+    const [status, lines, wakes] = await Promise.all([get(`apps/${name}`), get(`apps/${name}/logs?lines=40`), get(`wakes?app=${name}`)]);
+    showPanel(status, lines, wakes[0]);
+  } catch (error) {
+    if (!(error instanceof Error && error.cause === 404)) throw error;
+    clearPanel(chosenName(), "There is no such app. It may have been destroyed.");
+  }
 }
 
-async function showWakes() {
+/** @param {Get} get */
+async function showWakes(get) {
   /** @type {import("./charts.js").Wake[]} */
   const wakes = await get("wakes");
-  byId("waterfalls").replaceChildren(...wakes.slice(0, 6).map(waterfall));
-  byId("latency").replaceChildren(...(wakes.length ? [latencyPlot(wakes)] : []));
-  byId("percentiles").textContent = wakes.length ? percentiles(wakes) : "No app has woken since the nodes started.";
+  update(byId("waterfalls"), wakes.slice(0, 6).map(waterfall));
+  update(byId("latency"), wakes.length ? [latencyPlot(wakes)] : []);
+  update(byId("percentiles"), [wakes.length ? percentiles(wakes) : "No app has woken since the nodes started."]);
 }
 
-async function refresh() {
-  if (sessionStorage.token && !document.hidden) {
-    const results = await Promise.allSettled([showApps(), showNodes(), showChosenApp(), showWakes()]);
-    byId("problem").textContent = results.find((result) => result.status === "rejected")?.reason.message ?? "";
+/** A view keeps some sections of the page fresh, at its own pace, so a slow one holds no other up. */
+class View {
+  shownAt = Date.now();
+  problem = "";
+  #latest = new AbortController();
+
+  /**
+   * @param {(get: Get) => Promise<void>} show
+   * @param {string[]} sections
+   */
+  constructor(show, ...sections) {
+    this.show = show;
+    this.sections = sections.map(byId);
   }
+
+  /** Refreshes now and from now on. What an earlier call still waits for is dropped. */
+  async refresh() {
+    this.#latest.abort();
+    const { signal } = (this.#latest = new AbortController());
+    if (sessionStorage.token && !document.hidden) {
+      const patience = AbortSignal.timeout(PATIENCE_MS);
+      try {
+        await this.show((path) => fetchJSON(path, AbortSignal.any([signal, patience])));
+        [this.shownAt, this.problem] = [Date.now(), ""];
+      } catch (error) {
+        if (signal.aborted) return;
+        const silent = patience.aborted || error instanceof TypeError;
+        this.problem = silent ? `No answer from ${location.host}. Every node serves this page.` : /** @type {Error} */ (error).message;
+      }
+    }
+    showFreshness();
+    setTimeout(() => signal.aborted || this.refresh(), REFRESH_MS);
+  }
+}
+
+const [list, panel] = [new View(showApps, "list"), new View(showChosenApp, "app")];
+const views = [list, panel, new View(showNodes, "members"), new View(showWakes, "recent", "plot")];
+const refreshAll = () => views.forEach((view) => view.refresh());
+
+function showFreshness() {
   const signedIn = Boolean(sessionStorage.token);
   byId("sign-in").hidden = signedIn;
-  byId("sign-out").hidden = byId("cluster").hidden = !signedIn;
+  byId("sign-out").hidden = byId("cluster").hidden = byId("age").hidden = !signedIn;
+  const ages = views.map((view) => Date.now() - view.shownAt);
+  views.forEach((view, i) => {
+    for (const section of view.sections) section.classList.toggle("stale", view.problem !== "" || ages[i] > REFRESH_MS + PATIENCE_MS);
+  });
+  update(byId("age"), [`Updated ${Math.floor(Math.max(...ages) / 1000)} s ago`]);
+  update(byId("problem"), [views.find((view) => view.problem)?.problem ?? ""]);
+}
+
+/** @param {string[]} ends */
+function turnTo(ends) {
+  [pageEnds, pageEnd] = [ends, ""];
+  list.refresh();
+}
+
+function openPanel() {
+  clearPanel(chosenName(), "Loading…");
+  panel.refresh();
+  byId("app").scrollIntoView({ block: "nearest" });
 }
 
 byId("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
   sessionStorage.token = input("token").value.trim();
   input("token").value = "";
-  refresh();
+  for (const view of views) [view.shownAt, view.problem] = [Date.now(), ""];
+  refreshAll();
 });
 byId("sign-out").addEventListener("click", () => {
   sessionStorage.removeItem("token");
   location.reload();
 });
-byId("prefix").addEventListener("input", refresh);
-addEventListener("hashchange", refresh);
-for (;;) {
-  await refresh();
-  await new Promise((resolve) => setTimeout(resolve, REFRESH_MS));
-}
+for (const filter of ["prefix", "state"]) byId(filter).addEventListener("input", () => turnTo([]));
+byId("previous").addEventListener("click", () => turnTo(pageEnds.slice(0, -1)));
+byId("next").addEventListener("click", () => pageEnd && turnTo([...pageEnds, pageEnd]));
+byId("apps").addEventListener("click", ({ target }) => {
+  if (target instanceof HTMLAnchorElement && target.hash === location.hash) openPanel(); // no hashchange follows
+});
+addEventListener("hashchange", openPanel);
+document.addEventListener("visibilitychange", refreshAll);
+setInterval(showFreshness, 1000);
+refreshAll();

@@ -20,3 +20,44 @@ const builder = (namespace) => (tag, attributes, ...children) => {
 
 export const html = builder("http://www.w3.org/1999/xhtml");
 export const svg = builder("http://www.w3.org/2000/svg");
+
+/** @param {string} state */
+export const badge = (state) => html("span", { class: "state", "data-state": state }, state);
+
+/** @param {Node} node */
+const identity = (node) => `${node.nodeName} ${node instanceof Element ? node.getAttribute("data-key") : ""}`;
+
+/**
+ * Gives parent these children, and touches only what differs, so that selection, focus and
+ * scrolling survive. An element with a data-key follows its key when its neighbours come and go.
+ * @param {Element} parent
+ * @param {(Node | string)[]} children
+ */
+export function update(parent, children) {
+  const wanted = children.map((child) => (typeof child === "string" ? new Text(child) : child));
+  const unused = Map.groupBy(parent.childNodes, identity);
+  const nodes = wanted.map((node) => {
+    const old = unused.get(identity(node))?.shift();
+    if (old) patch(old, node);
+    return old ?? node;
+  });
+  for (const node of [...unused.values()].flat()) node.remove();
+  nodes.forEach((node, i) => {
+    if (parent.childNodes[i] !== node) parent.insertBefore(node, parent.childNodes[i] ?? null);
+  });
+}
+
+/**
+ * @param {Node} old
+ * @param {Node} node
+ */
+function patch(old, node) {
+  if (old.isEqualNode(node)) return;
+  if (old instanceof Element && node instanceof Element) {
+    for (const name of old.getAttributeNames()) if (!node.hasAttribute(name)) old.removeAttribute(name);
+    for (const { name, value } of node.attributes) old.setAttribute(name, value);
+    update(old, [...node.childNodes]);
+  } else {
+    old.nodeValue = node.nodeValue;
+  }
+}
