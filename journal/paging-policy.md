@@ -72,7 +72,8 @@ The replay has one wake to itself, and that hid every mistake in this section. T
 The first is [an old trap](storm.md#what-it-was): a full disk makes faults slow, slow faults make reading ahead look good, and that fills the disk.
 
 - **On two cores** a wake read up to 355 MB of a 128 MB heap: onto the shelf, off it, and again to install it. With guesses priced at 1/(1 − pressure) the most was 104 MB, and the slowest of 30 wakes of `small`
-  took 1.6 to 2.2 s on four machines, against 2.7 to 2.9 s. Other changes came between those runs. Such a node now pages almost purely on demand, which is probably too little.
+  took 1.6 to 2.2 s on four machines, against 2.7 to 2.9 s. Other changes came between those runs. That had a bound of 8, at which a page cost more to install than to fault on,
+  and a scan on an overloaded machine crawled for 10 s. The bound is now 4, and a pause must be that much longer to end a burst; `small` was not run again.
 - **The same discount for a full disk was wrong** (1dab7a4 to 83d9271). At 3,000 IOPS the requests run out before the bytes. The median wake of `slow-disk` took 1,892 ms against `c14f7b6`'s 947, and the slowest 19 s against 3.9.
 - **Deleting the rule for a crowd was wrong.** No trace had one. 300 clients at a 600 MB heap got thousands of refusals. A fault's cost now grows with the requests that it holds up, and they get none.
 - **Loading the rest** was due for nearly every small stack 10 s after a storm's wake. Only faults after those 10 s count now.

@@ -71,7 +71,7 @@ const (
 
 // Fault notes a fault on a stored page, that long after the wake. The process has that many pages in its image.
 func (f *Forecast) Fault(at time.Duration, position, pages int, from Source, p Prices) (a Advice) {
-	if f.faults == 0 || at-f.last > BurstPause {
+	if f.faults == 0 || at-f.last > p.pause {
 		f.faults = 0
 		f.reads, f.installs = ledger{accounts: map[Range]account{}}, ledger{accounts: map[Range]account{}, hidesFaults: true}
 	}

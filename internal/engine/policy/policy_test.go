@@ -199,3 +199,12 @@ func TestTheLeastLikelyPagesGoWhenASetIsTooLarge(t *testing.T) {
 	require.Len(t, memories[1].Hot, mostPages-mostPages*2/5*2)
 	require.Len(t, memories[2].Hot, mostPages*2/5)
 }
+
+func TestAScanIsStreamedHoweverShortTheProcessorsAre(t *testing.T) {
+	node, touches := pace.Prices{Fault: 100 * time.Microsecond, Request: 100 * time.Microsecond, MB: 2 * time.Millisecond, Pressure: 1}, make([]int, 20000)
+	for i := range touches {
+		touches[i] = i
+	}
+	// The process waits so long for its turns that each fault might be taken for a burst of its own.
+	require.Less(t, follow(PricesAt(node, 1, heapPages), 2*BurstPause, touches).faults, len(touches)/20)
+}

@@ -15,8 +15,8 @@ const (
 	installMicros = 10
 	// latencyMicros is how long a read takes beyond the disk's own time for it, when nothing is in its way.
 	latencyMicros = 150
-	// mostScarcity bounds how much dearer short processors make a guess.
-	mostScarcity = 8
+	// mostScarcity bounds how much dearer short processors make a guess. Installing a page must stay cheaper than its fault.
+	mostScarcity = 4
 	// mostRead is the largest range that is read and not installed, in pages. Such reads wait in the node's memory.
 	mostRead = 1 << 10
 	// pageLoadRequests come at once from one visitor. More are a crowd.
@@ -25,12 +25,13 @@ const (
 
 // Prices are what paging costs at present, in microseconds.
 type Prices struct {
-	read    float64 // to wait for the disk once
-	page    float64 // to read one more page
-	install float64 // to give the process one more page
-	crowd   float64 // how many visitors wait for it; at least 1
-	reach   int     // how many pages may be read at once: with short processors, only what a fault's own read can bring
-	room    int     // how many pages it may be given at once
+	read    float64       // to wait for the disk once
+	page    float64       // to read one more page
+	install float64       // to give the process one more page
+	crowd   float64       // how many visitors wait for it; at least 1
+	reach   int           // how many pages may be read at once: with short processors, only what a fault's own read can bring
+	pause   time.Duration // that ends a burst; a process that waits for a processor has not paused
+	room    int           // how many pages it may be given at once
 }
 
 // PricesAt returns the prices on a node, for a process that so many requests wait for, and that may be given so many pages at once.
@@ -42,7 +43,7 @@ func PricesAt(node pace.Prices, waiting, room int) Prices {
 	scarcity := min(1/(1-node.Pressure), mostScarcity)
 	return Prices{
 		read: read / scarcity, page: micros(node.MB) * image.PageSize / (1 << 20), install: installMicros * scarcity,
-		crowd: max(float64(waiting)/pageLoadRequests, 1), room: room,
+		crowd: max(float64(waiting)/pageLoadRequests, 1), room: room, pause: time.Duration(scarcity * float64(BurstPause)),
 		reach: max(mostRead>>int(2*math.Round(scarcity-1)), image.WindowPages),
 	}
 }
