@@ -75,6 +75,7 @@ The first is [an old trap](storm.md#what-it-was): a full disk makes faults slow,
   took 1.6 to 2.2 s on four machines, against 2.7 to 2.9 s. Other changes came between those runs. That had a bound of 8, at which a page cost more to install than to fault on,
   and a scan on an overloaded machine crawled for 10 s. The bound is now 4, and a pause must be that much longer to end a burst; `small` was not run again.
 - **The same discount for a full disk was wrong** (1dab7a4 to 83d9271). At 3,000 IOPS the requests run out before the bytes. The median wake of `slow-disk` took 1,892 ms against `c14f7b6`'s 947, and the slowest 19 s against 3.9.
+  Even without the discount, it paid to read 16 pages at every fault while the disk has a queue: in storms that took turns on two machines, the median was 1,038 against 1,175 ms and 687 against 1,113.
 - **Deleting the rule for a crowd was wrong.** No trace had one. 300 clients at a 600 MB heap got thousands of refusals. A fault's cost now grows with the requests that it holds up, and they get none.
 - **Loading the rest** was due for nearly every small stack 10 s after a storm's wake. Only faults after those 10 s count now.
 

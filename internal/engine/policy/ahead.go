@@ -84,6 +84,9 @@ func (f *Forecast) Fault(at time.Duration, position, pages int, from Source, p P
 	if from != FromTrial {
 		a.Read, read = f.reads.charge(position, p.read, toCome, p.page, p.reach)
 	}
+	if from == FromDisk && a.Read.Size() < p.free {
+		a.Read = Around(position, p.free)
+	}
 	if read && from == FromDisk { // reading ahead is too slow, or the shelf too small
 		loss += p.read
 	}

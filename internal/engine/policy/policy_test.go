@@ -64,7 +64,7 @@ func TestManyFaultsInAPartReadThatPartAndInstallLittleOfIt(t *testing.T) {
 	require.LessOrEqual(t, o.pagesRead, part)
 	require.Less(t, o.installed, part/4)
 
-	require.Less(t, follow(slowDisk, time.Millisecond, scattered(touched/4, part)).pagesRead, follow(fastDisk, time.Millisecond, scattered(touched/4, part)).pagesRead/4, "bytes are dear")
+	require.Less(t, follow(slowDisk, time.Millisecond, scattered(touched/4, part)).pagesRead, follow(fastDisk, time.Millisecond, scattered(touched/4, part)).pagesRead/2, "bytes are dear")
 	require.Equal(t, touched, follow(fastDisk, 2*BurstPause, scattered(touched, part)).pagesRead, "nobody waits long")
 }
 
@@ -80,6 +80,11 @@ func TestGoingThroughTheHeapEndsInStreamingIt(t *testing.T) {
 			require.Less(t, o.faults, heapPages/10, name)
 		}
 	}
+}
+
+func TestAFullDiskIsAskedForMoreInEachRead(t *testing.T) {
+	const touched = 60
+	require.GreaterOrEqual(t, follow(slowDisk, time.Millisecond, scattered(touched, heapPages)).pagesRead, touched*freePages)
 }
 
 func TestACrowdHasAllInstalledAfterFewFaults(t *testing.T) {

@@ -17,6 +17,9 @@ const (
 	latencyMicros = 150
 	// mostScarcity bounds how much dearer short processors make a guess. Installing a page must stay cheaper than its fault.
 	mostScarcity = 4
+	// A disk is full when a read waits fullQueue times its own time. Such a disk mostly lacks requests: a typical
+	// cloud disk's allowance has the bytes for freePages in each.
+	fullQueue, freePages = 3, 16
 	// mostRead is the largest range that is read and not installed, in pages. Such reads wait in the node's memory.
 	mostRead = 1 << 10
 	// pageLoadRequests come at once from one visitor. More are a crowd.
@@ -31,6 +34,7 @@ type Prices struct {
 	crowd   float64       // how many visitors wait for it; at least 1
 	reach   int           // how many pages may be read at once: with short processors, only what a fault's own read can bring
 	pause   time.Duration // that ends a burst; a process that waits for a processor has not paused
+	free    int           // how many a read brings at no cost
 	room    int           // how many pages it may be given at once
 }
 
@@ -41,9 +45,13 @@ func PricesAt(node pace.Prices, waiting, room int) Prices {
 	read := min(micros(node.Fault), latencyMicros+micros(node.Request))
 	// What short processors do for a wrong guess, all others wait for.
 	scarcity := min(1/(1-node.Pressure), mostScarcity)
-	return Prices{
+	p := Prices{
 		read: read / scarcity, page: micros(node.MB) * image.PageSize / (1 << 20), install: installMicros * scarcity,
 		crowd: max(float64(waiting)/pageLoadRequests, 1), room: room, pause: time.Duration(scarcity * float64(BurstPause)),
 		reach: max(mostRead>>int(2*math.Round(scarcity-1)), image.WindowPages),
 	}
+	if micros(node.Fault) > fullQueue*read {
+		p.free = freePages
+	}
+	return p
 }
