@@ -29,6 +29,8 @@ type Release struct {
 	Web     []string          `cbor:"7,keyasint" json:"web"`
 	Migrate []string          `cbor:"8,keyasint,omitempty" json:"migrate,omitempty"`
 	Env     map[string]string `cbor:"9,keyasint,omitempty" json:"env,omitempty"`
+	// Workers are the Procfile's other lines.
+	Workers []Worker `cbor:"20,keyasint,omitempty" json:"workers,omitempty"`
 
 	Idle   time.Duration `cbor:"10,keyasint" json:"idle_ns"`
 	Limits Limits        `cbor:"11,keyasint" json:"limits"`
@@ -48,6 +50,12 @@ type Limits struct {
 	DiskBytes   int64   `cbor:"2,keyasint" json:"disk_bytes"`   // of each volume
 	CPUs        float64 `cbor:"3,keyasint,omitempty" json:"cpus,omitempty"`
 	Processes   int     `cbor:"4,keyasint,omitempty" json:"processes,omitempty"`
+}
+
+// Worker is a process that is kept running beside the server.
+type Worker struct {
+	Name string   `cbor:"1,keyasint" json:"name"`
+	Argv []string `cbor:"2,keyasint" json:"argv"`
 }
 
 // Schedule calls Path on the app whenever the cron expression is due, in UTC.

@@ -45,7 +45,10 @@ func (in *Instance) Busy(ctx context.Context) string {
 			return reason
 		}
 	}
-	return judge(samples)
+	if reason := judge(samples); reason != "" {
+		return reason
+	}
+	return in.agenda(ctx, running).busy()
 }
 
 func (in *Instance) busyStarting() string {

@@ -117,6 +117,7 @@ func (in *Instance) install(name app.Part, proc *process) {
 	if proc.pager != nil {
 		p.status.Origin = FromImage
 	}
+	proc.startWorkers()
 	in.spawn(func() { in.watch(name, proc) })
 }
 

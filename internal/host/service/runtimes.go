@@ -18,7 +18,11 @@ func withRuntimeOptions(release app.Release) app.Release {
 		// With time correction Erlang counts its system time on the monotonic clock, which skips a sleep.
 		"ERL_AFLAGS": "+c false",
 	}
-	if strings.Contains(own("NODE_OPTIONS")+strings.Join(release.Web, " "), "-permission") {
+	commands := strings.Join(release.Web, " ")
+	for _, worker := range release.Workers {
+		commands += strings.Join(worker.Argv, " ")
+	}
+	if strings.Contains(own("NODE_OPTIONS")+commands, "-permission") {
 		delete(options, "NODE_OPTIONS") // Node's permission model would refuse to read the shim
 	}
 	env := map[string]string{}

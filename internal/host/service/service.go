@@ -5,6 +5,7 @@ import (
 	"syscall"
 	"time"
 
+	"tidewell/internal/app"
 	"tidewell/internal/host/sandbox"
 )
 
@@ -22,6 +23,8 @@ type Service struct {
 	Argv []string
 	Env  []string
 	Dir  string
+	// Workers are those that Argv supervises.
+	Workers []app.Worker
 
 	// Port is where it listens on the stack's loopback.
 	Port int

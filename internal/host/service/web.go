@@ -30,6 +30,7 @@ func (p Programs) Web(release app.Release, port int) Service {
 	}
 	s := p.Command(withRuntimeOptions(release), release.Web)
 	s.Env = append(s.Env, "PORT="+strconv.Itoa(port))
+	s.Argv, s.Workers = withWorkers(s.Argv, release.Workers), release.Workers
 	s.Port = port
 	s.BootTimeout = 60 * time.Second
 	s.StopSignal, s.StopAll, s.StopTimeout = syscall.SIGTERM, true, 10*time.Second

@@ -57,6 +57,7 @@ func (v *deployVerb) Run(ctx context.Context, api *client.Client) error {
 	if err != nil {
 		return err
 	}
+	change.Code.Workers = project.workers()
 	change.NoStart, change.Home = v.NoStart, v.Node
 	return release(ctx, api, v.App.Name, change)
 }
@@ -66,7 +67,11 @@ func (v *deployVerb) uploadFolder(ctx context.Context, api *client.Client, p pro
 		path, _ := filepath.Abs(filepath.Join(v.Folder, "Procfile"))
 		return nil, fmt.Errorf(`%s is missing: create it with a line such as "web: node server.js", or give the app's folder after its name`, path)
 	}
-	for _, command := range []string{p.commands.Web, p.commands.Release, p.config.Build} {
+	commands := []string{p.commands.Web, p.commands.Release, p.config.Build}
+	for _, other := range p.commands.Others {
+		commands = append(commands, other.Command)
+	}
+	for _, command := range commands {
 		if err := checkScript(v.Folder, command); err != nil && (p.config.Build == "" || command == p.config.Build) { // a build may mend the others
 			return nil, err
 		}

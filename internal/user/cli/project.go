@@ -107,6 +107,18 @@ func parseAssignments(assignments []string) (map[string]string, error) {
 	return env, nil
 }
 
+// workers returns the Procfile's lines that are to be kept running, and names the others.
+func (p project) workers() (workers []app.Worker) {
+	for _, line := range p.commands.Others {
+		if line.OnDemand() {
+			fmt.Fprintf(os.Stderr, "Not starting the Procfile's %s line: use `tidewell run` for it.\n", line.Name)
+		} else {
+			workers = append(workers, app.Worker{Name: line.Name, Argv: client.Shell(line.Command)})
+		}
+	}
+	return workers
+}
+
 // change returns the project's settings, checked before anything is uploaded.
 func (p project) change() (client.Change, error) {
 	c := p.config

@@ -53,12 +53,15 @@ type Code struct {
 	WorkDir string   `json:"work_dir,omitempty"`
 	// Env holds an image's own variables, which yield to the user's.
 	Env map[string]string `json:"env,omitempty"`
+	// Workers are kept running beside Web.
+	Workers []app.Worker `json:"workers,omitempty"`
 }
 
 // Limits on a release's settings, which live in the app's log.
 const (
 	MaxEnvBytes  = 128 << 10
 	MaxSchedules = 32
+	MaxWorkers   = 16
 
 	maxProcesses   = 1 << 22 // the most that the kernel takes
 	minMemoryBytes = 16 << 20
@@ -67,6 +70,7 @@ const (
 
 var (
 	variableName = regexp.MustCompile(`^[A-Za-z_][A-Za-z0-9_.]*$`)
+	workerName   = regexp.MustCompile(`^[a-z0-9_-]{1,63}$`)
 	requestPath  = regexp.MustCompile(`^/[!-~]{0,999}$`)
 )
 
@@ -99,6 +103,8 @@ func (c Change) Check() error {
 		return checkArgv(slices.Concat(c.Code.Web, c.Code.Migrate, c.Code.Build))
 	case c.Code != nil && bundle.CheckDigest(c.Code.Bundle) != nil:
 		return bundle.CheckDigest(c.Code.Bundle)
+	case c.Code != nil && checkWorkers(c.Code.Workers) != nil:
+		return checkWorkers(c.Code.Workers)
 	case c.Schedules != nil:
 		return checkSchedules(*c.Schedules)
 	}
@@ -112,6 +118,21 @@ func checkArgv(argv []string) error {
 	for _, arg := range argv {
 		if !isText(arg) {
 			return fmt.Errorf("the argument %.60q is not UTF-8 text: have a shell make it, with printf", arg)
+		}
+	}
+	return nil
+}
+
+func checkWorkers(workers []app.Worker) error {
+	if len(workers) > MaxWorkers {
+		return fmt.Errorf("%d workers: the limit is %d", len(workers), MaxWorkers)
+	}
+	for _, worker := range workers {
+		if !workerName.MatchString(worker.Name) || len(worker.Argv) == 0 {
+			return fmt.Errorf("bad worker %.70q: give it a command, and a name of up to 63 lower-case letters, digits, - and _", worker.Name)
+		}
+		if err := checkArgv(worker.Argv); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -148,6 +169,7 @@ func (c Change) Apply(base app.Release) (app.Release, error) {
 	r.Note = c.Note
 	if code := c.Code; code != nil {
 		r.Bundle, r.Web, r.Migrate, r.OwnRoot, r.WorkDir, r.ImageEnv = code.Bundle, code.Web, code.Migrate, code.OwnRoot, code.WorkDir, code.Env
+		r.Workers = code.Workers
 	}
 	if r.Bundle == "" {
 		return r, errors.New("the app has no release yet: run `tidewell deploy` first")

@@ -22,7 +22,15 @@ const MaxFileBytes = 1 << 20
 type Procfile struct {
 	Web     string
 	Release string // runs before a new version serves; may be empty
+	// Others has the remaining lines, in order.
+	Others []Process
 }
+
+// Process is a line of a Procfile.
+type Process struct{ Name, Command string }
+
+// OnDemand reports whether the line, by custom, names a command for a person to run.
+func (p Process) OnDemand() bool { return p.Name == "console" || p.Name == "rake" }
 
 var processLine = regexp.MustCompile(`^([A-Za-z0-9_-]+)[\s\p{Zs}]*:(.*)$`)
 
@@ -33,7 +41,7 @@ func Parse(data []byte) (Procfile, error) {
 		return Procfile{}, err
 	}
 	var file Procfile
-	commands := map[string]*string{"web": &file.Web, "release": &file.Release}
+	seen := map[string]bool{}
 	for i, line := range strings.Split(text, "\n") {
 		if line = strings.TrimSpace(line); line == "" || line[0] == '#' {
 			continue
@@ -43,16 +51,19 @@ func Parse(data []byte) (Procfile, error) {
 			return Procfile{}, fmt.Errorf(`line %d: %.60q is not "TYPE: COMMAND": keep each command on one line, as in "web: node server.js"`, i+1, line)
 		}
 		kind, command := strings.ToLower(match[1]), unquote(strings.TrimSpace(match[2]))
-		slot, known := commands[kind]
 		switch {
-		case !known:
-			return Procfile{}, fmt.Errorf(`line %d: unknown process type %.60q: use "web" or "release", and start workers from the web command`, i+1, match[1])
-		case *slot != "":
+		case seen[kind]:
 			return Procfile{}, fmt.Errorf("line %d: a second %q line: keep one", i+1, kind)
 		case command == "" || command[0] == '#':
 			return Procfile{}, fmt.Errorf("line %d: %q has no command: write one after the colon", i+1, kind)
+		case kind == "web":
+			file.Web = command
+		case kind == "release":
+			file.Release = command
+		default:
+			file.Others = append(file.Others, Process{kind, command})
 		}
-		*slot = command
+		seen[kind] = true
 	}
 	if file.Web == "" {
 		return Procfile{}, errors.New(`no "web" line: add one, as in "web: node server.js"`)

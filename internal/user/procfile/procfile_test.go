@@ -25,8 +25,8 @@ func savedForms(clean string) map[string][]byte {
 }
 
 func TestProcfile(t *testing.T) {
-	want := procfile.Procfile{Web: `node "a b.js" --port $PORT`, Release: "./migrate é"}
-	for form, data := range savedForms("web:   node \"a b.js\" --port $PORT \nrelease : './migrate é' # first\n") {
+	want := procfile.Procfile{Web: `node "a b.js" --port $PORT`, Release: "./migrate é", Others: []procfile.Process{{Name: "worker", Command: "./work -q"}}}
+	for form, data := range savedForms("web:   node \"a b.js\" --port $PORT \nrelease : './migrate é' # first\nWorker: ./work -q\n") {
 		got, err := procfile.Parse(data)
 		require.NoError(t, err, form)
 		require.Equal(t, want, got, form)
@@ -34,7 +34,7 @@ func TestProcfile(t *testing.T) {
 	for text, complaint := range map[string]string{
 		"":                   `no "web" line`,
 		"web node server.js": "line 1",
-		"web: a\nworker: b":  `line 2: unknown process type "worker"`,
+		"web: a\nw: b\nW: c": `line 3: a second "w"`,
 		"web: a\n\nweb: b":   `line 3: a second "web"`,
 		"web:":               "no command",
 		"web: caf\xe9":       "UTF-8",

@@ -1,0 +1,119 @@
+package host
+
+import (
+	"context"
+	"net"
+	"os"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"tidewell/internal/app"
+	"tidewell/internal/host/queues"
+	"tidewell/internal/host/sandbox"
+)
+
+const (
+	// An app writes times to files in wishFolder, in its /tmp, whose names begin with holdFile or wakeFile.
+	wishFolder, holdFile, wakeFile = "tidewell", "awake-until", "wake-at"
+	maxWishes                      = 1000
+	// shortestSleep is the least that a sleep is worth. It is well within the life of a job's lock.
+	shortestSleep = 10 * time.Second
+	queuesTimeout = 3 * time.Second
+)
+
+// agenda is the work that an app has in hand or ahead, by its own word and by its queues.
+type agenda struct {
+	held, job string      // why it must stay awake
+	wakes     []time.Time // when it must be awake
+}
+
+func (in *Instance) agenda(ctx context.Context, running map[app.Part]*process) (a agenda) {
+	if proc := running[app.Web]; proc != nil {
+		a.addWishes(proc)
+	}
+	in.mu.Lock()
+	hasWorkers, since := len(in.release.Workers) > 0, in.parts[app.Web].status.Ready
+	in.mu.Unlock()
+	if cache := running[app.Cache]; cache != nil && hasWorkers {
+		ctx, cancel := context.WithTimeout(ctx, queuesTimeout)
+		defer cancel()
+		outlook, err := queues.Read(ctx, func(ctx context.Context) (net.Conn, error) { return cache.net.box.Dial(ctx, cache.Port) }, since)
+		if err != nil {
+			in.log.Printf("the job queues could not be read in full: %v", err)
+		}
+		if a.job = outlook.Running; !outlook.Next.IsZero() {
+			a.wakes = append(a.wakes, outlook.Next)
+		}
+	}
+	return a
+}
+
+func (a *agenda) addWishes(proc *process) {
+	scratch, err := proc.cell.OpenDir(sandbox.TempDir)
+	if err != nil {
+		return // it has just ended
+	}
+	defer scratch.Close()
+	folder, err := scratch.OpenFile(wishFolder, os.O_RDONLY|unix.O_DIRECTORY, 0)
+	if err != nil {
+		return // as in most apps
+	}
+	defer folder.Close()
+	names, _ := folder.Readdirnames(maxWishes)
+	for _, name := range names {
+		holds, file := strings.HasPrefix(name, holdFile), path.Join(wishFolder, name)
+		if !holds && !strings.HasPrefix(name, wakeFile) {
+			continue
+		}
+		switch at, ok := parseMoment(readNote(scratch, file)); {
+		case !ok:
+			proc.in.log.Printf("%q is ignored: write a Unix time in seconds, or one such as 2030-01-31T12:00:00Z", path.Join(sandbox.TempDir, file))
+		case time.Until(at) <= 0:
+		case holds:
+			a.held = "the app holds sleep off until " + at.UTC().Format(time.RFC3339)
+		default:
+			a.wakes = append(a.wakes, at)
+		}
+	}
+}
+
+func parseMoment(text string) (_ time.Time, ok bool) {
+	const tooLate = 1e11 // it must be in milliseconds
+	if seconds, err := strconv.ParseFloat(text, 64); err == nil {
+		return time.UnixMilli(int64(seconds * 1000)), seconds >= 0 && seconds < tooLate
+	}
+	at, err := time.Parse(time.RFC3339, text)
+	return at, err == nil
+}
+
+func (a agenda) busy() string {
+	switch {
+	case a.held != "":
+		return a.held
+	case a.job == "" && slices.ContainsFunc(a.wakes, func(at time.Time) bool { return time.Until(at) < shortestSleep }):
+		return "work is due in a moment"
+	}
+	return a.job
+}
+
+// NextWake says when a stack that sleeps now must wake, or zero. Call it before Freeze. earlier
+// is its answer for the last sleep, which stands for the parts that have not run since.
+func (in *Instance) NextWake(ctx context.Context, earlier time.Time) time.Time {
+	running := in.running()
+	a := in.agenda(ctx, running)
+	if a.job != "" { // only a sleep on order comes here, or one that waited long for its turn
+		a.wakes = append(a.wakes, time.Now().Add(shortestSleep))
+	}
+	if time.Until(earlier) > 0 && (running[app.Web] == nil || running[app.Cache] == nil) {
+		a.wakes = append(a.wakes, earlier)
+	}
+	if len(a.wakes) == 0 {
+		return time.Time{}
+	}
+	return slices.MinFunc(a.wakes, time.Time.Compare)
+}

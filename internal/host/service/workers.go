@@ -1,0 +1,43 @@
+package service
+
+import (
+	_ "embed"
+	"fmt"
+	"strings"
+
+	"tidewell/internal/app"
+)
+
+// Folders in sandbox.TempDir that workers.sh shares with the node.
+const (
+	// ServingFolder lets the workers start. The node makes it once their version gets requests.
+	ServingFolder = ".tidewell-serving"
+	// WorkersFolder has a file for each worker: its restarts, a space and its state.
+	WorkersFolder = ".tidewell-workers"
+)
+
+//go:embed workers.sh
+var workersScript string
+
+// withWorkers returns a command that leaves the workers under supervision, and becomes the server.
+func withWorkers(server []string, workers []app.Worker) []string {
+	if len(workers) == 0 {
+		return server
+	}
+	argv, script := []string{"/bin/sh", "-c", "", "workers"}, workersScript
+	// Users' text reaches the script only as arguments.
+	refer := func(words ...string) string {
+		var references []string
+		for _, word := range words {
+			references = append(references, fmt.Sprintf(`"${%d}"`, len(argv)-3))
+			argv = append(argv, word)
+		}
+		return strings.Join(references, " ")
+	}
+	for _, worker := range workers {
+		script += "supervise " + refer(worker.Name) + " " + refer(withoutIdleShell(worker.Argv)...) + "\n"
+	}
+	script += "exec " + refer(server...)
+	argv[2] = script
+	return argv
+}

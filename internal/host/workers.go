@@ -1,0 +1,75 @@
+package host
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"tidewell/internal/app"
+	"tidewell/internal/host/sandbox"
+	"tidewell/internal/host/service"
+)
+
+// WorkerStatus describes one of a running app's workers.
+type WorkerStatus struct {
+	Name     string `json:"name"`
+	State    string `json:"state"`
+	Restarts int    `json:"restarts"`
+}
+
+// startWorkers lets the workers of a booted app begin. Until then its version might be
+// abandoned, and killed with a job in hand.
+func (p *process) startWorkers() {
+	if len(p.Workers) == 0 || p.pager != nil {
+		return
+	}
+	scratch, err := p.cell.OpenDir(sandbox.TempDir)
+	if err == nil {
+		err = errors.Join(scratch.Mkdir(service.ServingFolder, 0o755), scratch.Close())
+	}
+	if err != nil && !errors.Is(err, fs.ErrExist) {
+		p.in.log.Printf("the workers were not started: %v", err)
+	}
+}
+
+// Workers describes the app's workers, if it runs.
+func (in *Instance) Workers() (workers []WorkerStatus) {
+	proc := in.running()[app.Web]
+	if proc == nil || len(proc.Workers) == 0 {
+		return nil
+	}
+	scratch, err := proc.cell.OpenDir(sandbox.TempDir)
+	if err != nil {
+		return nil // it has just ended
+	}
+	defer scratch.Close()
+	for _, worker := range proc.Workers {
+		status := WorkerStatus{Name: worker.Name, State: "starting"}
+		if restarts, state, found := strings.Cut(readNote(scratch, path.Join(service.WorkersFolder, worker.Name)), " "); found {
+			status.State = state
+			status.Restarts, _ = strconv.Atoi(restarts)
+		}
+		workers = append(workers, status)
+	}
+	return workers
+}
+
+// readNote returns the start of a tenant's file, or "" if it is no readable regular file.
+func readNote(dir *os.Root, name string) string {
+	file, err := dir.OpenFile(name, os.O_RDONLY|unix.O_NONBLOCK, 0)
+	if err != nil {
+		return ""
+	}
+	defer file.Close()
+	if info, err := file.Stat(); err != nil || !info.Mode().IsRegular() {
+		return ""
+	}
+	text, _ := io.ReadAll(io.LimitReader(file, 64))
+	return strings.TrimSpace(strings.ToValidUTF8(string(text), "?"))
+}
