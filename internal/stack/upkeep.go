@@ -72,8 +72,8 @@ func (m *Manager) doubtsStandby(id app.ID, state ledger.State, members group.Mem
 	}
 	changed := members.Index > state.Revision // so the owner may be gone, or back without its images
 	copied := m.notesOn(id).standby
-	known := copied.epoch == state.Epoch && copied.membersIndex >= members.Index
-	return (state.Owner == m.self || changed) && !known && m.hasImages(id, state) && !m.hasLeft(id)
+	known := copied.epoch == state.Epoch && copied.membersIndex >= members.Index && m.canRun(copied.node, state)
+	return (state.Owner == m.self || changed) && !known && m.hasImages(id, state) && !m.hasLeft(id) && len(m.pushOrder(id, state)) > 0
 }
 
 // startUpkeep needs mu.
