@@ -68,4 +68,8 @@ The run on 827 machines was driven by hand, step by step, and lost its last stag
 - The driver took 13 s of processor time around the first storm, and 4 s around the second. Each stack that waited to be gone read all of `/proc` ten times a second. Backing off made that 5.8 s and 2.5 s.
 - A simulated loss of power also kills the helper that unmounts a dead node's volumes, and those mounts then hold the disk. A real one leaves no mounts. The test machines keep `mounts` on another disk.
 
+The second run, with an earlier build on one platform, had p99s of 1,591 and 1,737 ms in the even storms, 1,644 in the sharp one, and 6 refusals among the next requests. The third is in the docs. In neither was a stack silent or wrong.
+All refusals of each run came from one stack on the same slow machine. In the second run its node logged that "the disk had no room" for 3 s; the third's logs were not read.
+Rebalancing moved a replica every 3 s on some nodes throughout, as registering leaves them uneven.
+
 **Machines that are sold as alike are not.** For the same work in the same storm, one was 14% busy and another 61%. Three of 16 had 54 of the 115 wakes over 500 ms in the even storms of the second run. `fleet check` lists late wakes by machine for that reason.
