@@ -15,6 +15,11 @@ func TestThreadsThatAllForkAndRemapKeepTheirMemory(t *testing.T) {
 	program := compile(t, "mob")
 	seed := strconv.Itoa(rand.IntN(1e6))
 	s := boot(t, program, seed)
+	defer func() {
+		if t.Failed() && s.Pager != nil {
+			t.Logf("the pager: %v, %+v", s.Pager.Err(), s.Pager.Stats())
+		}
+	}()
 	for round := range 3 {
 		s.Cycle()
 		s.Send("work")
