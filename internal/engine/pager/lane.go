@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,6 +20,7 @@ type lane struct {
 	server  *server
 	epoll   int
 	waiting atomic.Int32
+	polling atomic.Bool
 }
 
 func (l *lane) start(sv *server) (err error) {
@@ -70,8 +72,9 @@ var warnOnce sync.Once
 func (l *lane) work(thread *urgent.Thread) {
 	var ready [1]unix.EpollEvent
 	scratch := make([]byte, 2*pageSize)
-	for ; ; l.waiting.Add(1) {
-		n, _ := unix.EpollWait(l.epoll, ready[:], spareWorkerMillis) // -1 after a signal
+	for poll := false; ; l.waiting.Add(1) {
+		n := l.wait(ready[:], poll)
+		poll = false
 		if last := l.waiting.Add(-1) == 0; n == 0 && !last || n > 0 && ready[0].Fd == stopKey {
 			return
 		} else if n <= 0 {
@@ -85,8 +88,31 @@ func (l *lane) work(thread *urgent.Thread) {
 			now, used := time.Now(), thread.NextJob()
 			p.budget.Spend(now, used)
 			l.server.budget.Spend(now, used)
+			poll = p.hasCoresToSpare()
 			p.serving.Add(-1)
 			p.tasks.Done()
 		}
 	}
+}
+
+// Faults come in chains, and waking an idle processor costs a quarter of one. So on a node with
+// that many cores and less pressure on them, one worker polls for that long before it sleeps.
+const pollCores, pollPressure, pollFor = 4, 0.2, 80 * time.Microsecond
+
+func (p *Pager) hasCoresToSpare() bool {
+	return runtime.NumCPU() >= pollCores && p.opts.Pace.Alone(p.opts.Stack) && p.opts.Pace.Prices().Pressure < pollPressure
+}
+
+// wait returns how many descriptors are ready, or -1 after a signal.
+func (l *lane) wait(ready []unix.EpollEvent, poll bool) (n int) {
+	if poll && l.polling.CompareAndSwap(false, true) {
+		for began := time.Now(); n == 0 && time.Since(began) < pollFor; {
+			n, _ = unix.EpollWait(l.epoll, ready, 0)
+		}
+		l.polling.Store(false)
+	}
+	if n == 0 {
+		n, _ = unix.EpollWait(l.epoll, ready, spareWorkerMillis)
+	}
+	return n
 }
