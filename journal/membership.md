@@ -2,7 +2,7 @@
 
 **Problem.** 3,000 nodes start together from three seeds, and each must end up with the whole list while its connections and idle CPU stay flat.
 
-The design named `hashicorp/memberlist`. On paper it looked poor for a mass start: every node retransmits each join about
+The first plan named `hashicorp/memberlist`. On paper it looked poor for a mass start: every node retransmits each join about
 4·log₁₀(N) times through three 1,400-byte packets every 200 ms, so joins queue for minutes, and full exchanges come only every few minutes at that size.
 It also keeps nothing across a restart, needs UDP beside TCP, and probes random nodes, while placement and the rollback check want fixed neighbours anyway.
 

@@ -18,7 +18,7 @@ when a larger cluster calls.
 
 ## The counter
 
-- **A majority of the neighbours, or with the node itself?** The design said the first. In a cluster of three that means both others, so a node could not restart
+- **A majority of the neighbours, or with the node itself?** We had planned the first. In a cluster of three that means both others, so a node could not restart
   while another was dead. Counting the node itself fixes that and weakens the check: the one neighbour that answers may be the one that missed the
   last rise. So the node waits for the rest too, and the counter at each start also goes into gossip. At first they got 0.4 s, and on a
   busy machine a test's rollback went unseen; now one that was up gets the whole 4 s of the call.

@@ -78,7 +78,7 @@ func percentile[T time.Duration | int64](values []T, p float64) T {
 	return slices.Sorted(slices.Values(values))[int(math.Ceil(p*float64(len(values))))-1]
 }
 
-// row formats the tally as a line of the table in docs/compatibility.md.
+// row formats the tally as a line of a Markdown table.
 func (r *tally) row(name string) string {
 	millis := func(p float64) float64 { return percentile(r.waits, p).Seconds() * 1000 }
 	return fmt.Sprintf("| %s | %d | %d | %d | %.0f | %.0f | %.1f |", name, len(r.waits), r.coldStarts, r.failures,
