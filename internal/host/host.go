@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -19,6 +20,7 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/engine/capture"
 	"tidewell/internal/engine/image"
+	"tidewell/internal/engine/kept"
 	"tidewell/internal/host/applog"
 	"tidewell/internal/host/egress"
 	"tidewell/internal/host/sandbox"
@@ -34,7 +36,7 @@ const configDir = "/etc/tidewell"
 
 // Options configures a Host. Only Dir is required.
 type Options struct {
-	// Dir is the node's folder. The host uses images/, logs/ and prepared/ in it.
+	// Dir is the node's folder. The host uses images/, kept/, logs/ and prepared/ in it.
 	Dir  string
 	Pace *pace.Scheduler
 	// Domain is that of the apps' own host names, which their health checks ask for.
@@ -67,6 +69,9 @@ type Host struct {
 	logs      *applog.Store
 	uids      *uids
 	prepared  prepared
+	kept      *kept.Store
+	mapped    mappedFiles
+	instances sync.Map       // app.ID to the *Instance that is not killed yet
 	outbound  egress.Options // what all stacks' gateways share
 }
 
@@ -89,6 +94,9 @@ func New(opts Options) (*Host, error) {
 	}
 	if h.sandboxes, err = newFactory(opts); err != nil {
 		return nil, err
+	}
+	if h.kept, err = kept.Open(filepath.Join(opts.Dir, "kept"), h.sandboxes.Shows, opts.Pace, opts.Logger); err != nil {
+		return nil, errors.Join(err, h.sandboxes.Close())
 	}
 	if stacks, _ := os.ReadDir(images); len(stacks) > 0 {
 		h.sandboxes.Fill()
@@ -126,6 +134,7 @@ func newFactory(opts Options) (*sandbox.Factory, error) {
 
 // Close frees what was made ahead of time. Kill every instance first.
 func (h *Host) Close() error {
+	h.kept.Close()
 	return h.sandboxes.Close()
 }
 
@@ -166,5 +175,6 @@ func (h *Host) Remove(id app.ID) error {
 	if id == "" {
 		return errors.New("remove stack: no id")
 	}
+	h.mapped.forget(id)
 	return errors.Join(os.RemoveAll(filepath.Dir(h.ImageDir(id, app.Web))), h.logs.Remove(id))
 }

@@ -94,6 +94,7 @@ func (h *Host) Start(spec Spec) (*Instance, error) {
 			in.rebuildAhead(name, p)
 		}
 	}
+	h.instances.Store(spec.ID, in)
 	return in, nil
 }
 
@@ -206,6 +207,7 @@ func (in *Instance) Kill() {
 		}
 		in.log.Close()
 		in.releaseUID()
+		in.host.instances.CompareAndDelete(in.spec.ID, in)
 	})
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/engine/capture"
+	"tidewell/internal/engine/kept"
 	"tidewell/internal/engine/pager"
 	"tidewell/internal/engine/stub"
 	"tidewell/internal/engine/trap"
@@ -44,12 +45,13 @@ func appProgram(s service.Service, source string, release app.Release, bundleDir
 // has become a part's: then Instance.watch does.
 type process struct {
 	program
-	in     *Instance
-	net    *network
-	cell   *sandbox.Cell
-	output *outputPipe
-	pager  *pager.Pager // nil unless restored
-	study  *study       // nil unless booted
+	in      *Instance
+	net     *network
+	cell    *sandbox.Cell
+	output  *outputPipe
+	pager   *pager.Pager // nil unless restored
+	modules kept.Digest  // those that it sees in place of the installed, if any
+	study   *study       // nil unless booted
 
 	frozen   *capture.Frozen        // guarded by Instance.sleepMu
 	stopNote atomic.Pointer[string] // set once a clean stop has begun

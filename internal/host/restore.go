@@ -94,6 +94,7 @@ func (r *rebuild) run(ctx context.Context, in *Instance, name app.Part, program 
 			Image:       in.imageOptions(name),
 			UID:         in.uid,
 			External:    externals{r, name},
+			Keeping:     in.host.keeping(program, func() *process { return r.proc }),
 			Eager:       in.host.opts.EagerRestore,
 			MemoryBytes: program.Limits.MemoryBytes,
 			Allow:       func(extraBytes int64) error { return r.proc.cell.Allow(extraBytes) },

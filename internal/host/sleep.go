@@ -157,6 +157,9 @@ func (in *Instance) Save(ctx context.Context) (Sealed, error) {
 	defer cancel()
 	in.sleepMu.Lock()
 	defer in.sleepMu.Unlock()
+	if err := in.stopForRenewal(ctx); err != nil {
+		return Sealed{}, err
+	}
 	var firstBusy time.Time
 	for {
 		sealed, culprit, err := in.saveFrozen(ctx)
@@ -237,6 +240,7 @@ func (in *Instance) savePart(ctx context.Context, name app.Part, proc *process, 
 		Dir:         in.host.ImageDir(in.spec.ID, name),
 		Image:       in.imageOptions(name),
 		External:    external,
+		Keeping:     in.host.keeping(proc.program, func() *process { return proc }),
 		MemoryBytes: proc.Limits.MemoryBytes,
 	})
 	failpoint.Hit("saved." + string(name))

@@ -46,6 +46,8 @@ type Spec struct {
 	Spend func(context.Context, app.Part) error
 	// Gate must return nil before outbound bytes leave the stack.
 	Gate func(context.Context) error
+	// Renewing reports whether Save is to stop the running parts cleanly, not to capture them. It may be nil.
+	Renewing func() bool
 	// FetchBlock heals a damaged block from another copy of the image. It may be nil.
 	FetchBlock func(context.Context, app.Part, image.Ref, image.BlockID) ([]byte, error)
 }

@@ -31,6 +31,7 @@ type Config struct {
 
 	Remove        []string      `placeholder:"ID" help:"Give these nodes up for good, as tidewell remove does. For a node that cannot start because its neighbours are lost."`
 	RepairAfter   time.Duration `default:"5m" help:"How long a node may be down before its replicas are replaced."`
+	RenewWithin   time.Duration `default:"24h" help:"How soon after a package update every stack runs the new files. 0 leaves them on the old ones."`
 	ShutdownGrace time.Duration `default:"80s" help:"How long SIGTERM may take to put stacks to sleep and hand them over."`
 
 	Programs     Programs       `embed:""`

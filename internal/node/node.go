@@ -21,6 +21,7 @@ import (
 	"tidewell/internal/stack"
 	"tidewell/internal/stack/bundle"
 	"tidewell/internal/stack/ledger"
+	"tidewell/internal/stack/renewal"
 	"tidewell/internal/stack/schedule"
 	"tidewell/internal/stack/standby"
 	"tidewell/internal/store/group"
@@ -40,6 +41,7 @@ type node struct {
 	ledgers   ledger.Set
 	cluster   *cluster.Cluster
 	bundles   *bundle.Store
+	files     *standby.Files
 	stacks    *stack.Manager
 	schedules *schedule.Scheduler
 }
@@ -162,8 +164,10 @@ func (n *node) startStacks() (err error) {
 	if n.bundles, err = bundle.Open(filepath.Join(n.config.Dir, "releases"), peers); err != nil {
 		return err
 	}
+	n.files = standby.NewFiles(n.ctx, peers, n.host.Kept(), n.logger)
 	copier := standby.New(standby.Options{
 		Peers: peers, Pace: n.pace, Logger: n.logger, ImageDir: n.host.ImageDir, Keep: n.keptImages, Off: n.config.NoStandby,
+		GetFiles: n.getFiles,
 	})
 	machine := stack.Machine{Host: n.host, MountDir: filepath.Join(n.config.Dir, "mounts")}
 	machine.ClearMounts()
@@ -183,5 +187,8 @@ func (n *node) startStacks() (err error) {
 	go copier.Serve(n.ctx)
 	go n.schedules.Run(n.ctx)
 	go n.keepSweeping()
+	go renewal.Run(n.ctx, renewal.Options{
+		Self: peers.Self(), Stacks: n.stacks, Host: n.host, Files: n.files, Within: n.config.RenewWithin, Logger: n.logger,
+	})
 	return nil
 }

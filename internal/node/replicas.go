@@ -93,6 +93,21 @@ func (n *node) keptImages(id app.ID) (host.Sealed, bool) {
 	return state.Sealed, err == nil && !n.stacks.Active(id)
 }
 
+// getFiles is standby.Options.GetFiles.
+func (n *node) getFiles(id app.ID, sealed host.Sealed, from peer.ID) {
+	if wait.On(n.ctx, n.wired) != nil {
+		return
+	}
+	state, _ := n.stacks.Peek(id)
+	release, _ := state.Release()
+	n.host.KeepModules()
+	for _, part := range app.Parts {
+		if sealed := sealed.Parts[part]; sealed.HasProcess() {
+			n.files.Ensure([]peer.ID{from}, n.host.FilesOf(id, part, sealed.Image, release)...)
+		}
+	}
+}
+
 // keepSweeping makes up for callbacks that a crash or an absent peer cut short.
 func (n *node) keepSweeping() {
 	for ok := true; ok; ok = wait.For(n.ctx, sweepEvery) {

@@ -8,6 +8,7 @@ type notes struct {
 	upkeep   *upkeep
 	offer    *offer
 	handOver *handOver
+	outdated bool // see NoteOutdated
 	givenUp  bool // it must find another home
 	expected bool // its images have been read early in this sleep
 }

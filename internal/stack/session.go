@@ -54,6 +54,7 @@ type session struct {
 	calledOut atomic.Bool             // the stack has opened a connection or sent a query, so answers may come at any time
 	served    atomic.Bool             // a pass is done since watchDisk last looked
 	unwell    atomic.Bool             // the app failed its last health check
+	renewing  atomic.Bool             // its sleep is to stop the parts
 	mounts    map[app.Part]*lazyMount // the map itself never changes
 
 	mu       sync.Mutex // guards the fields below

@@ -200,6 +200,11 @@ func (s *session) save(ctx context.Context, instance Instance) (seal ledger.Seal
 	if instance == nil {
 		return ledger.Seal{Sealed: s.before.Sealed, Used: s.before.Used}, false, nil
 	}
+	if s.stopsToSleep() {
+		if err := leaveImages(ctx, instance); err != nil {
+			return seal, false, err
+		}
+	}
 	seal.Used = usedParts(instance.Parts(), s.before.Used)
 	s.pool.CloseIdle()
 	failpoint.Hit("sleep.freezing")

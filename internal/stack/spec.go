@@ -16,7 +16,7 @@ import (
 func (s *session) spec(release app.Release, bundleDir string) host.Spec {
 	return host.Spec{
 		ID: s.id, Release: release, BundleDir: bundleDir, Sealed: s.before.Sealed, Likely: s.likely,
-		Spend: s.spend, Sync: s.flushVolume,
+		Renewing: s.stopsToSleep, Spend: s.spend, Sync: s.flushVolume,
 		Volume: func(ctx context.Context, part app.Part, uid int) (string, error) {
 			return s.mountVolume(ctx, part, uid, release.Limits.DiskBytes)
 		},

@@ -70,6 +70,7 @@ type Manager struct {
 	background sync.WaitGroup
 	silences   *Silences
 	withdrawn  withdrawals
+	rebooting  atomic.Bool               // see PrepareReboot
 	outpacedAt atomic.Pointer[time.Time] // when a stack last left because this disk is slow
 
 	mu       sync.Mutex

@@ -27,6 +27,8 @@ type Status struct {
 	Behind []peer.ID
 	// Full has a sentence for each volume that has no room.
 	Full []string
+	// Outdated says that the stack waits to be renewed. Only its home knows.
+	Outdated bool
 	// AwakeBecause says why a stack that is awake does not sleep.
 	AwakeBecause string
 	// LastWake is the stack's latest wake on this node, if the node remembers it.
@@ -64,7 +66,7 @@ func (m *Manager) Summary(id app.ID) (Status, error) {
 	}
 	status := Status{
 		ID: id, State: app.Stopped, Owner: state.Owner, Epoch: state.Epoch, Replicas: m.Replicas(id),
-		Parts: map[app.Part]host.PartStatus{}, LastWake: m.lastWake(id),
+		Parts: map[app.Part]host.PartStatus{}, LastWake: m.lastWake(id), Outdated: m.notesOn(id).outdated,
 	}
 	status.Release, _ = state.Release()
 	m.describeVolumes(state, &status)

@@ -66,6 +66,7 @@ type programInput struct {
 	uid           int
 	vdso          []stub.Area
 	sharedObjects []int // the node's descriptors
+	copies        openCopies
 	hardLimits    [limitCount]uint64
 }
 
@@ -146,6 +147,9 @@ func (b *program) prepareBuilder() {
 	for i, fd := range b.sharedObjects {
 		b.receive(fd, b.sharedFD+i)
 	}
+	for i, file := range b.copies {
+		b.receive(int(file.Fd()), b.filesFD+i)
+	}
 	b.Call(unix.SYS_MUNMAP, stub.SegmentStart, stub.VDSOStart-stub.SegmentStart)
 
 	b.Call(unix.SYS_PRCTL, unix.PR_SET_KEEPCAPS, 1)
@@ -158,6 +162,10 @@ func (b *program) prepareBuilder() {
 
 	b.earlyPaths = b.addCalls(b.descriptors.Shared())
 	for i, file := range b.tree.Files {
+		b.fileStats = append(b.fileStats, b.Space(len(bytesOf(&unix.Stat_t{}))))
+		if b.copies[i] != nil {
+			continue
+		}
 		// A FIFO at that path must not block the open.
 		flags := unix.O_RDONLY | unix.O_NONBLOCK
 		if file.Writable {
@@ -165,7 +173,6 @@ func (b *program) prepareBuilder() {
 		}
 		b.move(b.open(file.Path, flags), b.filesFD+i)
 		b.earlyPaths = append(b.earlyPaths, file.Path)
-		b.fileStats = append(b.fileStats, b.Space(len(bytesOf(&unix.Stat_t{}))))
 		if !file.OnVolume {
 			b.Call(unix.SYS_FSTAT, b.filesFD+i, b.fileStats[i])
 		}
@@ -177,7 +184,7 @@ func (b *program) checkFiles(initPID int) error {
 	for i, file := range b.tree.Files {
 		var stat unix.Stat_t
 		copy(bytesOf(&stat), b.Data(b.fileStats[i], len(bytesOf(&stat))))
-		if !file.OnVolume && !file.isSameAs(&stat, initPID) {
+		if !file.OnVolume && b.copies[i] == nil && !file.isSameAs(&stat, initPID) {
 			return unusable("%s has changed since it was saved", file.Path)
 		}
 	}

@@ -8,10 +8,11 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tidewell/internal/engine/fdstate"
+	"tidewell/internal/engine/kept"
 )
 
 // An image's metadata is one version byte, a tree in CBOR and, from version 2, a CBOR list of
-// the digests of its Files. The image package has checked it before it is decoded here.
+// the digests of its Files and then, perhaps, of its Modules. The image package has checked it before it is decoded here.
 const (
 	formatVersion    = 2
 	maxMetadataBytes = 1 << 30
@@ -36,6 +37,7 @@ type tree struct {
 	Files       []mappedFile
 	Processes   []*process // parents first
 	Descriptors *fdstate.State
+	Modules     kept.Digest `cbor:"-"` // see Keeping
 }
 
 // mappedFile is a file that is opened again by its path.
@@ -47,7 +49,7 @@ type mappedFile struct {
 	OnVolume   bool
 	SizeBytes  int64
 	ModifiedNs int64
-	Digest     digest `cbor:"-"`
+	Digest     kept.Digest `cbor:"-"`
 }
 
 type process struct {
@@ -141,9 +143,12 @@ func (t *tree) encode() ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("encode process state: %w", err)
 	}
-	digests := make([]digest, len(t.Files))
+	digests := make([]kept.Digest, len(t.Files))
 	for i, file := range t.Files {
 		digests[i] = file.Digest
+	}
+	if t.Modules != (kept.Digest{}) {
+		digests = append(digests, t.Modules)
 	}
 	list, err := encoder.Marshal(digests)
 	if err != nil {
@@ -163,7 +168,7 @@ func decodeTree(metadata []byte) (*tree, error) {
 		return nil, unusable("process state has version %d, and this program reads up to %d", metadata[0], formatVersion)
 	}
 	t := &tree{}
-	var digests []digest
+	var digests []kept.Digest
 	rest, err := decoder.UnmarshalFirst(metadata[1:], t)
 	if err == nil && metadata[0] > 1 {
 		err = decoder.Unmarshal(rest, &digests)
@@ -173,6 +178,9 @@ func decodeTree(metadata []byte) (*tree, error) {
 	}
 	for i := range min(len(digests), len(t.Files)) {
 		t.Files[i].Digest = digests[i]
+	}
+	if len(digests) > len(t.Files) {
+		t.Modules = digests[len(t.Files)]
 	}
 	if err := t.validate(); err != nil {
 		return nil, unusable("check process state: %w", err)

@@ -9,6 +9,7 @@ import (
 
 	"tidewell/internal/engine/fdstate"
 	"tidewell/internal/engine/image"
+	"tidewell/internal/engine/kept"
 	"tidewell/internal/engine/stub"
 )
 
@@ -17,7 +18,7 @@ func sampleTree(t testing.TB) *tree {
 	require.NoError(t, err)
 	th := &thread{TID: 2, Name: "\xff", XState: make([]byte, xsaveMinBytes), Pending: [][]byte{bytes.Repeat([]byte{10}, siginfoBytes)}}
 	return &tree{
-		Machine: here, MainPID: 2, Files: []mappedFile{{Path: "/bin/sh", Digest: digest{7}}}, Descriptors: &fdstate.State{},
+		Machine: here, MainPID: 2, Files: []mappedFile{{Path: "/bin/sh", Digest: kept.Digest{7}}}, Descriptors: &fdstate.State{},
 		Processes: []*process{
 			{
 				PID: 2, Parent: initPID, Group: 2, Session: 2, VDSOStart: 0x600000, Threads: []*thread{th}, Timers: []posixTimer{{ID: 3}},
@@ -47,7 +48,7 @@ func TestMetadataOfVersion1IsRead(t *testing.T) {
 	decoded, err := decodeTree(stored)
 	require.NoError(t, err)
 	want := sampleTree(t)
-	want.Machine, want.Files[0].Digest, want.Descriptors = machine{Kernel: "any"}, digest{}, decoded.Descriptors
+	want.Machine, want.Files[0].Digest, want.Descriptors = machine{Kernel: "any"}, kept.Digest{}, decoded.Descriptors
 	require.Equal(t, want, decoded)
 }
 

@@ -30,7 +30,8 @@ type RestoreOptions struct {
 	Image    image.Options
 	UID      int              // the tenant's user and group; not 0
 	External fdstate.Supplier // may be nil
-	Eager    bool             // load every page before returning
+	Keeping  Keeping
+	Eager    bool // load every page before returning
 	// MemoryBytes is the tree's memory limit, or 0 if that is ample.
 	MemoryBytes int64
 	Allow       func(extraBytes int64) error // see pager.Options
@@ -146,7 +147,9 @@ func (r *Restored) rebuild(ctx context.Context, opts RestoreOptions, phases *sto
 	if opts.UID <= 0 || r.init.MainPID() != 0 {
 		return errors.New("it takes an unused stub and a uid other than root")
 	}
-	if r.program, err = r.plan(opts); err != nil {
+	copies := openCopies{}
+	defer copies.close()
+	if r.program, err = r.plan(opts, copies); err != nil {
 		return err
 	}
 	if r.workspace, err = newWorkspace(&r.program.Table, r.init.Key()); err != nil {
@@ -198,7 +201,7 @@ func passPaths(paths []string, beforeOpen func(string) error) error {
 }
 
 // plan turns the image's metadata into a program.
-func (r *Restored) plan(opts RestoreOptions) (*program, error) {
+func (r *Restored) plan(opts RestoreOptions, copies openCopies) (*program, error) {
 	saved, err := decodeTree(r.pager.Meta())
 	if err != nil {
 		return nil, err
@@ -206,7 +209,10 @@ func (r *Restored) plan(opts RestoreOptions) (*program, error) {
 	if err := saved.Machine.check(); err != nil {
 		return nil, err
 	}
-	in := programInput{tree: saved, uid: opts.UID, vdso: r.init.VDSO()}
+	in := programInput{tree: saved, uid: opts.UID, vdso: r.init.VDSO(), copies: copies}
+	if err := copies.open(opts.Keeping, saved); err != nil {
+		return nil, err
+	}
 	if in.family, err = planFamily(saved); err != nil {
 		return nil, unusable("plan the process tree: %v", err)
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sync/errgroup"
@@ -28,6 +29,7 @@ type SaveOptions struct {
 	Dir      string // the part's image folder; for a restored tree, the one that it came from
 	Image    image.Options
 	External fdstate.Claimer // may be nil
+	Keeping  Keeping
 	// MemoryBytes is the tree's memory limit, or 0 if that is ample.
 	MemoryBytes int64
 }
@@ -50,7 +52,7 @@ func (f *Frozen) Save(ctx context.Context, opts SaveOptions) (image.Ref, error) 
 }
 
 func (f *Frozen) save(ctx context.Context, opts SaveOptions) (image.Ref, error) {
-	s := &saver{Frozen: f}
+	s := &saver{Frozen: f, keeping: opts.Keeping}
 	plan, err := s.inspect(ctx, opts.External)
 	if err != nil {
 		return image.Ref{}, err
@@ -73,16 +75,25 @@ func (s *saver) checkDatabases() error {
 	if len(s.tree.Descriptors.Databases) == 0 || s.pager == nil {
 		return nil
 	}
-	earlier, err := decodeTree(s.pager.Meta())
+	earlier, err := s.earlierTree()
 	if err == nil && earlier.Descriptors.SavedNanos == 0 {
 		return unsupported("the SQLite database %s, in a program that last slept on an earlier release", s.tree.Descriptors.Databases[0].Path)
 	}
 	return err
 }
 
+// earlierTree returns the tree that this one was restored from, or an empty one.
+func (s *saver) earlierTree() (*tree, error) {
+	if s.pager == nil {
+		return &tree{}, nil
+	}
+	return decodeTree(s.pager.Meta())
+}
+
 // saver gathers the state of a frozen tree.
 type saver struct {
 	*Frozen
+	keeping    Keeping
 	tree       tree
 	live       []*liveProcess
 	uid        int
@@ -205,6 +216,7 @@ func (s *saver) readLayout() (err error) {
 		return err
 	}
 	l := &layout{uid: s.uid, volumes: proc.FUSEDevices(s.mounts), byInode: map[fileKey]int{}, shared: map[[2]uint64]int{}}
+	l.keeping, l.byName, l.earlier = s.keeping, map[string]int{}, sync.OnceValues(s.earlierTree)
 	if l.paged, err = findPagedMemfds(s.live); err != nil {
 		return err
 	}
@@ -214,5 +226,5 @@ func (s *saver) readLayout() (err error) {
 		}
 	}
 	s.tree.Files, s.shared = l.files, l.shared
-	return nil
+	return l.keepModules(&s.tree)
 }

@@ -4,12 +4,12 @@ import (
 	"fmt"
 	"os"
 	"regexp"
-	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
 
 	"tidewell/internal/engine/fdstate"
+	"tidewell/internal/engine/kept"
 	"tidewell/internal/engine/pager"
 	"tidewell/internal/engine/proc"
 	"tidewell/internal/engine/stub"
@@ -22,6 +22,9 @@ var programData = regexp.MustCompile(`\.(so(\.\d+)*|jsa)$`)
 type layout struct {
 	uid     int
 	volumes map[uint64]bool
+	keeping Keeping
+	earlier func() (*tree, error) // the image that the tree was restored from
+	byName  map[string]int        // index in files of those that are only read, by the name that /proc shows
 	files   []mappedFile
 	byInode map[fileKey]int    // index in files
 	shared  map[[2]uint64]int  // device and inode to the pager's object number
@@ -118,7 +121,7 @@ func (l *layout) classify(pid int, m *mapping, ofProgram bool) (pager.Kind, erro
 	case strings.HasPrefix(m.name, "/SYSV") && strings.HasSuffix(m.name, proc.DeletedSuffix):
 		m.Backing, m.Source = sysvSegment, uint32(m.inode)
 		return 0, nil
-	case strings.HasSuffix(m.name, proc.DeletedSuffix):
+	case strings.HasSuffix(m.name, proc.DeletedSuffix) && !l.keeping.isFormer(m.name):
 		m.Backing = unnamedFile
 		return 0, nil
 	case !strings.HasPrefix(m.name, "/"):
@@ -132,7 +135,9 @@ func (l *layout) classify(pid int, m *mapping, ofProgram bool) (pager.Kind, erro
 		if index, err = l.addFile(m.name, link, l.volumes[m.device], m.mayWrite); err != nil {
 			return 0, err
 		}
-		l.byInode[key] = index
+		if l.byInode[key] = index; !m.mayWrite {
+			l.byName[strings.ReplaceAll(m.name, `\012`, "\n")], l.byName[m.name] = index, index
+		}
 	}
 	m.Backing, m.Source = namedFile, uint32(index)
 	if l.volumes[m.device] || m.mayWrite {
@@ -160,7 +165,10 @@ func (l *layout) addFile(name, link string, onVolume, writable bool) (index int,
 		file.SizeBytes, file.ModifiedNs = stat.Size, stat.Mtim.Nano()
 		// A file of the tenant's own is saved with its times.
 		if !writable && int(stat.Uid) != l.uid {
-			file.Digest = digestOf(link, &stat)
+			file.Digest = kept.DigestOf(link, &stat)
+		}
+		if err := l.keep(&file, link); err != nil {
+			return 0, err
 		}
 	}
 	l.files = append(l.files, file)
@@ -172,8 +180,8 @@ func (l *layout) executable(pid int) (index int, err error) {
 	if err != nil {
 		return 0, fmt.Errorf("name a program: %w", err)
 	}
-	index = slices.IndexFunc(l.files, func(f mappedFile) bool { return f.Path == path && !f.Writable })
-	if index < 0 {
+	index, found := l.byName[path]
+	if !found {
 		return 0, unsupported("the program %s, which is deleted or no longer mapped", path)
 	}
 	return index, nil

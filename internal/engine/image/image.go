@@ -118,6 +118,16 @@ func Listed(dir string, ref Ref) bool {
 	return err == nil
 }
 
+// ReadMeta returns the image's Meta, and reads only its manifest.
+func ReadMeta(dir string, ref Ref) ([]byte, error) {
+	m, err := readManifest(filepath.Join(dir, ref.Name+manifestSuffix))
+	if err != nil {
+		return nil, err
+	}
+	content, err := decodeContent(m.content, ref)
+	return content.Meta, err
+}
+
 // Has reports whether dir holds the image, without reading its pages.
 func Has(dir string, ref Ref) bool {
 	img, err := Open(dir, ref, Options{})

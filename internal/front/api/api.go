@@ -58,6 +58,7 @@ func New(opts Options) *API {
 	a.Handle("GET /v1/nodes", a.listNodes)
 	a.Handle("POST /v1/nodes/{node}/drain", a.drain)
 	a.Handle("DELETE /v1/nodes/{node}/drain", a.drain)
+	a.Handle("POST /v1/nodes/{node}/prepare-reboot", a.prepareReboot)
 	a.Handle("DELETE /v1/nodes/{node}", a.removeNode)
 	a.Handle("GET /v1/stranded", a.listStranded)
 	a.Handle("POST /v1/stranded/recover", a.recoverStranded)
@@ -87,6 +88,7 @@ func New(opts Options) *API {
 
 	a.forwarded.Handle("GET /logs/{id}", a.answering(a.serveLogs))
 	peer.Handle(a.peers, summariesCall, a.serveSummaries)
+	peer.Handle(a.peers, prepareRebootCall, a.servePrepareReboot)
 	peer.Handle(a.peers, wakesCall, a.serveWakes)
 	fromPeers, listener := a.server(a.forwarded), a.peers.Listen(forwardService)
 	go func() { _ = fromPeers.Serve(listener) }() // until the transport is closed

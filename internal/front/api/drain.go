@@ -1,17 +1,47 @@
 package api
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 
 	"tidewell/internal/cluster/member"
+	"tidewell/internal/cluster/peer"
 	"tidewell/internal/user/client"
 )
 
-func (a *API) drain(w http.ResponseWriter, r *http.Request) error {
+const prepareRebootCall = "api.prepare-reboot"
+
+func (a *API) namedNode(r *http.Request) (member.Node, error) {
 	node, ok := a.Cluster.Members.ByName(r.PathValue("node"))
 	if !ok {
-		return failure(http.StatusNotFound, "no node is called %q: `tidewell nodes` lists them", r.PathValue("node"))
+		return node, failure(http.StatusNotFound, "no node is called %q: `tidewell nodes` lists them", r.PathValue("node"))
+	}
+	return node, nil
+}
+
+func (a *API) prepareReboot(w http.ResponseWriter, r *http.Request) error {
+	node, err := a.namedNode(r)
+	if err != nil {
+		return err
+	}
+	return streamed(w, func(events *client.EventWriter) (client.End, error) {
+		stopped, err := peer.Call[int](r.Context(), a.peers, node.ID, prepareRebootCall, struct{}{})
+		if err == nil {
+			fmt.Fprintf(events.Stderr(), "%s: %d apps stopped\n", node.Name, stopped)
+		}
+		return client.End{}, err
+	})
+}
+
+func (a *API) servePrepareReboot(ctx context.Context, _ peer.ID, _ struct{}) (int, error) {
+	return a.Stacks.PrepareReboot(ctx)
+}
+
+func (a *API) drain(w http.ResponseWriter, r *http.Request) error {
+	node, err := a.namedNode(r)
+	if err != nil {
+		return err
 	}
 	if r.Method == http.MethodDelete {
 		return Answer(w, struct{}{}, a.Cluster.Repair.Undrain(r.Context(), node.ID))

@@ -34,10 +34,11 @@ type summary struct {
 	Version  int       `cbor:"4,keyasint"`
 	Replicas []peer.ID `cbor:"5,keyasint"`
 	Full     []string  `cbor:"6,keyasint,omitempty"`
+	Outdated bool      `cbor:"7,keyasint,omitempty"`
 }
 
 func summarize(s stack.Status) summary {
-	return summary{State: s.State, Owner: s.Owner, Epoch: s.Epoch, Version: s.Release.Version, Replicas: s.Replicas, Full: s.Full}
+	return summary{State: s.State, Owner: s.Owner, Epoch: s.Epoch, Version: s.Release.Version, Replicas: s.Replicas, Full: s.Full, Outdated: s.Outdated}
 }
 
 func (a *API) serveSummaries(_ context.Context, _ peer.ID, ids []app.ID) (map[app.ID]summary, error) {

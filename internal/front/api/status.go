@@ -35,7 +35,7 @@ func (a *API) status(w http.ResponseWriter, call stackCall) error {
 }
 
 func (a *API) describe(id app.ID, s summary) client.App {
-	described := client.App{Name: id.Name(), State: s.State, Version: s.Version, Replicas: a.names(s.Replicas), Full: s.Full}
+	described := client.App{Name: id.Name(), State: s.State, Version: s.Version, Replicas: a.names(s.Replicas), Full: s.Full, Outdated: s.Outdated}
 	if s.Owner != 0 {
 		described.Owner = a.Cluster.Members.Name(s.Owner)
 	}

@@ -138,7 +138,7 @@ func (c *Cell) mountOwnFiles(hidden []string) error {
 	return r.err
 }
 
-// Attach shows the node's folder dir at AppDir or DataDir. It sends no request to
+// Attach shows the node's folder dir at path, such as AppDir or DataDir. It sends no request to
 // the file system of dir, which the node may be serving itself.
 func (c *Cell) Attach(dir, path string, writable bool) error {
 	attributes := uint64(readOnly)

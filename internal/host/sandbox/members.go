@@ -1,6 +1,8 @@
 package sandbox
 
 import (
+	"bufio"
+	"bytes"
 	"io"
 	"io/fs"
 	"iter"
@@ -49,6 +51,21 @@ func (m Member) read(name string) string {
 
 // Title returns the start of the process's command line.
 func (m Member) Title() string { return m.read("cmdline") }
+
+// MapsAny reports whether the process maps a file whose name, as /proc shows it, matches.
+func (m Member) MapsAny(matches func(name string) bool) bool {
+	file, err := m.root.Open(m.pid + "/maps")
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	for lines := bufio.NewScanner(file); lines.Scan(); {
+		if at := bytes.IndexByte(lines.Bytes(), '/'); at >= 0 && matches(string(lines.Bytes()[at:])) {
+			return true
+		}
+	}
+	return false
+}
 
 // CPU returns the time used by the process and by the children that it has reaped.
 func (m Member) CPU() time.Duration {

@@ -99,6 +99,11 @@ func New(opts Options) (*Factory, error) {
 	return f, nil
 }
 
+// Shows reports whether a cell without a root of its own sees the machine's file at that path.
+func (f *Factory) Shows(path string) bool {
+	return (within(path, systemDirs...) || within(path, f.opts.SharedDirs...)) && !within(path, "/etc") && !within(path, f.opts.HiddenDirs...)
+}
+
 // Fill tops the pool up in the background.
 func (f *Factory) Fill() { wait.Notify(f.wanted) }
 

@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strconv"
+	"strings"
 )
 
 // Programs says where the database and the cache are installed.
@@ -67,6 +68,17 @@ func (p Programs) Dirs() []string {
 		dirs = append(dirs, dir)
 	}
 	return dirs
+}
+
+// PostgresModules returns the folder that holds a server's loadable modules and no other libraries, or "" if it has none such.
+func PostgresModules(server string) string {
+	prefix := filepath.Dir(filepath.Dir(server))
+	for _, dir := range []string{prefix + "/lib/postgresql", prefix + "/lib"} {
+		if _, err := os.Stat(dir + "/plpgsql.so"); err == nil && strings.Contains(dir, "/postgresql") {
+			return dir
+		}
+	}
+	return ""
 }
 
 // locate returns a program's absolute path. Redis acts on the name that it is called

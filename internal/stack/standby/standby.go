@@ -27,6 +27,7 @@ import (
 
 const (
 	copyService = "standby.copy"
+	filesCall   = "standby.files"
 	blockCall   = "standby.block"
 
 	// turnTimeout frees a sender to try another replica, if an earlier copy is stuck.
@@ -42,6 +43,8 @@ type Options struct {
 	// Keep returns the images that this node's replica still names. It reports false
 	// if the stack is running here, when its folders are not to be touched.
 	Keep func(app.ID) (host.Sealed, bool)
+	// GetFiles, if set, gets this node the system's files that the images map, from the node that has sent those.
+	GetFiles func(app.ID, host.Sealed, peer.ID)
 	// Off makes this node send no copies.
 	Off bool
 }
@@ -67,12 +70,23 @@ type copyHeader struct {
 	Packs   bool `cbor:"6,keyasint,omitempty"` // see image.Receive
 }
 
+type sentImages struct {
+	ID     app.ID      `cbor:"1,keyasint"`
+	Sealed host.Sealed `cbor:"2,keyasint"`
+}
+
 // New returns a Copier that serves block fetches. Call Serve to take copies.
 func New(opts Options) *Copier {
 	c := &Copier{Options: opts}
 	peer.Handle(c.Peers, blockCall, func(ctx context.Context, _ peer.ID, name imageName) ([]byte, error) {
 		return image.ReadBlock(ctx, c.ImageDir(name.ID, name.Part), name.Ref, name.Block)
 	})
+	if c.GetFiles != nil {
+		peer.Handle(c.Peers, filesCall, func(_ context.Context, from peer.ID, sent sentImages) (struct{}, error) {
+			c.GetFiles(sent.ID, sent.Sealed, from)
+			return struct{}{}, nil
+		})
+	}
 	return c
 }
 
@@ -83,7 +97,12 @@ func (c *Copier) Push(ctx context.Context, id app.ID, sealed host.Sealed, to pee
 	}
 	ctx, stop := c.Peers.WhileAnswering(ctx, to)
 	defer stop()
-	return eachImage(id, sealed, "copy", func(name imageName) error { return c.send(ctx, name, to) })
+	if err := eachImage(id, sealed, "copy", func(name imageName) error { return c.send(ctx, name, to) }); err != nil {
+		return err
+	}
+	// An older node keeps no files, and its images are good while its own are the same.
+	_, _ = peer.Call[struct{}](ctx, c.Peers, to, filesCall, sentImages{id, host.Sealed{Parts: sealed.Parts}})
+	return nil
 }
 
 func (c *Copier) send(ctx context.Context, name imageName, to peer.ID) error {

@@ -23,3 +23,15 @@ func (v *drainVerb) Run(ctx context.Context, api *client.Client) error {
 	fmt.Println(v.Node, "holds nothing, and can be stopped")
 	return nil
 }
+
+type prepareRebootVerb struct {
+	Node string `arg:"" help:"The node's name."`
+}
+
+func (v *prepareRebootVerb) Run(ctx context.Context, api *client.Client) error {
+	if err := api.PrepareReboot(ctx, v.Node, os.Stderr); err != nil {
+		return err
+	}
+	fmt.Println(v.Node, "can be rebooted; until it restarts, its apps boot for each wake")
+	return nil
+}

@@ -3,6 +3,8 @@ package cli
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"os"
 	"strconv"
 	"strings"
 
@@ -19,7 +21,16 @@ func (v *lsVerb) Run(ctx context.Context, api *client.Client) error {
 	if err != nil {
 		return err
 	}
-	return printList(v.Format, apps, []string{"NAME", "STATE", "RELEASE", "OWNER", "REPLICAS"}, func(a client.App) []string {
-		return []string{a.Name, string(a.State), "v" + strconv.Itoa(a.Version), a.Owner, strings.Join(a.Replicas, ","), cmp.Or(a.Error, strings.Join(a.Full, "; "))}
+	outdated := 0
+	err = printList(v.Format, apps, []string{"NAME", "STATE", "RELEASE", "OWNER", "REPLICAS"}, func(a client.App) []string {
+		notes := a.Full
+		if a.Outdated {
+			outdated, notes = outdated+1, append(notes, "outdated")
+		}
+		return []string{a.Name, string(a.State), "v" + strconv.Itoa(a.Version), a.Owner, strings.Join(a.Replicas, ","), cmp.Or(a.Error, strings.Join(notes, "; "))}
 	})
+	if outdated > 0 {
+		fmt.Fprintf(os.Stderr, "%d of %d wait to be renewed after an update of their node\n", outdated, len(apps))
+	}
+	return err
 }

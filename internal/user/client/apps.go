@@ -24,6 +24,8 @@ type App struct {
 	Version  int      `json:"version"`
 	// Full has a sentence for each volume that has no room.
 	Full []string `json:"full,omitempty"`
+	// Outdated says that the app waits to be renewed after an update of its home.
+	Outdated bool `json:"outdated,omitempty"`
 	// Error says why State is "unknown": no replica answered.
 	Error string `json:"error,omitempty"`
 }

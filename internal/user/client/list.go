@@ -67,6 +67,12 @@ func (c *Client) Drain(ctx context.Context, node string, out io.Writer) error {
 	return err
 }
 
+// PrepareReboot stops the apps whose home is the node, so that they keep their caches whatever kernel it comes back with.
+func (c *Client) PrepareReboot(ctx context.Context, node string, out io.Writer) error {
+	_, err := c.watch(ctx, http.MethodPost, "/nodes/"+url.PathEscape(node)+"/prepare-reboot", nil, out)
+	return err
+}
+
 // Undrain lets a drained node take replicas again.
 func (c *Client) Undrain(ctx context.Context, node string) error {
 	_, err := call[struct{}](ctx, c, http.MethodDelete, "/nodes/"+url.PathEscape(node)+"/drain", nil)

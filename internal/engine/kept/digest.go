@@ -1,0 +1,67 @@
+package kept
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/singleflight"
+	"golang.org/x/sys/unix"
+)
+
+// A program that was copied or built on each machine has another modification time on
+// each. Its digest lets an image run there all the same.
+const (
+	maxDigestedBytes = 512 << 20
+	keptDigests      = 2048
+)
+
+// Digest stands for a file's content. The zero digest matches nothing.
+type Digest [16]byte
+
+func (d Digest) String() string { return hex.EncodeToString(d[:]) }
+
+// fileVersion changes with a file's content, since nobody can set a change time.
+type fileVersion struct {
+	device, inode uint64
+	changed       unix.Timespec
+}
+
+func versionOf(stat *unix.Stat_t) fileVersion { return fileVersion{stat.Dev, stat.Ino, stat.Ctim} }
+
+// All stacks map the same runtimes, so a node reads each once.
+var (
+	digests, _ = lru.New[fileVersion, Digest](keptDigests)
+	digesting  singleflight.Group
+)
+
+// DigestOf returns the digest of the regular file at a path, or zero if there is none to be had.
+func DigestOf(path string, stat *unix.Stat_t) Digest {
+	version := versionOf(stat)
+	if known, ok := digests.Get(version); ok || stat.Size > maxDigestedBytes {
+		return known
+	}
+	sum, err, _ := digesting.Do(fmt.Sprint(version), func() (any, error) {
+		file, err := os.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		hash := xxh3.New()
+		var after unix.Stat_t
+		if _, err := io.Copy(hash, file); errors.Join(err, unix.Fstat(int(file.Fd()), &after)) != nil || versionOf(&after) != version {
+			return nil, errors.New("it changed or could not be read")
+		}
+		sum := Digest(hash.Sum128().Bytes())
+		digests.Add(version, sum)
+		return sum, nil
+	})
+	if err != nil {
+		return Digest{}
+	}
+	return sum.(Digest)
+}

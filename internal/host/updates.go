@@ -1,0 +1,162 @@
+package host
+
+import (
+	"context"
+	"sync"
+	"unique"
+
+	"tidewell/internal/app"
+	"tidewell/internal/engine/capture"
+	"tidewell/internal/engine/image"
+	"tidewell/internal/engine/kept"
+	"tidewell/internal/host/service"
+)
+
+// RenewalNote is the note of a part that was stopped so that it would boot with what is installed by then.
+const RenewalNote = "it was stopped cleanly for an update of its node"
+
+// Kept returns the node's copies of the files that its images map.
+func (h *Host) Kept() *kept.Store { return h.kept }
+
+// keeping says how a program's files are kept. proc is called only once it has its sandbox.
+func (h *Host) keeping(p program, proc func() *process) capture.Keeping {
+	switch {
+	case p.imageRoot != "":
+		return capture.Keeping{}
+	case p.volume == app.DB:
+		return capture.Keeping{Store: h.kept, Modules: postgresModules{h.kept, proc}}
+	}
+	return capture.Keeping{Store: h.kept}
+}
+
+// KeepModules keeps those of the installed PostgreSQL, which spares fetching them for an image of the same build.
+func (h *Host) KeepModules() {
+	postgresModules{store: h.kept}.Keep(h.opts.Programs.PostgresBin + "/postgres")
+}
+
+// postgresModules are loaded afresh by each session, and a newer one may disagree with the server about its structures.
+type postgresModules struct {
+	store *kept.Store
+	proc  func() *process
+}
+
+func (m postgresModules) Keep(server string) kept.Digest {
+	return m.store.KeepLibraries(service.PostgresModules(server))
+}
+
+func (m postgresModules) Show(server string, digest kept.Digest) error {
+	dir, err := m.store.Libraries(digest)
+	if err != nil {
+		return err
+	}
+	m.proc().modules = digest
+	return m.proc().cell.Attach(dir, service.PostgresModules(server), false)
+}
+
+// mappedFiles remembers what the image of each part maps that was last asked about.
+type mappedFiles struct {
+	byFolder sync.Map // partOf to fileList
+}
+
+type partOf struct {
+	id   app.ID
+	part app.Part
+}
+
+type fileList struct {
+	ref   image.Ref
+	files []unique.Handle[kept.File] // most images map the same
+}
+
+func (m *mappedFiles) forget(id app.ID) {
+	for _, part := range app.Parts {
+		m.byFolder.Delete(partOf{id, part})
+	}
+}
+
+// FilesOf lists the system's files that an image maps: none, if it cannot be read or holds no process.
+func (h *Host) FilesOf(id app.ID, part app.Part, ref image.Ref, release app.Release) []kept.File {
+	if part == app.Web && release.OwnRoot {
+		return nil
+	}
+	cached, _ := h.mapped.byFolder.Load(partOf{id, part})
+	list, _ := cached.(fileList)
+	if list.ref != ref {
+		metadata, err := image.ReadMeta(h.ImageDir(id, part), ref)
+		if err != nil {
+			return nil
+		}
+		list = fileList{ref: ref}
+		files, _ := capture.MappedFiles(metadata)
+		for _, file := range files {
+			if file.Path == "" || h.kept.Covers(file.Path) {
+				list.files = append(list.files, unique.Make(file))
+			}
+		}
+		h.mapped.byFolder.Store(partOf{id, part}, list)
+	}
+	files := make([]kept.File, len(list.files))
+	for i, file := range list.files {
+		files[i] = file.Value()
+	}
+	return files
+}
+
+// Needs returns the system's files that a stack's images on this node map, and
+// whether a part runs on, or was stopped over, files that are no longer installed.
+func (h *Host) Needs(id app.ID, sealed Sealed, release app.Release) (files []kept.File, outdated bool) {
+	parts := sealed.Parts
+	if found, awake := h.instances.Load(id); awake {
+		in := found.(*Instance)
+		parts, outdated = in.sealedParts(), in.runsFormerFiles()
+		if db := in.running()[app.DB]; db != nil && db.modules != (kept.Digest{}) {
+			files = append(files, kept.File{Digest: db.modules})
+		}
+	}
+	for name, part := range parts {
+		outdated = outdated || part.Note == RenewalNote
+		if part.HasProcess() && (name != app.Web || part.Version == release.Version) {
+			files = append(files, h.FilesOf(id, name, part.Image, release)...)
+		}
+	}
+	return files, outdated
+}
+
+func (in *Instance) sealedParts() map[app.Part]SealedPart {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	parts := map[app.Part]SealedPart{}
+	for name, p := range in.parts {
+		if p.start == nil {
+			parts[name] = p.sealed
+		}
+	}
+	return parts
+}
+
+func (in *Instance) runsFormerFiles() bool {
+	for _, proc := range in.running() {
+		if proc.imageRoot != "" {
+			continue
+		}
+		for member := range proc.cell.Members() {
+			if member.MapsAny(in.host.kept.IsFormer) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// stopForRenewal stops the frozen parts if the spec asks for that. The app goes first, so that it never finds its neighbours gone.
+func (in *Instance) stopForRenewal(ctx context.Context) error {
+	if in.spec.Renewing == nil || !in.spec.Renewing() {
+		return nil
+	}
+	for _, name := range app.Parts {
+		if err := in.stopFrozen(ctx, name, RenewalNote); err != nil {
+			return err
+		}
+	}
+	return nil
+}

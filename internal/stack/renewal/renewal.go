@@ -1,0 +1,149 @@
+// Package renewal follows a node's package updates. It sees that the node has copies of the files
+// that its images map, drops those that none does, and has each outdated stack renewed in time.
+package renewal
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"hash/crc32"
+	"log/slog"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"tidewell/internal/app"
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/engine/kept"
+	"tidewell/internal/host"
+	"tidewell/internal/stack"
+	"tidewell/internal/stack/standby"
+	"tidewell/internal/wait"
+)
+
+const (
+	minSurveyGap, maxSurveyGap = 250 * time.Millisecond, time.Minute
+	// keepForSurveys is how long a copy outlasts its last image, which may be only between two seals.
+	keepForSurveys = 30
+	renewTimeout   = 15 * time.Minute
+)
+
+// Options connects renewal to its node.
+type Options struct {
+	Self   peer.ID
+	Stacks *stack.Manager
+	Host   *host.Host
+	Files  *standby.Files
+	// Within is how soon after an update every stack is to be renewed. Zero renews none.
+	Within time.Duration
+	Logger *slog.Logger
+}
+
+// waiting is an outdated stack that is at home here.
+type waiting struct {
+	since time.Time
+	retry time.Time // after a renewal that failed
+}
+
+type renewer struct {
+	Options
+	gap     time.Duration // between surveys
+	waiting map[app.ID]waiting
+}
+
+// Run works until ctx ends.
+func Run(ctx context.Context, opts Options) {
+	r := &renewer{Options: opts, gap: maxSurveyGap}
+	if opts.Within > 0 {
+		r.gap = min(max(opts.Within/100, minSurveyGap), maxSurveyGap)
+	}
+	for ok := true; ok; ok = wait.For(ctx, r.gap) {
+		r.survey()
+		if opts.Within > 0 {
+			r.renewDue(ctx)
+		}
+	}
+}
+
+// survey finds the outdated stacks, and tends the copies of files.
+func (r *renewer) survey() {
+	began, found := time.Now(), map[app.ID]waiting{}
+	replaced := map[kept.File]time.Time{} // zero while it is installed
+	allRead := true
+	for _, id := range r.Stacks.Held() {
+		state, err := r.Stacks.Peek(id)
+		allRead = allRead && err == nil
+		release, _ := state.Release()
+		files, outdated := r.Host.Needs(id, state.Sealed, release)
+		w := cmp.Or(r.waiting[id], waiting{since: began})
+		for _, file := range files {
+			at, seen := replaced[file]
+			if !seen {
+				r.Files.Ensure(r.Stacks.Replicas(id), file)
+				at = replacedAt(file, began)
+				replaced[file] = at
+			}
+			if !at.IsZero() {
+				outdated, w.since = true, slices.MinFunc([]time.Time{w.since, at}, time.Time.Compare)
+			}
+		}
+		// Images of another kernel are left alone: a node that can run them may only be away.
+		outdated = outdated && state.Owner == r.Self && (r.Stacks.Active(id) || r.Host.Has(id, state.Sealed))
+		if r.Stacks.NoteOutdated(id, outdated); outdated {
+			found[id] = w
+		}
+	}
+	r.waiting = found
+	if allRead {
+		if err := r.Host.Kept().Collect(began.Add(-keepForSurveys * r.gap)); err != nil {
+			r.Logger.Warn("unused copies of files were not removed", "error", err)
+		}
+	}
+}
+
+// replacedAt returns when a file was replaced, which a restart of the node does not change, or zero if it was not.
+func replacedAt(file kept.File, now time.Time) time.Time {
+	var stat unix.Stat_t
+	if file.Path == "" || file.IsInstalled() {
+		return time.Time{}
+	} else if unix.Stat(file.Path, &stat) != nil {
+		return now
+	}
+	return time.Unix(stat.Ctim.Unix())
+}
+
+// due spreads the stacks over the first half of the time, after a tenth in which the update can end.
+// One that is awake by then waits for its sleep, until three quarters have passed.
+func due(id app.ID, within time.Duration, awake bool) time.Duration {
+	share := float64(crc32.ChecksumIEEE([]byte(id))) / math.MaxUint32
+	if awake {
+		return time.Duration(float64(within) * (0.75 + 0.1*share))
+	}
+	return time.Duration(float64(within) * (0.1 + 0.4*share))
+}
+
+// renewDue renews one stack at a time. Each boot and save takes its turn behind the node's wakes.
+func (r *renewer) renewDue(ctx context.Context) {
+	for _, id := range slices.Sorted(maps.Keys(r.waiting)) {
+		w, awake := r.waiting[id], r.Stacks.Active(id)
+		if time.Since(w.since) < due(id, r.Within, awake) || time.Now().Before(w.retry) {
+			continue
+		}
+		renewing, cancel := context.WithTimeout(ctx, renewTimeout)
+		err := r.Stacks.Renew(renewing, id, awake)
+		cancel()
+		switch {
+		case err == nil:
+			r.Logger.Info("stack was renewed", "stack", id)
+			delete(r.waiting, id)
+		case ctx.Err() != nil || errors.Is(err, stack.ErrRebooting):
+			return
+		case !errors.Is(err, stack.ErrSleepCancelled):
+			r.Logger.Warn("stack was not renewed", "stack", id, "error", err)
+			r.waiting[id] = waiting{w.since, time.Now().Add(r.Within / 20)}
+		}
+	}
+}
