@@ -47,7 +47,8 @@ A renewal is two ordinary epochs: one whose sleep stops the parts instead of cap
 image like any other, sealed in the log and spent before Redis loads it, so the cache cannot go back for the same reason as ever. Restarting the parts inside one
 epoch would save a commit, and lose the keys in a crash half-way. All three parts restart whichever is outdated, the app first, so it never meets a reset connection.
 
-Each stack's moment comes from a hash of its id and the replaced file's change time, so nothing is stored and a restart of the node moves no deadline.
+Each stack's moment comes from a hash of its id and the replaced file's change time, so nothing is stored and a restart of the node moves no sleeping stack's deadline.
+An awake stack counts from when the node noticed, or one that had just been handed over would be stopped again at once.
 An app that never sleeps is out for the length of its boot. Starting its successor beside it, as a deploy does, would avoid that for the app but not for the database; it was not built.
 
 ## Kernels

@@ -44,8 +44,9 @@ type Options struct {
 
 // waiting is an outdated stack that is at home here.
 type waiting struct {
-	since time.Time
-	retry time.Time // after a renewal that failed
+	noticed time.Time
+	since   time.Time // the update, if that was earlier
+	retry   time.Time // after a renewal that failed
 }
 
 type renewer struct {
@@ -78,7 +79,7 @@ func (r *renewer) survey() {
 		allRead = allRead && err == nil
 		release, _ := state.Release()
 		files, outdated := r.Host.Needs(id, state.Sealed, release)
-		w := cmp.Or(r.waiting[id], waiting{since: began})
+		w := cmp.Or(r.waiting[id], waiting{noticed: began, since: began})
 		for _, file := range files {
 			at, seen := replaced[file]
 			if !seen {
@@ -105,11 +106,12 @@ func (r *renewer) survey() {
 }
 
 // replacedAt returns when a file was replaced, which a restart of the node does not change, or zero if it was not.
+// An installed file that is the older one says nothing: the image has come from a node that was updated first.
 func replacedAt(file kept.File, now time.Time) time.Time {
 	var stat unix.Stat_t
 	if file.Path == "" || file.IsInstalled() {
 		return time.Time{}
-	} else if unix.Stat(file.Path, &stat) != nil {
+	} else if unix.Stat(file.Path, &stat) != nil || stat.Mtim.Nano() < file.ModifiedNs {
 		return now
 	}
 	return time.Unix(stat.Ctim.Unix())
@@ -117,19 +119,19 @@ func replacedAt(file kept.File, now time.Time) time.Time {
 
 // due spreads the stacks over the first half of the time, after a tenth in which the update can end.
 // One that is awake by then waits for its sleep, until three quarters have passed.
-func due(id app.ID, within time.Duration, awake bool) time.Duration {
+func (w waiting) due(id app.ID, within time.Duration, awake bool) time.Time {
 	share := float64(crc32.ChecksumIEEE([]byte(id))) / math.MaxUint32
 	if awake {
-		return time.Duration(float64(within) * (0.75 + 0.1*share))
+		return w.noticed.Add(time.Duration(float64(within) * (0.75 + 0.1*share)))
 	}
-	return time.Duration(float64(within) * (0.1 + 0.4*share))
+	return w.since.Add(time.Duration(float64(within) * (0.1 + 0.4*share)))
 }
 
 // renewDue renews one stack at a time. Each boot and save takes its turn behind the node's wakes.
 func (r *renewer) renewDue(ctx context.Context) {
 	for _, id := range slices.Sorted(maps.Keys(r.waiting)) {
 		w, awake := r.waiting[id], r.Stacks.Active(id)
-		if time.Since(w.since) < due(id, r.Within, awake) || time.Now().Before(w.retry) {
+		if now := time.Now(); now.Before(w.due(id, r.Within, awake)) || now.Before(w.retry) {
 			continue
 		}
 		renewing, cancel := context.WithTimeout(ctx, renewTimeout)
@@ -143,7 +145,8 @@ func (r *renewer) renewDue(ctx context.Context) {
 			return
 		case !errors.Is(err, stack.ErrSleepCancelled):
 			r.Logger.Warn("stack was not renewed", "stack", id, "error", err)
-			r.waiting[id] = waiting{w.since, time.Now().Add(r.Within / 20)}
+			w.retry = time.Now().Add(r.Within / 20)
+			r.waiting[id] = w
 		}
 	}
 }
