@@ -41,6 +41,8 @@ type Options struct {
 	AuditWait time.Duration `default:"2m" help:"How long a stack may take to answer once all is healed."`
 	Outbound  string        `placeholder:"ADDR" help:"An address of this machine for the apps to connect to, which the nodes must allow. A local run supplies one."`
 	FillEvery time.Duration `default:"20s" help:"How often the last of the stacks fills both its volumes to their quota. 0: never."`
+	HeapMB    int           `name:"heap-mb" help:"More stamped memory for each app, beside its 16 MB."`
+	DBMB      int           `name:"db-mb" help:"The size of one more table in each database, of which every read verifies a row."`
 	NoDrains  bool          `help:"Drain no nodes. With fewer than four, none is drained anyway."`
 }
 
@@ -197,7 +199,9 @@ func (d *driver) upload(ctx context.Context) (bundle string, err error) {
 
 func (d *driver) deploy(ctx context.Context, via *entrance, s *stack, change client.Change) error {
 	release := strconv.FormatInt(d.lastID.Add(1), 10)
-	change.SetEnv = map[string]string{witness.ReleaseVariable: release}
+	change.SetEnv = map[string]string{
+		witness.ReleaseVariable: release, witness.HeapVariable: strconv.Itoa(d.opts.HeapMB), witness.DBVariable: strconv.Itoa(d.opts.DBMB),
+	}
 	return d.order(&history.Order{Verb: history.Deploy, Target: s.name, Release: release}, func() error {
 		_, err := via.api.Deploy(ctx, s.name, change, io.Discard)
 		return err

@@ -99,7 +99,7 @@ type Contents struct {
 	Unsound string `json:"unsound,omitempty"`
 }
 
-// The app's paths, and the variable that names its release.
+// The app's paths, and the variables that give its release and its extra sizes in MB.
 const (
 	CallPath     = "/call"
 	SocketPath   = "/socket"
@@ -107,6 +107,8 @@ const (
 	SchedulePath = "/due"
 
 	ReleaseVariable = "WITNESS_RELEASE"
+	HeapVariable    = "WITNESS_HEAP_MB"
+	DBVariable      = "WITNESS_DB_MB"
 )
 
 // NoSpace is in the text of a full volume's error, from the app or from PostgreSQL.

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	ballastPages = 4096
+	leastPages   = 4096
 	wordsPerPage = 512
 	pageSize     = 8 * wordsPerPage
 	pagesChecked = 4
@@ -21,18 +21,19 @@ const (
 // ballast is memory that changes a little with each request. A page that a wake brings back
 // from the wrong layer of an image, or after it was discarded, no longer matches its stamp.
 type ballast struct {
-	mu     sync.Mutex           // guards all below
-	stamps [ballastPages]uint64 // zero for a page of zeros
+	mu     sync.Mutex // guards all below
+	stamps []uint64   // zero for a page of zeros
 	memory []byte
 }
 
-func newBallast() (*ballast, error) {
-	memory, err := unix.Mmap(-1, 0, ballastPages*pageSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+func newBallast(extraBytes int) (*ballast, error) {
+	pages := leastPages + extraBytes/pageSize
+	memory, err := unix.Mmap(-1, 0, pages*pageSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 	if err != nil {
 		return nil, fmt.Errorf("map the ballast: %w", err)
 	}
-	b := &ballast{memory: memory}
-	for page := range ballastPages {
+	b := &ballast{memory: memory, stamps: make([]uint64, pages)}
+	for page := range pages {
 		b.stamp(page)
 	}
 	return b, nil
@@ -61,16 +62,16 @@ func (b *ballast) stir() (damage string) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for range pagesChecked {
-		page := rand.IntN(ballastPages)
+		page := rand.IntN(len(b.stamps))
 		for i, word := range b.words(page) {
 			if want := b.expected(page, i); word != want {
 				return fmt.Sprintf("word %d of the app's page %d is %#x, not %#x", i, page, word, want)
 			}
 		}
 	}
-	b.stamp(rand.IntN(ballastPages))
+	b.stamp(rand.IntN(len(b.stamps)))
 	if rand.IntN(discardEvery) == 0 {
-		if err := b.discard(rand.IntN(ballastPages-mostDiscarded), 1+rand.IntN(mostDiscarded)); err != nil {
+		if err := b.discard(rand.IntN(len(b.stamps)-mostDiscarded), 1+rand.IntN(mostDiscarded)); err != nil {
 			return fmt.Sprint("discard pages: ", err)
 		}
 	}

@@ -4,12 +4,14 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log"
 	"math/rand/v2"
 	"net"
 	"net/http"
 	"os"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -27,6 +29,7 @@ type server struct {
 	db      *pgxpool.Pool
 	cache   *redis.Client
 	ballast *ballast
+	bulk    bulk
 	boot    uint32
 	serial  atomic.Int64
 }
@@ -42,25 +45,31 @@ func run() error {
 	if err != nil {
 		return err
 	}
+	table := bulk{db: db, rows: sizeIn(witness.DBVariable) / bulkRowBytes}
 	if len(os.Args) > 1 && os.Args[1] == "migrate" {
 		_, err := db.Exec(context.Background(), witness.Schema)
-		return err
+		return errors.Join(err, table.create(context.Background()))
 	}
 	options, err := redis.ParseURL(os.Getenv("REDIS_URL"))
 	if err != nil {
 		return err
 	}
 	options.PoolSize = poolSize
-	memory, err := newBallast()
+	memory, err := newBallast(sizeIn(witness.HeapVariable))
 	if err != nil {
 		return err
 	}
-	s := &server{db: db, cache: witness.NewCache(*options), ballast: memory, boot: rand.Uint32()}
+	s := &server{db: db, cache: witness.NewCache(*options), ballast: memory, bulk: table, boot: rand.Uint32()}
 	http.HandleFunc(witness.CallPath, s.call)
 	http.HandleFunc(witness.SocketPath, s.socket)
 	http.HandleFunc(witness.SchedulePath, s.due)
 	http.HandleFunc(witness.AuditPath, s.audit)
 	return http.ListenAndServe("127.0.0.1:"+os.Getenv("PORT"), nil)
+}
+
+func sizeIn(variable string) (bytes int) {
+	megabytes, _ := strconv.Atoi(os.Getenv(variable)) // none if unset
+	return megabytes << 20
 }
 
 // arrive logs a request before anything is done about it.
@@ -121,6 +130,11 @@ func sendCopy(addr string, reply witness.Reply) {
 
 func (s *server) do(ctx context.Context, request witness.Request) (witness.Reply, error) {
 	switch {
+	case request.Op == witness.Read && s.bulk.rows > 0:
+		damage, bulkErr := s.bulk.verify(ctx, rand.IntN(s.bulk.rows), 1)
+		reply, err := witness.AskDB(ctx, s.db, request)
+		reply.Damage = damage
+		return reply, errors.Join(bulkErr, err)
 	case request.Op.UsesDB():
 		return witness.AskDB(ctx, s.db, request)
 	case request.Op == witness.Fill:

@@ -58,9 +58,12 @@ func (s *server) contents(ctx context.Context) (c witness.Contents, err error) {
 	if c.Fired, err = pgx.CollectRows(rows, pgx.RowToStructByPos[witness.Arrival]); err != nil {
 		return c, err
 	}
+	if c.Unsound, err = s.bulk.verify(ctx, 0, s.bulk.rows); err != nil {
+		return c, err
+	}
 	amcheck := exec.CommandContext(ctx, "pg_amcheck", "--heapallindexed", "--schema=public", os.Getenv("DATABASE_URL"))
 	if output, err := amcheck.CombinedOutput(); err != nil {
-		c.Unsound = fmt.Sprintf("%v: %.500s", err, output)
+		c.Unsound += fmt.Sprintf("%v: %.500s", err, output)
 	}
 	text, err := os.ReadFile(appendedPath)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
