@@ -106,7 +106,7 @@ func (a agenda) busy() string {
 func (in *Instance) NextWake(ctx context.Context, earlier time.Time) time.Time {
 	running := in.running()
 	a := in.agenda(ctx, running)
-	if a.job != "" { // only a sleep on order comes here, or one that waited long for its turn
+	if a.job != "" || a.held != "" { // only a sleep on order comes here, or one that waited long for its turn
 		a.wakes = append(a.wakes, time.Now().Add(shortestSleep))
 	}
 	if time.Until(earlier) > 0 && (running[app.Web] == nil || running[app.Cache] == nil) {

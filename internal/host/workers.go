@@ -16,13 +16,6 @@ import (
 	"tidewell/internal/host/service"
 )
 
-// WorkerStatus describes one of a running app's workers.
-type WorkerStatus struct {
-	Name     string `json:"name"`
-	State    string `json:"state"`
-	Restarts int    `json:"restarts"`
-}
-
 // startWorkers lets the workers of a booted app begin. Until then its version might be
 // abandoned, and killed with a job in hand.
 func (p *process) startWorkers() {
@@ -39,7 +32,7 @@ func (p *process) startWorkers() {
 }
 
 // Workers describes the app's workers, if it runs.
-func (in *Instance) Workers() (workers []WorkerStatus) {
+func (in *Instance) Workers() (workers []app.WorkerStatus) {
 	proc := in.running()[app.Web]
 	if proc == nil || len(proc.Workers) == 0 {
 		return nil
@@ -50,7 +43,7 @@ func (in *Instance) Workers() (workers []WorkerStatus) {
 	}
 	defer scratch.Close()
 	for _, worker := range proc.Workers {
-		status := WorkerStatus{Name: worker.Name, State: "starting"}
+		status := app.WorkerStatus{Name: worker.Name, State: "starting"}
 		if restarts, state, found := strings.Cut(readNote(scratch, path.Join(service.WorkersFolder, worker.Name)), " "); found {
 			status.State = state
 			status.Restarts, _ = strconv.Atoi(restarts)
@@ -59,6 +52,9 @@ func (in *Instance) Workers() (workers []WorkerStatus) {
 	}
 	return workers
 }
+
+// Logf adds a line from the platform to the app's log.
+func (in *Instance) Logf(format string, args ...any) { in.log.Printf(format, args...) }
 
 // readNote returns the start of a tenant's file, or "" if it is no readable regular file.
 func readNote(dir *os.Root, name string) string {

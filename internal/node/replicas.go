@@ -34,11 +34,15 @@ func (h replicaHooks) Released(id app.ID, release app.Release) {
 	go h.node.fetchBundle(id, release)
 }
 
+// Alarmed implements ledger.Hooks.
+func (h replicaHooks) Alarmed(id app.ID, wakeUnix int64) { h.node.schedules.SetAlarm(id, wakeUnix) }
+
 // replicaAdded takes up a replica that has arrived as a copy, or was found on disk.
 func (n *node) replicaAdded(id app.ID) {
 	state, err := n.stacks.Peek(id)
 	if release, ok := state.Release(); ok && err == nil {
 		n.schedules.Set(id, release.Schedules)
+		n.schedules.SetAlarm(id, state.WakeUnix)
 	}
 	for _, release := range state.Releases {
 		n.fetchBundle(id, release)
@@ -47,6 +51,7 @@ func (n *node) replicaAdded(id app.ID) {
 
 func (n *node) replicaRemoved(id app.ID) {
 	n.schedules.Set(id, nil)
+	n.schedules.SetAlarm(id, 0)
 	if err := n.stacks.Forget(id); err != nil {
 		n.logger.Warn("files of a removed stack were left", "stack", id, "error", err)
 	}

@@ -8,9 +8,10 @@ type notes struct {
 	upkeep   *upkeep
 	offer    *offer
 	handOver *handOver
-	outdated bool // see NoteOutdated
-	givenUp  bool // it must find another home
-	expected bool // its images have been read early in this sleep
+	calls    *[]app.Call // replaced, never changed
+	outdated bool        // see NoteOutdated
+	givenUp  bool        // it must find another home
+	expected bool        // its images have been read early in this sleep
 }
 
 func (m *Manager) notesOn(id app.ID) notes {

@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -35,6 +36,9 @@ type Instance interface {
 	Attend(path string) (done func())
 	EndSurvey()
 	Busy(context.Context) string
+	NextWake(ctx context.Context, earlier time.Time) time.Time
+	Workers() []app.WorkerStatus
+	Logf(format string, args ...any)
 	Freeze(context.Context) error
 	Thaw()
 	Save(context.Context) (host.Sealed, error)

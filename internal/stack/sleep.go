@@ -198,13 +198,14 @@ func (s *session) sleep() error {
 // the instance frozen.
 func (s *session) save(ctx context.Context, instance Instance) (seal ledger.Seal, frozen bool, err error) {
 	if instance == nil {
-		return ledger.Seal{Sealed: s.before.Sealed, Used: s.before.Used}, false, nil
+		return ledger.Seal{Sealed: s.before.Sealed, Used: s.before.Used, WakeUnix: s.before.WakeUnix}, false, nil
 	}
 	if s.stopsToSleep() {
 		if err := leaveImages(ctx, instance); err != nil {
 			return seal, false, err
 		}
 	}
+	seal.WakeUnix = s.nextWake(ctx, instance)
 	seal.Used = usedParts(instance.Parts(), s.before.Used)
 	s.pool.CloseIdle()
 	failpoint.Hit("sleep.freezing")

@@ -48,11 +48,12 @@ func workersAreSupervised(t *testing.T, c *harness.Cluster, name string) {
 	awaitLog(c, name, "[worker] counting for one on port undefined")
 	awaitLog(c, name, "[flaky] it's broken(exited with status 3; it starts again in 2 s)")
 	count := func() (boot string, n int) {
-		_, _ = fmt.Sscan(string(c.Get(c.Live(), name, "/").Body), &boot, &n)
+		_, _ = fmt.Sscan(c.Get(c.Live(), name, "/").Body, &boot, &n)
 		return boot, n
 	}
 	c.Eventually("the worker counts", func() bool { _, n := count(); return n > 0 })
 	boot, _ := count()
+	require.Regexp(t, `process worker +running; restarts: 0\n.*process flaky .*restarts: [1-9].*\n.*process seed +finished`, c.Tidewell("status", name))
 
 	c.Sleep(name)
 	require.Equal(t, "image", c.Get(c.Live(), name, "/").Wake(), c.Tidewell("status", name))
@@ -79,4 +80,35 @@ func appHoldsSleepOff(t *testing.T, c *harness.Cluster, name string) {
 	awaitLog(c, name, `awake-until-typo" is ignored`)
 	c.Get(c.Live(), name, "/?awake-until-import=0")
 	awaitState(c, name, app.Asleep)
+}
+
+func TestAppIsWokenWhenItAskedEvenIfItsHomeHasDied(t *testing.T) {
+	t.Parallel()
+	const name = "alarm"
+	c := harness.Start(t, harness.Options{})
+	c.Deploy(name, scribeFolder(t, "web: node web.js"))
+	later := time.Now().Add(time.Hour).Unix()
+	c.Get(c.Live(), name, fmt.Sprintf("/?wake-at-later=%d", later))
+	c.Sleep(name)
+	c.SQL(name, "select 1") // an epoch in which the app does not run keeps its wish
+	c.Sleep(name)
+	require.Equal(t, later, c.Status(name).NextWake.Unix())
+
+	for _, homeDies := range []bool{false, true} {
+		var due time.Time
+		c.Eventually("the app falls asleep before its time", func() bool {
+			due = time.Now().Add(5 * time.Second).Truncate(time.Second)
+			c.Get(c.Live(), name, "/?wake-at="+due.UTC().Format(time.RFC3339))
+			return c.API(c.Live()).Sleep(c.Context(), name) == nil && c.Status(name).NextWake.Equal(due)
+		})
+		if homeDies {
+			c.Owner(name).Kill()
+		}
+		c.Eventually("the app is awake", func() bool {
+			status, err := c.API(c.Live()).Status(c.Context(), name)
+			return err == nil && status.Parts[app.Web] == app.Awake
+		})
+		require.False(t, time.Now().Before(due))
+		require.Equal(t, "schedule", c.Status(name).WokenBy)
+	}
 }

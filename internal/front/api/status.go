@@ -18,7 +18,7 @@ func (a *API) status(w http.ResponseWriter, call stackCall) error {
 	status := client.Status{
 		App: a.describe(call.id, summarize(found)), ID: call.id, URL: a.url(call), Epoch: found.Epoch,
 		Behind: a.names(found.Behind), AwakeBecause: found.AwakeBecause, Parts: map[app.Part]app.State{}, Details: found.Parts,
-		DiskUsedBytes: found.DiskUsedBytes, DiskLimitBytes: found.Release.Limits.DiskBytes,
+		DiskUsedBytes: found.DiskUsedBytes, DiskLimitBytes: found.Release.Limits.DiskBytes, Background: a.Stacks.Background(call.id),
 	}
 	for part, detail := range found.Parts {
 		status.Parts[part] = detail.State

@@ -70,8 +70,8 @@ func (r *reader) noteDue(ctx context.Context, key string, perMilli float64) erro
 // bullMQ finds queues under any prefix. A repeating job is a delayed one that adds its successor.
 func (r *reader) bullMQ(ctx context.Context) error {
 	metas := r.ScanType(ctx, 0, "*:*:meta", 1000, "hash").Iterator()
-	for metas.Next(ctx) {
-		queue := strings.TrimSuffix(metas.Val(), "meta")
+	for meta := range metas.Vals(ctx) {
+		queue := strings.TrimSuffix(meta, "meta")
 		active, err := r.LRange(ctx, queue+"active", 0, 99).Result()
 		if err := errors.Join(failed(err), r.noteDue(ctx, queue+"delayed", bullTicks)); err != nil {
 			return err

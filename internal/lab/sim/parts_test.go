@@ -217,6 +217,10 @@ func (*instance) Attend(string) func()                                      { re
 func (*instance) Busy(context.Context) string                               { return "" }
 func (i *instance) Kill()                                                   { i.kill() }
 
+func (*instance) NextWake(context.Context, time.Time) time.Time { return time.Time{} }
+func (*instance) Workers() []app.WorkerStatus                   { return nil }
+func (*instance) Logf(string, ...any)                           {}
+
 func (*instance) LeaveNoWebImage(context.Context) error { return nil }
 
 func (i *instance) SetRelease(release app.Release, _ string) {

@@ -135,5 +135,6 @@ func (m *Machine) Adopt(index uint64) error {
 	if release, ok := state.Release(); ok {
 		m.set.hooks().Released(m.id, release)
 	}
+	m.set.hooks().Alarmed(m.id, state.WakeUnix)
 	return m.Checkpoint()
 }

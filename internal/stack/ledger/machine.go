@@ -108,8 +108,12 @@ func (m *Machine) Apply(index uint64, encoded []byte) (any, error) {
 	if !next.Holds(m.state.Epoch) && next.Epoch != m.state.Epoch {
 		m.supersede()
 	}
+	alarmed := next.WakeUnix != m.state.WakeUnix
 	m.state = next
 	m.mu.Unlock()
+	if alarmed {
+		m.set.hooks().Alarmed(m.id, next.WakeUnix)
+	}
 	if verdict == Accepted && record.Kind == KindRelease {
 		m.set.hooks().Released(m.id, record.Release)
 	}

@@ -74,6 +74,8 @@ type Seal struct {
 	Used []app.Part `cbor:"2,keyasint,omitempty"`
 	// Unwell says that the app failed its last health check.
 	Unwell bool `cbor:"3,keyasint,omitempty"`
+	// WakeUnix, unless zero, is when the stack has work to do.
+	WakeUnix int64 `cbor:"20,keyasint,omitempty"`
 }
 
 // storedParts gives each part its stored number.

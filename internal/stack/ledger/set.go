@@ -19,6 +19,8 @@ type Hooks interface {
 	Damaged(id app.ID, cause error)
 	// Released reports an applied release. It must not block.
 	Released(id app.ID, release app.Release)
+	// Alarmed reports a new State.WakeUnix. It must not block.
+	Alarmed(id app.ID, wakeUnix int64)
 }
 
 // Set is the stack replicas of one node. The zero value is ready to use.
@@ -66,4 +68,5 @@ func (detached) FetchBlock(context.Context, app.ID, app.Part, volume.BlockID) ([
 	return nil, errors.New("the node is still starting")
 }
 func (detached) Damaged(app.ID, error)        {}
+func (detached) Alarmed(app.ID, int64)        {}
 func (detached) Released(app.ID, app.Release) {}

@@ -36,6 +36,8 @@ type State struct {
 	Sealed image.Sealed `cbor:"9,keyasint"`
 	Used   []app.Part   `cbor:"10,keyasint,omitempty"`
 	Unwell bool         `cbor:"15,keyasint,omitempty"`
+	// WakeUnix is the last seal's. It outlasts an activation, whose owner may die.
+	WakeUnix int64 `cbor:"20,keyasint,omitempty"`
 
 	Releases  []app.Release `cbor:"11,keyasint,omitempty"` // oldest first
 	FiredUnix []int64       `cbor:"12,keyasint,omitempty"` // not one high-water mark, which a wrong clock could push years ahead
@@ -116,6 +118,7 @@ func (s *State) Apply(index uint64, r Record) Verdict {
 		s.spend(r.Part)
 	case KindSeal:
 		s.Open, s.Sealed, s.Used, s.Unwell = false, r.Seal.Sealed, r.Seal.Used, r.Seal.Unwell
+		s.WakeUnix = r.Seal.WakeUnix
 	case KindRelease:
 		s.Releases = appendKeeping(s.Releases, r.Release, KeptReleases)
 	case KindFire:

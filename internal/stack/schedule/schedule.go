@@ -1,8 +1,9 @@
-// Package schedule calls paths on apps at the times that their cron lines name.
+// Package schedule calls paths on apps at the times that their cron lines name, and wakes
+// stacks at the times that their seals name.
 //
 // Every replica of a stack keeps its schedules. The stack's home tries at the due
 // time and the others a little later, and the stack's log lets one of them through.
-// A node has one timer for all its stacks.
+// A node has one timer for all its cron lines.
 package schedule
 
 import (
@@ -21,6 +22,7 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/stack"
+	"tidewell/internal/stack/ledger"
 	"tidewell/internal/wait"
 )
 
@@ -36,12 +38,14 @@ const (
 
 // Scheduler fires the schedules of the stacks that have a replica on this node.
 type Scheduler struct {
+	node   context.Context
 	stacks *stack.Manager
 	domain string
 	logger *slog.Logger
 
 	mu      sync.Mutex
 	byStack map[app.ID][]app.Schedule
+	alarms  map[app.ID]alarm
 }
 
 type firing struct {
@@ -51,7 +55,7 @@ type firing struct {
 
 // New returns a scheduler that calls apps under their names in domain.
 func New(ctx context.Context, stacks *stack.Manager, domain string) *Scheduler {
-	s := &Scheduler{stacks: stacks, domain: domain, logger: stacks.Logger, byStack: map[app.ID][]app.Schedule{}}
+	s := &Scheduler{node: ctx, stacks: stacks, domain: domain, logger: stacks.Logger, byStack: map[app.ID][]app.Schedule{}, alarms: map[app.ID]alarm{}}
 	peer.Handle(stacks.Peers, fireCall, func(call context.Context, _ peer.ID, f firing) (struct{}, error) {
 		return struct{}{}, s.fireHere(ctx, call, f.ID, time.Unix(f.DueUnix, 0))
 	})
@@ -97,6 +101,17 @@ func pathsDue(schedules []app.Schedule, due time.Time) (paths []string) {
 }
 
 func (s *Scheduler) ensureFired(ctx context.Context, id app.ID, due time.Time) {
+	s.persist(ctx, id, due, func(state ledger.State) bool { return slices.Contains(state.FiredUnix, due.Unix()) }, func(ctx context.Context) error {
+		home, err := s.stacks.Locate(ctx, wakeFor(id))
+		if err == nil {
+			_, err = peer.Call[struct{}](ctx, s.stacks.Peers, home.Node, fireCall, firing{id, due.Unix()})
+		}
+		return err
+	})
+}
+
+// persist tries, in this replica's turn, until it succeeds or the stack's state says that there is no need.
+func (s *Scheduler) persist(ctx context.Context, id app.ID, due time.Time, needless func(ledger.State) bool, try func(context.Context) error) {
 	ctx, cancel := context.WithTimeout(ctx, giveUpAfter)
 	defer cancel()
 	delay := backupDelay
@@ -106,14 +121,10 @@ func (s *Scheduler) ensureFired(ctx context.Context, id app.ID, due time.Time) {
 	var failure error
 	for ; wait.For(ctx, delay); delay = retryPause {
 		state, err := s.stacks.Peek(id)
-		if errors.Is(err, stack.ErrUnknown) || slices.Contains(state.FiredUnix, due.Unix()) {
+		if errors.Is(err, stack.ErrUnknown) || needless(state) {
 			return
 		}
-		var home stack.Answer
-		if home, failure = s.stacks.Locate(ctx, wakeFor(id)); failure != nil {
-			continue
-		}
-		if _, failure = peer.Call[struct{}](ctx, s.stacks.Peers, home.Node, fireCall, firing{id, due.Unix()}); failure == nil {
+		if failure = try(ctx); failure == nil {
 			return
 		}
 	}
@@ -141,9 +152,13 @@ func (s *Scheduler) fireHere(node, call context.Context, id app.ID, due time.Tim
 		var calls sync.WaitGroup
 		for _, path := range pathsDue(release.Schedules, due) {
 			calls.Go(func() {
-				if err := s.call(node, pass, id, path, due); err != nil {
+				began := time.Now()
+				status, err := s.call(node, pass, id, path, due)
+				if err != nil {
+					status = err.Error()
 					s.logger.Warn("scheduled call failed", "stack", id, "path", path, "error", err)
 				}
+				pass.Report(app.Call{Path: path, Due: due.UTC(), Took: time.Since(began), Result: status, Failed: err != nil})
 			})
 		}
 		calls.Wait()
@@ -151,24 +166,24 @@ func (s *Scheduler) fireHere(node, call context.Context, id app.ID, due time.Tim
 	return nil
 }
 
-func (s *Scheduler) call(ctx context.Context, pass *stack.Pass, id app.ID, path string, due time.Time) error {
+func (s *Scheduler) call(ctx context.Context, pass *stack.Pass, id app.ID, path string, due time.Time) (status string, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+id.Name()+"."+s.domain+path, nil)
 	if err != nil {
-		return err
+		return "", err
 	}
 	request.Header.Set("Tidewell-Schedule", due.UTC().Format(time.RFC3339))
 	response, err := pass.Transport().Do(ctx, request, nil)
 	if err != nil {
-		return err
+		return "", err
 	}
 	defer response.Close()
 	if _, err := io.Copy(io.Discard, response); err != nil {
-		return err
+		return "", err
 	}
 	if response.StatusCode >= http.StatusBadRequest {
-		return fmt.Errorf("the app answered %s", response.Status)
+		return "", fmt.Errorf("the app answered %s", response.Status)
 	}
-	return nil
+	return response.Status, nil
 }

@@ -41,6 +41,15 @@ func (v *statusVerb) Run(ctx context.Context, api *client.Client) error {
 	for _, part := range app.Parts {
 		rows = append(rows, []string{string(part), describePart(status.Parts[part], status.Details[part])})
 	}
+	for _, worker := range status.Workers {
+		rows = append(rows, []string{"process " + worker.Name, fmt.Sprintf("%s; restarts: %d", worker.State, worker.Restarts)})
+	}
+	if !status.NextWake.IsZero() {
+		rows = append(rows, []string{"next wake", status.NextWake.Format(time.RFC3339)})
+	}
+	for _, call := range status.Calls {
+		rows = append(rows, []string{"scheduled call", call.String()})
+	}
 	return printTable(rows)
 }
 

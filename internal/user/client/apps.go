@@ -47,6 +47,7 @@ type Status struct {
 	DiskLimitBytes int64              `json:"disk_limit_bytes"`
 	// Details traces each part's latest start, and says why one has no image.
 	Details map[app.Part]host.PartStatus `json:"details"`
+	app.Background
 }
 
 // Status describes the app without waking it.

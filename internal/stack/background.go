@@ -1,0 +1,51 @@
+package stack
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"tidewell/internal/app"
+)
+
+// Background describes the stack's work from what this node already knows.
+func (m *Manager) Background(id app.ID) (b app.Background) {
+	if state, err := m.Peek(id); err == nil && !state.Open && state.WakeUnix != 0 {
+		b.NextWake = time.Unix(state.WakeUnix, 0).UTC()
+	}
+	if s := m.session(id); s != nil {
+		if instance := s.running(); instance != nil {
+			b.Workers = instance.Workers()
+		}
+	}
+	if calls := m.notesOn(id).calls; calls != nil {
+		b.Calls = *calls
+	}
+	return b
+}
+
+// Report puts a scheduled call's result in the app's log and status.
+func (p *Pass) Report(call app.Call) {
+	p.instance.Logf("scheduled call %s", call)
+	release, _ := p.session.tenure.Machine().State().Release()
+	p.session.manager.note(p.session.id, func(n *notes) {
+		calls := []app.Call{call}
+		if n.calls != nil {
+			for _, earlier := range *n.calls {
+				if earlier.Path != call.Path && slices.ContainsFunc(release.Schedules, func(s app.Schedule) bool { return s.Path == earlier.Path }) {
+					calls = append(calls, earlier)
+				}
+			}
+		}
+		n.calls = &calls
+	})
+}
+
+// nextWake returns a seal's WakeUnix, rounded up so that the work is due when the stack wakes.
+func (s *session) nextWake(ctx context.Context, instance Instance) int64 {
+	at := instance.NextWake(ctx, time.Unix(s.before.WakeUnix, 0))
+	if at.IsZero() {
+		return 0
+	}
+	return at.Add(time.Second - 1).Unix()
+}

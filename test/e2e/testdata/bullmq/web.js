@@ -1,0 +1,11 @@
+const { Queue } = require('bullmq');
+const Redis = require('ioredis');
+
+const jobs = new Queue('jobs', { connection: new Redis(process.env.REDIS_URL), prefix: 'own' });
+
+require('http').createServer(async (request, response) => {
+  const { name, work, delay, every } = Object.fromEntries(new URL(request.url, 'http://app').searchParams);
+  if (every) await jobs.upsertJobScheduler('tick', { every: every * 1000 }, { name: 'tick', data: { work: 0 } });
+  else await jobs.add(name, { work }, { delay: delay * 1000 });
+  response.end();
+}).listen(process.env.PORT);
