@@ -185,7 +185,7 @@ func (in *Instance) SetRelease(release app.Release, bundleDir string) {
 func (in *Instance) unseat(n *network, drain time.Duration) *process {
 	old, p := in.displace(n, drain), in.parts[app.Web]
 	p.running, p.sealed = nil, SealedPart{Note: "it was stopped for a deploy"}
-	p.status.Note = p.sealed.Note
+	p.status.Note, p.status.Failure = p.sealed.Note, ""
 	return old
 }
 

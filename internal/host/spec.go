@@ -74,6 +74,8 @@ type PartStatus struct {
 	Origin Origin `json:"origin,omitempty"`
 	// Note says why the part booted or was stopped.
 	Note string `json:"note,omitempty"`
+	// Failure says why the part could not start, or how the app ended unasked. It lasts until the part is up again.
+	Failure string `json:"-"`
 	// Asked and Ready bound the wait for the part's latest start.
 	Asked time.Time `json:"asked,omitzero"`
 	Ready time.Time `json:"ready,omitzero"`

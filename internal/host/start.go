@@ -82,7 +82,7 @@ func (in *Instance) begin(name app.Part, p *part) {
 	s := &start{in: in, name: name, sealed: p.sealed, note: p.sealed.Note, cancel: cancel, done: make(chan struct{})}
 	ahead := p.ahead
 	p.start, p.ahead, p.last = s, nil, nil
-	p.status = PartStatus{Note: s.note, Asked: time.Now()}
+	p.status = PartStatus{Note: s.note, Failure: p.status.Failure, Asked: time.Now()}
 	in.spawn(func() {
 		defer close(s.done)
 		defer cancel(nil)
@@ -103,6 +103,9 @@ func (in *Instance) begin(name app.Part, p *part) {
 		p.status.Note, p.status.Phases = s.note, s.trace.list()
 		if err != nil {
 			p.status.Note = s.err.Error()
+			if ctx.Err() == nil {
+				p.status.Failure = p.status.Note
+			}
 			return
 		}
 		in.install(name, proc)
@@ -113,7 +116,7 @@ func (in *Instance) begin(name app.Part, p *part) {
 func (in *Instance) install(name app.Part, proc *process) {
 	p := in.parts[name]
 	p.running, p.last, p.sealed = proc, proc, SealedPart{}
-	p.status.Origin, p.status.Ready = FromBoot, time.Now()
+	p.status.Origin, p.status.Ready, p.status.Failure = FromBoot, time.Now(), ""
 	if proc.pager != nil {
 		p.status.Origin = FromImage
 	}

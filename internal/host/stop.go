@@ -28,6 +28,9 @@ func (in *Instance) watch(name app.Part, proc *process) {
 	if p.running == proc {
 		p.running, p.sealed, p.status.Note = nil, sealed, sealed.Note
 	}
+	if current && name == app.Web && proc.stopNote.Load() == nil {
+		p.status.Failure = "the app has ended: " + sealed.Note
+	}
 	in.mu.Unlock()
 	if current {
 		in.log.Printf("%s is stopped: %s", name, sealed.Note)

@@ -1,9 +1,12 @@
 package stack
 
 import (
+	"fmt"
 	"net/http"
+	"strings"
 
 	"tidewell/internal/app"
+	"tidewell/internal/stack/ledger"
 )
 
 // RequestAsk returns the Ask for an HTTP request, without the stack's ID.
@@ -26,4 +29,25 @@ func (p *Pass) Responded(status int) {
 	if p.quiet {
 		p.session.unwell.Store(!app.PassesHealthCheck(status))
 	}
+}
+
+// failure says why the stack is failing, if it is. A failure from before its sleep stands until the app has run.
+func (s *session) failure(state ledger.State) string {
+	inherited := state.Failure
+	if instance := s.running(); instance != nil {
+		parts := instance.Parts()
+		for _, name := range app.Parts {
+			if failure := parts[name].Failure; failure != "" {
+				line, _, _ := strings.Cut(failure, "\n")
+				return strings.ToValidUTF8(fmt.Sprintf("%.300s", line), "?") // it goes into the log, as CBOR text
+			}
+		}
+		if parts[app.Web].Origin != "" {
+			inherited = ""
+		}
+	}
+	if inherited == "" && s.unwell.Load() {
+		return "it failed its last health check"
+	}
+	return inherited
 }

@@ -181,6 +181,7 @@ func (s *session) sleep() error {
 		return err
 	}
 
+	seal.Failure = s.failure(s.tenure.Machine().State())
 	failpoint.Hit("sleep.sealing")
 	seal.Unwell = s.unwell.Load()
 	committed := s.tenure.Append(ledger.Record{Kind: ledger.KindSeal, Seal: seal})

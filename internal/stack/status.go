@@ -23,6 +23,8 @@ type Status struct {
 	Release       app.Release // zero before the first deploy
 	Parts         map[app.Part]host.PartStatus
 	DiskUsedBytes map[app.Part]int64
+	// Failure says why State is app.Failing.
+	Failure string
 	// Behind lists the replicas that lack much of the data, or are not heard from. Summary leaves it out.
 	Behind []peer.ID
 	// Full has a sentence for each volume that has no room.
@@ -83,6 +85,12 @@ func (m *Manager) Summary(id app.ID) (Status, error) {
 	}
 	if s := m.session(id); s != nil {
 		s.describe(&status)
+		status.Failure = s.failure(state)
+	} else if !state.Open {
+		status.Failure = state.Failure
+	}
+	if status.Failure != "" {
+		status.State = app.Failing
 	}
 	return status, nil
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -77,4 +78,53 @@ func TestAWakeIsTimedToItsFirstAnswer(t *testing.T) {
 	require.NoError(t, err)
 	require.Greater(t, covered, 90.0, "percent of the slow wake that has a bar")
 	b.screenshot("wakes")
+}
+
+func TestAnAppThatCannotStartIsFailing(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{})
+	dir := testApp(t)
+	c.Deploy("broken", dir, "--health-path", "/health")
+	c.Deploy("fine", dir, "--no-start")
+	requireFailing := func(reason string) {
+		t.Helper()
+		c.Eventually(reason, func() bool { return strings.Contains(c.Status("broken").Failure, reason) })
+		require.Regexp(t, `(?s)state +failing.*because +[^\n]*`+reason, c.Tidewell("status", "broken"))
+		require.Regexp(t, `^NAME.*\nbroken +failing .*`+reason+`.*\n?$`, c.Tidewell("ls", "--state", "failing"))
+	}
+
+	c.Tidewell("run", "broken", "--", "touch", "/data/sick")
+	require.Equal(t, http.StatusInternalServerError, c.GetPatiently(c.Nodes[0], "broken", "/health").Status)
+	requireFailing("health check")
+	c.Tidewell("run", "broken", "--", "rm", "/data/sick")
+	c.GetPatiently(c.Nodes[0], "broken", "/health")
+	require.Equal(t, app.Awake, c.Status("broken").State)
+
+	c.Get(c.Nodes[0], "broken", "/break")
+	requireFailing("has ended: it exited with status 3")
+	require.Equal(t, http.StatusServiceUnavailable, c.Get(c.Nodes[1], "broken", "/").Status)
+	requireFailing("start app")
+	c.Sleep("broken")
+	c.Restart(c.Owner("broken"))
+	requireFailing("start app")
+
+	b := openDashboard(t, c, c.Nodes[0])
+	b.signIn(c.Token)
+	b.shows("#apps", `broken\s+failing.*fine\s+stopped`)
+	b.click("#apps a")
+	b.shows("#app", `broken\s+failing.*Failing because\s+start app`)
+	b.screenshot("failing")
+
+	c.Tidewell("run", "broken", "--", "rm", "/data/broken")
+	requireFailing("start app")
+	require.Equal(t, http.StatusOK, c.GetPatiently(c.Nodes[2], "broken", "/").Status)
+	require.Equal(t, app.Awake, c.Status("broken").State)
+	c.Sleep("broken")
+	require.Equal(t, app.Asleep, c.Status("broken").State)
+
+	c.Owner("broken").Kill()
+	c.Eventually("ls says that the home is silent", func() bool {
+		listing, _ := c.Command("ls", "--prefix", "broken").Output() // the directory may be electing a leader
+		return strings.Contains(string(listing), "its home does not answer")
+	})
 }

@@ -28,7 +28,10 @@ const (
 
 // summary is what one replica knows of a stack without loading its log.
 type summary struct {
+	from peer.ID // set by the asker
+
 	State    app.State `cbor:"1,keyasint"`
+	Failure  string    `cbor:"12,keyasint,omitempty"`
 	Owner    peer.ID   `cbor:"2,keyasint"`
 	Epoch    uint64    `cbor:"3,keyasint"`
 	Version  int       `cbor:"4,keyasint"`
@@ -38,7 +41,10 @@ type summary struct {
 }
 
 func summarize(s stack.Status) summary {
-	return summary{State: s.State, Owner: s.Owner, Epoch: s.Epoch, Version: s.Release.Version, Replicas: s.Replicas, Full: s.Full, Outdated: s.Outdated}
+	return summary{
+		State: s.State, Failure: s.Failure, Owner: s.Owner, Epoch: s.Epoch,
+		Version: s.Release.Version, Replicas: s.Replicas, Full: s.Full, Outdated: s.Outdated,
+	}
 }
 
 func (a *API) serveSummaries(_ context.Context, _ peer.ID, ids []app.ID) (map[app.ID]summary, error) {
@@ -73,6 +79,7 @@ func (a *API) summaries(ctx context.Context, apps []directory.App) map[app.ID]su
 			defer mu.Unlock()
 			for id, s := range known {
 				if old, ok := best[id]; !ok || s.Epoch > old.Epoch || s.Epoch == old.Epoch && s.Owner == node {
+					s.from = node
 					best[id] = s
 				}
 			}
@@ -116,6 +123,7 @@ func (a *API) listApps(w http.ResponseWriter, r *http.Request) error {
 	for _, entry := range apps {
 		s, answered := known[entry.ID]
 		item := a.describe(entry.ID, s)
+		item.HomeSilent = s.from != s.Owner && slices.Contains(entry.Replicas, s.Owner)
 		if !answered {
 			item.State, item.Replicas, item.Error = stateUnknown, a.names(entry.Replicas), "no replica answers"
 		}

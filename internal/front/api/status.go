@@ -28,14 +28,14 @@ func (a *API) status(w http.ResponseWriter, call stackCall) error {
 			status.Details[part] = last
 		}
 	}
-	if found.LastWake != nil && found.State != app.Asleep && found.State != app.Stopped {
+	if found.LastWake != nil && found.AwakeBecause != "" {
 		status.WokenBy = found.LastWake.Cause
 	}
 	return Answer(w, status, nil)
 }
 
 func (a *API) describe(id app.ID, s summary) client.App {
-	described := client.App{Name: id.Name(), State: s.State, Version: s.Version, Replicas: a.names(s.Replicas), Full: s.Full, Outdated: s.Outdated}
+	described := client.App{Name: id.Name(), State: s.State, Failure: s.Failure, Version: s.Version, Replicas: a.names(s.Replicas), Full: s.Full, Outdated: s.Outdated}
 	if s.Owner != 0 {
 		described.Owner = a.Cluster.Members.Name(s.Owner)
 	}

@@ -70,6 +70,8 @@ type Activation struct {
 // Seal ends an epoch, with the images that match the volumes as of this record.
 type Seal struct {
 	Sealed image.Sealed `cbor:"1,keyasint"`
+	// Failure says why the stack was failing as it went to sleep.
+	Failure string `cbor:"21,keyasint,omitempty"`
 	// Used lists the parts that the next wake is likely to need.
 	Used []app.Part `cbor:"2,keyasint,omitempty"`
 	// Unwell says that the app failed its last health check.

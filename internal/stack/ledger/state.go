@@ -32,6 +32,9 @@ type State struct {
 	// Former is the last other node that owned the stack. It has most of the pages.
 	Former peer.ID `cbor:"8,keyasint,omitempty"`
 
+	// Failure is the last seal's, until there is a new release.
+	Failure string `cbor:"21,keyasint,omitempty"`
+
 	// Sealed holds the images that are not spent.
 	Sealed image.Sealed `cbor:"9,keyasint"`
 	Used   []app.Part   `cbor:"10,keyasint,omitempty"`
@@ -117,10 +120,12 @@ func (s *State) Apply(index uint64, r Record) Verdict {
 	case KindResume:
 		s.spend(r.Part)
 	case KindSeal:
+		s.Failure = r.Seal.Failure
 		s.Open, s.Sealed, s.Used, s.Unwell = false, r.Seal.Sealed, r.Seal.Used, r.Seal.Unwell
 		s.WakeUnix = r.Seal.WakeUnix
 	case KindRelease:
 		s.Releases = appendKeeping(s.Releases, r.Release, KeptReleases)
+		s.Failure = ""
 	case KindFire:
 		s.FiredUnix = appendKeeping(s.FiredUnix, r.DueUnix, keptFires)
 	}

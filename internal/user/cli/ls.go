@@ -23,7 +23,7 @@ func (v *lsVerb) Run(ctx context.Context, api *client.Client) error {
 	}
 	outdated := 0
 	err = printList(v.Format, apps, []string{"NAME", "STATE", "RELEASE", "OWNER", "REPLICAS"}, func(a client.App) []string {
-		notes := a.Full
+		notes := warnings(a)
 		if a.Outdated {
 			outdated, notes = outdated+1, append(notes, "outdated")
 		}
@@ -33,4 +33,14 @@ func (v *lsVerb) Run(ctx context.Context, api *client.Client) error {
 		fmt.Fprintf(os.Stderr, "%d of %d wait to be renewed after an update of their node\n", outdated, len(apps))
 	}
 	return err
+}
+
+func warnings(a client.App) (all []string) {
+	if a.Failure != "" {
+		all = append(all, a.Failure)
+	}
+	if a.HomeSilent {
+		all = append(all, "its home does not answer, so this may be old")
+	}
+	return append(all, a.Full...)
 }

@@ -27,7 +27,8 @@ func (v *statusVerb) Run(ctx context.Context, api *client.Client) error {
 	}
 	var rows [][]string
 	for _, row := range [][]string{
-		{"name", status.Name}, {"url", status.URL}, {"state", string(status.State)}, {"release", "v" + strconv.Itoa(status.Version)},
+		{"name", status.Name}, {"url", status.URL}, {"state", string(status.State)},
+		{"failing because", status.Failure}, {"release", "v" + strconv.Itoa(status.Version)},
 		{"owner", status.Owner}, {"replicas", strings.Join(status.Replicas, ", ")}, {"behind", strings.Join(status.Behind, ", ")},
 		{"disk", fmt.Sprintf("database %d MiB, /data %d MiB, of %d MiB each",
 			status.DiskUsedBytes[app.DB]>>20, status.DiskUsedBytes[app.Web]>>20, status.DiskLimitBytes>>20)},

@@ -18,10 +18,14 @@ import (
 type App struct {
 	Name  string    `json:"name"`
 	State app.State `json:"state"`
+	// Failure says why State is "failing".
+	Failure string `json:"failure,omitempty"`
 	// Owner is the node that runs the app, or that last did.
-	Owner    string   `json:"owner"`
-	Replicas []string `json:"replicas"`
-	Version  int      `json:"version"`
+	Owner string `json:"owner"`
+	// HomeSilent says that Owner did not answer a listing, so State is another replica's word and may be old.
+	HomeSilent bool     `json:"home_silent,omitempty"`
+	Replicas   []string `json:"replicas"`
+	Version    int      `json:"version"`
 	// Full has a sentence for each volume that has no room.
 	Full []string `json:"full,omitempty"`
 	// Outdated says that the app waits to be renewed after an update of its home.

@@ -27,7 +27,7 @@ type Paging struct {
 // AppQuery selects apps.
 type AppQuery struct {
 	Paging `embed:""`
-	State  string `enum:",asleep,waking,awake,saving,stopped" default:"" placeholder:"STATE" help:"Only apps in this state."`
+	State  string `enum:",asleep,waking,awake,saving,stopped,failing,unknown" default:"" placeholder:"STATE" help:"Only apps in this state."`
 	Node   string `placeholder:"NAME" help:"Only apps with a replica on this node."`
 }
 

@@ -6,7 +6,7 @@ import { clearPanel, showPanel } from "./panel.js";
 import { waterfall } from "./waterfall.js";
 
 /**
- * @typedef {{name: string, state: string, version: number, owner: string, replicas: string[], failure?: string, error?: string}} App
+ * @typedef {{name: string, state: string, version: number, owner: string, replicas: string[], failure?: string, home_silent?: boolean, error?: string}} App
  * @typedef {{name: string, state: string, http: string, zone: string}} ClusterNode
  * @typedef {(path: string) => Promise<any>} Get
  */
@@ -50,7 +50,8 @@ async function showApps(get) {
   pageEnd = page.items.length > PAGE ? apps[PAGE - 1].name : (page.next ?? "");
   update(byId("apps"), apps.map((app) => {
     const state = html("span", { title: app.error ?? app.failure ?? "" }, badge(app.state));
-    return row(app.name, html("a", { href: `#${app.name}` }, app.name), state, `v${app.version}`, app.owner, app.replicas.join(", "));
+    const home = html("span", {}, `${app.owner} `, app.home_silent ? badge("silent") : "");
+    return row(app.name, html("a", { href: `#${app.name}` }, app.name), state, `v${app.version}`, home, app.replicas.join(", "));
   }));
   input("previous").disabled = !pageEnds.length;
   input("next").disabled = !pageEnd;
