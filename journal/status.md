@@ -21,8 +21,8 @@ It ended with the first request. For a stream that is when the client leaves, an
 Now it ends at the first header, or as the tunnel opens or the command starts.
 
 The first attempt ended a command's wake before the host was called, and expected the next visitor to wake the app. The test on a cluster showed that
-a command brings all three parts up first, so the host now says when it starts. One case is still wrong: if a start fails and a later one succeeds without a sleep between
-them, the wake counts from the first.
+a command brings all three parts up first, so the host now says when it starts. If the stack was claimed for something else, or an earlier start failed,
+the wake counts from when its part was asked for.
 
 ## The page
 

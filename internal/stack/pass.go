@@ -86,6 +86,9 @@ func (p *Pass) open(ctx context.Context, ask Ask, toSend bool) (err error) {
 		return err
 	}
 	if err := p.instance.Ensure(ctx, p.part); err != nil {
+		if ctx.Err() == nil {
+			p.session.retried.Store(true)
+		}
 		return fmt.Errorf("start %s: %w", p.part, err)
 	}
 	if toSend {

@@ -74,9 +74,9 @@ func metric(name string, took time.Duration) string {
 }
 
 // endedBy completes a session's trace at its first answer, which part gave at now to someone who had asked at asked.
-func (w Wake) endedBy(cause string, part app.Part, asked, now time.Time) Wake {
+func (w Wake) endedBy(cause string, part app.Part, retried bool, asked, now time.Time) Wake {
 	status := w.Parts[part]
-	if cause != w.Cause { // the stack was claimed for something else, perhaps long ago
+	if cause != w.Cause || retried { // the claim was not for this start, and may be long ago
 		w.Cause, w.Began, w.Claim = cause, status.Asked, 0
 	}
 	if asked.Sub(status.Ready) > lull { // whoever woke it has left
@@ -91,7 +91,7 @@ func (p *Pass) reportWake() {
 	s := p.session
 	s.reported.Do(func() {
 		if s.cause != causeDeploy {
-			s.manager.recordWake(s.trace(p.instance).endedBy(p.cause, p.part, p.asked, time.Now()))
+			s.manager.recordWake(s.trace(p.instance).endedBy(p.cause, p.part, s.retried.Load(), p.asked, time.Now()))
 		}
 	})
 }
