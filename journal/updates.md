@@ -56,3 +56,11 @@ An app that never sleeps is out for the length of its boot. Starting its success
 The first half of a renewal gives a stack that runs on any kernel, so `prepare-reboot` is that, for every stack of a node. A node cannot tell at SIGTERM
 which kernel it will come back with, and doing it at every restart would turn Tidewell's own upgrades cold. Writing a dump at each sleep would need no
 operator, but doubles what the cache writes. Waking images across kernels was not tried: the vdso's code is the kernel's own, and a thread may be stopped inside it.
+
+## What was measured
+
+One pair of `cycle` runs side by side on a loaded machine (six small Node stacks, 36 wakes) cannot tell the builds apart: 1,316 ms of CPU a wake before
+(807 to 2,062) and 1,268 after (829 to 1,644), with a p50 of 494 and 495 ms. `storm` was not compared.
+
+`TestAStormAfterAPackageUpdateIsWarm` ran twice. Both times all 100 stacks woke from their images after `libc`, `node` and `redis-server` were replaced, with every key, and all
+were then renewed, at about 2 s each on a node. The second run failed in its closing storm, on 503s for a full disk queue, while those `cycle` runs used the same disk.
