@@ -104,6 +104,25 @@ Paging's part of the wait on the quiet model, in milliseconds, as old rules → 
 In the geometric mean the first answer waits 0.73 times as long, the slowest 0.63, for 0.82 of the CPU and 1.5 times the bytes. On the storm's model that is 0.82 and 0.79. The old rules' port lacks reserves and the dropping
 of a wrong broad guess, which overstates the gain for forked workers.
 
+## Result on a real node
+
+**The replay's gain did not show.** `c14f7b6` against `de7ef82`, which has many other changes too, in three alternating runs on 8 cores of a quiet machine with Linux 6.18. Milliseconds:
+
+| | `c14f7b6` | `de7ef82` |
+|---|---|---|
+| `lone`, 1 GB, 24 wakes: p50 | 46, 41, 45 | 51, 52, 54 |
+| … slowest | 95, 63, 64 | 756, 91, 98 |
+| `unseen`, 11 to 21 wakes: p50 | 202, 185, 230 | 207, 213, 212 |
+| … reads; MB | 620; 71 | 387; 138 |
+| `storm` from the first wake, 57 wakes: p50 | 80, 89, 79 | 101, 96, 99 |
+| … slowest | 269, 785, 858 | 1,049, 683, 359 |
+| … slowest next request | 717, 278, 233 | 277, 442, 225 |
+| `slow-disk`, 105 wakes, on two noisy VMs: p50 | 734; 842 | 1,068; 667 |
+| … slowest, and refused | 4,041 and 6; 4,830 and 11 | 6,079 and 18; 3,579 and 2 |
+
+We did not find out why. In `unseen` the node makes 387 reads where the replay makes about 240 for Go and Python, and twice the bytes share one virtual queue with the faults. The replay also knows the
+disk's true prices and the node does not. The next step is to time each fault of a real wake against the replay's, and to correct the model before tuning on it again.
+
 ## What is left
 
 - A record's body in a large heap is one read that nothing predicts. Six requests to a 2 GB Node heap still take 700 to 1,000 of them.
