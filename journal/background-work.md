@@ -17,8 +17,9 @@ The choices below were made by argument. Only the chosen ones were built and run
 | **A shell script that becomes the server** | Two small shells for each worker, and labels in the log instead of a source of their own. |
 
 The script is ordinary tenant state, so capture, limits and the clean stop needed no change, and an app without workers never sees it.
-Workers wait for a folder that the node makes when their version is installed. Otherwise a deploy that fails would take jobs
-with its new code and be killed with them in hand.
+Workers wait for a folder that the node makes when their version is promoted. Otherwise a deploy that fails would take jobs
+with its new code and be killed with them in hand. At first every boot waited so, and a job queued by the first request came before its worker; now only a
+candidate that replaces a version does.
 
 Procfiles from elsewhere have lines that nobody means to keep running. `console` and `rake` are skipped by name, and a first run that
 succeeds at once is left finished. Any later exit restarts, since some workers leave with status 0 to shed memory.
@@ -32,7 +33,7 @@ scan walks Redis's whole table, which would page it in at every sleep of every s
 - Sidekiq: its `busy` count is written with its heartbeat, seconds late, so a job that has just begun is missed. The node compares its
   threads with Redis's blocked clients instead. Other blocked clients of the same app can hide as many jobs. The process's record expires in a sleep, so
   a woken stack waits for the next heartbeat.
-- A job that is a minute overdue has no worker, and is ignored.
+- A job that waits in a queue counts as due, since its worker may be starting. One that is a minute overdue has no worker, and is ignored.
 
 ## Holds and wakes
 
@@ -41,3 +42,6 @@ a flag, so a worker that crashes cannot keep its stack awake for ever.
 
 The earliest time goes into the seal, so all three replicas have it and any can ring. No record claims it, as one does a cron line's time: a second wake does no harm.
 Older replicas skip the field.
+
+In one run of `TestJobsAndScheduledCalls` on a loaded machine, a job that was delayed by 100 s began 1.1 and 4.0 s late under the two queues, and BullMQ's
+repeats at most 1.3 s. Sidekiq polls its schedule about every 5 s.

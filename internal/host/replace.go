@@ -121,6 +121,9 @@ func (c *Candidate) boot(ctx context.Context, out io.Writer) error {
 	if c.proc, err = in.newProcess(server, out); err != nil {
 		return err
 	}
+	if c.release.Version == 1 { // no earlier version has jobs to lose
+		c.proc.startWorkers()
+	}
 	if out != nil && c.release.HealthPath != "" {
 		fmt.Fprintf(out, "Waiting up to %v for GET %s to pass.\n", server.BootTimeout, c.release.HealthPath)
 	}
@@ -252,6 +255,7 @@ func (c *Candidate) Promote() {
 		c.stepDown()
 		in.displace(c.proc.net, drainLimit)
 		p.status = PartStatus{Note: "it was deployed", Asked: time.Now()}
+		c.proc.startWorkers()
 		in.install(app.Web, c.proc)
 	})
 }

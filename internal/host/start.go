@@ -120,7 +120,6 @@ func (in *Instance) install(name app.Part, proc *process) {
 	if proc.pager != nil {
 		p.status.Origin = FromImage
 	}
-	proc.startWorkers()
 	in.spawn(func() { in.watch(name, proc) })
 }
 
@@ -197,6 +196,7 @@ func (s *start) boot(ctx context.Context) (*process, error) {
 	if err != nil {
 		return nil, err
 	}
+	proc.startWorkers()
 	if s.sealed.DataOnly {
 		s.loadData(ctx, proc)
 	}

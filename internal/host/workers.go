@@ -16,10 +16,10 @@ import (
 	"tidewell/internal/host/service"
 )
 
-// startWorkers lets the workers of a booted app begin. Until then its version might be
-// abandoned, and killed with a job in hand.
+// startWorkers lets the workers of an app that boots begin. Those of a candidate wait for this until it is
+// promoted: it might be abandoned, and killed with a job in hand.
 func (p *process) startWorkers() {
-	if len(p.Workers) == 0 || p.pager != nil {
+	if len(p.Workers) == 0 {
 		return
 	}
 	scratch, err := p.cell.OpenDir(sandbox.TempDir)

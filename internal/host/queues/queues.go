@@ -27,7 +27,7 @@ const (
 type Outlook struct {
 	// Running says which job is in hand, if any.
 	Running string
-	// Next is when the first delayed job is due, if there is one. It may have passed.
+	// Next is when the first job that waits is due, if there is one. It may have passed.
 	Next time.Time
 }
 
@@ -60,11 +60,16 @@ func (r *reader) noteDue(ctx context.Context, key string, perMilli float64) erro
 	oldest := float64(time.Now().Add(-abandonedAfter).UnixMilli()) * perMilli
 	first, err := r.ZRangeByScoreWithScores(ctx, key, &redis.ZRangeBy{Min: strconv.FormatFloat(oldest, 'f', 0, 64), Max: "(+inf", Count: 1}).Result()
 	for _, job := range first {
-		if due := time.UnixMilli(int64(min(job.Score/perMilli, 1e14))); r.Next.IsZero() || due.Before(r.Next) {
-			r.Next = due
-		}
+		r.noteJob(job.Score / perMilli)
 	}
 	return failed(err)
+}
+
+func (r *reader) noteJob(dueUnixMilli float64) {
+	due := time.UnixMilli(int64(min(dueUnixMilli, 1e14)))
+	if time.Since(due) < abandonedAfter && (r.Next.IsZero() || due.Before(r.Next)) {
+		r.Next = due
+	}
 }
 
 // bullMQ finds queues under any prefix. A repeating job is a delayed one that adds its successor.
@@ -75,6 +80,10 @@ func (r *reader) bullMQ(ctx context.Context) error {
 		active, err := r.LRange(ctx, queue+"active", 0, 99).Result()
 		if err := errors.Join(failed(err), r.noteDue(ctx, queue+"delayed", bullTicks)); err != nil {
 			return err
+		}
+		if newest := r.LIndex(ctx, queue+"wait", 0).Val(); newest != "" { // its worker may be starting
+			added, _ := r.HGet(ctx, queue+newest, "timestamp").Float64()
+			r.noteJob(added)
 		}
 		for _, id := range active {
 			if r.Exists(ctx, queue+id+":lock").Val() > 0 { // without it, its worker has died
@@ -89,6 +98,17 @@ func (r *reader) bullMQ(ctx context.Context) error {
 // sidekiq counts its threads that do not wait for a job: its own count is as old as its last heartbeat.
 func (r *reader) sidekiq(ctx context.Context, since time.Time) error {
 	const perMilli = 0.001
+	for _, queue := range r.SRandMemberN(ctx, "queues", 100).Val() {
+		var newest struct {
+			EnqueuedAt float64 `json:"enqueued_at"`
+		}
+		if json.Unmarshal([]byte(r.LIndex(ctx, "queue:"+queue, 0).Val()), &newest) == nil {
+			if newest.EnqueuedAt < 1e11 { // in seconds before Sidekiq 8
+				newest.EnqueuedAt /= perMilli
+			}
+			r.noteJob(newest.EnqueuedAt)
+		}
+	}
 	names, err := r.SMembers(ctx, "processes").Result()
 	if err := errors.Join(failed(err), r.noteDue(ctx, "schedule", perMilli), r.noteDue(ctx, "retry", perMilli)); err != nil || len(names) == 0 {
 		return err

@@ -10,7 +10,7 @@ import (
 
 // Folders in sandbox.TempDir that workers.sh shares with the node.
 const (
-	// ServingFolder lets the workers start. The node makes it once their version gets requests.
+	// ServingFolder lets the workers start. The node makes it unless their version may yet be abandoned.
 	ServingFolder = ".tidewell-serving"
 	// WorkersFolder has a file for each worker: its restarts, a space and its state.
 	WorkersFolder = ".tidewell-workers"
