@@ -8,6 +8,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -41,7 +42,16 @@ func mountConnection(name, dir, options string) error {
 	return unix.Mount(mountSource(os.Getpid()), dir, "fuse."+fileSystemType, unix.MS_NOSUID|unix.MS_NODEV|unix.MS_NOATIME, options)
 }
 
+// pinMountNamespace keeps the namespace until this process's descriptors close. The end of a fuseblk mount waits
+// for its server's answer, so a killed node that took its namespace along first would wait for itself for ever.
+var pinMountNamespace = sync.OnceValues(func() (int, error) {
+	return unix.Open("/proc/thread-self/ns/mnt", unix.O_RDONLY|unix.O_CLOEXEC, 0)
+})
+
 func mountOnOwnDevice(name, dir, options string) error {
+	if _, err := pinMountNamespace(); err != nil {
+		return fmt.Errorf("open the mount namespace: %w", err)
+	}
 	number := firstLoop + int(crc32.ChecksumIEEE([]byte(name))%loopCount)
 	for began := time.Now(); ; time.Sleep(2 * time.Millisecond) {
 		if err := controlLoop(unix.LOOP_CTL_ADD, number); err != nil && !errors.Is(err, unix.EEXIST) {

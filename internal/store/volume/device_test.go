@@ -1,0 +1,50 @@
+package volume
+
+import (
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/moby/sys/reexec"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+// The node of a container dies with its helper, and is the last user of its mount namespace.
+func init() {
+	reexec.Register("killed-container", func() {
+		store, err := Open(os.Args[1], Options{})
+		if err == nil {
+			_, err = Mount(store, &testLog{store: store}, MountOptions{Dir: os.Args[2], UID: testUID, DeviceName: os.Args[2]})
+		}
+		if err != nil {
+			panic(err)
+		}
+		lists, _ := filepath.Glob("/proc/self/task/*/children")
+		for _, list := range lists {
+			children, _ := os.ReadFile(list)
+			for child := range strings.FieldsSeq(string(children)) {
+				pid, _ := strconv.Atoi(child)
+				_ = unix.Kill(pid, unix.SIGKILL)
+				_, _ = unix.Wait4(pid, nil, 0, nil)
+			}
+		}
+		_ = unix.Kill(os.Getpid(), unix.SIGKILL)
+	})
+}
+
+func TestANodeThatIsKilledWithItsHelperEnds(t *testing.T) {
+	defer removeIdleDevices()
+	for range 20 {
+		node := reexec.Command("killed-container", t.TempDir(), filepath.Join(t.TempDir(), "mount"))
+		node.SysProcAttr.Unshareflags = unix.CLONE_NEWNS
+		require.NoError(t, node.Start())
+		var ended atomic.Bool
+		go func() { _ = node.Wait(); ended.Store(true) }()
+		require.Eventually(t, ended.Load, patience, poll, "it waits for its own answer to the unmounting")
+		require.Equal(t, "signal: killed", node.ProcessState.String())
+	}
+}
