@@ -76,7 +76,9 @@ The first is [an old trap](storm.md#what-it-was): a full disk makes faults slow,
   and a scan on an overloaded machine crawled for 10 s. The bound is now 4, and a pause must be that much longer to end a burst; `small` was not run again.
 - **The same discount for a full disk was wrong** (1dab7a4 to 83d9271). At 3,000 IOPS the requests run out before the bytes. The median wake of `slow-disk` took 1,892 ms against `c14f7b6`'s 947, and the slowest 19 s against 3.9.
   Even without the discount, it paid to read 16 pages at every fault while the disk has a queue: in storms that took turns on two machines, the median was 1,038 against 1,175 ms and 687 against 1,113.
-- **Deleting the rule for a crowd was wrong.** No trace had one. 300 clients at a 600 MB heap got thousands of refusals. A fault's cost now grows with the requests that it holds up, and they get none.
+- **Deleting the rule for a crowd was wrong.** No trace had one. 300 clients at a 600 MB heap got thousands of refusals. The first cure raised the expected faults in each range with the crowd. On a quiet machine that still gave 8 to 36 answers in the second second, against `c14f7b6`'s 441 to 1,988,
+  and up to 13,144 refusals: ranges were shelved and then read again. A crowd's faults now count towards loading the rest, which gave 37 to 1,589, and refusals once. Making no more guesses after that gave 42 to 2,301
+  against 899 to 2,661, and no refusal, in four alternating wakes each. So it is still somewhat behind.
 - **Loading the rest** was due for nearly every small stack 10 s after a storm's wake. Only faults after those 10 s count now.
 
 ## What did not earn its place

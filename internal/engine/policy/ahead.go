@@ -39,7 +39,7 @@ func Around(position, size int) Range {
 type Advice struct {
 	Read    Range // into the node's memory, so that a fault there needs no disk
 	Install Range // into the process
-	Rest    bool  // all that the process lacks, when that is in nobody's way: it stays awake, and keeps faulting
+	Rest    bool  // all that the process lacks, when that is in nobody's way: it stays awake and keeps faulting, or a crowd waits
 }
 
 // Forecast follows the faults of one process. It has one rule, for aligned ranges of 4, 16, 64 and more pages:
@@ -55,7 +55,7 @@ type Forecast struct {
 	last            time.Duration
 	faults          int // of this burst
 	reads, installs ledger
-	lost            float64 // by the faults since it settled
+	lost            float64 // by the faults since it settled, and by those of a crowd
 	restAdvised     bool
 }
 
@@ -71,15 +71,15 @@ const (
 
 // Fault notes a fault on a stored page, that long after the wake. The process has that many pages in its image.
 func (f *Forecast) Fault(at time.Duration, position, pages int, from Source, p Prices) (a Advice) {
+	if f.restAdvised && p.crowd > 1 {
+		return a // a guess would only hold the rest up
+	}
 	if f.faults == 0 || at-f.last > p.pause {
 		f.faults = 0
 		f.reads, f.installs = ledger{accounts: map[Range]account{}}, ledger{accounts: map[Range]account{}, hidesFaults: true}
 	}
 	f.faults, f.last = f.faults+1, at
 	toCome, loss := min(max(float64(f.faults)/routineFaults, 1), horizon), float64(handOverMicros)
-	if toCome == horizon { // each of a crowd brings more faults, and waits for those of all the others
-		toCome *= p.crowd * p.crowd
-	}
 	var read, installed bool
 	if from != FromTrial {
 		a.Read, read = f.reads.charge(position, p.read, toCome, p.page, p.reach)
@@ -93,8 +93,8 @@ func (f *Forecast) Fault(at time.Duration, position, pages int, from Source, p P
 	if a.Install, installed = f.installs.charge(position, loss, toCome, p.install+p.page, p.room); installed {
 		a.Read = Range{}
 	}
-	if at > Settled {
-		f.lost += handOverMicros + p.read
+	if at > Settled || p.crowd > 1 { // each of a crowd waits for the faults of all
+		f.lost += (handOverMicros + p.read) * p.crowd
 	}
 	if !f.restAdvised && pages <= p.room && f.lost >= float64(pages)*installMicros/2 {
 		a.Rest, f.restAdvised = true, true

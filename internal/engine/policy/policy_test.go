@@ -40,6 +40,9 @@ func follow(prices Prices, gap time.Duration, touches []int) (o outcome) {
 			from, o.reads = FromDisk, o.reads+1
 		}
 		advice := f.Fault(time.Duration(o.faults)*gap, position, heapPages, from, prices)
+		if advice.Rest {
+			advice.Install = Range{0, heapPages}
+		}
 		for _, r := range []Range{Around(position, 1), advice.Install, advice.Read} {
 			bring(r, read, &o.pagesRead)
 		}
