@@ -122,8 +122,56 @@ of a wrong broad guess, which overstates the gain for forked workers.
 | `slow-disk`, 105 wakes, on two noisy VMs: p50 | 734; 842 | 1,068; 667 |
 | … slowest, and refused | 4,041 and 6; 4,830 and 11 | 6,079 and 18; 3,579 and 2 |
 
-We did not find out why. In `unseen` the node makes 387 reads where the replay makes about 240 for Go and Python, and twice the bytes share one virtual queue with the faults. The replay also knows the
+For `lone`, see the next section. In `unseen` the node makes 387 reads where the replay makes about 240 for Go and Python, and twice the bytes share one virtual queue with the faults. The replay also knows the
 disk's true prices and the node does not. The next step is to time each fault of a real wake against the replay's, and to correct the model before tuning on it again.
+
+### Where a lone wake's time goes
+
+`tidelab bench lone --stacks 3 --heap-mb 512 --db-mb 32 --cache-mb 32 --wakes 36 --idle 0s --rest 300ms` on an 8-core VM with Linux 7.3. Medians in milliseconds, which do not add up exactly:
+
+| | `c14f7b6` | `94b5352` |
+|---|---|---|
+| The wait | 40.9 | 53.6 |
+| … until the request is passed on | 11.1 | 15.4 |
+| … of that, waiting for the working set: Go; Python; Node | 1.0; 0.3; 3.2 | 4.0; 5.2; 4.2 |
+| … serving the app's faults | 10.3 | 16.5 |
+| Faults that went to the disk; MB read | 84; 7.6 | 89; 9.8 |
+| CPU, mean | 99 | 133 |
+
+A second VM, with the order swapped, gave 52 against 78. Three later pairs are void: the host got busy, and `c14f7b6` alone ranged from 50 to 181.
+
+**There is no single cause, and nothing was changed.**
+
+- **Markers explain most of the 4 ms before the request.** Timed in the pager, marking takes 2.3 to 5.4 ms for Go and Python and 0.7 for Node, whose heap has none. No page of the working set goes in until it is done.
+  That is the price of [following memory without holding calls](following-memory.md). Eight threads save only 1.7 ms over one. We suspect the address space's lock, which the rebuild takes for each file that it maps.
+- **Trials cost 1 to 2.5 ms**, for about 20 faults. `c14f7b6` has trials too, which we did not count, so not all of that is new.
+- **The remaining 6 ms or so are not explained.** Most show as time in faults, though hardly more go to the disk. That figure now includes the call that wakes the thread, so it overstates the change.
+
+To get past the noise, a throwaway patch drew each of several switches at random for every wake. Each figure is the change of the wait in one run of 120 or 150 wakes, as a difference of trimmed means.
+Repeats differ by up to 3.6 ms, so only a sign that holds says anything:
+
+| Switch | Milliseconds |
+|---|---|
+| Install the pages that are on trial | −2.3, −0.8, −0.9, −2.6 |
+| Always read the second half of the hot file | 0.0, −1.2 |
+| Unpack the working set before the markers are done | +1.5, −1.0, −1.4, +2.2 |
+| Keep the fault workers between wakes | 0.0, −0.9 |
+| No real-time workers | −0.8, +0.4 |
+| No polling for the next fault | +1.1, +0.3, +1.2, +1.3 |
+| No reading ahead | +1.0, +3.1 |
+| Read at most 16 pages ahead | −0.1, −0.3 |
+| Install no small ranges ahead | +1.3, +1.7 |
+| Follow no pointers | +1.7, −0.1 |
+| Map no file pages ahead | −0.4, +1.0 |
+| Mark on one thread | +1.5, +1.2 |
+| Mark in pieces four times as large | +0.3, −0.1 |
+| Mark the small areas in parallel too | +1.2, +1.7 |
+
+Only dropping the trials gains every time, and without them a working set never sheds a page. The next thing to try is to install each part of the working set as soon as its own markers are in.
+That needs care: a marker that comes after its page can hide a write. `storm` was not looked at.
+
+In one of the void runs, the Go stack read 80 to 158 MB and waited 430 to 720 ms in each of its last ten wakes. It looks like a collection that never ends because the stack is put to sleep right after each answer.
+We did not confirm that, and did not see it in five runs of `c14f7b6`.
 
 ## What is left
 
