@@ -138,7 +138,7 @@ disk's true prices and the node does not. The next step is to time each fault of
 | Faults that went to the disk; MB read | 84; 7.6 | 89; 9.8 |
 | CPU, mean | 99 | 133 |
 
-A second VM, with the order swapped, gave 52 against 78. Three later pairs are void: the host got busy, and `c14f7b6` alone ranged from 50 to 181.
+A second VM, with the order swapped, gave 52 against 78. Four later pairs are void: the host got busy, and `c14f7b6` alone ranged from 50 to 181.
 
 **There is no single cause, and nothing was changed.**
 
@@ -171,7 +171,7 @@ Only dropping the trials gains every time, and without them a working set never 
 That needs care: a marker that comes after its page can hide a write. `storm` was not looked at.
 
 In one of the void runs, the Go stack read 80 to 158 MB and waited 430 to 720 ms in each of its last ten wakes. It looks like a collection that never ends because the stack is put to sleep right after each answer.
-We did not confirm that, and did not see it in five runs of `c14f7b6`.
+We did not confirm that, and did not see it in six runs of `c14f7b6`.
 
 ## What is left
 
