@@ -36,8 +36,8 @@ func TestANewRouteIsReadInRangesAndLeavesTheRestAlone(t *testing.T) {
 	s.do("scan", 0, heapPages)
 }
 
+// It runs alone, since the other tests would push its windows off the process's one shelf.
 func TestGoingThroughTheHeapTakesFewReads(t *testing.T) {
-	t.Parallel()
 	for _, verb := range []string{"scan", "read"} { // in order, and at random
 		s := bootHeap(t)
 		s.cycleOffTheClock()
