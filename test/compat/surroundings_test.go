@@ -64,7 +64,7 @@ func TestOutboundConnectionIsResetAtOnce(t *testing.T) {
 	}
 }
 
-func TestChangedSystemFileIsAColdStart(t *testing.T) {
+func TestChangedSystemFileIsAColdStartOnlyIfItIsHeldOpen(t *testing.T) {
 	t.Parallel()
 	system := harness.TempDir(t)
 	library, archive := filepath.Join(system, "libextra.so"), filepath.Join(system, "extra.jar")
@@ -75,14 +75,16 @@ func TestChangedSystemFileIsAColdStart(t *testing.T) {
 	dir := source(t, "ticker")
 	harness.WriteFiles(t, dir, map[string]string{"Procfile": "web: LD_PRELOAD=" + library + " exec /usr/bin/python3 server.py 9<" + archive + "\n"})
 	d := deploy(t, c, "upgraded", dir)
-	for _, file := range []string{library, archive} { // one is mapped, the other only open
+	wakeAfterChange := func(file string) string {
 		d.sleep()
 		d.wake("/")
 		d.sleep()
 		install("/lib/x86_64-linux-gnu/libm.so.6", file)
-		require.Equal(t, "cold", d.GetPatiently(d.Live(), d.name, "/").Wake())
-		require.Contains(t, d.Status(d.name).Details[app.Web].Note, filepath.Base(file))
+		return d.GetPatiently(d.Live(), d.name, "/").Wake()
 	}
+	require.Equal(t, "cold", wakeAfterChange(archive))
+	require.Contains(t, d.Status(d.name).Details[app.Web].Note, filepath.Base(archive))
+	require.Equal(t, "image", wakeAfterChange(library), "the node keeps a copy of what is mapped")
 }
 
 func TestUnsupportedStateSleepsByACleanStop(t *testing.T) {
