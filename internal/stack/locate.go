@@ -194,6 +194,7 @@ func (m *Manager) wakeHere(ctx context.Context, ask Ask, epoch uint64) (reply, e
 		return reply{Newer: newer}, err
 	}
 	defer pass.leave()
+	pass.session.turnstile.expect()
 	answer.Ready = true
 	answer.Wake, answer.Timing = pass.session.trace(pass.instance).headers(pass.asked)
 	return reply{Answer: answer}, nil

@@ -149,7 +149,10 @@ func (s *session) sleepOnOrder(evict bool) error {
 	case evict:
 		return s.sleep()
 	}
-	return s.sleepInTurn(time.Now())
+	// Or orders that keep coming would put the stack to sleep between each wake and its request.
+	unusedSince := time.Now()
+	wait.For(s.ctx, time.Until(t.read().expectedBy))
+	return s.sleepInTurn(unusedSince)
 }
 
 // sleep saves the stack and seals it. Until the seal is proposed a request cancels

@@ -36,8 +36,9 @@ type turnstile struct {
 	latecomers map[*user]bool // of an eviction: those who came meanwhile, and should end by themselves
 	entries    uint64         // counts every user that ever entered
 	lastUsed   time.Time
-	awaited    bool   // someone was kept out at this stage
-	keptAwake  string // why the last try to sleep failed
+	expectedBy time.Time // of a request that the stack was woken for, until someone enters
+	awaited    bool      // someone was kept out at this stage
+	keptAwake  string    // why the last try to sleep failed
 }
 
 // save is a sleep that can still be cancelled.
@@ -100,7 +101,7 @@ func (t *turnstile) enter(u *user) (interrupted *save, ok bool) {
 		t.awaited = true
 		return nil, false
 	}
-	t.users, t.entries = t.users+1, t.entries+1
+	t.users, t.entries, t.expectedBy = t.users+1, t.entries+1, time.Time{}
 	switch t.stage {
 	case vacating:
 		t.latecomers[u] = true
@@ -153,6 +154,14 @@ func (t *turnstile) closeForSeal(saveCtx context.Context) error {
 	return nil
 }
 
+// expect says that a request is on its way from the proxy that woke the stack.
+func (t *turnstile) expect() {
+	const roundTrip = 100 * time.Millisecond
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.expectedBy = time.Now().Add(roundTrip)
+}
+
 func (t *turnstile) keepAwake(reason string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -161,12 +170,13 @@ func (t *turnstile) keepAwake(reason string) {
 
 // occupancy is a turnstile at one instant.
 type occupancy struct {
-	stage     stage
-	users     int
-	entries   uint64
-	idleFor   time.Duration // 0 while anyone is inside
-	awaited   bool
-	keptAwake string
+	stage      stage
+	users      int
+	entries    uint64
+	expectedBy time.Time
+	idleFor    time.Duration // 0 while anyone is inside
+	awaited    bool
+	keptAwake  string
 }
 
 func (o occupancy) wanted() bool { return o.users > 0 || o.awaited }
@@ -174,7 +184,7 @@ func (o occupancy) wanted() bool { return o.users > 0 || o.awaited }
 func (t *turnstile) read() occupancy {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	now := occupancy{stage: t.stage, users: t.users, entries: t.entries, awaited: t.awaited, keptAwake: t.keptAwake}
+	now := occupancy{stage: t.stage, users: t.users, entries: t.entries, expectedBy: t.expectedBy, awaited: t.awaited, keptAwake: t.keptAwake}
 	if t.users == 0 {
 		now.idleFor = time.Since(t.lastUsed)
 	}
