@@ -44,6 +44,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | [starvation](starvation.md) | Any message shows that a node lives; a starved one refuses early | Yes; some refusals are still late |
 | [wake-cpu](wake-cpu.md) | Where a wake's processor time went, and the first cuts | Yes; cycle-overhead has newer figures |
 | [cycle-overhead](cycle-overhead.md) | Cuts in what a wake and a sleep cost beside their pages | Yes |
+| [wake-roofline](wake-roofline.md) | The limits of a wake beside what was reached, and why the waits did not follow | Yes; it lists what to try next |
 | [hello](hello.md) | Reading starts at the TLS hello | Yes; no gain has been shown |
 
 ## Data and ownership
@@ -84,4 +85,5 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | [fleet-runs](fleet-runs.md) | Many machines play one timetable; the earlier large runs | Yes |
 | [review](review.md) | The code is read against what it relies on | A record |
 | [stock-debian](stock-debian.md) | What broke on Debian 13 | A record |
+| [figures-before-the-policy](figures-before-the-policy.md) | The manual's figures up to `c14f7b6`, with CRIU's | A record |
 | [earlier-figures](earlier-figures.md) | Measurements of code that has since changed | A record |

@@ -97,7 +97,7 @@ Installing hides which pages a route uses, and holding them back meant checking 
 Only the first step is clear of the noise. Following pointers was kept for its counts: in `unseen` it took faults on shelved pages from about 990 to 610 (Python), 820 to 450 (Go) and 660 to 500 (Node).
 
 The threshold for new ground then went the other way. A known request of a full-size stack takes about 80 faults, so settled stacks wait for 128 (658a222). With 64, a young stack's 100 scattered
-touches read over 2 MB in a few runs of a hundred, which a test caught, so young ones wait for 96 (9d4aa86). The storms in [performance.md](../docs/performance.md#new-crowds) ran with 64.
+touches read over 2 MB in a few runs of a hundred, which a test caught, so young ones wait for 96 (9d4aa86). The storms in [the figures of that time](figures-before-the-policy.md#new-crowds) ran with 64.
 
 Two checks on a busy machine showed no harm. Redmine's first wake took 437 and 510 ms against 566 and 612. One pair of `slow-disk` runs, 92 wakes each on one shared cap, refused 1 wake and 11 later requests, against 7 and 139.
 Counting syncs in a wake's expected delay (d30fa33) did not hand more wakes on: a run's median storm had 12 to 14 of 46, and 13 to 15 before.
