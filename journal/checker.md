@@ -119,9 +119,29 @@ With a disk for each node, all of that could be tried on one machine; [slow-home
 - **Two connections to PostgreSQL were refused** within 13 ms of its being killed, before the node had noticed. The manual had said that none is.
 - **The door could hide a crowd.** A stack woke on a disk 0.5 s after it was capped at 200 IOPS. The door let 19 requests in and refused the rest, and 9 stayed stuck on pages. A home leaves only for 16, so it took 12.0 s. The cause is inferred from the record. `61da853` counts the refused too.
 
+## Large stacks, and two rehearsals
+
+Until `5958d47` every checked stack had a 16 MB heap and a few MB of rows. A second driver now runs two large ones beside the usual 14. Two rehearsals on five machines came before
+the run in the manual. Neither gave a stale answer, or delivered a request twice or after a 503.
+
+| Commit | Minutes | Faults | Acknowledged writes | Broken |
+|---|---|---|---|---|
+| `5665619` | 6 | 7 | 58,006, none lost | `takeover` 16 times, up to 45 s; `outcomes`, `undisturbed`, `refusal-time`, `wake-time` |
+| `a42aaa3` | 7 | 6 | 24,209 audited, none lost. Six of 16 stacks were never audited | `durable` for those six, `undisturbed` and `orders`, all by the damaged release below; `wake-time` |
+
+- **A killed node could hang for ever, with its ports open**, in 2 of 10 kills. Over 5,000 requests got nothing. The end of a `fuseblk` mount waits for its server, and a node that was the last user of its mount namespace
+  waited for itself. No test had killed a node together with its helper in a namespace of its own, as a container's end does. `94b5352` fixes it.
+- **One machine had lost a fifth of its processor time to its host**, and the busiest stack's writes queued in the app for over 45 s. That stack writes one row 80 times a second, so commits of over 12 ms
+  never catch up. The cause is inferred. The machine was replaced before the next run, which makes the later runs easier.
+- **A drain came back after it was undone.** Each of its polls also orders the drain, and a partition seems to have held one up until after the undoing. Not fixed.
+- **A release's files are trusted once they are stored.** The rehearsal put an older copy of a disk back without syncing it, and a power loss then emptied the app's program. That was the rehearsal's
+  mistake, but the stacks on that node gave 503 to the end, while every other node had a good copy. Not fixed. `takeover` saw nothing, since it measures up to the first answer.
+- **A bound on the log is no bound on time.** PostgreSQL's boot took 12.3 s once, on the large database. Its log was gone by the time it was sought, so that it was replaying the table's load is inferred.
+- **`wake-time` also counts a request that fills the volumes**, if it happens to wake its stack. Such a request takes seconds by itself.
+
 ## Earlier runs
 
-On five machines (the last on four), as in [guarantees.md](../docs/guarantees.md#measured). None lost a write, gave a stale answer, or delivered a request twice or after a 503.
+[guarantees.md](../docs/guarantees.md#measured) has the current run. These were on five machines of 4 vCPUs (the last on four), with small stacks only. None lost a write, gave a stale answer, or delivered a request twice or after a 503.
 
 | Commit | Minutes | Faults | Acknowledged writes | Longest outage | Broken |
 |---|---|---|---|---|---|
@@ -162,7 +182,48 @@ On 8 vCPUs of one busy machine, each node with a loop disk on a tmpfs. None lost
 | `65fcd73` | 709 | 4 | 3 | 12 restarts and cut links | 31,426 | 0.8 s | |
 | `b6a7a4f` | 801 | 5 | 7 | 24 of all kinds | 60,924 | 12.0 s | `takeover` once. It was to be the final run, and was ended because the code changed, before its report was seen |
 
-The three runs after those are in the manual.
+The three runs after those follow, beside the last one on five machines before them. None gave a wrong answer.
+
+**One machine.** Nodes and clients shared 8 AMD EPYC vCPUs (6 in the two short runs) of a busy guest with Linux 7.3, and the disks were on a tmpfs. The short runs went beside the long one, and shared two of its vCPUs.
+`61da853` changes two rules of `9d4aa86`: when a crowded stack leaves a slow disk, and when it loads the rest of its memory.
+
+    bin/tidelab chaos run --dir /dev/shm/a --seed 802 --duration 30m --overlap 0.3
+    bin/tidelab chaos run --dir /dev/shm/b --seed 801 --duration 9m --overlap 0.3
+    bin/tidelab chaos run --dir /dev/shm/c --seed 601 --duration 6m --nodes 4 --hold 20s --faults slow-drain,slow-disk,slow-drain
+
+**Five machines** of 4 AMD EPYC vCPUs with Linux 7.3, and a sixth for `tidelab chaos drive`. The nodes also had `--no-cgroups` and a mount namespace of their own, so that the power switch reached all
+that they held. Most faults lasted 15 to 35 s, and some overlapped. The checker then lacked `sleeps`, `wake-time`, `restarts` and `detours`.
+
+In both, the nodes ran the shipped binary with its defaults, and an `--allow-range` for the clients.
+
+| | One machine | One machine | One machine | Five machines |
+|---|---|---|---|---|
+| Commit | `9d4aa86` | `61da853` | `61da853` | `108651b` |
+| Nodes; seed | 5; 802 | 5; 801 | 4; 601 | 5; 501 |
+| Load | 30 min | 9 min | 6 min | 31 min |
+| **Broken** | **None of 24** | **`wake-time`** | **`wake-time`** | **None of 20** |
+| Acknowledged writes, none of them lost | 269,926 | 74,863 | 54,248 | 293,916 |
+| Requests: answered; 503; 502 or 504 | 510,786; 24,579; 5,530 | 140,721; 13,997; 598 | 104,376; 1,166; 4,248 | 554,666; 12,567; 2,589 |
+| The app's own 500, all as a part was killed | 6 | 0 | 0 | 0 |
+| Requests to a dead or paused node that got nothing | 16,287 | 6,523 | 0 | 20,742 |
+| Power losses of one node; of all | 5; 5 | 2; 2 | | 6; 2 |
+| Kills of one node; of all; of a part | 14; 4; 5 | 5; 2; 1 | | 3; 0; 0 |
+| Partitions; one-way ones; cut links | 10; 6; 8 | 3; 2; 2 | | 6; 3; 1 |
+| Pauses; orderly restarts; clock jumps | 6; 5; 0 | 2; 1; 0 | | 4; 0; 1 |
+| Disks capped; full; lost or rolled back | 9; 5; 8 | 3; 1; 4 | 9; 0; 0 | 8; 0; 1 |
+| Deploys; drains; moves | 278; 29; 410 | 92; 7; 101 | 69; 8; 67 | 295; 21; 375 |
+| Wakes from images; of stacks that a fault had found asleep | 3,241; 114 | 771; 37 | 693; 29 | 3,117; 105 |
+| Such wakes with no fault in force; over 500 ms | 713; 5 | 194; 3 | 213; 5 | |
+| Longest outage | 7.7 s | 9.5 s | 6.5 s | 9.95 s |
+
+In the long run on one machine, none of 128,833 calls with no fault in force failed, the slowest 503 took 4.98 s, and one of 120 due times was missed, during a fault. `sleeps` had only 3 cases.
+
+What they left open:
+
+- **`wake-time` during a drain.** A busy stack must be saved, copied and woken while its requests wait, which took up to 1.8 s. Seven of the short runs' eight late wakes fell in a drain.
+- **`takeover` has little margin.** On a disk that had just been capped at 200 IOPS, a stack waited 12.0 s at `b6a7a4f`. `61da853` aims at that, and its 12 capped disks are too few to show that it is gone.
+  After all nodes had lost power they once took 9 s to start, for a reason that is not known.
+- **A drain can outlast a slow disk** by over 20 s, where a healthy one takes 7 s. No time is promised.
 
 On one machine of 32 AMD EPYC vCPUs, whose one disk all nodes shared with other heavy work, on commits from `7228438` to `fde792e`. No run gave a wrong answer
 or lost a write. These runs lose no power, so they say nothing about `fsync`. In seeds 5 to 8 `releases` did not cover WebSockets.
