@@ -13,7 +13,8 @@ import (
 )
 
 // wakesToForget takes the ballast out of the first working set, which has its own copy of all that requests have touched.
-const wakesToForget = 5
+// A page's chance of use about halves with each wake that does without it, so six are the least.
+const wakesToForget = 12
 
 // lateDamage returns a stack with damage to pages that no wake reads ahead, and its reply to a request that needs them.
 // Each part gets a stack of its own, because a wake reads ahead whatever earlier wakes have used.
