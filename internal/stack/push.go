@@ -98,15 +98,18 @@ func (m *Manager) pushToStandby(ctx context.Context, id app.ID, state ledger.Sta
 		err  error
 	}
 	results, copied := make(chan result), false
+	var latest peer.ID
 	hedge := time.NewTicker(hedgePushAfter)
 	defer hedge.Stop()
 	for open, mostOpen := 0, 1; open > 0 || len(untried) > 0; {
 		for ; open < mostOpen && len(untried) > 0; open, untried = open+1, untried[1:] {
+			latest = untried[0]
 			go func(node peer.ID) { results <- result{node, m.Standby.Push(ctx, id, state.Sealed, node)} }(untried[0])
 		}
 		select {
 		case <-hedge.C:
-			if m.hasLeft(id) {
+			// One that has the images is only fetching the system's files. A second copy would be left without those.
+			if m.hasLeft(id) && mostOpen == 1 && m.findHolder(ctx, id, state) != latest {
 				mostOpen = 2
 			}
 		case got := <-results:
