@@ -139,6 +139,9 @@ the run in the manual. Neither gave a stale answer, or delivered a request twice
 - **A bound on the log is no bound on time.** PostgreSQL's boot took 12.3 s once, on the large database. Its log was gone by the time it was sought, so that it was replaying the table's load is inferred.
 - **`wake-time` also counts a request that fills the volumes**, if it happens to wake its stack. Such a request takes seconds by itself.
 
+`dad260a` changed how a sleep is ordered after the run in the manual, and got 100 s of the same load, with a kill and a pause in mid-sleep and a drain. It lost none of 18,324 writes,
+and broke only `wake-time`: one wake of 96 took 546 ms.
+
 ## Earlier runs
 
 [guarantees.md](../docs/guarantees.md#measured) has the current run. These were on five machines of 4 vCPUs (the last on four), with small stacks only. None lost a write, gave a stale answer, or delivered a request twice or after a 503.
