@@ -21,9 +21,10 @@ setup:
 	@scripts/setup
 
 # The packages under test/ drive real node processes, which the race detector would not see into.
+# They run one at a time: each starts dozens of nodes, whose cgroups all queue for one lock in the kernel.
 test: setup
 	$(SCOPE) go test -p $(AT_ONCE) -race -timeout 20m ./cmd/... ./internal/...
-	$(SCOPE) go test -p $(AT_ONCE) -timeout 40m ./test/...
+	$(SCOPE) go test -p 1 -timeout 40m ./test/...
 
 test-long:
 	@scripts/setup scripts/packages-long.txt
