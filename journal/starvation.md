@@ -29,7 +29,7 @@ Each row adds to the one before. The machine was shared, at a load average of 10
 | More patience for a node that has lately been slow | It delays every real takeover of a busy node, and does nothing when starving begins suddenly |
 
 **What is left.** With all three nodes on that core, no 503 came late, but about one run in three has a few 504s, which are late refusals under another number. One run had nine 502s.
-A request that has been forwarded cannot be refused until its home says that it has not taken it, and the stalls have a long tail: 20 ms in one second, 380 in the next. The test allows those only when every node is starved.
+A request that has been forwarded cannot be refused until its home says that it has not taken it, and the stalls have a long tail: 20 ms in one second, 380 in the next. The test allows none, though for a while it did when every node is starved.
 **It still fails with the home alone starved:** in the last three runs, at load averages of 100 to 150, 14, 5 and 1 requests of under 1,000 were neither answered nor refused. The one that was looked at was a 504. No 503 was late, and no stack booted.
 
 A node that sends nothing for 1.5 s is taken over, whatever the reason. From outside that is a pause.

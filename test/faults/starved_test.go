@@ -86,8 +86,7 @@ func TestStarvedNodesRefuseInTimeAndKeepTheirStacks(t *testing.T) {
 					if got == refused {
 						assert.Less(t, time.Since(began), refusalDeadline, "a refusal through %s", via.Name)
 					}
-					// Between two starved nodes a few requests in a thousand get 502 or 504: see journal/starvation.md.
-					assert.True(t, got != unknown || starved > 1, "a request through %s was neither answered nor refused", via.Name)
+					assert.NotEqual(t, unknown, got, "a request through %s was neither answered nor refused", via.Name)
 				})
 			}
 			clients.Wait()
