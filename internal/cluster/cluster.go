@@ -186,12 +186,7 @@ func measureLoad(dir string, groups *group.Host) (load member.Load) {
 	if groups == nil {
 		return load
 	}
-	held := groups.List()
-	load.Drained = len(held) == 0
-	for _, id := range held {
-		if _, ok := directory.StackOf(id); ok {
-			load.Replicas++
-		}
-	}
+	stacks, all := groups.Count(func(id group.ID) bool { _, isStack := directory.StackOf(id); return isStack })
+	load.Replicas, load.Drained = stacks, all == 0
 	return load
 }

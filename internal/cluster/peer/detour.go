@@ -14,7 +14,7 @@ import (
 )
 
 // A stream on a detour goes to the relayService of a third node, and from there to that of
-// its goal. It begins with a waybill, which the goal answers with one byte if it has the service.
+// its goal, by the kept connections if need be. It begins with a waybill, which the goal answers with one byte if it has the service.
 //
 //	from u64 | to u64 | service length u8 | service
 const relayService = "peer.relay"
@@ -144,13 +144,14 @@ func (t *Transport) AwaitRelays(ctx context.Context) {
 	}
 }
 
-// passOn copies both ways until the goal closes the stream, or either node is gone.
+// passOn copies both ways until the goal closes the stream, or the node before or after this one is gone.
 func (t *Transport) passOn(caller *stream, bill waybill) {
 	t.relayed.Add(1)
 	defer t.relayed.Add(-1)
 	ctx, cancel := context.WithCancel(t.ctx)
 	defer cancel()
-	for _, node := range []ID{bill.from, bill.to} {
+	hop := t.towards(bill.to)
+	for _, node := range []ID{caller.peer, hop} {
 		gone, stop := t.Watch(node)
 		defer stop()
 		go func() {
@@ -158,11 +159,11 @@ func (t *Transport) passOn(caller *stream, bill waybill) {
 			cancel()
 		}()
 	}
-	tc, err := t.dialHop(ctx, bill.to, bill)
+	tc, err := t.dialHop(ctx, hop, bill)
 	if err != nil {
 		return
 	}
-	goal := t.newStream(tc, bill.to)
+	goal := t.newStream(tc, hop)
 	context.AfterFunc(ctx, func() { _, _ = goal.Close(), caller.Close() })
 	go func() {
 		if _, err := io.Copy(goal, caller); err != nil || goal.CloseWrite() != nil {

@@ -127,7 +127,10 @@ func (s *saver) inspect(ctx context.Context, external fdstate.Claimer) (*pager.P
 	if _, err := planFamily(&s.tree); err != nil {
 		return nil, err
 	}
-	objects := fdstate.Tree{InitPID: s.init.PID(), UID: s.uid, Mounts: s.mounts, Paged: s.shared}
+	objects := fdstate.Tree{InitPID: s.init.PID(), UID: s.uid, Mounts: s.mounts, Paged: s.shared, OnlyRead: map[string]bool{}}
+	for _, file := range s.tree.Files {
+		objects.OnlyRead[file.Path] = objects.OnlyRead[file.Path] || !file.Writable
+	}
 	spaces := make([]pager.Space, len(s.live))
 	for i, p := range s.live {
 		objects.Procs = append(objects.Procs, fdstate.Process{PID: p.pid, NSPID: p.innerID, Maps: p.space.unnamed})
@@ -166,23 +169,31 @@ func (s *saver) readTree(ctx context.Context) (err error) {
 		return err
 	}
 	s.tree.MainPID = s.init.MainPID()
-	var group errgroup.Group
-	group.SetLimit(procReaders)
+	unread := make(chan *liveProcess, len(s.processes))
 	for _, traced := range s.processes {
 		saved := &process{PID: traced.innerID, Parent: traced.parent.innerID}
 		s.tree.Processes = append(s.tree.Processes, saved)
 		p := &liveProcess{tracedProcess: traced, saved: saved}
-		group.Go(p.readProcess)
-		if !traced.isZombie() {
+		if unread <- p; !traced.isZombie() {
 			s.live = append(s.live, p)
-			group.Go(func() (err error) {
-				p.mappings, err = readMappings(ctx, p.pid)
-				return err
-			})
 		}
 	}
-	group.Go(s.readLastPID)
-	if err := group.Wait(); err != nil {
+	close(unread)
+	var group errgroup.Group
+	for range min(procReaders, len(unread)) {
+		group.Go(func() (err error) {
+			for p := range unread {
+				if err = p.readProcess(); err == nil && !p.isZombie() {
+					p.mappings, err = s.readMappings(ctx, p.pid)
+				}
+				if err != nil {
+					break
+				}
+			}
+			return err
+		})
+	}
+	if err := errors.Join(s.readLastPID(), group.Wait()); err != nil {
 		return err
 	}
 	s.uid = s.live[0].statuses[0].Int("Uid")

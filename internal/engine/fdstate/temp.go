@@ -42,7 +42,9 @@ func (c *capturer) saveTemp() error {
 		}
 		root, err := os.OpenRoot(proc.Path(c.anyPID(), "root") + folder)
 		if err == nil {
-			err = c.saveTempFolder(root, folder, mounted)
+			err = walkFolder(root, folder, mounted, func(dir *os.Root, full string, info fs.FileInfo) error {
+				return c.saveEntry(&c.state.Temp, dir, full, info)
+			})
 			root.Close()
 		}
 		if err != nil {
@@ -52,7 +54,8 @@ func (c *capturer) saveTemp() error {
 	return nil
 }
 
-func (c *capturer) saveTempFolder(dir *os.Root, folder string, mounted map[string]bool) error {
+// walkFolder visits all that is beneath dir, whose path in the sandbox is folder, parents first.
+func walkFolder(dir *os.Root, folder string, mounted map[string]bool, visit func(dir *os.Root, full string, info fs.FileInfo) error) error {
 	f, err := dir.Open(".")
 	if err != nil {
 		return err
@@ -73,12 +76,12 @@ func (c *capturer) saveTempFolder(dir *os.Root, folder string, mounted map[strin
 		}
 		info, err := dir.Lstat(name)
 		if err == nil {
-			err = c.saveTempEntry(dir, full, info)
+			err = visit(dir, full, info)
 		}
 		if err == nil && info.IsDir() {
 			var sub *os.Root
 			if sub, err = dir.OpenRoot(name); err == nil {
-				err = c.saveTempFolder(sub, full, mounted)
+				err = walkFolder(sub, full, mounted, visit)
 				sub.Close()
 			}
 		}
@@ -89,7 +92,7 @@ func (c *capturer) saveTempFolder(dir *os.Root, folder string, mounted map[strin
 	return nil
 }
 
-func (c *capturer) saveTempEntry(dir *os.Root, full string, info fs.FileInfo) (err error) {
+func (c *capturer) saveEntry(entries *[]tempEntry, dir *os.Root, full string, info fs.FileInfo) (err error) {
 	st := info.Sys().(*syscall.Stat_t)
 	if int(st.Uid) != c.tree.UID {
 		return nil // the sandbox put it there, and will again
@@ -113,7 +116,7 @@ func (c *capturer) saveTempEntry(dir *os.Root, full string, info fs.FileInfo) (e
 	if !linked {
 		c.tempPaths[id] = full
 	}
-	c.state.Temp = append(c.state.Temp, entry)
+	*entries = append(*entries, entry)
 	return c.budget.spend(entryOverheadBytes + len(full))
 }
 
@@ -131,10 +134,12 @@ func (c *capturer) readTempFile(dir *os.Root, full string, info fs.FileInfo) (co
 	return readContent(int(f.Fd()), info.Size(), &c.budget)
 }
 
-// hasUserAttribute skips labels that a security module puts on every file.
+// hasUserAttribute skips labels that a security module puts on every file, and the marks of an overlay.
 func hasUserAttribute(list []byte) bool {
 	names := bytes.FieldsFunc(list, func(r rune) bool { return r == 0 })
-	return slices.ContainsFunc(names, func(name []byte) bool { return !bytes.HasPrefix(name, []byte("security.")) })
+	return slices.ContainsFunc(names, func(name []byte) bool {
+		return !bytes.HasPrefix(name, []byte("security.")) && !bytes.HasPrefix(name, []byte("trusted.overlay."))
+	})
 }
 
 // makeTemp recreates every entry but the sockets that are about to be bound.

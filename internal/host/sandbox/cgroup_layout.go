@@ -91,6 +91,9 @@ func findLayout(membership, mountinfo string) (cgroupLayout, error) {
 	}
 	switch len(controllers) {
 	case len(v1):
+		if dir, found := viewed["cpuacct"]; found {
+			v1["cpuacct"] = dir
+		}
 		return cgroupLayout{dirs: v1, viewed: viewed}, nil
 	case len(v2):
 		return cgroupLayout{unified: true, dirs: v2}, nil
@@ -103,7 +106,7 @@ func (l cgroupLayout) newTree() (*cgroupTree, error) {
 	if err != nil {
 		return nil, err
 	}
-	l.removeStaleTrees()
+	go l.removeStaleTrees() // thousands take many seconds, which a node that is starting cannot wait
 	name := fmt.Sprintf("%s%d-%d", treePrefix, os.Getpid(), treeCount.Add(1))
 	err = l.mkdir(name)
 	if err == nil {
@@ -115,7 +118,7 @@ func (l cgroupLayout) newTree() (*cgroupTree, error) {
 	if err != nil {
 		return nil, errors.Join(err, l.remove(name))
 	}
-	return &cgroupTree{layout: l, name: name, noCPU: !slices.Contains(offered, "cpu"), idle: make(chan *cgroup, maxIdleCgroups)}, nil
+	return &cgroupTree{layout: l, name: name, offered: offered, idle: make(chan *boxCgroup, maxIdleCgroups)}, nil
 }
 
 // offered returns the controllers that the node may use. It can do without cpu, which
@@ -146,18 +149,26 @@ func (l cgroupLayout) prepare(tree string, offered []string) error {
 		// By default all tenants together would weigh as much as one of the node's threads.
 		return writeControl(filepath.Join(own, tree, "cpu.shares"), strconv.Itoa(min(1024*runtime.NumCPU(), 1<<18)))
 	}
-	wanted := "+" + strings.Join(offered, " +")
-	enable := func(dir string) error { return writeControl(filepath.Join(dir, "cgroup.subtree_control"), wanted) }
-	err := enable(own)
+	err := l.handDown("", offered)
 	for tries := 0; errors.Is(err, unix.EBUSY) && tries < 10; tries++ { // members may fork meanwhile
 		if err = l.moveMembersAside(); err == nil {
-			err = enable(own)
+			err = l.handDown("", offered)
 		}
 	}
 	if err != nil {
 		return err
 	}
-	return enable(filepath.Join(own, tree))
+	return l.handDown(tree, offered)
+}
+
+// handDown gives a cgroup's children the controllers, under version 2.
+func (l cgroupLayout) handDown(name string, offered []string) error {
+	return writeControl(filepath.Join(l.dirs["cpu"], name, "cgroup.subtree_control"), "+"+strings.Join(offered, " +"))
+}
+
+// isOfBox reports whether a hierarchy has no cgroup for a cell, but only for its box.
+func (l cgroupLayout) isOfBox(controller string) bool {
+	return !l.unified && (controller == "cpu" || controller == "cpuacct")
 }
 
 // forbidSwap keeps the tree out of swap. A memory limit does not count what is there,
@@ -212,20 +223,24 @@ func (l cgroupLayout) mkdir(name string) error {
 	return nil
 }
 
-// remove deletes an empty cgroup and its children.
-func (l cgroupLayout) remove(name string) error {
-	var failures []error
+// remove deletes an empty cgroup and all beneath it.
+func (l cgroupLayout) remove(name string) (err error) {
 	for _, dir := range l.dirs {
-		dir = filepath.Join(dir, name)
-		children, _ := os.ReadDir(dir)
-		for _, child := range children {
-			if child.IsDir() {
-				_ = unix.Rmdir(filepath.Join(dir, child.Name())) // its parent reports a failure
-			}
-		}
-		if err := unix.Rmdir(dir); err != nil && err != unix.ENOENT {
-			failures = append(failures, &fs.PathError{Op: "remove cgroup", Path: dir, Err: err})
+		err = errors.Join(err, RemoveCgroup(filepath.Join(dir, name)))
+	}
+	return err
+}
+
+// RemoveCgroup deletes a cgroup and all beneath it, none of which may hold a process.
+func RemoveCgroup(dir string) error {
+	children, _ := os.ReadDir(dir)
+	for _, child := range children {
+		if child.IsDir() {
+			_ = RemoveCgroup(filepath.Join(dir, child.Name())) // its parent reports a failure
 		}
 	}
-	return errors.Join(failures...)
+	if err := unix.Rmdir(dir); err != nil && err != unix.ENOENT {
+		return &fs.PathError{Op: "remove cgroup", Path: dir, Err: err}
+	}
+	return nil
 }

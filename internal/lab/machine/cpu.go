@@ -10,6 +10,8 @@ import (
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+
+	"tidewell/internal/host/sandbox"
 )
 
 // Meter counts the processor time of all that this process starts, be it alive or long gone.
@@ -49,7 +51,7 @@ func (m *Meter) Close() error {
 	if !m.v1 {
 		return nil
 	}
-	return errors.Join(enter(filepath.Dir(m.dir)), os.Remove(m.dir))
+	return errors.Join(enter(filepath.Dir(m.dir)), sandbox.RemoveCgroup(m.dir)) // a killed node leaves its groups
 }
 
 // Busy returns the processor time that the whole machine has spent, without this process's own.

@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 )
 
-func readFrame(r io.Reader) ([]byte, error) {
+// readFrame uses buffer if that is long enough.
+func readFrame(r io.Reader, buffer []byte) ([]byte, error) {
 	var size uint32
 	if err := binary.Read(r, binary.LittleEndian, &size); err != nil {
 		return nil, fmt.Errorf("read frame: %w", err)
@@ -16,7 +18,7 @@ func readFrame(r io.Reader) ([]byte, error) {
 	if size <= sumBytes || size > maxBatchBytes {
 		return nil, errBadSnapshot
 	}
-	frame := make([]byte, size)
+	frame := slices.Grow(buffer[:0], int(size))[:size]
 	if _, err := io.ReadFull(r, frame); err != nil {
 		return nil, fmt.Errorf("read frame: %w", err)
 	}
@@ -28,7 +30,7 @@ func readFrame(r io.Reader) ([]byte, error) {
 }
 
 func readHeader(r io.Reader, version byte) (index, lastInode uint64, err error) {
-	header, err := readFrame(r)
+	header, err := readFrame(r, nil)
 	if err != nil {
 		return 0, 0, err
 	}
@@ -38,11 +40,11 @@ func readHeader(r io.Reader, version byte) (index, lastInode uint64, err error) 
 	return binary.LittleEndian.Uint64(header[1:]), binary.LittleEndian.Uint64(header[9:]), nil
 }
 
-// readBody passes on each frame after the header, up to the stream's end.
-func readBody(r io.Reader, take func(frame []byte) error) error {
+// readBody passes on each frame after the header, up to the stream's end. The next one overwrites it.
+func readBody(r io.Reader, take func(frame []byte) error) (err error) {
+	var frame []byte
 	for batches := uint64(0); ; batches++ {
-		frame, err := readFrame(r)
-		if err != nil {
+		if frame, err = readFrame(r, frame); err != nil {
 			return err
 		}
 		if frame[0] == 0 {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"sync"
 
 	"github.com/zeebo/xxh3"
@@ -84,9 +85,10 @@ func (f *frameWriter) frame(body []byte) {
 		return
 	}
 	body = appendSum(body)
-	var n int
-	n, f.err = f.w.Write(append(binary.LittleEndian.AppendUint32(nil, uint32(len(body))), body...))
-	f.written += int64(n)
+	pieces := net.Buffers{binary.LittleEndian.AppendUint32(nil, uint32(len(body))), body}
+	var n int64
+	n, f.err = pieces.WriteTo(f.w)
+	f.written += n
 }
 
 func (f *frameWriter) add(o op) {

@@ -29,6 +29,7 @@ const (
 	Moves        = "moves"
 	FullVolumes  = "full-volumes"
 	ScheduleOnce = "schedule-once"
+	Usage        = "usage"
 
 	RefusalTime  = "refusal-time"
 	Takeover     = "takeover"
@@ -62,6 +63,7 @@ var promises = []struct {
 	{Moves, false, checkMoves},
 	{FullVolumes, false, checkFullVolumes},
 	{ScheduleOnce, false, checkScheduleOnce},
+	{Usage, false, checkUsage},
 	{RefusalTime, true, checkRefusalTime},
 	{Takeover, true, checkTakeover},
 	{Undisturbed, true, checkUndisturbed},
