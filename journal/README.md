@@ -25,8 +25,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | [paging](paging.md) | Images are paged in through userfaultfd, not mapped | Yes; following-memory replaced most held calls |
 | [following-memory](following-memory.md) | Markers in the page tables follow forks and moves | Yes |
 | [paging-policy](paging-policy.md) | One rule for what a fault reads, one chance for each page, tried on traces | Yes; real wakes have not shown the replay's gain |
-| [fault-priority](fault-priority.md) | One pool of real-time threads serves faults, within a budget | Yes; fault-chains replaced its polling |
-| [fault-chains](fault-chains.md) | A chain of faults is served on its own processor, and takes turns with a stream | Yes; whole storms have not shown its gain |
+| [fault-priority](fault-priority.md) | One pool of real-time threads serves faults, within a budget | Yes |
 | [working-set](working-set.md) | Tiers of pages, and rules for reading around | No: paging-policy replaced them |
 | [broad-working-sets](broad-working-sets.md) | Guess whole processes for apps like Redmine, and load one worker first | Only those two rules |
 | [first-wake](first-wake.md) | Surveys learn a working set before the first sleep | Yes; paging-policy weighs them |
@@ -42,10 +41,9 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | [pacing](pacing.md) | Two queues for the disk; requests are held at the door | Those two; scheduling replaced its rules for moving |
 | [storm](storm.md) | A shelf for reads on a guess; wakes are offered to standbys | The ideas; paging-policy and scheduling replaced the rules |
 | [slow-home](slow-home.md) | A claim that times out is withdrawn; a slow disk gives its stacks up | Withdrawals; scheduling replaced the detectors |
-| [starvation](starvation.md) | Any message shows that a node lives; a starved one refuses early and takes a larger share | Yes; a first long stall can still make a refusal late |
+| [starvation](starvation.md) | Any message shows that a node lives; a starved one refuses early | Yes; some refusals are still late |
 | [wake-cpu](wake-cpu.md) | Where a wake's processor time went, and the first cuts | Yes; cycle-overhead has newer figures |
-| [cycle-overhead](cycle-overhead.md) | Cuts in what a wake and a sleep cost beside their pages | Yes; cycle-cuts found a safe way to read `maps` |
-| [cycle-cuts](cycle-cuts.md) | PostgreSQL is saved from `maps` and vacuums one database; a standby only appends; why a burst leaves cores idle | Yes |
+| [cycle-overhead](cycle-overhead.md) | Cuts in what a wake and a sleep cost beside their pages | Yes |
 | [wake-roofline](wake-roofline.md) | The limits of a wake beside what was reached, and why the waits did not follow | Yes; it lists what to try next |
 | [hello](hello.md) | Reading starts at the TLS hello | Yes; no gain has been shown |
 
@@ -63,7 +61,6 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | [backups](backups.md) | A backup is of one instant; a restore builds beside the old data | Yes |
 | [releases](releases.md) | A release is one archive, named by its digest | Yes |
 | [rollback](rollback.md) | Founding needs every seed; a counter catches old disks | Yes |
-| [recovery-time](recovery-time.md) | The volume counts changed pages, and the node asks for checkpoints | Yes |
 | [recovery](recovery.md) | Going on from the last copy takes an operator's order | Yes |
 
 ## The cluster and its front
@@ -71,13 +68,11 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Entry | Decision | Stands? |
 |---|---|---|
 | [membership](membership.md) | Gossip on a ring, instead of memberlist | Yes |
-| [peer](peer.md) | Wakes go over a few kept connections, and a stream is its own connection | Yes |
+| [peer](peer.md) | Nodes dial each other on demand, and a stream is its own connection | Yes |
 | [directory](directory.md) | Names live in 64 Raft shards | Yes |
 | [placement](placement.md) | A random node places a stack among its neighbours | Yes |
 | [proxy](proxy.md) | Our own HTTP client, so that a request is sent once | Yes |
 | [requests](requests.md) | What health checks, deploys, stops and half-closes mean | Yes |
-| [customers](customers.md) | Ceilings are checked at the home; a stack has one CPU limit; usage rides in the seal | Yes |
-| [cache-folders](cache-folders.md) | Known cache folders are overlays in memory, saved with the image | Yes |
 | [status](status.md) | A failure is kept in the seal; a wake ends at its first answer | Yes |
 
 ## Tests and measurements

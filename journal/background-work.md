@@ -34,14 +34,6 @@ scan walks Redis's whole table, which would page it in at every sleep of every s
   threads with Redis's blocked clients instead. Other blocked clients of the same app can hide as many jobs. The process's record expires in a sleep, so
   a woken stack waits for the next heartbeat.
 - A job that waits in a queue counts as due, since its worker may be starting. One that is a minute overdue has no worker, and is ignored.
-- sidekiq-cron keeps cron lines, not times, so the node works out the next time itself. The job stays due until its `last_enqueue_time` moves: the gem's poller sleeps on a timer that
-  stopped with the stack, and skips a job that it finds over a minute late.
-- A BullMQ job behind a rate limit looked abandoned after a minute, and the stack slept on it for good. Waking when the limit's key expires would not do, as the worker counts the wait
-  down on a timer too. So the stack stays awake.
-
-One app's first job failed in 2 of 22 deploys that were followed at once by a request. Sleep had no part in it: its worker sends `create table` without waiting, and the job's insert, on a
-second connection, gets `relation "done" does not exist`. Against a plain PostgreSQL it failed in 0 of 20 runs, with a `commit_delay` of 20 ms in 7 of 10, and with that delay and an
-`await` in 0 of 10. A replicated commit only widens the app's own race.
 
 ## Holds and wakes
 

@@ -45,12 +45,6 @@ There two nodes are out at once, in effect, and the wait is that disk writing a 
 It was not built. If the third replica is in that same state, the follower drops entries that then exist whole on one disk only, and a new leader cannot know the third one's state. Bounding such a replica's acknowledgements to the 4 MiB that
 every leader keeps does rule that out, with no stored state. But PostgreSQL's recovery after an import writes far more than that before it answers, so the takeover would wait for the diff all the same.
 
-Two things made that wait longer than the disk's. A diff was paced as background work, which gets a tenth of a node on which other stacks are waking, as they are after a death. It stands in for the log's traffic,
-and now goes as freely. And its blocks stayed in the page cache until the sync at the end, so the network and the disk took turns: 5 s and then 2.8 s on a busy guest. The disk now starts on them as they come.
-
-With three nodes on a quiet guest and a fast disk, that takeover went from 4.6, 5.1 and 4.3 s to 3.0, 2.5 and 2.5 in alternating runs. That includes a [shorter recovery](recovery-time.md), and no other stack was
-active. A disk that stores 55 MB/s still needs 18 s for the gigabyte.
-
 ## The lost cache
 
 The home sent its images to the lagging replica, whose state did not name them yet. That replica now comes last. The second cause showed only under load, when a catch-up outlasted a claim's 3 s:

@@ -133,63 +133,14 @@ the run in the manual. Neither gave a stale answer, or delivered a request twice
   waited for itself. No test had killed a node together with its helper in a namespace of its own, as a container's end does. `94b5352` fixes it.
 - **One machine had lost a fifth of its processor time to its host**, and the busiest stack's writes queued in the app for over 45 s. That stack writes one row 80 times a second, so commits of over 12 ms
   never catch up. The cause is inferred. The machine was replaced before the next run, which makes the later runs easier.
-- **A drain came back after it was undone.** Each of its polls also orders the drain, and a partition seems to have held one up until after the undoing. A poll that only reads would have left the first order open to the same delay,
-  so each now carries a ticket from the node, which an undrain replaces.
+- **A drain came back after it was undone.** Each of its polls also orders the drain, and a partition seems to have held one up until after the undoing. Not fixed.
 - **A release's files are trusted once they are stored.** The rehearsal put an older copy of a disk back without syncing it, and a power loss then emptied the app's program. That was the rehearsal's
-  mistake, but the stacks on that node gave 503 to the end, while every other node had a good copy. They are now [mended](releases.md#damage). `takeover` saw nothing, since it measures up to the first answer.
+  mistake, but the stacks on that node gave 503 to the end, while every other node had a good copy. Not fixed. `takeover` saw nothing, since it measures up to the first answer.
 - **A bound on the log is no bound on time.** PostgreSQL's boot took 12.3 s once, on the large database. Its log was gone by the time it was sought, so that it was replaying the table's load is inferred.
 - **`wake-time` also counts a request that fills the volumes**, if it happens to wake its stack. Such a request takes seconds by itself.
 
 `dad260a` changed how a sleep is ordered after the run in the manual, and got 100 s of the same load, with a kill and a pause in mid-sleep and a drain. It lost none of 18,324 writes,
 and broke only `wake-time`: one wake of 96 took 546 ms.
-
-## Reading the code, and three trials
-
-Every product commit from `5369cf9` on was read as it landed, by a model that wrote none of them, and so were `c06c26e` and each changed test. No test had become weaker.
-`wakesToForget` only prepares its tests: they still require that the damage is there, is met after the resume, and costs a boot without a standby.
-Reading found three faults, all in the pager's new chains, and no run had shown any of them:
-
-- **A killed node could stay for over 12 s**, with its ports open. Its idle-priority waker exits last, and so frees all the memory and descriptors on a core that it does not get.
-  A program of 300 MB with one waker took 0.12 s to die on an idle core, and over 12 s beside one busy loop. Since `4f6ae22` the helper raises its priority.
-- **A fault that installed its neighbours could wait for ever.** In a crowded tree nobody else reads the space's events, and the copy was repeated until one was read. `fe6ec51` bounds it.
-- **A thread could be left to the waker alone**, if that lost the processor between taking a call and making it. `fe6ec51` always repeats the call.
-
-Two new promises got checks, behind `--extras` because older nodes lack the features. An app renames a file in its cache folder at each call, which uses a whiteout, and must find it in step with its memory.
-Readings of the usage must differ by the requests between them.
-
-The trials had the manual's machines and both drivers. None lost a write or gave a wrong answer.
-
-| Commit | Minutes | Faults | Acknowledged writes | Broken |
-|---|---|---|---|---|
-| `c14f7b6`, upgraded to `6344744` | 5 | 5 restarts | 56,612 | `undisturbed`, `restarts` and `takeover`, all on the stack that fills its volumes, before the last old node had gone |
-| `5369cf9`, upgraded to `c93528e` | 5 | 5 restarts | 56,647 | `wake-time`, by 5 of 323, three of them fills |
-| `fe6ec51` | 8 | 10 | 87,777 | `cache-kept` once, and so `restarts` by three requests |
-
-- **`c14f7b6` lets PostgreSQL crash on a full volume.** That stack was then away for 19 s, while the last old node was drained and stopped at once. What it waited for is not known.
-- **A drain emptied a cache.** After a package update, a stack went to a node that had been wiped since, and so lacked the old Redis. That node counted as a holder once it had the images, and woke them 0.2 s before it would have had the files. Since `c3c113d` a wake fetches what it lacks.
-
-A slow disk counts as outpaced under about 700 IOPS, if another replica's is four times quicker, or when its commits lag 15 ms behind both others'. Runs cap disks at 200 and at 10.
-
-## The run at `c665423`
-
-[The manual](../docs/guarantees.md#measured) has its figures. It ran once.
-
-- **The list of faults was corrected for the nodes' clocks.** A look after seven minutes showed five refused connections up to 71 ms before a restart had begun, by that node's clock.
-  Measured during the run, it was 107 ms ahead of the driver's, and the others within 18 ms. Each node's entries were moved by its offset. Without that, those five break `outcomes`.
-- **The late refusals** came through all five nodes, for requests sent 4 to 12 s after a kill that struck during a slow disk. Many stacks had no quick quorum, so about 170 requests a second were held to the 4.5 s.
-  Meanwhile a connection to the dead node, which its kernel refuses and which usually takes 3 ms, took up to 401 ms at the client. The refusals were late by up to 702 ms, and the driver's processors were not recorded,
-  so the driver is only the likely cause. Time them at the node's interface too.
-- **The first two seconds** were a storm that the trials had not had: the small stacks had fallen asleep before their load began, and the large ones were still being imported. A database's fault then took about 5 ms.
-- **Six late wakes are unexplained.** Five small ones took 566 to 876 ms, and a large one was held for 1.3 s. The nodes lost 0.4 to 5.5% of their time to their hosts on average, and up to 28% in 5 s.
-- The loss of all power took the nodes one after another, within 20 s.
-
-## The run at `68dcb90`
-
-27 minutes on five machines, with 27 faults and 20 drains, seeds 910 and 911. It lost none of 292,917 writes and gave no wrong answer, but broke three promises.
-
-- `takeover` once, at 16.7 s, of which the large database's recovery took 12.3. [Recovery has been bounded since](recovery-time.md). Small stacks waited 8.6 s at most.
-- `standby` once, in [a hand-over](standby.md#a-standby-that-leaves).
-- `wake-time`, by 19 of 1,355 small wakes and 5 of 60 large ones. The medians were 48 and 60 ms.
 
 ## Earlier runs
 

@@ -26,10 +26,5 @@ every timeout added a hedge. Two changes:
 - **Gateways.** Sending callers to a shard's followers would divide the leader's connections by seven; a gateway for each stretch of the ring makes it the square root, and the caller keeps one warm connection in place of 64
   cold ones. Hints are on a wake's path, and still go direct.
 
-**The shards are not what limits registering.** 400,000 apps in three minutes is 35 names a second for each shard. `BenchmarkClaimNames` fills one shard to that size at 1,060 to 1,410 a second, with five replicas and their callers on two cores.
-
-The limit was our driver, together with the admission above. It sent a machine's deploys through one of its three nodes, whose share of two cores is one turn, so they were made one at a time.
-Through all three, 400 apps took a median of 12 s on 16 machines, where they had taken 22 to 25. The machines were then 70% busy, mostly in making, syncing and closing three logs for each app; a seventh was the tunnel.
-
-On 98 machines, 400,036 more apps took 301 s, with no deploy repeated. The median machine was done in 220 s, which is 18 apps a second, against 33 on 16 machines. We did not get a profile of that run.
-Those machines were slower in the storms too, shards had seven replicas in place of five, and every call went through a gateway.
+**The shards are not what limits registering.** 400,000 apps in three minutes is 35 writes a second for each shard, and a group commits over a thousand. On three local nodes an app cost 31 ms of CPU on all of them
+together (one run of 1,000): a quarter to write logs, a sixth to make the replicas' folders, a tenth to send messages. That is 12 s for a machine's 400 apps, so nothing was changed.

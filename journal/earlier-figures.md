@@ -2,18 +2,6 @@
 
 Measurements that the manual held until the code under them changed. Each names the commit that recorded it, and its command still runs.
 
-## The proxy
-
-`scripts/bench-proxy 2 3` runs `wrk` against an awake app through nginx, through the app's home, and through another node, in turns.
-These are medians of three 2 s runs of `a16f3c1`, with all three nodes, the app and `wrk` on one guest of 8 vCPUs (AMD EPYC, Linux 6.18). Runs of
-the same case differed by up to a quarter, and nginx's with one connection by more. Small responses are 1 KiB.
-
-| App and load | nginx | Through the home | Through another node |
-|---|---|---|---|
-| Node, 64 connections | 34,400 requests/s | 31,100 (0.90×) | 22,100 (0.64×) |
-| nginx as the app, 64 connections | 114,800 requests/s | 38,200 (0.33×) | 22,400 (0.20×) |
-| Node, one connection, p50 | 0.18 ms | 0.33 ms | 0.47 ms |
-
 ## The proxy in overload
 
 As of `8d02a7c`. Everything is on 4 vCPUs (AMD EPYC), so that the processors run out. These are medians of three runs, and count only the app's answers.
@@ -78,123 +66,3 @@ programs and database files were in the page cache. The nodes shared an otherwis
 Most of Redmine's wait is its own work. Restoring it takes about 40 ms, and its page view takes about 115 ms with no sleep. Its very first wake,
 whose request also compiles the templates, takes about 590 ms. So it has little margin on a slower machine: where that page view takes 200 ms,
 p99 lies around the target. Its [working set](../docs/images.md#the-working-set) is over 100 MB.
-
-## The volume alone
-
-`go test ./internal/store/volume -run - -bench .` times the file system alone, with a log that commits at once. One run of `a5ddc41`, and of `6716c88` for the last two rows, on a quiet guest
-with 32 vCPUs (AMD EPYC).
-
-| Operation | Result |
-|---|---|
-| Open a replica and mount it, from a cold page cache | 0.5 ms |
-| Then what a new PostgreSQL backend opens and reads, and one commit | 0.95 ms |
-| Flush, unmount and checkpoint after that | 3.0 ms |
-| Write 8 KiB and `fdatasync` | 0.17 ms |
-| Write 64 MiB and `fsync` | 590 to 810 MB/s (three runs, busy guest) |
-| Append 100 bytes | 36 to 84 µs (the same) |
-
-## The log alone
-
-    go test ./internal/store/group -run '^$' -bench 'Commit|Confirm|BareSync' -benchtime 1500x
-    go test ./internal/stack/ledger -run '^$' -bench Cycle -benchtime 150x
-    go test ./internal/store/group -run '^$' -bench 'Found|Start' -benchtime 2x
-
-Three hosts in one process share one virtual disk, and talk over TLS on loopback. The machine has 32 AMD EPYC vCPUs and
-runs nothing else. Each figure is the median of three runs: the claim's as of `2ef38ad`, the others as of `7dbf7fa`.
-
-| Operation | p50 | p99 | Rate |
-|---|---|---|---|
-| A stack's claim, with its files in the page cache: load, resume and one commit | 1.6 ms | | |
-| Commit of 8 KiB, one caller | 0.71 ms | 2.3 ms | 1,300/s |
-| One bare write and sync of 8 KiB, for comparison | 0.20 ms | 0.34 ms | |
-| Commit of 8 KiB, 16 callers | 2.8 ms | 7.0 ms | 5,200/s |
-| Commit of 1 MiB, 8 callers | 31 ms | 78 ms | 250 MB/s |
-| `Confirm`, one caller | 0.11 ms | 0.29 ms | 8,200/s |
-| `Confirm`, 64 callers | 0.75 ms | 2.1 ms | 77,000/s |
-
-The state machine in these benchmarks stores next to nothing. Making 256 groups of one voter takes 0.16 s. Starting a host with 400
-replicas takes 1 ms, since it only lists its folder.
-
-## Wakes at `68dcb90`
-
-Against `c14f7b6` ("Before"), on the kinds of machine that [the manual](../docs/performance.md#machines) describes.
-
-### Storms
-
-In ms; `~` marks a p99 of under 1,000 samples. Every crowd is newly deployed, and every wake counts from its first, so most routes are new to their stacks.
-No answer was wrong, no acknowledged row was missing, and there were no misses but those named.
-
-| Work | Code | n | p50 | p90 | p99 | Max | p99 of each run | Next requests: p99 |
-|---|---|---|---|---|---|---|---|---|
-| Mixed crowd | Now | 1,104 | 123 | 299 | 686 | 1,838 | 646, 665, 801 | 307 |
-| | Before | 1,104 | 131 | 347 | 978 | 2,197 | 842, 859, 1,322 | 604; 8 refused |
-| Full-size crowd | Now | 112 | 212 | 608 | | 3,379 | 3,379, 1,105 | ~1,370 |
-| | Before | 168 | 284 | 787 | | 2,593 | 724, 2,593, 2,247 | 30 of 1,322 refused |
-| `variety` | Now | 709 | 183 | 520 | ~1,373 | 2,174 | 1,557, 1,150, 1,582 | 1,251 |
-| | Before | 710 | 171 | 503 | ~1,380 | 2,120 | 677, 1,410, 1,509 | 704 |
-| `small` | Now | 240 | 654 | 1,687 | ~3,080 | 4,491 | | 4,354 |
-| | Before | 240 | 962 | 2,689 | 10 refused | | | 418 of 5,790 refused |
-| `slow-disk` | Now | 184 | 270 | 656 | ~1,551 | 2,141 | | 122 of 7,215 refused; none waited over 1.6 s |
-
-All but `small` ran on Three. Each of three sets of machines ran the last release and then, about half an hour later, this code. `small` ran on Small, twice each in turn.
-
-| Work | Command |
-|---|---|
-| Mixed crowd: 8 full-size stacks, and 38 that are 16 times smaller | `storm --train 0 --wakes 368 --idle 12s --window 6s --follow 4s` |
-| Full-size crowd: 12 wakes on one node in 1.1 s | `storm --train 0 --stacks 14 --hot-wakes 12 --window 1100ms --wakes 56 --idle 11s --follow 2s` |
-| `variety` | `variety --wakes 224 --window 6s --follow 4s --idle 12s --long-rest 90s` |
-| `small`, two storms a run | `small --window 15s` on each machine |
-| `slow-disk`, with each machine's disk capped from outside | `storm --train 0 --wakes 184 --idle 12s` |
-
-A mixed storm's wake reads 34 MB before its answer, and takes 117 faults that go to the disk, at the median. One of `variety` reads 74 MB. Its apps, with 26 to 63 wakes each:
-
-| App | p50 | Max | Awake: p50 | Max |
-|---|---|---|---|---|
-| Redmine | 422 | 1,582 | 115 | 756 |
-| Gitea | 322 | 1,986 | 125 | 275 |
-| Miniflux | 99 | 639 | 34 | 243 |
-| The ten reference apps | 95 to 221 | 467 to 2,174 | 18 to 29 | 32 to 97 |
-
-In one `failover` storm on Three, the dead node's 21 sleeping stacks answered in 259 ms at the median and 1,440 at most. Its four awake ones answered within 1,945 ms of its death.
-
-### One machine
-
-On One, three runs each in turn. Each figure is one run's median, unless it says otherwise.
-
-| Work | Command | Now | Before |
-|---|---|---|---|
-| `lone`, ms | `lone --stacks 3 --wakes 18 --idle 11s` | 47, 76, 73 | 46, 46, 162 |
-| `burst` of 16, slowest, ms | `burst --stacks 1 --heap-mb 512 --db-mb 32 --cache-mb 32 --lighter 32 --node-flag=--no-standby --burst 16,32 --idle 1s --wakes 192` | 731, 437, 504 | 490, 373, 658 |
-| … of 32: median | | 511, 475, 423 | 619, 493, 610 |
-| … slowest | | 1,317, 940, 865 | 1,170, 787, 1,126 |
-| `cycle`, ms of CPU a wake | `cycle --quick` | 420, 634, 542 | 1,041, 738, 726 |
-| … until the answer | | 107, 234, 178 | 273, 187, 201 |
-| … for the sleep | | 187, 245, 229 | 496, 421, 385 |
-| `sweep`, times the streaming time | `sweep --quick` | 2.9, 4.4, 4.8 | 4.9, 3.9, 5.8 |
-| `cold`, slowest of six, ms | `cold sleep idle --stacks 3 --heap-mb 512 --wakes 120 --sleepers 20 --idle 0s` | 2,755, 2,270, 2,425 | 2,488, 2,528, 2,411 |
-| `sleep`, ms | | 57, 51, 47 | 56, 53, 54 |
-| … MB written on all nodes | | 4.4, 4.6, 4.5 | 16.8, 16.9, 16.2 |
-| `idle`: images over live data | | 0.94, 0.93, 0.93 | 0.98, 0.99, 0.97 |
-| … KB of memory a replica, which 20 stacks cannot resolve | | 272, −1, 293 | −75, 55, 30 |
-
-`unseen` ran only twice each, on a host that was too noisy to compare on: 342 and 264 ms, against 214 and 375. A sleeping stack has no process or descriptor.
-Whole images and CRIU have not been timed beside this code; [the journal](figures-before-the-policy.md) has them beside an earlier one.
-
-#### Awake
-
-The rate as a share of the same programs' without Tidewell: nginx, PostgreSQL with one synchronous standby, and Redis. From `awake --runtimes node --heap-mb 256 --follow 1s --idle 0s`.
-Requests enter through a random node, and `pgbench` and `redis-benchmark` run inside the stack.
-
-| Work | Now | Before |
-|---|---|---|
-| Empty request, 1 client | 0.38, 0.39, 0.39 | 0.46, 0.46, 0.43 |
-| Empty request, 32 clients | 0.40, 0.43, 0.38 | 0.49, 0.38, 0.45 |
-| Reference request, 1 client | 0.78, 0.71, 0.82 | 0.73, 0.72, 0.74 |
-| Reference request, 32 clients | 0.93, 0.83, 0.91 | 0.93, 0.82, 0.85 |
-| `pgbench` load | 0.90, 0.90, 0.81 | 0.73, 0.74, 0.76 |
-| TPC-B, 1 client | 0.60, 0.66, 0.96 | 0.75, 0.71, 0.73 |
-| TPC-B, 8 clients | 0.62, 0.64, 0.70 | 0.69, 0.62, 0.57 |
-| Reads, 8 clients | 0.94, 1.00, 0.91 | 1.10, 1.00, 0.91 |
-| `redis-benchmark` GET | 0.91, 0.91, 0.90 | 1.07, 0.87, 1.07 |
-
-With many writers PostgreSQL holds its WAL lock through replication here, and not with a standby.

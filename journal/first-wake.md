@@ -22,16 +22,7 @@ new PostgreSQL backend took 330 faults more. The 750 and 1,189 ms once measured 
 | Wake a throwaway copy and replay a request | Exact, but it runs the tenant's code unasked and needs copies of its volumes |
 | Clear the marks; cut the frozen mappings up and read `smaps` | Chosen. It works on both kernels and for shared memory |
 
-Linux counts marked pages only by mapping, so the tree is frozen, and each process:
-
-1. Cuts the mappings that were touched in part into pieces, by giving every other piece `MADV_DONTDUMP`.
-2. Waits while the node reads the counts in `smaps`.
-3. Takes the advice back, which joins the pieces again.
-
-A few such rounds narrow the pieces down to single pages. A tree that could not be saved for its
-threads' state, such as a seccomp filter of its own, is not surveyed, and one near its memory limit is not cut up.
-
-Only that way was built. The first version took a full-size first wake from 152–182 ms to 31–35. The rest of the work was choosing when to look and what to believe.
+Only the last was built. The first version took a full-size first wake from 152–182 ms to 31–35. The rest of the work was choosing when to look and what to believe.
 
 | Seen | Cause | Change |
 |---|---|---|

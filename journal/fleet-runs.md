@@ -68,7 +68,7 @@ The run on 827 machines was driven by hand, step by step, and lost its last stag
 - The driver took 13 s of processor time around the first storm, and 4 s around the second. Each stack that waited to be gone read all of `/proc` ten times a second. Backing off made that 5.8 s and 2.5 s.
 - A simulated loss of power also kills the helper that unmounts a dead node's volumes, and those mounts then hold the disk. A real one leaves no mounts. The test machines keep `mounts` on another disk.
 
-The second run, with an earlier build on one platform, had p99s of 1,591 and 1,737 ms in the even storms, 1,644 in the sharp one, and 6 refusals among the next requests. The third is the first row [below](#from-16-machines-to-100). In neither was a stack silent or wrong.
+The second run, with an earlier build on one platform, had p99s of 1,591 and 1,737 ms in the even storms, 1,644 in the sharp one, and 6 refusals among the next requests. The third is in the docs. In neither was a stack silent or wrong.
 All refusals of each run came from one stack on the same slow machine. In the second run its node logged that "the disk had no room" for 3 s; the third's logs were not read.
 Rebalancing moved a replica every 3 s on some nodes throughout, as registering leaves them uneven.
 
@@ -82,65 +82,9 @@ More of that second run:
 | A first connection between two machines | p50 3 ms, longest 48. Without the client's own, the waits above are about 6 ms shorter at p50 |
 | The driver | 20 s of processor time in 690 s, or 1.4% of the machine; 2.7 s in each later storm. A record is about 30 KB |
 
-## From 16 machines to 100
-
-Even storms on two-core machines, as p50 and p99 in ms. Each row had other machines, and the hosts differ by more than the builds do.
-
-| Build | Machines | First wakes | Second storm | Refused | Steal: median, most |
-|---|---|---|---|---|---|
-| `105ef30` | 16 | 370, 2,890 | 246, 1,286 | 21 next requests | 3%, 23% |
-| `5369cf9` | 4 | 215, 976 | 139, 792 | None | 0%, 5% |
-| `d04400a`: kept connections, a cheaper driver and probes | 16 | 266, 997 | 165, 581 | None | 0%, 8% |
-| `a133c97` | 100 | 299, 1,314 | 217, 862 | None | 1%, 35% |
-| `a6185c2`: shorter chains of faults, saves that yield | 16 | 273, 1,257 | 188, 792 | None | 1%, 16% |
-| `bef30f2` | 100 | 299, 1,348 | 202, 840 | None | 1%, 32% |
-
-So none of these changes shows in the tail, and we cannot claim the end of the refusals either: the released build had none on quiet hosts. We did not find their cause.
-
-**We expected contention, and found single slow wakes.** In the last run, wakes by one request had a p99 of 821 and 517 ms, and those by six of 1,703 and 1,062. Six requests take routes that the stack has not seen,
-with 600 to 2,000 faults on the disk at 0.25 to 0.4 ms each. `perf record -a` during the 13 wakes of over 300 ms in one storm of `5369cf9`, in ms of the 800 that both cores had on average; the rest is scattered:
-
-| Idle | Serving faults | Reading ahead and working sets | PostgreSQL | The app | The tunnel | Raft, peers and proxy | The driver |
-|---|---|---|---|---|---|---|---|
-| 228 | 117 | 105 | 66 | 79 | 29 | 32 | 12 |
-
-| Part of the wait, in the last run's second storm | p50 | p99 |
-|---|---|---|
-| The client's connection | 3 | 20 |
-| The directory | 5 | 30 |
-| The claim | 10 | 83 |
-| Until the app runs, those two included | 62 | 239 |
-| The app's faults | 42 | 250 |
-| All, on machines whose host took 0 to 1% of the time (1,110 wakes) | 184 | 618 |
-| … 2 to 9% (300) | 233 | 817 |
-| … more (90) | 369 | 1,205 |
-
-The host explains a quarter of the p99, and the Must is missed without it. A first storm has a second cause. The stacks that it puts to sleep in its first second have never been saved, so two whole heaps a machine are
-written and copied. Both cores fill, and a bare TCP connection takes 100 ms. A quarter to a half of the slowest wakes fall in those ten seconds.
-
-What the profile showed outside the wakes, in ms of CPU for each wake:
-
-| | Before | Change |
-|---|---|---|
-| The driver read all of `/proc` while it waited for a stack's files to close | 46 | It watches the one descriptor. A second storm cost it 1.5 s, against 1.9, and a first 2.2 against 4.4 |
-| Every probe sorted all the node's groups to count them | 33 | It only counts |
-| The tunnel | 161 | Not ours, though standby copies are much of its traffic |
-
-Not built: one handshake with the home in place of two. For six entries that would save about 10 ms of CPU in a wake of 400, and the shared connection is how an entry notices a silent home.
-
-**The first run on 100 machines** cut the making of stacks off on two slow ones, so that stage is longer now. It also showed that [rebalancing never ended](placement.md#a-choice-in-each-zone), and that two clean-ups on a standby could remove
-each other's images. In the second, one copy to a standby still failed on a missing layer, with no fault in force; nothing booted for it. In both, first requests got 503 while three stacks were seeded at once,
-and a few replicas that had not yet heard of a new stack's home tried to claim it and timed out. Joining took 15 and 20 s, although most nodes were up within 3 to 10 s: a node that a seed turns away stays away for up to 20 s.
-
-The late wakes under the checked load begin with it, when every machine also puts its 15 stacks to sleep at once. We left that as it is.
-
-**What 1,000 machines would take.** A machine's work does not grow with the fleet, and on 100 machines every stage ended 745 s after the start. With 20 s of slack for each fault that is about 14 minutes, or 470 core-hours.
-Starting the machines and copying the programs to them took 6 minutes for 100, and would take some 15 for 1,000, so the whole costs about 1,000. It was not run, as the smaller runs miss the 500 ms.
-
 ## Idle nodes, step by step
 
-As of `a844b84`, before nodes kept connections to far ones, on an 8-core virtual machine. The method is [the manual's](../docs/scale.md#an-idle-node), with `--rest 70s --period 12s`.
-Side by side with `5369cf9` on 100 nodes, keeping them raised the median from 13 connections to 26, and from 0.37% of a core to 0.40%.
+As of `a844b84`, by the [method in the manual](../docs/scale.md#an-idle-node).
 
 | Nodes | Apps | Step took | MB | % of a core | Connections | Messages/s |
 |---|---|---|---|---|---|---|

@@ -60,23 +60,3 @@ may have forgotten its votes. It is silent until it has a copy from a leader tha
 **Bytes in flight.** A leader first kept up to 16 MiB in flight for each follower, all of which the transport may have to queue.
 With 4 MiB, commits of 1 MiB on loopback ran at 268 and 280 MB/s against 247 and 268 (alternating runs), so it is now 4 MiB.
 This was not measured over a long round trip, where it caps a group at 4 MiB for each round trip and sync.
-
-## What each operation waits for
-
-| Operation | Round trips | Syncs in a row | Notes |
-|---|---|---|---|
-| Wake (`LeadWith`) on the replica that last led | 2 | 1 | Pre-vote, then the record in the old term |
-| Any other wake | 3 | 2 | Pre-vote, vote, then the leader's first entry together with the record |
-| Commit | 1 | 1; 2 above 28 KiB | The leader syncs while its followers do. Records that arrive during a sync share the next. The slower follower is not waited for; the leader's own disk is. |
-| `Confirm` (the gate) | 1 | 0 | Up to four rounds are in flight, and callers share them. It does not wait for this leader's own records to be applied. |
-
-## What the simulation checks
-
-| Test | Production code | Checks |
-|---|---|---|
-| `TestLog` | The groups, with replicas moving, growing and shrinking | No acknowledged record is lost or moved, no refused one appears, no read is stale |
-| `TestDirectory` | Also a directory shard and its request handler | The same, for racing conditional writes that are repeated on other replicas |
-| `TestLedger` | Also the ledger, its ordered writer and the volume's store | The same, for owners that seize a stack from each other |
-| `TestLifeCycle` | Also the stack manager and the peer transport, with fake parts | The same; no image runs twice, and the cache never goes back |
-| `TestRecovery`, `TestRecoveryOfALifeCycle` | The last two, with two voters destroyed and `recover` ordered under further faults | The same, except for writes that the survivor had not stored |
-| `TestRemovedGuardsAreCaught` | | The tests above fail without the log's sync, the epoch check, the gate, or the spending of images |

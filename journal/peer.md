@@ -22,41 +22,20 @@ handshake 1.25 ms. The queue-and-writer shape and a multiplexer were not built, 
 
 ## First contact
 
-**Problem.** In a large fleet a request made three handshakes: with a replica of the directory, with the home for the call, and with the home for the request's stream. It waited for the first two in a row before its wake began.
-Networks with address translation or tunnels also hold up the first packet between two machines; on 827 machines, ours did for up to seconds. The hedges made that worse: every 50 ms of silence dialled another replica.
+In a large fleet a wake makes three handshakes: with a replica of the directory, with the home for the call, and with the home for the request's stream, beside the wake. Each replica that is not a ring neighbour of the home adds one,
+about half a handshake on average by our arithmetic. So the request waits for two first calls in a row, which is six round trips, before the wake begins.
 
-At first we timed single calls on loopback, and chose to go on dialling (`5369cf9`):
+The alternative is to relay over a bounded set of kept connections. `BenchmarkFirstContact` measures one call each way, on loopback of an idle 32-core machine; medians of three runs.
 
 | To reach any of 3,000 nodes | Kept connections for each node | Round trips | ms on loopback | CPU on all nodes, ms |
 |---|---|---|---|---|
-| Dial it | None | 3 | 1.38 | 1.8 |
+| **Dial it** | None | 3 | 1.38 | 1.8 |
 | Dial it, with one TLS ticket that every node accepts | None | 3 | 1.15 | 1.6 |
 | One relay, on a grid | 110 | 2 | 0.10 | 0.11 |
 | Three relays | About 28 | 4 | 0.19 | 0.21 |
 | Five relays, as in Chord | 12 | 6 | 0.35 | 0.40 |
 
-Signatures, which we expected to be half of a handshake, are a tenth of a first call, so the tickets were removed again. The choice was wrong because it counted round trips, and left out the first packet.
+Only the grid wins on round trips, and by one. For a wake's two calls it would save about 2.5 ms and two round trips of some 100 ms. But it needs eight times today's connections, probed to stay trustworthy. Each relay is also a machine in the same storm,
+where a thread waits milliseconds for a core, and its death would look like the home's. The stream would still be dialled. So nodes dial. The routing tables were not built, only the relayed call.
 
-`BenchmarkFirstContact` now does all that an entry does, between random nodes of 400 real transports on loopback, with a delay before the first packet of each pair. The figures are the wait beyond the wake in ms:
-the range of three runs' medians, each of 15 requests, on a busy 32-core machine.
-
-| First packet | Wake | Dialling | Kept connections | Handshakes |
-|---|---|---|---|---|
-| No delay | None | 4.6 to 6.1 | 3.8 to 4.9 | 3; 1.9 |
-| No delay | 100 ms | 5.2 to 6.6 | 5.0 to 6.0 | 3; 1.9 |
-| 20 ms | None | 47 to 48 | 25 | 3; 1.9 |
-| 20 ms | 100 ms | 49 to 50 | 4.2 to 4.6 | 3; 2.0 |
-| 1 s | None | 2,008 to 2,011 | 55 to 57 | 3; 2.3 to 4.5 |
-| 1 s | 100 ms | 2,010 to 2,013 | 7.0 to 8.1 | 3; 3.9 to 5.1 |
-
-So on a good network the two are level, and on a bad one only routing works. It costs about 30 more connections a node, with a ping on each about every 18 s. A transport without `Kept` still dials, which is the benchmark's other side.
-
-| Question | Chosen | Against |
-|---|---|---|
-| Which connections? | By place on the ring, in strides of 1, 16 and 256. The other end then chooses the same one, and the nearest 16 are those that claims and copies need anyway | Prefixes of the ID, as in Pastry, are not mutual, so they take up to twice as many. A grid takes 110 |
-| Which hop? | The open one whose ID is nearest to the goal's | By places, two nodes whose lists differ could pass a call to and fro |
-| What if a relay dies or hangs? | Only calls that may run twice are relayed, and after 25 ms they are made directly as well. Takeovers rest on the replicas' own pings, as before | Telling a dead relay from a dead home takes an answer from every hop |
-| How does the request travel? | On a connection of its own, dialled beside the wake. After 50 ms, as a chain of such connections between machines that are in touch | Multiplexing needs flow control, and a failed relay would cost a 502 for every request that it carried |
-
-A wake takes longer than 25 ms, so its call does arrive twice; the second joins the first. Two handshakes remain, both with the home: the shared connection is how the entry notices that it has fallen silent.
-We could not try a real network with such delays, since ours has them only beyond 256 machines.
+We expected signatures to be half of a handshake. They are a tenth of a first call, and the rest is the key exchange, the sockets and the goroutines, so the tickets were removed again.

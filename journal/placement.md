@@ -21,30 +21,6 @@
 Rebalancing compares replica counts within a neighbourhood, so it evens out by diffusion. That suits doubling a cluster, since random IDs put new nodes between the old. Growing tenfold at once has not been measured.
 It ignores how large or busy stacks are.
 
-## A choice in each zone
-
-On 16 and on 100 machines in three zones, rebalancing never stopped: up to 900 moves a minute on 300 nodes, some 25 of them real stacks, whose copies ran beside the storms. Our first guess was chance in the draw.
-It was the ring. Each stack needs a node of every zone, and one neighbourhood in five has just one node of a given zone, which then gets a replica of everything around it. After 440,000 apps, nodes held from 1,349 to 12,390.
-
-A throwaway model of 900 nodes, with a mean of 400 replicas, each deployed at its home:
-
-| Least nodes of each zone among the neighbours | Draw | Neighbours | Fullest node | Replicas above 500, for each node |
-|---|---|---|---|---|
-| 1, as before | By free space | 8.1 | 1,363 | 37 |
-| 1 | Also by the inverse fourth power of the replicas held | 8.1 | 1,250 | 27 |
-| 2 | By free space | 8.7 | 1,004 | 31 |
-| **3** | By free space | 10.1 | 876 | 20 |
-| 3 | Also by replicas held | 10.1 | 834 | 14 |
-| 4 | By free space | 12.3 | 919 | 14 |
-
-Weighting by replicas cannot help where there is no choice, and it would stop large disks from filling first. So it is three of each zone, for two more probes.
-
-In a second run on 100 machines the moves began as briskly, but fell to 33 a minute within eight minutes, against 289 before, and none was needed to separate zones, against 380.
-Nodes ended with 186 to 901 replicas. On 16 machines there were more moves than before, 910 against 610, with another ring.
-
-What is left is that a zone is dense in some
-stretches of the ring and sparse in others. Matching nodes by their rank within their zones would even that out, but would put neighbours far apart, and change them at every join.
-
 ## Can placement save more quorums?
 
 The large runs lost the quorum of 0.2 to 0.7% of the stacks when 5% of the machines died, and copysets looked like the cure. They are not. If failures are independent, a stack on three machines

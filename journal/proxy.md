@@ -92,10 +92,6 @@ and 11% allocating. Throwaway builds took one thing out each. They ran side by s
 Nothing that could ship stands out from the noise, nor did one confirmation in flight or one scheduler slot a core in an earlier series. The watcher's cost showed in both series
 (1,540 against 1,014 in the first), but `net/http` has no switch for it. Even the last build gains only 1.3 to 1.4 times, where the goal needs nearly twice.
 
-One client's ratio later seemed to have fallen from 0.45 to 0.39 since `c14f7b6`. On a quiet guest, confined to 8 vCPUs, with 15 rounds a run, it had not: 0.48, 0.46 and 0.48 for that release, against
-0.48, 0.49 and 0.47 at `2d84c30`. Side by side under `wrk`, the newer nodes spent about 4% more CPU on a request (1 to 10%) and answered about 5% fewer (from 10% fewer to 4% more); with 32 clients they were level. The profiles
-differ by 1% for asking the kernel how long a request has queued, 0.4% each for telling a half-closed client and for [lost syncs](volume.md#a-sync-that-a-signal-cuts-short), and some allocation. Each keeps a promise, so all stay.
-
 ## Overload
 
 With 8,000 connections through another node, on 4 vCPUs, answers fell from 14,000 a second to under 2,000. Each request that found no idle connection

@@ -19,23 +19,6 @@ deploys the same files many times. And uploads come from tenants.
   deleted database, and the suggested restart lost them. Stopping the app first would also keep it from saving over the restored files as it
   exits, but needs server code and holds requests for the whole restore. It was not built.
 
-## Damage
-
-The unpacked files were trusted for ever, and a node whose copy had been emptied gave 503 to the end of a run.
-
-| Question | Choice, and why |
-|---|---|
-| When to check | At each wake would cost more than the wake. After a failed boot is free for healthy apps, but misses a bad byte in a page that is served. So both that, once a minute at most, and daily for current releases, at the pace of background work |
-| Against what | The archive, which its name verifies. A list of digests would spare the decompression, but releases that are already stored have none |
-| How to mend | In place. Replacing the folder is atomic, but running apps have the old one mounted. A crash half-way leaves damage that the next check finds |
-| Moving the stack instead | It would leave the bad copy for the next stack |
-
-## Apps that cannot start
-
-A held request asks again every 250 ms, and each ask booted the app anew. The pause is not spent inside the start, where a sleep or a drain would wait for it: during it
-a caller gets the last failure at once, and the proxy's own retries pick up the next try. It is kept in memory, for one epoch. An app that has time to sleep between visitors is tried about four times for each.
-PostgreSQL and Redis have none of their own, as they start on a connection that nothing would retry.
-
 ## `.env` without a library
 
 `godotenv` 1.5.1 was the plan. Its parser shows three silent misreads: `$NAME` in an unquoted or double-quoted value expands to nothing, so

@@ -80,9 +80,3 @@ Two more mistakes showed in those runs.
 - The pager was told a fault's whole time, queue included. Faults then seemed dear and bytes cheap, and the median wake read 76 MB where it had read 28. Reading ahead only hands that queue to other stacks. Without it, 35 to 42 MB.
 
 Holding later requests behind older wakes, so that wakes finish one after another, was weighed and not built. A node sees only its own third of a machine's wakes, and the last of a burst ends no sooner.
-
-## An estimate that was never forgotten
-
-A disk's estimate was reset after 10 s without work only if it was over 250 ms a wake, but wakes go to a standby from 100 ms. A test of reading at the TLS hello found a node at 135 ms for two minutes
-after a busy moment. We first blamed the machine's load. The reset now starts at 100 ms too. An estimate just below that can still be avoided for the sake of syncs or processors, while those are slow.
-A five-minute check after this change, on one busy machine, lost none of 45,763 writes; one outage of 64 took 15.8 s, for a reason that was not found.

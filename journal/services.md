@@ -64,10 +64,6 @@ aside, syncs and renames it. It creates the role in single-user mode, which leav
 The app stops with its neighbours running, since a shutdown handler may use them. A neighbour stops with the app frozen, or a pool would reconnect, boot it again, and the stack would never sleep.
 Redis stops by `SHUTDOWN SAVE`, because a write could slip in between a `SAVE` and a signal. Its file becomes an image, so the rule that an image is used once covers it.
 
-An app can still make Redis write that file, by `CONFIG SET save`. An ACL cannot name a single option, and refusing all of `CONFIG SET` would break notifications and eviction policies. After a crash the file is gone with its
-sandbox. But one could land just after a stop had removed the last, and the app's own `SHUTDOWN NOSAVE` could then overtake ours: exit status 0, and an older value. So the file counts only if Redis has read our request,
-which its socket shows by ending without a reset.
-
 ## Work is watched from outside
 
 Asking PostgreSQL for `pg_stat_activity` would fork a backend and dirty pages just before a save. Process titles and `/proc` counters give open transactions, commits and CPU for nothing.

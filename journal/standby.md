@@ -66,15 +66,3 @@ with standbys. `--no-standby` is for an operator whose apps boot quickly and who
 In one of six failover storms a Python app answered 500, from a stack that was being saved when its home died. Its logs were gone by the time we looked. But the three
 images were copied in a random order, so the standby could have the app's and lack the database's. The app then wakes with pooled connections that are reset at once, and a
 plain pool hands one out. The app's image now goes last.
-
-## A standby that leaves
-
-A check on five machines broke `standby` once: a disk was wiped 7 s after a drain, and a stack woke on a new replica that had the cache's image and not the app's. The nodes'
-logs are gone, so the cause is inferred. Seven seconds after an undrain is when load is evened out onto the empty node, and the app's image is the last of a copy. So a holder was handing its replica on.
-
-A leaving *home* held requests until its successor had the images. A leaving *standby* turned them away at once, since the way to ask whether anyone else could serve was a
-lookup, and two leavers would have waited for each other's. With the home gone, nobody was left. In the simulation this boots the stack in all 36 arrangements of the nodes.
-
-Both now ask with `stack.holds`, which waits for nothing. That left six, in which the asker was itself the successor: it had judged its own disk before the wait, and offered the
-boot to a lower ID. Asking the others a second time did not help there. So an offer that a leaver declined no longer counts as made, and whoever is about to boot
-[makes it again](updates.md#the-keys-that-a-change-of-kernel-lost).

@@ -24,36 +24,12 @@ Each row adds to the one before. The machine was shared, at a load average of 10
 
 | Not built | Why |
 |---|---|
-| Always run the node at a higher priority | Its saves and copies would go ahead of the tenants' first requests, and of whatever carries the machine's network |
+| Run the node at a higher priority | It helps only against other programs. On the 171 machines the competitors were other nodes and their tenants. And it would starve whatever carries the machine's network |
 | Answer pings from a real-time thread | A goroutine still waits for a slot in Go's scheduler, and a separate process would vouch for a node that hangs |
 | More patience for a node that has lately been slow | It delays every real takeover of a busy node, and does nothing when starving begins suddenly |
 
-## No reserve is large enough
-
-After all that the test still failed in half of its runs, with 504s. A log of every late request showed two causes.
-
-- **The home's refusal came late.** A forwarded request cannot be refused until its home says that it has not taken it, and a home that had just begun to starve said so after 5.0 to 5.4 s. The entry then tried once more, was refused
-  again, and answered 504, although the app was running and took other requests. Now an overdue request is offered for 15 s, however often the home has no room.
-- **The entry stood still for over 2 s.** Requests with a deadline at 2.25 s ended at 4.9 s, ten in the same millisecond, while the longest single stall was 1 s. We take that for a chain of waits in Go's runtime or on a lock, each for a thread
-  that is not running. Half of the hold was in reserve already. A process that is not scheduled cannot keep a time limit, so we had been wrong to rule priority out. Tenants are other programs too.
-
-A node whose timer comes 150 ms late now sets its threads to nice -10, until 5 s pass without that. The kernel resets the value for children. New threads lose it too, so it is set again ten times a second.
-
-| Runs of both cases, on a shared machine | Cases that failed | Requests neither answered nor refused, of 1,000 a case | Cases in which a stack booted |
-|---|---|---|---|
-| Before | 6 of 12 | 29 | 0 |
-| Overdue requests are offered again | 7 of 16, and 5 of 14 | 257, and 130 | 3, and 0 |
-| And the node takes a larger share | 0 of 16, twice | 0 | 0 |
-
-The second runs of the last two rows were made side by side, at load averages of up to 300. The other figures are from different times.
-
-So the first change is not enough, and its own gain is not shown here; `TestAnOverdueRequestIsOfferedUntilItsHomeHasRoom` shows the case that it mends. It stays for the stalls that priority cannot cure: a cgroup's quota, or a host that takes the processor away.
-
-Nice counts only within a scheduling group. That is where the danger lies: between groups the kernel shares by group, however many threads the other has.
-The price is that a node which is overrun by its own work goes ahead of its tenants for those seconds. On two-core machines it happened while stacks were being seeded, three at a time.
-
-**What is left.** In 34 later cases, at load averages of 110 to 260, two failed, both with every node starved: one request, and four. So it is 2 of 66 in all, and none of 33 with the home alone.
-The four were 504s for the app that never listens. Their entry had run well enough for its first 4.5 s beside the loops, so it had neither reserve nor priority, and its first stall, of 544 ms, fell on their deadline.
-The other failure was not logged. No threshold on past stalls can foresee that. What could: a hold of 4 s for everyone, or a refusal written by a thread that always goes first. Neither was tried.
+**What is left.** With all three nodes on that core, no 503 came late, but about one run in three has a few 504s, which are late refusals under another number. One run had nine 502s.
+A request that has been forwarded cannot be refused until its home says that it has not taken it, and the stalls have a long tail: 20 ms in one second, 380 in the next. The test allows none, though for a while it did when every node is starved.
+**It still fails with the home alone starved:** in the last three runs, at load averages of 100 to 150, 14, 5 and 1 requests of under 1,000 were neither answered nor refused. The one that was looked at was a 504. No 503 was late, and no stack booted.
 
 A node that sends nothing for 1.5 s is taken over, whatever the reason. From outside that is a pause.

@@ -41,19 +41,6 @@ earlier releases ignore it. A server that is awake during its own update still s
 It reads the list from the image that it has received, copies what it has installed, and fetches the rest. At first it did so in the background.
 A home that was shutting down was gone before `node` had come across, and the app booted. So a push now ends with a call that returns once the files are there.
 
-That left a gap. In a fault run a drain's successor woke a stack some 200 ms before that call ended, found `redis-server` and `liblz4` changed, and emptied the cache.
-The leaving node holds requests only until some replica says that it has the images, and the successor had them.
-
-| Option | Why not, or why |
-|---|---|
-| A replica says that it has the images only once it has the files | A request can reach it without that question. An owner without images would also boot, rather than pass the request to it |
-| `Has` checks the files | A stat of each file on every request that asks, and the answer to a no is still a boot |
-| **The restore fetches what it lacks** | Covers every way to a wake, and a damaged copy too. It begins where the restore used to fail, so other wakes do nothing more |
-
-The wait is limited to 20 s, longer than a request's, because a refusal can be retried and an emptied cache cannot be refilled. The restore gives up its turn among the node's
-wakes meanwhile. The app waits for a neighbour that is fetching, since that may yet boot and reset its connections. The leaving node remains a replica until the successor has the files, so it is there to be asked.
-`TestAWakeFetchesTheFilesThatItsNodeLacks` holds the gap open.
-
 ## Renewal
 
 A renewal is two ordinary epochs: one whose sleep stops the parts instead of capturing them, and one that boots. The cache's dump is then an
@@ -78,23 +65,8 @@ One pair of `cycle` runs side by side on a loaded machine (six small Node stacks
 `TestAStormAfterAPackageUpdateIsWarm` ran twice. Both times all 100 stacks woke from their images after `libc`, `node` and `redis-server` were replaced, with every key, and all
 were then renewed, at about 2 s each on a node. The second run failed in its closing storm, on 503s for a full disk queue, while those `cycle` runs used the same disk.
 
-## The keys that a change of kernel lost
+## Open: a change of kernel can lose the keys
 
-`TestAChangeOfKernelKeepsTheKeys` failed in 8 of 32 runs. The first guesses were all wrong: mixed kernels, the hedge of a push, and two dropped errors in
-`prepare-reboot`. So was the first reading of the failure, which came at the visit after a node had *stopped*. A log line at each claim showed the cause, alike in both failures that it saw.
-
-A leader in a run of commits tells its followers of the last one at its next tick, 50 ms on. A clean stop ends with such a run, and a dump of a few keys is copied in
-less, so the home had gone before anyone heard that the seal had committed. The next replica to be asked took the stack for one that had crashed awake, and chose itself
-to boot it. Its claim was refused as outdated, and it claimed again on the new state, without the images, which lay on the third replica. Kernels had no part in it:
-any orderly restart could do the same, but copying a process usually takes longer than a tick.
-
-| Option | Why not, or why |
-|---|---|
-| A closing home waits until its followers have heard | Mends this one way of being behind. A crash, a cut link or a slow disk gives the same |
-| Each takeover first leads the log, to learn the truth | A second election on every takeover, and half a second for the dead leader |
-| No replica boots while another says that it has the images | A holder that cannot claim would keep the stack down |
-| **The offer is tied to the claim** | A claim names a revision. If that is a seal whose images are not here, the holders get the offer first, unless the ask says that they have had it for that revision |
-
-The offer also names the images, since the holder may be the one that has not heard. It used to wait 250 ms for news that nobody was left to send, and then decline.
-`TestAReplicaThatMissedTheSealCostsNoBoot` has both cases. A wake beside its images sends nothing more than before.
-The kernel test then passed 36 times in 36, and 30 in 30 with later changes, on 32 cores whose load average reached 190.
+`TestAChangeOfKernelKeepsTheKeys` failed in a full run, then in 1 of 4 runs alone. After `prepare-reboot` of the second node the cache's counter was 1
+instead of 6; the database was right. The cause is not known. Not yet checked: whether the data-only image reaches the next home when kernels are
+mixed, and whether the later hedge of a push (`c06c26e`) plays a part.

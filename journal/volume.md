@@ -46,11 +46,6 @@ requests in a row from one backend, at 0.1 to 0.3 ms each on a busy machine, tho
 third row. Its difficulty is that the mount cannot see a program use what was fetched for it, so a hint is trusted for some wakes
 and then left out once, to see whether it is missed. It takes two wakes in a row to earn one, or the drawn rows would fill the list.
 
-Real apps keep their pools open, so their rebuild opens 130 to 190 files, one lookup after another, and 64 hints covered a third. Their pages are in the shared buffers: Miniflux and Redmine read no block
-after their first wake. The kernel can be given many inodes at once only in a listing, and a whole one would make each sleep visit every file. So the helper opens the folder with a flag, and gets a listing of just the hinted names.
-From the third wake on, Miniflux made 17 to 29 requests in place of 162 to 178, and the last lookup came 5 to 7 ms after the mount in place of 20 and 43 (one run, busy guest). With room for 512 hints, only a mount's
-first seconds may teach, or autovacuum would fill them. Until a replica has earned hints, it fetches the five files that every login reads.
-
 Opens that send no message have two consequences. A file is known to be in use only until the kernel forgets it, which turned out
 to be exactly the rule that unlinked files need. And the mount does not know which files are dirty. `syncfs` does not wait on FUSE,
 so before a sleep the helper opens every file that the kernel holds, by handle, and writes it back.
@@ -201,28 +196,6 @@ The first version also obeyed a disk that something else had filled to the last 
 
 `sync`, `syncfs` and `sync_file_range` returned at once. The kernel sends `FUSE_SYNCFS` only for virtiofs and block mounts, and go-fuse has no handler for it. Failing them is no answer, since `sync` has no result.
 A seccomp filter holds them until the volume is flushed. A process can have one listener, so in a restored tree the pager's serves them too.
-
-### A sync that a signal cuts short
-
-Until its listener has received it, a held call is interruptible, and it then leaves the listener's queue. C's `sync` returns nothing, so under a 100 ms timer one call in 200 was
-taken for done. No flag of seccomp in Linux 7.3 closes that window.
-
-| Option | Verdict |
-|---|---|
-| Let the kernel run `sync`, and answer `FUSE_SYNCFS` | One tenant would flush the machine's disks and wait for every other volume. Older kernels do not send it |
-| Receive sooner, on a thread of its own | A smaller window, and still a window |
-| Preload a `sync` that tries again | Misses static programs, and adds a mapping to every process |
-| Count the receives that fail with `ENOENT`, one for each lost call | The app's answer can be out before that thread has run, and a receive cannot be asked without blocking |
-| Sync `/data` before all output | A commit for each request of any app that writes a file |
-| **Learn that a call began, and sync before the app can tell anyone** | Chosen |
-
-`poll` and `epoll` look again when their caller runs, and by then the call is gone. A poll through AIO is completed by the waker, here the calling thread, before the call can return. So the gate, and
-each write to the database's volume, ask AIO whether it has tripped: one system call that does not wait. If so they arm it again and then sync. It cannot tell a served call from a lost one, so
-a served one costs a second sync, usually of nothing. If the machine has no AIO context left, every output syncs.
-
-The kernel defers the completion if the poll is being armed at that instant. A loss then needs one call within that microsecond, and a second that is cut short before a kernel worker has run.
-
-This does not help the few held `mremap` and `madvise` calls, which still can fail with `EINTR`. They report it, and lose nothing.
 
 ## Traps
 

@@ -1,6 +1,6 @@
 # The roofline of a wake, and what was reached
 
-[sleep.md](sleep.md#the-roofline-of-a-sleep) has that of a sleep. [earlier-figures.md](earlier-figures.md#wakes-at-68dcb90) has the runs that the last column comes from.
+[sleep.md](sleep.md#the-roofline-of-a-sleep) has that of a sleep. [docs/performance.md](../docs/performance.md) has the runs of `68dcb90` that the last column comes from.
 
 **Problem.** On apps that it was not tuned on, `c14f7b6` took about 620 ms at p99, where the same apps awake take 35. The plan was to replace the pager's rules by a model, make pages and faults cheaper,
 do less before the answer, and schedule the processors. All four were done, in part. The mixed storm's p99 fell from 978 to 686 ms, and no target on the wait was met.
@@ -26,24 +26,8 @@ do less before the answer, and schedule the processors. All four were done, in p
 - **The slowest wakes are of two kinds.** Six requests to a large heap on a new route are a chain of about a thousand reads. And V8 sometimes begins a full collection in the first request: one such wake read 2,351 MB.
 - **Two cores are full.** Six wakes in one second, with the requests that follow them, took about 5 s of CPU in 3 s, of which the programs and the tunnel had nearly a third.
 
-## The second round
-
-We then [timed each fault](fault-chains.md), and [cut the sleep](cycle-cuts.md). The whole cycle fell to 0.56 of `c14f7b6`'s, and the waits did not move.
-
-| | Limit | Without the changes | With them |
-|---|---|---|---|
-| From one fault's answer to the next, median, µs | 15 to 20, in C | 90 without polling | 57 |
-| A fault's read, median, µs | 70 | 155 | 131 |
-| Streaming 1 GB into a process that keeps faulting, ms | 300 to 700, by the disk | 790 | About 450 |
-| Six requests on new routes to a large heap | 1,400 reads in a row at about 130 µs: 180 ms, on an idle disk | 500 to 1,000 ms | The same |
-
-- Fresh memory was mostly a wrong guess: only huge pages meet it.
-- The last row is the p99. Its reads depend on each other, and in a storm each takes two to four times its idle time, behind others' reading ahead and the host's pauses.
-- Five ways to guess more or less all came out level or worse on a busy node, because a guess slows other faults by what it spares.
-
 ## What to try next
 
-1. Read fewer bytes for the same guesses: store the pages that hold pointers apart, and packed. A replay halved the bytes so.
-2. Learn a new route in one wake, as `c14f7b6` did. It now takes four, because pages that are installed on a guess teach nothing.
-3. Find out why Redmine's next requests and a shared slow disk do worse than under `c14f7b6`'s rules.
-4. Overlap marking with installing the working set: about 4 ms of a lone wake.
+1. Time each fault of a real wake against its replay, and correct the model before tuning on it again.
+2. Keep the shelf small and resident, and price a fresh page by measuring it.
+3. Overlap marking with installing the working set: about 4 ms of a lone wake's extra 13.

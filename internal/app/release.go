@@ -32,10 +32,6 @@ type Release struct {
 	// Workers are the Procfile's other lines.
 	Workers []Worker `cbor:"20,keyasint,omitempty" json:"workers,omitempty"`
 
-	// Writable is the setting. WritableFolders adds the caches that were found, and has paths in the bundle.
-	Writable        []string `cbor:"40,keyasint,omitempty" json:"writable,omitempty"`
-	WritableFolders []string `cbor:"41,keyasint,omitempty" json:"writable_folders,omitempty"`
-
 	Idle   time.Duration `cbor:"10,keyasint" json:"idle_ns"`
 	Limits Limits        `cbor:"11,keyasint" json:"limits"`
 

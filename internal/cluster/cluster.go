@@ -186,7 +186,12 @@ func measureLoad(dir string, groups *group.Host) (load member.Load) {
 	if groups == nil {
 		return load
 	}
-	stacks, all := groups.Count(func(id group.ID) bool { _, isStack := directory.StackOf(id); return isStack })
-	load.Replicas, load.Drained = stacks, all == 0
+	held := groups.List()
+	load.Drained = len(held) == 0
+	for _, id := range held {
+		if _, ok := directory.StackOf(id); ok {
+			load.Replicas++
+		}
+	}
 	return load
 }

@@ -4,19 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
-	"tidewell/internal/cluster/peer"
 )
 
 func TestDirectory(t *testing.T) {
@@ -122,35 +119,4 @@ func TestDirectory(t *testing.T) {
 		assert.ErrorIs(t, err, directory.ErrUnavailable)
 		refusals.Wait()
 	})
-}
-
-// BenchmarkClaimNames is one shard's part in registering apps, with five copies. 400,000 apps are 6,250 names for each.
-func BenchmarkClaimNames(b *testing.B) {
-	const callers = 64
-	nodes := newNodes(b, 12)
-	start(nodes...)
-	eventually(b, func(c *assert.CollectT) {
-		for shard := range directory.Shard(directory.Shards) {
-			require.Len(c, nodes[0].Directory.Voters(shard), 5)
-		}
-	})
-	b.ResetTimer()
-	var claims errgroup.Group
-	claims.SetLimit(callers)
-	for i := range b.N {
-		claims.Go(func() error {
-			d, name := nodes[i%len(nodes)].Directory, ""
-			for name == "" || xxh3.HashString("app/"+name)%directory.Shards != 0 {
-				name = fmt.Sprintf("app-%x", rand.Uint64())
-			}
-			if _, err := d.Lookup(b.Context(), name); !errors.Is(err, directory.ErrNotFound) {
-				return err
-			}
-			_, err := d.Claim(b.Context(), directory.App{ID: app.NewID(name), Replicas: []peer.ID{nodes[0].id(), nodes[1].id(), nodes[2].id()}})
-			return err
-		})
-	}
-	require.NoError(b, claims.Wait())
-	b.StopTimer()
-	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "names/s")
 }

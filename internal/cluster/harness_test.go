@@ -32,15 +32,13 @@ const patience = 60 * time.Second
 // node is a place for a cluster node, which tests start, stop and tamper with.
 type node struct {
 	*cluster.Cluster // nil while stopped
-	t                testing.TB
+	t                *testing.T
 	cfg              cluster.Config
 }
 
 // newNodes prepares nodes that all have the first three as seeds.
-func newNodes(t testing.TB, count int) []*node {
-	if test, ok := t.(*testing.T); ok {
-		test.Parallel()
-	}
+func newNodes(t *testing.T, count int) []*node {
+	t.Parallel()
 	nodes := make([]*node, count)
 	var seeds []string
 	for i := range nodes {
@@ -107,7 +105,7 @@ func (n *node) id() peer.ID { return n.Peers.Self() }
 
 // eventually outlasts its last check, which testify abandons. The clean-up would stop the nodes
 // under it, and a race or a panic would hide the failure.
-func eventually(t testing.TB, check func(*assert.CollectT)) {
+func eventually(t *testing.T, check func(*assert.CollectT)) {
 	t.Helper()
 	var checking sync.Mutex
 	over := false

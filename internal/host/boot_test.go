@@ -144,17 +144,6 @@ func TestNewDatabasesAreCopiesWithIdentitiesOfTheirOwn(t *testing.T) {
 	require.Len(t, births, 1)
 }
 
-func TestAutovacuumHasOnlyTheAppsDatabaseToVisit(t *testing.T) {
-	t.Parallel()
-	s := newStack(t, newHost(t, Options{}), "testdata/puppet")
-	s.spec.NewDatabase = true
-	s.restart()
-	var others int
-	const withStatistics = "SELECT count(*) FROM pg_stat_database WHERE xact_commit > 0 AND datname <> 'app'"
-	require.NoError(t, s.database().QueryRow(t.Context(), withStatistics).Scan(&others))
-	require.Zero(t, others)
-}
-
 func TestNothingBootsUnlessSpent(t *testing.T) {
 	t.Parallel()
 	s := newStack(t, newHost(t, Options{}), "testdata/puppet")

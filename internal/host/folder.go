@@ -18,7 +18,7 @@ func whileWithin(ctx context.Context, dir string, limitBytes int64) (context.Con
 	ctx, cancel := context.WithCancelCause(ctx)
 	go func() {
 		for wait.For(ctx, measureEvery) {
-			if FolderBytes(dir) > limitBytes {
+			if folderBytes(dir) > limitBytes {
 				cancel(fmt.Errorf("the build passed the app's disk limit of %d MiB and was killed", limitBytes>>20))
 			}
 		}
@@ -26,8 +26,8 @@ func whileWithin(ctx context.Context, dir string, limitBytes int64) (context.Con
 	return ctx, func() { cancel(nil) }
 }
 
-// FolderBytes returns the room that a folder takes. It passes over what changes under it.
-func FolderBytes(dir string) (total int64) {
+// folderBytes passes over what changes under it.
+func folderBytes(dir string) (total int64) {
 	const entryBytes = 4096
 	_ = filepath.WalkDir(dir, func(_ string, entry fs.DirEntry, err error) error {
 		if err == nil {

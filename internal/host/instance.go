@@ -7,7 +7,6 @@ import (
 	"net"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"tidewell/internal/app"
 	"tidewell/internal/engine/image"
@@ -36,9 +35,6 @@ type Instance struct {
 	killOnce sync.Once
 	network  func() (*network, error) // made on first use
 
-	cpu       cpuMeter
-	sentBytes atomic.Int64 // by the parts, to callers and on outbound connections
-
 	// sleepMu is held by Freeze, Save and Thaw. It comes before mu.
 	sleepMu sync.Mutex
 	staging staging
@@ -62,7 +58,6 @@ type part struct {
 	running *process
 	last    *process // the latest to run
 	status  PartStatus
-	backOff backOff
 	// predecessor, unless nil, is closed once an old version has freed a port that the next boot needs.
 	predecessor <-chan struct{}
 }
@@ -84,7 +79,6 @@ func (h *Host) Start(spec Spec) (*Instance, error) {
 	}
 	in.ctx, in.cancel = context.WithCancelCause(context.Background())
 	in.uid, in.releaseUID = h.uids.lease(spec.ID)
-	in.cpu.limit = spec.Release.Limits.CPUs
 	in.network = sync.OnceValues(in.openNetwork)
 
 	in.mu.Lock()
@@ -209,7 +203,6 @@ func (in *Instance) Kill() {
 		in.sleepMu.Lock() // a Save may still be using the links
 		defer in.sleepMu.Unlock()
 		if network, err := in.network(); err == nil {
-			in.cpu.leaveBox()
 			network.close()
 		}
 		in.log.Close()

@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -127,28 +126,4 @@ func TestOwnRoot(t *testing.T) {
 	require.Equal(t, "1", s.eval(""))
 	s.sleep()
 	require.Equal(t, "2", s.eval(""))
-}
-
-func TestTheCPULimitCoversTheWholeStack(t *testing.T) {
-	t.Parallel()
-	s := puppetStack(t, Options{})
-	s.mustRun("true")
-	require.NoError(t, s.cpu.setLimit(0.2))
-	before, _ := s.Used()
-	began := time.Now()
-	// The database, the cache and a command each want a whole core for two seconds.
-	report := s.mustRun(`
-		psql "$DATABASE_URL" -qAtc "do \$\$ declare t timestamptz := clock_timestamp(); begin while clock_timestamp() < t + '2s' loop end loop; end \$\$" &
-		redis-cli eval 'local t = redis.call("TIME")[1]; while redis.call("TIME")[1] - t < 2 do end' 0 >/dev/null &
-		perl -e '$SIG{ALRM} = sub { exit }; alarm 2; 1 while 1'; wait`)
-	require.Empty(t, report)
-	var servers time.Duration
-	for _, spent := range observe(s.running()).cpu {
-		servers += spent
-	}
-	after, _ := s.Used()
-	allowed := time.Since(began)/5 + 100*time.Millisecond
-	require.Less(t, after-before, allowed)
-	require.Greater(t, after-before, 100*time.Millisecond)
-	require.Less(t, servers, before+allowed, "by /proc's count")
 }

@@ -47,7 +47,6 @@ func (in *Instance) openNetwork() (*network, error) {
 	}
 	outbound := in.host.outbound
 	outbound.Gate, outbound.Logf = in.spec.Gate, in.log.Printf
-	outbound.Sent = func(bytes int) { in.sentBytes.Add(int64(bytes)) }
 	outbound.Diverted = func(conn *net.TCPConn) error { return in.serveHeldCaller(links, conn) }
 	return &network{box: box, links: links, gateway: egress.Serve(box.Exit, box.Resolver, outbound)}, nil
 }

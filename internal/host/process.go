@@ -28,12 +28,11 @@ type program struct {
 	volume    app.Part // whose volume is at /data, if any
 	appDir    string   // the node's folder that is at /app, if any
 	imageRoot string
-	writable  []string // folders of either
 	version   int
 }
 
 func appProgram(s service.Service, source string, release app.Release, bundleDir string) program {
-	p := program{Service: s, source: source, volume: app.Web, version: release.Version, writable: release.WritableFolders}
+	p := program{Service: s, source: source, volume: app.Web, version: release.Version}
 	if release.OwnRoot {
 		p.imageRoot = bundleDir
 	} else {
@@ -46,20 +45,17 @@ func appProgram(s service.Service, source string, release app.Release, bundleDir
 // has become a part's: then Instance.watch does.
 type process struct {
 	program
-	in       *Instance
-	net      *network
-	cell     *sandbox.Cell
-	output   *outputPipe
-	pager    *pager.Pager      // nil unless restored
-	restored *capture.Restored // the same
-	modules  kept.Digest       // those that it sees in place of the installed, if any
-	study    *study            // nil unless booted
+	in      *Instance
+	net     *network
+	cell    *sandbox.Cell
+	output  *outputPipe
+	pager   *pager.Pager // nil unless restored
+	modules kept.Digest  // those that it sees in place of the installed, if any
+	study   *study       // nil unless booted
 
-	frozen     *capture.Frozen        // guarded by Instance.sleepMu
-	checkpoint net.Conn               // asks for one; guarded by Instance.sleepMu
-	stopNote   atomic.Pointer[string] // set once a clean stop has begun
-	scratch    *os.Root               // its /tmp, opened by a clean stop for the DataFile
-	asked      chan error             // gets the outcome of a clean stop's request
+	frozen   *capture.Frozen        // guarded by Instance.sleepMu
+	stopNote atomic.Pointer[string] // set once a clean stop has begun
+	scratch  *os.Root               // its /tmp, opened by a clean stop for the DataFile
 
 	// Guarded by Instance.mu: the open connections from Dial and, once a newer version
 	// has taken the process's place, a channel that the last of them closes.
@@ -81,10 +77,7 @@ func (in *Instance) newProcess(p program, echo io.Writer) (*process, error) {
 	if err != nil {
 		return nil, err
 	}
-	var output *outputPipe
-	if err = in.cpu.enforceIn(network.box); err == nil {
-		output, err = newOutputPipe(uid, in.log.Writer(p.source), echo)
-	}
+	output, err := newOutputPipe(uid, in.log.Writer(p.source), echo)
 	if err != nil {
 		cell.Close()
 		return nil, err
@@ -98,27 +91,11 @@ func (in *Instance) newProcess(p program, echo io.Writer) (*process, error) {
 	if err == nil && p.appDir != "" {
 		err = cell.Attach(p.appDir, sandbox.AppDir, false)
 	}
-	if err == nil && len(p.writable) > 0 {
-		err = proc.makeWritable()
-	}
 	if err != nil {
 		proc.close()
 		return nil, err
 	}
 	return proc, nil
-}
-
-func (p *process) makeWritable() error {
-	dir, path := p.appDir, sandbox.AppDir
-	if p.imageRoot != "" {
-		dir, path = p.imageRoot, "/"
-	}
-	err := p.net.box.MakeWritable(p.cell, p.in.uid, dir, path, p.writable)
-	if errors.Is(err, sandbox.ErrNoIDMap) { // most apps run all the same, if with errors from their caches
-		p.in.log.Printf("the app's folders stay read-only: %v", err)
-		return nil
-	}
-	return err
 }
 
 func (p *process) attachVolume(ctx context.Context) error {
@@ -135,13 +112,9 @@ func (p *process) attachVolume(ctx context.Context) error {
 // syncer answers the program's calls of sync and the like.
 func (in *Instance) syncer(p program) trap.Syncer {
 	if p.volume == "" || in.spec.Sync == nil {
-		return trap.Syncer{}
+		return nil
 	}
-	s := trap.Syncer{Sync: func() error { return in.spec.Sync(in.ctx, p.volume) }}
-	if p.volume == app.Web {
-		s.Witness = in.spec.Witness
-	}
-	return s
+	return func() error { return in.spec.Sync(in.ctx, p.volume) }
 }
 
 // command returns what starts the service in the cell. Call it before the volume is
@@ -159,7 +132,7 @@ func command(cell *sandbox.Cell, s service.Service, uid int, output *os.File) (s
 func (p *process) boot(ctx context.Context) error {
 	cmd, err := command(p.cell, p.Service, p.in.uid, p.output.File)
 	if err != nil {
-		return p.blame(err)
+		return err
 	}
 	if err := p.attachVolume(ctx); err != nil {
 		return err
@@ -174,10 +147,10 @@ func (p *process) boot(ctx context.Context) error {
 	}
 	cmd.Sync = p.in.syncer(p.program)
 	if err := p.cell.Init.Spawn(cmd); err != nil {
-		return p.blame(err)
+		return err
 	}
 	p.study = &study{Usage: capture.NewUsage(p.cell.Init, capture.UsageOptions{MemoryBytes: p.Limits.MemoryBytes, MayBeBroad: p.volume == app.Web})}
-	return p.blame(p.awaitServing(ctx))
+	return p.awaitServing(ctx)
 }
 
 // fate says how an ended process ended.
@@ -209,7 +182,7 @@ func (p *process) dial(ctx context.Context) (conn net.Conn, retired bool, err er
 		p.hangUp()
 		return nil, false, fmt.Errorf("connect to %s: %w", p.source, err)
 	}
-	return &dialledConn{TCPConn: tcp, read: &p.in.sentBytes, release: sync.OnceFunc(p.hangUp)}, false, nil
+	return &dialledConn{TCPConn: tcp, release: sync.OnceFunc(p.hangUp)}, false, nil
 }
 
 func (p *process) hangUp() {
@@ -222,14 +195,7 @@ func (p *process) hangUp() {
 
 type dialledConn struct {
 	*net.TCPConn
-	read    *atomic.Int64
 	release func()
-}
-
-func (c *dialledConn) Read(p []byte) (int, error) {
-	n, err := c.TCPConn.Read(p)
-	c.read.Add(int64(n))
-	return n, err
 }
 
 func (c *dialledConn) Close() error {

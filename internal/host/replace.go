@@ -118,9 +118,6 @@ func (c *Candidate) boot(ctx context.Context, out io.Writer) error {
 			return err
 		}
 	}
-	if err := in.cpu.setLimit(c.release.Limits.CPUs); err != nil { // runtimes read it as they boot
-		return err
-	}
 	if c.proc, err = in.newProcess(server, out); err != nil {
 		return err
 	}
@@ -131,7 +128,6 @@ func (c *Candidate) boot(ctx context.Context, out io.Writer) error {
 		fmt.Fprintf(out, "Waiting up to %v for GET %s to pass.\n", server.BootTimeout, c.release.HealthPath)
 	}
 	if err := in.bootInTurn(ctx, c.proc); err != nil {
-		in.host.reportFailedBoot(in.spec.ID, c.release)
 		return fmt.Errorf("start the new version: %w", err)
 	}
 	c.proc.output.stopEcho()
@@ -177,7 +173,6 @@ func (in *Instance) SetRelease(release app.Release, bundleDir string) {
 	if in.lockAwake(in.ctx) != nil {
 		return
 	}
-	defer in.restoreCPULimit()
 	defer in.mu.Unlock()
 	in.work.Add(1)
 	defer in.work.Done()
@@ -193,7 +188,7 @@ func (in *Instance) SetRelease(release app.Release, bundleDir string) {
 func (in *Instance) unseat(n *network, drain time.Duration) *process {
 	old, p := in.displace(n, drain), in.parts[app.Web]
 	p.running, p.sealed = nil, SealedPart{Note: "it was stopped for a deploy"}
-	p.status.Note, p.status.Failure, p.backOff = p.sealed.Note, "", backOff{}
+	p.status.Note, p.status.Failure = p.sealed.Note, ""
 	return old
 }
 
@@ -239,7 +234,6 @@ func (c *Candidate) stepDown() {
 func (c *Candidate) Abandon() {
 	c.decided.Do(func() {
 		defer c.leave()
-		defer c.in.restoreCPULimit()
 		if c.proc != nil {
 			c.proc.close()
 		}
@@ -254,7 +248,6 @@ func (c *Candidate) Abandon() {
 func (c *Candidate) Promote() {
 	c.decided.Do(func() {
 		defer c.leave()
-		defer c.in.restoreCPULimit()
 		in, p := c.in, c.in.parts[app.Web]
 		in.mu.Lock()
 		defer in.mu.Unlock()

@@ -36,16 +36,9 @@ func (in *Instance) Run(ctx context.Context, spec RunSpec) (int, error) {
 		return 0, err
 	}
 	defer leave()
-	if cpus := spec.Release.Limits.CPUs; in.cpu.exceeds(cpus) { // the migration of a release with a lower limit
-		defer in.restoreCPULimit()
-		if err := in.cpu.setLimit(cpus); err != nil {
-			return 0, err
-		}
-	}
 	if spec.Starting != nil {
 		spec.Starting()
 	}
-	defer in.endBackOff()
 	program := appProgram(in.host.opts.Programs.Command(spec.Release, spec.Argv), "run", spec.Release, spec.BundleDir)
 	return in.runGuest(ctx, program, spec.Stdin, stdout, stderr)
 }
@@ -90,9 +83,6 @@ func (h *Host) Build(ctx context.Context, spec BuildSpec) error {
 		return err
 	}
 	defer box.Close()
-	if err := box.LimitCPU(spec.Release.Limits.CPUs); err != nil {
-		return err
-	}
 	log := h.logs.Open(spec.ID)
 	defer log.Close()
 	outbound := h.outbound

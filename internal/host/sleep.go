@@ -116,13 +116,10 @@ func (in *Instance) thaw() {
 }
 
 func (p *process) freeze(ctx context.Context) (err error) {
-	if p.checkpoint != nil {
-		_ = p.checkpoint.Close()
-	}
 	if p.study != nil {
 		p.frozen, err = p.study.Freeze(ctx)
 	} else {
-		p.frozen, err = p.restored.Freeze(ctx)
+		p.frozen, err = capture.Freeze(ctx, p.cell.Init, p.pager)
 	}
 	return err
 }

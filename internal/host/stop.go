@@ -3,7 +3,6 @@ package host
 import (
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"time"
 
@@ -17,9 +16,6 @@ import (
 // watch waits for a part's process to end, and leaves the part ready to boot.
 func (in *Instance) watch(name app.Part, proc *process) {
 	defer close(proc.gone)
-	if name == app.DB && in.spec.CheckpointDue != nil {
-		in.spawn(proc.boundRecovery)
-	}
 	<-proc.cell.Init.Dying()
 	in.holdCallersOf(name, proc)
 	<-proc.cell.Init.Done()
@@ -74,9 +70,6 @@ func (in *Instance) saveData(name app.Part, proc *process) (image.Ref, error) {
 	if proc.cell.Init.ExitCode() != 0 {
 		return image.Ref{}, errors.New(proc.fate())
 	}
-	if err := <-proc.asked; err != nil { // its file, if any, may be older than what it has served
-		return image.Ref{}, err
-	}
 	file, err := proc.scratch.OpenFile(proc.DataFile, os.O_RDONLY|unix.O_NONBLOCK, 0)
 	if err != nil {
 		return image.Ref{}, err
@@ -95,13 +88,11 @@ func (p *process) stop(note string) {
 		p.removeDataFile() // one that the tenant asked for earlier is out of date
 		p.scratch, _ = p.cell.OpenDir(sandbox.TempDir)
 	}
-	p.asked = make(chan error, 1)
 	p.stopNote.Store(&note)
 	overdue := time.AfterFunc(p.StopTimeout, p.cell.Init.Kill)
 	go func() {
 		defer overdue.Stop()
-		err := p.askToLeave()
-		if p.asked <- err; err != nil {
+		if p.askToLeave() != nil {
 			p.cell.Init.Kill()
 		}
 		<-p.cell.Init.Done()
@@ -122,10 +113,8 @@ func (p *process) askToLeave() error {
 	if _, err := conn.Write(p.StopRequest); err != nil {
 		return err
 	}
-	if n, err := conn.Read(make([]byte, 1)); n > 0 {
+	if n, _ := conn.Read(make([]byte, 1)); n > 0 {
 		return errors.New("it answered instead of leaving")
-	} else if !errors.Is(err, io.EOF) { // a socket that is closed with unread bytes is reset
-		return fmt.Errorf("it left without reading the request to stop: %w", err)
 	}
 	return nil
 }

@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"tidewell/internal/engine/urgent"
 )
 
 // Go lets GOMAXPROCS threads run, and counts one that waits in a system call among them until its
@@ -32,14 +30,4 @@ const timerSlack = time.Millisecond
 func loosenTimers() {
 	// It fails in a build with cgo, which costs only CPU.
 	_, _, _ = syscall.AllThreadsSyscall(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(timerSlack.Nanoseconds()), 0)
-}
-
-// favourTime is short, since a favoured node's saves go ahead of its tenants too.
-const favourTime = 5 * time.Second
-
-// resistStarving has the node go ahead of other programs. No timer keeps a promise while its thread waits for seconds.
-func (n *node) resistStarving(stall time.Duration) {
-	if urgent.Favour(favourTime) {
-		n.logger.Warn("starved of processor time, so taking a larger share", "stall", stall.Round(time.Millisecond).String())
-	}
 }

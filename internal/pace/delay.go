@@ -9,9 +9,6 @@ import (
 // SlowDisk is the DiskDelay of a disk that does about 700 requests a second, which is too few to page from.
 const SlowDisk = 250 * time.Millisecond
 
-// AvoidedDelay is the WakeDelay from which wakes go to a standby instead.
-const AvoidedDelay = 100 * time.Millisecond
-
 const (
 	// wakeSyncs are a claim's vote and record, and the first request's commit.
 	wakeSyncs = 3

@@ -89,17 +89,3 @@ func TestOnlyAThrottledDiskCrawls(t *testing.T) {
 		})
 	}
 }
-
-func TestADiskThatWakesAvoidIsTriedAgain(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const perSecond = 1200
-		d := &fakeDisk{scheduler: newTwoSlots(), bytesPerSecond: perSecond * 4096}
-		for range 3 * perSecond {
-			d.do(t.Context(), Fault, "app", 4096)
-		}
-		require.Greater(t, d.scheduler.DiskDelay(), AvoidedDelay)
-		require.Less(t, d.scheduler.DiskDelay(), SlowDisk)
-		time.Sleep(2 * slowMemory)
-		require.Less(t, d.scheduler.WakeDelay(), AvoidedDelay)
-	})
-}

@@ -61,7 +61,6 @@ type disk struct {
 	held           []*caller          // at the door, in the order of their turns
 	rechecking     bool
 	backgroundAt   time.Time // when the background has its next turn, if others are active
-	restUntil      time.Time // a save's next turn while the processors are short: other nodes and programs may want them
 	timer          *time.Timer
 	timerAt        time.Time // zero unless it is set
 
@@ -136,10 +135,6 @@ func (d *disk) grantIn(l *lane, now time.Time) {
 	for i := 0; i < len(l.waiting); {
 		r := l.waiting[i]
 		if len(l.running) > 0 && l.inFlightCost+r.cost() > allowance {
-			return
-		}
-		if r.class == Background && d.restUntil.After(now) {
-			d.grantAt(d.restUntil)
 			return
 		}
 		if r.class >= Load && d.turnOf(r.stack).After(now) {
@@ -225,11 +220,7 @@ func (d *disk) finish(r *request) {
 		d.speed.noteFault(now.Sub(r.arrived), d.processors.pressure())
 	} else if r.class >= Load {
 		d.backgroundBusy--
-		computed := d.processors.delay(backgroundCPU * time.Duration(r.bytes) >> 20)
-		if r.class == Background {
-			d.restUntil = slices.MaxFunc([]time.Time{d.restUntil, r.began}, time.Time.Compare).Add(computed * (backgroundShare - 1))
-		}
-		used := max(now.Sub(r.began), d.speed.timeFor(r.cost()), computed)
+		used := max(now.Sub(r.began), d.speed.timeFor(r.cost()), d.processors.delay(backgroundCPU*time.Duration(r.bytes)>>20))
 		d.backgroundAt = now.Add(min(used*(backgroundShare-1), time.Second))
 	}
 	d.grantIn(l, now)

@@ -151,19 +151,3 @@ func TestTheBackgroundTakesATenthOfShortProcessors(t *testing.T) {
 		require.InEpsilon(t, 2*time.Second/backgroundShare, spent, 0.2)
 	})
 }
-
-func TestSavesRestForShortProcessorsThoughNothingWakesOnTheirNode(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		spent := func(s *Scheduler, class Class) time.Duration {
-			d := &fakeDisk{scheduler: s, bytesPerSecond: 4000 * megabyte}
-			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-			defer cancel()
-			total := d.load(ctx, class, "busy")
-			<-ctx.Done()
-			return backgroundCPU * time.Duration(total()) / megabyte
-		}
-		require.InEpsilon(t, 2*time.Second/backgroundShare, spent(newStarved(), Background), 0.3)
-		require.Greater(t, spent(newTwoSlots(), Background), time.Second)
-		require.Greater(t, spent(newStarved(), Load), time.Second, "a crowd may be waiting for it")
-	})
-}

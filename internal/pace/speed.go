@@ -45,7 +45,7 @@ func (s *speed) account(now time.Time, busy bool, pressure float64) {
 		added := ownTime(now.Sub(s.silentSince), pressure) - ownTime(s.accountedAt.Sub(s.silentSince), pressure)
 		s.busySeconds, s.workedAt = s.busySeconds+added.Seconds(), now
 	} else {
-		if now.Sub(s.workedAt) > slowMemory && s.timeFor(usualWakeCost) >= AvoidedDelay {
+		if now.Sub(s.workedAt) > slowMemory && s.timeFor(usualWakeCost) > SlowDisk {
 			*s = guessedSpeed()
 		}
 		s.silentSince = now
@@ -82,8 +82,6 @@ type Prices struct {
 	MB time.Duration
 	// Pressure is the share of the time, from 0 to 1, in which threads wait for a processor.
 	Pressure float64
-	// Unshared says that no other stack is waking or faulting. Only PricesFor sets it.
-	Unshared bool
 }
 
 // Prices returns the present prices. It is cheap enough to ask at every fault.
@@ -95,12 +93,5 @@ func (s *Scheduler) Prices() Prices {
 		s.disk.mu.Unlock()
 		pressure = s.disk.processors.pressure()
 	}
-	return Prices{seconds(known.faultSeconds), known.timeFor(requestOverheadBytes), known.timeFor(1<<20) + seconds(pressure*readCPUPerMB.Seconds()), pressure, false}
-}
-
-// PricesFor returns them as they are for one stack.
-func (s *Scheduler) PricesFor(stack string) Prices {
-	prices := s.Prices()
-	prices.Unshared = s != nil && s.Alone(stack)
-	return prices
+	return Prices{seconds(known.faultSeconds), known.timeFor(requestOverheadBytes), known.timeFor(1<<20) + seconds(pressure*readCPUPerMB.Seconds()), pressure}
 }

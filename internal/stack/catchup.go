@@ -16,17 +16,17 @@ const catchUpPatience = 30 * time.Second
 
 // awaitCatchUp keeps a node that is closing at work while a replica catches up, since without
 // this one nothing would commit until it has.
-func (r *replicaSet) awaitCatchUp(ctx context.Context, id app.ID) {
+func (m *Manager) awaitCatchUp(ctx context.Context, id app.ID) {
 	ctx, cancel := context.WithTimeout(ctx, catchUpPatience)
 	defer cancel()
-	for r.groups.CatchingUp(directory.GroupID(id)) && wait.For(ctx, probeAfter) {
+	for m.Groups.CatchingUp(directory.GroupID(id)) && wait.For(ctx, probeAfter) {
 	}
 }
 
 // declineUnlessCatchingUp does not send a request elsewhere if its claim has only waited for a replica
 // to catch up. That replica would be next in turn, and boot a stack whose images are here.
-func (r *replicaSet) declineUnlessCatchingUp(id app.ID, err error) error {
-	if errors.Is(err, ledger.ErrNoQuorum) && r.groups.CatchingUp(directory.GroupID(id)) {
+func (m *Manager) declineUnlessCatchingUp(id app.ID, err error) error {
+	if errors.Is(err, ledger.ErrNoQuorum) && m.Groups.CatchingUp(directory.GroupID(id)) {
 		return unavailable(err)
 	}
 	return declined(err)

@@ -26,7 +26,7 @@ var terms = map[phase]struct {
 	slowness time.Duration // the least delay here that is worth leaving
 	factor   time.Duration // how much quicker the other must be; disks that are alike differ by less than 4
 }{
-	asleep:   {0, pace.AvoidedDelay, 2},
+	asleep:   {0, 100 * time.Millisecond, 2},
 	claiming: {200 * time.Millisecond, pace.SlowDisk, 4},
 	sealing:  {2 * time.Second, pace.SlowDisk, 4},
 	serving:  {4 * time.Second, pace.SlowDisk, 4}, // which leaves time for a boot within a takeover's 10 s

@@ -14,7 +14,7 @@ const expectCall = "stack.expect"
 
 // Expect tells a node that a request for the stack is probably on its way.
 func Expect(ctx context.Context, peers *peer.Transport, node peer.ID, id app.ID) error {
-	_, err := peer.Reach[struct{}](ctx, peers, node, expectCall, id)
+	_, err := peer.Call[struct{}](ctx, peers, node, expectCall, id)
 	return err
 }
 

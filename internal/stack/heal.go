@@ -20,12 +20,12 @@ type volumeBlock struct {
 }
 
 // FetchBlock gets a volume block that is damaged here from another replica.
-func (r *replicaSet) FetchBlock(ctx context.Context, id app.ID, part app.Part, block volume.BlockID) ([]byte, error) {
-	return standby.AskOthers(ctx, r.peers, r.Replicas(id), volumeBlockCall, volumeBlock{id, part, block})
+func (m *Manager) FetchBlock(ctx context.Context, id app.ID, part app.Part, block volume.BlockID) ([]byte, error) {
+	return standby.AskOthers(ctx, m.Peers, m.Replicas(id), volumeBlockCall, volumeBlock{id, part, block})
 }
 
-func (r *replicaSet) serveVolumeBlock(_ context.Context, _ peer.ID, wanted volumeBlock) ([]byte, error) {
-	log, err := r.groups.Open(directory.GroupID(wanted.ID))
+func (m *Manager) serveVolumeBlock(_ context.Context, _ peer.ID, wanted volumeBlock) ([]byte, error) {
+	log, err := m.Groups.Open(directory.GroupID(wanted.ID))
 	if err != nil {
 		return nil, err
 	}
@@ -42,7 +42,7 @@ func (r *replicaSet) serveVolumeBlock(_ context.Context, _ peer.ID, wanted volum
 }
 
 // Damaged has the stack's replica here rebuilt from the others.
-func (r *replicaSet) Damaged(id app.ID, cause error) {
-	r.logger.Error("replica is damaged and will be rebuilt", "stack", id, "cause", cause)
-	r.groups.Damaged(directory.GroupID(id))
+func (m *Manager) Damaged(id app.ID, cause error) {
+	m.Logger.Error("replica is damaged and will be rebuilt", "stack", id, "cause", cause)
+	m.Groups.Damaged(directory.GroupID(id))
 }

@@ -25,7 +25,6 @@ func isHealthCheck(ask Ask, release app.Release) bool {
 // Responded tells the stack the status of the app's response. The platform does not vouch
 // for a sleeping app that failed its last health check.
 func (p *Pass) Responded(status int) {
-	p.session.requests.Add(1)
 	p.reportWake()
 	if p.quiet {
 		p.session.unwell.Store(!app.PassesHealthCheck(status))

@@ -30,8 +30,6 @@ type Ask struct {
 	Waited time.Duration `cbor:"5,keyasint,omitempty"`
 	// Route is the method and path of any HTTP request.
 	Route string `cbor:"6,keyasint,omitempty"`
-	// Offered is the revision of a seal whose images no replica would wake for this ask.
-	Offered uint64 `cbor:"7,keyasint,omitempty"`
 	// IfRunning makes Admit fail at once, and wake nothing, unless the part runs.
 	IfRunning bool `cbor:"-"`
 }
@@ -61,13 +59,13 @@ type view struct {
 
 // Locate runs Manager.Locate on a node.
 func Locate(ctx context.Context, peers *peer.Transport, node peer.ID, ask Ask) (Answer, error) {
-	return peer.Reach[Answer](ctx, peers, node, locateCall, ask)
+	return peer.Call[Answer](ctx, peers, node, locateCall, ask)
 }
 
 // Locate finds the stack's home and wakes the part there. Any replica can be
 // asked, any number of times: it relays to the home, or finds a new one.
 func (m *Manager) Locate(ctx context.Context, ask Ask) (Answer, error) {
-	here := func(ask Ask, epoch uint64) (reply, error) { return m.serveHere(ctx, ask, epoch) }
+	here := func(epoch uint64) (reply, error) { return m.serveHere(ctx, ask, epoch) }
 	return m.follow(ctx, search{Ask: ask, here: here, claims: ask.Wake != ""})
 }
 
@@ -75,7 +73,7 @@ func (m *Manager) Locate(ctx context.Context, ask Ask) (Answer, error) {
 type search struct {
 	Ask
 	// here serves it once this node is to be the home, and claims says whether that takes the stack.
-	here   func(ask Ask, epoch uint64) (reply, error)
+	here   func(epoch uint64) (reply, error)
 	claims bool
 }
 
@@ -116,7 +114,7 @@ func (m *Manager) askInTurn(ctx context.Context, s search, believed view, state 
 		// A replica that has missed the owner's epoch may have missed its joining too.
 		if slices.Contains(others, believed.Owner) || believed.Epoch > state.Epoch {
 			others = slices.DeleteFunc(others, func(id peer.ID) bool { return id == believed.Owner })
-			got, err := m.relayer.askOwner(ctx, believed.Owner, others, request, state.Open, hasImages)
+			got, err := m.askOwner(ctx, believed.Owner, others, request, state.Open, hasImages)
 			if !passedOver(err) {
 				return got, err
 			}
@@ -130,19 +128,19 @@ func (m *Manager) askInTurn(ctx context.Context, s search, believed view, state 
 			return reply{}, errCutOff
 		}
 		if !hasImages { // a deploy wakes no part by name, but needs them as well
-			if got, err := m.relayToBest(ctx, others, &request, m.self); !passedOver(err) {
+			if got, err := m.relayToBest(ctx, others, request, m.self); !passedOver(err) {
 				return got, err
 			} else if unwitnessed && s.claims && errors.Is(err, peer.ErrUnreachable) {
 				return reply{}, errCutOff
 			}
 		}
 	}
-	got, err := s.here(request.Ask, believed.Epoch)
+	got, err := s.here(believed.Epoch)
 	if !passedOver(err) || s.Wake == "" && !errors.Is(err, errLeaving) {
 		return got, err
 	}
 	if unwitnessed && s.Wake != "" { // the images that are here excused that, and the next home has none
-		if got, otherErr := m.relayer.askAround(ctx, believed.Owner, others, request, false, patienceAsleep); !passedOver(otherErr) {
+		if got, otherErr := m.askAround(ctx, believed.Owner, others, request, false, patienceAsleep); !passedOver(otherErr) {
 			return got, otherErr
 		} else if errors.Is(otherErr, peer.ErrUnreachable) {
 			return reply{}, err
@@ -151,10 +149,18 @@ func (m *Manager) askInTurn(ctx context.Context, s search, believed view, state 
 	if behind := (*group.Behind)(nil); errors.As(err, &behind) {
 		others = []peer.ID{behind.Node}
 	}
-	if got, otherErr := m.relayToBest(ctx, others, &request, 0); !passedOver(otherErr) {
+	if got, otherErr := m.relayToBest(ctx, others, request, 0); !passedOver(otherErr) {
 		return got, otherErr
 	}
 	return reply{}, err
+}
+
+func (m *Manager) hasImages(id app.ID, state ledger.State) bool {
+	return sleepsInImages(state) && m.Runner.Has(id, state.Sealed)
+}
+
+func sleepsInImages(state ledger.State) bool {
+	return !state.Open && slices.ContainsFunc(app.Parts, state.HasImage)
 }
 
 // serveHere answers an Ask on this node, unless another has taken the stack since epoch.
@@ -179,13 +185,13 @@ func (m *Manager) answerHere(id app.ID) Answer { return Answer{Node: m.self, Rep
 
 func (m *Manager) wakeHere(ctx context.Context, ask Ask, epoch uint64) (reply, error) {
 	answer := m.answerHere(ask.ID)
-	pass, got, err := m.admit(ctx, ask, epoch, false)
+	pass, newer, err := m.admit(ctx, ask, epoch, false)
 	if errors.Is(err, ErrHealthy) {
 		answer.Health = true
 		return reply{Answer: answer}, nil
 	}
 	if pass == nil {
-		return got, err
+		return reply{Newer: newer}, err
 	}
 	defer pass.leave()
 	pass.session.turnstile.expect()

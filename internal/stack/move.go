@@ -38,7 +38,7 @@ func (m *Manager) Move(ctx context.Context, id app.ID, to peer.ID) error {
 	case state.Open:
 		return ErrSleepCancelled
 	case m.hasImages(id, state):
-		if err := m.Standby.Push(ctx, id, state.Sealed, to, func() {}); err != nil {
+		if err := m.Standby.Push(ctx, id, state.Sealed, to); err != nil {
 			if now, _ := m.Peek(id); now.Revision > state.Revision {
 				return ErrSleepCancelled
 			}

@@ -42,5 +42,5 @@ func (m *Manager) offerToStandby(ctx context.Context, ask Ask, epoch uint64) (re
 			n.offer = nil
 		}
 	})
-	return m.relayer.relayTo(ctx, standby, relay{Ask: ask, Epoch: epoch, Above: anyNode, Within: current.within}, patienceWithImage)
+	return m.relayTo(ctx, standby, relay{Ask: ask, Epoch: epoch, Above: anyNode, Within: current.within}, patienceWithImage)
 }

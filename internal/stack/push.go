@@ -3,14 +3,16 @@ package stack
 import (
 	"context"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/peer"
+	"tidewell/internal/host"
 	"tidewell/internal/stack/ledger"
 )
+
+const holdsCall = "stack.holds"
 
 // hedgePushAfter is how long a home that is leaving, and so holds requests until a standby
 // has the images, waits for one replica before it sends them to a second as well.
@@ -40,27 +42,49 @@ func (m *Manager) canRun(node peer.ID, state ledger.State) bool {
 	return m.Platform == nil || state.Sealed.RunsOn(m.Platform(node))
 }
 
+// holdsQuestion asks a replica whether it has these images.
+type holdsQuestion struct {
+	ID     app.ID      `cbor:"1,keyasint"`
+	Sealed host.Sealed `cbor:"2,keyasint"`
+}
+
+func (m *Manager) serveHolds(_ context.Context, _ peer.ID, q holdsQuestion) (bool, error) {
+	return m.Groups.Holds(directory.GroupID(q.ID)) && !m.hasLeft(q.ID) && m.Runner.CanOpen(q.ID, q.Sealed), nil
+}
+
+// findHolder returns another replica that has the images and may wake them, or 0.
+func (m *Manager) findHolder(ctx context.Context, id app.ID, state ledger.State) peer.ID {
+	return firstToAgree(ctx, m.otherReplicas(id), patienceAsleep, func(ctx context.Context, node peer.ID) bool {
+		holds, _ := peer.Call[bool](ctx, m.Peers, node, holdsCall, holdsQuestion{id, state.Sealed})
+		return holds
+	})
+}
+
+// declineWithoutImages fails if this node owns a sleeping stack whose images only another replica has,
+// as after it has left the replicas and come back. The others ask the owner first, and it would boot.
+func (m *Manager) declineWithoutImages(ctx context.Context, id app.ID, state ledger.State) error {
+	if state.Owner == m.self && sleepsInImages(state) && !m.Runner.Has(id, state.Sealed) && m.findHolder(ctx, id, state) != 0 {
+		return declined(errLeaving)
+	}
+	return nil
+}
+
 // pushOrder lists the replicas that can run the images. It starts with one that has most of the pages, so that the copy is only of those that changed.
 // One whose log lags comes last: it could not wake the images until it has caught up.
 func (m *Manager) pushOrder(id app.ID, state ledger.State) []peer.ID {
+	last := m.notesOn(id).standby.node
 	nodes := slices.DeleteFunc(m.otherReplicas(id), func(node peer.ID) bool { return !m.canRun(node, state) })
 	if id.UID()%2 == 1 {
 		slices.Reverse(nodes)
 	}
-	last, lagging := m.notesOn(id).standby.node, m.Groups.Lagging(directory.GroupID(id))
-	rank := func(node peer.ID) int {
-		switch {
-		case slices.Contains(lagging, node):
-			return 3
-		case node == state.Former:
-			return 0
-		case node == last:
-			return 1
+	for _, node := range []peer.ID{state.Former, last} {
+		if at := slices.Index(nodes, node); at >= 0 {
+			nodes[0], nodes[at] = node, nodes[0]
+			break
 		}
-		return 2
 	}
-	slices.SortStableFunc(nodes, func(a, b peer.ID) int { return rank(a) - rank(b) })
-	return nodes
+	lagging := slices.DeleteFunc(m.Groups.Lagging(directory.GroupID(id)), func(node peer.ID) bool { return !slices.Contains(nodes, node) })
+	return append(slices.DeleteFunc(nodes, func(node peer.ID) bool { return slices.Contains(lagging, node) }), lagging...)
 }
 
 // pushToStandby copies the images to the first other replica that takes them.
@@ -74,19 +98,18 @@ func (m *Manager) pushToStandby(ctx context.Context, id app.ID, state ledger.Sta
 		err  error
 	}
 	results, copied := make(chan result), false
-	var arrived atomic.Bool
+	var latest peer.ID
 	hedge := time.NewTicker(hedgePushAfter)
 	defer hedge.Stop()
 	for open, mostOpen := 0, 1; open > 0 || len(untried) > 0; {
 		for ; open < mostOpen && len(untried) > 0; open, untried = open+1, untried[1:] {
-			go func(node peer.ID) {
-				results <- result{node, m.Standby.Push(ctx, id, state.Sealed, node, func() { arrived.Store(true) })}
-			}(untried[0])
+			latest = untried[0]
+			go func(node peer.ID) { results <- result{node, m.Standby.Push(ctx, id, state.Sealed, node)} }(untried[0])
 		}
 		select {
 		case <-hedge.C:
 			// One that has the images is only fetching the system's files. A second copy would be left without those.
-			if m.hasLeft(id) && !arrived.Load() {
+			if m.hasLeft(id) && mostOpen == 1 && m.findHolder(ctx, id, state) != latest {
 				mostOpen = 2
 			}
 		case got := <-results:

@@ -45,6 +45,11 @@ func (m *Manager) current(ctx context.Context, id app.ID) (ledger.State, error) 
 	return state, nil
 }
 
+func (m *Manager) serveKnownRevision(_ context.Context, _ peer.ID, id app.ID) (uint64, error) {
+	state, err := m.Peek(id)
+	return state.Revision, err
+}
+
 // confirmed returns a state that reflects every record, writes aside, committed before the call.
 func (m *Manager) confirmed(ctx context.Context, id app.ID) (ledger.State, error) {
 	ctx, cancel := context.WithTimeout(ctx, claimTimeout)
@@ -77,4 +82,34 @@ func (m *Manager) catchUp(ctx context.Context, id app.ID) (ledger.State, error) 
 			return ledger.State{}, unavailable(err)
 		}
 	}
+}
+
+// followLeader reports whether this replica has come as far as a leader that its quorum confirms.
+func (m *Manager) followLeader(ctx context.Context, id app.ID, leader peer.ID) bool {
+	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
+	defer cancel()
+	revision, err := peer.Call[uint64](ctx, m.Peers, leader, revisionCall, id)
+	return err == nil && m.awaitRevision(ctx, id, revision)
+}
+
+func (m *Manager) awaitRevision(ctx context.Context, id app.ID, revision uint64) bool {
+	for ok := true; ok; ok = wait.For(ctx, 2*time.Millisecond) {
+		if state, err := m.Peek(id); err != nil || state.Revision >= revision {
+			return err == nil
+		}
+	}
+	return false
+}
+
+func (m *Manager) serveRevision(ctx context.Context, _ peer.ID, id app.ID) (uint64, error) {
+	log, err := m.Groups.Open(directory.GroupID(id))
+	if err != nil {
+		return 0, err
+	}
+	defer log.Close()
+	if err := log.Confirm(ctx); err != nil {
+		return 0, err
+	}
+	state, err := m.Peek(id)
+	return state.Revision, err
 }

@@ -5,9 +5,8 @@ import (
 	"errors"
 	"time"
 
-	"tidewell/internal/app"
 	"tidewell/internal/cluster/peer"
-	"tidewell/internal/host"
+	"tidewell/internal/wait"
 )
 
 const (
@@ -48,9 +47,8 @@ type relay struct {
 	Within time.Duration `cbor:"4,keyasint,omitempty"`
 	// Onward, if set, asks the receiver only to pass the Ask to that node, whose silence it bears for Within.
 	Onward peer.ID `cbor:"5,keyasint,omitempty"`
-	// Revision, if set, is that of a seal which the receiver may not have heard of, and Images are what it names.
-	Revision uint64                       `cbor:"6,keyasint,omitempty"`
-	Images   map[app.Part]host.SealedPart `cbor:"7,keyasint,omitempty"`
+	// Revision, if set, is that of a seal which the receiver may be about to hear of.
+	Revision uint64 `cbor:"6,keyasint,omitempty"`
 }
 
 // reply is an Answer, or word of a newer epoch than the one that was asked about.
@@ -59,22 +57,96 @@ type reply struct {
 	Newer  *view  `cbor:"2,keyasint,omitempty"`
 }
 
+// askOwner bears the owner's silence for as long as the stack's next best home deserves.
+// Before a boot it has the others try too: if only this link is cut, the replicas at its
+// two ends would take the stack from each other for ever. It fails with peer.ErrUnreachable
+// if the owner is silent on this node's word alone.
+func (m *Manager) askOwner(ctx context.Context, owner peer.ID, others []peer.ID, request relay, awake, hasImages bool) (reply, error) {
+	patience := patienceAsleep
+	if awake {
+		patience = patienceAwake
+	} else if hasImages {
+		patience = patienceWithImage
+	}
+	if hasImages || request.Ask.Wake == "" && !awake {
+		return m.relayTo(ctx, owner, request, patience)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type result struct {
+		reply
+		err error
+	}
+	around := make(chan result, 1)
+	watching, stopWatching := context.WithCancel(ctx)
+	defer stopWatching()
+	direct, giveWay := context.WithCancel(ctx)
+	defer giveWay()
+	go func() {
+		m.awaitSilence(watching, owner, patienceWithImage)
+		got, err := m.askAround(ctx, owner, others, request, awake, patience)
+		if around <- (result{got, err}); !passedOver(err) {
+			giveWay()
+		}
+	}()
+	got, err := m.relayTo(direct, owner, request, patience)
+	if err == nil || !errors.Is(err, peer.ErrUnreachable) && direct.Err() == nil {
+		cancel() // before the watch ends, so that nobody else is asked
+		return got, err
+	}
+	stopWatching()
+	other := <-around
+	return other.reply, other.err
+}
+
+// askAround turns to the other replicas about a silent owner: one may have the images, or reach it.
+func (m *Manager) askAround(ctx context.Context, owner peer.ID, others []peer.ID, request relay, awake bool, patience time.Duration) (reply, error) {
+	if err := ctx.Err(); err != nil {
+		return reply{}, err
+	}
+	if !awake {
+		if got, err := m.relayToAny(ctx, others, relay{Ask: request.Ask, Epoch: request.Epoch, Above: anyNode}); !passedOver(err) {
+			return got, err
+		}
+	}
+	request.Onward, request.Within = owner, patience
+	return m.relayToAny(ctx, others, request)
+}
+
+// awaitSilence returns when the node has been silent for so long, or ctx has ended.
+func (m *Manager) awaitSilence(ctx context.Context, node peer.ID, patience time.Duration) {
+	for !m.silences.Exceeds(node, patience) && wait.For(ctx, probeAfter) && m.silences.Answers(ctx, node, patience) {
+	}
+}
+
 // passedOver reports whether err says that another node should be tried.
 func passedOver(err error) bool {
 	return errors.Is(err, errDeclined) || errors.Is(err, peer.ErrUnreachable) || errors.Is(err, ErrUnknown)
 }
 
 // relayToBest offers the stack to a node that has its images, and then to any whose ID is not above a limit.
-// It notes the first offer in the request.
-func (m *Manager) relayToBest(ctx context.Context, nodes []peer.ID, request *relay, above peer.ID) (reply, error) {
+func (m *Manager) relayToBest(ctx context.Context, nodes []peer.ID, request relay, above peer.ID) (reply, error) {
 	if state, err := m.Peek(request.Ask.ID); err == nil && !state.Open {
-		if got, err := m.relayer.relayToHolder(ctx, nodes, *request, state); !passedOver(err) {
+		request.Revision, request.Above = state.Revision, anyNode
+		if got, err := m.relayToAny(ctx, nodes, request); !passedOver(err) {
 			return got, err
-		} else if !errors.Is(err, errLeaving) { // one that leaves has passed the images on meanwhile
-			request.Ask.Offered = state.Revision
 		}
 	}
-	return m.relayer.relayToAny(ctx, nodes, relay{Ask: request.Ask, Epoch: request.Epoch, Above: above})
+	request.Above = above
+	return m.relayToAny(ctx, nodes, request)
+}
+
+// relayToAny fails with errDeclined if some node has answered, and else with peer.ErrUnreachable.
+func (m *Manager) relayToAny(ctx context.Context, nodes []peer.ID, request relay) (reply, error) {
+	failure := peer.ErrUnreachable
+	for _, node := range nodes {
+		if got, err := m.relayTo(ctx, node, request, patienceAsleep); !passedOver(err) {
+			return got, err
+		} else if !errors.Is(err, peer.ErrUnreachable) {
+			failure = errDeclined
+		}
+	}
+	return reply{}, failure
 }
 
 // firstToAgree puts a question to all the nodes at once. It returns 0 if none agrees in time.
@@ -98,9 +170,27 @@ func firstToAgree(ctx context.Context, nodes []peer.ID, patience time.Duration, 
 	return 0
 }
 
+// relayTo asks a node and waits for as long as it answers pings: a wake may be slow.
+func (m *Manager) relayTo(ctx context.Context, node peer.ID, request relay, patience time.Duration) (reply, error) {
+	if m.silences.Exceeds(node, patience) {
+		return reply{}, peer.ErrUnreachable
+	}
+	call, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		m.awaitSilence(call, node, patience)
+		cancel(peer.ErrUnreachable)
+	}()
+	got, err := peer.Call[reply](call, m.Peers, node, relayCall, request)
+	if err != nil && ctx.Err() == nil && call.Err() != nil {
+		return reply{}, context.Cause(call)
+	}
+	return got, err
+}
+
 func (m *Manager) serveRelay(ctx context.Context, _ peer.ID, request relay) (reply, error) {
 	if request.Onward != 0 {
-		got, err := m.relayer.relayTo(ctx, request.Onward, relay{Ask: request.Ask, Epoch: request.Epoch}, request.Within)
+		got, err := m.relayTo(ctx, request.Onward, relay{Ask: request.Ask, Epoch: request.Epoch}, request.Within)
 		if got.Answer.Via = m.self; errors.Is(err, peer.ErrUnreachable) {
 			err = errDeclined
 		}
@@ -114,8 +204,10 @@ func (m *Manager) serveRelay(ctx context.Context, _ peer.ID, request relay) (rep
 		m.awaitRevision(hearing, request.Ask.ID, request.Revision)
 		cancel()
 	}
-	if id := request.Ask.ID; request.Above != 0 && m.self > request.Above && !m.Active(id) && !m.hasImagesFor(request) {
-		return reply{}, errDeclined
+	if id := request.Ask.ID; request.Above != 0 && m.self > request.Above && !m.Active(id) {
+		if state, err := m.Peek(id); err != nil || !m.hasImages(id, state) {
+			return reply{}, errDeclined
+		}
 	}
 	if request.Within == 0 {
 		return m.serveHere(ctx, request.Ask, request.Epoch)

@@ -46,7 +46,7 @@ func (g Guest) Run(ctx context.Context, spec host.RunSpec) (int, error) {
 			s.reported.Do(func() {
 				wake := s.trace(instance)
 				wake.Took = time.Since(wake.Began)
-				s.manager.wakes.record(wake)
+				s.manager.recordWake(wake)
 			})
 		}
 	}
@@ -66,7 +66,7 @@ func (s *session) gated(ctx context.Context, w io.Writer) io.Writer {
 	if w == nil {
 		return io.Discard
 	}
-	return gatedWriter{w, func() error { return s.confirm(ctx, nil) }}
+	return gatedWriter{w, func() error { return s.tenure.Confirm(ctx) }}
 }
 
 type gatedWriter struct {

@@ -33,7 +33,6 @@ type Instance interface {
 	Ensure(context.Context, app.Part) error
 	Dial(context.Context, app.Part) (net.Conn, error)
 	Parts() map[app.Part]host.PartStatus
-	Used() (cpu time.Duration, sentBytes int64)
 	Attend(path string) (done func())
 	EndSurvey()
 	Busy(context.Context) string
@@ -68,8 +67,8 @@ type Bundles interface {
 
 // Standby keeps second copies of images.
 type Standby interface {
-	// Push copies the images to another node. It calls arrived when that has only the system's files left to fetch.
-	Push(ctx context.Context, id app.ID, sealed host.Sealed, to peer.ID, arrived func()) error
+	// Push copies the images to another node.
+	Push(ctx context.Context, id app.ID, sealed host.Sealed, to peer.ID) error
 	// Compact gives back the space of pages that the images no longer use.
 	Compact(ctx context.Context, id app.ID, sealed host.Sealed) error
 	// FetchBlock gets one block of an image from any of the given nodes.

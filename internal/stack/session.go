@@ -56,7 +56,6 @@ type session struct {
 	served    atomic.Bool             // a pass is done since watchDisk last looked
 	unwell    atomic.Bool             // the app failed its last health check
 	renewing  atomic.Bool             // its sleep is to stop the parts
-	requests  atomic.Int64            // that the app has answered
 	mounts    map[app.Part]*lazyMount // the map itself never changes
 
 	mu       sync.Mutex // guards the fields below

@@ -76,8 +76,6 @@ func (s *session) stayAwake() {
 	spread := 1 + rand.Float64()/10
 	timer := time.NewTimer(minRecheck)
 	defer timer.Stop()
-	metering := time.NewTicker(recordUsageEvery)
-	defer metering.Stop()
 	for s.ctx.Err() == nil {
 		select {
 		case <-s.ctx.Done():
@@ -91,8 +89,6 @@ func (s *session) stayAwake() {
 				left = idle
 			}
 			timer.Reset(min(max(left, minRecheck), maxRecheck))
-		case <-metering.C:
-			s.recordUsage()
 		case <-s.released:
 			timer.Reset(minRecheck) // the idle time may be shorter now
 		}
@@ -191,7 +187,7 @@ func (s *session) sleep() error {
 	seal.Failure = s.failure(s.tenure.Machine().State())
 	failpoint.Hit("sleep.sealing")
 	seal.Unwell = s.unwell.Load()
-	committed := s.tenure.Append(ledger.Record{Kind: ledger.KindSeal, Seal: seal, Usage: s.usage()})
+	committed := s.tenure.Append(ledger.Record{Kind: ledger.KindSeal, Seal: seal})
 	failpoint.Hit("sleep.proposed")
 	if err := <-committed; err != nil {
 		s.end(err)

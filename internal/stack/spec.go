@@ -16,17 +16,17 @@ import (
 func (s *session) spec(release app.Release, bundleDir string) host.Spec {
 	return host.Spec{
 		ID: s.id, Release: release, BundleDir: bundleDir, Sealed: s.before.Sealed, Likely: s.likely,
-		Renewing: s.stopsToSleep, Spend: s.spend, Sync: s.flushVolume, Witness: &s.mounts[app.Web].witness,
+		Renewing: s.stopsToSleep, Spend: s.spend, Sync: s.flushVolume,
 		Volume: func(ctx context.Context, part app.Part, uid int) (string, error) {
 			return s.mountVolume(ctx, part, uid, release.Limits.DiskBytes)
 		},
-		Unlimit: s.unlimit, CheckpointDue: s.mounts[app.DB].churn.AwaitDue, NewDatabase: s.before.DBWritten == 0, HasStaging: s.hasStaging,
+		Unlimit: s.unlimit, NewDatabase: s.before.DBWritten == 0, HasStaging: s.hasStaging,
 		Gate: func(ctx context.Context) error {
 			s.calledOut.Store(true)
 			if err := s.awaitClaim(ctx); err != nil {
 				return err
 			}
-			return s.confirm(ctx, nil)
+			return s.tenure.Confirm(ctx)
 		},
 		FetchBlock: func(ctx context.Context, part app.Part, ref image.Ref, block image.BlockID) ([]byte, error) {
 			return s.manager.Standby.FetchBlock(ctx, s.id, part, ref, block, s.manager.Replicas(s.id))

@@ -64,34 +64,44 @@ type Options struct {
 // Manager runs the stacks of one node.
 type Manager struct {
 	Options
-	*replicaSet
+	self       peer.ID
 	ctx        context.Context // ends when the manager has closed
 	cancel     context.CancelFunc
 	background sync.WaitGroup
-	relayer    relayer
-	wakes      wakeLog
+	silences   *Silences
+	withdrawn  withdrawals
 	rebooting  atomic.Bool               // see PrepareReboot
 	outpacedAt atomic.Pointer[time.Time] // when a stack last left because this disk is slow
 
 	mu       sync.Mutex
 	sessions map[app.ID]*session
 	notes    map[app.ID]notes
+	wakes    []Wake // the most recent, oldest first
 	closing  bool
 	watching bool // whether watchMemory runs
 }
 
 // New returns a manager and serves its peer calls.
 func New(opts Options) *Manager {
-	m := &Manager{Options: opts, replicaSet: newReplicaSet(opts), sessions: map[app.ID]*session{}, notes: map[app.ID]notes{}}
-	m.relayer, m.wakes.onWake = relayer{m.Peers, NewSilences(m.Peers.Hear)}, m.OnWake
+	m := &Manager{Options: opts, self: opts.Peers.Self(), sessions: map[app.ID]*session{}, notes: map[app.ID]notes{}}
+	m.silences = NewSilences(m.Peers.Hear)
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	peer.Handle(m.Peers, locateCall, func(ctx context.Context, _ peer.ID, ask Ask) (Answer, error) { return m.Locate(ctx, ask) })
 	peer.Handle(m.Peers, relayCall, m.serveRelay)
 	peer.Handle(m.Peers, adoptCall, m.serveAdopt)
+	peer.Handle(m.Peers, withdrawCall, m.serveWithdraw)
 	peer.Handle(m.Peers, holdsCall, m.serveHolds)
 	peer.Handle(m.Peers, expectCall, m.serveExpect)
 	peer.Handle(m.Peers, diskDelayCall, m.serveDiskDelay)
+	peer.Handle(m.Peers, revisionCall, m.serveRevision)
+	peer.Handle(m.Peers, knownRevisionCall, m.serveKnownRevision)
+	peer.Handle(m.Peers, volumeBlockCall, m.serveVolumeBlock)
 	return m
+}
+
+// Create makes a stack's log on its replicas. It can be repeated.
+func (m *Manager) Create(ctx context.Context, id app.ID, replicas []peer.ID) error {
+	return m.Groups.Create(ctx, directory.GroupID(id), replicas)
 }
 
 // Destroy ends a stack and removes it from every replica.
@@ -118,6 +128,41 @@ func (m *Manager) stop(id app.ID) {
 		s.end(ErrUnknown)
 		<-s.done
 	}
+}
+
+// Peek returns what this replica last knew, without loading the stack's log. Of a claim
+// that was withdrawn it shows only the revision.
+func (m *Manager) Peek(id app.ID) (ledger.State, error) {
+	gid := directory.GroupID(id)
+	if !m.Groups.Holds(gid) {
+		return ledger.State{}, ErrUnknown
+	}
+	state, err := m.Ledgers.Peek(m.Groups.MachineDir(gid))
+	if errors.Is(err, group.ErrDamaged) {
+		m.Groups.Damaged(gid)
+	}
+	return m.withdrawn.undo(id, state), unavailable(err)
+}
+
+// Held lists the stacks that have a replica here.
+func (m *Manager) Held() []app.ID {
+	var ids []app.ID
+	for _, gid := range m.Groups.List() {
+		if id, ok := directory.StackOf(gid); ok {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// Replicas returns the nodes that vote in the stack's log, as this replica last knew.
+func (m *Manager) Replicas(id app.ID) []peer.ID {
+	members, _ := m.Groups.Members(directory.GroupID(id))
+	return members.Voters
+}
+
+func (m *Manager) otherReplicas(id app.ID) []peer.ID {
+	return slices.DeleteFunc(m.Replicas(id), func(node peer.ID) bool { return node == m.self })
 }
 
 func (m *Manager) session(id app.ID) *session {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewell/internal/app"
+	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/host"
 	"tidewell/internal/wait"
@@ -22,7 +23,6 @@ type Status struct {
 	Release       app.Release // zero before the first deploy
 	Parts         map[app.Part]host.PartStatus
 	DiskUsedBytes map[app.Part]int64
-	Usage         app.Usage
 	// Failure says why State is app.Failing.
 	Failure string
 	// Behind lists the replicas that lack much of the data, or are not heard from. Summary leaves it out.
@@ -49,6 +49,17 @@ func (m *Manager) Status(ctx context.Context, id app.ID) (Status, error) {
 	return status, err
 }
 
+// behind gives the replicas a moment to answer, since the log may have elected its leader just now.
+func (m *Manager) behind(ctx context.Context, id app.ID) []peer.ID {
+	ctx, cancel := context.WithTimeout(ctx, sealNewsTimeout)
+	defer cancel()
+	for {
+		if lagging := m.Groups.Lagging(directory.GroupID(id)); len(lagging) == 0 || !wait.For(ctx, 2*time.Millisecond) {
+			return lagging
+		}
+	}
+}
+
 // Summary is Status from what this node already knows, without loading the log.
 func (m *Manager) Summary(id app.ID) (Status, error) {
 	state, err := m.Peek(id)
@@ -57,7 +68,7 @@ func (m *Manager) Summary(id app.ID) (Status, error) {
 	}
 	status := Status{
 		ID: id, State: app.Stopped, Owner: state.Owner, Epoch: state.Epoch, Replicas: m.Replicas(id),
-		Parts: map[app.Part]host.PartStatus{}, LastWake: m.wakes.last(id), Outdated: m.notesOn(id).outdated, Usage: state.Usage,
+		Parts: map[app.Part]host.PartStatus{}, LastWake: m.lastWake(id), Outdated: m.notesOn(id).outdated,
 	}
 	status.Release, _ = state.Release()
 	m.describeVolumes(state, &status)
@@ -75,9 +86,6 @@ func (m *Manager) Summary(id app.ID) (Status, error) {
 	if s := m.session(id); s != nil {
 		s.describe(&status)
 		status.Failure = s.failure(state)
-		if state.Open && state.Owner == m.self {
-			status.Usage = s.usage()
-		}
 	} else if !state.Open {
 		status.Failure = state.Failure
 	}

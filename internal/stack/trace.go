@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"tidewell/internal/app"
@@ -92,39 +91,31 @@ func (p *Pass) reportWake() {
 	s := p.session
 	s.reported.Do(func() {
 		if s.cause != causeDeploy {
-			s.manager.wakes.record(s.trace(p.instance).endedBy(p.cause, p.part, s.retried.Load(), p.asked, time.Now()))
+			s.manager.recordWake(s.trace(p.instance).endedBy(p.cause, p.part, s.retried.Load(), p.asked, time.Now()))
 		}
 	})
 }
 
-// wakeLog keeps the node's most recent wakes.
-type wakeLog struct {
-	onWake func(Wake) // may be nil
-
-	mu     sync.Mutex
-	recent []Wake // oldest first
-}
-
-func (l *wakeLog) record(wake Wake) {
-	l.mu.Lock()
-	l.recent = append(l.recent[max(0, len(l.recent)+1-keptWakes):], wake)
-	l.mu.Unlock()
-	if l.onWake != nil {
-		l.onWake(wake)
+func (m *Manager) recordWake(wake Wake) {
+	m.mu.Lock()
+	m.wakes = append(m.wakes[max(0, len(m.wakes)+1-keptWakes):], wake)
+	m.mu.Unlock()
+	if m.OnWake != nil {
+		m.OnWake(wake)
 	}
 }
 
 // RecentWakes returns the node's latest wakes, oldest first.
 func (m *Manager) RecentWakes() []Wake {
-	m.wakes.mu.Lock()
-	defer m.wakes.mu.Unlock()
-	return slices.Clone(m.wakes.recent)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return slices.Clone(m.wakes)
 }
 
-func (l *wakeLog) last(id app.ID) *Wake {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for _, wake := range slices.Backward(l.recent) {
+func (m *Manager) lastWake(id app.ID) *Wake {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, wake := range slices.Backward(m.wakes) {
 		if wake.ID == id {
 			return &wake
 		}

@@ -7,7 +7,6 @@ import (
 	"sync"
 
 	"tidewell/internal/app"
-	"tidewell/internal/engine/trap"
 	"tidewell/internal/host/service"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/store/volume"
@@ -20,8 +19,6 @@ type lazyMount struct {
 	// quotaBytes is at first the limit of the release that the instance began with.
 	quotaBytes int64
 	unlimited  int // callers for whom the limit is lifted
-	witness    trap.Witness
-	churn      volume.Churn
 }
 
 func (l *lazyMount) quota() int64 {
@@ -64,8 +61,7 @@ func (s *session) mountVolume(ctx context.Context, part app.Part, uid int, quota
 			OnLoss:     func(err error) { s.end(fmt.Errorf("%s volume: %w", part, err)) },
 		}
 		if part == app.DB {
-			opts.Overdraft, opts.Expected, opts.Churn = service.PostgresOverdraft, service.PostgresLoginFiles, &lazy.churn
-			opts.BeforeWrite = func() error { return s.settleSyncs(s.ctx) } // a row may say that a file is stored
+			opts.Overdraft = service.PostgresOverdraft
 		}
 		mount, err := s.manager.Runner.Mount(store, s.tenure.VolumeLog(part), opts)
 		if err != nil {
@@ -106,7 +102,6 @@ func (l *lazyMount) abort() {
 	if mount := l.get(); mount != nil {
 		mount.Abort()
 	}
-	l.witness.Close()
 }
 
 // flush returns once all that the parts have written is committed.
@@ -117,11 +112,6 @@ func (s *session) flush(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-// settleSyncs completes any sync of /data that a signal has cut short, and that the app may take for done.
-func (s *session) settleSyncs(ctx context.Context) error {
-	return s.mounts[app.Web].witness.Settle(func() error { return s.flushVolume(ctx, app.Web) })
 }
 
 func (s *session) flushVolume(ctx context.Context, part app.Part) error {

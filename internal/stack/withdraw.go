@@ -65,9 +65,9 @@ func (s *session) withdraw() {
 	calls.Wait()
 }
 
-func (r *replicaSet) serveWithdraw(_ context.Context, _ peer.ID, w withdrawal) (none struct{}, err error) {
-	if r.groups.Holds(directory.GroupID(w.ID)) {
-		r.withdrawn.add(w)
+func (m *Manager) serveWithdraw(_ context.Context, _ peer.ID, w withdrawal) (none struct{}, err error) {
+	if m.Groups.Holds(directory.GroupID(w.ID)) {
+		m.withdrawn.add(w)
 	}
 	return none, nil
 }

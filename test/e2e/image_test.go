@@ -46,7 +46,7 @@ func imageBringsItsOwnRoot(t *testing.T, c *harness.Cluster, app string) {
 	program, err := os.ReadFile(filepath.Join(dir, "imageapp"))
 	require.NoError(t, err)
 	first, err := mutate.Config(
-		withLayer(t, empty.Image, map[string]string{"opt/bin/serve": string(program), "srv/page": "first", "srv/removed": "", "srv/.next/built": ""}),
+		withLayer(t, empty.Image, map[string]string{"opt/bin/serve": string(program), "srv/page": "first", "srv/removed": ""}),
 		v1.Config{Entrypoint: []string{"serve"}, Cmd: []string{"arg"}, Env: []string{"PATH=/opt/bin", "A=image", "B=image"}, WorkingDir: "/srv"})
 	require.NoError(t, err)
 	server := httptest.NewServer(registry.New(registry.Logger(log.New(io.Discard, "", 0))))

@@ -17,46 +17,20 @@ import (
 )
 
 func TestJobsAndScheduledCalls(t *testing.T) {
-	runTogether(t, map[string]scenario{
-		"bullmq": bullMQRunsJobs, "sidekiq": sidekiqRunsJobs, "calls": scheduledCallsAreShown,
-		"cron": sidekiqCronRepeatsJobs, "limit": bullMQKeepsToARateLimit,
-	})
+	runTogether(t, map[string]scenario{"bullmq": bullMQRunsJobs, "sidekiq": sidekiqRunsJobs, "calls": scheduledCallsAreShown})
 }
 
-func copyOfTestdata(t *testing.T, name string) string {
+func queueFolder(t *testing.T, queue string) string {
 	dir := harness.TempDir(t)
-	require.NoError(t, os.CopyFS(dir, os.DirFS("testdata/"+name)))
+	require.NoError(t, os.CopyFS(dir, os.DirFS("testdata/"+queue)))
 	return dir
-}
-
-func bullMQFolder(t *testing.T) string {
-	dir := copyOfTestdata(t, "bullmq")
-	output, err := exec.Command("npm", "install", "--prefix", dir, "--omit=optional", "--prefer-offline", "--no-audit").CombinedOutput()
-	require.NoError(t, err, "%s", output)
-	return dir
-}
-
-func bullMQKeepsToARateLimit(t *testing.T, c *harness.Cluster, name string) {
-	c.Deploy(name, bullMQFolder(t), "--idle", "3s", "-e", "ONE_JOB_IN=75")
-	for _, job := range []string{"first", "second"} {
-		c.Get(c.Live(), name, "/add?work=0&delay=0&name="+job)
-	}
-	awaitLog(c, name, "ended second")
-	awaitState(c, name, app.Asleep)
-}
-
-func sidekiqCronRepeatsJobs(t *testing.T, c *harness.Cluster, name string) {
-	c.Deploy(name, copyOfTestdata(t, "sidekiq"), "--idle", "3s", "-e", "CRON=* * * * * Europe/Berlin")
-	c.Get(c.Live(), name, "/add?name=first&work=0&delay=0") // or it sleeps while its worker waits to start
-	for ticks := 1; ticks <= 3; ticks++ {
-		c.Eventually("the job repeats", func() bool { return len(starts(t, c, name, "tick")) == ticks })
-		awaitState(c, name, app.Asleep)
-	}
-	requireOnTime(t, starts(t, c, name, "tick")[1:]) // the first is for the minute in which the worker started
 }
 
 func bullMQRunsJobs(t *testing.T, c *harness.Cluster, name string) {
-	c.Deploy(name, bullMQFolder(t), "--idle", "3s")
+	dir := queueFolder(t, "bullmq")
+	output, err := exec.Command("npm", "install", "--prefix", dir, "--omit=optional", "--prefer-offline", "--no-audit").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	c.Deploy(name, dir, "--idle", "3s")
 	jobsRunOnceAndOnTime(t, c, name, "a BullMQ job is running")
 
 	c.Get(c.Live(), name, "/repeat?every=30")
@@ -68,7 +42,7 @@ func bullMQRunsJobs(t *testing.T, c *harness.Cluster, name string) {
 }
 
 func sidekiqRunsJobs(t *testing.T, c *harness.Cluster, name string) {
-	c.Deploy(name, copyOfTestdata(t, "sidekiq"), "--idle", "3s")
+	c.Deploy(name, queueFolder(t, "sidekiq"), "--idle", "3s")
 	jobsRunOnceAndOnTime(t, c, name, "a Sidekiq job is running")
 }
 

@@ -36,7 +36,7 @@ func TestLimitedTokensAndMetrics(t *testing.T) {
 	}
 	for _, denied := range [][]string{
 		{"status", "other"}, {"deploy", "other", folder}, {"psql", "other", "-c", "select 1"}, {"destroy", "other", "--yes"},
-		{"nodes"}, {"drain", "node0"}, {"tokens", "create", "more", "--app", "other"},
+		{"ls"}, {"drain", "node0"}, {"tokens", "create", "more", "--app", "other"},
 	} {
 		out, err := as(ci, c.Nodes[1], denied...)
 		require.Error(t, err, denied)

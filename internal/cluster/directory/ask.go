@@ -104,11 +104,7 @@ func (d *Directory) try(ctx context.Context, node peer.ID, req request, news cha
 			tell(calling, attempt{node: node, stalled: true, slow: time.Since(asked) >= quorumPatience})
 		}
 	}()
-	call := peer.Call[reply]
-	if req.Hint != nil {
-		call = peer.Reach[reply]
-	}
-	reply, err := call(ctx, d.members.Peers, node, serveCall, req)
+	reply, err := peer.Call[reply](ctx, d.members.Peers, node, serveCall, req)
 	answered()
 	<-watched
 	tell(ctx, attempt{node: node, reply: reply, err: err})

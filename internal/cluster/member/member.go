@@ -130,7 +130,6 @@ func open(cfg *Config) (*List, error) {
 	}
 	l.Peers, err = peer.New(peer.Options{
 		Self: id, Key: cfg.Key, Listener: listener, Resolve: l.address, Starting: true, Seed: l.listsItself(), Shun: l.Removed,
-		Kept: func() []peer.ID { return l.neighbourhood().kept },
 	})
 	if err != nil {
 		return nil, errors.Join(err, listener.Close())

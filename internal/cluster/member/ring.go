@@ -1,7 +1,6 @@
 package member
 
 import (
-	"cmp"
 	"iter"
 	"slices"
 
@@ -18,9 +17,6 @@ const (
 	// those that could run this node's images as many zones.
 	reach         = 32
 	wantedDomains = 4
-	// With so few zones that every stack needs each of them, the neighbours include perZone nodes of each.
-	// One that was the only choice in its zone would get a replica of every stack around it.
-	fewZones, perZone = 3, 3
 	// shortcuts across the ring give gossip a logarithmic diameter.
 	shortcuts = 3
 )
@@ -30,7 +26,6 @@ type neighbourhood struct {
 	near     []peer.ID // up: probed, witnesses of the counter, and drawn from by placement
 	partners []peer.ID // up: told the news
 	absent   []peer.ID // down, but would be near: probed so that a partition heals
-	kept     []peer.ID // connected, whatever their health: calls to far nodes go by way of these
 }
 
 // walk yields each node once, from a point on the ring, clockwise for step 1 and
@@ -63,17 +58,15 @@ func (v *view) neighbourhood() *neighbourhood {
 		return v.near
 	}
 	n := new(neighbourhood)
-	zones, machines := map[string]int{}, map[string]int{}
-	self, alikeZones := v.known(v.selfID), map[string]int{}
+	zones, machines := map[string]bool{}, map[string]bool{}
+	self, alikeZones := v.known(v.selfID), map[string]bool{}
 	alike := func(m *member) bool { return m.Platform == self.Platform && m.Machine != self.Machine }
 	addNear := func(m *member) {
-		if slices.Contains(n.near, m.ID) {
-			return
-		}
-		if n.near = append(n.near, m.ID); !m.Draining {
-			zones[m.Zone]++
-			if machines[m.Machine]++; alike(m) {
-				alikeZones[m.Zone]++
+		n.near = appendNew(n.near, m.ID)
+		if !m.Draining {
+			zones[m.Zone], machines[m.Machine] = true, true
+			if alike(m) {
+				alikeZones[m.Zone] = true
 			}
 		}
 	}
@@ -100,29 +93,17 @@ func (v *view) neighbourhood() *neighbourhood {
 			addNear(m)
 		}
 	}
-	slices.SortFunc(further, func(a, b *member) int {
-		return cmp.Compare(peer.Distance(v.selfID, a.ID), peer.Distance(v.selfID, b.ID))
-	})
-	for _, m := range further {
-		if len(zones) <= fewZones && zones[m.Zone] < perZone {
-			addNear(m)
-		}
-	}
 	for i := range uint64(shortcuts) {
 		for _, m := range v.othersFrom(Point(v.selfID.String(), i), 1, 1, true) {
 			n.partners = appendNew(n.partners, m.ID)
 		}
 	}
-	at, _ := v.ringIndex(v.selfID)
-	for _, place := range peer.KeptPlaces(at, len(v.ring)) {
-		n.kept = append(n.kept, v.ring[place].ID)
-	}
 	v.near = n
 	return n
 }
 
-func widens(domains map[string]int, domain string) bool {
-	return domains[domain] == 0 && len(domains) < wantedDomains
+func widens(domains map[string]bool, domain string) bool {
+	return !domains[domain] && len(domains) < wantedDomains
 }
 
 func (v *view) gossipPartners() []peer.ID { return v.neighbourhood().partners }

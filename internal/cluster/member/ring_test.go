@@ -20,15 +20,3 @@ func TestNeighboursIncludeAFarNodeOfTheSameRarePlatform(t *testing.T) {
 	}
 	require.ElementsMatch(t, []peer.ID{46, 47, 48, 49, 51, 52, 53, 54, 70}, v.neighbourhood().near)
 }
-
-func TestNeighboursOfferAChoiceInEachOfThreeZones(t *testing.T) {
-	v := newView(50)
-	for id := peer.ID(1); id <= 100; id++ {
-		n := Node{ID: id, Machine: fmt.Sprint(id), Zone: fmt.Sprint(id % 2)}
-		if id%10 == 3 {
-			n.Zone = "rare"
-		}
-		v.apply(record{Node: n}.entry())
-	}
-	require.ElementsMatch(t, []peer.ID{46, 47, 48, 49, 51, 52, 53, 54, 43, 63}, v.neighbourhood().near)
-}

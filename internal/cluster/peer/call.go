@@ -44,18 +44,16 @@ func Handle[Req, Resp any](t *Transport, name string, fn func(ctx context.Contex
 // Call runs a handler on a node, which may be this one, at most once. It fails
 // with the context's error, ErrUnreachable, or the handler's as a *RemoteError.
 func Call[Resp any](ctx context.Context, t *Transport, to ID, name string, req any) (Resp, error) {
-	return call[Resp](t, name, req, func(request frame) (frame, error) { return t.exchange(ctx, to, request) })
-}
-
-func (t *Transport) exchange(ctx context.Context, to ID, request frame) (frame, error) {
-	if to != t.opts.Self {
-		return t.lockedConn(to).roundTrip(ctx, request)
-	}
-	reply := t.serve(ctx, to, request)
-	if reply.kind == kindFailure {
-		return reply, ctx.Err()
-	}
-	return reply, nil
+	return call[Resp](t, name, req, func(request frame) (frame, error) {
+		if to != t.opts.Self {
+			return t.lockedConn(to).roundTrip(ctx, request)
+		}
+		reply := t.serve(ctx, to, request)
+		if reply.kind == kindFailure {
+			return reply, ctx.Err()
+		}
+		return reply, nil
+	})
 }
 
 // CallAddr is Call to whichever node listens at addr, on a connection of its own.

@@ -35,7 +35,6 @@ type conn struct {
 	ctx      context.Context // ends with the connection; its cause says why
 	cancel   context.CancelCauseFunc
 	reads    atomic.Uint64 // that brought bytes
-	attached chan struct{} // closed once the handshake is done
 	drained  chan struct{} // wakes the pump
 	replaced chan struct{} // closed when the peer has made another connection, which takes the new traffic
 	arriving assembly      // used by the reader alone
@@ -51,9 +50,8 @@ type conn struct {
 	watchers int
 
 	timer       *time.Timer
-	activeAt    time.Time // when it last stopped ticking
-	ticking     bool      // the timer counts silence; otherwise it waits for the idle timeout
-	unanswered  bool      // a message was sent and nothing heard since
+	ticking     bool // the timer counts silence; otherwise it waits for the idle timeout
+	unanswered  bool // a message was sent and nothing heard since
 	silentTicks int
 	readsAtTick uint64
 	saidBye     bool
@@ -62,8 +60,7 @@ type conn struct {
 
 func newConn(t *Transport, peer ID) *conn {
 	c := &conn{
-		t: t, peer: peer, created: time.Now(),
-		attached: make(chan struct{}), drained: make(chan struct{}, 1), replaced: make(chan struct{}),
+		t: t, peer: peer, created: time.Now(), drained: make(chan struct{}, 1), replaced: make(chan struct{}),
 		awaited: map[uint64]chan frame{}, serving: map[uint64]context.CancelFunc{},
 	}
 	c.ctx, c.cancel = context.WithCancelCause(t.ctx)
@@ -108,7 +105,6 @@ func (c *conn) attach(tc *tls.Conn) error {
 	c.tls, c.sock = tc, tc.NetConn().(*socket)
 	c.timer = time.AfterFunc(c.tickGap(), c.tick)
 	c.ticking = true
-	close(c.attached)
 	c.sock.drained = c.drained
 	c.sock.limitUnsent()
 	defer wait.Notify(c.drained)
@@ -237,7 +233,7 @@ func (c *conn) tick() {
 		c.closeLocked(net.ErrClosed)
 		return
 	case !needed && !c.unanswered && !c.saidBye:
-		c.ticking, c.scratch, c.activeAt = false, nil, time.Now()
+		c.ticking, c.scratch = false, nil
 		c.sock.shrink()
 		c.timer.Reset(c.t.opts.Idle)
 		return

@@ -14,7 +14,7 @@ import (
 )
 
 // A stream on a detour goes to the relayService of a third node, and from there to that of
-// its goal, by the kept connections if need be. It begins with a waybill, which the goal answers with one byte if it has the service.
+// its goal. It begins with a waybill, which the goal answers with one byte if it has the service.
 //
 //	from u64 | to u64 | service length u8 | service
 const relayService = "peer.relay"
@@ -144,14 +144,13 @@ func (t *Transport) AwaitRelays(ctx context.Context) {
 	}
 }
 
-// passOn copies both ways until the goal closes the stream, or the node before or after this one is gone.
+// passOn copies both ways until the goal closes the stream, or either node is gone.
 func (t *Transport) passOn(caller *stream, bill waybill) {
 	t.relayed.Add(1)
 	defer t.relayed.Add(-1)
 	ctx, cancel := context.WithCancel(t.ctx)
 	defer cancel()
-	hop := t.towards(bill.to)
-	for _, node := range []ID{caller.peer, hop} {
+	for _, node := range []ID{bill.from, bill.to} {
 		gone, stop := t.Watch(node)
 		defer stop()
 		go func() {
@@ -159,11 +158,11 @@ func (t *Transport) passOn(caller *stream, bill waybill) {
 			cancel()
 		}()
 	}
-	tc, err := t.dialHop(ctx, hop, bill)
+	tc, err := t.dialHop(ctx, bill.to, bill)
 	if err != nil {
 		return
 	}
-	goal := t.newStream(tc, hop)
+	goal := t.newStream(tc, bill.to)
 	context.AfterFunc(ctx, func() { _, _ = goal.Close(), caller.Close() })
 	go func() {
 		if _, err := io.Copy(goal, caller); err != nil || goal.CloseWrite() != nil {

@@ -45,7 +45,7 @@ func serveCallerID(transport *peer.Transport) {
 	}()
 }
 
-func requireStream(t testing.TB, from, to *peer.Transport) {
+func requireStream(t *testing.T, from, to *peer.Transport) {
 	t.Helper()
 	conn, err := from.Dial(t.Context(), to.Self(), "who")
 	require.NoError(t, err)

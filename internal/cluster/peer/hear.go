@@ -8,23 +8,6 @@ import (
 	"tidewell/internal/wait"
 )
 
-const pingCall = "peer.ping"
-
-// Ping returns nil if the node is up and serving. It fails at once if the node's
-// process is gone; give ctx a deadline for one that is paused or cut off.
-func (t *Transport) Ping(ctx context.Context, id ID) error { return t.ping(ctx, id, Call[bool]) }
-
-// PingAnyWay is Ping by Reach, so it says nothing about the link between the two nodes.
-func (t *Transport) PingAnyWay(ctx context.Context, id ID) error { return t.ping(ctx, id, Reach[bool]) }
-
-func (t *Transport) ping(ctx context.Context, id ID, call func(context.Context, *Transport, ID, string, any) (bool, error)) error {
-	ready, err := call(ctx, t, id, pingCall, struct{}{})
-	if err == nil && !ready {
-		return unreachable(id, errStarting)
-	}
-	return err
-}
-
 // latePing is when a ping's answer is no longer the only sign of life that counts.
 const latePing = 25 * time.Millisecond
 

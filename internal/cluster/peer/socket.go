@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"bytes"
 	"errors"
 	"net"
 	"os"
@@ -23,8 +22,7 @@ type socket struct {
 	mu       sync.Mutex
 	raw      syscall.RawConn // set by unblock; until then Write passes through
 	queued   []byte
-	draining int           // bytes that the background writer holds
-	gathered *bytes.Buffer // set during together
+	draining int // bytes that the background writer holds
 }
 
 // SyscallConn exposes the TCP socket, for example to peek at a pooled stream.
@@ -67,35 +65,13 @@ func (s *socket) unblock() (err error) {
 
 func (s *socket) Write(p []byte) (int, error) {
 	s.mu.Lock()
-	if s.gathered != nil {
-		defer s.mu.Unlock()
-		return s.gathered.Write(p)
-	} else if s.raw == nil {
+	if s.raw == nil {
 		s.mu.Unlock()
 		return s.Conn.Write(p)
 	}
 	defer s.mu.Unlock()
 	s.queued = append(s.queued, p...)
 	return len(p), nil
-}
-
-var gatherBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
-
-// together hands the kernel all that write writes in one call. One caller at a time may use it.
-func (s *socket) together(write func() error) error {
-	gathered := gatherBuffers.Get().(*bytes.Buffer)
-	defer gatherBuffers.Put(gathered)
-	gathered.Reset()
-	s.mu.Lock()
-	s.gathered = gathered
-	s.mu.Unlock()
-	err := write()
-	s.mu.Lock() // TLS may answer what it reads, and that must not overtake
-	defer s.mu.Unlock()
-	if s.gathered = nil; err == nil {
-		_, err = s.Conn.Write(gathered.Bytes())
-	}
-	return err
 }
 
 func (s *socket) flush() {

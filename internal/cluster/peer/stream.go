@@ -110,9 +110,6 @@ type stream struct {
 	peer    ID
 	forget  sync.Once
 	reading sync.Mutex // guards the socket's impatient
-
-	writing sync.Mutex // guards broken
-	broken  error      // as with TLS, no write can follow one that failed
 }
 
 func (t *Transport) newStream(tc *tls.Conn, peer ID) *stream {
@@ -147,29 +144,6 @@ func (s *stream) Read(p []byte) (int, error) {
 	}
 	sock.impatient = false
 	return n, nil // TLS repeats any error but a timeout
-}
-
-// gatherBytes is the most that goes to the kernel in one write.
-const gatherBytes = 8 * recordBytes
-
-// Write sends several records at a time. TLS alone would make a system call, and on most networks a packet, of each.
-func (s *stream) Write(p []byte) (n int, _ error) {
-	s.writing.Lock()
-	defer s.writing.Unlock()
-	if len(p) <= recordBytes && s.broken == nil {
-		return s.secureConn.Write(p)
-	}
-	for s.broken == nil && n < len(p) {
-		part := p[n:min(n+gatherBytes, len(p))]
-		s.broken = s.NetConn().(*socket).together(func() error {
-			_, err := s.secureConn.Write(part)
-			return err
-		})
-		if s.broken == nil {
-			n += len(part)
-		}
-	}
-	return n, s.broken
 }
 
 // Close skips the TLS farewell, which would block for seconds on a stuck peer.

@@ -59,8 +59,6 @@ type Options struct {
 	Seed bool
 	// Shun, if set, names nodes that get answers but no other traffic. It must not block.
 	Shun func(ID) bool
-	// Kept, if set, returns the nodes to stay connected to, by way of which Reach finds the others. It must not block.
-	Kept func() []ID
 	// Starting makes the node fail Ping until SetReady is called.
 	Starting bool
 	// Silence is how long a node in use may say nothing before it counts as gone,
@@ -118,11 +116,7 @@ func New(opts Options) (*Transport, error) {
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.ready.Store(!opts.Starting)
 	Handle(t, pingCall, func(context.Context, ID, struct{}) (bool, error) { return t.ready.Load(), nil })
-	Handle(t, forwardCall, t.serveForward)
 	go t.acceptLoop()
-	if opts.Kept != nil {
-		go t.keepConnections()
-	}
 	return t, nil
 }
 
@@ -158,6 +152,18 @@ func (t *Transport) deliver(from ID, channel string, payload []byte) {
 	if fn, ok := t.channels.Load(channel); ok {
 		fn.(func(ID, []byte))(from, payload)
 	}
+}
+
+const pingCall = "peer.ping"
+
+// Ping returns nil if the node is up and serving. It fails at once if the node's
+// process is gone; give ctx a deadline for one that is paused or cut off.
+func (t *Transport) Ping(ctx context.Context, id ID) error {
+	ready, err := Call[bool](ctx, t, id, pingCall, struct{}{})
+	if err == nil && !ready {
+		return unreachable(id, errStarting)
+	}
+	return err
 }
 
 // Watch keeps probing a node until stop is called. The channel is closed when the

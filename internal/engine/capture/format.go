@@ -3,7 +3,6 @@ package capture
 import (
 	"encoding/binary"
 	"fmt"
-	"slices"
 
 	"github.com/fxamacker/cbor/v2"
 	"golang.org/x/sys/unix"
@@ -155,10 +154,10 @@ func (t *tree) encode() ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("encode file digests: %w", err)
 	}
-	if size := len(body) + len(list); size >= maxMetadataBytes {
-		return nil, unsupported("%d MB of kernel state", size>>20)
+	if body = append(body, list...); len(body) >= maxMetadataBytes {
+		return nil, unsupported("%d MB of kernel state", len(body)>>20)
 	}
-	return slices.Concat([]byte{formatVersion}, body, list), nil
+	return append([]byte{formatVersion}, body...), nil
 }
 
 func decodeTree(metadata []byte) (*tree, error) {

@@ -25,7 +25,6 @@ type Frozen struct {
 	init      *stub.Init
 	pager     *pager.Pager
 	usage     *Usage           // may be nil
-	plain     bool             // see plain.go
 	processes []*tracedProcess // parents first
 
 	jobs     chan func() // run by the tracing thread; nil ends it
@@ -38,13 +37,11 @@ type Frozen struct {
 	inspecting sync.Mutex
 }
 
-// Freeze stops every process of the tree. If one will not stop in time, all run on and the error is ErrBusy.
-func (r *Restored) Freeze(ctx context.Context) (*Frozen, error) {
-	f, err := freeze(ctx, r.init, r.pager, nil)
-	if err == nil {
-		f.plain = r.plain
-	}
-	return f, err
+// Freeze stops every process under the stub. served is the tree's pager, or nil
+// if the tree was booted. If a process will not stop in time, all run on and the
+// error is ErrBusy.
+func Freeze(ctx context.Context, init *stub.Init, served *pager.Pager) (*Frozen, error) {
+	return freeze(ctx, init, served, nil)
 }
 
 func freeze(ctx context.Context, init *stub.Init, served *pager.Pager, usage *Usage) (*Frozen, error) {

@@ -28,11 +28,11 @@ func TestForksExitsAndSignalsDuringTheFreeze(t *testing.T) {
 func TestAFreezeThatCannotFinishIsAbandoned(t *testing.T) {
 	t.Parallel()
 	part := bootProbe(t, "stuck")
-	_, err := part.Usage.Freeze(t.Context())
+	_, err := capture.Freeze(t.Context(), part.Init, nil)
 	require.ErrorIs(t, err, capture.ErrBusy)
 	cancelled, cancel := context.WithCancel(t.Context())
 	cancel()
-	_, err = part.Usage.Freeze(cancelled)
+	_, err = capture.Freeze(cancelled, part.Init, nil)
 	require.ErrorIs(t, err, context.Canceled)
 
 	require.Equal(t, "ready", part.Ask("let the parent go"))
@@ -54,7 +54,7 @@ func TestUnsupportedStateIsNamedAndUnharmed(t *testing.T) {
 			part := bootProbe(t, mode)
 			var refusal *capture.Unsupported
 			require.Eventually(t, func() bool { // no_leader says "ready" while its main thread is exiting
-				frozen, err := part.Usage.Freeze(t.Context())
+				frozen, err := capture.Freeze(t.Context(), part.Init, nil)
 				if err == nil {
 					err = part.Save(frozen)
 					frozen.Thaw()
@@ -105,7 +105,7 @@ func TestAFrozenTreeCanBeKilled(t *testing.T) {
 	part.Kill()
 	require.Error(t, part.Save(frozen))
 	frozen.Thaw()
-	_, err := capture.NewUsage(init, capture.UsageOptions{}).Freeze(t.Context())
+	_, err := capture.Freeze(t.Context(), init, nil)
 	require.ErrorIs(t, err, stub.ErrGone)
 }
 

@@ -40,11 +40,7 @@ func (r *Restored) launch() (*os.File, error) {
 
 	file := t.Take(r.workspace.fd)
 	t.Take(treeEnd)
-	filter := r.pager.TrapFilter()
-	if r.plain {
-		filter = append(refuseTraits(), filter...)
-	}
-	t.InstallFilter(filter, trap.Flags).Expect(inheritedTrapFD)
+	t.InstallFilter(r.pager.TrapFilter(), trap.Flags).Expect(inheritedTrapFD)
 	builder, failed, forked := t.NewLabel(), t.NewLabel(), t.NewLabel()
 	t.Fork(0, unix.SIGCHLD, r.program.family.builder.pid, builder)
 	t.Jump(forked)

@@ -1,7 +1,6 @@
 package capture
 
 import (
-	"bytes"
 	"fmt"
 	"sync/atomic"
 	"unsafe"
@@ -29,13 +28,13 @@ func seize(tid int) error {
 }
 
 func readXState(tid int) ([]byte, error) {
-	var state [16 << 10]byte
+	state := make([]byte, 16<<10)
 	vector := &unix.Iovec{Base: &state[0], Len: uint64(len(state))}
 	_, _, errno := unix.Syscall6(unix.SYS_PTRACE, unix.PTRACE_GETREGSET, uintptr(tid), unix.NT_X86_XSTATE, uintptr(unsafe.Pointer(vector)), 0, 0)
 	if errno != 0 {
 		return nil, fmt.Errorf("read vector registers of thread %d: %w", tid, errno)
 	}
-	return bytes.Clone(state[:vector.Len]), nil
+	return state[:vector.Len], nil
 }
 
 // maxPendingSignals bounds the time to read a queue, which the kernel walks anew for each entry.

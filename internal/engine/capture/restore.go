@@ -32,14 +32,11 @@ type RestoreOptions struct {
 	External fdstate.Supplier // may be nil
 	Keeping  Keeping
 	Eager    bool // load every page before returning
-	// Plain is for a program that does without locked, sealed or advised memory. If it has none,
-	// it is refused any from now on, which makes saving it cheaper.
-	Plain bool
 	// MemoryBytes is the tree's memory limit, or 0 if that is ample.
 	MemoryBytes int64
 	Allow       func(extraBytes int64) error // see pager.Options
 	TraceDir    string                       // see pager.Options
-	Sync        trap.Syncer
+	Sync        trap.Syncer                  // may be nil
 
 	// BeforeOpen, if not nil, must return before the path is opened in the
 	// sandbox. Memory is rebuilt while it blocks, unless the file is mapped or shared.
@@ -56,7 +53,6 @@ type Restored struct {
 	pager     *pager.Pager
 	program   *program
 	workspace *workspace
-	plain     bool      // see plain.go
 	launched  sync.Once // ends with the workspace closed
 }
 
@@ -213,7 +209,6 @@ func (r *Restored) plan(opts RestoreOptions, copies openCopies) (*program, error
 	if err := saved.Machine.check(); err != nil {
 		return nil, err
 	}
-	r.plain = opts.Plain && saved.isPlain()
 	in := programInput{tree: saved, uid: opts.UID, vdso: r.init.VDSO(), copies: copies}
 	if err := copies.open(opts.Keeping, saved); err != nil {
 		return nil, err

@@ -127,10 +127,7 @@ func (s *saver) inspect(ctx context.Context, external fdstate.Claimer) (*pager.P
 	if _, err := planFamily(&s.tree); err != nil {
 		return nil, err
 	}
-	objects := fdstate.Tree{InitPID: s.init.PID(), UID: s.uid, Mounts: s.mounts, Paged: s.shared, OnlyRead: map[string]bool{}}
-	for _, file := range s.tree.Files {
-		objects.OnlyRead[file.Path] = objects.OnlyRead[file.Path] || !file.Writable
-	}
+	objects := fdstate.Tree{InitPID: s.init.PID(), UID: s.uid, Mounts: s.mounts, Paged: s.shared}
 	spaces := make([]pager.Space, len(s.live))
 	for i, p := range s.live {
 		objects.Procs = append(objects.Procs, fdstate.Process{PID: p.pid, NSPID: p.innerID, Maps: p.space.unnamed})
@@ -169,31 +166,23 @@ func (s *saver) readTree(ctx context.Context) (err error) {
 		return err
 	}
 	s.tree.MainPID = s.init.MainPID()
-	unread := make(chan *liveProcess, len(s.processes))
+	var group errgroup.Group
+	group.SetLimit(procReaders)
 	for _, traced := range s.processes {
 		saved := &process{PID: traced.innerID, Parent: traced.parent.innerID}
 		s.tree.Processes = append(s.tree.Processes, saved)
 		p := &liveProcess{tracedProcess: traced, saved: saved}
-		if unread <- p; !traced.isZombie() {
+		group.Go(p.readProcess)
+		if !traced.isZombie() {
 			s.live = append(s.live, p)
+			group.Go(func() (err error) {
+				p.mappings, err = readMappings(ctx, p.pid)
+				return err
+			})
 		}
 	}
-	close(unread)
-	var group errgroup.Group
-	for range min(procReaders, len(unread)) {
-		group.Go(func() (err error) {
-			for p := range unread {
-				if err = p.readProcess(); err == nil && !p.isZombie() {
-					p.mappings, err = s.readMappings(ctx, p.pid)
-				}
-				if err != nil {
-					break
-				}
-			}
-			return err
-		})
-	}
-	if err := errors.Join(s.readLastPID(), group.Wait()); err != nil {
+	group.Go(s.readLastPID)
+	if err := group.Wait(); err != nil {
 		return err
 	}
 	s.uid = s.live[0].statuses[0].Int("Uid")

@@ -63,7 +63,7 @@ func (l *layout) add(pid int, p *process, mappings []mapping) (space addressSpac
 				space.vdso = stub.Area{Start: m.Start, End: m.End}
 			}
 			continue
-		case m.isWorkspace():
+		case m.Start >= engineStart && m.End <= engineEnd && strings.HasPrefix(m.name, "/memfd:"+workspaceName):
 			continue
 		case !isTenantRange(m.Start, m.End):
 			return space, unsupported("memory at the reserved address %#x in process %d", m.Start, p.PID)

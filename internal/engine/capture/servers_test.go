@@ -71,7 +71,6 @@ func bootPostgres(t testing.TB) postgres {
 	output, err := initdb.CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	db.Part = capturetest.Boot(t, dir, db.bin+"/postgres", "-D", dir, "-p", db.port, "-h", "127.0.0.1", "-k", "/tmp", "-F")
-	db.Plain = true
 	awaitLine(db.Part, "ready to accept")
 	return db
 }

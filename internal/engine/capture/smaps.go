@@ -37,10 +37,7 @@ var flagTraits = map[string]traits{
 	"dd": dontDump, "hg": hugePages, "nh": noHugePages, "mg": mergeable, "rr": readRandomly, "sr": readInOrder,
 }
 
-func (f *Frozen) readMappings(ctx context.Context, pid int) (list []mapping, err error) {
-	if f.plain {
-		return readPlainMappings(pid)
-	}
+func readMappings(ctx context.Context, pid int) (list []mapping, err error) {
 	err = eachMapping(pid, func(m *mapping) error {
 		list = append(list, *m)
 		return context.Cause(ctx)
@@ -144,10 +141,6 @@ func parseSize(value []byte) (size uint64) {
 
 func (m *mapping) isSharedAnonymous() bool {
 	return m.name == "/dev/zero"+proc.DeletedSuffix || m.name == "/memfd:"+pager.SharedName+proc.DeletedSuffix || strings.HasPrefix(m.name, "[anon_shmem:")
-}
-
-func (m *mapping) isWorkspace() bool {
-	return m.Start >= engineStart && m.End <= engineEnd && strings.HasPrefix(m.name, "/memfd:"+workspaceName)
 }
 
 func (m *mapping) isKernels() bool {

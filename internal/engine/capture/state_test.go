@@ -141,53 +141,28 @@ func TestSessionsGroupsOrphansAndZombiesAreKept(t *testing.T) {
 	require.Equal(t, "700 f 9 pending=0 fresh=1", part.Ask(""))
 }
 
-// pageFlags says what each page is like, since neighbours may merge.
-func pageFlags(t *testing.T, part *capturetest.Part) map[uint64]string {
-	like := map[uint64]string{}
-	for _, entry := range describe(t, part, "smaps", `(?ms)^[0-9a-f]+-.*?VmFlags:.*?$`) {
-		var start, end uint64
-		_, err := fmt.Sscanf(entry, "%x-%x", &start, &end)
-		require.NoError(t, err)
-		_, flags, _ := strings.Cut(entry, "VmFlags:")
-		kept := slices.DeleteFunc(strings.Fields(flags), func(flag string) bool { return strings.Contains("um uw ac lf sd", flag) })
-		for ; start < end && !strings.Contains(entry, "tidewell-restore"); start += 4096 {
-			like[start] = strings.Join(kept, " ")
-		}
-	}
-	return like
-}
-
-func TestAPlainTreeKeepsItsMappingsAndGetsNoTraits(t *testing.T) {
-	t.Parallel()
-	part := bootProbe(t, "plain")
-	part.Plain = true
-	part.Cycle()
-	require.Equal(t, "a -1 -1 -1 -1", part.Ask("traits"))
-	before := pageFlags(t, part)
-	disturb(t, part)
-	require.Equal(t, before, pageFlags(t, part))
-	require.Equal(t, "ab", part.Ask(""))
-}
-
-func TestATreeWithTraitsIsNotPlain(t *testing.T) {
-	t.Parallel()
-	part := bootProbe(t, "plain")
-	part.Plain = true
-	require.Equal(t, "a 0 0 0 0", part.Ask("traits"))
-	part.Cycle()
-	require.Equal(t, "ab 0 0 0 0", part.Ask("traits"))
-	before := pageFlags(t, part)
-	disturb(t, part)
-	require.Equal(t, before, pageFlags(t, part))
-}
-
 func TestMappingsAreKept(t *testing.T) {
 	t.Parallel()
 	part := bootProbe(t, "memory")
+	// Neighbours may merge, so this compares what each page is like.
+	pages := func() map[uint64]string {
+		like := map[uint64]string{}
+		for _, entry := range describe(t, part, "smaps", `(?ms)^[0-9a-f]+-.*?VmFlags:.*?$`) {
+			var start, end uint64
+			_, err := fmt.Sscanf(entry, "%x-%x", &start, &end)
+			require.NoError(t, err)
+			_, flags, _ := strings.Cut(entry, "VmFlags:")
+			kept := slices.DeleteFunc(strings.Fields(flags), func(flag string) bool { return strings.Contains("um uw ac lf sd", flag) })
+			for ; start < end && !strings.Contains(entry, "tidewell-restore"); start += 4096 {
+				like[start] = strings.Join(kept, " ")
+			}
+		}
+		return like
+	}
 	require.Equal(t, "1 2 3 4 5 6 file=5 grew=200", part.Ask(""))
-	before := pageFlags(t, part)
+	before := pages()
 	disturb(t, part)
-	require.Equal(t, before, pageFlags(t, part))
+	require.Equal(t, before, pages())
 	require.Equal(t, "2 3 4 5 6 7 file=6 grew=400", part.Ask(""))
 	part.Cycle()
 	require.Equal(t, "3 4 5 6 7 8 file=7 grew=600", part.Ask(""))

@@ -80,7 +80,7 @@ func childrenOf(pid int) (children []int) {
 	return children
 }
 
-// Freeze is Restored.Freeze for a booted tree. Saves of what it returns include the surveys,
+// Freeze is the package's Freeze for this tree. Saves of what it returns include the surveys,
 // and a thaw lets timed waits end when they were due. Only one freeze may be under way.
 func (u *Usage) Freeze(ctx context.Context) (*Frozen, error) { return freeze(ctx, u.init, nil, u) }
 

@@ -23,8 +23,6 @@ type Tree struct {
 	Mounts  map[int]*mountinfo.Info // as from proc.Mounts
 	// Paged numbers, by device and inode, the memfds whose content the caller saves.
 	Paged map[[2]uint64]int
-	// OnlyRead has the paths of the files that are mapped and cannot be written through the mapping.
-	OnlyRead map[string]bool
 }
 
 // Process is one process of a Tree.
@@ -108,7 +106,7 @@ func Capture(tree Tree, external Claimer) (*State, error) {
 	}
 	// Inotify goes before /tmp, which may be watched for reads; sockets need the paths found there.
 	steps := []func() error{
-		c.checkVolumeFiles, c.saveEpollWatches, c.saveInotifyWatches, c.saveTemp, c.saveOverlays, c.saveUnixSockets, c.saveMappings, c.saveSysV,
+		c.checkVolumeFiles, c.saveEpollWatches, c.saveInotifyWatches, c.saveTemp, c.saveUnixSockets, c.saveMappings, c.saveSysV,
 	}
 	for _, step := range steps {
 		if err := step(); err != nil {

@@ -1,6 +1,6 @@
 // Package fdstate saves and rebuilds what a frozen process tree has in the
 // kernel outside its memory: descriptors and the objects behind them, file
-// locks, the contents of /tmp and /dev/shm, the upper layers of overlays, and System V IPC.
+// locks, the contents of /tmp and /dev/shm, and System V IPC.
 //
 // [Capture] only looks: the tree can thaw afterwards and miss nothing. What it
 // cannot save it names in an [Unsupported] error.

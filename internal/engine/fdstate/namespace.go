@@ -16,16 +16,10 @@ func inNamespace(pid int, kind string, fn func() error) error {
 		return fmt.Errorf("open %s namespace: %w", kind, err)
 	}
 	defer unix.Close(target)
-	home := -1
-	defer func() { unix.Close(home) }()
-	join := func() (err error) {
-		if home, err = unix.Open("/proc/thread-self/ns/"+kind, unix.O_RDONLY|unix.O_CLOEXEC, 0); err == nil {
-			err = unix.Setns(target, 0)
-		}
-		if err != nil {
+	return stub.OnOwnThread(func() error {
+		if err := unix.Setns(target, 0); err != nil {
 			return fmt.Errorf("join %s namespace: %w", kind, err)
 		}
-		return nil
-	}
-	return stub.Visit(join, func() error { return unix.Setns(home, 0) }, fn)
+		return fn()
+	})
 }

@@ -51,9 +51,6 @@ func Open(state *State, options OpenOptions) (*Plan, error) {
 	if err != nil {
 		return nil, fmt.Errorf("check saved descriptors: %w", err)
 	}
-	if err := state.fillOverlays(options.InitPID, options.UID); err != nil {
-		return nil, err
-	}
 	p := newPlan(state, options.Scratch, max(highest+1, options.Scratch[1]+1, options.Floor))
 	for _, token := range state.Externals {
 		fd, err := options.supply(token)

@@ -7,8 +7,7 @@ import (
 	"tidewell/internal/engine/sockopt"
 )
 
-// A State with Overlays has a version that earlier releases refuse: they would run it without those files.
-const stateVersion, overlaysVersion = 1, 2
+const stateVersion = 1
 
 // State is everything that Capture found. Lists refer to each other by index.
 type State struct {
@@ -25,8 +24,6 @@ type State struct {
 	SavedNanos int64            `cbor:"9,keyasint,omitempty"`  // the wall clock
 	Linkable   map[int]linkable `cbor:"10,keyasint,omitempty"` // by object
 	Databases  []database       `cbor:"11,keyasint,omitempty"`
-
-	Overlays []overlay `cbor:"40,keyasint,omitempty"`
 }
 
 // Slept returns the time since the capture, or 0 if that is unknown.

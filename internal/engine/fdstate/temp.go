@@ -42,9 +42,7 @@ func (c *capturer) saveTemp() error {
 		}
 		root, err := os.OpenRoot(proc.Path(c.anyPID(), "root") + folder)
 		if err == nil {
-			err = walkFolder(root, folder, mounted, func(dir *os.Root, full string, info fs.FileInfo) error {
-				return c.saveEntry(&c.state.Temp, dir, full, info)
-			})
+			err = c.saveTempFolder(root, folder, mounted)
 			root.Close()
 		}
 		if err != nil {
@@ -54,8 +52,7 @@ func (c *capturer) saveTemp() error {
 	return nil
 }
 
-// walkFolder visits all that is beneath dir, whose path in the sandbox is folder, parents first.
-func walkFolder(dir *os.Root, folder string, mounted map[string]bool, visit func(dir *os.Root, full string, info fs.FileInfo) error) error {
+func (c *capturer) saveTempFolder(dir *os.Root, folder string, mounted map[string]bool) error {
 	f, err := dir.Open(".")
 	if err != nil {
 		return err
@@ -76,12 +73,12 @@ func walkFolder(dir *os.Root, folder string, mounted map[string]bool, visit func
 		}
 		info, err := dir.Lstat(name)
 		if err == nil {
-			err = visit(dir, full, info)
+			err = c.saveTempEntry(dir, full, info)
 		}
 		if err == nil && info.IsDir() {
 			var sub *os.Root
 			if sub, err = dir.OpenRoot(name); err == nil {
-				err = walkFolder(sub, full, mounted, visit)
+				err = c.saveTempFolder(sub, full, mounted)
 				sub.Close()
 			}
 		}
@@ -92,7 +89,7 @@ func walkFolder(dir *os.Root, folder string, mounted map[string]bool, visit func
 	return nil
 }
 
-func (c *capturer) saveEntry(entries *[]tempEntry, dir *os.Root, full string, info fs.FileInfo) (err error) {
+func (c *capturer) saveTempEntry(dir *os.Root, full string, info fs.FileInfo) (err error) {
 	st := info.Sys().(*syscall.Stat_t)
 	if int(st.Uid) != c.tree.UID {
 		return nil // the sandbox put it there, and will again
@@ -116,7 +113,7 @@ func (c *capturer) saveEntry(entries *[]tempEntry, dir *os.Root, full string, in
 	if !linked {
 		c.tempPaths[id] = full
 	}
-	*entries = append(*entries, entry)
+	c.state.Temp = append(c.state.Temp, entry)
 	return c.budget.spend(entryOverheadBytes + len(full))
 }
 
@@ -134,12 +131,10 @@ func (c *capturer) readTempFile(dir *os.Root, full string, info fs.FileInfo) (co
 	return readContent(int(f.Fd()), info.Size(), &c.budget)
 }
 
-// hasUserAttribute skips labels that a security module puts on every file, and the marks of an overlay.
+// hasUserAttribute skips labels that a security module puts on every file.
 func hasUserAttribute(list []byte) bool {
 	names := bytes.FieldsFunc(list, func(r rune) bool { return r == 0 })
-	return slices.ContainsFunc(names, func(name []byte) bool {
-		return !bytes.HasPrefix(name, []byte("security.")) && !bytes.HasPrefix(name, []byte("trusted.overlay."))
-	})
+	return slices.ContainsFunc(names, func(name []byte) bool { return !bytes.HasPrefix(name, []byte("security.")) })
 }
 
 // makeTemp recreates every entry but the sockets that are about to be bound.

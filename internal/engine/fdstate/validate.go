@@ -11,8 +11,8 @@ const maxDescriptor = 1 << 20
 // validate checks that a State can be planned without a bad index, and returns
 // its highest descriptor. Whether the calls make sense is the kernel's to say.
 func (s *State) validate() (highest int, err error) {
-	if s.Version != stateVersion && s.Version != overlaysVersion {
-		return 0, fmt.Errorf("format version %d is not %d or %d", s.Version, stateVersion, overlaysVersion)
+	if s.Version != stateVersion {
+		return 0, fmt.Errorf("format version %d is not %d", s.Version, stateVersion)
 	}
 	used := make([]bool, len(s.Descriptions))
 	for _, t := range s.Tables {

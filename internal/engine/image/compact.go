@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 
 	"tidewell/internal/pace"
@@ -71,12 +70,6 @@ func (p *placement) victims(live []run, limit tolerance) map[uint16]bool {
 	return chosen
 }
 
-// tidiness returns the runs of the live blocks, and whether no layer is worth rewriting.
-func (p *placement) tidiness(blocks []span) (live []run, isTidy bool) {
-	live, _ = p.split(blocks)
-	return live, len(p.victims(live, tidy)) == 0
-}
-
 // carryOver places those blocks of the memories that img's layers have in out; live are their runs. It names the layers
 // that they lie in, or copies them out of layers that are too untidy. out takes no more blocks afterwards.
 func (img *Image) carryOver(out *output, memories []Memory, live []run, limit tolerance) error {
@@ -98,12 +91,7 @@ func (img *Image) carryOver(out *output, memories []Memory, live []run, limit to
 // Compact gives back the space of replaced pages; ref stays valid. Call it in the
 // background after Prune. It is cheap when there is nothing to gain, and yields to a wake.
 func Compact(ctx context.Context, dir string, ref Ref, opts Options) (err error) {
-	again := !ref.IsZero()
-	_ = peekManifest(filepath.Join(dir, ref.Name+manifestSuffix), func(m manifest) error { // or the first step says what is wrong
-		again = !m.placement.tidy
-		return nil
-	})
-	for again {
+	for again := !ref.IsZero(); again; {
 		if again, err = compactStep(ctx, dir, ref, opts); err != nil {
 			return fmt.Errorf("compact image: %w", err)
 		}
@@ -117,8 +105,8 @@ func compactStep(ctx context.Context, dir string, ref Ref, opts Options) (again 
 		return false, err
 	}
 	defer img.Close()
-	live, isTidy := img.placement.tidiness(img.liveBlocks())
-	if isTidy {
+	live, _ := img.placement.split(img.liveBlocks())
+	if len(img.placement.victims(live, tidy)) == 0 {
 		return false, nil
 	}
 	out := newOutput(ctx, img.folder, opts)

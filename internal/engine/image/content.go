@@ -126,7 +126,7 @@ func (c *Content) encode() []byte {
 	for _, m := range c.Memories {
 		sections = append(sections, tableBytes(m.Extents), tableBytes(m.Hot))
 	}
-	return joinSections(sections...)
+	return appendSections(nil, sections...)
 }
 
 func digest(b []byte) [16]byte { return xxh3.Hash128(b).Bytes() }

@@ -20,8 +20,8 @@
 // little-endian, and tables are used where they lie, without decoding:
 //
 //	magic and version
-//	content:   meta | layout | extents, hot pages (once per memory)           what the image says
-//	placement: layers | runs | ends of S2 pieces | hot files | places | tidy  where this copy keeps it
+//	content:   meta | layout | extents, hot pages (once per memory)    what the image says
+//	placement: layers | runs | ends of S2 pieces | hot files | places  where this copy keeps it
 //	xxh3-128(placement)
 //
 // A Ref holds the digest of the content alone. So compaction, and a standby on another node,

@@ -130,3 +130,14 @@ func openPadded(path string, bytes int) (*os.File, error) {
 	f, _, err := openSized(path, size, size)
 	return f, err
 }
+
+func readWhole(path string, mostBytes int) ([]byte, error) {
+	f, size, err := openSized(path, 1, mostBytes)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	b := alignedBytes(size)
+	_, err = f.ReadAt(b, 0)
+	return b, err
+}

@@ -11,7 +11,7 @@ import (
 
 // hotPlacement says where one copy of an image keeps its working set.
 type hotPlacement struct {
-	hotFiles  []hotFile  // the base, and the deltas
+	hotFiles  []hotFile  // the base, and the delta if there is one
 	hotPlaces []hotPlace // of each block of each piece
 	s2Ends    []uint64   // in place of both, in older images: see hot_s2.go
 }
@@ -32,7 +32,7 @@ func (f hotFile) fileName() string { return formatName(f.Name) + hotSuffix }
 func (p hotPlace) end() int { return int(p.Offset) + int(p.Size) }
 
 func (p *hotPlacement) check() error {
-	if len(p.hotFiles) > mostHotFiles || slices.ContainsFunc(p.hotFiles, func(f hotFile) bool { return f.Bytes > math.MaxUint32 }) {
+	if len(p.hotFiles) > 2 || slices.ContainsFunc(p.hotFiles, func(f hotFile) bool { return f.Bytes > math.MaxUint32 }) {
 		return errors.New("hot files are too many or too large")
 	}
 	for _, at := range p.hotPlaces {
@@ -81,6 +81,9 @@ func cutLike(pieces [][]BlockID, places []hotPlace) (cut [][]hotPlace) {
 	}
 	return cut
 }
+
+// placed returns the blocks that have records.
+func (h *hotSet) placed() []BlockID { return slices.Concat(h.pieces[:len(h.places)]...) }
 
 func (h *hotSet) index() {
 	h.first, h.others = make(map[BlockID]hotPlace, len(h.places)*MaxReadPages), map[BlockID][]hotPlace{}

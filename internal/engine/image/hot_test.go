@@ -149,19 +149,3 @@ func TestAnImageWithAHotFileOfS2IsReadSavedAndCopied(t *testing.T) {
 		h.change(10)
 	}
 }
-
-func TestAStandbyWritesLittleMoreThanItIsSent(t *testing.T) {
-	h, standby := newHeapWith(t, 2000, firstHalfIsHot), t.TempDir()
-	h.copyTo(standby)
-	written, sent := 0, 0
-	for cycle := range uint64(10) {
-		h.save(everyNth(1, 1000)[40*cycle:][:40])
-		written += addedBytes(t, standby, func() { sent += h.copyTo(standby) })
-		h.tidyUp(h.dir)
-		h.tidyUp(standby)
-		hot, _ := files(t, standby, hotSuffix)
-		require.LessOrEqual(t, len(hot), mostHotFiles)
-	}
-	require.Less(t, written, 2*sent)
-	require.NoError(t, h.read(standby, Options{}))
-}

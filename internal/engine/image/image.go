@@ -57,35 +57,27 @@ func Open(dir string, ref Ref, opts Options) (*Image, error) {
 	if img := takeExpected(dir, ref, opts); img != nil {
 		return img, nil
 	}
-	return open(dir, ref, false, opts)
-}
-
-// open with anyContent takes the digest from the manifest.
-func open(dir string, ref Ref, anyContent bool, opts Options) (*Image, error) {
 	img := &Image{ref: ref, opts: opts, shelf: &nodeShelf, given: givenPages{rows: map[BlockID]*[givenRow]uint64{}}}
-	if err := img.open(dir, anyContent); err != nil {
+	if err := img.open(dir); err != nil {
 		img.Close()
 		return nil, fmt.Errorf("%w: %w", ErrUnusable, err)
 	}
 	return img, nil
 }
 
-func (img *Image) open(dir string, anyContent bool) (err error) {
+func (img *Image) open(dir string) (err error) {
 	if !isName(img.ref.Name) {
 		return fmt.Errorf("%q is not the name of an image", img.ref.Name)
 	}
 	if img.folder, err = openFolder(dir); err != nil {
 		return err
 	}
-	m, err := readManifest(filepath.Join(dir, img.ref.Name+manifestSuffix), alignedBytes)
+	m, err := readManifest(filepath.Join(dir, img.ref.Name+manifestSuffix))
 	if err != nil {
 		return err
 	}
 	img.bytesRead.Add(int64(m.fileBytes))
 	img.encoded, img.placement = m.content, m.placement
-	if anyContent {
-		img.ref.Digest = digest(m.content)
-	}
 	if img.Content, err = decodeContent(m.content, img.ref); err != nil {
 		return err
 	}
@@ -127,13 +119,13 @@ func Listed(dir string, ref Ref) bool {
 }
 
 // ReadMeta returns the image's Meta, and reads only its manifest.
-func ReadMeta(dir string, ref Ref) (meta []byte, err error) {
-	err = peekManifest(filepath.Join(dir, ref.Name+manifestSuffix), func(m manifest) error {
-		content, err := decodeContent(m.content, ref)
-		meta = slices.Clone(content.Meta)
-		return err
-	})
-	return meta, err
+func ReadMeta(dir string, ref Ref) ([]byte, error) {
+	m, err := readManifest(filepath.Join(dir, ref.Name+manifestSuffix))
+	if err != nil {
+		return nil, err
+	}
+	content, err := decodeContent(m.content, ref)
+	return content.Meta, err
 }
 
 // Has reports whether dir holds the image, without reading its pages.

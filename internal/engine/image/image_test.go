@@ -194,7 +194,7 @@ func (h *heap) copyAs(packs bool, dir string) (sentBytes int) {
 		received <- Receive(h.t.Context(), far, packs, dir, h.ref, Options{})
 	}()
 	conn := &countingConn{Conn: near}
-	_, err := Send(h.t.Context(), conn, h.dir, h.ref, Options{})
+	err := Send(h.t.Context(), conn, h.dir, h.ref, Options{})
 	near.Close()
 	require.NoError(h.t, errors.Join(err, <-received))
 	return conn.written
@@ -358,12 +358,12 @@ func TestStreamsComeBackExactly(t *testing.T) {
 // FuzzManifest puts valid checksums on arbitrary tables, so that it reaches the checks behind them.
 func FuzzManifest(f *testing.F) {
 	content := Content{Memories: []Memory{{Extents: []Extent{{Page: 1, ID: 5, Count: 3}}, Hot: []HotPage{{Page: 1, ID: 5}}}}}
-	f.Add(content.encode(), joinSections(tableBytes([]layer{{1, 3}}), tableBytes([]run{{ID: 5, Count: 3}}), tableBytes([]uint64{99})))
-	f.Add(content.encode(), joinSections(nil, nil, nil, tableBytes([]hotFile{{Bytes: 99}}), tableBytes([]hotPlace{{Size: 99}})))
+	f.Add(content.encode(), appendSections(nil, tableBytes([]layer{{1, 3}}), tableBytes([]run{{ID: 5, Count: 3}}), tableBytes([]uint64{99})))
+	f.Add(content.encode(), appendSections(nil, nil, nil, nil, tableBytes([]hotFile{{Bytes: 99}}), tableBytes([]hotPlace{{Size: 99}})))
 	f.Fuzz(func(t *testing.T, content, placed []byte) {
 		_, _ = decodeManifest(slices.Clone(content))
 		sum := digest(placed)
-		m, err := decodeManifest(joinSections([]byte(magic), content, placed, sum[:]))
+		m, err := decodeManifest(appendSections(nil, []byte(magic), content, placed, sum[:]))
 		if err != nil {
 			return
 		}
@@ -385,7 +385,7 @@ func FuzzReceive(f *testing.F) {
 	defer img.Close()
 	var sent bytes.Buffer
 	var replies bytes.Buffer
-	require.NoError(f, writeMessages(bufio.NewWriter(&replies), []byte(packedTag), tableBytes(slices.Concat(img.hot.pieces...)), tableBytes(img.liveBlocks()), nil))
+	require.NoError(f, writeMessages(bufio.NewWriter(&replies), []byte(packedTag), tableBytes(img.hot.placed()), tableBytes(img.liveBlocks()), nil))
 	require.NoError(f, img.send(f.Context(), bufio.NewReadWriter(bufio.NewReader(&replies), bufio.NewWriterSize(&sent, 1))))
 	f.Add(sent.Bytes())
 	f.Fuzz(func(t *testing.T, stream []byte) {

@@ -5,12 +5,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 )
 
 const (
 	// magic ends in the version of the content and the blocks.
 	magic            = "tidewell image 1"
-	tidyTag          = "tidy"
 	maxManifestBytes = 1 << 30
 )
 
@@ -20,43 +20,15 @@ type manifest struct {
 	fileBytes int
 }
 
-// manifestSections returns what the manifest is made of.
-func manifestSections(content []byte, p placement) [][]byte {
-	tables := [][]byte{tableBytes(p.layers), tableBytes(p.runs), tableBytes(p.s2Ends), tableBytes(p.hotFiles), tableBytes(p.hotPlaces)}
-	if p.tidy {
-		tables = append(tables, []byte(tidyTag))
-	}
-	placed := joinSections(tables...)
+func encodeManifest(content []byte, p placement) []byte {
+	placed := appendSections(nil, tableBytes(p.layers), tableBytes(p.runs), tableBytes(p.s2Ends), tableBytes(p.hotFiles), tableBytes(p.hotPlaces))
 	sum := digest(placed)
-	return [][]byte{[]byte(magic), content, placed, sum[:]}
+	return appendSections(nil, []byte(magic), content, placed, sum[:])
 }
 
-// peekManifest lends the manifest to use. A sleep looks at each several times, which would be much of its garbage.
-func peekManifest(path string, use func(manifest) error) error {
-	var lent Pages
-	defer func() { lent.Release() }()
-	m, err := readManifest(path, func(size int) []byte {
-		if size > MaxReadPages*PageSize {
-			return alignedBytes(size)
-		}
-		lent.reserve(size / PageSize)
-		return lent.Bytes
-	})
+func readManifest(path string) (manifest, error) {
+	b, err := readWhole(path, maxManifestBytes)
 	if err != nil {
-		return err
-	}
-	return use(m)
-}
-
-// readManifest returns a view of the aligned bytes that room gives it.
-func readManifest(path string, room func(size int) []byte) (manifest, error) {
-	f, size, err := openSized(path, 1, maxManifestBytes)
-	if err != nil {
-		return manifest{}, err
-	}
-	defer f.Close()
-	b := room(size)
-	if _, err := f.ReadAt(b, 0); err != nil {
 		return manifest{}, err
 	}
 	m, err := decodeManifest(b)
@@ -80,32 +52,22 @@ func decodeManifest(b []byte) (manifest, error) {
 	p := placement{layers: nextTable[layer](&r), runs: nextTable[run](&r)}
 	if p.s2Ends = nextTable[uint64](&r); len(r.rest) > 0 {
 		p.hotFiles, p.hotPlaces = nextTable[hotFile](&r), nextTable[hotPlace](&r)
-		p.tidy = len(r.rest) > 0 && string(r.next()) == tidyTag
 	}
 	return manifest{content: content, placement: p, fileBytes: len(b)}, errors.Join(r.err, p.check())
 }
 
-func sectionsSize(sections [][]byte) (size int) {
+func appendSections(b []byte, sections ...[]byte) []byte {
+	size := 0
 	for _, s := range sections {
 		size += 8 + roundUp(len(s), 8)
 	}
-	return size
-}
-
-func writeSections(write func([]byte), sections [][]byte) {
-	var word [8]byte
+	b = slices.Grow(b, size)
 	for _, s := range sections {
-		write(binary.LittleEndian.AppendUint64(word[:0], uint64(len(s))))
-		write(s)
-		clear(word[:])
-		write(word[:-len(s)&7])
+		b = binary.LittleEndian.AppendUint64(b, uint64(len(s)))
+		b = append(b, s...)
+		b = append(b, make([]byte, -len(s)&7)...)
 	}
-}
-
-func joinSections(sections ...[]byte) []byte {
-	joined := make([]byte, 0, sectionsSize(sections))
-	writeSections(func(b []byte) { joined = append(joined, b...) }, sections)
-	return joined
+	return b
 }
 
 // sectionReader splits bytes into sections. After an error it returns empty ones.

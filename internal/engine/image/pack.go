@@ -1,7 +1,6 @@
 package image
 
 import (
-	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -10,20 +9,18 @@ import (
 )
 
 const (
-	// gatherers read and pack at once, each gatherPages blocks. Those of several pieces need fewer reads together.
-	gatherers, gatherPages = 4, 4 * MaxReadPages
+	// gatherers is how many pieces are read and packed at once.
+	gatherers = 4
 	// leastKeptBytes of the base are worth a request of their own to a wake.
 	leastKeptBytes = 16 << 10
 	// deadWeight is how many written bytes a dead one counts for, as wakes read it along.
 	deadWeight = 2
-	// mostHotFiles bounds the reads for one piece, when a stack wakes from its standby's copy.
-	mostHotFiles = 6
 )
 
-// keepBase returns those of the old places at which the blocks can stay, and their file, the base. It returns nothing once
+// keepBase returns the places in the old base at which the blocks can stay, and that file. It returns nothing once
 // the dead records, and the unchanged ones that each delta repeats, have together cost as much as a new base would.
-func keepBase(base hotFile, old []hotPlace, pieces [][]BlockID) ([]hotPlace, []hotFile) {
-	places := slices.Clone(old)
+func (h *hotSet) keepBase(base hotFile, pieces [][]BlockID) ([]hotPlace, hotFile) {
+	places := h.placesOf(slices.Concat(pieces...))
 	var kept, unchanged uint64
 	for i, at := range places {
 		if unchanged += uint64(at.Size); at.File != 0 {
@@ -45,40 +42,16 @@ func keepBase(base hotFile, old []hotPlace, pieces [][]BlockID) ([]hotPlace, []h
 			}
 		}
 	}
-	if base.Waste += deadWeight*(base.Bytes-min(kept, base.Bytes)) + unchanged - kept; base.Waste >= unchanged {
-		return nil, nil
+	if base.Waste += deadWeight*(base.Bytes-min(kept, base.Bytes)) + unchanged - kept; base.Waste >= unchanged || h.damaged.Load() {
+		return nil, hotFile{}
 	}
-	return places, []hotFile{base}
-}
-
-// keepFullFiles is keepBase for a standby's copy, which few wakes read. It keeps the largest files that are not mostly dead.
-func keepFullFiles(files []hotFile, old []hotPlace) (places []hotPlace, kept []hotFile) {
-	live, order := make([]uint64, len(files)), make([]uint16, len(files))
-	for _, at := range old {
-		live[at.File] += uint64(at.Size)
-	}
-	for i := range order {
-		order[i] = uint16(i)
-	}
-	order = slices.DeleteFunc(order, func(i uint16) bool { return live[i] < max(leastKeptBytes, files[i].Bytes/2) })
-	slices.SortFunc(order, func(a, b uint16) int { return cmp.Compare(live[b], live[a]) })
-	order = order[:min(len(order), mostHotFiles-1)]
-	for _, i := range order {
-		kept = append(kept, files[i])
-	}
-	places = make([]hotPlace, len(old))
-	for i, at := range old {
-		if file := slices.Index(order, at.File); file >= 0 && at.Size > 0 {
-			places[i] = hotPlace{Offset: at.Offset, Size: at.Size, File: uint16(file)}
-		}
-	}
-	return places, kept
+	return places, base
 }
 
 // hotOutput appends records to the new hot files.
 type hotOutput struct {
 	*output
-	writers [mostHotFiles]*outputFile // of placement.hotFiles; nil for one that is kept
+	writers [2]*outputFile // of placement.hotFiles; nil for one that is kept
 }
 
 func (o *hotOutput) add(file int, record []byte) (_ hotPlace, err error) {
@@ -97,61 +70,42 @@ func (o *hotOutput) add(file int, record []byte) (_ hotPlace, err error) {
 	return hotPlace{Offset: uint32(f.Bytes) - uint32(len(record)), Size: uint16(len(record)), File: uint16(file)}, nil
 }
 
-// keepHotFiles places the blocks that stay in the base image's hot files, and returns where that has each block.
-func (w *Writer) keepHotFiles(pieces [][]BlockID, all []BlockID) (old []hotPlace) {
-	p := &w.out.placement
-	if w.base == nil || len(w.base.placement.hotFiles) == 0 {
-		return make([]hotPlace, len(all))
-	}
-	switch old = w.base.hot.placesOf(all); {
-	case w.base.hot.damaged.Load():
-	case w.standby:
-		p.hotPlaces, p.hotFiles = keepFullFiles(w.base.placement.hotFiles, old)
-	default:
-		p.hotPlaces, p.hotFiles = keepBase(w.base.placement.hotFiles[0], old, pieces)
-	}
-	return old
-}
-
-// writeHot writes a delta with what the kept files lack. If none is kept, a new base gets all but the fresh blocks, which will change again.
+// writeHot writes a delta with what the base lacks. If the base is new too, it gets all but the fresh blocks, which will change again.
 func (w *Writer) writeHot(pieces [][]BlockID) error {
 	all, p := slices.Concat(pieces...), &w.out.placement
-	old := w.keepHotFiles(pieces, all)
-	older := len(p.hotFiles) // the file for blocks that are not fresh
-	if older == 0 {
-		if p.hotPlaces = make([]hotPlace, len(all)); slices.ContainsFunc(all, func(id BlockID) bool { return w.fresh.byID[id] == nil }) {
-			p.hotFiles = []hotFile{{Name: rand.Uint64()}}
-		}
+	var base hotFile
+	if w.base != nil && len(w.base.placement.hotFiles) > 0 {
+		p.hotPlaces, base = w.base.hot.keepBase(w.base.placement.hotFiles[0], pieces)
+	}
+	kept := p.hotPlaces != nil
+	if kept {
+		p.hotFiles = []hotFile{base}
+	} else if p.hotPlaces = make([]hotPlace, len(all)); slices.ContainsFunc(all, func(id BlockID) bool { return w.fresh.byID[id] == nil }) {
+		p.hotFiles = []hotFile{{Name: rand.Uint64()}}
 	}
 	out, delta := hotOutput{output: w.out}, len(p.hotFiles)
 	var group errgroup.Group
 	group.SetLimit(gatherers)
-	written := make(chan struct{}) // closed once the batches so far are
+	written := make(chan struct{}) // closed once the pieces so far are
 	close(written)
-	var unplaced []int
-	for i, at := range p.hotPlaces {
-		if at.Size == 0 {
-			unplaced = append(unplaced, i)
-		}
-	}
-	for batch := range slices.Chunk(unplaced, gatherPages) {
-		turn, done := written, make(chan struct{})
+	for piece, places := range cutLike(pieces, p.hotPlaces) {
+		ids, turn, done := pieces[piece], written, make(chan struct{})
 		written = done
 		group.Go(func() error {
 			defer close(done)
-			gathered := newRecords(w.out.opts)
-			defer gathered.release()
-			wanted := slices.DeleteFunc(slices.Clone(batch), func(i int) bool { return w.fresh.byID[all[i]] != nil })
-			found, err := w.gatherOlder(gathered, pick(all, wanted), pick(old, wanted))
+			older := newRecords(w.out.opts)
+			defer older.release()
+			err := w.gatherOlder(older, ids, places)
 			<-turn
-			for _, i := range batch {
-				switch {
-				case err != nil:
-				case len(wanted) > 0 && wanted[0] == i:
-					p.hotPlaces[i], err = out.add(older, found[0])
-					wanted, found = wanted[1:], found[1:]
+			for i, id := range ids {
+				switch record := w.fresh.byID[id]; {
+				case err != nil || places[i].Size > 0:
+				case record != nil:
+					places[i], err = out.add(delta, record)
+				case kept:
+					places[i], err = out.add(delta, older.byID[id])
 				default:
-					p.hotPlaces[i], err = out.add(delta, w.fresh.byID[all[i]])
+					places[i], err = out.add(0, older.byID[id])
 				}
 			}
 			return err
@@ -160,22 +114,24 @@ func (w *Writer) writeHot(pieces [][]BlockID) error {
 	return group.Wait()
 }
 
-func pick[T any](list []T, indexes []int) []T {
-	picked := make([]T, len(indexes))
-	for n, i := range indexes {
-		picked[n] = list[i]
-	}
-	return picked
-}
-
-// gatherOlder gets blocks that are not fresh. It fails if one that stands for several pages is no longer what was
-// appended: the kernel may drop a page that a frozen process has freed lazily, and its zeros must not replace the others.
-func (w *Writer) gatherOlder(into *records, ids []BlockID, from []hotPlace) ([][]byte, error) {
-	found, err := into.gather(w.out.ctx, ids, from, w.base, w.source)
-	for i, record := range found {
-		if id, page := ids[i], into.packer.scratch[:]; w.shared[id] && (!into.packer.unpack(page, id, record) || w.byContent[digest(page)] != id) {
-			return nil, fmt.Errorf("block %x changed while it was being saved", id)
+// gatherOlder gets the blocks that have no place and are not fresh. It fails if one that stands for several pages is no longer
+// what was appended: the kernel may drop a page that a frozen process has freed lazily, and its zeros must not replace the others.
+func (w *Writer) gatherOlder(into *records, ids []BlockID, places []hotPlace) error {
+	var wanted []BlockID
+	for i, id := range ids {
+		if places[i].Size == 0 && w.fresh.byID[id] == nil {
+			wanted = append(wanted, id)
 		}
 	}
-	return found, err
+	if err := into.gather(w.out.ctx, wanted, w.base, w.source); err != nil {
+		return err
+	}
+	for _, id := range wanted {
+		if w.shared[id] {
+			if page, _ := into.page(id); w.byContent[digest(page)] != id {
+				return fmt.Errorf("block %x changed while it was being saved", id)
+			}
+		}
+	}
+	return nil
 }

@@ -12,8 +12,6 @@ type placement struct {
 	layers []layer
 	runs   []run // in ID order
 	hotPlacement
-	// tidy says that Compact has nothing to do, which spares it opening the image.
-	tidy bool
 }
 
 type layer struct {
@@ -69,7 +67,6 @@ func (p *placement) from(id BlockID) []run {
 
 // split divides sorted spans into what p holds and what it lacks.
 func (p *placement) split(spans []span) (held []run, lacking []span) {
-	held = make([]run, 0, len(spans))
 	for _, s := range spans {
 		for _, r := range p.from(s.Start) {
 			if r.ID >= s.End {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 
@@ -14,22 +13,6 @@ import (
 
 // Prune removes all but the given images from dir. While the folder is in use it does nothing.
 func Prune(dir string, keep ...Ref) error {
-	return prune(dir, func(name string) bool {
-		return slices.ContainsFunc(keep, func(r Ref) bool { return r.Name == name })
-	})
-}
-
-// PruneBefore is Prune for the images that were written before newest, and spares one more.
-// Those that have come since are not the caller's to judge.
-func PruneBefore(dir string, newest, spare Ref) error {
-	return prune(dir, func(name string) bool {
-		bar, barErr := os.Stat(filepath.Join(dir, newest.Name+manifestSuffix))
-		own, ownErr := os.Stat(filepath.Join(dir, name+manifestSuffix))
-		return name == spare.Name || barErr != nil || ownErr != nil || !own.ModTime().Before(bar.ModTime())
-	})
-}
-
-func prune(dir string, keep func(name string) bool) error {
 	f, err := openFolder(dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -40,7 +23,10 @@ func prune(dir string, keep func(name string) bool) error {
 	if !f.tryExclusive() {
 		return nil
 	}
-	if err := f.sweep(keep); err != nil {
+	err = f.sweep(func(name string) bool {
+		return slices.ContainsFunc(keep, func(r Ref) bool { return r.Name == name })
+	})
+	if err != nil {
 		return fmt.Errorf("prune images: %w", err)
 	}
 	return nil
@@ -58,18 +44,16 @@ func (f *folder) sweep(keep func(name string) bool) error {
 		if !ok || !keep(name) {
 			continue
 		}
-		needed[e.Name()] = true
-		err := peekManifest(f.path(e.Name()), func(m manifest) error {
-			for _, h := range m.placement.hotFilesOf(name) {
-				needed[h.fileName()] = true
-			}
-			for _, l := range m.placement.layers {
-				needed[l.fileName()] = true
-			}
-			return nil
-		})
+		m, err := readManifest(f.path(e.Name()))
 		if err != nil {
 			return err // its layers are unknown, so all of them stay
+		}
+		needed[e.Name()] = true
+		for _, h := range m.placement.hotFilesOf(name) {
+			needed[h.fileName()] = true
+		}
+		for _, l := range m.placement.layers {
+			needed[l.fileName()] = true
 		}
 	}
 	for _, e := range entries {

@@ -41,7 +41,7 @@ func receive(ctx context.Context, peer io.ReadWriter, senderPacks bool, dir stri
 	}
 	reply := bufio.NewWriter(peer)
 	if Has(dir, ref) {
-		return writeMessages(reply, nil, []byte(moreTag))
+		return writeMessages(reply, nil, nil)
 	}
 	_ = os.Remove(filepath.Join(dir, ref.Name+manifestSuffix)) // what a crash or damage left
 
@@ -54,7 +54,6 @@ func receive(ctx context.Context, peer io.ReadWriter, senderPacks bool, dir stri
 		return err
 	}
 	defer w.Close()
-	w.standby = true
 	blocks := listBlocks(&content)
 	packed, bare := base.lacks(blocks.live, slices.Concat(blocks.pieces...))
 	if senderPacks {
@@ -76,13 +75,12 @@ func receive(ctx context.Context, peer io.ReadWriter, senderPacks bool, dir stri
 		}
 		return err
 	}
-	return writeMessages(reply, []byte(moreTag))
+	return writeMessages(reply, nil)
 }
 
 // lacks returns what a receiver that has img, which may be nil, needs for its hot files and for its layers.
-func (img *Image) lacks(live []span, hot []BlockID) (packed []BlockID, unheld []span) {
+func (img *Image) lacks(live []span, hot []BlockID) (packed []BlockID, bare []span) {
 	var held []run
-	var bare []span
 	if img != nil {
 		held, bare = img.placement.split(live)
 	}
@@ -94,12 +92,7 @@ func (img *Image) lacks(live []span, hot []BlockID) (packed []BlockID, unheld []
 			packed = append(packed, id)
 		}
 	}
-	for id := range eachBlock(without(bare, spansOf(slices.Clone(packed)))) {
-		if !img.hot.has(id) {
-			unheld = appendSpan(unheld, span{id, id + 1})
-		}
-	}
-	return packed, unheld
+	return packed, without(bare, spansOf(slices.Concat(hot, img.hot.placed())))
 }
 
 func (w *Writer) receiveBlocks(peer io.Reader, senderPacks bool, packed []BlockID, bare []span) error {
@@ -122,23 +115,25 @@ func (w *Writer) receiveBlocks(peer io.Reader, senderPacks bool, packed []BlockI
 			return fmt.Errorf("block %x arrived damaged", id)
 		}
 	}
-	for id := range eachBlock(bare) {
-		if _, err := io.ReadFull(r, block); err != nil {
-			return err
-		}
-		if !intact(id, block) {
-			return fmt.Errorf("block %x arrived damaged", id)
-		}
-		if toPack[id] {
-			w.fresh.pack(id, block[:PageSize])
-		}
-		if w.base != nil {
-			if _, inLayer := w.base.placement.locate(id); inLayer {
-				continue
+	for _, s := range bare {
+		for id := s.Start; id < s.End; id++ {
+			if _, err := io.ReadFull(r, block); err != nil {
+				return err
 			}
-		}
-		if err := w.out.addBlock(id, block[:PageSize]); err != nil {
-			return err
+			if !intact(id, block) {
+				return fmt.Errorf("block %x arrived damaged", id)
+			}
+			if toPack[id] {
+				w.fresh.pack(id, block[:PageSize])
+			}
+			if w.base != nil {
+				if _, inLayer := w.base.placement.locate(id); inLayer {
+					continue
+				}
+			}
+			if err := w.out.addBlock(id, block[:PageSize]); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
@@ -156,6 +151,10 @@ func openNewest(dir string, opts Options) *Image {
 			newest, newestTime = name, info.ModTime()
 		}
 	}
-	img, _ := open(dir, Ref{Name: newest}, true, opts)
+	m, err := readManifest(filepath.Join(dir, newest+manifestSuffix))
+	if err != nil {
+		return nil
+	}
+	img, _ := Open(dir, Ref{Name: newest, Digest: digest(m.content)}, opts)
 	return img
 }

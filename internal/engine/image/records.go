@@ -32,7 +32,7 @@ type records struct {
 	byID    map[BlockID][]byte
 	packer  *packer
 	buffers []*buffer
-	room    []byte // empty, at the free end of a buffer
+	room    []byte // empty, at the free end of the last buffer
 }
 
 func newRecords(opts Options) *records {
@@ -84,36 +84,21 @@ func (r *records) page(id BlockID) (_ []byte, ok bool) {
 	return page, r.packer.unpack(page, id, r.byID[id])
 }
 
-// gather returns sound records of the blocks, which last until release. Each comes from the cheapest
-// place: the given one in img's hot files, the source, or the rest of img. Either of those may be nil.
-func (r *records) gather(ctx context.Context, ids []BlockID, places []hotPlace, img *Image, source Source) ([][]byte, error) {
-	read, err := img.readRecords(ctx, pace.Background, places)
-	if err != nil {
-		return nil, err
-	}
-	r.buffers = append(r.buffers, read.buffers...)
-	found := read.records
-	var lacking []BlockID
-	for i, record := range found {
-		if !r.packer.unpack(r.packer.scratch[:], ids[i], record) {
-			found[i], lacking = nil, append(lacking, ids[i])
+// gather adds up to MaxReadPages blocks, each from the cheapest place: img's hot files, the source, or the rest of img.
+// Either may be nil.
+func (r *records) gather(ctx context.Context, ids []BlockID, img *Image, source Source) error {
+	if img != nil {
+		read, err := img.readRecords(ctx, pace.Background, img.hot.placesOf(ids))
+		if err != nil {
+			return err
 		}
-	}
-	if err := r.packAll(ctx, lacking, img, source); err != nil {
-		return nil, err
-	}
-	for i, record := range found {
-		if record == nil {
-			found[i] = r.byID[ids[i]]
+		for i, record := range read.records {
+			r.add(ids[i], record)
 		}
+		read.release()
 	}
-	return found, nil
-}
-
-// packAll adds blocks from the source, or else from img.
-func (r *records) packAll(ctx context.Context, ids []BlockID, img *Image, source Source) error {
 	var sourced, rest []BlockID
-	for _, id := range ids {
+	for _, id := range slices.DeleteFunc(slices.Clone(ids), func(id BlockID) bool { return r.byID[id] != nil }) {
 		if source != nil && source.Has(id) {
 			sourced = append(sourced, id)
 		} else {
@@ -129,17 +114,15 @@ func (r *records) packAll(ctx context.Context, ids []BlockID, img *Image, source
 			return err
 		}
 	}
-	for ids := range slices.Chunk(rest, MaxReadPages) {
-		if img == nil {
-			return errNotStored
-		}
-		pages, err := img.read(ctx, pace.Background, ids)
-		for i := range pages.Count() {
-			r.pack(ids[i], pages.Page(i))
-		}
-		if pages.Release(); err != nil {
-			return err
-		}
+	if len(rest) == 0 {
+		return nil
+	} else if img == nil {
+		return errNotStored
 	}
-	return nil
+	pages, err := img.read(ctx, pace.Background, rest)
+	for i := range pages.Count() {
+		r.pack(rest[i], pages.Page(i))
+	}
+	pages.Release()
+	return err
 }

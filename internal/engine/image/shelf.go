@@ -18,7 +18,7 @@ const (
 	WindowPages = 64
 
 	// The shelf takes so much for each processor, up to maxShelfBytes and that share of the machine's memory.
-	shelfBytesPerCPU, maxShelfBytes, shelfShare = 64 << 20, 256 << 20, 32
+	shelfBytesPerCPU, maxShelfBytes, shelfShare = 24 << 20, 256 << 20, 32
 	// A window stays for shelfLife, but from shelfTurn on gives its memory to a new one: untouched memory is dear.
 	shelfLife, shelfTurn = 10 * time.Second, time.Second
 )

@@ -11,10 +11,9 @@ import (
 const (
 	slabBytes = 64 << 20
 	unitBytes = 4 * PageSize
-	// slabIdleTime is how long the slab keeps its memory after its last use. A guest may pass what it
-	// frees on to its host, and each huge page then holds up a fault for 8 ms in the next storm.
-	slabIdleTime = 10 * time.Minute
-	// keptBytes are never given back.
+	// slabIdleTime is how long the slab keeps its memory after its last use.
+	slabIdleTime = 30 * time.Second
+	// keptBytes are never given back. A guest may pass them on to its host, and then pays 3 ms for each MB in the next storm.
 	keptBytes = 16 << 20
 )
 

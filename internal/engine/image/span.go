@@ -2,7 +2,6 @@ package image
 
 import (
 	"cmp"
-	"iter"
 	"slices"
 )
 
@@ -35,18 +34,6 @@ func spansOf(ids []BlockID) (spans []span) {
 		spans = appendSpan(spans, span{id, id + 1})
 	}
 	return spans
-}
-
-func eachBlock(spans []span) iter.Seq[BlockID] {
-	return func(yield func(BlockID) bool) {
-		for _, s := range spans {
-			for id := s.Start; id < s.End; id++ {
-				if !yield(id) {
-					return
-				}
-			}
-		}
-	}
 }
 
 // without returns what is left of merged spans if the others are taken away.

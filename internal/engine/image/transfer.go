@@ -18,7 +18,7 @@ import (
 //	sender:   magic, content
 //	receiver: packedTag, the blocks that its hot files lack, the spans of blocks that its layers need
 //	sender:   the former as a message each, packed as it has them; the latter bare
-//	receiver: moreTag, once the image is durable. Older nodes send an empty message, and hang up
+//	receiver: an empty message, once the image is durable
 //
 // Nodes that have hot files of S2 know nothing of packed blocks: they send and expect the spans alone.
 //
@@ -27,29 +27,21 @@ import (
 // packedTag is no list of spans, by its length.
 const packedTag = "packed"
 
-// moreTag says that the connection may carry another transfer.
-const moreTag = "more"
-
-const streamBytes = 128 << 10
+const streamBytes = 64 << 10
 
 var errMalformed = errors.New("the peer's list of blocks is malformed")
 
 // Send offers the image to a Receive at the other end, and returns once that has it on disk.
-// It reports whether the connection may carry another.
-func Send(ctx context.Context, peer io.ReadWriter, dir string, ref Ref, opts Options) (takesMore bool, err error) {
+func Send(ctx context.Context, peer io.ReadWriter, dir string, ref Ref, opts Options) error {
 	img, err := Open(dir, ref, opts)
 	if err == nil {
 		defer img.Close()
 		err = img.send(ctx, peer)
 	}
-	var answer []byte
-	if err == nil {
-		answer, err = readMessage(peer)
-	}
 	if err != nil {
-		return false, fmt.Errorf("send image: %w", err)
+		return fmt.Errorf("send image: %w", err)
 	}
-	return string(answer) == moreTag, nil
+	return nil
 }
 
 func (img *Image) send(ctx context.Context, peer io.ReadWriter) error {
@@ -77,7 +69,11 @@ func (img *Image) send(ctx context.Context, peer io.ReadWriter) error {
 	if err != nil {
 		return err
 	}
-	return w.Flush()
+	if err := w.Flush(); err != nil {
+		return err
+	}
+	_, err = readMessage(peer)
+	return err
 }
 
 // sendPacked reads the rest of a request, sends what it wants packed, and returns its spans.
@@ -93,12 +89,12 @@ func (img *Image) sendPacked(ctx context.Context, peer io.Reader, w *bufio.Write
 	if !ok {
 		return nil, errMalformed
 	}
-	for ids := range slices.Chunk(wanted, gatherPages) {
+	for ids := range slices.Chunk(wanted, MaxReadPages) {
 		packed := newRecords(img.opts)
-		found, err := packed.gather(ctx, ids, img.hot.placesOf(ids), img, nil)
-		for _, record := range found {
+		err := packed.gather(ctx, ids, img, nil)
+		for _, id := range ids {
 			if err == nil {
-				err = queueMessage(w, record)
+				err = queueMessage(w, packed.byID[id])
 			}
 		}
 		if packed.release(); err != nil {

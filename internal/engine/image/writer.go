@@ -21,7 +21,6 @@ type Writer struct {
 	nextHot   BlockID
 	fresh     *records // of the working set, and not in the base's hot files
 	source    Source
-	standby   bool                 // the image is a copy of another node's
 	byContent map[[16]byte]BlockID // nil unless StoreEqualPagesOnce was called
 	shared    map[BlockID]bool     // those that Append has returned more than once
 }
@@ -127,7 +126,6 @@ func (w *Writer) commit(ref Ref, c listing, encoded []byte) error {
 	if err := w.completeLayers(c); err != nil {
 		return err
 	}
-	_, w.out.placement.tidy = w.out.placement.tidiness(c.live)
 	aside, err := w.out.writeManifest(encoded)
 	if err != nil {
 		return err
@@ -175,9 +173,9 @@ func (w *Writer) completeLayers(c listing) error {
 
 // writeManifest ends all writes. The manifest is not under its own name yet, as that says that the image is whole.
 func (o *output) writeManifest(content []byte) (path string, err error) {
-	sections := manifestSections(content, o.placement)
-	if size := sectionsSize(sections); size > maxManifestBytes {
-		return "", fmt.Errorf("the manifest would take %d bytes; the limit is %d", size, maxManifestBytes)
+	b := encodeManifest(content, o.placement)
+	if len(b) > maxManifestBytes {
+		return "", fmt.Errorf("the manifest would take %d bytes; the limit is %d", len(b), maxManifestBytes)
 	}
 	if err := o.placement.check(); err != nil {
 		return "", err
@@ -186,7 +184,7 @@ func (o *output) writeManifest(content []byte) (path string, err error) {
 	if err != nil {
 		return "", err
 	}
-	writeSections(f.write, sections)
+	f.write(b)
 	for _, f := range o.files {
 		f.flush()
 	}

@@ -2,12 +2,14 @@ package pager
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"log/slog"
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	"tidewell/internal/engine/image"
 	"tidewell/internal/engine/policy"
@@ -16,9 +18,6 @@ import (
 
 // readers is how many reads that no fault waits for a tree has under way, each with its copying.
 const readers = 8
-
-// fewPages are copied in sooner than another thread could be woken for it.
-const fewPages = 16
 
 // forecast is a store's policy.Forecast.
 type forecast struct {
@@ -85,7 +84,7 @@ func (s *space) readAhead(at place, held bool) (read bool, afterwards func()) {
 	if i < 0 { // only the hot file has it
 		return false, func() {}
 	}
-	own, prices := near[i], policy.PricesAt(p.opts.Pace.PricesFor(p.opts.Stack), p.opts.Pace.Demand(p.opts.Stack).Waiting, p.room())
+	own, prices := near[i], policy.PricesAt(p.opts.Pace.Prices(), p.opts.Pace.Demand(p.opts.Stack).Waiting, p.room())
 	position, from := own.position+int(at.page-own.Start), policy.FromDisk
 	if held {
 		from = policy.FromTrial
@@ -104,15 +103,10 @@ func (s *space) readAhead(at place, held bool) (read bool, afterwards func()) {
 		p.image.Shelve(p.ctx, pace.Fault, window.Start, window.End)
 	}
 	return window.Size() > 0, func() {
-		switch size := advice.Install.Size(); {
-		case size > image.WindowPages:
-			p.tasks.Go(func() { s.installRange(at, advice.Install, position) })
-		case size > fewPages || size > 0 && from == policy.FromTrial: // not worth listing all runs
-			p.tasks.Go(func() { _ = s.installRuns(p.ctx, pace.Likely, at, []run{own}, advice.Install) })
-		case size > 0:
-			ctx, cancel := context.WithTimeout(p.ctx, faultPatience) // nobody else may be there to read an event
-			defer cancel()
-			_ = s.installRuns(ctx, pace.Fault, at, []run{own}, advice.Install)
+		if advice.Install.Size() > image.WindowPages {
+			p.tasks.Go(func() { s.installRuns(at, p.runsOf(st), advice.Install, position) })
+		} else if advice.Install.Size() > 0 { // not worth listing them all
+			p.tasks.Go(func() { s.installRuns(at, []run{own}, advice.Install, position) })
 		}
 		if advice.Read.Size() > max(advice.Install.Size(), window.Size()) {
 			p.tasks.Go(func() { p.shelve(advice.Read, position) })
@@ -125,16 +119,21 @@ func (s *space) readAhead(at place, held bool) (read bool, afterwards func()) {
 
 // inTurns passes work the parts of r, each of that size, from the one at a position on and then those before it.
 func (p *Pager) inTurns(r policy.Range, from, size int, work func(part policy.Range) error) error {
+	group, ctx := errgroup.WithContext(p.ctx)
 	size = min(size, r.Size())
 	parts, first := r.Size()/size, (from-r.Start)/size
-	return inParallel(parts, func(i int) error {
-		p.readerTurns <- struct{}{}
-		defer func() { <-p.readerTurns }()
-		if err := p.ctx.Err(); err != nil {
+	var next atomic.Int64
+	for range min(parts, readers) {
+		group.Go(func() (err error) {
+			for i := int(next.Add(1)) - 1; i < parts && err == nil && ctx.Err() == nil; i = int(next.Add(1)) - 1 {
+				p.readerTurns <- struct{}{}
+				err = work(policy.Around(r.Start+(first+i)%parts*size, size))
+				<-p.readerTurns
+			}
 			return err
-		}
-		return work(policy.Around(r.Start+(first+i)%parts*size, size))
-	})
+		})
+	}
+	return group.Wait()
 }
 
 func (p *Pager) shelve(r policy.Range, from int) {
@@ -144,30 +143,27 @@ func (p *Pager) shelve(r policy.Range, from int) {
 	})
 }
 
-// installRange loads the pages of the fault's store that lie at the positions. What cannot be read stays pending: the tree may never need it.
-func (s *space) installRange(at place, positions policy.Range, from int) {
-	runs := s.pager.runsOf(at.store)
-	_ = s.pager.inTurns(positions, from, image.MaxReadPages, func(part policy.Range) error { return s.installRuns(s.pager.ctx, pace.Likely, at, runs, part) })
-}
-
-// installRuns loads those pages of the runs that lie at the positions, which one read must cover.
-func (s *space) installRuns(ctx context.Context, class pace.Class, at place, runs []run, positions policy.Range) error {
-	var ranges []pageRange
-	first := sort.Search(len(runs), func(i int) bool { return runs[i].positions().End > positions.Start })
-	room := uint64(image.MaxReadPages) // equal pages may share a block
-	for _, r := range runs[first:] {
-		if r.position >= positions.End {
-			break
+// installRuns loads those pages of the runs that lie at the positions. What cannot be read stays pending: the tree may never need it.
+func (s *space) installRuns(at place, runs []run, positions policy.Range, from int) {
+	p := s.pager
+	_ = p.inTurns(positions, from, image.MaxReadPages, func(part policy.Range) error {
+		var ranges []pageRange
+		first := sort.Search(len(runs), func(i int) bool { return runs[i].positions().End > part.Start })
+		room := uint64(image.MaxReadPages) // equal pages may share a block
+		for _, r := range runs[first:] {
+			if r.position >= part.End {
+				break
+			}
+			if pages, ok := r.pagesAt(part).intersect(at.limit); ok && pages.count() <= room {
+				ranges, room = append(ranges, pages), room-pages.count()
+			}
 		}
-		if pages, ok := r.pagesAt(positions).intersect(at.limit); ok && pages.count() <= room {
-			ranges, room = append(ranges, pages), room-pages.count()
+		b, err := p.readBatch(p.ctx, pace.Likely, at.store, ranges)
+		if err != nil || len(b.ranges) == 0 {
+			return err
 		}
-	}
-	b, err := s.pager.readBatch(ctx, class, at.store, ranges)
-	if err != nil || len(b.ranges) == 0 {
-		return err
-	}
-	return s.installBatch(ctx, at.object, b)
+		return s.installBatch(p.ctx, at.object, b)
+	})
 }
 
 // installRest loads all of the store that s has faulted on.

@@ -49,27 +49,6 @@ func keepBusy(b *testing.B, threads, programs int) (stop func()) {
 	}
 }
 
-func TestAChainIsServedOnItsOwnProcessorWhetherOrNotThatFallsIdle(t *testing.T) {
-	t.Parallel()
-	const faults = 400
-	s := boot(t, compile(t, "chain"), "512")
-	s.Cycle()
-	require.Len(t, strings.Fields(s.Ask(fmt.Sprint(1, " ", faults))), faults)
-	processor := s.Pager.ChainProcessor()
-	require.GreaterOrEqual(t, processor, 0)
-
-	var only unix.CPUSet
-	only.Set(processor)
-	frozen := s.Freeze()
-	require.NoError(t, unix.SchedSetaffinity(frozen.PIDs()[0], &only))
-	frozen.Thaw()
-	rival := exec.CommandContext(t.Context(), "taskset", "-c", strconv.Itoa(processor), "sh", "-c", "while :; do :; done")
-	require.NoError(t, rival.Start())
-	t.Cleanup(func() { _ = rival.Wait() })
-	require.Len(t, strings.Fields(s.Ask(fmt.Sprint(2, " ", faults))), faults)
-	require.Equal(t, processor, s.Pager.ChainProcessor())
-}
-
 // BenchmarkChain times serial faults on random pages of a freshly woken 1 GB heap: on idle
 // cores, and with two threads for each core, of the node's own or of other programs.
 func BenchmarkChain(b *testing.B) {

@@ -3,7 +3,6 @@ package pager
 import (
 	"errors"
 	"fmt"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -11,32 +10,23 @@ import (
 )
 
 // serve handles one message. Another worker takes the next meanwhile, unless the tree has many.
-func (s *space) serve(w *worker) error {
-	m, err := s.receive()
-	if err != nil {
-		return err
-	} else if m.event != eventFault {
-		return s.arm()
-	}
-	s.chain.follow(s.pager.opts.Keeper.PID(), uint32(m.args[2]))
+func (s *space) serve(scratch []byte) error {
 	crowded := s.pager.serving.Load() > mostServing
-	if !crowded {
-		err = s.arm()
+	m, err := s.receive(!crowded)
+	if err == nil && m.event == eventFault {
+		err = s.fault(m.args[1], scratch)
 	}
-	if address := m.args[1]; err == nil && !s.putOff(address) {
-		w.stayAwake(s.pager)
-		err = s.fault(address, w.scratch[:])
-		w.resume(s, address/pageSize)
+	if err != nil || !crowded {
+		return err
 	}
-	if err == nil && crowded {
-		err = s.arm()
-	}
-	return err
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.arm()
 }
 
 // receive reads a message, if there is one, and follows it if it is an event.
-func (s *space) receive() (m message, err error) {
-	s.lockBetweenCopies()
+func (s *space) receive(arm bool) (m message, err error) {
+	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.fd < 0 {
 		return m, errGone
@@ -44,32 +34,18 @@ func (s *space) receive() (m message, err error) {
 	if m, err = s.fd.read(); err != nil && !errors.Is(err, unix.EAGAIN) {
 		return m, fmt.Errorf("read a userfaultfd: %w", err)
 	}
-	return m, s.apply(m)
-}
-
-// A message must wait for the copies under way, and holds up the next. If every fault did that at once, a stream would
-// run at a third of the disk's speed for the sake of a few pages. So it looks for a gap, and insists only so often.
-const lookForGapEvery, insistEvery = 50 * time.Microsecond, 2 * time.Millisecond
-
-func (s *space) lockBetweenCopies() {
-	for !s.mu.TryLock() {
-		if now := s.pager.watch.age(); now-time.Duration(s.insistedAt.Load()) > insistEvery {
-			s.mu.Lock()
-			s.insistedAt.Store(int64(s.pager.watch.age()))
-			return
-		}
-		pause := unix.NsecToTimespec(lookForGapEvery.Nanoseconds()) // Go's timers are too coarse
-		_ = unix.Nanosleep(&pause, nil)
+	if err = s.apply(m); err == nil && arm {
+		err = s.arm()
 	}
+	return m, err
 }
 
+// arm needs s.mu.
 func (s *space) arm() error {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
 	if s.fd < 0 {
 		return errGone
 	}
-	return s.watched.arm(s.pager.server.laneFor(s.pager, s.chain.processor()))
+	return s.pager.server.laneFor(s.pager).arm(&s.watched)
 }
 
 // apply follows an event. It needs s.mu locked.

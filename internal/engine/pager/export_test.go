@@ -75,7 +75,4 @@ func (p *Pager) Stall() (goOn func()) {
 }
 
 // IsUrgent reports whether the tree's next fault would be served ahead of other work.
-func (p *Pager) IsUrgent() bool { return p.server.laneFor(p, anyProcessor).urgent }
-
-// ChainProcessor returns the processor on which the first space's faults are served, or -1 for any.
-func (p *Pager) ChainProcessor() int { return p.originals[0].space.chain.processor() }
+func (p *Pager) IsUrgent() bool { return p.server.laneFor(p) == &p.server.urgent }

@@ -18,10 +18,12 @@ const (
 	faultPatience = time.Millisecond
 )
 
-// fault brings in the page of a fault, and leaves its thread waiting. scratch is memory that it may use.
+// fault serves one fault. scratch is memory that it may use.
 func (s *space) fault(address uint64, scratch []byte) error {
 	if s.pager.recorder != nil {
 		return s.recordFault(address)
+	} else if s.putOff(address) {
+		return nil
 	}
 	p, page, began := s.pager, address/pageSize, time.Now()
 	at := s.resolve(page)
@@ -59,13 +61,13 @@ func (s *space) fault(address uint64, scratch []byte) error {
 	return s.answer(page, at, content)
 }
 
-// answer fills the page of a fault, with content from there on, or else with zeros.
+// answer ends the fault on a page, with content from there on, or else with zeros.
 func (s *space) answer(page uint64, at place, content []byte) error {
 	fill := func() error {
 		if len(content) == 0 {
-			return s.fillZeros(dontWake, page, zeroAheadPages)
+			return s.fillZeros(page, zeroAheadPages)
 		}
-		return s.installAs(copyProtected|dontWake, at.object, at.page, content)
+		return s.install(at.object, at.page, content)
 	}
 	err := fill()
 	if errors.Is(err, errLater) {
@@ -75,6 +77,8 @@ func (s *space) answer(page uint64, at place, content []byte) error {
 			err = nil
 		}
 	}
+	// Its thread still waits if another filled the page through another mapping, or if nobody could.
+	s.wake(page)
 	return err
 }
 

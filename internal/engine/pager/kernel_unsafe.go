@@ -1,10 +1,8 @@
 package pager
 
 import (
-	"cmp"
 	"os"
 	"slices"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -13,8 +11,8 @@ import (
 // What a restored process passes to UFFDIO_API and UFFDIO_REGISTER. It makes its
 // userfaultfd as root, with O_NONBLOCK and O_CLOEXEC, and without UFFD_USER_MODE_ONLY.
 const (
-	// Features are the FORK, REMAP, REMOVE and UNMAP events, THREAD_ID, EXACT_ADDRESS, WP_UNPOPULATED, POISON and WP_ASYNC.
-	Features           = 1<<1 | 1<<2 | 1<<3 | 1<<6 | 1<<8 | 1<<11 | 1<<13 | 1<<14 | 1<<15
+	// Features are the FORK, REMAP, REMOVE and UNMAP events, EXACT_ADDRESS, WP_UNPOPULATED, POISON and WP_ASYNC.
+	Features           = 1<<1 | 1<<2 | 1<<3 | 1<<6 | 1<<11 | 1<<13 | 1<<14 | 1<<15
 	RegisterMode       = 1 | 2 // MISSING, WP: for Private and Copied areas
 	SharedRegisterMode = 1     // MISSING: for Shared areas
 )
@@ -31,7 +29,6 @@ const (
 	uffdioWriteprotect = 0xc018aa06
 	uffdioContinue     = 0xc020aa07
 	uffdioPoison       = 0xc020aa08
-	dontWake           = 1 << 0
 	copyProtected      = 1 << 1
 	protectOn          = 1 << 0
 
@@ -56,16 +53,6 @@ const (
 func ioctl[Arg any](fd int, request uintptr, arg *Arg) (int, unix.Errno) {
 	n, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(fd), request, uintptr(unsafe.Pointer(arg)))
 	return int(n), errno
-}
-
-// awaitEvent returns the Fd field of an epoll's next event, or ETIME.
-func awaitEvent(epoll int, patience time.Duration) (int32, error) {
-	event, timeout := unix.EpollEvent{}, unix.NsecToTimespec(patience.Nanoseconds())
-	n, _, errno := unix.Syscall6(unix.SYS_EPOLL_PWAIT2, uintptr(epoll), uintptr(unsafe.Pointer(&event)), 1, uintptr(unsafe.Pointer(&timeout)), 0, 0)
-	if errno != 0 || n == 0 {
-		return 0, cmp.Or(errno, unix.ETIME)
-	}
-	return event.Fd, nil
 }
 
 // uffd is a userfaultfd. Its methods count in pages.
@@ -133,8 +120,8 @@ func fillFile(file *os.File, page uint64, content []byte) error {
 }
 
 type rangeArg struct {
-	start, size, mode uint64
-	done              int64
+	start, size, _ uint64
+	done           int64
 }
 
 func (r pageRange) arg() *rangeArg {
@@ -142,11 +129,8 @@ func (r pageRange) arg() *rangeArg {
 }
 
 // zero is like copy, for pages of zeros. In private memory they take no room until written.
-func (u uffd) zero(r pageRange) (uint64, unix.Errno) { return u.zeroAs(0, r) }
-
-func (u uffd) zeroAs(mode uint64, r pageRange) (uint64, unix.Errno) {
+func (u uffd) zero(r pageRange) (uint64, unix.Errno) {
 	arg := r.arg()
-	arg.mode = mode
 	_, errno := ioctl(int(u), uffdioZeropage, arg)
 	return filled(arg.done, errno)
 }
@@ -208,11 +192,6 @@ func rangesOf(runs []pageRun, test func(pageRun) bool) (ranges gapList) {
 // scanPages runs PAGEMAP_SCAN over r, and appends what it finds to runs. Unmapped pages are left out,
 // and so are those without the required flags.
 func scanPages(runs []pageRun, pagemap int, r pageRange, required uint64) ([]pageRun, error) {
-	return scanPagesWithout(runs, pagemap, r, required, 0)
-}
-
-// scanPagesWithout also leaves out the pages that have any of the unwanted flags.
-func scanPagesWithout(runs []pageRun, pagemap int, r pageRange, required, unwanted uint64) ([]pageRun, error) {
 	for start, end := r.Start*pageSize, r.End*pageSize; start < end; {
 		room := min(scanBatchRanges, (end-start)/pageSize)
 		runs = slices.Grow(runs, int(room))
@@ -222,7 +201,7 @@ func scanPagesWithout(runs []pageRun, pagemap int, r pageRange, required, unwant
 			out                             *pageRun
 			outLen, maxPages                uint64
 			inverted, all, anyOf, returned  uint64
-		}{start: start, end: end, out: &batch[0], outLen: room, all: required | unwanted, inverted: unwanted,
+		}{start: start, end: end, out: &batch[0], outLen: room, all: required,
 			returned: pageTracked | pageWritten | pagePresent | pageSwapped | pageZero}
 		arg.size = uint64(unsafe.Sizeof(arg))
 		n, errno := ioctl(pagemap, pagemapScan, &arg)

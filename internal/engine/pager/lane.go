@@ -2,7 +2,9 @@ package pager
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,66 +15,52 @@ import (
 	"tidewell/internal/engine/urgent"
 )
 
-const (
-	anyProcessor = -1
-	// spareWorkerLife is how long a worker waits for work before it ends, unless it is the last.
-	spareWorkerLife = 30 * time.Second
-	// wakerPatience is how long a thread may wait for its processor to fall idle.
-	wakerPatience = 150 * time.Microsecond
-	sparePressure = 0.25
-)
-
 // lane is a pool of workers. It grows so that one is always waiting.
 type lane struct {
-	server    *server
-	epoll     int
-	urgent    bool
-	processor int // to which its workers keep
-	waiting   atomic.Int32
-
-	startWaker sync.Once
-	waker      *urgent.Waker // nil unless it has a processor
+	server  *server
+	epoll   int
+	waiting atomic.Int32
+	polling atomic.Bool
 }
 
-func (sv *server) startLane(isUrgent bool, processor int) (*lane, error) {
-	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+func (l *lane) start(sv *server) (err error) {
+	l.server = sv
+	if l.epoll, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err == nil {
+		err = unix.EpollCtl(l.epoll, unix.EPOLL_CTL_ADD, sv.stopper, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: stopKey})
+	}
+	if err == nil {
+		l.addWorker()
+	}
+	return err
+}
+
+// arm has a worker of the lane handle the descriptor's next message.
+func (l *lane) arm(w *watched) error {
+	event := &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT, Fd: w.key}
+	err := unix.EpollCtl(l.epoll, unix.EPOLL_CTL_MOD, w.fd, event)
+	if errors.Is(err, unix.ENOENT) {
+		err = unix.EpollCtl(l.epoll, unix.EPOLL_CTL_ADD, w.fd, event)
+	}
 	if err != nil {
-		return nil, err
+		return fmt.Errorf("watch a descriptor: %w", err)
 	}
-	if err := unix.EpollCtl(epoll, unix.EPOLL_CTL_ADD, sv.stopper, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: stopKey}); err != nil {
-		unix.Close(epoll)
-		return nil, err
-	}
-	l := &lane{server: sv, epoll: epoll, urgent: isUrgent, processor: processor}
-	l.addWorker()
-	return l, nil
-}
-
-// close comes after its workers have ended. It does nothing for nil.
-func (l *lane) close() {
-	if l == nil {
-		return
-	}
-	if unix.Close(l.epoll); l.waker != nil {
-		l.waker.Close()
-	}
+	return nil
 }
 
 func (l *lane) addWorker() {
 	l.waiting.Add(1)
-	w := &worker{lane: l}
-	if !l.urgent {
-		l.server.workers.Go(w.work)
+	if l != &l.server.urgent {
+		l.server.workers.Go(func() { l.work(nil) })
 		return
 	}
 	l.server.workers.Go(func() {
-		_ = stub.OnOwnThread(func() (err error) {
-			w.thread, err = urgent.Begin()
-			defer w.thread.End()
-			if err = errors.Join(err, l.keepToProcessor()); err != nil {
-				warnOnce.Do(func() { slog.Warn("page faults will be slower", "error", err) })
+		_ = stub.OnOwnThread(func() error {
+			thread, err := urgent.Begin()
+			if err != nil {
+				warnOnce.Do(func() { slog.Warn("page faults will wait for a processor like other work", "error", err) })
 			}
-			w.work()
+			defer thread.End()
+			l.work(thread)
 			return nil
 		})
 	})
@@ -80,77 +68,51 @@ func (l *lane) addWorker() {
 
 var warnOnce sync.Once
 
-func (l *lane) keepToProcessor() (err error) {
-	if l.processor == anyProcessor {
-		return nil
-	}
-	var only unix.CPUSet
-	only.Set(l.processor)
-	err = unix.SchedSetaffinity(0, &only)
-	l.startWaker.Do(func() {
-		if err == nil {
-			l.waker, err = urgent.NewWaker()
-		}
-	})
-	return err
-}
-
-// worker serves the messages of one lane.
-type worker struct {
-	*lane
-	thread  *urgent.Thread // nil if it is an ordinary one
-	scratch [2 * pageSize]byte
-	// The thread that has faulted on that page of that space has been left to the waker.
-	left     *space
-	leftPage uint64
-}
-
-func (w *worker) work() {
-	for ; ; w.waiting.Add(1) {
-		key, err := w.wait()
-		if last := w.waiting.Add(-1) == 0; errors.Is(err, unix.ETIME) && !last || err == nil && key == stopKey {
+// work takes a nil thread if it is an ordinary one.
+func (l *lane) work(thread *urgent.Thread) {
+	var ready [1]unix.EpollEvent
+	scratch := make([]byte, 2*pageSize)
+	for poll := false; ; l.waiting.Add(1) {
+		n := l.wait(ready[:], poll)
+		poll = false
+		if last := l.waiting.Add(-1) == 0; n == 0 && !last || n > 0 && ready[0].Fd == stopKey {
 			return
-		} else if err != nil {
+		} else if n <= 0 {
 			continue
 		} else if last {
-			w.addWorker()
+			l.addWorker()
 		}
-		if watched := w.server.take(key); watched != nil {
-			p := watched.pager
-			p.fail(watched.handle(w))
-			now, used := time.Now(), w.thread.NextJob()
+		if w := l.server.take(ready[0].Fd); w != nil {
+			p := w.pager
+			p.fail(w.handle(scratch))
+			now, used := time.Now(), thread.NextJob()
 			p.budget.Spend(now, used)
-			w.server.budget.Spend(now, used)
+			l.server.budget.Spend(now, used)
+			poll = p.hasCoresToSpare()
 			p.serving.Add(-1)
 			p.tasks.Done()
 		}
 	}
 }
 
-// wait returns the key of a descriptor that is ready.
-func (w *worker) wait() (key int32, err error) {
-	if s := w.left; s != nil {
-		key, err = awaitEvent(w.epoll, wakerPatience)
-		s.wake(w.leftPage) // in case the waker has not had its turn
-		if w.left = nil; err == nil {
-			return key, nil
+// Faults come in chains, and waking an idle processor costs a quarter of one. So on a node with
+// that many cores and less pressure on them, one worker polls for that long before it sleeps.
+const pollCores, pollPressure, pollFor = 4, 0.2, 80 * time.Microsecond
+
+func (p *Pager) hasCoresToSpare() bool {
+	return runtime.NumCPU() >= pollCores && p.opts.Pace.Alone(p.opts.Stack) && p.opts.Pace.Prices().Pressure < pollPressure
+}
+
+// wait returns how many descriptors are ready, or -1 after a signal.
+func (l *lane) wait(ready []unix.EpollEvent, poll bool) (n int) {
+	if poll && l.polling.CompareAndSwap(false, true) {
+		for began := time.Now(); n == 0 && time.Since(began) < pollFor; {
+			n, _ = unix.EpollWait(l.epoll, ready, 0)
 		}
+		l.polling.Store(false)
 	}
-	return awaitEvent(w.epoll, spareWorkerLife)
-}
-
-// stayAwake spends an idle processor's time to shorten a read, unless others may want it.
-func (w *worker) stayAwake(p *Pager) {
-	if w.waker != nil && p.opts.Pace.Prices().Pressure < sparePressure {
-		w.waker.Watch()
+	if n == 0 {
+		n, _ = unix.EpollWait(l.epoll, ready, spareWorkerMillis)
 	}
-}
-
-// resume lets the threads go on that wait for a page. If they have last run on this processor, they go on here.
-func (w *worker) resume(s *space, page uint64) {
-	if w.waker != nil && s.chain.processor() == w.processor && w.waker.Post(s.watched.fd, uffdioWake, [2]uint64{page * pageSize, pageSize}) {
-		w.left, w.leftPage = s, page
-	} else {
-		s.wake(page)
-	}
+	return n
 }

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
-	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -28,29 +26,15 @@ func (p *Pager) loadAll() error {
 
 // loadFast is load with several reads in flight.
 func (p *Pager) loadFast(class pace.Class, s *space, o *object, r pageRange) error {
+	group, ctx := errgroup.WithContext(p.ctx)
+	group.SetLimit(readers)
 	st := s.storeOf(o)
-	pieces := slices.Collect(st.pieces(r, image.MaxReadPages))
-	return cmp.Or(inParallel(len(pieces), func(i int) error { return p.load(p.ctx, class, s, o, pieces[i]) }), p.ctx.Err())
-}
-
-// inParallel starts the jobs in order, a few at a time, until one fails. It makes no goroutine for each:
-// growing its stack and finding it a thread would cost as much as a small job.
-func inParallel(jobs int, work func(job int) error) error {
-	var next atomic.Int64
-	run := func() error {
-		for job := int(next.Add(1)) - 1; job < jobs; job = int(next.Add(1)) - 1 {
-			if err := work(job); err != nil {
-				next.Store(int64(jobs))
-				return err
-			}
+	for piece := range st.pieces(r, image.MaxReadPages) {
+		if _, ok := st.firstPending(piece); ok && ctx.Err() == nil {
+			group.Go(func() error { return p.load(ctx, class, s, o, piece) })
 		}
-		return nil
 	}
-	var others errgroup.Group
-	for range min(jobs, readers) - 1 {
-		others.Go(run)
-	}
-	return cmp.Or(run(), others.Wait())
+	return cmp.Or(group.Wait(), p.ctx.Err())
 }
 
 // load copies the pending pages of r into s. They belong to o, or to its private memory if o is nil.

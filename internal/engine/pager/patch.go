@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"os"
 
-	"golang.org/x/sys/unix"
-
 	"tidewell/internal/engine/image"
 	"tidewell/internal/engine/proc"
 	"tidewell/internal/pace"
@@ -16,36 +14,19 @@ import (
 
 // addPatches plans the pages of a Patched area that are no longer the file's.
 func (sp *spacePlan) addPatches(pagemap int, area pageRange) error {
-	own, err := ownPages(pagemap, area)
-	for _, r := range own {
-		sp.addChanged(r)
-		sp.layout.Patches = append(sp.layout.Patches, r)
+	runs, err := scanPages(nil, pagemap, area, 0)
+	if err != nil {
+		return err
+	}
+	ofFile, err := scanPages(nil, pagemap, area, pageOfFile)
+	unchanged := rangesOf(ofFile, pageRun.isInMemory)
+	for _, inMemory := range rangesOf(runs, pageRun.isInMemory) {
+		for r := range unchanged.outside(inMemory) {
+			sp.addChanged(r)
+			sp.layout.Patches = append(sp.layout.Patches, r)
+		}
 	}
 	return err
-}
-
-func ownPages(pagemap int, within pageRange) (gapList, error) {
-	runs, err := scanPagesWithout(nil, pagemap, within, 0, pageOfFile|pageTracked)
-	return rangesOf(runs, pageRun.isInMemory), err
-}
-
-// OwnPages returns where among the spans a frozen process has pages of its own, outside the memory that a Pager serves.
-func OwnPages(pid int, among []Span) (spans []Span, err error) {
-	pagemap, err := openPagemap(pid)
-	if err != nil {
-		return nil, err
-	}
-	defer unix.Close(pagemap)
-	for _, span := range among {
-		own, err := ownPages(pagemap, pagesOf(span.Start, span.End))
-		if err != nil {
-			return nil, err
-		}
-		for _, r := range own {
-			spans = append(spans, Span{r.Start * pageSize, r.End * pageSize})
-		}
-	}
-	return spans, nil
 }
 
 // setPatchesAside keeps the patches from being installed as other pages are.

@@ -1,8 +1,8 @@
 package pager
 
 import (
-	"cmp"
 	"context"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -12,13 +12,12 @@ import (
 	"tidewell/internal/wait"
 )
 
-// installers is how many copy into a tree at once. More would only queue for the kernel's locks.
-const installers = 4
+// hotReadsInFlight keeps a fast disk and several decompressors busy.
+const hotReadsInFlight = 16
 
 // hotPiece is one read of the hot file.
 type hotPiece struct {
 	batch
-	packed       image.Piece
 	index, count int
 	memories     []int              // of each range
 	treatments   []policy.Treatment // of each range
@@ -51,55 +50,57 @@ func (p *Pager) prefetch() {
 	p.findReserves()
 	installed, later = p.withoutReserves(installed), p.withoutReserves(later)
 	p.watch.toMissBehind.Store(int64(policy.MissesForBehind(len(later) * image.MaxReadPages)))
-	allRead := make(chan struct{})
-	p.beforeRunning(func() error { return p.loadPieces(pace.WorkingSet, installed, func() { close(allRead) }) })
+	turns := make(chan struct{}, hotReadsInFlight)
+	var reads sync.WaitGroup
+	reads.Add(len(installed))
+	for _, piece := range installed {
+		p.beforeRunning(func() error {
+			turns <- struct{}{}
+			packed, err := p.image.ReadHot(p.ctx, pace.WorkingSet, piece.index)
+			<-turns
+			reads.Done()
+			if err != nil {
+				return err
+			}
+			return p.installPiece(piece, packed)
+		})
+	}
 	p.beforeRunning(p.prefetchZeros)
 	if p.opts.Eager {
 		return
 	}
 	p.tasks.Go(func() {
-		<-allRead
+		reads.Wait()
 		p.tasks.Go(p.loadReserves)
 		if wait.On(p.ctx, p.watch.wantsBehind) == nil {
-			p.loadLikely(later)
+			p.loadPieces(later)
 		}
 	})
 }
 
-// loadLikely is for pieces that nobody waits for. What cannot be read stays pending.
-func (p *Pager) loadLikely(pieces []hotPiece) { _ = p.loadPieces(pace.Likely, pieces, func() {}) }
-
-// loadPieces reads all the pieces without waiting for their spaces, and installs them as those are attached.
-func (p *Pager) loadPieces(class pace.Class, pieces []hotPiece, afterReads func()) error {
-	read := make(chan hotPiece, len(pieces))
-	var installing errgroup.Group
-	for range min(installers, len(pieces)) {
-		installing.Go(func() (err error) {
-			for piece := range read {
-				err = cmp.Or(err, p.installPiece(piece))
+// loadPieces reads and installs pieces that nobody waits for. What cannot be read stays pending.
+func (p *Pager) loadPieces(pieces []hotPiece) {
+	var group errgroup.Group
+	group.SetLimit(readers)
+	for _, piece := range pieces {
+		group.Go(func() error {
+			packed, err := p.image.ReadHot(p.ctx, pace.Likely, piece.index)
+			if err != nil {
+				return err
 			}
-			return err
+			return p.installPiece(piece, packed)
 		})
 	}
-	err := inParallel(len(pieces), func(i int) (err error) {
-		piece := pieces[i]
-		if piece.packed, err = p.image.ReadHot(p.ctx, class, piece.index); err == nil {
-			read <- piece
-		}
-		return err
-	})
-	close(read)
-	afterReads()
-	return cmp.Or(err, installing.Wait())
+	_ = group.Wait()
 }
 
 // installPiece leaves the piece packed until it can go in, so that few buffers of pages are in use at once.
-func (p *Pager) installPiece(piece hotPiece) error {
+func (p *Pager) installPiece(piece hotPiece, packed image.Piece) error {
 	_, _, err := p.viewer(piece.memories[0], piece.ranges[0].Start)
 	if err == nil {
-		piece.Pages, err = piece.packed.Unpack(p.ctx)
+		piece.Pages, err = packed.Unpack(p.ctx)
 	}
-	if piece.packed.Release(); err != nil {
+	if packed.Release(); err != nil {
 		return err
 	}
 	defer piece.Release()
@@ -154,7 +155,7 @@ func (p *Pager) prefetchZeros() error {
 			}
 			s, page, err := p.viewer(i, h.Page)
 			if s != nil {
-				err = persist(p.ctx, func() error { return s.fillZeros(0, page, zeroAheadPages) })
+				err = persist(p.ctx, func() error { return s.fillZeros(page, zeroAheadPages) })
 			}
 			if err != nil {
 				return err

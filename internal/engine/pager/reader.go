@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const readBatchPages = 32 // a batch stays in the processor's cache
+const readBatchPages = 128
 
 // pageReader reads a frozen process's memory or, if pid is 0, a shared object's.
 type pageReader struct {

@@ -1,12 +1,10 @@
 package pager
 
 import (
-	"cmp"
+	"errors"
 	"fmt"
-	"os"
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -17,7 +15,9 @@ import (
 const (
 	// mostServing is how many workers a tree keeps busy before its processes get one each.
 	mostServing = 32
-	stopKey     = 0
+	// spareWorkerMillis is how long a worker waits for work before it ends, unless it is the last.
+	spareWorkerMillis = 30_000
+	stopKey           = 0
 
 	// A tree's urgent time covers the longest chains of a wake, and later a trickle.
 	treeUrgentCores, treeUrgentBurst = 0.05, 500 * time.Millisecond
@@ -31,8 +31,7 @@ const (
 // A fault wakes its worker twice, and on busy cores each time would wait for a turn. So workers
 // are urgent threads, for as long as the budgets of the tree and the node last.
 type server struct {
-	urgent, ordinary *lane
-	local            map[int]*localLane // for each of the node's processors
+	urgent, ordinary lane
 	budget           urgent.Budget
 	stopper          int
 	workers          sync.WaitGroup
@@ -47,34 +46,7 @@ type watched struct {
 	pager  *Pager
 	fd     int
 	key    int32
-	handle func(*worker) error // it must arm the descriptor again
-	lane   atomic.Pointer[lane]
-}
-
-// arm has a worker of the lane handle the descriptor's next message.
-func (w *watched) arm(l *lane) error {
-	operation := unix.EPOLL_CTL_MOD
-	if w.lane.Load() != l {
-		w.leaveLane()
-		w.lane.Store(l)
-		operation = unix.EPOLL_CTL_ADD
-	}
-	if err := unix.EpollCtl(l.epoll, operation, w.fd, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT, Fd: w.key}); err != nil {
-		return fmt.Errorf("watch a descriptor: %w", err)
-	}
-	return nil
-}
-
-func (w *watched) leaveLane() {
-	if l := w.lane.Load(); l != nil {
-		_ = unix.EpollCtl(l.epoll, unix.EPOLL_CTL_DEL, w.fd, nil) // adding it may have failed
-	}
-}
-
-// localLane is an urgent lane on one processor, which starts when it is first needed.
-type localLane struct {
-	start sync.Once
-	*lane // nil if that failed
+	handle func(scratch []byte) error // it must arm the descriptor again
 }
 
 // running is the process's server, while any Pager is open.
@@ -106,25 +78,12 @@ func (sv *server) release() {
 }
 
 func startServer() (_ *server, err error) {
-	sv, cores := &server{watches: map[int32]*watched{}, local: map[int]*localLane{}}, runtime.NumCPU()
+	sv, cores := &server{watches: map[int32]*watched{}}, runtime.NumCPU()
 	sv.budget.Cores, sv.budget.Burst = nodeUrgentShare*float64(cores), nodeUrgentBurst*time.Duration(cores)
 	if sv.stopper, err = unix.Eventfd(0, unix.EFD_CLOEXEC); err != nil {
 		return nil, err
 	}
-	var allowed unix.CPUSet
-	err = unix.SchedGetaffinity(os.Getpid(), &allowed)
-	for processor := 0; len(sv.local) < allowed.Count(); processor++ {
-		if allowed.IsSet(processor) {
-			sv.local[processor] = &localLane{}
-		}
-	}
-	if err == nil {
-		sv.urgent, err = sv.startLane(true, anyProcessor)
-	}
-	if err == nil {
-		sv.ordinary, err = sv.startLane(false, anyProcessor)
-	}
-	if err != nil {
+	if err := errors.Join(sv.urgent.start(sv), sv.ordinary.start(sv)); err != nil {
 		sv.stop()
 		return nil, err
 	}
@@ -134,12 +93,9 @@ func startServer() (_ *server, err error) {
 func (sv *server) stop() {
 	_, _ = unix.Write(sv.stopper, []byte{1, 0, 0, 0, 0, 0, 0, 0})
 	sv.workers.Wait()
-	sv.urgent.close()
-	sv.ordinary.close()
-	for _, l := range sv.local {
-		l.close()
+	for _, fd := range []int{sv.urgent.epoll, sv.ordinary.epoll, sv.stopper} {
+		unix.Close(fd)
 	}
-	unix.Close(sv.stopper)
 }
 
 func (sv *server) watch(w *watched) {
@@ -152,23 +108,20 @@ func (sv *server) watch(w *watched) {
 
 // unwatch must come before the descriptor is closed.
 func (sv *server) unwatch(w *watched) {
-	w.leaveLane()
+	for _, l := range []*lane{&sv.urgent, &sv.ordinary} {
+		_ = unix.EpollCtl(l.epoll, unix.EPOLL_CTL_DEL, w.fd, nil) // it may never have been in that lane
+	}
 	sv.mu.Lock()
 	defer sv.mu.Unlock()
 	delete(sv.watches, w.key)
 }
 
-// laneFor returns the lane for a tree's next message, which is expected from that processor.
-func (sv *server) laneFor(p *Pager, processor int) *lane {
-	if now := time.Now(); !p.budget.Lasts(now) || !sv.budget.Lasts(now) {
-		return sv.ordinary
+// laneFor returns the lane for a tree's next message.
+func (sv *server) laneFor(p *Pager) *lane {
+	if now := time.Now(); p.budget.Lasts(now) && sv.budget.Lasts(now) {
+		return &sv.urgent
 	}
-	local := sv.local[processor]
-	if local == nil {
-		return sv.urgent
-	}
-	local.start.Do(func() { local.lane, _ = sv.startLane(true, processor) })
-	return cmp.Or(local.lane, sv.urgent)
+	return &sv.ordinary
 }
 
 // take returns a descriptor whose Pager is open, and keeps it so.

@@ -23,14 +23,12 @@ var allPages = between(0, userAddressTop/pageSize)
 
 // space is one living address space.
 type space struct {
-	pager      *Pager
-	watched    watched
-	serial     int32 // its key in tree.spaces
-	pid        int   // 0 for a fork: the event does not say
-	private    *store
-	reserve    *reserve // nil for most
-	chain      chain
-	insistedAt atomic.Int64 // see lockBetweenCopies
+	pager   *Pager
+	watched watched
+	serial  int32 // its key in tree.spaces
+	pid     int   // 0 for a fork: the event does not say
+	private *store
+	reserve *reserve // nil for most
 	// unsure is set once a pending page may lack its marker: in a fork, and after a move or a doubt that was wrong.
 	unsure atomic.Bool
 	bare   gapList // the areas without markers; a fork has none, since they are MADV_DONTFORK
@@ -62,7 +60,7 @@ func (s *space) install(o *object, first uint64, content []byte) error {
 	return s.installAs(copyProtected, o, first, content)
 }
 
-// installAs is install with a mode. Only private pages are protected, and a save takes unprotected ones as changed.
+// installAs is install with a mode for private pages. A save takes unprotected ones as changed.
 func (s *space) installAs(mode uint64, o *object, first uint64, content []byte) error {
 	if o == nil {
 		if err := s.pager.tree.makeRoom(len(content) / pageSize); err != nil {
@@ -80,7 +78,7 @@ func (s *space) installAs(mode uint64, o *object, first uint64, content []byte) 
 		o.mu.RLock()
 		defer o.mu.RUnlock()
 		st, shown = o.store, s.shared
-		mode &^= copyProtected
+		mode = 0
 	}
 	for _, m := range shown {
 		seen, ok := given.intersect(m.objectPages())
@@ -138,7 +136,7 @@ func (s *space) copyIn(st *store, e image.Extent, at uint64, content []byte, mod
 }
 
 // fillZeros puts zeros at up to count pages, stopping before any that is pending or in a gap.
-func (s *space) fillZeros(mode, page, count uint64) error {
+func (s *space) fillZeros(page, count uint64) error {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	if s.fd < 0 {
@@ -158,13 +156,13 @@ func (s *space) fillZeros(mode, page, count uint64) error {
 	}
 	done, errno := uint64(0), unix.ENOENT
 	for ; count > 0 && (errno == unix.ENOENT || errno == unix.EINVAL); count /= 2 { // the area may end sooner
-		done, errno = s.fd.zeroAs(mode, between(page, page+count))
+		done, errno = s.fd.zero(between(page, page+count))
 	}
 	if errno == unix.EEXIST && at.object == nil { // a marker, or the page has been filled meanwhile
 		if s.private.isDoubted(at.page) { // the unmap failed, or was of what had been here before
 			s.trust(between(page, page+zeroAheadPages))
 		} else { // MADV_FREE leaves a marker, and only a copy replaces one
-			done, errno = s.fd.copy(page, zeroPage[:], mode)
+			done, errno = s.fd.copy(page, zeroPage[:], 0)
 		}
 	}
 	for stored := range s.storedAt(between(page, page+done)) {
@@ -206,8 +204,13 @@ func persist(ctx context.Context, fill func() error) error {
 	}
 }
 
-// wake lets the threads that wait for a page fault again. That is harmless on any descriptor, so it does not wait for s.mu.
-func (s *space) wake(page uint64) { uffd(s.watched.fd).wake(page) }
+func (s *space) wake(page uint64) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if s.fd >= 0 {
+		s.fd.wake(page)
+	}
+}
 
 // gone reports whether the process has exited or called exec. No event says so.
 func (s *space) gone() bool {
@@ -226,7 +229,6 @@ func (s *space) close() {
 	if s.fd >= 0 {
 		s.pager.tree.drop(s)
 		s.release()
-		s.chain.close()
 		unix.Close(int(s.fd))
 		if s.pagemap >= 0 {
 			unix.Close(s.pagemap)

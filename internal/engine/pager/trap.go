@@ -26,14 +26,13 @@ func (p *Pager) Trap(fd int) error {
 	l := &listener{file: os.NewFile(uintptr(fd), "seccomp listener")}
 	l.conn, _ = l.file.SyscallConn() // fails only for a nil file
 	l.watched = watched{pager: p, fd: fd, handle: l.serve}
-	p.opts.Sync.Witness.Watch(fd)
 	p.server.watch(&l.watched)
 	p.listener.Store(l)
-	return l.arm(p.server.ordinary)
+	return p.server.ordinary.arm(&l.watched)
 }
 
 // serve handles a call, if one is waiting. Receiving blocks whatever the flags, so it polls first.
-func (l *listener) serve(*worker) error {
+func (l *listener) serve([]byte) error {
 	p, state := l.pager, []unix.PollFd{{Fd: int32(l.fd), Events: unix.POLLIN}}
 	_, _ = unix.Poll(state, 0) // if a signal cuts it short, it is repeated
 	if state[0].Revents&unix.POLLHUP != 0 {
@@ -47,7 +46,7 @@ func (l *listener) serve(*worker) error {
 			call.Continue(l.fd)
 		}
 	}
-	return l.arm(p.server.ordinary)
+	return p.server.ordinary.arm(&l.watched)
 }
 
 // close does nothing for nil.

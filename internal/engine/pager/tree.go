@@ -48,7 +48,7 @@ func (t *tree) adopt(s *space) error {
 	}
 	s.watched = watched{pager: p, fd: int(s.fd), handle: s.serve}
 	p.server.watch(&s.watched)
-	return s.watched.arm(p.server.laneFor(p, anyProcessor))
+	return s.arm()
 }
 
 // reapSlack is how many forks may pile up before the dead ones are looked for.

@@ -82,7 +82,7 @@ func (p *Pager) loadReserves() {
 		}
 		headStartOver()
 		if fits {
-			p.loadLikely(o.reserve.pieces)
+			p.loadPieces(o.reserve.pieces)
 		}
 		close(o.reserve.ready)
 	}
@@ -97,7 +97,6 @@ func (s *space) putOff(address uint64) bool {
 	p.tasks.Go(func() {
 		<-s.reserve.ready
 		p.fail(s.fault(address, nil))
-		s.wake(address / pageSize)
 	})
 	return true
 }

@@ -79,7 +79,6 @@ func (f *Forecast) Fault(at time.Duration, position, pages int, from Source, p P
 		f.reads, f.installs = ledger{accounts: map[Range]account{}}, ledger{accounts: map[Range]account{}, hidesFaults: true}
 	}
 	f.faults, f.last = f.faults+1, at
-	p = p.after(f.faults)
 	toCome, loss := min(max(float64(f.faults)/routineFaults, 1), horizon), float64(handOverMicros)
 	var read, installed bool
 	if from != FromTrial {

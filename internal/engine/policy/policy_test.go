@@ -90,17 +90,6 @@ func TestAFullDiskIsAskedForMoreInEachRead(t *testing.T) {
 	require.GreaterOrEqual(t, follow(slowDisk, time.Millisecond, scattered(touched, heapPages)).pagesRead, touched*freePages)
 }
 
-func TestAFastDiskThatNobodyElseWantsIsReadMoreFreely(t *testing.T) {
-	reads := func(request time.Duration, unshared bool, touched int) int {
-		node := pace.Prices{Fault: request + 100*time.Microsecond, Request: request, MB: 16 * request, Pressure: 0.5, Unshared: unshared}
-		return follow(PricesAt(node, 1, heapPages), time.Millisecond, scattered(touched, heapPages/8)).reads
-	}
-	const fast, slow = 50 * time.Microsecond, 400 * time.Microsecond
-	require.Less(t, reads(fast, true, 1000), reads(fast, false, 1000)/2)
-	require.Equal(t, reads(fast, true, 100), reads(fast, false, 100), "a known request's own data")
-	require.Equal(t, reads(slow, true, 1000), reads(slow, false, 1000))
-}
-
 func TestACrowdHasAllInstalledAfterFewFaults(t *testing.T) {
 	node, touches := pace.Prices{Fault: 300 * time.Microsecond, Request: 50 * time.Microsecond, MB: time.Millisecond, Pressure: 0.5}, scattered(300, heapPages)
 	require.Equal(t, heapPages, follow(PricesAt(node, 300, heapPages), time.Millisecond, touches).installed)

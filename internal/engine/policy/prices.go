@@ -22,8 +22,6 @@ const (
 	fullQueue, freePages = 3, 16
 	// mostRead is the largest range that is read and not installed, in pages. Such reads wait in the node's memory.
 	mostRead = 1 << 10
-	// ownShare is the part of a byte's price that its own process pays. The rest is the wait of other stacks behind it.
-	ownShare = 0.25
 	// pageLoadRequests come at once from one visitor. More are a crowd.
 	pageLoadRequests = 8
 )
@@ -38,10 +36,6 @@ type Prices struct {
 	pause   time.Duration // that ends a burst; a process that waits for a processor has not paused
 	free    int           // how many a read brings at no cost
 	room    int           // how many pages it may be given at once
-	waiting int           // requests; at least 1
-
-	spare    bool    // the disk is fast, and no other stack wants it
-	fullRead float64 // read, whatever the processors do
 }
 
 // PricesAt returns the prices on a node, for a process that so many requests wait for, and that may be given so many pages at once.
@@ -53,21 +47,11 @@ func PricesAt(node pace.Prices, waiting, room int) Prices {
 	scarcity := min(1/(1-node.Pressure), mostScarcity)
 	p := Prices{
 		read: read / scarcity, page: micros(node.MB) * image.PageSize / (1 << 20), install: installMicros * scarcity,
-		waiting: max(waiting, 1), crowd: max(float64(waiting)/pageLoadRequests, 1), room: room, pause: time.Duration(scarcity * float64(BurstPause)),
+		crowd: max(float64(waiting)/pageLoadRequests, 1), room: room, pause: time.Duration(scarcity * float64(BurstPause)),
 		reach: max(mostRead>>int(2*math.Round(scarcity-1)), image.WindowPages),
 	}
 	if micros(node.Fault) > fullQueue*read {
 		p.free = freePages
-	} else if node.Unshared && micros(node.Request) < latencyMicros {
-		p.spare, p.fullRead = true, read
-	}
-	return p
-}
-
-// after returns the prices once a burst has had so many faults. A disk with time to spare is used freely, but not for what one known request draws.
-func (p Prices) after(faults int) Prices {
-	if p.spare && faults*p.waiting > horizon*routineFaults {
-		p.read, p.page, p.reach = p.fullRead, p.page*ownShare, mostRead
 	}
 	return p
 }

@@ -8,7 +8,6 @@ import (
 	"io"
 	"os"
 	"strconv"
-	"sync"
 
 	"golang.org/x/sys/unix"
 )
@@ -50,13 +49,9 @@ func With(pid int, name string, read func(io.Reader) error) error {
 	return nil
 }
 
-var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
-
 // Read returns the text of a file.
 func Read(pid int, name string) (string, error) {
-	text := buffers.Get().(*bytes.Buffer)
-	defer buffers.Put(text)
-	text.Reset()
+	text := bytes.NewBuffer(make([]byte, 0, 4*bytes.MinRead))
 	err := With(pid, name, func(file io.Reader) error {
 		_, err := text.ReadFrom(file)
 		return err

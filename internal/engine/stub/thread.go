@@ -1,7 +1,6 @@
 package stub
 
 import (
-	"errors"
 	"runtime"
 
 	"golang.org/x/sys/unix"
@@ -22,19 +21,4 @@ func OnOwnThread(fn func() error) error {
 		done <- OnOwnThread(fn)
 	}()
 	return <-done
-}
-
-// Visit runs fn between a change to the calling thread and its undoing, which is cheaper than a thread of its own.
-func Visit(enter, leave, fn func() error) error {
-	runtime.LockOSThread()
-	if err := enter(); err != nil {
-		runtime.UnlockOSThread()
-		return err
-	}
-	err := fn()
-	if stuck := leave(); stuck != nil {
-		return errors.Join(err, stuck) // the thread stays locked, and ends with the goroutine
-	}
-	runtime.UnlockOSThread()
-	return err
 }

@@ -41,7 +41,6 @@ type API struct {
 	peers     *peer.Transport
 	homes     *upstream.Peers
 	creations *creations
-	guests    guestCounts
 	// public takes clients' requests, and forwarded those from other nodes.
 	public, forwarded *http.ServeMux
 }
@@ -54,7 +53,6 @@ func New(opts Options) *API {
 	opts.Logger = cmp.Or(opts.Logger, slog.Default())
 	a := &API{Options: opts, peers: opts.Cluster.Peers, public: http.NewServeMux(), forwarded: http.NewServeMux()}
 	a.homes = upstream.NewPeers(a.peers, forwardService)
-	a.guests.byApp = map[app.ID]int{}
 	a.creations = newCreations(runtime.NumCPU())
 
 	a.Handle("GET /v1/nodes", a.listNodes)
@@ -67,11 +65,9 @@ func New(opts Options) *API {
 	a.Handle(uploadPattern, a.upload)
 	a.Handle("GET /v1/tokens", a.listTokens)
 	a.Handle("POST /v1/tokens", a.createToken)
-	a.Handle("PATCH /v1/tokens/{token}/ceilings", a.setCeilings)
 	a.Handle("DELETE /v1/tokens/{token}", a.revokeToken)
 	a.Handle("GET /v1/wakes", a.listWakes)
-	a.Handle(appsPattern, a.listApps)
-	a.Handle(usagePattern, a.listUsage)
+	a.Handle("GET /v1/apps", a.listApps)
 	a.Handle("GET /v1/apps/{name}/logs", a.logs)
 	a.Handle("POST /v1/apps/{name}/abandon", a.abandon)
 	a.Handle("GET /v1/apps/{name}/domains", a.listDomains)
@@ -79,7 +75,6 @@ func New(opts Options) *API {
 	a.Handle("DELETE /v1/apps/{name}/domains/{host}", a.removeDomain)
 
 	a.handleAtHome("GET /v1/apps/{name}", nil, a.status)
-	a.handleAtHome("GET /v1/apps/{name}/usage", nil, a.usage)
 	a.handleAtHome("DELETE /v1/apps/{name}", nil, a.destroy)
 	a.handleAtHome("POST /v1/apps/{name}/sleep", nil, a.sleep)
 	a.handleAtHome("POST /v1/apps/{name}/move", nil, a.move)
@@ -94,7 +89,6 @@ func New(opts Options) *API {
 	a.forwarded.Handle("GET /logs/{id}", a.answering(a.serveLogs))
 	peer.Handle(a.peers, summariesCall, a.serveSummaries)
 	peer.Handle(a.peers, prepareRebootCall, a.servePrepareReboot)
-	peer.Handle(a.peers, usageCall, a.serveUsage)
 	peer.Handle(a.peers, wakesCall, a.serveWakes)
 	fromPeers, listener := a.server(a.forwarded), a.peers.Listen(forwardService)
 	go func() { _ = fromPeers.Serve(listener) }() // until the transport is closed
@@ -116,8 +110,7 @@ func (a *API) server(handler http.Handler) *http.Server {
 func (a *API) Handle(pattern string, handler Handler) {
 	a.public.Handle(pattern, a.answering(func(w http.ResponseWriter, r *http.Request) error {
 		name := r.PathValue("name")
-		r, err := a.authorize(w, r, name)
-		if err != nil {
+		if err := a.authorize(w, r, name); err != nil {
 			return err
 		}
 		if name != "" {

@@ -61,9 +61,6 @@ func (a *API) createIfNew(call *stackCall, change client.Change) error {
 	name := call.PathValue("name")
 	entry, err := a.Cluster.Directory.Lookup(ctx, name)
 	if errors.Is(err, directory.ErrNotFound) {
-		if err := a.checkRoom(ctx); err != nil {
-			return err
-		}
 		entry = directory.App{ID: app.NewID(name)}
 		if change.Home != "" {
 			entry.Replicas, err = a.Cluster.Placement.PickAt(ctx, change.Home)
@@ -138,24 +135,20 @@ func (a *API) deploy(w http.ResponseWriter, call stackCall) error {
 }
 
 // nextRelease works out the release, and puts its files on a majority of the replicas.
-func (a *API) nextRelease(call stackCall, change client.Change, current app.Release, out io.Writer) (next app.Release, err error) {
-	base := current
+func (a *API) nextRelease(call stackCall, change client.Change, base app.Release, out io.Writer) (next app.Release, err error) {
 	if change.Rollback != 0 {
 		if base, err = a.earlierRelease(call.id, change.Rollback, base.Version); err != nil {
 			return next, err
 		}
 		change.Note = fmt.Sprintf("rollback to v%d", base.Version)
 	}
-	if next, err = a.applyChange(call, change, base, current, out); err != nil {
-		return next, err
+	if next, err = change.Apply(base); err != nil {
+		return next, badRequest(err)
 	}
 	if change.NoStart && change.Code != nil && len(next.Migrate) > 0 {
 		return next, failure(http.StatusBadRequest, "--no-start would skip the Procfile's release line: deploy without one or the other")
 	}
 	ctx, replicas := call.Context(), a.Stacks.Replicas(call.id)
-	if err := a.Host.AwaitOldVersions(ctx, call.id); err != nil {
-		return next, err
-	}
 	if _, err := a.Bundles.Ensure(ctx, next.Bundle, append([]peer.ID{call.entry}, replicas...)); err != nil {
 		return next, err
 	}
@@ -163,15 +156,6 @@ func (a *API) nextRelease(call stackCall, change client.Change, current app.Rele
 		if next.Bundle, err = a.build(ctx, host.BuildSpec{ID: call.id, Release: next, Argv: change.Code.Build, Output: out}); err != nil {
 			return next, err
 		}
-	}
-	dir, _ := a.Bundles.Dir(next.Bundle)
-	if change.Code != nil {
-		if err := a.checkFiles(call, dir, next); err != nil {
-			return next, err
-		}
-	}
-	if next.WritableFolders, err = bundle.WritableFolders(dir, next); err != nil {
-		return next, badRequest(err)
 	}
 	return next, a.Bundles.Replicate(ctx, next.Bundle, replicas)
 }

@@ -15,12 +15,9 @@ import (
 func (a *API) destroy(w http.ResponseWriter, call stackCall) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(call.Context()), wakeTimeout)
 	defer cancel()
-	last, _ := a.Stacks.Summary(call.id) // Destroy meets its errors again
 	if err := a.Stacks.Destroy(ctx, call.id); err != nil {
 		return err
 	}
-	a.Logger.Info("app destroyed", "stack", call.id, "awake_ns", int64(last.Usage.Awake), "cpu_ns", int64(last.Usage.CPU),
-		"requests", last.Usage.Requests, "sent_bytes", last.Usage.SentBytes)
 	if err := a.freeNames(ctx, call.id); err != nil {
 		return failure(http.StatusServiceUnavailable, "the app's data is deleted, but not its name: %v; finish with `tidewell destroy --lost %s`", err, call.id.Name())
 	}

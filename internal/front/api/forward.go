@@ -20,7 +20,6 @@ import (
 const (
 	forwardService = "api"
 	stackHeader    = "Tidewell-Stack"
-	tokenHeader    = "Tidewell-Token-Name"
 	// movedHeader comes with status 421, from a node that has done nothing because
 	// the node that it names is the home. Zero names none, so the search starts again.
 	movedHeader = "Tidewell-Home"
@@ -36,8 +35,6 @@ type stackCall struct {
 	*http.Request
 	id   app.ID
 	body []byte
-	// token names the limited token that made the call. It is empty for the cluster's own.
-	token string
 	// entry is the node that the client called, which has what it uploaded.
 	entry peer.ID
 	// home, if set along with id, is where to take the call first.
@@ -61,9 +58,6 @@ func (a *API) handleAtHome(pattern string, prepare func(*stackCall) error, serve
 	}
 	a.Handle(pattern, func(w http.ResponseWriter, r *http.Request) error {
 		call, err := readCall(w, r, a.peers.Self())
-		if grant, limited := grantOf(r.Context()); limited {
-			call.token = grant.Name
-		}
 		if err == nil && prepare != nil {
 			err = prepare(&call)
 		}
@@ -78,7 +72,7 @@ func (a *API) handleAtHome(pattern string, prepare func(*stackCall) error, serve
 		if err != nil {
 			return err
 		}
-		call.id, call.token = app.ID(r.Header.Get(stackHeader)), r.Header.Get(tokenHeader)
+		call.id = app.ID(r.Header.Get(stackHeader))
 		err = handler(w, call)
 		if moved, ok := errors.AsType[*stack.Elsewhere](err); ok {
 			w.Header().Set(movedHeader, moved.Node.String())
@@ -158,7 +152,7 @@ func (a *API) callPeer(ctx context.Context, node peer.ID, req *http.Request, rea
 func (a *API) forward(w http.ResponseWriter, call stackCall, node peer.ID) error {
 	req := &http.Request{
 		Method: call.Method, URL: call.URL, Host: forwardService,
-		Header: http.Header{stackHeader: {string(call.id)}, tokenHeader: {call.token}},
+		Header: http.Header{stackHeader: {string(call.id)}},
 		Body:   upstream.HeldBody{Reader: bytes.NewReader(call.body)}, ContentLength: int64(len(call.body)),
 	}
 	return a.callPeer(call.Context(), node, req, func(ctx context.Context, resp *upstream.Response) error {

@@ -22,7 +22,6 @@ import (
 const (
 	summariesCall    = "api.summaries"
 	summariesTimeout = 2 * time.Second
-	noAnswer         = "no replica answers"
 
 	stateUnknown app.State = "unknown"
 )
@@ -39,21 +38,12 @@ type summary struct {
 	Replicas []peer.ID `cbor:"5,keyasint"`
 	Full     []string  `cbor:"6,keyasint,omitempty"`
 	Outdated bool      `cbor:"7,keyasint,omitempty"`
-
-	Usage       app.Usage `cbor:"40,keyasint,omitzero"`
-	StoredBytes int64     `cbor:"41,keyasint,omitempty"`
-	MayLag      bool      `cbor:"42,keyasint,omitempty"`
-}
-
-func (s summary) homeSilent(entry directory.App) bool {
-	return s.from != s.Owner && slices.Contains(entry.Replicas, s.Owner)
 }
 
 func summarize(s stack.Status) summary {
 	return summary{
 		State: s.State, Failure: s.Failure, Owner: s.Owner, Epoch: s.Epoch,
 		Version: s.Release.Version, Replicas: s.Replicas, Full: s.Full, Outdated: s.Outdated,
-		Usage: s.Usage, StoredBytes: s.DiskUsedBytes[app.Web] + s.DiskUsedBytes[app.DB],
 	}
 }
 
@@ -61,9 +51,7 @@ func (a *API) serveSummaries(_ context.Context, _ peer.ID, ids []app.ID) (map[ap
 	known := map[app.ID]summary{}
 	for _, id := range ids {
 		if status, err := a.Stacks.Summary(id); err == nil {
-			s := summarize(status)
-			s.MayLag = a.Stacks.UsageMayLag(id)
-			known[id] = s
+			known[id] = summarize(status)
 		}
 	}
 	return known, nil
@@ -113,19 +101,6 @@ func readPaging(r *http.Request) (client.Paging, error) {
 	return paging, nil
 }
 
-// visibleApps returns up to limit of the apps that the request's token covers, and where the next page starts.
-func (a *API) visibleApps(ctx context.Context, paging client.Paging, limit int) (apps []directory.App, next string, err error) {
-	if grant, limited := grantOf(ctx); limited {
-		apps, err = a.tokens().Apps(ctx, grant, paging.Prefix, paging.After, limit)
-	} else {
-		apps, err = a.Cluster.Directory.Apps(ctx, paging.Prefix, paging.After, limit)
-	}
-	if len(apps) == limit {
-		next = apps[limit-1].ID.Name()
-	}
-	return apps, next, err
-}
-
 func (a *API) listApps(w http.ResponseWriter, r *http.Request) error {
 	paging, err := readPaging(r)
 	if err != nil {
@@ -135,19 +110,22 @@ func (a *API) listApps(w http.ResponseWriter, r *http.Request) error {
 	if state != "" || node != "" {
 		scan = client.MaxPage
 	}
-	apps, next, err := a.visibleApps(r.Context(), paging, scan)
+	apps, err := a.Cluster.Directory.Apps(r.Context(), paging.Prefix, paging.After, scan)
 	if err != nil {
 		return err
 	}
-	page := client.Page[client.App]{Items: []client.App{}, Next: next}
+	page := client.Page[client.App]{Items: []client.App{}}
+	if len(apps) == scan {
+		page.Next = apps[scan-1].ID.Name()
+	}
 	apps = slices.DeleteFunc(apps, func(entry directory.App) bool { return node != "" && !slices.Contains(a.names(entry.Replicas), node) })
 	known := a.summaries(r.Context(), apps)
 	for _, entry := range apps {
 		s, answered := known[entry.ID]
 		item := a.describe(entry.ID, s)
-		item.HomeSilent = s.homeSilent(entry)
+		item.HomeSilent = s.from != s.Owner && slices.Contains(entry.Replicas, s.Owner)
 		if !answered {
-			item.State, item.Replicas, item.Error = stateUnknown, a.names(entry.Replicas), noAnswer
+			item.State, item.Replicas, item.Error = stateUnknown, a.names(entry.Replicas), "no replica answers"
 		}
 		if state == "" || item.State == state {
 			if page.Items = append(page.Items, item); len(page.Items) == paging.Limit {

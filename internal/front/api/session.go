@@ -84,11 +84,6 @@ type streams struct {
 
 // serveGuest does work beside the app, with Events going both ways: the caller's carry its input.
 func (a *API) serveGuest(w http.ResponseWriter, call stackCall, work func(context.Context, stack.Guest, streams) (exit int, err error)) error {
-	leave, err := a.guests.enter(call)
-	if err != nil {
-		return err
-	}
-	defer leave()
 	guest, err := a.Stacks.AdmitGuest(call.Context(), call.id) // first, while the call can still go elsewhere
 	if err != nil {
 		return err
@@ -122,7 +117,6 @@ func (a *API) serveGuest(w http.ResponseWriter, call stackCall, work func(contex
 	}()
 	exit, err := work(ctx, guest, streams{input, killOnError{events.Stdout(), kill}, killOnError{events.Stderr(), kill}})
 	guest.Leave()
-	leave()
 	finish(events, client.End{Exit: exit}, err)
 
 	// Closing with input unread would reset the connection, and could lose the End.

@@ -9,14 +9,11 @@ import (
 const (
 	latenessSampleGap = 50 * time.Millisecond
 	latenessMemory    = 15 * time.Second
-	// starvedStall is a wait for a processor that endangers the time limit on refusals.
-	starvedStall = 150 * time.Millisecond
 )
 
 // lateness knows how long work that was due has lately waited for a processor on this node.
 // It has no timer unless requests are arriving.
 type lateness struct {
-	starved  func(stall time.Duration) // may be nil
 	sampling atomic.Bool
 
 	mu      sync.Mutex
@@ -37,9 +34,6 @@ func (l *lateness) sample() {
 }
 
 func (l *lateness) note(late time.Duration) {
-	if late >= starvedStall && l.starved != nil {
-		l.starved(late)
-	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if late > l.faded() {

@@ -59,8 +59,6 @@ type Options struct {
 	TrustedProxies []netip.Prefix
 	// Observe, if set, is told of each request that entered here, once its outcome is known.
 	Observe func(Observation)
-	// Starved, if set, is told when requests have had to wait long for a processor.
-	Starved func(stall time.Duration)
 	Logger  *slog.Logger
 }
 
@@ -94,7 +92,7 @@ func New(opts Options) *Proxy {
 		opts.Logger = slog.Default()
 	}
 	p := &Proxy{opts: opts, lobby: lobby{seated: map[string]int{}}, homes: upstream.NewPeers(opts.Peers, homeService)}
-	p.failureLog.Interval, p.lateness.starved = 100*time.Millisecond, opts.Starved
+	p.failureLog.Interval = 100 * time.Millisecond
 	p.homeSide = &http.Server{
 		Handler: http.HandlerFunc(p.serveHome), MaxHeaderBytes: 2 * MaxHeaderBytes, IdleTimeout: keepAliveTime,
 		ConnContext: noteSocket, DisableGeneralOptionsHandler: true, ErrorLog: slog.NewLogLogger(opts.Logger.Handler(), slog.LevelWarn),

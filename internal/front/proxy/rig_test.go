@@ -162,7 +162,6 @@ func (r *rig) Ping(ctx context.Context, node peer.ID) error {
 }
 
 func (r *rig) Detour(to, via peer.ID)            { r.peers[r.entry].Detour(to, via) }
-func (r *rig) Approach(context.Context, peer.ID) {}
 func (r *rig) Transport() *upstream.Pool         { return r.pool }
 func (r *rig) ConfirmAhead(context.Context)      { r.ahead.Add(1) }
 func (r *rig) Confirm(ctx context.Context) error { return r.gate(ctx) }

@@ -40,9 +40,6 @@ func (r *Router) Locate(ctx context.Context, guess *Home, ask stack.Ask) (*Home,
 			if from != answer.Node && !r.silences.Answers(ctx, answer.Node, detourAfter) {
 				r.replicas.Detour(answer.Node, cmp.Or(answer.Via, from))
 			}
-			if !answer.Health {
-				r.replicas.Approach(ctx, answer.Node)
-			}
 			return r.remember(guess, answer), answer, nil
 		}
 		if !Passing(err) || !wait.For(ctx, gap) {

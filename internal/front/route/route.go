@@ -46,7 +46,6 @@ type Replicas interface {
 	Locate(ctx context.Context, node peer.ID, ask stack.Ask) (stack.Answer, error)
 	Ping(ctx context.Context, node peer.ID) error
 	Detour(to, via peer.ID)
-	Approach(ctx context.Context, node peer.ID)
 }
 
 // OverPeers returns the Replicas that a node reaches through its transport.
@@ -57,8 +56,6 @@ type overPeers struct{ *peer.Transport }
 func (o overPeers) Locate(ctx context.Context, node peer.ID, ask stack.Ask) (stack.Answer, error) {
 	return stack.Locate(ctx, o.Transport, node, ask)
 }
-
-func (o overPeers) Ping(ctx context.Context, node peer.ID) error { return o.PingAnyWay(ctx, node) }
 
 // Router finds homes. It is safe for concurrent use.
 type Router struct {

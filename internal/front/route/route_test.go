@@ -59,8 +59,7 @@ func (f *fleet) Ping(ctx context.Context, node peer.ID) error {
 	return ctx.Err()
 }
 
-func (f *fleet) Detour(_, _ peer.ID)               {}
-func (f *fleet) Approach(context.Context, peer.ID) {}
+func (f *fleet) Detour(_, _ peer.ID) {}
 
 func (f *fleet) Locate(ctx context.Context, node peer.ID, _ stack.Ask) (stack.Answer, error) {
 	f.mu.Lock()

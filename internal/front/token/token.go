@@ -11,7 +11,6 @@ import (
 	"crypto/subtle"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -21,11 +20,7 @@ import (
 	"tidewell/internal/cluster/directory"
 )
 
-const (
-	keyPrefix = "token/"
-	// maxApps bounds a token's ceiling on apps, since each new one counts the others.
-	maxApps = 100_000
-)
+const keyPrefix = "token/"
 
 // Errors that callers tell apart.
 var (
@@ -37,20 +32,10 @@ var (
 type Grant struct {
 	Name string `cbor:"1,keyasint" json:"name"`
 	// Apps lists the names of the apps that it may deploy and use, which need not exist yet.
-	// One that ends in * stands for every name that starts with the rest.
 	Apps []string `cbor:"2,keyasint" json:"apps"`
 	// Metrics lets it read the nodes' metrics.
-	Metrics  bool      `cbor:"3,keyasint" json:"metrics"`
-	Created  time.Time `cbor:"4,keyasint" json:"created"`
-	Ceilings Ceilings  `cbor:"5,keyasint" json:"ceilings"`
-}
-
-// Covers reports whether the grant is for the app of that name.
-func (g Grant) Covers(name string) bool {
-	return slices.ContainsFunc(g.Apps, func(pattern string) bool {
-		stem, open := strings.CutSuffix(pattern, "*")
-		return name == pattern || open && strings.HasPrefix(name, stem)
-	})
+	Metrics bool      `cbor:"3,keyasint" json:"metrics"`
+	Created time.Time `cbor:"4,keyasint" json:"created"`
 }
 
 // Check reports whether a token can be made for the grant.
@@ -61,18 +46,9 @@ func (g Grant) Check() error {
 	if len(g.Apps) == 0 && !g.Metrics {
 		return errors.New("the token would allow nothing: add --app NAME or --metrics")
 	}
-	if c := g.Ceilings; c.Apps < 0 || c.Apps > maxApps {
-		return fmt.Errorf("bad number of apps %d: use 0 to %d", c.Apps, maxApps)
-	} else if c.Processes < 1 {
-		return fmt.Errorf("bad number of processes %d: use 1 or more", c.Processes)
-	}
 	var bad error
 	for _, name := range g.Apps {
-		if stem, open := strings.CutSuffix(name, "*"); !open {
-			bad = errors.Join(bad, app.CheckName(name))
-		} else if stem == "" || app.CheckName(stem+"a") != nil {
-			bad = errors.Join(bad, fmt.Errorf("bad prefix %q: write the start of a name and a *, as in 'acme-*'", name))
-		}
+		bad = errors.Join(bad, app.CheckName(name))
 	}
 	return bad
 }
@@ -80,19 +56,6 @@ func (g Grant) Check() error {
 type stored struct {
 	Grant Grant             `cbor:"1,keyasint"`
 	Hash  [sha256.Size]byte `cbor:"2,keyasint"`
-
-	version uint64 // of its entry
-}
-
-func decode(entry directory.Entry) (found stored, err error) {
-	err = cbor.Unmarshal(entry.Value, &found)
-	if found.Grant.Ceilings == (Ceilings{}) {
-		// It was made before there were ceilings. Its deploys must not begin to throttle apps unasked.
-		found.Grant.Ceilings = DefaultCeilings(len(found.Grant.Apps))
-		found.Grant.Ceilings.CPUs = 0
-	}
-	found.version = entry.Version
-	return found, err
 }
 
 // Store is the cluster's tokens.
@@ -102,7 +65,10 @@ type Store struct{ Directory *directory.Directory }
 func (s Store) Create(ctx context.Context, grant Grant) (string, error) {
 	token := grant.Name + "." + rand.Text()
 	grant.Created = time.Now().UTC()
-	err := s.put(ctx, stored{grant, sha256.Sum256([]byte(token)), directory.Absent})
+	value, err := cbor.Marshal(stored{grant, sha256.Sum256([]byte(token))})
+	if err == nil {
+		_, err = s.Directory.Put(ctx, keyPrefix+grant.Name, value, directory.Absent)
+	}
 	if errors.Is(err, directory.ErrConflict) {
 		err = ErrExists
 	}
@@ -122,36 +88,6 @@ func (s Store) Lookup(ctx context.Context, token string) (Grant, error) {
 	return found.Grant, err
 }
 
-// Named returns the grant of the token of that name, or ErrUnknown.
-func (s Store) Named(ctx context.Context, name string) (Grant, error) {
-	found, err := s.get(ctx, name)
-	return found.Grant, err
-}
-
-// Edit changes the grant of the token of that name. The token stays the same.
-func (s Store) Edit(ctx context.Context, name string, edit func(*Grant) error) (Grant, error) {
-	for {
-		found, err := s.get(ctx, name)
-		if err == nil {
-			err = edit(&found.Grant)
-		}
-		if err == nil {
-			err = s.put(ctx, found)
-		}
-		if !errors.Is(err, directory.ErrConflict) {
-			return found.Grant, err
-		}
-	}
-}
-
-func (s Store) put(ctx context.Context, token stored) error {
-	value, err := cbor.Marshal(token)
-	if err == nil {
-		_, err = s.Directory.Put(ctx, keyPrefix+token.Grant.Name, value, token.version)
-	}
-	return err
-}
-
 // Revoke ends the token of the given name.
 func (s Store) Revoke(ctx context.Context, name string) error {
 	if _, err := s.get(ctx, name); err != nil {
@@ -164,7 +100,8 @@ func (s Store) Revoke(ctx context.Context, name string) error {
 func (s Store) List(ctx context.Context) ([]Grant, error) {
 	grants := []Grant{}
 	err := s.Directory.Walk(ctx, keyPrefix, func(entry directory.Entry) error {
-		found, err := decode(entry)
+		var found stored
+		err := cbor.Unmarshal(entry.Value, &found)
 		grants = append(grants, found.Grant)
 		return err
 	})
@@ -181,5 +118,6 @@ func (s Store) get(ctx context.Context, name string) (found stored, err error) {
 	} else if err != nil {
 		return found, fmt.Errorf("look up token: %w", err)
 	}
-	return decode(entry)
+	err = cbor.Unmarshal(entry.Value, &found)
+	return found, err
 }

@@ -39,8 +39,6 @@ type Options struct {
 	// Diverted gets the connections to the stack's own loopback that arrive at the exit.
 	// The connection is closed when it returns, or reset if it fails.
 	Diverted func(*net.TCPConn) error
-	// Sent, if set, is told of each piece that is about to leave on a connection.
-	Sent func(bytes int)
 	// Logf tells the app's owner why a connection failed.
 	Logf func(format string, args ...any)
 }
@@ -166,15 +164,7 @@ func (g *Gateway) carry(s *stream, inner *net.TCPConn) error {
 			abort()
 		}
 	})
-	admit := func(bytes int) error {
-		s.noteQuestion()
-		err := g.opts.Gate(g.ctx)
-		if err == nil && g.opts.Sent != nil {
-			g.opts.Sent(bytes)
-		}
-		return err
-	}
-	if relay(outer, inner, admit) != nil {
+	if relay(outer, inner, func() error { s.noteQuestion(); return g.opts.Gate(g.ctx) }) != nil {
 		abort()
 	}
 	directions.Wait()
@@ -188,7 +178,7 @@ func (s *stream) noteQuestion() {
 	s.asked.CompareAndSwap(0, now) // so keepalives that get no answer stop counting
 }
 
-func (s *stream) noteAnswer(int) error {
+func (s *stream) noteAnswer() error {
 	s.moved.Store(int64(time.Since(s.opened)))
 	s.asked.Store(0)
 	return nil
@@ -223,14 +213,14 @@ func (g *Gateway) connect(to netip.AddrPort) (net.Conn, error) {
 
 // relay copies until the end of the stream, and passes that on. It calls before
 // between reading each piece, or the end, and passing it on.
-func relay(to, from net.Conn, before func(bytes int) error) error {
+func relay(to, from net.Conn, before func() error) error {
 	piece := make([]byte, smallPieceBytes)
 	for {
 		n, err := from.Read(piece)
 		if err != nil && !errors.Is(err, io.EOF) {
 			return err
 		}
-		if err := before(n); err != nil {
+		if err := before(); err != nil {
 			return err
 		}
 		if n == 0 {

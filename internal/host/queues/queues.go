@@ -43,7 +43,7 @@ func Read(ctx context.Context, dial func(context.Context) (net.Conn, error), sin
 		Protocol: 2, DisableIdentity: true, ContextTimeoutEnabled: true, MaxRetries: -1, DialerRetries: 1, PoolSize: 1,
 	})}
 	defer r.Close()
-	err := errors.Join(r.sidekiq(ctx, since), r.sidekiqCron(ctx), r.bullMQ(ctx))
+	err := errors.Join(r.sidekiq(ctx, since), r.bullMQ(ctx))
 	return r.Outlook, err
 }
 
@@ -84,10 +84,6 @@ func (r *reader) bullMQ(ctx context.Context) error {
 		if newest := r.LIndex(ctx, queue+"wait", 0).Val(); newest != "" { // its worker may be starting
 			added, _ := r.HGet(ctx, queue+newest, "timestamp").Float64()
 			r.noteJob(added)
-		}
-		// The worker counts the wait down on a timer, which a sleep would stop.
-		if r.Exists(ctx, queue+"limiter").Val() > 0 && r.Exists(ctx, queue+"wait", queue+"prioritized").Val() > 0 {
-			r.Running = "BullMQ jobs wait for a rate limit"
 		}
 		for _, id := range active {
 			if r.Exists(ctx, queue+id+":lock").Val() > 0 { // without it, its worker has died

@@ -19,8 +19,8 @@ const scratchOptions = "mode=1777,size=1g,nr_inodes=65536"
 // Limits bounds a cell. Zero means no limit.
 type Limits struct {
 	MemoryBytes int64
-	CPUs        float64 // only shown: Box.LimitCPU enforces it
-	Processes   int     // threads count too
+	CPUs        float64
+	Processes   int // threads count too
 }
 
 // Tenant says whom a cell is for.
@@ -49,13 +49,16 @@ type Cell struct {
 
 // Claim returns an empty cell for the tenant.
 func (b *Box) Claim(t Tenant) (*Cell, error) {
-	cell, err := b.takeCell(t)
+	cell, err := b.takeCell(t.ImageRoot)
 	if err != nil {
 		return nil, err
 	}
 	err = nameUser(cell.passwd, cell.group, t)
 	if err == nil {
 		cell.limits, err = t.Limits, cell.cgroup.limit(t.Limits)
+	}
+	if err == nil && t.ShowLimits {
+		err = cell.showLimits()
 	}
 	if err != nil {
 		cell.Close()
@@ -64,22 +67,22 @@ func (b *Box) Claim(t Tenant) (*Cell, error) {
 	return cell, nil
 }
 
-func (b *Box) takeCell(t Tenant) (*Cell, error) {
-	if t.ImageRoot == "" {
+func (b *Box) takeCell(imageRoot string) (*Cell, error) {
+	if imageRoot == "" {
 		select {
-		case cell := <-b.spare[t.ShowLimits]:
+		case cell := <-b.spare:
 			return cell, nil
 		default:
 		}
 	}
-	return b.newCell(t.ImageRoot, t.ShowLimits)
+	return b.newCell(imageRoot)
 }
 
-func (b *Box) newCell(imageRoot string, showLimits bool) (*Cell, error) {
+func (b *Box) newCell(imageRoot string) (*Cell, error) {
 	c := &Cell{}
 	err := stub.OnOwnThread(func() (err error) {
 		opts := stub.Options{Seccomp: b.factory.filter}
-		if c.cgroup, err = b.cgroup.take(); err != nil {
+		if c.cgroup, err = b.factory.cgroups.take(); err != nil {
 			return err
 		}
 		join, err := c.cgroup.open(&opts)
@@ -96,9 +99,6 @@ func (b *Box) newCell(imageRoot string, showLimits bool) (*Cell, error) {
 		c.Init, err = join.during(func() (*stub.Init, error) { return stub.Start(opts) })
 		return err
 	})
-	if err == nil && showLimits {
-		err = c.showLimits()
-	}
 	if err != nil {
 		c.Close()
 		return nil, fmt.Errorf("make sandbox: %w", err)

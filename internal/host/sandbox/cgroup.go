@@ -3,56 +3,57 @@ package sandbox
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
-	"slices"
+	"path/filepath"
 	"strconv"
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
+
+	"tidewell/internal/engine/stub"
 )
 
-// maxIdleCgroups bounds the boxes' empty cgroups kept for reuse. A memory cgroup is slow
-// to make, and once removed it lingers for as long as any page it read is cached.
-const maxIdleCgroups = 96
+const (
+	cpuPeriodMicros = 100_000
+	// maxIdleCgroups bounds the empty cgroups kept for reuse. A memory cgroup is slow
+	// to make, and once removed it lingers for as long as any page it read is cached.
+	maxIdleCgroups = 256
+)
 
-// cgroupTree is the folder beneath the node's own cgroup that holds one cgroup for each
-// box, and in it one for each cell. Its methods, and those of its cgroups, do nothing on nil.
+var errNoCPU = errors.New("the node's cgroup lacks the cpu controller, so it cannot limit or share out CPU time: " +
+	"start the node under `systemd-run --scope -p Delegate=yes`")
+
+// cgroupTree is the folder beneath the node's own cgroup that holds one cgroup for
+// each cell. Its methods, and those of its cgroups, do nothing on nil.
 type cgroupTree struct {
-	layout  cgroupLayout
-	name    string
-	offered []string // controllers
-	next    atomic.Int64
-	idle    chan *boxCgroup
+	layout cgroupLayout
+	name   string
+	noCPU  bool // the cpu controller is missing
+	next   atomic.Int64
+	idle   chan *cgroup
 }
 
-func (t *cgroupTree) noCPU() bool { return !slices.Contains(t.offered, "cpu") }
-
-// cgroup is a cell's.
 type cgroup struct {
-	cgroupFolder
-	box    *boxCgroup
+	tree   *cgroupTree
+	name   string // relative to the node's own cgroup
 	limits Limits // in force
 }
 
-func (g *boxCgroup) take() (*cgroup, error) {
-	if g == nil {
+func (t *cgroupTree) take() (*cgroup, error) {
+	if t == nil {
 		return nil, nil
 	}
 	select {
-	case child := <-g.idle:
-		return child, nil
+	case g := <-t.idle:
+		return g, nil
 	default:
 	}
-	child, layout := &cgroup{cgroupFolder: g.tree.nameIn(g.name), box: g}, g.tree.layout
-	for controller := range layout.dirs {
-		if layout.isOfBox(controller) {
-			continue
-		}
-		if err := os.MkdirAll(child.path(controller, ""), 0o755); err != nil {
-			return nil, errors.Join(err, layout.remove(child.name))
-		}
+	g := &cgroup{tree: t, name: fmt.Sprint(t.name, "/", t.next.Add(1))}
+	if err := t.layout.mkdir(g.name); err != nil {
+		return nil, errors.Join(err, t.layout.remove(g.name))
 	}
-	return child, nil
+	return g, nil
 }
 
 func (t *cgroupTree) close() error {
@@ -70,28 +71,30 @@ func (g *cgroup) release() {
 	// The count of kills cannot be reset. Roomy limits stay, since they leave the next
 	// stub alone and the next tenant is likely to want the same.
 	next := g.limits
-	if next.MemoryBytes < 256<<20 || next.Processes < 64 || next.CPUs > 0 && g.tree.layout.unified {
+	if next.MemoryBytes < 256<<20 || next.Processes < 64 || next.CPUs > 0 {
 		next = Limits{}
 	}
-	if g.outOfMemory() || g.limit(next) != nil || !offer(g.box.idle, g) {
-		g.remove()
+	if !g.outOfMemory() && g.limit(next) == nil {
+		select {
+		case g.tree.idle <- g:
+			return
+		default:
+		}
 	}
+	_ = g.tree.layout.remove(g.name) // tried again when the tree is closed
 }
 
-// offer reports whether the pool had room for the item.
-func offer[T any](pool chan<- T, item T) bool {
-	select {
-	case pool <- item:
-		return true
-	default:
-		return false
-	}
+func (g *cgroup) path(controller, file string) string {
+	return filepath.Join(g.tree.layout.dirs[controller], g.name, file)
 }
 
-// limit writes only what changes.
+// limit writes only what changes: setting a CPU quota visits every cgroup of the machine.
 func (g *cgroup) limit(l Limits) error {
 	if g == nil {
 		return nil
+	}
+	if l.CPUs > 0 && g.tree.noCPU {
+		return errNoCPU
 	}
 	old := g.settings(g.limits)
 	for path, value := range g.settings(l) {
@@ -108,15 +111,17 @@ func (g *cgroup) limit(l Limits) error {
 
 // settings returns the content of each control file, by path.
 func (g *cgroup) settings(l Limits) map[string]string {
+	quota := int64(0)
+	if l.CPUs > 0 {
+		quota = max(int64(l.CPUs*cpuPeriodMicros), 1000) // the kernel's least
+	}
 	settings := map[string]string{g.path("pids", "pids.max"): orUnlimited(int64(l.Processes), "max")}
 	if g.tree.layout.unified {
 		settings[g.path("memory", "memory.max")] = orUnlimited(l.MemoryBytes, "max")
-		if !g.tree.noCPU() {
-			path, value := g.quotaSetting(l.CPUs) // for runtimes to read
-			settings[path] = value
-		}
+		settings[g.path("cpu", "cpu.max")] = fmt.Sprint(orUnlimited(quota, "max"), " ", cpuPeriodMicros)
 	} else {
 		settings[g.path("memory", "memory.limit_in_bytes")] = orUnlimited(l.MemoryBytes, "-1")
+		settings[g.path("cpu", "cpu.cfs_quota_us")] = orUnlimited(quota, "-1")
 	}
 	return settings
 }
@@ -139,6 +144,59 @@ func (g *cgroup) outOfMemory() bool {
 	events, _ := os.ReadFile(g.path("memory", file))
 	_, count, found := bytes.Cut(events, []byte("\noom_kill "))
 	return found && !bytes.HasPrefix(count, []byte("0"))
+}
+
+// joiner starts a stub inside a cgroup. Moving a running process there instead would
+// wait for an RCU grace period, which takes longer than a whole wake. Its files are
+// opened beforehand, because the cell's root does not show them.
+type joiner struct {
+	dir          *os.File   // version 2: for CLONE_INTO_CGROUP
+	enter, leave []*os.File // version 1: the forking thread moves itself
+}
+
+func (g *cgroup) open(opts *stub.Options) (*joiner, error) {
+	j := &joiner{}
+	if g == nil {
+		return j, nil
+	}
+	if g.tree.layout.unified {
+		dir, err := openHandle(g.path("memory", ""), unix.O_DIRECTORY)
+		j.dir, opts.Cgroup = dir, dir
+		return j, err
+	}
+	for controller, own := range g.tree.layout.dirs {
+		enter, enterErr := openHandle(g.path(controller, "tasks"), unix.O_WRONLY)
+		leave, leaveErr := openHandle(own+"/tasks", unix.O_WRONLY)
+		j.enter, j.leave = append(j.enter, enter), append(j.leave, leave)
+		if err := errors.Join(enterErr, leaveErr); err != nil {
+			j.close()
+			return nil, err
+		}
+	}
+	return j, nil
+}
+
+func (j *joiner) during(start func() (*stub.Init, error)) (*stub.Init, error) {
+	defer func() { _ = moveThread(j.leave) }() // at worst the thread leaves by ending
+	if err := moveThread(j.enter); err != nil {
+		return nil, err
+	}
+	return start()
+}
+
+func moveThread(tasks []*os.File) error {
+	for _, file := range tasks {
+		if _, err := file.WriteString("0"); err != nil {
+			return fmt.Errorf("join cgroup: %w", err)
+		}
+	}
+	return nil
+}
+
+func (j *joiner) close() {
+	for _, file := range append(append(j.enter, j.leave...), j.dir) {
+		_ = file.Close()
+	}
 }
 
 func writeControl(path, value string) error {

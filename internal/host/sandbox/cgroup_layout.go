@@ -91,9 +91,6 @@ func findLayout(membership, mountinfo string) (cgroupLayout, error) {
 	}
 	switch len(controllers) {
 	case len(v1):
-		if dir, found := viewed["cpuacct"]; found {
-			v1["cpuacct"] = dir
-		}
 		return cgroupLayout{dirs: v1, viewed: viewed}, nil
 	case len(v2):
 		return cgroupLayout{unified: true, dirs: v2}, nil
@@ -106,7 +103,7 @@ func (l cgroupLayout) newTree() (*cgroupTree, error) {
 	if err != nil {
 		return nil, err
 	}
-	go l.removeStaleTrees() // thousands take many seconds, which a node that is starting cannot wait
+	l.removeStaleTrees()
 	name := fmt.Sprintf("%s%d-%d", treePrefix, os.Getpid(), treeCount.Add(1))
 	err = l.mkdir(name)
 	if err == nil {
@@ -118,7 +115,7 @@ func (l cgroupLayout) newTree() (*cgroupTree, error) {
 	if err != nil {
 		return nil, errors.Join(err, l.remove(name))
 	}
-	return &cgroupTree{layout: l, name: name, offered: offered, idle: make(chan *boxCgroup, maxIdleCgroups)}, nil
+	return &cgroupTree{layout: l, name: name, noCPU: !slices.Contains(offered, "cpu"), idle: make(chan *cgroup, maxIdleCgroups)}, nil
 }
 
 // offered returns the controllers that the node may use. It can do without cpu, which
@@ -149,26 +146,18 @@ func (l cgroupLayout) prepare(tree string, offered []string) error {
 		// By default all tenants together would weigh as much as one of the node's threads.
 		return writeControl(filepath.Join(own, tree, "cpu.shares"), strconv.Itoa(min(1024*runtime.NumCPU(), 1<<18)))
 	}
-	err := l.handDown("", offered)
+	wanted := "+" + strings.Join(offered, " +")
+	enable := func(dir string) error { return writeControl(filepath.Join(dir, "cgroup.subtree_control"), wanted) }
+	err := enable(own)
 	for tries := 0; errors.Is(err, unix.EBUSY) && tries < 10; tries++ { // members may fork meanwhile
 		if err = l.moveMembersAside(); err == nil {
-			err = l.handDown("", offered)
+			err = enable(own)
 		}
 	}
 	if err != nil {
 		return err
 	}
-	return l.handDown(tree, offered)
-}
-
-// handDown gives a cgroup's children the controllers, under version 2.
-func (l cgroupLayout) handDown(name string, offered []string) error {
-	return writeControl(filepath.Join(l.dirs["cpu"], name, "cgroup.subtree_control"), "+"+strings.Join(offered, " +"))
-}
-
-// isOfBox reports whether a hierarchy has no cgroup for a cell, but only for its box.
-func (l cgroupLayout) isOfBox(controller string) bool {
-	return !l.unified && (controller == "cpu" || controller == "cpuacct")
+	return enable(filepath.Join(own, tree))
 }
 
 // forbidSwap keeps the tree out of swap. A memory limit does not count what is there,
@@ -223,24 +212,20 @@ func (l cgroupLayout) mkdir(name string) error {
 	return nil
 }
 
-// remove deletes an empty cgroup and all beneath it.
-func (l cgroupLayout) remove(name string) (err error) {
+// remove deletes an empty cgroup and its children.
+func (l cgroupLayout) remove(name string) error {
+	var failures []error
 	for _, dir := range l.dirs {
-		err = errors.Join(err, RemoveCgroup(filepath.Join(dir, name)))
-	}
-	return err
-}
-
-// RemoveCgroup deletes a cgroup and all beneath it, none of which may hold a process.
-func RemoveCgroup(dir string) error {
-	children, _ := os.ReadDir(dir)
-	for _, child := range children {
-		if child.IsDir() {
-			_ = RemoveCgroup(filepath.Join(dir, child.Name())) // its parent reports a failure
+		dir = filepath.Join(dir, name)
+		children, _ := os.ReadDir(dir)
+		for _, child := range children {
+			if child.IsDir() {
+				_ = unix.Rmdir(filepath.Join(dir, child.Name())) // its parent reports a failure
+			}
+		}
+		if err := unix.Rmdir(dir); err != nil && err != unix.ENOENT {
+			failures = append(failures, &fs.PathError{Op: "remove cgroup", Path: dir, Err: err})
 		}
 	}
-	if err := unix.Rmdir(dir); err != nil && err != unix.ENOENT {
-		return &fs.PathError{Op: "remove cgroup", Path: dir, Err: err}
-	}
-	return nil
+	return errors.Join(failures...)
 }

@@ -4,12 +4,11 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 )
 
-// Sandboxes are tested with real programs here and in package host, under the cgroup version
+// Sandboxes are tested with real programs in package host, under the cgroup version
 // that the machine has. These tests cover both versions on paper.
 
 func TestFindLayout(t *testing.T) {
@@ -30,7 +29,7 @@ func TestFindLayout(t *testing.T) {
 		"33 1 0:4 / /cg/pids rw - cgroup cgroup rw,pids\n")
 	require.NoError(t, err)
 	require.Equal(t, cgroupLayout{
-		dirs:   map[string]string{"cpu": "/cg/cpu", "cpuacct": "/cg/cpu", "memory": "/cg/memory/inner", "pids": "/cg/pids/box"},
+		dirs:   map[string]string{"cpu": "/cg/cpu", "memory": "/cg/memory/inner", "pids": "/cg/pids/box"},
 		viewed: map[string]string{"cpu": "/cg/cpu", "cpuacct": "/cg/cpu", "memory": "/cg/memory/inner"},
 	}, layout)
 
@@ -47,14 +46,8 @@ func TestLimitFiles(t *testing.T) {
 		for name := range want {
 			require.NoError(t, os.WriteFile(filepath.Join(dir, name), nil, 0o600))
 		}
-		layout := cgroupLayout{unified: unified, dirs: map[string]string{"cpu": dir, "cpuacct": dir, "memory": dir, "pids": dir}}
-		folder := cgroupFolder{tree: &cgroupTree{layout: layout, offered: controllers}}
-		box := &boxCgroup{cgroupFolder: folder}
-		require.NoError(t, (&cgroup{cgroupFolder: folder}).limit(Limits{MemoryBytes: 1024, Processes: 9}))
-		require.NoError(t, box.limit(1.5))
-		require.NoError(t, os.WriteFile(filepath.Join(dir, "cpuacct.usage"), []byte("7000\n"), 0o600))
-		require.NoError(t, os.WriteFile(filepath.Join(dir, "cpu.stat"), []byte("usage_usec 7\nuser_usec 5\n"), 0o600))
-		require.Equal(t, 7*time.Microsecond, box.used())
+		g := cgroup{tree: &cgroupTree{layout: cgroupLayout{unified: unified, dirs: map[string]string{"cpu": dir, "memory": dir, "pids": dir}}}}
+		require.NoError(t, g.limit(Limits{MemoryBytes: 1024, CPUs: 1.5, Processes: 9}))
 		for name, value := range want {
 			got, err := os.ReadFile(filepath.Join(dir, name))
 			require.NoError(t, err)
@@ -79,23 +72,20 @@ func TestWithoutTheCPUControllerOnlyItsLimitIsRefused(t *testing.T) {
 	offered, err := layout.offered()
 	require.NoError(t, err)
 	require.Equal(t, []string{"memory", "pids"}, offered)
-	folder := cgroupFolder{tree: &cgroupTree{layout: layout, offered: offered}}
-	g := cgroup{cgroupFolder: folder}
+	g := cgroup{tree: &cgroupTree{layout: layout, noCPU: true}}
 	require.NoError(t, g.limit(Limits{MemoryBytes: 1024, Processes: 9}))
-	require.ErrorIs(t, (&boxCgroup{cgroupFolder: folder}).limit(1), errNoCPU)
+	require.ErrorIs(t, g.limit(Limits{CPUs: 1}), errNoCPU)
 }
 
 func TestCellsCannotSwap(t *testing.T) {
 	tree, err := openCgroups()
 	require.NoError(t, err)
 	defer func() { require.NoError(t, tree.close()) }()
-	box, err := tree.take()
-	require.NoError(t, err)
-	g, err := box.take()
+	g, err := tree.take()
 	require.NoError(t, err)
 	path := g.path("memory", "memory.swappiness")
 	if tree.layout.unified {
-		path = g.path("memory", "../../memory.swap.max")
+		path = g.path("memory", "../memory.swap.max")
 	}
 	setting, err := os.ReadFile(path)
 	require.NoError(t, err)

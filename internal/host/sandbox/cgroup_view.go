@@ -24,10 +24,10 @@ func (g *cgroup) view() map[string]string {
 	}
 	view := map[string]string{}
 	for controller, dir := range layout.viewed {
-		if _, own := layout.dirs[controller]; own && layout.isOfBox(controller) {
-			dir = g.box.path(controller, "")
-		} else if own {
-			dir = g.path(controller, "")
+		for _, limited := range layout.dirs {
+			if limited == dir {
+				dir = filepath.Join(dir, g.name)
+			}
 		}
 		view[filepath.Join(cgroupDir, controller)] = dir
 	}

@@ -9,14 +9,13 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"runtime"
 	"slices"
 	"sync"
 
 	"github.com/cilium/ebpf"
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
-
-	"tidewell/internal/engine/stub"
 )
 
 var (
@@ -119,7 +118,17 @@ func (n *Net) Do(fn func() error) error {
 }
 
 func (n *Net) visit(move, fn func() error) error {
-	return stub.Visit(move, func() error { return enter(n.home, unix.CLONE_NEWNET) }, fn)
+	runtime.LockOSThread()
+	if err := move(); err != nil {
+		runtime.UnlockOSThread()
+		return err
+	}
+	err := fn()
+	if stuck := enter(n.home, unix.CLONE_NEWNET); stuck != nil {
+		return errors.Join(err, stuck) // the thread stays locked, and ends with the goroutine
+	}
+	runtime.UnlockOSThread()
+	return err
 }
 
 // ListeningPorts returns, in order, the TCP ports on which tenants listen.

@@ -14,7 +14,6 @@ import (
 	"log/slog"
 	"os"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -51,9 +50,6 @@ type Factory struct {
 	filter   []unix.SockFilter
 	cgroups  *cgroupTree // nil without limits
 
-	blankMaps       chan blankMap
-	blankMapsWanted atomic.Bool
-
 	ready  chan *Box
 	wanted chan struct{}
 	closed chan struct{}
@@ -64,11 +60,10 @@ type Factory struct {
 func New(opts Options) (*Factory, error) {
 	opts.SharedDirs, opts.HiddenDirs = realPaths(opts.SharedDirs), realPaths(opts.HiddenDirs)
 	f := &Factory{
-		opts:      opts,
-		ready:     make(chan *Box, opts.PoolSize),
-		blankMaps: make(chan blankMap, opts.PoolSize),
-		wanted:    make(chan struct{}, 1),
-		closed:    make(chan struct{}),
+		opts:   opts,
+		ready:  make(chan *Box, opts.PoolSize),
+		wanted: make(chan struct{}, 1),
+		closed: make(chan struct{}),
 	}
 	var err error
 	if f.filter, err = seccompFilter(); err != nil {
@@ -96,7 +91,7 @@ func New(opts Options) (*Factory, error) {
 				"or run without limits with --no-cgroups: %w", err)
 			return nil, errors.Join(err, f.template.Close(), f.homeNet.Close())
 		}
-		if f.cgroups.noCPU() {
+		if f.cgroups.noCPU {
 			opts.Logger.Warn("apps with a CPU limit cannot run here", "error", errNoCPU)
 		}
 	}
@@ -131,9 +126,6 @@ func (f *Factory) Close() error {
 	for range len(f.ready) {
 		boxes.Go((<-f.ready).Close)
 	}
-	for range len(f.blankMaps) {
-		(<-f.blankMaps).close()
-	}
 	boxes.Wait()
 	return errors.Join(f.cgroups.close(), f.template.Close(), f.homeNet.Close())
 }
@@ -157,7 +149,6 @@ func (f *Factory) keepFull() {
 			}
 			f.ready <- box
 		}
-		f.refillBlankMaps()
 	}
 }
 
@@ -180,10 +171,7 @@ func (f *Factory) awaitLull() bool {
 type Box struct {
 	*Net
 	factory *Factory
-	spare   map[bool]chan *Cell // by whether they show their limits
-
-	cgroup    *boxCgroup
-	cpuBefore time.Duration // what the cgroup had counted when the box was ready
+	spare   chan *Cell
 }
 
 func (f *Factory) newBox(cells int) (*Box, error) {
@@ -191,31 +179,22 @@ func (f *Factory) newBox(cells int) (*Box, error) {
 	if err != nil {
 		return nil, fmt.Errorf("make network namespace: %w", err)
 	}
-	box := &Box{Net: network, factory: f, spare: map[bool]chan *Cell{false: make(chan *Cell, cells), true: make(chan *Cell, 1)}}
-	if box.cgroup, err = f.cgroups.take(); err != nil {
-		box.Close()
-		return nil, fmt.Errorf("make cgroup: %w", err)
-	}
-	for i := range cells {
-		forApp := i == 0
-		cell, err := box.newCell("", forApp)
+	box := &Box{Net: network, factory: f, spare: make(chan *Cell, cells)}
+	for range cells {
+		cell, err := box.newCell("")
 		if err != nil {
 			box.Close()
 			return nil, err
 		}
-		box.spare[forApp] <- cell
+		box.spare <- cell
 	}
-	box.cpuBefore = box.cgroup.used()
 	return box, nil
 }
 
 // Close frees the box. Close the cells that were claimed first.
 func (b *Box) Close() {
-	for _, spare := range b.spare {
-		for range len(spare) {
-			(<-spare).Close()
-		}
+	for range len(b.spare) {
+		(<-b.spare).Close()
 	}
-	b.cgroup.release()
 	b.close()
 }

@@ -30,12 +30,6 @@ const PostgresFarewell = "X\x00\x00\x00\x04"
 
 var databaseURL = fmt.Sprintf("postgresql://%s@127.0.0.1:%d/%s?sslmode=disable", PostgresUser, PostgresPort, PostgresDatabase)
 
-// PostgresLoginFiles are what each new backend reads from the volume. The app's database began as "postgres", number 5.
-var PostgresLoginFiles = []string{
-	"pg/global/pg_filenode.map", "pg/global/pg_internal.init",
-	"pg/base/5/PG_VERSION", "pg/base/5/pg_filenode.map", "pg/base/5/pg_internal.init",
-}
-
 //go:embed postgres_boot.sh
 var postgresBootScript string
 
@@ -120,20 +114,6 @@ func rehearsePostgres(conn net.Conn) (farewell []byte, err error) {
 		_, err = exchange(conn, &pgproto3.Query{String: query})
 	}
 	return []byte(PostgresFarewell), err
-}
-
-// Checkpoint has the server write out all that has changed, so that a recovery need not repeat it.
-func Checkpoint(conn net.Conn) error {
-	refusal, err := logIn(conn)
-	if err == nil && refusal == nil {
-		refusal, err = exchange(conn, &pgproto3.Query{String: "CHECKPOINT"})
-	}
-	if refusal != nil {
-		return fmt.Errorf("PostgreSQL says: %s", refusal.Message)
-	} else if err == nil {
-		_, err = conn.Write([]byte(PostgresFarewell))
-	}
-	return err
 }
 
 func logIn(conn net.Conn) (refusal *pgproto3.ErrorResponse, err error) {

@@ -54,8 +54,6 @@ make_cluster() {
 		CREATE EXTENSION amcheck SCHEMA pg_catalog
 		GRANT EXECUTE ON FUNCTION verify_heapam, bt_index_check(regclass, boolean), bt_index_parent_check(regclass, boolean, boolean) TO app
 	SQL
-	# Autovacuum visits every database that has statistics, each minute. template1 never changes.
-	rm -f new/pg_stat/*
 }
 
 # The copy gets a system identifier of its own, the first field of pg_control. Then

@@ -40,7 +40,6 @@ func (p Programs) Redis() Service {
 			"--bind", "127.0.0.1", "--port", strconv.Itoa(RedisPort), "--tcp-keepalive", "0", "--protected-mode", "no",
 			"--save", "", "--appendonly", "no", "--dir", sandbox.TempDir, "--dbfilename", redisDataFile,
 			"--user", "default", "on", "nopass", "~*", "&*", "+@all", "-save", "-bgsave", "-bgrewriteaof",
-			"--stop-writes-on-bgsave-error", "no", // nothing can refuse CONFIG SET save, and its files may not fit
 			"--appenddirname", noAppendOnlyFolder,
 			"--maxmemory", "512mb", "--maxmemory-policy", "volatile-lru",
 			"--hz", "4", // its idle ticks cost more than its wake. A blocked command's timeout is late by up to one

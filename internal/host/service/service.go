@@ -9,10 +9,10 @@ import (
 	"tidewell/internal/host/sandbox"
 )
 
-const systemPath = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"
-
-// DefaultProcesses bounds the processes and threads of an app whose release does not.
-const DefaultProcesses = 1024
+const (
+	systemPath       = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"
+	defaultProcesses = 1024
+)
 
 // Service describes one program in a sandbox.
 type Service struct {

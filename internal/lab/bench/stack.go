@@ -152,12 +152,8 @@ func (r *run) settle(ctx context.Context, s *stack) error {
 
 // evict waits until s has no process, open file or cached page on this machine.
 func (r *run) evict(ctx context.Context, s *stack) error {
-	var seen machine.Activity
-	for gap, deadline := settlePoll, time.Now().Add(settleTimeout); len(r.local) > 0; gap = min(gap*3/2, time.Second) {
-		if !seen.StillHolds(s.id) {
-			seen = machine.Observe(r.pids) // which reads all of /proc
-		}
-		left := seen.Of(s.id)
+	for gap, deadline := settlePoll, time.Now().Add(settleTimeout); len(r.local) > 0; gap = min(gap*3/2, time.Second) { // each look reads all of /proc
+		left := machine.Observe(r.pids).Of(s.id)
 		if left == "" {
 			pages, err := machine.Evict(r.local.Paths(s.id))
 			if err != nil || pages == 0 {

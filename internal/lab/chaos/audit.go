@@ -18,8 +18,6 @@ import (
 const (
 	logLines    = 10000
 	logInterval = 8 * time.Second
-
-	usageInterval = 4 * time.Second
 )
 
 // followLog copies the app's log into the record before the node drops its older lines.
@@ -37,16 +35,6 @@ func (d *driver) copyLog(ctx context.Context, via *entrance, s *stack) {
 		}
 	})
 	d.record.Add(history.Entry{Arrivals: &fresh})
-}
-
-// followUsage records the stack's totals now and then.
-func (d *driver) followUsage(ctx context.Context, random *rand.Rand, s *stack) {
-	repeat(ctx, random, usageInterval, func(ctx context.Context) {
-		began := history.Now()
-		if usage, err := Pick(random, d.nodes).api.Usage(ctx, s.name); err == nil {
-			d.record.Add(history.Entry{Reading: &history.Reading{Span: history.Span{Start: began, End: history.Now()}, Usage: usage.Usage, Stack: s.name}})
-		}
-	})
 }
 
 // auditAll records what each stack holds, once the load is over and the faults are healed.

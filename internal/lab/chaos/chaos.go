@@ -43,12 +43,8 @@ type Options struct {
 	FillEvery time.Duration `default:"20s" help:"How often the last of the stacks fills both its volumes to their quota. 0: never."`
 	HeapMB    int           `name:"heap-mb" help:"More stamped memory for each app, beside its 16 MB."`
 	DBMB      int           `name:"db-mb" help:"The size of one more table in each database, of which every read verifies a row."`
-	Extras    bool          `help:"Read the busy stacks' usage, and give every third stack a cache folder and a CPU limit. All nodes must have those features."`
 	NoDrains  bool          `help:"Drain no nodes. With fewer than four, none is drained anyway."`
 }
-
-// limitedCPUs is what a new token allows.
-const limitedCPUs = 2.0
 
 // Node is where clients reach one node.
 type Node struct{ Name, HTTP, API string }
@@ -140,11 +136,7 @@ func prepare(ctx context.Context, cluster Cluster, opts Options, record *history
 	for _, n := range cluster.Nodes {
 		d.nodes = append(d.nodes, &entrance{n, client.New(n.API, cluster.Token)})
 	}
-	bundle, err := d.upload(ctx, false)
-	var withScratch string
-	if err == nil && opts.Extras {
-		withScratch, err = d.upload(ctx, true)
-	}
+	bundle, err := d.upload(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -161,9 +153,6 @@ func prepare(ctx context.Context, cluster Cluster, opts Options, record *history
 		change := client.Change{
 			Code: &client.Code{Bundle: bundle, Web: []string{program}, Migrate: []string{program, "migrate"}},
 			Idle: &opts.Idle, Home: homes[(opts.Seed+uint64(rank))%uint64(len(homes))].Name,
-		}
-		if rank%3 == 1 && opts.Extras {
-			change.Code.Bundle, change.CPUs = withScratch, new(limitedCPUs)
 		}
 		if rank%4 == 3 && rank < opts.Stacks {
 			// It stays awake through some of its rests, in which a booted part's memory is sampled.
@@ -188,7 +177,7 @@ func prepare(ctx context.Context, cluster Cluster, opts Options, record *history
 	return d, deploys.Wait()
 }
 
-func (d *driver) upload(ctx context.Context, scratch bool) (bundle string, err error) {
+func (d *driver) upload(ctx context.Context) (bundle string, err error) {
 	dir, err := os.MkdirTemp("", "tidelab-chaos")
 	if err != nil {
 		return "", fmt.Errorf("make the test app's folder: %w", err)
@@ -201,9 +190,6 @@ func (d *driver) upload(ctx context.Context, scratch bool) (bundle string, err e
 		err = readErr
 	} else {
 		err = os.WriteFile(path, program, 0o755)
-	}
-	if file := filepath.Join(dir, witness.ScratchFile); err == nil && scratch {
-		err = errors.Join(os.Mkdir(filepath.Dir(file), 0o755), os.WriteFile(file, []byte(witness.ScratchFile), 0o644))
 	}
 	if err != nil {
 		return "", err
@@ -251,11 +237,6 @@ func (d *driver) drive(ctx context.Context) {
 	// Half of the resting stacks stay where they are, so that faults also find some that nothing has touched.
 	movable := d.stacks[:len(d.busy)+d.opts.Resting/2]
 	start(func(random *rand.Rand) { d.orderMoves(ctx, random, movable) })
-	for _, s := range d.busy {
-		if d.opts.Extras {
-			start(func(random *rand.Rand) { d.followUsage(ctx, random, s) })
-		}
-	}
 	clients.Wait()
 }
 

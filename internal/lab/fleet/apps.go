@@ -22,7 +22,7 @@ type Apps struct {
 	Folder   string `default:"examples/hello" type:"existingdir" help:"The apps' files."`
 	Command  string `default:"node server.js" help:"The apps' web command."`
 	Parallel int    `default:"32" help:"Deploys at once."`
-	AtHome   bool   `help:"Make this machine's nodes the homes in turn. It needs far fewer connections."`
+	AtHome   bool   `help:"Deploy through the first node, and make this machine's nodes the homes in turn. It needs far fewer connections."`
 }
 
 // deployTries allows for a deploy that meets a shard on the move.
@@ -35,6 +35,9 @@ func Register(ctx context.Context, c *dev.Cluster, apps Apps, first, end int, pr
 	next.Store(int64(first))
 	workers, ctx := errgroup.WithContext(ctx)
 	entries := min(apps.Parallel, len(c.Nodes))
+	if apps.AtHome {
+		entries = 1
+	}
 	var apis []*client.Client
 	var digest string
 	for _, node := range c.Nodes[:entries] {
@@ -45,11 +48,12 @@ func Register(ctx context.Context, c *dev.Cluster, apps Apps, first, end int, pr
 		}
 		apis = append(apis, api)
 	}
-	for range min(apps.Parallel, end-first) {
+	for worker := range min(apps.Parallel, end-first) {
 		workers.Go(func() (err error) {
+			api := apis[worker%entries]
 			change := client.Change{NoStart: true, Code: &client.Code{Bundle: digest, Web: client.Shell(apps.Command)}}
 			for i := next.Add(1) - 1; i < int64(end); i = next.Add(1) - 1 {
-				name, api := fmt.Sprintf("%s%06d", apps.Prefix, i), apis[i%int64(entries)]
+				name := fmt.Sprintf("%s%06d", apps.Prefix, i)
 				if apps.AtHome {
 					change.Home = c.Nodes[i%int64(len(c.Nodes))].Name
 				}

@@ -19,8 +19,8 @@ type Timetable struct {
 	Start    int64    `required:"" placeholder:"UNIX-TIME" help:"When the nodes start."`
 
 	JoinFor  time.Duration `default:"60s" help:"How long to wait for every node to be listed. After that, nine in ten will do."`
-	Make     time.Duration `default:"190s" help:"From the start until registering begins. Joining and making the stacks fill it."`
-	Register time.Duration `default:"40s" help:"Time for registering, while the new stacks idle. It is cut off there."`
+	Make     time.Duration `default:"130s" help:"From the start until registering begins. Joining and making the stacks fill it."`
+	Register time.Duration `default:"70s" help:"Time for registering, while the new stacks idle. It is cut off there."`
 	Settle   time.Duration `default:"60s" help:"The least time for the stacks' first sleep."`
 	Storms   []string      `default:"even,even,sharp" enum:"even,sharp,at-home" help:"Wakes come evenly; 40% in the first second; or evenly, each at its own node."`
 	Window   time.Duration `default:"60s" help:"How long a storm lasts."`

@@ -10,8 +10,6 @@ import (
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
-
-	"tidewell/internal/host/sandbox"
 )
 
 // Meter counts the processor time of all that this process starts, be it alive or long gone.
@@ -51,7 +49,7 @@ func (m *Meter) Close() error {
 	if !m.v1 {
 		return nil
 	}
-	return errors.Join(enter(filepath.Dir(m.dir)), sandbox.RemoveCgroup(m.dir)) // a killed node leaves its groups
+	return errors.Join(enter(filepath.Dir(m.dir)), os.Remove(m.dir))
 }
 
 // Busy returns the processor time that the whole machine has spent, without this process's own.

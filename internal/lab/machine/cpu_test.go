@@ -1,9 +1,7 @@
 package machine
 
 import (
-	"os"
 	"os/exec"
-	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -20,15 +18,4 @@ func TestMeterCountsAProcessThatIsGone(t *testing.T) {
 	require.NoError(t, err)
 	require.Greater(t, after-before, work.ProcessState.UserTime()/2)
 	require.NoError(t, meter.Close())
-}
-
-func TestMeterRemovesTheGroupsThatKilledNodesLeft(t *testing.T) {
-	meter, err := NewMeter()
-	require.NoError(t, err)
-	if !meter.v1 {
-		t.Skip("under version 2 a meter has no group of its own")
-	}
-	require.NoError(t, os.MkdirAll(filepath.Join(meter.dir, "node", "box"), 0o755))
-	require.NoError(t, meter.Close())
-	require.NoDirExists(t, meter.dir)
 }

@@ -80,31 +80,19 @@ func (dirs Nodes) PIDs() (pids []int) {
 // Activity is what runs and what the nodes have open, at one moment.
 type Activity struct {
 	processes map[int][]int
-	open      map[string]string // targets, by their links in /proc
+	open      []string
 }
 
 // Observe looks at all processes, and at the descriptors of the given nodes.
 func Observe(nodePIDs []int) Activity {
-	a := Activity{processes: Processes(), open: map[string]string{}}
+	a := Activity{processes: Processes()}
 	for _, pid := range nodePIDs {
-		links, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid))
-		for _, link := range links {
-			a.open[link], _ = os.Readlink(link)
+		if proc, err := procfs.NewProc(pid); err == nil {
+			targets, _ := proc.FileDescriptorTargets()
+			a.open = append(a.open, targets...)
 		}
 	}
 	return a
-}
-
-// StillHolds reports whether a file of the stack that was open then is open now. It costs far less than looking again.
-func (a Activity) StillHolds(id app.ID) bool {
-	for link, target := range a.open {
-		if strings.Contains(target, string(id)) {
-			if now, _ := os.Readlink(link); now == target {
-				return true
-			}
-		}
-	}
-	return false
 }
 
 // Of says what a stack still has here, or "" if it is only files.
@@ -112,10 +100,8 @@ func (a Activity) Of(id app.ID) string {
 	if pids := a.processes[id.UID()]; len(pids) > 0 {
 		return fmt.Sprint("processes ", pids)
 	}
-	for _, target := range a.open {
-		if strings.Contains(target, string(id)) {
-			return "a node holds " + target
-		}
+	if i := slices.IndexFunc(a.open, func(path string) bool { return strings.Contains(path, string(id)) }); i >= 0 {
+		return "a node holds " + a.open[i]
 	}
 	return ""
 }

@@ -36,7 +36,6 @@ type images struct {
 	full      peer.ID       // takes no copies
 	slow      peer.ID       // takes a minute over each copy
 	saveTime  time.Duration // is added to each save
-	filesTime time.Duration // that a standby takes to fetch the system's files
 	pruneTime time.Duration
 	paging    atomic.Bool // parts wait for their pages without a break
 }
@@ -82,16 +81,7 @@ func (*runner) FetchBlock(context.Context, app.ID, app.Part, image.Ref, image.Bl
 	return nil, errors.ErrUnsupported
 }
 
-func (r *runner) Push(ctx context.Context, _ app.ID, sealed host.Sealed, to peer.ID, arrived func()) error {
-	if err := r.copyImages(ctx, sealed, to); err != nil {
-		return err
-	}
-	arrived()
-	wait.For(ctx, r.images.filesTime)
-	return nil
-}
-
-func (r *runner) copyImages(ctx context.Context, sealed host.Sealed, to peer.ID) error {
+func (r *runner) Push(ctx context.Context, _ app.ID, sealed host.Sealed, to peer.ID) error {
 	r.take(200 * time.Millisecond)
 	if to == r.images.slow && !wait.For(ctx, time.Minute) {
 		return ctx.Err()
@@ -222,7 +212,6 @@ func (p *part) start(name app.Part) (err error) {
 }
 
 func (i *instance) Dial(_ context.Context, name app.Part) (net.Conn, error) { return i.part(name), nil }
-func (*instance) Used() (time.Duration, int64)                              { return 0, 0 }
 func (*instance) EndSurvey()                                                {}
 func (*instance) Attend(string) func()                                      { return func() {} }
 func (*instance) Busy(context.Context) string                               { return "" }

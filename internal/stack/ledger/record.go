@@ -43,7 +43,7 @@ const (
 // the owner that wrote them, and their place in its sequence.
 type Record struct {
 	Kind  Kind     `cbor:"-"`
-	Part  app.Part `cbor:"-"` // of a write, or of a resume that is not just for its Usage
+	Part  app.Part `cbor:"-"` // of a write or a resume
 	Epoch uint64   `cbor:"-"`
 	Seq   uint64   `cbor:"-"`
 	Batch []byte   `cbor:"-"`
@@ -52,8 +52,6 @@ type Record struct {
 	Seal     Seal        `cbor:"2,keyasint,omitzero"`
 	Release  app.Release `cbor:"3,keyasint,omitzero"`
 	DueUnix  int64       `cbor:"4,keyasint,omitzero"` // the due time that a fire claims
-	// Usage, in a seal or a resume, is the stack's new total.
-	Usage app.Usage `cbor:"40,keyasint,omitzero"`
 }
 
 // Activation makes a node the owner.

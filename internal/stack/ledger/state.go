@@ -51,8 +51,6 @@ type State struct {
 	// What each volume holds, so that a listing need not open it. Nothing is decided by these.
 	DataBytes int64 `cbor:"30,keyasint,omitempty"`
 	DBBytes   int64 `cbor:"31,keyasint,omitempty"`
-
-	Usage app.Usage `cbor:"40,keyasint,omitzero"`
 }
 
 // Verdict is what the replicas make of a record. They all reach the same one.
@@ -108,9 +106,6 @@ func (s *State) Apply(index uint64, r Record) Verdict {
 	}
 	if r.Kind != KindWrite {
 		s.Revision = index
-	}
-	if r.Usage != (app.Usage{}) { // an owner of an earlier release counts nothing
-		s.Usage = r.Usage
 	}
 	switch r.Kind {
 	case KindActivate:

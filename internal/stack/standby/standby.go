@@ -91,49 +91,33 @@ func New(opts Options) *Copier {
 }
 
 // Push copies the images to a node, which takes only the blocks that it lacks.
-// It calls arrived once they are there, and then waits until the node has the files that they map.
-func (c *Copier) Push(ctx context.Context, id app.ID, sealed host.Sealed, to peer.ID, arrived func()) error {
+func (c *Copier) Push(ctx context.Context, id app.ID, sealed host.Sealed, to peer.ID) error {
 	if c.Off {
 		return nil
 	}
 	ctx, stop := c.Peers.WhileAnswering(ctx, to)
 	defer stop()
-	if err := c.sendAll(ctx, id, sealed, to); err != nil {
+	if err := eachImage(id, sealed, "copy", func(name imageName) error { return c.send(ctx, name, to) }); err != nil {
 		return err
 	}
-	arrived()
 	// An older node keeps no files, and its images are good while its own are the same.
 	_, _ = peer.Call[struct{}](ctx, c.Peers, to, filesCall, sentImages{id, host.Sealed{Parts: sealed.Parts}})
 	return nil
 }
 
-// sendAll uses one stream for as long as the receiver does, since a handshake costs as much as a small image.
-func (c *Copier) sendAll(ctx context.Context, id app.ID, sealed host.Sealed, to peer.ID) error {
-	var conn net.Conn
-	open, hangUp := false, func() {}
-	defer func() { hangUp() }()
-	return eachImage(id, sealed, "copy", func(name imageName) (err error) {
-		if !open {
-			hangUp()
-			dialled, err := c.Peers.Dial(ctx, to, copyService)
-			if err != nil {
-				return err
-			}
-			stop := context.AfterFunc(ctx, func() { dialled.Close() })
-			conn, hangUp = dialled, func() { stop(); dialled.Close() }
-		}
-		open, err = c.send(ctx, name, conn)
-		return err
-	})
-}
-
-func (c *Copier) send(ctx context.Context, name imageName, conn net.Conn) (takesMore bool, err error) {
+func (c *Copier) send(ctx context.Context, name imageName, to peer.ID) error {
 	header, err := cbor.Marshal(copyHeader{imageName: name, Hurried: c.Pace.Hurried(string(name.ID)), Packs: true})
 	if err != nil {
-		return false, err
+		return err
 	}
+	conn, err := c.Peers.Dial(ctx, to, copyService)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	if _, err := conn.Write(append(binary.BigEndian.AppendUint16(nil, uint16(len(header))), header...)); err != nil {
-		return false, err
+		return err
 	}
 	return image.Send(ctx, conn, c.ImageDir(name.ID, name.Part), name.Ref, c.imageOptions(name.ID))
 }
@@ -152,25 +136,19 @@ func (c *Copier) Serve(ctx context.Context) {
 			sender, stop := c.Peers.WhileAnswering(ctx, conn.RemoteAddr().(peer.Addr).Node)
 			defer stop()
 			context.AfterFunc(sender, func() { conn.Close() }) // or its next copy would wait behind this one
-			for size := uint16(0); binary.Read(conn, binary.BigEndian, &size) == nil; {
-				if err := c.receive(ctx, conn, size); err != nil {
-					c.report(ctx, err)
-					return
-				}
+			if err := c.receive(ctx, conn); err != nil && ctx.Err() == nil {
+				c.Logger.Info("standby copy was not completed", "error", err)
 			}
 		}()
 	}
 }
 
-func (c *Copier) report(ctx context.Context, err error) {
-	if err != nil && ctx.Err() == nil {
-		c.Logger.Info("standby copy was not completed", "error", err)
+func (c *Copier) receive(ctx context.Context, conn net.Conn) error {
+	var size uint16
+	if err := binary.Read(conn, binary.BigEndian, &size); err != nil {
+		return err
 	}
-}
-
-// receive takes one image, and tidies its folder in the background.
-func (c *Copier) receive(ctx context.Context, conn net.Conn, headerBytes uint16) error {
-	header := make([]byte, headerBytes)
+	header := make([]byte, size)
 	if _, err := io.ReadFull(conn, header); err != nil {
 		return err
 	}
@@ -183,34 +161,26 @@ func (c *Copier) receive(ctx context.Context, conn net.Conn, headerBytes uint16)
 	if err != nil {
 		return err
 	}
+	defer done()
+	if _, idle := c.Keep(name.ID); !idle || !slices.Contains(app.Parts, name.Part) {
+		return fmt.Errorf("no use for an image of %s here", name.ID)
+	}
 	if err := c.takeImage(ctx, conn, asked); err != nil {
-		done()
 		return err
 	}
-	go func() {
-		defer done()
-		c.report(ctx, c.tidy(ctx, name))
-	}()
-	return nil
-}
-
-func (c *Copier) tidy(ctx context.Context, name imageName) error {
-	// A copy can arrive late, so it must not push out what the log names now, nor what comes after that was asked.
+	// A copy can arrive late, so it must not push out what the log names now.
 	kept, idle := c.Keep(name.ID)
 	if !idle {
 		return nil
 	}
 	dir := c.ImageDir(name.ID, name.Part)
-	if err := image.PruneBefore(dir, name.Ref, kept.Parts[name.Part].Image); err != nil || !image.Listed(dir, name.Ref) {
+	if err := image.Prune(dir, name.Ref, kept.Parts[name.Part].Image); err != nil {
 		return err
 	}
 	return image.Compact(ctx, dir, name.Ref, c.imageOptions(name.ID))
 }
 
 func (c *Copier) takeImage(ctx context.Context, conn net.Conn, asked copyHeader) error {
-	if _, idle := c.Keep(asked.ID); !idle || !slices.Contains(app.Parts, asked.Part) {
-		return fmt.Errorf("no use for an image of %s here", asked.ID)
-	}
 	if asked.Hurried {
 		defer c.Pace.Hurry(string(asked.ID))()
 	}

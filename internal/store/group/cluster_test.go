@@ -26,10 +26,9 @@ const testGroup group.ID = "app-test.1"
 
 // cluster is some hosts with disks in memory. It runs on synctest's clock, so sleeping is free.
 type cluster struct {
-	t         *testing.T
-	tuning    core.Tuning
-	messages  atomic.Int64
-	throttled atomic.Int64 // bytes
+	t        *testing.T
+	tuning   core.Tuning
+	messages atomic.Int64
 
 	mu    sync.Mutex
 	nodes map[peer.ID]*node
@@ -94,10 +93,6 @@ func (n *node) start() {
 		return nil
 	})
 	host, err := group.NewHost(group.Options{
-		Throttle: func(_ context.Context, _ group.ID, bytes int) error {
-			n.cluster.throttled.Add(int64(bytes))
-			return nil
-		},
 		Dir: "/groups", Self: n.id, Transport: n, FS: fsys, Tuning: n.cluster.tuning,
 		Logger:    slog.New(slog.NewTextHandler(n.cluster.t.Output(), nil)).With("node", uint64(n.id)),
 		Open:      func(_ group.ID, dir string) (group.Machine, error) { return grouptest.OpenList(fsys, dir) },

@@ -22,28 +22,19 @@ const (
 
 // stream is a copy's connection: paced, and ended by a stall.
 type stream struct {
-	conn     net.Conn
-	throttle func(bytes int) error // nil once it carries a diff
-}
-
-// hurry is for a diff, which stands in for the log's own traffic: the stack's writers, or its quorum, wait for it.
-func (s *stream) hurry() { s.throttle = nil }
-
-func (s *stream) pace(bytes int) error {
-	if s.throttle != nil && bytes >= 4096 {
-		if err := s.throttle(bytes); err != nil {
-			return err
-		}
-	}
-	return s.conn.SetDeadline(time.Now().Add(copyStallLimit))
+	conn net.Conn
+	pace func(bytes int) error
 }
 
 func (h *Host) newStream(ctx context.Context, id ID, conn net.Conn) *stream {
-	s := &stream{conn: conn}
-	if h.opts.Throttle != nil {
-		s.throttle = func(bytes int) error { return h.opts.Throttle(ctx, id, bytes) }
-	}
-	return s
+	return &stream{conn: conn, pace: func(bytes int) error {
+		if h.opts.Throttle != nil && bytes >= 4096 {
+			if err := h.opts.Throttle(ctx, id, bytes); err != nil {
+				return err
+			}
+		}
+		return conn.SetDeadline(time.Now().Add(copyStallLimit))
+	}}
 }
 
 func (s *stream) Read(p []byte) (int, error) {
@@ -91,15 +82,12 @@ func (h *Host) ServeCopy(conn net.Conn) {
 	r.finish(err, func(c *core.Core) { c.EndCopy(cp, whole) })
 }
 
-func (r *replica) sendCopy(w *stream, cp *core.Copy) error {
+func (r *replica) sendCopy(w io.Writer, cp *core.Copy) error {
 	log, snapshot, answer, err := r.snapshot(cp)
 	if err != nil {
 		return errors.Join(err, wire.WriteSection(w, strings.NewReader(err.Error())))
 	}
 	defer snapshot.Close()
-	if answer == wire.SendingDiff {
-		w.hurry()
-	}
 	var encoded bytes.Buffer
 	if err := log.Encode(&encoded); err != nil {
 		return err

@@ -90,7 +90,7 @@ func (f *fetch) run() error {
 }
 
 // ask returns the log that goes with the machine's data, which follows on the stream.
-func (f *fetch) ask(donor *stream) (log wal.Contents, isDiff bool, err error) {
+func (f *fetch) ask(donor io.ReadWriter) (log wal.Contents, isDiff bool, err error) {
 	request := wire.CopyRequest{Group: string(f.id), For: f.host.opts.Self}
 	if f.behind != nil {
 		request.Since = f.behind.machine.Applied()
@@ -104,8 +104,6 @@ func (f *fetch) ask(donor *stream) (log wal.Contents, isDiff bool, err error) {
 	}
 	if isDiff = string(answer) == wire.SendingDiff && request.Since > 0; !isDiff && string(answer) != wire.SendingCopy {
 		return log, false, fmt.Errorf("refused: %s", answer)
-	} else if isDiff {
-		donor.hurry()
 	}
 	encoded, err := wire.ReadSection(donor, maxCopyLogBytes)
 	if err == nil {

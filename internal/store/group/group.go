@@ -94,7 +94,7 @@ type Options struct {
 	// OnRemoved, if set, is called when this node's replica is gone, because
 	// the group was destroyed or the replica replaced. A crash may repeat it.
 	OnRemoved func(id ID)
-	// Throttle, if set, is called before each piece of a whole copy is sent or stored.
+	// Throttle, if set, is called before each piece of a copy is sent or stored.
 	Throttle func(ctx context.Context, id ID, bytes int) error
 	Logger   *slog.Logger
 

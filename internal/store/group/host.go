@@ -168,22 +168,6 @@ func (h *Host) List() (ids []ID) {
 	return ids
 }
 
-// Count returns how many of the groups held here match. Unlike List, it is cheap enough for every probe.
-func (h *Host) Count(match func(ID) bool) (matching, all int) {
-	h.mu.Lock()
-	slots := slices.AppendSeq(make([]*slot, 0, len(h.slots)), maps.Values(h.slots))
-	h.mu.Unlock()
-	for _, s := range slots {
-		if !s.holds() {
-			continue
-		}
-		if all++; match(s.id) {
-			matching++
-		}
-	}
-	return matching, all
-}
-
 // Members returns a group's membership without loading it. Only the first call may read the disk.
 func (h *Host) Members(id ID) (Members, error) {
 	s := h.find(id)

@@ -29,7 +29,6 @@ func TestAReplicaThatMissedMoreThanTheLogKeepsIsPatchedInPlace(t *testing.T) {
 		c.isolate(3, false)
 		c.write(2, 203, 1)
 		require.EqualValues(t, 1, c.nodes[3].dials.Load())
-		require.Zero(t, c.throttled.Load(), "a quorum waits for this diff, so it is no background work")
 		time.Sleep(time.Minute)
 		c.requireRecords(3, 204)
 	})

@@ -34,18 +34,6 @@ func (s *slot) status() (status wire.Status, known bool) {
 	return status, true
 }
 
-// Settled reports whether the replica is known to be unloaded, with all of its log in its machine's checkpoint.
-func (h *Host) Settled(id ID) bool {
-	s := h.find(id)
-	if s == nil {
-		return false
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	status, known := s.status()
-	return known && s.live == nil && len(s.jobs) == 0 && status.Commit == status.Last.Index
-}
-
 // readStatus is the job that makes the status known.
 func (s *slot) readStatus() error {
 	s.mu.Lock()

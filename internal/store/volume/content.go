@@ -47,9 +47,6 @@ func (f *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.
 		}
 		missing = n.fromOverlay(first, buf)
 		f.learner.read(n)
-		if from, to := n.reads.next(first, first+blocksFor(skip+length)); from < min(to, blocksFor(n.size)) {
-			go f.store.readAhead(n.number, from, to)
-		}
 		return nil
 	})
 	if status.Ok() {

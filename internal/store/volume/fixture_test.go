@@ -12,7 +12,6 @@ import (
 	"runtime"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/moby/sys/reexec"
 	"github.com/stretchr/testify/require"
@@ -103,12 +102,6 @@ func (l *testLog) waiting() (batches, bytes int) {
 	return len(l.queue), bytes
 }
 
-func (l *testLog) appendedBytes() int {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.bytes
-}
-
 func (l *testLog) history() [][]byte {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -153,9 +146,6 @@ func (f *fixture) mount(dir string) {
 	f.opts.Dir = dir
 	f.Mounted, err = Mount(f.store, f.log, f.opts)
 	require.NoError(f.t, err)
-	f.fs.mu.Lock()
-	defer f.fs.mu.Unlock()
-	f.fs.learner.until = time.Now().Add(time.Hour) // however slow the machine is
 }
 
 // remount begins a new epoch, with nothing in the kernel's caches.

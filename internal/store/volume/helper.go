@@ -16,7 +16,7 @@ import (
 // A node has one helper process, which does not hold /dev/fuse and so can do two
 // things that the node cannot. It writes back and reads ahead: a process that is killed while it
 // waits on its own mount stays in state D for ever. And when the node dies, it
-// aborts the node's mounts, which frees any thread that was caught that way, and hastens its exit.
+// aborts the node's mounts, which frees any thread that was caught that way.
 const (
 	helperName = "tidewell-volume-helper"
 	// Not SIGTERM, which a service manager sends to every process of a node that still has stacks to put to sleep.

@@ -34,7 +34,6 @@ func helperMain() {
 	<-nodeDied
 	nodePID, err := strconv.Atoi(os.Args[len(os.Args)-1])
 	if err == nil {
-		hastenExit(nodePID)
 		err = unmountAll(mountSource(nodePID))
 		removeIdleDevices()
 	}
@@ -43,18 +42,6 @@ func helperMain() {
 		os.Exit(1)
 	}
 	os.Exit(0)
-}
-
-// hastenExit gives a dying process's idle threads their share of the processors. The last thread to end frees
-// its memory, ports and mounts, and on a busy processor an idle one would take many seconds over that.
-func hastenExit(pid int) {
-	threads, _ := os.ReadDir(fmt.Sprint("/proc/", pid, "/task")) // it may be gone already
-	for _, thread := range threads {
-		id, _ := strconv.Atoi(thread.Name())
-		if now, err := unix.SchedGetAttr(id, 0); err == nil && now.Policy == unix.SCHED_IDLE {
-			_ = unix.SchedSetAttr(id, &unix.SchedAttr{}, 0)
-		}
-	}
 }
 
 func serveRequests() {
@@ -91,31 +78,17 @@ func fetchAll(dir string, fetches []fetch) {
 	_, _ = unix.Getxattr(dir, "user.any", nil) // once refused, the kernel does not ask before the first write
 	for _, f := range fetches {
 		how := unix.OpenHow{Flags: unix.O_PATH, Resolve: unix.RESOLVE_BENEATH | unix.RESOLVE_NO_SYMLINKS | unix.RESOLVE_NO_XDEV}
-		if f.List {
-			how.Flags = unix.O_RDONLY | unix.O_DIRECTORY | listingFlag
-		}
 		fd, err := unix.Openat2(root, f.Path, &how)
 		if err != nil {
 			continue
 		}
 		defer unix.Close(fd)
-		if f.List {
-			readListing(fd)
-		}
 		var st unix.Stat_t
 		if f.Content && unix.Fstat(fd, &st) == nil && st.Mode&unix.S_IFMT == unix.S_IFREG {
 			if file, err := unix.Open(fdPath(fd), unix.O_RDONLY|unix.O_NONBLOCK, 0); err == nil {
 				_ = unix.Fadvise(file, 0, maxHintBytes, unix.FADV_WILLNEED)
 				defer finishFetch(file, fd, st.Size)
 			}
-		}
-	}
-}
-
-func readListing(fd int) {
-	for entries := make([]byte, 64<<10); ; {
-		if n, _ := unix.Getdents(fd, entries); n <= 0 {
-			return
 		}
 	}
 }

@@ -5,22 +5,18 @@ import (
 	"math/rand/v2"
 	"path"
 	"slices"
-	"time"
 )
 
 // Each epoch has a new mount, so the kernel knows no name and no page of it, and
 // a new PostgreSQL backend would ask for them in some twenty round trips, one
-// after another, and backends that have slept for their hundreds of open files. Hints let the helper process ask first, while the program is
+// after another. Hints let the helper process ask first, while the program is
 // still being rebuilt. They are this replica's own, and only ever cost time.
 const (
-	maxHints        = 512
-	maxContentHints = 64
-	learningTime    = 3 * time.Second // what is asked for later is not on a wake's path
-	leastListed     = 8               // so many names in one folder take fewer requests as a listing
-	maxHintBytes    = 256 << 10       // a file this small that is read at all is read ahead whole
-	maxHintPath     = 256
-	hintMinWakes    = 32
-	hintExtraWakes  = 32 // at random, so that hints do not all lapse in one wake
+	maxHints       = 64
+	maxHintBytes   = 256 << 10 // a file this small that is read at all is read ahead whole
+	maxHintPath    = 256
+	hintMinWakes   = 32
+	hintExtraWakes = 32 // at random, so that hints do not all lapse in one wake
 )
 
 // hint is what is known of a path that a recent wake looked up, in vain or not.
@@ -37,64 +33,34 @@ type hint struct {
 type fetch struct {
 	Path    string
 	Content bool
-	List    bool // a folder, whose listing with listingFlag brings in all its hinted names
 }
 
 // learner turns one mount's first requests into the next one's hints.
 type learner struct {
 	before, after map[string]hint
-	paths         map[uint64]string   // by inode
-	names         map[string][]string // those that are fetched, by folder
+	paths         map[uint64]string // by inode
 	room          int
-	until         time.Time
 }
 
-// newLearner also returns what to fetch now, which is the expected files until hints have been earned.
-func newLearner(before map[string]hint, expected []string) (*learner, []fetch) {
-	l := &learner{
-		before: before, after: map[string]hint{}, paths: map[uint64]string{rootInode: ""}, names: map[string][]string{},
-		room: maxHints, until: time.Now().Add(learningTime),
-	}
-	var folders, files []fetch
-	contents := 0
+// newLearner also returns what to fetch now.
+func newLearner(before map[string]hint) (*learner, []fetch) {
+	l := &learner{before: before, after: map[string]hint{}, paths: map[uint64]string{rootInode: ""}, room: maxHints}
+	var fetches []fetch
 	for _, name := range slices.Sorted(maps.Keys(before)) {
-		h := before[name]
-		if h.WakesLeft == 0 {
-			continue
-		}
-		if h.Content {
-			contents++
-		}
-		files = append(files, fetch{Path: name, Content: h.Content && contents <= maxContentHints})
-		folder := path.Dir(name)
-		if l.names[folder] = append(l.names[folder], path.Base(name)); len(l.names[folder]) == leastListed {
-			folders = append(folders, fetch{Path: folder, List: true})
-		}
-		h.WakesLeft--
-		l.after[name] = h
-		l.room--
-	}
-	if len(files) == 0 {
-		for _, name := range expected {
-			files = append(files, fetch{Path: name, Content: true})
+		if h := before[name]; h.WakesLeft > 0 {
+			fetches = append(fetches, fetch{name, h.Content})
+			h.WakesLeft--
+			l.after[name] = h
+			l.room--
 		}
 	}
-	return l, append(folders, files...)
-}
-
-// hinted returns the names in a folder that are to be fetched.
-func (l *learner) hinted(dir uint64) []string {
-	folder, known := l.paths[dir]
-	if !known {
-		return nil
-	}
-	return l.names[path.Clean(folder)]
+	return l, fetches
 }
 
 // lookedUp notes a name, and the inode that it stands for or 0.
 func (l *learner) lookedUp(dir uint64, name string, number uint64) {
 	parent, known := l.paths[dir]
-	if !known || len(parent)+len(name) > maxHintPath || time.Now().After(l.until) {
+	if !known || len(parent)+len(name) > maxHintPath {
 		return
 	}
 	name = path.Join(parent, name)

@@ -8,57 +8,18 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const (
-	maxListedNames = 1 << 20
-	// listingFlag is how the helper, which is root, opens a folder to have only its hinted names listed.
-	listingFlag = unix.O_DSYNC
-	// hintedHandle marks such a handle.
-	hintedHandle = 1 << 63
-)
+const maxListedNames = 1 << 20
 
 func (f *fileSystem) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	return f.view(in.NodeId, func(*node) error {
 		f.lastDir++
-		if out.Fh = f.lastDir; in.Uid == 0 && in.Flags&listingFlag != 0 {
-			out.Fh |= hintedHandle
-		}
+		out.Fh = f.lastDir
 		return nil
 	})
 }
 
+// ReadDir serves a listing taken at offset 0, so that offsets hold while names come and go.
 func (f *fileSystem) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
-	if in.Fh&hintedHandle != 0 {
-		return fuse.OK // names alone are of no use to the helper
-	}
-	return f.readDir(in, out.AddDirEntry)
-}
-
-// ReadDirPlus hands the kernel inodes only for the helper. A sleep visits each that the kernel holds.
-// Its entries are five times as long, so only a database's volume, which is seldom listed, has it.
-func (f *fileSystem) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
-	if in.Fh&hintedHandle == 0 {
-		return f.readDir(in, func(e fuse.DirEntry) bool { return out.AddDirLookupEntry(e) != nil })
-	}
-	return f.view(in.NodeId, func(dir *node) error {
-		names := f.learner.hinted(dir.number)
-		for at := in.Offset; at < uint64(len(names)); at++ {
-			n, err := f.child(dir, names[at])
-			if n == nil || err != nil { // a lookup meets the error again
-				continue
-			}
-			entry := out.AddDirLookupEntry(fuse.DirEntry{Name: names[at], Ino: n.number, Mode: n.mode, Off: at + 1})
-			if entry == nil {
-				break
-			}
-			f.hand(dir, names[at], n, entry)
-			f.learner.lookedUp(dir.number, names[at], n.number)
-		}
-		return nil
-	})
-}
-
-// readDir serves a listing taken at offset 0, so that offsets hold while names come and go.
-func (f *fileSystem) readDir(in *fuse.ReadIn, add func(fuse.DirEntry) (fits bool)) fuse.Status {
 	return f.view(in.NodeId, func(dir *node) (err error) {
 		listing := f.dirs[in.Fh]
 		if in.Offset == 0 || listing == nil {
@@ -68,7 +29,7 @@ func (f *fileSystem) readDir(in *fuse.ReadIn, add func(fuse.DirEntry) (fits bool
 			f.keepListing(in.Fh, listing)
 		}
 		at := in.Offset
-		for at < uint64(len(listing)) && add(listing[at]) {
+		for at < uint64(len(listing)) && out.AddDirEntry(listing[at]) {
 			at++
 		}
 		return nil

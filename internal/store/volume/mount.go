@@ -44,12 +44,6 @@ type MountOptions struct {
 	// Overdraft makes this a database's volume; see cache.go. It says by how much the
 	// volume may pass its limits for the sake of a file with this name and size.
 	Overdraft func(name string, sizeBytes uint64) int64
-	// Expected are small files that a wake is likely to read. They stand in until it is known; see hints.go.
-	Expected []string
-	// Churn, which may be nil, is told of each write.
-	Churn *Churn
-	// BeforeWrite, which may be nil, must succeed before a write is taken. If it does not, the mount fails.
-	BeforeWrite func() error
 	// OnLoss is told when the mount fails for a reason other than its Log or Abort. It may be nil.
 	OnLoss func(error)
 }
@@ -106,7 +100,7 @@ func mount(store *Store, log Log, opts MountOptions) (*Mounted, error) {
 	fs.server, err = fuse.NewServer(fs, fmt.Sprintf("/dev/fd/%d", device), &fuse.MountOptions{
 		MaxWrite: maxRequestBytes, MaxBackground: maxBackground,
 		ExtraCapabilities: fs.cacheCapabilities(), ExplicitDataCacheControl: true, EnableSymlinkCaching: true,
-		DisableXAttrs: true, DisableReadDirPlus: !fs.cachesWrites(), DisableSplice: true,
+		DisableXAttrs: true, DisableReadDirPlus: true, DisableSplice: true,
 		Logger: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 		PanicHandler: func(cause any) fuse.Status {
 			slog.Error("volume request panicked", "dir", dir, "cause", cause)
@@ -118,7 +112,7 @@ func mount(store *Store, log Log, opts MountOptions) (*Mounted, error) {
 		return nil, errors.Join(err, unmount(dir))
 	}
 	var fetches []fetch
-	fs.learner, fetches = newLearner(fs.hints, opts.Expected)
+	fs.learner, fetches = newLearner(fs.hints)
 	fs.startCache()
 	go fs.server.Serve()
 	if len(fetches) > 0 {

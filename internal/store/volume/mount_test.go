@@ -270,10 +270,10 @@ func TestWhatTwoWakesReadIsFetchedBeforeTheThirdAsks(t *testing.T) {
 func TestHintsLapseUnlessTheyAreAskedForAgain(t *testing.T) {
 	hints := map[string]hint{"used": {WakesLeft: 1}, "unused": {WakesLeft: 1}}
 	for range 2 {
-		l, _ := newLearner(hints, nil)
+		l, _ := newLearner(hints)
 		l.lookedUp(rootInode, "used", 2)
 		hints = l.after
 	}
-	_, fetches := newLearner(hints, nil)
+	_, fetches := newLearner(hints)
 	require.Equal(t, []fetch{{Path: "used"}}, fetches)
 }

@@ -22,7 +22,6 @@ type node struct {
 	// A stored file starts so, for the sake of a wake's first commit.
 	journal        bool
 	unsyncedWrites int
-	reads          readRun
 
 	blocks map[uint64]pending[[]byte]
 	// loose are blocks of the open batch that were written in part. They are whole and still change

@@ -6,11 +6,9 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"slices"
 )
 
-// readFrame uses buffer if that is long enough.
-func readFrame(r io.Reader, buffer []byte) ([]byte, error) {
+func readFrame(r io.Reader) ([]byte, error) {
 	var size uint32
 	if err := binary.Read(r, binary.LittleEndian, &size); err != nil {
 		return nil, fmt.Errorf("read frame: %w", err)
@@ -18,7 +16,7 @@ func readFrame(r io.Reader, buffer []byte) ([]byte, error) {
 	if size <= sumBytes || size > maxBatchBytes {
 		return nil, errBadSnapshot
 	}
-	frame := slices.Grow(buffer[:0], int(size))[:size]
+	frame := make([]byte, size)
 	if _, err := io.ReadFull(r, frame); err != nil {
 		return nil, fmt.Errorf("read frame: %w", err)
 	}
@@ -30,7 +28,7 @@ func readFrame(r io.Reader, buffer []byte) ([]byte, error) {
 }
 
 func readHeader(r io.Reader, version byte) (index, lastInode uint64, err error) {
-	header, err := readFrame(r, nil)
+	header, err := readFrame(r)
 	if err != nil {
 		return 0, 0, err
 	}
@@ -40,11 +38,11 @@ func readHeader(r io.Reader, version byte) (index, lastInode uint64, err error) 
 	return binary.LittleEndian.Uint64(header[1:]), binary.LittleEndian.Uint64(header[9:]), nil
 }
 
-// readBody passes on each frame after the header, up to the stream's end. The next one overwrites it.
-func readBody(r io.Reader, take func(frame []byte) error) (err error) {
-	var frame []byte
+// readBody passes on each frame after the header, up to the stream's end.
+func readBody(r io.Reader, take func(frame []byte) error) error {
 	for batches := uint64(0); ; batches++ {
-		if frame, err = readFrame(r, frame); err != nil {
+		frame, err := readFrame(r)
+		if err != nil {
 			return err
 		}
 		if frame[0] == 0 {

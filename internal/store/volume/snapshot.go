@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"sync"
 
 	"github.com/zeebo/xxh3"
@@ -85,10 +84,9 @@ func (f *frameWriter) frame(body []byte) {
 		return
 	}
 	body = appendSum(body)
-	pieces := net.Buffers{binary.LittleEndian.AppendUint32(nil, uint32(len(body))), body}
-	var n int64
-	n, f.err = pieces.WriteTo(f.w)
-	f.written += n
+	var n int
+	n, f.err = f.w.Write(append(binary.LittleEndian.AppendUint32(nil, uint32(len(body))), body...))
+	f.written += int64(n)
 }
 
 func (f *frameWriter) add(o op) {

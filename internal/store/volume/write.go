@@ -14,12 +14,6 @@ const fallocateStepBlocks = fullBatchBytes / pendingBlockBytes
 // Write takes a program's write, which it may cut short or refuse, or else dirty
 // pages. The program was told long ago that those are written, so the mount keeps them or fails.
 func (f *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (written uint32, status fuse.Status) {
-	if f.opts.BeforeWrite != nil {
-		if err := f.opts.BeforeWrite(); err != nil {
-			f.lose(err)
-		}
-	}
-	f.opts.Churn.add(in.NodeId, in.Offset, len(data))
 	dirty := in.WriteFlags&fuse.WRITE_CACHE != 0
 	var sizeBytes uint64
 	status = f.change(in.NodeId, func(n *node) error {
@@ -84,7 +78,6 @@ func (f *fileSystem) write(n *node, offset uint64, data []byte, dirty bool) (int
 			}
 		}
 	}
-	unchanged := f.unchanged(n, offset, data, states)
 	f.reserve(len(data))
 	for block := first; block <= last; block++ {
 		start := block * blockBytes
@@ -93,7 +86,7 @@ func (f *fileSystem) write(n *node, offset uint64, data []byte, dirty bool) (int
 		if edge := edges[block]; edge != nil {
 			copy(edge[from-start:], part)
 			f.putLoose(n, block, edge)
-		} else if !unchanged[block-first] {
+		} else {
 			f.putBlock(n, block, part)
 		}
 	}

@@ -32,8 +32,6 @@ type verbs struct {
 	Releases releasesVerb `cmd:"" group:"Apps" help:"List an app's releases."`
 	Rollback rollbackVerb `cmd:"" group:"Apps" help:"Deploy an earlier release again."`
 	Env      envVerb      `cmd:"" group:"Apps" help:"Show or change an app's environment."`
-	Settings settingsVerb `cmd:"" group:"Apps" help:"Show or change an app's limits, idle time and schedules, without its folder."`
-	Usage    usageVerb    `cmd:"" group:"Apps" help:"Show what apps have used, without waking them."`
 	Domains  domainsVerb  `cmd:"" group:"Apps" help:"Show or change an app's host names."`
 	Run      runVerb      `cmd:"" group:"Apps" help:"Run a one-off command beside an app."`
 	Destroy  destroyVerb  `cmd:"" group:"Apps" help:"Delete an app and all its data."`

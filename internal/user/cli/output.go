@@ -37,21 +37,13 @@ func printList[T any](format jsonFlag, items []T, header []string, row func(T) [
 }
 
 func printTable(rows [][]string) error {
-	_, err := fmt.Print(formatTable(rows))
-	return err
-}
-
-func formatTable(rows [][]string) string {
-	var padded, trimmed strings.Builder
-	table := tabwriter.NewWriter(&padded, 0, 0, 2, ' ', 0)
+	out := bufio.NewWriter(os.Stdout)
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	for _, row := range rows {
-		fmt.Fprintln(table, printable(strings.Join(row, "\t")))
+		fmt.Fprintln(table, printable(strings.TrimRight(strings.Join(row, "\t"), "\t")))
 	}
-	_ = table.Flush() // a Builder does not fail
-	for line := range strings.Lines(padded.String()) {
-		fmt.Fprintln(&trimmed, strings.TrimRight(line, " \n"))
-	}
-	return trimmed.String()
+	_ = table.Flush() // out keeps the error
+	return out.Flush()
 }
 
 // printable escapes control characters, so that an app's text cannot drive the terminal.

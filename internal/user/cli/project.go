@@ -51,16 +51,14 @@ func readProject(folder, envFile string, flags procfile.Config, assignments []st
 			delete(dotenv, name)
 		}
 	}
-	config := procfile.Config{Settings: procfile.Settings{
+	config := procfile.Config{
 		Idle: cmp.Or(flags.Idle, file.Idle), Memory: cmp.Or(flags.Memory, file.Memory), Disk: cmp.Or(flags.Disk, file.Disk),
 		CPUs: cmp.Or(flags.CPUs, file.CPUs), Processes: cmp.Or(flags.Processes, file.Processes),
-		HealthPath: cmp.Or(flags.HealthPath, file.HealthPath), Cron: file.Cron, Writable: file.Writable,
-	}, Build: cmp.Or(flags.Build, file.Build), Exclude: slices.Concat(alwaysExcluded, ignored, file.Exclude, flags.Exclude), Env: map[string]string{}}
+		HealthPath: cmp.Or(flags.HealthPath, file.HealthPath), Build: cmp.Or(flags.Build, file.Build), Cron: file.Cron,
+		Exclude: slices.Concat(alwaysExcluded, ignored, file.Exclude, flags.Exclude), Env: map[string]string{},
+	}
 	if flags.Cron != nil {
 		config.Cron = flags.Cron
-	}
-	if flags.Writable != nil {
-		config.Writable = flags.Writable
 	}
 	for _, env := range []map[string]string{file.Env, dotenv, assigned} {
 		maps.Copy(config.Env, env)
@@ -122,15 +120,17 @@ func (p project) workers() (workers []app.Worker) {
 }
 
 // change returns the project's settings, checked before anything is uploaded.
-func (p project) change() (client.Change, error) { return changeOf(p.config.Settings, p.config.Env) }
-
-func changeOf(c procfile.Settings, env map[string]string) (client.Change, error) {
-	change := client.Change{
-		SetEnv: env, Idle: c.Idle.Given(), MemoryBytes: c.Memory.Given(), DiskBytes: c.Disk.Given(),
-		CPUs: c.CPUs, Processes: c.Processes, HealthPath: c.HealthPath,
+func (p project) change() (client.Change, error) {
+	c := p.config
+	change := client.Change{SetEnv: c.Env, CPUs: c.CPUs, Processes: c.Processes, HealthPath: c.HealthPath}
+	if c.Idle != nil {
+		change.Idle = &c.Idle.Duration
 	}
-	if c.Writable != nil {
-		change.Writable = new(slices.DeleteFunc(slices.Clone(c.Writable), func(folder string) bool { return folder == "none" }))
+	if c.Memory != nil {
+		change.MemoryBytes = &c.Memory.Bytes
+	}
+	if c.Disk != nil {
+		change.DiskBytes = &c.Disk.Bytes
 	}
 	if c.Cron != nil {
 		schedules := []app.Schedule{}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -37,7 +36,6 @@ type Change struct {
 	Processes   *int            `json:"processes,omitempty"`
 	HealthPath  *string         `json:"health_path,omitempty"`
 	Schedules   *[]app.Schedule `json:"schedules,omitempty"`
-	Writable    *[]string       `json:"writable,omitempty"`
 
 	// Home names the node that a new app prefers. An app that exists stays where it is.
 	Home string `json:"home,omitempty"`
@@ -65,7 +63,6 @@ const (
 	MaxSchedules = 32
 	MaxWorkers   = 16
 
-	maxWritable    = 8
 	maxProcesses   = 1 << 22 // the most that the kernel takes
 	minMemoryBytes = 16 << 20
 	minDiskBytes   = 128 << 20 // an empty PostgreSQL takes about 40 MiB
@@ -100,8 +97,6 @@ func (c Change) Check() error {
 		return fmt.Errorf("bad process limit %d: use up to %d, or 0 for the default", *c.Processes, maxProcesses)
 	case c.HealthPath != nil && *c.HealthPath != "" && (!requestPath.MatchString(*c.HealthPath) || strings.Contains(*c.HealthPath, "?")):
 		return fmt.Errorf("bad health path %q: use a path with no query, such as /healthz", *c.HealthPath)
-	case c.Writable != nil && (len(*c.Writable) > maxWritable || slices.ContainsFunc(*c.Writable, func(dir string) bool { return !filepath.IsLocal(dir) || !isText(dir) })):
-		return fmt.Errorf("bad writable folders %.200q: name up to %d within the app's own, such as var/cache", *c.Writable, maxWritable)
 	case c.Code != nil && len(c.Code.Web) == 0:
 		return errors.New("the release has no web command")
 	case c.Code != nil && checkArgv(slices.Concat(c.Code.Web, c.Code.Migrate, c.Code.Build)) != nil:
@@ -203,7 +198,6 @@ func (c Change) Apply(base app.Release) (app.Release, error) {
 		Processes:   given(c.Processes, r.Limits.Processes),
 	}
 	r.HealthPath, r.Schedules = given(c.HealthPath, r.HealthPath), given(c.Schedules, r.Schedules)
-	r.Writable = given(c.Writable, r.Writable)
 	return r, nil
 }
 

@@ -8,22 +8,9 @@ import (
 	"tidewell/internal/front/token"
 )
 
-// NewToken asks for a token. The fields are those of token.Grant; ceilings that it leaves out are the defaults.
-type NewToken struct {
-	Name     string              `json:"name"`
-	Apps     []string            `json:"apps"`
-	Metrics  bool                `json:"metrics"`
-	Ceilings token.CeilingChange `json:"ceilings"`
-}
-
-// CreateToken returns a new token that allows only what was asked for.
-func (c *Client) CreateToken(ctx context.Context, asked NewToken) (string, error) {
-	return call[string](ctx, c, http.MethodPost, "/tokens", asked)
-}
-
-// SetCeilings changes a token's ceilings. Its apps keep the settings that they have.
-func (c *Client) SetCeilings(ctx context.Context, name string, change token.CeilingChange) (token.Grant, error) {
-	return call[token.Grant](ctx, c, http.MethodPatch, "/tokens/"+url.PathEscape(name)+"/ceilings", change)
+// CreateToken returns a new token that allows only what the grant says.
+func (c *Client) CreateToken(ctx context.Context, grant token.Grant) (string, error) {
+	return call[string](ctx, c, http.MethodPost, "/tokens", grant)
 }
 
 // Tokens lists the limited tokens, without their secrets.

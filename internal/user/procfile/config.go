@@ -10,24 +10,19 @@ import (
 	"github.com/pelletier/go-toml/v2"
 )
 
-// Settings are those that an app keeps from release to release. A nil field was not given.
-type Settings struct {
-	Idle       *Duration `toml:"idle" placeholder:"5m" help:"Sleep after this long without work."`
-	Memory     *Size     `toml:"memory" placeholder:"2G" help:"Memory limit of the app."`
-	Disk       *Size     `toml:"disk" placeholder:"10G" help:"Size limit of the database, and of /data."`
-	CPUs       *float64  `toml:"cpus" name:"cpus" placeholder:"N" help:"CPU limit of the app, its database and its cache together, in cores."`
-	Processes  *int      `toml:"processes" placeholder:"N" help:"Limit on processes and threads."`
-	HealthPath *string   `toml:"health_path" placeholder:"PATH" help:"Path that the platform answers while the app sleeps."`
-	Cron       []string  `toml:"cron" sep:"none" placeholder:"'0 3 * * * /PATH'" help:"Call a path on a schedule, in UTC. Repeat for more; 'none' removes all."`
-	Writable   []string  `toml:"writable" sep:"none" placeholder:"FOLDER" help:"Let the app keep a cache in this folder of its own, until its next boot. Repeat for more; 'none' removes all."`
-}
-
-// Config is tidewell.toml, and with its other tags the same as flags of deploy.
+// Config is tidewell.toml, and with its other tags the same settings as flags of
+// deploy. A nil field was not given.
 type Config struct {
-	Settings `embed:""`
-	Build    string            `toml:"build" placeholder:"COMMAND" help:"Run this in the sandbox on the uploaded folder, and deploy the result."`
-	Exclude  []string          `toml:"exclude" sep:"none" placeholder:"PATTERN" help:"Leave out files that match this .gitignore-style pattern."`
-	Env      map[string]string `toml:"env" kong:"-"`
+	Idle       *Duration         `toml:"idle" placeholder:"5m" help:"Sleep after this long without work."`
+	Memory     *Size             `toml:"memory" placeholder:"2G" help:"Memory limit of the app."`
+	Disk       *Size             `toml:"disk" placeholder:"10G" help:"Size limit of the database, and of /data."`
+	CPUs       *float64          `toml:"cpus" name:"cpus" placeholder:"N" help:"CPU limit, in cores."`
+	Processes  *int              `toml:"processes" placeholder:"N" help:"Limit on processes and threads."`
+	HealthPath *string           `toml:"health_path" placeholder:"PATH" help:"Path that the platform answers while the app sleeps."`
+	Cron       []string          `toml:"cron" sep:"none" placeholder:"'0 3 * * * /PATH'" help:"Call a path on a schedule, in UTC. Repeat for more; 'none' removes all."`
+	Build      string            `toml:"build" placeholder:"COMMAND" help:"Run this in the sandbox on the uploaded folder, and deploy the result."`
+	Exclude    []string          `toml:"exclude" sep:"none" placeholder:"PATTERN" help:"Leave out files that match this .gitignore-style pattern."`
+	Env        map[string]string `toml:"env" kong:"-"`
 }
 
 // ParseConfig reads tidewell.toml.
@@ -40,7 +35,7 @@ func ParseConfig(data []byte) (Config, error) {
 	err = toml.NewDecoder(strings.NewReader(text)).DisallowUnknownFields().Decode(&config)
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		line, _ := unknown.Errors[0].Position()
-		return Config{}, fmt.Errorf("line %d: unknown key %q: use idle, memory, disk, cpus, processes, health_path, cron, writable, build, exclude or [env]",
+		return Config{}, fmt.Errorf("line %d: unknown key %q: use idle, memory, disk, cpus, processes, health_path, cron, build, exclude or [env]",
 			line, strings.Join(unknown.Errors[0].Key(), "."))
 	}
 	if malformed, ok := errors.AsType[*toml.DecodeError](err); ok {
@@ -62,14 +57,6 @@ func (s *Size) UnmarshalText(text []byte) (err error) {
 	return nil
 }
 
-// Given returns the bytes, or nil for a nil Size.
-func (s *Size) Given() *int64 {
-	if s == nil {
-		return nil
-	}
-	return &s.Bytes
-}
-
 // Duration is a time written as 30s or 5m.
 type Duration struct{ time.Duration }
 
@@ -79,12 +66,4 @@ func (d *Duration) UnmarshalText(text []byte) (err error) {
 		return fmt.Errorf("bad time %q: use a number above zero and a unit, such as 30s, 5m or 24h", text)
 	}
 	return nil
-}
-
-// Given returns the time, or nil for a nil Duration.
-func (d *Duration) Given() *time.Duration {
-	if d == nil {
-		return nil
-	}
-	return &d.Duration
 }

@@ -36,14 +36,12 @@ type Part struct {
 	Usage *capture.Usage // nil unless it was booted
 	Dir   string
 	Ref   image.Ref
-	Plain bool // see capture.RestoreOptions
 
-	restored *capture.Restored
-	t        testing.TB
-	input    *os.File
-	output   *os.File
-	lines    *bufio.Reader
-	streams  map[uint64]bool // inodes of the two pipes
+	t       testing.TB
+	input   *os.File
+	output  *os.File
+	lines   *bufio.Reader
+	streams map[uint64]bool // inodes of the two pipes
 
 	mu   sync.Mutex // guards kept
 	kept []int
@@ -128,7 +126,7 @@ func (p *Part) Freeze() *capture.Frozen {
 	p.t.Helper()
 	freeze := p.Usage.Freeze
 	if p.Usage == nil {
-		freeze = p.restored.Freeze
+		freeze = func(ctx context.Context) (*capture.Frozen, error) { return capture.Freeze(ctx, p.Init, p.Pager) }
 	}
 	frozen, err := freeze(p.t.Context())
 	require.NoError(p.t, err)
@@ -172,14 +170,14 @@ func (p *Part) Sleep() {
 
 // RestoreOptions returns the options with which Wake restores the program.
 func (p *Part) RestoreOptions() capture.RestoreOptions {
-	return capture.RestoreOptions{Dir: p.Dir, Ref: p.Ref, UID: UID, External: p, Plain: p.Plain}
+	return capture.RestoreOptions{Dir: p.Dir, Ref: p.Ref, UID: UID, External: p}
 }
 
 // Restore rebuilds the program under the stub.
 func (p *Part) Restore(init *stub.Init, opts capture.RestoreOptions) (*capture.Restored, error) {
 	restored, err := capture.Restore(p.t.Context(), func() (*stub.Init, error) { return init, nil }, opts)
 	if err == nil {
-		p.Init, p.Pager, p.restored = init, restored.Pager(), restored
+		p.Init, p.Pager = init, restored.Pager()
 	}
 	return restored, err
 }

@@ -487,33 +487,10 @@ static void stuck(void) {
     echo(NULL);
 }
 
-/* Each line changes a page of a library, makes a mapping of each plain kind, and tries each way to give one traits. */
-static void plain(void) {
-    const int rw = PROT_READ | PROT_WRITE, anonymous = MAP_PRIVATE | MAP_ANONYMOUS;
-    char *patched[8];
-    int file = open("/tmp/file", O_RDWR | O_CREAT, 0600), reader = open("/tmp/file", O_RDONLY), count = 0;
-    MUST(ftruncate(file, 4096));
-    for (ready(); next_line(); count++) {
-        MUST(patched[count] = mmap(NULL, 4096, rw, MAP_PRIVATE, reader, 0));
-        *patched[count] = 'a' + count;
-        MUST(mprotect(patched[count], 4096, PROT_READ));
-        MUST(mmap(NULL, 4096, PROT_READ, MAP_SHARED, file, 0));
-        MUST(mmap(NULL, 4096, PROT_READ, MAP_SHARED, reader, 0));
-        MUST(mmap(NULL, 4096, rw, MAP_SHARED | MAP_ANONYMOUS, -1, 0));
-        for (int i = 0; i <= count; i++) putchar(*patched[i]);
-        if (line[0] == 't') {
-            void *page = mmap(NULL, 4096, rw, anonymous, -1, 0);
-            printf(" %d %d %d %d", madvise(page, 4096, MADV_WIPEONFORK), madvise(page, 4096, MADV_DONTFORK), mlock(page, 4096),
-                   -(mmap(NULL, 4096, rw, anonymous | MAP_GROWSDOWN, -1, 0) == MAP_FAILED));
-        }
-        putchar('\n');
-    }
-}
-
 int main(int argc, char **argv) {
 #define MODE(name) if (strcmp(argv[1], #name) == 0) name()
     setlinebuf(stdout);
     MODE(settings); MODE(pending); MODE(timers); MODE(clocks); MODE(registers); MODE(family); MODE(churn); MODE(memory);
-    MODE(plain); MODE(routes); MODE(two_workers); MODE(timed_wait); MODE(fragile_waits); MODE(long_send); MODE(long_receive);
+    MODE(routes); MODE(two_workers); MODE(timed_wait); MODE(fragile_waits); MODE(long_send); MODE(long_receive);
     MODE(scattered); MODE(own_filter); MODE(stopped_child); MODE(reserved_memory); MODE(own_folder); MODE(no_leader); MODE(stuck);
 }

@@ -3,9 +3,6 @@
 //	chain MEGABYTES
 //
 // Each line of input is a seed and a count. The answer is each fault's time in nanoseconds.
-// It ends if a page is wrong, or if it finds its affinity changed.
-#define _GNU_SOURCE
-#include <sched.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -28,13 +25,10 @@ int main(int argc, char **argv) {
 	dprintf(1, "ready\n");
 	for (unsigned seed, count; scanf("%u %u", &seed, &count) == 2 && count <= MOST;) {
 		memset(took, 0, sizeof took);
-		cpu_set_t before, after;
-		sched_getaffinity(0, sizeof before, &before);
 		for (int i = 0; i < count; i++) {
 			long page = rand_r(&seed) % pages, began = now();
 			if (heap[page][0] != page + 1) return 1;
 			took[i] = now() - began;
-			if (sched_getaffinity(0, sizeof after, &after) || !CPU_EQUAL(&before, &after)) return 1;
 			while (now() < began + took[i] + WORK_NS) {}
 		}
 		for (int i = 0; i < count; i++) printf("%ld ", took[i]);

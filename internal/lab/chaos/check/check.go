@@ -29,7 +29,6 @@ const (
 	Moves        = "moves"
 	FullVolumes  = "full-volumes"
 	ScheduleOnce = "schedule-once"
-	Usage        = "usage"
 
 	RefusalTime  = "refusal-time"
 	Takeover     = "takeover"
@@ -63,7 +62,6 @@ var promises = []struct {
 	{Moves, false, checkMoves},
 	{FullVolumes, false, checkFullVolumes},
 	{ScheduleOnce, false, checkScheduleOnce},
-	{Usage, false, checkUsage},
 	{RefusalTime, true, checkRefusalTime},
 	{Takeover, true, checkTakeover},
 	{Undisturbed, true, checkUndisturbed},

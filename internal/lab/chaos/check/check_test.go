@@ -98,16 +98,6 @@ func (s *script) move() *history.Order {
 	return o
 }
 
-// meter puts requests between two readings of the usage.
-func (s *script) meter(requests int, counted int64) {
-	before := &history.Reading{Span: s.pass(time.Second), Stack: stack}
-	for range requests {
-		s.call(witness.Read)
-	}
-	after := &history.Reading{Span: s.pass(time.Second), Stack: stack}
-	after.Requests, s.Readings = counted, append(s.Readings, before, after)
-}
-
 func (s *script) refuseFor(d time.Duration) {
 	for until := s.now.Add(d); s.now < until; {
 		fail(s.send(witness.Read), 503)
@@ -142,10 +132,6 @@ func TestEachViolationIsReportedUnderItsPromise(t *testing.T) {
 		"a damaged row":                      {func(s *script) { s.audit().Rows[0].Damaged = true }, broken(check.Durable)},
 		"no audit":                           {func(s *script) { s.Audits = nil }, broken(check.Durable)},
 		"a write that a full volume dropped": {func(s *script) { s.call(witness.Fill).Reply.Dropped = "a row" }, broken(check.FullVolumes)},
-		"usage that counts each request":     {func(s *script) { s.meter(10, 10) }, nil},
-		"usage that misses a request":        {func(s *script) { s.meter(10, 9) }, broken(check.Usage)},
-		"usage that counts twice":            {func(s *script) { s.meter(10, 20) }, broken(check.Usage)},
-		"usage that a crash forgot":          {func(s *script) { s.crash(); s.meter(10, 0) }, nil},
 		"a stale read": {func(s *script) {
 			c := s.call(witness.Read)
 			c.Reply.Count, c.Reply.Last = 1, 1

@@ -62,7 +62,6 @@ type Run struct {
 	Orders   []*Order
 	Faults   []*Fault
 	Arrivals []*Arrivals
-	Readings []*Reading
 	Audits   map[string]*Audit
 	Replicas map[string][]string // by stack, where they are known
 }
@@ -122,8 +121,6 @@ func (r *Run) add(e Entry) {
 		r.Faults = append(r.Faults, e.Fault)
 	case e.Arrivals != nil:
 		r.Arrivals = append(r.Arrivals, e.Arrivals)
-	case e.Reading != nil:
-		r.Readings = append(r.Readings, e.Reading)
 	case e.Placed != nil:
 		r.Replicas[e.Placed.Stack] = append(r.Replicas[e.Placed.Stack], e.Placed.Replicas...)
 	case e.Audit != nil:

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"tidewell/internal/app"
 	"tidewell/internal/lab/chaos/witness"
 )
 
@@ -23,7 +22,6 @@ type Entry struct {
 	Arrivals *Arrivals `json:"arrivals,omitempty"`
 	Audit    *Audit    `json:"audit,omitempty"`
 	Placed   *Placed   `json:"placed,omitempty"`
-	Reading  *Reading  `json:"reading,omitempty"`
 }
 
 // Header begins a record.
@@ -176,13 +174,6 @@ func (f *Fault) Away() []string {
 type Arrivals struct {
 	Stack string            `json:"stack"`
 	Seen  []witness.Arrival `json:"seen"`
-}
-
-// Reading is a stack's usage, as the API told it.
-type Reading struct {
-	Span
-	app.Usage
-	Stack string `json:"stack"`
 }
 
 // Audit is all that a stack held once the load and the faults were over.

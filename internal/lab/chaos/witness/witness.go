@@ -55,7 +55,7 @@ type Reply struct {
 
 	// Error leaves open whether the operation took effect.
 	Error string `json:"error,omitempty"`
-	// Damage describes memory, or a cache folder, that did not hold what was put there.
+	// Damage describes memory that did not hold what was put there.
 	Damage string `json:"damage,omitempty"`
 	// Dropped describes what a full volume had accepted and did not give back.
 	Dropped string `json:"dropped,omitempty"`
@@ -110,9 +110,6 @@ const (
 	HeapVariable    = "WITNESS_HEAP_MB"
 	DBVariable      = "WITNESS_DB_MB"
 )
-
-// ScratchFile is in the cache folder of some releases, and holds its own path.
-const ScratchFile = "tmp/scratch"
 
 // NoSpace is in the text of a full volume's error, from the app or from PostgreSQL.
 const NoSpace = "space left on device"

@@ -8,7 +8,7 @@
 //	frozen   reached by a checkpoint or snapshot, and by the live trees
 //	retired  was frozen and has been replaced; free after the next durable checkpoint, once no snapshot is open
 //
-// The caller serialises all calls, except Read, ReadAhead, Mend, Sync and Warm.
+// The caller serialises all calls, except Read, Mend, Sync and Warm.
 package cow
 
 import (
@@ -82,7 +82,6 @@ type File struct {
 
 	queued     []byte // blocks for consecutive slots, not yet written
 	queuedSlot uint64
-	behind     writeBehind
 }
 
 // NewFile takes over file, whose last checkpoint recorded space. Its reads are timed in reads, which may be nil.
@@ -195,7 +194,6 @@ func (f *File) free(slot uint64) {
 // Drain hands queued blocks to the kernel. Until then Read does not see them.
 func (f *File) Drain() error {
 	_, err := f.file.WriteAt(f.queued, int64(f.queuedSlot)*BlockBytes)
-	f.behind.wrote(f.file, len(f.queued))
 	f.queued = f.queued[:0]
 	if err != nil {
 		return fmt.Errorf("write blocks: %w", err)
@@ -214,7 +212,7 @@ func (f *File) Sync() error {
 // Freeze begins a checkpoint of the flushed trees. The caller records space with
 // their roots, and calls durable once that record has replaced the last one.
 func (f *File) Freeze() (space Space, durable func()) {
-	f.fresh, f.behind.bytes = nil, 0
+	f.fresh = nil
 	unreachable := f.retiring
 	f.retiring = nil
 	used := slices.Clone(f.used)

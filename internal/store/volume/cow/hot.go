@@ -85,23 +85,17 @@ func (h *hotList) beginWake() []uint64 {
 // Warm marks the start of a wake. In the background, it asks the kernel for all
 // that recent wakes read, at once, so that a walk down the trees does not wait
 // for the disk at every step.
-func (f *File) Warm() { go f.readAhead(f.hot.beginWake()) }
-
-// ReadAhead asks the kernel for blocks, and does not wait for them.
-func (f *File) ReadAhead(pointers []Pointer) {
-	var slots []uint64
-	for _, p := range pointers {
-		if p.Slot != 0 {
-			slots = append(slots, p.Slot)
-		}
+func (f *File) Warm() {
+	slots := f.hot.beginWake()
+	conn, err := f.file.SyscallConn()
+	if err != nil {
+		return
 	}
-	f.readAhead(slots)
-}
-
-func (f *File) readAhead(slots []uint64) {
-	withDescriptor(f.file, func(fd int) {
-		eachRun(slots, warmGapSlots, func(first, count uint64) {
-			_ = unix.Fadvise(fd, int64(first)*BlockBytes, int64(count)*BlockBytes, unix.FADV_WILLNEED)
+	go func() {
+		_ = conn.Control(func(fd uintptr) {
+			eachRun(slots, warmGapSlots, func(first, count uint64) {
+				_ = unix.Fadvise(int(fd), int64(first)*BlockBytes, int64(count)*BlockBytes, unix.FADV_WILLNEED)
+			})
 		})
-	})
+	}()
 }

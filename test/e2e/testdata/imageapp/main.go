@@ -12,10 +12,6 @@ func main() {
 	visits := 0
 	log.Fatal(http.ListenAndServe(":"+os.Getenv("PORT"), http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		visits++
-		// Each visit must find the last one's file.
-		if _, err := os.Stat(fmt.Sprint(".next/", visits-1)); visits > 1 && err != nil || os.WriteFile(fmt.Sprint(".next/", visits), nil, 0o600) != nil {
-			fmt.Fprint(w, "no cache ")
-		}
 		page, _ := os.ReadFile("page")
 		_, removed := os.Stat("removed")
 		_, shell := os.Stat("/bin/sh")

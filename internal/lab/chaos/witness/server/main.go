@@ -29,7 +29,6 @@ type server struct {
 	db      *pgxpool.Pool
 	cache   *redis.Client
 	ballast *ballast
-	scratch *scratch
 	bulk    bulk
 	boot    uint32
 	serial  atomic.Int64
@@ -60,7 +59,7 @@ func run() error {
 	if err != nil {
 		return err
 	}
-	s := &server{db: db, cache: witness.NewCache(*options), ballast: memory, scratch: newScratch(), bulk: table, boot: rand.Uint32()}
+	s := &server{db: db, cache: witness.NewCache(*options), ballast: memory, bulk: table, boot: rand.Uint32()}
 	http.HandleFunc(witness.CallPath, s.call)
 	http.HandleFunc(witness.SocketPath, s.socket)
 	http.HandleFunc(witness.SchedulePath, s.due)
@@ -112,7 +111,7 @@ func (s *server) answer(request witness.Request) witness.Reply {
 	// The work goes on if the client leaves, so that a request that should not have come leaves its trace.
 	reply, err := s.do(context.Background(), request)
 	reply.Arrival, reply.Release = arrival, os.Getenv(witness.ReleaseVariable)
-	reply.Damage += s.ballast.stir() + s.scratch.stir()
+	reply.Damage += s.ballast.stir()
 	if err != nil {
 		reply.Error = err.Error()
 	}

@@ -1,5 +1,0 @@
-export const revalidate = 3600;
-
-export default function News() {
-  return <p>{`rendered ${Date.now()}`}</p>;
-}
