@@ -94,8 +94,9 @@ func (n *node) fetchBundle(id app.ID, release app.Release) {
 
 // keptImages is standby.Options.Keep.
 func (n *node) keptImages(id app.ID) (host.Sealed, bool) {
+	idle := !n.stacks.Active(id) // first, or a session could seal and end after the state was read
 	state, err := n.stacks.Peek(id)
-	return state.Sealed, err == nil && !n.stacks.Active(id)
+	return state.Sealed, idle && err == nil && !n.stacks.Active(id)
 }
 
 // getFiles is standby.Options.GetFiles.

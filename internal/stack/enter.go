@@ -26,45 +26,45 @@ var errStuck = errors.New("this node is stuck, perhaps on its disk")
 var errSealing = errors.New("the stack is going to sleep")
 
 // enter returns a new user of the stack's session, starting that if there is
-// none. If another node has taken the stack since epoch, it returns that view.
-func (m *Manager) enter(ctx context.Context, ask Ask, epoch uint64) (*user, *view, error) {
+// none. If another node has taken the stack since epoch, or is to, the reply says which.
+func (m *Manager) enter(ctx context.Context, ask Ask, epoch uint64) (*user, reply, error) {
 	for asked := ask.arrival(); ; {
 		s := m.session(ask.ID)
 		if s == nil {
 			state, err := m.Peek(ask.ID)
 			if err != nil {
-				return nil, nil, declined(err)
+				return nil, reply{}, declined(err)
 			}
 			if newer := m.newerThan(epoch, state); newer != nil {
-				return nil, newer, nil
+				return nil, reply{Newer: newer}, nil
 			}
 			if release, _ := state.Release(); isHealthCheck(ask, release) && !state.Open && state.SleepsWell() {
-				return nil, nil, ErrHealthy
+				return nil, reply{}, ErrHealthy
 			}
-			if err := m.declineWithoutImages(ctx, ask.ID, state); err != nil {
-				return nil, nil, err
+			if got, err := m.offerBeforeBoot(ctx, ask, state); !passedOver(err) {
+				return nil, got, err
 			}
 			if ask.Wake != "" { // before the claim, which spends the images
 				if err := m.Pace.AdmitWake(ctx, string(ask.ID)); err != nil {
-					return nil, nil, err
+					return nil, reply{}, err
 				}
 			}
 			if s, err = m.startSession(ask, state); err != nil {
-				return nil, nil, m.declineOnceCopied(ctx, ask.ID, asked)
+				return nil, reply{}, m.declineOnceCopied(ctx, ask.ID, asked)
 			}
 		}
 		entered, err := s.enter(ctx, ask.Route)
 		if err == nil {
-			return entered, nil, nil
+			return entered, reply{}, nil
 		}
 		if ctx.Err() != nil {
-			return nil, nil, err
+			return nil, reply{}, err
 		}
 		if !errors.Is(err, errSealing) && !errors.Is(err, ledger.ErrOutdated) {
-			return nil, nil, m.declineUnlessCatchingUp(ask.ID, err)
+			return nil, reply{}, m.declineUnlessCatchingUp(ask.ID, err)
 		}
 		if err := s.awaitEndUnlessOutpaced(ctx, ask.Route, asked); err != nil {
-			return nil, nil, err
+			return nil, reply{}, err
 		}
 	}
 }
@@ -179,8 +179,8 @@ func (s *session) enter(ctx context.Context, route string) (*user, error) {
 // own enters the stack's session for an operator's verb, taking the stack over if
 // its home is gone. The caller leaves it.
 func (m *Manager) own(ctx context.Context, ask Ask) (s *user, err error) {
-	answer, err := m.follow(ctx, search{Ask: ask, claims: true, here: func(epoch uint64) (got reply, err error) {
-		s, got.Newer, err = m.enter(ctx, ask, epoch)
+	answer, err := m.follow(ctx, search{Ask: ask, claims: true, here: func(ask Ask, epoch uint64) (got reply, err error) {
+		s, got, err = m.enter(ctx, ask, epoch)
 		return got, err
 	}})
 	if err == nil && s == nil {

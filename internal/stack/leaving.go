@@ -23,14 +23,17 @@ const (
 type handOver struct {
 	began        time.Time
 	membersIndex uint64
-	copied       chan struct{} // closed when the copy to the successor has ended
+	// copying lasts until the copy to the successor has ended, or is no longer worth waiting for.
+	copying context.Context
+	endWait context.CancelFunc
 }
 
 // HandOver prepares for the loss of this node's replica, from among the members of that index: it puts
 // the stack to sleep if it is awake here, and copies the images that are here to the given node.
 func (m *Manager) HandOver(ctx context.Context, id app.ID, to peer.ID, membersIndex uint64) error {
-	h := &handOver{time.Now(), membersIndex, make(chan struct{})}
-	defer close(h.copied)
+	h := &handOver{began: time.Now(), membersIndex: membersIndex}
+	h.copying, h.endWait = context.WithCancel(context.Background())
+	defer h.endWait()
 	m.note(id, func(n *notes) { n.handOver = h })
 	if err := m.evict(ctx, id); err != nil {
 		return err
@@ -97,24 +100,32 @@ func (m *Manager) declineOnceCopied(ctx context.Context, id app.ID, asked time.T
 	ctx, giveUp := context.WithCancel(ctx)
 	defer giveUp()
 	defer m.Pace.Hurry(string(id))()
-	defer m.onceOutpaced(ctx, sealing, asked, m.otherReplicas(id), giveUp)()
-	return declined(errors.Join(errLeaving, m.awaitStandbyCopy(ctx, id), m.awaitSuccessor(ctx, id)))
+	h := m.notesOn(id).handOver
+	defer m.onceOutpaced(ctx, sealing, asked, m.otherReplicas(id), func() {
+		if giveUp(); h != nil {
+			h.endWait() // the same ask may come by again
+		}
+	})()
+	return declined(errors.Join(errLeaving, m.awaitStandbyCopy(ctx, id), m.awaitSuccessor(ctx, id, h)))
 }
 
 // awaitSuccessor waits for a hand-over's copy, unless some replica would wake the stack from images
-// already. The standby may be away, or leaving too. Only the owner asks, so no two ask each other.
-func (m *Manager) awaitSuccessor(ctx context.Context, id app.ID) error {
-	h := m.notesOn(id).handOver
-	if h == nil || wait.Closed(h.copied) {
+// already. The other holder, be that the standby or the home, may be away, or leaving too.
+func (m *Manager) awaitSuccessor(ctx context.Context, id app.ID, h *handOver) error {
+	if h == nil || h.copying.Err() != nil {
 		return nil
 	}
 	state, _ := m.Peek(id)
-	if state.Owner != m.self || !m.hasImages(id, state) {
+	if !m.hasImages(id, state) {
 		return nil
 	}
-	lookup := relay{Ask: Ask{ID: id}, Epoch: state.Epoch, Revision: state.Revision, Above: anyNode}
-	if _, err := m.relayToAny(ctx, m.otherReplicas(id), lookup); !passedOver(err) {
-		return err
-	}
-	return wait.On(ctx, h.copied)
+	waiting, stop := context.WithCancel(ctx)
+	defer stop()
+	go func() {
+		if m.findHolder(waiting, id, state) != 0 {
+			stop()
+		}
+	}()
+	_ = wait.On(waiting, h.copying.Done())
+	return ctx.Err()
 }

@@ -30,6 +30,8 @@ type Ask struct {
 	Waited time.Duration `cbor:"5,keyasint,omitempty"`
 	// Route is the method and path of any HTTP request.
 	Route string `cbor:"6,keyasint,omitempty"`
+	// Offered is the revision of a seal whose images no replica would wake for this ask.
+	Offered uint64 `cbor:"7,keyasint,omitempty"`
 	// IfRunning makes Admit fail at once, and wake nothing, unless the part runs.
 	IfRunning bool `cbor:"-"`
 }
@@ -65,7 +67,7 @@ func Locate(ctx context.Context, peers *peer.Transport, node peer.ID, ask Ask) (
 // Locate finds the stack's home and wakes the part there. Any replica can be
 // asked, any number of times: it relays to the home, or finds a new one.
 func (m *Manager) Locate(ctx context.Context, ask Ask) (Answer, error) {
-	here := func(epoch uint64) (reply, error) { return m.serveHere(ctx, ask, epoch) }
+	here := func(ask Ask, epoch uint64) (reply, error) { return m.serveHere(ctx, ask, epoch) }
 	return m.follow(ctx, search{Ask: ask, here: here, claims: ask.Wake != ""})
 }
 
@@ -73,7 +75,7 @@ func (m *Manager) Locate(ctx context.Context, ask Ask) (Answer, error) {
 type search struct {
 	Ask
 	// here serves it once this node is to be the home, and claims says whether that takes the stack.
-	here   func(epoch uint64) (reply, error)
+	here   func(ask Ask, epoch uint64) (reply, error)
 	claims bool
 }
 
@@ -128,14 +130,14 @@ func (m *Manager) askInTurn(ctx context.Context, s search, believed view, state 
 			return reply{}, errCutOff
 		}
 		if !hasImages { // a deploy wakes no part by name, but needs them as well
-			if got, err := m.relayToBest(ctx, others, request, m.self); !passedOver(err) {
+			if got, err := m.relayToBest(ctx, others, &request, m.self); !passedOver(err) {
 				return got, err
 			} else if unwitnessed && s.claims && errors.Is(err, peer.ErrUnreachable) {
 				return reply{}, errCutOff
 			}
 		}
 	}
-	got, err := s.here(believed.Epoch)
+	got, err := s.here(request.Ask, believed.Epoch)
 	if !passedOver(err) || s.Wake == "" && !errors.Is(err, errLeaving) {
 		return got, err
 	}
@@ -149,18 +151,10 @@ func (m *Manager) askInTurn(ctx context.Context, s search, believed view, state 
 	if behind := (*group.Behind)(nil); errors.As(err, &behind) {
 		others = []peer.ID{behind.Node}
 	}
-	if got, otherErr := m.relayToBest(ctx, others, request, 0); !passedOver(otherErr) {
+	if got, otherErr := m.relayToBest(ctx, others, &request, 0); !passedOver(otherErr) {
 		return got, otherErr
 	}
 	return reply{}, err
-}
-
-func (m *Manager) hasImages(id app.ID, state ledger.State) bool {
-	return sleepsInImages(state) && m.Runner.Has(id, state.Sealed)
-}
-
-func sleepsInImages(state ledger.State) bool {
-	return !state.Open && slices.ContainsFunc(app.Parts, state.HasImage)
 }
 
 // serveHere answers an Ask on this node, unless another has taken the stack since epoch.
@@ -185,13 +179,13 @@ func (m *Manager) answerHere(id app.ID) Answer { return Answer{Node: m.self, Rep
 
 func (m *Manager) wakeHere(ctx context.Context, ask Ask, epoch uint64) (reply, error) {
 	answer := m.answerHere(ask.ID)
-	pass, newer, err := m.admit(ctx, ask, epoch, false)
+	pass, got, err := m.admit(ctx, ask, epoch, false)
 	if errors.Is(err, ErrHealthy) {
 		answer.Health = true
 		return reply{Answer: answer}, nil
 	}
 	if pass == nil {
-		return reply{Newer: newer}, err
+		return got, err
 	}
 	defer pass.leave()
 	pass.session.turnstile.expect()

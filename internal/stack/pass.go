@@ -37,32 +37,34 @@ func (m *Manager) Admit(ctx context.Context, ask Ask) (*Pass, error) {
 	if ask.IfRunning && !m.runs(ask) {
 		return nil, fmt.Errorf("%w: its %s is not running", ErrUnavailable, ask.Wake)
 	}
-	pass, newer, err := m.admit(ctx, ask, 0, true)
+	pass, got, err := m.admit(ctx, ask, 0, true)
 	switch {
-	case newer != nil:
-		return nil, &Elsewhere{newer.Owner}
+	case got.Newer != nil:
+		return nil, &Elsewhere{got.Newer.Owner}
+	case got.Answer.Node != 0:
+		return nil, &Elsewhere{got.Answer.Node}
 	case errors.Is(err, ErrHealthy):
 		return nil, err
 	}
 	return pass, unavailable(err)
 }
 
-// admit returns a pass, or a newer view if another node has taken the stack since epoch.
+// admit returns a pass, or else enter's reply.
 // Unless something is to be sent to the part, it is only woken.
-func (m *Manager) admit(ctx context.Context, ask Ask, epoch uint64, toSend bool) (*Pass, *view, error) {
+func (m *Manager) admit(ctx context.Context, ask Ask, epoch uint64, toSend bool) (*Pass, reply, error) {
 	asked := ask.arrival()
 	for {
-		s, newer, err := m.enter(ctx, ask, epoch)
+		s, got, err := m.enter(ctx, ask, epoch)
 		if s == nil {
-			return nil, newer, err
+			return nil, got, err
 		}
 		pass := &Pass{session: s.session, user: s, part: ask.Wake, cause: ask.Cause, asked: asked, first: !s.answered.Load()}
 		if err = pass.open(ctx, ask, toSend); err == nil {
-			return pass, nil, nil
+			return pass, reply{}, nil
 		}
 		pass.leave()
 		if s.ctx.Err() == nil && s.tenure.Context().Err() == nil || ctx.Err() != nil {
-			return nil, nil, err
+			return nil, reply{}, err
 		}
 		// The epoch ended under us, so the log knows more now.
 		s.end(err)

@@ -8,11 +8,8 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/peer"
-	"tidewell/internal/host"
 	"tidewell/internal/stack/ledger"
 )
-
-const holdsCall = "stack.holds"
 
 // hedgePushAfter is how long a home that is leaving, and so holds requests until a standby
 // has the images, waits for one replica before it sends them to a second as well.
@@ -40,33 +37,6 @@ func (m *Manager) standbyOf(id app.ID, state ledger.State) peer.ID {
 
 func (m *Manager) canRun(node peer.ID, state ledger.State) bool {
 	return m.Platform == nil || state.Sealed.RunsOn(m.Platform(node))
-}
-
-// holdsQuestion asks a replica whether it has these images.
-type holdsQuestion struct {
-	ID     app.ID      `cbor:"1,keyasint"`
-	Sealed host.Sealed `cbor:"2,keyasint"`
-}
-
-func (m *Manager) serveHolds(_ context.Context, _ peer.ID, q holdsQuestion) (bool, error) {
-	return m.Groups.Holds(directory.GroupID(q.ID)) && !m.hasLeft(q.ID) && m.Runner.CanOpen(q.ID, q.Sealed), nil
-}
-
-// findHolder returns another replica that has the images and may wake them, or 0.
-func (m *Manager) findHolder(ctx context.Context, id app.ID, state ledger.State) peer.ID {
-	return firstToAgree(ctx, m.otherReplicas(id), patienceAsleep, func(ctx context.Context, node peer.ID) bool {
-		holds, _ := peer.Call[bool](ctx, m.Peers, node, holdsCall, holdsQuestion{id, state.Sealed})
-		return holds
-	})
-}
-
-// declineWithoutImages fails if this node owns a sleeping stack whose images only another replica has,
-// as after it has left the replicas and come back. The others ask the owner first, and it would boot.
-func (m *Manager) declineWithoutImages(ctx context.Context, id app.ID, state ledger.State) error {
-	if state.Owner == m.self && sleepsInImages(state) && !m.Runner.Has(id, state.Sealed) && m.findHolder(ctx, id, state) != 0 {
-		return declined(errLeaving)
-	}
-	return nil
 }
 
 // pushOrder lists the replicas that can run the images. It starts with one that has most of the pages, so that the copy is only of those that changed.

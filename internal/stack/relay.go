@@ -5,7 +5,10 @@ import (
 	"errors"
 	"time"
 
+	"tidewell/internal/app"
 	"tidewell/internal/cluster/peer"
+	"tidewell/internal/host"
+	"tidewell/internal/stack/ledger"
 	"tidewell/internal/wait"
 )
 
@@ -47,8 +50,9 @@ type relay struct {
 	Within time.Duration `cbor:"4,keyasint,omitempty"`
 	// Onward, if set, asks the receiver only to pass the Ask to that node, whose silence it bears for Within.
 	Onward peer.ID `cbor:"5,keyasint,omitempty"`
-	// Revision, if set, is that of a seal which the receiver may be about to hear of.
-	Revision uint64 `cbor:"6,keyasint,omitempty"`
+	// Revision, if set, is that of a seal which the receiver may not have heard of, and Images are what it names.
+	Revision uint64                       `cbor:"6,keyasint,omitempty"`
+	Images   map[app.Part]host.SealedPart `cbor:"7,keyasint,omitempty"`
 }
 
 // reply is an Answer, or word of a newer epoch than the one that was asked about.
@@ -125,24 +129,36 @@ func passedOver(err error) bool {
 }
 
 // relayToBest offers the stack to a node that has its images, and then to any whose ID is not above a limit.
-func (m *Manager) relayToBest(ctx context.Context, nodes []peer.ID, request relay, above peer.ID) (reply, error) {
+// It notes the first offer in the request.
+func (m *Manager) relayToBest(ctx context.Context, nodes []peer.ID, request *relay, above peer.ID) (reply, error) {
 	if state, err := m.Peek(request.Ask.ID); err == nil && !state.Open {
-		request.Revision, request.Above = state.Revision, anyNode
-		if got, err := m.relayToAny(ctx, nodes, request); !passedOver(err) {
+		if got, err := m.relayToHolder(ctx, nodes, *request, state); !passedOver(err) {
 			return got, err
+		} else if !errors.Is(err, errLeaving) { // one that leaves has passed the images on meanwhile
+			request.Ask.Offered = state.Revision
 		}
 	}
-	request.Above = above
+	return m.relayToAny(ctx, nodes, relay{Ask: request.Ask, Epoch: request.Epoch, Above: above})
+}
+
+// relayToHolder offers the stack to those of the nodes that have the state's images.
+func (m *Manager) relayToHolder(ctx context.Context, nodes []peer.ID, request relay, state ledger.State) (reply, error) {
+	request.Revision, request.Above = state.Revision, anyNode
+	if sleepsInImages(state) {
+		request.Images = state.Sealed.Parts
+	}
 	return m.relayToAny(ctx, nodes, request)
 }
 
-// relayToAny fails with errDeclined if some node has answered, and else with peer.ErrUnreachable.
+// relayToAny fails with errDeclined if some node has answered, with errLeaving too if one said so, and else with peer.ErrUnreachable.
 func (m *Manager) relayToAny(ctx context.Context, nodes []peer.ID, request relay) (reply, error) {
 	failure := peer.ErrUnreachable
 	for _, node := range nodes {
 		if got, err := m.relayTo(ctx, node, request, patienceAsleep); !passedOver(err) {
 			return got, err
-		} else if !errors.Is(err, peer.ErrUnreachable) {
+		} else if errors.Is(err, errLeaving) {
+			failure = declined(errLeaving)
+		} else if !errors.Is(err, peer.ErrUnreachable) && !errors.Is(failure, errDeclined) {
 			failure = errDeclined
 		}
 	}
@@ -204,10 +220,8 @@ func (m *Manager) serveRelay(ctx context.Context, _ peer.ID, request relay) (rep
 		m.awaitRevision(hearing, request.Ask.ID, request.Revision)
 		cancel()
 	}
-	if id := request.Ask.ID; request.Above != 0 && m.self > request.Above && !m.Active(id) {
-		if state, err := m.Peek(id); err != nil || !m.hasImages(id, state) {
-			return reply{}, errDeclined
-		}
+	if request.Above != 0 && m.self > request.Above && !m.Active(request.Ask.ID) && !m.hasImagesFor(request) {
+		return reply{}, errDeclined
 	}
 	if request.Within == 0 {
 		return m.serveHere(ctx, request.Ask, request.Epoch)

@@ -94,8 +94,8 @@ func leaveImages(ctx context.Context, instance Instance) error {
 func (m *Manager) PrepareReboot(ctx context.Context) (stopped int, err error) {
 	m.rebooting.Store(true)
 	ids := slices.DeleteFunc(m.Held(), func(id app.ID) bool {
-		state, _ := m.Peek(id)
-		return !m.Active(id) && (!holdsProcess(state) || !m.hasImages(id, state))
+		state, err := m.Peek(id) // one that cannot be read fails to stop, and so is reported
+		return errors.Is(err, ErrUnknown) || err == nil && !m.Active(id) && (!holdsProcess(state) || !m.hasImages(id, state))
 	})
 	failures := make([]error, len(ids))
 	var stops errgroup.Group
