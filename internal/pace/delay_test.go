@@ -89,3 +89,19 @@ func TestOnlyAThrottledDiskCrawls(t *testing.T) {
 		})
 	}
 }
+
+func TestAnyStaleEstimateOfASlowDiskIsForgotten(t *testing.T) {
+	for _, perSecond := range []int{1200, 2000} {
+		synctest.Test(t, func(t *testing.T) {
+			d := &fakeDisk{scheduler: newTwoSlots(), bytesPerSecond: perSecond * 4096}
+			guess := d.scheduler.DiskDelay()
+			for range 3 * perSecond {
+				d.do(t.Context(), Fault, "app", 4096)
+			}
+			require.Greater(t, d.scheduler.DiskDelay(), 2*guess)
+			require.Less(t, d.scheduler.DiskDelay(), SlowDisk)
+			time.Sleep(2 * slowMemory)
+			require.Equal(t, guess, d.scheduler.DiskDelay())
+		})
+	}
+}

@@ -10,7 +10,7 @@ const (
 	goodBytesPerSecond                  = 2e9
 	// requestsRemembered is large because a capped disk serves hundreds at full speed, and then pauses.
 	requestsRemembered = 1024
-	// slowMemory is how long a disk that has had no work still counts as slow. Wakes avoid
+	// slowMemory is how long a disk that has had no work still counts as slower than the guess. Wakes may avoid
 	// it, so nothing would show that it has recovered.
 	slowMemory = 10 * time.Second
 	// processorWait is how long a thread whose I/O has ended may wait to run, when the processors are never free.
@@ -45,8 +45,8 @@ func (s *speed) account(now time.Time, busy bool, pressure float64) {
 		added := ownTime(now.Sub(s.silentSince), pressure) - ownTime(s.accountedAt.Sub(s.silentSince), pressure)
 		s.busySeconds, s.workedAt = s.busySeconds+added.Seconds(), now
 	} else {
-		if now.Sub(s.workedAt) > slowMemory && s.timeFor(usualWakeCost) > SlowDisk {
-			*s = guessedSpeed()
+		if guess := guessedSpeed(); now.Sub(s.workedAt) > slowMemory && s.timeFor(usualWakeCost) > guess.timeFor(usualWakeCost) {
+			*s = guess
 		}
 		s.silentSince = now
 	}
