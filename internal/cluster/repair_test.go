@@ -94,6 +94,26 @@ func TestDrainHandsOverEveryStack(t *testing.T) {
 	}
 }
 
+// A poll that a partition has held up arrives like this one, after the undrain.
+func TestAnUndrainOutlastsTheDrainsPolls(t *testing.T) {
+	nodes := newNodes(t, 4)
+	nodes[0].cfg.Hooks.BeforeLeave = func(context.Context, app.ID, peer.ID, uint64) error { return errors.New("it stays") }
+	start(nodes...)
+	deployOn("shop", nodes[:3]...)
+	eventually(t, func(c *assert.CollectT) { require.Equal(c, 4, nodes[0].Members.Count()) })
+	for range 2 { // an undrain does not bar the next drain
+		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		defer cancel()
+		undrain := sync.OnceFunc(func() {
+			require.True(t, nodes[0].Members.Self().Draining)
+			require.NoError(t, nodes[2].Repair.Undrain(ctx, nodes[0].id()))
+		})
+		err := nodes[1].Repair.Drain(ctx, nodes[0].id(), func(int) { undrain() })
+		require.False(t, nodes[0].Members.Self().Draining)
+		require.ErrorIs(t, err, repair.ErrUndone)
+	}
+}
+
 func TestReplicasMoveToNewMachinesAndEvenOut(t *testing.T) {
 	nodes := newNodes(t, 4)
 	nodes[1].cfg.Machine = nodes[0].cfg.Machine

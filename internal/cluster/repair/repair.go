@@ -76,6 +76,7 @@ type Repairer struct {
 	wake   chan struct{}
 	loops  sync.WaitGroup
 	done   chan outcome
+	drain  drainOrders
 
 	// The rest belongs to the loop.
 	notes                map[group.ID]*note
@@ -114,8 +115,10 @@ func Start(opts Options) *Repairer {
 		notes: map[group.ID]*note{}, unlisted: map[peer.ID]time.Time{}, running: map[bool]int{}, lastEvened: time.Now(),
 	}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
+	r.drain.ticket = newTicket()
 	peer.Handle(opts.Members.Peers, changeCall, r.serveChange)
 	peer.Handle(opts.Members.Peers, drainCall, r.serveDrain)
+	peer.Handle(opts.Members.Peers, pollCall, r.servePoll)
 	peer.Handle(opts.Members.Peers, censusCall, r.serveCensus)
 	peer.Handle(opts.Members.Peers, salvageCall, r.serveSalvage)
 	opts.Members.OnChange(r.Nudge)
