@@ -5,6 +5,7 @@ package host
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -52,6 +53,10 @@ type Options struct {
 	// ClusterPort reports whether an address is the API or peer port of any node.
 	// Apps cannot connect to those, whatever is allowed. It may be nil.
 	ClusterPort func(netip.AddrPort) bool
+	// BootFailed is told, on a goroutine of its own, of each release that does not come up. It may be nil.
+	BootFailed func(app.ID, app.Release)
+	// FetchFiles gets kept files that a stack's wake lacks from other nodes, until its context ends. It may be nil.
+	FetchFiles func(context.Context, app.ID, []kept.File)
 	// EagerRestore loads whole images before a part runs, for comparison.
 	EagerRestore bool
 	// TraceDir, if set, gets a trace of each wake, in STACK/PART. Such wakes read nothing ahead.

@@ -58,6 +58,7 @@ type part struct {
 	running *process
 	last    *process // the latest to run
 	status  PartStatus
+	backOff backOff
 	// predecessor, unless nil, is closed once an old version has freed a port that the next boot needs.
 	predecessor <-chan struct{}
 }

@@ -132,7 +132,7 @@ func command(cell *sandbox.Cell, s service.Service, uid int, output *os.File) (s
 func (p *process) boot(ctx context.Context) error {
 	cmd, err := command(p.cell, p.Service, p.in.uid, p.output.File)
 	if err != nil {
-		return err
+		return p.blame(err)
 	}
 	if err := p.attachVolume(ctx); err != nil {
 		return err
@@ -147,10 +147,10 @@ func (p *process) boot(ctx context.Context) error {
 	}
 	cmd.Sync = p.in.syncer(p.program)
 	if err := p.cell.Init.Spawn(cmd); err != nil {
-		return err
+		return p.blame(err)
 	}
 	p.study = &study{Usage: capture.NewUsage(p.cell.Init, capture.UsageOptions{MemoryBytes: p.Limits.MemoryBytes, MayBeBroad: p.volume == app.Web})}
-	return p.awaitServing(ctx)
+	return p.blame(p.awaitServing(ctx))
 }
 
 // fate says how an ended process ended.

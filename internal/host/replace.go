@@ -128,6 +128,7 @@ func (c *Candidate) boot(ctx context.Context, out io.Writer) error {
 		fmt.Fprintf(out, "Waiting up to %v for GET %s to pass.\n", server.BootTimeout, c.release.HealthPath)
 	}
 	if err := in.bootInTurn(ctx, c.proc); err != nil {
+		in.host.reportFailedBoot(in.spec.ID, c.release)
 		return fmt.Errorf("start the new version: %w", err)
 	}
 	c.proc.output.stopEcho()
@@ -188,7 +189,7 @@ func (in *Instance) SetRelease(release app.Release, bundleDir string) {
 func (in *Instance) unseat(n *network, drain time.Duration) *process {
 	old, p := in.displace(n, drain), in.parts[app.Web]
 	p.running, p.sealed = nil, SealedPart{Note: "it was stopped for a deploy"}
-	p.status.Note, p.status.Failure = p.sealed.Note, ""
+	p.status.Note, p.status.Failure, p.backOff = p.sealed.Note, "", backOff{}
 	return old
 }
 

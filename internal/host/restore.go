@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"tidewell/internal/app"
 	"tidewell/internal/engine/capture"
 	"tidewell/internal/engine/fdstate"
+	"tidewell/internal/engine/kept"
 	"tidewell/internal/engine/stub"
 	"tidewell/internal/failpoint"
 	"tidewell/internal/host/sandbox"
@@ -35,6 +37,8 @@ type rebuild struct {
 	// taken is set by whoever will resume or discard it.
 	taken atomic.Bool
 	gone  chan struct{} // closed once it is discarded
+
+	lackedFiles atomic.Bool // so it may fail long after the others are ready
 
 	done     chan struct{} // closed when the fields below are set
 	err      error
@@ -85,7 +89,14 @@ func (r *rebuild) run(ctx context.Context, in *Instance, name app.Part, program 
 	if err != nil {
 		return err
 	}
+	release = sync.OnceFunc(release)
 	defer release()
+	keeping := in.host.keeping(program, func() *process { return r.proc })
+	keeping.Fetch = func(files []kept.File) {
+		release() // other stacks' wakes are not to wait for the network
+		r.lackedFiles.Store(true)
+		in.fetchFiles(ctx, files)
+	}
 	var volumeFailed atomic.Bool
 	err = r.trace.time("rebuild", func() (err error) {
 		r.restored, err = capture.Restore(ctx, func() (*stub.Init, error) { return r.claimSandbox(ctx, in, program) }, capture.RestoreOptions{
@@ -94,7 +105,7 @@ func (r *rebuild) run(ctx context.Context, in *Instance, name app.Part, program 
 			Image:       in.imageOptions(name),
 			UID:         in.uid,
 			External:    externals{r, name},
-			Keeping:     in.host.keeping(program, func() *process { return r.proc }),
+			Keeping:     keeping,
 			Eager:       in.host.opts.EagerRestore,
 			MemoryBytes: program.Limits.MemoryBytes,
 			Allow:       func(extraBytes int64) error { return r.proc.cell.Allow(extraBytes) },
@@ -155,14 +166,14 @@ func (e externals) Supply(token string) (int, error) {
 	return fdstate.SupplyPipe(proc.output.File, proc.net.links.Supplier(e.name)).Supply(token)
 }
 
-// failed reports whether the image has already turned out to be unusable.
-func (r *rebuild) failed() bool {
+// doubtful reports whether the image has already turned out to be unusable, or depends on a fetch.
+func (r *rebuild) doubtful() bool {
 	select {
 	case <-r.done:
 		var failed *restoreError
 		return errors.As(r.err, &failed)
 	default:
-		return false
+		return r.lackedFiles.Load()
 	}
 }
 
@@ -209,7 +220,7 @@ func (s *start) resume(ctx context.Context, r *rebuild, spent func() error) erro
 		return err
 	}
 	// The app then finds its old connections reset before a request can use them.
-	if booting := s.in.mustBoot(); s.name == app.Web && len(booting) > 0 {
+	if booting := s.in.mayBoot(); s.name == app.Web && len(booting) > 0 {
 		if err := s.trace.time("neighbours", func() error { return s.in.ensureAll(ctx, booting...) }); err != nil {
 			return err
 		}
@@ -221,14 +232,14 @@ func (s *start) resume(ctx context.Context, r *rebuild, spent func() error) erro
 	return nil
 }
 
-// mustBoot lists the app's neighbours that do not run and are known to have no usable image.
-func (in *Instance) mustBoot() []app.Part {
+// mayBoot lists the app's neighbours that do not run and have no image, or a doubtful one.
+func (in *Instance) mayBoot() []app.Part {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	var names []app.Part
 	for _, name := range []app.Part{app.DB, app.Cache} {
 		p := in.parts[name]
-		if p.running == nil && (!p.sealed.HasProcess() || (p.ahead != nil && p.ahead.failed())) {
+		if p.running == nil && (!p.sealed.HasProcess() || (p.ahead != nil && p.ahead.doubtful())) {
 			names = append(names, name)
 		}
 	}

@@ -39,6 +39,7 @@ func (in *Instance) Run(ctx context.Context, spec RunSpec) (int, error) {
 	if spec.Starting != nil {
 		spec.Starting()
 	}
+	defer in.endBackOff()
 	program := appProgram(in.host.opts.Programs.Command(spec.Release, spec.Argv), "run", spec.Release, spec.BundleDir)
 	return in.runGuest(ctx, program, spec.Stdin, stdout, stderr)
 }

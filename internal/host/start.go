@@ -38,7 +38,7 @@ type start struct {
 
 // Ensure returns once the part accepts connections: it restores the part, or boots
 // it if it has no usable image or has crashed. The start carries on if ctx ends.
-// While the instance is frozen, Ensure waits for Thaw.
+// While the instance is frozen, Ensure waits for Thaw. An app that keeps failing is not tried each time: see backOff.
 func (in *Instance) Ensure(ctx context.Context, name app.Part) error {
 	_, err := in.ensure(ctx, name)
 	return err
@@ -54,6 +54,10 @@ func (in *Instance) ensure(ctx context.Context, name app.Part) (*process, error)
 			return nil, err
 		}
 		if p.running == nil && p.start == nil {
+			if err := p.backOff.err(time.Now()); err != nil {
+				in.mu.Unlock()
+				return nil, err
+			}
 			in.begin(name, p)
 		}
 		proc, s := p.running, p.start
@@ -105,6 +109,7 @@ func (in *Instance) begin(name app.Part, p *part) {
 			p.status.Note = s.err.Error()
 			if ctx.Err() == nil {
 				p.status.Failure = p.status.Note
+				in.noteFailedStart(name, s.err)
 			}
 			return
 		}
@@ -115,7 +120,7 @@ func (in *Instance) begin(name app.Part, p *part) {
 // install makes proc the part's process. The caller holds mu.
 func (in *Instance) install(name app.Part, proc *process) {
 	p := in.parts[name]
-	p.running, p.last, p.sealed = proc, proc, SealedPart{}
+	p.running, p.last, p.sealed, p.backOff = proc, proc, SealedPart{}, backOff{}
 	p.status.Origin, p.status.Ready, p.status.Failure = FromBoot, time.Now(), ""
 	if proc.pager != nil {
 		p.status.Origin = FromImage

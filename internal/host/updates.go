@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"sync"
+	"time"
 	"unique"
 
 	"tidewell/internal/app"
@@ -14,6 +15,9 @@ import (
 
 // RenewalNote is the note of a part that was stopped so that it would boot with what is installed by then.
 const RenewalNote = "it was stopped cleanly for an update of its node"
+
+// fetchPatience outlasts a request, since the boot that follows it costs the cache.
+const fetchPatience = 20 * time.Second
 
 // Kept returns the node's copies of the files that its images map.
 func (h *Host) Kept() *kept.Store { return h.kept }
@@ -27,6 +31,15 @@ func (h *Host) keeping(p program, proc func() *process) capture.Keeping {
 		return capture.Keeping{Store: h.kept, Modules: postgresModules{h.kept, proc}}
 	}
 	return capture.Keeping{Store: h.kept}
+}
+
+// fetchFiles waits for the kept files that a restore lacks.
+func (in *Instance) fetchFiles(ctx context.Context, files []kept.File) {
+	if fetch := in.host.opts.FetchFiles; fetch != nil {
+		ctx, cancel := context.WithTimeout(ctx, fetchPatience)
+		defer cancel()
+		fetch(ctx, in.spec.ID, files)
+	}
 }
 
 // KeepModules keeps those of the installed PostgreSQL, which spares fetching them for an image of the same build.

@@ -138,7 +138,7 @@ func (n *node) hostOptions() host.Options {
 	c := n.config
 	return host.Options{
 		Dir: c.Dir, Domain: c.Domain, Pace: n.pace, Logger: n.logger,
-		Programs: c.Programs.Paths(), ClusterPort: n.isClusterPort,
+		Programs: c.Programs.Paths(), ClusterPort: n.isClusterPort, BootFailed: n.bootFailed, FetchFiles: n.fetchFiles,
 		SharedDirs: c.Share, AllowedRanges: c.AllowRange,
 		NoCgroups: c.NoCgroups, EagerRestore: c.EagerRestore, TraceDir: c.TraceWakes, PoolSize: c.SandboxPool,
 	}
@@ -164,6 +164,7 @@ func (n *node) startStacks() (err error) {
 	if n.bundles, err = bundle.Open(filepath.Join(n.config.Dir, "releases"), peers); err != nil {
 		return err
 	}
+	n.bundles.Pace = n.pace
 	n.files = standby.NewFiles(n.ctx, peers, n.host.Kept(), n.logger)
 	copier := standby.New(standby.Options{
 		Peers: peers, Pace: n.pace, Logger: n.logger, ImageDir: n.host.ImageDir, Keep: n.keptImages, Off: n.config.NoStandby,

@@ -10,6 +10,8 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/peer"
+	"tidewell/internal/engine/kept"
+	"tidewell/internal/failpoint"
 	"tidewell/internal/host"
 	"tidewell/internal/stack"
 	"tidewell/internal/wait"
@@ -20,6 +22,8 @@ const (
 	sweepEvery = 10 * time.Minute
 	// bundleGrace outlasts a deploy, whose files arrive before its record.
 	bundleGrace = time.Hour
+	// A release's files are checked this often while they are current, and when they fail to boot.
+	checkBundleEvery, checkFailingBundleEvery = 24 * time.Hour, time.Minute
 )
 
 // replicaHooks is what the ledgers call.
@@ -92,6 +96,35 @@ func (n *node) fetchBundle(id app.ID, release app.Release) {
 	}
 }
 
+// bootFailed is host.Options.BootFailed.
+func (n *node) bootFailed(id app.ID, release app.Release) {
+	if wait.On(n.ctx, n.wired) == nil {
+		n.mendBundle(id, release, checkFailingBundleEvery)
+	}
+}
+
+func (n *node) mendBundle(id app.ID, release app.Release, maxAge time.Duration) {
+	mended, err := n.bundles.Mend(n.ctx, release.Bundle, n.stacks.Replicas(id), maxAge)
+	if len(mended) > 0 {
+		n.host.Mended(release.Bundle)
+		n.logger.Warn("release files were damaged, and are mended", "stack", id, "version", release.Version, "count", len(mended), "first", mended[0])
+	}
+	if err != nil && n.ctx.Err() == nil {
+		n.logger.Error("release files could not be checked or mended", "stack", id, "version", release.Version, "error", err)
+	}
+}
+
+// checkBundles finds the damage that stops no boot. It leaves to the next sweep what it has no time for.
+func (n *node) checkBundles() {
+	began := time.Now()
+	for _, id := range n.stacks.Held() {
+		state, _ := n.stacks.Peek(id)
+		if release, ok := state.Release(); ok && time.Since(began) < sweepEvery && !n.bundles.ArrivedWithin(release.Bundle, checkBundleEvery) {
+			n.mendBundle(id, release, checkBundleEvery)
+		}
+	}
+}
+
 // keptImages is standby.Options.Keep.
 func (n *node) keptImages(id app.ID) (host.Sealed, bool) {
 	idle := !n.stacks.Active(id) // first, or a session could seal and end after the state was read
@@ -104,6 +137,7 @@ func (n *node) getFiles(id app.ID, sealed host.Sealed, from peer.ID) {
 	if wait.On(n.ctx, n.wired) != nil {
 		return
 	}
+	failpoint.Hit("standby.files")
 	state, _ := n.stacks.Peek(id)
 	release, _ := state.Release()
 	n.host.KeepModules()
@@ -114,12 +148,20 @@ func (n *node) getFiles(id app.ID, sealed host.Sealed, from peer.ID) {
 	}
 }
 
+// fetchFiles is host.Options.FetchFiles.
+func (n *node) fetchFiles(ctx context.Context, id app.ID, files []kept.File) {
+	if wait.On(ctx, n.wired) == nil {
+		n.files.Await(ctx, n.stacks.Replicas(id), files)
+	}
+}
+
 // keepSweeping makes up for callbacks that a crash or an absent peer cut short.
 func (n *node) keepSweeping() {
 	for ok := true; ok; ok = wait.For(n.ctx, sweepEvery) {
 		if err := n.sweep(); err != nil {
 			n.logger.Warn("unused files were not removed", "error", err)
 		}
+		n.checkBundles()
 	}
 }
 

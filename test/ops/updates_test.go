@@ -21,7 +21,11 @@ import (
 
 // startUpdatable starts a cluster in which each node sees /usr through an overlay of its own, and a kernel name that is in a file.
 func startUpdatable(t *testing.T, flags ...string) *harness.Cluster {
-	c := harness.Start(t, harness.Options{NodeFlags: flags})
+	return startUpdatableWith(t, harness.Options{NodeFlags: flags})
+}
+
+func startUpdatableWith(t *testing.T, opts harness.Options) *harness.Cluster {
+	c := harness.Start(t, opts)
 	const script = `mount -t overlay overlay -o "lowerdir=/usr,upperdir=$0/upper,workdir=$0/work" /usr &&
 		mount --bind "$0/kernel" /proc/sys/kernel/version && exec "$@"`
 	for _, n := range c.Nodes {
@@ -142,6 +146,55 @@ func TestAStandbyGetsTheFilesThatItNeverHad(t *testing.T) {
 	c.Sleep("hello")
 	home.Stop(c.Context())
 	requireVisit(t, c, "hello", "image", counters{2, 2, 2})
+}
+
+// A request reaches the successor of a drained home after the images, and before the files that they map.
+func TestAWakeFetchesTheFilesThatItsNodeLacks(t *testing.T) {
+	t.Parallel()
+	c := startUpdatableWith(t, harness.Options{Faults: true, Nodes: 4})
+	programs, err := service.Programs{}.Find()
+	require.NoError(t, err)
+	server, home := filepath.Join(programs.PostgresBin, "postgres"), c.Nodes[0]
+	update(t, append(runtimeFiles(t), server), c.Others(home)...)
+	for _, n := range c.Others(home) {
+		replace(t, n, service.PostgresModules(server)+"/plpgsql.so", func([]byte) []byte { return []byte("another build") })
+	}
+	c.Deploy("hello", harness.NodeApp(t, nil), "--node", home.Name)
+	requireVisit(t, c, "hello", "", counters{1, 1, 1})
+	c.Sleep("hello")
+
+	status := c.Status("hello")
+	successor := c.Nodes[slices.IndexFunc(c.Nodes, func(n *dev.Node) bool { return !slices.Contains(status.Replicas, n.Name) })]
+	imagesArrived := c.Arm(successor, "standby.files", "wait")
+	drain := c.Command("drain", home.Name)
+	require.NoError(t, drain.Start())
+	imagesArrived.Await()
+	for _, n := range c.Others(home) {
+		if n != successor { // or the standby might wake it
+			require.NoError(t, os.RemoveAll(filepath.Join(n.Dir, "images", string(status.ID))))
+		}
+	}
+	requireVisit(t, c, "hello", "image", counters{2, 2, 2})
+	require.Equal(t, successor.Name, c.Owner("hello").Name)
+	require.EqualValues(t, "image", c.Status("hello").Details[app.DB].Origin)
+	require.Equal(t, "42", c.SQL("hello", callsAModule))
+	imagesArrived.Release()
+	require.NoError(t, drain.Wait())
+}
+
+func TestAStackBootsIfNoReplicaHasItsFiles(t *testing.T) {
+	t.Parallel()
+	c := startUpdatable(t)
+	c.Deploy("hello", harness.NodeApp(t, nil))
+	requireVisit(t, c, "hello", "", counters{1, 1, 1})
+	c.Sleep("hello")
+	update(t, runtimeFiles(t), c.Nodes...)
+	for _, n := range c.Nodes {
+		n.Stop(c.Context())
+		require.NoError(t, os.RemoveAll(filepath.Join(n.Dir, "kept")))
+	}
+	c.Restart(c.Nodes...)
+	requireVisit(t, c, "hello", "cold", counters{Memory: 1, Cache: 1, Database: 2})
 }
 
 // The new module is no library at all, so a session that loads it fails.

@@ -18,6 +18,8 @@ type Keeping struct {
 	Store *kept.Store
 	// Modules, if not nil, are what the main program loads as it runs, and must be of its own build.
 	Modules Modules
+	// Fetch, if not nil, tries to put in the store those that a restore needs and does not find there.
+	Fetch func([]kept.File)
 }
 
 // Modules keeps the loadable parts of a program.
@@ -97,20 +99,42 @@ type openCopies map[int]*os.File
 
 // open takes a copy only for a file that is no longer installed, so that all other trees share one page cache.
 func (c openCopies) open(k Keeping, t *tree) error {
+	var replaced []int
 	for i, file := range t.Files {
-		if file.Digest == (kept.Digest{}) || !k.covers(file.Path) || file.installed().IsInstalled() {
-			continue
-		}
-		if opened, err := k.Store.Open(file.Digest); err == nil { // or checkFiles says what has changed
-			c[i] = opened
+		if file.Digest != (kept.Digest{}) && k.covers(file.Path) && !file.installed().IsInstalled() {
+			replaced = append(replaced, i)
 		}
 	}
-	if index, ok := t.mainProgram(); ok && k.Modules != nil && c[index] != nil {
-		if err := k.Modules.Show(t.Files[index].Path, t.Modules); err != nil {
-			return unusable("%s has changed since it was saved, and its modules are gone: %v", t.Files[index].Path, err)
+	main, ok := t.mainProgram()
+	needsModules := ok && k.Modules != nil && slices.Contains(replaced, main)
+	missing := c.add(k.Store, t, replaced)
+	if needsModules && t.Modules != (kept.Digest{}) && !k.Store.Want(t.Modules) {
+		missing = append(missing, kept.File{Digest: t.Modules})
+	}
+	if len(missing) > 0 && k.Fetch != nil {
+		k.Fetch(missing)
+		c.add(k.Store, t, replaced) // checkFiles tells of what is still missing
+	}
+	if needsModules && c[main] != nil {
+		if err := k.Modules.Show(t.Files[main].Path, t.Modules); err != nil {
+			return unusable("%s has changed since it was saved, and its modules are gone: %v", t.Files[main].Path, err)
 		}
 	}
 	return nil
+}
+
+// add opens the copies of the tree's files with those indexes, and returns the files that have none.
+func (c openCopies) add(store *kept.Store, t *tree, indexes []int) (missing []kept.File) {
+	for _, i := range indexes {
+		if c[i] != nil {
+			continue
+		} else if opened, err := store.Open(t.Files[i].Digest); err == nil {
+			c[i] = opened
+		} else {
+			missing = append(missing, t.Files[i].installed())
+		}
+	}
+	return missing
 }
 
 func (c openCopies) close() {

@@ -5,6 +5,7 @@
 //
 //	DIR/v1/<digest>/archive.tar.zst   what peers fetch
 //	DIR/v1/<digest>/files/            the archive unpacked, the same on every node
+//	DIR/v1/<digest>/checked           empty, as old as the last check; see Mend
 //	DIR/tmp/                          work in progress, emptied at start
 //
 // A bundle's folder appears by one rename, after everything in it is on disk. Its
@@ -25,6 +26,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"tidewell/internal/cluster/peer"
+	"tidewell/internal/pace"
 	"tidewell/internal/store/statefile"
 )
 
@@ -38,6 +40,7 @@ const (
 const (
 	archiveName = "archive.tar.zst"
 	filesName   = "files"
+	checkedName = "checked"
 )
 
 var (
@@ -49,9 +52,12 @@ var (
 
 // Store holds one node's bundles.
 type Store struct {
+	// Pace, if set, has checks make way for other work.
+	Pace *pace.Scheduler
+
 	bundles, scratch string
 	peers            *peer.Transport
-	fetches          singleflight.Group
+	fetches, mends   singleflight.Group
 
 	// collecting keeps Collect from removing a bundle between the check that it
 	// exists and the note that it was asked for.
@@ -125,12 +131,24 @@ func (s *Store) Put(archive io.Reader, want string) (digest string, err error) {
 		return "", fmt.Errorf("%w: got %d bytes with another digest", ErrInvalid, size)
 	}
 	if _, ok := s.Dir(digest); ok {
-		return digest, nil
+		return digest, s.replaceArchive(file, digest)
 	}
 	if err := Unpack(io.NewSectionReader(file, 0, size), filepath.Join(work, filesName)); err != nil {
 		return "", err
 	}
 	return digest, s.publish(work, digest)
+}
+
+// replaceArchive takes a copy that has just been verified, since the stored one may be damaged.
+func (s *Store) replaceArchive(file *os.File, digest string) error {
+	home := filepath.Join(s.bundles, digest)
+	if err := file.Sync(); err != nil {
+		return fmt.Errorf("sync release: %w", err)
+	}
+	if err := os.Rename(file.Name(), filepath.Join(home, archiveName)); err != nil {
+		return fmt.Errorf("store release: %w", err)
+	}
+	return statefile.SyncDir(home)
 }
 
 func (s *Store) publish(work, digest string) error {

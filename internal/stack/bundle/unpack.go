@@ -25,6 +25,11 @@ const maxPathBytes, maxPathDepth = 3072, 128
 // come from the archive alone, because a process image identifies a mapped file
 // by them and must match on every node.
 func Unpack(archive io.Reader, dir string) error {
+	return unpackWith(archive, dir, (*unpacker).extract)
+}
+
+// unpackWith hands each entry whose name is safe to take.
+func unpackWith(archive io.Reader, dir string, take func(u *unpacker, name string, header *tar.Header, content io.Reader) error) error {
 	decoder, err := zstd.NewReader(archive, zstd.WithDecoderMaxWindow(128<<20))
 	if err != nil {
 		return fmt.Errorf("unpack release: %w", err)
@@ -52,7 +57,11 @@ func Unpack(archive io.Reader, dir string) error {
 		if bytesLeft -= header.Size; bytesLeft < 0 || max(count, len(u.folders)) >= MaxEntries {
 			return fmt.Errorf("%w: over %d GiB or %d files unpacked", ErrInvalid, MaxUnpackedBytes>>30, MaxEntries)
 		}
-		if err := u.extract(header, entries); err != nil {
+		name := path.Clean(header.Name)
+		if err = checkName(name); err == nil {
+			err = take(&u, name, header, entries)
+		}
+		if err != nil {
 			return fmt.Errorf("%w: unpack %.200q: %w", ErrInvalid, header.Name, err)
 		}
 	}
@@ -63,14 +72,17 @@ type unpacker struct {
 	folders map[string]time.Time // made so far; their times are set last, as entries change them
 }
 
-func (u *unpacker) extract(header *tar.Header, content io.Reader) error {
-	name := path.Clean(header.Name)
+func checkName(name string) error {
 	if !filepath.IsLocal(name) {
 		return errors.New("the path leaves the app's folder")
 	}
 	if len(name) > maxPathBytes || strings.Count(name, "/") >= maxPathDepth {
 		return fmt.Errorf("the path is over %d bytes long or %d folders deep", maxPathBytes, maxPathDepth)
 	}
+	return nil
+}
+
+func (u *unpacker) extract(name string, header *tar.Header, content io.Reader) error {
 	if err := u.makeFolder(path.Dir(name)); err != nil {
 		return err
 	}
@@ -100,11 +112,15 @@ func (u *unpacker) makeFolder(name string) error {
 	return u.root.MkdirAll(name, 0o755)
 }
 
-func (u *unpacker) writeFile(name string, header *tar.Header, content io.Reader) error {
-	mode := fs.FileMode(0o644)
+func fileMode(header *tar.Header) fs.FileMode {
 	if header.Mode&0o111 != 0 {
-		mode = 0o755
+		return 0o755
 	}
+	return 0o644
+}
+
+func (u *unpacker) writeFile(name string, header *tar.Header, content io.Reader) error {
+	mode := fileMode(header)
 	file, err := u.root.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
 	if err != nil {
 		return err

@@ -7,12 +7,14 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/singleflight"
 
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/engine/kept"
+	"tidewell/internal/wait"
 )
 
 const (
@@ -66,6 +68,20 @@ func (f *Files) Ensure(from []peer.ID, files ...kept.File) {
 	}
 }
 
+// Await is Ensure for a wake: it gets the files side by side, and the copying goes on if ctx ends first.
+func (f *Files) Await(ctx context.Context, from []peer.ID, files []kept.File) {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		var all sync.WaitGroup
+		for _, file := range files {
+			all.Go(func() { f.Ensure(from, file) })
+		}
+		all.Wait()
+	}()
+	_ = wait.On(ctx, done)
+}
+
 func (f *Files) ensure(file kept.File, from []peer.ID) error {
 	if f.store.Want(file.Digest) {
 		return nil
@@ -73,21 +89,31 @@ func (f *Files) ensure(file kept.File, from []peer.ID) error {
 		f.store.Keep(file.Digest, file.Path) // it has the file open, so no update can come between
 		return nil
 	}
-	_, err, _ := f.fetching.Do(file.Digest.String(), func() (any, error) {
-		failures := errors.New("no other replica has the file")
-		for _, node := range from {
-			if node == f.peers.Self() {
-				continue
-			}
-			err := f.fetch(node, file.Digest)
-			if err == nil {
-				return nil, nil
-			}
-			failures = errors.Join(failures, err)
+	for {
+		asked := false // the failure of another caller's fetch says nothing of these nodes
+		_, err, _ := f.fetching.Do(file.Digest.String(), func() (any, error) {
+			asked = true
+			return nil, f.fetchFromAny(from, file.Digest)
+		})
+		if err == nil || asked {
+			return err
 		}
-		return nil, failures
-	})
-	return err
+	}
+}
+
+func (f *Files) fetchFromAny(nodes []peer.ID, digest kept.Digest) error {
+	failures := errors.New("no other replica has the file")
+	for _, node := range nodes {
+		if node == f.peers.Self() {
+			continue
+		}
+		err := f.fetch(node, digest)
+		if err == nil {
+			return nil
+		}
+		failures = errors.Join(failures, err)
+	}
+	return failures
 }
 
 func (f *Files) fetch(node peer.ID, digest kept.Digest) error {

@@ -1,0 +1,157 @@
+package bundle
+
+import (
+	"archive/tar"
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"tidewell/internal/cluster/peer"
+)
+
+// Mend checks a bundle that this node has, unless that was done within maxAge. It fetches a damaged archive
+// from one of the given nodes, and unpacks again what differs from it. It returns the paths that it has mended.
+//
+// Files are mended in their folder, which running apps have mounted.
+func (s *Store) Mend(ctx context.Context, digest string, from []peer.ID, maxAge time.Duration) ([]string, error) {
+	mark := filepath.Join(s.bundles, digest, checkedName)
+	mended, err, _ := s.mends.Do(digest, func() (any, error) {
+		dir, ok := s.Dir(digest)
+		if !ok || isNewer(mark, maxAge) {
+			return nil, nil
+		}
+		var mended []string
+		if !s.hasWholeArchive(ctx, digest) {
+			if err := ctx.Err(); err != nil {
+				return nil, err
+			}
+			if err := s.fetch(digest, from); !s.hasWholeArchive(ctx, digest) {
+				return nil, errors.Join(ErrMissing, err)
+			}
+			mended = append(mended, archiveName)
+		}
+		files, err := s.mendFiles(ctx, digest, dir)
+		if err == nil {
+			_ = os.WriteFile(mark, nil, 0o600) // without it the next check only comes sooner
+		}
+		return append(mended, files...), err
+	})
+	paths, _ := mended.([]string)
+	if err != nil {
+		return paths, fmt.Errorf("mend release: %w", err)
+	}
+	return paths, nil
+}
+
+// ArrivedWithin reports whether this node has had the bundle for less than that time.
+func (s *Store) ArrivedWithin(digest string, age time.Duration) bool {
+	return isNewer(filepath.Join(s.bundles, digest, archiveName), age)
+}
+
+func isNewer(file string, age time.Duration) bool {
+	info, err := os.Stat(file)
+	return err == nil && time.Since(info.ModTime()).Abs() < age
+}
+
+func (s *Store) hasWholeArchive(ctx context.Context, digest string) bool {
+	archive, err := s.openArchive(digest)
+	if err != nil {
+		return false
+	}
+	defer archive.Close()
+	sum, err := s.digestOf(ctx, archive)
+	return err == nil && hex.EncodeToString(sum) == digest
+}
+
+// digestOf reads at the pace of background work.
+func (s *Store) digestOf(ctx context.Context, file io.Reader) ([]byte, error) {
+	const step = 1 << 20
+	for hash := sha256.New(); ; {
+		n, err := io.CopyN(hash, file, step)
+		if s.Pace != nil {
+			_ = s.Pace.Throttle(ctx, "releases", int(n)) // it fails only with ctx
+		}
+		if errors.Is(err, io.EOF) {
+			return hash.Sum(nil), nil
+		} else if err := cmp.Or(err, ctx.Err()); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (s *Store) mendFiles(ctx context.Context, digest, dir string) ([]string, error) {
+	archive, err := s.openArchive(digest)
+	if err != nil {
+		return nil, err
+	}
+	defer archive.Close()
+	damaged := map[string]bool{}
+	err = unpackWith(archive, dir, func(u *unpacker, name string, header *tar.Header, content io.Reader) error {
+		clear(u.folders) // or their times would be set
+		if !s.matches(ctx, u.root, name, header, content) || header.Typeflag == tar.TypeLink && damaged[path.Clean(header.Linkname)] {
+			damaged[name] = true
+		}
+		return ctx.Err()
+	})
+	if err != nil || len(damaged) == 0 {
+		return nil, err
+	}
+	if _, err := archive.Seek(0, io.SeekStart); err != nil {
+		return nil, err
+	}
+	err = unpackWith(archive, dir, func(u *unpacker, name string, header *tar.Header, content io.Reader) error {
+		if damaged[name] {
+			if err := u.root.Remove(name); err != nil && !errors.Is(err, os.ErrNotExist) {
+				return err
+			}
+		} else if header.Typeflag != tar.TypeDir {
+			return u.makeFolder(path.Dir(name)) // only so that its time is put back
+		}
+		return u.extract(name, header, content)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return slices.Sorted(maps.Keys(damaged)), syncTree(dir)
+}
+
+// matches reports whether an entry of the archive is as it was unpacked. One that cannot be read is not.
+func (s *Store) matches(ctx context.Context, root *os.Root, name string, header *tar.Header, content io.Reader) bool {
+	switch info, err := root.Lstat(name); header.Typeflag {
+	case tar.TypeDir:
+		info, err = root.Stat(name) // an earlier entry may have made it a link to a folder
+		return err == nil && info.IsDir()
+	case tar.TypeSymlink:
+		target, err := root.Readlink(name)
+		return err == nil && target == header.Linkname
+	case tar.TypeLink:
+		first, firstErr := root.Lstat(path.Clean(header.Linkname))
+		return err == nil && firstErr == nil && os.SameFile(info, first)
+	case tar.TypeReg:
+		return err == nil && info.Mode() == fileMode(header) && s.hasContent(ctx, root, name, content)
+	}
+	return true
+}
+
+func (s *Store) hasContent(ctx context.Context, root *os.Root, name string, content io.Reader) bool {
+	file, err := root.Open(name)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	want := sha256.New()
+	_, _ = io.Copy(want, content) // the walk meets the same error
+	got, err := s.digestOf(ctx, file)
+	return err == nil && bytes.Equal(got, want.Sum(nil))
+}
