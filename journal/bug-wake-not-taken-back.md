@@ -1,0 +1,12 @@
+# An app that removes its `wake-at` can be woken all the same.
+
+Status: open. Rank C11.
+
+Found at `5369cf9` by the tester of jobs and schedules, a model.
+
+**How it showed.** It happened after a wake in which the app did not use Redis.
+
+**Cause,** from reading. `NextWake` in `host/agenda.go` keeps the earlier time whenever the cache sleeps, since the seal does not say whether a job or the file
+asked for it.
+
+**Test.** `jobs/wake_not_taken_back.py` in `test/known`, expected to fail.
