@@ -112,9 +112,13 @@ func (p *process) attachVolume(ctx context.Context) error {
 // syncer answers the program's calls of sync and the like.
 func (in *Instance) syncer(p program) trap.Syncer {
 	if p.volume == "" || in.spec.Sync == nil {
-		return nil
+		return trap.Syncer{}
 	}
-	return func() error { return in.spec.Sync(in.ctx, p.volume) }
+	s := trap.Syncer{Sync: func() error { return in.spec.Sync(in.ctx, p.volume) }}
+	if p.volume == app.Web {
+		s.Witness = in.spec.Witness
+	}
+	return s
 }
 
 // command returns what starts the service in the cell. Call it before the volume is

@@ -111,6 +111,7 @@ func (r *rebuild) run(ctx context.Context, in *Instance, name app.Part, program 
 			Allow:       func(extraBytes int64) error { return r.proc.cell.Allow(extraBytes) },
 			TraceDir:    in.traceDir(name),
 			Sync:        in.syncer(program),
+			AppVolume:   map[app.Part]string{app.Web: sandbox.DataDir}[program.volume],
 			Trace: func(step string, took time.Duration) {
 				r.trace.add(Phase{Name: "rebuild-" + step, Start: time.Now().Add(-took), Took: took})
 			},

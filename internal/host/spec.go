@@ -8,6 +8,7 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/engine/image"
+	"tidewell/internal/engine/trap"
 )
 
 // Errors that callers tell apart.
@@ -38,6 +39,8 @@ type Spec struct {
 	// Sync returns once all that was written to the part's volume is durable. If it
 	// fails, the instance must be killed. It may be nil.
 	Sync func(context.Context, app.Part) error
+	// Witness is to watch every program that has /data. It may be nil.
+	Witness *trap.Witness
 	// Unlimit lifts the limits of the part's volume until limit is called. It may be nil.
 	Unlimit func(app.Part) (limit func())
 	// HasStaging reports whether /data durably has service.StagingFolder. It may be nil; if not, neither are Sync and Unlimit.

@@ -1,6 +1,7 @@
 package stack
 
 import (
+	"cmp"
 	"context"
 	"time"
 )
@@ -30,10 +31,15 @@ func (p *Pass) ConfirmAhead(ctx context.Context) {
 }
 
 // Confirm is the gate. Call it after reading output, and pass the output on only if it returns nil.
-func (p *Pass) Confirm(ctx context.Context) error {
-	s := p.session
-	if p.lead != nil && time.Since(p.lead.began) < maxLead {
-		if entries, alone := s.seclusion(); alone && entries == p.lead.entries && s.tenure.Undisputed() {
+func (p *Pass) Confirm(ctx context.Context) error { return p.session.confirm(ctx, p.lead) }
+
+// confirm is the gate for output that the given round, if not nil, may cover.
+func (s *session) confirm(ctx context.Context, ahead *lead) error {
+	if err := s.settleSyncs(ctx); err != nil {
+		return cmp.Or(s.tenure.Confirm(ctx), err) // that the epoch is over says more
+	}
+	if ahead != nil && time.Since(ahead.began) < maxLead {
+		if entries, alone := s.seclusion(); alone && entries == ahead.entries && s.tenure.Undisputed() {
 			return nil
 		}
 	}

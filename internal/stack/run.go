@@ -66,7 +66,7 @@ func (s *session) gated(ctx context.Context, w io.Writer) io.Writer {
 	if w == nil {
 		return io.Discard
 	}
-	return gatedWriter{w, func() error { return s.tenure.Confirm(ctx) }}
+	return gatedWriter{w, func() error { return s.confirm(ctx, nil) }}
 }
 
 type gatedWriter struct {

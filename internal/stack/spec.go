@@ -16,7 +16,7 @@ import (
 func (s *session) spec(release app.Release, bundleDir string) host.Spec {
 	return host.Spec{
 		ID: s.id, Release: release, BundleDir: bundleDir, Sealed: s.before.Sealed, Likely: s.likely,
-		Renewing: s.stopsToSleep, Spend: s.spend, Sync: s.flushVolume,
+		Renewing: s.stopsToSleep, Spend: s.spend, Sync: s.flushVolume, Witness: &s.mounts[app.Web].witness,
 		Volume: func(ctx context.Context, part app.Part, uid int) (string, error) {
 			return s.mountVolume(ctx, part, uid, release.Limits.DiskBytes)
 		},
@@ -26,7 +26,7 @@ func (s *session) spec(release app.Release, bundleDir string) host.Spec {
 			if err := s.awaitClaim(ctx); err != nil {
 				return err
 			}
-			return s.tenure.Confirm(ctx)
+			return s.confirm(ctx, nil)
 		},
 		FetchBlock: func(ctx context.Context, part app.Part, ref image.Ref, block image.BlockID) ([]byte, error) {
 			return s.manager.Standby.FetchBlock(ctx, s.id, part, ref, block, s.manager.Replicas(s.id))

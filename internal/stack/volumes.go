@@ -3,10 +3,12 @@ package stack
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 
 	"tidewell/internal/app"
+	"tidewell/internal/engine/trap"
 	"tidewell/internal/host/service"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/store/volume"
@@ -19,6 +21,7 @@ type lazyMount struct {
 	// quotaBytes is at first the limit of the release that the instance began with.
 	quotaBytes int64
 	unlimited  int // callers for whom the limit is lifted
+	witness    trap.Witness
 }
 
 func (l *lazyMount) quota() int64 {
@@ -51,29 +54,44 @@ func (s *session) mountVolume(ctx context.Context, part app.Part, uid int, quota
 	if lazy.mount == nil {
 		store, err := s.tenure.Machine().Volume(part)
 		if err != nil {
+			s.leaveFailedReplica(err)
 			return "", err
 		}
 		lazy.quotaBytes = cmp.Or(lazy.quotaBytes, quotaBytes)
 		opts := volume.MountOptions{
 			Dir: fmt.Sprintf("%s.%d.%s", s.id, s.tenure.Epoch(), part), UID: uid, QuotaBytes: lazy.quota(),
-			DeviceName: s.deviceName(part, store),
-			DiskFree:   func() int64 { return s.manager.diskFree(s.id) },
-			OnLoss:     func(err error) { s.end(fmt.Errorf("%s volume: %w", part, err)) },
+			DiskFree: func() int64 { return s.manager.diskFree(s.id) },
+			OnLoss:   func(err error) { s.loseVolume(fmt.Errorf("%s volume: %w", part, err)) },
 		}
 		if part == app.DB {
 			opts.Overdraft = service.PostgresOverdraft
+			opts.BeforeWrite = func() error { return s.settleSyncs(s.ctx) } // a row may say that a file is stored
+		} else {
+			opts.DeviceName = string(s.id) // any app may come to depend on its files' device number; PostgreSQL does not
 		}
 		mount, err := s.manager.Runner.Mount(store, s.tenure.VolumeLog(part), opts)
 		if err != nil {
 			err = fmt.Errorf("mount %s volume: %w", part, err)
-			if len(s.manager.otherReplicas(s.id)) > 0 { // the fault is this node's, such as a full disk
-				s.giveUp(err)
-			}
+			s.leaveFailedReplica(err)
 			return "", err
 		}
 		lazy.mount = mount
 	}
 	return lazy.mount.Dir(), nil
+}
+
+// leaveFailedReplica has another node take the stack after a fault of this one's, such as a full or damaged disk.
+func (s *session) leaveFailedReplica(cause error) {
+	if len(s.manager.otherReplicas(s.id)) > 0 {
+		s.giveUp(cause)
+	}
+}
+
+func (s *session) loseVolume(cause error) {
+	if errors.Is(cause, volume.ErrReplicaFailed) {
+		s.leaveFailedReplica(cause)
+	}
+	s.end(cause)
 }
 
 // setQuota changes the limit of both volumes.
@@ -102,6 +120,7 @@ func (l *lazyMount) abort() {
 	if mount := l.get(); mount != nil {
 		mount.Abort()
 	}
+	l.witness.Close()
 }
 
 // flush returns once all that the parts have written is committed.
@@ -112,6 +131,11 @@ func (s *session) flush(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// settleSyncs completes any sync of /data that a signal has cut short, and that the app may take for done.
+func (s *session) settleSyncs(ctx context.Context) error {
+	return s.mounts[app.Web].witness.Settle(func() error { return s.flushVolume(ctx, app.Web) })
 }
 
 func (s *session) flushVolume(ctx context.Context, part app.Part) error {

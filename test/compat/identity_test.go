@@ -34,3 +34,14 @@ func TestSQLiteConnectionsFromBeforeAndAfterASleepExcludeEachOther(t *testing.T)
 		}
 	}
 }
+
+func TestDataKeepsItsDeviceNumberWhileItIsEmpty(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Nodes: 1})
+	d := deploy(t, c, "empty", harness.Folder(t, map[string]string{"Procfile": "web: python3 -m http.server $PORT\n"}))
+	device := func() string { return d.Tidewell("run", d.name, "--", "stat", "-c", "%d", "/data") }
+	first := device()
+	d.sleep()
+	d.wake("/")
+	require.Equal(t, first, device())
+}

@@ -3,6 +3,7 @@ package faults
 import (
 	_ "embed"
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -19,7 +20,7 @@ func TestWhatWasSyncedSurvivesAKill(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, harness.Options{Nodes: 1, Faults: true})
 	home, dir := c.Nodes[0], harness.Folder(t, map[string]string{"Procfile": "web: python3 syncer.py\n", "syncer.py": syncerSource})
-	ways := []string{"sync", "syncfs", "sync-file-range"}
+	ways := []string{"sync", "syncfs", "sync-file-range", "cut-short"}
 	for _, way := range ways {
 		c.Deploy(way, dir, "-e", "WAY="+way)
 	}
@@ -38,4 +39,23 @@ func TestWhatWasSyncedSurvivesAKill(t *testing.T) {
 			assert.Equal(t, "written, and mapped", c.GetPatiently(home, way, "/"+origin).Body, "%s, %s", way, origin)
 		}
 	}
+}
+
+// A row may say that a file is stored, so it must not outlast the file.
+func TestASyncThatWasCutShortEndsBeforeTheNextCommit(t *testing.T) {
+	t.Parallel()
+	const name = "cut-short-then-commit"
+	c := harness.Start(t, harness.Options{Nodes: 1, Faults: true})
+	home := c.Nodes[0]
+	c.Deploy(name, harness.Folder(t, map[string]string{"Procfile": "web: python3 syncer.py\n", "syncer.py": syncerSource}), "-e", "WAY="+name)
+	c.SQL(name, "SELECT 1")
+	unanswered := inBackground(func() error {
+		_, err := harness.Send(c.Context(), home, http.MethodPost, name, "/file", "")
+		return err
+	})
+	c.Eventually("the app has committed", func() bool { return strings.Contains(c.Tidewell("logs", name), "committed") })
+	c.Restart(home)
+	require.Error(t, unanswered())
+	c.SQL(name, "TABLE stored")
+	assert.Equal(t, "written, and mapped", c.GetPatiently(home, name, "/file").Body)
 }

@@ -36,7 +36,9 @@ type RestoreOptions struct {
 	MemoryBytes int64
 	Allow       func(extraBytes int64) error // see pager.Options
 	TraceDir    string                       // see pager.Options
-	Sync        trap.Syncer                  // may be nil
+	Sync        trap.Syncer
+	// AppVolume is where a volume is mounted whose device number the tree may remember, or empty.
+	AppVolume string
 
 	// BeforeOpen, if not nil, must return before the path is opened in the
 	// sandbox. Memory is rebuilt while it blocks, unless the file is mapped or shared.
@@ -151,6 +153,9 @@ func (r *Restored) rebuild(ctx context.Context, opts RestoreOptions, phases *sto
 	defer copies.close()
 	if r.program, err = r.plan(opts, copies); err != nil {
 		return err
+	}
+	if err := r.program.tree.Descriptors.CheckPinned(opts.AppVolume); err != nil {
+		return unusable("%w", err)
 	}
 	if r.workspace, err = newWorkspace(&r.program.Table, r.init.Key()); err != nil {
 		return err

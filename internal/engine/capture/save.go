@@ -60,26 +60,11 @@ func (f *Frozen) save(ctx context.Context, opts SaveOptions) (image.Ref, error) 
 	if opts.MemoryBytes > 0 && plan.Bytes() > pager.MostCopies*opts.MemoryBytes {
 		return image.Ref{}, unsupported("forks that would take %d MiB with a copy each of the memory that they share", plan.Bytes()>>20)
 	}
-	if err := s.checkDatabases(); err != nil {
-		return image.Ref{}, err
-	}
 	metadata, err := s.tree.encode()
 	if err != nil {
 		return image.Ref{}, err
 	}
 	return plan.Write(ctx, opts.Dir, metadata, opts.Image)
-}
-
-// checkDatabases refuses a tree that may remember an open database under a device number that it no longer has.
-func (s *saver) checkDatabases() error {
-	if len(s.tree.Descriptors.Databases) == 0 || s.pager == nil {
-		return nil
-	}
-	earlier, err := s.earlierTree()
-	if err == nil && earlier.Descriptors.SavedNanos == 0 {
-		return unsupported("the SQLite database %s, in a program that last slept on an earlier release", s.tree.Descriptors.Databases[0].Path)
-	}
-	return err
 }
 
 // earlierTree returns the tree that this one was restored from, or an empty one.

@@ -58,7 +58,7 @@ func (c *capturer) describeFile(h held, path string, d *description) (err error)
 		return c.describePipe(h, path, d)
 	case format == unix.S_IFREG && strings.HasPrefix(mount.Options, "ro") && st.Blocks > 0:
 		d.Stamp = stampOf(&st)
-	case format == unix.S_IFREG && c.isTempDevice(st.Dev) && isDatabase(h.path(), d.Flags):
+	case format == unix.S_IFREG && c.isTempDevice(st.Dev) && looksLikeDatabase(h, path):
 		return unsupported("the SQLite database %s, which is open outside a volume", path)
 	}
 	return err

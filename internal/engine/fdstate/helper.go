@@ -33,10 +33,9 @@ type helperRequest struct {
 }
 
 type helperReply struct {
-	Object    object
-	Budget    budget
-	Paths     [][]byte
-	Databases []database
+	Object object
+	Budget budget
+	Paths  [][]byte
 
 	Failure     []byte
 	Unsupported bool
@@ -76,7 +75,7 @@ func runHelper() {
 	case request.Find != nil:
 		reply.Paths, err = findInodes(request.PID, request.UID, request.Find)
 	default:
-		reply.Databases, err = examine(request.PID, request.UID, request.Examine)
+		err = examine(request.PID, request.UID, request.Examine)
 	}
 	if u, ok := errors.AsType[*Unsupported](err); ok {
 		reply = helperReply{Failure: []byte(u.What), Unsupported: true}

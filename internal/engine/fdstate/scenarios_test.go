@@ -48,7 +48,11 @@ func start(t *testing.T, name string) *capturetest.Part {
 	store, err := volume.Open(t.TempDir(), volume.Options{})
 	require.NoError(t, err)
 	t.Cleanup(func() { store.Close() })
-	mounted, err := volume.Mount(store, &localLog{store: store}, volume.MountOptions{Dir: filepath.Join(dir, "volume"), UID: capturetest.UID})
+	opts := volume.MountOptions{Dir: filepath.Join(dir, "volume"), UID: capturetest.UID}
+	if !strings.HasSuffix(name, "on_a_passing_device") {
+		opts.DeviceName = dir
+	}
+	mounted, err := volume.Mount(store, &localLog{store: store}, opts)
 	require.NoError(t, err)
 	t.Cleanup(mounted.Abort)
 	p := capturetest.Boot(t, dir, "/usr/bin/python3", "-c", scenarios, name, mounted.Dir())

@@ -23,7 +23,7 @@ type State struct {
 	// Older images lack the following, and older readers skip them.
 	SavedNanos int64            `cbor:"9,keyasint,omitempty"`  // the wall clock
 	Linkable   map[int]linkable `cbor:"10,keyasint,omitempty"` // by object
-	Databases  []database       `cbor:"11,keyasint,omitempty"`
+	Pinned     []pinnedFile     `cbor:"11,keyasint,omitempty"` // older images list only the files that looked like databases
 }
 
 // Slept returns the time since the capture, or 0 if that is unknown.
@@ -187,8 +187,8 @@ type linkable struct {
 	Mode   int
 }
 
-// database is an SQLite database that is open on a volume.
-type database struct {
+// pinnedFile is open on a volume, whose device number the program may remember.
+type pinnedFile struct {
 	_      struct{} `cbor:",toarray"`
 	Path   []byte
 	Device uint64

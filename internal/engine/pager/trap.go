@@ -26,6 +26,7 @@ func (p *Pager) Trap(fd int) error {
 	l := &listener{file: os.NewFile(uintptr(fd), "seccomp listener")}
 	l.conn, _ = l.file.SyscallConn() // fails only for a nil file
 	l.watched = watched{pager: p, fd: fd, handle: l.serve}
+	p.opts.Sync.Witness.Watch(fd)
 	p.server.watch(&l.watched)
 	p.listener.Store(l)
 	return p.server.ordinary.arm(&l.watched)

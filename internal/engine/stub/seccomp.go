@@ -79,6 +79,7 @@ func (i *Init) holdSyncs(sync trap.Syncer) error {
 	if err != nil {
 		return fmt.Errorf("take the listener for syncs: %w", err)
 	}
+	sync.Witness.Watch(listener)
 	go trap.ServeSyncs(listener, sync)
 	t = &Table{}
 	t.Call(unix.SYS_CLOSE, stubsCopy)

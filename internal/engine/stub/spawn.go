@@ -30,7 +30,7 @@ type Command struct {
 	// Limits are by resource, such as unix.RLIMIT_NPROC. They can only be lowered.
 	Limits map[int]unix.Rlimit
 
-	Sync trap.Syncer // may be nil
+	Sync trap.Syncer
 }
 
 // Spawn starts the stub's main child, in a session of its own, with no

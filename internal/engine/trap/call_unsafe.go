@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Flags are those to install a filter that holds calls with. A signal does not cut a held call short.
+// Flags are those to install a filter that holds calls with. A signal cannot cut a call short once it is received; see Witness.
 const Flags = unix.SECCOMP_FILTER_FLAG_NEW_LISTENER | unix.SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV |
 	unix.SECCOMP_FILTER_FLAG_SPEC_ALLOW
 

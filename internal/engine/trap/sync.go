@@ -8,9 +8,14 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Syncer makes all that a process tree has written durable. If it fails, its owner
-// must kill the tree: sync cannot return an error, so the call stays held.
-type Syncer func() error
+// Syncer serves the syncs of a process tree. The zero value has nothing to sync.
+type Syncer struct {
+	// Sync makes all that the tree has written durable. If it fails, its owner must
+	// kill the tree: sync cannot return an error, so the call stays held.
+	Sync func() error
+	// Witness, which may be nil, must be given the tree's listener.
+	Witness *Witness
+}
 
 // HoldSyncs puts in front of a filter the calls that promise durability and of which FUSE tells
 // its server nothing: sync, syncfs, and a sync_file_range that waits for its writes.
@@ -31,13 +36,13 @@ func HoldSyncs(rest ...unix.SockFilter) []unix.SockFilter {
 }
 
 // Takes reports whether the call is one of HoldSyncs. If so, it answers it in the
-// background once s has returned. A nil Syncer has nothing to sync.
+// background once Sync has returned.
 func (s Syncer) Takes(listener syscall.RawConn, c Call) bool {
 	if !slices.Contains([]int32{unix.SYS_SYNC, unix.SYS_SYNCFS, unix.SYS_SYNC_FILE_RANGE}, c.Number) {
 		return false
 	}
 	go func() {
-		if s != nil && s() != nil {
+		if s.Sync != nil && s.Sync() != nil {
 			return
 		}
 		_ = listener.Control(func(fd uintptr) { // fails only if the tree is gone

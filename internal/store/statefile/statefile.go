@@ -13,6 +13,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/fxamacker/cbor/v2"
 	"github.com/google/renameio/v2"
@@ -23,7 +24,11 @@ import (
 // Format names a kind of file and its version, such as "tidewell identity 1".
 type Format string
 
-const maxBytes = 256 << 20
+const (
+	maxBytes = 256 << 20
+	// A disk that fails for a moment has lost nothing.
+	readTries, readPause = 3, 100 * time.Millisecond
+)
 
 // ErrDamaged reports bytes that are not a whole value of the expected format.
 var ErrDamaged = errors.New("damaged, or written by another version")
@@ -56,8 +61,20 @@ func (f Format) Decode(r io.Reader, value any) error {
 	return nil
 }
 
-// Load reads a file into value. A missing file gives fs.ErrNotExist.
+// Load reads a file into value. A missing file gives fs.ErrNotExist, and one that the disk keeps failing to read, ErrDamaged.
 func (f Format) Load(path string, value any) error {
+	for try := 1; ; try++ {
+		err := f.loadOnce(path, value)
+		if !IsDiskFault(err) {
+			return err
+		} else if try == readTries {
+			return fmt.Errorf("%w: %w", ErrDamaged, err)
+		}
+		time.Sleep(readPause)
+	}
+}
+
+func (f Format) loadOnce(path string, value any) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return err

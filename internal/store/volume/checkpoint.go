@@ -47,7 +47,7 @@ func loadState(dir string, reads *wait.Calls) (*state, error) {
 		return nil, err
 	}
 	file, err := os.OpenFile(blocksPath(dir, c.Summary.Generation), os.O_RDWR, 0)
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) || statefile.IsDiskFault(err) {
 		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
 	} else if err != nil {
 		return nil, err

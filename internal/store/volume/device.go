@@ -59,7 +59,7 @@ func mountOnOwnDevice(name, dir, options string) error {
 		}
 		err := mountExclusively(fmt.Sprint("/dev/loop", number), dir, options)
 		patience := loopPatience
-		if errors.Is(err, unix.ENXIO) {
+		if errors.Is(err, unix.ENXIO) || errors.Is(err, unix.ENOENT) { // in turn, while it is being removed
 			patience = removalPatience
 		}
 		if err == nil {

@@ -91,6 +91,14 @@ func (s *Store) heal(ctx context.Context, number, block uint64, p cow.Pointer, d
 	}
 	copy(dst, good)
 	slog.Warn("healed a damaged volume block from another replica", "dir", s.dir, "inode", number, "block", block)
+	// The reader has its bytes whatever comes of this. A full disk is no reason to give up the rest of the replica.
+	if err := s.mend(number, block, p, good); err != nil {
+		slog.Warn("cannot store the healed block", "dir", s.dir, "err", err)
+	}
+	return nil
+}
+
+func (s *Store) mend(number, block uint64, p cow.Pointer, good []byte) error {
 	return s.viewInode(number, func(n *inode) error {
 		if now, err := n.content.Find(block); err != nil || now != p {
 			return err

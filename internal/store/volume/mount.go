@@ -25,6 +25,9 @@ const (
 // ErrAborted is what Flush returns after Abort.
 var ErrAborted = errors.New("volume was unmounted")
 
+// ErrReplicaFailed marks a loss that is the fault of this node's Store, so that another node may do better.
+var ErrReplicaFailed = errors.New("this node's replica failed")
+
 // Log replicates batches.
 type Log interface {
 	// Append proposes a batch after all earlier ones, without blocking or changing it. The channel
@@ -44,7 +47,10 @@ type MountOptions struct {
 	// Overdraft makes this a database's volume; see cache.go. It says by how much the
 	// volume may pass its limits for the sake of a file with this name and size.
 	Overdraft func(name string, sizeBytes uint64) int64
-	// OnLoss is told when the mount fails for a reason other than its Log or Abort. It may be nil.
+	// BeforeWrite, which may be nil, must succeed before a write is taken. If it does not, the mount fails.
+	BeforeWrite func() error
+	// OnLoss is told when the mount fails for a reason other than its Log or Abort, before
+	// any program is. It may be nil, and must not call the mount.
 	OnLoss func(error)
 }
 
@@ -166,11 +172,7 @@ func (f *fileSystem) flush() (err error) {
 		err = askHelper(helperRequest{Dir: f.opts.Dir, Sync: files})
 		f.mu.Lock()
 	}
-	last := f.open.number
-	if len(f.open.nodes) == 0 {
-		last-- // freeing orphans can wait, and a sealed volume takes no batch
-	}
-	return cmp.Or(f.commit(last), err)
+	return cmp.Or(f.commitAll(), err)
 }
 
 // Abort fails every waiting and later call, drops what is not committed, and

@@ -172,7 +172,7 @@ func (f *fileSystem) Unlink(_ <-chan struct{}, in *fuse.InHeader, name string) f
 		}
 		f.detach(dir, name, n)
 		f.dropIfUnused(n)
-		return nil
+		return f.commitNaming(n, name)
 	})
 }
 
@@ -216,6 +216,6 @@ func (f *fileSystem) Rename(_ <-chan struct{}, in *fuse.RenameIn, oldName, newNa
 			f.dropIfUnused(replaced)
 		}
 		f.attach(newDir, newName, moved)
-		return nil
+		return f.commitNaming(moved, oldName)
 	})
 }

@@ -94,11 +94,13 @@ func (f *fileSystem) fail(cause error) {
 }
 
 // lose is fail for a mount that can no longer keep what programs were told, so they must end too.
+// The caller may hold the lock. No batch is appended once it has returned.
 func (f *fileSystem) lose(cause error) {
 	if f.failure() == nil && f.opts.OnLoss != nil {
 		f.opts.OnLoss(cause)
 	}
-	f.fail(cause)
+	f.cancel(cause)
+	go f.fail(cause)
 }
 
 func (f *fileSystem) failure() error { return context.Cause(f.alive) }
@@ -257,15 +259,4 @@ func (f *fileSystem) retire(applied uint64) {
 		}
 	}
 	f.progress.Broadcast()
-}
-
-// commit returns once the given batch is applied. It releases the lock meanwhile.
-func (f *fileSystem) commit(number uint64) error {
-	if number == f.open.number {
-		f.send()
-	}
-	for f.applied < min(number, f.open.number-1) && f.failure() == nil {
-		f.progress.Wait()
-	}
-	return f.failure()
 }

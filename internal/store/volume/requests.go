@@ -2,7 +2,7 @@ package volume
 
 import (
 	"errors"
-	"log/slog"
+	"fmt"
 	"syscall"
 	"time"
 
@@ -22,6 +22,8 @@ type refusal syscall.Errno
 
 func (r refusal) Error() string { return syscall.Errno(r).Error() }
 
+// status ends the mount before it answers anything but a refusal. A program may take a failed read
+// for the end of its data, as PostgreSQL's recovery does, and what it writes next must never commit.
 func (f *fileSystem) status(err error) fuse.Status {
 	if err == nil {
 		return fuse.OK
@@ -29,9 +31,7 @@ func (f *fileSystem) status(err error) fuse.Status {
 	if r, ok := errors.AsType[refusal](err); ok {
 		return fuse.Status(r)
 	}
-	if f.failure() == nil {
-		slog.Error("volume request failed", "dir", f.store.dir, "err", err)
-	}
+	f.lose(fmt.Errorf("%w: %w", ErrReplicaFailed, err))
 	return fuse.EIO
 }
 
@@ -137,6 +137,9 @@ func (f *fileSystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.At
 		}
 		f.fillAttr(n, &out.Attr)
 		out.SetTimeout(cacheTimeout)
+		if size, ok := in.GetSize(); ok && size == 0 && isJournalName(n.name) {
+			return f.commitAll()
+		}
 		return nil
 	})
 }
@@ -159,7 +162,8 @@ func (f *fileSystem) Open(<-chan struct{}, *fuse.OpenIn, *fuse.OpenOut) fuse.Sta
 
 func (f *fileSystem) Flush(<-chan struct{}, *fuse.FlushIn) fuse.Status { return fuse.ENOSYS }
 
-// Fsync commits all changes up to the file's last, so also the name it was made under.
+// Fsync commits every earlier change. A database syncs all that it counts on, so it waits only
+// for the changes up to the file's last, which include the name it was made under.
 func (f *fileSystem) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	return f.view(in.NodeId, func(n *node) error {
 		if failpoint.Removed(failpoint.Fsync) {
@@ -168,7 +172,10 @@ func (f *fileSystem) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 		if n.unsyncedWrites > 0 {
 			n.journal, n.unsyncedWrites = n.unsyncedWrites == 1, 0
 		}
-		if in.FsyncFlags&fdatasyncFlag != 0 {
+		switch n.synced = true; {
+		case !f.cachesWrites():
+			return f.commitAll()
+		case in.FsyncFlags&fdatasyncFlag != 0:
 			return f.commit(n.dataBatch)
 		}
 		return f.commit(n.batch)

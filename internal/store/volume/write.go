@@ -14,6 +14,11 @@ const fallocateStepBlocks = fullBatchBytes / pendingBlockBytes
 // Write takes a program's write, which it may cut short or refuse, or else dirty
 // pages. The program was told long ago that those are written, so the mount keeps them or fails.
 func (f *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (written uint32, status fuse.Status) {
+	if f.opts.BeforeWrite != nil {
+		if err := f.opts.BeforeWrite(); err != nil {
+			f.lose(err)
+		}
+	}
 	dirty := in.WriteFlags&fuse.WRITE_CACHE != 0
 	var sizeBytes uint64
 	status = f.change(in.NodeId, func(n *node) error {

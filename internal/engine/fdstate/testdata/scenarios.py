@@ -490,6 +490,27 @@ def refuse_database_on_a_passing_device() -> None:
         pause()
 
 
+def refuse_empty_file_on_a_passing_device() -> None:
+    """no device number of its own"""
+    os.open(VOLUME + "/empty", os.O_RDONLY | os.O_CREAT)
+    pause()
+
+
+def refuse_empty_database_in_tmp() -> None:
+    """the SQLite database /tmp/new.db"""
+    with sqlite3.connect("/tmp/new.db"):
+        pause()
+
+
+def refuse_database_that_is_only_read_in_tmp() -> None:
+    """the SQLite database /tmp/db"""
+    writer = sqlite3.connect("/tmp/db")
+    writer.execute("CREATE TABLE t (n)")
+    writer.close()
+    with sqlite3.connect("file:/tmp/db?mode=ro", uri=True):
+        pause()
+
+
 def busy_unread_datagram() -> None:
     """an unread UDP datagram"""
     inbox = socket.socket(type=socket.SOCK_DGRAM)

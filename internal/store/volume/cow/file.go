@@ -24,6 +24,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tidewell/internal/failpoint"
+	"tidewell/internal/store/statefile"
 	"tidewell/internal/wait"
 )
 
@@ -116,7 +117,7 @@ func (f *File) Read(pointers []Pointer, dst []byte) (damaged []int, err error) {
 			failpoint.Hit("volume.read")
 			_, err = f.file.ReadAt(dst[start*BlockBytes:end*BlockBytes], int64(slot)*BlockBytes)
 		})
-		if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, unix.EIO) {
+		if err != nil && !errors.Is(err, io.EOF) && !statefile.IsDiskFault(err) {
 			return nil, fmt.Errorf("read blocks: %w", err)
 		}
 		for i := start; i < end; i++ {
@@ -139,7 +140,9 @@ func (f *File) ReadOne(p Pointer, dst []byte) error {
 
 // Mend writes a good copy over a damaged block, whose slot must still be p's.
 func (f *File) Mend(p Pointer, block []byte) error {
-	if _, err := f.file.WriteAt(block, int64(p.Slot)*BlockBytes); err != nil {
+	if _, err := f.file.WriteAt(block, int64(p.Slot)*BlockBytes); statefile.IsDiskFault(err) {
+		return fmt.Errorf("mend block: %w: %w", ErrCorrupt, err)
+	} else if err != nil {
 		return fmt.Errorf("mend block: %w", err)
 	}
 	return nil

@@ -1,0 +1,21 @@
+package fdstate
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+func TestAnOldImageIsRefusedIfItMayKnowAFileByADeviceThatItDidNotRecord(t *testing.T) {
+	holding := func(path string, flags int) *State {
+		return &State{Descriptions: []description{{Kind: kindPath, Path: []byte(path), Flags: flags}}}
+	}
+	require.ErrorContains(t, holding("/data/app.db", unix.O_RDONLY).CheckPinned("/data"), "/data/app.db")
+	require.NoError(t, holding("/data/app.log", unix.O_WRONLY).CheckPinned("/data"))
+	require.NoError(t, holding("/database", unix.O_RDWR).CheckPinned("/data"))
+	require.NoError(t, holding("/data/base/5/1259", unix.O_RDWR).CheckPinned(""))
+	recorded := holding("/data/app.db", unix.O_RDWR)
+	recorded.Pinned = []pinnedFile{{Path: []byte("/data/app.db")}}
+	require.NoError(t, recorded.CheckPinned("/data"))
+}
