@@ -154,7 +154,7 @@ func (r *Restored) rebuild(ctx context.Context, opts RestoreOptions, phases *sto
 	if r.program, err = r.plan(opts, copies); err != nil {
 		return err
 	}
-	if err := r.program.tree.Descriptors.CheckPinned(opts.AppVolume); err != nil {
+	if err := r.program.tree.Descriptors.CheckEarlierRelease(opts.AppVolume); err != nil {
 		return unusable("%w", err)
 	}
 	if r.workspace, err = newWorkspace(&r.program.Table, r.init.Key()); err != nil {

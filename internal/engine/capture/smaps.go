@@ -50,6 +50,7 @@ func eachMapping(pid int, use func(*mapping) error) error {
 	return proc.With(pid, "smaps", func(file io.Reader) error {
 		lines := bufio.NewScanner(file)
 		lines.Buffer(make([]byte, 16<<10), bufio.MaxScanTokenSize)
+		lines.Split(scanWholeLines)
 		var m mapping
 		for lines.Scan() {
 			var err error
@@ -66,6 +67,14 @@ func eachMapping(pid int, use func(*mapping) error) error {
 		}
 		return lines.Err()
 	})
+}
+
+// scanWholeLines is bufio.ScanLines, but keeps a carriage return, in which a file's name may end.
+func scanWholeLines(data []byte, _ bool) (advance int, line []byte, err error) {
+	if line, _, found := bytes.Cut(data, []byte("\n")); found {
+		return len(line) + 1, line, nil
+	}
+	return 0, nil, nil
 }
 
 // parseMapping reads "start-end perms offset major:minor inode name".

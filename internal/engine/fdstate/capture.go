@@ -104,9 +104,9 @@ func Capture(tree Tree, external Claimer) (*State, error) {
 			return nil, err
 		}
 	}
-	// Inotify goes before /tmp, which may be watched for reads; sockets need the paths found there.
+	// Inotify goes before /tmp, which may be watched for reads; sockets need the paths found there; mappings add to the volumes' files.
 	steps := []func() error{
-		c.checkVolumeFiles, c.saveEpollWatches, c.saveInotifyWatches, c.saveTemp, c.saveUnixSockets, c.saveMappings, c.saveSysV,
+		c.saveEpollWatches, c.saveInotifyWatches, c.saveTemp, c.saveUnixSockets, c.saveMappings, c.checkVolumeFiles, c.saveSysV,
 	}
 	for _, step := range steps {
 		if err := step(); err != nil {

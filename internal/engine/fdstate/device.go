@@ -1,7 +1,6 @@
 package fdstate
 
 import (
-	"bytes"
 	"fmt"
 	"io"
 	"os"
@@ -23,21 +22,6 @@ func (c *capturer) pinDevices() error {
 			return unsupported("the open file %s, whose volume has no device number of its own", f.Path)
 		}
 		c.state.Pinned = append(c.state.Pinned, pinnedFile{Path: f.Path, Device: f.Device})
-	}
-	return nil
-}
-
-// CheckPinned fails for an image of an earlier release that does not say which device its open files in a
-// volume had. One that can only be written to, such as a log, is no database, and is let through.
-func (s *State) CheckPinned(volume string) error {
-	if volume == "" || len(s.Pinned) > 0 {
-		return nil
-	}
-	for _, d := range s.Descriptions {
-		mayBeDatabase := d.Flags&unix.O_ACCMODE != unix.O_WRONLY && d.Flags&(unix.O_DIRECTORY|unix.O_PATH) == 0
-		if d.Kind == kindPath && mayBeDatabase && bytes.HasPrefix(d.Path, []byte(volume+"/")) {
-			return fmt.Errorf("an earlier release did not record the device number of %s", d.Path)
-		}
 	}
 	return nil
 }

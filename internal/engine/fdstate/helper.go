@@ -34,6 +34,7 @@ type helperRequest struct {
 
 type helperReply struct {
 	Object object
+	Mode   int // of the object
 	Budget budget
 	Paths  [][]byte
 
@@ -71,7 +72,11 @@ func runHelper() {
 	switch {
 	case err != nil:
 	case request.Link != "":
-		reply.Object, err = readObject(request.Link, string(request.Name), &reply.Budget)
+		var st unix.Stat_t
+		if err = unix.Stat(request.Link, &st); err == nil {
+			reply.Mode = int(st.Mode &^ unix.S_IFMT)
+			reply.Object, err = readObject(request.Link, string(request.Name), &reply.Budget)
+		}
 	case request.Find != nil:
 		reply.Paths, err = findInodes(request.PID, request.UID, request.Find)
 	default:

@@ -48,7 +48,8 @@ func (c *capturer) saveObject(link, name string) (int, error) {
 	return c.addObject(idOf(&st), func() (object, error) { return readObject(link, name, &c.budget) })
 }
 
-// saveFUSEObject is saveObject for a file that only the helper may touch.
+// saveFUSEObject is saveObject for a file that only the helper may touch. It comes back on its volume,
+// where it can still get a name, and grows on disk and not in memory.
 func (c *capturer) saveFUSEObject(link, name string, id fileID) (int, error) {
 	return c.addObject(id, func() (object, error) {
 		if _, drop := c.claimer.(dropDeleted); drop {
@@ -56,8 +57,20 @@ func (c *capturer) saveFUSEObject(link, name string, id fileID) (int, error) {
 		}
 		reply, err := askHelper(helperRequest{Link: link, Name: []byte(name), Budget: c.budget})
 		c.budget = reply.Budget
+		root := c.volumeRoot(id.dev)
+		c.state.Linkable[len(c.state.Objects)] = linkable{Folder: root, Mode: reply.Mode}
+		c.onVolumes = append(c.onVolumes, volumeFile{Link: link, Path: root, Flags: unix.O_WRONLY, Device: id.dev})
 		return reply.Object, err
 	})
+}
+
+func (c *capturer) volumeRoot(device uint64) []byte {
+	for _, m := range c.mounts {
+		if proc.Device(m) == device {
+			return []byte(m.Mountpoint)
+		}
+	}
+	return nil
 }
 
 func (c *capturer) addObject(id fileID, read func() (object, error)) (int, error) {
@@ -109,13 +122,14 @@ func readObject(link, name string, b *budget) (object, error) {
 	return o, nil
 }
 
-// openObjects makes each object a memfd, unless it may yet get a name.
+// openObjects makes each object a memfd, unless it belongs on a volume or may yet get a name.
 func (p *Plan) openObjects() {
 	for i, o := range p.state.Objects {
 		unnamed, mayLink := p.state.Linkable[i]
 		fd := p.stage(func(at int) {
 			if mayLink {
 				p.shared.expect(at, "make temporary file", unix.SYS_OPEN, cString(unnamed.Folder), unix.O_TMPFILE|unix.O_RDWR, 0o600)
+				p.shared.needs(unnamed.Folder)
 			} else {
 				p.shared.expect(at, "make memfd", unix.SYS_MEMFD_CREATE, cString(o.Name), unix.MFD_ALLOW_SEALING)
 			}

@@ -180,7 +180,7 @@ type object struct {
 	Content content
 }
 
-// linkable is what else an object needs if O_TMPFILE made it.
+// linkable is what else an object needs if O_TMPFILE made it, or it was on a volume.
 type linkable struct {
 	_      struct{} `cbor:",toarray"`
 	Folder []byte

@@ -6,7 +6,6 @@ import (
 	"os"
 	"strconv"
 	"sync"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -23,11 +22,6 @@ import (
 const (
 	writeThroughMode = unix.S_ISUID
 	maxDirtyBytes    = 32 << 20
-)
-
-const (
-	lockedPagePatience = 50 * time.Millisecond
-	dropPatience       = 10 * time.Second // in case a kernel locks more pages
 )
 
 func (f *fileSystem) cachesWrites() bool { return f.opts.Overdraft != nil }
@@ -91,30 +85,6 @@ func (f *fileSystem) expireModes(files []uint64) {
 	const attributesOnly = -1
 	for _, number := range files {
 		f.server.InodeNotify(number, attributesOnly, 0) // fails for one that it has forgotten
-	}
-}
-
-// dropRefused takes the bytes of a refused write out of the page cache, where the kernel
-// has put them already, and where recent kernels leave them to be read.
-func (f *fileSystem) dropRefused(number, from, to, sizeBytes uint64) {
-	drop := func(from, to uint64, patience time.Duration) {
-		dropped := make(chan fuse.Status, 1)
-		go func() { dropped <- f.server.InodeNotify(number, int64(from), int64(to-from)) }()
-		select {
-		case <-dropped:
-		case <-time.After(patience):
-		}
-	}
-	// A last page that is written in part is either readable, and can be dropped now, or is
-	// locked until the write is answered. Past the end of the file it is never readable.
-	if last := max(from, (to-1)/blockBytes*blockBytes); to-last < blockBytes {
-		if last/blockBytes < blocksFor(sizeBytes) {
-			drop(last, to, lockedPagePatience)
-		}
-		to = last
-	}
-	if from < to {
-		drop(from, to, dropPatience)
 	}
 }
 

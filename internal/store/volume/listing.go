@@ -1,14 +1,20 @@
 package volume
 
 import (
-	"maps"
+	"cmp"
 	"slices"
+	"sort"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 )
 
-const maxListedNames = 1 << 20
+const (
+	maxListedNames = 1 << 20
+	// Offsets begin above those of earlier releases, which were positions, so that a wake can tell them apart.
+	dotOffset, dotDotOffset = 1 << 32, 1<<32 + 1
+)
 
 func (f *fileSystem) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	return f.view(in.NodeId, func(*node) error {
@@ -18,7 +24,11 @@ func (f *fileSystem) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenO
 	})
 }
 
-// ReadDir serves a listing taken at offset 0, so that offsets hold while names come and go.
+// nameOffset is where a walk goes on after a name. It follows from the name alone, so it holds in
+// any listing of any mount, whichever names have come and gone.
+func nameOffset(name string) uint64 { return dotDotOffset + 1 + xxh3.HashString(name)>>2 }
+
+// ReadDir serves a listing that it takes at offset 0, or when the handle has none.
 func (f *fileSystem) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
 	return f.view(in.NodeId, func(dir *node) (err error) {
 		listing := f.dirs[in.Fh]
@@ -28,8 +38,8 @@ func (f *fileSystem) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEn
 			}
 			f.keepListing(in.Fh, listing)
 		}
-		at := in.Offset
-		for at < uint64(len(listing)) && out.AddDirEntry(listing[at]) {
+		at := sort.Search(len(listing), func(i int) bool { return listing[i].Off > in.Offset })
+		for at < len(listing) && out.AddDirEntry(listing[at]) {
 			at++
 		}
 		return nil
@@ -64,12 +74,13 @@ func (f *fileSystem) list(dir *node) ([]fuse.DirEntry, error) {
 		setEntry(names, name, p.value)
 	}
 	listing := []fuse.DirEntry{
-		{Name: ".", Ino: dir.number, Mode: unix.S_IFDIR},
-		{Name: "..", Ino: dir.parent, Mode: unix.S_IFDIR},
+		{Name: ".", Ino: dir.number, Mode: unix.S_IFDIR, Off: dotOffset},
+		{Name: "..", Ino: dir.parent, Mode: unix.S_IFDIR, Off: dotDotOffset},
 	}
-	for _, name := range slices.Sorted(maps.Keys(names)) {
-		listing = append(listing, fuse.DirEntry{Name: name, Ino: names[name].inode, Mode: uint32(names[name].kind) << 12})
+	for name, e := range names {
+		listing = append(listing, fuse.DirEntry{Name: name, Ino: e.inode, Mode: uint32(e.kind) << 12, Off: nameOffset(name)})
 	}
+	slices.SortFunc(listing, func(a, b fuse.DirEntry) int { return cmp.Compare(a.Off, b.Off) })
 	return listing, nil
 }
 

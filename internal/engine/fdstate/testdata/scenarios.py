@@ -272,6 +272,25 @@ def test_timers_on_clocks_that_count_the_sleep() -> None:
     assert abs(due(time.CLOCK_BOOTTIME) - deadlines[time.CLOCK_BOOTTIME]) < 1
 
 
+def test_nameless_files_stay_on_their_volume() -> None:
+    unnamed, deleted = os.open(VOLUME, os.O_TMPFILE | os.O_WRONLY, 0o440), create(VOLUME + "/gone", b"deleted")
+    os.write(unnamed, b"whole")
+    os.unlink(VOLUME + "/gone")
+    pause()
+    same((os.fstat(deleted).st_dev, os.pread(deleted, 9, 0)), (os.stat(VOLUME).st_dev, b"deleted"))
+    at_cwd, follow = -100, 0x400
+    c(libc.linkat(at_cwd, b"/proc/self/fd/%d" % unnamed, at_cwd, VOLUME.encode() + b"/named", follow))
+    same((open(VOLUME + "/named").read(), os.stat(VOLUME + "/named").st_mode & 0o777), ("whole", 0o440))
+
+
+def test_mapped_files_with_white_space_in_their_names() -> None:
+    endings = ["", "\r", " ", "\n", "\r\n"]
+    files = [create(VOLUME + "/report" + ending, b"%d" % i) for i, ending in enumerate(endings)]
+    views = [mmap.mmap(fd, 1) for fd in files]
+    pause()
+    same([view[:] for view in views], [b"%d" % i for i in range(len(endings))])
+
+
 def test_files_without_names() -> None:
     deleted = [create(folder + "/gone", b"deleted") for folder in ("/tmp", VOLUME)]
     views = [mmap.mmap(fd, 7) for fd in deleted]
