@@ -10,6 +10,7 @@ import (
 	"tidewell/internal/cluster/member"
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/store/group"
+	"tidewell/internal/store/statefile"
 )
 
 const (
@@ -34,7 +35,8 @@ func startGroups(cfg Config, dir string, members *member.List, onAdded func()) (
 			forStacks(cfg.OnAdded)(id)
 		},
 		OnMembers: forStacks(cfg.OnMembers), OnRemoved: forStacks(cfg.OnRemoved),
-		Throttle: cfg.Throttle, Logger: cfg.Logger,
+		FreeBytes: func() (int64, error) { return statefile.FreeBytes(dir) },
+		Throttle:  cfg.Throttle, Logger: cfg.Logger,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open replicas: %w", err)

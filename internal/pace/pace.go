@@ -133,6 +133,9 @@ func (s *Scheduler) IO(ctx context.Context, class Class, stack string, bytes int
 
 // Throttle is IO for background bytes whose reads and writes the caller cannot time, and so say nothing of the disk.
 func (s *Scheduler) Throttle(ctx context.Context, stack string, bytes int) error {
+	if s == nil {
+		return ctx.Err()
+	}
 	done, err := s.disk.wait(ctx, &request{class: Background, stack: stack, bytes: bytes, unmeasured: true, arrived: time.Now()})
 	if err == nil {
 		done()

@@ -24,21 +24,29 @@ func (m *Manager) FetchBlock(ctx context.Context, id app.ID, part app.Part, bloc
 	return standby.AskOthers(ctx, m.Peers, m.Replicas(id), volumeBlockCall, volumeBlock{id, part, block})
 }
 
-func (m *Manager) serveVolumeBlock(_ context.Context, _ peer.ID, wanted volumeBlock) ([]byte, error) {
-	log, err := m.Groups.Open(directory.GroupID(wanted.ID))
+func (m *Manager) serveVolumeBlock(_ context.Context, _ peer.ID, wanted volumeBlock) (block []byte, err error) {
+	err = m.withMachine(wanted.ID, func(machine *ledger.Machine) error {
+		store, err := machine.Volume(wanted.Part)
+		if err == nil {
+			block, err = store.ReadBlock(wanted.Block)
+		}
+		return err
+	})
+	return block, err
+}
+
+// withMachine keeps this node's replica loaded while use runs.
+func (m *Manager) withMachine(id app.ID, use func(*ledger.Machine) error) error {
+	log, err := m.Groups.Open(directory.GroupID(id))
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer log.Close()
 	machine, ok := log.Machine().(*ledger.Machine)
 	if !ok {
-		return nil, ErrUnavailable
+		return ErrUnavailable
 	}
-	store, err := machine.Volume(wanted.Part)
-	if err != nil {
-		return nil, err
-	}
-	return store.ReadBlock(wanted.Block)
+	return use(machine)
 }
 
 // Damaged has the stack's replica here rebuilt from the others.

@@ -96,6 +96,7 @@ func New(opts Options) *Manager {
 	peer.Handle(m.Peers, revisionCall, m.serveRevision)
 	peer.Handle(m.Peers, knownRevisionCall, m.serveKnownRevision)
 	peer.Handle(m.Peers, volumeBlockCall, m.serveVolumeBlock)
+	m.background.Go(m.scrubForever)
 	return m
 }
 

@@ -2,42 +2,89 @@ package service
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"math"
+	"path"
 	"regexp"
 	"strconv"
+	"strings"
+)
+
+// maxWALBytes bounds the recovery that a cold start must do.
+const maxWALBytes = 256 << 20
+
+// All overdrafts draw on one account, so what a full database needs more goes on for longer.
+const (
+	// Any relation may grow a little: VACUUM extends a BRIN index, and ANALYZE a catalog that has lost its number.
+	growthBytes, growthOverdraft = 512 << 10, 12 << 20
+	// TRUNCATE writes an empty index of each kind. A B-tree is one page, and a hash index a dozen.
+	emptyIndexBytes, emptyIndexOverdraft = 128 << 10, 20 << 20
+	pageBytes, onePageOverdraft          = 8 << 10, 32 << 20
+
+	catalogOverdraft = 256 << 20
+	// The server cannot go on without its records of transactions.
+	serverOverdraft = 1 << 30
 )
 
 const (
-	// maxWALBytes bounds the recovery that a cold start must do.
-	maxWALBytes = 256 << 20
-	// catalogOverdraftBytes is well above the WAL, which may already have passed the limit.
-	catalogOverdraftBytes = 4 * maxWALBytes
-	emptyRelationBytes    = 32 << 10 // TRUNCATE writes an empty index of each kind
-
 	firstUserRelation               = 16384
 	largeObjects, largeObjectsIndex = 2613, 2683
 )
 
-// dataFile matches a segment of a table or index, with its number, or a temporary file of a query or its workers.
-var dataFile = regexp.MustCompile(`^(?:t\d+_)?([1-9]\d{3,9})(?:\.\d+)?$|^pgsql_tmp|^(?:[io]\d+of\d+\.p)?\d+\.\d+$`)
+// relationFile matches a segment of a table or index, with its number, and a map's suffix if it is one.
+var relationFile = regexp.MustCompile(`^(?:t\d+_)?(\d+)(_fsm|_vm)?(?:_init)?(?:\.\d+)?$`)
 
 // maxWALSetting leaves most of a small volume to the data.
 func maxWALSetting(diskBytes int64) string {
 	return fmt.Sprintf("max_wal_size=%dMB", min(cmp.Or(diskBytes/4, maxWALBytes), maxWALBytes)>>20)
 }
 
-// PostgresOverdraft says by how much a file may take its volume past the limits. Only the
-// tenant's data stops at them. What the server needs to log in, read, delete and vacuum goes on.
-func PostgresOverdraft(name string, sizeBytes uint64) int64 {
-	match := dataFile.FindStringSubmatch(name)
-	if match == nil {
-		return math.MaxInt64 // the WAL and the like, which the server bounds itself
+// PostgresOverdraft is the volume.Overdraft of a database. Only the tenant's data stops at the
+// limits. What the server needs to log in, read, delete and vacuum goes on.
+func PostgresOverdraft(file string, sizeBytes, grownBytes uint64, beside func(name string) []byte) int64 {
+	_, inCluster, _ := strings.Cut(file, "/")
+	folder, _, _ := strings.Cut(inCluster, "/")
+	relation := relationFile.FindStringSubmatch(path.Base(file))
+	switch {
+	case folder == "pg_wal":
+		return math.MaxInt64 // refusing it stops the server, and checkpoints bound it
+	case folder == "pg_notify":
+		return 0
+	case strings.Contains(inCluster, "/pgsql_tmp/"):
+		return smallFileOverdraft(sizeBytes)
+	case relation == nil || folder != "base" && folder != "global":
+		return serverOverdraft
+	case folder == "global" || relation[2] != "" || isCatalog(relation[1], beside):
+		return catalogOverdraft
+	case grownBytes <= growthBytes:
+		return max(growthOverdraft, smallFileOverdraft(sizeBytes))
 	}
-	relation, err := strconv.Atoi(match[1])
-	isCatalog := err == nil && relation < firstUserRelation && relation != largeObjects && relation != largeObjectsIndex
-	if isCatalog || sizeBytes <= emptyRelationBytes {
-		return catalogOverdraftBytes
+	return smallFileOverdraft(sizeBytes)
+}
+
+func smallFileOverdraft(sizeBytes uint64) int64 {
+	switch {
+	case sizeBytes <= pageBytes:
+		return onePageOverdraft
+	case sizeBytes <= emptyIndexBytes:
+		return emptyIndexOverdraft
 	}
 	return 0
+}
+
+// isCatalog knows a catalog by its low number. VACUUM FULL gives them high ones, but the server then
+// lists those that matter most in a map: a magic number, a count, and pairs of an OID and a file's number.
+func isCatalog(fileNumber string, beside func(name string) []byte) bool {
+	number, _ := strconv.ParseUint(fileNumber, 10, 64) // too long a one is no catalog's
+	if number < firstUserRelation {
+		return number != largeObjects && number != largeObjectsIndex
+	}
+	mapped, word := beside("pg_filenode.map"), binary.NativeEndian.Uint32
+	for i := 0; 16+8*i <= len(mapped) && i < int(word(mapped[4:])); i++ {
+		if uint64(word(mapped[12+8*i:])) == number {
+			return true
+		}
+	}
+	return false
 }

@@ -1,17 +1,40 @@
 package service
 
 import (
+	"encoding/binary"
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 )
 
+// renumbered is a pg_filenode.map in which pg_class is the file 17118.
+func renumbered(string) []byte {
+	stored, _ := binary.Append(nil, binary.NativeEndian, []uint32{0x592717, 1, 1259, 17118, 0, 16384})
+	return stored
+}
+
+func overdraftOf(file string, sizeBytes, grownBytes uint64) int64 {
+	return PostgresOverdraft("pg/"+file, sizeBytes, grownBytes, renumbered)
+}
+
 func TestOnlyTheTenantsDataStopsAtTheLimit(t *testing.T) {
-	for _, name := range []string{"16384", "4000000000.12", "t3_16400", "2613", "pgsql_tmp30.1", "i3of8.p0.0", "0.1"} {
-		assert.Zero(t, PostgresOverdraft(name, 1<<20), name)
-		assert.Positive(t, PostgresOverdraft(name, 8<<10), name)
+	for _, name := range []string{
+		"5/16384", "5/4000000000.12", "5/t3_16400", "5/2613", "pgsql_tmp/pgsql_tmp30.1", "pgsql_tmp/pgsql_tmp3.0.fileset/i3of8.p0.0",
+	} {
+		assert.Zero(t, overdraftOf("base/"+name, 1<<20, 1<<20), name)
+		assert.Positive(t, overdraftOf("base/"+name, 80<<10, 80<<10), "%s, as large as a new hash index", name)
+		assert.LessOrEqual(t, overdraftOf("base/"+name, 8<<10, 8<<10), int64(32<<20), name)
 	}
-	for _, name := range []string{"000000010000000000000011", "xlogtemp.31", "0001", "1259", "16384_fsm", "16384_vm", "pg_internal.init.31", "pg_control"} {
-		assert.Positive(t, PostgresOverdraft(name, 1<<20), name)
+	assert.Zero(t, overdraftOf("pg_notify/0001", 8<<10, 8<<10))
+	assert.Positive(t, overdraftOf("base/5/16384", 1<<20, 8<<10), "VACUUM extends a BRIN index")
+	for _, name := range []string{
+		"pg_xact/0001", "base/5/1259", "base/5/17118", "base/5/16384_fsm", "base/5/16384_vm", "base/5/pg_internal.init.31", "global/pg_control", "global/17200",
+	} {
+		assert.Greater(t, overdraftOf(name, 1<<20, 1<<20), int64(32<<20), name)
+		assert.LessOrEqual(t, overdraftOf(name, 1<<20, 1<<20), int64(1<<30), name)
+	}
+	for _, name := range []string{"000000010000000000000011", "xlogtemp.31"} {
+		assert.EqualValues(t, math.MaxInt64, overdraftOf("pg_wal/"+name, 16<<20, 16<<20), name)
 	}
 }

@@ -115,7 +115,12 @@ func (m *Machine) Patch(index uint64, data io.Reader) error {
 	m.mu.Lock()
 	m.supersede() // a mount that has yet to hear that it is fenced must not read a later owner's blocks
 	m.mu.Unlock()
-	state, err := m.receive(index, data, (*volume.Store).Patch)
+	state, err := m.receive(index, data, func(store *volume.Store, diff io.Reader) error {
+		if err := store.Patch(diff); err != nil {
+			return err
+		}
+		return store.Checkpoint() // which frees its old blocks before the next volume needs room
+	})
 	if err == nil {
 		err = m.checkpointVolumes()
 	}
@@ -137,4 +142,9 @@ func (m *Machine) Adopt(index uint64) error {
 	}
 	m.set.hooks().Alarmed(m.id, state.WakeUnix)
 	return m.Checkpoint()
+}
+
+// Scrub reads all of the volumes, so that their damage is found and mended; see volume.Store.Scrub.
+func (m *Machine) Scrub(paced io.Writer) error {
+	return m.eachWrittenVolume(m.State(), "scrub", func(store *volume.Store) error { return store.Scrub(paced) })
 }

@@ -96,6 +96,7 @@ func (n *node) start() {
 		Dir: "/groups", Self: n.id, Transport: n, FS: fsys, Tuning: n.cluster.tuning,
 		Logger:    slog.New(slog.NewTextHandler(n.cluster.t.Output(), nil)).With("node", uint64(n.id)),
 		Open:      func(_ group.ID, dir string) (group.Machine, error) { return grouptest.OpenList(fsys, dir) },
+		FreeBytes: func() (int64, error) { return freeBytes(fsys), nil },
 		OnAdded:   func(group.ID) { n.added.Add(1) },
 		OnRemoved: func(group.ID) { n.removed.Add(1) },
 	})

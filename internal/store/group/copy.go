@@ -113,7 +113,9 @@ func (r *replica) snapshot(cp *core.Copy) (log wal.Contents, data SnapshotData, 
 	defer r.applyMu.Unlock()
 	index, data, answer, err := diffOrSnapshot(r.machine, cp.Since)
 	if err != nil {
-		return log, nil, "", fmt.Errorf("take snapshot: %w", err)
+		err = fmt.Errorf("take snapshot: %w", err)
+		r.finish(err, nil) // it may have left the machine unusable
+		return log, nil, "", err
 	}
 	err = ErrNotLeader
 	r.finish(nil, func(c *core.Core) { log, err = c.CopyLog(cp, index) })

@@ -42,6 +42,9 @@ func (s *slot) fetchCopy(donor peer.ID) {
 			f.behind, turns = r, h.diffTurns
 		}
 	}
+	if s.cramped {
+		turns = h.crampedTurn
+	}
 	if s.fetching || s.destroyed {
 		return
 	}
@@ -79,14 +82,17 @@ func (f *fetch) run() error {
 	defer context.AfterFunc(h.ctx, func() { _ = conn.Close() })()
 	from := h.newStream(h.ctx, f.id, conn)
 	log, isDiff, err := f.ask(from)
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
-	case isDiff:
-		defer context.AfterFunc(f.behind.ctx, func() { _ = conn.Close() })()
-		return f.takeDiff(log, wire.Section(from))
 	}
-	return f.takeCopy(log, wire.Section(from))
+	take := f.takeCopy
+	if isDiff {
+		defer context.AfterFunc(f.behind.ctx, func() { _ = conn.Close() })()
+		take = f.takeDiff
+	}
+	err = take(log, &roomGuard{Reader: wire.Section(from), freeBytes: h.opts.FreeBytes})
+	f.noteRoom(log, err)
+	return err
 }
 
 // ask returns the log that goes with the machine's data, which follows on the stream.

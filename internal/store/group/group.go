@@ -96,7 +96,9 @@ type Options struct {
 	OnRemoved func(id ID)
 	// Throttle, if set, is called before each piece of a copy is sent or stored.
 	Throttle func(ctx context.Context, id ID, bytes int) error
-	Logger   *slog.Logger
+	// FreeBytes, if set, returns the room on the disk, so that copies and diffs do not take the last of it.
+	FreeBytes func() (int64, error)
+	Logger    *slog.Logger
 
 	// The rest is for tests and simulations. Zero values mean the real thing.
 	FS        disk.FS

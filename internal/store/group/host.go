@@ -29,7 +29,7 @@ type Host struct {
 	cancel context.CancelFunc
 	work   sync.WaitGroup // the slots' jobs, and copies being fetched
 
-	copyTurns, diffTurns chan struct{} // hold a token for each fetch
+	copyTurns, diffTurns, crampedTurn chan struct{} // hold a token for each fetch
 
 	mu     sync.Mutex
 	slots  map[ID]*slot // never shrinks: a group that is gone leaves a tombstone
@@ -49,6 +49,7 @@ func NewHost(opts Options) (*Host, error) {
 	h := &Host{opts: opts, slots: map[ID]*slot{}, life: opts.Seed ^ uint64(opts.Scheduler.Now().UnixNano())}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.copyTurns, h.diffTurns = make(chan struct{}, maxFetches), make(chan struct{}, maxFetches)
+	h.crampedTurn = make(chan struct{}, 1)
 	h.surveys = surveys{host: h, open: map[uint64]*survey{}, lastRound: opts.Seed >> 1}
 	h.checks = checks{host: h, pending: map[ID]*check{}, lives: map[peer.ID]uint64{}}
 	if err := h.scan(); err != nil {

@@ -56,6 +56,7 @@ type slot struct {
 	jobs     []func()
 	inbox    []inbound
 	fetching bool
+	cramped  bool // its last fetch ran out of room
 	failure  error
 	failedAt time.Time
 }

@@ -32,7 +32,7 @@ func (s *Snapshot) WriteTar(ctx context.Context, w io.Writer, omit string) error
 		err = a.out.Close()
 	}
 	if err != nil {
-		return fmt.Errorf("archive volume: %w", s.store.report(err))
+		return fmt.Errorf("archive volume: %w", s.report(err))
 	}
 	return nil
 }

@@ -1,12 +1,15 @@
 package volume
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"math"
+	"os"
 
+	"tidewell/internal/store/statefile"
 	"tidewell/internal/store/volume/cow"
 )
 
@@ -88,9 +91,28 @@ func (s *Store) Patch(r io.Reader) error {
 		err = s.patch(r, index, lastInode)
 	}
 	if err != nil {
+		s.abandon(err)
 		return fmt.Errorf("patch volume: %w", err)
 	}
 	return nil
+}
+
+// abandon ends the use of the store, and gives the disk back all that was written since its checkpoint.
+func (s *Store) abandon(cause error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if errors.Is(s.broken, os.ErrClosed) { // the folder may be another Store's by now
+		return
+	}
+	s.broken = cmp.Or(s.broken, cause)
+	if s.state.file == nil || statefile.SyncDir(s.dir) != nil { // an earlier checkpoint may yet be the one that counts
+		return
+	}
+	s.state.file.RevokePins()
+	if saved, err := loadState(s.dir, nil); err == nil && saved.file != nil {
+		saved.file.Trim()
+		_ = saved.file.Close()
+	}
 }
 
 func (s *Store) patch(r io.Reader, index, lastInode uint64) error {

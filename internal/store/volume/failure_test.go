@@ -2,6 +2,7 @@ package volume
 
 import (
 	"context"
+	"io"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -71,4 +72,19 @@ func TestACheckpointThatTheDiskCannotReadIsDamage(t *testing.T) {
 	require.NoError(t, os.Symlink("/proc/self/mem", filepath.Join(dir, checkpointName))) // its first page gives EIO
 	_, err := Open(dir, Options{})
 	require.ErrorIs(t, err, ErrCorrupt)
+}
+
+func TestAScrubMendsWhatNoProgramReads(t *testing.T) {
+	f := newFixture(t)
+	content := randomBytes(100 << 10)
+	f.write("file", content)
+	f.sleep()
+	f.Abort()
+	other, dir := copyBySnapshot(t, f.store), f.store.dir
+	flipByte(t, blocksPath(dir, 0), 7*blockBytes)
+	require.ErrorIs(t, openStore(t, dir, Options{}).Scrub(io.Discard), ErrCorrupt)
+
+	fetch := func(_ context.Context, id BlockID) ([]byte, error) { return other.ReadBlock(id) }
+	require.NoError(t, openStore(t, dir, Options{FetchBlock: fetch}).Scrub(io.Discard))
+	mountStore(t, openStore(t, dir, Options{})).requireContent("file", content)
 }

@@ -131,7 +131,7 @@ func mountStore(t testing.TB, store *Store) *fixture {
 }
 
 // asDatabase makes a database's volume in which no file is special.
-func asDatabase(string, uint64) int64 { return 0 }
+func asDatabase(string, uint64, uint64, func(string) []byte) int64 { return 0 }
 
 func mountWith(t testing.TB, store *Store, opts MountOptions) *fixture {
 	f := &fixture{t: t, opts: opts, store: store, log: &testLog{store: store}}
@@ -167,7 +167,7 @@ func (f *fixture) sleep() {
 
 // eachKind runs a test on an app's volume and on a database's.
 func eachKind(t *testing.T, opts MountOptions, test func(*testing.T, *fixture)) {
-	for name, overdraft := range map[string]func(string, uint64) int64{"app": nil, "database": asDatabase} {
+	for name, overdraft := range map[string]Overdraft{"app": nil, "database": asDatabase} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			opts := opts

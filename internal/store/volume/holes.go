@@ -68,7 +68,5 @@ func (f *fileSystem) heldFrom(n *node, from uint64) (count uint64, err error) {
 }
 
 func (f *fileSystem) setHeld(n *node, blocks uint64) {
-	f.usedBytes -= n.cost()
-	n.held.blocks = blocks
-	f.usedBytes += n.cost()
+	f.account(n, func() { n.held.blocks = blocks })
 }

@@ -44,9 +44,8 @@ type MountOptions struct {
 	QuotaBytes int64 // zero: no limit, not even DiskFree's
 	// DiskFree returns the least room that a replica's disk has left. It may be nil.
 	DiskFree func() int64
-	// Overdraft makes this a database's volume; see cache.go. It says by how much the
-	// volume may pass its limits for the sake of a file with this name and size.
-	Overdraft func(name string, sizeBytes uint64) int64
+	// Overdraft makes this a database's volume; see cache.go.
+	Overdraft Overdraft
 	// BeforeWrite, which may be nil, must succeed before a write is taken. If it does not, the mount fails.
 	BeforeWrite func() error
 	// OnLoss is told when the mount fails for a reason other than its Log or Abort, before

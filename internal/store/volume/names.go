@@ -70,7 +70,7 @@ func (f *fileSystem) checkFree(dir *node, name string) error {
 	} else if err != nil {
 		return err
 	}
-	return f.checkRoom(name, 0, entryCostBytes)
+	return f.checkRoom(growth{parent: dir.number, name: name}, entryCostBytes)
 }
 
 // create makes an inode, with no name if name is empty.
@@ -81,15 +81,15 @@ func (f *fileSystem) create(parent uint64, name string, mode uint32, content str
 		if err := f.checkFree(dir, name); err != nil {
 			return err
 		}
-		n := &node{attr: a, held: holding{blocks: blocksFor(a.size)}, number: f.lastInode + 1}
-		if err := f.checkRoom(name, 0, n.cost()+entryCostBytes); err != nil {
+		n := &node{attr: a, held: holding{blocks: blocksFor(a.size)}, number: f.lastInode + 1, parent: parent, name: name}
+		if err := f.checkRoom(n.growthTo(0), n.cost()+entryCostBytes); err != nil {
 			return err
 		}
 		if f.lastInode+1 >= maxInodes {
 			return refusal(unix.ENOSPC)
 		}
 		f.lastInode++
-		f.usedBytes += n.cost()
+		f.count(n, n.cost())
 		f.nodes[n.number] = n
 		f.touch(n)
 		if content != "" {

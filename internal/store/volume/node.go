@@ -22,7 +22,8 @@ type node struct {
 	// A stored file starts so, for the sake of a wake's first commit.
 	journal        bool
 	unsyncedWrites int
-	synced         bool // by a program, since the kernel learned of it
+	grownBytes     uint64 // see Overdraft
+	synced         bool   // by a program, since the kernel learned of it
 
 	blocks map[uint64]pending[[]byte]
 	// loose are blocks of the open batch that were written in part. They are whole and still change

@@ -73,6 +73,11 @@ func newFileSystem(store *Store, log Log, opts MountOptions) (*fileSystem, error
 	}
 	f.progress.L = &f.mu
 	f.alive, f.cancel = context.WithCancelCause(context.Background())
+	if f.cachesWrites() {
+		if _, err := f.node(rootInode); err != nil { // see debt; it is never forgotten
+			return nil, err
+		}
+	}
 	// Whoever held these open went with an earlier mount.
 	for _, number := range from.orphans {
 		n, err := f.node(number)
@@ -123,8 +128,7 @@ func (f *fileSystem) dropIfUnused(n *node) {
 	switch {
 	case n.lookups > 0 || n.number == rootInode:
 	case n.mode != 0 && n.links == 0:
-		f.usedBytes -= n.cost()
-		n.attr = attr{}
+		f.account(n, func() { n.attr = attr{} })
 		f.open.ops = appendOp(f.open.ops, op{kind: opFree, inode: n.number})
 		delete(f.nodes, n.number)
 	case n.batch <= f.applied && f.nodes[n.number] == n:

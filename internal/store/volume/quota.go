@@ -34,6 +34,7 @@ const (
 type limits struct {
 	quotaBytes   int64
 	writeThrough bool // see cache.go
+	takingDirty  bool
 	deletedAt    time.Time
 
 	// Other replicas report their disks only now and then, so what was taken since the last change counts too.
@@ -68,11 +69,9 @@ func (f *fileSystem) room() (quota, disk int64) {
 	return f.quotaBytes - f.usedBytes, diskRoom(f.usedBytes, f.diskFree-f.takenSince)
 }
 
-func (f *fileSystem) overdraft(name string, sizeBytes uint64) int64 {
-	if f.opts.Overdraft == nil {
-		return 0
-	}
-	return min(f.opts.Overdraft(name, sizeBytes), Unlimited)
+func (f *fileSystem) leastRoom() int64 {
+	quota, disk := f.room()
+	return min(quota, disk)
 }
 
 // roomIsComing reports whether a file was deleted just now and still counts. The kernel
@@ -82,9 +81,9 @@ func (f *fileSystem) roomIsComing() bool {
 		slices.ContainsFunc(f.cachedFiles(), func(number uint64) bool { return f.nodes[number].links == 0 })
 }
 
-// checkRoom refuses growth beyond the limits, for a file that will have that name and size.
-func (f *fileSystem) checkRoom(name string, sizeBytes uint64, growthBytes int64) error {
-	if quota, disk := f.room(); growthBytes > max(0, min(quota, disk)+f.overdraft(name, sizeBytes)) {
+// checkRoom refuses growth beyond the limits.
+func (f *fileSystem) checkRoom(g growth, growthBytes int64) error {
+	if room := f.leastRoom(); growthBytes > max(0, room) && growthBytes > room+f.overdraft(g, room) {
 		return refusal(unix.ENOSPC)
 	}
 	return nil
@@ -99,7 +98,7 @@ func (f *fileSystem) affordable(n *node, first uint64, states []blockState, dirt
 		return len(states) // steerWrites bounds them
 	case f.cachesWrites():
 		promised = blocksFor(n.size) // a checkpoint must be able to write any page that a table has
-		overdraft = f.overdraft(n.name, (first+uint64(len(states)))*blockBytes)
+		overdraft = f.overdraft(n.growthTo((first+uint64(len(states)))*blockBytes), f.leastRoom())
 	case dirty:
 		overdraft = mappedOverdraftBytes
 	}

@@ -74,9 +74,7 @@ func (f *fileSystem) run(number uint64, fn func(*node) error) fuse.Status {
 }
 
 func (f *fileSystem) setSize(n *node, size uint64) {
-	f.usedBytes -= n.cost()
-	n.size = size
-	f.usedBytes += n.cost()
+	f.account(n, func() { n.size = size })
 	f.touch(n)
 }
 

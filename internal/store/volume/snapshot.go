@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"sync"
 
 	"github.com/zeebo/xxh3"
 
@@ -23,7 +22,10 @@ const (
 	sumBytes            = 8
 )
 
-var errBadSnapshot = errors.New("damaged snapshot stream")
+var (
+	errBadSnapshot = errors.New("damaged snapshot stream")
+	errRevoked     = errors.New("the files changed so much meanwhile that the disk had no room left for their old content")
+)
 
 func appendSum(b []byte) []byte { return binary.LittleEndian.AppendUint64(b, xxh3.Hash(b)) }
 
@@ -40,18 +42,18 @@ func cutSum(b []byte) ([]byte, bool) {
 type Snapshot struct {
 	store *Store
 	state *state
-	unpin func()
+	pin   *cow.Pin
 }
 
 // Snapshot pins the present state; Apply may go on while it is streamed.
 func (s *Store) Snapshot() (*Snapshot, error) {
-	snap := &Snapshot{store: s, state: newState(nil, summary{}), unpin: func() {}}
+	snap := &Snapshot{store: s, state: newState(nil, summary{}), pin: &cow.Pin{}}
 	err := s.change(func(st *state) error {
 		if st.file == nil {
 			return nil
 		}
 		flushed, err := st.flush()
-		snap.state, snap.unpin = newState(st.file, flushed), sync.OnceFunc(st.file.Pin())
+		snap.state, snap.pin = newState(st.file, flushed), st.file.Pin()
 		return err
 	})
 	if err != nil {
@@ -63,10 +65,20 @@ func (s *Store) Snapshot() (*Snapshot, error) {
 // Close releases the snapshot.
 func (s *Snapshot) Close() error {
 	_ = s.store.view(func(*state) error { // a closed store has nothing to release
-		s.unpin()
+		if s.state.file != nil {
+			s.state.file.Unpin(s.pin)
+		}
 		return nil
 	})
 	return nil
+}
+
+// report is the Store's, but knows that the blocks of a revoked snapshot only look damaged.
+func (s *Snapshot) report(err error) error {
+	if s.pin.Revoked() {
+		return errRevoked
+	}
+	return s.store.report(err)
 }
 
 // frameWriter packs operations into frames. Its first error sticks.
@@ -129,7 +141,7 @@ func (s *Snapshot) stream(w io.Writer, version byte, body func(*frameWriter) err
 		err = out.err
 	}
 	if err != nil {
-		return out.written, fmt.Errorf("stream volume: %w", s.store.report(err))
+		return out.written, fmt.Errorf("stream volume: %w", s.report(err))
 	}
 	return out.written, nil
 }
@@ -180,6 +192,9 @@ func (s *Snapshot) blockWriter(out *frameWriter, number uint64) func(uint64, []c
 // readBlocks fills dst with a file's blocks from first on, and heals those that are damaged.
 func (s *Snapshot) readBlocks(ctx context.Context, number, first uint64, pointers []cow.Pointer, dst []byte) error {
 	damaged, err := s.state.file.Read(pointers, dst)
+	if s.pin.Revoked() {
+		return errRevoked
+	}
 	for j := 0; j < len(damaged) && err == nil; j++ {
 		i := damaged[j]
 		err = s.store.heal(ctx, number, first+uint64(i), pointers[i], dst[i*blockBytes:][:blockBytes])

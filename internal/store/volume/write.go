@@ -95,8 +95,10 @@ func (f *fileSystem) write(n *node, offset uint64, data []byte, dirty bool) (int
 			f.putBlock(n, block, part)
 		}
 	}
+	f.takingDirty = dirty
 	f.charge(n, states)
 	f.setSize(n, max(n.size, end))
+	f.takingDirty = false
 	return int(end - offset), nil
 }
 
@@ -110,7 +112,7 @@ func (f *fileSystem) truncate(n *node, size uint64) error {
 			return err
 		}
 	case n.held.dense:
-		if err := f.checkRoom(n.name, size, int64(blocksFor(size)-blocksFor(n.size))*blockBytes); err != nil {
+		if err := f.checkRoom(n.growthTo(size), int64(blocksFor(size)-blocksFor(n.size))*blockBytes); err != nil {
 			return err
 		}
 	}
@@ -155,7 +157,7 @@ func (f *fileSystem) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Sta
 		if err != nil {
 			return err
 		}
-		return f.checkRoom(n.name, end, int64(blocksFor(end)-first-(fromFirst-beyond))*blockBytes)
+		return f.checkRoom(n.growthTo(end), int64(blocksFor(end)-first-(fromFirst-beyond))*blockBytes)
 	})
 	for ; first < blocksFor(end) && status.Ok(); first += fallocateStepBlocks {
 		status = f.change(in.NodeId, func(n *node) error {
@@ -176,7 +178,7 @@ func (f *fileSystem) reserveHoles(n *node, first, size uint64) error {
 			holes = append(holes, first+uint64(i))
 		}
 	}
-	if err := f.checkRoom(n.name, size, int64(len(holes))*blockBytes); err != nil {
+	if err := f.checkRoom(n.growthTo(size), int64(len(holes))*blockBytes); err != nil {
 		return err // another file took the room meanwhile
 	}
 	for _, block := range holes {

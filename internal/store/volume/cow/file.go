@@ -6,7 +6,7 @@
 //	free     may be handed out
 //	fresh    written since the last Freeze; only the live trees reach it, so it is rewritten in place
 //	frozen   reached by a checkpoint or snapshot, and by the live trees
-//	retired  was frozen and has been replaced; free after the next durable checkpoint, once no snapshot is open
+//	retired  was frozen and has been replaced; free after the next durable checkpoint, once no snapshot reaches it
 //
 // The caller serialises all calls, except Read, Mend, Sync and Warm.
 package cow
@@ -18,7 +18,6 @@ import (
 	"io"
 	"math"
 	"os"
-	"slices"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
@@ -31,11 +30,7 @@ import (
 // BlockBytes is the size of every block.
 const BlockBytes = 4096
 
-const (
-	maxQueuedBytes = 256 << 10
-	// Shorter free runs stay allocated on the host, where they are cheaper to fill again.
-	minPunchSlots = 64
-)
+const maxQueuedBytes = 256 << 10
 
 // ErrCorrupt marks stored bytes that cannot be read or do not match their checksum.
 var ErrCorrupt = errors.New("volume is damaged")
@@ -79,7 +74,7 @@ type File struct {
 	lowestFree  uint64   // no slot below it is free
 	retiring    []uint64 // retired, and the last checkpoint may reach them
 	retired     []uint64 // retired, and only snapshots may reach them
-	snapshots   int
+	pins        []*Pin
 
 	queued     []byte // blocks for consecutive slots, not yet written
 	queuedSlot uint64
@@ -218,57 +213,8 @@ func (f *File) Freeze() (space Space, durable func()) {
 	f.fresh = nil
 	unreachable := f.retiring
 	f.retiring = nil
-	used := slices.Clone(f.used)
-	for _, slot := range slices.Concat(unreachable, f.retired) {
-		used.unset(slot)
-	}
-	return Space{Used: used.trimmed(), Hot: f.hot.save()}, func() {
+	return Space{Used: f.usedWithout(unreachable, f.retired).trimmed(), Hot: f.hot.save()}, func() {
 		f.retired = append(f.retired, unreachable...)
 		f.reclaim()
-	}
-}
-
-// Pin keeps the flushed trees readable as they are now, until unpin is called.
-func (f *File) Pin() (unpin func()) {
-	f.fresh = nil
-	f.snapshots++
-	return func() {
-		f.snapshots--
-		f.reclaim()
-	}
-}
-
-// reclaim frees retired slots and gives long runs of them back to the host.
-// That part may fail, which costs only space.
-func (f *File) reclaim() {
-	if f.snapshots > 0 {
-		return
-	}
-	for _, slot := range f.retired {
-		f.free(slot)
-	}
-	if len(f.retired) >= minPunchSlots {
-		eachRun(f.retired, 0, func(first, count uint64) {
-			if count >= minPunchSlots {
-				_ = unix.Fallocate(int(f.file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE,
-					int64(first)*BlockBytes, int64(count)*BlockBytes)
-			}
-		})
-	}
-	f.retired = nil
-	end := int64(len(f.used.trimmed())) * 8 * BlockBytes
-	if info, err := f.file.Stat(); err == nil && info.Size() > end+minPunchSlots*BlockBytes {
-		_ = f.file.Truncate(end)
-	}
-}
-
-// eachRun sorts slots and calls fn for each run of them, bridging gaps of up to maxGap.
-func eachRun(slots []uint64, maxGap uint64, fn func(first, count uint64)) {
-	slices.Sort(slots)
-	for start, end := 0, 0; start < len(slots); start = end {
-		for end = start + 1; end < len(slots) && slots[end] <= slots[end-1]+1+maxGap; {
-			end++
-		}
-		fn(slots[start], slots[end-1]-slots[start]+1)
 	}
 }

@@ -1,0 +1,98 @@
+package group
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"slices"
+	"syscall"
+
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/store/group/wal"
+	"tidewell/internal/store/group/wire"
+)
+
+// A copy is built beside the old machine, and a diff keeps the blocks that it replaces until it is whole. Neither
+// says beforehand what it needs, so a fetch stops when the disk runs short, and gives back what it took.
+// It is then tried again while no other such fetch runs. If that fails too, the old machine makes way.
+const (
+	// leastFreeBytes is what fetches leave to the logs and to the node's own files.
+	leastFreeBytes = 48 << 20
+	// smallFetchBytes are never refused. A quorum may be waiting for them.
+	smallFetchBytes = 1 << 20
+)
+
+type roomGuard struct {
+	io.Reader
+	freeBytes func() (int64, error) // may be nil
+	readBytes int
+}
+
+func (g *roomGuard) Read(p []byte) (int, error) {
+	if g.readBytes > smallFetchBytes && g.freeBytes != nil {
+		if free, err := g.freeBytes(); err == nil && free < leastFreeBytes {
+			return 0, fmt.Errorf("only %d MiB are free: %w", free>>20, syscall.ENOSPC)
+		}
+	}
+	n, err := g.Reader.Read(p)
+	g.readBytes += n
+	return n, err
+}
+
+// noteRoom follows a fetch of the given log and its machine.
+func (f *fetch) noteRoom(fetched wal.Contents, result error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	wasCramped := f.cramped
+	if f.cramped = errors.Is(result, syscall.ENOSPC); !f.cramped || !wasCramped || !f.onDisk {
+		return
+	}
+	voters := fetched.Members.Voters
+	others := slices.DeleteFunc(slices.Clone(voters), func(id peer.ID) bool { return id == f.host.opts.Self })
+	own, _ := f.status()
+	question := wire.Message{Kind: wire.Ask, Group: string(f.id), Status: &own}
+	f.host.spawn(func() {
+		f.host.surveys.begin(question, others, answerTimeout, nil, func(got reports) {
+			if got.wholeUpTo(fetched.LastRecord) > len(voters)/2 {
+				f.makeWay(result)
+			}
+		})
+	})
+}
+
+// wholeUpTo counts the replicas that have all of their data, as far as an index.
+func (r reports) wholeUpTo(index uint64) (count int) {
+	for _, status := range r {
+		if status.Presence == wire.Held && !status.NeedsCopy && status.Commit >= index {
+			count++
+		}
+	}
+	return count
+}
+
+// makeWay gives the machine up, and removes the folders that hold its bulk. Its small files still say what it was.
+func (s *slot) makeWay(cause error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.cramped { // it has caught up meanwhile
+		return
+	}
+	s.loseMachine(cause)
+	s.enqueue(func() error {
+		s.mu.Lock()
+		lost := s.machineLost
+		s.mu.Unlock()
+		if !lost {
+			return nil
+		}
+		fsys, dir := s.host.opts.FS, filepath.Join(s.path(""), machineName)
+		names, err := fsys.List(dir)
+		for _, name := range names {
+			if _, notFolder := fsys.List(filepath.Join(dir, name)); notFolder == nil {
+				err = errors.Join(err, fsys.RemoveAll(filepath.Join(dir, name)))
+			}
+		}
+		return err
+	})
+}

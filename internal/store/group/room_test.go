@@ -1,0 +1,49 @@
+package group_test
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/store/group/disk"
+)
+
+var bulkDir = replicaDir + "/machine/bulk"
+
+// freeBytes is ample, unless the machine has a bulkDir.
+func freeBytes(fsys disk.FS) int64 {
+	if _, err := fsys.List(bulkDir); err == nil {
+		return 0
+	}
+	return 1 << 40
+}
+
+func TestAReplicaWithNoRoomToCatchUpMakesWayOnlyWhileTheOthersAreWhole(t *testing.T) {
+	inCluster(t, 3, func(c *cluster) {
+		c.create(1, 2, 3)
+		c.write(1, 0, 1)
+		c.isolate(3, true)
+		g := c.lead(1)
+		for range 2 {
+			_, _, err := g.Propose(bytes.Repeat([]byte("x"), 1<<20)).Wait(c.ctx())
+			require.NoError(t, err)
+		}
+		g.Close()
+		time.Sleep(time.Minute)
+		fsys := c.nodes[3].disk.Mount(nil)
+		require.NoError(t, fsys.MkdirAll(bulkDir))
+
+		c.isolate(2, true)
+		c.isolate(3, false)
+		time.Sleep(time.Minute)
+		require.Greater(t, c.nodes[3].dials.Load(), int64(2))
+		require.Zero(t, freeBytes(fsys), "it gave its data up while only one other replica answered")
+
+		c.isolate(2, false)
+		c.requireDormant()
+		require.Positive(t, freeBytes(fsys))
+		require.Zero(t, c.host(3).Stats().Damaged)
+	})
+}

@@ -1,0 +1,118 @@
+package cow
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+
+	"tidewell/internal/store/statefile"
+)
+
+const (
+	// Shorter free runs stay allocated on the host, where they are cheaper to fill again.
+	minPunchSlots = 64
+	// Snapshots are revoked once what only they keep is this many times what the disk has left.
+	mostPinnedPerFree = 4
+)
+
+// Pin keeps the trees of one moment readable.
+type Pin struct {
+	slots   bitmap
+	revoked atomic.Bool
+}
+
+// Revoked reports whether the pin was ended to make room. From then on its blocks may look damaged.
+func (p *Pin) Revoked() bool { return p.revoked.Load() }
+
+// Pin keeps the flushed trees readable as they are now, until Unpin.
+func (f *File) Pin() *Pin {
+	f.fresh = nil
+	pin := &Pin{slots: f.usedWithout(f.retiring, f.retired)}
+	f.pins = append(f.pins, pin)
+	return pin
+}
+
+// Unpin may be repeated.
+func (f *File) Unpin(pin *Pin) {
+	f.pins = slices.DeleteFunc(f.pins, func(p *Pin) bool { return p == pin })
+	f.reclaim()
+}
+
+// RevokePins ends every pin, and frees nothing.
+func (f *File) RevokePins() {
+	for _, pin := range f.pins {
+		pin.revoked.Store(true)
+	}
+}
+
+func (f *File) usedWithout(lists ...[]uint64) bitmap {
+	used := slices.Clone(f.used)
+	for _, slot := range slices.Concat(lists...) {
+		used.unset(slot)
+	}
+	return used
+}
+
+// reclaim frees the retired slots that no snapshot reaches.
+func (f *File) reclaim() {
+	var freed []uint64
+	f.retired = slices.DeleteFunc(f.retired, func(slot uint64) bool {
+		if slices.ContainsFunc(f.pins, func(p *Pin) bool { return p.slots.has(slot) }) {
+			return false
+		}
+		f.free(slot)
+		freed = append(freed, slot)
+		return true
+	})
+	f.giveBack(freed)
+	if f.pinsCrowdTheDisk() {
+		f.pins[0].revoked.Store(true)
+		f.Unpin(f.pins[0])
+	}
+}
+
+func (f *File) pinsCrowdTheDisk() bool {
+	if len(f.retired) == 0 {
+		return false
+	}
+	free, err := statefile.FreeBytes(f.file.Name())
+	return err == nil && int64(len(f.retired))*BlockBytes > mostPinnedPerFree*free
+}
+
+// Trim gives the host back what no checkpoint names, such as the blocks of a diff that failed.
+// Call it only on a File that was just opened, and whose checkpoint is durable.
+func (f *File) Trim() {
+	var free []uint64
+	for slot := range uint64(len(f.used)) * 8 {
+		if !f.used.has(slot) {
+			free = append(free, slot)
+		}
+	}
+	f.giveBack(free)
+}
+
+// giveBack returns long runs of free slots, and the file's free end, to the host. That may fail, which costs only space.
+func (f *File) giveBack(free []uint64) {
+	eachRun(free, 0, func(first, count uint64) {
+		if count >= minPunchSlots {
+			_ = unix.Fallocate(int(f.file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE,
+				int64(first)*BlockBytes, int64(count)*BlockBytes)
+		}
+	})
+	end := int64(len(f.used.trimmed())) * 8 * BlockBytes
+	if info, err := f.file.Stat(); err == nil && info.Size() > end+minPunchSlots*BlockBytes {
+		_ = f.file.Truncate(end)
+	}
+}
+
+// eachRun sorts slots and calls fn for each run of them, bridging gaps of up to maxGap.
+func eachRun(slots []uint64, maxGap uint64, fn func(first, count uint64)) {
+	slices.Sort(slots)
+	for start, end := 0, 0; start < len(slots); start = end {
+		for end = start + 1; end < len(slots) && slots[end] <= slots[end-1]+1+maxGap; {
+			end++
+		}
+		fn(slots[start], slots[end-1]-slots[start]+1)
+	}
+}
