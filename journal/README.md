@@ -87,3 +87,125 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | [stock-debian](stock-debian.md) | What broke on Debian 13 | A record |
 | [figures-before-the-policy](figures-before-the-policy.md) | The manual's figures up to `c14f7b6`, with CRIU's | A record |
 | [earlier-figures](earlier-figures.md) | Measurements of code that has since changed | A record |
+| [unreleased-work](unreleased-work.md) | What the fixes, features and tuning of `fc0d8ab` taught | A record; it was not released |
+
+## Bugs
+
+One entry for each cause, worst first. Rank A is lost data; B is wrong answers, holes between tenants and crashes of a node; C is outages, delays and lost work.
+A "known bug" with a number was on record before testers went through `5369cf9`. An open bug's scripts are in [test/known](../test/known), and a fix replaces them with a Go test.
+
+| Entry | Rank | Bug | Status |
+|---|---|---|---|
+| [missing-row-in-fleet-run](bug-missing-row-in-fleet-run.md) | A10 | In the run on 827 machines one stack lacked a seeded row, and three never answered after machines were destroyed | Open |
+| [fork-beside-mremap](bug-fork-beside-mremap.md) | B5 | After a wake, a child that is forked while another thread is in `mremap` or `madvise` can find that range empty | Open |
+| [pager-follows-spawned-child](bug-pager-follows-spawned-child.md) | B5 | After a wake, threads that call `mremap` while another starts a child can find zeros or another buffer's content | Open |
+| [same-size-and-time](bug-same-size-and-time.md) | B5 | A mapped file that is replaced during a sleep by one of equal size and modification time is taken for the old one | Open |
+| [server-sleeps-beside-client](bug-server-sleeps-beside-client.md) | B7 | Redis or PostgreSQL can stay asleep while the app runs, so expired values are served, closed sessions keep locks, replies hang, and jobs run twice or never | Open |
+| [tunnel-waits-for-sleeping-app](bug-tunnel-waits-for-sleeping-app.md) | B7 | `tidewell psql` waits without end for a lock that the sleeping app holds | Open |
+| [closed-connection-bytes](bug-closed-connection-bytes.md) | B9 | A loopback connection whose far end has closed loses its unread bytes, and its port, in a sleep | Open |
+| [connect-repeated](bug-connect-repeated.md) | B9 | A blocking `connect` that a sleep interrupts fails with `EISCONN` after the wake | Open |
+| [data-listing-offsets](bug-data-listing-offsets.md) | B9 | A listing of a folder in `/data` that is open across a sleep skips or repeats names | Open |
+| [fifo-hang-up](bug-fifo-hang-up.md) | B9 | A named pipe that has had no writer yet reads end of file after a wake | Open |
+| [interrupted-calls](bug-interrupted-calls.md) | B9 | A sleep or a survey can make a blocking write come back short, and other calls fail with `EINTR` | Open |
+| [tmp-listing-offsets](bug-tmp-listing-offsets.md) | B9 | A listing of a folder in `/tmp` that is open across a sleep skips and repeats names | Open |
+| [child-start-time](bug-child-start-time.md) | B10 | Java cannot stop a child process that it started before a sleep | Open |
+| [clock-runs-back](bug-clock-runs-back.md) | B10 | `CLOCK_MONOTONIC` can run backwards across a sleep | Open |
+| [memfd-seals](bug-memfd-seals.md) | B10 | A memfd made with `MFD_NOEXEC_SEAL` is read-only after a wake | Open |
+| [mremap-after-wake](bug-mremap-after-wake.md) | B10 | `mremap` fails with `EFAULT` on a range that was opened up partly before and partly after a sleep | Open |
+| [node-clock-fix-dropped](bug-node-clock-fix-dropped.md) | B10 | A `Procfile` line that contains `-permission` makes Node's `performance` clock fall behind at every sleep | Open |
+| [pi-mutex-aborts](bug-pi-mutex-aborts.md) | B10 | An app with a thread that waits for a priority-inheriting mutex aborts at its wake | Open |
+| [signal-at-wake](bug-signal-at-wake.md) | B10 | A signal that arrives as an app wakes does not end the `pause()` that it waits in | Open |
+| [small-state-lost](bug-small-state-lost.md) | B10 | A sleep loses some rarely used state of locks, pipes, sockets, timers and System V objects | Open |
+| [stopped-timer-restarts](bug-stopped-timer-restarts.md) | B10 | A wake restarts a profiling timer that the app had stopped, and its signal kills the app | Open |
+| [timer-fires-twice](bug-timer-fires-twice.md) | B10 | A one-shot timer that falls due during a save fires twice | Open |
+| [tmp-watch-fires](bug-tmp-watch-fires.md) | B10 | A watch on a folder in `/tmp` reports a change of every file at each wake | Open |
+| [one-off-task-repeats](bug-one-off-task-repeats.md) | B11 | A one-off `Procfile` task that a sleep interrupts runs again and again | Open |
+| [schedule-repeats](bug-schedule-repeats.md) | B11 | A scheduled call is made a second time by a node that was paused over more than 16 due times | Open |
+| [any-listener-counts](bug-any-listener-counts.md) | B12 | A release that never listens is called healthy if something else answers on its port | Open |
+| [cut-off-node-vouches](bug-cut-off-node-vouches.md) | B12 | A node that is cut off from its peers goes on calling an app healthy | Open |
+| [health-path-double-slash](bug-health-path-double-slash.md) | B12 | With a health path that begins with `//`, a broken release replaces a good one | Open |
+| [stale-health](bug-stale-health.md) | B12 | An app that drops or hangs on its health checks is reported healthy once it sleeps | Open |
+| [cancelled-sleeps-pile-up](bug-cancelled-sleeps-pile-up.md) | B13 | Sleeps that a request cancels leave their images on the disk, outside any quota | Open |
+| [database-overdraft](bug-database-overdraft.md) | B13 | PostgreSQL can pass `--disk` and fill its nodes' disks, through `NOTIFY` or many small tables | Open |
+| [logs-body-fills-tmp](bug-logs-body-fills-tmp.md) | B13 | A `logs` call with a multipart body can fill the node's temporary folder | Open |
+| [releases-fill-disk](bug-releases-fill-disk.md) | B13 | Deploys of large files can fill the nodes' disks, whatever the app's `--disk` | Open |
+| [snapshot-pins-disk](bug-snapshot-pins-disk.md) | B13 | An app that rewrites files during a slow backup or a replica's copy can fill its node's disk | Open |
+| [upload-negative-size](bug-upload-negative-size.md) | B13 | An upload with a negative size in it passes the limit of 8 GiB | Open |
+| [build-not-measured](bug-build-not-measured.md) | B14 | A build can pass its disk limit, and one that leaves a huge sparse file hangs the app's deploys | Open |
+| [database-escapes-cpus](bug-database-escapes-cpus.md) | B14 | PostgreSQL is not held to its app's `--cpus` | Open |
+| [deep-build](bug-deep-build.md) | B14 | A build that nests folders very deeply keeps its node from starting again | Open |
+| [logs-memory](bug-logs-memory.md) | B14 | Many `logs` calls at once can exhaust a node's memory | Open |
+| [mappings-memory](bug-mappings-memory.md) | B14 | Saving an app with very many mappings costs the node more memory than the app's limit | Open |
+| [run-multiplies-limits](bug-run-multiplies-limits.md) | B14 | Each `tidewell run` command gets the app's whole memory limit again | Open |
+| [shared-file-locks](bug-shared-file-locks.md) | B14 | One app's lock on a shared read-only file blocks another app's | Open |
+| [sleep-lifts-memory-limit](bug-sleep-lifts-memory-limit.md) | B14 | An app that sleeps and wakes can hold several times its memory limit | Open |
+| [token-sets-any-limit](bug-token-sets-any-limit.md) | B14 | A token for one app can give that app any limits | Open |
+| [upload-names-memory](bug-upload-names-memory.md) | B14 | A small upload with very long names can exhaust a node's memory | Open |
+| [drained-never-renewed](bug-drained-never-renewed.md) | B15 | A sleeping stack that a drain has moved misses package updates, and `ls` does not say so | Open |
+| [postgres-mixed-modules](bug-postgres-mixed-modules.md) | B15 | A PostgreSQL that is awake while its package is updated can load new modules into the old server | Open |
+| [drained-node-not-retired](bug-drained-node-not-retired.md) | C1 | Drained nodes that are stopped at once stay listed as down, and after a large shrink no remaining node can restart | Open |
+| [shard-lost](bug-shard-lost.md) | C1 | A directory shard that has lost every copy cannot be made again, so `ls` and a 64th of all names fail for good | Open |
+| [catch-up-fills-disk](bug-catch-up-fills-disk.md) | C2 | A lagging or damaged replica without room for a second copy fills its disk and never catches up | Open |
+| [unreadable-state-file](bug-unreadable-state-file.md) | C2 | A replica with an unreadable sector in its checkpoint is never mended | Open |
+| [full-node-own-files](bug-full-node-own-files.md) | C3 | A node with a full disk cannot start or be drained, and makes `recover` refuse for the whole cluster | Open |
+| [full-node-stops-drains](bug-full-node-stops-drains.md) | C3 | One node with a full disk keeps the drain of another from ending | Open |
+| [command-blocks-hand-over](bug-command-blocks-hand-over.md) | C4 | An open `tidewell run` keeps a drain waiting, and makes a node's orderly restart empty the app's cache | Open |
+| [drain-damaged-image](bug-drain-damaged-image.md) | C4 | One damaged byte in a sleeping app's image makes the drain of its home hang | Open |
+| [image-held](bug-image-held.md) | C4 | A node can hold on to an image for minutes | Open |
+| [run-outlives-caller](bug-run-outlives-caller.md) | C4 | A `tidewell run` command that passes its output to the app never ends, and the stack cannot sleep | Open |
+| [stale-replica](bug-stale-replica.md) | C4 | A node that was away can keep a replaced replica for ever, and then cannot be drained | Open |
+| [drain-without-standby](bug-drain-without-standby.md) | C5 | With `--no-standby`, a drain throws away sleeping stacks' memory and caches | Open |
+| [hand-over-misses-images](bug-hand-over-misses-images.md) | C5 | A drain beside a restart or another drain can boot a stack and empty its cache, although whole images exist | Open |
+| [prepare-reboot-skips](bug-prepare-reboot-skips.md) | C5 | `prepare-reboot` can skip a stack without saying so | Open |
+| [redis-refuses-shutdown](bug-redis-refuses-shutdown.md) | C5 | A Redis that is busy or has a password loses all keys at a clean stop, and `prepare-reboot` still reports success | Open |
+| [refused-release-kills-app](bug-refused-release-kills-app.md) | C5 | A release that is too large to store is refused, and takes the running app and its cache with it | Open |
+| [reset-socket-fails-save](bug-reset-socket-fails-save.md) | C5 | A reset `SOCK_SEQPACKET` socket fails a save, so an orderly restart boots the app with an empty cache | Open |
+| [starved-node-boots](bug-starved-node-boots.md) | C5 | A node that is starved for 1.5 s, or a drain of a slow disk, makes awake stacks boot with an empty cache | Open |
+| [forks-killed](bug-forks-killed.md) | C6 | Children that are forked after a wake can be killed for memory although they only read | Open |
+| [full-unix-socket](bug-full-unix-socket.md) | C6 | An app with a full Unix socket boots at its wake | Open |
+| [high-port-listener](bug-high-port-listener.md) | C6 | An app that connects to its own listener on a port above 32767 can boot at its wake, with an empty cache | Open |
+| [joined-mappings-overcommit](bug-joined-mappings-overcommit.md) | C6 | An app whose untouched allocations add up to more than the node's memory boots at its wake | Open |
+| [loop-device-removal](bug-loop-device-removal.md) | C6 | On a busy node, an app with SQLite open in `/data` now and then boots at its wake | Open |
+| [mapped-file-permissions](bug-mapped-file-permissions.md) | C6 | An app that maps a file of `/data` and then makes it read-only boots at its wake | Open |
+| [open-etc-file](bug-open-etc-file.md) | C6 | An app that has `/etc/hosts` or a similar file open as it sleeps boots at its wake | Open |
+| [slow-save-stops-database](bug-slow-save-stops-database.md) | C6 | Beside an app with a large heap, a sleep can stop PostgreSQL and end its sessions | Open |
+| [warm-app-cold-database](bug-warm-app-cold-database.md) | C6 | An app that wakes from its image while its database boots finds its pooled connections reset | Open |
+| [closed-connections-count](bug-closed-connections-count.md) | C7 | Outbound connections that the app has closed still count against its 512 while the far end hangs | Open |
+| [outbound-call-looks-idle](bug-outbound-call-looks-idle.md) | C7 | An app can be put to sleep in the middle of an outbound call, which is then reset | Open |
+| [failed-deploy-stops-workers](bug-failed-deploy-stops-workers.md) | C8 | After a failed deploy of an app with a fixed `PORT`, its workers stay stopped until a request comes | Open |
+| [hold-file-rewritten](bug-hold-file-rewritten.md) | C8 | An app can be put to sleep while it rewrites `awake-until` | Open |
+| [past-wake-time](bug-past-wake-time.md) | C8 | A move or sleep while a job is due can leave the stack asleep for good with its jobs unrun | Open |
+| [queues-misread](bug-queues-misread.md) | C8 | A stack can sleep with no wake while BullMQ or Sidekiq jobs are running or waiting | Open |
+| [renewal-drops-wake](bug-renewal-drops-wake.md) | C8 | A renewal after a package update forgets the app's `wake-at` | Open |
+| [schedule-path](bug-schedule-path.md) | C8 | A schedule whose path is no valid URL is accepted and never called | Open |
+| [scheduled-call-cut](bug-scheduled-call-cut.md) | C8 | A scheduled call is cut after 15 minutes, and its work is frozen | Open |
+| [wake-given-up](bug-wake-given-up.md) | C8 | A timed wake that falls into an outage of over 5 minutes never comes | Open |
+| [work-looks-idle](bug-work-looks-idle.md) | C8 | A worker that uses short connections, asynchronous commits or short-lived children is frozen as idle | Open |
+| [bulk-deploys](bug-bulk-deploys.md) | C9 | In a very large cluster some deploys time out, and mass joins may overload the seeds | Open |
+| [cut-waits-for-upload](bug-cut-waits-for-upload.md) | C9 | A response that the app broke off stays open while the client's upload is unfinished | Open |
+| [fixed-port-deploy-drops](bug-fixed-port-deploy-drops.md) | C9 | A deploy or restart of an app with a fixed `PORT` fails its open requests after 1 s | Open |
+| [h2-upload-blocks](bug-h2-upload-blocks.md) | C9 | One HTTP/2 upload that its app does not read yet blocks all other uploads on that connection | Open |
+| [late-refusals](bug-late-refusals.md) | C9 | A starved node can refuse a request later than the promised 5 s, or with a 502 or 504 | Open |
+| [pipelined-refusal](bug-pipelined-refusal.md) | C9 | A request that is pipelined behind one of nearly 5 s gets 503 from an idle app | Open |
+| [pool-grows](bug-pool-grows.md) | C9 | Under sustained overload the proxy's pool of connections keeps growing | Open |
+| [refusals-without-fault](bug-refusals-without-fault.md) | C9 | Requests can be refused with no fault in force, as during the drain of a large stack | Open |
+| [refused-after-kill](bug-refused-after-kill.md) | C9 | Connections to PostgreSQL are refused for some milliseconds after it is killed | Open |
+| [refused-upload-reset](bug-refused-upload-reset.md) | C9 | A large upload that is refused gets a reset in place of its 503 | Open |
+| [reset-unseen](bug-reset-unseen.md) | C9 | A client's reset goes unnoticed if it sent anything after its request, and keeps the app awake | Open |
+| [sent-to-dead-home](bug-sent-to-dead-home.md) | C9 | A request that comes just after its app's home has died can get a 502 that is not safe to retry | Open |
+| [slow-takeover](bug-slow-takeover.md) | C9 | A takeover or a cold start can take longer than the promised 10 s | Open |
+| [stuck-disk-hangs](bug-stuck-disk-hangs.md) | C9 | A request can hang without limit on a stuck read of an app's files, or behind slow disks | Open |
+| [unanswered-in-chaos](bug-unanswered-in-chaos.md) | C9 | Under mixed faults, requests have gone unanswered for 45 s | Open |
+| [wake-target-missed](bug-wake-target-missed.md) | C9 | Wakes in a storm miss the target of 500 ms at p99, and the target's 1,000 machines have never run | Open |
+| [full-database-stuck](bug-full-database-stuck.md) | C10 | A full database can refuse the `TRUNCATE` or `VACUUM` that would make room | Open |
+| [chaos-ignores-checks](bug-chaos-ignores-checks.md) | C11 | The chaos test ignores ten of its checks, and passes or skips where it cannot make a slow disk | Open |
+| [dashboard-errors](bug-dashboard-errors.md) | C11 | The dashboard blames a healthy node for a lost quorum or a mistyped token, and shows some raw errors | Open |
+| [deep-image](bug-deep-image.md) | C11 | A container image with one very deep path makes the client run out of memory | Open |
+| [domain-unlisted](bug-domain-unlisted.md) | C11 | Adding and removing a domain at once can leave it served but not listed | Open |
+| [dropped-lines-uncounted](bug-dropped-lines-uncounted.md) | C11 | Log lines that are dropped just before a sleep are not counted | Open |
+| [far-wake](bug-far-wake.md) | C11 | A `wake-at` at the end of the year 9999 makes `status` fail while the app sleeps | Open |
+| [fault-tests-loosened](bug-fault-tests-loosened.md) | C11 | Three tests were loosened, and may hide failures | Open |
+| [last-wake-untrue](bug-last-wake-untrue.md) | C11 | The dashboard can show an older wake as the last one, or a wake with the wrong time | Open |
+| [logs-lost-in-drain](bug-logs-lost-in-drain.md) | C11 | What an app logged on a node is gone from `logs` once that node is drained | Open |
+| [status-untrue](bug-status-untrue.md) | C11 | `status` and the dashboard can call a failing app awake or stopped | Open |
+| [wake-not-taken-back](bug-wake-not-taken-back.md) | C11 | An app that removes its `wake-at` can be woken all the same | Open |

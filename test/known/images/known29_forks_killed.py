@@ -1,0 +1,31 @@
+"""An app with a table of 150 MB and a limit of 256 MB forks 12 children that only read the table. After a wake each gets a
+copy, and the app is killed. --control leaves the sleep out."""
+
+
+from common import c_app, nap, start
+from lib import verdict
+
+c, boot = start(
+    c_app(
+        r"""
+enum { SIZE = 150 << 20, CHILDREN = 12 }; static char *table;
+static void setup(void) { table = malloc(SIZE); memset(table, 1, SIZE); }
+static void handle(const char *path, char *json) {
+  int done[2], hold[2], good = 0, status; char byte; pipe(done); pipe(hold);
+  for (int i = 0; i < CHILDREN; i++) if (!fork()) {
+    long sum = 0; for (long at = 0; at < SIZE; at += 4096) sum += table[at];
+    close(done[1]); close(hold[1]); read(hold[0], &byte, 1); _exit(sum != SIZE / 4096);
+  }
+  close(done[1]); read(done[0], &byte, 1); close(hold[1]);
+  while (wait(&status) > 0) good += status == 0;
+  sprintf(json, "%d", good);
+}
+"""
+    ),
+    "--memory",
+    "256M",
+)
+nap(c, "a")
+r = c.get("a", "/fork", timeout=100)
+got = r.j if r.st == 200 else (r.st, c.status("a").get("failure"))
+verdict(got != 12, f"expected 12 children to finish, got {got}")
