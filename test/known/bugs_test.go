@@ -18,7 +18,7 @@ var bugs = []bug{
 	{"images/clock_runs_back.py", "bug-clock-runs-back.md", race},
 	{"images/closed_connection_changes.py", "bug-closed-connection-bytes.md", slow},
 	{"images/fifo_reads_end.py", "bug-fifo-hang-up.md", slow},
-	{"images/full_unix_socket_boots.py", "bug-full-unix-socket.md", slow},
+	{"images/full_unix_socket_boots.py", "bug-full-unix-socket.md", race},
 	{"images/java_cannot_stop_child.py", "bug-child-start-time.md", slow},
 	{"images/known11_same_size_and_time.py", "bug-same-size-and-time.md", quick},
 	{"images/known13_short_write.py", "bug-interrupted-calls.md", slow},

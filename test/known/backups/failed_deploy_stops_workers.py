@@ -1,6 +1,6 @@
-"""After a failed deploy of an app with a fixed PORT, the old version is not booted again. Its workers stay stopped until a request happens to come.
---control has no fixed PORT."""
-
+"""After a failed deploy of an app with a fixed PORT, the old version is not booted again. Its workers stay stopped
+until a request happens to come. --control has no fixed PORT.
+"""
 
 from common import must, said, within
 from lib import CONTROL, Cluster, app, say, unsure, verdict

@@ -1,5 +1,7 @@
-"""A deploy to a fixed PORT that an earlier version still holds, as it finishes a request, takes that version's listener for the new one's.
-A release that never listens is reported as answering, and its requests go to the earlier release. --control lets the request end first."""
+"""A deploy to a fixed PORT that an earlier version still holds, as it finishes a request, takes that version's
+listener for the new one's. A release that never listens is reported as answering, and its requests go to the
+earlier release. --control lets the request end first.
+"""
 
 import time
 

@@ -1,5 +1,6 @@
-"""With --no-standby a sleeping app's home is drained. "Sleeping apps keep their images." The control leaves the flag out."""
-
+"""With --no-standby a sleeping app's home is drained. "Sleeping apps keep their images." The control leaves the
+flag out.
+"""
 
 from common import deploy, must
 from lib import CONTROL, Cluster, verdict

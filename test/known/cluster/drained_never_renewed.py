@@ -1,5 +1,6 @@
-"""A sleeping app's home is drained, and then a program that the app maps is updated. `other` sleeps on a node that stays.
-The control drains nothing."""
+"""A sleeping app's home is drained, and then a program that the app maps is updated. `other` sleeps on a node that
+stays. The control drains nothing.
+"""
 
 import json
 import os

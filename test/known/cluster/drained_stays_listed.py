@@ -1,4 +1,4 @@
-""""Stop the node when `drain` returns, and it leaves the list." The control waits 10 s before each stop."""
+""" "Stop the node when `drain` returns, and it leaves the list." The control waits 10 s before each stop."""
 
 import time
 

@@ -1,6 +1,5 @@
 """A node with a full disk is restarted, with the default API token. The control gives it a --token-file."""
 
-
 from common import deploy, log, need, small_disk, stop, within
 from lib import CONTROL, Cluster, sh, verdict
 

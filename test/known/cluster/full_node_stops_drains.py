@@ -1,4 +1,6 @@
-"""Of five nodes one has a full disk, and another, healthy one is drained. Three more are healthy. The control fills nothing."""
+"""Of five nodes one has a full disk, and another, healthy one is drained. Three more are healthy. The control fills
+nothing.
+"""
 
 import json
 import os

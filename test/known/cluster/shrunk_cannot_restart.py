@@ -1,5 +1,6 @@
-"""Ten nodes are drained down to three, and the seven machines are switched off together. Later one of the three is restarted.
-The control switches them off in three turns."""
+"""Ten nodes are drained down to three, and the seven machines are switched off together. Later one of the three is
+restarted. The control switches them off in three turns.
+"""
 
 import time
 

@@ -1,5 +1,6 @@
 """A node is away while the two others that it shared its groups with are drained and leave, and the rest restart.
-It returns, and is drained. The control keeps those two running."""
+It returns, and is drained. The control keeps those two running.
+"""
 
 import os
 import time

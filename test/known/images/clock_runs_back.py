@@ -1,5 +1,6 @@
-"""Threads that read CLOCK_MONOTONIC as the app is frozen get, after the wake, a time from before their last reading, by the length of the sleep.
---control leaves the sleeps out."""
+"""Threads that read CLOCK_MONOTONIC as the app is frozen get, after the wake, a time from before their last
+reading, by the length of the sleep. --control leaves the sleeps out.
+"""
 
 import time
 

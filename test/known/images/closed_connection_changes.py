@@ -1,6 +1,6 @@
-"""Two loopback connections whose far end has closed. One has other addresses after the wake. The other, which was closed with a request
-half read, has lost the answer that it had not read yet. --control leaves the sleep out."""
-
+"""Two loopback connections whose far end has closed. One has other addresses after the wake. The other, which was
+closed with a request half read, has lost the answer that it had not read yet. --control leaves the sleep out.
+"""
 
 from common import kept_or_stopped, nap, ok, py_app, start
 from lib import verdict

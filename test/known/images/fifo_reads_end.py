@@ -1,5 +1,6 @@
-"""An app waits for commands on a named pipe in /tmp that nobody has written to yet. After a wake it is told that the writer has hung up,
-ends its stream and never gets a command. --control leaves the sleep out."""
+"""An app waits for commands on a named pipe in /tmp that nobody has written to yet. After a wake it is told that
+the writer has hung up, ends its stream and never gets a command. --control leaves the sleep out.
+"""
 
 import time
 

@@ -1,5 +1,6 @@
-"""A Node app has paused the output of a child, so the Unix socket between them is full. The sleep succeeds, the wake cannot
-refill the socket, and the app boots with no SIGTERM. --control leaves the sleep out."""
+"""A Node app has paused the output of a child, so the Unix socket between them is full. The sleep succeeds, the
+wake cannot refill the socket, and the app boots with no SIGTERM. --control leaves the sleep out.
+"""
 
 import time
 

@@ -1,6 +1,6 @@
-"""After a wake, Java's Process.destroyForcibly() does nothing to a child that was started before the sleep, and waitFor() never ends.
---control leaves the sleep out."""
-
+"""After a wake, Java's Process.destroyForcibly() does nothing to a child that was started before the sleep, and
+waitFor() never ends. --control leaves the sleep out.
+"""
 
 from common import kept_or_stopped, nap, ok, start
 from lib import app, sh, verdict

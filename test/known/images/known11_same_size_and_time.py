@@ -1,5 +1,7 @@
-"""A mapped file of a shared folder is replaced, while the app sleeps, by one with the same size and modification time, as in
-reproducible builds. The app wakes with the new content behind its old mapping. --control leaves the sleep out."""
+"""A mapped file of a shared folder is replaced, while the app sleeps, by one with the same size and modification
+time, as in reproducible builds. The app wakes with the new content behind its old mapping. --control leaves the
+sleep out.
+"""
 
 import os
 

@@ -1,6 +1,6 @@
-"""A blocking write to a pipe that is under way at a sleep comes back short, though the program has no signal handler.
-The rest of the message is never written. --control leaves the sleep out."""
-
+"""A blocking write to a pipe that is under way at a sleep comes back short, though the program has no signal
+handler. The rest of the message is never written. --control leaves the sleep out.
+"""
 
 from common import c_app, kept_or_stopped, nap, ok, start
 from lib import verdict

@@ -1,6 +1,6 @@
-"""An app with a table of 150 MB and a limit of 256 MB forks 12 children that only read the table. After a wake each gets a
-copy, and the app is killed. --control leaves the sleep out."""
-
+"""An app with a table of 150 MB and a limit of 256 MB forks 12 children that only read the table. After a wake each
+gets a copy, and the app is killed. --control leaves the sleep out.
+"""
 
 from common import c_app, nap, start
 from lib import verdict

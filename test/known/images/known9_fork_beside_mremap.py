@@ -1,6 +1,6 @@
-"""One thread moves blocks with mremap while another forks. A child must have each block's content at the old or the new address.
-After a wake it can find zeros. --control leaves the sleeps out."""
-
+"""One thread moves blocks with mremap while another forks. A child must have each block's content at the old or the
+new address. After a wake it can find zeros. --control leaves the sleeps out.
+"""
 
 from common import c_app, kept_or_stopped, nap, ok, start
 from lib import verdict

@@ -1,6 +1,6 @@
-"""An app writes a file in /data, maps it, closes it and makes it read-only. The sleep succeeds, but the wake may not open the file,
-and the app boots with no SIGTERM. --control leaves the sleep out."""
-
+"""An app writes a file in /data, maps it, closes it and makes it read-only. The sleep succeeds, but the wake may
+not open the file, and the app boots with no SIGTERM. --control leaves the sleep out.
+"""
 
 from common import c_app, kept_or_stopped, nap, ok, start
 from lib import verdict

@@ -1,6 +1,6 @@
-"""A memfd made with MFD_NOEXEC_SEAL, as the kernel's manual advises, is sealed against writes after a wake. If it is mapped, the app boots.
---control leaves the sleeps out."""
-
+"""A memfd made with MFD_NOEXEC_SEAL, as the kernel's manual advises, is sealed against writes after a wake. If it
+is mapped, the app boots. --control leaves the sleeps out.
+"""
 
 from common import booted, kept_or_stopped, nap, note, ok, py_app, start
 from lib import verdict

@@ -1,6 +1,8 @@
-"""After a wake, some threads move their own buffers with mremap, as realloc does, while another starts a command with posix_spawn. Buffers
-come back with zeros or with another buffer's content. It is a race, so several apps try at once, and the command's input is a named pipe,
-which draws out its start. --control leaves the sleeps out; --no-spawn keeps them and starts no command."""
+"""After a wake, some threads move their own buffers with mremap, as realloc does, while another starts a command
+with posix_spawn. Buffers come back with zeros or with another buffer's content. It is a race, so several apps try
+at once, and the command's input is a named pipe, which draws out its start. --control leaves the sleeps out;
+--no-spawn keeps them and starts no command.
+"""
 
 import sys
 import threading

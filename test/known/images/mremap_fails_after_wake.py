@@ -1,6 +1,7 @@
-"""A buffer is reserved with PROT_NONE and opened up with mprotect as it fills. When it is all open it is one mapping, and mremap grows it.
-If the app slept half-way, the halves no longer join, and mremap fails with EFAULT. --control leaves the sleep out."""
-
+"""A buffer is reserved with PROT_NONE and opened up with mprotect as it fills. When it is all open it is one
+mapping, and mremap grows it. If the app slept half-way, the halves no longer join, and mremap fails with EFAULT.
+--control leaves the sleep out.
+"""
 
 from common import c_app, kept_or_stopped, nap, ok, start
 from lib import verdict

@@ -1,5 +1,6 @@
-"""A thread waits for a priority-inheritance mutex when the app sleeps. At the wake its restarted futex call gets EFAULT, because the
-mutex's page has not come in, and glibc aborts the app. --control leaves the sleeps out."""
+"""A thread waits for a priority-inheritance mutex when the app sleeps. At the wake its restarted futex call gets
+EFAULT, because the mutex's page has not come in, and glibc aborts the app. --control leaves the sleeps out.
+"""
 
 import time
 

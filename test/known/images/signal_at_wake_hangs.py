@@ -1,5 +1,7 @@
-"""A signal that comes just as a process wakes runs its handler but does not end the call that the process waits in. Two ways: a timer
-on the wall clock that fell due in the sleep, and the waking request, which signals 8 idle workers. --control leaves the sleeps out."""
+"""A signal that comes just as a process wakes runs its handler but does not end the call that the process waits in.
+Two ways: a timer on the wall clock that fell due in the sleep, and the waking request, which signals 8 idle
+workers. --control leaves the sleeps out.
+"""
 
 import time
 

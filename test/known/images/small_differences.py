@@ -1,6 +1,6 @@
 """State that a wake changes and that the manual does not list. Each case is set up, and read after one sleep.
---control leaves the sleep out."""
-
+--control leaves the sleep out.
+"""
 
 from common import kept_or_stopped, nap, ok, py_app, start
 from lib import verdict

@@ -1,5 +1,7 @@
-"""An app has allocated tables of 1 GB each, almost untouched, that together are larger than the node's memory. The kernel joins
-them into one mapping, which the wake asks for in one call and is refused. The app boots at every wake. --control leaves the sleep out."""
+"""An app has allocated tables of 1 GB each, almost untouched, that together are larger than the node's memory. The
+kernel joins them into one mapping, which the wake asks for in one call and is refused. The app boots at every wake.
+--control leaves the sleep out.
+"""
 
 import re
 

@@ -1,6 +1,6 @@
-"""An app stops its profiling timer by zeroing it_value, as setitimer(2) says. A wake starts the timer again, and SIGPROF kills the app
-in its first request. --control leaves the sleep out."""
-
+"""An app stops its profiling timer by zeroing it_value, as setitimer(2) says. A wake starts the timer again, and
+SIGPROF kills the app in its first request. --control leaves the sleep out.
+"""
 
 from common import kept_or_stopped, nap, ok, py_app, start
 from lib import verdict

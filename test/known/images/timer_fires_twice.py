@@ -1,5 +1,6 @@
-"""A one-shot timer that is due while the app is being saved fires twice: its signal is saved as pending, and the timer as still running.
---control leaves the sleeps out."""
+"""A one-shot timer that is due while the app is being saved fires twice: its signal is saved as pending, and the
+timer as still running. --control leaves the sleeps out.
+"""
 
 import time
 

@@ -1,6 +1,6 @@
-"""A program is half-way through listing a folder in /tmp when it sleeps. After the wake it gets some names twice and others never.
-Nothing changes the folder meanwhile. --control leaves the sleep out."""
-
+"""A program is half-way through listing a folder in /tmp when it sleeps. After the wake it gets some names twice
+and others never. Nothing changes the folder meanwhile. --control leaves the sleep out.
+"""
 
 from common import kept_or_stopped, nap, ok, py_app, start
 from lib import verdict

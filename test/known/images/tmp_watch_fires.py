@@ -1,5 +1,6 @@
-"""Every wake tells an app that watches a folder in /tmp that each file there has changed.
---control leaves the sleeps out."""
+"""Every wake tells an app that watches a folder in /tmp that each file there has changed. --control leaves the
+sleeps out.
+"""
 
 import time
 

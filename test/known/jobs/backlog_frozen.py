@@ -1,5 +1,6 @@
-"""A BullMQ worker that is working through a backlog of short jobs is put to sleep, once the newest job is a minute old.
-It is a race, so four apps run. Control: jobs of 2 s."""
+"""A BullMQ worker that is working through a backlog of short jobs is put to sleep, once the newest job is a minute
+old. It is a race, so four apps run. Control: jobs of 2 s.
+"""
 
 import time
 

@@ -1,5 +1,7 @@
-"""A worker that commits about 10 rows a second, each on a new PostgreSQL connection, looks idle and is frozen with no wake.
-With --async it keeps one connection, with synchronous_commit=off. Control: it keeps one connection, with default settings."""
+"""A worker that commits about 10 rows a second, each on a new PostgreSQL connection, looks idle and is frozen with
+no wake. With --async it keeps one connection, with synchronous_commit=off. Control: it keeps one connection, with
+default settings.
+"""
 
 import sys
 

@@ -1,5 +1,7 @@
-"""With plain use and no fault, a delayed Sidekiq job is never run. The wake for it leaves Redis asleep although the worker is blocked
-in BRPOP, and the stack sleeps again with no wake. It depends on timing, so eight apps run, for up to four rounds. Control: an idle time of 10 s."""
+"""With plain use and no fault, a delayed Sidekiq job is never run. The wake for it leaves Redis asleep although the
+worker is blocked in BRPOP, and the stack sleeps again with no wake. It depends on timing, so eight apps run, for up
+to four rounds. Control: an idle time of 10 s.
+"""
 
 import time
 

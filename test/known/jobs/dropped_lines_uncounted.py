@@ -1,4 +1,6 @@
-"""Output over the log's rate is "dropped and counted", but the count is lost if the stack sleeps before its next line. Control: no sleep."""
+"""Output over the log's rate is "dropped and counted", but the count is lost if the stack sleeps before its next
+line. Control: no sleep.
+"""
 
 import re
 import time

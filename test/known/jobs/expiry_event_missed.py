@@ -1,5 +1,6 @@
 """A key expires while the stack sleeps. The app wakes, Redis does not, so no invalidation comes and the app's
-client-side cache (node-redis, CLIENT TRACKING) serves the expired value on and on. Control: no sleep."""
+client-side cache (node-redis, CLIENT TRACKING) serves the expired value on and on. Control: no sleep.
+"""
 
 import time
 

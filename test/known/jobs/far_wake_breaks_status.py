@@ -1,5 +1,6 @@
-"""A wake-at of Python's datetime.max ("never") is rounded up into the year 10000, and `status` fails for as long as the app sleeps.
-Control: the year 9000."""
+"""A wake-at of Python's datetime.max ("never") is rounded up into the year 10000, and `status` fails for as long as
+the app sleeps. Control: the year 9000.
+"""
 
 import time
 

@@ -1,5 +1,6 @@
-"""A worker that forks a child for each job, with SIGCHLD ignored, uses most of a CPU and is put to sleep. Control: it waits for its children."""
-
+"""A worker that forks a child for each job, with SIGCHLD ignored, uses most of a CPU and is put to sleep. Control:
+it waits for its children.
+"""
 
 from common import describe, events, ok, py_app, within
 from lib import CONTROL, Cluster, unsure, verdict

@@ -1,5 +1,7 @@
-"""A worker renews its hold with the manual's own command. The node reads the file between the shell's truncation and the write,
-and puts the stack to sleep. It is a race, so six apps run. Control: the file is replaced by a rename."""
+"""A worker renews its hold with the manual's own command. The node reads the file between the shell's truncation
+and the write, and puts the stack to sleep. It is a race, so six apps run. Control: the file is replaced by a
+rename.
+"""
 
 import time
 

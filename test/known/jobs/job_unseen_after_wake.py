@@ -1,6 +1,6 @@
-"""A BullMQ job is frozen by `tidewell sleep` (or a move). The wake 10 s later leaves Redis asleep, so the job is not seen,
-and the stack sleeps again with it in hand and no wake. Control: no ordered sleep."""
-
+"""A BullMQ job is frozen by `tidewell sleep` (or a move). The wake 10 s later leaves Redis asleep, so the job is
+not seen, and the stack sleeps again with it in hand and no wake. Control: no ordered sleep.
+"""
 
 from common import add, bull_app, describe, events, need, ok, within
 from lib import CONTROL, Cluster, say, verdict

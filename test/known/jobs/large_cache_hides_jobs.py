@@ -1,5 +1,7 @@
-"""With millions of keys in Redis (well under its 512 MB) the node's scan for BullMQ's queues runs out of time, and the stack
-sleeps with no wake for a delayed job. Of 20 queues, the script uses the one that a scan meets last. Control: 1,000 keys."""
+"""With millions of keys in Redis (well under its 512 MB) the node's scan for BullMQ's queues runs out of time, and
+the stack sleeps with no wake for a delayed job. Of 20 queues, the script uses the one that a scan meets last.
+Control: 1,000 keys.
+"""
 
 import re
 import time

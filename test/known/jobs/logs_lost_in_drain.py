@@ -1,5 +1,6 @@
 """Once the home is drained, everything that the app had logged there is missing from `logs`, with no notice.
-Control: a node that the stack never ran on is drained."""
+Control: a node that the stack never ran on is drained.
+"""
 
 import time
 

@@ -1,5 +1,6 @@
-"""A scheduled call is cut after 15 minutes, which no page mentions, and the stack then sleeps with the handler unfinished.
-Takes 18 minutes. Control: the same request from a client."""
+"""A scheduled call is cut after 15 minutes, which no page mentions, and the stack then sleeps with the handler
+unfinished. Takes 18 minutes. Control: the same request from a client.
+"""
 
 import threading
 import time

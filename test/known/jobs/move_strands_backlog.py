@@ -1,6 +1,7 @@
-"""A stack with one BullMQ job running and two waiting is moved. The seal's wake time is the past time at which they were added, so
-the stack wakes at once and the move fails. That wake leaves Redis asleep, so the second try sees no job: all stay frozen.
-Control: one job running and none waiting."""
+"""A stack with one BullMQ job running and two waiting is moved. The seal's wake time is the past time at which they
+were added, so the stack wakes at once and the move fails. That wake leaves Redis asleep, so the second try sees no
+job: all stay frozen. Control: one job running and none waiting.
+"""
 
 import time
 

@@ -1,5 +1,6 @@
-"""A Procfile line that needs 3 s is a one-off task. If the stack sleeps while it runs, as it always does after a renewal, the sleep counts
-as its running time, and it is started again and again. Control: the same with no update."""
+"""A Procfile line that needs 3 s is a one-off task. If the stack sleeps while it runs, as it always does after a
+renewal, the sleep counts as its running time, and it is started again and again. Control: the same with no update.
+"""
 
 import os
 import shutil

@@ -1,6 +1,7 @@
-"""The server crashes, which ends the workers, while a delayed job waits. Nothing boots the app at the due time, since the stack
-counts as awake. A minute later the job is taken as abandoned, and the stack sleeps with no wake. Control: no crash."""
-
+"""The server crashes, which ends the workers, while a delayed job waits. Nothing boots the app at the due time,
+since the stack counts as awake. A minute later the job is taken as abandoned, and the stack sleeps with no wake.
+Control: no crash.
+"""
 
 from common import add, bull_app, describe, events, within
 from lib import CONTROL, Cluster, verdict

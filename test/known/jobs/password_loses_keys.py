@@ -1,5 +1,6 @@
-"""An app that sets a password on its Redis loses every key at the next clean stop (here `prepare-reboot`). Control: no password.
-With --acl the app takes the dangerous commands from the default user instead."""
+"""An app that sets a password on its Redis loses every key at the next clean stop (here `prepare-reboot`). Control:
+no password. With --acl the app takes the dangerous commands from the default user instead.
+"""
 
 import sys
 import time

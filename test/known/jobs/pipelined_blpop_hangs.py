@@ -1,5 +1,6 @@
-"""A worker sends a command and BLPOP in one pipeline. After a sleep Redis does not wake with the app,
-so the BLPOP's timeout never comes. Control: it sends them one after the other."""
+"""A worker sends a command and BLPOP in one pipeline. After a sleep Redis does not wake with the app, so the
+BLPOP's timeout never comes. Control: it sends them one after the other.
+"""
 
 import time
 

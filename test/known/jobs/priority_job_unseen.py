@@ -1,5 +1,6 @@
-"""A BullMQ job with a priority waits for a worker that takes 12 s to start. The stack sleeps with no wake. Control: no priority."""
-
+"""A BullMQ job with a priority waits for a worker that takes 12 s to start. The stack sleeps with no wake. Control:
+no priority.
+"""
 
 from common import add, bull_app, describe, events, within
 from lib import CONTROL, Cluster, verdict

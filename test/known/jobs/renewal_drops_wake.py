@@ -1,6 +1,7 @@
-"""The renewal after a package update boots the app and puts it to sleep at once, and the new seal lacks the pending wake.
-App `bull` has a delayed BullMQ job. App `own` keeps a job's due time in Redis, and its worker writes `wake-at` at every boot, as the manual says.
-Control: no update."""
+"""The renewal after a package update boots the app and puts it to sleep at once, and the new seal lacks the pending
+wake. App `bull` has a delayed BullMQ job. App `own` keeps a job's due time in Redis, and its worker writes
+`wake-at` at every boot, as the manual says. Control: no update.
+"""
 
 import os
 import shutil

@@ -1,6 +1,5 @@
 """`deploy` accepts a cron path with a bare %, and no call is ever made. Control: the % is escaped."""
 
-
 from common import events, logs, py_app, within
 from lib import CONTROL, Cluster, unsure, verdict
 

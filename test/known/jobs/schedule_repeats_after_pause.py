@@ -1,5 +1,6 @@
-"""A node that is paused for over 16 minutes has an every-minute schedule called again for an old due time. Takes 19 minutes.
-Control: the pause lasts 2 minutes."""
+"""A node that is paused for over 16 minutes has an every-minute schedule called again for an old due time. Takes 19
+minutes. Control: the pause lasts 2 minutes.
+"""
 
 import collections
 import time

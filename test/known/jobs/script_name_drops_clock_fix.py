@@ -1,5 +1,6 @@
-"""Any Procfile line with "-permission" in it, here a worker's file name, switches Node's clock fix off.
-Control: the file has another name."""
+"""Any Procfile line with "-permission" in it, here a worker's file name, switches Node's clock fix off. Control:
+the file has another name.
+"""
 
 import time
 

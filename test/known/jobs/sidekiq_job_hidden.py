@@ -1,5 +1,6 @@
-"""One other blocked Redis client hides a running Sidekiq job, which is frozen with no wake. Control: no such client."""
-
+"""One other blocked Redis client hides a running Sidekiq job, which is frozen with no wake. Control: no such
+client.
+"""
 
 from common import describe, events, need, ok, sidekiq_app, within
 from lib import CONTROL, Cluster, verdict

@@ -1,6 +1,6 @@
 """A BullMQ worker dies with a job in hand. When the job's lock runs out the stack sleeps with no wake, before the
-restarted worker's check for stalled jobs has put it back. Control: the default idle time, so no sleep."""
-
+restarted worker's check for stalled jobs has put it back. Control: the default idle time, so no sleep.
+"""
 
 from common import add, bull_app, describe, events, need, within
 from lib import CONTROL, Cluster, verdict

@@ -1,5 +1,7 @@
-"""The nodes cannot reach each other for 5.5 minutes, in which a wake falls due. All three give it up, and the app is not woken after
-the network is back. Takes 8 minutes, and makes network namespaces in 10.215.X.0/24. Control: the cut lasts 40 s."""
+"""The nodes cannot reach each other for 5.5 minutes, in which a wake falls due. All three give it up, and the app
+is not woken after the network is back. Takes 8 minutes, and makes network namespaces in 10.215.X.0/24. Control: the
+cut lasts 40 s.
+"""
 
 import atexit
 import json

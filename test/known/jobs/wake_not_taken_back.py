@@ -1,5 +1,6 @@
-"""An app removes its wake-at file after a wake that has not used Redis, and is woken all the same. Control: it also pings Redis."""
-
+"""An app removes its wake-at file after a wake that has not used Redis, and is woken all the same. Control: it also
+pings Redis.
+"""
 
 from common import asleep, describe, ok, py_app, within
 from lib import CONTROL, Cluster, unsure, verdict

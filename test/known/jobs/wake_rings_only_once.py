@@ -1,5 +1,7 @@
-"""A stack that is moved (with --sleep: put to sleep) just after it woke for a delayed Sidekiq job is sealed with the same wake time,
-which no node rings twice. It sleeps on with its job due. Control: the same order comes before the due time."""
+"""A stack that is moved (with --sleep: put to sleep) just after it woke for a delayed Sidekiq job is sealed with
+the same wake time, which no node rings twice. It sleeps on with its job due. Control: the same order comes before
+the due time.
+"""
 
 import sys
 import time

@@ -1,5 +1,6 @@
-"""Redis is in a Lua script that takes 15 s when `prepare-reboot` asks it to save and leave. It answers BUSY, and is killed for that at
-once, although it has a minute. The verb reports success. --control lets the script end first."""
+"""Redis is in a Lua script that takes 15 s when `prepare-reboot` asks it to save and leave. It answers BUSY, and is
+killed for that at once, although it has a minute. The verb reports success. --control lets the script end first.
+"""
 
 import time
 

@@ -1,5 +1,7 @@
-"""Each sleep that a request cancels leaves the finished images of the quicker parts on the home's disk, outside any quota, until
-the next seal. Nothing in the stack changes between them. --control lets each sleep end before the request comes."""
+"""Each sleep that a request cancels leaves the finished images of the quicker parts on the home's disk, outside any
+quota, until the next seal. Nothing in the stack changes between them. --control lets each sleep end before the
+request comes.
+"""
 
 import glob
 

@@ -1,5 +1,6 @@
-"""Bytes that a sender wrote to a loopback connection before closing it are gone after a sleep. --control leaves the sleeps out."""
-
+"""Bytes that a sender wrote to a loopback connection before closing it are gone after a sleep. --control leaves the
+sleeps out.
+"""
 
 from common import lost, nap, ok, py_app
 from lib import CONTROL, Cluster, verdict

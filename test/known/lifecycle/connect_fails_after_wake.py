@@ -1,5 +1,6 @@
-"""A blocking connect() that a sleep interrupts fails with EISCONN after the wake. A thread of the app opens short connections
-to Redis while the stack is put to sleep and woken. --control leaves the sleeps out."""
+"""A blocking connect() that a sleep interrupts fails with EISCONN after the wake. A thread of the app opens short
+connections to Redis while the stack is put to sleep and woken. --control leaves the sleeps out.
+"""
 
 import time
 

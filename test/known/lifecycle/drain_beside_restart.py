@@ -1,5 +1,7 @@
-"""The standby of a sleeping stack is being drained, and copies the images to its successor, when the home gets SIGTERM.
-A request that comes before that copy has ended boots the stack. --control restarts the home once the drain has ended."""
+"""The standby of a sleeping stack is being drained, and copies the images to its successor, when the home gets
+SIGTERM. A request that comes before that copy has ended boots the stack. --control restarts the home once the drain
+has ended.
+"""
 
 import time
 

@@ -1,5 +1,7 @@
-"""The stack falls asleep while a server is in the middle of a long reply. After the wake the app reads what was buffered
-and then waits for ever, since nothing wakes the server. --control has an idle time that outlasts the pause."""
+"""The stack falls asleep while a server is in the middle of a long reply. After the wake the app reads what was
+buffered and then waits for ever, since nothing wakes the server. --control has an idle time that outlasts the
+pause.
+"""
 
 import time
 

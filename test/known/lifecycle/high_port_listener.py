@@ -1,6 +1,6 @@
 """An app with connections to its own listener on port 50051 boots with an empty cache after a plain sleep.
---control listens on port 9000."""
-
+--control listens on port 9000.
+"""
 
 from common import app_log, lost, nap, ok, py_app
 from lib import CONTROL, Cluster, say, verdict

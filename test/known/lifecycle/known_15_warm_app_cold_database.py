@@ -1,5 +1,6 @@
 """The database's image is gone, so it boots beside an app that wakes warm. The app's first request finds its pooled
-connection reset, and fails. --control leaves the image."""
+connection reset, and fails. --control leaves the image.
+"""
 
 import glob
 import shutil

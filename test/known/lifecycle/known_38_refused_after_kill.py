@@ -1,4 +1,6 @@
-"""New connections to PostgreSQL are refused for a moment after it is killed, and do not wait for its boot. --control kills nothing."""
+"""New connections to PostgreSQL are refused for a moment after it is killed, and do not wait for its boot.
+--control kills nothing.
+"""
 
 import os
 import signal

@@ -1,5 +1,6 @@
-"""PostgreSQL is stopped, and the app's sessions with it, for a connection that waits a millisecond to be accepted, if that happens
-in two tries of a save and the app's heap makes a try take 3 s. --control has a small heap."""
+"""PostgreSQL is stopped, and the app's sessions with it, for a connection that waits a millisecond to be accepted,
+if that happens in two tries of a save and the app's heap makes a try take 3 s. --control has a small heap.
+"""
 
 import time
 

@@ -1,5 +1,6 @@
 """A session that the app closed 2 s ago still holds its advisory lock, because PostgreSQL slept through the close.
---control leaves the sleep out."""
+--control leaves the sleep out.
+"""
 
 import time
 

@@ -1,5 +1,7 @@
-"""On a busy machine, an app with an open SQLite database now and then boots at a plain wake, because its volume's loop device
-was just being removed. 20 stacks sleep and wake on two cores until one does. --control keeps a plain file open in place of SQLite."""
+"""On a busy machine, an app with an open SQLite database now and then boots at a plain wake, because its volume's
+loop device was just being removed. 20 stacks sleep and wake on two cores until one does. --control keeps a plain
+file open in place of SQLite.
+"""
 
 import os
 import random

@@ -1,6 +1,6 @@
-"""An app that has /etc/hosts open when it sleeps, as any lookup of a name has for a moment, boots at the wake with no SIGTERM,
-although nothing was replaced. --control has a file of the node's open, /etc/os-release."""
-
+"""An app that has /etc/hosts open when it sleeps, as any lookup of a name has for a moment, boots at the wake with
+no SIGTERM, although nothing was replaced. --control has a file of the node's open, /etc/os-release.
+"""
 
 from common import app_log, lost, nap, ok, py_app
 from lib import CONTROL, Cluster, say, verdict

@@ -1,5 +1,7 @@
-"""The app holds an advisory lock for a piece of work that takes 8 s of waiting, and falls asleep in it. `tidewell psql` then
-waits for that lock without end: it keeps the stack awake, and nothing wakes the app. --control has an idle time that outlasts the work."""
+"""The app holds an advisory lock for a piece of work that takes 8 s of waiting, and falls asleep in it. `tidewell
+psql` then waits for that lock without end: it keeps the stack awake, and nothing wakes the app. --control has an
+idle time that outlasts the work.
+"""
 
 import time
 

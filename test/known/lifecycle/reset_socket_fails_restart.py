@@ -1,6 +1,6 @@
-"""The app has a SOCK_SEQPACKET socket with an unread message, whose peer closed without reading its own. The save fails on it, once,
-and a planned restart has only that one try. --control has the peer read before it closes."""
-
+"""The app has a SOCK_SEQPACKET socket with an unread message, whose peer closed without reading its own. The save
+fails on it, once, and a planned restart has only that one try. --control has the peer read before it closes.
+"""
 
 from common import all_up, lost, node_log, ok, py_app
 from lib import CONTROL, Cluster, say, verdict

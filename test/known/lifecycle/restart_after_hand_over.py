@@ -1,5 +1,7 @@
-"""A drain has just handed an awake stack to its standby, and that node is restarted in order. It gives the new images to the
-drained node, which will not run them, and the stack boots on a third. --control restarts it once the drain has ended."""
+"""A drain has just handed an awake stack to its standby, and that node is restarted in order. It gives the new
+images to the drained node, which will not run them, and the stack boots on a third. --control restarts it once the
+drain has ended.
+"""
 
 import time
 

@@ -1,5 +1,6 @@
-"""SIGTERM of the home while a `tidewell run` is in progress empties the cache and boots the app, after 10 of the 80 s of grace.
---control lets the command end first."""
+"""SIGTERM of the home while a `tidewell run` is in progress empties the cache and boots the app, after 10 of the 80
+s of grace. --control lets the command end first.
+"""
 
 import time
 

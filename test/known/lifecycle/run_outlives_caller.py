@@ -1,5 +1,7 @@
-"""A one-off command hands its standard output to a process of the app, as the clients of preloaders and of ssh's or tmux's
-servers do. `tidewell run` then never ends, and after Ctrl-C the stack still cannot sleep. --control has the app close the descriptor."""
+"""A one-off command hands its standard output to a process of the app, as the clients of preloaders and of ssh's or
+tmux's servers do. `tidewell run` then never ends, and after Ctrl-C the stack still cannot sleep. --control has the
+app close the descriptor.
+"""
 
 import time
 

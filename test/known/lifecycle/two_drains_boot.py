@@ -1,5 +1,6 @@
 """The home of an awake stack is drained, and a second later so is the standby that has taken the stack. It boots.
---control drains the second node once the first drain has ended."""
+--control drains the second node once the first drain has ended.
+"""
 
 import json
 import time

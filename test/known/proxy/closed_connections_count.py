@@ -1,5 +1,7 @@
-"""Outbound connections that the app has closed still count against its 512, for as long as the other end stays open.
-The app gives up 520 calls, 20 at a time, to a server that hangs. Then it calls a healthy one. In the control the first server closes too."""
+"""Outbound connections that the app has closed still count against its 512, for as long as the other end stays
+open. The app gives up 520 calls, 20 at a time, to a server that hangs. Then it calls a healthy one. In the control
+the first server closes too.
+"""
 
 import time
 

@@ -1,5 +1,6 @@
-"""The node where an app last slept is cut off from its peers, but not from clients. The app wakes elsewhere and fails its health checks there.
-The cut-off node goes on answering them `200 ok`. The control cuts nothing."""
+"""The node where an app last slept is cut off from its peers, but not from clients. The app wakes elsewhere and
+fails its health checks there. The cut-off node goes on answering them `200 ok`. The control cuts nothing.
+"""
 
 import atexit
 import time

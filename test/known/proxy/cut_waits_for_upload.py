@@ -1,5 +1,6 @@
-"""The app exits in mid-response while up to 256 KiB of the request's body are still to come.
-A client that stops sending once the answer has begun is never told. In the control it has sent the whole body."""
+"""The app exits in mid-response while up to 256 KiB of the request's body are still to come. A client that stops
+sending once the answer has begun is never told. In the control it has sent the whole body.
+"""
 
 import time
 

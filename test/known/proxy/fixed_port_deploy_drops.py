@@ -1,5 +1,6 @@
-"""`restart` of an app with a fixed PORT fails requests. Eight clients send requests that take 50 ms.
-The control leaves PORT to the platform."""
+"""`restart` of an app with a fixed PORT fails requests. Eight clients send requests that take 50 ms. The control
+leaves PORT to the platform.
+"""
 
 import threading
 import time

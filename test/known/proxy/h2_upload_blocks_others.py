@@ -1,5 +1,7 @@
-"""One HTTP/2 upload that its app is slow to read uses up the whole connection's flow-control window.
-A POST of 5 bytes on the same connection, to another app, cannot send its body, and gets 400 after 30 s. In the control the app reads the upload."""
+"""One HTTP/2 upload that its app is slow to read uses up the whole connection's flow-control window. A POST of 5
+bytes on the same connection, to another app, cannot send its body, and gets 400 after 30 s. In the control the app
+reads the upload.
+"""
 
 import h2.events
 import time

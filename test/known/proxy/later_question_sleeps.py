@@ -1,5 +1,7 @@
-"""A question does not put sleep off if the app had the last word on that connection over 60 s before, such as a pong or an acknowledgement.
-The app answers the server's ping, and 62 s later asks a question that takes 12 s. In the control it does not answer the ping."""
+"""A question does not put sleep off if the app had the last word on that connection over 60 s before, such as a
+pong or an acknowledgement. The app answers the server's ping, and 62 s later asks a question that takes 12 s. In
+the control it does not answer the ping.
+"""
 
 import time
 

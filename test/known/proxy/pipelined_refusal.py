@@ -1,5 +1,7 @@
 """A request that is pipelined behind one that takes 4.5 to 4.9 s is refused, although the app is awake and idle.
-The app closes after each answer, as `php -S` and gunicorn's default worker do. In the control the client sends the second request after the first answer."""
+The app closes after each answer, as `php -S` and gunicorn's default worker do. In the control the client sends the
+second request after the first answer.
+"""
 
 import re
 import threading

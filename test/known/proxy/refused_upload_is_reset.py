@@ -1,5 +1,6 @@
-"""An upload of 20 MB comes while the app boots, which takes 12 s. The client, like most, sends its body before it reads.
-It gets a reset in place of the 503 that says that it may send the request again. The control uploads 10 kB."""
+"""An upload of 20 MB comes while the app boots, which takes 12 s. The client, like most, sends its body before it
+reads. It gets a reset in place of the 503 that says that it may send the request again. The control uploads 10 kB.
+"""
 
 import threading
 

@@ -1,5 +1,7 @@
 """A client sends anything after its request (a pipelined one, or a stray line end) and then resets the connection.
-The app's connection stays open, so a long poll with no one behind it keeps the stack awake. The control sends nothing more."""
+The app's connection stays open, so a long poll with no one behind it keeps the stack awake. The control sends
+nothing more.
+"""
 
 import time
 

@@ -1,5 +1,6 @@
-"""Requests that begin after the home was killed get a 502, which is not safe to retry, although no app can have seen them.
-The control kills the third node, which is neither the home nor the entry."""
+"""Requests that begin after the home was killed get a 502, which is not safe to retry, although no app can have
+seen them. The control kills the third node, which is neither the home nor the entry.
+"""
 
 import threading
 import time

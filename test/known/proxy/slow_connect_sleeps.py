@@ -1,5 +1,7 @@
-"""An app has connected and sent its question, but the node's own connection is still being made. The app is put to sleep.
-The server's listen queue is full for 8 s, as an overloaded one's is. In the control it accepts at once, and takes the 8 s to answer."""
+"""An app has connected and sent its question, but the node's own connection is still being made. The app is put to
+sleep. The server's listen queue is full for 8 s, as an overloaded one's is. In the control it accepts at once, and
+takes the 8 s to answer.
+"""
 
 import time
 

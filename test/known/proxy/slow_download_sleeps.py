@@ -1,5 +1,7 @@
-"""An app is put to sleep in the middle of a download that it reads steadily, as an import does. There is no 60 s of grace here.
-It reads 12 MB at 300 kB/s, with an idle time of 3 s. In the control the server is the one that sets that pace."""
+"""An app is put to sleep in the middle of a download that it reads steadily, as an import does. There is no 60 s of
+grace here. It reads 12 MB at 300 kB/s, with an idle time of 3 s. In the control the server is the one that sets
+that pace.
+"""
 
 import time
 

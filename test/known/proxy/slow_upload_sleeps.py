@@ -1,5 +1,6 @@
-"""An app is put to sleep in the middle of an outbound upload that carries data all the time.
-The server takes 7 MB at 80 kB/s, in 90 s. In the control it takes them at 1 MB/s."""
+"""An app is put to sleep in the middle of an outbound upload that carries data all the time. The server takes 7 MB
+at 80 kB/s, in 90 s. In the control it takes them at 1 MB/s.
+"""
 
 import os
 import time

@@ -1,5 +1,6 @@
-"""An app whose health checks fail without a status (it drops the connection, or never answers) is reported `200 ok` once it sleeps.
-In the control the checks fail with a 500."""
+"""An app whose health checks fail without a status (it drops the connection, or never answers) is reported `200 ok`
+once it sleeps. In the control the checks fail with a 500.
+"""
 
 import time
 

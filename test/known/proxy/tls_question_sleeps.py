@@ -1,5 +1,6 @@
-"""An app that awaits the answer to an HTTPS call is put to sleep, if the server speaks TLS 1.3.
-The server is 20 ms away and takes 15 s; the idle time is 3 s. In the control the server speaks TLS 1.2."""
+"""An app that awaits the answer to an HTTPS call is put to sleep, if the server speaks TLS 1.3. The server is 20 ms
+away and takes 15 s; the idle time is 3 s. In the control the server speaks TLS 1.2.
+"""
 
 import time
 

@@ -1,5 +1,6 @@
-"""An app with --disk 128M rewrites its 60 MB file while a backup of it goes to a slow client (1 MB/s). Each node has a 700 MB disk.
-Control: the backup's client is not slowed."""
+"""An app with --disk 128M rewrites its 60 MB file while a backup of it goes to a slow client (1 MB/s). Each node
+has a 700 MB disk. Control: the backup's client is not slowed.
+"""
 
 import socket
 import threading

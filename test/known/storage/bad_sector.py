@@ -1,5 +1,6 @@
-"""One sector of the home's disk goes bad under a sleeping stack: the one with its /data volume's `checkpoint`.
-The other two replicas are whole. Control: the same file is damaged by a flipped byte, and reads without an error."""
+"""One sector of the home's disk goes bad under a sleeping stack: the one with its /data volume's `checkpoint`. The
+other two replicas are whole. Control: the same file is damaged by a flipped byte, and reads without an error.
+"""
 
 import os
 

@@ -1,5 +1,7 @@
-"""One sector of a follower's disk goes bad: the one with the /data volume's `checkpoint`. The app goes on writing for 40 s, in which
-the replica must be rebuilt. Then the other follower is killed. Control: the file is damaged by a flipped byte, and reads without an error."""
+"""One sector of a follower's disk goes bad: the one with the /data volume's `checkpoint`. The app goes on writing
+for 40 s, in which the replica must be rebuilt. Then the other follower is killed. Control: the file is damaged by a
+flipped byte, and reads without an error.
+"""
 
 import os
 import time

@@ -1,5 +1,6 @@
-"""A disk with bad sectors: ext4 on a loop device, on one file that a small FUSE server keeps in memory.
-As on a real disk, a read of a bad sector fails with EIO, and writing the sector makes it good again."""
+"""A disk with bad sectors: ext4 on a loop device, on one file that a small FUSE server keeps in memory. As on a
+real disk, a read of a bad sector fails with EIO, and writing the sector makes it good again.
+"""
 
 import atexit
 import ctypes

@@ -1,5 +1,6 @@
-"""A follower returns and fetches what it missed. It pauses in the middle, while the app goes on rewriting its 100 MB file.
-Each node has a 700 MB disk. Control: the follower pauses once it has caught up."""
+"""A follower returns and fetches what it missed. It pauses in the middle, while the app goes on rewriting its 100
+MB file. Each node has a 700 MB disk. Control: the follower pauses once it has caught up.
+"""
 
 import time
 

@@ -1,5 +1,6 @@
-"""Four apps hold 120 MB each on 960 MB disks, which the manual allows. One node is down while they rewrite their files.
-When it returns it must catch up. Control: only 30 MB of each are rewritten."""
+"""Four apps hold 120 MB each on 960 MB disks, which the manual allows. One node is down while they rewrite their
+files. When it returns it must catch up. Control: only 30 MB of each are rewritten.
+"""
 
 import time
 

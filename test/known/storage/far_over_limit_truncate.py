@@ -1,5 +1,6 @@
-"""A database holds 1.3 GB, and is deployed again with --disk 128M. The owner truncates the big table to get under that. Control: --disk 1G."""
-
+"""A database holds 1.3 GB, and is deployed again with --disk 128M. The owner truncates the big table to get under
+that. Control: --disk 1G.
+"""
 
 from common import MB, database, deploy, error_of, sql
 from lib import CONTROL, Cluster, say, verdict

@@ -1,5 +1,6 @@
-"""The owner once ran VACUUM FULL on the whole database. Later it is full, and the owner truncates the app's 60 tables. Control: plain VACUUM."""
-
+"""The owner once ran VACUUM FULL on the whole database. Later it is full, and the owner truncates the app's 60
+tables. Control: plain VACUUM.
+"""
 
 from common import database, deploy, error_of, sql
 from lib import CONTROL, Cluster, say, unsure, verdict

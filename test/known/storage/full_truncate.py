@@ -1,5 +1,6 @@
-"""A table with a hash index, and one with a BRIN index, fill the database. TRUNCATE and VACUUM must still work. Control: B-tree indexes."""
-
+"""A table with a hash index, and one with a BRIN index, fill the database. TRUNCATE and VACUUM must still work.
+Control: B-tree indexes.
+"""
 
 from common import database, deploy, error_of, sql
 from lib import CONTROL, Cluster, say, unsure, verdict

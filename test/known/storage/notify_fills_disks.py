@@ -1,6 +1,6 @@
-"""With --disk 128M, one connection LISTENs and sits in a transaction, and another sends NOTIFYs. Each node has a 700 MB disk.
-Control: the listener is not in a transaction, so the queue drains."""
-
+"""With --disk 128M, one connection LISTENs and sits in a transaction, and another sends NOTIFYs. Each node has a
+700 MB disk. Control: the listener is not in a transaction, so the queue drains.
+"""
 
 from common import MB, database, deploy, error_of, small_disks, sql, watch_free
 from lib import CONTROL, Cluster, say, verdict

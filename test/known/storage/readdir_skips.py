@@ -1,6 +1,6 @@
 """A program walks a folder, and deletes (or makes a file beside) each entry that it is given. It sleeps half-way.
-POSIX has it see every entry that was there throughout exactly once. Control: no sleep."""
-
+POSIX has it see every entry that was there throughout exactly once. Control: no sleep.
+"""
 
 from common import deploy
 from lib import CONTROL, Cluster, verdict

@@ -1,5 +1,6 @@
-"""A stack holds 180 MB in /data and as much in its database, and each disk has 260 MB free, which the manual allows. One byte of a follower's
-`checkpoint` is flipped. The replica must be rebuilt. Control: 600 MB are free."""
+"""A stack holds 180 MB in /data and as much in its database, and each disk has 260 MB free, which the manual
+allows. One byte of a follower's `checkpoint` is flipped. The replica must be rebuilt. Control: 600 MB are free.
+"""
 
 import time
 

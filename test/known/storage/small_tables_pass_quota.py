@@ -1,6 +1,5 @@
 """With --disk 128M, a tenant keeps its rows in many tables of 32 KiB. Control: the same rows go into one table."""
 
-
 from common import MB, database, deploy, error_of, sql
 from lib import CONTROL, Cluster, verdict
 

@@ -1,6 +1,5 @@
-"""A build that leaves a large sparse file hangs its deploy for hours, and Ctrl-C does not free the app: every later release is refused.
-
-The build is `truncate -s 4T db.map`, as LMDB and the like do. The control's file has 4M.
+"""A build that leaves a large sparse file hangs its deploy for hours, and Ctrl-C does not free the app: every later
+release is refused. The build is `truncate -s 4T db.map`, as LMDB and the like do. The control's file has 4M.
 """
 
 import os

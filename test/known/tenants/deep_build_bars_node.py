@@ -1,7 +1,7 @@
-"""A build that nests more folders than the node may open files cannot be removed, and the node then refuses to start, for good.
-
-The nodes may open 4,096 files here, to keep it quick; the packaged unit's 1,048,576 takes that many folders, which --disk does not
-stop, since the measuring gives up at paths of 4,096 bytes. The build nests 5,000 and fails. The control nests 50.
+"""A build that nests more folders than the node may open files cannot be removed, and the node then refuses to
+start, for good. The nodes may open 4,096 files here, to keep it quick; the packaged unit's 1,048,576 takes that
+many folders, which --disk does not stop, since the measuring gives up at paths of 4,096 bytes. The build nests
+5,000 and fails. The control nests 50.
 """
 
 import re

@@ -1,6 +1,5 @@
-"""An image of 600 KB with one path 300,000 folders deep makes `deploy --image` take all memory, where the node would refuse it at once.
-
-The client is killed at 1,500 MiB. The control's path is 300 deep, and is refused.
+"""An image of 600 KB with one path 300,000 folders deep makes `deploy --image` take all memory, where the node
+would refuse it at once. The client is killed at 1,500 MiB. The control's path is 300 deep, and is refused.
 """
 
 import hashlib

@@ -1,6 +1,5 @@
-"""An add and a remove of one domain at the same time can leave it served by the app, but not in its list, so `domains remove` refuses to free it.
-
-The control makes the same two calls one after the other.
+"""An add and a remove of one domain at the same time can leave it served by the app, but not in its list, so
+`domains remove` refuses to free it. The control makes the same two calls one after the other.
 """
 
 import random

@@ -1,8 +1,6 @@
-"""A health path that begins with // is sent as "GET ://healthz", whose 400 passes, so a release that fails its check replaces a good one.
-
-The control's path is /healthz.
+"""A health path that begins with // is sent as "GET ://healthz", whose 400 passes, so a release that fails its
+check replaces a good one. The control's path is /healthz.
 """
-
 
 from lib import CONTROL, Cluster, app, verdict
 

@@ -1,4 +1,6 @@
-"""PostgreSQL is outside --cpus. With 0.25, two queries spin for 5 s. In the control the app's command spins instead."""
+"""PostgreSQL is outside --cpus. With 0.25, two queries spin for 5 s. In the control the app's command spins
+instead.
+"""
 
 import os
 import time

@@ -1,5 +1,6 @@
-"""A build that ends within a second is never measured, so its result may be any size. With --disk 128M it leaves 400 MB; the control 4 MB."""
-
+"""A build that ends within a second is never measured, so its result may be any size. With --disk 128M it leaves
+400 MB; the control 4 MB.
+"""
 
 from common import free_mb, limited, plain, small_disks, tw_as
 from lib import CONTROL, Cluster, unsure, verdict

@@ -1,5 +1,6 @@
-"""Two apps with the same release files contend for a lock on a file in /app. In the control the files differ by a byte."""
-
+"""Two apps with the same release files contend for a lock on a file in /app. In the control the files differ by a
+byte.
+"""
 
 from common import plain
 from lib import CONTROL, Cluster, verdict

@@ -1,6 +1,6 @@
-"""Memory that a woken app has not touched again counts against nothing, so one leaking process grows to over five times --memory, and its images with it.
-
-An app with --memory 128M leaks 70 MB for each request, and sleeps after each. The control does not sleep, and is killed at its second.
+"""Memory that a woken app has not touched again counts against nothing, so one leaking process grows to over five
+times --memory, and its images with it. An app with --memory 128M leaks 70 MB for each request, and sleeps after
+each. The control does not sleep, and is killed at its second.
 """
 
 import time

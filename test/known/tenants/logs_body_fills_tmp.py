@@ -1,6 +1,6 @@
-"""The API writes a multipart body of any size to the node's temporary folder, on a call that takes no body: GET /v1/apps/NAME/logs.
-
-A token for one app sends 400 MB; the app need not exist. Other calls stop at 1 MiB. The control sends the same bytes as text/plain.
+"""The API writes a multipart body of any size to the node's temporary folder, on a call that takes no body: GET
+/v1/apps/NAME/logs. A token for one app sends 400 MB; the app need not exist. Other calls stop at 1 MiB. The control
+sends the same bytes as text/plain.
 """
 
 import atexit

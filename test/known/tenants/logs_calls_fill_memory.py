@@ -1,6 +1,6 @@
-"""Each `logs -n 100000` of a full log costs its node about 30 MB, and nothing bounds how many one token has open.
-
-A token for one app makes 100 such calls at once. The script kills a node at 1,500 MiB. The control makes them one after another.
+"""Each `logs -n 100000` of a full log costs its node about 30 MB, and nothing bounds how many one token has open. A
+token for one app makes 100 such calls at once. The script kills a node at 1,500 MiB. The control makes them one
+after another.
 """
 
 import concurrent.futures

@@ -1,7 +1,6 @@
-"""After a wake, the room given for forked workers' copies is never taken back, so the app may hold several times --memory.
-
-An app with --memory 200M has 100 MB that 8 workers share. It sleeps and wakes, the workers read it and exit, and one process
-then takes 600 MB of new memory. The control does not sleep.
+"""After a wake, the room given for forked workers' copies is never taken back, so the app may hold several times
+--memory. An app with --memory 200M has 100 MB that 8 workers share. It sleeps and wakes, the workers read it and
+exit, and one process then takes 600 MB of new memory. The control does not sleep.
 """
 
 import time

@@ -1,6 +1,5 @@
-"""One customer's open `tidewell run` holds up the operator's `drain` for as long as it lasts; streams and tunnels are cut after 10 s.
-
-The control holds a psql session open instead.
+"""One customer's open `tidewell run` holds up the operator's `drain` for as long as it lasts; streams and tunnels
+are cut after 10 s. The control holds a psql session open instead.
 """
 
 import time

@@ -1,6 +1,5 @@
-"""`env set PORT=5432` (or 6379) is reported as a release that answers: the probe reaches PostgreSQL. The app is down from then on.
-
-The control sets PORT=3000.
+"""`env set PORT=5432` (or 6379) is reported as a release that answers: the probe reaches PostgreSQL. The app is
+down from then on. The control sets PORT=3000.
 """
 
 import time

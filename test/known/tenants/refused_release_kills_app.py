@@ -1,6 +1,6 @@
-"""A release that the log cannot hold is refused only as it is recorded, by ending the epoch: the running app and its cache are lost.
-
-The release has 140,000 empty arguments and no_start. The control is refused for a bad idle time.
+"""A release that the log cannot hold is refused only as it is recorded, by ending the epoch: the running app and
+its cache are lost. The release has 140,000 empty arguments and no_start. The control is refused for a bad idle
+time.
 """
 
 import json

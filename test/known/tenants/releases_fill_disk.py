@@ -1,6 +1,6 @@
-"""A release's files count against no limit and ignore the disk's reserve, so one app's deploys fill every replica's disk.
-
-A token for one app with --disk 128M deploys a folder with a 150 MB file a few times, as CI would. The control's file has 1 MB.
+"""A release's files count against no limit and ignore the disk's reserve, so one app's deploys fill every replica's
+disk. A token for one app with --disk 128M deploys a folder with a 150 MB file a few times, as CI would. The
+control's file has 1 MB.
 """
 
 import time

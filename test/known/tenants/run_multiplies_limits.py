@@ -1,6 +1,5 @@
-"""Each `tidewell run` gets the app's whole memory, process and CPU limit for itself, and nothing bounds how many run.
-
-A token for an app with --memory 128M starts 12 commands that hold 100 MB each. The control starts one.
+"""Each `tidewell run` gets the app's whole memory, process and CPU limit for itself, and nothing bounds how many
+run. A token for an app with --memory 128M starts 12 commands that hold 100 MB each. The control starts one.
 """
 
 import time

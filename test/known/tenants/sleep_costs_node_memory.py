@@ -1,6 +1,6 @@
-"""Saving an app's mappings costs the node about three times the app's own memory limit, outside any limit.
-
-An app with --memory 512M has 60,000 small mappings in each of 28 processes, and is put to sleep. The script kills a node at 2,500 MiB. The control has 600.
+"""Saving an app's mappings costs the node about three times the app's own memory limit, outside any limit. An app
+with --memory 512M has 60,000 small mappings in each of 28 processes, and is put to sleep. The script kills a node
+at 2,500 MiB. The control has 600.
 """
 
 import time

@@ -1,6 +1,5 @@
-"""The limit of 8 GiB unpacked is lifted by one folder entry with a negative size: a 300 KB upload writes until the disk is full.
-
-The archive has a folder and a 9 GiB file of zeros. In the control the folder's size is 0.
+"""The limit of 8 GiB unpacked is lifted by one folder entry with a negative size: a 300 KB upload writes until the
+disk is full. The archive has a folder and a 9 GiB file of zeros. In the control the folder's size is 0.
 """
 
 import tarfile

@@ -1,6 +1,6 @@
-"""An upload of about 3 MB makes a node take gigabytes of memory: each folder's name keeps its whole tar header alive, up to 1 MiB.
-
-The archive has 2,500 folders named like "d7/////...", a megabyte long. The script kills a node at 1,500 MiB. The control's entries are empty files.
+"""An upload of about 3 MB makes a node take gigabytes of memory: each folder's name keeps its whole tar header
+alive, up to 1 MiB. The archive has 2,500 folders named like "d7/////...", a megabyte long. The script kills a node
+at 1,500 MiB. The control's entries are empty files.
 """
 
 import tarfile
