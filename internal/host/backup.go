@@ -11,41 +11,38 @@ import (
 	"tidewell/internal/wait"
 )
 
-// PauseApp stops the app's processes until resume is called. If they cannot be stopped they run on,
+// WhilePaused calls snapshot with the app's processes stopped. If they cannot be stopped they run on,
 // and a snapshot of their volume is then what a power cut would leave.
-func (in *Instance) PauseApp(ctx context.Context) (resume func()) {
-	ctx, cancel := in.bound(ctx)
-	defer cancel()
-	surveysMayResume := in.putOffSurveys()
+func (in *Instance) WhilePaused(ctx context.Context, snapshot func(context.Context) error) error {
+	g, err := in.admitGuest(ctx) // so never beside a freeze
+	if err != nil {
+		return err
+	}
+	defer g.leave()
+	defer in.putOffSurveys()()
 	in.sleepMu.Lock()
-	proc := in.running()[app.Web]
-	if proc != nil {
-		if err := proc.freeze(ctx); err != nil {
+	defer in.sleepMu.Unlock()
+	if proc := in.running()[app.Web]; proc != nil {
+		if err := proc.freeze(g.ctx); err != nil {
 			in.log.Printf("the app runs on during its backup: %v", err)
 		}
+		defer proc.thaw()
 	}
-	return func() {
-		if proc != nil {
-			proc.thaw()
-		}
-		in.sleepMu.Unlock()
-		surveysMayResume()
-	}
+	return g.blame(snapshot(g.ctx))
 }
 
 // DumpDatabase writes the database in pg_dump's custom format.
 func (in *Instance) DumpDatabase(ctx context.Context, dump, notes io.Writer) error {
-	ctx, cancel := in.bound(ctx)
-	defer cancel()
-	dump, finishDump := detach(in.ctx, dump)
-	defer finishDump()
-	notes, finishNotes := detach(in.ctx, notes)
-	defer finishNotes()
-	leave, err := in.admitGuest(ctx)
+	g, err := in.admitGuest(ctx)
 	if err != nil {
 		return err
 	}
-	defer leave()
+	ctx = g.ctx
+	dump, finishDump := detach(ctx, dump)
+	defer finishDump()
+	notes, finishNotes := detach(ctx, notes)
+	defer finishNotes()
+	defer g.leave()
 	needs, err := in.askStep(ctx, "", "dump_needs")
 	if err != nil {
 		return err

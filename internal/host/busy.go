@@ -54,7 +54,7 @@ func (in *Instance) Busy(ctx context.Context) string {
 func (in *Instance) busyStarting() string {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	if in.guests > 0 {
+	if len(in.guests) > 0 {
 		return "a deploy or a one-off command is running"
 	}
 	for name, p := range in.parts {

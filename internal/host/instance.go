@@ -45,8 +45,9 @@ type Instance struct {
 	bundleDir string
 	processes map[*process]struct{} // the parts', and every other that has a sandbox
 	webStarts int
-	guests    int           // candidates and one-off commands, which rule out a freeze
-	thawed    chan struct{} // not nil while frozen; closed by Thaw
+	guests    map[*guest]struct{} // which rule out a freeze
+	refusals  map[*error]struct{} // why no guest is admitted, for each caller of EndGuests
+	thawed    chan struct{}       // not nil while frozen; closed by Thaw
 	traffic   traffic
 }
 
@@ -76,6 +77,8 @@ func (h *Host) Start(spec Spec) (*Instance, error) {
 		release:   spec.Release,
 		bundleDir: spec.BundleDir,
 		processes: map[*process]struct{}{},
+		guests:    map[*guest]struct{}{},
+		refusals:  map[*error]struct{}{},
 	}
 	in.ctx, in.cancel = context.WithCancelCause(context.Background())
 	in.uid, in.releaseUID = h.uids.lease(spec.ID)
@@ -229,7 +232,7 @@ func (in *Instance) program(name app.Part, webPort int) program {
 	programs := in.host.opts.Programs
 	switch name {
 	case app.DB:
-		return program{Service: programs.Postgres(in.release.Limits.DiskBytes, in.guests > 0), source: string(name), volume: name}
+		return program{Service: programs.Postgres(in.release.Limits.DiskBytes, len(in.guests) > 0), source: string(name), volume: name}
 	case app.Cache:
 		return program{Service: programs.Redis(), source: string(name)}
 	}

@@ -34,16 +34,15 @@ type Backup struct {
 // LoadBackup builds a new database and /data beside the old ones, while the app serves.
 // Only when both are whole does it stop the app and swap them in; ctx no longer ends that.
 func (in *Instance) LoadBackup(ctx context.Context, b Backup) error {
-	ctx, cancel := in.bound(ctx)
-	defer cancel()
-	notes, finishNotes := detach(in.ctx, b.Notes)
-	defer finishNotes()
-	b.Notes = notes
-	leave, err := in.admitGuest(ctx)
+	g, err := in.admitGuest(ctx)
 	if err != nil {
 		return err
 	}
-	defer leave()
+	ctx = g.ctx
+	notes, finishNotes := detach(ctx, b.Notes)
+	defer finishNotes()
+	defer g.leave()
+	b.Notes = notes
 	in.staging.setInUse(true)
 	defer in.staging.setInUse(false)
 	if err := in.stageBackup(ctx, b); err != nil {

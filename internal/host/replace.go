@@ -16,38 +16,6 @@ import (
 // requests wait for it to free a port.
 const drainLimit, evictionDrainLimit = 30 * time.Second, time.Second
 
-// admitGuest prepares the stack for a process beside its parts, and keeps it from
-// freezing until leave is called. In between, the caller may spawn.
-func (in *Instance) admitGuest(ctx context.Context) (leave func(), err error) {
-	if err := in.lockAwake(ctx); err != nil {
-		return nil, err
-	}
-	in.guests++
-	in.work.Add(1)
-	in.mu.Unlock()
-	leave = sync.OnceFunc(func() {
-		in.mu.Lock()
-		defer in.mu.Unlock()
-		in.guests--
-		in.work.Done()
-	})
-	// A guest writes to /data as the app does.
-	if err = in.spec.Spend(ctx, app.Web); err == nil {
-		err = in.ensureAll(ctx, app.DB, app.Cache)
-	}
-	if err == nil {
-		err = in.LeaveNoWebImage(ctx)
-	}
-	if err == nil {
-		err = in.settleRestore(ctx)
-	}
-	if err != nil {
-		leave()
-		return nil, err
-	}
-	return leave, nil
-}
-
 // LeaveNoWebImage wakes the app if it is in an image, which holds none of its file locks and hears no SIGTERM.
 // A guest would take /data for its own, and the app later write from what it remembers.
 // An app that does not come up is no obstacle once its image is gone: a deploy may be its cure.
@@ -81,18 +49,16 @@ type Candidate struct {
 // output to out, and returns once it serves. If the two would want the
 // same port, the current one is stopped first, and Ensure waits for the outcome.
 func (in *Instance) Replace(ctx context.Context, release app.Release, bundleDir string, out io.Writer) (*Candidate, error) {
-	ctx, cancel := in.bound(ctx)
-	defer cancel()
-	out, finish := detach(in.ctx, out)
-	defer finish()
-	leave, err := in.admitGuest(ctx)
+	g, err := in.admitGuest(ctx)
 	if err != nil {
 		return nil, err
 	}
-	c := &Candidate{in: in, release: release, bundleDir: bundleDir, leave: leave}
-	if err := c.boot(ctx, out); err != nil {
-		c.Abandon()
-		return nil, err
+	out, finish := detach(g.ctx, out)
+	defer finish()
+	c := &Candidate{in: in, release: release, bundleDir: bundleDir, leave: g.leave}
+	if err := c.boot(g.ctx, out); err != nil {
+		defer c.Abandon()
+		return nil, g.blame(err)
 	}
 	context.AfterFunc(in.ctx, c.Abandon)
 	return c, nil

@@ -21,26 +21,24 @@ import (
 // Run runs a one-off command and returns its exit status. Ending ctx kills it.
 // Its output goes to the caller alone, not to the log.
 func (in *Instance) Run(ctx context.Context, spec RunSpec) (int, error) {
-	ctx, cancel := in.bound(ctx)
-	defer cancel()
-	stdout, finishStdout := detach(in.ctx, spec.Stdout)
+	g, err := in.admitGuest(ctx)
+	if err != nil {
+		return 0, err
+	}
+	stdout, finishStdout := detach(g.ctx, spec.Stdout)
 	defer finishStdout()
 	stderr := stdout
 	if !sameWriter(spec.Stdout, spec.Stderr) {
 		var finishStderr func()
-		stderr, finishStderr = detach(in.ctx, spec.Stderr)
+		stderr, finishStderr = detach(g.ctx, spec.Stderr)
 		defer finishStderr()
 	}
-	leave, err := in.admitGuest(ctx)
-	if err != nil {
-		return 0, err
-	}
-	defer leave()
+	defer g.leave()
 	if spec.Starting != nil {
 		spec.Starting()
 	}
 	program := appProgram(in.host.opts.Programs.Command(spec.Release, spec.Argv), "run", spec.Release, spec.BundleDir)
-	return in.runGuest(ctx, program, spec.Stdin, stdout, stderr)
+	return in.runGuest(g.ctx, program, spec.Stdin, stdout, stderr)
 }
 
 // runGuest runs a program to its end. The caller has been admitted as a guest.
@@ -59,8 +57,11 @@ func (in *Instance) runGuest(ctx context.Context, program program, stdin io.Read
 	}
 	cmd.Sync = in.syncer(program)
 	status, err := runToEnd(ctx, proc.cell, cmd, stdin, stdout, stderr)
+	// After either, the status is the kill's, or the output is cut short.
 	if in.ctx.Err() != nil {
-		return 0, ErrKilled // the status is the kill's, or the output is cut short
+		return 0, ErrKilled
+	} else if ctx.Err() != nil {
+		return 0, context.Cause(ctx)
 	}
 	return status, err
 }

@@ -176,7 +176,7 @@ func (in *Instance) surveyInLull() {
 	ctx, cancel := context.WithTimeout(in.ctx, surveyTimeout)
 	defer cancel()
 	in.mu.Lock()
-	quiet := in.traffic.open == 0 && in.thawed == nil && in.guests == 0 && in.surveyIsDue()
+	quiet := in.traffic.open == 0 && in.thawed == nil && len(in.guests) == 0 && in.surveyIsDue()
 	in.traffic.stopSurvey = cancel
 	in.mu.Unlock()
 	if !quiet {

@@ -63,11 +63,14 @@ func (s *session) snapshotData(ctx context.Context, instance Instance) (*volume.
 	if err := s.flush(ctx); err != nil { // so that little is left for the pause
 		return nil, err
 	}
-	defer instance.PauseApp(ctx)()
-	if err := s.flush(ctx); err != nil {
-		return nil, err
-	}
-	return store.Snapshot()
+	var snapshot *volume.Snapshot
+	err = instance.WhilePaused(ctx, func(ctx context.Context) (err error) {
+		if err = s.flush(ctx); err == nil {
+			snapshot, err = store.Snapshot()
+		}
+		return err
+	})
+	return snapshot, err
 }
 
 // LoadBackup replaces the database, and perhaps /data, and restarts the app. It fills in backup's functions.

@@ -47,7 +47,8 @@ type Instance interface {
 	LeaveNoWebImage(context.Context) error
 	SetRelease(release app.Release, bundleDir string)
 	Run(context.Context, host.RunSpec) (int, error)
-	PauseApp(context.Context) (resume func())
+	EndGuests(ctx context.Context, cause error) (readmit func(), _ error)
+	WhilePaused(ctx context.Context, snapshot func(context.Context) error) error
 	DumpDatabase(ctx context.Context, dump, notes io.Writer) error
 	LoadBackup(context.Context, host.Backup) error
 }
