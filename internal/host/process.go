@@ -53,9 +53,10 @@ type process struct {
 	modules kept.Digest  // those that it sees in place of the installed, if any
 	study   *study       // nil unless booted
 
-	frozen   *capture.Frozen        // guarded by Instance.sleepMu
-	stopNote atomic.Pointer[string] // set once a clean stop has begun
-	scratch  *os.Root               // its /tmp, opened by a clean stop for the DataFile
+	frozen      *capture.Frozen        // guarded by Instance.sleepMu
+	stopNote    atomic.Pointer[string] // set once a clean stop has begun
+	farewell    farewell               // made by a clean stop, if there is a DataFile
+	discardSave func() error           // removes the latest save, unless nil; guarded by Instance.sleepMu
 
 	// Guarded by Instance.mu: the open connections from Dial and, once a newer version
 	// has taken the process's place, a channel that the last of them closes.

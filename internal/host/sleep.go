@@ -11,14 +11,15 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/engine/capture"
 	"tidewell/internal/engine/fdstate"
+	"tidewell/internal/engine/image"
 	"tidewell/internal/failpoint"
 	"tidewell/internal/host/link"
 	"tidewell/internal/wait"
 )
 
-// A stack caught in mid-exchange runs for settleStep and is frozen again. One that
-// still is after settleLimit is stopped cleanly.
-const settleStep, settleLimit = 25 * time.Millisecond, 3 * time.Second
+// A stack caught in mid-exchange runs for settleStep and is frozen again. One that still is after
+// settleLimit is stopped cleanly, but not before settleTries: one try of a large app can take that long.
+const settleStep, settleLimit, settleTries = 25 * time.Millisecond, 3 * time.Second, 12
 
 // Freeze stops every running part, after waiting for those that are starting. If it
 // fails, nothing is frozen. Close the connections from Dial first.
@@ -106,6 +107,7 @@ func (in *Instance) thaw() {
 	}
 	for _, proc := range in.running() {
 		proc.thaw()
+		proc.dropSave()
 	}
 	in.mu.Lock()
 	defer in.mu.Unlock()
@@ -161,7 +163,7 @@ func (in *Instance) Save(ctx context.Context) (Sealed, error) {
 		return Sealed{}, err
 	}
 	var firstBusy time.Time
-	for {
+	for tries := 1; ; tries++ {
 		sealed, culprit, err := in.saveFrozen(ctx)
 		busy := errors.Is(err, fdstate.ErrBusy)
 		if busy && firstBusy.IsZero() {
@@ -170,7 +172,7 @@ func (in *Instance) Save(ctx context.Context) (Sealed, error) {
 		switch {
 		case ctx.Err() != nil:
 			return Sealed{}, context.Cause(ctx)
-		case busy && time.Since(firstBusy) < settleLimit:
+		case busy && (time.Since(firstBusy) < settleLimit || tries < settleTries):
 			err = in.runFor(ctx, settleStep)
 		case culprit != "" && (busy || isUnsupported(err)):
 			err = in.stopFrozen(ctx, culprit, cleanStopNote(err))
@@ -204,8 +206,15 @@ func (in *Instance) saveFrozen(ctx context.Context) (_ Sealed, culprit app.Part,
 	links := network.links.NewSave()
 	defer links.Close()
 	var mu sync.Mutex
+	try, giveUp := context.WithCancel(ctx)
+	defer giveUp()
 	failures := in.eachRunning(func(name app.Part, proc *process) error {
-		part, err := in.savePart(ctx, name, proc, links)
+		part, err := in.savePart(try, name, proc, links)
+		if errors.Is(err, fdstate.ErrBusy) {
+			giveUp() // the others' images would be thrown away
+		} else if try.Err() != nil && ctx.Err() == nil {
+			return nil
+		}
 		mu.Lock()
 		defer mu.Unlock()
 		sealed.Parts[name] = part
@@ -229,6 +238,12 @@ func (in *Instance) saveFrozen(ctx context.Context) (_ Sealed, culprit app.Part,
 }
 
 func (in *Instance) savePart(ctx context.Context, name app.Part, proc *process, links *link.Save) (SealedPart, error) {
+	proc.dropSave()
+	dir := in.host.ImageDir(in.spec.ID, name)
+	before, err := image.List(dir)
+	if err != nil {
+		return SealedPart{}, err
+	}
 	proc.surveyForSave(ctx)
 	proc.output.lent.Lock()
 	defer proc.output.lent.Unlock()
@@ -237,14 +252,28 @@ func (in *Instance) savePart(ctx context.Context, name app.Part, proc *process, 
 		external = fdstate.DropDeleted(external)
 	}
 	ref, err := proc.frozen.Save(ctx, capture.SaveOptions{
-		Dir:         in.host.ImageDir(in.spec.ID, name),
+		Dir:         dir,
 		Image:       in.imageOptions(name),
 		External:    external,
 		Keeping:     in.host.keeping(proc.program, func() *process { return proc }),
 		MemoryBytes: proc.Limits.MemoryBytes,
 	})
+	if err == nil {
+		proc.discardSave = func() error { return before.Discard(ref) }
+	}
 	failpoint.Hit("saved." + string(name))
 	return SealedPart{Image: ref, Version: proc.version, Port: proc.Port, Platform: capture.Platform()}, err
+}
+
+// dropSave removes the image of a try that will not be sealed.
+func (p *process) dropSave() {
+	if p.discardSave == nil {
+		return
+	}
+	if err := p.discardSave(); err != nil {
+		p.in.host.opts.Logger.Warn("an unused image was left until the next sleep", "stack", p.in.spec.ID, "error", err)
+	}
+	p.discardSave = nil
 }
 
 // runFor thaws the stack for a moment.

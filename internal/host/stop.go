@@ -3,10 +3,7 @@ package host
 import (
 	"errors"
 	"fmt"
-	"os"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"tidewell/internal/app"
 	"tidewell/internal/engine/image"
@@ -55,26 +52,25 @@ func (in *Instance) remains(name app.Part, proc *process) SealedPart {
 	note := proc.stopNote.Load()
 	if note == nil {
 		return SealedPart{Note: proc.fate()}
-	} else if proc.scratch == nil {
+	} else if proc.DataFile == "" {
 		return SealedPart{Note: *note, Version: proc.version}
 	}
-	defer proc.scratch.Close()
 	ref, err := in.saveData(name, proc)
 	if err != nil {
-		return SealedPart{Note: fmt.Sprintf("%s; its data was lost: %v", *note, err)}
+		return SealedPart{Note: fmt.Sprintf("%s; its data was lost: %v", *note, err), DataLost: true}
 	}
 	return SealedPart{Image: ref, DataOnly: true, Note: *note}
 }
 
 func (in *Instance) saveData(name app.Part, proc *process) (image.Ref, error) {
+	defer proc.farewell.close()
 	if proc.cell.Init.ExitCode() != 0 {
 		return image.Ref{}, errors.New(proc.fate())
 	}
-	file, err := proc.scratch.OpenFile(proc.DataFile, os.O_RDONLY|unix.O_NONBLOCK, 0)
+	file, err := proc.farewell.finished(proc.DataFile)
 	if err != nil {
 		return image.Ref{}, err
 	}
-	defer file.Close()
 	return image.WriteStream(in.ctx, in.host.ImageDir(in.spec.ID, name), file, in.imageOptions(name))
 }
 
@@ -85,8 +81,8 @@ func (p *process) stop(note string) {
 		return
 	}
 	if p.DataFile != "" {
-		p.removeDataFile() // one that the tenant asked for earlier is out of date
-		p.scratch, _ = p.cell.OpenDir(sandbox.TempDir)
+		p.removeDataFile() // it would take room from the new one
+		p.farewell = p.prepareFarewell()
 	}
 	p.stopNote.Store(&note)
 	overdue := time.AfterFunc(p.StopTimeout, p.cell.Init.Kill)
@@ -102,21 +98,16 @@ func (p *process) stop(note string) {
 func (p *process) askToLeave() error {
 	if p.StopAll {
 		return p.cell.Init.Dismiss(p.StopSignal)
-	} else if p.StopRequest == nil {
-		return p.cell.Init.Signal(p.StopSignal)
 	}
-	conn, err := p.net.box.Dial(p.in.ctx, p.Port)
-	if err != nil {
-		return err
+	if p.AskToStop != nil {
+		if conn, err := p.net.box.Dial(p.in.ctx, p.Port); err == nil {
+			defer conn.Close()
+			if p.AskToStop(conn) == nil {
+				return nil
+			}
+		}
 	}
-	defer conn.Close()
-	if _, err := conn.Write(p.StopRequest); err != nil {
-		return err
-	}
-	if n, _ := conn.Read(make([]byte, 1)); n > 0 {
-		return errors.New("it answered instead of leaving")
-	}
-	return nil
+	return p.cell.Init.Signal(p.StopSignal)
 }
 
 func (p *process) removeDataFile() {

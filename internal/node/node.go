@@ -167,15 +167,15 @@ func (n *node) startStacks() (err error) {
 	n.bundles.Pace = n.pace
 	n.files = standby.NewFiles(n.ctx, peers, n.host.Kept(), n.logger)
 	copier := standby.New(standby.Options{
-		Peers: peers, Pace: n.pace, Logger: n.logger, ImageDir: n.host.ImageDir, Keep: n.keptImages, Off: n.config.NoStandby,
-		GetFiles: n.getFiles,
+		Peers: peers, Pace: n.pace, Logger: n.logger, ImageDir: n.host.ImageDir, Keep: n.keptImages,
+		GetFiles: n.getFiles, Replicas: n.replicasOf,
 	})
 	machine := stack.Machine{Host: n.host, MountDir: filepath.Join(n.config.Dir, "mounts")}
 	machine.ClearMounts()
 	n.stacks = stack.New(stack.Options{
 		Peers: peers, Groups: n.cluster.Groups, Ledgers: &n.ledgers, Bundles: n.bundles, Standby: copier,
 		Runner: machine, DiskFree: n.cluster.DiskFree, Platform: n.cluster.Members.PlatformOf,
-		Pace: n.pace, Logger: n.logger,
+		Pace: n.pace, Logger: n.logger, NoStandby: n.config.NoStandby,
 		OnWake: func(w stack.Wake) {
 			n.woke.Store(true)
 			n.metrics.ObserveWake(w)
@@ -189,7 +189,7 @@ func (n *node) startStacks() (err error) {
 	go n.schedules.Run(n.ctx)
 	go n.keepSweeping()
 	go renewal.Run(n.ctx, renewal.Options{
-		Self: peers.Self(), Stacks: n.stacks, Host: n.host, Files: n.files, Within: n.config.RenewWithin, Logger: n.logger,
+		Stacks: n.stacks, Host: n.host, Files: n.files, Within: n.config.RenewWithin, Logger: n.logger,
 	})
 	return nil
 }

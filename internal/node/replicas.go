@@ -61,6 +61,8 @@ func (n *node) replicaRemoved(id app.ID) {
 	}
 }
 
+func (n *node) replicasOf(id app.ID) []peer.ID { return n.stacks.Replicas(id) }
+
 func (n *node) tend(id app.ID) { n.stacks.Tend(n.ctx, id) }
 
 // movable lets rebalancing move only the replicas of stacks that do not run.
@@ -127,9 +129,9 @@ func (n *node) checkBundles() {
 
 // keptImages is standby.Options.Keep.
 func (n *node) keptImages(id app.ID) (host.Sealed, bool) {
-	idle := !n.stacks.Active(id) // first, or a session could seal and end after the state was read
+	idle := n.stacks.TakesCopies(id) // first, or a session could seal and end after the state was read
 	state, err := n.stacks.Peek(id)
-	return state.Sealed, idle && err == nil && !n.stacks.Active(id)
+	return state.Sealed, idle && err == nil && n.stacks.TakesCopies(id)
 }
 
 // getFiles is standby.Options.GetFiles.

@@ -9,6 +9,7 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/peer"
+	"tidewell/internal/engine/image"
 	"tidewell/internal/wait"
 )
 
@@ -30,11 +31,20 @@ type handOver struct {
 
 // HandOver prepares for the loss of this node's replica, from among the members of that index: it puts
 // the stack to sleep if it is awake here, and copies the images that are here to the given node.
+// If it fails, the stack may run here again.
 func (m *Manager) HandOver(ctx context.Context, id app.ID, to peer.ID, membersIndex uint64) error {
 	h := &handOver{began: time.Now(), membersIndex: membersIndex}
 	h.copying, h.endWait = context.WithCancel(context.Background())
 	defer h.endWait()
 	m.note(id, func(n *notes) { n.handOver = h })
+	err := m.passImagesOn(ctx, id, to)
+	if err != nil {
+		m.note(id, func(n *notes) { n.handOver = nil })
+	}
+	return err
+}
+
+func (m *Manager) passImagesOn(ctx context.Context, id app.ID, to peer.ID) error {
 	if err := m.evict(ctx, id); err != nil {
 		return err
 	}
@@ -42,7 +52,19 @@ func (m *Manager) HandOver(ctx context.Context, id app.ID, to peer.ID, membersIn
 	if err != nil || !m.hasImages(id, state) {
 		return err
 	}
-	return m.Standby.Push(ctx, id, state.Sealed, to)
+	err = m.Standby.Push(ctx, id, state.Sealed, to)
+	if errors.Is(err, image.ErrUnusable) { // and no other copy has mended it, so staying would keep nothing
+		m.Logger.Warn("a damaged image was not handed over", "stack", id, "error", err)
+		return nil
+	}
+	return err
+}
+
+// TakesCopies reports whether the stack's images would be of use here: it does not run here, and may.
+func (m *Manager) TakesCopies(id app.ID) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.sessions[id] == nil && !m.keepsAway(id)
 }
 
 // noteReturn ends a hand-over if this node votes among later members. It may have been

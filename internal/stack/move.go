@@ -37,7 +37,7 @@ func (m *Manager) Move(ctx context.Context, id app.ID, to peer.ID) error {
 		return err
 	case state.Open:
 		return ErrSleepCancelled
-	case m.hasImages(id, state):
+	case m.hasImages(id, state) && !m.NoStandby:
 		if err := m.Standby.Push(ctx, id, state.Sealed, to); err != nil {
 			if now, _ := m.Peek(id); now.Revision > state.Revision {
 				return ErrSleepCancelled

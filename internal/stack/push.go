@@ -43,7 +43,7 @@ func (m *Manager) canRun(node peer.ID, state ledger.State) bool {
 // One whose log lags comes last: it could not wake the images until it has caught up.
 func (m *Manager) pushOrder(id app.ID, state ledger.State) []peer.ID {
 	last := m.notesOn(id).standby.node
-	nodes := slices.DeleteFunc(m.otherReplicas(id), func(node peer.ID) bool { return !m.canRun(node, state) })
+	nodes := slices.DeleteFunc(m.otherReplicas(id), func(node peer.ID) bool { return m.NoStandby || !m.canRun(node, state) })
 	if id.UID()%2 == 1 {
 		slices.Reverse(nodes)
 	}

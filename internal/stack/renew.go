@@ -1,6 +1,7 @@
 package stack
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,7 +32,8 @@ func (m *Manager) Renew(ctx context.Context, id app.ID, evict bool) error {
 	if state, err := m.Peek(id); err != nil {
 		return err
 	} else if wasAwake || holdsProcess(state) {
-		if err := m.stopParts(ctx, id, evict); err != nil {
+		sleep := func(s *session) error { return s.orderSleep(ctx, evict) }
+		if err := m.stopParts(ctx, id, sleep); err != nil {
 			return fmt.Errorf("stop: %w", err)
 		}
 	}
@@ -67,14 +69,14 @@ func (m *Manager) withInstance(ctx context.Context, id app.ID, use func(Instance
 	return user.session, err
 }
 
-func (m *Manager) stopParts(ctx context.Context, id app.ID, evict bool) error {
+func (m *Manager) stopParts(ctx context.Context, id app.ID, sleep func(*session) error) error {
 	s, err := m.withInstance(ctx, id, func(instance Instance) error { return leaveImages(ctx, instance) })
 	if err != nil {
 		return err
 	}
 	s.renewing.Store(true)
 	defer s.renewing.Store(false)
-	return s.orderSleep(ctx, evict)
+	return sleep(s)
 }
 
 func (s *session) stopsToSleep() bool { return s.renewing.Load() || s.manager.rebooting.Load() }
@@ -102,9 +104,9 @@ func (m *Manager) PrepareReboot(ctx context.Context) (stopped int, err error) {
 	stops.SetLimit(stopsAtOnce)
 	for i, id := range ids {
 		stops.Go(func() error {
-			if failures[i] = m.stopParts(ctx, id, true); failures[i] == nil {
-				failures[i] = m.awaitStandbyCopy(ctx, id)
-			}
+			failures[i] = m.stopParts(ctx, id, func(s *session) error {
+				return cmp.Or(s.evict(ctx), m.awaitStandbyCopy(ctx, id), s.lostKeys())
+			})
 			return nil
 		})
 	}

@@ -61,6 +61,7 @@ type session struct {
 	mu       sync.Mutex // guards the fields below
 	instance Instance   // nil until something must run
 	deferred *deferredRelease
+	loss     error // of the cache, in the sleep that ended the session
 }
 
 // startSession begins a session on the given state, or returns the one that got there first.

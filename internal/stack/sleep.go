@@ -1,6 +1,7 @@
 package stack
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,6 +18,9 @@ import (
 
 // ErrSleepCancelled means that the stack stayed awake because it is in use.
 var ErrSleepCancelled = errors.New("a request cancelled the sleep")
+
+// ErrKeysLost means that a stack sleeps, but without what was in its cache.
+var ErrKeysLost = errors.New("the app is asleep, but its cache could not be kept")
 
 var errAsleep = errors.New("the stack is asleep")
 
@@ -37,7 +41,7 @@ type sleepAsk struct {
 // processes are gone.
 func (m *Manager) Sleep(ctx context.Context, id app.ID) error {
 	if s := m.session(id); s != nil {
-		return s.orderSleep(ctx, false)
+		return cmp.Or(s.orderSleep(ctx, false), s.lostKeys())
 	}
 	state, err := m.confirmed(ctx, id)
 	if err == nil && state.Open && state.Owner != m.self {
@@ -184,6 +188,7 @@ func (s *session) sleep() error {
 		return err
 	}
 
+	s.noteLoss(seal.Sealed)
 	seal.Failure = s.failure(s.tenure.Machine().State())
 	failpoint.Hit("sleep.sealing")
 	seal.Unwell = s.unwell.Load()
@@ -196,6 +201,22 @@ func (s *session) sleep() error {
 	failpoint.Hit("sleep.sealed")
 	s.end(errAsleep)
 	return nil
+}
+
+func (s *session) noteLoss(sealed host.Sealed) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if cache := sealed.Parts[app.Cache]; cache.DataLost {
+		cache.DataLost = false
+		sealed.Parts[app.Cache] = cache
+		s.loss = fmt.Errorf("%w: %s", ErrKeysLost, cache.Note)
+	}
+}
+
+func (s *session) lostKeys() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.loss
 }
 
 // save makes images that match the committed volumes. It reports whether it left

@@ -53,6 +53,8 @@ type Options struct {
 	Standby Standby
 	Pace    *pace.Scheduler // may be nil
 	Logger  *slog.Logger
+	// NoStandby keeps images here alone, until this node gives up its replica.
+	NoStandby bool
 	// DiskFree, if set, returns the room on a node's disk, or zero if that is not known.
 	DiskFree func(peer.ID) int64
 	// Platform, if set, returns what a node's images run on, or zero if that is not known.

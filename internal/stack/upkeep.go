@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 	"time"
 
 	"tidewell/internal/app"
@@ -70,10 +69,16 @@ func (m *Manager) doubtsStandby(id app.ID, state ledger.State, members group.Mem
 	if len(members.Learners)+len(members.Leaving) > 0 || len(members.Voters) > placement.Copies {
 		return false // the end of the change tells who should have it
 	}
-	changed := members.Index > state.Revision // so the owner may be gone, or back without its images
 	copied := m.notesOn(id).standby
 	known := copied.epoch == state.Epoch && copied.membersIndex >= members.Index && m.canRun(copied.node, state)
-	return (state.Owner == m.self || changed) && !known && m.hasImages(id, state) && !m.hasLeft(id) && len(m.pushOrder(id, state)) > 0
+	return m.AnswersFor(id, state) && !known && m.hasImages(id, state) && !m.hasLeft(id) && len(m.pushOrder(id, state)) > 0
+}
+
+// AnswersFor reports whether this node is to look after the images that it has. Once the
+// replicas have changed every holder is, since the owner may be gone, or back without them.
+func (m *Manager) AnswersFor(id app.ID, state ledger.State) bool {
+	members, _ := m.Groups.Members(directory.GroupID(id))
+	return state.Owner == m.self || members.Index > state.Revision && sleepsInImages(state)
 }
 
 // startUpkeep needs mu.
@@ -108,17 +113,6 @@ func (m *Manager) Active(id app.ID) bool { return m.session(id) != nil }
 // Awake returns how many stacks have a session on this node.
 func (m *Manager) Awake() int { return len(m.allSessions()) }
 
-// evict puts the stack to sleep whatever it is doing, and waits for its standby copy.
-func (m *Manager) evict(ctx context.Context, id app.ID) error {
-	if s := m.session(id); s != nil {
-		defer m.Pace.Hurry(string(id))()
-		if err := s.orderSleep(ctx, true); err != nil {
-			return err
-		}
-	}
-	return m.awaitUpkeep(ctx, id)
-}
-
 func (m *Manager) awaitStandbyCopy(ctx context.Context, id app.ID) error {
 	if job := m.notesOn(id).upkeep; job != nil {
 		return wait.On(ctx, job.copied)
@@ -131,31 +125,6 @@ func (m *Manager) awaitUpkeep(ctx context.Context, id app.ID) error {
 		return wait.On(ctx, job.done)
 	}
 	return nil
-}
-
-// Close puts every stack to sleep and copies its images to a standby, which answers
-// from then on. What is not done when ctx ends is killed.
-func (m *Manager) Close(ctx context.Context) {
-	m.mu.Lock()
-	m.closing = true
-	m.mu.Unlock()
-	var evictions sync.WaitGroup
-	for _, id := range m.Held() {
-		evictions.Go(func() {
-			m.awaitCatchUp(ctx, id)
-			err := m.evict(ctx, id)
-			// An earlier copy may have failed. One that did not costs only a comparison.
-			if state, _ := m.Peek(id); err == nil && state.Owner == m.self && m.hasImages(id, state) {
-				err = m.pushToStandby(ctx, id, state)
-			}
-			if err != nil {
-				m.Logger.Warn("stack was not handed over", "stack", id, "error", err)
-			}
-		})
-	}
-	evictions.Wait()
-	m.cancel()
-	m.background.Wait()
 }
 
 // watchMemory puts the idlest stacks to sleep while memory is short. It runs only

@@ -204,7 +204,9 @@ func (s *survey) planLeaving(id group.ID, n *note, members group.Members, v vote
 		if !s.node.Draining {
 			waitTicks = surplusTicks
 		}
-		return leave("drop a surplus copy", without(v.kept, s.self)[0].ID), waitTicks
+		others := without(v.kept, s.self)
+		staying := max(slices.IndexFunc(others, func(n member.Node) bool { return !n.Draining }), 0)
+		return leave("drop a surplus copy", others[staying].ID), waitTicks
 	}
 	if !v.healthy() || !s.node.Draining && (!s.quiet || len(members.Learners) > 0) {
 		return job{}, 0

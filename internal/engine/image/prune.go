@@ -32,6 +32,57 @@ func Prune(dir string, keep ...Ref) error {
 	return nil
 }
 
+// Listing is a folder as it was before a save.
+type Listing struct {
+	dir     string
+	entries []os.DirEntry
+}
+
+// List looks at dir, which may not exist yet.
+func List(dir string) (Listing, error) {
+	entries, err := os.ReadDir(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	return Listing{dir, entries}, err
+}
+
+// Discard removes what an image has added since the listing. Nobody may have opened that image; others may be in use.
+func (l Listing) Discard(ref Ref) error {
+	f, err := openFolder(l.dir)
+	if err != nil {
+		return fmt.Errorf("discard image: %w", err)
+	}
+	defer f.close()
+	added := map[string]bool{}
+	if err := f.addFilesOf(ref.Name, added); err != nil {
+		return fmt.Errorf("discard image: %w", err)
+	}
+	for _, e := range l.entries {
+		delete(added, e.Name())
+	}
+	for name := range added {
+		err = errors.Join(err, os.Remove(f.path(name)))
+	}
+	return err
+}
+
+// addFilesOf adds the files that an image needs to the set.
+func (f *folder) addFilesOf(name string, files map[string]bool) error {
+	m, err := readManifest(f.path(name + manifestSuffix))
+	if err != nil {
+		return err
+	}
+	files[name+manifestSuffix] = true
+	for _, h := range m.placement.hotFilesOf(name) {
+		files[h.fileName()] = true
+	}
+	for _, l := range m.placement.layers {
+		files[l.fileName()] = true
+	}
+	return nil
+}
+
 // sweep removes every file that no kept image needs. It needs the exclusive lock, and gives it up.
 func (f *folder) sweep(keep func(name string) bool) error {
 	entries, err := os.ReadDir(f.Name())
@@ -40,20 +91,10 @@ func (f *folder) sweep(keep func(name string) bool) error {
 	}
 	needed := map[string]bool{}
 	for _, e := range entries {
-		name, ok := strings.CutSuffix(e.Name(), manifestSuffix)
-		if !ok || !keep(name) {
-			continue
-		}
-		m, err := readManifest(f.path(e.Name()))
-		if err != nil {
-			return err // its layers are unknown, so all of them stay
-		}
-		needed[e.Name()] = true
-		for _, h := range m.placement.hotFilesOf(name) {
-			needed[h.fileName()] = true
-		}
-		for _, l := range m.placement.layers {
-			needed[l.fileName()] = true
+		if name, ok := strings.CutSuffix(e.Name(), manifestSuffix); ok && keep(name) {
+			if err := f.addFilesOf(name, needed); err != nil {
+				return err // its layers are unknown, so all of them stay
+			}
 		}
 	}
 	for _, e := range entries {

@@ -40,7 +40,7 @@ func explain(err error) *client.Error {
 		return failure(http.StatusNotFound, "%v; `tidewell ls` lists the apps, and `tidewell deploy` makes one", err)
 	case is(bundle.ErrInvalid, placement.ErrNoSuchNode):
 		return failure(http.StatusBadRequest, "%v", err)
-	case is(stack.ErrDeploying, stack.ErrNoRelease, stack.ErrSleepCancelled, stack.ErrImagesStay, directory.ErrConflict, repair.ErrTooFewNodes, repair.ErrUndone):
+	case is(stack.ErrDeploying, stack.ErrNoRelease, stack.ErrSleepCancelled, stack.ErrImagesStay, stack.ErrKeysLost, directory.ErrConflict, repair.ErrTooFewNodes, repair.ErrUndone):
 		return failure(http.StatusConflict, "%v", err)
 	case is(repair.ErrUnaccounted):
 		return failure(http.StatusConflict, "%v; start them, or give them up with `tidewell remove`", err)

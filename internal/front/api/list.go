@@ -78,7 +78,8 @@ func (a *API) summaries(ctx context.Context, apps []directory.App) map[app.ID]su
 			mu.Lock()
 			defer mu.Unlock()
 			for id, s := range known {
-				if old, ok := best[id]; !ok || s.Epoch > old.Epoch || s.Epoch == old.Epoch && s.Owner == node {
+				old, ok := best[id]
+				if !ok || s.Epoch > old.Epoch || s.Epoch == old.Epoch && (s.Owner == node || s.Outdated && old.from != old.Owner) {
 					s.from = node
 					best[id] = s
 				}

@@ -2,6 +2,7 @@ package service
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -9,6 +10,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 
 	"tidewell/internal/host/sandbox"
@@ -40,6 +42,8 @@ func (p Programs) Redis() Service {
 			"--bind", "127.0.0.1", "--port", strconv.Itoa(RedisPort), "--tcp-keepalive", "0", "--protected-mode", "no",
 			"--save", "", "--appendonly", "no", "--dir", sandbox.TempDir, "--dbfilename", redisDataFile,
 			"--user", "default", "on", "nopass", "~*", "&*", "+@all", "-save", "-bgsave", "-bgrewriteaof",
+			"--stop-writes-on-bgsave-error", "no", // nothing can refuse CONFIG SET save, and its files may not fit
+			"--shutdown-on-sigterm", "save",
 			"--appenddirname", noAppendOnlyFolder,
 			"--maxmemory", "512mb", "--maxmemory-policy", "volatile-lru",
 			"--hz", "4", // its idle ticks cost more than its wake. A blocked command's timeout is late by up to one
@@ -50,10 +54,13 @@ func (p Programs) Redis() Service {
 		Port:        RedisPort,
 		Probe:       probeRedis,
 		BootTimeout: time.Minute,
-		// One command saves and exits, so no write can come after the save.
-		StopRequest: []byte("SHUTDOWN SAVE\r\n"),
+		// Either way it saves and exits in one step, so no write can come after the save.
+		// An app can bar the request, and an earlier release's image does not save on the signal.
+		AskToStop:   askRedisToStop,
+		StopSignal:  syscall.SIGTERM,
 		StopTimeout: time.Minute,
 		DataFile:    redisDataFile,
+		DataDraft:   "temp-%d.rdb",
 	}
 }
 
@@ -66,4 +73,22 @@ func probeRedis(conn net.Conn) error {
 		return errors.New("the cache is loading its data")
 	}
 	return err
+}
+
+// askRedisToStop asks for as long as a script keeps the server busy, which it says within 5 s.
+func askRedisToStop(conn net.Conn) error {
+	const longestSilence, askEvery = 10 * time.Second, 100 * time.Millisecond
+	for replies := bufio.NewReader(conn); ; time.Sleep(askEvery) {
+		_ = conn.SetDeadline(time.Now().Add(longestSilence))
+		if _, err := io.WriteString(conn, "SHUTDOWN SAVE\r\n"); err != nil {
+			return err
+		}
+		reply, err := replies.ReadSlice('\n')
+		switch {
+		case errors.Is(err, io.EOF):
+			return nil
+		case !bytes.HasPrefix(reply, []byte("-BUSY")):
+			return errors.Join(errors.New("the cache did not leave"), err)
+		}
+	}
 }

@@ -38,16 +38,18 @@ type Service struct {
 	// BootTimeout is how long it may take to pass the probe.
 	BootTimeout time.Duration
 
-	// A clean stop sends StopSignal or, if there is none, StopRequest on a new
-	// connection. The program is killed if it has not left after StopTimeout.
+	// A clean stop calls AskToStop, if set, on a new connection, and sends StopSignal unless that
+	// succeeds. The program is killed if it has not left after StopTimeout.
+	AskToStop   func(net.Conn) error
 	StopSignal  syscall.Signal
-	StopRequest []byte
 	StopTimeout time.Duration
 	// StopAll has every process get StopSignal, and be waited for: the first may be only a shell or npm.
 	StopAll bool
 	// DataFile, if set, is a file in sandbox.TempDir that a clean stop leaves, and
 	// that a boot loads if it is there.
 	DataFile string
+	// DataDraft is the file, by its writer's pid, that is renamed to DataFile.
+	DataDraft string
 }
 
 func baseEnv() map[string]string {

@@ -29,6 +29,14 @@ func newLifeCycleRun(t *testing.T, w *sim.World, nodes int) *lifeCycleRun {
 	l := &lifeCycleRun{history: newHistory(w), images: images{
 		saved: map[image.Ref]memory{}, ran: map[image.Ref]bool{}, held: map[peer.ID]map[image.Ref]bool{1: {}, 2: {}, 3: {}, 4: {}},
 	}}
+	l.images.refuses = func(node peer.ID) bool {
+		p := l.Node(node).Process()
+		if p == nil {
+			return false
+		}
+		m, booted := p.Local.Load("manager")
+		return booted && !m.(*stack.Manager).TakesCopies(stackID)
+	}
 	l.run = newRun(w, directory.GroupID(stackID), sim.Config{Size: nodes, RealDir: realDir(t), Open: openLedger, Boot: l.boot})
 	release := func(app.Release) (app.Release, error) { return app.Release{Idle: 150 * time.Millisecond}, nil }
 	if _, err := managerOf(l.Node(1).Process()).Deploy(context.Background(), stackID, release, stack.DeployOptions{NoStart: true}); err != nil {

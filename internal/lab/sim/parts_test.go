@@ -37,7 +37,10 @@ type images struct {
 	slow      peer.ID       // takes a minute over each copy
 	saveTime  time.Duration // is added to each save
 	pruneTime time.Duration
-	paging    atomic.Bool // parts wait for their pages without a break
+	refuses   func(peer.ID) bool
+	badSaves  atomic.Int64 // so many fail
+	hasGuest  atomic.Bool  // until it is ended
+	paging    atomic.Bool  // parts wait for their pages without a break
 }
 
 // runner stands in for one process's host, bundles and standby.
@@ -85,6 +88,9 @@ func (r *runner) Push(ctx context.Context, _ app.ID, sealed host.Sealed, to peer
 	r.take(200 * time.Millisecond)
 	if to == r.images.slow && !wait.For(ctx, time.Minute) {
 		return ctx.Err()
+	}
+	if r.images.refuses(to) {
+		return errors.New("no use for the images there")
 	}
 	r.images.mu.Lock()
 	defer r.images.mu.Unlock()
@@ -221,6 +227,11 @@ func (*instance) NextWake(context.Context, time.Time) time.Time { return time.Ti
 func (*instance) Workers() []app.WorkerStatus                   { return nil }
 func (*instance) Logf(string, ...any)                           {}
 
+func (i *instance) EndGuests(context.Context, error) (func(), error) {
+	i.runner.images.hasGuest.Store(false)
+	return func() {}, nil
+}
+
 func (*instance) LeaveNoWebImage(context.Context) error { return nil }
 
 func (i *instance) SetRelease(release app.Release, _ string) {
@@ -255,6 +266,9 @@ func (i *instance) setFrozen(frozen bool) {
 func (i *instance) Thaw() { i.setFrozen(false) }
 
 func (i *instance) Freeze(context.Context) error {
+	if i.runner.images.hasGuest.Load() {
+		return host.ErrBusy
+	}
 	i.setFrozen(true)
 	i.runner.take(20 * time.Millisecond)
 	return nil
@@ -263,7 +277,7 @@ func (i *instance) Freeze(context.Context) error {
 // Save keeps the images of parts that never ran.
 func (i *instance) Save(ctx context.Context) (host.Sealed, error) {
 	r := i.runner
-	if r.take(100 * time.Millisecond); !wait.For(ctx, r.images.saveTime) || i.ctx.Err() != nil {
+	if r.take(100 * time.Millisecond); !wait.For(ctx, r.images.saveTime) || i.ctx.Err() != nil || r.images.badSaves.Add(-1) >= 0 {
 		return host.Sealed{}, errors.New("the save was cut short")
 	}
 	sealed := host.Sealed{Parts: map[app.Part]host.SealedPart{}}

@@ -16,7 +16,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tidewell/internal/app"
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/engine/kept"
 	"tidewell/internal/host"
 	"tidewell/internal/stack"
@@ -33,7 +32,6 @@ const (
 
 // Options connects renewal to its node.
 type Options struct {
-	Self   peer.ID
 	Stacks *stack.Manager
 	Host   *host.Host
 	Files  *standby.Files
@@ -92,7 +90,7 @@ func (r *renewer) survey() {
 			}
 		}
 		// Images of another kernel are left alone: a node that can run them may only be away.
-		outdated = outdated && state.Owner == r.Self && (r.Stacks.Active(id) || r.Host.Has(id, state.Sealed))
+		outdated = outdated && r.Stacks.AnswersFor(id, state) && (r.Stacks.Active(id) || r.Host.Has(id, state.Sealed))
 		if r.Stacks.NoteOutdated(id, outdated); outdated {
 			found[id] = w
 		}
@@ -137,7 +135,10 @@ func (r *renewer) renewDue(ctx context.Context) {
 		renewing, cancel := context.WithTimeout(ctx, renewTimeout)
 		err := r.Stacks.Renew(renewing, id, awake)
 		cancel()
-		switch {
+		switch _, elsewhere := errors.AsType[*stack.Elsewhere](err); {
+		case elsewhere: // the home will see to it
+			w.retry = time.Now().Add(r.Within / 20)
+			r.waiting[id] = w
 		case err == nil:
 			r.Logger.Info("stack was renewed", "stack", id)
 			delete(r.waiting, id)

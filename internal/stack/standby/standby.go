@@ -41,12 +41,12 @@ type Options struct {
 	Logger   *slog.Logger
 	ImageDir func(app.ID, app.Part) string
 	// Keep returns the images that this node's replica still names. It reports false
-	// if the stack is running here, when its folders are not to be touched.
+	// if the stack is running here or leaving, when its folders are not to be touched.
 	Keep func(app.ID) (host.Sealed, bool)
 	// GetFiles, if set, gets this node the system's files that the images map, from the node that has sent those.
 	GetFiles func(app.ID, host.Sealed, peer.ID)
-	// Off makes this node send no copies.
-	Off bool
+	// Replicas, if set, lists the nodes to ask for a block that a copy finds damaged here.
+	Replicas func(app.ID) []peer.ID
 }
 
 // Copier sends and receives copies of images.
@@ -92,9 +92,6 @@ func New(opts Options) *Copier {
 
 // Push copies the images to a node, which takes only the blocks that it lacks.
 func (c *Copier) Push(ctx context.Context, id app.ID, sealed host.Sealed, to peer.ID) error {
-	if c.Off {
-		return nil
-	}
 	ctx, stop := c.Peers.WhileAnswering(ctx, to)
 	defer stop()
 	if err := eachImage(id, sealed, "copy", func(name imageName) error { return c.send(ctx, name, to) }); err != nil {
@@ -119,7 +116,13 @@ func (c *Copier) send(ctx context.Context, name imageName, to peer.ID) error {
 	if _, err := conn.Write(append(binary.BigEndian.AppendUint16(nil, uint16(len(header))), header...)); err != nil {
 		return err
 	}
-	return image.Send(ctx, conn, c.ImageDir(name.ID, name.Part), name.Ref, c.imageOptions(name.ID))
+	opts := c.imageOptions(name.ID)
+	if c.Replicas != nil {
+		opts.FetchBlock = func(ctx context.Context, ref image.Ref, block image.BlockID) ([]byte, error) {
+			return c.FetchBlock(ctx, name.ID, name.Part, ref, block, c.Replicas(name.ID))
+		}
+	}
+	return image.Send(ctx, conn, c.ImageDir(name.ID, name.Part), name.Ref, opts)
 }
 
 // Serve takes copies from other nodes until ctx ends.
@@ -237,15 +240,18 @@ func (c *Copier) imageOptions(id app.ID) image.Options {
 
 // eachImage takes the app last. If a copy is cut short, the app then boots with
 // the parts that must, and does not wake to find its pooled connections reset.
-func eachImage(id app.ID, sealed host.Sealed, verb string, do func(imageName) error) error {
+// A damaged image does not hold the others up.
+func eachImage(id app.ID, sealed host.Sealed, verb string, do func(imageName) error) (failure error) {
 	for _, part := range []app.Part{app.DB, app.Cache, app.Web} {
 		p := sealed.Parts[part]
 		if p.Image.IsZero() {
 			continue
 		}
 		if err := do(imageName{ID: id, Part: part, Ref: p.Image}); err != nil {
-			return fmt.Errorf("%s the image of %s: %w", verb, part, err)
+			if failure = fmt.Errorf("%s the image of %s: %w", verb, part, err); !errors.Is(err, image.ErrUnusable) {
+				break
+			}
 		}
 	}
-	return nil
+	return failure
 }

@@ -4,6 +4,8 @@ import (
 	"crypto/rand"
 	"io"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -11,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewell/internal/app"
+	"tidewell/internal/cluster/peer"
 	"tidewell/internal/cluster/peer/peertest"
 	"tidewell/internal/engine/image"
 	"tidewell/internal/host"
@@ -32,24 +35,52 @@ func TestTheAppsImageIsCopiedLast(t *testing.T) {
 	}
 }
 
-// A move and a shutdown can both send one image to the same node.
-func TestCopiesOfOneImageAtOnceAllSucceed(t *testing.T) {
-	var copiers []*Copier
-	for _, peers := range peertest.New(t, 2) {
+// newCopiers returns those of nodes 1 to 3, which all hold the stack.
+func newCopiers(t *testing.T) (copiers []*Copier) {
+	for _, peers := range peertest.New(t, 3) {
 		dir := t.TempDir()
 		copiers = append(copiers, New(Options{
 			Peers: peers, Logger: slog.New(slog.DiscardHandler),
-			ImageDir: func(app.ID, app.Part) string { return dir },
+			ImageDir: func(_ app.ID, part app.Part) string { return filepath.Join(dir, string(part)) },
 			Keep:     func(app.ID) (host.Sealed, bool) { return host.Sealed{}, true },
+			Replicas: func(app.ID) []peer.ID { return []peer.ID{1, 2, 3} },
 		}))
 	}
+	for _, to := range copiers[1:] {
+		go to.Serve(t.Context())
+		require.Eventually(t, func() bool {
+			conn, err := copiers[0].Peers.Dial(t.Context(), to.Peers.Self(), copyService)
+			return err == nil && conn.Close() == nil
+		}, time.Minute, time.Millisecond)
+	}
+	return copiers
+}
+
+func TestACopyMendsWhatItCanAndSkipsTheImageThatItCannot(t *testing.T) {
+	copiers := newCopiers(t)
+	from, sealed := copiers[0], host.Sealed{Parts: map[app.Part]host.SealedPart{}}
+	for _, part := range []app.Part{app.Cache, app.DB} {
+		dir := from.ImageDir("", part)
+		ref, err := image.WriteStream(t.Context(), dir, io.LimitReader(rand.Reader, 1<<20), image.Options{})
+		require.NoError(t, err)
+		if sealed.Parts[part] = (host.SealedPart{Image: ref}); part == app.Cache {
+			require.NoError(t, from.Push(t.Context(), "shop", sealed, 2))
+		}
+		layers, _ := filepath.Glob(filepath.Join(dir, "*.layer"))
+		content, err := os.ReadFile(layers[0])
+		require.NoError(t, err)
+		content[len(content)/2]++
+		require.NoError(t, os.WriteFile(layers[0], content, 0o600))
+	}
+	require.ErrorIs(t, from.Push(t.Context(), "shop", sealed, 3), image.ErrUnusable)
+	require.NoError(t, image.ReadStream(t.Context(), copiers[2].ImageDir("", app.Cache), sealed.Parts[app.Cache].Image, io.Discard, image.Options{}))
+}
+
+// A move and a shutdown can both send one image to the same node.
+func TestCopiesOfOneImageAtOnceAllSucceed(t *testing.T) {
+	copiers := newCopiers(t)
 	from, to := copiers[0], copiers[1]
-	go to.Serve(t.Context())
-	require.Eventually(t, func() bool {
-		conn, err := from.Peers.Dial(t.Context(), 2, copyService)
-		return err == nil && conn.Close() == nil
-	}, time.Minute, time.Millisecond)
-	ref, err := image.WriteStream(t.Context(), from.ImageDir("", ""), io.LimitReader(rand.Reader, 8<<20), image.Options{})
+	ref, err := image.WriteStream(t.Context(), from.ImageDir("", app.Cache), io.LimitReader(rand.Reader, 8<<20), image.Options{})
 	require.NoError(t, err)
 
 	var pushes errgroup.Group
@@ -59,5 +90,5 @@ func TestCopiesOfOneImageAtOnceAllSucceed(t *testing.T) {
 		})
 	}
 	require.NoError(t, pushes.Wait())
-	require.NoError(t, image.ReadStream(t.Context(), to.ImageDir("", ""), ref, io.Discard, image.Options{}))
+	require.NoError(t, image.ReadStream(t.Context(), to.ImageDir("", app.Cache), ref, io.Discard, image.Options{}))
 }

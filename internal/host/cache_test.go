@@ -1,0 +1,104 @@
+package host
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"strings"
+	"testing"
+
+	"github.com/redis/go-redis/v9"
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/app"
+	"tidewell/internal/wait"
+)
+
+func (s *testStack) awaitPersistence(state string) {
+	eventually(s.t, state, func() bool { return strings.Contains(fmt.Sprint(s.redis("INFO", "persistence").Val()), state) })
+}
+
+// The app's own snapshot lands after a clean stop has begun, and the app's own SHUTDOWN overtakes that of the stop.
+func TestAStopNeverKeepsTheAppsOwnSnapshot(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	require.NoError(t, s.redis("SET", "key", "old").Err())
+	require.NoError(t, s.redis("CONFIG", "SET", "rdb-key-save-delay", "1000000", "save", "1 1").Err())
+	s.awaitPersistence("rdb_bgsave_in_progress:1")
+	require.NoError(t, s.redis("SET", "key", "new").Err())
+
+	conn, err := s.Dial(s.context(), app.Cache)
+	require.NoError(t, err)
+	defer conn.Close()
+	_, err = io.WriteString(conn, "PING\r\n")
+	require.NoError(t, err)
+	_, err = conn.Read(make([]byte, 16))
+	require.NoError(t, err)
+	const spin = "local t = redis.call('TIME')[1] + 3; while redis.call('TIME')[1] + 0 < t do end"
+	_, err = fmt.Fprintf(conn, "CONFIG SET rdb-key-save-delay 0\r\nEVAL %q 0\r\nSHUTDOWN NOSAVE\r\n", spin)
+	require.NoError(t, err)
+	server := s.running()[app.Cache]
+	server.stop("a test")
+	eventually(t, "the server has ended", func() bool { return wait.Closed(server.gone) })
+
+	if value, err := s.redis("GET", "key").Result(); err == nil {
+		require.Equal(t, "new", value)
+	} else {
+		require.ErrorIs(t, err, redis.Nil)
+	}
+}
+
+func TestTheCacheTakesWritesAfterASnapshotHasFailed(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	require.NoError(t, s.redis("CONFIG", "SET", "notify-keyspace-events", "Ex", "maxmemory-policy", "noeviction", "save", "1 1").Err())
+	scratch, err := s.running()[app.Cache].cell.OpenDir("/tmp")
+	require.NoError(t, err)
+	defer scratch.Close()
+	require.NoError(t, scratch.Mkdir("dump.rdb", 0o700))
+	require.NoError(t, s.redis("SET", "key", "old").Err())
+	s.awaitPersistence("rdb_last_bgsave_status:err")
+	require.NoError(t, s.redis("SET", "key", "new").Err())
+}
+
+// stopCache stops Redis cleanly, and returns what that leaves.
+func (s *testStack) stopCache() SealedPart {
+	server := s.running()[app.Cache]
+	server.stop("a test")
+	<-server.gone
+	return s.sealedParts()[app.Cache]
+}
+
+func TestAStopKeepsTheKeysWhateverTheAppHasDoneToItsCache(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	const spin = "local t = redis.call('TIME')[1] + 2; while redis.call('TIME')[1] + 0 < t do end"
+	for _, commands := range []string{
+		"CONFIG SET requirepass secret",
+		"ACL SETUSER default -@dangerous",
+		"CONFIG SET maxclients 1",
+		"CONFIG SET port 6380",
+		fmt.Sprintf("CONFIG SET shutdown-on-sigterm default busy-reply-threshold 1\r\nEVAL %q 0", spin),
+	} {
+		require.NoError(t, s.redis("SET", "key", commands).Err())
+		conn, err := s.Dial(s.context(), app.Cache)
+		require.NoError(t, err)
+		_, err = io.WriteString(conn, commands+"\r\n")
+		require.NoError(t, err)
+		reply, err := bufio.NewReader(conn).ReadString('\n')
+		require.NoError(t, err)
+		require.Equal(t, "+OK\r\n", reply)
+		require.False(t, s.stopCache().DataLost, commands)
+		require.NoError(t, conn.Close())
+		require.Equal(t, commands, s.redis("GET", "key").Val())
+	}
+}
+
+func TestAStopThatLosesTheKeysSaysSo(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	require.NoError(t, s.redis("CONFIG", "SET", "shutdown-on-sigterm", "nosave", "requirepass", "secret").Err())
+	left := s.stopCache()
+	require.True(t, left.DataLost)
+	require.Contains(t, left.Note, "it left without saving")
+}

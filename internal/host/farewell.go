@@ -1,0 +1,48 @@
+package host
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"tidewell/internal/host/sandbox"
+)
+
+// farewell is the file that a program writes as it leaves. The node makes the draft under the name that only
+// the main process uses, so a snapshot which a child began earlier, and which has older values, cannot pass for it.
+type farewell struct {
+	scratch *os.Root
+	draft   *os.File
+	err     error
+}
+
+func (p *process) prepareFarewell() (f farewell) {
+	if f.scratch, f.err = p.cell.OpenDir(sandbox.TempDir); f.err != nil {
+		return f
+	}
+	name := fmt.Sprintf(p.DataDraft, p.cell.Init.MainPID())
+	if f.draft, f.err = f.scratch.OpenFile(name, os.O_RDONLY|os.O_CREATE, 0o600); f.err == nil {
+		f.err = f.draft.Chown(p.in.uid, p.in.uid)
+	}
+	return f
+}
+
+// finished returns the draft if the program has given it its final name.
+func (f farewell) finished(name string) (*os.File, error) {
+	if f.err != nil {
+		return nil, f.err
+	}
+	final, err := f.scratch.Lstat(name)
+	draft, draftErr := f.draft.Stat()
+	if err != nil || draftErr != nil || !os.SameFile(final, draft) {
+		return nil, errors.New("it left without saving")
+	}
+	return f.draft, nil
+}
+
+func (f farewell) close() {
+	_ = f.draft.Close()
+	if f.scratch != nil {
+		_ = f.scratch.Close()
+	}
+}

@@ -1,0 +1,65 @@
+package sim_test
+
+import (
+	"testing"
+	"time"
+
+	"tidewell/internal/lab/sim"
+)
+
+// stopHome stops node 1 in good order, and returns how long that took.
+func (l *lifeCycleRun) stopHome(grace time.Duration) time.Duration {
+	home, began := l.Node(1).Process(), time.Now()
+	ctx, cancel := within(home, grace)
+	defer cancel()
+	managerOf(home).Close(ctx)
+	sim.Kill(l.Node(1))
+	return time.Since(began)
+}
+
+func TestAPlannedStopTriesAFailedSaveAgain(t *testing.T) {
+	asleepOnNode1(t, func(l *lifeCycleRun) {
+		l.wake(1, 1, "image")
+		l.images.badSaves.Store(5)
+		l.stopHome(80 * time.Second)
+		l.wake(2, 0, "image")
+	})
+}
+
+func TestAPlannedStopGivesACommandItsTimeAndThenEndsIt(t *testing.T) {
+	for grace, commandsTime := range map[time.Duration]time.Duration{80 * time.Second: 30 * time.Second, 20 * time.Second: 10 * time.Second} {
+		asleepOnNode1(t, func(l *lifeCycleRun) {
+			l.wake(1, 1, "image")
+			l.images.hasGuest.Store(true)
+			if took := l.stopHome(grace); took < commandsTime || took > commandsTime+3*time.Second {
+				l.Failf("the stop took %v", took)
+			}
+			l.wake(2, 0, "image")
+		})
+	}
+}
+
+func TestAStoppingHomeLeavesNoImagesWithAReplicaThatIsLeaving(t *testing.T) {
+	asleepOnNode1(t, func(l *lifeCycleRun) {
+		standby, third := l.standbyAndThird()
+		leaver := l.Node(standby).Process()
+		if err := managerOf(leaver).HandOver(leaver.Ctx, stackID, third, 1); err != nil {
+			l.Failf("hand over: %v", err)
+		}
+		l.wake(1, 1, "image")
+		l.stopHome(80 * time.Second)
+		l.wake(third, third, "image")
+	})
+}
+
+func TestAStackWakesBesideItsImagesAfterAHandOverHasFailed(t *testing.T) {
+	asleepOnNode1(t, func(l *lifeCycleRun) {
+		standby, third := l.standbyAndThird()
+		sim.Kill(l.Node(standby))
+		l.images.full = third
+		if home := l.Node(1).Process(); managerOf(home).HandOver(home.Ctx, stackID, third, 1) == nil {
+			l.Failf("a full node took the images")
+		}
+		l.wake(third, 1, "image")
+	})
+}
