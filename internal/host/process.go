@@ -53,9 +53,10 @@ type process struct {
 	modules kept.Digest  // those that it sees in place of the installed, if any
 	study   *study       // nil unless booted
 
-	frozen   *capture.Frozen        // guarded by Instance.sleepMu
-	stopNote atomic.Pointer[string] // set once a clean stop has begun
-	scratch  *os.Root               // its /tmp, opened by a clean stop for the DataFile
+	frozen      *capture.Frozen        // guarded by Instance.sleepMu
+	stopNote    atomic.Pointer[string] // set once a clean stop has begun
+	farewell    farewell               // made by a clean stop, if there is a DataFile
+	discardSave func() error           // removes the latest save, unless nil; guarded by Instance.sleepMu
 
 	// Guarded by Instance.mu: the open connections from Dial and, once a newer version
 	// has taken the process's place, a channel that the last of them closes.
@@ -132,7 +133,7 @@ func command(cell *sandbox.Cell, s service.Service, uid int, output *os.File) (s
 func (p *process) boot(ctx context.Context) error {
 	cmd, err := command(p.cell, p.Service, p.in.uid, p.output.File)
 	if err != nil {
-		return err
+		return p.blame(err)
 	}
 	if err := p.attachVolume(ctx); err != nil {
 		return err
@@ -147,10 +148,10 @@ func (p *process) boot(ctx context.Context) error {
 	}
 	cmd.Sync = p.in.syncer(p.program)
 	if err := p.cell.Init.Spawn(cmd); err != nil {
-		return err
+		return p.blame(err)
 	}
 	p.study = &study{Usage: capture.NewUsage(p.cell.Init, capture.UsageOptions{MemoryBytes: p.Limits.MemoryBytes, MayBeBroad: p.volume == app.Web})}
-	return p.awaitServing(ctx)
+	return p.blame(p.awaitServing(ctx))
 }
 
 // fate says how an ended process ended.

@@ -138,7 +138,7 @@ func (n *node) hostOptions() host.Options {
 	c := n.config
 	return host.Options{
 		Dir: c.Dir, Domain: c.Domain, Pace: n.pace, Logger: n.logger,
-		Programs: c.Programs.Paths(), ClusterPort: n.isClusterPort,
+		Programs: c.Programs.Paths(), ClusterPort: n.isClusterPort, BootFailed: n.bootFailed, FetchFiles: n.fetchFiles,
 		SharedDirs: c.Share, AllowedRanges: c.AllowRange,
 		NoCgroups: c.NoCgroups, EagerRestore: c.EagerRestore, TraceDir: c.TraceWakes, PoolSize: c.SandboxPool,
 	}
@@ -164,17 +164,18 @@ func (n *node) startStacks() (err error) {
 	if n.bundles, err = bundle.Open(filepath.Join(n.config.Dir, "releases"), peers); err != nil {
 		return err
 	}
+	n.bundles.Pace = n.pace
 	n.files = standby.NewFiles(n.ctx, peers, n.host.Kept(), n.logger)
 	copier := standby.New(standby.Options{
-		Peers: peers, Pace: n.pace, Logger: n.logger, ImageDir: n.host.ImageDir, Keep: n.keptImages, Off: n.config.NoStandby,
-		GetFiles: n.getFiles,
+		Peers: peers, Pace: n.pace, Logger: n.logger, ImageDir: n.host.ImageDir, Keep: n.keptImages,
+		GetFiles: n.getFiles, Replicas: n.replicasOf,
 	})
 	machine := stack.Machine{Host: n.host, MountDir: filepath.Join(n.config.Dir, "mounts")}
 	machine.ClearMounts()
 	n.stacks = stack.New(stack.Options{
 		Peers: peers, Groups: n.cluster.Groups, Ledgers: &n.ledgers, Bundles: n.bundles, Standby: copier,
 		Runner: machine, DiskFree: n.cluster.DiskFree, Platform: n.cluster.Members.PlatformOf,
-		Pace: n.pace, Logger: n.logger,
+		Pace: n.pace, Logger: n.logger, NoStandby: n.config.NoStandby,
 		OnWake: func(w stack.Wake) {
 			n.woke.Store(true)
 			n.metrics.ObserveWake(w)
@@ -188,7 +189,7 @@ func (n *node) startStacks() (err error) {
 	go n.schedules.Run(n.ctx)
 	go n.keepSweeping()
 	go renewal.Run(n.ctx, renewal.Options{
-		Self: peers.Self(), Stacks: n.stacks, Host: n.host, Files: n.files, Within: n.config.RenewWithin, Logger: n.logger,
+		Stacks: n.stacks, Host: n.host, Files: n.files, Within: n.config.RenewWithin, Logger: n.logger,
 	})
 	return nil
 }
