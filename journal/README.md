@@ -97,9 +97,11 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | Entry | Rank | Bug | Status |
 |---|---|---|---|
 | [missing-row-in-fleet-run](bug-missing-row-in-fleet-run.md) | A10 | In the run on 827 machines one stack lacked a seeded row, and three never answered after machines were destroyed | Open |
+| [backup-beside-freeze](bug-backup-beside-freeze.md) | B2 | A backup of `/data` that met a drain or a stop crashed the node | Fixed |
 | [fork-beside-mremap](bug-fork-beside-mremap.md) | B5 | After a wake, a child that is forked while another thread is in `mremap` or `madvise` can find that range empty | Open |
 | [pager-follows-spawned-child](bug-pager-follows-spawned-child.md) | B5 | After a wake, threads that call `mremap` while another starts a child can find zeros or another buffer's content | Open |
 | [same-size-and-time](bug-same-size-and-time.md) | B5 | A mapped file that is replaced during a sleep by one of equal size and modification time is taken for the old one | Open |
+| [redis-older-snapshot](bug-redis-older-snapshot.md) | B7 | A clean stop could take an older Redis snapshot for the final one | Fixed |
 | [server-sleeps-beside-client](bug-server-sleeps-beside-client.md) | B7 | Redis or PostgreSQL can stay asleep while the app runs, so expired values are served, closed sessions keep locks, replies hang, and jobs run twice or never | Open |
 | [tunnel-waits-for-sleeping-app](bug-tunnel-waits-for-sleeping-app.md) | B7 | `tidewell psql` waits without end for a lock that the sleeping app holds | Open |
 | [closed-connection-bytes](bug-closed-connection-bytes.md) | B9 | A loopback connection whose far end has closed loses its unread bytes, and its port, in a sleep | Open |
@@ -125,6 +127,7 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [cut-off-node-vouches](bug-cut-off-node-vouches.md) | B12 | A node that is cut off from its peers goes on calling an app healthy | Open |
 | [health-path-double-slash](bug-health-path-double-slash.md) | B12 | With a health path that begins with `//`, a broken release replaces a good one | Open |
 | [stale-health](bug-stale-health.md) | B12 | An app that drops or hangs on its health checks is reported healthy once it sleeps | Open |
+| [cancelled-saves-pile-up](bug-cancelled-saves-pile-up.md) | B13 | Sleeps that were cancelled left their images on the disk | Fixed |
 | [cancelled-sleeps-pile-up](bug-cancelled-sleeps-pile-up.md) | B13 | Sleeps that a request cancels leave their images on the disk, outside any quota | Open |
 | [database-overdraft](bug-database-overdraft.md) | B13 | PostgreSQL can pass `--disk` and fill its nodes' disks, through `NOTIFY` or many small tables | Open |
 | [logs-body-fills-tmp](bug-logs-body-fills-tmp.md) | B13 | A `logs` call with a multipart body can fill the node's temporary folder | Open |
@@ -141,26 +144,30 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [sleep-lifts-memory-limit](bug-sleep-lifts-memory-limit.md) | B14 | An app that sleeps and wakes can hold several times its memory limit | Open |
 | [token-sets-any-limit](bug-token-sets-any-limit.md) | B14 | A token for one app can give that app any limits | Open |
 | [upload-names-memory](bug-upload-names-memory.md) | B14 | A small upload with very long names can exhaust a node's memory | Open |
-| [drained-never-renewed](bug-drained-never-renewed.md) | B15 | A sleeping stack that a drain has moved misses package updates, and `ls` does not say so | Open |
+| [drained-never-renewed](bug-drained-never-renewed.md) | B15 | A sleeping stack that a drain has moved misses package updates, and `ls` does not say so | Fixed |
 | [postgres-mixed-modules](bug-postgres-mixed-modules.md) | B15 | A PostgreSQL that is awake while its package is updated can load new modules into the old server | Open |
 | [drained-node-not-retired](bug-drained-node-not-retired.md) | C1 | Drained nodes that are stopped at once stay listed as down, and after a large shrink no remaining node can restart | Open |
 | [shard-lost](bug-shard-lost.md) | C1 | A directory shard that has lost every copy cannot be made again, so `ls` and a 64th of all names fail for good | Open |
 | [catch-up-fills-disk](bug-catch-up-fills-disk.md) | C2 | A lagging or damaged replica without room for a second copy fills its disk and never catches up | Open |
+| [damaged-release](bug-damaged-release.md) | C2 | A damaged copy of a release's files was never mended | Fixed |
 | [unreadable-state-file](bug-unreadable-state-file.md) | C2 | A replica with an unreadable sector in its checkpoint is never mended | Open |
 | [full-node-own-files](bug-full-node-own-files.md) | C3 | A node with a full disk cannot start or be drained, and makes `recover` refuse for the whole cluster | Open |
 | [full-node-stops-drains](bug-full-node-stops-drains.md) | C3 | One node with a full disk keeps the drain of another from ending | Open |
-| [command-blocks-hand-over](bug-command-blocks-hand-over.md) | C4 | An open `tidewell run` keeps a drain waiting, and makes a node's orderly restart empty the app's cache | Open |
-| [drain-damaged-image](bug-drain-damaged-image.md) | C4 | One damaged byte in a sleeping app's image makes the drain of its home hang | Open |
+| [command-blocks-hand-over](bug-command-blocks-hand-over.md) | C4 | An open `tidewell run` keeps a drain waiting, and makes a node's orderly restart empty the app's cache | Fixed |
+| [drain-damaged-image](bug-drain-damaged-image.md) | C4 | One damaged byte in a sleeping app's image makes the drain of its home hang | Fixed |
 | [image-held](bug-image-held.md) | C4 | A node can hold on to an image for minutes | Open |
 | [run-outlives-caller](bug-run-outlives-caller.md) | C4 | A `tidewell run` command that passes its output to the app never ends, and the stack cannot sleep | Open |
 | [stale-replica](bug-stale-replica.md) | C4 | A node that was away can keep a replaced replica for ever, and then cannot be drained | Open |
-| [drain-without-standby](bug-drain-without-standby.md) | C5 | With `--no-standby`, a drain throws away sleeping stacks' memory and caches | Open |
-| [hand-over-misses-images](bug-hand-over-misses-images.md) | C5 | A drain beside a restart or another drain can boot a stack and empty its cache, although whole images exist | Open |
-| [prepare-reboot-skips](bug-prepare-reboot-skips.md) | C5 | `prepare-reboot` can skip a stack without saying so | Open |
-| [redis-refuses-shutdown](bug-redis-refuses-shutdown.md) | C5 | A Redis that is busy or has a password loses all keys at a clean stop, and `prepare-reboot` still reports success | Open |
+| [undrain-undone](bug-undrain-undone.md) | C4 | A delayed poll of `drain` undid `drain --undo` | Fixed |
+| [drain-without-standby](bug-drain-without-standby.md) | C5 | With `--no-standby`, a drain throws away sleeping stacks' memory and caches | Fixed |
+| [hand-over-misses-images](bug-hand-over-misses-images.md) | C5 | A drain beside a restart or another drain can boot a stack and empty its cache, although whole images exist | Fixed |
+| [missed-seal-boots](bug-missed-seal-boots.md) | C5 | A replica that had missed the last seal booted the stack, and lost its cache | Fixed |
+| [prepare-reboot-skips](bug-prepare-reboot-skips.md) | C5 | `prepare-reboot` can skip a stack without saying so | Fixed |
+| [redis-refuses-shutdown](bug-redis-refuses-shutdown.md) | C5 | A Redis that is busy or has a password loses all keys at a clean stop, and `prepare-reboot` still reports success | Fixed |
 | [refused-release-kills-app](bug-refused-release-kills-app.md) | C5 | A release that is too large to store is refused, and takes the running app and its cache with it | Open |
-| [reset-socket-fails-save](bug-reset-socket-fails-save.md) | C5 | A reset `SOCK_SEQPACKET` socket fails a save, so an orderly restart boots the app with an empty cache | Open |
+| [reset-socket-fails-save](bug-reset-socket-fails-save.md) | C5 | A reset `SOCK_SEQPACKET` socket fails a save, so an orderly restart boots the app with an empty cache | Partly fixed |
 | [starved-node-boots](bug-starved-node-boots.md) | C5 | A node that is starved for 1.5 s, or a drain of a slow disk, makes awake stacks boot with an empty cache | Open |
+| [successor-lacks-files](bug-successor-lacks-files.md) | C5 | A drain after a package update could empty a cache | Fixed |
 | [forks-killed](bug-forks-killed.md) | C6 | Children that are forked after a wake can be killed for memory although they only read | Open |
 | [full-unix-socket](bug-full-unix-socket.md) | C6 | An app with a full Unix socket boots at its wake | Open |
 | [high-port-listener](bug-high-port-listener.md) | C6 | An app that connects to its own listener on a port above 32767 can boot at its wake, with an empty cache | Open |
@@ -168,7 +175,7 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [loop-device-removal](bug-loop-device-removal.md) | C6 | On a busy node, an app with SQLite open in `/data` now and then boots at its wake | Open |
 | [mapped-file-permissions](bug-mapped-file-permissions.md) | C6 | An app that maps a file of `/data` and then makes it read-only boots at its wake | Open |
 | [open-etc-file](bug-open-etc-file.md) | C6 | An app that has `/etc/hosts` or a similar file open as it sleeps boots at its wake | Open |
-| [slow-save-stops-database](bug-slow-save-stops-database.md) | C6 | Beside an app with a large heap, a sleep can stop PostgreSQL and end its sessions | Open |
+| [slow-save-stops-database](bug-slow-save-stops-database.md) | C6 | Beside an app with a large heap, a sleep can stop PostgreSQL and end its sessions | Fixed |
 | [warm-app-cold-database](bug-warm-app-cold-database.md) | C6 | An app that wakes from its image while its database boots finds its pooled connections reset | Open |
 | [closed-connections-count](bug-closed-connections-count.md) | C7 | Outbound connections that the app has closed still count against its 512 while the far end hangs | Open |
 | [outbound-call-looks-idle](bug-outbound-call-looks-idle.md) | C7 | An app can be put to sleep in the middle of an outbound call, which is then reset | Open |
@@ -181,6 +188,7 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [scheduled-call-cut](bug-scheduled-call-cut.md) | C8 | A scheduled call is cut after 15 minutes, and its work is frozen | Open |
 | [wake-given-up](bug-wake-given-up.md) | C8 | A timed wake that falls into an outage of over 5 minutes never comes | Open |
 | [work-looks-idle](bug-work-looks-idle.md) | C8 | A worker that uses short connections, asynchronous commits or short-lived children is frozen as idle | Open |
+| [boots-without-pause](bug-boots-without-pause.md) | C9 | An app that could not start was booted four times a second | Fixed |
 | [bulk-deploys](bug-bulk-deploys.md) | C9 | In a very large cluster some deploys time out, and mass joins may overload the seeds | Open |
 | [cut-waits-for-upload](bug-cut-waits-for-upload.md) | C9 | A response that the app broke off stays open while the client's upload is unfinished | Open |
 | [fixed-port-deploy-drops](bug-fixed-port-deploy-drops.md) | C9 | A deploy or restart of an app with a fixed `PORT` fails its open requests after 1 s | Open |
@@ -194,6 +202,7 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [reset-unseen](bug-reset-unseen.md) | C9 | A client's reset goes unnoticed if it sent anything after its request, and keeps the app awake | Open |
 | [sent-to-dead-home](bug-sent-to-dead-home.md) | C9 | A request that comes just after its app's home has died can get a 502 that is not safe to retry | Open |
 | [slow-takeover](bug-slow-takeover.md) | C9 | A takeover or a cold start can take longer than the promised 10 s | Open |
+| [stale-disk-estimate](bug-stale-disk-estimate.md) | C9 | After one busy moment, wakes could avoid a node for good | Fixed |
 | [stuck-disk-hangs](bug-stuck-disk-hangs.md) | C9 | A request can hang without limit on a stuck read of an app's files, or behind slow disks | Open |
 | [unanswered-in-chaos](bug-unanswered-in-chaos.md) | C9 | Under mixed faults, requests have gone unanswered for 45 s | Open |
 | [wake-target-missed](bug-wake-target-missed.md) | C9 | Wakes in a storm miss the target of 500 ms at p99, and the target's 1,000 machines have never run | Open |
