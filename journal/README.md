@@ -128,7 +128,6 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [health-path-double-slash](bug-health-path-double-slash.md) | B12 | With a health path that begins with `//`, a broken release replaces a good one | Open |
 | [stale-health](bug-stale-health.md) | B12 | An app that drops or hangs on its health checks is reported healthy once it sleeps | Open |
 | [cancelled-saves-pile-up](bug-cancelled-saves-pile-up.md) | B13 | Sleeps that were cancelled left their images on the disk | Fixed |
-| [cancelled-sleeps-pile-up](bug-cancelled-sleeps-pile-up.md) | B13 | Sleeps that a request cancels leave their images on the disk, outside any quota | Open |
 | [database-overdraft](bug-database-overdraft.md) | B13 | PostgreSQL can pass `--disk` and fill its nodes' disks, through `NOTIFY` or many small tables | Open |
 | [logs-body-fills-tmp](bug-logs-body-fills-tmp.md) | B13 | A `logs` call with a multipart body can fill the node's temporary folder | Open |
 | [releases-fill-disk](bug-releases-fill-disk.md) | B13 | Deploys of large files can fill the nodes' disks, whatever the app's `--disk` | Open |

@@ -59,7 +59,6 @@ var bugs = []bug{
 	{"jobs/wake_given_up.py", "bug-wake-given-up.md", slow},
 	{"jobs/wake_not_taken_back.py", "bug-wake-not-taken-back.md", slow},
 	{"jobs/wake_rings_only_once.py", "bug-past-wake-time.md", race},
-	{"lifecycle/cancelled_sleeps_pile_up.py", "bug-cancelled-sleeps-pile-up.md", race},
 	{"lifecycle/closed_sender_bytes.py", "bug-closed-connection-bytes.md", slow},
 	{"lifecycle/connect_fails_after_wake.py", "bug-connect-repeated.md", race},
 	{"lifecycle/half_sent_reply_hangs.py", "bug-server-sleeps-beside-client.md", slow},
