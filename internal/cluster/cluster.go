@@ -162,10 +162,13 @@ func await(ctx context.Context, done func() bool) error {
 // Context ends when the node must stop. Its cause says why.
 func (c *Cluster) Context() context.Context { return c.Members.Context() }
 
-// Close stops this node's part in the cluster. It stays a member.
+// Close stops this node's part in the cluster. It stays a member, unless it is drained.
 func (c *Cluster) Close() error {
 	if c.Repair != nil {
 		c.Repair.Close()
+	}
+	if c.Members.Self().Draining && len(c.Groups.List()) == 0 {
+		c.Members.Leave()
 	}
 	c.Directory.Close()
 	return errors.Join(c.Groups.Close(), c.Members.Close())

@@ -23,8 +23,12 @@ func TestAStopNeverKeepsTheAppsOwnSnapshot(t *testing.T) {
 	t.Parallel()
 	s := puppetStack(t, Options{})
 	require.NoError(t, s.redis("SET", "key", "old").Err())
-	require.NoError(t, s.redis("CONFIG", "SET", "rdb-key-save-delay", "1000000", "save", "1 1").Err())
-	s.awaitPersistence("rdb_bgsave_in_progress:1")
+	require.NoError(t, s.redis("CONFIG", "SET", "save", "1 1").Err())
+	scratch, err := s.running()[app.Cache].cell.OpenDir("/tmp")
+	require.NoError(t, err)
+	defer scratch.Close()
+	eventually(t, "a snapshot is taken", func() bool { return scratch.Rename("dump.rdb", "slow.rdb") == nil })
+	require.NoError(t, s.redis("CONFIG", "SET", "save", "").Err())
 	require.NoError(t, s.redis("SET", "key", "new").Err())
 
 	conn, err := s.Dial(s.context(), app.Cache)
@@ -35,10 +39,11 @@ func TestAStopNeverKeepsTheAppsOwnSnapshot(t *testing.T) {
 	_, err = conn.Read(make([]byte, 16))
 	require.NoError(t, err)
 	const spin = "local t = redis.call('TIME')[1] + 3; while redis.call('TIME')[1] + 0 < t do end"
-	_, err = fmt.Fprintf(conn, "CONFIG SET rdb-key-save-delay 0\r\nEVAL %q 0\r\nSHUTDOWN NOSAVE\r\n", spin)
+	_, err = fmt.Fprintf(conn, "EVAL %q 0\r\nSHUTDOWN NOSAVE\r\n", spin)
 	require.NoError(t, err)
 	server := s.running()[app.Cache]
 	server.stop("a test")
+	require.NoError(t, scratch.Rename("slow.rdb", "dump.rdb"))
 	eventually(t, "the server has ended", func() bool { return wait.Closed(server.gone) })
 
 	if value, err := s.redis("GET", "key").Result(); err == nil {

@@ -51,6 +51,7 @@ func (v *view) forget(key string) {
 			retired.Health = Retired
 			v.list(retired)
 			delete(v.members, id)
+			delete(v.strays, id)
 			delete(v.heardAt, id)
 		}
 	}

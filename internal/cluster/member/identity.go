@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewell/internal/cluster/gossip"
@@ -44,13 +45,17 @@ type identity struct {
 	Seedless  bool               `cbor:"7,keyasint,omitempty"`
 	// YieldTo is an address in the cluster that this node should have joined.
 	YieldTo string `cbor:"8,keyasint,omitempty"`
+	// Birth is that of the file which this was written to.
+	Birth statefile.Birth `cbor:"9,keyasint"`
 }
 
 // identityFile shows a change only once it is on disk, as a neighbour must never
 // witness a counter that a crash could take back.
 type identityFile struct {
-	path   string
-	saveMu sync.Mutex // taken before mu
+	path string
+	// doubted says that it was found in a copy of its file, as after a restore from a backup, and has yet to be vouched for.
+	doubted atomic.Bool
+	saveMu  sync.Mutex // taken before mu
 
 	mu        sync.Mutex
 	saved     identity
@@ -64,7 +69,9 @@ func loadIdentity(dir string) (*identityFile, error) {
 	switch {
 	case err == nil && f.saved.YieldTo == "":
 		maps.Copy(f.witnessed, f.saved.Witnessed)
-		return f, nil
+		birth, err := statefile.BirthOf(f.path)
+		f.doubted.Store(f.saved.Birth != statefile.Birth{} && f.saved.Birth != birth)
+		return f, err
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		return nil, fmt.Errorf("load %s: %w; to rejoin as a new node, move %s away", f.path, err, dir)
 	}
@@ -107,7 +114,13 @@ func (f *identityFile) update(change func(*identity)) error {
 	next.Witnessed = maps.Clone(f.witnessed)
 	f.mu.Unlock()
 	change(&next)
-	if err := identityFormat.Save(f.path, next); err != nil {
+	err := identityFormat.SaveBorn(f.path, func(birth statefile.Birth) any {
+		if !f.doubted.Load() {
+			next.Birth = birth
+		}
+		return next
+	})
+	if err != nil {
 		return err
 	}
 	f.mu.Lock()

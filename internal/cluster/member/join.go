@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
+	"tidewell/internal/cluster/gossip"
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/wait"
 )
@@ -45,13 +47,18 @@ type greeting struct {
 	Seed bool `cbor:"8,keyasint,omitempty"`
 	// Guides are members to fetch the table from, which spares the seeds.
 	Guides map[peer.ID]string `cbor:"7,keyasint,omitempty"`
+	// Run tells two processes with one ID apart.
+	Run uint64 `cbor:"9,keyasint,omitempty"`
+	// Farewell is the last record of a node that is leaving.
+	Farewell []gossip.Entry `cbor:"10,keyasint,omitempty"`
 }
 
-// joinState is what an empty node has found out so far.
+// joinState is what a starting node has found out so far.
 type joinState struct {
 	mu        sync.Mutex
 	circle    []peer.ID
-	sightings []string // addresses where a cluster is known to have been
+	sightings []string           // addresses where a cluster is known to have been
+	met       map[peer.ID]string // members that answered a node which lists none, by their addresses
 }
 
 func (j *joinState) addSighting(addr string) {
@@ -60,6 +67,21 @@ func (j *joinState) addSighting(addr string) {
 	if len(j.sightings) < maxSightings && !slices.Contains(j.sightings, addr) {
 		j.sightings = append(j.sightings, addr)
 	}
+}
+
+func (j *joinState) addMet(id peer.ID, addr string) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if j.met == nil {
+		j.met = map[peer.ID]string{}
+	}
+	j.met[id] = addr
+}
+
+func (j *joinState) getMet() map[peer.ID]string {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return maps.Clone(j.met)
 }
 
 func (j *joinState) get() (circle []peer.ID, sightings []string) {
@@ -75,12 +97,12 @@ func (j *joinState) setCircle(circle []peer.ID) {
 }
 
 func (l *List) greeting() greeting {
-	return greeting{ID: l.selfID, Addr: l.cfg.Advertise, Cluster: l.identity.get().Cluster, Nodes: l.Count()}
+	return greeting{ID: l.selfID, Addr: l.cfg.Advertise, Cluster: l.identity.get().Cluster, Nodes: l.Count(), Run: l.run}
 }
 
 func (l *List) greet(ctx context.Context, addr string, knock bool) (greeting, error) {
 	ours := l.greeting()
-	ours.Knock = knock
+	ours.Knock, ours.Farewell = knock, l.farewell()
 	theirs, err := peer.CallAddr[greeting](ctx, l.Peers, addr, greetCall, ours)
 	if err == nil && theirs.Cluster != 0 && theirs.ID != l.selfID {
 		l.learnAddress(theirs.ID, theirs.Addr)
@@ -104,8 +126,13 @@ func (l *List) serveGreeting(_ context.Context, _ peer.ID, theirs greeting) (gre
 				ours.Guides[n.ID] = n.PeerAddr
 			}
 		}
+	case theirs.ID == l.selfID:
 	case theirs.Cluster == ours.Cluster:
 		l.learnAddress(theirs.ID, theirs.Addr)
+		l.joining.addSighting(theirs.Addr)
+		for _, e := range theirs.Farewell {
+			l.Gossip.Publish(e)
+		}
 	case theirs.Knock && theirs.Nodes > ours.Nodes && l.entered.Load():
 		err := l.identity.update(func(i *identity) { i.YieldTo = theirs.Addr })
 		l.cancel(errors.Join(fmt.Errorf("%w: start it again, and it joins that one at %s", ErrSecondCluster, theirs.Addr), err))
@@ -223,31 +250,4 @@ func (l *List) join(ctx context.Context, seed greeting) (err error) {
 		}
 	}
 	return errors.Join(errors.New("no member gave a list of nodes"), err)
-}
-
-// backoff spaces retries, with jitter so that nodes which start together spread out.
-type backoff struct {
-	gap, limit time.Duration
-	reported   time.Time
-}
-
-const firstRetryGap = 20 * time.Millisecond
-
-func newBackoff(limit time.Duration) *backoff {
-	return &backoff{gap: firstRetryGap, limit: limit, reported: time.Now()}
-}
-
-func (b *backoff) reset() { b.gap = firstRetryGap }
-
-func (b *backoff) wait(ctx context.Context) bool {
-	b.gap = min(b.gap*5/4, b.limit)
-	return wait.For(ctx, b.gap/2+rand.N(b.gap))
-}
-
-func (b *backoff) shouldReport() bool {
-	due := time.Since(b.reported) > 10*time.Second
-	if due {
-		b.reported = time.Now()
-	}
-	return due
 }

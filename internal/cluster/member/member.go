@@ -68,6 +68,8 @@ type List struct {
 	entered  atomic.Bool // joined, and the disk has passed its check
 	touched  atomic.Bool
 	joining  joinState
+	run      uint64 // names this process
+	raised   bool   // this start has a counter of its own; set before entered
 
 	announceMu sync.Mutex
 	self       record // guarded by announceMu
@@ -123,7 +125,7 @@ func open(cfg *Config) (*List, error) {
 		return nil, errors.Join(err, listener.Close())
 	}
 	id := identity.get().ID
-	l := &List{view: newView(id), cfg: *cfg, identity: identity}
+	l := &List{view: newView(id), cfg: *cfg, identity: identity, run: uint64(peer.NewID())}
 	l.self.Node = Node{
 		ID: id, Name: cfg.Name, Machine: cfg.Machine, Zone: cfg.Zone, Platform: cfg.Platform,
 		PeerAddr: cfg.Advertise, HTTPAddr: cfg.HTTPAddr, APIAddr: cfg.APIAddr,
@@ -182,6 +184,7 @@ func (l *List) enter(ctx context.Context) error {
 	l.announceMu.Unlock()
 	l.entered.Store(true)
 	l.announce()
+	l.introduce()
 	l.retirePredecessors()
 	if err := l.SaveTable(); err != nil {
 		l.cfg.Logger.Warn("could not save the list of nodes", "error", err)

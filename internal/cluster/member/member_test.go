@@ -16,6 +16,7 @@ import (
 	"tidewell/internal/cluster/gossip"
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/cluster/peer/peertest"
+	"tidewell/internal/store/statefile"
 )
 
 const patience = 60 * time.Second
@@ -145,6 +146,7 @@ func TestCopyTakenWhileRunningIsCaught(t *testing.T) {
 	requireAllSee(t, lists, 3, 0)
 	l := lists[0]
 	older := l.identity.get()
+	older.Birth = statefile.Birth{} // as in a snapshot of the whole disk, nothing shows it to be a copy
 	l.Touch()
 	require.Eventually(t, func() bool { return lists[1].identity.witness(l.selfID, 0) > older.Counter }, patience, time.Millisecond)
 	require.NoError(t, l.Close())

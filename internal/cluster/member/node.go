@@ -1,6 +1,8 @@
 package member
 
 import (
+	"fmt"
+
 	"github.com/fxamacker/cbor/v2"
 
 	"tidewell/internal/cluster/gossip"
@@ -83,7 +85,9 @@ func (l *List) announce() {
 	l.announceMu.Lock()
 	defer l.announceMu.Unlock()
 	listed, _ := l.record(l.self.ID)
-	if l.self.incarnation = listed.incarnation; l.self != listed && !l.Removed(l.selfID) {
+	if l.isOvertaken(listed) {
+		l.cancel(fmt.Errorf("%w: it started at %s", ErrTwin, listed.PeerAddr))
+	} else if l.self.incarnation = listed.incarnation; l.self != listed && !l.Removed(l.selfID) {
 		l.self.incarnation++
 		l.Gossip.Publish(l.self.entry())
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"tidewell/internal/cluster/peer"
@@ -28,10 +29,12 @@ type status struct {
 	Counter uint64 `cbor:"2,keyasint"`
 	Digest  uint64 `cbor:"3,keyasint"`
 	Load    *Load  `cbor:"4,keyasint"` // nil while the node is starting
+	// Seen is the highest counter that the receiver is known to have had.
+	Seen uint64 `cbor:"5,keyasint,omitempty"`
 }
 
-func (l *List) status() status {
-	s := status{Addr: l.cfg.Advertise, Counter: l.identity.get().Counter, Digest: l.Gossip.Digest()}
+func (l *List) statusFor(id peer.ID) status {
+	s := status{Addr: l.cfg.Advertise, Counter: l.identity.get().Counter, Digest: l.Gossip.Digest(), Seen: l.identity.witness(id, 0)}
 	if l.entered.Load() {
 		load := l.cfg.Load()
 		s.Load = &load
@@ -43,7 +46,9 @@ func (l *List) serveProbe(_ context.Context, from peer.ID, theirs status) (statu
 	l.learnAddress(from, theirs.Addr)
 	l.identity.witness(from, theirs.Counter)
 	l.noteProbe(from, theirs.Load)
-	return l.status(), nil
+	l.joining.addSighting(theirs.Addr)
+	l.compareCounter(theirs.Seen)
+	return l.statusFor(from), nil
 }
 
 // target is the probe loop's own note on one node.
@@ -67,6 +72,8 @@ type prober struct {
 	targets       map[peer.ID]*target
 	results       chan probeResult
 	lastReconcile time.Time
+	lastKnock     time.Time
+	knocking      atomic.Bool
 }
 
 func (l *List) probeLoop() {
@@ -102,6 +109,10 @@ func (p *prober) round() time.Duration {
 		return dropped
 	})
 	counter, next := p.identity.get().Counter, p.cfg.ProbeGap
+	if len(n.strays) > 0 {
+		p.knock(n.strays)
+		next = min(next, knockGap)
+	}
 	for _, id := range ids {
 		t := p.targets[id]
 		if t == nil {
@@ -139,9 +150,10 @@ func (p *prober) gap(m member, near bool) time.Duration {
 func (p *prober) probe(id peer.ID) {
 	ctx, cancel := context.WithTimeout(p.ctx, 2*time.Second)
 	defer cancel()
-	theirs, err := peer.Call[status](ctx, p.Peers, id, probeCall, p.status())
+	theirs, err := peer.Call[status](ctx, p.Peers, id, probeCall, p.statusFor(id))
 	if err == nil {
 		p.identity.witness(id, theirs.Counter)
+		p.compareCounter(theirs.Seen)
 	} else if errors.Is(err, peer.ErrOtherNode) {
 		_, _ = p.greet(ctx, p.address(id), true) // so that a wiped node finds its way back
 	}
@@ -180,13 +192,15 @@ func (p *prober) settle(result probeResult) bool {
 }
 
 // wellConnected keeps a node that is itself cut off from declaring everyone else down.
+// The silence of one that drains is expected, and says nothing of this node's links.
 func (p *prober) wellConnected() bool {
-	up := 0
-	near := p.neighbourhood().near
-	for _, id := range near {
+	up, asked := 0, 0
+	for _, id := range p.neighbourhood().near {
 		if t := p.targets[id]; t != nil && t.misses == 0 {
-			up++
+			up, asked = up+1, asked+1
+		} else if !p.firstHand(id).Draining {
+			asked++
 		}
 	}
-	return 3*up >= len(near)-1
+	return 3*up >= asked-1
 }

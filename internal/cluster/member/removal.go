@@ -37,7 +37,7 @@ func (l *List) removeAsConfigured() error {
 	var ids []peer.ID
 	for _, text := range l.cfg.Remove {
 		id, err := peer.ParseID(text)
-		if _, listed := l.Get(id); err != nil || id == l.selfID || !listed && !l.Removed(id) {
+		if _, listed := l.Get(id); err != nil || id == l.selfID || !listed && !l.Removed(id) && !slices.Contains(l.unlistedNeighbours(), id) {
 			return fmt.Errorf("cannot remove %q: give another node's ID, as this node's log shows it while it waits", text)
 		}
 		ids = append(ids, id)

@@ -26,6 +26,7 @@ type neighbourhood struct {
 	near     []peer.ID // up: probed, witnesses of the counter, and drawn from by placement
 	partners []peer.ID // up: told the news
 	absent   []peer.ID // down, but would be near: probed so that a partition heals
+	strays   []string  // see strayAddresses
 }
 
 // walk yields each node once, from a point on the ring, clockwise for step 1 and
@@ -57,7 +58,7 @@ func (v *view) neighbourhood() *neighbourhood {
 	if v.near != nil {
 		return v.near
 	}
-	n := new(neighbourhood)
+	n := &neighbourhood{strays: v.strayAddresses()}
 	zones, machines := map[string]bool{}, map[string]bool{}
 	self, alikeZones := v.known(v.selfID), map[string]bool{}
 	alike := func(m *member) bool { return m.Platform == self.Platform && m.Machine != self.Machine }

@@ -57,13 +57,21 @@ func (l *List) serveWitness(_ context.Context, from peer.ID, req witnessRequest)
 // raises and registers it. Raising it first would let a node that crashes in a
 // loop count its way past the check.
 func (l *List) checkDisk(ctx context.Context) error {
+	if err := l.checkForTwin(ctx); err != nil {
+		return err
+	}
+	if err := l.findWitnesses(ctx); err != nil {
+		return err
+	}
 	if err := l.consultUntilHeard(ctx, false); err != nil {
 		return err
 	}
+	l.identity.doubted.Store(false)
 	if err := l.identity.raiseCounter(); err != nil {
 		l.cfg.Logger.Warn("could not raise the disk's counter", "error", err)
 		return nil
 	}
+	l.raised = true
 	return l.consultUntilHeard(ctx, true)
 }
 
@@ -83,7 +91,7 @@ func (l *List) consultUntilHeard(ctx context.Context, register bool) error {
 				neighbours[n.ID.String()] = n.Name
 			}
 			l.cfg.Logger.Warn("waiting for neighbours to vouch for this disk; start more of the cluster's nodes, or give the IDs of those that are lost for good to --remove",
-				"answered", answered, "needed", needed, "neighbours", neighbours)
+				"answered", answered, "needed", needed, "disk_is_a_copy", l.identity.doubted.Load(), "neighbours", neighbours)
 		}
 		l.refreshTable(ctx)
 		if !retry.wait(ctx) {
@@ -92,13 +100,12 @@ func (l *List) consultUntilHeard(ctx context.Context, register bool) error {
 	}
 }
 
-// consult asks all witnesses once. With this node, those needed are a majority of
-// the ones that were up.
+// consult asks all witnesses once. With this node, those needed are a majority of the ones
+// that were up. A disk that is known to be a copy needs them all: any one may know better.
 func (l *List) consult(ctx context.Context, register bool) (answered, needed int, _ error) {
-	n := l.neighbourhood()
-	witnesses := slices.Concat(n.near, n.absent)
-	if len(witnesses) > 0 {
-		needed = max(1, (len(n.near)+1)/2)
+	n, witnesses := l.neighbourhood(), l.witnesses()
+	if needed = min(max(1, (len(n.near)+1)/2), len(witnesses)); l.identity.doubted.Load() {
+		needed = len(witnesses)
 	}
 	req := witnessRequest{Counter: l.identity.get().Counter, Register: register, Addr: l.cfg.Advertise}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)

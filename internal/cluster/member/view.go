@@ -23,6 +23,7 @@ type view struct {
 	perMachine map[string]int
 	heardAt    map[peer.ID]string // addresses learned first hand, ahead of gossip
 	removed    map[peer.ID]bool
+	strays     map[peer.ID]bool // retired and seedless
 	generation uint64
 	onChange   func()
 	near       *neighbourhood // nil when it must be worked out again
@@ -40,7 +41,7 @@ func newView(self peer.ID) *view {
 	return &view{
 		selfID: self, changed: make(chan struct{}, 1),
 		members: map[peer.ID]*member{}, perMachine: map[string]int{}, heardAt: map[peer.ID]string{},
-		removed: map[peer.ID]bool{},
+		removed: map[peer.ID]bool{}, strays: map[peer.ID]bool{},
 	}
 }
 
@@ -79,6 +80,9 @@ func (v *view) list(r record) {
 	}
 	if r.Health != Retired {
 		v.perMachine[r.Machine]++
+	}
+	if delete(v.strays, r.ID); r.Health == Retired && r.Seedless {
+		v.strays[r.ID] = true
 	}
 	if r.Health == Up {
 		m.downSince, m.misses = time.Time{}, 0

@@ -1,0 +1,26 @@
+# A node that is put back to a snapshot of its whole disk can lose acknowledged writes, if the only neighbour that knows better is down.
+
+Status: partly fixed. Rank A10.
+
+Found by the developers by reading, as known bug 3, and repeated by the tester of the cluster as `known03_unseen_rollback`. All are models.
+
+**How it showed.** With one node down, the other two took a write. One of those went down, the other came back on an older copy of its folder, and the first returned. The row was gone.
+
+**Cause.** A start needs half of the neighbours, and the one that answered had been away for the whole of the forgotten time.
+
+**Fixed for copies of files.** The identity file now names its own inode and time of birth. One that was restored by `cp`, `tar` or `rsync` is another file, and its node then waits for every neighbour. The doubt is kept through restarts
+until all have answered; a first version lost it as soon as the node saved its identity as a witness for another.
+
+**Open for snapshots of a block device or a file system,** which keep inodes. Take the snapshot at the instant when the third node goes down. The two disks that later start are then, bit for bit, those of a power loss at that instant,
+after which two of three must resume. No rule on those two disks can serve one case and refuse the other.
+
+| Option | Verdict |
+|---|---|
+| Every start waits for all neighbours | Safe. But no node could restart beside a dead one, and a power loss that kills one machine would stop its neighbours until an operator removes it. That gives up a promise for an ordinary fault, to guard against a step that the manual forbids |
+| Only witnesses that have kept running count | The same, after a power loss |
+| A witness that this disk lists as down does not count | That witness starts on this node's word, and then is up. Refusing both ways can deadlock after partitions, and the case above is untouched |
+| Compare the times at which the two stopped | Rests on clocks, and the case above is untouched |
+
+**Cost.** A folder that is moved by copying needs all its neighbours for its next start. One optional field in the identity file; an earlier release's file has none, and is trusted as before.
+
+**Test.** `TestACopiedDiskWaitsForTheOneNeighbourThatKnowsBetter` and `TestAFolderThatWasMovedByCopyingKeepsItsNode`. `TestASnapshotIsCaughtThoughItsWitnessIsDown` shows the rest, and is expected to fail.
