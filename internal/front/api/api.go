@@ -21,6 +21,7 @@ import (
 	"tidewell/internal/host"
 	"tidewell/internal/stack"
 	"tidewell/internal/stack/bundle"
+	"tidewell/internal/user/client"
 )
 
 // Options connects the API to its node.
@@ -96,7 +97,18 @@ func New(opts Options) *API {
 }
 
 // Server returns a new server for clients.
-func (a *API) Server() *http.Server { return a.server(a.public) }
+func (a *API) Server() *http.Server { return a.server(refusingUncleanPaths(a.public)) }
+
+// refusingUncleanPaths keeps the mux from redirecting a call, with its method, to another route.
+func refusingUncleanPaths(mux http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if err := client.CheckPath(r.URL.Path); err != nil && r.URL.Path != "/" {
+			writeJSON(w, http.StatusBadRequest, badRequest(err))
+			return
+		}
+		mux.ServeHTTP(w, r)
+	})
+}
 
 func (a *API) server(handler http.Handler) *http.Server {
 	return &http.Server{

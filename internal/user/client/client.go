@@ -32,12 +32,16 @@ func New(addr, token string) *Client {
 	if !strings.Contains(addr, "://") {
 		addr = "http://" + addr
 	}
-	return &Client{base: strings.TrimRight(addr, "/") + "/v1", token: token, http: &http.Client{Transport: &http.Transport{
-		DialContext:           (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
-		MaxIdleConnsPerHost:   64,
-		IdleConnTimeout:       30 * time.Second,
-		ExpectContinueTimeout: 5 * time.Second,
-	}}}
+	return &Client{base: strings.TrimRight(addr, "/") + "/v1", token: token, http: &http.Client{
+		// A redirect would repeat the method on another route.
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+		Transport: &http.Transport{
+			DialContext:           (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
+			MaxIdleConnsPerHost:   64,
+			IdleConnTimeout:       30 * time.Second,
+			ExpectContinueTimeout: 5 * time.Second,
+		},
+	}}
 }
 
 // Close drops the client's idle connections.
@@ -53,7 +57,20 @@ func (e *Error) Error() string { return e.Message }
 
 func appPath(name, rest string) string { return "/apps/" + url.PathEscape(name) + rest }
 
+// CheckPath refuses a decoded path with a step that a server, or a proxy before it, would resolve into another route.
+func CheckPath(path string) error {
+	for step := range strings.SplitSeq(strings.TrimPrefix(path, "/"), "/") {
+		if step == "" || step == "." || step == ".." {
+			return fmt.Errorf("bad name %q: check for a variable that is not set", step)
+		}
+	}
+	return nil
+}
+
 func (c *Client) newRequest(ctx context.Context, method, path string, body io.Reader) (*http.Request, error) {
+	if strings.ContainsAny(c.base, "?#") {
+		return nil, errors.New("bad API address: give host:port, or a URL with no ? or #")
+	}
 	if rest, ok := strings.CutPrefix(path, "/apps/"); ok {
 		escaped, _, _ := strings.Cut(rest, "/")
 		name, _ := url.PathUnescape(escaped)
@@ -64,6 +81,9 @@ func (c *Client) newRequest(ctx context.Context, method, path string, body io.Re
 	req, err := http.NewRequestWithContext(ctx, method, c.base+path, body)
 	if err != nil {
 		return nil, fmt.Errorf("bad API address: %w", err)
+	}
+	if err := CheckPath(req.URL.Path); err != nil {
+		return nil, err
 	}
 	req.Header.Set("Authorization", "Bearer "+c.token)
 	return req, nil

@@ -24,7 +24,7 @@ const DatabaseName = "app"
 // Dial opens a tunnel to the app's database or cache, and wakes that part. The app
 // stays awake until the connection is closed. The context bounds the dial only.
 func (c *Client) Dial(ctx context.Context, name string, part app.Part) (net.Conn, error) {
-	return c.upgrade(ctx, appPath(name, "/tunnel/"+string(part)))
+	return c.upgrade(ctx, appPath(name, "/tunnel/"+url.PathEscape(string(part))))
 }
 
 func (c *Client) upgrade(ctx context.Context, path string) (upstream.Stream, error) {
