@@ -39,7 +39,13 @@ type reader struct {
 // Read looks at the queues of workers that have run since the given time. With an error it returns what it had found.
 func Read(ctx context.Context, dial func(context.Context) (net.Conn, error), since time.Time) (Outlook, error) {
 	r := reader{Client: redis.NewClient(&redis.Options{
-		Dialer:   func(ctx context.Context, _, _ string) (net.Conn, error) { return dial(ctx) },
+		Dialer: func(ctx context.Context, _, _ string) (net.Conn, error) {
+			conn, err := dial(ctx)
+			if err != nil {
+				return nil, err
+			}
+			return checkReplies(conn), nil
+		},
 		Protocol: 2, DisableIdentity: true, ContextTimeoutEnabled: true, MaxRetries: -1, DialerRetries: 1, PoolSize: 1,
 	})}
 	defer r.Close()
