@@ -11,10 +11,12 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/front/route"
+	"tidewell/internal/wait"
 )
 
 // A domain has two directory keys: route.DomainKey decides who has it, and the app's
-// list finds it again. The list is written first and cleared last, so it never misses one.
+// list finds it again. The list is written first and cleared last, so a crash never hides one.
+// An add and a removal each look again at their end, in case the other has come between.
 
 const maxDomainsPerApp = 100
 
@@ -78,17 +80,20 @@ func (a *API) addDomain(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	if _, err := a.editDomainList(ctx, id, func(hosts []string) []string {
-		return slices.Compact(slices.Sorted(slices.Values(append(hosts, host))))
-	}); err != nil {
+	if err := a.listDomain(ctx, id, host); err != nil {
 		return err
 	}
 	for version := directory.Absent; ; {
-		if _, err := a.Cluster.Directory.Put(ctx, route.DomainKey(host), []byte(id), version); !errors.Is(err, directory.ErrConflict) {
-			return Answer(w, struct{}{}, err)
+		if _, err := a.Cluster.Directory.Put(ctx, route.DomainKey(host), []byte(id), version); err == nil {
+			return Answer(w, struct{}{}, a.listDomain(ctx, id, host))
+		} else if !errors.Is(err, directory.ErrConflict) {
+			return err
 		}
 		entry, err := a.Cluster.Directory.Get(ctx, route.DomainKey(host))
-		if err != nil {
+		if errors.Is(err, directory.ErrNotFound) {
+			version = directory.Absent
+			continue
+		} else if err != nil {
 			return err
 		}
 		// The holder may be this app already, or one that was destroyed as it added the domain.
@@ -109,10 +114,33 @@ func (a *API) removeDomain(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	if hosts, err := a.domainsOf(r.Context(), id); err == nil && !slices.Contains(hosts, host) {
+	held, err := a.holdsDomain(r.Context(), id, host)
+	if err != nil {
+		return err
+	}
+	if hosts, err := a.domainsOf(r.Context(), id); err == nil && !held && !slices.Contains(hosts, host) {
 		return failure(http.StatusNotFound, "%s is not a domain of %s: see `tidewell domains list %[2]s`", host, id.Name())
 	}
-	return Answer(w, struct{}{}, a.releaseDomain(r.Context(), id, host))
+	if err := a.releaseDomain(r.Context(), id, host); err != nil {
+		return err
+	}
+	wait.For(r.Context(), route.DomainLease)
+	return Answer(w, struct{}{}, r.Context().Err())
+}
+
+func (a *API) listDomain(ctx context.Context, id app.ID, host string) error {
+	_, err := a.editDomainList(ctx, id, func(hosts []string) []string {
+		return slices.Compact(slices.Sorted(slices.Values(append(hosts, host))))
+	})
+	return err
+}
+
+func (a *API) holdsDomain(ctx context.Context, id app.ID, host string) (bool, error) {
+	entry, err := a.Cluster.Directory.Get(ctx, route.DomainKey(host))
+	if errors.Is(err, directory.ErrNotFound) {
+		return false, nil
+	}
+	return app.ID(entry.Value) == id, err
 }
 
 // releaseDomain leaves alone a domain that another app has.
@@ -124,8 +152,13 @@ func (a *API) releaseDomain(ctx context.Context, id app.ID, host string) error {
 	if err != nil && !errors.Is(err, directory.ErrNotFound) {
 		return fmt.Errorf("free %s: %w", host, err)
 	}
-	_, err = a.editDomainList(ctx, id, func(hosts []string) []string {
+	if _, err := a.editDomainList(ctx, id, func(hosts []string) []string {
 		return slices.DeleteFunc(hosts, func(other string) bool { return other == host })
-	})
-	return err
+	}); err != nil {
+		return err
+	}
+	if addedAgain, err := a.holdsDomain(ctx, id, host); !addedAgain {
+		return err
+	}
+	return a.listDomain(ctx, id, host)
 }

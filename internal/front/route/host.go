@@ -6,19 +6,22 @@ import (
 	"fmt"
 	"net/netip"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/idna"
+	"golang.org/x/sync/singleflight"
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
 )
 
 const (
-	// domainTime is how long a node goes on serving a domain after its removal.
-	domainTime = 2 * time.Second
-	// domainQuorumWait is how long a request waits to learn of such a removal.
-	domainQuorumWait = 500 * time.Millisecond
+	// DomainLease is how long a quorum's word on a domain is used, counted from when it was asked for.
+	// A removal waits that long before it is reported.
+	DomainLease = time.Second
+	// domainReadTimeout outlasts the requests that wait for the read.
+	domainReadTimeout = 5 * time.Second
 )
 
 // DomainKey returns the directory key whose value is the ID of the app served at host.
@@ -63,43 +66,60 @@ func (r *Router) ownName(host string) (name string, ok bool) {
 }
 
 type domainOwner struct {
-	id   app.ID
-	read time.Time
+	id       app.ID // empty if the read found nobody, or failed
+	asked    time.Time
+	renewing atomic.Bool
 }
 
 // Resolve returns the name of the app that a Host header means. For a custom domain
 // it also returns the app's ID: a later app of the same name does not inherit it.
+// No stack knows its domains, so only a quorum of the directory can say.
 func (r *Router) Resolve(ctx context.Context, hostHeader string) (name string, id app.ID, err error) {
 	host := CanonicalHost(hostHeader)
 	if name, ok := r.ownName(host); ok {
 		return name, "", nil
 	}
-	owner, known := r.domains.Get(host)
-	if known && time.Since(owner.read) < domainTime {
+	arrived := time.Now()
+	if owner, known := r.domains.Get(host); known && arrived.Sub(owner.asked) < DomainLease {
+		if arrived.Sub(owner.asked) > DomainLease/2 && !owner.renewing.Swap(true) {
+			r.readDomain(host) // so that steady traffic never waits
+		}
 		return owner.id.Name(), owner.id, nil
 	}
 	if !validHost(host) {
 		return "", "", ErrNoApp
 	}
-	read := r.directory.Hint
-	if known {
-		// Other requests go on with the old answer, which also stands if there is no quorum.
-		r.domains.Add(host, domainOwner{owner.id, time.Now()})
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, domainQuorumWait)
+	for { // a read that was under way already may be too old
+		select {
+		case <-ctx.Done():
+			return "", "", fmt.Errorf("look up %s: %w", host, ctx.Err())
+		case read := <-r.readDomain(host):
+			switch owner := read.Val.(*domainOwner); {
+			case owner.id != "" && arrived.Sub(owner.asked) < DomainLease:
+				return owner.id.Name(), owner.id, nil
+			case owner.asked.Before(arrived):
+			case errors.Is(read.Err, directory.ErrNotFound):
+				return "", "", ErrNoApp
+			default:
+				return "", "", fmt.Errorf("look up %s: %w", host, read.Err)
+			}
+		}
+	}
+}
+
+// readDomain starts a read, or joins the one under way. It belongs to no request, as its client may leave.
+func (r *Router) readDomain(host string) <-chan singleflight.Result {
+	return r.domainReads.DoChan(host, func() (any, error) {
+		ctx, cancel := context.WithTimeout(context.Background(), domainReadTimeout)
 		defer cancel()
-		read = r.directory.Get
-	}
-	entry, err := read(ctx, DomainKey(host))
-	switch {
-	case errors.Is(err, directory.ErrNotFound):
-		r.domains.Remove(host)
-		return "", "", ErrNoApp
-	case err == nil:
-		owner = domainOwner{app.ID(entry.Value), time.Now()}
-		r.domains.Add(host, owner)
-	case !known:
-		return "", "", fmt.Errorf("look up %s: %w", host, err)
-	}
-	return owner.id.Name(), owner.id, nil
+		owner := &domainOwner{asked: time.Now()}
+		entry, err := r.directory.Get(ctx, DomainKey(host))
+		if err == nil {
+			owner.id = app.ID(entry.Value)
+			r.domains.Add(host, owner)
+		} else if errors.Is(err, directory.ErrNotFound) {
+			r.domains.Remove(host)
+		}
+		return owner, err
+	})
 }

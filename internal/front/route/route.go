@@ -14,6 +14,7 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/singleflight"
 
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/peer"
@@ -37,7 +38,6 @@ var ErrNoApp = errors.New("no such app")
 type Directory interface {
 	HintApp(ctx context.Context, name string) (directory.App, error)
 	Lookup(ctx context.Context, name string) (directory.App, error)
-	Hint(ctx context.Context, key string) (directory.Entry, error)
 	Get(ctx context.Context, key string) (directory.Entry, error)
 }
 
@@ -64,13 +64,15 @@ type Router struct {
 	silences  *stack.Silences
 	suffix    string // ".DOMAIN"
 	homes     *lru.Cache[string, *Home]
-	domains   *lru.Cache[string, domainOwner]
+
+	domains     *lru.Cache[string, *domainOwner]
+	domainReads singleflight.Group
 }
 
 // New returns a router for apps that are served at NAME.domain.
 func New(dir Directory, replicas Replicas, domain string) *Router {
 	homes, _ := lru.New[string, *Home](cacheEntries) // fails only for a size below 1
-	domains, _ := lru.New[string, domainOwner](cacheEntries)
+	domains, _ := lru.New[string, *domainOwner](cacheEntries)
 	return &Router{
 		directory: dir, replicas: replicas, silences: stack.NewSilences(replicas.Ping),
 		suffix: "." + CanonicalHost(domain), homes: homes, domains: domains,

@@ -29,7 +29,6 @@ type replica struct {
 type fleet struct {
 	hint, truth directory.App
 	nodes       map[peer.ID]replica
-	domainErr   error
 
 	mu    sync.Mutex
 	asked []peer.ID
@@ -44,12 +43,8 @@ func (f *fleet) Lookup(context.Context, string) (directory.App, error) {
 	return f.truth, nil
 }
 
-func (f *fleet) Hint(ctx context.Context, key string) (directory.Entry, error) {
-	return f.Get(ctx, key)
-}
-
 func (f *fleet) Get(context.Context, string) (directory.Entry, error) {
-	return directory.Entry{Value: []byte(f.truth.ID)}, f.domainErr
+	return directory.Entry{Value: []byte(f.truth.ID)}, nil
 }
 
 func (f *fleet) Ping(ctx context.Context, node peer.ID) error {
@@ -132,22 +127,6 @@ func TestOnlyTheFirstRequestWaitsForASilentNode(t *testing.T) {
 			time.Sleep(20 * time.Second)
 		}
 		time.Sleep(time.Minute)
-	})
-}
-
-func TestDomainOutlivesALostQuorumButNotItsRemoval(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f := &fleet{truth: directory.App{ID: "shop.1"}}
-		router := route.New(f, f, "localhost")
-		for _, f.domainErr = range []error{nil, directory.ErrUnavailable} {
-			name, _, err := router.Resolve(t.Context(), "shop.example")
-			require.NoError(t, err)
-			require.Equal(t, "shop", name)
-			time.Sleep(3 * time.Second)
-		}
-		f.domainErr = directory.ErrNotFound
-		_, _, err := router.Resolve(t.Context(), "shop.example")
-		require.ErrorIs(t, err, route.ErrNoApp)
 	})
 }
 
