@@ -107,6 +107,7 @@ func Start(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 	}
 	groups.Store(c.Groups)
 	c.Directory = directory.New(members, c.Groups)
+	c.Directory.CatchUp(ctx)
 	c.Placement = placement.New(members)
 	if err := c.finishFounding(ctx); err != nil {
 		return nil, errors.Join(err, c.Close())

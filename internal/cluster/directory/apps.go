@@ -27,6 +27,8 @@ type App struct {
 	// MovedAt is the index in the stack's log of the membership that Replicas
 	// shows, or zero for the one that the stack was created with.
 	MovedAt uint64 `cbor:"3,keyasint,omitempty"`
+	// Tenure says which owner of the name the stack belongs to.
+	Tenure uint64 `cbor:"4,keyasint,omitempty"`
 }
 
 // GroupID returns the group that holds a stack's log.
@@ -48,9 +50,13 @@ func decodeApp(e Entry, err error) (a App, _ error) {
 	return a, nil
 }
 
-// HintApp is Lookup from any one replica, so a hit may be stale. ErrNotFound is not.
+// HintApp is Lookup from any one replica, so a hit may name a stack that has been destroyed. ErrNotFound is never stale.
 func (d *Directory) HintApp(ctx context.Context, name string) (App, error) {
-	return decodeApp(d.Hint(ctx, appKeyPrefix+name))
+	a, err := decodeApp(d.Hint(ctx, appKeyPrefix+name))
+	if d.Abandoned(a.ID) {
+		return d.Lookup(ctx, name)
+	}
+	return a, err
 }
 
 // Lookup returns the app that has a name now, or ErrNotFound.
@@ -87,7 +93,7 @@ func (d *Directory) SetReplicas(ctx context.Context, id app.ID, members group.Me
 		if a.MovedAt >= members.Index || slices.Equal(replicas, a.Replicas) {
 			return nil
 		}
-		return d.putApp(ctx, App{id, replicas, members.Index}, version)
+		return d.putApp(ctx, App{id, replicas, members.Index, a.Tenure}, version)
 	})
 }
 

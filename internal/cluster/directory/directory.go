@@ -14,6 +14,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -57,11 +58,14 @@ type Directory struct {
 	*ShardMap
 	members *member.List
 	server  *server
+
+	abandoned sync.Map // by app.ID
 }
 
 // New serves the shards in groups, whose Open must call OpenShard for them.
 func New(members *member.List, groups *group.Host) *Directory {
-	d := &Directory{newShardMap(members.Gossip), members, newServer(members.Peers, groups)}
+	d := &Directory{ShardMap: newShardMap(members.Gossip), members: members, server: newServer(members.Peers, groups)}
+	members.Gossip.Observe(abandonedKeyPrefix, d.noteAbandoned)
 	peer.Handle(members.Peers, gatewayCall, func(ctx context.Context, _ peer.ID, req request) (reply, error) { return d.askReplicas(ctx, req) })
 	return d
 }

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/fxamacker/cbor/v2"
 	"github.com/zeebo/xxh3"
@@ -27,7 +28,15 @@ const (
 	shardKeyPrefix   = "shard/"
 )
 
-func shardOf(key string) Shard { return Shard(xxh3.HashString(key) % Shards) }
+func shardOf(key string) Shard {
+	if name, ok := strings.CutPrefix(key, tenureKeyPrefix); ok {
+		return ShardOfName(name)
+	}
+	return Shard(xxh3.HashString(key) % Shards)
+}
+
+// ShardOfName returns the shard that holds an app's name.
+func ShardOfName(name string) Shard { return shardOf(appKeyPrefix + name) }
 
 // Group returns the shard's group.
 func (s Shard) Group() group.ID { return group.ID(shardGroupPrefix + strconv.Itoa(int(s))) }
@@ -51,6 +60,8 @@ type ShardMap struct {
 
 	mu     sync.RWMutex
 	voters [Shards][]peer.ID
+
+	eras [Shards]atomic.Uint64 // see Directory.Era
 }
 
 func newShardMap(g *gossip.Gossip) *ShardMap {
@@ -61,6 +72,7 @@ func newShardMap(g *gossip.Gossip) *ShardMap {
 			m.mu.Lock()
 			defer m.mu.Unlock()
 			m.voters[shard] = voters
+			m.eras[shard].Add(1)
 		}
 	})
 	return m

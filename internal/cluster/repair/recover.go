@@ -65,7 +65,8 @@ func (r *Repairer) strandedAmong(ctx context.Context, groups ...group.ID) ([]Str
 	var found []Stranded
 	removed := func(id peer.ID) bool { return slices.Contains(req.Removed, id) } // as every node has saved
 	for _, id := range req.Groups {
-		if s, ok := Judge(replicas[id], nodes, removed); ok {
+		stack, _ := directory.StackOf(id)
+		if s, ok := Judge(replicas[id], nodes, removed); ok && !r.Directory.Abandoned(stack) {
 			s.Group = id
 			found = append(found, s)
 		}

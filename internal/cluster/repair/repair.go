@@ -120,6 +120,7 @@ func Start(opts Options) *Repairer {
 	peer.Handle(opts.Members.Peers, drainCall, r.serveDrain)
 	peer.Handle(opts.Members.Peers, pollCall, r.servePoll)
 	peer.Handle(opts.Members.Peers, censusCall, r.serveCensus)
+	peer.Handle(opts.Members.Peers, heldCall, r.serveHeld)
 	peer.Handle(opts.Members.Peers, salvageCall, r.serveSalvage)
 	opts.Members.OnChange(r.Nudge)
 	r.loops.Go(r.loop)

@@ -94,6 +94,11 @@ func (s *survey) visit(id group.ID) {
 	if n.busy {
 		return
 	}
+	if stack, _ := directory.StackOf(id); s.Directory.Abandoned(stack) {
+		s.unsettled = true
+		s.loops.Go(func() { _ = s.Groups.Discard(id) }) // the next scan sees what is left
+		return
+	}
 	members, err := s.Groups.Members(id)
 	if err != nil || !slices.Contains(members.Voters, s.self) {
 		return // it is being filled, rebuilt or removed

@@ -120,18 +120,14 @@ func (a *API) server(handler http.Handler) *http.Server {
 
 // Handle adds a call behind the token. A {name} in the pattern is an app's name.
 func (a *API) Handle(pattern string, handler Handler) {
-	a.public.Handle(pattern, a.answering(func(w http.ResponseWriter, r *http.Request) error {
-		name := r.PathValue("name")
-		if err := a.authorize(w, r, name); err != nil {
-			return err
-		}
-		if name != "" {
+	a.public.Handle(pattern, a.answering(a.authorized(func(w http.ResponseWriter, r *http.Request) error {
+		if name := r.PathValue("name"); name != "" {
 			if err := app.CheckName(name); err != nil {
 				return badRequest(err)
 			}
 		}
 		return handler(w, r)
-	}))
+	})))
 }
 
 // HandleOpen adds something that needs no token, such as a page that asks for one.

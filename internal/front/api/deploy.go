@@ -58,7 +58,7 @@ func (a *API) createIfNew(call *stackCall, change client.Change) error {
 	// A client that gives up must not leave a name with no log behind it.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(call.Context()), wakeTimeout)
 	defer cancel()
-	name := call.PathValue("name")
+	name, by := call.PathValue("name"), callerOf(call.Request)
 	entry, err := a.Cluster.Directory.Lookup(ctx, name)
 	if errors.Is(err, directory.ErrNotFound) {
 		entry = directory.App{ID: app.NewID(name)}
@@ -67,6 +67,9 @@ func (a *API) createIfNew(call *stackCall, change client.Change) error {
 		} else {
 			entry.Replicas, err = a.Cluster.Placement.Pick(ctx)
 		}
+		if entry.Tenure = by.grant.Tenures[name]; err == nil && !by.limited {
+			entry.Tenure, err = a.Cluster.Directory.NextTenure(ctx, name)
+		}
 		if err == nil {
 			entry, err = a.Cluster.Directory.Claim(ctx, entry)
 		}
@@ -74,14 +77,17 @@ func (a *API) createIfNew(call *stackCall, change client.Change) error {
 		return nil
 	}
 	if err == nil {
+		err = by.mayUse(entry)
+	}
+	if err == nil {
 		err = a.Stacks.Create(ctx, entry.ID, entry.Replicas)
 	}
 	if err != nil {
 		return fmt.Errorf("create %s: %w", name, err)
 	}
-	a.Router.Note(entry)
+	call.named = a.Router.Note(entry)
 	if a.awaitReplica(ctx, entry.ID, entry.Replicas[0]) {
-		call.id, call.home = entry.ID, entry.Replicas[0]
+		call.home = entry.Replicas[0]
 	}
 	return nil
 }

@@ -2,11 +2,13 @@ package api
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
+	"tidewell/internal/cluster/member"
 	"tidewell/internal/cluster/peer"
 )
 
@@ -18,25 +20,71 @@ func (a *API) destroy(w http.ResponseWriter, call stackCall) error {
 	if err := a.Stacks.Destroy(ctx, call.id); err != nil {
 		return err
 	}
-	if err := a.freeNames(ctx, call.id); err != nil {
+	if err := a.giveUpNames(ctx, call.id); err != nil {
 		return failure(http.StatusServiceUnavailable, "the app's data is deleted, but not its name: %v; finish with `tidewell destroy --lost %s`", err, call.id.Name())
 	}
 	return Answer(w, struct{}{}, nil)
 }
 
+// abandon destroys an app that has no quorum to do it. Replicas that are away are deleted when they return.
 func (a *API) abandon(w http.ResponseWriter, r *http.Request) error {
-	home, err := a.Router.Refresh(r.Context(), r.PathValue("name"))
+	home, err := a.namedApp(r)
 	if err != nil {
 		return err
 	}
-	holders := 0
-	for _, node := range home.Replicas {
-		holders += len(a.summaries(r.Context(), []directory.App{{ID: home.ID, Replicas: []peer.ID{node}}}))
+	if err := a.checkLost(r.Context(), home.App, callerOf(r)); err != nil {
+		return err
 	}
-	if holders > len(home.Replicas)/2 {
-		return failure(http.StatusConflict, "%s is not lost: destroy it without --lost", home.ID.Name())
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), wakeTimeout)
+	defer cancel()
+	if err := a.Cluster.Directory.Abandon(home.ID); err != nil {
+		return fmt.Errorf("give up %s: %w", home.ID.Name(), err)
 	}
-	return Answer(w, struct{}{}, a.freeNames(r.Context(), home.ID))
+	return Answer(w, struct{}{}, a.giveUpNames(ctx, home.ID))
+}
+
+// checkLost takes no silence for a loss. A node counts as lost once it is listed as down, and for a
+// limited token, whose holder cannot know whether it will return, once it is removed.
+func (a *API) checkLost(ctx context.Context, entry directory.App, by caller) error {
+	replicas := entry.Replicas
+	if known := a.summaries(ctx, []directory.App{entry})[entry.ID]; len(known.Replicas) > 0 {
+		replicas = known.Replicas // the directory may lag behind a move
+	}
+	var holders, awaited []peer.ID
+	for _, id := range replicas {
+		asking, cancel := context.WithTimeout(ctx, summariesTimeout)
+		held, err := peer.Call[map[app.ID]summary](asking, a.peers, id, summariesCall, []app.ID{entry.ID})
+		cancel()
+		switch node, listed := a.Cluster.Members.Get(id); {
+		case len(held) > 0:
+			holders = append(holders, id)
+		case err == nil, a.Cluster.Members.Removed(id):
+		case by.limited, listed && node.Health == member.Up:
+			awaited = append(awaited, id)
+		}
+	}
+	switch name := entry.ID.Name(); {
+	case len(holders) > len(replicas)/2:
+		return failure(http.StatusConflict, "%s is not lost: destroy it without --lost", name)
+	case len(holders)+len(awaited) <= len(replicas)/2:
+		return ctx.Err()
+	case by.limited:
+		return failure(http.StatusConflict, "%s is not lost while the nodes %v may return: the operator can remove them, or destroy it", name, a.names(awaited))
+	default:
+		return failure(http.StatusConflict, "%s is not lost while `tidewell nodes` lists %v as up", name, a.names(awaited))
+	}
+}
+
+// giveUpNames is freeNames for an app that has had an owner: its tokens do not cover the name's next.
+func (a *API) giveUpNames(ctx context.Context, id app.ID) error {
+	entry, err := a.Cluster.Directory.Lookup(ctx, id.Name())
+	if entry.ID == id {
+		err = a.Cluster.Directory.EndTenure(ctx, entry)
+	}
+	if err != nil && !errors.Is(err, directory.ErrNotFound) {
+		return fmt.Errorf("free the name: %w", err)
+	}
+	return a.freeNames(ctx, id)
 }
 
 // freeNames releases a stack's domains and its name.

@@ -54,7 +54,7 @@ func (a *API) domainsOf(ctx context.Context, id app.ID) ([]string, error) {
 }
 
 func (a *API) listDomains(w http.ResponseWriter, r *http.Request) error {
-	home, err := a.Router.Refresh(r.Context(), r.PathValue("name"))
+	home, err := a.namedApp(r)
 	if err != nil {
 		return err
 	}
@@ -67,7 +67,7 @@ func (a *API) readDomainCall(r *http.Request) (app.ID, string, error) {
 	if err != nil {
 		return "", "", badRequest(err)
 	}
-	home, err := a.Router.Refresh(r.Context(), r.PathValue("name"))
+	home, err := a.namedApp(r)
 	if err != nil {
 		return "", "", err
 	}

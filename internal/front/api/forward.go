@@ -13,6 +13,7 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/failpoint"
+	"tidewell/internal/front/route"
 	"tidewell/internal/front/upstream"
 	"tidewell/internal/stack"
 )
@@ -37,8 +38,9 @@ type stackCall struct {
 	body []byte
 	// entry is the node that the client called, which has what it uploaded.
 	entry peer.ID
-	// home, if set along with id, is where to take the call first.
-	home peer.ID
+	// named is the name's entry, on the node that was called. Home, if set along with it, is where to take the call first.
+	named *route.Home
+	home  peer.ID
 }
 
 // homeHandler serves a call on a stack's home. It may return *stack.Elsewhere or
@@ -58,12 +60,19 @@ func (a *API) handleAtHome(pattern string, prepare func(*stackCall) error, serve
 	}
 	a.Handle(pattern, func(w http.ResponseWriter, r *http.Request) error {
 		call, err := readCall(w, r, a.peers.Self())
+		if err == nil {
+			err = a.recheck(r)
+		}
 		if err == nil && prepare != nil {
 			err = prepare(&call)
+		}
+		if err == nil && call.named == nil {
+			call.named, err = a.namedApp(r)
 		}
 		if err != nil {
 			return err
 		}
+		call.id = call.named.ID
 		return a.takeHome(w, call, handler)
 	})
 	a.forwarded.Handle(pattern, a.answering(func(w http.ResponseWriter, r *http.Request) error {
@@ -98,7 +107,7 @@ func (a *API) takeHome(w http.ResponseWriter, call stackCall, handler homeHandle
 	for range maxHops {
 		if moved, ok := errors.AsType[*stack.Elsewhere](err); ok && moved.Node != 0 {
 			node = moved.Node
-		} else if call.id, node, err = a.findHome(call.Request); err != nil {
+		} else if node, err = a.findHome(&call); err != nil {
 			return err
 		}
 		if node == a.peers.Self() {
@@ -114,22 +123,22 @@ func (a *API) takeHome(w http.ResponseWriter, call stackCall, handler homeHandle
 }
 
 // findHome wakes the part that a tunnel's path names, because that picks the best home for it.
-func (a *API) findHome(r *http.Request) (app.ID, peer.ID, error) {
+func (a *API) findHome(call *stackCall) (peer.ID, error) {
 	ask, patience := stack.Ask{}, findTimeout
-	if part := app.Part(r.PathValue("part")); part == app.DB || part == app.Cache {
+	if part := app.Part(call.PathValue("part")); part == app.DB || part == app.Cache {
 		ask, patience = stack.Ask{Wake: part, Cause: causeTunnel}, wakeTimeout
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), patience)
+	ctx, cancel := context.WithTimeout(call.Context(), patience)
 	defer cancel()
-	guess, err := a.Router.Guess(ctx, r.PathValue("name"))
+	home, _, err := a.Router.Locate(ctx, call.named, ask)
 	if err != nil {
-		return "", 0, err
+		return 0, err
 	}
-	home, _, err := a.Router.Locate(ctx, guess, ask)
-	if err != nil {
-		return "", 0, err
+	if home.ID != call.id {
+		return 0, fmt.Errorf("%w: %s was destroyed meanwhile", route.ErrNoApp, call.id.Name())
 	}
-	return home.ID, home.Node, nil
+	call.named = home
+	return home.Node, nil
 }
 
 // callPeer sends a request to another node's API. The exchange ends if that node does.

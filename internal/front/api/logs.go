@@ -55,7 +55,7 @@ func (a *API) logs(w http.ResponseWriter, r *http.Request) error {
 	if err != nil || count < 0 || count > maxLogLines {
 		return failure(http.StatusBadRequest, "bad number of lines %q: use 0 to %d", r.FormValue("lines"), maxLogLines)
 	}
-	home, err := a.Router.Refresh(r.Context(), r.PathValue("name"))
+	home, err := a.namedApp(r)
 	if err != nil {
 		return err
 	}

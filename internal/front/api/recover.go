@@ -68,6 +68,13 @@ func (a *API) listStranded(w http.ResponseWriter, r *http.Request) error {
 		}
 		list = append(list, item)
 	}
+	if err != nil {
+		return err
+	}
+	nameless, err := a.Cluster.Repair.FindNameless(r.Context(), found)
+	for _, id := range nameless {
+		list = append(list, client.Stranded{Name: id.Name(), Nameless: true, Awaited: []string{}})
+	}
 	return Answer(w, list, err)
 }
 
@@ -78,9 +85,15 @@ func (a *API) recoverStranded(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	found = slices.DeleteFunc(found, func(s repair.Stranded) bool { return name != "" && strandedName(s) != name })
+	chosen := func(s repair.Stranded) bool { return name == "" || strandedName(s) == name }
+	others := slices.DeleteFunc(slices.Clone(found), chosen)
+	found = slices.DeleteFunc(found, func(s repair.Stranded) bool { return !chosen(s) })
 	if len(found) == 0 && name != "" {
-		return failure(http.StatusConflict, "%s has its quorum, or no copy at all: `tidewell recover --list` shows what can be recovered", name)
+		if nameless, err := a.findNameless(r.Context(), name, others); err != nil {
+			return err
+		} else if len(nameless) == 0 {
+			return failure(http.StatusConflict, "%s has its quorum, or no copy at all: `tidewell recover --list` shows what can be recovered", name)
+		}
 	}
 	return streamed(w, func(events *client.EventWriter) (client.End, error) {
 		var failed atomic.Int64
@@ -100,14 +113,21 @@ func (a *API) recoverStranded(w http.ResponseWriter, r *http.Request) error {
 			}
 			_ = recoveries.Wait()
 		}
+		err := a.restoreNames(r.Context(), name, others, events.Stderr())
 		if failed.Load() > 0 {
 			return client.End{}, failure(http.StatusConflict, "%d of %d were not recovered", failed.Load(), len(found))
 		}
-		return client.End{}, nil
+		return client.End{}, err
 	})
 }
 
 func (a *API) recoverOne(ctx context.Context, s repair.Stranded, out io.Writer) bool {
+	if id, ok := directory.StackOf(s.Group); ok { // its jobs must not run beside those of the name's new app
+		if _, err := a.Cluster.Repair.CheckName(ctx, id); err != nil {
+			fmt.Fprintf(out, "%s: %v\n", id.Name(), err)
+			return false
+		}
+	}
 	survivor, err := a.Cluster.Repair.Recover(ctx, s)
 	if err != nil {
 		fmt.Fprintf(out, "%s: %v\n", strandedName(s), err)

@@ -48,7 +48,9 @@ func (a *API) tunnel(w http.ResponseWriter, call stackCall) error {
 	defer server.Close()
 	caller, err := switchToStream(w)
 	if err == nil {
-		upstream.Splice(pass.Context(), caller, upstream.Gated(pass.Context(), server, pass.Confirm))
+		ctx, release := upstream.WhileAlive(call.Context(), pass.Context())
+		defer release()
+		upstream.Splice(ctx, caller, upstream.Gated(ctx, server, pass.Confirm))
 	}
 	return err
 }

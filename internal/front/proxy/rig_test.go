@@ -134,7 +134,7 @@ func (r *rig) Lookup(_ context.Context, name string) (directory.App, error) {
 	return directory.App{ID: "shop.1", Replicas: r.replicas}, nil
 }
 
-func (r *rig) Hint(ctx context.Context, key string) (directory.Entry, error) { return r.Get(ctx, key) }
+func (r *rig) Era(string) uint64 { return 0 }
 
 func (r *rig) Get(_ context.Context, key string) (directory.Entry, error) {
 	owner, ok := map[string]string{"domain/shop.example": "shop.1", "domain/old.example": "shop.0"}[key]

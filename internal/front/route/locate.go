@@ -66,7 +66,7 @@ func (r *Router) remember(guess *Home, answer stack.Answer) *Home {
 	if answer.Node == guess.Node && (len(answer.Replicas) == 0 || slices.Equal(answer.Replicas, guess.Replicas)) {
 		return guess
 	}
-	home := &Home{App: guess.App, Node: answer.Node}
+	home := &Home{App: guess.App, Node: answer.Node, era: guess.era}
 	if len(answer.Replicas) > 0 {
 		home.Replicas = answer.Replicas
 	}

@@ -1,8 +1,9 @@
 // Package route finds the node that serves an app: from a host name to the app's
 // name, from the name to its replicas, and from a replica to its home.
 //
-// Everything kept here is a hint. The home checks each request against the stack's
-// own log, so a stale entry costs a retry and never a wrong answer.
+// A kept name is a hint. The home checks each request against the stack's own log, and a
+// name passes on only when its stack is destroyed or its era ends (see directory.Era).
+// So a stale entry costs a retry and never a wrong answer. A kept domain has a lease.
 package route
 
 import (
@@ -39,6 +40,7 @@ type Directory interface {
 	HintApp(ctx context.Context, name string) (directory.App, error)
 	Lookup(ctx context.Context, name string) (directory.App, error)
 	Get(ctx context.Context, key string) (directory.Entry, error)
+	Era(name string) uint64
 }
 
 // Replicas is how a Router reaches the nodes that hold a stack.
@@ -84,6 +86,7 @@ type Home struct {
 	directory.App
 	Node peer.ID
 
+	era          uint64       // of the name, before it was read
 	trustedUntil atomic.Int64 // on the clock of sinceStart
 }
 
@@ -99,7 +102,7 @@ func (h *Home) Doubt() { h.trustedUntil.Store(0) }
 
 // Trusted returns the app's home if it has only just answered, and otherwise nil.
 func (r *Router) Trusted(name string) *Home {
-	if home, ok := r.homes.Peek(name); ok && sinceStart() < home.trustedUntil.Load() {
+	if home, ok := r.homes.Peek(name); ok && sinceStart() < home.trustedUntil.Load() && home.era == r.directory.Era(name) {
 		return home
 	}
 	return nil
@@ -114,7 +117,7 @@ func (r *Router) IsAlive(ctx context.Context, home *Home) bool {
 
 // Guess returns the app's last known home, or the one that it prefers.
 func (r *Router) Guess(ctx context.Context, name string) (*Home, error) {
-	if home, ok := r.homes.Get(name); ok {
+	if home, ok := r.homes.Get(name); ok && home.era == r.directory.Era(name) {
 		return home, nil
 	}
 	return r.load(ctx, name, r.directory.HintApp)
@@ -126,6 +129,7 @@ func (r *Router) Refresh(ctx context.Context, name string) (*Home, error) {
 }
 
 func (r *Router) load(ctx context.Context, name string, read func(context.Context, string) (directory.App, error)) (*Home, error) {
+	era := r.directory.Era(name)
 	entry, err := read(ctx, name)
 	if errors.Is(err, directory.ErrNotFound) {
 		r.homes.Remove(name)
@@ -137,12 +141,17 @@ func (r *Router) load(ctx context.Context, name string, read func(context.Contex
 	if len(entry.Replicas) == 0 {
 		return nil, fmt.Errorf("look up %s: its directory entry names no replica", name)
 	}
-	return r.Note(entry), nil
+	return r.keep(entry, era), nil
 }
 
-// Note keeps a directory entry, and returns the app's likely home.
+// Note keeps the entry of a stack that has just been given its name.
 func (r *Router) Note(entry directory.App) *Home {
-	home := &Home{App: entry, Node: entry.Replicas[0]}
+	return r.keep(entry, r.directory.Era(entry.ID.Name()))
+}
+
+// keep returns the app's likely home.
+func (r *Router) keep(entry directory.App, era uint64) *Home {
+	home := &Home{App: entry, Node: entry.Replicas[0], era: era}
 	if old, ok := r.homes.Peek(entry.ID.Name()); ok && old.ID == entry.ID && slices.Contains(entry.Replicas, old.Node) {
 		home.Node = old.Node
 	}

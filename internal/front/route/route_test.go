@@ -28,6 +28,7 @@ type replica struct {
 // fleet is a directory whose hints lag behind its truth, and the nodes that it names.
 type fleet struct {
 	hint, truth directory.App
+	era         uint64
 	nodes       map[peer.ID]replica
 
 	mu    sync.Mutex
@@ -46,6 +47,8 @@ func (f *fleet) Lookup(context.Context, string) (directory.App, error) {
 func (f *fleet) Get(context.Context, string) (directory.Entry, error) {
 	return directory.Entry{Value: []byte(f.truth.ID)}, nil
 }
+
+func (f *fleet) Era(string) uint64 { return f.era }
 
 func (f *fleet) Ping(ctx context.Context, node peer.ID) error {
 	if f.nodes[node].silent {
@@ -140,4 +143,17 @@ func TestCheckDomain(t *testing.T) {
 		require.Equal(t, want, got, typed)
 		require.Equal(t, want == "", err != nil, typed)
 	}
+}
+
+func TestAKeptNameEndsWithItsEra(t *testing.T) {
+	f := &fleet{hint: directory.App{ID: "shop.1", Replicas: []peer.ID{1}}}
+	router := route.New(f, f, "localhost")
+	old, err := router.Guess(t.Context(), "shop")
+	require.NoError(t, err)
+	old.Answered()
+	f.hint.ID, f.era = "shop.2", 1
+	require.Nil(t, router.Trusted("shop"))
+	home, err := router.Guess(t.Context(), "shop")
+	require.NoError(t, err)
+	require.Equal(t, f.hint.ID, home.ID)
 }

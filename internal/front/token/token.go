@@ -36,6 +36,8 @@ type Grant struct {
 	// Metrics lets it read the nodes' metrics.
 	Metrics bool      `cbor:"3,keyasint" json:"metrics"`
 	Created time.Time `cbor:"4,keyasint" json:"created"`
+	// Tenures holds, by name, the tenure that an app must have. Create fills it in, and leaves out zeros.
+	Tenures map[string]uint64 `cbor:"5,keyasint,omitempty" json:"-"`
 }
 
 // Check reports whether a token can be made for the grant.
@@ -64,7 +66,14 @@ type Store struct{ Directory *directory.Directory }
 // Create stores a grant and returns its token, which cannot be had again.
 func (s Store) Create(ctx context.Context, grant Grant) (string, error) {
 	token := grant.Name + "." + rand.Text()
-	grant.Created = time.Now().UTC()
+	grant.Created, grant.Tenures = time.Now().UTC(), map[string]uint64{}
+	for _, name := range grant.Apps {
+		if tenure, err := s.Directory.Tenure(ctx, name); err != nil {
+			return "", err
+		} else if tenure != 0 {
+			grant.Tenures[name] = tenure
+		}
+	}
 	value, err := cbor.Marshal(stored{grant, sha256.Sum256([]byte(token))})
 	if err == nil {
 		_, err = s.Directory.Put(ctx, keyPrefix+grant.Name, value, directory.Absent)

@@ -10,7 +10,7 @@ import (
 type destroyVerb struct {
 	App     appArg      `embed:""`
 	Consent consentFlag `embed:""`
-	Lost    bool        `help:"Only free the name, of an app whose replicas are gone for good."`
+	Lost    bool        `help:"For an app that has lost most of its replicas. Those that return are deleted then."`
 }
 
 func (v *destroyVerb) Run(ctx context.Context, api *client.Client) error {

@@ -37,6 +37,9 @@ func (v *recoverVerb) Run(ctx context.Context, api *client.Client) error {
 			return err
 		}
 		return printList(v.Format, stranded, []string{"NAME", "SURVIVOR", "REMOVE FIRST"}, func(s client.Stranded) []string {
+			if s.Nameless {
+				s.Survivor = "(whole, but its name is lost)"
+			}
 			return []string{s.Name, cmp.Or(s.Survivor, "(damaged)"), strings.Join(s.Awaited, " ")}
 		})
 	}

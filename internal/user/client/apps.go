@@ -77,7 +77,7 @@ func (c *Client) Destroy(ctx context.Context, name string) error {
 	return err
 }
 
-// Abandon frees the name and the domains of an app whose replicas are lost. It deletes no data.
+// Abandon is Destroy for an app that has lost its quorum.
 func (c *Client) Abandon(ctx context.Context, name string) error {
 	_, err := call[struct{}](ctx, c, http.MethodPost, appPath(name, "/abandon"), nil)
 	return err

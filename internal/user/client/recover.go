@@ -12,6 +12,8 @@ type Stranded struct {
 	Name string `json:"name"` // an app's, or directory/NUMBER
 	// Survivor is the node with the newest copy. It is empty if every copy is damaged.
 	Survivor string `json:"survivor"`
+	// Nameless marks an app that is whole, but whose name the directory has lost. It has no Survivor.
+	Nameless bool `json:"nameless,omitempty"`
 	// Awaited lists the IDs of nodes that must return or be removed first.
 	Awaited []string `json:"awaited"`
 }

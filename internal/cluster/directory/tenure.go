@@ -1,0 +1,55 @@
+package directory
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+)
+
+// A name's tenures are numbered from zero, and one ends when its app is destroyed. So what
+// was granted to one owner of a name can be told from what the next is due. The number of the
+// next is kept under this prefix, in the name's own shard.
+const tenureKeyPrefix = "tenure/"
+
+// Tenure returns the tenure of the app that has a name, or NextTenure if none does.
+func (d *Directory) Tenure(ctx context.Context, name string) (uint64, error) {
+	a, err := d.Lookup(ctx, name)
+	if errors.Is(err, ErrNotFound) {
+		return d.NextTenure(ctx, name)
+	}
+	return a.Tenure, err
+}
+
+// NextTenure returns the first tenure of a name that has not ended.
+func (d *Directory) NextTenure(ctx context.Context, name string) (uint64, error) {
+	next, _, err := d.readTenure(ctx, name)
+	return next, err
+}
+
+// EndTenure is called before an app's name is released. It can be repeated.
+func (d *Directory) EndTenure(ctx context.Context, a App) error {
+	for {
+		next, version, err := d.readTenure(ctx, a.ID.Name())
+		if err == nil && next <= a.Tenure {
+			_, err = d.Put(ctx, tenureKeyPrefix+a.ID.Name(), strconv.AppendUint(nil, a.Tenure+1, 10), version)
+		}
+		if !errors.Is(err, ErrConflict) {
+			return err
+		}
+	}
+}
+
+func (d *Directory) readTenure(ctx context.Context, name string) (next, version uint64, err error) {
+	entry, err := d.Get(ctx, tenureKeyPrefix+name)
+	if errors.Is(err, ErrNotFound) {
+		return 0, Absent, nil
+	}
+	if err == nil {
+		next, err = strconv.ParseUint(string(entry.Value), 10, 64)
+	}
+	if err != nil {
+		return 0, 0, fmt.Errorf("read the tenure of %s: %w", name, err)
+	}
+	return next, entry.Version, nil
+}

@@ -1,0 +1,156 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewell/internal/app"
+	"tidewell/internal/cluster/directory"
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/cluster/placement"
+	"tidewell/internal/store/group"
+	"tidewell/internal/store/group/wal"
+)
+
+const heldCall = "repair.held"
+
+// ErrNameTaken means that two stacks were deployed under one name, and the directory names the other.
+var ErrNameTaken = errors.New("another app has its name now: back that one up and destroy it, then recover this one again")
+
+// FindNameless returns the stacks that the directory does not name, as after a shard was recovered
+// from an old copy. It leaves out those whose shard is among the stranded, or has no copy left.
+func (r *Repairer) FindNameless(ctx context.Context, stranded []Stranded) ([]app.ID, error) {
+	var mu sync.Mutex // guards unnamed
+	var unnamed []group.ID
+	lookups, lookupCtx := errgroup.WithContext(ctx)
+	lookups.SetLimit(censusParallel)
+	for id := range r.heldAnywhere(ctx) {
+		stack, isStack := directory.StackOf(id)
+		shard := directory.ShardOfName(stack.Name())
+		if !isStack || r.Directory.Abandoned(stack) || !slices.ContainsFunc(r.Directory.Voters(shard), r.isUp) ||
+			slices.ContainsFunc(stranded, func(s Stranded) bool { return s.Group == shard.Group() }) {
+			continue
+		}
+		lookups.Go(func() error {
+			named, err := r.Directory.Lookup(lookupCtx, stack.Name())
+			if err != nil && !errors.Is(err, directory.ErrNotFound) {
+				return fmt.Errorf("look up %s: %w", stack.Name(), err)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			if named.ID != stack {
+				unnamed = append(unnamed, id)
+			}
+			return nil
+		})
+	}
+	if err := lookups.Wait(); err != nil || len(unnamed) == 0 {
+		return nil, err
+	}
+	// A destroyed stack loses its quorum before its name, so this look must come second.
+	replicas, err := r.replicasOf(ctx, unnamed...)
+	var nameless []app.ID
+	for _, id := range slices.Sorted(maps.Keys(replicas)) {
+		if _, whole := heldByQuorum(replicas[id]); whole {
+			stack, _ := directory.StackOf(id)
+			nameless = append(nameless, stack)
+		}
+	}
+	return nameless, err
+}
+
+// heldAnywhere does without a node that fails: a stack that matters here is on others too.
+func (r *Repairer) heldAnywhere(ctx context.Context) map[group.ID]bool {
+	var mu sync.Mutex // guards all
+	all := map[group.ID]bool{}
+	var calls errgroup.Group
+	calls.SetLimit(censusParallel)
+	for _, node := range r.Members.All() {
+		calls.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, censusTimeout)
+			defer cancel()
+			held, _ := peer.Call[[]group.ID](ctx, r.Members.Peers, node.ID, heldCall, struct{}{})
+			mu.Lock()
+			defer mu.Unlock()
+			for _, id := range held {
+				all[id] = true
+			}
+			return nil
+		})
+	}
+	_ = calls.Wait()
+	return all
+}
+
+func (r *Repairer) serveHeld(context.Context, peer.ID, struct{}) ([]group.ID, error) {
+	return r.Groups.List(), nil
+}
+
+func (r *Repairer) replicasOf(ctx context.Context, groups ...group.ID) (map[group.ID]map[peer.ID]group.Standing, error) {
+	return r.census(ctx, placement.IDs(r.Members.All()), censusRequest{Removed: r.Members.Removals(), Groups: groups})
+}
+
+func heldByQuorum(replicas map[peer.ID]group.Standing) (newest wal.Members, ok bool) {
+	for _, replica := range replicas {
+		if replica.Members.Index >= newest.Index && len(replica.Members.Voters) > 0 {
+			newest = replica.Members
+		}
+	}
+	return newest, len(newest.Voters) > 0 && newest.Quorum(func(id peer.ID) bool { _, held := replicas[id]; return held })
+}
+
+// CheckName fails with ErrNameTaken if the stack's name belongs to another that may still exist.
+// Otherwise it returns the stack that the directory names, if any.
+func (r *Repairer) CheckName(ctx context.Context, id app.ID) (named app.ID, _ error) {
+	entry, err := r.Directory.Lookup(ctx, id.Name())
+	if errors.Is(err, directory.ErrNotFound) {
+		return "", nil
+	} else if err != nil || entry.ID == id || r.Directory.Abandoned(entry.ID) {
+		return entry.ID, err
+	}
+	replicas, err := r.replicasOf(ctx, directory.GroupID(entry.ID))
+	away := func(node peer.ID) bool { return !r.isUp(node) && !r.Members.Removed(node) }
+	if err == nil && (len(replicas) > 0 || slices.ContainsFunc(entry.Replicas, away)) {
+		err = ErrNameTaken
+	}
+	return entry.ID, err
+}
+
+// RestoreName gives a stack of FindNameless its name back.
+func (r *Repairer) RestoreName(ctx context.Context, id app.ID) error {
+	named, err := r.CheckName(ctx, id)
+	if err != nil || named == id {
+		return err
+	}
+	replicas, err := r.replicasOf(ctx, directory.GroupID(id))
+	if err != nil {
+		return err
+	}
+	members, whole := heldByQuorum(replicas[directory.GroupID(id)])
+	if !whole {
+		return errors.New("it has no quorum")
+	}
+	if named != "" { // destroyed, which the shard has forgotten
+		if err := r.Directory.Release(ctx, named); err != nil {
+			return err
+		}
+	}
+	tenure, err := r.Directory.NextTenure(ctx, id.Name())
+	if err != nil {
+		return err
+	}
+	if named != "" {
+		tenure++
+	}
+	winner, err := r.Directory.Claim(ctx, directory.App{ID: id, Replicas: members.Voters, MovedAt: members.Index, Tenure: tenure})
+	if err == nil && winner.ID != id {
+		return ErrNameTaken
+	}
+	return err
+}
