@@ -21,6 +21,7 @@ import (
 	"tidewell/internal/host"
 	"tidewell/internal/stack"
 	"tidewell/internal/stack/bundle"
+	"tidewell/internal/user/client"
 )
 
 // Options connects the API to its node.
@@ -96,7 +97,18 @@ func New(opts Options) *API {
 }
 
 // Server returns a new server for clients.
-func (a *API) Server() *http.Server { return a.server(a.public) }
+func (a *API) Server() *http.Server { return a.server(refusingUncleanPaths(a.public)) }
+
+// refusingUncleanPaths keeps the mux from redirecting a call, with its method, to another route.
+func refusingUncleanPaths(mux http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if err := client.CheckPath(r.URL.Path); err != nil && r.URL.Path != "/" {
+			writeJSON(w, http.StatusBadRequest, badRequest(err))
+			return
+		}
+		mux.ServeHTTP(w, r)
+	})
+}
 
 func (a *API) server(handler http.Handler) *http.Server {
 	return &http.Server{
@@ -108,18 +120,14 @@ func (a *API) server(handler http.Handler) *http.Server {
 
 // Handle adds a call behind the token. A {name} in the pattern is an app's name.
 func (a *API) Handle(pattern string, handler Handler) {
-	a.public.Handle(pattern, a.answering(func(w http.ResponseWriter, r *http.Request) error {
-		name := r.PathValue("name")
-		if err := a.authorize(w, r, name); err != nil {
-			return err
-		}
-		if name != "" {
+	a.public.Handle(pattern, a.answering(a.authorized(func(w http.ResponseWriter, r *http.Request) error {
+		if name := r.PathValue("name"); name != "" {
 			if err := app.CheckName(name); err != nil {
 				return badRequest(err)
 			}
 		}
 		return handler(w, r)
-	}))
+	})))
 }
 
 // HandleOpen adds something that needs no token, such as a page that asks for one.

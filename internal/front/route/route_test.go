@@ -28,8 +28,8 @@ type replica struct {
 // fleet is a directory whose hints lag behind its truth, and the nodes that it names.
 type fleet struct {
 	hint, truth directory.App
+	era         uint64
 	nodes       map[peer.ID]replica
-	domainErr   error
 
 	mu    sync.Mutex
 	asked []peer.ID
@@ -44,13 +44,11 @@ func (f *fleet) Lookup(context.Context, string) (directory.App, error) {
 	return f.truth, nil
 }
 
-func (f *fleet) Hint(ctx context.Context, key string) (directory.Entry, error) {
-	return f.Get(ctx, key)
+func (f *fleet) Get(context.Context, string) (directory.Entry, error) {
+	return directory.Entry{Value: []byte(f.truth.ID)}, nil
 }
 
-func (f *fleet) Get(context.Context, string) (directory.Entry, error) {
-	return directory.Entry{Value: []byte(f.truth.ID)}, f.domainErr
-}
+func (f *fleet) Era(string) uint64 { return f.era }
 
 func (f *fleet) Ping(ctx context.Context, node peer.ID) error {
 	if f.nodes[node].silent {
@@ -135,22 +133,6 @@ func TestOnlyTheFirstRequestWaitsForASilentNode(t *testing.T) {
 	})
 }
 
-func TestDomainOutlivesALostQuorumButNotItsRemoval(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f := &fleet{truth: directory.App{ID: "shop.1"}}
-		router := route.New(f, f, "localhost")
-		for _, f.domainErr = range []error{nil, directory.ErrUnavailable} {
-			name, _, err := router.Resolve(t.Context(), "shop.example")
-			require.NoError(t, err)
-			require.Equal(t, "shop", name)
-			time.Sleep(3 * time.Second)
-		}
-		f.domainErr = directory.ErrNotFound
-		_, _, err := router.Resolve(t.Context(), "shop.example")
-		require.ErrorIs(t, err, route.ErrNoApp)
-	})
-}
-
 func TestCheckDomain(t *testing.T) {
 	router := route.New(nil, &fleet{}, "Apps.Example.")
 	for typed, want := range map[string]string{
@@ -161,4 +143,17 @@ func TestCheckDomain(t *testing.T) {
 		require.Equal(t, want, got, typed)
 		require.Equal(t, want == "", err != nil, typed)
 	}
+}
+
+func TestAKeptNameEndsWithItsEra(t *testing.T) {
+	f := &fleet{hint: directory.App{ID: "shop.1", Replicas: []peer.ID{1}}}
+	router := route.New(f, f, "localhost")
+	old, err := router.Guess(t.Context(), "shop")
+	require.NoError(t, err)
+	old.Answered()
+	f.hint.ID, f.era = "shop.2", 1
+	require.Nil(t, router.Trusted("shop"))
+	home, err := router.Guess(t.Context(), "shop")
+	require.NoError(t, err)
+	require.Equal(t, f.hint.ID, home.ID)
 }
