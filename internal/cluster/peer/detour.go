@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewell/internal/duplex"
 	"tidewell/internal/wait"
 )
 
@@ -144,7 +145,7 @@ func (t *Transport) AwaitRelays(ctx context.Context) {
 	}
 }
 
-// passOn copies both ways until the goal closes the stream, or either node is gone.
+// passOn copies both ways until both have closed the stream, or either node is gone.
 func (t *Transport) passOn(caller *stream, bill waybill) {
 	t.relayed.Add(1)
 	defer t.relayed.Add(-1)
@@ -163,13 +164,6 @@ func (t *Transport) passOn(caller *stream, bill waybill) {
 		return
 	}
 	goal := t.newStream(tc, bill.to)
-	context.AfterFunc(ctx, func() { _, _ = goal.Close(), caller.Close() })
-	go func() {
-		if _, err := io.Copy(goal, caller); err != nil || goal.CloseWrite() != nil {
-			cancel()
-		}
-	}()
-	if _, err := caller.Write([]byte{1}); err == nil {
-		_, _ = io.Copy(caller, goal)
-	}
+	_, _ = caller.Write([]byte{1}) // the splice meets any error
+	duplex.Splice(ctx, duplex.Stream{Conn: caller, Reader: caller}, duplex.Stream{Conn: goal, Reader: goal})
 }

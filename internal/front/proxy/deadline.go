@@ -2,12 +2,8 @@ package proxy
 
 import (
 	"context"
-	"net"
 	"net/http"
-	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"tidewell/internal/wait"
 )
@@ -21,43 +17,6 @@ const (
 	// the processor stallsPerRefusal times between a deadline and its 503.
 	busyStall, stallsPerRefusal = 100 * time.Millisecond, 16
 )
-
-type socketKey struct{}
-
-// socket is the connection that a request came on.
-type socket struct {
-	conn net.Conn
-	raw  syscall.RawConn // nil unless the kernel has it
-}
-
-// noteSocket is a server's ConnContext.
-func noteSocket(ctx context.Context, conn net.Conn) context.Context {
-	s := socket{conn: conn}
-	if secure, ok := conn.(interface{ NetConn() net.Conn }); ok {
-		conn = secure.NetConn()
-	}
-	if kernel, ok := conn.(syscall.Conn); ok {
-		s.raw, _ = kernel.SyscallConn()
-	}
-	return context.WithValue(ctx, socketKey{}, s)
-}
-
-func socketOf(r *http.Request) socket {
-	s, _ := r.Context().Value(socketKey{}).(socket)
-	return s
-}
-
-// tcpInfo returns zeros for a connection that has been closed.
-func tcpInfo(r *http.Request) (state uint8, sinceData time.Duration) {
-	if raw := socketOf(r).raw; raw != nil {
-		_ = raw.Control(func(fd uintptr) {
-			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-				state, sinceData = info.State, time.Duration(info.Last_data_recv)*time.Millisecond
-			}
-		})
-	}
-	return state, sinceData
-}
 
 // queueTime returns how long ago the kernel got the last byte on a request's connection. On a node
 // that is short of processors, a request can lie there for seconds before its handler starts.

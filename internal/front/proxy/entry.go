@@ -27,11 +27,13 @@ func (p *Proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		x.report(x.answer(Invalid, http.StatusBadRequest, "The request's method, path or host is malformed."))
 		return
 	}
+	x.caller = p.callerOf(r)
 	prepareRequest(r, p.opts.TrustedProxies)
 	if err := x.takeBody(); err != nil {
 		x.report(x.answer(Invalid, http.StatusBadRequest, "The request's body did not arrive whole."))
 		return
 	}
+	defer x.finish()
 	defer x.watchClient()()
 	hold, cancel := x.hold(holdTime, p.lateness.recent())
 	defer cancel()

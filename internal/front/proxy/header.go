@@ -26,8 +26,8 @@ func prepareRequest(r *http.Request, trusted []netip.Prefix) {
 	header := r.Header
 	connection, upgrade := header["Connection"], header["Upgrade"]
 	wantsTrailers := httpguts.HeaderValuesContainsToken(header["Te"], "trailers")
-	client, _, _ := net.SplitHostPort(r.RemoteAddr)
-	believed := len(trusted) > 0 && isTrusted(client, trusted)
+	client := clientAddress(r)
+	believed := isTrusted(client, trusted)
 	for name := range header {
 		read := asAppsRead(name)
 		if ownHeader(read) || !believed && describesClient(read) || httpguts.HeaderValuesContainsToken(connection, name) {
@@ -75,6 +75,11 @@ func fitsHTTP1(r *http.Request) bool {
 // describesClient matches the headers that apps take for a proxy's word.
 func describesClient(name string) bool {
 	return strings.HasPrefix(name, "X-Forwarded-") || name == "Forwarded" || name == "X-Real-Ip"
+}
+
+func clientAddress(r *http.Request) string {
+	client, _, _ := net.SplitHostPort(r.RemoteAddr)
+	return client
 }
 
 func isTrusted(client string, trusted []netip.Prefix) bool {

@@ -21,7 +21,7 @@ const timingHeader = "Tidewell-Timing"
 func (p *Proxy) serveHome(w http.ResponseWriter, r *http.Request) {
 	id, millis, _ := strings.Cut(r.Header.Get(forwardHeader), " ")
 	left, _ := strconv.Atoi(millis) // without a time the request is refused
-	x := &exchange{w: w, r: r, began: time.Now(), forEntry: true, offered: true}
+	x := &exchange{w: w, r: r, began: time.Now(), forEntry: true, offered: true, caller: forwardedCaller(r)}
 	x.ask = stack.RequestAsk(r)
 	x.ask.ID = app.ID(id)
 	x.name = x.ask.ID.Name()
@@ -29,6 +29,7 @@ func (p *Proxy) serveHome(w http.ResponseWriter, r *http.Request) {
 		x.fail(notSent{err})
 		return
 	}
+	defer x.finish()
 	p.lateness.sample()
 	hold, cancel := x.hold(time.Duration(left)*time.Millisecond, p.lateness.recent()) // the entry watches the 5 s, but waits for this refusal
 	defer cancel()
@@ -59,7 +60,7 @@ func (p *Proxy) sendToApp(hold context.Context, x *exchange) error {
 		return notSent{err}
 	}
 	defer pass.Done()
-	conn, err := pass.Transport().Get(hold)
+	conn, err := pass.Transport().GetFor(hold, x.caller)
 	if err != nil {
 		if pass.Context().Err() != nil {
 			err = fmt.Errorf("%w: %w", upstream.ErrServerGone, err)

@@ -13,7 +13,7 @@ import (
 const (
 	// homeService carries HTTP/1.1 from an entry to a home.
 	homeService = "proxy"
-	// forwardHeader tells the home "STACK-ID MILLISECONDS-LEFT-TO-HOLD".
+	// forwardHeader tells the home "STACK-ID MILLISECONDS-LEFT-TO-HOLD", and in a second value the caller.
 	forwardHeader = "Tidewell-Forward"
 )
 
@@ -37,7 +37,7 @@ func (p *Proxy) sendToHome(hold context.Context, x *exchange) error {
 	defer release()
 	until, _ := hold.Deadline()
 	forward := string(x.ask.ID) + " " + strconv.FormatInt(time.Until(until).Milliseconds(), 10)
-	x.r.Header[forwardHeader] = []string{forward}
+	x.r.Header[forwardHeader] = []string{forward, strconv.FormatUint(uint64(x.caller), 10)}
 	x.offered = true
 	resp, err := conn.Do(ctx, x.r, nil) // the home has gated it
 	if err != nil {

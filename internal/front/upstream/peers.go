@@ -60,7 +60,7 @@ func (p *Peers) Watch(node peer.ID) (_ *Remote, stop func()) {
 		defer release()
 		return p.transport.Dial(ctx, node, p.service)
 	})}
-	r.IdleTime = PeerIdleTime
+	r.toNode, r.idleTime = true, PeerIdleTime
 	p.remotes[node] = r
 	go func() {
 		<-gone

@@ -19,12 +19,13 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"tidewell/internal/duplex"
 )
 
 const (
-	// appIdleTime is below the shortest keep-alive of common servers (gunicorn's 2 s).
-	// A request that crosses the server's close could not be resent.
-	appIdleTime  = time.Second
+	// appIdleTime is short because only one caller can use the connection, and some apps serve no other while it is open.
+	appIdleTime  = 25 * time.Millisecond
 	maxIdleConns = 1024
 	// MaxDials is how many connections a pool makes at once. A new one costs as much as ten requests, so
 	// without a limit a node that has fallen behind does nothing but dial. A limit on the
@@ -34,23 +35,27 @@ const (
 
 // Pool keeps connections to one server. An empty pool has no goroutine or timer.
 type Pool struct {
-	// IdleTime is how long a connection is kept. Raise it, before the first request,
-	// only for a server that never closes an idle connection.
-	IdleTime time.Duration
+	toNode   bool // the server is a node, whose framing is trusted: all callers share its connections
+	idleTime time.Duration
 
 	dial  func(context.Context) (net.Conn, error)
 	dials chan struct{} // has a token for each that is under way
 
 	mu         sync.Mutex
 	idle       []*Conn     // oldest first
-	waiting    list.List   // of chan *Conn, oldest first; empty unless idle is
+	waiting    list.List   // of waiter, oldest first
 	sweeper    *time.Timer // nil when no sweep is due
 	generation int         // connections of an earlier one are not kept
 }
 
-// NewPool returns a pool that makes its connections with dial.
+type waiter struct {
+	caller Caller
+	handed chan *Conn
+}
+
+// NewPool returns a pool that makes its connections to an app with dial.
 func NewPool(dial func(context.Context) (net.Conn, error)) *Pool {
-	return &Pool{IdleTime: appIdleTime, dial: dial, dials: make(chan struct{}, MaxDials)}
+	return &Pool{idleTime: appIdleTime, dial: dial, dials: make(chan struct{}, MaxDials)}
 }
 
 // CloseIdle closes the idle connections, and those in use once their requests end.
@@ -74,16 +79,19 @@ func (p *Pool) Warm(ctx context.Context) {
 	}
 }
 
-// Get returns a kept connection or a new one. The context bounds only this call.
-func (p *Pool) Get(ctx context.Context) (*Conn, error) {
+// Get returns a connection, which is a new one unless the server is a node. The context bounds only this call.
+func (p *Pool) Get(ctx context.Context) (*Conn, error) { return p.GetFor(ctx, 0) }
+
+// GetFor is Get for a caller that may have left a connection here, and may come again.
+func (p *Pool) GetFor(ctx context.Context, caller Caller) (*Conn, error) {
 	for {
-		c, err := p.take(ctx)
+		c, err := p.take(ctx, caller)
 		if err != nil {
 			return nil, fmt.Errorf("wait for a connection: %w", err)
 		} else if c == nil {
-			return p.open(ctx)
+			return p.open(ctx, caller)
 		}
-		if time.Since(c.idleSince) < p.IdleTime && c.quiet() {
+		if time.Since(c.idleSince) < p.idleTime && c.quiet() {
 			return c, nil
 		}
 		_ = c.socket.Close()
@@ -91,16 +99,17 @@ func (p *Pool) Get(ctx context.Context) (*Conn, error) {
 }
 
 // take waits for a kept connection, or returns nil once the caller has a turn to open one.
-func (p *Pool) take(ctx context.Context) (c *Conn, err error) {
+func (p *Pool) take(ctx context.Context, caller Caller) (c *Conn, err error) {
 	p.mu.Lock()
-	if last := len(p.idle) - 1; last >= 0 {
-		defer p.mu.Unlock()
-		c = p.idle[last]
-		p.idle = slices.Delete(p.idle, last, last+1)
-		return c, nil
+	for i, c := range slices.Backward(p.idle) {
+		if c.caller == caller {
+			p.idle = slices.Delete(p.idle, i, i+1)
+			p.mu.Unlock()
+			return c, nil
+		}
 	}
 	handed := make(chan *Conn, 1)
-	place := p.waiting.PushBack(handed)
+	place := p.waiting.PushBack(waiter{caller, handed})
 	p.mu.Unlock()
 	select {
 	case c = <-handed:
@@ -120,7 +129,7 @@ func (p *Pool) take(ctx context.Context) (c *Conn, err error) {
 	return <-handed, nil
 }
 
-func (p *Pool) open(ctx context.Context) (*Conn, error) {
+func (p *Pool) open(ctx context.Context, caller Caller) (*Conn, error) {
 	defer func() { <-p.dials }()
 	p.mu.Lock()
 	generation := p.generation
@@ -129,7 +138,12 @@ func (p *Pool) open(ctx context.Context) (*Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return p.newConn(socket, generation), nil
+	c := &Conn{
+		pool: p, socket: socket, raw: duplex.KernelSocket(socket), source: gatedReader{from: socket}, caller: caller, generation: generation,
+	}
+	c.limit.R = &c.source
+	c.in = bufio.NewReader(&c.limit)
+	return c, nil
 }
 
 func (p *Pool) put(c *Conn) {
@@ -145,13 +159,13 @@ func (p *Pool) keep(c *Conn) bool {
 	if c.generation != p.generation || len(p.idle) >= maxIdleConns {
 		return false
 	}
-	if first := p.waiting.Front(); first != nil {
-		p.waiting.Remove(first).(chan *Conn) <- c
+	if first := p.waiting.Front(); first != nil && first.Value.(waiter).caller == c.caller {
+		p.waiting.Remove(first).(waiter).handed <- c
 		return true
 	}
 	p.idle = append(p.idle, c)
 	if p.sweeper == nil {
-		p.sweeper = time.AfterFunc(p.IdleTime, p.sweep)
+		p.sweeper = time.AfterFunc(p.idleTime, p.sweep)
 	}
 	return true
 }
@@ -159,7 +173,7 @@ func (p *Pool) keep(c *Conn) bool {
 func (p *Pool) sweep() {
 	p.mu.Lock()
 	old := 0
-	for old < len(p.idle) && time.Since(p.idle[old].idleSince) >= p.IdleTime {
+	for old < len(p.idle) && time.Since(p.idle[old].idleSince) >= p.idleTime {
 		old++
 	}
 	expired := slices.Clone(p.idle[:old])
@@ -167,7 +181,7 @@ func (p *Pool) sweep() {
 	if len(p.idle) == 0 {
 		p.sweeper = nil
 	} else if p.sweeper != nil {
-		p.sweeper.Reset(p.IdleTime)
+		p.sweeper.Reset(p.idleTime)
 	}
 	p.mu.Unlock()
 	closeAll(expired)
@@ -191,22 +205,9 @@ type Conn struct {
 	source     gatedReader
 	limit      io.LimitedReader // on source, while a header is read
 	in         *bufio.Reader
-	out        *bufio.Writer
+	caller     Caller
 	generation int
 	idleSince  time.Time
-}
-
-func (p *Pool) newConn(socket net.Conn, generation int) *Conn {
-	c := &Conn{pool: p, socket: socket, source: gatedReader{from: socket}, out: bufio.NewWriter(socket), generation: generation}
-	c.limit.R = &c.source
-	c.in = bufio.NewReader(&c.limit)
-	if secure, ok := socket.(interface{ NetConn() net.Conn }); ok {
-		socket = secure.NetConn()
-	}
-	if kernel, ok := socket.(syscall.Conn); ok {
-		c.raw, _ = kernel.SyscallConn()
-	}
-	return c
 }
 
 // quiet reports whether the server has neither closed nor written to an idle

@@ -17,6 +17,8 @@ import (
 // any other error from Do, the server may or may not have acted.
 var ErrNotSent = errors.New("request not sent")
 
+const usualHeaderBytes = 1 << 10
+
 // HeldBody is a request body that is all in memory, so Do writes it along with
 // the header and needs no goroutine for it.
 type HeldBody struct{ *bytes.Reader }
@@ -34,25 +36,32 @@ func (p *Pool) Do(ctx context.Context, req *http.Request, gate Gate) (*Response,
 }
 
 // Do sends the request once and returns the response, which the caller must close.
-// Every byte of the response has passed the gate, which may be nil. When ctx ends
-// the connection is closed. The request's body may still be read after Do returns.
+// Every byte of the response has passed the gate, which may be nil. When ctx ends the
+// connection is closed. A body that is not held is read by another goroutine, until a read fails.
 func (c *Conn) Do(ctx context.Context, req *http.Request, gate Gate) (*Response, error) {
 	if ctx.Err() != nil {
 		c.pool.put(c)
 		return nil, fmt.Errorf("%w: %w", ErrNotSent, context.Cause(ctx))
 	}
 	c.source.ctx, c.source.gate = ctx, gate
-	resp := &Response{conn: c, keepOpen: context.AfterFunc(ctx, func() { _ = c.socket.Close() })}
+	resp := &Response{conn: c, sent: make(chan struct{})}
+	resp.keepOpen = context.AfterFunc(ctx, func() { resp.giveUp(context.Cause(ctx)) })
 
-	writeHeader(c.out, req)
-	if _, held := req.Body.(HeldBody); held || req.ContentLength == 0 {
-		// A server may answer and close before it has read the body, so read on regardless.
-		resp.bodySent.Store(writeBody(c.out, req) == nil)
+	head := bytes.NewBuffer(make([]byte, 0, usualHeaderBytes))
+	writeHeader(head, req, !c.pool.toNode && asksToClose(req))
+	held, isHeld := req.Body.(HeldBody)
+	if isHeld {
+		_, _ = held.WriteTo(head)
+	}
+	// A server may answer and close before it has read the body, so read on regardless.
+	if _, err := c.socket.Write(head.Bytes()); err == nil && !isHeld && req.ContentLength != 0 {
+		go resp.stream(req)
+	} else {
+		resp.bodySent.Store(err == nil)
+		close(resp.sent)
 		if c.Meanwhile != nil && req.Header["Upgrade"] == nil {
 			c.Meanwhile(ctx)
 		}
-	} else {
-		go resp.stream(req)
 	}
 	if err := resp.readHeader(req); err != nil {
 		resp.Close()
@@ -66,16 +75,16 @@ func (c *Conn) Do(ctx context.Context, req *http.Request, gate Gate) (*Response,
 
 // stream sends the body while the response is read, as either may wait for the other.
 func (r *Response) stream(req *http.Request) {
-	err := writeBody(r.conn.out, req)
+	defer close(r.sent)
+	err := writeBody(bufio.NewWriter(r.conn.socket), req)
 	r.bodySent.Store(err == nil)
 	if errors.Is(err, errBodyCut) {
-		_ = r.conn.socket.Close() // or the server would wait for the rest
+		r.hangUp() // or the server would wait for the rest
 	}
 }
 
 // writeHeader trusts the request's fields, which net/http's server has validated.
-// Write errors stay in w and come out when it is flushed.
-func writeHeader(w *bufio.Writer, req *http.Request) {
+func writeHeader(w *bytes.Buffer, req *http.Request, last bool) {
 	target := req.RequestURI
 	if !strings.HasPrefix(target, "/") {
 		target = req.URL.RequestURI()
@@ -87,6 +96,9 @@ func writeHeader(w *bufio.Writer, req *http.Request) {
 				writeStrings(w, name, ": ", value, "\r\n")
 			}
 		}
+	}
+	if last {
+		writeStrings(w, "Connection: close\r\n")
 	}
 	switch {
 	case req.ContentLength < 0:
@@ -100,7 +112,7 @@ func writeHeader(w *bufio.Writer, req *http.Request) {
 	writeStrings(w, "\r\n")
 }
 
-func writeStrings(w *bufio.Writer, parts ...string) {
+func writeStrings(w io.StringWriter, parts ...string) {
 	for _, part := range parts {
 		_, _ = w.WriteString(part)
 	}
@@ -109,13 +121,6 @@ func writeStrings(w *bufio.Writer, parts ...string) {
 var errBodyCut = errors.New("request body cut short")
 
 func writeBody(w *bufio.Writer, req *http.Request) error {
-	if held, ok := req.Body.(HeldBody); ok {
-		_, _ = held.WriteTo(w)
-		return w.Flush()
-	}
-	if err := w.Flush(); err != nil || req.ContentLength == 0 {
-		return err
-	}
 	var body io.Writer = w
 	if req.ContentLength < 0 {
 		body = httputil.NewChunkedWriter(w)

@@ -5,6 +5,9 @@ import (
 	"io"
 	"net/http"
 	"sync/atomic"
+	"time"
+
+	"tidewell/internal/duplex"
 )
 
 // MaxResponseHeaderBytes bounds the memory that a server's header can take.
@@ -17,9 +20,11 @@ var errHeaderTooLong = errors.New("the response header is over 1 MiB")
 type Response struct {
 	*http.Response
 	conn     *Conn
-	keepOpen func() bool // stops the context from closing conn, if it has not yet
+	keepOpen func() bool   // stops the context from closing conn, if it has not yet
+	sent     chan struct{} // closed once the request's body is sent, or has failed
 	bodySent atomic.Bool
-	drained  bool
+	drained  atomic.Bool // the response has been read to its end
+	reusable bool
 }
 
 func (r *Response) readHeader(req *http.Request) (err error) {
@@ -34,7 +39,8 @@ func (r *Response) readHeader(req *http.Request) (err error) {
 		}
 		if r.StatusCode >= 200 || r.StatusCode == http.StatusSwitchingProtocols {
 			c.limit.N = 1 << 62
-			r.drained = r.Body == http.NoBody && r.StatusCode >= 200
+			r.drained.Store(r.Body == http.NoBody && r.StatusCode >= 200)
+			r.reusable = !r.Response.Close && (c.pool.toNode || c.caller != 0 && leavesNothingBehind(req, r.Response))
 			return nil
 		}
 	}
@@ -42,14 +48,16 @@ func (r *Response) readHeader(req *http.Request) (err error) {
 
 func (r *Response) Read(p []byte) (int, error) {
 	n, err := r.Body.Read(p)
-	r.drained = r.drained || err == io.EOF
+	if err == io.EOF {
+		r.drained.Store(true)
+	}
 	return n, err
 }
 
 // CopyTo writes the body to w. It calls flush whenever it is about to wait for the
 // server, so a stream's messages leave at once and a short response in one write.
 func (r *Response) CopyTo(w io.Writer, flush func()) error {
-	if r.drained {
+	if r.drained.Load() {
 		return nil
 	}
 	r.conn.source.onWait = flush
@@ -59,7 +67,7 @@ func (r *Response) CopyTo(w io.Writer, flush func()) error {
 		if _, _ = r.conn.in.Discard(len(early)); err == nil {
 			err = r.conn.source.writeTo(w, r.ContentLength-int64(len(early)))
 		}
-		r.drained = err == nil
+		r.drained.Store(err == nil)
 		return err
 	}
 	buffer := smallBuffers.Get().(*[smallReadBytes]byte)
@@ -73,12 +81,33 @@ func (r *Response) Upgraded() Stream {
 	return Stream{Conn: r.conn.socket, Reader: r.conn.in}
 }
 
+// Sent is closed once no more of the request's body will be sent. A server may go on reading after it has answered.
+func (r *Response) Sent() <-chan struct{} { return r.sent }
+
+// giveUp ends the exchange with its context. A client that has its answer may leave while the
+// end of its upload is still on the way, so that is given time.
+func (r *Response) giveUp(cause error) {
+	if r.drained.Load() && !errors.Is(cause, ErrServerGone) {
+		_ = r.conn.socket.SetWriteDeadline(time.Now().Add(duplex.HalfOpenTime))
+	} else {
+		r.hangUp()
+	}
+}
+
+// hangUp closes the connection, with a reset if the server could take a part of the body for all of it.
+func (r *Response) hangUp() {
+	if !r.bodySent.Load() {
+		duplex.ResetOnClose(r.conn.socket, true)
+	}
+	_ = r.conn.socket.Close()
+}
+
 // Close ends the exchange, and keeps the connection if both sides finished cleanly.
 func (r *Response) Close() {
 	c := r.conn
-	clean := r.drained && !r.Response.Close && r.bodySent.Load() && c.in.Buffered() == 0 && len(c.source.passed) == 0 && c.source.err == nil
+	clean := r.reusable && r.drained.Load() && r.bodySent.Load() && c.in.Buffered() == 0 && len(c.source.passed) == 0 && c.source.err == nil
 	if !r.keepOpen() || !clean {
-		_ = c.socket.Close()
+		r.hangUp()
 		c.source.release()
 		return
 	}

@@ -1,0 +1,44 @@
+package duplex
+
+import (
+	"net"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// innermost returns the connection under TLS and other wrappers.
+func innermost(conn net.Conn) net.Conn {
+	for {
+		wrapper, ok := conn.(interface{ NetConn() net.Conn })
+		if !ok {
+			return conn
+		}
+		conn = wrapper.NetConn()
+	}
+}
+
+// KernelSocket returns the socket under a connection, or nil if it has none.
+func KernelSocket(conn net.Conn) (raw syscall.RawConn) {
+	if kernel, ok := innermost(conn).(syscall.Conn); ok {
+		raw, _ = kernel.SyscallConn()
+	}
+	return raw
+}
+
+// ResetOnClose sets whether the other end will see a failure, and not a clean end, when
+// the connection is closed. That holds even if it is closed by the death of this process.
+func ResetOnClose(conn net.Conn, reset bool) {
+	var linger unix.Linger
+	if reset {
+		linger.Onoff = 1
+	}
+	if raw := KernelSocket(conn); raw != nil {
+		_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptLinger(int(fd), unix.SOL_SOCKET, unix.SO_LINGER, &linger) })
+	}
+}
+
+// Drop closes a connection without the farewell of TLS, which would vouch for a clean end, and could block.
+func Drop(conn net.Conn) {
+	_, _ = innermost(conn).Close(), conn.Close()
+}
