@@ -1,11 +1,13 @@
-# A response that the app broke off stays open while the client's upload is unfinished.
+# A response that the app broke off stayed open while the client's upload was unfinished
 
-Status: open. Rank C9.
+Status: fixed. C9.
 
-Found at `5369cf9` by the tester of the proxy, a model.
+**Found by** the proxy tester, a model: `proxy/cut_waits_for_upload.py`.
 
-**How it showed.** The connection was still silent after 35 s.
+**How it showed.** The app exited in mid-response, with half of a body of 100,000 bytes still to come. The connection was open and silent 35 s later.
 
-**Cause,** from reading. `relay` in `front/proxy/exchange.go` leaves the cut to net/http, which first reads more of the body, with no deadline.
+**Cause.** The cut was left to net/http, which first reads up to 256 KiB more of the request, with no deadline.
 
-**Test.** `proxy/cut_waits_for_upload.py` in `test/known`, expected to fail.
+**Fix.** For HTTP/1 the proxy closes the socket itself, on both hops, and without the farewell of TLS. It costs nothing.
+
+**Test.** `TestABrokenResponseIsCutThoughTheUploadIsUnfinished`.

@@ -178,12 +178,13 @@ func (p *process) dial(ctx context.Context) (conn net.Conn, retired bool, err er
 	if retired {
 		return nil, true, nil
 	}
+	kills := p.cell.MemoryKills()
 	tcp, err := p.net.box.Dial(ctx, p.Port)
 	if err != nil {
 		p.hangUp()
 		return nil, false, fmt.Errorf("connect to %s: %w", p.source, err)
 	}
-	return &dialledConn{TCPConn: tcp, release: sync.OnceFunc(p.hangUp)}, false, nil
+	return &dialledConn{TCPConn: tcp, to: p, memoryKills: kills, release: sync.OnceFunc(p.hangUp)}, false, nil
 }
 
 func (p *process) hangUp() {
@@ -192,16 +193,6 @@ func (p *process) hangUp() {
 	if p.dialled--; p.dialled == 0 && p.drained != nil {
 		close(p.drained)
 	}
-}
-
-type dialledConn struct {
-	*net.TCPConn
-	release func()
-}
-
-func (c *dialledConn) Close() error {
-	defer c.release()
-	return c.TCPConn.Close()
 }
 
 // close kills the tree, which must not be frozen, and frees its sandbox.

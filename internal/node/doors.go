@@ -7,10 +7,9 @@ import (
 	"net/http/pprof"
 	"net/netip"
 	"runtime"
-	"strconv"
-	"strings"
 	"time"
 
+	"tidewell/internal/cluster/member"
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/front/api"
 	"tidewell/internal/front/certs"
@@ -111,20 +110,7 @@ func (n *node) serveProxy(d *doors, router *route.Router) {
 
 // isClusterPort reports whether addr is the API or peer port of any node.
 func (n *node) isClusterPort(addr netip.AddrPort) bool {
-	if !wait.Closed(n.wired) {
-		return true
-	}
-	port := ":" + strconv.Itoa(int(addr.Port()))
-	for _, member := range n.cluster.Members.All() {
-		if !strings.HasSuffix(member.PeerAddr, port) && !strings.HasSuffix(member.APIAddr, port) {
-			continue
-		}
-		// A node that is known by name may be at any address.
-		if at, err := netip.ParseAddrPort(member.PeerAddr); err != nil || at.Addr().Unmap() == addr.Addr().Unmap() {
-			return true
-		}
-	}
-	return false
+	return !wait.Closed(n.wired) || member.MayListenAt(n.cluster.Members.All(), addr)
 }
 
 // drain lets the requests that entered here or pass through finish. The API's streams may never end, so they are cut.

@@ -126,7 +126,7 @@ func open(cfg *Config) (*List, error) {
 	l := &List{view: newView(id), cfg: *cfg, identity: identity}
 	l.self.Node = Node{
 		ID: id, Name: cfg.Name, Machine: cfg.Machine, Zone: cfg.Zone, Platform: cfg.Platform,
-		PeerAddr: cfg.Advertise, HTTPAddr: cfg.HTTPAddr, APIAddr: cfg.APIAddr,
+		PeerAddr: cfg.Advertise, HTTPAddr: cfg.HTTPAddr, APIAddr: cfg.APIAddr, Addresses: publishedAddresses(),
 	}
 	l.Peers, err = peer.New(peer.Options{
 		Self: id, Key: cfg.Key, Listener: listener, Resolve: l.address, Starting: true, Seed: l.listsItself(), Shun: l.Removed,

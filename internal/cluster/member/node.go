@@ -19,7 +19,9 @@ type Node struct {
 	Draining bool    `cbor:"8,keyasint,omitempty"`
 	// Platform is the same on nodes that can run each other's images.
 	Platform uint64 `cbor:"9,keyasint,omitempty"`
-	Health   Health `cbor:"-"`
+	// Addresses are its machine's when it started, with spaces between. Its ports may be open at any of them.
+	Addresses string `cbor:"15,keyasint,omitempty"`
+	Health    Health `cbor:"-"`
 }
 
 // Health is what the cluster believes of a node. A node that hears itself called

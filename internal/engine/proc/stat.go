@@ -9,6 +9,7 @@ import (
 // Fields of a stat file, numbered as in proc_pid_stat(5).
 const (
 	StatTerminal         = 7
+	StatFlags            = 9
 	StatUserTicks        = 14
 	StatSystemTicks      = 15
 	StatChildUserTicks   = 16

@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"unicode"
 
 	"golang.org/x/net/http/httpguts"
 )
@@ -28,9 +29,11 @@ func prepareRequest(r *http.Request, trusted []netip.Prefix) {
 	wantsTrailers := httpguts.HeaderValuesContainsToken(header["Te"], "trailers")
 	client := clientAddress(r)
 	believed := isTrusted(client, trusted)
+	named := namedBy(connection)
 	for name := range header {
 		read := asAppsRead(name)
-		if ownHeader(read) || !believed && describesClient(read) || httpguts.HeaderValuesContainsToken(connection, name) {
+		// A trusted proxy writes these names plainly. It would pass its client's other spellings on.
+		if ownHeader(read) || describesClient(read) && (!believed || read != name) || named[name] {
 			delete(header, name)
 		}
 	}
@@ -57,12 +60,25 @@ func prepareRequest(r *http.Request, trusted []netip.Prefix) {
 	}
 }
 
-// asAppsRead returns a header's name as CGI-style servers take it: they read an underscore as a hyphen.
+// asAppsRead returns a header's name as CGI-style servers take it: they read all punctuation as a hyphen.
 func asAppsRead(name string) string {
-	if strings.Contains(name, "_") {
-		return http.CanonicalHeaderKey(strings.ReplaceAll(name, "_", "-"))
+	return http.CanonicalHeaderKey(strings.Map(func(r rune) rune {
+		if unicode.IsLetter(r) || unicode.IsDigit(r) {
+			return r
+		}
+		return '-'
+	}, name))
+}
+
+// namedBy returns the fields that a Connection header names. Searching it for each field would take minutes for a large one.
+func namedBy(connection []string) map[string]bool {
+	named := map[string]bool{}
+	for _, value := range connection {
+		for name := range strings.SplitSeq(value, ",") {
+			named[http.CanonicalHeaderKey(strings.TrimSpace(name))] = true
+		}
 	}
-	return name
+	return named
 }
 
 // fitsHTTP1 reports whether the request can be written as HTTP/1.1 and mean the same.
@@ -89,9 +105,10 @@ func isTrusted(client string, trusted []netip.Prefix) bool {
 
 func copyResponseHeader(to http.Header, resp *http.Response) {
 	connection := resp.Header["Connection"]
+	named := namedBy(connection)
 	to["Content-Type"] = nil // or the server would guess one
 	for name, values := range resp.Header {
-		if !ownHeader(name) && !httpguts.HeaderValuesContainsToken(connection, name) {
+		if !ownHeader(name) && !named[name] {
 			to[name] = values
 		}
 	}
@@ -103,11 +120,11 @@ func copyResponseHeader(to http.Header, resp *http.Response) {
 // passedTrailer returns the fields of a trailer that go on. Some servers merge them into the header, so
 // they include none that a header would lose, and none that frames, routes or authenticates a message.
 func passedTrailer(trailer http.Header, connection []string) http.Header {
-	passed := http.Header{}
+	passed, named := http.Header{}, namedBy(connection)
 	for name, values := range trailer {
 		read := asAppsRead(name)
 		if httpguts.ValidHeaderFieldName(name) && httpguts.ValidTrailerHeader(read) &&
-			!ownHeader(read) && !describesClient(read) && !httpguts.HeaderValuesContainsToken(connection, name) {
+			!ownHeader(read) && !describesClient(read) && !named[name] {
 			passed[name] = values
 		}
 	}

@@ -1,10 +1,13 @@
 package proxy
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -28,4 +31,29 @@ func TestOnlyTrustedProxiesAreBelieved(t *testing.T) {
 		prepareRequest(r, trusted)
 		require.Equal(t, want, r.Header, client)
 	}
+}
+
+func TestNoSpellingOfThePlatformsHeadersPasses(t *testing.T) {
+	for _, trusted := range [][]netip.Prefix{nil, {netip.MustParsePrefix("0.0.0.0/0")}} {
+		for _, mark := range "_.!#$%&'*+^`|~" {
+			r := httptest.NewRequest(http.MethodGet, "http://shop.localhost/", nil)
+			for _, name := range []string{"Tidewell-Schedule", "X-Real-Ip", "X-Forwarded-For"} {
+				r.Header.Set(strings.ReplaceAll(name, "-", string(mark)), "forged")
+			}
+			require.Empty(t, passedTrailer(r.Header, nil))
+			prepareRequest(r, trusted)
+			require.NotContains(t, fmt.Sprint(r.Header), "forged")
+		}
+	}
+}
+
+func TestAHugeConnectionHeaderIsReadOnce(t *testing.T) {
+	resp := &http.Response{Header: http.Header{"Connection": {strings.Repeat("a,", 250_000) + "Private"}, "Private": {"1"}}}
+	for i := range 50_000 {
+		resp.Header.Set(fmt.Sprint("H", i), "")
+	}
+	passed, began := http.Header{}, time.Now()
+	copyResponseHeader(passed, resp)
+	require.NotContains(t, passed, "Private")
+	require.Less(t, time.Since(began), 20*time.Second)
 }

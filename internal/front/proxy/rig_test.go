@@ -32,6 +32,7 @@ type rig struct {
 	url     string // of the entry under test
 	peers   []*peer.Transport
 	entry   int
+	server  *httptest.Server // of the entry
 	app     *httptest.Server
 	cutOff  bool         // the entry reaches the home only through the third proxy
 	lag     atomic.Int64 // how long the entry leaves a new connection unread, as a time.Duration
@@ -114,7 +115,7 @@ func newRig(t testing.TB, entry int, app http.HandlerFunc) *rig {
 			server.Listener = laggard{server.Listener, &r.lag}
 			server.Start()
 			t.Cleanup(func() { server.CloseClientConnections(); _ = server.Config.Close() })
-			r.url = server.URL
+			r.url, r.server = server.URL, server
 		}
 	}
 	return r

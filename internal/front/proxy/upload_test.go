@@ -162,3 +162,21 @@ func TestAFailureOfAnUpgradedConnectionReachesItsOtherEnd(t *testing.T) {
 		require.ErrorIs(t, readToEnd(conn).err, syscall.ECONNRESET, "the app failed")
 	})
 }
+
+// The kernel closes the sockets of a killed node just as the test does here.
+func TestAnHTTP10BodyIsResetIfItsSocketClosesEarly(t *testing.T) {
+	r := newRig(t, 0, func(w http.ResponseWriter, req *http.Request) {
+		fmt.Fprint(w, "half")
+		_ = http.NewResponseController(w).Flush()
+		if req.URL.Path != "/whole" {
+			<-req.Context().Done()
+		}
+	})
+	const request = "GET %s HTTP/1.0\r\nHost: shop.localhost\r\n\r\n"
+	require.NoError(t, readToEnd(r.send(request, "/whole")).err)
+	conn := r.send(request, "/")
+	_, err := conn.Read(make([]byte, 1))
+	require.NoError(t, err)
+	r.server.CloseClientConnections()
+	require.ErrorIs(t, readToEnd(conn).err, syscall.ECONNRESET)
+}

@@ -133,17 +133,21 @@ func orUnlimited(value int64, unlimited string) string {
 	return strconv.FormatInt(value, 10)
 }
 
-func (g *cgroup) outOfMemory() bool {
+func (g *cgroup) outOfMemory() bool { return g.memoryKills() > 0 }
+
+func (g *cgroup) memoryKills() int {
 	if g == nil {
-		return false
+		return 0
 	}
 	file := "memory.oom_control"
 	if g.tree.layout.unified {
 		file = "memory.events"
 	}
 	events, _ := os.ReadFile(g.path("memory", file))
-	_, count, found := bytes.Cut(events, []byte("\noom_kill "))
-	return found && !bytes.HasPrefix(count, []byte("0"))
+	_, rest, _ := bytes.Cut(events, []byte("\noom_kill "))
+	line, _, _ := bytes.Cut(rest, []byte("\n"))
+	count, _ := strconv.Atoi(string(line))
+	return count
 }
 
 // joiner starts a stub inside a cgroup. Moving a running process there instead would
