@@ -1,11 +1,19 @@
-# A node that is cut off from its peers goes on calling an app healthy.
+# A node that was cut off answered health checks for an app that had long woken elsewhere
 
-Status: open. Rank B12.
+Status: fixed. B12.
 
-Found at `5369cf9` by the tester of the proxy, a model.
+**Found by** the proxy tester, a model: `proxy/cut_off_node_vouches.py`.
 
-**How it showed.** It answered `200 ok` for 24 s while the app, awake elsewhere, answered 500.
+**How it showed.** The app failed its checks on its new home. Its old one answered `200 ok` for as long as the cut lasted, and 503 for every other path.
 
-**Cause,** from reading. `Manager.enter` in `stack/enter.go` answers from the node's own copy of the state, without a quorum.
+**Cause.** The answer came from the node's own copy of the stack's state. It was the one output that did not pass the gate.
 
-**Test.** `proxy/cut_off_node_vouches.py` in `test/known`, expected to fail.
+**Fix** (`stateFor` in `stack/health.go`). A second replica must know the same revision. If none does, the state is confirmed through the log, or the check is refused.
+Confirming every time would load the log and hold an election for each check of each sleeping app, which is the work that this answer exists to spare.
+An owner that vouches for a part that is still asleep passes the gate.
+
+**Limit.** The second replica may have stored a claim and not yet applied it. For that moment the answer is that of just before the wake.
+
+**Cost.** One call to each other replica for a check of a sleeping app. Without a quorum the check gets 503.
+
+**Test.** `TestANodeThatIsCutOffVouchesForNoSleepingApp`.

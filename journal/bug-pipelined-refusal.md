@@ -1,11 +1,13 @@
-# A request that is pipelined behind one of nearly 5 s gets 503 from an idle app.
+# A pipelined request was refused by an idle app
 
-Status: open. Rank C9.
+Status: fixed. C9.
 
-Found at `5369cf9` by the tester of the proxy, a model.
+**Found by** the proxy tester, a model: `proxy/pipelined_refusal.py`.
 
-**How it showed.** It did 9 times of 9, with an app that closes after each answer.
+**How it showed.** Behind a request of 4.5 to 4.9 s, the second got 503 in 9 of 9 pairs.
 
-**Cause,** from reading. `queueTime` in `front/proxy/deadline.go` counts the wait behind the first request against the deadline of the second.
+**Cause.** The time since the socket's last byte counted as time lost to a starved node, so the request's hold was over before its first try.
 
-**Test.** `proxy/pipelined_refusal.py` in `test/known`, expected to fail.
+**Fix.** A request's time counts from the end of the exchange before it on that connection, if that is later. It costs nothing.
+
+**Test.** `TestAPipelinedRequestHasItsOwnTimeToWait`.

@@ -1,11 +1,15 @@
-# A client's reset goes unnoticed if it sent anything after its request, and keeps the app awake.
+# A client's reset went unseen if it had sent more, and its request kept the stack awake
 
-Status: open. Rank C9.
+Status: fixed. C9.
 
-Found at `5369cf9` by the tester of the proxy, a model.
+**Found by** the proxy tester, a model: `proxy/reset_unseen_after_pipelining.py`.
 
-**How it showed.** Three long polls were still open to the app after 40 s.
+**How it showed.** Three long polls were open at the app 40 s after their clients had reset.
 
-**Cause,** from reading. `watchClient` in `front/proxy/client.go` relies on net/http's background read, which stops at the first extra byte.
+**Cause.** The proxy looked at a socket only once net/http ended the request, and net/http stops reading at the first extra byte. It does not read while an upload waits for the app either.
 
-**Test.** `proxy/reset_unseen_after_pipelining.py` in `test/known`, expected to fail.
+**Fix.** The socket of each HTTP/1 request that is over a second old is looked at once a second, on the entry and, for uploads, on the home (`pollSocket`).
+
+**Cost.** A timer for each request, and a system call a second for a long one.
+
+**Test.** `TestAResetIsSeenBehindBytesThatAreUnread`.

@@ -1,11 +1,15 @@
-# An app that drops or hangs on its health checks is reported healthy once it sleeps.
+# An app that dropped or hung on its health checks was reported healthy once it slept
 
-Status: open. Rank B12.
+Status: fixed. B12.
 
-Found at `5369cf9` by the tester of the proxy, a model.
+**Found by** the proxy tester, a model: `proxy/stale_health.py`.
 
 **How it showed.** The platform answered `200 ok` until an ordinary request woke the app.
 
-**Cause,** from reading. `sendToApp` in `front/proxy/home.go` notes a check's result only if a status came.
+**Cause.** A check's result was noted only if a status came, so the last good one stood.
 
-**Test.** `proxy/stale_health.py` in `test/known`, expected to fail.
+**Fix.** A check that was admitted and ends with no response, or gets no connection, counts as a 502 (`sendToApp`).
+
+**Cost.** A checker that hangs up early makes the next check wake a sleeping app once.
+
+**Test.** `TestTheStackIsToldOfARequestThatGotNoResponse`.

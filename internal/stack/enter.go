@@ -31,14 +31,14 @@ func (m *Manager) enter(ctx context.Context, ask Ask, epoch uint64) (*user, repl
 	for asked := ask.arrival(); ; {
 		s := m.session(ask.ID)
 		if s == nil {
-			state, err := m.Peek(ask.ID)
+			state, err := m.stateFor(ctx, ask)
 			if err != nil {
 				return nil, reply{}, declined(err)
 			}
 			if newer := m.newerThan(epoch, state); newer != nil {
 				return nil, reply{Newer: newer}, nil
 			}
-			if release, _ := state.Release(); isHealthCheck(ask, release) && !state.Open && state.SleepsWell() {
+			if vouches(state, ask) {
 				return nil, reply{}, ErrHealthy
 			}
 			if got, err := m.offerBeforeBoot(ctx, ask, state); !passedOver(err) {

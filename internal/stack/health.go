@@ -1,11 +1,13 @@
 package stack
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"strings"
 
 	"tidewell/internal/app"
+	"tidewell/internal/cluster/peer"
 	"tidewell/internal/stack/ledger"
 )
 
@@ -22,7 +24,30 @@ func isHealthCheck(ask Ask, release app.Release) bool {
 	return ask.Wake == app.Web && release.HealthPath != "" && ask.Path == release.HealthPath
 }
 
-// Responded tells the stack the status of the app's response. The platform does not vouch
+// vouches reports whether the platform answers the ask itself, for an app that sleeps.
+func vouches(state ledger.State, ask Ask) bool {
+	release, _ := state.Release()
+	return isHealthCheck(ask, release) && !state.Open && state.SleepsWell()
+}
+
+// stateFor is Peek, except that no answer rests on this replica's word alone: the stack may have woken elsewhere.
+// Confirming loads the log and may hold an election, so that is left for when a second replica does not agree.
+func (m *Manager) stateFor(ctx context.Context, ask Ask) (ledger.State, error) {
+	state, err := m.Peek(ask.ID)
+	if err != nil || !vouches(state, ask) {
+		return state, err
+	}
+	others := m.otherReplicas(ask.ID)
+	if len(others) == 0 || len(others) <= 2 && firstToAgree(ctx, others, patienceAsleep, func(ctx context.Context, node peer.ID) bool {
+		revision, err := peer.Call[uint64](ctx, m.Peers, node, knownRevisionCall, ask.ID)
+		return err == nil && revision == state.Revision
+	}) != 0 {
+		return state, nil
+	}
+	return m.confirmed(ctx, ask.ID)
+}
+
+// Responded tells the stack the status of the app's response, or 502 if it gave none. The platform does not vouch
 // for a sleeping app that failed its last health check.
 func (p *Pass) Responded(status int) {
 	p.reportWake()

@@ -1,6 +1,7 @@
 package stack
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -78,7 +79,7 @@ func (p *Pass) open(ctx context.Context, ask Ask, toSend bool) (err error) {
 		return ErrNoRelease
 	}
 	if p.quiet = isHealthCheck(ask, release); p.quiet && state.SleepsWell() {
-		return ErrHealthy
+		return cmp.Or(p.session.tenure.Confirm(ctx), ErrHealthy)
 	}
 	if p.instance, err = p.session.instanceFor(ctx, release); err != nil {
 		return err

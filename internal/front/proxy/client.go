@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"sync"
@@ -9,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"tidewell/internal/duplex"
 	"tidewell/internal/wait"
 )
 
@@ -17,6 +19,11 @@ const (
 	halfCloseTime = 5 * time.Second
 	// resetPoll is how often the socket of such a client is looked at.
 	resetPoll = 100 * time.Millisecond
+
+	// statusStart is how every response to HTTP/1 begins.
+	statusStart = "HTTP/1."
+	// statusHeader takes in the server's own status line, after a probe has begun another.
+	statusHeader = "Tidewell-Status"
 )
 
 // client tells an HTTP/1 client that has only stopped sending from one that has left. Both send a FIN,
@@ -24,8 +31,12 @@ const (
 type client struct {
 	r     *http.Request // as net/http has it
 	leave context.CancelFunc
+	// isUploading holds a probe back, since the server may yet write a 100 Continue that was asked for.
+	isUploading func() bool
 
 	mu        sync.Mutex
+	probed    bool // it has been sent statusStart
+	switched  bool // the connection is upgraded, and whoever reads it sees its end
 	answering bool // the connection is the response's from now on
 	endless   bool // the response is a stream, which a client ends by leaving
 }
@@ -36,19 +47,53 @@ func (x *exchange) watchClient() (done func()) {
 		return func() {}
 	}
 	ctx, leave := context.WithCancel(context.WithoutCancel(x.r.Context()))
-	c := &client{r: x.r, leave: leave}
+	c := &client{r: x.r, leave: leave, isUploading: x.isUploading}
 	stop := context.AfterFunc(x.r.Context(), func() { c.awaitLeaving(ctx) })
+	stopPolling := pollSocket(ctx, c.r, func(state uint8) bool {
+		if c.hasSwitched() {
+			return false
+		} else if state != unix.BPF_TCP_ESTABLISHED && stop() {
+			c.awaitLeaving(ctx)
+		}
+		return state == unix.BPF_TCP_ESTABLISHED
+	})
 	x.r, x.client = x.r.WithContext(ctx), c
-	return func() { stop(); leave() }
+	return func() { stop(); stopPolling(); leave() }
+}
+
+// watchEntry makes x.r's context end if the entry resets its stream while the body waits for the app.
+func (x *exchange) watchEntry() (done func()) {
+	if x.streamed == nil {
+		return func() {}
+	}
+	ctx, leave := context.WithCancel(x.r.Context())
+	stopPolling := pollSocket(ctx, x.r, func(state uint8) bool {
+		if !isWritable(state) {
+			leave()
+		}
+		return true
+	})
+	x.r = x.r.WithContext(ctx)
+	return func() { stopPolling(); leave() }
 }
 
 // willAnswer must come before the first byte of a response. The client may be nil.
-func (c *client) willAnswer(endless bool) {
-	if c != nil {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.answering, c.endless = true, endless
+func (c *client) willAnswer(status int, endless bool) {
+	if c == nil {
+		return
 	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.answering, c.endless, c.switched = true, endless, status == http.StatusSwitchingProtocols
+	if c.probed {
+		c.write(fmt.Sprintf("%d %d %s\r\n%s: ", min(c.r.ProtoMinor, 1), status, http.StatusText(status), statusHeader))
+	}
+}
+
+func (c *client) hasSwitched() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.switched
 }
 
 // awaitLeaving runs once the client's input has ended or failed.
@@ -62,7 +107,7 @@ func (c *client) awaitLeaving(ctx context.Context) {
 		return
 	}
 	for probe := sync.OnceFunc(c.probe); c.mayRead(); {
-		if late() {
+		if late() && !c.isUploading() {
 			probe()
 		}
 		if !wait.For(ctx, resetPoll) {
@@ -74,19 +119,24 @@ func (c *client) awaitLeaving(ctx context.Context) {
 // mayRead reports whether the connection is still open towards the client. Under TLS the input can end without a FIN.
 func (c *client) mayRead() bool {
 	state, _ := tcpInfo(c.r)
-	return state == unix.BPF_TCP_CLOSE_WAIT || state == unix.BPF_TCP_ESTABLISHED
+	return isWritable(state)
 }
 
-// probe sends the one thing that may precede any response. Failing that, TCP's keep-alive finds out within minutes.
+// probe sends the first bytes of the response, which do not depend on what it will be.
 func (c *client) probe() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if !c.answering && c.r.ProtoAtLeast(1, 1) {
-		conn := socketOf(c.r).conn
-		_ = conn.SetWriteDeadline(time.Now().Add(slowClientTime))
-		if _, err := io.WriteString(conn, "HTTP/1.1 100 Continue\r\n\r\n"); err != nil {
-			_ = conn.Close()
-		}
-		_ = conn.SetWriteDeadline(time.Time{})
+	if !c.answering {
+		c.probed = true
+		c.write(statusStart)
 	}
+}
+
+func (c *client) write(text string) {
+	conn := socketOf(c.r).conn
+	_ = conn.SetWriteDeadline(time.Now().Add(slowClientTime))
+	if _, err := io.WriteString(conn, text); err != nil {
+		duplex.Drop(conn)
+	}
+	_ = conn.SetWriteDeadline(time.Time{})
 }

@@ -28,6 +28,9 @@ func queueTime(r *http.Request) time.Duration {
 // hold returns the context of a request that may wait for its app until it is as old as limit.
 func (x *exchange) hold(limit, stall time.Duration) (context.Context, context.CancelFunc) {
 	x.queued = queueTime(x.r)
+	if freed := socketOf(x.r).freed.Load(); freed != nil { // a pipelined request has waited for its turn, not for this node
+		x.queued = min(x.queued, time.Since(*freed))
+	}
 	x.stall = min(stall, holdTime/4)
 	return context.WithDeadline(x.r.Context(), x.holdEnd(limit, stall))
 }

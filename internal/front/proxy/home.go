@@ -30,6 +30,7 @@ func (p *Proxy) serveHome(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer x.finish()
+	defer x.watchEntry()()
 	p.lateness.sample()
 	hold, cancel := x.hold(time.Duration(left)*time.Millisecond, p.lateness.recent()) // the entry watches the 5 s, but waits for this refusal
 	defer cancel()
@@ -62,6 +63,7 @@ func (p *Proxy) sendToApp(hold context.Context, x *exchange) error {
 	defer pass.Done()
 	conn, err := pass.Transport().GetFor(hold, x.caller)
 	if err != nil {
+		pass.Responded(http.StatusBadGateway)
 		if pass.Context().Err() != nil {
 			err = fmt.Errorf("%w: %w", upstream.ErrServerGone, err)
 		}
@@ -76,9 +78,11 @@ func (p *Proxy) sendToApp(hold context.Context, x *exchange) error {
 	bearSilence := context.AfterFunc(pass.InTouch(), release)
 	resp, err := conn.Do(ctx, x.r, pass.Confirm)
 	inTouch := bearSilence()
-	if err != nil && !inTouch {
-		return fmt.Errorf("%w: %w", errOutOfTouch, err)
-	} else if err != nil {
+	if err != nil {
+		pass.Responded(http.StatusBadGateway)
+		if !inTouch {
+			return fmt.Errorf("%w: %w", errOutOfTouch, err)
+		}
 		return err
 	}
 	defer resp.Close()

@@ -34,6 +34,9 @@ const MaxHeaderBytes = 64 << 10
 const (
 	slowClientTime = 30 * time.Second // for a header, and for a body that is held
 	keepAliveTime  = 2 * time.Minute
+
+	// An HTTP/2 connection's window is the sum of its streams', so that bodies which wait for their apps hold no other back.
+	maxStreams, streamWindowBytes = 250, 256 << 10
 )
 
 // Pass admits one request to a stack on this node; see stack.Pass.
@@ -111,7 +114,10 @@ func (p *Proxy) Server() *http.Server {
 	protocols.SetUnencryptedHTTP2(true)
 	return &http.Server{
 		Handler: p, Protocols: &protocols, MaxHeaderBytes: MaxHeaderBytes, ReadHeaderTimeout: slowClientTime, IdleTimeout: keepAliveTime,
-		ConnContext: noteSocket, ErrorLog: slog.NewLogLogger(p.opts.Logger.Handler(), slog.LevelDebug),
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams: maxStreams, MaxReceiveBufferPerStream: streamWindowBytes, MaxReceiveBufferPerConnection: maxStreams * streamWindowBytes,
+		},
+		ConnContext: noteSocket, DisableGeneralOptionsHandler: true, ErrorLog: slog.NewLogLogger(p.opts.Logger.Handler(), slog.LevelDebug),
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"time"
 
 	"tidewell/internal/duplex"
 	"tidewell/internal/front/upstream"
@@ -29,7 +30,7 @@ func (x *exchange) relay(ctx context.Context, resp *upstream.Response) error {
 		x.home.Answered()
 	}
 	x.report(Forwarded)
-	x.client.willAnswer(isEventStream(resp.Response))
+	x.client.willAnswer(resp.StatusCode, isEventStream(resp.Response))
 	header := x.w.Header()
 	copyResponseHeader(header, resp.Response)
 	if x.wake != "" {
@@ -127,5 +128,8 @@ func (x *exchange) finish() {
 	x.releaseBody()
 	if x.endedEarly {
 		x.hangUp()
+	}
+	if x.r.ProtoMajor == 1 {
+		socketOf(x.r).freed.Store(new(time.Now()))
 	}
 }

@@ -39,6 +39,7 @@ type rig struct {
 	reached atomic.Int64 // requests that the app has seen
 	passes  atomic.Int64 // that are open
 	streams atomic.Int64 // passes that were said to be streams
+	status  atomic.Int64 // the last that the stack was told of
 	ahead   atomic.Int64 // rounds of the gate that were asked for before the output
 
 	locate func(context.Context) (stack.Answer, error)
@@ -168,7 +169,7 @@ func (r *rig) ConfirmAhead(context.Context)      { r.ahead.Add(1) }
 func (r *rig) Confirm(ctx context.Context) error { return r.gate(ctx) }
 func (r *rig) Context() context.Context          { return r.epoch }
 func (r *rig) InTouch() context.Context          { return r.epoch }
-func (r *rig) Responded(int)                     {}
+func (r *rig) Responded(status int)              { r.status.Store(int64(status)) }
 func (r *rig) Wake() (origin, timing string)     { return r.wake[0], r.wake[1] }
 func (r *rig) Streams()                          { r.streams.Add(1) }
 func (r *rig) Done()                             { r.passes.Add(-1) }

@@ -12,16 +12,21 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tidewell/internal/duplex"
+	"tidewell/internal/wait"
 )
+
+// socketPoll is how often the socket of a long request is looked at.
+const socketPoll = time.Second
 
 type socketKey struct{}
 
 // socket is the connection that a request came on.
 type socket struct {
-	conn net.Conn
-	raw  syscall.RawConn // nil unless the kernel has it
-	seed maphash.Seed    // sets its callers apart from those of all others
-	used atomic.Bool     // it has brought a request
+	conn  net.Conn
+	raw   syscall.RawConn           // nil unless the kernel has it
+	seed  maphash.Seed              // sets its callers apart from those of all others
+	used  atomic.Bool               // it has brought a request
+	freed atomic.Pointer[time.Time] // when its last HTTP/1 exchange ended
 }
 
 // noteSocket is a server's ConnContext.
@@ -46,4 +51,20 @@ func tcpInfo(r *http.Request) (state uint8, sinceData time.Duration) {
 		})
 	}
 	return state, sinceData
+}
+
+func isWritable(state uint8) bool {
+	return state == unix.BPF_TCP_ESTABLISHED || state == unix.BPF_TCP_CLOSE_WAIT
+}
+
+// pollSocket tells look the state of a request's socket, until it returns false or ctx ends.
+// net/http does not watch a connection that has sent more, or whose body is not being read.
+func pollSocket(ctx context.Context, r *http.Request, look func(state uint8) bool) (stop func() bool) {
+	return time.AfterFunc(socketPoll, func() {
+		for {
+			if state, _ := tcpInfo(r); !look(state) || !wait.For(ctx, socketPoll) {
+				return
+			}
+		}
+	}).Stop
 }

@@ -56,12 +56,7 @@ func TestAClientThatHalfClosesGetsItsAnswer(t *testing.T) {
 				require.Equal(t, fmt.Sprint("200 ", size), readResponse(t, bufio.NewReader(conn)))
 			}
 		}
-		in := bufio.NewReader(slow)
-		got := readResponse(t, in)
-		if got == "100 " {
-			got = readResponse(t, in)
-		}
-		require.Equal(t, "200 0", got)
+		require.Equal(t, "200 0", readResponse(t, bufio.NewReader(slow)))
 	})
 }
 

@@ -1,0 +1,34 @@
+package sim_test
+
+import (
+	"testing"
+	"time"
+
+	"tidewell/internal/app"
+	"tidewell/internal/stack"
+)
+
+func TestANodeThatIsCutOffVouchesForNoSleepingApp(t *testing.T) {
+	asleepOnNode1(t, func(l *lifeCycleRun) {
+		p := l.Node(1).Process()
+		home := managerOf(p)
+		if _, err := home.Deploy(p.Ctx, stackID, func(r app.Release) (app.Release, error) {
+			r.HealthPath = "/health"
+			return r, nil
+		}, stack.DeployOptions{NoStart: true}); err != nil {
+			l.Failf("deploy: %v", err)
+		}
+		check := stack.Ask{ID: stackID, Wake: app.Web, Path: "/health"}
+		if answer, err := home.Locate(p.Ctx, check); !answer.Ready {
+			l.Failf("the first check got %+v (%v)", answer, err)
+		}
+		l.Sleep(time.Minute)
+		if answer, err := home.Locate(p.Ctx, check); !answer.Health {
+			l.Failf("before the cut it got %+v (%v)", answer, err)
+		}
+		l.CutOff(1)
+		if answer, err := home.Locate(p.Ctx, check); err == nil {
+			l.Failf("after the cut it got %+v", answer)
+		}
+	})
+}
