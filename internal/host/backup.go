@@ -1,7 +1,9 @@
 package host
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strconv"
@@ -11,20 +13,34 @@ import (
 	"tidewell/internal/wait"
 )
 
-// WhilePaused calls snapshot with the app's processes stopped. If they cannot be stopped they run on,
-// and a snapshot of their volume is then what a power cut would leave.
-func (in *Instance) WhilePaused(ctx context.Context, snapshot func(context.Context) error) error {
-	g, err := in.admitGuest(ctx) // so never beside a freeze
+// dumpAttempts is how often a dump may find that its snapshot is from before a change to a table.
+const dumpAttempts = 10
+
+// ErrReplaced means that the two halves of a backup would be from different sides of a restore.
+var ErrReplaced = errors.New("the app's data was replaced during the backup, so run it again")
+
+// WhilePaused calls snapshot with the app's processes stopped, provided that the database is still
+// the cluster that is named, if one is.
+func (in *Instance) WhilePaused(ctx context.Context, cluster string, snapshot func(context.Context) error) error {
+	g, err := in.admitGuest(ctx) // so never beside a freeze or a swap
 	if err != nil {
 		return err
 	}
 	defer g.leave()
+	if cluster != "" {
+		if now, err := in.askStep(g.ctx, app.DB, "name_cluster"); err != nil || now != cluster {
+			return cmp.Or(err, ErrReplaced)
+		}
+	}
 	defer in.putOffSurveys()()
 	in.sleepMu.Lock()
 	defer in.sleepMu.Unlock()
 	if proc := in.running()[app.Web]; proc != nil {
-		if err := proc.freeze(g.ctx); err != nil {
+		switch err := proc.freeze(g.ctx); {
+		case isUnsupported(err) || err != nil && proc.leaving(): // the snapshot is what a power cut would leave
 			in.log.Printf("the app runs on during its backup: %v", err)
+		case err != nil:
+			return g.blame(fmt.Errorf("pause the app: %w", err))
 		}
 		defer proc.thaw()
 	}
@@ -32,31 +48,36 @@ func (in *Instance) WhilePaused(ctx context.Context, snapshot func(context.Conte
 }
 
 // DumpDatabase writes the database in pg_dump's custom format.
-func (in *Instance) DumpDatabase(ctx context.Context, dump, notes io.Writer) error {
+func (in *Instance) DumpDatabase(ctx context.Context, dump, notes io.Writer) (about app.Dump, err error) {
 	g, err := in.admitGuest(ctx)
 	if err != nil {
-		return err
+		return about, err
 	}
 	ctx = g.ctx
 	dump, finishDump := detach(ctx, dump)
-	defer finishDump()
+	defer finishDump(&err)
 	notes, finishNotes := detach(ctx, notes)
-	defer finishNotes()
+	defer finishNotes(nil)
 	defer g.leave()
-	needs, err := in.askStep(ctx, "", "dump_needs")
-	if err != nil {
+	if err := in.prepareDump(ctx, notes); err != nil {
+		return about, g.blame(err)
+	}
+	if about.Cluster, err = in.askStep(ctx, app.DB, "name_cluster"); err != nil {
+		return about, err
+	}
+	return about, in.backupStep(ctx, "", nil, dump, "dump", strconv.Itoa(dumpAttempts))
+}
+
+func (in *Instance) prepareDump(ctx context.Context, notes io.Writer) error {
+	locks, err := in.askStep(ctx, "", "dump_needs")
+	if _, notNeeded := strconv.Atoi(locks); err != nil || notNeeded != nil {
 		return err
 	}
-	if locks, err := strconv.Atoi(needs); err == nil {
-		fmt.Fprintln(notes, "PostgreSQL restarts once, with the role and the locks that a backup of this database needs.")
-		if err := in.backupStep(ctx, app.DB, nil, nil, "prepare_dump", strconv.Itoa(locks)); err != nil {
-			return err
-		}
-		if err := in.restartDatabase(ctx, "it was restarted for a backup"); err != nil {
-			return err
-		}
+	fmt.Fprintln(notes, "PostgreSQL restarts once, with the role and the locks that a backup of this database needs.")
+	if err := in.backupStep(ctx, app.DB, nil, nil, "prepare_dump", locks); err != nil {
+		return err
 	}
-	return in.backupStep(ctx, "", nil, dump, "dump")
+	return in.restartDatabase(ctx, "it was restarted for a backup")
 }
 
 // backupStep runs a step of a backup or a restore, with a part's volume if one is named. The caller is a guest or a start.

@@ -2,27 +2,31 @@ package host
 
 import (
 	"context"
+	"fmt"
 	"io"
 )
 
 // detach returns a writer that passes output on to w, and fails once ctx ends even if w
 // is blocked. A client that stops reading then holds up only its own call, never a Kill.
-// Call finish outside all that Kill waits for: it returns once w is no longer in use.
-func detach(ctx context.Context, w io.Writer) (_ io.Writer, finish func()) {
+// Defer finish outside all that Kill waits for: it returns once w is no longer in use.
+// If w has not taken everything, finish makes that the outcome, unless there is an error already.
+func detach(ctx context.Context, w io.Writer) (_ io.Writer, finish func(outcome *error)) {
 	if w == nil {
-		return nil, func() {}
+		return nil, func(*error) {}
 	}
 	from, to := io.Pipe()
 	stop := context.AfterFunc(ctx, func() { _ = to.Close() })
-	copied := make(chan struct{})
+	copied := make(chan error, 1)
 	go func() {
-		defer close(copied)
 		_, err := io.Copy(w, from)
 		from.CloseWithError(err)
+		copied <- err
 	}()
-	return to, func() {
+	return to, func(outcome *error) {
 		stop()
 		_ = to.Close()
-		<-copied
+		if err := <-copied; err != nil && outcome != nil && *outcome == nil {
+			*outcome = fmt.Errorf("deliver the output: %w", err)
+		}
 	}
 }

@@ -49,10 +49,10 @@ func TestABackupsPauseLeavesAFrozenStackAlone(t *testing.T) {
 	require.NoError(t, s.Freeze(s.context()))
 	brief, cancel := context.WithTimeout(s.context(), 200*time.Millisecond)
 	defer cancel()
-	require.ErrorIs(t, s.WhilePaused(brief, func(context.Context) error { return nil }), context.DeadlineExceeded)
+	require.ErrorIs(t, s.WhilePaused(brief, "", func(context.Context) error { return nil }), context.DeadlineExceeded)
 	_, err := s.Save(s.context())
 	require.NoError(t, err)
 	s.Thaw()
-	require.NoError(t, s.WhilePaused(s.context(), func(context.Context) error { return nil }))
+	require.NoError(t, s.WhilePaused(s.context(), "", func(context.Context) error { return nil }))
 	require.Equal(t, "2", s.eval("2"))
 }

@@ -233,7 +233,7 @@ func (in *Instance) program(name app.Part, webPort int) program {
 	programs := in.host.opts.Programs
 	switch name {
 	case app.DB:
-		return program{Service: programs.Postgres(in.release.Limits.DiskBytes, len(in.guests) > 0), source: string(name), volume: name}
+		return program{Service: programs.Postgres(in.release.Limits.DiskBytes, in.staging.loading.Load()), source: string(name), volume: name}
 	case app.Cache:
 		return program{Service: programs.Redis(), source: string(name)}
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,6 +17,36 @@ import (
 	"tidewell/internal/host/service"
 	"tidewell/internal/wait"
 )
+
+// A restore raises the disk limit and keeps the stack awake, so it must end.
+const stallLimit, loadLimit = 2 * time.Minute, 24 * time.Hour
+
+var (
+	errStalled = fmt.Errorf("no input came for %v", stallLimit)
+	errTooLong = fmt.Errorf("it was not loaded within %v", loadLimit)
+)
+
+// interruptible returns the input as a reader that fails, also in mid-read, once ctx ends or the input stalls.
+func interruptible(ctx context.Context, input io.Reader) io.ReadCloser {
+	r, feed := io.Pipe()
+	context.AfterFunc(ctx, func() { feed.CloseWithError(context.Cause(ctx)) })
+	go func() {
+		_, err := io.Copy(feed, stallWatch{input, func() { feed.CloseWithError(errStalled) }})
+		feed.CloseWithError(err)
+	}()
+	return r
+}
+
+// stallWatch calls stalled when one read has waited for stallLimit.
+type stallWatch struct {
+	io.Reader
+	stalled func()
+}
+
+func (w stallWatch) Read(p []byte) (int, error) {
+	defer time.AfterFunc(stallLimit, w.stalled).Stop()
+	return w.Reader.Read(p)
+}
 
 // Backup is what LoadBackup puts in the place of a stack's data.
 type Backup struct {
@@ -32,7 +63,7 @@ type Backup struct {
 }
 
 // LoadBackup builds a new database and /data beside the old ones, while the app serves.
-// Only when both are whole does it stop the app and swap them in; ctx no longer ends that.
+// Only when both are whole does it stop the app and swap them in; ctx does not end that once it has committed.
 func (in *Instance) LoadBackup(ctx context.Context, b Backup) error {
 	g, err := in.admitGuest(ctx)
 	if err != nil {
@@ -40,17 +71,22 @@ func (in *Instance) LoadBackup(ctx context.Context, b Backup) error {
 	}
 	ctx = g.ctx
 	notes, finishNotes := detach(ctx, b.Notes)
-	defer finishNotes()
+	defer finishNotes(nil)
 	defer g.leave()
 	b.Notes = notes
 	in.staging.setInUse(true)
 	defer in.staging.setInUse(false)
-	if err := in.stageBackup(ctx, b); err != nil {
-		return errors.Join(fmt.Errorf("nothing was changed: %w", err),
-			in.backupStep(in.ctx, app.Web, nil, nil, "drop_staging"), in.backupStep(in.ctx, app.DB, nil, nil, "drop_cluster"))
+	in.staging.loading.Store(true)
+	defer in.staging.loading.Store(false)
+	cameToCommit := false
+	if err = in.stageBackup(ctx, b); err == nil {
+		cameToCommit, err = in.swapInBackup(g, b)
 	}
-	if err := in.swapInBackup(in.ctx, b); err != nil {
+	if err != nil && cameToCommit {
 		return fmt.Errorf("the restore was interrupted, and has replaced all or nothing, so run it again: %w", err)
+	} else if err != nil {
+		return errors.Join(fmt.Errorf("nothing was changed: %w", g.blame(err)),
+			in.backupStep(in.ctx, app.Web, nil, nil, "drop_staging"), in.backupStep(in.ctx, app.DB, nil, nil, "drop_cluster"))
 	}
 	if err := errors.Join(in.backupStep(in.ctx, app.Web, nil, nil, "drop_staging"), b.Flush(in.ctx), in.Ensure(ctx, app.Web)); err != nil {
 		return fmt.Errorf("the data is restored, but: %w", err)
@@ -59,16 +95,12 @@ func (in *Instance) LoadBackup(ctx context.Context, b Backup) error {
 }
 
 func (in *Instance) stageBackup(ctx context.Context, b Backup) error {
-	// Unlike the caller's input, a pipe can be ended while it is being read.
-	input, feed := io.Pipe()
+	ctx, cancel := context.WithTimeoutCause(ctx, loadLimit, errTooLong)
+	defer cancel()
+	input := interruptible(ctx, b.Input)
 	defer input.Close()
-	defer context.AfterFunc(ctx, func() { feed.CloseWithError(context.Cause(ctx)) })()
-	go func() {
-		_, err := io.Copy(feed, b.Input)
-		feed.CloseWithError(err)
-	}()
 	if b.DataBytes > 0 {
-		if err := in.feedStep(ctx, io.LimitReader(input, b.DataBytes), nil, "stage", "data"); err != nil {
+		if err := in.feedStep(ctx, io.LimitReader(input, b.DataBytes), nil, "stage_data"); err != nil {
 			return fmt.Errorf("unpack the files: %w", err)
 		}
 	}

@@ -42,6 +42,7 @@ type Candidate struct {
 	bundleDir string
 	leave     func()
 	standIn   *start // not nil if the current version had to go first
+	evicted   bool   // and it was running
 	decided   sync.Once
 }
 
@@ -54,7 +55,7 @@ func (in *Instance) Replace(ctx context.Context, release app.Release, bundleDir 
 		return nil, err
 	}
 	out, finish := detach(g.ctx, out)
-	defer finish()
+	defer finish(nil)
 	c := &Candidate{in: in, release: release, bundleDir: bundleDir, leave: g.leave}
 	if err := c.boot(g.ctx, out); err != nil {
 		defer c.Abandon()
@@ -120,7 +121,7 @@ func (c *Candidate) evict(ctx context.Context, n *network) error {
 	in, p := c.in, c.in.parts[app.Web]
 	in.mu.Lock()
 	old := in.unseat(n, evictionDrainLimit)
-	c.standIn = newStandIn()
+	c.standIn, c.evicted = newStandIn(), old != nil
 	p.start = c.standIn
 	in.mu.Unlock()
 	if old == nil {
@@ -205,8 +206,11 @@ func (c *Candidate) Abandon() {
 			c.proc.close()
 		}
 		c.in.mu.Lock()
-		defer c.in.mu.Unlock()
 		c.stepDown()
+		c.in.mu.Unlock()
+		if c.evicted { // its workers must not wait for a request
+			c.in.wakeByLink(app.Web)
+		}
 	})
 }
 

@@ -20,18 +20,18 @@ import (
 
 // Run runs a one-off command and returns its exit status. Ending ctx kills it.
 // Its output goes to the caller alone, not to the log.
-func (in *Instance) Run(ctx context.Context, spec RunSpec) (int, error) {
+func (in *Instance) Run(ctx context.Context, spec RunSpec) (_ int, err error) {
 	g, err := in.admitGuest(ctx)
 	if err != nil {
 		return 0, err
 	}
 	stdout, finishStdout := detach(g.ctx, spec.Stdout)
-	defer finishStdout()
+	defer finishStdout(&err)
 	stderr := stdout
 	if !sameWriter(spec.Stdout, spec.Stderr) {
-		var finishStderr func()
+		var finishStderr func(*error)
 		stderr, finishStderr = detach(g.ctx, spec.Stderr)
-		defer finishStderr()
+		defer finishStderr(&err)
 	}
 	defer g.leave()
 	if spec.Starting != nil {

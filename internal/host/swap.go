@@ -1,10 +1,13 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"tidewell/internal/app"
 	"tidewell/internal/failpoint"
@@ -19,6 +22,8 @@ import (
 type staging struct {
 	mu    sync.Mutex
 	inUse bool // by a restore that will see to it
+	// loading keeps a boot of the database from removing the cluster that a restore is filling.
+	loading atomic.Bool
 }
 
 func (s *staging) setInUse(inUse bool) {
@@ -27,46 +32,56 @@ func (s *staging) setInUse(inUse bool) {
 	s.inUse = inUse
 }
 
+// errSwapping ends the other guests: they would keep the old files open, or see half of the new ones.
+var errSwapping = errors.New("a restore is replacing the app's data; try again when it has ended")
+
 // swapInBackup stops the app first, since it has the old files open and may save as it leaves. Requests wait.
-func (in *Instance) swapInBackup(ctx context.Context, b Backup) (err error) {
+// Ending the guest calls the swap off, until it has come to the commit.
+func (in *Instance) swapInBackup(g *guest, b Backup) (cameToCommit bool, err error) {
 	network, err := in.network()
 	if err != nil {
-		return err
+		return false, err
+	}
+	readmit, err := in.endGuestsBut(g.ctx, g, errSwapping)
+	defer readmit()
+	if err != nil {
+		return false, err
 	}
 	vacancy := &Candidate{in: in, leave: func() {}}
 	defer func() {
-		in.staging.setInUse(err == nil) // before a boot can begin
+		in.staging.setInUse(err == nil || !cameToCommit) // before a boot can begin
 		vacancy.Abandon()
 	}()
-	if err := vacancy.evict(ctx, network); err != nil {
-		return err
+	if err := vacancy.evict(g.ctx, network); err != nil {
+		return false, err
 	}
 	for _, gone := range in.oldVersions() {
-		if err := wait.On(ctx, gone); err != nil {
-			return err
+		if err := wait.On(g.ctx, gone); err != nil {
+			return false, err
 		}
 	}
 	restore := rand.Text()
 	step := func(volume app.Part, name string) error {
 		if volume == app.Web && b.DataBytes == 0 {
 			return nil
-		} else if err := in.backupStep(ctx, volume, nil, nil, name, restore); err != nil {
+		} else if err := in.backupStep(in.ctx, volume, nil, nil, name, restore); err != nil {
 			return err
 		}
 		defer failpoint.Hit("restore." + name)
-		return b.Flush(ctx)
+		return b.Flush(in.ctx)
 	}
-	if err := step(app.Web, "pledge_data"); err != nil {
-		return err
+	if err := cmp.Or(step(app.Web, "pledge_data"), g.ctx.Err()); err != nil {
+		return false, err
 	}
+	in.log.Printf("a restore is swapping its data in")
 	if err := step(app.DB, "commit_cluster"); err != nil {
-		return err
+		return true, err
 	}
 	// The old server goes first, as its next boot discards what it takes from here on.
-	if err := in.restartDatabase(ctx, "it was restored"); err != nil {
-		return err
+	if err := in.restartDatabase(in.ctx, "it was restored"); err != nil {
+		return true, err
 	}
-	return step(app.Web, "swap_data")
+	return true, step(app.Web, "swap_data")
 }
 
 // oldVersions returns a channel for each replaced version of the app, which is closed when it is gone.

@@ -3,6 +3,7 @@ package stack
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
@@ -27,24 +28,26 @@ func (g Guest) instance(ctx context.Context) (Instance, app.Release, error) {
 }
 
 // DumpDatabase writes the database in pg_dump's custom format.
-func (g Guest) DumpDatabase(ctx context.Context, dump, notes io.Writer) error {
+func (g Guest) DumpDatabase(ctx context.Context, dump, notes io.Writer) (app.Dump, error) {
 	instance, _, err := g.instance(ctx)
 	if err != nil {
-		return err
+		return app.Dump{}, err
 	}
 	s := g.user.session
 	return instance.DumpDatabase(ctx, s.gated(ctx, dump), s.gated(ctx, notes))
 }
 
-// ArchiveData writes /data as of one instant, as a tar archive.
-func (g Guest) ArchiveData(ctx context.Context, archive io.Writer) error {
+// ArchiveData writes /data as of one instant, as a tar archive. If a cluster is named, it must still be the app's.
+func (g Guest) ArchiveData(ctx context.Context, cluster string, archive io.Writer) error {
 	instance, _, err := g.instance(ctx)
 	if err != nil {
 		return err
 	}
 	s := g.user.session
-	snapshot, err := s.snapshotData(ctx, instance)
-	if err != nil {
+	snapshot, err := s.snapshotData(ctx, instance, cluster)
+	if errors.Is(err, host.ErrReplaced) {
+		return err
+	} else if err != nil {
 		return unavailable(err)
 	}
 	defer snapshot.Close()
@@ -55,7 +58,7 @@ func (g Guest) ArchiveData(ctx context.Context, archive io.Writer) error {
 	return buffered.Flush()
 }
 
-func (s *session) snapshotData(ctx context.Context, instance Instance) (*volume.Snapshot, error) {
+func (s *session) snapshotData(ctx context.Context, instance Instance, cluster string) (*volume.Snapshot, error) {
 	store, err := s.tenure.Machine().Volume(app.Web)
 	if err != nil {
 		return nil, err
@@ -64,7 +67,7 @@ func (s *session) snapshotData(ctx context.Context, instance Instance) (*volume.
 		return nil, err
 	}
 	var snapshot *volume.Snapshot
-	err = instance.WhilePaused(ctx, func(ctx context.Context) (err error) {
+	err = instance.WhilePaused(ctx, cluster, func(ctx context.Context) (err error) {
 		if err = s.flush(ctx); err == nil {
 			snapshot, err = store.Snapshot()
 		}
@@ -85,6 +88,9 @@ func (g Guest) LoadBackup(ctx context.Context, backup host.Backup) error {
 		return err
 	}
 	limit := current.Limits.DiskBytes
+	if err := s.flush(ctx); err != nil { // or what was just deleted would count
+		return err
+	}
 	before, err := s.usedBytes()
 	if err != nil {
 		return err

@@ -48,8 +48,8 @@ type Instance interface {
 	SetRelease(release app.Release, bundleDir string)
 	Run(context.Context, host.RunSpec) (int, error)
 	EndGuests(ctx context.Context, cause error) (readmit func(), _ error)
-	WhilePaused(ctx context.Context, snapshot func(context.Context) error) error
-	DumpDatabase(ctx context.Context, dump, notes io.Writer) error
+	WhilePaused(ctx context.Context, cluster string, snapshot func(context.Context) error) error
+	DumpDatabase(ctx context.Context, dump, notes io.Writer) (app.Dump, error)
 	LoadBackup(context.Context, host.Backup) error
 }
 

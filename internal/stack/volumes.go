@@ -55,6 +55,8 @@ func (s *session) mountVolume(ctx context.Context, part app.Part, uid int, quota
 		}
 		lazy.quotaBytes = cmp.Or(lazy.quotaBytes, quotaBytes)
 		opts := volume.MountOptions{
+			Unlisted: service.StagingFolder,
+
 			Dir: fmt.Sprintf("%s.%d.%s", s.id, s.tenure.Epoch(), part), UID: uid, QuotaBytes: lazy.quota(),
 			DeviceName: s.deviceName(part, store),
 			DiskFree:   func() int64 { return s.manager.diskFree(s.id) },

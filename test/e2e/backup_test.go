@@ -157,7 +157,7 @@ func failedRestoreLosesNothing(t *testing.T, c *harness.Cluster, name string) {
 		"cut compression": {"\x1f\x8b\x08\x00\x00\x00\x00\x00\x00\x03", data},
 	} {
 		c.Refused("restore", name, harness.Folder(t, map[string]string{"database.dump": files[0], "data.tar": files[1]}), "--yes")
-		require.Equal(t, "latest a\nlatest", c.SQL(name, "TABLE notes")+" "+inData(c, name, "ls -A; cat a"), problem)
+		require.Equal(t, "latest a\nlatest", c.SQL(name, "TABLE notes")+" "+inData(c, name, "test ! -e .tidewell-restore; ls -A; cat a"), problem)
 	}
 
 	cmd := c.Command("restore", name, "-", "--yes")

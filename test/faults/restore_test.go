@@ -14,7 +14,7 @@ func TestKillInARestoreReplacesAllOrNothing(t *testing.T) {
 	c := startCluster(t)
 	c.Deploy("site", harness.Folder(t, map[string]string{
 		"Procfile": "web: node site.js\n",
-		"site.js": `const found = require("child_process").execSync("cd /data; ls -A; cat label");
+		"site.js": `const found = require("child_process").execSync("cd /data; test ! -e .tidewell-restore && ls -A; cat label");
 require("http").createServer((_, response) => response.end(found)).listen(process.env.PORT);`,
 	}), "--no-start")
 	inData := func(script string) string { return c.Tidewell("run", "site", "--", "sh", "-ec", "cd /data; "+script) }
@@ -40,7 +40,7 @@ require("http").createServer((_, response) => response.end(found)).listen(proces
 		if i%2 == 0 { // either a boot or a command comes first
 			require.Equal(t, files, c.GetPatiently(c.Live(), "site", "/").Body, test.step)
 		}
-		require.Equal(t, files, inData("ls -A; cat label"), test.step)
+		require.Equal(t, files, inData("test ! -e .tidewell-restore; ls -A; cat label"), test.step)
 		require.Equal(t, test.want, c.SQL("site", "TABLE label"), test.step)
 	}
 }

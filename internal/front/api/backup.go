@@ -7,17 +7,19 @@ import (
 
 	"tidewell/internal/host"
 	"tidewell/internal/stack"
+	"tidewell/internal/user/client"
 )
 
 func (a *API) dumpDatabase(w http.ResponseWriter, call stackCall) error {
-	return a.serveGuest(w, call, func(ctx context.Context, guest stack.Guest, s streams) (int, error) {
-		return 0, guest.DumpDatabase(ctx, s.out, s.errs)
+	return a.serveGuest(w, call, func(ctx context.Context, guest stack.Guest, s streams) (client.End, error) {
+		about, err := guest.DumpDatabase(ctx, s.out, s.errs)
+		return client.End{Dump: about}, err
 	})
 }
 
 func (a *API) archiveData(w http.ResponseWriter, call stackCall) error {
-	return a.serveGuest(w, call, func(ctx context.Context, guest stack.Guest, s streams) (int, error) {
-		return 0, guest.ArchiveData(ctx, s.out)
+	return a.serveGuest(w, call, func(ctx context.Context, guest stack.Guest, s streams) (client.End, error) {
+		return client.End{}, guest.ArchiveData(ctx, call.URL.Query().Get("cluster"), s.out)
 	})
 }
 
@@ -27,7 +29,7 @@ func (a *API) restore(w http.ResponseWriter, call stackCall) error {
 	if err != nil || dataBytes < 0 {
 		return failure(http.StatusBadRequest, "data_bytes is %q: give the length of the archive of /data, or 0", given)
 	}
-	return a.serveGuest(w, call, func(ctx context.Context, guest stack.Guest, s streams) (int, error) {
-		return 0, guest.LoadBackup(ctx, host.Backup{Input: s.in, DataBytes: dataBytes, Notes: s.errs})
+	return a.serveGuest(w, call, func(ctx context.Context, guest stack.Guest, s streams) (client.End, error) {
+		return client.End{}, guest.LoadBackup(ctx, host.Backup{Input: s.in, DataBytes: dataBytes, Notes: s.errs})
 	})
 }

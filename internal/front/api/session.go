@@ -70,9 +70,10 @@ func (a *API) run(w http.ResponseWriter, call stackCall) error {
 			spec.Release.OwnRoot, spec.Release.WorkDir, spec.Release.ImageEnv, spec.Release.Env = false, "", nil, nil
 		}
 	}
-	return a.serveGuest(w, call, func(ctx context.Context, guest stack.Guest, s streams) (int, error) {
+	return a.serveGuest(w, call, func(ctx context.Context, guest stack.Guest, s streams) (client.End, error) {
 		spec.Stdin, spec.Stdout, spec.Stderr = s.in, s.out, s.errs
-		return guest.Run(ctx, spec)
+		exit, err := guest.Run(ctx, spec)
+		return client.End{Exit: exit}, err
 	})
 }
 
@@ -83,7 +84,7 @@ type streams struct {
 }
 
 // serveGuest does work beside the app, with Events going both ways: the caller's carry its input.
-func (a *API) serveGuest(w http.ResponseWriter, call stackCall, work func(context.Context, stack.Guest, streams) (exit int, err error)) error {
+func (a *API) serveGuest(w http.ResponseWriter, call stackCall, work func(context.Context, stack.Guest, streams) (client.End, error)) error {
 	guest, err := a.Stacks.AdmitGuest(call.Context(), call.id) // first, while the call can still go elsewhere
 	if err != nil {
 		return err
@@ -115,9 +116,9 @@ func (a *API) serveGuest(w http.ResponseWriter, call stackCall, work func(contex
 		}
 		kill()
 	}()
-	exit, err := work(ctx, guest, streams{input, killOnError{events.Stdout(), kill}, killOnError{events.Stderr(), kill}})
+	end, err := work(ctx, guest, streams{input, killOnError{events.Stdout(), kill}, killOnError{events.Stderr(), kill}})
 	guest.Leave()
-	finish(events, client.End{Exit: exit}, err)
+	finish(events, end, err)
 
 	// Closing with input unread would reset the connection, and could lose the End.
 	_ = input.Close()

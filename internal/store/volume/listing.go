@@ -63,6 +63,9 @@ func (f *fileSystem) list(dir *node) ([]fuse.DirEntry, error) {
 	for name, p := range dir.names {
 		setEntry(names, name, p.value)
 	}
+	if dir.number == rootInode {
+		delete(names, f.opts.Unlisted)
+	}
 	listing := []fuse.DirEntry{
 		{Name: ".", Ino: dir.number, Mode: unix.S_IFDIR},
 		{Name: "..", Ino: dir.parent, Mode: unix.S_IFDIR},

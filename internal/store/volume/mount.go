@@ -36,6 +36,8 @@ type Log interface {
 type MountOptions struct {
 	Dir string // the mount point, made if missing, and removed by Abort
 	UID int    // user and group that own every file
+	// Unlisted is a name that listings of the root leave out, so that no walk of the volume meets it.
+	Unlisted string
 	// DeviceName, if not empty, gives the files the same device number as in every mount with that name.
 	DeviceName string
 	QuotaBytes int64 // zero: no limit, not even DiskFree's

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"tidewell/internal/app"
 	"tidewell/internal/store/statefile"
 	"tidewell/internal/user/client"
 )
@@ -34,22 +35,33 @@ func (v *backupVerb) Run(ctx context.Context, api *client.Client) error {
 		return fmt.Errorf("make the backup's folder: %w", err)
 	}
 	defer os.RemoveAll(partial)
+	var dumped app.Dump
+	err = saveFile(partial, databaseFile, func(file io.Writer) (err error) {
+		dumped, err = api.DumpDatabase(ctx, v.App.Name, file, os.Stderr)
+		return err
+	})
+	if err != nil {
+		return err
+	}
 	// The files come last, so those that a row names are there.
-	for _, step := range []struct {
-		name string
-		save func(ctx context.Context, app string, content, notes io.Writer) error
-	}{{databaseFile, api.DumpDatabase}, {dataFile, api.ArchiveData}} {
-		file, err := os.Create(filepath.Join(partial, step.name))
-		if err == nil {
-			err = errors.Join(step.save(ctx, v.App.Name, file, os.Stderr), file.Sync(), file.Close())
-		}
-		if err != nil {
-			return fmt.Errorf("save %s: %w", step.name, err)
-		}
+	err = saveFile(partial, dataFile, func(file io.Writer) error { return api.ArchiveData(ctx, v.App.Name, dumped, file, os.Stderr) })
+	if err != nil {
+		return err
 	}
 	if err := errors.Join(statefile.SyncDir(partial), os.Rename(partial, folder), statefile.SyncDir(filepath.Dir(folder))); err != nil {
 		return fmt.Errorf("finish the backup: %w", err)
 	}
 	fmt.Printf("%s is saved in %s\n", v.App.Name, folder)
+	return nil
+}
+
+func saveFile(folder, name string, write func(io.Writer) error) error {
+	file, err := os.Create(filepath.Join(folder, name))
+	if err == nil {
+		err = errors.Join(write(file), file.Sync(), file.Close())
+	}
+	if err != nil {
+		return fmt.Errorf("save %s: %w", name, err)
+	}
 	return nil
 }

@@ -43,7 +43,7 @@ func (v *restoreVerb) Run(ctx context.Context, api *client.Client) error {
 	if err := v.Consent.confirm(ctx, name, fmt.Sprintf("This replaces the %s of %s, and restarts it.", replaced, name)); err != nil {
 		return err
 	}
-	if err := api.Restore(ctx, name, input, source.dataBytes, os.Stderr); err != nil {
+	if err := api.Restore(ctx, name, client.Backup{Input: input, DataBytes: source.dataBytes}, os.Stderr); err != nil {
 		return fmt.Errorf("restore %s: %w", name, err)
 	}
 	fmt.Printf("Restored the %s of %s from %s. Its cache is unchanged.\n", replaced, name, v.Source)

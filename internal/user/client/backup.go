@@ -4,24 +4,37 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net/url"
+
+	"tidewell/internal/app"
 )
 
 // DumpDatabase writes the app's database in pg_dump's custom format. Remarks for the user go to notes.
-func (c *Client) DumpDatabase(ctx context.Context, name string, dump, notes io.Writer) error {
-	_, err := c.exchange(ctx, appPath(name, "/backup/database"), nil, dump, notes)
+func (c *Client) DumpDatabase(ctx context.Context, name string, dump, notes io.Writer) (app.Dump, error) {
+	end, err := c.exchange(ctx, appPath(name, "/backup/database"), nil, dump, notes)
+	return end.Dump, err
+}
+
+// ArchiveData writes the app's /data, as of one instant, as a tar archive. It fails if the
+// app's data has been replaced since that dump.
+func (c *Client) ArchiveData(ctx context.Context, name string, dumped app.Dump, archive, notes io.Writer) error {
+	_, err := c.exchange(ctx, appPath(name, "/backup/data?cluster="+url.QueryEscape(dumped.Cluster)), nil, archive, notes)
 	return err
 }
 
-// ArchiveData writes the app's /data, as of one instant, as a tar archive.
-func (c *Client) ArchiveData(ctx context.Context, name string, archive, notes io.Writer) error {
-	_, err := c.exchange(ctx, appPath(name, "/backup/data"), nil, archive, notes)
-	return err
+// Backup is what Restore loads.
+type Backup struct {
+	// Input is DataBytes of tar archive, then an uncompressed dump. One in the directory format is sent as a tar archive too.
+	Input io.Reader
+	// DataBytes is zero if /data stays as it is.
+	DataBytes int64
 }
 
-// Restore replaces the app's database, and its /data unless dataBytes is zero, and restarts it.
-// The input is that many bytes of tar archive, then an uncompressed dump; one in the directory
-// format is sent as a tar archive too. Nothing changes unless all of it could be loaded.
-func (c *Client) Restore(ctx context.Context, name string, input io.Reader, dataBytes int64, notes io.Writer) error {
-	_, err := c.exchange(ctx, appPath(name, fmt.Sprint("/restore?data_bytes=", dataBytes)), input, nil, notes)
+// Restore replaces the app's data, and restarts it. Nothing changes unless all of the backup could be loaded.
+func (c *Client) Restore(ctx context.Context, name string, backup Backup, notes io.Writer) error {
+	_, err := c.exchange(ctx, appPath(name, fmt.Sprint("/restore?data_bytes=", backup.DataBytes)), backup.Input, nil, notes)
+	if err != nil && ctx.Err() != nil {
+		return fmt.Errorf("%w: the restore is called off, unless it had begun to swap the data in; then it goes on, and `tidewell logs` says so", err)
+	}
 	return err
 }

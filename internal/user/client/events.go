@@ -9,6 +9,8 @@ import (
 	"sync"
 
 	"github.com/fxamacker/cbor/v2"
+
+	"tidewell/internal/app"
 )
 
 // Event is one item of a streamed answer. The last one, and only it, has an End.
@@ -44,6 +46,8 @@ type End struct {
 	Exit    int    `cbor:"2,keyasint,omitempty"` // of a command
 	Version int    `cbor:"3,keyasint,omitempty"` // of a new release
 	URL     string `cbor:"4,keyasint,omitempty"` // where that release is served
+
+	Dump app.Dump `cbor:"8,keyasint,omitempty"`
 }
 
 // maxEventBytes bounds the output in one Event.

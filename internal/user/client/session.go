@@ -66,14 +66,15 @@ func (c *Client) Run(ctx context.Context, name string, command Command, stdin io
 	if err != nil {
 		return 0, fmt.Errorf("encode command: %w", err)
 	}
-	return c.exchange(ctx, appPath(name, "/run?command="+url.QueryEscape(string(encoded))), stdin, stdout, stderr)
+	end, err := c.exchange(ctx, appPath(name, "/run?command="+url.QueryEscape(string(encoded))), stdin, stdout, stderr)
+	return end.Exit, err
 }
 
 // exchange makes a call whose Events go both ways.
-func (c *Client) exchange(ctx context.Context, path string, stdin io.Reader, stdout, stderr io.Writer) (exit int, err error) {
+func (c *Client) exchange(ctx context.Context, path string, stdin io.Reader, stdout, stderr io.Writer) (End, error) {
 	stream, err := c.upgrade(ctx, path)
 	if err != nil {
-		return 0, err
+		return End{}, err
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -87,7 +88,7 @@ func (c *Client) exchange(ctx context.Context, path string, stdin io.Reader, std
 	if err != nil && ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}
-	return end.Exit, err
+	return end, err
 }
 
 // sendInput sends stdin as Events. It fails only if stdin does: a command may end
