@@ -96,11 +96,32 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 
 | Entry | Rank | Bug | Status |
 |---|---|---|---|
+| [failed-read-cuts-wal](bug-failed-read-cuts-wal.md) | A1 | One damaged sector on one disk made PostgreSQL cut its WAL on all three replicas | Fixed |
+| [sqlite-device-number](bug-sqlite-device-number.md) | A2 | SQLite in `/data` was corrupted by two sleeps, because the volume's device number changed | Fixed |
+| [dots-destroy-app](bug-dots-destroy-app.md) | A3 | `tidewell domains remove shop ..` destroyed the app, and exited with 0 | Fixed |
+| [backup-lacks-data](bug-backup-lacks-data.md) | A4 | A backup said "saved" with an empty table, an empty dump or half of `/data` | Fixed |
+| [commit-covers-too-little](bug-commit-covers-too-little.md) | A5 | A default SQLite commit, or a write before another file's `fsync`, was rolled back when the home died | Fixed |
+| [sync-cut-short](bug-sync-cut-short.md) | A5 | A signal could end `sync()` before it had done anything, and C's `sync` does not say so | Fixed |
+| [name-reaches-old-stack](bug-name-reaches-old-stack.md) | A6 | Two databases could take writes under one name, and a name's next owner could read the last one's data | Fixed |
+| [moved-domain](bug-moved-domain.md) | A7 | Requests for a domain that had moved, and their writes, went to its former app | Fixed |
+| [restore-excludes-nobody](bug-restore-excludes-nobody.md) | A8 | A restore killed the app for good, lost files or later commits, or took effect after it had failed | Fixed |
+| [cloned-node](bug-cloned-node.md) | A10 | Two running copies of one disk both voted | Fixed |
 | [missing-row-in-fleet-run](bug-missing-row-in-fleet-run.md) | A10 | In the run on 827 machines one stack lacked a seeded row, and three never answered after machines were destroyed | Open |
+| [old-disk-picks-witnesses](bug-old-disk-picks-witnesses.md) | A10 | A node on an old disk, or without its list of nodes, vouched for itself | Fixed |
+| [second-cluster](bug-second-cluster.md) | A10 | A first node that was drained, wiped and started again founded a second cluster | Fixed |
+| [unseen-rollback](bug-unseen-rollback.md) | A10 | A node that is put back to a snapshot of its whole disk can lose acknowledged writes, if the only neighbour that knows better is down | Partly fixed |
+| [upload-outlives-request](bug-upload-outlives-request.md) | A11 | An upload that was answered 202 was cut, a broken one looked whole, and an upgraded connection lost its end | Fixed |
+| [files-change-in-sleep](bug-files-change-in-sleep.md) | A13 | After a sleep, stores into a mapping went to another file, and a nameless file of `/data` had become memory | Fixed |
+| [shared-app-connections](bug-shared-app-connections.md) | B1 | One user got another's answer, or ran with another's cookie, over a kept connection to the app | Fixed |
 | [backup-beside-freeze](bug-backup-beside-freeze.md) | B2 | A backup of `/data` that met a drain or a stop crashed the node | Fixed |
+| [cache-reply-kills-node](bug-cache-reply-kills-node.md) | B2 | One odd reply on an app's cache port crashed its node, and then each node that took the app over | Fixed |
+| [upgrade-with-body](bug-upgrade-with-body.md) | B2 | Any client could crash a node by asking for an upgrade while its body was still coming | Fixed |
+| [header-spellings](bug-header-spellings.md) | B4 | A client could forge the platform's headers by writing them with dots | Fixed |
+| [ports-on-other-addresses](bug-ports-on-other-addresses.md) | B4 | An app could reach a node's API and peer ports at an address that the node does not advertise | Fixed |
 | [fork-beside-mremap](bug-fork-beside-mremap.md) | B5 | After a wake, a child that is forked while another thread is in `mremap` or `madvise` can find that range empty | Open |
 | [pager-follows-spawned-child](bug-pager-follows-spawned-child.md) | B5 | After a wake, threads that call `mremap` while another starts a child can find zeros or another buffer's content | Open |
 | [same-size-and-time](bug-same-size-and-time.md) | B5 | A mapped file that is replaced during a sleep by one of equal size and modification time is taken for the old one | Open |
+| [cut-response-looks-whole](bug-cut-response-looks-whole.md) | B6 | A response that was broken off reached the client as a complete one | Fixed |
 | [redis-older-snapshot](bug-redis-older-snapshot.md) | B7 | A clean stop could take an older Redis snapshot for the final one | Fixed |
 | [server-sleeps-beside-client](bug-server-sleeps-beside-client.md) | B7 | Redis or PostgreSQL can stay asleep while the app runs, so expired values are served, closed sessions keep locks, replies hang, and jobs run twice or never | Open |
 | [tunnel-waits-for-sleeping-app](bug-tunnel-waits-for-sleeping-app.md) | B7 | `tidewell psql` waits without end for a lock that the sleeping app holds | Open |
@@ -124,9 +145,9 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [one-off-task-repeats](bug-one-off-task-repeats.md) | B11 | A one-off `Procfile` task that a sleep interrupts runs again and again | Open |
 | [schedule-repeats](bug-schedule-repeats.md) | B11 | A scheduled call is made a second time by a node that was paused over more than 16 due times | Open |
 | [any-listener-counts](bug-any-listener-counts.md) | B12 | A release that never listens is called healthy if something else answers on its port | Open |
-| [cut-off-node-vouches](bug-cut-off-node-vouches.md) | B12 | A node that is cut off from its peers goes on calling an app healthy | Open |
+| [cut-off-node-vouches](bug-cut-off-node-vouches.md) | B12 | A node that was cut off answered health checks for an app that had long woken elsewhere | Fixed |
 | [health-path-double-slash](bug-health-path-double-slash.md) | B12 | With a health path that begins with `//`, a broken release replaces a good one | Open |
-| [stale-health](bug-stale-health.md) | B12 | An app that drops or hangs on its health checks is reported healthy once it sleeps | Open |
+| [stale-health](bug-stale-health.md) | B12 | An app that dropped or hung on its health checks was reported healthy once it slept | Fixed |
 | [cancelled-saves-pile-up](bug-cancelled-saves-pile-up.md) | B13 | Sleeps that were cancelled left their images on the disk | Fixed |
 | [database-overdraft](bug-database-overdraft.md) | B13 | PostgreSQL can pass `--disk` and fill its nodes' disks, through `NOTIFY` or many small tables | Open |
 | [logs-body-fills-tmp](bug-logs-body-fills-tmp.md) | B13 | A `logs` call with a multipart body can fill the node's temporary folder | Open |
@@ -145,7 +166,8 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [upload-names-memory](bug-upload-names-memory.md) | B14 | A small upload with very long names can exhaust a node's memory | Open |
 | [drained-never-renewed](bug-drained-never-renewed.md) | B15 | A sleeping stack that a drain has moved misses package updates, and `ls` does not say so | Fixed |
 | [postgres-mixed-modules](bug-postgres-mixed-modules.md) | B15 | A PostgreSQL that is awake while its package is updated can load new modules into the old server | Open |
-| [drained-node-not-retired](bug-drained-node-not-retired.md) | C1 | Drained nodes that are stopped at once stay listed as down, and after a large shrink no remaining node can restart | Open |
+| [drained-node-not-retired](bug-drained-node-not-retired.md) | C1 | Drained nodes that are stopped at once stay listed as down, and after a large shrink no remaining node can restart | Fixed |
+| [few-nodes-cannot-start](bug-few-nodes-cannot-start.md) | C1 | After a power loss, two of a stack's three nodes do not serve it until half of their neighbours are back too | Open |
 | [shard-lost](bug-shard-lost.md) | C1 | A directory shard that has lost every copy cannot be made again, so `ls` and a 64th of all names fail for good | Open |
 | [catch-up-fills-disk](bug-catch-up-fills-disk.md) | C2 | A lagging or damaged replica without room for a second copy fills its disk and never catches up | Open |
 | [damaged-release](bug-damaged-release.md) | C2 | A damaged copy of a release's files was never mended | Fixed |
@@ -189,16 +211,16 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [work-looks-idle](bug-work-looks-idle.md) | C8 | A worker that uses short connections, asynchronous commits or short-lived children is frozen as idle | Open |
 | [boots-without-pause](bug-boots-without-pause.md) | C9 | An app that could not start was booted four times a second | Fixed |
 | [bulk-deploys](bug-bulk-deploys.md) | C9 | In a very large cluster some deploys time out, and mass joins may overload the seeds | Open |
-| [cut-waits-for-upload](bug-cut-waits-for-upload.md) | C9 | A response that the app broke off stays open while the client's upload is unfinished | Open |
+| [cut-waits-for-upload](bug-cut-waits-for-upload.md) | C9 | A response that the app broke off stayed open while the client's upload was unfinished | Fixed |
 | [fixed-port-deploy-drops](bug-fixed-port-deploy-drops.md) | C9 | A deploy or restart of an app with a fixed `PORT` fails its open requests after 1 s | Open |
-| [h2-upload-blocks](bug-h2-upload-blocks.md) | C9 | One HTTP/2 upload that its app does not read yet blocks all other uploads on that connection | Open |
+| [h2-upload-blocks](bug-h2-upload-blocks.md) | C9 | One HTTP/2 upload that its app was slow to read blocked every other body on its connection | Fixed |
 | [late-refusals](bug-late-refusals.md) | C9 | A starved node can refuse a request later than the promised 5 s, or with a 502 or 504 | Open |
-| [pipelined-refusal](bug-pipelined-refusal.md) | C9 | A request that is pipelined behind one of nearly 5 s gets 503 from an idle app | Open |
+| [pipelined-refusal](bug-pipelined-refusal.md) | C9 | A pipelined request was refused by an idle app | Fixed |
 | [pool-grows](bug-pool-grows.md) | C9 | Under sustained overload the proxy's pool of connections keeps growing | Open |
 | [refusals-without-fault](bug-refusals-without-fault.md) | C9 | Requests can be refused with no fault in force, as during the drain of a large stack | Open |
 | [refused-after-kill](bug-refused-after-kill.md) | C9 | Connections to PostgreSQL are refused for some milliseconds after it is killed | Open |
-| [refused-upload-reset](bug-refused-upload-reset.md) | C9 | A large upload that is refused gets a reset in place of its 503 | Open |
-| [reset-unseen](bug-reset-unseen.md) | C9 | A client's reset goes unnoticed if it sent anything after its request, and keeps the app awake | Open |
+| [refused-upload-reset](bug-refused-upload-reset.md) | C9 | A large upload that was refused got a reset in place of its 503 | Fixed |
+| [reset-unseen](bug-reset-unseen.md) | C9 | A client's reset went unseen if it had sent more, and its request kept the stack awake | Fixed |
 | [sent-to-dead-home](bug-sent-to-dead-home.md) | C9 | A request that comes just after its app's home has died can get a 502 that is not safe to retry | Open |
 | [slow-takeover](bug-slow-takeover.md) | C9 | A takeover or a cold start can take longer than the promised 10 s | Open |
 | [stale-disk-estimate](bug-stale-disk-estimate.md) | C9 | After one busy moment, wakes could avoid a node for good | Fixed |
@@ -217,3 +239,4 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [logs-lost-in-drain](bug-logs-lost-in-drain.md) | C11 | What an app logged on a node is gone from `logs` once that node is drained | Open |
 | [status-untrue](bug-status-untrue.md) | C11 | `status` and the dashboard can call a failing app awake or stopped | Open |
 | [wake-not-taken-back](bug-wake-not-taken-back.md) | C11 | An app that removes its `wake-at` can be woken all the same | Open |
+| [refused-write-readable](bug-refused-write-readable.md) | C | On a busy node, a write that a full volume had refused could still be read | Fixed |
