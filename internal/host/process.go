@@ -53,9 +53,10 @@ type process struct {
 	modules kept.Digest  // those that it sees in place of the installed, if any
 	study   *study       // nil unless booted
 
-	frozen   *capture.Frozen        // guarded by Instance.sleepMu
-	stopNote atomic.Pointer[string] // set once a clean stop has begun
-	scratch  *os.Root               // its /tmp, opened by a clean stop for the DataFile
+	frozen      *capture.Frozen        // guarded by Instance.sleepMu
+	stopNote    atomic.Pointer[string] // set once a clean stop has begun
+	farewell    farewell               // made by a clean stop, if there is a DataFile
+	discardSave func() error           // removes the latest save, unless nil; guarded by Instance.sleepMu
 
 	// Guarded by Instance.mu: the open connections from Dial and, once a newer version
 	// has taken the process's place, a channel that the last of them closes.
@@ -181,12 +182,13 @@ func (p *process) dial(ctx context.Context) (conn net.Conn, retired bool, err er
 	if retired {
 		return nil, true, nil
 	}
+	kills := p.cell.MemoryKills()
 	tcp, err := p.net.box.Dial(ctx, p.Port)
 	if err != nil {
 		p.hangUp()
 		return nil, false, fmt.Errorf("connect to %s: %w", p.source, err)
 	}
-	return &dialledConn{TCPConn: tcp, release: sync.OnceFunc(p.hangUp)}, false, nil
+	return &dialledConn{TCPConn: tcp, to: p, memoryKills: kills, release: sync.OnceFunc(p.hangUp)}, false, nil
 }
 
 func (p *process) hangUp() {
@@ -195,16 +197,6 @@ func (p *process) hangUp() {
 	if p.dialled--; p.dialled == 0 && p.drained != nil {
 		close(p.drained)
 	}
-}
-
-type dialledConn struct {
-	*net.TCPConn
-	release func()
-}
-
-func (c *dialledConn) Close() error {
-	defer c.release()
-	return c.TCPConn.Close()
 }
 
 // close kills the tree, which must not be frozen, and frees its sandbox.

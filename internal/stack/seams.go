@@ -47,8 +47,9 @@ type Instance interface {
 	LeaveNoWebImage(context.Context) error
 	SetRelease(release app.Release, bundleDir string)
 	Run(context.Context, host.RunSpec) (int, error)
-	PauseApp(context.Context) (resume func())
-	DumpDatabase(ctx context.Context, dump, notes io.Writer) error
+	EndGuests(ctx context.Context, cause error) (readmit func(), _ error)
+	WhilePaused(ctx context.Context, cluster string, snapshot func(context.Context) error) error
+	DumpDatabase(ctx context.Context, dump, notes io.Writer) (app.Dump, error)
 	LoadBackup(context.Context, host.Backup) error
 }
 

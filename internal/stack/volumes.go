@@ -59,6 +59,8 @@ func (s *session) mountVolume(ctx context.Context, part app.Part, uid int, quota
 		}
 		lazy.quotaBytes = cmp.Or(lazy.quotaBytes, quotaBytes)
 		opts := volume.MountOptions{
+			Unlisted: service.StagingFolder,
+
 			Dir: fmt.Sprintf("%s.%d.%s", s.id, s.tenure.Epoch(), part), UID: uid, QuotaBytes: lazy.quota(),
 			DiskFree: func() int64 { return s.manager.diskFree(s.id) },
 			OnLoss:   func(err error) { s.loseVolume(fmt.Errorf("%s volume: %w", part, err)) },

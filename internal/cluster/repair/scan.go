@@ -94,6 +94,11 @@ func (s *survey) visit(id group.ID) {
 	if n.busy {
 		return
 	}
+	if stack, _ := directory.StackOf(id); s.Directory.Abandoned(stack) {
+		s.unsettled = true
+		s.loops.Go(func() { _ = s.Groups.Discard(id) }) // the next scan sees what is left
+		return
+	}
 	members, err := s.Groups.Members(id)
 	if err != nil || !slices.Contains(members.Voters, s.self) {
 		return // it is being filled, rebuilt or removed
@@ -204,7 +209,9 @@ func (s *survey) planLeaving(id group.ID, n *note, members group.Members, v vote
 		if !s.node.Draining {
 			waitTicks = surplusTicks
 		}
-		return leave("drop a surplus copy", without(v.kept, s.self)[0].ID), waitTicks
+		others := without(v.kept, s.self)
+		staying := max(slices.IndexFunc(others, func(n member.Node) bool { return !n.Draining }), 0)
+		return leave("drop a surplus copy", others[staying].ID), waitTicks
 	}
 	if !v.healthy() || !s.node.Draining && (!s.quiet || len(members.Learners) > 0) {
 		return job{}, 0
