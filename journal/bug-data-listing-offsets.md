@@ -1,12 +1,14 @@
-# A listing of a folder in `/data` that is open across a sleep skips or repeats names.
+# A walk of a folder in `/data` skipped or repeated names across a sleep.
 
-Status: open. Rank B9.
+Status: fixed. Rank B9.
 
-Found at `5369cf9` by the tester of storage, a model.
+**Found by** the storage tester, a model: `storage/readdir_skips`. Of 5,000 files that an app deleted as it walked them, 2,046 were never returned.
 
-**How it showed.** Of 5,000 files, 2,046 were never returned when the app deleted as it went, and 1,023 came twice when it added files.
+**Cause.** Offsets were positions in a sorted listing that lived in the mount's memory. After a wake the old position indexed a new listing.
 
-**Cause,** from reading. `ReadDir` in `store/volume/listing.go` hands out positions in a sorted listing that lives in the mount's memory. After a wake the old
-position indexes a new listing.
+**Fix.** A name's offset is a 62-bit hash of it, and listings are in that order, as on ext4. Two names with one hash could still hide one of them, if a read ends between the two.
+Inode numbers would never collide by chance, but hard links share them. Offsets start at 2^32, so an older image that holds a position is recognised, and boots.
 
-**Test.** `storage/readdir_skips.py` in `test/known`, expected to fail.
+**Cost.** Listings are no longer sorted by name, which was never promised. A node of an earlier release that wakes a new image in mid-walk takes the walk for finished; that can happen only during an upgrade.
+
+**Tests.** `TestAWalkGoesOnInAnotherMountThoughNamesHaveGone`, `TestAnOldImageIsRefusedIfItWasListingAFolderByPosition`.

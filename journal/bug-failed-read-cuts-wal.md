@@ -1,8 +1,8 @@
 # One damaged sector on one disk made PostgreSQL cut its WAL on all three replicas.
 
-Status: fixed. Rank A1, and the bad sectors of C2.
+Status: fixed. Rank A1.
 
-**Found by** the storage tester, a model: `storage/bad_sector_wal_cut`, `mend_fails_wal_cut`, `bad_sector` and `bad_sector_follower`.
+**Found by** the storage tester, a model: `storage/bad_sector_wal_cut` and `mend_fails_wal_cut`.
 
 **How it showed.** All nodes were killed after 200 acknowledged inserts. Then a leaf of ext4's extent tree was garbled on the home, or a block was lost and the
 disk filled. PostgreSQL logged "could not read from log segment", then "redo done", and served an empty table. No client saw an error.
@@ -23,9 +23,6 @@ the session gives the stack to another node. These were the ways to an `EIO` wit
 
 The function is often called under the mount's lock, which ending the mount used to take. Ending now cancels a context, which every append checks, and wakes the waiters afterwards.
 
-A state file (`checkpoint`, `state`) that gave `EIO` was never mended, because only a wrong checksum counted as damage: the home answered 503 and a follower reloaded for ever.
-Three failed reads 100 ms apart now count too. One would not do: a blip of shared storage could then condemn every replica at once.
-
 **Cost.** A passing error, such as a lack of descriptors, now costs the stack a cold start on another node instead of one failed call.
 
-**Tests.** `TestNothingCommitsAfterAFailedRead`, `TestAHealedBlockIsServedThoughItCannotBeStored`, `TestACheckpointThatTheDiskCannotReadIsDamage`.
+**Tests.** `TestNothingCommitsAfterAFailedRead`, `TestAHealedBlockIsServedThoughItCannotBeStored`.

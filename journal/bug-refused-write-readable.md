@@ -1,6 +1,6 @@
 # On a busy node, a write that a full volume had refused could still be read.
 
-Status: fixed. Known 12.
+Status: fixed. Rank B, known 12.
 
 **Found by** a developer, a model, by reading. It has not been seen on a real node.
 

@@ -1,12 +1,16 @@
-# A replica with an unreadable sector in its checkpoint is never mended.
+# A replica with an unreadable sector in its checkpoint was never mended.
 
-Status: open. Rank C2.
+Status: fixed. Rank C2.
 
-Found at `5369cf9` by the tester of storage, a model.
+**Found by** the storage tester, a model: `storage/bad_sector` and `bad_sector_follower`. The home answered 503 for as long as was tried, and a follower reloaded once a second and stayed behind.
 
-**How it showed.** On the home, every request got 503 for the 60 s that were tried. A follower reloaded once a second and stayed behind. A flipped byte in the
-same file was mended.
+**Cause.** For a state file (`checkpoint`, `state`) only a wrong checksum counted as damage. `EIO` merely paused the replica, and the home kept the stack.
 
-**Cause,** from reading. `statefile.Decode` passes `EIO` on as it is, and only `ErrDamaged` makes a replica be rebuilt.
+**Fix.** Three reads 100 ms apart that fail with a disk fault now count as damage, for every state file. One would not do: a blip of shared storage could then condemn every replica at once.
+A home that cannot open its volume gives the stack to another node.
 
-**Test.** `storage/bad_sector.py` and `storage/bad_sector_follower.py` in `test/known`, expected to fail.
+**What remains.** A disk that fails writes, and no reads, still only pauses its replica.
+
+**Cost.** 200 ms before such a file is given up.
+
+**Test.** `TestACheckpointThatTheDiskCannotReadIsDamage`.

@@ -148,3 +148,6 @@ func (m *Machine) Adopt(index uint64) error {
 func (m *Machine) Scrub(paced io.Writer) error {
 	return m.eachWrittenVolume(m.State(), "scrub", func(store *volume.Store) error { return store.Scrub(paced) })
 }
+
+// Verify implements group.Verifier.
+func (m *Machine) Verify() error { return m.Scrub(io.Discard) }

@@ -42,6 +42,9 @@ func (s *slot) reconcile(got reports) bool {
 			best = id
 		}
 	}
+	if best == 0 {
+		s.recheckSoon()
+	}
 	switch leader := got.leader(); {
 	case !differ:
 		return !silent

@@ -37,8 +37,7 @@ func TestAReplicaWithNoRoomToCatchUpMakesWayOnlyWhileTheOthersAreWhole(t *testin
 
 		c.isolate(2, true)
 		c.isolate(3, false)
-		time.Sleep(time.Minute)
-		require.Greater(t, c.nodes[3].dials.Load(), int64(2))
+		require.Eventually(t, func() bool { return c.nodes[3].dials.Load() > 4 }, 5*time.Minute, time.Second)
 		require.Zero(t, freeBytes(fsys), "it gave its data up while only one other replica answered")
 
 		c.isolate(2, false)

@@ -53,12 +53,12 @@ type slot struct {
 	machine Machine  // the latest, while there is a live replica or a pin
 	pins    int
 
-	jobs     []func()
-	inbox    []inbound
-	fetching bool
-	cramped  bool // its last fetch ran out of room
-	failure  error
-	failedAt time.Time
+	jobs                  []func()
+	inbox                 []inbound
+	fetching              bool
+	cramped               bool // its last fetch ran out of room
+	failure               error
+	failedAt, recheckedAt time.Time
 }
 
 type inbound struct {
