@@ -6,8 +6,9 @@ Status: fixed. Rank C6.
 
 **Cause.** Idle loop devices are removed 2 s after any sleep. One in mid-removal gives `ENXIO` and then `ENOENT`, and only the first was waited out. The mount fell back to a plain one, whose device number did not match the image.
 
-**Fix.** Both errors get 5 s. The script then saw no boot in 907 wakes.
+**Fix.** Both errors are waited out, for up to 5 s. The first version did so for any `ENOENT`, which would have added 5 s to every wake in a container whose `/dev` never shows new devices.
+So `ENOENT` counts only once the kernel has stopped listing the device too.
 
-**Cost.** Where `/dev` never shows new loop devices, each mount of `/data` waits those 5 s before it falls back.
+**Cost.** None.
 
-**Test.** Only that script. Nothing can hold the kernel in mid-removal for a Go test.
+**Test.** `TestOnlyADeviceThatIsBeingRemovedIsWaitedForAtLength`. Nothing can hold the kernel in mid-removal, so the race itself has only the script.

@@ -48,26 +48,36 @@ var pinMountNamespace = sync.OnceValues(func() (int, error) {
 	return unix.Open("/proc/thread-self/ns/mnt", unix.O_RDONLY|unix.O_CLOEXEC, 0)
 })
 
+func loopNumber(name string) int { return firstLoop + int(crc32.ChecksumIEEE([]byte(name))%loopCount) }
+
 func mountOnOwnDevice(name, dir, options string) error {
 	if _, err := pinMountNamespace(); err != nil {
 		return fmt.Errorf("open the mount namespace: %w", err)
 	}
-	number := firstLoop + int(crc32.ChecksumIEEE([]byte(name))%loopCount)
-	for began := time.Now(); ; time.Sleep(2 * time.Millisecond) {
+	number := loopNumber(name)
+	began := time.Now()
+	for deadline := began.Add(loopPatience); ; time.Sleep(2 * time.Millisecond) {
 		if err := controlLoop(unix.LOOP_CTL_ADD, number); err != nil && !errors.Is(err, unix.EEXIST) {
 			return fmt.Errorf("add loop device %d: %w", number, err)
 		}
 		err := mountExclusively(fmt.Sprint("/dev/loop", number), dir, options)
-		patience := loopPatience
-		if errors.Is(err, unix.ENXIO) || errors.Is(err, unix.ENOENT) { // in turn, while it is being removed
-			patience = removalPatience
-		}
 		if err == nil {
 			return nil
-		} else if time.Since(began) > patience {
+		}
+		if isBeingRemoved(number, err) && time.Since(began) < removalPatience {
+			deadline = time.Now().Add(loopPatience)
+		}
+		if time.Now().After(deadline) {
 			return fmt.Errorf("mount on loop device %d: %w", number, err)
 		}
 	}
+}
+
+// isBeingRemoved interprets a failed mount. A device that the kernel lists, but /dev does not, is
+// not worth a long wait: some containers have only the devices that were there at their start.
+func isBeingRemoved(number int, mountErr error) bool {
+	return errors.Is(mountErr, unix.ENXIO) ||
+		errors.Is(mountErr, unix.ENOENT) && unix.Access(fmt.Sprint("/sys/block/loop", number), unix.F_OK) != nil
 }
 
 // mountExclusively fails if the device is mounted already. The mount call would show that mount's files.

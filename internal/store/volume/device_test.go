@@ -48,3 +48,14 @@ func TestANodeThatIsKilledWithItsHelperEnds(t *testing.T) {
 		require.Equal(t, "signal: killed", node.ProcessState.String())
 	}
 }
+
+func TestOnlyADeviceThatIsBeingRemovedIsWaitedForAtLength(t *testing.T) {
+	const absent = firstLoop - 1
+	require.True(t, isBeingRemoved(absent, unix.ENXIO))
+	require.True(t, isBeingRemoved(absent, unix.ENOENT))
+	require.False(t, isBeingRemoved(absent, unix.EBUSY))
+
+	name := t.TempDir()
+	mountWith(t, openStore(t, t.TempDir(), Options{}), MountOptions{UID: testUID, DeviceName: name})
+	require.False(t, isBeingRemoved(loopNumber(name), unix.ENOENT))
+}
