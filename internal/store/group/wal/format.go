@@ -16,8 +16,8 @@
 // The log ends at the first frame that fails its checksum. To tell a torn write
 // from damage, the header says how far the file has been synced. It is updated
 // after each sync, so it never overstates: a log that ends short of it has lost
-// something that was acknowledged. Frames beyond the mark are restored from
-// their echoes. Version 1 has no wide slots, and its frames begin at 4096.
+// something that was acknowledged. Only earlier releases wrote echoes, for frames
+// beyond the mark. Version 1 has no wide slots, and its frames begin at 4096.
 package wal
 
 import (

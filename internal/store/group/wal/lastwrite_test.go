@@ -37,7 +37,7 @@ func appendMixed(fsys disk.FS, count int) (acknowledged int, err error) {
 	return acknowledged, err
 }
 
-// requireNoSilentLoss spoils the last acknowledged entry in three ways. The log must keep it, or read as damaged.
+// requireNoSilentLoss spoils the last acknowledged entry in four ways. The log must keep it, or read as damaged.
 func requireNoSilentLoss(t *testing.T, file []byte, acknowledged int) {
 	t.Helper()
 	p, err := parse(slices.Clone(file))
@@ -50,7 +50,9 @@ func requireNoSilentLoss(t *testing.T, file []byte, acknowledged int) {
 	flipped, zeroed := slices.Clone(file), slices.Clone(file)
 	flipped[at] ^= 1
 	clear(zeroed[at-200:])
-	for name, spoiled := range map[string][]byte{"flipped": flipped, "zeroed": zeroed, "cut": slices.Clone(file[:at])} {
+	twice := slices.Clone(flipped)
+	clear(twice[narrowSlotsOffset:firstFrameOffset])
+	for name, spoiled := range map[string][]byte{"flipped": flipped, "flipped, with no echo": twice, "zeroed": zeroed, "cut": slices.Clone(file[:at])} {
 		memory := disk.NewMemory()
 		require.NoError(t, disk.WriteFile(memory.Mount(nil), dir+FileName, spoiled))
 		if _, err := appendMixed(memory.Mount(nil), 0); err != nil {

@@ -43,7 +43,6 @@ type Log struct {
 	header      header
 	endBytes    int64
 	lastSum     uint64
-	turn        int // which slot of a pair has the latest echo
 }
 
 type file struct {
@@ -165,6 +164,19 @@ func (l *Log) Append(part Contents) error {
 		return fmt.Errorf("append to log: %w", err)
 	}
 	return nil
+}
+
+// store makes a frame durable, and then the mark that covers it. With a single sync, nothing
+// could tell a frame that was acknowledged and then damaged from one that was torn.
+func (l *Log) store(frame []byte) error {
+	if err := l.file.write(frame, l.endBytes); err != nil {
+		return err
+	}
+	l.endBytes += int64(len(frame))
+	if err := l.sync(); err != nil {
+		return err
+	}
+	return l.markDurably()
 }
 
 // MarkSynced records in the header that all frames are durable. Call it after
