@@ -39,9 +39,19 @@ func (in *Instance) agenda(ctx context.Context, running map[app.Part]*process) (
 	in.mu.Lock()
 	hasWorkers, since := len(in.release.Workers) > 0, in.parts[app.Web].status.Ready
 	in.mu.Unlock()
-	if cache := running[app.Cache]; cache != nil && hasWorkers {
-		ctx, cancel := context.WithTimeout(ctx, queuesTimeout)
-		defer cancel()
+	if !hasWorkers {
+		return a
+	}
+	ctx, cancel := context.WithTimeout(ctx, queuesTimeout)
+	defer cancel()
+	cache := running[app.Cache]
+	if cache == nil && running[app.Web] != nil { // a worker that is at its job says nothing to it
+		var err error
+		if cache, err = in.ensure(ctx, app.Cache); err != nil {
+			a.job = "the job queues cannot be read: " + err.Error()
+		}
+	}
+	if cache != nil {
 		outlook, err := queues.Read(ctx, func(ctx context.Context) (net.Conn, error) { return cache.net.box.Dial(ctx, cache.Port) }, since)
 		if err != nil {
 			in.log.Printf("the job queues could not be read in full: %v", err)

@@ -30,10 +30,9 @@ func (in *Instance) openNetwork() (*network, error) {
 		return nil, err
 	}
 	opts := link.Options{
-		InNet:    box.Do,
-		UID:      in.uid,
-		OnWake:   in.wakeByLink,
-		Farewell: map[app.Part][]byte{app.DB: []byte(service.PostgresFarewell), app.Cache: nil},
+		InNet:  box.Do,
+		UID:    in.uid,
+		OnWake: in.wakeByLink,
 	}
 	links, err := link.Open(in.spec.Sealed.Links, opts)
 	if err != nil {

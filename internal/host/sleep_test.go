@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -18,21 +17,30 @@ import (
 	"tidewell/internal/app"
 )
 
-func TestPartsWakeOneByOne(t *testing.T) {
+func TestServersSleepOnBesideAnAppThatHasNoConnectionToThem(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	s.eval("1")
+	s.database().Close(t.Context())
+	eventually(t, "the session has ended", func() bool { return len(s.pids("127.0.0.1(")) == 0 })
+	before := s.sleep()
+	s.eval("1")
+	s.requireOrigins(FromImage, "", "")
+	require.Equal(t, map[app.Part]int{app.Web: 1}, s.spent)
+	after := s.sleep()
+	require.NotEqual(t, before.Parts[app.Web], after.Parts[app.Web])
+	require.Equal(t, before.Parts[app.DB], after.Parts[app.DB])
+}
+
+func TestServersWakeWithTheAppThatIsConnectedToThem(t *testing.T) {
 	t.Parallel()
 	s := helloStack(t, Options{})
 	require.Equal(t, visits{1, 1, 1}, s.visit())
 	for n := 2; n <= 6; n++ {
 		s.spec.Likely = app.Parts[:n%4]
-		before := s.sleep()
-
-		status, _ := s.request("/static", "")
-		require.Equal(t, http.StatusOK, status)
-		s.requireOrigins(FromImage, "", "")
-		require.Equal(t, map[app.Part]int{app.Web: 1}, s.spent)
-		after := s.sleep()
-		require.NotEqual(t, before.Parts[app.Web], after.Parts[app.Web])
-		require.Equal(t, before.Parts[app.DB], after.Parts[app.DB])
+		s.sleep()
+		require.NoError(t, s.Ensure(s.context(), app.Parts[n%3]))
+		eventually(t, "all three run", func() bool { return len(s.running()) == 3 })
 
 		require.Equal(t, visits{n, n, n}, s.visit())
 		s.requireOrigins(FromImage, FromImage, FromImage)
@@ -48,14 +56,16 @@ func TestThawAfterSave(t *testing.T) {
 	s := helloStack(t, Options{})
 	s.visit()
 	s.sleep()
-	require.NoError(t, s.Ensure(s.context(), app.Web))
 
 	require.NoError(t, s.Freeze(s.context()))
-	require.Equal(t, app.Saving, s.Parts()[app.Web].State)
 	cancelled, cancel := context.WithCancel(t.Context())
 	cancel()
 	require.ErrorIs(t, s.Ensure(cancelled, app.DB), context.Canceled)
 	require.Equal(t, app.Asleep, s.Parts()[app.DB].State, "nothing starts while frozen")
+	s.Thaw()
+	require.NoError(t, s.Ensure(s.context(), app.Web))
+	require.NoError(t, s.Freeze(s.context()))
+	require.Equal(t, app.Saving, s.Parts()[app.Web].State)
 	_, err := s.Save(cancelled)
 	require.ErrorIs(t, err, context.Canceled)
 	s.Thaw()

@@ -94,8 +94,10 @@ func sessionsSurvive(t *testing.T, d deployed) {
 	require.Contains(t, session, "rested")
 	d.sleep()
 	d.wake("/")
-	parts := d.Status(d.name).Parts
-	require.Equal(t, []app.State{app.Asleep, app.Asleep}, []app.State{parts[app.DB], parts[app.Cache]}, "a request that needs neither")
+	d.Eventually("the servers that it is connected to wake with it", func() bool {
+		parts := d.Status(d.name).Parts
+		return parts[app.DB] == app.Awake && parts[app.Cache] == app.Awake
+	})
 	d.sleep()
 	require.Equal(t, session, d.wake("/session").Body)
 

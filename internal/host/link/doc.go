@@ -7,7 +7,7 @@
 // through several seals.
 //
 // [Open] makes all of them again. The [Table] holds and watches the ends of each
-// sleeping part, and reports the first connection or byte. The restored part
+// sleeping part, and reports a new connection, or that the other end of one runs. The restored part
 // gets those very sockets, so nothing stays in the data path. A connection whose
 // other end belonged to the node, or to a part that boots afresh, is reset.
 //

@@ -16,7 +16,6 @@ import (
 
 const (
 	tenant   = 1 << 30
-	farewell = "X\x00\x00\x00\x04"
 	patience = 10 * time.Second
 )
 
@@ -55,7 +54,6 @@ func (s *stack) open(saved []byte) {
 	var err error
 	s.Table, err = Open(saved, Options{
 		InNet: s.inNet, UID: tenant, OnWake: func(p app.Part) { s.wakes <- p },
-		Farewell: map[app.Part][]byte{app.DB: []byte(farewell), app.Cache: nil},
 	})
 	require.NoError(s, err)
 	s.Cleanup(s.Close)
@@ -214,7 +212,7 @@ func (s *stack) expectNoWake() {
 	require.Empty(s, s.wakes)
 }
 
-// pooled returns a stack whose app has resumed with one idle connection to its sleeping database.
+// pooled returns a stack whose app has resumed with one idle connection to its database, which is yet to resume.
 func pooled(t testing.TB) (s *stack, client int, tokens images) {
 	s = wake(t, nil)
 	listener := s.listen(dbAddress)
@@ -225,5 +223,8 @@ func pooled(t testing.TB) (s *stack, client int, tokens images) {
 	s.send(server, "rows")
 	s.expect(client, "rows")
 	s, tokens = s.cycle(running{app.Web: {client}, app.DB: {listener, server}})
-	return s, s.resume(app.Web, tokens)[0], tokens
+	s.expectNoWake()
+	client = s.resume(app.Web, tokens)[0]
+	s.expectWake(app.DB)
+	return s, client, tokens
 }

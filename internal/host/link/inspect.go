@@ -3,14 +3,19 @@ package link
 import (
 	"errors"
 	"fmt"
+	"net"
 	"net/netip"
 	"os"
 
+	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
 	"tidewell/internal/engine/fdstate"
 	"tidewell/internal/engine/sockopt"
 )
+
+// maxBytesBeforeReset is what a new socket is sure to take at once. A reset would drop the rest.
+const maxBytesBeforeReset = 16 << 10
 
 // view is what one socket says about itself.
 type view struct {
@@ -74,36 +79,36 @@ func tcpInfo(fd int) (*unix.TCPInfo, error) {
 	return info, os.NewSyscallError("read TCP state", err)
 }
 
-// debt is the Owing of a connection as it was made, and how much it had carried by then.
-type debt struct {
-	owing bool
-	bytes uint64
+// unpairedBytes returns what an end whose peer is not saved with it has yet to read.
+func (t *Table) unpairedBytes(v view) ([]byte, error) {
+	if v.condition == orphaned {
+		return unread(v.fd)
+	} else if v.condition != reset {
+		return nil, nil
+	} else if v.info.State != unix.BPF_TCP_CLOSE {
+		return nil, t.checkPeer(v)
+	}
+	// Peeking at an empty socket would swallow its pending error.
+	size, err := unix.IoctlGetInt(v.fd, unix.SIOCINQ)
+	if size > maxBytesBeforeReset {
+		return nil, &fdstate.Unsupported{What: fmt.Sprintf("more than %d unread bytes on a TCP connection that was reset", maxBytesBeforeReset)}
+	} else if size == 0 {
+		return nil, os.NewSyscallError("count unread bytes", err)
+	}
+	return unread(v.fd)
 }
 
-func carried(info *unix.TCPInfo) uint64 { return info.Bytes_sent + info.Bytes_received }
-
-func cookie(fd int) uint64 {
-	c, _ := unix.GetsockoptUint64(fd, unix.SOL_SOCKET, unix.SO_COOKIE) // every socket has one
-	return c
-}
-
-func (t *Table) rememberDebt(fd int, owing bool) error {
-	info, err := tcpInfo(fd)
-	if err == nil {
-		t.debts[cookie(fd)] = debt{owing, carried(info)}
+// checkPeer fails while a local sender that has closed its end still has bytes on their way. No descriptor leads to those.
+func (t *Table) checkPeer(v view) error {
+	own := routeOf(v.local, v.remote)
+	if !own.remote.Addr().IsLoopback() {
+		return nil
 	}
-	return err
-}
-
-// isOwing reports whether the last bytes on a connection came in, not went out.
-// The kernel keeps those times in ticks, and a reply often follows within one.
-// Then the delayed acknowledgement tells: it reaches the side that spoke last.
-func (t *Table) isOwing(own, peer view) bool {
-	if d, ok := t.debts[cookie(own.fd)]; ok && d.bytes == carried(own.info) {
-		return d.owing
-	}
-	if own.info.Data_segs_in == 0 || own.info.Last_data_recv != own.info.Last_data_sent {
-		return own.info.Data_segs_in > 0 && own.info.Last_data_recv < own.info.Last_data_sent
-	}
-	return peer.info.Unacked > 0 || peer.info.Last_ack_recv < peer.info.Last_data_recv
+	return t.options.InNet(func() error {
+		peer, err := netlink.SocketGet(net.TCPAddrFromAddrPort(own.remote), net.TCPAddrFromAddrPort(own.local))
+		if err == nil && peer.INode == 0 && peer.WQueue > 0 { // any error says that there is no such socket
+			return errMoving
+		}
+		return nil
+	})
 }

@@ -2,10 +2,12 @@ package link
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"net/netip"
 	"os/exec"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -38,33 +40,27 @@ func TestNewConnectionWakes(t *testing.T) {
 	s.expect(s.accept(s.resume(app.DB, tokens)[0]), "hello")
 }
 
-func TestHangingUpDoesNotWake(t *testing.T) {
-	for name, said := range map[string]string{"silently": "", "with a farewell": farewell} {
-		t.Run(name, func(t *testing.T) {
-			s, client, tokens := pooled(t)
-			if said != "" {
-				s.send(client, said)
-			} else {
-				require.NoError(t, unix.Shutdown(client, unix.SHUT_WR))
-			}
-			s.expectEnd(client, nil)
-			require.NoError(t, unix.Close(client))
-			s.expectNoWake()
-			s, _ = s.cycle(nil)
-			s.expectNoWake()
-			server := s.resume(app.DB, tokens)[1]
-			s.expect(server, said)
-			s.expectEnd(server, nil)
-		})
-	}
+func TestConnectedPartsWakeTogether(t *testing.T) {
+	s, client, tokens := pooled(t)
+	db, cache := s.resume(app.DB, tokens), s.listen(netip.MustParseAddrPort("127.0.0.1:6379"))
+	s, tokens = s.cycle(running{app.Web: {client}, app.DB: db, app.Cache: {cache}})
+	s.resume(app.DB, tokens)
+	s.expectWake(app.Web)
+	s.resume(app.Web, tokens)
+	s.expectNoWake()
 }
 
-func TestResetDoesNotWake(t *testing.T) {
-	s, client, tokens := pooled(t)
-	abort(client)
-	s.expectNoWake()
-	s, _ = s.cycle(nil)
-	s.expectEnd(s.resume(app.DB, tokens)[1], unix.ECONNRESET)
+func TestAServerThatHasYetToEndASessionWakesWithTheApp(t *testing.T) {
+	for _, hangUp := range []func(int){abort, func(fd int) { unix.Close(fd) }} {
+		s, client, tokens := pooled(t)
+		db := s.resume(app.DB, tokens)
+		hangUp(client)
+		s.await(db[1], unix.POLLRDHUP)
+		s, tokens = s.cycle(running{app.DB: db})
+		s.expectNoWake()
+		s.resume(app.Web, tokens)
+		s.expectWake(app.DB)
+	}
 }
 
 func TestPartSleepsThroughManySeals(t *testing.T) {
@@ -73,31 +69,61 @@ func TestPartSleepsThroughManySeals(t *testing.T) {
 		var tokens images
 		s, tokens = s.cycle(running{app.Web: {client}})
 		client = s.resume(app.Web, tokens)[0]
-		s.expectNoWake()
 	}
 	s.send(client, "at last")
 	s.expect(s.resume(app.DB, first)[1], "at last")
 }
 
-func TestServerThatOwesAnAnswerWakesWithItsClient(t *testing.T) {
-	s, client, tokens := pooled(t)
-	db := s.resume(app.DB, tokens)
-	for range 20 { // as a polling worker does: the next request follows the answer at once
-		s.send(client, "BLPOP")
-		s.expect(db[1], "BLPOP")
-		s.send(db[1], "nil")
-		s.expect(client, "nil")
+func TestAListenersPortMayLieAmongThoseOfItsClients(t *testing.T) {
+	s, at := wake(t, nil), netip.MustParseAddrPort("127.0.0.1:50051")
+	fds := []int{s.listen(at)}
+	for _, port := range []uint16{60000, 40000, 60001} {
+		from := netip.AddrPortFrom(at.Addr(), port)
+		client := s.socket(from)
+		require.NoError(t, connect(client, netip.AddrPortFrom(at.Addr(), 0), at))
+		fds = append(fds, client, s.accept(fds[0]))
 	}
-	s.send(client, "BLPOP")
-	s.expect(db[1], "BLPOP")
-	require.Eventually(t, func() bool { done, _ := delivered(client); return done }, patience, time.Millisecond)
-	for range 3 {
-		s, tokens = s.cycle(running{app.Web: {client}, app.DB: db})
-		s.expectNoWake()
-		client = s.resume(app.Web, tokens)[0]
-		s.expectWake(app.DB)
-		db = s.resume(app.DB, tokens)
+	s, tokens := s.cycle(running{app.Web: fds})
+	fds = s.resume(app.Web, tokens)
+	for i := 1; i < len(fds); i += 2 {
+		s.send(fds[i], fmt.Sprint(i))
+		s.expect(fds[i+1], fmt.Sprint(i))
 	}
+}
+
+func TestBytesOfASenderThatHasClosedPutOffTheSave(t *testing.T) {
+	for _, address := range [][2]string{{"127.0.0.1:80", "127.0.0.1:80"}, {"[::]:80", "127.0.0.1:80"}, {"[::]:80", "[::1]:80"}} {
+		s := wake(t, nil)
+		listener := s.listen(netip.MustParseAddrPort(address[0]))
+		sender, reader := s.dial(netip.MustParseAddrPort(address[1])), s.accept(listener)
+		sent := fill(t, sender)
+		require.NoError(t, unix.Close(sender))
+		require.Eventually(t, func() bool { // a child that another test forks has a copy for a moment
+			_, _, err := s.trySave(running{app.Web: {reader}})
+			return errors.Is(err, fdstate.ErrBusy)
+		}, patience, time.Millisecond, address)
+		s.expect(reader, sent[:len(sent)-100])
+		s.await(reader, unix.POLLRDHUP)
+		s, tokens := s.cycle(running{app.Web: {reader}})
+		s.expect(s.resume(app.Web, tokens)[0], sent[len(sent)-100:])
+	}
+}
+
+func TestBytesThatCameBeforeAResetAreKept(t *testing.T) {
+	s := wake(t, nil)
+	listener, sent := s.listen(dbAddress), strings.Repeat("x", maxBytesBeforeReset)
+	sender, reader := s.dial(dbAddress), s.accept(listener)
+	s.send(sender, sent)
+	s.await(reader, unix.POLLIN)
+	abort(sender)
+	for range 2 {
+		s.await(reader, unix.POLLERR)
+		var tokens images
+		s, tokens = s.cycle(running{app.Web: {reader}})
+		reader = s.resume(app.Web, tokens)[0]
+	}
+	s.expect(reader, sent)
+	s.expectEnd(reader, unix.ECONNRESET)
 }
 
 // fill writes until both of a connection's buffers are full.

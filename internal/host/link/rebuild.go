@@ -12,19 +12,23 @@ import (
 	"tidewell/internal/engine/sockopt"
 )
 
+var sendAtOnce = sockopt.Int(unix.IPPROTO_TCP, unix.TCP_NODELAY, 1)
+
 // builder makes sockets in the stack's network namespace, while nothing runs there.
 type builder struct {
 	ends []end
 	uid  int
 	fds  []int // by end; -1 until made
-	// scaffolds are listeners that exist only to make connections through, by the address asked for.
-	scaffolds map[netip.AddrPort]int
+	// scaffold, unless -1, is a listener that exists only to make connections through. There is one
+	// at a time, since its port may be that of the next connection's client.
+	scaffold   int
+	scaffoldAt netip.AddrPort // as it was asked for
 }
 
 // rebuild returns a socket for each end. Those with a fixed address come first,
 // so that the kernel cannot give their ports to the others.
 func rebuild(ends []end, uid int) ([]int, error) {
-	b := builder{ends: ends, uid: uid, fds: slices.Repeat([]int{-1}, len(ends)), scaffolds: map[netip.AddrPort]int{}}
+	b := builder{ends: ends, uid: uid, fds: slices.Repeat([]int{-1}, len(ends)), scaffold: -1}
 	err := b.each(b.makePair, paired)
 	if err == nil {
 		err = b.each(b.makeLone, listening, unused)
@@ -49,12 +53,7 @@ func rebuild(ends []end, uid int) ([]int, error) {
 }
 
 func (b *builder) each(build func(i int) error, conditions ...condition) error {
-	defer func() {
-		for _, fd := range b.scaffolds {
-			abort(fd) // a close would leave it listening in any child that the node is forking
-		}
-		clear(b.scaffolds)
-	}()
+	defer b.dropScaffold()
 	for i, e := range b.ends {
 		if b.fds[i] < 0 && slices.Contains(conditions, e.Condition) {
 			if err := build(i); err != nil {
@@ -63,6 +62,13 @@ func (b *builder) each(build func(i int) error, conditions ...condition) error {
 		}
 	}
 	return nil
+}
+
+func (b *builder) dropScaffold() {
+	if b.scaffold >= 0 {
+		abort(b.scaffold) // a close would leave it listening in any child that the node is forking
+		b.scaffold = -1
+	}
 }
 
 func (b *builder) makeLone(i int) (err error) {
@@ -99,23 +105,24 @@ func (b *builder) makeWidow(i int) (err error) {
 		return err
 	}
 	if b.ends[i].Condition == reset {
-		abort(peer)
-		return nil
+		defer abort(peer)
+	} else {
+		defer unix.Close(peer)
 	}
-	defer unix.Close(peer)
-	return refill(peer, b.ends[i].Unread)
+	return errors.Join(setOptions(peer, []sockopt.Option{sendAtOnce}), refill(peer, b.ends[i].Unread))
 }
 
 func (b *builder) connection(from, to netip.AddrPort) (client, server int, err error) {
-	scaffold, ok := b.scaffolds[to]
-	if !ok {
-		if scaffold, err = listen(end{Local: to, Backlog: 1}); err != nil {
+	if b.scaffold < 0 || b.scaffoldAt != to {
+		b.dropScaffold()
+		scaffold, err := listen(end{Local: to, Backlog: 1})
+		if err != nil {
 			return -1, -1, err
 		}
-		b.scaffolds[to] = scaffold
+		b.scaffold, b.scaffoldAt = scaffold, to
 	}
 	if to.Port() == 0 {
-		given, err := localAddress(scaffold)
+		given, err := localAddress(b.scaffold)
 		if err != nil {
 			return -1, -1, err
 		}
@@ -128,7 +135,7 @@ func (b *builder) connection(from, to netip.AddrPort) (client, server int, err e
 		return client, -1, err
 	}
 	for {
-		if server, _, err = unix.Accept4(scaffold, unix.SOCK_CLOEXEC); !errors.Is(err, unix.EINTR) {
+		if server, _, err = unix.Accept4(b.scaffold, unix.SOCK_CLOEXEC); !errors.Is(err, unix.EINTR) {
 			return client, server, os.NewSyscallError("accept", err)
 		}
 	}

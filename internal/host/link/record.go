@@ -25,7 +25,7 @@ const (
 	listening
 	paired   // connected to the end at index Peer
 	orphaned // the peer has closed: its last bytes, then end of file
-	reset    // the peer cannot be kept
+	reset    // the peer cannot be kept, or has reset after its last bytes
 )
 
 // end is one saved socket.
@@ -41,7 +41,7 @@ type end struct {
 	Unread []byte `cbor:"8,keyasint,omitempty"`
 	// Shut says that this end has finished writing.
 	Shut bool `cbor:"9,keyasint,omitempty"`
-	// Owing says that this end has read a request and not answered it.
+	// Owing has earlier releases wake this end's part with its peer, as this one always does.
 	Owing bool `cbor:"10,keyasint,omitempty"`
 }
 

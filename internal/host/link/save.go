@@ -135,18 +135,18 @@ func (t *Table) describe(sockets []socket) ([]end, error) {
 	for i, v := range views {
 		e, own := &ends[i], routeOf(v.local, v.remote)
 		if peer, ok := byRoute[own.reversed()]; ok && peer != i {
-			e.Condition, e.Peer, e.Owing = paired, peer, t.isOwing(v, views[peer])
+			e.Condition, e.Peer = paired, peer
 			e.Unread, err = inFlight(sockets[peer].fd, v.fd)
 		} else if peer, ok := relayed[i]; ok {
-			e.Condition, e.Peer, e.Owing = paired, peer, t.isOwing(v, views[peer])
+			e.Condition, e.Peer = paired, peer
 			e.Unread, err = unread(v.fd)
-		} else if e.Condition == orphaned {
-			e.Unread, err = unread(v.fd)
+		} else {
+			e.Unread, err = t.unpairedBytes(v)
 		}
 		if err != nil {
 			return nil, err
 		}
-		e.Shut, e.Owing = e.Shut && e.Condition != reset, e.Owing && !e.Shut
+		e.Shut, e.Owing = e.Shut && e.Condition != reset, e.Condition == paired
 		if total += len(e.Unread); total > maxSavedBytes {
 			return nil, errTooLarge
 		}

@@ -17,13 +17,9 @@ type Options struct {
 	InNet func(func() error) error
 	// UID owns the sockets.
 	UID int
-	// OnWake says that a sleeping part has a connection, a byte, or an answer to
-	// give. It runs on a goroutine of its own, and may be called again.
+	// OnWake says that a sleeping part has a new connection, or one whose other end runs.
+	// It runs on a goroutine of its own, and may be called again.
 	OnWake func(app.Part)
-	// Farewell has an entry for each part that is a server: what its clients say
-	// before they hang up, if anything. Such a part is not woken for a farewell.
-	// The table hangs up for it, as it will itself once it runs.
-	Farewell map[app.Part][]byte
 }
 
 // Table holds the sockets of one stack's sleeping parts.
@@ -36,9 +32,7 @@ type Table struct {
 	// waiting has the connections that were in a part's accept queue when it was Reset.
 	waiting map[app.Part][]int
 	relays  map[*relay]bool
-	// debts remembers Owing, by socket cookie, for connections that this table made.
-	debts  map[uint64]debt
-	closed bool
+	closed  bool
 }
 
 // socket is an end that the table has open.
@@ -47,7 +41,7 @@ type socket struct {
 	part      app.Part
 	token     string
 	listening bool
-	owedTo    app.Part // the part that waits for its answer, if any
+	wakesWith app.Part // the part at its other end
 }
 
 // Open makes the sockets that a Save recorded. saved may be empty.
@@ -58,7 +52,7 @@ func Open(saved []byte, options Options) (*Table, error) {
 	}
 	t := &Table{
 		options: options, held: map[int]*socket{}, waiting: map[app.Part][]int{},
-		relays: map[*relay]bool{}, debts: map[uint64]debt{},
+		relays: map[*relay]bool{},
 	}
 	if len(ends) == 0 {
 		return t, nil
@@ -81,13 +75,11 @@ func (t *Table) holdAll(ends []end, fds []int) error {
 		t.held[fds[i]] = &socket{fd: fds[i], part: e.Part, token: e.Token, listening: e.Condition == listening}
 	}
 	for i, e := range ends {
-		if e.Condition == paired {
-			if err := t.rememberDebt(fds[i], e.Owing); err != nil {
-				return err
-			}
-			if e.Owing {
-				t.held[fds[i]].owedTo = ends[e.Peer].Part
-			}
+		switch e.Condition {
+		case paired:
+			t.held[fds[i]].wakesWith = ends[e.Peer].Part
+		case orphaned, reset: // a server has yet to end that session, and to free its locks
+			t.held[fds[i]].wakesWith = app.Web
 		}
 		// Nothing more can arrive on the others.
 		if e.Condition == paired || e.Condition == listening {
@@ -118,17 +110,21 @@ func (s supplier) Supply(token string) (int, error) {
 	return -1, fmt.Errorf("the seal has no socket %s of %s", token, s.part)
 }
 
-// Release leaves a restored part's sockets to it. Any server that owes the part
-// an answer is woken, since no byte will come to do that.
+// Release leaves a restored part's sockets to it. Every part that it is connected to is woken: one
+// that slept on could owe it an answer, a notice or the release of a lock, and no byte would say so.
 func (t *Table) Release(part app.Part) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	connected := map[app.Part]bool{}
 	for _, s := range t.held {
 		if s.part == part {
 			t.drop(s)
-		} else if _, server := t.options.Farewell[s.part]; server && s.owedTo == part {
-			go t.options.OnWake(s.part)
+		} else if s.wakesWith == part {
+			connected[s.part] = true
 		}
+	}
+	for other := range connected {
+		go t.options.OnWake(other)
 	}
 }
 

@@ -1,7 +1,6 @@
 package link
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -59,39 +58,11 @@ func (t *Table) serve(w *watcher) {
 				return false
 			}
 			for _, e := range events[:max(n, 0)] {
-				if s := t.held[int(e.Fd)]; s != nil && t.react(s, e.Events) {
+				if s := t.held[int(e.Fd)]; s != nil {
 					t.unwatch(s.fd)
 					go t.options.OnWake(s.part)
 				}
 			}
 		}
 	})
-}
-
-// react answers a hang-up, and reports whether anything else needs the part.
-func (t *Table) react(s *socket, events uint32) (wake bool) {
-	if s.listening {
-		return true
-	}
-	farewell, server := t.options.Farewell[s.part]
-	// Peeking at an empty socket would swallow its pending error.
-	unread, err := unix.IoctlGetInt(s.fd, unix.SIOCINQ)
-	if err != nil {
-		return true
-	}
-	if unread > 0 {
-		if unread != len(farewell) {
-			return true
-		}
-		if said, err := peek(s.fd, unread); err != nil || !bytes.Equal(said, farewell) {
-			return true
-		}
-	} else if events&unix.EPOLLRDHUP == 0 {
-		return false
-	}
-	if server && s.owedTo == "" {
-		t.unwatch(s.fd)
-		_ = unix.Shutdown(s.fd, unix.SHUT_WR) // fails only if the client has reset
-	}
-	return false
 }

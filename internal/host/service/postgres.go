@@ -25,8 +25,8 @@ const (
 	PostgresDatabase = "app"
 )
 
-// PostgresFarewell is the message with which a client leaves. It is no reason to wake.
-const PostgresFarewell = "X\x00\x00\x00\x04"
+// postgresFarewell is the message with which a client leaves.
+const postgresFarewell = "X\x00\x00\x00\x04"
 
 var databaseURL = fmt.Sprintf("postgresql://%s@127.0.0.1:%d/%s?sslmode=disable", PostgresUser, PostgresPort, PostgresDatabase)
 
@@ -99,7 +99,7 @@ func probePostgres(conn net.Conn) error {
 	const cannotConnectNow = "57P03"
 	switch {
 	case err == nil && refusal == nil:
-		_, err = conn.Write([]byte(PostgresFarewell))
+		_, err = conn.Write([]byte(postgresFarewell))
 	case err == nil && refusal.Code == cannotConnectNow: // after any other it serves, though the tenant has locked itself out
 		err = fmt.Errorf("PostgreSQL says: %s", refusal.Message)
 	}
@@ -113,7 +113,7 @@ func rehearsePostgres(conn net.Conn) (farewell []byte, err error) {
 	if err == nil && refusal == nil {
 		_, err = exchange(conn, &pgproto3.Query{String: query})
 	}
-	return []byte(PostgresFarewell), err
+	return []byte(postgresFarewell), err
 }
 
 func logIn(conn net.Conn) (refusal *pgproto3.ErrorResponse, err error) {
