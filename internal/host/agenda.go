@@ -80,7 +80,10 @@ func (a *agenda) addWishes(proc *process) {
 		if !holds && !strings.HasPrefix(name, wakeFile) {
 			continue
 		}
-		switch at, ok := parseMoment(readNote(scratch, file)); {
+		text := readNote(scratch, file)
+		switch at, ok := parseMoment(text); {
+		case text == "" && isBeingWritten(scratch, file): // a shell empties it first
+			a.held = "the app is writing " + path.Join(sandbox.TempDir, file)
 		case !ok:
 			proc.in.log.Printf("%q is ignored: write a Unix time in seconds, or one such as 2030-01-31T12:00:00Z", path.Join(sandbox.TempDir, file))
 		case time.Until(at) <= 0:
@@ -92,13 +95,18 @@ func (a *agenda) addWishes(proc *process) {
 	}
 }
 
+func isBeingWritten(dir *os.Root, name string) bool {
+	info, err := dir.Stat(name)
+	return err == nil && time.Since(info.ModTime()).Abs() < shortestSleep
+}
+
 func parseMoment(text string) (_ time.Time, ok bool) {
-	const tooLate = 1e11 // it must be in milliseconds
+	const tooLate = 1e11 // a number must be in milliseconds, and a date means never
 	if seconds, err := strconv.ParseFloat(text, 64); err == nil {
 		return time.UnixMilli(int64(seconds * 1000)), seconds >= 0 && seconds < tooLate
 	}
 	at, err := time.Parse(time.RFC3339, text)
-	return at, err == nil
+	return time.UnixMilli(min(at.UnixMilli(), tooLate*1000)), err == nil
 }
 
 func (a agenda) busy() string {
@@ -111,19 +119,24 @@ func (a agenda) busy() string {
 	return a.job
 }
 
-// NextWake says when a stack that sleeps now must wake, or zero. Call it before Freeze. earlier
-// is its answer for the last sleep, which stands for the parts that have not run since.
+// NextWake says when a stack that sleeps now must wake, or zero. Call it before Freeze. earlier is its
+// answer for the last sleep, or zero. That stands unless the app has run from its image, and so has said again what it wants.
 func (in *Instance) NextWake(ctx context.Context, earlier time.Time) time.Time {
-	running := in.running()
-	a := in.agenda(ctx, running)
+	a, soon := in.agenda(ctx, in.running()), time.Now().Add(shortestSleep)
 	if a.job != "" || a.held != "" { // only a sleep on order comes here, or one that waited long for its turn
-		a.wakes = append(a.wakes, time.Now().Add(shortestSleep))
+		a.wakes = append(a.wakes, soon)
 	}
-	if time.Until(earlier) > 0 && (running[app.Web] == nil || running[app.Cache] == nil) {
+	switch web := in.Parts()[app.Web]; {
+	case earlier.IsZero(), web.State == app.Awake && web.Origin == FromImage:
+	case time.Until(earlier) > 0, web.Asked.IsZero():
 		a.wakes = append(a.wakes, earlier)
 	}
 	if len(a.wakes) == 0 {
 		return time.Time{}
 	}
-	return slices.MinFunc(a.wakes, time.Time.Compare)
+	// A time that has passed would ring at once, or not at all if it has rung before.
+	if first := slices.MinFunc(a.wakes, time.Time.Compare); time.Until(first) > 0 {
+		return first
+	}
+	return soon
 }

@@ -8,10 +8,13 @@ import (
 	"tidewell/internal/app"
 )
 
+// lastShownUnix is the end of the year 9999, which an earlier release's seal may pass and JSON cannot.
+const lastShownUnix = 253402300799
+
 // Background describes the stack's work from what this node already knows.
 func (m *Manager) Background(id app.ID) (b app.Background) {
 	if state, err := m.Peek(id); err == nil && !state.Open && state.WakeUnix != 0 {
-		b.NextWake = time.Unix(state.WakeUnix, 0).UTC()
+		b.NextWake = time.Unix(min(state.WakeUnix, lastShownUnix), 0).UTC()
 	}
 	if s := m.session(id); s != nil {
 		if instance := s.running(); instance != nil {
@@ -43,7 +46,11 @@ func (p *Pass) Report(call app.Call) {
 
 // nextWake returns a seal's WakeUnix, rounded up so that the work is due when the stack wakes.
 func (s *session) nextWake(ctx context.Context, instance Instance) int64 {
-	at := instance.NextWake(ctx, time.Unix(s.before.WakeUnix, 0))
+	var earlier time.Time
+	if s.before.WakeUnix != 0 {
+		earlier = time.Unix(s.before.WakeUnix, 0)
+	}
+	at := instance.NextWake(ctx, earlier)
 	if at.IsZero() {
 		return 0
 	}

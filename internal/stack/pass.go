@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"slices"
 	"sync"
 	"time"
 
@@ -135,7 +134,7 @@ func (p *Pass) ClaimDue(due time.Time) (bool, error) {
 	s := p.session
 	s.firing.Lock()
 	defer s.firing.Unlock()
-	if slices.Contains(s.tenure.Machine().State().FiredUnix, due.Unix()) {
+	if s.tenure.Machine().State().MayHaveFired(due, time.Now()) {
 		return false, nil
 	}
 	err := s.tenure.Commit(ledger.Record{Kind: ledger.KindFire, DueUnix: due.Unix()})

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"net"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -15,8 +16,10 @@ import (
 )
 
 const (
-	// A job that is overdue by abandonedAfter has no worker, and must not keep its stack awake.
+	// A job that running workers have left overdue for abandonedAfter has none, and must not keep its stack awake.
 	abandonedAfter = time.Minute
+	// stalledFor outlasts the lock of a BullMQ worker that has died, and the two checks that then put its job back.
+	stalledFor = 2 * time.Minute
 	// sidekiqBeat is longer than the time between two of Sidekiq's heartbeats.
 	sidekiqBeat = 15 * time.Second
 	// bullTicks is how many points of a delayed job's score make a millisecond.
@@ -34,11 +37,12 @@ type Outlook struct {
 type reader struct {
 	*redis.Client
 	Outlook
+	since time.Time // when the workers began to run
 }
 
 // Read looks at the queues of workers that have run since the given time. With an error it returns what it had found.
 func Read(ctx context.Context, dial func(context.Context) (net.Conn, error), since time.Time) (Outlook, error) {
-	r := reader{Client: redis.NewClient(&redis.Options{
+	r := reader{since: since, Client: redis.NewClient(&redis.Options{
 		Dialer: func(ctx context.Context, _, _ string) (net.Conn, error) {
 			conn, err := dial(ctx)
 			if err != nil {
@@ -49,7 +53,7 @@ func Read(ctx context.Context, dial func(context.Context) (net.Conn, error), sin
 		Protocol: 2, DisableIdentity: true, ContextTimeoutEnabled: true, MaxRetries: -1, DialerRetries: 1, PoolSize: 1,
 	})}
 	defer r.Close()
-	err := errors.Join(r.sidekiq(ctx, since), r.bullMQ(ctx))
+	err := errors.Join(r.sidekiq(ctx), r.bullMQ(ctx))
 	return r.Outlook, err
 }
 
@@ -64,6 +68,9 @@ func failed(err error) error {
 // noteDue takes in the first job of a set that is sorted by time, in points of which perMilli make a millisecond.
 func (r *reader) noteDue(ctx context.Context, key string, perMilli float64) error {
 	oldest := float64(time.Now().Add(-abandonedAfter).UnixMilli()) * perMilli
+	if time.Since(r.since) < abandonedAfter {
+		oldest = 0
+	}
 	first, err := r.ZRangeByScoreWithScores(ctx, key, &redis.ZRangeBy{Min: strconv.FormatFloat(oldest, 'f', 0, 64), Max: "(+inf", Count: 1}).Result()
 	for _, job := range first {
 		r.noteJob(job.Score / perMilli)
@@ -71,9 +78,15 @@ func (r *reader) noteDue(ctx context.Context, key string, perMilli float64) erro
 	return failed(err)
 }
 
+// isRecent reports whether the workers have run for less than that long since the time.
+func (r *reader) isRecent(unixMilli float64, within time.Duration) bool {
+	return min(time.Since(timeOf(unixMilli)), time.Since(r.since)) < within
+}
+
+func timeOf(unixMilli float64) time.Time { return time.UnixMilli(int64(min(unixMilli, 1e14))) }
+
 func (r *reader) noteJob(dueUnixMilli float64) {
-	due := time.UnixMilli(int64(min(dueUnixMilli, 1e14)))
-	if time.Since(due) < abandonedAfter && (r.Next.IsZero() || due.Before(r.Next)) {
+	if due := timeOf(dueUnixMilli); r.isRecent(dueUnixMilli, abandonedAfter) && (r.Next.IsZero() || due.Before(r.Next)) {
 		r.Next = due
 	}
 }
@@ -82,28 +95,46 @@ func (r *reader) noteJob(dueUnixMilli float64) {
 func (r *reader) bullMQ(ctx context.Context) error {
 	metas := r.ScanType(ctx, 0, "*:*:meta", 1000, "hash").Iterator()
 	for meta := range metas.Vals(ctx) {
-		queue := strings.TrimSuffix(meta, "meta")
-		active, err := r.LRange(ctx, queue+"active", 0, 99).Result()
-		if err := errors.Join(failed(err), r.noteDue(ctx, queue+"delayed", bullTicks)); err != nil {
+		if err := r.bullQueue(ctx, strings.TrimSuffix(meta, "meta")); err != nil {
 			return err
-		}
-		if newest := r.LIndex(ctx, queue+"wait", 0).Val(); newest != "" { // its worker may be starting
-			added, _ := r.HGet(ctx, queue+newest, "timestamp").Float64()
-			r.noteJob(added)
-		}
-		for _, id := range active {
-			if r.Exists(ctx, queue+id+":lock").Val() > 0 { // without it, its worker has died
-				r.Running = "a BullMQ job is running"
-				break
-			}
 		}
 	}
 	return metas.Err()
 }
 
+// bullQueue reads in the order that jobs move, so that none slips between two reads.
+func (r *reader) bullQueue(ctx context.Context, queue string) error {
+	if err := r.noteDue(ctx, queue+"delayed", bullTicks); err != nil {
+		return err
+	}
+	waiting := r.ZRange(ctx, queue+"prioritized", -1, -1).Val()
+	waiting = append(waiting, r.LRange(ctx, queue+"wait", 0, 0).Val()...)
+	active, err := r.LRange(ctx, queue+"active", 0, 99).Result()
+	var moved float64 // when a job was last added, taken or ended
+	for _, event := range r.XRevRangeN(ctx, queue+"events", "+", "-", 1).Val() {
+		milli, _, _ := strings.Cut(event.ID, "-")
+		moved, _ = strconv.ParseFloat(milli, 64)
+	}
+	for _, id := range waiting { // its worker may be starting, or between two jobs
+		added, _ := r.HGet(ctx, queue+id, "timestamp").Float64()
+		r.noteJob(max(added, moved))
+	}
+	// A job without a lock has just ended, or its worker has died.
+	if slices.ContainsFunc(active, func(id string) bool {
+		return r.isRecent(moved, stalledFor) || r.Exists(ctx, queue+id+":lock").Val() > 0
+	}) {
+		r.Running = "a BullMQ job is running"
+	}
+	return failed(err)
+}
+
 // sidekiq counts its threads that do not wait for a job: its own count is as old as its last heartbeat.
-func (r *reader) sidekiq(ctx context.Context, since time.Time) error {
+func (r *reader) sidekiq(ctx context.Context) error {
 	const perMilli = 0.001
+	// In the order that jobs move, so that none slips between two reads.
+	if err := errors.Join(r.noteDue(ctx, "schedule", perMilli), r.noteDue(ctx, "retry", perMilli)); err != nil {
+		return err
+	}
 	for _, queue := range r.SRandMemberN(ctx, "queues", 100).Val() {
 		var newest struct {
 			EnqueuedAt float64 `json:"enqueued_at"`
@@ -116,8 +147,8 @@ func (r *reader) sidekiq(ctx context.Context, since time.Time) error {
 		}
 	}
 	names, err := r.SMembers(ctx, "processes").Result()
-	if err := errors.Join(failed(err), r.noteDue(ctx, "schedule", perMilli), r.noteDue(ctx, "retry", perMilli)); err != nil || len(names) == 0 {
-		return err
+	if len(names) == 0 {
+		return failed(err)
 	}
 	threads := 0
 	for _, name := range names {
@@ -126,17 +157,27 @@ func (r *reader) sidekiq(ctx context.Context, since time.Time) error {
 			threads += info.Concurrency
 		}
 	}
-	if threads == 0 && time.Since(since) < sidekiqBeat {
+	if threads == 0 && time.Since(r.since) < sidekiqBeat {
 		r.Running = "Sidekiq has not reported yet" // its record expires in a sleep
 	}
 	// An idle thread stops waiting for a moment every two seconds, so look more than once.
 	for range 3 {
 		clients, err := r.ClientList(ctx).Result()
-		if err != nil || strings.Count(clients, " flags=b ") >= threads {
+		if err != nil || countIdle(clients) >= threads {
 			return err
 		}
 		time.Sleep(20 * time.Millisecond)
 	}
 	r.Running = "a Sidekiq job is running"
 	return nil
+}
+
+// countIdle counts the clients that wait as Sidekiq's threads do. Other workers may wait beside them.
+func countIdle(clients string) (idle int) {
+	for client := range strings.Lines(clients) {
+		if strings.Contains(client, " flags=b ") && strings.Contains(client, " cmd=brpop ") {
+			idle++
+		}
+	}
+	return idle
 }

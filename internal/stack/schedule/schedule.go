@@ -29,9 +29,9 @@ import (
 const (
 	fireCall = "schedule.fire"
 	// backupDelay is how long the other replicas leave a due time to the home.
-	backupDelay = 3 * time.Second
-	retryPause  = time.Second
-	// giveUpAfter bounds the tries to wake the stack, and callTimeout the app's answer.
+	backupDelay              = 3 * time.Second
+	retryPause, longestPause = time.Second, time.Minute
+	// giveUpAfter bounds the tries to make a call, and callTimeout the app's answer.
 	giveUpAfter = 5 * time.Minute
 	callTimeout = 15 * time.Minute
 )
@@ -101,6 +101,8 @@ func pathsDue(schedules []app.Schedule, due time.Time) (paths []string) {
 }
 
 func (s *Scheduler) ensureFired(ctx context.Context, id app.ID, due time.Time) {
+	ctx, cancel := context.WithTimeout(ctx, giveUpAfter)
+	defer cancel()
 	s.persist(ctx, id, due, func(state ledger.State) bool { return slices.Contains(state.FiredUnix, due.Unix()) }, func(ctx context.Context) error {
 		home, err := s.stacks.Locate(ctx, wakeFor(id))
 		if err == nil {
@@ -112,14 +114,12 @@ func (s *Scheduler) ensureFired(ctx context.Context, id app.ID, due time.Time) {
 
 // persist tries, in this replica's turn, until it succeeds or the stack's state says that there is no need.
 func (s *Scheduler) persist(ctx context.Context, id app.ID, due time.Time, needless func(ledger.State) bool, try func(context.Context) error) {
-	ctx, cancel := context.WithTimeout(ctx, giveUpAfter)
-	defer cancel()
 	delay := backupDelay
 	if state, _ := s.stacks.Peek(id); state.Owner == s.stacks.Peers.Self() {
 		delay = 0
 	}
 	var failure error
-	for ; wait.For(ctx, delay); delay = retryPause {
+	for began := time.Now(); wait.For(ctx, delay); delay = min(max(retryPause, time.Since(began)/30), longestPause) {
 		state, err := s.stacks.Peek(id)
 		if errors.Is(err, stack.ErrUnknown) || needless(state) {
 			return
@@ -128,7 +128,9 @@ func (s *Scheduler) persist(ctx context.Context, id app.ID, due time.Time, needl
 			return
 		}
 	}
-	s.logger.Warn("schedule was not fired from here", "stack", id, "due", due, "error", failure)
+	if s.node.Err() == nil {
+		s.logger.Warn("schedule was not fired from here", "stack", id, "due", due, "error", failure)
+	}
 }
 
 func wakeFor(id app.ID) stack.Ask { return stack.Ask{ID: id, Wake: app.Web, Cause: "schedule"} }

@@ -1,0 +1,118 @@
+package host
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/app"
+)
+
+func workerStack(t *testing.T) *testStack {
+	s := puppetStack(t, Options{})
+	s.spec.Release.Workers = []app.Worker{{Name: "worker", Argv: []string{"sleep", "infinity"}}}
+	s.restart()
+	s.eval("1")
+	return s
+}
+
+func (s *testStack) plant(commands ...string) {
+	for _, command := range append([]string{"FLUSHALL", "HSET bull:q:meta version 1"}, commands...) {
+		var args []any
+		for _, word := range strings.Fields(command) {
+			args = append(args, word)
+		}
+		require.NoError(s.t, s.redis(args...).Err())
+	}
+}
+
+func (s *testStack) setUptime(uptime time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.parts[app.Web].status.Ready = time.Now().Add(-uptime)
+}
+
+func (s *testStack) work() string { return s.agenda(s.context(), s.running()).busy() }
+
+func TestJobsInDoubtKeepAStackAwakeForAWhile(t *testing.T) {
+	t.Parallel()
+	s := workerStack(t)
+	old := time.Now().Add(-time.Hour).UnixMilli()
+	oldJob := fmt.Sprint("HSET bull:q:1 timestamp ", old)
+	for name, commands := range map[string][]string{
+		"a backlog":  {oldJob, "LPUSH bull:q:wait 1"},
+		"a priority": {oldJob, "ZADD bull:q:prioritized 1 1"},
+		"no lock":    {oldJob, "LPUSH bull:q:active 1"},
+		"overdue":    {fmt.Sprint("ZADD bull:q:delayed ", old*4096, " 1")},
+	} {
+		s.plant(commands...)
+		s.setUptime(0)
+		require.NotEmpty(t, s.work(), "%s, and workers that have just started", name)
+		require.WithinDuration(t, time.Now().Add(shortestSleep), s.NextWake(s.context(), time.Time{}), shortestSleep-time.Second, name)
+		s.setUptime(time.Hour)
+		require.Empty(t, s.work(), "%s, which nobody has taken up", name)
+		if name != "overdue" {
+			s.plant(append(commands, "XADD bull:q:events * event completed")...)
+			require.NotEmpty(t, s.work(), "%s, in a queue that moves", name)
+		}
+	}
+}
+
+func TestAnotherWorkerThatWaitsHidesNoSidekiqJob(t *testing.T) {
+	t.Parallel()
+	s := workerStack(t)
+	s.plant("SADD processes one", `HSET one info {"concurrency":1}`)
+	for i, command := range []string{"BLPOP other 0", "BRPOP queue:default 0"} {
+		conn, err := s.Dial(s.context(), app.Cache)
+		require.NoError(t, err)
+		defer conn.Close()
+		_, err = io.WriteString(conn, command+"\r\n")
+		require.NoError(t, err)
+		eventually(t, "it waits", func() bool {
+			return strings.Contains(fmt.Sprint(s.redis("INFO").Val()), fmt.Sprint("blocked_clients:", i+1))
+		})
+		require.Equal(t, []string{"a Sidekiq job is running", ""}[i], s.work())
+	}
+}
+
+func TestTheQueuesAreReadThoughNoWorkerHasWokenTheCache(t *testing.T) {
+	t.Parallel()
+	s := workerStack(t)
+	due := time.Now().Add(time.Hour).Truncate(time.Second)
+	s.plant(fmt.Sprint("ZADD schedule ", due.Unix(), " job"))
+	eventually(t, "the cache has no client", func() bool { return strings.Contains(fmt.Sprint(s.redis("INFO").Val()), "connected_clients:1\r") })
+	s.sleep()
+	s.eval("1")
+	require.WithinDuration(t, due, s.NextWake(s.context(), time.Time{}), time.Second)
+}
+
+func TestAnEarlierWakeStandsUntilTheAppCouldHaveTakenItBack(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	later, passed := time.Now().Add(time.Hour), time.Now().Add(-time.Hour)
+	s.eval("1")
+	require.Equal(t, later, s.NextWake(s.context(), later), "a boot has emptied /tmp")
+	require.Zero(t, s.NextWake(s.context(), passed))
+	s.sleep()
+	require.True(t, s.NextWake(s.context(), passed).After(time.Now()), "the app has yet to run for it")
+	s.eval("1")
+	require.Zero(t, s.NextWake(s.context(), later))
+}
+
+func TestWishesThatAreHalfWrittenOrFarOff(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	s.eval(`var fs = require("fs"); fs.mkdirSync("/tmp/tidewell"); fs.writeFileSync("/tmp/tidewell/wake-at", "9999-12-31T23:59:59.999999-01:00"); 0`)
+	require.Less(t, s.NextWake(s.context(), time.Time{}).Year(), 9999)
+	require.Empty(t, s.work())
+	eventually(t, "a file that has just been emptied holds", func() bool {
+		s.eval(`require("fs").writeFileSync("/tmp/tidewell/awake-until", ""); 0`)
+		return s.work() != ""
+	})
+	s.eval(`require("fs").utimesSync("/tmp/tidewell/awake-until", 0, 0); 0`)
+	require.Empty(t, s.work())
+}
