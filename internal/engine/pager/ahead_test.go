@@ -16,8 +16,8 @@ func (s *subject) allFaults() int {
 	return int(stats.Faults + stats.HeldFaults)
 }
 
+// It runs alone, like the next, since it counts on what it has read staying on the shelf.
 func TestANewRouteIsReadInRangesAndLeavesTheRestAlone(t *testing.T) {
-	t.Parallel()
 	const linked, touched = 1024, 520 // 300 draws find about 260 pairs of pages
 	s := bootHeap(t)
 	s.do("link", 0, linked)
