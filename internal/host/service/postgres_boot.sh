@@ -14,7 +14,7 @@ else
 		sync .
 	fi
 	[ ! -d replaced ] || rm -rf replaced
-	"$MAY_BE_RESTORING" || { [ ! -d restoring ] && [ ! -d new ]; } || rm -rf restoring new
+	if [ -d restoring ] || [ -d new ]; then "$MAY_BE_RESTORING" || rm -rf restoring new; fi
 fi
 
 # Only its own major version can read a cluster, and a newer one may have been installed since.
