@@ -35,10 +35,10 @@ string that holds `\connect` or `GRANT`. Most statements that may be skipped are
 Decompression happens in the client, and `pg_restore` and `tar` run in sandboxes.
 
 A dump of the app's own database can still fail in plain `pg_restore`. It empties the search path, on which functions in checks and indexes count, so the
-loader keeps it. And a check may read the clock or another table, so such checks are lifted until the rows are in. Lifting all checks was simpler, but each
+loader [sets it for those](bug-restore-changes-answers.md). And a check may read the clock or another table, so such checks are lifted until the rows are in. Lifting all checks was simpler, but each
 round through SQL can respell an expression, which schema tools then report as a change. A list of the clock's functions missed a check that depends on the time zone, so the
 catalog's word on volatility decides. Domains, foreign keys that a trigger has kept from cascading, and materialized views whose query now fails turned out to be of the same kind.
-Still open: an index or generated column on a function that is wrongly declared immutable, and a `regclass` value that names an index.
+An index or generated column on a function that is wrongly declared immutable, or a `regclass` value that names an index, [fails the backup](bug-backup-does-not-restore.md).
 
 ## Reading every row
 

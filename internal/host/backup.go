@@ -3,6 +3,7 @@ package host
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +11,8 @@ import (
 	"strings"
 
 	"tidewell/internal/app"
+	"tidewell/internal/host/pgdump"
+	"tidewell/internal/host/service"
 	"tidewell/internal/wait"
 )
 
@@ -47,7 +50,7 @@ func (in *Instance) WhilePaused(ctx context.Context, cluster string, snapshot fu
 	return g.blame(snapshot(g.ctx))
 }
 
-// DumpDatabase writes the database in pg_dump's custom format.
+// DumpDatabase writes the database in pg_dump's custom format, and fails unless that would restore.
 func (in *Instance) DumpDatabase(ctx context.Context, dump, notes io.Writer) (about app.Dump, err error) {
 	g, err := in.admitGuest(ctx)
 	if err != nil {
@@ -55,7 +58,11 @@ func (in *Instance) DumpDatabase(ctx context.Context, dump, notes io.Writer) (ab
 	}
 	ctx = g.ctx
 	dump, finishDump := detach(ctx, dump)
-	defer finishDump(&err)
+	defer func() {
+		var undelivered error // which cuts the trial's input short too
+		finishDump(&undelivered)
+		err = cmp.Or(undelivered, err)
+	}()
 	notes, finishNotes := detach(ctx, notes)
 	defer finishNotes(nil)
 	defer g.leave()
@@ -65,7 +72,42 @@ func (in *Instance) DumpDatabase(ctx context.Context, dump, notes io.Writer) (ab
 	if about.Cluster, err = in.askStep(ctx, app.DB, "name_cluster"); err != nil {
 		return about, err
 	}
-	return about, in.backupStep(ctx, "", nil, dump, "dump", strconv.Itoa(dumpAttempts))
+	if about.RoleSettings, err = in.roleSettings(ctx); err != nil {
+		return about, err
+	}
+	if err := in.backupStep(ctx, "", nil, nil, "check_generated", strconv.Itoa(service.PostgresPort)); err != nil {
+		return about, err
+	}
+	return about, g.blame(in.dumpAndTry(ctx, dump, notes, ofRole(about.RoleSettings)))
+}
+
+func (in *Instance) databaseSettings(ctx context.Context) (settings []pgdump.Setting, _ error) {
+	list, err := in.askStep(ctx, "", "settings")
+	if err == nil {
+		err = json.Unmarshal([]byte(list), &settings)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read the database's settings: %w", err)
+	}
+	return settings, nil
+}
+
+func (in *Instance) roleSettings(ctx context.Context) (map[string]string, error) {
+	settings, err := in.databaseSettings(ctx)
+	values := map[string]string{}
+	for _, setting := range settings {
+		if setting.Scope == pgdump.OfRole {
+			values[setting.Name] = setting.Value
+		}
+	}
+	return values, cmp.Or(err, app.CheckRoleSettings(values))
+}
+
+func ofRole(values map[string]string) (settings []pgdump.Setting) {
+	for name, value := range values {
+		settings = append(settings, pgdump.Setting{Scope: pgdump.OfRole, Name: name, Value: value})
+	}
+	return settings
 }
 
 func (in *Instance) prepareDump(ctx context.Context, notes io.Writer) error {

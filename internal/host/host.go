@@ -91,6 +91,7 @@ func New(opts Options) (*Host, error) {
 	if err := os.MkdirAll(images, 0o700); err != nil {
 		return nil, fmt.Errorf("make image folder: %w", err)
 	}
+	_ = os.RemoveAll(filepath.Join(opts.Dir, trialsFolder)) // what a crash has left must not bar the start
 	h := &Host{
 		opts:     opts,
 		uids:     newUIDs(),

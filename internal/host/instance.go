@@ -36,8 +36,9 @@ type Instance struct {
 	network  func() (*network, error) // made on first use
 
 	// sleepMu is held by Freeze, Save and Thaw. It comes before mu.
-	sleepMu sync.Mutex
-	staging staging
+	sleepMu   sync.Mutex
+	staging   staging
+	trialTurn chan struct{} // holds a token while a backup is tried
 
 	mu        sync.Mutex
 	parts     map[app.Part]*part
@@ -73,6 +74,7 @@ func (h *Host) Start(spec Spec) (*Instance, error) {
 	in := &Instance{
 		host:      h,
 		spec:      spec,
+		trialTurn: make(chan struct{}, 1),
 		log:       h.logs.Open(spec.ID),
 		parts:     map[app.Part]*part{},
 		release:   spec.Release,

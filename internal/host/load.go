@@ -18,6 +18,12 @@ import (
 	"tidewell/internal/wait"
 )
 
+// RestoreRoom is how many times its limit a volume may hold during a restore: the old data, the new,
+// and the WAL and temporary files that loading it takes.
+const RestoreRoom = 3
+
+const dumpBufferBytes = 64 << 10
+
 // A restore raises the disk limit and keeps the stack awake, so it must end.
 const stallLimit, loadLimit = 2 * time.Minute, 24 * time.Hour
 
@@ -54,6 +60,8 @@ type Backup struct {
 	Input io.Reader
 	// DataBytes is zero if /data stays as it is.
 	DataBytes int64
+	// RoleSettings are those of ALTER ROLE, which no dump holds.
+	RoleSettings map[string]string
 	// Notes is told what is skipped.
 	Notes io.Writer
 	// Flush returns once all that was written to the volumes is durable.
@@ -104,7 +112,7 @@ func (in *Instance) stageBackup(ctx context.Context, b Backup) error {
 			return fmt.Errorf("unpack the files: %w", err)
 		}
 	}
-	if err := in.stageDatabase(ctx, bufio.NewReaderSize(input, 64<<10), b.Notes); err != nil {
+	if err := in.stageDatabase(ctx, bufio.NewReaderSize(input, dumpBufferBytes), b); err != nil {
 		return fmt.Errorf("load the database: %w", err)
 	}
 	if err := in.backupStep(ctx, app.Web, nil, nil, "drop_dump"); err != nil {
@@ -137,8 +145,8 @@ func (in *Instance) feedStep(ctx context.Context, input io.Reader, stdout io.Wri
 }
 
 // stageDatabase fills a new cluster, and stops it cleanly.
-func (in *Instance) stageDatabase(ctx context.Context, dump *bufio.Reader, notes io.Writer) error {
-	settings, err := in.askStep(ctx, "", "settings")
+func (in *Instance) stageDatabase(ctx context.Context, dump *bufio.Reader, b Backup) error {
+	settings, err := in.databaseSettings(ctx)
 	if err != nil {
 		return err
 	}
@@ -147,6 +155,21 @@ func (in *Instance) stageDatabase(ctx context.Context, dump *bufio.Reader, notes
 		return err
 	}
 	defer server.close()
+	if err := in.fillCluster(ctx, server, dump, append(settings, ofRole(b.RoleSettings)...), b.Notes); err != nil {
+		return err
+	}
+	server.stop("it is filled")
+	if err := wait.On(ctx, server.cell.Init.Done()); err != nil {
+		return err
+	}
+	if server.cell.Init.ExitCode() != 0 {
+		return fmt.Errorf("stop the new cluster (see `tidewell logs`): %s", server.fate())
+	}
+	return nil
+}
+
+// fillCluster boots a new cluster, and loads a dump into it.
+func (in *Instance) fillCluster(ctx context.Context, server *process, dump *bufio.Reader, settings []pgdump.Setting, notes io.Writer) error {
 	if err := in.bootInTurn(ctx, server); err != nil {
 		return fmt.Errorf("make a new cluster (see `tidewell logs`): %w", err)
 	}
@@ -159,22 +182,16 @@ func (in *Instance) stageDatabase(ctx context.Context, dump *bufio.Reader, notes
 	if err != nil {
 		return err
 	}
-	for setting := range strings.SplitSeq(settings, "\x00") {
+	for _, setting := range settings {
 		loader.Keep(setting)
 	}
-	if err := in.loadDump(ctx, loader, dump); errors.Is(err, io.ErrUnexpectedEOF) {
+	switch err = in.loadDump(ctx, loader, dump); {
+	case err != nil && server.cell.OutOfMemory():
+		return fmt.Errorf("the new cluster passed its memory limit of %d MiB: %w", server.Limits.MemoryBytes>>20, err)
+	case errors.Is(err, io.ErrUnexpectedEOF):
 		return fmt.Errorf("the new cluster stopped, perhaps at the disk limit (see `tidewell logs`): %w", err)
-	} else if err != nil {
-		return err
 	}
-	server.stop("it is filled")
-	if err := wait.On(ctx, server.cell.Init.Done()); err != nil {
-		return err
-	}
-	if server.cell.Init.ExitCode() != 0 {
-		return fmt.Errorf("stop the new cluster (see `tidewell logs`): %s", server.fate())
-	}
-	return nil
+	return err
 }
 
 // loadDump has pg_restore turn an archive into SQL on the way.

@@ -95,8 +95,7 @@ func (g Guest) LoadBackup(ctx context.Context, backup host.Backup) error {
 	if err != nil {
 		return err
 	}
-	// Room for the old data, the new, and the WAL and temporary files that loading it takes.
-	s.setQuota(3 * limit)
+	s.setQuota(host.RestoreRoom * limit)
 	defer s.setQuota(limit)
 	backup.Notes, backup.Flush = s.gated(ctx, backup.Notes), s.flush
 	backup.CheckSize = func() error {

@@ -1,10 +1,13 @@
 package api
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
 	"net/http"
 	"strconv"
 
+	"tidewell/internal/app"
 	"tidewell/internal/host"
 	"tidewell/internal/stack"
 	"tidewell/internal/user/client"
@@ -29,7 +32,12 @@ func (a *API) restore(w http.ResponseWriter, call stackCall) error {
 	if err != nil || dataBytes < 0 {
 		return failure(http.StatusBadRequest, "data_bytes is %q: give the length of the archive of /data, or 0", given)
 	}
+	var settings map[string]string
+	err = json.Unmarshal([]byte(cmp.Or(call.URL.Query().Get("role_settings"), "{}")), &settings)
+	if err = cmp.Or(err, app.CheckRoleSettings(settings)); err != nil {
+		return failure(http.StatusBadRequest, "bad role_settings: %v", err)
+	}
 	return a.serveGuest(w, call, func(ctx context.Context, guest stack.Guest, s streams) (client.End, error) {
-		return client.End{}, guest.LoadBackup(ctx, host.Backup{Input: s.in, DataBytes: dataBytes, Notes: s.errs})
+		return client.End{}, guest.LoadBackup(ctx, host.Backup{Input: s.in, DataBytes: dataBytes, RoleSettings: settings, Notes: s.errs})
 	})
 }

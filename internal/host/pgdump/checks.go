@@ -1,73 +1,106 @@
 package pgdump
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 )
 
 // A check that calls the app's functions, or reads the clock or a setting, may refuse rows that it once let in:
 // time has passed, or a table that it reads is not loaded yet. Such checks wait until all rows are there.
 const changeableChecks = `
-SELECT format('ALTER %s %s DROP CONSTRAINT %I', kind, name, conname),
-	format('ALTER %s %s ADD CONSTRAINT %I %s', kind, name, conname, pg_get_constraintdef(c.oid)),
+SELECT format('ALTER %s %s', kind, name), quote_ident(conname), pg_get_constraintdef(c.oid),
 	format('COMMENT ON CONSTRAINT %I ON %s %s IS %L', conname, nullif(kind, 'TABLE'), name, obj_description(c.oid, 'pg_constraint'))
 FROM pg_catalog.pg_constraint c, LATERAL (
 	SELECT 'TABLE', conrelid::regclass::text WHERE conrelid <> 0
 	UNION ALL SELECT 'DOMAIN', contypid::regtype::text WHERE contypid <> 0) checked (kind, name)
 WHERE contype = 'c' AND coninhcount = 0 AND convalidated AND c.oid >= 16384
-	AND (conbin ~ 'SQLVALUEFUNCTION' OR EXISTS (
+	AND (conbin ~ 'SQLVALUEFUNCTION|COERCEVIAIO|ROWCOMPARE' OR EXISTS (
 		SELECT FROM regexp_matches(conbin, 'funcid ([0-9]+)', 'g') called, pg_catalog.pg_proc p
 		WHERE p.oid = called[1]::oid AND (provolatile <> 'i' OR p.oid >= 16384)))`
 
-// liftedCheck has the statements that put a check back.
-type liftedCheck struct{ add, comment string }
+type liftedCheck struct{ alter, name, definition, comment string }
 
 // liftChecks acts once, before the first rows.
 func (l *Loader) liftChecks(ctx context.Context) error {
-	if l.hasRows {
-		return nil
-	}
-	l.hasRows = true
-	// With no search path, the statements name every schema.
-	results := l.conn.Exec(ctx, "SET LOCAL search_path = '';"+changeableChecks)
-	var drops []string
-	for results.NextResult() {
-		rows := results.ResultReader()
-		for rows.NextRow() && len(rows.Values()) == 3 {
-			drop, check := string(rows.Values()[0]), liftedCheck{string(rows.Values()[1]), string(rows.Values()[2])}
-			if err := l.hold(drop + check.add + check.comment); err != nil {
+	// A child's own copy of a check can go only after its parent's, so this takes rounds.
+	for !l.hasRows {
+		// With no search path, the statements name every schema.
+		rows, err := l.query(ctx, "SET LOCAL search_path = '';"+changeableChecks, 4)
+		if err != nil {
+			return err
+		}
+		for _, row := range rows {
+			check := liftedCheck{row[0], row[1], row[2], row[3]}
+			if err := l.conn.Exec(ctx, check.alter+" DROP CONSTRAINT "+check.name).Close(); err != nil {
 				return err
 			}
-			drops, l.lifted = append(drops, drop), append(l.lifted, check)
+			l.lifted = append(l.lifted, check)
 		}
-		_, _ = rows.Close() // closing the results gives its error too
+		l.hasRows = len(rows) == 0
 	}
-	err := results.Close()
-	for i := 0; i < len(drops) && err == nil; i++ {
-		err = l.conn.Exec(ctx, drops[i]).Close()
-	}
-	return err
+	return nil
 }
 
-func (l *Loader) replaceChecks(ctx context.Context) error {
-	for _, check := range l.lifted {
-		err := l.constrain(ctx, check.add)
-		if err == nil {
-			err = l.conn.Exec(ctx, check.comment).Close()
+// query returns the rows that have that many columns.
+func (l *Loader) query(ctx context.Context, sql string, columns int) (rows [][]string, _ error) {
+	results := l.conn.Exec(ctx, sql)
+	for results.NextResult() {
+		result := results.ResultReader()
+		for result.NextRow() && len(result.Values()) == columns {
+			row := make([]string, columns)
+			for i, value := range result.Values() {
+				row[i] = string(value)
+				if err := l.hold(row[i]); err != nil {
+					return nil, err
+				}
+			}
+			rows = append(rows, row)
 		}
-		if err != nil {
-			return fmt.Errorf("%s: %w", excerpt(check.add), err)
+		_, _ = result.Close() // closing the results gives its error too
+	}
+	return rows, results.Close()
+}
+
+// replaceChecks keeps rows that a check now refuses, as they were in the dumped database. It then applies to later ones.
+func (l *Loader) replaceChecks(ctx context.Context) error {
+	for _, check := range slices.Backward(l.lifted) { // children first, so that their copies stay their own
+		add := fmt.Sprintf("%s ADD CONSTRAINT %s %s", check.alter, check.name, check.definition)
+		if err := l.conn.Exec(ctx, "SET LOCAL search_path = '';"+add+" NOT VALID;"+check.comment).Close(); err != nil {
+			return fmt.Errorf("%s: %w", excerpt(add), explain(err))
+		}
+		err := cmp.Or(l.become(ctx, computing), l.conn.Exec(ctx, check.alter+" VALIDATE CONSTRAINT "+check.name).Close())
+		if refusal, refused := verdict(err); refused {
+			fmt.Fprintf(l.notes, "Skipped the validation of %s: %s\n", excerpt(add), refusal.Message)
+		} else if err != nil {
+			return fmt.Errorf("%s: %w", excerpt(add), explain(err))
 		}
 	}
 	return nil
 }
 
-// constrain adds a constraint. Rows that it refuses are kept, as they were in the dumped database, and it applies to later ones.
-func (l *Loader) constrain(ctx context.Context, add string) error {
+// addForeignKey keeps rows that the key refuses, too. A partitioned table cannot have such a key, so its partitions get it.
+func (l *Loader) addForeignKey(ctx context.Context, table, clause string) error {
+	add := "ALTER TABLE " + table + " " + clause
 	err := l.conn.Exec(ctx, add).Close()
-	if refusal, refused := verdict(err); refused && !l.inTransaction() && l.conn.Exec(ctx, add+" NOT VALID").Close() == nil {
+	refusal, refused := verdict(err)
+	if !refused || l.inTransaction() {
+		return explain(err)
+	}
+	if l.conn.Exec(ctx, add+" NOT VALID").Close() == nil {
 		fmt.Fprintf(l.notes, "Skipped the validation of %s: %s\n", excerpt(add), refusal.Message)
 		return nil
 	}
-	return explain(err)
+	partitions, _ := l.query(ctx, "SELECT relid FROM pg_catalog.pg_partition_tree("+literal(table)+") WHERE level = 1", 1) // err says more
+	if len(partitions) == 0 {
+		return explain(err)
+	}
+	fmt.Fprintf(l.notes, "Skipped %s: %s. Its present partitions get the key instead.\n", excerpt(add), refusal.Message)
+	for _, partition := range partitions {
+		if err := l.addForeignKey(ctx, partition[0], clause); err != nil {
+			return err
+		}
+	}
+	return nil
 }

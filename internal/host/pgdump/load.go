@@ -1,6 +1,7 @@
 package pgdump
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,7 +20,9 @@ type Loader struct {
 	user, database string
 	notes          io.Writer
 
-	settings       []string // made last, since they may name what the dump creates
+	settings       []keptSetting // made for good last, since they may name what the dump creates
+	mode           mode
+	path           dumpsPath
 	lifted         []liftedCheck
 	hasRows        bool
 	heldBytes      int
@@ -42,9 +45,6 @@ func NewLoader(ctx context.Context, conn net.Conn, user, database string, notes 
 	}
 	return &Loader{conn: session, user: user, database: database, notes: notes, skipped: map[string]int{}}, nil
 }
-
-// Keep adds a statement that makes a setting, which those in the dump override.
-func (l *Loader) Keep(setting string) { l.settings = append(l.settings, setting) }
 
 // Load runs a dump in the plain format. After an error the database holds a part of it.
 func (l *Loader) Load(ctx context.Context, dump io.Reader) error {
@@ -71,7 +71,7 @@ func (l *Loader) finish(ctx context.Context) error {
 		return err
 	}
 	for _, setting := range l.settings {
-		if err := l.try(ctx, setting, anything); err != nil {
+		if err := l.try(ctx, setting.forGood, anything); err != nil {
 			return err
 		}
 	}
@@ -89,11 +89,18 @@ func (l *Loader) run(ctx context.Context, statement string, script *scanner) err
 	if match := connect.FindStringSubmatch(statement); match != nil {
 		l.source = match[1]
 		return nil
-	} else if psqlOnly.MatchString(statement) || noSearchPath.MatchString(statement) {
+	} else if psqlOnly.MatchString(statement) {
 		return nil
 	}
-	if match := databaseSetting.FindStringSubmatch(statement); match != nil && (match[1] == "" || match[1] == l.user) {
-		return l.adoptSetting(ctx, match[1] != "", match[2])
+	if match := databaseSetting.FindStringSubmatch(statement); match != nil && match[1] == "" {
+		return l.adoptSetting(ctx, OfDatabase, match[3], match[2])
+	} else if match != nil && strings.Trim(match[1], `"`) == l.user {
+		return l.adoptSetting(ctx, OfRoleInDatabase, match[3], match[2])
+	}
+	if noSearchPath.MatchString(statement) {
+		l.path = emptyPath
+	} else if setSearchPath.MatchString(statement) {
+		l.path = ownPath
 	}
 	for _, kind := range foreign {
 		if kind.like.MatchString(statement) {
@@ -114,26 +121,16 @@ func (l *Loader) run(ctx context.Context, statement string, script *scanner) err
 			return err
 		}
 	}
-	if addsForeignKey.MatchString(statement) {
-		return l.constrain(ctx, strings.TrimSuffix(statement, ";"))
+	if err := l.become(ctx, mode(computes.MatchString(statement))); err != nil {
+		return err
+	}
+	if match := addsForeignKey.FindStringSubmatch(statement); match != nil {
+		return l.addForeignKey(ctx, match[1], match[2])
 	} else if !copyIn.MatchString(statement) {
 		return l.try(ctx, statement, optional)
 	}
 	_, err := l.conn.CopyFrom(ctx, script.rows(), statement)
 	return explain(err)
-}
-
-// adoptSetting gives the app's database, or its role there, a SET clause of the dumped one.
-func (l *Loader) adoptSetting(ctx context.Context, ofRole bool, clause string) error {
-	whose := "DATABASE " + l.database
-	if ofRole {
-		whose = "ROLE " + l.user + " IN " + whose
-	}
-	l.Keep("ALTER " + whose + " " + clause)
-	if err := l.hold(whose + clause); err != nil || !setSearchPath.MatchString(clause) {
-		return err
-	}
-	return l.try(ctx, clause, anything)
 }
 
 // hold counts SQL that the node keeps in memory until the end.
@@ -153,6 +150,10 @@ func (l *Loader) saysNothingNew(statement string) bool {
 func (l *Loader) try(ctx context.Context, statement string, skippable *regexp.Regexp) error {
 	err := l.conn.Exec(ctx, statement).Close()
 	refusal, refused := verdict(err)
+	// A definition may compute after all, as when it inlines a function.
+	if refused && !l.inTransaction() && l.mode == defining && !needless.MatchString(statement) {
+		return cmp.Or(l.become(ctx, computing), l.try(ctx, statement, skippable))
+	}
 	if !refused || l.inTransaction() {
 		return explain(err)
 	}

@@ -5,6 +5,8 @@ import "regexp"
 // name matches an identifier, quoted or not.
 const name = `(?:"(?:[^"]|"")*"|(?:[\w$]|[^\x00-\x7f])+)`
 
+const qualified = name + `(?:\.` + name + `)*`
+
 func statementLike(pattern string) *regexp.Regexp {
 	return regexp.MustCompile(`(?is)^(?:` + pattern + `)`)
 }
@@ -25,22 +27,25 @@ var foreign = []struct {
 var (
 	copyIn = statementLike(`COPY\s.*\sFROM\s+stdin\b[^"']*$`)
 	// A setting of the dumped database, or of a role in it, becomes the app's.
-	databaseSetting = statementLike(`ALTER\s+(?:ROLE\s+(` + name + `)\s+IN\s+)?DATABASE\s+` + name + `\s+(SET\s.*)`)
+	databaseSetting = statementLike(`ALTER\s+(?:ROLE\s+(` + name + `)\s+IN\s+)?DATABASE\s+` + name + `\s+(SET\s+(` + qualified + `).*)`)
 	connect         = statementLike(`\\c(?:onnect)?\s+(.*)`)
 	// These guard psql's commands, none of which is run here, or tell it what the server is told too.
-	psqlOnly = statementLike(`\\(?:restrict|unrestrict|encoding|set\s+ON_ERROR_STOP)\b`)
-	// A dump empties the search path, but the app's functions count on it, and indexes and checks call them during the load.
+	psqlOnly      = statementLike(`\\(?:restrict|unrestrict|encoding|set\s+ON_ERROR_STOP)\b`)
 	noSearchPath  = statementLike(`SELECT\s+pg_catalog\.set_config\('search_path',\s*'',`)
 	setSearchPath = statementLike(`SET\s+"?search_path\b`)
 	// fills puts something in the database.
 	fills    = statementLike(`CREATE\s|COPY\s|INSERT\s`)
 	addsRows = statementLike(`COPY\s|INSERT\s`)
+	// computes runs on rows. An index or a constraint counts only if it names something of the app's, which has a schema.
+	computes = statementLike(`COPY\s|INSERT\s|REFRESH\s|(?:CREATE\s+(?:UNIQUE\s+)?INDEX\s.*?\sUSING|ALTER\s+TABLE\s.*?\sADD\s+CONSTRAINT\s+` + name + `\s+(?:CHECK|EXCLUDE))\s.*` +
+		`(?:\.` + name + `\(|OPERATOR\(|::` + name + `\.)`)
 	// A trigger can keep a row whose parent is deleted.
-	addsForeignKey = statementLike(`ALTER\s+TABLE\s.*\sADD\s+CONSTRAINT\s+` + name + `\s+FOREIGN\s+KEY\s`)
+	addsForeignKey = statementLike(`ALTER\s+TABLE\s+(?:ONLY\s+)?(` + qualified + `)\s+(ADD\s+CONSTRAINT\s+` + name + `\s+FOREIGN\s+KEY\s.*);$`)
 
-	// needless may fail unremarked. It removes what --clean expects to find, makes what an empty
+	// needless may fail unremarked. It removes or hollows out what --clean expects to find, makes what an empty
 	// database has, lifts a timeout that this version lacks, or sets statistics that ANALYZE gathers again.
-	needless = statementLike(`DROP\s|ALTER\s+(?:FOREIGN\s+)?TABLE\s+(?:IF\s+EXISTS\s+)?(?:ONLY\s+)?` + name + `(?:\.` + name + `)*\s+(?:ALTER\s+COLUMN\s+` + name + `\s+)?DROP\s` +
+	needless = statementLike(`DROP\s|ALTER\s+(?:FOREIGN\s+)?TABLE\s+(?:IF\s+EXISTS\s+)?(?:ONLY\s+)?` + qualified + `\s+(?:ALTER\s+COLUMN\s+` + name + `\s+)?DROP\s` +
+		`|CREATE\s+OR\s+REPLACE\s+VIEW\s+` + qualified + `\s+AS\nSELECT(?:\n +NULL::[^\n]*)*;$` +
 		`|SELECT\s+pg_catalog\.lo_unlink\(|CREATE\s+SCHEMA\s+"?public"?\s*;|SET\s+\w+_timeout\s*=\s*0\s*;|SELECT\s+\*\s+FROM\s+pg_catalog\.pg_restore_\w+_stats\(`)
 	// optional may fail, and is named if it does. It holds no data of its own, and often needs a superuser.
 	// Whatever depends on it fails in its turn.

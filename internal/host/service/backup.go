@@ -11,8 +11,8 @@ import (
 // StagingFolder is where in /data a restore keeps files that are not in place yet.
 const StagingFolder = ".tidewell-restore"
 
-// restoringPort is where the cluster that a restore fills listens.
-const restoringPort = 25432
+// Where the cluster listens that a restore fills, and the one in which a backup is tried.
+const restoringPort, trialPort = 25432, 25433
 
 //go:embed backup_steps.sh
 var backupSteps string
@@ -33,9 +33,18 @@ func (p Programs) BackupStep(step ...string) Service {
 
 // RestoringPostgres describes a new, empty cluster beside the app's, of the same major version.
 // It is kept only after a clean stop, so its commits need not wait.
-func (p Programs) RestoringPostgres() Service {
-	return p.postgres("restoring", restoringPort, []string{
+func (p Programs) RestoringPostgres() Service { return p.loadingPostgres(restoringPort) }
+
+// TrialPostgres describes a cluster like a restore's, which is never kept.
+func (p Programs) TrialPostgres() Service {
+	return p.loadingPostgres(trialPort, "fsync=off", "full_page_writes=off")
+}
+
+func (p Programs) loadingPostgres(port int, moreSettings ...string) Service {
+	s := p.postgres("restoring", port, append(moreSettings,
 		"synchronous_commit=off", "max_wal_size=32MB", "checkpoint_warning=0",
 		"autovacuum=off", "maintenance_work_mem=256MB", "max_locks_per_transaction=1024", "log_min_messages=fatal",
-	})
+	))
+	s.Limits.MemoryBytes = 6 << 30 // COPY holds a row, which may be 1 GiB as text, up to five times
+	return s
 }

@@ -55,13 +55,32 @@ dump() {
 	return 1
 }
 
-# Prints SQL for each of the app's ALTER ROLE and ALTER DATABASE settings, and a zero byte.
+# Prints the app's ALTER ROLE and ALTER DATABASE settings, as a list of pgdump.Setting.
 settings() {
-	ask --record-separator-zero <<-'SQL'
-		SELECT format('SELECT pg_catalog.set_config(%L, %L, true); ALTER %s SET %I FROM CURRENT', option_name, option_value,
-			CASE WHEN setrole = 0 THEN 'DATABASE app' WHEN setdatabase = 0 THEN 'ROLE app' ELSE 'ROLE app IN DATABASE app' END, option_name)
-		FROM pg_db_role_setting, pg_options_to_table(setconfig)
+	ask <<-'SQL'
+		SELECT coalesce(json_agg(json_build_object('Name', option_name, 'Value', option_value,
+			'Scope', CASE WHEN setrole = 0 THEN 0 WHEN setdatabase = 0 THEN 1 ELSE 2 END)), '[]')
+		FROM pg_db_role_setting, pg_options_to_table(setconfig) WHERE setrole IN (0, 'app'::regrole)
 	SQL
+}
+
+# A dump has no values of generated columns, so a load computes them again. That gives others if one of the app's
+# functions is wrongly declared immutable. This runs with the app's settings, on the port that is given.
+check_generated() {
+	local changed
+	changed=$(PGOPTIONS='-c statement_timeout=0' psql --port="$1" --no-psqlrc --quiet --tuples-only --no-align 2>/dev/null <<-'SQL'
+		SELECT format('SELECT %L FROM ONLY %s WHERE %I::text IS DISTINCT FROM (%s)::%s::text LIMIT 1',
+			relname || '.' || attname, adrelid::regclass, attname, pg_get_expr(adbin, adrelid), format_type(atttypid, atttypmod))
+		FROM pg_attrdef JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum) JOIN pg_class c ON c.oid = adrelid
+		WHERE attgenerated = 's' AND relkind = 'r' AND relpersistence <> 't' AND EXISTS (
+			SELECT FROM regexp_matches(adbin, 'funcid ([0-9]+)', 'g') called, pg_proc p WHERE p.oid = called[1]::oid AND proowner = 'app'::regrole)
+		\gexec
+	SQL
+	) || { echo "cannot log in to check the generated columns" >&2; exit 1; }
+	if [ -n "$changed" ]; then
+		echo "a restore would compute other values for $changed, whose function is not immutable: keep them with ALTER TABLE ... ALTER COLUMN ... DROP EXPRESSION" >&2
+		exit 1
+	fi
 }
 
 # These have the app's volume.

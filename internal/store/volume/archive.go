@@ -18,8 +18,6 @@ import (
 
 const (
 	tarBlockBytes = 512
-	// A file with fewer bytes of holes is archived whole, which every tar can read.
-	leastSparseBytes = 1 << 20
 	// A deeper path cannot be extracted, and would be held in memory at every level.
 	maxArchivedPathBytes = unix.PathMax - 128
 )
@@ -107,7 +105,7 @@ func (a *archiver) addFile(header *tar.Header, number uint64, n *inode) error {
 		return err
 	}
 	header.Typeflag, header.Size = tar.TypeReg, int64(n.size)
-	if n.size-storedBytes < leastSparseBytes {
+	if storedBytes == n.size { // any hole must stay one, or the files might not fit their quota again
 		runs, err = []byteRun{{0, n.size}}, a.out.WriteHeader(header)
 	} else {
 		err = a.beginSparse(header, runs, storedBytes)

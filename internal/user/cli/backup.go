@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -17,6 +18,7 @@ import (
 const (
 	databaseFile = "database.dump" // pg_dump's custom format
 	dataFile     = "data.tar"
+	settingsFile = "role-settings.json" // only if there are any
 )
 
 type backupVerb struct {
@@ -40,6 +42,9 @@ func (v *backupVerb) Run(ctx context.Context, api *client.Client) error {
 		dumped, err = api.DumpDatabase(ctx, v.App.Name, file, os.Stderr)
 		return err
 	})
+	if err == nil && len(dumped.RoleSettings) > 0 {
+		err = saveFile(partial, settingsFile, func(file io.Writer) error { return json.NewEncoder(file).Encode(dumped.RoleSettings) })
+	}
 	if err != nil {
 		return err
 	}

@@ -4,9 +4,11 @@ import (
 	"archive/tar"
 	"bufio"
 	"bytes"
+	"cmp"
 	"compress/bzip2"
 	"compress/gzip"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -17,6 +19,7 @@ import (
 	"github.com/pierrec/lz4/v4"
 	"github.com/ulikunitz/xz"
 
+	"tidewell/internal/app"
 	"tidewell/internal/user/client"
 )
 
@@ -43,7 +46,7 @@ func (v *restoreVerb) Run(ctx context.Context, api *client.Client) error {
 	if err := v.Consent.confirm(ctx, name, fmt.Sprintf("This replaces the %s of %s, and restarts it.", replaced, name)); err != nil {
 		return err
 	}
-	if err := api.Restore(ctx, name, client.Backup{Input: input, DataBytes: source.dataBytes}, os.Stderr); err != nil {
+	if err := api.Restore(ctx, name, client.Backup{Input: input, DataBytes: source.dataBytes, RoleSettings: source.roleSettings}, os.Stderr); err != nil {
 		return fmt.Errorf("restore %s: %w", name, err)
 	}
 	fmt.Printf("Restored the %s of %s from %s. Its cache is unchanged.\n", replaced, name, v.Source)
@@ -52,8 +55,9 @@ func (v *restoreVerb) Run(ctx context.Context, api *client.Client) error {
 
 // backupSource turns what the user names into the input of Client.Restore.
 type backupSource struct {
-	dataBytes int64
-	opened    []io.Closer
+	dataBytes    int64
+	roleSettings map[string]string
+	opened       []io.Closer
 }
 
 func (s *backupSource) close() {
@@ -76,8 +80,21 @@ func (s *backupSource) open(path string) (io.Reader, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := s.readSettings(filepath.Join(path, settingsFile)); err != nil {
+		return nil, fmt.Errorf("read %s: %w", settingsFile, err)
+	}
 	data, err := s.openData(filepath.Join(path, dataFile))
 	return io.MultiReader(data, dump), err
+}
+
+func (s *backupSource) readSettings(path string) error {
+	text, err := os.ReadFile(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err == nil {
+		err = json.Unmarshal(bytes.TrimPrefix(text, []byte("\ufeff")), &s.roleSettings)
+	}
+	return cmp.Or(err, app.CheckRoleSettings(s.roleSettings))
 }
 
 func (s *backupSource) openDump(path string) (io.Reader, error) {

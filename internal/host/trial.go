@@ -1,0 +1,109 @@
+package host
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+
+	"tidewell/internal/app"
+	"tidewell/internal/host/pgdump"
+	"tidewell/internal/host/sandbox"
+	"tidewell/internal/wait"
+)
+
+// No rule tells which dumps will load, since a load runs the app's functions. So each backup's dump is
+// loaded as it is made, into a cluster on the node's own disk that is then thrown away.
+
+// trialsFolder is in Options.Dir.
+const trialsFolder = "trials"
+
+// A trial leaves as much of the node's disk free as it holds itself, within these bounds.
+const leastLeftBytes, mostLeftBytes = 256 << 20, 8 << 30
+
+var errNoRoomToTry = errors.New("there is no room to try this backup out")
+
+// dumpAndTry fails unless the dump loads. A shortage of disk must not keep an app's data in, so that is only remarked.
+func (in *Instance) dumpAndTry(ctx context.Context, dump, notes io.Writer, settings []pgdump.Setting) error {
+	select { // trials share a port, and each may take much memory
+	case in.trialTurn <- struct{}{}:
+		defer func() { <-in.trialTurn }()
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	copied, feed := io.Pipe()
+	tried := make(chan error, 1)
+	go func() {
+		tried <- in.tryDump(ctx, copied, settings)
+		_, _ = io.Copy(io.Discard, copied)
+	}()
+	err := in.backupStep(ctx, "", nil, io.MultiWriter(dump, feed), "dump", strconv.Itoa(dumpAttempts))
+	if feed.CloseWithError(err); err != nil {
+		cancel()
+	}
+	switch refusal := <-tried; {
+	case err != nil || refusal == nil:
+		return err
+	case errors.Is(refusal, errNoRoomToTry):
+		fmt.Fprintf(notes, "The dump was not tried out: the node is short of disk, or the database is far over its limit.\n")
+		return nil
+	default:
+		return fmt.Errorf("it would not restore: %w", refusal)
+	}
+}
+
+func (in *Instance) tryDump(ctx context.Context, dump io.Reader, settings []pgdump.Setting) (err error) {
+	trials := filepath.Join(in.host.opts.Dir, trialsFolder)
+	if os.MkdirAll(trials, 0o700) != nil || !in.hasRoomToTry(trials, 0) {
+		return errNoRoomToTry
+	}
+	dir, err := os.MkdirTemp(trials, "")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	go func() {
+		for wait.For(ctx, measureEvery) && in.hasRoomToTry(dir, folderBytes(dir)) {
+		}
+		stop(errNoRoomToTry)
+	}()
+	defer func() {
+		if err != nil && ctx.Err() != nil {
+			err = context.Cause(ctx)
+		} else if err != nil && !in.hasRoomToTry(dir, 0) {
+			err = errNoRoomToTry
+		}
+	}()
+	server, err := in.newProcess(program{Service: in.host.opts.Programs.TrialPostgres(), source: "backup"}, nil)
+	if err != nil {
+		return err
+	}
+	defer server.close()
+	if err := errors.Join(os.Chown(dir, in.uid, in.uid), server.cell.Attach(dir, sandbox.DataDir, true), server.offerPrepared(ctx)); err != nil {
+		return err
+	}
+	if err := in.fillCluster(ctx, server, bufio.NewReaderSize(dump, dumpBufferBytes), settings, io.Discard); err != nil {
+		return err
+	}
+	return in.backupStep(ctx, "", nil, nil, "check_generated", strconv.Itoa(server.Port))
+}
+
+func (in *Instance) hasRoomToTry(dir string, heldBytes int64) bool {
+	in.mu.Lock()
+	limit := cmp.Or(in.release.Limits.DiskBytes, app.DefaultDiskBytes)
+	in.mu.Unlock()
+	var disk unix.Statfs_t
+	return heldBytes <= RestoreRoom*limit && unix.Statfs(dir, &disk) == nil &&
+		int64(disk.Bavail)*disk.Bsize >= min(max(heldBytes, leastLeftBytes), mostLeftBytes)
+}
