@@ -1,6 +1,8 @@
 package member
 
 import (
+	"fmt"
+
 	"github.com/fxamacker/cbor/v2"
 
 	"tidewell/internal/cluster/gossip"
@@ -19,7 +21,9 @@ type Node struct {
 	Draining bool    `cbor:"8,keyasint,omitempty"`
 	// Platform is the same on nodes that can run each other's images.
 	Platform uint64 `cbor:"9,keyasint,omitempty"`
-	Health   Health `cbor:"-"`
+	// Addresses are its machine's when it started, with spaces between. Its ports may be open at any of them.
+	Addresses string `cbor:"15,keyasint,omitempty"`
+	Health    Health `cbor:"-"`
 }
 
 // Health is what the cluster believes of a node. A node that hears itself called
@@ -83,7 +87,9 @@ func (l *List) announce() {
 	l.announceMu.Lock()
 	defer l.announceMu.Unlock()
 	listed, _ := l.record(l.self.ID)
-	if l.self.incarnation = listed.incarnation; l.self != listed && !l.Removed(l.selfID) {
+	if l.isOvertaken(listed) {
+		l.cancel(fmt.Errorf("%w: it started at %s", ErrTwin, listed.PeerAddr))
+	} else if l.self.incarnation = listed.incarnation; l.self != listed && !l.Removed(l.selfID) {
 		l.self.incarnation++
 		l.Gossip.Publish(l.self.entry())
 	}

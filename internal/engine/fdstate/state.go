@@ -23,7 +23,7 @@ type State struct {
 	// Older images lack the following, and older readers skip them.
 	SavedNanos int64            `cbor:"9,keyasint,omitempty"`  // the wall clock
 	Linkable   map[int]linkable `cbor:"10,keyasint,omitempty"` // by object
-	Databases  []database       `cbor:"11,keyasint,omitempty"`
+	Pinned     []pinnedFile     `cbor:"11,keyasint,omitempty"` // older images list only the files that looked like databases
 }
 
 // Slept returns the time since the capture, or 0 if that is unknown.
@@ -180,15 +180,15 @@ type object struct {
 	Content content
 }
 
-// linkable is what else an object needs if O_TMPFILE made it.
+// linkable is what else an object needs if O_TMPFILE made it, or it was on a volume.
 type linkable struct {
 	_      struct{} `cbor:",toarray"`
 	Folder []byte
 	Mode   int
 }
 
-// database is an SQLite database that is open on a volume.
-type database struct {
+// pinnedFile is open on a volume, whose device number the program may remember.
+type pinnedFile struct {
 	_      struct{} `cbor:",toarray"`
 	Path   []byte
 	Device uint64
