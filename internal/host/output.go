@@ -1,11 +1,15 @@
 package host
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // outputPipe is a pipe whose write end goes to a tenant, and whose content the node
@@ -14,6 +18,7 @@ type outputPipe struct {
 	*os.File // the write end
 	// lent is held by a save, during which the write end must stay open.
 	lent   sync.Mutex
+	reader *os.File
 	copied chan struct{}
 
 	mu   sync.Mutex
@@ -37,16 +42,38 @@ func newOutputPipe(uid int, sink io.WriteCloser, echo io.Writer) (*outputPipe, e
 	if err != nil {
 		return nil, err
 	}
-	o := &outputPipe{File: w, copied: make(chan struct{}), sink: sink, echo: echo}
+	o := &outputPipe{File: w, reader: r, copied: make(chan struct{}), sink: sink, echo: echo}
 	go func() {
 		defer close(o.copied)
 		defer r.Close()
-		piece := make([]byte, 16<<10)
-		for n, err := r.Read(piece); err == nil; n, err = r.Read(piece) {
-			o.deliver(piece[:n])
+		if errors.Is(o.deliverAll(r), os.ErrDeadlineExceeded) {
+			_ = o.deliverAll(bytes.NewReader(takeUnread(r)))
 		}
 	}()
 	return o, nil
+}
+
+func (o *outputPipe) deliverAll(r io.Reader) error {
+	piece := make([]byte, 16<<10)
+	for {
+		n, err := r.Read(piece)
+		if err != nil {
+			return err
+		}
+		o.deliver(piece[:n])
+	}
+}
+
+// takeUnread returns what a pipe holds now, without waiting for more.
+func takeUnread(pipe *os.File) (unread []byte) {
+	raw, _ := pipe.SyscallConn() // fails only for a nil file
+	_ = raw.Control(func(fd uintptr) {
+		size, _ := unix.IoctlGetInt(int(fd), unix.TIOCINQ)
+		unread = make([]byte, size)
+		n, _ := unix.Read(int(fd), unread)
+		unread = unread[:max(n, 0)]
+	})
+	return unread
 }
 
 func (o *outputPipe) deliver(text []byte) {
@@ -70,10 +97,12 @@ func (o *outputPipe) stopEcho() {
 }
 
 // close returns once everything is copied. The tenant's processes must be gone.
+// It waits for no end of file, since they may have passed the write end to a process that stays.
 func (o *outputPipe) close() {
 	o.lent.Lock()
 	_ = o.Close()
 	o.lent.Unlock()
+	_ = o.reader.SetReadDeadline(time.Now()) // fails if the copy has ended
 	<-o.copied
 	if o.sink != nil {
 		_ = o.sink.Close()

@@ -60,7 +60,7 @@ type process struct {
 
 	// Guarded by Instance.mu: the open connections from Dial and, once a newer version
 	// has taken the process's place, a channel that the last of them closes.
-	dialled int
+	dialled map[chan struct{}]bool // each is closed with its connection
 	drained chan struct{}
 
 	closeOnce sync.Once
@@ -83,7 +83,7 @@ func (in *Instance) newProcess(p program, echo io.Writer) (*process, error) {
 		cell.Close()
 		return nil, err
 	}
-	proc := &process{program: p, in: in, net: network, cell: cell, output: output, gone: make(chan struct{})}
+	proc := &process{program: p, in: in, net: network, cell: cell, output: output, dialled: map[chan struct{}]bool{}, gone: make(chan struct{})}
 
 	in.mu.Lock()
 	in.processes[proc] = struct{}{}
@@ -174,9 +174,11 @@ func (p *process) leaving() bool { return wait.Closed(p.cell.Init.Dying()) || p.
 
 // dial connects to the process, unless a newer version has taken its place.
 func (p *process) dial(ctx context.Context) (conn net.Conn, retired bool, err error) {
+	closed := make(chan struct{})
+	hangUp := sync.OnceFunc(func() { p.hangUp(closed) })
 	p.in.mu.Lock()
 	if retired = p.drained != nil; !retired {
-		p.dialled++
+		p.dialled[closed] = true
 	}
 	p.in.mu.Unlock()
 	if retired {
@@ -185,16 +187,17 @@ func (p *process) dial(ctx context.Context) (conn net.Conn, retired bool, err er
 	kills := p.cell.MemoryKills()
 	tcp, err := p.net.box.Dial(ctx, p.Port)
 	if err != nil {
-		p.hangUp()
+		hangUp()
 		return nil, false, fmt.Errorf("connect to %s: %w", p.source, err)
 	}
-	return &dialledConn{TCPConn: tcp, to: p, memoryKills: kills, release: sync.OnceFunc(p.hangUp)}, false, nil
+	return &dialledConn{TCPConn: tcp, to: p, memoryKills: kills, release: hangUp}, false, nil
 }
 
-func (p *process) hangUp() {
+func (p *process) hangUp(closed chan struct{}) {
 	p.in.mu.Lock()
 	defer p.in.mu.Unlock()
-	if p.dialled--; p.dialled == 0 && p.drained != nil {
+	close(closed)
+	if delete(p.dialled, closed); len(p.dialled) == 0 && p.drained != nil {
 		close(p.drained)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"slices"
 	"sync"
 	"time"
 
@@ -12,9 +11,9 @@ import (
 	"tidewell/internal/host/service"
 )
 
-// How long an old version may keep its connections: beside the new one, or while
-// requests wait for it to free a port.
-const drainLimit, evictionDrainLimit = 30 * time.Second, time.Second
+// How long an old version may keep its connections. If requests wait for it to leave, and it has
+// streams that will not end by themselves, it gets the shorter time.
+const drainLimit, streamsDrainLimit = 30 * time.Second, 3 * time.Second
 
 // LeaveNoWebImage wakes the app if it is in an image, which holds none of its file locks and hears no SIGTERM.
 // A guest would take /data for its own, and the app later write from what it remembers.
@@ -77,6 +76,9 @@ func (c *Candidate) boot(ctx context.Context, out io.Writer) error {
 	in.mu.Lock()
 	server := in.webProgram(c.release, c.bundleDir, in.nextWebPort())
 	in.mu.Unlock()
+	if err := in.awaitOldVersions(ctx, server.Port); err != nil { // the current one need not stop for those
+		return err
+	}
 	if port, contested := in.contestedPort(network, server.Port); contested {
 		if out != nil {
 			fmt.Fprintf(out, "The current version holds port %d, so it stops first. Requests wait for the new one.\n", port)
@@ -102,32 +104,27 @@ func (c *Candidate) boot(ctx context.Context, out io.Writer) error {
 	return nil
 }
 
-// contestedPort finds a port that two versions of the app would both want: the new
-// one's own, or another that the kernel did not choose.
-func (in *Instance) contestedPort(n *network, own int) (port int, contested bool) {
-	const firstEphemeral = 32768
-	if ports, _ := n.box.ListeningPorts(); slices.Contains(ports, own) {
-		return own, true
-	}
-	if strays := in.strayPorts(n); len(strays) > 0 && strays[0] < firstEphemeral {
-		return strays[0], true
-	}
-	return 0, false
-}
-
 // evict stops the current version, and stands in for a start of the app until the
 // candidate is promoted or abandoned. If it is abandoned, the current release boots again.
 func (c *Candidate) evict(ctx context.Context, n *network) error {
 	in, p := c.in, c.in.parts[app.Web]
+	drain := drainLimit
+	if current := in.running()[app.Web]; current != nil && !current.outlastRequests(ctx) {
+		drain = streamsDrainLimit
+	}
+	if err := context.Cause(ctx); err != nil {
+		return err
+	}
 	in.mu.Lock()
-	old := in.unseat(n, evictionDrainLimit)
+	old := in.unseat(n, drain)
 	c.standIn, c.evicted = newStandIn(), old != nil
+	if old != nil { // for the boot that follows if this is called off
+		p.predecessor = old.gone
+	}
 	p.start = c.standIn
 	in.mu.Unlock()
-	if old == nil {
-		return nil
-	}
-	return in.wait(ctx, old.gone)
+	in.closeIdle()
+	return in.awaitOldVersions(ctx, 0)
 }
 
 // SetRelease retires the current version, and has the app's next start boot another release.
@@ -145,9 +142,7 @@ func (in *Instance) SetRelease(release app.Release, bundleDir string) {
 	in.work.Add(1)
 	defer in.work.Done()
 	in.release, in.bundleDir = release, bundleDir
-	if !contested {
-		in.unseat(network, drainLimit)
-	} else if old := in.unseat(network, evictionDrainLimit); old != nil {
+	if old := in.unseat(network, drainLimit); old != nil && contested {
 		in.parts[app.Web].predecessor = old.gone
 	}
 }
@@ -234,7 +229,7 @@ func (c *Candidate) Promote() {
 // retire stops an old version once it is drained. The caller holds mu.
 func (in *Instance) retire(old *process, drain time.Duration) {
 	old.drained = make(chan struct{})
-	if old.dialled == 0 {
+	if len(old.dialled) == 0 {
 		close(old.drained)
 	}
 	in.spawn(func() {

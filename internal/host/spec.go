@@ -47,6 +47,8 @@ type Spec struct {
 	HasStaging func() (bool, error)
 	// Spend must return nil before a part runs, from its image or from a boot.
 	Spend func(context.Context, app.Part) error
+	// CloseIdle closes the connections from Dial that are kept for later requests, each once it is idle. It may be nil.
+	CloseIdle func()
 	// Gate must return nil before outbound bytes leave the stack.
 	Gate func(context.Context) error
 	// Renewing reports whether Save is to stop the running parts cleanly, not to capture them. It may be nil.

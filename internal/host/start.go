@@ -228,6 +228,11 @@ func (s *start) bootBehindHold(ctx context.Context, proc *process) error {
 }
 
 func (in *Instance) bootInTurn(ctx context.Context, proc *process) error {
+	if _, isServer := serverPorts[app.Part(proc.source)]; !isServer {
+		if err := proc.awaitFreePort(ctx); err != nil {
+			return err
+		}
+	}
 	release, err := in.host.opts.Pace.Admit(ctx, pace.ColdStart, string(in.spec.ID))
 	if err != nil {
 		return err

@@ -11,7 +11,6 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/failpoint"
-	"tidewell/internal/wait"
 )
 
 // A restore changes two volumes, and commits by one rename in the database's. The files that it has staged
@@ -55,11 +54,6 @@ func (in *Instance) swapInBackup(g *guest, b Backup) (cameToCommit bool, err err
 	if err := vacancy.evict(g.ctx, network); err != nil {
 		return false, err
 	}
-	for _, gone := range in.oldVersions() {
-		if err := wait.On(g.ctx, gone); err != nil {
-			return false, err
-		}
-	}
 	restore := rand.Text()
 	step := func(volume app.Part, name string) error {
 		if volume == app.Web && b.DataBytes == 0 {
@@ -82,18 +76,6 @@ func (in *Instance) swapInBackup(g *guest, b Backup) (cameToCommit bool, err err
 		return true, err
 	}
 	return true, step(app.Web, "swap_data")
-}
-
-// oldVersions returns a channel for each replaced version of the app, which is closed when it is gone.
-func (in *Instance) oldVersions() (gone []<-chan struct{}) {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	for proc := range in.processes {
-		if proc.drained != nil {
-			gone = append(gone, proc.gone)
-		}
-	}
-	return gone
 }
 
 // settleRestore finishes an interrupted restore if it had committed, and removes what it has left.

@@ -12,6 +12,7 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/failpoint"
 	"tidewell/internal/host"
+	"tidewell/internal/host/service"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/wait"
 )
@@ -60,6 +61,9 @@ func (s *session) deploy(ctx context.Context, edit func(app.Release) (app.Releas
 	current, deployed := s.tenure.Machine().State().Release()
 	next, err := edit(current)
 	if err != nil {
+		return app.Release{}, err
+	}
+	if err := service.CheckPort(next); err != nil {
 		return app.Release{}, err
 	}
 	next.Version, next.Created = current.Version+1, time.Now().UTC()

@@ -20,7 +20,7 @@ func (s *session) spec(release app.Release, bundleDir string) host.Spec {
 		Volume: func(ctx context.Context, part app.Part, uid int) (string, error) {
 			return s.mountVolume(ctx, part, uid, release.Limits.DiskBytes)
 		},
-		Unlimit: s.unlimit, NewDatabase: s.before.DBWritten == 0, HasStaging: s.hasStaging,
+		Unlimit: s.unlimit, NewDatabase: s.before.DBWritten == 0, HasStaging: s.hasStaging, CloseIdle: s.pool.CloseIdle,
 		Gate: func(ctx context.Context) error {
 			s.calledOut.Store(true)
 			if err := s.awaitClaim(ctx); err != nil {

@@ -16,6 +16,7 @@ import (
 	"tidewell/internal/cluster/placement"
 	"tidewell/internal/cluster/repair"
 	"tidewell/internal/front/route"
+	"tidewell/internal/host/service"
 	"tidewell/internal/stack"
 	"tidewell/internal/stack/bundle"
 	"tidewell/internal/user/client"
@@ -38,7 +39,7 @@ func explain(err error) *client.Error {
 	switch {
 	case is(route.ErrNoApp):
 		return failure(http.StatusNotFound, "%v; `tidewell ls` lists the apps, and `tidewell deploy` makes one", err)
-	case is(bundle.ErrInvalid, placement.ErrNoSuchNode):
+	case is(bundle.ErrInvalid, service.ErrPortTaken, placement.ErrNoSuchNode):
 		return failure(http.StatusBadRequest, "%v", err)
 	case is(stack.ErrDeploying, stack.ErrNoRelease, stack.ErrSleepCancelled, stack.ErrImagesStay, stack.ErrKeysLost, directory.ErrConflict, repair.ErrTooFewNodes, repair.ErrUndone):
 		return failure(http.StatusConflict, "%v", err)

@@ -6,7 +6,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"net/url"
 	"time"
 
 	"tidewell/internal/app"
@@ -22,14 +21,11 @@ const (
 // HealthProbe returns a Service.Probe that asks a server for its health path.
 func HealthProbe(host, path string) func(net.Conn) error {
 	return func(conn net.Conn) error {
-		request := &http.Request{
-			Method: http.MethodGet, URL: &url.URL{Opaque: path}, Host: host, Close: true,
-			Header: http.Header{"User-Agent": {"Tidewell health check"}},
-		}
-		_ = request.Write(conn) // if this fails, so does the read
+		// Package http would respell some paths. If the write fails, so does the read.
+		fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: %s\r\nUser-Agent: Tidewell health check\r\nConnection: close\r\n\r\n", path, host)
 		in := bufio.NewReader(io.LimitReader(conn, maxHealthBytes))
 		for {
-			response, err := http.ReadResponse(in, request)
+			response, err := http.ReadResponse(in, nil)
 			switch {
 			case err != nil:
 				return fmt.Errorf("GET %s got no answer: %w", path, err)

@@ -2,6 +2,7 @@ package service
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"path"
 	"slices"
@@ -23,6 +24,17 @@ func FixedPort(release app.Release) (port int, fixed bool) {
 	return int(number), err == nil && number != 0
 }
 
+// ErrPortTaken means that a release asks for a port of its stack's own.
+var ErrPortTaken = errors.New("PORT is one that the app's database or cache uses: set another, or unset it")
+
+// CheckPort is for a new release. One that is stored must still load, so that it can be replaced.
+func CheckPort(release app.Release) error {
+	if port, _ := FixedPort(release); slices.Contains([]int{PostgresPort, RedisPort, restoringPort, trialPort}, port) {
+		return ErrPortTaken
+	}
+	return nil
+}
+
 // Web describes a release's server, listening on port unless the user fixed another.
 func (p Programs) Web(release app.Release, port int) Service {
 	if own, fixed := FixedPort(release); fixed {
@@ -34,6 +46,9 @@ func (p Programs) Web(release app.Release, port int) Service {
 	s.Port = port
 	s.BootTimeout = 60 * time.Second
 	s.StopSignal, s.StopAll, s.StopTimeout = syscall.SIGTERM, true, 10*time.Second
+	if len(release.Workers) > 0 {
+		s.StopTimeout = workersStopTimeout
+	}
 	return s
 }
 

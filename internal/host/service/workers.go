@@ -4,6 +4,7 @@ import (
 	_ "embed"
 	"fmt"
 	"strings"
+	"time"
 
 	"tidewell/internal/app"
 )
@@ -15,6 +16,9 @@ const (
 	// WorkersFolder has a file for each worker: its restarts, a space and its state.
 	WorkersFolder = ".tidewell-workers"
 )
+
+// workersStopTimeout outlasts the 25 s after which Sidekiq puts its unfinished jobs back, with time to do so on a busy node.
+const workersStopTimeout = 35 * time.Second
 
 //go:embed workers.sh
 var workersScript string

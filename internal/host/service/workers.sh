@@ -15,12 +15,14 @@ keep_running() {
 	shift
 	unset PORT
 	until [ -d /tmp/.tidewell-serving ]; do sleep 0.1; done
+	mark_as_lasting &
 	while :; do
 		report running
 		began=$(date +%s)
 		"$@"
 		status=$? ran=$(($(date +%s) - began))
-		if [ "$status" = 0 ] && [ "$restarts" = 0 ] && [ "$ran" -lt 10 ]; then
+		if [ "$status" = 0 ] && [ "$restarts" = 0 ] && [ ! -e "$record.lasting" ]; then
+			kill $! 2>/dev/null
 			report finished
 			echo "(finished at once, so it is not started again)"
 			return
@@ -31,6 +33,12 @@ keep_running() {
 		sleep "$pause"
 		restarts=$((restarts + 1)) pause=$((pause < 30 ? pause * 2 : 60))
 	done
+}
+
+# The clock also counts the time that the app is asleep. Of that, each of these steps counts at most its second.
+mark_as_lasting() {
+	for _ in 1 2 3 4 5 6 7 8 9 10; do sleep 1; done
+	: >"$record.lasting"
 }
 
 report() {

@@ -1,0 +1,30 @@
+package host
+
+import (
+	"bytes"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"tidewell/internal/wait"
+)
+
+func TestOutputEndsThoughAnotherProcessHoldsThePipe(t *testing.T) {
+	t.Parallel()
+	var got bytes.Buffer
+	out, err := newOutputPipe(os.Getuid(), nil, &got)
+	require.NoError(t, err)
+	held, err := unix.FcntlInt(out.Fd(), unix.F_DUPFD_CLOEXEC, 0)
+	require.NoError(t, err)
+	defer unix.Close(held)
+	want := strings.Repeat("output ", 100_000)
+	_, err = out.WriteString(want)
+	require.NoError(t, err)
+	closed := make(chan struct{})
+	go func() { out.close(); close(closed) }()
+	eventually(t, "it is closed", func() bool { return wait.Closed(closed) })
+	require.Equal(t, want, got.String())
+}

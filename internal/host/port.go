@@ -1,0 +1,89 @@
+package host
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"tidewell/internal/wait"
+)
+
+// portPatience outlasts the closing of a listener whose owner has gone.
+const portPatience = 3 * time.Second
+
+// contestedPort finds a port that two versions of the app would both want: the new
+// one's own, or another that the kernel did not choose.
+func (in *Instance) contestedPort(n *network, own int) (port int, contested bool) {
+	const firstEphemeral = 32768
+	if ports, _ := n.box.ListeningPorts(); slices.Contains(ports, own) {
+		return own, true
+	}
+	if strays := in.strayPorts(n); len(strays) > 0 && strays[0] < firstEphemeral {
+		return strays[0], true
+	}
+	return 0, false
+}
+
+// awaitOldVersions waits until the replaced versions of the app that had the port are gone, or all of them for port 0.
+func (in *Instance) awaitOldVersions(ctx context.Context, port int) error {
+	var old []*process
+	in.mu.Lock()
+	for proc := range in.processes {
+		if proc.drained != nil && (port == 0 || proc.Port == port) {
+			old = append(old, proc)
+		}
+	}
+	in.mu.Unlock()
+	for _, proc := range old {
+		if err := in.wait(ctx, proc.gone); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// awaitFreePort comes before a boot, whose probe would take any listener for the program's.
+func (p *process) awaitFreePort(ctx context.Context) error {
+	if err := p.in.awaitOldVersions(ctx, p.Port); err != nil {
+		return err
+	}
+	for began := time.Now(); ; {
+		if !p.isPortTaken(ctx) || ctx.Err() != nil {
+			return context.Cause(ctx)
+		} else if time.Since(began) > portPatience {
+			return fmt.Errorf("something else listens on port %d, such as a command from `tidewell run`: end that, or set another PORT", p.Port)
+		}
+		wait.For(ctx, 50*time.Millisecond)
+	}
+}
+
+func (p *process) isPortTaken(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, p.BootTimeout) // a listener whose queue is full never answers
+	defer cancel()
+	conn, err := p.net.box.Probe(ctx, p.Port)
+	if err == nil {
+		_ = conn.Close()
+	}
+	return err == nil || ctx.Err() != nil
+}
+
+// outlastRequests lets a version serve on until its present connections have closed. It reports whether they did in time.
+func (p *process) outlastRequests(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, drainLimit)
+	defer cancel()
+	var present []chan struct{}
+	p.in.mu.Lock()
+	for closed := range p.dialled {
+		present = append(present, closed)
+	}
+	p.in.mu.Unlock()
+	p.in.closeIdle()
+	return !slices.ContainsFunc(present, func(closed chan struct{}) bool { return wait.On(ctx, closed) != nil })
+}
+
+func (in *Instance) closeIdle() {
+	if in.spec.CloseIdle != nil {
+		in.spec.CloseIdle()
+	}
+}
