@@ -33,4 +33,4 @@ A node of `5369cf9` passes the row on, and acts on it once it is upgraded.
 After the operator destroys an app and deploys it again, its tokens must be made again. The directory keeps one small key for each name that was ever destroyed.
 
 **Tests.** `TestAnAbandonedStackDoesNotReturnWithItsQuorum`, `TestAStackGetsItsLostNameBackUnlessAnotherHasIt`, `TestANamesEraEndsWhenItsShardGetsNewMembers`,
-`TestAKeptNameEndsWithItsEra`, and "a former owner" and "a stall" in `TestALimitedTokenKeepsToWhatIsItsOwn`.
+`TestAKeptNameEndsWithItsEra`, `TestSilenceIsNoLoss`, and "a former owner" in `TestALimitedTokenKeepsToWhatIsItsOwn`.

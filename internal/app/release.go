@@ -7,6 +7,7 @@ const (
 	DefaultIdle        = 5 * time.Minute
 	DefaultMemoryBytes = 2 << 30
 	DefaultDiskBytes   = 10 << 30
+	DefaultProcesses   = 1024
 )
 
 // Release is one version of an app: its files, commands, environment and limits.
@@ -34,6 +35,8 @@ type Release struct {
 
 	Idle   time.Duration `cbor:"10,keyasint" json:"idle_ns"`
 	Limits Limits        `cbor:"11,keyasint" json:"limits"`
+	// Ceiling holds the limits that the operator last gave, and zero for the others.
+	Ceiling Limits `cbor:"30,keyasint,omitzero" json:"ceiling,omitzero"`
 
 	// HealthPath must pass before a boot gets requests. The platform answers it while the app sleeps.
 	HealthPath string     `cbor:"12,keyasint,omitempty" json:"health_path,omitempty"`

@@ -5,37 +5,59 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"strings"
 	"time"
 
+	"tidewell/internal/store/statefile"
 	"tidewell/internal/wait"
 )
 
-const measureEvery = time.Second
+const (
+	measureEvery = time.Second
+	// A look at the disk is cheap, and also sees files that are open but deleted.
+	lookAtDiskEvery = 50 * time.Millisecond
+	// Within these, every path in a build's folder can be measured.
+	maxBuildDepth, maxBuildPathBytes = 256, 3500
+)
 
-// whileWithin returns a context that ends once dir holds more than limitBytes. A build
-// writes to the node's own disk, which has no quota to stop it.
+// whileWithin returns a context that ends once dir fails checkFolder, or too much of its disk has been
+// taken meanwhile. A build writes to the node's own disk, which has no quota to stop it.
 func whileWithin(ctx context.Context, dir string, limitBytes int64) (context.Context, func()) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	go func() {
 		for wait.For(ctx, measureEvery) {
-			if folderBytes(dir) > limitBytes {
-				cancel(fmt.Errorf("the build passed the app's disk limit of %d MiB and was killed", limitBytes>>20))
+			if err := checkFolder(dir, limitBytes); err != nil {
+				cancel(fmt.Errorf("%w and was killed", err))
+			}
+		}
+	}()
+	before, _ := statefile.FreeBytes(dir)
+	go func() {
+		for wait.For(ctx, lookAtDiskEvery) {
+			if free, err := statefile.FreeBytes(dir); err == nil && statefile.Crowds(before-free, free) {
+				cancel(fmt.Errorf("the build reached the limit of its node's disk, with %d MiB left, and was killed", free>>20))
 			}
 		}
 	}()
 	return ctx, func() { cancel(nil) }
 }
 
-// folderBytes passes over what changes under it.
-func folderBytes(dir string) (total int64) {
+// checkFolder counts the holes in files, which a release does not keep. It passes over what changes under it.
+func checkFolder(dir string, limitBytes int64) error {
 	const entryBytes = 4096
-	_ = filepath.WalkDir(dir, func(_ string, entry fs.DirEntry, err error) error {
+	left := limitBytes
+	return filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+		if name := path[len(dir):]; len(name) > maxBuildPathBytes || strings.Count(name, "/") > maxBuildDepth {
+			return fmt.Errorf("the build passed the limit of %d nested folders or %d bytes in a path", maxBuildDepth, maxBuildPathBytes)
+		}
 		if err == nil {
 			if info, err := entry.Info(); err == nil {
-				total += max(info.Size(), entryBytes)
+				left -= max(info.Size(), entryBytes)
 			}
+		}
+		if left < 0 {
+			return fmt.Errorf("the build passed the app's disk limit of %d MiB", limitBytes>>20)
 		}
 		return nil
 	})
-	return total
 }

@@ -92,11 +92,14 @@ func (h *Host) Build(ctx context.Context, spec BuildSpec) error {
 	outbound.Gate = func(context.Context) error { return nil } // a build has no state that could be stale
 	defer egress.Serve(box.Exit, box.Resolver, outbound).Close()
 
-	ctx, stop := whileWithin(ctx, spec.Dir, cmp.Or(spec.Release.Limits.DiskBytes, app.DefaultDiskBytes))
+	limitBytes := cmp.Or(spec.Release.Limits.DiskBytes, app.DefaultDiskBytes)
+	ctx, stop := whileWithin(ctx, spec.Dir, limitBytes)
 	defer stop()
 	status, err := runOnFolder(ctx, box, h.opts.Programs.Command(spec.Release, spec.Argv), uid, spec.Dir, sandbox.AppDir, spec.Output)
 	if err == nil && status != 0 {
 		err = fmt.Errorf("the build command exited with status %d", status)
+	} else if err == nil {
+		err = checkFolder(spec.Dir, limitBytes)
 	}
 	return err
 }

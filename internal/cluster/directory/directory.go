@@ -37,6 +37,9 @@ const (
 	AnyVersion uint64 = math.MaxUint64
 )
 
+// TokenKeyPrefix begins the keys that do not outlast the recovery of their shard.
+const TokenKeyPrefix = "token/"
+
 // Size limits.
 const (
 	MaxKeyBytes   = 1024
@@ -116,7 +119,25 @@ func (d *Directory) write(ctx context.Context, c change) (uint64, error) {
 		return 0, fmt.Errorf("write %.40q: a key may have %d bytes and a value %d", c.Key, MaxKeyBytes, MaxValueBytes)
 	}
 	c.Token = rand.Uint64()
-	reply, err := d.ask(ctx, request{Shard: shardOf(c.Key), Change: &c})
+	req := request{Shard: shardOf(c.Key), Change: &c}
+	// A version never comes back, but these conditions do. So a copy of the request that is
+	// delayed must expire while the shard still remembers the verdict on the first.
+	if c.IfVersion == Absent || c.IfVersion == AnyVersion {
+		now, err := d.ask(ctx, request{Shard: req.Shard, Get: &c.Key})
+		if err != nil {
+			return 0, err
+		}
+		if c.IfVersion == Absent && len(now.Entries) > 0 {
+			return 0, fmt.Errorf("write %q: %w", c.Key, ErrConflict)
+		}
+		if now.Committed != 0 {
+			req.Expires = now.Committed + changeLife
+		}
+	}
+	reply, err := d.ask(ctx, req)
+	if reply.Expired {
+		return 0, fmt.Errorf("%w: write %q: %w", ErrUnavailable, c.Key, ErrSlow)
+	}
 	if err == nil && reply.Version == refused {
 		err = fmt.Errorf("write %q: %w", c.Key, ErrConflict)
 	}

@@ -28,6 +28,8 @@ type request struct {
 	// Tried lists replicas that the caller need not be sent to.
 	Tried   []peer.ID `cbor:"6,keyasint,omitempty"`
 	Relayed bool      `cbor:"7,keyasint,omitempty"`
+	// Expires, unless zero, is the index in the shard's log from which Change is too late to be proposed.
+	Expires uint64 `cbor:"8,keyasint,omitempty"`
 }
 
 type scan struct {
@@ -42,6 +44,10 @@ type reply struct {
 	Version uint64  `cbor:"3,keyasint,omitempty"`
 	// Leader, if set, means that nothing was done: ask there.
 	Leader peer.ID `cbor:"4,keyasint,omitempty"`
+	// Committed is how far the shard's log had come at a read with a quorum.
+	Committed uint64 `cbor:"5,keyasint,omitempty"`
+	// Expired says that the change was not proposed this time.
+	Expired bool `cbor:"6,keyasint,omitempty"`
 }
 
 var errNotLoaded = errors.New("shard is not loaded")
@@ -100,6 +106,9 @@ func answer(ctx context.Context, shard *group.Handle, req request) (reply, error
 		return reply{}, fmt.Errorf("lead shard: %w", err)
 	}
 	if req.Change != nil {
+		if stored, committed := shard.Progress(); req.Expires != 0 && max(stored, committed) >= req.Expires {
+			return reply{Expired: true}, nil
+		}
 		record, err := changeFormat.Encode(req.Change)
 		if err != nil {
 			return reply{}, err
@@ -111,7 +120,9 @@ func answer(ctx context.Context, shard *group.Handle, req request) (reply, error
 	if err := shard.Confirm(ctx); err != nil {
 		return reply{}, fmt.Errorf("confirm shard: %w", err)
 	}
-	return read(shard, req)
+	r, err := read(shard, req)
+	_, r.Committed = shard.Progress()
+	return r, err
 }
 
 func read(shard *group.Handle, req request) (reply, error) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -23,6 +24,8 @@ const (
 	refused uint64 = 0
 	// rememberedChanges is how many verdicts a shard keeps for repeated requests.
 	rememberedChanges = 256
+	// changeLife is the part of that in which a repeat is proposed. The rest is for proposals that are under way.
+	changeLife = rememberedChanges / 2
 
 	maxScanEntries = 4096
 	maxScanBytes   = 1 << 20
@@ -148,6 +151,19 @@ func (s *store) clone() contents {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	return contents{s.contents.Applied, slices.Clone(s.Entries), slices.Clone(s.Recent)}
+}
+
+// Salvage implements group.Salvager. The changes that are lost may have revoked any token.
+func (s *store) Salvage(uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.Entries = slices.DeleteFunc(s.Entries, func(e Entry) bool {
+		name, isToken := strings.CutPrefix(e.Key, TokenKeyPrefix)
+		if isToken {
+			slog.Warn("a token was revoked with the recovery of its shard; make it again if it is still wanted", "token", name)
+		}
+		return isToken
+	})
 }
 
 func (s *store) Checkpoint() error { return storeFormat.Save(s.path, s.clone()) }

@@ -1,10 +1,12 @@
 package api
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"crypto/subtle"
 	"errors"
+	"io"
 	"net/http"
 	"slices"
 	"strings"
@@ -24,8 +26,16 @@ const (
 	MetricsPattern = "GET /metrics"
 )
 
-// recheckGap is how often the token of an open call is looked up again.
-const recheckGap = time.Second
+const (
+	// recheckGap is how often the token of an open call is looked up again.
+	recheckGap = time.Second
+	// callsPerToken bounds the calls that a limited token has open through one node.
+	callsPerToken = 256
+
+	maxBodyBytes = 1 << 20
+	// inputPatience is how long a client may take over a body, or pause in an upload.
+	inputPatience = 30 * time.Second
+)
 
 var errBadToken = failure(http.StatusUnauthorized, "the token is missing, wrong or revoked: check TIDEWELL_TOKEN")
 
@@ -53,6 +63,11 @@ func (a *API) authorized(handler Handler) Handler {
 		ctx, end := context.WithCancelCause(context.WithValue(r.Context(), callerKey{}, c))
 		defer end(nil)
 		if c.limited {
+			done, ok := a.calls.try(c, callsPerToken)
+			if !ok {
+				return failure(http.StatusTooManyRequests, "the token %s has %d calls open on this node, which is the limit", c.grant.Name, callsPerToken)
+			}
+			defer done()
 			go func() {
 				for wait.For(ctx, recheckGap) {
 					if _, err := a.grantOf(ctx, c.token); err != nil {
@@ -61,7 +76,12 @@ func (a *API) authorized(handler Handler) Handler {
 				}
 			}()
 		}
-		return whyEnded(ctx, handler(w, r.WithContext(ctx)))
+		if r = r.WithContext(ctx); r.Pattern != uploadPattern && r.ContentLength != 0 {
+			if err := a.takeBody(w, r); err != nil {
+				return err
+			}
+		}
+		return whyEnded(ctx, handler(w, r))
 	}
 }
 
@@ -97,9 +117,19 @@ func (a *API) grantOf(ctx context.Context, given string) (token.Grant, error) {
 	return grant, err
 }
 
-// recheck is for a call whose body may have been held back since it was authorized.
-func (a *API) recheck(r *http.Request) (err error) {
-	if c := callerOf(r); c.limited && r.ContentLength != 0 {
+// takeBody reads a call's body before anything is done. The token may have been revoked while that was held back.
+func (a *API) takeBody(w http.ResponseWriter, r *http.Request) error {
+	control := http.NewResponseController(w)
+	_ = control.SetReadDeadline(time.Now().Add(inputPatience))
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxBodyBytes))
+	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
+		return failure(http.StatusRequestEntityTooLarge, "the request is over %d bytes", maxBodyBytes)
+	} else if err != nil {
+		return failure(http.StatusRequestTimeout, "the request did not arrive whole within %v: %v", inputPatience, err)
+	}
+	_ = control.SetReadDeadline(time.Time{})
+	r.Body = io.NopCloser(bytes.NewReader(body))
+	if c := callerOf(r); c.limited {
 		_, err = a.grantOf(r.Context(), c.token)
 	}
 	return err

@@ -57,6 +57,7 @@ func (a *API) createInTurn(call *stackCall) error {
 	if err != nil || change.Code == nil {
 		return err
 	}
+	call.unproven = !a.hasUploaded(callerOf(call.Request), change.Code.Bundle)
 	done, err := a.creations.admit(call.Context(), a.Cluster.Members.Sharers())
 	if err == nil {
 		defer done()

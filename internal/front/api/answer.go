@@ -40,6 +40,8 @@ func explain(err error) *client.Error {
 		return failure(http.StatusNotFound, "%v; `tidewell ls` lists the apps, and `tidewell deploy` makes one", err)
 	case is(bundle.ErrInvalid, placement.ErrNoSuchNode):
 		return failure(http.StatusBadRequest, "%v", err)
+	case is(bundle.ErrNoRoom):
+		return failure(http.StatusInsufficientStorage, "%v; deploy fewer files, or ask the operator for room", err)
 	case is(stack.ErrDeploying, stack.ErrNoRelease, stack.ErrSleepCancelled, stack.ErrImagesStay, stack.ErrKeysLost, directory.ErrConflict, repair.ErrTooFewNodes, repair.ErrUndone):
 		return failure(http.StatusConflict, "%v", err)
 	case is(repair.ErrUnaccounted):
@@ -71,6 +73,8 @@ func Answer(w http.ResponseWriter, value any, err error) error {
 }
 
 func writeJSON(w http.ResponseWriter, status int, value any) {
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(outputPatience))
+	defer func() { _ = http.NewResponseController(w).SetWriteDeadline(time.Time{}) }()
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	w.WriteHeader(status)

@@ -42,6 +42,9 @@ type API struct {
 	peers     *peer.Transport
 	homes     *upstream.Peers
 	creations *creations
+	// uploaded is by token, and tried by app: the bundles of its deploys, failed ones too.
+	uploaded, tried          receipts
+	calls, uploads, logReads turns
 	// public takes clients' requests, and forwarded those from other nodes.
 	public, forwarded *http.ServeMux
 }

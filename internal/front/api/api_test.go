@@ -1,9 +1,11 @@
 package api
 
 import (
+	"context"
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -19,4 +21,30 @@ func TestAnUncleanPathIsRefusedAndNotRedirected(t *testing.T) {
 		refusingUncleanPaths(mux).ServeHTTP(answer, httptest.NewRequest(http.MethodDelete, path, nil))
 		require.Equal(t, want, answer.Code, path)
 	}
+}
+
+func TestSilenceIsNoLoss(t *testing.T) {
+	operator, customer := caller{}, caller{limited: true}
+	require.True(t, mayReturn(true, false, operator), "a node that only stalls")
+	require.True(t, mayReturn(false, false, customer), "a node that is down")
+	require.False(t, mayReturn(false, false, operator))
+	require.False(t, mayReturn(false, true, customer))
+}
+
+func TestEachTokenHasItsOwnTurns(t *testing.T) {
+	var kind turns
+	greedy, other := caller{token: "greedy"}, caller{token: "other"}
+	done, ok := kind.try(greedy, 1)
+	require.True(t, ok)
+	_, ok = kind.try(greedy, 1)
+	require.False(t, ok)
+	gone, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+	defer cancel()
+	_, err := kind.await(gone, greedy, 1)
+	require.Error(t, err)
+	otherDone, err := kind.await(t.Context(), other, 1)
+	require.NoError(t, err)
+	done()
+	otherDone()
+	require.Empty(t, kind.byToken)
 }

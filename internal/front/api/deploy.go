@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -18,27 +17,9 @@ import (
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/host"
 	"tidewell/internal/stack"
-	"tidewell/internal/stack/bundle"
 	"tidewell/internal/user/client"
 	"tidewell/internal/wait"
 )
-
-// upload stores a bundle on this node, from where the deploy that follows fetches it.
-func (a *API) upload(w http.ResponseWriter, r *http.Request) error {
-	digest := r.PathValue("digest")
-	if err := bundle.CheckDigest(digest); err != nil {
-		return badRequest(err)
-	}
-	if _, ok := a.Bundles.Dir(digest); ok {
-		return Answer(w, struct{}{}, nil)
-	}
-	if r.ContentLength > bundle.MaxArchiveBytes {
-		return failure(http.StatusRequestEntityTooLarge, "the upload is %d MiB and the limit is %d: leave files out with .tidewellignore",
-			r.ContentLength>>20, bundle.MaxArchiveBytes>>20)
-	}
-	_, err := a.Bundles.Put(r.Body, digest)
-	return Answer(w, struct{}{}, err)
-}
 
 func readChange(call stackCall) (change client.Change, err error) {
 	decoder := json.NewDecoder(bytes.NewReader(call.body))
@@ -142,6 +123,14 @@ func (a *API) deploy(w http.ResponseWriter, call stackCall) error {
 
 // nextRelease works out the release, and puts its files on a majority of the replicas.
 func (a *API) nextRelease(call stackCall, change client.Change, base app.Release, out io.Writer) (next app.Release, err error) {
+	current := base
+	kept, err := a.bundlesOf(call.id)
+	if err != nil {
+		return next, err
+	}
+	if call.unproven && !slices.Contains(kept, change.Code.Bundle) {
+		return next, failure(http.StatusForbidden, "these files are neither this app's, nor were they uploaded with this token to this node within the hour: upload them again")
+	}
 	if change.Rollback != 0 {
 		if base, err = a.earlierRelease(call.id, change.Rollback, base.Version); err != nil {
 			return next, err
@@ -151,6 +140,9 @@ func (a *API) nextRelease(call stackCall, change client.Change, base app.Release
 	if next, err = change.Apply(base); err != nil {
 		return next, badRequest(err)
 	}
+	if err := applyCeiling(&next, current, change, call.limited); err != nil {
+		return next, err
+	}
 	if change.NoStart && change.Code != nil && len(next.Migrate) > 0 {
 		return next, failure(http.StatusBadRequest, "--no-start would skip the Procfile's release line: deploy without one or the other")
 	}
@@ -159,11 +151,11 @@ func (a *API) nextRelease(call stackCall, change client.Change, base app.Release
 		return next, err
 	}
 	if change.Code != nil && len(change.Code.Build) > 0 {
-		if next.Bundle, err = a.build(ctx, host.BuildSpec{ID: call.id, Release: next, Argv: change.Code.Build, Output: out}); err != nil {
+		if next.Bundle, err = a.build(ctx, host.BuildSpec{ID: call.id, Release: next, Argv: change.Code.Build, Output: out}, a.heldBytes(call.id, kept)); err != nil {
 			return next, err
 		}
 	}
-	return next, a.Bundles.Replicate(ctx, next.Bundle, replicas)
+	return next, a.replicate(ctx, call.id, next.Bundle, kept, replicas)
 }
 
 func (a *API) earlierRelease(id app.ID, version, current int) (app.Release, error) {
@@ -182,20 +174,20 @@ func (a *API) earlierRelease(id app.ID, version, current int) (app.Release, erro
 }
 
 // build runs the build command on a copy of the release's files, and stores the result.
-func (a *API) build(ctx context.Context, spec host.BuildSpec) (digest string, err error) {
+func (a *API) build(ctx context.Context, spec host.BuildSpec, heldBytes int64) (digest string, err error) {
 	scratch, err := a.Bundles.Scratch()
 	if err != nil {
 		return "", fmt.Errorf("make a folder to build in: %w", err)
 	}
-	defer os.RemoveAll(scratch)
+	defer a.Bundles.Discard(scratch)
 	spec.Dir = filepath.Join(scratch, "app")
-	if err := a.Bundles.Extract(spec.Release.Bundle, spec.Dir); err != nil {
+	if err := a.Bundles.Extract(ctx, spec.Release.Bundle, spec.Dir); err != nil {
 		return "", err
 	}
 	if err := a.Host.Build(ctx, spec); err != nil {
 		return "", failure(http.StatusUnprocessableEntity, "%v; the app was not changed", err)
 	}
-	return a.Bundles.PutFolder(spec.Dir)
+	return a.Bundles.ReceiveFolder(ctx, spec.Dir, heldBytes)
 }
 
 // undoCreate takes back the name and the log after a first deploy has failed.

@@ -43,8 +43,10 @@ func (a *API) abandon(w http.ResponseWriter, r *http.Request) error {
 	return Answer(w, struct{}{}, a.giveUpNames(ctx, home.ID))
 }
 
-// checkLost takes no silence for a loss. A node counts as lost once it is listed as down, and for a
-// limited token, whose holder cannot know whether it will return, once it is removed.
+// mayReturn takes no silence for a loss. A silent node counts as lost once it is listed as down, and for a
+// limited token, whose holder cannot know what became of it, once it is removed.
+func mayReturn(listedUp, removed bool, by caller) bool { return !removed && (listedUp || by.limited) }
+
 func (a *API) checkLost(ctx context.Context, entry directory.App, by caller) error {
 	replicas := entry.Replicas
 	if known := a.summaries(ctx, []directory.App{entry})[entry.ID]; len(known.Replicas) > 0 {
@@ -58,8 +60,7 @@ func (a *API) checkLost(ctx context.Context, entry directory.App, by caller) err
 		switch node, listed := a.Cluster.Members.Get(id); {
 		case len(held) > 0:
 			holders = append(holders, id)
-		case err == nil, a.Cluster.Members.Removed(id):
-		case by.limited, listed && node.Health == member.Up:
+		case err != nil && mayReturn(listed && node.Health == member.Up, a.Cluster.Members.Removed(id), by):
 			awaited = append(awaited, id)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"strconv"
 	"time"
 
 	"tidewell/internal/app"
@@ -21,14 +22,15 @@ import (
 const (
 	forwardService = "api"
 	stackHeader    = "Tidewell-Stack"
+	// limitedHeader and unprovenHeader carry those fields of a stackCall.
+	limitedHeader, unprovenHeader = "Tidewell-Limited", "Tidewell-Unproven"
 	// movedHeader comes with status 421, from a node that has done nothing because
 	// the node that it names is the home. Zero names none, so the search starts again.
 	movedHeader = "Tidewell-Home"
 
-	maxBodyBytes = 1 << 20
-	findTimeout  = 10 * time.Second
-	wakeTimeout  = time.Minute
-	maxHops      = 5
+	findTimeout = 10 * time.Second
+	wakeTimeout = time.Minute
+	maxHops     = 5
 )
 
 // stackCall is a request about one stack, on its home.
@@ -38,6 +40,8 @@ type stackCall struct {
 	body []byte
 	// entry is the node that the client called, which has what it uploaded.
 	entry peer.ID
+	// limited says that the token is, and unproven that it has not uploaded the bundle that it deploys.
+	limited, unproven bool
 	// named is the name's entry, on the node that was called. Home, if set along with it, is where to take the call first.
 	named *route.Home
 	home  peer.ID
@@ -60,9 +64,7 @@ func (a *API) handleAtHome(pattern string, prepare func(*stackCall) error, serve
 	}
 	a.Handle(pattern, func(w http.ResponseWriter, r *http.Request) error {
 		call, err := readCall(w, r, a.peers.Self())
-		if err == nil {
-			err = a.recheck(r)
-		}
+		call.limited = callerOf(r).limited
 		if err == nil && prepare != nil {
 			err = prepare(&call)
 		}
@@ -82,6 +84,7 @@ func (a *API) handleAtHome(pattern string, prepare func(*stackCall) error, serve
 			return err
 		}
 		call.id = app.ID(r.Header.Get(stackHeader))
+		call.limited, call.unproven = r.Header.Get(limitedHeader) == "true", r.Header.Get(unprovenHeader) == "true"
 		err = handler(w, call)
 		if moved, ok := errors.AsType[*stack.Elsewhere](err); ok {
 			w.Header().Set(movedHeader, moved.Node.String())
@@ -161,8 +164,10 @@ func (a *API) callPeer(ctx context.Context, node peer.ID, req *http.Request, rea
 func (a *API) forward(w http.ResponseWriter, call stackCall, node peer.ID) error {
 	req := &http.Request{
 		Method: call.Method, URL: call.URL, Host: forwardService,
-		Header: http.Header{stackHeader: {string(call.id)}},
-		Body:   upstream.HeldBody{Reader: bytes.NewReader(call.body)}, ContentLength: int64(len(call.body)),
+		Header: http.Header{
+			stackHeader: {string(call.id)}, limitedHeader: {strconv.FormatBool(call.limited)}, unprovenHeader: {strconv.FormatBool(call.unproven)},
+		},
+		Body: upstream.HeldBody{Reader: bytes.NewReader(call.body)}, ContentLength: int64(len(call.body)),
 	}
 	return a.callPeer(call.Context(), node, req, func(ctx context.Context, resp *upstream.Response) error {
 		if resp.StatusCode == http.StatusMisdirectedRequest {
@@ -178,8 +183,9 @@ func (a *API) forward(w http.ResponseWriter, call stackCall, node peer.ID) error
 			return err
 		}
 		w.WriteHeader(resp.StatusCode)
+		control := http.NewResponseController(w)
 		// The client notices an answer that is cut short: JSON and Events both mark their end.
-		_ = resp.CopyTo(w, func() { _ = http.NewResponseController(w).Flush() })
+		_ = resp.CopyTo(impatientWriter{w, control.SetWriteDeadline, control.Flush}, func() {})
 		return nil
 	})
 }

@@ -26,6 +26,9 @@ import (
 
 const (
 	maxLogLines = 100_000
+	// logReadsPerToken bounds the logs that a node holds in memory for one caller. Further reads wait.
+	logReadsPerToken = 4
+	logWriteBytes    = 64 << 10
 	// catchUpLines is how far back a follower looks when it connects to a node.
 	catchUpLines = 2000
 	// followGap is how often a follower looks for new replicas, and retries lost ones.
@@ -59,6 +62,12 @@ func (a *API) logs(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	done, err := a.logReads.await(r.Context(), callerOf(r), logReadsPerToken)
+	if err != nil {
+		return err
+	}
+	done = sync.OnceFunc(done)
+	defer done()
 	if r.Header.Get("Accept") == "application/json" {
 		lines, _ := a.storedLines(r.Context(), home, count)
 		return Answer(w, append([]applog.Line{}, lines...), nil)
@@ -66,7 +75,7 @@ func (a *API) logs(w http.ResponseWriter, r *http.Request) error {
 	return streamed(w, func(events *client.EventWriter) (client.End, error) {
 		lines, cursors := a.storedLines(r.Context(), home, count)
 		err := writeLines(events.Stdout(), lines)
-		if err == nil && r.FormValue("follow") == "true" {
+		if done(); err == nil && r.FormValue("follow") == "true" {
 			err = a.follow(r.Context(), home, cursors, events.Stdout())
 		}
 		return client.End{}, err
@@ -125,7 +134,9 @@ func (a *API) follow(ctx context.Context, home *route.Home, cursors map[peer.ID]
 					at.advance(line)
 					if caughtUp = caughtUp || at.after(*shown); caughtUp {
 						*shown = at
-						_ = writeLines(out, []applog.Line{line}) // ctx ends when the client leaves
+						if writeLines(out, []applog.Line{line}) != nil {
+							cancel()
+						}
 					}
 				})
 			})
@@ -143,11 +154,15 @@ func (a *API) follow(ctx context.Context, home *route.Home, cursors map[peer.ID]
 
 func writeLines(w io.Writer, lines []applog.Line) error {
 	var encoded bytes.Buffer
-	for _, line := range lines {
+	for i, line := range lines {
 		_ = json.NewEncoder(&encoded).Encode(line) // strings and a time always encode
+		if encoded.Len() >= logWriteBytes || i == len(lines)-1 {
+			if _, err := encoded.WriteTo(w); err != nil {
+				return err
+			}
+		}
 	}
-	_, err := encoded.WriteTo(w)
-	return err
+	return nil
 }
 
 func (a *API) readLog(ctx context.Context, node peer.ID, id app.ID, q applog.Query, each func(applog.Line)) error {

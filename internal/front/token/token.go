@@ -20,7 +20,7 @@ import (
 	"tidewell/internal/cluster/directory"
 )
 
-const keyPrefix = "token/"
+const keyPrefix = directory.TokenKeyPrefix
 
 // Errors that callers tell apart.
 var (

@@ -1,18 +1,21 @@
 package applog
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"strings"
 	"time"
 
 	"tidewell/internal/app"
+	"tidewell/internal/wait"
 )
 
 // Query selects lines.
@@ -23,32 +26,36 @@ type Query struct {
 	Follow bool
 }
 
+// batchBytes is about how much of a log a reader holds at a time.
+const batchBytes = 64 << 10
+
 // Read calls emit with batches of a stack's lines, oldest first. A slow reader never
 // holds up the app; it misses the lines that were rotated away meanwhile.
 func (s *Store) Read(ctx context.Context, id app.ID, q Query, emit func([]Line) error) error {
 	l := s.Open(id)
 	defer l.Close()
-	at := cursor{rotations: -2}
-	for {
-		text, changed, err := l.readFrom(&at)
-		if err != nil {
-			return fmt.Errorf("read log of %s: %w", id.Name(), err)
+	at, end, err := l.findTail(q.Tail)
+	for err == nil && (q.Follow || at.before(end)) {
+		var text []byte
+		var changed <-chan struct{}
+		if text, changed, err = l.readFrom(&at); err != nil || changed == nil {
+			break
 		}
-		if lines := parse(lastLines(text, q.Tail)); len(lines) > 0 {
+		if lines := parse(text); len(lines) > 0 {
 			if err := emit(lines); err != nil {
 				return err
 			}
 		}
-		if !q.Follow || changed == nil {
-			return nil
-		}
-		q.Tail = 0
-		select {
-		case <-changed:
-		case <-ctx.Done():
+		if len(text) == 0 && !q.Follow {
+			break
+		} else if len(text) == 0 && wait.On(ctx, changed) != nil {
 			return ctx.Err()
 		}
 	}
+	if err != nil {
+		return fmt.Errorf("read log of %s: %w", id.Name(), err)
+	}
+	return nil
 }
 
 // cursor is a place in the file that was "current" after so many rotations.
@@ -57,51 +64,101 @@ type cursor struct {
 	offset    int64
 }
 
-// readFrom returns what follows the cursor and moves it. The channel is closed when
-// there is more, and nil if there never will be.
+func (c cursor) before(other cursor) bool {
+	return c.rotations < other.rotations || c.rotations == other.rotations && c.offset < other.offset
+}
+
+// findTail returns where the last count lines begin, or all if it is zero, and where they end.
+func (l *Log) findTail(count int) (start, end cursor, err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if count <= 0 {
+		count = math.MaxInt
+	}
+	start, end = cursor{rotations: l.rotations}, cursor{rotations: l.rotations}
+	start.offset, end.offset, err = l.skipBack(currentFile, &count)
+	if err == nil && count > 0 {
+		start.rotations--
+		start.offset, _, err = l.skipBack(previousFile, &count)
+	}
+	return start, end, err
+}
+
+// skipBack counts lines down from a file's end, and returns where it stopped and the file's size.
+func (l *Log) skipBack(name string, count *int) (offset, size int64, _ error) {
+	file, err := l.openToRead(name)
+	if file == nil {
+		return 0, 0, err
+	}
+	defer file.Close()
+	if size, err = file.Seek(0, io.SeekEnd); err != nil || size == 0 {
+		return 0, 0, err
+	}
+	buffer := make([]byte, batchBytes)
+	for end := size - 1; end > 0; end = offset { // without the last line's own end
+		offset = max(end-batchBytes, 0)
+		text := buffer[:end-offset]
+		if _, err := file.ReadAt(text, offset); err != nil {
+			return 0, 0, err
+		}
+		for at := bytes.LastIndexByte(text, '\n'); at >= 0; at = bytes.LastIndexByte(text[:at], '\n') {
+			if *count--; *count == 0 {
+				return offset + int64(at) + 1, size, nil
+			}
+		}
+	}
+	*count--
+	return 0, size, nil
+}
+
+// readFrom returns a batch of the lines that follow the cursor, if any do, and moves it. The channel
+// is closed when more are written, and nil if none ever will be.
 func (l *Log) readFrom(at *cursor) (text []byte, changed <-chan struct{}, err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.removed {
 		return nil, nil, nil
 	}
-	if at.rotations < l.rotations {
-		if at.rotations < l.rotations-1 {
-			at.offset = 0
-		}
-		if text, err = l.readFile(previousFile, at.offset); err != nil {
-			return nil, nil, err
-		}
-		*at = cursor{rotations: l.rotations}
-	}
-	more, err := l.readFile(currentFile, at.offset)
-	at.offset += int64(len(more))
 	if l.changed == nil {
 		l.changed = make(chan struct{})
 	}
-	return append(text, more...), l.changed, err
+	if at.rotations < l.rotations-1 {
+		*at = cursor{rotations: l.rotations - 1}
+	}
+	if at.rotations < l.rotations {
+		if text, err = l.readBatch(previousFile, at); err != nil || len(text) > 0 {
+			return text, l.changed, err
+		}
+		*at = cursor{rotations: l.rotations}
+	}
+	text, err = l.readBatch(currentFile, at)
+	return text, l.changed, err
 }
 
-func (l *Log) readFile(name string, offset int64) ([]byte, error) {
-	file, err := os.Open(filepath.Join(l.dir, name))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	} else if err != nil {
+func (l *Log) readBatch(name string, at *cursor) (text []byte, _ error) {
+	file, err := l.openToRead(name)
+	if file == nil {
 		return nil, err
 	}
 	defer file.Close()
-	return io.ReadAll(io.NewSectionReader(file, offset, FileBytes))
+	for lines := bufio.NewReader(io.NewSectionReader(file, at.offset, FileBytes)); err == nil && len(text) < batchBytes; {
+		var line []byte
+		line, err = lines.ReadBytes('\n')
+		text = append(text, line...)
+	}
+	if at.offset += int64(len(text)); errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return text, err
 }
 
-func lastLines(text []byte, count int) []byte {
-	if count <= 0 {
-		return text
+// openToRead returns neither a file nor an error if there is none.
+func (l *Log) openToRead(name string) (*os.File, error) {
+	file, err := os.Open(filepath.Join(l.dir, name))
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil
 	}
-	start := len(text)
-	for ; count > 0 && start > 0; count-- {
-		start = bytes.LastIndexByte(text[:start-1], '\n') + 1
-	}
-	return text[start:]
+	return file, err
 }
 
 func parse(text []byte) []Line {

@@ -10,8 +10,7 @@ import (
 )
 
 const (
-	systemPath       = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"
-	defaultProcesses = 1024
+	systemPath = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"
 )
 
 // Service describes one program in a sandbox.

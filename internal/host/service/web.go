@@ -54,7 +54,7 @@ func (p Programs) Command(release app.Release, argv []string) Service {
 		Limits: sandbox.Limits{
 			MemoryBytes: cmp.Or(release.Limits.MemoryBytes, app.DefaultMemoryBytes),
 			CPUs:        release.Limits.CPUs,
-			Processes:   cmp.Or(release.Limits.Processes, defaultProcesses),
+			Processes:   cmp.Or(release.Limits.Processes, app.DefaultProcesses),
 		},
 		Argv: withoutIdleShell(argv),
 		Env:  envList(env),

@@ -97,7 +97,7 @@ func (s *Store) mendFiles(ctx context.Context, digest, dir string) ([]string, er
 	}
 	defer archive.Close()
 	damaged := map[string]bool{}
-	err = unpackWith(archive, dir, func(u *unpacker, name string, header *tar.Header, content io.Reader) error {
+	err = unpackWith(archive, dir, nil, func(u *unpacker, name string, header *tar.Header, content io.Reader) error {
 		clear(u.folders) // or their times would be set
 		if !s.matches(ctx, u.root, name, header, content) || header.Typeflag == tar.TypeLink && damaged[path.Clean(header.Linkname)] {
 			damaged[name] = true
@@ -110,7 +110,7 @@ func (s *Store) mendFiles(ctx context.Context, digest, dir string) ([]string, er
 	if _, err := archive.Seek(0, io.SeekStart); err != nil {
 		return nil, err
 	}
-	err = unpackWith(archive, dir, func(u *unpacker, name string, header *tar.Header, content io.Reader) error {
+	err = unpackWith(archive, dir, nil, func(u *unpacker, name string, header *tar.Header, content io.Reader) error {
 		if damaged[name] {
 			if err := u.root.Remove(name); err != nil && !errors.Is(err, os.ErrNotExist) {
 				return err

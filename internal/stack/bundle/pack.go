@@ -29,13 +29,14 @@ func Pack(w io.Writer, dir string, exclude []string) error {
 	}
 	excluded := gitignore.NewMatcher(patterns)
 
+	bytesLeft := int64(MaxUnpackedBytes)
 	return Write(w, func(archive *tar.Writer) error {
 		return fs.WalkDir(root.FS(), ".", func(name string, entry fs.DirEntry, err error) error {
 			switch {
 			case err != nil || name == ".":
 				return err
 			case !excluded.Match(strings.Split(name, "/"), entry.IsDir()):
-				return packEntry(archive, root, name, entry)
+				return packEntry(archive, root, name, entry, &bytesLeft)
 			case entry.IsDir():
 				return fs.SkipDir
 			}
@@ -60,7 +61,10 @@ func Write(w io.Writer, fill func(*tar.Writer) error) error {
 	return nil
 }
 
-func packEntry(archive *tar.Writer, root *os.Root, name string, entry fs.DirEntry) error {
+func packEntry(archive *tar.Writer, root *os.Root, name string, entry fs.DirEntry, bytesLeft *int64) error {
+	if err := CheckPath(name); err != nil {
+		return fmt.Errorf("%w: %.200q: %w", ErrInvalid, name, err)
+	}
 	info, err := entry.Info()
 	if err != nil {
 		return err
@@ -79,6 +83,9 @@ func packEntry(archive *tar.Writer, root *os.Root, name string, entry fs.DirEntr
 		return archive.WriteHeader(header)
 	case !entry.Type().IsRegular():
 		return nil // sockets, pipes and devices mean nothing on another machine
+	}
+	if *bytesLeft -= info.Size(); *bytesLeft < 0 {
+		return errTooLarge
 	}
 	file, err := root.Open(name)
 	if err != nil {

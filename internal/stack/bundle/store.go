@@ -13,6 +13,7 @@
 package bundle
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
@@ -23,6 +24,7 @@ import (
 	"sync"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/singleflight"
 
 	"tidewell/internal/cluster/peer"
@@ -58,6 +60,7 @@ type Store struct {
 	bundles, scratch string
 	peers            *peer.Transport
 	fetches, mends   singleflight.Group
+	sizes            *lru.Cache[string, int64]
 
 	// collecting keeps Collect from removing a bundle between the check that it
 	// exists and the note that it was asked for.
@@ -68,7 +71,9 @@ type Store struct {
 // store stands alone.
 func Open(dir string, peers *peer.Transport) (*Store, error) {
 	s := &Store{bundles: filepath.Join(dir, "v1"), scratch: filepath.Join(dir, "tmp"), peers: peers}
-	if err := errors.Join(os.RemoveAll(s.scratch), os.MkdirAll(s.scratch, 0o755), os.MkdirAll(s.bundles, 0o755)); err != nil {
+	s.sizes, _ = lru.New[string, int64](4096) // fails only for a size below 1
+	s.Discard(s.scratch)
+	if err := errors.Join(os.MkdirAll(s.scratch, 0o755), os.MkdirAll(s.bundles, 0o755)); err != nil {
 		return nil, fmt.Errorf("open release store: %w", err)
 	}
 	if peers != nil {
@@ -105,8 +110,17 @@ func (s *Store) Dir(digest string) (dir string, ok bool) {
 }
 
 // Put stores the archive durably and returns its digest. If want is set, it stores
-// nothing with another digest.
+// nothing with another digest. It is for files that a release needs, so it may take nearly all of the disk.
 func (s *Store) Put(archive io.Reader, want string) (digest string, err error) {
+	return s.put(archive, want, &room{ctx: context.Background(), dir: s.scratch, crowds: func(_, free int64) bool { return free < statefile.LeastLeftBytes }})
+}
+
+// Receive is Put for new files of a tenant that has heldBytes in other bundles. They get only a share of the disk.
+func (s *Store) Receive(ctx context.Context, archive io.Reader, want string, heldBytes int64) (digest string, err error) {
+	return s.put(archive, want, s.shareOf(ctx, heldBytes))
+}
+
+func (s *Store) put(archive io.Reader, want string, room *room) (digest string, err error) {
 	work, err := s.Scratch()
 	if err != nil {
 		return "", fmt.Errorf("store release: %w", err)
@@ -119,7 +133,7 @@ func (s *Store) Put(archive io.Reader, want string) (digest string, err error) {
 	defer file.Close()
 
 	hash := sha256.New()
-	size, err := io.Copy(io.MultiWriter(file, hash), io.LimitReader(archive, MaxArchiveBytes+1))
+	size, err := io.Copy(io.MultiWriter(file, hash), io.LimitReader(room.reading(archive), MaxArchiveBytes+1))
 	if err != nil {
 		return "", fmt.Errorf("receive release: %w", err)
 	}
@@ -133,9 +147,10 @@ func (s *Store) Put(archive io.Reader, want string) (digest string, err error) {
 	if _, ok := s.Dir(digest); ok {
 		return digest, s.replaceArchive(file, digest)
 	}
-	if err := Unpack(io.NewSectionReader(file, 0, size), filepath.Join(work, filesName)); err != nil {
+	if err := unpackWith(io.NewSectionReader(file, 0, size), filepath.Join(work, filesName), room, (*unpacker).extract); err != nil {
 		return "", err
 	}
+	s.sizes.Add(digest, room.takenBytes)
 	return digest, s.publish(work, digest)
 }
 
@@ -162,27 +177,22 @@ func (s *Store) publish(work, digest string) error {
 	return statefile.SyncDir(s.bundles)
 }
 
-// Scratch returns a new empty folder on the store's disk, which the caller removes.
-func (s *Store) Scratch() (string, error) {
-	return os.MkdirTemp(s.scratch, "work")
-}
-
 // Extract unpacks a private, writable copy of a bundle that this node has into dir.
-func (s *Store) Extract(digest, dir string) error {
+func (s *Store) Extract(ctx context.Context, digest, dir string) error {
 	archive, err := s.openArchive(digest)
 	if err != nil {
 		return err
 	}
 	defer archive.Close()
-	return Unpack(archive, dir)
+	return unpackWith(archive, dir, s.shareOf(ctx, 0), (*unpacker).extract)
 }
 
-// PutFolder packs dir and stores it.
-func (s *Store) PutFolder(dir string) (digest string, err error) {
+// ReceiveFolder packs dir for Receive.
+func (s *Store) ReceiveFolder(ctx context.Context, dir string, heldBytes int64) (digest string, err error) {
 	r, w := io.Pipe()
 	defer r.Close()
 	go func() { w.CloseWithError(Pack(w, dir, nil)) }()
-	return s.Put(r, "")
+	return s.Receive(ctx, r, "", heldBytes)
 }
 
 func (s *Store) openArchive(digest string) (*os.File, error) {

@@ -2,6 +2,7 @@ package bundle
 
 import (
 	"archive/tar"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -15,9 +16,21 @@ import (
 	"github.com/klauspost/compress/zstd"
 )
 
-// A tar name may be a megabyte long, and each folder in it costs a walk from the top.
+// Limits on a path. A tar name may be a megabyte long, and each folder in it costs a walk from the top.
 // These also leave room for the store's own path within the kernel's 4096 bytes.
-const maxPathBytes, maxPathDepth = 3072, 128
+const (
+	maxPathBytes = 3072
+	MaxPathDepth = 128
+)
+
+const (
+	// maxFolderNameBytes bounds the paths of all folders together, which are kept in memory.
+	maxFolderNameBytes = 64 << 20
+	// maxStreamBytes bounds the work of decompressing, as headers count for nothing else.
+	maxStreamBytes = 2 * MaxUnpackedBytes
+)
+
+var errTooLarge = fmt.Errorf("%w: over %d GiB or %d files unpacked", ErrInvalid, MaxUnpackedBytes>>30, MaxEntries)
 
 // Unpack extracts a compressed archive into dir, which it creates. Nothing can be
 // written outside dir, by name or through a link. Files belong to the caller and
@@ -25,11 +38,11 @@ const maxPathBytes, maxPathDepth = 3072, 128
 // come from the archive alone, because a process image identifies a mapped file
 // by them and must match on every node.
 func Unpack(archive io.Reader, dir string) error {
-	return unpackWith(archive, dir, (*unpacker).extract)
+	return unpackWith(archive, dir, nil, (*unpacker).extract)
 }
 
 // unpackWith hands each entry whose name is safe to take.
-func unpackWith(archive io.Reader, dir string, take func(u *unpacker, name string, header *tar.Header, content io.Reader) error) error {
+func unpackWith(archive io.Reader, dir string, room *room, take func(u *unpacker, name string, header *tar.Header, content io.Reader) error) error {
 	decoder, err := zstd.NewReader(archive, zstd.WithDecoderMaxWindow(128<<20))
 	if err != nil {
 		return fmt.Errorf("unpack release: %w", err)
@@ -44,40 +57,53 @@ func unpackWith(archive io.Reader, dir string, take func(u *unpacker, name strin
 	}
 	defer root.Close()
 
-	u := unpacker{root: root, folders: map[string]time.Time{".": time.Unix(0, 0)}}
-	entries, bytesLeft := tar.NewReader(decoder), int64(MaxUnpackedBytes)
+	u := unpacker{root: root, room: room, folders: map[string]time.Time{".": time.Unix(0, 0)}}
+	stream := &io.LimitedReader{R: decoder, N: maxStreamBytes}
+	entries, bytesLeft := tar.NewReader(stream), int64(MaxUnpackedBytes)
 	for count := 0; ; count++ {
 		header, err := entries.Next()
+		if stream.N == 0 {
+			return errTooLarge
+		}
 		if errors.Is(err, io.EOF) {
 			return u.finishFolders()
 		}
 		if err != nil {
 			return fmt.Errorf("%w: %w", ErrInvalid, err)
 		}
-		if bytesLeft -= header.Size; bytesLeft < 0 || max(count, len(u.folders)) >= MaxEntries {
-			return fmt.Errorf("%w: over %d GiB or %d files unpacked", ErrInvalid, MaxUnpackedBytes>>30, MaxEntries)
+		// A folder's or a link's size may be negative.
+		if bytesLeft -= max(header.Size, 0); bytesLeft < 0 || max(count, len(u.folders)) >= MaxEntries {
+			return errTooLarge
 		}
 		name := path.Clean(header.Name)
-		if err = checkName(name); err == nil {
-			err = take(&u, name, header, entries)
+		if err = CheckPath(name); err == nil {
+			err = room.takeEntry(header.Size)
 		}
-		if err != nil {
-			return fmt.Errorf("%w: unpack %.200q: %w", ErrInvalid, header.Name, err)
+		if err == nil {
+			err = take(&u, strings.Clone(name), header, room.reading(entries)) // a slice would keep all of the header's name
+		}
+		if errors.Is(err, ErrNoRoom) || errors.Is(err, context.Canceled) {
+			return err
+		} else if err != nil {
+			return fmt.Errorf("%w: unpack %.200q: %w", ErrInvalid, name, err)
 		}
 	}
 }
 
 type unpacker struct {
-	root    *os.Root
-	folders map[string]time.Time // made so far; their times are set last, as entries change them
+	root      *os.Root
+	room      *room
+	nameBytes int                  // of the folders
+	folders   map[string]time.Time // made so far; their times are set last, as entries change them
 }
 
-func checkName(name string) error {
+// CheckPath reports whether a bundle can hold a clean, relative path.
+func CheckPath(name string) error {
 	if !filepath.IsLocal(name) {
 		return errors.New("the path leaves the app's folder")
 	}
-	if len(name) > maxPathBytes || strings.Count(name, "/") >= maxPathDepth {
-		return fmt.Errorf("the path is over %d bytes long or %d folders deep", maxPathBytes, maxPathDepth)
+	if len(name) > maxPathBytes || strings.Count(name, "/") >= MaxPathDepth {
+		return fmt.Errorf("the path is over %d bytes long or %d folders deep", maxPathBytes, MaxPathDepth)
 	}
 	return nil
 }
@@ -108,7 +134,13 @@ func (u *unpacker) makeFolder(name string) error {
 	if err := u.makeFolder(path.Dir(name)); err != nil {
 		return err
 	}
-	u.folders[name] = time.Unix(0, 0)
+	if u.nameBytes += len(name); u.nameBytes > maxFolderNameBytes {
+		return fmt.Errorf("the folders' paths take over %d MiB together", maxFolderNameBytes>>20)
+	}
+	if err := u.room.takeEntry(0); err != nil {
+		return err
+	}
+	u.folders[strings.Clone(name)] = time.Unix(0, 0)
 	return u.root.MkdirAll(name, 0o755)
 }
 

@@ -21,7 +21,7 @@ type recoverVerb struct {
 
 const recoverWarning = `This goes on from the one copy that is left, and cannot be undone. THE LAST WRITES MAY BE MISSING,
 even acknowledged ones. An app boots with an empty cache, and may repeat a scheduled call. The directory
-may lack the last changes to names, domains and tokens, so revoke recently revoked tokens again.`
+may lack the last changes to domains. The tokens in a recovered shard of it are revoked: make them again.`
 
 func (v *recoverVerb) Validate() error {
 	if v.All && v.List || (v.Name != "") == (v.All || v.List) {

@@ -62,6 +62,8 @@ const (
 	MaxEnvBytes  = 128 << 10
 	MaxSchedules = 32
 	MaxWorkers   = 16
+	// MaxTextBytes bounds the rest: commands, an image's variables, cron lines and the note.
+	MaxTextBytes = 512 << 10
 
 	maxProcesses   = 1 << 22 // the most that the kernel takes
 	minMemoryBytes = 16 << 20
@@ -85,6 +87,8 @@ func (c Change) Check() error {
 		}
 	}
 	switch {
+	case c.textBytes() > MaxTextBytes:
+		return fmt.Errorf("the release's commands and settings take %d KiB and the limit is %d: move long ones into a script", c.textBytes()>>10, MaxTextBytes>>10)
 	case c.Idle != nil && *c.Idle <= 0:
 		return fmt.Errorf("bad idle time %v: use a time above zero, such as 5m", *c.Idle)
 	case c.MemoryBytes != nil && *c.MemoryBytes < minMemoryBytes:
@@ -109,6 +113,29 @@ func (c Change) Check() error {
 		return checkSchedules(*c.Schedules)
 	}
 	return nil
+}
+
+// textBytes counts each string as a little more than its length, which bounds their number too.
+func (c Change) textBytes() (total int) {
+	count := func(texts ...string) {
+		for _, text := range texts {
+			total += len(text) + 16
+		}
+	}
+	count(c.Note)
+	for _, s := range given(c.Schedules, nil) {
+		count(s.Cron, s.Path)
+	}
+	if code := c.Code; code != nil {
+		count(slices.Concat(code.Web, code.Migrate, code.Build, []string{code.WorkDir})...)
+		for name, value := range code.Env {
+			count(name, value)
+		}
+		for _, worker := range code.Workers {
+			count(worker.Argv...)
+		}
+	}
+	return total
 }
 
 // isText reports whether s reaches a program as it is. JSON would silently replace bytes that are not UTF-8.

@@ -41,21 +41,31 @@ func (c *Client) Deploy(ctx context.Context, name string, change Change, out io.
 	if err := change.Check(); err != nil {
 		return End{}, err
 	}
+	var end End
+	err := whileBusy(ctx, out, func() (err error) {
+		end, err = c.watch(ctx, http.MethodPost, appPath(name, "/releases"), change, out)
+		return err
+	})
+	if lost, ok := errors.AsType[*streamLost](err); ok && lost.recording != nil {
+		return c.learnFate(ctx, name, *lost.recording, lost.cause)
+	}
+	return end, err
+}
+
+// whileBusy repeats a call for as long as it is refused before it has begun.
+func whileBusy(ctx context.Context, out io.Writer, call func() error) error {
 	began := time.Now()
 	for gap := firstBusyGap; ; gap = min(2*gap, maxBusyGap) {
-		end, err := c.watch(ctx, http.MethodPost, appPath(name, "/releases"), change, out)
-		if lost, ok := errors.AsType[*streamLost](err); ok && lost.recording != nil {
-			return c.learnFate(ctx, name, *lost.recording, lost.cause)
-		}
+		err := call()
 		refusal, _ := errors.AsType[*Error](err)
 		if refusal == nil || refusal.Status != http.StatusTooManyRequests || time.Since(began) > busyPatience {
-			return end, err
+			return err
 		}
 		if gap == firstBusyGap && out != nil {
 			fmt.Fprintln(out, "The cluster is busy; waiting for a turn.")
 		}
 		if !wait.For(ctx, gap/2+rand.N(gap)) {
-			return end, err
+			return err
 		}
 	}
 }
@@ -108,16 +118,18 @@ func (c *Client) Upload(ctx context.Context, pack func(io.Writer) error, progres
 		return "", fmt.Errorf("pack release: %w", err)
 	}
 	digest = hex.EncodeToString(hash.Sum(nil))
-	body := &progressReader{from: io.NewSectionReader(archive, 0, size), total: size, report: progress}
-	req, err := c.newRequest(ctx, http.MethodPut, "/bundles/"+digest, body)
-	if err != nil {
-		return "", err
-	}
-	// A node that has the bundle, or refuses it, answers without asking for the body.
-	req.ContentLength = size
-	req.Header.Set("Expect", "100-continue")
-	_, err = decode[struct{}](c.do(req))
-	return digest, err
+	return digest, whileBusy(ctx, nil, func() error {
+		body := &progressReader{from: io.NewSectionReader(archive, 0, size), total: size, report: progress}
+		req, err := c.newRequest(ctx, http.MethodPut, "/bundles/"+digest, body)
+		if err != nil {
+			return err
+		}
+		// A node that has the bundle, or refuses it, answers without asking for the body.
+		req.ContentLength = size
+		req.Header.Set("Expect", "100-continue")
+		_, err = decode[struct{}](c.do(req))
+		return err
+	})
 }
 
 type progressReader struct {

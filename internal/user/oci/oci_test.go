@@ -96,3 +96,10 @@ func TestImpossibleLayersAreRefused(t *testing.T) {
 		require.ErrorContains(t, imageOf(t, layers).Pack(io.Discard), want, layers)
 	}
 }
+
+func TestADeepPathIsRefusedBeforeItIsBuilt(t *testing.T) {
+	deep := strings.Repeat("a/", 100)
+	for _, layers := range []string{strings.Repeat(deep, 30) + "x=1", deep + " l->" + deep + " l/" + deep + "x=1"} {
+		require.ErrorContains(t, imageOf(t, layers).Pack(io.Discard), "folders deep")
+	}
+}

@@ -13,12 +13,15 @@ import (
 	"time"
 
 	v1 "github.com/google/go-containerregistry/pkg/v1"
+
+	"tidewell/internal/stack/bundle"
 )
 
 const (
 	whiteoutPrefix = ".wh."
 	opaqueWhiteout = ".wh..wh..opq"
 	maxLinkHops    = 40 // as in Linux
+	maxLinkBytes   = 4096
 )
 
 // tree is the file system that applying layers in order gives. Files' contents are in the spool.
@@ -26,6 +29,7 @@ type tree struct {
 	root       *file
 	spool      *os.File
 	spoolBytes int64
+	implied    int // folders that no entry has named
 }
 
 // file is an inode: hard links share one.
@@ -81,6 +85,15 @@ func (t *tree) read(layer v1.Layer) (entries []*file, _ error) {
 		header.Name = path.Join("/", header.Name)
 		if header.Name == "/" || header.Typeflag == tar.TypeXGlobalHeader {
 			continue
+		}
+		if err := bundle.CheckPath(header.Name[1:]); err != nil {
+			return nil, fmt.Errorf("%.200q: %w", header.Name, err)
+		}
+		if len(header.Linkname) > maxLinkBytes || len(entries) >= bundle.MaxEntries {
+			return nil, fmt.Errorf("%.200q: its link is over %d bytes long, or its layer has over %d files", header.Name, maxLinkBytes, bundle.MaxEntries)
+		}
+		header = &tar.Header{ // the rest may take a megabyte
+			Name: strings.Clone(header.Name), Linkname: strings.Clone(header.Linkname), Typeflag: header.Typeflag, Mode: header.Mode, ModTime: header.ModTime,
 		}
 		entries = append(entries, &file{header: header, spooled: t.spoolBytes})
 		if header.Size, err = io.Copy(t.spool, archive); err != nil {
@@ -148,6 +161,9 @@ func (t *tree) folder(dir string, create bool) (*file, error) {
 		case name == "..":
 			trail = trail[:max(len(trail)-1, 1)]
 		case next == nil && create:
+			if t.implied++; len(trail) > bundle.MaxPathDepth || t.implied > bundle.MaxEntries {
+				return nil, fmt.Errorf("it leads over %d folders deep, or the image has over %d", bundle.MaxPathDepth, bundle.MaxEntries)
+			}
 			here.children[name] = impliedFolder()
 			trail = append(trail, here.children[name])
 		case next != nil && next.children != nil:
@@ -171,6 +187,9 @@ func (t *tree) writeFolder(archive *tar.Writer, dir string, folder *file) error 
 	for _, name := range slices.Sorted(maps.Keys(folder.children)) {
 		f := folder.children[name]
 		header := &tar.Header{Name: dir + name, Typeflag: tar.TypeLink, Linkname: f.archived, Format: tar.FormatPAX}
+		if err := bundle.CheckPath(path.Clean(header.Name)); err != nil { // links can make it longer than it was
+			return fmt.Errorf("%.200q: %w", header.Name, err)
+		}
 		switch f.header.Typeflag {
 		case tar.TypeReg, tar.TypeDir, tar.TypeSymlink:
 		default:

@@ -1,0 +1,164 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewell/internal/app"
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/stack/bundle"
+	"tidewell/internal/store/statefile"
+)
+
+const (
+	// uploadsPerToken bounds the memory that a limited token's uploads take. Further ones wait.
+	uploadsPerToken = 2
+	// receiptLife is how long a node keeps a bundle that no release uses.
+	receiptLife = time.Hour
+)
+
+// receipts remembers who has recently brought which bundles to this node: a token, or an app.
+// Its zero value is ready.
+type receipts struct {
+	mu      sync.Mutex
+	byOwner map[string]map[string]time.Time // by digest
+	sweptAt time.Time
+}
+
+func (r *receipts) add(owner, digest string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.byOwner == nil {
+		r.byOwner = map[string]map[string]time.Time{}
+	}
+	if time.Since(r.sweptAt) > time.Minute {
+		r.sweptAt = time.Now()
+		maps.DeleteFunc(r.byOwner, func(_ string, digests map[string]time.Time) bool {
+			maps.DeleteFunc(digests, func(_ string, at time.Time) bool { return time.Since(at) > receiptLife })
+			return len(digests) == 0
+		})
+	}
+	if r.byOwner[owner] == nil {
+		r.byOwner[owner] = map[string]time.Time{}
+	}
+	r.byOwner[owner][digest] = time.Now()
+}
+
+func (r *receipts) of(owner string) (digests []string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for digest, at := range r.byOwner[owner] {
+		if time.Since(at) <= receiptLife {
+			digests = append(digests, digest)
+		}
+	}
+	return digests
+}
+
+// hasUploaded reports whether the caller has shown that it has a bundle's files. A digest is no secret.
+func (a *API) hasUploaded(c caller, digest string) bool {
+	return !c.limited || slices.Contains(a.uploaded.of(c.token), digest)
+}
+
+// upload stores a bundle on this node, from where the deploy that follows fetches it.
+func (a *API) upload(w http.ResponseWriter, r *http.Request) error {
+	digest, by := r.PathValue("digest"), callerOf(r)
+	if err := bundle.CheckDigest(digest); err != nil {
+		return badRequest(err)
+	}
+	if r.ContentLength > bundle.MaxArchiveBytes {
+		return failure(http.StatusRequestEntityTooLarge, "the upload is %d MiB and the limit is %d: leave files out with .tidewellignore",
+			r.ContentLength>>20, bundle.MaxArchiveBytes>>20)
+	}
+	if !a.hasUploaded(by, digest) || !a.hasBundle(digest) {
+		if err := a.receive(w, r, digest, by); err != nil {
+			return err
+		}
+	}
+	if by.limited {
+		a.uploaded.add(by.token, digest)
+	}
+	return Answer(w, struct{}{}, nil)
+}
+
+func (a *API) hasBundle(digest string) bool {
+	_, ok := a.Bundles.Dir(digest)
+	return ok
+}
+
+func (a *API) receive(w http.ResponseWriter, r *http.Request, digest string, by caller) error {
+	if by.limited {
+		done, err := a.uploads.await(r.Context(), by, uploadsPerToken)
+		if err != nil {
+			return err
+		}
+		defer done()
+	}
+	body := impatientReader{r.Body, http.NewResponseController(w)}
+	_, err := a.Bundles.Receive(r.Context(), body, digest, a.sizeOf(a.uploaded.of(by.token)))
+	return err
+}
+
+// impatientReader gives up on a client that sends nothing for inputPatience.
+type impatientReader struct {
+	body    io.Reader
+	control *http.ResponseController
+}
+
+func (i impatientReader) Read(p []byte) (int, error) {
+	_ = i.control.SetReadDeadline(time.Now().Add(inputPatience))
+	n, err := i.body.Read(p)
+	if err == nil || errors.Is(err, io.EOF) { // otherwise the server would wait for the rest
+		_ = i.control.SetReadDeadline(time.Time{})
+	}
+	return n, err
+}
+
+func (a *API) sizeOf(digests []string) (total int64) {
+	for _, digest := range slices.Compact(slices.Sorted(slices.Values(digests))) {
+		total += a.Bundles.Size(digest)
+	}
+	return total
+}
+
+// bundlesOf returns the bundles of the app's kept releases.
+func (a *API) bundlesOf(id app.ID) (digests []string, _ error) {
+	state, err := a.Stacks.Peek(id)
+	for _, release := range state.Releases {
+		digests = append(digests, release.Bundle)
+	}
+	return digests, err
+}
+
+// heldBytes returns what an app's bundles take: those of its kept releases, and of its recent deploys.
+func (a *API) heldBytes(id app.ID, kept []string) int64 {
+	return a.sizeOf(append(a.tried.of(string(id)), kept...))
+}
+
+// replicate puts a bundle on a majority of the replicas. A new one must leave room on each, beside
+// the bundles that the app holds already. A disk that is full anyway has no say.
+func (a *API) replicate(ctx context.Context, id app.ID, digest string, kept []string, replicas []peer.ID) error {
+	if !slices.Contains(kept, digest) {
+		a.tried.add(string(id), digest)
+		size, heldBytes := a.Bundles.Size(digest), a.heldBytes(id, kept)
+		for _, node := range replicas {
+			free := a.Cluster.DiskFree(node)
+			if free < statefile.LeastLeftBytes {
+				continue
+			} else if node != a.peers.Self() {
+				free -= size
+			}
+			if statefile.Crowds(heldBytes, max(free, statefile.LeastLeftBytes)) {
+				return fmt.Errorf("%w: they take %d MiB on %s, and the app's releases %d in all", bundle.ErrNoRoom, size>>20, a.Cluster.Members.Name(node), heldBytes>>20)
+			}
+		}
+	}
+	return a.Bundles.Replicate(ctx, digest, replicas)
+}

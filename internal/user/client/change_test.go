@@ -1,0 +1,27 @@
+package client
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/app"
+)
+
+func TestAReleaseThatALogCouldNotHoldIsRefusedFirst(t *testing.T) {
+	code := func(edit func(*Code)) Change {
+		c := &Code{Bundle: strings.Repeat("0", 64), Web: []string{"web", strings.Repeat("x", 100<<10)}}
+		edit(c)
+		return Change{Code: c}
+	}
+	many, long := make([]string, 140_000), strings.Repeat("x", MaxTextBytes)
+	require.NoError(t, code(func(*Code) {}).Check())
+	for _, change := range []Change{
+		code(func(c *Code) { c.Web = many }), code(func(c *Code) { c.Migrate = many }),
+		code(func(c *Code) { c.Workers = []app.Worker{{Name: "w", Argv: many}} }),
+		code(func(c *Code) { c.Env = map[string]string{"A": long} }), {Note: long},
+	} {
+		require.ErrorContains(t, change.Check(), "the limit is")
+	}
+}
