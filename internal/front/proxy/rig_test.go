@@ -32,12 +32,14 @@ type rig struct {
 	url     string // of the entry under test
 	peers   []*peer.Transport
 	entry   int
+	server  *httptest.Server // of the entry
 	app     *httptest.Server
 	cutOff  bool         // the entry reaches the home only through the third proxy
 	lag     atomic.Int64 // how long the entry leaves a new connection unread, as a time.Duration
 	reached atomic.Int64 // requests that the app has seen
 	passes  atomic.Int64 // that are open
 	streams atomic.Int64 // passes that were said to be streams
+	status  atomic.Int64 // the last that the stack was told of
 	ahead   atomic.Int64 // rounds of the gate that were asked for before the output
 
 	locate func(context.Context) (stack.Answer, error)
@@ -114,7 +116,7 @@ func newRig(t testing.TB, entry int, app http.HandlerFunc) *rig {
 			server.Listener = laggard{server.Listener, &r.lag}
 			server.Start()
 			t.Cleanup(func() { server.CloseClientConnections(); _ = server.Config.Close() })
-			r.url = server.URL
+			r.url, r.server = server.URL, server
 		}
 	}
 	return r
@@ -167,7 +169,7 @@ func (r *rig) ConfirmAhead(context.Context)      { r.ahead.Add(1) }
 func (r *rig) Confirm(ctx context.Context) error { return r.gate(ctx) }
 func (r *rig) Context() context.Context          { return r.epoch }
 func (r *rig) InTouch() context.Context          { return r.epoch }
-func (r *rig) Responded(int)                     {}
+func (r *rig) Responded(status int)              { r.status.Store(int64(status)) }
 func (r *rig) Wake() (origin, timing string)     { return r.wake[0], r.wake[1] }
 func (r *rig) Streams()                          { r.streams.Add(1) }
 func (r *rig) Done()                             { r.passes.Add(-1) }
