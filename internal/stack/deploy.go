@@ -195,22 +195,3 @@ func (m *Manager) Releases(ctx context.Context, id app.ID) ([]app.Release, error
 	state, err := m.confirmed(ctx, id)
 	return state.Releases, err
 }
-
-// DestroyIfNeverDeployed destroys a stack whose first deploy failed, unless another
-// has succeeded or is running. It reports whether it did.
-func (m *Manager) DestroyIfNeverDeployed(ctx context.Context, id app.ID) (bool, error) {
-	s, err := m.own(ctx, Ask{ID: id, Cause: causeDeploy})
-	if err != nil {
-		return false, err
-	}
-	defer s.leave(false)
-	if !s.deploying.TryLock() {
-		return false, nil
-	}
-	defer s.deploying.Unlock()
-	if _, deployed := s.tenure.Machine().State().Release(); deployed {
-		return false, nil
-	}
-	err = m.Destroy(ctx, id)
-	return err == nil, err
-}

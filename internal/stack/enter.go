@@ -35,6 +35,9 @@ func (m *Manager) enter(ctx context.Context, ask Ask, epoch uint64) (*user, repl
 			if err != nil {
 				return nil, reply{}, declined(err)
 			}
+			if state.Destroyed {
+				return nil, reply{}, errDestroyed
+			}
 			if newer := m.newerThan(epoch, state); newer != nil {
 				return nil, reply{Newer: newer}, nil
 			}

@@ -106,15 +106,6 @@ func (m *Manager) Create(ctx context.Context, id app.ID, replicas []peer.ID) err
 	return m.Groups.Create(ctx, directory.GroupID(id), replicas)
 }
 
-// Destroy ends a stack and removes it from every replica.
-func (m *Manager) Destroy(ctx context.Context, id app.ID) error {
-	m.stop(id)
-	if err := m.Groups.Destroy(ctx, directory.GroupID(id)); err != nil {
-		return unavailable(err)
-	}
-	return m.Forget(id)
-}
-
 // Forget removes what is left of a stack whose replica has gone from this node.
 func (m *Manager) Forget(id app.ID) error {
 	m.stop(id)

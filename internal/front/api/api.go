@@ -90,7 +90,7 @@ func New(opts Options) *API {
 	a.handleAtHome("POST /v1/apps/{name}/restore", nil, a.restore)
 	a.handleAtHome("POST /v1/apps/{name}/tunnel/{part}", nil, a.tunnel)
 
-	a.forwarded.Handle("GET /logs/{id}", a.answering(a.serveLogs))
+	a.handleForwarded("GET /logs/{id}", a.serveLogs)
 	peer.Handle(a.peers, summariesCall, a.serveSummaries)
 	peer.Handle(a.peers, prepareRebootCall, a.servePrepareReboot)
 	peer.Handle(a.peers, wakesCall, a.serveWakes)

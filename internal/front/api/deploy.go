@@ -94,6 +94,10 @@ func (a *API) deploy(w http.ResponseWriter, call stackCall) error {
 	return streamed(w, func(events *client.EventWriter) (client.End, error) {
 		out, begun, first := events.Stderr(), false, false
 		announce := func(next app.Release) error {
+			// A write succeeds on a link that was cut a moment ago.
+			if err := a.peers.Ping(call.Context(), a.peers.FirstHop(call.entry)); err != nil {
+				return fmt.Errorf("lost the node that was called, so the release was not recorded: %w", err)
+			}
 			return events.Announce(client.Recording{CreatedUnix: next.Created.Unix(), IfRecorded: client.End{Version: next.Version, URL: a.url(call)}})
 		}
 		deploy := func() (app.Release, error) {

@@ -15,11 +15,11 @@ import (
 // destroy deletes the data before it frees the name, so that a failure leaves an
 // app that the user can still see and destroy again.
 func (a *API) destroy(w http.ResponseWriter, call stackCall) error {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(call.Context()), wakeTimeout)
-	defer cancel()
-	if err := a.Stacks.Destroy(ctx, call.id); err != nil {
+	if err := a.Stacks.Destroy(call.Context(), call.id); err != nil {
 		return err
 	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(call.Context()), wakeTimeout)
+	defer cancel()
 	if err := a.giveUpNames(ctx, call.id); err != nil {
 		return failure(http.StatusServiceUnavailable, "the app's data is deleted, but not its name: %v; finish with `tidewell destroy --lost %s`", err, call.id.Name())
 	}

@@ -77,9 +77,8 @@ func (a *API) handleAtHome(pattern string, prepare func(*stackCall) error, serve
 		call.id = call.named.ID
 		return a.takeHome(w, call, handler)
 	})
-	a.forwarded.Handle(pattern, a.answering(func(w http.ResponseWriter, r *http.Request) error {
-		entry, _ := peer.ParseID(r.RemoteAddr) // a stream's address is a node's ID
-		call, err := readCall(w, r, entry)
+	a.handleForwarded(pattern, func(w http.ResponseWriter, r *http.Request) error {
+		call, err := readCall(w, r, entryOf(r))
 		if err != nil {
 			return err
 		}
@@ -91,7 +90,22 @@ func (a *API) handleAtHome(pattern string, prepare func(*stackCall) error, serve
 			return failure(http.StatusMisdirectedRequest, "%v", err)
 		}
 		return err
+	})
+}
+
+// handleForwarded adds a call from other nodes. It ends when its node falls silent, which
+// the stream would not show: the client has been told of a failure by then, or soon will be.
+func (a *API) handleForwarded(pattern string, handler Handler) {
+	a.forwarded.Handle(pattern, a.answering(func(w http.ResponseWriter, r *http.Request) error {
+		ctx, stop := a.peers.WhileAnswering(r.Context(), entryOf(r))
+		defer stop()
+		return handler(w, r.WithContext(ctx))
 	}))
+}
+
+func entryOf(forwarded *http.Request) peer.ID {
+	entry, _ := peer.ParseID(forwarded.RemoteAddr) // a stream's address is a node's ID
+	return entry
 }
 
 func readCall(w http.ResponseWriter, r *http.Request, entry peer.ID) (stackCall, error) {
@@ -155,7 +169,7 @@ func (a *API) callPeer(ctx context.Context, node peer.ID, req *http.Request, rea
 		return err
 	}
 	if err != nil {
-		return failure(http.StatusBadGateway, "lost node %s before it answered; check with `tidewell status`: %v", a.Cluster.Members.Name(node), err)
+		return failure(http.StatusBadGateway, "lost node %s before it answered, so the call may or may not take effect; check with `tidewell status`: %v", a.Cluster.Members.Name(node), err)
 	}
 	defer resp.Close()
 	return read(ctx, resp)

@@ -93,6 +93,8 @@ func (s *Store) fetch(digest string, from []peer.ID) (failures error) {
 func (s *Store) fetchFrom(node peer.ID, digest string) error {
 	ctx, cancel := context.WithTimeout(context.Background(), copyTimeout)
 	defer cancel()
+	ctx, stop := s.peers.WhileAnswering(ctx, node)
+	defer stop()
 	conn, err := s.peers.Dial(ctx, node, fetchService)
 	if err != nil {
 		return err

@@ -76,6 +76,8 @@ type Seal struct {
 	Used []app.Part `cbor:"2,keyasint,omitempty"`
 	// Unwell says that the app failed its last health check.
 	Unwell bool `cbor:"3,keyasint,omitempty"`
+	// Destroyed makes it the last: no node claims the stack again, and its replicas may be deleted.
+	Destroyed bool `cbor:"40,keyasint,omitempty"`
 	// WakeUnix, unless zero, is when the stack has work to do.
 	WakeUnix int64 `cbor:"20,keyasint,omitempty"`
 }

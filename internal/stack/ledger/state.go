@@ -35,6 +35,9 @@ type State struct {
 	// Failure is the last seal's, until there is a new release.
 	Failure string `cbor:"21,keyasint,omitempty"`
 
+	// Destroyed is the last seal's. No verdict depends on it, since a claim must name that seal's revision.
+	Destroyed bool `cbor:"40,keyasint,omitempty"`
+
 	// Sealed holds the images that are not spent.
 	Sealed image.Sealed `cbor:"9,keyasint"`
 	Used   []app.Part   `cbor:"10,keyasint,omitempty"`
@@ -112,7 +115,7 @@ func (s *State) Apply(index uint64, r Record) Verdict {
 		if s.Owner != r.Activate.Owner {
 			s.Former = s.Owner
 		}
-		s.Epoch, s.Open, s.Seq = index, true, 0
+		s.Epoch, s.Open, s.Seq, s.Destroyed = index, true, 0, false
 		s.Owner, s.Nonce = r.Activate.Owner, r.Activate.Nonce
 		s.spend(r.Activate.Resume...)
 	case KindWrite:
@@ -123,6 +126,7 @@ func (s *State) Apply(index uint64, r Record) Verdict {
 		s.Failure = r.Seal.Failure
 		s.Open, s.Sealed, s.Used, s.Unwell = false, r.Seal.Sealed, r.Seal.Used, r.Seal.Unwell
 		s.WakeUnix = r.Seal.WakeUnix
+		s.Destroyed = r.Seal.Destroyed
 	case KindRelease:
 		s.Releases = appendKeeping(s.Releases, r.Release, KeptReleases)
 		s.Failure = ""

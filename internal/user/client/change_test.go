@@ -1,6 +1,8 @@
 package client
 
 import (
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 
@@ -24,4 +26,13 @@ func TestAReleaseThatALogCouldNotHoldIsRefusedFirst(t *testing.T) {
 	} {
 		require.ErrorContains(t, change.Check(), "the limit is")
 	}
+}
+
+func TestAChangeWithNoAnswerIsNotCalledAFailure(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
+	api := New(server.URL, "token")
+	_, err := api.Deploy(t.Context(), "shop", Change{Rollback: -1}, nil)
+	require.ErrorContains(t, err, "may or may not")
+	server.Close()
+	require.ErrorContains(t, api.Destroy(t.Context(), "shop"), "is it running")
 }

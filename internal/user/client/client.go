@@ -14,8 +14,10 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"tidewell/internal/app"
@@ -91,8 +93,12 @@ func (c *Client) newRequest(ctx context.Context, method, path string, body io.Re
 
 // do returns the response if it is a success, and otherwise an error.
 func (c *Client) do(req *http.Request) (*http.Response, error) {
-	resp, err := c.http.Do(req)
-	if err != nil {
+	var connected atomic.Bool
+	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }}
+	resp, err := c.http.Do(req.WithContext(httptrace.WithClientTrace(req.Context(), trace)))
+	if err != nil && connected.Load() && req.Method != http.MethodGet {
+		return nil, &streamLost{cause: errors.Unwrap(err)}
+	} else if err != nil {
 		return nil, fmt.Errorf("call the node at %s (is it running, and is this its --api address?): %w", req.URL.Host, errors.Unwrap(err))
 	}
 	if resp.StatusCode < 300 {

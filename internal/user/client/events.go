@@ -28,14 +28,14 @@ type Recording struct {
 	IfRecorded  End   `cbor:"2,keyasint"`
 }
 
-// streamLost is the error of a stream without an End.
+// streamLost is the error of a call that may have been sent, and has no answer or no End.
 type streamLost struct {
 	cause     error
 	recording *Recording // nil unless one was announced
 }
 
 func (l *streamLost) Error() string {
-	return "lost the node before it said how the call ended; check with `tidewell status`: " + l.cause.Error()
+	return "lost the node before it said how the call ended, so it may or may not have taken effect; check with `tidewell status`: " + l.cause.Error()
 }
 
 func (l *streamLost) Unwrap() error { return l.cause }
