@@ -16,6 +16,7 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/user/client"
+	"tidewell/internal/user/procfile"
 	"tidewell/test/harness"
 )
 
@@ -49,6 +50,7 @@ func TestALimitedTokenKeepsToWhatIsItsOwn(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, *harness.Cluster){
 		"a former owner": aFormerOwnerIsRefused, "a held call": aHeldCallEndsWithItsToken, "open calls": openCallsEndWithTheirToken,
 		"files and limits": othersFilesAndHigherLimitsAreRefused, "builds": aBuildIsMeasuredAtItsEnd, "domains": aDomainThatIsServedIsListed,
+		"variables": listedVariablesReadBack,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -175,4 +177,12 @@ func aDomainThatIsServedIsListed(t *testing.T, c *harness.Cluster) {
 			require.Contains(t, listed, host)
 		}
 	}
+}
+
+func listedVariablesReadBack(t *testing.T, c *harness.Cluster) {
+	u, env := newCustomer(t, c, "lister"), map[string]string{"A": "a\x1b[0m\uFFFD\u0085"}
+	require.NoError(t, u.deploy(c, client.Change{SetEnv: env, NoStart: true}))
+	read, err := procfile.ParseEnv([]byte(c.Tidewell("env", "list", u.name)))
+	require.NoError(t, err)
+	require.Equal(t, env, read)
 }

@@ -14,6 +14,11 @@ import (
 func TestOnlyPlainCommandsReplaceTheirShell(t *testing.T) {
 	for script, replaced := range map[string]bool{
 		"node server.js --port=$PORT": true,
+		"read x":                      false,
+		`echo "a\nb"`:                 false,
+		"'echo' a":                    false,
+		"$COMMAND":                    false,
+		"> log":                       false,
 		"exec puma":                   false,
 		"DEBUG=1 node server.js":      false,
 		"./migrate && ./serve":        false,

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"path"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -62,6 +63,16 @@ func (p Programs) Command(release app.Release, argv []string) Service {
 	}
 }
 
+var (
+	// plainWord names the same program however a shell expands it.
+	plainWord = regexp.MustCompile(`^[\w./][\w./+-]*$`)
+	// shellWords are run by dash, ash or bash itself. A program of the same name may differ, or be missing.
+	shellWords = strings.Fields(`. alias bg bind break builtin caller case cd chdir command compgen complete compopt continue coproc declare dirs
+		disown echo enable eval exec exit export false fc fg for function getopts hash help history if jobs kill let local logout mapfile popd
+		printf pushd pwd read readarray readonly return select set shift shopt source suspend test time times trap true type typeset ulimit
+		umask unalias unset until wait while`)
+)
+
 // withoutIdleShell makes a shell that runs one plain command replace itself with it.
 // Left in place, the shell would cost a process at each wake.
 func withoutIdleShell(argv []string) []string {
@@ -69,8 +80,7 @@ func withoutIdleShell(argv []string) []string {
 		return argv
 	}
 	words := strings.Fields(argv[2])
-	builtins := []string{"exec", "exit", "eval", "command", "cd", "export", "set", "ulimit", "umask", "type", ".", ":", "!"}
-	if len(words) == 0 || strings.Contains(words[0], "=") || slices.Contains(builtins, words[0]) {
+	if len(words) == 0 || !plainWord.MatchString(words[0]) || slices.Contains(shellWords, words[0]) {
 		return argv
 	}
 	return []string{argv[0], argv[1], "exec " + argv[2]}

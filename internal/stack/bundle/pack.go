@@ -7,10 +7,8 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"strings"
 	"time"
 
-	"github.com/go-git/go-git/v5/plumbing/format/gitignore"
 	"github.com/klauspost/compress/zstd"
 )
 
@@ -23,19 +21,17 @@ func Pack(w io.Writer, dir string, exclude []string) error {
 		return fmt.Errorf("pack folder: %w", err)
 	}
 	defer root.Close()
-	var patterns []gitignore.Pattern
-	for _, line := range exclude {
-		patterns = append(patterns, gitignore.ParsePattern(line, nil))
+	rules, err := parseIgnore(exclude)
+	if err != nil {
+		return err
 	}
-	excluded := gitignore.NewMatcher(patterns)
-
 	bytesLeft := int64(MaxUnpackedBytes)
 	return Write(w, func(archive *tar.Writer) error {
 		return fs.WalkDir(root.FS(), ".", func(name string, entry fs.DirEntry, err error) error {
 			switch {
 			case err != nil || name == ".":
 				return err
-			case !excluded.Match(strings.Split(name, "/"), entry.IsDir()):
+			case !rules.leaveOut(name, entry.IsDir()):
 				return packEntry(archive, root, name, entry, &bytesLeft)
 			case entry.IsDir():
 				return fs.SkipDir

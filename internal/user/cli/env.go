@@ -4,8 +4,11 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 	"strings"
+
+	"golang.org/x/term"
 
 	"tidewell/internal/user/client"
 	"tidewell/internal/user/procfile"
@@ -34,7 +37,11 @@ func (v *envListVerb) Run(ctx context.Context, api *client.Client) error {
 	if v.Format.JSON {
 		return printJSON(env)
 	}
-	fmt.Print(printable(procfile.FormatEnv(env)))
+	text := procfile.FormatEnv(env)
+	if term.IsTerminal(int(os.Stdout.Fd())) { // a file must read back as it was
+		text = printable(text)
+	}
+	fmt.Print(text)
 	return nil
 }
 

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
+	"syscall"
 
 	"tidewell/internal/app"
 	"tidewell/internal/front/upstream"
@@ -95,7 +96,9 @@ func (c *Client) exchange(ctx context.Context, path string, stdin io.Reader, std
 // without reading everything.
 func sendInput(events *EventWriter, stdin io.Reader) error {
 	if stdin != nil {
-		if _, err := io.Copy(events.Stdout(), stdin); err != nil && !errors.Is(err, errEventLost) {
+		sent, err := io.Copy(events.Stdout(), stdin)
+		noInput := sent == 0 && errors.Is(err, syscall.EBADF) // as nohup leaves it
+		if err != nil && !noInput && !errors.Is(err, errEventLost) {
 			return fmt.Errorf("read input: %w", err)
 		}
 	}

@@ -4,15 +4,18 @@ package oci
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/google/go-containerregistry/pkg/authn"
 	"github.com/google/go-containerregistry/pkg/name"
 	v1 "github.com/google/go-containerregistry/pkg/v1"
+	"github.com/google/go-containerregistry/pkg/v1/partial"
 	"github.com/google/go-containerregistry/pkg/v1/remote"
 	"github.com/google/go-containerregistry/pkg/v1/tarball"
 
@@ -21,11 +24,15 @@ import (
 
 var platform = v1.Platform{OS: "linux", Architecture: "amd64"}
 
+var errDamaged = errors.New("its content does not match its digest: save or push the image again")
+
 // Image is a container image and how it asks to be run.
 type Image struct {
 	Argv    []string // empty if the image names no command
 	Env     map[string]string
 	WorkDir string
+	// Hidden lists, after Pack, the folders whose files the app will not see.
+	Hidden []string
 
 	layers v1.Image
 }
@@ -56,7 +63,7 @@ func Open(ctx context.Context, source string) (*Image, error) {
 func locate(ctx context.Context, source string) (v1.Image, error) {
 	// A mistyped file name must not be looked up in a public registry.
 	if info, err := os.Stat(source); err == nil && !info.IsDir() || strings.HasSuffix(source, ".tar") {
-		return tarball.ImageFromPath(source, nil)
+		return openFile(source)
 	}
 	ref, err := name.ParseReference(source)
 	if err != nil {
@@ -65,11 +72,35 @@ func locate(ctx context.Context, source string) (v1.Image, error) {
 	return remote.Image(ref, remote.WithContext(ctx), remote.WithPlatform(platform), remote.WithAuthFromKeychain(authn.DefaultKeychain))
 }
 
+// digestInName finds the digest that `docker save` names a configuration by.
+var digestInName = regexp.MustCompile(`[0-9a-f]{64}`)
+
+func openFile(path string) (v1.Image, error) {
+	open := func() (io.ReadCloser, error) { return os.Open(path) }
+	image, err := tarball.Image(open, nil)
+	if err != nil {
+		return nil, err
+	}
+	manifest, err := tarball.LoadManifest(open)
+	if err != nil {
+		return nil, err
+	}
+	config, err := image.ConfigName()
+	if named := digestInName.FindString(manifest[0].Config); err == nil && named != "" && named != config.Hex {
+		err = errDamaged
+	}
+	return image, err
+}
+
 // Pack writes the image's flattened layers as a bundle archive.
 func (i *Image) Pack(w io.Writer) error {
 	layers, err := i.layers.Layers()
 	if err != nil {
 		return fmt.Errorf("list the image's layers: %w", err)
+	}
+	diffIDs, err := partial.DiffIDs(i.layers) // a layer of a file would compute its own
+	if err != nil || len(diffIDs) != len(layers) {
+		return fmt.Errorf("list the image's layers: %w", cmp.Or(err, errDamaged))
 	}
 	spool, err := os.CreateTemp("", "tidewell-image")
 	if err != nil {
@@ -81,9 +112,10 @@ func (i *Image) Pack(w io.Writer) error {
 	}
 	files := newTree(spool)
 	for number, layer := range layers {
-		if err := files.apply(layer); err != nil {
+		if err := files.apply(layer, diffIDs[number]); err != nil {
 			return fmt.Errorf("unpack layer %d of the image: %w", number+1, err)
 		}
 	}
+	i.Hidden = files.hidden()
 	return bundle.Write(w, files.write)
 }

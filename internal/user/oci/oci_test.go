@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	v1 "github.com/google/go-containerregistry/pkg/v1"
 	"github.com/google/go-containerregistry/pkg/v1/empty"
 	"github.com/google/go-containerregistry/pkg/v1/mutate"
 	"github.com/google/go-containerregistry/pkg/v1/tarball"
@@ -101,5 +102,43 @@ func TestADeepPathIsRefusedBeforeItIsBuilt(t *testing.T) {
 	deep := strings.Repeat("a/", 100)
 	for _, layers := range []string{strings.Repeat(deep, 30) + "x=1", deep + " l->" + deep + " l/" + deep + "x=1"} {
 		require.ErrorContains(t, imageOf(t, layers).Pack(io.Discard), "folders deep")
+	}
+}
+
+func TestADamagedImageFileIsRefused(t *testing.T) {
+	image, err := mutate.Config(imageOf(t, "conf=price100").layers, v1.Config{Cmd: []string{"serve100"}})
+	require.NoError(t, err)
+	layers, _ := image.Layers()
+	stream, _ := layers[0].Uncompressed()
+	layer, _ := io.ReadAll(stream)
+	config, _ := image.RawConfigFile()
+	digest, _ := image.ConfigName()
+	var saved bytes.Buffer
+	archive := tar.NewWriter(&saved)
+	manifest := []byte(`[{"Config":"` + digest.Hex + `.json","Layers":["layer.tar"]}]`)
+	for name, content := range map[string][]byte{"layer.tar": layer, digest.Hex + ".json": config, "manifest.json": manifest} {
+		require.NoError(t, archive.WriteHeader(&tar.Header{Name: name, Size: int64(len(content))}))
+		_, _ = archive.Write(content)
+	}
+	require.NoError(t, archive.Close())
+	for word, want := range map[string]error{"price": errDamaged, "serve": errDamaged, "neither": nil} {
+		path := filepath.Join(t.TempDir(), "image.tar")
+		require.NoError(t, os.WriteFile(path, bytes.ReplaceAll(saved.Bytes(), []byte(word+"100"), []byte(word+"000")), 0o600))
+		opened, err := Open(t.Context(), path)
+		if err == nil {
+			err = opened.Pack(io.Discard)
+		}
+		require.ErrorIs(t, err, want, word)
+	}
+}
+
+func TestFilesThatASandboxCoversAreNamed(t *testing.T) {
+	for layers, want := range map[string][]string{
+		"data/seeds/a=1 run/lock/ tmp/empty= etc/a=1": {"/data"},
+		"static/etc/a=1 etc->/static/etc tmp/a=1":     {"/etc", "/tmp"},
+	} {
+		image := imageOf(t, layers)
+		require.NoError(t, image.Pack(io.Discard))
+		require.Equal(t, want, image.Hidden)
 	}
 }

@@ -2,6 +2,7 @@ package oci
 
 import (
 	"archive/tar"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -47,8 +48,8 @@ func impliedFolder() *file {
 }
 
 // apply carries out a layer's whiteouts first, wherever they stand in it: they hide only lower layers.
-func (t *tree) apply(layer v1.Layer) error {
-	entries, err := t.read(layer)
+func (t *tree) apply(layer v1.Layer, diffID v1.Hash) error {
+	entries, err := t.read(layer, diffID)
 	if err != nil {
 		return err
 	}
@@ -68,16 +69,24 @@ func (t *tree) apply(layer v1.Layer) error {
 }
 
 // read spools a layer, and returns its entries with clean, absolute names.
-func (t *tree) read(layer v1.Layer) (entries []*file, _ error) {
-	content, err := layer.Uncompressed()
+func (t *tree) read(layer v1.Layer, diffID v1.Hash) (entries []*file, _ error) {
+	hash, err := v1.Hasher(diffID.Algorithm)
 	if err != nil {
 		return nil, err
 	}
-	defer content.Close()
+	stream, err := layer.Uncompressed()
+	if err != nil {
+		return nil, err
+	}
+	defer stream.Close()
+	content := io.TeeReader(stream, hash)
 	for archive := tar.NewReader(content); ; {
 		header, err := archive.Next()
 		if errors.Is(err, io.EOF) {
 			_, err = io.Copy(io.Discard, content) // a wrong digest shows only after the end marker
+			if err == nil && hex.EncodeToString(hash.Sum(nil)) != diffID.Hex {
+				err = errDamaged
+			}
 			return entries, err
 		} else if err != nil {
 			return nil, err
@@ -178,6 +187,21 @@ func (t *tree) folder(dir string, create bool) (*file, error) {
 		}
 	}
 	return trail[len(trail)-1], nil
+}
+
+// hidden returns the folders with files that a sandbox covers with its own.
+func (t *tree) hidden() (folders []string) {
+	for _, name := range []string{"data", "etc", "run", "tmp"} {
+		folder, err := t.folder(name, false)
+		if shown := name == "etc" && folder == t.root.children[name]; err == nil && !shown && folder.holdsFiles() {
+			folders = append(folders, "/"+name)
+		}
+	}
+	return folders
+}
+
+func (f *file) holdsFiles() bool {
+	return f.header.Size > 0 || slices.ContainsFunc(slices.Collect(maps.Values(f.children)), (*file).holdsFiles)
 }
 
 // write archives the tree, each folder before its files and each file before its other names.

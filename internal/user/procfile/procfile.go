@@ -89,9 +89,10 @@ func decode(data []byte) (string, error) {
 	if len(data) > MaxFileBytes {
 		return "", errors.New("the file is over 1 MiB: check that it is the right one")
 	}
+	wasUTF8 := utf8.Valid(data) // else a replacement character stands for bytes that are lost
 	data, _, err := transform.Bytes(unicode.BOMOverride(encoding.Nop.NewDecoder()), data)
 	text := lineEnds.Replace(string(data))
-	if err != nil || strings.ContainsAny(text, "\x00"+string(utf8.RuneError)) {
+	if err != nil || strings.Contains(text, "\x00") || !wasUTF8 && strings.ContainsRune(text, utf8.RuneError) {
 		return "", errors.New("the file is not UTF-8 text: save it as UTF-8")
 	}
 	return text, nil
