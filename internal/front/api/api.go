@@ -42,6 +42,9 @@ type API struct {
 	peers     *peer.Transport
 	homes     *upstream.Peers
 	creations *creations
+	// uploaded is by token, and tried by app: the bundles of its deploys, failed ones too.
+	uploaded, tried          receipts
+	calls, uploads, logReads turns
 	// public takes clients' requests, and forwarded those from other nodes.
 	public, forwarded *http.ServeMux
 }
@@ -87,7 +90,7 @@ func New(opts Options) *API {
 	a.handleAtHome("POST /v1/apps/{name}/restore", nil, a.restore)
 	a.handleAtHome("POST /v1/apps/{name}/tunnel/{part}", nil, a.tunnel)
 
-	a.forwarded.Handle("GET /logs/{id}", a.answering(a.serveLogs))
+	a.handleForwarded("GET /logs/{id}", a.serveLogs)
 	peer.Handle(a.peers, summariesCall, a.serveSummaries)
 	peer.Handle(a.peers, prepareRebootCall, a.servePrepareReboot)
 	peer.Handle(a.peers, wakesCall, a.serveWakes)

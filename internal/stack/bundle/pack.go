@@ -7,10 +7,8 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"strings"
 	"time"
 
-	"github.com/go-git/go-git/v5/plumbing/format/gitignore"
 	"github.com/klauspost/compress/zstd"
 )
 
@@ -23,19 +21,18 @@ func Pack(w io.Writer, dir string, exclude []string) error {
 		return fmt.Errorf("pack folder: %w", err)
 	}
 	defer root.Close()
-	var patterns []gitignore.Pattern
-	for _, line := range exclude {
-		patterns = append(patterns, gitignore.ParsePattern(line, nil))
+	rules, err := parseIgnore(exclude)
+	if err != nil {
+		return err
 	}
-	excluded := gitignore.NewMatcher(patterns)
-
+	bytesLeft := int64(MaxUnpackedBytes)
 	return Write(w, func(archive *tar.Writer) error {
 		return fs.WalkDir(root.FS(), ".", func(name string, entry fs.DirEntry, err error) error {
 			switch {
 			case err != nil || name == ".":
 				return err
-			case !excluded.Match(strings.Split(name, "/"), entry.IsDir()):
-				return packEntry(archive, root, name, entry)
+			case !rules.leaveOut(name, entry.IsDir()):
+				return packEntry(archive, root, name, entry, &bytesLeft)
 			case entry.IsDir():
 				return fs.SkipDir
 			}
@@ -60,7 +57,10 @@ func Write(w io.Writer, fill func(*tar.Writer) error) error {
 	return nil
 }
 
-func packEntry(archive *tar.Writer, root *os.Root, name string, entry fs.DirEntry) error {
+func packEntry(archive *tar.Writer, root *os.Root, name string, entry fs.DirEntry, bytesLeft *int64) error {
+	if err := CheckPath(name); err != nil {
+		return fmt.Errorf("%w: %.200q: %w", ErrInvalid, name, err)
+	}
 	info, err := entry.Info()
 	if err != nil {
 		return err
@@ -79,6 +79,9 @@ func packEntry(archive *tar.Writer, root *os.Root, name string, entry fs.DirEntr
 		return archive.WriteHeader(header)
 	case !entry.Type().IsRegular():
 		return nil // sockets, pipes and devices mean nothing on another machine
+	}
+	if *bytesLeft -= info.Size(); *bytesLeft < 0 {
+		return errTooLarge
 	}
 	file, err := root.Open(name)
 	if err != nil {
