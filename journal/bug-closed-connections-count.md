@@ -1,11 +1,16 @@
-# Outbound connections that the app has closed still count against its 512 while the far end hangs.
+# Outbound connections that the app had closed used up its 512 while the far end hung
 
-Status: open. Rank C7.
+Status: fixed. C7.
 
-Found at `5369cf9` by the tester of the proxy, a model.
+**Found by** the proxy tester, a model: `proxy/closed_connections_count.py`.
 
 **How it showed.** After 520 abandoned calls, a call to a healthy server was reset, also 82 s later.
 
-**Cause,** from reading. `carry` in `host/egress/egress.go` passes the close on and then reads from the server without limit.
+**Cause.** The gateway passed the app's close on, and then read from the server without limit.
 
-**Test.** `proxy/closed_connections_count.py` in `test/known`, expected to fail.
+**Fix.** At the limit, the stalest connection that the app has ended is reset to make room (`makeRoom`), also one that is still being dialled. A time limit was the other choice, but a close
+looks the same as a shutdown of the sending side, after which an app may rightly wait long; and 512 calls can be given up well within any such limit.
+
+**Cost.** At the limit, a half-closed connection that still awaits its answer may be the one to go.
+
+**Test.** `TestConnectionsThatTheAppHasClosedMakeRoom`.

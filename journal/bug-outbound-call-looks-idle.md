@@ -1,14 +1,29 @@
-# An app can be put to sleep in the middle of an outbound call, which is then reset.
+# An app was put to sleep in the middle of an outbound call, which was then reset
 
-Status: open. Rank C7.
+Status: fixed. C7.
 
-Found at `5369cf9` by the tester of the proxy, a model.
+**Found by** the proxy tester, a model: `proxy/tls_question_sleeps.py`, `proxy/slow_upload_sleeps.py`, `proxy/slow_download_sleeps.py`, `proxy/later_question_sleeps.py` and `proxy/slow_connect_sleeps.py`.
 
-**How it showed.** It happened while awaiting an answer over TLS 1.3, in a slow upload, in a slow download, on a kept connection after a pong, and while the
-node was still connecting.
+**How it showed.** Calls ended with `ECONNRESET`: while awaiting an answer over TLS 1.3, in a slow upload, in a slow download, on a kept connection after a pong,
+and while the node was still connecting.
 
-**Cause,** from reading. `host/egress/egress.go` takes any incoming byte for the answer, times a question from its first byte, and sees neither bytes that drain
-from socket buffers nor a dial in progress.
+**Cause.** The gateway took any incoming byte for the answer, though TLS 1.3 sends its session tickets after the question has left. It timed a question from the first
+unanswered byte. And it saw only what it copied itself: not a dial, nor the megabytes that drain from the sockets' buffers.
 
-**Test.** `proxy/tls_question_sleeps.py`, `proxy/slow_upload_sleeps.py`, `proxy/slow_download_sleeps.py`, `proxy/later_question_sleeps.py` and
-`proxy/slow_connect_sleeps.py` in `test/known`, expected to fail.
+**Fix** (`host/egress/talk.go`, `stream.go`, `busy.go`).
+
+- A dial and an open DNS query are work.
+- The kernel says when the outer socket last sent and what it still holds. A question's 60 s count from its last byte.
+- A download is work while at least 1 KiB waits, in the gateway's socket or the app's, and the app has read some within 60 s.
+- Whatever the app last said may still await its answer for 60 s, unless a real message came after a pause. No protocol is recognised.
+
+**Keepalives** were the hard part. "Awake for 60 s after any byte" is the plain rule, and under it a heartbeat or periodic telemetry keeps a stack awake for ever.
+A limit on size does not separate them either: a repeated HTTP/2 request can be smaller than a heartbeat. So doubt has a budget. On connections over a minute old it puts sleep
+off for one minute, which begins anew with a request to the app or an answer that it had to wait for. A ping and a pong of the same length count as nothing. By reading, the old rule
+took each pong for a question, so a server that pinged kept its client awake; that has ended too.
+
+**Limits.** A call that a timer makes on an old connection, after that minute is used up, and that is acknowledged at once, can still be cut. So can one that takes over 60 s, as documented.
+
+**Cost.** A stack that keeps a connection open after a call sleeps up to 60 s after that call, however short its idle time. Each check lists the stack's sockets.
+
+**Tests.** `TestWhatCountsAsAQuestion`, `TestAConnectionThatIsBeingMadeIsAtWork`, `TestBytesThatWaitInBuffersAreWork`, `TestDoubtAboutAnAnswerEndsUnlessThereIsWork`.

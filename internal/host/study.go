@@ -90,6 +90,9 @@ type traffic struct {
 
 // Attend says that a request for that path, or a tunnel, is about to reach the parts. Call done once, when it is over.
 func (in *Instance) Attend(path string) (done func()) {
+	if network, err := in.network(); err == nil {
+		network.gateway.NoteWork()
+	}
 	ends := []func(){in.putOffSurveys()}
 	var cleared sync.WaitGroup
 	in.mu.Lock()

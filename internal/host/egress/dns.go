@@ -19,7 +19,6 @@ const (
 )
 
 func (g *Gateway) answerQueries() {
-	slots := make(chan struct{}, maxQueries)
 	buffer := make([]byte, maxDatagramBytes)
 	for {
 		n, from, err := g.resolver.ReadFromUDPAddrPort(buffer)
@@ -29,13 +28,13 @@ func (g *Gateway) answerQueries() {
 			continue
 		}
 		select {
-		case slots <- struct{}{}:
+		case g.queries <- struct{}{}:
 		default:
 			continue
 		}
 		query := bytes.Clone(buffer[:n])
 		g.workers.Go(func() {
-			defer func() { <-slots }()
+			defer func() { <-g.queries }()
 			if g.opts.Gate(g.ctx) != nil {
 				return
 			}

@@ -6,7 +6,6 @@ package egress
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"net"
 	"net/netip"
@@ -22,9 +21,6 @@ const (
 	dialTimeout = 15 * time.Second
 	// A piece waits for one round of the gate, so its size bounds the upload rate.
 	smallPieceBytes, largePieceBytes = 8 << 10, 256 << 10
-
-	// A connection is at work if bytes moved lately, or the stack awaits an answer.
-	streamWindow, answerWindow = 2 * time.Second, 60 * time.Second
 )
 
 // Options configures a Gateway.
@@ -39,6 +35,8 @@ type Options struct {
 	// Diverted gets the connections to the stack's own loopback that arrive at the exit.
 	// The connection is closed when it returns, or reset if it fails.
 	Diverted func(*net.TCPConn) error
+	// Unread, if set, returns how many bytes wait in each of the app's sockets, by its local and remote address.
+	Unread func() map[[2]netip.AddrPort]int
 	// Logf tells the app's owner why a connection failed.
 	Logf func(format string, args ...any)
 }
@@ -51,17 +49,12 @@ type Gateway struct {
 	ctx      context.Context
 	cancel   context.CancelFunc
 	workers  sync.WaitGroup
+	queries  chan struct{} // has a token for each that is open
+
+	doubtSince atomic.Pointer[time.Time] // the first call of Busy since NoteWork
 
 	mu      sync.Mutex
 	streams map[*stream]struct{}
-}
-
-// stream is one outbound connection. The times are nanoseconds since it opened.
-type stream struct {
-	to     netip.AddrPort
-	opened time.Time
-	moved  atomic.Int64 // when bytes last went either way
-	asked  atomic.Int64 // when the first bytes left that have had no answer; 0 if none
 }
 
 // Serve carries the connections that exit accepts to their local address, and answers
@@ -70,7 +63,7 @@ func Serve(exit *net.TCPListener, resolver *net.UDPConn, opts Options) *Gateway 
 	if opts.Dial == nil {
 		opts.Dial = new(net.Dialer).DialContext
 	}
-	g := &Gateway{opts: opts, exit: exit, resolver: resolver, streams: map[*stream]struct{}{}}
+	g := &Gateway{opts: opts, exit: exit, resolver: resolver, queries: make(chan struct{}, maxQueries), streams: map[*stream]struct{}{}}
 	g.ctx, g.cancel = context.WithCancel(context.Background())
 	g.workers.Go(g.accept)
 	g.workers.Go(g.answerQueries)
@@ -85,22 +78,6 @@ func (g *Gateway) Close() {
 	g.workers.Wait()
 }
 
-// Busy describes a connection that is at work, or returns "". Idle ones do not count.
-func (g *Gateway) Busy() string {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	for s := range g.streams {
-		now, moved, asked := time.Since(s.opened), time.Duration(s.moved.Load()), time.Duration(s.asked.Load())
-		switch {
-		case now-moved < streamWindow:
-			return fmt.Sprintf("a connection to %s is carrying data", s.to)
-		case asked != 0 && now-asked < answerWindow:
-			return fmt.Sprintf("the app awaits an answer from %s", s.to)
-		}
-	}
-	return ""
-}
-
 func (g *Gateway) accept() {
 	for {
 		inner, err := g.exit.AcceptTCP()
@@ -110,8 +87,11 @@ func (g *Gateway) accept() {
 			time.Sleep(50 * time.Millisecond) // out of descriptors, for now
 			continue
 		}
-		s := &stream{to: inner.LocalAddr().(*net.TCPAddr).AddrPort(), opened: time.Now()}
+		ctx, abort := context.WithCancel(g.ctx)
+		now := time.Now()
+		s := &stream{to: inner.LocalAddr().(*net.TCPAddr).AddrPort(), inner: inner, opened: now, abort: abort, talk: talk{moved: now}}
 		if !g.add(s) {
+			abort()
 			g.opts.Logf("outbound connection to %s refused: the app has %d open already", s.to, MaxConnections)
 			reset(inner)
 			continue
@@ -125,7 +105,7 @@ func (g *Gateway) accept() {
 				_ = inner.Close()
 				return
 			}
-			if err := g.carry(s, inner); err != nil && g.ctx.Err() == nil {
+			if err := g.carry(ctx, s); err != nil && ctx.Err() == nil {
 				g.opts.Logf("outbound connection to %s failed: %v", s.to, err)
 			}
 		})
@@ -135,14 +115,32 @@ func (g *Gateway) accept() {
 func (g *Gateway) add(s *stream) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if len(g.streams) >= MaxConnections {
+	if len(g.streams) >= MaxConnections && !g.makeRoom() {
 		return false
 	}
 	g.streams[s] = struct{}{}
 	return true
 }
 
+// makeRoom resets the stalest connection that the app has ended. Its server may never end it, and
+// nothing tells whether the app still listens. The caller holds mu.
+func (g *Gateway) makeRoom() bool {
+	var stalest *stream
+	var oldest time.Time
+	for s := range g.streams {
+		if since, ended := s.abandonedSince(); ended && (stalest == nil || since.Before(oldest)) {
+			stalest, oldest = s, since
+		}
+	}
+	if stalest != nil {
+		stalest.abort()
+		delete(g.streams, stalest)
+	}
+	return stalest != nil
+}
+
 func (g *Gateway) remove(s *stream) {
+	s.abort()
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	delete(g.streams, s)
@@ -150,21 +148,29 @@ func (g *Gateway) remove(s *stream) {
 
 // carry returns an error only if the connection could not be made. A later failure
 // on one side resets the other.
-func (g *Gateway) carry(s *stream, inner *net.TCPConn) error {
-	outer, err := g.connect(s.to)
+func (g *Gateway) carry(ctx context.Context, s *stream) error {
+	inner := s.inner
+	s.noteDial(nil)
+	outer, err := g.connect(ctx, s.to)
 	if err != nil {
 		reset(inner)
 		return err
 	}
+	s.noteDial(outer)
 	abort := func() { reset(inner); reset(outer) }
-	defer context.AfterFunc(g.ctx, abort)()
+	defer context.AfterFunc(ctx, abort)()
 	var directions sync.WaitGroup
 	directions.Go(func() {
-		if relay(inner, outer, s.noteAnswer) != nil {
+		if relay(inner, outer, func(count int) error {
+			if s.noteInput(count) {
+				g.NoteWork()
+			}
+			return nil
+		}) != nil {
 			abort()
 		}
 	})
-	if relay(outer, inner, func() error { s.noteQuestion(); return g.opts.Gate(g.ctx) }) != nil {
+	if relay(outer, inner, func(count int) error { s.noteOutput(count); return g.opts.Gate(ctx) }) != nil {
 		abort()
 	}
 	directions.Wait()
@@ -172,30 +178,18 @@ func (g *Gateway) carry(s *stream, inner *net.TCPConn) error {
 	return nil
 }
 
-func (s *stream) noteQuestion() {
-	now := int64(time.Since(s.opened))
-	s.moved.Store(now)
-	s.asked.CompareAndSwap(0, now) // so keepalives that get no answer stop counting
-}
-
-func (s *stream) noteAnswer() error {
-	s.moved.Store(int64(time.Since(s.opened)))
-	s.asked.Store(0)
-	return nil
-}
-
 func (g *Gateway) isResolver(to netip.AddrPort) bool {
 	return to.String() == g.resolver.LocalAddr().String()
 }
 
-func (g *Gateway) connect(to netip.AddrPort) (net.Conn, error) {
+func (g *Gateway) connect(ctx context.Context, to netip.AddrPort) (net.Conn, error) {
 	destinations := []netip.AddrPort{to}
 	if g.isResolver(to) {
 		destinations = g.nameServers()
 	} else if err := g.opts.Policy.check(to, net.InterfaceAddrs); err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(g.ctx, dialTimeout)
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	if err := g.opts.Gate(ctx); err != nil {
 		return nil, err
@@ -213,14 +207,14 @@ func (g *Gateway) connect(to netip.AddrPort) (net.Conn, error) {
 
 // relay copies until the end of the stream, and passes that on. It calls before
 // between reading each piece, or the end, and passing it on.
-func relay(to, from net.Conn, before func() error) error {
+func relay(to, from net.Conn, before func(count int) error) error {
 	piece := make([]byte, smallPieceBytes)
 	for {
 		n, err := from.Read(piece)
 		if err != nil && !errors.Is(err, io.EOF) {
 			return err
 		}
-		if err := before(); err != nil {
+		if err := before(n); err != nil {
 			return err
 		}
 		if n == 0 {

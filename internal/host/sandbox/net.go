@@ -131,25 +131,48 @@ func (n *Net) visit(move, fn func() error) error {
 	return err
 }
 
-// ListeningPorts returns, in order, the TCP ports on which tenants listen.
-func (n *Net) ListeningPorts() ([]int, error) {
-	var ports []int
+// sockets lists the namespace's TCP sockets.
+func (n *Net) sockets() (all []*netlink.Socket, _ error) {
 	err := n.Do(func() error {
 		for _, family := range []uint8{unix.AF_INET, unix.AF_INET6} {
 			sockets, err := netlink.SocketDiagTCP(family)
 			if err != nil {
 				return err
 			}
-			for _, socket := range sockets {
-				if socket.State == netlink.TCP_LISTEN && socket.ID.SourcePort != ResolverAddr.Port() {
-					ports = append(ports, int(socket.ID.SourcePort))
-				}
-			}
+			all = append(all, sockets...)
 		}
 		return nil
 	})
+	return all, err
+}
+
+// ListeningPorts returns, in order, the TCP ports on which tenants listen.
+func (n *Net) ListeningPorts() ([]int, error) {
+	var ports []int
+	sockets, err := n.sockets()
+	for _, socket := range sockets {
+		if socket.State == netlink.TCP_LISTEN && socket.ID.SourcePort != ResolverAddr.Port() {
+			ports = append(ports, int(socket.ID.SourcePort))
+		}
+	}
 	slices.Sort(ports)
 	return slices.Compact(ports), err
+}
+
+// Unread returns how many bytes wait in each TCP socket that it could list, by its local and remote address.
+func (n *Net) Unread() map[[2]netip.AddrPort]int {
+	end := func(ip net.IP, port uint16) netip.AddrPort {
+		addr, _ := netip.AddrFromSlice(ip)
+		return netip.AddrPortFrom(addr.Unmap(), port)
+	}
+	unread := map[[2]netip.AddrPort]int{}
+	sockets, _ := n.sockets()
+	for _, socket := range sockets {
+		if id := socket.ID; socket.RQueue > 0 {
+			unread[[2]netip.AddrPort{end(id.Source, id.SourcePort), end(id.Destination, id.DestinationPort)}] = int(socket.RQueue)
+		}
+	}
+	return unread
 }
 
 func (n *Net) close() {

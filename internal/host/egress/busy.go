@@ -1,0 +1,43 @@
+package egress
+
+import (
+	"fmt"
+	"maps"
+	"net"
+	"net/netip"
+	"slices"
+	"time"
+)
+
+// Busy describes a connection that is at work, or returns "". Idle ones do not count.
+//
+// One on which the app may await an answer counts too. Keepalives look the same, so on all
+// but new connections that doubt lasts for one answerWindow, until there is a sign of work.
+func (g *Gateway) Busy() string {
+	if len(g.queries) > 0 {
+		return "the app awaits an answer from a name server"
+	}
+	g.mu.Lock()
+	streams := slices.Collect(maps.Keys(g.streams))
+	g.mu.Unlock()
+	var unread map[[2]netip.AddrPort]int
+	if len(streams) > 0 && g.opts.Unread != nil {
+		unread = g.opts.Unread()
+	}
+	now, doubt := time.Now(), ""
+	g.doubtSince.CompareAndSwap(nil, &now)
+	since := g.doubtSince.Load()
+	bearsDoubt := since == nil || now.Sub(*since) < answerWindow
+	for _, s := range streams {
+		format, inDoubt := s.work(now, unread[[2]netip.AddrPort{s.inner.RemoteAddr().(*net.TCPAddr).AddrPort(), s.to}])
+		if format != "" {
+			return fmt.Sprintf(format, s.to)
+		} else if inDoubt && (bearsDoubt || now.Sub(s.opened) < answerWindow) {
+			doubt = fmt.Sprintf("the app may await an answer from %s", s.to)
+		}
+	}
+	return doubt
+}
+
+// NoteWork says that the app has been given something to do, for which it may call out.
+func (g *Gateway) NoteWork() { g.doubtSince.Store(nil) }

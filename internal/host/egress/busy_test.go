@@ -1,0 +1,121 @@
+package egress
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// bench is a gateway on loopback. Whatever the app calls, the test gets the server's end.
+type bench struct {
+	*Gateway
+	t      *testing.T
+	server net.Listener
+}
+
+func newBench(t *testing.T, gate func(context.Context) error) bench {
+	t.Parallel()
+	local := net.IPv4(127, 0, 0, 1)
+	exit, err := net.ListenTCP("tcp4", &net.TCPAddr{IP: local})
+	require.NoError(t, err)
+	resolver, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 2)})
+	require.NoError(t, err)
+	server, err := net.ListenTCP("tcp4", &net.TCPAddr{IP: local})
+	require.NoError(t, err)
+	require.NoError(t, server.SetDeadline(time.Now().Add(time.Minute)))
+	g := Serve(exit, resolver, Options{
+		Policy: Policy{Allowed: []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")}}, Gate: gate, Logf: t.Logf,
+		Dial: func(context.Context, string, string) (net.Conn, error) {
+			return net.Dial("tcp", server.Addr().String())
+		},
+	})
+	t.Cleanup(func() { g.Close(); _ = server.Close() })
+	return bench{g, t, server}
+}
+
+func openGate(context.Context) error { return nil }
+
+func (b bench) keep(conn net.Conn, err error) net.Conn {
+	require.NoError(b.t, err)
+	b.t.Cleanup(func() { _ = conn.Close() })
+	require.NoError(b.t, conn.SetDeadline(time.Now().Add(time.Minute)))
+	return conn
+}
+
+func (b bench) call() net.Conn { return b.keep(net.Dial("tcp", b.exit.Addr().String())) }
+
+func (b bench) connect() (app, server net.Conn) { return b.call(), b.keep(b.server.Accept()) }
+
+func (b bench) pass(from, to net.Conn, count int) {
+	_, err := from.Write(make([]byte, count))
+	require.NoError(b.t, err)
+	_, err = io.ReadFull(to, make([]byte, count))
+	require.NoError(b.t, err)
+}
+
+func (b bench) busyAfterAPause() string {
+	time.Sleep(burstGap + time.Second)
+	return b.Busy()
+}
+
+func TestAConnectionThatIsBeingMadeIsAtWork(t *testing.T) {
+	b := newBench(t, func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() })
+	b.call()
+	require.Contains(t, b.busyAfterAPause(), "is being made")
+}
+
+func TestBytesThatWaitInBuffersAreWork(t *testing.T) {
+	for _, direction := range []string{"upload", "download"} {
+		t.Run(direction, func(t *testing.T) {
+			b := newBench(t, openGate)
+			from, to := b.connect()
+			if direction == "download" {
+				from, to = to, from
+			}
+			const size = 32 << 20
+			go func() { _, _ = from.Write(make([]byte, size)) }()
+			require.Contains(t, b.busyAfterAPause(), "carrying data")
+			_, err := io.CopyN(io.Discard, to, size)
+			require.NoError(t, err)
+			want := map[string]string{"upload": "the app awaits an answer from " + b.exit.Addr().String()}[direction]
+			require.Eventually(t, func() bool { return b.Busy() == want }, 30*time.Second, 50*time.Millisecond)
+		})
+	}
+}
+
+func TestDoubtAboutAnAnswerEndsUnlessThereIsWork(t *testing.T) {
+	b := newBench(t, openGate)
+	app, server := b.connect()
+	b.pass(app, server, 300)
+	b.pass(server, app, 30)
+	require.Contains(t, b.busyAfterAPause(), "may await")
+
+	longAgo := time.Now().Add(-answerWindow)
+	b.doubtSince.Store(&longAgo)
+	require.Contains(t, b.Busy(), "may await", "the connection is new")
+	b.mu.Lock()
+	for s := range b.streams {
+		s.opened = longAgo
+	}
+	b.mu.Unlock()
+	require.Empty(t, b.Busy())
+	b.NoteWork()
+	require.Contains(t, b.Busy(), "may await")
+}
+
+func TestConnectionsThatTheAppHasClosedMakeRoom(t *testing.T) {
+	b := newBench(t, openGate)
+	first, firstServer := b.connect()
+	for range MaxConnections + 10 {
+		app, server := b.connect()
+		require.NoError(t, app.Close())
+		_, err := io.ReadAll(server) // and then it hangs
+		require.NoError(t, err)
+	}
+	b.pass(first, firstServer, 1)
+}
