@@ -107,6 +107,7 @@ func Start(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 	}
 	groups.Store(c.Groups)
 	c.Directory = directory.New(members, c.Groups)
+	c.Directory.CatchUp(ctx)
 	c.Placement = placement.New(members)
 	if err := c.finishFounding(ctx); err != nil {
 		return nil, errors.Join(err, c.Close())
@@ -162,10 +163,13 @@ func await(ctx context.Context, done func() bool) error {
 // Context ends when the node must stop. Its cause says why.
 func (c *Cluster) Context() context.Context { return c.Members.Context() }
 
-// Close stops this node's part in the cluster. It stays a member.
+// Close stops this node's part in the cluster. It stays a member, unless it is drained.
 func (c *Cluster) Close() error {
 	if c.Repair != nil {
 		c.Repair.Close()
+	}
+	if c.Members.Self().Draining && len(c.Groups.List()) == 0 {
+		c.Members.Leave()
 	}
 	c.Directory.Close()
 	return errors.Join(c.Groups.Close(), c.Members.Close())

@@ -33,10 +33,10 @@ type helperRequest struct {
 }
 
 type helperReply struct {
-	Object    object
-	Budget    budget
-	Paths     [][]byte
-	Databases []database
+	Object object
+	Mode   int // of the object
+	Budget budget
+	Paths  [][]byte
 
 	Failure     []byte
 	Unsupported bool
@@ -72,11 +72,15 @@ func runHelper() {
 	switch {
 	case err != nil:
 	case request.Link != "":
-		reply.Object, err = readObject(request.Link, string(request.Name), &reply.Budget)
+		var st unix.Stat_t
+		if err = unix.Stat(request.Link, &st); err == nil {
+			reply.Mode = int(st.Mode &^ unix.S_IFMT)
+			reply.Object, err = readObject(request.Link, string(request.Name), &reply.Budget)
+		}
 	case request.Find != nil:
 		reply.Paths, err = findInodes(request.PID, request.UID, request.Find)
 	default:
-		reply.Databases, err = examine(request.PID, request.UID, request.Examine)
+		err = examine(request.PID, request.UID, request.Examine)
 	}
 	if u, ok := errors.AsType[*Unsupported](err); ok {
 		reply = helperReply{Failure: []byte(u.What), Unsupported: true}
