@@ -1,11 +1,16 @@
-# A starved node can refuse a request later than the promised 5 s, or with a 502 or 504.
+# A starved node can refuse a request later than the promised 5 s, or with a 502 or 504
 
-Status: open. Rank C9.
+Status: partly fixed. C9.
 
-From the developers' own runs and reading; they are models. It is known bug 41.
+**Found by** the developers, who are models, as known bug 41.
 
-**How it showed.** One check counted 77 late refusals, of up to 5.7 s. `TestStarvedNodesRefuseInTimeAndKeepTheirStacks` fails. See [starvation](starvation.md).
+**How it shows.** One check counted 77 late refusals, of up to 5.7 s. `TestStarvedNodesRefuseInTimeAndKeepTheirStacks` fails. See [starvation](starvation.md).
 
-**Cause,** from reading. The deadline is kept by the same process that gets no processor time.
+**Causes.** There are two.
 
-**Test.** No script in `test/known` shows it.
+1. A starved home's refusal reaches the entry after the 5 s. The entry tried once more, was refused again, and answered 504, though the app ran. **Fixed:** such a request is now offered
+   for 15 s, however often its home has no room (`insist`). It may therefore wait 20 s in all.
+2. The entry itself gets no processor for seconds, and cannot keep a deadline. **Open.** Unreleased work raised a starved node's priority, and still failed 2 cases of 66. It puts the node's
+   saves ahead of its tenants, and that work as a whole measured worse for reasons never found, so it was left out.
+
+**Test.** `TestAnOverdueRequestIsOfferedUntilItsHomeHasRoom` shows the first. The starvation test was not run again with this fix alone.

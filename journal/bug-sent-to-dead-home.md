@@ -1,11 +1,18 @@
-# A request that comes just after its app's home has died can get a 502 that is not safe to retry.
+# A request that came just after its app's home had died got a 502 that was not safe to retry
 
-Status: open. Rank C9.
+Status: fixed. C9.
 
-Found at `5369cf9` by the tester of the proxy, a model. It covers known bug 42.
+**Found by** the developers, who are models, as known bug 42. The proxy tester, a model, wrote `proxy/sent_to_dead_home.py`.
 
-**How it showed.** 17 of 2,022 requests did, over three kills.
+**How it showed.** 17 of 2,022 requests that began after a kill of the home got 502, over three kills.
 
-**Cause,** from reading. A node sends a request without asking first to a home that it has heard from lately (`freshTime` in `front/route/route.go`).
+**Cause.** A home that had answered within 20 ms got requests unasked, and a killed process's sockets still take them.
 
-**Test.** `proxy/sent_to_dead_home.py` in `test/known`, expected to fail.
+**Fix.** The shortcut is gone. A request leaves only after the home has answered a ping that was sent after the request came. Joining a ping that is under way is not enough, since
+its answer may be the home's last; such a request waits for the next, which all that wait share (`AnswersAnew`).
+
+**What stays.** A home that dies between the ping and its answer leaves a 502: the entry cannot know whether the app acted.
+
+**Cost.** One to two round trips between nodes for each request that does not enter at its home. See [the figures](bug-shared-app-connections.md).
+
+**Test.** `TestRequestWaitsForTheSuccessorOfAHomeThatIsDying`, which no longer pauses before its second request.

@@ -73,7 +73,7 @@ func pour(to, from Stream, halfOpen *atomic.Bool) error {
 				return err
 			}
 		}
-		if err == io.EOF {
+		if errors.Is(err, io.EOF) {
 			ResetOnClose(to, false)
 			return to.CloseWrite()
 		} else if err != nil {

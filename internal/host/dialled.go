@@ -22,7 +22,7 @@ type dialledConn struct {
 // process's sockets cleanly, and a close is how some servers end a response.
 func (c *dialledConn) Read(p []byte) (int, error) {
 	n, err := c.TCPConn.Read(p)
-	if to := c.to; err == io.EOF && to.volume == app.Web &&
+	if to := c.to; errors.Is(err, io.EOF) && to.volume == app.Web &&
 		(to.stopNote.Load() != nil || to.cell.MemoryKills() != c.memoryKills || to.cell.Crashed()) {
 		return n, errEndedByForce
 	}

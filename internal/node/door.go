@@ -1,7 +1,10 @@
 package node
 
 import (
+	"crypto/tls"
 	"fmt"
+	"io"
+	"log"
 	"net"
 	"net/http"
 	"time"
@@ -16,17 +19,22 @@ type door struct {
 	handOver chan struct{} // closed once the refusing server has let go of the listener
 }
 
-func openDoor(flag, addr string) (*door, error) {
+// openDoor refuses over TLS unless config is nil.
+func openDoor(flag, addr string, config *tls.Config) (*door, error) {
 	listener, err := net.Listen("tcp", addr)
 	if err != nil {
 		return nil, fmt.Errorf("listen at %s %s: %w", flag, addr, err)
 	}
 	d := &door{listener: listener.(*net.TCPListener), handOver: make(chan struct{})}
-	refusing := &http.Server{Handler: http.HandlerFunc(refuseWhileStarting), ReadHeaderTimeout: 5 * time.Second}
+	refusing := &http.Server{Handler: http.HandlerFunc(refuseWhileStarting), ReadHeaderTimeout: 5 * time.Second, ErrorLog: log.New(io.Discard, "", 0)}
 	refusing.SetKeepAlivesEnabled(false)
 	go func() {
 		defer close(d.handOver)
-		_ = refusing.Serve(borrowed{listener})
+		if config != nil {
+			_ = refusing.Serve(tls.NewListener(borrowed{listener}, config))
+		} else {
+			_ = refusing.Serve(borrowed{listener})
+		}
 	}()
 	return d, nil
 }
@@ -50,11 +58,21 @@ func (b borrowed) Accept() (net.Conn, error) {
 	return conn, nil
 }
 
-func (d *door) serve(server *http.Server) {
+func (d *door) giveTo(server *http.Server) {
 	_ = d.listener.SetDeadline(time.Now())
 	<-d.handOver
 	_ = d.listener.SetDeadline(time.Time{})
 	d.server = server
+}
+
+// serveApps speaks TLS unless config is nil.
+func (d *door) serveApps(server *http.Server, config *tls.Config) {
+	d.giveTo(server)
+	go func() { _ = server.Serve(proxy.Listen(d.listener, config)) }()
+}
+
+func (d *door) serve(server *http.Server) {
+	d.giveTo(server)
 	if server.TLSConfig != nil {
 		go func() { _ = server.ServeTLS(d.listener, "", "") }()
 	} else {

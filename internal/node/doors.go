@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"net/http"
 	"net/http/pprof"
@@ -33,28 +34,34 @@ type doors struct {
 func (n *node) listen() (*doors, error) {
 	d, c := &doors{}, n.config
 	var failures error
-	open := func(flag, addr string) *door {
-		opened, err := openDoor(flag, addr)
-		failures = errors.Join(failures, err)
-		return opened
-	}
-	d.http, d.api = open("--http", c.HTTP), open("--api", c.API)
-	if c.HTTPS != "" {
-		d.https = open("--https", c.HTTPS)
-	}
-	if c.Profile != "" {
-		d.profiler = open("--profile", c.Profile)
-	} else {
-		runtime.MemProfileRate = 0 // linking the profiler has turned the sampling of allocations on
-	}
 	switch {
-	case failures != nil:
 	case c.APITLS && len(c.Certs.TLSCert) == 0:
 		failures = errors.New("--api-tls needs a certificate for this node's name: add --tls-cert and --tls-key")
 	case c.HTTPS == "" && (c.Certs.ACMEEmail != "" || len(c.Certs.TLSCert) > 0 && !c.APITLS):
 		failures = errors.New("certificates were given, but no address to use them on: add --https :443")
 	case c.HTTPS != "" || c.APITLS:
 		d.certs, failures = certs.Load(c.Certs)
+	}
+	if failures != nil {
+		return d, failures
+	}
+	open := func(flag, addr string, secure bool) *door {
+		var config *tls.Config
+		if secure {
+			config = d.certs.StartingTLSConfig()
+		}
+		opened, err := openDoor(flag, addr, config)
+		failures = errors.Join(failures, err)
+		return opened
+	}
+	d.http, d.api = open("--http", c.HTTP, false), open("--api", c.API, c.APITLS)
+	if c.HTTPS != "" {
+		d.https = open("--https", c.HTTPS, true)
+	}
+	if c.Profile != "" {
+		d.profiler = open("--profile", c.Profile, false)
+	} else {
+		runtime.MemProfileRate = 0 // linking the profiler has turned the sampling of allocations on
 	}
 	if failures != nil {
 		d.close()
@@ -101,11 +108,9 @@ func (n *node) serveProxy(d *doors, router *route.Router) {
 			return err
 		})
 		plain.Handler = d.certs.AnswerChallenges(plain.Handler)
-		secure := d.proxy.Server()
-		secure.TLSConfig = d.proxy.Expecting(d.certs.TLSConfig())
-		d.https.serve(secure)
+		d.https.serveApps(d.proxy.Server(), d.proxy.Expecting(d.certs.TLSConfig()))
 	}
-	d.http.serve(plain)
+	d.http.serveApps(plain, nil)
 }
 
 // isClusterPort reports whether addr is the API or peer port of any node.

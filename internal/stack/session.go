@@ -103,6 +103,7 @@ func (s *session) run() {
 	if err == nil {
 		context.AfterFunc(s.tenure.Context(), s.endWithTenure)
 		s.manager.background.Go(func() { s.watchDisk(log) })
+		s.manager.background.Go(s.watchQuorum)
 		s.stayAwake()
 	} else {
 		s.end(err)

@@ -92,6 +92,14 @@ func (s *Silences) Answers(ctx context.Context, node peer.ID, patience time.Dura
 	return false
 }
 
+// AnswersAnew is Answers for a ping that is sent after the call. One that is under way may have been a dying node's last.
+func (s *Silences) AnswersAnew(ctx context.Context, node peer.ID, patience time.Duration) bool {
+	s.mu.Lock()
+	underWay := s.open[node] != nil
+	s.mu.Unlock()
+	return (!underWay || s.Answers(ctx, node, patience)) && s.Answers(ctx, node, patience)
+}
+
 func (s *Silences) probe(node peer.ID, current *silence) {
 	defer close(current.over)
 	counting, stop := context.WithCancel(context.Background())

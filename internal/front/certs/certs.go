@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"net/http"
 	"os"
+	"time"
 
 	"github.com/caddyserver/certmagic"
 	"go.uber.org/zap"
@@ -95,16 +96,35 @@ func (s *Source) TLSConfig() *tls.Config {
 	return &tls.Config{GetCertificate: s.certificate, NextProtos: []string{"h2", "http/1.1", "acme-tls/1"}}
 }
 
+// StartingTLSConfig is for HTTP/1 on a node that has not joined its cluster, where issued certificates are kept.
+func (s *Source) StartingTLSConfig() *tls.Config {
+	return &tls.Config{GetCertificate: (&Source{own: s.own}).certificate}
+}
+
+// certificate prefers a valid one of the operator's to an issued one, and that to one that is out of date.
 func (s *Source) certificate(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+	var outOfDate *tls.Certificate
 	for i := range s.own {
-		if hello.SupportsCertificate(&s.own[i]) == nil {
-			return &s.own[i], nil
+		own := &s.own[i]
+		if hello.SupportsCertificate(own) != nil {
+			continue
+		}
+		if now := time.Now(); now.After(own.Leaf.NotBefore) && now.Before(own.Leaf.NotAfter) {
+			return own, nil
+		}
+		outOfDate = cmp.Or(outOfDate, own)
+	}
+	err := fmt.Errorf("no certificate for %q", hello.ServerName)
+	if s.magic != nil {
+		var issued *tls.Certificate
+		if issued, err = s.magic.GetCertificate(hello); err == nil {
+			return issued, nil
 		}
 	}
-	if s.magic == nil {
-		return nil, fmt.Errorf("no certificate for %q", hello.ServerName)
+	if outOfDate != nil {
+		return outOfDate, nil
 	}
-	return s.magic.GetCertificate(hello)
+	return nil, err
 }
 
 // AnswerChallenges answers the ACME challenges of any node, and passes the rest to next.

@@ -18,10 +18,10 @@ import (
 const (
 	filePrefix = "acme/"
 	lockPrefix = "acme-lock/"
-	// lockLifetime frees the lock of a node that died. Taking one too early costs
-	// only a second certificate.
-	lockLifetime = 2 * time.Minute
-	lockPoll     = 250 * time.Millisecond
+	// A holder writes its lock again every lockRenewal, and one that has not changed for lockLifetime is
+	// a dead node's. Taking one too early costs only a second certificate.
+	lockRenewal, lockLifetime = time.Second, 4 * time.Second
+	lockPoll                  = 250 * time.Millisecond
 )
 
 // entries is what storage uses of the directory.
@@ -35,7 +35,7 @@ type entries interface {
 // storage is certmagic.Storage on the directory.
 type storage struct {
 	directory entries
-	held      sync.Map // lock name to the version of its entry
+	held      sync.Map // lock name to the func(context.Context) error that frees it
 }
 
 func (s *storage) Store(ctx context.Context, key string, value []byte) error {
@@ -106,18 +106,22 @@ func (s *storage) List(ctx context.Context, path string, recursive bool) (keys [
 }
 
 func (s *storage) Lock(ctx context.Context, name string) error {
-	for ctx.Err() == nil {
+	var seen uint64
+	for seenAt := time.Now(); ctx.Err() == nil; {
 		entry, err := s.directory.Get(ctx, lockPrefix+name)
 		if err != nil && !errors.Is(err, directory.ErrNotFound) {
 			return err
 		}
-		if taken, _ := time.Parse(time.RFC3339, string(entry.Value)); time.Since(taken).Abs() < lockLifetime {
+		if entry.Version != seen {
+			seen, seenAt = entry.Version, time.Now()
+		}
+		if err == nil && time.Since(seenAt) < lockLifetime {
 			wait.For(ctx, lockPoll)
 			continue
 		}
-		version, err := s.directory.Put(ctx, lockPrefix+name, []byte(time.Now().Format(time.RFC3339)), entry.Version)
+		version, err := s.writeLock(ctx, name, entry.Version)
 		if err == nil {
-			s.held.Store(name, version)
+			s.held.Store(name, s.hold(name, version))
 		}
 		if !errors.Is(err, directory.ErrConflict) {
 			return err
@@ -126,10 +130,36 @@ func (s *storage) Lock(ctx context.Context, name string) error {
 	return ctx.Err()
 }
 
+// writeLock stores the time, by which older nodes judge a lock.
+func (s *storage) writeLock(ctx context.Context, name string, ifVersion uint64) (uint64, error) {
+	return s.directory.Put(ctx, lockPrefix+name, []byte(time.Now().Format(time.RFC3339)), ifVersion)
+}
+
+// hold renews a lock until it is freed or taken.
+func (s *storage) hold(name string, version uint64) (free func(context.Context) error) {
+	holding, stop := context.WithCancel(context.Background())
+	var renewing sync.WaitGroup
+	renewing.Go(func() {
+		for err := error(nil); !errors.Is(err, directory.ErrConflict) && wait.For(holding, lockRenewal); {
+			ctx, cancel := context.WithTimeout(context.Background(), lockLifetime)
+			var next uint64
+			if next, err = s.writeLock(ctx, name, version); err == nil {
+				version = next
+			}
+			cancel()
+		}
+	})
+	return func(ctx context.Context) error {
+		stop()
+		renewing.Wait()
+		return s.directory.Delete(ctx, lockPrefix+name, version)
+	}
+}
+
 func (s *storage) Unlock(ctx context.Context, name string) error {
-	version, ok := s.held.LoadAndDelete(name)
+	free, ok := s.held.LoadAndDelete(name)
 	if !ok {
 		return nil
 	}
-	return s.directory.Delete(ctx, lockPrefix+name, version.(uint64))
+	return free.(func(context.Context) error)(ctx)
 }

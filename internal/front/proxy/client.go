@@ -2,8 +2,6 @@ package proxy
 
 import (
 	"context"
-	"fmt"
-	"io"
 	"net/http"
 	"sync"
 	"time"
@@ -19,11 +17,6 @@ const (
 	halfCloseTime = 5 * time.Second
 	// resetPoll is how often the socket of such a client is looked at.
 	resetPoll = 100 * time.Millisecond
-
-	// statusStart is how every response to HTTP/1 begins.
-	statusStart = "HTTP/1."
-	// statusHeader takes in the server's own status line, after a probe has begun another.
-	statusHeader = "Tidewell-Status"
 )
 
 // client tells an HTTP/1 client that has only stopped sending from one that has left. Both send a FIN,
@@ -35,7 +28,6 @@ type client struct {
 	isUploading func() bool
 
 	mu        sync.Mutex
-	probed    bool // it has been sent statusStart
 	switched  bool // the connection is upgraded, and whoever reads it sees its end
 	answering bool // the connection is the response's from now on
 	endless   bool // the response is a stream, which a client ends by leaving
@@ -85,9 +77,6 @@ func (c *client) willAnswer(status int, endless bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.answering, c.endless, c.switched = true, endless, status == http.StatusSwitchingProtocols
-	if c.probed {
-		c.write(fmt.Sprintf("%d %d %s\r\n%s: ", min(c.r.ProtoMinor, 1), status, http.StatusText(status), statusHeader))
-	}
 }
 
 func (c *client) hasSwitched() bool {
@@ -126,17 +115,12 @@ func (c *client) mayRead() bool {
 func (c *client) probe() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if !c.answering {
-		c.probed = true
-		c.write(statusStart)
+	if wrapped, ok := socketOf(c.r).conn.(interface{ client() *clientConn }); ok && !c.answering {
+		conn := wrapped.client()
+		_ = conn.SetWriteDeadline(time.Now().Add(slowClientTime))
+		if conn.beginResponse() != nil {
+			duplex.Drop(conn)
+		}
+		_ = conn.SetWriteDeadline(time.Time{})
 	}
-}
-
-func (c *client) write(text string) {
-	conn := socketOf(c.r).conn
-	_ = conn.SetWriteDeadline(time.Now().Add(slowClientTime))
-	if _, err := io.WriteString(conn, text); err != nil {
-		duplex.Drop(conn)
-	}
-	_ = conn.SetWriteDeadline(time.Time{})
 }

@@ -13,6 +13,8 @@ const (
 	holdTime = 4500 * time.Millisecond
 	// refusalTime is the promised 5 s, less a little for the answer to travel.
 	refusalTime = 4900 * time.Millisecond
+	// overdueTime is how much longer a request is held once it is too late to refuse it. That outlasts a takeover and a boot.
+	overdueTime, overdueGap = 15 * time.Second, 250 * time.Millisecond
 	// A node counts as starved by what its stalls exceed busyStall. It may lose
 	// the processor stallsPerRefusal times between a deadline and its 503.
 	busyStall, stallsPerRefusal = 100 * time.Millisecond, 16
@@ -45,7 +47,7 @@ func (x *exchange) holdEnd(limit, stall time.Duration) time.Time {
 
 // cutShort also ends a hold early if the node has begun to starve since the request came.
 func (p *Proxy) cutShort(hold context.Context, x *exchange) (_ context.Context, stop func()) {
-	if x.heldAgain {
+	if x.overdue {
 		return hold, func() {}
 	}
 	ctx, cancel := context.WithCancel(hold)

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/front/proxy"
+	"tidewell/internal/pace"
 	"tidewell/internal/stack"
 )
 
@@ -57,6 +58,24 @@ func TestARequestThatCanNoLongerBeRefusedIsForwarded(t *testing.T) {
 		}
 		time.Sleep(5 * time.Second)
 		return context.DeadlineExceeded
+	}
+	_, body := r.post("/", "late")
+	require.Equal(t, "late", body)
+	require.EqualValues(t, 1, r.reached.Load())
+}
+
+// A starved home's refusal arrives after the 5 s, and it has no room at the next tries either.
+func TestAnOverdueRequestIsOfferedUntilItsHomeHasRoom(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 0, echo)
+	var tries atomic.Int64
+	r.admit = func() error {
+		if try := tries.Add(1); try == 1 {
+			time.Sleep(5 * time.Second)
+		} else if try > 3 {
+			return nil
+		}
+		return pace.ErrBusy
 	}
 	_, body := r.post("/", "late")
 	require.Equal(t, "late", body)

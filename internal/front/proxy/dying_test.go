@@ -45,7 +45,6 @@ func TestRequestWaitsForTheSuccessorOfAHomeThatIsDying(t *testing.T) {
 	r.replicas = []peer.ID{homeID, relayID}
 	r.post("/", "first")
 	dying.Store(true)
-	time.Sleep(50 * time.Millisecond)
 	resp, body := r.post("/", "second")
 	requireOutcome(t, resp, http.StatusOK, "")
 	require.Equal(t, "second", body)

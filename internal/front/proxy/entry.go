@@ -38,12 +38,8 @@ func (p *Proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	hold, cancel := x.hold(holdTime, p.lateness.recent())
 	defer cancel()
 	err := p.deliver(hold, x)
-	if err != nil && isRefusal(err) && x.tooLateToRefuse() && x.rewind() {
-		// The node has stalled. Forwarding the request is the one way left to keep the promise.
-		again, cancel := context.WithTimeout(x.r.Context(), holdTime)
-		defer cancel()
-		x.heldAgain = true
-		err = p.deliver(again, x)
+	if err != nil && x.tooLateToRefuse() {
+		err = p.insist(x, err)
 	}
 	if err != nil {
 		outcome := x.fail(err)
@@ -52,6 +48,20 @@ func (p *Proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			p.failureLog.Do(func() { p.opts.Logger.Warn("request failed", "app", x.name, "outcome", outcome, "error", err) })
 		}
 	}
+}
+
+// insist goes on with a request whose refusal has come too late, as this node or the home has stalled.
+// Forwarding it is the one way left to keep the promise, so a home that is short of room is asked again.
+func (p *Proxy) insist(x *exchange, err error) error {
+	hold, cancel := context.WithTimeout(x.r.Context(), overdueTime)
+	defer cancel()
+	x.overdue = true
+	for gap := time.Duration(0); isRefusal(err) && x.rewind() && wait.For(hold, gap); gap = overdueGap {
+		if err = p.deliver(hold, x); !mayFindRoom(err) {
+			break
+		}
+	}
+	return err
 }
 
 // deliver returns nil once the app's response has been passed on. It tries again

@@ -22,7 +22,6 @@ type exchange struct {
 	caller upstream.Caller
 	seated bool // in the lobby
 	// forEntry says that w leads to another node's proxy, not to the client.
-	heldAgain  bool // it was too late to refuse
 	forEntry   bool
 	streamed   *streamedBody // nil if the body is held, or there is none
 	connection []string      // the client's Connection header
@@ -37,6 +36,7 @@ type exchange struct {
 
 	// On the entry only.
 	client  *client // nil for HTTP/2
+	overdue bool    // it is too late to refuse
 	home    *route.Home
 	observe func(Observation)
 }

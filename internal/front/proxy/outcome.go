@@ -65,6 +65,11 @@ func mayBeElsewhere(err error) bool {
 	return route.Passing(err) || errors.Is(err, errMisdirected) || errors.Is(err, upstream.ErrServerGone)
 }
 
+// mayFindRoom reports whether a request was turned away only because others were ahead of it.
+func mayFindRoom(err error) bool {
+	return errors.Is(err, errHomeRefused) || errors.Is(err, errTooManyHeld) || errors.Is(err, pace.ErrBusy)
+}
+
 // fail answers a request that the app did not. The text names no internals, as anyone
 // may read it; the node's log has the cause.
 func (x *exchange) fail(err error) Outcome {

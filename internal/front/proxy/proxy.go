@@ -106,7 +106,7 @@ func New(opts Options) *Proxy {
 }
 
 // Server returns a new server for clients, with the limits set. It speaks HTTP/1,
-// and HTTP/2 with or without TLS.
+// and HTTP/2 with or without TLS. Serve it on a listener from Listen.
 func (p *Proxy) Server() *http.Server {
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)

@@ -113,7 +113,7 @@ func newRig(t testing.TB, entry int, app http.HandlerFunc) *rig {
 		if i == entry {
 			server := httptest.NewUnstartedServer(nil)
 			server.Config = p.Server()
-			server.Listener = laggard{server.Listener, &r.lag}
+			server.Listener = proxy.Listen(laggard{server.Listener, &r.lag}, nil)
 			server.Start()
 			t.Cleanup(func() { server.CloseClientConnections(); _ = server.Config.Close() })
 			r.url, r.server = server.URL, server

@@ -26,10 +26,6 @@ const (
 	cacheEntries = 16384
 	// trustTime is how long after its last answer a home gets requests without being asked where the app is.
 	trustTime = 500 * time.Millisecond
-	// freshTime is how long it gets them without a ping. A request sent to a home that has gone
-	// silent cannot be retried, so this bounds how many a fault can turn into 502s. The sockets
-	// of a killed process can take requests for a fifth of a second more.
-	freshTime = 20 * time.Millisecond
 )
 
 // ErrNoApp means that a quorum of the directory knows no such app.
@@ -108,11 +104,10 @@ func (r *Router) Trusted(name string) *Home {
 	return nil
 }
 
-// IsAlive reports whether a trusted home has answered a request within freshTime, or
-// answers a ping before the trust runs out. Requests for all of a node's apps share the ping.
+// IsAlive reports whether a trusted home answers a new ping before the trust runs out. A request sent to
+// a dead home cannot be retried, and its sockets may take requests for a while. Requests for all of a node's apps share pings.
 func (r *Router) IsAlive(ctx context.Context, home *Home) bool {
-	left := time.Duration(home.trustedUntil.Load() - sinceStart())
-	return left > trustTime-freshTime || r.silences.Answers(ctx, home.Node, left)
+	return r.silences.AnswersAnew(ctx, home.Node, time.Duration(home.trustedUntil.Load()-sinceStart()))
 }
 
 // Guess returns the app's last known home, or the one that it prefers.

@@ -32,3 +32,24 @@ func TestANodeThatIsCutOffVouchesForNoSleepingApp(t *testing.T) {
 		}
 	})
 }
+
+func TestAHomeWithOnlyAQuietRequestLearnsThatItIsCutOff(t *testing.T) {
+	asleepOnNode1(t, func(l *lifeCycleRun) {
+		p := l.Node(1).Process()
+		pass, err := managerOf(p).Admit(p.Ctx, stack.Ask{ID: stackID, Wake: app.Cache})
+		if err != nil {
+			l.Failf("admit: %v", err)
+			return
+		}
+		defer pass.Done()
+		l.Sleep(10 * time.Second)
+		inTouch := pass.InTouch()
+		l.CutOff(1)
+		if l.Sleep(5 * time.Second); inTouch.Err() == nil {
+			l.Failf("the request is still held after 5 s")
+		}
+		if l.Sleep(10 * time.Second); pass.Context().Err() == nil {
+			l.Failf("the stack still runs after 15 s")
+		}
+	})
+}
