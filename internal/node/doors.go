@@ -73,7 +73,10 @@ func (n *node) serve(d *doors, token string) {
 	router := route.New(n.cluster.Directory, route.OverPeers(n.cluster.Peers), n.config.Domain)
 	n.serveProxy(d, router)
 
-	calls := api.New(api.Options{Cluster: n.cluster, Stacks: n.stacks, Host: n.host, Bundles: n.bundles, Router: router, Token: token})
+	calls := api.New(api.Options{
+		Cluster: n.cluster, Stacks: n.stacks, Host: n.host, Bundles: n.bundles, Router: router, Token: token,
+		CheckNewHost: d.certs.CheckHost,
+	})
 	calls.Handle(api.MetricsPattern, n.metrics.Serve)
 	for _, pattern := range dashboard.Patterns {
 		calls.HandleOpen(pattern, dashboard.Handler())

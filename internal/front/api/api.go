@@ -31,6 +31,8 @@ type Options struct {
 	Host    *host.Host
 	Bundles *bundle.Store
 	Router  *route.Router
+	// CheckNewHost fails for a host name at which a new app could not be served.
+	CheckNewHost func(host string) error
 	// Token may do everything.
 	Token  string
 	Logger *slog.Logger

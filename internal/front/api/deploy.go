@@ -61,6 +61,9 @@ func (a *API) createIfNew(call *stackCall, change client.Change) error {
 	name, by := call.PathValue("name"), callerOf(call.Request)
 	entry, err := a.Cluster.Directory.Lookup(ctx, name)
 	if errors.Is(err, directory.ErrNotFound) {
+		if err := a.CheckNewHost(a.Router.Host(name)); err != nil {
+			return failure(http.StatusBadRequest, "%v", err)
+		}
 		entry = directory.App{ID: app.NewID(name)}
 		if change.Home != "" {
 			entry.Replicas, err = a.Cluster.Placement.PickAt(ctx, change.Home)

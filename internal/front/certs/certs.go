@@ -13,11 +13,13 @@ import (
 	"log/slog"
 	"net/http"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/caddyserver/certmagic"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
+	"golang.org/x/net/idna"
 
 	"tidewell/internal/cluster/directory"
 )
@@ -125,6 +127,18 @@ func (s *Source) certificate(hello *tls.ClientHelloInfo) (*tls.Certificate, erro
 		return outOfDate, nil
 	}
 	return nil, err
+}
+
+// CheckHost fails if the host would need an issued certificate and can get none. The source may be nil.
+func (s *Source) CheckHost(host string) error {
+	covers := func(own tls.Certificate) bool { return own.Leaf.VerifyHostname(host) == nil }
+	if s == nil || s.config.ACMEEmail == "" || slices.ContainsFunc(s.own, covers) {
+		return nil
+	}
+	if _, err := idna.Lookup.ToASCII(host); err != nil {
+		return fmt.Errorf("no certificate can be issued for %s: choose a name whose third and fourth characters are not both hyphens", host)
+	}
+	return nil
 }
 
 // AnswerChallenges answers the ACME challenges of any node, and passes the rest to next.

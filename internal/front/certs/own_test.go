@@ -30,3 +30,13 @@ func TestAnOwnCertificateThatIsValidGoesFirst(t *testing.T) {
 	require.NoError(t, err)
 	require.Same(t, &s.own[0], got, "its client can then say what is wrong")
 }
+
+func TestAHostThatCanGetNoCertificateIsRefused(t *testing.T) {
+	const reserved = "my--shop.apps.test"
+	issuing := &Source{config: Config{ACMEEmail: "ops@example.test"}}
+	require.ErrorContains(t, issuing.CheckHost(reserved), "hyphens")
+	require.NoError(t, issuing.CheckHost("your--shop.apps.test"))
+	issuing.own = []tls.Certificate{{Leaf: &x509.Certificate{DNSNames: []string{"*.apps.test"}}}}
+	require.NoError(t, issuing.CheckHost(reserved))
+	require.NoError(t, (*Source)(nil).CheckHost(reserved))
+}
