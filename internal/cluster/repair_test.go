@@ -108,7 +108,7 @@ func TestAnUndrainOutlastsTheDrainsPolls(t *testing.T) {
 			require.True(t, nodes[0].Members.Self().Draining)
 			require.NoError(t, nodes[2].Repair.Undrain(ctx, nodes[0].id()))
 		})
-		err := nodes[1].Repair.Drain(ctx, nodes[0].id(), func(int) { undrain() })
+		err := nodes[1].Repair.Drain(ctx, nodes[0].id(), func(repair.Progress) { undrain() })
 		require.False(t, nodes[0].Members.Self().Draining)
 		require.ErrorIs(t, err, repair.ErrUndone)
 	}

@@ -152,7 +152,7 @@ func (n *node) clusterConfig(key []byte) cluster.Config {
 		RepairAfter: c.RepairAfter, Remove: c.Remove,
 		OpenMachine: n.ledgers.Open, FS: disk.Watched{FS: disk.OS{}, Syncing: n.pace.Syncing},
 		OnAdded: n.onceWired(n.replicaAdded), OnMembers: n.onceWired(n.tend), OnRemoved: n.onceWired(n.replicaRemoved),
-		Hooks: repair.Hooks{Movable: n.movable, BeforeLeave: n.handOver},
+		Hooks: repair.Hooks{Movable: n.movable, Supply: n.supplyReleases, BeforeLeave: n.handOver},
 		Throttle: func(ctx context.Context, id group.ID, bytes int) error {
 			return n.pace.Throttle(ctx, string(id), bytes)
 		},

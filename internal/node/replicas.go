@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"time"
@@ -79,6 +80,26 @@ func (n *node) handOver(ctx context.Context, id app.ID, successor peer.ID, membe
 		return err
 	}
 	return n.stacks.HandOver(ctx, id, successor, membersIndex)
+}
+
+// supplyReleases is repair.Hooks.Supply. Files that no replica has must not keep the data from being copied.
+func (n *node) supplyReleases(ctx context.Context, id app.ID, to peer.ID) error {
+	if err := wait.On(ctx, n.wired); err != nil {
+		return err
+	}
+	state, err := n.stacks.Peek(id)
+	if err != nil {
+		return err
+	}
+	for _, release := range state.Releases {
+		if _, err := n.bundles.Ensure(ctx, release.Bundle, n.stacks.Replicas(id)); err != nil {
+			n.logger.Warn("release files are not here to be passed on", "stack", id, "version", release.Version, "error", err)
+		} else if err := n.bundles.CopyTo(ctx, release.Bundle, to); err != nil {
+			n.mendBundle(id, release, checkFailingBundleEvery)
+			return fmt.Errorf("copy the files of version %d: %w", release.Version, err)
+		}
+	}
+	return ctx.Err()
 }
 
 // onceWired returns a callback that waits, off the caller's goroutine, for the node to be whole.

@@ -45,4 +45,6 @@ func TestDrainRefusesANameThatTwoNodesHave(t *testing.T) {
 	c.Restart(twin)
 	c.Eventually("the new name is known", func() bool { return strings.Count(c.Tidewell("nodes"), c.Nodes[1].Name) == 2 })
 	require.Contains(t, c.Refused("drain", c.Nodes[1].Name), "both called")
+	require.Contains(t, c.Refused("drain", "--undo", c.Nodes[1].Name), "both called")
+	require.Contains(t, c.Refused("prepare-reboot", c.Nodes[1].Name), "both called")
 }

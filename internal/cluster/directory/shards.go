@@ -58,8 +58,8 @@ func parseShard(text, prefix string) (Shard, bool) {
 type ShardMap struct {
 	gossip *gossip.Gossip
 
-	mu     sync.RWMutex
-	voters [Shards][]peer.ID
+	mu      sync.RWMutex
+	members [Shards]group.Members
 
 	eras [Shards]atomic.Uint64 // see Directory.Era
 }
@@ -71,7 +71,7 @@ func newShardMap(g *gossip.Gossip) *ShardMap {
 		if shard, ok := parseShard(e.Key, shardKeyPrefix); ok && cbor.Unmarshal(e.Value, &voters) == nil {
 			m.mu.Lock()
 			defer m.mu.Unlock()
-			m.voters[shard] = voters
+			m.members[shard] = group.Members{Voters: voters, Index: e.Version}
 			m.eras[shard].Add(1)
 		}
 	})
@@ -79,10 +79,13 @@ func newShardMap(g *gossip.Gossip) *ShardMap {
 }
 
 // Voters returns a shard's replicas, which the caller must not change.
-func (m *ShardMap) Voters(s Shard) []peer.ID {
+func (m *ShardMap) Voters(s Shard) []peer.ID { return m.Announced(s).Voters }
+
+// Announced is Voters, with the index of that membership.
+func (m *ShardMap) Announced(s Shard) group.Members {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	return m.voters[s]
+	return m.members[s]
 }
 
 // Announce tells the cluster a shard's membership, unless it knows a newer one.

@@ -73,7 +73,7 @@ func (p *Placer) PickAt(ctx context.Context, name string) ([]peer.ID, error) {
 }
 
 // pickAmong fills up with nodes that are down, if it must and a quorum is up: in a
-// small cluster they are the only third copy to be had.
+// small cluster they are the only third copy to be had. Only a node that is alone makes a single copy.
 func pickAmong(neighbours []member.Neighbour, home peer.ID) ([]peer.ID, error) {
 	var chosen, up, down []member.Node
 	for _, n := range ByFreeSpace(neighbours) {
@@ -90,7 +90,7 @@ func pickAmong(neighbours []member.Neighbour, home peer.ID) ([]peer.ID, error) {
 	for range Copies - len(chosen) {
 		chosen = Add(chosen, up)
 	}
-	if len(chosen) == 0 || len(chosen) == 1 && len(down) > 0 {
+	if len(chosen) == 0 || len(chosen) == 1 && len(neighbours) > 1 {
 		return nil, ErrNoRoom
 	}
 	return IDs(Spread(chosen, down, Copies)), nil

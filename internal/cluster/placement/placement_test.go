@@ -75,3 +75,8 @@ func TestMachinesFillInProportionToFreeSpace(t *testing.T) {
 	}
 	require.InDelta(t, 7500, first, 300) // seven standard deviations
 }
+
+func TestANodeWhoseNeighboursAllDrainMakesNoSingleCopy(t *testing.T) {
+	_, err := pickAmong([]member.Neighbour{{Node: member.Node{ID: 1}}, {Node: member.Node{ID: 2, Draining: true}}}, 0)
+	require.ErrorIs(t, err, ErrNoRoom)
+}

@@ -34,6 +34,12 @@ func (r *Repairer) run(id group.ID, j job) (err error) {
 	ctx, cancel := context.WithTimeout(r.ctx, jobTimeout)
 	defer cancel()
 	members := j.members
+	if j.seek {
+		return r.seekMembers(ctx, id, members)
+	}
+	if err := r.supply(ctx, id, j.Fresh); err != nil {
+		return err
+	}
 	switch {
 	case j.leave:
 		members, err = r.leave(ctx, id, members, j.Fresh)
@@ -79,7 +85,23 @@ func (r *Repairer) leave(ctx context.Context, id group.ID, members group.Members
 			return members, fmt.Errorf("hand over stack: %w", err)
 		}
 	}
+	if err := r.supply(ctx, id, successor); err != nil { // a deploy may have come between
+		return members, err
+	}
 	return r.changeAtLeader(ctx, changeRequest{id, members.Voters, change{Old: r.self}})
+}
+
+func (r *Repairer) supply(ctx context.Context, id group.ID, to peer.ID) error {
+	stack, isStack := directory.StackOf(id)
+	if !isStack || to == 0 || to == r.self || r.Supply == nil {
+		return nil
+	}
+	ctx, stop := r.whileAnswering(ctx, to)
+	defer stop()
+	if err := r.Supply(ctx, stack, to); err != nil {
+		return fmt.Errorf("supply %s: %w", r.nameOf(to), err)
+	}
+	return nil
 }
 
 // changeAtLeader leaves the lead where it is, as an awake stack depends on it.

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,6 +28,9 @@ var ErrUndone = errors.New("the drain was undone")
 type drainOrders struct {
 	sync.Mutex
 	ticket uint64
+	// ended is what polls with an earlier ticket are told, if not ErrUndone.
+	ended     error
+	obstacles string
 }
 
 func newTicket() uint64 { return rand.Uint64() | 1 } // zero only asks for the ticket
@@ -34,27 +38,39 @@ func newTicket() uint64 { return rand.Uint64() | 1 } // zero only asks for the t
 type drainProgress struct {
 	ReplicasLeft int    `cbor:"1,keyasint"`
 	Ticket       uint64 `cbor:"2,keyasint"`
+	Obstacles    string `cbor:"3,keyasint,omitempty"`
 }
 
-// Drain moves every replica off a node and keeps new ones away. It reports the
-// number left as that changes, and returns at zero. If ctx ends, the drain goes on.
+// Drain moves every replica off a node and keeps new ones away. It reports its progress as that
+// changes, and returns nil only once the node's disk is not needed. If ctx ends, the drain goes on.
 //
 // A node that is down is retired instead, and its groups' survivors do the rest.
-func (r *Repairer) Drain(ctx context.Context, id peer.ID, progress func(replicasLeft int)) error {
-	if !r.isUp(id) && r.Members.Peers.Ping(ctx, id) != nil && ctx.Err() == nil {
-		r.Members.Retire(id)
-		return nil
+func (r *Repairer) Drain(ctx context.Context, id peer.ID, progress func(Progress)) error {
+	last, name := Progress{ReplicasLeft: -1}, r.Members.Name(id)
+	err := r.empty(ctx, id, func(now Progress) {
+		if now != last && progress != nil {
+			progress(now)
+		}
+		last = now
+	})
+	if err != nil {
+		return fmt.Errorf("drain %s: %w", name, err)
 	}
-	poll := r.poller(ctx, id)
-	for last := -1; ; {
-		left, err := poll()
+	return nil
+}
+
+func (r *Repairer) empty(ctx context.Context, id peer.ID, report func(Progress)) error {
+	if !r.isUp(id) && r.Members.Peers.Ping(ctx, id) != nil && ctx.Err() == nil {
+		if back, err := r.retire(ctx, id, report); !back {
+			return err
+		}
+	}
+	for poll := r.poller(ctx, id); ; {
+		now, err := poll()
 		if err != nil {
-			return fmt.Errorf("drain %s: %w", r.Members.Name(id), err)
+			return err
 		}
-		if left != last && progress != nil {
-			progress(left)
-		}
-		if last = left; left == 0 {
+		if report(now); now.ReplicasLeft == 0 {
 			return nil
 		}
 		if !wait.For(ctx, r.Tick/4) {
@@ -63,18 +79,25 @@ func (r *Repairer) Drain(ctx context.Context, id peer.ID, progress func(replicas
 	}
 }
 
-// poller returns a call that starts the node's drain, and counts the replicas that are left.
-func (r *Repairer) poller(ctx context.Context, id peer.ID) func() (int, error) {
+// poller returns a call that starts the node's drain, and tells how far it has come.
+func (r *Repairer) poller(ctx context.Context, id peer.ID) func() (Progress, error) {
 	first, err := peer.Call[drainProgress](ctx, r.Members.Peers, id, pollCall, 0)
-	return func() (int, error) {
-		if remote, ok := errors.AsType[*peer.RemoteError](err); ok && remote.Unserved { // a node that is yet to be upgraded
-			return peer.Call[int](ctx, r.Members.Peers, id, drainCall, true)
+	return func() (Progress, error) {
+		if isUnserved(err) {
+			left, err := peer.Call[int](ctx, r.Members.Peers, id, drainCall, true)
+			return Progress{ReplicasLeft: left}, err
 		} else if err != nil {
-			return 0, err
+			return Progress{}, err
 		}
 		now, err := peer.Call[drainProgress](ctx, r.Members.Peers, id, pollCall, first.Ticket)
-		return now.ReplicasLeft, err
+		return Progress{now.ReplicasLeft, now.Obstacles}, err
 	}
+}
+
+// isUnserved reports whether a call went to a node that is yet to be upgraded.
+func isUnserved(err error) bool {
+	remote, ok := errors.AsType[*peer.RemoteError](err)
+	return ok && remote.Unserved
 }
 
 // Undrain lets a node hold replicas again.
@@ -90,16 +113,16 @@ func (r *Repairer) servePoll(_ context.Context, _ peer.ID, ticket uint64) (drain
 	if ticket == r.drain.ticket {
 		err = r.setDraining(true)
 	} else if ticket != 0 && !r.Members.Self().Draining {
-		err = ErrUndone
+		err = cmp.Or(r.drain.ended, ErrUndone)
 	}
-	return drainProgress{len(r.Groups.List()), r.drain.ticket}, err
+	return drainProgress{len(r.Groups.List()), r.drain.ticket, r.drain.obstacles}, err
 }
 
 func (r *Repairer) serveDrain(_ context.Context, _ peer.ID, draining bool) (replicasLeft int, _ error) {
 	r.drain.Lock()
 	defer r.drain.Unlock()
 	if !draining {
-		r.drain.ticket = newTicket()
+		r.drain.ticket, r.drain.ended = newTicket(), nil
 	}
 	return len(r.Groups.List()), r.setDraining(draining)
 }
@@ -112,5 +135,28 @@ func (r *Repairer) setDraining(draining bool) error {
 	if draining && len(others) < placement.Copies {
 		return ErrTooFewNodes
 	}
+	r.drain.obstacles = ""
 	return r.Members.SetDraining(draining)
+}
+
+// giveWay ends this node's drain if it began together with others, and too few nodes would stay.
+// The lowest IDs go on. A node that is empty never gives way, as it may have been told to stop.
+func (s *survey) giveWay() {
+	var staying, ahead int
+	for _, n := range without(s.Members.All(), s.self) {
+		if !n.Draining || n.ID > s.self && !s.Members.LoadOf(n.ID).Drained {
+			staying++
+		} else {
+			ahead++
+		}
+	}
+	if staying >= placement.Copies || ahead == 0 {
+		return
+	}
+	s.drain.Lock()
+	defer s.drain.Unlock()
+	if len(s.Groups.List()) > 0 && s.setDraining(false) == nil {
+		s.drain.ticket, s.drain.ended = newTicket(), ErrTooFewNodes
+		s.Logger.Warn("gave up this node's drain, as others drain too", "error", ErrTooFewNodes)
+	}
 }

@@ -163,7 +163,7 @@ func (r *Repairer) serveCensus(ctx context.Context, _ peer.ID, req censusRequest
 func (r *Repairer) Recover(ctx context.Context, s Stranded) (survivor peer.ID, _ error) {
 	switch {
 	case len(s.Awaited) > 0:
-		return 0, fmt.Errorf("%w, and these may yet return with newer copies: %s", ErrUnaccounted, strings.Trim(fmt.Sprint(s.Awaited), "[]"))
+		return 0, errAwaited(s.Awaited)
 	case s.Survivor == 0:
 		return 0, errors.New("every copy that is left is damaged")
 	}
@@ -178,7 +178,14 @@ func (r *Repairer) Recover(ctx context.Context, s Stranded) (survivor peer.ID, _
 	return s.Survivor, err
 }
 
+func errAwaited(nodes []peer.ID) error {
+	return fmt.Errorf("%w, and these may yet return with newer copies: %s", ErrUnaccounted, strings.Trim(fmt.Sprint(nodes), "[]"))
+}
+
 func (r *Repairer) serveSalvage(ctx context.Context, _ peer.ID, id group.ID) (struct{}, error) {
+	if err := r.checkNotReplaced(ctx, id); err != nil {
+		return struct{}{}, err
+	}
 	self := []member.Node{r.Members.Self()}
 	partner, _ := recruit(self, self, placement.ByFreeSpace(r.Members.Neighbours()))
 	if err := r.Groups.Salvage(id, r.Members.Removed, partner.ID); err != nil {
@@ -197,7 +204,7 @@ func (r *Repairer) serveSalvage(ctx context.Context, _ peer.ID, id group.ID) (st
 		return struct{}{}, fmt.Errorf("wait for a second copy on %s: %w", r.nameOf(partner.ID), err)
 	}
 	if stack, ok := directory.StackOf(id); ok {
-		return struct{}{}, r.Directory.SetReplicas(ctx, stack, g.Members())
+		return struct{}{}, errors.Join(r.Directory.SetReplicas(ctx, stack, g.Members()), r.supply(ctx, id, partner.ID))
 	}
 	shard, _ := directory.ShardOf(id)
 	r.Directory.Announce(shard, g.Members())

@@ -42,11 +42,14 @@ type Options struct {
 	Logger *slog.Logger
 }
 
-// Hooks let the stacks on a node take part in moves. Either may be nil.
+// Hooks let the stacks on a node take part in moves. Each may be nil.
 type Hooks struct {
 	// Movable reports whether this node's replica can move without anyone noticing.
 	// Rebalancing asks, and a drain does not.
 	Movable func(id app.ID) bool
+	// Supply has a node store what a replica needs besides its log and its machine. It is called
+	// before that node votes, and again before this one leaves. After an error no member is dropped.
+	Supply func(ctx context.Context, id app.ID, to peer.ID) error
 	// BeforeLeave is called on a live node before its replica is dropped, once
 	// successor is a voter, among the members of that index. It hands over the stack and
 	// its images. After an error the replica stays, and the call is repeated later.
@@ -64,6 +67,7 @@ const (
 	standInTicks    = 10  // that each voter leaves to those before it
 	surplusTicks    = 600 // that a move may take before others finish it
 	rebalanceTicks  = 3   // between moves that only even out load
+	seekTicks       = 15  // between a stranded replica's looks at the directory
 	maxBackoffTicks = 30
 )
 
@@ -91,12 +95,14 @@ type Repairer struct {
 
 // note is what the loop remembers of one group.
 type note struct {
-	busy       bool
-	amissSince time.Time
-	failures   int
-	notBefore  time.Time
-	listed     uint64  // index of the membership that the directory is known to have
-	successor  peer.ID // of this node's own move in progress
+	busy        bool
+	amissSince  time.Time
+	failures    int
+	lastFailure error
+	sought      time.Time // when it last looked for its members
+	notBefore   time.Time
+	listed      uint64  // index of the membership that the directory is known to have
+	successor   peer.ID // of this node's own move in progress
 }
 
 type outcome struct {
@@ -120,6 +126,7 @@ func Start(opts Options) *Repairer {
 	peer.Handle(opts.Members.Peers, drainCall, r.serveDrain)
 	peer.Handle(opts.Members.Peers, pollCall, r.servePoll)
 	peer.Handle(opts.Members.Peers, censusCall, r.serveCensus)
+	peer.Handle(opts.Members.Peers, sharedCall, r.serveShared)
 	peer.Handle(opts.Members.Peers, heldCall, r.serveHeld)
 	peer.Handle(opts.Members.Peers, salvageCall, r.serveSalvage)
 	opts.Members.OnChange(r.Nudge)
@@ -193,12 +200,16 @@ func (r *Repairer) finish(o outcome) {
 	r.running[isShard]--
 	n := r.notes[o.group]
 	n.busy = false
+	if o.job.seek {
+		n.sought = time.Now()
+		return
+	}
 	if o.err == nil {
 		n.failures, n.successor, n.amissSince = 0, 0, time.Time{}
 		n.listed = max(n.listed, o.job.members.Index)
 		return
 	}
-	n.failures++
+	n.failures, n.lastFailure = n.failures+1, o.err
 	n.notBefore = time.Now().Add(rand.N(r.ticks(min(1<<min(n.failures-1, 8), maxBackoffTicks))))
 	level := slog.LevelDebug // losing the lead to a wake is routine
 	if n.failures%5 == 3 {

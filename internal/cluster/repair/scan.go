@@ -3,6 +3,7 @@ package repair
 import (
 	"cmp"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -26,6 +27,7 @@ type job struct {
 	why     string
 	members group.Members // what it was planned for
 	change
+	seek  bool // this node asks the directory for the members
 	leave bool // this node hands over, then drops its own replica
 }
 
@@ -83,6 +85,11 @@ func (r *Repairer) scan() {
 	for _, d := range s.due {
 		s.launch(d.group, s.notes[d.group], d.job)
 	}
+	if s.node.Draining && len(held) > 0 {
+		s.unsettled = true
+		s.noteObstacles(held)
+		s.giveWay()
+	}
 }
 
 func (s *survey) visit(id group.ID) {
@@ -100,10 +107,13 @@ func (s *survey) visit(id group.ID) {
 		return
 	}
 	members, err := s.Groups.Members(id)
+	v := s.classify(members.Voters)
+	if err == nil && !v.hasQuorum() {
+		s.seek(id, n, members)
+	}
 	if err != nil || !slices.Contains(members.Voters, s.self) {
 		return // it is being filled, rebuilt or removed
 	}
-	v := s.classify(members.Voters)
 	if shard, ok := directory.ShardOf(id); ok {
 		s.Directory.Announce(shard, members)
 		v.want = shardCopies(s.Members.Count())
@@ -120,6 +130,13 @@ func (s *survey) visit(id group.ID) {
 	if j.members = members; time.Since(n.amissSince) >= s.ticks(waitTicks) {
 		standing, _ := s.Groups.Standing(id)
 		s.due = append(s.due, dueJob{id, j, v.danger(), standing.Last.Index})
+	}
+}
+
+// seek has a replica without a quorum find out, now and then, whether its group has moved on.
+func (s *survey) seek(id group.ID, n *note, members group.Members) {
+	if s.unsettled = true; time.Since(n.sought) > s.ticks(seekTicks) {
+		s.due = append(s.due, dueJob{group: id, job: job{why: "find its members", members: members, seek: true}, danger: math.MinInt})
 	}
 }
 

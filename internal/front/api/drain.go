@@ -1,21 +1,34 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 
 	"tidewell/internal/cluster/member"
 	"tidewell/internal/cluster/peer"
+	"tidewell/internal/cluster/repair"
 	"tidewell/internal/user/client"
 )
 
 const prepareRebootCall = "api.prepare-reboot"
 
+// namedNode returns the healthiest node of that name, which may be a retired one.
 func (a *API) namedNode(r *http.Request) (member.Node, error) {
-	node, ok := a.Cluster.Members.ByName(r.PathValue("node"))
-	if !ok {
-		return node, failure(http.StatusNotFound, "no node is called %q: `tidewell nodes` lists them", r.PathValue("node"))
+	name := r.PathValue("node")
+	named := a.Cluster.Members.Named(name)
+	if len(named) == 0 {
+		return member.Node{}, failure(http.StatusNotFound, "no node is called %q: `tidewell nodes` lists them", name)
+	}
+	node := slices.MinFunc(named, func(a, b member.Node) int { return cmp.Compare(a.Health, b.Health) })
+	for _, other := range named {
+		// One at the same address is the node's former self.
+		if other.PeerAddr != node.PeerAddr && other.Health == node.Health {
+			return node, failure(http.StatusConflict, "the nodes at %s and %s are both called %q: give the ID of one, %s or %s",
+				node.PeerAddr, other.PeerAddr, name, node.ID, other.ID)
+		}
 	}
 	return node, nil
 }
@@ -46,19 +59,13 @@ func (a *API) drain(w http.ResponseWriter, r *http.Request) error {
 	if r.Method == http.MethodDelete {
 		return Answer(w, struct{}{}, a.Cluster.Repair.Undrain(r.Context(), node.ID))
 	}
-	for _, other := range a.Cluster.Members.All() {
-		// One at the same address is the node's former self.
-		if other.Name == node.Name && other.PeerAddr != node.PeerAddr && other.Health == member.Up {
-			return failure(http.StatusConflict, "the nodes at %s and %s are both called %q: restart one with another --name", node.PeerAddr, other.PeerAddr, node.Name)
-		}
-	}
 	return streamed(w, func(events *client.EventWriter) (client.End, error) {
-		shown := -1
-		return client.End{}, a.Cluster.Repair.Drain(r.Context(), node.ID, func(left int) {
-			if left != shown {
-				fmt.Fprintf(events.Stderr(), "%s: %d replicas left\n", node.Name, left)
+		return client.End{}, a.Cluster.Repair.Drain(r.Context(), node.ID, func(now repair.Progress) {
+			line := fmt.Sprintf("%s: %d replicas left", node.Name, now.ReplicasLeft)
+			if now.Obstacles != "" && now.ReplicasLeft > 0 {
+				line += ": " + now.Obstacles
 			}
-			shown = left
+			fmt.Fprintln(events.Stderr(), line)
 		})
 	})
 }

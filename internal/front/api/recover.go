@@ -47,19 +47,11 @@ func (a *API) removeNode(w http.ResponseWriter, r *http.Request) error {
 	return Answer(w, struct{}{}, a.Cluster.Members.Remove(placement.IDs(gone)...))
 }
 
-func strandedName(s repair.Stranded) string {
-	if id, ok := directory.StackOf(s.Group); ok {
-		return id.Name()
-	}
-	shard, _ := directory.ShardOf(s.Group)
-	return fmt.Sprint("directory/", shard)
-}
-
 func (a *API) listStranded(w http.ResponseWriter, r *http.Request) error {
 	found, err := a.Cluster.Repair.FindStranded(r.Context())
 	list := []client.Stranded{}
 	for _, s := range found {
-		item := client.Stranded{Name: strandedName(s), Awaited: []string{}}
+		item := client.Stranded{Name: repair.NameOf(s.Group), Awaited: []string{}}
 		if s.Survivor != 0 {
 			item.Survivor = a.Cluster.Members.Name(s.Survivor)
 		}
@@ -85,7 +77,7 @@ func (a *API) recoverStranded(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	chosen := func(s repair.Stranded) bool { return name == "" || strandedName(s) == name }
+	chosen := func(s repair.Stranded) bool { return name == "" || repair.NameOf(s.Group) == name }
 	others := slices.DeleteFunc(slices.Clone(found), chosen)
 	found = slices.DeleteFunc(found, func(s repair.Stranded) bool { return !chosen(s) })
 	if len(found) == 0 && name != "" {
@@ -130,9 +122,9 @@ func (a *API) recoverOne(ctx context.Context, s repair.Stranded, out io.Writer) 
 	}
 	survivor, err := a.Cluster.Repair.Recover(ctx, s)
 	if err != nil {
-		fmt.Fprintf(out, "%s: %v\n", strandedName(s), err)
+		fmt.Fprintf(out, "%s: %v\n", repair.NameOf(s.Group), err)
 	} else {
-		fmt.Fprintf(out, "%s: recovered from %s\n", strandedName(s), a.Cluster.Members.Name(survivor))
+		fmt.Fprintf(out, "%s: recovered from %s\n", repair.NameOf(s.Group), a.Cluster.Members.Name(survivor))
 	}
 	return err == nil
 }

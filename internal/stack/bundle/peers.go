@@ -106,16 +106,21 @@ func (s *Store) fetchFrom(node peer.ID, digest string) error {
 	return err
 }
 
+// CopyTo returns once a node durably holds a bundle that this one has.
+func (s *Store) CopyTo(ctx context.Context, digest string, node peer.ID) error {
+	ctx, cancel := context.WithTimeout(ctx, copyTimeout)
+	defer cancel()
+	_, err := peer.Call[struct{}](ctx, s.peers, node, ensureCall, digest)
+	return err
+}
+
 // Replicate copies a bundle that this node has to the replicas, and returns once
 // a majority of them hold it durably. The other copies carry on.
 func (s *Store) Replicate(ctx context.Context, digest string, replicas []peer.ID) error {
 	results := make(chan error, len(replicas))
 	for _, node := range replicas {
 		go func() {
-			copying, cancel := context.WithTimeout(context.WithoutCancel(ctx), copyTimeout)
-			defer cancel()
-			_, err := peer.Call[struct{}](copying, s.peers, node, ensureCall, digest)
-			results <- err
+			results <- s.CopyTo(context.WithoutCancel(ctx), digest, node)
 		}()
 	}
 	var failures error
