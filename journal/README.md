@@ -105,17 +105,29 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [name-reaches-old-stack](bug-name-reaches-old-stack.md) | A6 | Two databases could take writes under one name, and a name's next owner could read the last one's data | Fixed |
 | [moved-domain](bug-moved-domain.md) | A7 | Requests for a domain that had moved, and their writes, went to its former app | Fixed |
 | [restore-excludes-nobody](bug-restore-excludes-nobody.md) | A8 | A restore killed the app for good, lost files or later commits, or took effect after it had failed | Fixed |
+| [drain-loses-release](bug-drain-loses-release.md) | A9 | Drains that succeeded, or repairs in a row, could leave no replica with an app's code | Fixed |
+| [drain-of-down-node](bug-drain-of-down-node.md) | A9 | `drain` said that a down node "holds nothing" while it held the only copies of acknowledged rows | Fixed |
+| [drains-at-once](bug-drains-at-once.md) | A9 | Drains that started together all passed the check for three other nodes, and new apps got one copy | Fixed |
+| [stale-replica](bug-stale-replica.md) | A9 | A replica that was replaced while its node was away stayed for ever, blocked that node's drain, and could be chosen by `recover` | Fixed |
 | [cloned-node](bug-cloned-node.md) | A10 | Two running copies of one disk both voted | Fixed |
 | [missing-row-in-fleet-run](bug-missing-row-in-fleet-run.md) | A10 | In the run on 827 machines one stack lacked a seeded row, and three never answered after machines were destroyed | Open |
+| [nothing-scrubs](bug-nothing-scrubs.md) | A10 | Damage to blocks that no program reads could add up unseen, until no replica had a good copy | Fixed |
 | [old-disk-picks-witnesses](bug-old-disk-picks-witnesses.md) | A10 | A node on an old disk, or without its list of nodes, vouched for itself | Fixed |
 | [second-cluster](bug-second-cluster.md) | A10 | A first node that was drained, wiped and started again founded a second cluster | Fixed |
 | [unseen-rollback](bug-unseen-rollback.md) | A10 | A node that is put back to a snapshot of its whole disk can lose acknowledged writes, if the only neighbour that knows better is down | Partly fixed |
 | [upload-outlives-request](bug-upload-outlives-request.md) | A11 | An upload that was answered 202 was cut, a broken one looked whole, and an upgraded connection lost its end | Fixed |
+| [deploy-loses-job](bug-deploy-loses-job.md) | A12 | A deploy or restart lost a running Sidekiq job | Fixed |
 | [files-change-in-sleep](bug-files-change-in-sleep.md) | A13 | After a sleep, stores into a mapping went to another file, and a nameless file of `/data` had become memory | Fixed |
+| [backup-does-not-restore](bug-backup-does-not-restore.md) | A14 | A backup that was "saved" did not restore | Partly fixed |
+| [damage-never-rechecked](bug-damage-never-rechecked.md) | A | Replicas that had all been marked as damaged stayed so for good, though their data was whole | Fixed |
+| [destroy-not-fenced](bug-destroy-not-fenced.md) | A | A node that had been paused or cut off could delete a live app from every replica | Fixed |
 | [shared-app-connections](bug-shared-app-connections.md) | B1 | One user got another's answer, or ran with another's cookie, over a kept connection to the app | Fixed |
 | [backup-beside-freeze](bug-backup-beside-freeze.md) | B2 | A backup of `/data` that met a drain or a stop crashed the node | Fixed |
 | [cache-reply-kills-node](bug-cache-reply-kills-node.md) | B2 | One odd reply on an app's cache port crashed its node, and then each node that took the app over | Fixed |
 | [upgrade-with-body](bug-upgrade-with-body.md) | B2 | Any client could crash a node by asking for an upgrade while its body was still coming | Fixed |
+| [call-outlives-token](bug-call-outlives-token.md) | B3 | A token went on working after it was revoked, in calls that it had already begun | Fixed |
+| [files-by-digest](bug-files-by-digest.md) | B3 | A token for one app could read another app's files by naming their digest | Fixed |
+| [revoked-token-returns](bug-revoked-token-returns.md) | B3 | A revoked token could come back, by a late copy of its creation or with a recovered shard | Fixed |
 | [header-spellings](bug-header-spellings.md) | B4 | A client could forge the platform's headers by writing them with dots | Fixed |
 | [ports-on-other-addresses](bug-ports-on-other-addresses.md) | B4 | An app could reach a node's API and peer ports at an address that the node does not advertise | Fixed |
 | [fork-beside-mremap](bug-fork-beside-mremap.md) | B5 | After a wake, a child that is forked while another thread is in `mremap` or `madvise` can find that range empty | Open |
@@ -123,11 +135,12 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [same-size-and-time](bug-same-size-and-time.md) | B5 | A mapped file that is replaced during a sleep by one of equal size and modification time is taken for the old one | Open |
 | [cut-response-looks-whole](bug-cut-response-looks-whole.md) | B6 | A response that was broken off reached the client as a complete one | Fixed |
 | [redis-older-snapshot](bug-redis-older-snapshot.md) | B7 | A clean stop could take an older Redis snapshot for the final one | Fixed |
-| [server-sleeps-beside-client](bug-server-sleeps-beside-client.md) | B7 | Redis or PostgreSQL can stay asleep while the app runs, so expired values are served, closed sessions keep locks, replies hang, and jobs run twice or never | Open |
-| [tunnel-waits-for-sleeping-app](bug-tunnel-waits-for-sleeping-app.md) | B7 | `tidewell psql` waits without end for a lock that the sleeping app holds | Open |
-| [closed-connection-bytes](bug-closed-connection-bytes.md) | B9 | A loopback connection whose far end has closed loses its unread bytes, and its port, in a sleep | Open |
+| [server-sleeps-beside-client](bug-server-sleeps-beside-client.md) | B7 | Redis or PostgreSQL can stay asleep while the app runs, so expired values are served, closed sessions keep locks, replies hang, and jobs run twice or never | Fixed |
+| [tunnel-waits-for-sleeping-app](bug-tunnel-waits-for-sleeping-app.md) | B7 | `tidewell psql` waits without end for a lock that the sleeping app holds | Fixed |
+| [restore-changes-answers](bug-restore-changes-answers.md) | B8 | A restored database gave other answers | Partly fixed |
+| [closed-connection-bytes](bug-closed-connection-bytes.md) | B9 | A loopback connection whose far end has closed has other port numbers after a sleep | Partly fixed |
 | [connect-repeated](bug-connect-repeated.md) | B9 | A blocking `connect` that a sleep interrupts fails with `EISCONN` after the wake | Open |
-| [data-listing-offsets](bug-data-listing-offsets.md) | B9 | A listing of a folder in `/data` that is open across a sleep skips or repeats names | Open |
+| [data-listing-offsets](bug-data-listing-offsets.md) | B9 | A walk of a folder in `/data` skipped or repeated names across a sleep | Fixed |
 | [fifo-hang-up](bug-fifo-hang-up.md) | B9 | A named pipe that has had no writer yet reads end of file after a wake | Open |
 | [interrupted-calls](bug-interrupted-calls.md) | B9 | A sleep or a survey can make a blocking write come back short, and other calls fail with `EINTR` | Open |
 | [tmp-listing-offsets](bug-tmp-listing-offsets.md) | B9 | A listing of a folder in `/tmp` that is open across a sleep skips and repeats names | Open |
@@ -142,101 +155,115 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [stopped-timer-restarts](bug-stopped-timer-restarts.md) | B10 | A wake restarts a profiling timer that the app had stopped, and its signal kills the app | Open |
 | [timer-fires-twice](bug-timer-fires-twice.md) | B10 | A one-shot timer that falls due during a save fires twice | Open |
 | [tmp-watch-fires](bug-tmp-watch-fires.md) | B10 | A watch on a folder in `/tmp` reports a change of every file at each wake | Open |
-| [one-off-task-repeats](bug-one-off-task-repeats.md) | B11 | A one-off `Procfile` task that a sleep interrupts runs again and again | Open |
-| [schedule-repeats](bug-schedule-repeats.md) | B11 | A scheduled call is made a second time by a node that was paused over more than 16 due times | Open |
-| [any-listener-counts](bug-any-listener-counts.md) | B12 | A release that never listens is called healthy if something else answers on its port | Open |
+| [one-off-task-repeats](bug-one-off-task-repeats.md) | B11 | A one-off `Procfile` task that a sleep interrupts runs again and again | Fixed |
+| [schedule-repeats](bug-schedule-repeats.md) | B11 | A scheduled call is made a second time by a node that was paused over more than 16 due times | Fixed |
+| [any-listener-counts](bug-any-listener-counts.md) | B12 | A release that never listens is called healthy if something else answers on its port | Fixed |
 | [cut-off-node-vouches](bug-cut-off-node-vouches.md) | B12 | A node that was cut off answered health checks for an app that had long woken elsewhere | Fixed |
-| [health-path-double-slash](bug-health-path-double-slash.md) | B12 | With a health path that begins with `//`, a broken release replaces a good one | Open |
+| [health-path-double-slash](bug-health-path-double-slash.md) | B12 | With a health path that begins with `//`, a broken release replaces a good one | Fixed |
 | [stale-health](bug-stale-health.md) | B12 | An app that dropped or hung on its health checks was reported healthy once it slept | Fixed |
+| [unasked-continue](bug-unasked-continue.md) | B12 | A client that had shut down its sending side was sent a `100 Continue` that it had not asked for | Fixed |
 | [cancelled-saves-pile-up](bug-cancelled-saves-pile-up.md) | B13 | Sleeps that were cancelled left their images on the disk | Fixed |
-| [database-overdraft](bug-database-overdraft.md) | B13 | PostgreSQL can pass `--disk` and fill its nodes' disks, through `NOTIFY` or many small tables | Open |
-| [logs-body-fills-tmp](bug-logs-body-fills-tmp.md) | B13 | A `logs` call with a multipart body can fill the node's temporary folder | Open |
-| [releases-fill-disk](bug-releases-fill-disk.md) | B13 | Deploys of large files can fill the nodes' disks, whatever the app's `--disk` | Open |
-| [snapshot-pins-disk](bug-snapshot-pins-disk.md) | B13 | An app that rewrites files during a slow backup or a replica's copy can fill its node's disk | Open |
-| [upload-negative-size](bug-upload-negative-size.md) | B13 | An upload with a negative size in it passes the limit of 8 GiB | Open |
-| [build-not-measured](bug-build-not-measured.md) | B14 | A build can pass its disk limit, and one that leaves a huge sparse file hangs the app's deploys | Open |
+| [database-overdraft](bug-database-overdraft.md) | B13 | PostgreSQL could pass `--disk` and fill its nodes' disks, through `NOTIFY` or many small tables | Fixed |
+| [logs-body-fills-tmp](bug-logs-body-fills-tmp.md) | B13 | A `logs` call with a multipart body can fill the node's temporary folder | Fixed |
+| [releases-fill-disk](bug-releases-fill-disk.md) | B13 | Deploys of large files can fill the nodes' disks, whatever the app's `--disk` | Fixed |
+| [snapshot-pins-disk](bug-snapshot-pins-disk.md) | B13 | An app that rewrote files during a slow backup or a replica's copy could fill its node's disk | Fixed |
+| [upload-negative-size](bug-upload-negative-size.md) | B13 | An upload with a negative size in it passes the limit of 8 GiB | Fixed |
+| [build-not-measured](bug-build-not-measured.md) | B14 | A build can pass its disk limit, and one that leaves a huge sparse file hangs the app's deploys | Fixed |
 | [database-escapes-cpus](bug-database-escapes-cpus.md) | B14 | PostgreSQL is not held to its app's `--cpus` | Open |
-| [deep-build](bug-deep-build.md) | B14 | A build that nests folders very deeply keeps its node from starting again | Open |
-| [logs-memory](bug-logs-memory.md) | B14 | Many `logs` calls at once can exhaust a node's memory | Open |
+| [deep-build](bug-deep-build.md) | B14 | A build that nests folders very deeply keeps its node from starting again | Fixed |
+| [logs-memory](bug-logs-memory.md) | B14 | Many `logs` calls at once can exhaust a node's memory | Fixed |
 | [mappings-memory](bug-mappings-memory.md) | B14 | Saving an app with very many mappings costs the node more memory than the app's limit | Open |
 | [run-multiplies-limits](bug-run-multiplies-limits.md) | B14 | Each `tidewell run` command gets the app's whole memory limit again | Open |
 | [shared-file-locks](bug-shared-file-locks.md) | B14 | One app's lock on a shared read-only file blocks another app's | Open |
 | [sleep-lifts-memory-limit](bug-sleep-lifts-memory-limit.md) | B14 | An app that sleeps and wakes can hold several times its memory limit | Open |
-| [token-sets-any-limit](bug-token-sets-any-limit.md) | B14 | A token for one app can give that app any limits | Open |
-| [upload-names-memory](bug-upload-names-memory.md) | B14 | A small upload with very long names can exhaust a node's memory | Open |
+| [token-sets-any-limit](bug-token-sets-any-limit.md) | B14 | A token for one app can give that app any limits | Fixed |
+| [upload-names-memory](bug-upload-names-memory.md) | B14 | A small upload with very long names can exhaust a node's memory | Fixed |
 | [drained-never-renewed](bug-drained-never-renewed.md) | B15 | A sleeping stack that a drain has moved misses package updates, and `ls` does not say so | Fixed |
 | [postgres-mixed-modules](bug-postgres-mixed-modules.md) | B15 | A PostgreSQL that is awake while its package is updated can load new modules into the old server | Open |
+| [call-outlives-entry](bug-call-outlives-entry.md) | B | A call went on at the app's home after the node that it came through was lost, and its client was not told that it might | Fixed |
+| [damaged-image-file](bug-damaged-image-file.md) | B | A `docker save` file with a changed byte was deployed and served | Fixed |
+| [dotted-variable-dropped](bug-dotted-variable-dropped.md) | B | A variable with a dot in its name was accepted and listed, but never reached the server | Partly fixed |
+| [env-list-reads-back](bug-env-list-reads-back.md) | B | What `env list` printed did not always read back as the same variables | Fixed |
+| [ignored-files-uploaded](bug-ignored-files-uploaded.md) | B | Patterns in `.tidewellignore` uploaded files that git would leave out, and left out some that it would keep | Fixed |
+| [image-files-hidden](bug-image-files-hidden.md) | B | An image's files in `/data`, `/tmp`, `/run` or a linked `/etc` were missing, with no word | Partly fixed |
+| [refused-write-readable](bug-refused-write-readable.md) | B | On a busy node, a write that a full volume had refused could still be read | Fixed |
+| [shell-line-rewritten](bug-shell-line-rewritten.md) | B | The `exec` that the platform puts before a plain command changed what some lines did | Fixed |
 | [drained-node-not-retired](bug-drained-node-not-retired.md) | C1 | Drained nodes that are stopped at once stay listed as down, and after a large shrink no remaining node can restart | Fixed |
 | [few-nodes-cannot-start](bug-few-nodes-cannot-start.md) | C1 | After a power loss, two of a stack's three nodes do not serve it until half of their neighbours are back too | Open |
 | [shard-lost](bug-shard-lost.md) | C1 | A directory shard that has lost every copy cannot be made again, so `ls` and a 64th of all names fail for good | Open |
-| [catch-up-fills-disk](bug-catch-up-fills-disk.md) | C2 | A lagging or damaged replica without room for a second copy fills its disk and never catches up | Open |
+| [catch-up-fills-disk](bug-catch-up-fills-disk.md) | C2 | A lagging or damaged replica without room for a second copy filled its disk and never caught up | Fixed |
 | [damaged-release](bug-damaged-release.md) | C2 | A damaged copy of a release's files was never mended | Fixed |
-| [unreadable-state-file](bug-unreadable-state-file.md) | C2 | A replica with an unreadable sector in its checkpoint is never mended | Open |
+| [unreadable-state-file](bug-unreadable-state-file.md) | C2 | A replica with an unreadable sector in its checkpoint was never mended | Fixed |
 | [full-node-own-files](bug-full-node-own-files.md) | C3 | A node with a full disk cannot start or be drained, and makes `recover` refuse for the whole cluster | Open |
 | [full-node-stops-drains](bug-full-node-stops-drains.md) | C3 | One node with a full disk keeps the drain of another from ending | Open |
 | [command-blocks-hand-over](bug-command-blocks-hand-over.md) | C4 | An open `tidewell run` keeps a drain waiting, and makes a node's orderly restart empty the app's cache | Fixed |
 | [drain-damaged-image](bug-drain-damaged-image.md) | C4 | One damaged byte in a sleeping app's image makes the drain of its home hang | Fixed |
 | [image-held](bug-image-held.md) | C4 | A node can hold on to an image for minutes | Open |
-| [run-outlives-caller](bug-run-outlives-caller.md) | C4 | A `tidewell run` command that passes its output to the app never ends, and the stack cannot sleep | Open |
-| [stale-replica](bug-stale-replica.md) | C4 | A node that was away can keep a replaced replica for ever, and then cannot be drained | Open |
+| [run-outlives-caller](bug-run-outlives-caller.md) | C4 | A `tidewell run` command that passes its output to the app never ends, and the stack cannot sleep | Fixed |
 | [undrain-undone](bug-undrain-undone.md) | C4 | A delayed poll of `drain` undid `drain --undo` | Fixed |
 | [drain-without-standby](bug-drain-without-standby.md) | C5 | With `--no-standby`, a drain throws away sleeping stacks' memory and caches | Fixed |
 | [hand-over-misses-images](bug-hand-over-misses-images.md) | C5 | A drain beside a restart or another drain can boot a stack and empty its cache, although whole images exist | Fixed |
 | [missed-seal-boots](bug-missed-seal-boots.md) | C5 | A replica that had missed the last seal booted the stack, and lost its cache | Fixed |
 | [prepare-reboot-skips](bug-prepare-reboot-skips.md) | C5 | `prepare-reboot` can skip a stack without saying so | Fixed |
 | [redis-refuses-shutdown](bug-redis-refuses-shutdown.md) | C5 | A Redis that is busy or has a password loses all keys at a clean stop, and `prepare-reboot` still reports success | Fixed |
-| [refused-release-kills-app](bug-refused-release-kills-app.md) | C5 | A release that is too large to store is refused, and takes the running app and its cache with it | Open |
+| [refused-release-kills-app](bug-refused-release-kills-app.md) | C5 | A release that is too large to store is refused, and takes the running app and its cache with it | Fixed |
 | [reset-socket-fails-save](bug-reset-socket-fails-save.md) | C5 | A reset `SOCK_SEQPACKET` socket fails a save, so an orderly restart boots the app with an empty cache | Partly fixed |
 | [starved-node-boots](bug-starved-node-boots.md) | C5 | A node that is starved for 1.5 s, or a drain of a slow disk, makes awake stacks boot with an empty cache | Open |
 | [successor-lacks-files](bug-successor-lacks-files.md) | C5 | A drain after a package update could empty a cache | Fixed |
 | [forks-killed](bug-forks-killed.md) | C6 | Children that are forked after a wake can be killed for memory although they only read | Open |
 | [full-unix-socket](bug-full-unix-socket.md) | C6 | An app with a full Unix socket boots at its wake | Open |
-| [high-port-listener](bug-high-port-listener.md) | C6 | An app that connects to its own listener on a port above 32767 can boot at its wake, with an empty cache | Open |
+| [high-port-listener](bug-high-port-listener.md) | C6 | An app that connects to its own listener on a port above 32767 can boot at its wake, with an empty cache | Fixed |
 | [joined-mappings-overcommit](bug-joined-mappings-overcommit.md) | C6 | An app whose untouched allocations add up to more than the node's memory boots at its wake | Open |
-| [loop-device-removal](bug-loop-device-removal.md) | C6 | On a busy node, an app with SQLite open in `/data` now and then boots at its wake | Open |
+| [loop-device-removal](bug-loop-device-removal.md) | C6 | On a busy node, an app with SQLite open in `/data` now and then booted at its wake | Fixed |
 | [mapped-file-permissions](bug-mapped-file-permissions.md) | C6 | An app that maps a file of `/data` and then makes it read-only boots at its wake | Open |
 | [open-etc-file](bug-open-etc-file.md) | C6 | An app that has `/etc/hosts` or a similar file open as it sleeps boots at its wake | Open |
 | [slow-save-stops-database](bug-slow-save-stops-database.md) | C6 | Beside an app with a large heap, a sleep can stop PostgreSQL and end its sessions | Fixed |
 | [warm-app-cold-database](bug-warm-app-cold-database.md) | C6 | An app that wakes from its image while its database boots finds its pooled connections reset | Open |
-| [closed-connections-count](bug-closed-connections-count.md) | C7 | Outbound connections that the app has closed still count against its 512 while the far end hangs | Open |
-| [outbound-call-looks-idle](bug-outbound-call-looks-idle.md) | C7 | An app can be put to sleep in the middle of an outbound call, which is then reset | Open |
-| [failed-deploy-stops-workers](bug-failed-deploy-stops-workers.md) | C8 | After a failed deploy of an app with a fixed `PORT`, its workers stay stopped until a request comes | Open |
-| [hold-file-rewritten](bug-hold-file-rewritten.md) | C8 | An app can be put to sleep while it rewrites `awake-until` | Open |
-| [past-wake-time](bug-past-wake-time.md) | C8 | A move or sleep while a job is due can leave the stack asleep for good with its jobs unrun | Open |
-| [queues-misread](bug-queues-misread.md) | C8 | A stack can sleep with no wake while BullMQ or Sidekiq jobs are running or waiting | Open |
-| [renewal-drops-wake](bug-renewal-drops-wake.md) | C8 | A renewal after a package update forgets the app's `wake-at` | Open |
+| [closed-connections-count](bug-closed-connections-count.md) | C7 | Outbound connections that the app had closed used up its 512 while the far end hung | Fixed |
+| [outbound-call-looks-idle](bug-outbound-call-looks-idle.md) | C7 | An app was put to sleep in the middle of an outbound call, which was then reset | Fixed |
+| [failed-deploy-stops-workers](bug-failed-deploy-stops-workers.md) | C8 | After a failed deploy of an app with a fixed `PORT`, its workers stay stopped until a request comes | Fixed |
+| [hold-file-rewritten](bug-hold-file-rewritten.md) | C8 | An app can be put to sleep while it rewrites `awake-until` | Fixed |
+| [past-wake-time](bug-past-wake-time.md) | C8 | A move or sleep while a job is due can leave the stack asleep for good with its jobs unrun | Fixed |
+| [queues-misread](bug-queues-misread.md) | C8 | A delayed job is not woken for if Redis has millions of keys, or if the app has crashed | Partly fixed |
+| [renewal-drops-wake](bug-renewal-drops-wake.md) | C8 | A renewal after a package update forgets the app's `wake-at` | Fixed |
 | [schedule-path](bug-schedule-path.md) | C8 | A schedule whose path is no valid URL is accepted and never called | Open |
 | [scheduled-call-cut](bug-scheduled-call-cut.md) | C8 | A scheduled call is cut after 15 minutes, and its work is frozen | Open |
-| [wake-given-up](bug-wake-given-up.md) | C8 | A timed wake that falls into an outage of over 5 minutes never comes | Open |
+| [wake-given-up](bug-wake-given-up.md) | C8 | A timed wake that falls into an outage of over 5 minutes never comes | Fixed |
 | [work-looks-idle](bug-work-looks-idle.md) | C8 | A worker that uses short connections, asynchronous commits or short-lived children is frozen as idle | Open |
 | [boots-without-pause](bug-boots-without-pause.md) | C9 | An app that could not start was booted four times a second | Fixed |
 | [bulk-deploys](bug-bulk-deploys.md) | C9 | In a very large cluster some deploys time out, and mass joins may overload the seeds | Open |
 | [cut-waits-for-upload](bug-cut-waits-for-upload.md) | C9 | A response that the app broke off stayed open while the client's upload was unfinished | Fixed |
-| [fixed-port-deploy-drops](bug-fixed-port-deploy-drops.md) | C9 | A deploy or restart of an app with a fixed `PORT` fails its open requests after 1 s | Open |
+| [fixed-port-deploy-drops](bug-fixed-port-deploy-drops.md) | C9 | A deploy or restart of an app with a fixed `PORT` fails its open requests after 1 s | Fixed |
 | [h2-upload-blocks](bug-h2-upload-blocks.md) | C9 | One HTTP/2 upload that its app was slow to read blocked every other body on its connection | Fixed |
-| [late-refusals](bug-late-refusals.md) | C9 | A starved node can refuse a request later than the promised 5 s, or with a 502 or 504 | Open |
+| [late-refusals](bug-late-refusals.md) | C9 | A starved node can refuse a request later than the promised 5 s, or with a 502 or 504 | Partly fixed |
 | [pipelined-refusal](bug-pipelined-refusal.md) | C9 | A pipelined request was refused by an idle app | Fixed |
 | [pool-grows](bug-pool-grows.md) | C9 | Under sustained overload the proxy's pool of connections keeps growing | Open |
 | [refusals-without-fault](bug-refusals-without-fault.md) | C9 | Requests can be refused with no fault in force, as during the drain of a large stack | Open |
 | [refused-after-kill](bug-refused-after-kill.md) | C9 | Connections to PostgreSQL are refused for some milliseconds after it is killed | Open |
 | [refused-upload-reset](bug-refused-upload-reset.md) | C9 | A large upload that was refused got a reset in place of its 503 | Fixed |
 | [reset-unseen](bug-reset-unseen.md) | C9 | A client's reset went unseen if it had sent more, and its request kept the stack awake | Fixed |
-| [sent-to-dead-home](bug-sent-to-dead-home.md) | C9 | A request that comes just after its app's home has died can get a 502 that is not safe to retry | Open |
+| [sent-to-dead-home](bug-sent-to-dead-home.md) | C9 | A request that came just after its app's home had died got a 502 that was not safe to retry | Fixed |
 | [slow-takeover](bug-slow-takeover.md) | C9 | A takeover or a cold start can take longer than the promised 10 s | Open |
 | [stale-disk-estimate](bug-stale-disk-estimate.md) | C9 | After one busy moment, wakes could avoid a node for good | Fixed |
 | [stuck-disk-hangs](bug-stuck-disk-hangs.md) | C9 | A request can hang without limit on a stuck read of an app's files, or behind slow disks | Open |
 | [unanswered-in-chaos](bug-unanswered-in-chaos.md) | C9 | Under mixed faults, requests have gone unanswered for 45 s | Open |
 | [wake-target-missed](bug-wake-target-missed.md) | C9 | Wakes in a storm miss the target of 500 ms at p99, and the target's 1,000 machines have never run | Open |
-| [full-database-stuck](bug-full-database-stuck.md) | C10 | A full database can refuse the `TRUNCATE` or `VACUUM` that would make room | Open |
+| [full-database-stuck](bug-full-database-stuck.md) | C10 | A full database could refuse the `TRUNCATE` or `VACUUM` that would make room | Fixed |
 | [chaos-ignores-checks](bug-chaos-ignores-checks.md) | C11 | The chaos test ignores ten of its checks, and passes or skips where it cannot make a slow disk | Open |
 | [dashboard-errors](bug-dashboard-errors.md) | C11 | The dashboard blames a healthy node for a lost quorum or a mistyped token, and shows some raw errors | Open |
-| [deep-image](bug-deep-image.md) | C11 | A container image with one very deep path makes the client run out of memory | Open |
-| [domain-unlisted](bug-domain-unlisted.md) | C11 | Adding and removing a domain at once can leave it served but not listed | Open |
+| [deep-image](bug-deep-image.md) | C11 | A container image with one very deep path makes the client run out of memory | Fixed |
+| [domain-unlisted](bug-domain-unlisted.md) | C11 | Adding and removing a domain at once can leave it served but not listed | Fixed |
 | [dropped-lines-uncounted](bug-dropped-lines-uncounted.md) | C11 | Log lines that are dropped just before a sleep are not counted | Open |
-| [far-wake](bug-far-wake.md) | C11 | A `wake-at` at the end of the year 9999 makes `status` fail while the app sleeps | Open |
+| [far-wake](bug-far-wake.md) | C11 | A `wake-at` at the end of the year 9999 makes `status` fail while the app sleeps | Fixed |
 | [fault-tests-loosened](bug-fault-tests-loosened.md) | C11 | Three tests were loosened, and may hide failures | Open |
 | [last-wake-untrue](bug-last-wake-untrue.md) | C11 | The dashboard can show an older wake as the last one, or a wake with the wrong time | Open |
 | [logs-lost-in-drain](bug-logs-lost-in-drain.md) | C11 | What an app logged on a node is gone from `logs` once that node is drained | Open |
 | [status-untrue](bug-status-untrue.md) | C11 | `status` and the dashboard can call a failing app awake or stopped | Open |
-| [wake-not-taken-back](bug-wake-not-taken-back.md) | C11 | An app that removes its `wake-at` can be woken all the same | Open |
-| [refused-write-readable](bug-refused-write-readable.md) | C | On a busy node, a write that a full volume had refused could still be read | Fixed |
+| [two-nodes-one-name](bug-two-nodes-one-name.md) | C11 | `prepare-reboot` and `drain --undo` acted on either of two nodes that had one name | Fixed |
+| [wake-not-taken-back](bug-wake-not-taken-back.md) | C11 | An app that removes its `wake-at` can be woken all the same | Fixed |
+| [certificate-lock](bug-certificate-lock.md) | C | A node that died while it renewed a certificate left the name without HTTPS for two minutes | Fixed |
+| [cut-off-home-unaware](bug-cut-off-home-unaware.md) | C | A home that was cut off held its open requests, and ran on, for as long as they were quiet | Fixed |
+| [expired-own-certificate](bug-expired-own-certificate.md) | C | An expired certificate of the operator's was served although a valid one had been given | Fixed |
+| [hyphens-get-no-certificate](bug-hyphens-get-no-certificate.md) | C | An app with a name such as `my--shop` was deployed, and never got a certificate | Fixed |
+| [joining-node-speaks-no-tls](bug-joining-node-speaks-no-tls.md) | C | A node that waited for its cluster answered in plain HTTP on its TLS ports | Partly fixed |
+| [run-under-nohup](bug-run-under-nohup.md) | C | `nohup tidewell run` from a terminal failed with "bad file descriptor" | Fixed |

@@ -1,6 +1,6 @@
 # A backup that was "saved" did not restore
 
-Status: fixed, but for a node that is short of disk. Rank A14, and known bug 2.
+Status: partly fixed. Rank A14, and known bug 2. It is left on a node that is short of disk.
 
 **Found by** the backups tester, a model. Known bug 2 was in [the journal](backups.md).
 

@@ -1,6 +1,6 @@
 # A restored database gave other answers
 
-Status: fixed, but for one rare combination. Rank B8.
+Status: partly fixed. Rank B8. One rare combination is left.
 
 **Found by** the backups tester, a model: `backups/matview_settings.py`, `role_settings_not_saved.py` and `view_rebound.py`.
 

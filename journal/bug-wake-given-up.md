@@ -1,11 +1,15 @@
 # A timed wake that falls into an outage of over 5 minutes never comes.
 
-Status: open. Rank C8.
+Status: fixed. Rank C8.
 
 Found at `5369cf9` by the tester of jobs and schedules, a model.
 
 **How it showed.** After a cut of 315 s the stack slept on, with a next wake in the past.
 
-**Cause,** from reading. `persist` in `stack/schedule/schedule.go` stops trying after `giveUpAfter`, and the alarm is not set again.
+**Cause.** `persist` in `stack/schedule/schedule.go` stops trying after `giveUpAfter`, and the alarm is not set again.
 
-**Test.** `jobs/wake_given_up.py` in `test/known`, expected to fail.
+**Fix.** An alarm is tried until it succeeds or the seal changes, with a pause that grows to a minute. Only scheduled calls are given up after 5 minutes.
+
+**Cost.** An app that cannot start is tried once a minute while its wake is due.
+
+**Test.** `TestAnAlarmOutlastsALongCut`. The find was `wake_given_up`.

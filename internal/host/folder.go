@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io/fs"
+	"math"
 	"path/filepath"
 	"strings"
 	"time"
@@ -42,22 +43,28 @@ func whileWithin(ctx context.Context, dir string, limitBytes int64) (context.Con
 	return ctx, func() { cancel(nil) }
 }
 
-// checkFolder counts the holes in files, which a release does not keep. It passes over what changes under it.
+// checkFolder fails for a build's folder that is too large or too deep.
 func checkFolder(dir string, limitBytes int64) error {
+	total, err := folderBytes(dir)
+	if err == nil && total > limitBytes {
+		return fmt.Errorf("the build passed the app's disk limit of %d MiB", limitBytes>>20)
+	}
+	return err
+}
+
+// folderBytes counts the holes in files, which a release does not keep. It passes over what changes under it.
+func folderBytes(dir string) (total int64, _ error) {
 	const entryBytes = 4096
-	left := limitBytes
-	return filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+	err := filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
 		if name := path[len(dir):]; len(name) > maxBuildPathBytes || strings.Count(name, "/") > maxBuildDepth {
 			return fmt.Errorf("the build passed the limit of %d nested folders or %d bytes in a path", maxBuildDepth, maxBuildPathBytes)
 		}
 		if err == nil {
 			if info, err := entry.Info(); err == nil {
-				left -= max(info.Size(), entryBytes)
+				total += min(max(info.Size(), entryBytes), math.MaxInt64-total)
 			}
-		}
-		if left < 0 {
-			return fmt.Errorf("the build passed the app's disk limit of %d MiB", limitBytes>>20)
 		}
 		return nil
 	})
+	return total, err
 }

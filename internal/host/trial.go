@@ -74,7 +74,10 @@ func (in *Instance) tryDump(ctx context.Context, dump io.Reader, settings []pgdu
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	go func() {
-		for wait.For(ctx, measureEvery) && in.hasRoomToTry(dir, folderBytes(dir)) {
+		for wait.For(ctx, measureEvery) {
+			if taken, err := folderBytes(dir); err != nil || !in.hasRoomToTry(dir, taken) {
+				break
+			}
 		}
 		stop(errNoRoomToTry)
 	}()

@@ -37,6 +37,7 @@ type images struct {
 	slow      peer.ID       // takes a minute over each copy
 	saveTime  time.Duration // is added to each save
 	pruneTime time.Duration
+	wakeAt    time.Time // what each seal asks for
 	refuses   func(peer.ID) bool
 	badSaves  atomic.Int64 // so many fail
 	hasGuest  atomic.Bool  // until it is ended
@@ -223,9 +224,9 @@ func (*instance) Attend(string) func()                                      { re
 func (*instance) Busy(context.Context) string                               { return "" }
 func (i *instance) Kill()                                                   { i.kill() }
 
-func (*instance) NextWake(context.Context, time.Time) time.Time { return time.Time{} }
-func (*instance) Workers() []app.WorkerStatus                   { return nil }
-func (*instance) Logf(string, ...any)                           {}
+func (i *instance) NextWake(context.Context, time.Time) time.Time { return i.runner.images.wakeAt }
+func (*instance) Workers() []app.WorkerStatus                     { return nil }
+func (*instance) Logf(string, ...any)                             {}
 
 func (i *instance) EndGuests(context.Context, error) (func(), error) {
 	i.runner.images.hasGuest.Store(false)
