@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"strconv"
 	"strings"
 
@@ -66,8 +67,16 @@ func (in *Instance) DumpDatabase(ctx context.Context, dump, notes io.Writer) (ab
 	notes, finishNotes := detach(ctx, notes)
 	defer finishNotes(nil)
 	defer g.leave()
+	err = in.withConnections(ctx, notes, func() (err error) { // a dump writes nothing until it has them all
+		about, err = in.dump(ctx, dump, notes)
+		return err
+	})
+	return about, g.blame(err)
+}
+
+func (in *Instance) dump(ctx context.Context, dump, notes io.Writer) (about app.Dump, err error) {
 	if err := in.prepareDump(ctx, notes); err != nil {
-		return about, g.blame(err)
+		return about, err
 	}
 	if about.Cluster, err = in.askStep(ctx, app.DB, "name_cluster"); err != nil {
 		return about, err
@@ -78,7 +87,24 @@ func (in *Instance) DumpDatabase(ctx context.Context, dump, notes io.Writer) (ab
 	if err := in.backupStep(ctx, "", nil, nil, "check_generated", strconv.Itoa(service.PostgresPort)); err != nil {
 		return about, err
 	}
-	return about, g.blame(in.dumpAndTry(ctx, dump, notes, ofRole(about.RoleSettings)))
+	return about, in.dumpAndTry(ctx, dump, notes, ofRole(about.RoleSettings))
+}
+
+var noFreeConnection = regexp.MustCompile(`FATAL: +(remaining connection slots are reserved|sorry, too many clients)`)
+
+// withConnections does work again if the app's pool has left it no connection, after setting some aside for good.
+func (in *Instance) withConnections(ctx context.Context, notes io.Writer, work func() error) error {
+	if err := work(); err == nil || errors.Is(err, errWouldNotRestore) || !noFreeConnection.MatchString(err.Error()) {
+		return err
+	}
+	fmt.Fprintln(notes, "PostgreSQL restarts once, with more connections for backups and restores: the app has taken all that there are.")
+	if err := in.backupStep(ctx, app.DB, nil, nil, "reserve_connections"); err != nil {
+		return err
+	}
+	if err := in.restartDatabase(ctx, "it was restarted with more connections"); err != nil {
+		return err
+	}
+	return work()
 }
 
 func (in *Instance) databaseSettings(ctx context.Context) (settings []pgdump.Setting, _ error) {

@@ -1,10 +1,14 @@
 package host
 
 import (
+	"archive/tar"
+	"bytes"
+	"context"
 	"errors"
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -58,4 +62,55 @@ func TestStalledInputEndsARestore(t *testing.T) {
 		require.ErrorIs(t, err, errStalled)
 		require.Equal(t, "slow slow slow ", string(got))
 	})
+}
+
+func TestBackupAndRestoreBesideAFullPool(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	fillPool := func() {
+		for range 97 {
+			s.database()
+		}
+	}
+	fillPool()
+	var dump, notes bytes.Buffer
+	_, err := s.DumpDatabase(s.context(), &dump, &notes)
+	require.NoError(t, err)
+	fillPool()
+	require.NoError(t, s.LoadBackup(s.context(), backupOf(&dump, 0, &notes)))
+	require.Equal(t, 1, strings.Count(notes.String(), "restarts once"), notes.String())
+}
+
+func backupOf(input io.Reader, dataBytes int, notes io.Writer) Backup {
+	return Backup{Input: input, DataBytes: int64(dataBytes), Notes: notes, Flush: func(context.Context) error { return nil }, CheckSize: func() error { return nil }}
+}
+
+func TestAnArchiveThatEndsInZerosTooSoonIsRefused(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	var whole bytes.Buffer
+	archive := tar.NewWriter(&whole)
+	const size = 16 << 10
+	for _, name := range []string{"a", "b"} {
+		require.NoError(t, archive.WriteHeader(&tar.Header{Name: name, Size: size, Mode: 0o644}))
+		_, err := archive.Write(make([]byte, size))
+		require.NoError(t, err)
+	}
+	require.NoError(t, archive.Close())
+	cut := whole.String()[:512+size]
+	for _, files := range []string{cut, cut + string(make([]byte, whole.Len()-len(cut)))} {
+		err := s.LoadBackup(s.context(), backupOf(strings.NewReader(files+emptyDump), len(files), io.Discard))
+		require.ErrorContains(t, err, "not a whole tar archive")
+	}
+}
+
+const emptyDump = "-- PostgreSQL database dump complete\n"
+
+func TestAFailedCommitLeavesNoCluster(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	backup, cluster := backupOf(strings.NewReader(emptyDump), 0, io.Discard), filepath.Join(s.volume[app.DB], "restoring")
+	backup.CheckSize = func() error { return os.WriteFile(filepath.Join(s.volume[app.DB], "restored"), nil, 0o644) } // in the rename's way
+	require.ErrorContains(t, s.LoadBackup(s.context(), backup), "interrupted")
+	require.NoDirExists(t, cluster)
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strconv"
 	"strings"
 	"time"
 
@@ -91,7 +92,8 @@ func (in *Instance) LoadBackup(ctx context.Context, b Backup) error {
 		cameToCommit, err = in.swapInBackup(g, b)
 	}
 	if err != nil && cameToCommit {
-		return fmt.Errorf("the restore was interrupted, and has replaced all or nothing, so run it again: %w", err)
+		return errors.Join(fmt.Errorf("the restore was interrupted, and has replaced all or nothing, so run it again: %w", err),
+			in.backupStep(in.ctx, app.DB, nil, nil, "drop_cluster")) // one that has committed has another name
 	} else if err != nil {
 		return errors.Join(fmt.Errorf("nothing was changed: %w", g.blame(err)),
 			in.backupStep(in.ctx, app.Web, nil, nil, "drop_staging"), in.backupStep(in.ctx, app.DB, nil, nil, "drop_cluster"))
@@ -108,7 +110,7 @@ func (in *Instance) stageBackup(ctx context.Context, b Backup) error {
 	input := interruptible(ctx, b.Input)
 	defer input.Close()
 	if b.DataBytes > 0 {
-		if err := in.feedStep(ctx, io.LimitReader(input, b.DataBytes), nil, "stage_data"); err != nil {
+		if err := in.feedStep(ctx, io.LimitReader(input, b.DataBytes), nil, "stage_data", strconv.FormatInt(b.DataBytes, 10)); err != nil {
 			return fmt.Errorf("unpack the files: %w", err)
 		}
 	}
@@ -146,7 +148,11 @@ func (in *Instance) feedStep(ctx context.Context, input io.Reader, stdout io.Wri
 
 // stageDatabase fills a new cluster, and stops it cleanly.
 func (in *Instance) stageDatabase(ctx context.Context, dump *bufio.Reader, b Backup) error {
-	settings, err := in.databaseSettings(ctx)
+	var settings []pgdump.Setting
+	err := in.withConnections(ctx, b.Notes, func() (err error) {
+		settings, err = in.databaseSettings(ctx)
+		return err
+	})
 	if err != nil {
 		return err
 	}

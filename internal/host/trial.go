@@ -28,7 +28,10 @@ const trialsFolder = "trials"
 // A trial leaves as much of the node's disk free as it holds itself, within these bounds.
 const leastLeftBytes, mostLeftBytes = 256 << 20, 8 << 30
 
-var errNoRoomToTry = errors.New("there is no room to try this backup out")
+var (
+	errNoRoomToTry     = errors.New("there is no room to try this backup out")
+	errWouldNotRestore = errors.New("it would not restore")
+)
 
 // dumpAndTry fails unless the dump loads. A shortage of disk must not keep an app's data in, so that is only remarked.
 func (in *Instance) dumpAndTry(ctx context.Context, dump, notes io.Writer, settings []pgdump.Setting) error {
@@ -57,7 +60,7 @@ func (in *Instance) dumpAndTry(ctx context.Context, dump, notes io.Writer, setti
 		fmt.Fprintf(notes, "The dump was not tried out: the node is short of disk, or the database is far over its limit.\n")
 		return nil
 	default:
-		return fmt.Errorf("it would not restore: %w", refusal)
+		return fmt.Errorf("%w: %w", errWouldNotRestore, refusal)
 	}
 }
 

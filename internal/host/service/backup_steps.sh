@@ -6,10 +6,14 @@ ask() {
 		psql --no-psqlrc --quiet --tuples-only --no-align --set=ON_ERROR_STOP=1 "$@"
 }
 
+# The role backup may have connections that the app cannot take. An old cluster lacks it.
+choose_role() { if psql --no-psqlrc --username=backup --command= 2>/dev/null; then PGUSER=backup; fi; }
+
 # These reach the app's database through its port.
 
 # Prints the argument for prepare_dump, if pg_dump would fail without it: it locks every relation at once, and must read every row.
 dump_needs() {
+	choose_role
 	ask --command "SELECT count(*) / 50 + current_setting('max_locks_per_transaction')::int FROM pg_class WHERE relkind IN ('r', 'p', 'S', 'v', 'm')
 		HAVING count(*) > 100 * current_setting('max_locks_per_transaction')::int
 			OR bool_or(relforcerowsecurity OR relkind IN ('r', 'S') AND oid >= 16384 AND NOT has_table_privilege(oid, 'SELECT')) AND to_regrole('backup') IS NULL"
@@ -40,6 +44,7 @@ dump_as() (
 # A later version's pg_dump may write what this server cannot read.
 dump() {
 	local version role status
+	choose_role
 	version=$(ask --command 'SHOW server_version_num')
 	role=$(ask --command "SELECT coalesce(to_regrole('backup')::text, 'app')")
 	pg_dump --version | grep -q ") $((version / 10000))[^0-9]" || PATH=/usr/lib/postgresql/$((version / 10000))/bin:$PATH
@@ -57,6 +62,7 @@ dump() {
 
 # Prints the app's ALTER ROLE and ALTER DATABASE settings, as a list of pgdump.Setting.
 settings() {
+	choose_role
 	ask <<-'SQL'
 		SELECT coalesce(json_agg(json_build_object('Name', option_name, 'Value', option_value,
 			'Scope', CASE WHEN setrole = 0 THEN 0 WHEN setdatabase = 0 THEN 1 ELSE 2 END)), '[]')
@@ -68,7 +74,11 @@ settings() {
 # functions is wrongly declared immutable. This runs with the app's settings, on the port that is given.
 check_generated() {
 	local changed
-	changed=$(PGOPTIONS='-c statement_timeout=0' psql --port="$1" --no-psqlrc --quiet --tuples-only --no-align 2>/dev/null <<-'SQL'
+	PGPORT=$1
+	choose_role
+	changed=$(PGOPTIONS='-c statement_timeout=0 -c role=app' psql --no-psqlrc --quiet --tuples-only --no-align 2>complaints <<-'SQL'
+		SELECT count(set_config(option_name, option_value, false)) FROM (SELECT * FROM pg_db_role_setting WHERE setrole = 'app'::regrole ORDER BY setdatabase) own,
+			pg_options_to_table(setconfig) WHERE option_name NOT LIKE '%timeout' \gset
 		SELECT format('SELECT %L FROM ONLY %s WHERE %I::text IS DISTINCT FROM (%s)::%s::text LIMIT 1',
 			relname || '.' || attname, adrelid::regclass, attname, pg_get_expr(adbin, adrelid), format_type(atttypid, atttypmod))
 		FROM pg_attrdef JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum) JOIN pg_class c ON c.oid = adrelid
@@ -76,7 +86,7 @@ check_generated() {
 			SELECT FROM regexp_matches(adbin, 'funcid ([0-9]+)', 'g') called, pg_proc p WHERE p.oid = called[1]::oid AND proowner = 'app'::regrole)
 		\gexec
 	SQL
-	) || { echo "cannot log in to check the generated columns" >&2; exit 1; }
+	) || { cat complaints >&2; exit 1; }
 	if [ -n "$changed" ]; then
 		echo "a restore would compute other values for $changed, whose function is not immutable: keep them with ALTER TABLE ... ALTER COLUMN ... DROP EXPRESSION" >&2
 		exit 1
@@ -107,15 +117,21 @@ remove() {
 stage() {
 	remove "$STAGING/$1"
 	mkdir -p "$STAGING/$1"
-	tar --directory="$STAGING/$1" --extract --preserve-permissions --delay-directory-restore --file=-
+	tar --directory="$STAGING/$1" --extract --preserve-permissions --delay-directory-restore --block-number --file=- >ending
 	chmod u+rwx "$STAGING/$1"
 }
 
 staged_digest() { (cd "$STAGING/data" && { find . -printf '%p %y %m %s %T@\0' 2>/dev/null || true; }) | md5sum; }
 
-# Nothing lists the staging folder, but the app can reach it by name.
+# tar takes an archive for whole that is cut between two files, or has zeros in place of its rest. A whole one,
+# of the length that is given, ends with two blocks of zeros and up to 20 of padding.
 stage_data() {
 	stage data
+	if ! [[ $(<ending) =~ ^block\ ([0-9]+):\ \*\*\ Block\ of\ NULs ]] || (($1 / 512 - BASH_REMATCH[1] > 22)); then
+		echo "data.tar is not a whole tar archive" >&2
+		exit 1
+	fi
+	# Nothing lists the staging folder, but the app can reach it by name.
 	staged_digest >"$STAGING/digest"
 }
 
@@ -162,6 +178,12 @@ name_cluster() { od --address-radix=n --format=x8 --read-bytes=8 /data/pg/global
 prepare_dump() {
 	echo "max_locks_per_transaction = $1" >>/data/pg/postgresql.auto.conf
 	touch /data/pg/add_backup_role
+}
+
+# The app keeps the 97 connections that it had. The three that are reserved are of no use, since nobody is a superuser.
+reserve_connections() {
+	echo "max_connections = 108" >>/data/pg/postgresql.auto.conf
+	touch /data/pg/add_backup_role /data/pg/limit_app_role
 }
 
 commit_cluster() {

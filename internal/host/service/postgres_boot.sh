@@ -91,4 +91,8 @@ if [ -e "$CLUSTER/add_backup_role" ]; then
 	grep -qxF "$backup_login" "$CLUSTER/pg_hba.conf" || echo "$backup_login" >>"$CLUSTER/pg_hba.conf"
 	echo "$backup_role" | single "$CLUSTER" template1
 fi
+if [ -e "$CLUSTER/limit_app_role" ]; then
+	rm "$CLUSTER/limit_app_role"
+	echo "ALTER ROLE app CONNECTION LIMIT 97" | single "$CLUSTER" template1
+fi
 exec postgres -D "/data/$CLUSTER" "$@"
