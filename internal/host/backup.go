@@ -3,13 +3,17 @@ package host
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"strconv"
 	"strings"
 
 	"tidewell/internal/app"
+	"tidewell/internal/host/pgdump"
+	"tidewell/internal/host/service"
 	"tidewell/internal/wait"
 )
 
@@ -47,7 +51,7 @@ func (in *Instance) WhilePaused(ctx context.Context, cluster string, snapshot fu
 	return g.blame(snapshot(g.ctx))
 }
 
-// DumpDatabase writes the database in pg_dump's custom format.
+// DumpDatabase writes the database in pg_dump's custom format, and fails unless that would restore.
 func (in *Instance) DumpDatabase(ctx context.Context, dump, notes io.Writer) (about app.Dump, err error) {
 	g, err := in.admitGuest(ctx)
 	if err != nil {
@@ -55,17 +59,81 @@ func (in *Instance) DumpDatabase(ctx context.Context, dump, notes io.Writer) (ab
 	}
 	ctx = g.ctx
 	dump, finishDump := detach(ctx, dump)
-	defer finishDump(&err)
+	defer func() {
+		var undelivered error // which cuts the trial's input short too
+		finishDump(&undelivered)
+		err = cmp.Or(undelivered, err)
+	}()
 	notes, finishNotes := detach(ctx, notes)
 	defer finishNotes(nil)
 	defer g.leave()
+	err = in.withConnections(ctx, notes, func() (err error) { // a dump writes nothing until it has them all
+		about, err = in.dump(ctx, dump, notes)
+		return err
+	})
+	return about, g.blame(err)
+}
+
+func (in *Instance) dump(ctx context.Context, dump, notes io.Writer) (about app.Dump, err error) {
 	if err := in.prepareDump(ctx, notes); err != nil {
-		return about, g.blame(err)
+		return about, err
 	}
 	if about.Cluster, err = in.askStep(ctx, app.DB, "name_cluster"); err != nil {
 		return about, err
 	}
-	return about, in.backupStep(ctx, "", nil, dump, "dump", strconv.Itoa(dumpAttempts))
+	if about.RoleSettings, err = in.roleSettings(ctx); err != nil {
+		return about, err
+	}
+	if err := in.backupStep(ctx, "", nil, nil, "check_generated", strconv.Itoa(service.PostgresPort)); err != nil {
+		return about, err
+	}
+	return about, in.dumpAndTry(ctx, dump, notes, ofRole(about.RoleSettings))
+}
+
+var noFreeConnection = regexp.MustCompile(`FATAL: +(remaining connection slots are reserved|sorry, too many clients)`)
+
+// withConnections does work again if the app's pool has left it no connection, after setting some aside for good.
+func (in *Instance) withConnections(ctx context.Context, notes io.Writer, work func() error) error {
+	if err := work(); err == nil || errors.Is(err, errWouldNotRestore) || !noFreeConnection.MatchString(err.Error()) {
+		return err
+	}
+	fmt.Fprintln(notes, "PostgreSQL restarts once, with more connections for backups and restores: the app has taken all that there are.")
+	if err := in.backupStep(ctx, app.DB, nil, nil, "reserve_connections"); err != nil {
+		return err
+	}
+	if err := in.restartDatabase(ctx, "it was restarted with more connections"); err != nil {
+		return err
+	}
+	return work()
+}
+
+func (in *Instance) databaseSettings(ctx context.Context) (settings []pgdump.Setting, _ error) {
+	list, err := in.askStep(ctx, "", "settings")
+	if err == nil {
+		err = json.Unmarshal([]byte(list), &settings)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read the database's settings: %w", err)
+	}
+	return settings, nil
+}
+
+func (in *Instance) roleSettings(ctx context.Context) (map[string]string, error) {
+	settings, err := in.databaseSettings(ctx)
+	values := map[string]string{}
+	for _, setting := range settings {
+		if setting.Scope == pgdump.OfRole {
+			values[setting.Name] = setting.Value
+		}
+	}
+	return values, cmp.Or(err, app.CheckRoleSettings(values))
+}
+
+func ofRole(values map[string]string) (settings []pgdump.Setting) {
+	for name, value := range values {
+		settings = append(settings, pgdump.Setting{Scope: pgdump.OfRole, Name: name, Value: value})
+	}
+	return settings
 }
 
 func (in *Instance) prepareDump(ctx context.Context, notes io.Writer) error {

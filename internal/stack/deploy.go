@@ -12,6 +12,7 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/failpoint"
 	"tidewell/internal/host"
+	"tidewell/internal/host/service"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/wait"
 )
@@ -60,6 +61,9 @@ func (s *session) deploy(ctx context.Context, edit func(app.Release) (app.Releas
 	current, deployed := s.tenure.Machine().State().Release()
 	next, err := edit(current)
 	if err != nil {
+		return app.Release{}, err
+	}
+	if err := service.CheckPort(next); err != nil {
 		return app.Release{}, err
 	}
 	next.Version, next.Created = current.Version+1, time.Now().UTC()
@@ -194,23 +198,4 @@ func (s *session) learnFate(ctx context.Context, release app.Release, cause erro
 func (m *Manager) Releases(ctx context.Context, id app.ID) ([]app.Release, error) {
 	state, err := m.confirmed(ctx, id)
 	return state.Releases, err
-}
-
-// DestroyIfNeverDeployed destroys a stack whose first deploy failed, unless another
-// has succeeded or is running. It reports whether it did.
-func (m *Manager) DestroyIfNeverDeployed(ctx context.Context, id app.ID) (bool, error) {
-	s, err := m.own(ctx, Ask{ID: id, Cause: causeDeploy})
-	if err != nil {
-		return false, err
-	}
-	defer s.leave(false)
-	if !s.deploying.TryLock() {
-		return false, nil
-	}
-	defer s.deploying.Unlock()
-	if _, deployed := s.tenure.Machine().State().Release(); deployed {
-		return false, nil
-	}
-	err = m.Destroy(ctx, id)
-	return err == nil, err
 }

@@ -14,7 +14,7 @@ else
 		sync .
 	fi
 	[ ! -d replaced ] || rm -rf replaced
-	"$MAY_BE_RESTORING" || { [ ! -d restoring ] && [ ! -d new ]; } || rm -rf restoring new
+	if [ -d restoring ] || [ -d new ]; then "$MAY_BE_RESTORING" || rm -rf restoring new; fi
 fi
 
 # Only its own major version can read a cluster, and a newer one may have been installed since.
@@ -90,5 +90,9 @@ if [ -e "$CLUSTER/add_backup_role" ]; then
 	rm "$CLUSTER/add_backup_role"
 	grep -qxF "$backup_login" "$CLUSTER/pg_hba.conf" || echo "$backup_login" >>"$CLUSTER/pg_hba.conf"
 	echo "$backup_role" | single "$CLUSTER" template1
+fi
+if [ -e "$CLUSTER/limit_app_role" ]; then
+	rm "$CLUSTER/limit_app_role"
+	echo "ALTER ROLE app CONNECTION LIMIT 97" | single "$CLUSTER" template1
 fi
 exec postgres -D "/data/$CLUSTER" "$@"

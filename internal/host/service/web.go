@@ -2,8 +2,10 @@ package service
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"path"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -23,6 +25,17 @@ func FixedPort(release app.Release) (port int, fixed bool) {
 	return int(number), err == nil && number != 0
 }
 
+// ErrPortTaken means that a release asks for a port of its stack's own.
+var ErrPortTaken = errors.New("PORT is one that the app's database or cache uses: set another, or unset it")
+
+// CheckPort is for a new release. One that is stored must still load, so that it can be replaced.
+func CheckPort(release app.Release) error {
+	if port, _ := FixedPort(release); slices.Contains([]int{PostgresPort, RedisPort, restoringPort, trialPort}, port) {
+		return ErrPortTaken
+	}
+	return nil
+}
+
 // Web describes a release's server, listening on port unless the user fixed another.
 func (p Programs) Web(release app.Release, port int) Service {
 	if own, fixed := FixedPort(release); fixed {
@@ -34,6 +47,9 @@ func (p Programs) Web(release app.Release, port int) Service {
 	s.Port = port
 	s.BootTimeout = 60 * time.Second
 	s.StopSignal, s.StopAll, s.StopTimeout = syscall.SIGTERM, true, 10*time.Second
+	if len(release.Workers) > 0 {
+		s.StopTimeout = workersStopTimeout
+	}
 	return s
 }
 
@@ -54,13 +70,23 @@ func (p Programs) Command(release app.Release, argv []string) Service {
 		Limits: sandbox.Limits{
 			MemoryBytes: cmp.Or(release.Limits.MemoryBytes, app.DefaultMemoryBytes),
 			CPUs:        release.Limits.CPUs,
-			Processes:   cmp.Or(release.Limits.Processes, defaultProcesses),
+			Processes:   cmp.Or(release.Limits.Processes, app.DefaultProcesses),
 		},
 		Argv: withoutIdleShell(argv),
 		Env:  envList(env),
 		Dir:  dir,
 	}
 }
+
+var (
+	// plainWord names the same program however a shell expands it.
+	plainWord = regexp.MustCompile(`^[\w./][\w./+-]*$`)
+	// shellWords are run by dash, ash or bash itself. A program of the same name may differ, or be missing.
+	shellWords = strings.Fields(`. alias bg bind break builtin caller case cd chdir command compgen complete compopt continue coproc declare dirs
+		disown echo enable eval exec exit export false fc fg for function getopts hash help history if jobs kill let local logout mapfile popd
+		printf pushd pwd read readarray readonly return select set shift shopt source suspend test time times trap true type typeset ulimit
+		umask unalias unset until wait while`)
+)
 
 // withoutIdleShell makes a shell that runs one plain command replace itself with it.
 // Left in place, the shell would cost a process at each wake.
@@ -69,8 +95,7 @@ func withoutIdleShell(argv []string) []string {
 		return argv
 	}
 	words := strings.Fields(argv[2])
-	builtins := []string{"exec", "exit", "eval", "command", "cd", "export", "set", "ulimit", "umask", "type", ".", ":", "!"}
-	if len(words) == 0 || strings.Contains(words[0], "=") || slices.Contains(builtins, words[0]) {
+	if len(words) == 0 || !plainWord.MatchString(words[0]) || slices.Contains(shellWords, words[0]) {
 		return argv
 	}
 	return []string{argv[0], argv[1], "exec " + argv[2]}

@@ -2,6 +2,7 @@ package oci
 
 import (
 	"archive/tar"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -13,12 +14,15 @@ import (
 	"time"
 
 	v1 "github.com/google/go-containerregistry/pkg/v1"
+
+	"tidewell/internal/stack/bundle"
 )
 
 const (
 	whiteoutPrefix = ".wh."
 	opaqueWhiteout = ".wh..wh..opq"
 	maxLinkHops    = 40 // as in Linux
+	maxLinkBytes   = 4096
 )
 
 // tree is the file system that applying layers in order gives. Files' contents are in the spool.
@@ -26,6 +30,7 @@ type tree struct {
 	root       *file
 	spool      *os.File
 	spoolBytes int64
+	implied    int // folders that no entry has named
 }
 
 // file is an inode: hard links share one.
@@ -43,8 +48,8 @@ func impliedFolder() *file {
 }
 
 // apply carries out a layer's whiteouts first, wherever they stand in it: they hide only lower layers.
-func (t *tree) apply(layer v1.Layer) error {
-	entries, err := t.read(layer)
+func (t *tree) apply(layer v1.Layer, diffID v1.Hash) error {
+	entries, err := t.read(layer, diffID)
 	if err != nil {
 		return err
 	}
@@ -64,16 +69,24 @@ func (t *tree) apply(layer v1.Layer) error {
 }
 
 // read spools a layer, and returns its entries with clean, absolute names.
-func (t *tree) read(layer v1.Layer) (entries []*file, _ error) {
-	content, err := layer.Uncompressed()
+func (t *tree) read(layer v1.Layer, diffID v1.Hash) (entries []*file, _ error) {
+	hash, err := v1.Hasher(diffID.Algorithm)
 	if err != nil {
 		return nil, err
 	}
-	defer content.Close()
+	stream, err := layer.Uncompressed()
+	if err != nil {
+		return nil, err
+	}
+	defer stream.Close()
+	content := io.TeeReader(stream, hash)
 	for archive := tar.NewReader(content); ; {
 		header, err := archive.Next()
 		if errors.Is(err, io.EOF) {
 			_, err = io.Copy(io.Discard, content) // a wrong digest shows only after the end marker
+			if err == nil && hex.EncodeToString(hash.Sum(nil)) != diffID.Hex {
+				err = errDamaged
+			}
 			return entries, err
 		} else if err != nil {
 			return nil, err
@@ -81,6 +94,15 @@ func (t *tree) read(layer v1.Layer) (entries []*file, _ error) {
 		header.Name = path.Join("/", header.Name)
 		if header.Name == "/" || header.Typeflag == tar.TypeXGlobalHeader {
 			continue
+		}
+		if err := bundle.CheckPath(header.Name[1:]); err != nil {
+			return nil, fmt.Errorf("%.200q: %w", header.Name, err)
+		}
+		if len(header.Linkname) > maxLinkBytes || len(entries) >= bundle.MaxEntries {
+			return nil, fmt.Errorf("%.200q: its link is over %d bytes long, or its layer has over %d files", header.Name, maxLinkBytes, bundle.MaxEntries)
+		}
+		header = &tar.Header{ // the rest may take a megabyte
+			Name: strings.Clone(header.Name), Linkname: strings.Clone(header.Linkname), Typeflag: header.Typeflag, Mode: header.Mode, ModTime: header.ModTime,
 		}
 		entries = append(entries, &file{header: header, spooled: t.spoolBytes})
 		if header.Size, err = io.Copy(t.spool, archive); err != nil {
@@ -148,6 +170,9 @@ func (t *tree) folder(dir string, create bool) (*file, error) {
 		case name == "..":
 			trail = trail[:max(len(trail)-1, 1)]
 		case next == nil && create:
+			if t.implied++; len(trail) > bundle.MaxPathDepth || t.implied > bundle.MaxEntries {
+				return nil, fmt.Errorf("it leads over %d folders deep, or the image has over %d", bundle.MaxPathDepth, bundle.MaxEntries)
+			}
 			here.children[name] = impliedFolder()
 			trail = append(trail, here.children[name])
 		case next != nil && next.children != nil:
@@ -164,6 +189,21 @@ func (t *tree) folder(dir string, create bool) (*file, error) {
 	return trail[len(trail)-1], nil
 }
 
+// hidden returns the folders with files that a sandbox covers with its own.
+func (t *tree) hidden() (folders []string) {
+	for _, name := range []string{"data", "etc", "run", "tmp"} {
+		folder, err := t.folder(name, false)
+		if shown := name == "etc" && folder == t.root.children[name]; err == nil && !shown && folder.holdsFiles() {
+			folders = append(folders, "/"+name)
+		}
+	}
+	return folders
+}
+
+func (f *file) holdsFiles() bool {
+	return f.header.Size > 0 || slices.ContainsFunc(slices.Collect(maps.Values(f.children)), (*file).holdsFiles)
+}
+
 // write archives the tree, each folder before its files and each file before its other names.
 func (t *tree) write(archive *tar.Writer) error { return t.writeFolder(archive, "./", t.root) }
 
@@ -171,6 +211,9 @@ func (t *tree) writeFolder(archive *tar.Writer, dir string, folder *file) error 
 	for _, name := range slices.Sorted(maps.Keys(folder.children)) {
 		f := folder.children[name]
 		header := &tar.Header{Name: dir + name, Typeflag: tar.TypeLink, Linkname: f.archived, Format: tar.FormatPAX}
+		if err := bundle.CheckPath(path.Clean(header.Name)); err != nil { // links can make it longer than it was
+			return fmt.Errorf("%.200q: %w", header.Name, err)
+		}
 		switch f.header.Typeflag {
 		case tar.TypeReg, tar.TypeDir, tar.TypeSymlink:
 		default:
