@@ -22,7 +22,7 @@ kept it out of the simulation. Put back, it lost acknowledged writes in 2 of 600
 |---|---|
 | Store the frame's term and index in the header, in the same sync, and withhold votes until the log has that entry again (protocol-aware recovery) | Not built. It is free, but a frame that really was torn looks the same. After a power loss of all nodes, two survivors could not tell whether the third holds a commit, and would wait for it. If that node never returned, neither would the stack. |
 | Sync the mark before acknowledging | Exact, and used for frames over 28 KiB, where the transfer outweighs the sync. For a database commit it costs 70 to 100% more. |
-| **Write the frame twice in one sync** | Shipped. If either copy is whole, the frame is there; if neither is, it was not acknowledged. Raft knows nothing of it, so no election is harder than before. |
+| **Write the frame twice in one sync** | Shipped until `5369cf9`. If either copy is whole, the frame is there; if neither is, it was not acknowledged. Raft knows nothing of it, so no election is harder than before. |
 
 | Median µs for 8,300 bytes on one ext4 virtual disk, three runs | |
 |---|---|
@@ -39,7 +39,7 @@ It gave the first commits of every wake a second sync, and needed a gap in the m
 On an idle 32-core machine, medians of three alternating runs (`8e5cc0a` against `c552c1c`): a commit of 8 KiB went from 686 to 699 µs, with 16 callers
 from 2,565 to 2,932, one of 1 MiB from 30.9 to 33.5 ms, and a wake's election and commit from 2.60 to 2.72 ms. TPC-B on an 8-core virtual machine lost more, 13 to 20%.
 A second set of runs, on `b008fe4`, gave 628 against 714 µs for one caller, 2,642 against 2,828 for 16, and 2.61 against 2.69 ms for a wake.
-What remains is two separate hits, on a frame and on its echo, between a power loss and the next load.
+That left two separate hits, on a frame and on its echo, between a power loss and the next load. So the echo has since [given way to the second sync](bug-last-write-damaged.md).
 
 **Other traps that shaped it**
 

@@ -95,9 +95,7 @@ func (f *fetch) replaceLog(copied wal.Contents) error {
 	if !usable {
 		return nil
 	}
-	if err = log.Rewrite(merged, true); err == nil {
-		err = log.MarkSynced()
-	}
+	err = log.Rewrite(merged, true)
 	f.host.opts.Logger.Debug("patched replica", "group", f.id, "index", merged.Checkpoint)
 	f.host.checks.add(f.id)
 	f.mu.Lock()

@@ -183,7 +183,6 @@ func (r *replica) write(write core.Write) {
 		}
 		if err == nil {
 			r.finish(nil, (*core.Core).Written)
-			err = r.log.MarkSynced()
 		}
 		more = false
 		r.finish(err, func(c *core.Core) {

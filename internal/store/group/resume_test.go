@@ -12,11 +12,14 @@ import (
 	"tidewell/internal/store/group/wire"
 )
 
+// syncsPerWrite counts the frame's, and that of the mark which covers it.
+const syncsPerWrite = 2
+
 func TestSyncsInARowOfAWakeAndOfACommit(t *testing.T) {
 	for name, wake := range map[string]struct {
 		on      peer.ID
 		restart bool
-		syncs   time.Duration
+		writes  time.Duration
 	}{"on the last leader": {1, false, 1}, "after its restart": {1, true, 2}, "on another replica": {2, false, 2}} {
 		t.Run(name, func(t *testing.T) {
 			inCluster(t, 3, func(c *cluster) {
@@ -32,7 +35,7 @@ func TestSyncsInARowOfAWakeAndOfACommit(t *testing.T) {
 					slowSyncs(n)
 				}
 				var g *group.Handle
-				require.Equal(t, wake.syncs*time.Second, elapsed(func() {
+				require.Equal(t, wake.writes*syncsPerWrite*time.Second, elapsed(func() {
 					g = c.open(wake.on)
 					_, verdict, err := g.LeadWith(c.ctx(), record(1))
 					require.NoError(t, err)
@@ -40,7 +43,7 @@ func TestSyncsInARowOfAWakeAndOfACommit(t *testing.T) {
 				}))
 				defer g.Close()
 				time.Sleep(5 * time.Second)
-				require.Equal(t, time.Second, elapsed(func() {
+				require.Equal(t, syncsPerWrite*time.Second, elapsed(func() {
 					_, _, err := g.Propose(record(2)).Wait(c.ctx())
 					require.NoError(t, err)
 				}))

@@ -142,9 +142,7 @@ func (s *slot) salvage(gone func(peer.ID) bool, voters []peer.ID) error {
 	if fresh.LastRecord, err = s.salvageMachine(old, base.Index); err != nil {
 		return err
 	}
-	if err = log.Rewrite(fresh, true); err == nil { // or the new header would land on the old log
-		err = log.MarkSynced()
-	}
+	err = log.Rewrite(fresh, true)
 	s.mu.Lock()
 	s.stored = nil
 	s.mu.Unlock()

@@ -9,16 +9,7 @@ const (
 	wideSlotBytes     = 28 << 10
 )
 
-// slots returns the pair in which the echo of a frame belongs, or nil if it fits none.
-func (h header) slots(frameBytes int) []int64 {
-	switch {
-	case frameBytes <= narrowSlotBytes:
-		return []int64{narrowSlotsOffset, narrowSlotsOffset + narrowSlotBytes}
-	case frameBytes <= wideSlotBytes && h.version > 1:
-		return []int64{wideSlotsOffset, wideSlotsOffset + wideSlotBytes}
-	}
-	return nil
-}
+var slots = []int64{narrowSlotsOffset, narrowSlotsOffset + narrowSlotBytes, wideSlotsOffset, wideSlotsOffset + wideSlotBytes}
 
 // framesOffset returns where the first frame is.
 func (h header) framesOffset() int64 {
@@ -30,8 +21,8 @@ func (h header) framesOffset() int64 {
 
 // restoreEcho puts the next frame back in p.file from its echo, and reports whether there was one.
 func (p *parsed) restoreEcho() bool {
-	for _, offset := range append(p.header.slots(narrowSlotBytes), p.header.slots(wideSlotBytes)...) {
-		if frame := p.frameAt(offset); frame != nil {
+	for _, offset := range slots {
+		if frame := p.frameAt(offset); frame != nil && offset < p.header.framesOffset() {
 			p.file = append(p.file, make([]byte, max(0, int(p.endBytes)+len(frame)-len(p.file)))...)
 			copy(p.file[p.endBytes:], frame)
 			return true

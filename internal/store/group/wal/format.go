@@ -14,10 +14,11 @@
 // left over in the file can pass for a frame. Integers are little-endian.
 //
 // The log ends at the first frame that fails its checksum. To tell a torn write
-// from damage, the header says how far the file has been synced. It is updated
-// after each sync, so it never overstates: a log that ends short of it has lost
-// something that was acknowledged. Only earlier releases wrote echoes, for frames
-// beyond the mark. Version 1 has no wide slots, and its frames begin at 4096.
+// from damage, the header says how far the file has been synced. That mark is
+// stored after a frame's sync and before its acknowledgement: a log that ends short
+// of it is damaged, and a frame beyond it was promised to nobody. Earlier releases
+// acknowledged sooner, and filled the slots; see echo.go. Version 1 has no wide
+// slots, and its frames begin at 4096.
 package wal
 
 import (

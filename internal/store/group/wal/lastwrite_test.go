@@ -13,7 +13,7 @@ import (
 	"tidewell/internal/store/group/disk"
 )
 
-// mixedSizes has runs of frames for the narrow slots, for the wide ones and for neither.
+// mixedSizes has frames within a sector, of a few pages, and too large to be padded.
 var mixedSizes = []int{100, 200, 300, 8 << 10, 9 << 10, 10 << 10, 40 << 10, 140 << 10, 8 << 10, 100, 8 << 10}
 
 func entryData(i int) []byte { return bytes.Repeat([]byte{byte('a' + i)}, mixedSizes[i]) }
@@ -25,14 +25,13 @@ func appendMixed(fsys disk.FS, count int) (acknowledged int, err error) {
 		return 0, err
 	}
 	defer l.Close()
-	for acknowledged = len(stored.Entries); acknowledged < count && err == nil; err = l.MarkSynced() {
+	for acknowledged = len(stored.Entries); acknowledged < count; acknowledged++ {
 		next := logOf(0)
 		next.Base.Index += uint64(acknowledged)
 		next.Entries = []*raftpb.Entry{{Term: new(uint64(1)), Data: entryData(acknowledged)}}
 		if err = l.Append(next); err != nil {
 			break
 		}
-		acknowledged++
 	}
 	return acknowledged, err
 }
@@ -75,7 +74,7 @@ func TestDamageAfterAPowerLossLosesNothingSilently(t *testing.T) {
 	})
 }
 
-func TestACommitOfACommonSizeSyncsOnce(t *testing.T) {
+func TestACommitSyncsTwiceAndAWakeNotAtAll(t *testing.T) {
 	syncs := 0
 	fsys := created(t).Mount(func(op, _ string) error {
 		if op == "sync" {
@@ -85,16 +84,27 @@ func TestACommitOfACommonSizeSyncsOnce(t *testing.T) {
 	})
 	l, _, err := Open(fsys, dir)
 	require.NoError(t, err)
-	commit := func(sizeBytes int) int {
-		before, next := syncs, logOf(1)
-		next.Entries[0].Data = make([]byte, sizeBytes)
-		require.NoError(t, l.Append(next))
-		require.NoError(t, l.MarkSynced())
-		return syncs - before
+	require.Zero(t, syncs, "opening a log that was at rest needs no sync")
+	require.NoError(t, l.Append(logOf(1)))
+	require.Equal(t, 2, syncs, "the frame, and the mark")
+}
+
+// The files are as 5369cf9 left them at a power loss: the last entry is acknowledged, and beyond the mark.
+func TestAnEarlierReleasesLastWriteIsRestoredFromItsEcho(t *testing.T) {
+	for name, count := range map[string]int{"narrow-echo.log": 2, "wide-echo.log": 4} {
+		file, err := os.ReadFile("testdata/" + name)
+		require.NoError(t, err)
+		file[bytes.LastIndex(file, entryData(count-1))] ^= 1
+		fsys := disk.NewMemory().Mount(nil)
+		require.NoError(t, disk.WriteFile(fsys, dir+FileName, file))
+		acknowledged, err := appendMixed(fsys, 0)
+		require.NoError(t, err)
+		require.Equal(t, count, acknowledged, name)
+		requireNoSilentLoss(t, contentOf(t, fsys), count)
+		acknowledged, err = appendMixed(fsys, count+2)
+		require.NoError(t, err)
+		requireNoSilentLoss(t, contentOf(t, fsys), acknowledged)
 	}
-	require.Equal(t, 1, commit(1000), "a wake's records")
-	require.Equal(t, 1, syncs, "opening a log that was at rest needs no sync")
-	require.Equal(t, 1, commit(24<<10), "a database's commit")
 }
 
 func TestAVersion1LogOpensAndGrows(t *testing.T) {

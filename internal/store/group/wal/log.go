@@ -17,21 +17,9 @@ import (
 // FileName is the log's name in its folder.
 const FileName = "log"
 
-const (
-	spareName = "log.spare"
+const spareName = "log.spare"
 
-	// Zeros are written ahead of the frames, because a sync that neither grows
-	// the file nor fills a hole needs no commit of the file system's journal.
-	minPaddingBytes = 8 << 10
-	maxPaddingBytes = 1 << 20
-	// A frame this large pays for its own journal commit, and padding would write it twice.
-	bulkFrameBytes = 128 << 10
-)
-
-var (
-	zeros   = make([]byte, maxPaddingBytes)
-	buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
-)
+var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 // Log is an open log. It is not safe for concurrent use, and after an error it
 // can only be closed.
@@ -43,11 +31,6 @@ type Log struct {
 	header      header
 	endBytes    int64
 	lastSum     uint64
-}
-
-type file struct {
-	disk.File
-	sizeBytes int64
 }
 
 // Create makes a durable log in an existing folder, whose own name the caller must sync.
@@ -65,7 +48,7 @@ func Create(fsys disk.FS, dir string, c Contents) error {
 	if err := fsys.SyncDir(dir); err != nil {
 		return fmt.Errorf("sync log folder: %w", err)
 	}
-	return l.MarkSynced()
+	return l.mark()
 }
 
 // Read returns what a log holds and changes nothing. With ErrDamaged it still
@@ -136,7 +119,7 @@ func (l *Log) settle(data []byte) error {
 }
 
 func (l *Log) markDurably() error {
-	if err := l.MarkSynced(); err != nil {
+	if err := l.mark(); err != nil {
 		return err
 	}
 	return l.sync()
@@ -179,10 +162,9 @@ func (l *Log) store(frame []byte) error {
 	return l.markDurably()
 }
 
-// MarkSynced records in the header that all frames are durable. Call it after
-// each Append or Rewrite, once the acknowledgements are on their way. The mark
-// reaches the disk with the next sync, or when the kernel writes it back.
-func (l *Log) MarkSynced() error {
+// mark records in the header that all frames are durable. A log of one frame need
+// not sync it: the loss of the first frame is always seen.
+func (l *Log) mark() error {
 	if failpoint.Removed(failpoint.Fsync) {
 		return nil // a true mark would turn the missing sync into damage, which heals
 	}
@@ -223,7 +205,10 @@ func (l *Log) rewrite(c Contents, shrink bool) error {
 		return err
 	}
 	l.file, l.spare = l.spare, l.file
-	if err := l.fs.SyncDir(l.dir); err != nil || !shrink {
+	if err := l.fs.SyncDir(l.dir); err != nil {
+		return err
+	}
+	if err := l.mark(); err != nil || !shrink {
 		return err
 	}
 	l.closeSpare()
@@ -250,26 +235,6 @@ func (l *Log) fill(f *file, c Contents) (err error) {
 		return err
 	}
 	return f.Sync()
-}
-
-// write stores data, and pads the file if that made it grow.
-func (f *file) write(data []byte, offset int64) error {
-	if _, err := f.WriteAt(data, offset); err != nil {
-		return err
-	}
-	end := offset + int64(len(data))
-	if end <= f.sizeBytes {
-		return nil
-	}
-	f.sizeBytes = end
-	if offset > 0 && len(data) >= bulkFrameBytes {
-		return nil
-	}
-	padding := min(max(offset-firstFrameOffset, minPaddingBytes), maxPaddingBytes-4096)
-	padding += -(end + padding) & 4095
-	f.sizeBytes += padding
-	_, err := f.WriteAt(zeros[:padding], end)
-	return err
 }
 
 // SizeBytes returns how much of the file is in use.

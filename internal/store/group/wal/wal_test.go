@@ -37,7 +37,7 @@ func grow(fsys disk.FS, count int) (acknowledged int, err error) {
 		return 0, err
 	}
 	defer l.Close()
-	for acknowledged = len(stored.Entries); acknowledged < count && err == nil; err = l.MarkSynced() {
+	for acknowledged = len(stored.Entries); acknowledged < count; acknowledged++ {
 		next := logOf(acknowledged + 1)
 		if acknowledged%3 == 1 {
 			err = l.Rewrite(next, acknowledged == 7)
@@ -48,7 +48,6 @@ func grow(fsys disk.FS, count int) (acknowledged int, err error) {
 		if err != nil {
 			break
 		}
-		acknowledged++
 	}
 	return acknowledged, err
 }
