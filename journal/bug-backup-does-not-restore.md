@@ -1,6 +1,6 @@
 # A backup that was "saved" did not restore
 
-Status: partly fixed. Rank A14, and known bug 2. It is left on a node that is short of disk.
+Status: fixed. Rank A14.
 
 **Found by** the backups tester, a model. Known bug 2 was in [the journal](backups.md).
 
@@ -23,10 +23,12 @@ in the live database (has the function drifted?) and in the trial (did it read a
 
 The trial cluster is on the node's own disk, without `fsync`. In the volume it would send the whole database to three replicas for each backup, and need the quota.
 
-**What is left.** A trial gives up if it would leave less disk free than it holds (256 MiB to 8 GiB), or pass three times the app's limit. The backup is then saved with a remark that it was not tried:
-to refuse would keep an app's data in just when its node is in trouble. The trial does not check that the data fits the app's disk limit again; a restore that does not says to raise it.
+**With no room for a trial.** It gives up if it would leave less disk free than it holds (256 MiB to 8 GiB), or pass three times the app's limit. At first the backup was then called saved, with a remark.
+Now the verb fails, and the folder does not get its name. The files are kept under another, since to drop them would keep an app's data in just when its node is in trouble. An earlier release's client still prints only the remark.
+
+**Limits.** The trial does not check that the data fits the app's disk limit again; a restore that does not says to raise it.
 An app whose function needs a search path that only its own sessions set gets no backup until it declares that path. `pg_dump` through `tidewell run` is never refused.
 
 **Cost.** A backup takes about as long as a restore, and a second PostgreSQL's memory. The dump holds its locks until the trial has taken the rows. An app's backups take turns.
 
-**Tests.** `TestWhatIsSavedRestores` in `test/e2e`, `TestBackupOfALargeRow` there under the tag `long`, and `TestArchiveKeepsSmallHoles` in `internal/store/volume`.
+**Tests.** `TestWhatIsSavedRestores` in `test/e2e`, `TestBackupOfALargeRow` there under the tag `long`, `TestABackupThatCouldNotBeTriedIsNotCalledSaved` there, `TestADumpThatCouldNotBeTriedSaysSo` in `internal/host`, and `TestArchiveKeepsSmallHoles` in `internal/store/volume`.

@@ -15,6 +15,8 @@ type Dump struct {
 	Cluster string `cbor:"1,keyasint,omitempty"`
 	// RoleSettings are those of ALTER ROLE, which pg_dump leaves out.
 	RoleSettings map[string]string `cbor:"2,keyasint,omitempty"`
+	// Untried says that the node had no room to load the dump, so nobody knows whether it restores.
+	Untried bool `cbor:"3,keyasint,omitempty"`
 }
 
 // CheckRoleSettings refuses settings that a restore could not make.

@@ -7,17 +7,17 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"regexp"
 	"strconv"
 	"strings"
 
 	"tidewell/internal/app"
 	"tidewell/internal/host/pgdump"
-	"tidewell/internal/host/service"
 	"tidewell/internal/wait"
 )
 
-// dumpAttempts is how often a dump may find that its snapshot is from before a change to a table.
+// dumpAttempts is how often a dump may find that its snapshot is from before a migration.
 const dumpAttempts = 10
 
 // ErrReplaced means that the two halves of a backup would be from different sides of a restore.
@@ -84,10 +84,17 @@ func (in *Instance) dump(ctx context.Context, dump, notes io.Writer) (about app.
 	if about.RoleSettings, err = in.roleSettings(ctx); err != nil {
 		return about, err
 	}
-	if err := in.backupStep(ctx, "", nil, nil, "check_generated", strconv.Itoa(service.PostgresPort)); err != nil {
+	err = in.dumpAndTry(ctx, dump, ofRole(about.RoleSettings))
+	if about.Untried = errors.Is(err, errNoRoomToTry); about.Untried {
+		fmt.Fprintln(notes, "The dump was not tried out: the node is short of disk, or the database is far over its limit.")
+	} else if err != nil {
 		return about, err
 	}
-	return about, in.dumpAndTry(ctx, dump, notes, ofRole(about.RoleSettings))
+	settings, err := in.roleSettings(ctx)
+	if err == nil && !maps.Equal(settings, about.RoleSettings) {
+		err = errors.New("a setting from ALTER ROLE was changed during the dump: try again")
+	}
+	return about, err
 }
 
 var noFreeConnection = regexp.MustCompile(`FATAL: +(remaining connection slots are reserved|sorry, too many clients)`)

@@ -33,8 +33,8 @@ var (
 	errWouldNotRestore = errors.New("it would not restore")
 )
 
-// dumpAndTry fails unless the dump loads. A shortage of disk must not keep an app's data in, so that is only remarked.
-func (in *Instance) dumpAndTry(ctx context.Context, dump, notes io.Writer, settings []pgdump.Setting) error {
+// dumpAndTry fails unless the dump loads. With errNoRoomToTry it has still written all of it.
+func (in *Instance) dumpAndTry(ctx context.Context, dump io.Writer, settings []pgdump.Setting) error {
 	select { // trials share a port, and each may take much memory
 	case in.trialTurn <- struct{}{}:
 		defer func() { <-in.trialTurn }()
@@ -57,8 +57,7 @@ func (in *Instance) dumpAndTry(ctx context.Context, dump, notes io.Writer, setti
 	case err != nil || refusal == nil:
 		return err
 	case errors.Is(refusal, errNoRoomToTry):
-		fmt.Fprintf(notes, "The dump was not tried out: the node is short of disk, or the database is far over its limit.\n")
-		return nil
+		return refusal
 	default:
 		return fmt.Errorf("%w: %w", errWouldNotRestore, refusal)
 	}

@@ -151,3 +151,20 @@ func swapGoesOnPastWhatIsInItsWay(t *testing.T, c *harness.Cluster, name string)
 	c.Tidewell("run", name, "--", "env", "STAGING=/data/s", "bash", "-c", string(steps), "steps", "swap_data")
 	require.Equal(t, "exports.~1~/later\nexports/saved", inData(c, name, "find exports* -type f | LC_ALL=C sort"))
 }
+
+func TestABackupThatCouldNotBeTriedIsNotCalledSaved(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Nodes: 1})
+	c.Deploy("shop", siteFolder(t, nil))
+	c.SQL("shop", "CREATE TABLE t AS SELECT 'kept'")
+	require.NoError(t, os.WriteFile(filepath.Join(c.Nodes[0].Dir, "trials"), nil, 0o600)) // in the way, as a full disk would be
+	folder := filepath.Join(harness.TempDir(t), "backup")
+	require.Contains(t, c.Refused("backup", "shop", folder), "may not restore")
+	require.NoDirExists(t, folder)
+	kept, err := filepath.Glob(folder + ".untried-*")
+	require.NoError(t, err)
+	require.Len(t, kept, 1)
+	c.SQL("shop", "DROP TABLE t")
+	c.Tidewell("restore", "shop", kept[0], "--yes")
+	require.Equal(t, "kept", c.SQL("shop", "TABLE t"))
+}

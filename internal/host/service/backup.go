@@ -17,11 +17,15 @@ const restoringPort, trialPort = 25432, 25433
 //go:embed backup_steps.sh
 var backupSteps string
 
+//go:embed catalog_versions.sql
+var catalogVersions string
+
 // BackupStep describes one step of backup_steps.sh, given by its name and arguments.
 func (p Programs) BackupStep(step ...string) Service {
 	env := baseEnv()
 	env["PATH"], env["LC_ALL"], env["STAGING"] = p.PostgresBin+":"+systemPath, "C.UTF-8", path.Join(sandbox.DataDir, StagingFolder)
 	env["PGHOST"], env["PGPORT"], env["PGUSER"], env["PGDATABASE"] = "127.0.0.1", strconv.Itoa(PostgresPort), PostgresUser, PostgresDatabase
+	env["CATALOG_VERSIONS"] = catalogVersions
 	return Service{
 		User:   "app",
 		Limits: sandbox.Limits{MemoryBytes: 4 << 30, Processes: 64}, // pg_dump holds a whole row, as text, twice

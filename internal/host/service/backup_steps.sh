@@ -19,26 +19,41 @@ dump_needs() {
 			OR bool_or(relforcerowsecurity OR relkind IN ('r', 'S') AND oid >= 16384 AND NOT has_table_privilege(oid, 'SELECT')) AND to_regrole('backup') IS NULL"
 }
 
-# A line changes when a table is altered, truncated or rewritten, or when a name that a dump uses does.
-VERSIONS="WITH kept AS (SELECT oid, xmin, 0 FROM pg_class WHERE relkind IN ('r', 'p') AND relpersistence <> 't' AND oid >= 16384)
-	TABLE kept UNION ALL SELECT attrelid, xmin, attnum FROM pg_attribute WHERE attrelid IN (SELECT oid FROM kept)
-	UNION ALL SELECT oid, xmin, 0 FROM pg_namespace WHERE nspname !~ '^pg_' UNION ALL SELECT oid, xmin, 0 FROM pg_enum"
 BEGIN='BEGIN ISOLATION LEVEL REPEATABLE READ'
 OUTDATED=75
+# Changes with whatever check_generated has found to be right.
+GENERATORS="WITH generated AS (SELECT oid FROM pg_attrdef JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum) WHERE attgenerated = 's')
+	SELECT oid, xmin FROM pg_proc WHERE proowner = 'app'::regrole AND pronamespace::regnamespace::text !~ '^pg_temp' AND EXISTS (
+		SELECT FROM pg_depend WHERE objid IN (TABLE generated) AND refclassid = 'pg_proc'::regclass) ORDER BY oid"
 
-# pg_dump takes its locks after its snapshot, to which a table that is rewritten in between looks empty.
-# It writes nothing until it has them all. So its output passes only if the snapshot's tables are still the same then.
+# Prints the snapshot's lines of CATALOG_VERSIONS that begin with the pattern, and have changed since. What is newer than the snapshot alters no dump.
+changed_since_snapshot() {
+	ask --command "SET jit = off; $CATALOG_VERSIONS" | cut -d'|' -f2- | sort >now &&
+		sed -n "s/^$1|//p" versions | sort | comm -23 - now
+}
+
+# pg_dump's snapshot covers the rows that it selects. But names are looked up, and definitions and values printed, by the
+# present catalog; and a table that is rewritten before pg_dump locks it looks empty. So the catalog must not have moved on.
+# pg_dump writes nothing until it has its locks and all definitions, and up to then the dump can begin again.
 dump_as() (
+	generators=$(ask --command "$GENERATORS") && (check_generated "$PGPORT") || exit
 	coproc ask
 	echo "$BEGIN; SELECT pg_export_snapshot();" >&"${COPROC[1]}"
 	read -r snapshot <&"${COPROC[0]}" || exit
+	status=0
 	pg_dump --format=custom --no-owner --no-acl --username="$1" --snapshot="$snapshot" | {
 		read -rN1 first
-		ask --command "$VERSIONS" | sort -u >now || exit
-		ask --command "$BEGIN; SET TRANSACTION SNAPSHOT '$snapshot'; $VERSIONS" | sort -u | comm -23 - now >gone || exit
-		[ ! -s gone ] || exit "$OUTDATED"
+		ask --command "$BEGIN; SET TRANSACTION SNAPSHOT '$snapshot'; SET jit = off; $CATALOG_VERSIONS" >versions || exit
+		changed=$(changed_since_snapshot .) && now=$(ask --command "$GENERATORS") || exit
+		[[ -z $changed && $now = "$generators" ]] || exit "$OUTDATED"
 		printf %s "$first" && cat
-	}
+	} || status=$?
+	[ "$status" != "$OUTDATED" ] && changed=$(changed_since_snapshot t) || exit $((status ? status : 1))
+	if [ -n "$changed" ]; then
+		echo "a schema, a type or a name that the rows depend on was changed during the dump: try again when the migration has ended" >&2
+		exit 1
+	fi
+	exit "$status"
 )
 
 # A later version's pg_dump may write what this server cannot read.
@@ -56,7 +71,7 @@ dump() {
 			return "$status"
 		fi
 	done
-	echo "a table was altered or truncated just as the dump began, $1 times in a row: try again when that has ended" >&2
+	echo "a table or another definition was changed just as the dump began, $1 times in a row: try again when that has ended" >&2
 	return 1
 }
 
@@ -76,7 +91,7 @@ check_generated() {
 	local changed
 	PGPORT=$1
 	choose_role
-	changed=$(PGOPTIONS='-c statement_timeout=0 -c role=app' psql --no-psqlrc --quiet --tuples-only --no-align 2>complaints <<-'SQL'
+	changed=$(PGOPTIONS='-c statement_timeout=0 -c role=app' psql --no-psqlrc --quiet --tuples-only --no-align 2>remarks <<-'SQL'
 		SELECT count(set_config(option_name, option_value, false)) FROM (SELECT * FROM pg_db_role_setting WHERE setrole = 'app'::regrole ORDER BY setdatabase) own,
 			pg_options_to_table(setconfig) WHERE option_name NOT LIKE '%timeout' \gset
 		SELECT format('SELECT %L FROM ONLY %s WHERE %I::text IS DISTINCT FROM (%s)::%s::text LIMIT 1',
@@ -86,7 +101,7 @@ check_generated() {
 			SELECT FROM regexp_matches(adbin, 'funcid ([0-9]+)', 'g') called, pg_proc p WHERE p.oid = called[1]::oid AND proowner = 'app'::regrole)
 		\gexec
 	SQL
-	) || { cat complaints >&2; exit 1; }
+	) || { cat remarks >&2; exit 1; }
 	if [ -n "$changed" ]; then
 		echo "a restore would compute other values for $changed, whose function is not immutable: keep them with ALTER TABLE ... ALTER COLUMN ... DROP EXPRESSION" >&2
 		exit 1

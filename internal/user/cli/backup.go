@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"time"
 
 	"tidewell/internal/app"
 	"tidewell/internal/store/statefile"
@@ -53,8 +54,14 @@ func (v *backupVerb) Run(ctx context.Context, api *client.Client) error {
 	if err != nil {
 		return err
 	}
+	if dumped.Untried { // kept, since a shortage of disk must not keep an app's data in
+		folder += time.Now().UTC().Format(".untried-20060102-150405")
+	}
 	if err := errors.Join(statefile.SyncDir(partial), os.Rename(partial, folder), statefile.SyncDir(filepath.Dir(folder))); err != nil {
 		return fmt.Errorf("finish the backup: %w", err)
+	}
+	if dumped.Untried {
+		return fmt.Errorf("the backup could not be tried, so it may not restore; it is kept in %s. Make room on the app's node, or raise its --disk, and run this again", folder)
 	}
 	fmt.Printf("%s is saved in %s\n", v.App.Name, folder)
 	return nil
