@@ -181,6 +181,7 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [drained-never-renewed](bug-drained-never-renewed.md) | B15 | A sleeping stack that a drain has moved misses package updates, and `ls` does not say so | Fixed |
 | [postgres-mixed-modules](bug-postgres-mixed-modules.md) | B15 | A PostgreSQL that is awake while its package is updated can load new modules into the old server | Open |
 | [call-outlives-entry](bug-call-outlives-entry.md) | B | A call went on at the app's home after the node that it came through was lost, and its client was not told that it might | Fixed |
+| [cut-archive-restores](bug-cut-archive-restores.md) | B | A `data.tar` that was cut after a file of zeros was "Restored", without its later files | Fixed |
 | [damaged-image-file](bug-damaged-image-file.md) | B | A `docker save` file with a changed byte was deployed and served | Fixed |
 | [dotted-variable-dropped](bug-dotted-variable-dropped.md) | B | A variable with a dot in its name was accepted and listed, but never reached the server | Partly fixed |
 | [env-list-reads-back](bug-env-list-reads-back.md) | B | What `env list` printed did not always read back as the same variables | Fixed |
@@ -261,9 +262,12 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [status-untrue](bug-status-untrue.md) | C11 | `status` and the dashboard can call a failing app awake or stopped | Open |
 | [two-nodes-one-name](bug-two-nodes-one-name.md) | C11 | `prepare-reboot` and `drain --undo` acted on either of two nodes that had one name | Fixed |
 | [wake-not-taken-back](bug-wake-not-taken-back.md) | C11 | An app that removes its `wake-at` can be woken all the same | Fixed |
+| [backup-needs-free-connection](bug-backup-needs-free-connection.md) | C | An app that held every connection to its database could be neither backed up nor restored | Fixed |
 | [certificate-lock](bug-certificate-lock.md) | C | A node that died while it renewed a certificate left the name without HTTPS for two minutes | Fixed |
 | [cut-off-home-unaware](bug-cut-off-home-unaware.md) | C | A home that was cut off held its open requests, and ran on, for as long as they were quiet | Fixed |
 | [expired-own-certificate](bug-expired-own-certificate.md) | C | An expired certificate of the operator's was served although a valid one had been given | Fixed |
+| [failed-commit-leaves-cluster](bug-failed-commit-leaves-cluster.md) | C | A restore that failed at its commit left the database over its quota | Fixed |
 | [hyphens-get-no-certificate](bug-hyphens-get-no-certificate.md) | C | An app with a name such as `my--shop` was deployed, and never got a certificate | Fixed |
 | [joining-node-speaks-no-tls](bug-joining-node-speaks-no-tls.md) | C | A node that waited for its cluster answered in plain HTTP on its TLS ports | Partly fixed |
 | [run-under-nohup](bug-run-under-nohup.md) | C | `nohup tidewell run` from a terminal failed with "bad file descriptor" | Fixed |
+| [verbs-need-current-files](bug-verbs-need-current-files.md) | C | If the current release's files are lost, a deploy, a rollback, a backup and `psql` all fail | Open |
