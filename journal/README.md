@@ -200,6 +200,7 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [command-blocks-hand-over](bug-command-blocks-hand-over.md) | C4 | An open `tidewell run` keeps a drain waiting, and makes a node's orderly restart empty the app's cache | Fixed |
 | [drain-damaged-image](bug-drain-damaged-image.md) | C4 | One damaged byte in a sleeping app's image makes the drain of its home hang | Fixed |
 | [image-held](bug-image-held.md) | C4 | A node can hold on to an image for minutes | Open |
+| [lost-learner-stays](bug-lost-learner-stays.md) | C4 | A copy that a lost node had begun stayed in its group for ten minutes | Fixed |
 | [run-outlives-caller](bug-run-outlives-caller.md) | C4 | A `tidewell run` command that passes its output to the app never ends, and the stack cannot sleep | Fixed |
 | [undrain-undone](bug-undrain-undone.md) | C4 | A delayed poll of `drain` undid `drain --undo` | Fixed |
 | [drain-without-standby](bug-drain-without-standby.md) | C5 | With `--no-standby`, a drain throws away sleeping stacks' memory and caches | Fixed |
@@ -250,7 +251,7 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [unanswered-in-chaos](bug-unanswered-in-chaos.md) | C9 | Under mixed faults, requests have gone unanswered for 45 s | Open |
 | [wake-target-missed](bug-wake-target-missed.md) | C9 | Wakes in a storm miss the target of 500 ms at p99, and the target's 1,000 machines have never run | Open |
 | [full-database-stuck](bug-full-database-stuck.md) | C10 | A full database could refuse the `TRUNCATE` or `VACUUM` that would make room | Fixed |
-| [chaos-ignores-checks](bug-chaos-ignores-checks.md) | C11 | The chaos test ignores ten of its checks, and passes or skips where it cannot make a slow disk | Open |
+| [chaos-ignores-checks](bug-chaos-ignores-checks.md) | C11 | The chaos test ignored ten of its checks, and passed or skipped where it could not make a slow disk | Fixed |
 | [dashboard-errors](bug-dashboard-errors.md) | C11 | The dashboard blames a healthy node for a lost quorum or a mistyped token, and shows some raw errors | Open |
 | [deep-image](bug-deep-image.md) | C11 | A container image with one very deep path makes the client run out of memory | Fixed |
 | [domain-unlisted](bug-domain-unlisted.md) | C11 | Adding and removing a domain at once can leave it served but not listed | Fixed |

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -106,6 +107,26 @@ func TestALostReplicasSuccessorIsSuppliedBeforeItVotes(t *testing.T) {
 	nodes[1].Members.Retire(a.Replicas[0])
 	requireOnly(nodes[1:], a)
 	require.EqualValues(t, nodes[3].id(), supplied.Load())
+}
+
+func TestACopyThatALostNodeHadBegunIsDroppedAtOnce(t *testing.T) {
+	nodes := newNodes(t, 4)
+	pinReplicas(nodes)
+	start(nodes...)
+	a, lost := deployOn("shop", nodes[:3]...), nodes[3].id()
+	requireOnly(nodes, a)
+	nodes[3].stop()
+	eventually(t, func(c *assert.CollectT) {
+		require.NoError(c, nodes[0].lead(a.ID, func(ctx context.Context, g *group.Handle) error {
+			ctx, cancel := context.WithTimeout(ctx, time.Second)
+			defer cancel()
+			require.Error(c, g.Replace(ctx, 0, lost))
+			require.Contains(c, g.Members().Learners, lost)
+			return nil
+		}))
+	})
+	nodes[0].Members.Retire(lost)
+	requireOnly(nodes[:3], a)
 }
 
 func TestOfDrainsThatStartTogetherOnlyThoseWithRoomGoOn(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -18,7 +19,6 @@ import (
 	"tidewell/internal/lab/chaos/check"
 	"tidewell/internal/lab/chaos/history"
 	"tidewell/internal/lab/chaos/witness"
-	"tidewell/internal/lab/machine"
 	"tidewell/internal/wait"
 	"tidewell/test/harness"
 )
@@ -51,23 +51,6 @@ func newRun(t *testing.T, binary, flags string) run {
 // removeDir succeeds once the nodes are gone.
 func (r run) removeDir() bool { return os.RemoveAll(r.dir) == nil }
 
-// diskFaults returns the faults that need a disk for each node, as far as this machine can make them.
-func diskFaults(t *testing.T) (kinds string) {
-	t.Helper()
-	dir := harness.TempDir(t)
-	disk, err := machine.NewDisk(filepath.Join(dir, "disk"), filepath.Join(dir, "mount"), 16<<20)
-	if err != nil {
-		t.Log("no power losses or slow disks:", err)
-		return ""
-	}
-	defer func() { require.NoError(t, disk.Close()) }()
-	if err := disk.Cap(0, 200); err != nil {
-		t.Log("no slow disks:", err)
-		return "power-loss,power-loss-all"
-	}
-	return "power-loss,power-loss-all,slow-disk"
-}
-
 // verdicts judges as much of the record as there is.
 func (r run) verdicts() map[string]check.Verdict {
 	verdicts := map[string]check.Verdict{}
@@ -79,8 +62,9 @@ func (r run) verdicts() map[string]check.Verdict {
 	return verdicts
 }
 
-// hasSeen reports whether that many faults are over, and enough calls to the database and the cache were answered.
-func (r run) hasSeen(faults int) bool {
+// hasSeen reports whether that many faults are over, enough calls to the database and the cache
+// were answered, and each of the promises has had a chance to fail.
+func (r run) hasSeen(faults int, promises []string) bool {
 	record, err := history.Load(r.record)
 	if err != nil {
 		return false
@@ -91,11 +75,14 @@ func (r run) hasSeen(faults int) bool {
 			answered[c.Op]++
 		}
 	}
-	return len(record.Faults) >= faults && answered[witness.Fill] > 0 && min(answered[witness.Write], answered[witness.CacheRead]) > 4*leastCases
+	if len(record.Faults) < faults || answered[witness.Fill] == 0 || min(answered[witness.Write], answered[witness.CacheRead]) <= 4*leastCases {
+		return false
+	}
+	return !slices.ContainsFunc(check.Run(record).Verdicts, func(v check.Verdict) bool { return v.Cases == 0 && slices.Contains(promises, v.Promise) })
 }
 
 // untilSeen ends the load by what has happened, not by the clock: on a busy machine one fault can take half a minute.
-func (r run) untilSeen(t *testing.T, faults int) (output string, err error) {
+func (r run) untilSeen(t *testing.T, faults int, promises []string) (output string, err error) {
 	t.Helper()
 	var text bytes.Buffer
 	r.Stdout, r.Stderr = &text, &text
@@ -105,37 +92,47 @@ func (r run) untilSeen(t *testing.T, faults int) (output string, err error) {
 		defer close(ended)
 		err = r.Wait()
 	}()
-	assert.Eventually(t, func() bool { return wait.Closed(ended) || r.hasSeen(faults) }, 4*harness.Patience, pollEvery)
+	assert.Eventually(t, func() bool { return wait.Closed(ended) || r.hasSeen(faults, promises) }, 4*harness.Patience, pollEvery)
 	_ = r.Process.Signal(os.Interrupt) // it may have failed already
 	<-ended
 	return text.String(), err
 }
 
-// Deadlines are left to the measured runs, because tests share their machine.
 func TestPromisesHoldUnderFaults(t *testing.T) {
 	t.Parallel()
-	requirePromises(t, "--disk-gib 0 --nodes 4", "kill,kill-all,pause,partition,one-way,wipe")
+	requirePromises(t, "--disk-gib 0 --nodes 4 --chores-every 0", "kill,kill-all,pause,partition,one-way,wipe")
 }
 
 func TestPromisesHoldUnderFaultsOfDisks(t *testing.T) {
 	t.Parallel()
-	kinds := diskFaults(t)
-	if kinds == "" {
-		t.Skip()
-	}
-	requirePromises(t, "--nodes 3 --iops 200", kinds)
+	requirePromises(t, "--nodes 3 --iops 200 --chores-every 0", "power-loss,power-loss-all,slow-disk")
 }
 
-// requirePromises injects each kind of fault at least once.
-func requirePromises(t *testing.T, flags, kinds string) {
+func TestChoresHoldBesideFullAndDamagedDisks(t *testing.T) {
+	t.Parallel()
+	requirePromises(t, "--nodes 5 --disk-gib 4 --chores-every 5s --calm 6s", "bad-sectors,full-disk", check.Backups, check.Names)
+}
+
+func TestNothingFailsBetweenOrDuringOrderlyRestarts(t *testing.T) {
+	t.Parallel()
+	requirePromises(t, "--disk-gib 0 --nodes 5 --resting 4 --chores-every 5s --calm 18s", "restart,drain-restart",
+		check.Standby, check.Undisturbed, check.Orders, check.Restarts, check.Backups, check.Names)
+}
+
+// judged are the timed promises that are more than a deadline. The rest are left to the
+// measured runs, because tests share their machine.
+var judged = []string{check.Standby, check.Undisturbed, check.Orders, check.Restarts}
+
+// requirePromises injects each kind of fault at least once, and goes on until the tested promises have had cases.
+func requirePromises(t *testing.T, flags, kinds string, tested ...string) {
 	t.Helper()
 	r := newRun(t, harness.Binary(t, false), "--seed 1 --stacks 3 --resting 1 --rate 60 --hold 3s --calm 2s --fill-every 5s --duration 1h --faults "+kinds+" "+flags)
-	output, err := r.untilSeen(t, len(strings.Split(kinds, ",")))
+	output, err := r.untilSeen(t, len(strings.Split(kinds, ",")), tested)
 	t.Log(output)
 	require.NotContains(t, output, "the run failed", "a node crashed, or a stack stayed away")
 	verdicts, missedDeadline := r.verdicts(), false
 	for promise, v := range verdicts {
-		require.True(t, v.Timed || len(v.Violations) == 0, promise)
+		require.True(t, v.Timed && !slices.Contains(judged, promise) || len(v.Violations) == 0, promise)
 		missedDeadline = missedDeadline || len(v.Violations) > 0
 	}
 	require.Equal(t, missedDeadline, err != nil, "the exit status follows the report: %v", err)
@@ -145,8 +142,8 @@ func requirePromises(t *testing.T, flags, kinds string) {
 }
 
 // Each guard gets the faults that it is there for, until the promise that it keeps breaks.
+// These four clusters run before the others, whose service they would disturb.
 func TestRemovedGuardsAreReported(t *testing.T) {
-	t.Parallel()
 	for _, test := range []struct{ guard, faults, breaks string }{
 		{"gate", "partition,pause", check.CacheOrder},
 		{"epoch", "partition,pause", check.OneWriter},
@@ -155,7 +152,7 @@ func TestRemovedGuardsAreReported(t *testing.T) {
 	} {
 		t.Run(test.guard, func(t *testing.T) {
 			t.Parallel()
-			r := newRun(t, harness.Binary(t, true), "--disk-gib 0 --seed 1 --nodes 3 --stacks 3 --resting 0 --rate 100 --fill-every 0 --duration 1h --hold 5s --calm 6s --faults "+test.faults)
+			r := newRun(t, harness.Binary(t, true), "--disk-gib 0 --seed 1 --nodes 3 --stacks 3 --resting 0 --rate 100 --fill-every 0 --chores-every 0 --duration 1h --hold 5s --calm 6s --faults "+test.faults)
 			r.Env, r.Stderr = append(os.Environ(), "TIDEWELL_SABOTAGE="+test.guard), t.Output()
 			require.NoError(t, r.Start())
 			defer func() {

@@ -173,17 +173,19 @@ func TestKillAllNodes(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
 	running, sleeping := deployTenant(t, c, "running", c.Nodes[0]), deployTenant(t, c, "sleeping", c.Nodes[1])
-	before := sleeping.writeAndRead(c.Nodes[0])
-	sleeping.sleep()
-	stop := running.keepWriting(c.Nodes...)
-	for _, n := range c.Nodes {
-		n.Signal(syscall.SIGKILL)
+	for range 3 {
+		before := sleeping.writeAndRead(c.Nodes[0])
+		sleeping.sleep()
+		stop := running.keepWriting(c.Nodes...)
+		for _, n := range c.Nodes {
+			n.Signal(syscall.SIGKILL)
+		}
+		stop()
+		c.Eventually("no part is left", func() bool { return len(harness.Processes(running.id)) == 0 })
+		c.Restart(c.Nodes...)
+		running.read(c.Nodes[2])
+		require.Equal(t, before, sleeping.read(c.Nodes[2]))
 	}
-	stop()
-	c.Eventually("no part is left", func() bool { return len(harness.Processes(running.id)) == 0 })
-	c.Restart(c.Nodes...)
-	running.read(c.Nodes[2])
-	require.Equal(t, before, sleeping.read(c.Nodes[2]))
 }
 
 // A home that has just come back still believes that the stack is its own.

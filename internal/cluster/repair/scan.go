@@ -201,7 +201,7 @@ func (s *survey) plan(id group.ID, n *note, members group.Members, v voters) (j 
 	}
 	switch {
 	case len(members.Learners) > 0:
-		if learner, _ := s.Members.Get(members.Learners[0]); !learner.Draining { // else no move will use it, and its drain waits
+		if kept := s.classify(members.Learners[:1]).kept; len(kept) > 0 && !kept[0].Draining { // else no move will use it, and its drain waits
 			waitTicks += surplusTicks
 		}
 		return job{why: "drop an abandoned copy", change: change{Old: members.Learners[0]}}, waitTicks

@@ -58,7 +58,7 @@ func (d *driver) audit(ctx context.Context, s *stack) error {
 	d.send(first, d.newCall(s, first, witness.CacheRead))
 	for try := 0; ; try++ {
 		via, audit := d.nodes[try%len(d.nodes)], history.Audit{Stack: s.name}
-		response, body, err := d.post(ctx, via, s.name, witness.AuditPath, nil)
+		response, body, err := d.post(ctx, via, d.host(s.name), witness.AuditPath, nil)
 		if err == nil && response.StatusCode != http.StatusOK {
 			err = fmt.Errorf("%s: %.200s", response.Status, body)
 		}

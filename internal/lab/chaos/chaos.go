@@ -30,20 +30,21 @@ import (
 
 // Options describes the load.
 type Options struct {
-	Seed      uint64        `default:"1" help:"Fixes the load's shape and the faults, though not their interleaving."`
-	Duration  time.Duration `default:"2m" help:"How long the load lasts. Ctrl-C ends it early, and the run is still checked."`
-	StartAt   time.Time     `placeholder:"RFC3339" help:"Deploy now, but begin the load at this time."`
-	Stacks    int           `default:"8" help:"How many stacks to deploy."`
-	Resting   int           `default:"6" help:"How many more to deploy that are seldom visited, so that faults find them asleep."`
-	Rate      float64       `default:"200" help:"Requests a second for the busiest stack. The nth gets an nth of that, in bursts."`
-	Idle      time.Duration `default:"1s" help:"The stacks' idle time."`
-	App       string        `type:"existingfile" help:"The test app, built from internal/lab/chaos/witness/server. Default: build it."`
-	AuditWait time.Duration `default:"2m" help:"How long a stack may take to answer once all is healed."`
-	Outbound  string        `placeholder:"ADDR" help:"An address of this machine for the apps to connect to, which the nodes must allow. A local run supplies one."`
-	FillEvery time.Duration `default:"20s" help:"How often the last of the stacks fills both its volumes to their quota. 0: never."`
-	HeapMB    int           `name:"heap-mb" help:"More stamped memory for each app, beside its 16 MB."`
-	DBMB      int           `name:"db-mb" help:"The size of one more table in each database, of which every read verifies a row."`
-	NoDrains  bool          `help:"Drain no nodes. With fewer than four, none is drained anyway."`
+	Seed        uint64        `default:"1" help:"Fixes the load's shape and the faults, though not their interleaving."`
+	Duration    time.Duration `default:"2m" help:"How long the load lasts. Ctrl-C ends it early, and the run is still checked."`
+	StartAt     time.Time     `placeholder:"RFC3339" help:"Deploy now, but begin the load at this time."`
+	Stacks      int           `default:"8" help:"How many stacks to deploy."`
+	Resting     int           `default:"6" help:"How many more to deploy that are seldom visited, so that faults find them asleep."`
+	Rate        float64       `default:"200" help:"Requests a second for the busiest stack. The nth gets an nth of that, in bursts."`
+	Idle        time.Duration `default:"1s" help:"The stacks' idle time."`
+	App         string        `type:"existingfile" help:"The test app, built from internal/lab/chaos/witness/server. Default: build it."`
+	AuditWait   time.Duration `default:"2m" help:"How long a stack may take to answer once all is healed."`
+	Outbound    string        `placeholder:"ADDR" help:"An address of this machine for the apps to connect to, which the nodes must allow. A local run supplies one."`
+	FillEvery   time.Duration `default:"20s" help:"How often the last of the stacks fills both its volumes to their quota. 0: never."`
+	ChoresEvery time.Duration `default:"10s" help:"How often to take a backup, run a command, and give a name and a domain to another app. 0: never."`
+	HeapMB      int           `name:"heap-mb" help:"More stamped memory for each app, beside its 16 MB."`
+	DBMB        int           `name:"db-mb" help:"The size of one more table in each database, of which every read verifies a row."`
+	NoDrains    bool          `help:"Drain no nodes. With fewer than four, none is drained anyway."`
 }
 
 // Node is where clients reach one node.
@@ -75,6 +76,7 @@ type driver struct {
 	stacks []*stack
 	busy   []*stack // all but the resting ones, which get no sessions, sleeps, deploys or schedules
 	names  []string // of the stacks
+	code   *client.Code
 	record *history.Writer
 	web    *http.Client
 	lastID atomic.Int64
@@ -140,6 +142,8 @@ func prepare(ctx context.Context, cluster Cluster, opts Options, record *history
 	if err != nil {
 		return nil, err
 	}
+	program := "./" + witness.Program
+	d.code = &client.Code{Bundle: bundle, Web: []string{program}, Migrate: []string{program, "migrate"}}
 	homes := cluster.Homes
 	if len(homes) == 0 {
 		homes = cluster.Nodes
@@ -149,11 +153,7 @@ func prepare(ctx context.Context, cluster Cluster, opts Options, record *history
 	for rank := range opts.Stacks + opts.Resting {
 		s := &stack{name: fmt.Sprintf("chaos-%d-%d", opts.Seed, rank), rank: rank, logged: map[witness.Arrival]bool{}}
 		d.stacks, d.names = append(d.stacks, s), append(d.names, s.name)
-		program := "./" + witness.Program
-		change := client.Change{
-			Code: &client.Code{Bundle: bundle, Web: []string{program}, Migrate: []string{program, "migrate"}},
-			Idle: &opts.Idle, Home: homes[(opts.Seed+uint64(rank))%uint64(len(homes))].Name,
-		}
+		change := client.Change{Code: d.code, Idle: &opts.Idle, Home: homes[(opts.Seed+uint64(rank))%uint64(len(homes))].Name}
 		if rank%4 == 3 && rank < opts.Stacks {
 			// It stays awake through some of its rests, in which a booted part's memory is sampled.
 			change.Idle = new(3 * opts.Idle)
@@ -237,6 +237,11 @@ func (d *driver) drive(ctx context.Context) {
 	// Half of the resting stacks stay where they are, so that faults also find some that nothing has touched.
 	movable := d.stacks[:len(d.busy)+d.opts.Resting/2]
 	start(func(random *rand.Rand) { d.orderMoves(ctx, random, movable) })
+	if d.opts.ChoresEvery > 0 {
+		start(func(random *rand.Rand) { d.orderBackups(ctx, random) })
+		start(func(random *rand.Rand) { d.orderCommands(ctx, random) })
+		start(func(random *rand.Rand) { d.passNames(ctx, random) })
+	}
 	clients.Wait()
 }
 

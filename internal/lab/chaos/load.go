@@ -105,7 +105,7 @@ func (d *driver) timed(call *history.Call, do func() error) {
 
 func (d *driver) send(via *entrance, call *history.Call) {
 	d.timed(call, func() error {
-		response, body, err := d.post(context.Background(), via, call.Stack, witness.CallPath, call.Request)
+		response, body, err := d.post(context.Background(), via, d.host(call.Stack), witness.CallPath, call.Request)
 		if response == nil {
 			return err
 		}
@@ -122,7 +122,7 @@ func (d *driver) send(via *entrance, call *history.Call) {
 func (d *driver) host(stack string) string { return stack + "." + d.domain }
 
 // post returns a response if one began, even with an error.
-func (d *driver) post(ctx context.Context, via *entrance, stack, path string, content any) (*http.Response, []byte, error) {
+func (d *driver) post(ctx context.Context, via *entrance, host, path string, content any) (*http.Response, []byte, error) {
 	encoded, err := json.Marshal(content)
 	if err != nil {
 		return nil, nil, err
@@ -131,7 +131,7 @@ func (d *driver) post(ctx context.Context, via *entrance, stack, path string, co
 	if err != nil {
 		return nil, nil, err
 	}
-	request.Host = d.host(stack)
+	request.Host = host
 	response, err := d.web.Do(request)
 	if err != nil {
 		return nil, nil, err

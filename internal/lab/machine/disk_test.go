@@ -13,9 +13,7 @@ func newDisk(t *testing.T) *Disk {
 	t.Helper()
 	dir := t.TempDir()
 	disk, err := NewDisk(filepath.Join(dir, "disk"), filepath.Join(dir, "mount"), 64<<20)
-	if err != nil {
-		t.Skip(err)
-	}
+	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, disk.Close()) })
 	return disk
 }
@@ -43,9 +41,7 @@ func TestPowerLossDropsWhatWasNotSynced(t *testing.T) {
 func TestCapSlowsSyncsAndEvictedReads(t *testing.T) {
 	const iops, count = 20, 20
 	disk := newDisk(t)
-	if err := disk.Cap(0, iops); err != nil {
-		t.Skip(err)
-	}
+	require.NoError(t, disk.Cap(0, iops))
 	var paths []string
 	began := time.Now()
 	for range count {

@@ -76,9 +76,9 @@ func checkDrains(r *run, v *Verdict) {
 	}
 }
 
-// checkOrders wants each deploy and drain to succeed while no fault is in force.
+// checkOrders wants each order to succeed while no fault is in force.
 func checkOrders(r *run, v *Verdict) {
-	v.Evidence = "deploys and drains while no fault was in force"
+	v.Evidence = "orders, other than sleeps and moves, while no fault was in force"
 	for _, o := range r.Orders {
 		if o.Verb == history.Sleep || o.Verb == history.Move || r.disturbed(o.Span) {
 			continue // a request may cancel a sleep, and so a move

@@ -29,6 +29,8 @@ const (
 	Moves        = "moves"
 	FullVolumes  = "full-volumes"
 	ScheduleOnce = "schedule-once"
+	Backups      = "backups"
+	Names        = "names"
 
 	RefusalTime  = "refusal-time"
 	Takeover     = "takeover"
@@ -62,6 +64,8 @@ var promises = []struct {
 	{Moves, false, checkMoves},
 	{FullVolumes, false, checkFullVolumes},
 	{ScheduleOnce, false, checkScheduleOnce},
+	{Backups, false, checkBackups},
+	{Names, false, checkNames},
 	{RefusalTime, true, checkRefusalTime},
 	{Takeover, true, checkTakeover},
 	{Undisturbed, true, checkUndisturbed},
@@ -173,7 +177,7 @@ func (r *run) mayHold(node, stack string) bool {
 func (r *run) around(stack string) *run {
 	narrowed := *r.Run
 	narrowed.Faults = slices.DeleteFunc(slices.Clone(r.Faults), func(f *history.Fault) bool {
-		return len(f.Nodes) > 0 && !slices.ContainsFunc(f.Nodes, func(node string) bool { return r.mayHold(node, stack) })
+		return slices.Contains(f.Spared, stack) || len(f.Nodes) > 0 && !slices.ContainsFunc(f.Nodes, func(node string) bool { return r.mayHold(node, stack) })
 	})
 	return &run{&narrowed, r.byStack}
 }

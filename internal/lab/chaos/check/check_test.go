@@ -90,6 +90,11 @@ func (s *script) deploy(release string) {
 	s.Orders = append(s.Orders, &history.Order{Span: s.pass(time.Second), Verb: history.Deploy, Target: stack, Release: release})
 }
 
+func (s *script) backUp(count, rows int64) {
+	saved := &history.Saved{Counts: map[int64]int64{0: count}, Rows: map[int64]int64{0: rows}}
+	s.Orders = append(s.Orders, &history.Order{Span: s.pass(time.Second), Verb: history.Backup, Target: stack, Saved: saved})
+}
+
 // move sends the stack to n1 after a rest.
 func (s *script) move() *history.Order {
 	s.pass(2 * time.Second)
@@ -315,6 +320,18 @@ func TestEachViolationIsReportedUnderItsPromise(t *testing.T) {
 			s.cached, s.filling = 0, 2
 			s.call(witness.CacheWrite)
 		}, broken(check.CacheKept)},
+		"a cache emptied by a fault that spared its stack": {func(s *script) {
+			s.crash()
+			s.Faults[0].Spared = []string{stack}
+			s.cached, s.filling = 0, 2
+			s.call(witness.CacheWrite)
+		}, broken(check.CacheKept)},
+		"a whole backup":              {func(s *script) { s.backUp(2, 2) }, nil},
+		"a backup that lacks a write": {func(s *script) { s.backUp(1, 1) }, broken(check.Backups)},
+		"a backup of two moments":     {func(s *script) { s.backUp(3, 2) }, broken(check.Backups)},
+		"an answer from a domain's former app": {func(s *script) {
+			s.Orders = append(s.Orders, &history.Order{Verb: history.Point, Release: "b", Answered: []string{"b", "a"}})
+		}, broken(check.Names)},
 		"a wait for a quorum": {func(s *script) {
 			s.fault(history.Partition, 20*time.Second, "n1", "n2")
 			s.refuseFor(25 * time.Second)

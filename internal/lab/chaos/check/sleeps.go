@@ -60,7 +60,7 @@ func checkSleeps(r *run, v *Verdict) {
 		for i := 1; i < len(all) && !slices.Contains(r.Scheduled, stack); i++ {
 			first := all[i].calls[0]
 			rest := history.Span{Start: all[i-1].End, End: first.End}
-			if first.Channel != history.Response || !first.Acknowledged() || r.disturbed(rest) || r.ordered(history.Deploy, stack, rest) {
+			if first.Channel != history.Response || !first.Acknowledged() || r.disturbed(rest) || r.roused(stack, rest) {
 				continue
 			}
 			if v.Cases++; !slices.ContainsFunc(all[i].calls, func(c *history.Call) bool { return c.Wake != "" }) {
@@ -137,7 +137,7 @@ func (v *visit) forgottenBy(later *history.Call) bool {
 // between them, once the stack had settled.
 func (r *run) faultFoundAsleep(stack string, before, after history.Span) bool {
 	both := history.Span{Start: before.Start, End: after.End}
-	if r.ordered(history.Deploy, stack, both) {
+	if r.roused(stack, both) {
 		return false
 	}
 	faults := slices.DeleteFunc(slices.Clone(r.Faults), func(f *history.Fault) bool { return f.Kind == history.ClockJump || !f.Overlaps(both) })

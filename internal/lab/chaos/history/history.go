@@ -107,24 +107,37 @@ type Verb string
 
 // The verbs.
 const (
-	Sleep  Verb = "sleep"
-	Deploy Verb = "deploy"
-	Drain  Verb = "drain"
-	Move   Verb = "move"
+	Sleep   Verb = "sleep"
+	Deploy  Verb = "deploy"
+	Drain   Verb = "drain"
+	Move    Verb = "move"
+	Backup  Verb = "backup"
+	Command Verb = "run"
+	Point   Verb = "point" // a name or a domain at a new app
 )
 
 // Order is one use of a verb.
 type Order struct {
 	Span
 	Verb    Verb   `json:"verb"`
-	Target  string `json:"target"`            // a stack, or for Drain a node
+	Target  string `json:"target"`            // a stack, for Drain a node, and for Point a host
 	Release string `json:"release,omitempty"` // what the deployed app will call itself
 	// Left lists the stacks that still had a replica on a node when its drain had returned.
 	Left []string `json:"left,omitempty"`
 	// To is where a move was to take the stack, and Home is where that node then said that it was.
-	To    string `json:"to,omitempty"`
-	Home  string `json:"home,omitempty"`
-	Error string `json:"error,omitempty"`
+	To   string `json:"to,omitempty"`
+	Home string `json:"home,omitempty"`
+	// Answered lists the releases that answered at a host once it had been pointed.
+	Answered []string `json:"answered,omitempty"`
+	Saved    *Saved   `json:"saved,omitempty"`
+	Error    string   `json:"error,omitempty"`
+}
+
+// Saved is what a backup holds: for each counter its value, and the rows of its writes.
+type Saved struct {
+	Counts     map[int64]int64 `json:"counts"`
+	Rows       map[int64]int64 `json:"rows"`
+	Unreadable string          `json:"unreadable,omitempty"`
 }
 
 // Kind is a kind of fault.
@@ -132,20 +145,21 @@ type Kind string
 
 // The kinds.
 const (
-	Kill      Kind = "kill"
-	KillPart  Kind = "kill-part"
-	Restart   Kind = "restart" // by SIGTERM
-	PowerLoss Kind = "power-loss"
-	Pause     Kind = "pause"
-	Partition Kind = "partition" // the nodes are cut off from all others
-	OneWay    Kind = "one-way"   // the same, in one direction
-	Isolate   Kind = "isolate"   // a partition that cuts them off from the clients too
-	CutLink   Kind = "cut-link"  // two nodes lose only each other
-	ClockJump Kind = "clock-jump"
-	SlowDisk  Kind = "slow-disk"
-	FullDisk  Kind = "full-disk"
-	Wipe      Kind = "wipe" // also a machine that is destroyed and replaced
-	Rollback  Kind = "rollback"
+	Kill       Kind = "kill"
+	KillPart   Kind = "kill-part"
+	Restart    Kind = "restart" // by SIGTERM
+	PowerLoss  Kind = "power-loss"
+	Pause      Kind = "pause"
+	Partition  Kind = "partition" // the nodes are cut off from all others
+	OneWay     Kind = "one-way"   // the same, in one direction
+	Isolate    Kind = "isolate"   // a partition that cuts them off from the clients too
+	CutLink    Kind = "cut-link"  // two nodes lose only each other
+	ClockJump  Kind = "clock-jump"
+	SlowDisk   Kind = "slow-disk"
+	FullDisk   Kind = "full-disk"
+	BadSectors Kind = "bad-sectors" // found after a crash
+	Wipe       Kind = "wipe"        // also a machine that is destroyed and replaced
+	Rollback   Kind = "rollback"
 )
 
 // Fault lasts until it is undone and its nodes are started again.
@@ -154,11 +168,13 @@ type Fault struct {
 	Kind  Kind     `json:"kind"`
 	Nodes []string `json:"nodes"`
 	Note  string   `json:"note,omitempty"`
+	// Spared lists the stacks that are known to have had no replica on those nodes.
+	Spared []string `json:"spared,omitempty"`
 }
 
 // Stops reports whether the fault keeps a node from answering its own clients.
 func (f *Fault) Stops(node string) bool {
-	return slices.Contains([]Kind{Kill, Restart, PowerLoss, Pause, Isolate, Wipe, Rollback}, f.Kind) && slices.Contains(f.Nodes, node)
+	return slices.Contains([]Kind{Kill, Restart, PowerLoss, Pause, Isolate, BadSectors, Wipe, Rollback}, f.Kind) && slices.Contains(f.Nodes, node)
 }
 
 // Away returns the nodes that the fault takes out of their quorums.

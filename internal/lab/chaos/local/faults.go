@@ -23,7 +23,7 @@ import (
 
 // Plan says how the cluster is broken: one fault after another, and each kind once before any comes again.
 type Plan struct {
-	Faults  []string      `placeholder:"KIND" help:"Only these: kill, kill-all, kill-part, restart, pause, partition, split, one-way, cut-link, wipe, rollback, full-disk, slow-disk, slow-drain, power-loss, power-loss-all, drain-kill."`
+	Faults  []string      `placeholder:"KIND" help:"Only these: kill, kill-all, kill-part, restart, pause, partition, split, one-way, cut-link, wipe, rollback, full-disk, slow-disk, slow-drain, power-loss, power-loss-all, bad-sectors, drain-kill, drain-restart."`
 	IOPS    []int         `name:"iops" default:"10,200" help:"The caps from which a slow disk draws one, beside 10 MiB/s."`
 	Hold    time.Duration `default:"12s" help:"About how long a fault lasts."`
 	Calm    time.Duration `default:"12s" help:"About how long the cluster is left alone between faults."`
@@ -55,7 +55,7 @@ var faults = map[string]func(*strike) error{
 	"kill":      func(s *strike) error { return s.takeDown(history.Kill, s.sleep, s.victim) },
 	"kill-all":  func(s *strike) error { return s.takeDown(history.Kill, func() error { return nil }, s.nodes...) },
 	"kill-part": (*strike).killPart,
-	"restart":   func(s *strike) error { return s.takeDown(history.Restart, func() error { return nil }, s.victim) },
+	"restart":   (*strike).restart,
 	"pause":     (*strike).pauseVictim,
 	"partition": func(s *strike) error { return s.cut(history.Partition, []*node{s.victim}, s.others) },
 	"split":     func(s *strike) error { return s.cut(history.Partition, []*node{s.victim, s.others[0]}, s.others[1:]) },
@@ -64,6 +64,8 @@ var faults = map[string]func(*strike) error{
 	"wipe":      (*strike).wipe,
 	"rollback":  (*strike).rollBack,
 
+	"bad-sectors":    (*strike).spoilSectors,
+	"drain-restart":  (*strike).drainAndRestart,
 	"drain-kill":     (*strike).drainAndKill,
 	"full-disk":      (*strike).fillDisk,
 	"slow-disk":      func(s *strike) error { return s.slowDisk(s.sleep) },
@@ -175,14 +177,28 @@ func (s *strike) sleep() (err error) {
 
 // during records a fault around do.
 func (s *strike) during(kind history.Kind, note string, nodes []*node, do func() error) error {
+	spared := s.spared(nodes, s.load.Stacks())
 	fault := history.Fault{Kind: kind, Note: note, Span: history.Span{Start: history.Now()}}
 	for _, n := range nodes {
 		fault.Nodes = append(fault.Nodes, n.Name)
 	}
 	err := do()
 	fault.End = history.Now()
+	fault.Spared = s.spared(nodes, spared)
 	s.record.Add(history.Entry{Fault: &fault})
 	return err
+}
+
+// spared returns those of the stacks that another node knows to have no replica on the struck ones.
+func (s *strike) spared(struck []*node, stacks []string) []string {
+	via := slices.IndexFunc(s.nodes, func(n *node) bool { return !slices.Contains(struck, n) })
+	if via < 0 || s.second != nil || s.depth > 0 { // that node may be struck too
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(stacks), func(stack string) bool {
+		status, err := s.status(s.nodes[via], stack)
+		return err != nil || slices.ContainsFunc(struck, func(n *node) bool { return slices.Contains(status.Replicas, n.Name) })
+	})
 }
 
 // takeDown ends nodes, calls meanwhile, and starts them again.
@@ -220,6 +236,21 @@ func (s *strike) drainAndKill() error {
 		return nil
 	}
 	return s.takeDown(history.Kill, s.sleep, s.victim)
+}
+
+// drainAndRestart restarts a node in good order while stacks are being handed to it.
+func (s *strike) drainAndRestart() error {
+	var drain sync.WaitGroup
+	defer drain.Wait()
+	drain.Go(func() { s.load.Drain(s.ctx, s.others[0].Name) })
+	if !wait.For(s.ctx, chaos.Between(s.random, 0, time.Second)) {
+		return nil
+	}
+	return s.restart()
+}
+
+func (s *strike) restart() error {
+	return s.takeDown(history.Restart, func() error { return nil }, s.victim)
 }
 
 func (s *strike) killPart() error {
