@@ -53,6 +53,8 @@ type Config struct {
 	Throttle                      func(ctx context.Context, id group.ID, bytes int) error
 	// FS, if set, holds the logs.
 	FS disk.FS
+	// Reserve, if set, has room for the node's own files when its disk is full.
+	Reserve *statefile.Reserve
 	// Hooks let stacks take part in drains and rebalancing.
 	Hooks repair.Hooks
 
@@ -89,7 +91,7 @@ func Start(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 		Dir: cfg.Dir, GuardedDir: groupsDir, Key: cfg.Key, Join: cfg.Join, Remove: cfg.Remove,
 		Name: cfg.Name, Machine: cfg.Machine, Zone: cfg.Zone, Platform: cfg.Platform,
 		PeerAddr: cfg.PeerAddr, Advertise: cfg.Advertise, HTTPAddr: cfg.HTTPAddr, APIAddr: cfg.APIAddr,
-		ProbeGap: cfg.ProbeGap, Logger: cfg.Logger,
+		ProbeGap: cfg.ProbeGap, Reserve: cfg.Reserve, Logger: cfg.Logger,
 		Load: func() member.Load { return measureLoad(cfg.Dir, groups.Load()) },
 	})
 	if err != nil {
@@ -113,7 +115,7 @@ func Start(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 		return nil, errors.Join(err, c.Close())
 	}
 	c.Repair = repair.Start(repair.Options{
-		Members: members, Groups: c.Groups, Directory: c.Directory, Hooks: cfg.Hooks,
+		Members: members, Groups: c.Groups, Directory: c.Directory, Hooks: cfg.Hooks, Reserve: cfg.Reserve,
 		After: cfg.RepairAfter, Tick: cfg.ProbeGap / 3, Logger: cfg.Logger,
 	})
 	repairer.Store(c.Repair)

@@ -36,7 +36,7 @@ func startGroups(cfg Config, dir string, members *member.List, onAdded func()) (
 		},
 		OnMembers: forStacks(cfg.OnMembers), OnRemoved: forStacks(cfg.OnRemoved),
 		FreeBytes: func() (int64, error) { return statefile.FreeBytes(dir) },
-		Throttle:  cfg.Throttle, Logger: cfg.Logger,
+		Throttle:  cfg.Throttle, Reserve: cfg.Reserve, Logger: cfg.Logger,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open replicas: %w", err)

@@ -2,6 +2,8 @@ package cluster_test
 
 import (
 	"context"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -12,6 +14,7 @@ import (
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/member"
 	"tidewell/internal/cluster/peer"
+	"tidewell/internal/cluster/placement"
 	"tidewell/internal/cluster/repair"
 	"tidewell/internal/store/group"
 )
@@ -168,4 +171,87 @@ func TestARemovedNodeThatStillRunsStops(t *testing.T) {
 	removed.stop()
 	start(removed)
 	require.NotEqual(t, before, removed.id())
+}
+
+func TestAStackWithTwoDamagedLogsIsRecoveredFromTheThird(t *testing.T) {
+	nodes := newNodes(t, 3)
+	start(nodes...)
+	a := deployOn("shop", nodes...)
+	requireOnly(nodes, a)
+	nodes[2].write(a.ID, "last")
+	for _, n := range nodes[:2] {
+		n.stop()
+	}
+	for _, n := range nodes[:2] {
+		require.NoError(t, os.Truncate(filepath.Join(n.cfg.Dir, "groups", string(directory.GroupID(a.ID)), "log"), 2048))
+	}
+	start(nodes[:2]...)
+	all, s := nodes[2].stranded(a.ID)
+	require.Len(t, all, 1)
+	require.Equal(t, nodes[2].id(), s.Survivor)
+	eventually(t, func(c *assert.CollectT) { require.NoError(c, nodes[2].recover(s)) })
+	requireOnly(nodes, a)
+	nodes[0].requireHas(a.ID, "last")
+}
+
+func TestAShardWithNoCopyLeftIsMadeAgain(t *testing.T) {
+	nodes, ctx := newNodes(t, 6), t.Context()
+	pinReplicas(nodes)
+	start(nodes...)
+	shard := directory.ShardOfName("shop")
+	var lost, left []*node
+	eventually(t, func(c *assert.CollectT) {
+		for shard := range directory.Shard(directory.Shards) {
+			ring := placement.IDs(nodes[0].Members.From(member.Point("shard", uint64(shard)), placement.Copies))
+			require.ElementsMatch(c, ring, nodes[0].Directory.Voters(shard), "it is where it belongs, so it stays")
+		}
+	})
+	gone := nodes[0].Directory.Voters(shard)
+	for _, n := range nodes {
+		if slices.Contains(gone, n.id()) {
+			lost = append(lost, n)
+		} else {
+			left = append(left, n)
+		}
+	}
+	a := deployOn("shop", left...)
+	left[0].write(a.ID, "last")
+	requireOnly(nodes, a)
+	requireStored(nodes)
+	for _, n := range lost {
+		n.stop()
+	}
+	via := left[0]
+	require.NoError(t, via.Members.Remove(gone[1:]...))
+	via.Members.Retire(gone[0])
+	find := func(c require.TestingT) (all []repair.Stranded, s repair.Stranded) {
+		all, err := via.Repair.FindStranded(ctx)
+		require.NoError(c, err)
+		at := slices.IndexFunc(all, func(s repair.Stranded) bool { return s.Group == shard.Group() })
+		require.GreaterOrEqual(c, at, 0)
+		return all, all[at]
+	}
+	eventually(t, func(c *assert.CollectT) {
+		_, s := find(c)
+		require.Equal(c, gone[:1], s.Awaited)
+		s.Awaited = nil
+		require.ErrorContains(c, via.recover(s), "may yet return", "the node that would make it checks for itself")
+	})
+
+	require.NoError(t, via.Members.Remove(gone[0]))
+	all, s := find(t)
+	for _, s := range all {
+		require.NoError(t, via.recover(s), s.Group)
+	}
+	require.Error(t, via.recover(s), "an order that is repeated does nothing")
+	requireOnly(left)
+	nameless, err := via.Repair.FindNameless(ctx, nil)
+	require.NoError(t, err)
+	require.Equal(t, []app.ID{a.ID}, nameless)
+	require.NoError(t, via.Repair.RestoreName(ctx, a.ID))
+	named, err := left[1].Directory.Lookup(ctx, "shop")
+	require.NoError(t, err)
+	require.Equal(t, a.ID, named.ID)
+	require.Greater(t, named.Tenure, uint64(1000), "a former owner's token must not fit")
+	left[2].requireHas(a.ID, "last")
 }

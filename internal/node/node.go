@@ -4,13 +4,10 @@ package node
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"sync/atomic"
-
-	"golang.org/x/sys/unix"
 
 	"tidewell/internal/cluster"
 	"tidewell/internal/cluster/repair"
@@ -26,6 +23,7 @@ import (
 	"tidewell/internal/stack/standby"
 	"tidewell/internal/store/group"
 	"tidewell/internal/store/group/disk"
+	"tidewell/internal/store/statefile"
 )
 
 type node struct {
@@ -35,6 +33,7 @@ type node struct {
 	wired  chan struct{}   // closed once the fields below are set
 	woke   atomic.Bool     // see tendHeap
 
+	reserve   *statefile.Reserve
 	metrics   *metrics.Metrics
 	pace      *pace.Scheduler
 	host      *host.Host
@@ -70,11 +69,12 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer lock.Close()
+	n.reserve = statefile.NewReserve(config.Dir)
 	key, err := config.clusterKey()
 	if err != nil {
 		return err
 	}
-	token, err := config.apiToken(key)
+	token, err := config.apiToken(key, n.reserve)
 	if err != nil {
 		return err
 	}
@@ -118,22 +118,6 @@ func ignoreStop(ctx context.Context, err error) error {
 	return err
 }
 
-// lockDir makes the node's folder, which holds secrets, and keeps other nodes out of it.
-func lockDir(dir string) (*os.File, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return nil, fmt.Errorf("make the node's folder: %w", err)
-	}
-	lock, err := os.OpenFile(filepath.Join(dir, "lock"), os.O_CREATE|os.O_WRONLY, 0o600)
-	if err != nil {
-		return nil, fmt.Errorf("lock the node's folder: %w", err)
-	}
-	if err := unix.FcntlFlock(lock.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}); err != nil {
-		lock.Close()
-		return nil, fmt.Errorf("another node is running in %s: stop it, or choose another --dir", dir)
-	}
-	return lock, nil
-}
-
 func (n *node) hostOptions() host.Options {
 	c := n.config
 	return host.Options{
@@ -149,7 +133,7 @@ func (n *node) clusterConfig(key []byte) cluster.Config {
 	return cluster.Config{
 		Dir: c.Dir, Key: key, Name: c.Name, Machine: c.Machine, Zone: c.Zone, Platform: capture.Platform(), Logger: n.logger,
 		PeerAddr: c.Peer, Advertise: c.Advertise, HTTPAddr: c.HTTP, APIAddr: c.API, Join: c.Join,
-		RepairAfter: c.RepairAfter, Remove: c.Remove,
+		RepairAfter: c.RepairAfter, Remove: c.Remove, Reserve: n.reserve,
 		OpenMachine: n.ledgers.Open, FS: disk.Watched{FS: disk.OS{}, Syncing: n.pace.Syncing},
 		OnAdded: n.onceWired(n.replicaAdded), OnMembers: n.onceWired(n.tend), OnRemoved: n.onceWired(n.replicaRemoved),
 		Hooks: repair.Hooks{Movable: n.movable, Supply: n.supplyReleases, BeforeLeave: n.handOver},

@@ -32,7 +32,7 @@ func (c Config) clusterKey() ([]byte, error) {
 }
 
 // apiToken reads the token, or derives it from the key so that all nodes agree.
-func (c Config) apiToken(key []byte) (string, error) {
+func (c Config) apiToken(key []byte, reserve *statefile.Reserve) (string, error) {
 	if c.TokenFile != "" {
 		token, err := readSecret(c.TokenFile)
 		return string(token), err
@@ -41,8 +41,11 @@ func (c Config) apiToken(key []byte) (string, error) {
 	if err != nil {
 		return "", fmt.Errorf("derive the API token: %w", err)
 	}
-	token := hex.EncodeToString(derived)
-	return token, statefile.Replace(filepath.Join(c.Dir, "token"), []byte(token+"\n"))
+	token, path := hex.EncodeToString(derived), filepath.Join(c.Dir, "token")
+	if saved, _ := readSecret(path); string(saved) == token {
+		return token, nil
+	}
+	return token, reserve.Lend(func() error { return statefile.Replace(path, []byte(token+"\n")) })
 }
 
 func readSecret(path string) ([]byte, error) {

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+
+	"tidewell/internal/store/group"
 )
 
 // A name's tenures are numbered from zero, and one ends when its app is destroyed. So what
@@ -43,7 +45,8 @@ func (d *Directory) EndTenure(ctx context.Context, a App) error {
 func (d *Directory) readTenure(ctx context.Context, name string) (next, version uint64, err error) {
 	entry, err := d.Get(ctx, tenureKeyPrefix+name)
 	if errors.Is(err, ErrNotFound) {
-		return 0, Absent, nil
+		// A shard that was made again has forgotten the tenures, so it begins above them all.
+		return d.Announced(ShardOfName(name)).Index / group.RefoundLeap << 32, Absent, nil
 	}
 	if err == nil {
 		next, err = strconv.ParseUint(string(entry.Value), 10, 64)

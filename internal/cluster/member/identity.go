@@ -52,7 +52,8 @@ type identity struct {
 // identityFile shows a change only once it is on disk, as a neighbour must never
 // witness a counter that a crash could take back.
 type identityFile struct {
-	path string
+	path    string
+	reserve *statefile.Reserve
 	// doubted says that it was found in a copy of its file, as after a restore from a backup, and has yet to be vouched for.
 	doubted atomic.Bool
 	saveMu  sync.Mutex // taken before mu
@@ -114,13 +115,13 @@ func (f *identityFile) update(change func(*identity)) error {
 	next.Witnessed = maps.Clone(f.witnessed)
 	f.mu.Unlock()
 	change(&next)
-	err := identityFormat.SaveBorn(f.path, func(birth statefile.Birth) any {
+	born := func(birth statefile.Birth) any {
 		if !f.doubted.Load() {
 			next.Birth = birth
 		}
 		return next
-	})
-	if err != nil {
+	}
+	if err := f.reserve.Lend(func() error { return identityFormat.SaveBorn(f.path, born) }); err != nil {
 		return err
 	}
 	f.mu.Lock()
@@ -180,7 +181,8 @@ func (l *List) SaveTable() error {
 	if digest == l.savedDigest {
 		return nil
 	}
-	if err := tableFormat.Save(filepath.Join(l.cfg.Dir, tableName), l.Gossip.All()); err != nil {
+	save := func() error { return tableFormat.Save(filepath.Join(l.cfg.Dir, tableName), l.Gossip.All()) }
+	if err := l.cfg.Reserve.Lend(save); err != nil {
 		return err
 	}
 	l.savedDigest = digest
@@ -205,6 +207,7 @@ func (l *List) persistLoop() {
 			lastExpiry = began
 			l.forgetRetired()
 		}
+		l.cfg.Reserve.Refill()
 		if l.touched.Swap(false) {
 			err = l.identity.raiseCounter()
 			l.wakeProbes()

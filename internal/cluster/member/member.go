@@ -26,6 +26,7 @@ import (
 
 	"tidewell/internal/cluster/gossip"
 	"tidewell/internal/cluster/peer"
+	"tidewell/internal/store/statefile"
 )
 
 // Config describes this node. Dir, GuardedDir, Key and PeerAddr are required.
@@ -47,6 +48,8 @@ type Config struct {
 	Platform            uint64
 	HTTPAddr, APIAddr   string
 
+	// Reserve, if set, has room for the list and the identity when the disk is full.
+	Reserve *statefile.Reserve
 	// Load reports this node's load to its neighbours.
 	Load func() Load
 	// ProbeGap is the time between probes of a healthy neighbour; zero means 3 s.
@@ -124,6 +127,7 @@ func open(cfg *Config) (*List, error) {
 	if err := cfg.settleAddresses(listener.Addr().(*net.TCPAddr)); err != nil {
 		return nil, errors.Join(err, listener.Close())
 	}
+	identity.reserve = cfg.Reserve
 	id := identity.get().ID
 	l := &List{view: newView(id), cfg: *cfg, identity: identity, run: uint64(peer.NewID())}
 	l.self.Node = Node{

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,6 +41,12 @@ func (r *Repairer) run(id group.ID, j job) (err error) {
 	if err := r.supply(ctx, id, j.Fresh); err != nil {
 		return err
 	}
+	if j.Fresh != 0 && !slices.Contains(members.Voters, j.Fresh) {
+		var stop context.CancelCauseFunc
+		ctx, stop = context.WithCancelCause(ctx)
+		defer stop(nil)
+		go r.stopWithoutRoom(ctx, id, j.Fresh, func() { stop(fmt.Errorf("%s %w", r.nameOf(j.Fresh), errNoRoom)) })
+	}
 	switch {
 	case j.leave:
 		members, err = r.leave(ctx, id, members, j.Fresh)
@@ -47,7 +54,7 @@ func (r *Repairer) run(id group.ID, j job) (err error) {
 		members, err = r.changeAtLeader(ctx, changeRequest{id, members.Voters, j.change})
 	}
 	if err != nil {
-		return err
+		return cmp.Or(context.Cause(ctx), err)
 	}
 	if shard, ok := directory.ShardOf(id); ok {
 		r.Directory.Announce(shard, members)
@@ -99,7 +106,7 @@ func (r *Repairer) supply(ctx context.Context, id group.ID, to peer.ID) error {
 	ctx, stop := r.whileAnswering(ctx, to)
 	defer stop()
 	if err := r.Supply(ctx, stack, to); err != nil {
-		return fmt.Errorf("supply %s: %w", r.nameOf(to), err)
+		return fmt.Errorf("%s %w: %w", r.nameOf(to), errUnsupplied, err)
 	}
 	return nil
 }

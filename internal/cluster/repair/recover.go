@@ -13,15 +13,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewell/internal/cluster/directory"
-	"tidewell/internal/cluster/member"
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/cluster/placement"
 	"tidewell/internal/store/group"
 )
 
 const (
-	censusCall  = "repair.census"
-	salvageCall = "repair.salvage"
+	censusCall = "repair.census"
 
 	censusTimeout  = 20 * time.Second
 	censusParallel = 64
@@ -50,8 +48,11 @@ type censusRequest struct {
 // survivor may have missed the last changes of members, and then names the wrong ones.
 func (r *Repairer) FindStranded(ctx context.Context) ([]Stranded, error) {
 	suspects, err := r.census(ctx, placement.IDs(r.Members.All()), censusRequest{Removed: r.Members.Removals()})
-	if err != nil || len(suspects) == 0 {
+	if err != nil {
 		return nil, err
+	}
+	for shard := range directory.Shard(directory.Shards) { // one may have no replica left to speak for it
+		suspects[shard.Group()] = nil
 	}
 	return r.strandedAmong(ctx, slices.Sorted(maps.Keys(suspects))...)
 }
@@ -65,13 +66,29 @@ func (r *Repairer) strandedAmong(ctx context.Context, groups ...group.ID) ([]Str
 	var found []Stranded
 	removed := func(id peer.ID) bool { return slices.Contains(req.Removed, id) } // as every node has saved
 	for _, id := range req.Groups {
-		stack, _ := directory.StackOf(id)
-		if s, ok := Judge(replicas[id], nodes, removed); ok && !r.Directory.Abandoned(stack) {
-			s.Group = id
+		if s, ok := r.judge(id, replicas[id], nodes, removed); ok {
 			found = append(found, s)
 		}
 	}
 	return found, nil
+}
+
+// judge is Judge with what the directory knows.
+func (r *Repairer) judge(id group.ID, replicas map[peer.ID]group.Standing, answering []peer.ID, removed func(peer.ID) bool) (Stranded, bool) {
+	s, stranded := Judge(replicas, answering, removed)
+	s.Group = id
+	shard, isShard := directory.ShardOf(id)
+	if !isShard {
+		stack, _ := directory.StackOf(id)
+		return s, stranded && !r.Directory.Abandoned(stack)
+	}
+	if announced := r.Directory.Announced(shard); s.Survivor == 0 && announced.Index > 0 { // zero while it is being founded
+		awaited := slices.DeleteFunc(slices.Concat(s.Awaited, announced.Voters), func(node peer.ID) bool {
+			return removed(node) || slices.Contains(answering, node)
+		})
+		s.Awaited, stranded = slices.Compact(slices.Sorted(slices.Values(awaited))), true
+	}
+	return s, stranded
 }
 
 // Judge reports whether a group is stranded. Given the same replicas it chooses the same survivor,
@@ -80,7 +97,7 @@ func Judge(replicas map[peer.ID]group.Standing, answering []peer.ID, removed fun
 	var newest group.Standing
 	for _, node := range slices.Sorted(maps.Keys(replicas)) {
 		replica := replicas[node]
-		if replica.Members.Index > newest.Members.Index {
+		if replica.Members.Index > newest.Members.Index || replica.Members.Index == newest.Members.Index && replica.Whole {
 			newest = replica
 		}
 		if replica.Whole && (s.Survivor == 0 || replicas[s.Survivor].Last.Before(replica.Last)) {
@@ -156,57 +173,4 @@ func (r *Repairer) serveCensus(ctx context.Context, _ peer.ID, req censusRequest
 		})
 	}
 	return held, asks.Wait()
-}
-
-// Recover brings a stranded group back, and returns the survivor that it used once a second node has a copy
-// too. The group's last writes may be missing. Nothing calls this but the operator's order.
-func (r *Repairer) Recover(ctx context.Context, s Stranded) (survivor peer.ID, _ error) {
-	switch {
-	case len(s.Awaited) > 0:
-		return 0, errAwaited(s.Awaited)
-	case s.Survivor == 0:
-		return 0, errors.New("every copy that is left is damaged")
-	}
-	_, err := peer.Call[struct{}](ctx, r.Members.Peers, s.Survivor, salvageCall, s.Group)
-	if errors.Is(err, group.ErrUnknown) { // it had left the group, and has given up its copy since the census
-		if again, err := r.strandedAmong(ctx, s.Group); err != nil {
-			return 0, err
-		} else if len(again) == 1 && again[0].Survivor != s.Survivor {
-			return r.Recover(ctx, again[0])
-		}
-	}
-	return s.Survivor, err
-}
-
-func errAwaited(nodes []peer.ID) error {
-	return fmt.Errorf("%w, and these may yet return with newer copies: %s", ErrUnaccounted, strings.Trim(fmt.Sprint(nodes), "[]"))
-}
-
-func (r *Repairer) serveSalvage(ctx context.Context, _ peer.ID, id group.ID) (struct{}, error) {
-	if err := r.checkNotReplaced(ctx, id); err != nil {
-		return struct{}{}, err
-	}
-	self := []member.Node{r.Members.Self()}
-	partner, _ := recruit(self, self, placement.ByFreeSpace(r.Members.Neighbours()))
-	if err := r.Groups.Salvage(id, r.Members.Removed, partner.ID); err != nil {
-		return struct{}{}, err
-	}
-	r.Logger.Warn("recovered a group from this node's copy, on the operator's order; its last writes may be missing", "group", id)
-	defer r.Nudge()
-	g, err := r.Groups.Open(id)
-	if err != nil {
-		return struct{}{}, err
-	}
-	defer g.Close()
-	ctx, stop := r.whileAnswering(ctx, partner.ID)
-	defer stop()
-	if err := g.Lead(ctx); err != nil {
-		return struct{}{}, fmt.Errorf("wait for a second copy on %s: %w", r.nameOf(partner.ID), err)
-	}
-	if stack, ok := directory.StackOf(id); ok {
-		return struct{}{}, errors.Join(r.Directory.SetReplicas(ctx, stack, g.Members()), r.supply(ctx, id, partner.ID))
-	}
-	shard, _ := directory.ShardOf(id)
-	r.Directory.Announce(shard, g.Members())
-	return struct{}{}, nil
 }

@@ -22,6 +22,7 @@ import (
 	"tidewell/internal/cluster/member"
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/store/group"
+	"tidewell/internal/store/statefile"
 	"tidewell/internal/wait"
 )
 
@@ -35,6 +36,8 @@ type Options struct {
 	Groups    *group.Host
 	Directory *directory.Directory
 	Hooks
+	// Reserve, if set, is spent on a drain or a recovery.
+	Reserve *statefile.Reserve
 	// After is how long a node may be down; zero means DefaultAfter.
 	After time.Duration
 	// Tick is the time between looks for work, and scales all other pacing.
@@ -82,6 +85,8 @@ type Repairer struct {
 	done   chan outcome
 	drain  drainOrders
 
+	refounding sync.Mutex
+
 	// The rest belongs to the loop.
 	notes                map[group.ID]*note
 	unlisted             map[peer.ID]time.Time // voters that the list lacks, and since when
@@ -101,14 +106,16 @@ type note struct {
 	lastFailure error
 	sought      time.Time // when it last looked for its members
 	notBefore   time.Time
-	listed      uint64  // index of the membership that the directory is known to have
-	successor   peer.ID // of this node's own move in progress
+	listed      uint64                // index of the membership that the directory is known to have
+	successor   peer.ID               // of this node's own move in progress
+	passedOver  map[peer.ID]time.Time // nodes that could not take a replica, and until when
 }
 
 type outcome struct {
 	group group.ID
 	job   job
 	err   error
+	took  time.Duration
 }
 
 // Start begins repairing.
@@ -129,6 +136,9 @@ func Start(opts Options) *Repairer {
 	peer.Handle(opts.Members.Peers, sharedCall, r.serveShared)
 	peer.Handle(opts.Members.Peers, heldCall, r.serveHeld)
 	peer.Handle(opts.Members.Peers, salvageCall, r.serveSalvage)
+	peer.Handle(opts.Members.Peers, refoundCall, r.serveRefound)
+	peer.Handle(opts.Members.Peers, forsakeCall, r.serveForsake)
+	peer.Handle(opts.Members.Peers, crampsCall, r.serveCramps)
 	opts.Members.OnChange(r.Nudge)
 	r.loops.Go(r.loop)
 	return r
@@ -188,8 +198,10 @@ func (r *Repairer) launch(id group.ID, n *note, j job) {
 		n.successor = j.Fresh
 	}
 	r.loops.Go(func() {
+		began := time.Now()
+		err := r.run(id, j)
 		select {
-		case r.done <- outcome{id, j, r.run(id, j)}:
+		case r.done <- outcome{id, j, err, time.Since(began)}:
 		case <-r.ctx.Done():
 		}
 	})
@@ -210,6 +222,7 @@ func (r *Repairer) finish(o outcome) {
 		return
 	}
 	n.failures, n.lastFailure = n.failures+1, o.err
+	r.noteRefusal(n, o)
 	n.notBefore = time.Now().Add(rand.N(r.ticks(min(1<<min(n.failures-1, 8), maxBackoffTicks))))
 	level := slog.LevelDebug // losing the lead to a wake is routine
 	if n.failures%5 == 3 {

@@ -87,6 +87,7 @@ func (r *Repairer) scan() {
 	}
 	if s.node.Draining && len(held) > 0 {
 		s.unsettled = true
+		s.Reserve.Spend()
 		s.noteObstacles(held)
 		s.giveWay()
 	}
@@ -185,7 +186,7 @@ func (s *survey) plan(id group.ID, n *note, members group.Members, v voters) (j 
 		if isShard {
 			candidates = s.ringOf(shard)
 		}
-		if c, ok := v.restore(s.learnersFirst(members, candidates)); ok {
+		if c, ok := v.restore(n.willing(v, s.learnersFirst(members, candidates))); ok {
 			if !isShard && s.shardsShort {
 				waitTicks += quietTicks
 			}
@@ -196,7 +197,7 @@ func (s *survey) plan(id group.ID, n *note, members group.Members, v voters) (j 
 		if j, waitTicks := s.planLeaving(id, n, members, v); j.why != "" {
 			return j, waitTicks
 		}
-	} else if c, ok := v.homeward(s.ringOf(shard)); ok && s.quiet && v.healthy() {
+	} else if c, ok := v.homeward(n.willing(v, s.ringOf(shard))); ok && s.quiet && v.healthy() {
 		return job{why: "spread shards", change: c}, waitTicks
 	}
 	switch {
@@ -233,7 +234,7 @@ func (s *survey) planLeaving(id group.ID, n *note, members group.Members, v vote
 	if !v.healthy() || !s.node.Draining && (!s.quiet || len(members.Learners) > 0) {
 		return job{}, 0
 	}
-	successor, gain, ok := v.successor(s.node, s.learnersFirst(members, placement.ByFreeSpace(s.neighbours)))
+	successor, gain, ok := v.successor(s.node, n.willing(v, s.learnersFirst(members, placement.ByFreeSpace(s.neighbours))))
 	if ok && s.node.Draining {
 		return leave("drain", successor.ID), 0
 	}

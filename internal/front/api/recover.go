@@ -123,6 +123,8 @@ func (a *API) recoverOne(ctx context.Context, s repair.Stranded, out io.Writer) 
 	survivor, err := a.Cluster.Repair.Recover(ctx, s)
 	if err != nil {
 		fmt.Fprintf(out, "%s: %v\n", repair.NameOf(s.Group), err)
+	} else if survivor == 0 {
+		fmt.Fprintf(out, "%s: had no whole copy, and was made again, empty\n", repair.NameOf(s.Group))
 	} else {
 		fmt.Fprintf(out, "%s: recovered from %s\n", repair.NameOf(s.Group), a.Cluster.Members.Name(survivor))
 	}

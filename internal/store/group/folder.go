@@ -235,7 +235,7 @@ func (s *slot) remove(heirs wal.Members) error {
 	}
 	marker, err := removedFormat.Encode(heirs)
 	if err == nil {
-		err = disk.WriteFile(s.host.opts.FS, s.path(removedSuffix), marker)
+		err = s.host.opts.Reserve.Lend(func() error { return disk.WriteFile(s.host.opts.FS, s.path(removedSuffix), marker) })
 	}
 	if err != nil {
 		return fmt.Errorf("remove replica: %w", err)

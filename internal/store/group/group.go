@@ -21,6 +21,7 @@ import (
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/store/group/core"
 	"tidewell/internal/store/group/disk"
+	"tidewell/internal/store/statefile"
 )
 
 // ID names a group and its folder: up to 128 letters, digits, '.', '-' and '_'.
@@ -98,7 +99,9 @@ type Options struct {
 	Throttle func(ctx context.Context, id ID, bytes int) error
 	// FreeBytes, if set, returns the room on the disk, so that copies and diffs do not take the last of it.
 	FreeBytes func() (int64, error)
-	Logger    *slog.Logger
+	// Reserve, if set, has room for the marker that a replica leaves when it is removed from a full disk.
+	Reserve *statefile.Reserve
+	Logger  *slog.Logger
 
 	// The rest is for tests and simulations. Zero values mean the real thing.
 	FS        disk.FS

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"path/filepath"
 	"time"
+
+	"tidewell/internal/store/group/wal"
 )
 
 // recheckPause spares the disk, since a check reads the whole machine.
@@ -50,11 +52,16 @@ func (s *slot) recheck() error {
 }
 
 func (s *slot) verifyMachine() error {
+	log, err := wal.Read(s.host.opts.FS, s.path(""))
+	if err != nil {
+		return err
+	}
 	machine, err := s.host.opts.Open(s.id, filepath.Join(s.path(""), machineName))
 	if err != nil {
 		return err
 	}
-	if verifier, ok := machine.(Verifier); ok {
+	err = fitMachine(machine, log.LastRecord, log.Last().Index) // one that has lost all of its files opens as empty
+	if verifier, ok := machine.(Verifier); ok && err == nil {
 		err = verifier.Verify()
 	}
 	return errors.Join(err, machine.Close())

@@ -40,12 +40,26 @@ func (g *roomGuard) Read(p []byte) (int, error) {
 	return n, err
 }
 
+// Cramps counts the fetches of a group that have run out of room since the host began.
+func (h *Host) Cramps(id ID) int {
+	s := h.find(id)
+	if s == nil {
+		return 0
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.cramps
+}
+
 // noteRoom follows a fetch of the given log and its machine.
 func (f *fetch) noteRoom(fetched wal.Contents, result error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	wasCramped := f.cramped
-	if f.cramped = errors.Is(result, syscall.ENOSPC); !f.cramped || !wasCramped || !f.onDisk {
+	if f.cramped = errors.Is(result, syscall.ENOSPC); f.cramped {
+		f.cramps++
+	}
+	if !f.cramped || !wasCramped || !f.onDisk {
 		return
 	}
 	voters := fetched.Members.Voters

@@ -1,7 +1,6 @@
 package group
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,7 +10,6 @@ import (
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/store/group/core"
 	"tidewell/internal/store/group/wal"
-	"tidewell/internal/store/group/wire"
 )
 
 // salvageLeap is added to the term and the index of a salvaged log. It passes all that the lost
@@ -28,89 +26,34 @@ type Salvager interface {
 	Salvage(index uint64)
 }
 
-// Standing is how far one replica has come.
-type Standing struct {
-	Members wal.Members  `cbor:"1,keyasint"`
-	Last    wal.Position `cbor:"2,keyasint"`
-	// Whole says that neither its log nor its machine is known to be damaged.
-	Whole bool `cbor:"3,keyasint"`
-}
-
-// Stranded reports whether the replica's members have no quorum without those that are gone.
-func (s Standing) Stranded(gone func(peer.ID) bool) bool {
-	return !s.Members.Quorum(func(id peer.ID) bool { return !gone(id) })
-}
-
-// Standing describes a replica without loading it.
-func (h *Host) Standing(id ID) (Standing, error) {
-	s := h.find(id)
-	if s == nil || !s.holds() {
-		return Standing{}, ErrUnknown
-	}
-	status, err := s.awaitStatus()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return Standing{s.newestMembers(status.Members), status.Last, status.Presence == wire.Held && !status.NeedsCopy}, err
-}
-
-// Consult is Standing once the members that are not gone have been asked about changes that this replica missed.
-func (h *Host) Consult(ctx context.Context, id ID, gone func(peer.ID) bool) (Standing, error) {
-	for asked := uint64(0); ; {
-		standing, err := h.Standing(id)
-		if err != nil || standing.Members.Index <= asked {
-			return standing, err
-		}
-		s := h.find(id)
-		own, err := s.awaitStatus()
-		if err != nil {
-			return standing, err
-		}
-		others := slices.DeleteFunc(standing.Members.All(), func(id peer.ID) bool { return id == h.opts.Self || gone(id) })
-		got, err := s.ask(ctx, own, others, nil)
-		if err != nil {
-			return standing, err
-		}
-		asked = standing.Members.Index
-		s.mu.Lock()
-		s.noteMissedMembers(own.Members, got)
-		s.mu.Unlock()
-	}
-}
-
-// noteMissedMembers keeps the newest members that others name. A replica that missed a move would
-// else count on the vote of one that has left, and never know that it is stranded. The caller holds s.mu.
-func (s *slot) noteMissedMembers(own wal.Members, got reports) {
-	if newest := got.newestMembers(); newest.Index > s.newestMembers(own).Index {
-		s.missed = &newest
-	}
-}
-
-// newestMembers needs s.mu.
-func (s *slot) newestMembers(own wal.Members) wal.Members {
-	if s.missed != nil && s.missed.Index > own.Index {
-		return *s.missed
-	}
-	return own
-}
-
 // Salvage makes this replica the whole truth of a stranded group, and so may lose records that
-// were acknowledged. The caller vouches that the nodes which are gone never vote again, and that
-// no replica is ahead of this one. The voters are then this node and partner, unless that is zero:
-// a pair commits nothing until both have a copy.
-func (h *Host) Salvage(id ID, gone func(peer.ID) bool, partner peer.ID) error {
+// were acknowledged. The caller vouches that the nodes which are gone never vote again, that the others
+// which it names have forsaken their replicas, and that no whole one is ahead of this.
+// The voters are then this node and partner, unless that is zero: a pair commits nothing until both have a copy.
+func (h *Host) Salvage(id ID, gone func(peer.ID) bool, partner peer.ID, forsaken ...peer.ID) error {
 	s := h.find(id)
 	if s == nil {
 		return fmt.Errorf("salvage group %s: %w", id, ErrUnknown)
 	}
-	voters := []peer.ID{h.opts.Self}
-	if partner != 0 {
-		voters = slices.Sorted(slices.Values(append(voters, partner)))
+	return annotate("salvage group "+string(id), s.awaitJob(func() error { return s.salvage(gone, forsaken, h.pairWith(partner)) }))
+}
+
+func (h *Host) pairWith(partner peer.ID) []peer.ID {
+	if partner == 0 {
+		return []peer.ID{h.opts.Self}
 	}
-	return annotate("salvage group "+string(id), s.awaitJob(func() error { return s.salvage(gone, voters) }))
+	return []peer.ID{min(h.opts.Self, partner), max(h.opts.Self, partner)}
+}
+
+// logFrom returns an empty log whose members date from its base.
+func logFrom(base wal.Position, voters []peer.ID) wal.Contents {
+	return wal.Contents{Base: base, State: wal.State{
+		Term: base.Term, Commit: base.Index, Checkpoint: base.Index, Members: wal.Members{Index: base.Index, Voters: voters},
+	}}
 }
 
 // salvage is a job. Until the log is replaced the group is still stranded, so it can be repeated after a crash.
-func (s *slot) salvage(gone func(peer.ID) bool, voters []peer.ID) error {
+func (s *slot) salvage(gone func(peer.ID) bool, forsaken, voters []peer.ID) error {
 	if err := s.readStatus(); err != nil {
 		return err
 	}
@@ -123,7 +66,7 @@ func (s *slot) salvage(gone func(peer.ID) bool, voters []peer.ID) error {
 		return err
 	case status.NeedsCopy:
 		return ErrDamaged
-	case !Standing{Members: members}.Stranded(gone):
+	case !Standing{Members: members, Lost: forsaken}.Stranded(gone):
 		return ErrNotStranded
 	}
 	s.halt(errors.New("replica is being salvaged"))
@@ -133,9 +76,7 @@ func (s *slot) salvage(gone func(peer.ID) bool, voters []peer.ID) error {
 	}
 	defer log.Close()
 	base := wal.Position{Term: old.Term + salvageLeap, Index: old.Last().Index + salvageLeap}
-	fresh := wal.Contents{Base: base, State: wal.State{
-		Term: base.Term, Commit: base.Index, Checkpoint: base.Index, Members: wal.Members{Index: base.Index, Voters: voters},
-	}}
+	fresh := logFrom(base, voters)
 	if err := fresh.Validate(); err != nil {
 		return err
 	}

@@ -1,6 +1,8 @@
 package group_test
 
 import (
+	"errors"
+	"maps"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -75,5 +77,79 @@ func salvageAfterAMissedMove(t *testing.T, learn func(c *cluster, gone func(peer
 		require.NoError(t, c.host(1).Salvage(testGroup, gone, 2))
 		c.write(1, 3, 1)
 		c.requireRecords(1, 4)
+	})
+}
+
+// Node 1 has four records, and the others more.
+func TestOneWholeReplicaIsSalvagedBesideTwoThatAreDamaged(t *testing.T) {
+	nobody := func(peer.ID) bool { return false }
+	damages := maps.Clone(logDamages)
+	damages["machine lost"] = func(n *node) { n.remove("machine/list") }
+	for name, damage := range damages {
+		t.Run(name, func(t *testing.T) {
+			inCluster(t, 3, func(c *cluster) {
+				c.create(1, 2, 3)
+				c.write(1, 0, 4)
+				c.requireDormant()
+				c.nodes[1].kill()
+				c.write(2, 4, 1)
+				if name == "machine lost" {
+					c.write(2, 5, 1000) // so that their logs drop what node 1 lacks
+					time.Sleep(time.Minute)
+				}
+				for _, id := range []peer.ID{2, 3} {
+					c.nodes[id].kill()
+				}
+				for _, id := range []peer.ID{2, 3} {
+					damage(c.nodes[id])
+					c.nodes[id].start()
+					if g, err := c.host(id).Open(testGroup); err == nil {
+						g.Close()
+					}
+				}
+				c.nodes[1].start()
+				g := c.open(1)
+				require.Error(t, g.Lead(c.within(time.Minute)))
+				g.Close()
+
+				standing, err := c.host(1).Consult(c.ctx(), testGroup, nobody)
+				require.NoError(t, err)
+				require.Equal(t, []peer.ID{2, 3}, standing.Lost)
+				require.True(t, standing.Stranded(nobody))
+				require.Error(t, c.host(1).Forsake(testGroup), "it is whole")
+				require.NoError(t, errors.Join(c.host(2).Forsake(testGroup), c.host(3).Forsake(testGroup)))
+				require.NoError(t, c.host(1).Salvage(testGroup, nobody, 2, standing.Lost...))
+				c.write(1, 4, 2)
+				c.requireDormant()
+				c.requireRecords(2, 6)
+				require.False(t, c.host(3).Holds(testGroup))
+			})
+		})
+	}
+}
+
+func TestAForsakenLogStaysLostWhenItsDiskReadsAgain(t *testing.T) {
+	inCluster(t, 3, func(c *cluster) {
+		c.create(1, 2, 3)
+		c.write(1, 0, 4)
+		c.requireDormant()
+		c.isolate(2, true)
+		c.nodes[2].hookDisk(func(op, _ string) error {
+			if op == "read" {
+				return syscall.EIO
+			}
+			return nil
+		})
+		for range 3 {
+			_ = c.host(2).Verify(testGroup)
+			time.Sleep(time.Minute)
+		}
+		require.NoError(t, c.host(2).Forsake(testGroup))
+		c.nodes[2].hookDisk(nil)
+		c.nodes[2].losePower(1)
+		c.nodes[2].start()
+		standing, err := c.host(2).Standing(testGroup)
+		require.NoError(t, err)
+		require.False(t, standing.Whole)
 	})
 }

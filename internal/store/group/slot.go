@@ -57,6 +57,7 @@ type slot struct {
 	inbox                 []inbound
 	fetching              bool
 	cramped               bool // its last fetch ran out of room
+	cramps                int  // how many have
 	failure               error
 	failedAt, recheckedAt time.Time
 }

@@ -11,7 +11,7 @@ import (
 )
 
 func storedStatus(log *wal.Contents) *wire.Status {
-	return &wire.Status{Presence: wire.Held, Members: log.Members, Term: log.Term, Commit: log.Commit, Last: log.Last()}
+	return &wire.Status{Presence: wire.Held, Members: log.Members, Term: log.Term, Commit: log.Commit, Last: log.Last(), Base: log.Base.Index}
 }
 
 // status describes the replica, if that needs no disk. The caller holds s.mu.

@@ -21,7 +21,8 @@ type recoverVerb struct {
 
 const recoverWarning = `This goes on from the one copy that is left, and cannot be undone. THE LAST WRITES MAY BE MISSING,
 even acknowledged ones. An app boots with an empty cache, and may repeat a scheduled call. The directory
-may lack the last changes to domains. The tokens in a recovered shard of it are revoked: make them again.`
+may lack the last changes to domains. The tokens in a recovered shard of it are revoked: make them again.
+A shard with no whole copy comes back empty: add its domains again, and make new tokens for its apps.`
 
 func (v *recoverVerb) Validate() error {
 	if v.All && v.List || (v.Name != "") == (v.All || v.List) {
@@ -39,6 +40,8 @@ func (v *recoverVerb) Run(ctx context.Context, api *client.Client) error {
 		return printList(v.Format, stranded, []string{"NAME", "SURVIVOR", "REMOVE FIRST"}, func(s client.Stranded) []string {
 			if s.Nameless {
 				s.Survivor = "(whole, but its name is lost)"
+			} else if s.Survivor == "" && strings.HasPrefix(s.Name, "directory/") {
+				s.Survivor = "(none: it comes back empty)"
 			}
 			return []string{s.Name, cmp.Or(s.Survivor, "(damaged)"), strings.Join(s.Awaited, " ")}
 		})

@@ -7,7 +7,7 @@ import (
 	"net/url"
 )
 
-// Stranded is an app, or a shard of the directory, that has lost its quorum and has a copy left.
+// Stranded is an app, or a shard of the directory, that has lost its quorum. An app is listed only if it has a copy left.
 type Stranded struct {
 	Name string `json:"name"` // an app's, or directory/NUMBER
 	// Survivor is the node with the newest copy. It is empty if every copy is damaged.

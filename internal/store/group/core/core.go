@@ -253,7 +253,7 @@ func (c *Core) Members() wal.Members { return c.state.Members }
 // Status describes the replica to other nodes.
 func (c *Core) Status() wire.Status {
 	return wire.Status{
-		Presence: wire.Held, Members: c.state.Members, Term: c.state.Term, Commit: c.state.Commit, Last: c.log.last(),
+		Presence: wire.Held, Members: c.state.Members, Term: c.state.Term, Commit: c.state.Commit, Last: c.log.last(), Base: c.log.base(),
 		Leading: c.reign != nil, Led: c.reign == nil && c.heardLeaderWithin(time.Second), NeedsCopy: c.cfg.MachineLost,
 	}
 }

@@ -81,7 +81,8 @@ type Status struct {
 	Leading   bool         `cbor:"6,keyasint,omitempty"`
 	Led       bool         `cbor:"7,keyasint,omitempty"` // it has just heard from a leader
 	NeedsCopy bool         `cbor:"8,keyasint,omitempty"`
-	Removed   bool         `cbor:"9,keyasint,omitempty"` // absent, because it gave its replica up to later members
+	Removed   bool         `cbor:"9,keyasint,omitempty"`  // absent, because it gave its replica up to later members
+	Base      uint64       `cbor:"10,keyasint,omitempty"` // the log holds the entries after this one
 }
 
 var groupName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$`)

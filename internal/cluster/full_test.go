@@ -1,0 +1,76 @@
+package cluster_test
+
+import (
+	"context"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"tidewell/internal/cluster/directory"
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/store/statefile"
+)
+
+// useSmallDisk comes before the node's start. It returns a call that takes all the room there is.
+func (n *node) useSmallDisk() (fill func()) {
+	t, dir := n.t, n.cfg.Dir
+	require.NoError(t, os.Mkdir(dir, 0o700))
+	require.NoError(t, unix.Mount("", dir, "tmpfs", 0, "size=64m"))
+	t.Cleanup(func() {
+		n.stop()
+		require.NoError(t, unix.Unmount(dir, unix.MNT_DETACH))
+	})
+	n.cfg.Reserve = statefile.NewReserve(dir)
+	return func() {
+		filler, err := os.CreateTemp(dir, "filler")
+		require.NoError(t, err)
+		defer filler.Close()
+		for zeros := make([]byte, 1<<20); err == nil; {
+			_, err = filler.Write(zeros)
+		}
+		require.ErrorIs(t, err, unix.ENOSPC)
+	}
+}
+
+func TestAFullNodeAnswersARecoveryAndIsDrained(t *testing.T) {
+	nodes := newNodes(t, 4)
+	full := nodes[0]
+	pinReplicas(nodes)
+	fill := full.useSmallDisk()
+	start(nodes...)
+	a := deployOn("shop", nodes[:3]...)
+	full.write(a.ID, "last")
+	requireOnly(nodes, a)
+
+	fill()
+	require.NoError(t, nodes[1].Members.Remove(peer.NewID()))
+	_, err := nodes[1].Repair.FindStranded(t.Context())
+	require.NoError(t, err, "each node must save the removal")
+	fill()
+	require.NoError(t, nodes[1].drain(full.id(), nil))
+	requireOnly(nodes[1:], a)
+	nodes[3].requireHas(a.ID, "last")
+}
+
+func TestADrainPassesOverAFullNode(t *testing.T) {
+	nodes := newNodes(t, 5)
+	full, drained := nodes[4], nodes[0]
+	for i, zone := range []string{"a", "b", "c", "b", "d"} { // so the stack's best next place is the full node
+		nodes[i].cfg.Zone = zone
+	}
+	pinReplicas(nodes)
+	fill := full.useSmallDisk()
+	start(nodes...)
+	a := deployOn("shop", nodes[:3]...)
+	nodes[1].write(a.ID, "last")
+	requireOnly(nodes, a)
+
+	fill()
+	ctx, cancel := context.WithTimeout(t.Context(), 3*patience) // each voter of each shard finds out for itself
+	defer cancel()
+	require.NoError(t, nodes[1].Repair.Drain(ctx, drained.id(), nil))
+	require.False(t, full.Groups.Holds(directory.GroupID(a.ID)))
+	nodes[3].requireHas(a.ID, "last")
+}

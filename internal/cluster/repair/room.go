@@ -1,0 +1,71 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"tidewell/internal/cluster/member"
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/store/group"
+	"tidewell/internal/wait"
+)
+
+// Nobody knows beforehand what room a replica takes. So a node is asked how its copy fares,
+// and one that cannot take it is passed over for a while, in favour of the next best.
+const (
+	crampsCall = "repair.cramps"
+	// crampsToGiveUp allows for a second try, which the node makes alone.
+	crampsToGiveUp = 2
+	// A node is passed over for this long, or for so many times what its failure took.
+	passOverTicks, passOverFactor = 60, 10
+)
+
+var (
+	errNoRoom     = errors.New("has no room for it")
+	errUnsupplied = errors.New("cannot be given its files")
+)
+
+func (r *Repairer) serveCramps(_ context.Context, _ peer.ID, id group.ID) (int, error) {
+	return r.Groups.Cramps(id), nil
+}
+
+// stopWithoutRoom ends a job whose new node keeps running out of room for the copy.
+func (r *Repairer) stopWithoutRoom(ctx context.Context, id group.ID, fresh peer.ID, stop func()) {
+	for before := -1; wait.For(ctx, r.Tick); {
+		cramps, err := peer.Call[int](ctx, r.Members.Peers, fresh, crampsCall, id)
+		switch {
+		case err != nil: // it is silent, which others see to, or yet to be upgraded
+		case before < 0 || cramps < before:
+			before = cramps
+		case cramps >= before+crampsToGiveUp:
+			stop()
+		}
+	}
+}
+
+// noteRefusal follows a job that has failed.
+func (r *Repairer) noteRefusal(n *note, o outcome) {
+	if !errors.Is(o.err, errNoRoom) && !errors.Is(o.err, errUnsupplied) {
+		return
+	}
+	if n.passedOver == nil {
+		n.passedOver = map[peer.ID]time.Time{}
+	}
+	n.passedOver[o.job.Fresh] = time.Now().Add(max(r.ticks(passOverTicks), passOverFactor*o.took))
+}
+
+// willing drops the candidates that are being passed over, unless they vote already or there are no others.
+func (n *note) willing(v voters, candidates []member.Node) []member.Node {
+	votes := func(c member.Node) bool {
+		return slices.ContainsFunc(v.kept, func(k member.Node) bool { return k.ID == c.ID })
+	}
+	rest := slices.DeleteFunc(slices.Clone(candidates), func(c member.Node) bool {
+		return time.Now().Before(n.passedOver[c.ID]) && !votes(c)
+	})
+	if _, ok := recruit(nil, v.kept, rest); !ok {
+		return candidates
+	}
+	return rest
+}

@@ -1,0 +1,145 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"tidewell/internal/cluster/directory"
+	"tidewell/internal/cluster/member"
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/cluster/placement"
+	"tidewell/internal/store/group"
+)
+
+const salvageCall, refoundCall, forsakeCall = "repair.salvage", "repair.refound", "repair.forsake"
+
+// Recover brings a stranded group back, and returns the survivor that it used once a second node has a copy
+// too. The group's last writes may be missing, and a shard with no survivor comes back empty.
+// Nothing calls this but the operator's order.
+func (r *Repairer) Recover(ctx context.Context, s Stranded) (survivor peer.ID, _ error) {
+	switch shard, isShard := directory.ShardOf(s.Group); {
+	case len(s.Awaited) > 0:
+		return 0, errAwaited(s.Awaited)
+	case s.Survivor == 0 && isShard:
+		return 0, r.refound(ctx, shard)
+	case s.Survivor == 0:
+		return 0, errors.New("every copy that is left is damaged")
+	}
+	_, err := peer.Call[struct{}](ctx, r.Members.Peers, s.Survivor, salvageCall, s.Group)
+	if errors.Is(err, group.ErrUnknown) { // it had left the group, and has given up its copy since the census
+		if again, err := r.strandedAmong(ctx, s.Group); err != nil {
+			return 0, err
+		} else if len(again) == 1 && again[0].Survivor != s.Survivor {
+			return r.Recover(ctx, again[0])
+		}
+	}
+	return s.Survivor, err
+}
+
+func errAwaited(nodes []peer.ID) error {
+	return fmt.Errorf("%w, and these may yet return with newer copies: %s", ErrUnaccounted, strings.Trim(fmt.Sprint(nodes), "[]"))
+}
+
+func (r *Repairer) serveSalvage(ctx context.Context, _ peer.ID, id group.ID) (struct{}, error) {
+	standing, err := r.Groups.Consult(ctx, id, func(node peer.ID) bool { return !r.isUp(node) })
+	if err != nil {
+		return struct{}{}, err
+	} else if !standing.Stranded(r.Members.Removed) {
+		return struct{}{}, group.ErrNotStranded
+	}
+	if err := r.checkNotReplaced(ctx, id); err != nil {
+		return struct{}{}, err
+	}
+	if err := r.forsake(ctx, id, standing.Lost); err != nil {
+		return struct{}{}, err
+	}
+	r.Reserve.Spend()
+	partner := r.partner()
+	if err := r.Groups.Salvage(id, r.Members.Removed, partner, standing.Lost...); err != nil {
+		return struct{}{}, err
+	}
+	r.Logger.Warn("recovered a group from this node's copy, on the operator's order; its last writes may be missing", "group", id)
+	_, err = r.resume(ctx, id, partner)
+	return struct{}{}, err
+}
+
+// refound has a shard made again. Every order goes to one node, so two at once cannot make two.
+func (r *Repairer) refound(ctx context.Context, shard directory.Shard) error {
+	members, err := peer.Call[group.Members](ctx, r.Members.Peers, slices.Min(placement.IDs(r.Members.All())), refoundCall, shard)
+	if err == nil {
+		r.Directory.Announce(shard, members)
+	}
+	return err
+}
+
+func (r *Repairer) serveRefound(ctx context.Context, _ peer.ID, shard directory.Shard) (none group.Members, _ error) {
+	r.refounding.Lock()
+	defer r.refounding.Unlock()
+	id := shard.Group()
+	replicas, err := r.replicasOf(ctx, id)
+	if err != nil {
+		return none, err
+	}
+	switch s, stranded := r.judge(id, replicas[id], placement.IDs(r.Members.All()), r.Members.Removed); {
+	case !stranded || s.Survivor != 0:
+		return none, errors.New("it has a whole copy")
+	case len(s.Awaited) > 0:
+		return none, errAwaited(s.Awaited)
+	}
+	if err := r.forsake(ctx, id, slices.Collect(maps.Keys(replicas[id]))); err != nil {
+		return none, err
+	}
+	r.Reserve.Spend()
+	partner := r.partner()
+	if err := r.Groups.Refound(id, r.Directory.Announced(shard).Index, partner); err != nil {
+		return none, err
+	}
+	r.Logger.Warn("made a shard of the directory again, empty, on the operator's order", "group", id)
+	return r.resume(ctx, id, partner)
+}
+
+func (r *Repairer) forsake(ctx context.Context, id group.ID, nodes []peer.ID) error {
+	for _, node := range nodes {
+		if _, err := peer.Call[struct{}](ctx, r.Members.Peers, node, forsakeCall, id); err != nil {
+			return fmt.Errorf("give up the copy on %s: %w", r.nameOf(node), err)
+		}
+	}
+	return nil
+}
+
+func (r *Repairer) serveForsake(_ context.Context, _ peer.ID, id group.ID) (struct{}, error) {
+	return struct{}{}, r.Groups.Forsake(id)
+}
+
+// partner returns the node that is to have a recovered group's second copy, or zero.
+func (r *Repairer) partner() peer.ID {
+	self := []member.Node{r.Members.Self()}
+	partner, _ := recruit(self, self, placement.ByFreeSpace(r.Members.Neighbours()))
+	return partner.ID
+}
+
+// resume waits until a recovered group has its second copy, and tells the cluster where it is.
+func (r *Repairer) resume(ctx context.Context, id group.ID, partner peer.ID) (group.Members, error) {
+	defer r.Nudge()
+	g, err := r.Groups.Open(id)
+	if err != nil {
+		return group.Members{}, err
+	}
+	defer g.Close()
+	ctx, stop := r.whileAnswering(ctx, partner)
+	defer stop()
+	if err := g.Lead(ctx); err != nil {
+		return group.Members{}, fmt.Errorf("wait for a second copy on %s: %w", r.nameOf(partner), err)
+	}
+	members := g.Members()
+	if stack, ok := directory.StackOf(id); ok {
+		return members, errors.Join(r.Directory.SetReplicas(ctx, stack, members), r.supply(ctx, id, partner))
+	}
+	shard, _ := directory.ShardOf(id)
+	r.Directory.Announce(shard, members)
+	return members, nil
+}
