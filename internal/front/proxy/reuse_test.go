@@ -109,5 +109,6 @@ func TestAnAppIsToldThatNoRequestFollowsABody(t *testing.T) {
 		require.Equal(t, "true", client.ask("POST /", "", "small"))
 		require.Equal(t, "true", client.ask("GET /", "", large))
 		require.Equal(t, "false", client.ask("POST /", "", large), "it may answer an upload first, and then read it")
+		require.Equal(t, "false", client.ask("POST /", "", large[:10_000]), "closing with a form unread would cut the answer")
 	})
 }

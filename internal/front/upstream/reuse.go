@@ -19,9 +19,11 @@ func isPlainGet(req *http.Request) bool {
 }
 
 // asksToClose reports whether an app is told that no request follows, so that it cannot take an unread body for
-// one. An upload is spared: servers that are told so stop reading once they have answered.
+// one. An upload is spared: a server that is told so closes once it has answered, and if bytes are still unread
+// its kernel drops the rest of the answer.
 func asksToClose(req *http.Request) bool {
+	const readWithTheHead = 1 << 10
 	_, held := req.Body.(HeldBody)
-	isUpload := !held && (req.Method == http.MethodPost || req.Method == http.MethodPut || req.Method == http.MethodPatch)
+	isUpload := (!held || req.ContentLength > readWithTheHead) && (req.Method == http.MethodPost || req.Method == http.MethodPut || req.Method == http.MethodPatch)
 	return req.ContentLength != 0 && !isUpload && req.Header["Upgrade"] == nil
 }

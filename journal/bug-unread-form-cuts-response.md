@@ -1,0 +1,16 @@
+# A long response was cut when the app had not read a form of 8 to 32 KB
+
+Status: fixed. Rank B6. It was never released.
+
+**Found by** a tester of the proxy's fixes, a model.
+
+**How it showed.** Under `gunicorn --threads`, 41 of 42 responses of over 100 KB were cut, and none at `5369cf9`.
+
+**Cause.** [An earlier fix](bug-shared-app-connections.md) put `Connection: close` on every request whose body the proxy held. The app then closed with bytes unread, so its kernel
+reset the connection and dropped what it had not sent.
+
+**Fix.** A `POST`, `PUT` or `PATCH` carries the header only up to 1 KiB, which a server reads along with the head. The connection is not used again either way.
+
+**Cost.** None. A client could already get round the header with a larger body.
+
+**Test.** `TestAnAppIsToldThatNoRequestFollowsABody`.
