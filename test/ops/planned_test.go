@@ -30,7 +30,7 @@ func TestADrainedAppKeepsItsImagesWithoutAStandbyAndIsStillRenewed(t *testing.T)
 	home.Stop(c.Context())
 
 	update(t, runtimeFiles(t), c.Others(home)...)
-	c.Eventually("the successor has taken the app to renew it", func() bool { return c.Status("hello").Owner != home.Name })
+	c.Eventually("the successor has taken the app to renew it", func() bool { return !strings.HasPrefix(c.Status("hello").Owner, home.Name) })
 	awaitRenewed(t, c, "hello")
 	requireVisit(t, c, "hello", "image", counters{1, 2, 2})
 }
