@@ -18,11 +18,11 @@ unanswered byte. And it saw only what it copied itself: not a dial, nor the mega
 - Whatever the app last said may still await its answer for 60 s, unless a real message came after a pause. No protocol is recognised.
 
 **Keepalives** were the hard part. "Awake for 60 s after any byte" is the plain rule, and under it a heartbeat or periodic telemetry keeps a stack awake for ever.
-A limit on size does not separate them either: a repeated HTTP/2 request can be smaller than a heartbeat. So doubt has a budget. On connections over a minute old it puts sleep
-off for one minute, which begins anew with a request to the app or an answer that it had to wait for. A ping and a pong of the same length count as nothing. By reading, the old rule
+A limit on size does not separate them either: a repeated HTTP/2 request can be smaller than a heartbeat. So doubt has a budget. It puts sleep
+off for one minute, which begins anew with a request to the app, and for one server with the first call to it or an answer that the app had to wait for ([at first it was looser](bug-keepalives-keep-awake.md)). A ping and a pong of the same length count as nothing. By reading, the old rule
 took each pong for a question, so a server that pinged kept its client awake; that has ended too.
 
-**Limits.** A call that a timer makes on an old connection, after that minute is used up, and that is acknowledged at once, can still be cut. So can one that takes over 60 s, as documented.
+**Limits.** A call that a timer makes to a server that the app calls regularly, after that minute is used up, and that is acknowledged at once, can still be cut. So can one that takes over 60 s, as documented.
 
 **Cost.** A stack that keeps a connection open after a call sleeps up to 60 s after that call, however short its idle time. Each check lists the stack's sockets.
 

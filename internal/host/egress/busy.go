@@ -11,8 +11,8 @@ import (
 
 // Busy describes a connection that is at work, or returns "". Idle ones do not count.
 //
-// One on which the app may await an answer counts too. Keepalives look the same, so on all
-// but new connections that doubt lasts for one answerWindow, until there is a sign of work.
+// One on which the app may await an answer counts too, as does another try at a server that is down. Keepalives
+// look the same, so that doubt lasts for one answerWindow after a sign of work, in the app or with that server.
 func (g *Gateway) Busy() string {
 	if len(g.queries) > 0 {
 		return "the app awaits an answer from a name server"
@@ -29,10 +29,11 @@ func (g *Gateway) Busy() string {
 	since := g.doubtSince.Load()
 	bearsDoubt := since == nil || now.Sub(*since) < answerWindow
 	for _, s := range streams {
-		format, inDoubt := s.work(now, unread[[2]netip.AddrPort{s.inner.RemoteAddr().(*net.TCPAddr).AddrPort(), s.to}])
+		isEngaged, isDown := s.server.standing(now)
+		format, inDoubt := s.work(now, unread[[2]netip.AddrPort{s.inner.RemoteAddr().(*net.TCPAddr).AddrPort(), s.to}], isDown)
 		if format != "" {
 			return fmt.Sprintf(format, s.to)
-		} else if inDoubt && (bearsDoubt || now.Sub(s.opened) < answerWindow) {
+		} else if inDoubt && (bearsDoubt || isEngaged) {
 			doubt = fmt.Sprintf("the app may await an answer from %s", s.to)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -63,6 +64,15 @@ func (b bench) busyAfterAPause() string {
 	return b.Busy()
 }
 
+// spendDoubt is as if there had been no sign of work for a long time.
+func (b bench) spendDoubt() {
+	longAgo := time.Now().Add(-answerWindow)
+	b.doubtSince.Store(&longAgo)
+	for _, s := range b.servers.Values() {
+		s.noteAnswer(longAgo)
+	}
+}
+
 func TestAConnectionThatIsBeingMadeIsAtWork(t *testing.T) {
 	b := newBench(t, func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() })
 	b.call()
@@ -95,17 +105,54 @@ func TestDoubtAboutAnAnswerEndsUnlessThereIsWork(t *testing.T) {
 	b.pass(server, app, 30)
 	require.Contains(t, b.busyAfterAPause(), "may await")
 
-	longAgo := time.Now().Add(-answerWindow)
-	b.doubtSince.Store(&longAgo)
-	require.Contains(t, b.Busy(), "may await", "the connection is new")
-	b.mu.Lock()
-	for s := range b.streams {
-		s.opened = longAgo
-	}
-	b.mu.Unlock()
+	b.spendDoubt()
 	require.Empty(t, b.Busy())
 	b.NoteWork()
 	require.Contains(t, b.Busy(), "may await")
+}
+
+func TestOnlyTheFirstCallsToAServerAreNew(t *testing.T) {
+	b := newBench(t, openGate)
+	b.doubtSince.Store(new(time.Now().Add(-answerWindow)))
+	for _, want := range []string{"the app may await an answer from " + b.exit.Addr().String(), ""} {
+		app, server := b.connect()
+		b.pass(app, server, 300)
+		b.pass(server, app, 30)
+		require.Equal(t, want, b.busyAfterAPause())
+		b.spendDoubt()
+	}
+}
+
+func TestALateAnswerRenewsDoubtOnlyAboutItsServer(t *testing.T) {
+	b := newBench(t, openGate)
+	app, server := b.connect()
+	b.pass(app, server, 300)
+	b.busyAfterAPause()
+	b.spendDoubt()
+	spent := b.doubtSince.Load()
+	b.pass(server, app, 300)
+	require.Same(t, spent, b.doubtSince.Load())
+	b.pass(app, server, 1000)
+	b.pass(server, app, 30)
+	require.Contains(t, b.busyAfterAPause(), "may await")
+}
+
+func TestTriesAtAServerThatIsDownAreOnlyInDoubt(t *testing.T) {
+	var failed atomic.Bool
+	b := newBench(t, func(ctx context.Context) error {
+		if failed.Swap(true) {
+			<-ctx.Done()
+		}
+		return context.DeadlineExceeded
+	})
+	if first, err := net.Dial("tcp", b.exit.Addr().String()); err == nil { // the reset may come that soon
+		_, err = b.keep(first, nil).Read(make([]byte, 1))
+		require.Error(t, err)
+	}
+	b.call()
+	require.Contains(t, b.busyAfterAPause(), "may await")
+	b.spendDoubt()
+	require.Empty(t, b.Busy())
 }
 
 func TestConnectionsThatTheAppHasClosedMakeRoom(t *testing.T) {

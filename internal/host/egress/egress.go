@@ -12,6 +12,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
 )
 
 const (
@@ -52,6 +54,7 @@ type Gateway struct {
 	queries  chan struct{} // has a token for each that is open
 
 	doubtSince atomic.Pointer[time.Time] // the first call of Busy since NoteWork
+	servers    *lru.Cache[netip.AddrPort, *server]
 
 	mu      sync.Mutex
 	streams map[*stream]struct{}
@@ -64,6 +67,7 @@ func Serve(exit *net.TCPListener, resolver *net.UDPConn, opts Options) *Gateway 
 		opts.Dial = new(net.Dialer).DialContext
 	}
 	g := &Gateway{opts: opts, exit: exit, resolver: resolver, queries: make(chan struct{}, maxQueries), streams: map[*stream]struct{}{}}
+	g.servers, _ = lru.New[netip.AddrPort, *server](MaxConnections) // it fails only for a bad size
 	g.ctx, g.cancel = context.WithCancel(context.Background())
 	g.workers.Go(g.accept)
 	g.workers.Go(g.answerQueries)
@@ -88,8 +92,8 @@ func (g *Gateway) accept() {
 			continue
 		}
 		ctx, abort := context.WithCancel(g.ctx)
-		now := time.Now()
-		s := &stream{to: inner.LocalAddr().(*net.TCPAddr).AddrPort(), inner: inner, opened: now, abort: abort, talk: talk{moved: now}}
+		now, to := time.Now(), inner.LocalAddr().(*net.TCPAddr).AddrPort()
+		s := &stream{to: to, server: g.call(to, now), inner: inner, abort: abort, talk: talk{moved: now}}
 		if !g.add(s) {
 			abort()
 			g.opts.Logf("outbound connection to %s refused: the app has %d open already", s.to, MaxConnections)
@@ -152,7 +156,7 @@ func (g *Gateway) carry(ctx context.Context, s *stream) error {
 	inner := s.inner
 	s.noteDial(nil)
 	outer, err := g.connect(ctx, s.to)
-	if err != nil {
+	if s.server.noteDial(err); err != nil {
 		reset(inner)
 		return err
 	}
@@ -163,7 +167,7 @@ func (g *Gateway) carry(ctx context.Context, s *stream) error {
 	directions.Go(func() {
 		if relay(inner, outer, func(count int) error {
 			if s.noteInput(count) {
-				g.NoteWork()
+				s.server.noteAnswer(time.Now())
 			}
 			return nil
 		}) != nil {

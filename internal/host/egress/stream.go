@@ -23,7 +23,7 @@ const (
 type stream struct {
 	to     netip.AddrPort
 	inner  *net.TCPConn
-	opened time.Time
+	server *server
 	abort  context.CancelFunc
 
 	mu                    sync.Mutex
@@ -91,10 +91,12 @@ func (s *stream) isReading(now time.Time, unreadByApp int) bool {
 }
 
 // work says what the connection is surely at, as a format for its destination, and else whether the app may await an answer.
-func (s *stream) work(now time.Time, unreadByApp int) (format string, inDoubt bool) {
+func (s *stream) work(now time.Time, unreadByApp int, serverIsDown bool) (format string, inDoubt bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch {
+	case s.isDialling && serverIsDown:
+		return "", true
 	case s.isDialling:
 		return "a connection to %s is being made", false
 	case s.followKernel(now) || s.talk.isMoving(now) || s.isReading(now, unreadByApp):
