@@ -77,4 +77,5 @@ const (
 	Saving  State = "saving"  // frozen and being written out
 	Stopped State = "stopped" // not running and without an image: the next wake boots it
 	Failing State = "failing" // a stack whose app has exited or is unwell, or with a part that cannot start
+	Unknown State = "unknown" // only a node that does not answer could tell
 )

@@ -30,6 +30,9 @@ func (m *Manager) Background(id app.ID) (b app.Background) {
 // Report puts a scheduled call's result in the app's log and status.
 func (p *Pass) Report(call app.Call) {
 	p.instance.Logf("scheduled call %s", call)
+	if call.Failed {
+		p.endWake("its call failed: " + firstLine(call.Result))
+	}
 	release, _ := p.session.tenure.Machine().State().Release()
 	p.session.manager.note(p.session.id, func(n *notes) {
 		calls := []app.Call{call}

@@ -47,13 +47,25 @@ func (m *Manager) stateFor(ctx context.Context, ask Ask) (ledger.State, error) {
 	return m.confirmed(ctx, ask.ID)
 }
 
-// Responded tells the stack the status of the app's response, or 502 if it gave none. The platform does not vouch
+// Responded tells the stack the status of the app's response. The platform does not vouch
 // for a sleeping app that failed its last health check.
 func (p *Pass) Responded(status int) {
-	p.reportWake()
+	p.endWake("")
 	if p.quiet {
 		p.session.unwell.Store(!app.PassesHealthCheck(status))
 	}
+}
+
+// NoResponse tells the stack that the app gave none, which counts as a 502.
+func (p *Pass) NoResponse() {
+	p.endWake("its request got no response")
+	p.Responded(http.StatusBadGateway)
+}
+
+// firstLine is short, and valid as CBOR text.
+func firstLine(text string) string {
+	line, _, _ := strings.Cut(text, "\n")
+	return strings.ToValidUTF8(fmt.Sprintf("%.300s", line), "?")
 }
 
 // failure says why the stack is failing, if it is. A failure from before its sleep stands until the app has run.
@@ -63,8 +75,7 @@ func (s *session) failure(state ledger.State) string {
 		parts := instance.Parts()
 		for _, name := range app.Parts {
 			if failure := parts[name].Failure; failure != "" {
-				line, _, _ := strings.Cut(failure, "\n")
-				return strings.ToValidUTF8(fmt.Sprintf("%.300s", line), "?") // it goes into the log, as CBOR text
+				return firstLine(failure)
 			}
 		}
 		if parts[app.Web].Origin != "" {

@@ -87,10 +87,7 @@ func (p *Pass) open(ctx context.Context, ask Ask, toSend bool) (err error) {
 	if err := p.session.tenure.ConfirmIfQuiet(ctx); err != nil {
 		return err
 	}
-	if err := p.instance.Ensure(ctx, p.part); err != nil {
-		if ctx.Err() == nil {
-			p.session.retried.Store(true)
-		}
+	if err := p.ensure(ctx); err != nil {
 		return fmt.Errorf("start %s: %w", p.part, err)
 	}
 	if toSend {
@@ -143,7 +140,7 @@ func (p *Pass) ClaimDue(due time.Time) (bool, error) {
 
 // Streams says that the pass may stay open for ever, as a tunnel or a WebSocket does.
 func (p *Pass) Streams() {
-	p.reportWake()
+	p.endWake("")
 	p.user.lingers()
 }
 
@@ -151,7 +148,7 @@ func (p *Pass) Streams() {
 func (p *Pass) Done() {
 	p.session.answered.Store(true)
 	p.session.served.Store(true)
-	p.reportWake()
+	p.endWake("")
 	p.leave()
 }
 

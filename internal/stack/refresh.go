@@ -26,23 +26,29 @@ const (
 // current returns the confirmed state, or failing a quorum what this replica knows. It
 // fails if other replicas are known to know better.
 func (m *Manager) current(ctx context.Context, id app.ID) (ledger.State, error) {
+	state, _, err := m.bestKnown(ctx, id)
+	return state, err
+}
+
+// bestKnown is current, and also says whether a quorum has confirmed the state.
+func (m *Manager) bestKnown(ctx context.Context, id app.ID) (_ ledger.State, confirmed bool, _ error) {
 	refreshing, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
 	state, err := m.catchUp(refreshing, id)
 	if _, behind := errors.AsType[*group.Behind](err); err == nil || behind || errors.Is(err, group.ErrDamaged) || errors.Is(err, ErrUnknown) {
-		return state, err
+		return state, err == nil, err
 	}
 	if state, err = m.Peek(id); err != nil {
-		return state, err
+		return state, false, err
 	}
 	// The fault may be this replica's alone, such as a full disk.
 	if better := firstToAgree(ctx, m.otherReplicas(id), leaderTimeout, func(ctx context.Context, node peer.ID) bool {
 		revision, _ := peer.Call[uint64](ctx, m.Peers, node, knownRevisionCall, id)
 		return revision > state.Revision
 	}); better != 0 {
-		return ledger.State{}, unavailable(&group.Behind{Node: better})
+		return ledger.State{}, false, unavailable(&group.Behind{Node: better})
 	}
-	return state, nil
+	return state, false, nil
 }
 
 func (m *Manager) serveKnownRevision(_ context.Context, _ peer.ID, id app.ID) (uint64, error) {

@@ -41,15 +41,8 @@ func (g Guest) Run(ctx context.Context, spec host.RunSpec) (int, error) {
 		return 0, err
 	}
 	spec.Stdout, spec.Stderr = s.gated(ctx, spec.Stdout), s.gated(ctx, spec.Stderr)
-	if s.cause == causeRun {
-		spec.Starting = func() {
-			s.reported.Do(func() {
-				wake := s.trace(instance)
-				wake.Took = time.Since(wake.Began)
-				s.manager.recordWake(wake)
-			})
-		}
-	}
+	asked := time.Now()
+	spec.Starting = func() { s.recordCommandsWake(instance, asked) }
 	status, err := instance.Run(ctx, spec)
 	if err != nil {
 		return 0, err

@@ -49,8 +49,7 @@ type session struct {
 
 	deploying sync.Mutex
 	firing    sync.Mutex
-	reported  sync.Once
-	retried   atomic.Bool             // a part has failed to start
+	wakes     sessionWakes
 	answered  atomic.Bool             // a pass is done
 	calledOut atomic.Bool             // the stack has opened a connection or sent a query, so answers may come at any time
 	served    atomic.Bool             // a pass is done since watchDisk last looked

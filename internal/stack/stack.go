@@ -59,7 +59,7 @@ type Options struct {
 	DiskFree func(peer.ID) int64
 	// Platform, if set, returns what a node's images run on, or zero if that is not known.
 	Platform func(peer.ID) uint64
-	// OnWake, if set, is told of each wake once its first request has ended.
+	// OnWake, if set, is told of each wake that brought its part up, once its first caller has had an outcome.
 	OnWake func(Wake)
 }
 

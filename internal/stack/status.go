@@ -27,25 +27,28 @@ type Status struct {
 	Failure string
 	// Behind lists the replicas that lack much of the data, or are not heard from. Summary leaves it out.
 	Behind []peer.ID
+	// Unconfirmed says that no quorum answered, so all this may be old. Summary leaves it out.
+	Unconfirmed bool
 	// Full has a sentence for each volume that has no room.
 	Full []string
 	// Outdated says that the stack waits to be renewed. Only its home knows.
 	Outdated bool
 	// AwakeBecause says why a stack that is awake does not sleep.
 	AwakeBecause string
-	// LastWake is the stack's latest wake on this node, if the node remembers it.
+	// LastWake is the stack's latest wake, if this node remembers it.
 	LastWake *Wake
 }
 
 // Status describes the stack, after catching up with the other replicas if they
 // answer. It wakes nothing.
 func (m *Manager) Status(ctx context.Context, id app.ID) (Status, error) {
-	if _, err := m.current(ctx, id); err != nil {
+	_, confirmed, err := m.bestKnown(ctx, id)
+	if err != nil {
 		return Status{}, err
 	}
 	behind := m.behind(ctx, id)
 	status, err := m.Summary(id)
-	status.Behind = behind
+	status.Behind, status.Unconfirmed = behind, !confirmed
 	return status, err
 }
 
@@ -68,7 +71,7 @@ func (m *Manager) Summary(id app.ID) (Status, error) {
 	}
 	status := Status{
 		ID: id, State: app.Stopped, Owner: state.Owner, Epoch: state.Epoch, Replicas: m.Replicas(id),
-		Parts: map[app.Part]host.PartStatus{}, LastWake: m.lastWake(id), Outdated: m.notesOn(id).outdated,
+		Parts: map[app.Part]host.PartStatus{}, LastWake: m.lastWake(id, state.Epoch), Outdated: m.notesOn(id).outdated,
 	}
 	status.Release, _ = state.Release()
 	m.describeVolumes(state, &status)
@@ -88,11 +91,30 @@ func (m *Manager) Summary(id app.ID) (Status, error) {
 		status.Failure = s.failure(state)
 	} else if !state.Open {
 		status.Failure = state.Failure
+	} else {
+		describeUnsealed(&status, state.Owner != m.self && slices.Contains(status.Replicas, state.Owner))
 	}
 	if status.Failure != "" {
 		status.State = app.Failing
 	}
 	return status, nil
+}
+
+// describeUnsealed is for a stack that has woken and not slept since, and does not run on this node.
+func describeUnsealed(status *Status, mayRunElsewhere bool) {
+	if mayRunElsewhere {
+		status.State = app.Unknown
+	}
+	for part, described := range status.Parts {
+		switch {
+		case described.State == app.Asleep:
+		case mayRunElsewhere:
+			status.Parts[part] = host.PartStatus{State: app.Unknown}
+		default:
+			described.Note = "its node stopped or gave it up without a sleep, so whether it was well is not known"
+			status.Parts[part] = described
+		}
+	}
 }
 
 func (s *session) describe(status *Status) {
@@ -108,7 +130,7 @@ func (s *session) describe(status *Status) {
 	case inside.stage == saving || inside.stage == closed:
 		status.State = app.Saving
 		return
-	case !in(app.Awake) && (in(app.Waking) || !wait.Closed(s.claimed)):
+	case status.Parts[app.Web].State == app.Waking, !in(app.Awake) && (in(app.Waking) || !wait.Closed(s.claimed)):
 		status.State = app.Waking
 		return
 	}

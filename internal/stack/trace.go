@@ -11,28 +11,28 @@ import (
 	"tidewell/internal/wait"
 )
 
-// keptWakes is how many wakes a node remembers, over all its stacks.
-const keptWakes = 256
-
-// lull is longer than a held request takes to reach a part that was woken for it.
-const lull = time.Second
-
 // Wake is the trace of one wake.
 type Wake struct {
 	ID    app.ID    `json:"id"`
+	Epoch uint64    `json:"epoch"`
 	Cause string    `json:"cause"`
 	Began time.Time `json:"began"`
 	// Claim is how long the activation took to commit. The parts are rebuilt meanwhile.
 	Claim time.Duration `json:"claim_ns"`
-	// Took is the time until the first response's header, a tunnel's opening or a command's start. It is zero until then.
-	Took  time.Duration                `json:"took_ns,omitempty"`
-	Parts map[app.Part]host.PartStatus `json:"parts"`
+	// Took is the time until the first response's header, a tunnel's opening or a command's start.
+	Took time.Duration `json:"took_ns,omitempty"`
+	// Failure says why none of those has come. Took is then only how long it was awaited.
+	Failure string                       `json:"failure,omitempty"`
+	Parts   map[app.Part]host.PartStatus `json:"parts"`
 }
 
 func (s *session) trace(instance Instance) Wake {
 	wake := Wake{ID: s.id, Cause: s.cause, Began: s.began, Parts: instance.Parts()}
 	if wait.Closed(s.claimed) {
 		wake.Claim = s.claimTook
+		if s.tenure != nil {
+			wake.Epoch = s.tenure.Epoch()
+		}
 	}
 	return wake
 }
@@ -71,54 +71,4 @@ func (w Wake) paging(timing string) string {
 
 func metric(name string, took time.Duration) string {
 	return fmt.Sprintf("%s;dur=%.2f", name, took.Seconds()*1000)
-}
-
-// endedBy completes a session's trace at its first answer, which part gave at now to someone who had asked at asked.
-func (w Wake) endedBy(cause string, part app.Part, retried bool, asked, now time.Time) Wake {
-	status := w.Parts[part]
-	if cause != w.Cause || retried { // the claim was not for this start, and may be long ago
-		w.Cause, w.Began, w.Claim = cause, status.Asked, 0
-	}
-	if asked.Sub(status.Ready) > lull { // whoever woke it has left
-		now = status.Ready
-	}
-	w.Took = now.Sub(w.Began)
-	return w
-}
-
-// reportWake records the wake, if this is the session's first answer.
-func (p *Pass) reportWake() {
-	s := p.session
-	s.reported.Do(func() {
-		if s.cause != causeDeploy {
-			s.manager.recordWake(s.trace(p.instance).endedBy(p.cause, p.part, s.retried.Load(), p.asked, time.Now()))
-		}
-	})
-}
-
-func (m *Manager) recordWake(wake Wake) {
-	m.mu.Lock()
-	m.wakes = append(m.wakes[max(0, len(m.wakes)+1-keptWakes):], wake)
-	m.mu.Unlock()
-	if m.OnWake != nil {
-		m.OnWake(wake)
-	}
-}
-
-// RecentWakes returns the node's latest wakes, oldest first.
-func (m *Manager) RecentWakes() []Wake {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return slices.Clone(m.wakes)
-}
-
-func (m *Manager) lastWake(id app.ID) *Wake {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	for _, wake := range slices.Backward(m.wakes) {
-		if wake.ID == id {
-			return &wake
-		}
-	}
-	return nil
 }

@@ -22,8 +22,6 @@ import (
 const (
 	summariesCall    = "api.summaries"
 	summariesTimeout = 2 * time.Second
-
-	stateUnknown app.State = "unknown"
 )
 
 // summary is what one replica knows of a stack without loading its log.
@@ -124,9 +122,9 @@ func (a *API) listApps(w http.ResponseWriter, r *http.Request) error {
 	for _, entry := range apps {
 		s, answered := known[entry.ID]
 		item := a.describe(entry.ID, s)
-		item.HomeSilent = s.from != s.Owner && slices.Contains(entry.Replicas, s.Owner)
+		item.HomeSilent = item.HomeSilent || s.from != s.Owner && slices.Contains(entry.Replicas, s.Owner)
 		if !answered {
-			item.State, item.Replicas, item.Error = stateUnknown, a.names(entry.Replicas), "no replica answers"
+			item.State, item.Replicas, item.Error = app.Unknown, a.names(entry.Replicas), "no replica answers"
 		}
 		if state == "" || item.State == state {
 			if page.Items = append(page.Items, item); len(page.Items) == paging.Limit {

@@ -17,7 +17,7 @@ func (a *API) status(w http.ResponseWriter, call stackCall) error {
 	}
 	status := client.Status{
 		App: a.describe(call.id, summarize(found)), ID: call.id, URL: a.url(call), Epoch: found.Epoch,
-		Behind: a.names(found.Behind), AwakeBecause: found.AwakeBecause, Parts: map[app.Part]app.State{}, Details: found.Parts,
+		Unconfirmed: found.Unconfirmed, Behind: a.names(found.Behind), AwakeBecause: found.AwakeBecause, Parts: map[app.Part]app.State{}, Details: found.Parts,
 		DiskUsedBytes: found.DiskUsedBytes, DiskLimitBytes: found.Release.Limits.DiskBytes, Background: a.Stacks.Background(call.id),
 	}
 	for part, detail := range found.Parts {
@@ -36,6 +36,7 @@ func (a *API) status(w http.ResponseWriter, call stackCall) error {
 
 func (a *API) describe(id app.ID, s summary) client.App {
 	described := client.App{Name: id.Name(), State: s.State, Failure: s.Failure, Version: s.Version, Replicas: a.names(s.Replicas), Full: s.Full, Outdated: s.Outdated}
+	described.HomeSilent = s.State == app.Unknown
 	if s.Owner != 0 {
 		described.Owner = a.Cluster.Members.Name(s.Owner)
 	}

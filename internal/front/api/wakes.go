@@ -37,7 +37,10 @@ func (a *API) listWakes(w http.ResponseWriter, r *http.Request) error {
 	nodes := a.Cluster.Members.From(a.peers.Self(), maxWakeNodes)
 	var only app.ID
 	if name := r.FormValue("app"); name != "" {
-		entry, err := a.Cluster.Directory.Lookup(r.Context(), name)
+		if err := app.CheckName(name); err != nil {
+			return badRequest(err)
+		}
+		entry, err := a.Router.Refresh(r.Context(), name)
 		if err != nil {
 			return err
 		}

@@ -85,7 +85,7 @@ func (m *Metrics) ObserveRequest(o proxy.Observation) {
 // ObserveWake is stack.Options.OnWake.
 func (m *Metrics) ObserveWake(wake stack.Wake) {
 	for name, part := range wake.Parts {
-		if part.Origin != "" {
+		if part.Origin != "" && !part.Ready.Before(wake.Began) {
 			m.starts.WithLabelValues(string(name), string(part.Origin)).Inc()
 			m.readBytes.Add(float64(part.BytesRead))
 			m.faults.Add(float64(part.Faults))

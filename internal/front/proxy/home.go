@@ -63,7 +63,7 @@ func (p *Proxy) sendToApp(hold context.Context, x *exchange) error {
 	defer pass.Done()
 	conn, err := pass.Transport().GetFor(hold, x.caller)
 	if err != nil {
-		pass.Responded(http.StatusBadGateway)
+		pass.NoResponse()
 		if pass.Context().Err() != nil {
 			err = fmt.Errorf("%w: %w", upstream.ErrServerGone, err)
 		}
@@ -79,7 +79,7 @@ func (p *Proxy) sendToApp(hold context.Context, x *exchange) error {
 	resp, err := conn.Do(ctx, x.r, pass.Confirm)
 	inTouch := bearSilence()
 	if err != nil {
-		pass.Responded(http.StatusBadGateway)
+		pass.NoResponse()
 		if !inTouch {
 			return fmt.Errorf("%w: %w", errOutOfTouch, err)
 		}

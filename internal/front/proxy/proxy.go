@@ -47,6 +47,7 @@ type Pass interface {
 	Context() context.Context
 	InTouch() context.Context
 	Responded(status int)
+	NoResponse()
 	Wake() (origin, serverTiming string)
 	Streams()
 	Done()

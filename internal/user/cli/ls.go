@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -24,6 +25,9 @@ func (v *lsVerb) Run(ctx context.Context, api *client.Client) error {
 	outdated := 0
 	err = printList(v.Format, apps, []string{"NAME", "STATE", "RELEASE", "OWNER", "REPLICAS"}, func(a client.App) []string {
 		notes := warnings(a)
+		if a.Failure != "" {
+			notes = slices.Insert(notes, 0, a.Failure)
+		}
 		if a.Outdated {
 			outdated, notes = outdated+1, append(notes, "outdated")
 		}
@@ -36,9 +40,6 @@ func (v *lsVerb) Run(ctx context.Context, api *client.Client) error {
 }
 
 func warnings(a client.App) (all []string) {
-	if a.Failure != "" {
-		all = append(all, a.Failure)
-	}
 	if a.HomeSilent {
 		all = append(all, "its home does not answer, so this may be old")
 	}

@@ -25,6 +25,10 @@ func (v *statusVerb) Run(ctx context.Context, api *client.Client) error {
 	if v.Format.JSON {
 		return printJSON(status)
 	}
+	doubts := warnings(status.App)
+	if status.Unconfirmed {
+		doubts = append(doubts, "no quorum of its replicas answers, so this may be old")
+	}
 	var rows [][]string
 	for _, row := range [][]string{
 		{"name", status.Name}, {"url", status.URL}, {"state", string(status.State)},
@@ -32,7 +36,7 @@ func (v *statusVerb) Run(ctx context.Context, api *client.Client) error {
 		{"owner", status.Owner}, {"replicas", strings.Join(status.Replicas, ", ")}, {"behind", strings.Join(status.Behind, ", ")},
 		{"disk", fmt.Sprintf("database %d MiB, /data %d MiB, of %d MiB each",
 			status.DiskUsedBytes[app.DB]>>20, status.DiskUsedBytes[app.Web]>>20, status.DiskLimitBytes>>20)},
-		{"warning", strings.Join(status.Full, "; ")},
+		{"warning", strings.Join(doubts, "; ")},
 		{"woken by", status.WokenBy}, {"awake because", status.AwakeBecause},
 	} {
 		if row[1] != "" {
@@ -67,8 +71,10 @@ func describePart(state app.State, detail host.PartStatus) string {
 	if len(phases) > 0 {
 		text += " (" + strings.Join(phases, ", ") + ")"
 	}
-	if detail.Note != "" {
+	if detail.Note != "" && state == app.Stopped {
 		text += "; " + detail.Note
+	} else if detail.Note != "" {
+		text += "; earlier: " + detail.Note
 	}
 	return text
 }

@@ -22,7 +22,7 @@ type App struct {
 	Failure string `json:"failure,omitempty"`
 	// Owner is the node that runs the app, or that last did.
 	Owner string `json:"owner"`
-	// HomeSilent says that Owner did not answer a listing, so State is another replica's word and may be old.
+	// HomeSilent says that Owner did not answer, so State is another replica's word and may be old.
 	HomeSilent bool     `json:"home_silent,omitempty"`
 	Replicas   []string `json:"replicas"`
 	Version    int      `json:"version"`
@@ -30,7 +30,7 @@ type App struct {
 	Full []string `json:"full,omitempty"`
 	// Outdated says that the app waits to be renewed after an update of its home.
 	Outdated bool `json:"outdated,omitempty"`
-	// Error says why State is "unknown": no replica answered.
+	// Error says that no replica answered. State is then "unknown".
 	Error string `json:"error,omitempty"`
 }
 
@@ -43,6 +43,8 @@ type Status struct {
 	Epoch uint64                 `json:"epoch"`
 	// Behind names the replicas that lack much of the data, or are not heard from.
 	Behind []string `json:"behind,omitempty"`
+	// Unconfirmed says that no quorum of the replicas answered, so all this may be old.
+	Unconfirmed bool `json:"unconfirmed,omitempty"`
 	// WokenBy and AwakeBecause say why an awake app is so.
 	WokenBy      string `json:"woken_by,omitempty"`
 	AwakeBecause string `json:"awake_because,omitempty"`

@@ -5,7 +5,7 @@ import { svg } from "./dom.js";
 /**
  * @typedef {{name: string, start: string, took_ns: number}} Phase
  * @typedef {{origin?: string, asked: string, ready: string, phases?: Phase[], faults: number, fault_ns: number}} Part
- * @typedef {{name: string, node: string, cause: string, began: string, claim_ns: number, took_ns: number, parts: Record<string, Part>}} Wake
+ * @typedef {{name: string, node: string, epoch: number, cause: string, failure?: string, began: string, claim_ns: number, took_ns: number, parts: Record<string, Part>}} Wake
  */
 
 const WIDTH = 600;
@@ -14,7 +14,10 @@ const WIDTH = 600;
 export const ms = (ns) => ns / 1e6;
 
 /** @param {Wake} wake */
-export const kind = (wake) => (Object.values(wake.parts).some((part) => part.origin === "cold") ? "cold" : "image");
+export function kind(wake) {
+  if (wake.failure) return "failed";
+  return Object.values(wake.parts).some((part) => part.origin === "cold" && Date.parse(part.ready) >= Date.parse(wake.began)) ? "cold" : "image";
+}
 
 /**
  * @param {Wake[]} wakes newest first, at least one
@@ -38,7 +41,7 @@ export function latencyPlot(wakes) {
   ];
   const points = wakes.map((wake) =>
     svg("circle", { class: kind(wake), cx: x(Date.parse(wake.began)), cy: y(ms(wake.took_ns)), r: 4 },
-      svg("title", {}, `${wake.name}: ${ms(wake.took_ns).toFixed(1)} ms`)));
+      svg("title", {}, `${wake.name}: ${ms(wake.took_ns).toFixed(1)} ms${wake.failure ? `, ${wake.failure}` : ""}`)));
   return svg("svg", { viewBox: `0 0 ${WIDTH} 295` }, ...grid, ...times, ...points);
 }
 
@@ -47,7 +50,10 @@ export function latencyPlot(wakes) {
  * @returns {string}
  */
 export function percentiles(wakes) {
-  const sorted = wakes.map((wake) => ms(wake.took_ns)).sort((a, b) => a - b);
+  const sorted = wakes.filter((wake) => !wake.failure).map((wake) => ms(wake.took_ns)).sort((a, b) => a - b);
+  const unanswered = wakes.length - sorted.length;
+  if (!sorted.length) return `${unanswered} unanswered`;
   const median = (sorted[(sorted.length - 1) >> 1] + sorted[sorted.length >> 1]) / 2;
-  return `${sorted.length} ${sorted.length === 1 ? "wake" : "wakes"}: median ${median.toFixed(0)} ms, slowest ${sorted[sorted.length - 1].toFixed(0)} ms`;
+  return `${sorted.length} ${sorted.length === 1 ? "wake" : "wakes"}: median ${median.toFixed(0)} ms, slowest ${sorted[sorted.length - 1].toFixed(0)} ms`
+    + (unanswered ? `. Another ${unanswered} unanswered` : "");
 }

@@ -12,7 +12,8 @@ import { waterfall } from "./waterfall.js";
  */
 
 const REFRESH_MS = 3000;
-const PATIENCE_MS = 6000;
+const STALE_MS = 9000;
+const PATIENCE_MS = 15000; // the API waits 10 s for a quorum, and then says that it has none
 const PAGE = 25;
 
 /** @param {string} id */
@@ -20,16 +21,21 @@ const input = (id) => /** @type {HTMLInputElement} */ (byId(id));
 
 const chosenName = () => location.hash.slice(1);
 
+let answeredAt = 0;
+
 /**
  * @param {string} path
  * @param {AbortSignal} signal
  * @returns {Promise<any>}
  */
 async function fetchJSON(path, signal) {
-  const response = await fetch(`v1/${path}`, { signal, headers: { Authorization: `Bearer ${sessionStorage.token}`, Accept: "application/json" } });
-  const body = await response.json();
+  const token = String.fromCharCode(...new TextEncoder().encode(sessionStorage.token)); // a header takes only bytes
+  const response = await fetch(`v1/${path}`, { signal, headers: { Authorization: `Bearer ${token}`, Accept: "application/json" } });
+  answeredAt = Date.now();
+  // A node that is still joining answers in plain text.
+  const body = response.headers.get("Content-Type") === "application/json" ? await response.json() : { error: await response.text() };
   if (response.status === 401 || response.status === 403) sessionStorage.removeItem("token");
-  if (!response.ok) throw new Error(body.error, { cause: response.status });
+  if (!response.ok) throw new Error(body.error || `Status ${response.status} from ${location.host}.`, { cause: response.status });
   return body;
 }
 
@@ -46,6 +52,7 @@ async function showApps(get) {
   const query = { limit: `${PAGE + 1}`, prefix: input("prefix").value.trim().toLowerCase(), state: input("state").value, after: pageEnds.at(-1) ?? "" };
   /** @type {{items: App[], next?: string}} */
   const page = await get(`apps?${new URLSearchParams(query)}`);
+  if (!page.items.length && !page.next && pageEnds.pop()) return showApps(get); // the last page has emptied
   const apps = page.items.slice(0, PAGE);
   pageEnd = page.items.length > PAGE ? apps[PAGE - 1].name : (page.next ?? "");
   update(byId("apps"), apps.map((app) => {
@@ -55,7 +62,8 @@ async function showApps(get) {
   }));
   input("previous").disabled = !pageEnds.length;
   input("next").disabled = !pageEnd;
-  update(byId("page"), [apps.length ? `Page ${pageEnds.length + 1}` : pageEnd ? `None up to ${pageEnd}. Next searches on.` : "No apps."]);
+  const none = pageEnd ? `None up to ${pageEnd}. Next searches on.` : query.prefix || query.state ? "No app matches." : "No apps.";
+  update(byId("page"), [apps.length ? `Page ${pageEnds.length + 1}` : none]);
 }
 
 /** @param {Get} get */
@@ -76,7 +84,7 @@ async function showChosenApp(get) {
     const [status, lines, wakes] = await Promise.all([get(`apps/${name}`), get(`apps/${name}/logs?lines=40`), get(`wakes?app=${name}`)]);
     showPanel(status, lines, wakes[0]);
   } catch (error) {
-    if (!(error instanceof Error && error.cause === 404)) throw error;
+    if (!(error instanceof Error && (error.cause === 404 || error.cause === 400))) throw error; // 400: no app can have that name
     clearPanel(chosenName(), "There is no such app. It may have been destroyed.");
   }
 }
@@ -87,7 +95,16 @@ async function showWakes(get) {
   const wakes = await get("wakes");
   update(byId("waterfalls"), wakes.slice(0, 6).map(waterfall));
   update(byId("latency"), wakes.length ? [latencyPlot(wakes)] : []);
-  update(byId("percentiles"), [wakes.length ? percentiles(wakes) : "No app has woken since the nodes started."]);
+  update(byId("percentiles"), [wakes.length ? percentiles(wakes) : "The nodes that answered remember no wake."]);
+}
+
+/**
+ * @param {Error} error
+ * @param {boolean} timedOut
+ */
+function explain(error, timedOut) {
+  if (timedOut && Date.now() - answeredAt < STALE_MS) return `${location.host} answers, but is still waiting for other nodes.`;
+  return timedOut || error instanceof TypeError ? `No answer from ${location.host}. Every node serves this page.` : error.message;
 }
 
 /** A view keeps some sections of the page fresh, at its own pace, so a slow one holds no other up. */
@@ -116,8 +133,7 @@ class View {
         [this.shownAt, this.problem] = [Date.now(), ""];
       } catch (error) {
         if (signal.aborted) return;
-        const silent = patience.aborted || error instanceof TypeError;
-        this.problem = silent ? `No answer from ${location.host}. Every node serves this page.` : /** @type {Error} */ (error).message;
+        this.problem = explain(/** @type {Error} */ (error), patience.aborted);
       }
     }
     showFreshness();
@@ -135,7 +151,7 @@ function showFreshness() {
   byId("sign-out").hidden = byId("cluster").hidden = byId("age").hidden = !signedIn;
   const ages = views.map((view) => Date.now() - view.shownAt);
   views.forEach((view, i) => {
-    for (const section of view.sections) section.classList.toggle("stale", view.problem !== "" || ages[i] > REFRESH_MS + PATIENCE_MS);
+    for (const section of view.sections) section.classList.toggle("stale", view.problem !== "" || ages[i] > STALE_MS);
   });
   update(byId("age"), [`Updated ${Math.floor(Math.max(...ages) / 1000)} s ago`]);
   update(byId("problem"), [views.find((view) => view.problem)?.problem ?? ""]);

@@ -39,7 +39,7 @@ function rows(wake) {
     all.push({ label: name, color: name, from, took: offset(part.ready) - from, phases });
     if (part.faults) faults.push({ label: `${name} faults`, color: "faults", from: offset(part.ready), took: ms(part.fault_ns), count: part.faults });
   }
-  if (wake.parts.app?.origin && !["tunnel", "run"].includes(wake.cause)) {
+  if (wake.parts.app?.origin && !wake.failure && !["tunnel", "run"].includes(wake.cause)) {
     const from = Math.max(0, offset(wake.parts.app.ready));
     all.push({ label: "handler", color: "handler", from, took: Math.max(0, ms(wake.took_ns) - from) });
   }
@@ -81,8 +81,9 @@ export function waterfall(wake) {
       bar(row, row.phases ? `${row.color} waiting` : row.color, i * ROW),
       ...(row.phases ?? []).map((phase) => bar(phase, row.color, i * ROW)),
       svg("text", { x: WIDTH, y: i * ROW + 12, "text-anchor": "end" }, (row.count ? `${row.count} in ` : "") + duration(row.took))));
-  const caption = ` ${duration(total)}, ${kind(wake)}, on ${wake.node}, for a ${wake.cause}, at ${new Date(wake.began).toLocaleTimeString()}`;
+  const outcome = wake.failure ? `${wake.failure}; awaited for ${duration(total)}` : `${duration(total)}, ${kind(wake)}`;
+  const caption = ` ${outcome}, on ${wake.node}, for a ${wake.cause}, at ${new Date(wake.began).toLocaleTimeString()}`;
   return html("figure", { "data-key": `${wake.name} ${wake.began}` },
-    html("figcaption", {}, html("b", {}, wake.name), caption),
+    html("figcaption", { class: wake.failure ? "failed" : "" }, html("b", {}, wake.name), caption),
     svg("svg", { viewBox: `0 0 ${WIDTH} ${bottom + 18}` }, ...axis, ...bars));
 }
