@@ -84,6 +84,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | [fault-tests](fault-tests.md) | Real nodes are stopped at named steps | Yes; scheduling replaced its rules for slow homes |
 | [fleet-runs](fleet-runs.md) | Many machines play one timetable; the earlier large runs | Yes |
 | [review](review.md) | The code is read against what it relies on | A record |
+| [promises-settled](promises-settled.md) | Where the manual contradicted itself, or promised less than was asked: what is fixed, what is a known issue, and what is a limit | Yes |
 | [stock-debian](stock-debian.md) | What broke on Debian 13 | A record |
 | [figures-before-the-policy](figures-before-the-policy.md) | The manual's figures up to `c14f7b6`, with CRIU's | A record |
 | [earlier-figures](earlier-figures.md) | Measurements of code that has since changed | A record |

@@ -15,7 +15,7 @@ old. A failed read left that in place. And a domain that was not cached was read
 leaving cancels. One that joins a read checks that the read is not too old for it. A read starts at half the lease, so steady traffic does not wait.
 `domains remove` waits out the lease, so after it returns no request is routed by the old entry.
 
-**A test that asserted the bug.** `TestDomainOutlivesALostQuorumButNotItsRemoval` demanded that an expired entry be used when the directory has no quorum.
+**A test that asserted the bug.** An earlier test demanded that an expired entry be used when the directory has no quorum.
 A node that is cut off from the quorum cannot know that no move has happened, so that test was replaced by one that demands an error.
 
 **Cost.** Without its shard's quorum a custom domain gets 503, while `NAME.DOMAIN` still works. The first request after a quiet second waits for a quorum read.
