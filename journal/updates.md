@@ -65,7 +65,9 @@ One pair of `cycle` runs side by side on a loaded machine (six small Node stacks
 `TestAStormAfterAPackageUpdateIsWarm` ran twice. Both times all 100 stacks woke from their images after `libc`, `node` and `redis-server` were replaced, with every key, and all
 were then renewed, at about 2 s each on a node. The second run failed in its closing storm, on 503s for a full disk queue, while those `cycle` runs used the same disk.
 
-## Open: a change of kernel can lose the keys
+## A change of kernel could lose the keys
+
+This has since been [fixed](bug-missed-seal-boots.md).
 
 `TestAChangeOfKernelKeepsTheKeys` failed in a full run, then in 1 of 4 runs alone. After `prepare-reboot` of the second node the cache's counter was 1
 instead of 6; the database was right. The cause is not known. Not yet checked: whether the data-only image reaches the next home when kernels are

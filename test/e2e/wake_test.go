@@ -25,7 +25,7 @@ import (
 func TestWake(t *testing.T) {
 	runTogether(t, map[string]scenario{
 		"fifty-cycles":  fiftyCycles,
-		"parts":         partsWakeOnlyWhenAsked,
+		"parts":         partsWakeOnlyWhenAskedOrConnected,
 		"restored-work": restoredPartsDoHeavyWork,
 		"streams":       streamsKeepTheAppAwake,
 	})
@@ -53,7 +53,7 @@ func fiftyCycles(t *testing.T, c *harness.Cluster, name string) {
 	require.Equal(t, "51", c.SQL(name, "SELECT count(*) FROM visits"))
 }
 
-func partsWakeOnlyWhenAsked(t *testing.T, c *harness.Cluster, name string) {
+func partsWakeOnlyWhenAskedOrConnected(t *testing.T, c *harness.Cluster, name string) {
 	requireParts := func(state, web, db, cache app.State) {
 		t.Helper()
 		var status struct {
@@ -69,7 +69,26 @@ func partsWakeOnlyWhenAsked(t *testing.T, c *harness.Cluster, name string) {
 		require.ElementsMatch(t, []string{"node0", "node1", "node2"}, status.Replicas)
 		require.Contains(t, status.Replicas, status.Owner)
 	}
-	deployProbe(t, c, name)
+	requireAllWake := func() {
+		t.Helper()
+		c.Eventually("connected parts wake together", func() bool {
+			parts := c.Status(name).Parts
+			return parts[app.Web] == app.Awake && parts[app.DB] == app.Awake && parts[app.Cache] == app.Awake
+		})
+	}
+
+	c.Deploy(name, harness.Folder(t, map[string]string{"Procfile": `web: node -e "require('http').createServer((_, r) => r.end()).listen(process.env.PORT)"`}))
+	c.Tidewell("sleep", name)
+	require.Equal(t, "image", c.Get(c.Nodes[1], name, "/").Wake())
+	requireParts(app.Awake, app.Awake, app.Asleep, app.Asleep)
+	c.Tidewell("sleep", name)
+	require.Equal(t, "PONG", c.Tidewell("redis", name, "PING"))
+	requireParts(app.Awake, app.Asleep, app.Asleep, app.Awake)
+	c.Tidewell("sleep", name)
+	require.Equal(t, "1", c.SQL(name, "SELECT 1"))
+	requireParts(app.Awake, app.Asleep, app.Awake, app.Asleep)
+
+	deployProbe(t, c, name) // which keeps its connections
 	last := readVisit(t, c.GetPatiently(c.Nodes[0], name, "/visit"))
 	id := c.Status(name).ID
 	require.NotEmpty(t, harness.Processes(id))
@@ -81,16 +100,16 @@ func partsWakeOnlyWhenAsked(t *testing.T, c *harness.Cluster, name string) {
 	requireParts(app.Asleep, app.Asleep, app.Asleep, app.Asleep)
 
 	require.Equal(t, "image", c.Get(c.Nodes[1], name, "/static").Wake())
-	requireParts(app.Awake, app.Awake, app.Asleep, app.Asleep)
+	requireAllWake()
 	require.Empty(t, c.Get(c.Nodes[2], name, "/static").Wake())
 
 	c.Tidewell("sleep", name)
 	require.Equal(t, "1", c.Tidewell("redis", name, "GET", "visits"))
-	requireParts(app.Awake, app.Asleep, app.Asleep, app.Awake)
+	requireAllWake()
 
 	c.Tidewell("sleep", name)
 	require.Equal(t, "1", c.SQL(name, "SELECT count(*) FROM visits"))
-	requireParts(app.Awake, app.Asleep, app.Awake, app.Asleep)
+	requireAllWake()
 
 	wakeAndVisit(t, c, name, 0, last)
 	requireParts(app.Awake, app.Awake, app.Awake, app.Awake)
