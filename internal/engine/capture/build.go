@@ -261,7 +261,7 @@ func (b *program) collect(m *member) {
 func (b *program) addHelper(m *member) {
 	if m == b.family.builder {
 		b.furnished.await(&b.Table)
-		b.addCalls(b.descriptors.Finish())
+		b.latePaths = append(b.latePaths, b.addCalls(b.descriptors.Finish())...)
 	}
 	b.collect(m)
 	b.SetCapabilities(0)

@@ -112,14 +112,25 @@ func (s *script) openAnonymous(d *description, slept time.Duration, cloexec, at 
 	case kindTimerFD:
 		t := d.Timer
 		s.expect(at, "make timerfd", unix.SYS_TIMERFD_CREATE, t.Clock, flags)
-		value := t.ValueNanos
-		if t.Clock == unix.CLOCK_BOOTTIME && value > 0 {
-			value = max(value-slept.Nanoseconds(), 1)
-		}
+		value, ticks := t.after(slept)
 		spec := unix.ItimerSpec{Interval: unix.NsecToTimespec(t.IntervalNanos), Value: unix.NsecToTimespec(value)}
 		s.call("arm timerfd", unix.SYS_TIMERFD_SETTIME, at, t.SetFlags, cStruct(spec), 0)
-		if t.Ticks > 0 {
-			s.call("count timerfd", unix.SYS_IOCTL, at, timerSetTicks, cStruct(t.Ticks))
+		if ticks > 0 {
+			s.call("count timerfd", unix.SYS_IOCTL, at, timerSetTicks, cStruct(ticks))
 		}
 	}
+}
+
+// after returns the timer's setting and unread ticks at the end of a sleep, which the boot clock counts.
+func (t *timer) after(slept time.Duration) (valueNanos int64, ticks uint64) {
+	overdue := slept.Nanoseconds() - t.ValueNanos
+	switch {
+	case t.Clock != unix.CLOCK_BOOTTIME || t.ValueNanos == 0:
+		return t.ValueNanos, t.Ticks
+	case overdue < 0:
+		return -overdue, t.Ticks
+	case t.IntervalNanos <= 0:
+		return 0, t.Ticks + 1
+	}
+	return t.IntervalNanos - overdue%t.IntervalNanos, t.Ticks + 1 + uint64(overdue/t.IntervalNanos)
 }

@@ -86,7 +86,8 @@ type capturer struct {
 // external may be nil.
 func Capture(tree Tree, external Claimer) (*State, error) {
 	c := &capturer{
-		tree: tree, mounts: tree.Mounts, claimer: external, state: State{Version: stateVersion, SavedNanos: time.Now().UnixNano(), Linkable: map[int]linkable{}},
+		tree: tree, mounts: tree.Mounts, claimer: external,
+		state:   State{Version: stateVersion, SavedNanos: time.Now().UnixNano(), Linkable: map[int]linkable{}, Modes: map[int]int{}},
 		budget:  maxContentBytes,
 		byInode: map[uint64][]int{}, externals: map[string]int{},
 		pipes: map[fileID]int{}, objects: map[fileID]int{}, tempPaths: map[fileID]string{},
@@ -201,4 +202,14 @@ func (c *capturer) eachOfKind(k kind, fn func(index int, h held, d *description)
 		}
 	}
 	return nil
+}
+
+// readiness returns what poll says of a descriptor. Asking takes nothing from it, not even a pending error.
+func readiness(fd int) (int16, error) {
+	for {
+		ready := []unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}
+		if _, err := unix.Poll(ready, 0); !errors.Is(err, unix.EINTR) {
+			return ready[0].Revents, os.NewSyscallError("poll", err)
+		}
+	}
 }

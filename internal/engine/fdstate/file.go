@@ -54,6 +54,8 @@ func (c *capturer) describeFile(h held, path string, d *description) (err error)
 		return unsupported("%s, which is open but has no path in the sandbox", path)
 	case mount.FSType == "proc" && isOfLaterThread(path):
 		return busy(path + ", which belongs to a thread, is open")
+	case format == unix.S_IFDIR && d.Offset != 0:
+		return checkListed(h, path, d.Offset)
 	case format == unix.S_IFIFO && d.Flags&unix.O_PATH == 0:
 		return c.describePipe(h, path, d)
 	case format == unix.S_IFREG && strings.HasPrefix(mount.Options, "ro") && st.Blocks > 0:
@@ -62,6 +64,24 @@ func (c *capturer) describeFile(h held, path string, d *description) (err error)
 		return unsupported("the SQLite database %s, which is open outside a volume", path)
 	}
 	return err
+}
+
+// checkListed fails while a folder is listed in part. Only on a volume does an offset name the same place after a wake.
+func checkListed(h held, path string, offset int) error {
+	fd, err := unix.Open(h.path(), unix.O_RDONLY|unix.O_DIRECTORY|unix.O_NOATIME|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return fmt.Errorf("open %s: %w", path, err)
+	}
+	defer unix.Close(fd)
+	if _, err := unix.Seek(fd, int64(offset), unix.SEEK_SET); err != nil {
+		return fmt.Errorf("seek in %s: %w", path, err)
+	}
+	if n, err := unix.Getdents(fd, make([]byte, pageBytes)); err != nil {
+		return fmt.Errorf("list %s: %w", path, err)
+	} else if n > 0 {
+		return busy("the folder " + path + " is listed in part")
+	}
+	return nil
 }
 
 // isOfLaterThread reports whether a path in /proc names a thread other than its

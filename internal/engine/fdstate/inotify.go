@@ -3,6 +3,7 @@ package fdstate
 import (
 	"cmp"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
@@ -44,11 +45,11 @@ func (c *capturer) saveInotifyWatches() error {
 			in.HandleType, in.Handle = parseHandle(line)
 			inodes, watches = append(inodes, in), append(watches, w)
 		}
-		return h.borrow(func(fd int) error {
-			unread, err := unix.IoctlGetInt(fd, unix.TIOCINQ)
-			if unread > 0 {
-				return busy("unread inotify events")
+		return h.borrow(func(fd int) (err error) {
+			if err := expectEvents(fd, 0); err != nil {
+				return err
 			}
+			d.NextWatchID, err = nextWatchID(fd)
 			return err
 		})
 	})
@@ -60,6 +61,35 @@ func (c *capturer) saveInotifyWatches() error {
 		watches[i].Path = path
 	}
 	return err
+}
+
+func expectEvents(fd, bytes int) error {
+	unread, err := unix.IoctlGetInt(fd, unix.TIOCINQ)
+	if err == nil && unread != bytes {
+		return busy("unread inotify events")
+	}
+	return err
+}
+
+// nextWatchID returns the number of the next watch, which the kernel tells only by giving it out.
+// It is given back, and the notice of the watch's end is taken from the empty queue.
+func nextWatchID(fd int) (int, error) {
+	own, err := unix.MemfdCreate("watched", unix.MFD_CLOEXEC|unix.MFD_NOEXEC_SEAL)
+	if err != nil {
+		return 0, fmt.Errorf("make a file to watch: %w", err)
+	}
+	defer unix.Close(own)
+	id, err := unix.InotifyAddWatch(fd, fmt.Sprint("/proc/self/fd/", own), unix.IN_MOVE_SELF)
+	if errors.Is(err, unix.ENOSPC) {
+		return 0, unsupported("as many inotify watches as a user may have")
+	} else if err != nil {
+		return 0, fmt.Errorf("add an inotify watch: %w", err)
+	}
+	_, err = unix.InotifyRmWatch(fd, uint32(id))
+	if err = cmp.Or(err, unix.IoctlSetInt(fd, inotifySetNextID, id), expectEvents(fd, unix.SizeofInotifyEvent)); err == nil {
+		_, err = unix.Read(fd, make([]byte, unix.SizeofInotifyEvent))
+	}
+	return id, err
 }
 
 // parseHandle returns a watch's file handle, which not every file system offers.
@@ -153,15 +183,37 @@ func searchMount(m *mountinfo.Info, missing map[fileID][]int, paths [][]byte) {
 	})
 }
 
+// finishWatches closes the staging descriptors and then adds the inotify watches, so that they report no step of the rebuild.
+func (p *Plan) finishWatches() {
+	watchers := map[int]*description{}
+	for i := range p.state.Descriptions {
+		if d := &p.state.Descriptions[i]; d.Kind == kindInotify {
+			watchers[p.slots[i]] = d
+		}
+	}
+	fds, from := slices.Sorted(maps.Keys(watchers)), p.base
+	for _, fd := range append(fds, p.limit) {
+		p.finish.closeRange(from, fd)
+		from = fd + 1
+	}
+	for _, fd := range fds {
+		p.finish.addInotifyWatches(fd, watchers[fd])
+		p.finish.close(fd)
+	}
+}
+
 // addInotifyWatches gives each watch its old number.
-func (s *script) addInotifyWatches(fd int, watches []inotifyWatch) {
+func (s *script) addInotifyWatches(fd int, d *description) {
 	next := 1
-	for _, w := range slices.SortedFunc(slices.Values(watches), func(a, b inotifyWatch) int { return cmp.Compare(a.ID, b.ID) }) {
+	for _, w := range slices.SortedFunc(slices.Values(d.Notify), func(a, b inotifyWatch) int { return cmp.Compare(a.ID, b.ID) }) {
 		if w.ID != next {
 			s.call("number inotify watch", unix.SYS_IOCTL, fd, inotifySetNextID, w.ID)
 		}
 		s.expect(w.ID, "watch "+string(w.Path), unix.SYS_INOTIFY_ADD_WATCH, fd, cString(w.Path), int(w.Mask|unix.IN_DONT_FOLLOW))
 		s.needs(w.Path)
 		next = w.ID + 1
+	}
+	if d.NextWatchID > next {
+		s.call("number inotify watch", unix.SYS_IOCTL, fd, inotifySetNextID, d.NextWatchID)
 	}
 }

@@ -45,7 +45,10 @@ func (c *capturer) saveObject(link, name string) (int, error) {
 	if err := unix.Stat(link, &st); err != nil {
 		return 0, fmt.Errorf("stat %s: %w", name, err)
 	}
-	return c.addObject(idOf(&st), func() (object, error) { return readObject(link, name, &c.budget) })
+	return c.addObject(idOf(&st), func() (object, error) {
+		c.state.Modes[len(c.state.Objects)] = int(st.Mode &^ unix.S_IFMT)
+		return readObject(link, name, &c.budget)
+	})
 }
 
 // saveFUSEObject is saveObject for a file that only the helper may touch. It comes back on its volume,
@@ -131,14 +134,30 @@ func (p *Plan) openObjects() {
 				p.shared.expect(at, "make temporary file", unix.SYS_OPEN, cString(unnamed.Folder), unix.O_TMPFILE|unix.O_RDWR, 0o600)
 				p.shared.needs(unnamed.Folder)
 			} else {
-				p.shared.expect(at, "make memfd", unix.SYS_MEMFD_CREATE, cString(o.Name), unix.MFD_ALLOW_SEALING)
+				p.shared.expect(at, "make memfd", unix.SYS_MEMFD_CREATE, cString(o.Name), unix.MFD_ALLOW_SEALING|unix.MFD_EXEC)
 			}
 		})
 		p.shared.fill(fd, o.Content)
 		if mayLink {
 			p.finish.call("set a temporary file's mode", unix.SYS_FCHMOD, fd, unnamed.Mode)
-		} else if o.Seals != 0 {
+			continue
+		}
+		// F_SEAL_EXEC on an executable file would add the seals against writing. Until Finish the owner may open it again.
+		mode := p.state.modeOf(i)
+		p.shared.call("set a memfd's mode", unix.SYS_FCHMOD, fd, mode|0o600)
+		p.finish.call("set a memfd's mode", unix.SYS_FCHMOD, fd, mode)
+		if o.Seals != 0 {
 			p.shared.call("seal memfd", unix.SYS_FCNTL, fd, unix.F_ADD_SEALS, o.Seals)
 		}
 	}
+}
+
+// modeOf returns an object's permissions, which older images tell only through its seals.
+func (s *State) modeOf(object int) int {
+	if mode, saved := s.Modes[object]; saved {
+		return mode
+	} else if s.Objects[object].Seals&(unix.F_SEAL_EXEC|unix.F_SEAL_WRITE) == unix.F_SEAL_EXEC {
+		return 0o666
+	}
+	return 0o777
 }

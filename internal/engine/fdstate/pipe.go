@@ -33,6 +33,12 @@ func (c *capturer) describePipe(h held, path string, d *description) error {
 			c.state.Pipes = append(c.state.Pipes, pipe{Path: []byte(path), SizeBytes: size})
 		}
 		d.Index = index
+		reads := d.Flags&unix.O_ACCMODE != unix.O_WRONLY
+		events, err := readiness(fd)
+		if err != nil {
+			return err
+		}
+		d.NoHangUp = path != "" && d.Flags&unix.O_ACCMODE == unix.O_RDONLY && events&unix.POLLHUP == 0
 		unread, err := unix.IoctlGetInt(fd, unix.TIOCINQ)
 		p := &c.state.Pipes[index]
 		switch {
@@ -40,7 +46,13 @@ func (c *capturer) describePipe(h held, path string, d *description) error {
 			return fmt.Errorf("count unread bytes: %w", err)
 		case unread > 0 && d.Flags&unix.O_DIRECT != 0:
 			return busy("unread packets in a pipe")
-		case unread > 0 && p.Unread == nil && d.Flags&unix.O_ACCMODE != unix.O_WRONLY:
+		case unread > 0 && p.Unread == nil && (reads || path != ""):
+			if !reads { // a named pipe keeps its bytes for the next reader
+				if fd, err = unix.Open(h.path(), unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0); err != nil {
+					return fmt.Errorf("open %s: %w", path, err)
+				}
+				defer unix.Close(fd)
+			}
 			if p.Unread, err = peekPipe(fd, unread, p.SizeBytes); err != nil {
 				return fmt.Errorf("copy unread bytes of a pipe: %w", err)
 			}
@@ -82,22 +94,39 @@ func (p *Plan) openPipes() {
 		}
 	}
 	for index, saved := range p.state.Pipes {
-		ends := p.makePipe(saved)
-		spare := map[int]int{unix.O_RDONLY: ends[0], unix.O_WRONLY: ends[1]}
-		for _, i := range users[index] {
-			flags := p.state.Descriptions[i].Flags
-			fd, ok := spare[flags&unix.O_ACCMODE]
-			delete(spare, flags&unix.O_ACCMODE)
-			if !ok {
-				fd = p.stage(func(at int) { p.shared.reopen(ends[0], flags&unix.O_ACCMODE, at) })
+		p.openPipe(saved, users[index])
+	}
+}
+
+func (p *Plan) openPipe(saved pipe, users []int) {
+	ends := p.makePipe(saved)
+	spare := map[int]int{unix.O_RDONLY: ends[0], unix.O_WRONLY: ends[1]}
+	open := func(noHangUp bool) {
+		for _, i := range users {
+			d := &p.state.Descriptions[i]
+			if d.NoHangUp != noHangUp {
+				continue
 			}
-			p.slots[i] = fd
-			p.shared.setFlags(fd, flags)
+			access := d.Flags & unix.O_ACCMODE
+			if fd, ok := spare[access]; ok && !noHangUp {
+				p.slots[i] = fd
+				delete(spare, access)
+			} else {
+				p.slots[i] = p.stage(func(at int) { p.shared.reopen(ends[0], access|unix.O_NONBLOCK, at) })
+			}
+			p.shared.setFlags(p.slots[i], d.Flags)
 		}
-		for _, fd := range spare {
+	}
+	closeSpare := func(access int) {
+		if fd, ok := spare[access]; ok {
 			p.shared.close(fd)
 		}
 	}
+	// A reader that sees the spare writer leave is told of a hang-up.
+	open(false)
+	closeSpare(unix.O_WRONLY)
+	open(true)
+	closeSpare(unix.O_RDONLY)
 }
 
 // makePipe returns the staged ends of a filled pipe: first the one to read.

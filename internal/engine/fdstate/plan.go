@@ -27,7 +27,7 @@ type OpenOptions struct {
 //  1. The root, from which every process will be forked, receives External and runs Shared.
 //  2. The processes are forked and map their files, some from ObjectFD.
 //  3. Once all exist, each runs its Process.
-//  4. The root runs Finish.
+//  4. The root runs Finish, which may open paths too.
 type Plan struct {
 	state    *State
 	external []int
@@ -92,12 +92,12 @@ func newPlan(state *State, scratch [2]int, base int) *Plan {
 		switch d := &state.Descriptions[i]; {
 		case d.Kind == kindExternal:
 			p.openExternal(i, usedExternals)
-		case p.slots[i] == 0 && (p.mustStage[i] || len(p.holders[i]) > 1 && !namesProcess(d)):
+		case p.slots[i] == 0 && (p.mustStage[i] || d.Kind == kindInotify || len(p.holders[i]) > 1 && !namesProcess(d)):
 			p.slots[i] = p.stage(func(at int) { p.openAlone(&p.shared, d, 0, at) })
 		}
 	}
 	p.doomSegments()
-	p.finish.closeRange(p.base, p.limit)
+	p.finishWatches()
 	return p
 }
 
@@ -203,7 +203,9 @@ func (p *Plan) Process(nspid int) []Call {
 			if d.Owner != nil {
 				s.setOwner(fd.Number, d.Owner)
 			}
-			s.addInotifyWatches(fd.Number, d.Notify)
+			if d.Flags&unix.O_ASYNC != 0 {
+				s.call("ask for readiness signals", unix.SYS_FCNTL, fd.Number, unix.F_SETFL, d.Flags)
+			}
 		}
 	}
 	return s

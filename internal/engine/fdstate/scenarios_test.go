@@ -95,10 +95,20 @@ func TestStateSurvivesSleeps(t *testing.T) {
 
 func TestTimersCountALongSleep(t *testing.T) {
 	t.Parallel()
-	p := start(t, "test_timers_on_clocks_that_count_the_sleep")
-	p.Sleep()
-	time.Sleep(2 * time.Second) // twice what the scenario lets a timer be off
-	p.Wake()
+	for _, name := range []string{"test_timers_on_clocks_that_count_the_sleep", "test_ticks_of_the_boot_clock"} {
+		p := start(t, name)
+		p.Sleep()
+		time.Sleep(2 * time.Second) // twice what the scenario lets a timer be off
+		p.Wake()
+		finish(t, p)
+	}
+}
+
+func TestPacketsBehindAResetSurviveSleeps(t *testing.T) {
+	t.Parallel()
+	p := start(t, "packets_behind_a_reset")
+	p.Cycle()
+	p.Cycle()
 	finish(t, p)
 }
 

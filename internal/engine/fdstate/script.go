@@ -71,8 +71,9 @@ func (s *script) move(from, to, cloexec int) {
 	}
 }
 
+// setFlags leaves out O_ASYNC, whose signals name the descriptor that it was set through.
 func (s *script) setFlags(fd, flags int) {
-	s.call("set descriptor flags", unix.SYS_FCNTL, fd, unix.F_SETFL, flags)
+	s.call("set descriptor flags", unix.SYS_FCNTL, fd, unix.F_SETFL, flags&^unix.O_ASYNC)
 }
 
 // setNewFlags is setFlags for a description that was made without any.

@@ -38,8 +38,9 @@ func (c *capturer) describeSocket(fd int, d *description) error {
 }
 
 func describeUDP(fd int, d *description) error {
-	ready := []unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}
-	if _, err := unix.Poll(ready, 0); err == nil && ready[0].Revents&unix.POLLIN != 0 {
+	if events, err := readiness(fd); err != nil {
+		return err
+	} else if events&unix.POLLIN != 0 {
 		return busy("an unread UDP datagram")
 	}
 	local, err := unix.Getsockname(fd)

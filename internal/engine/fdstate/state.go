@@ -24,6 +24,7 @@ type State struct {
 	SavedNanos int64            `cbor:"9,keyasint,omitempty"`  // the wall clock
 	Linkable   map[int]linkable `cbor:"10,keyasint,omitempty"` // by object
 	Pinned     []pinnedFile     `cbor:"11,keyasint,omitempty"` // older images list only the files that looked like databases
+	Modes      map[int]int      `cbor:"12,keyasint,omitempty"` // by object
 }
 
 // Slept returns the time since the capture, or 0 if that is unknown.
@@ -82,6 +83,11 @@ type description struct {
 	Notify  []inotifyWatch `cbor:"11,keyasint,omitempty"`
 	Unix    *unixSocket    `cbor:"12,keyasint,omitempty"`
 	UDP     *udpSocket     `cbor:"13,keyasint,omitempty"`
+
+	// Older images lack the following.
+	Reset       bool `cbor:"14,keyasint,omitempty"` // a Unix socket has yet to report that its peer left bytes unread
+	NoHangUp    bool `cbor:"15,keyasint,omitempty"` // a named pipe's reader has a writer, or has had none yet
+	NextWatchID int  `cbor:"16,keyasint,omitempty"`
 }
 
 // stamp identifies the version of a read-only file, such as a JAR, that the

@@ -141,19 +141,14 @@ func hasUserAttribute(list []byte) bool {
 // Until Finish the owner may do anything with them, as the program might have
 // when it opened them.
 func (p *Plan) makeTemp() {
-	bound := map[string]bool{}
-	for i, d := range p.state.Descriptions {
-		if d.Kind == kindUnix && !p.state.isPair(i) {
-			bound[string(d.Unix.Name)] = true
-		}
-	}
-	s := &p.shared
+	s, named := &p.shared, p.state.socketsToBind()
 	for _, e := range p.state.Temp {
+		_, bound := named[string(e.Path)]
 		name, what := cString(e.Path), "restore "+string(e.Path)
 		switch format := int(e.Mode & unix.S_IFMT); {
 		case format == unix.S_IFLNK:
 			s.call(what, unix.SYS_SYMLINK, cString(e.Target), name)
-		case len(e.Target) > 0, bound[string(e.Path)]:
+		case len(e.Target) > 0, bound:
 		case format == unix.S_IFDIR:
 			s.call(what, unix.SYS_MKDIR, name, 0o700)
 		case format == unix.S_IFREG:

@@ -1,18 +1,25 @@
 package fdstate
 
 import (
+	"bytes"
 	"encoding/binary"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
 	"tidewell/internal/engine/sockopt"
 )
 
+const refillFlags = unix.MSG_DONTWAIT | unix.MSG_NOSIGNAL
+
+// largestSendBuffer is cut to what the machine allows. Bytes take more room or less by the pieces that they are sent in.
+var largestSendBuffer = sockopt.Int(unix.SOL_SOCKET, unix.SO_SNDBUF, maxContentBytes)
+
 // openUnixSockets makes the sockets that have no partner first, so that
 // connections can be made through their listeners.
 func (p *Plan) openUnixSockets() {
 	var all []int
-	listeners := map[string]int{}
+	listeners, named := map[string]int{}, p.state.socketsToBind()
 	for i, d := range p.state.Descriptions {
 		if d.Kind != kindUnix {
 			continue
@@ -29,7 +36,7 @@ func (p *Plan) openUnixSockets() {
 		if u := p.state.Descriptions[i].Unix; !p.state.isPair(i) && u.Peer >= 0 {
 			p.shared.connectUnix(p.slots[i], p.state.Descriptions[u.Peer].Unix.Name)
 		} else if p.slots[i] == 0 {
-			p.openUnixPair(i, listeners)
+			p.openUnixPair(i, listeners, named)
 		}
 	}
 	for _, i := range all {
@@ -41,13 +48,33 @@ func (p *Plan) openUnixSockets() {
 	}
 }
 
+// socketsToBind returns, by name, the sockets that get it by a bind. Accepted ones share their listener's.
+func (s *State) socketsToBind() map[string]int {
+	named := map[string]int{}
+	for i, d := range s.Descriptions {
+		if d.Kind != kindUnix || len(d.Unix.Name) == 0 {
+			continue
+		}
+		if _, taken := named[string(d.Unix.Name)]; !s.isPair(i) || !taken && s.isClient(d.Unix) {
+			named[string(d.Unix.Name)] = i
+		}
+	}
+	return named
+}
+
+// isClient reports whether a socket's peer was accepted by a listener that is still there.
+func (s *State) isClient(u *unixSocket) bool {
+	return u.Peer >= 0 && slices.ContainsFunc(s.Descriptions, func(d description) bool {
+		return d.Kind == kindUnix && d.Unix.Listening && bytes.Equal(d.Unix.Name, s.Descriptions[u.Peer].Unix.Name)
+	})
+}
+
 func (p *Plan) openLoneUnix(u *unixSocket) int {
 	s := &p.shared
 	fd := p.stage(func(at int) { s.expect(at, "make Unix socket", unix.SYS_SOCKET, unix.AF_UNIX, u.Type, 0) })
 	s.setOptions(fd, u.Options)
 	if len(u.Name) > 0 || u.Listening { // without a name the kernel picks one
-		address := cUnixAddress(u.Name)
-		s.call("bind Unix socket to "+string(u.Name), unix.SYS_BIND, fd, address, len(address))
+		s.bindUnix(fd, u.Name)
 	}
 	if u.Listening {
 		s.call("listen on Unix socket", unix.SYS_LISTEN, fd, u.Backlog)
@@ -56,13 +83,10 @@ func (p *Plan) openLoneUnix(u *unixSocket) int {
 }
 
 // openUnixPair makes a connected socket and its peer, and refills both.
-func (p *Plan) openUnixPair(index int, listeners map[string]int) {
+func (p *Plan) openUnixPair(index int, listeners, named map[string]int) {
 	s := &p.shared
 	// A peer that is closed is made for long enough to send what it had sent.
-	ends := [2]*unixSocket{
-		p.state.Descriptions[index].Unix,
-		{Options: []sockopt.Option{sockopt.Int(unix.SOL_SOCKET, unix.SO_SNDBUF, maxContentBytes)}},
-	}
+	ends := [2]*unixSocket{p.state.Descriptions[index].Unix, {}}
 	peer := ends[0].Peer
 	if peer >= 0 {
 		ends[1] = p.state.Descriptions[peer].Unix
@@ -81,22 +105,43 @@ func (p *Plan) openUnixPair(index int, listeners map[string]int) {
 		}
 		s.call("make Unix socket pair", unix.SYS_SOCKETPAIR, unix.AF_UNIX, ends[0].Type, 0, make([]byte, 8))
 	})
+	descriptions := [2]int{index, peer}
 	for i, u := range ends {
+		if owner, ok := named[string(u.Name)]; ok && owner == descriptions[i] {
+			s.bindUnix(fds[i], u.Name)
+		}
 		s.setOptions(fds[i], u.Options)
 	}
 	for i, u := range ends {
-		for _, message := range u.Unread {
-			s.expect(len(message), "refill Unix socket", unix.SYS_SENDTO,
-				fds[1-i], message, len(message), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
+		s.refill(fds[i], u, ends[1-i].Unread)
+		if descriptions[i] >= 0 && p.state.Descriptions[descriptions[i]].Reset {
+			s.call("leave a byte for the closing peer", unix.SYS_SENDTO, fds[i], []byte{0}, 1, refillFlags, 0, 0)
 		}
 	}
-	for i, description := range [2]int{index, peer} {
+	for i, description := range descriptions {
 		if description >= 0 {
 			p.slots[description] = fds[i]
 		} else {
 			s.close(fds[i])
 		}
 	}
+}
+
+// refill has the socket u send messages through a larger buffer, and then gives it its own size again.
+func (s *script) refill(fd int, u *unixSocket, messages [][]byte) {
+	if len(messages) == 0 {
+		return
+	}
+	s.setOptions(fd, []sockopt.Option{largestSendBuffer})
+	for _, message := range messages {
+		s.expect(len(message), "refill Unix socket", unix.SYS_SENDTO, fd, message, len(message), refillFlags, 0, 0)
+	}
+	s.setOptions(fd, sockopt.BufferSizes(u.Options))
+}
+
+func (s *script) bindUnix(fd int, name []byte) {
+	address := cUnixAddress(name)
+	s.call("bind Unix socket to "+string(name), unix.SYS_BIND, fd, address, len(address))
 }
 
 func (s *script) connectUnix(fd int, name []byte) {

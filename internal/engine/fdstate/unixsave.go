@@ -2,6 +2,7 @@ package fdstate
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -52,14 +53,54 @@ func (c *capturer) saveUnixSockets() error {
 			if d.Unix.Options, err = sockopt.Read(fd); err != nil || d.Unix.Listening {
 				return err
 			}
+			if d.Reset, err = wasReset(fd, d.Unix, facts[i].unread); err != nil {
+				return err
+			}
 			d.Unix.Unread, err = peekUnix(fd, d.Unix.Type, facts[i].unread, &c.budget)
-			return err
+			return cmp.Or(err, checkFits(d.Unix))
 		})
 	})
 	if err != nil {
 		return err
 	}
 	return c.eachOfKind(kindUnix, c.checkDatagrams)
+}
+
+// wasReset reports whether a connection has yet to tell that its peer closed with bytes unread.
+// Packets lie behind that error, so it is taken to reach them.
+func wasReset(fd int, u *unixSocket, unread int) (bool, error) {
+	events, err := readiness(fd)
+	switch {
+	case events&unix.POLLERR == 0:
+		return false, err
+	case u.Type == unix.SOCK_DGRAM || u.Peer != peerClosed:
+		return false, busy("an unread error on a Unix socket")
+	case u.Type == unix.SOCK_SEQPACKET && unread > 0:
+		_, err = unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_ERROR)
+	}
+	return true, err
+}
+
+// checkFits tries the refill that a wake would make.
+func checkFits(u *unixSocket) error {
+	if len(u.Unread) == 0 {
+		return nil
+	}
+	pair, err := unix.Socketpair(unix.AF_UNIX, u.Type|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return fmt.Errorf("make Unix socket pair: %w", err)
+	}
+	defer unix.Close(pair[0])
+	defer unix.Close(pair[1])
+	if err := largestSendBuffer.Set(pair[0]); err != nil {
+		return err
+	}
+	for _, message := range u.Unread {
+		if n, err := unix.SendmsgN(pair[0], message, nil, nil, refillFlags); err != nil || n != len(message) {
+			return busy("more unread bytes on a Unix socket than a new one takes")
+		}
+	}
+	return nil
 }
 
 func (c *capturer) describeUnix(u *unixSocket, facts unixFacts, byInode map[uint64]int) error {

@@ -98,7 +98,8 @@ func (t *Table) unpairedBytes(v view) ([]byte, error) {
 	return unread(v.fd)
 }
 
-// checkPeer fails while a local sender that has closed its end still has bytes on their way. No descriptor leads to those.
+// checkPeer fails while a local sender that has closed its end still has bytes on their way,
+// or a listener has yet to take the connection up. No descriptor leads to those.
 func (t *Table) checkPeer(v view) error {
 	own := routeOf(v.local, v.remote)
 	if !own.remote.Addr().IsLoopback() {
@@ -106,7 +107,11 @@ func (t *Table) checkPeer(v view) error {
 	}
 	return t.options.InNet(func() error {
 		peer, err := netlink.SocketGet(net.TCPAddrFromAddrPort(own.remote), net.TCPAddrFromAddrPort(own.local))
-		if err == nil && peer.INode == 0 && peer.WQueue > 0 { // any error says that there is no such socket
+		switch {
+		case err != nil: // there is no such socket
+		case peer.State == unix.BPF_TCP_SYN_RECV:
+			return fmt.Errorf("%w: a connection to port %d waits to be accepted", fdstate.ErrBusy, own.remote.Port())
+		case peer.INode == 0 && peer.WQueue > 0:
 			return errMoving
 		}
 		return nil

@@ -126,6 +126,55 @@ func TestBytesThatCameBeforeAResetAreKept(t *testing.T) {
 	s.expectEnd(reader, unix.ECONNRESET)
 }
 
+func TestAConnectionWhosePeerHasClosedKeepsItsAddresses(t *testing.T) {
+	s := wake(t, nil)
+	listener := s.listen(dbAddress)
+	client, goneServer := s.dial(dbAddress), s.accept(listener)
+	goneClient, server := s.dial(dbAddress), s.accept(listener)
+	addresses := func(fd int) [2]netip.AddrPort {
+		s.await(fd, unix.POLLRDHUP)
+		v, err := inspect(fd)
+		require.NoError(t, err)
+		return [2]netip.AddrPort{v.local, v.remote}
+	}
+	for _, gone := range []int{goneServer, goneClient} {
+		s.send(gone, "bye")
+		require.NoError(t, unix.Close(gone))
+	}
+	fds, want := []int{client, server, listener}, [][2]netip.AddrPort{addresses(client), addresses(server)}
+	for range 2 {
+		var tokens images
+		s, tokens = s.cycle(running{app.Web: fds})
+		fds = s.resume(app.Web, tokens)
+		require.Equal(t, want, [][2]netip.AddrPort{addresses(fds[0]), addresses(fds[1])})
+	}
+	for _, fd := range fds[:2] {
+		s.expect(fd, "bye")
+		s.expectEnd(fd, nil)
+	}
+	s.send(s.dial(dbAddress), "new")
+	s.expect(s.accept(fds[2]), "new")
+}
+
+func TestAConnectionThatItsListenerDefersPutsOffTheSave(t *testing.T) {
+	s := wake(t, nil)
+	listener := s.listen(dbAddress, sockopt.Int(unix.IPPROTO_TCP, unix.TCP_DEFER_ACCEPT, 600))
+	_, _, err := s.trySave(running{app.Web: {listener, s.dial(dbAddress)}})
+	require.ErrorIs(t, err, fdstate.ErrBusy)
+}
+
+func TestOptionsOfASocketThatIsYetToConnectSurvive(t *testing.T) {
+	s := wake(t, nil)
+	options := []sockopt.Option{sockopt.Int(unix.IPPROTO_TCP, unix.TCP_SYNCNT, 2), sockopt.Int(unix.IPPROTO_TCP, unix.TCP_MAXSEG, 1000)}
+	anyPort := netip.AddrPortFrom(dbAddress.Addr(), 0)
+	refused := s.socket(anyPort)
+	require.ErrorIs(t, connect(refused, anyPort, dbAddress), unix.ECONNREFUSED)
+	s, tokens := s.cycle(running{app.Web: {s.socket(anyPort, options...), refused}})
+	got, err := sockopt.Read(s.resume(app.Web, tokens)[0])
+	require.NoError(t, err)
+	require.Subset(t, got, options)
+}
+
 // fill writes until both of a connection's buffers are full.
 func fill(t *testing.T, fd int) string {
 	require.NoError(t, unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, 200<<10))

@@ -31,6 +31,9 @@ func rebuild(ends []end, uid int) ([]int, error) {
 	b := builder{ends: ends, uid: uid, fds: slices.Repeat([]int{-1}, len(ends)), scaffold: -1}
 	err := b.each(b.makePair, paired)
 	if err == nil {
+		err = b.each(b.makeWidowInPlace, orphaned)
+	}
+	if err == nil {
 		err = b.each(b.makeLone, listening, unused)
 	}
 	if err == nil {
@@ -93,6 +96,23 @@ func (b *builder) makePair(server int) (err error) {
 	return errors.Join(refill(b.fds[client], b.ends[server].Unread), refill(b.fds[server], b.ends[client].Unread))
 }
 
+// makeWidowInPlace keeps the addresses of an end whose peer is gone. It leaves to makeWidow one
+// whose peer was not on the loopback, or had a port that the node holds.
+func (b *builder) makeWidowInPlace(i int) error {
+	e := b.ends[i]
+	if !e.Remote.Addr().Unmap().IsLoopback() {
+		return nil
+	}
+	own, peer, err := b.connection(e.Local, e.Remote)
+	if err == nil {
+		b.fds[i] = own
+		return leave(peer, e)
+	} else if own >= 0 {
+		abort(own)
+	}
+	return nil
+}
+
 // makeWidow makes an end whose peer is gone, by giving it one for a moment.
 func (b *builder) makeWidow(i int) (err error) {
 	anyPort := netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), 0)
@@ -104,12 +124,17 @@ func (b *builder) makeWidow(i int) (err error) {
 	if b.fds[i], peer, err = b.connection(own, anyPort); err != nil {
 		return err
 	}
-	if b.ends[i].Condition == reset {
+	return leave(peer, b.ends[i])
+}
+
+// leave has a peer send its last bytes to the end, and go as the real one did.
+func leave(peer int, e end) error {
+	if e.Condition == reset {
 		defer abort(peer)
 	} else {
 		defer unix.Close(peer)
 	}
-	return errors.Join(setOptions(peer, []sockopt.Option{sendAtOnce}), refill(peer, b.ends[i].Unread))
+	return errors.Join(setOptions(peer, []sockopt.Option{sendAtOnce}), refill(peer, e.Unread))
 }
 
 func (b *builder) connection(from, to netip.AddrPort) (client, server int, err error) {

@@ -43,6 +43,8 @@ type end struct {
 	Shut bool `cbor:"9,keyasint,omitempty"`
 	// Owing has earlier releases wake this end's part with its peer, as this one always does.
 	Owing bool `cbor:"10,keyasint,omitempty"`
+	// Remote is where the peer was, if it is not saved too. Earlier releases did not record it.
+	Remote netip.AddrPort `cbor:"11,keyasint"`
 }
 
 func encode(ends []end) ([]byte, error) {

@@ -141,6 +141,7 @@ func (t *Table) describe(sockets []socket) ([]end, error) {
 			e.Condition, e.Peer = paired, peer
 			e.Unread, err = unread(v.fd)
 		} else {
+			e.Remote = v.remote
 			e.Unread, err = t.unpairedBytes(v)
 		}
 		if err != nil {

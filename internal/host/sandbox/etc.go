@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -14,6 +15,9 @@ const (
 	// ownEtc is the layer that lies over /etc.
 	ownEtc = "/run/etc"
 )
+
+// ownFileTime dates the files that each sandbox is given anew, so that one which is open across a sleep has not changed.
+var ownFileTime = time.Date(2000, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 var etcFiles = map[string]string{
 	"hostname":      hostname + "\n",
@@ -55,5 +59,6 @@ func (r *root) coverEtc(hidden []string) (passwd, group *os.File) {
 func nameUser(passwd, group *os.File, t Tenant) error {
 	_, passwdErr := fmt.Fprintf(passwd, "root:x:0:0::/:/bin/false\nnobody:x:65534:65534::/:/bin/false\n%s:x:%d:%[2]d::%s:/bin/sh\n", t.User, t.UID, TempDir)
 	_, groupErr := fmt.Fprintf(group, "root:x:0:\nnogroup:x:65534:\n%s:x:%d:\n", t.User, t.UID)
-	return errors.Join(passwdErr, groupErr)
+	times := []unix.Timeval{{Sec: ownFileTime.Unix()}, {Sec: ownFileTime.Unix()}}
+	return errors.Join(passwdErr, groupErr, unix.Futimes(int(passwd.Fd()), times), unix.Futimes(int(group.Fd()), times))
 }

@@ -214,6 +214,7 @@ func (r *root) mkdir(path string) {
 
 func (r *root) write(path, text string) {
 	r.do("write "+path, func() error { return os.WriteFile(r.dir+path, []byte(text), 0o644) })
+	r.do("date "+path, func() error { return os.Chtimes(r.dir+path, ownFileTime, ownFileTime) })
 }
 
 func (r *root) symlink(target, path string) {

@@ -3,11 +3,16 @@ package service
 import (
 	"cmp"
 	"maps"
+	"regexp"
+	"slices"
 	"strings"
 
 	"tidewell/internal/app"
 	"tidewell/internal/host/sandbox"
 )
+
+// permissionFlag turns on Node's permission model, which would refuse to read the shim. It may stand in a line for the shell.
+var permissionFlag = regexp.MustCompile(`(^|[\s"'=])--(experimental[-_])?permission($|[\s"'=;])`)
 
 // withRuntimeOptions adds to the user's own options those with which a runtime does not mind a sleep.
 func withRuntimeOptions(release app.Release) app.Release {
@@ -18,12 +23,12 @@ func withRuntimeOptions(release app.Release) app.Release {
 		// With time correction Erlang counts its system time on the monotonic clock, which skips a sleep.
 		"ERL_AFLAGS": "+c false",
 	}
-	commands := strings.Join(release.Web, " ")
+	words := append([]string{own("NODE_OPTIONS")}, release.Web...)
 	for _, worker := range release.Workers {
-		commands += strings.Join(worker.Argv, " ")
+		words = append(words, worker.Argv...)
 	}
-	if strings.Contains(own("NODE_OPTIONS")+commands, "-permission") {
-		delete(options, "NODE_OPTIONS") // Node's permission model would refuse to read the shim
+	if slices.ContainsFunc(words, permissionFlag.MatchString) {
+		delete(options, "NODE_OPTIONS")
 	}
 	env := map[string]string{}
 	maps.Copy(env, release.Env)

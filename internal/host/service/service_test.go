@@ -62,3 +62,14 @@ func TestNodeGetsNoShimUnderItsPermissionModel(t *testing.T) {
 	s := Programs{}.Web(app.Release{Web: []string{"node", "--permission", "--allow-fs-read=/app", "server.js"}}, FirstWebPort)
 	require.NotContains(t, strings.Join(s.Env, " "), "NODE_OPTIONS")
 }
+
+func TestOnlyThePermissionFlagTakesNodesShimAway(t *testing.T) {
+	for line, keeps := range map[string]bool{
+		"node sync-permissions.js": true, "node job.js --permissions=all": true, "./check --permission-file x": true,
+		"node --experimental-permission job.js": false, "NODE_OPTIONS='--permission' node job.js": false,
+	} {
+		workers := []app.Worker{{Name: "worker", Argv: []string{"/bin/sh", "-c", line}}}
+		s := Programs{}.Web(app.Release{Web: []string{"node", "server.js"}, Workers: workers}, FirstWebPort)
+		require.Equal(t, keeps, strings.Contains(strings.Join(s.Env, " "), "NODE_OPTIONS=--require"), line)
+	}
+}

@@ -5,6 +5,7 @@ set up something that cannot be saved; their docstring is part of the expected e
 """
 
 import array
+import contextlib
 import ctypes
 import errno
 import fcntl
@@ -19,7 +20,7 @@ import sys
 import threading
 import time
 import traceback
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 libc = ctypes.CDLL(None, use_errno=True)
 libc.shmat.restype = ctypes.c_void_p
@@ -434,6 +435,164 @@ def test_system_v() -> None:
     same((libc.msgrcv(queue, message, 50, 0, IPC_NOWAIT), message.raw[8:12]), (4, b"five"))
     c(libc.shmdt(ctypes.c_void_p(address)))
     fails(errno.EINVAL, lambda: c(libc.shmctl(doomed, IPC_RMID, None)))
+
+
+def test_named_pipes_between_their_users() -> None:
+    def hung_up(fd: int) -> bool:
+        poller = select.poll()
+        poller.register(fd)
+        return any(events & select.POLLHUP for _, events in poller.poll(0))
+
+    readers = {}
+    for name in ("unused", "left", "written", "unread"):
+        os.mkfifo("/tmp/" + name)
+        readers[name] = os.open("/tmp/" + name, os.O_RDONLY | os.O_NONBLOCK)
+    os.close(os.open("/tmp/left", os.O_WRONLY))
+    readers["late"] = os.open("/tmp/left", os.O_RDONLY | os.O_NONBLOCK)
+    writer = os.open("/tmp/written", os.O_WRONLY)
+    os.write(os.open("/tmp/unread", os.O_WRONLY), b"for the next")
+    os.close(readers.pop("unread"))
+    pause()
+    same([name for name, fd in readers.items() if hung_up(fd)], ["left"])
+    os.close(writer)
+    os.close(os.open("/tmp/unused", os.O_WRONLY))
+    same([name for name, fd in readers.items() if not hung_up(fd)], ["late"])
+    same(os.read(os.open("/tmp/unread", os.O_RDONLY | os.O_NONBLOCK), 99), b"for the next")
+
+
+def test_watches_see_nothing_of_a_wake() -> None:
+    all_changes = 0xFCE
+    os.mkdir("/tmp/watched")
+    create("/tmp/watched/file", b"text")
+    os.open("/tmp/watched", os.O_TMPFILE | os.O_RDWR)
+    notify = c(libc.inotify_init1(os.O_NONBLOCK))
+    for path in (b"/tmp", b"/tmp/watched", b"/tmp/watched/file"):
+        c(libc.inotify_add_watch(notify, path, all_changes))
+    removed = c(libc.inotify_add_watch(notify, b"/usr", IN_CREATE))
+    libc.inotify_rm_watch(notify, removed)
+    os.read(notify, 4096)
+    pause()
+    fails(errno.EAGAIN, lambda: os.read(notify, 4096))
+    same(libc.inotify_add_watch(notify, b"/usr/lib", IN_CREATE), removed + 1)
+
+
+def test_modes_and_seals_of_nameless_files() -> None:
+    no_exec_seal = 8
+    plain, guarded, deleted = os.memfd_create("plain"), os.memfd_create("guarded", no_exec_seal), create("/tmp/gone")
+    os.unlink("/tmp/gone")
+    os.fchmod(deleted, 0o400)
+    os.write(guarded, b"..")
+    view = mmap.mmap(guarded, 2)
+    before = [(os.fstat(fd).st_mode, fcntl.fcntl(fd, fcntl.F_GET_SEALS)) for fd in (plain, guarded, deleted)]
+    pause()
+    same([(os.fstat(fd).st_mode, fcntl.fcntl(fd, fcntl.F_GET_SEALS)) for fd in (plain, guarded, deleted)], before)
+    os.pwrite(guarded, b"x", 1)
+    same(view[:], b".x")
+
+
+def test_full_unix_sockets() -> None:
+    filled = []
+    for piece, buffer in ((32768, 0), (8192, 0), (30000, 0), (32768, 50000), (100, 0)):
+        writer, reader = socket.socketpair()
+        if buffer:
+            writer.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, buffer)
+        sent = b""
+        with contextlib.suppress(BlockingIOError):
+            while True:
+                data = os.urandom(piece)
+                sent += data[: writer.send(data, socket.MSG_DONTWAIT)]
+        filled.append((writer, reader, sent, writer.getsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF)))
+    pause()
+    for writer, reader, sent, buffer in filled:
+        same((reader.recv(1 << 20) == sent, writer.getsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF)), (True, buffer))
+
+
+def reset_by_peer(kind: int, last_words: bytes) -> socket.socket:
+    own, peer = socket.socketpair(type=kind)
+    own.send(b"never read")
+    if last_words:
+        peer.send(last_words)
+    peer.close()
+    return own
+
+
+def test_unix_sockets_that_were_reset() -> None:
+    stream, packets = reset_by_peer(socket.SOCK_STREAM, b"bye"), reset_by_peer(socket.SOCK_SEQPACKET, b"")
+    pause()
+    same(stream.recv(9), b"bye")
+    for own in (stream, packets):
+        fails(errno.ECONNRESET, lambda: own.recv(9))
+        same(own.recv(9), b"")
+
+
+def packets_behind_a_reset() -> None:
+    own = reset_by_peer(socket.SOCK_SEQPACKET, b"bye")
+    pause()
+    fails(errno.ECONNRESET, lambda: own.recv(9))
+    same((own.recv(9), own.recv(9)), (b"bye", b""))
+
+
+def test_names_of_unix_clients() -> None:
+    listener, pairs = socket.create_server("/tmp/door", family=socket.AF_UNIX), []
+    for name in ("/tmp/client", ""):
+        client = socket.socket(socket.AF_UNIX)
+        client.bind(name)
+        client.connect("/tmp/door")
+        pairs.append((client, listener.accept()[0]))
+    before = [(end.getsockname(), end.getpeername()) for pair in pairs for end in pair]
+    pause()
+    same([(end.getsockname(), end.getpeername()) for pair in pairs for end in pair], before)
+
+
+def test_readiness_signals_name_their_descriptor() -> None:
+    number, info = signal.SIGRTMIN + 1, ctypes.create_string_buffer(128)
+    signal.pthread_sigmask(signal.SIG_BLOCK, [number])
+    pairs = [os.pipe(), tuple(end.detach() for end in socket.socketpair())]
+    for reader, _ in pairs:
+        for command, value in ((fcntl.F_SETOWN, os.getpid()), (fcntl.F_SETSIG, number), (fcntl.F_SETFL, os.O_ASYNC)):
+            fcntl.fcntl(reader, command, value)
+    pause()
+    for reader, writer in pairs:
+        os.write(writer, b"x")
+        c(libc.sigwaitinfo(struct.pack("Q120x", 1 << (number - 1)), info))
+        same(struct.unpack_from("i", info, 24)[0], reader)
+
+
+def test_ticks_of_the_boot_clock() -> None:
+    fd, period, began = c(libc.timerfd_create(time.CLOCK_BOOTTIME, 0)), 0.05, time.clock_gettime(time.CLOCK_BOOTTIME)
+    c(libc.timerfd_settime(fd, 0, struct.pack("4q", 0, int(period * 1e9), 0, int(period * 1e9)), None))
+    pause()
+    passed = time.clock_gettime(time.CLOCK_BOOTTIME) - began
+    assert struct.unpack("Q", os.read(fd, 8))[0] * period > passed - 1
+
+
+def test_options_of_datagram_sockets() -> None:
+    segment, own = 103, socket.socket(type=socket.SOCK_DGRAM)
+    options = [(socket.IPPROTO_IP, socket.IP_RECVTOS, 1), (socket.IPPROTO_IP, socket.IP_MULTICAST_TTL, 9), (socket.IPPROTO_UDP, segment, 500)]
+    for option in options:
+        own.setsockopt(*option)
+    pause()
+    same([(level, name, own.getsockopt(level, name)) for level, name, _ in options], options)
+
+
+def listed_in_part(count: int) -> tuple[list[str], Iterator[os.DirEntry[str]]]:
+    for number in range(count):
+        os.close(create(f"/tmp/{os.urandom(4).hex()}-{number:0200}"))
+    listing = os.scandir("/tmp")
+    return [next(listing).name], listing
+
+
+def test_listing_that_the_kernel_has_finished() -> None:
+    seen, listing = listed_in_part(20)
+    pause()
+    same(sorted(seen + [entry.name for entry in listing]), sorted(os.listdir("/tmp")))
+
+
+def busy_listing() -> None:
+    """the folder /tmp is listed in part"""
+    seen, listing = listed_in_part(300)
+    pause()
+    same(sorted(seen + [entry.name for entry in listing]), sorted(os.listdir("/tmp")))
 
 
 def refuse_netlink() -> None:
