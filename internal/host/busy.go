@@ -17,7 +17,7 @@ const (
 	busyStep    = 200 * time.Millisecond
 	// busyShare is the share of one CPU from which a part counts as working. Idle
 	// runtimes and pollers stay near 1%.
-	busyShare = 0.1
+	busyShare, leastBusyShare = 0.1, 0.02
 )
 
 // Busy says why the stack must not sleep yet, or "" if it is idle. It watches the
@@ -45,7 +45,10 @@ func (in *Instance) Busy(ctx context.Context) string {
 			return reason
 		}
 	}
-	if reason := judge(samples); reason != "" {
+	in.mu.Lock()
+	cpus := in.release.Limits.CPUs
+	in.mu.Unlock()
+	if reason := judge(samples, cpus); reason != "" {
 		return reason
 	}
 	return in.agenda(ctx, running).busy()
@@ -71,40 +74,41 @@ type activity struct {
 	at            time.Time
 	cpu           map[app.Part]time.Duration
 	inTransaction bool
-	// dbWrittenBytes counts what the sessions wrote to files, which is mostly commits.
+	// dbWrittenBytes counts what the database wrote for its sessions, which is mostly commits.
 	dbWrittenBytes int64
 }
 
 func observe(running map[app.Part]*process) activity {
 	a := activity{at: time.Now(), cpu: map[app.Part]time.Duration{}}
 	for name, proc := range running {
-		for member := range proc.cell.Members() {
-			if name == app.DB && !a.addSession(member) {
-				continue // vacuums and checkpoints can go on after a wake
-			}
-			a.cpu[name] += member.CPU()
+		if name == app.DB {
+			a.addDatabase(proc.cell)
+		} else {
+			a.cpu[name] = proc.cell.CPU()
 		}
 	}
 	return a
 }
 
-func (a *activity) addSession(member sandbox.Member) bool {
-	session := service.ParseSession(member.Title())
-	if session == service.NotASession {
-		return false
+// addDatabase counts sessions that have ended too, as the first process inherits their counts.
+func (a *activity) addDatabase(cell *sandbox.Cell) {
+	for member := range cell.Members() {
+		if title := member.Title(); !service.IsHousekeeper(title) {
+			a.inTransaction = a.inTransaction || service.ParseSession(title) == service.InTransaction
+			a.cpu[app.DB] += member.CPU()
+			a.dbWrittenBytes += member.WrittenBytes()
+		}
 	}
-	a.inTransaction = a.inTransaction || session == service.InTransaction
-	a.dbWrittenBytes += member.WrittenBytes()
-	return true
 }
 
-func judge(samples []activity) string {
+// judge takes the stack's quota of processors, or zero.
+func judge(samples []activity, cpus float64) string {
 	inTransaction, writing := 0, 0
 	for i, sample := range samples[1:] {
 		if sample.inTransaction {
 			inTransaction++
 		}
-		if sample.dbWrittenBytes > samples[i].dbWrittenBytes {
+		if sample.dbWrittenBytes != samples[i].dbWrittenBytes {
 			writing++
 		}
 	}
@@ -115,8 +119,12 @@ func judge(samples []activity) string {
 	case writing > busySamples/2:
 		return "the app keeps writing to the database"
 	}
+	enough := busyShare
+	if cpus > 0 { // parts at work share the quota
+		enough = min(enough, max(cpus/float64(len(app.Parts)+1), leastBusyShare))
+	}
 	for _, name := range app.Parts {
-		if share := float64(last.cpu[name]-first.cpu[name]) / float64(last.at.Sub(first.at)); share >= busyShare {
+		if share := float64(last.cpu[name]-first.cpu[name]) / float64(last.at.Sub(first.at)); share >= enough {
 			return fmt.Sprintf("%s is working in the background, on %.0f%% of a CPU", name, 100*share)
 		}
 	}

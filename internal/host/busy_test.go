@@ -1,6 +1,7 @@
 package host
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -63,4 +64,47 @@ func TestWorkPutsSleepOff(t *testing.T) {
 	s.awaitBusy("keeps writing to the database")
 	s.eval(`kept.job.kill()`)
 	s.awaitBusy("")
+}
+
+func TestWorkOfProcessesThatHaveEndedPutsSleepOff(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	s.eval("1")
+	begin := func(program, script string) {
+		s.eval(fmt.Sprintf(`kept.job?.kill(); kept.job = require("child_process").spawn(%q, [{sh: "-c", perl: "-e"}[%[1]q], %q]); 0`, program, script))
+	}
+	// Each step is over before the look that follows it.
+	written := func() int64 { return observe(s.running()).dbWrittenBytes }
+	s.mustRun(`psql $DATABASE_URL -c "CREATE TABLE done (n int)"`)
+	before := written()
+	s.mustRun(`psql $DATABASE_URL -c "INSERT INTO done VALUES (1)"`)
+	eventually(t, "the session is gone", func() bool { return len(s.pids("127.0.0.1(")) == 0 })
+	require.Greater(t, written(), before, "by a session that has ended")
+
+	lasting := s.database()
+	_, err := lasting.Exec(s.context(), "SET synchronous_commit = off")
+	require.NoError(t, err)
+	before = written()
+	_, err = lasting.Exec(s.context(), "INSERT INTO done VALUES (2)")
+	require.NoError(t, err)
+	eventually(t, "an asynchronous commit counts", func() bool { return written() > before })
+
+	used := func() time.Duration { return observe(s.running()).cpu[app.Web] }
+	idle := used()
+	begin("perl", `$SIG{CHLD} = "IGNORE"; unless (fork) { 1 while (times)[0] < 0.5; exit } wait; open F, ">/tmp/ended"; sleep`)
+	eventually(t, "the child has ended", func() bool { return s.eval(`require("fs").existsSync("/tmp/ended")`) == "true" })
+	require.Greater(t, used()-idle, 450*time.Millisecond, "by a child that nobody waited for")
+
+	begin("sh", `while sleep 0.2; do psql $DATABASE_URL -c "SELECT count(*) FROM done"; done >/dev/null`)
+	eventually(t, "a poller that connects each time does not count as a writer", func() bool {
+		reason := s.Busy(s.context())
+		return !strings.Contains(reason, "database")
+	})
+}
+
+func TestWorkUnderALowQuotaPutsSleepOff(t *testing.T) {
+	now := time.Now()
+	samples := []activity{{at: now}, {at: now.Add(time.Second), cpu: map[app.Part]time.Duration{app.Web: 50 * time.Millisecond}}}
+	require.Empty(t, judge(samples, 0))
+	require.Contains(t, judge(samples, 0.1), "working in the background")
 }

@@ -77,6 +77,7 @@ type Host struct {
 	kept      *kept.Store
 	mapped    mappedFiles
 	instances sync.Map       // app.ID to the *Instance that is not killed yet
+	builds    sync.Map       // an app's name to a channel that the end of its build closes
 	outbound  egress.Options // what all stacks' gateways share
 }
 

@@ -29,6 +29,7 @@ func (in *Instance) openNetwork() (*network, error) {
 	if err != nil {
 		return nil, err
 	}
+	in.limitCPU(box, in.spec.Release)
 	opts := link.Options{
 		InNet:  box.Do,
 		UID:    in.uid,
@@ -48,6 +49,13 @@ func (in *Instance) openNetwork() (*network, error) {
 	outbound.Gate, outbound.Logf, outbound.Unread = in.spec.Gate, in.log.Printf, box.Unread
 	outbound.Diverted = func(conn *net.TCPConn) error { return in.serveHeldCaller(links, conn) }
 	return &network{box: box, links: links, gateway: egress.Serve(box.Exit, box.Resolver, outbound)}, nil
+}
+
+// limitCPU holds all that runs in the stack to the release's quota.
+func (in *Instance) limitCPU(box *sandbox.Box, release app.Release) {
+	if err := box.LimitCPU(release.Limits.CPUs); err != nil {
+		in.host.opts.Logger.Warn("a stack's limit on processors was not set", "stack", in.spec.ID, "error", err)
+	}
 }
 
 func (n *network) close() {

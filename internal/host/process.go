@@ -28,6 +28,7 @@ type program struct {
 	volume    app.Part // whose volume is at /data, if any
 	appDir    string   // the node's folder that is at /app, if any
 	imageRoot string
+	pool      string // see sandbox.Tenant
 	version   int
 }
 
@@ -74,7 +75,7 @@ func (in *Instance) newProcess(p program, echo io.Writer) (*process, error) {
 		return nil, err
 	}
 	uid := in.uid
-	cell, err := network.box.Claim(sandbox.Tenant{UID: uid, User: p.User, Limits: p.Limits, ShowLimits: p.volume == app.Web, ImageRoot: p.imageRoot})
+	cell, err := network.box.Claim(sandbox.Tenant{UID: uid, User: p.User, Limits: p.Limits, Pool: p.pool, ShowLimits: p.volume == app.Web, ImageRoot: p.imageRoot})
 	if err != nil {
 		return nil, err
 	}

@@ -142,6 +142,7 @@ func (in *Instance) SetRelease(release app.Release, bundleDir string) {
 	in.work.Add(1)
 	defer in.work.Done()
 	in.release, in.bundleDir = release, bundleDir
+	in.limitCPU(network.box, release)
 	if old := in.unseat(network, drainLimit); old != nil && contested {
 		in.parts[app.Web].predecessor = old.gone
 	}
@@ -218,6 +219,7 @@ func (c *Candidate) Promote() {
 		in.mu.Lock()
 		defer in.mu.Unlock()
 		in.release, in.bundleDir = c.release, c.bundleDir
+		in.limitCPU(c.proc.net.box, c.release)
 		c.stepDown()
 		in.displace(c.proc.net, drainLimit)
 		p.status = PartStatus{Note: "it was deployed", Asked: time.Now()}

@@ -11,11 +11,14 @@ import (
 	"path/filepath"
 	"reflect"
 
+	"golang.org/x/sys/unix"
+
 	"tidewell/internal/app"
 	"tidewell/internal/engine/stub"
 	"tidewell/internal/host/egress"
 	"tidewell/internal/host/sandbox"
 	"tidewell/internal/host/service"
+	"tidewell/internal/wait"
 )
 
 // Run runs a one-off command and returns its exit status. Ending ctx kills it.
@@ -42,10 +45,13 @@ func (in *Instance) Run(ctx context.Context, spec RunSpec) (_ int, err error) {
 	return in.runGuest(g.ctx, program, spec.Stdin, stdout, stderr)
 }
 
-// runGuest runs a program to its end. The caller has been admitted as a guest.
+// runGuest runs a program to its end, within limits that it shares with those of its source. The caller has been admitted as a guest.
 func (in *Instance) runGuest(ctx context.Context, program program, stdin io.Reader, stdout, stderr io.Writer) (int, error) {
+	program.pool = program.source
 	proc, err := in.newProcess(program, nil)
-	if err != nil {
+	if errors.Is(err, unix.EAGAIN) {
+		return 0, fmt.Errorf("the commands that already run have all the processes that the app may have: %w", err)
+	} else if err != nil {
 		return 0, err
 	}
 	defer proc.close()
@@ -67,11 +73,16 @@ func (in *Instance) runGuest(ctx context.Context, program program, stdin io.Read
 	return status, err
 }
 
-// Build runs a build command, and fails unless it exits with status 0.
+// Build runs a build command, and fails unless it exits with status 0. An app's builds take turns, as each has its whole limits.
 func (h *Host) Build(ctx context.Context, spec BuildSpec) error {
+	done, err := h.awaitBuildTurn(ctx, spec.ID.Name())
+	if err != nil {
+		return err
+	}
+	defer done()
 	uid, release := h.uids.lease(spec.ID)
 	defer release()
-	err := filepath.WalkDir(spec.Dir, func(path string, _ fs.DirEntry, err error) error {
+	err = filepath.WalkDir(spec.Dir, func(path string, _ fs.DirEntry, err error) error {
 		if err != nil {
 			return err
 		}
@@ -102,6 +113,18 @@ func (h *Host) Build(ctx context.Context, spec BuildSpec) error {
 		err = checkFolder(spec.Dir, limitBytes)
 	}
 	return err
+}
+
+func (h *Host) awaitBuildTurn(ctx context.Context, name string) (done func(), _ error) {
+	for own := make(chan struct{}); ; {
+		other, taken := h.builds.LoadOrStore(name, own)
+		if !taken {
+			return func() { h.builds.Delete(name); close(own) }, nil
+		}
+		if err := wait.On(ctx, other.(chan struct{})); err != nil {
+			return nil, err
+		}
+	}
 }
 
 // runOnFolder runs a command that may change one of the node's folders, which it sees at path.
@@ -167,7 +190,7 @@ func runToEnd(ctx context.Context, cell *sandbox.Cell, cmd stub.Command, stdin i
 	case ctx.Err() != nil:
 		return 0, context.Cause(ctx)
 	case err == nil && cell.Init.ExitCode() != 0 && cell.OutOfMemory():
-		return 0, errors.New("the command passed the app's memory limit and was killed")
+		return 0, errors.New("the command passed the app's memory limit, which its commands share, and was killed")
 	}
 	return cell.Init.ExitCode(), err
 }

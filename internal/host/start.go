@@ -202,6 +202,9 @@ func (s *start) boot(ctx context.Context) (*process, error) {
 		return nil, err
 	}
 	proc.startWorkers()
+	if s.name == app.DB || s.sealed.DataOnly { // the time allowed for a recovery does not grow with a low quota
+		defer proc.net.box.LiftCPULimit()()
+	}
 	if s.sealed.DataOnly {
 		s.loadData(ctx, proc)
 	}

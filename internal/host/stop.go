@@ -88,6 +88,9 @@ func (p *process) stop(note string) {
 	overdue := time.AfterFunc(p.StopTimeout, p.cell.Init.Kill)
 	go func() {
 		defer overdue.Stop()
+		if p.volume != app.Web { // a server has only so long to save its data
+			defer p.net.box.LiftCPULimit()()
+		}
 		if p.askToLeave() != nil {
 			p.cell.Init.Kill()
 		}

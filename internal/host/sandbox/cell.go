@@ -29,6 +29,8 @@ type Tenant struct {
 	// User is the name of UID in the cell's /etc/passwd.
 	User   string
 	Limits Limits
+	// Pool, if set, names the cells of a box that share one limit on memory and processes: the highest of theirs.
+	Pool string
 	// ShowLimits mounts the cell's cgroup, read-only, where runtimes look for it.
 	ShowLimits bool
 	// ImageRoot is an unpacked container image to show instead of the system's folders.
@@ -41,6 +43,7 @@ type Cell struct {
 
 	passwd, group *os.File
 	cgroup        *cgroup
+	leaveBox      func() // nil until it is claimed
 	closeOnce     sync.Once
 
 	limitMu sync.Mutex
@@ -49,10 +52,16 @@ type Cell struct {
 
 // Claim returns an empty cell for the tenant.
 func (b *Box) Claim(t Tenant) (*Cell, error) {
-	cell, err := b.takeCell(t.ImageRoot)
+	parent, leave, err := b.admit(&t)
+	var cell *Cell
+	if err == nil {
+		cell, err = b.takeCell(t, parent)
+	}
 	if err != nil {
+		leave()
 		return nil, err
 	}
+	cell.leaveBox = leave
 	err = nameUser(cell.passwd, cell.group, t)
 	if err == nil {
 		cell.limits, err = t.Limits, cell.cgroup.limit(t.Limits)
@@ -67,22 +76,22 @@ func (b *Box) Claim(t Tenant) (*Cell, error) {
 	return cell, nil
 }
 
-func (b *Box) takeCell(imageRoot string) (*Cell, error) {
-	if imageRoot == "" {
+func (b *Box) takeCell(t Tenant, parent *cgroup) (*Cell, error) {
+	if t.ImageRoot == "" && t.Pool == "" {
 		select {
 		case cell := <-b.spare:
 			return cell, nil
 		default:
 		}
 	}
-	return b.newCell(imageRoot)
+	return b.newCell(t.ImageRoot, parent)
 }
 
-func (b *Box) newCell(imageRoot string) (*Cell, error) {
+func (b *Box) newCell(imageRoot string, parent *cgroup) (*Cell, error) {
 	c := &Cell{}
 	err := stub.OnOwnThread(func() (err error) {
 		opts := stub.Options{Seccomp: b.factory.filter}
-		if c.cgroup, err = b.factory.cgroups.take(); err != nil {
+		if c.cgroup, err = parent.takeChild(); err != nil {
 			return err
 		}
 		join, err := c.cgroup.open(&opts)
@@ -243,5 +252,8 @@ func (c *Cell) Close() {
 		defer c.limitMu.Unlock()
 		c.limits = Limits{}
 		c.cgroup.release()
+		if c.leaveBox != nil {
+			c.leaveBox()
+		}
 	})
 }

@@ -11,48 +11,89 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"tidewell/internal/app"
 	"tidewell/internal/engine/stub"
 )
 
 const (
 	cpuPeriodMicros = 100_000
-	// maxIdleCgroups bounds the empty cgroups kept for reuse. A memory cgroup is slow
+	// maxIdleCgroups bounds the boxes' cgroups that are kept for reuse, each with a few cells'. A memory cgroup is slow
 	// to make, and once removed it lingers for as long as any page it read is cached.
-	maxIdleCgroups = 256
+	maxIdleCgroups = 96
 )
 
 var errNoCPU = errors.New("the node's cgroup lacks the cpu controller, so it cannot limit or share out CPU time: " +
 	"start the node under `systemd-run --scope -p Delegate=yes`")
 
 // cgroupTree is the folder beneath the node's own cgroup that holds one cgroup for
-// each cell. Its methods, and those of its cgroups, do nothing on nil.
+// each box. Its methods, and those of its cgroups, do nothing on nil.
 type cgroupTree struct {
-	layout cgroupLayout
-	name   string
-	noCPU  bool // the cpu controller is missing
-	next   atomic.Int64
-	idle   chan *cgroup
+	layout  cgroupLayout
+	name    string
+	offered []string // the controllers
+	noCPU   bool     // the cpu controller is missing
+	next    atomic.Int64
+	idle    chan *cgroup
 }
 
 type cgroup struct {
 	tree   *cgroupTree
-	name   string // relative to the node's own cgroup
-	limits Limits // in force
+	name   string       // relative to the node's own cgroup
+	limits Limits       // in force
+	home   chan *cgroup // where it waits for its next use
+
+	// Of one that holds others.
+	idle  chan *cgroup
+	pools map[string]*cgroup
 }
 
+// take returns a cgroup for a box.
 func (t *cgroupTree) take() (*cgroup, error) {
 	if t == nil {
 		return nil, nil
 	}
+	return takeIdle(t.idle, func() (*cgroup, error) { return t.makeParent(fmt.Sprint(t.name, "/", t.next.Add(1))) })
+}
+
+// takeChild returns a cgroup for a cell.
+func (g *cgroup) takeChild() (*cgroup, error) {
+	if g == nil {
+		return nil, nil
+	}
+	return takeIdle(g.idle, func() (*cgroup, error) { return g.tree.make(fmt.Sprint(g.name, "/", g.tree.next.Add(1))) })
+}
+
+func takeIdle(idle chan *cgroup, fresh func() (*cgroup, error)) (*cgroup, error) {
 	select {
-	case g := <-t.idle:
+	case g := <-idle:
 		return g, nil
 	default:
 	}
-	g := &cgroup{tree: t, name: fmt.Sprint(t.name, "/", t.next.Add(1))}
-	if err := t.layout.mkdir(g.name); err != nil {
-		return nil, errors.Join(err, t.layout.remove(g.name))
+	g, err := fresh()
+	if err == nil {
+		g.home = idle
 	}
+	return g, err
+}
+
+func (t *cgroupTree) make(name string) (*cgroup, error) {
+	if err := t.layout.mkdir(name); err != nil {
+		return nil, errors.Join(err, t.layout.remove(name))
+	}
+	return &cgroup{tree: t, name: name}, nil
+}
+
+func (t *cgroupTree) makeParent(name string) (*cgroup, error) {
+	g, err := t.make(name)
+	if err != nil {
+		return nil, err
+	}
+	if t.layout.unified {
+		if err := handDown(g.path("memory", ""), t.offered); err != nil {
+			return nil, errors.Join(err, t.layout.remove(name))
+		}
+	}
+	g.idle, g.pools = make(chan *cgroup, len(app.Parts)+1), map[string]*cgroup{}
 	return g, nil
 }
 
@@ -74,9 +115,9 @@ func (g *cgroup) release() {
 	if next.MemoryBytes < 256<<20 || next.Processes < 64 || next.CPUs > 0 {
 		next = Limits{}
 	}
-	if !g.outOfMemory() && g.limit(next) == nil {
+	if g.limit(next) == nil && (g.idle != nil || !g.outOfMemory()) { // a parent's count is not used
 		select {
-		case g.tree.idle <- g:
+		case g.home <- g:
 			return
 		default:
 		}

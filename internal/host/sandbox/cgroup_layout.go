@@ -91,6 +91,9 @@ func findLayout(membership, mountinfo string) (cgroupLayout, error) {
 	}
 	switch len(controllers) {
 	case len(v1):
+		if dir, mounted := viewed["cpuacct"]; mounted {
+			v1["cpuacct"] = dir
+		}
 		return cgroupLayout{dirs: v1, viewed: viewed}, nil
 	case len(v2):
 		return cgroupLayout{unified: true, dirs: v2}, nil
@@ -115,7 +118,7 @@ func (l cgroupLayout) newTree() (*cgroupTree, error) {
 	if err != nil {
 		return nil, errors.Join(err, l.remove(name))
 	}
-	return &cgroupTree{layout: l, name: name, noCPU: !slices.Contains(offered, "cpu"), idle: make(chan *cgroup, maxIdleCgroups)}, nil
+	return &cgroupTree{layout: l, name: name, offered: offered, noCPU: !slices.Contains(offered, "cpu"), idle: make(chan *cgroup, maxIdleCgroups)}, nil
 }
 
 // offered returns the controllers that the node may use. It can do without cpu, which
@@ -146,18 +149,21 @@ func (l cgroupLayout) prepare(tree string, offered []string) error {
 		// By default all tenants together would weigh as much as one of the node's threads.
 		return writeControl(filepath.Join(own, tree, "cpu.shares"), strconv.Itoa(min(1024*runtime.NumCPU(), 1<<18)))
 	}
-	wanted := "+" + strings.Join(offered, " +")
-	enable := func(dir string) error { return writeControl(filepath.Join(dir, "cgroup.subtree_control"), wanted) }
-	err := enable(own)
+	err := handDown(own, offered)
 	for tries := 0; errors.Is(err, unix.EBUSY) && tries < 10; tries++ { // members may fork meanwhile
 		if err = l.moveMembersAside(); err == nil {
-			err = enable(own)
+			err = handDown(own, offered)
 		}
 	}
 	if err != nil {
 		return err
 	}
-	return enable(filepath.Join(own, tree))
+	return handDown(filepath.Join(own, tree), offered)
+}
+
+// handDown lets the children of a cgroup of version 2 use the controllers.
+func handDown(dir string, offered []string) error {
+	return writeControl(filepath.Join(dir, "cgroup.subtree_control"), "+"+strings.Join(offered, " +"))
 }
 
 // forbidSwap keeps the tree out of swap. A memory limit does not count what is there,
@@ -212,20 +218,24 @@ func (l cgroupLayout) mkdir(name string) error {
 	return nil
 }
 
-// remove deletes an empty cgroup and its children.
+// remove deletes an empty cgroup and all beneath it.
 func (l cgroupLayout) remove(name string) error {
 	var failures []error
 	for _, dir := range l.dirs {
-		dir = filepath.Join(dir, name)
-		children, _ := os.ReadDir(dir)
-		for _, child := range children {
-			if child.IsDir() {
-				_ = unix.Rmdir(filepath.Join(dir, child.Name())) // its parent reports a failure
-			}
-		}
-		if err := unix.Rmdir(dir); err != nil && err != unix.ENOENT {
-			failures = append(failures, &fs.PathError{Op: "remove cgroup", Path: dir, Err: err})
-		}
+		failures = append(failures, removeCgroup(filepath.Join(dir, name)))
 	}
 	return errors.Join(failures...)
+}
+
+func removeCgroup(dir string) error {
+	children, _ := os.ReadDir(dir)
+	for _, child := range children {
+		if child.IsDir() {
+			_ = removeCgroup(filepath.Join(dir, child.Name())) // its parent reports a failure
+		}
+	}
+	if err := unix.Rmdir(dir); err != nil && err != unix.ENOENT {
+		return &fs.PathError{Op: "remove cgroup", Path: dir, Err: err}
+	}
+	return nil
 }

@@ -29,7 +29,7 @@ func TestFindLayout(t *testing.T) {
 		"33 1 0:4 / /cg/pids rw - cgroup cgroup rw,pids\n")
 	require.NoError(t, err)
 	require.Equal(t, cgroupLayout{
-		dirs:   map[string]string{"cpu": "/cg/cpu", "memory": "/cg/memory/inner", "pids": "/cg/pids/box"},
+		dirs:   map[string]string{"cpu": "/cg/cpu", "cpuacct": "/cg/cpu", "memory": "/cg/memory/inner", "pids": "/cg/pids/box"},
 		viewed: map[string]string{"cpu": "/cg/cpu", "cpuacct": "/cg/cpu", "memory": "/cg/memory/inner"},
 	}, layout)
 
@@ -83,9 +83,11 @@ func TestCellsCannotSwap(t *testing.T) {
 	defer func() { require.NoError(t, tree.close()) }()
 	g, err := tree.take()
 	require.NoError(t, err)
+	g, err = g.takeChild()
+	require.NoError(t, err)
 	path := g.path("memory", "memory.swappiness")
 	if tree.layout.unified {
-		path = g.path("memory", "../memory.swap.max")
+		path = g.path("memory", "../../memory.swap.max")
 	}
 	setting, err := os.ReadFile(path)
 	require.NoError(t, err)

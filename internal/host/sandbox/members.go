@@ -3,6 +3,7 @@ package sandbox
 import (
 	"bufio"
 	"bytes"
+	"fmt"
 	"io"
 	"io/fs"
 	"iter"
@@ -77,7 +78,32 @@ func (m Member) CPU() time.Duration {
 	return time.Duration(ticks) * clockTick
 }
 
-// WrittenBytes returns how much the process has passed to write calls.
+// WrittenBytes returns how much the process and its reaped children have passed to write calls.
 func (m Member) WrittenBytes() int64 {
 	return int64(proc.Fields(m.read("io")).Number("wchar", 10))
+}
+
+// CPU returns a count of the time that the cell's processes have used. Without cgroups it misses those that nobody waited for.
+func (c *Cell) CPU() (used time.Duration) {
+	if used, counted := c.cgroup.usedCPU(); counted {
+		return used
+	}
+	for member := range c.Members() {
+		used += member.CPU()
+	}
+	return used
+}
+
+func (g *cgroup) usedCPU() (_ time.Duration, counted bool) {
+	if g == nil {
+		return 0, false
+	}
+	file, format, unit := g.path("cpuacct", "cpuacct.usage"), "%d", time.Nanosecond
+	if g.tree.layout.unified {
+		file, format, unit = g.path("cpu", "cpu.stat"), "usage_usec %d", time.Microsecond
+	}
+	text, _ := os.ReadFile(file)
+	var count int64
+	_, err := fmt.Sscanf(string(text), format, &count)
+	return time.Duration(count) * unit, err == nil
 }

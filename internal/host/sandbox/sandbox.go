@@ -1,6 +1,6 @@
 // Package sandbox makes the places where tenants' programs run.
 //
-// A Box is one stack's network namespace. A Cell in it holds one process tree: its
+// A Box is one stack's network namespace and share of the processors. A Cell in it holds one process tree: its
 // own pid, mount, ipc and uts namespaces, a cgroup, a seccomp filter, and a stub as
 // pid 1. Nothing in a box depends on the tenant until a cell is claimed, so the
 // Factory keeps a fixed number of them ready, each with a cell for every part.
@@ -170,6 +170,7 @@ func (f *Factory) awaitLull() bool {
 // Box is one stack's network, and the cells made ahead of time in it.
 type Box struct {
 	*Net
+	shares
 	factory *Factory
 	spare   chan *Cell
 }
@@ -180,8 +181,13 @@ func (f *Factory) newBox(cells int) (*Box, error) {
 		return nil, fmt.Errorf("make network namespace: %w", err)
 	}
 	box := &Box{Net: network, factory: f, spare: make(chan *Cell, cells)}
+	box.tenants = map[*Tenant]struct{}{}
+	if box.cgroup, err = f.cgroups.take(); err != nil {
+		box.Close()
+		return nil, fmt.Errorf("make cgroup: %w", err)
+	}
 	for range cells {
-		cell, err := box.newCell("")
+		cell, err := box.newCell("", box.cgroup)
 		if err != nil {
 			box.Close()
 			return nil, err
@@ -196,5 +202,6 @@ func (b *Box) Close() {
 	for range len(b.spare) {
 		(<-b.spare).Close()
 	}
-	b.close()
+	b.shares.close()
+	b.Net.close()
 }

@@ -166,3 +166,9 @@ func ParseSession(title string) Session {
 	}
 	return InTransaction
 }
+
+// IsHousekeeper reports whether a process title is of one whose work can as well go on after a wake.
+func IsHousekeeper(title string) bool {
+	return ParseSession(title) == NotASession && slices.ContainsFunc([]string{"checkpointer", "background writer", "autovacuum"},
+		func(name string) bool { return strings.HasPrefix(title, "postgres: "+name) })
+}

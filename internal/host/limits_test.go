@@ -1,0 +1,100 @@
+package host
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/app"
+)
+
+func TestThePartsShareOneQuotaOfProcessors(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	s.spec.Release.Limits.CPUs = 0.2
+	s.restart()
+	db, cache := s.database(), s.redis("PING")
+	require.NoError(t, cache.Err())
+	used := func() time.Duration { return s.running()[app.DB].cell.CPU() + s.running()[app.Cache].cell.CPU() }
+	before, began := used(), time.Now()
+	spun := make(chan error)
+	go func() {
+		spun <- s.redis("EVAL", "local ends = redis.call('TIME')[1] + 2; while redis.call('TIME')[1] + 0 < ends do end; return 1", 0).Err()
+	}()
+	_, err := db.Exec(s.context(), "DO $$ BEGIN WHILE clock_timestamp() < now() + '2 s' LOOP END LOOP; END $$")
+	require.NoError(t, err)
+	require.NoError(t, <-spun)
+	require.Less(t, (used()-before).Seconds()/time.Since(began).Seconds(), 0.27)
+}
+
+func TestADeployChangesTheQuotaOfProcessorsEitherWay(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	for _, cpus := range []float64{1, 2, 1, 0, 1} {
+		release := s.nextRelease("blue")
+		release.Limits.CPUs = cpus
+		s.deploy(release)
+		require.Equal(t, "1", s.eval("1"))
+	}
+}
+
+// hold runs a script that prints once and then waits, and returns when it has printed or ended.
+func (s *testStack) hold(script string) (ended <-chan error) {
+	r, w := io.Pipe()
+	result := make(chan error, 1)
+	spec := RunSpec{Release: s.spec.Release, BundleDir: s.spec.BundleDir, Argv: shell(script), Stdout: w}
+	go func() {
+		defer w.Close()
+		_, err := s.Run(s.t.Context(), spec)
+		result <- err
+	}()
+	_, _ = r.Read(make([]byte, 64))
+	return result
+}
+
+func TestCommandsShareOneLimit(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	s.spec.Release.Limits = app.Limits{MemoryBytes: 128 << 20, Processes: 20}
+	const script = `exec perl -e 'vec($held, 80 << 20, 8) = 1; syswrite STDOUT, "held"; sleep'`
+	first := s.hold(script)
+	require.Empty(t, first)
+	second := s.hold(script)
+	var err error
+	select {
+	case err = <-first:
+	case err = <-second:
+	case <-time.After(patience):
+	}
+	require.ErrorContains(t, err, "memory limit")
+
+	const forks = `exec perl -e 'for ($n = 0; $n < %d && defined($pid = fork); $n++) { sleep unless $pid } syswrite STDOUT, $n; %s'`
+	s.hold(fmt.Sprintf(forks, 10, "sleep"))
+	require.Equal(t, "4", s.mustRun(fmt.Sprintf(forks, 50, "")), "of 20, the three have two each and the second ten more")
+}
+
+func TestAnAppsBuildsTakeTurns(t *testing.T) {
+	t.Parallel()
+	h := newHost(t, Options{})
+	build := func(ctx context.Context, name, script string, output io.Writer) error {
+		return h.Build(ctx, BuildSpec{ID: app.NewID(name), Dir: t.TempDir(), Argv: shell(script), Output: output})
+	}
+	ctx, endFirst := context.WithCancel(t.Context())
+	defer endFirst()
+	r, w := io.Pipe()
+	ended := make(chan error)
+	go func() { ended <- build(ctx, "one", "echo; sleep 1000", w) }()
+	_, err := r.Read(make([]byte, 1))
+	require.NoError(t, err)
+	require.NoError(t, build(t.Context(), "other", "true", nil))
+	impatient, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	require.ErrorIs(t, build(impatient, "one", "true", nil), context.DeadlineExceeded)
+	endFirst()
+	require.Error(t, <-ended)
+	require.NoError(t, build(t.Context(), "one", "true", nil))
+}
