@@ -23,7 +23,8 @@ const (
 	maxWishes                      = 1000
 	// shortestSleep is the least that a sleep is worth. It is well within the life of a job's lock.
 	shortestSleep = 10 * time.Second
-	queuesTimeout = 3 * time.Second
+	// queuesTimeout is ample for a scan of a full cache.
+	queuesTimeout = 20 * time.Second
 )
 
 // agenda is the work that an app has in hand or ahead, by its own word and by its queues.
@@ -39,28 +40,27 @@ func (in *Instance) agenda(ctx context.Context, running map[app.Part]*process) (
 	in.mu.Lock()
 	hasWorkers, since := len(in.release.Workers) > 0, in.parts[app.Web].status.Ready
 	in.mu.Unlock()
-	if !hasWorkers {
+	if !hasWorkers || running[app.Cache] == nil && running[app.Web] == nil {
 		return a
 	}
-	ctx, cancel := context.WithTimeout(ctx, queuesTimeout)
-	defer cancel()
-	cache := running[app.Cache]
-	if cache == nil && running[app.Web] != nil { // a worker that is at its job says nothing to it
-		var err error
-		if cache, err = in.ensure(ctx, app.Cache); err != nil {
-			a.job = "the job queues cannot be read: " + err.Error()
-		}
+	outlook, err := in.readQueues(ctx, since)
+	if a.job = outlook.Running; err != nil { // what was not read may be a job
+		a.job = "the job queues could not be read in full: " + err.Error()
 	}
-	if cache != nil {
-		outlook, err := queues.Read(ctx, func(ctx context.Context) (net.Conn, error) { return cache.net.box.Dial(ctx, cache.Port) }, since)
-		if err != nil {
-			in.log.Printf("the job queues could not be read in full: %v", err)
-		}
-		if a.job = outlook.Running; !outlook.Next.IsZero() {
-			a.wakes = append(a.wakes, outlook.Next)
-		}
+	if !outlook.Next.IsZero() {
+		a.wakes = append(a.wakes, outlook.Next)
 	}
 	return a
+}
+
+func (in *Instance) readQueues(ctx context.Context, since time.Time) (queues.Outlook, error) {
+	ctx, cancel := context.WithTimeout(ctx, queuesTimeout)
+	defer cancel()
+	cache, err := in.ensure(ctx, app.Cache) // a worker that is at its job says nothing to it
+	if err != nil {
+		return queues.Outlook{}, err
+	}
+	return queues.Read(ctx, func(ctx context.Context) (net.Conn, error) { return cache.net.box.Dial(ctx, cache.Port) }, since)
 }
 
 func (a *agenda) addWishes(proc *process) {

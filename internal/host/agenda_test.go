@@ -1,6 +1,7 @@
 package host
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"strings"
@@ -88,6 +89,26 @@ func TestTheQueuesAreReadThoughNoWorkerHasWokenTheCache(t *testing.T) {
 	s.sleep()
 	s.eval("1")
 	require.WithinDuration(t, due, s.NextWake(s.context(), time.Time{}), time.Second)
+}
+
+func TestQueuesThatWereNotReadCountAsWork(t *testing.T) {
+	t.Parallel()
+	s := workerStack(t)
+	s.plant()
+	require.Zero(t, s.NextWake(s.context(), time.Time{}))
+	hurried, cancel := context.WithCancel(t.Context())
+	cancel()
+	require.NotZero(t, s.NextWake(hurried, time.Time{}), "the read was cut short")
+	s.plant("CONFIG SET requirepass secret")
+	require.Contains(t, s.work(), "NOAUTH")
+}
+
+func TestAnAppWithWorkersBootsAgainAfterACrash(t *testing.T) {
+	t.Parallel()
+	s := workerStack(t)
+	s.setUptime(time.Hour)
+	s.crash(app.Web)
+	eventually(t, "a worker runs", func() bool { return s.running()[app.Web] != nil && len(s.pids("sleep\x00infinity")) > 0 })
 }
 
 func TestAnEarlierWakeStandsUntilTheAppCouldHaveTakenItBack(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -92,6 +93,31 @@ func TestConnectionsWaitForABoot(t *testing.T) {
 		})).then((answers) => [...new Set(answers)])`))
 	s.sleep()
 	require.Equal(t, "+PONG", s.eval(`Promise.all(kept.sockets.map(kept.ping)).then((answers) => [...new Set(answers)])`))
+}
+
+func TestConnectionsWaitThoughTheNodeHasNotSeenTheServerDie(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	for name, greeting := range map[app.Part]string{app.Cache: "PING\r\n", app.DB: "\x00\x00\x00\x08\x04\xd2\x16\x2f"} { // the latter asks for TLS
+		for _, fromImage := range []bool{false, true} {
+			if fromImage {
+				s.sleep()
+			}
+			server, err := s.ensure(s.context(), name)
+			require.NoError(t, err)
+			s.mu.Lock() // which the node needs to act on the death
+			server.cell.Init.Kill()
+			<-server.cell.Init.Done()
+			conn, err := server.net.box.Dial(s.context(), server.Port)
+			s.mu.Unlock()
+			require.NoError(t, err)
+			require.NoError(t, conn.SetDeadline(time.Now().Add(patience)))
+			_, err = conn.Write([]byte(greeting))
+			require.NoError(t, err)
+			_, err = conn.Read(make([]byte, 64))
+			require.NoError(t, errors.Join(err, conn.Close()))
+		}
+	}
 }
 
 func TestDatabaseIsMadeAgainAfterACrashHalfWay(t *testing.T) {

@@ -85,6 +85,24 @@ func (n *network) holdCallers(name app.Part) error {
 	return nil
 }
 
+// shareListener keeps a server's port from refusing callers between its death and holdCallers.
+func (p *process) shareListener(name app.Part) {
+	if port, server := serverPorts[name]; server {
+		p.listener = p.net.links.ShareListener(name, p.cell.MainPID(), port)
+	}
+}
+
+// calledServers lists those that the app's image has connections to.
+func (in *Instance) calledServers() (names []app.Part) {
+	network, err := in.network()
+	for name, port := range serverPorts {
+		if err == nil && network.links.WasConnected(app.Web, port) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
 func (n *network) admitCallers(name app.Part) error {
 	if port, server := serverPorts[name]; server {
 		if err := n.box.Undivert(port); err != nil {

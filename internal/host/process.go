@@ -16,6 +16,7 @@ import (
 	"tidewell/internal/engine/pager"
 	"tidewell/internal/engine/stub"
 	"tidewell/internal/engine/trap"
+	"tidewell/internal/host/link"
 	"tidewell/internal/host/sandbox"
 	"tidewell/internal/host/service"
 	"tidewell/internal/wait"
@@ -46,13 +47,14 @@ func appProgram(s service.Service, source string, release app.Release, bundleDir
 // has become a part's: then Instance.watch does.
 type process struct {
 	program
-	in      *Instance
-	net     *network
-	cell    *sandbox.Cell
-	output  *outputPipe
-	pager   *pager.Pager // nil unless restored
-	modules kept.Digest  // those that it sees in place of the installed, if any
-	study   *study       // nil unless booted
+	in       *Instance
+	net      *network
+	cell     *sandbox.Cell
+	output   *outputPipe
+	pager    *pager.Pager   // nil unless restored
+	modules  kept.Digest    // those that it sees in place of the installed, if any
+	listener *link.Listener // of a server
+	study    *study         // nil unless booted
 
 	frozen      *capture.Frozen        // guarded by Instance.sleepMu
 	stopNote    atomic.Pointer[string] // set once a clean stop has begun
@@ -96,6 +98,9 @@ func (in *Instance) newProcess(p program, echo io.Writer) (*process, error) {
 	if err != nil {
 		proc.close()
 		return nil, err
+	}
+	if p.source == string(app.DB) {
+		proc.pinModules()
 	}
 	return proc, nil
 }
@@ -206,6 +211,7 @@ func (p *process) hangUp(closed chan struct{}) {
 // close kills the tree, which must not be frozen, and frees its sandbox.
 func (p *process) close() {
 	p.closeOnce.Do(func() {
+		p.listener.Close()
 		p.cell.Close()
 		if p.pager != nil {
 			p.pager.Close() // it closes by itself too, but a Prune must find that done

@@ -3,6 +3,8 @@ package host
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -22,8 +24,8 @@ const (
 	// aheadLife is how long a part that was rebuilt ahead of time waits to be asked for.
 	aheadLife = 5 * time.Second
 	// queueLimit is how long the app's restore may wait for its turn. The proxy must
-	// answer within 5 s. The other parts wait as long as it takes: by the time they
-	// are asked for, the request has been delivered.
+	// answer within 5 s. The other parts wait as long as it takes: the request
+	// that needs them may have been delivered.
 	queueLimit = 4 * time.Second
 )
 
@@ -37,8 +39,6 @@ type rebuild struct {
 	// taken is set by whoever will resume or discard it.
 	taken atomic.Bool
 	gone  chan struct{} // closed once it is discarded
-
-	lackedFiles atomic.Bool // so it may fail long after the others are ready
 
 	done     chan struct{} // closed when the fields below are set
 	err      error
@@ -94,7 +94,6 @@ func (r *rebuild) run(ctx context.Context, in *Instance, name app.Part, program 
 	keeping := in.host.keeping(program, func() *process { return r.proc })
 	keeping.Fetch = func(files []kept.File) {
 		release() // other stacks' wakes are not to wait for the network
-		r.lackedFiles.Store(true)
 		in.fetchFiles(ctx, files)
 	}
 	var volumeFailed atomic.Bool
@@ -167,17 +166,6 @@ func (e externals) Supply(token string) (int, error) {
 	return fdstate.SupplyPipe(proc.output.File, proc.net.links.Supplier(e.name)).Supply(token)
 }
 
-// doubtful reports whether the image has already turned out to be unusable, or depends on a fetch.
-func (r *rebuild) doubtful() bool {
-	select {
-	case <-r.done:
-		var failed *restoreError
-		return errors.As(r.err, &failed)
-	default:
-		return r.lackedFiles.Load()
-	}
-}
-
 func (r *rebuild) discard() {
 	r.cancel()
 	<-r.done
@@ -192,6 +180,13 @@ func (r *rebuild) discard() {
 
 // restore lets the part run from its image, once spent has returned nil.
 func (s *start) restore(ctx context.Context, r *rebuild, spent func() error) (*process, error) {
+	var called []app.Part
+	if s.name == app.Web {
+		called = s.in.calledServers()
+	}
+	for _, name := range called {
+		s.in.wakeByLink(name)
+	}
 	if r != nil && r.taken.Swap(true) {
 		<-r.gone // it may hold locks on the volume
 		r = nil
@@ -201,17 +196,25 @@ func (s *start) restore(ctx context.Context, r *rebuild, spent func() error) (*p
 		r = s.in.beginRebuild(s.name, s.sealed)
 		s.in.mu.Unlock()
 	}
-	err := s.resume(ctx, r, spent)
+	err := s.resume(ctx, r, spent, called)
 	s.trace.add(r.trace.list()...)
 	if err != nil {
 		r.discard()
 		return nil, err
 	}
 	s.note = ""
+	for _, name := range called {
+		// A request would meet a dead connection in the app's pool. It has run so that it can put its work away.
+		if s.in.Parts()[name].Origin == FromBoot {
+			r.proc.stop(fmt.Sprintf("it was restarted, since its connections to %s were lost", name))
+			s.in.wakeByLink(app.Web)
+		}
+	}
 	return r.proc, nil
 }
 
-func (s *start) resume(ctx context.Context, r *rebuild, spent func() error) error {
+// resume waits for the called servers, since only then is it known whether the connections to them have lasted.
+func (s *start) resume(ctx context.Context, r *rebuild, spent func() error, called []app.Part) error {
 	if err := s.in.wait(ctx, r.done); err != nil {
 		return err
 	} else if r.err != nil {
@@ -220,12 +223,12 @@ func (s *start) resume(ctx context.Context, r *rebuild, spent func() error) erro
 	if err := errors.Join(r.attached(), spent()); err != nil {
 		return err
 	}
-	// The app then finds its old connections reset before a request can use them.
-	if booting := s.in.mayBoot(); s.name == app.Web && len(booting) > 0 {
-		if err := s.trace.time("neighbours", func() error { return s.in.ensureAll(ctx, booting...) }); err != nil {
+	if needed := slices.Concat(called, s.in.mustBoot()); s.name == app.Web && len(needed) > 0 {
+		if err := s.trace.time("neighbours", func() error { return s.in.ensureAll(ctx, needed...) }); err != nil {
 			return err
 		}
 	}
+	r.proc.shareListener(s.name)
 	s.forgetImage()
 	failpoint.Hit("resume." + string(s.name))
 	r.proc.net.links.Release(s.name) // first, or the watcher could take a socket that the part has emptied for a hang-up
@@ -233,14 +236,12 @@ func (s *start) resume(ctx context.Context, r *rebuild, spent func() error) erro
 	return nil
 }
 
-// mayBoot lists the app's neighbours that do not run and have no image, or a doubtful one.
-func (in *Instance) mayBoot() []app.Part {
+// mustBoot lists the servers that neither run nor have an image, and so have no port at which a caller could wait.
+func (in *Instance) mustBoot() (names []app.Part) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	var names []app.Part
-	for _, name := range []app.Part{app.DB, app.Cache} {
-		p := in.parts[name]
-		if p.running == nil && (!p.sealed.HasProcess() || (p.ahead != nil && p.ahead.doubtful())) {
+	for name := range serverPorts {
+		if p := in.parts[name]; p.running == nil && !p.sealed.HasProcess() {
 			names = append(names, name)
 		}
 	}

@@ -125,18 +125,31 @@ func TestUnusableImagesBoot(t *testing.T) {
 	require.Equal(t, visits{1, 1, 3}, s.visit())
 	s.requireOrigins(FromBoot, FromBoot, FromBoot)
 
-	// The app learns of its broken connections, and makes new ones.
-	lose(app.DB, app.Cache)
-	require.NoError(t, s.ensureAll(s.context(), app.Parts...))
-	eventually(t, "the pool has seen the reset", func() bool { return strings.Contains(s.logText(), "idle database connection") })
-	require.Equal(t, visits{2, 1, 4}, s.visit())
-	s.requireOrigins(FromImage, FromBoot, FromBoot)
+	// No request meets the connections that the app's image had to them.
+	lose(app.DB)
+	require.Equal(t, visits{1, 2, 4}, s.visit())
+	s.requireOrigins(FromBoot, FromBoot, FromImage)
+	require.Contains(t, s.Parts()[app.Web].Note, "its connections to db were lost")
+	lose(app.Cache)
+	require.Equal(t, visits{1, 1, 5}, s.visit())
+	s.requireOrigins(FromBoot, FromImage, FromBoot)
 
 	s.seal()
 	s.spec.Release.Version++
 	s.restart()
-	require.Equal(t, visits{1, 2, 5}, s.visit())
+	require.Equal(t, visits{1, 2, 6}, s.visit())
 	s.requireOrigins(FromBoot, FromImage, FromImage)
+}
+
+func TestAnAppWithNoConnectionToAServerThatBootsKeepsItsMemory(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	s.eval("kept.n = 7")
+	s.seal()
+	require.NoError(t, os.RemoveAll(s.host.ImageDir(s.spec.ID, app.DB)))
+	s.restart()
+	require.NoError(t, s.Ensure(s.context(), app.DB))
+	require.Equal(t, "7", s.eval("kept.n"))
 }
 
 // spoil gives a running part state that cannot be saved: more in /tmp than an image takes.
@@ -165,10 +178,8 @@ func TestCleanStops(t *testing.T) {
 	sealed = s.sleep()
 	require.True(t, sealed.Parts[app.Cache].DataOnly)
 	require.Contains(t, s.logText(), "database system is shut down")
-	require.NoError(t, s.Ensure(s.context(), app.Web))
-	eventually(t, "the pool has seen the stop", func() bool { return strings.Contains(s.logText(), "idle database connection") })
-	require.Equal(t, visits{2, 3, 3}, s.visit())
-	s.requireOrigins(FromImage, FromBoot, FromBoot)
+	require.Equal(t, visits{1, 3, 3}, s.visit())
+	s.requireOrigins(FromBoot, FromBoot, FromBoot)
 
 	// The stop's data serves one boot, also when the sleep is called off.
 	s.spoil(app.Cache)
@@ -176,7 +187,7 @@ func TestCleanStops(t *testing.T) {
 	_, err := s.Save(s.context())
 	require.NoError(t, err)
 	s.Thaw()
-	require.Equal(t, visits{3, 4, 4}, s.visit())
+	require.Equal(t, visits{2, 4, 4}, s.visit())
 	s.crash(app.Cache)
 	require.ErrorIs(t, s.redis("GET", "visits").Err(), redis.Nil)
 }

@@ -227,6 +227,7 @@ func (s *start) bootBehindHold(ctx context.Context, proc *process) error {
 	if s.sealed.DataOnly {
 		proc.removeDataFile() // or it would be saved in the next image
 	}
+	proc.shareListener(s.name)
 	return proc.net.admitCallers(s.name)
 }
 

@@ -8,7 +8,11 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/engine/image"
 	"tidewell/internal/host/sandbox"
+	"tidewell/internal/wait"
 )
+
+// reviveGap is the least time between two boots of an app that keeps crashing, if nothing asks for it.
+const reviveGap = 10 * time.Second
 
 // watch waits for a part's process to end, and leaves the part ready to boot.
 func (in *Instance) watch(name app.Part, proc *process) {
@@ -21,7 +25,7 @@ func (in *Instance) watch(name app.Part, proc *process) {
 
 	in.mu.Lock()
 	p := in.parts[name]
-	current := p.running == proc && in.ctx.Err() == nil
+	current, ready := p.running == proc && in.ctx.Err() == nil, p.status.Ready
 	if p.running == proc {
 		p.running, p.sealed, p.status.Note = nil, sealed, sealed.Note
 	}
@@ -32,6 +36,16 @@ func (in *Instance) watch(name app.Part, proc *process) {
 	if current {
 		in.log.Printf("%s is stopped: %s", name, sealed.Note)
 	}
+	if current && len(proc.Workers) > 0 && proc.stopNote.Load() == nil {
+		in.spawn(func() { in.revive(ready) })
+	}
+}
+
+// revive boots an app that has crashed, since its workers must not wait for a request. It does not keep the stack awake.
+func (in *Instance) revive(lastBoot time.Time) {
+	if wait.For(in.ctx, time.Until(lastBoot.Add(reviveGap))) {
+		_ = in.Ensure(in.ctx, app.Web) // a start logs its own failure
+	}
 }
 
 // holdCallersOf makes new connections wait for the successor of a dying process, whose port closes long before it is gone.
@@ -40,6 +54,7 @@ func (in *Instance) holdCallersOf(name app.Part, proc *process) {
 	in.mu.Lock()
 	if in.parts[name].running == proc && in.ctx.Err() == nil {
 		err = proc.net.holdCallers(name)
+		proc.listener.Rescue()
 	}
 	in.mu.Unlock()
 	if err != nil {
@@ -85,6 +100,7 @@ func (p *process) stop(note string) {
 		p.farewell = p.prepareFarewell()
 	}
 	p.stopNote.Store(&note)
+	p.listener.Close()
 	overdue := time.AfterFunc(p.StopTimeout, p.cell.Init.Kill)
 	go func() {
 		defer overdue.Stop()

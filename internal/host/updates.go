@@ -43,8 +43,19 @@ func (in *Instance) fetchFiles(ctx context.Context, files []kept.File) {
 }
 
 // KeepModules keeps those of the installed PostgreSQL, which spares fetching them for an image of the same build.
-func (h *Host) KeepModules() {
-	postgresModules{store: h.kept}.Keep(h.opts.Programs.PostgresBin + "/postgres")
+func (h *Host) KeepModules() kept.Digest {
+	return postgresModules{store: h.kept}.Keep(h.postgresPath())
+}
+
+func (h *Host) postgresPath() string { return h.opts.Programs.PostgresBin + "/postgres" }
+
+// pinModules shows a PostgreSQL a copy of the installed modules, which an update cannot change under it.
+// A node that is short of disk has no copy, and runs it on the installed ones.
+func (p *process) pinModules() {
+	h := p.in.host
+	if err := (postgresModules{h.kept, func() *process { return p }}).Show(h.postgresPath(), h.KeepModules()); err != nil {
+		h.opts.Logger.Debug("PostgreSQL runs on the installed modules", "stack", p.in.spec.ID, "error", err)
+	}
 }
 
 // postgresModules are loaded afresh by each session, and a newer one may disagree with the server about its structures.
@@ -124,6 +135,8 @@ func (h *Host) Needs(id app.ID, sealed Sealed, release app.Release) (files []kep
 		parts, outdated = in.sealedParts(), in.runsFormerFiles()
 		if db := in.running()[app.DB]; db != nil && db.modules != (kept.Digest{}) {
 			files = append(files, kept.File{Digest: db.modules})
+			installed := h.KeepModules()
+			outdated = outdated || installed != db.modules && installed != kept.Digest{}
 		}
 	}
 	for name, part := range parts {

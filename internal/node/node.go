@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tidewell/internal/cluster"
+	"tidewell/internal/cluster/peer"
 	"tidewell/internal/cluster/repair"
 	"tidewell/internal/engine/capture"
 	"tidewell/internal/front/metrics"
@@ -183,6 +184,7 @@ func (n *node) startStacks() (err error) {
 	})
 	n.metrics.Watch(n.cluster, n.stacks)
 	n.schedules = schedule.New(n.ctx, n.stacks, n.config.Domain)
+	peer.Handle(peers, inheritLogCall, n.inheritLog)
 	n.ledgers.Attach(replicaHooks{n.stacks, n})
 	close(n.wired)
 	go copier.Serve(n.ctx)

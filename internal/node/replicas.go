@@ -79,7 +79,11 @@ func (n *node) handOver(ctx context.Context, id app.ID, successor peer.ID, membe
 	if err := wait.On(ctx, n.wired); err != nil {
 		return err
 	}
-	return n.stacks.HandOver(ctx, id, successor, membersIndex)
+	err := n.stacks.HandOver(ctx, id, successor, membersIndex)
+	if err == nil {
+		n.bequeathLog(ctx, id, successor)
+	}
+	return err
 }
 
 // supplyReleases is repair.Hooks.Supply. Files that no replica has must not keep the data from being copied.

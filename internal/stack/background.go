@@ -11,6 +11,9 @@ import (
 // lastShownUnix is the end of the year 9999, which an earlier release's seal may pass and JSON cannot.
 const lastShownUnix = 253402300799
 
+// hurriedLook is how long an eviction looks for jobs.
+const hurriedLook = 2 * time.Second
+
 // Background describes the stack's work from what this node already knows.
 func (m *Manager) Background(id app.ID) (b app.Background) {
 	if state, err := m.Peek(id); err == nil && !state.Open && state.WakeUnix != 0 {
@@ -49,6 +52,11 @@ func (s *session) nextWake(ctx context.Context, instance Instance) int64 {
 	var earlier time.Time
 	if s.before.WakeUnix != 0 {
 		earlier = time.Unix(s.before.WakeUnix, 0)
+	}
+	if s.turnstile.read().stage == closed { // requests are held, and queues that are not read in time bring an early wake
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, hurriedLook)
+		defer cancel()
 	}
 	at := instance.NextWake(ctx, earlier)
 	if at.IsZero() {

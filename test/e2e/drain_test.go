@@ -37,6 +37,20 @@ func TestDrainMovesASleepingAppWithItsImage(t *testing.T) {
 	require.Equal(t, "image", reply.Wake())
 }
 
+func TestAnAppsLogOutlivesADrainedHome(t *testing.T) {
+	t.Parallel()
+	c, dir := harness.Start(t, harness.Options{Nodes: 4}), harness.TempDir(t)
+	harness.WriteFiles(t, dir, map[string]string{
+		"Procfile":  "web: node server.js\n",
+		"server.js": `console.log("first words"); require("http").createServer((_, r) => r.end()).listen(process.env.PORT);`,
+	})
+	c.Deploy("talker", dir)
+	leaving := c.Owner("talker")
+	c.Tidewell("drain", leaving.Name)
+	leaving.Stop(c.Context())
+	require.Equal(t, 1, strings.Count(c.Tidewell("logs", "talker"), "first words"))
+}
+
 func TestDrainRefusesANameThatTwoNodesHave(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, harness.Options{})

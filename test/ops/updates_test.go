@@ -222,6 +222,26 @@ func TestAnOldPostgreSQLLoadsItsOwnModules(t *testing.T) {
 	}
 }
 
+func TestAPostgreSQLThatIsAwakeInItsUpdateLoadsItsOwnModules(t *testing.T) {
+	t.Parallel()
+	c, folder := startUpdatable(t), harness.NodeApp(t, nil)
+	for _, name := range []string{"booted", "woken"} {
+		c.Deploy(name, folder, "--idle", "1h")
+		requireVisit(t, c, name, "", counters{1, 1, 1})
+	}
+	c.Sleep("woken")
+	requireVisit(t, c, "woken", "image", counters{2, 2, 2})
+	programs, err := service.Programs{}.Find()
+	require.NoError(t, err)
+	server := filepath.Join(programs.PostgresBin, "postgres")
+	update(t, []string{server}, c.Nodes...)
+	for _, n := range c.Nodes {
+		replace(t, n, service.PostgresModules(server)+"/plpgsql.so", func([]byte) []byte { return []byte("another build") })
+	}
+	require.Equal(t, "42", c.SQL("booted", callsAModule))
+	require.Equal(t, "42", c.SQL("woken", callsAModule))
+}
+
 func TestOutdatedStacksAreRenewedWithTheirKeys(t *testing.T) {
 	t.Parallel()
 	c, files := startUpdatable(t, "--renew-within", "10s"), runtimeFiles(t)

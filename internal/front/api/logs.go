@@ -23,6 +23,7 @@ import (
 )
 
 // A stack's output stays on the node where it was written, so every replica is read.
+// One that leaves gives its lines to its successor, which keeps them apart: they are nothing new to a follower.
 
 const (
 	maxLogLines = 100_000
@@ -87,20 +88,25 @@ func (a *API) logs(w http.ResponseWriter, r *http.Request) error {
 func (a *API) storedLines(ctx context.Context, home *route.Home, count int) (lines []applog.Line, cursors map[peer.ID]*logCursor) {
 	cursors = map[peer.ID]*logCursor{}
 	stored, failures := make([][]applog.Line, len(home.Replicas)), make([]error, len(home.Replicas))
+	inherited, tail := make([][]applog.Line, len(home.Replicas)), max(count, catchUpLines)
 	var reads sync.WaitGroup
 	for i, node := range home.Replicas {
 		cursor := &logCursor{}
 		cursors[node] = cursor
 		reads.Go(func() {
-			failures[i] = a.readLog(ctx, node, home.ID, applog.Query{Tail: max(count, catchUpLines)}, func(line applog.Line) {
+			failures[i] = a.readLog(ctx, node, fmt.Sprintf("/logs/%s?tail=%d", home.ID, tail), func(line applog.Line) {
 				stored[i] = append(stored[i], line)
 				cursor.advance(line)
 			})
+			if failures[i] == nil { // an earlier release ignores the option, and repeats its own
+				failures[i] = a.readLog(ctx, node, fmt.Sprintf("/logs/%s?tail=%d&inherited=true", home.ID, tail), func(line applog.Line) {
+					inherited[i] = append(inherited[i], line)
+				})
+			}
 		})
 	}
 	reads.Wait()
-	lines = slices.Concat(stored...)
-	slices.SortStableFunc(lines, func(x, y applog.Line) int { return x.Time.Compare(y.Time) })
+	lines = applog.Merge(slices.Concat(stored, inherited)...)
 	lines = lines[max(0, len(lines)-count):]
 	for i, node := range home.Replicas {
 		if failures[i] != nil {
@@ -130,7 +136,7 @@ func (a *API) follow(ctx context.Context, home *route.Home, cursors map[peer.ID]
 			readers.Go(func() {
 				defer reading.Delete(node)
 				at, caughtUp := logCursor{}, false
-				_ = a.readLog(ctx, node, id, applog.Query{Tail: catchUpLines, Follow: true}, func(line applog.Line) {
+				_ = a.readLog(ctx, node, fmt.Sprintf("/logs/%s?tail=%d&follow=true", id, catchUpLines), func(line applog.Line) {
 					at.advance(line)
 					if caughtUp = caughtUp || at.after(*shown); caughtUp {
 						*shown = at
@@ -165,8 +171,7 @@ func writeLines(w io.Writer, lines []applog.Line) error {
 	return nil
 }
 
-func (a *API) readLog(ctx context.Context, node peer.ID, id app.ID, q applog.Query, each func(applog.Line)) error {
-	target := fmt.Sprintf("/logs/%s?tail=%d&follow=%t", id, q.Tail, q.Follow)
+func (a *API) readLog(ctx context.Context, node peer.ID, target string, each func(applog.Line)) error {
 	req := &http.Request{Method: http.MethodGet, RequestURI: target, Host: forwardService}
 	return a.callPeer(ctx, node, req, func(_ context.Context, resp *upstream.Response) error {
 		if resp.StatusCode != http.StatusOK {
@@ -179,6 +184,13 @@ func (a *API) readLog(ctx context.Context, node peer.ID, id app.ID, q applog.Que
 // serveLogs reads this node's part of a stack's log for another node.
 func (a *API) serveLogs(w http.ResponseWriter, r *http.Request) error {
 	tail, _ := strconv.Atoi(r.FormValue("tail"))
+	if r.FormValue("inherited") == "true" {
+		lines, err := a.Host.Logs().Inherited(app.ID(r.PathValue("id")))
+		if err != nil {
+			return err
+		}
+		return writeLines(w, lines[max(0, len(lines)-max(tail, 0)):])
+	}
 	query := applog.Query{Tail: tail, Follow: r.FormValue("follow") == "true"}
 	return a.Host.Logs().Read(r.Context(), app.ID(r.PathValue("id")), query, func(lines []applog.Line) error {
 		return errors.Join(writeLines(w, lines), http.NewResponseController(w).Flush())

@@ -111,6 +111,9 @@ func (l *Log) Close() {
 	delete(l.store.open, l.id)
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if l.dropped > 0 {
+		l.addLocked(Platform, nil) // the count goes with the next line, and none may come
+	}
 	l.closeFile()
 }
 
@@ -124,6 +127,10 @@ func (l *Log) Printf(format string, args ...any) {
 func (l *Log) add(source string, text []byte) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.addLocked(source, text)
+}
+
+func (l *Log) addLocked(source string, text []byte) {
 	if l.removed {
 		return
 	}

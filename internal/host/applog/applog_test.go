@@ -2,6 +2,7 @@ package applog
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -87,6 +88,41 @@ func TestFloodsAreDroppedAndCounted(t *testing.T) {
 	require.Len(t, got, 3)
 	require.Contains(t, got[1], "tidewell 2 lines were dropped")
 	require.Equal(t, "tidewell still heard", got[2])
+}
+
+func TestLinesThatWereDroppedLastAreCounted(t *testing.T) {
+	s := NewStore(t.TempDir())
+	l := s.Open(id)
+	l.budget = rate.NewLimiter(0, 0)
+	write(l, "lost\nlost\n")
+	l.Close()
+	require.Contains(t, strings.Join(texts(t, s, Query{}), "\n"), "2 lines were dropped")
+}
+
+func TestALogIsHandedOnWholeAndOnce(t *testing.T) {
+	first, second, third := NewStore(t.TempDir()), NewStore(t.TempDir()), NewStore(t.TempDir())
+	handOn := func(from, to *Store, text string) []Line {
+		l := from.Open(id)
+		defer l.Close()
+		write(l, text)
+		bequest, err := from.Bequeath(t.Context(), id)
+		require.NoError(t, err)
+		require.LessOrEqual(t, len(bequest), FileBytes)
+		require.NoError(t, errors.Join(to.Inherit(id, bequest), to.Inherit(id, bequest)))
+		lines, err := to.Inherited(id)
+		require.NoError(t, err)
+		return lines
+	}
+	require.Len(t, handOn(first, second, "same\nsame\n"), 2)
+	lines := handOn(second, third, "later\n")
+	require.Len(t, lines, 3)
+	require.Equal(t, "later", lines[2].Text)
+	require.Empty(t, texts(t, third, Query{}))
+
+	long := strings.Repeat(strings.Repeat("x", 999)+"\n", FileBytes/1500)
+	handOn(first, third, long)
+	lines = handOn(third, second, long+"last\n")
+	require.Equal(t, "last", lines[len(lines)-1].Text)
 }
 
 func FuzzRead(f *testing.F) {

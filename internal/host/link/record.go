@@ -43,6 +43,8 @@ type end struct {
 	Shut bool `cbor:"9,keyasint,omitempty"`
 	// Owing has earlier releases wake this end's part with its peer, as this one always does.
 	Owing bool `cbor:"10,keyasint,omitempty"`
+	// LostPort is that of a peer that is gone, if known.
+	LostPort uint16 `cbor:"11,keyasint,omitempty"`
 }
 
 func encode(ends []end) ([]byte, error) {

@@ -142,6 +142,9 @@ func (t *Table) describe(sockets []socket) ([]end, error) {
 			e.Unread, err = unread(v.fd)
 		} else {
 			e.Unread, err = t.unpairedBytes(v)
+			if own.remote.Addr().IsLoopback() {
+				e.LostPort = own.remote.Port()
+			}
 		}
 		if err != nil {
 			return nil, err

@@ -25,6 +25,7 @@ type Options struct {
 // Table holds the sockets of one stack's sleeping parts.
 type Table struct {
 	options Options
+	called  map[call]bool // as saved
 
 	mu      sync.Mutex // guards all below
 	held    map[int]*socket
@@ -33,6 +34,11 @@ type Table struct {
 	waiting map[app.Part][]int
 	relays  map[*relay]bool
 	closed  bool
+}
+
+type call struct {
+	from app.Part
+	port uint16
 }
 
 // socket is an end that the table has open.
@@ -52,7 +58,7 @@ func Open(saved []byte, options Options) (*Table, error) {
 	}
 	t := &Table{
 		options: options, held: map[int]*socket{}, waiting: map[app.Part][]int{},
-		relays: map[*relay]bool{},
+		relays: map[*relay]bool{}, called: map[call]bool{},
 	}
 	if len(ends) == 0 {
 		return t, nil
@@ -78,8 +84,10 @@ func (t *Table) holdAll(ends []end, fds []int) error {
 		switch e.Condition {
 		case paired:
 			t.held[fds[i]].wakesWith = ends[e.Peer].Part
+			t.called[call{e.Part, ends[e.Peer].Local.Port()}] = true
 		case orphaned, reset: // a server has yet to end that session, and to free its locks
 			t.held[fds[i]].wakesWith = app.Web
+			t.called[call{e.Part, e.LostPort}] = true
 		}
 		// Nothing more can arrive on the others.
 		if e.Condition == paired || e.Condition == listening {
@@ -90,6 +98,9 @@ func (t *Table) holdAll(ends []end, fds []int) error {
 	}
 	return nil
 }
+
+// WasConnected reports whether the part's image has a connection to a port of the stack, be it one that has ended.
+func (t *Table) WasConnected(part app.Part, port int) bool { return t.called[call{part, uint16(port)}] }
 
 // Supplier lends a part's sockets to its restore. The table goes on watching them until Release.
 func (t *Table) Supplier(part app.Part) fdstate.Supplier { return supplier{t, part} }

@@ -3,6 +3,7 @@
 package queues
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -53,7 +54,7 @@ func Read(ctx context.Context, dial func(context.Context) (net.Conn, error), sin
 		Protocol: 2, DisableIdentity: true, ContextTimeoutEnabled: true, MaxRetries: -1, DialerRetries: 1, PoolSize: 1,
 	})}
 	defer r.Close()
-	err := errors.Join(r.sidekiq(ctx), r.bullMQ(ctx))
+	err := cmp.Or(r.sidekiq(ctx), r.bullMQ(ctx), ctx.Err())
 	return r.Outlook, err
 }
 
@@ -93,7 +94,7 @@ func (r *reader) noteJob(dueUnixMilli float64) {
 
 // bullMQ finds queues under any prefix. A repeating job is a delayed one that adds its successor.
 func (r *reader) bullMQ(ctx context.Context) error {
-	metas := r.ScanType(ctx, 0, "*:*:meta", 1000, "hash").Iterator()
+	metas := r.ScanType(ctx, 0, "*:*:meta", 10_000, "hash").Iterator()
 	for meta := range metas.Vals(ctx) {
 		if err := r.bullQueue(ctx, strings.TrimSuffix(meta, "meta")); err != nil {
 			return err
@@ -132,7 +133,7 @@ func (r *reader) bullQueue(ctx context.Context, queue string) error {
 func (r *reader) sidekiq(ctx context.Context) error {
 	const perMilli = 0.001
 	// In the order that jobs move, so that none slips between two reads.
-	if err := errors.Join(r.noteDue(ctx, "schedule", perMilli), r.noteDue(ctx, "retry", perMilli)); err != nil {
+	if err := cmp.Or(r.noteDue(ctx, "schedule", perMilli), r.noteDue(ctx, "retry", perMilli)); err != nil {
 		return err
 	}
 	for _, queue := range r.SRandMemberN(ctx, "queues", 100).Val() {

@@ -9,6 +9,7 @@ import (
 	"iter"
 	"os"
 	"strconv"
+	"strings"
 	"time"
 
 	"tidewell/internal/engine/proc"
@@ -106,4 +107,17 @@ func (g *cgroup) usedCPU() (_ time.Duration, counted bool) {
 	var count int64
 	_, err := fmt.Sscanf(string(text), format, &count)
 	return time.Duration(count) * unit, err == nil
+}
+
+// MainPID returns the main process's pid as the node sees it, or zero.
+func (c *Cell) MainPID() int {
+	stub := c.Init.PID()
+	children, _ := proc.Read(stub, fmt.Sprint("task/", stub, "/children"))
+	for _, pid := range proc.Numbers(strings.Fields(children)) {
+		status, _ := proc.Status(pid)
+		if pids := proc.Numbers(strings.Fields(status.Text("NSpid"))); len(pids) > 1 && pids[len(pids)-1] == c.Init.MainPID() {
+			return pid
+		}
+	}
+	return 0
 }

@@ -9,10 +9,7 @@ package schedule
 import (
 	"context"
 	"errors"
-	"fmt"
-	"io"
 	"log/slog"
-	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -31,9 +28,8 @@ const (
 	// backupDelay is how long the other replicas leave a due time to the home.
 	backupDelay              = 3 * time.Second
 	retryPause, longestPause = time.Second, time.Minute
-	// giveUpAfter bounds the tries to make a call, and callTimeout the app's answer.
+	// giveUpAfter bounds the tries to make a call.
 	giveUpAfter = 5 * time.Minute
-	callTimeout = 15 * time.Minute
 )
 
 // Scheduler fires the schedules of the stacks that have a replica on this node.
@@ -42,6 +38,7 @@ type Scheduler struct {
 	stacks *stack.Manager
 	domain string
 	logger *slog.Logger
+	calls  openCalls
 
 	mu      sync.Mutex
 	byStack map[app.ID][]app.Schedule
@@ -155,7 +152,7 @@ func (s *Scheduler) fireHere(node, call context.Context, id app.ID, due time.Tim
 		for _, path := range pathsDue(release.Schedules, due) {
 			calls.Go(func() {
 				began := time.Now()
-				status, err := s.call(node, pass, id, path, due)
+				status, err := s.call(node, pass.Transport(), id, path, due)
 				if err != nil {
 					status = err.Error()
 					s.logger.Warn("scheduled call failed", "stack", id, "path", path, "error", err)
@@ -166,26 +163,4 @@ func (s *Scheduler) fireHere(node, call context.Context, id app.ID, due time.Tim
 		calls.Wait()
 	}()
 	return nil
-}
-
-func (s *Scheduler) call(ctx context.Context, pass *stack.Pass, id app.ID, path string, due time.Time) (status string, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+id.Name()+"."+s.domain+path, nil)
-	if err != nil {
-		return "", err
-	}
-	request.Header.Set("Tidewell-Schedule", due.UTC().Format(time.RFC3339))
-	response, err := pass.Transport().Do(ctx, request, nil)
-	if err != nil {
-		return "", err
-	}
-	defer response.Close()
-	if _, err := io.Copy(io.Discard, response); err != nil {
-		return "", err
-	}
-	if response.StatusCode >= http.StatusBadRequest {
-		return "", fmt.Errorf("the app answered %s", response.Status)
-	}
-	return response.Status, nil
 }

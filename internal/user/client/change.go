@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net/url"
 	"regexp"
 	"slices"
 	"strings"
@@ -172,6 +173,9 @@ func checkSchedules(schedules []app.Schedule) error {
 	for _, s := range schedules {
 		if !requestPath.MatchString(s.Path) {
 			return fmt.Errorf("bad cron path %q: end the line with a path, as in '0 3 * * * /nightly'", s.Path)
+		}
+		if _, err := url.Parse("http://app" + s.Path); err != nil {
+			return fmt.Errorf("bad cron path %q: write a %% that stands for itself as %%25", s.Path)
 		}
 		if strings.Contains(s.Cron, "TZ=") {
 			return fmt.Errorf("bad cron schedule %q: leave out the time zone and write the times in UTC", s.Cron)

@@ -30,6 +30,11 @@ func TestAReleaseThatALogCouldNotHoldIsRefusedFirst(t *testing.T) {
 	}
 }
 
+func TestACronPathThatCouldNotBeCalledIsRefused(t *testing.T) {
+	require.ErrorContains(t, checkSchedules([]app.Schedule{{Cron: "@daily", Path: "/purge/50%"}}), "%25")
+	require.NoError(t, checkSchedules([]app.Schedule{{Cron: "@daily", Path: "/purge/50%25?over=50%"}}))
+}
+
 func TestAChangeWithNoAnswerIsNotCalledAFailure(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
 	api := New(server.URL, "token")

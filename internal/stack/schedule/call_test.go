@@ -1,0 +1,49 @@
+package schedule
+
+import (
+	"bufio"
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/app"
+	"tidewell/internal/front/upstream"
+)
+
+const handlerTime = 48 * time.Hour
+
+func slowApp() *upstream.Pool {
+	return upstream.NewPool(func(context.Context) (net.Conn, error) {
+		near, far := net.Pipe()
+		go func() {
+			defer far.Close()
+			if _, err := http.ReadRequest(bufio.NewReader(far)); err == nil {
+				time.Sleep(handlerTime)
+				_, _ = io.WriteString(far, "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: 0\r\n\r\n")
+			}
+		}()
+		return near, nil
+	})
+}
+
+func TestACallIsCutOnlyOnceItsSuccessorsPileUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, pool, id := &Scheduler{domain: "localhost"}, slowApp(), app.NewID("shop")
+		results := make([]error, maxOpenCalls+1)
+		for i := range results {
+			go func() { _, results[i] = s.call(t.Context(), pool, id, "/nightly", time.Now()) }()
+			time.Sleep(time.Hour)
+		}
+		time.Sleep(handlerTime)
+		synctest.Wait()
+		require.ErrorIs(t, results[0], errOvertaken)
+		require.Equal(t, make([]error, maxOpenCalls), results[1:])
+		require.Empty(t, s.calls.byTarget)
+	})
+}
