@@ -1,6 +1,6 @@
-# A delayed job is not woken for if Redis has millions of keys, or if the app has crashed.
+# Jobs are misread from the queues, and are frozen or never woken for.
 
-Status: partly fixed. Rank C8.
+Status: fixed. Rank C8.
 
 Found at `5369cf9` by the tester of jobs and schedules, a model. It covers known bug 14.
 
@@ -10,12 +10,13 @@ Found at `5369cf9` by the tester of jobs and schedules, a model. It covers known
 **Cause.** `host/queues/queues.go` reads in several round trips, ignores `prioritized` and active jobs without a lock, takes every blocked client
 for an idle Sidekiq thread, and drops old jobs as abandoned. A scan that is cut after 3 s counts as complete.
 
-**Fix, for most.** A job counts as abandoned only after the workers have run for a minute beside it, and its BullMQ queue has stood still for that long. An active job without a lock counts for two minutes, in which BullMQ puts it back.
+**Fix.** A job counts as abandoned only after the workers have run for a minute beside it, and its BullMQ queue has stood still for that long. An active job without a lock counts for two minutes, in which BullMQ puts it back.
 Jobs with a priority are read, only clients in `BRPOP` count as idle Sidekiq threads, and the reads follow the order in which jobs move. That covers `backlog_frozen`, `stalled_job_left`, `priority_job_unseen` and `sidekiq_job_hidden`.
 
-**Still open.** The scan of a very large cache is cut after 3 s. Staying awake on every failed read would keep an app with a Redis password awake for ever, and a longer scan would hold requests in a drain.
-And a job that falls due does not boot an app that has crashed.
+**Fix, for the rest.** A read that fails, for any reason, counts as a job: the stack stays awake, or wakes 10 s after a sleep on order. The scan gets 20 s, or 2 s while a drain holds requests.
+An app with workers boots again after a crash, without waiting for a request or for a job to fall due.
 
-**Cost.** An app with a queue that no worker serves stays awake for a minute after each wake.
+**Cost.** An app with a queue that no worker serves stays awake for a minute after each wake. An app with workers and a Redis password never sleeps by itself, and `status` says why.
 
-**Test.** `TestJobsInDoubtKeepAStackAwakeForAWhile` and `TestAnotherWorkerThatWaitsHidesNoSidekiqJob`. `jobs/large_cache_hides_jobs.py` and `jobs/overdue_job_left.py` in `test/known` are expected to fail.
+**Test.** `TestJobsInDoubtKeepAStackAwakeForAWhile`, `TestAnotherWorkerThatWaitsHidesNoSidekiqJob`, `TestQueuesThatWereNotReadCountAsWork` and `TestAnAppWithWorkersBootsAgainAfterACrash`.
+The last two finds were `large_cache_hides_jobs` and `overdue_job_left`.

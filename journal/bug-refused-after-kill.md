@@ -1,11 +1,16 @@
 # Connections to PostgreSQL are refused for some milliseconds after it is killed.
 
-Status: open. Rank C9.
+Status: fixed. Rank C9.
 
 Noted by the developers, and reproduced at `5369cf9` by the tester of a stack's life cycle; all are models. It is known bug 38.
 
 **How it showed.** They should be held until it is back. It showed at the first kill.
 
-**Cause,** from reading. `watch` in `host/stop.go` diverts the port only after the listener has closed.
+**Cause.** `watch` in `host/stop.go` diverts the port only after the listener has closed.
 
-**Test.** `lifecycle/known_38_refused_after_kill.py` in `test/known`, expected to fail.
+**Fix.** The node holds a copy of each server's listening socket (`link/listener.go`), so the port outlives the server. It then diverts the port, and passes the callers that have queued on to the next boot.
+A faster `watch` could only have narrowed the gap. Redis had the same one.
+
+**Cost.** A look through the server's descriptors at each boot and wake.
+
+**Test.** `TestConnectionsWaitThoughTheNodeHasNotSeenTheServerDie`. The find was `known_38_refused_after_kill`.
