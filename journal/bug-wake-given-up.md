@@ -12,4 +12,4 @@ Found at `5369cf9` by the tester of jobs and schedules, a model.
 
 **Cost.** An app that cannot start is tried once a minute while its wake is due.
 
-**Test.** `TestAnAlarmOutlastsALongCut`. The find was `wake_given_up`.
+**Test.** `TestAnAlarmOutlastsALongCut`. At first it passed without the fix too, since its second cut of a link healed its first. The find was `wake_given_up`.

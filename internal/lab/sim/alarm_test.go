@@ -15,8 +15,7 @@ func TestAnAlarmOutlastsALongCut(t *testing.T) {
 		l.Sleep(5 * time.Second)
 		before, _ := managerOf(home).Peek(stackID)
 		l.images.wakeAt = time.Time{}
-		l.CutLink(1, 2)
-		l.CutLink(1, 3)
+		l.CutOff(1)
 		schedule.New(home.Ctx, managerOf(home), "localhost").SetAlarm(stackID, before.WakeUnix)
 		l.Sleep(10 * time.Minute)
 		l.Heal()
