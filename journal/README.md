@@ -100,6 +100,7 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [failed-read-cuts-wal](bug-failed-read-cuts-wal.md) | A1 | One damaged sector on one disk made PostgreSQL cut its WAL on all three replicas | Fixed |
 | [sqlite-device-number](bug-sqlite-device-number.md) | A2 | SQLite in `/data` was corrupted by two sleeps, because the volume's device number changed | Fixed |
 | [dots-destroy-app](bug-dots-destroy-app.md) | A3 | `tidewell domains remove shop ..` destroyed the app, and exited with 0 | Fixed |
+| [backup-beside-rename](bug-backup-beside-rename.md) | A4 | A backup beside a rename said "saved" with data of no one moment | Fixed |
 | [backup-lacks-data](bug-backup-lacks-data.md) | A4 | A backup said "saved" with an empty table, an empty dump or half of `/data` | Fixed |
 | [commit-covers-too-little](bug-commit-covers-too-little.md) | A5 | A default SQLite commit, or a write before another file's `fsync`, was rolled back when the home died | Fixed |
 | [sync-cut-short](bug-sync-cut-short.md) | A5 | A signal could end `sync()` before it had done anything, and C's `sync` does not say so | Fixed |
@@ -111,6 +112,7 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [drains-at-once](bug-drains-at-once.md) | A9 | Drains that started together all passed the check for three other nodes, and new apps got one copy | Fixed |
 | [stale-replica](bug-stale-replica.md) | A9 | A replica that was replaced while its node was away stayed for ever, blocked that node's drain, and could be chosen by `recover` | Fixed |
 | [cloned-node](bug-cloned-node.md) | A10 | Two running copies of one disk both voted | Fixed |
+| [last-write-damaged](bug-last-write-damaged.md) | A10 | Damage to a log's last write and to its echo read as a torn write, and the replica still voted | Fixed |
 | [missing-row-in-fleet-run](bug-missing-row-in-fleet-run.md) | A10 | In the run on 827 machines one stack lacked a seeded row, and three never answered after machines were destroyed | Open |
 | [nothing-scrubs](bug-nothing-scrubs.md) | A10 | Damage to blocks that no program reads could add up unseen, until no replica had a good copy | Fixed |
 | [old-disk-picks-witnesses](bug-old-disk-picks-witnesses.md) | A10 | A node on an old disk, or without its list of nodes, vouched for itself | Fixed |
@@ -119,7 +121,7 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [upload-outlives-request](bug-upload-outlives-request.md) | A11 | An upload that was answered 202 was cut, a broken one looked whole, and an upgraded connection lost its end | Fixed |
 | [deploy-loses-job](bug-deploy-loses-job.md) | A12 | A deploy or restart lost a running Sidekiq job | Fixed |
 | [files-change-in-sleep](bug-files-change-in-sleep.md) | A13 | After a sleep, stores into a mapping went to another file, and a nameless file of `/data` had become memory | Fixed |
-| [backup-does-not-restore](bug-backup-does-not-restore.md) | A14 | A backup that was "saved" did not restore | Partly fixed |
+| [backup-does-not-restore](bug-backup-does-not-restore.md) | A14 | A backup that was "saved" did not restore | Fixed |
 | [damage-never-rechecked](bug-damage-never-rechecked.md) | A | Replicas that had all been marked as damaged stayed so for good, though their data was whole | Fixed |
 | [destroy-not-fenced](bug-destroy-not-fenced.md) | A | A node that had been paused or cut off could delete a live app from every replica | Fixed |
 | [shared-app-connections](bug-shared-app-connections.md) | B1 | One user got another's answer, or ran with another's cookie, over a kept connection to the app | Fixed |
@@ -171,17 +173,17 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [snapshot-pins-disk](bug-snapshot-pins-disk.md) | B13 | An app that rewrote files during a slow backup or a replica's copy could fill its node's disk | Fixed |
 | [upload-negative-size](bug-upload-negative-size.md) | B13 | An upload with a negative size in it passes the limit of 8 GiB | Fixed |
 | [build-not-measured](bug-build-not-measured.md) | B14 | A build can pass its disk limit, and one that leaves a huge sparse file hangs the app's deploys | Fixed |
-| [database-escapes-cpus](bug-database-escapes-cpus.md) | B14 | PostgreSQL is not held to its app's `--cpus` | Open |
+| [database-escapes-cpus](bug-database-escapes-cpus.md) | B14 | PostgreSQL is not held to its app's `--cpus` | Fixed |
 | [deep-build](bug-deep-build.md) | B14 | A build that nests folders very deeply keeps its node from starting again | Fixed |
 | [logs-memory](bug-logs-memory.md) | B14 | Many `logs` calls at once can exhaust a node's memory | Fixed |
 | [mappings-memory](bug-mappings-memory.md) | B14 | Saving an app with very many mappings costs the node more memory than the app's limit | Open |
-| [run-multiplies-limits](bug-run-multiplies-limits.md) | B14 | Each `tidewell run` command gets the app's whole memory limit again | Open |
+| [run-multiplies-limits](bug-run-multiplies-limits.md) | B14 | Each `tidewell run` command gets the app's whole memory limit again | Fixed |
 | [shared-file-locks](bug-shared-file-locks.md) | B14 | One app's lock on a shared read-only file blocks another app's | Open |
 | [sleep-lifts-memory-limit](bug-sleep-lifts-memory-limit.md) | B14 | An app that sleeps and wakes can hold several times its memory limit | Open |
 | [token-sets-any-limit](bug-token-sets-any-limit.md) | B14 | A token for one app can give that app any limits | Fixed |
 | [upload-names-memory](bug-upload-names-memory.md) | B14 | A small upload with very long names can exhaust a node's memory | Fixed |
 | [drained-never-renewed](bug-drained-never-renewed.md) | B15 | A sleeping stack that a drain has moved misses package updates, and `ls` does not say so | Fixed |
-| [postgres-mixed-modules](bug-postgres-mixed-modules.md) | B15 | A PostgreSQL that is awake while its package is updated can load new modules into the old server | Open |
+| [postgres-mixed-modules](bug-postgres-mixed-modules.md) | B15 | A PostgreSQL that is awake while its package is updated can load new modules into the old server | Fixed |
 | [call-outlives-entry](bug-call-outlives-entry.md) | B | A call went on at the app's home after the node that it came through was lost, and its client was not told that it might | Fixed |
 | [cut-archive-restores](bug-cut-archive-restores.md) | B | A `data.tar` that was cut after a file of zeros was "Restored", without its later files | Fixed |
 | [damaged-image-file](bug-damaged-image-file.md) | B | A `docker save` file with a changed byte was deployed and served | Fixed |
@@ -222,19 +224,19 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [mapped-file-permissions](bug-mapped-file-permissions.md) | C6 | An app that maps a file of `/data` and then makes it read-only boots at its wake | Open |
 | [open-etc-file](bug-open-etc-file.md) | C6 | An app that has `/etc/hosts` or a similar file open as it sleeps boots at its wake | Open |
 | [slow-save-stops-database](bug-slow-save-stops-database.md) | C6 | Beside an app with a large heap, a sleep can stop PostgreSQL and end its sessions | Fixed |
-| [warm-app-cold-database](bug-warm-app-cold-database.md) | C6 | An app that wakes from its image while its database boots finds its pooled connections reset | Open |
+| [warm-app-cold-database](bug-warm-app-cold-database.md) | C6 | An app that wakes from its image while its database boots finds its pooled connections reset | Fixed |
 | [closed-connections-count](bug-closed-connections-count.md) | C7 | Outbound connections that the app had closed used up its 512 while the far end hung | Fixed |
 | [keepalives-keep-awake](bug-keepalives-keep-awake.md) | C7 | Idle apps with heartbeats or telemetry never fell asleep | Fixed |
 | [outbound-call-looks-idle](bug-outbound-call-looks-idle.md) | C7 | An app was put to sleep in the middle of an outbound call, which was then reset | Fixed |
 | [failed-deploy-stops-workers](bug-failed-deploy-stops-workers.md) | C8 | After a failed deploy of an app with a fixed `PORT`, its workers stay stopped until a request comes | Fixed |
 | [hold-file-rewritten](bug-hold-file-rewritten.md) | C8 | An app can be put to sleep while it rewrites `awake-until` | Fixed |
 | [past-wake-time](bug-past-wake-time.md) | C8 | A move or sleep while a job is due can leave the stack asleep for good with its jobs unrun | Fixed |
-| [queues-misread](bug-queues-misread.md) | C8 | A delayed job is not woken for if Redis has millions of keys, or if the app has crashed | Partly fixed |
+| [queues-misread](bug-queues-misread.md) | C8 | Jobs are misread from the queues, and are frozen or never woken for | Fixed |
 | [renewal-drops-wake](bug-renewal-drops-wake.md) | C8 | A renewal after a package update forgets the app's `wake-at` | Fixed |
-| [schedule-path](bug-schedule-path.md) | C8 | A schedule whose path is no valid URL is accepted and never called | Open |
-| [scheduled-call-cut](bug-scheduled-call-cut.md) | C8 | A scheduled call is cut after 15 minutes, and its work is frozen | Open |
+| [schedule-path](bug-schedule-path.md) | C8 | A schedule whose path is no valid URL is accepted and never called | Fixed |
+| [scheduled-call-cut](bug-scheduled-call-cut.md) | C8 | A scheduled call is cut after 15 minutes, and its work is frozen | Fixed |
 | [wake-given-up](bug-wake-given-up.md) | C8 | A timed wake that falls into an outage of over 5 minutes never comes | Fixed |
-| [work-looks-idle](bug-work-looks-idle.md) | C8 | A worker that uses short connections, asynchronous commits or short-lived children is frozen as idle | Open |
+| [work-looks-idle](bug-work-looks-idle.md) | C8 | A worker that uses short connections, asynchronous commits or short-lived children is frozen as idle | Fixed |
 | [boots-without-pause](bug-boots-without-pause.md) | C9 | An app that could not start was booted four times a second | Fixed |
 | [bulk-deploys](bug-bulk-deploys.md) | C9 | In a very large cluster some deploys time out, and mass joins may overload the seeds | Open |
 | [cut-waits-for-upload](bug-cut-waits-for-upload.md) | C9 | A response that the app broke off stayed open while the client's upload was unfinished | Fixed |
@@ -244,7 +246,7 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [pipelined-refusal](bug-pipelined-refusal.md) | C9 | A pipelined request was refused by an idle app | Fixed |
 | [pool-grows](bug-pool-grows.md) | C9 | Under sustained overload the proxy's pool of connections keeps growing | Open |
 | [refusals-without-fault](bug-refusals-without-fault.md) | C9 | Requests can be refused with no fault in force, as during the drain of a large stack | Open |
-| [refused-after-kill](bug-refused-after-kill.md) | C9 | Connections to PostgreSQL are refused for some milliseconds after it is killed | Open |
+| [refused-after-kill](bug-refused-after-kill.md) | C9 | Connections to PostgreSQL are refused for some milliseconds after it is killed | Fixed |
 | [refused-upload-reset](bug-refused-upload-reset.md) | C9 | A large upload that was refused got a reset in place of its 503 | Fixed |
 | [reset-unseen](bug-reset-unseen.md) | C9 | A client's reset went unseen if it had sent more, and its request kept the stack awake | Fixed |
 | [sent-to-dead-home](bug-sent-to-dead-home.md) | C9 | A request that came just after its app's home had died got a 502 that was not safe to retry | Fixed |
@@ -255,15 +257,15 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [wake-target-missed](bug-wake-target-missed.md) | C9 | Wakes in a storm miss the target of 500 ms at p99, and the target's 1,000 machines have never run | Open |
 | [full-database-stuck](bug-full-database-stuck.md) | C10 | A full database could refuse the `TRUNCATE` or `VACUUM` that would make room | Fixed |
 | [chaos-ignores-checks](bug-chaos-ignores-checks.md) | C11 | The chaos test ignored ten of its checks, and passed or skipped where it could not make a slow disk | Fixed |
-| [dashboard-errors](bug-dashboard-errors.md) | C11 | The dashboard blames a healthy node for a lost quorum or a mistyped token, and shows some raw errors | Open |
+| [dashboard-errors](bug-dashboard-errors.md) | C11 | The dashboard blamed a healthy node for a lost quorum or a mistyped token, and showed some raw errors | Fixed |
 | [deep-image](bug-deep-image.md) | C11 | A container image with one very deep path makes the client run out of memory | Fixed |
 | [domain-unlisted](bug-domain-unlisted.md) | C11 | Adding and removing a domain at once can leave it served but not listed | Fixed |
-| [dropped-lines-uncounted](bug-dropped-lines-uncounted.md) | C11 | Log lines that are dropped just before a sleep are not counted | Open |
+| [dropped-lines-uncounted](bug-dropped-lines-uncounted.md) | C11 | Log lines that are dropped just before a sleep are not counted | Fixed |
 | [far-wake](bug-far-wake.md) | C11 | A `wake-at` at the end of the year 9999 makes `status` fail while the app sleeps | Fixed |
-| [fault-tests-loosened](bug-fault-tests-loosened.md) | C11 | Three tests were loosened, and may hide failures | Open |
-| [last-wake-untrue](bug-last-wake-untrue.md) | C11 | The dashboard can show an older wake as the last one, or a wake with the wrong time | Open |
-| [logs-lost-in-drain](bug-logs-lost-in-drain.md) | C11 | What an app logged on a node is gone from `logs` once that node is drained | Open |
-| [status-untrue](bug-status-untrue.md) | C11 | `status` and the dashboard can call a failing app awake or stopped | Open |
+| [fault-tests-loosened](bug-fault-tests-loosened.md) | C11 | Three tests were changed with no second reader, and one had been loosened | Fixed |
+| [last-wake-untrue](bug-last-wake-untrue.md) | C11 | The dashboard could show an older wake as the last one, or a wake with the wrong time | Fixed |
+| [logs-lost-in-drain](bug-logs-lost-in-drain.md) | C11 | What an app logged on a node is gone from `logs` once that node is drained | Fixed |
+| [status-untrue](bug-status-untrue.md) | C11 | `status` and the dashboard could call a failing app awake or stopped | Fixed |
 | [two-nodes-one-name](bug-two-nodes-one-name.md) | C11 | `prepare-reboot` and `drain --undo` acted on either of two nodes that had one name | Fixed |
 | [wake-not-taken-back](bug-wake-not-taken-back.md) | C11 | An app that removes its `wake-at` can be woken all the same | Fixed |
 | [backup-needs-free-connection](bug-backup-needs-free-connection.md) | C | An app that held every connection to its database could be neither backed up nor restored | Fixed |
