@@ -9,7 +9,7 @@ Status: fixed. Rank B13.
 **Cause.** So that a full database can still be emptied, some files may pass the limit. Any name that was not a relation's had no bound, on the belief that the server bounds
 itself; for `pg_notify` that bound is 8 GB. And every file of up to 32 KiB shared the catalogs' 1 GiB.
 
-**Fix.** The rule now sees a file's path, since `pg_notify/0001` and `pg_xact/0001` have one name. Only `pg_wal` is unbounded, `pg_notify` gets nothing, and small relations share 32 MiB.
+**Fix.** The rule now sees a file's path, since `pg_notify/0001` and `pg_xact/0001` have one name. Only `pg_wal` is unbounded, `pg_notify` gets 16 MiB (at first nothing, which a tester found to refuse a `DELETE` whose trigger notifies), and small relations share 32 MiB.
 All allowances draw on one account of what has been granted past the limit; [the other half](bug-full-database-stuck.md) says why. An account in the mount's memory would
 start afresh at every wake, which a tenant can order, so it is stored with the volume. It lives in the root folder's time of access: that needs no new format, older nodes replicate it, and nothing reads it.
 

@@ -14,3 +14,6 @@ but a tenant cannot open an inode that has no name, and a crash must still free 
 **Cost.** The content, up to the 128 MiB that an image may hold, is written to the volume at each wake. An older image still brings such a file back as a memfd.
 
 **Tests.** `TestStateSurvivesSleeps`: `mapped_files_with_white_space_in_their_names` and `nameless_files_stay_on_their_volume`.
+
+**Found later,** by a tester of this fix. Such a file lost the room that `fallocate` had reserved, which a wake now reserves again if it covered the whole file. One that had not been written yet
+showed a link, so the sleep refused it: the kernel does not always take that link away, and now asks again. `nameless_files_keep_their_reserved_room` tests both. [One case is open](bug-nameless-file-over-quota.md).

@@ -33,10 +33,11 @@ type helperRequest struct {
 }
 
 type helperReply struct {
-	Object object
-	Mode   int // of the object
-	Budget budget
-	Paths  [][]byte
+	Object     object
+	Mode       int // of the object
+	IsReserved bool
+	Budget     budget
+	Paths      [][]byte
 
 	Failure     []byte
 	Unsupported bool
@@ -74,7 +75,7 @@ func runHelper() {
 	case request.Link != "":
 		var st unix.Stat_t
 		if err = unix.Stat(request.Link, &st); err == nil {
-			reply.Mode = int(st.Mode &^ unix.S_IFMT)
+			reply.Mode, reply.IsReserved = int(st.Mode&^unix.S_IFMT), st.Size > 0 && st.Blocks*512 >= st.Size
 			reply.Object, err = readObject(request.Link, string(request.Name), &reply.Budget)
 		}
 	case request.Find != nil:

@@ -3,6 +3,7 @@ package fdstate
 import (
 	"fmt"
 	"path"
+	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -62,6 +63,9 @@ func (c *capturer) saveFUSEObject(link, name string, id fileID) (int, error) {
 		c.budget = reply.Budget
 		root := c.volumeRoot(id.dev)
 		c.state.Linkable[len(c.state.Objects)] = linkable{Folder: root, Mode: reply.Mode}
+		if reply.IsReserved {
+			c.state.Reserved = append(c.state.Reserved, len(c.state.Objects))
+		}
 		c.onVolumes = append(c.onVolumes, volumeFile{Link: link, Path: root, Flags: unix.O_WRONLY, Device: id.dev})
 		return reply.Object, err
 	})
@@ -137,6 +141,9 @@ func (p *Plan) openObjects() {
 				p.shared.expect(at, "make memfd", unix.SYS_MEMFD_CREATE, cString(o.Name), unix.MFD_ALLOW_SEALING|unix.MFD_EXEC)
 			}
 		})
+		if slices.Contains(p.state.Reserved, i) {
+			p.shared.call("reserve a temporary file's room", unix.SYS_FALLOCATE, fd, 0, 0, int(o.Content.SizeBytes))
+		}
 		p.shared.fill(fd, o.Content)
 		if mayLink {
 			p.finish.call("set a temporary file's mode", unix.SYS_FCHMOD, fd, unnamed.Mode)

@@ -25,6 +25,7 @@ type State struct {
 	Linkable   map[int]linkable `cbor:"10,keyasint,omitempty"` // by object
 	Pinned     []pinnedFile     `cbor:"11,keyasint,omitempty"` // older images list only the files that looked like databases
 	Modes      map[int]int      `cbor:"12,keyasint,omitempty"` // by object
+	Reserved   []int            `cbor:"13,keyasint,omitempty"` // the objects on a volume that had room for their whole size
 }
 
 // Slept returns the time since the capture, or 0 if that is unknown.

@@ -18,6 +18,8 @@ const maxWALBytes = 256 << 20
 const (
 	// Any relation may grow a little: VACUUM extends a BRIN index, and ANALYZE a catalog that has lost its number.
 	growthBytes, growthOverdraft = 512 << 10, 12 << 20
+	// A trigger on DELETE may notify.
+	notifyOverdraft = 16 << 20
 	// TRUNCATE writes an empty index of each kind. A B-tree is one page, and a hash index a dozen.
 	emptyIndexBytes, emptyIndexOverdraft = 128 << 10, 20 << 20
 	pageBytes, onePageOverdraft          = 8 << 10, 32 << 20
@@ -50,7 +52,7 @@ func PostgresOverdraft(file string, sizeBytes, grownBytes uint64, beside func(na
 	case folder == "pg_wal":
 		return math.MaxInt64 // refusing it stops the server, and checkpoints bound it
 	case folder == "pg_notify":
-		return 0
+		return notifyOverdraft
 	case strings.Contains(inCluster, "/pgsql_tmp/"):
 		return smallFileOverdraft(sizeBytes)
 	case relation == nil || folder != "base" && folder != "global":

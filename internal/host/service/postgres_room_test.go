@@ -26,7 +26,8 @@ func TestOnlyTheTenantsDataStopsAtTheLimit(t *testing.T) {
 		assert.Positive(t, overdraftOf("base/"+name, 80<<10, 80<<10), "%s, as large as a new hash index", name)
 		assert.LessOrEqual(t, overdraftOf("base/"+name, 8<<10, 8<<10), int64(32<<20), name)
 	}
-	assert.Zero(t, overdraftOf("pg_notify/0001", 8<<10, 8<<10))
+	assert.Positive(t, overdraftOf("pg_notify/0001", 8<<10, 8<<10), "a DELETE's trigger may notify")
+	assert.Less(t, overdraftOf("pg_notify/0001", 8<<10, 8<<10), overdraftOf("base/5/16384", 80<<10, 80<<10), "but not so much that TRUNCATE fails")
 	assert.Positive(t, overdraftOf("base/5/16384", 1<<20, 8<<10), "VACUUM extends a BRIN index")
 	for _, name := range []string{
 		"pg_xact/0001", "base/5/1259", "base/5/17118", "base/5/16384_fsm", "base/5/16384_vm", "base/5/pg_internal.init.31", "global/pg_control", "global/17200",

@@ -13,12 +13,14 @@ func TestWhatEndsATransactionCommitsEveryEarlierWrite(t *testing.T) {
 		"fdatasync of another file": func(f *fixture) error { return unix.Fdatasync(int(f.create("synced").Fd())) },
 		"unlink of a synced file":   func(f *fixture) error { return unix.Unlink(f.path("synced")) },
 		"rename of a synced file":   func(f *fixture) error { return unix.Rename(f.path("synced"), f.path("published")) },
+		"rename of a stored file":   func(f *fixture) error { return unix.Rename(f.path("job"), f.path("job.done")) },
 		"unlink of a journal":       func(f *fixture) error { return unix.Unlink(f.path("app.db-journal")) },
 		"emptying of a journal":     func(f *fixture) error { return unix.Truncate(f.path("app.db-journal"), 0) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
 			f.write("app.db-journal", []byte("undo"))
+			f.write("job", nil)
 			f.sleep()
 			f.write("synced", []byte("synced"))
 			_, err := f.create("unsynced").WriteString("earlier")
@@ -35,6 +37,7 @@ func TestRemovingFilesThatNobodySyncedDoesNotWaitForTheLog(t *testing.T) {
 	f.write("stored", nil)
 	f.sleep()
 	f.log.hold(true)
-	require.NoError(t, unix.Rename(f.path("stored"), f.path("moved")))
-	require.NoError(t, unix.Unlink(f.path("moved")))
+	f.create("new")
+	require.NoError(t, unix.Rename(f.path("new"), f.path("moved")))
+	require.NoError(t, unix.Unlink(f.path("stored")))
 }

@@ -113,6 +113,9 @@ func TestUnlinkedFileLivesWhileOpen(t *testing.T) {
 	unnamed, err := open(f.dir, unix.O_TMPFILE|unix.O_RDWR)
 	require.NoError(t, err)
 	defer unnamed.Close()
+	var fresh unix.Stat_t
+	require.NoError(t, unix.Fstat(int(unnamed.Fd()), &fresh))
+	require.Zero(t, fresh.Nlink)
 	for _, file := range []*os.File{unlinked, unnamed} {
 		_, err := file.Write(content)
 		require.NoError(t, err)

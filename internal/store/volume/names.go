@@ -123,7 +123,8 @@ func (f *fileSystem) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, o
 
 func (f *fileSystem) Tmpfile(cancel <-chan struct{}, in *fuse.CreateIn, out *fuse.CreateOut) fuse.Status {
 	status := f.Create(cancel, in, "", out)
-	out.Nlink = 1 // the kernel takes one away
+	out.Nlink = 1 // some kernels take one away
+	out.SetAttrTimeout(0)
 	return status
 }
 
@@ -216,6 +217,7 @@ func (f *fileSystem) Rename(_ <-chan struct{}, in *fuse.RenameIn, oldName, newNa
 			f.dropIfUnused(replaced)
 		}
 		f.attach(newDir, newName, moved)
+		moved.synced = moved.synced || moved.stored // perhaps before a sleep
 		return f.commitNaming(moved, oldName)
 	})
 }

@@ -24,6 +24,7 @@ type node struct {
 	unsyncedWrites int
 	grownBytes     uint64 // see Overdraft
 	synced         bool   // by a program, since the kernel learned of it
+	stored         bool   // it is older than that
 
 	blocks map[uint64]pending[[]byte]
 	// loose are blocks of the open batch that were written in part. They are whole and still change

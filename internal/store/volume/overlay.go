@@ -118,7 +118,7 @@ func (f *fileSystem) node(number uint64) (*node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &node{attr: a, held: held, number: number, parent: rootInode, journal: true}
+	n := &node{attr: a, held: held, number: number, parent: rootInode, journal: true, stored: true}
 	f.nodes[number] = n
 	return n, nil
 }

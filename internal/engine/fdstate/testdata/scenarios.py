@@ -284,6 +284,13 @@ def test_nameless_files_stay_on_their_volume() -> None:
     same((open(VOLUME + "/named").read(), os.stat(VOLUME + "/named").st_mode & 0o777), ("whole", 0o440))
 
 
+def test_nameless_files_keep_their_reserved_room() -> None:
+    fresh, reserved = (os.open(VOLUME, os.O_TMPFILE | os.O_RDWR) for _ in range(2))
+    os.posix_fallocate(reserved, 0, 1 << 20)
+    pause()
+    same((os.fstat(fresh).st_nlink, os.fstat(reserved).st_blocks * 512 >= 1 << 20), (0, True))
+
+
 def test_mapped_files_with_white_space_in_their_names() -> None:
     endings = ["", "\r", " ", "\n", "\r\n"]
     files = [create(VOLUME + "/report" + ending, b"%d" % i) for i, ending in enumerate(endings)]
