@@ -31,6 +31,7 @@ var bugs = []bug{
 	{"images/tmp_watch_fires.py", "bug-tmp-watch-fires.md", slow},
 	{"jobs/script_name_drops_clock_fix.py", "bug-node-clock-fix-dropped.md", slow},
 	{"lifecycle/connect_fails_after_wake.py", "bug-connect-repeated.md", race},
+	{"lifecycle/nameless_file.py", "bug-nameless-file-over-quota.md", slow},
 	{"lifecycle/open_etc_hosts_boots.py", "bug-open-etc-file.md", quick},
 	{"tenants/known22_shared_file_locks.py", "bug-shared-file-locks.md", quick},
 	{"tenants/leak_outgrows_memory_in_sleep.py", "bug-sleep-lifts-memory-limit.md", slow},
