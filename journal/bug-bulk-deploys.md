@@ -9,4 +9,4 @@ From the developers' own runs and reading; they are models. It is known bug 40.
 
 **Cause.** Not known for the deploys.
 
-**Test.** No script in `test/known` shows it.
+**Test.** None: it needs many machines.

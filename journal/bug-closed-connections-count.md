@@ -1,6 +1,6 @@
 # Outbound connections that the app had closed used up its 512 while the far end hung
 
-Status: fixed. C7.
+Status: fixed. Rank C7.
 
 **Found by** the proxy tester, a model: `proxy/closed_connections_count.py`.
 

@@ -1,6 +1,6 @@
 # A node that was cut off answered health checks for an app that had long woken elsewhere
 
-Status: fixed. B12.
+Status: fixed. Rank B12.
 
 **Found by** the proxy tester, a model: `proxy/cut_off_node_vouches.py`.
 

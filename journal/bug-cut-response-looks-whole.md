@@ -1,6 +1,6 @@
 # A response that was broken off reached the client as a complete one
 
-Status: fixed. B6.
+Status: fixed. Rank B6.
 
 **Found by** the proxy tester, a model: `proxy/cut_response_looks_whole.py` and `proxy/http10_cut_by_entry.py`.
 

@@ -1,6 +1,6 @@
 # A response that the app broke off stayed open while the client's upload was unfinished
 
-Status: fixed. C9.
+Status: fixed. Rank C9.
 
 **Found by** the proxy tester, a model: `proxy/cut_waits_for_upload.py`.
 

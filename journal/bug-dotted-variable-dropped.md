@@ -1,4 +1,4 @@
-# A variable with a dot in its name was accepted and listed, but never reached the server.
+# A variable with a dot in its name does not reach the server of a container image whose `/bin/sh` is dash.
 
 Status: partly fixed. Rank B.
 
@@ -14,4 +14,4 @@ Found at `5369cf9` by the tester of the clients and connectors, a model (`client
 
 **Cost.** A `.env` with such a name no longer deploys.
 
-**Test.** `TestAVariableThatTheShellWouldDropIsRefused`.
+**Test.** `TestAVariableThatTheShellWouldDropIsRefused`. `containers/dotted_variable_dropped.py` in `test/known` shows what remains, and is expected to fail.

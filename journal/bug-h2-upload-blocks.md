@@ -1,6 +1,6 @@
 # One HTTP/2 upload that its app was slow to read blocked every other body on its connection
 
-Status: fixed. C9.
+Status: fixed. Rank C9.
 
 **Found by** the proxy tester, a model: `proxy/h2_upload_blocks_others.py`.
 

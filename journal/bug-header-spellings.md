@@ -1,6 +1,6 @@
 # A client could forge the platform's headers by writing them with dots
 
-Status: fixed. B4.
+Status: fixed. Rank B4.
 
 **Found by** the proxy tester, a model: `proxy/dotted_headers.py`.
 

@@ -1,4 +1,4 @@
-# An image's files in `/data`, `/tmp`, `/run` or a linked `/etc` were missing, with no word.
+# An image's files in `/data`, `/tmp`, `/run` or a linked `/etc` are hidden from its app.
 
 Status: partly fixed. Rank B.
 
@@ -12,4 +12,4 @@ Found at `5369cf9` by the tester of the clients and connectors, a model (`client
 
 **What remains.** The files are still hidden; nothing seeds `/data` from an image.
 
-**Test.** `TestFilesThatASandboxCoversAreNamed`.
+**Test.** `TestFilesThatASandboxCoversAreNamed`. `containers/image_files_hidden.py` in `test/known` shows what remains, and is expected to fail.

@@ -8,4 +8,4 @@ From the developers' own runs and reading; they are models. It is known bug 34.
 
 **Cause.** Not known.
 
-**Test.** No script in `test/known` shows it.
+**Test.** None: no way to bring it about is known.

@@ -1,4 +1,4 @@
-# A node that waited for its cluster answered in plain HTTP on its TLS ports
+# A node that waits for its cluster fails the handshake for a name with an issued certificate, where it should answer 503.
 
 Status: partly fixed. Rank C.
 
@@ -12,4 +12,4 @@ Status: partly fixed. Rank C.
 
 **What stays.** Issued certificates are in the directory, which such a node cannot read. For those names the handshake fails with an alert, before any request is sent.
 
-**Test.** `TestADoorForTLSRefusesOverTLSUntilItIsServed`.
+**Test.** `TestADoorForTLSRefusesOverTLSUntilItIsServed`. `TestAJoiningNodeServesAnIssuedCertificate` in `test/ops` shows what stays, and is expected to fail.

@@ -1,6 +1,6 @@
 # A starved node can refuse a request later than the promised 5 s, or with a 502 or 504
 
-Status: partly fixed. C9.
+Status: partly fixed. Rank C9.
 
 **Found by** the developers, who are models, as known bug 41.
 
@@ -14,3 +14,4 @@ Status: partly fixed. C9.
    saves ahead of its tenants, and that work as a whole measured worse for reasons never found, so it was left out.
 
 **Test.** `TestAnOverdueRequestIsOfferedUntilItsHomeHasRoom` shows the first. The starvation test was not run again with this fix alone.
+`load/starved_entry_refuses_late.py` in `test/known` shows the second, and is expected to fail.

@@ -8,4 +8,4 @@ From the developers' own runs and reading; they are models. It is known bug 7.
 
 **Cause.** Not known.
 
-**Test.** No script in `test/known` shows it.
+**Test.** None: that run's data is gone, and it has not repeated. `test/chaos` seeks every acknowledged row.

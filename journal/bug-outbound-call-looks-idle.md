@@ -1,6 +1,6 @@
 # An app was put to sleep in the middle of an outbound call, which was then reset
 
-Status: fixed. C7.
+Status: fixed. Rank C7.
 
 **Found by** the proxy tester, a model: `proxy/tls_question_sleeps.py`, `proxy/slow_upload_sleeps.py`, `proxy/slow_download_sleeps.py`, `proxy/later_question_sleeps.py` and `proxy/slow_connect_sleeps.py`.
 

@@ -1,6 +1,6 @@
 # A pipelined request was refused by an idle app
 
-Status: fixed. C9.
+Status: fixed. Rank C9.
 
 **Found by** the proxy tester, a model: `proxy/pipelined_refusal.py`.
 

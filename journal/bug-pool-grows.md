@@ -1,6 +1,6 @@
 # Under sustained overload the proxy's pool of connections keeps growing
 
-Status: open. C9.
+Status: open. Rank C9.
 
 **Found by** the developers, who are models, as known bug 39, in runs of under a minute. See [proxy](proxy.md).
 
@@ -9,4 +9,4 @@ Status: open. C9.
 
 **Not tried.** A cap on requests in flight would bound it, and would refuse the clients of slow apps and streams with no fault in force. No long run was made to choose one. Idle connections to apps now go after 25 ms.
 
-**Test.** None.
+**Test.** `load/pool_keeps_growing.py` in `test/known`, expected to fail.

@@ -1,6 +1,6 @@
 # An app could reach a node's API and peer ports at an address that the node does not advertise
 
-Status: fixed. B4.
+Status: fixed. Rank B4.
 
 **Found by** the proxy tester, a model: `proxy/api_on_other_address.py`.
 

@@ -1,6 +1,6 @@
 # A large upload that was refused got a reset in place of its 503
 
-Status: fixed. C9.
+Status: fixed. Rank C9.
 
 **Found by** the proxy tester, a model: `proxy/refused_upload_is_reset.py`.
 

@@ -1,6 +1,6 @@
 # A client's reset went unseen if it had sent more, and its request kept the stack awake
 
-Status: fixed. C9.
+Status: fixed. Rank C9.
 
 **Found by** the proxy tester, a model: `proxy/reset_unseen_after_pipelining.py`.
 

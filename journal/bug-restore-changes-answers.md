@@ -1,6 +1,6 @@
-# A restored database gave other answers
+# After a restore, a check can use the app's overload of a built-in function, if a generated column in its table needs the app's search path.
 
-Status: partly fixed. Rank B8. One rare combination is left.
+Status: partly fixed. Rank B8.
 
 **Found by** the backups tester, a model: `backups/matview_settings.py`, `role_settings_not_saved.py` and `view_rebound.py`.
 
@@ -19,4 +19,4 @@ Giving every function a `SET search_path` for the length of the load would close
 
 **Cost.** A backup may have a third file, and `/restore` has a new parameter. The previous release ignores both.
 
-**Test.** `TestWhatIsSavedRestores/answers` in `test/e2e`.
+**Test.** `TestWhatIsSavedRestores/answers` in `test/e2e`. `backups/restore_binds_overload.py` in `test/known` shows what is left, and is expected to fail.

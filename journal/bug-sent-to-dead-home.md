@@ -1,6 +1,6 @@
 # A request that came just after its app's home had died got a 502 that was not safe to retry
 
-Status: fixed. C9.
+Status: fixed. Rank C9.
 
 **Found by** the developers, who are models, as known bug 42. The proxy tester, a model, wrote `proxy/sent_to_dead_home.py`.
 

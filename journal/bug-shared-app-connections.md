@@ -1,6 +1,6 @@
 # One user got another's answer, or ran with another's cookie, over a kept connection to the app
 
-Status: fixed. B1.
+Status: fixed. Rank B1.
 
 **Found by** the proxy tester, a model: `proxy/head_poisons_pool.py` and `proxy/unread_body_runs_on.py`.
 

@@ -9,4 +9,4 @@ and 19 s for no known reason.
 
 **Cause,** from reading. The replay, the catching up and the fetch all come before the first answer, and none is bounded by the deadline.
 
-**Test.** No script in `test/known` shows it.
+**Test.** `load/takeover_replays_too_long.py` in `test/known`, expected to fail. It took 16.1 s after a vacuum of 2 GB, and 7.7 s after one of 1 GB.

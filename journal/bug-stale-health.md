@@ -1,6 +1,6 @@
 # An app that dropped or hung on its health checks was reported healthy once it slept
 
-Status: fixed. B12.
+Status: fixed. Rank B12.
 
 **Found by** the proxy tester, a model: `proxy/stale_health.py`.
 

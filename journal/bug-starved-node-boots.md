@@ -8,4 +8,4 @@ From the developers' own runs and reading; they are models. It is known bug 26.
 
 **Cause,** from reading. The other replicas take the silent home for dead and claim its stacks, which have no current image.
 
-**Test.** No script in `test/known` shows it.
+**Test.** `load/starved_home_boots.py` in `test/known`, expected to fail. It gives the home about a thousandth of a core.

@@ -8,4 +8,4 @@ From the developers' own runs and reading; they are models. It is known bug 33.
 
 **Cause,** from reading. A request that has reached the app has no deadline, and nothing bounds the queue behind slow commits.
 
-**Test.** No script in `test/known` shows it.
+**Test.** `load/stuck_read_hangs.py` in `test/known`, expected to fail. A listener that never answers stands in for the disk. No script has the slow disks.

@@ -8,4 +8,4 @@ From the developers' own runs and reading; they are models. It is known bug 35.
 
 **Cause.** Not known. Cgroups left by dead nodes are suspected.
 
-**Test.** No script in `test/known` shows it.
+**Test.** None: no way to bring it about is known.

@@ -1,6 +1,6 @@
 # A client that had shut down its sending side was sent a `100 Continue` that it had not asked for
 
-Status: fixed. B12.
+Status: fixed. Rank B12.
 
 **Found by** the developers, who are models, as known bug 19. The proxy tester, a model, wrote `proxy/unasked_continue.py`.
 

@@ -1,6 +1,6 @@
 # Any client could crash a node by asking for an upgrade while its body was still coming
 
-Status: fixed. B2.
+Status: fixed. Rank B2.
 
 **Found by** the proxy tester, a model: `proxy/upgrade_with_body_kills_node.py`.
 

@@ -1,6 +1,6 @@
 # An upload that was answered 202 was cut, a broken one looked whole, and an upgraded connection lost its end
 
-Status: fixed. A11.
+Status: fixed. Rank A11.
 
 **Found by** the proxy tester, a model: `proxy/accepted_upload_is_cut.py`, `proxy/cut_upload_looks_whole.py` and `proxy/upgrade_tail_lost.py`.
 

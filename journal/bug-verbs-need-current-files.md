@@ -10,4 +10,4 @@ Status: open. Rank C.
 
 **Fix.** None was tried. The instance would have to ask for the files when the app starts, and not take a folder in its spec. Starting it on the new release instead would boot an unrecorded release if the deploy failed.
 
-**Test.** Only the script.
+**Test.** `backups/verbs_need_current_files.py` in `test/known`, expected to fail.

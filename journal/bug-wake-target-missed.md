@@ -9,4 +9,4 @@ machines.
 
 **Cause,** from reading. [wake-roofline](wake-roofline.md) says where the time goes. Some late wakes are unexplained.
 
-**Test.** No script in `test/known` shows it.
+**Test.** `load/storm_misses_target.py` in `test/known`, expected to fail. It is a small storm on two cores; `tidelab bench` has the real ones.

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
+	"errors"
 	"io"
 	"log"
 	"net"
@@ -12,6 +13,7 @@ import (
 	"net/http/httptest"
 	"path/filepath"
 	"strconv"
+	"syscall"
 	"testing"
 
 	"github.com/letsencrypt/pebble/v2/ca"
@@ -134,4 +136,35 @@ func TestHTTPSWithIssuedAndOwnCertificates(t *testing.T) {
 		out, _ := cmd.Output()
 		return string(out) == "42\n"
 	})
+}
+
+// Expected to fail: see journal/bug-joining-node-speaks-no-tls.md.
+func TestAJoiningNodeServesAnIssuedCertificate(t *testing.T) {
+	c := harness.Start(t, harness.Options{})
+	c.Deploy("shop", harness.Folder(t, map[string]string{"Procfile": "web: true"}), "--no-start")
+	c.Tidewell("domains", "add", "shop", "shop.test")
+	node, secure := c.Nodes[0], freeAddrs(t, 1)[0]
+	issuer, root := startPebble(t, node.HTTP, secure)
+	issuersOwn, _ := ownCertificate(t, issuer)
+	node.Argv = append(node.Argv, "--https", secure, "--acme-email", "ops@shop.test", "--acme-url", issuer.URL+wfe.DirectoryPath, "--acme-root", issuersOwn)
+	c.Restart(node)
+	trusted := x509.NewCertPool()
+	trusted.AddCert(root)
+	var err error
+	shakeHands := func() bool {
+		var conn net.Conn
+		if conn, err = (&tls.Dialer{Config: &tls.Config{RootCAs: trusted, ServerName: "shop.test"}}).DialContext(c.Context(), "tcp", secure); err == nil {
+			conn.Close()
+		}
+		return err == nil
+	}
+	c.Eventually("a certificate is issued", shakeHands)
+
+	for _, n := range c.Nodes {
+		n.Kill()
+	}
+	require.NoError(t, node.Start())
+	c.Eventually("the node listens", func() bool { return shakeHands() || !errors.Is(err, syscall.ECONNREFUSED) })
+	require.Error(t, err, "the bug has gone: remove its known issue, and turn this test round")
+	require.ErrorContains(t, err, "remote error: tls")
 }

@@ -1,0 +1,14 @@
+# Two of the long tests have failed on a busy machine.
+
+Status: partly fixed. Rank C11.
+
+From the developers' own runs; they are models. It is known bug 48.
+
+| Test | What is known |
+|---|---|
+| `TestAHandshakeStartsReadingAndWakesNothing` | The product was wrong: [fixed](bug-stale-disk-estimate.md) |
+| A test of usage totals, in which a home counted as silent just after a restart | It went with its feature, which was [not released](unreleased-work.md) |
+| `TestAStormAfterAPackageUpdateIsWarm` | It failed 1 run of 2, on 503s while benchmarks used the same disk. A congested disk may rightly refuse |
+| `TestAFleetsRunOutlastsItsMachines` | It failed under load. The cause is not known |
+
+The last two run only in `make test-long`, and are unchanged.
