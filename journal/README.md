@@ -141,7 +141,7 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [redis-older-snapshot](bug-redis-older-snapshot.md) | B7 | A clean stop could take an older Redis snapshot for the final one | Fixed |
 | [server-sleeps-beside-client](bug-server-sleeps-beside-client.md) | B7 | Redis or PostgreSQL can stay asleep while the app runs, so expired values are served, closed sessions keep locks, replies hang, and jobs run twice or never | Fixed |
 | [tunnel-waits-for-sleeping-app](bug-tunnel-waits-for-sleeping-app.md) | B7 | `tidewell psql` waits without end for a lock that the sleeping app holds | Fixed |
-| [restore-changes-answers](bug-restore-changes-answers.md) | B8 | A restored database gave other answers | Partly fixed |
+| [restore-changes-answers](bug-restore-changes-answers.md) | B8 | After a restore, a check can use the app's overload of a built-in function, if a generated column in its table needs the app's search path | Partly fixed |
 | [closed-connection-bytes](bug-closed-connection-bytes.md) | B9 | A loopback connection whose far end has closed has other port numbers after a sleep | Partly fixed |
 | [connect-repeated](bug-connect-repeated.md) | B9 | A blocking `connect` that a sleep interrupts fails with `EISCONN` after the wake | Open |
 | [data-listing-offsets](bug-data-listing-offsets.md) | B9 | A walk of a folder in `/data` skipped or repeated names across a sleep | Fixed |
@@ -187,10 +187,10 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [call-outlives-entry](bug-call-outlives-entry.md) | B | A call went on at the app's home after the node that it came through was lost, and its client was not told that it might | Fixed |
 | [cut-archive-restores](bug-cut-archive-restores.md) | B | A `data.tar` that was cut after a file of zeros was "Restored", without its later files | Fixed |
 | [damaged-image-file](bug-damaged-image-file.md) | B | A `docker save` file with a changed byte was deployed and served | Fixed |
-| [dotted-variable-dropped](bug-dotted-variable-dropped.md) | B | A variable with a dot in its name was accepted and listed, but never reached the server | Partly fixed |
+| [dotted-variable-dropped](bug-dotted-variable-dropped.md) | B | A variable with a dot in its name does not reach the server of a container image whose `/bin/sh` is dash | Partly fixed |
 | [env-list-reads-back](bug-env-list-reads-back.md) | B | What `env list` printed did not always read back as the same variables | Fixed |
 | [ignored-files-uploaded](bug-ignored-files-uploaded.md) | B | Patterns in `.tidewellignore` uploaded files that git would leave out, and left out some that it would keep | Fixed |
-| [image-files-hidden](bug-image-files-hidden.md) | B | An image's files in `/data`, `/tmp`, `/run` or a linked `/etc` were missing, with no word | Partly fixed |
+| [image-files-hidden](bug-image-files-hidden.md) | B | An image's files in `/data`, `/tmp`, `/run` or a linked `/etc` are hidden from its app | Partly fixed |
 | [refused-write-readable](bug-refused-write-readable.md) | B | On a busy node, a write that a full volume had refused could still be read | Fixed |
 | [shell-line-rewritten](bug-shell-line-rewritten.md) | B | The `exec` that the platform puts before a plain command changed what some lines did | Fixed |
 | [drained-node-not-retired](bug-drained-node-not-retired.md) | C1 | Drained nodes that are stopped at once stay listed as down, and after a large shrink no remaining node can restart | Fixed |
@@ -267,6 +267,7 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [last-wake-untrue](bug-last-wake-untrue.md) | C11 | The dashboard could show an older wake as the last one, or a wake with the wrong time | Fixed |
 | [logs-lost-in-drain](bug-logs-lost-in-drain.md) | C11 | What an app logged on a node is gone from `logs` once that node is drained | Fixed |
 | [status-untrue](bug-status-untrue.md) | C11 | `status` and the dashboard could call a failing app awake or stopped | Fixed |
+| [tests-fail-under-load](bug-tests-fail-under-load.md) | C11 | Two of the long tests have failed on a busy machine | Partly fixed |
 | [two-nodes-one-name](bug-two-nodes-one-name.md) | C11 | `prepare-reboot` and `drain --undo` acted on either of two nodes that had one name | Fixed |
 | [wake-not-taken-back](bug-wake-not-taken-back.md) | C11 | An app that removes its `wake-at` can be woken all the same | Fixed |
 | [backup-needs-free-connection](bug-backup-needs-free-connection.md) | C | An app that held every connection to its database could be neither backed up nor restored | Fixed |
@@ -275,6 +276,6 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [expired-own-certificate](bug-expired-own-certificate.md) | C | An expired certificate of the operator's was served although a valid one had been given | Fixed |
 | [failed-commit-leaves-cluster](bug-failed-commit-leaves-cluster.md) | C | A restore that failed at its commit left the database over its quota | Fixed |
 | [hyphens-get-no-certificate](bug-hyphens-get-no-certificate.md) | C | An app with a name such as `my--shop` was deployed, and never got a certificate | Fixed |
-| [joining-node-speaks-no-tls](bug-joining-node-speaks-no-tls.md) | C | A node that waited for its cluster answered in plain HTTP on its TLS ports | Partly fixed |
+| [joining-node-speaks-no-tls](bug-joining-node-speaks-no-tls.md) | C | A node that waits for its cluster fails the handshake for a name with an issued certificate, where it should answer 503 | Partly fixed |
 | [run-under-nohup](bug-run-under-nohup.md) | C | `nohup tidewell run` from a terminal failed with "bad file descriptor" | Fixed |
 | [verbs-need-current-files](bug-verbs-need-current-files.md) | C | If the current release's files are lost, a deploy, a rollback, a backup and `psql` all fail | Open |
