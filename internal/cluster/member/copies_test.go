@@ -92,6 +92,18 @@ func TestAFolderThatWasMovedByCopyingKeepsItsNode(t *testing.T) {
 	require.Equal(t, lists[0].selfID, start(t, cfgs[0])[0].selfID, "one neighbour is enough again")
 }
 
+func TestNodesThatMoveTogetherFindEachOtherThroughASeed(t *testing.T) {
+	cfgs := configs(t, 3, 1)
+	lists := start(t, cfgs...)
+	requireAllSee(t, lists, 3, 0)
+	stop(t, lists[1:]...)
+	for i := 1; i < len(cfgs); i++ {
+		cfgs[i] = withCopiedDisk(t, cfgs[i])
+		cfgs[i].PeerAddr = peertest.ReserveAddr(t)
+	}
+	require.Equal(t, lists[1].selfID, start(t, cfgs[1:]...)[0].selfID)
+}
+
 func TestADiskFromWhenTheNodeWasAloneIsCaught(t *testing.T) {
 	cfgs := configs(t, 3, 1)
 	first := start(t, cfgs[0])[0]
@@ -109,11 +121,13 @@ func TestACloneOfARunningNodeDoesNotStart(t *testing.T) {
 	cfgs, lists := startThree(t)
 	stop(t, lists[0])
 	lists[0] = start(t, cfgs[0])[0]
-	clone := withCopiedDisk(t, cfgs[0])
-	clone.PeerAddr = peertest.ReserveAddr(t)
-	_, err := tryStart(t, clone, patience)
-	require.ErrorIs(t, err, ErrTwin)
-	require.NoDirExists(t, discardedDir(clone.GuardedDir))
+	for _, advertised := range []string{"", cfgs[0].PeerAddr} {
+		clone := withCopiedDisk(t, cfgs[0])
+		clone.PeerAddr, clone.Advertise = peertest.ReserveAddr(t), advertised
+		_, err := tryStart(t, clone, patience)
+		require.ErrorIs(t, err, ErrTwin)
+		require.NoDirExists(t, discardedDir(clone.GuardedDir))
+	}
 	require.NoError(t, lists[0].Context().Err())
 	requireAllSee(t, lists, 3, 0)
 }

@@ -51,6 +51,8 @@ type greeting struct {
 	Run uint64 `cbor:"9,keyasint,omitempty"`
 	// Farewell is the last record of a node that is leaving.
 	Farewell []gossip.Entry `cbor:"10,keyasint,omitempty"`
+	// Moved has the addresses of members that have called from a new one, and have yet to announce it.
+	Moved map[peer.ID]string `cbor:"11,keyasint,omitempty"`
 }
 
 // joinState is what a starting node has found out so far.
@@ -130,6 +132,7 @@ func (l *List) serveGreeting(_ context.Context, _ peer.ID, theirs greeting) (gre
 	case theirs.Cluster == ours.Cluster:
 		l.learnAddress(theirs.ID, theirs.Addr)
 		l.joining.addSighting(theirs.Addr)
+		ours.Moved = l.moved()
 		for _, e := range theirs.Farewell {
 			l.Gossip.Publish(e)
 		}

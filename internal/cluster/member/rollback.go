@@ -161,5 +161,10 @@ func (l *List) refreshTable(ctx context.Context) {
 	reply, err := l.greet(ctx, addrs[rand.N(len(addrs))], false)
 	if err == nil && reply.ID != l.selfID && reply.Cluster == l.identity.get().Cluster {
 		_ = l.Gossip.Reconcile(ctx, reply.ID) // the caller tries again
+		for _, id := range l.witnesses() {
+			if addr, moved := reply.Moved[id]; moved {
+				l.learnAddress(id, addr)
+			}
+		}
 	}
 }

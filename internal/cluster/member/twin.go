@@ -9,10 +9,10 @@ import (
 // ErrTwin stops a node whose identity another process has used. Nothing is set aside, since this one may be the original.
 var ErrTwin = errors.New("another node runs, or has run, on a copy of this disk")
 
-// checkForTwin asks at this node's former address whether it is still running there.
+// checkForTwin asks at this node's former address whether it is still running there. A clone may advertise that address too.
 func (l *List) checkForTwin(ctx context.Context) error {
 	listed, ok := l.record(l.selfID)
-	if !ok || listed.PeerAddr == l.cfg.Advertise {
+	if !ok {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)

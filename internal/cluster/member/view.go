@@ -2,6 +2,7 @@ package member
 
 import (
 	"cmp"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -239,6 +240,15 @@ func (v *view) learnAddress(id peer.ID, addr string) {
 		defer v.mu.Unlock()
 		v.heardAt[id] = addr
 	}
+}
+
+// moved returns the addresses that differ from the listed ones.
+func (v *view) moved() map[peer.ID]string {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	addrs := maps.Clone(v.heardAt)
+	maps.DeleteFunc(addrs, func(id peer.ID, _ string) bool { return v.members[id] == nil })
+	return addrs
 }
 
 // noteProbe records an answer, or a miss if load is nil. It returns the misses in a row.
