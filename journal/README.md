@@ -195,6 +195,7 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [shell-line-rewritten](bug-shell-line-rewritten.md) | B | The `exec` that the platform puts before a plain command changed what some lines did | Fixed |
 | [drained-node-not-retired](bug-drained-node-not-retired.md) | C1 | Drained nodes that are stopped at once stay listed as down, and after a large shrink no remaining node can restart | Fixed |
 | [few-nodes-cannot-start](bug-few-nodes-cannot-start.md) | C1 | After a power loss, two of a stack's three nodes do not serve it until half of their neighbours are back too | Open |
+| [moved-nodes-wait](bug-moved-nodes-wait.md) | C1 | Two nodes that moved to new machines together waited for each other for ever | Fixed |
 | [shard-lost](bug-shard-lost.md) | C1 | A directory shard that has lost every copy cannot be made again, so `ls` and a 64th of all names fail for good | Open |
 | [catch-up-fills-disk](bug-catch-up-fills-disk.md) | C2 | A lagging or damaged replica without room for a second copy filled its disk and never caught up | Fixed |
 | [damaged-release](bug-damaged-release.md) | C2 | A damaged copy of a release's files was never mended | Fixed |
