@@ -37,17 +37,12 @@ func TestUnusableImageGivesAColdStart(t *testing.T) {
 		}
 		began := time.Now()
 		reply := c.GetPatiently(c.Nodes[1], "probe", "/visit")
-		if len(damage.parts) == 1 && reply.Status == http.StatusInternalServerError {
-			// The app's own answer, if it used its pooled connection before it saw the reset.
-			reply = c.Get(c.Nodes[1], "probe", "/visit")
-			last.Memory, last.Cache = last.Memory+1, last.Cache+1
-		}
 		require.Less(t, time.Since(began), 10*time.Second, damage.name)
 		got, want := readVisit(t, reply), last.next()
+		want.Boot, want.Memory, want.Session = got.Boot, 1, got.Session // the app restarts with a database that boots
 		if len(damage.parts) > 1 {
-			want.Boot, want.Memory, want.Cache = got.Boot, 1, 1
+			want.Cache = 1
 		}
-		want.Session = got.Session
 		require.Equal(t, want, got, damage.name)
 		for _, part := range damage.parts {
 			require.EqualValues(t, "cold", c.Status("probe").Details[part].Origin, "%s: %s", damage.name, part)
