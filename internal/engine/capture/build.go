@@ -50,7 +50,8 @@ type program struct {
 	pathsOpen latch // the node opens it when BeforeOpen has passed latePaths
 	ready     latch // every process waits to be resumed, and the builder is done
 	gates     map[int]latch
-	spaces    map[int]int // pid to the pager's index
+	parked    map[int]latch // by pid: every thread waits for the usher
+	spaces    map[int]int   // pid to the pager's index
 
 	exit stub.Label
 
@@ -64,6 +65,7 @@ type programInput struct {
 	family        *family
 	descriptors   descriptorPlan
 	uid           int
+	workspaceAt   uint64
 	vdso          []stub.Area
 	sharedObjects []int // the node's descriptors
 	copies        openCopies
@@ -71,7 +73,7 @@ type programInput struct {
 }
 
 func newProgram(in programInput) *program {
-	b := &program{programInput: in, gates: map[int]latch{}, spaces: map[int]int{}}
+	b := &program{programInput: in, gates: map[int]latch{}, parked: map[int]latch{}, spaces: map[int]int{}}
 	t := &b.Table
 	const usualStepsPerProcess = 400
 	t.Grow(usualStepsPerProcess * in.family.live)
@@ -83,6 +85,7 @@ func newProgram(in programInput) *program {
 	for _, p := range in.tree.Processes {
 		if !p.Zombie {
 			b.gates[p.PID], b.spaces[p.PID] = newLatch(t, 1), len(b.spaces)
+			b.parked[p.PID] = newLatch(t, len(p.Threads))
 		}
 	}
 

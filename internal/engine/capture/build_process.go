@@ -2,7 +2,6 @@ package capture
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -17,7 +16,6 @@ const (
 	setGSBase        = 0x1001 // ARCH_SET_GS
 	setFSBase        = 0x1002 // ARCH_SET_FS
 	maxArgumentBytes = 2 << 20
-	ignoredHandler   = 1 // SIG_IGN; SIG_DFL is 0
 )
 
 // addProcess adds all that follows the memory: descriptors, settings and threads.
@@ -56,7 +54,6 @@ func (b *program) addProcess(p *process) {
 		starts[i] = t.NewLabel()
 		t.Fork(threadFlags, 0, p.Threads[i].TID, starts[i])
 	}
-	handlers := firstHandlers(p)
 	settled := newLatch(t, len(p.Threads))
 	for i, th := range p.Threads {
 		if i > 0 {
@@ -68,13 +65,13 @@ func (b *program) addProcess(p *process) {
 			settled.await(t)
 			b.finishProcess(p)
 		}
-		b.addResume(p, th, handlers[i])
+		b.addResume(p, th)
 	}
 }
 
 // addResume adds a thread's wait and its last steps. Those that touch the program's
 // memory come here, where the working set has arrived, and not before it.
-func (b *program) addResume(p *process, th *thread, handler *action) {
+func (b *program) addResume(p *process, th *thread) {
 	t := &b.Table
 	t.OnError(b.exit) // the report socket is closed
 	b.gates[p.PID].await(t)
@@ -92,8 +89,18 @@ func (b *program) addResume(p *process, th *thread, handler *action) {
 		t.Call(unix.SYS_PRCTL, unix.PR_SET_PDEATHSIG, th.DeathSignal)
 	}
 	regs := th.registers()
-	restartSystemCall(&regs, handler)
-	t.Sigreturn(signalFrame(t, th, &regs))
+	for _, word := range lockWords(&regs) {
+		if page := word &^ (pageBytes - 1); page != 0 && isTenantRange(page, page+pageBytes) {
+			t.Call(unix.SYS_MADVISE, page, pageBytes, unix.MADV_POPULATE_READ).Allow()
+		}
+	}
+	loaded := t.NewLabel()
+	t.Sigreturn(signalFrame(t, th, b.workspaceAt, loaded))
+	t.Mark(loaded)
+	t.Add(stub.Ref(b.parked[p.PID]), -1)
+	park := t.Here() // until the usher comes
+	t.Call(unix.SYS_PAUSE).Allow()
+	t.Jump(park)
 }
 
 // addThread adds a thread's own settings. All its signals are still blocked.
@@ -183,8 +190,8 @@ func (b *program) createTimers(p *process) {
 // startTimers runs at resume, so that no timer expires while the process waits for it.
 func (b *program) startTimers(p *process) {
 	for which, setting := range p.IntervalTimers {
-		// A periodic timer shows no time left while its signal is pending.
-		if setting[2] == 0 && setting[3] == 0 {
+		// A periodic ITIMER_REAL shows no time left while its signal is pending. The others do only when stopped.
+		if which == unix.ITIMER_REAL && setting[2] == 0 && setting[3] == 0 {
 			setting[2], setting[3] = setting[0], setting[1]
 		}
 		if setting != [4]int64{} {
@@ -201,30 +208,4 @@ func (b *program) startTimers(p *process) {
 		}
 		b.Call(unix.SYS_TIMER_SETTIME, timer.ID, flags, bytesOf(&setting)).Allow(unix.ESRCH)
 	}
-}
-
-// firstHandlers returns, by thread, the action of a pending signal that it will handle on resuming.
-func firstHandlers(p *process) []*action {
-	handlers := make([]*action, len(p.Threads))
-	deliver := func(i int, info []byte) bool {
-		signal := signalOf(info)
-		if p.Threads[i].Blocked&signalBit(signal) != 0 {
-			return false
-		}
-		at := slices.IndexFunc(p.Actions, func(a action) bool { return a.Signal == int(signal) && a.Handler > ignoredHandler })
-		if at >= 0 && handlers[i] == nil {
-			handlers[i] = &p.Actions[at]
-		}
-		return true
-	}
-	for i, th := range p.Threads {
-		for _, info := range th.Pending {
-			deliver(i, info)
-		}
-	}
-	for _, info := range p.Pending {
-		for i := 0; i < len(p.Threads) && !deliver(i, info); i++ {
-		}
-	}
-	return handlers
 }

@@ -6,10 +6,10 @@
 // objects to package fdstate.
 //
 // Saving stops every thread with ptrace, reads /proc, and has each thread run a
-// short stub.Table for what only it can ask. Restoring uses no ptrace: the stub
+// short stub.Table for what only it can ask. To restore, the stub
 // forks a builder, which forks the tree, and every process and thread rebuilds
 // itself from one table in shared memory, all in parallel. Each thread then
-// waits at a futex, and when it is resumed loads its registers with rt_sigreturn.
+// waits at a futex, and when it is resumed the usher leads it back into its system call.
 //
 // Usage surveys which pages a booted tree touches, so that its first image has a working set.
 package capture
@@ -29,6 +29,10 @@ var ErrBusy = fdstate.ErrBusy
 
 func unsupported(format string, args ...any) error {
 	return &Unsupported{What: fmt.Sprintf(format, args...)}
+}
+
+func busy(format string, args ...any) error {
+	return fmt.Errorf("%w: %s", ErrBusy, fmt.Sprintf(format, args...))
 }
 
 func unusable(format string, args ...any) error {

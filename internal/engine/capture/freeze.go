@@ -145,6 +145,9 @@ func newBackoff(ctx context.Context, init *stub.Init) *backoff {
 	return &backoff{ctx: ctx, init: init, delay: 10 * time.Microsecond}
 }
 
+// patientBackoff gives up only when the tree is killed.
+func patientBackoff(init *stub.Init) *backoff { return newBackoff(context.Background(), init) }
+
 const slowestPoll, pollSlack = 2 * time.Millisecond, 10 * time.Microsecond
 
 func (b *backoff) wait() error {

@@ -57,7 +57,7 @@ func (in *injection) prepare() error {
 	if err := copyMemory(unix.ProcessVMReadv, in.process.pid, in.vdso.Start, code); err != nil {
 		return err
 	}
-	at := bytes.Index(code, []byte{0x0f, 0x05})
+	at := bytes.Index(code, syscallInstruction)
 	if at < 0 {
 		return unsupported("an altered vdso in process %d", in.process.innerID)
 	}

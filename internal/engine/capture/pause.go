@@ -15,8 +15,8 @@ import (
 // transferPatience is how long a pause waits for a transfer to end.
 const transferPatience = 200 * time.Millisecond
 
-// Pause is Freeze for a tree that is to run on. A stop would end a blocked transfer with a short count, and a
-// connect with EINTR, and neither can be taken up again. So while a thread waits in one, the error is ErrBusy.
+// Pause is Freeze for a tree that is to run on. Not every blocked transfer that a stop cuts short
+// can be finished (see finishTransfer). So while a thread waits in one, the error is ErrBusy.
 func (u *Usage) Pause(ctx context.Context) (*Frozen, error) {
 	patience, cancel := context.WithTimeoutCause(ctx, transferPatience, fmt.Errorf("%w: a thread waits in a transfer", ErrBusy))
 	defer cancel()

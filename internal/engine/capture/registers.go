@@ -17,13 +17,16 @@ const (
 )
 
 const (
-	futexWait    = 0
-	futexWake    = 1
-	futexOpMask  = 0x7f
-	everyWaiter  = 1<<31 - 1
-	notInSyscall = ^uint64(0)
-	syscallBytes = 2
-	userCodeCS   = 0x33
+	futexWait          = 0
+	futexWake          = 1
+	futexLockPI        = 6
+	futexWaitRequeuePI = 11
+	futexLockPI2       = 13
+	futexOpMask        = 0x7f
+	everyWaiter        = 1<<31 - 1
+	notInSyscall       = ^uint64(0)
+	syscallBytes       = 2
+	userCodeCS         = 0x33
 )
 
 func negated(code uint64) uint64 { return -code }
@@ -35,6 +38,7 @@ var repeatable = []uint64{
 	unix.SYS_READ, unix.SYS_READV, unix.SYS_RECVFROM, unix.SYS_RECVMSG, unix.SYS_RECVMMSG, unix.SYS_ACCEPT,
 	unix.SYS_ACCEPT4, unix.SYS_WRITE, unix.SYS_WRITEV, unix.SYS_SENDTO, unix.SYS_SENDMSG, unix.SYS_SEMOP,
 	unix.SYS_SEMTIMEDOP, unix.SYS_RT_SIGTIMEDWAIT, unix.SYS_SENDMMSG, unix.SYS_SENDFILE, unix.SYS_SPLICE,
+	unix.SYS_CONNECT, unix.SYS_IO_GETEVENTS,
 }
 
 // settleSystemCall changes an interrupted call into one that can be repeated from
@@ -83,18 +87,30 @@ func callOf(r *unix.PtraceRegs) [8]uint64 {
 	return [...]uint64{r.Rip, r.Rsp, r.Rdi, r.Rsi, r.Rdx, r.R10, r.R8, r.R9}
 }
 
-// restartSystemCall does what the kernel would on the way out of a stop, since
-// rt_sigreturn does not. next is the handler that runs first, if any.
-func restartSystemCall(regs *unix.PtraceRegs, next *action) {
-	code := negated(regs.Rax)
-	switch {
-	case int64(regs.Orig_rax) < 0 || code < restartUnlessHandled || code > restartIfUnhandled:
-	case next == nil || code == restartAlways || code == restartUnlessHandled && next.Flags&actionRestarts != 0:
-		regs.Rax = regs.Orig_rax
-		regs.Rip -= syscallBytes
-	default:
-		regs.Rax = negated(uint64(unix.EINTR))
+// enteringCall returns the registers for a thread that is stopped on its way into the kernel: it
+// makes its interrupted call again, or if it has none, makes no call and goes on where it was.
+func enteringCall(regs unix.PtraceRegs) unix.PtraceRegs {
+	if code := negated(regs.Rax); int64(regs.Orig_rax) < 0 || code < restartUnlessHandled || code > restartIfUnhandled {
+		regs.Orig_rax = notInSyscall
+	} else {
+		regs.Rax = negated(uint64(unix.ENOSYS))
 	}
+	return regs
+}
+
+// lockWords returns addresses among which is that of any priority-inheriting lock that the thread is about to ask
+// the kernel for. Such a call does not wait for the pager. A running thread may have tried the lock, and not made the call yet.
+func lockWords(r *unix.PtraceRegs) []uint64 {
+	switch operation := r.Rsi & futexOpMask; {
+	case int64(r.Orig_rax) < 0:
+		return []uint64{r.Rax, r.Rbx, r.Rcx, r.Rdx, r.Rsi, r.Rdi, r.Rbp, r.R8, r.R9, r.R10, r.R11, r.R12, r.R13, r.R14, r.R15}
+	case r.Orig_rax != unix.SYS_FUTEX:
+	case operation == futexLockPI || operation == futexLockPI2:
+		return []uint64{r.Rdi}
+	case operation == futexWaitRequeuePI:
+		return []uint64{r.R8}
+	}
+	return nil
 }
 
 // leaveCriticalSection aborts a restartable sequence, as the kernel would have:
@@ -137,10 +153,10 @@ func withoutTileData(state []byte) []byte {
 	return state[:len(state)-tileDataBytes]
 }
 
-// signalFrame lays out the ucontext from which rt_sigreturn loads the thread's
-// registers, signal mask and alternate stack.
-func signalFrame(t *stub.Table, th *thread, r *unix.PtraceRegs) stub.Ref {
-	size := len(th.XState)
+// signalFrame lays out the ucontext from which rt_sigreturn loads the thread's vector registers
+// and alternate stack. It then goes on at a label of the table, whose runner is at code, with all signals still blocked.
+func signalFrame(t *stub.Table, th *thread, code uint64, next stub.Label) stub.Ref {
+	size, regs := len(th.XState), th.registers()
 	state := le.AppendUint32(slices.Clip(th.XState), frameEndMagic)
 	description := le.AppendUint32(le.AppendUint32(nil, frameMagic), uint32(len(state)))
 	description = le.AppendUint32(append(description, th.XState[xsaveSoftwareAt:][:8]...), uint32(size))
@@ -150,8 +166,8 @@ func signalFrame(t *stub.Table, th *thread, r *unix.PtraceRegs) stub.Ref {
 
 	const hasXStateAndStackSegment = 7
 	return t.Words(hasXStateAndStackSegment, 0, th.AltStack[0], th.AltStack[1], th.AltStack[2],
-		r.R8, r.R9, r.R10, r.R11, r.R12, r.R13, r.R14, r.R15,
-		r.Rdi, r.Rsi, r.Rbp, r.Rbx, r.Rdx, r.Rax, r.Rcx, r.Rsp, r.Rip, r.Eflags,
-		userCodeCS|r.Ss<<48, 0, 0, 0, 0, vectors, 0, 0, 0, 0, 0, 0, 0, 0,
-		th.Blocked)
+		0, 0, 0, 0, 0, next, 0, 0, // R8 to R15; the runner goes to R13 after an error
+		0, 0, 0, next, 0, 0, 0, regs.Rsp, code, 0,
+		userCodeCS|regs.Ss<<48, 0, 0, 0, 0, vectors, 0, 0, 0, 0, 0, 0, 0, 0,
+		-1)
 }

@@ -55,6 +55,7 @@ type Restored struct {
 	pager     *pager.Pager
 	program   *program
 	workspace *workspace
+	usher     usher
 	launched  sync.Once // ends with the workspace closed
 }
 
@@ -77,7 +78,7 @@ func Restore(ctx context.Context, getStub func() (*stub.Init, error), opts Resto
 		return nil, stubErr
 	}
 	phases.mark("open")
-	r := &Restored{init: init, pager: served}
+	r := &Restored{init: init, pager: served, usher: usher{init: init}}
 	stop := context.AfterFunc(ctx, init.Kill)
 	if err == nil {
 		err = r.rebuild(ctx, opts, phases)
@@ -114,6 +115,7 @@ func (s *stopwatch) mark(phase string) {
 func (r *Restored) closeWhenDone() {
 	<-r.init.Done()
 	r.launched.Do(func() {
+		r.usher.close()
 		if r.workspace != nil {
 			r.workspace.close()
 		}
@@ -133,8 +135,11 @@ func (r *Restored) Resume() {
 				r.program.gates[p.PID].open(&r.program.Table)
 			}
 		}
-		r.workspace.close()
-		r.program = nil
+		go func() {
+			r.usher.run(&r.program.Table)
+			r.workspace.close()
+			r.program = nil
+		}()
 	})
 }
 
@@ -157,7 +162,7 @@ func (r *Restored) rebuild(ctx context.Context, opts RestoreOptions, phases *sto
 	if err := r.program.tree.Descriptors.CheckEarlierRelease(opts.AppVolume); err != nil {
 		return unusable("%w", err)
 	}
-	if r.workspace, err = newWorkspace(&r.program.Table, r.init.Key()); err != nil {
+	if r.workspace, err = newWorkspace(&r.program.Table, r.program.workspaceAt, r.init.Key()); err != nil {
 		return err
 	}
 	phases.mark("plan")
@@ -214,7 +219,7 @@ func (r *Restored) plan(opts RestoreOptions, copies openCopies) (*program, error
 	if err := saved.Machine.check(); err != nil {
 		return nil, err
 	}
-	in := programInput{tree: saved, uid: opts.UID, vdso: r.init.VDSO(), copies: copies}
+	in := programInput{tree: saved, uid: opts.UID, vdso: r.init.VDSO(), copies: copies, workspaceAt: chooseWorkspaceBase()}
 	if err := copies.open(opts.Keeping, saved); err != nil {
 		return nil, err
 	}
@@ -270,7 +275,10 @@ func (r *Restored) serveReports(socket *os.File) error {
 		case report.subject == reportTrap:
 			err = r.pager.Trap(report.fd)
 		default:
-			err = r.pager.Attach(report.subject, report.pid, report.fd)
+			if err = r.pager.Attach(report.subject, report.pid, report.fd); err == nil {
+				at := slices.IndexFunc(b.tree.Processes, func(p *process) bool { return !p.Zombie && b.spaces[p.PID] == report.subject })
+				err = r.usher.expect(b.tree.Processes[at], b.parked[b.tree.Processes[at].PID], report.pid)
+			}
 		}
 		if err != nil {
 			return cmp.Or(b.Err(), err) // a task that fails takes its address space with it

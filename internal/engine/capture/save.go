@@ -106,6 +106,9 @@ func (s *saver) inspect(ctx context.Context, external fdstate.Claimer) (*pager.P
 	if err := s.readTree(ctx); err != nil {
 		return nil, err
 	}
+	if err := s.checkSettled(); err != nil {
+		return nil, err
+	}
 	if err := s.readLayout(); err != nil {
 		return nil, err
 	}

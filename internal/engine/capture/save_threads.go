@@ -9,7 +9,6 @@ import (
 )
 
 const (
-	actionRestarts     = 0x10000000 // SA_RESTART
 	nameBytes          = 16
 	protectionKeyCount = 16
 	askRegistrations   = 1 << 9 // MEMBARRIER_CMD_GET_REGISTRATIONS
@@ -39,14 +38,30 @@ func (q *query) then(read func()) {
 
 // queryThreads records all that needs ptrace. It runs on the tracing thread.
 func (s *saver) queryThreads() error {
+	for range timerTries {
+		if settled, err := s.queryOnce(); settled || err != nil {
+			return err
+		}
+	}
+	return busy("periodic timers keep falling due")
+}
+
+// queryOnce reports whether the timers and the pending signals that it found agree.
+func (s *saver) queryOnce() (settled bool, err error) {
 	var queries []*query
 	var injections []*injection
+	var earlier [][][]byte
 	for i, p := range s.live {
+		p.saved.Actions = nil
+		if err := p.readPending(); err != nil {
+			return false, err
+		}
+		earlier = append(earlier, p.saved.allPending())
 		q := &query{injection: injection{process: p.tracedProcess, vdso: p.space.vdso}}
 		for j, t := range p.threads {
 			th := p.saved.Threads[j]
 			if err := t.readRegisters(th); err != nil {
-				return err
+				return false, err
 			}
 			q.addThread(th.TID, func() {
 				if j == 0 {
@@ -62,20 +77,22 @@ func (s *saver) queryThreads() error {
 		queries, injections = append(queries, q), append(injections, &q.injection)
 	}
 	if err := inject(s.init, injections, nil); err != nil {
-		return err
+		return false, err
 	}
+	settled = true
 	for i, q := range queries {
 		for _, read := range q.readers {
 			if err := read(); err != nil {
-				return err
+				return false, err
 			}
 		}
 		// After the timers, so that an expiry in between is not lost.
 		if err := s.live[i].readPending(); err != nil {
-			return err
+			return false, err
 		}
+		settled = s.live[i].saved.settleTimers(earlier[i]) && settled
 	}
-	return nil
+	return settled, nil
 }
 
 // leaveRseq prepares the thread for an injection, and returns its rseq settings.

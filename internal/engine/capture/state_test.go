@@ -19,10 +19,12 @@ import (
 	"tidewell/internal/engine/capture/capturetest"
 )
 
-// buildProbe compiles testdata/probe.c where the tenant can run it.
-func buildProbe(t testing.TB) string {
-	path := filepath.Join(capturetest.Folder(t), "probe")
-	output, err := exec.Command("cc", "-pthread", "-o", path, "testdata/probe.c").CombinedOutput()
+func buildProbe(t testing.TB) string { return compile(t, "probe") }
+
+// compile builds a C program of testdata where the tenant can run it.
+func compile(t testing.TB, name string) string {
+	path := filepath.Join(capturetest.Folder(t), name)
+	output, err := exec.Command("cc", "-pthread", "-o", path, "testdata/"+name+".c").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	return path
 }

@@ -44,6 +44,7 @@ type tracee struct {
 	jobStopped bool            // by a signal such as SIGSTOP
 	regs       unix.PtraceRegs // to run on with
 	inWait     bool            // it is in a call that timedWaits has noted
+	letRun     bool            // it had stopped at a bad place, and is yet to be interrupted again
 }
 
 // stopper stops a tree. All its methods run on the tracing thread.
@@ -175,7 +176,7 @@ func (s *stopper) stopThreads(pause *backoff, p *tracedProcess) error {
 		_ = unix.PtraceInterrupt(tid) // poll notices a death
 	}
 	for {
-		p.threads = slices.DeleteFunc(p.threads, func(t *tracee) bool { return !t.stopped && t.pollStop(s.waits) != nil })
+		p.threads = slices.DeleteFunc(p.threads, func(t *tracee) bool { return !t.stopped && s.pollForSave(t) != nil })
 		if !slices.ContainsFunc(p.threads, func(t *tracee) bool { return !t.stopped }) {
 			return nil
 		}
@@ -200,7 +201,21 @@ func (t *tracee) poll() (stop unix.WaitStatus, found bool, err error) {
 	return stop, tid != 0, nil
 }
 
-func (t *tracee) pollStop(waits timedWaits) error {
+// pollForSave is pollStop, but lets a thread run on until it stops where it can be saved.
+func (s *stopper) pollForSave(t *tracee) error {
+	err := s.pollStop(t)
+	if t.stopped && !t.jobStopped && t.isReadingClock(s.init.VDSO()) {
+		t.stopped, t.letRun = false, true
+		_ = unix.PtraceCont(t.tid, 0) // poll notices a death
+	}
+	return err
+}
+
+func (s *stopper) pollStop(t *tracee) error {
+	if t.letRun {
+		t.letRun = false
+		_ = unix.PtraceInterrupt(t.tid)
+	}
 	stop, found, err := t.poll()
 	switch {
 	case !found:
@@ -209,8 +224,11 @@ func (t *tracee) pollStop(waits timedWaits) error {
 		// If this fails it is being killed, which checkStopped will find.
 		t.stopped, t.jobStopped = true, stop.StopSignal() != unix.SIGTRAP
 		_ = unix.PtraceGetRegs(t.tid, &t.regs)
-		t.inWait = waits.note(t.tid, &t.regs)
+		t.inWait = s.waits.note(t.tid, &t.regs)
 		settleSystemCall(&t.regs)
+		if !t.jobStopped {
+			s.finishTransfer(t)
+		}
 	default:
 		// A signal came first. Let it be delivered, and ask again: any stop uses up the request.
 		_ = unix.PtraceInterrupt(t.tid)
@@ -260,7 +278,7 @@ func (s *stopper) release() {
 
 // letGo reports whether the thread is detached or dead. A request fails only for a dead thread.
 func (s *stopper) letGo(t *tracee) bool {
-	if !t.stopped && t.pollStop(s.waits) != nil {
+	if !t.stopped && s.pollStop(t) != nil {
 		return true
 	}
 	if t.inWait {

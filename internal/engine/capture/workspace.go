@@ -14,16 +14,20 @@ const workspaceName = "tidewell-restore"
 
 // workspace is the memory that the node shares with a tree that is being rebuilt:
 // a page with the runner, and then the table. The processes never unmap it,
-// since their last act is to load their registers from it.
+// since their last act is to wait in it for the usher.
 type workspace struct {
 	fd     int
 	base   uint64 // where the processes see it; random, as it holds code
 	memory []byte
 }
 
-func newWorkspace(t *stub.Table, key stub.Key) (_ *workspace, err error) {
+func chooseWorkspaceBase() uint64 {
 	const margin = 1 << 34 // room for an injection below and the table above
-	w := &workspace{base: (engineStart + margin + rand.Uint64N(engineEnd-engineStart-2*margin)) &^ (pageBytes - 1)}
+	return (engineStart + margin + rand.Uint64N(engineEnd-engineStart-2*margin)) &^ (pageBytes - 1)
+}
+
+func newWorkspace(t *stub.Table, base uint64, key stub.Key) (_ *workspace, err error) {
+	w := &workspace{base: base}
 	if w.fd, err = unix.MemfdCreate(workspaceName, unix.MFD_CLOEXEC|unix.MFD_ALLOW_SEALING); err != nil {
 		return nil, fmt.Errorf("make workspace: %w", err)
 	}

@@ -13,11 +13,14 @@ func runnerAddress() *byte
 
 // Runner returns the machine code that interprets tables. Enter it at its first
 // byte, with the address of the first entry in RBX.
-var Runner = sync.OnceValue(func() []byte {
+var Runner = sync.OnceValue(func() []byte { return CodeAt(runnerAddress()) })
+
+// CodeAt copies a function that was written in assembly for another address space, up to its end mark.
+func CodeAt(start *byte) []byte {
 	endMark := bytes.Repeat([]byte{0x0f, 0x0b}, 4)
 	for n := len(endMark); ; n++ {
-		if code := unsafe.Slice(runnerAddress(), n); bytes.HasSuffix(code, endMark) {
+		if code := unsafe.Slice(start, n); bytes.HasSuffix(code, endMark) {
 			return bytes.Clone(code)
 		}
 	}
-})
+}

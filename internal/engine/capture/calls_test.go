@@ -1,0 +1,102 @@
+package capture_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"tidewell/internal/engine/capture"
+	"tidewell/internal/engine/capture/capturetest"
+	"tidewell/internal/engine/proc"
+	"tidewell/internal/engine/stub"
+	"tidewell/internal/engine/stub/stubtest"
+)
+
+func bootReady(t *testing.T, argv ...string) *capturetest.Part {
+	part := capturetest.Boot(t, "/", argv...)
+	require.Equal(t, "ready", part.Line())
+	return part
+}
+
+func awaitCall(t *testing.T, part *capturetest.Part, call int) {
+	require.Eventually(t, func() bool { return hasThreadIn(part.Init.PID(), call) }, time.Minute, time.Millisecond)
+}
+
+func TestASignalAtTheWakeEndsTheCallOfTheMainThread(t *testing.T) {
+	t.Parallel()
+	program := compile(t, "calls")
+	for kind, call := range map[string]int{
+		"pause": unix.SYS_PAUSE, "read": unix.SYS_READ, "wait": unix.SYS_WAIT4, "poll": unix.SYS_POLL, "futex": unix.SYS_FUTEX,
+		"suspend": unix.SYS_RT_SIGSUSPEND, "sleep": unix.SYS_CLOCK_NANOSLEEP, "epoll": unix.SYS_EPOLL_WAIT,
+	} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			part := bootReady(t, program, "interrupted", kind)
+			for range 3 {
+				require.Eventually(t, func() bool {
+					text, _ := proc.Read(part.Init.PID(), fmt.Sprintf("root/proc/%d/syscall", part.Init.MainPID()))
+					return strings.HasPrefix(text, fmt.Sprint(call, " "))
+				}, time.Minute, time.Millisecond)
+				part.Cycle() // which must not end it
+				part.Sleep()
+				restored, err := part.Restore(stubtest.Start(t, stub.Options{}), part.RestoreOptions())
+				require.NoError(t, err)
+				require.NoError(t, part.Init.Signal(unix.SIGUSR1))
+				restored.Resume()
+				require.Equal(t, "-1 EINTR, in main: 1", part.Line())
+			}
+		})
+	}
+}
+
+func TestTheClockNeverRunsBack(t *testing.T) {
+	t.Parallel()
+	program := compile(t, "calls")
+	for _, kind := range []string{"fine", "coarse"} {
+		part := bootReady(t, program, "clock_readers", kind)
+		for range 12 {
+			part.Cycle()
+			require.Equal(t, "0 steps back", part.Ask(""))
+		}
+		part.Kill()
+	}
+}
+
+func TestAConnectPutsOffTheSave(t *testing.T) {
+	t.Parallel()
+	part := bootReady(t, compile(t, "calls"), "connecting")
+	require.Eventually(t, func() bool {
+		frozen := part.Freeze()
+		defer frozen.Thaw()
+		err := part.Save(frozen)
+		return err != nil && strings.Contains(err.Error(), "making a TCP connection")
+	}, time.Minute, time.Millisecond)
+	awaitCall(t, part, unix.SYS_CONNECT)
+	frozen := part.Freeze()
+	require.ErrorIs(t, part.Save(frozen), capture.ErrBusy)
+	frozen.Thaw()
+	require.Equal(t, "connect gave 0", part.Ask(""))
+	part.Cycle()
+}
+
+func TestAChildOfJavaPutsOffTheSave(t *testing.T) {
+	t.Parallel()
+	library := filepath.Join(capturetest.Folder(t), "libjvm.so")
+	require.NoError(t, os.WriteFile(library, []byte("stands in for Java"), 0o644))
+	part := bootReady(t, "/usr/bin/python3", "-uc", `
+import mmap, subprocess, sys
+view = mmap.mmap((file := open(sys.argv[1])).fileno(), 0, prot=mmap.PROT_READ)
+child = subprocess.Popen(["sleep", "9999"])
+input("ready\n"), child.kill(), child.wait(), input("alone\n")`, library)
+	frozen := part.Freeze()
+	require.ErrorIs(t, part.Save(frozen), capture.ErrBusy)
+	frozen.Thaw()
+	require.Equal(t, "alone", part.Ask(""))
+	part.Cycle()
+}

@@ -1,0 +1,53 @@
+package capture
+
+import (
+	"bytes"
+	"os"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"tidewell/internal/engine/proc"
+)
+
+var syscallInstruction = []byte{0x0f, 0x05}
+
+// checkSettled fails with ErrBusy while a process is at something that a wake would get wrong.
+func (s *saver) checkSettled() error {
+	for _, p := range s.live {
+		if slices.ContainsFunc(p.threads, (*tracee).isConnecting) {
+			return busy("process %d is making a TCP connection", p.innerID)
+		}
+		// Java signals a process only if its start time is the one that it remembers, and the kernel cannot set that.
+		if p.parent.innerID != initPID && slices.ContainsFunc(s.live, func(parent *liveProcess) bool { return parent.tracedProcess == p.parent && parent.isJava() }) {
+			return busy("Java has a child process (%s), which it could not stop after a wake", p.saved.Name)
+		}
+	}
+	return nil
+}
+
+func (p *liveProcess) isJava() bool {
+	return slices.ContainsFunc(p.mappings, func(m mapping) bool {
+		return path.Base(strings.TrimSuffix(m.name, proc.DeletedSuffix)) == "libjvm.so"
+	})
+}
+
+// isConnecting reports whether the thread will repeat a connect. Only the socket that has begun it takes that as the same call.
+func (t *tracee) isConnecting() bool {
+	switch regs := enteringCall(t.regs); {
+	case regs.Orig_rax == unix.SYS_CONNECT:
+	case regs.Rax == unix.SYS_CONNECT: // an earlier thaw may have brought it back to the call
+		code := make([]byte, syscallBytes)
+		if copyMemory(unix.ProcessVMReadv, t.tid, regs.Rip, code) != nil || !bytes.Equal(code, syscallInstruction) {
+			return false
+		}
+	default:
+		return false
+	}
+	link := proc.Path(t.tid, "fd/"+strconv.Itoa(int(int32(t.regs.Rdi))))
+	name, _ := os.Readlink(link)
+	return strings.HasPrefix(name, "socket:") && strings.HasPrefix(protocolOf(link), "TCP")
+}

@@ -1,0 +1,177 @@
+package capture
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"tidewell/internal/engine/proc"
+	"tidewell/internal/engine/stub"
+)
+
+// leaderPatience is how long a process's other threads wait for its leader to take a pending signal.
+const leaderPatience = time.Second
+
+// usher leads resumed threads back into their program. A thread that went by itself would open its signal
+// mask first and repeat its system call second, and a signal in between would not end that call. So each parks
+// with all signals blocked, is stopped as it enters a call, and has that call exchanged for its own.
+type usher struct {
+	init    *stub.Init
+	waiting []*arrival
+}
+
+// arrival is a rebuilt process that has yet to be led in.
+type arrival struct {
+	saved      *process
+	parked     latch
+	pid, pidfd int
+	threads    []*tracee // while it is being led
+}
+
+// expect notes a process, which the node knows by that pid.
+func (u *usher) expect(saved *process, parked latch, pid int) error {
+	pidfd, err := unix.PidfdOpen(pid, 0)
+	if err != nil {
+		return fmt.Errorf("open process %d: %w", saved.PID, err)
+	}
+	u.waiting = append(u.waiting, &arrival{saved: saved, parked: parked, pid: pid, pidfd: pidfd})
+	return nil
+}
+
+func (u *usher) close() {
+	for _, a := range u.waiting {
+		unix.Close(a.pidfd)
+	}
+	u.waiting = nil
+}
+
+// run leads each process in as soon as it has parked, since some wait long for their pages. If it cannot, it kills the tree.
+func (u *usher) run(table *stub.Table) {
+	defer u.close()
+	for pause := patientBackoff(u.init); len(u.waiting) > 0; {
+		var ready []*arrival
+		u.waiting = slices.DeleteFunc(u.waiting, func(a *arrival) bool {
+			found := a.parked.isOpen(table) || a.hasExited()
+			if found {
+				ready = append(ready, a)
+			}
+			return found
+		})
+		var err error
+		if len(ready) == 0 {
+			err = pause.wait()
+		} else {
+			// The end of the tracing thread lets go of them. A request to detach would interrupt their calls.
+			err, pause = stub.OnOwnThread(func() error { return u.lead(ready) }), patientBackoff(u.init)
+		}
+		for _, a := range ready {
+			unix.Close(a.pidfd)
+		}
+		if err != nil {
+			u.init.Kill()
+			return
+		}
+	}
+}
+
+func (a *arrival) hasExited() bool {
+	n, _ := unix.Poll([]unix.PollFd{{Fd: int32(a.pidfd), Events: unix.POLLIN}}, 0)
+	return n > 0
+}
+
+// lead runs on a thread of its own. A thread that has died is passed over: its whole process is being killed.
+func (u *usher) lead(arrivals []*arrival) error {
+	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(pollSlack.Nanoseconds()), 0, 0, 0) // at worst its polls are late
+	var moving []*tracee
+	for _, a := range arrivals {
+		if err := u.seize(a); err != nil {
+			return err
+		}
+		moving = append(moving, a.threads...)
+	}
+	for pause := patientBackoff(u.init); len(moving) > 0; {
+		if moving = slices.DeleteFunc(moving, (*tracee).stepToCall); len(moving) > 0 {
+			if err := pause.wait(); err != nil {
+				return err
+			}
+		}
+	}
+	for _, a := range arrivals {
+		for i, t := range a.threads {
+			regs := enteringCall(a.saved.Threads[i].registers())
+			if err := errors.Join(unix.PtraceSetRegs(t.tid, &regs), t.setMask(a.saved.Threads[i].Blocked)); err != nil && !errors.Is(err, unix.ESRCH) {
+				return err
+			}
+		}
+	}
+	for _, a := range arrivals {
+		u.release(a)
+	}
+	return nil
+}
+
+// seize traces and interrupts a process's threads, which the kernel lists in the order of their making.
+func (u *usher) seize(a *arrival) error {
+	tids, err := proc.List(a.pid, "task")
+	if a.hasExited() || err == nil && len(tids) != len(a.saved.Threads) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	for _, tid := range tids {
+		// A freeze that has come too early holds a thread for a moment.
+		for pause := patientBackoff(u.init); errors.Is(seize(tid), unix.EPERM) && !hasDied(tid); {
+			if err := pause.wait(); err != nil {
+				return err
+			}
+		}
+		_ = unix.PtraceInterrupt(tid)
+		a.threads = append(a.threads, &tracee{tid: tid})
+	}
+	return nil
+}
+
+// stepToCall reports whether the thread has stopped on its way into or out of a system call, or is dead.
+func (t *tracee) stepToCall() bool {
+	stop, found, err := t.poll()
+	if found && stop.StopSignal() != syscallStop {
+		_ = unix.PtraceSyscall(t.tid, signalToPass(stop))
+		return false
+	}
+	return found || err != nil
+}
+
+// signalToPass returns the signal that a thread was about to get when it stopped, or 0.
+func signalToPass(stop unix.WaitStatus) int {
+	if stop>>16 == unix.PTRACE_EVENT_STOP {
+		return 0
+	}
+	return int(stop.StopSignal())
+}
+
+// release lets the threads run. The kernel offers a process's signals to its leader first, and
+// programs count on that, but whichever thread unblocks a pending one takes it.
+func (u *usher) release(a *arrival) {
+	for i, t := range a.threads {
+		_ = unix.PtraceCont(t.tid, 0)
+		if i > 0 || len(a.threads) == 1 {
+			continue
+		}
+		ctx, cancel := context.WithTimeout(context.Background(), leaderPatience)
+		for pause := newBackoff(ctx, u.init); a.hasSignalForLeader() && pause.wait() == nil; {
+			if stop, found, _ := t.poll(); found {
+				_ = unix.PtraceCont(t.tid, signalToPass(stop))
+			}
+		}
+		cancel()
+	}
+}
+
+func (a *arrival) hasSignalForLeader() bool {
+	status, err := proc.Status(a.pid)
+	return err == nil && status.Number("ShdPnd", 16)&^status.Number("SigBlk", 16) != 0
+}
