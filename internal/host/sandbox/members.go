@@ -3,11 +3,13 @@ package sandbox
 import (
 	"bufio"
 	"bytes"
+	"fmt"
 	"io"
 	"io/fs"
 	"iter"
 	"os"
 	"strconv"
+	"strings"
 	"time"
 
 	"tidewell/internal/engine/proc"
@@ -77,7 +79,45 @@ func (m Member) CPU() time.Duration {
 	return time.Duration(ticks) * clockTick
 }
 
-// WrittenBytes returns how much the process has passed to write calls.
+// WrittenBytes returns how much the process and its reaped children have passed to write calls.
 func (m Member) WrittenBytes() int64 {
 	return int64(proc.Fields(m.read("io")).Number("wchar", 10))
+}
+
+// CPU returns a count of the time that the cell's processes have used. Without cgroups it misses those that nobody waited for.
+func (c *Cell) CPU() (used time.Duration) {
+	if used, counted := c.cgroup.usedCPU(); counted {
+		return used
+	}
+	for member := range c.Members() {
+		used += member.CPU()
+	}
+	return used
+}
+
+func (g *cgroup) usedCPU() (_ time.Duration, counted bool) {
+	if g == nil {
+		return 0, false
+	}
+	file, format, unit := g.path("cpuacct", "cpuacct.usage"), "%d", time.Nanosecond
+	if g.tree.layout.unified {
+		file, format, unit = g.path("cpu", "cpu.stat"), "usage_usec %d", time.Microsecond
+	}
+	text, _ := os.ReadFile(file)
+	var count int64
+	_, err := fmt.Sscanf(string(text), format, &count)
+	return time.Duration(count) * unit, err == nil
+}
+
+// MainPID returns the main process's pid as the node sees it, or zero.
+func (c *Cell) MainPID() int {
+	stub := c.Init.PID()
+	children, _ := proc.Read(stub, fmt.Sprint("task/", stub, "/children"))
+	for _, pid := range proc.Numbers(strings.Fields(children)) {
+		status, _ := proc.Status(pid)
+		if pids := proc.Numbers(strings.Fields(status.Text("NSpid"))); len(pids) > 1 && pids[len(pids)-1] == c.Init.MainPID() {
+			return pid
+		}
+	}
+	return 0
 }
