@@ -87,8 +87,7 @@ func callOf(r *unix.PtraceRegs) [8]uint64 {
 	return [...]uint64{r.Rip, r.Rsp, r.Rdi, r.Rsi, r.Rdx, r.R10, r.R8, r.R9}
 }
 
-// enteringCall returns the registers for a thread that is stopped on its way into the kernel: it
-// makes its interrupted call again, or if it has none, makes no call and goes on where it was.
+// enteringCall returns the registers with which a thread enters its interrupted call again, or if it has none, goes on where it was.
 func enteringCall(regs unix.PtraceRegs) unix.PtraceRegs {
 	if code := negated(regs.Rax); int64(regs.Orig_rax) < 0 || code < restartUnlessHandled || code > restartIfUnhandled {
 		regs.Orig_rax = notInSyscall

@@ -94,7 +94,7 @@ func (u *usher) lead(arrivals []*arrival) error {
 		moving = append(moving, a.threads...)
 	}
 	for pause := patientBackoff(u.init); len(moving) > 0; {
-		if moving = slices.DeleteFunc(moving, (*tracee).stepToCall); len(moving) > 0 {
+		if moving = slices.DeleteFunc(moving, (*tracee).stopForUsher); len(moving) > 0 {
 			if err := pause.wait(); err != nil {
 				return err
 			}
@@ -102,8 +102,7 @@ func (u *usher) lead(arrivals []*arrival) error {
 	}
 	for _, a := range arrivals {
 		for i, t := range a.threads {
-			regs := enteringCall(a.saved.Threads[i].registers())
-			if err := errors.Join(unix.PtraceSetRegs(t.tid, &regs), t.setMask(a.saved.Threads[i].Blocked)); err != nil && !errors.Is(err, unix.ESRCH) {
+			if err := errors.Join(unix.PtraceSetRegs(t.tid, &t.regs), t.setMask(a.saved.Threads[i].Blocked)); err != nil && !errors.Is(err, unix.ESRCH) {
 				return err
 			}
 		}
@@ -122,7 +121,7 @@ func (u *usher) seize(a *arrival) error {
 	} else if err != nil {
 		return err
 	}
-	for _, tid := range tids {
+	for i, tid := range tids {
 		// A freeze that has come too early holds a thread for a moment.
 		for pause := patientBackoff(u.init); errors.Is(seize(tid), unix.EPERM) && !hasDied(tid); {
 			if err := pause.wait(); err != nil {
@@ -130,9 +129,24 @@ func (u *usher) seize(a *arrival) error {
 			}
 		}
 		_ = unix.PtraceInterrupt(tid)
-		a.threads = append(a.threads, &tracee{tid: tid})
+		a.threads = append(a.threads, &tracee{tid: tid, regs: enteringCall(a.saved.Threads[i].registers())})
 	}
 	return nil
+}
+
+// stopForUsher reports whether the thread has stopped where it can be given its registers, or is dead. One that
+// has no call to make must not be on its way into one, which a seccomp filter would answer in RAX.
+func (t *tracee) stopForUsher() bool {
+	if t.regs.Orig_rax != notInSyscall {
+		return t.stepToCall()
+	}
+	stop, found, err := t.poll()
+	if found && signalToPass(stop) != 0 { // any stop uses up the request
+		_ = unix.PtraceInterrupt(t.tid)
+		_ = unix.PtraceCont(t.tid, signalToPass(stop))
+		return false
+	}
+	return found || err != nil
 }
 
 // stepToCall reports whether the thread has stopped on its way into or out of a system call, or is dead.
