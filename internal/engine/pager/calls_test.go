@@ -6,6 +6,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"tidewell/internal/engine/pager"
 )
 
 func TestALargeProcessForksAndRemapsAsIfItHadNotSlept(t *testing.T) {
@@ -76,4 +79,36 @@ func TestATreeThatCallsOnThePagerWithoutEndLosesItsPriorityAndIsStillServed(t *t
 	for range 2 {
 		require.Equal(t, "ok", s.Ask("go"))
 	}
+}
+
+func TestAForkHasTheMovesThatCameBeforeItAndNoOthers(t *testing.T) {
+	t.Parallel()
+	program := compile(t, "bystanders")
+	for _, mode := range []string{"fork", "fork-moves"} {
+		t.Run(mode, func(t *testing.T) {
+			t.Parallel()
+			requireOkWithAndWithoutASleep(t, program, mode)
+		})
+	}
+}
+
+// overtakeMove has testdata/room.c report the later of two moves first.
+func overtakeMove(t *testing.T) *subject {
+	s := boot(t, compile(t, "room"))
+	s.cycleOffTheClock()
+	require.Equal(t, "armed", s.Ask("arm"))
+	defer s.Pager.Stall()()
+	s.Send("go")
+	awaitCall(t, unix.SYS_MREMAP, func() int { return childOf(s.Init.PID()) })
+	return s
+}
+
+func TestMovesAreKeptInOrderWhileAChildHasTheSameAddressSpace(t *testing.T) {
+	t.Parallel()
+	require.Equal(t, "ok", overtakeMove(t).Line())
+}
+
+func TestAWakeLoadsEverythingIfTheKernelHidesWhereThreadsWait(t *testing.T) {
+	t.Cleanup(pager.HideReports())
+	require.Equal(t, "ok", overtakeMove(t).Line())
 }

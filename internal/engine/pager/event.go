@@ -34,7 +34,7 @@ func (s *space) receive(arm bool) (m message, err error) {
 	if m, err = s.fd.read(); err != nil && !errors.Is(err, unix.EAGAIN) {
 		return m, fmt.Errorf("read a userfaultfd: %w", err)
 	}
-	if err = s.apply(m); err == nil && arm {
+	if err = s.follow(m); err == nil && arm {
 		err = s.arm()
 	}
 	return m, err
@@ -48,6 +48,19 @@ func (s *space) arm() error {
 	return s.pager.server.laneFor(s.pager).arm(&s.watched)
 }
 
+// readEvent returns the next event, if there is one. The threads whose faults come before it will fault again. It needs s.mu locked.
+func (s *space) readEvent() (message, error) {
+	for {
+		m, err := s.fd.read()
+		if err != nil && !errors.Is(err, unix.EAGAIN) {
+			return m, fmt.Errorf("read a userfaultfd: %w", err)
+		} else if m.event != eventFault {
+			return m, nil
+		}
+		defer s.fd.wake(m.args[1] / pageSize)
+	}
+}
+
 // apply follows an event. It needs s.mu locked.
 func (s *space) apply(m message) error {
 	switch m.event {
@@ -55,7 +68,7 @@ func (s *space) apply(m message) error {
 		// If the node dies here the child can read zeros, but the descriptor closes only after the
 		// node's last thread has ended, and nothing leaves a sandbox except through those.
 		failpoint.Hit("pager.forked")
-		return s.pager.tree.adopt(s.fork(uffd(int32(m.args[0]))))
+		return s.followFork(uffd(int32(m.args[0])))
 	case eventRemove: // MADV_DONTNEED keeps what is shared, and MADV_REMOVE was trapped
 		for stored := range s.storedAt(pagesOf(m.args[0], m.args[1])) {
 			s.private.discard(stored)
@@ -66,17 +79,6 @@ func (s *space) apply(m message) error {
 		return s.followMove(userPages(m.args[0], m.args[2]), userPages(m.args[1], m.args[2]))
 	}
 	return nil
-}
-
-// fork returns the child that has that userfaultfd. No fill succeeds between a fork's copy and its
-// report, so the pages that are unmarked now were so in the copy. It needs s.mu locked.
-func (s *space) fork(fd uffd) *space {
-	private := s.private.clone()
-	private.settled = s.private.unmarked.clone()
-	s.private.shareWith(private)
-	child := &space{private: private, fd: fd, pagemap: -1, view: s.viewForFork()}
-	child.unsure.Store(true)
-	return child
 }
 
 // followUnmap takes the event as a hint, since a call that fails sends it too. A marked page is asked

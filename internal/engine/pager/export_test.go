@@ -76,3 +76,11 @@ func (p *Pager) Stall() (goOn func()) {
 
 // IsUrgent reports whether the tree's next fault would be served ahead of other work.
 func (p *Pager) IsUrgent() bool { return p.server.laneFor(p) == &p.server.urgent }
+
+// HideReports stands for a kernel with another name in wchan. No other test may run until undo.
+func HideReports() (undo func()) {
+	name := reportsIn
+	reportsIn = "none"
+	reportsAreSeen.Store(false)
+	return func() { reportsIn = name }
+}

@@ -77,6 +77,9 @@ func (s *space) answer(page uint64, at place, content []byte) error {
 			err = nil
 		}
 	}
+	if errors.Is(err, errLostTrack) {
+		return err
+	}
 	// Its thread still waits if another filled the page through another mapping, or if nobody could.
 	s.wake(page)
 	return err

@@ -29,7 +29,9 @@ const (
 	uffdioWriteprotect = 0xc018aa06
 	uffdioContinue     = 0xc020aa07
 	uffdioPoison       = 0xc020aa08
+	copyUnwoken        = 1 << 0
 	copyProtected      = 1 << 1
+	featureRemove      = 1 << 3
 	protectOn          = 1 << 0
 
 	eventFault  = 0x12
@@ -101,22 +103,36 @@ func fillFile(file *os.File, page uint64, content []byte) error {
 		return err
 	}
 	defer func() { _ = unix.Munmap(memory) }()
-	fd, _, errno := unix.Syscall(unix.SYS_USERFAULTFD, unix.O_CLOEXEC, 0, 0)
-	if errno != 0 {
-		return errno
+	fd, rest, err := registerOwn(memory, 0)
+	if err != nil {
+		return err
 	}
 	defer unix.Close(int(fd))
-	rest := userPages(uint64(uintptr(unsafe.Pointer(&memory[0]))), uint64(len(content)))
-	if _, errno = ioctl(int(fd), uffdioAPI, &[3]uint64{uffdVersion}); errno == 0 {
-		errno = uffd(fd).register(rest, SharedRegisterMode)
-	}
+	var errno unix.Errno
 	for done := uint64(0); errno == 0; rest.Start, content = rest.Start+done, content[done*pageSize:] {
 		if len(content) == 0 {
 			return nil
 		}
-		done, errno = uffd(fd).copy(rest.Start, content, 0)
+		done, errno = fd.copy(rest.Start, content, 0)
 	}
 	return errno
+}
+
+// registerOwn puts memory of this process under a new userfaultfd.
+func registerOwn(memory []byte, features uint64) (uffd, pageRange, error) {
+	pages := userPages(uint64(uintptr(unsafe.Pointer(&memory[0]))), uint64(len(memory)))
+	fd, _, errno := unix.Syscall(unix.SYS_USERFAULTFD, unix.O_CLOEXEC|unix.O_NONBLOCK, 0, 0)
+	if errno != 0 {
+		return -1, pages, errno
+	}
+	if _, errno = ioctl(int(fd), uffdioAPI, &[3]uint64{uffdVersion, features}); errno == 0 {
+		errno = uffd(fd).register(pages, SharedRegisterMode)
+	}
+	if errno != 0 {
+		unix.Close(int(fd))
+		return -1, pages, errno
+	}
+	return uffd(fd), pages, nil
 }
 
 type rangeArg struct {

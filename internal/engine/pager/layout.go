@@ -32,6 +32,11 @@ func (r pageRange) intersect(o pageRange) (pageRange, bool) {
 	return r, r.Start < r.End
 }
 
+func (r pageRange) overlaps(o pageRange) bool {
+	_, ok := r.intersect(o)
+	return ok
+}
+
 // appendRange appends r, which lies after all of ranges, joining it to the last if they touch.
 func appendRange(ranges []pageRange, r pageRange) []pageRange {
 	if n := len(ranges); n > 0 && ranges[n-1].End == r.Start {

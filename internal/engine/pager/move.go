@@ -13,7 +13,7 @@ import "slices"
 type moves struct {
 	open      []pageRange // the sources of moves that have been read, while their unmaps have not
 	overtaken []overtaken // oldest first
-	forkViews []view      // for the next forks, which were copied before the latest moves had returned
+	births    []*birth    // of the forks that have been seen and not yet placed, oldest first
 }
 
 // overtaken is what an unread move took from a range that a later move has filled.
@@ -21,6 +21,33 @@ type overtaken struct {
 	mover
 	pages pageRange
 	taken []mapping
+}
+
+// move is an mremap that has been read.
+type move struct {
+	from, to pageRange
+	carried  []mapping // as they were shown at from
+}
+
+// with returns the view with what a move has carried at its target.
+func (v view) with(moved move) view {
+	carried := slices.Clone(moved.carried)
+	for i, m := range carried {
+		carried[i].Pages = between(m.Pages.Start-moved.from.Start+moved.to.Start, m.Pages.End-moved.from.Start+moved.to.Start)
+	}
+	return view{private: replaceMappings(v.private, moved.to, carried...), shared: replaceMappings(v.shared, moved.to)}
+}
+
+// without returns the view with that no longer at its source. Something else may be there by now.
+func (v view) without(moved move) view {
+	for _, carried := range moved.carried {
+		for _, m := range mappingsWithin(v.private, carried.Pages) {
+			if m.First == carried.toStore(m.Pages.Start) {
+				v.private = replaceMappings(v.private, m.Pages)
+			}
+		}
+	}
+	return v
 }
 
 // closeMove notes an unmap.
@@ -35,6 +62,7 @@ func (s *space) followMove(from, to pageRange) error {
 	s.open = append(s.open, from)
 	if marked, err := s.broughtMarkers(from, to); err != nil || !marked {
 		s.overtaken = slices.DeleteFunc(s.overtaken, func(o overtaken) bool { return o.source.Start == from.Start })
+		s.noteMove(move{from: from})
 		s.doubt(from) // the next save takes both as changed, so the order is of no account
 		s.doubt(to)
 		return err
@@ -44,15 +72,11 @@ func (s *space) followMove(from, to pageRange) error {
 	if err != nil {
 		return err
 	}
-	for len(s.forkViews) < unread.forks {
-		s.forkViews = append(s.forkViews, s.view)
-	}
 	// A thread that has gone on had moved memory that is not registered.
 	s.overtaken = slices.DeleteFunc(s.overtaken, func(o overtaken) bool { return !slices.Contains(unread.movers, o.mover) })
-	carried := s.takeMoved(from, unread.moves)
-	for i, m := range carried {
-		carried[i].Pages = between(m.Pages.Start-from.Start+to.Start, m.Pages.End-from.Start+to.Start)
-	}
+	s.expectForks(unread.forks, append(sourcesOf(unread.moves), from))
+	moved := move{from: from, to: to, carried: s.takeMoved(from, unread.moves)}
+	s.noteMove(moved)
 	for _, m := range unread.moves {
 		if filled, ok := m.source.intersect(to); ok {
 			s.overtaken = append(s.overtaken, overtaken{m, filled, mappingsWithin(s.view.private, filled)})
@@ -60,7 +84,7 @@ func (s *space) followMove(from, to pageRange) error {
 		}
 	}
 	s.doubt(to)
-	s.view = view{private: replaceMappings(s.view.private, to, carried...), shared: replaceMappings(s.shared, to)}
+	s.view = s.with(moved)
 	return nil
 }
 
@@ -89,10 +113,7 @@ func (s *space) takeMoved(from pageRange, unread []mover) []mapping {
 func (s *space) broughtMarkers(from, to pageRange) (bool, error) {
 	may := slices.ContainsFunc(s.overtaken, func(o overtaken) bool { return o.source.Start == from.Start })
 	for stored := range s.storedAt(from) {
-		for range s.private.outside(s.private.unmarked, stored) {
-			may = true
-			break
-		}
+		may = may || s.private.mayHaveMarkers(stored)
 	}
 	if !may {
 		return false, nil
@@ -101,14 +122,4 @@ func (s *space) broughtMarkers(from, to pageRange) (bool, error) {
 	}
 	runs, err := scanPages(nil, s.pagemap, to, pageTracked|pageSwapped)
 	return len(runs) > 0, err
-}
-
-// viewForFork returns the view of the fork that has just been read.
-func (s *space) viewForFork() view {
-	if len(s.forkViews) == 0 {
-		return s.view
-	}
-	first := s.forkViews[0]
-	s.forkViews = s.forkViews[1:]
-	return first
 }

@@ -105,6 +105,7 @@ func Open(ctx context.Context, dir string, ref image.Ref, opts Options) (*Pager,
 		img.Close()
 		return nil, err
 	}
+	opts.Eager = opts.Eager || !seesReports()
 	p := &Pager{opts: opts, image: img, server: sv, readerTurns: make(chan struct{}, readers)}
 	p.watch.epoch, p.watch.holdOver, p.watch.wantsBehind = time.Now(), make(chan struct{}), make(chan struct{})
 	p.tree.pager, p.tree.spaces = p, map[int32]*space{}
@@ -181,6 +182,8 @@ func (p *Pager) Attach(index, pid, fd int) error {
 		pid: pid, private: p.stores[index], reserve: o.reserve, pagemap: -1, bare: o.bare,
 		fd: uffd(fd), gaps: l.Gaps, view: view{private: unmoved, shared: l.Mappings},
 	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	if err := p.tree.adopt(s); err != nil {
 		return err
 	}

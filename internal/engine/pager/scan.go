@@ -67,6 +67,8 @@ type spacePlan struct {
 	oldBare  gapList
 	shown    []mapping // where the space has the pages of old
 	rebuilt  bool      // the last wake made this very process, from pages of its own
+
+	hasStrayMarkers bool
 }
 
 // mayShareWith reports whether a fork can have left two processes pages in common; see areForks.
@@ -144,6 +146,9 @@ func (sp *spacePlan) scan(areas []Area, unclaimed *[]*space) error {
 		}
 		sp.old, sp.shown, sp.rebuilt = s.private.clone(), s.view.private, s.pid == sp.pid
 		sp.oldGaps, sp.oldBare = s.gaps, s.bare
+		if s.shuffled {
+			sp.old.void.add(0, uint32(sp.old.Pages()))
+		}
 		sp.pieces = make([]piece, 0, len(sp.old.Extents)+len(runs))
 		*unclaimed = slices.DeleteFunc(slices.Clone(*unclaimed), func(o *space) bool { return o == s })
 	}
@@ -156,6 +161,9 @@ func (sp *spacePlan) scan(areas []Area, unclaimed *[]*space) error {
 		} else if err := sp.addPatches(pagemap, pagesOf(a.Start, a.End)); err != nil {
 			return err
 		}
+	}
+	if sp.hasStrayMarkers {
+		return errLostTrack
 	}
 	return nil
 }
@@ -242,6 +250,8 @@ func (sp *spacePlan) addProtected(r pageRange, markers bool) {
 	addRestBefore := func(page uint64) {
 		if !markers {
 			sp.addChanged(between(r.Start, page))
+		} else if r.Start < page {
+			sp.hasStrayMarkers = true
 		}
 	}
 	for m := range mappingsFrom(sp.shown, r) {

@@ -17,6 +17,8 @@ var (
 	errGone = errors.New("the address space is gone")
 	// errLater means that an event must be read first, or that memory is short.
 	errLater = errors.New("the address space cannot be filled now")
+	// errLostTrack means that a marker's page is not known, as when a process dies with a move unread that its fork has.
+	errLostTrack = errors.New("it moved memory that had not come in while it forked, in a way that could not be followed")
 )
 
 var allPages = between(0, userAddressTop/pageSize)
@@ -41,7 +43,8 @@ type space struct {
 	release func()  // ends the Keeper's hold on fd
 	gaps    gapList // a fork has none
 	pagemap int     // -1 until findProcess
-	tasks   string  // the folder of its threads, beneath the Keeper's in /proc
+	// shuffled says that loaded pages may have moved unseen, so that a save must read them all.
+	shuffled bool
 	view
 	moves
 }
@@ -161,8 +164,10 @@ func (s *space) fillZeros(page, count uint64) error {
 	if errno == unix.EEXIST && at.object == nil { // a marker, or the page has been filled meanwhile
 		if s.private.isDoubted(at.page) { // the unmap failed, or was of what had been here before
 			s.trust(between(page, page+zeroAheadPages))
-		} else { // MADV_FREE leaves a marker, and only a copy replaces one
+		} else if _, stored := s.private.At(at.page); stored { // MADV_FREE leaves a marker, and only a copy replaces one
 			done, errno = s.fd.copy(page, zeroPage[:], 0)
+		} else if done, errno = s.fd.copy(page, zeroPage[:], copyUnwoken); done > 0 {
+			return errLostTrack
 		}
 	}
 	for stored := range s.storedAt(between(page, page+done)) {

@@ -105,6 +105,13 @@ func (s *store) firstPending(r pageRange) (image.Extent, bool) {
 	return image.Extent{}, false
 }
 
+func (s *store) mayHaveMarkers(r pageRange) bool {
+	for range s.outside(s.unmarked, r) {
+		return true
+	}
+	return false
+}
+
 func (s *store) noteLoaded(first, count uint32) {
 	s.unmarked.add(first, count)
 	s.settled.add(first, count)

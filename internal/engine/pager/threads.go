@@ -15,25 +15,37 @@ import (
 // reportWithin is far more processor time than a thread needs from changing its address space to reporting that.
 const reportWithin = time.Millisecond
 
+// reportsIn begins the name of the kernel's function in which a thread waits for its event to be read.
+var reportsIn = "userfaultfd_event"
+
 // unreadCalls are the calls that have taken effect, and wait to be read.
 type unreadCalls struct {
 	movers []mover // all that are in mremap
 	// moves are those whose move is unread. The highest is first: where two overlap, the lower has grown over the other's place.
 	moves []mover
 	forks int
+	// replaced are the ranges that the calls name, and have emptied or filled.
+	replaced []pageRange
 }
 
 type mover struct {
 	thread string
 	source pageRange
+	fixed  bool // it has named its target
 }
 
 // unreadCalls asks the space's threads. It needs s.mu locked, which keeps them waiting.
 func (s *space) unreadCalls() (unread unreadCalls, err error) {
-	threads := listThreads(s.pager.opts.Keeper.PID(), s.tasks)
+	if s.isQuiet() {
+		return unread, nil
+	}
+	threads, err := s.findThreads()
+	if err != nil {
+		return unread, err
+	}
 	unsettled := slices.Clone(threads)
 	err = persist(s.pager.ctx, func() error {
-		if unsettled = slices.DeleteFunc(unsettled, (*thread).hasSettled); len(unsettled) > 0 {
+		if unsettled = slices.DeleteFunc(unsettled, (*thread).hasSettled); len(unsettled) > 0 && !s.isQuiet() {
 			return errLater
 		}
 		return nil
@@ -43,8 +55,13 @@ func (s *space) unreadCalls() (unread unreadCalls, err error) {
 		switch call := t.reporting; call.number {
 		case unix.SYS_FORK, unix.SYS_CLONE, unix.SYS_CLONE3:
 			unread.forks++
+		case unix.SYS_MUNMAP, unix.SYS_MMAP:
+			unread.replaced = append(unread.replaced, userPages(call.args[0], call.args[1]))
 		case unix.SYS_MREMAP:
-			m := mover{t.dir, userPages(call.args[0], call.args[1])}
+			m := mover{t.dir, userPages(call.args[0], call.args[1]), call.args[3]&unix.MREMAP_FIXED != 0}
+			if unread.replaced = append(unread.replaced, m.source); m.fixed {
+				unread.replaced = append(unread.replaced, userPages(call.args[4], call.args[2]))
+			}
 			unread.movers = append(unread.movers, m)
 			if i := slices.IndexFunc(open, func(r pageRange) bool { return r.Start == m.source.Start }); i >= 0 {
 				open = slices.Delete(open, i, i+1)
@@ -57,6 +74,9 @@ func (s *space) unreadCalls() (unread unreadCalls, err error) {
 	return unread, err
 }
 
+// isQuiet reports whether every call that has taken effect has been read. It needs s.mu.
+func (s *space) isQuiet() bool { return s.fd.probe(onePage(allPages.End-1)) != unix.EAGAIN }
+
 type thread struct {
 	root int // dir lies beneath this process's folder in /proc
 	dir  string
@@ -68,7 +88,7 @@ type thread struct {
 
 type systemCall struct {
 	number int
-	args   [4]uint64
+	args   [5]uint64
 }
 
 // vacates reports whether an mremap that has something to report has left its source empty.
@@ -94,12 +114,12 @@ func (t *thread) read(name string) string {
 func (t *thread) hasSettled() bool {
 	if text := t.read("syscall"); !strings.HasPrefix(text, "running") {
 		var call systemCall
-		_, _ = fmt.Sscan(text, &call.number, &call.args[0], &call.args[1], &call.args[2], &call.args[3])
-		if !slices.Contains([]int{unix.SYS_MREMAP, unix.SYS_FORK, unix.SYS_CLONE, unix.SYS_CLONE3}, call.number) {
+		_, _ = fmt.Sscan(text, &call.number, &call.args[0], &call.args[1], &call.args[2], &call.args[3], &call.args[4])
+		if !slices.Contains([]int{unix.SYS_MREMAP, unix.SYS_MUNMAP, unix.SYS_MMAP, unix.SYS_FORK, unix.SYS_CLONE, unix.SYS_CLONE3}, call.number) {
 			return true
 		}
 		where := t.read("wchan") // "0" while it is on a run queue
-		if waits := strings.HasPrefix(where, "userfaultfd_event"); waits && t.read("syscall") == text {
+		if waits := strings.HasPrefix(where, reportsIn); waits && t.read("syscall") == text {
 			t.reporting = call
 			return true
 		} else if !waits && where != "0" {

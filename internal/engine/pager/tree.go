@@ -23,7 +23,7 @@ type tree struct {
 }
 
 // adopt starts to serve s. Even if it fails, s.fd stays open until Close: a kill takes time,
-// and meanwhile the process would read zeros.
+// and meanwhile the process would read zeros. It needs s.mu locked.
 func (t *tree) adopt(s *space) error {
 	p := t.pager
 	release, err := p.opts.Keeper.Hold(int(s.fd))
@@ -32,8 +32,6 @@ func (t *tree) adopt(s *space) error {
 		release = func() {}
 	}
 	s.pager, s.release = p, release
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.lastSerial++
