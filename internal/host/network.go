@@ -29,6 +29,7 @@ func (in *Instance) openNetwork() (*network, error) {
 	if err != nil {
 		return nil, err
 	}
+	in.limitCPU(box, in.spec.Release)
 	opts := link.Options{
 		InNet:  box.Do,
 		UID:    in.uid,
@@ -48,6 +49,13 @@ func (in *Instance) openNetwork() (*network, error) {
 	outbound.Gate, outbound.Logf, outbound.Unread = in.spec.Gate, in.log.Printf, box.Unread
 	outbound.Diverted = func(conn *net.TCPConn) error { return in.serveHeldCaller(links, conn) }
 	return &network{box: box, links: links, gateway: egress.Serve(box.Exit, box.Resolver, outbound)}, nil
+}
+
+// limitCPU holds all that runs in the stack to the release's quota.
+func (in *Instance) limitCPU(box *sandbox.Box, release app.Release) {
+	if err := box.LimitCPU(release.Limits.CPUs); err != nil {
+		in.host.opts.Logger.Warn("a stack's limit on processors was not set", "stack", in.spec.ID, "error", err)
+	}
 }
 
 func (n *network) close() {
@@ -75,6 +83,24 @@ func (n *network) holdCallers(name app.Part) error {
 		return n.box.Divert(port)
 	}
 	return nil
+}
+
+// shareListener keeps a server's port from refusing callers between its death and holdCallers.
+func (p *process) shareListener(name app.Part) {
+	if port, server := serverPorts[name]; server {
+		p.listener = p.net.links.ShareListener(name, p.cell.MainPID(), port)
+	}
+}
+
+// calledServers lists those that the app's image has connections to.
+func (in *Instance) calledServers() (names []app.Part) {
+	network, err := in.network()
+	for name, port := range serverPorts {
+		if err == nil && network.links.WasConnected(app.Web, port) {
+			names = append(names, name)
+		}
+	}
+	return names
 }
 
 func (n *network) admitCallers(name app.Part) error {
