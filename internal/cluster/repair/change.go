@@ -45,7 +45,7 @@ func (r *Repairer) run(id group.ID, j job) (err error) {
 		var stop context.CancelCauseFunc
 		ctx, stop = context.WithCancelCause(ctx)
 		defer stop(nil)
-		go r.stopWithoutRoom(ctx, id, j.Fresh, func() { stop(fmt.Errorf("%s %w", r.nameOf(j.Fresh), errNoRoom)) })
+		go r.stopWithoutRoom(ctx, id, j.Fresh, func() { stop(refusal{fmt.Errorf("%s has no room for it", r.nameOf(j.Fresh))}) })
 	}
 	switch {
 	case j.leave:
@@ -106,7 +106,7 @@ func (r *Repairer) supply(ctx context.Context, id group.ID, to peer.ID) error {
 	ctx, stop := r.whileAnswering(ctx, to)
 	defer stop()
 	if err := r.Supply(ctx, stack, to); err != nil {
-		return fmt.Errorf("%s %w: %w", r.nameOf(to), errUnsupplied, err)
+		return refusal{fmt.Errorf("supply %s: %w", r.nameOf(to), err)}
 	}
 	return nil
 }

@@ -22,10 +22,10 @@ const (
 	passOverTicks, passOverFactor = 60, 10
 )
 
-var (
-	errNoRoom     = errors.New("has no room for it")
-	errUnsupplied = errors.New("cannot be given its files")
-)
+// refusal is a failure that another choice of node might have avoided.
+type refusal struct{ error }
+
+func (r refusal) Unwrap() error { return r.error }
 
 func (r *Repairer) serveCramps(_ context.Context, _ peer.ID, id group.ID) (int, error) {
 	return r.Groups.Cramps(id), nil
@@ -47,7 +47,7 @@ func (r *Repairer) stopWithoutRoom(ctx context.Context, id group.ID, fresh peer.
 
 // noteRefusal follows a job that has failed.
 func (r *Repairer) noteRefusal(n *note, o outcome) {
-	if !errors.Is(o.err, errNoRoom) && !errors.Is(o.err, errUnsupplied) {
+	if _, refused := errors.AsType[refusal](o.err); !refused {
 		return
 	}
 	if n.passedOver == nil {
