@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"sync"
@@ -110,4 +111,33 @@ func TestADumpThatCouldNotBeTriedSaysSo(t *testing.T) {
 	about, err = s.DumpDatabase(s.context(), io.Discard, io.Discard)
 	require.NoError(t, err)
 	require.True(t, about.Untried)
+}
+
+func TestATrialLeavesRoomForTheLargestVolume(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{LargestVolume: func() int64 { return 900 << 20 }})
+	trials := filepath.Join(s.host.opts.Dir, trialsFolder)
+	require.NoError(t, os.MkdirAll(trials, 0o700))
+	require.NoError(t, unix.Mount("", trials, "tmpfs", 0, "size=1g"))
+	defer func() { require.NoError(t, unix.Unmount(trials, unix.MNT_DETACH)) }()
+	about, err := s.DumpDatabase(s.context(), io.Discard, io.Discard)
+	require.NoError(t, err)
+	require.True(t, about.Untried)
+}
+
+// The generated column has the load take on the app's settings before it lifts the check. IST is also Israel's zone.
+func TestARestoreKeepsTheConstantsOfACheck(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	_, err := s.database().Exec(s.context(), `CREATE FUNCTION f(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT lower($1)';
+		CREATE FUNCTION slug(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT f($1)'; CREATE TABLE z (x text, g text GENERATED ALWAYS AS (slug(x)) STORED);
+		CREATE TABLE t (d timestamptz CHECK (d >= '2020-01-02 00:00+00' AND d <= now())); INSERT INTO t VALUES ('2021-01-01');
+		ALTER DATABASE app SET timezone = 'Asia/Kolkata'; ALTER DATABASE app SET datestyle = 'SQL, DMY'`)
+	require.NoError(t, err)
+	var dump bytes.Buffer
+	_, err = s.DumpDatabase(s.context(), &dump, io.Discard)
+	require.NoError(t, err)
+	require.NoError(t, s.LoadBackup(s.context(), backupOf(&dump, 0, io.Discard)))
+	_, err = s.database().Exec(s.context(), "INSERT INTO t VALUES ('2020-01-02 00:00+00')")
+	require.NoError(t, err)
 }

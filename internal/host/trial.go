@@ -11,11 +11,10 @@ import (
 	"path/filepath"
 	"strconv"
 
-	"golang.org/x/sys/unix"
-
 	"tidewell/internal/app"
 	"tidewell/internal/host/pgdump"
 	"tidewell/internal/host/sandbox"
+	"tidewell/internal/store/statefile"
 	"tidewell/internal/wait"
 )
 
@@ -25,7 +24,8 @@ import (
 // trialsFolder is in Options.Dir.
 const trialsFolder = "trials"
 
-// A trial leaves as much of the node's disk free as it holds itself, within these bounds.
+// A trial leaves as much of the node's disk free as it holds itself, within these bounds. A volume counts
+// as full once less is free than it holds, so a trial also leaves that much, and the lower bound on top.
 const leastLeftBytes, mostLeftBytes = 256 << 20, 8 << 30
 
 var (
@@ -65,8 +65,17 @@ func (in *Instance) dumpAndTry(ctx context.Context, dump io.Writer, settings []p
 
 func (in *Instance) tryDump(ctx context.Context, dump io.Reader, settings []pgdump.Setting) (err error) {
 	trials := filepath.Join(in.host.opts.Dir, trialsFolder)
-	if os.MkdirAll(trials, 0o700) != nil || !in.hasRoomToTry(trials, 0) {
+	var largestBytes int64
+	if measure := in.host.opts.LargestVolume; measure != nil {
+		largestBytes = measure()
+	}
+	hasRoom := func(heldBytes int64) bool { return in.hasRoomToTry(trials, heldBytes, largestBytes) }
+	if os.MkdirAll(trials, 0o700) != nil || !hasRoom(0) {
 		return errNoRoomToTry
+	}
+	major, err := in.askStep(ctx, app.DB, "major_version")
+	if err != nil {
+		return err
 	}
 	dir, err := os.MkdirTemp(trials, "")
 	if err != nil {
@@ -77,7 +86,7 @@ func (in *Instance) tryDump(ctx context.Context, dump io.Reader, settings []pgdu
 	defer stop(nil)
 	go func() {
 		for wait.For(ctx, measureEvery) {
-			if taken, err := folderBytes(dir); err != nil || !in.hasRoomToTry(dir, taken) {
+			if taken, err := folderBytes(dir); err != nil || !hasRoom(taken) {
 				break
 			}
 		}
@@ -86,11 +95,11 @@ func (in *Instance) tryDump(ctx context.Context, dump io.Reader, settings []pgdu
 	defer func() {
 		if err != nil && ctx.Err() != nil {
 			err = context.Cause(ctx)
-		} else if err != nil && !in.hasRoomToTry(dir, 0) {
+		} else if err != nil && !hasRoom(0) {
 			err = errNoRoomToTry
 		}
 	}()
-	server, err := in.newProcess(program{Service: in.host.opts.Programs.TrialPostgres(), source: "backup"}, nil)
+	server, err := in.newProcess(program{Service: in.host.opts.Programs.TrialPostgres(major), source: "backup"}, nil)
 	if err != nil {
 		return err
 	}
@@ -104,11 +113,11 @@ func (in *Instance) tryDump(ctx context.Context, dump io.Reader, settings []pgdu
 	return in.backupStep(ctx, "", nil, nil, "check_generated", strconv.Itoa(server.Port))
 }
 
-func (in *Instance) hasRoomToTry(dir string, heldBytes int64) bool {
+func (in *Instance) hasRoomToTry(dir string, heldBytes, volumeBytes int64) bool {
 	in.mu.Lock()
 	limit := cmp.Or(in.release.Limits.DiskBytes, app.DefaultDiskBytes)
 	in.mu.Unlock()
-	var disk unix.Statfs_t
-	return heldBytes <= RestoreRoom*limit && unix.Statfs(dir, &disk) == nil &&
-		int64(disk.Bavail)*disk.Bsize >= min(max(heldBytes, leastLeftBytes), mostLeftBytes)
+	free, err := statefile.FreeBytes(dir)
+	return heldBytes <= RestoreRoom*limit && err == nil &&
+		free >= max(min(heldBytes, mostLeftBytes), min(volumeBytes, mostLeftBytes)+leastLeftBytes)
 }

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"tidewell/internal/app"
 	"tidewell/internal/store/statefile"
 )
 
@@ -52,4 +53,27 @@ func lockDir(dir string) (*os.File, error) {
 		return nil, fmt.Errorf("mark the format of the node's folder: %w", err)
 	}
 	return lock, nil
+}
+
+// largestVolume returns the room that the largest volume takes here.
+func (n *node) largestVolume() (bytes int64) {
+	<-n.wired // only a stack asks
+	for _, id := range n.cluster.Groups.List() {
+		for _, part := range []app.Part{app.Web, app.DB} {
+			bytes = max(bytes, diskBytes(filepath.Join(n.cluster.Groups.MachineDir(id), string(part))))
+		}
+	}
+	return bytes
+}
+
+// diskBytes leaves out holes, and what it cannot read.
+func diskBytes(dir string) (bytes int64) {
+	files, _ := os.ReadDir(dir)
+	for _, file := range files {
+		var stat unix.Stat_t
+		if unix.Stat(filepath.Join(dir, file.Name()), &stat) == nil {
+			bytes += stat.Blocks * 512
+		}
+	}
+	return bytes
 }

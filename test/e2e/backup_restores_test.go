@@ -66,6 +66,8 @@ func backupThatWouldNotRestoreFails(t *testing.T, c *harness.Cluster, name strin
 		"CREATE TABLE a (r regclass PRIMARY KEY); INSERT INTO a VALUES ('a_pkey')":                                 "would not restore.*a_pkey",
 		generated:                           "would not restore.*other values for a.price", // z is loaded after a
 		generated + "UPDATE z SET rate = 2": "dump: a restore would compute other values for a.price",
+		generated + "UPDATE z SET rate = 2; ALTER TABLE a ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY": "dump: a restore would compute other values for a.price",
+		generated + "UPDATE z SET rate = 2; REVOKE SELECT ON a FROM app":                                       "dump: a restore would compute other values for a.price",
 	} {
 		c.SQL(name, "DROP TABLE IF EXISTS a; UPDATE z SET rate = 1;"+schema)
 		folder := filepath.Join(harness.TempDir(t), "backup")

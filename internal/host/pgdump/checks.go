@@ -20,14 +20,17 @@ WHERE contype = 'c' AND coninhcount = 0 AND convalidated AND c.oid >= 16384
 		SELECT FROM regexp_matches(conbin, 'funcid ([0-9]+)', 'g') called, pg_catalog.pg_proc p
 		WHERE p.oid = called[1]::oid AND (provolatile <> 'i' OR p.oid >= 16384)))`
 
+// verbatim makes a definition read back as it was printed: it names every schema, and no constant depends on the app's settings.
+const verbatim = `SET LOCAL search_path = ''; SET LOCAL DateStyle = ISO; SET LOCAL IntervalStyle = postgres;
+	SET LOCAL extra_float_digits = 3; SET LOCAL lc_monetary = 'C';`
+
 type liftedCheck struct{ alter, name, definition, comment string }
 
 // liftChecks acts once, before the first rows.
 func (l *Loader) liftChecks(ctx context.Context) error {
 	// A child's own copy of a check can go only after its parent's, so this takes rounds.
 	for !l.hasRows {
-		// With no search path, the statements name every schema.
-		rows, err := l.query(ctx, "SET LOCAL search_path = '';"+changeableChecks, 4)
+		rows, err := l.query(ctx, verbatim+changeableChecks, 4)
 		if err != nil {
 			return err
 		}
@@ -67,7 +70,7 @@ func (l *Loader) query(ctx context.Context, sql string, columns int) (rows [][]s
 func (l *Loader) replaceChecks(ctx context.Context) error {
 	for _, check := range slices.Backward(l.lifted) { // children first, so that their copies stay their own
 		add := fmt.Sprintf("%s ADD CONSTRAINT %s %s", check.alter, check.name, check.definition)
-		if err := l.conn.Exec(ctx, "SET LOCAL search_path = '';"+add+" NOT VALID;"+check.comment).Close(); err != nil {
+		if err := l.conn.Exec(ctx, verbatim+add+" NOT VALID;"+check.comment).Close(); err != nil {
 			return fmt.Errorf("%s: %w", excerpt(add), explain(err))
 		}
 		err := cmp.Or(l.become(ctx, computing), l.conn.Exec(ctx, check.alter+" VALIDATE CONSTRAINT "+check.name).Close())

@@ -39,9 +39,11 @@ func (p Programs) BackupStep(step ...string) Service {
 // It is kept only after a clean stop, so its commits need not wait.
 func (p Programs) RestoringPostgres() Service { return p.loadingPostgres(restoringPort) }
 
-// TrialPostgres describes a cluster like a restore's, which is never kept.
-func (p Programs) TrialPostgres() Service {
-	return p.loadingPostgres(trialPort, "fsync=off", "full_page_writes=off")
+// TrialPostgres describes a cluster like a restore's, which is never kept. It takes the app's major version.
+func (p Programs) TrialPostgres(major string) Service {
+	s := p.loadingPostgres(trialPort, "fsync=off", "full_page_writes=off")
+	s.Env = append(s.Env, "MAJOR="+major)
+	return s
 }
 
 func (p Programs) loadingPostgres(port int, moreSettings ...string) Service {

@@ -86,7 +86,8 @@ settings() {
 }
 
 # A dump has no values of generated columns, so a load computes them again. That gives others if one of the app's
-# functions is wrongly declared immutable. This runs with the app's settings, on the port that is given.
+# functions is wrongly declared immutable. This runs with the app's settings, on the port that is given,
+# and as the app unless that has hidden rows from itself.
 check_generated() {
 	local changed
 	PGPORT=$1
@@ -94,7 +95,10 @@ check_generated() {
 	changed=$(PGOPTIONS='-c statement_timeout=0 -c role=app' psql --no-psqlrc --quiet --tuples-only --no-align 2>remarks <<-'SQL'
 		SELECT count(set_config(option_name, option_value, false)) FROM (SELECT * FROM pg_db_role_setting WHERE setrole = 'app'::regrole ORDER BY setdatabase) own,
 			pg_options_to_table(setconfig) WHERE option_name NOT LIKE '%timeout' \gset
-		SELECT format('SELECT %L FROM ONLY %s WHERE %I::text IS DISTINCT FROM (%s)::%s::text LIMIT 1',
+		\set ON_ERROR_STOP on
+		SELECT set_config('search_path', replace(current_setting('search_path'), '"$user"', 'app'), false) AS path, set_config('row_security', 'off', false) \gset
+		SELECT 'SET ROLE ' || CASE WHEN relforcerowsecurity OR NOT has_table_privilege(c.oid, 'SELECT') THEN 'NONE' ELSE 'app' END,
+			format('SELECT %L FROM ONLY %s WHERE %I::text IS DISTINCT FROM (%s)::%s::text LIMIT 1',
 			relname || '.' || attname, adrelid::regclass, attname, pg_get_expr(adbin, adrelid), format_type(atttypid, atttypmod))
 		FROM pg_attrdef JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum) JOIN pg_class c ON c.oid = adrelid
 		WHERE attgenerated = 's' AND relkind = 'r' AND relpersistence <> 't' AND EXISTS (
@@ -189,6 +193,8 @@ drop_staging() { remove "$STAGING"; }
 
 # Prints the system identifier, which is the first field.
 name_cluster() { od --address-radix=n --format=x8 --read-bytes=8 /data/pg/global/pg_control; }
+
+major_version() { cat /data/pg/PG_VERSION; }
 
 prepare_dump() {
 	echo "max_locks_per_transaction = $1" >>/data/pg/postgresql.auto.conf

@@ -18,16 +18,16 @@ else
 fi
 
 # Only its own major version can read a cluster, and a newer one may have been installed since.
-if [ -d pg ]; then
-	read -r major <pg/PG_VERSION
-	if ! postgres --version | grep -q ") $major[^0-9]"; then
-		PATH=/usr/lib/postgresql/$major/bin
-		if [ ! -x "$PATH/postgres" ]; then
-			echo "this database needs PostgreSQL $major, which this node lacks: install postgresql-$major" >&2
-			exit 1
-		fi
-		PATH=$PATH:/usr/bin:/bin
+# A backup's trial has no pg beside it, and is told the version.
+major=${MAJOR:-}
+[ ! -d pg ] || read -r major <pg/PG_VERSION
+if [ -n "$major" ] && ! postgres --version | grep -q ") $major[^0-9]"; then
+	PATH=/usr/lib/postgresql/$major/bin
+	if [ ! -x "$PATH/postgres" ]; then
+		echo "this database needs PostgreSQL $major, which this node lacks: install postgresql-$major" >&2
+		exit 1
 	fi
+	PATH=$PATH:/usr/bin:/bin
 fi
 
 single() { postgres --single -c exit_on_error=on -c log_checkpoints=off -c default_transaction_read_only=off -D "$@" >/dev/null; }
@@ -76,7 +76,7 @@ fi
 # leaves nothing that could be taken for a database.
 if [ ! -d "$CLUSTER" ]; then
 	rm -rf new
-	if [ -d /app/pg ]; then copy_cluster; else make_cluster; fi
+	if [ -d /app/pg ] && grep -qx "${major:-.*}" /app/pg/PG_VERSION; then copy_cluster; else make_cluster; fi
 	sync
 	mv new "$CLUSTER"
 fi
