@@ -11,7 +11,9 @@ Found at `5369cf9` by the tester of jobs and schedules, a model. It covers known
 for an idle Sidekiq thread, and drops old jobs as abandoned. A scan that is cut after 3 s counts as complete.
 
 **Fix.** A job counts as abandoned only after the workers have run for a minute beside it, and its BullMQ queue has stood still for that long. An active job without a lock counts for two minutes, in which BullMQ puts it back.
-Jobs with a priority are read, only clients in `BRPOP` count as idle Sidekiq threads, and the reads follow the order in which jobs move. That covers `backlog_frozen`, `stalled_job_left`, `priority_job_unseen` and `sidekiq_job_hidden`.
+Jobs with a priority are read, only clients that wait at a list's right end count as idle Sidekiq threads, and the reads follow the order in which jobs move. That covers `backlog_frozen`, `stalled_job_left`, `priority_job_unseen` and `sidekiq_job_hidden`.
+
+At first only `BRPOP` counted. A tester, a model, showed that a Sidekiq with a reliable fetcher, which waits in `BRPOPLPUSH` or `BLMOVE`, then never slept.
 
 **Fix, for the rest.** A read that fails, for any reason, counts as a job: the stack stays awake, or wakes 10 s after a sleep on order. The scan gets 20 s, or 2 s while a drain holds requests.
 An app with workers boots again after a crash, without waiting for a request or for a job to fall due.

@@ -66,8 +66,9 @@ func TestJobsInDoubtKeepAStackAwakeForAWhile(t *testing.T) {
 func TestAnotherWorkerThatWaitsHidesNoSidekiqJob(t *testing.T) {
 	t.Parallel()
 	s := workerStack(t)
-	s.plant("SADD processes one", `HSET one info {"concurrency":1}`)
-	for i, command := range []string{"BLPOP other 0", "BRPOP queue:default 0"} {
+	s.plant("SADD processes one", `HSET one info {"concurrency":3}`)
+	commands := []string{"BLPOP other 0", "BRPOP queue:default 0", "BRPOPLPUSH queue:default working 0", "BLMOVE queue:default working RIGHT LEFT 0"}
+	for i, command := range commands {
 		conn, err := s.Dial(s.context(), app.Cache)
 		require.NoError(t, err)
 		defer conn.Close()
@@ -76,7 +77,7 @@ func TestAnotherWorkerThatWaitsHidesNoSidekiqJob(t *testing.T) {
 		eventually(t, "it waits", func() bool {
 			return strings.Contains(fmt.Sprint(s.redis("INFO").Val()), fmt.Sprint("blocked_clients:", i+1))
 		})
-		require.Equal(t, []string{"a Sidekiq job is running", ""}[i], s.work())
+		require.Equal(t, map[bool]string{true: "a Sidekiq job is running"}[i < len(commands)-1], s.work())
 	}
 }
 

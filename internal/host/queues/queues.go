@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"net"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -173,10 +174,13 @@ func (r *reader) sidekiq(ctx context.Context) error {
 	return nil
 }
 
+// waitingFetcher matches a client that waits to take from the right end of a list, where Sidekiq's oldest job is.
+var waitingFetcher = regexp.MustCompile(` flags=b .* cmd=(brpop|brpoplpush|blmove|blmpop) `)
+
 // countIdle counts the clients that wait as Sidekiq's threads do. Other workers may wait beside them.
 func countIdle(clients string) (idle int) {
 	for client := range strings.Lines(clients) {
-		if strings.Contains(client, " flags=b ") && strings.Contains(client, " cmd=brpop ") {
+		if waitingFetcher.MatchString(client) {
 			idle++
 		}
 	}
