@@ -118,7 +118,7 @@ func (s *saver) inspect(ctx context.Context, external fdstate.Claimer) (*pager.P
 	objects := fdstate.Tree{InitPID: s.init.PID(), UID: s.uid, Mounts: s.mounts, Paged: s.shared}
 	spaces := make([]pager.Space, len(s.live))
 	for i, p := range s.live {
-		objects.Procs = append(objects.Procs, fdstate.Process{PID: p.pid, NSPID: p.innerID, Maps: p.space.unnamed})
+		objects.Procs = append(objects.Procs, fdstate.Process{PID: p.pid, NSPID: p.innerID, Maps: p.space.unnamed, Named: p.namedMappings()})
 		spaces[i] = pager.Space{PID: p.pid, Areas: p.space.content, Surveyed: s.usage.of(p, s.live)}
 	}
 

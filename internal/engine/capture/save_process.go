@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"tidewell/internal/engine/fdstate"
 	"tidewell/internal/engine/proc"
 )
 
@@ -190,4 +191,13 @@ func (p *liveProcess) checkOrdinary(uid int, init proc.Fields) error {
 		}
 	}
 	return nil
+}
+
+func (p *liveProcess) namedMappings() (named []fdstate.Mapping) {
+	for i := range p.mappings {
+		if m := &p.mappings[i]; m.inode != 0 && !strings.HasSuffix(m.name, proc.DeletedSuffix) {
+			named = append(named, fdstate.Mapping{Start: m.Start, End: m.End, Dev: m.device, Inode: m.inode, Path: m.name})
+		}
+	}
+	return named
 }

@@ -31,9 +31,11 @@ type Process struct {
 	NSPID int // as the process does
 	// Maps lists its mappings of memfds, deleted files and System V segments.
 	Maps []Mapping
+	// Named lists its mappings of other files.
+	Named []Mapping
 }
 
-// Mapping is a line of /proc/PID/maps whose file has no name.
+// Mapping is a line of /proc/PID/maps.
 type Mapping struct {
 	Start, End uint64
 	Dev, Inode uint64 // Dev as from unix.Mkdev
@@ -108,6 +110,7 @@ func Capture(tree Tree, external Claimer) (*State, error) {
 	// Inotify goes before /tmp, which may be watched for reads; sockets need the paths found there; mappings add to the volumes' files.
 	steps := []func() error{
 		c.saveEpollWatches, c.saveInotifyWatches, c.saveTemp, c.saveUnixSockets, c.saveMappings, c.checkVolumeFiles, c.saveSysV,
+		c.checkMappedLocks,
 	}
 	for _, step := range steps {
 		if err := step(); err != nil {

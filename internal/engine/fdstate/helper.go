@@ -20,8 +20,8 @@ const helperName = "tidewell-fdstate"
 
 func init() { reexec.Register(helperName, runHelper) }
 
-// helperRequest asks for one of three things: an object, the paths of some
-// inodes, or a look at the files that are open on volumes.
+// helperRequest asks for one of four things: an object, the paths of some
+// inodes, a look at the files that are open on volumes, or one at the locks of mapped files.
 type helperRequest struct {
 	Link   string
 	Name   []byte
@@ -30,6 +30,7 @@ type helperRequest struct {
 	PID, UID int // a process of the tree, and its user
 	Find     []watchedInode
 	Examine  []volumeFile
+	Unlocked []volumeFile
 }
 
 type helperReply struct {
@@ -78,6 +79,8 @@ func runHelper() {
 			reply.Mode, reply.IsReserved = int(st.Mode&^unix.S_IFMT), st.Size > 0 && st.Blocks*512 >= st.Size
 			reply.Object, err = readObject(request.Link, string(request.Name), &reply.Budget)
 		}
+	case request.Unlocked != nil:
+		err = checkUnlocked(request.Unlocked)
 	case request.Find != nil:
 		reply.Paths, err = findInodes(request.PID, request.UID, request.Find)
 	default:

@@ -215,6 +215,8 @@ type sysV struct {
 	Segments   []segment      `cbor:"1,keyasint,omitempty"`
 	Semaphores []semaphoreSet `cbor:"2,keyasint,omitempty"`
 	Queues     []messageQueue `cbor:"3,keyasint,omitempty"`
+	// NextIDs has, by class, the id of the next object unless that is 0. Older images lack it.
+	NextIDs map[string]int `cbor:"4,keyasint,omitempty"`
 }
 
 type ipcIdentity struct {

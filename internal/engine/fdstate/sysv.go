@@ -55,6 +55,7 @@ func (k ipcClass) each(fn func(id ipcIdentity, size int) error) error {
 func (c *capturer) saveSysV() error {
 	ipc := &c.state.IPC
 	return inNamespace(c.anyPID(), "ipc", func() error {
+		ipc.noteNextIDs()
 		return errors.Join(
 			segments.each(func(id ipcIdentity, size int) error {
 				saved, err := readSegment(id.ID, size, &c.budget)
@@ -186,6 +187,7 @@ func (ipc *sysV) create(uid int) error {
 			}
 		}
 	}
+	ipc.skipUsedIDs()
 	return nil
 }
 
@@ -200,7 +202,9 @@ func fillSegment(s segment) error {
 	return unix.SysvShmDetach(memory)
 }
 
-func (ipc *sysV) empty() bool { return len(ipc.Segments)+len(ipc.Semaphores)+len(ipc.Queues) == 0 }
+func (ipc *sysV) empty() bool {
+	return len(ipc.Segments)+len(ipc.Semaphores)+len(ipc.Queues)+len(ipc.NextIDs) == 0
+}
 
 // doomSegments marks again the segments that were marked for removal. Any
 // earlier, with nothing attached, they would vanish at once.

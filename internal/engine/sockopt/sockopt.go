@@ -122,7 +122,7 @@ func Read(fd int) ([]Option, error) {
 				initial = make([]byte, k.sizeBytes)
 			}
 			value := make([]byte, len(initial))
-			switch err := get(fd, level, k.name, value); {
+			switch err := Get(fd, level, k.name, value); {
 			case errors.Is(err, unix.ENOPROTOOPT) || errors.Is(err, unix.EOPNOTSUPP): // not for this kind of socket
 			case err != nil:
 				return nil, fmt.Errorf("read socket option %d/%d: %w", level, k.name, err)

@@ -6,8 +6,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// get fills value with a socket option of any type.
-func get(fd, level, name int, value []byte) error {
+// Get fills value with a socket option of any type.
+func Get(fd, level, name int, value []byte) error {
 	size := uint32(len(value))
 	_, _, errno := unix.Syscall6(unix.SYS_GETSOCKOPT, uintptr(fd), uintptr(level), uintptr(name),
 		uintptr(unsafe.Pointer(&value[0])), uintptr(unsafe.Pointer(&size)), 0)

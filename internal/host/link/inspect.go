@@ -1,11 +1,13 @@
 package link
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"net"
 	"net/netip"
 	"os"
+	"slices"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
@@ -72,6 +74,26 @@ func closedCondition(fd int) (condition, error) {
 		return orphaned, nil
 	}
 	return unused, os.NewSyscallError("poll", err)
+}
+
+// hasEndOfFile reports whether a socket that was reset had received its peer's FIN. Reading would tell, but take the pending error.
+func hasEndOfFile(fd int) bool {
+	size, _ := unix.IoctlGetInt(fd, unix.SIOCINQ)
+	if size == 0 { // a request to map no bytes, which only the end of file fails in this way
+		return errors.Is(sockopt.Get(fd, unix.IPPROTO_TCP, unix.TCP_ZEROCOPY_RECEIVE, make([]byte, 16)), unix.EIO)
+	}
+	// The count that comes with a read includes the FIN, and the one above does not.
+	asked, err := unix.GetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_INQ)
+	if err != nil || unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_INQ, 1) != nil {
+		return false
+	}
+	defer func() { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_INQ, asked) }() // it has just worked
+	control := make([]byte, 256)
+	_, n, _, _, _ := unix.Recvmsg(fd, make([]byte, 1), control, unix.MSG_PEEK|unix.MSG_DONTWAIT)
+	messages, _ := unix.ParseSocketControlMessage(control[:n])
+	return slices.ContainsFunc(messages, func(m unix.SocketControlMessage) bool {
+		return m.Header.Level == unix.IPPROTO_TCP && m.Header.Type == unix.TCP_CM_INQ && int(binary.NativeEndian.Uint32(m.Data)) > size
+	})
 }
 
 func tcpInfo(fd int) (*unix.TCPInfo, error) {

@@ -156,6 +156,34 @@ func TestAConnectionWhosePeerHasClosedKeepsItsAddresses(t *testing.T) {
 	s.expect(s.accept(fds[2]), "new")
 }
 
+func TestAResetEndsAConnectionAsItWouldHave(t *testing.T) {
+	for _, sent := range []string{"", "bye", strings.Repeat("x", maxBytesBeforeReset)} {
+		for _, want := range []error{nil, unix.ECONNRESET} {
+			s := wake(t, nil)
+			listener := s.listen(dbAddress)
+			sender, reader := s.dial(dbAddress), s.accept(listener)
+			if sent != "" {
+				s.send(sender, sent)
+				s.await(reader, unix.POLLIN)
+			}
+			if want == nil {
+				require.NoError(t, unix.Shutdown(sender, unix.SHUT_WR))
+				s.await(reader, unix.POLLRDHUP)
+			}
+			abort(sender)
+			for range 2 {
+				s.await(reader, unix.POLLERR)
+				var tokens images
+				s, tokens = s.cycle(running{app.Web: {reader}})
+				reader = s.resume(app.Web, tokens)[0]
+			}
+			s.await(reader, unix.POLLERR)
+			s.expect(reader, sent)
+			s.expectEnd(reader, want)
+		}
+	}
+}
+
 func TestAConnectionThatItsListenerDefersPutsOffTheSave(t *testing.T) {
 	s := wake(t, nil)
 	listener := s.listen(dbAddress, sockopt.Int(unix.IPPROTO_TCP, unix.TCP_DEFER_ACCEPT, 600))

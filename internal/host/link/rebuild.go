@@ -134,7 +134,10 @@ func leave(peer int, e end) error {
 	} else {
 		defer unix.Close(peer)
 	}
-	return errors.Join(setOptions(peer, []sockopt.Option{sendAtOnce}), refill(peer, e.Unread))
+	if err := errors.Join(setOptions(peer, []sockopt.Option{sendAtOnce}), refill(peer, e.Unread)); err != nil || !e.Finished {
+		return err
+	}
+	return os.NewSyscallError("shutdown", unix.Shutdown(peer, unix.SHUT_WR))
 }
 
 func (b *builder) connection(from, to netip.AddrPort) (client, server int, err error) {

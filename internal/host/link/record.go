@@ -45,6 +45,8 @@ type end struct {
 	Owing bool `cbor:"10,keyasint,omitempty"`
 	// Remote is where the peer was, if it is not saved too. Earlier releases did not record it.
 	Remote netip.AddrPort `cbor:"11,keyasint"`
+	// Finished says that the peer had closed its end before it reset, so a reader finds the end of file.
+	Finished bool `cbor:"12,keyasint,omitempty"`
 }
 
 func encode(ends []end) ([]byte, error) {

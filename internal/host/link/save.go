@@ -141,7 +141,7 @@ func (t *Table) describe(sockets []socket) ([]end, error) {
 			e.Condition, e.Peer = paired, peer
 			e.Unread, err = unread(v.fd)
 		} else {
-			e.Remote = v.remote
+			e.Remote, e.Finished = v.remote, v.condition == reset && v.info.State == unix.BPF_TCP_CLOSE && hasEndOfFile(v.fd)
 			e.Unread, err = t.unpairedBytes(v)
 		}
 		if err != nil {

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"os/exec"
 	"strings"
 	"testing"
 
@@ -63,13 +64,24 @@ func TestNodeGetsNoShimUnderItsPermissionModel(t *testing.T) {
 	require.NotContains(t, strings.Join(s.Env, " "), "NODE_OPTIONS")
 }
 
-func TestOnlyThePermissionFlagTakesNodesShimAway(t *testing.T) {
-	for line, keeps := range map[string]bool{
+func TestOnlyItsOwnPermissionFlagTakesNodesShimFromACommand(t *testing.T) {
+	takesShim := map[string]bool{
 		"node sync-permissions.js": true, "node job.js --permissions=all": true, "./check --permission-file x": true,
-		"node --experimental-permission job.js": false, "NODE_OPTIONS='--permission' node job.js": false,
-	} {
-		workers := []app.Worker{{Name: "worker", Argv: []string{"/bin/sh", "-c", line}}}
-		s := Programs{}.Web(app.Release{Web: []string{"node", "server.js"}, Workers: workers}, FirstWebPort)
-		require.Equal(t, keeps, strings.Contains(strings.Join(s.Env, " "), "NODE_OPTIONS=--require"), line)
+		"node --experimental-permission job.js": false, "OPTIONS='--permission' node job.js": false,
+	}
+	options := map[bool]string{true: "--own --require /.tidewell.cjs", false: "--own"}
+	for server := range takesShim {
+		for worker := range takesShim {
+			release := withRuntimeOptions(app.Release{
+				Env: map[string]string{"NODE_OPTIONS": "--own"}, Web: []string{"/bin/sh", "-c", server},
+				Workers: []app.Worker{{Argv: []string{"/bin/sh", "-c", "printf %s \"$NODE_OPTIONS\" # " + worker}}},
+			})
+			require.Equal(t, options[takesShim[server]], release.Env["NODE_OPTIONS"], server)
+			command := exec.Command(release.Workers[0].Argv[0], release.Workers[0].Argv[1:]...)
+			command.Env = envList(release.Env)
+			seen, err := command.Output()
+			require.NoError(t, err)
+			require.Equal(t, options[takesShim[worker]], string(seen), worker)
+		}
 	}
 }

@@ -41,9 +41,10 @@ func (p Programs) Web(release app.Release, port int) Service {
 	if own, fixed := FixedPort(release); fixed {
 		port = own
 	}
-	s := p.Command(withRuntimeOptions(release), release.Web)
+	fitted := withRuntimeOptions(release)
+	s := p.Command(fitted, release.Web)
 	s.Env = append(s.Env, "PORT="+strconv.Itoa(port))
-	s.Argv, s.Workers = withWorkers(s.Argv, release.Workers), release.Workers
+	s.Argv, s.Workers = withWorkers(s.Argv, fitted.Workers), release.Workers
 	s.Port = port
 	s.BootTimeout = 60 * time.Second
 	s.StopSignal, s.StopAll, s.StopTimeout = syscall.SIGTERM, true, 10*time.Second

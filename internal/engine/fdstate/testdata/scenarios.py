@@ -582,6 +582,47 @@ def test_options_of_datagram_sockets() -> None:
     same([(level, name, own.getsockopt(level, name)) for level, name, _ in options], options)
 
 
+def test_ids_of_removed_objects_stay_unused() -> None:
+    def use_ids() -> list[tuple[int, int, int]]:
+        made = [(c(libc.shmget(0, 1, 0o600)), c(libc.semget(0, 1, 0o600)), c(libc.msgget(0, 0o600))) for _ in range(40)]
+        for segment, semaphores, queue in made:
+            c(libc.shmctl(segment, IPC_RMID, None) | libc.semctl(semaphores, 0, IPC_RMID) | libc.msgctl(queue, IPC_RMID, None))
+        return made
+
+    before = use_ids() + use_ids()
+    pause()
+    for old, new in zip(zip(*before), zip(*use_ids())):
+        same(set(old) & set(new), set())
+
+
+def map_locked(path: str, lock: Callable[[int], object]) -> int:
+    fd = create(path, b"x")
+    lock(fd)
+    assert libc.mmap(None, 1, mmap.PROT_READ, mmap.MAP_SHARED, fd, ctypes.c_long(0)) != -1
+    return fd
+
+
+def test_locks_on_mapped_files() -> None:
+    for folder in ("/tmp", VOLUME):
+        map_locked(folder + "/whole", lambda fd: fcntl.flock(fd, fcntl.LOCK_EX))
+        map_locked(folder + "/region", lambda fd: fcntl.lockf(fd, fcntl.LOCK_EX))
+    pause()
+    for folder in ("/tmp", VOLUME):
+        fails(errno.EAGAIN, lambda: fcntl.flock(os.open(folder + "/whole", os.O_RDONLY), fcntl.LOCK_SH | fcntl.LOCK_NB))
+
+
+def refuse_flock_of_a_mapping() -> None:
+    """that only a mapping holds"""
+    os.close(map_locked(VOLUME + "/table", lambda fd: fcntl.flock(fd, fcntl.LOCK_SH)))
+    pause()
+
+
+def refuse_region_lock_of_a_mapping() -> None:
+    """that only a mapping holds"""
+    os.close(map_locked("/tmp/table", lambda fd: fcntl.fcntl(fd, fcntl.F_OFD_SETLK, struct.pack("hhqqi4x", fcntl.F_RDLCK, 0, 5, 1, 0))))
+    pause()
+
+
 def listed_in_part(count: int) -> tuple[list[str], Iterator[os.DirEntry[str]]]:
     for number in range(count):
         os.close(create(f"/tmp/{os.urandom(4).hex()}-{number:0200}"))
