@@ -1,6 +1,6 @@
-# A loopback connection whose far end has closed has other port numbers after a sleep.
+# A loopback connection whose far end had closed lost bytes and its port numbers over a sleep.
 
-Status: partly fixed. Rank B9.
+Status: fixed. Rank B9.
 
 Found at `5369cf9` by the testers of a stack's life cycle and of process images, both models.
 
@@ -13,7 +13,8 @@ descriptor, so the save does not see it. `makeWidow` takes any ports.
 **Fix, for the bytes.** Up to 16 KiB that came before a reset are saved, and more force a clean stop. For an end whose peer is not among the saved sockets, the node asks the kernel about that peer.
 If it has no owner and still has bytes to send, the save waits as for any passing state. That was `closed_sender_bytes`.
 
-**Still open.** Such a connection comes back on other ports, and one that was closed and then reset ends with `ECONNRESET` after its bytes. Making it on the old ports needs the listener's port while the listener is rebuilt too, and a
-clash there makes all three parts boot. We had no time to make that safe.
+**Fix, for the rest.** A connection whose peer has closed is made between its old addresses, before the listeners are. Only if the node holds the peer's port does it get others.
+One that was closed and then reset gets its FIN again, so its reader finds the end of file. A connection that has ended for good has no peer to name, and its own port is new.
 
-**Test.** `TestBytesOfASenderThatHasClosedPutOffTheSave` and `TestBytesThatCameBeforeAResetAreKept`. `images/closed_connection_changes.py` in `test/known` is expected to fail.
+**Test.** `TestBytesOfASenderThatHasClosedPutOffTheSave`, `TestBytesThatCameBeforeAResetAreKept`, `TestAConnectionWhosePeerHasClosedKeepsItsAddresses` and
+`TestAResetEndsAConnectionAsItWouldHave`. The other find was `closed_connection_changes`.

@@ -1,11 +1,13 @@
 # An app that has `/etc/hosts` or a similar file open as it sleeps boots at its wake.
 
-Status: open. Rank C6.
+Status: fixed. Rank C6.
 
 Found at `5369cf9` by the tester of a stack's life cycle, a model.
 
 **How it showed.** The wake said that the file had changed. It also happened by chance, twice in about 200 sleeps.
 
-**Cause,** from reading. `host/sandbox/etc.go` writes these files anew for each sandbox, and the restore compares modification times.
+**Cause.** `host/sandbox/etc.go` writes these files anew for each sandbox, and the restore compares modification times.
 
-**Test.** `lifecycle/open_etc_hosts_boots.py` in `test/known`, expected to fail.
+**Fix.** The files that a sandbox is given all have one fixed modification time. An image of an earlier release that has one of them open still boots, once.
+
+**Test.** `TestEachSandboxHasTheSameVersionOfItsOwnFiles`. The find was `open_etc_hosts_boots`.
