@@ -2,6 +2,7 @@ package capture
 
 import (
 	"fmt"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -84,6 +85,23 @@ func (a area) size() uint64 { return a.End - a.Start }
 
 func (a area) isServed() bool { return a.Backing == storedMemory || a.Backing == sharedMemory }
 
+// pieceBytes returns how much of the area to map at a time. The kernel joins neighbours, but refuses
+// to commit more than the machine's memory in one call, or to fork a mapping of that size.
+func (a area) pieceBytes() uint64 {
+	if a.Traits&(isShared|noReserve) != 0 || a.protection()&unix.PROT_WRITE == 0 {
+		return a.size()
+	}
+	return min(a.size(), committedAtOnce())
+}
+
+var committedAtOnce = sync.OnceValue(func() uint64 {
+	var machine unix.Sysinfo_t
+	_ = unix.Sysinfo(&machine) // it fails only for a bad address
+	return machine.Totalram / 2 &^ (pageBytes - 1)
+})
+
+func (a area) isAnonymous() bool { return a.Backing == emptyMemory || a.Backing == storedMemory }
+
 // onSameSide reports whether the engine's range is not between two areas.
 func onSameSide(a, b area) bool { return (a.Start < engineStart) == (b.Start < engineStart) }
 
@@ -96,7 +114,7 @@ func (a area) mapFlags() int {
 	} else if a.Traits&droppable != 0 {
 		flags = unix.MAP_DROPPABLE
 	}
-	if a.Backing == emptyMemory || a.Backing == storedMemory {
+	if a.isAnonymous() {
 		flags |= unix.MAP_ANONYMOUS
 	}
 	for _, f := range mapFlags {

@@ -199,9 +199,7 @@ func (b *program) checkFiles(initPID int) error {
 func (b *program) addMember(m *member, mapped areas) {
 	t := &b.Table
 	if m.saved != nil && !m.saved.Zombie && len(m.children) > 0 {
-		for _, a := range m.heritage.pick(mapped, false) {
-			b.mapArea(a)
-		}
+		b.mapAreas(m.heritage.pick(mapped, false))
 		mapped = m.heritage
 	}
 	if m.newSession {

@@ -22,21 +22,15 @@ const (
 func (b *program) addMemory(p *process, mapped areas) {
 	b.addProtectionKeys(p.ProtectionKeys)
 	// Served areas come first, so that the pager fills them while the rest are mapped.
-	missing := p.Areas.pick(mapped, false)
-	for _, a := range missing {
-		if a.isServed() {
-			b.mapArea(a)
-		}
-	}
+	missing, served := p.Areas.pick(mapped, false), p.Areas.servedTogether()
+	b.mapAreas(missing.pick(served, true))
 	b.move(b.Call(unix.SYS_USERFAULTFD, unix.O_NONBLOCK|unix.O_CLOEXEC).Note("make a userfaultfd"), b.uffdFD)
 	b.Call(unix.SYS_IOCTL, b.uffdFD, uffdioAPI, b.Words(uffdVersion, pager.Features, 0)).Note("enable userfaultfd features")
-	b.register(p.Areas)
+	b.register(p.Areas, served)
 	sendReport(&b.Table, b.reportFD, b.spaces[p.PID], b.uffdFD)
 
-	for _, a := range missing {
-		if !a.isServed() {
-			b.mapArea(a)
-		}
+	for _, a := range missing.pick(served, false) {
+		b.mapArea(a)
 	}
 	for _, part := range b.vdso {
 		size, to := part.End-part.Start, p.VDSOStart+part.Start-stub.VDSOStart
@@ -69,7 +63,9 @@ func (b *program) mapArea(a area) {
 		b.attachSegment(a)
 		return
 	}
-	b.Call(unix.SYS_MMAP, a.Start, a.size(), a.protection(), a.mapFlags(), fd, a.Offset)
+	for done := uint64(0); done < a.size(); done += a.pieceBytes() {
+		b.Call(unix.SYS_MMAP, a.Start+done, min(a.pieceBytes(), a.size()-done), a.protection(), a.mapFlags(), fd, a.Offset+done)
+	}
 	b.advise(a)
 }
 
@@ -90,23 +86,22 @@ func (b *program) advise(a area) {
 	}
 }
 
-// register puts the served areas under the userfaultfd. One call covers a run of
+// register puts the served ones of all areas under the userfaultfd. One call covers a run of
 // them, since it skips holes.
-func (b *program) register(list areas) {
-	for len(list) > 0 {
-		first, n := list[0], 1
-		for n < len(list) && list[n].Backing == first.Backing && onSameSide(first, list[n]) {
+func (b *program) register(all, served areas) {
+	for len(served) > 0 {
+		first, n := served[0], 1
+		all = all[slices.Index(all, first):]
+		for n < len(served) && served[n] == all[n] && served[n].isAnonymous() == first.isAnonymous() && onSameSide(first, served[n]) {
 			n++
 		}
-		if first.isServed() {
-			mode := pager.RegisterMode
-			if first.Backing == sharedMemory {
-				mode = pager.SharedRegisterMode
-			}
-			request := b.Words(first.Start, list[n-1].End-first.Start, mode, 0)
-			b.Call(unix.SYS_IOCTL, b.uffdFD, uffdioRegister, request).Note("register memory with the pager")
+		mode := pager.RegisterMode
+		if first.Backing == sharedMemory {
+			mode = pager.SharedRegisterMode
 		}
-		list = list[n:]
+		request := b.Words(first.Start, served[n-1].End-first.Start, mode, 0)
+		b.Call(unix.SYS_IOCTL, b.uffdFD, uffdioRegister, request).Note("register memory with the pager")
+		served = served[n:]
 	}
 }
 
@@ -127,7 +122,9 @@ func (m *member) findHeritage() (bound bool) {
 		}
 	}
 	if len(m.children) > 0 {
-		m.heritage = slices.DeleteFunc(slices.Clone(m.heritage), func(a area) bool { return a.Traits&dontFork != 0 || a.Backing == sysvSegment })
+		m.heritage = slices.DeleteFunc(slices.Clone(m.heritage), func(a area) bool {
+			return a.Traits&dontFork != 0 || a.Backing == sysvSegment || a.pieceBytes() < a.size()
+		})
 	}
 	return bound
 }

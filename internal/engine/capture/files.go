@@ -1,12 +1,9 @@
 package capture
 
 import (
-	"fmt"
 	"os"
 	"slices"
 	"strings"
-
-	"golang.org/x/sys/unix"
 
 	"tidewell/internal/engine/kept"
 	"tidewell/internal/engine/proc"
@@ -71,7 +68,7 @@ func (f mappedFile) installed() kept.File {
 // keep has the file behind a link in /proc copied, and records a former one as it was installed.
 func (l *layout) keep(file *mappedFile, link string) error {
 	if l.keeping.isFormer(file.Path) {
-		if file.Digest == (kept.Digest{}) {
+		if !file.installed().MayBeKept() {
 			return unsupported("%s, which has been replaced and cannot be kept", file.Path)
 		}
 		if file.Path = strings.TrimSuffix(file.Path, proc.DeletedSuffix); l.keeping.Store.IsCopy(file.Path) {
@@ -88,7 +85,7 @@ func (l *layout) keep(file *mappedFile, link string) error {
 		if err := l.keeping.Store.Keep(file.Digest, link)(); err != nil {
 			return unsupported("%s, which has been replaced and was not kept: %v", file.Path, err)
 		}
-	} else if file.Digest != (kept.Digest{}) && l.keeping.covers(file.Path) {
+	} else if file.installed().MayBeKept() && l.keeping.covers(file.Path) {
 		l.keeping.Store.Keep(file.Digest, link) // nothing needs the copy yet
 	}
 	return nil
@@ -101,7 +98,7 @@ type openCopies map[int]*os.File
 func (c openCopies) open(k Keeping, t *tree) error {
 	var replaced []int
 	for i, file := range t.Files {
-		if file.Digest != (kept.Digest{}) && k.covers(file.Path) && !file.installed().IsInstalled() {
+		if file.installed().MayBeKept() && k.covers(file.Path) && !file.installed().IsInstalled() {
 			replaced = append(replaced, i)
 		}
 	}
@@ -154,33 +151,9 @@ func MappedFiles(metadata []byte) ([]kept.File, error) {
 		files = append(files, kept.File{Digest: saved.Modules})
 	}
 	for _, file := range saved.Files {
-		if file.Digest != (kept.Digest{}) {
+		if file.installed().MayBeKept() {
 			files = append(files, file.installed())
 		}
 	}
 	return files, nil
-}
-
-// isSameAs reports whether the file that a rebuild has opened, under the stub with that pid, is the one that was saved.
-func (f mappedFile) isSameAs(opened *unix.Stat_t, initPID int) bool {
-	if opened.Size != f.SizeBytes {
-		return false
-	} else if opened.Mtim.Nano() == f.ModifiedNs {
-		return true
-	} else if f.Digest == (kept.Digest{}) || opened.Mode&unix.S_IFMT != unix.S_IFREG {
-		return false
-	}
-	root, err := unix.Open(proc.Path(initPID, "root"), unix.O_PATH|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return false
-	}
-	defer unix.Close(root)
-	fd, err := unix.Openat2(root, f.Path, &unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_IN_ROOT | unix.RESOLVE_NO_SYMLINKS})
-	if err != nil {
-		return false
-	}
-	defer unix.Close(fd)
-	var found unix.Stat_t
-	return unix.Fstat(fd, &found) == nil && found.Dev == opened.Dev && found.Ino == opened.Ino && found.Ctim == opened.Ctim &&
-		kept.DigestOf(fmt.Sprint("/proc/self/fd/", fd), opened) == f.Digest
 }

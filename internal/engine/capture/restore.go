@@ -25,13 +25,14 @@ const rebuildTimeout = time.Minute
 
 // RestoreOptions configures Restore.
 type RestoreOptions struct {
-	Dir      string
-	Ref      image.Ref
-	Image    image.Options
-	UID      int              // the tenant's user and group; not 0
-	External fdstate.Supplier // may be nil
-	Keeping  Keeping
-	Eager    bool // load every page before returning
+	Dir        string
+	Ref        image.Ref
+	Image      image.Options
+	UID        int              // the tenant's user and group; not 0
+	External   fdstate.Supplier // may be nil
+	Keeping    Keeping
+	Eager      bool // load every page before returning
+	LoadShared bool // see pager.Options
 	// MemoryBytes is the tree's memory limit, or 0 if that is ample.
 	MemoryBytes int64
 	Allow       func(extraBytes int64) error // see pager.Options
@@ -67,7 +68,7 @@ func Restore(ctx context.Context, getStub func() (*stub.Init, error), opts Resto
 	go func() { _, _ = coming() }()
 	served, err := pager.Open(ctx, opts.Dir, opts.Ref, pager.Options{
 		Options: opts.Image, Keeper: coming, Eager: opts.Eager, MemoryBytes: opts.MemoryBytes, Allow: opts.Allow,
-		TraceDir: opts.TraceDir, Sync: opts.Sync,
+		LoadShared: opts.LoadShared, TraceDir: opts.TraceDir, Sync: opts.Sync,
 	})
 	init, stubErr := coming()
 	if stubErr != nil {

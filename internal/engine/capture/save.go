@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sync/errgroup"
@@ -14,6 +15,7 @@ import (
 
 	"tidewell/internal/engine/fdstate"
 	"tidewell/internal/engine/image"
+	"tidewell/internal/engine/kept"
 	"tidewell/internal/engine/pager"
 	"tidewell/internal/engine/proc"
 	"tidewell/internal/engine/stub"
@@ -64,7 +66,11 @@ func (f *Frozen) save(ctx context.Context, opts SaveOptions) (image.Ref, error) 
 	if err != nil {
 		return image.Ref{}, err
 	}
-	return plan.Write(ctx, opts.Dir, metadata, opts.Image)
+	ref, err := plan.Write(ctx, opts.Dir, metadata, opts.MemoryBytes, opts.Image)
+	if errors.Is(err, pager.ErrOverLimit) {
+		err = unsupported("more memory than its limit of %d MiB, counting what it has not touched since it woke", opts.MemoryBytes>>20)
+	}
+	return ref, err
 }
 
 // earlierTree returns the tree that this one was restored from, or an empty one.
@@ -85,6 +91,8 @@ type saver struct {
 	initStatus proc.Fields
 	mounts     map[int]*mountinfo.Info
 	shared     map[[2]uint64]int // see layout
+	reopened   []fdstate.MappedFile
+	mappings   atomic.Int64 // of all processes
 }
 
 // liveProcess is a process that is not a zombie, as it is being saved.
@@ -106,13 +114,13 @@ func (s *saver) inspect(ctx context.Context, external fdstate.Claimer) (*pager.P
 	if err := s.readTree(ctx); err != nil {
 		return nil, err
 	}
-	if err := s.readLayout(); err != nil {
+	if err := s.readLayout(ctx); err != nil {
 		return nil, err
 	}
 	if _, err := planFamily(&s.tree); err != nil {
 		return nil, err
 	}
-	objects := fdstate.Tree{InitPID: s.init.PID(), UID: s.uid, Mounts: s.mounts, Paged: s.shared}
+	objects := fdstate.Tree{InitPID: s.init.PID(), UID: s.uid, Mounts: s.mounts, Paged: s.shared, Mapped: s.reopened}
 	spaces := make([]pager.Space, len(s.live))
 	for i, p := range s.live {
 		objects.Procs = append(objects.Procs, fdstate.Process{PID: p.pid, NSPID: p.innerID, Maps: p.space.unnamed})
@@ -131,7 +139,9 @@ func (s *saver) inspect(ctx context.Context, external fdstate.Claimer) (*pager.P
 		for i, p := range s.live {
 			spaces[i].Needed = p.exitWords()
 		}
-		plan, err = pager.Scan(ctx, s.pager, spaces)
+		if plan, err = pager.Scan(ctx, s.pager, spaces); errors.Is(err, pager.ErrLostTrack) {
+			err = unsupported("memory that was moved during a fork")
+		}
 	}
 	if err = errors.Join(err, group.Wait()); err != nil {
 		return nil, err
@@ -161,7 +171,7 @@ func (s *saver) readTree(ctx context.Context) (err error) {
 		if !traced.isZombie() {
 			s.live = append(s.live, p)
 			group.Go(func() (err error) {
-				p.mappings, err = readMappings(ctx, p.pid)
+				p.mappings, err = readMappings(ctx, p.pid, &s.mappings)
 				return err
 			})
 		}
@@ -196,12 +206,15 @@ func (s *saver) readLastPID() error {
 	return nil
 }
 
-func (s *saver) readLayout() (err error) {
+func (s *saver) readLayout(ctx context.Context) (err error) {
 	if s.mounts, err = proc.Mounts(s.init.PID()); err != nil {
 		return err
 	}
 	l := &layout{uid: s.uid, volumes: proc.FUSEDevices(s.mounts), byInode: map[fileKey]int{}, shared: map[[2]uint64]int{}}
 	l.keeping, l.byName, l.earlier = s.keeping, map[string]int{}, sync.OnceValues(s.earlierTree)
+	l.digest = func(name, link string, stat *unix.Stat_t) (kept.Digest, error) {
+		return digestOf(ctx, name, link, stat)
+	}
 	if l.paged, err = findPagedMemfds(s.live); err != nil {
 		return err
 	}
@@ -210,6 +223,6 @@ func (s *saver) readLayout() (err error) {
 			return err
 		}
 	}
-	s.tree.Files, s.shared = l.files, l.shared
+	s.tree.Files, s.shared, s.reopened = l.files, l.shared, l.reopened
 	return l.keepModules(&s.tree)
 }

@@ -20,15 +20,17 @@ var programData = regexp.MustCompile(`\.(so(\.\d+)*|jsa)$`)
 
 // layout sorts the mappings of a tree by who restores their content.
 type layout struct {
-	uid     int
-	volumes map[uint64]bool
-	keeping Keeping
-	earlier func() (*tree, error) // the image that the tree was restored from
-	byName  map[string]int        // index in files of those that are only read, by the name that /proc shows
-	files   []mappedFile
-	byInode map[fileKey]int    // index in files
-	shared  map[[2]uint64]int  // device and inode to the pager's object number
-	paged   map[[2]uint64]bool // see findPagedMemfds
+	uid      int
+	volumes  map[uint64]bool
+	keeping  Keeping
+	earlier  func() (*tree, error) // the image that the tree was restored from
+	digest   func(name, link string, stat *unix.Stat_t) (kept.Digest, error)
+	reopened []fdstate.MappedFile // those of files that are on volumes
+	byName   map[string]int       // index in files of those that are only read, by the name that /proc shows
+	files    []mappedFile
+	byInode  map[fileKey]int    // index in files
+	shared   map[[2]uint64]int  // device and inode to the pager's object number
+	paged    map[[2]uint64]bool // see findPagedMemfds
 }
 
 type fileKey struct {
@@ -165,11 +167,15 @@ func (l *layout) addFile(name, link string, onVolume, writable bool) (index int,
 		file.SizeBytes, file.ModifiedNs = stat.Size, stat.Mtim.Nano()
 		// A file of the tenant's own is saved with its times.
 		if !writable && int(stat.Uid) != l.uid {
-			file.Digest = kept.DigestOf(link, &stat)
+			if file.Digest, err = l.digest(file.Path, link, &stat); err != nil {
+				return 0, err
+			}
 		}
 		if err := l.keep(&file, link); err != nil {
 			return 0, err
 		}
+	} else {
+		l.reopened = append(l.reopened, fdstate.MappedFile{Link: link, Path: file.Path, Writable: writable})
 	}
 	l.files = append(l.files, file)
 	return len(l.files) - 1, nil

@@ -8,6 +8,7 @@ import (
 	"io"
 	"strconv"
 	"strings"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -37,8 +38,15 @@ var flagTraits = map[string]traits{
 	"dd": dontDump, "hg": hugePages, "nh": noHugePages, "mg": mergeable, "rr": readRandomly, "sr": readInOrder,
 }
 
-func readMappings(ctx context.Context, pid int) (list []mapping, err error) {
+// mostMappings bounds what a tree's mappings cost the node, which is some hundred bytes for each.
+const mostMappings = 250_000
+
+// readMappings adds their number to the tree's total.
+func readMappings(ctx context.Context, pid int, total *atomic.Int64) (list []mapping, err error) {
 	err = eachMapping(pid, func(m *mapping) error {
+		if total.Add(int64((m.size()-1)/m.pieceBytes()+1)) > mostMappings {
+			return unsupported("more than %d mappings in all its processes", mostMappings)
+		}
 		list = append(list, *m)
 		return context.Cause(ctx)
 	})

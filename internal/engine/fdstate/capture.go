@@ -22,7 +22,8 @@ type Tree struct {
 	Procs   []Process               // parents first, without zombies
 	Mounts  map[int]*mountinfo.Info // as from proc.Mounts
 	// Paged numbers, by device and inode, the memfds whose content the caller saves.
-	Paged map[[2]uint64]int
+	Paged  map[[2]uint64]int
+	Mapped []MappedFile
 }
 
 // Process is one process of a Tree.

@@ -2,6 +2,7 @@ package fdstate
 
 import (
 	"os"
+	"slices"
 
 	"golang.org/x/sys/unix"
 )
@@ -14,12 +15,22 @@ type volumeFile struct {
 	Device uint64
 }
 
+// MappedFile is a file on a volume that a rebuild opens by its path, to map it.
+type MappedFile struct {
+	Link, Path string
+	Writable   bool
+}
+
 // checkVolumeFiles has the helper find out what /proc does not tell.
 func (c *capturer) checkVolumeFiles() error {
-	if _, plain := c.claimer.(dropDeleted); plain || len(c.onVolumes) == 0 {
+	files := slices.Clone(c.onVolumes)
+	for _, m := range c.tree.Mapped {
+		files = append(files, volumeFile{Link: m.Link, Path: []byte(m.Path), Flags: map[bool]int{false: unix.O_RDONLY, true: unix.O_RDWR}[m.Writable]})
+	}
+	if _, plain := c.claimer.(dropDeleted); plain || len(files) == 0 {
 		return nil
 	}
-	if _, err := askHelper(helperRequest{PID: c.anyPID(), UID: c.tree.UID, Examine: c.onVolumes}); err != nil {
+	if _, err := askHelper(helperRequest{PID: c.anyPID(), UID: c.tree.UID, Examine: files}); err != nil {
 		return err
 	}
 	return c.pinDevices()
@@ -43,7 +54,7 @@ func examine(pid, uid int, files []volumeFile) error {
 			access = unix.F_OK
 		}
 		if !tenantMay(string(f.Path), access) {
-			return unsupported("%s, which is open in a way that its permissions no longer allow", f.Path)
+			return unsupported("%s, which is open or mapped in a way that its permissions no longer allow", f.Path)
 		}
 	}
 	return nil

@@ -121,6 +121,14 @@ func (c *Content) liveBlocks() []span {
 	return merge(all)
 }
 
+// Bytes returns the size of the pages, with those that have one block counted once.
+func (c *Content) Bytes() (bytes int64) {
+	for _, s := range c.liveBlocks() {
+		bytes += int64(s.End-s.Start) * PageSize
+	}
+	return bytes
+}
+
 func (c *Content) encode() []byte {
 	sections := [][]byte{c.Meta, c.Layout}
 	for _, m := range c.Memories {

@@ -15,10 +15,7 @@ import (
 
 // A program that was copied or built on each machine has another modification time on
 // each. Its digest lets an image run there all the same.
-const (
-	maxDigestedBytes = 512 << 20
-	keptDigests      = 2048
-)
+const keptDigests = 1 << 16
 
 // Digest stands for a file's content. The zero digest matches nothing.
 type Digest [16]byte
@@ -39,10 +36,13 @@ var (
 	digesting  singleflight.Group
 )
 
+// KnownDigest returns the digest of a file that DigestOf has read.
+func KnownDigest(stat *unix.Stat_t) (Digest, bool) { return digests.Get(versionOf(stat)) }
+
 // DigestOf returns the digest of the regular file at a path, or zero if there is none to be had.
 func DigestOf(path string, stat *unix.Stat_t) Digest {
 	version := versionOf(stat)
-	if known, ok := digests.Get(version); ok || stat.Size > maxDigestedBytes {
+	if known, ok := KnownDigest(stat); ok {
 		return known
 	}
 	sum, err, _ := digesting.Do(fmt.Sprint(version), func() (any, error) {

@@ -27,6 +27,7 @@ import (
 const (
 	// reserveBytes of the disk are left to what cannot do without them.
 	reserveBytes = 1 << 30
+	maxCopyBytes = 512 << 20
 	copyAfter    = 10 * time.Second
 	tempPattern  = "new-*"
 )
@@ -41,9 +42,21 @@ type File struct {
 // IsInstalled reports whether the machine still has that content at that path.
 func (f File) IsInstalled() bool {
 	var stat unix.Stat_t
-	return unix.Stat(f.Path, &stat) == nil && stat.Size == f.SizeBytes && stat.Mode&unix.S_IFMT == unix.S_IFREG &&
-		(stat.Mtim.Nano() == f.ModifiedNs || DigestOf(f.Path, &stat) == f.Digest)
+	return unix.Stat(f.Path, &stat) == nil && f.Matches(&stat, func() Digest { return DigestOf(f.Path, &stat) })
 }
+
+// Matches reports whether a file has f's content. A tenant's own file has no digest, nor has a large one in an image of an earlier release.
+func (f File) Matches(stat *unix.Stat_t, digest func() Digest) bool {
+	if stat.Size != f.SizeBytes || stat.Mode&unix.S_IFMT != unix.S_IFREG {
+		return false
+	} else if f.Digest == (Digest{}) {
+		return stat.Mtim.Nano() == f.ModifiedNs
+	}
+	return digest() == f.Digest
+}
+
+// MayBeKept reports whether a store would take a copy.
+func (f File) MayBeKept() bool { return f.Digest != (Digest{}) && f.SizeBytes <= maxCopyBytes }
 
 // Store is a folder of copies.
 type Store struct {
@@ -179,7 +192,7 @@ func (s *Store) write(digest Digest, source io.Reader) error {
 	var disk unix.Statfs_t
 	if err := unix.Statfs(s.dir, &disk); err != nil {
 		return err
-	} else if int64(disk.Bavail)*disk.Bsize < reserveBytes+maxDigestedBytes {
+	} else if int64(disk.Bavail)*disk.Bsize < reserveBytes+maxCopyBytes {
 		return errors.New("the disk is nearly full")
 	}
 	file, err := os.CreateTemp(s.dir, tempPattern)
@@ -187,7 +200,7 @@ func (s *Store) write(digest Digest, source io.Reader) error {
 		return err
 	}
 	defer os.Remove(file.Name())
-	_, err = io.Copy(file, io.LimitReader(source, maxDigestedBytes))
+	_, err = io.Copy(file, io.LimitReader(source, maxCopyBytes))
 	if err = errors.Join(err, file.Chmod(0o555), file.Sync()); err == nil {
 		err = check(file, digest)
 	}

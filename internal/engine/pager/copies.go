@@ -2,10 +2,15 @@ package pager
 
 import (
 	"cmp"
+	"fmt"
+	"maps"
 	"math/bits"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
+
+	"tidewell/internal/wait"
 )
 
 // Forks share the pages that neither has written to, but the pager can only give each a copy. The tenant
@@ -16,15 +21,19 @@ const (
 	MostCopies = 5
 	// reckonings is how often the copies are counted while the memory limit's worth of pages comes in.
 	reckonings = 128
+	// reviewEvery is how often they are counted while there are any, since no event tells of an exit.
+	reviewEvery = 2 * time.Second
 )
 
 // copies keeps the memory limit ahead of the pages that a tree holds more than once.
 type copies struct {
 	installed, reckonAt atomic.Int64 // in pages
 
-	mu      sync.Mutex // guards the fields below
-	allowed int64      // in pages; it never shrinks
-	found   bool       // the originals' common pages are known
+	mu       sync.Mutex // guards the fields below
+	allowed  int64      // in pages
+	recent   int64      // the most that was wanted since the last review
+	reviewed bool
+	found    bool // the originals' common pages are known
 }
 
 // makeRoom comes before that many private pages are installed. No space may be locked.
@@ -46,19 +55,76 @@ func (t *tree) makeRoom(pages int) error {
 		c.found = true
 		markCommon(p.stores[:len(p.originals)])
 	}
-	var all, most int64
-	for _, s := range t.list() {
-		if held := s.private.commonPagesLoaded(); held > 0 && !s.gone() {
-			all, most = all+held, max(most, held)
-		}
-	}
-	// The largest set stands for the one copy that is the tenant's. Two steps cover the pages on their way.
-	wanted := min(all-most+2*step, MostCopies*limit)
-	if all == most || wanted <= c.allowed {
+	wanted := t.wantedPages()
+	if c.recent = max(c.recent, wanted); wanted <= c.allowed {
 		return nil
 	}
-	c.allowed = wanted
+	if c.allowed = wanted; !c.reviewed {
+		c.reviewed = true
+		p.tasks.Go(func() {
+			for wait.For(p.ctx, reviewEvery) {
+				p.fail(t.review())
+			}
+		})
+	}
 	return p.opts.Allow(wanted * pageSize)
+}
+
+// review takes back the room that no copy has needed since the last review. A process needs a moment to free its pages.
+func (t *tree) review() error {
+	c := &t.copies
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	wanted := t.wantedPages()
+	needed := max(c.recent, wanted)
+	if c.recent = wanted; needed >= c.allowed {
+		return nil
+	}
+	c.allowed = needed
+	if err := t.pager.opts.Allow(needed * pageSize); err != nil {
+		return fmt.Errorf("%w: %w", ErrOverLimit, err)
+	}
+	return nil
+}
+
+// wantedPages returns the room that the copies need. No space may be locked.
+func (t *tree) wantedPages() int64 {
+	sets := map[int32]int64{} // by the space that they were loaded into
+	for _, s := range t.list() {
+		s.mu.RLock()
+		if held := s.commonSets(); len(held) > 0 && !s.goneLocked() {
+			for serial, pages := range held {
+				sets[serial] = max(sets[serial], pages)
+			}
+		}
+		s.mu.RUnlock()
+	}
+	var all, most int64
+	for _, pages := range sets {
+		all, most = all+pages, max(most, pages)
+	}
+	if all == most {
+		return 0
+	}
+	// The largest set stands for the one copy that is the tenant's. Two steps cover the pages on their way.
+	limit := t.pager.opts.MemoryBytes / pageSize
+	return min(all-most+2*(limit/reckonings), MostCopies*limit)
+}
+
+// heldCopies are the common pages that a space has, and its store does not show.
+type heldCopies struct {
+	inherited map[int32]int64 // from its ancestors, which may exit; it is never changed
+	voided    int64           // by a move
+}
+
+// commonSets returns how many common pages s has, by the serial of the space that they were loaded into. It needs s.mu.
+func (s *space) commonSets() map[int32]int64 {
+	sets := map[int32]int64{}
+	maps.Copy(sets, s.inherited)
+	if own := s.private.commonPagesLoaded() + s.voided; own > 0 {
+		sets[s.serial] = own
+	}
+	return sets
 }
 
 // markCommon finds the pages that have the same block at the same address in two of the stores.
@@ -101,6 +167,17 @@ func (s *store) shareWith(fork *store) {
 func (s *store) commonPagesLoaded() (pages int64) {
 	for i := range s.common {
 		pages += int64(bits.OnesCount64(s.common[i].Load() & s.unmarked[i].Load() &^ s.void[i].Load()))
+	}
+	return pages
+}
+
+func (s *store) commonPagesLoadedAt(r pageRange) (pages int64) {
+	for e := range s.outside(s.void, r) {
+		for i := e.Ordinal; i < e.Ordinal+e.Count; i++ {
+			if s.common.has(i) && s.unmarked.has(i) {
+				pages++
+			}
+		}
 	}
 	return pages
 }

@@ -77,7 +77,7 @@ func (s *space) answer(page uint64, at place, content []byte) error {
 			err = nil
 		}
 	}
-	if errors.Is(err, errLostTrack) {
+	if errors.Is(err, ErrLostTrack) {
 		return err
 	}
 	// Its thread still waits if another filled the page through another mapping, or if nobody could.

@@ -24,7 +24,7 @@ const (
 //   - MREMAP_DONTUNMAP does not wait after its event; see followMove.
 //
 // A signal can make a held call fail with EINTR. So the others are held only on memory
-// that has no markers, which is V8's heap and large shared memory:
+// that has no markers, which is V8's heap and, unless Options.LoadShared is set, large shared memory:
 //
 //   - mremap takes pages to other addresses, and grows a mapping without an event.
 //   - MADV_DOFORK lets forks copy pending pages.
@@ -62,13 +62,15 @@ func (p *Pager) TrapFilter() []unix.SockFilter {
 	return trap.HoldSyncs(append(program, allow)...)
 }
 
-// holdsShared reports whether the tree has too much shared memory to load before it runs.
-func (p *Pager) holdsShared() bool {
+// holdsShared reports whether the tree runs before its shared memory is loaded.
+func (p *Pager) holdsShared() bool { return !p.opts.LoadShared && !p.hasLittleShared() }
+
+func (p *Pager) hasLittleShared() bool {
 	pages := 0
 	for _, o := range p.objects {
 		pages += o.Pages()
 	}
-	return pages > smallSharedPages
+	return pages <= smallSharedPages
 }
 
 // cover joins the ranges that touch, and all of them if that leaves more than most.

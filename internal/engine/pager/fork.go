@@ -79,6 +79,7 @@ func (s *space) followFork(fd uffd) error {
 	private.settled = s.private.unmarked.clone()
 	s.private.shareWith(private)
 	child := &space{private: private, fd: fd, pagemap: -1, shuffled: s.shuffled}
+	child.inherited = s.commonSets()
 	child.unsure.Store(true)
 	child.mu.Lock()
 	err := s.pager.tree.adopt(child)
@@ -190,7 +191,7 @@ func (b *birth) childsMove() (message, error) {
 	}
 	for _, m := range b.moves {
 		if slices.ContainsFunc(unread.replaced, m.from.overlaps) {
-			return message{}, errLostTrack
+			return message{}, ErrLostTrack
 		}
 	}
 	if !slices.ContainsFunc(unread.moves, func(m mover) bool { return !m.fixed }) {
@@ -198,7 +199,7 @@ func (b *birth) childsMove() (message, error) {
 	}
 	m, err := b.child.readEvent()
 	if m.event != 0 && (m.event != eventRemap || len(unread.moves) > 1) { // it has several threads already
-		b.child.pager.fail(errLostTrack)
+		b.child.pager.fail(ErrLostTrack)
 		return message{}, b.child.follow(m) // a fork's descriptor must be kept
 	}
 	return m, err

@@ -14,14 +14,18 @@ import (
 // loadAll loads every pending page of every space.
 func (p *Pager) loadAll() error {
 	return p.tree.each(func(s *space) error {
-		err := p.loadFast(pace.WorkingSet, s, nil, allPages)
-		for _, m := range s.shared {
-			if err == nil {
-				err = p.loadFast(pace.WorkingSet, s, p.objects[m.Object], m.objectPages())
-			}
-		}
-		return err
+		return cmp.Or(p.loadFast(pace.WorkingSet, s, nil, allPages), s.loadShared())
 	})
+}
+
+// loadShared loads the shared memory that a space maps, before it runs.
+func (s *space) loadShared() error {
+	for _, m := range s.shared {
+		if err := s.pager.loadFast(pace.WorkingSet, s, s.pager.objects[m.Object], m.objectPages()); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // loadFast is load with several reads in flight.

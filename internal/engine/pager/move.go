@@ -63,6 +63,9 @@ func (s *space) followMove(from, to pageRange) error {
 	if marked, err := s.broughtMarkers(from, to); err != nil || !marked {
 		s.overtaken = slices.DeleteFunc(s.overtaken, func(o overtaken) bool { return o.source.Start == from.Start })
 		s.noteMove(move{from: from})
+		for stored := range s.storedAt(from) {
+			s.voided += s.private.commonPagesLoadedAt(stored)
+		}
 		s.doubt(from) // the next save takes both as changed, so the order is of no account
 		s.doubt(to)
 		return err

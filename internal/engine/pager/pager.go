@@ -1,6 +1,7 @@
 package pager
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,6 +37,8 @@ type Options struct {
 	image.Options
 	Keeper Keeper
 	Eager  bool // WaitWorkingSet loads the whole image
+	// LoadShared has it load all shared memory, so that no call on that is held: a signal can make a held call fail.
+	LoadShared bool
 	// MemoryBytes is the tree's memory limit, or 0 if that is ample.
 	MemoryBytes int64
 	// Allow, if not nil, sets how far the tree may pass that limit; see copies.
@@ -140,7 +143,7 @@ func (p *Pager) start() (err error) {
 	} else {
 		p.prefetch()
 	}
-	if !p.holdsShared() {
+	if p.hasLittleShared() {
 		p.beforeRunning(p.loadObjects)
 	}
 	return nil
@@ -224,6 +227,9 @@ func (p *Pager) WaitWorkingSet(ctx context.Context) error {
 	p.workingSet.Wait()
 	if p.opts.Eager {
 		p.fail(p.loadAll())
+	}
+	if !p.holdsShared() && !p.hasLittleShared() {
+		p.fail(cmp.Or(p.tree.each((*space).loadShared), p.loadObjects())) // what comes in through a process counts against its limit
 	}
 	close(p.mayRun)
 	return context.Cause(p.ctx)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -18,8 +19,11 @@ var zeroPage [pageSize]byte
 
 func isZero(page []byte) bool { return bytes.Equal(page, zeroPage[:]) }
 
-// Write stores the image durably in dir, which must be prev's folder.
-func (p *Plan) Write(ctx context.Context, dir string, meta []byte, opts image.Options) (image.Ref, error) {
+// ErrOverLimit means that a tree has outgrown its memory limit, which does not see the pages that have not come in.
+var ErrOverLimit = errors.New("it has more memory than its limit")
+
+// Write stores the image durably in dir, which must be prev's folder. memoryBytes is the tree's limit, or 0 if that is ample.
+func (p *Plan) Write(ctx context.Context, dir string, meta []byte, memoryBytes int64, opts image.Options) (image.Ref, error) {
 	var base *image.Image
 	if p.prev != nil {
 		base = p.prev.image
@@ -42,6 +46,10 @@ func (p *Plan) Write(ctx context.Context, dir string, meta []byte, opts image.Op
 	}
 	if err != nil {
 		return image.Ref{}, fmt.Errorf("save memory: %w", err)
+	}
+	// An image also has pages that the limit did not count or would have taken back: those of programs, and lazily freed ones.
+	if p.prev != nil && memoryBytes > 0 && content.Bytes() > memoryBytes+memoryBytes/8 {
+		return image.Ref{}, ErrOverLimit
 	}
 	w.TakeFrom(findResident(ctx, sources, content.Memories))
 	content.Meta = meta

@@ -163,7 +163,7 @@ func (sp *spacePlan) scan(areas []Area, unclaimed *[]*space) error {
 		}
 	}
 	if sp.hasStrayMarkers {
-		return errLostTrack
+		return ErrLostTrack
 	}
 	return nil
 }

@@ -17,8 +17,8 @@ var (
 	errGone = errors.New("the address space is gone")
 	// errLater means that an event must be read first, or that memory is short.
 	errLater = errors.New("the address space cannot be filled now")
-	// errLostTrack means that a marker's page is not known, as when a process dies with a move unread that its fork has.
-	errLostTrack = errors.New("it moved memory that had not come in while it forked, in a way that could not be followed")
+	// ErrLostTrack means that a marker's page is not known, as when a process dies with a move unread that its fork has.
+	ErrLostTrack = errors.New("it moved memory that had not come in while it forked, in a way that could not be followed")
 )
 
 var allPages = between(0, userAddressTop/pageSize)
@@ -47,6 +47,7 @@ type space struct {
 	shuffled bool
 	view
 	moves
+	heldCopies
 }
 
 // storeOf returns the store of o, or that of the space's private memory if o is nil.
@@ -167,7 +168,7 @@ func (s *space) fillZeros(page, count uint64) error {
 		} else if _, stored := s.private.At(at.page); stored { // MADV_FREE leaves a marker, and only a copy replaces one
 			done, errno = s.fd.copy(page, zeroPage[:], 0)
 		} else if done, errno = s.fd.copy(page, zeroPage[:], copyUnwoken); done > 0 {
-			return errLostTrack
+			return ErrLostTrack
 		}
 	}
 	for stored := range s.storedAt(between(page, page+done)) {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"tidewell/internal/engine/capture"
 	"tidewell/internal/engine/proc"
 )
 
@@ -37,6 +38,14 @@ func TestHeldCallsAreServedWhileTheNodeGetsSignals(t *testing.T) {
 	for began := time.Now(); time.Since(began) < 10*time.Second; {
 		require.Equal(t, "ok", s.Ask(""))
 	}
+}
+
+func TestNoSignalFailsACallOnSharedMemoryThatWasLoadedFirst(t *testing.T) {
+	t.Parallel()
+	s := boot(t, compile(t, "remap"), "timed")
+	s.Sleep()
+	require.NoError(t, wakeWith(t, s.Part, func(o *capture.RestoreOptions) { o.LoadShared = true }))
+	require.Equal(t, "ok", s.Ask(""))
 }
 
 func requireOkWithAndWithoutASleep(t *testing.T, argv ...string) {

@@ -49,7 +49,7 @@ func TestSleepingLeavesTheSameMemoryAsATwinThatNeverSlept(t *testing.T) {
 				}
 				sleeper.Sleep()
 				require.NoError(t, image.Compact(t.Context(), sleeper.Dir, sleeper.Ref, image.Options{}))
-				require.NoError(t, wakeWith(t, sleeper, func(o *capture.RestoreOptions) { o.Eager = random.IntN(12) == 0 }))
+				require.NoError(t, wakeWith(t, sleeper, func(o *capture.RestoreOptions) { o.Eager, o.LoadShared = random.IntN(12) == 0, random.IntN(4) == 0 }))
 			}
 			for round := range rounds {
 				sleeper.Send("work")

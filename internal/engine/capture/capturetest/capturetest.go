@@ -36,6 +36,8 @@ type Part struct {
 	Usage *capture.Usage // nil unless it was booted
 	Dir   string
 	Ref   image.Ref
+	// MemoryBytes is the limit that saves and restores are told of. Nothing enforces it.
+	MemoryBytes int64
 
 	t       testing.TB
 	input   *os.File
@@ -143,7 +145,7 @@ func (p *Part) Survey(ctx context.Context) error {
 // Save writes the frozen program's image, and on success sets Ref.
 func (p *Part) Save(frozen *capture.Frozen) error {
 	p.dropKept()
-	ref, err := frozen.Save(p.t.Context(), capture.SaveOptions{Dir: p.Dir, External: p})
+	ref, err := frozen.Save(p.t.Context(), capture.SaveOptions{Dir: p.Dir, External: p, MemoryBytes: p.MemoryBytes})
 	if err == nil {
 		p.Ref = ref
 	}
@@ -170,7 +172,7 @@ func (p *Part) Sleep() {
 
 // RestoreOptions returns the options with which Wake restores the program.
 func (p *Part) RestoreOptions() capture.RestoreOptions {
-	return capture.RestoreOptions{Dir: p.Dir, Ref: p.Ref, UID: UID, External: p}
+	return capture.RestoreOptions{Dir: p.Dir, Ref: p.Ref, UID: UID, External: p, MemoryBytes: p.MemoryBytes}
 }
 
 // Restore rebuilds the program under the stub.

@@ -661,6 +661,15 @@ def refuse_file_that_could_not_be_opened_again() -> None:
     pause()
 
 
+def refuse_mapped_file_that_could_not_be_opened_again() -> None:
+    """its permissions no longer allow"""
+    fd = os.open(VOLUME + "/segment", os.O_RDWR | os.O_CREAT, 0o444)
+    os.write(fd, b"x")
+    libc.mmap(None, 1, mmap.PROT_READ, mmap.MAP_SHARED, fd, 0)
+    os.close(fd)
+    pause()
+
+
 def refuse_database_in_tmp() -> None:
     """the SQLite database /tmp/db"""
     with sqlite3.connect("/tmp/db") as db:

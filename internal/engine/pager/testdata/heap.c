@@ -14,6 +14,8 @@
 //	chase  reads 300 of those pages, drawn by the seed, and checks where they point
 //	fork   is a read in a new child
 //	share  hands over to a new child, and waits for it
+//	hoard  takes that many new pages
+//	flock  has that many children check every page at once, and end at the next line, which is not answered
 //	crew   hands over to that many children, which take lines as they come
 #define _GNU_SOURCE
 #include <stdint.h>
@@ -59,6 +61,15 @@ static void run(const char *verb, uint64_t seed, uint64_t count) {
 	dprintf(1, right ? "ok\n" : "wrong\n");
 }
 
+static void flock(uint64_t count) {
+	int hold[2];
+	if (pipe(hold)) return;
+	while (count--)
+		if (!fork()) close(hold[1]), run("scan", 0, pages), _exit(read(hold[0], &count, 1));
+	if (scanf("%*s") || close(hold[1]) || close(hold[0])) return;
+	while (wait(NULL) > 0) {}
+}
+
 int main(int argc, char **argv) {
 	if (argc < 2) return 2;
 	pages = strtoull(argv[1], NULL, 10) * 256;
@@ -69,6 +80,15 @@ int main(int argc, char **argv) {
 	char verb[16];
 	for (uint64_t seed, count; scanf("%15s %lu %lu", verb, &seed, &count) == 3;) {
 		if (!strcmp(verb, "share") && fork()) return wait(NULL) < 0;
+		if (!strcmp(verb, "hoard")) {
+			uint64_t *more = mmap(NULL, count * WORDS * 8, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+			for (uint64_t page = 0; page < count; page++) more[page * WORDS] = (uint64_t)&more[page];
+			count = 0;
+		}
+		if (!strcmp(verb, "flock")) {
+			flock(count);
+			continue;
+		}
 		if (!strcmp(verb, "crew")) {
 			uint64_t forked = 0;
 			while (forked < count && fork()) forked++;

@@ -1,0 +1,50 @@
+package capture
+
+import (
+	"context"
+	"fmt"
+
+	"golang.org/x/sys/unix"
+
+	"tidewell/internal/engine/kept"
+	"tidewell/internal/engine/proc"
+)
+
+// digestOf gives up with ctx, so that a thaw does not wait for a large file. That is read on, for the next save.
+func digestOf(ctx context.Context, name, link string, stat *unix.Stat_t) (kept.Digest, error) {
+	read := make(chan kept.Digest, 1)
+	go func() { read <- kept.DigestOf(link, stat) }()
+	select {
+	case digest := <-read:
+		if digest == (kept.Digest{}) {
+			return digest, unsupported("the mapped file %s, which is changing or cannot be read", name)
+		}
+		return digest, nil
+	case <-ctx.Done():
+		return kept.Digest{}, context.Cause(ctx)
+	}
+}
+
+// isSameAs reports whether the file that a rebuild has opened, under the stub with that pid, is the one that was saved.
+func (f mappedFile) isSameAs(opened *unix.Stat_t, initPID int) bool {
+	return f.installed().Matches(opened, func() (none kept.Digest) {
+		if known, ok := kept.KnownDigest(opened); ok {
+			return known
+		}
+		root, err := unix.Open(proc.Path(initPID, "root"), unix.O_PATH|unix.O_CLOEXEC, 0)
+		if err != nil {
+			return none
+		}
+		defer unix.Close(root)
+		fd, err := unix.Openat2(root, f.Path, &unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_IN_ROOT | unix.RESOLVE_NO_MAGICLINKS})
+		if err != nil {
+			return none
+		}
+		defer unix.Close(fd)
+		var found unix.Stat_t
+		if unix.Fstat(fd, &found) != nil || found.Dev != opened.Dev || found.Ino != opened.Ino {
+			return none
+		}
+		return kept.DigestOf(fmt.Sprint("/proc/self/fd/", fd), opened)
+	})
+}
