@@ -29,21 +29,26 @@ func sourcesOf(movers []mover) (sources []pageRange) {
 func (b *birth) isUnread() bool { return b.child == nil }
 
 func (s *space) newBirth(awaited []pageRange) *birth {
-	b := &birth{view: s.view, awaited: slices.Clone(awaited), earlier: slices.Clone(s.overtaken)}
+	b := &birth{view: s.view, awaited: awaited, earlier: slices.Clone(s.overtaken)}
 	s.births = append(s.births, b)
 	return b
 }
 
-// expectForks notes that so many forks wait to be read, beside the moves from those sources.
-func (s *space) expectForks(forks int, sources []pageRange) {
+// expectForks notes that so many forks were seen waiting while the move from that source was held.
+func (s *space) expectForks(forks int, from pageRange) error {
 	for _, b := range s.births {
 		if b.isUnread() {
 			forks--
 		}
 	}
-	for range forks {
-		s.newBirth(sources)
+	if forks <= 0 {
+		return nil
 	}
+	unread, err := s.unreadCalls() // a thread may have moved after it was asked, and before they were copied
+	for range forks {
+		s.newBirth(append(sourcesOf(unread.moves), from))
+	}
+	return err
 }
 
 // noteMove tells the births that await it. Its thread must still be held.
