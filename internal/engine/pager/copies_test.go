@@ -35,7 +35,7 @@ func (s *subject) flock(children int) {
 func TestTheRoomForCopiesEndsWithTheForksThatHadThem(t *testing.T) {
 	t.Parallel()
 	s := bootHeap(t)
-	extraBytes := s.wakeWithLimit(2 * heapMegabytes)
+	extraBytes := s.wakeWithLimit(4 * heapMegabytes)
 	s.flock(3)
 	require.GreaterOrEqual(t, extraBytes.Load(), int64(2*heapMegabytes*megabyte))
 	s.Send("end")
@@ -53,4 +53,12 @@ func TestATreeThatHasOutgrownItsLimitOverSleepsIsNotSaved(t *testing.T) {
 	var refusal *capture.Unsupported
 	require.ErrorAs(t, s.Save(s.Freeze()), &refusal)
 	require.Contains(t, refusal.What, "more memory than its limit")
+}
+
+func TestManyForksShareWhatTheirParentLoadsForThem(t *testing.T) {
+	t.Parallel()
+	s := bootHeap(t)
+	extraBytes := s.wakeWithLimit(heapMegabytes * 3 / 2)
+	s.flock(12)
+	require.Less(t, extraBytes.Load(), 3*s.MemoryBytes, "a copy for each would pass the most that is allowed")
 }

@@ -30,6 +30,8 @@ func (s *space) receive(arm bool) (m message, err error) {
 	defer s.mu.Unlock()
 	if s.fd < 0 {
 		return m, errGone
+	} else if err := s.stopForkers(); err != nil {
+		return m, err
 	}
 	if m, err = s.fd.read(); err != nil && !errors.Is(err, unix.EAGAIN) {
 		return m, fmt.Errorf("read a userfaultfd: %w", err)

@@ -85,6 +85,7 @@ func (s *space) followFork(fd uffd) error {
 	s.private.shareWith(private)
 	child := &space{private: private, fd: fd, pagemap: -1, shuffled: s.shuffled}
 	child.inherited = s.commonSets()
+	s.countFork(child)
 	child.unsure.Store(true)
 	child.mu.Lock()
 	err := s.pager.tree.adopt(child)

@@ -77,7 +77,7 @@ func (s *space) followMove(from, to pageRange) error {
 	}
 	// A thread that has gone on had moved memory that is not registered.
 	s.overtaken = slices.DeleteFunc(s.overtaken, func(o overtaken) bool { return !slices.Contains(unread.movers, o.mover) })
-	if err := s.expectForks(unread.forks, from); err != nil {
+	if err := s.expectForks(len(unread.forks), from); err != nil {
 		return err
 	}
 	moved := move{from: from, to: to, carried: s.takeMoved(from, unread.moves)}

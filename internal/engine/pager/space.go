@@ -48,6 +48,7 @@ type space struct {
 	view
 	moves
 	heldCopies
+	brood
 }
 
 // storeOf returns the store of o, or that of the space's private memory if o is nil.

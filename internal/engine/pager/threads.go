@@ -23,7 +23,7 @@ type unreadCalls struct {
 	movers []mover // all that are in mremap
 	// moves are those whose move is unread. The highest is first: where two overlap, the lower has grown over the other's place.
 	moves []mover
-	forks int
+	forks []*thread
 	// replaced are the ranges that the calls name, and have emptied or filled.
 	replaced []pageRange
 }
@@ -54,7 +54,7 @@ func (s *space) unreadCalls() (unread unreadCalls, err error) {
 	for _, t := range threads {
 		switch call := t.reporting; call.number {
 		case unix.SYS_FORK, unix.SYS_CLONE, unix.SYS_CLONE3:
-			unread.forks++
+			unread.forks = append(unread.forks, t)
 		case unix.SYS_MUNMAP, unix.SYS_MMAP:
 			unread.replaced = append(unread.replaced, userPages(call.args[0], call.args[1]))
 		case unix.SYS_MREMAP:
