@@ -63,6 +63,9 @@ func (s *space) followMove(from, to pageRange) error {
 	if marked, err := s.broughtMarkers(from, to); err != nil || !marked {
 		s.overtaken = slices.DeleteFunc(s.overtaken, func(o overtaken) bool { return o.source.Start == from.Start })
 		s.noteMove(move{from: from})
+		for stored := range s.storedAt(from) {
+			s.voided += s.private.commonPagesLoadedAt(stored)
+		}
 		s.doubt(from) // the next save takes both as changed, so the order is of no account
 		s.doubt(to)
 		return err
@@ -74,7 +77,9 @@ func (s *space) followMove(from, to pageRange) error {
 	}
 	// A thread that has gone on had moved memory that is not registered.
 	s.overtaken = slices.DeleteFunc(s.overtaken, func(o overtaken) bool { return !slices.Contains(unread.movers, o.mover) })
-	s.expectForks(unread.forks, append(sourcesOf(unread.moves), from))
+	if err := s.expectForks(len(unread.forks), from); err != nil {
+		return err
+	}
 	moved := move{from: from, to: to, carried: s.takeMoved(from, unread.moves)}
 	s.noteMove(moved)
 	for _, m := range unread.moves {
