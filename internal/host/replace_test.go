@@ -212,3 +212,24 @@ func TestTheListenerOfASpentImageContestsNoPort(t *testing.T) {
 	require.NotContains(t, output.String(), "holds port")
 	require.Equal(t, "blue", s.eval("process.env.COLOR"), "requests do not wait for the deploy")
 }
+
+func TestADeployAndTheDatabaseNeedNoFilesOfTheCurrentRelease(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	s.eval("globalThis.mark = 7")
+	dir, lost := s.spec.BundleDir, errors.New("the files are lost")
+	s.spec.BundleDir, s.spec.FindBundle = "", func(context.Context) (string, error) { return dir, nil }
+	s.sleep()
+	require.Equal(t, "7", s.eval("mark"))
+
+	s.spec.FindBundle = func(context.Context) (string, error) { return "", lost }
+	s.sleep()
+	require.NoError(t, s.database().Ping(s.context()))
+	next := s.spec.Release
+	next.Version++
+	candidate, err := s.Replace(s.context(), next, dir, nil)
+	require.NoError(t, err)
+	require.ErrorContains(t, s.Ensure(s.context(), app.Web), lost.Error())
+	candidate.Promote()
+	require.Equal(t, "2", s.eval("2"))
+}

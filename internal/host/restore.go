@@ -110,7 +110,7 @@ func (r *rebuild) run(ctx context.Context, in *Instance, name app.Part, program 
 			Allow:       func(extraBytes int64) error { return r.proc.cell.Allow(extraBytes) },
 			TraceDir:    in.traceDir(name),
 			Sync:        in.syncer(program),
-			AppVolume:   map[app.Part]string{app.Web: sandbox.DataDir}[program.volume],
+			AppVolume:   in.appVolume(program),
 			Trace: func(step string, took time.Duration) {
 				r.trace.add(Phase{Name: "rebuild-" + step, Start: time.Now().Add(-took), Took: took})
 			},
@@ -134,6 +134,13 @@ func (r *rebuild) run(ctx context.Context, in *Instance, name app.Part, program 
 		return r.attached()
 	}
 	return &restoreError{err}
+}
+
+func (in *Instance) appVolume(p program) fdstate.Volume {
+	if p.volume != app.Web || in.spec.DataFileBytes == nil {
+		return fdstate.Volume{}
+	}
+	return fdstate.Volume{Dir: sandbox.DataDir, SizeOf: in.spec.DataFileBytes}
 }
 
 func (r *rebuild) claimSandbox(ctx context.Context, in *Instance, program program) (*stub.Init, error) {

@@ -262,7 +262,7 @@ func (in *Instance) savePart(ctx context.Context, name app.Part, proc *process, 
 		proc.discardSave = func() error { return before.Discard(ref) }
 	}
 	failpoint.Hit("saved." + string(name))
-	return SealedPart{Image: ref, Version: proc.version, Port: proc.Port, Platform: capture.Platform()}, err
+	return SealedPart{Image: ref, Version: proc.version, Port: proc.Port, Platform: proc.frozen.Platform()}, err
 }
 
 // dropSave removes the image of a try that will not be sealed.

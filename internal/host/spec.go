@@ -25,6 +25,8 @@ type Spec struct {
 	ID        app.ID
 	Release   app.Release
 	BundleDir string
+	// FindBundle stands in for an empty BundleDir, and is not called until the app starts. It may be nil.
+	FindBundle func(context.Context) (dir string, err error)
 	// Sealed names the images that may be used. Leave out those that are spent.
 	Sealed Sealed
 	// Likely lists the parts to rebuild at once, before anything asks for them.
@@ -45,6 +47,8 @@ type Spec struct {
 	Unlimit func(app.Part) (limit func())
 	// HasStaging reports whether /data durably has service.StagingFolder. It may be nil; if not, neither are Sync and Unlimit.
 	HasStaging func() (bool, error)
+	// DataFileBytes returns the durable length of a file, by its path within /data. It may be nil if no image is of an earlier release.
+	DataFileBytes func(path string) (int64, error)
 	// Spend must return nil before a part runs, from its image or from a boot.
 	Spend func(context.Context, app.Part) error
 	// CloseIdle closes the connections from Dial that are kept for later requests, each once it is idle. It may be nil.

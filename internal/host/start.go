@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -133,6 +134,9 @@ func (s *start) run(ctx context.Context, ahead *rebuild) (*process, error) {
 	spent := s.in.inBackground(func() error {
 		return s.trace.time("spend", func() error { return s.in.spec.Spend(ctx, s.name) })
 	})
+	if err := s.findBundle(ctx, spent); err != nil {
+		return nil, err
+	}
 	if s.sealed.HasProcess() {
 		proc, err := s.restore(ctx, ahead, spent)
 		var failed *restoreError
@@ -152,6 +156,28 @@ func (s *start) run(ctx context.Context, ahead *rebuild) (*process, error) {
 		return nil, err
 	}
 	return s.boot(ctx)
+}
+
+// findBundle gets the app's files if the instance began without them. If they are not to be had, the image
+// is given up: it could not wake, and would keep out the deploy that brings new ones.
+func (s *start) findBundle(ctx context.Context, spent func() error) error {
+	in := s.in
+	in.mu.Lock()
+	known := in.bundleDir != ""
+	in.mu.Unlock()
+	if known || s.name != app.Web || in.spec.FindBundle == nil {
+		return nil
+	}
+	dir, err := in.spec.FindBundle(ctx)
+	if err == nil {
+		in.mu.Lock()
+		defer in.mu.Unlock()
+		in.bundleDir = cmp.Or(in.bundleDir, dir) // a deploy may have come between
+	} else if network, networkErr := in.network(); cmp.Or(ctx.Err(), networkErr, spent()) == nil {
+		s.forgetImage()
+		network.links.Reset(app.Web)
+	}
+	return err
 }
 
 // inBackground runs fn under spawn's rules, and returns a function that waits for it.

@@ -11,6 +11,7 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/peer"
+	"tidewell/internal/cluster/repair"
 	"tidewell/internal/engine/kept"
 	"tidewell/internal/failpoint"
 	"tidewell/internal/host"
@@ -75,12 +76,19 @@ func (n *node) movable(id app.ID) bool {
 	return err == nil && !state.Open && !n.stacks.Active(id)
 }
 
+// handOver is repair.Hooks.BeforeLeave. Only a drain is worth disturbing a stack for.
 func (n *node) handOver(ctx context.Context, id app.ID, successor peer.ID, membersIndex uint64) error {
 	if err := wait.On(ctx, n.wired); err != nil {
 		return err
 	}
-	err := n.stacks.HandOver(ctx, id, successor, membersIndex)
-	if err == nil {
+	handOver := n.stacks.HandOverIfAsleep
+	if n.cluster.Members.Self().Draining {
+		handOver = n.stacks.HandOver
+	}
+	err := handOver(ctx, id, successor, membersIndex)
+	if errors.Is(err, stack.ErrInUse) {
+		return repair.ErrInUse
+	} else if err == nil {
 		n.bequeathLog(ctx, id, successor)
 	}
 	return err

@@ -23,7 +23,7 @@ func (g Guest) instance(ctx context.Context) (Instance, app.Release, error) {
 	if !ok {
 		return nil, current, ErrNoRelease
 	}
-	instance, err := s.instanceFor(ctx, current)
+	instance, err := s.instanceFor(ctx, current, false)
 	return instance, current, err
 }
 
@@ -116,6 +116,17 @@ func (s *session) hasStaging() (bool, error) {
 		return false, err
 	}
 	return store.Has(service.StagingFolder)
+}
+
+func (s *session) dataFileBytes(path string) (int64, error) {
+	if err := s.awaitClaim(s.ctx); err != nil {
+		return 0, err
+	}
+	store, err := s.tenure.Machine().Volume(app.Web)
+	if err != nil {
+		return 0, err
+	}
+	return store.SizeOf(path)
 }
 
 func (s *session) usedBytes() (map[app.Part]int64, error) {

@@ -98,7 +98,7 @@ func (s *session) deploy(ctx context.Context, edit func(app.Release) (app.Releas
 
 // try runs the next release's migration, and boots it beside the current one.
 func (s *session) try(ctx context.Context, current, next app.Release, opts DeployOptions) (*host.Candidate, error) {
-	instance, err := s.instanceFor(ctx, current)
+	instance, err := s.instanceFor(ctx, current, false)
 	if err != nil {
 		return nil, err
 	}
@@ -133,7 +133,7 @@ func (s *session) deferRelease(ctx context.Context, current, next app.Release, o
 		return err
 	}
 	if !s.before.Sealed.Parts[app.Web].Image.IsZero() { // it may have work to save as it stops
-		instance, err := s.instanceFor(ctx, current)
+		instance, err := s.instanceFor(ctx, current, false)
 		if err == nil {
 			err = instance.LeaveNoWebImage(ctx)
 		}

@@ -1,6 +1,7 @@
 package stack
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -29,15 +30,45 @@ type handOver struct {
 	endWait context.CancelFunc
 }
 
+// ErrInUse means that a stack was not handed over because it is awake here.
+var ErrInUse = errors.New("the stack is awake on this node")
+
 // HandOver prepares for the loss of this node's replica, from among the members of that index: it puts
 // the stack to sleep if it is awake here, and copies the images that are here to the given node.
 // If it fails, the stack may run here again.
 func (m *Manager) HandOver(ctx context.Context, id app.ID, to peer.ID, membersIndex uint64) error {
+	return m.handOver(ctx, id, to, membersIndex, true)
+}
+
+// HandOverIfAsleep is HandOver for a move that can wait. It ends nothing, and fails with ErrInUse.
+// The stack may wake here until the images are copied, so no request is held for that.
+func (m *Manager) HandOverIfAsleep(ctx context.Context, id app.ID, to peer.ID, membersIndex uint64) error {
+	if m.Active(id) {
+		return ErrInUse
+	}
+	if err := cmp.Or(m.awaitUpkeep(ctx, id), m.passImagesOn(ctx, id, to)); err != nil && !m.Active(id) {
+		return err
+	}
+	return m.handOver(ctx, id, to, membersIndex, false)
+}
+
+func (m *Manager) handOver(ctx context.Context, id app.ID, to peer.ID, membersIndex uint64, evicts bool) error {
 	h := &handOver{began: time.Now(), membersIndex: membersIndex}
 	h.copying, h.endWait = context.WithCancel(context.Background())
 	defer h.endWait()
-	m.note(id, func(n *notes) { n.handOver = h })
-	err := m.passImagesOn(ctx, id, to)
+	inUse := false
+	m.note(id, func(n *notes) {
+		if inUse = !evicts && m.sessions[id] != nil; !inUse {
+			n.handOver = h
+		}
+	})
+	if inUse {
+		return ErrInUse
+	}
+	err := m.evict(ctx, id)
+	if err == nil {
+		err = m.passImagesOn(ctx, id, to)
+	}
 	if err != nil {
 		m.note(id, func(n *notes) { n.handOver = nil })
 	}
@@ -45,9 +76,6 @@ func (m *Manager) HandOver(ctx context.Context, id app.ID, to peer.ID, membersIn
 }
 
 func (m *Manager) passImagesOn(ctx context.Context, id app.ID, to peer.ID) error {
-	if err := m.evict(ctx, id); err != nil {
-		return err
-	}
 	state, err := m.Peek(id)
 	if err != nil || !m.hasImages(id, state) {
 		return err

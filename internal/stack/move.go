@@ -13,7 +13,7 @@ import (
 const adoptCall, causeMove = "stack.adopt", "move"
 
 // ErrImagesStay means that a move would have lost the images, and with them the cache.
-var ErrImagesStay = errors.New("the images did not reach that node, or cannot run there; it needs the same kernel and processor features, and a home with --no-standby sends none")
+var ErrImagesStay = errors.New("the images did not reach that node, or cannot run there; it needs the same kernel and processor features, may need an upgrade, and a home with --no-standby sends none")
 
 // Move puts the stack to sleep and makes another replica its home. No part runs for it.
 // It belongs on the node that Locate finds, which has the images even if the owner has left.

@@ -80,7 +80,7 @@ func (p *Pass) open(ctx context.Context, ask Ask, toSend bool) (err error) {
 	if p.quiet = isHealthCheck(ask, release); p.quiet && state.SleepsWell() {
 		return cmp.Or(p.session.tenure.Confirm(ctx), ErrHealthy)
 	}
-	if p.instance, err = p.session.instanceFor(ctx, release); err != nil {
+	if p.instance, err = p.session.instanceFor(ctx, release, p.part == app.Web); err != nil {
 		return err
 	}
 	// Before the wait as well as after: an owner that was replaced should start nothing.

@@ -57,6 +57,19 @@ func (m *Manager) pushOrder(id app.ID, state ledger.State) []peer.ID {
 	return append(slices.DeleteFunc(nodes, func(node peer.ID) bool { return slices.Contains(lagging, node) }), lagging...)
 }
 
+// makeStandby copies the images to a node. Only the node itself can tell whether it has been upgraded, should they need that.
+func (m *Manager) makeStandby(ctx context.Context, id app.ID, state ledger.State, node peer.ID) error {
+	err := m.Standby.Push(ctx, id, state.Sealed, node)
+	if err != nil || m.Platform == nil || !state.Sealed.NeedsUpgraded(m.Platform(m.self)) {
+		return err
+	}
+	holds, err := peer.Call[bool](ctx, m.Peers, node, holdsCall, holdsQuestion{id, state.Sealed})
+	if err == nil && !holds {
+		return ErrImagesStay
+	}
+	return err
+}
+
 // pushToStandby copies the images to the first other replica that takes them.
 func (m *Manager) pushToStandby(ctx context.Context, id app.ID, state ledger.State) (err error) {
 	members, _ := m.Groups.Members(directory.GroupID(id))
@@ -74,7 +87,7 @@ func (m *Manager) pushToStandby(ctx context.Context, id app.ID, state ledger.Sta
 	for open, mostOpen := 0, 1; open > 0 || len(untried) > 0; {
 		for ; open < mostOpen && len(untried) > 0; open, untried = open+1, untried[1:] {
 			latest = untried[0]
-			go func(node peer.ID) { results <- result{node, m.Standby.Push(ctx, id, state.Sealed, node)} }(untried[0])
+			go func(node peer.ID) { results <- result{node, m.makeStandby(ctx, id, state, node)} }(untried[0])
 		}
 		select {
 		case <-hedge.C:

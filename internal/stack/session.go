@@ -128,7 +128,7 @@ func (s *session) claim() (*group.Handle, error) {
 		defer s.manager.onceOutpaced(ctx, claiming, s.began, []peer.ID{standby}, cancel)()
 	}
 	if release, _ := s.before.Release(); len(s.likely) > 0 {
-		if _, err := s.instanceFor(ctx, release); err != nil {
+		if _, err := s.instanceFor(ctx, release, slices.Contains(s.likely, app.Web)); err != nil {
 			return nil, err
 		}
 	}
@@ -190,14 +190,17 @@ func (s *session) running() Instance {
 	return s.instance
 }
 
-// instanceFor returns the session's instance, starting it on release if there is none.
-func (s *session) instanceFor(ctx context.Context, release app.Release) (Instance, error) {
+// instanceFor returns the session's instance, starting it on release if there is none. Unless it is
+// started for the app, it does without the release's files for as long as it can: a deploy is the cure for their loss.
+func (s *session) instanceFor(ctx context.Context, release app.Release, forApp bool) (_ Instance, err error) {
 	if instance := s.running(); instance != nil {
 		return instance, nil
 	}
-	bundleDir, err := s.manager.bundleDir(ctx, s.id, release)
-	if err != nil {
-		return nil, err
+	var bundleDir string
+	if forApp {
+		if bundleDir, err = s.manager.bundleDir(ctx, s.id, release); err != nil {
+			return nil, err
+		}
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -17,10 +17,11 @@ func (s *session) spec(release app.Release, bundleDir string) host.Spec {
 	return host.Spec{
 		ID: s.id, Release: release, BundleDir: bundleDir, Sealed: s.before.Sealed, Likely: s.likely,
 		Renewing: s.stopsToSleep, Spend: s.spend, Sync: s.flushVolume, Witness: &s.mounts[app.Web].witness,
+		FindBundle: func(ctx context.Context) (string, error) { return s.manager.bundleDir(ctx, s.id, release) },
 		Volume: func(ctx context.Context, part app.Part, uid int) (string, error) {
 			return s.mountVolume(ctx, part, uid, release.Limits.DiskBytes)
 		},
-		Unlimit: s.unlimit, NewDatabase: s.before.DBWritten == 0, HasStaging: s.hasStaging, CloseIdle: s.pool.CloseIdle,
+		Unlimit: s.unlimit, NewDatabase: s.before.DBWritten == 0, HasStaging: s.hasStaging, DataFileBytes: s.dataFileBytes, CloseIdle: s.pool.CloseIdle,
 		Gate: func(ctx context.Context) error {
 			s.calledOut.Store(true)
 			if err := s.awaitClaim(ctx); err != nil {

@@ -87,15 +87,15 @@ func (v voters) restore(candidates []member.Node) (c change, ok bool) {
 	return c, ok
 }
 
-// surplus returns the voter to drop after a move that was cut short.
-func (v voters) surplus() member.Node {
+// surplus returns the voter to drop after a move that was cut short, other than one that must stay.
+func (v voters) surplus(stays peer.ID) member.Node {
 	cost := func(n member.Node) int {
 		if n.Draining {
 			return 1 << 10
 		}
 		return placement.Overlap(without(v.kept, n.ID), n)
 	}
-	return slices.MaxFunc(v.kept, func(a, b member.Node) int { return cmp.Or(cost(a)-cost(b), cmp.Compare(a.ID, b.ID)) })
+	return slices.MaxFunc(without(v.kept, stays), func(a, b member.Node) int { return cmp.Or(cost(a)-cost(b), cmp.Compare(a.ID, b.ID)) })
 }
 
 // homeward returns the step that brings a shard closer to the nodes where it

@@ -12,6 +12,7 @@ package repair
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
@@ -41,6 +42,9 @@ type Options struct {
 	Tick   time.Duration
 	Logger *slog.Logger
 }
+
+// ErrInUse is how BeforeLeave puts off a move that is not for a drain. If the stack stays in use, another replica goes instead.
+var ErrInUse = errors.New("the stack is in use on this node")
 
 // Hooks let the stacks on a node take part in moves. Each may be nil.
 type Hooks struct {
@@ -212,7 +216,7 @@ func (r *Repairer) finish(o outcome) {
 	n.failures, n.lastFailure = n.failures+1, o.err
 	n.notBefore = time.Now().Add(rand.N(r.ticks(min(1<<min(n.failures-1, 8), maxBackoffTicks))))
 	level := slog.LevelDebug // losing the lead to a wake is routine
-	if n.failures%5 == 3 {
+	if n.failures%5 == 3 && !errors.Is(o.err, ErrInUse) {
 		level = slog.LevelWarn
 	}
 	r.Logger.Log(r.ctx, level, "repair failed and will be tried again", "group", o.group, "why", o.job.why, "failures", n.failures, "error", o.err)

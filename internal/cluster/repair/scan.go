@@ -29,6 +29,8 @@ type job struct {
 	change
 	seek  bool // this node asks the directory for the members
 	leave bool // this node hands over, then drops its own replica
+	// instead, if set, is the voter to drop should the stack be in use here.
+	instead peer.ID
 }
 
 // dueJob is a job that waits for a free slot.
@@ -213,14 +215,18 @@ func (s *survey) plan(id group.ID, n *note, members group.Members, v voters) (j 
 
 // planLeaving decides whether this node gives up its replica of a stack.
 func (s *survey) planLeaving(id group.ID, n *note, members group.Members, v voters) (j job, waitTicks int) {
+	var instead peer.ID
 	leave := func(why string, successor peer.ID) job {
-		return job{why: why, change: change{Old: s.self, Fresh: successor}, leave: true}
+		return job{why: why, change: change{Old: s.self, Fresh: successor}, leave: true, instead: instead}
 	}
 	if v.count() > placement.Copies && v.healthy() {
+		if !n.amissSince.IsZero() && time.Since(n.amissSince) >= s.ticks(surplusTicks) {
+			instead = v.surplus(s.self).ID
+		}
 		if slices.Contains(members.Voters, n.successor) {
 			return leave("finish a move", n.successor), 0
 		}
-		if v.surplus().ID != s.self {
+		if v.surplus(0).ID != s.self {
 			return job{}, 0
 		}
 		if !s.node.Draining {

@@ -13,8 +13,9 @@ import (
 
 // An image's metadata is one version byte, a tree in CBOR and, from version 2, a CBOR list of
 // the digests of its Files and then, perhaps, of its Modules. The image package has checked it before it is decoded here.
+// Version 3 is laid out as version 2. It marks the images that a reader of version 2 would restore wrongly.
 const (
-	formatVersion    = 2
+	formatVersion    = 3
 	maxMetadataBytes = 1 << 30
 	maxPID           = 1 << 22
 	initPID          = 1
@@ -157,7 +158,15 @@ func (t *tree) encode() ([]byte, error) {
 	if body = append(body, list...); len(body) >= maxMetadataBytes {
 		return nil, unsupported("%d MB of kernel state", len(body)>>20)
 	}
+	if !t.outgrowsVersion2() {
+		return append([]byte{2}, body...), nil
+	}
 	return append([]byte{formatVersion}, body...), nil
+}
+
+// outgrowsVersion2 must be false of an ordinary tree, which may have to wake on a node that is yet to be upgraded.
+func (t *tree) outgrowsVersion2() bool {
+	return t.Descriptors.OutgrowsEarlierRelease()
 }
 
 func decodeTree(metadata []byte) (*tree, error) {

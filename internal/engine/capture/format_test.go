@@ -36,7 +36,7 @@ func TestMetadataRoundTrips(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, sampleTree(t), decoded)
 
-	encoded[0]++
+	encoded[0] = formatVersion + 1
 	_, err = decodeTree(encoded)
 	require.ErrorIs(t, err, image.ErrUnusable)
 	require.ErrorContains(t, err, "version")

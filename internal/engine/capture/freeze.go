@@ -26,6 +26,7 @@ type Frozen struct {
 	pager     *pager.Pager
 	usage     *Usage           // may be nil
 	processes []*tracedProcess // parents first
+	platform  uint64           // set by Save
 
 	jobs     chan func() // run by the tracing thread; nil ends it
 	released chan struct{}

@@ -37,8 +37,7 @@ type RestoreOptions struct {
 	Allow       func(extraBytes int64) error // see pager.Options
 	TraceDir    string                       // see pager.Options
 	Sync        trap.Syncer
-	// AppVolume is where a volume is mounted whose device number the tree may remember, or empty.
-	AppVolume string
+	AppVolume   fdstate.Volume
 
 	// BeforeOpen, if not nil, must return before the path is opened in the
 	// sandbox. Memory is rebuilt while it blocks, unless the file is mapped or shared.

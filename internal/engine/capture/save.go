@@ -64,8 +64,14 @@ func (f *Frozen) save(ctx context.Context, opts SaveOptions) (image.Ref, error) 
 	if err != nil {
 		return image.Ref{}, err
 	}
+	if f.platform = Platform(); s.tree.outgrowsVersion2() {
+		f.platform = image.Upgraded(f.platform)
+	}
 	return plan.Write(ctx, opts.Dir, metadata, opts.Image)
 }
+
+// Platform returns what the image of the last Save runs on.
+func (f *Frozen) Platform() uint64 { return f.platform }
 
 // earlierTree returns the tree that this one was restored from, or an empty one.
 func (s *saver) earlierTree() (*tree, error) {

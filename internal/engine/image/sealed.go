@@ -30,10 +30,23 @@ type SealedPart struct {
 	DataLost bool `cbor:"-"`
 }
 
+// Upgraded names a platform's upgraded nodes. An earlier release takes that for another platform, and leaves its images alone.
+func Upgraded(platform uint64) uint64 { return platform + 1 }
+
+// NeedsUpgraded reports whether an image runs only on the platform's upgraded nodes.
+func (s Sealed) NeedsUpgraded(platform uint64) bool {
+	for _, part := range s.Parts {
+		if part.Platform == Upgraded(platform) && !part.Image.IsZero() {
+			return true
+		}
+	}
+	return false
+}
+
 // RunsOn reports whether no image is known to need another platform. Zero is one that is not known.
 func (s Sealed) RunsOn(platform uint64) bool {
 	for _, part := range s.Parts {
-		if part.Platform != platform && part.Platform != 0 && platform != 0 && !part.Image.IsZero() {
+		if part.Platform != platform && part.Platform != Upgraded(platform) && part.Platform != 0 && platform != 0 && !part.Image.IsZero() {
 			return false
 		}
 	}

@@ -1,10 +1,12 @@
 package sim_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"tidewell/internal/lab/sim"
+	"tidewell/internal/stack"
 )
 
 // stopHome stops node 1 in good order, and returns how long that took.
@@ -61,5 +63,27 @@ func TestAStackWakesBesideItsImagesAfterAHandOverHasFailed(t *testing.T) {
 			l.Failf("a full node took the images")
 		}
 		l.wake(third, 1, "image")
+	})
+}
+
+func TestAMoveThatCanWaitGivesWayToAStackThatWakesDuringItsCopy(t *testing.T) {
+	asleepOnNode1(t, func(l *lifeCycleRun) {
+		_, third := l.standbyAndThird()
+		l.images.slow = third
+		home, result := l.Node(1).Process(), make(chan error, 1)
+		go func() { result <- managerOf(home).HandOverIfAsleep(home.Ctx, stackID, third, 1) }()
+		l.Sleep(time.Second)
+		l.wake(2, 1, "image")
+		l.images.hasGuest.Store(true)
+		if err := <-result; !errors.Is(err, stack.ErrInUse) || !l.images.hasGuest.Load() {
+			l.Failf("the move did not spare the command: %v", err)
+		}
+		l.images.hasGuest.Store(false)
+		l.images.slow = 0
+		l.Sleep(time.Minute)
+		if err := managerOf(home).HandOverIfAsleep(home.Ctx, stackID, third, 1); err != nil {
+			l.Failf("hand over: %v", err)
+		}
+		l.wake(2, 0, "image")
 	})
 }

@@ -1,12 +1,14 @@
 package volume
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 
 	"tidewell/internal/store/statefile"
@@ -200,6 +202,21 @@ func (s *Store) attr(number uint64) (a attr, held holding, err error) {
 func (s *Store) Has(name string) (bool, error) {
 	e, err := s.lookup(rootInode, name)
 	return e.inode != 0, err
+}
+
+// SizeOf returns the length of the file at a path below the root, which has no symbolic links.
+func (s *Store) SizeOf(path string) (bytes int64, err error) {
+	at := entry{inode: rootInode}
+	for name := range strings.SplitSeq(path, "/") {
+		if at, err = s.lookup(at.inode, name); err != nil || at.inode == 0 {
+			return 0, cmp.Or(err, os.ErrNotExist)
+		}
+	}
+	err = s.viewInode(at.inode, func(n *inode) error {
+		bytes = int64(n.size)
+		return nil
+	})
+	return bytes, err
 }
 
 func (s *Store) lookup(dir uint64, name string) (e entry, err error) {
