@@ -54,6 +54,14 @@ func (in *Instance) Busy(ctx context.Context) string {
 	return in.agenda(ctx, running).busy()
 }
 
+// Blockages lists the uninterruptible waits of the app's threads.
+func (in *Instance) Blockages() []sandbox.Blockage {
+	if proc := in.running()[app.Web]; proc != nil {
+		return proc.cell.Blockages()
+	}
+	return nil
+}
+
 func (in *Instance) busyStarting() string {
 	in.mu.Lock()
 	defer in.mu.Unlock()

@@ -108,3 +108,12 @@ func TestWorkUnderALowQuotaPutsSleepOff(t *testing.T) {
 	require.Empty(t, judge(samples, 0))
 	require.Contains(t, judge(samples, 0.1), "working in the background")
 }
+
+func TestAParentThatWaitsForItsVforkedChildIsNoBlockage(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	// The child opens a named pipe before its exec, and nobody ever writes.
+	s.eval(`require('child_process').spawn('/usr/bin/python3', ['-c', "import os; os.mkfifo('/tmp/f'); os.posix_spawn('/bin/true', ['true'], {}, file_actions=[(os.POSIX_SPAWN_OPEN, 0, '/tmp/f', os.O_RDONLY, 0)])"]).pid`)
+	eventually(t, "the parent waits", func() bool { return len(s.pids("posix_spawn")) == 2 })
+	eventually(t, "no thread is blocked", func() bool { return len(s.Blockages()) == 0 })
+}

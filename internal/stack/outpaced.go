@@ -57,7 +57,7 @@ func (s *session) watchDisk(log *group.Handle) {
 	for waited, paged := time.Duration(0), s.faultTime(); history.sample(s.ctx, log.Progress); {
 		demand, pagedBefore := m.Pace.Demand(id), paged
 		now := snapshot{
-			phase: serving, lag: history.lag, starved: history.starved, stalled: max(demand.Stalled, s.tenure.Machine().LongestRead()),
+			phase: serving, lag: history.lag, starved: history.starved, stalled: max(demand.Stalled, s.tenure.Machine().LongestRead(), s.blockedFor()),
 			waiting: demand.Waiting, refused: demand.Refused, knownSlow: m.wasOutpacedLately(),
 		}
 		if paged = s.faultTime(); paged-pagedBefore >= sampleGap/4 {

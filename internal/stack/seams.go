@@ -14,6 +14,7 @@ import (
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/engine/image"
 	"tidewell/internal/host"
+	"tidewell/internal/host/sandbox"
 	"tidewell/internal/store/volume"
 )
 
@@ -36,6 +37,7 @@ type Instance interface {
 	Attend(path string) (done func())
 	EndSurvey()
 	Busy(context.Context) string
+	Blockages() []sandbox.Blockage
 	NextWake(ctx context.Context, earlier time.Time) time.Time
 	Workers() []app.WorkerStatus
 	Logf(format string, args ...any)

@@ -55,6 +55,7 @@ type session struct {
 	served    atomic.Bool             // a pass is done since watchDisk last looked
 	unwell    atomic.Bool             // the app failed its last health check
 	renewing  atomic.Bool             // its sleep is to stop the parts
+	blocked   atomic.Bool             // see watchBlockages
 	mounts    map[app.Part]*lazyMount // the map itself never changes
 
 	mu       sync.Mutex // guards the fields below
@@ -103,6 +104,7 @@ func (s *session) run() {
 		context.AfterFunc(s.tenure.Context(), s.endWithTenure)
 		s.manager.background.Go(func() { s.watchDisk(log) })
 		s.manager.background.Go(s.watchQuorum)
+		s.manager.background.Go(s.watchBlockages)
 		s.stayAwake()
 	} else {
 		s.end(err)

@@ -176,6 +176,7 @@ type occupancy struct {
 	expectedBy time.Time
 	idleFor    time.Duration // 0 while anyone is inside
 	awaited    bool
+	evicting   bool // and holds some requests for that
 	keptAwake  string
 }
 
@@ -185,6 +186,7 @@ func (t *turnstile) read() occupancy {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	now := occupancy{stage: t.stage, users: t.users, entries: t.entries, expectedBy: t.expectedBy, awaited: t.awaited, keptAwake: t.keptAwake}
+	now.evicting = t.latecomers != nil && (t.stage == closed || len(t.heldRoutes) > 0)
 	if t.users == 0 {
 		now.idleFor = time.Since(t.lastUsed)
 	}

@@ -81,3 +81,20 @@ func TestAnOverdueRequestIsOfferedUntilItsHomeHasRoom(t *testing.T) {
 	require.Equal(t, "late", body)
 	require.EqualValues(t, 1, r.reached.Load())
 }
+
+func TestARequestWaitsOutAPlannedHandOver(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 0, echo)
+	r.moving.Store(true)
+	var tries atomic.Int64
+	r.locate = func(ctx context.Context) (stack.Answer, error) {
+		if tries.Add(1) == 1 {
+			<-ctx.Done()
+			return stack.Answer{}, ctx.Err()
+		}
+		return stack.Answer{Node: homeID, Ready: true}, nil
+	}
+	_, body := r.post("/", "late")
+	require.Equal(t, "late", body)
+	require.EqualValues(t, 1, r.reached.Load())
+}

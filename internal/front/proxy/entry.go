@@ -38,7 +38,10 @@ func (p *Proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	hold, cancel := x.hold(holdTime, p.lateness.recent())
 	defer cancel()
 	err := p.deliver(hold, x)
-	if err != nil && x.tooLateToRefuse() {
+	if err != nil && (x.metHandOver.Swap(false) || x.tooLateToRefuse()) {
+		err = p.insist(x, err)
+	}
+	for err != nil && x.metHandOver.Swap(false) && time.Since(x.began) < handOverTime {
 		err = p.insist(x, err)
 	}
 	if err != nil {
@@ -50,7 +53,8 @@ func (p *Proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// insist goes on with a request whose refusal has come too late, as this node or the home has stalled.
+// insist goes on with a request whose refusal has come too late, as this node or the home has stalled,
+// or that must not be refused, as a hand-over is no fault.
 // Forwarding it is the one way left to keep the promise, so a home that is short of room is asked again.
 func (p *Proxy) insist(x *exchange, err error) error {
 	hold, cancel := context.WithTimeout(x.r.Context(), overdueTime)
@@ -96,7 +100,7 @@ func (p *Proxy) offer(hold context.Context, x *exchange, only app.ID, askFirst b
 	if err := p.lobby.enter(hold, x); err != nil {
 		return notSent{err}
 	}
-	defer p.lobby.leave(x)
+	defer p.lobby.close(x)
 	p.lateness.sample()
 	if !askFirst {
 		x.home = p.trustedHome(hold, x.name)
@@ -133,6 +137,7 @@ func (p *Proxy) locate(hold context.Context, x *exchange) error {
 	if guess.Node != p.opts.Peers.Self() {
 		go p.warm(hold, guess.Node)
 	}
+	defer p.watchHandOver(hold, x, guess)()
 	waiting, stop := p.cutShort(hold, x)
 	defer stop()
 	home, answer, err := p.opts.Router.Locate(waiting, guess, x.ask)

@@ -3,6 +3,7 @@ package proxy
 import (
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"tidewell/internal/front/route"
@@ -37,8 +38,10 @@ type exchange struct {
 	// On the entry only.
 	client  *client // nil for HTTP/2
 	overdue bool    // it is too late to refuse
-	home    *route.Home
-	observe func(Observation)
+	// metHandOver says that it has been kept waiting by a planned hand-over.
+	metHandOver atomic.Bool
+	home        *route.Home
+	observe     func(Observation)
 }
 
 // noteWake adds a wait to what the response will report. One cold start makes it cold.

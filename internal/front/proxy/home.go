@@ -38,7 +38,7 @@ func (p *Proxy) serveHome(w http.ResponseWriter, r *http.Request) {
 		x.fail(notSent{err})
 		return
 	}
-	defer p.lobby.leave(x)
+	defer p.lobby.close(x)
 	switch err := p.sendToApp(hold, x); {
 	case err == nil:
 	case wasNotSent(err) && mayBeElsewhere(err):

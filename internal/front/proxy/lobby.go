@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"context"
+	"math"
 	"sync"
 	"time"
 
@@ -20,11 +21,19 @@ const standingTime = 500 * time.Millisecond
 
 // lobby bounds the requests that have yet to be sent on. Seats are counted for each app,
 // so that one app's flood is refused and its neighbours' requests are not.
+// It also bounds those that are open, sent or not, by the descriptors that the node has.
 type lobby struct {
 	mu       sync.Mutex
 	total    int
 	seated   map[string]int
 	standing int
+	room     int // for more open requests
+	open     map[string]int
+}
+
+// newLobby keeps a quarter of the descriptors for logs, volumes and images. A request takes two.
+func newLobby(descriptors uint64) *lobby {
+	return &lobby{seated: map[string]int{}, open: map[string]int{}, room: int(min(descriptors, math.MaxInt32)) * 3 / 8}
 }
 
 // enter gives the request a seat, or fails with errTooManyHeld.
@@ -43,11 +52,27 @@ func (l *lobby) enter(hold context.Context, x *exchange) error {
 	}
 	l.total++
 	l.seated[x.name]++
+	l.room--
+	l.open[x.name]++
 	x.seated = true
 	return nil
 }
 
-func (l *lobby) hasSeat(name string) bool { return l.total < MaxHeld && l.seated[name] < MaxHeldPerApp }
+// hasSeat lets an app have up to four fifths of the room that the others leave.
+func (l *lobby) hasSeat(name string) bool {
+	return l.total < MaxHeld && l.seated[name] < MaxHeldPerApp && l.open[name] < 4*l.room
+}
+
+// close ends what a successful enter began.
+func (l *lobby) close(x *exchange) {
+	l.leave(x)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.room++
+	if l.open[x.name]--; l.open[x.name] == 0 {
+		delete(l.open, x.name)
+	}
+}
 
 // leave frees the request's seat, if it has one.
 func (l *lobby) leave(x *exchange) {

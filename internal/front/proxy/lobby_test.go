@@ -11,7 +11,7 @@ import (
 
 func TestLobbyRefusesAFloodAndSeatsItsNeighbour(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l := lobby{seated: map[string]int{}}
+		l := newLobby(1 << 20)
 		enter := func(name string) (*exchange, time.Duration, error) {
 			x, began := &exchange{name: name}, time.Now()
 			err := l.enter(t.Context(), x)
@@ -46,5 +46,28 @@ func TestLobbyRefusesAFloodAndSeatsItsNeighbour(t *testing.T) {
 		}
 		_, _, err = enter("quiet")
 		require.ErrorIs(t, err, errTooManyHeld)
+	})
+}
+
+func TestAnAppThatAnswersNothingLeavesDescriptorsForTheNodeAndItsNeighbours(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const descriptors = 4096
+		l := newLobby(descriptors)
+		pileUp := func(name string) (sent []*exchange) {
+			for x := (&exchange{name: name}); len(sent) < descriptors && l.enter(t.Context(), x) == nil; x = (&exchange{name: name}) {
+				l.leave(x)
+				sent = append(sent, x)
+			}
+			return sent
+		}
+		first, second := pileUp("first"), pileUp("second")
+		require.Greater(t, len(first), descriptors/4)
+		require.NotEmpty(t, second)
+		require.Less(t, 2*(len(first)+len(second)), descriptors*3/4)
+		for _, x := range append(first, second...) {
+			l.close(x)
+		}
+		require.Empty(t, l.open)
+		require.Len(t, pileUp("first"), len(first))
 	})
 }

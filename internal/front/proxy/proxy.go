@@ -5,7 +5,7 @@
 // The entry finds the home, which may be itself; the home admits the request and
 // gates the app's output. A request ends in one of three ways:
 //
-//   - the app's response;
+//   - the app's response, which may wait for a planned hand-over;
 //   - 503, within 5 s, if no byte of it reached the app and none will;
 //   - 502 or 504, or a cut connection once the response has begun, if it may have.
 //
@@ -20,8 +20,11 @@ import (
 	"net/netip"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
+	"tidewell/internal/app"
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/front/route"
 	"tidewell/internal/front/upstream"
@@ -59,6 +62,8 @@ type Options struct {
 	Peers  *peer.Transport
 	// Admit is AdmitTo(manager).
 	Admit func(context.Context, stack.Ask) (Pass, error)
+	// HandsOver, if set, is the manager's method of that name.
+	HandsOver func(ctx context.Context, id app.ID, replicas []peer.ID) bool
 	// TrustedProxies are the clients whose X-Forwarded-* headers are believed.
 	TrustedProxies []netip.Prefix
 	// Observe, if set, is told of each request that entered here, once its outcome is known.
@@ -81,11 +86,12 @@ func AdmitTo(stacks *stack.Manager) func(context.Context, stack.Ask) (Pass, erro
 
 // Proxy is the entry for clients, and the home for other nodes' proxies.
 type Proxy struct {
-	opts     Options
-	lobby    lobby
-	lateness lateness
-	homes    *upstream.Peers
-	homeSide *http.Server
+	opts      Options
+	lobby     *lobby
+	lateness  lateness
+	homes     *upstream.Peers
+	homeSide  *http.Server
+	handOvers singleflight.Group
 	// failureLog keeps an outage from flooding the log.
 	failureLog rate.Sometimes
 }
@@ -95,7 +101,9 @@ func New(opts Options) *Proxy {
 	if opts.Logger == nil {
 		opts.Logger = slog.Default()
 	}
-	p := &Proxy{opts: opts, lobby: lobby{seated: map[string]int{}}, homes: upstream.NewPeers(opts.Peers, homeService)}
+	var descriptors unix.Rlimit
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &descriptors) // it fails only for an unknown resource
+	p := &Proxy{opts: opts, lobby: newLobby(descriptors.Cur), homes: upstream.NewPeers(opts.Peers, homeService)}
 	p.failureLog.Interval = 100 * time.Millisecond
 	p.homeSide = &http.Server{
 		Handler: http.HandlerFunc(p.serveHome), MaxHeaderBytes: 2 * MaxHeaderBytes, IdleTimeout: keepAliveTime,

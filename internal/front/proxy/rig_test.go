@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/cluster/peer/peertest"
@@ -40,6 +41,7 @@ type rig struct {
 	passes  atomic.Int64 // that are open
 	streams atomic.Int64 // passes that were said to be streams
 	status  atomic.Int64 // the last that the stack was told of
+	moving  atomic.Bool  // the stack is being handed over
 	ahead   atomic.Int64 // rounds of the gate that were asked for before the output
 
 	locate func(context.Context) (stack.Answer, error)
@@ -103,7 +105,7 @@ func newRig(t testing.TB, entry int, app http.HandlerFunc) *rig {
 	r.pool = upstream.NewPool(func(context.Context) (net.Conn, error) { return net.Dial("tcp", r.app.Listener.Addr().String()) })
 	t.Cleanup(func() { r.fence(); r.app.CloseClientConnections(); r.app.Close() })
 	for i, transport := range r.peers {
-		p := proxy.New(proxy.Options{Router: route.New(r, r, "localhost"), Peers: transport, Admit: func(context.Context, stack.Ask) (proxy.Pass, error) {
+		p := proxy.New(proxy.Options{Router: route.New(r, r, "localhost"), Peers: transport, HandsOver: r.handsOver, Admit: func(context.Context, stack.Ask) (proxy.Pass, error) {
 			if err := r.admit(); err != nil {
 				return nil, err
 			}
@@ -135,6 +137,8 @@ func (r *rig) Lookup(_ context.Context, name string) (directory.App, error) {
 	}
 	return directory.App{ID: "shop.1", Replicas: r.replicas}, nil
 }
+
+func (r *rig) handsOver(context.Context, app.ID, []peer.ID) bool { return r.moving.Load() }
 
 func (r *rig) Era(string) uint64 { return 0 }
 

@@ -41,13 +41,15 @@ func (c *Cell) Members() iter.Seq[Member] {
 	}
 }
 
-func (m Member) read(name string) string {
+func (m Member) read(name string) string { return m.readUpTo(name, 1024) }
+
+func (m Member) readUpTo(name string, bytes int64) string {
 	file, err := m.root.Open(m.pid + "/" + name)
 	if err != nil {
 		return ""
 	}
 	defer file.Close()
-	text, _ := io.ReadAll(io.LimitReader(file, 1024))
+	text, _ := io.ReadAll(io.LimitReader(file, bytes))
 	return string(text)
 }
 

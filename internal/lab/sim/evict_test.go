@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"tidewell/internal/app"
+	"tidewell/internal/cluster/peer"
 	"tidewell/internal/lab/sim"
 	"tidewell/internal/stack"
 )
@@ -85,5 +87,34 @@ func TestAMoveThatCanWaitGivesWayToAStackThatWakesDuringItsCopy(t *testing.T) {
 			l.Failf("hand over: %v", err)
 		}
 		l.wake(2, 0, "image")
+	})
+}
+
+func TestAHandOverIsReportedWhileItHoldsRequestsAndHasAQuorum(t *testing.T) {
+	asleepOnNode1(t, func(l *lifeCycleRun) {
+		standby, third := l.standbyAndThird()
+		home, entry := l.Node(1).Process(), l.Node(standby).Process()
+		expect := func(when string, want bool) {
+			if managerOf(entry).HandsOver(entry.Ctx, stackID, []peer.ID{1, 2, 3}) != want {
+				l.Failf("%s the answer was %v", when, !want)
+			}
+		}
+		if _, err := managerOf(home).Locate(home.Ctx, stack.Ask{ID: stackID, Wake: app.Web}); err != nil {
+			l.Failf("wake: %v", err)
+		}
+		expect("before it", false)
+		l.images.saveTime, l.images.slow = 5*time.Second, third
+		go func() { _ = managerOf(home).HandOver(home.Ctx, stackID, third, 1) }()
+		l.Sleep(2 * time.Second)
+		expect("in the save", true)
+		l.Sleep(10 * time.Second)
+		expect("in the copy", true)
+		l.CutOff(1)
+		if managerOf(home).HandsOver(home.Ctx, stackID, []peer.ID{1}) {
+			l.Failf("a home without a quorum vouched for it")
+		}
+		l.CutOff(0)
+		l.Sleep(3 * time.Minute)
+		expect("after it", false)
 	})
 }

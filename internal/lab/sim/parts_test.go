@@ -15,6 +15,7 @@ import (
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/engine/image"
 	"tidewell/internal/host"
+	"tidewell/internal/host/sandbox"
 	"tidewell/internal/lab/sim"
 	"tidewell/internal/stack"
 	"tidewell/internal/store/volume"
@@ -41,6 +42,7 @@ type images struct {
 	refuses   func(peer.ID) bool
 	badSaves  atomic.Int64 // so many fail
 	hasGuest  atomic.Bool  // until it is ended
+	blocked   atomic.Bool  // a thread of the app hangs in the kernel
 	paging    atomic.Bool  // parts wait for their pages without a break
 }
 
@@ -231,6 +233,13 @@ func (*instance) Logf(string, ...any)                             {}
 func (i *instance) EndGuests(context.Context, error) (func(), error) {
 	i.runner.images.hasGuest.Store(false)
 	return func() {}, nil
+}
+
+func (i *instance) Blockages() []sandbox.Blockage {
+	if i.runner.images.blocked.Load() {
+		return make([]sandbox.Blockage, 1)
+	}
+	return nil
 }
 
 func (*instance) LeaveNoWebImage(context.Context) error { return nil }
