@@ -55,6 +55,7 @@ type session struct {
 	served    atomic.Bool             // a pass is done since watchDisk last looked
 	unwell    atomic.Bool             // the app failed its last health check
 	renewing  atomic.Bool             // its sleep is to stop the parts
+	blocked   atomic.Bool             // see watchBlockages
 	mounts    map[app.Part]*lazyMount // the map itself never changes
 
 	mu       sync.Mutex // guards the fields below
@@ -103,6 +104,7 @@ func (s *session) run() {
 		context.AfterFunc(s.tenure.Context(), s.endWithTenure)
 		s.manager.background.Go(func() { s.watchDisk(log) })
 		s.manager.background.Go(s.watchQuorum)
+		s.manager.background.Go(s.watchBlockages)
 		s.stayAwake()
 	} else {
 		s.end(err)
@@ -128,7 +130,7 @@ func (s *session) claim() (*group.Handle, error) {
 		defer s.manager.onceOutpaced(ctx, claiming, s.began, []peer.ID{standby}, cancel)()
 	}
 	if release, _ := s.before.Release(); len(s.likely) > 0 {
-		if _, err := s.instanceFor(ctx, release); err != nil {
+		if _, err := s.instanceFor(ctx, release, slices.Contains(s.likely, app.Web)); err != nil {
 			return nil, err
 		}
 	}
@@ -190,14 +192,17 @@ func (s *session) running() Instance {
 	return s.instance
 }
 
-// instanceFor returns the session's instance, starting it on release if there is none.
-func (s *session) instanceFor(ctx context.Context, release app.Release) (Instance, error) {
+// instanceFor returns the session's instance, starting it on release if there is none. Unless it is
+// started for the app, it does without the release's files for as long as it can: a deploy is the cure for their loss.
+func (s *session) instanceFor(ctx context.Context, release app.Release, forApp bool) (_ Instance, err error) {
 	if instance := s.running(); instance != nil {
 		return instance, nil
 	}
-	bundleDir, err := s.manager.bundleDir(ctx, s.id, release)
-	if err != nil {
-		return nil, err
+	var bundleDir string
+	if forApp {
+		if bundleDir, err = s.manager.bundleDir(ctx, s.id, release); err != nil {
+			return nil, err
+		}
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()

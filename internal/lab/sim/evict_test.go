@@ -1,10 +1,14 @@
 package sim_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"tidewell/internal/app"
+	"tidewell/internal/cluster/peer"
 	"tidewell/internal/lab/sim"
+	"tidewell/internal/stack"
 )
 
 // stopHome stops node 1 in good order, and returns how long that took.
@@ -61,5 +65,56 @@ func TestAStackWakesBesideItsImagesAfterAHandOverHasFailed(t *testing.T) {
 			l.Failf("a full node took the images")
 		}
 		l.wake(third, 1, "image")
+	})
+}
+
+func TestAMoveThatCanWaitGivesWayToAStackThatWakesDuringItsCopy(t *testing.T) {
+	asleepOnNode1(t, func(l *lifeCycleRun) {
+		_, third := l.standbyAndThird()
+		l.images.slow = third
+		home, result := l.Node(1).Process(), make(chan error, 1)
+		go func() { result <- managerOf(home).HandOverIfAsleep(home.Ctx, stackID, third, 1) }()
+		l.Sleep(time.Second)
+		l.wake(2, 1, "image")
+		l.images.hasGuest.Store(true)
+		if err := <-result; !errors.Is(err, stack.ErrInUse) || !l.images.hasGuest.Load() {
+			l.Failf("the move did not spare the command: %v", err)
+		}
+		l.images.hasGuest.Store(false)
+		l.images.slow = 0
+		l.Sleep(time.Minute)
+		if err := managerOf(home).HandOverIfAsleep(home.Ctx, stackID, third, 1); err != nil {
+			l.Failf("hand over: %v", err)
+		}
+		l.wake(2, 0, "image")
+	})
+}
+
+func TestAHandOverIsReportedWhileItHoldsRequestsAndHasAQuorum(t *testing.T) {
+	asleepOnNode1(t, func(l *lifeCycleRun) {
+		standby, third := l.standbyAndThird()
+		home, entry := l.Node(1).Process(), l.Node(standby).Process()
+		expect := func(when string, want bool) {
+			if managerOf(entry).HandsOver(entry.Ctx, stackID, []peer.ID{1, 2, 3}) != want {
+				l.Failf("%s the answer was %v", when, !want)
+			}
+		}
+		if _, err := managerOf(home).Locate(home.Ctx, stack.Ask{ID: stackID, Wake: app.Web}); err != nil {
+			l.Failf("wake: %v", err)
+		}
+		expect("before it", false)
+		l.images.saveTime, l.images.slow = 5*time.Second, third
+		go func() { _ = managerOf(home).HandOver(home.Ctx, stackID, third, 1) }()
+		l.Sleep(2 * time.Second)
+		expect("in the save", true)
+		l.Sleep(10 * time.Second)
+		expect("in the copy", true)
+		l.CutOff(1)
+		if managerOf(home).HandsOver(home.Ctx, stackID, []peer.ID{1}) {
+			l.Failf("a home without a quorum vouched for it")
+		}
+		l.CutOff(0)
+		l.Sleep(3 * time.Minute)
+		expect("after it", false)
 	})
 }
