@@ -124,6 +124,7 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [backup-does-not-restore](bug-backup-does-not-restore.md) | A14 | A backup that was "saved" did not restore | Fixed |
 | [damage-never-rechecked](bug-damage-never-rechecked.md) | A | Replicas that had all been marked as damaged stayed so for good, though their data was whole | Fixed |
 | [destroy-not-fenced](bug-destroy-not-fenced.md) | A | A node that had been paused or cut off could delete a live app from every replica | Fixed |
+| [earlier-release-starts](bug-earlier-release-starts.md) | A | An earlier release started on a folder that a later one had written | Fixed |
 | [shared-app-connections](bug-shared-app-connections.md) | B1 | One user got another's answer, or ran with another's cookie, over a kept connection to the app | Fixed |
 | [backup-beside-freeze](bug-backup-beside-freeze.md) | B2 | A backup of `/data` that met a drain or a stop crashed the node | Fixed |
 | [cache-reply-kills-node](bug-cache-reply-kills-node.md) | B2 | One odd reply on an app's cache port crashed its node, and then each node that took the app over | Fixed |
@@ -141,24 +142,26 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [redis-older-snapshot](bug-redis-older-snapshot.md) | B7 | A clean stop could take an older Redis snapshot for the final one | Fixed |
 | [server-sleeps-beside-client](bug-server-sleeps-beside-client.md) | B7 | Redis or PostgreSQL can stay asleep while the app runs, so expired values are served, closed sessions keep locks, replies hang, and jobs run twice or never | Fixed |
 | [tunnel-waits-for-sleeping-app](bug-tunnel-waits-for-sleeping-app.md) | B7 | `tidewell psql` waits without end for a lock that the sleeping app holds | Fixed |
+| [generated-behind-row-security](bug-generated-behind-row-security.md) | B8 | With forced row security, a backup was saved whose restore changed a generated column | Fixed |
 | [restore-changes-answers](bug-restore-changes-answers.md) | B8 | After a restore, a check can use the app's overload of a built-in function, if a generated column in its table needs the app's search path | Partly fixed |
-| [closed-connection-bytes](bug-closed-connection-bytes.md) | B9 | A loopback connection whose far end has closed has other port numbers after a sleep | Partly fixed |
-| [connect-repeated](bug-connect-repeated.md) | B9 | A blocking `connect` that a sleep interrupts fails with `EISCONN` after the wake | Open |
+| [restore-moves-check](bug-restore-moves-check.md) | B8 | A restore moved the time in a `CHECK` by three and a half hours | Fixed |
+| [closed-connection-bytes](bug-closed-connection-bytes.md) | B9 | A loopback connection whose far end had closed lost bytes and its port numbers over a sleep | Fixed |
+| [connect-repeated](bug-connect-repeated.md) | B9 | A blocking `connect` that a sleep interrupts fails with `EISCONN` after the wake | Fixed |
 | [data-listing-offsets](bug-data-listing-offsets.md) | B9 | A walk of a folder in `/data` skipped or repeated names across a sleep | Fixed |
-| [fifo-hang-up](bug-fifo-hang-up.md) | B9 | A named pipe that has had no writer yet reads end of file after a wake | Open |
-| [interrupted-calls](bug-interrupted-calls.md) | B9 | A sleep or a survey can make a blocking write come back short, and other calls fail with `EINTR` | Open |
-| [tmp-listing-offsets](bug-tmp-listing-offsets.md) | B9 | A listing of a folder in `/tmp` that is open across a sleep skips and repeats names | Open |
-| [child-start-time](bug-child-start-time.md) | B10 | Java cannot stop a child process that it started before a sleep | Open |
-| [clock-runs-back](bug-clock-runs-back.md) | B10 | `CLOCK_MONOTONIC` can run backwards across a sleep | Open |
-| [memfd-seals](bug-memfd-seals.md) | B10 | A memfd made with `MFD_NOEXEC_SEAL` is read-only after a wake | Open |
+| [fifo-hang-up](bug-fifo-hang-up.md) | B9 | A named pipe that has had no writer yet reads end of file after a wake | Fixed |
+| [interrupted-calls](bug-interrupted-calls.md) | B9 | A sleep or a survey makes an `epoll_wait` with a timeout fail with `EINTR` | Partly fixed |
+| [tmp-listing-offsets](bug-tmp-listing-offsets.md) | B9 | A listing of a folder in `/tmp` that is open across a sleep skips and repeats names | Fixed |
+| [child-start-time](bug-child-start-time.md) | B10 | Processes have new start times after a wake, so a library that knows them by those, such as psutil, takes them for others | Partly fixed |
+| [clock-runs-back](bug-clock-runs-back.md) | B10 | `CLOCK_MONOTONIC` can run backwards across a sleep | Fixed |
+| [memfd-seals](bug-memfd-seals.md) | B10 | A memfd made with `MFD_NOEXEC_SEAL` is read-only after a wake | Fixed |
 | [mremap-after-wake](bug-mremap-after-wake.md) | B10 | `mremap` fails with `EFAULT` on a range that was opened up partly before and partly after a sleep | Open |
-| [node-clock-fix-dropped](bug-node-clock-fix-dropped.md) | B10 | A `Procfile` line that contains `-permission` makes Node's `performance` clock fall behind at every sleep | Open |
-| [pi-mutex-aborts](bug-pi-mutex-aborts.md) | B10 | An app with a thread that waits for a priority-inheriting mutex aborts at its wake | Open |
-| [signal-at-wake](bug-signal-at-wake.md) | B10 | A signal that arrives as an app wakes does not end the `pause()` that it waits in | Open |
-| [small-state-lost](bug-small-state-lost.md) | B10 | A sleep loses some rarely used state of locks, pipes, sockets, timers and System V objects | Open |
-| [stopped-timer-restarts](bug-stopped-timer-restarts.md) | B10 | A wake restarts a profiling timer that the app had stopped, and its signal kills the app | Open |
-| [timer-fires-twice](bug-timer-fires-twice.md) | B10 | A one-shot timer that falls due during a save fires twice | Open |
-| [tmp-watch-fires](bug-tmp-watch-fires.md) | B10 | A watch on a folder in `/tmp` reports a change of every file at each wake | Open |
+| [node-clock-fix-dropped](bug-node-clock-fix-dropped.md) | B10 | A `Procfile` line that contains `-permission` makes Node's `performance` clock fall behind at every sleep | Fixed |
+| [pi-mutex-aborts](bug-pi-mutex-aborts.md) | B10 | An app with a thread that waits for a priority-inheriting mutex aborts at its wake | Fixed |
+| [signal-at-wake](bug-signal-at-wake.md) | B10 | A signal that arrives as an app wakes does not end the `pause()` that it waits in | Fixed |
+| [small-state-lost](bug-small-state-lost.md) | B10 | A sleep loses some rarely used state of locks, pipes, sockets, timers and System V objects | Fixed |
+| [stopped-timer-restarts](bug-stopped-timer-restarts.md) | B10 | A wake restarts a profiling timer that the app had stopped, and its signal kills the app | Fixed |
+| [timer-fires-twice](bug-timer-fires-twice.md) | B10 | A one-shot timer that falls due during a save fires twice | Fixed |
+| [tmp-watch-fires](bug-tmp-watch-fires.md) | B10 | A watch on a folder in `/tmp` reports a change of every file at each wake | Fixed |
 | [one-off-task-repeats](bug-one-off-task-repeats.md) | B11 | A one-off `Procfile` task that a sleep interrupts runs again and again | Fixed |
 | [schedule-repeats](bug-schedule-repeats.md) | B11 | A scheduled call is made a second time by a node that was paused over more than 16 due times | Fixed |
 | [any-listener-counts](bug-any-listener-counts.md) | B12 | A release that never listens is called healthy if something else answers on its port | Fixed |
@@ -196,12 +199,13 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [drained-node-not-retired](bug-drained-node-not-retired.md) | C1 | Drained nodes that are stopped at once stay listed as down, and after a large shrink no remaining node can restart | Fixed |
 | [few-nodes-cannot-start](bug-few-nodes-cannot-start.md) | C1 | After a power loss, two of a stack's three nodes do not serve it until half of their neighbours are back too | Open |
 | [moved-nodes-wait](bug-moved-nodes-wait.md) | C1 | Two nodes that moved to new machines together waited for each other for ever | Fixed |
-| [shard-lost](bug-shard-lost.md) | C1 | A directory shard that has lost every copy cannot be made again, so `ls` and a 64th of all names fail for good | Open |
+| [recover-refuses-damage](bug-recover-refuses-damage.md) | C1 | `recover` refused a stack with two damaged replicas and a whole one | Fixed |
+| [shard-lost](bug-shard-lost.md) | C1 | A directory shard that had lost every copy could not be made again, so `ls` and a 64th of all names failed for good | Fixed |
 | [catch-up-fills-disk](bug-catch-up-fills-disk.md) | C2 | A lagging or damaged replica without room for a second copy filled its disk and never caught up | Fixed |
 | [damaged-release](bug-damaged-release.md) | C2 | A damaged copy of a release's files was never mended | Fixed |
 | [unreadable-state-file](bug-unreadable-state-file.md) | C2 | A replica with an unreadable sector in its checkpoint was never mended | Fixed |
-| [full-node-own-files](bug-full-node-own-files.md) | C3 | A node with a full disk cannot start or be drained, and makes `recover` refuse for the whole cluster | Open |
-| [full-node-stops-drains](bug-full-node-stops-drains.md) | C3 | One node with a full disk keeps the drain of another from ending | Open |
+| [full-node-own-files](bug-full-node-own-files.md) | C3 | A node with a full disk could not start or be drained, and made `recover` refuse for the whole cluster | Fixed |
+| [full-node-stops-drains](bug-full-node-stops-drains.md) | C3 | One node with a full disk kept the drain of another from ending | Fixed |
 | [command-blocks-hand-over](bug-command-blocks-hand-over.md) | C4 | An open `tidewell run` keeps a drain waiting, and makes a node's orderly restart empty the app's cache | Fixed |
 | [drain-damaged-image](bug-drain-damaged-image.md) | C4 | One damaged byte in a sleeping app's image makes the drain of its home hang | Fixed |
 | [image-held](bug-image-held.md) | C4 | A node can hold on to an image for minutes | Open |
@@ -214,17 +218,17 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [prepare-reboot-skips](bug-prepare-reboot-skips.md) | C5 | `prepare-reboot` can skip a stack without saying so | Fixed |
 | [redis-refuses-shutdown](bug-redis-refuses-shutdown.md) | C5 | A Redis that is busy or has a password loses all keys at a clean stop, and `prepare-reboot` still reports success | Fixed |
 | [refused-release-kills-app](bug-refused-release-kills-app.md) | C5 | A release that is too large to store is refused, and takes the running app and its cache with it | Fixed |
-| [reset-socket-fails-save](bug-reset-socket-fails-save.md) | C5 | A reset `SOCK_SEQPACKET` socket fails a save, so an orderly restart boots the app with an empty cache | Partly fixed |
+| [reset-socket-fails-save](bug-reset-socket-fails-save.md) | C5 | A save that is given up takes the pending `ECONNRESET` from a `SOCK_SEQPACKET` socket that has unread packets | Partly fixed |
 | [starved-node-boots](bug-starved-node-boots.md) | C5 | A node that is starved for 1.5 s, or a drain of a slow disk, makes awake stacks boot with an empty cache | Open |
 | [successor-lacks-files](bug-successor-lacks-files.md) | C5 | A drain after a package update could empty a cache | Fixed |
 | [forks-killed](bug-forks-killed.md) | C6 | Children that are forked after a wake can be killed for memory although they only read | Open |
-| [full-unix-socket](bug-full-unix-socket.md) | C6 | An app with a full Unix socket boots at its wake | Open |
+| [full-unix-socket](bug-full-unix-socket.md) | C6 | An app with a full Unix socket boots at its wake | Fixed |
 | [high-port-listener](bug-high-port-listener.md) | C6 | An app that connects to its own listener on a port above 32767 can boot at its wake, with an empty cache | Fixed |
 | [joined-mappings-overcommit](bug-joined-mappings-overcommit.md) | C6 | An app whose untouched allocations add up to more than the node's memory boots at its wake | Open |
 | [loop-device-removal](bug-loop-device-removal.md) | C6 | On a busy node, an app with SQLite open in `/data` now and then booted at its wake | Fixed |
 | [mapped-file-permissions](bug-mapped-file-permissions.md) | C6 | An app that maps a file of `/data` and then makes it read-only boots at its wake | Open |
 | [nameless-file-over-quota](bug-nameless-file-over-quota.md) | C6 | An app with a deleted or nameless file open in `/data` boots at its wake if the volume is past its limit | Open |
-| [open-etc-file](bug-open-etc-file.md) | C6 | An app that has `/etc/hosts` or a similar file open as it sleeps boots at its wake | Open |
+| [open-etc-file](bug-open-etc-file.md) | C6 | An app that has `/etc/hosts` or a similar file open as it sleeps boots at its wake | Fixed |
 | [slow-save-stops-database](bug-slow-save-stops-database.md) | C6 | Beside an app with a large heap, a sleep can stop PostgreSQL and end its sessions | Fixed |
 | [warm-app-cold-database](bug-warm-app-cold-database.md) | C6 | An app that wakes from its image while its database boots finds its pooled connections reset | Fixed |
 | [closed-connections-count](bug-closed-connections-count.md) | C7 | Outbound connections that the app had closed used up its 512 while the far end hung | Fixed |
@@ -279,4 +283,5 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [hyphens-get-no-certificate](bug-hyphens-get-no-certificate.md) | C | An app with a name such as `my--shop` was deployed, and never got a certificate | Fixed |
 | [joining-node-speaks-no-tls](bug-joining-node-speaks-no-tls.md) | C | A node that waits for its cluster fails the handshake for a name with an issued certificate, where it should answer 503 | Partly fixed |
 | [run-under-nohup](bug-run-under-nohup.md) | C | `nohup tidewell run` from a terminal failed with "bad file descriptor" | Fixed |
+| [trial-crowds-volumes](bug-trial-crowds-volumes.md) | C | One app's backup made another app's writes fail for lack of disk | Fixed |
 | [verbs-need-current-files](bug-verbs-need-current-files.md) | C | If the current release's files are lost, a deploy, a rollback, a backup and `psql` all fail | Open |
