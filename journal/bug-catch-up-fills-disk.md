@@ -6,7 +6,7 @@ Status: fixed. Rank C2.
 
 **Cause.** A diff keeps the blocks that it replaces until it is whole, and a copy is built beside the old data. Four ran at once, none looked at the free room, and a failed diff kept its blocks.
 
-**Fix.** A fetch stops at 48 MiB free, and a failed diff gives its blocks back. Fetches that ran out of room are tried again one at a time, and a diff checkpoints each volume before the next.
+**Fix.** A fetch stops at 48 MiB free, and a failed diff gives its blocks back. Fetches that ran out of room are tried again one at a time. (Having a diff checkpoint each volume before the next [was a mistake](bug-cut-diff-splits-volumes.md).)
 If one fails again, the replica gives up its old volumes and takes a copy, but only once a quorum of the others has answered that it is whole and up to date.
 Admitting by size was dropped: only a walk of the diff tells its size, and the volume's own would refuse small diffs of large stacks.
 

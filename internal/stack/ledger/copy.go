@@ -110,17 +110,13 @@ func (m *Machine) setState(state State) {
 	m.state = state
 }
 
-// Patch implements group.Patcher. The volumes go ahead, as they may, and the state waits in a file of its own.
+// Patch implements group.Patcher. The volumes go ahead, as they may, but only once all have their parts.
+// The state waits in a file of its own.
 func (m *Machine) Patch(index uint64, data io.Reader) error {
 	m.mu.Lock()
 	m.supersede() // a mount that has yet to hear that it is fenced must not read a later owner's blocks
 	m.mu.Unlock()
-	state, err := m.receive(index, data, func(store *volume.Store, diff io.Reader) error {
-		if err := store.Patch(diff); err != nil {
-			return err
-		}
-		return store.Checkpoint() // which frees its old blocks before the next volume needs room
-	})
+	state, err := m.receive(index, data, (*volume.Store).Patch)
 	if err == nil {
 		err = m.checkpointVolumes()
 	}

@@ -1,11 +1,20 @@
 package ledger
 
-import "tidewell/internal/engine/image"
+import (
+	"tidewell/internal/app"
+	"tidewell/internal/engine/image"
+)
 
 // Salvage implements group.Salvager. The lost records may have spent the images, so none may run
 // again. The new revision fences an activation that was planned with them.
 func (m *Machine) Salvage(index uint64) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.state.Sealed, m.state.Open, m.state.Revision = image.Sealed{}, false, index
+	// A crash at the end of a diff leaves volumes ahead of the log. Copies must not skip them as never written.
+	state := m.State()
+	for _, part := range app.Durable {
+		if store, err := m.Volume(part); err == nil { // a failure comes again at its first use
+			*state.written(part) = max(*state.written(part), store.Index())
+		}
+	}
+	state.Sealed, state.Open, state.Revision = image.Sealed{}, false, index
+	m.setState(state)
 }

@@ -1,0 +1,68 @@
+package ledger
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/app"
+)
+
+func openMachine(t *testing.T, dir string) *Machine {
+	m, err := new(Set).Open("shop.1", dir)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = m.Close() })
+	return m.(*Machine)
+}
+
+// diffOfBothVolumes returns all that a replica lacks once each volume has had one write.
+func diffOfBothVolumes(t *testing.T) (index uint64, diff []byte) {
+	donor := openMachine(t, t.TempDir())
+	apply := func(r Record) {
+		encoded, err := r.Encode()
+		require.NoError(t, err)
+		verdict, err := donor.Apply(donor.Applied()+1, encoded)
+		require.NoError(t, err)
+		require.Equal(t, Accepted, verdict)
+	}
+	apply(Record{Kind: KindActivate, Activate: Activation{Owner: 1, Nonce: 1}})
+	const version, setBlock, inode = 1, 2, 2
+	for i, part := range app.Durable {
+		apply(Record{Kind: KindWrite, Part: part, Epoch: donor.State().Epoch, Seq: uint64(i + 1), Batch: []byte{version, setBlock, inode, 0, 1, 'x'}})
+	}
+	index, data, err := donor.Diff(0)
+	require.NoError(t, err)
+	var stream bytes.Buffer
+	_, err = data.WriteTo(&stream)
+	require.NoError(t, err)
+	require.NoError(t, data.Close())
+	return index, stream.Bytes()
+}
+
+func TestADiffThatIsCutInItsLastVolumeChangesNone(t *testing.T) {
+	index, diff := diffOfBothVolumes(t)
+	dir := t.TempDir()
+	behind := openMachine(t, dir)
+	require.Error(t, behind.Patch(index, bytes.NewReader(diff[:len(diff)-1])))
+	require.NoError(t, behind.Close())
+
+	behind = openMachine(t, dir)
+	for _, part := range app.Durable {
+		store, err := behind.Volume(part)
+		require.NoError(t, err)
+		require.Zero(t, store.Index(), part)
+	}
+}
+
+func TestASalvagedReplicaPassesOnVolumesThatWentAheadOfItsLog(t *testing.T) {
+	index, diff := diffOfBothVolumes(t)
+	survivor := openMachine(t, t.TempDir())
+	require.NoError(t, survivor.Patch(index, bytes.NewReader(diff)))
+	survivor.Salvage(2 * index)
+
+	state := survivor.State()
+	for _, part := range app.Durable {
+		require.NotZero(t, *state.written(part), part)
+	}
+}
