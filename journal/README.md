@@ -107,6 +107,7 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [name-reaches-old-stack](bug-name-reaches-old-stack.md) | A6 | Two databases could take writes under one name, and a name's next owner could read the last one's data | Fixed |
 | [moved-domain](bug-moved-domain.md) | A7 | Requests for a domain that had moved, and their writes, went to its former app | Fixed |
 | [restore-excludes-nobody](bug-restore-excludes-nobody.md) | A8 | A restore killed the app for good, lost files or later commits, or took effect after it had failed | Fixed |
+| [cut-diff-splits-volumes](bug-cut-diff-splits-volumes.md) | A9 | After a catch-up was cut, `recover` gave a new `/data` with an old database, and lost later writes | Fixed |
 | [drain-loses-release](bug-drain-loses-release.md) | A9 | Drains that succeeded, or repairs in a row, could leave no replica with an app's code | Fixed |
 | [drain-of-down-node](bug-drain-of-down-node.md) | A9 | `drain` said that a down node "holds nothing" while it held the only copies of acknowledged rows | Fixed |
 | [drains-at-once](bug-drains-at-once.md) | A9 | Drains that started together all passed the check for three other nodes, and new apps got one copy | Fixed |
