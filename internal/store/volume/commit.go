@@ -25,8 +25,8 @@ func (f *fileSystem) commitAll() error {
 // commitNaming follows the removal or renaming of a file, which is how programs end a transaction: SQLite
 // unlinks its journal, and others rename what they have synced. Few sync the folder then, since a local disk
 // forgets the step only in a power cut. Here any takeover would. Other files do not wait, or rm -r would crawl.
-func (f *fileSystem) commitNaming(n *node, oldName string) error {
-	if !f.cachesWrites() && !n.isDir() && (n.synced || isJournalName(oldName)) {
+func (f *fileSystem) commitNaming(n *node, oldName string, synced bool) error {
+	if !f.cachesWrites() && !n.isDir() && (synced || isJournalName(oldName)) {
 		return f.commitAll()
 	}
 	return nil

@@ -173,7 +173,7 @@ func (f *fileSystem) Unlink(_ <-chan struct{}, in *fuse.InHeader, name string) f
 		}
 		f.detach(dir, name, n)
 		f.dropIfUnused(n)
-		return f.commitNaming(n, name)
+		return f.commitNaming(n, name, n.synced)
 	})
 }
 
@@ -217,7 +217,6 @@ func (f *fileSystem) Rename(_ <-chan struct{}, in *fuse.RenameIn, oldName, newNa
 			f.dropIfUnused(replaced)
 		}
 		f.attach(newDir, newName, moved)
-		moved.synced = moved.synced || moved.stored // perhaps before a sleep
-		return f.commitNaming(moved, oldName)
+		return f.commitNaming(moved, oldName, moved.synced || moved.stored) // it may have been synced before a sleep
 	})
 }

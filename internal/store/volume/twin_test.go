@@ -1,18 +1,23 @@
 package volume
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"tidewell/internal/wait"
 )
 
 // step is one system call or a few, to be made alike below two roots. It writes at most limit
@@ -72,7 +77,26 @@ func randomStep(r *rand.Rand) (name string, s step) {
 		call(func(a, b string) error { return unix.Renameat2(unix.AT_FDCWD, a, unix.AT_FDCWD, b, renameFlags) }),
 	}
 	i := r.IntN(len(steps))
-	return fmt.Sprintf("step kind %d on %s, %s at %d+%d", i, a, b, offset, length), steps[i]
+	kind := fmt.Sprint("step kind ", i)
+	if i >= len(steps)-2 {
+		kind = renaming
+	}
+	return fmt.Sprintf("%s on %s, %s at %d+%d", kind, a, b, offset, length), steps[i]
+}
+
+// renaming is the one kind of step that may wait for the log.
+const renaming = "renaming"
+
+// trickle commits what is held, slowly, until stop.
+func (l *testLog) trickle() (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() {
+		for wait.For(ctx, 10*time.Millisecond) {
+			l.commit(2)
+		}
+	})
+	return func() { cancel(); running.Wait() }
 }
 
 // syncedWrites are the ways to overwrite a file durably, as flags to open it with and what to do then.
@@ -151,6 +175,9 @@ func followTwin(t *testing.T, f *fixture, r *rand.Rand) {
 		}
 		name, step := randomStep(r)
 		asTenant(func() {
+			if strings.HasPrefix(name, renaming) {
+				defer f.log.trickle()()
+			}
 			limit := math.MaxInt
 			got, gotErr := step(f.dir, limit)
 			if errors.Is(gotErr, unix.ENOSPC) {

@@ -169,6 +169,13 @@ func (r *run) disturbed(span history.Span, harmless ...history.Kind) bool {
 	})
 }
 
+// unsettled is disturbed, or that a node was still starting. How long that takes is the matter of a deadline.
+func (r *run) unsettled(span history.Span) bool {
+	return r.disturbed(span) || slices.ContainsFunc(r.Faults, func(f *history.Fault) bool {
+		return f.Start <= span.End && span.Start <= f.Rejoined
+	})
+}
+
 func (r *run) mayHold(node, stack string) bool {
 	return r.Replicas[stack] == nil || slices.Contains(r.Replicas[stack], node)
 }

@@ -326,6 +326,11 @@ func TestEachViolationIsReportedUnderItsPromise(t *testing.T) {
 			s.cached, s.filling = 0, 2
 			s.call(witness.CacheWrite)
 		}, broken(check.CacheKept)},
+		"a refusal by a node that is slow to start": {func(s *script) {
+			s.fault(history.Kill, time.Second, "n0")
+			s.Faults[0].Rejoined = s.pass(time.Minute).End.Add(time.Second)
+			fail(s.send(witness.Read), 503)
+		}, nil},
 		"a whole backup":              {func(s *script) { s.backUp(2, 2) }, nil},
 		"a backup that lacks a write": {func(s *script) { s.backUp(1, 1) }, broken(check.Backups)},
 		"a backup of two moments":     {func(s *script) { s.backUp(3, 2) }, broken(check.Backups)},

@@ -139,7 +139,7 @@ func checkOutcomes(r *run, v *Verdict) {
 func checkUndisturbed(r *run, v *Verdict) {
 	drained := 0
 	for _, c := range r.Calls {
-		if r.disturbed(c.Span) {
+		if r.unsettled(c.Span) {
 			continue
 		}
 		v.Cases++

@@ -168,6 +168,8 @@ type Fault struct {
 	Kind  Kind     `json:"kind"`
 	Nodes []string `json:"nodes"`
 	Note  string   `json:"note,omitempty"`
+	// Rejoined is when all nodes served again, if known.
+	Rejoined Time `json:"rejoined_us,omitempty"`
 	// Spared lists the stacks that are known to have had no replica on those nodes.
 	Spared []string `json:"spared,omitempty"`
 }

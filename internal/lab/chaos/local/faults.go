@@ -183,7 +183,10 @@ func (s *strike) during(kind history.Kind, note string, nodes []*node, do func()
 		fault.Nodes = append(fault.Nodes, n.Name)
 	}
 	err := do()
-	fault.End = history.Now()
+	if fault.End = history.Now(); s.depth == 0 && fault.Stops(nodes[0].Name) {
+		err = s.rejoin(err)
+		fault.Rejoined = history.Now()
+	}
 	fault.Spared = s.spared(nodes, spared)
 	s.record.Add(history.Entry{Fault: &fault})
 	return err
