@@ -57,6 +57,7 @@ type process struct {
 	study    *study         // nil unless booted
 
 	frozen      *capture.Frozen        // guarded by Instance.sleepMu
+	checkpoint  net.Conn               // of the latest that the node asked for; guarded by Instance.sleepMu
 	stopNote    atomic.Pointer[string] // set once a clean stop has begun
 	farewell    farewell               // made by a clean stop, if there is a DataFile
 	discardSave func() error           // removes the latest save, unless nil; guarded by Instance.sleepMu

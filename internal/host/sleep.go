@@ -118,6 +118,9 @@ func (in *Instance) thaw() {
 }
 
 func (p *process) freeze(ctx context.Context) (err error) {
+	if p.checkpoint != nil {
+		_ = p.checkpoint.Close()
+	}
 	if p.study != nil {
 		p.frozen, err = p.study.Freeze(ctx)
 	} else {

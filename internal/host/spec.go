@@ -43,6 +43,8 @@ type Spec struct {
 	Witness *trap.Witness
 	// Unlimit lifts the limits of the part's volume until limit is called. It may be nil.
 	Unlimit func(app.Part) (limit func())
+	// CheckpointDue waits until the database has changed enough to need a checkpoint, and reports false if its context ends first. It may be nil.
+	CheckpointDue func(context.Context) bool
 	// HasStaging reports whether /data durably has service.StagingFolder. It may be nil; if not, neither are Sync and Unlimit.
 	HasStaging func() (bool, error)
 	// Spend must return nil before a part runs, from its image or from a boot.

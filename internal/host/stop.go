@@ -17,6 +17,9 @@ const reviveGap = 10 * time.Second
 // watch waits for a part's process to end, and leaves the part ready to boot.
 func (in *Instance) watch(name app.Part, proc *process) {
 	defer close(proc.gone)
+	if name == app.DB && in.spec.CheckpointDue != nil {
+		in.spawn(proc.boundRecovery)
+	}
 	<-proc.cell.Init.Dying()
 	in.holdCallersOf(name, proc)
 	<-proc.cell.Init.Done()

@@ -21,6 +21,7 @@ func (s *session) spec(release app.Release, bundleDir string) host.Spec {
 			return s.mountVolume(ctx, part, uid, release.Limits.DiskBytes)
 		},
 		Unlimit: s.unlimit, NewDatabase: s.before.DBWritten == 0, HasStaging: s.hasStaging, CloseIdle: s.pool.CloseIdle,
+		CheckpointDue: s.mounts[app.DB].churn.AwaitDue,
 		Gate: func(ctx context.Context) error {
 			s.calledOut.Store(true)
 			if err := s.awaitClaim(ctx); err != nil {

@@ -22,6 +22,7 @@ type lazyMount struct {
 	quotaBytes int64
 	unlimited  int // callers for whom the limit is lifted
 	witness    trap.Witness
+	churn      volume.Churn
 }
 
 func (l *lazyMount) quota() int64 {
@@ -66,7 +67,7 @@ func (s *session) mountVolume(ctx context.Context, part app.Part, uid int, quota
 			OnLoss:   func(err error) { s.loseVolume(fmt.Errorf("%s volume: %w", part, err)) },
 		}
 		if part == app.DB {
-			opts.Overdraft = service.PostgresOverdraft
+			opts.Overdraft, opts.Churn = service.PostgresOverdraft, &lazy.churn
 			opts.BeforeWrite = func() error { return s.settleSyncs(s.ctx) } // a row may say that a file is stored
 		} else {
 			opts.DeviceName = string(s.id) // any app may come to depend on its files' device number; PostgreSQL does not

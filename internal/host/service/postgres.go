@@ -116,6 +116,20 @@ func rehearsePostgres(conn net.Conn) (farewell []byte, err error) {
 	return []byte(postgresFarewell), err
 }
 
+// Checkpoint has the server write out all that has changed, so that a recovery need not repeat it.
+func Checkpoint(conn net.Conn) error {
+	refusal, err := logIn(conn)
+	if err == nil && refusal == nil {
+		refusal, err = exchange(conn, &pgproto3.Query{String: "CHECKPOINT"})
+	}
+	if refusal != nil {
+		return fmt.Errorf("PostgreSQL says: %s", refusal.Message)
+	} else if err == nil {
+		_, err = conn.Write([]byte(postgresFarewell))
+	}
+	return err
+}
+
 func logIn(conn net.Conn) (refusal *pgproto3.ErrorResponse, err error) {
 	return exchange(conn, &pgproto3.StartupMessage{
 		ProtocolVersion: pgproto3.ProtocolVersion30,

@@ -50,6 +50,8 @@ type MountOptions struct {
 	Overdraft Overdraft
 	// BeforeWrite, which may be nil, must succeed before a write is taken. If it does not, the mount fails.
 	BeforeWrite func() error
+	// Churn, which may be nil, is told of each write.
+	Churn *Churn
 	// OnLoss is told when the mount fails for a reason other than its Log or Abort, before
 	// any program is. It may be nil, and must not call the mount.
 	OnLoss func(error)

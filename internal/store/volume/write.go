@@ -19,6 +19,7 @@ func (f *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (wr
 			f.lose(err)
 		}
 	}
+	f.opts.Churn.add(in.NodeId, in.Offset, len(data))
 	dirty := in.WriteFlags&fuse.WRITE_CACHE != 0
 	var sizeBytes uint64
 	status = f.change(in.NodeId, func(n *node) error {

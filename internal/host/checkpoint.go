@@ -1,0 +1,48 @@
+package host
+
+import (
+	"context"
+	"net"
+
+	"tidewell/internal/host/service"
+	"tidewell/internal/wait"
+)
+
+// boundRecovery has a database make a checkpoint whenever its volume says that one is due, until its process ends.
+func (p *process) boundRecovery() {
+	ctx, cancel := context.WithCancel(p.in.ctx)
+	defer cancel()
+	go func() {
+		_ = wait.On(ctx, p.cell.Init.Dying())
+		cancel()
+	}()
+	for p.in.spec.CheckpointDue(ctx) {
+		if err := p.makeCheckpoint(ctx); err != nil { // PostgreSQL's own checkpoints remain
+			p.in.host.opts.Logger.Debug("database made no checkpoint", "stack", p.in.spec.ID, "error", err)
+		}
+	}
+}
+
+func (p *process) makeCheckpoint(ctx context.Context) error {
+	conn, err := p.dialUnlessFrozen(ctx)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	return service.Checkpoint(conn)
+}
+
+// dialUnlessFrozen returns a connection that a freeze closes. The server then ends the checkpoint after its wake.
+func (p *process) dialUnlessFrozen(ctx context.Context) (net.Conn, error) {
+	p.in.sleepMu.Lock()
+	defer p.in.sleepMu.Unlock()
+	if p.frozen != nil {
+		return nil, ErrBusy
+	}
+	conn, err := p.net.box.Probe(ctx, p.Port)
+	if err == nil {
+		p.checkpoint = conn
+	}
+	return conn, err
+}
