@@ -29,21 +29,26 @@ func sourcesOf(movers []mover) (sources []pageRange) {
 func (b *birth) isUnread() bool { return b.child == nil }
 
 func (s *space) newBirth(awaited []pageRange) *birth {
-	b := &birth{view: s.view, awaited: slices.Clone(awaited), earlier: slices.Clone(s.overtaken)}
+	b := &birth{view: s.view, awaited: awaited, earlier: slices.Clone(s.overtaken)}
 	s.births = append(s.births, b)
 	return b
 }
 
-// expectForks notes that so many forks wait to be read, beside the moves from those sources.
-func (s *space) expectForks(forks int, sources []pageRange) {
+// expectForks notes that so many forks were seen waiting while the move from that source was held.
+func (s *space) expectForks(forks int, from pageRange) error {
 	for _, b := range s.births {
 		if b.isUnread() {
 			forks--
 		}
 	}
-	for range forks {
-		s.newBirth(sources)
+	if forks <= 0 {
+		return nil
 	}
+	unread, err := s.unreadCalls() // a thread may have moved after it was asked, and before they were copied
+	for range forks {
+		s.newBirth(append(sourcesOf(unread.moves), from))
+	}
+	return err
 }
 
 // noteMove tells the births that await it. Its thread must still be held.
@@ -79,6 +84,8 @@ func (s *space) followFork(fd uffd) error {
 	private.settled = s.private.unmarked.clone()
 	s.private.shareWith(private)
 	child := &space{private: private, fd: fd, pagemap: -1, shuffled: s.shuffled}
+	child.inherited = s.commonSets()
+	s.countFork(child)
 	child.unsure.Store(true)
 	child.mu.Lock()
 	err := s.pager.tree.adopt(child)
@@ -190,7 +197,7 @@ func (b *birth) childsMove() (message, error) {
 	}
 	for _, m := range b.moves {
 		if slices.ContainsFunc(unread.replaced, m.from.overlaps) {
-			return message{}, errLostTrack
+			return message{}, ErrLostTrack
 		}
 	}
 	if !slices.ContainsFunc(unread.moves, func(m mover) bool { return !m.fixed }) {
@@ -198,7 +205,7 @@ func (b *birth) childsMove() (message, error) {
 	}
 	m, err := b.child.readEvent()
 	if m.event != 0 && (m.event != eventRemap || len(unread.moves) > 1) { // it has several threads already
-		b.child.pager.fail(errLostTrack)
+		b.child.pager.fail(ErrLostTrack)
 		return message{}, b.child.follow(m) // a fork's descriptor must be kept
 	}
 	return m, err
