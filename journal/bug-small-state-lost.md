@@ -9,8 +9,10 @@ connection to a `TCP_DEFER_ACCEPT` listener; `si_fd`; a boot-clock timerfd's tic
 
 **Cause.** Each is state that the save does not record or the restore only approximates, in `engine/fdstate` and `host/link/save.go`.
 
-**Fix.** Seven are kept: the pipe's bytes, the client's name, some twenty more options, `si_fd`, the ticks, and the next inotify and System V numbers. The save learns those by taking one.
-A lock that only a mapping holds makes the app stop cleanly, and a deferred connection puts the save off like any that is not accepted.
+**Fix.** Eight are kept: the `flock`, the pipe's bytes, the client's name, some twenty more options, `si_fd`, the ticks, and the next inotify and System V numbers. The save learns those by taking one.
+An OFD lock that only a mapping holds makes the app stop cleanly, and a deferred connection puts the save off like any that is not accepted.
+
+**Wrong guess.** The first fix refused such a `flock` too, as rare. Every JVM holds one on its file in `/tmp`, which the runtimes' long test showed.
 
 **Cost.** A save of an app that maps a file of `/data` runs the helper once more. A wake uses up as many System V ids as the app had, up to 16,384. Options are still kept by a list.
 

@@ -164,6 +164,7 @@ func (b *program) prepareBuilder() {
 	b.Call(unix.SYS_PRCTL, unix.PR_SET_DUMPABLE, 1)
 
 	b.earlyPaths = b.addCalls(b.descriptors.Shared())
+	locked := map[string]bool{} // a file may be listed twice
 	for i, file := range b.tree.Files {
 		b.fileStats = append(b.fileStats, b.Space(len(bytesOf(&unix.Stat_t{}))))
 		if b.copies[i] != nil {
@@ -176,6 +177,10 @@ func (b *program) prepareBuilder() {
 		}
 		b.move(b.open(file.Path, flags), b.filesFD+i)
 		b.earlyPaths = append(b.earlyPaths, file.Path)
+		if !locked[file.Path] {
+			b.addCalls(b.tree.Descriptors.LockMapped(file.Path, b.filesFD+i))
+			locked[file.Path] = true
+		}
 		if !file.OnVolume {
 			b.Call(unix.SYS_FSTAT, b.filesFD+i, b.fileStats[i])
 		}

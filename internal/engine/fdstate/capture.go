@@ -111,7 +111,7 @@ func Capture(tree Tree, external Claimer) (*State, error) {
 	// Inotify goes before /tmp, which may be watched for reads; sockets need the paths found there; mappings add to the volumes' files.
 	steps := []func() error{
 		c.saveEpollWatches, c.saveInotifyWatches, c.saveTemp, c.saveUnixSockets, c.saveMappings, c.checkVolumeFiles, c.saveSysV,
-		c.checkMappedLocks,
+		c.saveMappedLocks,
 	}
 	for _, step := range steps {
 		if err := step(); err != nil {

@@ -30,7 +30,7 @@ type helperRequest struct {
 	PID, UID int // a process of the tree, and its user
 	Find     []watchedInode
 	Examine  []volumeFile
-	Unlocked []volumeFile
+	Flocked  []string // links in /proc
 }
 
 type helperReply struct {
@@ -39,6 +39,7 @@ type helperReply struct {
 	IsReserved bool
 	Budget     budget
 	Paths      [][]byte
+	Flocks     []mappedFlock
 
 	Failure     []byte
 	Unsupported bool
@@ -79,8 +80,8 @@ func runHelper() {
 			reply.Mode, reply.IsReserved = int(st.Mode&^unix.S_IFMT), st.Size > 0 && st.Blocks*512 >= st.Size
 			reply.Object, err = readObject(request.Link, string(request.Name), &reply.Budget)
 		}
-	case request.Unlocked != nil:
-		err = checkUnlocked(request.Unlocked)
+	case request.Flocked != nil:
+		reply.Flocks, err = findFlocks(request.Flocked)
 	case request.Find != nil:
 		reply.Paths, err = findInodes(request.PID, request.UID, request.Find)
 	default:

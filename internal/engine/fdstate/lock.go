@@ -1,9 +1,7 @@
 package fdstate
 
 import (
-	"errors"
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -49,59 +47,6 @@ func (s *script) takeLock(fd int, l lock) {
 	default:
 		s.call("lock file region", unix.SYS_FCNTL, fd, unix.F_SETLK, cStruct(region))
 	}
-}
-
-// checkMappedLocks refuses a lock that belongs to an open file whose descriptors are all closed. It lasts as long as the file is mapped.
-func (c *capturer) checkMappedLocks() error {
-	seen, fuse := map[fileID]bool{}, proc.FUSEDevices(c.mounts)
-	for _, t := range c.state.Tables {
-		for _, fd := range t.FDs {
-			info := c.holders[fd.Description].info
-			if mount := c.mounts[info.Int("mnt_id")]; mount != nil && slices.ContainsFunc(fd.Locks, func(l lock) bool { return l.Class != lockPOSIX }) {
-				seen[fileID{proc.Device(mount), info.Number("ino", 10)}] = true
-			}
-		}
-	}
-	var inTemp, onVolumes []volumeFile
-	for _, p := range c.tree.Procs {
-		for _, m := range p.Named {
-			file, id := volumeFile{Link: proc.MappedFile(p.PID, m.Start, m.End), Path: []byte(m.Path)}, fileID{m.Dev, m.Inode}
-			switch {
-			case seen[id]:
-			case fuse[m.Dev]:
-				onVolumes = append(onVolumes, file)
-			case c.isTempDevice(m.Dev):
-				inTemp = append(inTemp, file)
-			}
-			seen[id] = true
-		}
-	}
-	if err := checkUnlocked(inTemp); err != nil || len(onVolumes) == 0 {
-		return err
-	}
-	_, err := askHelper(helperRequest{Unlocked: onVolumes})
-	return err
-}
-
-// checkUnlocked fails if a file has a flock or an OFD lock.
-func checkUnlocked(files []volumeFile) error {
-	for _, f := range files {
-		fd, err := unix.Open(f.Link, unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
-		if err != nil {
-			return fmt.Errorf("open %s: %w", f.Path, err)
-		}
-		const ofdOwner = -1
-		region := unix.Flock_t{Type: unix.F_WRLCK}
-		err = errors.Join(unix.FcntlFlock(uintptr(fd), unix.F_OFD_GETLK, &region), unix.Flock(fd, unix.LOCK_EX|unix.LOCK_NB))
-		_ = unix.Flock(fd, unix.LOCK_UN) // a child that the node is forking may have the descriptor too
-		unix.Close(fd)
-		if errors.Is(err, unix.EWOULDBLOCK) || region.Type != unix.F_UNLCK && region.Pid == ofdOwner {
-			return unsupported("a lock on %s that only a mapping holds", f.Path)
-		} else if err != nil {
-			return fmt.Errorf("look for locks on %s: %w", f.Path, err)
-		}
-	}
-	return nil
 }
 
 // describeOwner records who gets SIGIO from a pipe or socket. nginx's master does.

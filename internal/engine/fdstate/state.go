@@ -26,6 +26,7 @@ type State struct {
 	Pinned     []pinnedFile     `cbor:"11,keyasint,omitempty"` // older images list only the files that looked like databases
 	Modes      map[int]int      `cbor:"12,keyasint,omitempty"` // by object
 	Reserved   []int            `cbor:"13,keyasint,omitempty"` // the objects on a volume that had room for their whole size
+	Flocks     []mappedFlock    `cbor:"14,keyasint,omitempty"`
 }
 
 // Slept returns the time since the capture, or 0 if that is unknown.
@@ -121,6 +122,13 @@ type lock struct {
 	Write  bool
 	Start  int64
 	Length int64 // 0 reaches to the end of the file
+}
+
+// mappedFlock is a flock that only the mappings of its file hold.
+type mappedFlock struct {
+	_     struct{} `cbor:",toarray"`
+	Path  []byte
+	Write bool
 }
 
 type timer struct {

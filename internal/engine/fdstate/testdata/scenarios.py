@@ -611,10 +611,24 @@ def test_locks_on_mapped_files() -> None:
         fails(errno.EAGAIN, lambda: fcntl.flock(os.open(folder + "/whole", os.O_RDONLY), fcntl.LOCK_SH | fcntl.LOCK_NB))
 
 
-def refuse_flock_of_a_mapping() -> None:
-    """that only a mapping holds"""
-    os.close(map_locked(VOLUME + "/table", lambda fd: fcntl.flock(fd, fcntl.LOCK_SH)))
+def test_flocks_that_mappings_hold() -> None:
+    def is_free(path: str, how: int) -> bool:
+        with open(path) as rival:
+            return bool(libc.flock(rival.fileno(), how | fcntl.LOCK_NB) == 0)
+
+    libc.mmap.restype = ctypes.c_void_p
+    views = {}
+    for folder, how in (("/tmp", fcntl.LOCK_EX), (VOLUME, fcntl.LOCK_SH)):
+        fd = create(folder + "/table", b"x")
+        fcntl.flock(fd, how)
+        views[folder + "/table", how] = libc.mmap(None, 1, mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED, fd, ctypes.c_long(0))
+        os.close(fd)
     pause()
+    for (path, how), address in views.items():
+        same((is_free(path, fcntl.LOCK_SH), is_free(path, fcntl.LOCK_EX)), (how == fcntl.LOCK_SH, False))
+        c(libc.munmap(ctypes.c_void_p(address), 1))
+        with open(path) as rival:
+            fcntl.flock(rival, fcntl.LOCK_EX)
 
 
 def refuse_region_lock_of_a_mapping() -> None:

@@ -1,0 +1,85 @@
+package fdstate
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"tidewell/internal/engine/proc"
+)
+
+// saveMappedLocks finds the locks of open files whose descriptors are all closed. They last as long as the file is mapped, as each JVM's does.
+func (c *capturer) saveMappedLocks() (err error) {
+	seen, fuse := map[fileID]bool{}, proc.FUSEDevices(c.mounts)
+	for _, t := range c.state.Tables {
+		for _, fd := range t.FDs {
+			info := c.holders[fd.Description].info
+			if mount := c.mounts[info.Int("mnt_id")]; mount != nil && slices.ContainsFunc(fd.Locks, func(l lock) bool { return l.Class != lockPOSIX }) {
+				seen[fileID{proc.Device(mount), info.Number("ino", 10)}] = true
+			}
+		}
+	}
+	var inTemp, onVolumes []string
+	for _, p := range c.tree.Procs {
+		for _, m := range p.Named {
+			link, id := proc.MappedFile(p.PID, m.Start, m.End), fileID{m.Dev, m.Inode}
+			switch {
+			case seen[id]:
+			case fuse[m.Dev]:
+				onVolumes = append(onVolumes, link)
+			case c.isTempDevice(m.Dev):
+				inTemp = append(inTemp, link)
+			}
+			seen[id] = true
+		}
+	}
+	if c.state.Flocks, err = findFlocks(inTemp); err != nil || len(onVolumes) == 0 {
+		return err
+	}
+	reply, err := askHelper(helperRequest{Flocked: onVolumes})
+	c.state.Flocks = append(c.state.Flocks, reply.Flocks...)
+	return err
+}
+
+// findFlocks tries the locks of the files that links in /proc lead to. It refuses OFD locks.
+func findFlocks(links []string) (flocks []mappedFlock, err error) {
+	for _, link := range links {
+		path, err := os.Readlink(link)
+		if err != nil {
+			return nil, err
+		}
+		fd, err := unix.Open(link, unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+		if err != nil {
+			return nil, fmt.Errorf("open %s: %w", path, err)
+		}
+		const ofdOwner = -1
+		region := unix.Flock_t{Type: unix.F_WRLCK}
+		err = unix.FcntlFlock(uintptr(fd), unix.F_OFD_GETLK, &region)
+		isHeldAgainst := func(how int) bool { return errors.Is(unix.Flock(fd, how|unix.LOCK_NB), unix.EWOULDBLOCK) }
+		if isHeldAgainst(unix.LOCK_EX) {
+			flocks = append(flocks, mappedFlock{Path: []byte(path), Write: isHeldAgainst(unix.LOCK_SH)})
+		}
+		_ = unix.Flock(fd, unix.LOCK_UN) // a child that the node is forking may have the descriptor too
+		unix.Close(fd)
+		if err != nil {
+			return nil, fmt.Errorf("look for locks on %s: %w", path, err)
+		} else if region.Type != unix.F_UNLCK && region.Pid == ofdOwner {
+			return nil, unsupported("an OFD lock on %s that only a mapping holds", path)
+		}
+	}
+	return flocks, nil
+}
+
+// LockMapped returns the calls that lock a file, open as fd, before it is mapped from there.
+func (s *State) LockMapped(path string, fd int) []Call {
+	var calls script
+	for _, f := range s.Flocks {
+		if string(f.Path) == path {
+			calls.takeLock(fd, lock{Class: lockFlock, Write: f.Write})
+		}
+	}
+	return calls
+}
