@@ -20,4 +20,4 @@ The engine's tests had passed, so their filter now answers the same way.
 
 **Cost.** About 1 ms on a wake's first answer: 2.7 to 3.8 ms for Node, 0.6 to 1.2 for Redis and 7.6 to 8.6 for PostgreSQL, in one run each of the engine's benchmarks on a busy machine.
 
-**Test.** `TestASignalAtTheWakeEndsTheCallOfTheMainThread`. The find was `signal_at_wake_hangs`.
+**Test.** `TestASignalAtTheWakeEndsTheCallOfTheMainThread`, and `TestAWakeGoesOnWhenOneOfItsProcessesIsKilledOrStopped` for the fix itself. The find was `signal_at_wake_hangs`.

@@ -9,7 +9,8 @@ Found at `5369cf9` by the tester of process images, a model.
 **Cause.** `queryThreads` in `engine/capture/save_threads.go` reads the timers and then the pending signals. A timer that fires between the two is
 in both.
 
-**Fix.** The pending signals are read before the timers too. A signal that came in between, from a timer that was saved as running, is left to that timer. If the timer is periodic,
-its setting does not tell which came first, so everything is read again (`engine/capture/timers.go`).
+**Fix.** The pending signals are read before the timers too. A signal that came in between is left to its timer, if that was saved as about to fire (`engine/capture/timers.go`).
 
-**Test.** `TestAProgramSeesWhatItsWakefulTwinSees`, case `one-shot timers`. The find was `timer_fires_twice`.
+**Wrong guess.** The first fix read everything again when a periodic timer had fired. Under Go's profiler, which has a timer for each thread, that never settled.
+
+**Test.** `TestAProgramSeesWhatItsWakefulTwinSees`, case `one-shot timers`, and `TestPeriodicTimersThatFallDueDuringASaveTickOnce`. The find was `timer_fires_twice`.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -68,6 +69,16 @@ func TestTheClockNeverRunsBack(t *testing.T) {
 	}
 }
 
+func TestPeriodicTimersThatFallDueDuringASaveTickOnce(t *testing.T) {
+	t.Parallel()
+	program := compile(t, "calls")
+	for range 3 {
+		part := bootReady(t, program, "periodic")
+		part.Cycle()
+		require.Equal(t, "0 repeats", part.Ask(""))
+	}
+}
+
 func TestAConnectPutsOffTheSave(t *testing.T) {
 	t.Parallel()
 	part := bootReady(t, compile(t, "calls"), "connecting")
@@ -99,4 +110,42 @@ input("ready\n"), child.kill(), child.wait(), input("alone\n")`, library)
 	frozen.Thaw()
 	require.Equal(t, "alone", part.Ask(""))
 	part.Cycle()
+}
+
+func TestAWakeGoesOnWhenOneOfItsProcessesIsKilledOrStopped(t *testing.T) {
+	t.Parallel()
+	part := bootReady(t, "/usr/bin/python3", "-uc", `
+import os, signal, sys, threading
+def fork():
+    if (pid := os.fork()) == 0:
+        for _ in range(20): threading.Thread(target=signal.pause).start()
+        signal.pause()
+    return pid
+child = fork()
+print("ready")
+for _ in sys.stdin:
+    print(child)
+    _, status = os.waitpid(child, os.WUNTRACED)
+    if os.WIFSTOPPED(status): os.kill(child, signal.SIGKILL), os.waitpid(child, 0)
+    child = fork()
+    print(os.WSTOPSIG(status) or os.WTERMSIG(status))`)
+	for round := range 24 {
+		child, err := strconv.Atoi(part.Ask(""))
+		require.NoError(t, err)
+		part.Sleep()
+		restored, err := part.Restore(stubtest.Start(t, stub.Options{}), part.RestoreOptions())
+		require.NoError(t, err)
+		signal := []unix.Signal{unix.SIGKILL, unix.SIGSTOP}[round%2]
+		kill := &stub.Table{}
+		kill.Call(unix.SYS_KILL, child, signal)
+		if round >= 2 {
+			restored.Resume()
+		}
+		for range round / 2 { // each round trip takes a little longer into the wake
+			require.NoError(t, part.Init.Run(&stub.Table{}))
+		}
+		require.NoError(t, part.Init.Run(kill))
+		restored.Resume()
+		require.Equal(t, strconv.Itoa(int(signal)), part.Line())
+	}
 }

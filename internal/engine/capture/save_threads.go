@@ -2,6 +2,7 @@ package capture
 
 import (
 	"bytes"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -38,30 +39,20 @@ func (q *query) then(read func()) {
 
 // queryThreads records all that needs ptrace. It runs on the tracing thread.
 func (s *saver) queryThreads() error {
-	for range timerTries {
-		if settled, err := s.queryOnce(); settled || err != nil {
-			return err
-		}
-	}
-	return busy("periodic timers keep falling due")
-}
-
-// queryOnce reports whether the timers and the pending signals that it found agree.
-func (s *saver) queryOnce() (settled bool, err error) {
+	began := time.Now()
 	var queries []*query
 	var injections []*injection
 	var earlier [][][]byte
 	for i, p := range s.live {
-		p.saved.Actions = nil
 		if err := p.readPending(); err != nil {
-			return false, err
+			return err
 		}
 		earlier = append(earlier, p.saved.allPending())
 		q := &query{injection: injection{process: p.tracedProcess, vdso: p.space.vdso}}
 		for j, t := range p.threads {
 			th := p.saved.Threads[j]
 			if err := t.readRegisters(th); err != nil {
-				return false, err
+				return err
 			}
 			q.addThread(th.TID, func() {
 				if j == 0 {
@@ -77,22 +68,21 @@ func (s *saver) queryOnce() (settled bool, err error) {
 		queries, injections = append(queries, q), append(injections, &q.injection)
 	}
 	if err := inject(s.init, injections, nil); err != nil {
-		return false, err
+		return err
 	}
-	settled = true
 	for i, q := range queries {
 		for _, read := range q.readers {
 			if err := read(); err != nil {
-				return false, err
+				return err
 			}
 		}
 		// After the timers, so that an expiry in between is not lost.
 		if err := s.live[i].readPending(); err != nil {
-			return false, err
+			return err
 		}
-		settled = s.live[i].saved.settleTimers(earlier[i]) && settled
+		s.live[i].saved.dropRepeatedSignals(earlier[i], time.Since(began))
 	}
-	return settled, nil
+	return nil
 }
 
 // leaveRseq prepares the thread for an injection, and returns its rseq settings.

@@ -3,29 +3,30 @@ package capture
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// timerTries bounds how often a save asks for timers that keep falling due while it reads them.
-const timerTries = 8
-
 // Fields and codes of a siginfo.
 const (
-	siginfoCodeAt, siginfoTimerAt = 8, 16
-	sentByTimer, sentByKernel     = -2, 0x80
+	siginfoCodeAt, siginfoTimerAt, siginfoOverrunsAt = 8, 16, 20
+	sentByTimer, sentByKernel                        = -2, 0x80
 )
 
-// timerOf returns the index of the POSIX timer that sent a signal, or -1.
-func (p *process) timerOf(info []byte) int {
-	if int32(le.Uint32(info[siginfoCodeAt:])) != sentByTimer {
-		return -1
-	}
-	return slices.IndexFunc(p.Timers, func(t posixTimer) bool { return t.ID == int(le.Uint32(info[siginfoTimerAt:])) })
-}
+// intervalSignals are those of process.IntervalTimers.
+var intervalSignals = []unix.Signal{unix.SIGALRM, unix.SIGVTALRM, unix.SIGPROF}
 
-func isAlarm(info []byte) bool {
-	return signalOf(info) == unix.SIGALRM && le.Uint32(info[siginfoCodeAt:]) == sentByKernel
+// timerOf returns the saved setting of the timer that sent a signal, or zeros.
+func (p *process) timerOf(info []byte) (setting [4]int64) {
+	code, id := int32(le.Uint32(info[siginfoCodeAt:])), int(le.Uint32(info[siginfoTimerAt:]))
+	if i := slices.IndexFunc(p.Timers, func(t posixTimer) bool { return t.ID == id }); i >= 0 && code == sentByTimer {
+		return p.Timers[i].Setting
+	} else if i := slices.Index(intervalSignals, signalOf(info)); i >= 0 && code == sentByKernel {
+		setting = p.IntervalTimers[i]
+		setting[3] *= 1000 // from microseconds
+	}
+	return setting
 }
 
 // queues returns the process's lists of pending signals.
@@ -44,25 +45,15 @@ func (p *process) allPending() (infos [][]byte) {
 	return infos
 }
 
-// settleTimers counts once each timer that fell due while the timers were read: they run on in a frozen process. earlier has
-// the signals that were pending before. It returns false if a periodic one did, whose setting may be from before or after.
-func (p *process) settleTimers(earlier [][]byte) (settled bool) {
-	settled = true
+// dropRepeatedSignals leaves to its timer each signal that came after the timer was read: timers run on in a frozen process.
+// earlier has the signals that were pending that long ago, before the reading. Only a period about as short can lose a tick, as in any stall.
+func (p *process) dropRepeatedSignals(earlier [][]byte, ago time.Duration) {
 	for _, queue := range p.queues() {
 		*queue = slices.DeleteFunc(*queue, func(info []byte) bool {
-			var setting [4]int64
-			if i := p.timerOf(info); i >= 0 {
-				setting = p.Timers[i].Setting
-			} else if isAlarm(info) {
-				setting = p.IntervalTimers[unix.ITIMER_REAL]
-			}
-			const sender = siginfoTimerAt + 4 // the count of overruns follows
-			if setting == [4]int64{} || slices.ContainsFunc(earlier, func(old []byte) bool { return bytes.Equal(old[:sender], info[:sender]) }) {
-				return false
-			}
-			settled = settled && setting[0] == 0 && setting[1] == 0
-			return true // the saved timer will send it
+			setting := p.timerOf(info)
+			once, left := setting[0] == 0 && setting[1] == 0, time.Unix(setting[2], setting[3]).Sub(time.Unix(0, 0))
+			isOld := func(old []byte) bool { return bytes.Equal(old[:siginfoOverrunsAt], info[:siginfoOverrunsAt]) }
+			return left > 0 && (once || left <= ago) && !slices.ContainsFunc(earlier, isOld)
 		})
 	}
-	return settled
 }

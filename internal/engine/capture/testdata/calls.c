@@ -131,6 +131,22 @@ static void one_shots(void) {
     }
 }
 
+/* Periodic timers fall due all the time, and each has one tick for the first line to count. */
+static void periodic(void) {
+    enum { COUNT = 1000, GAP_NS = 100000 };
+    timer_t timer;
+    sigset_t ring;
+    siginfo_t info;
+    sigemptyset(&ring), sigaddset(&ring, SIGRTMIN), sigprocmask(SIG_BLOCK, &ring, NULL);
+    for (int i = 0; i < COUNT; i++) {
+        MUST(timer_create(CLOCK_MONOTONIC, &(struct sigevent){.sigev_signo = SIGRTMIN, .sigev_value.sival_int = i}, &timer));
+        MUST(timer_settime(timer, 0, &(struct itimerspec){{3600}, {0, 1 + i * GAP_NS}}, NULL));
+    }
+    int rung[COUNT] = {0}, repeats = 0, missing = COUNT;
+    for (ready(); next_line(); printf("%d repeats\n", repeats))
+        while (sigtimedwait(&ring, &info, missing ? NULL : &(struct timespec){0}) > 0) rung[info.si_int]++ ? repeats++ : missing--;
+}
+
 static void stopped_timers(void) {
     struct itimerval left[3];
     for (int which = 0; which < 3; which++) MUST(setitimer(which, &(struct itimerval){.it_interval = {3600}}, NULL));
@@ -184,5 +200,6 @@ int main(int argc, char **argv) {
 #define MODE(name) if (strcmp(argv[1], #name) == 0) name()
     kind = argv[argc - 1];
     setlinebuf(stdout);
-    MODE(interrupted); MODE(transfer); MODE(clock_readers); MODE(one_shots); MODE(stopped_timers); MODE(inheriting_mutex); MODE(connecting);
+    MODE(interrupted); MODE(transfer); MODE(clock_readers); MODE(one_shots); MODE(periodic);
+    MODE(stopped_timers); MODE(inheriting_mutex); MODE(connecting);
 }
