@@ -1,12 +1,14 @@
 package fdstate
 
 import (
+	"bytes"
 	"fmt"
 	"strconv"
 	"strings"
 
 	"golang.org/x/sys/unix"
 
+	"tidewell/internal/engine/kept"
 	"tidewell/internal/engine/proc"
 )
 
@@ -59,7 +61,7 @@ func (c *capturer) describeFile(h held, path string, d *description) (err error)
 	case format == unix.S_IFIFO && d.Flags&unix.O_PATH == 0:
 		return c.describePipe(h, path, d)
 	case format == unix.S_IFREG && strings.HasPrefix(mount.Options, "ro") && st.Blocks > 0:
-		d.Stamp = stampOf(&st)
+		d.stamp(h.path(), &st)
 	case format == unix.S_IFREG && c.isTempDevice(st.Dev) && looksLikeDatabase(h, path):
 		return unsupported("the SQLite database %s, which is open outside a volume", path)
 	}
@@ -92,6 +94,19 @@ func isOfLaterThread(path string) bool {
 	return err == nil && tid != pid
 }
 
+// stamp notes which version of a read-only file is open. A thaw waits for this, so a large one is not read for it.
+func (d *description) stamp(link string, st *unix.Stat_t) {
+	const maxDigestedBytes = 256 << 20
+	d.Stamp = stampOf(st)
+	digest, _ := kept.KnownDigest(st)
+	if st.Size <= maxDigestedBytes {
+		digest = kept.DigestOf(link, st)
+	}
+	if digest != (kept.Digest{}) {
+		d.Digest = digest[:]
+	}
+}
+
 func stampOf(st *unix.Stat_t) *stamp {
 	return &stamp{SizeBytes: st.Size, ModifiedNanos: st.Mtim.Nano()}
 }
@@ -114,7 +129,12 @@ func checkStamp(initPID int, d *description) error {
 	if err := unix.Fstat(fd, &st); err != nil {
 		return fmt.Errorf("stat %s: %w", d.Path, err)
 	}
-	if *stampOf(&st) != *d.Stamp {
+	same := *stampOf(&st) == *d.Stamp
+	if d.Digest != nil && st.Size == d.Stamp.SizeBytes && st.Mode&unix.S_IFMT == unix.S_IFREG {
+		digest := kept.DigestOf(fmt.Sprint("/proc/self/fd/", fd), &st)
+		same = bytes.Equal(digest[:], d.Digest)
+	}
+	if !same {
 		return fmt.Errorf("open file %s has changed since the image was made", d.Path)
 	}
 	return nil

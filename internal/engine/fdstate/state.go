@@ -87,9 +87,10 @@ type description struct {
 	UDP     *udpSocket     `cbor:"13,keyasint,omitempty"`
 
 	// Older images lack the following.
-	Reset       bool `cbor:"14,keyasint,omitempty"` // a Unix socket has yet to report that its peer left bytes unread
-	NoHangUp    bool `cbor:"15,keyasint,omitempty"` // a named pipe's reader has a writer, or has had none yet
-	NextWatchID int  `cbor:"16,keyasint,omitempty"`
+	Reset       bool   `cbor:"14,keyasint,omitempty"` // a Unix socket has yet to report that its peer left bytes unread
+	NoHangUp    bool   `cbor:"15,keyasint,omitempty"` // a named pipe's reader has a writer, or has had none yet
+	NextWatchID int    `cbor:"16,keyasint,omitempty"`
+	Digest      []byte `cbor:"17,keyasint,omitempty"` // of a file with a Stamp, which it then overrules
 }
 
 // stamp identifies the version of a read-only file, such as a JAR, that the
