@@ -1,11 +1,13 @@
 # An app whose untouched allocations add up to more than the node's memory boots at its wake.
 
-Status: open. Rank C6.
+Status: fixed. Rank C6.
 
 Found at `5369cf9` by the tester of process images, a model.
 
 **How it showed.** The sleep succeeded with many allocations of 1 GB, and the image was then unusable.
 
-**Cause,** from reading. `mapArea` in `engine/capture/build_memory.go` asks for neighbouring mappings as one, which the kernel's overcommit check refuses.
+**Cause.** The kernel joins neighbouring allocations into one mapping. The wake asked for that in one call, which the overcommit check refuses.
 
-**Test.** `images/sparse_tables_boot.py` in `test/known`, expected to fail.
+**Fix.** Such an area is mapped in pieces of half the machine's memory, which join again. A fork of it would be refused too, so each process maps its own.
+
+**Test.** `TestUntouchedTablesMayAddUpToMoreThanTheMachineHas`. The find was `sparse_tables_boot`.

@@ -1,11 +1,15 @@
 # An app that maps a file of `/data` and then makes it read-only boots at its wake.
 
-Status: open. Rank C6.
+Status: fixed. Rank C6.
 
 Found at `5369cf9` by the tester of process images, a model.
 
 **How it showed.** The sleep succeeded, and the image was then unusable.
 
-**Cause,** from reading. `prepareBuilder` in `engine/capture/build.go` reopens the file for writing. The save checks permissions only for descriptors.
+**Cause.** A wake opens a mapped file as it was first opened, here for writing. The save checked permissions only for descriptors.
 
-**Test.** `images/mapped_read_only_file_boots.py` in `test/known`, expected to fail.
+**Fix.** It checks the mapped files of `/data` in the same way, so the app sleeps by a clean stop and `status` says why. Opening the file read-only instead would make a later `mprotect` fail.
+
+**Cost.** A save with a file mapped in `/data` starts the helper, as one with a file open there does.
+
+**Test.** `TestUnsupportedStateIsNamed` (`mapped_file_that_could_not_be_opened_again`). The find was `mapped_read_only_file_boots`.

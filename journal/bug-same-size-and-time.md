@@ -1,11 +1,16 @@
 # A mapped file that is replaced during a sleep by one of equal size and modification time is taken for the old one.
 
-Status: open. Rank B5.
+Status: fixed. Rank B5.
 
 Noted by the developers, and reproduced at `5369cf9` by the tester of process images; all are models. It is known bug 11.
 
 **How it showed.** The woken app read the new file's bytes through its old mapping.
 
-**Cause,** from reading. An image identifies a mapped file by size and time, and never by content.
+**Cause.** An image had each file's digest, but looked at it only if the time differed. Files over 512 MB had none.
 
-**Test.** `images/known11_same_size_and_time.py` in `test/known`, expected to fail.
+**Fix.** The digest decides, whatever the size. A replaced file of the system comes from its kept copy, and otherwise the part boots. A thaw does not wait for a digest.
+Only a file of over 512 MB in an image of an earlier release still goes by size and time, since nothing else is known of it.
+
+**Cost.** After a node starts, the first wake that maps a file reads all of it. Digests are remembered by inode and change time, now for 65,536 files.
+
+**Test.** `TestAMappedFileIsKnownByItsContentAndNotItsTime`. The find was `known11_same_size_and_time`.

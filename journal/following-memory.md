@@ -68,5 +68,5 @@ The node still pays for the copies. So they are bounded, and a tree that could p
 
 ## What is left
 
-Calls on large shared memory and on V8's heap are still held, and can fail with `EINTR`. A child that is forked while another thread is inside `mremap` has no way to know the new address,
-and finds it empty. The pager relies on the kernel's name for the function in which a sender waits; without it `movers.c` failed in 1 run of 4.
+Calls on V8's heap, and a few rare ones, are [still held](bug-held-calls-interrupted.md). [Forks beside a move](bug-fork-beside-mremap.md) and the reliance on
+[a name in `wchan`](bug-pager-follows-spawned-child.md) were dealt with later.

@@ -1,5 +1,5 @@
-"""An app with a table of 150 MB and a limit of 256 MB forks 12 children that only read the table. After a wake each
-gets a copy, and the app is killed. --control leaves the sleep out.
+"""An app with a table of 150 MB and a limit of 256 MB has 12 descendants, each forked by the one before, that only
+read the table. After a wake each gets a copy, and they are killed. --control leaves the sleep out.
 """
 
 from common import c_app, nap, start
@@ -11,13 +11,14 @@ c, boot = start(
 enum { SIZE = 150 << 20, CHILDREN = 12 }; static char *table;
 static void setup(void) { table = malloc(SIZE); memset(table, 1, SIZE); }
 static void handle(const char *path, char *json) {
-  int done[2], hold[2], good = 0, status; char byte; pipe(done); pipe(hold);
-  for (int i = 0; i < CHILDREN; i++) if (!fork()) {
+  int done[2], hold[2], read_it[2], good = 0, depth = 0; char byte; pipe(done); pipe(hold); pipe(read_it);
+  while (depth < CHILDREN && !fork()) depth++;
+  if (depth) {
     long sum = 0; for (long at = 0; at < SIZE; at += 4096) sum += table[at];
-    close(done[1]); close(hold[1]); read(hold[0], &byte, 1); _exit(sum != SIZE / 4096);
+    close(done[1]); close(hold[1]); read(hold[0], &byte, 1); write(read_it[1], &byte, sum == SIZE / 4096); _exit(0);
   }
-  close(done[1]); read(done[0], &byte, 1); close(hold[1]);
-  while (wait(&status) > 0) good += status == 0;
+  close(done[1]); read(done[0], &byte, 1); close(hold[1]); close(read_it[1]);
+  while (read(read_it[0], &byte, 1) > 0) good++;
   sprintf(json, "%d", good);
 }
 """

@@ -1,4 +1,4 @@
-"""A buffer is reserved with PROT_NONE and opened up with mprotect as it fills. When it is all open it is one
+"""A buffer is reserved with PROT_NONE, and its halves are opened up, the second by mapping it anew. It is then one
 mapping, and mremap grows it. If the app slept half-way, the halves no longer join, and mremap fails with EFAULT.
 --control leaves the sleep out.
 """
@@ -14,7 +14,7 @@ static void setup(void) {
   buffer = mmap(0, 2 * HALF, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0); mprotect(buffer, HALF, PROT_READ | PROT_WRITE); memset(buffer, 1, HALF);
 }
 static void handle(const char *path, char *json) {
-  mprotect(buffer + HALF, HALF, PROT_READ | PROT_WRITE); memset(buffer + HALF, 2, HALF);
+  mmap(buffer + HALF, HALF, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0); memset(buffer + HALF, 2, HALF);
   char *grown = mremap(buffer, 2 * HALF, 4 * HALF, MREMAP_MAYMOVE);
   sprintf(json, "\"%s\"", grown == MAP_FAILED ? strerrorname_np(errno) : grown[0] == 1 && grown[HALF] == 2 ? "grown" : "wrong content");
 }
