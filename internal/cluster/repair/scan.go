@@ -29,6 +29,8 @@ type job struct {
 	change
 	seek  bool // this node asks the directory for the members
 	leave bool // this node hands over, then drops its own replica
+	// instead, if set, is the voter to drop should the stack be in use here.
+	instead peer.ID
 }
 
 // dueJob is a job that waits for a free slot.
@@ -87,6 +89,7 @@ func (r *Repairer) scan() {
 	}
 	if s.node.Draining && len(held) > 0 {
 		s.unsettled = true
+		s.Reserve.Spend()
 		s.noteObstacles(held)
 		s.giveWay()
 	}
@@ -185,7 +188,7 @@ func (s *survey) plan(id group.ID, n *note, members group.Members, v voters) (j 
 		if isShard {
 			candidates = s.ringOf(shard)
 		}
-		if c, ok := v.restore(s.learnersFirst(members, candidates)); ok {
+		if c, ok := v.restore(n.willing(v, s.learnersFirst(members, candidates))); ok {
 			if !isShard && s.shardsShort {
 				waitTicks += quietTicks
 			}
@@ -196,7 +199,7 @@ func (s *survey) plan(id group.ID, n *note, members group.Members, v voters) (j 
 		if j, waitTicks := s.planLeaving(id, n, members, v); j.why != "" {
 			return j, waitTicks
 		}
-	} else if c, ok := v.homeward(s.ringOf(shard)); ok && s.quiet && v.healthy() {
+	} else if c, ok := v.homeward(n.willing(v, s.ringOf(shard))); ok && s.quiet && v.healthy() {
 		return job{why: "spread shards", change: c}, waitTicks
 	}
 	switch {
@@ -213,14 +216,18 @@ func (s *survey) plan(id group.ID, n *note, members group.Members, v voters) (j 
 
 // planLeaving decides whether this node gives up its replica of a stack.
 func (s *survey) planLeaving(id group.ID, n *note, members group.Members, v voters) (j job, waitTicks int) {
+	var instead peer.ID
 	leave := func(why string, successor peer.ID) job {
-		return job{why: why, change: change{Old: s.self, Fresh: successor}, leave: true}
+		return job{why: why, change: change{Old: s.self, Fresh: successor}, leave: true, instead: instead}
 	}
 	if v.count() > placement.Copies && v.healthy() {
+		if !n.amissSince.IsZero() && time.Since(n.amissSince) >= s.ticks(surplusTicks) {
+			instead = v.surplus(s.self).ID
+		}
 		if slices.Contains(members.Voters, n.successor) {
 			return leave("finish a move", n.successor), 0
 		}
-		if v.surplus().ID != s.self {
+		if v.surplus(0).ID != s.self {
 			return job{}, 0
 		}
 		if !s.node.Draining {
@@ -233,7 +240,7 @@ func (s *survey) planLeaving(id group.ID, n *note, members group.Members, v vote
 	if !v.healthy() || !s.node.Draining && (!s.quiet || len(members.Learners) > 0) {
 		return job{}, 0
 	}
-	successor, gain, ok := v.successor(s.node, s.learnersFirst(members, placement.ByFreeSpace(s.neighbours)))
+	successor, gain, ok := v.successor(s.node, n.willing(v, s.learnersFirst(members, placement.ByFreeSpace(s.neighbours))))
 	if ok && s.node.Draining {
 		return leave("drain", successor.ID), 0
 	}

@@ -66,12 +66,18 @@ func (f *Frozen) save(ctx context.Context, opts SaveOptions) (image.Ref, error) 
 	if err != nil {
 		return image.Ref{}, err
 	}
+	if f.platform = Platform(); s.tree.outgrowsVersion2() {
+		f.platform = image.Upgraded(f.platform)
+	}
 	ref, err := plan.Write(ctx, opts.Dir, metadata, opts.MemoryBytes, opts.Image)
 	if errors.Is(err, pager.ErrOverLimit) {
 		err = unsupported("more memory than its limit of %d MiB, counting what it has not touched since it woke", opts.MemoryBytes>>20)
 	}
 	return ref, err
 }
+
+// Platform returns what the image of the last Save runs on.
+func (f *Frozen) Platform() uint64 { return f.platform }
 
 // earlierTree returns the tree that this one was restored from, or an empty one.
 func (s *saver) earlierTree() (*tree, error) {
@@ -126,7 +132,7 @@ func (s *saver) inspect(ctx context.Context, external fdstate.Claimer) (*pager.P
 	objects := fdstate.Tree{InitPID: s.init.PID(), UID: s.uid, Mounts: s.mounts, Paged: s.shared, Mapped: s.reopened}
 	spaces := make([]pager.Space, len(s.live))
 	for i, p := range s.live {
-		objects.Procs = append(objects.Procs, fdstate.Process{PID: p.pid, NSPID: p.innerID, Maps: p.space.unnamed})
+		objects.Procs = append(objects.Procs, fdstate.Process{PID: p.pid, NSPID: p.innerID, Maps: p.space.unnamed, Named: p.namedMappings()})
 		spaces[i] = pager.Space{PID: p.pid, Areas: p.space.content, Surveyed: s.usage.of(p, s.live)}
 	}
 
