@@ -87,6 +87,29 @@ func TestChangedSystemFileIsAColdStartOnlyIfItIsHeldOpen(t *testing.T) {
 	require.Equal(t, "image", wakeAfterChange(library), "the node keeps a copy of what is mapped")
 }
 
+func TestAnOpenSystemFileIsKnownByItsContent(t *testing.T) {
+	t.Parallel()
+	system := harness.TempDir(t)
+	table := filepath.Join(system, "table")
+	install := func(content string) {
+		harness.WriteFiles(t, system, map[string]string{"new": content})
+		run(t, system, "touch", "--date=@1", "new")
+		run(t, system, "install", "--preserve-timestamps", "new", table)
+	}
+	install("version 1")
+	c := harness.Start(t, harness.Options{Nodes: 1, NodeFlags: []string{"--share", system}})
+	dir := source(t, "ticker")
+	harness.WriteFiles(t, dir, map[string]string{"Procfile": "web: exec /usr/bin/python3 server.py 9<" + table + "\n"})
+	d := deploy(t, c, "tables", dir)
+	wakeAfter := func(content string) string {
+		d.sleep()
+		install(content)
+		return d.GetPatiently(d.Live(), d.name, "/").Wake()
+	}
+	require.Equal(t, "image", wakeAfter("version 1"))
+	require.Equal(t, "cold", wakeAfter("version 2"))
+}
+
 func TestUnsupportedStateSleepsByACleanStop(t *testing.T) {
 	t.Parallel()
 	dir := source(t, "ticker")

@@ -10,18 +10,20 @@ import (
 	"tidewell/internal/engine/proc"
 )
 
-// digestOf gives up with ctx, so that a thaw does not wait for a large file. That is read on, for the next save.
-func digestOf(ctx context.Context, name, link string, stat *unix.Stat_t) (kept.Digest, error) {
-	read := make(chan kept.Digest, 1)
-	go func() { read <- kept.DigestOf(link, stat) }()
-	select {
-	case digest := <-read:
-		if digest == (kept.Digest{}) {
-			return digest, unsupported("the mapped file %s, which is changing or cannot be read", name)
+// digestWithin gives up with ctx, so that a thaw does not wait for a large file. That is read on, for the next save.
+func digestWithin(ctx context.Context) func(name, link string, stat *unix.Stat_t) (kept.Digest, error) {
+	return func(name, link string, stat *unix.Stat_t) (kept.Digest, error) {
+		read := make(chan kept.Digest, 1)
+		go func() { read <- kept.DigestOf(link, stat) }()
+		select {
+		case digest := <-read:
+			if digest == (kept.Digest{}) {
+				return digest, unsupported("the file %s, which is changing or cannot be read", name)
+			}
+			return digest, nil
+		case <-ctx.Done():
+			return kept.Digest{}, context.Cause(ctx)
 		}
-		return digest, nil
-	case <-ctx.Done():
-		return kept.Digest{}, context.Cause(ctx)
 	}
 }
 

@@ -15,7 +15,6 @@ import (
 
 	"tidewell/internal/engine/fdstate"
 	"tidewell/internal/engine/image"
-	"tidewell/internal/engine/kept"
 	"tidewell/internal/engine/pager"
 	"tidewell/internal/engine/proc"
 	"tidewell/internal/engine/stub"
@@ -129,7 +128,7 @@ func (s *saver) inspect(ctx context.Context, external fdstate.Claimer) (*pager.P
 	if _, err := planFamily(&s.tree); err != nil {
 		return nil, err
 	}
-	objects := fdstate.Tree{InitPID: s.init.PID(), UID: s.uid, Mounts: s.mounts, Paged: s.shared, Mapped: s.reopened}
+	objects := fdstate.Tree{InitPID: s.init.PID(), UID: s.uid, Mounts: s.mounts, Paged: s.shared, Mapped: s.reopened, Digest: digestWithin(ctx)}
 	spaces := make([]pager.Space, len(s.live))
 	for i, p := range s.live {
 		objects.Procs = append(objects.Procs, fdstate.Process{PID: p.pid, NSPID: p.innerID, Maps: p.space.unnamed, Named: p.namedMappings()})
@@ -220,10 +219,7 @@ func (s *saver) readLayout(ctx context.Context) (err error) {
 		return err
 	}
 	l := &layout{uid: s.uid, volumes: proc.FUSEDevices(s.mounts), byInode: map[fileKey]int{}, shared: map[[2]uint64]int{}}
-	l.keeping, l.byName, l.earlier = s.keeping, map[string]int{}, sync.OnceValues(s.earlierTree)
-	l.digest = func(name, link string, stat *unix.Stat_t) (kept.Digest, error) {
-		return digestOf(ctx, name, link, stat)
-	}
+	l.digest, l.keeping, l.byName, l.earlier = digestWithin(ctx), s.keeping, map[string]int{}, sync.OnceValues(s.earlierTree)
 	if l.paged, err = findPagedMemfds(s.live); err != nil {
 		return err
 	}

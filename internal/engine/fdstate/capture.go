@@ -12,6 +12,7 @@ import (
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 
+	"tidewell/internal/engine/kept"
 	"tidewell/internal/engine/proc"
 )
 
@@ -24,6 +25,8 @@ type Tree struct {
 	// Paged numbers, by device and inode, the memfds whose content the caller saves.
 	Paged  map[[2]uint64]int
 	Mapped []MappedFile
+	// Digest reads the regular file behind a link in /proc.
+	Digest func(name, link string, stat *unix.Stat_t) (kept.Digest, error)
 }
 
 // Process is one process of a Tree.

@@ -1,12 +1,14 @@
 package fdstate
 
 import (
+	"bytes"
 	"fmt"
 	"strconv"
 	"strings"
 
 	"golang.org/x/sys/unix"
 
+	"tidewell/internal/engine/kept"
 	"tidewell/internal/engine/proc"
 )
 
@@ -59,7 +61,9 @@ func (c *capturer) describeFile(h held, path string, d *description) (err error)
 	case format == unix.S_IFIFO && d.Flags&unix.O_PATH == 0:
 		return c.describePipe(h, path, d)
 	case format == unix.S_IFREG && strings.HasPrefix(mount.Options, "ro") && st.Blocks > 0:
-		d.Stamp = stampOf(&st)
+		var digest kept.Digest
+		digest, err = c.tree.Digest(path, h.path(), &st)
+		d.Stamp, d.Digest = stampOf(&st), digest[:]
 	case format == unix.S_IFREG && c.isTempDevice(st.Dev) && looksLikeDatabase(h, path):
 		return unsupported("the SQLite database %s, which is open outside a volume", path)
 	}
@@ -114,7 +118,11 @@ func checkStamp(initPID int, d *description) error {
 	if err := unix.Fstat(fd, &st); err != nil {
 		return fmt.Errorf("stat %s: %w", d.Path, err)
 	}
-	if *stampOf(&st) != *d.Stamp {
+	hasContent := func() bool {
+		digest := kept.DigestOf(fmt.Sprint("/proc/self/fd/", fd), &st)
+		return bytes.Equal(digest[:], d.Digest)
+	}
+	if *stampOf(&st) != *d.Stamp || d.Digest != nil && !hasContent() {
 		return fmt.Errorf("open file %s has changed since the image was made", d.Path)
 	}
 	return nil

@@ -78,6 +78,7 @@ type description struct {
 	Index   int            `cbor:"5,keyasint,omitempty"`
 	Value   uint64         `cbor:"6,keyasint,omitempty"`
 	Stamp   *stamp         `cbor:"7,keyasint,omitempty"`
+	Digest  []byte         `cbor:"20,keyasint,omitempty"` // beside a Stamp; older images lack it
 	Owner   *owner         `cbor:"8,keyasint,omitempty"`
 	Timer   *timer         `cbor:"9,keyasint,omitempty"`
 	Watches []epollWatch   `cbor:"10,keyasint,omitempty"`
