@@ -15,7 +15,6 @@ import (
 
 	"tidewell/internal/engine/fdstate"
 	"tidewell/internal/engine/image"
-	"tidewell/internal/engine/kept"
 	"tidewell/internal/engine/pager"
 	"tidewell/internal/engine/proc"
 	"tidewell/internal/engine/stub"
@@ -220,10 +219,7 @@ func (s *saver) readLayout(ctx context.Context) (err error) {
 		return err
 	}
 	l := &layout{uid: s.uid, volumes: proc.FUSEDevices(s.mounts), byInode: map[fileKey]int{}, shared: map[[2]uint64]int{}}
-	l.keeping, l.byName, l.earlier = s.keeping, map[string]int{}, sync.OnceValues(s.earlierTree)
-	l.digest = func(name, link string, stat *unix.Stat_t) (kept.Digest, error) {
-		return digestOf(ctx, name, link, stat)
-	}
+	l.digest, l.keeping, l.byName, l.earlier = digestWithin(ctx), s.keeping, map[string]int{}, sync.OnceValues(s.earlierTree)
 	if l.paged, err = findPagedMemfds(s.live); err != nil {
 		return err
 	}
