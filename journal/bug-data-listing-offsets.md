@@ -9,6 +9,6 @@ Status: fixed. Rank B9.
 **Fix.** A name's offset is a 62-bit hash of it, and listings are in that order, as on ext4. Two names with one hash could still hide one of them, if a read ends between the two.
 Inode numbers would never collide by chance, but hard links share them. Offsets start at 2^32, so an older image that holds a position is recognised, and boots.
 
-**Cost.** Listings are no longer sorted by name, which was never promised. A node of an earlier release that wakes a new image in mid-walk takes the walk for finished; that can happen only during an upgrade.
+**Cost.** Listings are no longer sorted by name, which was never promised. A node of an earlier release would take such a walk for finished, so it [is kept from the image](bug-old-node-misreads-image.md).
 
 **Tests.** `TestAWalkGoesOnInAnotherMountThoughNamesHaveGone`, `TestAnOldImageIsRefusedIfItWasListingAFolderByPosition`.

@@ -1,12 +1,16 @@
-# Under sustained overload the proxy's pool of connections keeps growing
+# Requests to an app that answers none pile up until they take half of the node's file descriptors
 
-Status: open. Rank C9.
+Status: partly fixed. Rank C9.
 
 **Found by** the developers, who are models, as known bug 39, in runs of under a minute. See [proxy](proxy.md).
 
-**Cause,** from reading. A request that finds no idle stream to its home dials one. Dials are limited to 16 at once and waiting requests by the lobby, but requests that have been sent are not, and
-[the manual](../docs/proxy.md#limits) promises that. So the pool grows towards the number of requests that clients keep open, and shrinks 20 s after they end. That is no leak, but only the node's descriptors bound it.
+**Cause.** A request that finds no idle stream to its home dials one. Dials and waiting requests were limited, but not those that had been sent. So the pool grew with the requests that clients kept open.
 
-**Not tried.** A cap on requests in flight would bound it, and would refuse the clients of slow apps and streams with no fault in force. No long run was made to choose one. Idle connections to apps now go after 25 ms.
+**How it showed.** On nodes with 4,096 descriptors, 1,500 unanswered requests used all of the home's, and another app there got only 503.
 
-**Test.** `load/pool_keeps_growing.py` in `test/known`, expected to fail.
+**Fix.** Open requests may take two thirds of the node's descriptors, and one app four fifths of what the others leave. In the same run the other app was answered throughout.
+
+**Still open.** With the packaged unit that bound is 280,000 requests for one app, so memory may run out first. A low one would refuse long polls and streams, which the manual has allowed without limit: from outside, a thousand of those look
+just like an app that has hung. Idle connections of clients are not counted.
+
+**Tests.** `TestAnAppThatAnswersNothingLeavesDescriptorsForTheNodeAndItsNeighbours`. `load/pool_keeps_growing.py` in `test/known` wants a bound under a thousand, and is expected to fail.

@@ -31,9 +31,9 @@ type lobby struct {
 	open     map[string]int
 }
 
-// newLobby keeps a quarter of the descriptors for logs, volumes and images. A request takes two.
+// newLobby keeps a third of the descriptors for logs, volumes and images. A request takes two.
 func newLobby(descriptors uint64) *lobby {
-	return &lobby{seated: map[string]int{}, open: map[string]int{}, room: int(min(descriptors, math.MaxInt32)) * 3 / 8}
+	return &lobby{seated: map[string]int{}, open: map[string]int{}, room: int(min(descriptors, math.MaxInt32)) / 3}
 }
 
 // enter gives the request a seat, or fails with errTooManyHeld.
