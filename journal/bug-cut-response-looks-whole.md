@@ -12,7 +12,7 @@ chunk and 4 of 10 rows. An HTTP/1.0 client whose entry node was killed got 7 of 
 **Fix.**
 
 - At the end of a connection from the node to the app, the read fails if the process is being stopped, if its cgroup's count of kills for memory has risen since
-  the dial, or if its main process is exiting with a failure (`host/dialled.go`). That covers upgraded connections too.
+  the dial, or if its main process is exiting with a failure (`host/dialled.go`). That covers upgraded connections too, [except in a stop](bug-goodbye-is-cut.md).
 - A socket to an HTTP/1.0 client is set to reset before the first byte of such a body, and to close cleanly only after the last (`relayBody`).
 
 Asking only whether the stub has seen the process die would lose a race: sockets close before the parent is told. The count of kills rises before the signal is sent, and

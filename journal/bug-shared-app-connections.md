@@ -30,5 +30,7 @@ A connection that only one caller can use would stall everybody else at an app t
 after a client connection's first request, which is often its last.
 
 **Cost.** A dial for each request with a body, from a new client connection, after a pause, or through another proxy.
+With three nodes, the app and `wrk` on four cores of a busy machine, 48 connections made 2,700 `POST`s a second for 70 s, against 3,700 at `5369cf9` (one run each). None failed.
+Sockets in `TIME_WAIT` levelled off at 14,100, in the stack's own network namespace, since the kernel reuses ports on loopback.
 
 **Tests.** `TestWhatAnExchangeLeavesBehindReachesNoLaterRequest`, `TestTheRestOfATooLongResponseReachesNoStranger`, `TestAnAppIsToldThatNoRequestFollowsABody`.

@@ -19,7 +19,7 @@ from a client that had reset. A client got 0.2 MB of the 3 MB that an app had se
 **What went wrong on the way.**
 
 - Waiting in the handler holds back the last chunk of the response, which net/http writes only on return. A client that waits for it before sending more would
-  hang. So after 250 ms of the client's silence the proxy writes that chunk itself, and closes the connection once the upload is over.
+  hang. So after 250 ms of the client's silence the proxy writes that chunk itself. At first it then closed the connection, [which broke the next request](bug-early-answer-breaks-next.md).
 - The proxy used to add `Connection: close` to every early answer, which invites a client to stop sending. It now does so only from status 300 on.
 - The tests passed directly and failed by way of a third node: the relay had its own copy loop, with the same mistakes. It now uses the same `Splice`.
 

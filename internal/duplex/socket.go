@@ -3,6 +3,7 @@ package duplex
 import (
 	"net"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -35,6 +36,33 @@ func ResetOnClose(conn net.Conn, reset bool) {
 	}
 	if raw := KernelSocket(conn); raw != nil {
 		_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptLinger(int(fd), unix.SOL_SOCKET, unix.SO_LINGER, &linger) })
+	}
+}
+
+// tcpInfo returns zeros for a connection that is closed, or is not TCP.
+func tcpInfo(conn net.Conn) (info unix.TCPInfo) {
+	if raw := KernelSocket(conn); raw != nil {
+		_ = raw.Control(func(fd uintptr) {
+			if got, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+				info = *got
+			}
+		})
+	}
+	return info
+}
+
+// awaitDelivery waits for the other end to acknowledge what has been written, which a reset would drop.
+// It gives up once the connection has closed, or nothing has been taken for HalfOpenTime.
+func awaitDelivery(conn net.Conn) {
+	const look = 20 * time.Millisecond
+	var taken uint64
+	for takenAt := time.Now(); time.Since(takenAt) < HalfOpenTime; time.Sleep(look) {
+		info := tcpInfo(conn)
+		if info.State == unix.BPF_TCP_CLOSE || info.Notsent_bytes == 0 && info.Unacked == 0 {
+			return
+		} else if info.Bytes_acked != taken {
+			taken, takenAt = info.Bytes_acked, time.Now()
+		}
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 )
 
@@ -31,15 +30,17 @@ func (s Stream) NetConn() net.Conn { return s.Conn }
 const HalfOpenTime = time.Minute
 
 // Splice copies both ways until both have ended, or either fails, or ctx ends, and closes both. Each side learns of
-// the other's end and may go on sending. A side that was not sent all that the other meant to send gets a reset.
-func Splice(ctx context.Context, client, server Stream) {
+// the other's end and may go on sending. When one fails, the other gets what had come from it, and then a reset.
+func Splice(ctx context.Context, clientStream, serverStream Stream) {
+	client, server := &side{Stream: clientStream}, &side{Stream: serverStream}
 	ResetOnClose(client, true)
 	ResetOnClose(server, true)
 	dropBoth := func() { Drop(client); Drop(server) }
 	defer context.AfterFunc(ctx, dropBoth)()
 	var halfOpen atomic.Bool
-	ended := func(to Stream, err error) {
+	ended := func(to *side, err error) {
 		if err != nil {
+			awaitDelivery(to)
 			dropBoth()
 		}
 		halfOpen.Store(true)
@@ -48,20 +49,24 @@ func Splice(ctx context.Context, client, server Stream) {
 	var directions sync.WaitGroup
 	directions.Go(func() {
 		err := pour(server, client, &halfOpen)
-		if errors.Is(err, syscall.EPIPE) || errors.Is(err, syscall.ENOTCONN) {
+		if errors.Is(err, errNotTaken) {
 			// The server has closed. Its last words may still be on their way, and a close with bytes unread would lose them.
 			_ = client.SetReadDeadline(time.Now().Add(HalfOpenTime))
 			_, err = io.Copy(io.Discard, client)
 		}
 		ended(server, err)
 	})
-	ended(client, pour(client, server, &halfOpen))
+	if err := pour(client, server, &halfOpen); errors.Is(err, errNotTaken) {
+		dropBoth()
+	} else {
+		ended(client, err)
+	}
 	directions.Wait()
 	dropBoth()
 }
 
 // pour copies one direction, and passes its end on.
-func pour(to, from Stream, halfOpen *atomic.Bool) error {
+func pour(to, from *side, halfOpen *atomic.Bool) error {
 	buffer := make([]byte, pieceBytes)
 	for {
 		if halfOpen.Load() {
@@ -69,13 +74,13 @@ func pour(to, from Stream, halfOpen *atomic.Bool) error {
 		}
 		n, err := from.Read(buffer)
 		if n > 0 {
-			if _, err := to.Write(buffer[:n]); err != nil {
+			if err := to.send(func() error { _, err := to.Write(buffer[:n]); return err }); err != nil {
 				return err
 			}
 		}
 		if errors.Is(err, io.EOF) {
 			ResetOnClose(to, false)
-			return to.CloseWrite()
+			return to.send(to.CloseWrite)
 		} else if err != nil {
 			return err
 		}

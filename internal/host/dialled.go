@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"sync/atomic"
 
 	"tidewell/internal/app"
 )
@@ -16,18 +17,35 @@ type dialledConn struct {
 	to          *process
 	memoryKills int // before it was dialled
 	release     func()
+	upgraded    atomic.Bool
 }
 
 // Read fails in place of an end that the app may not have meant. The kernel closes a killed
 // process's sockets cleanly, and a close is how some servers end a response.
 func (c *dialledConn) Read(p []byte) (int, error) {
 	n, err := c.TCPConn.Read(p)
-	if to := c.to; errors.Is(err, io.EOF) && to.volume == app.Web &&
-		(to.stopNote.Load() != nil || to.cell.MemoryKills() != c.memoryKills || to.cell.Crashed()) {
+	if errors.Is(err, io.EOF) && c.to.volume == app.Web && c.mayBeForced() {
 		return n, errEndedByForce
 	}
 	return n, err
 }
+
+func (c *dialledConn) mayBeForced() bool {
+	switch to := c.to; {
+	case to.cell.MemoryKills() != c.memoryKills:
+		return true
+	case to.stopNote.Load() == nil:
+		return to.cell.Crashed()
+	default: // ending its upgraded connections is what an app is given time for
+		return !c.upgraded.Load() || to.overdue.Load()
+	}
+}
+
+// NoteUpgrade is a part of upstream.AppConn.
+func (c *dialledConn) NoteUpgrade() { c.upgraded.Store(true) }
+
+// IsHeld is a part of upstream.AppConn.
+func (c *dialledConn) IsHeld() bool { return c.to.net.box.HoldsOtherEnd(c.TCPConn) }
 
 func (c *dialledConn) Close() error {
 	defer c.release()

@@ -3,27 +3,35 @@ package host
 import (
 	"fmt"
 	"io"
+	"net"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
+	"tidewell/internal/front/upstream"
 )
+
+// beginBody has the app begin a body that has no length, and run a script.
+func (s *testStack) beginBody(script string) net.Conn {
+	conn, err := s.Dial(s.context(), app.Web)
+	require.NoError(s.t, err)
+	script = `request.socket.write("HTTP/1.0 200 OK\r\n\r\n"); new Promise(() => { ` + script + ` })`
+	fmt.Fprintf(conn, "POST / HTTP/1.0\r\nContent-Length: %d\r\n\r\n%s", len(script), script)
+	_, err = conn.Read(make([]byte, 1))
+	require.NoError(s.t, err)
+	return conn
+}
 
 func TestOnlyAnEndThatTheAppMeantLooksClean(t *testing.T) {
 	t.Parallel()
 	s := puppetStack(t, Options{})
-	// endAfter has the app begin a body that has no length, and run a script.
 	endAfter := func(script string, then func()) error {
-		conn, err := s.Dial(s.context(), app.Web)
-		require.NoError(t, err)
+		conn := s.beginBody(script)
 		defer conn.Close()
-		script = `request.socket.write("HTTP/1.0 200 OK\r\n\r\n"); new Promise(() => { ` + script + ` })`
-		fmt.Fprintf(conn, "POST / HTTP/1.0\r\nContent-Length: %d\r\n\r\n%s", len(script), script)
-		_, err = conn.Read(make([]byte, 1))
-		require.NoError(t, err)
 		then()
-		_, err = io.ReadAll(conn)
+		_, err := io.ReadAll(conn)
 		return err
 	}
 	require.NoError(t, endAfter("request.socket.end()", func() {}))
@@ -36,4 +44,35 @@ func TestOnlyAnEndThatTheAppMeantLooksClean(t *testing.T) {
 	stop := func() { s.running()[app.Web].stop("it was replaced") }
 	s.eval(`process.on("SIGTERM", () => process.exit(0)); 0`)
 	require.ErrorIs(t, endAfter("", stop), errEndedByForce)
+}
+
+func TestAnAppMayEndAnUpgradedConnectionUntilItsStopIsOverdue(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	endOfStop := func(handler string, patience time.Duration) error {
+		conn := s.beginBody("")
+		defer conn.Close()
+		conn.(upstream.AppConn).NoteUpgrade()
+		s.eval(`process.on("SIGTERM", () => { ` + handler + ` }); 0`)
+		leaving := s.running()[app.Web]
+		leaving.StopTimeout = patience
+		leaving.stop("it was replaced")
+		_, err := io.ReadAll(conn)
+		<-leaving.gone
+		return err
+	}
+	require.NoError(t, endOfStop("process.exit(0)", time.Minute))
+	require.ErrorIs(t, endOfStop("", time.Millisecond), errEndedByForce)
+}
+
+func TestAnAppThatStopsSendingIsToldFromOneThatCloses(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	conn := s.beginBody("globalThis.kept = request.socket.end()")
+	defer conn.Close()
+	_, err := io.ReadAll(conn)
+	require.NoError(t, err)
+	require.True(t, conn.(upstream.AppConn).IsHeld())
+	s.eval("kept.destroy(); 0")
+	require.False(t, conn.(upstream.AppConn).IsHeld())
 }

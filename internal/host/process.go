@@ -58,6 +58,7 @@ type process struct {
 
 	frozen      *capture.Frozen        // guarded by Instance.sleepMu
 	stopNote    atomic.Pointer[string] // set once a clean stop has begun
+	overdue     atomic.Bool            // that stop has run out of time
 	farewell    farewell               // made by a clean stop, if there is a DataFile
 	discardSave func() error           // removes the latest save, unless nil; guarded by Instance.sleepMu
 

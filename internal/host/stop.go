@@ -101,7 +101,7 @@ func (p *process) stop(note string) {
 	}
 	p.stopNote.Store(&note)
 	p.listener.Close()
-	overdue := time.AfterFunc(p.StopTimeout, p.cell.Init.Kill)
+	overdue := time.AfterFunc(p.StopTimeout, func() { p.overdue.Store(true); p.cell.Init.Kill() })
 	go func() {
 		defer overdue.Stop()
 		if p.volume != app.Web { // a server has only so long to save its data

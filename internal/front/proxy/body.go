@@ -118,7 +118,8 @@ func (x *exchange) closeIfBodyUnread() {
 }
 
 // followUpload runs after the response's last byte, until done is closed or the client has been silent for too long.
-func (x *exchange) followUpload(ctx context.Context, done <-chan struct{}) {
+// Only a write would show that nobody reads the rest, so isDeserted is asked while there is nothing to write.
+func (x *exchange) followUpload(ctx context.Context, done <-chan struct{}, isDeserted func() bool) {
 	if wait.Closed(done) {
 		return
 	}
@@ -128,6 +129,9 @@ func (x *exchange) followUpload(ctx context.Context, done <-chan struct{}) {
 	for x.streamed.silence() < slowClientTime {
 		if x.streamed.silence() >= uploadPause {
 			x.endResponse()
+			if isDeserted() {
+				return
+			}
 		}
 		select {
 		case <-done:
@@ -160,7 +164,7 @@ func (x *exchange) releaseBody() {
 		defer close(dropped)
 		_, _ = io.Copy(io.Discard, x.streamed)
 	}()
-	x.followUpload(ctx, dropped)
+	x.followUpload(ctx, dropped, func() bool { return false })
 	if x.isUploading() { // the server would wait for the rest, or take it for the next request
 		x.endResponse()
 		x.hangUp()

@@ -115,8 +115,7 @@ func (c *client) mayRead() bool {
 func (c *client) probe() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if wrapped, ok := socketOf(c.r).conn.(interface{ client() *clientConn }); ok && !c.answering {
-		conn := wrapped.client()
+	if conn := clientConnOf(socketOf(c.r).conn); conn != nil && !c.answering {
 		_ = conn.SetWriteDeadline(time.Now().Add(slowClientTime))
 		if conn.beginResponse() != nil {
 			duplex.Drop(conn)

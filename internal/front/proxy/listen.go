@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"io"
 	"net"
+	"net/http"
 	"sync/atomic"
 
 	"tidewell/internal/duplex"
@@ -13,10 +14,11 @@ import (
 // statusStart is how every response to HTTP/1 begins.
 const statusStart = "HTTP/1."
 
-// clientConn lies between net/http and an HTTP/1 client, above any TLS, so that a response can be begun before it is known.
+// clientConn lies between net/http and an HTTP/1 client, above any TLS, so that a response can be begun and ended ahead of it.
 type clientConn struct {
 	net.Conn
 	isBegun atomic.Bool
+	isEnded atomic.Bool // the response has had its last byte, so the ending that net/http adds is left out
 }
 
 // beginResponse sends statusStart, which is then left out of the next write.
@@ -26,7 +28,25 @@ func (c *clientConn) beginResponse() error {
 	return err
 }
 
+// noteState is a server's ConnState. A connection is idle once net/http has written all of a response.
+func noteState(conn net.Conn, state http.ConnState) {
+	if client := clientConnOf(conn); client != nil && state == http.StateIdle {
+		client.isEnded.Store(false)
+	}
+}
+
+// clientConnOf returns nil for a connection of HTTP/2 over TLS, or from another node.
+func clientConnOf(conn net.Conn) *clientConn {
+	if wrapped, ok := conn.(interface{ client() *clientConn }); ok {
+		return wrapped.client()
+	}
+	return nil
+}
+
 func (c *clientConn) Write(p []byte) (int, error) {
+	if c.isEnded.Load() {
+		return len(p), nil
+	}
 	sent := 0
 	if c.isBegun.Swap(false) {
 		sent = min(len(statusStart), len(p))

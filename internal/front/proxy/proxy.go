@@ -126,7 +126,7 @@ func (p *Proxy) Server() *http.Server {
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams: maxStreams, MaxReceiveBufferPerStream: streamWindowBytes, MaxReceiveBufferPerConnection: maxStreams * streamWindowBytes,
 		},
-		ConnContext: noteSocket, DisableGeneralOptionsHandler: true, ErrorLog: slog.NewLogLogger(p.opts.Logger.Handler(), slog.LevelDebug),
+		ConnContext: noteSocket, ConnState: noteState, DisableGeneralOptionsHandler: true, ErrorLog: slog.NewLogLogger(p.opts.Logger.Handler(), slog.LevelDebug),
 	}
 }
 

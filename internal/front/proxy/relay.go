@@ -56,9 +56,19 @@ func (x *exchange) relay(ctx context.Context, resp *upstream.Response) error {
 	x.relayBody(resp)
 	// An HTTP/2 client stops sending at such a status, and its response cannot end before the handler does.
 	if accepted || x.r.ProtoMajor == 1 {
-		x.followUpload(context.WithoutCancel(ctx), resp.Sent())
+		x.followUpload(context.WithoutCancel(ctx), resp.Sent(), resp.IsDeserted)
+	}
+	if x.forEntry && x.isUploading() {
+		x.tellEntryOfDesertion()
 	}
 	return nil
+}
+
+// tellEntryOfDesertion ends this side of the stream, since the app takes no more of the body.
+func (x *exchange) tellEntryOfDesertion() {
+	_ = http.NewResponseController(x.w).Flush()
+	x.endResponse()
+	_ = duplex.Stream{Conn: socketOf(x.r).conn}.CloseWrite()
 }
 
 // relayBody passes the body and the trailer on, or ends the handler.
@@ -100,20 +110,25 @@ func endingOf(r *http.Request, resp *http.Response) ending {
 }
 
 // endResponse ends a flushed response while the handler goes on with the upload. The server
-// would end it a second time, so the connection is closed when the handler returns.
+// would end it a second time. Only a client's connection can leave that out; any other is closed by finish.
 func (x *exchange) endResponse() {
-	conn := socketOf(x.r).conn
-	switch x.lacks {
+	conn, lacks := socketOf(x.r).conn, x.lacks
+	x.lacks = nothing
+	switch lacks {
 	case nothing:
 		return
 	case lastChunk:
 		last := bytes.NewBufferString("0\r\n")
 		_ = x.trailer.Write(last)
 		_, _ = conn.Write(append(last.Bytes(), "\r\n"...))
+		if client := clientConnOf(conn); client != nil {
+			client.isEnded.Store(true)
+			return
+		}
 	case closing:
 		_ = duplex.Stream{Conn: conn}.CloseWrite()
 	}
-	x.lacks, x.endedEarly = nothing, true
+	x.endedEarly = true
 }
 
 // hangUp closes an HTTP/1 connection at once. The server would first wait for the rest of the request's body.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -13,7 +14,18 @@ import (
 // MaxResponseHeaderBytes bounds the memory that a server's header can take.
 const MaxResponseHeaderBytes = 1 << 20
 
+// glanceTime bounds a read that only looks for the end of a connection.
+const glanceTime = 10 * time.Millisecond
+
 var errHeaderTooLong = errors.New("the response header is over 1 MiB")
+
+// AppConn is a connection to an app on this node, which knows more of its other end than TCP tells.
+type AppConn interface {
+	// NoteUpgrade says that the connection carries HTTP no longer.
+	NoteUpgrade()
+	// IsHeld reports whether the app still has its end open, if only to read.
+	IsHeld() bool
+}
 
 // Response is a server's answer. Read its body with either Read or CopyTo, and call
 // Close, not Body.Close, which would wait for the rest of it.
@@ -78,11 +90,27 @@ func (r *Response) CopyTo(w io.Writer, flush func()) error {
 
 // Upgraded returns the connection after a 101 response. Reads still pass the gate.
 func (r *Response) Upgraded() Stream {
+	if app, ok := r.conn.socket.(AppConn); ok {
+		app.NoteUpgrade()
+	}
 	return Stream{Conn: r.conn.socket, Reader: r.conn.in}
 }
 
 // Sent is closed once no more of the request's body will be sent. A server may go on reading after it has answered.
 func (r *Response) Sent() <-chan struct{} { return r.sent }
+
+// IsDeserted reports whether the server has closed, and so will read no more of the request's body.
+// Call it only after the response's end, and while the body is unfinished: it drops what else has come.
+func (r *Response) IsDeserted() bool {
+	socket := r.conn.socket
+	_ = socket.SetReadDeadline(time.Now().Add(glanceTime))
+	defer func() { _ = socket.SetReadDeadline(time.Time{}) }()
+	if _, err := io.Copy(io.Discard, struct{ io.Reader }{socket}); errors.Is(err, os.ErrDeadlineExceeded) {
+		return false
+	}
+	app, ok := socket.(AppConn)
+	return !ok || !app.IsHeld()
+}
 
 // giveUp ends the exchange with its context. A client that has its answer may leave while the
 // end of its upload is still on the way, so that is given time.

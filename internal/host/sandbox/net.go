@@ -175,6 +175,15 @@ func (n *Net) Unread() map[[2]netip.AddrPort]int {
 	return unread
 }
 
+// HoldsOtherEnd reports whether a process may still have the other end of a connection from Dial open.
+func (n *Net) HoldsOtherEnd(conn *net.TCPConn) bool {
+	near, far := conn.LocalAddr().(*net.TCPAddr), conn.RemoteAddr().(*net.TCPAddr)
+	sockets, err := n.sockets()
+	return err != nil || slices.ContainsFunc(sockets, func(socket *netlink.Socket) bool {
+		return socket.INode != 0 && int(socket.ID.SourcePort) == far.Port && int(socket.ID.DestinationPort) == near.Port
+	})
+}
+
 func (n *Net) close() {
 	for _, resource := range n.resources {
 		_ = resource.Close()

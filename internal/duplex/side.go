@@ -1,0 +1,46 @@
+package duplex
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+var errNotTaken = errors.New("the other end takes no more")
+
+// side is one of the connections of a splice. The kernel reports a reset only once, to a read or to a write,
+// and shows later reads a clean end. So a side remembers one that went to a write.
+type side struct {
+	Stream
+	sending  sync.Mutex
+	wasReset bool // guarded by sending
+}
+
+// send runs a write, or the sending of the end.
+func (s *side) send(write func() error) error {
+	s.sending.Lock()
+	defer s.sending.Unlock()
+	err := write()
+	if err == nil {
+		return nil
+	}
+	// A reset that follows a clean end is EPIPE.
+	s.wasReset = s.wasReset || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.ETIMEDOUT)
+	return fmt.Errorf("%w: %w", errNotTaken, err)
+}
+
+func (s *side) Read(p []byte) (int, error) {
+	n, err := s.Stream.Read(p)
+	if errors.Is(err, io.EOF) && tcpInfo(s).State == unix.BPF_TCP_CLOSE {
+		s.sending.Lock() // no write blocks in that state
+		defer s.sending.Unlock()
+		if s.wasReset {
+			return n, syscall.ECONNRESET
+		}
+	}
+	return n, err
+}
