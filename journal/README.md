@@ -135,9 +135,9 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [revoked-token-returns](bug-revoked-token-returns.md) | B3 | A revoked token could come back, by a late copy of its creation or with a recovered shard | Fixed |
 | [header-spellings](bug-header-spellings.md) | B4 | A client could forge the platform's headers by writing them with dots | Fixed |
 | [ports-on-other-addresses](bug-ports-on-other-addresses.md) | B4 | An app could reach a node's API and peer ports at an address that the node does not advertise | Fixed |
-| [fork-beside-mremap](bug-fork-beside-mremap.md) | B5 | After a wake, a child that is forked while another thread is in `mremap` or `madvise` can find that range empty | Open |
-| [pager-follows-spawned-child](bug-pager-follows-spawned-child.md) | B5 | After a wake, threads that call `mremap` while another starts a child can find zeros or another buffer's content | Open |
-| [same-size-and-time](bug-same-size-and-time.md) | B5 | A mapped file that is replaced during a sleep by one of equal size and modification time is taken for the old one | Open |
+| [fork-beside-mremap](bug-fork-beside-mremap.md) | B5 | After a wake, a child that was forked while another thread was in `mremap` could find that range empty | Fixed |
+| [pager-follows-spawned-child](bug-pager-follows-spawned-child.md) | B5 | After a wake, threads that call `mremap` while another starts a child can find zeros or another buffer's content | Fixed |
+| [same-size-and-time](bug-same-size-and-time.md) | B5 | A mapped file that is replaced during a sleep by one of equal size and modification time is taken for the old one | Fixed |
 | [cut-response-looks-whole](bug-cut-response-looks-whole.md) | B6 | A response that was broken off reached the client as a complete one | Fixed |
 | [unread-form-cuts-response](bug-unread-form-cuts-response.md) | B6 | A long response was cut when the app had not read a form of 8 to 32 KB | Fixed |
 | [redis-older-snapshot](bug-redis-older-snapshot.md) | B7 | A clean stop could take an older Redis snapshot for the final one | Fixed |
@@ -150,12 +150,13 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [connect-repeated](bug-connect-repeated.md) | B9 | A blocking `connect` that a sleep interrupts fails with `EISCONN` after the wake | Fixed |
 | [data-listing-offsets](bug-data-listing-offsets.md) | B9 | A walk of a folder in `/data` skipped or repeated names across a sleep | Fixed |
 | [fifo-hang-up](bug-fifo-hang-up.md) | B9 | A named pipe that has had no writer yet reads end of file after a wake | Fixed |
+| [held-calls-interrupted](bug-held-calls-interrupted.md) | B9 | After a wake, a signal can make a few rare memory calls, such as `mremap` with `MREMAP_DONTUNMAP`, fail with `EINTR` | Partly fixed |
 | [interrupted-calls](bug-interrupted-calls.md) | B9 | A sleep or a survey makes an `epoll_wait` with a timeout fail with `EINTR` | Partly fixed |
 | [tmp-listing-offsets](bug-tmp-listing-offsets.md) | B9 | A listing of a folder in `/tmp` that is open across a sleep skips and repeats names | Fixed |
 | [child-start-time](bug-child-start-time.md) | B10 | Processes have new start times after a wake, so a library that knows them by those, such as psutil, takes them for others | Partly fixed |
 | [clock-runs-back](bug-clock-runs-back.md) | B10 | `CLOCK_MONOTONIC` can run backwards across a sleep | Fixed |
 | [memfd-seals](bug-memfd-seals.md) | B10 | A memfd made with `MFD_NOEXEC_SEAL` is read-only after a wake | Fixed |
-| [mremap-after-wake](bug-mremap-after-wake.md) | B10 | `mremap` fails with `EFAULT` on a range that was opened up partly before and partly after a sleep | Open |
+| [mremap-after-wake](bug-mremap-after-wake.md) | B10 | `mremap` fails with `EFAULT` on a range of which one part was mapped before a sleep and another after it | Partly fixed |
 | [node-clock-fix-dropped](bug-node-clock-fix-dropped.md) | B10 | A `Procfile` line that contains `-permission` makes Node's `performance` clock fall behind at every sleep | Fixed |
 | [pi-mutex-aborts](bug-pi-mutex-aborts.md) | B10 | An app with a thread that waits for a priority-inheriting mutex aborts at its wake | Fixed |
 | [signal-at-wake](bug-signal-at-wake.md) | B10 | A signal that arrives as an app wakes does not end the `pause()` that it waits in | Fixed |
@@ -180,10 +181,10 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [database-escapes-cpus](bug-database-escapes-cpus.md) | B14 | PostgreSQL is not held to its app's `--cpus` | Fixed |
 | [deep-build](bug-deep-build.md) | B14 | A build that nests folders very deeply keeps its node from starting again | Fixed |
 | [logs-memory](bug-logs-memory.md) | B14 | Many `logs` calls at once can exhaust a node's memory | Fixed |
-| [mappings-memory](bug-mappings-memory.md) | B14 | Saving an app with very many mappings costs the node more memory than the app's limit | Open |
+| [mappings-memory](bug-mappings-memory.md) | B14 | Saving an app with very many mappings costs the node more memory than the app's limit | Fixed |
 | [run-multiplies-limits](bug-run-multiplies-limits.md) | B14 | Each `tidewell run` command gets the app's whole memory limit again | Fixed |
 | [shared-file-locks](bug-shared-file-locks.md) | B14 | One app's lock on a shared read-only file blocks another app's | Open |
-| [sleep-lifts-memory-limit](bug-sleep-lifts-memory-limit.md) | B14 | An app that sleeps and wakes can hold several times its memory limit | Open |
+| [sleep-lifts-memory-limit](bug-sleep-lifts-memory-limit.md) | B14 | An app that sleeps and wakes can hold several times its memory limit | Fixed |
 | [token-sets-any-limit](bug-token-sets-any-limit.md) | B14 | A token for one app can give that app any limits | Fixed |
 | [upload-names-memory](bug-upload-names-memory.md) | B14 | A small upload with very long names can exhaust a node's memory | Fixed |
 | [drained-never-renewed](bug-drained-never-renewed.md) | B15 | A sleeping stack that a drain has moved misses package updates, and `ls` does not say so | Fixed |
@@ -192,9 +193,12 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [cut-archive-restores](bug-cut-archive-restores.md) | B | A `data.tar` that was cut after a file of zeros was "Restored", without its later files | Fixed |
 | [damaged-image-file](bug-damaged-image-file.md) | B | A `docker save` file with a changed byte was deployed and served | Fixed |
 | [dotted-variable-dropped](bug-dotted-variable-dropped.md) | B | A variable with a dot in its name does not reach the server of a container image whose `/bin/sh` is dash | Partly fixed |
+| [early-answer-breaks-next](bug-early-answer-breaks-next.md) | B | The request after an upload that was answered early got no answer | Fixed |
 | [env-list-reads-back](bug-env-list-reads-back.md) | B | What `env list` printed did not always read back as the same variables | Fixed |
+| [goodbye-is-cut](bug-goodbye-is-cut.md) | B | What an app sent on an upgraded connection as it was stopped was cut by a reset | Fixed |
 | [ignored-files-uploaded](bug-ignored-files-uploaded.md) | B | Patterns in `.tidewellignore` uploaded files that git would leave out, and left out some that it would keep | Fixed |
 | [image-files-hidden](bug-image-files-hidden.md) | B | An image's files in `/data`, `/tmp`, `/run` or a linked `/etc` are hidden from its app | Partly fixed |
+| [old-node-misreads-image](bug-old-node-misreads-image.md) | B | During an upgrade, an old node woke a new image wrongly | Fixed |
 | [refused-write-readable](bug-refused-write-readable.md) | B | On a busy node, a write that a full volume had refused could still be read | Fixed |
 | [shell-line-rewritten](bug-shell-line-rewritten.md) | B | The `exec` that the platform puts before a plain command changed what some lines did | Fixed |
 | [drained-node-not-retired](bug-drained-node-not-retired.md) | C1 | Drained nodes that are stopped at once stay listed as down, and after a large shrink no remaining node can restart | Fixed |
@@ -222,12 +226,12 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [reset-socket-fails-save](bug-reset-socket-fails-save.md) | C5 | A save that is given up takes the pending `ECONNRESET` from a `SOCK_SEQPACKET` socket that has unread packets | Partly fixed |
 | [starved-node-boots](bug-starved-node-boots.md) | C5 | A node that is starved for 1.5 s, or a drain of a slow disk, makes awake stacks boot with an empty cache | Open |
 | [successor-lacks-files](bug-successor-lacks-files.md) | C5 | A drain after a package update could empty a cache | Fixed |
-| [forks-killed](bug-forks-killed.md) | C6 | Children that are forked after a wake can be killed for memory although they only read | Open |
+| [forks-killed](bug-forks-killed.md) | C6 | After a wake, a long chain of children that each fork the next can be killed for memory although they only read | Partly fixed |
 | [full-unix-socket](bug-full-unix-socket.md) | C6 | An app with a full Unix socket boots at its wake | Fixed |
 | [high-port-listener](bug-high-port-listener.md) | C6 | An app that connects to its own listener on a port above 32767 can boot at its wake, with an empty cache | Fixed |
-| [joined-mappings-overcommit](bug-joined-mappings-overcommit.md) | C6 | An app whose untouched allocations add up to more than the node's memory boots at its wake | Open |
+| [joined-mappings-overcommit](bug-joined-mappings-overcommit.md) | C6 | An app whose untouched allocations add up to more than the node's memory boots at its wake | Fixed |
 | [loop-device-removal](bug-loop-device-removal.md) | C6 | On a busy node, an app with SQLite open in `/data` now and then booted at its wake | Fixed |
-| [mapped-file-permissions](bug-mapped-file-permissions.md) | C6 | An app that maps a file of `/data` and then makes it read-only boots at its wake | Open |
+| [mapped-file-permissions](bug-mapped-file-permissions.md) | C6 | An app that maps a file of `/data` and then makes it read-only boots at its wake | Fixed |
 | [nameless-file-over-quota](bug-nameless-file-over-quota.md) | C6 | An app with a deleted or nameless file open in `/data` boots at its wake if the volume is past its limit | Open |
 | [open-etc-file](bug-open-etc-file.md) | C6 | An app that has `/etc/hosts` or a similar file open as it sleeps boots at its wake | Fixed |
 | [slow-save-stops-database](bug-slow-save-stops-database.md) | C6 | Beside an app with a large heap, a sleep can stop PostgreSQL and end its sessions | Fixed |
@@ -251,15 +255,15 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [h2-upload-blocks](bug-h2-upload-blocks.md) | C9 | One HTTP/2 upload that its app was slow to read blocked every other body on its connection | Fixed |
 | [late-refusals](bug-late-refusals.md) | C9 | A starved node can refuse a request later than the promised 5 s, or with a 502 or 504 | Partly fixed |
 | [pipelined-refusal](bug-pipelined-refusal.md) | C9 | A pipelined request was refused by an idle app | Fixed |
-| [pool-grows](bug-pool-grows.md) | C9 | Under sustained overload the proxy's pool of connections keeps growing | Open |
-| [refusals-without-fault](bug-refusals-without-fault.md) | C9 | Requests can be refused with no fault in force, as during the drain of a large stack | Open |
+| [pool-grows](bug-pool-grows.md) | C9 | Requests to an app that answers none pile up until they take half of the node's file descriptors | Partly fixed |
+| [refusals-without-fault](bug-refusals-without-fault.md) | C9 | With no fault in force, a request that waits over 4.5 s for an app to boot is refused, and one check saw refusals that nobody has explained | Partly fixed |
 | [refused-after-kill](bug-refused-after-kill.md) | C9 | Connections to PostgreSQL are refused for some milliseconds after it is killed | Fixed |
 | [refused-upload-reset](bug-refused-upload-reset.md) | C9 | A large upload that was refused got a reset in place of its 503 | Fixed |
 | [reset-unseen](bug-reset-unseen.md) | C9 | A client's reset went unseen if it had sent more, and its request kept the stack awake | Fixed |
 | [sent-to-dead-home](bug-sent-to-dead-home.md) | C9 | A request that came just after its app's home had died got a 502 that was not safe to retry | Fixed |
-| [slow-takeover](bug-slow-takeover.md) | C9 | A takeover or a cold start can take longer than the promised 10 s | Open |
+| [slow-takeover](bug-slow-takeover.md) | C9 | A takeover can take longer than the promised 10 s if the other replica has missed a large import, or if kept files must be fetched | Partly fixed |
 | [stale-disk-estimate](bug-stale-disk-estimate.md) | C9 | After one busy moment, wakes could avoid a node for good | Fixed |
-| [stuck-disk-hangs](bug-stuck-disk-hangs.md) | C9 | A request can hang without limit on a stuck read of an app's files, or behind slow disks | Open |
+| [stuck-disk-hangs](bug-stuck-disk-hangs.md) | C9 | A request can wait without limit behind two slow disks, or on a stuck read if the app has no other replica or goes on writing to `/data` | Partly fixed |
 | [unanswered-in-chaos](bug-unanswered-in-chaos.md) | C9 | Under mixed faults, requests have gone unanswered for 45 s | Open |
 | [wake-target-missed](bug-wake-target-missed.md) | C9 | Wakes in a storm miss the target of 500 ms at p99, and the target's 1,000 machines have never run | Open |
 | [full-database-stuck](bug-full-database-stuck.md) | C10 | A full database could refuse the `TRUNCATE` or `VACUUM` that would make room | Fixed |
@@ -281,8 +285,10 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [cut-off-home-unaware](bug-cut-off-home-unaware.md) | C | A home that was cut off held its open requests, and ran on, for as long as they were quiet | Fixed |
 | [expired-own-certificate](bug-expired-own-certificate.md) | C | An expired certificate of the operator's was served although a valid one had been given | Fixed |
 | [failed-commit-leaves-cluster](bug-failed-commit-leaves-cluster.md) | C | A restore that failed at its commit left the database over its quota | Fixed |
+| [h2-answer-ends-late](bug-h2-answer-ends-late.md) | C | A response to an open HTTP/2 request ended 30 s after the app had closed | Fixed |
 | [hyphens-get-no-certificate](bug-hyphens-get-no-certificate.md) | C | An app with a name such as `my--shop` was deployed, and never got a certificate | Fixed |
 | [joining-node-speaks-no-tls](bug-joining-node-speaks-no-tls.md) | C | A node that waits for its cluster fails the handshake for a name with an issued certificate, where it should answer 503 | Partly fixed |
+| [rebalance-ends-commands](bug-rebalance-ends-commands.md) | C | A move that only evened out load ended a command, a migration, a backup or a restore after 30 s | Fixed |
 | [run-under-nohup](bug-run-under-nohup.md) | C | `nohup tidewell run` from a terminal failed with "bad file descriptor" | Fixed |
 | [trial-crowds-volumes](bug-trial-crowds-volumes.md) | C | One app's backup made another app's writes fail for lack of disk | Fixed |
-| [verbs-need-current-files](bug-verbs-need-current-files.md) | C | If the current release's files are lost, a deploy, a rollback, a backup and `psql` all fail | Open |
+| [verbs-need-current-files](bug-verbs-need-current-files.md) | C | If the current release's files were lost, a deploy, a rollback, a backup and `psql` all failed | Fixed |
