@@ -16,7 +16,7 @@ Images need no change.
 
 **Wrong guesses.** Looking for pending signals just before `rt_sigreturn` only narrows the gap. `PTRACE_DETACH` interrupts the call that the thread is entering, so the tracing thread ends instead.
 The first version also stopped threads that had no call to make at a call's entry. The sandbox's seccomp filter answered their call number -1 in RAX, which killed Node and Redis.
-The engine's tests had passed, so their filter now answers the same way.
+The engine's tests had passed, so their filter now answers the same way. It also waited for ever for the leader of a process that was killed just then.
 
 **Cost.** About 1 ms on a wake's first answer: 2.7 to 3.8 ms for Node, 0.6 to 1.2 for Redis and 7.6 to 8.6 for PostgreSQL, in one run each of the engine's benchmarks on a busy machine.
 

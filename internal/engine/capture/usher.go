@@ -94,7 +94,9 @@ func (u *usher) lead(arrivals []*arrival) error {
 		moving = append(moving, a.threads...)
 	}
 	for pause := patientBackoff(u.init); len(moving) > 0; {
-		if moving = slices.DeleteFunc(moving, (*tracee).stopForUsher); len(moving) > 0 {
+		// A dead leader is not reported while its other threads are traced.
+		moving = slices.DeleteFunc(moving, func(t *tracee) bool { return t.stopForUsher() || pause.delay == slowestPoll && hasDied(t.tid) })
+		if len(moving) > 0 {
 			if err := pause.wait(); err != nil {
 				return err
 			}
