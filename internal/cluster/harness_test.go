@@ -39,12 +39,16 @@ type node struct {
 // newNodes prepares nodes that all have the first three as seeds.
 func newNodes(t *testing.T, count int) []*node {
 	t.Parallel()
+	// The tests sync thousands of logs at once, and none is about how fast a shared disk is.
+	dir, err := os.MkdirTemp("/dev/shm", "tidewell-cluster-")
+	require.NoError(t, err)
+	t.Cleanup(func() { assert.NoError(t, os.RemoveAll(dir)) })
 	nodes := make([]*node, count)
 	var seeds []string
 	for i := range nodes {
 		name := fmt.Sprint("n", i)
 		nodes[i] = &node{t: t, cfg: cluster.Config{
-			Dir: filepath.Join(t.TempDir(), name), Key: peertest.Key, Name: name, Machine: name, PeerAddr: peertest.ReserveAddr(t),
+			Dir: filepath.Join(dir, name), Key: peertest.Key, Name: name, Machine: name, PeerAddr: peertest.ReserveAddr(t),
 			ProbeGap: 300 * time.Millisecond, RepairAfter: time.Hour, OpenMachine: openTape,
 			Logger: slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("on", name),
 		}}

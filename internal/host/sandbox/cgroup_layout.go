@@ -106,7 +106,7 @@ func (l cgroupLayout) newTree() (*cgroupTree, error) {
 	if err != nil {
 		return nil, err
 	}
-	l.removeStaleTrees()
+	go l.removeStaleTrees() // which can take many seconds on a busy machine
 	name := fmt.Sprintf("%s%d-%d", treePrefix, os.Getpid(), treeCount.Add(1))
 	err = l.mkdir(name)
 	if err == nil {

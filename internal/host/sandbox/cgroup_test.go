@@ -1,9 +1,12 @@
 package sandbox
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -54,6 +57,16 @@ func TestLimitFiles(t *testing.T) {
 			require.Equal(t, value, string(got), name)
 		}
 	}
+}
+
+func TestTheTreesOfDeadNodesAreRemoved(t *testing.T) {
+	const beyondAnyPID = 1<<22 + 1
+	dir := t.TempDir()
+	dead, live := filepath.Join(dir, fmt.Sprint(treePrefix, beyondAnyPID, "-1")), filepath.Join(dir, treePrefix+"1-1")
+	require.NoError(t, errors.Join(os.MkdirAll(dead+"/1", 0o755), os.MkdirAll(live+"/1", 0o755)))
+	_, _ = cgroupLayout{dirs: map[string]string{"cpu": dir, "memory": dir}}.newTree() // it fails later, for lack of control files
+	require.Eventually(t, func() bool { _, err := os.Stat(dead); return err != nil }, time.Minute, time.Millisecond)
+	require.DirExists(t, live+"/1")
 }
 
 func TestCgroupThatLacksAControllerIsRefused(t *testing.T) {
