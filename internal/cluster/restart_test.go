@@ -3,7 +3,6 @@ package cluster_test
 import (
 	"context"
 	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -35,7 +34,7 @@ func TestWipedAndRolledBackDisksRejoinAsNewNodes(t *testing.T) {
 	n, id := nodes[0], nodes[0].id()
 
 	n.stop()
-	older := filepath.Join(t.TempDir(), "older")
+	older := nodes[0].cfg.Dir + ".older"
 	require.NoError(t, os.CopyFS(older, os.DirFS(n.cfg.Dir)))
 	start(n)
 	require.Equal(t, id, n.id())
