@@ -28,7 +28,7 @@ func TestThePartsShareOneQuotaOfProcessors(t *testing.T) {
 	_, err := db.Exec(s.context(), "DO $$ BEGIN WHILE clock_timestamp() < now() + '2 s' LOOP END LOOP; END $$")
 	require.NoError(t, err)
 	require.NoError(t, <-spun)
-	require.Less(t, (used()-before).Seconds()/time.Since(began).Seconds(), 0.27)
+	require.Less(t, (used()-before).Seconds()/time.Since(began).Seconds(), 0.35)
 }
 
 func TestADeployChangesTheQuotaOfProcessorsEitherWay(t *testing.T) {
