@@ -19,6 +19,6 @@ var bugs = []bug{
 	{"load/starved_home_boots.py", "bug-starved-node-boots.md", race},
 	{"load/storm_misses_target.py", "bug-wake-target-missed.md", race},
 	{"load/stuck_read_hangs_alone.py", "bug-stuck-disk-hangs.md", slow},
-	{"load/takeover_waits_for_follower.py", "bug-slow-takeover.md", slow},
+	{"load/takeover_waits_for_follower.py", "bug-slow-takeover.md", race},
 	{"tenants/known22_shared_file_locks.py", "bug-shared-file-locks.md", quick},
 }
