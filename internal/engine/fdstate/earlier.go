@@ -3,6 +3,7 @@ package fdstate
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -52,7 +53,8 @@ func (s *State) OutgrowsEarlierRelease() bool {
 			return true
 		}
 	}
-	return slices.ContainsFunc(s.Descriptions, func(d description) bool {
+	hasNamedClient := slices.ContainsFunc(slices.Collect(maps.Values(s.socketsToBind())), s.isPair)
+	return len(s.Flocks) > 0 || hasNamedClient || slices.ContainsFunc(s.Descriptions, func(d description) bool {
 		isListing := d.Flags&unix.O_DIRECTORY != 0 && d.Offset >= firstNameOffset && onVolume(d.Path)
 		return isListing || d.Reset || d.NoHangUp || d.hasGivenUpLastWatch()
 	})

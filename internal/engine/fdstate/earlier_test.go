@@ -52,6 +52,13 @@ func TestOnlyStateThatAnEarlierReleaseWouldMisreadOutgrowsIt(t *testing.T) {
 	nameless := func(folder string) State {
 		return State{Objects: []object{{}}, Linkable: map[int]linkable{0: {Folder: []byte(folder)}}}
 	}
+	connection := func(clientName string) State {
+		door := []byte("/tmp/door")
+		return State{Descriptions: []description{
+			{Kind: kindUnix, Unix: &unixSocket{Name: door, Listening: true, Peer: peerNone}},
+			{Kind: kindUnix, Unix: &unixSocket{Name: door, Peer: 2}}, {Kind: kindUnix, Unix: &unixSocket{Name: []byte(clientName), Peer: 1}},
+		}}
+	}
 	for name, c := range map[string]struct {
 		State
 		outgrows bool
@@ -62,6 +69,9 @@ func TestOnlyStateThatAnEarlierReleaseWouldMisreadOutgrowsIt(t *testing.T) {
 		"a nameless file on the volume":  {nameless("/data"), true},
 		"a nameless file in /tmp":        {nameless("/tmp"), false},
 		"a memfd that may not be run":    {State{Objects: []object{{Seals: unix.F_SEAL_EXEC}}}, true},
+		"a flock that a mapping holds":   {State{Flocks: []mappedFlock{{Path: data}}}, true},
+		"a Unix client with a name":      {connection("/tmp/client"), true},
+		"a Unix client without one":      {connection(""), false},
 		"a reset":                        {open(description{Reset: true}), true},
 		"a named pipe with no hang-up":   {open(description{NoHangUp: true}), true},
 		"watches that tell the next":     {open(description{NextWatchID: 3, Notify: []inotifyWatch{{ID: 2}}}), false},
