@@ -26,3 +26,5 @@ The function is often called under the mount's lock, which ending the mount used
 **Cost.** A passing error, such as a lack of descriptors, now costs the stack a cold start on another node instead of one failed call.
 
 **Tests.** `TestNothingCommitsAfterAFailedRead`, `TestAHealedBlockIsServedThoughItCannotBeStored`.
+
+**The scripts now.** `mend_fails_wal_cut` passes. `bad_sector_wal_cut` passed with this fix, and has ended in "cannot tell" since [the node asks for checkpoints](bug-slow-takeover.md): all rows are there, but recovery no longer reads the sector that it garbles.

@@ -34,3 +34,5 @@ After the operator destroys an app and deploys it again, its tokens must be made
 
 **Tests.** `TestAnAbandonedStackDoesNotReturnWithItsQuorum`, `TestAStackGetsItsLostNameBackUnlessAnotherHasIt`, `TestANamesEraEndsWhenItsShardGetsNewMembers`,
 `TestAKeptNameEndsWithItsEra`, `TestSilenceIsNoLoss`, and "a former owner" in `TestALimitedTokenKeepsToWhatIsItsOwn`.
+
+**The scripts now.** `lost_name_splits_app` ends in "cannot tell": it needs `recover` to lose a name, and `recover` now gives each one back.

@@ -53,7 +53,7 @@ func (k knownFailures) Errorf(format string, args ...any) {
 	k.t.Logf("expected failure:"+format, args...)
 }
 
-// Expected to fail, in some runs: see journal/bug-late-refusals.md and journal/bug-starved-node-boots.md.
+// Its deadlines are expected to fail, in some runs: see journal/bug-late-refusals.md.
 // An app that never listens draws the refusals. The loops raise the whole machine's processor pressure, so this runs alone.
 func TestStarvedNodesRefuseInTimeAndKeepTheirStacks(t *testing.T) {
 	for name, starved := range map[string]int{"the home": 1, "every node": 3} {
@@ -100,10 +100,10 @@ func TestStarvedNodesRefuseInTimeAndKeepTheirStacks(t *testing.T) {
 			clients.Wait()
 			for name, a := range tenants {
 				after := a.read(home)
-				assert.Equal(known, before[name].Boot, after.Boot, "%s has booted", name)
-				assert.Positive(known, after.Cache, "%s has lost its cache", name)
+				assert.Equal(t, before[name].Boot, after.Boot, "%s has booted", name)
+				assert.Positive(t, after.Cache, "%s has lost its cache", name)
 			}
-			assert.Equal(known, epoch, c.Status("awake").Epoch, "it was taken over")
+			assert.Equal(t, epoch, c.Status("awake").Epoch, "it was taken over")
 		})
 	}
 }
