@@ -18,7 +18,10 @@ At first only `BRPOP` counted. A tester, a model, showed that a Sidekiq with a r
 **Fix, for the rest.** A read that fails, for any reason, counts as a job: the stack stays awake, or wakes 10 s after a sleep on order. The scan gets 20 s, or 2 s while a drain holds requests.
 An app with workers boots again after a crash, without waiting for a request or for a job to fall due.
 
-**Cost.** An app with a queue that no worker serves stays awake for a minute after each wake. An app with workers and a Redis password never sleeps by itself, and `status` says why.
+`delayed_job_unrun` still left one job of about 150 unrun. By reading, Sidekiq's poller takes a due job from `schedule` and pushes it in a second step, and the node's two reads before a sleep came within
+milliseconds of each other. An app with workers now gets another read a second later. That cause was not caught in the act, and the find is too rare for a few clean runs to prove it gone. A sleep on order reads once.
 
-**Test.** `TestJobsInDoubtKeepAStackAwakeForAWhile`, `TestAnotherWorkerThatWaitsHidesNoSidekiqJob`, `TestQueuesThatWereNotReadCountAsWork` and `TestAnAppWithWorkersBootsAgainAfterACrash`.
+**Cost.** An app with workers falls asleep a second later. An app with a queue that no worker serves stays awake for a minute after each wake. An app with workers and a Redis password never sleeps by itself, and `status` says why.
+
+**Test.** `TestJobsInDoubtKeepAStackAwakeForAWhile`, `TestAnotherWorkerThatWaitsHidesNoSidekiqJob`, `TestQueuesThatWereNotReadCountAsWork`, `TestAJobThatIsBetweenTwoKeysIsSeen` and `TestAnAppWithWorkersBootsAgainAfterACrash`.
 The last two finds were `large_cache_hides_jobs` and `overdue_job_left`.

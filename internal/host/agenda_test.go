@@ -104,6 +104,22 @@ func TestQueuesThatWereNotReadCountAsWork(t *testing.T) {
 	require.Contains(t, s.work(), "NOAUTH")
 }
 
+func TestAJobThatIsBetweenTwoKeysIsSeen(t *testing.T) {
+	t.Parallel()
+	s := workerStack(t)
+	eventually(t, "a job that comes after the first read counts", func() bool {
+		s.plant("CONFIG RESETSTAT")
+		reason := make(chan string, 1)
+		go func() { reason <- s.Busy(t.Context()) }()
+		eventually(t, "the first read is at its end", func() bool {
+			time.Sleep(50 * time.Millisecond) // or this would count as the cache's work
+			return len(reason) > 0 || strings.Contains(fmt.Sprint(s.redis("INFO", "commandstats").Val()), "cmdstat_scan:")
+		})
+		s.plant("SADD queues default", fmt.Sprintf(`LPUSH queue:default {"enqueued_at":%d}`, time.Now().Unix()))
+		return <-reason == "work is due in a moment"
+	})
+}
+
 func TestAnAppWithWorkersBootsAgainAfterACrash(t *testing.T) {
 	t.Parallel()
 	s := workerStack(t)

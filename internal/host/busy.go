@@ -8,6 +8,7 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/host/sandbox"
 	"tidewell/internal/host/service"
+	"tidewell/internal/wait"
 )
 
 // Busy watches for busySamples steps. A worker that polls is caught at work in a sample
@@ -18,10 +19,12 @@ const (
 	// busyShare is the share of one CPU from which a part counts as working. Idle
 	// runtimes and pollers stay near 1%.
 	busyShare, leastBusyShare = 0.1, 0.02
+	// secondLook outlasts the moment in which a worker moves a due job, and no key has it.
+	secondLook = time.Second
 )
 
 // Busy says why the stack must not sleep yet, or "" if it is idle. It watches the
-// stack for up to a second, so do not call it for a status page: keep its answer.
+// stack for a second or two, so do not call it for a status page: keep its answer.
 func (in *Instance) Busy(ctx context.Context) string {
 	if reason := in.busyStarting(); reason != "" {
 		return reason
@@ -46,11 +49,15 @@ func (in *Instance) Busy(ctx context.Context) string {
 		}
 	}
 	in.mu.Lock()
-	cpus := in.release.Limits.CPUs
+	cpus, hasWorkers := in.release.Limits.CPUs, len(in.release.Workers) > 0
 	in.mu.Unlock()
 	if reason := judge(samples, cpus); reason != "" {
 		return reason
 	}
+	if reason := in.agenda(ctx, running).busy(); reason != "" || !hasWorkers {
+		return reason
+	}
+	wait.For(ctx, secondLook) // if ctx has ended, the read fails and says so
 	return in.agenda(ctx, running).busy()
 }
 
