@@ -151,6 +151,7 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [data-listing-offsets](bug-data-listing-offsets.md) | B9 | A walk of a folder in `/data` skipped or repeated names across a sleep | Fixed |
 | [fifo-hang-up](bug-fifo-hang-up.md) | B9 | A named pipe that has had no writer yet reads end of file after a wake | Fixed |
 | [held-calls-interrupted](bug-held-calls-interrupted.md) | B9 | After a wake, a signal can make a few rare memory calls, such as `mremap` with `MREMAP_DONTUNMAP`, fail with `EINTR` | Partly fixed |
+| [ignored-signal-interrupts](bug-ignored-signal-interrupts.md) | B9 | A signal that an app ignores, such as `SIGCHLD`, can end its `epoll_wait` or cut its write short if it comes around a sleep | Open |
 | [interrupted-calls](bug-interrupted-calls.md) | B9 | A sleep or a survey makes an `epoll_wait` with a timeout fail with `EINTR` | Partly fixed |
 | [tmp-listing-offsets](bug-tmp-listing-offsets.md) | B9 | A listing of a folder in `/tmp` that is open across a sleep skips and repeats names | Fixed |
 | [child-start-time](bug-child-start-time.md) | B10 | Processes have new start times after a wake, so a library that knows them by those, such as psutil, takes them for others | Partly fixed |
@@ -225,11 +226,14 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [refused-release-kills-app](bug-refused-release-kills-app.md) | C5 | A release that is too large to store is refused, and takes the running app and its cache with it | Fixed |
 | [reset-socket-fails-save](bug-reset-socket-fails-save.md) | C5 | A save that is given up takes the pending `ECONNRESET` from a `SOCK_SEQPACKET` socket that has unread packets | Partly fixed |
 | [starved-node-boots](bug-starved-node-boots.md) | C5 | A node that is starved for 1.5 s, or a drain of a slow disk, makes awake stacks boot with an empty cache | Open |
+| [stop-all-loses-keys](bug-stop-all-loses-keys.md) | C5 | If all nodes are stopped together, an awake app can lose its cache | Open |
 | [successor-lacks-files](bug-successor-lacks-files.md) | C5 | A drain after a package update could empty a cache | Fixed |
 | [forks-killed](bug-forks-killed.md) | C6 | After a wake, a long chain of children that each fork the next can be killed for memory although they only read | Partly fixed |
 | [full-unix-socket](bug-full-unix-socket.md) | C6 | An app with a full Unix socket boots at its wake | Fixed |
 | [high-port-listener](bug-high-port-listener.md) | C6 | An app that connects to its own listener on a port above 32767 can boot at its wake, with an empty cache | Fixed |
+| [java-child-boots](bug-java-child-boots.md) | C6 | A Java app that keeps a child process loses its memory at every sleep, and boots at its wake | Open |
 | [joined-mappings-overcommit](bug-joined-mappings-overcommit.md) | C6 | An app whose untouched allocations add up to more than the node's memory boots at its wake | Fixed |
+| [lazy-free-boots](bug-lazy-free-boots.md) | C6 | Memory that an app has given back with `MADV_FREE` counts against its limit after a wake, so it can boot | Open |
 | [loop-device-removal](bug-loop-device-removal.md) | C6 | On a busy node, an app with SQLite open in `/data` now and then booted at its wake | Fixed |
 | [mapped-file-permissions](bug-mapped-file-permissions.md) | C6 | An app that maps a file of `/data` and then makes it read-only boots at its wake | Fixed |
 | [nameless-file-over-quota](bug-nameless-file-over-quota.md) | C6 | An app with a deleted or nameless file open in `/data` boots at its wake if the volume is past its limit | Open |
@@ -241,6 +245,7 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [outbound-call-looks-idle](bug-outbound-call-looks-idle.md) | C7 | An app was put to sleep in the middle of an outbound call, which was then reset | Fixed |
 | [failed-deploy-stops-workers](bug-failed-deploy-stops-workers.md) | C8 | After a failed deploy of an app with a fixed `PORT`, its workers stay stopped until a request comes | Fixed |
 | [hold-file-rewritten](bug-hold-file-rewritten.md) | C8 | An app can be put to sleep while it rewrites `awake-until` | Fixed |
+| [password-keeps-awake](bug-password-keeps-awake.md) | C8 | An app that has a worker, and a password on its Redis, never sleeps by itself | Open |
 | [past-wake-time](bug-past-wake-time.md) | C8 | A move or sleep while a job is due can leave the stack asleep for good with its jobs unrun | Fixed |
 | [queues-misread](bug-queues-misread.md) | C8 | Jobs are misread from the queues, and are frozen or never woken for | Fixed |
 | [renewal-drops-wake](bug-renewal-drops-wake.md) | C8 | A renewal after a package update forgets the app's `wake-at` | Fixed |
@@ -253,6 +258,7 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [cut-waits-for-upload](bug-cut-waits-for-upload.md) | C9 | A response that the app broke off stayed open while the client's upload was unfinished | Fixed |
 | [fixed-port-deploy-drops](bug-fixed-port-deploy-drops.md) | C9 | A deploy or restart of an app with a fixed `PORT` fails its open requests after 1 s | Fixed |
 | [h2-upload-blocks](bug-h2-upload-blocks.md) | C9 | One HTTP/2 upload that its app was slow to read blocked every other body on its connection | Fixed |
+| [large-mapping-wakes-slowly](bug-large-mapping-wakes-slowly.md) | C9 | An app that maps a very large file wakes slowly the first time after its node has restarted | Open |
 | [late-refusals](bug-late-refusals.md) | C9 | A starved node can refuse a request later than the promised 5 s, or with a 502 or 504 | Partly fixed |
 | [pipelined-refusal](bug-pipelined-refusal.md) | C9 | A pipelined request was refused by an idle app | Fixed |
 | [pool-grows](bug-pool-grows.md) | C9 | Requests to an app that answers none pile up until they take half of the node's file descriptors | Partly fixed |
@@ -261,6 +267,7 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [refused-upload-reset](bug-refused-upload-reset.md) | C9 | A large upload that was refused got a reset in place of its 503 | Fixed |
 | [reset-unseen](bug-reset-unseen.md) | C9 | A client's reset went unseen if it had sent more, and its request kept the stack awake | Fixed |
 | [sent-to-dead-home](bug-sent-to-dead-home.md) | C9 | A request that came just after its app's home had died got a 502 that was not safe to retry | Fixed |
+| [shared-memory-wakes-slowly](bug-shared-memory-wakes-slowly.md) | C9 | An app with hundreds of megabytes of shared memory takes over 500 ms to wake | Open |
 | [slow-takeover](bug-slow-takeover.md) | C9 | A takeover can take longer than the promised 10 s if the other replica has missed a large import, or if kept files must be fetched | Partly fixed |
 | [stale-disk-estimate](bug-stale-disk-estimate.md) | C9 | After one busy moment, wakes could avoid a node for good | Fixed |
 | [stuck-disk-hangs](bug-stuck-disk-hangs.md) | C9 | A request can wait without limit behind two slow disks, or on a stuck read if the app has no other replica or goes on writing to `/data` | Partly fixed |
