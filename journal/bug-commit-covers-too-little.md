@@ -15,5 +15,6 @@ A tester then lost the rename of a file that was synced before a sleep, so renam
 Committing every `unlink` would make `rm -r` wait for a quorum once a file. PostgreSQL's volume is as before, since it syncs all that it relies on.
 
 **Cost.** One more round to a quorum for each SQLite transaction in rollback mode, and an `fsync` also waits for other files' pending writes.
+Renaming 3,000 files that were older than the wake took 5.3 s, against 1.0 s at `5369cf9` (one run, on a busy machine).
 
 **Tests.** `TestWhatEndsATransactionCommitsEveryEarlierWrite`, `TestRemovingFilesThatNobodySyncedDoesNotWaitForTheLog`.

@@ -12,4 +12,7 @@ The same trial used the node's newest PostgreSQL, and so failed beside a later v
 
 **Cost.** Each backup lists the node's volumes once. On a crowded node more backups fail as untried.
 
-**Tests.** `TestATrialLeavesRoomForTheLargestVolume` in `internal/host`, and `TestRestoreInPlaceBesideALaterPostgres` in `test/ops`.
+**Tests.** `TestATrialLeavesRoomForTheLargestVolumeThatHasAny` in `internal/host`, and `TestRestoreInPlaceBesideALaterPostgres` in `test/ops`.
+
+**The first fix went too far.** The next tester found that one large app made every backup on its node fail, though its volume was full already and had nothing to lose. Such volumes no longer count.
+[Some backups still fail](bug-crowded-node-fails-backups.md).

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -40,13 +41,14 @@ func TestADumpFailsIfItsRowsWereReadUnderAnotherCatalog(t *testing.T) {
 		return err
 	}
 	exec(ballast + `CREATE SCHEMA live; CREATE TABLE live.t AS SELECT 1 AS n; CREATE SCHEMA next; CREATE TABLE next.t AS SELECT 2 AS n;
-		CREATE TYPE state AS ENUM ('paid', 'due'); CREATE TYPE pair AS (l int, r int);
+		CREATE SEQUENCE ticket; CREATE TABLE jobs (id int PRIMARY KEY); CREATE TYPE state AS ENUM ('paid', 'due'); CREATE TYPE pair AS (l int, r int);
 		CREATE TABLE typed AS SELECT '{paid}'::state[] AS states, (1, 2)::pair AS pair;
 		CREATE FUNCTION f() RETURNS int RETURN 1; CREATE FUNCTION g() RETURNS int RETURN 3`)
 	assert.NoError(t, dumpBeside(`CREATE OR REPLACE FUNCTION f() RETURNS int RETURN 2;
-		ALTER TYPE state ADD VALUE 'void'; CREATE TABLE later (); CREATE INDEX ON live.t (n)`), "no row depends on these")
+		ALTER TYPE state ADD VALUE 'void'; CREATE TABLE later (); CREATE INDEX ON live.t (n); REINDEX TABLE jobs`), "no row depends on these")
 	for _, migration := range []string{
 		swap,
+		"ALTER SEQUENCE ticket RESTART",
 		"ALTER TYPE state RENAME VALUE 'paid' TO 'x'; ALTER TYPE state RENAME VALUE 'due' TO 'paid'; ALTER TYPE state RENAME VALUE 'x' TO 'due'",
 		"ALTER TYPE pair DROP ATTRIBUTE l, ADD ATTRIBUTE l int",
 		"ALTER ROLE app SET timezone = 'Asia/Tokyo'",
@@ -113,16 +115,20 @@ func TestADumpThatCouldNotBeTriedSaysSo(t *testing.T) {
 	require.True(t, about.Untried)
 }
 
-func TestATrialLeavesRoomForTheLargestVolume(t *testing.T) {
+func TestATrialLeavesRoomForTheLargestVolumeThatHasAny(t *testing.T) {
 	t.Parallel()
-	s := puppetStack(t, Options{LargestVolume: func() int64 { return 900 << 20 }})
+	var neighbour atomic.Int64
+	s := puppetStack(t, Options{VolumeSizes: func() []int64 { return []int64{1 << 20, neighbour.Load()} }})
 	trials := filepath.Join(s.host.opts.Dir, trialsFolder)
 	require.NoError(t, os.MkdirAll(trials, 0o700))
 	require.NoError(t, unix.Mount("", trials, "tmpfs", 0, "size=1g"))
 	defer func() { require.NoError(t, unix.Unmount(trials, unix.MNT_DETACH)) }()
-	about, err := s.DumpDatabase(s.context(), io.Discard, io.Discard)
-	require.NoError(t, err)
-	require.True(t, about.Untried)
+	for sizeMiB, crowded := range map[int64]bool{900: true, 1100: false} {
+		neighbour.Store(sizeMiB << 20)
+		about, err := s.DumpDatabase(s.context(), io.Discard, io.Discard)
+		require.NoError(t, err)
+		require.Equal(t, crowded, about.Untried, sizeMiB)
+	}
 }
 
 // The generated column has the load take on the app's settings before it lifts the check. IST is also Israel's zone.

@@ -57,8 +57,8 @@ type Options struct {
 	BootFailed func(app.ID, app.Release)
 	// FetchFiles gets kept files that a stack's wake lacks from other nodes, until its context ends. It may be nil.
 	FetchFiles func(context.Context, app.ID, []kept.File)
-	// LargestVolume returns the size of the largest volume that has a replica on this node. It may be nil.
-	LargestVolume func() int64
+	// VolumeSizes returns those of the volumes that have a replica on this node. It may be nil.
+	VolumeSizes func() []int64
 	// EagerRestore loads whole images before a part runs, for comparison.
 	EagerRestore bool
 	// TraceDir, if set, gets a trace of each wake, in STACK/PART. Such wakes read nothing ahead.

@@ -65,12 +65,12 @@ func (in *Instance) dumpAndTry(ctx context.Context, dump io.Writer, settings []p
 
 func (in *Instance) tryDump(ctx context.Context, dump io.Reader, settings []pgdump.Setting) (err error) {
 	trials := filepath.Join(in.host.opts.Dir, trialsFolder)
-	var largestBytes int64
-	if measure := in.host.opts.LargestVolume; measure != nil {
-		largestBytes = measure()
+	if os.MkdirAll(trials, 0o700) != nil {
+		return errNoRoomToTry
 	}
+	largestBytes := in.host.largestGrowingVolume(trials)
 	hasRoom := func(heldBytes int64) bool { return in.hasRoomToTry(trials, heldBytes, largestBytes) }
-	if os.MkdirAll(trials, 0o700) != nil || !hasRoom(0) {
+	if !hasRoom(0) {
 		return errNoRoomToTry
 	}
 	major, err := in.askStep(ctx, app.DB, "major_version")
@@ -111,6 +111,20 @@ func (in *Instance) tryDump(ctx context.Context, dump io.Reader, settings []pgdu
 		return err
 	}
 	return in.backupStep(ctx, "", nil, nil, "check_generated", strconv.Itoa(server.Port))
+}
+
+// largestGrowingVolume leaves out those that the disk has made full already: a trial takes nothing from them.
+func (h *Host) largestGrowingVolume(dir string) (largestBytes int64) {
+	free, err := statefile.FreeBytes(dir)
+	if err != nil || h.opts.VolumeSizes == nil {
+		return 0
+	}
+	for _, bytes := range h.opts.VolumeSizes() {
+		if min(bytes, mostLeftBytes) < free {
+			largestBytes = max(largestBytes, bytes)
+		}
+	}
+	return largestBytes
 }
 
 func (in *Instance) hasRoomToTry(dir string, heldBytes, volumeBytes int64) bool {

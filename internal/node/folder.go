@@ -55,12 +55,12 @@ func lockDir(dir string) (*os.File, error) {
 	return lock, nil
 }
 
-// largestVolume returns the room that the largest volume takes here.
-func (n *node) largestVolume() (bytes int64) {
+// volumeSizes returns the room that each volume takes here.
+func (n *node) volumeSizes() (bytes []int64) {
 	<-n.wired // only a stack asks
 	for _, id := range n.cluster.Groups.List() {
 		for _, part := range []app.Part{app.Web, app.DB} {
-			bytes = max(bytes, diskBytes(filepath.Join(n.cluster.Groups.MachineDir(id), string(part))))
+			bytes = append(bytes, diskBytes(filepath.Join(n.cluster.Groups.MachineDir(id), string(part))))
 		}
 	}
 	return bytes

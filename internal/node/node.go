@@ -123,7 +123,7 @@ func (n *node) hostOptions() host.Options {
 	c := n.config
 	return host.Options{
 		Dir: c.Dir, Domain: c.Domain, Pace: n.pace, Logger: n.logger,
-		Programs: c.Programs.Paths(), ClusterPort: n.isClusterPort, BootFailed: n.bootFailed, FetchFiles: n.fetchFiles, LargestVolume: n.largestVolume,
+		Programs: c.Programs.Paths(), ClusterPort: n.isClusterPort, BootFailed: n.bootFailed, FetchFiles: n.fetchFiles, VolumeSizes: n.volumeSizes,
 		SharedDirs: c.Share, AllowedRanges: c.AllowRange,
 		NoCgroups: c.NoCgroups, EagerRestore: c.EagerRestore, TraceDir: c.TraceWakes, PoolSize: c.SandboxPool,
 	}

@@ -11,7 +11,7 @@ WITH spaces AS (
 	SELECT atttypid AS oid FROM pg_attribute WHERE attrelid IN (SELECT oid FROM relations)
 	UNION SELECT typbasetype FROM types UNION SELECT rngsubtype FROM pg_range
 ), stored AS (
-	SELECT oid FROM held UNION SELECT typelem FROM pg_type JOIN held USING (oid)
+	SELECT oid FROM held UNION SELECT typelem FROM pg_type JOIN held USING (oid) EXCEPT SELECT 0 -- which is an index's type
 ), names AS ( -- such as regclass values
 	SELECT EXISTS (SELECT FROM pg_type JOIN stored USING (oid) WHERE oid < 16384 AND typname ~ '^reg') AS stored
 ), refreshed AS ( -- rewritten at each REFRESH, which changes no dump
@@ -35,7 +35,7 @@ WITH spaces AS (
 )
 SELECT true, tableoid, oid, xmin::text FROM spaces
 UNION ALL SELECT enumtypid IN (TABLE stored), tableoid, oid, xmin::text FROM pg_enum WHERE enumtypid IN (SELECT oid FROM types)
-UNION ALL SELECT reltype IN (TABLE stored) OR relkind IN ('S', 'v', 'c', 'f') AND (TABLE names), tableoid, oid,
+UNION ALL SELECT reltype IN (TABLE stored) OR relkind = 'S' OR relkind IN ('i', 'I', 'v', 'c', 'f') AND (TABLE names), tableoid, oid,
 	CASE WHEN oid IN (TABLE refreshed) THEN md5(relname) ELSE xmin::text END FROM relations
 UNION ALL SELECT reltype IN (TABLE stored), a.tableoid, attrelid, attnum || '.' || a.xmin
 	FROM pg_attribute a JOIN relations ON oid = attrelid WHERE attnum > 0
