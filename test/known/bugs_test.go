@@ -2,6 +2,7 @@ package known
 
 // bugs has a row for each script in this folder. When a bug is fixed, delete its script and its row.
 var bugs = []bug{
+	{"backups/neighbour_fails_backups.py", "bug-crowded-node-fails-backups.md", slow},
 	{"backups/restore_binds_overload.py", "bug-restore-changes-answers.md", slow},
 	{"cluster/stop_all_loses_keys.py", "bug-stop-all-loses-keys.md", race},
 	{"cluster/two_back_after_power_loss.py", "bug-few-nodes-cannot-start.md", slow},
