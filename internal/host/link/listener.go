@@ -66,6 +66,7 @@ func (l *Listener) Rescue() {
 		t.waiting[l.part] = slices.Concat(t.waiting[l.part], queued)
 		go t.options.OnWake(l.part)
 	}
+	disconnect(l.fd) // a child that the node is starting has a copy, which would keep the port from the next server
 }
 
 // Close leaves the port to the server alone.
