@@ -11,7 +11,7 @@ shared mappings it also held calls on the ordinary memory between them.
 
 **Fix.** The shared memory of an app and of Redis is loaded before they run, and no call on it is held. PostgreSQL's stays lazy: it makes none of those calls.
 
-**Cost.** A wake reads all of an app's shared anonymous memory and large memfds, such as PHP's opcode cache.
+**Cost.** A wake reads all of an app's shared anonymous memory and large memfds, such as PHP's opcode cache. With 600 MiB a tester measured wakes of 0.5 to 1.0 s, against 0.02 s before.
 
 **What remains.** `MREMAP_DONTUNMAP`, `SHM_REMAP` and guard regions are held everywhere, and `mremap` on V8's heap. The pager would give wrong pages without that, and only loading
 every process whole would avoid it. No other way to hold a call [is safe from signals](following-memory.md).

@@ -12,6 +12,6 @@ Noted by the developers, and reproduced at `5369cf9` by the tester of process im
 Read-only files that are held open had the same mistake, and now have a digest too, which earlier releases skip. One of over 256 MB that is not also mapped has none, and still goes by size and time.
 In images of earlier releases an open file, and a mapped one of over 512 MB, still go by size and time, since nothing else is known of them.
 
-**Cost.** After a node starts, the first wake that needs a file reads all of it. Digests are remembered by inode and change time, now for 65,536 files.
+**Cost.** After a node starts, the first wake that needs a file reads all of it. Digests are remembered by inode and change time, now for 65,536 files. With a sparse file of 1,900 MiB a tester measured 0.5 to 0.8 s for that wake, against 0.05 s before.
 
 **Tests.** `TestAMappedFileIsKnownByItsContentAndNotItsTime` and `TestAnOpenSystemFileIsKnownByItsContent`. The find was `known11_same_size_and_time`.
