@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -29,6 +30,10 @@ import (
 
 const patience = 60 * time.Second
 
+// clusters bounds how many run at once. Each starts and spreads all the directory's shards, and
+// thirty that do so together leave each other too little processor for the product's time limits.
+var clusters = make(chan struct{}, runtime.NumCPU()/8+1)
+
 // node is a place for a cluster node, which tests start, stop and tamper with.
 type node struct {
 	*cluster.Cluster // nil while stopped
@@ -39,6 +44,8 @@ type node struct {
 // newNodes prepares nodes that all have the first three as seeds.
 func newNodes(t *testing.T, count int) []*node {
 	t.Parallel()
+	clusters <- struct{}{}
+	t.Cleanup(func() { <-clusters })
 	// The tests sync thousands of logs at once, and none is about how fast a shared disk is.
 	dir, err := os.MkdirTemp("/dev/shm", "tidewell-cluster-")
 	require.NoError(t, err)

@@ -77,8 +77,9 @@ func (h *heap) save(changed []uint64) {
 	require.NoError(h.t, err)
 	defer w.Close()
 	fresh, source := map[uint64]bool{}, written{}
-	for _, page := range changed {
-		h.seeds[page], fresh[page] = rand.Uint64(), true
+	firstSize := rand.Uint64N(3)
+	for i, page := range changed { // the sizes take turns, so that a save's total is not left to chance
+		h.seeds[page], fresh[page] = 3*rand.Uint64N(1<<60)+(firstSize+uint64(i))%3, true
 	}
 	var m Memory
 	for _, page := range slices.Sorted(maps.Keys(h.seeds)) {
