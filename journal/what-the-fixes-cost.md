@@ -54,3 +54,31 @@ The 0.58 for empty requests is mostly noise: the quiet pair gave 0.80. The other
 
 Likely causes, for requests: [a dial to the app](bug-shared-app-connections.md) for most of those that come through another node, and [more round trips to the home](bug-sent-to-dead-home.md).
 For commits: [a second sync](bug-last-write-damaged.md).
+
+## `storm`
+
+    tidelab bench storm --train 0 --stacks 3 --heap-mb 512 --db-mb 32 --cache-mb 16 --wakes 92 --idle 0s --window 6s --follow 2s
+
+Two storms a run, over 46 new stacks: 23 with 16 MB of heap, 13 with 32, 7 with 64, 2 with 256 and 1 with 512. That is a lighter crowd than the manual's, and 92 wakes give no p99.
+The disk read 2.0–3.2 GB/s, with 81–139 µs for a 4 KiB read and 156–223 µs for a sync. The vCPUs waited for the host for 0.5, 1.4 and 0.9 s in the old runs, and 1.9, 2.7 and 0.7 s in the new.
+
+| | Old | New | Ratio |
+|---|---|---|---|
+| p50, ms | 88.3, 119, 98.6 | 135, 128, 125 | 1.30 |
+| p90, ms | 219, 233, 217 | 622, 516, 253 | 2.4 |
+| Slowest, ms | 677, 470, 413 | 1,724, 890, 486 | 1.9 |
+| Next requests: p50, ms | 11.8, 14.1, 11.0 | 15.1, 13.1, 11.6 | 1.11 |
+| … p90, ms | 47.7, 78.8, 38.0 | 155, 46.8, 36.6 | 0.98 |
+| … slowest, ms | 383, 588, 175 | Refused, 534, 281 | |
+| … refused | 0 of 733, 762 and 742 | **11** of 749, 0 of 757, 0 of 726 | |
+| CPU a wake with its traffic, in each storm, ms | 381 and 603, 455 and 553, 393 and 579 | 444 and 678, 449 and 644, 396 and 532 | |
+
+No first request was missed. At p50 and p90 every new run is slower than every old one. The size of the tail's growth is uncertain: the two worst runs also waited most for the host,
+and the last pair gave 1.17 at p90. **The 11 refusals are not explained**, and that run's logs were not kept.
+
+Likely causes: the [wait for the servers' rebuild](bug-warm-app-cold-database.md), [the loop device](bug-sqlite-device-number.md), [a second sync in each write of a wake](bug-last-write-damaged.md),
+[one more cgroup](bug-database-escapes-cpus.md) and [one more mount](bug-postgres-mixed-modules.md).
+
+## Not measured
+
+The other scenarios, wakes after idling, full-size storms, separate machines and slow disks, where a second sync should cost more. Nor any commit after `92739ac`.
