@@ -16,5 +16,5 @@ Status: partly fixed. Rank C9.
 **Tried since.** A starved entry kept only 50 ms of its hold, not half, and so refused almost at once. With about a thousandth of a core, 95 and 110 of 150 requests still got a late 504, against 116 and 115.
 So the hold is not what makes them late, and no rule helps a program that does not run. The change was dropped, since it refuses requests that would have been served.
 
-**Test.** `TestAnOverdueRequestIsOfferedUntilItsHomeHasRoom` shows the first. The starvation test passed in 12 of 13 runs; in the other, one request was neither answered nor refused. It is marked as expected to fail, and only logs what it finds.
+**Test.** `TestAnOverdueRequestIsOfferedUntilItsHomeHasRoom` shows the first. The starvation test passed in 12 of 13 runs; in the other, one request was neither answered nor refused. That one assertion is marked as expected to fail, and only logs.
 `load/starved_entry_refuses_late.py` in `test/known` shows the second, and is expected to fail.

@@ -53,7 +53,7 @@ func (k knownFailures) Errorf(format string, args ...any) {
 	k.t.Logf("expected failure:"+format, args...)
 }
 
-// Its deadlines are expected to fail, in some runs: see journal/bug-late-refusals.md.
+// That each request is answered or refused is expected to fail, in some runs: see journal/bug-late-refusals.md.
 // An app that never listens draws the refusals. The loops raise the whole machine's processor pressure, so this runs alone.
 func TestStarvedNodesRefuseInTimeAndKeepTheirStacks(t *testing.T) {
 	for name, starved := range map[string]int{"the home": 1, "every node": 3} {
@@ -92,7 +92,7 @@ func TestStarvedNodesRefuseInTimeAndKeepTheirStacks(t *testing.T) {
 						got = refused
 					}
 					if got == refused {
-						assert.Less(known, time.Since(began), refusalDeadline, "a refusal through %s", via.Name)
+						assert.Less(t, time.Since(began), refusalDeadline, "a refusal through %s", via.Name)
 					}
 					assert.NotEqual(known, unknown, got, "a request through %s was neither answered nor refused", via.Name)
 				})
