@@ -28,6 +28,7 @@ const (
 // copies keeps the memory limit ahead of the pages that a tree holds more than once.
 type copies struct {
 	installed, reckonAt atomic.Int64 // in pages
+	underWay            atomic.Int64 // pages that room was made for, and that no store shows yet
 
 	mu       sync.Mutex // guards the fields below
 	allowed  int64      // in pages
@@ -36,7 +37,16 @@ type copies struct {
 	found    bool // the originals' common pages are known
 }
 
-// makeRoom comes before that many private pages are installed. No space may be locked.
+// withRoom runs install, which brings in that many private pages. No space may be locked.
+func (t *tree) withRoom(pages int, install func() error) error {
+	t.copies.underWay.Add(int64(pages))
+	defer t.copies.underWay.Add(-int64(pages))
+	if err := t.makeRoom(pages); err != nil {
+		return err
+	}
+	return install()
+}
+
 func (t *tree) makeRoom(pages int) error {
 	p, c := t.pager, &t.copies
 	limit := p.opts.MemoryBytes / pageSize
@@ -89,7 +99,8 @@ func (t *tree) review() error {
 
 // wantedPages returns the room that the copies need. No space may be locked.
 func (t *tree) wantedPages() int64 {
-	sets := map[int32]int64{} // by the space that they were loaded into
+	underWay := t.copies.underWay.Load() // first, so that pages that land meanwhile are not missed
+	sets := map[int32]int64{}            // by the space that they were loaded into
 	for _, s := range t.list() {
 		s.mu.RLock()
 		if held := s.commonSets(); len(held) > 0 && !s.goneLocked() {
@@ -106,9 +117,9 @@ func (t *tree) wantedPages() int64 {
 	if all == most {
 		return 0
 	}
-	// The largest set stands for the one copy that is the tenant's. Two steps cover the pages on their way.
+	// The largest set stands for the one copy that is the tenant's. Two steps cover what comes before the next reckoning.
 	limit := t.pager.opts.MemoryBytes / pageSize
-	return min(all-most+2*(limit/reckonings), MostCopies*limit)
+	return min(all-most+underWay+2*(limit/reckonings), MostCopies*limit)
 }
 
 // heldCopies are the common pages that a space has, and its store does not show.

@@ -42,6 +42,16 @@ func TestTheRoomForCopiesEndsWithTheForksThatHadThem(t *testing.T) {
 	require.Eventually(t, func() bool { return extraBytes.Load() == 0 }, time.Minute, time.Millisecond)
 }
 
+func TestTheRoomForCopiesCoversThePagesThatAreOnTheirWay(t *testing.T) {
+	t.Parallel()
+	s := bootHeap(t)
+	extraBytes := s.wakeWithLimit(4 * heapMegabytes)
+	s.flock(2)
+	require.NoError(t, s.Pager.WhileInstalling(heapMegabytes*megabyte, func() {
+		require.GreaterOrEqual(t, extraBytes.Load(), int64(2*heapMegabytes*megabyte))
+	}))
+}
+
 func TestATreeThatHasOutgrownItsLimitOverSleepsIsNotSaved(t *testing.T) {
 	t.Parallel()
 	s := bootHeap(t)

@@ -84,3 +84,11 @@ func HideReports() (undo func()) {
 	reportsAreSeen.Store(false)
 	return func() { reportsIn = name }
 }
+
+// WhileInstalling runs meanwhile as if so many bytes of private pages were on their way in.
+func (p *Pager) WhileInstalling(bytes int, meanwhile func()) error {
+	return p.tree.withRoom(bytes/pageSize, func() error {
+		meanwhile()
+		return nil
+	})
+}

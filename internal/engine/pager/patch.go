@@ -70,11 +70,10 @@ func (s *space) writePatch(memory *os.File, r pageRange) error {
 		pages.Release()
 		s.private.noteLoaded(e.Ordinal, e.Count)
 	}
-	if err := p.tree.makeRoom(int(r.count())); err != nil {
+	return p.tree.withRoom(int(r.count()), func() error {
+		_, err := memory.WriteAt(content, int64(r.Start*pageSize))
 		return err
-	}
-	_, err := memory.WriteAt(content, int64(r.Start*pageSize))
-	return err
+	})
 }
 
 // loadNeeded loads the pages that the kernel may use without waiting for them.

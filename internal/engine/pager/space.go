@@ -67,11 +67,13 @@ func (s *space) install(o *object, first uint64, content []byte) error {
 
 // installAs is install with a mode for private pages. A save takes unprotected ones as changed.
 func (s *space) installAs(mode uint64, o *object, first uint64, content []byte) error {
-	if o == nil {
-		if err := s.pager.tree.makeRoom(len(content) / pageSize); err != nil {
-			return err
-		}
+	if o != nil {
+		return s.copyPending(mode, o, first, content)
 	}
+	return s.pager.tree.withRoom(len(content)/pageSize, func() error { return s.copyPending(mode, nil, first, content) })
+}
+
+func (s *space) copyPending(mode uint64, o *object, first uint64, content []byte) error {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	if s.fd < 0 {
