@@ -239,6 +239,7 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [mapped-file-permissions](bug-mapped-file-permissions.md) | C6 | An app that maps a file of `/data` and then makes it read-only boots at its wake | Fixed |
 | [nameless-file-over-quota](bug-nameless-file-over-quota.md) | C6 | An app with a deleted or nameless file open in `/data` boots at its wake if the volume is past its limit | Open |
 | [open-etc-file](bug-open-etc-file.md) | C6 | An app that has `/etc/hosts` or a similar file open as it sleeps boots at its wake | Fixed |
+| [room-for-copies-lags](bug-room-for-copies-lags.md) | C6 | The memory that a woken app's forks were allowed for their copies could fall short of what the copies took | Fixed |
 | [slow-save-stops-database](bug-slow-save-stops-database.md) | C6 | Beside an app with a large heap, a sleep can stop PostgreSQL and end its sessions | Fixed |
 | [warm-app-cold-database](bug-warm-app-cold-database.md) | C6 | An app that wakes from its image while its database boots finds its pooled connections reset | Fixed |
 | [closed-connections-count](bug-closed-connections-count.md) | C7 | Outbound connections that the app had closed used up its 512 while the far end hung | Fixed |
