@@ -15,7 +15,7 @@ Status: fixed. Rank B. It was never released.
 
 - During a stop, the end of an upgraded connection is an end, unless the app has been killed for its memory or for running out of time (`host/dialled.go`).
 - When a read fails, `Splice` waits until the other side has acknowledged all that was written, and only then resets it.
-- When a write to the server fails, the server is still read to its end. The kernel reports a reset only once, so one that a write has met is remembered for the read (`duplex/side.go`).
+- When a write to the server fails ([later, to either side](bug-last-words-lost.md)), the server is still read to its end. The kernel reports a reset only once, so one that a write has met is remembered for the read (`duplex/side.go`).
 
 **What no proxy can keep.** An app that closes outright while its client still sends makes its own kernel drop what is unsent. Of 500,000 bytes, a client with
 no proxy got as few as 65,536, and never all in 45 tries. Through a node the least was 0 before this fix, and is 65,536 now.

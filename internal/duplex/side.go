@@ -4,13 +4,19 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-var errNotTaken = errors.New("the other end takes no more")
+var (
+	errNotTaken = errors.New("the other end has closed")
+	errStalled  = errors.New("the other end does not read")
+)
 
 // side is one of the connections of a splice. The kernel reports a reset only once, to a read or to a write,
 // and shows later reads a clean end. So a side remembers one that went to a write.
@@ -18,15 +24,34 @@ type side struct {
 	Stream
 	sending  sync.Mutex
 	wasReset bool // guarded by sending
+
+	readsBounded, writesBounded atomic.Bool
+}
+
+// boundReads gives each read HalfOpenTime, the one under way too.
+func (s *side) boundReads() {
+	s.readsBounded.Store(true)
+	_ = s.SetReadDeadline(time.Now().Add(HalfOpenTime))
+}
+
+// boundWrites does the same for writes.
+func (s *side) boundWrites() {
+	s.writesBounded.Store(true)
+	_ = s.SetWriteDeadline(time.Now().Add(HalfOpenTime))
 }
 
 // send runs a write, or the sending of the end.
 func (s *side) send(write func() error) error {
 	s.sending.Lock()
 	defer s.sending.Unlock()
+	if s.writesBounded.Load() {
+		s.boundWrites()
+	}
 	err := write()
 	if err == nil {
 		return nil
+	} else if errors.Is(err, os.ErrDeadlineExceeded) {
+		return errStalled
 	}
 	// A reset that follows a clean end is EPIPE.
 	s.wasReset = s.wasReset || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.ETIMEDOUT)
@@ -34,6 +59,9 @@ func (s *side) send(write func() error) error {
 }
 
 func (s *side) Read(p []byte) (int, error) {
+	if s.readsBounded.Load() {
+		s.boundReads()
+	}
 	n, err := s.Stream.Read(p)
 	if errors.Is(err, io.EOF) && tcpInfo(s).State == unix.BPF_TCP_CLOSE {
 		s.sending.Lock() // no write blocks in that state

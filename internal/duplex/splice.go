@@ -7,11 +7,10 @@ import (
 	"io"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
-const pieceBytes = 32 << 10
+const firstPieceBytes = 8 << 10
 
 // Stream is a two-way connection whose incoming bytes are read through a Reader
 // of its own, such as a buffer that may already hold some.
@@ -29,52 +28,65 @@ func (s Stream) NetConn() net.Conn { return s.Conn }
 // would otherwise keep a stack awake for a client that has left.
 const HalfOpenTime = time.Minute
 
+// Splicer joins connections.
+type Splicer struct {
+	// PieceBytes is how much is read at once from a side that has much to say.
+	PieceBytes int
+	// Patient lets one side be silent for longer than HalfOpenTime after the other's clean end.
+	Patient bool
+}
+
+// Splice joins a client and its server.
+func Splice(ctx context.Context, client, server Stream) {
+	Splicer{PieceBytes: 32 << 10}.Splice(ctx, client, server)
+}
+
 // Splice copies both ways until both have ended, or either fails, or ctx ends, and closes both. Each side learns of
 // the other's end and may go on sending. When one fails, the other gets what had come from it, and then a reset.
-func Splice(ctx context.Context, clientStream, serverStream Stream) {
-	client, server := &side{Stream: clientStream}, &side{Stream: serverStream}
-	ResetOnClose(client, true)
-	ResetOnClose(server, true)
-	dropBoth := func() { Drop(client); Drop(server) }
+func (s Splicer) Splice(ctx context.Context, one, other Stream) {
+	a, b := &side{Stream: one}, &side{Stream: other}
+	ResetOnClose(a, true)
+	ResetOnClose(b, true)
+	dropBoth := func() { Drop(a); Drop(b) }
 	defer context.AfterFunc(ctx, dropBoth)()
-	var halfOpen atomic.Bool
-	ended := func(to *side, err error) {
-		if err != nil {
+	var directions, discards sync.WaitGroup
+	carry := func(to, from *side) {
+		switch err := s.pour(to, from); {
+		case err == nil:
+			if !s.Patient {
+				to.boundReads()
+			}
+		case errors.Is(err, errNotTaken):
+			// The other direction still has the last words of the side that closed. Their reader must not be stuck in a write.
+			to.boundReads()
+			from.boundWrites()
+			discards.Go(func() { _, _ = io.Copy(io.Discard, from) })
+		case errors.Is(err, errStalled):
+			dropBoth()
+		default:
 			awaitDelivery(to)
 			dropBoth()
 		}
-		halfOpen.Store(true)
-		_ = to.SetReadDeadline(time.Now().Add(HalfOpenTime))
 	}
-	var directions sync.WaitGroup
-	directions.Go(func() {
-		err := pour(server, client, &halfOpen)
-		if errors.Is(err, errNotTaken) {
-			// The server has closed. Its last words may still be on their way, and a close with bytes unread would lose them.
-			_ = client.SetReadDeadline(time.Now().Add(HalfOpenTime))
-			_, err = io.Copy(io.Discard, client)
-		}
-		ended(server, err)
-	})
-	if err := pour(client, server, &halfOpen); errors.Is(err, errNotTaken) {
-		dropBoth()
-	} else {
-		ended(client, err)
-	}
+	directions.Go(func() { carry(b, a) })
+	carry(a, b)
 	directions.Wait()
+	for _, survivor := range []*side{a, b} {
+		if survivor.writesBounded.Load() { // it may send more, and the reset for that would drop what is unsent
+			awaitDelivery(survivor)
+		}
+	}
 	dropBoth()
+	discards.Wait()
 }
 
 // pour copies one direction, and passes its end on.
-func pour(to, from *side, halfOpen *atomic.Bool) error {
-	buffer := make([]byte, pieceBytes)
+func (s Splicer) pour(to, from *side) error {
+	piece := make([]byte, firstPieceBytes)
 	for {
-		if halfOpen.Load() {
-			_ = from.SetReadDeadline(time.Now().Add(HalfOpenTime))
-		}
-		n, err := from.Read(buffer)
+		n, err := from.Read(piece)
 		if n > 0 {
-			if err := to.send(func() error { _, err := to.Write(buffer[:n]); return err }); err != nil {
+			if err := to.send(func() error { _, err := to.Write(piece[:n]); return err }); err != nil {
 				return err
 			}
 		}
@@ -83,6 +95,8 @@ func pour(to, from *side, halfOpen *atomic.Bool) error {
 			return to.send(to.CloseWrite)
 		} else if err != nil {
 			return err
+		} else if n == len(piece) && n < s.PieceBytes {
+			piece = make([]byte, s.PieceBytes)
 		}
 	}
 }

@@ -2,8 +2,10 @@ package duplex
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"net"
+	"os"
 	"syscall"
 	"testing"
 	"time"
@@ -82,4 +84,47 @@ func TestAResetThatAWriteMeetsLosesNothingAndStaysAReset(t *testing.T) {
 	})
 	go Splice(t.Context(), Stream{toClient, chatter}, Stream{toServer, behind})
 	requireBytesThenReset(t, client, 10)
+}
+
+// heldUntilAWriteFails is a side that is read only once a write to it has failed.
+type heldUntilAWriteFails struct {
+	*net.TCPConn
+	failed context.Context
+	fail   context.CancelFunc
+}
+
+func (h heldUntilAWriteFails) Write(p []byte) (int, error) {
+	n, err := h.TCPConn.Write(p)
+	if err != nil {
+		h.fail()
+	}
+	return n, err
+}
+
+func (h heldUntilAWriteFails) Read(p []byte) (int, error) {
+	<-h.failed.Done()
+	return h.TCPConn.Read(p)
+}
+
+func TestASideThatStillSendsGetsTheLastWordsOfOneThatHasClosedAndThenFails(t *testing.T) {
+	for closer := range 2 {
+		toLeaver, leaver := connected(t)
+		toTalker, talker := connected(t)
+		_, err := leaver.Write([]byte("last words"))
+		require.NoError(t, err)
+		require.NoError(t, leaver.Close())
+		held := heldUntilAWriteFails{TCPConn: toLeaver}
+		held.failed, held.fail = context.WithCancel(t.Context())
+		var sides [2]Stream
+		sides[closer], sides[1-closer] = Stream{held, held}, Stream{toTalker, toTalker}
+		go Splice(t.Context(), sides[0], sides[1])
+
+		require.NoError(t, talker.SetWriteDeadline(time.Now().Add(HalfOpenTime/2)))
+		for err == nil {
+			_, err = talker.Write(make([]byte, 1000))
+		}
+		require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
+		heard, _ := io.ReadAll(talker)
+		require.Equal(t, "last words", string(heard))
+	}
 }

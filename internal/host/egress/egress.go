@@ -14,6 +14,8 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+
+	"tidewell/internal/duplex"
 )
 
 const (
@@ -22,7 +24,7 @@ const (
 
 	dialTimeout = 15 * time.Second
 	// A piece waits for one round of the gate, so its size bounds the upload rate.
-	smallPieceBytes, largePieceBytes = 8 << 10, 256 << 10
+	pieceBytes = 256 << 10
 )
 
 // Options configures a Gateway.
@@ -150,8 +152,8 @@ func (g *Gateway) remove(s *stream) {
 	delete(g.streams, s)
 }
 
-// carry returns an error only if the connection could not be made. A later failure
-// on one side resets the other.
+// carry returns an error only if the connection could not be made. After a later failure
+// on one side, the other gets what had come, and then a reset.
 func (g *Gateway) carry(ctx context.Context, s *stream) error {
 	inner := s.inner
 	s.noteDial(nil)
@@ -161,24 +163,17 @@ func (g *Gateway) carry(ctx context.Context, s *stream) error {
 		return err
 	}
 	s.noteDial(outer)
-	abort := func() { reset(inner); reset(outer) }
-	defer context.AfterFunc(ctx, abort)()
-	var directions sync.WaitGroup
-	directions.Go(func() {
-		if relay(inner, outer, func(count int) error {
-			if s.noteInput(count) {
-				s.server.noteAnswer(time.Now())
-			}
-			return nil
-		}) != nil {
-			abort()
+	defer context.AfterFunc(ctx, func() { reset(inner); reset(outer) })()
+	app := watched{inner, func(count int) error { s.noteOutput(count); return g.opts.Gate(ctx) }}
+	server := watched{outer, func(count int) error {
+		if s.noteInput(count) {
+			s.server.noteAnswer(time.Now())
 		}
-	})
-	if relay(outer, inner, func(count int) error { s.noteOutput(count); return g.opts.Gate(ctx) }) != nil {
-		abort()
-	}
-	directions.Wait()
-	_, _ = inner.Close(), outer.Close()
+		return nil
+	}}
+	// An abort resets even a side that has been told of a clean end, which the splice would only close.
+	duplex.Splicer{PieceBytes: pieceBytes, Patient: true}.
+		Splice(context.WithoutCancel(ctx), duplex.Stream{Conn: inner, Reader: app}, duplex.Stream{Conn: outer, Reader: server})
 	return nil
 }
 
@@ -209,28 +204,21 @@ func (g *Gateway) connect(ctx context.Context, to netip.AddrPort) (net.Conn, err
 	return nil, errors.Join(failures...)
 }
 
-// relay copies until the end of the stream, and passes that on. It calls before
-// between reading each piece, or the end, and passing it on.
-func relay(to, from net.Conn, before func(count int) error) error {
-	piece := make([]byte, smallPieceBytes)
-	for {
-		n, err := from.Read(piece)
-		if err != nil && !errors.Is(err, io.EOF) {
-			return err
-		}
-		if err := before(n); err != nil {
-			return err
-		}
-		if n == 0 {
-			return to.(*net.TCPConn).CloseWrite()
-		}
-		if _, err := to.Write(piece[:n]); err != nil {
-			return err
-		}
-		if n == smallPieceBytes && len(piece) == smallPieceBytes {
-			piece = make([]byte, largePieceBytes)
-		}
+// watched is a reader that calls before between reading each piece, or the end, and returning it.
+type watched struct {
+	from   io.Reader
+	before func(count int) error
+}
+
+func (w watched) Read(p []byte) (int, error) {
+	n, err := w.from.Read(p)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return 0, err
 	}
+	if w.before(n) != nil {
+		return 0, net.ErrClosed // its own error might pass for a clean end
+	}
+	return n, err
 }
 
 // reset closes a connection so that its other end sees a failure, not a clean end.

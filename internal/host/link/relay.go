@@ -1,17 +1,17 @@
 package link
 
 import (
+	"context"
 	"errors"
-	"io"
 	"net"
 	"os"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"tidewell/internal/app"
+	"tidewell/internal/duplex"
 )
 
 // deliveryTimeout is longer than the kernel delays an acknowledgement.
@@ -88,27 +88,20 @@ func (r *relay) abort() {
 }
 
 func (r *relay) run() {
-	var directions sync.WaitGroup
-	for from := range r.sides {
-		directions.Go(func() {
-			to := r.sides[1-from]
-			if _, err := io.Copy(countingWriter{to, &r.copied[from]}, r.sides[from]); err != nil || to.CloseWrite() != nil {
-				r.abort()
-			}
-		})
+	stream := func(i int) duplex.Stream {
+		return duplex.Stream{Conn: countingConn{r.sides[i], &r.copied[1-i]}, Reader: r.sides[i]}
 	}
-	directions.Wait()
-	r.sides[0].Close()
-	r.sides[1].Close()
+	duplex.Splicer{PieceBytes: 32 << 10, Patient: true}.Splice(context.Background(), stream(0), stream(1))
 }
 
-type countingWriter struct {
-	w     io.Writer
+// countingConn counts what is written.
+type countingConn struct {
+	*net.TCPConn
 	count *atomic.Uint64
 }
 
-func (c countingWriter) Write(data []byte) (int, error) {
-	n, err := c.w.Write(data)
+func (c countingConn) Write(data []byte) (int, error) {
+	n, err := c.TCPConn.Write(data)
 	c.count.Add(uint64(n))
 	return n, err
 }

@@ -1,0 +1,22 @@
+# What a peer had sent before it closed was lost, if the other side was still sending
+
+Status: fixed. Rank B6.
+
+**Found by** a tester of clients and connectors, a model: `clients3/clients_last_words_lost.py` and `clients3/outbound_answer_lost.py`. `5369cf9` has both.
+
+**How it showed.** A client sent 1 MB on an upgraded connection, saw it acknowledged, and closed. An app that read slowly and sent pings got a sixth of it.
+An outside server answered 413 in mid-upload and closed, and the app missed the answer in 81 of 500 calls. With no node between, it missed none.
+
+**Cause.** Three loops copied between two sockets: `duplex.Splice`, the gateway's for outbound connections, and the relay for connections that reach a database before it has booted.
+When a write failed, each reset both sockets, with the other direction's bytes unread or unsent. [An earlier fix](bug-goodbye-is-cut.md) mended one direction of one loop, and nobody looked for the others.
+The relay's case was found by reading.
+
+**Fix.** There is one loop now, `duplex.Splicer`, and it treats both sides alike. After a failed write the closed side is read to its end, that is delivered, and only then is the other side closed.
+What it sends meanwhile is dropped, so that a program which writes before it reads gets to its read.
+
+**A design that was dropped.** The earlier fix went on dropping the survivor's bytes for a minute. For outbound connections that would have let an app log into a closed socket for that long with no error.
+Now its writes fail as soon as it has all the last words, as they would with no node between.
+
+**Cost.** A side that has stopped reading learns of the other's end up to a minute later. Outbound connections are now reset, not ended, when the node is killed.
+
+**Tests.** `TestASideThatStillSendsGetsTheLastWordsOfOneThatHasClosedAndThenFails` and `TestWhatTheNodeHasTakenArrivesThoughItsSenderHasClosed`. The relay has no test of its own for this.
