@@ -140,6 +140,7 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [pager-follows-spawned-child](bug-pager-follows-spawned-child.md) | B5 | After a wake, threads that call `mremap` while another starts a child can find zeros or another buffer's content | Fixed |
 | [same-size-and-time](bug-same-size-and-time.md) | B5 | A mapped file that is replaced during a sleep by one of equal size and modification time is taken for the old one | Fixed |
 | [cut-response-looks-whole](bug-cut-response-looks-whole.md) | B6 | A response that was broken off reached the client as a complete one | Fixed |
+| [last-words-lost](bug-last-words-lost.md) | B6 | What a peer had sent before it closed was lost, if the other side was still sending | Fixed |
 | [unread-form-cuts-response](bug-unread-form-cuts-response.md) | B6 | A long response was cut when the app had not read a form of 8 to 32 KB | Fixed |
 | [redis-older-snapshot](bug-redis-older-snapshot.md) | B7 | A clean stop could take an older Redis snapshot for the final one | Fixed |
 | [server-sleeps-beside-client](bug-server-sleeps-beside-client.md) | B7 | Redis or PostgreSQL can stay asleep while the app runs, so expired values are served, closed sessions keep locks, replies hang, and jobs run twice or never | Fixed |
