@@ -11,8 +11,10 @@ The ledger still called the volume unwritten, so the partner's copy left it out,
 
 **Fix.** Volumes are checkpointed together again, once the whole diff is in. A salvage also counts every volume that holds anything as written.
 
-**Left.** A crash between the two checkpoints, followed by the loss of both other replicas, still leaves `/data` newer than the database. Each is whole, and all replicas agree.
+**The rest.** A crash between the two checkpoints still left one volume newer than the other. A fixer showed it on real nodes by making the database's folder immutable for a while: after `recover`, a row named a file that was gone.
+Now both block files are synced first, and both checkpoints go into one file, `checkpoints`, whose saving decides. Each volume then gets its own, and a replica that opens and finds that file finishes the job.
+That could harm a diff that comes again, and an old such file that a power cut brings back. The first is tested; a volume that is further on is left alone.
 
-**Cost.** A diff needs room for the old blocks of both volumes at once. A replica without it falls back to a copy.
+**Cost.** A diff needs room for the old blocks of both volumes at once. A replica without it falls back to a copy. It takes two more syncs, and opening a replica looks for one more file. Earlier releases ignore that file.
 
-**Tests.** `TestADiffThatIsCutInItsLastVolumeChangesNone` and `TestASalvagedReplicaPassesOnVolumesThatWentAheadOfItsLog`.
+**Tests.** `TestADiffThatIsCutInItsLastVolumeChangesNone`, `TestADiffThatIsCutBetweenItsCheckpointsChangesBothVolumes` and `TestASalvagedReplicaPassesOnVolumesThatWentAheadOfItsLog`.

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 
 	"tidewell/internal/app"
 	"tidewell/internal/store/group"
@@ -110,18 +112,18 @@ func (m *Machine) setState(state State) {
 	m.state = state
 }
 
-// Patch implements group.Patcher. The volumes go ahead, as they may, but only once all have their parts.
+// Patch implements group.Patcher. The volumes go ahead, as they may, but only together: a salvage keeps them as they are.
 // The state waits in a file of its own.
 func (m *Machine) Patch(index uint64, data io.Reader) error {
 	m.mu.Lock()
 	m.supersede() // a mount that has yet to hear that it is fenced must not read a later owner's blocks
 	m.mu.Unlock()
 	state, err := m.receive(index, data, (*volume.Store).Patch)
-	if err == nil {
-		err = m.checkpointVolumes()
-	}
 	if err != nil {
 		return err
+	}
+	if err := volume.CheckpointTogether(m.dir, slices.Collect(maps.Values(m.openVolumes()))...); err != nil {
+		return volumeError("checkpoint", "each", err)
 	}
 	return writeState(m.dir, patchedStateFile, state)
 }

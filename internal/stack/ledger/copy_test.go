@@ -2,6 +2,8 @@ package ledger
 
 import (
 	"bytes"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -52,6 +54,29 @@ func TestADiffThatIsCutInItsLastVolumeChangesNone(t *testing.T) {
 		store, err := behind.Volume(part)
 		require.NoError(t, err)
 		require.Zero(t, store.Index(), part)
+	}
+}
+
+func TestADiffThatIsCutBetweenItsCheckpointsChangesBothVolumes(t *testing.T) {
+	index, diff := diffOfBothVolumes(t)
+	for _, cut := range app.Durable {
+		dir := t.TempDir()
+		behind := openMachine(t, dir)
+		_, err := behind.Volume(cut)
+		require.NoError(t, err)
+		obstacle := filepath.Join(dir, string(cut), "checkpoint")
+		require.NoError(t, os.MkdirAll(obstacle, 0o700))
+		require.Error(t, behind.Patch(index, bytes.NewReader(diff)))
+		require.NoError(t, behind.Close())
+		require.NoError(t, os.Remove(obstacle))
+
+		behind = openMachine(t, dir)
+		for _, part := range app.Durable {
+			store, err := behind.Volume(part)
+			require.NoError(t, err)
+			require.NotZero(t, store.Index(), "%s, cut at %s", part, cut)
+		}
+		require.NoError(t, behind.Patch(index, bytes.NewReader(diff)), "the diff comes again")
 	}
 }
 

@@ -136,19 +136,12 @@ func (m *Machine) openVolumes() map[app.Part]*volume.Store {
 // and then skips the writes that are applied again.
 func (m *Machine) Checkpoint() error {
 	state := m.State()
-	if err := m.checkpointVolumes(); err != nil {
-		return err
-	}
-	return writeState(m.dir, stateFile, state)
-}
-
-func (m *Machine) checkpointVolumes() error {
 	for part, store := range m.openVolumes() {
 		if err := store.Checkpoint(); err != nil {
 			return volumeError("checkpoint", part, err)
 		}
 	}
-	return nil
+	return writeState(m.dir, stateFile, state)
 }
 
 // Close implements group.Machine. It ends the tenure of an owner on this machine.

@@ -39,6 +39,9 @@ func (s *Set) Open(id app.ID, dir string) (group.Machine, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := volume.FinishCheckpoints(dir); err != nil {
+		return nil, volumeError("checkpoint", "each", err)
+	}
 	m := &Machine{id: id, dir: dir, set: s, state: state, superseded: make(chan struct{}), volumes: map[app.Part]*volume.Store{}}
 	s.loaded.Store(dir, m)
 	return m, nil

@@ -29,21 +29,25 @@ func blocksPath(dir string, generation uint64) string {
 	return filepath.Join(dir, fmt.Sprintf("blocks.%d", generation))
 }
 
-// loadState opens the state of dir's checkpoint, or an empty one.
-func loadState(dir string, reads *wait.Calls) (*state, error) {
-	var c checkpoint
+func loadCheckpoint(dir string) (c checkpoint, _ error) {
 	path := filepath.Join(dir, checkpointName)
 	err := checkpointFormat.Load(path, &c)
 	if errors.Is(err, statefile.ErrDamaged) {
 		err = undatedFormat.Load(path, &c)
 		c.Summary.Undated = c.Summary.Index
 	}
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
+	if errors.Is(err, statefile.ErrDamaged) {
+		return c, fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return c, err
+}
+
+// loadState opens the state of dir's checkpoint, or an empty one.
+func loadState(dir string, reads *wait.Calls) (*state, error) {
+	c, err := loadCheckpoint(dir)
+	if errors.Is(err, fs.ErrNotExist) {
 		return newState(nil, summary{}), nil
-	case errors.Is(err, statefile.ErrDamaged):
-		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
-	case err != nil:
+	} else if err != nil {
 		return nil, err
 	}
 	file, err := os.OpenFile(blocksPath(dir, c.Summary.Generation), os.O_RDWR, 0)
@@ -90,12 +94,21 @@ func (c checkpoint) write(dir string, file *cow.File) error {
 	if err := file.Sync(); err != nil {
 		return err
 	}
+	return c.save(dir)
+}
+
+func (c checkpoint) save(dir string) error {
 	return checkpointFormat.Save(filepath.Join(dir, checkpointName), c)
 }
 
 // Checkpoint makes everything applied so far durable, at the cost of what changed
 // since the last one. Reads and Apply go on while it waits for the disk.
 func (s *Store) Checkpoint() error {
+	return s.checkpointBy(func(c checkpoint, file *cow.File) error { return c.write(s.dir, file) })
+}
+
+// checkpointBy has write make a checkpoint durable, if anything has changed.
+func (s *Store) checkpointBy(write func(checkpoint, *cow.File) error) error {
 	s.saving.Lock()
 	defer s.saving.Unlock()
 	var c checkpoint
@@ -110,7 +123,7 @@ func (s *Store) Checkpoint() error {
 	})
 	if err == nil && file != nil {
 		// A failed sync may have dropped dirty pages, so it must poison the store too.
-		written := c.write(s.dir, file)
+		written := write(c, file)
 		err = s.change(func(*state) error {
 			if written == nil {
 				s.savedIndex = c.Summary.Index
