@@ -14,9 +14,12 @@ Neither sets its data aside, since it cannot know which is the original.
 **The first fix did harm.** It skipped the call when the advertised address was unchanged. A tester cloned three machines, flags and all: the clones started, the originals exited,
 and at their restart took their own disks for older copies and set them aside. The call is now always made.
 
-**Left.** A clone that takes that address for its own, and still reaches the cluster, counts as the node's next start; the original then rejoins as a new node, with its replicas in `groups.discarded`.
-Twins that cannot reach each other both vote until one of those signs arrives, which takes one probe of any neighbour that has met both.
+**The rest.** A clone on whose machine that address is local too called only itself, and so counted as the node's next start. A fixer showed it with network namespaces: the original exited.
+Now each neighbour that is asked to vouch also calls the listed address, and turns the caller away if another process answers there. That covers a clone that has no route to its original, or no list, too.
+It could have weakened the check for rollbacks, which gives some neighbours only 400 ms, so one that knows of a higher counter answers at once. Restarts and moves were tried, by the package's tests.
 
-**Cost.** A start can wait 4 s for a listed address that does not answer.
+If no neighbour can reach the original either, the clone cannot be told from a move, and counts as one. Both vote until one of the signs above arrives, which takes one probe of any neighbour that has met both.
 
-**Test.** `TestACloneOfARunningNodeDoesNotStart` and `TestANodeStopsWhenItHearsOfATwin`.
+**Cost.** A start can wait 6 s for a listed address that does not answer, and costs each neighbour one more connection. The request has one more field, which earlier releases ignore.
+
+**Test.** `TestACloneOfARunningNodeDoesNotStart`, `TestNeighboursStopACloneThatDoesNotFindItsOriginal` and `TestANodeStopsWhenItHearsOfATwin`.

@@ -70,8 +70,9 @@ func TestACopiedDiskWaitsForTheOneNeighbourThatKnowsBetter(t *testing.T) {
 func TestASnapshotIsCaughtThoughItsWitnessIsDown(t *testing.T) {
 	cfgs, lists := startThree(t)
 	stop(t, lists[2], lists[0])
-	snapshot := lists[0].identity.get()
+	snapshot, older := lists[0].identity.get(), withCopiedDisk(t, cfgs[0])
 	stop(t, start(t, cfgs[0])[0], lists[1])
+	require.NoError(t, os.Rename(filepath.Join(older.Dir, tableName), filepath.Join(cfgs[0].Dir, tableName))) // or its gossip might give it away
 	require.NoError(t, identityFormat.SaveBorn(lists[0].identity.path, func(birth statefile.Birth) any {
 		snapshot.Birth = birth
 		return snapshot
@@ -130,6 +131,17 @@ func TestACloneOfARunningNodeDoesNotStart(t *testing.T) {
 	}
 	require.NoError(t, lists[0].Context().Err())
 	requireAllSee(t, lists, 3, 0)
+}
+
+func TestNeighboursStopACloneThatDoesNotFindItsOriginal(t *testing.T) {
+	cfgs, lists := startThree(t)
+	clone := withCopiedDisk(t, cfgs[0])
+	require.NoError(t, os.Remove(filepath.Join(clone.Dir, tableName)))
+	clone.PeerAddr, clone.Advertise, clone.Join = peertest.ReserveAddr(t), cfgs[0].PeerAddr, []string{cfgs[1].PeerAddr}
+	_, err := tryStart(t, clone, patience)
+	require.ErrorIs(t, err, ErrTwin)
+	require.NoDirExists(t, discardedDir(clone.GuardedDir))
+	require.NoError(t, lists[0].Context().Err())
 }
 
 func TestANodeStopsWhenItHearsOfATwin(t *testing.T) {

@@ -19,6 +19,9 @@ const (
 	witnessGrace = 400 * time.Millisecond
 	// removedCounter is a witness's answer to a removed node: no disk is new enough.
 	removedCounter = math.MaxUint64
+	// twinCounter is its answer to a node that it finds running already, within twinPatience.
+	twinCounter  = removedCounter - 1
+	twinPatience = callTimeout / 2
 )
 
 var errRolledBack = errors.New("the disk is an older copy")
@@ -27,18 +30,23 @@ type witnessRequest struct {
 	Counter  uint64 `cbor:"1,keyasint"`
 	Register bool   `cbor:"2,keyasint"` // keep it durably; otherwise only report
 	Addr     string `cbor:"3,keyasint"`
+	// Run, if set, has the witness look for another process of the caller's. A clone's own look may only find itself.
+	Run uint64 `cbor:"4,keyasint,omitempty"`
 }
 
 // serveWitness returns the highest counter that the caller is known to have had.
 // It answers before this node has passed its own check, or nodes that restart
 // together would wait for each other for ever.
-func (l *List) serveWitness(_ context.Context, from peer.ID, req witnessRequest) (uint64, error) {
+func (l *List) serveWitness(ctx context.Context, from peer.ID, req witnessRequest) (uint64, error) {
 	if l.Removed(from) {
 		return removedCounter, nil
 	}
 	l.learnAddress(from, req.Addr)
 	listed, _ := l.record(from)
 	highest := max(l.identity.witness(from, req.Counter), listed.Started)
+	if req.Run != 0 && highest <= req.Counter && l.hasAnotherRun(ctx, listed, req.Run, twinPatience) { // word of a rollback never waits
+		return twinCounter, nil
+	}
 	if req.Register {
 		// A full or swamped disk here must not keep another node down.
 		saving, done := context.WithTimeout(l.ctx, witnessGrace)
@@ -108,6 +116,9 @@ func (l *List) consult(ctx context.Context, register bool) (answered, needed int
 		needed = len(witnesses)
 	}
 	req := witnessRequest{Counter: l.identity.get().Counter, Register: register, Addr: l.cfg.Advertise}
+	if !register {
+		req.Run = l.run
+	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	type result struct {
@@ -120,6 +131,8 @@ func (l *List) consult(ctx context.Context, register bool) (answered, needed int
 			highest, err := peer.Call[uint64](ctx, l.Peers, id, witnessCall, req)
 			if err == nil && highest == removedCounter {
 				err = ErrRemoved
+			} else if err == nil && highest == twinCounter {
+				err = l.errTwinAnswers("to " + l.Name(id))
 			} else if err == nil && highest > req.Counter {
 				err = fmt.Errorf("%w: its counter is %d, and %s has seen %d", errRolledBack, req.Counter, l.Name(id), highest)
 			}
@@ -129,7 +142,7 @@ func (l *List) consult(ctx context.Context, register bool) (answered, needed int
 	awaited := len(n.near)
 	for range witnesses {
 		got := <-results
-		if errors.Is(got.err, errRolledBack) || errors.Is(got.err, ErrRemoved) {
+		if errors.Is(got.err, errRolledBack) || errors.Is(got.err, ErrRemoved) || errors.Is(got.err, ErrTwin) {
 			return answered, needed, got.err
 		}
 		if got.err == nil {

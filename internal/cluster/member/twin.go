@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 )
 
 // ErrTwin stops a node whose identity another process has used. Nothing is set aside, since this one may be the original.
@@ -11,16 +12,25 @@ var ErrTwin = errors.New("another node runs, or has run, on a copy of this disk"
 
 // checkForTwin asks at this node's former address whether it is still running there. A clone may advertise that address too.
 func (l *List) checkForTwin(ctx context.Context) error {
-	listed, ok := l.record(l.selfID)
-	if !ok {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	if reply, err := l.greet(ctx, listed.PeerAddr, false); err == nil && reply.ID == l.selfID && reply.Run != l.run {
-		return fmt.Errorf("%w: it answers at %s; to add this one as a new node, move %s away", ErrTwin, listed.PeerAddr, l.cfg.GuardedDir)
+	if listed, _ := l.record(l.selfID); l.hasAnotherRun(ctx, listed, l.run, callTimeout) {
+		return l.errTwinAnswers("at " + listed.PeerAddr)
 	}
 	return nil
+}
+
+// hasAnotherRun reports whether a node answers at its listed address, from a process other than run.
+func (l *List) hasAnotherRun(ctx context.Context, listed record, run uint64, patience time.Duration) bool {
+	if listed.PeerAddr == "" {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	reply, err := l.greet(ctx, listed.PeerAddr, false)
+	return err == nil && reply.ID == listed.ID && reply.Run != run
+}
+
+func (l *List) errTwinAnswers(where string) error {
+	return fmt.Errorf("%w: it answers %s; to add this one as a new node, move %s away", ErrTwin, where, l.cfg.GuardedDir)
 }
 
 // isOvertaken reports whether the table shows a start of this node that came after this one, or beside it.
