@@ -1,6 +1,6 @@
-# After a restore, a check can use the app's overload of a built-in function, if a generated column in its table needs the app's search path.
+# After a restore, views, checks and indexes gave other answers
 
-Status: partly fixed. Rank B8.
+Status: fixed. Rank B8.
 
 **Found by** the backups tester, a model: `backups/matview_settings.py`, `role_settings_not_saved.py` and `view_rebound.py`.
 
@@ -14,9 +14,16 @@ Role settings travel beside the dump, in `role-settings.json`.
 
 Some definitions compute too: a generated column inlines its SQL function, which then cannot find its helpers. So a definition that the empty path refuses is tried again with the app's.
 
-**What is left.** One statement that both needs the app's path and uses a built-in that the app has overloaded binds to the overload. The first draft of the test met this, with a generated column and such a check in one table.
-Giving every function a `SET search_path` for the length of the load would close it, but stops inlining, on which PostgreSQL's test of an index's immutability depends. That was not tried.
+**The rest.** One statement that both needed the app's path and used a built-in that the app had overloaded bound to the overload. Such a statement now runs in a transaction, and what it made is printed again.
+If that names an overload more often than the statement did, it is undone, and made under the empty path while its functions have `SET search_path`. If that fails too, so does the load, and with it the backup, naming the overload.
+A first draft suspected every bare name that has an overload. With `citext`, that is every `=`.
 
-**Cost.** A backup may have a third file, and `/restore` has a new parameter. The previous release ignores both.
+**The first fix did harm,** which a fixer found by asking what else the empty path hides. `IS DISTINCT FROM`, `NULLIF`, `CASE x WHEN` and `JOIN ... USING` look up an `=` that SQL gives no way to qualify.
+On `citext` they silently became comparisons of `text`, in views, checks, indexes, triggers and policies. `pg_restore` does the same, but `5369cf9` did not. They are now made under the app's path, if the database has an `=` of its own.
 
-**Test.** `TestWhatIsSavedRestores/answers` in `test/e2e`. `backups/restore_binds_overload.py` in `test/known` shows what is left, and is expected to fail.
+What this could harm: definitions that mix an extension's operators with built-in ones of the same name, an app's function that has a path of its own, and checks that are lifted for the load. The test has each.
+One definition that needs both an unspelled `=` of the app's and an overloaded built-in is refused. An `=` in a schema that is not on the app's path is not found, as with `pg_restore`.
+
+**Cost.** A backup may have a third file, and `/restore` has a new parameter. The previous release ignores both. Each definition that is made under the app's path costs a scan of `pg_depend`, and an index that met an overload is built twice.
+
+**Tests.** `TestWhatIsSavedRestores/answers` in `test/e2e`, and `TestARestoreTellsBuiltInsFromTheAppsOverloads` in `internal/host`.

@@ -21,8 +21,10 @@ WHERE contype = 'c' AND coninhcount = 0 AND convalidated AND c.oid >= 16384
 		WHERE p.oid = called[1]::oid AND (provolatile <> 'i' OR p.oid >= 16384)))`
 
 // verbatim makes a definition read back as it was printed: it names every schema, and no constant depends on the app's settings.
-const verbatim = `SET LOCAL search_path = ''; SET LOCAL DateStyle = ISO; SET LOCAL IntervalStyle = postgres;
-	SET LOCAL extra_float_digits = 3; SET LOCAL lc_monetary = 'C';`
+const (
+	verbatim          = noPath + verbatimConstants
+	verbatimConstants = "SET LOCAL DateStyle = ISO; SET LOCAL IntervalStyle = postgres; SET LOCAL extra_float_digits = 3; SET LOCAL lc_monetary = 'C';"
+)
 
 type liftedCheck struct{ alter, name, definition, comment string }
 
@@ -70,7 +72,7 @@ func (l *Loader) query(ctx context.Context, sql string, columns int) (rows [][]s
 func (l *Loader) replaceChecks(ctx context.Context) error {
 	for _, check := range slices.Backward(l.lifted) { // children first, so that their copies stay their own
 		add := fmt.Sprintf("%s ADD CONSTRAINT %s %s", check.alter, check.name, check.definition)
-		if err := l.conn.Exec(ctx, verbatim+add+" NOT VALID;"+check.comment).Close(); err != nil {
+		if err := l.addCheck(ctx, add+" NOT VALID;"+check.comment); err != nil {
 			return fmt.Errorf("%s: %w", excerpt(add), explain(err))
 		}
 		err := cmp.Or(l.become(ctx, computing), l.conn.Exec(ctx, check.alter+" VALIDATE CONSTRAINT "+check.name).Close())
@@ -81,6 +83,19 @@ func (l *Loader) replaceChecks(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+func (l *Loader) addCheck(ctx context.Context, add string) error {
+	compares, err := l.mayMeanAppsEquality(ctx, add)
+	if err != nil {
+		return err
+	} else if !compares {
+		return l.conn.Exec(ctx, verbatim+add).Close()
+	}
+	if err := l.become(ctx, computing); err != nil {
+		return err
+	}
+	return l.defineOnAppsPath(ctx, verbatimConstants+add)
 }
 
 // addForeignKey keeps rows that the key refuses, too. A partitioned table cannot have such a key, so its partitions get it.

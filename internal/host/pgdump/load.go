@@ -121,7 +121,11 @@ func (l *Loader) run(ctx context.Context, statement string, script *scanner) err
 			return err
 		}
 	}
-	if err := l.become(ctx, mode(computes.MatchString(statement))); err != nil {
+	compares, err := l.mayMeanAppsEquality(ctx, statement)
+	if err != nil {
+		return err
+	}
+	if err := l.become(ctx, mode(compares || computes.MatchString(statement))); err != nil {
 		return err
 	}
 	if match := addsForeignKey.FindStringSubmatch(statement); match != nil {
@@ -129,7 +133,7 @@ func (l *Loader) run(ctx context.Context, statement string, script *scanner) err
 	} else if !copyIn.MatchString(statement) {
 		return l.try(ctx, statement, optional)
 	}
-	_, err := l.conn.CopyFrom(ctx, script.rows(), statement)
+	_, err = l.conn.CopyFrom(ctx, script.rows(), statement)
 	return explain(err)
 }
 
@@ -148,7 +152,7 @@ func (l *Loader) saysNothingNew(statement string) bool {
 
 // try runs a statement, and returns its error unless the dump can do without it.
 func (l *Loader) try(ctx context.Context, statement string, skippable *regexp.Regexp) error {
-	err := l.conn.Exec(ctx, statement).Close()
+	err := l.execute(ctx, statement)
 	refusal, refused := verdict(err)
 	// A definition may compute after all, as when it inlines a function.
 	if refused && !l.inTransaction() && l.mode == defining && !needless.MatchString(statement) {

@@ -39,6 +39,10 @@ var (
 	// computes runs on rows. An index or a constraint counts only if it names something of the app's, which has a schema.
 	computes = statementLike(`COPY\s|INSERT\s|REFRESH\s|(?:CREATE\s+(?:UNIQUE\s+)?INDEX\s.*?\sUSING|ALTER\s+TABLE\s.*?\sADD\s+CONSTRAINT\s+` + name + `\s+(?:CHECK|EXCLUDE))\s.*` +
 		`(?:\.` + name + `\(|OPERATOR\(|::` + name + `\.)`)
+	createsOrAlters = statementLike(`CREATE\s|ALTER\s`)
+	concurrently    = statementLike(`CREATE\s+(?:UNIQUE\s+)?INDEX\s+CONCURRENTLY\s`)
+	// unspelledEquality looks = up by its bare name. pg_dump prints a natural join with USING.
+	unspelledEquality = regexp.MustCompile(`IS DISTINCT FROM |NULLIF\(|CASE \S|USING \(`)
 	// A trigger can keep a row whose parent is deleted.
 	addsForeignKey = statementLike(`ALTER\s+TABLE\s+(?:ONLY\s+)?(` + qualified + `)\s+(ADD\s+CONSTRAINT\s+` + name + `\s+FOREIGN\s+KEY\s.*);$`)
 

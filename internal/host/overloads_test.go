@@ -1,0 +1,62 @@
+package host
+
+import (
+	"bytes"
+	"io"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// appsDefinitions lists what the app has defined, as it is printed and by the functions and operators that it has found.
+const appsDefinitions = `SELECT string_agg(line, E'\n' ORDER BY line) FROM (
+	SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE connamespace = 'public'::regnamespace
+	UNION ALL SELECT indexdef FROM pg_indexes WHERE schemaname = 'public'
+	UNION ALL SELECT definition FROM pg_views WHERE schemaname = 'public'
+	UNION ALL SELECT pg_get_functiondef(oid) FROM pg_proc WHERE proowner = 'app'::regrole
+	UNION SELECT pg_describe_object(classid, objid, 0) || ' uses ' || pg_describe_object(refclassid, refobjid, 0)
+		FROM pg_depend WHERE refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass)) lines (line)`
+
+func TestARestoreTellsBuiltInsFromTheAppsOverloads(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	exec := func(sql string) {
+		_, err := s.database().Exec(s.context(), sql)
+		require.NoError(t, err)
+	}
+	definitions := func() (all string) {
+		require.NoError(t, s.database().QueryRow(s.context(), appsDefinitions).Scan(&all))
+		return all
+	}
+	exec(`CREATE FUNCTION helper(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1 + 1';
+		CREATE FUNCTION next(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT helper($1)';
+		CREATE FUNCTION placed(int) RETURNS int IMMUTABLE SET search_path = public LANGUAGE sql AS 'SELECT helper($1)';
+		CREATE TABLE t (a text, b text CHECK (concat(a, b) IS NOT NULL), list int[], n int, m int GENERATED ALWAYS AS (next(n)) STORED);
+		CREATE INDEX ON t (next(n), placed(n)) WHERE list @> '{1}';
+		INSERT INTO t (a, list, n) VALUES ('Cher', '{1}', 1);
+		CREATE FUNCTION concat(text, text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT $1 || $2';
+		CREATE FUNCTION never(int[], int[]) RETURNS bool IMMUTABLE RETURN false;
+		CREATE OPERATOR @> (LEFTARG = int[], RIGHTARG = int[], FUNCTION = never);
+		CREATE INDEX ON t (next(n), concat(a, b)) WHERE list OPERATOR(pg_catalog.@>) '{1}' OR list @> '{2}'`)
+	exec(`CREATE EXTENSION citext; CREATE EXTENSION hstore;
+		CREATE TABLE mail (sender citext, reader citext CHECK (sender IS DISTINCT FROM reader), tags hstore CHECK (nullif(tags, '') IS NOT NULL), n int CHECK (n = 1));
+		INSERT INTO mail VALUES ('Ann', 'Bob', 'a=>b', 1);
+		CREATE VIEW joined AS SELECT max(sender) AS last, max(mail.n) FROM mail JOIN mail other USING (sender) WHERE mail.n = 1;
+		CREATE VIEW chosen AS SELECT CASE sender WHEN 'ann' THEN 1 END FROM mail;
+		CREATE VIEW as_text AS SELECT sender::text IS DISTINCT FROM reader::text, pg_catalog.concat(sender::text, reader::text) FROM mail;
+		CREATE INDEX ON mail (nullif(sender, reader));
+		CREATE FUNCTION differ(a citext, b citext) RETURNS bool RETURN a IS DISTINCT FROM b;
+		CREATE FUNCTION pass() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+		CREATE TRIGGER changed BEFORE UPDATE ON mail FOR EACH ROW WHEN (OLD.sender IS DISTINCT FROM NEW.sender) EXECUTE FUNCTION pass();
+		CREATE POLICY own ON mail USING (sender IS NOT DISTINCT FROM reader)`)
+	before := definitions()
+	var dump bytes.Buffer
+	_, err := s.DumpDatabase(s.context(), &dump, io.Discard)
+	require.NoError(t, err)
+	require.NoError(t, s.LoadBackup(s.context(), backupOf(&dump, 0, io.Discard)))
+	require.Equal(t, before, definitions())
+
+	exec("CREATE VIEW torn AS SELECT sender IS DISTINCT FROM reader, pg_catalog.concat(sender::text, reader::text) FROM mail")
+	_, err = s.DumpDatabase(s.context(), io.Discard, io.Discard)
+	require.ErrorContains(t, err, "the built-in concat, which the app has overloaded", "no path is right for both")
+}

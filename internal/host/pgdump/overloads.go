@@ -1,0 +1,123 @@
+package pgdump
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// Some definitions are made under the app's search path: those that run its functions, and those that compare
+// with an = that SQL does not spell, and so cannot give a schema. There a name that the dump leaves bare,
+// and so means as a built-in, may find the app's overload instead.
+
+// usedByTransaction is the app's functions and operators on which this transaction has made something depend.
+const usedByTransaction = `
+WITH uses AS (SELECT * FROM pg_depend WHERE xmin = pg_current_xact_id()::xid AND refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass)),
+	functions AS (SELECT oid, proname FROM pg_proc JOIN uses ON (tableoid, oid) = (refclassid, refobjid)),
+	operators AS (SELECT oprcode, oprname FROM pg_operator JOIN uses ON (tableoid, oid) = (refclassid, refobjid))`
+
+// usedOverloads lists those that share a built-in's name, as they read behind a schema, and how often the new definitions spell that.
+const usedOverloads = usedByTransaction + `,
+overloads (spelling) AS (
+	SELECT '.' || proname || '(' FROM functions JOIN pg_proc USING (proname) WHERE pronamespace = 'pg_catalog'::regnamespace
+	UNION SELECT '.' || oprname || ')' FROM operators JOIN pg_operator USING (oprname) WHERE oprnamespace = 'pg_catalog'::regnamespace),
+printed (definition) AS (
+	SELECT CASE classid::regclass::text
+		WHEN 'pg_attrdef' THEN (SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE oid = objid)
+		WHEN 'pg_class' THEN concat(pg_get_indexdef(objid), pg_get_partkeydef(objid))
+		WHEN 'pg_constraint' THEN (SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE oid = objid AND conislocal)
+		WHEN 'pg_policy' THEN (SELECT concat(pg_get_expr(polqual, polrelid), pg_get_expr(polwithcheck, polrelid)) FROM pg_policy WHERE oid = objid)
+		WHEN 'pg_proc' THEN (SELECT pg_get_functiondef(oid) FROM pg_proc WHERE oid = objid AND prokind <> 'a')
+		WHEN 'pg_rewrite' THEN pg_get_ruledef(objid)
+		WHEN 'pg_trigger' THEN (SELECT pg_get_triggerdef(oid) FROM pg_trigger WHERE oid = objid AND tgparentid = 0)
+		WHEN 'pg_type' THEN (SELECT pg_get_expr(typdefaultbin, 0) FROM pg_type WHERE oid = objid)
+	END FROM (SELECT DISTINCT classid, objid FROM uses) made)
+SELECT spelling, coalesce(sum(cardinality(string_to_array(' ' || replace(definition, '"', ''), spelling)) - 1), 0) FROM overloads, printed GROUP BY 1`
+
+// usedWithoutPath lists the functions among them, or behind them, that go by their caller's search path.
+const usedWithoutPath = usedByTransaction + `
+SELECT p.oid::regprocedure FROM pg_proc p JOIN pg_language l ON l.oid = prolang
+WHERE p.oid IN (SELECT oid FROM functions UNION SELECT oprcode FROM operators) AND pg_get_userbyid(proowner) = current_user AND prokind = 'f'
+	AND lanpltrusted AND NOT EXISTS (SELECT FROM pg_options_to_table(proconfig) WHERE option_name = 'search_path')`
+
+const (
+	noPath   = "SET LOCAL search_path = '';"
+	equality = ".=)"
+)
+
+// mayMeanAppsEquality reports whether a definition has an = that is not spelled, while the app has one of its own, as citext brings.
+func (l *Loader) mayMeanAppsEquality(ctx context.Context, statement string) (bool, error) {
+	if !defines(statement) || !unspelledEquality.MatchString(statement) {
+		return false, nil
+	}
+	found, err := l.query(ctx, "SELECT 1 FROM pg_catalog.pg_operator WHERE oprname = '=' AND oid >= 16384 LIMIT 1", 1)
+	return len(found) > 0, err
+}
+
+func defines(statement string) bool {
+	return createsOrAlters.MatchString(statement) && !concurrently.MatchString(statement)
+}
+
+// execute runs a statement so that its names mean what they did in the dumped database.
+func (l *Loader) execute(ctx context.Context, statement string) error {
+	if l.mode == computing && l.path == emptyPath && !l.inTransaction() && defines(statement) {
+		return l.defineOnAppsPath(ctx, statement)
+	}
+	return l.conn.Exec(ctx, statement).Close()
+}
+
+// defineOnAppsPath keeps a definition only if no overload has taken a built-in's place in it. Otherwise it
+// makes it again under the empty path, and gives the functions in it the app's for that long.
+func (l *Loader) defineOnAppsPath(ctx context.Context, statement string) error {
+	trial, err := l.defineInTransaction(ctx, statement)
+	if err == nil && trial.mistaken == "" {
+		return l.conn.Exec(ctx, "COMMIT").Close()
+	}
+	if undoing := l.conn.Exec(ctx, "ROLLBACK").Close(); err != nil || undoing != nil {
+		return cmp.Or(err, undoing)
+	}
+	err = errors.New("only there does it find the = that it compares with")
+	if !trial.usesEquality || !unspelledEquality.MatchString(statement) {
+		var lend, takeBack string
+		for _, function := range trial.functions {
+			lend += "ALTER FUNCTION " + function + " SET search_path FROM CURRENT;"
+			takeBack += "ALTER FUNCTION " + function + " RESET search_path;"
+		}
+		err = l.conn.Exec(ctx, lend+noPath+statement+"\n;"+takeBack).Close()
+		if _, refused := verdict(err); !refused {
+			return err
+		}
+	}
+	return fmt.Errorf("it uses the built-in %s, which the app has overloaded, and needs the app's search path, so rename the overload: %w", trial.mistaken, err)
+}
+
+// binding is what a definition has found on the app's path.
+type binding struct {
+	mistaken     string // an overload that it uses more often than it names it
+	usesEquality bool
+	functions    []string // of usedWithoutPath
+}
+
+func (l *Loader) defineInTransaction(ctx context.Context, statement string) (b binding, _ error) {
+	if err := l.conn.Exec(ctx, "BEGIN;"+statement).Close(); err != nil {
+		return b, err
+	}
+	overloads, err := l.query(ctx, noPath+"SET LOCAL jit = off;"+usedOverloads, 2)
+	for _, row := range overloads {
+		spelling := row[0]
+		if uses, _ := strconv.Atoi(row[1]); uses > strings.Count(strings.ReplaceAll(statement, `"`, ""), spelling) {
+			b.mistaken = strings.Trim(spelling, ".()")
+		}
+		b.usesEquality = b.usesEquality || spelling == equality
+	}
+	if err != nil || b.mistaken == "" {
+		return b, err
+	}
+	functions, err := l.query(ctx, usedWithoutPath, 1)
+	b.functions = slices.Concat(functions...)
+	return b, err
+}
