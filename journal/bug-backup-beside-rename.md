@@ -14,7 +14,7 @@ Status: fixed. Rank A4.
 | When | What counts | If it has changed |
 |---|---|---|
 | At the first byte, when `pg_dump` has every definition | Everything, and the functions on which generated columns were checked | The dump begins again, up to ten times |
-| At the end | What printing rows depends on: schemas, sequences, the enums and row types that columns hold, and all names if a column holds `regclass` or the like | The backup fails, and says so |
+| At the end | What printing rows depends on: schemas, sequences, the enums and row types that columns hold, and the kind of name that a column of `regclass` or the like holds | `tidewell backup` begins again, twice, and then fails and says so |
 
 Versions are compared and not names, so a rename that is undone counts too. Settings from `ALTER ROLE` are outside the snapshot, and are read before and after.
 To compare everything at the end would be simpler. But a `TRUNCATE` or `REFRESH` that waits for the dump's locks commits just then, and an app that does those often would never get a backup.
@@ -25,6 +25,6 @@ Sequences have no snapshot, in any dump: each is saved at the snapshot's value o
 A tester then failed a backup with one `REINDEX`: an index's row type is 0, and so is the element type of every plain column. Indexes now count only by the rule for names.
 A sequence that is restarted during the dump still fails it, since it would be saved behind its rows.
 
-**Cost.** Three reads of the catalog in place of two, and larger ones. A backup also fails if a schema is dropped or granted on just then, which would have done no harm.
+**Cost.** Three reads of the catalog in place of two, and larger ones. A dump is also [spoiled by a grant on a schema](bug-grant-fails-backup.md), which would have done no harm.
 
 **Tests.** `TestADumpFailsIfItsRowsWereReadUnderAnotherCatalog` and `TestADumpBeginsAgainIfItsDefinitionsWereReadUnderAnotherCatalog` in `internal/host`.

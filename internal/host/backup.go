@@ -14,6 +14,7 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/host/pgdump"
+	"tidewell/internal/host/service"
 	"tidewell/internal/wait"
 )
 
@@ -22,6 +23,9 @@ const dumpAttempts = 10
 
 // ErrReplaced means that the two halves of a backup would be from different sides of a restore.
 var ErrReplaced = errors.New("the app's data was replaced during the backup, so run it again")
+
+// ErrMigrated means that what was written of a dump is of no one moment. Another dump may well succeed.
+var ErrMigrated = errors.New("a schema, a type or a name that the rows depend on was changed during the dump: try again when the migration has ended")
 
 // WhilePaused calls snapshot with the app's processes stopped, provided that the database is still
 // the cluster that is named, if one is.
@@ -160,7 +164,9 @@ func (in *Instance) backupStep(ctx context.Context, volume app.Part, stdin io.Re
 	var complaints headBuffer
 	tool := program{Service: in.host.opts.Programs.BackupStep(step...), source: "backup", volume: volume}
 	status, err := in.runGuest(ctx, tool, stdin, stdout, &complaints)
-	if err == nil && status != 0 {
+	if err == nil && status == service.MigratedStatus {
+		return ErrMigrated
+	} else if err == nil && status != 0 {
 		return fmt.Errorf("%.1000s (status %d)", complaints.String(), status)
 	}
 	return err

@@ -55,6 +55,9 @@ func TestADumpFailsIfItsRowsWereReadUnderAnotherCatalog(t *testing.T) {
 	} {
 		assert.ErrorContains(t, dumpBeside(migration), "changed during the dump", migration)
 	}
+	exec("CREATE TABLE audit AS SELECT 'ticket'::regclass, 'english'::regconfig")
+	assert.NoError(t, dumpBeside("CREATE OR REPLACE FUNCTION f() RETURNS int RETURN 2"), "no row names a function")
+	assert.ErrorIs(t, dumpBeside("ALTER INDEX jobs_pkey RENAME TO jobs_key"), ErrMigrated)
 	exec("CREATE TABLE named AS SELECT 'f'::regproc AS handler")
 	assert.ErrorContains(t, dumpBeside("ALTER FUNCTION f RENAME TO x; ALTER FUNCTION g RENAME TO f; ALTER FUNCTION x RENAME TO g"), "changed during the dump")
 }

@@ -19,6 +19,7 @@ import (
 func TestBackupsBesideOtherWork(t *testing.T) {
 	runTogether(t, map[string]scenario{
 		"rewrite":  backupBesideAMigrationHasEveryRow,
+		"again":    backupBeginsAgainAfterAMigrationAmidItsRows,
 		"halves":   halvesOfABackupAreFromOneSideOfARestore,
 		"commands": restoreEndsCommands,
 		"hidden":   stagedFilesAreHiddenAndChecked,
@@ -79,6 +80,24 @@ func backupBesideAMigrationHasEveryRow(t *testing.T, c *harness.Cluster, name st
 		require.NoError(t, err)
 		require.Contains(t, string(rows), "FROM stdin;\n1\n", migration)
 	}
+}
+
+// The dump reads z after the ballast, which fits in no pipe, and then needs the index of its long values.
+func backupBeginsAgainAfterAMigrationAmidItsRows(t *testing.T, c *harness.Cluster, name string) {
+	c.Deploy(name, siteFolder(t, nil))
+	c.SQL(name, `CREATE TABLE ballast AS SELECT gen_random_uuid() FROM generate_series(1, 100000);
+		CREATE TABLE z AS SELECT string_agg(md5(n::text), '') FROM generate_series(1, 1000) n`)
+	session, folder := converse(t, c, "psql", name, "-XqAt"), filepath.Join(harness.TempDir(t), "backup")
+	require.Equal(t, "begun", session.ask("BEGIN; REINDEX TABLE z; SELECT 'begun';"))
+	backup := converse(t, c, "backup", name, folder)
+	c.Eventually("the dump waits amid its rows", func() bool { return c.SQL(name, "SELECT count(*) > 0 FROM pg_locks WHERE NOT granted") == "t" })
+	_, err := session.end("GRANT USAGE ON SCHEMA public TO public; INSERT INTO z VALUES ('later'); COMMIT;")
+	require.NoError(t, err)
+	output, err := backup.end("")
+	require.NoError(t, err, output)
+	rows, err := exec.Command("pg_restore", "--data-only", "--table=z", "--file=-", filepath.Join(folder, "database.dump")).Output()
+	require.NoError(t, err)
+	require.Contains(t, string(rows), "\nlater\n")
 }
 
 func halvesOfABackupAreFromOneSideOfARestore(t *testing.T, c *harness.Cluster, name string) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"strconv"
 
@@ -16,6 +17,9 @@ import (
 func (a *API) dumpDatabase(w http.ResponseWriter, call stackCall) error {
 	return a.serveGuest(w, call, func(ctx context.Context, guest stack.Guest, s streams) (client.End, error) {
 		about, err := guest.DumpDatabase(ctx, s.out, s.errs)
+		if errors.Is(err, host.ErrMigrated) {
+			err = failure(client.StatusMigrated, "%v", err)
+		}
 		return client.End{Dump: about}, err
 	})
 }

@@ -11,6 +11,9 @@ import (
 // StagingFolder is where in /data a restore keeps files that are not in place yet.
 const StagingFolder = ".tidewell-restore"
 
+// MigratedStatus ends the step "dump" if the catalog has changed under rows that it has written.
+const MigratedStatus = 76
+
 // Where the cluster listens that a restore fills, and the one in which a backup is tried.
 const restoringPort, trialPort = 25432, 25433
 

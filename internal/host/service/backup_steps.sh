@@ -21,6 +21,7 @@ dump_needs() {
 
 BEGIN='BEGIN ISOLATION LEVEL REPEATABLE READ'
 OUTDATED=75
+MIGRATED=76 # service.MigratedStatus
 # Changes with whatever check_generated has found to be right.
 GENERATORS="WITH generated AS (SELECT oid FROM pg_attrdef JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum) WHERE attgenerated = 's')
 	SELECT oid, xmin FROM pg_proc WHERE proowner = 'app'::regrole AND pronamespace::regnamespace::text !~ '^pg_temp' AND EXISTS (
@@ -49,10 +50,7 @@ dump_as() (
 		printf %s "$first" && cat
 	} || status=$?
 	[ "$status" != "$OUTDATED" ] && changed=$(changed_since_snapshot t) || exit $((status ? status : 1))
-	if [ -n "$changed" ]; then
-		echo "a schema, a type or a name that the rows depend on was changed during the dump: try again when the migration has ended" >&2
-		exit 1
-	fi
+	[ -z "$changed" ] || exit "$MIGRATED"
 	exit "$status"
 )
 

@@ -12,8 +12,13 @@ WITH spaces AS (
 	UNION SELECT typbasetype FROM types UNION SELECT rngsubtype FROM pg_range
 ), stored AS (
 	SELECT oid FROM held UNION SELECT typelem FROM pg_type JOIN held USING (oid) EXCEPT SELECT 0 -- which is an index's type
-), names AS ( -- such as regclass values
-	SELECT EXISTS (SELECT FROM pg_type JOIN stored USING (oid) WHERE oid < 16384 AND typname ~ '^reg') AS stored
+), named AS ( -- the catalogs whose names are printed for stored values
+	SELECT unnest(catalogs::regclass[])::oid FROM (VALUES
+		('regclass', '{pg_class}'), ('regtype', '{pg_type}'), ('regcollation', '{pg_collation}'),
+		('regproc', '{pg_proc}'), ('regprocedure', '{pg_proc, pg_type}'),
+		('regoper', '{pg_operator}'), ('regoperator', '{pg_operator, pg_type}'),
+		('regconfig', '{pg_ts_config}'), ('regdictionary', '{pg_ts_dict}')
+	) printed (type, catalogs) WHERE type::regtype::oid IN (TABLE stored)
 ), refreshed AS ( -- rewritten at each REFRESH, which changes no dump
 	SELECT oid FROM relations WHERE relkind = 'm'
 	UNION SELECT indexrelid FROM pg_index JOIN relations ON oid = indrelid WHERE relkind = 'm'
@@ -35,9 +40,9 @@ WITH spaces AS (
 )
 SELECT true, tableoid, oid, xmin::text FROM spaces
 UNION ALL SELECT enumtypid IN (TABLE stored), tableoid, oid, xmin::text FROM pg_enum WHERE enumtypid IN (SELECT oid FROM types)
-UNION ALL SELECT reltype IN (TABLE stored) OR relkind = 'S' OR relkind IN ('i', 'I', 'v', 'c', 'f') AND (TABLE names), tableoid, oid,
+UNION ALL SELECT reltype IN (TABLE stored) OR relkind = 'S' OR relkind IN ('i', 'I', 'v', 'c', 'f') AND tableoid IN (TABLE named), tableoid, oid,
 	CASE WHEN oid IN (TABLE refreshed) THEN md5(relname) ELSE xmin::text END FROM relations
 UNION ALL SELECT reltype IN (TABLE stored), a.tableoid, attrelid, attnum || '.' || a.xmin
 	FROM pg_attribute a JOIN relations ON oid = attrelid WHERE attnum > 0
-UNION ALL SELECT (TABLE names), catalog, oid, xmin::text FROM others WHERE oid >= 16384 AND space IN (SELECT oid FROM spaces)
+UNION ALL SELECT catalog IN (TABLE named), catalog, oid, xmin::text FROM others WHERE oid >= 16384 AND space IN (SELECT oid FROM spaces)
 UNION ALL SELECT false, catalog, oid, xmin::text FROM parts WHERE relation IN (SELECT oid FROM relations)

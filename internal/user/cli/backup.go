@@ -38,11 +38,7 @@ func (v *backupVerb) Run(ctx context.Context, api *client.Client) error {
 		return fmt.Errorf("make the backup's folder: %w", err)
 	}
 	defer os.RemoveAll(partial)
-	var dumped app.Dump
-	err = saveFile(partial, databaseFile, func(file io.Writer) (err error) {
-		dumped, err = api.DumpDatabase(ctx, v.App.Name, file, os.Stderr)
-		return err
-	})
+	dumped, err := v.saveDatabase(ctx, api, partial)
 	if err == nil && len(dumped.RoleSettings) > 0 {
 		err = saveFile(partial, settingsFile, func(file io.Writer) error { return json.NewEncoder(file).Encode(dumped.RoleSettings) })
 	}
@@ -65,6 +61,21 @@ func (v *backupVerb) Run(ctx context.Context, api *client.Client) error {
 	}
 	fmt.Printf("%s is saved in %s\n", v.App.Name, folder)
 	return nil
+}
+
+// saveDatabase begins again after a migration. The node cannot, since it has sent rows by then.
+func (v *backupVerb) saveDatabase(ctx context.Context, api *client.Client, folder string) (dumped app.Dump, _ error) {
+	const attempts = 3
+	for attempt := 1; ; attempt++ {
+		err := saveFile(folder, databaseFile, func(file io.Writer) (err error) {
+			dumped, err = api.DumpDatabase(ctx, v.App.Name, file, os.Stderr)
+			return err
+		})
+		if failed, ok := errors.AsType[*client.Error](err); !ok || failed.Status != client.StatusMigrated || attempt == attempts {
+			return dumped, err
+		}
+		fmt.Fprintln(os.Stderr, "The dump begins again: a migration ran while its rows were read.")
+	}
 }
 
 func saveFile(folder, name string, write func(io.Writer) error) error {

@@ -5,10 +5,14 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net/http"
 	"net/url"
 
 	"tidewell/internal/app"
 )
+
+// StatusMigrated is that of the Error with which a dump ends if a migration has spoiled it. Another may well succeed.
+const StatusMigrated = http.StatusPreconditionFailed
 
 // DumpDatabase writes the app's database in pg_dump's custom format. Remarks for the user go to notes.
 func (c *Client) DumpDatabase(ctx context.Context, name string, dump, notes io.Writer) (app.Dump, error) {
