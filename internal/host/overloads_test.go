@@ -39,7 +39,8 @@ func TestARestoreTellsBuiltInsFromTheAppsOverloads(t *testing.T) {
 		CREATE OPERATOR @> (LEFTARG = int[], RIGHTARG = int[], FUNCTION = never);
 		CREATE INDEX ON t (next(n), concat(a, b)) WHERE list OPERATOR(pg_catalog.@>) '{1}' OR list @> '{2}'`)
 	exec(`CREATE EXTENSION citext; CREATE EXTENSION hstore;
-		CREATE TABLE mail (sender citext, reader citext CHECK (sender IS DISTINCT FROM reader), tags hstore CHECK (nullif(tags, '') IS NOT NULL), n int CHECK (n = 1));
+		CREATE TABLE mail (sender citext, reader citext CHECK (sender IS DISTINCT FROM reader), tags hstore CHECK (nullif(tags, '') IS NOT NULL), n int CHECK (n = 1),
+			CONSTRAINT lifted CHECK (nullif(sender, reader) IS NOT NULL OR now() IS NULL));
 		INSERT INTO mail VALUES ('Ann', 'Bob', 'a=>b', 1);
 		CREATE VIEW joined AS SELECT max(sender) AS last, max(mail.n) FROM mail JOIN mail other USING (sender) WHERE mail.n = 1;
 		CREATE VIEW chosen AS SELECT CASE sender WHEN 'ann' THEN 1 END FROM mail;

@@ -18,7 +18,7 @@ FROM pg_catalog.pg_constraint c, LATERAL (
 WHERE contype = 'c' AND coninhcount = 0 AND convalidated AND c.oid >= 16384
 	AND (conbin ~ 'SQLVALUEFUNCTION|COERCEVIAIO|ROWCOMPARE' OR EXISTS (
 		SELECT FROM regexp_matches(conbin, 'funcid ([0-9]+)', 'g') called, pg_catalog.pg_proc p
-		WHERE p.oid = called[1]::oid AND (provolatile <> 'i' OR p.oid >= 16384)))`
+		WHERE p.oid = called[1]::oid AND (provolatile <> 'i' OR pg_get_userbyid(proowner) = current_user)))`
 
 // verbatim makes a definition read back as it was printed: it names every schema, and no constant depends on the app's settings.
 const (
@@ -75,7 +75,7 @@ func (l *Loader) replaceChecks(ctx context.Context) error {
 		if err := l.addCheck(ctx, add+" NOT VALID;"+check.comment); err != nil {
 			return fmt.Errorf("%s: %w", excerpt(add), explain(err))
 		}
-		err := cmp.Or(l.become(ctx, computing), l.conn.Exec(ctx, check.alter+" VALIDATE CONSTRAINT "+check.name).Close())
+		err := cmp.Or(l.become(ctx, computing), l.conn.Exec(ctx, underPolicies+check.alter+" VALIDATE CONSTRAINT "+check.name).Close())
 		if refusal, refused := verdict(err); refused {
 			fmt.Fprintf(l.notes, "Skipped the validation of %s: %s\n", excerpt(add), refusal.Message)
 		} else if err != nil {

@@ -24,6 +24,7 @@ type Loader struct {
 	mode           mode
 	path           dumpsPath
 	lifted         []liftedCheck
+	unfilled       []string // statements that refresh a view, and were refused
 	hasRows        bool
 	heldBytes      int
 	skipped        map[string]int // by kind of foreign statement
@@ -66,6 +67,9 @@ func (l *Loader) Load(ctx context.Context, dump io.Reader) error {
 func (l *Loader) finish(ctx context.Context) error {
 	if l.inTransaction() {
 		return errors.New("the dump leaves a transaction open")
+	}
+	if err := l.refreshUnfilled(ctx); err != nil {
+		return err
 	}
 	if err := l.replaceChecks(ctx); err != nil {
 		return err
@@ -130,6 +134,8 @@ func (l *Loader) run(ctx context.Context, statement string, script *scanner) err
 	}
 	if match := addsForeignKey.FindStringSubmatch(statement); match != nil {
 		return l.addForeignKey(ctx, match[1], match[2])
+	} else if refreshes.MatchString(statement) {
+		return l.refresh(ctx, statement)
 	} else if !copyIn.MatchString(statement) {
 		return l.try(ctx, statement, optional)
 	}

@@ -34,8 +34,9 @@ var (
 	noSearchPath  = statementLike(`SELECT\s+pg_catalog\.set_config\('search_path',\s*'',`)
 	setSearchPath = statementLike(`SET\s+"?search_path\b`)
 	// fills puts something in the database.
-	fills    = statementLike(`CREATE\s|COPY\s|INSERT\s`)
-	addsRows = statementLike(`COPY\s|INSERT\s`)
+	fills     = statementLike(`CREATE\s|COPY\s|INSERT\s`)
+	addsRows  = statementLike(`COPY\s|INSERT\s`)
+	refreshes = statementLike(`REFRESH\s+MATERIALIZED\s+VIEW\s`)
 	// computes runs on rows. An index or a constraint counts only if it names something of the app's, which has a schema.
 	computes = statementLike(`COPY\s|INSERT\s|REFRESH\s|(?:CREATE\s+(?:UNIQUE\s+)?INDEX\s.*?\sUSING|ALTER\s+TABLE\s.*?\sADD\s+CONSTRAINT\s+` + name + `\s+(?:CHECK|EXCLUDE))\s.*` +
 		`(?:\.` + name + `\(|OPERATOR\(|::` + name + `\.)`)
@@ -54,6 +55,6 @@ var (
 	// optional may fail, and is named if it does. It holds no data of its own, and often needs a superuser.
 	// Whatever depends on it fails in its turn.
 	optional = statementLike(`SET\s+default_\w+\s|COMMENT\s+ON\s|SECURITY\s+LABEL\s|(?:CREATE|ALTER)\s+(?:EXTENSION|EVENT\s+TRIGGER|PUBLICATION)\s` +
-		`|CREATE\s+(?:OR\s+REPLACE\s+)?PROCEDURAL\s+LANGUAGE\s|REFRESH\s+MATERIALIZED\s+VIEW\s`)
+		`|CREATE\s+(?:OR\s+REPLACE\s+)?PROCEDURAL\s+LANGUAGE\s`)
 	anything = statementLike(``)
 )

@@ -1,8 +1,9 @@
 # The steps of a backup and of a restore. The arguments name one, and are passed to it.
 set -euo pipefail
+export PGCLIENTENCODING=UTF8 # the app's choice may lack characters, or merge them
 
 ask() {
-	PGOPTIONS='-c statement_timeout=0 -c lock_timeout=0 -c idle_in_transaction_session_timeout=0 -c search_path=pg_catalog' PGCLIENTENCODING=UTF8 \
+	PGOPTIONS='-c statement_timeout=0 -c lock_timeout=0 -c idle_in_transaction_session_timeout=0 -c search_path=pg_catalog -c quote_all_identifiers=off' \
 		psql --no-psqlrc --quiet --tuples-only --no-align --set=ON_ERROR_STOP=1 "$@"
 }
 
@@ -24,8 +25,9 @@ OUTDATED=75
 MIGRATED=76 # service.MigratedStatus
 # Changes with whatever check_generated has found to be right.
 GENERATORS="WITH generated AS (SELECT oid FROM pg_attrdef JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum) WHERE attgenerated = 's')
-	SELECT oid, xmin FROM pg_proc WHERE proowner = 'app'::regrole AND pronamespace::regnamespace::text !~ '^pg_temp' AND EXISTS (
-		SELECT FROM pg_depend WHERE objid IN (TABLE generated) AND refclassid = 'pg_proc'::regclass) ORDER BY oid"
+	SELECT oid, xmin::text FROM pg_proc WHERE proowner = 'app'::regrole AND pronamespace::regnamespace::text !~ '^pg_temp' AND EXISTS (
+		SELECT FROM pg_depend WHERE objid IN (TABLE generated) AND refclassid = 'pg_proc'::regclass)
+	UNION SELECT mapcfg, xmin::text FROM pg_ts_config_map WHERE mapcfg >= 16384 UNION SELECT oid, xmin::text FROM pg_ts_dict WHERE oid >= 16384 ORDER BY 1, 2"
 
 # Prints the snapshot's lines of CATALOG_VERSIONS that begin with the pattern, and have changed since. What is newer than the snapshot alters no dump.
 changed_since_snapshot() {
@@ -84,28 +86,30 @@ settings() {
 }
 
 # A dump has no values of generated columns, so a load computes them again. That gives others if one of the app's
-# functions is wrongly declared immutable. This runs with the app's settings, on the port that is given,
-# and as the app unless that has hidden rows from itself.
+# functions is wrongly declared immutable, its text search has been altered, or a cast through text follows a setting.
+# This runs with the app's settings, on the port that is given, and as the app unless that has hidden rows from itself.
 check_generated() {
 	local changed
 	PGPORT=$1
 	choose_role
-	changed=$(PGOPTIONS='-c statement_timeout=0 -c role=app' psql --no-psqlrc --quiet --tuples-only --no-align 2>remarks <<-'SQL'
+	changed=$(PGOPTIONS='-c statement_timeout=0 -c lock_timeout=0 -c role=app' psql --no-psqlrc --quiet --tuples-only --no-align 2>remarks <<-'SQL'
 		SELECT count(set_config(option_name, option_value, false)) FROM (SELECT * FROM pg_db_role_setting WHERE setrole = 'app'::regrole ORDER BY setdatabase) own,
-			pg_options_to_table(setconfig) WHERE option_name NOT LIKE '%timeout' \gset
+			pg_options_to_table(setconfig) WHERE option_name !~ 'timeout$|^client_encoding$' \gset
 		\set ON_ERROR_STOP on
 		SELECT set_config('search_path', replace(current_setting('search_path'), '"$user"', 'app'), false) AS path, set_config('row_security', 'off', false) \gset
 		SELECT 'SET ROLE ' || CASE WHEN relforcerowsecurity OR NOT has_table_privilege(c.oid, 'SELECT') THEN 'NONE' ELSE 'app' END,
-			format('SELECT %L FROM ONLY %s WHERE %I::text IS DISTINCT FROM (%s)::%s::text LIMIT 1',
+			format('SELECT %L FROM ONLY %s WHERE %I::text IS DISTINCT FROM (%s)::%s::text COLLATE "C" LIMIT 1',
 			relname || '.' || attname, adrelid::regclass, attname, pg_get_expr(adbin, adrelid), format_type(atttypid, atttypmod))
 		FROM pg_attrdef JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum) JOIN pg_class c ON c.oid = adrelid
-		WHERE attgenerated = 's' AND relkind = 'r' AND relpersistence <> 't' AND EXISTS (
-			SELECT FROM regexp_matches(adbin, 'funcid ([0-9]+)', 'g') called, pg_proc p WHERE p.oid = called[1]::oid AND proowner = 'app'::regrole)
+		WHERE attgenerated = 's' AND relkind = 'r' AND relpersistence <> 't' AND (adbin ~ 'COERCEVIAIO' OR EXISTS (
+			SELECT FROM regexp_matches(adbin, 'funcid ([0-9]+)', 'g') called, pg_proc p WHERE p.oid = called[1]::oid AND (proowner = 'app'::regrole
+				OR proargtypes[0] IN ('regconfig'::regtype, 'regdictionary'::regtype) AND EXISTS (
+					SELECT FROM pg_ts_config WHERE oid >= 16384 UNION SELECT FROM pg_ts_dict WHERE oid >= 16384))))
 		\gexec
 	SQL
 	) || { cat remarks >&2; exit 1; }
 	if [ -n "$changed" ]; then
-		echo "a restore would compute other values for $changed, whose function is not immutable: keep them with ALTER TABLE ... ALTER COLUMN ... DROP EXPRESSION" >&2
+		echo "a restore would compute other values for $changed, whose function is not immutable, or whose text search or settings have changed: update its rows, or keep the values with ALTER TABLE ... ALTER COLUMN ... DROP EXPRESSION" >&2
 		exit 1
 	fi
 }

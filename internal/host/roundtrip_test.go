@@ -1,0 +1,54 @@
+package host
+
+import (
+	"bytes"
+	"io"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestARestoreHasTheSameRowsWhateverTheAppsSettingsAndPolicies(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	_, err := s.database().Exec(s.context(), `CREATE TABLE t (id int, "€" text, code text COLLATE "POSIX" GENERATED ALWAYS AS (id::text || "€" COLLATE "C") STORED);
+		INSERT INTO t VALUES (1, '¥100 ‾');
+		CREATE FUNCTION known(int) RETURNS bool STABLE LANGUAGE sql AS 'SELECT $1 IN (SELECT id FROM t)';
+		CREATE TABLE child (id int CHECK (known(id))); INSERT INTO child VALUES (1);
+		ALTER TABLE t ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY; CREATE POLICY everyone ON t USING (true);
+		CREATE MATERIALIZED VIEW z AS SELECT sum(id) FROM t;
+		CREATE FUNCTION total() RETURNS bigint STABLE LANGUAGE plpgsql AS 'BEGIN RETURN (TABLE z); END'; CREATE MATERIALIZED VIEW a AS SELECT total();
+		CREATE EXTENSION citext; CREATE DOMAIN address AS citext CHECK (VALUE ~ '@'); CREATE TABLE mail (copies address[]);
+		ALTER DATABASE app SET client_encoding = sjis; ALTER ROLE app SET client_encoding = latin1; ALTER DATABASE app SET quote_all_identifiers = on`)
+	require.NoError(t, err)
+	var dump, notes bytes.Buffer
+	_, err = s.DumpDatabase(s.context(), &dump, io.Discard)
+	require.NoError(t, err)
+	require.NoError(t, s.LoadBackup(s.context(), backupOf(&dump, 0, &notes)))
+	assert.NotContains(t, notes.String(), "Skipped")
+	assert.Contains(t, notes.String(), "under row security")
+
+	db := s.database()
+	_, err = db.Exec(s.context(), "SET client_encoding = utf8")
+	require.NoError(t, err)
+	var answer string
+	require.NoError(t, db.QueryRow(s.context(), "SELECT concat_ws('|', t.*, a.*, (SELECT bool_and(convalidated) FROM pg_constraint)) FROM t, a").Scan(&answer))
+	assert.Equal(t, `(1,"¥100 ‾","1¥100 ‾")|(1)|t`, answer)
+}
+
+func TestADumpFailsIfABuiltInWouldGenerateOtherValues(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	dumpAfter := func(sql string) error {
+		_, err := s.database().Exec(s.context(), sql)
+		require.NoError(t, err)
+		_, err = s.DumpDatabase(s.context(), io.Discard, io.Discard)
+		return err
+	}
+	require.NoError(t, dumpAfter(`CREATE TEXT SEARCH CONFIGURATION own (COPY = english);
+		CREATE TABLE t (body text, words tsvector GENERATED ALWAYS AS (to_tsvector('own', body)) STORED, x float8, shown text GENERATED ALWAYS AS (x::text) STORED);
+		INSERT INTO t (body, x) VALUES ('running', 1 / 3::float8)`))
+	require.ErrorContains(t, dumpAfter("ALTER TEXT SEARCH CONFIGURATION own ALTER MAPPING FOR asciiword WITH simple"), "other values for t.words")
+	require.ErrorContains(t, dumpAfter("UPDATE t SET body = body; ALTER DATABASE app SET extra_float_digits = -3"), "other values for t.shown,")
+}
