@@ -16,4 +16,4 @@ but a tenant cannot open an inode that has no name, and a crash must still free 
 **Tests.** `TestStateSurvivesSleeps`: `mapped_files_with_white_space_in_their_names` and `nameless_files_stay_on_their_volume`.
 
 **Found later,** by a tester of this fix. Such a file lost the room that `fallocate` had reserved, which a wake now reserves again if it covered the whole file. One that had not been written yet
-showed a link, so the sleep refused it: the kernel does not always take that link away, and now asks again. `nameless_files_keep_their_reserved_room` tests both. [One case is open](bug-nameless-file-over-quota.md).
+showed a link, so the sleep refused it: the kernel does not always take that link away, and now asks again. `nameless_files_keep_their_reserved_room` tests both. [A full volume refused such a file](bug-nameless-file-over-quota.md), too.

@@ -97,6 +97,7 @@ func (r *rebuild) run(ctx context.Context, in *Instance, name app.Part, program 
 		in.fetchFiles(ctx, files)
 	}
 	var volumeFailed atomic.Bool
+	var limit func()
 	err = r.trace.time("rebuild", func() (err error) {
 		r.restored, err = capture.Restore(ctx, func() (*stub.Init, error) { return r.claimSandbox(ctx, in, program) }, capture.RestoreOptions{
 			Dir:         in.host.ImageDir(in.spec.ID, name),
@@ -120,11 +121,17 @@ func (r *rebuild) run(ctx context.Context, in *Instance, name app.Part, program 
 					return nil
 				}
 				volumeFailed.Store(r.attached() != nil)
+				if path == sandbox.DataDir && program.volume == app.Web && limit == nil && in.spec.Unlimit != nil {
+					limit = in.spec.Unlimit(app.Web) // nameless files are made again there, and had their room
+				}
 				return r.attached()
 			},
 		})
 		return err
 	})
+	if limit != nil {
+		limit()
+	}
 	switch {
 	case err == nil:
 		r.proc.pager = r.restored.Pager()

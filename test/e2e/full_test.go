@@ -53,3 +53,30 @@ func TestFullDatabaseCanBeReadBackedUpAndEmptied(t *testing.T) {
 	requireAllRows()
 	c.SQL("site", insert)
 }
+
+func TestANamelessFileIsMadeAgainOnAVolumeThatIsPastItsLimit(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Nodes: 1})
+	c.Deploy("site", harness.Folder(t, map[string]string{"Procfile": "web: /usr/bin/python3 site.py", "site.py": `
+import http.server, mmap, os, subprocess, tempfile
+boot, kept = os.urandom(8).hex().encode(), tempfile.TemporaryFile(dir='/data', buffering=0)
+class Handler(http.server.BaseHTTPRequestHandler):
+    def do_GET(self):
+        if self.path == '/fill':
+            kept.write(b'a' * (1 << 20))
+            with open('/data/sparse', 'w+b') as sparse:
+                sparse.truncate(2 << 20)
+                with mmap.mmap(sparse.fileno(), 0) as view:
+                    subprocess.run('cat /dev/zero >>/data/filler', shell=True)
+                    view[:] = b'b' * (2 << 20)
+                    view.flush()
+        self.send_response(200)
+        self.end_headers()
+        self.wfile.write(boot + b' %d' % os.pread(kept.fileno(), 2 << 20, 0).count(b'a'))
+http.server.HTTPServer(('127.0.0.1', int(os.environ['PORT'])), Handler).serve_forever()
+`}), "--disk", "128M")
+	before := c.GetPatiently(c.Live(), "site", "/fill")
+	c.Sleep("site")
+	require.Equal(t, before.Body, c.GetPatiently(c.Live(), "site", "/").Body)
+	require.Contains(t, c.Refused("run", "site", "--", "sh", "-c", "head -c 1M /dev/zero >>/data/filler"), "No space left on device", "the limit is back")
+}
