@@ -9,4 +9,10 @@ The backup's files are kept, under a name that says that they are untried.
 
 **Partly fixed.** A volume that is full already no longer counts.
 
-**Not tried.** Volumes could leave a trial's bytes out of their share of the disk. The share is worked out from what each replica reports, so that needs a change to those reports.
+**Considered, and left.** Each of these trades a clear refusal for a risk to another app's writes:
+
+| Option | Why not |
+|---|---|
+| Nodes report a trial's bytes as free | The count lags the trial by a second, and the report by more. Crediting ahead lets a small volume and the trial together take the disk down to about 32 MiB |
+| Look at the disk more often, with a smaller margin | It only narrows the range, and a starved node misses its looks |
+| Try small dumps in memory | A second way to run a trial, whose memory comes out of the other apps' |

@@ -1,11 +1,19 @@
-# If all nodes are stopped together, an awake app can lose its cache.
+# When all nodes were stopped together, an awake app could lose its cache
 
-Status: open. Rank C5.
+Status: fixed. Rank C5.
 
 Found by the tester of the core, a model. `5369cf9` has it too.
 
 **How it showed.** After `SIGTERM` to three nodes of three, Redis was empty in 2 runs of 6. No row was lost.
 
-**Cause,** from reading. Nodes that have no awake stack exit at once, so the home has no quorum to flush and seal. The manual says to stop one node at a time.
+**Cause.** Nodes that had no awake stack exited at once, so the home had no quorum to flush and seal.
 
-**Test.** `cluster/stop_all_loses_keys.py` in `test/known`, expected to fail.
+**Fix.** A node that has handed its own stacks over asks the homes of the other awake stacks that it holds whether they are stopping too, and stays until theirs are asleep or its grace ends. It waits half a second before it asks,
+since signals do not arrive at one instant. Nodes that are stopped further apart than that still take the quorum away first, which is a fault like any other.
+
+**What this could harm.** Two nodes might wait for each other, but each says no once its own stacks are done; three real nodes with an awake app each stopped in 2 to 3 s. A rolling restart might wait for a busy home, but only one that is stopping counts.
+An earlier release does not know the question, which counts as no.
+
+**Cost.** A stop takes half a second longer if the node holds a stack that is awake elsewhere, and 2.5 s if that home is silent.
+
+**Tests.** `TestNodesThatStopTogetherLetTheHomeSaveItsStack` and `TestANodeThatStopsAloneDoesNotWaitForAnAwakeStack` in `internal/lab/sim`. A first version looked only at the wake, and passed without the fix: a seal alone commits after the restart.

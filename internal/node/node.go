@@ -109,6 +109,7 @@ func Run(ctx context.Context, config Config) error {
 	defer cancel()
 	n.stacks.Close(grace)
 	doors.drain(grace, n.cluster.Peers)
+	n.stacks.AwaitStoppingHomes(grace)
 	return failure
 }
 

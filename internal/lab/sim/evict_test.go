@@ -2,6 +2,7 @@ package sim_test
 
 import (
 	"errors"
+	"sync"
 	"testing"
 	"time"
 
@@ -41,6 +42,47 @@ func TestAPlannedStopGivesACommandItsTimeAndThenEndsIt(t *testing.T) {
 			l.wake(2, 0, "image")
 		})
 	}
+}
+
+// stopReplica stops a node in good order, and returns how long it stayed for others.
+func (l *lifeCycleRun) stopReplica(id peer.ID) time.Duration {
+	replica := l.Node(id).Process()
+	managerOf(replica).Close(replica.Ctx)
+	began := time.Now()
+	managerOf(replica).AwaitStoppingHomes(replica.Ctx)
+	sim.Kill(l.Node(id))
+	return time.Since(began)
+}
+
+func TestNodesThatStopTogetherLetTheHomeSaveItsStack(t *testing.T) {
+	asleepOnNode1(t, func(l *lifeCycleRun) {
+		l.wake(1, 1, "image")
+		l.images.saveTime = 5 * time.Second
+		var stops sync.WaitGroup
+		for _, id := range []peer.ID{2, 3} {
+			stops.Go(func() {
+				if took := l.stopReplica(id); took < l.images.saveTime || took > 2*l.images.saveTime {
+					l.Failf("node %d stayed for %v", id, took)
+				}
+			})
+		}
+		l.Sleep(200 * time.Millisecond)
+		l.stopHome(80 * time.Second)
+		stops.Wait()
+		l.Heal()
+		l.Sleep(time.Minute)
+		l.wake(1, 1, "image")
+	})
+}
+
+func TestANodeThatStopsAloneDoesNotWaitForAnAwakeStack(t *testing.T) {
+	asleepOnNode1(t, func(l *lifeCycleRun) {
+		l.wake(1, 1, "image")
+		l.Sleep(100 * time.Millisecond)
+		if took := l.stopReplica(2); took > time.Second {
+			l.Failf("it stayed for %v", took)
+		}
+	})
 }
 
 func TestAStoppingHomeLeavesNoImagesWithAReplicaThatIsLeaving(t *testing.T) {
