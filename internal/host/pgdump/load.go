@@ -24,6 +24,7 @@ type Loader struct {
 	mode           mode
 	path           dumpsPath
 	lifted         []liftedCheck
+	unfilled       []string // statements that refresh a view, and were refused
 	hasRows        bool
 	heldBytes      int
 	skipped        map[string]int // by kind of foreign statement
@@ -66,6 +67,9 @@ func (l *Loader) Load(ctx context.Context, dump io.Reader) error {
 func (l *Loader) finish(ctx context.Context) error {
 	if l.inTransaction() {
 		return errors.New("the dump leaves a transaction open")
+	}
+	if err := l.refreshUnfilled(ctx); err != nil {
+		return err
 	}
 	if err := l.replaceChecks(ctx); err != nil {
 		return err
@@ -121,15 +125,21 @@ func (l *Loader) run(ctx context.Context, statement string, script *scanner) err
 			return err
 		}
 	}
-	if err := l.become(ctx, mode(computes.MatchString(statement))); err != nil {
+	compares, err := l.mayMeanAppsEquality(ctx, statement)
+	if err != nil {
+		return err
+	}
+	if err := l.become(ctx, mode(compares || computes.MatchString(statement))); err != nil {
 		return err
 	}
 	if match := addsForeignKey.FindStringSubmatch(statement); match != nil {
 		return l.addForeignKey(ctx, match[1], match[2])
+	} else if refreshes.MatchString(statement) {
+		return l.refresh(ctx, statement)
 	} else if !copyIn.MatchString(statement) {
 		return l.try(ctx, statement, optional)
 	}
-	_, err := l.conn.CopyFrom(ctx, script.rows(), statement)
+	_, err = l.conn.CopyFrom(ctx, script.rows(), statement)
 	return explain(err)
 }
 
@@ -148,7 +158,7 @@ func (l *Loader) saysNothingNew(statement string) bool {
 
 // try runs a statement, and returns its error unless the dump can do without it.
 func (l *Loader) try(ctx context.Context, statement string, skippable *regexp.Regexp) error {
-	err := l.conn.Exec(ctx, statement).Close()
+	err := l.execute(ctx, statement)
 	refusal, refused := verdict(err)
 	// A definition may compute after all, as when it inlines a function.
 	if refused && !l.inTransaction() && l.mode == defining && !needless.MatchString(statement) {
