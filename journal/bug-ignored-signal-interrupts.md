@@ -1,11 +1,20 @@
-# A signal that an app ignores, such as `SIGCHLD`, can end its `epoll_wait` or cut its write short if it comes around a sleep.
+# A signal that an app ignores, such as `SIGCHLD`, could end its `epoll_wait` or cut its write short if it came around a sleep.
 
-Status: open. Rank B9.
+Status: fixed. Rank B9.
 
 Found by a tester of the engine's fixes, a model. It came with [a fix](bug-signal-at-wake.md); `5369cf9` had only the short write.
 
 **How it showed.** 14 calls failed with `EINTR` in 80 sleeps, and one write was short, in a program with no handler.
 
-**Cause,** from reading. The kernel queues ignored signals for a traced thread, and `engine/capture/usher.go` lets them end the call.
+**Cause.** The kernel queues an ignored signal while it is blocked or its thread is traced, and both are so from the freeze until the wake is over. `engine/capture/usher.go` put each thread
+into its call with that signal pending. A `poll` went on in `restart_syscall`, and failed at the next sleep.
 
-**Test.** `images/ignored_signal.py` in `test/known`, expected to fail.
+**Fix.** A thread is now let go as after a thaw: it is detached, drops such signals, and the kernel repeats its call. It is still put into the call if a stray wake-up cannot end that call,
+its process has a handler, and nothing ignored is pending. A freeze takes a process's leader last, since a signal for a stopped leader wakes another thread.
+
+**A wrong guess.** Emptying the queue first is not enough. The thread stays traced until the tracing thread has ended, and a request to detach ends the call too.
+
+**What it could harm.** A handler that runs in the microsecond between the kernel's restart and the call does not end that call, as after any `SIGCONT`. So `pause`, `wait` and the like keep the
+old way, and the page of the call's instruction is mapped beforehand. The script of the earlier bug still counts 160 returns for 160 signals.
+
+**Test.** `TestAnIgnoredSignalAtTheWakeEndsNoCall`. The find was `ignored_signal`.

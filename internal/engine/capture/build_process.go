@@ -89,7 +89,8 @@ func (b *program) addResume(p *process, th *thread) {
 		t.Call(unix.SYS_PRCTL, unix.PR_SET_PDEATHSIG, th.DeathSignal)
 	}
 	regs := th.registers()
-	for _, word := range lockWords(&regs) {
+	// A signal that came during a fault on the instruction of its call would not end that call.
+	for _, word := range append(lockWords(&regs), regs.Rip-syscallBytes) {
 		if page := word &^ (pageBytes - 1); page != 0 && isTenantRange(page, page+pageBytes) {
 			t.Call(unix.SYS_MADVISE, page, pageBytes, unix.MADV_POPULATE_READ).Allow()
 		}

@@ -40,20 +40,45 @@ func TestASignalAtTheWakeEndsTheCallOfTheMainThread(t *testing.T) {
 			t.Parallel()
 			part := bootReady(t, program, "interrupted", kind)
 			for range 3 {
-				require.Eventually(t, func() bool {
-					text, _ := proc.Read(part.Init.PID(), fmt.Sprintf("root/proc/%d/syscall", part.Init.MainPID()))
-					return strings.HasPrefix(text, fmt.Sprint(call, " "))
-				}, time.Minute, time.Millisecond)
+				awaitMainCall(t, part, call)
 				part.Cycle() // which must not end it
-				part.Sleep()
-				restored, err := part.Restore(stubtest.Start(t, stub.Options{}), part.RestoreOptions())
-				require.NoError(t, err)
-				require.NoError(t, part.Init.Signal(unix.SIGUSR1))
-				restored.Resume()
+				cycleWithSignal(t, part, unix.SIGUSR1)
 				require.Equal(t, "-1 EINTR, in main: 1", part.Line())
 			}
 		})
 	}
+}
+
+func TestAnIgnoredSignalAtTheWakeEndsNoCall(t *testing.T) {
+	t.Parallel()
+	program := compile(t, "calls")
+	for kind, call := range map[string]int{"poll": unix.SYS_POLL, "sleep": unix.SYS_CLOCK_NANOSLEEP, "epoll": unix.SYS_EPOLL_WAIT} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			part := bootReady(t, program, "interrupted", kind)
+			awaitMainCall(t, part, call)
+			cycleWithSignal(t, part, unix.SIGCHLD)
+			awaitMainCall(t, part, call) // and not restart_syscall, which no freeze can repeat
+			cycleWithSignal(t, part, unix.SIGUSR1)
+			require.Equal(t, "-1 EINTR, in main: 1", part.Line(), "only the handler may end it")
+		})
+	}
+}
+
+func awaitMainCall(t *testing.T, part *capturetest.Part, call int) {
+	require.Eventually(t, func() bool {
+		text, _ := proc.Read(part.Init.PID(), fmt.Sprintf("root/proc/%d/syscall", part.Init.MainPID()))
+		return strings.HasPrefix(text, fmt.Sprint(call, " "))
+	}, time.Minute, time.Millisecond)
+}
+
+// cycleWithSignal sends the signal when the program is rebuilt and has yet to run.
+func cycleWithSignal(t *testing.T, part *capturetest.Part, signal unix.Signal) {
+	part.Sleep()
+	restored, err := part.Restore(stubtest.Start(t, stub.Options{}), part.RestoreOptions())
+	require.NoError(t, err)
+	require.NoError(t, part.Init.Signal(signal))
+	restored.Resume()
 }
 
 func TestTheClockNeverRunsBack(t *testing.T) {

@@ -41,6 +41,11 @@ var repeatable = []uint64{
 	unix.SYS_CONNECT, unix.SYS_IO_GETEVENTS,
 }
 
+// endsAtAnyWakeUp reports whether a call can fail or come back short for a signal that runs no handler.
+func endsAtAnyWakeUp(call uint64) bool {
+	return slices.Contains(repeatable, call) || call == unix.SYS_EPOLL_WAIT || call == unix.SYS_EPOLL_PWAIT || call == unix.SYS_EPOLL_PWAIT2
+}
+
 // settleSystemCall changes an interrupted call into one that can be repeated from
 // the registers alone. A thaw needs this too, or the thread would go on in
 // restart_syscall, and the next freeze could not tell what it waits for.

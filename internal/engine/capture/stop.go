@@ -160,7 +160,9 @@ func hasExited(status proc.Fields) bool {
 // stopThreads stops the threads that exist now, and forgets those that exit first.
 func (s *stopper) stopThreads(pause *backoff, p *tracedProcess) error {
 	tids, _ := proc.List(p.pid, "task") // none if it is gone
-	for _, tid := range tids {
+	known := len(p.threads)
+	// The leader is last: once it is traced, a signal that the process ignores can wake any other thread.
+	for _, tid := range slices.Backward(tids) {
 		if slices.ContainsFunc(p.threads, func(t *tracee) bool { return t.tid == tid }) {
 			continue
 		}
@@ -172,7 +174,7 @@ func (s *stopper) stopThreads(pause *backoff, p *tracedProcess) error {
 			// Most likely the thread of an abandoned freeze has not yet ended.
 			return fmt.Errorf("%w: trace thread %d: %w", errTreeChanged, tid, err)
 		}
-		p.threads = append(p.threads, &tracee{tid: tid})
+		p.threads = slices.Insert(p.threads, known, &tracee{tid: tid})
 		_ = unix.PtraceInterrupt(tid) // poll notices a death
 	}
 	for {

@@ -19,6 +19,9 @@ const leaderPatience = time.Second
 // usher leads resumed threads back into their program. A thread that went by itself would open its signal
 // mask first and repeat its system call second, and a signal in between would not end that call. So each parks
 // with all signals blocked, is stopped as it enters a call, and has that call exchanged for its own.
+//
+// It is then traced for a moment, and the kernel wakes a traced thread even for a signal that it ignores. Where that
+// would show, the thread is let go as after a freeze instead: it takes its signals, and the kernel repeats the call.
 type usher struct {
 	init    *stub.Init
 	waiting []*arrival
@@ -29,7 +32,13 @@ type arrival struct {
 	saved      *process
 	parked     latch
 	pid, pidfd int
-	threads    []*tracee // while it is being led
+	threads    []*guest // while it is being led
+}
+
+// guest is a thread that is being led.
+type guest struct {
+	tracee
+	entersCall bool // rather than having the kernel repeat it
 }
 
 // expect notes a process, which the node knows by that pid.
@@ -65,7 +74,7 @@ func (u *usher) run(table *stub.Table) {
 		if len(ready) == 0 {
 			err = pause.wait()
 		} else {
-			// The end of the tracing thread lets go of them. A request to detach would interrupt their calls.
+			// The end of the tracing thread lets go of those that have entered a call. A request to detach would interrupt it.
 			err, pause = stub.OnOwnThread(func() error { return u.lead(ready) }), patientBackoff(u.init)
 		}
 		for _, a := range ready {
@@ -86,7 +95,7 @@ func (a *arrival) hasExited() bool {
 // lead runs on a thread of its own. A thread that has died is passed over: its whole process is being killed.
 func (u *usher) lead(arrivals []*arrival) error {
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(pollSlack.Nanoseconds()), 0, 0, 0) // at worst its polls are late
-	var moving []*tracee
+	var moving []*guest
 	for _, a := range arrivals {
 		if err := u.seize(a); err != nil {
 			return err
@@ -95,7 +104,7 @@ func (u *usher) lead(arrivals []*arrival) error {
 	}
 	for pause := patientBackoff(u.init); len(moving) > 0; {
 		// A dead leader is not reported while its other threads are traced.
-		moving = slices.DeleteFunc(moving, func(t *tracee) bool { return t.stopForUsher() || pause.delay == slowestPoll && hasDied(t.tid) })
+		moving = slices.DeleteFunc(moving, func(t *guest) bool { return t.stopForUsher() || pause.delay == slowestPoll && hasDied(t.tid) })
 		if len(moving) > 0 {
 			if err := pause.wait(); err != nil {
 				return err
@@ -123,6 +132,7 @@ func (u *usher) seize(a *arrival) error {
 	} else if err != nil {
 		return err
 	}
+	mayEnter := a.hasOnlyCaughtSignals()
 	for i, tid := range tids {
 		// A freeze that has come too early holds a thread for a moment.
 		for pause := patientBackoff(u.init); errors.Is(seize(tid), unix.EPERM) && !hasDied(tid); {
@@ -131,15 +141,28 @@ func (u *usher) seize(a *arrival) error {
 			}
 		}
 		_ = unix.PtraceInterrupt(tid)
-		a.threads = append(a.threads, &tracee{tid: tid, regs: enteringCall(a.saved.Threads[i].registers())})
+		t := &guest{tracee: tracee{tid: tid, regs: a.saved.Threads[i].registers()}}
+		if entering := enteringCall(t.regs); entering.Orig_rax == notInSyscall {
+			t.regs = entering
+		} else if mayEnter && !endsAtAnyWakeUp(entering.Orig_rax) {
+			t.regs, t.entersCall = entering, true
+		}
+		a.threads = append(a.threads, t)
 	}
 	return nil
 }
 
+// hasOnlyCaughtSignals reports whether the process has a handler, and no signal that its leader is about to drop.
+func (a *arrival) hasOnlyCaughtSignals() bool {
+	status, _ := proc.Status(a.pid) // none if it is dead
+	caught, pending := status.Number("SigCgt", 16), status.Number("ShdPnd", 16)|status.Number("SigPnd", 16)
+	return caught != 0 && pending&^caught&^a.saved.Threads[0].Blocked == 0
+}
+
 // stopForUsher reports whether the thread has stopped where it can be given its registers, or is dead. One that
-// has no call to make must not be on its way into one, which a seccomp filter would answer in RAX.
-func (t *tracee) stopForUsher() bool {
-	if t.regs.Orig_rax != notInSyscall {
+// is to enter no call must not be on its way into one, which a seccomp filter would answer in RAX.
+func (t *guest) stopForUsher() bool {
+	if t.entersCall {
 		return t.stepToCall()
 	}
 	stop, found, err := t.poll()
@@ -173,7 +196,11 @@ func signalToPass(stop unix.WaitStatus) int {
 // programs count on that, but whichever thread unblocks a pending one takes it.
 func (u *usher) release(a *arrival) {
 	for i, t := range a.threads {
-		_ = unix.PtraceCont(t.tid, 0)
+		if t.entersCall {
+			_ = unix.PtraceCont(t.tid, 0)
+		} else {
+			_ = unix.PtraceDetach(t.tid)
+		}
 		if i > 0 || len(a.threads) == 1 {
 			continue
 		}
