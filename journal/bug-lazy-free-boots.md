@@ -1,11 +1,18 @@
-# Memory that an app has given back with `MADV_FREE` counts against its limit after a wake, so it can boot.
+# Memory that an app had given back with `MADV_FREE` counted against its limit after a wake, so it could boot.
 
-Status: open. Rank C6.
+Status: fixed. Rank C6.
 
 Found by a tester of the engine's fixes, a model. It came with [a fix](bug-sleep-lifts-memory-limit.md), and is not in `5369cf9`.
 
 **How it showed.** An app of 128M that used and freed 20 MiB for each request was stopped cleanly at a later sleep.
 
-**Cause,** from reading. The image keeps lazily freed pages (`engine/pager/save.go`), and they count as memory that has not come in.
+**Cause.** The image kept lazily freed pages, and nothing takes them back from there. They got in by two ways: they were still in memory at the save, or they were freed
+before they had come in, which leaves their markers in place.
 
-**Test.** `images/lazy_free_boots.py` in `test/known`, expected to fail.
+**Fix.** A save has the kernel reclaim each private area for which `smaps` shows such pages (`engine/pager/lazy_free.go`). It leaves out a page that was freed before it came in, where a fault would have given zeros too.
+The kernel does not reclaim a page that forks share, so those are still saved, once.
+
+**What it could harm.** A page that is written to after `MADV_FREE` must stay, and the test checks one in each range. The reclaim walks the whole area, and may split its huge pages, also in a save that is then called off.
+Areas with nothing lazily freed are not touched.
+
+**Test.** `TestLazilyFreedMemoryDoesNotPileUpOverSleeps`, with a case for each way. The find was `lazy_free_boots`.

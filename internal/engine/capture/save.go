@@ -122,6 +122,7 @@ func (s *saver) inspect(ctx context.Context, external fdstate.Claimer) (*pager.P
 	if err := s.checkSettled(); err != nil {
 		return nil, err
 	}
+	s.dropLazilyFreed(ctx)
 	if err := s.readLayout(ctx); err != nil {
 		return nil, err
 	}
@@ -212,6 +213,16 @@ func (s *saver) readLastPID() error {
 	// A sandbox may hide the file. Pids then start again from the lowest free one.
 	s.tree.LastPID, _ = strconv.Atoi(strings.TrimSpace(unix.ByteSliceToString(t.Data(text, digits))))
 	return nil
+}
+
+func (s *saver) dropLazilyFreed(ctx context.Context) {
+	for _, p := range s.live {
+		for i := range p.mappings {
+			if m := &p.mappings[i]; m.lazilyFreed && m.device == 0 {
+				pager.DropLazilyFreed(ctx, p.pid, pager.Span{Start: m.Start, End: m.End})
+			}
+		}
+	}
 }
 
 func (s *saver) readLayout(ctx context.Context) (err error) {

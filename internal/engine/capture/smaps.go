@@ -22,6 +22,7 @@ type mapping struct {
 	device, inode uint64
 	name          string
 	changed       bool // it has private pages of its own
+	lazilyFreed   bool // some of those were given back with MADV_FREE
 	mayWrite      bool // writes can reach its file
 	oddFlag       string
 	gaps          []pager.Gap // see joinScattered
@@ -123,6 +124,8 @@ func (m *mapping) parseDetail(line []byte) {
 	switch string(key) {
 	case "Anonymous", "Swap":
 		m.changed = m.changed || !bytes.HasSuffix(value, []byte(" 0 kB"))
+	case "LazyFree":
+		m.lazilyFreed = parseSize(value) > 0
 	case "Rss":
 		m.residentBytes = parseSize(value)
 	case "Pss":

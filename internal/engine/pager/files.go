@@ -16,16 +16,7 @@ const (
 
 // readAheadFiles brings the programs and libraries that a process used last time into
 // the page cache. It names them by address, so it opens no path on a tenant's behalf.
-func readAheadFiles(pid int, ranges []pageRange) {
-	pidfd, err := unix.PidfdOpen(pid, 0)
-	if err != nil {
-		return
-	}
-	defer unix.Close(pidfd)
-	for batch := range slices.Chunk(ranges, maxIovecs) {
-		adviseWillNeed(pidfd, batch)
-	}
-}
+func readAheadFiles(pid int, ranges []pageRange) { advise(pid, ranges, unix.MADV_WILLNEED) }
 
 // mapFiles takes the process's faults on those pages for it, by reading a byte of each group.
 func mapFiles(pid int, ranges []pageRange) {

@@ -243,9 +243,14 @@ func remoteIovecs(ranges []pageRange) []unix.RemoteIovec {
 	return iovecs
 }
 
-// adviseWillNeed starts to read the file pages that another process maps at ranges.
-func adviseWillNeed(pidfd int, ranges []pageRange) {
-	iovecs := remoteIovecs(ranges)
-	_, _, _ = unix.Syscall6(unix.SYS_PROCESS_MADVISE, uintptr(pidfd), uintptr(unsafe.Pointer(&iovecs[0])),
-		uintptr(len(iovecs)), unix.MADV_WILLNEED, 0, 0)
+// advise gives the kernel a hint about another process's memory. One call takes up to 2 GiB.
+func advise(pid int, ranges []pageRange, advice uintptr) {
+	pidfd, err := unix.PidfdOpen(pid, 0)
+	if err != nil {
+		return
+	}
+	defer unix.Close(pidfd)
+	for iovecs := range slices.Chunk(remoteIovecs(ranges), maxIovecs) {
+		_, _, _ = unix.Syscall6(unix.SYS_PROCESS_MADVISE, uintptr(pidfd), uintptr(unsafe.Pointer(&iovecs[0])), uintptr(len(iovecs)), advice, 0, 0)
+	}
 }

@@ -47,7 +47,7 @@ func (p *Plan) Write(ctx context.Context, dir string, meta []byte, memoryBytes i
 	if err != nil {
 		return image.Ref{}, fmt.Errorf("save memory: %w", err)
 	}
-	// An image also has pages that the limit did not count or would have taken back: those of programs, and lazily freed ones.
+	// An image also has pages that the limit did not count or would have taken back: those of programs, and lazily freed ones that forks share.
 	if p.prev != nil && memoryBytes > 0 && content.Bytes() > memoryBytes+memoryBytes/8 {
 		return image.Ref{}, ErrOverLimit
 	}

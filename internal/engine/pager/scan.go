@@ -63,6 +63,7 @@ type spacePlan struct {
 	pieces   []piece     // in page order
 	surveyed Surveyed
 	old      *store // a snapshot; nil unless the space was restored, or forked from one that was
+	oldFreed bitmap // see store.discarded
 	oldGaps  gapList
 	oldBare  gapList
 	shown    []mapping // where the space has the pages of old
@@ -145,7 +146,7 @@ func (sp *spacePlan) scan(areas []Area, unclaimed *[]*space) error {
 			return err
 		}
 		sp.old, sp.shown, sp.rebuilt = s.private.clone(), s.view.private, s.pid == sp.pid
-		sp.oldGaps, sp.oldBare = s.gaps, s.bare
+		sp.oldGaps, sp.oldBare, sp.oldFreed = s.gaps, s.bare, sp.old.discarded()
 		if s.shuffled {
 			sp.old.void.add(0, uint32(sp.old.Pages()))
 		}
@@ -259,10 +260,12 @@ func (sp *spacePlan) addProtected(r pageRange, markers bool) {
 			sp.old.revive(m.objectPages())
 		}
 		for e := range sp.old.outside(sp.old.void, m.objectPages()) {
-			e.Page = m.toSpace(e.Page)
-			addRestBefore(e.Page)
-			sp.addUnchanged(e)
-			r.Start = e.End()
+			addRestBefore(m.toSpace(e.Page))
+			for kept := range sp.old.outside(sp.oldFreed, between(e.Page, e.End())) {
+				kept.Page = m.toSpace(kept.Page)
+				sp.addUnchanged(kept)
+			}
+			r.Start = m.toSpace(e.Page) + uint64(e.Count)
 		}
 	}
 	addRestBefore(r.End)

@@ -152,6 +152,15 @@ func (s *store) trust(r pageRange) {
 	}
 }
 
+// discarded returns the pages that were given back before they came in. MADV_FREE leaves their markers, and a fault there gets zeros.
+func (s *store) discarded() bitmap {
+	pages := make(bitmap, len(s.void))
+	for i := range pages {
+		pages[i].Store(s.void[i].Load() & s.settled[i].Load() &^ s.unmarked[i].Load() &^ s.doubted[i].Load())
+	}
+	return pages
+}
+
 // revive makes r pending again, in a snapshot.
 func (s *store) revive(r pageRange) {
 	for e := range s.within(r) {
