@@ -1,11 +1,13 @@
-# A Java app that keeps a child process loses its memory at every sleep, and boots at its wake.
+# A Java app that kept a child process lost its memory at every sleep, and booted at its wake.
 
-Status: open. Rank C6.
+Status: fixed. Rank C6.
 
 Found by a tester of the engine's fixes, a model. It came with [a fix](bug-child-start-time.md), and is not in `5369cf9`.
 
-**How it showed.** 5 wakes of 5 were boots. Its cache and data are kept.
+**How it showed.** 5 wakes of 5 were boots. Its cache and data were kept.
 
-**Cause,** from reading. It is stopped on purpose: woken from an image, it could not stop that child, and would not be told.
+**Cause.** It was stopped on purpose: woken from an image, it could not stop that child, and would not be told.
 
-**Test.** `images/java_child_boots.py` in `test/known`, expected to fail.
+**Fix.** Its processes now [keep their start times](bug-child-start-time.md), so the refusal is gone.
+
+**Test.** `TestProcessesKeepTheirStartTimesForJavaAndPsutil`. The finds were `java_child_boots` and `java_cannot_stop_child`, and both now pass with a wake from the image.

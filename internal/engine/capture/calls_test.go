@@ -2,8 +2,6 @@ package capture_test
 
 import (
 	"fmt"
-	"os"
-	"path/filepath"
 	"strconv"
 	"strings"
 	"testing"
@@ -118,22 +116,6 @@ func TestAConnectPutsOffTheSave(t *testing.T) {
 	require.ErrorIs(t, part.Save(frozen), capture.ErrBusy)
 	frozen.Thaw()
 	require.Equal(t, "connect gave 0", part.Ask(""))
-	part.Cycle()
-}
-
-func TestAChildOfJavaPutsOffTheSave(t *testing.T) {
-	t.Parallel()
-	library := filepath.Join(capturetest.Folder(t), "libjvm.so")
-	require.NoError(t, os.WriteFile(library, []byte("stands in for Java"), 0o644))
-	part := bootReady(t, "/usr/bin/python3", "-uc", `
-import mmap, subprocess, sys
-view = mmap.mmap((file := open(sys.argv[1])).fileno(), 0, prot=mmap.PROT_READ)
-child = subprocess.Popen(["sleep", "9999"])
-input("ready\n"), child.kill(), child.wait(), input("alone\n")`, library)
-	frozen := part.Freeze()
-	require.ErrorIs(t, part.Save(frozen), capture.ErrBusy)
-	frozen.Thaw()
-	require.Equal(t, "alone", part.Ask(""))
 	part.Cycle()
 }
 

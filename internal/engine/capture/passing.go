@@ -3,7 +3,6 @@ package capture
 import (
 	"bytes"
 	"os"
-	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -21,18 +20,8 @@ func (s *saver) checkSettled() error {
 		if slices.ContainsFunc(p.threads, (*tracee).isConnecting) {
 			return busy("process %d is making a TCP connection", p.innerID)
 		}
-		// Java signals a process only if its start time is the one that it remembers, and the kernel cannot set that.
-		if p.parent.innerID != initPID && slices.ContainsFunc(s.live, func(parent *liveProcess) bool { return parent.tracedProcess == p.parent && parent.isJava() }) {
-			return busy("Java has a child process (%s), which it could not stop after a wake", p.saved.Name)
-		}
 	}
 	return nil
-}
-
-func (p *liveProcess) isJava() bool {
-	return slices.ContainsFunc(p.mappings, func(m mapping) bool {
-		return path.Base(strings.TrimSuffix(m.name, proc.DeletedSuffix)) == "libjvm.so"
-	})
 }
 
 // isConnecting reports whether the thread will repeat a connect. Only the socket that has begun it takes that as the same call.

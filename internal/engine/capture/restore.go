@@ -187,8 +187,9 @@ func (r *Restored) runProgram(beforeOpen func(string) error) error {
 	}
 	defer reports.Close()
 	finished := make(chan error, 1)
-	go func() { finished <- r.serveReports(reports) }()
-	if err = passPaths(r.program.latePaths, beforeOpen); err == nil {
+	building, stop := context.WithTimeout(context.Background(), rebuildTimeout)
+	go func() { finished <- r.serveReports(reports); stop() }()
+	if err = cmp.Or(r.showStartTimes(building), passPaths(r.program.latePaths, beforeOpen)); err == nil {
 		r.program.pathsOpen.open(&r.program.Table)
 		err = reports.SetReadDeadline(time.Now().Add(rebuildTimeout))
 	}

@@ -122,6 +122,10 @@ func (s *saver) inspect(ctx context.Context, external fdstate.Claimer) (*pager.P
 	if err := s.checkSettled(); err != nil {
 		return nil, err
 	}
+	starts, err := s.readStartTimes()
+	if err != nil {
+		return nil, err
+	}
 	s.dropLazilyFreed(ctx)
 	if err := s.readLayout(ctx); err != nil {
 		return nil, err
@@ -143,7 +147,7 @@ func (s *saver) inspect(ctx context.Context, external fdstate.Claimer) (*pager.P
 	})
 	// Running a thread writes to its rseq area, so pages are scanned afterwards.
 	var plan *pager.Plan
-	err := s.onTracer(s.queryThreads)
+	err = s.onTracer(s.queryThreads)
 	if err == nil {
 		for i, p := range s.live {
 			spaces[i].Needed = p.exitWords()
@@ -155,6 +159,7 @@ func (s *saver) inspect(ctx context.Context, external fdstate.Claimer) (*pager.P
 	if err = errors.Join(err, group.Wait()); err != nil {
 		return nil, err
 	}
+	s.tree.Descriptors.StartTicks = starts
 	for i, p := range s.live {
 		settleAreas(p.saved, p.space.unnamed, func(start, end uint64) bool { return plan.Stored(i, start, end) })
 	}

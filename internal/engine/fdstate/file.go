@@ -22,7 +22,9 @@ func (c *capturer) describeFile(h held, path string, d *description) (err error)
 		d.Flags &^= unix.O_TMPFILE
 	}
 	marked := strings.HasSuffix(path, proc.DeletedSuffix)
-	if proc.IsFUSE(mount) {
+	if proc.IsCover(mount) {
+		return nil
+	} else if proc.IsFUSE(mount) {
 		if marked {
 			d.Kind, d.Path = kindObject, nil
 			d.Index, err = c.saveFUSEObject(h.path(), path, fileID{proc.Device(mount), h.info.Number("ino", 10)})

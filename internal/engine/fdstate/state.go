@@ -27,6 +27,7 @@ type State struct {
 	Modes      map[int]int      `cbor:"12,keyasint,omitempty"` // by object
 	Reserved   []int            `cbor:"13,keyasint,omitempty"` // the objects on a volume that had room for their whole size
 	Flocks     []mappedFlock    `cbor:"14,keyasint,omitempty"`
+	StartTicks map[int]uint64   `cbor:"15,keyasint,omitempty"` // by pid; the caller's, whose own format cannot grow unseen
 }
 
 // Slept returns the time since the capture, or 0 if that is unknown.

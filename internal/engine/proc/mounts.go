@@ -21,9 +21,17 @@ func Mounts(pid int) (map[int]*mountinfo.Info, error) {
 	return mounts, err
 }
 
-// IsFUSE reports whether m, which may be nil, is a FUSE mount. The node may be
-// its server, and so must not touch its files itself.
-func IsFUSE(m *mountinfo.Info) bool { return m != nil && strings.HasPrefix(m.FSType, "fuse") }
+// CoverType is the kind of FUSE mount that package starttime lays over a file in /proc.
+const CoverType = "tidewell-stat"
+
+// IsCover reports whether m, which may be nil, is of that kind.
+func IsCover(m *mountinfo.Info) bool { return m != nil && m.FSType == "fuse."+CoverType }
+
+// IsFUSE reports whether m, which may be nil, is any other FUSE mount. The node may be
+// the server of either, and so must not touch their files itself.
+func IsFUSE(m *mountinfo.Info) bool {
+	return m != nil && strings.HasPrefix(m.FSType, "fuse") && !IsCover(m)
+}
 
 // Device returns the device number that stat gives for a mount's files.
 func Device(m *mountinfo.Info) uint64 { return unix.Mkdev(uint32(m.Major), uint32(m.Minor)) }

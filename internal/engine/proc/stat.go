@@ -14,6 +14,7 @@ const (
 	StatSystemTicks      = 15
 	StatChildUserTicks   = 16
 	StatChildSystemTicks = 17
+	StatStartTicks       = 22
 	StatStartCode        = 26
 	StatEndCode          = 27
 	StatStartStack       = 28

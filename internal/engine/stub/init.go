@@ -30,6 +30,8 @@ type Init struct {
 	mainPID  atomic.Int64 // inside the namespace; 0 before the first child
 	exitCode atomic.Int64
 
+	plainProcFD atomic.Int64 // the stub's; 0 before KeepPlainProc
+
 	dismissed atomic.Bool   // the main child's exit no longer ends the namespace
 	reaped    chan struct{} // has a token after a child's exit
 

@@ -20,7 +20,7 @@ const keyArgument = 5
 // keyedCalls take at most five arguments, and a tenant's filter may deny them.
 var keyedCalls = []uintptr{
 	unix.SYS_CLONE3, unix.SYS_USERFAULTFD, unix.SYS_SETNS, unix.SYS_UNSHARE,
-	unix.SYS_MOUNT, unix.SYS_UMOUNT2, unix.SYS_MOVE_MOUNT, unix.SYS_PERSONALITY,
+	unix.SYS_MOUNT, unix.SYS_UMOUNT2, unix.SYS_MOVE_MOUNT, unix.SYS_OPEN_TREE, unix.SYS_PERSONALITY,
 }
 
 func isKeyed(number uintptr) bool { return slices.Contains(keyedCalls, number) }

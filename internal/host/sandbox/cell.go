@@ -172,7 +172,11 @@ func (c *Cell) Attach(dir, path string, writable bool) error {
 // OpenDir opens TempDir or /proc as the cell sees it. The folder stays readable after
 // the cell's processes have ended.
 func (c *Cell) OpenDir(path string) (*os.Root, error) {
-	dir, err := os.OpenRoot(fmt.Sprintf("/proc/%d/root%s", c.Init.PID(), path))
+	outside := fmt.Sprintf("/proc/%d/root%s", c.Init.PID(), path)
+	if path == "/proc" {
+		outside = c.Init.ProcPath()
+	}
+	dir, err := os.OpenRoot(outside)
 	if err != nil {
 		return nil, err
 	}

@@ -1,4 +1,4 @@
-"""A process has another start time after a wake, so a library that knows processes by it, as psutil does, takes
+"""A process has another start time after a wake, so an app that reads that time by itself takes
 a child for a stranger. --control leaves the sleep out.
 """
 
