@@ -90,24 +90,28 @@ func TestChangedSystemFileIsAColdStartOnlyIfItIsHeldOpen(t *testing.T) {
 func TestAnOpenSystemFileIsKnownByItsContent(t *testing.T) {
 	t.Parallel()
 	system := harness.TempDir(t)
-	table := filepath.Join(system, "table")
-	install := func(content string) {
+	sizes := map[string]string{"small": "9", "large": "257M"}
+	install := func(name, content string) {
 		harness.WriteFiles(t, system, map[string]string{"new": content})
+		run(t, system, "truncate", "--size", sizes[name], "new")
 		run(t, system, "touch", "--date=@1", "new")
-		run(t, system, "install", "--preserve-timestamps", "new", table)
+		run(t, system, "install", "--preserve-timestamps", "new", name)
 	}
-	install("version 1")
+	install("small", "version 1")
+	install("large", "version 1")
 	c := harness.Start(t, harness.Options{Nodes: 1, NodeFlags: []string{"--share", system}})
 	dir := source(t, "ticker")
-	harness.WriteFiles(t, dir, map[string]string{"Procfile": "web: exec /usr/bin/python3 server.py 9<" + table + "\n"})
+	harness.WriteFiles(t, dir, map[string]string{"Procfile": "web: exec /usr/bin/python3 server.py 8<" + system + "/small 9<" + system + "/large\n"})
 	d := deploy(t, c, "tables", dir)
-	wakeAfter := func(content string) string {
+	wakeAfter := func(name, content string) string {
 		d.sleep()
-		install(content)
+		install(name, content)
 		return d.GetPatiently(d.Live(), d.name, "/").Wake()
 	}
-	require.Equal(t, "image", wakeAfter("version 1"))
-	require.Equal(t, "cold", wakeAfter("version 2"))
+	for name := range sizes {
+		require.Equal(t, "image", wakeAfter(name, "version 1"), name)
+		require.Equal(t, "cold", wakeAfter(name, "version 2"), name)
+	}
 }
 
 func TestUnsupportedStateSleepsByACleanStop(t *testing.T) {

@@ -6,12 +6,13 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"tidewell/internal/engine/fdstate"
 	"tidewell/internal/engine/kept"
 	"tidewell/internal/engine/proc"
 )
 
 // digestWithin gives up with ctx, so that a thaw does not wait for a large file. That is read on, for the next save.
-func digestWithin(ctx context.Context) func(name, link string, stat *unix.Stat_t) (kept.Digest, error) {
+func digestWithin(ctx context.Context) fdstate.Digester {
 	return func(name, link string, stat *unix.Stat_t) (kept.Digest, error) {
 		read := make(chan kept.Digest, 1)
 		go func() { read <- kept.DigestOf(link, stat) }()
@@ -24,6 +25,17 @@ func digestWithin(ctx context.Context) func(name, link string, stat *unix.Stat_t
 		case <-ctx.Done():
 			return kept.Digest{}, context.Cause(ctx)
 		}
+	}
+}
+
+// digestOfSystemFile spares the reading of a release's files, which are never replaced.
+func (k Keeping) digestOfSystemFile(ctx context.Context) fdstate.Digester {
+	return func(name, link string, stat *unix.Stat_t) (kept.Digest, error) {
+		if !k.covers(name) {
+			known, _ := kept.KnownDigest(stat)
+			return known, nil
+		}
+		return digestWithin(ctx)(name, link, stat)
 	}
 }
 

@@ -133,7 +133,9 @@ func (s *saver) inspect(ctx context.Context, external fdstate.Claimer) (*pager.P
 	if _, err := planFamily(&s.tree); err != nil {
 		return nil, err
 	}
-	objects := fdstate.Tree{InitPID: s.init.PID(), UID: s.uid, Mounts: s.mounts, Paged: s.shared, Mapped: s.reopened}
+	objects := fdstate.Tree{
+		InitPID: s.init.PID(), UID: s.uid, Mounts: s.mounts, Paged: s.shared, Mapped: s.reopened, DigestLarge: s.keeping.digestOfSystemFile(ctx),
+	}
 	spaces := make([]pager.Space, len(s.live))
 	for i, p := range s.live {
 		objects.Procs = append(objects.Procs, fdstate.Process{PID: p.pid, NSPID: p.innerID, Maps: p.space.unnamed, Named: p.namedMappings()})

@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tidewell/internal/engine/fdstate"
-	"tidewell/internal/engine/kept"
 	"tidewell/internal/engine/pager"
 	"tidewell/internal/engine/proc"
 	"tidewell/internal/engine/stub"
@@ -24,7 +23,7 @@ type layout struct {
 	volumes  map[uint64]bool
 	keeping  Keeping
 	earlier  func() (*tree, error) // the image that the tree was restored from
-	digest   func(name, link string, stat *unix.Stat_t) (kept.Digest, error)
+	digest   fdstate.Digester
 	reopened []fdstate.MappedFile // those of files that are on volumes
 	byName   map[string]int       // index in files of those that are only read, by the name that /proc shows
 	files    []mappedFile

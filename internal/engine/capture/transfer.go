@@ -15,6 +15,8 @@ const (
 	redZoneBytes     = 128
 	maxTransferBytes = 1<<31 - pageBytes // MAX_RW_COUNT
 	iovecBytes       = 16
+	mmsghdrBytes     = 64
+	maxPiecesInCall  = 1024 // UIO_MAXIOV, which also bounds messages
 	// plainFlags mean the same for the rest of a transfer as for all of it.
 	plainFlags = unix.MSG_NOSIGNAL | unix.MSG_MORE | unix.MSG_EOR | unix.MSG_DONTROUTE | unix.MSG_WAITALL | unix.MSG_CMSG_CLOEXEC
 )
@@ -78,7 +80,7 @@ func (s *stopper) finishTransfer(t *tracee) {
 
 func isTransfer(call *unix.PtraceRegs) bool {
 	switch call.Orig_rax {
-	case unix.SYS_WRITE, unix.SYS_WRITEV, unix.SYS_SENDTO, unix.SYS_SENDMSG, unix.SYS_SENDFILE:
+	case unix.SYS_WRITE, unix.SYS_WRITEV, unix.SYS_SENDTO, unix.SYS_SENDMSG, unix.SYS_SENDMMSG, unix.SYS_SENDFILE:
 		return true
 	}
 	return isReceive(call) && flagsOf(call)&unix.MSG_WAITALL != 0
@@ -90,7 +92,7 @@ func isReceive(call *unix.PtraceRegs) bool {
 
 func flagsOf(call *unix.PtraceRegs) uint32 {
 	switch call.Orig_rax {
-	case unix.SYS_SENDTO, unix.SYS_RECVFROM:
+	case unix.SYS_SENDTO, unix.SYS_SENDMMSG, unix.SYS_RECVFROM:
 		return uint32(call.R10)
 	case unix.SYS_SENDMSG, unix.SYS_RECVMSG:
 		return uint32(call.Rdx)
@@ -108,7 +110,7 @@ func (t *tracee) waitsForAll(call *unix.PtraceRegs) bool {
 	link := proc.Path(t.tid, "fd/"+strconv.Itoa(fd))
 	name, _ := os.Readlink(link)
 	if strings.HasPrefix(name, "socket:") {
-		return isStream(link)
+		return isStream(link) != (call.Orig_rax == unix.SYS_SENDMMSG) // on a stream its last message may be cut
 	}
 	// A path may be a named pipe's. A file that has taken less than all takes no more.
 	return call.Orig_rax != unix.SYS_SENDFILE && (strings.HasPrefix(name, "pipe:") || strings.HasPrefix(name, "/"))
@@ -135,6 +137,10 @@ func (t *tracee) planRest(call *unix.PtraceRegs, frame *transferFrame) bool {
 	case unix.SYS_SENDFILE: // the kernel has moved the offset
 		call.R10 -= moved
 		return moved < frame.R10
+	case unix.SYS_SENDMMSG: // it counts messages
+		count := min(uint64(uint32(frame.Rdx)), maxPiecesInCall)
+		call.Rsi, call.Rdx = call.Rsi+moved*mmsghdrBytes, count-moved
+		return moved < count
 	case unix.SYS_WRITEV:
 		call.Orig_rax = unix.SYS_WRITE
 		later, found := t.planPiece(call, frame, messageHeader{Pieces: call.Rsi, Count: uint64(uint32(call.Rdx))})
@@ -159,7 +165,6 @@ func (t *tracee) planRest(call *unix.PtraceRegs, frame *transferFrame) bool {
 
 // planPiece points the call at the rest of the piece in which a vector was cut, and returns the pieces after it.
 func (t *tracee) planPiece(call *unix.PtraceRegs, frame *transferFrame, vector messageHeader) (later messageHeader, found bool) {
-	const maxPiecesInCall = 1024 // UIO_MAXIOV
 	for i, skipped := uint64(0), frame.Moved; i < min(vector.Count, maxPiecesInCall); i++ {
 		var piece struct{ start, bytes uint64 }
 		if copyMemory(unix.ProcessVMReadv, t.tid, vector.Pieces+i*iovecBytes, bytesOf(&piece)) != nil {

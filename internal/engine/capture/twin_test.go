@@ -26,6 +26,7 @@ func TestAProgramSeesWhatItsWakefulTwinSees(t *testing.T) {
 		"node":             {[]string{"/usr/bin/env", "node", "-e", source("watcher.js")}, steps(6)},
 		"shell":            {[]string{"/bin/bash", "-c", source("pipeline.sh")}, steps(6)},
 		"one-shot timers":  {[]string{calls, "one_shots"}, steps(5)},
+		"sendmmsg":         {[]string{calls, "packets"}, steps(7)},
 		"stopped timers":   {[]string{calls, "stopped_timers"}, steps(2)},
 		"inheriting mutex": {[]string{calls, "inheriting_mutex"}, append(steps(4), "unlock")},
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 
+	"tidewell/internal/engine/kept"
 	"tidewell/internal/engine/proc"
 )
 
@@ -24,7 +25,12 @@ type Tree struct {
 	// Paged numbers, by device and inode, the memfds whose content the caller saves.
 	Paged  map[[2]uint64]int
 	Mapped []MappedFile
+	// DigestLarge is asked about the open read-only files that would take long to read.
+	DigestLarge Digester
 }
+
+// Digester takes a file's path in the sandbox and a link to it in /proc. It returns zero for one that is known by its size and time.
+type Digester func(path, link string, stat *unix.Stat_t) (kept.Digest, error)
 
 // Process is one process of a Tree.
 type Process struct {

@@ -63,7 +63,7 @@ func (c *capturer) describeFile(h held, path string, d *description) (err error)
 	case format == unix.S_IFIFO && d.Flags&unix.O_PATH == 0:
 		return c.describePipe(h, path, d)
 	case format == unix.S_IFREG && strings.HasPrefix(mount.Options, "ro") && st.Blocks > 0:
-		d.stamp(h.path(), &st)
+		return d.stamp(h.path(), &st, c.tree.DigestLarge)
 	case format == unix.S_IFREG && c.isTempDevice(st.Dev) && looksLikeDatabase(h, path):
 		return unsupported("the SQLite database %s, which is open outside a volume", path)
 	}
@@ -96,17 +96,20 @@ func isOfLaterThread(path string) bool {
 	return err == nil && tid != pid
 }
 
-// stamp notes which version of a read-only file is open. A thaw waits for this, so a large one is not read for it.
-func (d *description) stamp(link string, st *unix.Stat_t) {
-	const maxDigestedBytes = 256 << 20
+// stamp notes which version of a read-only file is open. A thaw waits for this, so a large one is left to digestLarge.
+func (d *description) stamp(link string, st *unix.Stat_t, digestLarge Digester) (err error) {
+	const maxSmallBytes = 256 << 20
 	d.Stamp = stampOf(st)
-	digest, _ := kept.KnownDigest(st)
-	if st.Size <= maxDigestedBytes {
+	var digest kept.Digest
+	if st.Size <= maxSmallBytes {
 		digest = kept.DigestOf(link, st)
+	} else if digest, err = digestLarge(string(d.Path), link, st); err != nil {
+		return err
 	}
 	if digest != (kept.Digest{}) {
 		d.Digest = digest[:]
 	}
+	return nil
 }
 
 func stampOf(st *unix.Stat_t) *stamp {

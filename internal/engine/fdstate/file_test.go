@@ -22,7 +22,7 @@ func TestAnOpenReadOnlyFileIsKnownByItsContent(t *testing.T) {
 	var st unix.Stat_t
 	require.NoError(t, unix.Stat(path, &st))
 	d := &description{Path: []byte(path)}
-	d.stamp(path, &st)
+	require.NoError(t, d.stamp(path, &st, nil))
 
 	install("new", 1)
 	require.ErrorContains(t, checkStamp(os.Getpid(), d), "has changed")

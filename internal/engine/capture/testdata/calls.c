@@ -92,6 +92,32 @@ static void transfer(void) {
     while (next_line()) printf("moved %ld, alike: %d\n", (long)moved, memcmp(source, target, ALL_BYTES) == 0);
 }
 
+/* One call sends more packets than its socket holds. Each line takes some of them. */
+
+enum { PACKETS = 60, PACKET_BYTES = 20000 };
+
+static void *send_packets(void *unused) {
+    struct iovec pieces[PACKETS];
+    struct mmsghdr messages[PACKETS];
+    for (int i = 0; i < PACKETS; i++) {
+        pieces[i] = (struct iovec){source + i, PACKET_BYTES + i};
+        messages[i] = (struct mmsghdr){{.msg_iov = &pieces[i], .msg_iovlen = 1}};
+    }
+    long sent = sendmmsg(ends[1], messages, PACKETS, 0);
+    return shutdown(ends[1], SHUT_WR), (void *)(sent + messages[PACKETS - 1].msg_len);
+}
+
+static void packets(void) {
+    void *sent;
+    MUST(socketpair(AF_UNIX, SOCK_SEQPACKET, 0, ends));
+    pthread_t sender = start(send_packets);
+    ready();
+    for (int part = 0; part < PARTS && next_line(); part++, puts(""))
+        for (int i = 0; i < PACKETS / PARTS; i++) printf("%ld ", read(ends[0], target, ALL_BYTES));
+    pthread_join(sender, &sent);
+    while (next_line()) printf("%ld\n", (long)sent);
+}
+
 /* Threads read the clock without pause. */
 
 static _Atomic long steps_back;
@@ -201,5 +227,5 @@ int main(int argc, char **argv) {
     kind = argv[argc - 1];
     setlinebuf(stdout);
     MODE(interrupted); MODE(transfer); MODE(clock_readers); MODE(one_shots); MODE(periodic);
-    MODE(stopped_timers); MODE(inheriting_mutex); MODE(connecting);
+    MODE(stopped_timers); MODE(inheriting_mutex); MODE(connecting); MODE(packets);
 }
