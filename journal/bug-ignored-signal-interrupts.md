@@ -9,12 +9,14 @@ Found by a tester of the engine's fixes, a model. It came with [a fix](bug-signa
 **Cause.** The kernel queues an ignored signal while it is blocked or its thread is traced, and both are so from the freeze until the wake is over. `engine/capture/usher.go` put each thread
 into its call with that signal pending. A `poll` went on in `restart_syscall`, and failed at the next sleep.
 
-**Fix.** A thread is now let go as after a thaw: it is detached, drops such signals, and the kernel repeats its call. It is still put into the call if a stray wake-up cannot end that call,
-its process has a handler, and nothing ignored is pending. A freeze takes a process's leader last, since a signal for a stopped leader wakes another thread.
+**Fix.** A thread is now let go as after a thaw: it is detached, drops such signals, and the kernel repeats its call. It is still put into the call if a stray wake-up does that call no harm.
+A freeze takes a process's leader last, since a signal for a stopped leader wakes another thread.
 
 **A wrong guess.** Emptying the queue first is not enough. The thread stays traced until the tracing thread has ended, and a request to detach ends the call too.
+A first version relied on that for `poll`, which still failed after 1 to 3 wakes in 100, under 200 signals a second. Now four processes of five threads each saw nothing in 200 sleeps, against about 65 ended calls in 60 before.
 
 **What it could harm.** A handler that runs in the microsecond between the kernel's restart and the call does not end that call, as after any `SIGCONT`. So `pause`, `wait` and the like keep the
-old way, and the page of the call's instruction is mapped beforehand. The script of the earlier bug still counts 160 returns for 160 signals.
+old way, and the page of the call's instruction is mapped beforehand. Workers in `sleep` that the waking request signalled returned 6,000 times of 6,000.
+A thread that is traced for the moment of a freeze or a wake can still be the target of an ignored signal, which may then wake another. We have not seen that since.
 
 **Test.** `TestAnIgnoredSignalAtTheWakeEndsNoCall`. The find was `ignored_signal`.

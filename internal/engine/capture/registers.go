@@ -41,9 +41,13 @@ var repeatable = []uint64{
 	unix.SYS_CONNECT, unix.SYS_IO_GETEVENTS,
 }
 
-// endsAtAnyWakeUp reports whether a call can fail or come back short for a signal that runs no handler.
-func endsAtAnyWakeUp(call uint64) bool {
-	return slices.Contains(repeatable, call) || call == unix.SYS_EPOLL_WAIT || call == unix.SYS_EPOLL_PWAIT || call == unix.SYS_EPOLL_PWAIT2
+// mindsWakeUps reports whether a signal that runs no handler can fail the call, cut it short, or leave it in restart_syscall, which the next freeze fails.
+func mindsWakeUps(call uint64) bool {
+	switch call {
+	case unix.SYS_EPOLL_WAIT, unix.SYS_EPOLL_PWAIT, unix.SYS_EPOLL_PWAIT2, unix.SYS_POLL, unix.SYS_NANOSLEEP, unix.SYS_CLOCK_NANOSLEEP:
+		return true
+	}
+	return slices.Contains(repeatable, call)
 }
 
 // settleSystemCall changes an interrupted call into one that can be repeated from

@@ -132,7 +132,6 @@ func (u *usher) seize(a *arrival) error {
 	} else if err != nil {
 		return err
 	}
-	mayEnter := a.hasOnlyCaughtSignals()
 	for i, tid := range tids {
 		// A freeze that has come too early holds a thread for a moment.
 		for pause := patientBackoff(u.init); errors.Is(seize(tid), unix.EPERM) && !hasDied(tid); {
@@ -144,19 +143,12 @@ func (u *usher) seize(a *arrival) error {
 		t := &guest{tracee: tracee{tid: tid, regs: a.saved.Threads[i].registers()}}
 		if entering := enteringCall(t.regs); entering.Orig_rax == notInSyscall {
 			t.regs = entering
-		} else if mayEnter && !endsAtAnyWakeUp(entering.Orig_rax) {
+		} else if !mindsWakeUps(entering.Orig_rax) {
 			t.regs, t.entersCall = entering, true
 		}
 		a.threads = append(a.threads, t)
 	}
 	return nil
-}
-
-// hasOnlyCaughtSignals reports whether the process has a handler, and no signal that its leader is about to drop.
-func (a *arrival) hasOnlyCaughtSignals() bool {
-	status, _ := proc.Status(a.pid) // none if it is dead
-	caught, pending := status.Number("SigCgt", 16), status.Number("ShdPnd", 16)|status.Number("SigPnd", 16)
-	return caught != 0 && pending&^caught&^a.saved.Threads[0].Blocked == 0
 }
 
 // stopForUsher reports whether the thread has stopped where it can be given its registers, or is dead. One that
