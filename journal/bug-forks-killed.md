@@ -14,7 +14,8 @@ Lifting the bound instead would let one app fill the node.
 
 **Cost.** That one fork takes as long as reading the process's memory.
 
-**What remains.** The count is for each parent, so a chain or tree of forks, in which each makes only one or two, still gets a copy each. Before Linux 6.11 the thread's id cannot be found, so it is not stopped.
+**What remains.** The count is for each parent, so a chain or tree of forks, in which each makes only one or two, still gets a copy each. A count for the whole tree would not help a chain:
+a child would have to be stopped before its own first fork, but it has no pid until its event is read, and runs as soon as it is. Before Linux 6.11 the thread's id cannot be found, so it is not stopped.
 We did not repeat the kill by a survey, which leaves a tree near its limit uncut.
 
 **Tests.** `TestManyForksShareWhatTheirParentLoadsForThem`. What remains is `images/known29_forks_killed.py` in `test/known`, expected to fail.

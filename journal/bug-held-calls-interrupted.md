@@ -15,5 +15,6 @@ shared mappings it also held calls on the ordinary memory between them.
 
 **What remains.** `MREMAP_DONTUNMAP`, `SHM_REMAP` and guard regions are held everywhere, and `mremap` on V8's heap. The pager would give wrong pages without that, and only loading
 every process whole would avoid it. No other way to hold a call [is safe from signals](following-memory.md).
+Letting `MREMAP_DONTUNMAP` through was tried there, and gave wrong pages in 36 runs of 36. A sleep cannot see beforehand that a program will make such a call.
 
 **Tests.** `TestNoSignalFailsACallOnSharedMemoryThatWasLoadedFirst`. What remains is `images/held_call_interrupted.py` in `test/known`, expected to fail.

@@ -13,7 +13,10 @@ filled. So stored neighbours are now cut from one mapping that has had a page. B
 
 **Cost.** The first touch of such an empty neighbour goes through the pager, once for 128 pages. Up to 16 MB of reserved memory between two stored areas counts as committed.
 
-**What remains.** A part that is mapped anew after the wake has no userfaultfd, so it does not join. No event tells of it, and one for the range that it replaces lets its
-thread touch it before it could be registered. `realloc` does not do this.
+**What remains.** A part that is mapped anew after the wake has no userfaultfd, so it does not join. Once it has been touched it has its own `anon_vma`, and never will. `realloc` does not do this.
+
+**A fix that we built and dropped.** `mmap(MAP_FIXED)` over registered memory waits until its unmap event is read. Before reading any event the pager asked the process's threads for such a call, and registered the new range.
+That made the script pass. But an event's kind is not known until it is read, so every `madvise` and `munmap` paid: with 50 threads about 1,400 µs against 50, and 8,500 beside one busy thread, while the process's faults waited.
+Allocators make those calls all the time, so that would stall ordinary apps to mend a rare one. It also missed a part that is mapped where nothing was, which sends no event.
 
 **Tests.** `TestARangeThatIsOpenedUpAcrossASleepIsOneMapping`. What remains is `images/mremap_fails_after_wake.py` in `test/known`, expected to fail.
