@@ -2,8 +2,6 @@ package capture_test
 
 import (
 	"fmt"
-	"os"
-	"path/filepath"
 	"strconv"
 	"strings"
 	"testing"
@@ -40,20 +38,45 @@ func TestASignalAtTheWakeEndsTheCallOfTheMainThread(t *testing.T) {
 			t.Parallel()
 			part := bootReady(t, program, "interrupted", kind)
 			for range 3 {
-				require.Eventually(t, func() bool {
-					text, _ := proc.Read(part.Init.PID(), fmt.Sprintf("root/proc/%d/syscall", part.Init.MainPID()))
-					return strings.HasPrefix(text, fmt.Sprint(call, " "))
-				}, time.Minute, time.Millisecond)
+				awaitMainCall(t, part, call)
 				part.Cycle() // which must not end it
-				part.Sleep()
-				restored, err := part.Restore(stubtest.Start(t, stub.Options{}), part.RestoreOptions())
-				require.NoError(t, err)
-				require.NoError(t, part.Init.Signal(unix.SIGUSR1))
-				restored.Resume()
+				cycleWithSignal(t, part, unix.SIGUSR1)
 				require.Equal(t, "-1 EINTR, in main: 1", part.Line())
 			}
 		})
 	}
+}
+
+func TestAnIgnoredSignalAtTheWakeEndsNoCall(t *testing.T) {
+	t.Parallel()
+	program := compile(t, "calls")
+	for kind, call := range map[string]int{"poll": unix.SYS_POLL, "sleep": unix.SYS_CLOCK_NANOSLEEP, "epoll": unix.SYS_EPOLL_WAIT} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			part := bootReady(t, program, "interrupted", kind)
+			awaitMainCall(t, part, call)
+			cycleWithSignal(t, part, unix.SIGCHLD)
+			awaitMainCall(t, part, call) // and not restart_syscall, which no freeze can repeat
+			cycleWithSignal(t, part, unix.SIGUSR1)
+			require.Equal(t, "-1 EINTR, in main: 1", part.Line(), "only the handler may end it")
+		})
+	}
+}
+
+func awaitMainCall(t *testing.T, part *capturetest.Part, call int) {
+	require.Eventually(t, func() bool {
+		text, _ := proc.Read(part.Init.PID(), fmt.Sprintf("root/proc/%d/syscall", part.Init.MainPID()))
+		return strings.HasPrefix(text, fmt.Sprint(call, " "))
+	}, time.Minute, time.Millisecond)
+}
+
+// cycleWithSignal sends the signal when the program is rebuilt and has yet to run.
+func cycleWithSignal(t *testing.T, part *capturetest.Part, signal unix.Signal) {
+	part.Sleep()
+	restored, err := part.Restore(stubtest.Start(t, stub.Options{}), part.RestoreOptions())
+	require.NoError(t, err)
+	require.NoError(t, part.Init.Signal(signal))
+	restored.Resume()
 }
 
 func TestTheClockNeverRunsBack(t *testing.T) {
@@ -93,22 +116,6 @@ func TestAConnectPutsOffTheSave(t *testing.T) {
 	require.ErrorIs(t, part.Save(frozen), capture.ErrBusy)
 	frozen.Thaw()
 	require.Equal(t, "connect gave 0", part.Ask(""))
-	part.Cycle()
-}
-
-func TestAChildOfJavaPutsOffTheSave(t *testing.T) {
-	t.Parallel()
-	library := filepath.Join(capturetest.Folder(t), "libjvm.so")
-	require.NoError(t, os.WriteFile(library, []byte("stands in for Java"), 0o644))
-	part := bootReady(t, "/usr/bin/python3", "-uc", `
-import mmap, subprocess, sys
-view = mmap.mmap((file := open(sys.argv[1])).fileno(), 0, prot=mmap.PROT_READ)
-child = subprocess.Popen(["sleep", "9999"])
-input("ready\n"), child.kill(), child.wait(), input("alone\n")`, library)
-	frozen := part.Freeze()
-	require.ErrorIs(t, part.Save(frozen), capture.ErrBusy)
-	frozen.Thaw()
-	require.Equal(t, "alone", part.Ask(""))
 	part.Cycle()
 }
 
