@@ -1,4 +1,4 @@
-# A variable with a dot in its name does not reach the server of a container image whose `/bin/sh` is dash.
+# A name with a dot in a container image's own `ENV` does not reach a Procfile's commands if the image's `/bin/sh` is dash.
 
 Status: partly fixed. Rank B.
 
@@ -8,10 +8,13 @@ Found at `5369cf9` by the tester of the clients and connectors, a model (`client
 
 **Cause.** dash, which runs the Procfile, passes on only variables whose names it could use itself.
 
-**Fix.** Setting one for an app from a folder is refused, with two ways round. Passing it by `env` would work only for a line that is one plain command, and `npm start` has a shell of its own. One that is set already stays, so that the app can be restarted.
+**Fix.** A release that would lose a variable of the user's is refused, with two ways round. For a folder that is any dotted name. For an image, the node runs the image's `/bin/sh` in a sandbox and sees what it passes on,
+so bash, and a command that needs no shell, are not refused. Passing it by `env` would work only for a line that is one plain command, and `npm start` has a shell of its own.
 
-**What remains.** An image may have a shell that keeps such names, or use none, so nothing is refused there; one whose `/bin/sh` is dash still drops them.
+**What it could harm.** An app that was deployed with such a variable, and did without it. So one that the current release drops already, with the same value, is only named: that app restarts and deploys as before.
 
-**Cost.** A `.env` with such a name no longer deploys.
+**What remains.** The image's own `ENV` is not judged. The user cannot unset it, and its shell drops it under any container runtime, so a refusal would keep out images that work.
 
-**Test.** `TestAVariableThatTheShellWouldDropIsRefused`. `containers/dotted_variable_dropped.py` in `test/known` shows what remains, and is expected to fail.
+**Cost.** A new app whose `.env` has such a name does not deploy. A change to an image's app that has one runs one or two short sandboxes.
+
+**Tests.** `TestAVariableThatTheShellWouldDropIsRefused` and `TestAnImagesShellIsAskedWhetherItKeepsDottedNames`. `containers/dotted_variable_dropped.py` in `test/known` shows what remains, and is expected to fail.

@@ -1,4 +1,4 @@
-# An image's files in `/data`, `/tmp`, `/run` or a linked `/etc` are hidden from its app.
+# An image's files in `/tmp`, or in a `/data` that is a link, are hidden from its app, and `deploy` only says so.
 
 Status: partly fixed. Rank B.
 
@@ -8,8 +8,14 @@ Found at `5369cf9` by the tester of the clients and connectors, a model (`client
 
 **Cause.** The sandbox has folders of its own at those places.
 
-**Fix.** `deploy` names each such folder that holds a file with content. It is no refusal, because common images leave build litter in `/tmp` and `/run`.
+**Fix.** The image's `/data` is copied to a volume that was never written to, before any program of the image's sees it. The copy runs as the tenant, in a sandbox. It is made in a folder of its own, whose presence
+has the next start begin again, and then moved into place without replacing anything. The image's `/run` is shown, read-only. An `/etc` or `/run` that is a link is packed as a folder of links.
 
-**What remains.** The files are still hidden; nothing seeds `/data` from an image.
+**What it could harm.** Files that an app has deleted must not come back, so an empty volume is not enough: the log must never have had a write to it. An app that is deployed already, and has never written to `/data`, gets
+the files at its next boot. If they exceed `--disk`, that boot fails and says why.
 
-**Test.** `TestFilesThatASandboxCoversAreNamed`. `containers/image_files_hidden.py` in `test/known` shows what remains, and is expected to fail.
+**What remains.** `/tmp` is memory, and is written whole at every sleep. Common images leave build litter there, so a copy would slow their wakes and a refusal would keep them out. `deploy` names such a folder.
+
+**Cost.** An image with files in `/data` runs one more short sandbox before its first program on a home.
+
+**Tests.** `TestAnImagesFilesInRunAndInANewDataAreSeen`, `TestALinkedEtcBecomesAFolderWithTheSameFiles` and `TestFilesThatASandboxCoversAreNamed`. `containers/image_files_hidden.py` in `test/known` shows what remains, and is expected to fail.

@@ -21,7 +21,7 @@ An app with workers boots again after a crash, without waiting for a request or 
 `delayed_job_unrun` still left one job of about 150 unrun. By reading, Sidekiq's poller takes a due job from `schedule` and pushes it in a second step, and the node's two reads before a sleep came within
 milliseconds of each other. An app with workers now gets another read a second later. That cause was not caught in the act, and the find is too rare for a few clean runs to prove it gone. A sleep on order reads once.
 
-**Cost.** An app with workers falls asleep a second later. An app with a queue that no worker serves stays awake for a minute after each wake. An app with workers and a Redis password never sleeps by itself, and `status` says why.
+**Cost.** An app with workers falls asleep a second later. An app with a queue that no worker serves stays awake for a minute after each wake. An app with workers and a Redis password never slept by itself, [until that was fixed](bug-password-keeps-awake.md).
 
 **Test.** `TestJobsInDoubtKeepAStackAwakeForAWhile`, `TestAnotherWorkerThatWaitsHidesNoSidekiqJob`, `TestQueuesThatWereNotReadCountAsWork`, `TestAJobThatIsBetweenTwoKeysIsSeen` and `TestAnAppWithWorkersBootsAgainAfterACrash`.
 The last two finds were `large_cache_hides_jobs` and `overdue_job_left`.

@@ -19,4 +19,4 @@ Copying the image ahead of the move was considered. It would shorten the hold, b
 
 **Tests.** `TestARequestWaitsOutAPlannedHandOver` and `TestAHandOverIsReportedWhileItHoldsRequestsAndHasAQuorum`. `load/slow_boot_refuses.py` in `test/known` shows what is open, and is expected to fail.
 
-**Seen again.** One of three storms that measured [what the fixes cost](what-the-fixes-cost.md) refused 11 of the 749 requests that followed wakes. `5369cf9` refused none of 2,237. The logs were not kept, so the cause is not known, and it may be new.
+**Seen again.** One of three storms that measured [what the fixes cost](what-the-fixes-cost.md) refused 11 of the 749 requests that followed wakes. `5369cf9` refused none of 2,237. The likely cause is [a stall of the disk](bug-disk-stall-refuses.md), which is fixed.

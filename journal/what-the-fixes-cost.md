@@ -74,7 +74,7 @@ The disk read 2.0–3.2 GB/s, with 81–139 µs for a 4 KiB read and 156–223 �
 | CPU a wake with its traffic, in each storm, ms | 381 and 603, 455 and 553, 393 and 579 | 444 and 678, 449 and 644, 396 and 532 | |
 
 No first request was missed. At p50 and p90 every new run is slower than every old one. The size of the tail's growth is uncertain: the two worst runs also waited most for the host,
-and the last pair gave 1.17 at p90. **The 11 refusals are not explained**, and that run's logs were not kept.
+and the last pair gave 1.17 at p90. That run's logs were not kept. The likely cause of its 11 refusals is [a stall of the disk](bug-disk-stall-refuses.md).
 
 Likely causes: the [wait for the servers' rebuild](bug-warm-app-cold-database.md), [the loop device](bug-sqlite-device-number.md), [a second sync in each write of a wake](bug-last-write-damaged.md),
 [one more cgroup](bug-database-escapes-cpus.md) and [one more mount](bug-postgres-mixed-modules.md).

@@ -15,6 +15,7 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/host/queues"
 	"tidewell/internal/host/sandbox"
+	"tidewell/internal/host/service"
 )
 
 const (
@@ -60,8 +61,12 @@ func (in *Instance) readQueues(ctx context.Context, since time.Time) (queues.Out
 	if err != nil {
 		return queues.Outlook{}, err
 	}
-	return queues.Read(ctx, func(ctx context.Context) (net.Conn, error) { return cache.net.box.Dial(ctx, cache.Port) }, since)
+	dial := func(ctx context.Context) (net.Conn, error) { return cache.net.box.Dial(ctx, cache.Port) }
+	return queues.Read(ctx, dial, service.RedisReader, in.readerPassword(), since)
 }
+
+// readerPassword is the same on every node that may wake the cache. An ID has a random part, and the app is not told it.
+func (in *Instance) readerPassword() string { return string(in.spec.ID) }
 
 func (a *agenda) addWishes(proc *process) {
 	scratch, err := proc.cell.OpenDir(sandbox.TempDir)

@@ -100,8 +100,20 @@ func TestQueuesThatWereNotReadCountAsWork(t *testing.T) {
 	hurried, cancel := context.WithCancel(t.Context())
 	cancel()
 	require.NotZero(t, s.NextWake(hurried, time.Time{}), "the read was cut short")
+	s.plant("ACL DELUSER tidewell")
+	require.Empty(t, s.work(), "the default user can read")
 	s.plant("CONFIG SET requirepass secret")
 	require.Contains(t, s.work(), "NOAUTH")
+}
+
+func TestTheQueuesAreReadThoughTheAppHasSetAPassword(t *testing.T) {
+	t.Parallel()
+	s := workerStack(t)
+	due := time.Now().Add(time.Hour).Truncate(time.Second)
+	s.plant("SADD processes one", `HSET one info {"concurrency":0}`, fmt.Sprint("ZADD bull:q:delayed ", due.UnixMilli()*4096, " 1"), "CONFIG SET requirepass secret")
+	s.setUptime(time.Hour)
+	require.Empty(t, s.work())
+	require.WithinDuration(t, due, s.NextWake(s.context(), time.Time{}), time.Second)
 }
 
 func TestAJobThatIsBetweenTwoKeysIsSeen(t *testing.T) {

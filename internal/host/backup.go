@@ -157,8 +157,12 @@ func (in *Instance) prepareDump(ctx context.Context, notes io.Writer) error {
 
 // backupStep runs a step of a backup or a restore, with a part's volume if one is named. The caller is a guest or a start.
 func (in *Instance) backupStep(ctx context.Context, volume app.Part, stdin io.Reader, stdout io.Writer, step ...string) error {
+	return in.runTool(ctx, program{Service: in.host.opts.Programs.BackupStep(step...), source: "backup", volume: volume}, stdin, stdout)
+}
+
+// runTool is runGuest for a program of the node's, whose complaints become the error.
+func (in *Instance) runTool(ctx context.Context, tool program, stdin io.Reader, stdout io.Writer) error {
 	var complaints headBuffer
-	tool := program{Service: in.host.opts.Programs.BackupStep(step...), source: "backup", volume: volume}
 	status, err := in.runGuest(ctx, tool, stdin, stdout, &complaints)
 	if err == nil && status != 0 {
 		return fmt.Errorf("%.1000s (status %d)", complaints.String(), status)

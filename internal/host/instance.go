@@ -38,6 +38,7 @@ type Instance struct {
 	// sleepMu is held by Freeze, Save and Thaw. It comes before mu.
 	sleepMu   sync.Mutex
 	staging   staging
+	seeding   seeding
 	trialTurn chan struct{} // holds a token while a backup is tried
 
 	mu        sync.Mutex
@@ -237,7 +238,7 @@ func (in *Instance) program(name app.Part, webPort int) program {
 	case app.DB:
 		return program{Service: programs.Postgres(in.release.Limits.DiskBytes, in.staging.loading.Load()), source: string(name), volume: name}
 	case app.Cache:
-		return program{Service: programs.Redis(), source: string(name)}
+		return program{Service: programs.Redis(in.readerPassword()), source: string(name)}
 	}
 	return in.webProgram(in.release, in.bundleDir, webPort)
 }

@@ -4,9 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -103,15 +101,7 @@ func TestProcessAndCPULimits(t *testing.T) {
 
 func TestOwnRoot(t *testing.T) {
 	t.Parallel()
-	root := filepath.Join(t.TempDir(), "root")
-	libraries, err := exec.Command("ldd", "/usr/bin/perl", "/bin/sh").Output()
-	require.NoError(t, err)
-	for _, word := range strings.Fields(string(libraries)) {
-		if path := strings.TrimSuffix(word, ":"); filepath.IsAbs(path) {
-			content, err := os.ReadFile(path)
-			require.NoError(t, errors.Join(err, os.MkdirAll(filepath.Dir(root+path), 0o755), os.WriteFile(root+path, content, 0o755)))
-		}
-	}
+	root := imageWith(t, "/usr/bin/perl", "/bin/sh")
 	// An image's links point into the image, also where the sandbox has files of its own.
 	require.NoError(t, errors.Join(os.Mkdir(root+"/srv", 0o755), os.Mkdir(root+"/etc", 0o755), os.WriteFile(root+"/etc/motd", []byte("image\n"), 0o644),
 		os.Symlink("/etc/motd", root+"/etc/passwd"), os.Symlink("/srv", root+"/data"), os.Symlink("/opt", root+"/elsewhere")))

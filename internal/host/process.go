@@ -147,6 +147,9 @@ func (p *process) boot(ctx context.Context) error {
 	if err != nil {
 		return p.blame(err)
 	}
+	if err := p.seedData(ctx); err != nil {
+		return err
+	}
 	if err := p.attachVolume(ctx); err != nil {
 		return err
 	}

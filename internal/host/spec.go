@@ -33,6 +33,8 @@ type Spec struct {
 	Likely []app.Part
 	// NewDatabase says that the database's volume was empty. It only decides how fast a boot makes the cluster.
 	NewDatabase bool
+	// NewData says that nothing was ever written to /data.
+	NewData bool
 
 	// Volume returns the folder of a durable part's volume, whose root must belong
 	// to uid. It may block until the epoch is ours, and is called for each

@@ -22,6 +22,8 @@ const (
 	answerWithin = 4 * time.Second
 	heavyCost    = leastStacks * 3000 * 2 * requestOverheadBytes
 	leastHold    = time.Second
+	// A stall makes a fast disk look slow, and refusals do not end it. So for that long after one, holds last stallHold.
+	stallHold = 3 * time.Second
 	// overloadedFor is how long after a refusal the stack's next requests do not join those held.
 	overloadedFor = time.Second
 	recheckEvery  = 10 * time.Millisecond
@@ -124,6 +126,9 @@ func (d *disk) openDoor(now time.Time) {
 	}
 	// Refusing frees a slow disk for those inside. Short processors pass with the burst, so they are waited for.
 	full, longestHold := d.isFull(now), max(answerWithin-d.timeFor(heavyCost*(1-d.speed.pressure), now), leastHold)
+	if now.Sub(d.speed.stalledAt) < stallHold {
+		longestHold = max(longestHold, stallHold)
+	}
 	d.held = slices.DeleteFunc(d.held, func(c *caller) bool {
 		waited := now.Sub(c.arrived)
 		switch {

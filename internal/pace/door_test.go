@@ -123,6 +123,23 @@ func TestAFastDiskHoldsRequestsThroughACollection(t *testing.T) {
 	})
 }
 
+func TestAFastDiskHoldsRequestsThroughAStallOfItsOwn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tr := newTraffic(t, 30000)
+		for i := range 400 {
+			if i == 100 {
+				tr.fakeDisk.mu.Lock()
+				tr.freeAt = time.Now().Add(2 * time.Second)
+				tr.fakeDisk.mu.Unlock()
+			}
+			tr.send(strconv.Itoa(i%8), 20)
+			time.Sleep(10 * time.Millisecond)
+		}
+		tr.sending.Wait()
+		require.Empty(t, tr.refused)
+	})
+}
+
 func TestStreamsDoNotShutTheDoor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newTwoSlots()

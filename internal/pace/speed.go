@@ -13,6 +13,8 @@ const (
 	// slowMemory is how long a disk that has had no work still counts as slower than the guess. Wakes may avoid
 	// it, so nothing would show that it has recovered.
 	slowMemory = 10 * time.Second
+	// stallTime without a completion is longer than the pauses of a capped disk.
+	stallTime = 500 * time.Millisecond
 	// processorWait is how long a thread whose I/O has ended may wait to run, when the processors are never free.
 	processorWait = 10 * time.Millisecond
 	// faultsAveraged keeps one stall of a fast disk from passing for its usual latency.
@@ -28,6 +30,7 @@ type speed struct {
 	faultSeconds          float64 // usual, from a fault's asking to its end
 	accountedAt, workedAt time.Time
 	silentSince           time.Time // the latest completion, or the end of a rest
+	stalledAt             time.Time // when that was last found to be stallTime ago
 }
 
 func guessedSpeed() speed {
@@ -44,6 +47,9 @@ func (s *speed) account(now time.Time, busy bool, pressure float64) {
 	if busy {
 		added := ownTime(now.Sub(s.silentSince), pressure) - ownTime(s.accountedAt.Sub(s.silentSince), pressure)
 		s.busySeconds, s.workedAt = s.busySeconds+added.Seconds(), now
+		if now.Sub(s.silentSince) >= stallTime {
+			s.stalledAt = now
+		}
 	} else {
 		if guess := guessedSpeed(); now.Sub(s.workedAt) > slowMemory && s.timeFor(usualWakeCost) > guess.timeFor(usualWakeCost) {
 			*s = guess

@@ -21,8 +21,8 @@ func (s *session) spec(release app.Release, bundleDir string) host.Spec {
 		Volume: func(ctx context.Context, part app.Part, uid int) (string, error) {
 			return s.mountVolume(ctx, part, uid, release.Limits.DiskBytes)
 		},
-		CheckpointDue: s.mounts[app.DB].churn.AwaitDue,
-		Unlimit:       s.unlimit, NewDatabase: s.before.DBWritten == 0, HasStaging: s.hasStaging, DataFileBytes: s.dataFileBytes, CloseIdle: s.pool.CloseIdle,
+		CheckpointDue: s.mounts[app.DB].churn.AwaitDue, NewData: s.before.DataWritten == 0,
+		Unlimit: s.unlimit, NewDatabase: s.before.DBWritten == 0, HasStaging: s.hasStaging, DataFileBytes: s.dataFileBytes, CloseIdle: s.pool.CloseIdle,
 		Gate: func(ctx context.Context) error {
 			s.calledOut.Store(true)
 			if err := s.awaitClaim(ctx); err != nil {

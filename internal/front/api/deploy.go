@@ -157,6 +157,10 @@ func (a *API) nextRelease(call stackCall, change client.Change, base app.Release
 	if _, err := a.Bundles.Ensure(ctx, next.Bundle, append([]peer.ID{call.entry}, replicas...)); err != nil {
 		return next, err
 	}
+	// For a rollback, base is the earlier release, which comes back as it was.
+	if err := checkVariables(base, next, func(r app.Release) (bool, error) { return a.shellKeepsDottedNames(call, r) }, out); err != nil {
+		return next, err
+	}
 	if change.Code != nil && len(change.Code.Build) > 0 {
 		if next.Bundle, err = a.build(ctx, host.BuildSpec{ID: call.id, Release: next, Argv: change.Code.Build, Output: out}, a.heldBytes(call.id, kept)); err != nil {
 			return next, err

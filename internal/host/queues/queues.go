@@ -43,7 +43,8 @@ type reader struct {
 }
 
 // Read looks at the queues of workers that have run since the given time. With an error it returns what it had found.
-func Read(ctx context.Context, dial func(context.Context) (net.Conn, error), since time.Time) (Outlook, error) {
+// If the cache does not know the user, as one that an earlier release booted, the default user reads.
+func Read(ctx context.Context, dial func(context.Context) (net.Conn, error), user, password string, since time.Time) (Outlook, error) {
 	r := reader{since: since, Client: redis.NewClient(&redis.Options{
 		Dialer: func(ctx context.Context, _, _ string) (net.Conn, error) {
 			conn, err := dial(ctx)
@@ -51,6 +52,13 @@ func Read(ctx context.Context, dial func(context.Context) (net.Conn, error), sin
 				return nil, err
 			}
 			return checkReplies(conn), nil
+		},
+		OnConnect: func(ctx context.Context, conn *redis.Conn) error {
+			err := conn.AuthACL(ctx, user, password).Err()
+			if _, answered := errors.AsType[redis.Error](err); answered {
+				return nil
+			}
+			return err
 		},
 		Protocol: 2, DisableIdentity: true, ContextTimeoutEnabled: true, MaxRetries: -1, DialerRetries: 1, PoolSize: 1,
 	})}

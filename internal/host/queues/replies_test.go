@@ -23,7 +23,7 @@ func readFromImpostor(ctx context.Context, reply string) error {
 			defer theirs.Close()
 			command := make([]byte, 4096)
 			for n, err := theirs.Read(command); err == nil; n, err = theirs.Read(command) {
-				if bytes.Contains(command[:n], []byte("hello")) {
+				if bytes.Contains(command[:n], []byte("hello")) || bytes.Contains(command[:n], []byte("auth")) {
 					_, _ = io.WriteString(theirs, "-ERR unknown command\r\n")
 				} else {
 					_, _ = io.WriteString(theirs, reply)
@@ -32,7 +32,7 @@ func readFromImpostor(ctx context.Context, reply string) error {
 			}
 		}()
 		return ours, nil
-	}, time.Now())
+	}, "user", "password", time.Now())
 	return err
 }
 

@@ -102,7 +102,7 @@ func (b *Box) newCell(imageRoot string, parent *cgroup) (*Cell, error) {
 		if err := b.enterNamespaces(imageRoot); err != nil {
 			return err
 		}
-		if err := c.mountOwnFiles(b.factory.opts.HiddenDirs); err != nil {
+		if err := c.mountOwnFiles(b.factory.opts.HiddenDirs, imageRoot != ""); err != nil {
 			return err
 		}
 		c.Init, err = join.during(func() (*stub.Init, error) { return stub.Start(opts) })
@@ -137,13 +137,16 @@ func (b *Box) enterNamespaces(imageRoot string) error {
 }
 
 // mountOwnFiles gives the calling thread's mount namespace what no two cells share.
-func (c *Cell) mountOwnFiles(hidden []string) error {
+func (c *Cell) mountOwnFiles(hidden []string, ownRoot bool) error {
 	unix.Umask(0o022)
 	const flags = unix.MS_NOSUID | unix.MS_NODEV
 	r := &root{}
 	r.tmpfs(TempDir, flags, scratchOptions)
 	r.tmpfs("/dev/shm", flags, scratchOptions)
 	c.passwd, c.group = r.coverEtc(hidden)
+	if ownRoot { // the overlay keeps its layer
+		r.do("uncover "+runDir, func() error { return unix.Unmount(runDir, unix.MNT_DETACH) })
+	}
 	return r.err
 }
 

@@ -12,8 +12,9 @@ import (
 
 const (
 	hostname = "tidewell"
+	runDir   = "/run"
 	// ownEtc is the layer that lies over /etc.
-	ownEtc = "/run/etc"
+	ownEtc = runDir + "/etc"
 )
 
 // ownFileTime dates the files that each sandbox is given anew, so that one which is open across a sleep has not changed.
@@ -31,7 +32,7 @@ var etcFiles = map[string]string{
 // the machine replaces its own copy, as adding a user does.
 func (r *root) coverEtc(hidden []string) (passwd, group *os.File) {
 	const flags = unix.MS_NOSUID | unix.MS_NODEV
-	r.tmpfs(filepath.Dir(ownEtc), flags, "mode=755")
+	r.tmpfs(runDir, flags, "mode=755")
 	r.mkdir(ownEtc)
 	for name, text := range etcFiles {
 		r.write(ownEtc+"/"+name, text)

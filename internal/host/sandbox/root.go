@@ -35,7 +35,7 @@ const (
 var (
 	systemDirs = []string{"/bin", "/etc", "/lib", "/lib32", "/lib64", "/opt", "/sbin", "/usr"}
 	// ownDirs are filled by the sandbox, whatever the root comes from.
-	ownDirs = []string{"/dev", "/proc", "/run", "/sys", DataDir, TempDir}
+	ownDirs = []string{"/dev", "/proc", runDir, "/sys", DataDir, TempDir}
 
 	// devices maps names to major and minor numbers.
 	devices = map[string][2]uint32{"null": {1, 3}, "zero": {1, 5}, "full": {1, 7}, "random": {1, 8}, "urandom": {1, 9}, "tty": {5, 0}}
@@ -168,7 +168,7 @@ func (r *root) showImage(dir string) {
 	r.mkdir("/etc")
 	for _, entry := range entries {
 		name := "/" + entry.Name()
-		if !slices.Contains(ownDirs, name) && (name != "/etc" || entry.IsDir()) {
+		if mountedOn := name == "/etc" || name == runDir; mountedOn && entry.IsDir() || !mountedOn && !slices.Contains(ownDirs, name) {
 			r.show(dir+name, name)
 		}
 	}

@@ -189,6 +189,21 @@ drop_dump() { remove "$STAGING/dump"; }
 
 drop_staging() { remove "$STAGING"; }
 
+# Copies /app to a /data that is empty, and new if $1 is true. It replaces nothing. While its folder is there, the copy is unfinished.
+seed_data() {
+	local work=/data/.tidewell-seed path
+	if "$1" && [ -z "$(ls -A /data)" ]; then mkdir "$work"; fi
+	[ -d "$work" ] || return 0
+	remove "$work/copy"
+	cp --recursive --no-dereference --preserve=mode,timestamps,links /app/. "$work/copy" || { remove "$work/copy" && exit 1; }
+	sync "$work"
+	shopt -s dotglob
+	for path in "$work"/copy/*; do
+		[ -e "/data/${path##*/}" ] || [ -L "/data/${path##*/}" ] || mv "$path" /data
+	done
+	remove "$work"
+}
+
 # These have the database's volume. The next boot acts on what they leave.
 
 # Prints the system identifier, which is the first field.

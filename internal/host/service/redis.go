@@ -27,9 +27,12 @@ var noAppendOnlyFolder = "the_cache_keeps_no_file" + strings.Repeat("_", 255)
 
 var redisURL = fmt.Sprintf("redis://127.0.0.1:%d", RedisPort)
 
+// RedisReader is the user as which the node reads the job queues, whatever the app does to the default one.
+const RedisReader = "tidewell"
+
 // Redis describes the cache. Its folder dies with it, so after a crash it finds no file
 // with older values. It refuses to save, since that would keep nothing.
-func (p Programs) Redis() Service {
+func (p Programs) Redis(readerPassword string) Service {
 	env := baseEnv()
 	if prefix := filepath.Dir(filepath.Dir(p.RedisServer)); prefix != "/usr" && prefix != "/" {
 		env["LD_LIBRARY_PATH"] = prefix + "/lib:" + prefix + "/lib/x86_64-linux-gnu" // of an unpacked package
@@ -42,6 +45,7 @@ func (p Programs) Redis() Service {
 			"--bind", "127.0.0.1", "--port", strconv.Itoa(RedisPort), "--tcp-keepalive", "0", "--protected-mode", "no",
 			"--save", "", "--appendonly", "no", "--dir", sandbox.TempDir, "--dbfilename", redisDataFile,
 			"--user", "default", "on", "nopass", "~*", "&*", "+@all", "-save", "-bgsave", "-bgrewriteaof",
+			"--user", RedisReader, "on", ">" + readerPassword, "~*", "+@read", "+client|list",
 			"--stop-writes-on-bgsave-error", "no", // nothing can refuse CONFIG SET save, and its files may not fit
 			"--shutdown-on-sigterm", "save",
 			"--appenddirname", noAppendOnlyFolder,

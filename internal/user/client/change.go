@@ -208,11 +208,6 @@ func (c Change) Apply(base app.Release) (app.Release, error) {
 	r.Env = map[string]string{}
 	maps.Copy(r.Env, base.Env)
 	maps.Copy(r.Env, c.SetEnv)
-	for name := range c.SetEnv {
-		if !r.OwnRoot && strings.Contains(name, ".") && (len(r.Workers) > 0 || slices.Contains(r.Web, "/bin/sh")) {
-			return r, fmt.Errorf("/bin/sh, which runs the Procfile, would drop the variable %s: use underscores, or start the line with `env %[1]s=VALUE`", name)
-		}
-	}
 	for _, name := range c.UnsetEnv {
 		if _, set := base.Env[name]; !set {
 			return r, fmt.Errorf("%s is not set: see `tidewell env list`", name)

@@ -44,14 +44,6 @@ func TestAChangeWithNoAnswerIsNotCalledAFailure(t *testing.T) {
 	require.ErrorContains(t, api.Destroy(t.Context(), "shop"), "is it running")
 }
 
-func TestAVariableThatTheShellWouldDropIsRefused(t *testing.T) {
-	set := Change{SetEnv: map[string]string{"spring.profiles.active": "prod"}}
-	_, err := set.Apply(app.Release{Bundle: "files", Web: Shell("java -jar app.jar")})
-	require.ErrorContains(t, err, "would drop")
-	_, err = set.Apply(app.Release{Bundle: "files", Web: []string{"java"}, OwnRoot: true})
-	require.NoError(t, err)
-}
-
 func TestAnInputThatCannotBeReadAtAllIsEmpty(t *testing.T) {
 	writeOnly, err := os.OpenFile(os.DevNull, os.O_WRONLY, 0)
 	require.NoError(t, err)

@@ -116,6 +116,8 @@ func (i *Image) Pack(w io.Writer) error {
 			return fmt.Errorf("unpack layer %d of the image: %w", number+1, err)
 		}
 	}
+	files.unlink("etc")
+	files.unlink("run")
 	i.Hidden = files.hidden()
 	return bundle.Write(w, files.write)
 }

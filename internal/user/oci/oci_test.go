@@ -134,11 +134,23 @@ func TestADamagedImageFileIsRefused(t *testing.T) {
 
 func TestFilesThatASandboxCoversAreNamed(t *testing.T) {
 	for layers, want := range map[string][]string{
-		"data/seeds/a=1 run/lock/ tmp/empty= etc/a=1": {"/data"},
-		"static/etc/a=1 etc->/static/etc tmp/a=1":     {"/etc", "/tmp"},
+		"data/seeds/a=1 run/a=1 tmp/empty= etc/a=1": nil,
+		"srv/a=1 data->/srv tmp/a=1":                {"/data", "/tmp"},
 	} {
 		image := imageOf(t, layers)
 		require.NoError(t, image.Pack(io.Discard))
 		require.Equal(t, want, image.Hidden)
+	}
+}
+
+func TestALinkedEtcBecomesAFolderWithTheSameFiles(t *testing.T) {
+	var archive bytes.Buffer
+	require.NoError(t, imageOf(t, "static/etc/motd=hello etc->static/etc var/run/a=1 run->/var/run/").Pack(&archive))
+	dir := t.TempDir()
+	require.NoError(t, bundle.Unpack(&archive, dir))
+	for name, want := range map[string]string{"etc/motd": "/static/etc/motd", "run/a": "/var/run/a"} {
+		target, err := os.Readlink(filepath.Join(dir, name))
+		require.NoError(t, err)
+		require.Equal(t, want, target)
 	}
 }

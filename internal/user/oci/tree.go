@@ -189,11 +189,27 @@ func (t *tree) folder(dir string, create bool) (*file, error) {
 	return trail[len(trail)-1], nil
 }
 
+// unlink turns a top folder that is a link into a folder of links, as a sandbox mounts on it and follows no link of a tenant's.
+func (t *tree) unlink(name string) {
+	link := t.root.children[name]
+	target, err := t.folder(name, false)
+	if err != nil || target == link {
+		return
+	}
+	folder := impliedFolder()
+	for child := range target.children {
+		folder.children[child] = &file{header: &tar.Header{
+			Typeflag: tar.TypeSymlink, Linkname: "/" + strings.Trim(link.header.Linkname, "/") + "/" + child, Mode: 0o777, ModTime: link.header.ModTime,
+		}}
+	}
+	t.root.children[name] = folder
+}
+
 // hidden returns the folders with files that a sandbox covers with its own.
 func (t *tree) hidden() (folders []string) {
-	for _, name := range []string{"data", "etc", "run", "tmp"} {
+	for _, name := range []string{"data", "tmp"} {
 		folder, err := t.folder(name, false)
-		if shown := name == "etc" && folder == t.root.children[name]; err == nil && !shown && folder.holdsFiles() {
+		if copied := name == "data" && folder == t.root.children[name]; err == nil && !copied && folder.holdsFiles() {
 			folders = append(folders, "/"+name)
 		}
 	}
