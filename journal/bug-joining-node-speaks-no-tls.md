@@ -1,4 +1,4 @@
-# A node that waits for its cluster fails the handshake for a name with an issued certificate, where it should answer 503.
+# A node that waits for its cluster fails the handshake, where it should answer 503, for a name whose issued certificate it has never served.
 
 Status: partly fixed. Rank C.
 
@@ -10,6 +10,11 @@ Status: partly fixed. Rank C.
 
 **Fix.** Certificates are loaded before the ports open, and that server uses the operator's own, on `--https` and with `--api-tls`. It costs nothing.
 
-**What stays.** Issued certificates are in the directory, which such a node cannot read. For those names the handshake fails with an alert, before any request is sent.
+Issued certificates are in the directory, which such a node cannot read. So each node now keeps a copy of those that it has served, written beside the handshake and never in its way.
 
-**Test.** `TestADoorForTLSRefusesOverTLSUntilItIsServed`. `TestAJoiningNodeServesAnIssuedCertificate` in `test/ops` shows what stays, and is expected to fail.
+**What it could harm.** A key is now on the disk of each node that has used it, until a start after it has expired. Each node could already fetch it with the cluster's key. A challenge's certificate is not kept,
+and a copy is used only until the node has joined.
+
+**What stays.** For any other name the node has no certificate to show, and the handshake fails with an alert, before any request is sent. Copying every key to every node would end that, and was judged worse.
+
+**Tests.** `TestADoorForTLSRefusesOverTLSUntilItIsServed` and `TestAJoiningNodeServesAnIssuedCertificate` in `test/ops`. The second ends by showing what stays, which is expected to fail.

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"net/netip"
+	"path/filepath"
 	"runtime"
 	"time"
 
@@ -40,7 +41,7 @@ func (n *node) listen() (*doors, error) {
 	case c.HTTPS == "" && (c.Certs.ACMEEmail != "" || len(c.Certs.TLSCert) > 0 && !c.APITLS):
 		failures = errors.New("certificates were given, but no address to use them on: add --https :443")
 	case c.HTTPS != "" || c.APITLS:
-		d.certs, failures = certs.Load(c.Certs)
+		d.certs, failures = certs.Load(c.Certs, filepath.Join(c.Dir, "certificates"))
 	}
 	if failures != nil {
 		return d, failures

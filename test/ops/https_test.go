@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"path/filepath"
 	"strconv"
 	"syscall"
@@ -138,7 +139,6 @@ func TestHTTPSWithIssuedAndOwnCertificates(t *testing.T) {
 	})
 }
 
-// Expected to fail: see journal/bug-joining-node-speaks-no-tls.md.
 func TestAJoiningNodeServesAnIssuedCertificate(t *testing.T) {
 	c := harness.Start(t, harness.Options{})
 	c.Deploy("shop", harness.Folder(t, map[string]string{"Procfile": "web: true"}), "--no-start")
@@ -159,12 +159,25 @@ func TestAJoiningNodeServesAnIssuedCertificate(t *testing.T) {
 		return err == nil
 	}
 	c.Eventually("a certificate is issued", shakeHands)
+	copies := filepath.Join(node.Dir, "certificates")
+	c.Eventually("the node has a copy", func() bool {
+		paths, _ := filepath.Glob(copies + "/*.pem")
+		return len(paths) > 0
+	})
 
-	for _, n := range c.Nodes {
-		n.Kill()
+	restartAlone := func() {
+		for _, n := range c.Nodes {
+			n.Kill()
+		}
+		require.NoError(t, node.Start())
+		c.Eventually("the node listens", func() bool { return shakeHands() || !errors.Is(err, syscall.ECONNREFUSED) })
 	}
-	require.NoError(t, node.Start())
-	c.Eventually("the node listens", func() bool { return shakeHands() || !errors.Is(err, syscall.ECONNREFUSED) })
+	restartAlone()
+	require.NoError(t, err)
+
+	// Expected to fail, as for a name that this node has never served: see journal/bug-joining-node-speaks-no-tls.md.
+	require.NoError(t, os.RemoveAll(copies))
+	restartAlone()
 	require.Error(t, err, "the bug has gone: remove its known issue, and turn this test round")
 	require.ErrorContains(t, err, "remote error: tls")
 }

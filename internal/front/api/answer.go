@@ -49,6 +49,8 @@ func explain(err error) *client.Error {
 		return failure(http.StatusConflict, "%v; start them, or give them up with `tidewell remove`", err)
 	case is(stack.ErrUnavailable, stack.ErrUnknown, directory.ErrUnavailable, peer.ErrUnreachable, placement.ErrNoRoom, context.DeadlineExceeded):
 		return failure(http.StatusServiceUnavailable, "%v; see `tidewell nodes`, and try again", err)
+	case is(context.Canceled): // a client that has gone itself reads no answer
+		return failure(http.StatusBadGateway, "the call was cut short, as when a node stops: check its effect with `tidewell status`, and try again or call another node: %v", err)
 	}
 	return failure(http.StatusInternalServerError, "%v", err)
 }

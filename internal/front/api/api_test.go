@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -47,4 +48,10 @@ func TestEachTokenHasItsOwnTurns(t *testing.T) {
 	done()
 	otherDone()
 	require.Empty(t, kind.byToken)
+}
+
+func TestACallThatItsNodeCutShortSaysWhatToDo(t *testing.T) {
+	explained := explain(fmt.Errorf("receive release: %w", context.Canceled))
+	require.Equal(t, http.StatusBadGateway, explained.Status)
+	require.Contains(t, explained.Message, "call another node")
 }

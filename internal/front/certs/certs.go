@@ -24,6 +24,8 @@ import (
 	"tidewell/internal/cluster/directory"
 )
 
+const challengeProtocol = "acme-tls/1"
+
 // Config is the node's flags for certificates.
 type Config struct {
 	TLSCert   []string `name:"tls-cert" type:"path" placeholder:"FILE" help:"Your own certificate chain, in PEM. Repeat for more."`
@@ -38,21 +40,22 @@ type Source struct {
 	config Config
 	own    []tls.Certificate
 	roots  *x509.CertPool
+	copies copies
 
 	cache  *certmagic.Cache
 	magic  *certmagic.Config
 	issuer *certmagic.ACMEIssuer
 }
 
-// Load reads the files that config names.
-func Load(config Config) (*Source, error) {
+// Load reads the files that config names. Copies of issued certificates go in copiesDir.
+func Load(config Config, copiesDir string) (*Source, error) {
 	if len(config.TLSCert) != len(config.TLSKey) {
 		return nil, errors.New("give one --tls-key for each --tls-cert")
 	}
 	if len(config.TLSCert) == 0 && config.ACMEEmail == "" {
 		return nil, errors.New("TLS needs certificates: add --acme-email, or --tls-cert and --tls-key")
 	}
-	s := &Source{config: config}
+	s := &Source{config: config, copies: copies{dir: copiesDir}}
 	for i, file := range config.TLSCert {
 		pair, err := tls.LoadX509KeyPair(file, config.TLSKey[i])
 		if err != nil {
@@ -75,6 +78,7 @@ func (s *Source) StartACME(dir *directory.Directory, httpPort, httpsPort int, se
 	if s.config.ACMEEmail == "" {
 		return
 	}
+	go s.copies.prune()
 	encoding := zap.NewProductionEncoderConfig()
 	encoding.TimeKey, encoding.EncodeTime, encoding.EncodeLevel = slog.TimeKey, zapcore.RFC3339NanoTimeEncoder, zapcore.CapitalLevelEncoder
 	logger := zap.New(zapcore.NewCore(zapcore.NewJSONEncoder(encoding), os.Stderr, zap.InfoLevel))
@@ -95,16 +99,33 @@ func (s *Source) StartACME(dir *directory.Directory, httpPort, httpsPort int, se
 
 // TLSConfig returns a server's configuration.
 func (s *Source) TLSConfig() *tls.Config {
-	return &tls.Config{GetCertificate: s.certificate, NextProtos: []string{"h2", "http/1.1", "acme-tls/1"}}
+	return &tls.Config{GetCertificate: s.certificate, NextProtos: []string{"h2", "http/1.1", challengeProtocol}}
 }
 
 // StartingTLSConfig is for HTTP/1 on a node that has not joined its cluster, where issued certificates are kept.
 func (s *Source) StartingTLSConfig() *tls.Config {
-	return &tls.Config{GetCertificate: (&Source{own: s.own}).certificate}
+	return &tls.Config{GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+		return s.choose(hello, s.copies.certificate)
+	}}
 }
 
-// certificate prefers a valid one of the operator's to an issued one, and that to one that is out of date.
 func (s *Source) certificate(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+	return s.choose(hello, s.issued)
+}
+
+func (s *Source) issued(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+	if s.magic == nil {
+		return nil, fmt.Errorf("no certificate for %q", hello.ServerName)
+	}
+	cert, err := s.magic.GetCertificate(hello)
+	if err == nil && cert.Leaf != nil && !slices.Contains(hello.SupportedProtos, challengeProtocol) {
+		s.copies.keep(hello.ServerName, cert)
+	}
+	return cert, err
+}
+
+// choose prefers a valid one of the operator's to an issued one, and that to one that is out of date.
+func (s *Source) choose(hello *tls.ClientHelloInfo, issued func(*tls.ClientHelloInfo) (*tls.Certificate, error)) (*tls.Certificate, error) {
 	var outOfDate *tls.Certificate
 	for i := range s.own {
 		own := &s.own[i]
@@ -116,17 +137,11 @@ func (s *Source) certificate(hello *tls.ClientHelloInfo) (*tls.Certificate, erro
 		}
 		outOfDate = cmp.Or(outOfDate, own)
 	}
-	err := fmt.Errorf("no certificate for %q", hello.ServerName)
-	if s.magic != nil {
-		var issued *tls.Certificate
-		if issued, err = s.magic.GetCertificate(hello); err == nil {
-			return issued, nil
-		}
-	}
-	if outOfDate != nil {
+	cert, err := issued(hello)
+	if err != nil && outOfDate != nil {
 		return outOfDate, nil
 	}
-	return nil, err
+	return cert, err
 }
 
 // CheckHost fails if the host would need an issued certificate and can get none. The source may be nil.
