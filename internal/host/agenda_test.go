@@ -81,6 +81,20 @@ func TestAnotherWorkerThatWaitsHidesNoSidekiqJob(t *testing.T) {
 	}
 }
 
+func TestASidekiqJobThatItsHeartbeatReportsIsSeen(t *testing.T) {
+	t.Parallel()
+	s := workerStack(t)
+	s.plant("SADD processes one", `HSET one info {"concurrency":1} busy 0`)
+	otherWorker, err := s.Dial(s.context(), app.Cache)
+	require.NoError(t, err)
+	defer otherWorker.Close()
+	_, err = io.WriteString(otherWorker, "BRPOP mail 0\r\n")
+	require.NoError(t, err)
+	eventually(t, "it passes for an idle thread", func() bool { return s.work() == "" })
+	require.NoError(t, s.redis("HSET", "one", "busy", 1).Err())
+	require.Equal(t, "a Sidekiq job is running", s.work())
+}
+
 func TestTheQueuesAreReadThoughNoWorkerHasWokenTheCache(t *testing.T) {
 	t.Parallel()
 	s := workerStack(t)

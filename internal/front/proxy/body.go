@@ -19,7 +19,7 @@ import (
 // then goes in one write, and can be offered to a second home if the first refuses it.
 const maxHeldBodyBytes = 32 << 10
 
-// uploadPause is the silence after which a client is taken to wait for the end of its response.
+// uploadPause is how long a body stands still before its client is taken to wait for the end of its response.
 const uploadPause = 250 * time.Millisecond
 
 // streamedBody lends the server's reader to the goroutine that sends the body on. The
@@ -28,6 +28,7 @@ type streamedBody struct {
 	atEnd     func()
 	ended     atomic.Bool
 	waitingAt atomic.Pointer[time.Time] // when the read that is under way began
+	movedAt   atomic.Pointer[time.Time] // when a read last ended
 
 	mu   sync.Mutex    // held during a read
 	from io.ReadCloser // nil once taken back
@@ -42,6 +43,7 @@ func (b *streamedBody) Read(p []byte) (int, error) {
 	b.waitingAt.Store(new(time.Now()))
 	defer b.waitingAt.Store(nil)
 	n, err := b.from.Read(p)
+	b.movedAt.Store(new(time.Now()))
 	if err == io.EOF && !b.ended.Swap(true) {
 		b.atEnd()
 	}
@@ -56,6 +58,12 @@ func (b *streamedBody) silence() time.Duration {
 		return time.Since(*since)
 	}
 	return 0
+}
+
+// isStill reports whether the body has not moved for uploadPause, be it for the client or for the app.
+func (b *streamedBody) isStill() bool {
+	at := b.movedAt.Load()
+	return at != nil && time.Since(*at) >= uploadPause || b.silence() >= uploadPause
 }
 
 // takeBack waits for the read that is under way, and makes later ones fail.
@@ -127,11 +135,11 @@ func (x *exchange) followUpload(ctx context.Context, done <-chan struct{}, isDes
 	look := time.NewTicker(uploadPause / 2)
 	defer look.Stop()
 	for x.streamed.silence() < slowClientTime {
-		if x.streamed.silence() >= uploadPause {
+		if x.streamed.isStill() {
 			x.endResponse()
-			if isDeserted() {
-				return
-			}
+		}
+		if x.streamed.silence() >= uploadPause && isDeserted() {
+			return
 		}
 		select {
 		case <-done:

@@ -33,6 +33,26 @@ func TestAConnectionServesOnAfterAPauseInAnAnsweredUpload(t *testing.T) {
 	})
 }
 
+func TestAnAnswerEndsThoughTheAppHasStoppedReadingItsUpload(t *testing.T) {
+	t.Parallel()
+	everyWay(t, func(t *testing.T, start func(http.HandlerFunc) *rig) {
+		const uploadBytes = 64 << 20 // more than the sockets on the way hold
+		answered, got := make(chan bool), make(chan reading, 1)
+		conn := start(onSocket(func(conn *net.TCPConn, in io.Reader, req *http.Request) {
+			fmt.Fprint(conn, "HTTP/1.1 202 Accepted\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nok\r\n0\r\n\r\n")
+			select {
+			case <-answered:
+				got <- readToEnd(io.LimitReader(in, req.ContentLength))
+			case <-t.Context().Done():
+			}
+		})).send(uploadHead, "/", uploadBytes)
+		go func() { _, _ = conn.Write(make([]byte, uploadBytes)) }()
+		require.Equal(t, "202 ok", readResponse(t, bufio.NewReader(conn)))
+		close(answered)
+		require.Equal(t, reading{bytes: uploadBytes}, <-got)
+	})
+}
+
 // postOverHTTP2 returns the response to a request that stays open until its body is closed.
 func (r *rig) postOverHTTP2() (*http.Response, io.WriteCloser) {
 	transport := &http.Transport{Protocols: new(http.Protocols)}

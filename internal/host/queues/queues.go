@@ -26,6 +26,8 @@ const (
 	sidekiqBeat = 15 * time.Second
 	// bullTicks is how many points of a delayed job's score make a millisecond.
 	bullTicks = 4096
+
+	sidekiqRuns = "a Sidekiq job is running"
 )
 
 // Outlook is what the queues hold.
@@ -138,7 +140,8 @@ func (r *reader) bullQueue(ctx context.Context, queue string) error {
 	return failed(err)
 }
 
-// sidekiq counts its threads that do not wait for a job: its own count is as old as its last heartbeat.
+// sidekiq counts its threads that do not wait for a job, since its own count is as old as its last heartbeat.
+// That one counts too: another worker's client can pass for a thread that waits.
 func (r *reader) sidekiq(ctx context.Context) error {
 	const perMilli = 0.001
 	// In the order that jobs move, so that none slips between two reads.
@@ -163,7 +166,12 @@ func (r *reader) sidekiq(ctx context.Context) error {
 	threads := 0
 	for _, name := range names {
 		var info struct{ Concurrency int }
-		if process := r.HGetAll(ctx, name).Val(); process["quiet"] != "true" && json.Unmarshal([]byte(process["info"]), &info) == nil {
+		process := r.HGetAll(ctx, name).Val()
+		if busy, _ := strconv.Atoi(process["busy"]); busy > 0 {
+			r.Running = sidekiqRuns
+			return nil
+		}
+		if process["quiet"] != "true" && json.Unmarshal([]byte(process["info"]), &info) == nil {
 			threads += info.Concurrency
 		}
 	}
@@ -178,7 +186,7 @@ func (r *reader) sidekiq(ctx context.Context) error {
 		}
 		time.Sleep(20 * time.Millisecond)
 	}
-	r.Running = "a Sidekiq job is running"
+	r.Running = sidekiqRuns
 	return nil
 }
 
