@@ -81,6 +81,20 @@ func TestAnotherWorkerThatWaitsHidesNoSidekiqJob(t *testing.T) {
 	}
 }
 
+func TestASidekiqJobThatItsHeartbeatReportsIsSeen(t *testing.T) {
+	t.Parallel()
+	s := workerStack(t)
+	s.plant("SADD processes one", `HSET one info {"concurrency":1} busy 0`)
+	otherWorker, err := s.Dial(s.context(), app.Cache)
+	require.NoError(t, err)
+	defer otherWorker.Close()
+	_, err = io.WriteString(otherWorker, "BRPOP mail 0\r\n")
+	require.NoError(t, err)
+	eventually(t, "it passes for an idle thread", func() bool { return s.work() == "" })
+	require.NoError(t, s.redis("HSET", "one", "busy", 1).Err())
+	require.Equal(t, "a Sidekiq job is running", s.work())
+}
+
 func TestTheQueuesAreReadThoughNoWorkerHasWokenTheCache(t *testing.T) {
 	t.Parallel()
 	s := workerStack(t)
@@ -100,8 +114,20 @@ func TestQueuesThatWereNotReadCountAsWork(t *testing.T) {
 	hurried, cancel := context.WithCancel(t.Context())
 	cancel()
 	require.NotZero(t, s.NextWake(hurried, time.Time{}), "the read was cut short")
+	s.plant("ACL DELUSER tidewell")
+	require.Empty(t, s.work(), "the default user can read")
 	s.plant("CONFIG SET requirepass secret")
 	require.Contains(t, s.work(), "NOAUTH")
+}
+
+func TestTheQueuesAreReadThoughTheAppHasSetAPassword(t *testing.T) {
+	t.Parallel()
+	s := workerStack(t)
+	due := time.Now().Add(time.Hour).Truncate(time.Second)
+	s.plant("SADD processes one", `HSET one info {"concurrency":0}`, fmt.Sprint("ZADD bull:q:delayed ", due.UnixMilli()*4096, " 1"), "CONFIG SET requirepass secret")
+	s.setUptime(time.Hour)
+	require.Empty(t, s.work())
+	require.WithinDuration(t, due, s.NextWake(s.context(), time.Time{}), time.Second)
 }
 
 func TestAJobThatIsBetweenTwoKeysIsSeen(t *testing.T) {
