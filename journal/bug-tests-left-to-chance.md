@@ -1,4 +1,4 @@
-# Two groups of tests failed by chance, or by the machine's load
+# Some tests failed by chance, or by the machine's load
 
 Status: fixed. Rank C11.
 
@@ -13,3 +13,17 @@ Status: fixed. Rank C11.
 all tasks waited for that disk a tenth of the time, and `test/faults` and `test/chaos` run the same code on real disks.
 
 **A second reader,** a model, found both acceptable, though each changes a workload. The image tests share that helper, so none of them gets saves of lopsided sizes any more.
+
+## A search for more
+
+A developer, a model, then looped the tests of `internal/engine` and `internal/host` on a busy machine, logging both sides of every comparison. Neither of these two was seen to fail.
+
+| Test | Risk | Fix |
+|---|---|---|
+| `TestALaterRequestIsLearnedWithoutHoldingUpTheWake` | A save draws the pages that it puts on trial. 300 runs had 10 to 27 faults against a limit of 30, which makes about one failure in 3,000 | Four subjects share four times the limit, and use 49 to 63% of it. It fails if later pages are not learned |
+| `TestWorkOfProcessesThatHaveEndedPutsSleepOff` | Found by reading: a session that is reaped during a look counts twice or not at all | It waits until each session is reaped. It fails if ended sessions are not counted |
+
+**What did not work.** More pages are no way to steady the pager's tests. A route of 600 has the whole heap loaded, and with 400 `TestPagesThatEveryWakeWritesGoInUnprotected` missed a halved rate of protection. That test is unchanged.
+
+**Left as it is.** The tests of `internal/host` have plain folders for volumes, so a recovery's `syncfs` flushes the machine's whole disk. Three that crash PostgreSQL timed out in the same minute,
+all at that stage of its start, while others wrote heavily and the load was over 300. A node's volumes are file systems of their own.

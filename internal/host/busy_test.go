@@ -1,7 +1,9 @@
 package host
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"strings"
 	"testing"
 	"time"
@@ -66,6 +68,19 @@ func TestWorkPutsSleepOff(t *testing.T) {
 	s.awaitBusy("")
 }
 
+// runSession returns once the session's process has been reaped. A look that overlaps with that may count it twice, or not at all.
+func (s *testStack) runSession(sql string) {
+	pid := s.mustRun(fmt.Sprintf(`psql $DATABASE_URL -qAt -c %q -c "SELECT pg_backend_pid()"`, sql))
+	require.Regexp(s.t, `^\d+$`, pid)
+	processes, err := s.running()[app.DB].cell.OpenDir("/proc")
+	require.NoError(s.t, err)
+	defer processes.Close()
+	eventually(s.t, "the session is gone", func() bool {
+		_, err := processes.Stat(pid)
+		return errors.Is(err, fs.ErrNotExist)
+	})
+}
+
 func TestWorkOfProcessesThatHaveEndedPutsSleepOff(t *testing.T) {
 	t.Parallel()
 	s := puppetStack(t, Options{})
@@ -75,10 +90,9 @@ func TestWorkOfProcessesThatHaveEndedPutsSleepOff(t *testing.T) {
 	}
 	// Each step is over before the look that follows it.
 	written := func() int64 { return observe(s.running()).dbWrittenBytes }
-	s.mustRun(`psql $DATABASE_URL -c "CREATE TABLE done (n int)"`)
+	s.runSession("CREATE TABLE done (n int)")
 	before := written()
-	s.mustRun(`psql $DATABASE_URL -c "INSERT INTO done VALUES (1)"`)
-	eventually(t, "the session is gone", func() bool { return len(s.pids("127.0.0.1(")) == 0 })
+	s.runSession("INSERT INTO done VALUES (1)")
 	require.Greater(t, written(), before, "by a session that has ended")
 
 	lasting := s.database()

@@ -9,19 +9,23 @@ import (
 
 func TestALaterRequestIsLearnedWithoutHoldingUpTheWake(t *testing.T) {
 	t.Parallel()
-	const routePages = 300
-	s := bootHeap(t)
-	s.cycleOffTheClock()
-	s.do("read", 1, routePages)
-	s.Pager.EndBurst()
-	s.do("read", 2, routePages)
+	const routePages, subjects = 300, 4 // a save draws the pages that it puts on trial, so one subject's faults vary
+	faults := 0
+	for range subjects {
+		s := bootHeap(t)
+		s.cycleOffTheClock()
+		s.do("read", 1, routePages)
+		s.Pager.EndBurst()
+		s.do("read", 2, routePages)
 
-	s.cycleOffTheClock()
-	ahead, _ := s.Pager.HotPages()
-	require.Less(t, ahead, routePages*3/2)
-	s.do("read", 2, routePages)
-	stats := s.Pager.Stats()
-	require.Less(t, stats.Faults+stats.HeldFaults, int64(routePages/10))
+		s.cycleOffTheClock()
+		ahead, _ := s.Pager.HotPages()
+		require.Less(t, ahead, routePages*3/2)
+		s.do("read", 2, routePages)
+		faults += s.allFaults()
+		s.Kill()
+	}
+	require.Less(t, faults, subjects*routePages/10)
 }
 
 func TestPagesThatEveryWakeWritesGoInUnprotected(t *testing.T) {
