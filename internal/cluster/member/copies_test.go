@@ -70,8 +70,10 @@ func TestACopiedDiskWaitsForTheOneNeighbourThatKnowsBetter(t *testing.T) {
 func TestASnapshotIsCaughtThoughItsWitnessIsDown(t *testing.T) {
 	cfgs, lists := startThree(t)
 	stop(t, lists[2], lists[0])
-	snapshot := lists[0].identity.get()
+	snapshot, older := lists[0].identity.get(), withCopiedDisk(t, cfgs[0])
 	stop(t, start(t, cfgs[0])[0], lists[1])
+	// The list of nodes goes back too, or it could tell the third node of the later start.
+	require.NoError(t, os.Rename(filepath.Join(older.Dir, tableName), filepath.Join(cfgs[0].Dir, tableName)))
 	require.NoError(t, identityFormat.SaveBorn(lists[0].identity.path, func(birth statefile.Birth) any {
 		snapshot.Birth = birth
 		return snapshot
@@ -79,7 +81,8 @@ func TestASnapshotIsCaughtThoughItsWitnessIsDown(t *testing.T) {
 
 	startInBackground(t, cfgs[2])
 	l, err := tryStart(t, cfgs[0], patience)
-	require.True(t, err == nil && l.selfID == snapshot.ID, "the bug has gone: remove its known issue, and turn this test round")
+	require.NoError(t, err)
+	require.Equal(t, snapshot.ID, l.selfID, "the bug has gone: remove its known issue, and turn this test round")
 }
 
 func TestAFolderThatWasMovedByCopyingKeepsItsNode(t *testing.T) {
