@@ -17,7 +17,7 @@ import (
 )
 
 func TestDirectory(t *testing.T) {
-	nodes, ctx := newNodes(t, 3), t.Context()
+	nodes, ctx := newNodesAlone(t, 3), t.Context()
 	start(nodes...)
 	a, b := nodes[0].Directory, nodes[1].Directory
 

@@ -31,8 +31,8 @@ import (
 const patience = 60 * time.Second
 
 // clusters bounds how many run at once. Each starts and spreads all the directory's shards, and
-// thirty that do so together leave each other too little processor for the product's time limits.
-var clusters = make(chan struct{}, runtime.NumCPU()/8+1)
+// under the race detector five that do so together can slow each other past the product's time limits.
+var clusters = make(chan struct{}, runtime.NumCPU()/16+1)
 
 // node is a place for a cluster node, which tests start, stop and tamper with.
 type node struct {
@@ -46,6 +46,11 @@ func newNodes(t *testing.T, count int) []*node {
 	t.Parallel()
 	clusters <- struct{}{}
 	t.Cleanup(func() { <-clusters })
+	return newNodesAlone(t, count)
+}
+
+// newNodesAlone is for a test that loads its cluster heavily, and so runs beside no other.
+func newNodesAlone(t *testing.T, count int) []*node {
 	// The tests sync thousands of logs at once, and none is about how fast a shared disk is.
 	dir, err := os.MkdirTemp("/dev/shm", "tidewell-cluster-")
 	require.NoError(t, err)
