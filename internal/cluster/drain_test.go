@@ -66,7 +66,8 @@ func TestADownNodeIsDrainedOnlyOnceItsReplicasAreReplaced(t *testing.T) {
 			holders++
 		}
 	}
-	require.Equal(t, 3, holders)
+	require.GreaterOrEqual(t, holders, 3) // the survivors may each have begun a copy, and one is then dropped
+	requireOnly(nodes[1:], a)
 }
 
 func TestAReplicaStaysUntilItsSuccessorIsSuppliedAndTheDrainSaysSo(t *testing.T) {
