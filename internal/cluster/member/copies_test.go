@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/cluster/peer/peertest"
@@ -15,8 +16,11 @@ import (
 
 // withCopiedDisk returns the settings of a node that runs on a copy of the folder as it is now.
 func withCopiedDisk(t *testing.T, cfg Config) Config {
-	dir := t.TempDir()
-	require.NoError(t, os.CopyFS(dir, os.DirFS(cfg.Dir)))
+	var dir string
+	require.EventuallyWithT(t, func(c *assert.CollectT) { // a running node's temporary file can go in mid-copy
+		dir = t.TempDir()
+		require.NoError(c, os.CopyFS(dir, os.DirFS(cfg.Dir)))
+	}, patience, time.Millisecond)
 	cfg.Dir, cfg.GuardedDir = dir, filepath.Join(dir, "guarded")
 	return cfg
 }
@@ -72,8 +76,7 @@ func TestASnapshotIsCaughtThoughItsWitnessIsDown(t *testing.T) {
 	stop(t, lists[2], lists[0])
 	snapshot, older := lists[0].identity.get(), withCopiedDisk(t, cfgs[0])
 	stop(t, start(t, cfgs[0])[0], lists[1])
-	// The list of nodes goes back too, or it could tell the third node of the later start.
-	require.NoError(t, os.Rename(filepath.Join(older.Dir, tableName), filepath.Join(cfgs[0].Dir, tableName)))
+	require.NoError(t, os.Rename(filepath.Join(older.Dir, tableName), filepath.Join(cfgs[0].Dir, tableName))) // or its gossip might give it away
 	require.NoError(t, identityFormat.SaveBorn(lists[0].identity.path, func(birth statefile.Birth) any {
 		snapshot.Birth = birth
 		return snapshot
