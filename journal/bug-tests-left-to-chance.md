@@ -1,4 +1,4 @@
-# Two groups of tests failed by chance, or by the machine's load
+# Some tests failed by chance, or by the machine's load
 
 Status: fixed. Rank C11.
 
@@ -13,3 +13,16 @@ Status: fixed. Rank C11.
 all tasks waited for that disk a tenth of the time, and `test/faults` and `test/chaos` run the same code on real disks.
 
 **A second reader,** a model, found both acceptable, though each changes a workload. The image tests share that helper, so none of them gets saves of lopsided sizes any more.
+
+## Found by running each package again and again
+
+By a developer, a model, on a machine with 100 to 280 runnable threads on 32 cores.
+
+| Test | How it showed | Cause | Fix |
+|---|---|---|---|
+| `TestASnapshotIsCaughtThoughItsWitnessIsDown` | The bug that it expects was missing in 2 of about 330 runs, and in 12 of 12 with a pause put into the start | Only the identity went back. The newer list of nodes told the third node of the later start | The list goes back too, as in a real snapshot |
+| `TestADownNodeIsDrainedOnlyOnceItsReplicasAreReplaced` | Four nodes held the stack, in 1 of 30 runs | It counted at once, and a copy that was begun and given up is dropped later | At least three at once, and then exactly three voters, no other copy and a directory that agrees |
+| `TestDirectory` | "Too slow" in 2 of 5 runs | Its 700 writes took 4 s alone, 16 s beside one other cluster and 113 s beside four, in runs side by side | It runs alone. Of the others one runs for every 16 cores, and one more |
+| Those that copy a running node's folder | By reading | A temporary file can go in mid-copy | The copy is made again |
+
+One more failure was the product's: see [a second cluster](bug-rolled-back-node-founds.md).

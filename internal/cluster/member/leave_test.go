@@ -2,10 +2,14 @@ package member
 
 import (
 	"os"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/wait"
 )
 
 func TestARetiredFirstNodeThatIsWipedFindsItsCluster(t *testing.T) {
@@ -50,4 +54,34 @@ func draining(l *List) (count int) {
 		}
 	}
 	return count
+}
+
+// Its list is from when it was alone, and it is its own seed, so only its former self has heard of the others.
+func TestANodeThatSetsItsDiskAsideRemembersWhereItsClusterIs(t *testing.T) {
+	cfgs := configs(t, 3, 1)
+	var probes sync.RWMutex
+	for i := 1; i < len(cfgs); i++ {
+		cfgs[i].Load = func() Load {
+			probes.RLock()
+			defer probes.RUnlock()
+			return Load{}
+		}
+	}
+	first := start(t, cfgs[0])[0]
+	stop(t, first)
+	older := withCopiedDisk(t, cfgs[0])
+	lists := start(t, cfgs...)
+	requireAllSee(t, lists, 3, 0)
+	probes.Lock() // as if the others were too busy to call a newcomer
+	defer probes.Unlock()
+	stop(t, lists[0])
+
+	go func() { // this reaches only the former self
+		for wait.For(t.Context(), 50*time.Millisecond) {
+			_, _ = peer.Call[status](t.Context(), lists[1].Peers, first.selfID, probeCall, status{Addr: cfgs[1].PeerAddr})
+		}
+	}()
+	again := start(t, older)[0]
+	require.NotEqual(t, first.selfID, again.selfID)
+	require.Equal(t, first.identity.get().Cluster, again.identity.get().Cluster)
 }

@@ -95,10 +95,14 @@ func Start(ctx context.Context, cfg Config) (*List, error) {
 			return nil, fmt.Errorf("bad address %q to join: give another node's peer address as host:port", addr)
 		}
 	}
+	var sightings []string // outlast a disk that is set aside, so that the new node founds no second cluster
 	for {
 		l, err := open(&cfg)
 		if err != nil {
 			return nil, err
+		}
+		for _, addr := range sightings {
+			l.joining.addSighting(addr)
 		}
 		if err = l.enter(ctx); err == nil {
 			return l, nil
@@ -106,6 +110,11 @@ func Start(ctx context.Context, cfg Config) (*List, error) {
 		_ = l.Close()
 		if !errors.Is(err, errRolledBack) && !errors.Is(err, ErrRemoved) {
 			return nil, err
+		}
+		for _, id := range l.witnesses() {
+			if addr := l.address(id); addr != cfg.Advertise {
+				sightings = append(sightings, addr)
+			}
 		}
 		cfg.Logger.Warn("rejoining as a new node", "reason", err, "old_data", discardedDir(cfg.GuardedDir))
 		if err := discard(cfg.GuardedDir); err != nil {
