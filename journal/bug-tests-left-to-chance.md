@@ -27,3 +27,16 @@ A developer, a model, then looped the tests of `internal/engine` and `internal/h
 
 **Left as it is.** The tests of `internal/host` have plain folders for volumes, so a recovery's `syncfs` flushes the machine's whole disk. Three that crash PostgreSQL timed out in the same minute,
 all at that stage of its start, while others wrote heavily and the load was over 300. A node's volumes are file systems of their own.
+
+## Found by running each package again and again
+
+By a developer, a model, on a machine with 100 to 280 runnable threads on 32 cores.
+
+| Test | How it showed | Cause | Fix |
+|---|---|---|---|
+| `TestASnapshotIsCaughtThoughItsWitnessIsDown` | The bug that it expects was missing in 2 of about 330 runs, and in 12 of 12 with a pause put into the start | Only the identity went back. The newer list of nodes told the third node of the later start | The list goes back too, as in a real snapshot |
+| `TestADownNodeIsDrainedOnlyOnceItsReplicasAreReplaced` | Four nodes held the stack, in 1 of 30 runs | It counted at once, and a copy that was begun and given up is dropped later | At least three at once, and then exactly three voters, no other copy and a directory that agrees |
+| `TestDirectory` | "Too slow" in 2 of 5 runs | Its 700 writes took 4 s alone, 16 s beside one other cluster and 113 s beside four, in runs side by side | It runs alone. Of the others one runs for every 16 cores, and one more |
+| Those that copy a running node's folder | By reading | A temporary file can go in mid-copy | The copy is made again |
+
+One more failure was the product's: see [a second cluster](bug-rolled-back-node-founds.md).

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/cluster/peer/peertest"
@@ -15,8 +16,11 @@ import (
 
 // withCopiedDisk returns the settings of a node that runs on a copy of the folder as it is now.
 func withCopiedDisk(t *testing.T, cfg Config) Config {
-	dir := t.TempDir()
-	require.NoError(t, os.CopyFS(dir, os.DirFS(cfg.Dir)))
+	var dir string
+	require.EventuallyWithT(t, func(c *assert.CollectT) { // a running node's temporary file can go in mid-copy
+		dir = t.TempDir()
+		require.NoError(c, os.CopyFS(dir, os.DirFS(cfg.Dir)))
+	}, patience, time.Millisecond)
 	cfg.Dir, cfg.GuardedDir = dir, filepath.Join(dir, "guarded")
 	return cfg
 }
@@ -80,7 +84,8 @@ func TestASnapshotIsCaughtThoughItsWitnessIsDown(t *testing.T) {
 
 	startInBackground(t, cfgs[2])
 	l, err := tryStart(t, cfgs[0], patience)
-	require.True(t, err == nil && l.selfID == snapshot.ID, "the bug has gone: remove its known issue, and turn this test round")
+	require.NoError(t, err)
+	require.Equal(t, snapshot.ID, l.selfID, "the bug has gone: remove its known issue, and turn this test round")
 }
 
 func TestAFolderThatWasMovedByCopyingKeepsItsNode(t *testing.T) {
