@@ -124,6 +124,7 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [deploy-loses-job](bug-deploy-loses-job.md) | A12 | A deploy or restart lost a running Sidekiq job | Fixed |
 | [files-change-in-sleep](bug-files-change-in-sleep.md) | A13 | After a sleep, stores into a mapping went to another file, and a nameless file of `/data` had become memory | Fixed |
 | [backup-does-not-restore](bug-backup-does-not-restore.md) | A14 | A backup that was "saved" did not restore | Fixed |
+| [backup-follows-app-settings](bug-backup-follows-app-settings.md) | A14 | A backup that was "saved" restored other characters, other generated values or an unfilled view | Fixed |
 | [damage-never-rechecked](bug-damage-never-rechecked.md) | A | Replicas that had all been marked as damaged stayed so for good, though their data was whole | Fixed |
 | [destroy-not-fenced](bug-destroy-not-fenced.md) | A | A node that had been paused or cut off could delete a live app from every replica | Fixed |
 | [earlier-release-starts](bug-earlier-release-starts.md) | A | An earlier release started on a folder that a later one had written | Fixed |
@@ -146,18 +147,20 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [server-sleeps-beside-client](bug-server-sleeps-beside-client.md) | B7 | Redis or PostgreSQL can stay asleep while the app runs, so expired values are served, closed sessions keep locks, replies hang, and jobs run twice or never | Fixed |
 | [tunnel-waits-for-sleeping-app](bug-tunnel-waits-for-sleeping-app.md) | B7 | `tidewell psql` waits without end for a lock that the sleeping app holds | Fixed |
 | [generated-behind-row-security](bug-generated-behind-row-security.md) | B8 | With forced row security, a backup was saved whose restore changed a generated column | Fixed |
-| [restore-changes-answers](bug-restore-changes-answers.md) | B8 | After a restore, a check can use the app's overload of a built-in function, if a generated column in its table needs the app's search path | Partly fixed |
+| [restore-changes-answers](bug-restore-changes-answers.md) | B8 | After a restore, views, checks and indexes gave other answers | Fixed |
 | [restore-moves-check](bug-restore-moves-check.md) | B8 | A restore moved the time in a `CHECK` by three and a half hours | Fixed |
 | [closed-connection-bytes](bug-closed-connection-bytes.md) | B9 | A loopback connection whose far end had closed lost bytes and its port numbers over a sleep | Fixed |
 | [connect-repeated](bug-connect-repeated.md) | B9 | A blocking `connect` that a sleep interrupts fails with `EISCONN` after the wake | Fixed |
 | [data-listing-offsets](bug-data-listing-offsets.md) | B9 | A walk of a folder in `/data` skipped or repeated names across a sleep | Fixed |
 | [fifo-hang-up](bug-fifo-hang-up.md) | B9 | A named pipe that has had no writer yet reads end of file after a wake | Fixed |
 | [held-calls-interrupted](bug-held-calls-interrupted.md) | B9 | After a wake, a signal can make a few rare memory calls, such as `mremap` with `MREMAP_DONTUNMAP`, fail with `EINTR` | Partly fixed |
-| [ignored-signal-interrupts](bug-ignored-signal-interrupts.md) | B9 | A signal that an app ignores, such as `SIGCHLD`, can end its `epoll_wait` or cut its write short if it comes around a sleep | Open |
+| [ignored-signal-interrupts](bug-ignored-signal-interrupts.md) | B9 | A signal that an app ignores, such as `SIGCHLD`, could end its `epoll_wait` or cut its write short if it came around a sleep | Fixed |
 | [interrupted-calls](bug-interrupted-calls.md) | B9 | A sleep or a survey makes an `epoll_wait` with a timeout fail with `EINTR` | Partly fixed |
+| [short-transfers](bug-short-transfers.md) | B9 | A sleep can cut short a few rare blocking calls that are half-way: a `MSG_WAITALL` `recvmsg` that takes control messages, `recvmmsg`, and `sendmmsg` on a stream | Partly fixed |
 | [tmp-listing-offsets](bug-tmp-listing-offsets.md) | B9 | A listing of a folder in `/tmp` that is open across a sleep skips and repeats names | Fixed |
-| [child-start-time](bug-child-start-time.md) | B10 | Processes have new start times after a wake, so a library that knows them by those, such as psutil, takes them for others | Partly fixed |
+| [child-start-time](bug-child-start-time.md) | B10 | After a wake, `/proc` shows new start times to an app that uses neither Java nor psutil, so code that knows a process by that time takes it for another | Partly fixed |
 | [clock-runs-back](bug-clock-runs-back.md) | B10 | `CLOCK_MONOTONIC` can run backwards across a sleep | Fixed |
+| [fork-splits-discard](bug-fork-splits-discard.md) | B10 | After a wake, a child that is forked during another thread's `MADV_DONTNEED` of several mappings can find only some of them emptied | Open |
 | [memfd-seals](bug-memfd-seals.md) | B10 | A memfd made with `MFD_NOEXEC_SEAL` is read-only after a wake | Fixed |
 | [mremap-after-wake](bug-mremap-after-wake.md) | B10 | `mremap` fails with `EFAULT` on a range of which one part was mapped before a sleep and another after it | Partly fixed |
 | [node-clock-fix-dropped](bug-node-clock-fix-dropped.md) | B10 | A `Procfile` line that contains `-permission` makes Node's `performance` clock fall behind at every sleep | Fixed |
@@ -195,14 +198,15 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [call-outlives-entry](bug-call-outlives-entry.md) | B | A call went on at the app's home after the node that it came through was lost, and its client was not told that it might | Fixed |
 | [cut-archive-restores](bug-cut-archive-restores.md) | B | A `data.tar` that was cut after a file of zeros was "Restored", without its later files | Fixed |
 | [damaged-image-file](bug-damaged-image-file.md) | B | A `docker save` file with a changed byte was deployed and served | Fixed |
-| [dotted-variable-dropped](bug-dotted-variable-dropped.md) | B | A variable with a dot in its name does not reach the server of a container image whose `/bin/sh` is dash | Partly fixed |
+| [dotted-variable-dropped](bug-dotted-variable-dropped.md) | B | A name with a dot in a container image's own `ENV` does not reach a Procfile's commands if the image's `/bin/sh` is dash | Partly fixed |
 | [early-answer-breaks-next](bug-early-answer-breaks-next.md) | B | The request after an upload that was answered early got no answer | Fixed |
 | [env-list-reads-back](bug-env-list-reads-back.md) | B | What `env list` printed did not always read back as the same variables | Fixed |
 | [goodbye-is-cut](bug-goodbye-is-cut.md) | B | What an app sent on an upgraded connection as it was stopped was cut by a reset | Fixed |
 | [ignored-files-uploaded](bug-ignored-files-uploaded.md) | B | Patterns in `.tidewellignore` uploaded files that git would leave out, and left out some that it would keep | Fixed |
-| [image-files-hidden](bug-image-files-hidden.md) | B | An image's files in `/data`, `/tmp`, `/run` or a linked `/etc` are hidden from its app | Partly fixed |
+| [image-files-hidden](bug-image-files-hidden.md) | B | An image's files in `/tmp`, or in a `/data` that is a link, are hidden from its app, and `deploy` only says so | Partly fixed |
 | [old-node-misreads-image](bug-old-node-misreads-image.md) | B | During an upgrade, an old node woke a new image wrongly | Fixed |
 | [refused-write-readable](bug-refused-write-readable.md) | B | On a busy node, a write that a full volume had refused could still be read | Fixed |
+| [rolled-back-node-founds](bug-rolled-back-node-founds.md) | B | A first node on an old copy of its disk could found a second cluster, just after its neighbours had found it out | Fixed |
 | [shell-line-rewritten](bug-shell-line-rewritten.md) | B | The `exec` that the platform puts before a plain command changed what some lines did | Fixed |
 | [drained-node-not-retired](bug-drained-node-not-retired.md) | C1 | Drained nodes that are stopped at once stay listed as down, and after a large shrink no remaining node can restart | Fixed |
 | [few-nodes-cannot-start](bug-few-nodes-cannot-start.md) | C1 | After a power loss, two of a stack's three nodes do not serve it until half of their neighbours are back too | Open |
@@ -228,17 +232,17 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [refused-release-kills-app](bug-refused-release-kills-app.md) | C5 | A release that is too large to store is refused, and takes the running app and its cache with it | Fixed |
 | [reset-socket-fails-save](bug-reset-socket-fails-save.md) | C5 | A save that is given up takes the pending `ECONNRESET` from a `SOCK_SEQPACKET` socket that has unread packets | Partly fixed |
 | [starved-node-boots](bug-starved-node-boots.md) | C5 | A node that is starved for 1.5 s, or a drain of a slow disk, makes awake stacks boot with an empty cache | Open |
-| [stop-all-loses-keys](bug-stop-all-loses-keys.md) | C5 | If all nodes are stopped together, an awake app can lose its cache | Open |
+| [stop-all-loses-keys](bug-stop-all-loses-keys.md) | C5 | When all nodes were stopped together, an awake app could lose its cache | Fixed |
 | [successor-lacks-files](bug-successor-lacks-files.md) | C5 | A drain after a package update could empty a cache | Fixed |
 | [forks-killed](bug-forks-killed.md) | C6 | After a wake, a long chain of children that each fork the next can be killed for memory although they only read | Partly fixed |
 | [full-unix-socket](bug-full-unix-socket.md) | C6 | An app with a full Unix socket boots at its wake | Fixed |
 | [high-port-listener](bug-high-port-listener.md) | C6 | An app that connects to its own listener on a port above 32767 can boot at its wake, with an empty cache | Fixed |
-| [java-child-boots](bug-java-child-boots.md) | C6 | A Java app that keeps a child process loses its memory at every sleep, and boots at its wake | Open |
+| [java-child-boots](bug-java-child-boots.md) | C6 | A Java app that kept a child process lost its memory at every sleep, and booted at its wake | Fixed |
 | [joined-mappings-overcommit](bug-joined-mappings-overcommit.md) | C6 | An app whose untouched allocations add up to more than the node's memory boots at its wake | Fixed |
-| [lazy-free-boots](bug-lazy-free-boots.md) | C6 | Memory that an app has given back with `MADV_FREE` counts against its limit after a wake, so it can boot | Open |
+| [lazy-free-boots](bug-lazy-free-boots.md) | C6 | Memory that an app had given back with `MADV_FREE` counted against its limit after a wake, so it could boot | Fixed |
 | [loop-device-removal](bug-loop-device-removal.md) | C6 | On a busy node, an app with SQLite open in `/data` now and then booted at its wake | Fixed |
 | [mapped-file-permissions](bug-mapped-file-permissions.md) | C6 | An app that maps a file of `/data` and then makes it read-only boots at its wake | Fixed |
-| [nameless-file-over-quota](bug-nameless-file-over-quota.md) | C6 | An app with a deleted or nameless file open in `/data` boots at its wake if the volume is past its limit | Open |
+| [nameless-file-over-quota](bug-nameless-file-over-quota.md) | C6 | An app with a nameless file open in `/data` booted at its wake if the volume was past its limit | Fixed |
 | [open-etc-file](bug-open-etc-file.md) | C6 | An app that has `/etc/hosts` or a similar file open as it sleeps boots at its wake | Fixed |
 | [room-for-copies-lags](bug-room-for-copies-lags.md) | C6 | The memory that a woken app's forks were allowed for their copies could fall short of what the copies took | Fixed |
 | [slow-save-stops-database](bug-slow-save-stops-database.md) | C6 | Beside an app with a large heap, a sleep can stop PostgreSQL and end its sessions | Fixed |
@@ -248,17 +252,19 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [outbound-call-looks-idle](bug-outbound-call-looks-idle.md) | C7 | An app was put to sleep in the middle of an outbound call, which was then reset | Fixed |
 | [failed-deploy-stops-workers](bug-failed-deploy-stops-workers.md) | C8 | After a failed deploy of an app with a fixed `PORT`, its workers stay stopped until a request comes | Fixed |
 | [hold-file-rewritten](bug-hold-file-rewritten.md) | C8 | An app can be put to sleep while it rewrites `awake-until` | Fixed |
-| [password-keeps-awake](bug-password-keeps-awake.md) | C8 | An app that has a worker, and a password on its Redis, never sleeps by itself | Open |
+| [password-keeps-awake](bug-password-keeps-awake.md) | C8 | An app that has a worker, and a password on its Redis, never sleeps by itself | Fixed |
 | [past-wake-time](bug-past-wake-time.md) | C8 | A move or sleep while a job is due can leave the stack asleep for good with its jobs unrun | Fixed |
 | [queues-misread](bug-queues-misread.md) | C8 | Jobs are misread from the queues, and are frozen or never woken for | Fixed |
 | [renewal-drops-wake](bug-renewal-drops-wake.md) | C8 | A renewal after a package update forgets the app's `wake-at` | Fixed |
 | [schedule-path](bug-schedule-path.md) | C8 | A schedule whose path is no valid URL is accepted and never called | Fixed |
 | [scheduled-call-cut](bug-scheduled-call-cut.md) | C8 | A scheduled call is cut after 15 minutes, and its work is frozen | Fixed |
+| [sidekiq-job-hidden](bug-sidekiq-job-hidden.md) | C8 | Beside another worker that waits in `BRPOP` or `BLMOVE`, a Sidekiq job that began in the last 10 s can be frozen with no wake | Partly fixed |
 | [wake-given-up](bug-wake-given-up.md) | C8 | A timed wake that falls into an outage of over 5 minutes never comes | Fixed |
 | [work-looks-idle](bug-work-looks-idle.md) | C8 | A worker that uses short connections, asynchronous commits or short-lived children is frozen as idle | Fixed |
 | [boots-without-pause](bug-boots-without-pause.md) | C9 | An app that could not start was booted four times a second | Fixed |
 | [bulk-deploys](bug-bulk-deploys.md) | C9 | In a very large cluster some deploys time out, and mass joins may overload the seeds | Open |
 | [cut-waits-for-upload](bug-cut-waits-for-upload.md) | C9 | A response that the app broke off stayed open while the client's upload was unfinished | Fixed |
+| [disk-stall-refuses](bug-disk-stall-refuses.md) | C9 | One stall of a fast disk makes a node refuse requests after 1 s | Fixed |
 | [fixed-port-deploy-drops](bug-fixed-port-deploy-drops.md) | C9 | A deploy or restart of an app with a fixed `PORT` fails its open requests after 1 s | Fixed |
 | [h2-upload-blocks](bug-h2-upload-blocks.md) | C9 | One HTTP/2 upload that its app was slow to read blocked every other body on its connection | Fixed |
 | [large-mapping-wakes-slowly](bug-large-mapping-wakes-slowly.md) | C9 | An app that maps a very large file wakes slowly the first time after its node has restarted | Open |
@@ -288,7 +294,7 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [logs-lost-in-drain](bug-logs-lost-in-drain.md) | C11 | What an app logged on a node is gone from `logs` once that node is drained | Fixed |
 | [status-untrue](bug-status-untrue.md) | C11 | `status` and the dashboard could call a failing app awake or stopped | Fixed |
 | [tests-fail-under-load](bug-tests-fail-under-load.md) | C11 | Two of the long tests have failed on a busy machine | Partly fixed |
-| [tests-left-to-chance](bug-tests-left-to-chance.md) | C11 | Two groups of tests failed by chance, or by the machine's load | Fixed |
+| [tests-left-to-chance](bug-tests-left-to-chance.md) | C11 | Some tests failed by chance, or by the machine's load | Fixed |
 | [two-nodes-one-name](bug-two-nodes-one-name.md) | C11 | `prepare-reboot` and `drain --undo` acted on either of two nodes that had one name | Fixed |
 | [wake-not-taken-back](bug-wake-not-taken-back.md) | C11 | An app that removes its `wake-at` can be woken all the same | Fixed |
 | [backup-needs-free-connection](bug-backup-needs-free-connection.md) | C | An app that held every connection to its database could be neither backed up nor restored | Fixed |
@@ -297,10 +303,13 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [cut-off-home-unaware](bug-cut-off-home-unaware.md) | C | A home that was cut off held its open requests, and ran on, for as long as they were quiet | Fixed |
 | [expired-own-certificate](bug-expired-own-certificate.md) | C | An expired certificate of the operator's was served although a valid one had been given | Fixed |
 | [failed-commit-leaves-cluster](bug-failed-commit-leaves-cluster.md) | C | A restore that failed at its commit left the database over its quota | Fixed |
+| [grant-fails-backup](bug-grant-fails-backup.md) | C | A backup fails if `GRANT` or `REVOKE` is run on a schema during each of its three dumps | Partly fixed |
 | [h2-answer-ends-late](bug-h2-answer-ends-late.md) | C | A response to an open HTTP/2 request ended 30 s after the app had closed | Fixed |
 | [hyphens-get-no-certificate](bug-hyphens-get-no-certificate.md) | C | An app with a name such as `my--shop` was deployed, and never got a certificate | Fixed |
-| [joining-node-speaks-no-tls](bug-joining-node-speaks-no-tls.md) | C | A node that waits for its cluster fails the handshake for a name with an issued certificate, where it should answer 503 | Partly fixed |
+| [joining-node-speaks-no-tls](bug-joining-node-speaks-no-tls.md) | C | A node that waits for its cluster fails the handshake, where it should answer 503, for a name whose issued certificate it has never served | Partly fixed |
 | [rebalance-ends-commands](bug-rebalance-ends-commands.md) | C | A move that only evened out load ended a command, a migration, a backup or a restore after 30 s | Fixed |
 | [run-under-nohup](bug-run-under-nohup.md) | C | `nohup tidewell run` from a terminal failed with "bad file descriptor" | Fixed |
+| [stopping-node-says-canceled](bug-stopping-node-says-canceled.md) | C | A deploy through a node that is exiting fails with only "context canceled" | Fixed |
 | [trial-crowds-volumes](bug-trial-crowds-volumes.md) | C | One app's backup made another app's writes fail for lack of disk | Fixed |
+| [unread-upload-hangs-answer](bug-unread-upload-hangs-answer.md) | C | A chunked answer never ended if the app had stopped reading the upload | Fixed |
 | [verbs-need-current-files](bug-verbs-need-current-files.md) | C | If the current release's files were lost, a deploy, a rollback, a backup and `psql` all failed | Fixed |
