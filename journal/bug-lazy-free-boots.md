@@ -13,6 +13,7 @@ before they had come in, which leaves their markers in place.
 The kernel does not reclaim a page that forks share, so those are still saved, once.
 
 **What it could harm.** A page that is written to after `MADV_FREE` must stay, and the test checks one in each range. The reclaim walks the whole area, and may split its huge pages, also in a save that is then called off.
-Areas with nothing lazily freed are not touched.
+Areas with nothing lazily freed are not touched. The lead, a model, saw by reading that the reclaim ignores `memory.swappiness`, and could send the whole area to swap. So it is left out on a machine
+that has swap, unless the node has cgroups of version 2, which forbid it. There such pages still count. We could not try a machine with swap.
 
 **Test.** `TestLazilyFreedMemoryDoesNotPileUpOverSleeps`, with a case for each way. The find was `lazy_free_boots`.

@@ -260,6 +260,7 @@ func (in *Instance) savePart(ctx context.Context, name app.Part, proc *process, 
 		External:    external,
 		Keeping:     in.host.keeping(proc.program, func() *process { return proc }),
 		MemoryBytes: proc.Limits.MemoryBytes,
+		MaySwap:     proc.cell.MaySwap(),
 	})
 	if err == nil {
 		proc.discardSave = func() error { return before.Discard(ref) }

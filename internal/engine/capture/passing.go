@@ -28,15 +28,17 @@ func (s *saver) checkSettled() error {
 func (t *tracee) isConnecting() bool {
 	switch regs := enteringCall(t.regs); {
 	case regs.Orig_rax == unix.SYS_CONNECT:
-	case regs.Rax == unix.SYS_CONNECT: // an earlier thaw may have brought it back to the call
-		code := make([]byte, syscallBytes)
-		if copyMemory(unix.ProcessVMReadv, t.tid, regs.Rip, code) != nil || !bytes.Equal(code, syscallInstruction) {
-			return false
-		}
+	case regs.Rax == unix.SYS_CONNECT && t.isAtSystemCall(): // an earlier thaw may have brought it back to the call
 	default:
 		return false
 	}
 	link := proc.Path(t.tid, "fd/"+strconv.Itoa(int(int32(t.regs.Rdi))))
 	name, _ := os.Readlink(link)
 	return strings.HasPrefix(name, "socket:") && strings.HasPrefix(protocolOf(link), "TCP")
+}
+
+// isAtSystemCall reports whether the thread's next instruction makes one.
+func (t *tracee) isAtSystemCall() bool {
+	code := make([]byte, syscallBytes)
+	return copyMemory(unix.ProcessVMReadv, t.tid, t.regs.Rip, code) == nil && bytes.Equal(code, syscallInstruction)
 }

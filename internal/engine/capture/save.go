@@ -33,6 +33,8 @@ type SaveOptions struct {
 	Keeping  Keeping
 	// MemoryBytes is the tree's memory limit, or 0 if that is ample.
 	MemoryBytes int64
+	// MaySwap says that reclaiming the tree's memory could send it to swap.
+	MaySwap bool
 }
 
 // Save writes the tree as a durable image. The processes stay as they were, so
@@ -54,7 +56,7 @@ func (f *Frozen) Save(ctx context.Context, opts SaveOptions) (image.Ref, error) 
 
 func (f *Frozen) save(ctx context.Context, opts SaveOptions) (image.Ref, error) {
 	s := &saver{Frozen: f, keeping: opts.Keeping}
-	plan, err := s.inspect(ctx, opts.External)
+	plan, err := s.inspect(ctx, opts)
 	if err != nil {
 		return image.Ref{}, err
 	}
@@ -110,7 +112,7 @@ type liveProcess struct {
 }
 
 // inspect fills in s.tree and plans the writing of pages.
-func (s *saver) inspect(ctx context.Context, external fdstate.Claimer) (*pager.Plan, error) {
+func (s *saver) inspect(ctx context.Context, opts SaveOptions) (*pager.Plan, error) {
 	s.inspecting.Lock()
 	defer s.inspecting.Unlock()
 	if s.thawed.Err() != nil {
@@ -126,7 +128,9 @@ func (s *saver) inspect(ctx context.Context, external fdstate.Claimer) (*pager.P
 	if err != nil {
 		return nil, err
 	}
-	s.dropLazilyFreed(ctx)
+	if !opts.MaySwap {
+		s.dropLazilyFreed(ctx)
+	}
 	if err := s.readLayout(ctx); err != nil {
 		return nil, err
 	}
@@ -144,7 +148,7 @@ func (s *saver) inspect(ctx context.Context, external fdstate.Claimer) (*pager.P
 
 	var group errgroup.Group
 	group.Go(func() (err error) {
-		s.tree.Descriptors, err = fdstate.Capture(objects, external)
+		s.tree.Descriptors, err = fdstate.Capture(objects, opts.External)
 		return err
 	})
 	// Running a thread writes to its rseq area, so pages are scanned afterwards.

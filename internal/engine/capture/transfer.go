@@ -41,6 +41,8 @@ func (s *stopper) finishTransfer(t *tracee) {
 	call, moved := t.regs, t.regs.Rax
 	if int64(moved) <= 0 || !isTransfer(&call) {
 		return
+	} else if moved == call.Orig_rax && t.isAtSystemCall() { // not a count: the kernel has begun to repeat the call
+		return
 	}
 	var frame transferFrame
 	if t.hasFinisherAt(call.Rip - syscallBytes) { // for an earlier stop

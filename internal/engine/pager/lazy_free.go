@@ -7,7 +7,7 @@ import (
 )
 
 // DropLazilyFreed has the kernel take back the pages of a private area that were given up with MADV_FREE, as it may at any time.
-// Nothing would take them back from an image, where they count against the limit. Other pages stay: a sandbox has no swap.
+// Nothing would take them back from an image, where they count against the limit. The process must be unable to swap, so that its other pages stay.
 func DropLazilyFreed(ctx context.Context, pid int, area Span) {
 	const stepBytes = 256 << 20
 	for at := area.Start; at < area.End && ctx.Err() == nil; at += stepBytes {
