@@ -13,6 +13,6 @@ Otherwise it is tried again. After ten minutes the group drops another of its fo
 
 Undoing the move at once was the simpler rule, but an app that wakes often would have been copied again and again.
 
-**Cost.** A group can have four voters for ten minutes, and a copy can be wasted.
+**Cost.** A group can have four voters for ten minutes ([at first, even two in one zone](bug-four-voters-lose-zone.md)), and a copy can be wasted.
 
 **Tests.** `TestAMoveThatCanWaitGivesWayToAStackThatWakesDuringItsCopy`, and with the tag `long` `TestAnotherReplicaGoesIfAStackStaysInUseOnTheNodeThatWasToLeave`.

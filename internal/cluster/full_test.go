@@ -8,8 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/peer"
+	"tidewell/internal/store/group"
 	"tidewell/internal/store/statefile"
 )
 
@@ -48,6 +50,31 @@ func TestAFullNodeAnswersARecoveryAndIsDrained(t *testing.T) {
 	require.NoError(t, nodes[1].Members.Remove(peer.NewID()))
 	_, err := nodes[1].Repair.FindStranded(t.Context())
 	require.NoError(t, err, "each node must save the removal")
+	fill()
+	require.NoError(t, nodes[1].drain(full.id(), nil))
+	requireOnly(nodes[1:], a)
+	nodes[3].requireHas(a.ID, "last")
+}
+
+// unflushable is a machine on a disk that something keeps full.
+type unflushable struct{ group.Machine }
+
+func (unflushable) Snapshot() (uint64, group.SnapshotData, error) { return 0, nil, unix.ENOSPC }
+
+func TestAFullNodeThatCannotSendACopyIsDrainedFromTheOtherReplicas(t *testing.T) {
+	nodes := newNodes(t, 4)
+	full := nodes[0]
+	pinReplicas(nodes)
+	fill := full.useSmallDisk()
+	full.cfg.OpenMachine = func(id app.ID, dir string) (group.Machine, error) {
+		m, err := openTape(id, dir)
+		return unflushable{m}, err
+	}
+	start(nodes...)
+	a := deployOn("shop", nodes[:3]...)
+	full.write(a.ID, "last")
+	requireOnly(nodes, a)
+
 	fill()
 	require.NoError(t, nodes[1].drain(full.id(), nil))
 	requireOnly(nodes[1:], a)

@@ -132,6 +132,7 @@ func (r *Repairer) changeAtLeader(ctx context.Context, req changeRequest) (group
 		if latest := g.Leader(); r.isUp(latest) && slices.Contains(req.Voters, latest) {
 			leader = latest // it may have been elected while the others were asked
 		}
+		leader = r.donor(leader, req.Voters)
 	}
 	return peer.Call[group.Members](ctx, r.Members.Peers, leader, changeCall, req)
 }

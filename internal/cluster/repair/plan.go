@@ -98,6 +98,18 @@ func (v voters) surplus(stays peer.ID) member.Node {
 	return slices.MaxFunc(without(v.kept, stays), func(a, b member.Node) int { return cmp.Or(cost(a)-cost(b), cmp.Compare(a.ID, b.ID)) })
 }
 
+// isLopsided says that some voters share a zone or a machine and others do not. A fourth voter
+// raises the quorum to three, which such a domain would take with it.
+func (v voters) isLopsided() bool {
+	overlaps := map[int]bool{}
+	for i, n := range v.kept {
+		for _, other := range v.kept[:i] {
+			overlaps[placement.Overlap([]member.Node{other}, n)] = true
+		}
+	}
+	return len(overlaps) > 1
+}
+
 // homeward returns the step that brings a shard closer to the nodes where it
 // belongs: the first that follow its point on the ring, in separate failure domains.
 func (v voters) homeward(ring []member.Node) (c change, ok bool) {

@@ -20,6 +20,8 @@ const (
 	crampsToGiveUp = 2
 	// A node is passed over for this long, or for so many times what its failure took.
 	passOverTicks, passOverFactor = 60, 10
+	// donorBytes is room enough to flush a replica, which a leader does before it sends a copy.
+	donorBytes = 256 << 20
 )
 
 // refusal is a failure that another choice of node might have avoided.
@@ -43,6 +45,21 @@ func (r *Repairer) stopWithoutRoom(ctx context.Context, id group.ID, fresh peer.
 			stop()
 		}
 	}
+}
+
+// donor returns who is to lead a group that nobody leads: the usual choice, unless it is short of room and a voter has more.
+func (r *Repairer) donor(usual peer.ID, voters []peer.ID) peer.ID {
+	free := map[peer.ID]int64{} // zero if unknown
+	for _, n := range r.Members.Acquaintances() {
+		free[n.ID] = n.FreeBytes
+	}
+	best := usual
+	for _, id := range voters {
+		if 0 < free[best] && free[best] < min(donorBytes, free[id]) && r.isUp(id) {
+			best = id
+		}
+	}
+	return best
 }
 
 // noteRefusal follows a job that has failed.

@@ -221,7 +221,7 @@ func (s *survey) planLeaving(id group.ID, n *note, members group.Members, v vote
 		return job{why: why, change: change{Old: s.self, Fresh: successor}, leave: true, instead: instead}
 	}
 	if v.count() > placement.Copies && v.healthy() {
-		if !n.amissSince.IsZero() && time.Since(n.amissSince) >= s.ticks(surplusTicks) {
+		if v.isLopsided() || !n.amissSince.IsZero() && time.Since(n.amissSince) >= s.ticks(surplusTicks) {
 			instead = v.surplus(s.self).ID
 		}
 		if slices.Contains(members.Voters, n.successor) {

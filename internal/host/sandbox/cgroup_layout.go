@@ -5,13 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
 	"strconv"
 	"strings"
-	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
@@ -23,10 +23,7 @@ const (
 	membersLeaf = "members"
 )
 
-var (
-	controllers = []string{"cpu", "memory", "pids"}
-	treeCount   atomic.Int64
-)
+var controllers = []string{"cpu", "memory", "pids"}
 
 // cgroupLayout says where the node's own cgroup is.
 type cgroupLayout struct {
@@ -107,7 +104,7 @@ func (l cgroupLayout) newTree() (*cgroupTree, error) {
 		return nil, err
 	}
 	go l.removeStaleTrees() // which can take many seconds on a busy machine
-	name := fmt.Sprintf("%s%d-%d", treePrefix, os.Getpid(), treeCount.Add(1))
+	name := fmt.Sprintf("%s%d-%d", treePrefix, os.Getpid(), rand.Int64()) // a pid comes again, maybe while its old tree is being removed
 	err = l.mkdir(name)
 	if err == nil {
 		err = l.prepare(name, offered)
@@ -202,8 +199,8 @@ func (l cgroupLayout) moveMembersAside() error {
 func (l cgroupLayout) removeStaleTrees() {
 	entries, _ := os.ReadDir(l.dirs["memory"])
 	for _, entry := range entries {
-		var pid, count int
-		if _, err := fmt.Sscanf(entry.Name(), treePrefix+"%d-%d", &pid, &count); err == nil && pid > 0 && unix.Kill(pid, 0) == unix.ESRCH {
+		var pid, tag int
+		if _, err := fmt.Sscanf(entry.Name(), treePrefix+"%d-%d", &pid, &tag); err == nil && pid > 0 && unix.Kill(pid, 0) == unix.ESRCH {
 			_ = l.remove(entry.Name()) // refused while a process is left in it
 		}
 	}

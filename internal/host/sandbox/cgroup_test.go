@@ -69,6 +69,21 @@ func TestTheTreesOfDeadNodesAreRemoved(t *testing.T) {
 	require.DirExists(t, live+"/1")
 }
 
+func TestANodeDoesNotTakeTheTreeOfAnEarlierOneWithItsPID(t *testing.T) {
+	dir := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(dir, "cgroup.controllers"), []byte("cpu memory pids\n"), 0o600))
+	var earlier []string
+	for count := range 1000 { // as they were once named
+		earlier = append(earlier, filepath.Join(dir, fmt.Sprint(treePrefix, os.Getpid(), "-", count)))
+		require.NoError(t, os.Mkdir(earlier[count], 0o755))
+	}
+	_, err := cgroupLayout{unified: true, dirs: map[string]string{"cpu": dir, "memory": dir}}.newTree()
+	require.Error(t, err, "for lack of control files, so it removes the tree that it made")
+	for _, tree := range earlier {
+		require.DirExists(t, tree)
+	}
+}
+
 func TestCgroupThatLacksAControllerIsRefused(t *testing.T) {
 	dir := t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(dir, "cgroup.controllers"), []byte("cpu pids\n"), 0o600))
