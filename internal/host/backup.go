@@ -118,8 +118,8 @@ func (in *Instance) withConnections(ctx context.Context, notes io.Writer, work f
 	return work()
 }
 
-func (in *Instance) databaseSettings(ctx context.Context) (settings []pgdump.Setting, _ error) {
-	list, err := in.askStep(ctx, "", "settings")
+func (in *Instance) databaseSettings(ctx context.Context, step string) (settings []pgdump.Setting, _ error) {
+	list, err := in.askStep(ctx, "", step)
 	if err == nil {
 		err = json.Unmarshal([]byte(list), &settings)
 	}
@@ -129,8 +129,21 @@ func (in *Instance) databaseSettings(ctx context.Context) (settings []pgdump.Set
 	return settings, nil
 }
 
+// settingsToKeep returns none if the database lets nobody in, since a restore is the way out of that.
+func (in *Instance) settingsToKeep(ctx context.Context, notes io.Writer) (settings []pgdump.Setting, _ error) {
+	err := in.withConnections(ctx, notes, func() (err error) {
+		settings, err = in.databaseSettings(ctx, "settings_to_keep")
+		return err
+	})
+	if err != nil && ctx.Err() == nil && strings.Contains(err.Error(), "psql: error: connection to server") && !noFreeConnection.MatchString(err.Error()) {
+		fmt.Fprintf(notes, "The present database lets nobody in, so only the backup's settings apply: %v\n", err)
+		return nil, nil
+	}
+	return settings, err
+}
+
 func (in *Instance) roleSettings(ctx context.Context) (map[string]string, error) {
-	settings, err := in.databaseSettings(ctx)
+	settings, err := in.databaseSettings(ctx, "settings")
 	values := map[string]string{}
 	for _, setting := range settings {
 		if setting.Scope == pgdump.OfRole {

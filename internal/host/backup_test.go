@@ -79,6 +79,23 @@ func TestBackupAndRestoreBesideAFullPool(t *testing.T) {
 	fillPool()
 	require.NoError(t, s.LoadBackup(s.context(), backupOf(&dump, 0, &notes)))
 	require.Equal(t, 1, strings.Count(notes.String(), "restarts once"), notes.String())
+	require.NotContains(t, notes.String(), "lets nobody in")
+}
+
+func TestARestoreReplacesADatabaseThatLetsNobodyIn(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	var dump bytes.Buffer
+	_, err := s.DumpDatabase(s.context(), &dump, io.Discard)
+	require.NoError(t, err)
+	for _, lockOut := range []string{"ALTER DATABASE app CONNECTION LIMIT 0", "ALTER ROLE app SET local_preload_libraries = missing"} {
+		_, err := s.database().Exec(s.context(), lockOut)
+		require.NoError(t, err)
+		var notes bytes.Buffer
+		require.NoError(t, s.LoadBackup(s.context(), backupOf(bytes.NewReader(dump.Bytes()), 0, &notes)), lockOut)
+		require.Contains(t, notes.String(), "lets nobody in")
+		require.NoError(t, s.database().Ping(s.context()), lockOut)
+	}
 }
 
 func backupOf(input io.Reader, dataBytes int, notes io.Writer) Backup {

@@ -148,11 +148,7 @@ func (in *Instance) feedStep(ctx context.Context, input io.Reader, stdout io.Wri
 
 // stageDatabase fills a new cluster, and stops it cleanly.
 func (in *Instance) stageDatabase(ctx context.Context, dump *bufio.Reader, b Backup) error {
-	var settings []pgdump.Setting
-	err := in.withConnections(ctx, b.Notes, func() (err error) {
-		settings, err = in.databaseSettings(ctx)
-		return err
-	})
+	settings, err := in.settingsToKeep(ctx, b.Notes)
 	if err != nil {
 		return err
 	}

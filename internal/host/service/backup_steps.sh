@@ -85,6 +85,12 @@ settings() {
 	SQL
 }
 
+# Is settings, but fails if the app is turned away for any reason except a crowd: one of them may be the cause.
+settings_to_keep() {
+	psql --no-psqlrc --command= 2>refusal || grep -qE 'too many|connection slots' refusal || { cat refusal >&2; exit 1; }
+	settings
+}
+
 # A dump has no values of generated columns, so a load computes them again. That gives others if one of the app's
 # functions is wrongly declared immutable, its text search has been altered, or a cast through text follows a setting.
 # This runs with the app's settings, on the port that is given, and as the app unless that has hidden rows from itself.
