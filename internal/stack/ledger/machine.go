@@ -7,6 +7,7 @@ import (
 	"maps"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewell/internal/app"
@@ -23,7 +24,8 @@ type Machine struct {
 	dir string
 	set *Set
 
-	reads wait.Calls // of the volumes
+	reads        wait.Calls // of the volumes
+	holdsDeleted atomic.Bool
 
 	mu         sync.Mutex
 	state      State
@@ -102,6 +104,9 @@ func (m *Machine) Apply(index uint64, encoded []byte) (any, error) {
 			return nil, volumeError("write", record.Part, err)
 		}
 		*next.VolumeBytes(record.Part) = store.UsedBytes()
+		if store.HoldsDeleted() {
+			m.holdsDeleted.Store(true)
+		}
 	}
 	// The state follows the volume, so that a checkpoint never claims a write that it lacks.
 	m.mu.Lock()
@@ -119,6 +124,9 @@ func (m *Machine) Apply(index uint64, encoded []byte) (any, error) {
 	}
 	return verdict, nil
 }
+
+// UrgesCheckpoint implements group.Urger.
+func (m *Machine) UrgesCheckpoint() bool { return m.holdsDeleted.Swap(false) }
 
 // supersede needs mu.
 func (m *Machine) supersede() {

@@ -54,6 +54,12 @@ type Machine interface {
 	Close() error
 }
 
+// Urger is a Machine in which a small record can be reason for a checkpoint.
+type Urger interface {
+	// UrgesCheckpoint reports whether one has been applied since the last call. It must not block.
+	UrgesCheckpoint() bool
+}
+
 // SnapshotData streams a snapshot once.
 type SnapshotData interface {
 	io.WriterTo

@@ -206,6 +206,9 @@ func (r *replica) apply(records []core.Record) {
 	r.applyMu.Unlock()
 	r.finish(err, func(c *core.Core) {
 		c.Applied(records, index)
+		if machine, ok := r.machine.(Urger); ok && machine.UrgesCheckpoint() {
+			c.UrgeCheckpoint()
+		}
 		r.applying = false
 	})
 }

@@ -16,7 +16,8 @@ const (
 	checkpointName   = "checkpoint"
 	checkpointFormat = statefile.Format("tidewell volume 2")
 	undatedFormat    = statefile.Format("tidewell volume 1")
-	maxLoadedInodes  = 8192 // more than this are dropped from memory at a checkpoint
+	maxLoadedInodes  = 8192     // more than this are dropped from memory at a checkpoint
+	muchDeletedBytes = 32 << 20 // twice what overwriting leaves between two checkpoints
 )
 
 type checkpoint struct {
@@ -99,6 +100,13 @@ func (c checkpoint) write(dir string, file *cow.File) error {
 
 func (c checkpoint) save(dir string) error {
 	return checkpointFormat.Save(filepath.Join(dir, checkpointName), c)
+}
+
+// HoldsDeleted reports whether a checkpoint would give the disk back much room.
+func (s *Store) HoldsDeleted() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.state.file != nil && s.state.file.RetiringBytes() >= muchDeletedBytes
 }
 
 // Checkpoint makes everything applied so far durable, at the cost of what changed

@@ -34,6 +34,7 @@ type applies struct {
 	queued        []*raftpb.Message
 	inProgress    []*raftpb.Message
 	checkpointing *wal.State // what the checkpoint in progress will cover
+	urged         bool       // the machine wants a checkpoint
 }
 
 // noteHardState lets a new commit index wait for the next write: losing it is harmless.
@@ -181,8 +182,11 @@ func (c *Core) Applied(records []Record, machineIndex uint64) {
 
 func (c *Core) checkpointDue() bool {
 	unsaved := c.log.bytesBetween(c.state.Checkpoint, c.applies.index)
-	return unsaved >= c.cfg.CheckpointBytes || unsaved > 0 && c.quiet()
+	return unsaved >= c.cfg.CheckpointBytes || unsaved > 0 && (c.applies.urged || c.quiet())
 }
+
+// UrgeCheckpoint makes a checkpoint due, however little has been applied since the last.
+func (c *Core) UrgeCheckpoint() { c.applies.urged = true }
 
 // NextCheckpoint reports whether the machine should checkpoint now. Call Checkpointed afterwards.
 func (c *Core) NextCheckpoint() bool {
@@ -190,7 +194,7 @@ func (c *Core) NextCheckpoint() bool {
 	if a.checkpointing != nil || !c.checkpointDue() || c.patch != nil {
 		return false
 	}
-	a.checkpointing = &wal.State{Checkpoint: a.index, LastRecord: a.lastRecord}
+	a.checkpointing, a.urged = &wal.State{Checkpoint: a.index, LastRecord: a.lastRecord}, false
 	return true
 }
 

@@ -46,6 +46,9 @@ func (f *File) RevokePins() {
 	}
 }
 
+// RetiringBytes returns what is no longer in use, but stays on the disk until the next checkpoint.
+func (f *File) RetiringBytes() int64 { return int64(len(f.retiring)) * BlockBytes }
+
 func (f *File) usedWithout(lists ...[]uint64) bitmap {
 	used := slices.Clone(f.used)
 	for _, slot := range slices.Concat(lists...) {
