@@ -10,6 +10,7 @@ Status: fixed. Rank A14.
 | `quote_all_identifiers` failed every backup | A role's name was read with its quotes | The steps' own queries turn it off |
 | A generated `to_tsvector` or `float8::text` had other values | Only the app's own functions were suspected, but PostgreSQL calls these immutable too | Casts through text are compared as well, and text search if the app has a configuration or dictionary of its own. The backup fails if they differ |
 | A materialized view over forced row security was unpopulated, and a check `NOT VALID` | A dump sets `row_security = off`, which makes such reads fail | Checks are validated under the policies. So is such a view refreshed, and the restore says so, since a policy may show a new session fewer rows |
+| A generated column whose function read such a table failed every backup | The comparison had it off too | It is on, unless the column's own table has rows hidden from the app |
 | A view that read another through a function was unpopulated | `pg_dump` cannot see that order | Refused refreshes are tried again at the end, in rounds |
 | A `citext` domain's check was `NOT VALID` if a column held an array of it | It was lifted for the load, and PostgreSQL cannot validate such a domain later | An extension's immutable functions no longer make a check count as changeable |
 

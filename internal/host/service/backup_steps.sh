@@ -102,8 +102,9 @@ check_generated() {
 		SELECT count(set_config(option_name, option_value, false)) FROM (SELECT * FROM pg_db_role_setting WHERE setrole = 'app'::regrole ORDER BY setdatabase) own,
 			pg_options_to_table(setconfig) WHERE option_name !~ 'timeout$|^client_encoding$' \gset
 		\set ON_ERROR_STOP on
-		SELECT set_config('search_path', replace(current_setting('search_path'), '"$user"', 'app'), false) AS path, set_config('row_security', 'off', false) \gset
-		SELECT 'SET ROLE ' || CASE WHEN relforcerowsecurity OR NOT has_table_privilege(c.oid, 'SELECT') THEN 'NONE' ELSE 'app' END,
+		SELECT set_config('search_path', replace(current_setting('search_path'), '"$user"', 'app'), false) AS path \gset
+		SELECT 'SET ROLE ' || CASE WHEN relforcerowsecurity OR NOT has_table_privilege(c.oid, 'SELECT')
+				THEN 'NONE; SET row_security = off' ELSE 'app; SET row_security = on' END,
 			format('SELECT %L FROM ONLY %s WHERE %I::text IS DISTINCT FROM (%s)::%s::text COLLATE "C" LIMIT 1',
 			relname || '.' || attname, adrelid::regclass, attname, pg_get_expr(adbin, adrelid), format_type(atttypid, atttypmod))
 		FROM pg_attrdef JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum) JOIN pg_class c ON c.oid = adrelid
