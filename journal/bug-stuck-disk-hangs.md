@@ -12,7 +12,7 @@ From the developers' own runs and reading; they are models. It is known bug 33.
 has a quick disk. Its open requests get 502, after about 22 s. A parent that waits for a `vfork`ed child does not count. Nor does a wait while `/data` commits: a thread may be behind a long sync, and a wrong move costs the cache.
 
 **Still open.** That last case, a stack with one replica, and a database or cache that hangs on a file of the system's. With two slow disks no home is better. A deadline would cut off slow apps with no fault, so none was added;
-the queue is [bounded](bug-pool-grows.md) only by the node's descriptors. A script for slow disks needed the device mapper, which the kernel lacked.
+the queue is [bounded](bug-pool-grows.md) only by the node's descriptors and memory. A script for slow disks needed the device mapper, which the kernel lacked.
 
 **Tests.** `TestHomeGivesUpAStackOnlyIfOneWaitInTheKernelLasts`, `TestAParentThatWaitsForItsVforkedChildIsNoBlockage`, and with the tag `long` `TestAStackThatHangsOnAFileOfItsReleaseMoves`.
 `load/stuck_read_hangs_alone.py` in `test/known` has one replica, and is expected to fail.

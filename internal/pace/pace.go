@@ -162,6 +162,12 @@ func (s *Scheduler) Shortfall() int64 {
 	return max(total/reclaimBelowShare-free, 0)
 }
 
+// MemoryBytes returns all the memory that the node may use, or 0 if that is not known.
+func (s *Scheduler) MemoryBytes() int64 {
+	_, total := s.freeMemory()
+	return total
+}
+
 func (s *Scheduler) outOfMemory() error {
 	if free, total := s.freeMemory(); free < total/refuseBelowShare {
 		return fmt.Errorf("%w: only %d MB of memory are free", ErrBusy, free>>20)

@@ -21,7 +21,7 @@ const standingTime = 500 * time.Millisecond
 
 // lobby bounds the requests that have yet to be sent on. Seats are counted for each app,
 // so that one app's flood is refused and its neighbours' requests are not.
-// It also bounds those that are open, sent or not, by the descriptors that the node has.
+// It also bounds those that are open, sent or not, by the descriptors and the memory that the node has.
 type lobby struct {
 	mu       sync.Mutex
 	total    int
@@ -31,9 +31,17 @@ type lobby struct {
 	open     map[string]int
 }
 
-// newLobby keeps a third of the descriptors for logs, volumes and images. A request takes two.
-func newLobby(descriptors uint64) *lobby {
-	return &lobby{seated: map[string]int{}, open: map[string]int{}, room: int(min(descriptors, math.MaxInt32)) / 3}
+// requestBytes is about the memory that an open request takes on one node.
+const requestBytes = 64 << 10
+
+// newLobby keeps a third of the descriptors for logs, volumes and images, and half of the memory, if that is known.
+// A request takes two descriptors.
+func newLobby(descriptors uint64, memoryBytes int64) *lobby {
+	room := int64(min(descriptors, math.MaxInt32)) / 3
+	if memoryBytes > 0 {
+		room = min(room, memoryBytes/2/requestBytes)
+	}
+	return &lobby{seated: map[string]int{}, open: map[string]int{}, room: int(room)}
 }
 
 // enter gives the request a seat, or fails with errTooManyHeld.

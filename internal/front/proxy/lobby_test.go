@@ -11,7 +11,7 @@ import (
 
 func TestLobbyRefusesAFloodAndSeatsItsNeighbour(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l := newLobby(1 << 20)
+		l := newLobby(1<<20, 0)
 		enter := func(name string) (*exchange, time.Duration, error) {
 			x, began := &exchange{name: name}, time.Now()
 			err := l.enter(t.Context(), x)
@@ -52,7 +52,7 @@ func TestLobbyRefusesAFloodAndSeatsItsNeighbour(t *testing.T) {
 func TestAnAppThatAnswersNothingLeavesDescriptorsForTheNodeAndItsNeighbours(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const descriptors = 4096
-		l := newLobby(descriptors)
+		l := newLobby(descriptors, 0)
 		pileUp := func(name string) (sent []*exchange) {
 			for x := (&exchange{name: name}); len(sent) < descriptors && l.enter(t.Context(), x) == nil; x = (&exchange{name: name}) {
 				l.leave(x)
@@ -69,5 +69,18 @@ func TestAnAppThatAnswersNothingLeavesDescriptorsForTheNodeAndItsNeighbours(t *t
 		}
 		require.Empty(t, l.open)
 		require.Len(t, pileUp("first"), len(first))
+	})
+}
+
+func TestAnAppThatAnswersNothingLeavesMemoryForTheNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const memoryBytes = 1 << 30
+		l, open := newLobby(1<<20, memoryBytes), 0
+		for x := (&exchange{name: "hung"}); l.enter(t.Context(), x) == nil; open++ {
+			l.leave(x)
+		}
+		require.Greater(t, open*requestBytes, memoryBytes/4)
+		require.Less(t, open*requestBytes, memoryBytes/2)
+		require.NoError(t, l.enter(t.Context(), &exchange{name: "neighbour"}))
 	})
 }

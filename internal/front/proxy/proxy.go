@@ -66,6 +66,8 @@ type Options struct {
 	HandsOver func(ctx context.Context, id app.ID, replicas []peer.ID) bool
 	// TrustedProxies are the clients whose X-Forwarded-* headers are believed.
 	TrustedProxies []netip.Prefix
+	// MemoryBytes, if set, is the node's, and bounds its open requests.
+	MemoryBytes int64
 	// Observe, if set, is told of each request that entered here, once its outcome is known.
 	Observe func(Observation)
 	Logger  *slog.Logger
@@ -103,7 +105,7 @@ func New(opts Options) *Proxy {
 	}
 	var descriptors unix.Rlimit
 	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &descriptors) // it fails only for an unknown resource
-	p := &Proxy{opts: opts, lobby: newLobby(descriptors.Cur), homes: upstream.NewPeers(opts.Peers, homeService)}
+	p := &Proxy{opts: opts, lobby: newLobby(descriptors.Cur, opts.MemoryBytes), homes: upstream.NewPeers(opts.Peers, homeService)}
 	p.failureLog.Interval = 100 * time.Millisecond
 	p.homeSide = &http.Server{
 		Handler: http.HandlerFunc(p.serveHome), MaxHeaderBytes: 2 * MaxHeaderBytes, IdleTimeout: keepAliveTime,
