@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/cluster/peer/peertest"
@@ -15,8 +16,11 @@ import (
 
 // withCopiedDisk returns the settings of a node that runs on a copy of the folder as it is now.
 func withCopiedDisk(t *testing.T, cfg Config) Config {
-	dir := t.TempDir()
-	require.NoError(t, os.CopyFS(dir, os.DirFS(cfg.Dir)))
+	var dir string
+	require.EventuallyWithT(t, func(c *assert.CollectT) { // a running node's temporary file can go in mid-copy
+		dir = t.TempDir()
+		require.NoError(c, os.CopyFS(dir, os.DirFS(cfg.Dir)))
+	}, patience, time.Millisecond)
 	cfg.Dir, cfg.GuardedDir = dir, filepath.Join(dir, "guarded")
 	return cfg
 }
@@ -70,8 +74,9 @@ func TestACopiedDiskWaitsForTheOneNeighbourThatKnowsBetter(t *testing.T) {
 func TestASnapshotIsCaughtThoughItsWitnessIsDown(t *testing.T) {
 	cfgs, lists := startThree(t)
 	stop(t, lists[2], lists[0])
-	snapshot := lists[0].identity.get()
+	snapshot, older := lists[0].identity.get(), withCopiedDisk(t, cfgs[0])
 	stop(t, start(t, cfgs[0])[0], lists[1])
+	require.NoError(t, os.Rename(filepath.Join(older.Dir, tableName), filepath.Join(cfgs[0].Dir, tableName))) // or its gossip might give it away
 	require.NoError(t, identityFormat.SaveBorn(lists[0].identity.path, func(birth statefile.Birth) any {
 		snapshot.Birth = birth
 		return snapshot
@@ -79,7 +84,8 @@ func TestASnapshotIsCaughtThoughItsWitnessIsDown(t *testing.T) {
 
 	startInBackground(t, cfgs[2])
 	l, err := tryStart(t, cfgs[0], patience)
-	require.True(t, err == nil && l.selfID == snapshot.ID, "the bug has gone: remove its known issue, and turn this test round")
+	require.NoError(t, err)
+	require.Equal(t, snapshot.ID, l.selfID, "the bug has gone: remove its known issue, and turn this test round")
 }
 
 func TestAFolderThatWasMovedByCopyingKeepsItsNode(t *testing.T) {
@@ -130,6 +136,17 @@ func TestACloneOfARunningNodeDoesNotStart(t *testing.T) {
 	}
 	require.NoError(t, lists[0].Context().Err())
 	requireAllSee(t, lists, 3, 0)
+}
+
+func TestNeighboursStopACloneThatDoesNotFindItsOriginal(t *testing.T) {
+	cfgs, lists := startThree(t)
+	clone := withCopiedDisk(t, cfgs[0])
+	require.NoError(t, os.Remove(filepath.Join(clone.Dir, tableName)))
+	clone.PeerAddr, clone.Advertise, clone.Join = peertest.ReserveAddr(t), cfgs[0].PeerAddr, []string{cfgs[1].PeerAddr}
+	_, err := tryStart(t, clone, patience)
+	require.ErrorIs(t, err, ErrTwin)
+	require.NoDirExists(t, discardedDir(clone.GuardedDir))
+	require.NoError(t, lists[0].Context().Err())
 }
 
 func TestANodeStopsWhenItHearsOfATwin(t *testing.T) {

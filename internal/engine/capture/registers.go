@@ -41,6 +41,15 @@ var repeatable = []uint64{
 	unix.SYS_CONNECT, unix.SYS_IO_GETEVENTS,
 }
 
+// mindsWakeUps reports whether a signal that runs no handler can fail the call, cut it short, or leave it in restart_syscall, which the next freeze fails.
+func mindsWakeUps(call uint64) bool {
+	switch call {
+	case unix.SYS_EPOLL_WAIT, unix.SYS_EPOLL_PWAIT, unix.SYS_EPOLL_PWAIT2, unix.SYS_POLL, unix.SYS_NANOSLEEP, unix.SYS_CLOCK_NANOSLEEP:
+		return true
+	}
+	return slices.Contains(repeatable, call)
+}
+
 // settleSystemCall changes an interrupted call into one that can be repeated from
 // the registers alone. A thaw needs this too, or the thread would go on in
 // restart_syscall, and the next freeze could not tell what it waits for.

@@ -122,13 +122,20 @@ func (s *saver) inspect(ctx context.Context, external fdstate.Claimer) (*pager.P
 	if err := s.checkSettled(); err != nil {
 		return nil, err
 	}
+	starts, err := s.readStartTimes()
+	if err != nil {
+		return nil, err
+	}
+	s.dropLazilyFreed(ctx)
 	if err := s.readLayout(ctx); err != nil {
 		return nil, err
 	}
 	if _, err := planFamily(&s.tree); err != nil {
 		return nil, err
 	}
-	objects := fdstate.Tree{InitPID: s.init.PID(), UID: s.uid, Mounts: s.mounts, Paged: s.shared, Mapped: s.reopened}
+	objects := fdstate.Tree{
+		InitPID: s.init.PID(), UID: s.uid, Mounts: s.mounts, Paged: s.shared, Mapped: s.reopened, DigestLarge: s.keeping.digestOfSystemFile(ctx),
+	}
 	spaces := make([]pager.Space, len(s.live))
 	for i, p := range s.live {
 		objects.Procs = append(objects.Procs, fdstate.Process{PID: p.pid, NSPID: p.innerID, Maps: p.space.unnamed, Named: p.namedMappings()})
@@ -142,7 +149,7 @@ func (s *saver) inspect(ctx context.Context, external fdstate.Claimer) (*pager.P
 	})
 	// Running a thread writes to its rseq area, so pages are scanned afterwards.
 	var plan *pager.Plan
-	err := s.onTracer(s.queryThreads)
+	err = s.onTracer(s.queryThreads)
 	if err == nil {
 		for i, p := range s.live {
 			spaces[i].Needed = p.exitWords()
@@ -154,6 +161,7 @@ func (s *saver) inspect(ctx context.Context, external fdstate.Claimer) (*pager.P
 	if err = errors.Join(err, group.Wait()); err != nil {
 		return nil, err
 	}
+	s.tree.Descriptors.StartTicks = starts
 	for i, p := range s.live {
 		settleAreas(p.saved, p.space.unnamed, func(start, end uint64) bool { return plan.Stored(i, start, end) })
 	}
@@ -212,6 +220,16 @@ func (s *saver) readLastPID() error {
 	// A sandbox may hide the file. Pids then start again from the lowest free one.
 	s.tree.LastPID, _ = strconv.Atoi(strings.TrimSpace(unix.ByteSliceToString(t.Data(text, digits))))
 	return nil
+}
+
+func (s *saver) dropLazilyFreed(ctx context.Context) {
+	for _, p := range s.live {
+		for i := range p.mappings {
+			if m := &p.mappings[i]; m.lazilyFreed && m.device == 0 {
+				pager.DropLazilyFreed(ctx, p.pid, pager.Span{Start: m.Start, End: m.End})
+			}
+		}
+	}
 }
 
 func (s *saver) readLayout(ctx context.Context) (err error) {
