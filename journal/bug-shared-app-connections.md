@@ -24,7 +24,7 @@ nothing before the next. Neither sees bytes that come later, or bytes that the a
 |---|---|
 | Keep none after `HEAD`, a body, 204 or 304 | Passes both scripts. A `Content-Length` that is too short, with the rest written later, still reaches a stranger, and nothing on the wire tells that response from a right one. |
 | Keep none at all | Certain, but every request pays a dial. What it would add is to guard a caller from the excess of its own response, which it would also get with no proxy. |
-| `Connection: close` with every body | Node closes as soon as it has answered, which would cut [an accepted upload](bug-upload-outlives-request.md). So a `POST`, `PUT` or `PATCH` of over 1 KiB goes without ([the first limit was too high](bug-unread-form-cuts-response.md)). An app that answers one, neither reads it nor closes, and then parses it as a request can still be fed forged headers by that client. No other user is involved. |
+| `Connection: close` with every body | Node closes as soon as it has answered, which would cut [an accepted upload](bug-upload-outlives-request.md). So a `POST`, `PUT` or `PATCH` of over 1 KiB goes without, as does any request of over 4 KiB ([the first limit was too high](bug-unread-form-cuts-response.md)). An app that answers one, neither reads it nor closes, and then parses it as a request can still be fed forged headers by that client. No other user is involved. |
 
 A connection that only one caller can use would stall everybody else at an app that serves one connection at a time. So it is kept for 25 ms, not 1 s, and not
 after a client connection's first request, which is often its last.

@@ -48,7 +48,7 @@ func (c *Conn) Do(ctx context.Context, req *http.Request, gate Gate) (*Response,
 	resp.keepOpen = context.AfterFunc(ctx, func() { resp.giveUp(context.Cause(ctx)) })
 
 	head := bytes.NewBuffer(make([]byte, 0, usualHeaderBytes))
-	writeHeader(head, req, !c.pool.toNode && asksToClose(req))
+	writeHeader(head, req, !c.pool.toNode)
 	held, isHeld := req.Body.(HeldBody)
 	if isHeld {
 		_, _ = held.WriteTo(head)
@@ -84,7 +84,7 @@ func (r *Response) stream(req *http.Request) {
 }
 
 // writeHeader trusts the request's fields, which net/http's server has validated.
-func writeHeader(w *bytes.Buffer, req *http.Request, last bool) {
+func writeHeader(w *bytes.Buffer, req *http.Request, toApp bool) {
 	target := req.RequestURI
 	if !strings.HasPrefix(target, "/") {
 		target = req.URL.RequestURI()
@@ -97,9 +97,6 @@ func writeHeader(w *bytes.Buffer, req *http.Request, last bool) {
 			}
 		}
 	}
-	if last {
-		writeStrings(w, "Connection: close\r\n")
-	}
 	switch {
 	case req.ContentLength < 0:
 		writeStrings(w, "Transfer-Encoding: chunked\r\n")
@@ -109,7 +106,11 @@ func writeHeader(w *bytes.Buffer, req *http.Request, last bool) {
 	case req.ContentLength > 0 || req.Method != http.MethodGet && req.Method != http.MethodHead:
 		writeStrings(w, "Content-Length: ", strconv.FormatInt(req.ContentLength, 10), "\r\n")
 	}
-	writeStrings(w, "\r\n")
+	if end := "Connection: close\r\n\r\n"; toApp && asksToClose(req, w.Len()+len(end)) {
+		writeStrings(w, end)
+	} else {
+		writeStrings(w, "\r\n")
+	}
 }
 
 func writeStrings(w io.StringWriter, parts ...string) {

@@ -18,12 +18,12 @@ func isPlainGet(req *http.Request) bool {
 	return req.Method == http.MethodGet && req.ContentLength == 0
 }
 
-// asksToClose reports whether an app is told that no request follows, so that it cannot take an unread body for
-// one. An upload is spared: a server that is told so closes once it has answered, and if bytes are still unread
-// its kernel drops the rest of the answer.
-func asksToClose(req *http.Request) bool {
-	const readWithTheHead = 1 << 10
+// asksToClose reports whether an app is told that no request follows, so that it cannot take an unread body for one.
+// Only a body that is read with the head qualifies: a server that is told so closes once it has answered, and if
+// bytes are still unread its kernel drops the rest of the answer.
+func asksToClose(req *http.Request, headBytes int) bool {
+	const firstReadBytes, maxUploadBytes = 4 << 10, 1 << 10
 	_, held := req.Body.(HeldBody)
-	isUpload := (!held || req.ContentLength > readWithTheHead) && (req.Method == http.MethodPost || req.Method == http.MethodPut || req.Method == http.MethodPatch)
-	return req.ContentLength != 0 && !isUpload && req.Header["Upgrade"] == nil
+	isUpload := req.ContentLength > maxUploadBytes && (req.Method == http.MethodPost || req.Method == http.MethodPut || req.Method == http.MethodPatch)
+	return held && req.ContentLength > 0 && int64(headBytes)+req.ContentLength <= firstReadBytes && !isUpload && req.Header["Upgrade"] == nil
 }

@@ -25,19 +25,23 @@ func (g *Gateway) Busy() string {
 		unread = g.opts.Unread()
 	}
 	now, doubt := time.Now(), ""
-	g.doubtSince.CompareAndSwap(nil, &now)
-	since := g.doubtSince.Load()
-	bearsDoubt := since == nil || now.Sub(*since) < answerWindow
 	for _, s := range streams {
 		isEngaged, isDown := s.server.standing(now)
 		format, inDoubt := s.work(now, unread[[2]netip.AddrPort{s.inner.RemoteAddr().(*net.TCPAddr).AddrPort(), s.to}], isDown)
 		if format != "" {
 			return fmt.Sprintf(format, s.to)
-		} else if inDoubt && (bearsDoubt || isEngaged) {
+		} else if inDoubt && (isEngaged || g.bearsDoubt(now)) {
 			doubt = fmt.Sprintf("the app may await an answer from %s", s.to)
 		}
 	}
 	return doubt
+}
+
+// bearsDoubt starts the window at the first doubt that needs it, so that sure work does not use it up.
+func (g *Gateway) bearsDoubt(now time.Time) bool {
+	g.doubtSince.CompareAndSwap(nil, &now)
+	since := g.doubtSince.Load()
+	return since == nil || now.Sub(*since) < answerWindow
 }
 
 // NoteWork says that the app has been given something to do, for which it may call out.

@@ -111,6 +111,13 @@ func TestDoubtAboutAnAnswerEndsUnlessThereIsWork(t *testing.T) {
 	require.Contains(t, b.Busy(), "may await")
 }
 
+func TestSureWorkUsesUpNoDoubt(t *testing.T) {
+	b := newBench(t, func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() })
+	b.call()
+	require.Eventually(t, func() bool { return b.Busy() != "" }, time.Minute, 10*time.Millisecond)
+	require.Nil(t, b.doubtSince.Load())
+}
+
 func TestOnlyTheFirstCallsToAServerAreNew(t *testing.T) {
 	b := newBench(t, openGate)
 	b.doubtSince.Store(new(time.Now().Add(-answerWindow)))

@@ -55,7 +55,7 @@ type Gateway struct {
 	workers  sync.WaitGroup
 	queries  chan struct{} // has a token for each that is open
 
-	doubtSince atomic.Pointer[time.Time] // the first call of Busy since NoteWork
+	doubtSince atomic.Pointer[time.Time] // see bearsDoubt
 	servers    *lru.Cache[netip.AddrPort, *server]
 
 	mu      sync.Mutex

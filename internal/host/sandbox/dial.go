@@ -57,6 +57,10 @@ func (n *Net) connect(fd int, from netip.Addr, to netip.AddrPort, patience time.
 			return os.NewSyscallError("bind", err)
 		}
 	}
+	// Or its port would be barred to a tenant's listener until a minute after it has closed.
+	if err := unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1); err != nil {
+		return os.NewSyscallError("setsockopt", err)
+	}
 	// Two at once could both be promised a queue's last place. The loser would seem connected, and not be read for seconds.
 	n.connecting.Lock()
 	err := unix.Connect(fd, &unix.SockaddrInet4{Addr: to.Addr().As4(), Port: int(to.Port())})

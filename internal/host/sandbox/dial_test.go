@@ -85,3 +85,20 @@ func TestDialEndsWithItsContextOrItsListener(t *testing.T) {
 	_, err = n.Dial(t.Context(), testPort)
 	require.ErrorIs(t, err, syscall.ECONNREFUSED)
 }
+
+func TestAClosedDialLeavesItsPortToAListener(t *testing.T) {
+	n, listener := narrowListener(t)
+	conn, err := n.Dial(t.Context(), testPort)
+	require.NoError(t, err)
+	accepted, err := listener.Accept()
+	require.NoError(t, err)
+	defer accepted.Close()
+	require.NoError(t, conn.Close())
+	require.NoError(t, n.Do(func() error {
+		next, err := net.Listen("tcp4", conn.LocalAddr().String())
+		if err != nil {
+			return err
+		}
+		return next.Close()
+	}))
+}
