@@ -16,12 +16,13 @@ all tasks waited for that disk a tenth of the time, and `test/faults` and `test/
 
 ## A search for more
 
-A developer, a model, then looped the tests of `internal/engine` and `internal/host` on a busy machine, logging both sides of every comparison. Neither of these two was seen to fail.
+A developer, a model, then looped the tests of `internal/engine` and `internal/host` on a busy machine, logging both sides of every comparison. None of these was seen to fail.
 
 | Test | Risk | Fix |
 |---|---|---|
 | `TestALaterRequestIsLearnedWithoutHoldingUpTheWake` | A save draws the pages that it puts on trial. 300 runs had 10 to 27 faults against a limit of 30, which makes about one failure in 3,000 | Four subjects share four times the limit, and use 49 to 63% of it. It fails if later pages are not learned |
 | `TestWorkOfProcessesThatHaveEndedPutsSleepOff` | Found by reading: a session that is reaped during a look counts twice or not at all | It waits until each session is reaped. It fails if ended sessions are not counted |
+| `TestOwnRoot` and the tests of an image's files and shell | Found by reading: they write programs while others fork, and a fork's copy of the descriptor makes the program "busy" | No fork begins during the write |
 
 **What did not work.** More pages are no way to steady the pager's tests. A route of 600 has the whole heap loaded, and with 400 `TestPagesThatEveryWakeWritesGoInUnprotected` missed a halved rate of protection. That test is unchanged.
 

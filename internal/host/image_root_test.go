@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -29,6 +30,8 @@ func imageWith(t *testing.T, programs ...string) (root string) {
 }
 
 func putFile(t *testing.T, path, content string) {
+	syscall.ForkLock.RLock() // a program cannot be run while a fork of ours has it open for writing
+	defer syscall.ForkLock.RUnlock()
 	require.NoError(t, errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), os.WriteFile(path, []byte(content), 0o755)))
 }
 
