@@ -12,4 +12,5 @@ We read each holder of an image. An early read ends after 2 s, a copy ends when 
 The pager closes its image once the stub has exited and its own tasks have ended, and each wait of those ends with the pager but one: `mapFiles` would block in the kernel if the
 program had moved unloaded memory to where a library was. The benchmark's programs do not do that. A stub that is slow to exit would also fit, since the benchmark does not count it as the stack's.
 
-**Test.** No script in `test/known` shows it.
+**Test.** No script in `test/known` shows it. One was tried: four apps on three nodes went through 3,149 sleeps, with requests that gave up in mid-wake, children and moves.
+No node kept a file of a sleeping app's image open for a minute. It did not look at processes or the page cache, which the benchmark also waits for.

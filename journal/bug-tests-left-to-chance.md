@@ -36,6 +36,7 @@ By a developer, a model, on a machine with 100 to 280 runnable threads on 32 cor
 |---|---|---|---|
 | `TestASnapshotIsCaughtThoughItsWitnessIsDown` | The bug that it expects was missing in 2 of about 330 runs, and in 12 of 12 with a pause put into the start | Only the identity went back. The newer list of nodes told the third node of the later start | The list goes back too, as in a real snapshot |
 | `TestADownNodeIsDrainedOnlyOnceItsReplicasAreReplaced` | Four nodes held the stack, in 1 of 30 runs | It counted at once, and a copy that was begun and given up is dropped later | At least three at once, and then exactly three voters, no other copy and a directory that agrees |
+| `TestOfDrainsThatStartTogetherOnlyThoseWithRoomGoOn` | All three drains gave way, in 1 of about 35 runs | The cluster was 2 s old. By the code, one node still counted as empty by its last report, and an empty node goes first | It waits for reports that show the replicas |
 | `TestDirectory` | "Too slow" in 2 of 5 runs | Its 700 writes took 4 s alone, 16 s beside one other cluster and 113 s beside four, in runs side by side | It runs alone. Of the others one runs for every 16 cores, and one more |
 | Those that copy a running node's folder | By reading | A temporary file can go in mid-copy | The copy is made again |
 

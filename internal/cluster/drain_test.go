@@ -137,6 +137,13 @@ func TestOfDrainsThatStartTogetherOnlyThoseWithRoomGoOn(t *testing.T) {
 	}
 	start(nodes...)
 	requireOnly(nodes, deployOn("shop", nodes[1:]...))
+	eventually(t, func(c *assert.CollectT) { // all give way to a node that was empty when last heard from
+		for _, n := range nodes {
+			for _, other := range nodes[1:] {
+				require.True(c, other == n || n.Members.LoadOf(other.id()).Replicas > 0)
+			}
+		}
+	})
 	for _, n := range nodes[1:] { // as if each had passed the check before it heard of the others
 		require.NoError(t, n.Members.SetDraining(true))
 	}
