@@ -215,6 +215,7 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [shard-lost](bug-shard-lost.md) | C1 | A directory shard that had lost every copy could not be made again, so `ls` and a 64th of all names failed for good | Fixed |
 | [catch-up-fills-disk](bug-catch-up-fills-disk.md) | C2 | A lagging or damaged replica without room for a second copy filled its disk and never caught up | Fixed |
 | [damaged-release](bug-damaged-release.md) | C2 | A damaged copy of a release's files was never mended | Fixed |
+| [full-donor-stalls-drain](bug-full-donor-stalls-drain.md) | C2 | A drain of a node whose disk stayed full could stall after that node had crashed | Fixed |
 | [unreadable-state-file](bug-unreadable-state-file.md) | C2 | A replica with an unreadable sector in its checkpoint was never mended | Fixed |
 | [full-node-own-files](bug-full-node-own-files.md) | C3 | A node with a full disk could not start or be drained, and made `recover` refuse for the whole cluster | Fixed |
 | [full-node-stops-drains](bug-full-node-stops-drains.md) | C3 | One node with a full disk kept the drain of another from ending | Fixed |
@@ -270,7 +271,7 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [large-mapping-wakes-slowly](bug-large-mapping-wakes-slowly.md) | C9 | An app that maps a very large file wakes slowly the first time after its node has restarted | Open |
 | [late-refusals](bug-late-refusals.md) | C9 | A starved node can refuse a request later than the promised 5 s, or with a 502 or 504 | Partly fixed |
 | [pipelined-refusal](bug-pipelined-refusal.md) | C9 | A pipelined request was refused by an idle app | Fixed |
-| [pool-grows](bug-pool-grows.md) | C9 | Requests to an app that answers none pile up until they take half of the node's file descriptors | Partly fixed |
+| [pool-grows](bug-pool-grows.md) | C9 | Requests that clients keep open to an app that answers none pile up until they take 40% of the node's memory or half of its file descriptors | Partly fixed |
 | [refusals-without-fault](bug-refusals-without-fault.md) | C9 | With no fault in force, a request that waits over 4.5 s for an app to boot is refused, and one check saw refusals that nobody has explained | Partly fixed |
 | [refused-after-kill](bug-refused-after-kill.md) | C9 | Connections to PostgreSQL are refused for some milliseconds after it is killed | Fixed |
 | [refused-upload-reset](bug-refused-upload-reset.md) | C9 | A large upload that was refused got a reset in place of its 503 | Fixed |
@@ -283,6 +284,7 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [unanswered-in-chaos](bug-unanswered-in-chaos.md) | C9 | Under mixed faults, requests have gone unanswered for 45 s | Open |
 | [wake-target-missed](bug-wake-target-missed.md) | C9 | Wakes in a storm miss the target of 500 ms at p99, and the target's 1,000 machines have never run | Open |
 | [full-database-stuck](bug-full-database-stuck.md) | C10 | A full database could refuse the `TRUNCATE` or `VACUUM` that would make room | Fixed |
+| [cgroup-name-comes-again](bug-cgroup-name-comes-again.md) | C11 | A node could fail to start because another removed its cgroup as a dead node's | Fixed |
 | [chaos-ignores-checks](bug-chaos-ignores-checks.md) | C11 | The chaos test ignored ten of its checks, and passed or skipped where it could not make a slow disk | Fixed |
 | [dashboard-errors](bug-dashboard-errors.md) | C11 | The dashboard blamed a healthy node for a lost quorum or a mistyped token, and showed some raw errors | Fixed |
 | [deep-image](bug-deep-image.md) | C11 | A container image with one very deep path makes the client run out of memory | Fixed |
@@ -301,15 +303,19 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [certificate-lock](bug-certificate-lock.md) | C | A node that died while it renewed a certificate left the name without HTTPS for two minutes | Fixed |
 | [crowded-node-fails-backups](bug-crowded-node-fails-backups.md) | C | Every backup on a node fails while its disk is within about 300 MiB of making some app's volume full | Partly fixed |
 | [cut-off-home-unaware](bug-cut-off-home-unaware.md) | C | A home that was cut off held its open requests, and ran on, for as long as they were quiet | Fixed |
+| [deleted-data-keeps-room](bug-deleted-data-keeps-room.md) | C | What an awake app had deleted stayed on its replicas' disks | Fixed |
 | [expired-own-certificate](bug-expired-own-certificate.md) | C | An expired certificate of the operator's was served although a valid one had been given | Fixed |
 | [failed-commit-leaves-cluster](bug-failed-commit-leaves-cluster.md) | C | A restore that failed at its commit left the database over its quota | Fixed |
+| [four-voters-lose-zone](bug-four-voters-lose-zone.md) | C | A move that gave way left an app's quorum to one zone | Fixed |
 | [grant-fails-backup](bug-grant-fails-backup.md) | C | A backup fails if `GRANT` or `REVOKE` is run on a schema during each of its three dumps | Partly fixed |
 | [h2-answer-ends-late](bug-h2-answer-ends-late.md) | C | A response to an open HTTP/2 request ended 30 s after the app had closed | Fixed |
 | [hyphens-get-no-certificate](bug-hyphens-get-no-certificate.md) | C | An app with a name such as `my--shop` was deployed, and never got a certificate | Fixed |
 | [joining-node-speaks-no-tls](bug-joining-node-speaks-no-tls.md) | C | A node that waits for its cluster fails the handshake, where it should answer 503, for a name whose issued certificate it has never served | Partly fixed |
 | [rebalance-ends-commands](bug-rebalance-ends-commands.md) | C | A move that only evened out load ended a command, a migration, a backup or a restore after 30 s | Fixed |
+| [restore-locked-out](bug-restore-locked-out.md) | C | A restore could not replace a database that let nobody in | Fixed |
 | [run-under-nohup](bug-run-under-nohup.md) | C | `nohup tidewell run` from a terminal failed with "bad file descriptor" | Fixed |
 | [stopping-node-says-canceled](bug-stopping-node-says-canceled.md) | C | A deploy through a node that is exiting fails with only "context canceled" | Fixed |
+| [traffic-takes-high-ports](bug-traffic-takes-high-ports.md) | C | After heavy traffic, a new version could not listen on a port above 32767 | Fixed |
 | [trial-crowds-volumes](bug-trial-crowds-volumes.md) | C | One app's backup made another app's writes fail for lack of disk | Fixed |
 | [unread-upload-hangs-answer](bug-unread-upload-hangs-answer.md) | C | A chunked answer never ended if the app had stopped reading the upload | Fixed |
 | [verbs-need-current-files](bug-verbs-need-current-files.md) | C | If the current release's files were lost, a deploy, a rollback, a backup and `psql` all failed | Fixed |
