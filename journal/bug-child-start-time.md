@@ -16,11 +16,11 @@ Found at `5369cf9` by the tester of process images, a model.
 | Mount a copy over `/proc/PID/stat` | Its state and counters would stand still |
 | **Mount a file that the node serves there** | Chosen |
 
-**Fix.** If a process of the tree maps psutil, or maps the JVM and is not alone, a save has the stub read all start times as the tenant sees them. The wake covers each `stat` file with a FUSE file,
+**Fix.** If a process of the tree maps psutil or the JVM, a save has the stub read all start times as the tenant sees them. The wake covers each `stat` file with a FUSE file,
 which gives the kernel's text of the moment with the old time in it (`engine/starttime`). The kernel removes a cover when its process is reaped. Earlier releases skip the times.
 
 **A wrong guess.** The covers first went on when the rebuild was over. An app that polled psutil without pause had such a file open at most sleeps, and read the new time through it.
-They now go on before any file is opened.
+They now go on before any file is opened. We also left out a JVM with no child, until a tester showed that it then takes itself for dead in `ProcessHandle.current()`.
 
 **What it could harm.** A node that is killed while it reads its own FUSE file never exits, so it reads a copy of `/proc` without covers. We killed one under an app that polled: nothing was left.
 After 25 sleeps each of three psutil apps the node held no FUSE descriptor. `ps` and `df` are as before. A wake that cannot mount the covers boots.

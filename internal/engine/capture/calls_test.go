@@ -63,6 +63,15 @@ func TestAnIgnoredSignalAtTheWakeEndsNoCall(t *testing.T) {
 	}
 }
 
+func TestASignalThatACallBlocksWaitsForItsEnd(t *testing.T) {
+	t.Parallel()
+	part := bootReady(t, compile(t, "calls"), "masked")
+	awaitMainCall(t, part, unix.SYS_EPOLL_PWAIT)
+	cycleWithSignal(t, part, unix.SIGUSR1)
+	awaitMainCall(t, part, unix.SYS_EPOLL_PWAIT)
+	require.Equal(t, "1, handled early: 0", part.Ask(""))
+}
+
 func awaitMainCall(t *testing.T, part *capturetest.Part, call int) {
 	require.Eventually(t, func() bool {
 		text, _ := proc.Read(part.Init.PID(), fmt.Sprintf("root/proc/%d/syscall", part.Init.MainPID()))

@@ -17,7 +17,7 @@ func (s *saver) readStartTimes() (starttime.Times, error) {
 			return slices.ContainsFunc(p.mappings, func(m mapping) bool { return strings.HasPrefix(path.Base(m.name), prefix) })
 		})
 	}
-	if !mapsLibrary("_psutil_linux") && (len(s.processes) == 1 || !mapsLibrary("libjvm.so")) {
+	if !mapsLibrary("_psutil_linux") && !mapsLibrary("libjvm.so") {
 		return nil, nil
 	}
 	var pids []int

@@ -17,7 +17,7 @@ view = mmap.mmap((file := open(sys.argv[1])).fileno(), 0, prot=mmap.PROT_READ)
 def stat(pid): return open(f"/proc/{pid}/stat").read().rpartition(")")[2].split()
 def spawn(): return subprocess.Popen(["sleep", "9999"])
 def starts(): return [stat(pid)[19] for pid in ["self"] + [child.pid for child in children]]
-children = [spawn()]
+children = []
 print("ready")
 for line in sys.stdin: print(eval(line))`
 
@@ -33,10 +33,11 @@ func TestProcessesKeepTheirStartTimesForJavaAndPsutil(t *testing.T) {
 		t.Run(library, func(t *testing.T) {
 			t.Parallel()
 			part := bootWith(t, library)
-			for range 4 {
-				before := part.Ask("children.append(spawn()) or starts()")
+			for range 4 { // at first it is alone
+				before := part.Ask("starts()")
 				part.Cycle()
 				require.Equal(t, before, part.Ask("starts()"))
+				part.Ask("children.append(spawn())")
 			}
 		})
 	}
@@ -45,6 +46,7 @@ func TestProcessesKeepTheirStartTimesForJavaAndPsutil(t *testing.T) {
 func TestAStatFileWithAKeptStartTimeFollowsItsProcess(t *testing.T) {
 	t.Parallel()
 	part := bootWith(t, "libjvm.so")
+	part.Ask("children.append(spawn())")
 	part.Cycle()
 	require.Equal(t, "True", part.Ask(`(held := open("/proc/self/stat", "rb", 0)).read(1) == str(os.getpid()).encode()[:1]`))
 	part.Cycle()

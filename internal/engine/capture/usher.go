@@ -143,12 +143,19 @@ func (u *usher) seize(a *arrival) error {
 		t := &guest{tracee: tracee{tid: tid, regs: a.saved.Threads[i].registers()}}
 		if entering := enteringCall(t.regs); entering.Orig_rax == notInSyscall {
 			t.regs = entering
-		} else if !mindsWakeUps(entering.Orig_rax) {
+		} else if !mindsWakeUps(entering.Orig_rax) || t.callBlocksMoreThan(a.saved.Threads[i].Blocked) {
 			t.regs, t.entersCall = entering, true
 		}
 		a.threads = append(a.threads, t)
 	}
 	return nil
+}
+
+// callBlocksMoreThan reports whether the thread's call has a mask of its own, which keeps off a signal that the thread would take outside it.
+func (t *guest) callBlocksMoreThan(blocked uint64) bool {
+	var mask uint64
+	hasMask := (t.regs.Orig_rax == unix.SYS_EPOLL_PWAIT || t.regs.Orig_rax == unix.SYS_EPOLL_PWAIT2) && t.regs.R8 != 0
+	return hasMask && copyMemory(unix.ProcessVMReadv, t.tid, t.regs.R8, bytesOf(&mask)) == nil && mask&^blocked != 0
 }
 
 // stopForUsher reports whether the thread has stopped where it can be given its registers, or is dead. One that

@@ -57,6 +57,22 @@ static void interrupted(void) {
     }
 }
 
+/* The main thread waits for a line, with a signal blocked for that call alone. */
+static _Atomic int handled_early;
+static void check_for_line(int signal) { handled_early = !poll(&(struct pollfd){0, POLLIN}, 1, 0); }
+
+static void masked(void) {
+    int poller = epoll_create1(0);
+    sigset_t all;
+    sigfillset(&all);
+    signal(SIGUSR1, check_for_line);
+    MUST(epoll_ctl(poller, EPOLL_CTL_ADD, 0, &(struct epoll_event){EPOLLIN}));
+    ready();
+    int events = epoll_pwait(poller, (void *)line, 1, -1, &all);
+    printf("%d, handled early: %d\n", events, handled_early);
+    idle(NULL);
+}
+
 /* One call moves far more than its pipe or socket holds. Each line lets a part of that through. */
 
 enum { PARTS = 6, PART_BYTES = 500000, ALL_BYTES = PARTS * PART_BYTES };
@@ -227,5 +243,5 @@ int main(int argc, char **argv) {
     kind = argv[argc - 1];
     setlinebuf(stdout);
     MODE(interrupted); MODE(transfer); MODE(clock_readers); MODE(one_shots); MODE(periodic);
-    MODE(stopped_timers); MODE(inheriting_mutex); MODE(connecting); MODE(packets);
+    MODE(stopped_timers); MODE(inheriting_mutex); MODE(connecting); MODE(packets); MODE(masked);
 }
