@@ -42,3 +42,6 @@ By a developer, a model, on a machine with 100 to 280 runnable threads on 32 cor
 | Those that copy a running node's folder | By reading | A temporary file can go in mid-copy | The copy is made again |
 
 One more failure was the product's: see [a second cluster](bug-rolled-back-node-founds.md).
+
+`TestKillEachPart`, in `test/faults`, once waited in vain to see a killed Redis as stopped. That state lasted under 100 ms, until the app's client connected again and so booted it.
+The app is now paused from the kill until the state has been seen.

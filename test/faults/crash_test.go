@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -161,8 +162,12 @@ func TestKillEachPart(t *testing.T) {
 		require.Equal(t, part != app.Web, before.Boot == a.read(home).Boot, "only %s should have started again", part)
 
 		// A part that is dead when its stack sleeps must not come back from its last image.
+		// The app is held meanwhile, since its client would boot a dead cache again within 50 ms.
+		held := slices.DeleteFunc(a.processes(home), func(p process) bool { return part != app.Cache || p.name() != programs[app.Web] })
+		signalAll(held, syscall.SIGSTOP)
 		a.killPart(home, part)
 		c.Eventually("the node notices", func() bool { return c.Status(a.name).Parts[part] == app.Stopped })
+		signalAll(held, syscall.SIGCONT)
 		a.sleep()
 		a.read(home)
 		a.writeAndRead(home)
