@@ -23,10 +23,11 @@ off for one minute, which begins anew with a request to the app, and for one ser
 took each pong for a question, so a server that pinged kept its client awake; that has ended too.
 
 **Again.** Another tester, a model, had a call cut after 70 s of quick ones, and after a slow one to another server. The minute ran from the node's first look, though the stack was busy for other reasons. It now begins
-at the first doubt that has no other cover. That could harm idle apps with heartbeats and a short idle time: two of them slept after 104 and 114 s.
+at the first doubt that is not about the first question to a server. That could harm idle apps with heartbeats and a short idle time, which sleep one heartbeat later.
+At first all doubt about a new server was exempt, and three such apps then took 104 to 129 s to sleep.
 
 **Limits.** A call that a timer makes to a server that the app calls regularly, after that minute is used up, and that is acknowledged at once, can still be cut. So can one that takes over 60 s, as documented.
 
 **Cost.** A stack that keeps a connection open after a call sleeps up to 60 s after that call, however short its idle time. Each check lists the stack's sockets.
 
-**Tests.** `TestWhatCountsAsAQuestion`, `TestAConnectionThatIsBeingMadeIsAtWork`, `TestBytesThatWaitInBuffersAreWork`, `TestDoubtAboutAnAnswerEndsUnlessThereIsWork`, `TestSureWorkUsesUpNoDoubt`.
+**Tests.** `TestWhatCountsAsAQuestion`, `TestAConnectionThatIsBeingMadeIsAtWork`, `TestBytesThatWaitInBuffersAreWork`, `TestDoubtAboutAnAnswerEndsUnlessThereIsWork`, `TestSureWorkUsesUpNoDoubt`, `TestOnlyTheFirstQuestionToAServerUsesUpNoDoubt`.

@@ -30,14 +30,14 @@ func (g *Gateway) Busy() string {
 		format, inDoubt := s.work(now, unread[[2]netip.AddrPort{s.inner.RemoteAddr().(*net.TCPAddr).AddrPort(), s.to}], isDown)
 		if format != "" {
 			return fmt.Sprintf(format, s.to)
-		} else if inDoubt && (isEngaged || g.bearsDoubt(now)) {
+		} else if inDoubt && (isEngaged && s.isFirstQuestion() || g.bearsDoubt(now) || isEngaged) {
 			doubt = fmt.Sprintf("the app may await an answer from %s", s.to)
 		}
 	}
 	return doubt
 }
 
-// bearsDoubt starts the window at the first doubt that needs it, so that sure work does not use it up.
+// bearsDoubt starts the window if it has not begun. Sure work does not use it up, nor does a first question, which is no keepalive.
 func (g *Gateway) bearsDoubt(now time.Time) bool {
 	g.doubtSince.CompareAndSwap(nil, &now)
 	since := g.doubtSince.Load()

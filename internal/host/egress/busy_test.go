@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -116,6 +117,24 @@ func TestSureWorkUsesUpNoDoubt(t *testing.T) {
 	b.call()
 	require.Eventually(t, func() bool { return b.Busy() != "" }, time.Minute, 10*time.Millisecond)
 	require.Nil(t, b.doubtSince.Load())
+}
+
+func TestOnlyTheFirstQuestionToAServerUsesUpNoDoubt(t *testing.T) {
+	b := newBench(t, openGate)
+	for _, isFirst := range []bool{true, false} {
+		b.connect()
+		require.Eventually(t, func() bool {
+			b.mu.Lock()
+			for s := range b.streams {
+				s.mu.Lock()
+				s.talk = talk{spoke: message{time.Now(), 300}}
+				s.mu.Unlock()
+			}
+			b.mu.Unlock()
+			return strings.Contains(b.Busy(), "may await")
+		}, 30*time.Second, 10*time.Millisecond)
+		require.Equal(t, isFirst, b.doubtSince.Load() == nil)
+	}
 }
 
 func TestOnlyTheFirstCallsToAServerAreNew(t *testing.T) {

@@ -95,7 +95,7 @@ func (g *Gateway) accept() {
 		}
 		ctx, abort := context.WithCancel(g.ctx)
 		now, to := time.Now(), inner.LocalAddr().(*net.TCPAddr).AddrPort()
-		s := &stream{to: to, server: g.call(to, now), inner: inner, abort: abort, talk: talk{moved: now}}
+		s := &stream{to: to, server: g.call(to, now), inner: inner, abort: abort, began: now, talk: talk{moved: now}}
 		if !g.add(s) {
 			abort()
 			g.opts.Logf("outbound connection to %s refused: the app has %d open already", s.to, MaxConnections)

@@ -8,7 +8,7 @@ import (
 
 // server is what is known of a destination, over all connections to it.
 type server struct {
-	called time.Time
+	firstCalled, called time.Time
 
 	mu sync.Mutex
 	// engaged is when the app began a run of calls to it, or last got an answer that it had waited for.
@@ -20,7 +20,7 @@ type server struct {
 func (g *Gateway) call(to netip.AddrPort, now time.Time) *server {
 	s, known := g.servers.Get(to)
 	if !known || now.Sub(s.called) > 2*answerWindow {
-		s = &server{engaged: now}
+		s = &server{firstCalled: now, engaged: now}
 		g.servers.Add(to, s)
 	}
 	s.called = now

@@ -25,6 +25,7 @@ type stream struct {
 	inner  *net.TCPConn
 	server *server
 	abort  context.CancelFunc
+	began  time.Time
 
 	mu                    sync.Mutex
 	talk                  talk
@@ -107,6 +108,13 @@ func (s *stream) work(now time.Time, unreadByApp int, serverIsDown bool) (format
 		return "the app awaits an answer from %s", false
 	}
 	return "", !s.appEnded && s.talk.mayAwait(now)
+}
+
+// isFirstQuestion reports whether this connection began a run of calls to its server, and the app has spoken only once on it.
+func (s *stream) isFirstQuestion() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.began.Equal(s.server.firstCalled) && s.talk.spokeLast.at.IsZero()
 }
 
 // abandonedSince returns when a connection that the app has ended last carried anything.
