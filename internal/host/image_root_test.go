@@ -1,6 +1,7 @@
 package host
 
 import (
+	"context"
 	"errors"
 	"os"
 	"os/exec"
@@ -37,24 +38,31 @@ func putFile(t *testing.T, path, content string) {
 
 func TestAnImagesFilesInRunAndInANewDataAreSeen(t *testing.T) {
 	t.Parallel()
-	root := imageWith(t, "/bin/sh", "/bin/cat", "/bin/rm", "/bin/ls")
+	root := imageWith(t, "/bin/sh", "/bin/cat", "/bin/rm", "/bin/ls", "/bin/mkdir")
 	for _, path := range []string{"/run/a", "/data/.b", "/data/seeds/c"} {
 		putFile(t, root+path, path)
 	}
 	s := newStack(t, newHost(t, Options{}), root).withDatabase()
-	s.spec.Release.OwnRoot, s.spec.NewData = true, true
+	isFirst, isNew := false, true
+	s.spec.Release.OwnRoot = true
+	s.spec.IsFirstBundle = func(string) bool { return isFirst }
+	s.spec.DataIsNew = func(context.Context) (bool, error) { return isNew, nil }
 	s.restart()
+	require.Empty(t, s.mustRun("ls -A /data"), "a later release's deploy may yet fail")
+
+	isFirst = true
 	require.Equal(t, "/run/a/data/.b/data/seeds/c+tidewell", s.mustRun("echo -n + >>/data/seeds/c; cat /run/a /data/.b /data/seeds/c /etc/hostname"))
 
-	s.mustRun("rm /data/.b; ! test -e /data/.tidewell-seed")
-	require.NoError(t, errors.Join(os.Mkdir(s.volume[app.Web]+"/.tidewell-seed", 0o755), os.Chown(s.volume[app.Web]+"/.tidewell-seed", s.uid, s.uid)))
-	s.spec.NewData = false
-	s.restart()
-	require.Equal(t, "/data/.b/data/seeds/c+", s.mustRun("cat /data/.b /data/seeds/c"), "an interrupted copy goes on, and replaces nothing")
-
-	s.mustRun("rm -r /data/.b /data/seeds")
-	s.restart()
-	require.Empty(t, s.mustRun("ls -A /data"), "what the app has deleted stays so")
+	isNew = false
+	afterABoot := func(script string) string {
+		s.mustRun(script)
+		s.restart()
+		return s.mustRun("ls -A /data")
+	}
+	require.Empty(t, afterABoot("rm -r /data/.b /data/seeds"), "what the app has deleted stays so")
+	require.Equal(t, ".b\nseeds", afterABoot("mkdir -p /data/.tidewell-seed/copy/part"), "an interrupted copy begins again")
+	require.Equal(t, "seeds", afterABoot("rm /data/.b; mkdir /data/.tidewell-seed"), "but not in a volume that has been used since")
+	require.Equal(t, "rest\nseeds", afterABoot("mkdir -p /data/.tidewell-seed/whole/rest"), "an interrupted move goes on")
 }
 
 func TestAnImagesShellIsAskedWhetherItKeepsDottedNames(t *testing.T) {

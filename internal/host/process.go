@@ -29,12 +29,13 @@ type program struct {
 	volume    app.Part // whose volume is at /data, if any
 	appDir    string   // the node's folder that is at /app, if any
 	imageRoot string
+	bundle    string // the digest of appDir or imageRoot
 	pool      string // see sandbox.Tenant
 	version   int
 }
 
 func appProgram(s service.Service, source string, release app.Release, bundleDir string) program {
-	p := program{Service: s, source: source, volume: app.Web, version: release.Version}
+	p := program{Service: s, source: source, volume: app.Web, bundle: release.Bundle, version: release.Version}
 	if release.OwnRoot {
 		p.imageRoot = bundleDir
 	} else {

@@ -19,8 +19,10 @@ type seeding struct {
 }
 
 // seedData copies an image's files in /data to a volume that nothing was ever written to, or finishes an interrupted copy.
+// Only the first release's image counts: a later deploy may fail, and must then leave nothing for the version that serves on.
 func (p *process) seedData(ctx context.Context) error {
-	if p.imageRoot == "" {
+	in := p.in
+	if p.imageRoot == "" || in.spec.IsFirstBundle == nil || !in.spec.IsFirstBundle(p.bundle) {
 		return nil
 	}
 	seeds := filepath.Join(p.imageRoot, sandbox.DataDir)
@@ -30,13 +32,16 @@ func (p *process) seedData(ctx context.Context) error {
 	if entries, err := os.ReadDir(seeds); len(entries) == 0 {
 		return err
 	}
-	in := p.in
 	in.seeding.mu.Lock()
 	defer in.seeding.mu.Unlock()
 	if in.seeding.done {
 		return nil
 	}
-	step := in.host.opts.Programs.BackupStep("seed_data", strconv.FormatBool(in.spec.NewData))
+	isNew, err := in.spec.DataIsNew(ctx)
+	if err != nil {
+		return err
+	}
+	step := in.host.opts.Programs.BackupStep("seed_data", strconv.FormatBool(isNew))
 	if err := in.runTool(ctx, program{Service: step, source: "seed", volume: app.Web, appDir: seeds}, nil, nil); err != nil {
 		return fmt.Errorf("copy the image's files to /data: %w", err)
 	}
