@@ -103,7 +103,7 @@ func (l cgroupLayout) newTree() (*cgroupTree, error) {
 	if err != nil {
 		return nil, err
 	}
-	go l.removeStaleTrees() // which can take many seconds on a busy machine
+	go l.removeStaleTrees()                                               // which can take many seconds on a busy machine
 	name := fmt.Sprintf("%s%d-%d", treePrefix, os.Getpid(), rand.Int64()) // a pid comes again, maybe while its old tree is being removed
 	err = l.mkdir(name)
 	if err == nil {

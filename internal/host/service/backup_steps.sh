@@ -211,7 +211,7 @@ seed_data() {
 	fi
 	shopt -s dotglob nullglob
 	for path in "$work"/whole/*; do
-		[ -e "/data/${path##*/}" ] || [ -L "/data/${path##*/}" ] || mv "$path" /data
+		[ -e "/data/${path##*/}" ] || [ -L "/data/${path##*/}" ] || mv --no-clobber "$path" /data
 	done
 	remove "$work"
 }
