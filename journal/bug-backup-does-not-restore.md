@@ -18,7 +18,7 @@ That list was the second of its kind, and a load runs the app's own functions, s
 It uses the restore's own code and only what the backup holds, as a restore to a new app would. If that fails, so does the backup, with the statement and the reason.
 This is what happens to known bug 2: an index that a wrongly immutable function now breaks, or a `regclass` value that names an index.
 
-A generated column on such a function is worse: it loads, with other values, since a dump has none. So each generated column that calls the app's functions is compared with its expression,
+A generated column on such a function is worse: it loads, with other values, since a dump has none. So each generated column is compared with its expression,
 in the live database (has the function drifted?) and in the trial (did it read a table that was not loaded yet?).
 
 The trial cluster is on the node's own disk, without `fsync`. In the volume it would send the whole database to three replicas for each backup, and need the quota.

@@ -22,7 +22,10 @@ A first draft suspected every bare name that has an overload. With `citext`, tha
 On `citext` they silently became comparisons of `text`, in views, checks, indexes, triggers and policies. `pg_restore` does the same, but `5369cf9` did not. They are now made under the app's path, if the database has an `=` of its own.
 
 What this could harm: definitions that mix an extension's operators with built-in ones of the same name, an app's function that has a path of its own, and checks that are lifted for the load. The test has each.
-One definition that needs both an unspelled `=` of the app's and an overloaded built-in is refused. An `=` in a schema that is not on the app's path is not found, as with `pg_restore`.
+One definition that needs both an unspelled `=` of the app's and an overloaded built-in is refused.
+
+A tester of that fix found three more. Comparisons of rows spell only their first operator, and now count too. An inherited default was taken for a mistaken overload, and failed the backup.
+And with `pg_catalog` late in the app's path, a bare type found the app's; it now comes first for such definitions. [What a dump does not say](bug-restore-guesses-operator.md) is open.
 
 **Cost.** A backup may have a third file, and `/restore` has a new parameter. The previous release ignores both. Each definition that is made under the app's path costs a scan of `pg_depend`, and an index that met an overload is built twice.
 

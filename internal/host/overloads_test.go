@@ -11,6 +11,7 @@ import (
 // appsDefinitions lists what the app has defined, as it is printed and by the functions and operators that it has found.
 const appsDefinitions = `SELECT string_agg(line, E'\n' ORDER BY line) FROM (
 	SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE connamespace = 'public'::regnamespace
+	UNION ALL SELECT atttypid::text FROM pg_attribute WHERE attrelid = to_regclass('paid')
 	UNION ALL SELECT indexdef FROM pg_indexes WHERE schemaname = 'public'
 	UNION ALL SELECT definition FROM pg_views WHERE schemaname = 'public'
 	UNION ALL SELECT pg_get_functiondef(oid) FROM pg_proc WHERE proowner = 'app'::regrole
@@ -25,7 +26,10 @@ func TestARestoreTellsBuiltInsFromTheAppsOverloads(t *testing.T) {
 		require.NoError(t, err)
 	}
 	definitions := func() (all string) {
-		require.NoError(t, s.database().QueryRow(s.context(), appsDefinitions).Scan(&all))
+		db := s.database()
+		_, err := db.Exec(s.context(), "SET search_path = public")
+		require.NoError(t, err)
+		require.NoError(t, db.QueryRow(s.context(), appsDefinitions).Scan(&all))
 		return all
 	}
 	exec(`CREATE FUNCTION helper(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1 + 1';
@@ -45,6 +49,15 @@ func TestARestoreTellsBuiltInsFromTheAppsOverloads(t *testing.T) {
 		CREATE VIEW joined AS SELECT max(sender) AS last, max(mail.n) FROM mail JOIN mail other USING (sender) WHERE mail.n = 1;
 		CREATE VIEW chosen AS SELECT CASE sender WHEN 'ann' THEN 1 END FROM mail;
 		CREATE VIEW as_text AS SELECT sender::text IS DISTINCT FROM reader::text, pg_catalog.concat(sender::text, reader::text) FROM mail;
+		CREATE VIEW later AS SELECT n FROM mail WHERE (n, sender) > (1, 'C');
+		CREATE VIEW unread AS SELECT n FROM mail WHERE (n, sender) NOT IN (SELECT n, reader FROM mail);
+		CREATE VIEW above AS SELECT n FROM mail WHERE (n, sender) > ALL (WITH m AS (TABLE mail) SELECT n, reader FROM m);
+		CREATE VIEW same AS SELECT n FROM mail WHERE (n, sender) = (VALUES (1, 'ann'::citext));
+		CREATE VIEW either AS SELECT n FROM mail WHERE (n, sender) IN ((SELECT n, reader FROM mail LIMIT 1) UNION SELECT n, sender FROM mail);
+		CREATE TABLE parent (address citext, host text GENERATED ALWAYS AS (split_part(address, '@'::citext, 2)) STORED);
+		CREATE TABLE heir (CHECK (address IS DISTINCT FROM 'nobody')) INHERITS (parent);
+		CREATE DOMAIN public.money AS numeric; CREATE TABLE paid (sum pg_catalog.money CHECK (sum IS DISTINCT FROM '0'));
+		ALTER DATABASE app SET search_path = public, pg_catalog;
 		CREATE INDEX ON mail (nullif(sender, reader));
 		CREATE FUNCTION differ(a citext, b citext) RETURNS bool RETURN a IS DISTINCT FROM b;
 		CREATE FUNCTION pass() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';

@@ -39,6 +39,25 @@ func TestARestoreHasTheSameRowsWhateverTheAppsSettingsAndPolicies(t *testing.T) 
 	assert.Equal(t, `(1,"¥100 ‾","1¥100 ‾")|(1)|t`, answer)
 }
 
+func TestADumpOutlastsAMigrationThatDropsAGeneratedColumn(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	db, watcher := s.database(), s.database()
+	_, err := db.Exec(s.context(), "CREATE TABLE t (n int, m int GENERATED ALWAYS AS (n + 1) STORED); COMMIT; BEGIN; LOCK t")
+	require.NoError(t, err)
+	dumped := make(chan error, 1)
+	go func() {
+		_, err := s.DumpDatabase(s.context(), io.Discard, io.Discard)
+		dumped <- err
+	}()
+	eventually(t, "the dump waits for its lock", func() (waits bool) {
+		return watcher.QueryRow(s.context(), "SELECT count(*) > 0 FROM pg_locks WHERE NOT granted").Scan(&waits) == nil && waits
+	})
+	_, err = db.Exec(s.context(), "ALTER TABLE t DROP m; COMMIT")
+	require.NoError(t, err)
+	require.NoError(t, <-dumped)
+}
+
 func TestADumpFailsIfABuiltInWouldGenerateOtherValues(t *testing.T) {
 	t.Parallel()
 	s := puppetStack(t, Options{})
@@ -53,4 +72,6 @@ func TestADumpFailsIfABuiltInWouldGenerateOtherValues(t *testing.T) {
 		INSERT INTO t (body, x) VALUES ('running', 1 / 3::float8)`))
 	require.ErrorContains(t, dumpAfter("ALTER TEXT SEARCH CONFIGURATION own ALTER MAPPING FOR asciiword WITH simple"), "other values for t.words")
 	require.ErrorContains(t, dumpAfter("UPDATE t SET body = body; ALTER DATABASE app SET extra_float_digits = -3"), "other values for t.shown,")
+	require.ErrorContains(t, dumpAfter(`DROP TABLE t; CREATE TABLE t (net numeric, tax numeric(10, 2) GENERATED ALWAYS AS (net * 0.19) STORED);
+		INSERT INTO t VALUES (9.99); ALTER TABLE t ALTER tax TYPE numeric(12, 4)`), "other values for t.tax,")
 }

@@ -27,7 +27,8 @@ overloads (spelling) AS (
 	UNION SELECT '.' || oprname || ')' FROM operators JOIN pg_operator USING (oprname) WHERE oprnamespace = 'pg_catalog'::regnamespace),
 printed (definition) AS (
 	SELECT CASE classid::regclass::text
-		WHEN 'pg_attrdef' THEN (SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE oid = objid)
+		WHEN 'pg_attrdef' THEN (SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum)
+			WHERE oid = objid AND attinhcount = 0)
 		WHEN 'pg_class' THEN concat(pg_get_indexdef(objid), pg_get_partkeydef(objid))
 		WHEN 'pg_constraint' THEN (SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE oid = objid AND conislocal)
 		WHEN 'pg_policy' THEN (SELECT concat(pg_get_expr(polqual, polrelid), pg_get_expr(polwithcheck, polrelid)) FROM pg_policy WHERE oid = objid)
@@ -45,9 +46,12 @@ WHERE p.oid IN (SELECT oid FROM functions UNION SELECT oprcode FROM operators) A
 	AND lanpltrusted AND NOT EXISTS (SELECT FROM pg_options_to_table(proconfig) WHERE option_name = 'search_path')`
 
 const (
-	noPath   = "SET LOCAL search_path = '';"
-	equality = ".=)"
+	noPath = "SET LOCAL search_path = '';"
+	// builtInsFirst keeps bare names of types and collations right, if the app has put pg_catalog late in its path.
+	builtInsFirst = "SELECT pg_catalog.set_config('search_path', pg_catalog.concat_ws(', ', 'pg_catalog', nullif(pg_catalog.current_setting('search_path'), '')), true);"
 )
+
+var comparisons = []string{".=)", ".<>)", ".<)", ".<=)", ".>)", ".>=)"}
 
 // mayMeanAppsEquality reports whether a definition has an = that is not spelled, while the app has one of its own, as citext brings.
 func (l *Loader) mayMeanAppsEquality(ctx context.Context, statement string) (bool, error) {
@@ -103,7 +107,11 @@ type binding struct {
 }
 
 func (l *Loader) defineInTransaction(ctx context.Context, statement string) (b binding, _ error) {
-	if err := l.conn.Exec(ctx, "BEGIN;"+statement).Close(); err != nil {
+	begin := "BEGIN;"
+	if !computes.MatchString(statement) {
+		begin += builtInsFirst
+	}
+	if err := l.conn.Exec(ctx, begin+statement).Close(); err != nil {
 		return b, err
 	}
 	overloads, err := l.query(ctx, noPath+"SET LOCAL jit = off;"+usedOverloads, 2)
@@ -112,7 +120,7 @@ func (l *Loader) defineInTransaction(ctx context.Context, statement string) (b b
 		if uses, _ := strconv.Atoi(row[1]); uses > strings.Count(strings.ReplaceAll(statement, `"`, ""), spelling) {
 			b.mistaken = strings.Trim(spelling, ".()")
 		}
-		b.usesEquality = b.usesEquality || spelling == equality
+		b.usesEquality = b.usesEquality || slices.Contains(comparisons, spelling)
 	}
 	if err != nil || b.mistaken == "" {
 		return b, err

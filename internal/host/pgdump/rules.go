@@ -42,8 +42,9 @@ var (
 		`(?:\.` + name + `\(|OPERATOR\(|::` + name + `\.)`)
 	createsOrAlters = statementLike(`CREATE\s|ALTER\s`)
 	concurrently    = statementLike(`CREATE\s+(?:UNIQUE\s+)?INDEX\s+CONCURRENTLY\s`)
-	// unspelledEquality looks = up by its bare name. pg_dump prints a natural join with USING.
-	unspelledEquality = regexp.MustCompile(`IS DISTINCT FROM |NULLIF\(|CASE \S|USING \(`)
+	// unspelledEquality looks = up by its bare name. pg_dump prints a natural join with USING,
+	// and only the first operator of a comparison between rows, one of which may be a subquery's.
+	unspelledEquality = regexp.MustCompile(`IS DISTINCT FROM |NULLIF\(|CASE \S|USING \(|ROW\(|\) (?:IN|[<=>]+|[<=>]+ (?:ANY|ALL)) \(+ ?(?:SELECT|WITH|VALUES)\b`)
 	// A trigger can keep a row whose parent is deleted.
 	addsForeignKey = statementLike(`ALTER\s+TABLE\s+(?:ONLY\s+)?(` + qualified + `)\s+(ADD\s+CONSTRAINT\s+` + name + `\s+FOREIGN\s+KEY\s.*);$`)
 

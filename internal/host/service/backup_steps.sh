@@ -27,6 +27,7 @@ MIGRATED=76 # service.MigratedStatus
 GENERATORS="WITH generated AS (SELECT oid FROM pg_attrdef JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum) WHERE attgenerated = 's')
 	SELECT oid, xmin::text FROM pg_proc WHERE proowner = 'app'::regrole AND pronamespace::regnamespace::text !~ '^pg_temp' AND EXISTS (
 		SELECT FROM pg_depend WHERE objid IN (TABLE generated) AND refclassid = 'pg_proc'::regclass)
+	UNION SELECT attrelid, a.xmin::text FROM pg_attribute a JOIN pg_class ON oid = attrelid WHERE attgenerated = 's' AND relpersistence <> 't'
 	UNION SELECT mapcfg, xmin::text FROM pg_ts_config_map WHERE mapcfg >= 16384 UNION SELECT oid, xmin::text FROM pg_ts_dict WHERE oid >= 16384 ORDER BY 1, 2"
 
 # Prints the snapshot's lines of CATALOG_VERSIONS that begin with the pattern, and have changed since. What is newer than the snapshot alters no dump.
@@ -71,6 +72,7 @@ dump() {
 			return "$status"
 		fi
 	done
+	cat complaints >&2
 	echo "a table or another definition was changed just as the dump began, $1 times in a row: try again when that has ended" >&2
 	return 1
 }
@@ -92,7 +94,7 @@ settings_to_keep() {
 }
 
 # A dump has no values of generated columns, so a load computes them again. That gives others if one of the app's
-# functions is wrongly declared immutable, its text search has been altered, or a cast through text follows a setting.
+# functions is wrongly declared immutable, or if its type, its text search or a setting has changed.
 # This runs with the app's settings, on the port that is given, and as the app unless that has hidden rows from itself.
 check_generated() {
 	local changed
@@ -108,15 +110,12 @@ check_generated() {
 			format('SELECT %L FROM ONLY %s WHERE %I::text IS DISTINCT FROM (%s)::%s::text COLLATE "C" LIMIT 1',
 			relname || '.' || attname, adrelid::regclass, attname, pg_get_expr(adbin, adrelid), format_type(atttypid, atttypmod))
 		FROM pg_attrdef JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum) JOIN pg_class c ON c.oid = adrelid
-		WHERE attgenerated = 's' AND relkind = 'r' AND relpersistence <> 't' AND (adbin ~ 'COERCEVIAIO' OR EXISTS (
-			SELECT FROM regexp_matches(adbin, 'funcid ([0-9]+)', 'g') called, pg_proc p WHERE p.oid = called[1]::oid AND (proowner = 'app'::regrole
-				OR proargtypes[0] IN ('regconfig'::regtype, 'regdictionary'::regtype) AND EXISTS (
-					SELECT FROM pg_ts_config WHERE oid >= 16384 UNION SELECT FROM pg_ts_dict WHERE oid >= 16384))))
+		WHERE attgenerated = 's' AND relkind = 'r' AND relpersistence <> 't'
 		\gexec
 	SQL
-	) || { cat remarks >&2; exit 1; }
+	) || { cat remarks >&2; if grep -q 'does not exist' remarks; then exit "$OUTDATED"; else exit 1; fi; } # a migration may have dropped it
 	if [ -n "$changed" ]; then
-		echo "a restore would compute other values for $changed, whose function is not immutable, or whose text search or settings have changed: update its rows, or keep the values with ALTER TABLE ... ALTER COLUMN ... DROP EXPRESSION" >&2
+		echo "a restore would compute other values for $changed, whose function is not immutable, or whose type, text search or settings have changed: update its rows, or keep the values with ALTER TABLE ... ALTER COLUMN ... DROP EXPRESSION" >&2
 		exit 1
 	fi
 }
