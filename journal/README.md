@@ -138,6 +138,7 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [header-spellings](bug-header-spellings.md) | B4 | A client could forge the platform's headers by writing them with dots | Fixed |
 | [ports-on-other-addresses](bug-ports-on-other-addresses.md) | B4 | An app could reach a node's API and peer ports at an address that the node does not advertise | Fixed |
 | [fork-beside-mremap](bug-fork-beside-mremap.md) | B5 | After a wake, a child that was forked while another thread was in `mremap` could find that range empty | Fixed |
+| [freeze-skips-bytes](bug-freeze-skips-bytes.md) | B5 | A blocked write that was frozen again just after a thaw or a wake could skip some of its bytes, and report them as written | Fixed |
 | [pager-follows-spawned-child](bug-pager-follows-spawned-child.md) | B5 | After a wake, threads that call `mremap` while another starts a child can find zeros or another buffer's content | Fixed |
 | [same-size-and-time](bug-same-size-and-time.md) | B5 | A mapped file that is replaced during a sleep by one of equal size and modification time is taken for the old one | Fixed |
 | [cut-response-looks-whole](bug-cut-response-looks-whole.md) | B6 | A response that was broken off reached the client as a complete one | Fixed |
@@ -148,6 +149,7 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [tunnel-waits-for-sleeping-app](bug-tunnel-waits-for-sleeping-app.md) | B7 | `tidewell psql` waits without end for a lock that the sleeping app holds | Fixed |
 | [generated-behind-row-security](bug-generated-behind-row-security.md) | B8 | With forced row security, a backup was saved whose restore changed a generated column | Fixed |
 | [restore-changes-answers](bug-restore-changes-answers.md) | B8 | After a restore, views, checks and indexes gave other answers | Fixed |
+| [restore-guesses-operator](bug-restore-guesses-operator.md) | B8 | A restore can pick another `=` for `JOIN ... USING` and the like, if the right one is off the app's search path or was overloaded later, and can fill a materialized view too early if its function hides errors | Open |
 | [restore-moves-check](bug-restore-moves-check.md) | B8 | A restore moved the time in a `CHECK` by three and a half hours | Fixed |
 | [closed-connection-bytes](bug-closed-connection-bytes.md) | B9 | A loopback connection whose far end had closed lost bytes and its port numbers over a sleep | Fixed |
 | [connect-repeated](bug-connect-repeated.md) | B9 | A blocking `connect` that a sleep interrupts fails with `EISCONN` after the wake | Fixed |
@@ -203,7 +205,7 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [env-list-reads-back](bug-env-list-reads-back.md) | B | What `env list` printed did not always read back as the same variables | Fixed |
 | [goodbye-is-cut](bug-goodbye-is-cut.md) | B | What an app sent on an upgraded connection as it was stopped was cut by a reset | Fixed |
 | [ignored-files-uploaded](bug-ignored-files-uploaded.md) | B | Patterns in `.tidewellignore` uploaded files that git would leave out, and left out some that it would keep | Fixed |
-| [image-files-hidden](bug-image-files-hidden.md) | B | An image's files in `/tmp`, or in a `/data` that is a link, are hidden from its app, and `deploy` only says so | Partly fixed |
+| [image-files-hidden](bug-image-files-hidden.md) | B | An image's files in `/tmp`, and those in `/data` unless it is a plain folder of the app's first release, are hidden from the app, and `deploy` only says so | Partly fixed |
 | [old-node-misreads-image](bug-old-node-misreads-image.md) | B | During an upgrade, an old node woke a new image wrongly | Fixed |
 | [refused-write-readable](bug-refused-write-readable.md) | B | On a busy node, a write that a full volume had refused could still be read | Fixed |
 | [rolled-back-node-founds](bug-rolled-back-node-founds.md) | B | A first node on an old copy of its disk could found a second cluster, just after its neighbours had found it out | Fixed |
@@ -315,6 +317,7 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [restore-locked-out](bug-restore-locked-out.md) | C | A restore could not replace a database that let nobody in | Fixed |
 | [run-under-nohup](bug-run-under-nohup.md) | C | `nohup tidewell run` from a terminal failed with "bad file descriptor" | Fixed |
 | [stopping-node-says-canceled](bug-stopping-node-says-canceled.md) | C | A deploy through a node that is exiting fails with only "context canceled" | Fixed |
+| [takeover-loses-device](bug-takeover-loses-device.md) | C | Where nodes share a machine, an app that was taken over boots after its next sleep if it has a file open in `/data` | Open |
 | [traffic-takes-high-ports](bug-traffic-takes-high-ports.md) | C | After heavy traffic, a new version could not listen on a port above 32767 | Fixed |
 | [trial-crowds-volumes](bug-trial-crowds-volumes.md) | C | One app's backup made another app's writes fail for lack of disk | Fixed |
 | [unread-upload-hangs-answer](bug-unread-upload-hangs-answer.md) | C | A chunked answer never ended if the app had stopped reading the upload | Fixed |
