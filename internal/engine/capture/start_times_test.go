@@ -58,3 +58,12 @@ func TestAStatFileWithAKeptStartTimeFollowsItsProcess(t *testing.T) {
 	require.Equal(t, "False", part.Ask(`children[0].wait() and os.path.exists(f"/proc/{pid}/stat")`))
 	part.Cycle()
 }
+
+func TestAnOpenStatFileOfAReapedProcessIsRefused(t *testing.T) {
+	t.Parallel()
+	part := bootWith(t, "libjvm.so")
+	part.Ask("children.append(spawn())")
+	part.Cycle()
+	part.Ask(`(held := open(f"/proc/{children[0].pid}/stat")), children[0].kill(), children[0].wait()`)
+	require.ErrorContains(t, part.Save(part.Freeze()), "whose process has ended")
+}

@@ -24,6 +24,8 @@ func (c *capturer) describeFile(h held, path string, d *description) (err error)
 	marked := strings.HasSuffix(path, proc.DeletedSuffix)
 	if proc.IsCover(mount) {
 		return nil
+	} else if mount == nil && path == "/" { // a cover that has come off, which the node must not touch
+		return unsupported("an open file in /proc whose process has ended")
 	} else if proc.IsFUSE(mount) {
 		if marked {
 			d.Kind, d.Path = kindObject, nil
