@@ -9,7 +9,7 @@ var bugs = []bug{
 	{"cluster/two_back_after_power_loss.py", "bug-few-nodes-cannot-start.md", slow},
 	{"containers/dotted_variable_dropped.py", "bug-dotted-variable-dropped.md", slow},
 	{"containers/image_files_hidden.py", "bug-image-files-hidden.md", slow},
-	{"images/fork_splits_discard.py", "bug-fork-splits-discard.md", slow},
+	{"images/fork_splits_discard.py", "bug-fork-splits-discard.md", race},
 	{"images/held_call_interrupted.py", "bug-held-calls-interrupted.md", slow},
 	{"images/known29_forks_killed.py", "bug-forks-killed.md", race},
 	{"images/large_mapping_slow.py", "bug-large-mapping-wakes-slowly.md", race},

@@ -21,7 +21,7 @@ const fs = require("fs");
 if (fs.existsSync("/data/broken")) process.exit(3);
 require("http").createServer((request, response) => {
   const [path, query] = request.url.split("?");
-  if (path === "/say") query.split(",").filter(Boolean).forEach((word) => console.log(word));
+  if (path === "/say") console.log(query.split(",").filter(Boolean).join("\n")); // one write, so the lines share a time
   if (path === "/slow") return setTimeout(() => response.end(), 1000);
   if (path === "/events") return response.writeHead(200, {"Content-Type": "text/event-stream"}).write("data: 1\n\n");
   if (path === "/break") fs.writeFileSync("/data/broken", ""), process.exit(3);

@@ -30,6 +30,13 @@ function facts(status) {
 }
 
 /**
+ * Lines that came together share a time. The first of them scroll away first, so they are counted from the last.
+ * @param {LogLine[]} lines
+ * @param {number} i
+ */
+const lineKey = (lines, i) => `${lines[i].time} ${lines.slice(i).filter(({ time }) => time === lines[i].time).length}`;
+
+/**
  * Empties the panel.
  * @param {string} name
  * @param {string} reason
@@ -57,7 +64,7 @@ export function showPanel(status, lines, lastWake) {
   const opening = body.hidden;
   const following = opening || log.scrollHeight - log.scrollTop - log.clientHeight < 2;
   body.hidden = false;
-  update(log, lines.map((line) => html("div", { "data-key": line.time }, `${new Date(line.time).toLocaleTimeString()} ${line.source}: ${line.text.replace(TERMINAL_CODE, "")}`)));
+  update(log, lines.map((line, i) => html("div", { "data-key": lineKey(lines, i) }, `${new Date(line.time).toLocaleTimeString()} ${line.source}: ${line.text.replace(TERMINAL_CODE, "")}`)));
   if (following) log.scrollTop = log.scrollHeight;
   if (opening) byId("app").scrollIntoView({ block: "nearest" });
 }
