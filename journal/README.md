@@ -305,6 +305,7 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [certificate-lock](bug-certificate-lock.md) | C | A node that died while it renewed a certificate left the name without HTTPS for two minutes | Fixed |
 | [crowded-node-fails-backups](bug-crowded-node-fails-backups.md) | C | Every backup on a node fails while its disk is within about 300 MiB of making some app's volume full | Partly fixed |
 | [cut-off-home-unaware](bug-cut-off-home-unaware.md) | C | A home that was cut off held its open requests, and ran on, for as long as they were quiet | Fixed |
+| [dashboard-moves-selection](bug-dashboard-moves-selection.md) | C | The dashboard lost or moved a selection in the log when lines that had come together scrolled away | Fixed |
 | [deleted-data-keeps-room](bug-deleted-data-keeps-room.md) | C | What an awake app had deleted stayed on its replicas' disks | Fixed |
 | [expired-own-certificate](bug-expired-own-certificate.md) | C | An expired certificate of the operator's was served although a valid one had been given | Fixed |
 | [failed-commit-leaves-cluster](bug-failed-commit-leaves-cluster.md) | C | A restore that failed at its commit left the database over its quota | Fixed |
