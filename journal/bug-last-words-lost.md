@@ -17,6 +17,9 @@ What it sends meanwhile is dropped, so that a program which writes before it rea
 **A design that was dropped.** The earlier fix went on dropping the survivor's bytes for a minute. For outbound connections that would have let an app log into a closed socket for that long with no error.
 Now its writes fail as soon as it has all the last words, as they would with no node between.
 
+**A first version fell short.** It gave each write of the last words a minute. A second tester, a model, read 8 KB/s and was cut with megabytes unread (`break-front2/slow_reader_loses_last_words.py`):
+the kernel lets a write go on only when a third of its buffer is free. The minute now counts from the last acknowledgement.
+
 **Cost.** A side that has stopped reading learns of the other's end up to a minute later. Outbound connections are now reset, not ended, when the node is killed.
 
-**Tests.** `TestASideThatStillSendsGetsTheLastWordsOfOneThatHasClosedAndThenFails` and `TestWhatTheNodeHasTakenArrivesThoughItsSenderHasClosed`. The relay has no test of its own for this.
+**Tests.** `TestASideThatStillSendsGetsTheLastWordsOfOneThatHasClosedAndThenFails` and `TestWhatTheNodeHasTakenArrivesThoughItsSenderHasClosed`, and with the tag `long` `TestASlowReaderGetsAllTheLastWordsForAsLongAsItReads`. The relay has no test of its own for this.

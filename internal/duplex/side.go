@@ -1,6 +1,7 @@
 package duplex
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -11,6 +12,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"tidewell/internal/wait"
 )
 
 var (
@@ -38,6 +41,16 @@ func (s *side) boundReads() {
 func (s *side) boundWrites() {
 	s.writesBounded.Store(true)
 	_ = s.SetWriteDeadline(time.Now().Add(HalfOpenTime))
+}
+
+// followReader renews the bound on writes while the other end takes bytes. One write to a slow reader can block for minutes.
+func (s *side) followReader(ctx context.Context) {
+	for taken := tcpInfo(s).Bytes_acked; wait.For(ctx, time.Second); {
+		if now := tcpInfo(s).Bytes_acked; now != taken {
+			taken = now
+			s.boundWrites()
+		}
+	}
 }
 
 // send runs a write, or the sending of the end.

@@ -49,7 +49,8 @@ func (s Splicer) Splice(ctx context.Context, one, other Stream) {
 	ResetOnClose(b, true)
 	dropBoth := func() { Drop(a); Drop(b) }
 	defer context.AfterFunc(ctx, dropBoth)()
-	var directions, discards sync.WaitGroup
+	var directions, helpers sync.WaitGroup
+	open, shut := context.WithCancel(ctx)
 	carry := func(to, from *side) {
 		switch err := s.pour(to, from); {
 		case err == nil:
@@ -60,7 +61,8 @@ func (s Splicer) Splice(ctx context.Context, one, other Stream) {
 			// The other direction still has the last words of the side that closed. Their reader must not be stuck in a write.
 			to.boundReads()
 			from.boundWrites()
-			discards.Go(func() { _, _ = io.Copy(io.Discard, from) })
+			helpers.Go(func() { from.followReader(open) })
+			helpers.Go(func() { _, _ = io.Copy(io.Discard, from) })
 		case errors.Is(err, errStalled):
 			dropBoth()
 		default:
@@ -77,7 +79,8 @@ func (s Splicer) Splice(ctx context.Context, one, other Stream) {
 		}
 	}
 	dropBoth()
-	discards.Wait()
+	shut()
+	helpers.Wait()
 }
 
 // pour copies one direction, and passes its end on.

@@ -1,0 +1,34 @@
+//go:build long
+
+package duplex
+
+import (
+	"bytes"
+	"io"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// The kernel lets a blocked write go on only once a third of its buffer is free, which takes this reader minutes.
+func TestASlowReaderGetsAllTheLastWordsForAsLongAsItReads(t *testing.T) {
+	const size = 16 << 20
+	toLeaver, leaver := connected(t)
+	toReader, reader := connected(t)
+	require.NoError(t, leaver.SetLinger(0))
+	require.NoError(t, leaver.Close())
+	require.NoError(t, reader.SetReadBuffer(64<<10))
+	require.NoError(t, reader.SetDeadline(time.Now().Add(5*HalfOpenTime)))
+	go Splice(t.Context(), Stream{toReader, toReader}, Stream{toLeaver, bytes.NewReader(make([]byte, size))})
+	_, err := reader.Write([]byte("ping"))
+	require.NoError(t, err)
+
+	var heard int64
+	for began := time.Now(); time.Since(began) < HalfOpenTime*5/4; time.Sleep(time.Second) {
+		n, _ := io.CopyN(io.Discard, reader, 8<<10)
+		heard += n
+	}
+	rest, _ := io.Copy(io.Discard, reader)
+	require.EqualValues(t, size, heard+rest)
+}
