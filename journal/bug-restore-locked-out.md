@@ -8,8 +8,9 @@ Status: fixed. Rank C.
 
 **Cause.** A restore keeps the present settings, and asked the old server for them.
 
-**Fix.** If the app cannot log in, none are kept, and the restore says so. The backup's own settings still apply.
-That could drop settings beside a full pool, which also turns a login away. That refusal does not count, and its test checks so.
+**Fix.** If the database is closed or at its limit, the settings are read through `template1`. If the app cannot log in for another reason, none are kept, and the restore says so. The backup's own settings still apply.
+
+**The first fix did harm.** It dropped the settings at any limit of the database's own, and a tester met one of 5 with a full pool. No crowd drops them now; at worst the restore fails and changes nothing.
 
 **Cost.** One more login for each restore. Such a database still gets no backup.
 

@@ -129,13 +129,15 @@ func (in *Instance) databaseSettings(ctx context.Context, step string) (settings
 	return settings, nil
 }
 
+var crowded = regexp.MustCompile(`FATAL: .*(too many|connection slots)`)
+
 // settingsToKeep returns none if the database lets nobody in, since a restore is the way out of that.
 func (in *Instance) settingsToKeep(ctx context.Context, notes io.Writer) (settings []pgdump.Setting, _ error) {
 	err := in.withConnections(ctx, notes, func() (err error) {
 		settings, err = in.databaseSettings(ctx, "settings_to_keep")
 		return err
 	})
-	if err != nil && ctx.Err() == nil && strings.Contains(err.Error(), "psql: error: connection to server") && !noFreeConnection.MatchString(err.Error()) {
+	if err != nil && ctx.Err() == nil && strings.Contains(err.Error(), "psql: error: connection to server") && !crowded.MatchString(err.Error()) {
 		fmt.Fprintf(notes, "The present database lets nobody in, so only the backup's settings apply: %v\n", err)
 		return nil, nil
 	}

@@ -88,13 +88,19 @@ func TestARestoreReplacesADatabaseThatLetsNobodyIn(t *testing.T) {
 	var dump bytes.Buffer
 	_, err := s.DumpDatabase(s.context(), &dump, io.Discard)
 	require.NoError(t, err)
-	for _, lockOut := range []string{"ALTER DATABASE app CONNECTION LIMIT 0", "ALTER ROLE app SET local_preload_libraries = missing"} {
-		_, err := s.database().Exec(s.context(), lockOut)
+	for lockOut, keepsSettings := range map[string]bool{
+		"ALTER DATABASE app CONNECTION LIMIT 0":                true,
+		"ALTER DATABASE app CONNECTION LIMIT 1":                true, // which this session takes
+		"ALTER ROLE app SET local_preload_libraries = missing": false,
+	} {
+		_, err := s.database().Exec(s.context(), "ALTER ROLE app SET timezone = 'Asia/Tokyo';"+lockOut)
 		require.NoError(t, err)
 		var notes bytes.Buffer
 		require.NoError(t, s.LoadBackup(s.context(), backupOf(bytes.NewReader(dump.Bytes()), 0, &notes)), lockOut)
-		require.Contains(t, notes.String(), "lets nobody in")
-		require.NoError(t, s.database().Ping(s.context()), lockOut)
+		require.Equal(t, keepsSettings, !strings.Contains(notes.String(), "lets nobody in"), lockOut)
+		var kept bool
+		require.NoError(t, s.database().QueryRow(s.context(), "SELECT current_setting('timezone') = 'Asia/Tokyo'").Scan(&kept), lockOut)
+		require.Equal(t, keepsSettings, kept, lockOut)
 	}
 }
 

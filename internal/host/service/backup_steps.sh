@@ -87,9 +87,14 @@ settings() {
 	SQL
 }
 
-# Is settings, but fails if the app is turned away for any reason except a crowd: one of them may be the cause.
+# Is settings, also if the database is closed or full. It fails if one of them may be what turns the app away.
 settings_to_keep() {
-	psql --no-psqlrc --command= 2>refusal || grep -qE 'too many|connection slots' refusal || { cat refusal >&2; exit 1; }
+	local refusal
+	refusal=$(psql --no-psqlrc --command= 2>&1) || case $refusal in
+	*'for database'*) PGDATABASE=template1 ;;
+	*'too many'* | *'connection slots'*) ;;
+	*) echo "$refusal" >&2 && exit 1 ;;
+	esac
 	settings
 }
 
