@@ -4,10 +4,12 @@ package known
 var bugs = []bug{
 	{"backups/endless_grants.py", "bug-grant-fails-backup.md", slow},
 	{"backups/neighbour_fails_backups.py", "bug-crowded-node-fails-backups.md", slow},
+	{"backups/restore_guesses_operator.py", "bug-restore-guesses-operator.md", slow},
+	{"cluster/takeover_loses_device.py", "bug-takeover-loses-device.md", slow},
 	{"cluster/two_back_after_power_loss.py", "bug-few-nodes-cannot-start.md", slow},
 	{"containers/dotted_variable_dropped.py", "bug-dotted-variable-dropped.md", slow},
 	{"containers/image_files_hidden.py", "bug-image-files-hidden.md", slow},
-	{"images/fork_splits_discard.py", "bug-fork-splits-discard.md", slow},
+	{"images/fork_splits_discard.py", "bug-fork-splits-discard.md", race},
 	{"images/held_call_interrupted.py", "bug-held-calls-interrupted.md", slow},
 	{"images/known29_forks_killed.py", "bug-forks-killed.md", race},
 	{"images/large_mapping_slow.py", "bug-large-mapping-wakes-slowly.md", race},

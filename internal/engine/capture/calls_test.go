@@ -63,6 +63,15 @@ func TestAnIgnoredSignalAtTheWakeEndsNoCall(t *testing.T) {
 	}
 }
 
+func TestASignalThatACallBlocksWaitsForItsEnd(t *testing.T) {
+	t.Parallel()
+	part := bootReady(t, compile(t, "calls"), "masked")
+	awaitMainCall(t, part, unix.SYS_EPOLL_PWAIT)
+	cycleWithSignal(t, part, unix.SIGUSR1)
+	awaitMainCall(t, part, unix.SYS_EPOLL_PWAIT)
+	require.Equal(t, "1, handled early: 0", part.Ask(""))
+}
+
 func awaitMainCall(t *testing.T, part *capturetest.Part, call int) {
 	require.Eventually(t, func() bool {
 		text, _ := proc.Read(part.Init.PID(), fmt.Sprintf("root/proc/%d/syscall", part.Init.MainPID()))
@@ -77,6 +86,19 @@ func cycleWithSignal(t *testing.T, part *capturetest.Part, signal unix.Signal) {
 	require.NoError(t, err)
 	require.NoError(t, part.Init.Signal(signal))
 	restored.Resume()
+}
+
+// Between two such freezes the kernel may have begun to repeat the call, which puts its number where a count would be.
+func TestFreezesInQuickSuccessionLoseNoByteOfAWrite(t *testing.T) {
+	t.Parallel()
+	part := bootReady(t, compile(t, "calls"), "transfer", "write")
+	for range 6 {
+		for range 200 {
+			part.Freeze().Thaw()
+		}
+		part.Ask("")
+	}
+	require.Equal(t, "moved 3000000, alike: 1", part.Ask(""))
 }
 
 func TestTheClockNeverRunsBack(t *testing.T) {
