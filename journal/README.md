@@ -87,6 +87,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | [promises-settled](promises-settled.md) | Where the manual contradicted itself, or promised less than was asked: what is fixed, what is a known issue, and what is a limit | Yes |
 | [stock-debian](stock-debian.md) | What broke on Debian 13 | A record |
 | [what-the-fixes-cost](what-the-fixes-cost.md) | The fixes since `5369cf9` are kept at their cost, which is timed against that release | Yes |
+| [long-check](long-check.md) | Thirty minutes of faults under an outside checker lost nothing, and found one cause of boots | Yes |
 | [figures-before-the-policy](figures-before-the-policy.md) | The manual's figures up to `c14f7b6`, with CRIU's | A record |
 | [earlier-figures](earlier-figures.md) | Measurements of code that has since changed | A record |
 | [unreleased-work](unreleased-work.md) | What the fixes, features and tuning of `fc0d8ab` taught | A record; it was not released |

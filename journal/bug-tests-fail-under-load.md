@@ -1,4 +1,4 @@
-# Two of the long tests have failed on a busy machine.
+# Two of the long tests, and tests that hold a promised deadline, can fail on a busy machine.
 
 Status: partly fixed. Rank C11.
 
@@ -12,3 +12,6 @@ From the developers' own runs; they are models. It is known bug 48.
 | `TestAFleetsRunOutlastsItsMachines` | It failed under load. The cause is not known |
 
 The last two run only in `make test-long`, and are unchanged.
+
+At a load of 150 to 290 on 32 cores, four tests of `test/chaos` failed on unanswered requests, deadlines and booted stacks, though no write was lost, doubled or stale.
+`TestUnusableImageGivesAColdStart` took 11.4 s of its 10, and `TestNameOfALostAppCanBeFreed` found the directory too slow. Their limits are the product's promises, and are unchanged.
