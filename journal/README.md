@@ -87,6 +87,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | [promises-settled](promises-settled.md) | Where the manual contradicted itself, or promised less than was asked: what is fixed, what is a known issue, and what is a limit | Yes |
 | [stock-debian](stock-debian.md) | What broke on Debian 13 | A record |
 | [what-the-fixes-cost](what-the-fixes-cost.md) | The fixes since `5369cf9` are kept at their cost, which is timed against that release | Yes |
+| [long-check](long-check.md) | Thirty minutes of faults under an outside checker lost nothing, and found one cause of boots | Yes |
 | [figures-before-the-policy](figures-before-the-policy.md) | The manual's figures up to `c14f7b6`, with CRIU's | A record |
 | [earlier-figures](earlier-figures.md) | Measurements of code that has since changed | A record |
 | [unreleased-work](unreleased-work.md) | What the fixes, features and tuning of `fc0d8ab` taught | A record; it was not released |
@@ -297,7 +298,7 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [last-wake-untrue](bug-last-wake-untrue.md) | C11 | The dashboard could show an older wake as the last one, or a wake with the wrong time | Fixed |
 | [logs-lost-in-drain](bug-logs-lost-in-drain.md) | C11 | What an app logged on a node is gone from `logs` once that node is drained | Fixed |
 | [status-untrue](bug-status-untrue.md) | C11 | `status` and the dashboard could call a failing app awake or stopped | Fixed |
-| [tests-fail-under-load](bug-tests-fail-under-load.md) | C11 | Two of the long tests have failed on a busy machine | Partly fixed |
+| [tests-fail-under-load](bug-tests-fail-under-load.md) | C11 | Two of the long tests, and tests that hold a promised deadline, can fail on a busy machine | Partly fixed |
 | [tests-left-to-chance](bug-tests-left-to-chance.md) | C11 | Some tests failed by chance, or by the machine's load | Fixed |
 | [two-nodes-one-name](bug-two-nodes-one-name.md) | C11 | `prepare-reboot` and `drain --undo` acted on either of two nodes that had one name | Fixed |
 | [wake-not-taken-back](bug-wake-not-taken-back.md) | C11 | An app that removes its `wake-at` can be woken all the same | Fixed |
