@@ -1,4 +1,4 @@
-# A name with a dot in a container image's own `ENV` does not reach a Procfile's commands if the image's `/bin/sh` is dash.
+# A variable with a dot in its name is dropped in silence if it is in an image's own `ENV`, or if the image starts dash by itself, as with `sh -c` or a script.
 
 Status: partly fixed. Rank B.
 
@@ -14,7 +14,8 @@ so bash, and a command that needs no shell, are not refused. Passing it by `env`
 **What it could harm.** An app that was deployed with such a variable, and did without it. So one that the current release drops already, with the same value, is only named: that app restarts and deploys as before.
 
 **What remains.** The image's own `ENV` is not judged. The user cannot unset it, and its shell drops it under any container runtime, so a refusal would keep out images that work.
+A tester of this fix, a model, found that the user's own variable is lost too for `CMD ["sh", "-c", ...]` and for an entry point that is a shell script. `droppedNames` knows a shell only by the word `/bin/sh`.
 
 **Cost.** A new app whose `.env` has such a name does not deploy. A change to an image's app that has one runs one or two short sandboxes.
 
-**Tests.** `TestAVariableThatTheShellWouldDropIsRefused` and `TestAnImagesShellIsAskedWhetherItKeepsDottedNames`. `containers/dotted_variable_dropped.py` in `test/known` shows what remains, and is expected to fail.
+**Tests.** `TestAVariableThatTheShellWouldDropIsRefused` and `TestAnImagesShellIsAskedWhetherItKeepsDottedNames`. `containers/dotted_variable_dropped.py` and `containers/own_shell_drops_variable.py` in `test/known` show what remains, and are expected to fail.

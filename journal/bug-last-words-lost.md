@@ -1,6 +1,6 @@
-# What a peer had sent before it closed was lost, if the other side was still sending
+# On an upgraded connection through a node that is not the home, a slow reader that still sends can lose megabytes of what its peer sent before closing.
 
-Status: fixed. Rank B6.
+Status: partly fixed. Rank B6.
 
 **Found by** a tester of clients and connectors, a model: `clients3/clients_last_words_lost.py` and `clients3/outbound_answer_lost.py`. `5369cf9` has both.
 
@@ -20,6 +20,10 @@ Now its writes fail as soon as it has all the last words, as they would with no 
 **A first version fell short.** It gave each write of the last words a minute. A second tester, a model, read 8 KB/s and was cut with megabytes unread (`break-front2/slow_reader_loses_last_words.py`):
 the kernel lets a write go on only when a third of its buffer is free. The minute now counts from the last acknowledgement.
 
+**Still open.** Through a second node, a reader at 8 KB/s got about half of 9 MB, in either direction. That node takes nothing for over a minute while its own write is blocked, so the first one sees no progress.
+The same reader at the home gets everything.
+
 **Cost.** A side that has stopped reading learns of the other's end up to a minute later. Outbound connections are now reset, not ended, when the node is killed.
 
 **Tests.** `TestASideThatStillSendsGetsTheLastWordsOfOneThatHasClosedAndThenFails` and `TestWhatTheNodeHasTakenArrivesThoughItsSenderHasClosed`, and with the tag `long` `TestASlowReaderGetsAllTheLastWordsForAsLongAsItReads`. The relay has no test of its own for this.
+`proxy/slow_reader_loses_last_words.py` in `test/known` shows what remains, and is expected to fail.

@@ -1,6 +1,6 @@
-# Memory that an app had given back with `MADV_FREE` counted against its limit after a wake, so it could boot.
+# On a machine with swap and no cgroups of version 2, memory that an app has given back with `MADV_FREE` counts against its limit after a wake, so it can boot.
 
-Status: fixed. Rank C6.
+Status: partly fixed. Rank C6.
 
 Found by a tester of the engine's fixes, a model. It came with [a fix](bug-sleep-lifts-memory-limit.md), and is not in `5369cf9`.
 
@@ -16,4 +16,4 @@ The kernel does not reclaim a page that forks share, so those are still saved, o
 Areas with nothing lazily freed are not touched. The lead, a model, saw by reading that the reclaim ignores `memory.swappiness`, and could send the whole area to swap. So it is left out on a machine
 that has swap, unless the node has cgroups of version 2, which forbid it. There such pages still count. We could not try a machine with swap.
 
-**Test.** `TestLazilyFreedMemoryDoesNotPileUpOverSleeps`, with a case for each way. The find was `lazy_free_boots`.
+**Test.** `TestLazilyFreedMemoryDoesNotPileUpOverSleeps`, with a case for each way. The find was `lazy_free_boots`. No script shows what remains, since it would have to turn swap on for the whole machine.

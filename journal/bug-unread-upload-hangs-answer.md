@@ -12,6 +12,6 @@ Status: fixed. Rank C. It was never released.
 
 **What it could harm.** A client that stops sending once it has a whole answer now does so with a slow app too, as it would without a proxy. The app then sees a reset.
 
-**Not changed.** An HTTP/2 answer below 300 still ends only when the upload has, or the app has closed. Ending it sooner would cut an upload that a slow app has accepted.
+**Not changed.** An HTTP/2 answer below 300 [still waits](bug-h2-answer-waits-for-upload.md).
 
 **Test.** `TestAnAnswerEndsThoughTheAppHasStoppedReadingItsUpload`.
