@@ -143,7 +143,7 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [pager-follows-spawned-child](bug-pager-follows-spawned-child.md) | B5 | After a wake, threads that call `mremap` while another starts a child can find zeros or another buffer's content | Fixed |
 | [same-size-and-time](bug-same-size-and-time.md) | B5 | A mapped file that is replaced during a sleep by one of equal size and modification time is taken for the old one | Fixed |
 | [cut-response-looks-whole](bug-cut-response-looks-whole.md) | B6 | A response that was broken off reached the client as a complete one | Fixed |
-| [last-words-lost](bug-last-words-lost.md) | B6 | What a peer had sent before it closed was lost, if the other side was still sending | Fixed |
+| [last-words-lost](bug-last-words-lost.md) | B6 | On an upgraded connection through a node that is not the home, a slow reader that still sends can lose megabytes of what its peer sent before closing | Partly fixed |
 | [unread-form-cuts-response](bug-unread-form-cuts-response.md) | B6 | A long response was cut when the app had not read a form of 8 to 32 KB | Fixed |
 | [redis-older-snapshot](bug-redis-older-snapshot.md) | B7 | A clean stop could take an older Redis snapshot for the final one | Fixed |
 | [server-sleeps-beside-client](bug-server-sleeps-beside-client.md) | B7 | Redis or PostgreSQL can stay asleep while the app runs, so expired values are served, closed sessions keep locks, replies hang, and jobs run twice or never | Fixed |
@@ -167,6 +167,7 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [memfd-seals](bug-memfd-seals.md) | B10 | A memfd made with `MFD_NOEXEC_SEAL` is read-only after a wake | Fixed |
 | [mremap-after-wake](bug-mremap-after-wake.md) | B10 | `mremap` fails with `EFAULT` on a range of which one part was mapped before a sleep and another after it | Partly fixed |
 | [node-clock-fix-dropped](bug-node-clock-fix-dropped.md) | B10 | A `Procfile` line that contains `-permission` makes Node's `performance` clock fall behind at every sleep | Fixed |
+| [pause-lifts-call-mask](bug-pause-lifts-call-mask.md) | B10 | When the node pauses an app, a signal that only the mask of an `epoll_pwait` blocks runs its handler; and at a wake an ignored signal can end such a call | Open |
 | [pi-mutex-aborts](bug-pi-mutex-aborts.md) | B10 | An app with a thread that waits for a priority-inheriting mutex aborts at its wake | Fixed |
 | [signal-at-wake](bug-signal-at-wake.md) | B10 | A signal that arrives as an app wakes does not end the `pause()` that it waits in | Fixed |
 | [small-state-lost](bug-small-state-lost.md) | B10 | A sleep loses some rarely used state of locks, pipes, sockets, timers and System V objects | Fixed |
@@ -201,7 +202,7 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [call-outlives-entry](bug-call-outlives-entry.md) | B | A call went on at the app's home after the node that it came through was lost, and its client was not told that it might | Fixed |
 | [cut-archive-restores](bug-cut-archive-restores.md) | B | A `data.tar` that was cut after a file of zeros was "Restored", without its later files | Fixed |
 | [damaged-image-file](bug-damaged-image-file.md) | B | A `docker save` file with a changed byte was deployed and served | Fixed |
-| [dotted-variable-dropped](bug-dotted-variable-dropped.md) | B | A name with a dot in a container image's own `ENV` does not reach a Procfile's commands if the image's `/bin/sh` is dash | Partly fixed |
+| [dotted-variable-dropped](bug-dotted-variable-dropped.md) | B | A variable with a dot in its name is dropped in silence if it is in an image's own `ENV`, or if the image starts dash by itself, as with `sh -c` or a script | Partly fixed |
 | [early-answer-breaks-next](bug-early-answer-breaks-next.md) | B | The request after an upload that was answered early got no answer | Fixed |
 | [env-list-reads-back](bug-env-list-reads-back.md) | B | What `env list` printed did not always read back as the same variables | Fixed |
 | [goodbye-is-cut](bug-goodbye-is-cut.md) | B | What an app sent on an upgraded connection as it was stopped was cut by a reset | Fixed |
@@ -243,11 +244,12 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [high-port-listener](bug-high-port-listener.md) | C6 | An app that connects to its own listener on a port above 32767 can boot at its wake, with an empty cache | Fixed |
 | [java-child-boots](bug-java-child-boots.md) | C6 | A Java app that kept a child process lost its memory at every sleep, and booted at its wake | Fixed |
 | [joined-mappings-overcommit](bug-joined-mappings-overcommit.md) | C6 | An app whose untouched allocations add up to more than the node's memory boots at its wake | Fixed |
-| [lazy-free-boots](bug-lazy-free-boots.md) | C6 | Memory that an app had given back with `MADV_FREE` counted against its limit after a wake, so it could boot | Fixed |
+| [lazy-free-boots](bug-lazy-free-boots.md) | C6 | On a machine with swap and no cgroups of version 2, memory that an app has given back with `MADV_FREE` counts against its limit after a wake, so it can boot | Partly fixed |
 | [loop-device-removal](bug-loop-device-removal.md) | C6 | On a busy node, an app with SQLite open in `/data` now and then booted at its wake | Fixed |
 | [mapped-file-permissions](bug-mapped-file-permissions.md) | C6 | An app that maps a file of `/data` and then makes it read-only boots at its wake | Fixed |
 | [nameless-file-over-quota](bug-nameless-file-over-quota.md) | C6 | An app with a nameless file open in `/data` booted at its wake if the volume was past its limit | Fixed |
 | [open-etc-file](bug-open-etc-file.md) | C6 | An app that has `/etc/hosts` or a similar file open as it sleeps boots at its wake | Fixed |
+| [reaped-stat-open-boots](bug-reaped-stat-open-boots.md) | C6 | An app with Java or psutil boots after its next sleep if it holds open the `/proc/PID/stat` of a child that it reaped after a wake | Open |
 | [room-for-copies-lags](bug-room-for-copies-lags.md) | C6 | The memory that a woken app's forks were allowed for their copies could fall short of what the copies took | Fixed |
 | [slow-save-stops-database](bug-slow-save-stops-database.md) | C6 | Beside an app with a large heap, a sleep can stop PostgreSQL and end its sessions | Fixed |
 | [warm-app-cold-database](bug-warm-app-cold-database.md) | C6 | An app that wakes from its image while its database boots finds its pooled connections reset | Fixed |
@@ -313,11 +315,13 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [four-voters-lose-zone](bug-four-voters-lose-zone.md) | C | A move that gave way left an app's quorum to one zone | Fixed |
 | [grant-fails-backup](bug-grant-fails-backup.md) | C | A backup fails if `GRANT` or `REVOKE` is run on a schema during each of its three dumps | Partly fixed |
 | [h2-answer-ends-late](bug-h2-answer-ends-late.md) | C | A response to an open HTTP/2 request ended 30 s after the app had closed | Fixed |
+| [h2-answer-waits-for-upload](bug-h2-answer-waits-for-upload.md) | C | Over HTTP/2, an answer below 300 does not end while the app keeps its connection and has stopped reading the upload | Open |
 | [hyphens-get-no-certificate](bug-hyphens-get-no-certificate.md) | C | An app with a name such as `my--shop` was deployed, and never got a certificate | Fixed |
 | [joining-node-speaks-no-tls](bug-joining-node-speaks-no-tls.md) | C | A node that waits for its cluster fails the handshake, where it should answer 503, for a name whose issued certificate it has never served | Partly fixed |
 | [rebalance-ends-commands](bug-rebalance-ends-commands.md) | C | A move that only evened out load ended a command, a migration, a backup or a restore after 30 s | Fixed |
 | [restore-locked-out](bug-restore-locked-out.md) | C | A restore could not replace a database that let nobody in | Fixed |
 | [run-under-nohup](bug-run-under-nohup.md) | C | `nohup tidewell run` from a terminal failed with "bad file descriptor" | Fixed |
+| [stat-reads-escape-cpus](bug-stat-reads-escape-cpus.md) | C | After a wake, an app with Java or psutil that keeps reading `/proc/PID/stat` costs its node processor time outside the app's `--cpus` | Open |
 | [stopping-node-says-canceled](bug-stopping-node-says-canceled.md) | C | A deploy through a node that is exiting fails with only "context canceled" | Fixed |
 | [takeover-loses-device](bug-takeover-loses-device.md) | C | Where nodes share a machine, an app that was taken over boots after its next sleep if it has a file open in `/data` | Open |
 | [traffic-takes-high-ports](bug-traffic-takes-high-ports.md) | C | After heavy traffic, a new version could not listen on a port above 32767 | Fixed |
