@@ -28,6 +28,8 @@ func TestDeploy(t *testing.T) {
 		"lazy":      noStartWaitsForARequest,
 		"input":     badInputIsExplained,
 		"image":     imageBringsItsOwnRoot,
+		"seeds":     anImagesDataIsCopiedOnceAndNeverComesBack,
+		"dotted":    aVariableThatTheShellWouldDropIsRefused,
 	})
 }
 
