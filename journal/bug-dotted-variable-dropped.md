@@ -18,4 +18,4 @@ A tester of this fix, a model, found that the user's own variable is lost too fo
 
 **Cost.** A new app whose `.env` has such a name does not deploy. A change to an image's app that has one runs one or two short sandboxes.
 
-**Tests.** `TestAVariableThatTheShellWouldDropIsRefused` and `TestAnImagesShellIsAskedWhetherItKeepsDottedNames`. `containers/dotted_variable_dropped.py` and `containers/own_shell_drops_variable.py` in `test/known` show what remains, and are expected to fail.
+**Tests.** `TestDeploy/dotted`, `TestAVariableThatTheShellWouldDropIsRefused` and `TestAnImagesShellIsAskedWhetherItKeepsDottedNames`. `containers/dotted_variable_dropped.py` and `containers/own_shell_drops_variable.py` in `test/known` show what remains, and are expected to fail.

@@ -21,4 +21,4 @@ to the old version, and that a failed copy was resumed in a used volume. So the 
 
 **Cost.** An image with files in `/data` runs one more short sandbox before its first program on a home.
 
-**Tests.** `TestAnImagesFilesInRunAndInANewDataAreSeen`, `TestALinkedEtcBecomesAFolderWithTheSameFiles` and `TestFilesThatASandboxCoversAreNamed`. `containers/image_files_hidden.py` in `test/known` shows what remains, and is expected to fail.
+**Tests.** `TestDeploy/seeds`, `TestAnImagesFilesInRunAndInANewDataAreSeen`, `TestALinkedEtcBecomesAFolderWithTheSameFiles` and `TestFilesThatASandboxCoversAreNamed`. `containers/image_files_hidden.py` in `test/known` shows what remains, and is expected to fail.

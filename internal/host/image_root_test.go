@@ -63,6 +63,8 @@ func TestAnImagesFilesInRunAndInANewDataAreSeen(t *testing.T) {
 	require.Equal(t, ".b\nseeds", afterABoot("mkdir -p /data/.tidewell-seed/copy/part"), "an interrupted copy begins again")
 	require.Equal(t, "seeds", afterABoot("rm /data/.b; mkdir /data/.tidewell-seed"), "but not in a volume that has been used since")
 	require.Equal(t, "rest\nseeds", afterABoot("mkdir -p /data/.tidewell-seed/whole/rest"), "an interrupted move goes on")
+	afterABoot("mkdir -p /data/.tidewell-seed/whole; echo image >/data/.tidewell-seed/whole/taken; echo app >/data/taken")
+	require.Equal(t, "app", s.mustRun("cat /data/taken"), "and replaces nothing")
 }
 
 func TestAnImagesShellIsAskedWhetherItKeepsDottedNames(t *testing.T) {
