@@ -1,7 +1,6 @@
 package host
 
 import (
-	"context"
 	"errors"
 	"os"
 	"os/exec"
@@ -36,35 +35,14 @@ func putFile(t *testing.T, path, content string) {
 	require.NoError(t, errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), os.WriteFile(path, []byte(content), 0o755)))
 }
 
-func TestAnImagesFilesInRunAndInANewDataAreSeen(t *testing.T) {
+func TestAnImagesFilesInRunAreSeen(t *testing.T) {
 	t.Parallel()
-	root := imageWith(t, "/bin/sh", "/bin/cat", "/bin/rm", "/bin/ls", "/bin/mkdir")
-	for _, path := range []string{"/run/a", "/data/.b", "/data/seeds/c"} {
-		putFile(t, root+path, path)
-	}
+	root := imageWith(t, "/bin/sh", "/bin/cat")
+	putFile(t, root+"/run/a", "from the image, ")
 	s := newStack(t, newHost(t, Options{}), root).withDatabase()
-	isFirst, isNew := false, true
 	s.spec.Release.OwnRoot = true
-	s.spec.IsFirstBundle = func(string) bool { return isFirst }
-	s.spec.DataIsNew = func(context.Context) (bool, error) { return isNew, nil }
 	s.restart()
-	require.Empty(t, s.mustRun("ls -A /data"), "a later release's deploy may yet fail")
-
-	isFirst = true
-	require.Equal(t, "/run/a/data/.b/data/seeds/c+tidewell", s.mustRun("echo -n + >>/data/seeds/c; cat /run/a /data/.b /data/seeds/c /etc/hostname"))
-
-	isNew = false
-	afterABoot := func(script string) string {
-		s.mustRun(script)
-		s.restart()
-		return s.mustRun("ls -A /data")
-	}
-	require.Empty(t, afterABoot("rm -r /data/.b /data/seeds"), "what the app has deleted stays so")
-	require.Equal(t, ".b\nseeds", afterABoot("mkdir -p /data/.tidewell-seed/copy/part"), "an interrupted copy begins again")
-	require.Equal(t, "seeds", afterABoot("rm /data/.b; mkdir /data/.tidewell-seed"), "but not in a volume that has been used since")
-	require.Equal(t, "rest\nseeds", afterABoot("mkdir -p /data/.tidewell-seed/whole/rest"), "an interrupted move goes on")
-	afterABoot("mkdir -p /data/.tidewell-seed/whole; echo image >/data/.tidewell-seed/whole/taken; echo app >/data/taken")
-	require.Equal(t, "app", s.mustRun("cat /data/taken"), "and replaces nothing")
+	require.Equal(t, "from the image, tidewell", s.mustRun("cat /run/a /etc/hostname"))
 }
 
 func TestAnImagesShellIsAskedWhetherItKeepsDottedNames(t *testing.T) {

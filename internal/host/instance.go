@@ -38,7 +38,6 @@ type Instance struct {
 	// sleepMu is held by Freeze, Save and Thaw. It comes before mu.
 	sleepMu   sync.Mutex
 	staging   staging
-	seeding   seeding
 	trialTurn chan struct{} // holds a token while a backup is tried
 
 	mu        sync.Mutex

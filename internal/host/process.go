@@ -29,13 +29,12 @@ type program struct {
 	volume    app.Part // whose volume is at /data, if any
 	appDir    string   // the node's folder that is at /app, if any
 	imageRoot string
-	bundle    string // the digest of appDir or imageRoot
 	pool      string // see sandbox.Tenant
 	version   int
 }
 
 func appProgram(s service.Service, source string, release app.Release, bundleDir string) program {
-	p := program{Service: s, source: source, volume: app.Web, bundle: release.Bundle, version: release.Version}
+	p := program{Service: s, source: source, volume: app.Web, version: release.Version}
 	if release.OwnRoot {
 		p.imageRoot = bundleDir
 	} else {
@@ -147,9 +146,6 @@ func (p *process) boot(ctx context.Context) error {
 	cmd, err := command(p.cell, p.Service, p.in.uid, p.output.File)
 	if err != nil {
 		return p.blame(err)
-	}
-	if err := p.seedData(ctx); err != nil {
-		return err
 	}
 	if err := p.attachVolume(ctx); err != nil {
 		return err

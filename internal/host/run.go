@@ -59,9 +59,6 @@ func (in *Instance) runGuest(ctx context.Context, program program, stdin io.Read
 	if err != nil {
 		return 0, err
 	}
-	if err := proc.seedData(ctx); err != nil {
-		return 0, err
-	}
 	if err := proc.attachVolume(ctx); err != nil {
 		return 0, err
 	}

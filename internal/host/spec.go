@@ -33,10 +33,6 @@ type Spec struct {
 	Likely []app.Part
 	// NewDatabase says that the database's volume was empty. It only decides how fast a boot makes the cluster.
 	NewDatabase bool
-	// IsFirstBundle reports whether those are the files of the app's first release. It may be nil; if not, neither is DataIsNew.
-	IsFirstBundle func(digest string) bool
-	// DataIsNew reports whether nothing has ever been written to /data.
-	DataIsNew func(context.Context) (bool, error)
 
 	// Volume returns the folder of a durable part's volume, whose root must belong
 	// to uid. It may block until the epoch is ours, and is called for each

@@ -21,8 +21,8 @@ func (s *session) spec(release app.Release, bundleDir string) host.Spec {
 		Volume: func(ctx context.Context, part app.Part, uid int) (string, error) {
 			return s.mountVolume(ctx, part, uid, release.Limits.DiskBytes)
 		},
-		CheckpointDue: s.mounts[app.DB].churn.AwaitDue, IsFirstBundle: s.isFirstBundle, DataIsNew: s.dataIsNew,
-		Unlimit: s.unlimit, NewDatabase: s.before.DBWritten == 0, HasStaging: s.hasStaging, DataFileBytes: s.dataFileBytes, CloseIdle: s.pool.CloseIdle,
+		CheckpointDue: s.mounts[app.DB].churn.AwaitDue,
+		Unlimit:       s.unlimit, NewDatabase: s.before.DBWritten == 0, HasStaging: s.hasStaging, DataFileBytes: s.dataFileBytes, CloseIdle: s.pool.CloseIdle,
 		Gate: func(ctx context.Context) error {
 			s.calledOut.Store(true)
 			if err := s.awaitClaim(ctx); err != nil {
@@ -34,19 +34,6 @@ func (s *session) spec(release app.Release, bundleDir string) host.Spec {
 			return s.manager.Standby.FetchBlock(ctx, s.id, part, ref, block, s.manager.Replicas(s.id))
 		},
 	}
-}
-
-func (s *session) isFirstBundle(digest string) bool {
-	releases := s.tenure.Machine().State().Releases
-	return len(releases) == 0 || releases[0].Version == 1 && releases[0].Bundle == digest
-}
-
-func (s *session) dataIsNew(ctx context.Context) (bool, error) {
-	if err := s.awaitClaim(ctx); err != nil {
-		return false, err
-	}
-	err := s.flushVolume(ctx, app.Web)
-	return s.tenure.Machine().State().DataWritten == 0, err
 }
 
 func (s *session) awaitClaim(ctx context.Context) error {

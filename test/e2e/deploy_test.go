@@ -28,7 +28,6 @@ func TestDeploy(t *testing.T) {
 		"lazy":      noStartWaitsForARequest,
 		"input":     badInputIsExplained,
 		"image":     imageBringsItsOwnRoot,
-		"seeds":     anImagesDataIsCopiedOnceAndNeverComesBack,
 		"dotted":    aVariableThatTheShellWouldDropIsRefused,
 	})
 }
@@ -207,4 +206,9 @@ func badInputIsExplained(t *testing.T, c *harness.Cluster, name string) {
 	answer, err := io.ReadAll(conn)
 	require.NoError(t, err)
 	require.Regexp(t, `(?s)^HTTP/1.1 413 .*\.tidewellignore`, string(answer))
+}
+
+func aVariableThatTheShellWouldDropIsRefused(t *testing.T, c *harness.Cluster, app string) {
+	c.Deploy(app, siteFolder(t, nil), "--no-start")
+	require.Contains(t, c.Refused("env", "set", app, "spring.profile=live"), "would drop")
 }

@@ -38,20 +38,15 @@ func withLayer(t *testing.T, base v1.Image, files map[string]string) v1.Image {
 	return image
 }
 
-func imageProgram(t *testing.T) string {
+func imageBringsItsOwnRoot(t *testing.T, c *harness.Cluster, app string) {
 	dir := harness.TempDir(t)
 	build := exec.Command("go", "build", "-ldflags=-s", "-o", dir, "./testdata/imageapp")
 	build.Env = append(os.Environ(), "CGO_ENABLED=0")
 	require.NoError(t, build.Run())
 	program, err := os.ReadFile(filepath.Join(dir, "imageapp"))
 	require.NoError(t, err)
-	return string(program)
-}
-
-func imageBringsItsOwnRoot(t *testing.T, c *harness.Cluster, app string) {
-	dir := harness.TempDir(t)
 	first, err := mutate.Config(
-		withLayer(t, empty.Image, map[string]string{"opt/bin/serve": imageProgram(t), "srv/page": "first", "srv/removed": ""}),
+		withLayer(t, empty.Image, map[string]string{"opt/bin/serve": string(program), "srv/page": "first", "srv/removed": ""}),
 		v1.Config{Entrypoint: []string{"serve"}, Cmd: []string{"arg"}, Env: []string{"PATH=/opt/bin", "A=image", "B=image"}, WorkingDir: "/srv"})
 	require.NoError(t, err)
 	server := httptest.NewServer(registry.New(registry.Logger(log.New(io.Discard, "", 0))))
@@ -72,36 +67,4 @@ func imageBringsItsOwnRoot(t *testing.T, c *harness.Cluster, app string) {
 	require.Equal(t, "2 second [arg] imageuser false false", c.Get(c.Nodes[2], app, "/").Body)
 
 	c.Tidewell("backup", app, filepath.Join(dir, "backup")) // with the node's tools, as the image has none
-}
-
-func anImagesDataIsCopiedOnceAndNeverComesBack(t *testing.T, c *harness.Cluster, app string) {
-	program := imageProgram(t)
-	imageWith := func(file string) string {
-		image, err := mutate.Config(withLayer(t, empty.Image, map[string]string{"serve": program, file: ""}), v1.Config{Cmd: []string{"/serve"}})
-		require.NoError(t, err)
-		saved := filepath.Join(harness.TempDir(t), "site.tar")
-		require.NoError(t, tarball.WriteToFile(saved, name.MustParseReference("site"), image))
-		return saved
-	}
-	take := func(app string) string { return c.GetPatiently(c.Nodes[0], app, "/take").Body }
-	seeded := imageWith("data/seed")
-	c.Tidewell("deploy", app, "--image", seeded)
-	require.Equal(t, "seed", take(app))
-	backup := backUp(t, c, app)
-	c.Sleep(app)
-	c.Tidewell("restart", app)
-	require.Empty(t, take(app), "after a boot")
-
-	c.Tidewell("deploy", "restored", "--image", seeded, "--no-start")
-	c.Tidewell("restore", "restored", backup, "--yes")
-	require.Empty(t, take("restored"), "the backup has no such file")
-
-	c.Tidewell("deploy", "later", "--image", imageWith("srv/page"))
-	c.Tidewell("deploy", "later", "--image", seeded)
-	require.Empty(t, take("later"), "the earlier version ran on this volume meanwhile")
-}
-
-func aVariableThatTheShellWouldDropIsRefused(t *testing.T, c *harness.Cluster, app string) {
-	c.Deploy(app, siteFolder(t, nil), "--no-start")
-	require.Contains(t, c.Refused("env", "set", app, "spring.profile=live"), "would drop")
 }

@@ -202,24 +202,6 @@ drop_dump() { remove "$STAGING/dump"; }
 
 drop_staging() { remove "$STAGING"; }
 
-# Copies /app to a /data that is empty, and new if $1 is true. While its folder is there, it is unfinished. It replaces nothing.
-seed_data() {
-	local work=/data/.tidewell-seed path
-	if "$1" && [ -z "$(ls -A /data)" ]; then mkdir "$work"; fi
-	[ -d "$work" ] || return 0
-	if [ "$(ls -A /data)" = "${work##*/}" ] && [ ! -d "$work/whole" ]; then
-		remove "$work/copy"
-		cp --recursive --no-dereference --preserve=mode,timestamps,links /app/. "$work/copy" || { remove "$work/copy" && exit 1; }
-		sync "$work"
-		mv "$work/copy" "$work/whole"
-	fi
-	shopt -s dotglob nullglob
-	for path in "$work"/whole/*; do
-		[ -e "/data/${path##*/}" ] || [ -L "/data/${path##*/}" ] || mv --no-clobber "$path" /data
-	done
-	remove "$work"
-}
-
 # These have the database's volume. The next boot acts on what they leave.
 
 # Prints the system identifier, which is the first field.

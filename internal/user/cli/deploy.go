@@ -119,9 +119,6 @@ func (v *deployVerb) uploadImage(ctx context.Context, api *client.Client, p proj
 	}
 	fmt.Fprintln(os.Stderr, "Reading image", v.Image)
 	code.Bundle, err = api.Upload(ctx, image.Pack, showProgress())
-	if image.HasData {
-		fmt.Fprintln(os.Stderr, "The image's files in /data reach the volume only in an app's first release, and are hidden otherwise.")
-	}
 	for _, folder := range image.Hidden {
 		fmt.Fprintf(os.Stderr, "The app will not see the image's files in %s, where it gets a folder of its own: keep them elsewhere.\n", folder)
 	}

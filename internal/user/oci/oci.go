@@ -33,8 +33,6 @@ type Image struct {
 	WorkDir string
 	// Hidden lists, after Pack, the folders whose files the app will not see.
 	Hidden []string
-	// HasData says, after Pack, that there are files for a new app's /data.
-	HasData bool
 
 	layers v1.Image
 }
@@ -121,8 +119,5 @@ func (i *Image) Pack(w io.Writer) error {
 	files.unlink("etc")
 	files.unlink("run")
 	i.Hidden = files.hidden()
-	if data := files.root.children["data"]; data != nil {
-		i.HasData = data.holdsFiles()
-	}
 	return bundle.Write(w, files.write)
 }

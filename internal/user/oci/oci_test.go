@@ -134,7 +134,7 @@ func TestADamagedImageFileIsRefused(t *testing.T) {
 
 func TestFilesThatASandboxCoversAreNamed(t *testing.T) {
 	for layers, want := range map[string][]string{
-		"data/seeds/a=1 run/a=1 tmp/empty= etc/a=1": nil,
+		"data/seeds/a=1 run/a=1 tmp/empty= etc/a=1": {"/data"},
 		"srv/a=1 data->/srv tmp/a=1":                {"/data", "/tmp"},
 	} {
 		image := imageOf(t, layers)

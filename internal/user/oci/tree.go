@@ -208,8 +208,7 @@ func (t *tree) unlink(name string) {
 // hidden returns the folders with files that a sandbox covers with its own.
 func (t *tree) hidden() (folders []string) {
 	for _, name := range []string{"data", "tmp"} {
-		folder, err := t.folder(name, false)
-		if copied := name == "data" && folder == t.root.children[name]; err == nil && !copied && folder.holdsFiles() {
+		if folder, err := t.folder(name, false); err == nil && folder.holdsFiles() {
 			folders = append(folders, "/"+name)
 		}
 	}

@@ -10,24 +10,11 @@ import (
 
 func main() {
 	visits := 0
-	log.Fatal(http.ListenAndServe(":"+os.Getenv("PORT"), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == "/take" {
-			takeData(w)
-			return
-		}
+	log.Fatal(http.ListenAndServe(":"+os.Getenv("PORT"), http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		visits++
 		page, _ := os.ReadFile("page")
 		_, removed := os.Stat("removed")
 		_, shell := os.Stat("/bin/sh")
 		fmt.Fprint(w, visits, " ", string(page), " ", os.Args[1:], " ", os.Getenv("A"), os.Getenv("B"), " ", removed == nil, shell == nil)
 	})))
-}
-
-// takeData names the files in /data, and removes them.
-func takeData(w http.ResponseWriter) {
-	entries, _ := os.ReadDir("/data")
-	for _, entry := range entries {
-		fmt.Fprint(w, entry.Name())
-		_ = os.Remove("/data/" + entry.Name())
-	}
 }
