@@ -207,7 +207,7 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [env-list-reads-back](bug-env-list-reads-back.md) | B | What `env list` printed did not always read back as the same variables | Fixed |
 | [goodbye-is-cut](bug-goodbye-is-cut.md) | B | What an app sent on an upgraded connection as it was stopped was cut by a reset | Fixed |
 | [ignored-files-uploaded](bug-ignored-files-uploaded.md) | B | Patterns in `.tidewellignore` uploaded files that git would leave out, and left out some that it would keep | Fixed |
-| [image-files-hidden](bug-image-files-hidden.md) | B | An image's files in `/tmp`, and those in `/data` unless it is a plain folder of the app's first release, are hidden from the app, and `deploy` only says so | Partly fixed |
+| [image-files-hidden](bug-image-files-hidden.md) | B | An image's files in `/data` and `/tmp` are hidden from its app, and `deploy` only says so | Partly fixed |
 | [old-node-misreads-image](bug-old-node-misreads-image.md) | B | During an upgrade, an old node woke a new image wrongly | Fixed |
 | [refused-write-readable](bug-refused-write-readable.md) | B | On a busy node, a write that a full volume had refused could still be read | Fixed |
 | [rolled-back-node-founds](bug-rolled-back-node-founds.md) | B | A first node on an old copy of its disk could found a second cluster, just after its neighbours had found it out | Fixed |
