@@ -134,6 +134,10 @@ func (realScheduler) Ticket() func() { return func() {} }
 func (realScheduler) Go(run func())  { go run() }
 
 func (realScheduler) After(d time.Duration, run func()) func() {
+	if d <= 0 { // under synctest, timers that are due as they are made can crash the race detector (go.dev/issue/78156)
+		go run()
+		return func() {}
+	}
 	timer := time.AfterFunc(d, run)
 	return func() { timer.Stop() }
 }
