@@ -295,6 +295,7 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [deep-image](bug-deep-image.md) | C11 | A container image with one very deep path makes the client run out of memory | Fixed |
 | [domain-unlisted](bug-domain-unlisted.md) | C11 | Adding and removing a domain at once can leave it served but not listed | Fixed |
 | [dropped-lines-uncounted](bug-dropped-lines-uncounted.md) | C11 | Log lines that are dropped just before a sleep are not counted | Fixed |
+| [due-timers-crash-race-detector](bug-due-timers-crash-race-detector.md) | C11 | The tests of `internal/store/group` crashed now and then with a segmentation fault | Fixed |
 | [far-wake](bug-far-wake.md) | C11 | A `wake-at` at the end of the year 9999 makes `status` fail while the app sleeps | Fixed |
 | [fault-tests-loosened](bug-fault-tests-loosened.md) | C11 | Three tests were changed with no second reader, and one had been loosened | Fixed |
 | [last-wake-untrue](bug-last-wake-untrue.md) | C11 | The dashboard could show an older wake as the last one, or a wake with the wrong time | Fixed |
