@@ -45,6 +45,3 @@ One more failure was the product's: see [a second cluster](bug-rolled-back-node-
 
 `TestKillEachPart`, in `test/faults`, once waited in vain to see a killed Redis as stopped. That state lasted under 100 ms, until the app's client connected again and so booted it.
 The app is now paused from the kill until the state has been seen.
-
-`test/chaos` usually takes 150 s, and once took 437 s on an idle machine. Its tests go on making faults until every kind of call has been answered, and gave up after 480 s. They now go on for 30 minutes;
-the workload and every check are the same. The likely laggard is the fill of two volumes at 200 IOPS between power cuts, which has been slow before. That run's log was not kept, so the wait is still left to chance.

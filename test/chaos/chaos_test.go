@@ -81,9 +81,6 @@ func (r run) hasSeen(faults int, promises []string) bool {
 	return !slices.ContainsFunc(check.Run(record).Verdicts, func(v check.Verdict) bool { return v.Cases == 0 && slices.Contains(promises, v.Promise) })
 }
 
-// longestLoad is no deadline of the product's. A fill needs a gap between faults, and gets one by chance.
-const longestLoad = 15 * harness.Patience
-
 // untilSeen ends the load by what has happened, not by the clock: on a busy machine one fault can take half a minute.
 func (r run) untilSeen(t *testing.T, faults int, promises []string) (output string, err error) {
 	t.Helper()
@@ -95,7 +92,7 @@ func (r run) untilSeen(t *testing.T, faults int, promises []string) (output stri
 		defer close(ended)
 		err = r.Wait()
 	}()
-	assert.Eventually(t, func() bool { return wait.Closed(ended) || r.hasSeen(faults, promises) }, longestLoad, pollEvery)
+	assert.Eventually(t, func() bool { return wait.Closed(ended) || r.hasSeen(faults, promises) }, 4*harness.Patience, pollEvery)
 	_ = r.Process.Signal(os.Interrupt) // it may have failed already
 	<-ended
 	return text.String(), err
