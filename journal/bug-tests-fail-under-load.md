@@ -1,4 +1,4 @@
-# Some tests can fail on a busy machine, and the chaos tests have come close to their time limit on an idle one.
+# Some tests can fail on a very busy machine.
 
 Status: partly fixed. Rank C11.
 
@@ -16,6 +16,11 @@ The last two run only in `make test-long`, and are unchanged.
 At a load of 150 to 290 on 32 cores, four tests of `test/chaos` failed on unanswered requests, deadlines and booted stacks, though no write was lost, doubled or stale.
 `TestUnusableImageGivesAColdStart` took 11.4 s of its 10, and `TestNameOfALostAppCanBeFreed` found the directory too slow. Their limits are the product's promises, and are unchanged.
 
-**One slow run on an idle machine is not explained.** `test/chaos` usually takes 150 s, and once took 437 s. Its tests make faults until every kind of call has been answered, and fail after 480 s.
-The fill of two volumes at 200 IOPS between power cuts has been slow before, but that run's log was not kept, and it may have been a stall of the product's.
-We raised the limit to 30 minutes, and took that back when a second reader, a model, found it looser: the limit is the test's main bound on progress. Next, run it with `-v` until it is slow, and see which call is missing.
+**The chaos tests came close to their limit by chance: fixed.** `test/chaos` usually took 150 s, and once took 437 s on an idle machine. Its tests make faults until every kind of call has been answered, and fail after 480 s.
+We first raised the limit to 30 minutes, and took that back when a second reader, a model, found it looser: the limit is the test's main bound on progress, and the cause might have been a stall of the product's.
+
+It was not. A fill of two volumes takes up to 17 s, and the tests kill every node about that often. In a six-minute record, 5 of 40 fills were answered, with up to 120 s between them. Each of the others ended at a fault, or met one in force.
+Then a run of `TestPromisesHoldUnderFaults` took 460 s, and its report had exactly one answered fill, at the end. So we had also guessed the wrong test: it was not the slow disks.
+
+Now, after 12 fills in a row are cut off, the faults wait until one is answered or 12 more are not. Limits, seeds and conditions are unchanged, and so is a run that has no such streak.
+With all nodes losing power every second or two, no fill was answered in 130 s before, and four were in 240 s after (with a streak of 16).

@@ -66,6 +66,8 @@ type Load interface {
 	Busy() []string
 	// Drain empties a node and lets it fill again, unless the run drains none.
 	Drain(ctx context.Context, node string)
+	// LetFill waits for a fill of the volumes, if a long run of them has been cut off.
+	LetFill(ctx context.Context)
 }
 
 // driver is all the clients of one run.
@@ -82,6 +84,8 @@ type driver struct {
 	lastID atomic.Int64
 	// copies maps a request's ID to the call that its outbound copy will complete.
 	copies sync.Map
+	// missedFills counts the fills since the last that was answered.
+	missedFills atomic.Int64
 	// draining is held from a drain to its undoing.
 	draining sync.Mutex
 }

@@ -28,6 +28,9 @@ const (
 	// writesPerKey bounds the history that is searched for one linearization.
 	writesPerKey    = 2000
 	filledDiskBytes = 128 << 20
+	// A fill can take longer than the gaps between faults. After mostMissedFills in a row,
+	// the faults wait until one is answered, or sparedFills more are not.
+	mostMissedFills, sparedFills = 12, 12
 )
 
 var mix = []witness.Op{
@@ -78,8 +81,21 @@ func (d *driver) visit(ctx context.Context, random *rand.Rand, s *stack, leastRe
 func (d *driver) fillVolumes(ctx context.Context, random *rand.Rand, s *stack) {
 	repeat(ctx, random, d.opts.FillEvery, func(context.Context) {
 		via := Pick(random, d.nodes)
-		d.send(via, d.newCall(s, via, witness.Fill))
+		call := d.newCall(s, via, witness.Fill)
+		if d.send(via, call); call.Acknowledged() {
+			d.missedFills.Store(0)
+		} else {
+			d.missedFills.Add(1)
+		}
 	})
+}
+
+func (d *driver) LetFill(ctx context.Context) {
+	for d.missedFills.Load()%(mostMissedFills+sparedFills) >= mostMissedFills {
+		if !wait.For(ctx, 100*time.Millisecond) {
+			return
+		}
+	}
 }
 
 func (d *driver) newCall(s *stack, via *entrance, op witness.Op) *history.Call {

@@ -121,6 +121,7 @@ type Scheduler interface {
 	Now() time.Time
 	Go(run func())
 	// After calls run on a goroutine of its own, unless cancel is called first.
+	// Work that is due at once cannot be cancelled.
 	After(d time.Duration, run func()) (cancel func())
 	// Ticket is taken before a wait, and resume is called after it, so that a simulation
 	// can put in order the goroutines that one event wakes.

@@ -129,6 +129,7 @@ func (c *Cluster) Break(ctx context.Context, plan Plan, seed uint64, load chaos.
 		if err := s.rejoin(faults[kinds[turn%len(kinds)]](s)); err != nil {
 			return fmt.Errorf("%s %s: %w", kinds[turn%len(kinds)], s.victim.Name, err)
 		}
+		load.LetFill(ctx)
 	}
 	return c.crashed()
 }
