@@ -301,7 +301,7 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [last-wake-untrue](bug-last-wake-untrue.md) | C11 | The dashboard could show an older wake as the last one, or a wake with the wrong time | Fixed |
 | [logs-lost-in-drain](bug-logs-lost-in-drain.md) | C11 | What an app logged on a node is gone from `logs` once that node is drained | Fixed |
 | [status-untrue](bug-status-untrue.md) | C11 | `status` and the dashboard could call a failing app awake or stopped | Fixed |
-| [tests-fail-under-load](bug-tests-fail-under-load.md) | C11 | Some tests can fail on a busy machine, and the chaos tests have come close to their time limit on an idle one | Partly fixed |
+| [tests-fail-under-load](bug-tests-fail-under-load.md) | C11 | Some tests can fail on a very busy machine | Partly fixed |
 | [tests-left-to-chance](bug-tests-left-to-chance.md) | C11 | Some tests failed by chance, or by the machine's load | Fixed |
 | [two-nodes-one-name](bug-two-nodes-one-name.md) | C11 | `prepare-reboot` and `drain --undo` acted on either of two nodes that had one name | Fixed |
 | [wake-not-taken-back](bug-wake-not-taken-back.md) | C11 | An app that removes its `wake-at` can be woken all the same | Fixed |
