@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
+	"tidewell/internal/engine/image"
 	"tidewell/internal/wait"
 )
 
@@ -106,4 +107,17 @@ func TestAStopThatLosesTheKeysSaysSo(t *testing.T) {
 	left := s.stopCache()
 	require.True(t, left.DataLost)
 	require.Contains(t, left.Note, "it left without saving")
+}
+
+func TestACacheThatCannotLoadItsKeysStartsEmptyAndSaysSo(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	fromALaterRedis := strings.NewReader("REDIS9999\xff")
+	ref, err := image.WriteStream(s.context(), s.host.ImageDir(s.spec.ID, app.Cache), fromALaterRedis, s.imageOptions(app.Cache))
+	require.NoError(t, err)
+	s.spec.Sealed.Parts = map[app.Part]SealedPart{app.Cache: {Image: ref, DataOnly: true, Note: "it was stopped cleanly"}}
+	s.restart()
+	require.NoError(t, s.Ensure(s.context(), app.Cache))
+	require.Contains(t, s.Parts()[app.Cache].Note, "its saved data was unusable")
+	require.NoError(t, s.redis("SET", "key", "new").Err())
 }

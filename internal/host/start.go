@@ -155,7 +155,12 @@ func (s *start) run(ctx context.Context, ahead *rebuild) (*process, error) {
 	if err := spent(); err != nil {
 		return nil, err
 	}
-	return s.boot(ctx)
+	proc, err := s.boot(ctx)
+	if err != nil && ctx.Err() == nil && s.sealed.DataOnly { // a later Redis may have written it
+		s.giveUpData(err)
+		return s.boot(ctx)
+	}
+	return proc, err
 }
 
 // findBundle gets the app's files if the instance began without them. If they are not to be had, the image
@@ -292,9 +297,13 @@ func (s *start) loadData(ctx context.Context, proc *process) {
 	})
 	if err != nil {
 		proc.removeDataFile()
-		s.note = "its saved data was unusable: " + err.Error()
-		s.in.log.Printf("%s starts empty because %s", s.name, s.note)
+		s.giveUpData(err)
 	}
+}
+
+func (s *start) giveUpData(why error) {
+	s.sealed, s.note = SealedPart{}, "its saved data was unusable: "+why.Error()
+	s.in.log.Printf("%s starts empty because %s", s.name, s.note)
 }
 
 // turnCallersAway ends the connections that wait for a part which failed to start,

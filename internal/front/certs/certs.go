@@ -99,7 +99,7 @@ func (s *Source) StartACME(dir *directory.Directory, httpPort, httpsPort int, se
 
 // TLSConfig returns a server's configuration.
 func (s *Source) TLSConfig() *tls.Config {
-	return &tls.Config{GetCertificate: s.certificate, NextProtos: []string{"h2", "http/1.1", challengeProtocol}}
+	return &tls.Config{GetCertificate: s.certificate, NextProtos: []string{"h2", "http/1.1", "http/1.0", challengeProtocol}}
 }
 
 // StartingTLSConfig is for HTTP/1 on a node that has not joined its cluster, where issued certificates are kept.

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"sync/atomic"
 
 	"tidewell/internal/duplex"
@@ -116,7 +117,7 @@ func (l *secureListener) shakeHands(secure *tls.Conn) {
 	defer cancel()
 	var conn net.Conn = secure // the server meets a failed handshake's error again, and reports it
 	if secure.HandshakeContext(ctx) == nil {
-		if protocol := secure.ConnectionState().NegotiatedProtocol; protocol == "" || protocol == "http/1.1" {
+		if protocol := secure.ConnectionState().NegotiatedProtocol; protocol == "" || strings.HasPrefix(protocol, "http/1.") {
 			conn = secureClientConn{&clientConn{Conn: secure}}
 		}
 	}

@@ -13,13 +13,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"tidewell/internal/front/certs"
 	"tidewell/internal/front/proxy"
 )
 
 // overTLS serves the rig's entry with TLS too, and returns its address and a client's configuration.
 func (r *rig) overTLS() (string, *tls.Config) {
 	keys := httptest.NewUnstartedServer(nil)
-	keys.TLS = &tls.Config{NextProtos: []string{"h2", "http/1.1"}}
+	keys.TLS = &tls.Config{NextProtos: (&certs.Source{}).TLSConfig().NextProtos}
 	keys.StartTLS()
 	keys.Close()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -61,14 +62,17 @@ func TestAClientThatHalfClosesGetsOnlyItsAnswers(t *testing.T) {
 		w.Header().Set("Date", "today")
 	})
 	addr, config := r.overTLS()
-	secure, err := tls.Dial("tcp", addr, config)
-	require.NoError(t, err)
-	defer secure.Close()
-	require.NoError(t, secure.SetDeadline(time.Now().Add(time.Minute)))
 	clients := []interface {
 		io.ReadWriter
 		CloseWrite() error
-	}{r.send(""), secure}
+	}{r.send("")}
+	for _, config.NextProtos = range [][]string{nil, {"http/1.1"}, {"http/1.0"}} {
+		secure, err := tls.Dial("tcp", addr, config.Clone())
+		require.NoError(t, err, config.NextProtos)
+		defer secure.Close()
+		require.NoError(t, secure.SetDeadline(time.Now().Add(time.Minute)))
+		clients = append(clients, secure)
+	}
 	for _, client := range clients {
 		fmt.Fprintf(client, getHead+getHead, "/", "/")
 		require.NoError(t, client.CloseWrite())

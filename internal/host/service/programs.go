@@ -5,11 +5,11 @@ package service
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strconv"
-	"strings"
 )
 
 // Programs says where the database and the cache are installed.
@@ -74,7 +74,10 @@ func (p Programs) Dirs() []string {
 func PostgresModules(server string) string {
 	prefix := filepath.Dir(filepath.Dir(server))
 	for _, dir := range []string{prefix + "/lib/postgresql", prefix + "/lib"} {
-		if _, err := os.Stat(dir + "/plpgsql.so"); err == nil && strings.Contains(dir, "/postgresql") {
+		if _, err := os.Stat(dir + "/plpgsql.so"); err != nil {
+			continue
+		}
+		if libraries, _ := fs.Glob(os.DirFS(dir), "*.so.*"); len(libraries) == 0 {
 			return dir
 		}
 	}
