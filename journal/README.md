@@ -231,6 +231,7 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [undrain-undone](bug-undrain-undone.md) | C4 | A delayed poll of `drain` undid `drain --undo` | Fixed |
 | [drain-without-standby](bug-drain-without-standby.md) | C5 | With `--no-standby`, a drain throws away sleeping stacks' memory and caches | Fixed |
 | [hand-over-misses-images](bug-hand-over-misses-images.md) | C5 | A drain beside a restart or another drain can boot a stack and empty its cache, although whole images exist | Fixed |
+| [later-redis-loses-keys](bug-later-redis-loses-keys.md) | C5 | A cache that a planned stop saved is lost if it next boots on a node with an earlier Redis, though `prepare-reboot` succeeded | Partly fixed |
 | [missed-seal-boots](bug-missed-seal-boots.md) | C5 | A replica that had missed the last seal booted the stack, and lost its cache | Fixed |
 | [prepare-reboot-skips](bug-prepare-reboot-skips.md) | C5 | `prepare-reboot` can skip a stack without saying so | Fixed |
 | [redis-refuses-shutdown](bug-redis-refuses-shutdown.md) | C5 | A Redis that is busy or has a password loses all keys at a clean stop, and `prepare-reboot` still reports success | Fixed |
@@ -317,8 +318,10 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [grant-fails-backup](bug-grant-fails-backup.md) | C | A backup fails if `GRANT` or `REVOKE` is run on a schema during each of its three dumps | Partly fixed |
 | [h2-answer-ends-late](bug-h2-answer-ends-late.md) | C | A response to an open HTTP/2 request ended 30 s after the app had closed | Fixed |
 | [h2-answer-waits-for-upload](bug-h2-answer-waits-for-upload.md) | C | Over HTTP/2, an answer below 300 does not end while the app keeps its connection and has stopped reading the upload | Open |
+| [http10-over-tls](bug-http10-over-tls.md) | C | `curl --http1.0` could not connect over HTTPS | Fixed |
 | [hyphens-get-no-certificate](bug-hyphens-get-no-certificate.md) | C | An app with a name such as `my--shop` was deployed, and never got a certificate | Fixed |
 | [joining-node-speaks-no-tls](bug-joining-node-speaks-no-tls.md) | C | A node that waits for its cluster fails the handshake, where it should answer 503, for a name whose issued certificate it has never served | Partly fixed |
+| [own-postgres-folder](bug-own-postgres-folder.md) | C | A PostgreSQL of one's own in a folder such as `/opt/postgresql-17` did not boot | Fixed |
 | [rebalance-ends-commands](bug-rebalance-ends-commands.md) | C | A move that only evened out load ended a command, a migration, a backup or a restore after 30 s | Fixed |
 | [restore-locked-out](bug-restore-locked-out.md) | C | A restore could not replace a database that let nobody in | Fixed |
 | [run-under-nohup](bug-run-under-nohup.md) | C | `nohup tidewell run` from a terminal failed with "bad file descriptor" | Fixed |

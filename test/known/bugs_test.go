@@ -5,6 +5,7 @@ var bugs = []bug{
 	{"backups/endless_grants.py", "bug-grant-fails-backup.md", slow},
 	{"backups/neighbour_fails_backups.py", "bug-crowded-node-fails-backups.md", slow},
 	{"backups/restore_guesses_operator.py", "bug-restore-guesses-operator.md", slow},
+	{"cluster/later_redis_loses_keys.py", "bug-later-redis-loses-keys.md", slow},
 	{"cluster/takeover_loses_device.py", "bug-takeover-loses-device.md", slow},
 	{"cluster/two_back_after_power_loss.py", "bug-few-nodes-cannot-start.md", slow},
 	{"containers/dotted_variable_dropped.py", "bug-dotted-variable-dropped.md", slow},
