@@ -22,5 +22,6 @@ We first raised the limit to 30 minutes, and took that back when a second reader
 It was not. A fill of two volumes takes up to 17 s, and the tests kill every node about that often. In a six-minute record, 5 of 40 fills were answered, with up to 120 s between them. Each of the others ended at a fault, or met one in force.
 Then a run of `TestPromisesHoldUnderFaults` took 460 s, and its report had exactly one answered fill, at the end. So we had also guessed the wrong test: it was not the slow disks.
 
-Now, after 12 fills in a row are cut off, the faults wait until one is answered or 12 more are not. Limits, seeds and conditions are unchanged, and so is a run that has no such streak.
+Now, after 12 fills in a row are cut off, the faults wait until one is answered or 12 more are not. Limits, seeds and assertions are unchanged, and so is a run that has no such streak.
+A second reader, a model, accepted it, and named what is lost: the tests no longer need some fill to fit between two faults, so fills that became several times slower would pass. Chance decided that before.
 With all nodes losing power every second or two, no fill was answered in 130 s before, and four were in 240 s after (with a streak of 16).

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidewell/internal/cluster/peer"
+	"tidewell/internal/wait"
 )
 
 // copyGrace is how long a copied disk that lists no neighbour listens for one.
@@ -41,6 +42,24 @@ func (l *List) findWitnesses(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// callSeedless stands in for the probes of a node that is still starting, so that no seedless neighbour starts alone meanwhile.
+// It does not knock: a list that nobody has vouched for must not make a running cluster yield.
+func (l *List) callSeedless(ctx context.Context) {
+	for due := time.Now(); wait.For(ctx, time.Until(due)); {
+		due = time.Now().Add(knockGap)
+		n := l.neighbourhood()
+		addrs := slices.Clone(n.strays)
+		for _, id := range n.all() {
+			if l.firstHand(id).Seedless {
+				addrs = append(addrs, l.address(id))
+			}
+		}
+		calling, cancel := context.WithTimeout(ctx, seedlessGrace/2)
+		l.greetAll(calling, addrs, false)
+		cancel()
+	}
 }
 
 // meet greets the addresses, takes the lists of the members among them, and returns those that were silent.

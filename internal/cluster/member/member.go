@@ -182,6 +182,9 @@ func (cfg *Config) settleAddresses(bound *net.TCPAddr) error {
 }
 
 func (l *List) enter(ctx context.Context) error {
+	entering, done := context.WithCancel(l.ctx)
+	defer done()
+	l.loops.Go(func() { l.callSeedless(entering) })
 	if l.identity.get().Cluster == 0 {
 		if err := l.joinOrFound(ctx); err != nil {
 			return err

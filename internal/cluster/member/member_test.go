@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"net"
 	"os"
 	"path/filepath"
 	"sync"
@@ -138,6 +139,33 @@ func TestSeedlessNodeGivesUpASecondCluster(t *testing.T) {
 	require.ErrorIs(t, context.Cause(stray.Context()), ErrSecondCluster)
 	require.NoError(t, stray.Close())
 	requireAllSee(t, append(lists, start(t, cfgs[0])...), 3, 0)
+}
+
+func TestANodeThatWaitsForItsNeighboursKeepsCallingASeedlessOne(t *testing.T) {
+	cfgs := configs(t, 3, 1)
+	cfgs[0].Join = nil
+	lists := start(t, cfgs...)
+	requireAllSee(t, lists, 3, 0)
+	stop(t, lists...)
+	require.NoError(t, os.RemoveAll(cfgs[0].Dir))
+	switchedOff, err := net.Listen("tcp", cfgs[2].PeerAddr) // calls to it take all their time
+	require.NoError(t, err)
+	defer switchedOff.Close()
+
+	startInBackground(t, cfgs[1])
+	wiped, err := open(&cfgs[0])
+	require.NoError(t, err)
+	defer wiped.Close()
+	var lastCall time.Time
+	require.Eventually(t, func() (isWithinGrace bool) {
+		wiped.joining.mu.Lock()
+		defer wiped.joining.mu.Unlock()
+		if len(wiped.joining.sightings) > 0 {
+			isWithinGrace = time.Since(lastCall) < seedlessGrace
+			wiped.joining.sightings, lastCall = nil, time.Now()
+		}
+		return isWithinGrace
+	}, patience, time.Millisecond)
 }
 
 func TestCopyTakenWhileRunningIsCaught(t *testing.T) {
