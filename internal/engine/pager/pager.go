@@ -75,6 +75,7 @@ type Pager struct {
 	cancel      context.CancelCauseFunc
 	tasks       sync.WaitGroup
 	workingSet  sync.WaitGroup // the tasks that must end before the tree runs
+	fileReaders sync.WaitGroup // may wait in a fault of the tree's, until its userfaultfd is closed
 	watch       watch
 	readerTurns chan struct{}
 	mayRun      chan struct{} // closed by WaitWorkingSet
@@ -216,7 +217,7 @@ func (p *Pager) WaitWorkingSet(ctx context.Context) error {
 		if l := &p.layout.Spaces[i]; len(l.Patches)+len(l.Needed) > 0 {
 			p.beforeRunning(func() error { return errors.Join(o.space.patch(l.Patches), o.space.loadNeeded(l.Needed)) })
 		}
-		p.tasks.Go(func() {
+		p.fileReaders.Go(func() {
 			readAheadFiles(o.space.pid, p.layout.Spaces[i].FilePages)
 			if p.layout.Wakes > 0 { // a booted process has far more mapped than a request needs
 				mapFiles(o.space.pid, p.layout.Spaces[i].FilePages)
@@ -269,6 +270,7 @@ func (p *Pager) Close() {
 		for _, s := range p.tree.list() {
 			s.close()
 		}
+		p.fileReaders.Wait()
 		p.listener.Load().close()
 		p.server.release()
 		for _, o := range p.objects {
