@@ -119,3 +119,5 @@ Six Redmine requests at once take about 500 ms or more with no wake at all, on i
 - A refusal made the client seed that stack again, and count it as newly booted. So each refusal delayed the next storm by a whole first idle, 55 s in `small`. Only a new boot does that now.
 - The time that a new stack was held awake passed for a long rest, which mislabelled the first storm of the `--quick` run above.
 - Stacks drew their turns from one queue, so a sweep could end before its slowest app had had its collection.
+
+`05eb3e7` is the first commit that did the main job. It cannot start parts on Linux 6.18, but can on 7.3.

@@ -11,7 +11,7 @@ The easy way out was to call each caveat a limit. So whatever a better implement
 | X2 | A restart breaks no request off, or gives it 10 s | Text, and a limit: an endless stream would bar every restart |
 | X3 | `prepare-reboot` keeps caches, or may not | [Fixed](bug-missed-seal-boots.md) |
 | X4 | Sleeps and updates keep memory, or boot a part | Text: the promise names the exceptions of N23, and one that a [fix](bug-warm-app-cold-database.md) brought. Stops that emptied a cache are [fixed](bug-redis-refuses-shutdown.md) |
-| X5 | No call fails without a fault, or a hold ends in 503 | Fixed for drains and orderly stops. A refusal during a slow boot is a [known issue](bug-refusals-without-fault.md), and the promise names it |
+| X5 | No call fails without a fault, or a hold ends in 503 | Fixed for drains and orderly stops. A burst that finds no room to wait is a limit. A refusal during a slow boot is a [known issue](bug-refusals-without-fault.md), and the promise names it |
 | X6 | A damaged image never runs, or runs up to the bad block | Text: no program sees a damaged page. See N24 |
 | X7 | A bad copy of a release is fetched again, or gives 503 | [Fixed](bug-damaged-release.md) |
 | X8 | The 500 ms and the 10 s are promised, and missed | The promises stand, and are known issues: [500 ms](bug-wake-target-missed.md), [10 s](bug-slow-takeover.md). "Met" now says where |
@@ -42,10 +42,10 @@ The easy way out was to call each caveat a limit. So whatever a better implement
 | N15 | The wait counts from the end of a small body | Limit: until then the client sets the pace, and a refusal would blame the app for it |
 | N16 | Cuts, moves and restarts end open requests | Limit: a connection cannot move to another node |
 | N17 | "Machines that keep up" was not defined | Text: it is now. The late and silent stacks are N9 and N13 |
-| N18 | The cache is emptied with no crash | Fixed for [planned stops](bug-hand-over-misses-images.md). A [known issue](bug-starved-node-boots.md) for starved nodes and slow disks, and [another](bug-stop-all-loses-keys.md) for a stop of all nodes. A limit for a pause or a cut, which cannot be told from a crash |
+| N18 | The cache is emptied with no crash | Fixed for [planned stops](bug-hand-over-misses-images.md). Also for [a stop of all nodes](bug-stop-all-loses-keys.md). A [known issue](bug-starved-node-boots.md) for starved nodes and slow disks. A limit for a pause or a cut, which cannot be told from a crash |
 | N19, N20, N21 | 500 ms is missed, and the stated load has not run | [Known issue](bug-wake-target-missed.md) |
 | N22 | A request that reads a large heap is slow | The same known issue, and in the end a limit: 2 GB take a disk over half a second |
-| N23 | Some stacks get no wake from images | Limit: some kernel state cannot be read, and an image fits one platform. The promise allows a cold start then. More kinds of state could be saved than are, and [Java's children](bug-java-child-boots.md) are a known issue |
+| N23 | Some stacks get no wake from images | Limit: some kernel state cannot be read, and an image fits one platform. The promise allows a cold start then. More kinds of state could be saved than are. Java's children are [fixed](bug-java-child-boots.md) |
 | N24 | A bad block fails a request; a slow boot gives 503 | Limit: checking a whole image first would cost the 500 ms, and the refusal is due within 5 s |
-| N25 | The 10 s is missed for a large database | Fixed for the database's replay; a [known issue](bug-slow-takeover.md) after a missed import. An app's own boot is not the platform's to shorten |
+| N25 | The 10 s is missed for a large database | Fixed for the database's replay; a [known issue](bug-slow-takeover.md) after a missed import, and while kept files are fetched. An app's own boot is not the platform's to shorten |
 | N26 | No cold start with a bad release, two nodes away, a lagging replica or a hung disk | In turn: [fixed](bug-damaged-release.md); a limit, since one node cannot know that it is the only writer; N25; N14 |
