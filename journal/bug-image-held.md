@@ -9,8 +9,8 @@ From the developers' own runs and reading; they are models. It is known bug 34.
 **Cause.** Not known. The benchmark waits 2 minutes for the nodes to close every file of a sleeping stack, so the hold may have been endless. The path that it printed was not kept.
 
 We read each holder of an image. An early read ends after 2 s, a copy ends when its peer stops answering, and the disk's queue gives background work a turn each second.
-The pager closes its image once the stub has exited and its own tasks have ended, and each wait of those ends with the pager but one: `mapFiles` would block in the kernel if the
-program had moved unloaded memory to where a library was. The benchmark's programs do not do that. A stub that is slow to exit would also fit, since the benchmark does not count it as the stack's.
+The pager closes its image once the stub has exited and its own tasks have ended. One of those could wait for ever, if the program had moved unloaded memory to where a file was: that was reproduced, and is [fixed](bug-file-reader-blocks-close.md).
+The benchmark's programs are not known to do that, so this stays open. A stub that is slow to exit would also fit, since the benchmark does not count it as the stack's.
 
-**Test.** No script in `test/known` shows it. One was tried: four apps on three nodes went through 3,149 sleeps, with requests that gave up in mid-wake, children and moves.
-No node kept a file of a sleeping app's image open for a minute. It did not look at processes or the page cache, which the benchmark also waits for.
+**Test.** `cluster/image_stays_open.py` in `test/known` tries it with wakes that are given up, moves, and nodes that are paused meanwhile. It has not shown the bug in 252 sleeps and moves, nor did an earlier script in 3,149.
+It did report the files of an app that we left awake. Neither looks at processes or the page cache, which the benchmark also waits for.

@@ -16,4 +16,5 @@ The kernel does not reclaim a page that forks share, so those are still saved, o
 Areas with nothing lazily freed are not touched. The lead, a model, saw by reading that the reclaim ignores `memory.swappiness`, and could send the whole area to swap. So it is left out on a machine
 that has swap, unless the node has cgroups of version 2, which forbid it. There such pages still count. We could not try a machine with swap.
 
-**Test.** `TestLazilyFreedMemoryDoesNotPileUpOverSleeps`, with a case for each way. The find was `lazy_free_boots`. No script shows what remains, since it would have to turn swap on for the whole machine.
+**Test.** `TestLazilyFreedMemoryDoesNotPileUpOverSleeps`, with a case for each way. The find was `lazy_free_boots`. `TestLazilyFreedMemoryDoesNotPileUpWhereItCouldSwap` shows what remains, and is expected to fail:
+it tells the save that the machine has swap, and the save then refuses the program for its memory. No script shows it on real nodes, since that would have to turn swap on for the whole machine.

@@ -11,4 +11,7 @@ That took 1 s at a load of 50.
 
 **Partly mended.** The removal now runs beside the start. `TestTheTreesOfDeadNodesAreRemoved` shows that it still happens; no test shows the wait.
 
-**Test.** None for the requests: no way to bring it about is known, short of swamping the machine.
+**Today's code still allows it,** since a request that has reached its app has no deadline: one way is [a stuck disk](bug-stuck-disk-hangs.md). Whether those requests had reached theirs was not noted.
+
+**Test.** `cluster/request_unanswered.py` in `test/known` kills, pauses and restarts two nodes at a time, under apps that keep falling asleep. It has not shown the bug: at a load of about 90 the slowest of 2,850 requests ended after 6.9 s.
+With its patience cut to 3 s it did report some. In `test/chaos` such a request breaks `outcomes`, and fails the test.

@@ -219,16 +219,17 @@ func (l cgroupLayout) mkdir(name string) error {
 func (l cgroupLayout) remove(name string) error {
 	var failures []error
 	for _, dir := range l.dirs {
-		failures = append(failures, removeCgroup(filepath.Join(dir, name)))
+		failures = append(failures, RemoveCgroup(filepath.Join(dir, name)))
 	}
 	return errors.Join(failures...)
 }
 
-func removeCgroup(dir string) error {
+// RemoveCgroup deletes the folder of a cgroup that has no process, and all beneath it.
+func RemoveCgroup(dir string) error {
 	children, _ := os.ReadDir(dir)
 	for _, child := range children {
 		if child.IsDir() {
-			_ = removeCgroup(filepath.Join(dir, child.Name())) // its parent reports a failure
+			_ = RemoveCgroup(filepath.Join(dir, child.Name())) // its parent reports a failure
 		}
 	}
 	if err := unix.Rmdir(dir); err != nil && err != unix.ENOENT {

@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -10,6 +11,9 @@ import (
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+
+	"tidewell/internal/host/sandbox"
+	"tidewell/internal/wait"
 )
 
 // Meter counts the processor time of all that this process starts, be it alive or long gone.
@@ -44,12 +48,21 @@ func (m *Meter) Read() (time.Duration, error) {
 	return used*unit - cpuTime(os.Getpid()), err
 }
 
-// Close ends the count. What was started must have ended.
+// Close ends the count. A killed node leaves its cgroups behind, and its stacks take a moment to die.
 func (m *Meter) Close() error {
 	if !m.v1 {
 		return nil
 	}
-	return errors.Join(enter(filepath.Dir(m.dir)), os.Remove(m.dir))
+	if err := enter(filepath.Dir(m.dir)); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	defer cancel()
+	for {
+		if err := sandbox.RemoveCgroup(m.dir); err == nil || !wait.For(ctx, 100*time.Millisecond) {
+			return err
+		}
+	}
 }
 
 // Busy returns the processor time that the whole machine has spent, without this process's own.

@@ -1,7 +1,9 @@
 package machine
 
 import (
+	"os"
 	"os/exec"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -17,5 +19,15 @@ func TestMeterCountsAProcessThatIsGone(t *testing.T) {
 	after, err := meter.Read()
 	require.NoError(t, err)
 	require.Greater(t, after-before, work.ProcessState.UserTime()/2)
+	require.NoError(t, meter.Close())
+}
+
+func TestMeterRemovesTheCgroupsThatKilledNodesLeave(t *testing.T) {
+	meter, err := NewMeter()
+	require.NoError(t, err)
+	if meter.v1 {
+		require.NoError(t, os.MkdirAll(filepath.Join(meter.dir, "node", "stack"), 0o755))
+		t.Cleanup(func() { require.NoDirExists(t, meter.dir) })
+	}
 	require.NoError(t, meter.Close())
 }
