@@ -129,6 +129,7 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [damage-never-rechecked](bug-damage-never-rechecked.md) | A | Replicas that had all been marked as damaged stayed so for good, though their data was whole | Fixed |
 | [destroy-not-fenced](bug-destroy-not-fenced.md) | A | A node that had been paused or cut off could delete a live app from every replica | Fixed |
 | [earlier-release-starts](bug-earlier-release-starts.md) | A | An earlier release started on a folder that a later one had written | Fixed |
+| [waiting-neighbour-is-silent](bug-waiting-neighbour-is-silent.md) | A | A first node on an empty or old disk started alone although a former neighbour was running | Fixed |
 | [shared-app-connections](bug-shared-app-connections.md) | B1 | One user got another's answer, or ran with another's cookie, over a kept connection to the app | Fixed |
 | [backup-beside-freeze](bug-backup-beside-freeze.md) | B2 | A backup of `/data` that met a drain or a stop crashed the node | Fixed |
 | [cache-reply-kills-node](bug-cache-reply-kills-node.md) | B2 | One odd reply on an app's cache port crashed its node, and then each node that took the app over | Fixed |
@@ -225,6 +226,7 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [full-node-stops-drains](bug-full-node-stops-drains.md) | C3 | One node with a full disk kept the drain of another from ending | Fixed |
 | [command-blocks-hand-over](bug-command-blocks-hand-over.md) | C4 | An open `tidewell run` keeps a drain waiting, and makes a node's orderly restart empty the app's cache | Fixed |
 | [drain-damaged-image](bug-drain-damaged-image.md) | C4 | One damaged byte in a sleeping app's image makes the drain of its home hang | Fixed |
+| [file-reader-blocks-close](bug-file-reader-blocks-close.md) | C4 | An app that moved memory over a mapped file and exited, just after a wake, never started again | Fixed |
 | [image-held](bug-image-held.md) | C4 | A node can hold on to an image for minutes | Open |
 | [lost-learner-stays](bug-lost-learner-stays.md) | C4 | A copy that a lost node had begun stayed in its group for ten minutes | Fixed |
 | [run-outlives-caller](bug-run-outlives-caller.md) | C4 | A `tidewell run` command that passes its output to the app never ends, and the stack cannot sleep | Fixed |
@@ -301,6 +303,7 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [fault-tests-loosened](bug-fault-tests-loosened.md) | C11 | Three tests were changed with no second reader, and one had been loosened | Fixed |
 | [last-wake-untrue](bug-last-wake-untrue.md) | C11 | The dashboard could show an older wake as the last one, or a wake with the wrong time | Fixed |
 | [logs-lost-in-drain](bug-logs-lost-in-drain.md) | C11 | What an app logged on a node is gone from `logs` once that node is drained | Fixed |
+| [meter-keeps-cgroups](bug-meter-keeps-cgroups.md) | C11 | Under cgroups v1, `tidelab bench cycle` ended with an error, and left its nodes' cgroups for good | Fixed |
 | [status-untrue](bug-status-untrue.md) | C11 | `status` and the dashboard could call a failing app awake or stopped | Fixed |
 | [tests-fail-under-load](bug-tests-fail-under-load.md) | C11 | Some tests can fail on a very busy machine | Partly fixed |
 | [tests-left-to-chance](bug-tests-left-to-chance.md) | C11 | Some tests failed by chance, or by the machine's load | Fixed |
