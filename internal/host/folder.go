@@ -32,11 +32,11 @@ func whileWithin(ctx context.Context, dir string, limitBytes int64) (context.Con
 			}
 		}
 	}()
-	before, _ := statefile.FreeBytes(dir)
+	before, _ := statefile.RoomForFiles(dir)
 	go func() {
 		for wait.For(ctx, lookAtDiskEvery) {
-			if free, err := statefile.FreeBytes(dir); err == nil && statefile.Crowds(before-free, free) {
-				cancel(fmt.Errorf("the build reached the limit of its node's disk, with %d MiB left, and was killed", free>>20))
+			if free, err := statefile.RoomForFiles(dir); err == nil && statefile.Crowds(before-free, free) {
+				cancel(fmt.Errorf("the build reached the limit of its node's disk, in bytes or in files, with room for %d MiB left, and was killed", free>>20))
 			}
 		}
 	}()

@@ -30,7 +30,7 @@ func (s *Scheduler) WakeDelay() time.Duration {
 	if s == nil {
 		return 0
 	}
-	if free, err := statefile.FreeBytes(s.dir); err == nil && free < leastFreeDisk || s.outOfMemory() != nil {
+	if free, err := statefile.RoomForFiles(s.dir); err == nil && free < leastFreeDisk || s.outOfMemory() != nil {
 		return never
 	}
 	delay, d := s.jobs[WorkingSet].expectedWait()+s.DiskDelay(), s.disk

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 func TestWakeDelayFollowsTheQueueAndTheDisk(t *testing.T) {
@@ -103,5 +104,17 @@ func TestAnyStaleEstimateOfASlowDiskIsForgotten(t *testing.T) {
 			time.Sleep(2 * slowMemory)
 			require.Equal(t, guess, d.scheduler.DiskDelay())
 		})
+	}
+}
+
+func TestADiskWithFewInodesLeftTakesNoWake(t *testing.T) {
+	for inodes, isRefused := range map[string]bool{"100": true, "5000": false, "0": false} { // 0: they are not counted
+		dir := t.TempDir()
+		require.NoError(t, unix.Mount("", dir, "tmpfs", 0, "size=1g,nr_inodes="+inodes))
+		s := newTwoSlots()
+		s.dir = dir
+		delay := s.WakeDelay()
+		require.NoError(t, unix.Unmount(dir, unix.MNT_DETACH))
+		require.Equal(t, isRefused, delay == never, inodes)
 	}
 }

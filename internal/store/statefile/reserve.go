@@ -80,7 +80,9 @@ func (r *Reserve) shrink(bytes int64) bool {
 	if bytes >= r.bytes || os.Truncate(r.path, bytes) != nil {
 		return false
 	}
-	r.bytes = bytes
+	if r.bytes = bytes; bytes == 0 {
+		_ = os.Remove(r.path) // it may be an inode that is lacking
+	}
 	return true
 }
 

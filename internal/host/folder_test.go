@@ -1,0 +1,29 @@
+package host
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+func TestABuildThatTakesMostOfADisksInodesIsEnded(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	require.NoError(t, unix.Mount("", dir, "tmpfs", 0, "size=4g,nr_inodes=10000"))
+	defer func() { require.NoError(t, unix.Unmount(dir, unix.MNT_DETACH)) }()
+	build, stop := whileWithin(t.Context(), dir, math.MaxInt64)
+	defer stop()
+	for i := range 6000 {
+		require.NoError(t, os.WriteFile(fmt.Sprint(dir, "/", i), nil, 0o600))
+		if i == 4000 {
+			require.NoError(t, build.Err())
+		}
+	}
+	eventually(t, "the build is ended", func() bool { return build.Err() != nil })
+	require.ErrorContains(t, context.Cause(build), "the limit of its node's disk")
+}
