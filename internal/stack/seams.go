@@ -58,6 +58,7 @@ type Instance interface {
 // Mount is a volume that an instance may write. Its methods are those of volume.Mounted.
 type Mount interface {
 	Dir() string
+	DeviceName() string
 	SetQuota(bytes int64)
 	Flush(context.Context) error
 	Abort()

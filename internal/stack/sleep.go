@@ -245,6 +245,7 @@ func (s *session) save(ctx context.Context, instance Instance) (seal ledger.Seal
 	if seal.Sealed, err = instance.Save(ctx); err != nil {
 		return seal, true, fmt.Errorf("save: %w", err)
 	}
+	s.noteDevice(seal.Sealed)
 	failpoint.Hit("sleep.saved")
 	// A part that could not be captured has written its files as it stopped.
 	return seal, true, s.flush(ctx)

@@ -9,6 +9,7 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/engine/trap"
+	"tidewell/internal/host"
 	"tidewell/internal/host/service"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/store/volume"
@@ -70,7 +71,9 @@ func (s *session) mountVolume(ctx context.Context, part app.Part, uid int, quota
 			opts.Overdraft, opts.Churn = service.PostgresOverdraft, &lazy.churn
 			opts.BeforeWrite = func() error { return s.settleSyncs(s.ctx) } // a row may say that a file is stored
 		} else {
-			opts.DeviceName = string(s.id) // any app may come to depend on its files' device number; PostgreSQL does not
+			// Any app may come to depend on its files' device number; PostgreSQL does not.
+			opts.DeviceName = cmp.Or(s.before.Sealed.Parts[part].DeviceName, string(s.id))
+			opts.SpareDeviceName = opts.Dir // a paused former home on this machine keeps the other
 		}
 		mount, err := s.manager.Runner.Mount(store, s.tenure.VolumeLog(part), opts)
 		if err != nil {
@@ -81,6 +84,15 @@ func (s *session) mountVolume(ctx context.Context, part app.Part, uid int, quota
 		lazy.mount = mount
 	}
 	return lazy.mount.Dir(), nil
+}
+
+// noteDevice has the app's next wake ask for the device that its image knows.
+func (s *session) noteDevice(sealed host.Sealed) {
+	mount, web := s.mounts[app.Web].get(), sealed.Parts[app.Web]
+	if mount != nil && web.HasProcess() && mount.DeviceName() != string(s.id) {
+		web.DeviceName = mount.DeviceName()
+		sealed.Parts[app.Web] = web
+	}
 }
 
 // leaveFailedReplica has another node take the stack after a fault of this one's, such as a full or damaged disk.

@@ -1,6 +1,7 @@
 package compat
 
 import (
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,6 +15,21 @@ func TestAnOpenDatabaseMovesWithItsImage(t *testing.T) {
 	d := deploy(t, c, "pool", source(t, "pool"))
 	for _, to := range c.Others(c.Owner(d.name)) {
 		d.Tidewell("move", d.name, to.Name)
+		d.sleep()
+		require.Equal(t, "database is locked", d.wake("/").Body)
+	}
+}
+
+func TestAnOpenDatabaseKeepsItsImageAfterATakeoverOnTheSameMachine(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{})
+	d := deploy(t, c, "pool", source(t, "pool"))
+	former := c.Owner(d.name)
+	former.Signal(syscall.SIGSTOP) // it keeps the volume's device
+	defer former.Signal(syscall.SIGCONT)
+	c.Eventually("the node has stopped", func() bool { return c.Live() != former })
+	c.GetPatiently(c.Others(former)[0], d.name, "/")
+	for range 2 {
 		d.sleep()
 		require.Equal(t, "database is locked", d.wake("/").Body)
 	}

@@ -26,6 +26,8 @@ type SealedPart struct {
 	Port int `cbor:"5,keyasint,omitempty"`
 	// Platform is the only capture.Platform that the image runs on, or zero if that is not known or any will do.
 	Platform uint64 `cbor:"6,keyasint,omitempty"`
+	// DeviceName is that of the app's volume, if it was not the stack's own. An earlier release ignores it, and finds that it must boot.
+	DeviceName string `cbor:"7,keyasint,omitempty"`
 	// DataLost says that a clean stop left no file to boot from. Only the session that stopped the part knows it.
 	DataLost bool `cbor:"-"`
 }

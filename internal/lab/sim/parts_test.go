@@ -120,6 +120,7 @@ func (r *runner) Mount(store *volume.Store, log volume.Log, opts volume.MountOpt
 }
 
 func (m *mount) Dir() string               { return m.dir }
+func (*mount) DeviceName() string          { return "" }
 func (*mount) SetQuota(int64)              {}
 func (*mount) Flush(context.Context) error { return nil }
 func (*mount) Abort()                      {}

@@ -29,17 +29,21 @@ const (
 	loopLinger = 2 * time.Second
 )
 
-// mountConnection mounts a FUSE connection, with a device number of its own if it has a name.
-// If that number cannot be had, an app that depends on it sleeps by a clean stop.
-func mountConnection(name, dir, options string) error {
-	if name != "" {
-		err := mountOnOwnDevice(name, dir, options)
-		if err == nil {
-			return nil
+// mountConnection mounts a FUSE connection, and returns the name that its device number follows from.
+// If it has none, an app that depends on that number sleeps by a clean stop.
+func mountConnection(opts MountOptions, options string) (deviceName string, _ error) {
+	if name := opts.DeviceName; name != "" {
+		err := mountOnOwnDevice(name, opts.Dir, options)
+		if errors.Is(err, unix.EBUSY) && opts.SpareDeviceName != "" {
+			name = opts.SpareDeviceName
+			err = mountOnOwnDevice(name, opts.Dir, options)
 		}
-		slog.Warn("a volume's device number will not last", "dir", dir, "err", err)
+		if err == nil {
+			return name, nil
+		}
+		slog.Warn("a volume's device number will not last", "dir", opts.Dir, "err", err)
 	}
-	return unix.Mount(mountSource(os.Getpid()), dir, "fuse."+fileSystemType, unix.MS_NOSUID|unix.MS_NODEV|unix.MS_NOATIME, options)
+	return "", unix.Mount(mountSource(os.Getpid()), opts.Dir, "fuse."+fileSystemType, unix.MS_NOSUID|unix.MS_NODEV|unix.MS_NOATIME, options)
 }
 
 // pinMountNamespace keeps the namespace until this process's descriptors close. The end of a fuseblk mount waits

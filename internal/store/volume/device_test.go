@@ -59,3 +59,15 @@ func TestOnlyADeviceThatIsBeingRemovedIsWaitedForAtLength(t *testing.T) {
 	mountWith(t, openStore(t, t.TempDir(), Options{}), MountOptions{UID: testUID, DeviceName: name})
 	require.False(t, isBeingRemoved(loopNumber(name), unix.ENOENT))
 }
+
+func TestAVolumeWhoseDeviceIsTakenGetsTheSpare(t *testing.T) {
+	opts := MountOptions{UID: testUID, DeviceName: t.TempDir(), SpareDeviceName: t.TempDir()}
+	for _, want := range []string{opts.DeviceName, opts.SpareDeviceName, ""} {
+		store := openStore(t, t.TempDir(), Options{})
+		opts.Dir = filepath.Join(t.TempDir(), "mount")
+		mounted, err := Mount(store, &testLog{store: store}, opts)
+		require.NoError(t, err)
+		t.Cleanup(mounted.Abort)
+		require.Equal(t, want, mounted.DeviceName())
+	}
+}

@@ -43,7 +43,9 @@ type MountOptions struct {
 	Unlisted string
 	// DeviceName, if not empty, gives the files the same device number as in every mount with that name.
 	DeviceName string
-	QuotaBytes int64 // zero: no limit, not even DiskFree's
+	// SpareDeviceName, if not empty, stands in for a DeviceName that another mount on this machine has.
+	SpareDeviceName string
+	QuotaBytes      int64 // zero: no limit, not even DiskFree's
 	// DiskFree returns the least room that a replica's disk has left. It may be nil.
 	DiskFree func() int64
 	// Overdraft makes this a database's volume; see cache.go.
@@ -59,10 +61,10 @@ type MountOptions struct {
 
 // Mounted is a volume that this node may write, for one epoch.
 type Mounted struct {
-	dir   string
-	fs    *fileSystem
-	named bool // see DeviceName
-	abort sync.Once
+	dir        string
+	fs         *fileSystem
+	deviceName string
+	abort      sync.Once
 }
 
 // Mount serves store at opts.Dir. Call it once every batch of earlier epochs is
@@ -103,7 +105,8 @@ func mount(store *Store, log Log, opts MountOptions) (*Mounted, error) {
 	}
 	data := fmt.Sprintf("fd=%d,rootmode=%o,user_id=0,group_id=0,allow_other,default_permissions,max_read=%d",
 		device, unix.S_IFDIR, maxRequestBytes)
-	if err := mountConnection(opts.DeviceName, dir, data); err != nil {
+	deviceName, err := mountConnection(opts, data)
+	if err != nil {
 		return nil, errors.Join(err, unix.Close(device))
 	}
 	fs.server, err = fuse.NewServer(fs, fmt.Sprintf("/dev/fd/%d", device), &fuse.MountOptions{
@@ -127,7 +130,7 @@ func mount(store *Store, log Log, opts MountOptions) (*Mounted, error) {
 	if len(fetches) > 0 {
 		go func() { _ = askHelper(helperRequest{Dir: dir, Fetch: fetches}) }() // it only saves time
 	}
-	return &Mounted{dir: dir, fs: fs, named: opts.DeviceName != ""}, nil
+	return &Mounted{dir: dir, fs: fs, deviceName: deviceName}, nil
 }
 
 func mountSource(nodePID int) string { return fmt.Sprintf("%s-%d", fileSystemType, nodePID) }
@@ -138,6 +141,9 @@ func unmount(dir string) error { return unix.Unmount(dir, unix.MNT_FORCE|unix.MN
 
 // Dir returns the mount point.
 func (m *Mounted) Dir() string { return m.dir }
+
+// DeviceName returns the name that gives a later mount the same device number, or "" if none does.
+func (m *Mounted) DeviceName() string { return m.deviceName }
 
 // SetQuota changes the limit.
 func (m *Mounted) SetQuota(bytes int64) {
@@ -187,7 +193,7 @@ func (m *Mounted) Abort() {
 			slog.Warn("unmount volume", "dir", m.dir, "err", err)
 		}
 		m.fs.store.cool()
-		if m.named {
+		if m.deviceName != "" {
 			time.AfterFunc(loopLinger, removeIdleDevices)
 		}
 	})
