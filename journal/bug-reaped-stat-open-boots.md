@@ -1,11 +1,20 @@
-# An app with Java or psutil boots after its next sleep if it holds open the `/proc/PID/stat` of a child that it reaped after a wake.
+# An app booted after its next sleep if it held open the `/proc/PID/stat` of a child that it had reaped.
 
-Status: open. Rank C6.
+Status: fixed. Rank C6.
 
-**Found by** a tester of the engine's fixes, a model. It came with [the fix for start times](bug-child-start-time.md). With `5369cf9` the same app woke from its image, but only because the rebuild's own helper had that pid.
+**Found by** a tester of the engine's fixes, a model, in an app with psutil. That case came with [the fix for start times](bug-child-start-time.md).
 
-**How it shows.** The app sleeps by a clean stop, and `status` says that an open file in `/proc` belongs to a process that has ended. Its data is whole.
+**How it showed.** The app slept by a clean stop, and `status` said that an open file in `/proc` belonged to a process that had ended. Its data was whole.
+An app without Java or psutil slept, and its wake failed, unless the rebuild's own builder happened to have that pid.
 
-**Cause.** A wake opens each file again by its path, and a reaped process has none. So far only the message was mended, and the node no longer touches that file, which it serves itself.
+**Cause.** A wake opens each file again by its path, and a reaped process has none.
 
-**Test.** `images/reaped_stat_open_boots.py` in `test/known`, expected to fail.
+**Fix.** That accident is now the rule. A save marks an open `stat`, `statm` or `status` whose process is gone. The builder opens its own file in that place, and the wake waits until the builder has been reaped.
+A read then fails with `ESRCH`, as it did before the sleep.
+
+**What it could harm.** The file of a live process, taken for a dead one's. The mark is set only if a read through a second description gives `ESRCH`, and the test holds both kinds.
+The offset is not kept, since the builder's text would fill the kernel's buffer: a read that would have found the end of the file fails with `ESRCH` too. Such an image has the newer format, as `5369cf9` would give each process its own file.
+
+**Not covered.** Other files of a reaped process, such as `cmdline`. Reading them at a save would touch a live process's memory.
+
+**Test.** `TestAnOpenFileOfAReapedProcessStillSaysThatItIsGone`. The find was `reaped_stat_open_boots`.

@@ -1,6 +1,7 @@
 package capture
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"strconv"
@@ -102,3 +103,19 @@ var nodeClockOffsets = sync.OnceValues(func() (map[string]int64, error) {
 	}
 	return offsets, nil
 })
+
+// awaitBuilderReaped is for a tree that holds files of the builder's in /proc. The others need not wait.
+func (r *Restored) awaitBuilderReaped(ctx context.Context) error {
+	if !r.program.tree.Descriptors.NeedsRootReaped() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, rebuildTimeout)
+	defer cancel()
+	folder := fmt.Sprint(r.init.ProcPath(), "/", r.program.family.builder.pid)
+	for pause := newBackoff(ctx, r.init); unix.Access(folder, unix.F_OK) == nil; {
+		if err := pause.wait(); err != nil {
+			return fmt.Errorf("wait for the builder's end: %w", err)
+		}
+	}
+	return nil
+}

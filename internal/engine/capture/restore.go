@@ -169,6 +169,9 @@ func (r *Restored) rebuild(ctx context.Context, opts RestoreOptions, phases *sto
 	if err := r.runProgram(opts.BeforeOpen); err != nil {
 		return err
 	}
+	if err := r.awaitBuilderReaped(ctx); err != nil {
+		return err
+	}
 	r.program.WipeKey()
 	r.workspace.dropBulk(&r.program.Table)
 	phases.mark("tasks")

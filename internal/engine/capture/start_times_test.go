@@ -12,11 +12,14 @@ import (
 
 // It maps the library that it is given, and runs each line.
 const startWatcher = `
-import mmap, os, subprocess, sys
+import errno, mmap, os, subprocess, sys
 view = mmap.mmap((file := open(sys.argv[1])).fileno(), 0, prot=mmap.PROT_READ)
 def stat(pid): return open(f"/proc/{pid}/stat").read().rpartition(")")[2].split()
 def spawn(): return subprocess.Popen(["sleep", "9999"])
 def starts(): return [stat(pid)[19] for pid in ["self"] + [child.pid for child in children]]
+def outcome(fd):
+    try: return os.pread(fd, 9999, 0) and "read"
+    except OSError as error: return errno.errorcode[error.errno]
 children = []
 print("ready")
 for line in sys.stdin: print(eval(line))`
@@ -59,11 +62,20 @@ func TestAStatFileWithAKeptStartTimeFollowsItsProcess(t *testing.T) {
 	part.Cycle()
 }
 
-func TestAnOpenStatFileOfAReapedProcessIsRefused(t *testing.T) {
+func TestAnOpenFileOfAReapedProcessStillSaysThatItIsGone(t *testing.T) {
 	t.Parallel()
-	part := bootWith(t, "libjvm.so")
-	part.Ask("children.append(spawn())")
-	part.Cycle()
-	part.Ask(`(held := open(f"/proc/{children[0].pid}/stat")), children[0].kill(), children[0].wait()`)
-	require.ErrorContains(t, part.Save(part.Freeze()), "whose process has ended")
+	for _, library := range []string{"libjvm.so", "libplain.so"} {
+		t.Run(library, func(t *testing.T) {
+			t.Parallel()
+			part := bootWith(t, library)
+			part.Ask("children.extend([spawn(), spawn()])") // the builder will take the first one's pid
+			part.Cycle()
+			part.Ask(`(held := [os.open(f"/proc/{pid}/{name}", os.O_RDONLY) for name in ["stat", "status"] for pid in [children[1].pid, "self"]])`)
+			part.Ask(`[os.read(fd, 9999) for fd in held[::2]], [child.kill() or child.wait() for child in children]`)
+			for range 3 {
+				require.Equal(t, "['ESRCH', 'read', 'ESRCH', 'read']", part.Ask(`[outcome(fd) for fd in held]`))
+				part.Cycle()
+			}
+		})
+	}
 }

@@ -56,7 +56,7 @@ func (s *State) OutgrowsEarlierRelease() bool {
 	hasNamedClient := slices.ContainsFunc(slices.Collect(maps.Values(s.socketsToBind())), s.isPair)
 	return len(s.Flocks) > 0 || hasNamedClient || slices.ContainsFunc(s.Descriptions, func(d description) bool {
 		isListing := d.Flags&unix.O_DIRECTORY != 0 && d.Offset >= firstNameOffset && onVolume(d.Path)
-		return isListing || d.Reset || d.NoHangUp || d.hasGivenUpLastWatch()
+		return isListing || d.isReaped() || d.Reset || d.NoHangUp || d.hasGivenUpLastWatch()
 	})
 }
 

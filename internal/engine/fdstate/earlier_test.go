@@ -72,6 +72,7 @@ func TestOnlyStateThatAnEarlierReleaseWouldMisreadOutgrowsIt(t *testing.T) {
 		"a flock that a mapping holds":   {State{Flocks: []mappedFlock{{Path: data}}}, true},
 		"a Unix client with a name":      {connection("/tmp/client"), true},
 		"a Unix client without one":      {connection(""), false},
+		"a file of a reaped process":     {open(description{Path: []byte("/proc/self/stat")}), true},
 		"a reset":                        {open(description{Reset: true}), true},
 		"a named pipe with no hang-up":   {open(description{NoHangUp: true}), true},
 		"watches that tell the next":     {open(description{NextWatchID: 3, Notify: []inotifyWatch{{ID: 2}}}), false},

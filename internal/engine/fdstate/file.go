@@ -3,6 +3,7 @@ package fdstate
 import (
 	"bytes"
 	"fmt"
+	"path/filepath"
 	"strconv"
 	"strings"
 
@@ -25,7 +26,11 @@ func (c *capturer) describeFile(h held, path string, d *description) (err error)
 	if proc.IsCover(mount) {
 		return nil
 	} else if mount == nil && path == "/" { // a cover that has come off, which the node must not touch
-		return unsupported("an open file in /proc whose process has ended")
+		d.markAsReaped("stat")
+		return nil
+	} else if mount != nil && mount.FSType == "proc" && isOfReapedProcess(h, strings.TrimSuffix(path, proc.DeletedSuffix)) {
+		d.markAsReaped(filepath.Base(strings.TrimSuffix(path, proc.DeletedSuffix)))
+		return nil
 	} else if proc.IsFUSE(mount) {
 		if marked {
 			d.Kind, d.Path = kindObject, nil

@@ -92,7 +92,7 @@ func newPlan(state *State, scratch [2]int, base int) *Plan {
 		switch d := &state.Descriptions[i]; {
 		case d.Kind == kindExternal:
 			p.openExternal(i, usedExternals)
-		case p.slots[i] == 0 && (p.mustStage[i] || d.Kind == kindInotify || len(p.holders[i]) > 1 && !namesProcess(d)):
+		case p.slots[i] == 0 && (p.mustStage[i] || d.Kind == kindInotify || d.isReaped() || len(p.holders[i]) > 1 && !namesProcess(d)):
 			p.slots[i] = p.stage(func(at int) { p.openAlone(&p.shared, d, 0, at) })
 		}
 	}
