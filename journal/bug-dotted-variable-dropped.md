@@ -1,6 +1,6 @@
-# A variable with a dot in its name is dropped in silence if it is in an image's own `ENV`, or if the image starts dash by itself, as with `sh -c` or a script.
+# A variable with a dot in its name was dropped in silence by the shell that starts the app.
 
-Status: partly fixed. Rank B.
+Status: fixed. Rank B.
 
 Found at `5369cf9` by the tester of the clients and connectors, a model (`clients1/dotted_variable_dropped.py`).
 
@@ -8,14 +8,20 @@ Found at `5369cf9` by the tester of the clients and connectors, a model (`client
 
 **Cause.** dash, which runs the Procfile, passes on only variables whose names it could use itself.
 
-**Fix.** A release that would lose a variable of the user's is refused, with two ways round. For a folder that is any dotted name. For an image, the node runs the image's `/bin/sh` in a sandbox and sees what it passes on,
-so bash, and a command that needs no shell, are not refused. Passing it by `env` would work only for a line that is one plain command, and `npm start` has a shell of its own.
+**Fix.** A release that would lose a variable is refused, with two ways round. For a folder that is any dotted name. For an image, the node follows the command through shells, `#!` lines, launchers such as `tini`,
+and `npm`, up to the first other program. It runs each shell that it met in a sandbox and sees what that passes on, so bash, and a command that needs no shell, are not refused.
+Passing the variable by `env` would work only for a line that is one plain command, and `npm start` has a shell of its own.
 
-**What it could harm.** An app that was deployed with such a variable, and did without it. So one that the current release drops already, with the same value, is only named: that app restarts and deploys as before.
+**A wrong guess.** The first fix knew a shell only by the word `/bin/sh`, and did not judge the image's own `ENV`. A tester, a model, lost a variable to `CMD ["sh", "-c", ...]` and to an entry script.
 
-**What remains.** The image's own `ENV` is not judged. The user cannot unset it, and its shell drops it under any container runtime, so a refusal would keep out images that work.
-A tester of this fix, a model, found that the user's own variable is lost too for `CMD ["sh", "-c", ...]` and for an entry point that is a shell script. `droppedNames` knows a shell only by the word `/bin/sh`.
+The user cannot unset an image's variable. So it is refused only where a shell line starts the app, and accepted once each line sets it by `env`. Where the image's own script drops the image's own variable,
+as it does under any runtime, no line could mend that, and `deploy` names it.
 
-**Cost.** A new app whose `.env` has such a name does not deploy. A change to an image's app that has one runs one or two short sandboxes.
+**What it could harm.** An app that was deployed with such a variable, and did without it. So one that the current release drops already is only named, and that app restarts and deploys as before.
+A program's arguments that look like scripts, as a JAR with a `#!` line does, are not followed. We tried real images with an entry script, a line with `env`, and no shell.
 
-**Tests.** `TestDeploy/dotted`, `TestAVariableThatTheShellWouldDropIsRefused` and `TestAnImagesShellIsAskedWhetherItKeepsDottedNames`. `containers/dotted_variable_dropped.py` and `containers/own_shell_drops_variable.py` in `test/known` show what remains, and are expected to fail.
+**Not covered.** A shell that the app's own code starts, or that a script calls from its body, is the app's own doing: that code was given the variable.
+
+**Cost.** A new app with such a name may not deploy. A change to an image's app that has one runs a few short sandboxes.
+
+**Tests.** `TestDeploy/dotted`, `TestAVariableThatTheShellWouldDropIsRefused`, `TestAnImagesOwnVariableIsNotDroppedInSilence`, `TestAnImagesShellIsAskedWhetherItKeepsDottedNames` and `TestAShellThatAnImageStartsByItselfIsFound`.

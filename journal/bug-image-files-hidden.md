@@ -1,4 +1,4 @@
-# An image's files in `/data` and `/tmp` are hidden from its app, and `deploy` only says so.
+# An image's files in `/tmp` are hidden from its app, as are those in `/data` if the app exists already, and `deploy` only says so.
 
 Status: partly fixed. Rank B.
 
@@ -9,6 +9,9 @@ Found at `5369cf9` by the tester of the clients and connectors, a model (`client
 **Cause.** The sandbox has folders of its own at those places.
 
 **Fix.** The image's `/run` is shown, read-only. An `/etc` or `/run` that is a link is packed as a folder of links. `deploy` names the folders that stay hidden.
+It refuses a new app whose image has files in `/data`, before the upload. Only a new volume would get those files under a container runtime, so an app that exists is not refused, and none that `5369cf9` deployed is.
+
+**What it could harm.** An image with litter in `/data` can no longer make a new app, also one that is made to restore a backup into. It must be rebuilt, or follow another first deploy. Empty files and folders do not count.
 
 **A copy into `/data` was built twice, and taken out.** Two testers, both models, broke it.
 
@@ -17,9 +20,9 @@ Found at `5369cf9` by the tester of the clients and connectors, a model (`client
 | Any image is copied to a volume whose log has no write (`e856367`) | The copy raced the old version, and replaced files that it had synced. Deleted files came back after a restore. A failed deploy left its files behind |
 | Only the first release's image, with the log read at that moment (`d84b123`) | A copy that a kill had cut short was finished after a rollback, and brought back a deleted file, or gave one image another's files. A failed restore counted as a write, and hid the files for good. An app of `5369cf9` whose hidden files exceed `--disk` no longer booted |
 
-Hidden files are named at the deploy and harm no data, so the old bug is the lesser one. The common cause was that the copy is ordinary writes to a live volume, with its progress kept in that volume.
-What is left to try is to make it one step of the app's creation, recorded in the log, as a restore's swap is. It must not apply to apps that exist.
+A refusal harms no data. The common cause was that the copy is ordinary writes to a live volume, with its progress kept in that volume.
+A safe one would be one step of the app's creation, recorded in the log, as a restore's swap is.
 
 `/tmp` is memory, and is written whole at every sleep. Common images leave build litter there, so a copy would slow their wakes and a refusal would keep them out.
 
-**Tests.** `TestAnImagesFilesInRunAreSeen`, `TestALinkedEtcBecomesAFolderWithTheSameFiles` and `TestFilesThatASandboxCoversAreNamed`. `containers/image_files_hidden.py` in `test/known` shows what remains, and is expected to fail.
+**Tests.** `TestDeploy/image`, `TestAnImagesFilesInRunAreSeen`, `TestALinkedEtcBecomesAFolderWithTheSameFiles` and `TestFilesThatASandboxCoversAreNamed`. `containers/image_files_hidden.py` in `test/known` shows what remains, and is expected to fail.

@@ -48,11 +48,44 @@ func TestAnImagesFilesInRunAreSeen(t *testing.T) {
 func TestAnImagesShellIsAskedWhetherItKeepsDottedNames(t *testing.T) {
 	t.Parallel()
 	h := newHost(t, Options{})
-	for shell, want := range map[string]bool{"bash": true, "dash": false} {
+	for shell, want := range map[string]string{"bash": "", "dash": "/bin/sh"} {
 		root := imageWith(t, "/bin/"+shell)
 		require.NoError(t, os.Symlink(shell, root+"/bin/sh"))
-		keeps, err := h.ShellKeepsDottedNames(t.Context(), app.NewID("test"), root)
-		require.NoError(t, err)
-		require.Equal(t, want, keeps, shell)
+		for _, release := range []app.Release{
+			{OwnRoot: true, Web: []string{"/bin/sh", "-c", "serve"}},
+			{OwnRoot: true, Web: []string{"serve"}, Workers: []app.Worker{{Name: "worker", Argv: []string{"work"}}}},
+		} {
+			dropper, err := h.ShellThatDropsNames(t.Context(), app.NewID("test"), release, root)
+			require.NoError(t, err)
+			require.Equal(t, want, dropper, shell)
+		}
+	}
+}
+
+func TestAShellThatAnImageStartsByItselfIsFound(t *testing.T) {
+	t.Parallel()
+	h, root := newHost(t, Options{}), imageWith(t, "/bin/bash", "/bin/dash", "/bin/env", "/bin/cat")
+	require.NoError(t, os.Symlink("/bin/dash", root+"/bin/sh"))
+	for path, line := range map[string]string{"/bin/entry": "/bin/sh -e", "/srv/by-env": " /bin/env dash", "/srv/by-bash": "/bin/bash", "/srv/by-cat": "/bin/cat"} {
+		putFile(t, root+path, "#!"+line+"\n")
+	}
+	for line, want := range map[string]string{
+		"sh -c cat":                 "/bin/sh",
+		"entry cat":                 "/bin/sh",
+		"./by-env":                  "/bin/dash",
+		"tini -g -- env A=1 entry":  "/bin/sh",
+		"./by-bash sh -c cat":       "/bin/sh",
+		"bash -ec exec /bin/entry":  "/bin/sh",
+		"npm start":                 "/bin/sh",
+		"./by-bash cat":             "",
+		"bash -e /bin/entry":        "",
+		"cat /bin/entry":            "",
+		"./by-cat sh":               "",
+		"missing /bin/zsh /dev/tty": "",
+	} {
+		release := app.Release{OwnRoot: true, WorkDir: "/srv", ImageEnv: map[string]string{"PATH": "/bin"}, Web: strings.Fields(line)}
+		dropper, err := h.ShellThatDropsNames(t.Context(), app.NewID("test"), release, root)
+		require.NoError(t, err, line)
+		require.Equal(t, want, dropper, line)
 	}
 }

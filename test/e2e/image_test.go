@@ -56,6 +56,9 @@ func imageBringsItsOwnRoot(t *testing.T, c *harness.Cluster, app string) {
 
 	saved := filepath.Join(dir, "site.tar")
 	require.NoError(t, tarball.WriteToFile(saved, tag, first))
+	seeded := filepath.Join(dir, "seeded.tar")
+	require.NoError(t, tarball.WriteToFile(seeded, tag, withLayer(t, first, map[string]string{"data/seed": "rows"})))
+	require.Contains(t, c.Refused("deploy", app, "--image", seeded), "files in /data")
 	c.Tidewell("deploy", app, "--image", saved, "-e", "B=user")
 	require.Equal(t, "1 first [arg] imageuser true false", c.Get(c.Nodes[1], app, "/").Body)
 
@@ -67,4 +70,5 @@ func imageBringsItsOwnRoot(t *testing.T, c *harness.Cluster, app string) {
 	require.Equal(t, "2 second [arg] imageuser false false", c.Get(c.Nodes[2], app, "/").Body)
 
 	c.Tidewell("backup", app, filepath.Join(dir, "backup")) // with the node's tools, as the image has none
+	c.Tidewell("deploy", app, "--image", seeded)            // it has a /data of its own by now
 }

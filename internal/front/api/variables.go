@@ -6,6 +6,7 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -13,50 +14,75 @@ import (
 	"tidewell/internal/app"
 )
 
-const shellProbeTimeout = 30 * time.Second
+const (
+	shellProbeTimeout = 30 * time.Second
+	lineShell         = "/bin/sh"
+)
+
+// shellName is one that every shell passes on.
+var shellName = regexp.MustCompile(`^[A-Za-z_]\w*$`)
+
+// shellFinder returns the shell that would drop other names on their way to a container image's app, or "".
+type shellFinder func(app.Release) (string, error)
 
 // checkVariables refuses a release whose server would lose a variable. One that the current
 // release loses already is only named, so that the app can be restarted and deployed as before.
-func checkVariables(current, next app.Release, shellKeeps func(app.Release) (bool, error), out io.Writer) error {
-	dropped, err := droppedNames(next, shellKeeps)
+func checkVariables(current, next app.Release, find shellFinder, out io.Writer) error {
+	shell, dropped, err := droppedNames(next, find)
 	if len(dropped) == 0 {
 		return err
 	}
-	before, _ := droppedNames(current, shellKeeps) // its files may be lost, which must not keep a deploy out
+	_, before, _ := droppedNames(current, find) // its files may be lost, which must not keep a deploy out
 	for _, name := range dropped {
-		if !slices.Contains(before, name) || current.Env[name] != next.Env[name] {
+		value, isUsers := next.Env[name]
+		switch isNew := !slices.Contains(before, name); {
+		case isUsers && (isNew || current.Env[name] != value):
 			return failure(http.StatusBadRequest,
-				"/bin/sh, which starts the app, would drop the variable %s: use underscores, or start the line with `env %[1]s=VALUE` in place of setting it", name)
+				"%s, which starts the app, would drop the variable %s: use underscores, or put `env %[2]s=VALUE` right before the server's program in place of setting it", shell, name)
+		case !isUsers && linesSet(next, name):
+			continue
+		case isNew && hasLine(next): // with no line, the image's own script drops it, as under any runtime
+			return failure(http.StatusBadRequest,
+				"%s, which starts the app, would drop the image's variable %s: take it out of the image, or give a Procfile whose lines start with `env %[2]s=VALUE`", shell, name)
 		}
-		fmt.Fprintf(out, "/bin/sh, which starts the app, drops the variable %s.\n", name)
+		fmt.Fprintf(out, "%s, which starts the app, drops the variable %s.\n", shell, name)
 	}
 	return nil
 }
 
-// droppedNames lists the user's variables that would not get past the shell. A folder's is the node's, which may be dash.
-func droppedNames(r app.Release, shellKeeps func(app.Release) (bool, error)) ([]string, error) {
-	dotted := slices.DeleteFunc(slices.Sorted(maps.Keys(r.Env)), func(name string) bool { return !strings.Contains(name, ".") })
-	if len(dotted) == 0 || len(r.Workers) == 0 && !slices.Contains(r.Web, "/bin/sh") {
-		return nil, nil
-	} else if !r.OwnRoot {
-		return dotted, nil
+func droppedNames(r app.Release, find shellFinder) (shell string, names []string, err error) {
+	names = slices.AppendSeq(slices.Collect(maps.Keys(r.Env)), maps.Keys(r.ImageEnv))
+	names = slices.DeleteFunc(names, shellName.MatchString)
+	if len(names) > 0 && r.OwnRoot {
+		shell, err = find(r)
+	} else if hasLine(r) {
+		shell = lineShell // the node's, which may be dash
 	}
-	if keeps, err := shellKeeps(r); keeps || err != nil {
-		return nil, err
+	if shell == "" || err != nil {
+		return "", nil, err
 	}
-	return dotted, nil
+	slices.Sort(names)
+	return shell, slices.Compact(names), nil
 }
 
-func (a *API) shellKeepsDottedNames(call stackCall, r app.Release) (bool, error) {
+func hasLine(r app.Release) bool { return len(r.Workers) > 0 || slices.Contains(r.Web, lineShell) }
+
+// linesSet reports whether the server's and every worker's command set a variable by themselves.
+func linesSet(r app.Release, name string) bool {
+	sets := func(argv []string) bool { return strings.Contains(strings.Join(argv, " "), name+"=") }
+	return sets(r.Web) && !slices.ContainsFunc(r.Workers, func(w app.Worker) bool { return !sets(w.Argv) })
+}
+
+func (a *API) shellThatDropsNames(call stackCall, r app.Release) (string, error) {
 	root, err := a.Bundles.Ensure(call.Context(), r.Bundle, a.Stacks.Replicas(call.id))
 	if err != nil {
-		return false, err
+		return "", err
 	}
 	ctx, cancel := context.WithTimeout(call.Context(), shellProbeTimeout)
 	defer cancel()
-	keeps, err := a.Host.ShellKeepsDottedNames(ctx, call.id, root)
+	shell, err := a.Host.ShellThatDropsNames(ctx, call.id, r, root)
 	if err != nil {
-		return false, failure(http.StatusUnprocessableEntity, "run the image's /bin/sh: %v; the app was not changed", err)
+		return "", failure(http.StatusUnprocessableEntity, "run the image's shell: %v; the app was not changed", err)
 	}
-	return keeps, nil
+	return shell, nil
 }

@@ -2,6 +2,7 @@ package api
 
 import (
 	"io"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,6 +10,11 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/user/client"
 )
+
+// dashDrops takes a bundle's name for that of the shell which starts the app.
+func dashDrops(r app.Release) (string, error) {
+	return map[string]string{"dash": "/bin/sh"}[r.Bundle], nil
+}
 
 func TestAVariableThatTheShellWouldDropIsRefused(t *testing.T) {
 	release := func(bundle, value string, web ...string) app.Release {
@@ -25,16 +31,37 @@ func TestAVariableThatTheShellWouldDropIsRefused(t *testing.T) {
 		"an image with dash":        {next: release("dash", "live", line...), refused: true},
 		"an image with a worker":    {next: withWorker, refused: true},
 		"an image with bash":        {next: release("bash", "live", line...)},
-		"an image that needs no sh": {next: release("dash", "live", "java")},
+		"an image that needs no sh": {next: release("none", "live", "java")},
+		"an image that starts dash": {next: release("dash", "live", "/entry.sh"), refused: true},
 		"it was passed on so far":   {release("bash", "live", line...), release("dash", "live", line...), true},
 		"it gets a new value":       {release("dash", "live", line...), release("dash", "test", line...), true},
 		"it is dropped already":     {release("folder", "live", line...), release("folder", "live", line...), false},
 	} {
-		err := checkVariables(c.current, c.next, func(r app.Release) (bool, error) { return r.Bundle == "bash", nil }, io.Discard)
+		err := checkVariables(c.current, c.next, dashDrops, io.Discard)
 		if c.refused {
 			require.ErrorContains(t, err, "would drop", name)
 		} else {
 			require.NoError(t, err, name)
 		}
+	}
+}
+
+func TestAnImagesOwnVariableIsNotDroppedInSilence(t *testing.T) {
+	release := func(value string, web ...string) app.Release {
+		return app.Release{Bundle: "dash", OwnRoot: true, Web: web, ImageEnv: map[string]string{"PATH": "/bin", "spring-profile": value}}
+	}
+	line := client.Shell("java")
+	require.ErrorContains(t, checkVariables(app.Release{}, release("live", line...), dashDrops, io.Discard), "would drop the image's variable spring-profile")
+	passing := release("live", client.Shell("env spring-profile=live java")...)
+	require.NoError(t, checkVariables(app.Release{}, passing, dashDrops, io.Discard))
+	passing.Workers = []app.Worker{{Name: "worker", Argv: line}}
+	require.ErrorContains(t, checkVariables(app.Release{}, passing, dashDrops, io.Discard), "would drop")
+	for name, c := range map[string]struct{ current, next app.Release }{
+		"its own script drops it":     {next: release("live", "/entry.sh")},
+		"the app has done without it": {release("live", line...), release("test", line...)},
+	} {
+		var out strings.Builder
+		require.NoError(t, checkVariables(c.current, c.next, dashDrops, &out), name)
+		require.Equal(t, "/bin/sh, which starts the app, drops the variable spring-profile.\n", out.String(), name)
 	}
 }

@@ -4,8 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
-	"strings"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -190,46 +188,6 @@ func (c *Cell) OpenDir(path string) (*os.Root, error) {
 	default:
 		return dir, nil
 	}
-}
-
-// LookPath finds a program as a shell in the cell would. It may touch whatever is
-// attached, so call it before DataDir is.
-func (c *Cell) LookPath(name, workDir string, searchPath []string) (string, error) {
-	absolute := func(path string) string {
-		if filepath.IsAbs(path) {
-			return path
-		}
-		return filepath.Join(workDir, path)
-	}
-	if strings.Contains(name, "/") {
-		return absolute(name), nil
-	}
-	root, err := openHandle(fmt.Sprintf("/proc/%d/root", c.Init.PID()), unix.O_PATH)
-	if err != nil {
-		return "", err
-	}
-	defer root.Close()
-	for _, dir := range searchPath {
-		path := absolute(filepath.Join(dir, name))
-		if isProgram(root, path) {
-			return path, nil
-		}
-	}
-	return "", fmt.Errorf("there is no program %q in %s", name, strings.Join(searchPath, ":"))
-}
-
-func isProgram(root *os.File, path string) bool {
-	how := unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_IN_ROOT | unix.RESOLVE_NO_MAGICLINKS}
-	fd, err := unix.Openat2(int(root.Fd()), path, &how)
-	for tries := 0; err == unix.EAGAIN && tries < 100; tries++ { // a mount anywhere raced a ".."
-		fd, err = unix.Openat2(int(root.Fd()), path, &how)
-	}
-	if err != nil {
-		return false
-	}
-	defer unix.Close(fd)
-	var info unix.Stat_t
-	return unix.Fstat(fd, &info) == nil && info.Mode&unix.S_IFMT == unix.S_IFREG && info.Mode&0o111 != 0
 }
 
 // Allow lets the cell take that much memory beyond its tenant's limit. It does nothing once the cell is closed.

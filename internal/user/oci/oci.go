@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path"
 	"regexp"
 	"slices"
 	"strings"
@@ -75,8 +76,8 @@ func locate(ctx context.Context, source string) (v1.Image, error) {
 // digestInName finds the digest that `docker save` names a configuration by.
 var digestInName = regexp.MustCompile(`[0-9a-f]{64}`)
 
-func openFile(path string) (v1.Image, error) {
-	open := func() (io.ReadCloser, error) { return os.Open(path) }
+func openFile(file string) (v1.Image, error) {
+	open := func() (io.ReadCloser, error) { return os.Open(file) }
 	image, err := tarball.Image(open, nil)
 	if err != nil {
 		return nil, err
@@ -115,6 +116,9 @@ func (i *Image) Pack(w io.Writer) error {
 		if err := files.apply(layer, diffIDs[number]); err != nil {
 			return fmt.Errorf("unpack layer %d of the image: %w", number+1, err)
 		}
+	}
+	if _, err := files.folder(path.Join("/", i.WorkDir), true); err != nil { // runtimes make it, so a builder need not
+		return fmt.Errorf("make the image's WORKDIR: %w", err)
 	}
 	files.unlink("etc")
 	files.unlink("run")

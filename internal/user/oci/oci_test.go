@@ -154,3 +154,17 @@ func TestALinkedEtcBecomesAFolderWithTheSameFiles(t *testing.T) {
 		require.Equal(t, want, target)
 	}
 }
+
+func TestAWorkingFolderThatIsInNoLayerIsMade(t *testing.T) {
+	image := imageOf(t, "var/a=1 srv->/var")
+	for workDir, want := range map[string]string{"/home/app": "home/app", "app/": "app", "/srv/site": "var/site"} {
+		var archive bytes.Buffer
+		dir := t.TempDir()
+		image.WorkDir = workDir
+		require.NoError(t, image.Pack(&archive))
+		require.NoError(t, bundle.Unpack(&archive, dir))
+		require.DirExists(t, filepath.Join(dir, want))
+	}
+	image.WorkDir = "/var/a"
+	require.ErrorContains(t, image.Pack(io.Discard), "WORKDIR")
+}
