@@ -203,12 +203,12 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [call-outlives-entry](bug-call-outlives-entry.md) | B | A call went on at the app's home after the node that it came through was lost, and its client was not told that it might | Fixed |
 | [cut-archive-restores](bug-cut-archive-restores.md) | B | A `data.tar` that was cut after a file of zeros was "Restored", without its later files | Fixed |
 | [damaged-image-file](bug-damaged-image-file.md) | B | A `docker save` file with a changed byte was deployed and served | Fixed |
-| [dotted-variable-dropped](bug-dotted-variable-dropped.md) | B | A variable with a dot in its name is dropped in silence if it is in an image's own `ENV`, or if the image starts dash by itself, as with `sh -c` or a script | Partly fixed |
+| [dotted-variable-dropped](bug-dotted-variable-dropped.md) | B | A variable with a dot in its name was dropped in silence by the shell that starts the app | Fixed |
 | [early-answer-breaks-next](bug-early-answer-breaks-next.md) | B | The request after an upload that was answered early got no answer | Fixed |
 | [env-list-reads-back](bug-env-list-reads-back.md) | B | What `env list` printed did not always read back as the same variables | Fixed |
 | [goodbye-is-cut](bug-goodbye-is-cut.md) | B | What an app sent on an upgraded connection as it was stopped was cut by a reset | Fixed |
 | [ignored-files-uploaded](bug-ignored-files-uploaded.md) | B | Patterns in `.tidewellignore` uploaded files that git would leave out, and left out some that it would keep | Fixed |
-| [image-files-hidden](bug-image-files-hidden.md) | B | An image's files in `/data` and `/tmp` are hidden from its app, and `deploy` only says so | Partly fixed |
+| [image-files-hidden](bug-image-files-hidden.md) | B | An image's files in `/tmp` are hidden from its app, as are those in `/data` if the app exists already, and `deploy` only says so | Partly fixed |
 | [old-node-misreads-image](bug-old-node-misreads-image.md) | B | During an upgrade, an old node woke a new image wrongly | Fixed |
 | [refused-write-readable](bug-refused-write-readable.md) | B | On a busy node, a write that a full volume had refused could still be read | Fixed |
 | [rolled-back-node-founds](bug-rolled-back-node-founds.md) | B | A first node on an old copy of its disk could found a second cluster, just after its neighbours had found it out | Fixed |
@@ -229,6 +229,7 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [file-reader-blocks-close](bug-file-reader-blocks-close.md) | C4 | An app that moved memory over a mapped file and exited, just after a wake, never started again | Fixed |
 | [image-held](bug-image-held.md) | C4 | A node can hold on to an image for minutes | Open |
 | [lost-learner-stays](bug-lost-learner-stays.md) | C4 | A copy that a lost node had begun stayed in its group for ten minutes | Fixed |
+| [no-inodes](bug-no-inodes.md) | C4 | A disk that ran out of inodes was not taken for full | Fixed |
 | [run-outlives-caller](bug-run-outlives-caller.md) | C4 | A `tidewell run` command that passes its output to the app never ends, and the stack cannot sleep | Fixed |
 | [undrain-undone](bug-undrain-undone.md) | C4 | A delayed poll of `drain` undid `drain --undo` | Fixed |
 | [drain-without-standby](bug-drain-without-standby.md) | C5 | With `--no-standby`, a drain throws away sleeping stacks' memory and caches | Fixed |
@@ -252,7 +253,7 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [mapped-file-permissions](bug-mapped-file-permissions.md) | C6 | An app that maps a file of `/data` and then makes it read-only boots at its wake | Fixed |
 | [nameless-file-over-quota](bug-nameless-file-over-quota.md) | C6 | An app with a nameless file open in `/data` booted at its wake if the volume was past its limit | Fixed |
 | [open-etc-file](bug-open-etc-file.md) | C6 | An app that has `/etc/hosts` or a similar file open as it sleeps boots at its wake | Fixed |
-| [reaped-stat-open-boots](bug-reaped-stat-open-boots.md) | C6 | An app with Java or psutil boots after its next sleep if it holds open the `/proc/PID/stat` of a child that it reaped after a wake | Open |
+| [reaped-stat-open-boots](bug-reaped-stat-open-boots.md) | C6 | An app booted after its next sleep if it held open the `/proc/PID/stat` of a child that it had reaped | Fixed |
 | [room-for-copies-lags](bug-room-for-copies-lags.md) | C6 | The memory that a woken app's forks were allowed for their copies could fall short of what the copies took | Fixed |
 | [slow-save-stops-database](bug-slow-save-stops-database.md) | C6 | Beside an app with a large heap, a sleep can stop PostgreSQL and end its sessions | Fixed |
 | [warm-app-cold-database](bug-warm-app-cold-database.md) | C6 | An app that wakes from its image while its database boots finds its pooled connections reset | Fixed |
@@ -324,13 +325,14 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [http10-over-tls](bug-http10-over-tls.md) | C | `curl --http1.0` could not connect over HTTPS | Fixed |
 | [hyphens-get-no-certificate](bug-hyphens-get-no-certificate.md) | C | An app with a name such as `my--shop` was deployed, and never got a certificate | Fixed |
 | [joining-node-speaks-no-tls](bug-joining-node-speaks-no-tls.md) | C | A node that waits for its cluster fails the handshake, where it should answer 503, for a name whose issued certificate it has never served | Partly fixed |
+| [missing-workdir](bug-missing-workdir.md) | C | An image whose `WORKDIR` was in no layer did not start | Fixed |
 | [own-postgres-folder](bug-own-postgres-folder.md) | C | A PostgreSQL of one's own in a folder such as `/opt/postgresql-17` did not boot | Fixed |
 | [rebalance-ends-commands](bug-rebalance-ends-commands.md) | C | A move that only evened out load ended a command, a migration, a backup or a restore after 30 s | Fixed |
 | [restore-locked-out](bug-restore-locked-out.md) | C | A restore could not replace a database that let nobody in | Fixed |
 | [run-under-nohup](bug-run-under-nohup.md) | C | `nohup tidewell run` from a terminal failed with "bad file descriptor" | Fixed |
 | [stat-reads-escape-cpus](bug-stat-reads-escape-cpus.md) | C | After a wake, an app with Java or psutil that keeps reading `/proc/PID/stat` costs its node processor time outside the app's `--cpus` | Open |
 | [stopping-node-says-canceled](bug-stopping-node-says-canceled.md) | C | A deploy through a node that is exiting fails with only "context canceled" | Fixed |
-| [takeover-loses-device](bug-takeover-loses-device.md) | C | Where nodes share a machine, an app that was taken over boots after its next sleep if it has a file open in `/data` | Open |
+| [takeover-loses-device](bug-takeover-loses-device.md) | C | Where nodes share a machine, an app that was taken over booted after its next sleep if it had a file open in `/data` | Fixed |
 | [traffic-takes-high-ports](bug-traffic-takes-high-ports.md) | C | After heavy traffic, a new version could not listen on a port above 32767 | Fixed |
 | [trial-crowds-volumes](bug-trial-crowds-volumes.md) | C | One app's backup made another app's writes fail for lack of disk | Fixed |
 | [unread-upload-hangs-answer](bug-unread-upload-hangs-answer.md) | C | A chunked answer never ended if the app had stopped reading the upload | Fixed |
