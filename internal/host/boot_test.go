@@ -210,3 +210,25 @@ func TestDatabaseOfAnotherVersionNamesItsPackage(t *testing.T) {
 	require.Error(t, s.Ensure(s.context(), app.DB))
 	require.Contains(t, s.logText(), "install postgresql-1\n")
 }
+
+func TestADatabaseOfAnEarlierVersionRunsOnACopyOfItsModules(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	module := service.PostgresModules(s.host.opts.Programs.PostgresBin+"/postgres") + "/plpgsql.so"
+	later, err := os.MkdirTemp("/var/tmp", "postgres") // a sandbox has a /tmp of its own
+	require.NoError(t, err)
+	defer os.RemoveAll(later)
+	require.NoError(t, os.Chmod(later, 0o755))
+	require.NoError(t, os.WriteFile(later+"/postgres", []byte("#!/bin/sh\necho 'postgres (PostgreSQL) 99.0'\n"), 0o755))
+	s.Kill()
+	s.host = newHost(t, Options{Programs: service.Programs{PostgresBin: later}})
+	s.restart()
+	defer s.Kill()
+	require.NoError(t, s.Ensure(s.context(), app.DB))
+
+	installed, err := os.Stat(module)
+	require.NoError(t, err)
+	seen, err := os.Stat(fmt.Sprintf("/proc/%d/root%s", s.running()[app.DB].cell.Init.PID(), module))
+	require.NoError(t, err)
+	require.False(t, os.SameFile(installed, seen), "an update would change it under the server")
+}

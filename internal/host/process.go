@@ -51,10 +51,10 @@ type process struct {
 	net      *network
 	cell     *sandbox.Cell
 	output   *outputPipe
-	pager    *pager.Pager   // nil unless restored
-	modules  kept.Digest    // those that it sees in place of the installed, if any
-	listener *link.Listener // of a server
-	study    *study         // nil unless booted
+	pager    *pager.Pager           // nil unless restored
+	modules  map[string]kept.Digest // by server: those that it sees in place of the installed
+	listener *link.Listener         // of a server
+	study    *study                 // nil unless booted
 
 	frozen      *capture.Frozen        // guarded by Instance.sleepMu
 	checkpoint  net.Conn               // of the latest that the node asked for; guarded by Instance.sleepMu
@@ -89,6 +89,7 @@ func (in *Instance) newProcess(p program, echo io.Writer) (*process, error) {
 		return nil, err
 	}
 	proc := &process{program: p, in: in, net: network, cell: cell, output: output, dialled: map[chan struct{}]bool{}, gone: make(chan struct{})}
+	proc.modules = map[string]kept.Digest{}
 
 	in.mu.Lock()
 	in.processes[proc] = struct{}{}
