@@ -101,11 +101,9 @@ func (j injector) run(injections []*injection) (refusal, err error) {
 	masks := map[*tracee]uint64{}
 	for _, in := range injections {
 		for _, t := range in.process.threads {
-			var mask uint64
-			if err := ptraceInto(unix.PTRACE_GETSIGMASK, t.tid, 8, bytesOf(&mask)); err != nil {
+			if masks[t], err = t.mask(); err != nil {
 				return nil, err
 			}
-			masks[t] = mask
 			if err := t.setMask(^uint64(0)); err != nil {
 				return nil, err
 			}
@@ -135,6 +133,11 @@ func (j injector) run(injections []*injection) (refusal, err error) {
 		}
 	}
 	return refusal, nil
+}
+
+func (t *tracee) mask() (mask uint64, err error) {
+	err = ptraceInto(unix.PTRACE_GETSIGMASK, t.tid, 8, bytesOf(&mask))
+	return mask, err
 }
 
 func (t *tracee) setMask(mask uint64) error {

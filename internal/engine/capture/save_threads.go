@@ -105,7 +105,8 @@ func (t *tracee) readRegisters(th *thread) (err error) {
 		return err
 	}
 	th.XState = withoutTileData(state)
-	return ptraceInto(unix.PTRACE_GETSIGMASK, t.tid, 8, bytesOf(&th.Blocked))
+	th.Blocked, err = t.mask()
+	return err
 }
 
 func (q *query) askClock(clock int, nanoseconds *int64) {
