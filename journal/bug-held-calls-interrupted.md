@@ -17,4 +17,8 @@ shared mappings it also held calls on the ordinary memory between them.
 every process whole would avoid it. No other way to hold a call [is safe from signals](following-memory.md).
 Letting `MREMAP_DONTUNMAP` through was tried there, and gave wrong pages in 36 runs of 36. A sleep cannot see beforehand that a program will make such a call.
 
+**A fix that we built and dropped.** We held `MREMAP_DONTUNMAP` only on the addresses that the image stores. The script passed, since its page is new. With a page from before the sleep 1,416 calls of 5,000 still failed.
+And an ordinary `mremap` takes markers to addresses that the filter does not know: two programs whose six threads then moved them on with that flag both died, and both are right with the hold.
+Loading each range as it moves would mend only the second. Linux 7.3 has no flag that repeats a held call after a handler.
+
 **Tests.** `TestNoSignalFailsACallOnSharedMemoryThatWasLoadedFirst`. What remains is `images/held_call_interrupted.py` in `test/known`, expected to fail.

@@ -20,6 +20,7 @@ and return the whole count (`engine/capture/transfer.go`). They are the process'
 | Return 0 | It says that the time is up when it is not |
 | Take the time waited from `se.exec_start` in `/proc/TID/sched` | Right to 2 ms for a quiet thread, but only when read against the same processor: their clocks were up to 17 s apart. After an event that another thread took first it gave 1.0 s for 3.0, so timers would be late with no error |
 | Find the deadline in `/proc/timer_list` | It names no thread, and its addresses are hashed |
+| Compare `/proc/timer_list` before and after the stop | Considered, not built. Other timers go meanwhile, and it would send every event loop through the finisher |
 | Refuse the sleep | Every Node app with a timer would boot at each wake |
 
 **Test.** `TestAProgramSeesWhatItsWakefulTwinSees`, with a case for each call. The find was `known13_short_write`. `images/timed_epoll_interrupted.py` in `test/known` is expected to fail.
