@@ -129,6 +129,7 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [damage-never-rechecked](bug-damage-never-rechecked.md) | A | Replicas that had all been marked as damaged stayed so for good, though their data was whole | Fixed |
 | [destroy-not-fenced](bug-destroy-not-fenced.md) | A | A node that had been paused or cut off could delete a live app from every replica | Fixed |
 | [earlier-release-starts](bug-earlier-release-starts.md) | A | An earlier release started on a folder that a later one had written | Fixed |
+| [waiting-neighbour-is-silent](bug-waiting-neighbour-is-silent.md) | A | A first node on an empty or old disk started alone although a former neighbour was running | Fixed |
 | [shared-app-connections](bug-shared-app-connections.md) | B1 | One user got another's answer, or ran with another's cookie, over a kept connection to the app | Fixed |
 | [backup-beside-freeze](bug-backup-beside-freeze.md) | B2 | A backup of `/data` that met a drain or a stop crashed the node | Fixed |
 | [cache-reply-kills-node](bug-cache-reply-kills-node.md) | B2 | One odd reply on an app's cache port crashed its node, and then each node that took the app over | Fixed |
@@ -225,12 +226,14 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [full-node-stops-drains](bug-full-node-stops-drains.md) | C3 | One node with a full disk kept the drain of another from ending | Fixed |
 | [command-blocks-hand-over](bug-command-blocks-hand-over.md) | C4 | An open `tidewell run` keeps a drain waiting, and makes a node's orderly restart empty the app's cache | Fixed |
 | [drain-damaged-image](bug-drain-damaged-image.md) | C4 | One damaged byte in a sleeping app's image makes the drain of its home hang | Fixed |
+| [file-reader-blocks-close](bug-file-reader-blocks-close.md) | C4 | An app that moved memory over a mapped file and exited, just after a wake, never started again | Fixed |
 | [image-held](bug-image-held.md) | C4 | A node can hold on to an image for minutes | Open |
 | [lost-learner-stays](bug-lost-learner-stays.md) | C4 | A copy that a lost node had begun stayed in its group for ten minutes | Fixed |
 | [run-outlives-caller](bug-run-outlives-caller.md) | C4 | A `tidewell run` command that passes its output to the app never ends, and the stack cannot sleep | Fixed |
 | [undrain-undone](bug-undrain-undone.md) | C4 | A delayed poll of `drain` undid `drain --undo` | Fixed |
 | [drain-without-standby](bug-drain-without-standby.md) | C5 | With `--no-standby`, a drain throws away sleeping stacks' memory and caches | Fixed |
 | [hand-over-misses-images](bug-hand-over-misses-images.md) | C5 | A drain beside a restart or another drain can boot a stack and empty its cache, although whole images exist | Fixed |
+| [later-redis-loses-keys](bug-later-redis-loses-keys.md) | C5 | A cache that a planned stop saved is lost if it next boots on a node with an earlier Redis, though `prepare-reboot` succeeded | Partly fixed |
 | [missed-seal-boots](bug-missed-seal-boots.md) | C5 | A replica that had missed the last seal booted the stack, and lost its cache | Fixed |
 | [prepare-reboot-skips](bug-prepare-reboot-skips.md) | C5 | `prepare-reboot` can skip a stack without saying so | Fixed |
 | [redis-refuses-shutdown](bug-redis-refuses-shutdown.md) | C5 | A Redis that is busy or has a password loses all keys at a clean stop, and `prepare-reboot` still reports success | Fixed |
@@ -300,8 +303,9 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [fault-tests-loosened](bug-fault-tests-loosened.md) | C11 | Three tests were changed with no second reader, and one had been loosened | Fixed |
 | [last-wake-untrue](bug-last-wake-untrue.md) | C11 | The dashboard could show an older wake as the last one, or a wake with the wrong time | Fixed |
 | [logs-lost-in-drain](bug-logs-lost-in-drain.md) | C11 | What an app logged on a node is gone from `logs` once that node is drained | Fixed |
+| [meter-keeps-cgroups](bug-meter-keeps-cgroups.md) | C11 | Under cgroups v1, `tidelab bench cycle` ended with an error, and left its nodes' cgroups for good | Fixed |
 | [status-untrue](bug-status-untrue.md) | C11 | `status` and the dashboard could call a failing app awake or stopped | Fixed |
-| [tests-fail-under-load](bug-tests-fail-under-load.md) | C11 | Some tests can fail on a busy machine, and the chaos tests have come close to their time limit on an idle one | Partly fixed |
+| [tests-fail-under-load](bug-tests-fail-under-load.md) | C11 | Some tests can fail on a very busy machine | Partly fixed |
 | [tests-left-to-chance](bug-tests-left-to-chance.md) | C11 | Some tests failed by chance, or by the machine's load | Fixed |
 | [two-nodes-one-name](bug-two-nodes-one-name.md) | C11 | `prepare-reboot` and `drain --undo` acted on either of two nodes that had one name | Fixed |
 | [wake-not-taken-back](bug-wake-not-taken-back.md) | C11 | An app that removes its `wake-at` can be woken all the same | Fixed |
@@ -317,8 +321,10 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [grant-fails-backup](bug-grant-fails-backup.md) | C | A backup fails if `GRANT` or `REVOKE` is run on a schema during each of its three dumps | Partly fixed |
 | [h2-answer-ends-late](bug-h2-answer-ends-late.md) | C | A response to an open HTTP/2 request ended 30 s after the app had closed | Fixed |
 | [h2-answer-waits-for-upload](bug-h2-answer-waits-for-upload.md) | C | Over HTTP/2, an answer below 300 does not end while the app keeps its connection and has stopped reading the upload | Open |
+| [http10-over-tls](bug-http10-over-tls.md) | C | `curl --http1.0` could not connect over HTTPS | Fixed |
 | [hyphens-get-no-certificate](bug-hyphens-get-no-certificate.md) | C | An app with a name such as `my--shop` was deployed, and never got a certificate | Fixed |
 | [joining-node-speaks-no-tls](bug-joining-node-speaks-no-tls.md) | C | A node that waits for its cluster fails the handshake, where it should answer 503, for a name whose issued certificate it has never served | Partly fixed |
+| [own-postgres-folder](bug-own-postgres-folder.md) | C | A PostgreSQL of one's own in a folder such as `/opt/postgresql-17` did not boot | Fixed |
 | [rebalance-ends-commands](bug-rebalance-ends-commands.md) | C | A move that only evened out load ended a command, a migration, a backup or a restore after 30 s | Fixed |
 | [restore-locked-out](bug-restore-locked-out.md) | C | A restore could not replace a database that let nobody in | Fixed |
 | [run-under-nohup](bug-run-under-nohup.md) | C | `nohup tidewell run` from a terminal failed with "bad file descriptor" | Fixed |
