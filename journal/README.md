@@ -160,7 +160,7 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [held-calls-interrupted](bug-held-calls-interrupted.md) | B9 | After a wake, a signal can make a few rare memory calls, such as `mremap` with `MREMAP_DONTUNMAP`, fail with `EINTR` | Partly fixed |
 | [ignored-signal-interrupts](bug-ignored-signal-interrupts.md) | B9 | A signal that an app ignores, such as `SIGCHLD`, could end its `epoll_wait` or cut its write short if it came around a sleep | Fixed |
 | [interrupted-calls](bug-interrupted-calls.md) | B9 | A sleep or a survey makes an `epoll_wait` with a timeout fail with `EINTR` | Partly fixed |
-| [short-transfers](bug-short-transfers.md) | B9 | A sleep can cut short a few rare blocking calls that are half-way: a `MSG_WAITALL` `recvmsg` that takes control messages, `recvmmsg`, and `sendmmsg` on a stream | Partly fixed |
+| [short-transfers](bug-short-transfers.md) | B9 | A sleep can cut short a `MSG_WAITALL` receive that takes control messages in a few rare cases, such as into more than 16 buffers | Partly fixed |
 | [tmp-listing-offsets](bug-tmp-listing-offsets.md) | B9 | A listing of a folder in `/tmp` that is open across a sleep skips and repeats names | Fixed |
 | [child-start-time](bug-child-start-time.md) | B10 | After a wake, `/proc` shows new start times to an app that uses neither Java nor psutil, so code that knows a process by that time takes it for another | Partly fixed |
 | [clock-runs-back](bug-clock-runs-back.md) | B10 | `CLOCK_MONOTONIC` can run backwards across a sleep | Fixed |
@@ -168,7 +168,7 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [memfd-seals](bug-memfd-seals.md) | B10 | A memfd made with `MFD_NOEXEC_SEAL` is read-only after a wake | Fixed |
 | [mremap-after-wake](bug-mremap-after-wake.md) | B10 | `mremap` fails with `EFAULT` on a range of which one part was mapped before a sleep and another after it | Partly fixed |
 | [node-clock-fix-dropped](bug-node-clock-fix-dropped.md) | B10 | A `Procfile` line that contains `-permission` makes Node's `performance` clock fall behind at every sleep | Fixed |
-| [pause-lifts-call-mask](bug-pause-lifts-call-mask.md) | B10 | When the node pauses an app, a signal that only the mask of an `epoll_pwait` blocks runs its handler; and at a wake an ignored signal can end such a call | Open |
+| [pause-lifts-call-mask](bug-pause-lifts-call-mask.md) | B10 | When the node paused an app, a signal that only the mask of an `epoll_pwait` blocked ran its handler; and at a wake an ignored signal could end such a call | Fixed |
 | [pi-mutex-aborts](bug-pi-mutex-aborts.md) | B10 | An app with a thread that waits for a priority-inheriting mutex aborts at its wake | Fixed |
 | [signal-at-wake](bug-signal-at-wake.md) | B10 | A signal that arrives as an app wakes does not end the `pause()` that it waits in | Fixed |
 | [small-state-lost](bug-small-state-lost.md) | B10 | A sleep loses some rarely used state of locks, pipes, sockets, timers and System V objects | Fixed |

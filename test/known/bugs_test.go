@@ -16,7 +16,6 @@ var bugs = []bug{
 	{"images/known29_forks_killed.py", "bug-forks-killed.md", race},
 	{"images/large_mapping_slow.py", "bug-large-mapping-wakes-slowly.md", race},
 	{"images/mremap_fails_after_wake.py", "bug-mremap-after-wake.md", quick},
-	{"images/pause_lifts_call_mask.py", "bug-pause-lifts-call-mask.md", race},
 	{"images/reset_error_lost.py", "bug-reset-socket-fails-save.md", slow},
 	{"images/shared_memory_slow.py", "bug-shared-memory-wakes-slowly.md", race},
 	{"images/short_transfer.py", "bug-short-transfers.md", slow},
