@@ -1,6 +1,6 @@
-# On an upgraded connection through a node that is not the home, a slow reader that still sends can lose megabytes of what its peer sent before closing.
+# A slow reader that still sent lost what its peer had sent before closing
 
-Status: partly fixed. Rank B6.
+Status: fixed. Rank B6.
 
 **Found by** a tester of clients and connectors, a model: `clients3/clients_last_words_lost.py` and `clients3/outbound_answer_lost.py`. `5369cf9` has both.
 
@@ -20,10 +20,18 @@ Now its writes fail as soon as it has all the last words, as they would with no 
 **A first version fell short.** It gave each write of the last words a minute. A second tester, a model, read 8 KB/s and was cut with megabytes unread (`break-front2/slow_reader_loses_last_words.py`):
 the kernel lets a write go on only when a third of its buffer is free. The minute now counts from the last acknowledgement.
 
-**Still open.** Through a second node, a reader at 8 KB/s got about half of 9 MB, in either direction. That node takes nothing for over a minute while its own write is blocked, so the first one sees no progress.
-The same reader at the home gets everything.
+**So did the second.** Through a second node, a reader at 8 KB/s got about half of 9 MB, in either direction. That node takes nothing for minutes while its own write is blocked, so the first one saw no progress.
+Acknowledgements are a coarse sign of reading: a full receiver is silent until it has read much of what it holds. So while its window is closed it now gets, beyond the minute, the time to read
+all that it has taken at 1 KB/s, up to an hour. That needs no word between the nodes, and serves a reader behind a tunnel or somebody else's proxy too.
 
-**Cost.** A side that has stopped reading learns of the other's end up to a minute later. Outbound connections are now reset, not ended, when the node is killed.
+Reading the loop showed two more ways to the same loss. A reader that had said nothing for a minute after the other's clean end was closed with bytes unsent, and its next ping reset them.
+And TLS gives its farewell 5 s, which a full buffer made look like a stalled reader. Both now wait for the delivery.
 
-**Tests.** `TestASideThatStillSendsGetsTheLastWordsOfOneThatHasClosedAndThenFails` and `TestWhatTheNodeHasTakenArrivesThoughItsSenderHasClosed`, and with the tag `long` `TestASlowReaderGetsAllTheLastWordsForAsLongAsItReads`. The relay has no test of its own for this.
-`proxy/slow_reader_loses_last_words.py` in `test/known` shows what remains, and is expected to fail.
+**Not chosen.** With no limit at all, an app that sends and never reads would stay awake for ever for a client that has left. Smaller buffers between nodes would cost every fast transfer, and only move the rate at which it shows.
+
+**What it could harm.** A side that is alive, has bytes waiting and never reads again now keeps its connection, and so its stack awake, for up to an hour. One that has vanished with its window open keeps it for two minutes at most.
+A reader of under 1 KB/s can still be given up, and then gets a reset. Outbound connections are reset, not ended, when the node is killed.
+
+**Tests.** `TestASideThatStillSendsGetsTheLastWordsOfOneThatHasClosedAndThenFails`, `TestWhatTheNodeHasTakenArrivesThoughItsSenderHasClosed`, `TestAReaderThatIsFullHasTimeToReadWhatItHolds`,
+`TestLastWordsThatAreUnsentOutlastTheLimitsOfAnEnd` and `TestARelayDeliversTheLastWordsOfAServerToAClientThatStillSends`. With the tag `long`, `TestASlowReaderGetsAllTheLastWordsForAsLongAsItReads`
+and `TestASlowReaderBehindASecondNodeGetsAllTheLastWords`.

@@ -43,14 +43,19 @@ func (s *side) boundWrites() {
 	_ = s.SetWriteDeadline(time.Now().Add(HalfOpenTime))
 }
 
-// followReader renews the bound on writes while the other end takes bytes. One write to a slow reader can block for minutes.
+// followReader renews the bound on writes while the other end may be reading. One write to a slow reader can block for minutes.
 func (s *side) followReader(ctx context.Context) {
-	for taken := tcpInfo(s).Bytes_acked; wait.For(ctx, time.Second); {
-		if now := tcpInfo(s).Bytes_acked; now != taken {
-			taken = now
+	for reader := new(progress); wait.For(ctx, time.Second); {
+		if reader.stillFor(tcpInfo(s), time.Now()) == 0 {
 			s.boundWrites()
 		}
 	}
+}
+
+// hasLastWordsAhead reports whether closing could lose bytes that wait for the other end. It may send more, which
+// brings a reset, and the kernel does not keep a closed socket for long.
+func (s *side) hasLastWordsAhead() bool {
+	return s.writesBounded.Load() || s.readsBounded.Load() && tcpInfo(s).Notsent_bytes > 0
 }
 
 // send runs a write, or the sending of the end.

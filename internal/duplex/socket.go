@@ -3,7 +3,6 @@ package duplex
 import (
 	"net"
 	"syscall"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -49,21 +48,6 @@ func tcpInfo(conn net.Conn) (info unix.TCPInfo) {
 		})
 	}
 	return info
-}
-
-// awaitDelivery waits for the other end to acknowledge what has been written, which a reset would drop.
-// It gives up once the connection has closed, or nothing has been taken for HalfOpenTime.
-func awaitDelivery(conn net.Conn) {
-	const look = 20 * time.Millisecond
-	var taken uint64
-	for takenAt := time.Now(); time.Since(takenAt) < HalfOpenTime; time.Sleep(look) {
-		info := tcpInfo(conn)
-		if info.State == unix.BPF_TCP_CLOSE || info.Notsent_bytes == 0 && info.Unacked == 0 {
-			return
-		} else if info.Bytes_acked != taken {
-			taken, takenAt = info.Bytes_acked, time.Now()
-		}
-	}
 }
 
 // Drop closes a connection without the farewell of TLS, which would vouch for a clean end, and could block.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"os"
 	"sync"
 	"time"
 )
@@ -63,8 +64,11 @@ func (s Splicer) Splice(ctx context.Context, one, other Stream) {
 			from.boundWrites()
 			helpers.Go(func() { from.followReader(open) })
 			helpers.Go(func() { _, _ = io.Copy(io.Discard, from) })
-		case errors.Is(err, errStalled):
+		case errors.Is(err, errStalled) && to.writesBounded.Load(): // and not by the few seconds that TLS gives its farewell
 			dropBoth()
+		case errors.Is(err, os.ErrDeadlineExceeded) && from.readsBounded.Load(): // the silent side may be busy reading
+			awaitDelivery(to)
+			Drop(to)
 		default:
 			awaitDelivery(to)
 			dropBoth()
@@ -74,7 +78,7 @@ func (s Splicer) Splice(ctx context.Context, one, other Stream) {
 	carry(a, b)
 	directions.Wait()
 	for _, survivor := range []*side{a, b} {
-		if survivor.writesBounded.Load() { // it may send more, and the reset for that would drop what is unsent
+		if survivor.hasLastWordsAhead() {
 			awaitDelivery(survivor)
 		}
 	}

@@ -1,0 +1,46 @@
+package duplex
+
+import (
+	"net"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// byteTime is how long the slowest reader that is waited for takes over a byte.
+	byteTime = time.Millisecond
+	// maxHeldBytes is what a node on the way may have to pass on before it takes more. It makes an hour.
+	maxHeldBytes = 3_600_000
+)
+
+// progress follows what the other end of a connection takes.
+type progress struct {
+	taken uint64
+	at    time.Time
+}
+
+// stillFor returns how long the other end has shown no sign of reading. One that is full takes nothing until it
+// has read much of what it holds, which can be megabytes. So the time that this may need does not count.
+func (p *progress) stillFor(info unix.TCPInfo, now time.Time) time.Duration {
+	if p.at.IsZero() || info.Bytes_acked != p.taken {
+		p.taken, p.at = info.Bytes_acked, now
+	}
+	still := now.Sub(p.at)
+	if isFull := info.Snd_wnd < info.Snd_mss; isFull {
+		still -= time.Duration(min(p.taken, maxHeldBytes)) * byteTime
+	}
+	return max(still, 0)
+}
+
+// awaitDelivery waits for the other end to acknowledge what has been written, which a reset would drop.
+// It gives up once the connection has closed, or the other end has been still for HalfOpenTime.
+func awaitDelivery(conn net.Conn) {
+	const look = 20 * time.Millisecond
+	for reader := new(progress); ; time.Sleep(look) {
+		info := tcpInfo(conn)
+		if info.State == unix.BPF_TCP_CLOSE || info.Notsent_bytes == 0 && info.Unacked == 0 || reader.stillFor(info, time.Now()) >= HalfOpenTime {
+			return
+		}
+	}
+}
