@@ -24,8 +24,8 @@ const (
 	maxWishes                      = 1000
 	// shortestSleep is the least that a sleep is worth. It is well within the life of a job's lock.
 	shortestSleep = 10 * time.Second
-	// queuesTimeout is ample for a scan of a full cache.
-	queuesTimeout = 20 * time.Second
+	// queuesTimeout is ample for a heartbeat of Sidekiq's, and two scans of a full cache.
+	queuesTimeout = 35 * time.Second
 )
 
 // agenda is the work that an app has in hand or ahead, by its own word and by its queues.

@@ -95,6 +95,50 @@ func TestASidekiqJobThatItsHeartbeatReportsIsSeen(t *testing.T) {
 	require.Equal(t, "a Sidekiq job is running", s.work())
 }
 
+func TestASidekiqJobThatIsYoungerThanTheLastHeartbeatIsSeen(t *testing.T) {
+	t.Parallel()
+	s := workerStack(t)
+	beat := func(age time.Duration, busy int) {
+		require.NoError(t, s.redis("HSET", "one", "beat", float64(time.Now().Add(-age).UnixMicro())/1e6, "busy", busy).Err())
+	}
+	calls := func(command string) string {
+		_, stats, _ := strings.Cut(fmt.Sprint(s.redis("INFO", "commandstats").Val()), "cmdstat_"+command+":")
+		count, _, _ := strings.Cut(stats, ",")
+		return count
+	}
+	s.plant("SADD processes one", `HSET one info {"concurrency":1}`)
+	otherWorker, err := s.Dial(s.context(), app.Cache)
+	require.NoError(t, err)
+	defer otherWorker.Close()
+	_, err = io.WriteString(otherWorker, "BRPOP mail 0\r\n")
+	require.NoError(t, err)
+	eventually(t, "it passes for an idle thread", func() bool { return s.work() == "" })
+
+	for busy, want := range []string{"", "a Sidekiq job is running"} {
+		beat(5*time.Second, 0)
+		require.NoError(t, s.redis("SADD", "queues", "default").Err())
+		hurried, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		require.NotZero(t, s.NextWake(hurried, time.Time{}), "there is no time to wait for a heartbeat")
+		cancel()
+
+		before, work := calls("hgetall"), make(chan string)
+		go func() { work <- s.work() }()
+		eventually(t, "the last heartbeat is read", func() bool { return calls("hgetall") != before })
+		beat(0, busy)
+		require.NoError(t, s.redis("SADD", "queues", "default").Err(), "the app keeps adding jobs")
+		require.Equal(t, want, <-work)
+	}
+
+	beat(time.Minute, 0)
+	names := s.redis("DUMP", "queues").Val()
+	require.NoError(t, s.redis("RESTORE", "queues", 0, names, "REPLACE", "IDLETIME", 3600).Err())
+	for range 2 {
+		require.Empty(t, s.work(), "the last job is older than the heartbeat, and a look does not count as one")
+	}
+	require.NoError(t, s.redis("LPUSH", "queue:default", fmt.Sprintf(`{"enqueued_at":%d}`, time.Now().Unix())).Err())
+	require.Equal(t, "work is due in a moment", s.work())
+}
+
 func TestTheQueuesAreReadThoughNoWorkerHasWokenTheCache(t *testing.T) {
 	t.Parallel()
 	s := workerStack(t)

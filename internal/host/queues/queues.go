@@ -5,10 +5,8 @@ package queues
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"net"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -22,12 +20,10 @@ const (
 	abandonedAfter = time.Minute
 	// stalledFor outlasts the lock of a BullMQ worker that has died, and the two checks that then put its job back.
 	stalledFor = 2 * time.Minute
-	// sidekiqBeat is longer than the time between two of Sidekiq's heartbeats.
-	sidekiqBeat = 15 * time.Second
 	// bullTicks is how many points of a delayed job's score make a millisecond.
 	bullTicks = 4096
-
-	sidekiqRuns = "a Sidekiq job is running"
+	// scanStep is how many keys Redis looks at in one call.
+	scanStep = 10_000
 )
 
 // Outlook is what the queues hold.
@@ -65,7 +61,8 @@ func Read(ctx context.Context, dial func(context.Context) (net.Conn, error), use
 		Protocol: 2, DisableIdentity: true, ContextTimeoutEnabled: true, MaxRetries: -1, DialerRetries: 1, PoolSize: 1,
 	})}
 	defer r.Close()
-	err := cmp.Or(r.sidekiq(ctx), r.bullMQ(ctx), ctx.Err())
+	// The wait comes first, or it would outdate the reads.
+	err := cmp.Or(r.awaitHeartbeats(ctx), r.sidekiq(ctx), r.bullMQ(ctx), ctx.Err())
 	return r.Outlook, err
 }
 
@@ -105,7 +102,7 @@ func (r *reader) noteJob(dueUnixMilli float64) {
 
 // bullMQ finds queues under any prefix. A repeating job is a delayed one that adds its successor.
 func (r *reader) bullMQ(ctx context.Context) error {
-	metas := r.ScanType(ctx, 0, "*:*:meta", 10_000, "hash").Iterator()
+	metas := r.ScanType(ctx, 0, "*:*:meta", scanStep, "hash").Iterator()
 	for meta := range metas.Vals(ctx) {
 		if err := r.bullQueue(ctx, strings.TrimSuffix(meta, "meta")); err != nil {
 			return err
@@ -138,67 +135,4 @@ func (r *reader) bullQueue(ctx context.Context, queue string) error {
 		r.Running = "a BullMQ job is running"
 	}
 	return failed(err)
-}
-
-// sidekiq counts its threads that do not wait for a job, since its own count is as old as its last heartbeat.
-// That one counts too: another worker's client can pass for a thread that waits.
-func (r *reader) sidekiq(ctx context.Context) error {
-	const perMilli = 0.001
-	// In the order that jobs move, so that none slips between two reads.
-	if err := cmp.Or(r.noteDue(ctx, "schedule", perMilli), r.noteDue(ctx, "retry", perMilli)); err != nil {
-		return err
-	}
-	for _, queue := range r.SRandMemberN(ctx, "queues", 100).Val() {
-		var newest struct {
-			EnqueuedAt float64 `json:"enqueued_at"`
-		}
-		if json.Unmarshal([]byte(r.LIndex(ctx, "queue:"+queue, 0).Val()), &newest) == nil {
-			if newest.EnqueuedAt < 1e11 { // in seconds before Sidekiq 8
-				newest.EnqueuedAt /= perMilli
-			}
-			r.noteJob(newest.EnqueuedAt)
-		}
-	}
-	names, err := r.SMembers(ctx, "processes").Result()
-	if len(names) == 0 {
-		return failed(err)
-	}
-	threads := 0
-	for _, name := range names {
-		var info struct{ Concurrency int }
-		process := r.HGetAll(ctx, name).Val()
-		if busy, _ := strconv.Atoi(process["busy"]); busy > 0 {
-			r.Running = sidekiqRuns
-			return nil
-		}
-		if process["quiet"] != "true" && json.Unmarshal([]byte(process["info"]), &info) == nil {
-			threads += info.Concurrency
-		}
-	}
-	if threads == 0 && time.Since(r.since) < sidekiqBeat {
-		r.Running = "Sidekiq has not reported yet" // its record expires in a sleep
-	}
-	// An idle thread stops waiting for a moment every two seconds, so look more than once.
-	for range 3 {
-		clients, err := r.ClientList(ctx).Result()
-		if err != nil || countIdle(clients) >= threads {
-			return err
-		}
-		time.Sleep(20 * time.Millisecond)
-	}
-	r.Running = sidekiqRuns
-	return nil
-}
-
-// waitingFetcher matches a client that waits to take from the right end of a list, where Sidekiq's oldest job is.
-var waitingFetcher = regexp.MustCompile(` flags=b .* cmd=(brpop|brpoplpush|blmove|blmpop) `)
-
-// countIdle counts the clients that wait as Sidekiq's threads do. Other workers may wait beside them.
-func countIdle(clients string) (idle int) {
-	for client := range strings.Lines(clients) {
-		if waitingFetcher.MatchString(client) {
-			idle++
-		}
-	}
-	return idle
 }
