@@ -10,4 +10,7 @@ Status: open. Rank C.
 
 **Why it is left.** Ending sooner would cut an upload that a slow app has accepted, and the proxy cannot tell that app from one that has stopped for good.
 
+Three other ways were weighed, and not built. Go's server has no call that ends a response and goes on reading its request. A reset after a long pause would turn a slow app's success into a failure.
+Taking the rest of the upload onto the node's disk would end the answer and lose nothing, but lets any client fill that disk.
+
 **Test.** `proxy/h2_answer_waits_for_upload.py` in `test/known`, expected to fail.

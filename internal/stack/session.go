@@ -55,7 +55,7 @@ type session struct {
 	served    atomic.Bool             // a pass is done since watchDisk last looked
 	unwell    atomic.Bool             // the app failed its last health check
 	renewing  atomic.Bool             // its sleep is to stop the parts
-	blocked   atomic.Bool             // see watchBlockages
+	blocked   atomic.Int32            // see watchBlockages
 	mounts    map[app.Part]*lazyMount // the map itself never changes
 
 	mu       sync.Mutex // guards the fields below

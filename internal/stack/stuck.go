@@ -10,6 +10,9 @@ import (
 // A wait counts once so many looks have found it. They are counted, not timed, so that a pause of the node adds nothing.
 const blockageGap, blockageLooks = 5 * time.Second, 4
 
+// hangLooks leave the stack time to move first.
+const hangLooks = 7
+
 // watchBlockages tells watchDisk of a thread of the app that hangs in the kernel. The node does not see
 // the app's reads of its release's or the system's files, and the log may be well on a disk that has one bad place.
 func (s *session) watchBlockages() {
@@ -27,14 +30,17 @@ func (s *session) watchBlockages() {
 				longest = max(longest, looks[b])
 			}
 		}
-		s.blocked.Store(longest >= blockageLooks)
+		s.blocked.Store(int32(longest))
 	}
 }
 
 // blockedFor returns the least age of a wait that watchBlockages has found, or 0.
 func (s *session) blockedFor() time.Duration {
-	if s.blocked.Load() {
+	if s.blocked.Load() >= blockageLooks {
 		return (blockageLooks - 1) * blockageGap
 	}
 	return 0
 }
+
+// IsHung reports whether a thread of the app has been in one wait in the kernel for half a minute.
+func (p *Pass) IsHung() bool { return p.session.blocked.Load() >= hangLooks }

@@ -60,10 +60,10 @@ func (b *streamedBody) silence() time.Duration {
 	return 0
 }
 
-// isStill reports whether the body has not moved for uploadPause, be it for the client or for the app.
-func (b *streamedBody) isStill() bool {
+// isStill reports whether the body has not moved for that long, be it for the client or for the app.
+func (b *streamedBody) isStill(pause time.Duration) bool {
 	at := b.movedAt.Load()
-	return at != nil && time.Since(*at) >= uploadPause || b.silence() >= uploadPause
+	return at != nil && time.Since(*at) >= pause || b.silence() >= pause
 }
 
 // takeBack waits for the read that is under way, and makes later ones fail.
@@ -135,7 +135,7 @@ func (x *exchange) followUpload(ctx context.Context, done <-chan struct{}, isDes
 	look := time.NewTicker(uploadPause / 2)
 	defer look.Stop()
 	for x.streamed.silence() < slowClientTime {
-		if x.streamed.isStill() {
+		if x.streamed.isStill(uploadPause) {
 			x.endResponse()
 		}
 		if x.streamed.silence() >= uploadPause && isDeserted() {

@@ -76,12 +76,15 @@ func (p *Proxy) sendToApp(hold context.Context, x *exchange) error {
 	conn.Meanwhile = pass.ConfirmAhead
 	// Without a quorum no answer can pass the gate. A response that has begun may outlast a short cut.
 	bearSilence := context.AfterFunc(pass.InTouch(), release)
+	bearHang := x.onceHung(ctx, pass, release)
 	resp, err := conn.Do(ctx, x.r, pass.Confirm)
-	inTouch := bearSilence()
+	inTouch, isWell := bearSilence(), bearHang()
 	if err != nil {
 		pass.NoResponse()
 		if !inTouch {
 			return fmt.Errorf("%w: %w", errOutOfTouch, err)
+		} else if !isWell {
+			return fmt.Errorf("%w: %w", errHung, err)
 		}
 		return err
 	}

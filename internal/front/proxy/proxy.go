@@ -49,6 +49,7 @@ type Pass interface {
 	Confirm(context.Context) error
 	Context() context.Context
 	InTouch() context.Context
+	IsHung() bool
 	Responded(status int)
 	NoResponse()
 	Wake() (origin, serverTiming string)

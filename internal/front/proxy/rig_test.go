@@ -173,6 +173,7 @@ func (r *rig) ConfirmAhead(context.Context)      { r.ahead.Add(1) }
 func (r *rig) Confirm(ctx context.Context) error { return r.gate(ctx) }
 func (r *rig) Context() context.Context          { return r.epoch }
 func (r *rig) InTouch() context.Context          { return r.epoch }
+func (r *rig) IsHung() bool                      { return false }
 func (r *rig) Responded(status int)              { r.status.Store(int64(status)) }
 func (r *rig) NoResponse()                       { r.Responded(http.StatusBadGateway) }
 func (r *rig) Wake() (origin, timing string)     { return r.wake[0], r.wake[1] }

@@ -1,5 +1,5 @@
-"""A read of one of the release's files never returns, in a cluster of one. A fanotify listener that does not answer
-stands in for the disk. --control: the read returns.
+"""An app begins its answer, and then a read of one of the release's files never returns, in a cluster of one.
+A fanotify listener that does not answer stands in for the disk. --control: the read returns.
 """
 
 import ctypes
@@ -22,4 +22,4 @@ if not CONTROL:
     assert marked == 0, os.strerror(ctypes.get_errno())
 answer = c.get("a", "/file", via=home, timeout=45)
 os.close(listener)
-verdict(answer.st == 0, f"expected the request to end within 45 s; got {answer}")
+verdict(answer.t >= 45, f"expected the request to end within 45 s; got {answer}")
