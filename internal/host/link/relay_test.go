@@ -34,7 +34,7 @@ func TestARelayDeliversTheLastWordsOfAServerToAClientThatStillSends(t *testing.T
 	server := s.accept(listener)
 	said := s.fill(server)
 	disconnect(server)
-	s.send(client, "query")
+	_, _ = unix.SendmsgN(client, []byte("query"), nil, nil, unix.MSG_NOSIGNAL) // it fails if all has been delivered already
 	time.Sleep(100 * time.Millisecond) // the client is slow
 
 	heard := 0
