@@ -1,4 +1,4 @@
-# A node that waits for its cluster fails the handshake, where it should answer 503, for a name whose issued certificate it has never served.
+# A node that waits for its cluster, or has no quorum, fails the handshake, where it should answer 503, for a name whose issued certificate it has never served.
 
 Status: partly fixed. Rank C.
 
@@ -13,7 +13,7 @@ Status: partly fixed. Rank C.
 Issued certificates are in the directory, which such a node cannot read. So each node now keeps a copy of those that it has served, written beside the handshake and never in its way.
 
 **What it could harm.** A key is now on the disk of each node that has used it, until a start after it has expired. Each node could already fetch it with the cluster's key. A challenge's certificate is not kept,
-and a copy is used only until the node has joined.
+and once the node has joined a copy is used only [if the directory does not answer](bug-lone-node-ignores-its-copy.md).
 
 **What stays.** For any other name the node has no certificate to show, and the handshake fails with an alert, before any request is sent. Copying every key to every node would end that, and was judged worse.
 

@@ -39,12 +39,12 @@ func (in *Instance) agenda(ctx context.Context, running map[app.Part]*process) (
 		a.addWishes(proc)
 	}
 	in.mu.Lock()
-	hasWorkers, since := len(in.release.Workers) > 0, in.parts[app.Web].status.Ready
+	workers, since := len(in.release.Workers), in.parts[app.Web].status.Ready
 	in.mu.Unlock()
-	if !hasWorkers || running[app.Cache] == nil && running[app.Web] == nil {
+	if workers == 0 || running[app.Cache] == nil && running[app.Web] == nil {
 		return a
 	}
-	outlook, err := in.readQueues(ctx, since)
+	outlook, err := in.readQueues(ctx, workers, since)
 	if a.job = outlook.Running; err != nil { // what was not read may be a job
 		a.job = "the job queues could not be read in full: " + err.Error()
 	}
@@ -54,7 +54,7 @@ func (in *Instance) agenda(ctx context.Context, running map[app.Part]*process) (
 	return a
 }
 
-func (in *Instance) readQueues(ctx context.Context, since time.Time) (queues.Outlook, error) {
+func (in *Instance) readQueues(ctx context.Context, workers int, since time.Time) (queues.Outlook, error) {
 	ctx, cancel := context.WithTimeout(ctx, queuesTimeout)
 	defer cancel()
 	cache, err := in.ensure(ctx, app.Cache) // a worker that is at its job says nothing to it
@@ -62,7 +62,7 @@ func (in *Instance) readQueues(ctx context.Context, since time.Time) (queues.Out
 		return queues.Outlook{}, err
 	}
 	dial := func(ctx context.Context) (net.Conn, error) { return cache.net.box.Dial(ctx, cache.Port) }
-	return queues.Read(ctx, dial, service.RedisReader, in.readerPassword(), since)
+	return queues.Read(ctx, dial, service.RedisReader, in.readerPassword(), workers, since)
 }
 
 // readerPassword is the same on every node that may wake the cache. An ID has a random part, and the app is not told it.

@@ -139,6 +139,34 @@ func TestASidekiqJobThatIsYoungerThanTheLastHeartbeatIsSeen(t *testing.T) {
 	require.Equal(t, "work is due in a moment", s.work())
 }
 
+func TestAfterAWakeEachSidekiqHasTimeToReport(t *testing.T) {
+	t.Parallel()
+	s := workerStack(t)
+	const reported = `HSET one info {"concurrency":1}`
+	thread, err := s.Dial(s.context(), app.Cache)
+	require.NoError(t, err)
+	defer thread.Close()
+	_, err = io.WriteString(thread, "BRPOP queue:default 0\r\n")
+	require.NoError(t, err)
+	s.plant("SADD processes one", reported)
+	s.setUptime(-time.Hour) // they have just woken, however long the test takes
+	eventually(t, "the only worker has reported, and waits", func() bool { return s.work() == "" })
+
+	awaited := func(why string, commands ...string) {
+		s.plant(commands...)
+		s.setUptime(-time.Hour)
+		require.Equal(t, "Sidekiq has not reported yet", s.work(), why)
+		s.setUptime(time.Hour)
+		require.Empty(t, s.work(), why)
+	}
+	awaited("a second record has expired", "SADD processes one two", reported)
+	awaited("the only name is struck", "SADD queues default")
+	s.mu.Lock()
+	s.release.Workers = make([]app.Worker, 2)
+	s.mu.Unlock()
+	awaited("a second name is struck", "SADD processes one", reported)
+}
+
 func TestTheQueuesAreReadThoughNoWorkerHasWokenTheCache(t *testing.T) {
 	t.Parallel()
 	s := workerStack(t)

@@ -7,6 +7,7 @@ import (
 	"log"
 	"net"
 	"net/http"
+	"strconv"
 	"time"
 
 	"tidewell/internal/front/proxy"
@@ -26,7 +27,12 @@ func openDoor(flag, addr string, config *tls.Config) (*door, error) {
 		return nil, fmt.Errorf("listen at %s %s: %w", flag, addr, err)
 	}
 	d := &door{listener: listener.(*net.TCPListener), handOver: make(chan struct{})}
-	refusing := &http.Server{Handler: http.HandlerFunc(refuseWhileStarting), ReadHeaderTimeout: 5 * time.Second, ErrorLog: log.New(io.Discard, "", 0)}
+	refusing := &http.Server{
+		Handler: http.HandlerFunc(refuseWhileStarting), Protocols: new(http.Protocols),
+		ReadHeaderTimeout: 5 * time.Second, IdleTimeout: 5 * time.Second, ErrorLog: log.New(io.Discard, "", 0),
+	}
+	refusing.Protocols.SetHTTP1(true)
+	refusing.Protocols.SetUnencryptedHTTP2(true)
 	refusing.SetKeepAlivesEnabled(false)
 	go func() {
 		defer close(d.handOver)
@@ -39,10 +45,21 @@ func openDoor(flag, addr string, config *tls.Config) (*door, error) {
 	return d, nil
 }
 
-func refuseWhileStarting(w http.ResponseWriter, _ *http.Request) {
+// refuseWhileStarting drops the body afterwards. An HTTP/1 client may read nothing until it has sent it all.
+func refuseWhileStarting(w http.ResponseWriter, r *http.Request) {
+	const text, dropTime = "This node is still joining its cluster.\n", 30 * time.Second
+	control := http.NewResponseController(w)
+	_ = control.EnableFullDuplex()
 	w.Header().Set("Retry-After", "1")
 	w.Header().Set(proxy.ErrorHeader, string(proxy.Refused))
-	http.Error(w, "This node is still joining its cluster.", http.StatusServiceUnavailable)
+	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
+	w.Header().Set("Content-Length", strconv.Itoa(len(text)))
+	w.WriteHeader(http.StatusServiceUnavailable)
+	_, _ = io.WriteString(w, text)
+	if r.ProtoMajor == 1 && control.Flush() == nil {
+		_ = control.SetReadDeadline(time.Now().Add(dropTime))
+		_, _ = io.Copy(io.Discard, r.Body)
+	}
 }
 
 // borrowed is a listener that its server cannot close, and stops serving at the first error.

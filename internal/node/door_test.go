@@ -1,9 +1,13 @@
 package node
 
 import (
+	"bufio"
+	"bytes"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -24,4 +28,42 @@ func TestADoorForTLSRefusesOverTLSUntilItIsServed(t *testing.T) {
 	d.serveApps(&http.Server{Handler: http.NotFoundHandler()}, keys.TLS)
 	defer d.server.Close()
 	require.Equal(t, http.StatusNotFound, status())
+}
+
+func TestADoorRefusesAnUploadThatIsSentWholeBeforeItsAnswerIsRead(t *testing.T) {
+	d, err := openDoor("--http", "127.0.0.1:0", nil)
+	require.NoError(t, err)
+	defer d.listener.Close()
+	conn, err := net.Dial("tcp", d.listener.Addr().String())
+	require.NoError(t, err)
+	defer conn.Close()
+	req, err := http.NewRequest(http.MethodPost, "http://shop.localhost", bytes.NewReader(make([]byte, 32<<20)))
+	require.NoError(t, err)
+	require.NoError(t, req.Write(conn))
+	resp, err := http.ReadResponse(bufio.NewReader(conn), req)
+	require.NoError(t, err)
+	defer resp.Body.Close()
+	require.Equal(t, http.StatusServiceUnavailable, resp.StatusCode)
+}
+
+func TestADoorRefusesHTTP2AndKeepsNoClientFromTheRealServer(t *testing.T) {
+	d, err := openDoor("--http", "127.0.0.1:0", nil)
+	require.NoError(t, err)
+	defer d.listener.Close()
+	protocols := new(http.Protocols)
+	protocols.SetUnencryptedHTTP2(true)
+	client := http.Client{Transport: &http.Transport{Protocols: protocols}}
+	defer client.CloseIdleConnections()
+	status := func() int {
+		resp, err := client.Get("http://" + d.listener.Addr().String())
+		if err != nil {
+			return 0
+		}
+		defer resp.Body.Close()
+		return resp.StatusCode
+	}
+	require.Equal(t, http.StatusServiceUnavailable, status())
+	d.serveApps(&http.Server{Handler: http.NotFoundHandler(), Protocols: protocols}, nil)
+	defer d.server.Close()
+	require.Eventually(t, func() bool { return status() == http.StatusNotFound }, time.Minute, time.Millisecond)
 }

@@ -20,6 +20,7 @@ import (
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
 	"golang.org/x/net/idna"
+	"golang.org/x/sync/singleflight"
 
 	"tidewell/internal/cluster/directory"
 )
@@ -45,6 +46,10 @@ type Source struct {
 	cache  *certmagic.Cache
 	magic  *certmagic.Config
 	issuer *certmagic.ACMEIssuer
+
+	// fetch finds a certificate in memory or in the directory, or orders it. It is nil without ACME.
+	fetch   func(context.Context, *tls.ClientHelloInfo) (*tls.Certificate, error)
+	fetches singleflight.Group
 }
 
 // Load reads the files that config names. Copies of issued certificates go in copiesDir.
@@ -95,6 +100,7 @@ func (s *Source) StartACME(dir *directory.Directory, httpPort, httpsPort int, se
 		AltHTTPPort: httpPort, AltTLSALPNPort: httpsPort, Logger: logger,
 	})
 	s.magic.Issuers = []certmagic.Issuer{s.issuer}
+	s.fetch = s.magic.GetCertificateWithContext
 }
 
 // TLSConfig returns a server's configuration.
@@ -111,17 +117,6 @@ func (s *Source) StartingTLSConfig() *tls.Config {
 
 func (s *Source) certificate(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
 	return s.choose(hello, s.issued)
-}
-
-func (s *Source) issued(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
-	if s.magic == nil {
-		return nil, fmt.Errorf("no certificate for %q", hello.ServerName)
-	}
-	cert, err := s.magic.GetCertificate(hello)
-	if err == nil && cert.Leaf != nil && !slices.Contains(hello.SupportedProtos, challengeProtocol) {
-		s.copies.keep(hello.ServerName, cert)
-	}
-	return cert, err
 }
 
 // choose prefers a valid one of the operator's to an issued one, and that to one that is out of date.

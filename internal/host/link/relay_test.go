@@ -35,7 +35,7 @@ func TestARelayDeliversTheLastWordsOfAServerToAClientThatStillSends(t *testing.T
 	said := s.fill(server)
 	disconnect(server)
 	_, _ = unix.SendmsgN(client, []byte("query"), nil, nil, unix.MSG_NOSIGNAL) // it fails if all has been delivered already
-	time.Sleep(100 * time.Millisecond) // the client is slow
+	time.Sleep(100 * time.Millisecond)                                         // the client is slow
 
 	heard := 0
 	for piece, n := make([]byte, 64<<10), 1; n > 0; heard += max(n, 0) {

@@ -37,13 +37,14 @@ type Outlook struct {
 type reader struct {
 	*redis.Client
 	Outlook
-	since time.Time // when the workers began to run
+	since   time.Time // when the workers began to run
+	workers int
 }
 
-// Read looks at the queues of workers that have run since the given time. With an error it returns what it had found.
+// Read looks at the queues of so many workers, which have run since the given time. With an error it returns what it had found.
 // If the cache does not know the user, as one that an earlier release booted, the default user reads.
-func Read(ctx context.Context, dial func(context.Context) (net.Conn, error), user, password string, since time.Time) (Outlook, error) {
-	r := reader{since: since, Client: redis.NewClient(&redis.Options{
+func Read(ctx context.Context, dial func(context.Context) (net.Conn, error), user, password string, workers int, since time.Time) (Outlook, error) {
+	r := reader{since: since, workers: workers, Client: redis.NewClient(&redis.Options{
 		Dialer: func(ctx context.Context, _, _ string) (net.Conn, error) {
 			conn, err := dial(ctx)
 			if err != nil {

@@ -32,7 +32,7 @@ func readFromImpostor(ctx context.Context, reply string) error {
 			}
 		}()
 		return ours, nil
-	}, "user", "password", time.Now())
+	}, "user", "password", 1, time.Now())
 	return err
 }
 

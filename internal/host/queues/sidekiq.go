@@ -112,20 +112,22 @@ func (r *reader) sidekiq(ctx context.Context) error {
 		return err
 	}
 	processes, err := r.heartbeats(ctx)
-	if len(processes) == 0 {
+	if err != nil || len(processes) == 0 && r.Exists(ctx, queueNames).Val() == 0 {
 		return err
 	}
-	threads := 0
+	threads, reported := 0, 0
 	for _, process := range processes {
 		if process.isBusy() {
 			r.Running = sidekiqRuns
 			return nil
-		} else if !process.quiet {
+		} else if process.Concurrency > 0 && !process.quiet {
 			threads += process.Concurrency
+			reported++
 		}
 	}
-	if threads == 0 && time.Since(r.since) < sidekiqBeat {
-		r.Running = sidekiqSilent // its record expires in a sleep
+	// Records expire in a sleep, and any process may then strike the others' names. So any worker may be one that has yet to report.
+	if reported < max(len(processes), r.workers) && time.Since(r.since) < sidekiqBeat {
+		r.Running = sidekiqSilent
 	}
 	// An idle thread stops waiting for a moment every two seconds, so look more than once.
 	for range 3 {
