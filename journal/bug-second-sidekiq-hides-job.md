@@ -4,7 +4,7 @@ Status: fixed. Rank C8.
 
 **Found by** a tester of the clients and connectors, a model: `clients4/second_sidekiq_hides_job.py`.
 
-**How it could show.** An app with two Sidekiq processes and a short idle time sleeps for over a minute. A request adds a job, which is frozen with no wake.
+**How it showed.** An app with two Sidekiq processes and a short idle time slept for over a minute. A request added a job, which was frozen with no wake in 4 apps of 12, and in 8 of 8 at `5369cf9`.
 
 **Cause.** Sidekiq's records expire in such a sleep. The node waited only for the first to come back, and then took the other process's waiting threads for that one's.
 

@@ -205,6 +205,7 @@ func TestTheQueuesAreReadThoughTheAppHasSetAPassword(t *testing.T) {
 func TestAJobThatIsBetweenTwoKeysIsSeen(t *testing.T) {
 	t.Parallel()
 	s := workerStack(t)
+	s.setUptime(time.Hour) // or the reason would be that Sidekiq has yet to report
 	eventually(t, "a job that comes after the first read counts", func() bool {
 		s.plant("CONFIG RESETSTAT")
 		reason := make(chan string, 1)
