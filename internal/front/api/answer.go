@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -58,6 +59,9 @@ func explain(err error) *client.Error {
 func (a *API) answering(handler Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if err := handler(w, r); err != nil {
+			if errors.Is(err, directory.ErrUnavailable) { // as it is to a node that has left the cluster in order to stop
+				err = cmp.Or(r.Context().Err(), err)
+			}
 			explained := explain(err)
 			if explained.Status >= 500 && r.Context().Err() == nil {
 				a.Logger.Warn("API call failed", "method", r.Method, "path", r.URL.Path, "error", err)

@@ -3,12 +3,15 @@ package api
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/cluster/directory"
 )
 
 func TestAnUncleanPathIsRefusedAndNotRedirected(t *testing.T) {
@@ -54,4 +57,19 @@ func TestACallThatItsNodeCutShortSaysWhatToDo(t *testing.T) {
 	explained := explain(fmt.Errorf("receive release: %w", context.Canceled))
 	require.Equal(t, http.StatusBadGateway, explained.Status)
 	require.Contains(t, explained.Message, "call another node")
+}
+
+func TestANodeThatIsStoppingDoesNotBlameTheDirectory(t *testing.T) {
+	a := &API{Options: Options{Logger: slog.New(slog.DiscardHandler)}}
+	node, stop := context.WithCancel(t.Context())
+	said := func() string {
+		answer := httptest.NewRecorder()
+		a.answering(func(http.ResponseWriter, *http.Request) error { return directory.ErrUnavailable }).
+			ServeHTTP(answer, httptest.NewRequestWithContext(node, http.MethodGet, "/", nil))
+		return answer.Body.String()
+	}
+	require.Contains(t, said(), "no quorum")
+	stop()
+	require.NotContains(t, said(), "no quorum")
+	require.Contains(t, said(), "call another node")
 }

@@ -103,6 +103,10 @@ func (a *API) receive(w http.ResponseWriter, r *http.Request, digest string, by 
 	}
 	body := impatientReader{r.Body, http.NewResponseController(w)}
 	_, err := a.Bundles.Receive(r.Context(), body, digest, a.sizeOf(a.uploaded.of(by.token)))
+	if errors.Is(err, bundle.ErrNoRoom) {
+		return failure(http.StatusInsufficientStorage, "%v; an upload stays on the node that is called, here %s, so call another, deploy fewer files, or ask the operator for room",
+			err, a.Cluster.Members.Self().Name)
+	}
 	return err
 }
 
