@@ -25,7 +25,7 @@ What this could harm: definitions that mix an extension's operators with built-i
 One definition that needs both an unspelled `=` of the app's and an overloaded built-in is refused.
 
 A tester of that fix found three more. Comparisons of rows spell only their first operator, and now count too. An inherited default was taken for a mistaken overload, and failed the backup.
-And with `pg_catalog` late in the app's path, a bare type found the app's; it now comes first for such definitions. [What a dump does not say](bug-restore-guesses-operator.md) is open.
+And with `pg_catalog` late in the app's path, a bare type found the app's; it now comes first for such definitions. [What a dump does not say](bug-restore-guesses-operator.md) was fixed later.
 
 **Cost.** A backup may have a third file, and `/restore` has a new parameter. The previous release ignores both. Each definition that is made under the app's path costs a scan of `pg_depend`, and an index that met an overload is built twice.
 

@@ -1,13 +1,14 @@
 package app
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"strings"
 )
 
-// maxRoleSettingsBytes lets the settings travel in a URL.
-const maxRoleSettingsBytes = 16 << 10
+// These limits let the settings and the paths travel in a URL.
+const maxRoleSettingsBytes, maxSearchPathsBytes = 16 << 10, 256 << 10
 
 // Dump is what a node says about a dump of an app's database, beside its bytes.
 type Dump struct {
@@ -17,6 +18,16 @@ type Dump struct {
 	RoleSettings map[string]string `cbor:"2,keyasint,omitempty"`
 	// Untried says that the node had no room to load the dump, so nobody knows whether it restores.
 	Untried bool `cbor:"3,keyasint,omitempty"`
+	// SearchPaths are those under which the trial found the right operators for the dump's definitions.
+	SearchPaths map[string]string `cbor:"4,keyasint,omitempty"`
+}
+
+// CheckSearchPaths refuses more paths than a restore could be given.
+func CheckSearchPaths(paths map[string]string) error {
+	if text, _ := json.Marshal(paths); len(text) > maxSearchPathsBytes { // a map of strings cannot fail
+		return fmt.Errorf("%d definitions compare with operators that the app's search path does not find, which is too many: add their schemas with ALTER ROLE app SET search_path", len(paths))
+	}
+	return nil
 }
 
 // CheckRoleSettings refuses settings that a restore could not make.

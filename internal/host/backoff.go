@@ -48,12 +48,17 @@ func (p *process) blame(err error) error {
 	return programError{err, p.source}
 }
 
+func isFaultOf(name app.Part, err error) bool {
+	failed, ok := errors.AsType[programError](err)
+	return ok && failed.source == string(name)
+}
+
 // noteFailedStart needs mu. Only the app's own failures make a pause, but a damaged release can fail a start earlier too.
 func (in *Instance) noteFailedStart(name app.Part, err error) {
 	if name != app.Web || errors.Is(err, pace.ErrBusy) {
 		return
 	}
-	if failed, ok := errors.AsType[programError](err); ok && failed.source == string(app.Web) {
+	if isFaultOf(app.Web, err) {
 		in.parts[name].backOff.fail(err, time.Now())
 	}
 	in.host.reportFailedBoot(in.spec.ID, in.release)

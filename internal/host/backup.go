@@ -88,7 +88,8 @@ func (in *Instance) dump(ctx context.Context, dump, notes io.Writer) (about app.
 	if about.RoleSettings, err = in.roleSettings(ctx); err != nil {
 		return about, err
 	}
-	err = in.dumpAndTry(ctx, dump, ofRole(about.RoleSettings))
+	about.SearchPaths = map[string]string{}
+	err = in.dumpAndTry(ctx, dump, about)
 	if about.Untried = errors.Is(err, errNoRoomToTry); about.Untried {
 		fmt.Fprintln(notes, "The dump was not tried out: the node is short of disk, or the database is far over its limit.")
 	} else if err != nil {
@@ -98,7 +99,7 @@ func (in *Instance) dump(ctx context.Context, dump, notes io.Writer) (about app.
 	if err == nil && !maps.Equal(settings, about.RoleSettings) {
 		err = errors.New("a setting from ALTER ROLE was changed during the dump: try again")
 	}
-	return about, err
+	return about, cmp.Or(err, app.CheckSearchPaths(about.SearchPaths))
 }
 
 var noFreeConnection = regexp.MustCompile(`FATAL: +(remaining connection slots are reserved|sorry, too many clients)`)
@@ -131,8 +132,14 @@ func (in *Instance) databaseSettings(ctx context.Context, step string) (settings
 
 var crowded = regexp.MustCompile(`FATAL: .*(too many|connection slots)`)
 
-// settingsToKeep returns none if the database lets nobody in, since a restore is the way out of that.
+// settingsToKeep returns none if the database does not start or lets nobody in, since a restore is the way out of that.
 func (in *Instance) settingsToKeep(ctx context.Context, notes io.Writer) (settings []pgdump.Setting, _ error) {
+	if err := in.Ensure(ctx, app.DB); isFaultOf(app.DB, err) {
+		fmt.Fprintf(notes, "The present database does not start, so only the backup's settings apply: %v\n", err)
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
 	err := in.withConnections(ctx, notes, func() (err error) {
 		settings, err = in.databaseSettings(ctx, "settings_to_keep")
 		return err
@@ -211,7 +218,9 @@ func (b *headBuffer) String() string { return strings.TrimSpace(string(*b)) }
 
 func (in *Instance) restartDatabase(ctx context.Context, note string) error {
 	proc, err := in.ensure(ctx, app.DB)
-	if err != nil {
+	if isFaultOf(app.DB, err) { // that boot may have begun before the change
+		return in.Ensure(ctx, app.DB)
+	} else if err != nil {
 		return err
 	}
 	in.sleepMu.Lock() // stops must not overlap

@@ -104,6 +104,26 @@ func TestARestoreReplacesADatabaseThatLetsNobodyIn(t *testing.T) {
 	}
 }
 
+func TestARestoreReplacesADatabaseThatDoesNotStart(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	_, err := s.database().Exec(s.context(), "CREATE TABLE t AS SELECT 1")
+	require.NoError(t, err)
+	var dump, notes bytes.Buffer
+	_, err = s.DumpDatabase(s.context(), &dump, io.Discard)
+	require.NoError(t, err)
+	damaged := filepath.Join(s.volume[app.DB], "pg", "postgresql.auto.conf")
+	require.NoError(t, os.WriteFile(damaged, []byte("this is no setting\n"), 0o600))
+	require.Error(t, s.restartDatabase(s.context(), "it is damaged"))
+
+	require.ErrorContains(t, s.LoadBackup(s.context(), backupOf(strings.NewReader("SELECT 1;"), 0, io.Discard)), "nothing was changed")
+	require.ErrorContains(t, s.Ensure(s.context(), app.DB), "before it listened", "the old one is still there")
+	require.NoError(t, s.LoadBackup(s.context(), backupOf(&dump, 0, &notes)))
+	require.Contains(t, notes.String(), "does not start")
+	_, err = s.database().Exec(s.context(), "TABLE t")
+	require.NoError(t, err)
+}
+
 func backupOf(input io.Reader, dataBytes int, notes io.Writer) Backup {
 	return Backup{Input: input, DataBytes: int64(dataBytes), Notes: notes, Flush: func(context.Context) error { return nil }, CheckSize: func() error { return nil }}
 }

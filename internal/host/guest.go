@@ -18,6 +18,11 @@ type guest struct {
 // admitGuest prepares the stack for a process beside its parts, and keeps it from
 // freezing until the guest leaves. In between, the caller may spawn.
 func (in *Instance) admitGuest(ctx context.Context) (*guest, error) {
+	return in.admitGuestDespite(ctx, func(error) bool { return false })
+}
+
+// admitGuestDespite is admitGuest for work that can do without a part whose start has failed in some way.
+func (in *Instance) admitGuestDespite(ctx context.Context, excused func(error) bool) (*guest, error) {
 	g, err := in.addGuest(ctx)
 	if err != nil {
 		return nil, err
@@ -29,7 +34,7 @@ func (in *Instance) admitGuest(ctx context.Context) (*guest, error) {
 	if err == nil {
 		err = in.LeaveNoWebImage(g.ctx)
 	}
-	if err == nil {
+	if err == nil || excused(err) {
 		err = in.settleRestore(g.ctx)
 	}
 	if err != nil {

@@ -63,6 +63,8 @@ type Backup struct {
 	DataBytes int64
 	// RoleSettings are those of ALTER ROLE, which no dump holds.
 	RoleSettings map[string]string
+	// SearchPaths are those of the app.Dump, if any.
+	SearchPaths map[string]string
 	// Notes is told what is skipped.
 	Notes io.Writer
 	// Flush returns once all that was written to the volumes is durable.
@@ -74,7 +76,7 @@ type Backup struct {
 // LoadBackup builds a new database and /data beside the old ones, while the app serves.
 // Only when both are whole does it stop the app and swap them in; ctx does not end that once it has committed.
 func (in *Instance) LoadBackup(ctx context.Context, b Backup) error {
-	g, err := in.admitGuest(ctx)
+	g, err := in.admitGuestDespite(ctx, func(err error) bool { return isFaultOf(app.DB, err) }) // a restore is the cure for that
 	if err != nil {
 		return err
 	}
@@ -157,7 +159,11 @@ func (in *Instance) stageDatabase(ctx context.Context, dump *bufio.Reader, b Bac
 		return err
 	}
 	defer server.close()
-	if err := in.fillCluster(ctx, server, dump, append(settings, ofRole(b.RoleSettings)...), b.Notes); err != nil {
+	err = in.fillCluster(ctx, server, dump, append(settings, ofRole(b.RoleSettings)...), b.Notes, func(loader *pgdump.Loader) error {
+		loader.UsePaths(b.SearchPaths)
+		return nil
+	})
+	if err != nil {
 		return err
 	}
 	server.stop("it is filled")
@@ -171,7 +177,7 @@ func (in *Instance) stageDatabase(ctx context.Context, dump *bufio.Reader, b Bac
 }
 
 // fillCluster boots a new cluster, and loads a dump into it.
-func (in *Instance) fillCluster(ctx context.Context, server *process, dump *bufio.Reader, settings []pgdump.Setting, notes io.Writer) error {
+func (in *Instance) fillCluster(ctx context.Context, server *process, dump *bufio.Reader, settings []pgdump.Setting, notes io.Writer, prepare func(*pgdump.Loader) error) error {
 	if err := in.bootInTurn(ctx, server); err != nil {
 		return fmt.Errorf("make a new cluster (see `tidewell logs`): %w", err)
 	}
@@ -186,6 +192,9 @@ func (in *Instance) fillCluster(ctx context.Context, server *process, dump *bufi
 	}
 	for _, setting := range settings {
 		loader.Keep(setting)
+	}
+	if err := prepare(loader); err != nil {
+		return err
 	}
 	switch err = in.loadDump(ctx, loader, dump); {
 	case err != nil && server.cell.OutOfMemory():

@@ -5,6 +5,7 @@ import (
 	"io"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -73,4 +74,51 @@ func TestARestoreTellsBuiltInsFromTheAppsOverloads(t *testing.T) {
 	exec("CREATE VIEW torn AS SELECT sender IS DISTINCT FROM reader, pg_catalog.concat(sender::text, reader::text) FROM mail")
 	_, err = s.DumpDatabase(s.context(), io.Discard, io.Discard)
 	require.ErrorContains(t, err, "the built-in concat, which the app has overloaded", "no path is right for both")
+}
+
+func TestARestoreComparesAsTheDumpedDatabaseDid(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	exec := func(sql string) {
+		_, err := s.database().Exec(s.context(), sql)
+		require.NoError(t, err)
+	}
+	answers := func() (counts, definitions string) {
+		require.NoError(t, s.database().QueryRow(s.context(), "SELECT concat_ws('|', (TABLE as_text), (TABLE as_citext), (TABLE grouped), (TABLE earlier), (TABLE later)), ("+
+			appsDefinitions+")").Scan(&counts, &definitions))
+		return counts, definitions
+	}
+	exec(`CREATE SCHEMA "off path"; CREATE EXTENSION citext SCHEMA "off path"; CREATE EXTENSION hstore SCHEMA "off path";
+		CREATE TABLE a (email "off path".citext, code varchar); CREATE TABLE b (LIKE a); INSERT INTO a VALUES ('Ann', 'X'); INSERT INTO b VALUES ('ann', 'x');
+		CREATE VIEW as_text AS SELECT count(*) FROM a JOIN b USING (email);
+		CREATE VIEW earlier AS SELECT count(*) FROM a JOIN b USING (code);
+		SET search_path = public, "off path";
+		CREATE VIEW as_citext AS SELECT count(*) FROM a JOIN b USING (email);
+		CREATE VIEW grouped AS SELECT count(*) FROM (SELECT email FROM a JOIN b USING (email) GROUP BY email) found;
+		CREATE TABLE parent (n int, tags hstore CHECK (tags IS DISTINCT FROM ''), email citext, other bool GENERATED ALWAYS AS (email IS DISTINCT FROM 'x') STORED,
+			CONSTRAINT lifted CHECK (nullif(email, 'x') IS NOT NULL OR now() IS NULL)) PARTITION BY LIST (n);
+		CREATE TABLE part PARTITION OF parent DEFAULT; CREATE INDEX ON parent (nullif(email, 'x')); INSERT INTO parent VALUES (1, 'a=>b', 'Y');
+		CREATE FUNCTION pass() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+		CREATE TRIGGER changed AFTER UPDATE ON parent FOR EACH ROW WHEN (OLD.email IS DISTINCT FROM NEW.email) EXECUTE FUNCTION pass();
+		CREATE FUNCTION alike(varchar, varchar) RETURNS bool IMMUTABLE RETURN lower($1::text) = lower($2::text);
+		CREATE OPERATOR = (LEFTARG = varchar, RIGHTARG = varchar, FUNCTION = alike);
+		CREATE VIEW later AS SELECT count(*) FROM a JOIN b USING (code)`)
+	_, before := answers()
+	var dump bytes.Buffer
+	about, err := s.DumpDatabase(s.context(), &dump, io.Discard)
+	require.NoError(t, err)
+	backup := backupOf(&dump, 0, io.Discard)
+	backup.SearchPaths = about.SearchPaths
+	exec(`ALTER ROLE app SET search_path = public, "off path"`) // which the restore keeps
+	require.NoError(t, s.LoadBackup(s.context(), backup))
+	exec("ALTER ROLE app RESET search_path")
+	counts, after := answers()
+	assert.Equal(t, "0|1|1|0|1", counts)
+	assert.Equal(t, before, after)
+
+	exec(`SET search_path = public, "off path"; CREATE DOMAIN id AS int; CREATE TABLE c (email citext, id id);
+		CREATE VIEW torn AS SELECT count(*) FROM c JOIN c other USING (email, id);
+		CREATE FUNCTION alike(id, id) RETURNS bool IMMUTABLE RETURN true; CREATE OPERATOR "off path".= (LEFTARG = id, RIGHTARG = id, FUNCTION = alike)`)
+	_, err = s.DumpDatabase(s.context(), io.Discard, io.Discard)
+	require.ErrorContains(t, err, "public.torn would compare with another operator", "no path has one of its = without the other")
 }

@@ -22,7 +22,8 @@ func TestARestoreHasTheSameRowsWhateverTheAppsSettingsAndPolicies(t *testing.T) 
 		CREATE MATERIALIZED VIEW z AS SELECT sum(id) FROM t;
 		CREATE FUNCTION total() RETURNS bigint STABLE LANGUAGE plpgsql AS 'BEGIN RETURN (TABLE z); END'; CREATE MATERIALIZED VIEW a AS SELECT total();
 		CREATE EXTENSION citext; CREATE DOMAIN address AS citext CHECK (VALUE ~ '@'); CREATE TABLE mail (copies address[]);
-		ALTER DATABASE app SET client_encoding = sjis; ALTER ROLE app SET client_encoding = latin1; ALTER DATABASE app SET quote_all_identifiers = on`)
+		ALTER DATABASE app SET client_encoding = sjis; ALTER ROLE app SET client_encoding = latin1; ALTER DATABASE app SET quote_all_identifiers = on;
+		ALTER DATABASE app SET standard_conforming_strings = off`)
 	require.NoError(t, err)
 	var dump, notes bytes.Buffer
 	_, err = s.DumpDatabase(s.context(), &dump, io.Discard)
@@ -74,4 +75,24 @@ func TestADumpFailsIfABuiltInWouldGenerateOtherValues(t *testing.T) {
 	require.ErrorContains(t, dumpAfter("UPDATE t SET body = body; ALTER DATABASE app SET extra_float_digits = -3"), "other values for t.shown,")
 	require.ErrorContains(t, dumpAfter(`DROP TABLE t; CREATE TABLE t (net numeric, tax numeric(10, 2) GENERATED ALWAYS AS (net * 0.19) STORED);
 		INSERT INTO t VALUES (9.99); ALTER TABLE t ALTER tax TYPE numeric(12, 4)`), "other values for t.tax,")
+}
+
+// Each view reads the next, which the dump fills later, and no text names it.
+func TestARestoreFillsAViewAfterThoseThatItsFunctionReadsInSilence(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	_, err := s.database().Exec(s.context(), `CREATE FUNCTION above(number int) RETURNS int LANGUAGE plpgsql AS
+			'DECLARE n int; BEGIN EXECUTE ''TABLE v'' || number INTO n; RETURN n + 1; EXCEPTION WHEN others THEN RETURN -9; END';
+		CREATE MATERIALIZED VIEW v4 AS SELECT 1 AS n; CREATE MATERIALIZED VIEW v3 AS SELECT above(4); CREATE MATERIALIZED VIEW v2 AS SELECT above(3);
+		CREATE VIEW plain AS SELECT above(2); CREATE MATERIALIZED VIEW v1 AS TABLE plain; CREATE MATERIALIZED VIEW v0 AS TABLE v1;
+		CREATE MATERIALIZED VIEW v5 AS SELECT above(6); CREATE MATERIALIZED VIEW v6 AS SELECT above(5)`)
+	require.NoError(t, err)
+	var dump, notes bytes.Buffer
+	_, err = s.DumpDatabase(s.context(), &dump, io.Discard)
+	require.NoError(t, err)
+	require.NoError(t, s.LoadBackup(s.context(), backupOf(&dump, 0, &notes)), "two views that read each other do not keep it from ending")
+	assert.NotContains(t, notes.String(), "Skipped")
+	var answer string
+	require.NoError(t, s.database().QueryRow(s.context(), "SELECT concat_ws('|', (TABLE v0), (TABLE v1), (TABLE v2), (TABLE v3))").Scan(&answer))
+	assert.Equal(t, "4|4|3|2", answer)
 }

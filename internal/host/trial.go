@@ -2,8 +2,10 @@ package host
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -34,7 +36,8 @@ var (
 )
 
 // dumpAndTry fails unless the dump loads. With errNoRoomToTry it has still written all of it.
-func (in *Instance) dumpAndTry(ctx context.Context, dump io.Writer, settings []pgdump.Setting) error {
+// It fills in the search paths of about.
+func (in *Instance) dumpAndTry(ctx context.Context, dump io.Writer, about app.Dump) error {
 	select { // trials share a port, and each may take much memory
 	case in.trialTurn <- struct{}{}:
 		defer func() { <-in.trialTurn }()
@@ -44,12 +47,22 @@ func (in *Instance) dumpAndTry(ctx context.Context, dump io.Writer, settings []p
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	copied, feed := io.Pipe()
+	output := &headedDump{rest: io.MultiWriter(dump, feed)}
 	tried := make(chan error, 1)
 	go func() {
-		tried <- in.tryDump(ctx, copied, settings)
+		input := bufio.NewReaderSize(copied, dumpBufferBytes)
+		tried <- in.tryDump(ctx, input, ofRole(about.RoleSettings), func(loader *pgdump.Loader) error {
+			if _, err := input.Peek(1); err != nil { // the head comes before it
+				return err
+			}
+			var comparisons map[string]string
+			err := json.Unmarshal(output.head, &comparisons)
+			loader.Expect(comparisons, about.SearchPaths)
+			return err
+		})
 		_, _ = io.Copy(io.Discard, copied)
 	}()
-	err := in.backupStep(ctx, "", nil, io.MultiWriter(dump, feed), "dump", strconv.Itoa(dumpAttempts))
+	err := in.backupStep(ctx, "", nil, output, "dump", strconv.Itoa(dumpAttempts))
 	if feed.CloseWithError(err); err != nil {
 		cancel()
 	}
@@ -63,7 +76,29 @@ func (in *Instance) dumpAndTry(ctx context.Context, dump io.Writer, settings []p
 	}
 }
 
-func (in *Instance) tryDump(ctx context.Context, dump io.Reader, settings []pgdump.Setting) (err error) {
+// headedDump keeps the first line that is written to it, and passes the rest on.
+type headedDump struct {
+	head []byte
+	rest io.Writer
+}
+
+func (d *headedDump) Write(p []byte) (int, error) {
+	const maxHeadBytes = 64 << 20
+	taken := 0
+	if !bytes.HasSuffix(d.head, []byte("\n")) {
+		taken = cmp.Or(bytes.IndexByte(p, '\n')+1, len(p))
+		d.head = append(d.head, p[:taken]...)
+	}
+	if len(d.head) > maxHeadBytes {
+		return 0, fmt.Errorf("the list of definitions that use the app's own operators is over %d MiB", maxHeadBytes>>20)
+	} else if taken == len(p) {
+		return taken, nil
+	}
+	passed, err := d.rest.Write(p[taken:])
+	return taken + passed, err
+}
+
+func (in *Instance) tryDump(ctx context.Context, dump *bufio.Reader, settings []pgdump.Setting, prepare func(*pgdump.Loader) error) (err error) {
 	trials := filepath.Join(in.host.opts.Dir, trialsFolder)
 	if os.MkdirAll(trials, 0o700) != nil {
 		return errNoRoomToTry
@@ -107,7 +142,7 @@ func (in *Instance) tryDump(ctx context.Context, dump io.Reader, settings []pgdu
 	if err := errors.Join(os.Chown(dir, in.uid, in.uid), server.cell.Attach(dir, sandbox.DataDir, true), server.offerPrepared(ctx)); err != nil {
 		return err
 	}
-	if err := in.fillCluster(ctx, server, bufio.NewReaderSize(dump, dumpBufferBytes), settings, io.Discard); err != nil {
+	if err := in.fillCluster(ctx, server, dump, settings, io.Discard, prepare); err != nil {
 		return err
 	}
 	return in.backupStep(ctx, "", nil, nil, "check_generated", strconv.Itoa(server.Port))

@@ -27,6 +27,8 @@ func restoredDatabaseGivesTheSameAnswers(t *testing.T, c *harness.Cluster, name 
 		CREATE TABLE people (a text, b text CHECK (concat(a, b) IS NOT NULL)); INSERT INTO people VALUES ('Cher');
 		CREATE INDEX ON t (outer_fn(n)); INSERT INTO t (n, at) VALUES (1, '2026-03-01 22:00-05');
 		CREATE MATERIALIZED VIEW daily AS SELECT at::date, to_tsvector('Häuser') FROM t;
+		CREATE SCHEMA extensions; CREATE EXTENSION citext SCHEMA extensions; CREATE TABLE mail AS SELECT unnest('{Ann,ann}'::extensions.citext[]) AS sender;
+		SET search_path = shop, extensions; CREATE VIEW pairs AS SELECT count(*) FROM mail JOIN mail other USING (sender);
 		CREATE VIEW names AS SELECT concat(a, b) FROM people;
 		CREATE FUNCTION concat(text, text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT $1 || $2'`)
 	backup := backUp(t, c, name)
@@ -36,6 +38,7 @@ func restoredDatabaseGivesTheSameAnswers(t *testing.T, c *harness.Cluster, name 
 	require.NotContains(t, output, "Skipped")
 	require.Equal(t, `2|2026-03-01|2026-03-01|'haus':1|Cher|shop, "it's"|1min`,
 		c.SQL(name, "SELECT next, t.at::date, daily.*, names.*, current_setting('search_path'), current_setting('statement_timeout') FROM t, daily, names"))
+	require.Equal(t, "4", c.SQL(name, "TABLE pairs"), "it joins by an = that is off the app's path")
 }
 
 func constraintsThatOldRowsFailKeepNoRowsOut(t *testing.T, c *harness.Cluster, name string) {

@@ -36,12 +36,23 @@ func (a *API) restore(w http.ResponseWriter, call stackCall) error {
 	if err != nil || dataBytes < 0 {
 		return failure(http.StatusBadRequest, "data_bytes is %q: give the length of the archive of /data, or 0", given)
 	}
-	var settings map[string]string
-	err = json.Unmarshal([]byte(cmp.Or(call.URL.Query().Get("role_settings"), "{}")), &settings)
-	if err = cmp.Or(err, app.CheckRoleSettings(settings)); err != nil {
-		return failure(http.StatusBadRequest, "bad role_settings: %v", err)
+	settings, err := mapParameter(call, "role_settings", app.CheckRoleSettings)
+	if err != nil {
+		return err
+	}
+	paths, err := mapParameter(call, "search_paths", app.CheckSearchPaths)
+	if err != nil {
+		return err
 	}
 	return a.serveGuest(w, call, func(ctx context.Context, guest stack.Guest, s streams) (client.End, error) {
-		return client.End{}, guest.LoadBackup(ctx, host.Backup{Input: s.in, DataBytes: dataBytes, RoleSettings: settings, Notes: s.errs})
+		return client.End{}, guest.LoadBackup(ctx, host.Backup{Input: s.in, DataBytes: dataBytes, RoleSettings: settings, SearchPaths: paths, Notes: s.errs})
 	})
+}
+
+func mapParameter(call stackCall, name string, check func(map[string]string) error) (values map[string]string, _ error) {
+	err := json.Unmarshal([]byte(cmp.Or(call.URL.Query().Get(name), "{}")), &values)
+	if err = cmp.Or(err, check(values)); err != nil {
+		return nil, failure(http.StatusBadRequest, "bad %s: %v", name, err)
+	}
+	return values, nil
 }

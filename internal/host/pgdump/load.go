@@ -23,8 +23,11 @@ type Loader struct {
 	settings       []keptSetting // made for good last, since they may name what the dump creates
 	mode           mode
 	path           dumpsPath
+	paths          map[string]string // by pathKey or usualPath
+	expected       map[string]string // of ListComparisons, in a trial
 	lifted         []liftedCheck
-	unfilled       []string // statements that refresh a view, and were refused
+	unfilled       []string     // statements that refresh a view, and were refused
+	views          []filledView // in the order of their last refresh
 	hasRows        bool
 	heldBytes      int
 	skipped        map[string]int // by kind of foreign statement
@@ -69,6 +72,9 @@ func (l *Loader) finish(ctx context.Context) error {
 		return errors.New("the dump leaves a transaction open")
 	}
 	if err := l.refreshUnfilled(ctx); err != nil {
+		return err
+	}
+	if err := l.refillStale(ctx); err != nil {
 		return err
 	}
 	if err := l.replaceChecks(ctx); err != nil {

@@ -77,12 +77,22 @@ func (l *Loader) execute(ctx context.Context, statement string) error {
 // defineOnAppsPath keeps a definition only if no overload has taken a built-in's place in it. Otherwise it
 // makes it again under the empty path, and gives the functions in it the app's for that long.
 func (l *Loader) defineOnAppsPath(ctx context.Context, statement string) error {
-	trial, err := l.defineInTransaction(ctx, statement)
-	if err == nil && trial.mistaken == "" {
-		return l.conn.Exec(ctx, "COMMIT").Close()
+	if err := l.noteUsualPath(ctx, statement); err != nil {
+		return err
 	}
-	if undoing := l.conn.Exec(ctx, "ROLLBACK").Close(); err != nil || undoing != nil {
-		return cmp.Or(err, undoing)
+	trial, err := l.defineIfRight(ctx, statement)
+	if err == nil && trial.isRight() {
+		return nil
+	}
+	if _, refused := verdict(err); (err == nil || refused) && l.checksComparisons(statement) {
+		if made, err := l.defineOnOtherPath(ctx, statement); made || err != nil {
+			return err
+		}
+	}
+	if err != nil {
+		return err
+	} else if trial.misbound != "" {
+		return fmt.Errorf("%s would compare with another operator than it does now: write its USING, IS DISTINCT FROM, NULLIF, CASE or comparison of rows with plain operators", trial.misbound)
 	}
 	err = errors.New("only there does it find the = that it compares with")
 	if !trial.usesEquality || !unspelledEquality.MatchString(statement) {
@@ -102,12 +112,27 @@ func (l *Loader) defineOnAppsPath(ctx context.Context, statement string) error {
 // binding is what a definition has found on the app's path.
 type binding struct {
 	mistaken     string // an overload that it uses more often than it names it
+	misbound     string // what compares otherwise than in the dumped database
 	usesEquality bool
 	functions    []string // of usedWithoutPath
 }
 
+func (b binding) isRight() bool { return b.mistaken == "" && b.misbound == "" }
+
+func (l *Loader) defineIfRight(ctx context.Context, statement string) (binding, error) {
+	b, err := l.defineInTransaction(ctx, statement)
+	end := "ROLLBACK"
+	if err == nil && b.isRight() {
+		end = "COMMIT"
+	}
+	return b, cmp.Or(err, l.conn.Exec(ctx, end).Close())
+}
+
 func (l *Loader) defineInTransaction(ctx context.Context, statement string) (b binding, _ error) {
 	begin := "BEGIN;"
+	if path, ok := l.pathFor(statement); ok {
+		begin += "SELECT pg_catalog.set_config('search_path', " + literal(path) + ", true);"
+	}
 	if !computes.MatchString(statement) {
 		begin += builtInsFirst
 	}
@@ -121,6 +146,9 @@ func (l *Loader) defineInTransaction(ctx context.Context, statement string) (b b
 			b.mistaken = strings.Trim(spelling, ".()")
 		}
 		b.usesEquality = b.usesEquality || slices.Contains(comparisons, spelling)
+	}
+	if err == nil && l.checksComparisons(statement) {
+		b.misbound, err = l.misbound(ctx)
 	}
 	if err != nil || b.mistaken == "" {
 		return b, err

@@ -10,7 +10,7 @@ const underPolicies = "SET LOCAL row_security = on;"
 
 // refresh puts a materialized view off if it cannot be filled yet: through a function, it may read one that comes later.
 func (l *Loader) refresh(ctx context.Context, statement string) error {
-	err := l.conn.Exec(ctx, statement).Close()
+	err := l.fill(ctx, "", statement, true)
 	if _, refused := verdict(err); !refused || l.inTransaction() {
 		return explain(err)
 	}
@@ -46,11 +46,11 @@ func (l *Loader) refreshUnfilled(ctx context.Context) error {
 
 func (l *Loader) refreshByAnyMeans(ctx context.Context, statement string) error {
 	const notPermitted = "42501"
-	err := l.conn.Exec(ctx, statement).Close()
+	err := l.fill(ctx, "", statement, true)
 	if refusal, refused := verdict(err); !refused || refusal.Code != notPermitted {
 		return err
 	}
-	if err = l.conn.Exec(ctx, underPolicies+statement).Close(); err == nil {
+	if err = l.fill(ctx, underPolicies, statement, true); err == nil {
 		fmt.Fprintf(l.notes, "Ran %s under row security: it has the rows that the policies show to a new session\n", excerpt(statement))
 	}
 	return err

@@ -36,7 +36,7 @@ var (
 	// fills puts something in the database.
 	fills     = statementLike(`CREATE\s|COPY\s|INSERT\s`)
 	addsRows  = statementLike(`COPY\s|INSERT\s`)
-	refreshes = statementLike(`REFRESH\s+MATERIALIZED\s+VIEW\s`)
+	refreshes = statementLike(`REFRESH\s+MATERIALIZED\s+VIEW\s+(?:CONCURRENTLY\s+)?(` + qualified + `)`)
 	// computes runs on rows. An index or a constraint counts only if it names something of the app's, which has a schema.
 	computes = statementLike(`COPY\s|INSERT\s|REFRESH\s|(?:CREATE\s+(?:UNIQUE\s+)?INDEX\s.*?\sUSING|ALTER\s+TABLE\s.*?\sADD\s+CONSTRAINT\s+` + name + `\s+(?:CHECK|EXCLUDE))\s.*` +
 		`(?:\.` + name + `\(|OPERATOR\(|::` + name + `\.)`)

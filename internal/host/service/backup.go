@@ -5,6 +5,7 @@ import (
 	"path"
 	"strconv"
 
+	"tidewell/internal/host/pgdump"
 	"tidewell/internal/host/sandbox"
 )
 
@@ -28,7 +29,7 @@ func (p Programs) BackupStep(step ...string) Service {
 	env := baseEnv()
 	env["PATH"], env["LC_ALL"], env["STAGING"] = p.PostgresBin+":"+systemPath, "C.UTF-8", path.Join(sandbox.DataDir, StagingFolder)
 	env["PGHOST"], env["PGPORT"], env["PGUSER"], env["PGDATABASE"] = "127.0.0.1", strconv.Itoa(PostgresPort), PostgresUser, PostgresDatabase
-	env["CATALOG_VERSIONS"] = catalogVersions
+	env["CATALOG_VERSIONS"], env["COMPARISONS"] = catalogVersions, pgdump.ListComparisons
 	return Service{
 		User:   "app",
 		Limits: sandbox.Limits{MemoryBytes: 4 << 30, Processes: 64}, // pg_dump holds a whole row, as text, twice

@@ -48,16 +48,17 @@ dump_as() (
 	pg_dump --format=custom --no-owner --no-acl --username="$1" --snapshot="$snapshot" | {
 		read -rN1 first
 		ask --command "$BEGIN; SET TRANSACTION SNAPSHOT '$snapshot'; SET jit = off; $CATALOG_VERSIONS" >versions || exit
+		comparisons=$(ask --command "$BEGIN; SET TRANSACTION SNAPSHOT '$snapshot'; SET jit = off; $COMPARISONS") || exit
 		changed=$(changed_since_snapshot .) && now=$(ask --command "$GENERATORS") || exit
 		[[ -z $changed && $now = "$generators" ]] || exit "$OUTDATED"
-		printf %s "$first" && cat
+		printf '%s\n%s' "$comparisons" "$first" && cat
 	} || status=$?
 	[ "$status" != "$OUTDATED" ] && changed=$(changed_since_snapshot t) || exit $((status ? status : 1))
 	[ -z "$changed" ] || exit "$MIGRATED"
 	exit "$status"
 )
 
-# A later version's pg_dump may write what this server cannot read.
+# Prints the snapshot's COMPARISONS on one line, and then the dump. A later version's pg_dump may write what this server cannot read.
 dump() {
 	local version role status
 	choose_role

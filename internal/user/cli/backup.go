@@ -20,6 +20,7 @@ const (
 	databaseFile = "database.dump" // pg_dump's custom format
 	dataFile     = "data.tar"
 	settingsFile = "role-settings.json" // only if there are any
+	pathsFile    = "search-paths.json"  // likewise
 )
 
 type backupVerb struct {
@@ -39,8 +40,10 @@ func (v *backupVerb) Run(ctx context.Context, api *client.Client) error {
 	}
 	defer os.RemoveAll(partial)
 	dumped, err := v.saveDatabase(ctx, api, partial)
-	if err == nil && len(dumped.RoleSettings) > 0 {
-		err = saveFile(partial, settingsFile, func(file io.Writer) error { return json.NewEncoder(file).Encode(dumped.RoleSettings) })
+	for name, values := range map[string]map[string]string{settingsFile: dumped.RoleSettings, pathsFile: dumped.SearchPaths} {
+		if err == nil && len(values) > 0 {
+			err = saveFile(partial, name, func(file io.Writer) error { return json.NewEncoder(file).Encode(values) })
+		}
 	}
 	if err != nil {
 		return err

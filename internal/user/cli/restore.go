@@ -46,7 +46,8 @@ func (v *restoreVerb) Run(ctx context.Context, api *client.Client) error {
 	if err := v.Consent.confirm(ctx, name, fmt.Sprintf("This replaces the %s of %s, and restarts it.", replaced, name)); err != nil {
 		return err
 	}
-	if err := api.Restore(ctx, name, client.Backup{Input: input, DataBytes: source.dataBytes, RoleSettings: source.roleSettings}, os.Stderr); err != nil {
+	backup := client.Backup{Input: input, DataBytes: source.dataBytes, RoleSettings: source.roleSettings, SearchPaths: source.searchPaths}
+	if err := api.Restore(ctx, name, backup, os.Stderr); err != nil {
 		return fmt.Errorf("restore %s: %w", name, err)
 	}
 	fmt.Printf("Restored the %s of %s from %s. Its cache is unchanged.\n", replaced, name, v.Source)
@@ -57,6 +58,7 @@ func (v *restoreVerb) Run(ctx context.Context, api *client.Client) error {
 type backupSource struct {
 	dataBytes    int64
 	roleSettings map[string]string
+	searchPaths  map[string]string
 	opened       []io.Closer
 }
 
@@ -80,21 +82,25 @@ func (s *backupSource) open(path string) (io.Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := s.readSettings(filepath.Join(path, settingsFile)); err != nil {
+	if s.roleSettings, err = readMap(filepath.Join(path, settingsFile), app.CheckRoleSettings); err != nil {
 		return nil, fmt.Errorf("read %s: %w", settingsFile, err)
+	}
+	if s.searchPaths, err = readMap(filepath.Join(path, pathsFile), app.CheckSearchPaths); err != nil {
+		return nil, fmt.Errorf("read %s: %w", pathsFile, err)
 	}
 	data, err := s.openData(filepath.Join(path, dataFile))
 	return io.MultiReader(data, dump), err
 }
 
-func (s *backupSource) readSettings(path string) error {
+// readMap reads a file that a backup may lack.
+func readMap(path string, check func(map[string]string) error) (values map[string]string, _ error) {
 	text, err := os.ReadFile(path)
 	if errors.Is(err, os.ErrNotExist) {
-		return nil
+		return nil, nil
 	} else if err == nil {
-		err = json.Unmarshal(bytes.TrimPrefix(text, []byte("\ufeff")), &s.roleSettings)
+		err = json.Unmarshal(bytes.TrimPrefix(text, []byte("\ufeff")), &values)
 	}
-	return cmp.Or(err, app.CheckRoleSettings(s.roleSettings))
+	return values, cmp.Or(err, check(values))
 }
 
 func (s *backupSource) openDump(path string) (io.Reader, error) {

@@ -33,14 +33,15 @@ type Backup struct {
 	Input io.Reader
 	// DataBytes is zero if /data stays as it is.
 	DataBytes int64
-	// RoleSettings are those of the app.Dump, if any.
-	RoleSettings map[string]string
+	// RoleSettings and SearchPaths are those of the app.Dump, if any.
+	RoleSettings, SearchPaths map[string]string
 }
 
 // Restore replaces the app's data, and restarts it. Nothing changes unless all of the backup could be loaded.
 func (c *Client) Restore(ctx context.Context, name string, backup Backup, notes io.Writer) error {
 	settings, _ := json.Marshal(backup.RoleSettings) // a map of strings cannot fail
-	query := url.Values{"data_bytes": {fmt.Sprint(backup.DataBytes)}, "role_settings": {string(settings)}}
+	paths, _ := json.Marshal(backup.SearchPaths)
+	query := url.Values{"data_bytes": {fmt.Sprint(backup.DataBytes)}, "role_settings": {string(settings)}, "search_paths": {string(paths)}}
 	_, err := c.exchange(ctx, appPath(name, "/restore?"+query.Encode()), backup.Input, nil, notes)
 	if err != nil && ctx.Err() != nil {
 		return fmt.Errorf("%w: the restore is called off, unless it had begun to swap the data in; then it goes on, and `tidewell logs` says so", err)
