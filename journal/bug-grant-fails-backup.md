@@ -14,6 +14,12 @@ The narrower rule could let a rename through, so the test renames an index under
 **Left.** A grant and a rename that is undone leave the same trace in `pg_namespace`. Comparing names, or excusing a single changed schema, would pass a swap with a new schema that is taken back and dropped
 just as the dump ends. The backup would then have empty tables. So grants that never pause still fail it, clearly.
 
+| Also considered | Why not |
+|---|---|
+| Excuse a row whose `xmax` in the snapshot is the present row's `xmin` | It is exact, but only for one transaction in a whole dump, which beginning again covers already |
+| Follow that chain by polling | Two grants between two looks break it, and a script makes them so |
+| Keep renames out with an uncommitted grant of the backup's own | The app's grants would wait for the whole dump, with whatever locks their migration holds |
+
 **Cost.** Such a backup takes up to three times as long to fail.
 
 **Tests.** `TestADumpFailsIfItsRowsWereReadUnderAnotherCatalog` in `internal/host`, and `TestBackupsBesideOtherWork/again` in `test/e2e`. `backups/endless_grants.py` in `test/known` shows what is left, and is expected to fail.
