@@ -144,14 +144,14 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [pager-follows-spawned-child](bug-pager-follows-spawned-child.md) | B5 | After a wake, threads that call `mremap` while another starts a child can find zeros or another buffer's content | Fixed |
 | [same-size-and-time](bug-same-size-and-time.md) | B5 | A mapped file that is replaced during a sleep by one of equal size and modification time is taken for the old one | Fixed |
 | [cut-response-looks-whole](bug-cut-response-looks-whole.md) | B6 | A response that was broken off reached the client as a complete one | Fixed |
-| [last-words-lost](bug-last-words-lost.md) | B6 | On an upgraded connection through a node that is not the home, a slow reader that still sends can lose megabytes of what its peer sent before closing | Partly fixed |
+| [last-words-lost](bug-last-words-lost.md) | B6 | A slow reader that still sent lost what its peer had sent before closing | Fixed |
 | [unread-form-cuts-response](bug-unread-form-cuts-response.md) | B6 | A long response was cut when the app had not read a form of 8 to 32 KB | Fixed |
 | [redis-older-snapshot](bug-redis-older-snapshot.md) | B7 | A clean stop could take an older Redis snapshot for the final one | Fixed |
 | [server-sleeps-beside-client](bug-server-sleeps-beside-client.md) | B7 | Redis or PostgreSQL can stay asleep while the app runs, so expired values are served, closed sessions keep locks, replies hang, and jobs run twice or never | Fixed |
 | [tunnel-waits-for-sleeping-app](bug-tunnel-waits-for-sleeping-app.md) | B7 | `tidewell psql` waits without end for a lock that the sleeping app holds | Fixed |
 | [generated-behind-row-security](bug-generated-behind-row-security.md) | B8 | With forced row security, a backup was saved whose restore changed a generated column | Fixed |
 | [restore-changes-answers](bug-restore-changes-answers.md) | B8 | After a restore, views, checks and indexes gave other answers | Fixed |
-| [restore-guesses-operator](bug-restore-guesses-operator.md) | B8 | A restore can pick another `=` for `JOIN ... USING` and the like, if the right one is off the app's search path or was overloaded later, and can fill a materialized view too early if its function hides errors | Open |
+| [restore-guesses-operator](bug-restore-guesses-operator.md) | B8 | A restore picked another `=` for `JOIN ... USING` and the like, and filled a materialized view too early | Fixed |
 | [restore-moves-check](bug-restore-moves-check.md) | B8 | A restore moved the time in a `CHECK` by three and a half hours | Fixed |
 | [closed-connection-bytes](bug-closed-connection-bytes.md) | B9 | A loopback connection whose far end had closed lost bytes and its port numbers over a sleep | Fixed |
 | [connect-repeated](bug-connect-repeated.md) | B9 | A blocking `connect` that a sleep interrupts fails with `EISCONN` after the wake | Fixed |
@@ -268,7 +268,8 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [renewal-drops-wake](bug-renewal-drops-wake.md) | C8 | A renewal after a package update forgets the app's `wake-at` | Fixed |
 | [schedule-path](bug-schedule-path.md) | C8 | A schedule whose path is no valid URL is accepted and never called | Fixed |
 | [scheduled-call-cut](bug-scheduled-call-cut.md) | C8 | A scheduled call is cut after 15 minutes, and its work is frozen | Fixed |
-| [sidekiq-job-hidden](bug-sidekiq-job-hidden.md) | C8 | Beside another worker that waits in `BRPOP` or `BLMOVE`, a Sidekiq job that began in the last 10 s can be frozen with no wake | Partly fixed |
+| [second-sidekiq-hides-job](bug-second-sidekiq-hides-job.md) | C8 | After a long sleep, one Sidekiq's heartbeat could hide the job of another | Fixed |
+| [sidekiq-job-hidden](bug-sidekiq-job-hidden.md) | C8 | Beside another worker that waited in `BRPOP` or `BLMOVE`, a Sidekiq job was frozen with no wake | Fixed |
 | [wake-given-up](bug-wake-given-up.md) | C8 | A timed wake that falls into an outage of over 5 minutes never comes | Fixed |
 | [work-looks-idle](bug-work-looks-idle.md) | C8 | A worker that uses short connections, asynchronous commits or short-lived children is frozen as idle | Fixed |
 | [boots-without-pause](bug-boots-without-pause.md) | C9 | An app that could not start was booted four times a second | Fixed |
@@ -289,7 +290,7 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [shared-memory-wakes-slowly](bug-shared-memory-wakes-slowly.md) | C9 | An app with hundreds of megabytes of shared memory takes over 500 ms to wake | Open |
 | [slow-takeover](bug-slow-takeover.md) | C9 | A takeover can take longer than the promised 10 s if the other replica has missed a large import, or if kept files must be fetched | Partly fixed |
 | [stale-disk-estimate](bug-stale-disk-estimate.md) | C9 | After one busy moment, wakes could avoid a node for good | Fixed |
-| [stuck-disk-hangs](bug-stuck-disk-hangs.md) | C9 | A request can wait without limit behind two slow disks, or on a stuck read if the app has no other replica or goes on writing to `/data` | Partly fixed |
+| [stuck-disk-hangs](bug-stuck-disk-hangs.md) | C9 | A request can wait without limit behind two slow disks, or on a stuck read if the app goes on writing to `/data`, or has begun its answer and cannot move | Partly fixed |
 | [unanswered-in-chaos](bug-unanswered-in-chaos.md) | C9 | Under mixed faults, requests have gone unanswered for 45 s | Open |
 | [wake-target-missed](bug-wake-target-missed.md) | C9 | Wakes in a storm miss the target of 500 ms at p99, and the target's 1,000 machines have never run | Open |
 | [full-database-stuck](bug-full-database-stuck.md) | C10 | A full database could refuse the `TRUNCATE` or `VACUUM` that would make room | Fixed |
@@ -324,13 +325,18 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [h2-answer-waits-for-upload](bug-h2-answer-waits-for-upload.md) | C | Over HTTP/2, an answer below 300 does not end while the app keeps its connection and has stopped reading the upload | Open |
 | [http10-over-tls](bug-http10-over-tls.md) | C | `curl --http1.0` could not connect over HTTPS | Fixed |
 | [hyphens-get-no-certificate](bug-hyphens-get-no-certificate.md) | C | An app with a name such as `my--shop` was deployed, and never got a certificate | Fixed |
-| [joining-node-speaks-no-tls](bug-joining-node-speaks-no-tls.md) | C | A node that waits for its cluster fails the handshake, where it should answer 503, for a name whose issued certificate it has never served | Partly fixed |
+| [joining-node-drops-upload](bug-joining-node-drops-upload.md) | C | A node that waited for its cluster reset large uploads, and did not answer HTTP/2 without TLS | Fixed |
+| [joining-node-speaks-no-tls](bug-joining-node-speaks-no-tls.md) | C | A node that waits for its cluster, or has no quorum, fails the handshake, where it should answer 503, for a name whose issued certificate it has never served | Partly fixed |
+| [lone-node-ignores-its-copy](bug-lone-node-ignores-its-copy.md) | C | Without a quorum, a node failed the handshake though it had a copy of the certificate | Fixed |
 | [missing-workdir](bug-missing-workdir.md) | C | An image whose `WORKDIR` was in no layer did not start | Fixed |
 | [own-postgres-folder](bug-own-postgres-folder.md) | C | A PostgreSQL of one's own in a folder such as `/opt/postgresql-17` did not boot | Fixed |
 | [rebalance-ends-commands](bug-rebalance-ends-commands.md) | C | A move that only evened out load ended a command, a migration, a backup or a restore after 30 s | Fixed |
 | [restore-locked-out](bug-restore-locked-out.md) | C | A restore could not replace a database that let nobody in | Fixed |
+| [restore-needs-old-database](bug-restore-needs-old-database.md) | C | A restore could not replace a database that did not start | Fixed |
 | [run-under-nohup](bug-run-under-nohup.md) | C | `nohup tidewell run` from a terminal failed with "bad file descriptor" | Fixed |
+| [slow-issuer-never-issues](bug-slow-issuer-never-issues.md) | C | A name never got its certificate if the issuer took over 30 s | Fixed |
 | [stat-reads-escape-cpus](bug-stat-reads-escape-cpus.md) | C | After a wake, an app with Java or psutil that keeps reading `/proc/PID/stat` costs its node processor time outside the app's `--cpus` | Open |
+| [stopping-node-blames-directory](bug-stopping-node-blames-directory.md) | C | Verbs that were sent to a stopping node said that the directory had no quorum | Fixed |
 | [stopping-node-says-canceled](bug-stopping-node-says-canceled.md) | C | A deploy through a node that is exiting fails with only "context canceled" | Fixed |
 | [takeover-loses-device](bug-takeover-loses-device.md) | C | Where nodes share a machine, an app that was taken over booted after its next sleep if it had a file open in `/data` | Fixed |
 | [traffic-takes-high-ports](bug-traffic-takes-high-ports.md) | C | After heavy traffic, a new version could not listen on a port above 32767 | Fixed |

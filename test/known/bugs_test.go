@@ -4,7 +4,6 @@ package known
 var bugs = []bug{
 	{"backups/endless_grants.py", "bug-grant-fails-backup.md", slow},
 	{"backups/neighbour_fails_backups.py", "bug-crowded-node-fails-backups.md", slow},
-	{"backups/restore_guesses_operator.py", "bug-restore-guesses-operator.md", slow},
 	{"cluster/image_stays_open.py", "bug-image-held.md", race},
 	{"cluster/later_redis_loses_keys.py", "bug-later-redis-loses-keys.md", slow},
 	{"cluster/request_unanswered.py", "bug-unanswered-in-chaos.md", race},
@@ -22,7 +21,6 @@ var bugs = []bug{
 	{"images/start_time_changes.py", "bug-child-start-time.md", slow},
 	{"images/stat_reads_escape_cpus.py", "bug-stat-reads-escape-cpus.md", race},
 	{"images/timed_epoll_interrupted.py", "bug-interrupted-calls.md", slow},
-	{"jobs/sidekiq_job_unreported.py", "bug-sidekiq-job-hidden.md", slow},
 	{"load/pool_keeps_growing.py", "bug-pool-grows.md", slow},
 	{"load/slow_boot_refuses.py", "bug-refusals-without-fault.md", slow},
 	{"load/starved_entry_refuses_late.py", "bug-late-refusals.md", race},
@@ -31,6 +29,5 @@ var bugs = []bug{
 	{"load/stuck_read_hangs_alone.py", "bug-stuck-disk-hangs.md", slow},
 	{"load/takeover_waits_for_follower.py", "bug-slow-takeover.md", race},
 	{"proxy/h2_answer_waits_for_upload.py", "bug-h2-answer-waits-for-upload.md", slow},
-	{"proxy/slow_reader_loses_last_words.py", "bug-last-words-lost.md", race},
 	{"tenants/known22_shared_file_locks.py", "bug-shared-file-locks.md", quick},
 }
