@@ -69,6 +69,7 @@ func (c secureClientConn) ConnectionState() tls.ConnectionState {
 
 // Listen returns what a Server should be served on. It speaks TLS unless config is nil.
 func Listen(inner net.Listener, config *tls.Config) net.Listener {
+	inner = duplex.Lingering(inner)
 	if config == nil {
 		return plainListener{inner}
 	}

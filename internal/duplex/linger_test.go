@@ -1,0 +1,47 @@
+package duplex
+
+import (
+	"io"
+	"net"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAClosedConnectionDeliversItsTailToAClientThatSendsAsItReads(t *testing.T) {
+	inner, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	listener := Lingering(inner)
+	defer listener.Close()
+	closedWithTail := func(reset bool) (client net.Conn, written int) {
+		client, err := net.Dial("tcp", listener.Addr().String())
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = client.Close() })
+		require.NoError(t, client.SetDeadline(time.Now().Add(time.Minute)))
+		server, err := listener.Accept()
+		require.NoError(t, err)
+		for tcpInfo(server).Notsent_bytes < 128<<10 {
+			require.NoError(t, server.SetWriteDeadline(time.Now().Add(100*time.Millisecond)))
+			n, _ := server.Write(make([]byte, 64<<10))
+			written += n
+		}
+		ResetOnClose(server, reset)
+		require.NoError(t, server.Close())
+		_, err = server.Read(make([]byte, 1))
+		require.ErrorIs(t, err, net.ErrClosed)
+		return client, written
+	}
+
+	client, written := closedWithTail(false)
+	_, err = client.Write([]byte("a window update"))
+	require.NoError(t, err)
+	heard, err := io.Copy(io.Discard, client)
+	require.NoError(t, err)
+	require.EqualValues(t, written, heard)
+
+	client, _ = closedWithTail(true)
+	_, err = io.Copy(io.Discard, client)
+	require.ErrorIs(t, err, syscall.ECONNRESET, "a failure stays a failure")
+}

@@ -1,0 +1,16 @@
+# A slow HTTP/2 client lost the end of a download after two minutes
+
+Status: fixed. Rank C.
+
+**Found by** a tester of the clients and connectors, a model: `clients4/h2_tail_is_cut.py`. `5369cf9` has it too.
+
+**How it showed.** A client with a window of 4 MB read 8 KB/s, and was cut with 1.0 of 1.5 MB.
+
+**Cause.** The whole response was in the kernel's buffers, so the connection counted as idle and was closed. The client's next window update brought a reset, which dropped the rest. It is the loss of [the last words](bug-last-words-lost.md) in another place.
+
+**Fix.** A client's connection that is closed with bytes unsent lingers, whatever closed it. What the client sends is dropped until it has taken them all, by the same measure of a slow reader, and for a minute more.
+
+**What it could harm.** A client that has stopped reading keeps a descriptor for up to an hour more, though no stack awake. A connection that is cut for a failure does not linger, so that it still ends with a reset.
+Nothing lingers once the node has stopped.
+
+**Test.** `TestAClosedConnectionDeliversItsTailToAClientThatSendsAsItReads`.
