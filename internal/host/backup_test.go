@@ -112,8 +112,7 @@ func TestARestoreReplacesADatabaseThatDoesNotStart(t *testing.T) {
 	var dump, notes bytes.Buffer
 	_, err = s.DumpDatabase(s.context(), &dump, io.Discard)
 	require.NoError(t, err)
-	damaged := filepath.Join(s.volume[app.DB], "pg", "postgresql.auto.conf")
-	require.NoError(t, os.WriteFile(damaged, []byte("this is no setting\n"), 0o600))
+	require.NoError(t, os.Truncate(filepath.Join(s.volume[app.DB], "pg", "PG_VERSION"), 0))
 	require.Error(t, s.restartDatabase(s.context(), "it is damaged"))
 
 	require.ErrorContains(t, s.LoadBackup(s.context(), backupOf(strings.NewReader("SELECT 1;"), 0, io.Discard)), "nothing was changed")

@@ -211,11 +211,12 @@ func (in *Instance) loadDump(ctx context.Context, loader *pgdump.Loader, dump *b
 	if !isArchive {
 		return loader.Load(ctx, dump)
 	}
+	major := loader.ServerMajor()
 	sql, sqlInput := io.Pipe()
 	both, ctx := errgroup.WithContext(ctx)
 	context.AfterFunc(ctx, func() { _ = sql.Close() })
 	both.Go(func() error {
-		err := in.feedStep(ctx, dump, sqlInput, step)
+		err := in.feedStep(ctx, dump, sqlInput, step, major)
 		if err == nil {
 			return sqlInput.Close()
 		} else if strings.Contains(err.Error(), "unsupported version") {

@@ -51,10 +51,10 @@ type process struct {
 	net      *network
 	cell     *sandbox.Cell
 	output   *outputPipe
-	pager    *pager.Pager   // nil unless restored
-	modules  kept.Digest    // those that it sees in place of the installed, if any
-	listener *link.Listener // of a server
-	study    *study         // nil unless booted
+	pager    *pager.Pager           // nil unless restored
+	modules  map[string]kept.Digest // that a PostgreSQL is shown, by server; set before it runs
+	listener *link.Listener         // of a server
+	study    *study                 // nil unless booted
 
 	frozen      *capture.Frozen        // guarded by Instance.sleepMu
 	checkpoint  net.Conn               // of the latest that the node asked for; guarded by Instance.sleepMu
@@ -88,7 +88,7 @@ func (in *Instance) newProcess(p program, echo io.Writer) (*process, error) {
 		cell.Close()
 		return nil, err
 	}
-	proc := &process{program: p, in: in, net: network, cell: cell, output: output, dialled: map[chan struct{}]bool{}, gone: make(chan struct{})}
+	proc := &process{program: p, in: in, net: network, cell: cell, output: output, modules: map[string]kept.Digest{}, dialled: map[chan struct{}]bool{}, gone: make(chan struct{})}
 
 	in.mu.Lock()
 	in.processes[proc] = struct{}{}

@@ -42,19 +42,23 @@ func (in *Instance) fetchFiles(ctx context.Context, files []kept.File) {
 	}
 }
 
-// KeepModules keeps those of the installed PostgreSQL, which spares fetching them for an image of the same build.
-func (h *Host) KeepModules() kept.Digest {
-	return postgresModules{store: h.kept}.Keep(h.postgresPath())
+// KeepModules keeps those of each installed PostgreSQL, which spares fetching them for an image of the same build. It returns them by server.
+func (h *Host) KeepModules() map[string]kept.Digest {
+	modules := map[string]kept.Digest{}
+	for _, server := range h.opts.Programs.PostgresServers() {
+		modules[server] = postgresModules{store: h.kept}.Keep(server)
+	}
+	return modules
 }
 
-func (h *Host) postgresPath() string { return h.opts.Programs.PostgresBin + "/postgres" }
-
-// pinModules shows a PostgreSQL a copy of the installed modules, which an update cannot change under it.
-// A node that is short of disk has no copy, and runs it on the installed ones.
+// pinModules shows a PostgreSQL a copy of the installed modules, which an update cannot change under it. It does so for every
+// major version, since only the volume says which will run. A node that is short of disk has no copy, and runs it on the installed ones.
 func (p *process) pinModules() {
 	h := p.in.host
-	if err := (postgresModules{h.kept, func() *process { return p }}).Show(h.postgresPath(), h.KeepModules()); err != nil {
-		h.opts.Logger.Debug("PostgreSQL runs on the installed modules", "stack", p.in.spec.ID, "error", err)
+	for server, digest := range h.KeepModules() {
+		if err := (postgresModules{h.kept, func() *process { return p }}).Show(server, digest); err != nil {
+			h.opts.Logger.Debug("PostgreSQL runs on the installed modules", "stack", p.in.spec.ID, "server", server, "error", err)
+		}
 	}
 }
 
@@ -73,7 +77,7 @@ func (m postgresModules) Show(server string, digest kept.Digest) error {
 	if err != nil {
 		return err
 	}
-	m.proc().modules = digest
+	m.proc().modules[server] = digest
 	return m.proc().cell.Attach(dir, service.PostgresModules(server), false)
 }
 
@@ -133,10 +137,12 @@ func (h *Host) Needs(id app.ID, sealed Sealed, release app.Release) (files []kep
 	if found, awake := h.instances.Load(id); awake {
 		in := found.(*Instance)
 		parts, outdated = in.sealedParts(), in.runsFormerFiles()
-		if db := in.running()[app.DB]; db != nil && db.modules != (kept.Digest{}) {
-			files = append(files, kept.File{Digest: db.modules})
+		if db := in.running()[app.DB]; db != nil && len(db.modules) > 0 {
 			installed := h.KeepModules()
-			outdated = outdated || installed != db.modules && installed != kept.Digest{}
+			for server, shown := range db.modules {
+				files = append(files, kept.File{Digest: shown})
+				outdated = outdated || installed[server] != shown && installed[server] != kept.Digest{}
+			}
 		}
 	}
 	for name, part := range parts {

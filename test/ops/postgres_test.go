@@ -74,3 +74,17 @@ func TestNodeThatDiesDuringARestoreLosesNothing(t *testing.T) {
 	c.Tidewell("restore", "hello", backup, "--yes")
 	require.Equal(t, "saved", c.SQL("hello", "TABLE notes"))
 }
+
+func TestAnEarlierMajorVersionLoadsItsOwnModulesAfterItsUpdate(t *testing.T) {
+	t.Parallel()
+	c := startUpdatableWith(t, harness.Options{Nodes: 1})
+	c.Deploy("hello", harness.NodeApp(t, nil), "--idle", "1h")
+	n := c.Nodes[0]
+	n.Argv = append(n.Argv, "--postgres-bin", laterPostgres(t))
+	c.Restart(n)
+	c.GetPatiently(n, "hello", "/")
+	installed, err := service.Programs{}.Find()
+	require.NoError(t, err)
+	replace(t, n, service.PostgresModules(installed.PostgresBin+"/postgres")+"/plpgsql.so", func([]byte) []byte { return []byte("another build") })
+	require.Equal(t, "42", c.SQL("hello", callsAModule))
+}

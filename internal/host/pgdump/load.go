@@ -9,6 +9,7 @@ import (
 	"net"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -48,6 +49,13 @@ func NewLoader(ctx context.Context, conn net.Conn, user, database string, notes 
 		return nil, err
 	}
 	return &Loader{conn: session, user: user, database: database, notes: notes, skipped: map[string]int{}}, nil
+}
+
+// ServerMajor returns the server's major version, in digits.
+func (l *Loader) ServerMajor() string {
+	var major int
+	_, _ = fmt.Sscanf(l.conn.ParameterStatus("server_version"), "%d", &major) // zero is earlier than any
+	return strconv.Itoa(major)
 }
 
 // Load runs a dump in the plain format. After an error the database holds a part of it.

@@ -2,13 +2,20 @@
 set -euo pipefail
 export PGCLIENTENCODING=UTF8 # the app's choice may lack characters, or merge them
 
+NO_TIMEOUTS='-c statement_timeout=0 -c lock_timeout=0 -c idle_in_transaction_session_timeout=0'
+
 ask() {
-	PGOPTIONS='-c statement_timeout=0 -c lock_timeout=0 -c idle_in_transaction_session_timeout=0 -c search_path=pg_catalog -c quote_all_identifiers=off' \
+	PGOPTIONS="$NO_TIMEOUTS -c search_path=pg_catalog -c quote_all_identifiers=off" \
 		psql --no-psqlrc --quiet --tuples-only --no-align --set=ON_ERROR_STOP=1 "$@"
 }
 
 # The role backup may have connections that the app cannot take. An old cluster lacks it.
-choose_role() { if psql --no-psqlrc --username=backup --command= 2>/dev/null; then PGUSER=backup; fi; }
+# The login also tells whether the server has transaction_timeout, which one before 17 would refuse.
+choose_role() {
+	local version show_version=(psql --no-psqlrc --command='\echo :SERVER_VERSION_NUM')
+	if version=$("${show_version[@]}" --username=backup 2>/dev/null); then PGUSER=backup; else version=$("${show_version[@]}" 2>/dev/null) || return 0; fi
+	if ((version >= 170000)); then NO_TIMEOUTS+=' -c transaction_timeout=0'; fi
+}
 
 # These reach the app's database through its port.
 
@@ -106,7 +113,7 @@ check_generated() {
 	local changed
 	PGPORT=$1
 	choose_role
-	changed=$(PGOPTIONS='-c statement_timeout=0 -c lock_timeout=0 -c role=app' psql --no-psqlrc --quiet --tuples-only --no-align 2>remarks <<-'SQL'
+	changed=$(PGOPTIONS="$NO_TIMEOUTS -c role=app" psql --no-psqlrc --quiet --tuples-only --no-align 2>remarks <<-'SQL'
 		SELECT count(set_config(option_name, option_value, false)) FROM (SELECT * FROM pg_db_role_setting WHERE setrole = 'app'::regrole ORDER BY setdatabase) own,
 			pg_options_to_table(setconfig) WHERE option_name !~ 'timeout$|^client_encoding$' \gset
 		\set ON_ERROR_STOP on
@@ -128,7 +135,11 @@ check_generated() {
 
 # These have the app's volume.
 
-archive_to_sql() { pg_restore --create --no-owner --no-acl --no-tablespaces --file=- "$@"; }
+# The first argument is the major version of the server that is filled. An earlier pg_restore cannot read that version's archives.
+archive_to_sql() {
+	if [[ $(pg_dump --version) =~ \)\ ([0-9]+) ]] && ((BASH_REMATCH[1] < $1)); then PATH=/usr/lib/postgresql/$1/bin:$PATH; fi
+	pg_restore --create --no-owner --no-acl --no-tablespaces --file=- "${@:2}"
+}
 
 # The tar format is the directory format, packed.
 tar_to_sql() {
@@ -139,7 +150,7 @@ tar_to_sql() {
 		echo "this tar archive is not one dump: unpack it, and give the file or folder to restore" >&2
 		exit 1
 	fi
-	archive_to_sql --format=directory "$contents"
+	archive_to_sql "$1" --format=directory "$contents"
 }
 
 remove() {

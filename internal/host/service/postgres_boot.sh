@@ -20,7 +20,7 @@ fi
 # Only its own major version can read a cluster, and a newer one may have been installed since.
 # A backup's trial has no pg beside it, and is told the version.
 major=${MAJOR:-}
-[ ! -d pg ] || read -r major <pg/PG_VERSION
+[ ! -s pg/PG_VERSION ] || read -r major <pg/PG_VERSION
 if [ -n "$major" ] && ! postgres --version | grep -q ") $major[^0-9]"; then
 	PATH=/usr/lib/postgresql/$major/bin
 	if [ ! -x "$PATH/postgres" ]; then

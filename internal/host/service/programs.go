@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 )
 
@@ -70,6 +71,18 @@ func (p Programs) Dirs() []string {
 	return dirs
 }
 
+// debianPostgres has a folder for each major version.
+const debianPostgres = "/usr/lib/postgresql"
+
+// PostgresServers lists the servers that a database may run: the node's own, and Debian's for one of another major version.
+func (p Programs) PostgresServers() []string {
+	servers, _ := filepath.Glob(debianPostgres + "/*/bin/postgres") // the pattern is sound
+	if own := p.PostgresBin + "/postgres"; !slices.Contains(servers, own) {
+		return append(servers, own)
+	}
+	return servers
+}
+
 // PostgresModules returns the folder that holds a server's loadable modules and no other libraries, or "" if it has none such.
 func PostgresModules(server string) string {
 	prefix := filepath.Dir(filepath.Dir(server))
@@ -103,11 +116,10 @@ func locate(program string, followLink bool) (string, error) {
 
 // newestPostgres returns the bin folder of Debian's newest PostgreSQL, or "".
 func newestPostgres() string {
-	const root = "/usr/lib/postgresql"
-	versions, _ := os.ReadDir(root)
+	versions, _ := os.ReadDir(debianPostgres)
 	newest, found := 0, ""
 	for _, entry := range versions {
-		bin := filepath.Join(root, entry.Name(), "bin")
+		bin := filepath.Join(debianPostgres, entry.Name(), "bin")
 		version, _ := strconv.Atoi(entry.Name())
 		if _, err := os.Stat(filepath.Join(bin, "postgres")); err == nil && version > newest {
 			newest, found = version, bin
