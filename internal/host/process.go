@@ -52,7 +52,7 @@ type process struct {
 	cell     *sandbox.Cell
 	output   *outputPipe
 	pager    *pager.Pager           // nil unless restored
-	modules  map[string]kept.Digest // that a PostgreSQL is shown, by server; set before it runs
+	modules  map[string]kept.Digest // by server: those that it sees in place of the installed
 	listener *link.Listener         // of a server
 	study    *study                 // nil unless booted
 
@@ -88,7 +88,8 @@ func (in *Instance) newProcess(p program, echo io.Writer) (*process, error) {
 		cell.Close()
 		return nil, err
 	}
-	proc := &process{program: p, in: in, net: network, cell: cell, output: output, modules: map[string]kept.Digest{}, dialled: map[chan struct{}]bool{}, gone: make(chan struct{})}
+	proc := &process{program: p, in: in, net: network, cell: cell, output: output, dialled: map[chan struct{}]bool{}, gone: make(chan struct{})}
+	proc.modules = map[string]kept.Digest{}
 
 	in.mu.Lock()
 	in.processes[proc] = struct{}{}

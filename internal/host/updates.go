@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -42,22 +43,24 @@ func (in *Instance) fetchFiles(ctx context.Context, files []kept.File) {
 	}
 }
 
-// KeepModules keeps those of each installed PostgreSQL, which spares fetching them for an image of the same build. It returns them by server.
-func (h *Host) KeepModules() map[string]kept.Digest {
-	modules := map[string]kept.Digest{}
+// KeepModules keeps those of each installed PostgreSQL, which spares fetching them for an image of the same build.
+func (h *Host) KeepModules() (byServer map[string]kept.Digest) {
+	byServer = map[string]kept.Digest{}
 	for _, server := range h.opts.Programs.PostgresServers() {
-		modules[server] = postgresModules{store: h.kept}.Keep(server)
+		if digest := (postgresModules{store: h.kept}).Keep(server); digest != (kept.Digest{}) {
+			byServer[server] = digest
+		}
 	}
-	return modules
+	return byServer
 }
 
-// pinModules shows a PostgreSQL a copy of the installed modules, which an update cannot change under it. It does so for every
-// major version, since only the volume says which will run. A node that is short of disk has no copy, and runs it on the installed ones.
+// pinModules shows a PostgreSQL, whichever its version, a copy of the installed modules, which an update cannot change under it.
+// A node that is short of disk has no copy, and runs it on the installed ones.
 func (p *process) pinModules() {
 	h := p.in.host
 	for server, digest := range h.KeepModules() {
 		if err := (postgresModules{h.kept, func() *process { return p }}).Show(server, digest); err != nil {
-			h.opts.Logger.Debug("PostgreSQL runs on the installed modules", "stack", p.in.spec.ID, "server", server, "error", err)
+			h.opts.Logger.Debug("PostgreSQL runs on the installed modules", "stack", p.in.spec.ID, "error", err)
 		}
 	}
 }
@@ -137,11 +140,11 @@ func (h *Host) Needs(id app.ID, sealed Sealed, release app.Release) (files []kep
 	if found, awake := h.instances.Load(id); awake {
 		in := found.(*Instance)
 		parts, outdated = in.sealedParts(), in.runsFormerFiles()
-		if db := in.running()[app.DB]; db != nil && len(db.modules) > 0 {
+		if db := in.running()[app.DB]; db != nil {
 			installed := h.KeepModules()
-			for server, shown := range db.modules {
-				files = append(files, kept.File{Digest: shown})
-				outdated = outdated || installed[server] != shown && installed[server] != kept.Digest{}
+			for server, seen := range db.modules {
+				files = append(files, kept.File{Digest: seen})
+				outdated = outdated || cmp.Or(installed[server], seen) != seen
 			}
 		}
 	}

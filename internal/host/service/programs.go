@@ -13,6 +13,9 @@ import (
 	"strconv"
 )
 
+// debianPostgres has a folder for each major version.
+const debianPostgres = "/usr/lib/postgresql"
+
 // Programs says where the database and the cache are installed.
 type Programs struct {
 	// PostgresBin is the folder that holds postgres and initdb.
@@ -71,14 +74,11 @@ func (p Programs) Dirs() []string {
 	return dirs
 }
 
-// debianPostgres has a folder for each major version.
-const debianPostgres = "/usr/lib/postgresql"
-
-// PostgresServers lists the servers that a database may run: the node's own, and Debian's for one of another major version.
+// PostgresServers lists the servers that a boot may run: the chosen one, and Debian's of each version.
 func (p Programs) PostgresServers() []string {
-	servers, _ := filepath.Glob(debianPostgres + "/*/bin/postgres") // the pattern is sound
-	if own := p.PostgresBin + "/postgres"; !slices.Contains(servers, own) {
-		return append(servers, own)
+	servers, _ := filepath.Glob(debianPostgres + "/*/bin/postgres")
+	if chosen := p.PostgresBin + "/postgres"; !slices.Contains(servers, chosen) {
+		servers = append(servers, chosen)
 	}
 	return servers
 }
