@@ -311,6 +311,7 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [tests-left-to-chance](bug-tests-left-to-chance.md) | C11 | Some tests failed by chance, or by the machine's load | Fixed |
 | [two-nodes-one-name](bug-two-nodes-one-name.md) | C11 | `prepare-reboot` and `drain --undo` acted on either of two nodes that had one name | Fixed |
 | [wake-not-taken-back](bug-wake-not-taken-back.md) | C11 | An app that removes its `wake-at` can be woken all the same | Fixed |
+| [backup-fails-on-later-postgres](bug-backup-fails-on-later-postgres.md) | C | On PostgreSQL 17, backups failed at `transaction_timeout`, and on a node that had started with 15 | Fixed |
 | [backup-needs-free-connection](bug-backup-needs-free-connection.md) | C | An app that held every connection to its database could be neither backed up nor restored | Fixed |
 | [certificate-lock](bug-certificate-lock.md) | C | A node that died while it renewed a certificate left the name without HTTPS for two minutes | Fixed |
 | [crowded-node-fails-backups](bug-crowded-node-fails-backups.md) | C | Every backup on a node fails while its disk is within about 300 MiB of making some app's volume full | Partly fixed |
@@ -323,6 +324,7 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [grant-fails-backup](bug-grant-fails-backup.md) | C | A backup fails if `GRANT` or `REVOKE` is run on a schema during each of its three dumps | Partly fixed |
 | [h2-answer-ends-late](bug-h2-answer-ends-late.md) | C | A response to an open HTTP/2 request ended 30 s after the app had closed | Fixed |
 | [h2-answer-waits-for-upload](bug-h2-answer-waits-for-upload.md) | C | Over HTTP/2, an answer below 300 does not end while the app keeps its connection and has stopped reading the upload | Open |
+| [h2-tail-is-cut](bug-h2-tail-is-cut.md) | C | A slow HTTP/2 client lost the end of a download after two minutes | Fixed |
 | [http10-over-tls](bug-http10-over-tls.md) | C | `curl --http1.0` could not connect over HTTPS | Fixed |
 | [hyphens-get-no-certificate](bug-hyphens-get-no-certificate.md) | C | An app with a name such as `my--shop` was deployed, and never got a certificate | Fixed |
 | [joining-node-drops-upload](bug-joining-node-drops-upload.md) | C | A node that waited for its cluster reset large uploads, and did not answer HTTP/2 without TLS | Fixed |
