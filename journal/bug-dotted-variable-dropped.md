@@ -17,6 +17,8 @@ Passing the variable by `env` would work only for a line that is one plain comma
 The user cannot unset an image's variable. So it is refused only where a shell line starts the app, and accepted once each line sets it by `env`. Where the image's own script drops the image's own variable,
 as it does under any runtime, no line could mend that, and `deploy` names it.
 
+Our first advice was to start the line with `env`. A tester, a model, put that before `npm start`, whose own shell dropped it without a word. The advice is now exact, and such a deploy always names the variable.
+
 **What it could harm.** An app that was deployed with such a variable, and did without it. So one that the current release drops already is only named, and that app restarts and deploys as before.
 A program's arguments that look like scripts, as a JAR with a `#!` line does, are not followed. We tried real images with an entry script, a line with `env`, and no shell.
 

@@ -32,14 +32,16 @@ func whileWithin(ctx context.Context, dir string, limitBytes int64) (context.Con
 			}
 		}
 	}()
-	before, _ := statefile.RoomForFiles(dir)
-	go func() {
-		for wait.For(ctx, lookAtDiskEvery) {
-			if free, err := statefile.RoomForFiles(dir); err == nil && statefile.Crowds(before-free, free) {
-				cancel(fmt.Errorf("the build reached the limit of its node's disk, in bytes or in files, with room for %d MiB left, and was killed", free>>20))
+	for what, room := range map[string]func(string) (int64, error){"bytes": statefile.FreeBytes, "files": statefile.InodeRoom} {
+		before, _ := room(dir)
+		go func() {
+			for wait.For(ctx, lookAtDiskEvery) {
+				if free, err := room(dir); err == nil && statefile.Crowds(before-free, free) {
+					cancel(fmt.Errorf("the build reached the limit of its node's disk, in %s, and was killed", what))
+				}
 			}
-		}
-	}()
+		}()
+	}
 	return ctx, func() { cancel(nil) }
 }
 

@@ -11,13 +11,24 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func TestABuildThatTakesMostOfADisksInodesIsEnded(t *testing.T) {
+func buildOn(t *testing.T, disk string) (build context.Context, dir string) {
 	t.Parallel()
-	dir := t.TempDir()
-	require.NoError(t, unix.Mount("", dir, "tmpfs", 0, "size=4g,nr_inodes=10000"))
-	defer func() { require.NoError(t, unix.Unmount(dir, unix.MNT_DETACH)) }()
+	dir = t.TempDir()
+	require.NoError(t, unix.Mount("", dir, "tmpfs", 0, disk))
+	t.Cleanup(func() { require.NoError(t, unix.Unmount(dir, unix.MNT_DETACH)) })
 	build, stop := whileWithin(t.Context(), dir, math.MaxInt64)
-	defer stop()
+	t.Cleanup(stop)
+	return build, dir
+}
+
+func TestABuildThatTakesMostOfADisksBytesIsEndedThoughInodesAreScarcer(t *testing.T) {
+	build, dir := buildOn(t, "size=300m,nr_inodes=2000")
+	require.NoError(t, os.WriteFile(dir+"/large", make([]byte, 160<<20), 0o600))
+	eventually(t, "the build is ended", func() bool { return build.Err() != nil })
+}
+
+func TestABuildThatTakesMostOfADisksInodesIsEnded(t *testing.T) {
+	build, dir := buildOn(t, "size=4g,nr_inodes=10000")
 	for i := range 6000 {
 		require.NoError(t, os.WriteFile(fmt.Sprint(dir, "/", i), nil, 0o600))
 		if i == 4000 {

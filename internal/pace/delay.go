@@ -25,12 +25,17 @@ const (
 	never = time.Hour
 )
 
+func (s *Scheduler) isShortOf(room func(dir string) (int64, error)) bool {
+	free, err := room(s.dir)
+	return err == nil && free < leastFreeDisk
+}
+
 // WakeDelay returns how long a restore that began now would wait for its turn, the processors and the disk.
 func (s *Scheduler) WakeDelay() time.Duration {
 	if s == nil {
 		return 0
 	}
-	if free, err := statefile.RoomForFiles(s.dir); err == nil && free < leastFreeDisk || s.outOfMemory() != nil {
+	if s.isShortOf(statefile.FreeBytes) || s.isShortOf(statefile.InodeRoom) || s.outOfMemory() != nil {
 		return never
 	}
 	delay, d := s.jobs[WorkingSet].expectedWait()+s.DiskDelay(), s.disk

@@ -39,11 +39,12 @@ func checkVariables(current, next app.Release, find shellFinder, out io.Writer) 
 		case isUsers && (isNew || current.Env[name] != value):
 			return failure(http.StatusBadRequest,
 				"%s, which starts the app, would drop the variable %s: use underscores, or put `env %[2]s=VALUE` right before the server's program in place of setting it", shell, name)
-		case !isUsers && linesSet(next, name):
+		case !isUsers && linesSet(next, name): // what else a line runs is not known
+			fmt.Fprintf(out, "%s drops the variable %s. A line's `env %[2]s=VALUE` reaches only the program that follows it, and not through npm or a script.\n", shell, name)
 			continue
 		case isNew && hasLine(next): // with no line, the image's own script drops it, as under any runtime
 			return failure(http.StatusBadRequest,
-				"%s, which starts the app, would drop the image's variable %s: take it out of the image, or give a Procfile whose lines start with `env %[2]s=VALUE`", shell, name)
+				"%s, which starts the app, would drop the image's variable %s: take it out of the image, or give a Procfile with `env %[2]s=VALUE` right before each line's own program", shell, name)
 		}
 		fmt.Fprintf(out, "%s, which starts the app, drops the variable %s.\n", shell, name)
 	}

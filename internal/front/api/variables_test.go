@@ -53,7 +53,9 @@ func TestAnImagesOwnVariableIsNotDroppedInSilence(t *testing.T) {
 	line := client.Shell("java")
 	require.ErrorContains(t, checkVariables(app.Release{}, release("live", line...), dashDrops, io.Discard), "would drop the image's variable spring-profile")
 	passing := release("live", client.Shell("env spring-profile=live java")...)
-	require.NoError(t, checkVariables(app.Release{}, passing, dashDrops, io.Discard))
+	var notice strings.Builder
+	require.NoError(t, checkVariables(app.Release{}, passing, dashDrops, &notice))
+	require.Contains(t, notice.String(), "`env spring-profile=VALUE` reaches only the program that follows it")
 	passing.Workers = []app.Worker{{Name: "worker", Argv: line}}
 	require.ErrorContains(t, checkVariables(app.Release{}, passing, dashDrops, io.Discard), "would drop")
 	for name, c := range map[string]struct{ current, next app.Release }{

@@ -1,6 +1,10 @@
 package statefile
 
-import "golang.org/x/sys/unix"
+import (
+	"math"
+
+	"golang.org/x/sys/unix"
+)
 
 // FreeBytes returns the room that is left on the folder's disk.
 func FreeBytes(dir string) (int64, error) {
@@ -12,13 +16,13 @@ func FreeBytes(dir string) (int64, error) {
 // inodeBytes is what a free inode stands for: more than a file system has for each, so that only a glut of small files counts.
 const inodeBytes = 32 << 10
 
-// RoomForFiles is FreeBytes, or less on a disk that is short of inodes.
-func RoomForFiles(dir string) (int64, error) {
+// InodeRoom returns the free inodes of the folder's disk as bytes, so that the rules on room apply to them too.
+func InodeRoom(dir string) (int64, error) {
+	const plenty = math.MaxInt64 / inodeBytes
 	var fs unix.Statfs_t
 	err := unix.Statfs(dir, &fs)
-	free := int64(fs.Bavail) * fs.Bsize
-	if fs.Files > 0 && fs.Ffree < uint64(free/inodeBytes) {
-		free = int64(fs.Ffree) * inodeBytes
+	if fs.Files == 0 { // it does not count them
+		fs.Ffree = plenty
 	}
-	return free, err
+	return int64(min(fs.Ffree, plenty)) * inodeBytes, err
 }
