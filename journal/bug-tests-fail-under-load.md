@@ -11,7 +11,9 @@ From the developers' own runs; they are models. It is known bug 48.
 | `TestAStormAfterAPackageUpdateIsWarm` | It failed 1 run of 2, on 503s while benchmarks used the same disk. A congested disk may rightly refuse |
 | `TestAFleetsRunOutlastsItsMachines` | It failed under load. The cause is not known |
 
-The last two run only in `make test-long`, and are unchanged.
+The last two run only in `make test-long`, and are unchanged. Both passed once at a load of about 90 on 32 cores, in 391 s and 103 s, when the tests of that tag were run one package at a time. The one test that failed then had found [a bug](bug-meter-keeps-cgroups.md).
+
+There is no expected-failure test for this. It would be these same tests beside a load that swamps the machine, which would fail every other test that ran meanwhile.
 
 At a load of 150 to 290 on 32 cores, four tests of `test/chaos` failed on unanswered requests, deadlines and booted stacks, though no write was lost, doubled or stale.
 `TestUnusableImageGivesAColdStart` took 11.4 s of its 10, and `TestNameOfALostAppCanBeFreed` found the directory too slow. Their limits are the product's promises, and are unchanged.
