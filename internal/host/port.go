@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewell/internal/host/service"
 	"tidewell/internal/wait"
 )
 
@@ -16,7 +17,10 @@ const portPatience = 3 * time.Second
 // one's own, or another that the kernel did not choose.
 func (in *Instance) contestedPort(n *network, own int) (port int, contested bool) {
 	const firstEphemeral = 32768
-	if ports, _ := n.box.ListeningPorts(); slices.Contains(ports, own) {
+	in.mu.Lock()
+	current, isFixed := service.FixedPort(in.release) // if it is not running, a request may boot it at any time
+	in.mu.Unlock()
+	if ports, _ := n.box.ListeningPorts(); slices.Contains(ports, own) || isFixed && current == own {
 		return own, true
 	}
 	if strays := in.strayPorts(n); len(strays) > 0 && strays[0] < firstEphemeral {

@@ -68,6 +68,19 @@ func TestAnothersListenerDoesNotAnswerForARelease(t *testing.T) {
 	eventually(t, "the evicted version boots unasked", func() bool { return s.Parts()[app.Web].State == app.Awake })
 }
 
+func TestAVersionThatBootsDuringADeployDoesNotAnswerForTheNewOne(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	s.deploy(s.onPort("blue", "3000"))
+	s.crash(app.Web)
+	deaf := s.onPort("red", "3000")
+	deaf.Web = shell("echo deaf has begun; sleep 3; exit 1")
+	replaced := s.replaceAside(deaf)
+	eventually(t, "the new version boots", func() bool { return strings.Contains(s.logText(), "deaf has begun") })
+	require.Equal(t, "blue", s.eval("process.env.COLOR"))
+	require.ErrorContains(t, <-replaced, "before it listened")
+}
+
 func TestADeployOnAFixedPortWaitsForOpenRequests(t *testing.T) {
 	t.Parallel()
 	s := puppetStack(t, Options{})
