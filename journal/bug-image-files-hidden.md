@@ -25,4 +25,4 @@ A safe one would be one step of the app's creation, recorded in the log, as a re
 
 `/tmp` is memory, and is written whole at every sleep. Common images leave build litter there, so a copy would slow their wakes and a refusal would keep them out.
 
-**Tests.** `TestDeploy/image`, `TestAnImagesFilesInRunAreSeen`, `TestALinkedEtcBecomesAFolderWithTheSameFiles` and `TestFilesThatASandboxCoversAreNamed`. `containers/image_files_hidden.py` in `test/known` shows what remains, and is expected to fail.
+**Tests.** `TestDeploy/image`, `TestAnImagesFilesInRunAreSeen`, `TestALinkedEtcBecomesAFolderWithTheSameFiles` and `TestFilesThatASandboxCoversAreNamed`. `containers/image_files_hidden.py` and `containers/image_data_hidden.py` in `test/known` show what remains in `/tmp` and in `/data`, and are expected to fail.

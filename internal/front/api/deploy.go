@@ -158,7 +158,7 @@ func (a *API) nextRelease(call stackCall, change client.Change, base app.Release
 		return next, err
 	}
 	// For a rollback, base is the earlier release, which comes back as it was.
-	if err := checkVariables(base, next, func(r app.Release) (string, error) { return a.shellThatDropsNames(call, r) }, out); err != nil {
+	if err := checkVariables(base, next, func(r app.Release) (host.Dropper, error) { return a.shellThatDropsNames(call, r) }, out); err != nil {
 		return next, err
 	}
 	if change.Code != nil && len(change.Code.Build) > 0 {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tidewell/internal/app"
+	"tidewell/internal/host"
 )
 
 const (
@@ -22,20 +23,24 @@ const (
 // shellName is one that every shell passes on.
 var shellName = regexp.MustCompile(`^[A-Za-z_]\w*$`)
 
-// shellFinder returns the shell that would drop other names on their way to a container image's app, or "".
-type shellFinder func(app.Release) (string, error)
+// shellFinder returns the shell that would drop other names on their way to a container image's app.
+type shellFinder func(app.Release) (host.Dropper, error)
 
-// checkVariables refuses a release whose server would lose a variable. One that the current
-// release loses already is only named, so that the app can be restarted and deployed as before.
+// checkVariables refuses a release whose server is sure to lose a variable. One that it may lose is only named.
+// So is one that the current release loses already, so that the app can be restarted and deployed as before.
 func checkVariables(current, next app.Release, find shellFinder, out io.Writer) error {
-	shell, dropped, err := droppedNames(next, find)
+	dropper, dropped, err := droppedNames(next, find)
 	if len(dropped) == 0 {
 		return err
 	}
 	_, before, _ := droppedNames(current, find) // its files may be lost, which must not keep a deploy out
+	shell := dropper.Shell
 	for _, name := range dropped {
 		value, isUsers := next.Env[name]
 		switch isNew := !slices.Contains(before, name); {
+		case !dropper.IsSure:
+			fmt.Fprintf(out, "If %s starts the app, it may drop the variable %s: check that the app gets it, or use underscores.\n", shell, name)
+			continue
 		case isUsers && (isNew || current.Env[name] != value):
 			return failure(http.StatusBadRequest,
 				"%s, which starts the app, would drop the variable %s: use underscores, or put `env %[2]s=VALUE` right before the server's program in place of setting it", shell, name)
@@ -51,19 +56,19 @@ func checkVariables(current, next app.Release, find shellFinder, out io.Writer) 
 	return nil
 }
 
-func droppedNames(r app.Release, find shellFinder) (shell string, names []string, err error) {
+func droppedNames(r app.Release, find shellFinder) (dropper host.Dropper, names []string, err error) {
 	names = slices.AppendSeq(slices.Collect(maps.Keys(r.Env)), maps.Keys(r.ImageEnv))
 	names = slices.DeleteFunc(names, shellName.MatchString)
 	if len(names) > 0 && r.OwnRoot {
-		shell, err = find(r)
+		dropper, err = find(r)
 	} else if hasLine(r) {
-		shell = lineShell // the node's, which may be dash
+		dropper = host.Dropper{Shell: lineShell, IsSure: true} // the node's, which may be dash
 	}
-	if shell == "" || err != nil {
-		return "", nil, err
+	if dropper.Shell == "" || err != nil {
+		return host.Dropper{}, nil, err
 	}
 	slices.Sort(names)
-	return shell, slices.Compact(names), nil
+	return dropper, slices.Compact(names), nil
 }
 
 func hasLine(r app.Release) bool { return len(r.Workers) > 0 || slices.Contains(r.Web, lineShell) }
@@ -74,16 +79,16 @@ func linesSet(r app.Release, name string) bool {
 	return sets(r.Web) && !slices.ContainsFunc(r.Workers, func(w app.Worker) bool { return !sets(w.Argv) })
 }
 
-func (a *API) shellThatDropsNames(call stackCall, r app.Release) (string, error) {
+func (a *API) shellThatDropsNames(call stackCall, r app.Release) (host.Dropper, error) {
 	root, err := a.Bundles.Ensure(call.Context(), r.Bundle, a.Stacks.Replicas(call.id))
 	if err != nil {
-		return "", err
+		return host.Dropper{}, err
 	}
 	ctx, cancel := context.WithTimeout(call.Context(), shellProbeTimeout)
 	defer cancel()
-	shell, err := a.Host.ShellThatDropsNames(ctx, call.id, r, root)
+	dropper, err := a.Host.ShellThatDropsNames(ctx, call.id, r, root)
 	if err != nil {
-		return "", failure(http.StatusUnprocessableEntity, "run the image's shell: %v; the app was not changed", err)
+		return host.Dropper{}, failure(http.StatusUnprocessableEntity, "run the image's shell: %v; the app was not changed", err)
 	}
-	return shell, nil
+	return dropper, nil
 }

@@ -8,12 +8,23 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
+	"tidewell/internal/host"
 	"tidewell/internal/user/client"
 )
 
 // dashDrops takes a bundle's name for that of the shell which starts the app.
-func dashDrops(r app.Release) (string, error) {
-	return map[string]string{"dash": "/bin/sh"}[r.Bundle], nil
+func dashDrops(r app.Release) (host.Dropper, error) {
+	return map[string]host.Dropper{"dash": {Shell: "/bin/sh", IsSure: true}, "perhaps dash": {Shell: "/bin/sh"}}[r.Bundle], nil
+}
+
+func TestAVariableThatMayBeDroppedIsNamedAndNotRefused(t *testing.T) {
+	variables := map[string]string{"spring.profile": "live"}
+	for _, next := range []app.Release{{Env: variables}, {ImageEnv: variables}} {
+		next.Bundle, next.OwnRoot, next.Web = "perhaps dash", true, client.Shell("/entry.sh")
+		var out strings.Builder
+		require.NoError(t, checkVariables(app.Release{}, next, dashDrops, &out))
+		require.Contains(t, out.String(), "may drop the variable spring.profile")
+	}
 }
 
 func TestAVariableThatTheShellWouldDropIsRefused(t *testing.T) {
