@@ -115,6 +115,9 @@ func (s *session) try(ctx context.Context, current, next app.Release, opts Deplo
 		if status != 0 {
 			return nil, fmt.Errorf("the release command exited with status %d; the app was not changed", status)
 		}
+		if err := s.flush(ctx); err != nil { // the release must not outlast the files that it needs
+			return nil, unavailable(err)
+		}
 	}
 	return instance.Replace(ctx, next, bundleDir, out)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"slices"
 	"sync"
 	"time"
@@ -65,6 +66,12 @@ func (s *Scheduler) call(ctx context.Context, via *upstream.Pool, id app.ID, pat
 	}
 	request.Header.Set("Tidewell-Schedule", due.UTC().Format(time.RFC3339))
 	response, err := via.Do(ctx, request, nil)
+	if err == nil && insistsOnHTTPS(request, response.StatusCode, response.Header) {
+		response.Close()
+		request = request.Clone(ctx)
+		request.Header.Set("X-Forwarded-Proto", "https") // the call crosses no network
+		response, err = via.Do(ctx, request, nil)
+	}
 	if err != nil {
 		return "", cmp.Or(context.Cause(ctx), err)
 	}
@@ -76,4 +83,10 @@ func (s *Scheduler) call(ctx context.Context, via *upstream.Pool, id app.ID, pat
 		return "", fmt.Errorf("the app answered %s", response.Status)
 	}
 	return response.Status, nil
+}
+
+// insistsOnHTTPS reports whether an app has sent a call back, to come again over HTTPS.
+func insistsOnHTTPS(request *http.Request, status int, header http.Header) bool {
+	to, err := url.Parse(header.Get("Location"))
+	return status/100 == 3 && err == nil && to.Scheme == "https" && to.RequestURI() == request.URL.RequestURI()
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -46,4 +47,26 @@ func TestACallIsCutOnlyOnceItsSuccessorsPileUp(t *testing.T) {
 		require.Equal(t, make([]error, maxOpenCalls), results[1:])
 		require.Empty(t, s.calls.byTarget)
 	})
+}
+
+func TestACallComesAgainOnlyToAnAppThatInsistsOnHTTPS(t *testing.T) {
+	for location, want := range map[string][]string{
+		"https://shop.localhost/job?a=1": {"", "https"},
+		"https://shop.localhost/done":    {""},
+		"/job?a=1":                       {""},
+	} {
+		protocols := make(chan string, 3)
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			protocols <- r.Header.Get("X-Forwarded-Proto")
+			http.Redirect(w, r, location, http.StatusMovedPermanently)
+		}))
+		pool := upstream.NewPool(func(context.Context) (net.Conn, error) { return net.Dial("tcp", server.Listener.Addr().String()) })
+		_, err := (&Scheduler{domain: "localhost"}).call(t.Context(), pool, app.NewID("shop"), "/job?a=1", time.Now())
+		require.NoError(t, err)
+		server.Close()
+		require.Len(t, protocols, len(want), location)
+		for _, protocol := range want {
+			require.Equal(t, protocol, <-protocols)
+		}
+	}
 }
