@@ -17,7 +17,7 @@ A first version relied on that for `poll`, which still failed after 1 to 3 wakes
 
 **What it could harm.** A handler that runs in the microsecond between the kernel's restart and the call does not end that call, as after any `SIGCONT`. So `pause`, `wait` and the like keep the
 old way, and the page of the call's instruction is mapped beforehand. Workers in `sleep` that the waking request signalled returned 6,000 times of 6,000.
-A tester found that an `epoll_pwait` then took a signal that only its own mask blocked. A call whose mask blocks more than its thread's kept the old way too, until [the stop itself kept that mask](bug-pause-lifts-call-mask.md).
+A tester found that an `epoll_pwait` then took a signal that only its own mask blocked. A call whose mask blocks more than its thread's keeps the old way too, so an ignored signal that both let through can still end it at a wake.
 A thread that is traced for the moment of a freeze or a wake can still be the target of an ignored signal, which may then wake another. We have not seen that since.
 
 **Test.** `TestAnIgnoredSignalAtTheWakeEndsNoCall`, and `TestASignalThatACallBlocksWaitsForItsEnd` for the fix itself. The find was `ignored_signal`.

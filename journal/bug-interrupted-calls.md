@@ -10,7 +10,7 @@ Noted by the developers, and reproduced at `5369cf9` by the tester of process im
 
 **Fix, for transfers.** A thread that a stop has cut short in `write`, `writev`, `send`, `sendmsg`, `sendfile` or a `MSG_WAITALL` read is sent through a few instructions that move the rest,
 and return the whole count (`engine/capture/transfer.go`). They are the process's own memory, and their state is on the thread's stack, so thaws, images and earlier releases all keep them.
-`connect` and `io_getevents` are repeated like other calls. The cost is one page in a process that has needed it.
+`connect` and `io_getevents` are repeated like other calls. The cost is one page in a process that has needed it. The fix brought two rarer bugs: [lost destructors](bug-finisher-stops-unwinding.md) and [a lost reset](bug-finisher-takes-reset.md).
 
 **Still open.** `epoll_wait` with a timeout fails with `EINTR`, as it does after any stop, and so does a relative `FUTEX_WAIT`. The kernel does not tell the time left. [A few rare transfers](bug-short-transfers.md) can still come back short.
 

@@ -1,24 +1,22 @@
-# When the node paused an app, a signal that only the mask of an `epoll_pwait` blocked ran its handler; and at a wake an ignored signal could end such a call.
+# When the node pauses an app, a signal that only the mask of an `epoll_pwait`, `ppoll`, `pselect` or `sigsuspend` blocks runs its handler; and at a wake an ignored signal can end such an `epoll_pwait`.
 
-Status: fixed. Rank B10.
+Status: open. Rank B10.
 
 **Found by** a tester of the engine's fixes, a model, when a script's control failed. `5369cf9` has the first half too.
 
-**How it showed.** A few seconds after a boot, with no sleep, the handler of a pending `SIGALRM` ran once. `ppoll`, `pselect` and `sigsuspend` did the same.
+**How it shows.** A few seconds after a boot, with no sleep, the handler of a pending `SIGALRM` runs once. It does not while a request is open, nor outside Tidewell. `ppoll`, `pselect` and `sigsuspend` do the same.
 
 **Cause.** The node pauses an idle app that has just booted, for a survey. A thread that is stopped leaves its call, and so has its ordinary mask until the kernel repeats the call.
-A wake avoided that by leading the thread into its call, which is the way that [lets an ignored signal end it](bug-ignored-signal-interrupts.md).
 
-**Fix.** At a stop, ptrace tells the thread's mask and `/proc` the call's. If the call blocks more, the thread is left blocking both, and repeats the call from the
-[finisher's page](bug-interrupted-calls.md), which then gives it its own mask back (`engine/capture/call_mask.go`). No moment is left in which the signal is open, and nothing has to stay traced.
-That state is in the thread's mask and on its stack, so an image keeps it too.
+**The wake's half** is known from reading. A wake keeps such a mask by leading the thread back into its call, which is the way that [lets an ignored signal end it](bug-ignored-signal-interrupts.md).
 
-**A wrong guess.** The wake still led such a thread in, since a mask from `sigfillset` names `SIGKILL` and a thread's never does.
+**An attempt, undone** (`9841ada`). At a stop, ptrace tells the thread's mask and `/proc` the call's. A thread whose call blocked more was left blocking both, and repeated the call from the
+[finisher's page](bug-interrupted-calls.md), which then gave it its own mask back. That cured both halves.
 
-**What it could harm.** Only a call whose mask blocks more than its thread's is touched, which leaves out the usual use, of opening a signal for the wait. Until such a call returns, a backtrace of its thread
-stops at that page, so `pthread_cancel` would run C's cleanup handlers there but no C++ destructors. A handler that ends the call finds the wider mask in its context.
-A process with a seccomp filter of its own gets no page; it is neither saved nor surveyed, but the freeze that finds that out still opens its mask.
+But [no unwinder gets past that page](bug-finisher-stops-unwinding.md), and the survey after a boot put a thread there for as long as it waited. A tester, a model, ended four C++ threads that held a `lock_guard`:
+with `pthread_cancel`, or `pthread_exit` from a handler, none released its lock, and an exception from a handler aborted the program. We had noted the lost destructors as a possible harm, and judged them too lightly.
+A deadlock or a crash is worse than a handler that runs early, so we took the change out.
 
-**Cost.** One page in such a process, and a read of `/proc` at a freeze for each thread in one of these calls.
+**Not tried.** A thaw could lead `ppoll`, `pselect` and `sigsuspend` into their own call as a wake does, with no page. Or a thread could use the page only while such a signal is pending, which makes both bugs rare and cures neither.
 
-**Tests.** `TestASignalThatACallBlocksWaitsForItsEnd` and `TestHandlersRunInTheOrderThatACallsMaskGives`.
+**Test.** `images/pause_lifts_call_mask.py` in `test/known` shows the first half, and is expected to fail.

@@ -12,38 +12,15 @@ import (
 	"tidewell/internal/engine/stub"
 )
 
-// finisherHint is where a process has the finisher, unless that place was taken. It is the tenant's memory like
-// any other, and stays in its images, so the place changes with the code.
-const finisherHint = engineStart - 18*pageBytes
+// finisherHint is where a process has the finisher, unless that place was taken. It is the tenant's memory like any other.
+const finisherHint = engineStart - 16*pageBytes
 
 //nolint:unused // declared for the assembler; only its bytes are used
 func finisher()
 
 func finisherAddress() *byte
 
-//nolint:unused // likewise
-func unmasker()
-
-func unmaskerAddress() *byte
-
-// finisherCode has the unmasker after the finisher itself.
-var finisherCode = sync.OnceValue(func() []byte { return append(stub.CodeAt(finisherAddress()), stub.CodeAt(unmaskerAddress())...) })
-
-func unmaskerOffset() uint64 { return uint64(len(stub.CodeAt(finisherAddress()))) }
-
-// divert changes the call into one that the code at that offset of the finisher is about to repeat, with the frame at its stack pointer.
-func (s *stopper) divert(t *tracee, call *unix.PtraceRegs, offset uint64, frame []byte) error {
-	address, err := s.findFinisher(t)
-	if err != nil {
-		return err
-	}
-	call.Rip, call.Rax = address+offset+syscallBytes, negated(restartIfUnhandled)
-	// The first way waits for the pager, and the second makes a stack grow.
-	if err = copyMemory(unix.ProcessVMWritev, t.tid, call.Rsp, frame); err != nil {
-		_, err = unix.PtracePokeData(t.tid, uintptr(call.Rsp), frame)
-	}
-	return err
-}
+var finisherCode = sync.OnceValue(func() []byte { return stub.CodeAt(finisherAddress()) })
 
 func (t *tracee) hasFinisherAt(address uint64) bool {
 	code := make([]byte, len(finisherCode()))
@@ -70,8 +47,8 @@ func (s *stopper) findFinisher(t *tracee) (uint64, error) {
 
 // mapPage has a thread that has just left a system call use that instruction again, to map a page for code.
 func (s *stopper) mapPage(t *tracee) (address uint64, err error) {
-	mask, err := t.mask()
-	if err != nil {
+	var mask uint64
+	if err := ptraceInto(unix.PTRACE_GETSIGMASK, t.tid, 8, bytesOf(&mask)); err != nil {
 		return 0, err
 	}
 	regs := t.regs

@@ -101,9 +101,11 @@ func (j injector) run(injections []*injection) (refusal, err error) {
 	masks := map[*tracee]uint64{}
 	for _, in := range injections {
 		for _, t := range in.process.threads {
-			if masks[t], err = t.mask(); err != nil {
+			var mask uint64
+			if err := ptraceInto(unix.PTRACE_GETSIGMASK, t.tid, 8, bytesOf(&mask)); err != nil {
 				return nil, err
 			}
+			masks[t] = mask
 			if err := t.setMask(^uint64(0)); err != nil {
 				return nil, err
 			}
@@ -133,11 +135,6 @@ func (j injector) run(injections []*injection) (refusal, err error) {
 		}
 	}
 	return refusal, nil
-}
-
-func (t *tracee) mask() (mask uint64, err error) {
-	err = ptraceInto(unix.PTRACE_GETSIGMASK, t.tid, 8, bytesOf(&mask))
-	return mask, err
 }
 
 func (t *tracee) setMask(mask uint64) error {

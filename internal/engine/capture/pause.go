@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strconv"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -30,15 +31,19 @@ func (u *Usage) Pause(ctx context.Context) (*Frozen, error) {
 func waitsInTransfer(pid int) bool {
 	tids, _ := proc.List(pid, "task") // none if it is gone
 	return slices.ContainsFunc(tids, func(tid int) bool {
-		call := blockedCall(tid)
-		return isTransfer(&call) && call.Orig_rax != unix.SYS_RECVMMSG || call.Orig_rax == unix.SYS_CONNECT
+		var number, unused, third, fourth uint64
+		text, _ := proc.Read(pid, "task/"+strconv.Itoa(tid)+"/syscall")
+		if _, err := fmt.Sscan(text, &number, &unused, &unused, &third, &fourth); err != nil {
+			return false // it runs, or is in no call
+		}
+		switch number {
+		case unix.SYS_WRITE, unix.SYS_WRITEV, unix.SYS_SENDTO, unix.SYS_SENDMSG, unix.SYS_SENDMMSG, unix.SYS_SENDFILE, unix.SYS_CONNECT:
+			return true
+		case unix.SYS_RECVFROM:
+			return fourth&unix.MSG_WAITALL != 0
+		case unix.SYS_RECVMSG:
+			return third&unix.MSG_WAITALL != 0
+		}
+		return false
 	})
-}
-
-// blockedCall returns the number and first arguments of the call in which a thread waits. It has none if the thread runs.
-func blockedCall(tid int) unix.PtraceRegs {
-	call := unix.PtraceRegs{Orig_rax: notInSyscall}
-	text, _ := proc.Read(tid, "syscall")
-	_, _ = fmt.Sscan(text, &call.Orig_rax, &call.Rdi, &call.Rsi, &call.Rdx, &call.R10)
-	return call
 }

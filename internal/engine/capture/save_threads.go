@@ -105,8 +105,7 @@ func (t *tracee) readRegisters(th *thread) (err error) {
 		return err
 	}
 	th.XState = withoutTileData(state)
-	th.Blocked, err = t.mask()
-	return err
+	return ptraceInto(unix.PTRACE_GETSIGMASK, t.tid, 8, bytesOf(&th.Blocked))
 }
 
 func (q *query) askClock(clock int, nanoseconds *int64) {

@@ -45,7 +45,6 @@ type tracee struct {
 	regs       unix.PtraceRegs // to run on with
 	inWait     bool            // it is in a call that timedWaits has noted
 	letRun     bool            // it had stopped at a bad place, and is yet to be interrupted again
-	control    controlBuffer   // as it was before the stop
 }
 
 // stopper stops a tree. All its methods run on the tracing thread.
@@ -175,7 +174,7 @@ func (s *stopper) stopThreads(pause *backoff, p *tracedProcess) error {
 			// Most likely the thread of an abandoned freeze has not yet ended.
 			return fmt.Errorf("%w: trace thread %d: %w", errTreeChanged, tid, err)
 		}
-		p.threads = slices.Insert(p.threads, known, &tracee{tid: tid, control: lookAtControl(tid)})
+		p.threads = slices.Insert(p.threads, known, &tracee{tid: tid})
 		_ = unix.PtraceInterrupt(tid) // poll notices a death
 	}
 	for {
@@ -231,7 +230,6 @@ func (s *stopper) pollStop(t *tracee) error {
 		settleSystemCall(&t.regs)
 		if !t.jobStopped {
 			s.finishTransfer(t)
-			s.keepCallMask(t)
 		}
 	default:
 		// A signal came first. Let it be delivered, and ask again: any stop uses up the request.

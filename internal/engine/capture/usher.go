@@ -152,10 +152,8 @@ func (u *usher) seize(a *arrival) error {
 }
 
 // callBlocksMoreThan reports whether the thread's call has a mask of its own, which keeps off a signal that the thread would take outside it.
-// Only an image that was saved without keepCallMask has such a call.
 func (t *guest) callBlocksMoreThan(blocked uint64) bool {
 	var mask uint64
-	blocked |= signalBit(unix.SIGKILL) | signalBit(unix.SIGSTOP) // no mask keeps them off
 	hasMask := (t.regs.Orig_rax == unix.SYS_EPOLL_PWAIT || t.regs.Orig_rax == unix.SYS_EPOLL_PWAIT2) && t.regs.R8 != 0
 	return hasMask && copyMemory(unix.ProcessVMReadv, t.tid, t.regs.R8, bytesOf(&mask)) == nil && mask&^blocked != 0
 }

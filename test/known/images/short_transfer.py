@@ -1,4 +1,4 @@
-"""A recvmsg with MSG_WAITALL into 40 buffers, with room for control messages, has a few of its bytes when the app sleeps.
+"""A recvmsg with MSG_WAITALL and room for control messages has half of its bytes when the app sleeps.
 --control leaves the sleep out.
 """
 
@@ -11,9 +11,9 @@ c, boot = start(
     py_app(
         """
 own, peer = socket.socketpair(); got = []
-def receive(): got.append(own.recvmsg_into([bytearray(1) for _ in range(40)], 64, socket.MSG_WAITALL)[0])
+def receive(): got.append(len(own.recvmsg(10, 64, socket.MSG_WAITALL)[0]))
 def begin(): peer.send(b'12345'); threading.Thread(target=receive).start()
-def finish(): peer.send(b'6' * 35); time.sleep(1); return got
+def finish(): peer.send(b'67890'); time.sleep(1); return got
 """
     ),
     n=1,
@@ -23,4 +23,4 @@ time.sleep(1)
 nap(c, "a")
 kept_or_stopped(c, "a", boot)
 got = ok(c.get("a", "/finish"))
-verdict(got != [40], f"expected the call to return 40 bytes, got {got}")
+verdict(got != [10], f"expected the call to return 10 bytes, got {got}")

@@ -63,30 +63,14 @@ static void check_for_line(int signal) { handled_early = !poll(&(struct pollfd){
 
 static void masked(void) {
     int poller = epoll_create1(0);
-    sigset_t all, after;
-    fd_set input = {{1}};
-    sigfillset(&all), sigdelset(&all, SIGCHLD);
+    sigset_t all;
+    sigfillset(&all);
     signal(SIGUSR1, check_for_line);
     MUST(epoll_ctl(poller, EPOLL_CTL_ADD, 0, &(struct epoll_event){EPOLLIN}));
     ready();
-    int events = IS("ppoll") ? ppoll(&(struct pollfd){0, POLLIN}, 1, NULL, &all) : IS("pselect") ? pselect(1, &input, NULL, NULL, NULL, &all)
-               : epoll_pwait(poller, (void *)line, 1, -1, &all);
-    sigprocmask(SIG_BLOCK, NULL, memset(&after, 0, sizeof after));
-    printf("%d, handled early: %d, mask restored: %d\n", events, handled_early, sigisemptyset(&after));
+    int events = epoll_pwait(poller, (void *)line, 1, -1, &all);
+    printf("%d, handled early: %d\n", events, handled_early);
     idle(NULL);
-}
-
-/* The main thread waits for SIGUSR2 with all else blocked, and prints the order of the handlers. */
-static void note_signal(int signal) { strcat(line, signal == SIGUSR1 ? "1" : "2"); }
-
-static void suspended(void) {
-    sigset_t others;
-    sigfillset(&others), sigdelset(&others, SIGUSR2);
-    signal(SIGUSR1, note_signal), signal(SIGUSR2, note_signal);
-    for (ready();; line[0] = 0) {
-        int result = sigsuspend(&others);
-        printf("%d %s %s\n", result, strerrorname_np(errno), line);
-    }
 }
 
 /* One call moves far more than its pipe or socket holds. Each line lets a part of that through. */
@@ -94,15 +78,6 @@ static void suspended(void) {
 enum { PARTS = 6, PART_BYTES = 500000, ALL_BYTES = PARTS * PART_BYTES };
 static char source[ALL_BYTES], target[ALL_BYTES];
 static int ends[2];
-
-/* Returns the bytes that a batch has counted. Its first message is cut twice, and its last is cut too. */
-static long move_batch(struct iovec *pieces) {
-    char *rest = pieces[3].iov_base;
-    struct iovec later[] = {{rest, 10}, {rest + 10, 900000}, {rest + 900010, ALL_BYTES - 2100010}};
-    struct mmsghdr batch[] = {{{.msg_iov = pieces, .msg_iovlen = 3}}, {{.msg_iov = later, .msg_iovlen = 1}}, {{.msg_iov = later + 1, .msg_iovlen = 2}}};
-    int count = IS("sendmmsg") ? sendmmsg(ends[1], batch, 3, 0) : recvmmsg(ends[1], batch, 3, MSG_WAITALL, NULL);
-    return count == 3 && batch[0].msg_len == 1200000 ? batch[0].msg_len + batch[1].msg_len + batch[2].msg_len : -count;
-}
 
 static void *move_all(void *unused) {
     char *data = strncmp(kind, "recv", 4) ? source : target;
@@ -112,7 +87,7 @@ static void *move_all(void *unused) {
     MUST(pwrite(file, source, ALL_BYTES, 0));
     long moved = IS("write") ? write(ends[1], data, ALL_BYTES) : IS("writev") ? writev(ends[1], pieces, 5)
                : IS("send") ? send(ends[1], data, ALL_BYTES, MSG_NOSIGNAL) : IS("sendmsg") ? sendmsg(ends[1], &message, 0)
-               : IS("sendfile") ? sendfile(ends[1], file, NULL, ALL_BYTES) : strstr(kind, "mmsg") ? move_batch(pieces)
+               : IS("sendfile") ? sendfile(ends[1], file, NULL, ALL_BYTES)
                : IS("recv") ? recv(ends[1], data, ALL_BYTES, MSG_WAITALL) : recvmsg(ends[1], &message, MSG_WAITALL);
     return close(ends[1]), (void *)moved;
 }
@@ -157,50 +132,6 @@ static void packets(void) {
         for (int i = 0; i < PACKETS / PARTS; i++) printf("%ld ", read(ends[0], target, ALL_BYTES));
     pthread_join(sender, &sent);
     while (next_line()) printf("%ld\n", (long)sent);
-}
-
-/* One call waits for several packets. Each line sends one. */
-
-static void *receive_packets(void *unused) {
-    struct iovec pieces[PARTS];
-    struct mmsghdr messages[PARTS] = {0};
-    for (int i = 0; i < PARTS; i++) messages[i].msg_hdr = (struct msghdr){.msg_iov = &pieces[i], .msg_iovlen = 1}, pieces[i] = (struct iovec){target + i, 1};
-    int count = recvmmsg(ends[1], messages, PARTS, 0, IS("timed") ? &(struct timespec){3600} : NULL);
-    recv(ends[1], source, 1, MSG_DONTWAIT);
-    sprintf(source, "%d %s, then %m", count, target);
-    return NULL;
-}
-
-static void arrivals(void) {
-    MUST(socketpair(AF_UNIX, SOCK_DGRAM, 0, ends));
-    pthread_t receiver = start(receive_packets);
-    ready();
-    for (int part = 0; part < PARTS && next_line(); part++, puts("")) MUST(write(ends[0], "abcdef" + part, 1));
-    pthread_join(receiver, NULL);
-    while (next_line()) puts(source);
-}
-
-/* One call waits for ten bytes, and takes control messages. Each line is sent, and one that begins with "+" has a descriptor. */
-
-static void *receive_with_control(void *unused) {
-    union { struct cmsghdr first; char all[64]; } control;
-    struct iovec pieces[] = {{target, 5}, {target + 5, 5}};
-    struct msghdr message = {.msg_iov = pieces, .msg_iovlen = 2, .msg_control = &control, .msg_controllen = sizeof control};
-    long count = recvmsg(ends[1], &message, MSG_WAITALL);
-    int passed = message.msg_controllen ? *(int *)CMSG_DATA(&control.first) : -1;
-    printf("%ld %s, control: %zu, flags: %d, usable: %d\n", count, target, message.msg_controllen, message.msg_flags, close(passed) == 0);
-    return NULL;
-}
-
-static void controls(void) {
-    struct { struct cmsghdr header; int fd; } rights = {{CMSG_LEN(sizeof(int)), SOL_SOCKET, SCM_RIGHTS}, 0};
-    MUST(socketpair(AF_UNIX, SOCK_STREAM, 0, ends));
-    start(receive_with_control);
-    for (ready(); next_line();) {
-        struct iovec text = {line, strcspn(line, ".\n")};
-        MUST(sendmsg(ends[0], &(struct msghdr){.msg_iov = &text, .msg_iovlen = 1, .msg_control = &rights, .msg_controllen = *line == '+' ? sizeof rights : 0}, 0));
-        if (!strchr(line, '.')) puts("sent"); /* a full stop expects the receiver's line */
-    }
 }
 
 /* Threads read the clock without pause. */
@@ -313,5 +244,4 @@ int main(int argc, char **argv) {
     setlinebuf(stdout);
     MODE(interrupted); MODE(transfer); MODE(clock_readers); MODE(one_shots); MODE(periodic);
     MODE(stopped_timers); MODE(inheriting_mutex); MODE(connecting); MODE(packets); MODE(masked);
-    MODE(suspended); MODE(arrivals); MODE(controls);
 }
