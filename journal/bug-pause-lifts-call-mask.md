@@ -15,7 +15,7 @@ Status: open. Rank B10.
 
 But [no unwinder gets past that page](bug-finisher-stops-unwinding.md), and the survey after a boot put a thread there for as long as it waited. A tester, a model, ended four C++ threads that held a `lock_guard`:
 with `pthread_cancel`, or `pthread_exit` from a handler, none released its lock, and an exception from a handler aborted the program. We had noted the lost destructors as a possible harm, and judged them too lightly.
-A deadlock or a crash is worse than a handler that runs early, so we took the change out.
+A deadlock or a crash is worse than a handler that runs early, so we took the change out. `TestAThreadInACallWithItsOwnMaskCanBeUnwoundAfterAWake` fails with it.
 
 **Not tried.** A thaw could lead `ppoll`, `pselect` and `sigsuspend` into their own call as a wake does, with no page. Or a thread could use the page only while such a signal is pending, which makes both bugs rare and cures neither.
 

@@ -26,6 +26,7 @@ A tester, a model, then showed that it was worse than a short count:
 | An ICMP error comes | Nobody hears of it | The next call fails with it |
 | A TCP peer resets | [The reset reads as a clean end](bug-finisher-takes-reset.md) | The next call fails with it |
 
+A busy stream still gave short messages in the middle of a batch, about 200 in 150 sleeps against 693 without it.
 A thread in those calls also [could not be unwound](bug-finisher-stops-unwinding.md). A short count is true and loses nothing, so we took the whole change out.
 
 **Tests.** `TestAProgramSeesWhatItsWakefulTwinSees`, case `sendmmsg`. `images/short_transfer.py` in `test/known` is expected to fail.

@@ -72,6 +72,15 @@ func TestASignalThatACallBlocksWaitsForItsEnd(t *testing.T) {
 	require.Equal(t, "1, handled early: 0", part.Ask(""))
 }
 
+func TestAThreadInACallWithItsOwnMaskCanBeUnwoundAfterAWake(t *testing.T) {
+	t.Parallel()
+	part := bootReady(t, compile(t, "calls"), "cancelled")
+	awaitCall(t, part, unix.SYS_PPOLL)
+	part.Cycle()
+	awaitCall(t, part, unix.SYS_PPOLL)
+	require.Equal(t, "unwound: 1", part.Ask(""))
+}
+
 func awaitMainCall(t *testing.T, part *capturetest.Part, call int) {
 	require.Eventually(t, func() bool {
 		text, _ := proc.Read(part.Init.PID(), fmt.Sprintf("root/proc/%d/syscall", part.Init.MainPID()))

@@ -24,7 +24,7 @@ func buildProbe(t testing.TB) string { return compile(t, "probe") }
 // compile builds a C program of testdata where the tenant can run it.
 func compile(t testing.TB, name string) string {
 	path := filepath.Join(capturetest.Folder(t), name)
-	output, err := exec.Command("cc", "-pthread", "-o", path, "testdata/"+name+".c").CombinedOutput()
+	output, err := exec.Command("cc", "-pthread", "-fexceptions", "-o", path, "testdata/"+name+".c").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	return path
 }

@@ -73,6 +73,24 @@ static void masked(void) {
     idle(NULL);
 }
 
+/* A thread waits with a mask of the call's own, and a line cancels it. Unwinding runs its cleanup, as it would a C++ destructor. */
+
+static int unwound;
+static void note_unwinding(sigset_t *unused) { unwound = 1; }
+
+static void *wait_masked(void *unused) {
+    __attribute__((cleanup(note_unwinding))) sigset_t all;
+    for (sigfillset(&all);;) ppoll(NULL, 0, NULL, &all);
+}
+
+static void cancelled(void) {
+    pthread_t waiter = start(wait_masked);
+    ready(), next_line();
+    pthread_cancel(waiter), pthread_join(waiter, NULL);
+    printf("unwound: %d\n", unwound);
+    idle(NULL);
+}
+
 /* One call moves far more than its pipe or socket holds. Each line lets a part of that through. */
 
 enum { PARTS = 6, PART_BYTES = 500000, ALL_BYTES = PARTS * PART_BYTES };
@@ -243,5 +261,5 @@ int main(int argc, char **argv) {
     kind = argv[argc - 1];
     setlinebuf(stdout);
     MODE(interrupted); MODE(transfer); MODE(clock_readers); MODE(one_shots); MODE(periodic);
-    MODE(stopped_timers); MODE(inheriting_mutex); MODE(connecting); MODE(packets); MODE(masked);
+    MODE(stopped_timers); MODE(inheriting_mutex); MODE(connecting); MODE(packets); MODE(masked); MODE(cancelled);
 }
