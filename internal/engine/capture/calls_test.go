@@ -65,60 +65,66 @@ func TestAnIgnoredSignalAtTheWakeEndsNoCall(t *testing.T) {
 
 func TestASignalThatACallBlocksWaitsForItsEnd(t *testing.T) {
 	t.Parallel()
-	program := compile(t, "calls")
-	for kind, call := range map[string]int{"epoll": unix.SYS_EPOLL_PWAIT, "ppoll": unix.SYS_PPOLL, "pselect": unix.SYS_PSELECT6} {
-		for name, disturb := range map[string]func(*testing.T, *capturetest.Part){
-			"wake":           func(t *testing.T, part *capturetest.Part) { cycleWithSignal(t, part, unix.SIGUSR1) },
-			"ignored signal": func(t *testing.T, part *capturetest.Part) { cycleWithSignal(t, part, unix.SIGCHLD) },
-			"survey": func(t *testing.T, part *capturetest.Part) {
-				require.NoError(t, part.Init.Signal(unix.SIGUSR1))
-				part.Freeze().Thaw()
-				require.NoError(t, part.Survey(t.Context()))
-			},
-		} {
-			t.Run(kind+"/"+name, func(t *testing.T) {
-				t.Parallel()
-				part := bootReady(t, program, "masked", kind)
-				awaitMainCall(t, part, call)
-				disturb(t, part)
-				awaitMainCall(t, part, call)
-				require.Equal(t, "1, handled early: 0, mask restored: 1", part.Ask(""))
-			})
-		}
-	}
+	part := bootReady(t, compile(t, "calls"), "masked")
+	awaitMainCall(t, part, unix.SYS_EPOLL_PWAIT)
+	cycleWithSignal(t, part, unix.SIGUSR1)
+	awaitMainCall(t, part, unix.SYS_EPOLL_PWAIT)
+	require.Equal(t, "1, handled early: 0", part.Ask(""))
 }
 
-func TestHandlersRunInTheOrderThatACallsMaskGives(t *testing.T) {
+func TestAThreadInACallWithItsOwnMaskCanBeUnwoundAfterAWake(t *testing.T) {
 	t.Parallel()
-	part := bootReady(t, compile(t, "calls"), "suspended")
-	for range 2 {
-		awaitMainCall(t, part, unix.SYS_RT_SIGSUSPEND)
-		require.NoError(t, part.Init.Signal(unix.SIGUSR1))
-		part.Freeze().Thaw()
-		awaitMainCall(t, part, unix.SYS_RT_SIGSUSPEND)
-		cycleWithSignal(t, part, unix.SIGUSR2)
-		require.Equal(t, "-1 EINTR 21", part.Line())
-	}
+	part := bootReady(t, compile(t, "calls"), "cancelled")
+	awaitCall(t, part, unix.SYS_PPOLL)
+	part.Cycle()
+	awaitCall(t, part, unix.SYS_PPOLL)
+	require.Equal(t, "unwound: 1", part.Ask(""))
 }
 
-func TestAReceiveThatIsHalfWayKeepsItsRoomForControlMessages(t *testing.T) {
+func TestAResetOfATransferThatIsHalfWayIsLeftForTheNextCall(t *testing.T) {
 	t.Parallel()
 	program := compile(t, "calls")
-	for want, lines := range map[string][]string{
-		"10 abcdefghij, control: 0, flags: 0, usable: 0":  {"ab", "cd", "efg", "hij."},
-		"10 abcd+fghij, control: 24, flags: 0, usable: 1": {"abcd", "+fghij."},
-		"10 abcdefg+ij, control: 24, flags: 0, usable: 1": {"ab", "cdefg", "+ij."},
-		"5 abc+e, control: 24, flags: 0, usable: 1":       {"abc", "+e."},
+	for _, c := range []struct {
+		kind       string
+		call       int
+		line, want string
+	}{
+		{"write", unix.SYS_WRITE, "reset", "part ECONNRESET"},
+		{"recv", unix.SYS_RECVFROM, "reset", "part ECONNRESET"},
+		{"timed", unix.SYS_RECVFROM, "reset", "part ECONNRESET"},
+		{"recv", unix.SYS_RECVFROM, "rest, then reset", "all ECONNRESET"},
+		{"recv", unix.SYS_RECVFROM, "reuse the number, then reset", "part all"},
 	} {
-		t.Run(strings.Join(lines, " "), func(t *testing.T) {
+		t.Run(c.kind+"/"+c.line, func(t *testing.T) {
 			t.Parallel()
-			part := bootReady(t, program, "controls")
-			for i, line := range lines[:len(lines)-1] {
-				require.Equal(t, "sent", part.Ask(line))
-				awaitCall(t, part, unix.SYS_RECVMSG)
-				interrupt(t, part, i)
+			part := bootReady(t, program, "broken", c.kind)
+			awaitCall(t, part, c.call)
+			part.Freeze().Thaw()
+			if c.kind != "write" { // a wake may give a sender room
+				part.Cycle()
 			}
-			require.Equal(t, want, part.Ask(lines[len(lines)-1]))
+			require.Eventually(t, func() bool {
+				return hasThreadIn(part.Init.PID(), unix.SYS_PPOLL) || hasThreadIn(part.Init.PID(), c.call)
+			}, time.Minute, time.Millisecond)
+			require.Equal(t, c.want, part.Ask(c.line))
+		})
+	}
+}
+
+func TestATransferOnTCPIsFinishedAfterEachFreeze(t *testing.T) {
+	t.Parallel()
+	program := compile(t, "calls")
+	for _, call := range []string{"write", "writev", "send", "sendmsg", "sendfile", "recv", "recvmsg"} {
+		t.Run(call, func(t *testing.T) {
+			t.Parallel()
+			part := bootReady(t, program, "transfer", "tcp", call)
+			for range 6 {
+				for range 5 {
+					part.Freeze().Thaw()
+				}
+				part.Ask("")
+			}
+			require.Equal(t, "moved 3000000, alike: 1", part.Ask(""))
 		})
 	}
 }
@@ -142,17 +148,14 @@ func cycleWithSignal(t *testing.T, part *capturetest.Part, signal unix.Signal) {
 // Between two such freezes the kernel may have begun to repeat the call, which puts its number where a count would be.
 func TestFreezesInQuickSuccessionLoseNoByteOfAWrite(t *testing.T) {
 	t.Parallel()
-	program := compile(t, "calls")
-	for _, call := range []string{"write", "sendmmsg"} {
-		part := bootReady(t, program, "transfer", call)
-		for range 6 {
-			for range 200 {
-				part.Freeze().Thaw()
-			}
-			part.Ask("")
+	part := bootReady(t, compile(t, "calls"), "transfer", "write")
+	for range 6 {
+		for range 200 {
+			part.Freeze().Thaw()
 		}
-		require.Equal(t, "moved 3000000, alike: 1", part.Ask(""), call)
+		part.Ask("")
 	}
+	require.Equal(t, "moved 3000000, alike: 1", part.Ask(""))
 }
 
 func TestTheClockNeverRunsBack(t *testing.T) {

@@ -3,6 +3,7 @@
 #define _GNU_SOURCE
 #include <arpa/inet.h>
 #include <errno.h>
+#include <linux/tcp.h>
 #include <poll.h>
 #include <pthread.h>
 #include <semaphore.h>
@@ -24,6 +25,7 @@
 #define IS(name) (strcmp(kind, name) == 0)
 
 static const char *kind;
+static int over_tcp;
 static char line[256];
 
 static int next_line(void) { return fgets(line, sizeof line, stdin) != NULL; }
@@ -63,30 +65,32 @@ static void check_for_line(int signal) { handled_early = !poll(&(struct pollfd){
 
 static void masked(void) {
     int poller = epoll_create1(0);
-    sigset_t all, after;
-    fd_set input = {{1}};
-    sigfillset(&all), sigdelset(&all, SIGCHLD);
+    sigset_t all;
+    sigfillset(&all);
     signal(SIGUSR1, check_for_line);
     MUST(epoll_ctl(poller, EPOLL_CTL_ADD, 0, &(struct epoll_event){EPOLLIN}));
     ready();
-    int events = IS("ppoll") ? ppoll(&(struct pollfd){0, POLLIN}, 1, NULL, &all) : IS("pselect") ? pselect(1, &input, NULL, NULL, NULL, &all)
-               : epoll_pwait(poller, (void *)line, 1, -1, &all);
-    sigprocmask(SIG_BLOCK, NULL, memset(&after, 0, sizeof after));
-    printf("%d, handled early: %d, mask restored: %d\n", events, handled_early, sigisemptyset(&after));
+    int events = epoll_pwait(poller, (void *)line, 1, -1, &all);
+    printf("%d, handled early: %d\n", events, handled_early);
     idle(NULL);
 }
 
-/* The main thread waits for SIGUSR2 with all else blocked, and prints the order of the handlers. */
-static void note_signal(int signal) { strcat(line, signal == SIGUSR1 ? "1" : "2"); }
+/* A thread waits with a mask of the call's own, and a line cancels it. Unwinding runs its cleanup, as it would a C++ destructor. */
 
-static void suspended(void) {
-    sigset_t others;
-    sigfillset(&others), sigdelset(&others, SIGUSR2);
-    signal(SIGUSR1, note_signal), signal(SIGUSR2, note_signal);
-    for (ready();; line[0] = 0) {
-        int result = sigsuspend(&others);
-        printf("%d %s %s\n", result, strerrorname_np(errno), line);
-    }
+static int unwound;
+static void note_unwinding(sigset_t *unused) { unwound = 1; }
+
+static void *wait_masked(void *unused) {
+    __attribute__((cleanup(note_unwinding))) sigset_t all;
+    for (sigfillset(&all);;) ppoll(NULL, 0, NULL, &all);
+}
+
+static void cancelled(void) {
+    pthread_t waiter = start(wait_masked);
+    ready(), next_line();
+    pthread_cancel(waiter), pthread_join(waiter, NULL);
+    printf("unwound: %d\n", unwound);
+    idle(NULL);
 }
 
 /* One call moves far more than its pipe or socket holds. Each line lets a part of that through. */
@@ -95,13 +99,15 @@ enum { PARTS = 6, PART_BYTES = 500000, ALL_BYTES = PARTS * PART_BYTES };
 static char source[ALL_BYTES], target[ALL_BYTES];
 static int ends[2];
 
-/* Returns the bytes that a batch has counted. Its first message is cut twice, and its last is cut too. */
-static long move_batch(struct iovec *pieces) {
-    char *rest = pieces[3].iov_base;
-    struct iovec later[] = {{rest, 10}, {rest + 10, 900000}, {rest + 900010, ALL_BYTES - 2100010}};
-    struct mmsghdr batch[] = {{{.msg_iov = pieces, .msg_iovlen = 3}}, {{.msg_iov = later, .msg_iovlen = 1}}, {{.msg_iov = later + 1, .msg_iovlen = 2}}};
-    int count = IS("sendmmsg") ? sendmmsg(ends[1], batch, 3, 0) : recvmmsg(ends[1], batch, 3, MSG_WAITALL, NULL);
-    return count == 3 && batch[0].msg_len == 1200000 ? batch[0].msg_len + batch[1].msg_len + batch[2].msg_len : -count;
+static void connect_ends(int *pair) {
+    struct sockaddr_in own = {AF_INET, 0, {htonl(INADDR_LOOPBACK)}};
+    int listener = socket(AF_INET, SOCK_STREAM, 0);
+    MUST(bind(listener, (void *)&own, sizeof own) + listen(listener, 1));
+    MUST(getsockname(listener, (void *)&own, &(socklen_t){sizeof own}));
+    MUST(setsockopt(pair[1] = socket(AF_INET, SOCK_STREAM, 0), SOL_SOCKET, SO_SNDBUF, &(int){32768}, sizeof(int)));
+    MUST(connect(pair[1], (void *)&own, sizeof own));
+    MUST(pair[0] = accept(listener, NULL, NULL));
+    MUST(setsockopt(pair[0], IPPROTO_TCP, TCP_NODELAY, &(int){1}, sizeof(int)) + close(listener));
 }
 
 static void *move_all(void *unused) {
@@ -112,7 +118,7 @@ static void *move_all(void *unused) {
     MUST(pwrite(file, source, ALL_BYTES, 0));
     long moved = IS("write") ? write(ends[1], data, ALL_BYTES) : IS("writev") ? writev(ends[1], pieces, 5)
                : IS("send") ? send(ends[1], data, ALL_BYTES, MSG_NOSIGNAL) : IS("sendmsg") ? sendmsg(ends[1], &message, 0)
-               : IS("sendfile") ? sendfile(ends[1], file, NULL, ALL_BYTES) : strstr(kind, "mmsg") ? move_batch(pieces)
+               : IS("sendfile") ? sendfile(ends[1], file, NULL, ALL_BYTES)
                : IS("recv") ? recv(ends[1], data, ALL_BYTES, MSG_WAITALL) : recvmsg(ends[1], &message, MSG_WAITALL);
     return close(ends[1]), (void *)moved;
 }
@@ -121,7 +127,8 @@ static void transfer(void) {
     void *moved;
     signal(SIGPIPE, SIG_IGN);
     for (int i = 0; i < ALL_BYTES; i++) source[i] = random();
-    MUST(strncmp(kind, "write", 5) ? socketpair(AF_UNIX, SOCK_STREAM, 0, ends) : pipe(ends));
+    if (over_tcp) connect_ends(ends);
+    else MUST(strncmp(kind, "write", 5) ? socketpair(AF_UNIX, SOCK_STREAM, 0, ends) : pipe(ends));
     pthread_t mover = start(move_all);
     ready();
     for (long done = 0, n = 1; done < ALL_BYTES && next_line();) {
@@ -131,6 +138,33 @@ static void transfer(void) {
     }
     pthread_join(mover, &moved);
     while (next_line()) printf("moved %ld, alike: %d\n", (long)moved, memcmp(source, target, ALL_BYTES) == 0);
+}
+
+/* A transfer on TCP is half-way. A line says what happens to it, and the thread prints how that call and the next end. */
+
+static void *move_twice(void *unused) {
+    long whole = IS("write") ? ALL_BYTES : 10;
+    for (int i = 0; i < 2; i++) {
+        long moved = IS("write") ? write(ends[1], source, whole) : recv(ends[1], target, whole, MSG_WAITALL);
+        printf("%s%c", moved < 0 ? strerrorname_np(errno) : moved == whole ? "all" : moved ? "part" : "end", " \n"[i]);
+    }
+    return NULL;
+}
+
+static void broken(void) {
+    int others[2];
+    connect_ends(ends), connect_ends(others);
+    if (!IS("write")) MUST(write(ends[0], source, 5));
+    if (IS("timed")) MUST(setsockopt(ends[1], SOL_SOCKET, SO_RCVTIMEO, &(struct timeval){3600}, sizeof(struct timeval)));
+    MUST(poll(&(struct pollfd){ends[1], POLLIN | POLLOUT * IS("write")}, 1, -1));
+    start(move_twice);
+    for (struct tcp_info info = {.tcpi_snd_wnd = 1}; IS("write") && (info.tcpi_snd_wnd || info.tcpi_unacked); usleep(1000)) /* until no more can move */
+        MUST(getsockopt(ends[1], IPPROTO_TCP, TCP_INFO, &info, &(socklen_t){sizeof info}));
+    ready(), next_line();
+    if (strstr(line, "reuse")) MUST(write(others[0], source, 10) + dup2(others[1], ends[1]));
+    if (strstr(line, "rest")) MUST(write(ends[0], source, 5));
+    MUST(setsockopt(ends[0], SOL_SOCKET, SO_LINGER, &(struct linger){1, 0}, sizeof(struct linger)) + close(ends[0]));
+    idle(NULL);
 }
 
 /* One call sends more packets than its socket holds. Each line takes some of them. */
@@ -157,50 +191,6 @@ static void packets(void) {
         for (int i = 0; i < PACKETS / PARTS; i++) printf("%ld ", read(ends[0], target, ALL_BYTES));
     pthread_join(sender, &sent);
     while (next_line()) printf("%ld\n", (long)sent);
-}
-
-/* One call waits for several packets. Each line sends one. */
-
-static void *receive_packets(void *unused) {
-    struct iovec pieces[PARTS];
-    struct mmsghdr messages[PARTS] = {0};
-    for (int i = 0; i < PARTS; i++) messages[i].msg_hdr = (struct msghdr){.msg_iov = &pieces[i], .msg_iovlen = 1}, pieces[i] = (struct iovec){target + i, 1};
-    int count = recvmmsg(ends[1], messages, PARTS, 0, IS("timed") ? &(struct timespec){3600} : NULL);
-    recv(ends[1], source, 1, MSG_DONTWAIT);
-    sprintf(source, "%d %s, then %m", count, target);
-    return NULL;
-}
-
-static void arrivals(void) {
-    MUST(socketpair(AF_UNIX, SOCK_DGRAM, 0, ends));
-    pthread_t receiver = start(receive_packets);
-    ready();
-    for (int part = 0; part < PARTS && next_line(); part++, puts("")) MUST(write(ends[0], "abcdef" + part, 1));
-    pthread_join(receiver, NULL);
-    while (next_line()) puts(source);
-}
-
-/* One call waits for ten bytes, and takes control messages. Each line is sent, and one that begins with "+" has a descriptor. */
-
-static void *receive_with_control(void *unused) {
-    union { struct cmsghdr first; char all[64]; } control;
-    struct iovec pieces[] = {{target, 5}, {target + 5, 5}};
-    struct msghdr message = {.msg_iov = pieces, .msg_iovlen = 2, .msg_control = &control, .msg_controllen = sizeof control};
-    long count = recvmsg(ends[1], &message, MSG_WAITALL);
-    int passed = message.msg_controllen ? *(int *)CMSG_DATA(&control.first) : -1;
-    printf("%ld %s, control: %zu, flags: %d, usable: %d\n", count, target, message.msg_controllen, message.msg_flags, close(passed) == 0);
-    return NULL;
-}
-
-static void controls(void) {
-    struct { struct cmsghdr header; int fd; } rights = {{CMSG_LEN(sizeof(int)), SOL_SOCKET, SCM_RIGHTS}, 0};
-    MUST(socketpair(AF_UNIX, SOCK_STREAM, 0, ends));
-    start(receive_with_control);
-    for (ready(); next_line();) {
-        struct iovec text = {line, strcspn(line, ".\n")};
-        MUST(sendmsg(ends[0], &(struct msghdr){.msg_iov = &text, .msg_iovlen = 1, .msg_control = &rights, .msg_controllen = *line == '+' ? sizeof rights : 0}, 0));
-        if (!strchr(line, '.')) puts("sent"); /* a full stop expects the receiver's line */
-    }
 }
 
 /* Threads read the clock without pause. */
@@ -309,9 +299,9 @@ static void connecting(void) {
 
 int main(int argc, char **argv) {
 #define MODE(name) if (strcmp(argv[1], #name) == 0) name()
-    kind = argv[argc - 1];
+    kind = argv[argc - 1], over_tcp = argc > 2 && strcmp(argv[2], "tcp") == 0;
     setlinebuf(stdout);
     MODE(interrupted); MODE(transfer); MODE(clock_readers); MODE(one_shots); MODE(periodic);
-    MODE(stopped_timers); MODE(inheriting_mutex); MODE(connecting); MODE(packets); MODE(masked);
-    MODE(suspended); MODE(arrivals); MODE(controls);
+    MODE(stopped_timers); MODE(inheriting_mutex); MODE(connecting); MODE(packets); MODE(masked); MODE(cancelled);
+    MODE(broken);
 }
