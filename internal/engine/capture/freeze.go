@@ -140,6 +140,7 @@ type backoff struct {
 	ctx   context.Context
 	init  *stub.Init
 	delay time.Duration
+	slept time.Duration // the sum of the delays, however late each one ended
 }
 
 func newBackoff(ctx context.Context, init *stub.Init) *backoff {
@@ -162,6 +163,7 @@ func (b *backoff) wait() error {
 	// Go's timers would round this up to a millisecond.
 	pause := unix.NsecToTimespec(b.delay.Nanoseconds())
 	_ = unix.Nanosleep(&pause, nil) // waking early is harmless
+	b.slept += b.delay
 	b.delay = min(b.delay*3/2, slowestPoll)
 	return nil
 }

@@ -2,7 +2,6 @@ package capture
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -13,7 +12,8 @@ import (
 )
 
 const (
-	// injectionTimeout allows for a page fault that waits on a slow disk.
+	// injectionTimeout allows for a page fault that waits on a slow disk. It is counted in polls, not
+	// by the clock: a node that was paused must not kill processes that had no chance to answer.
 	injectionTimeout = 20 * time.Second
 	scratchStart     = engineStart
 	scratchTable     = scratchStart + pageBytes // after the runner
@@ -67,7 +67,6 @@ func (in *injection) prepare() error {
 
 // injector runs injections in step, so that a tree takes as many round trips as one process.
 type injector struct {
-	ctx    context.Context
 	init   *stub.Init
 	midway func()
 }
@@ -81,9 +80,7 @@ func inject(init *stub.Init, injections []*injection, midway func()) error {
 			return err
 		}
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), injectionTimeout)
-	defer cancel()
-	refusal, err := injector{ctx, init, midway}.run(injections)
+	refusal, err := injector{init, midway}.run(injections)
 	if err != nil {
 		init.Kill()
 		return fmt.Errorf("query processes: %w", err)
@@ -216,11 +213,13 @@ func (j injector) runTables(injections []*injection) error {
 
 // await waits until each thread stops with the signal.
 func (j injector) await(threads []*tracee, want unix.Signal, resume func(tid, signal int) error) error {
-	for pause := newBackoff(j.ctx, j.init); len(threads) > 0; {
+	for pause := patientBackoff(j.init); len(threads) > 0; {
 		t := threads[0]
 		stop, found, err := t.poll()
 		switch {
 		case err != nil:
+		case !found && pause.slept > injectionTimeout:
+			err = fmt.Errorf("thread %d did not answer within %v", t.tid, injectionTimeout)
 		case !found:
 			err = pause.wait()
 		case stop>>16 == unix.PTRACE_EVENT_STOP:
