@@ -158,6 +158,7 @@ func open(cfg *Config) (*List, error) {
 	peer.Handle(l.Peers, greetCall, l.serveGreeting)
 	peer.Handle(l.Peers, probeCall, l.serveProbe)
 	peer.Handle(l.Peers, witnessCall, l.serveWitness)
+	peer.Handle(l.Peers, removalCall, l.serveRemoval)
 	return l, nil
 }
 

@@ -1,19 +1,26 @@
 package member
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
 
 	"github.com/fxamacker/cbor/v2"
+	"golang.org/x/sync/errgroup"
 
 	"tidewell/internal/cluster/gossip"
 	"tidewell/internal/cluster/peer"
 )
 
-// A removal is a row of its own, as a node could overrule its record. It is kept for ever.
-const removalKeyPrefix = "removed/"
+const (
+	// A removal is a row of its own, as a node could overrule its record. It is kept for ever.
+	removalKeyPrefix = "removed/"
+
+	removalCall     = "member.removal"
+	removalParallel = 64
+)
 
 // ErrRemoved stops a node that the cluster has given up for good.
 var ErrRemoved = errors.New("this node was removed from its cluster")
@@ -30,6 +37,29 @@ func (l *List) Remove(ids ...peer.ID) error {
 		return fmt.Errorf("save the removal: %w", err)
 	}
 	return nil
+}
+
+// RemoveEverywhere is Remove, and then tells the nodes that are up, so that the operator's next verb
+// may go through any of them. Those that do not answer before ctx ends hear of it by gossip.
+func (l *List) RemoveEverywhere(ctx context.Context, ids ...peer.ID) error {
+	if err := l.Remove(ids...); err != nil {
+		return err
+	}
+	var calls errgroup.Group
+	calls.SetLimit(removalParallel)
+	for _, n := range l.All() {
+		if n.Health == Up && n.ID != l.selfID && ctx.Err() == nil {
+			calls.Go(func() error {
+				_, _ = peer.Call[struct{}](ctx, l.Peers, n.ID, removalCall, ids)
+				return nil
+			})
+		}
+	}
+	return calls.Wait()
+}
+
+func (l *List) serveRemoval(_ context.Context, _ peer.ID, ids []peer.ID) (struct{}, error) {
+	return struct{}{}, l.Remove(ids...)
 }
 
 // removeAsConfigured takes no names: a flag may outlive its purpose, and a successor has the same name.

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/cluster/gossip"
+	"tidewell/internal/cluster/peer"
 )
 
 func TestRetiredNodesLeaveTheListForGood(t *testing.T) {
@@ -64,6 +65,22 @@ func TestRemovedNodesThatVouchForEachOtherStillLoseTheirDisks(t *testing.T) {
 	for i := 1; i < 3; i++ {
 		require.NotEqual(t, lists[i].selfID, again[i].selfID)
 		require.DirExists(t, discardedDir(cfgs[i].GuardedDir))
+	}
+}
+
+func TestEveryNodeKnowsOfARemovalWhenItReturns(t *testing.T) {
+	cfgs := configs(t, 3, 3)
+	for i := range cfgs {
+		cfgs[i].ProbeGap = 3 * time.Second
+	}
+	lists := start(t, cfgs...)
+	requireAllSee(t, lists, 3, 0)
+	for range 3 { // gossip holds all but the first back
+		gone := peer.NewID()
+		require.NoError(t, lists[0].RemoveEverywhere(t.Context(), gone))
+		for _, l := range lists {
+			require.True(t, l.Removed(gone))
+		}
 	}
 }
 

@@ -21,6 +21,7 @@ import (
 
 const (
 	removePingTimeout = 3 * time.Second
+	removeNewsTimeout = 3 * time.Second
 	recoverParallel   = 16
 )
 
@@ -44,7 +45,9 @@ func (a *API) removeNode(w http.ResponseWriter, r *http.Request) error {
 	if err := r.Context().Err(); err != nil {
 		return err
 	}
-	return Answer(w, struct{}{}, a.Cluster.Members.Remove(placement.IDs(gone)...))
+	telling, done := context.WithTimeout(r.Context(), removeNewsTimeout)
+	defer done()
+	return Answer(w, struct{}{}, a.Cluster.Members.RemoveEverywhere(telling, placement.IDs(gone)...))
 }
 
 func (a *API) listStranded(w http.ResponseWriter, r *http.Request) error {
