@@ -171,6 +171,9 @@ func (l *List) joinOrFound(ctx context.Context) error {
 			if err = l.join(ctx, replies[i]); err == nil {
 				return nil
 			}
+		} else if caller := l.Peers.ForeignCaller(); caller != "" && len(l.cfg.Join) == 0 { // this node's key may have gone with its disk
+			err = fmt.Errorf("a node with another cluster key has called from %s: to join its cluster, put that key in this node's key file and restart; "+
+				"to found a new one, give --join %s", caller, l.cfg.Advertise)
 		} else if err == nil {
 			circle := l.noteCircle(replies)
 			agreed := !slices.ContainsFunc(replies, func(g greeting) bool { return !slices.Equal(g.Circle, circle) })

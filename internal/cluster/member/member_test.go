@@ -141,6 +141,35 @@ func TestSeedlessNodeGivesUpASecondCluster(t *testing.T) {
 	requireAllSee(t, append(lists, start(t, cfgs[0])...), 3, 0)
 }
 
+func TestAFirstNodeThatLostItsKeyWithItsDiskFoundsNothing(t *testing.T) {
+	cfgs := configs(t, 3, 1)
+	cfgs[0].Join = nil
+	lists := start(t, cfgs...)
+	requireAllSee(t, lists, 3, 0)
+	require.NoError(t, lists[0].Close())
+	require.NoError(t, os.RemoveAll(cfgs[0].Dir))
+
+	keyless := cfgs[0]
+	keyless.Key = []byte("a key that it has just made")
+	wiped, err := open(&keyless)
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { return wiped.Peers.ForeignCaller() != "" }, patience, time.Millisecond)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*seedlessGrace)
+	defer cancel()
+	require.ErrorContains(t, wiped.enter(ctx), "another cluster key")
+	require.NoError(t, wiped.Close())
+
+	keyless.Dir, keyless.Join = t.TempDir(), []string{keyless.PeerAddr}
+	keyless.GuardedDir = filepath.Join(keyless.Dir, "guarded")
+	apart := start(t, keyless)[0]
+	require.NotNil(t, apart.Founders(), "a node that is its own seed founds a cluster whoever calls")
+	require.NoError(t, apart.Close())
+
+	cfgs[0].Join = []string{cfgs[1].PeerAddr}
+	lists[0] = start(t, cfgs[0])[0]
+	requireAllSee(t, lists, 3, 0)
+}
+
 func TestANodeThatWaitsForItsNeighboursKeepsCallingASeedlessOne(t *testing.T) {
 	cfgs := configs(t, 3, 1)
 	cfgs[0].Join = nil

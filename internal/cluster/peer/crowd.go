@@ -2,7 +2,6 @@ package peer
 
 import (
 	"errors"
-	"net"
 	"slices"
 	"sync/atomic"
 )
@@ -22,8 +21,7 @@ var ErrCrowded = errors.New("too many nodes are joining")
 
 // turnedAway recognises admit's refusal, which is the only alert that a node sends to a well-formed hello.
 func turnedAway(h hello, handshakeErr error) bool {
-	op, ok := errors.AsType[*net.OpError](handshakeErr)
-	return ok && h.to == 0 && op.Op == "remote error"
+	return h.to == 0 && isAlert(handshakeErr)
 }
 
 // stranger is one handshake's place among the maxStrangers.
