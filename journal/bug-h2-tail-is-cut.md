@@ -10,6 +10,8 @@ Status: fixed. Rank C.
 
 **Fix.** A client's connection that is closed with bytes unsent lingers, whatever closed it. What the client sends is dropped until it has taken them all, by the same measure of a slow reader, and for a minute more.
 
+The tester's script was not rerun, for want of its `h2` package. A client that does the same without TLS got 1.06 MB before the fix, and all of it after.
+
 **What it could harm.** A client that has stopped reading keeps a descriptor for up to an hour more, though no stack awake. A connection that is cut for a failure does not linger, so that it still ends with a reset.
 Nothing lingers once the node has stopped.
 
