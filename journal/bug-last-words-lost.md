@@ -30,6 +30,7 @@ And TLS gives its farewell 5 s, which a full buffer made look like a stalled rea
 **Not chosen.** With no limit at all, an app that sends and never reads would stay awake for ever for a client that has left. Smaller buffers between nodes would cost every fast transfer, and only move the rate at which it shows.
 
 **What it could harm.** A side that is alive, has bytes waiting and never reads again now keeps its connection, and so its stack awake, for up to an hour. One that has vanished with its window open keeps it for two minutes at most.
+That was wrong for [commands and tunnels](bug-command-outlives-caller.md), which now end with their caller.
 A reader of under 1 KB/s can still be given up, and then gets a reset. Outbound connections are reset, not ended, when the node is killed.
 
 **Tests.** `TestASideThatStillSendsGetsTheLastWordsOfOneThatHasClosedAndThenFails`, `TestWhatTheNodeHasTakenArrivesThoughItsSenderHasClosed`, `TestAReaderThatIsFullHasTimeToReadWhatItHolds`,

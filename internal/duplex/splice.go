@@ -9,9 +9,15 @@ import (
 	"os"
 	"sync"
 	"time"
+
+	"tidewell/internal/wait"
 )
 
-const firstPieceBytes = 8 << 10
+const (
+	firstPieceBytes = 8 << 10
+	// orphanTime is how long a session outlasts the failure of its caller, whose last words may be under way.
+	orphanTime = 2 * time.Second
+)
 
 // Stream is a two-way connection whose incoming bytes are read through a Reader
 // of its own, such as a buffer that may already hold some.
@@ -35,11 +41,19 @@ type Splicer struct {
 	PieceBytes int
 	// Patient lets one side be silent for longer than HalfOpenTime after the other's clean end.
 	Patient bool
+	// session makes the first side a caller, without whom the other has nothing to do.
+	session bool
 }
 
 // Splice joins a client and its server.
 func Splice(ctx context.Context, client, server Stream) {
 	Splicer{PieceBytes: 32 << 10}.Splice(ctx, client, server)
+}
+
+// SpliceSession is Splice for work that must end with its caller, such as a command. Once the caller has failed,
+// the server gets a reset within seconds, even if it has yet to take some of the caller's bytes.
+func SpliceSession(ctx context.Context, caller, server Stream) {
+	Splicer{PieceBytes: 32 << 10, session: true}.Splice(ctx, caller, server)
 }
 
 // Splice copies both ways until both have ended, or either fails, or ctx ends, and closes both. Each side learns of
@@ -52,6 +66,15 @@ func (s Splicer) Splice(ctx context.Context, one, other Stream) {
 	defer context.AfterFunc(ctx, dropBoth)()
 	var directions, helpers sync.WaitGroup
 	open, shut := context.WithCancel(ctx)
+	noteFailure := func(failed *side) {
+		if s.session && failed == a {
+			helpers.Go(func() {
+				if wait.For(open, orphanTime) {
+					dropBoth()
+				}
+			})
+		}
+	}
 	carry := func(to, from *side) {
 		switch err := s.pour(to, from); {
 		case err == nil:
@@ -59,6 +82,7 @@ func (s Splicer) Splice(ctx context.Context, one, other Stream) {
 				to.boundReads()
 			}
 		case errors.Is(err, errNotTaken):
+			noteFailure(to)
 			// The other direction still has the last words of the side that closed. Their reader must not be stuck in a write.
 			to.boundReads()
 			from.boundWrites()
@@ -70,6 +94,9 @@ func (s Splicer) Splice(ctx context.Context, one, other Stream) {
 			awaitDelivery(to)
 			Drop(to)
 		default:
+			if !errors.Is(err, errStalled) {
+				noteFailure(from)
+			}
 			awaitDelivery(to)
 			dropBoth()
 		}

@@ -165,5 +165,5 @@ func (t *Transport) passOn(caller *stream, bill waybill) {
 	}
 	goal := t.newStream(tc, bill.to)
 	_, _ = caller.Write([]byte{1}) // the splice meets any error
-	duplex.Splice(ctx, duplex.Stream{Conn: caller, Reader: caller}, duplex.Stream{Conn: goal, Reader: goal})
+	t.spliceFor(bill.service)(ctx, duplex.Stream{Conn: caller, Reader: caller}, duplex.Stream{Conn: goal, Reader: goal})
 }

@@ -100,6 +100,30 @@ func TestARelayKnowsWhenItsStreamsHaveEnded(t *testing.T) {
 	require.NoError(t, waitsFor(time.Minute))
 }
 
+func TestASessionOnADetourEndsWithItsCallerThoughItsInputIsUnread(t *testing.T) {
+	t.Parallel()
+	a, b, via, _ := cutTrio(t)
+	via.ListenForSessions("run")
+	listener := b.ListenForSessions("run")
+	a.Detour(b.Self(), via.Self())
+	go func() {
+		if caller, err := a.Dial(t.Context(), b.Self(), "run"); err == nil {
+			for err == nil { // until all is full
+				_ = caller.SetWriteDeadline(time.Now().Add(500 * time.Millisecond))
+				_, err = caller.Write(make([]byte, 64<<10))
+			}
+			_ = caller.Close()
+		}
+	}()
+	server, err := listener.Accept()
+	require.NoError(t, err)
+	defer server.Close()
+	require.Eventually(t, func() bool {
+		_, err := io.WriteString(server, "ping")
+		return err != nil
+	}, time.Minute, 20*time.Millisecond)
+}
+
 func TestADetourEndsWithEitherNodeOnIt(t *testing.T) {
 	t.Parallel()
 	a, b, via, conn := streamOnADetour(t)

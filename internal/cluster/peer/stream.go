@@ -6,6 +6,7 @@ import (
 	"net"
 	"sync"
 
+	"tidewell/internal/duplex"
 	"tidewell/internal/wait"
 )
 
@@ -52,8 +53,25 @@ func (t *Transport) WhileAnswering(ctx context.Context, node ID) (_ context.Cont
 }
 
 // Listen offers a service to other nodes' Dial, until the listener is closed.
-func (t *Transport) Listen(service string) net.Listener {
-	l := &listener{t: t, service: service, incoming: make(chan net.Conn)}
+func (t *Transport) Listen(service string) net.Listener { return t.listen(service, duplex.Splice) }
+
+// ListenForSessions is Listen for a service whose work must end with its caller, also where this node only passes the stream on.
+func (t *Transport) ListenForSessions(service string) net.Listener {
+	return t.listen(service, duplex.SpliceSession)
+}
+
+type spliceFunc func(ctx context.Context, caller, server duplex.Stream)
+
+// spliceFor returns how this node passes on a stream to another's service.
+func (t *Transport) spliceFor(service string) spliceFunc {
+	if found, ok := t.services.Load(service); ok {
+		return found.(*listener).splice
+	}
+	return duplex.Splice
+}
+
+func (t *Transport) listen(service string, splice spliceFunc) net.Listener {
+	l := &listener{t: t, service: service, splice: splice, incoming: make(chan net.Conn)}
 	l.ctx, l.cancel = context.WithCancel(t.ctx)
 	t.services.Store(service, l)
 	return l
@@ -74,6 +92,7 @@ func (t *Transport) offerStream(service string, s *stream) {
 type listener struct {
 	t        *Transport
 	service  string
+	splice   spliceFunc
 	incoming chan net.Conn
 	ctx      context.Context
 	cancel   context.CancelFunc

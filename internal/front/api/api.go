@@ -96,7 +96,7 @@ func New(opts Options) *API {
 	peer.Handle(a.peers, summariesCall, a.serveSummaries)
 	peer.Handle(a.peers, prepareRebootCall, a.servePrepareReboot)
 	peer.Handle(a.peers, wakesCall, a.serveWakes)
-	fromPeers, listener := a.server(a.forwarded), a.peers.Listen(forwardService)
+	fromPeers, listener := a.server(a.forwarded), a.peers.ListenForSessions(forwardService)
 	go func() { _ = fromPeers.Serve(listener) }() // until the transport is closed
 	return a
 }

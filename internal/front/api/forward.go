@@ -192,7 +192,7 @@ func (a *API) forward(w http.ResponseWriter, call stackCall, node peer.ID) error
 		if resp.StatusCode == http.StatusSwitchingProtocols {
 			caller, err := upstream.Switch(w)
 			if err == nil {
-				upstream.Splice(ctx, caller, resp.Upgraded())
+				upstream.SpliceSession(ctx, caller, resp.Upgraded())
 			}
 			return err
 		}

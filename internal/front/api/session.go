@@ -50,7 +50,7 @@ func (a *API) tunnel(w http.ResponseWriter, call stackCall) error {
 	if err == nil {
 		ctx, release := upstream.WhileAlive(call.Context(), pass.Context())
 		defer release()
-		upstream.Splice(ctx, caller, upstream.Gated(ctx, server, pass.Confirm))
+		upstream.SpliceSession(ctx, caller, upstream.Gated(ctx, server, pass.Confirm))
 	}
 	return err
 }

@@ -23,7 +23,17 @@ func Gated(ctx context.Context, socket net.Conn, gate Gate) Stream {
 
 // Splice is duplex.Splice for a server that may be Gated.
 func Splice(ctx context.Context, client, server Stream) {
+	defer releaseGate(server)
 	duplex.Splice(ctx, client, server)
+}
+
+// SpliceSession is the same for duplex.SpliceSession.
+func SpliceSession(ctx context.Context, caller, server Stream) {
+	defer releaseGate(server)
+	duplex.SpliceSession(ctx, caller, server)
+}
+
+func releaseGate(server Stream) {
 	if gated, ok := server.Reader.(*gatedReader); ok {
 		gated.release()
 	}

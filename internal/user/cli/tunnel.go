@@ -51,7 +51,7 @@ func serveTunnel(ctx context.Context, listener net.Listener, dial func() (net.Co
 				fmt.Fprintln(os.Stderr, "tidewell:", printable(err.Error()))
 				return
 			}
-			upstream.Splice(ctx, upstream.Stream{Conn: local, Reader: local}, upstream.Stream{Conn: remote, Reader: remote})
+			upstream.SpliceSession(ctx, upstream.Stream{Conn: local, Reader: local}, upstream.Stream{Conn: remote, Reader: remote})
 		}()
 	}
 }
