@@ -24,8 +24,8 @@ const (
 	maxWishes                      = 1000
 	// shortestSleep is the least that a sleep is worth. It is well within the life of a job's lock.
 	shortestSleep = 10 * time.Second
-	// queuesTimeout is ample for a heartbeat of Sidekiq's, and two scans of a full cache.
-	queuesTimeout = 35 * time.Second
+	// queuesTimeout is ample for a scan of a full cache.
+	queuesTimeout = 20 * time.Second
 )
 
 // agenda is the work that an app has in hand or ahead, by its own word and by its queues.
@@ -35,9 +35,14 @@ type agenda struct {
 }
 
 func (in *Instance) agenda(ctx context.Context, running map[app.Part]*process) (a agenda) {
+	a = in.queuedWork(ctx, running) // first, as a job that ends during that read may leave a wish
 	if proc := running[app.Web]; proc != nil {
 		a.addWishes(proc)
 	}
+	return a
+}
+
+func (in *Instance) queuedWork(ctx context.Context, running map[app.Part]*process) (a agenda) {
 	in.mu.Lock()
 	workers, since := len(in.release.Workers), in.parts[app.Web].status.Ready
 	in.mu.Unlock()

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -95,48 +96,35 @@ func TestASidekiqJobThatItsHeartbeatReportsIsSeen(t *testing.T) {
 	require.Equal(t, "a Sidekiq job is running", s.work())
 }
 
-func TestASidekiqJobThatIsYoungerThanTheLastHeartbeatIsSeen(t *testing.T) {
+func TestALookAtTheQueuesAwaitsNoHeartbeat(t *testing.T) {
 	t.Parallel()
 	s := workerStack(t)
-	beat := func(age time.Duration, busy int) {
-		require.NoError(t, s.redis("HSET", "one", "beat", float64(time.Now().Add(-age).UnixMicro())/1e6, "busy", busy).Err())
-	}
-	calls := func(command string) string {
-		_, stats, _ := strings.Cut(fmt.Sprint(s.redis("INFO", "commandstats").Val()), "cmdstat_"+command+":")
-		count, _, _ := strings.Cut(stats, ",")
-		return count
-	}
-	s.plant("SADD processes one", `HSET one info {"concurrency":1}`)
-	otherWorker, err := s.Dial(s.context(), app.Cache)
-	require.NoError(t, err)
-	defer otherWorker.Close()
-	_, err = io.WriteString(otherWorker, "BRPOP mail 0\r\n")
-	require.NoError(t, err)
-	eventually(t, "it passes for an idle thread", func() bool { return s.work() == "" })
+	s.plant("SADD processes one", fmt.Sprint(`HSET one info {"concurrency":0} beat `, time.Now().Unix()-5), "SADD queues default")
+	s.setUptime(time.Hour)
+	require.Empty(t, s.work())
+	require.Zero(t, s.NextWake(s.context(), time.Time{}))
+}
 
-	for busy, want := range []string{"", "a Sidekiq job is running"} {
-		beat(5*time.Second, 0)
-		require.NoError(t, s.redis("SADD", "queues", "default").Err())
-		hurried, cancel := context.WithTimeout(t.Context(), 10*time.Second)
-		require.NotZero(t, s.NextWake(hurried, time.Time{}), "there is no time to wait for a heartbeat")
-		cancel()
-
-		before, work := calls("hgetall"), make(chan string)
-		go func() { work <- s.work() }()
-		eventually(t, "the last heartbeat is read", func() bool { return calls("hgetall") != before })
-		beat(0, busy)
-		require.NoError(t, s.redis("SADD", "queues", "default").Err(), "the app keeps adding jobs")
-		require.Equal(t, want, <-work)
+func TestAWishThatIsWrittenWhileTheQueuesAreReadCounts(t *testing.T) {
+	t.Parallel()
+	s := workerStack(t)
+	s.plant()
+	s.setUptime(time.Hour)
+	due := time.Now().Add(time.Hour).Truncate(time.Second)
+	signalCache := func(signal syscall.Signal) {
+		pids := s.pids("redis-server")
+		require.NotEmpty(t, pids)
+		for _, pid := range pids {
+			require.NoError(t, syscall.Kill(pid, signal))
+		}
 	}
-
-	beat(time.Minute, 0)
-	names := s.redis("DUMP", "queues").Val()
-	require.NoError(t, s.redis("RESTORE", "queues", 0, names, "REPLACE", "IDLETIME", 3600).Err())
-	for range 2 {
-		require.Empty(t, s.work(), "the last job is older than the heartbeat, and a look does not count as one")
-	}
-	require.NoError(t, s.redis("LPUSH", "queue:default", fmt.Sprintf(`{"enqueued_at":%d}`, time.Now().Unix())).Err())
-	require.Equal(t, "work is due in a moment", s.work())
+	signalCache(syscall.SIGSTOP)
+	wake := make(chan time.Time, 1)
+	go func() { wake <- s.NextWake(s.context(), time.Time{}) }()
+	time.Sleep(200 * time.Millisecond) // the read begins
+	s.eval(fmt.Sprintf(`var fs = require("fs"); fs.mkdirSync("/tmp/tidewell"); fs.writeFileSync("/tmp/tidewell/wake-at", "%d"); 0`, due.Unix()))
+	signalCache(syscall.SIGCONT)
+	require.WithinRange(t, <-wake, time.Now().Add(-time.Hour), due)
 }
 
 func TestAfterAWakeEachSidekiqHasTimeToReport(t *testing.T) {

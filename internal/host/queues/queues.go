@@ -62,8 +62,7 @@ func Read(ctx context.Context, dial func(context.Context) (net.Conn, error), use
 		Protocol: 2, DisableIdentity: true, ContextTimeoutEnabled: true, MaxRetries: -1, DialerRetries: 1, PoolSize: 1,
 	})}
 	defer r.Close()
-	// The wait comes first, or it would outdate the reads.
-	err := cmp.Or(r.awaitHeartbeats(ctx), r.sidekiq(ctx), r.bullMQ(ctx), ctx.Err())
+	err := cmp.Or(r.sidekiq(ctx), r.bullMQ(ctx), ctx.Err())
 	return r.Outlook, err
 }
 
