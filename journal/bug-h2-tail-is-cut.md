@@ -1,6 +1,6 @@
-# A slow HTTP/2 client lost the end of a download after two minutes
+# An HTTP/2 client that needs over two minutes to read what is already in its own socket can fail before the end of a download.
 
-Status: fixed. Rank C.
+Status: partly fixed. Rank C.
 
 **Found by** a tester of the clients and connectors, a model: `clients4/h2_tail_is_cut.py`. `5369cf9` has it too.
 
@@ -15,4 +15,7 @@ The tester's script was not rerun, for want of its `h2` package. A client that d
 **What it could harm.** A client that has stopped reading keeps a descriptor for up to an hour more, though no stack awake. A connection that is cut for a failure does not linger, so that it still ends with a reset.
 Nothing lingers once the node has stopped.
 
-**Test.** `TestAClosedConnectionDeliversItsTailToAClientThatSendsAsItReads`.
+**What remains.** A second tester, a model, gave the client a buffer that holds the whole tail. With nothing unsent the connection does not linger, so a later window update fails, and the client gives up with an error.
+The node cannot see what a client has read. To linger after every close would hold a descriptor for each, and change how refused uploads end. That was not tried.
+
+**Test.** `TestAClosedConnectionDeliversItsTailToAClientThatSendsAsItReads`. `proxy/h2_tail_in_own_buffer.py` in `test/known` shows what remains, and is expected to fail.
