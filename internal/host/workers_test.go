@@ -45,3 +45,19 @@ func TestASleepDoesNotCountAsATasksRunningTime(t *testing.T) {
 	eventually(t, "the task has finished", func() bool { w := s.Workers()[0]; return w.State == "finished" || w.Restarts > 0 })
 	require.Equal(t, []app.WorkerStatus{{Name: "task", State: "finished"}}, s.Workers())
 }
+
+func TestWorkersAreSupervisedWhateverTheAppsVariables(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	s.mustRun(`mkdir /data/bin; ln -s "$(command -v node)" /data/bin`)
+	s.spec.Release.Env = map[string]string{"PATH": "/data/bin", "record": "a", "restarts": "b", "pause": "c", "began": "d", "status": "e", "ran": "f"}
+	s.spec.Release.Workers = []app.Worker{{Name: "failing", Argv: shell(`echo $PATH $record $restarts $pause $began $status $ran >>/data/starts; exit 1`)}}
+	begun := time.Now()
+	s.restart()
+	s.eval("1")
+	eventually(t, "the worker has been restarted twice", func() bool { return s.Workers()[0].Restarts >= 2 })
+	require.GreaterOrEqual(t, time.Since(begun), 3*time.Second, "the pauses before the restarts")
+	starts, err := os.ReadFile(filepath.Join(s.volume[app.Web], "starts"))
+	require.NoError(t, err)
+	require.Regexp(t, `^(/data/bin a b c d e f\n){2}`, string(starts))
+}

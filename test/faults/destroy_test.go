@@ -56,6 +56,21 @@ func TestAPausedHomeDoesNotUndoAFirstDeployThatHasSinceSucceeded(t *testing.T) {
 	a.writeAndRead(home)
 }
 
+func TestADeployThatMeetsTheUndoingOfAFirstOneSaysToTryAgain(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	home, folder := c.Nodes[0], tallyFolder(t)
+	trap := c.Arm(home, "deploy.undone", "wait")
+	failed := inBackground(c.Command("deploy", "tally", harness.Folder(t, map[string]string{"Procfile": "web: exit 1"}), "--node", home.Name).Run)
+	trap.Await()
+	output, err := c.Command("deploy", "tally", folder).CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(output), "try again")
+	trap.Release()
+	require.Error(t, failed())
+	c.Tidewell("deploy", "tally", folder)
+}
+
 func TestACallEndsWhenItsEntryFallsSilent(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)

@@ -10,6 +10,8 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"tidewell/internal/cluster/directory"
+	"tidewell/internal/front/route"
+	"tidewell/internal/store/group"
 )
 
 const (
@@ -57,6 +59,7 @@ func (a *API) createInTurn(call *stackCall) error {
 	if err != nil || change.Code == nil {
 		return err
 	}
+	call.creates = true
 	call.unproven = !a.hasUploaded(callerOf(call.Request), change.Code.Bundle)
 	done, err := a.creations.admit(call.Context(), a.Cluster.Members.Sharers())
 	if err == nil {
@@ -65,6 +68,14 @@ func (a *API) createInTurn(call *stackCall) error {
 	}
 	if errors.Is(err, errBusy) || errors.Is(err, directory.ErrSlow) {
 		return failure(http.StatusTooManyRequests, "%v; nothing was deployed, so try again", err)
+	}
+	return err
+}
+
+// explainRemoval words the error of a deploy whose app went away before it could begin.
+func explainRemoval(err error) error {
+	if errors.Is(err, route.ErrNoApp) || errors.Is(err, group.ErrGone) {
+		return failure(http.StatusConflict, "an app of this name may just have been removed, as after a failed first deploy; nothing was deployed, so try again (%v)", err)
 	}
 	return err
 }

@@ -15,6 +15,7 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/peer"
+	"tidewell/internal/failpoint"
 	"tidewell/internal/host"
 	"tidewell/internal/stack"
 	"tidewell/internal/user/client"
@@ -37,7 +38,7 @@ func readChange(call stackCall) (change client.Change, err error) {
 // It finishes the work of a node that died between the two.
 func (a *API) createIfNew(call *stackCall, change client.Change) error {
 	// A client that gives up must not leave a name with no log behind it.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(call.Context()), wakeTimeout)
+	ctx, cancel := outlastingClient(call.Context())
 	defer cancel()
 	name, by := call.PathValue("name"), callerOf(call.Request)
 	entry, err := a.Cluster.Directory.Lookup(ctx, name)
@@ -203,10 +204,11 @@ func (a *API) build(ctx context.Context, spec host.BuildSpec, heldBytes int64) (
 
 // undoCreate takes back the name and the log after a first deploy has failed.
 func (a *API) undoCreate(call stackCall) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(call.Context()), wakeTimeout)
+	ctx, cancel := outlastingClient(call.Context())
 	defer cancel()
 	destroyed, err := a.Stacks.DestroyIfNeverDeployed(ctx, call.id)
 	if destroyed {
+		failpoint.Hit("deploy.undone")
 		err = a.freeNames(ctx, call.id)
 	}
 	if err != nil {

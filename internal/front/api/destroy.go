@@ -18,7 +18,7 @@ func (a *API) destroy(w http.ResponseWriter, call stackCall) error {
 	if err := a.Stacks.Destroy(call.Context(), call.id); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(call.Context()), wakeTimeout)
+	ctx, cancel := outlastingClient(call.Context())
 	defer cancel()
 	if err := a.giveUpNames(ctx, call.id); err != nil {
 		return failure(http.StatusServiceUnavailable, "the app's data is deleted, but not its name: %v; finish with `tidewell destroy --lost %s`", err, call.id.Name())
@@ -35,7 +35,7 @@ func (a *API) abandon(w http.ResponseWriter, r *http.Request) error {
 	if err := a.checkLost(r.Context(), home.App, callerOf(r)); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), wakeTimeout)
+	ctx, cancel := outlastingClient(r.Context())
 	defer cancel()
 	if err := a.Cluster.Directory.Abandon(home.ID); err != nil {
 		return fmt.Errorf("give up %s: %w", home.ID.Name(), err)

@@ -10,6 +10,7 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
+	"tidewell/internal/failpoint"
 	"tidewell/internal/front/route"
 	"tidewell/internal/wait"
 )
@@ -59,7 +60,18 @@ func (a *API) listDomains(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	hosts, err := a.domainsOf(r.Context(), home.ID)
-	return Answer(w, append([]string{}, hosts...), err)
+	if err != nil {
+		return err
+	}
+	served := []string{}
+	for _, host := range hosts { // an add or a removal that failed half-way leaves its domain in the list
+		if held, err := a.holdsDomain(r.Context(), home.ID, host); err != nil {
+			return fmt.Errorf("look up %s: %w", host, err)
+		} else if held {
+			served = append(served, host)
+		}
+	}
+	return Answer(w, served, nil)
 }
 
 func (a *API) readDomainCall(r *http.Request) (app.ID, string, error) {
@@ -75,14 +87,16 @@ func (a *API) readDomainCall(r *http.Request) (app.ID, string, error) {
 }
 
 func (a *API) addDomain(w http.ResponseWriter, r *http.Request) error {
-	ctx := r.Context()
 	id, host, err := a.readDomainCall(r)
 	if err != nil {
 		return err
 	}
+	ctx, cancel := outlastingClient(r.Context())
+	defer cancel()
 	if err := a.listDomain(ctx, id, host); err != nil {
 		return err
 	}
+	failpoint.Hit("domain.listed")
 	for version := directory.Absent; ; {
 		if _, err := a.Cluster.Directory.Put(ctx, route.DomainKey(host), []byte(id), version); err == nil {
 			return Answer(w, struct{}{}, a.listDomain(ctx, id, host))
@@ -121,7 +135,9 @@ func (a *API) removeDomain(w http.ResponseWriter, r *http.Request) error {
 	if hosts, err := a.domainsOf(r.Context(), id); err == nil && !held && !slices.Contains(hosts, host) {
 		return failure(http.StatusNotFound, "%s is not a domain of %s: see `tidewell domains list %[2]s`", host, id.Name())
 	}
-	if err := a.releaseDomain(r.Context(), id, host); err != nil {
+	ctx, cancel := outlastingClient(r.Context())
+	defer cancel()
+	if err := a.releaseDomain(ctx, id, host); err != nil {
 		return err
 	}
 	wait.For(r.Context(), route.DomainLease)

@@ -33,6 +33,11 @@ const (
 	maxHops     = 5
 )
 
+// outlastingClient is the context for steps that a client's leaving must not cut in two.
+func outlastingClient(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(context.WithoutCancel(ctx), wakeTimeout)
+}
+
 // stackCall is a request about one stack, on its home.
 type stackCall struct {
 	*http.Request
@@ -42,6 +47,8 @@ type stackCall struct {
 	entry peer.ID
 	// limited says that the token is, and unproven that it has not uploaded the bundle that it deploys.
 	limited, unproven bool
+	// creates says that the call makes the app if there is none.
+	creates bool
 	// named is the name's entry, on the node that was called. Home, if set along with it, is where to take the call first.
 	named *route.Home
 	home  peer.ID
@@ -71,11 +78,14 @@ func (a *API) handleAtHome(pattern string, prepare func(*stackCall) error, serve
 		if err == nil && call.named == nil {
 			call.named, err = a.namedApp(r)
 		}
-		if err != nil {
-			return err
+		if err == nil {
+			call.id = call.named.ID
+			err = a.takeHome(w, call, handler)
 		}
-		call.id = call.named.ID
-		return a.takeHome(w, call, handler)
+		if call.creates {
+			return explainRemoval(err)
+		}
+		return err
 	})
 	a.handleForwarded(pattern, func(w http.ResponseWriter, r *http.Request) error {
 		call, err := readCall(w, r, entryOf(r))

@@ -1,5 +1,11 @@
 # The start of an app that has workers. The node appends a call of supervise for each, and then
 # the server's command. All of it is in the app's sandbox, and so in its limits and its image.
+# A worker inherits what is assigned to a variable of its app's, so those of keep_running have a prefix.
+
+# utility runs a standard program, which the app's PATH may lack.
+utility() {
+	PATH=$PATH:/usr/bin:/bin "$@"
+}
 
 # label copies a worker's output, up to its last line after a SIGTERM.
 label() {
@@ -11,38 +17,38 @@ label() {
 
 # keep_running NAME COMMAND... ends at the SIGTERM that all of the app's processes get.
 keep_running() {
-	record=/tmp/.tidewell-workers/$1 restarts=0 pause=1
+	tidewell_record=/tmp/.tidewell-workers/$1 tidewell_restarts=0 tidewell_pause=1
 	shift
 	unset PORT
-	until [ -d /tmp/.tidewell-serving ]; do sleep 0.1; done
+	until [ -d /tmp/.tidewell-serving ]; do utility sleep 0.1; done
 	mark_as_lasting &
 	while :; do
 		report running
-		began=$(date +%s)
+		tidewell_began=$(utility date +%s)
 		"$@"
-		status=$? ran=$(($(date +%s) - began))
-		if [ "$status" = 0 ] && [ "$restarts" = 0 ] && [ ! -e "$record.lasting" ]; then
+		tidewell_status=$? tidewell_ran=$(($(utility date +%s) - tidewell_began))
+		if [ "$tidewell_status" = 0 ] && [ "$tidewell_restarts" = 0 ] && [ ! -e "$tidewell_record.lasting" ]; then
 			kill $! 2>/dev/null
 			report finished
 			echo "(finished at once, so it is not started again)"
 			return
 		fi
-		[ "$ran" -lt 60 ] || pause=1
-		report "exited with status $status"
-		echo "(exited with status $status; it starts again in $pause s)"
-		sleep "$pause"
-		restarts=$((restarts + 1)) pause=$((pause < 30 ? pause * 2 : 60))
+		[ "$tidewell_ran" -lt 60 ] || tidewell_pause=1
+		report "exited with status $tidewell_status"
+		echo "(exited with status $tidewell_status; it starts again in $tidewell_pause s)"
+		utility sleep "$tidewell_pause"
+		tidewell_restarts=$((tidewell_restarts + 1)) tidewell_pause=$((tidewell_pause < 30 ? tidewell_pause * 2 : 60))
 	done
 }
 
 # The clock also counts the time that the app is asleep. Of that, each of these steps counts at most its second.
 mark_as_lasting() {
-	for _ in 1 2 3 4 5 6 7 8 9 10; do sleep 1; done
-	: >"$record.lasting"
+	for _ in 1 2 3 4 5 6 7 8 9 10; do utility sleep 1; done
+	: >"$tidewell_record.lasting"
 }
 
 report() {
-	mkdir -p "${record%/*}" && echo "$restarts $1" >"$record"
+	utility mkdir -p "${tidewell_record%/*}" && echo "$tidewell_restarts $1" >"$tidewell_record"
 }
 
 # The subshell leaves at once, so the server has no children that it did not start.

@@ -147,6 +147,9 @@ func (s *slot) ask(ctx context.Context, own wire.Status, nodes []peer.ID, enough
 	return s.host.surveys.await(ctx, wire.Message{Kind: wire.Ask, Group: string(s.id), Status: &own}, nodes, answerTimeout, enough)
 }
 
+// ErrGone means that all of a group's members answered, and no quorum could obey.
+var ErrGone = errors.New("its voters have destroyed it, given it up or lost it")
+
 // insist repeats a Create or a Destroy until a quorum reports the wanted presence, and
 // this node too if it is a member.
 func (h *Host) insist(ctx context.Context, order wire.Message, members wal.Members, want wire.Presence) error {
@@ -164,7 +167,7 @@ func (h *Host) insist(ctx context.Context, order wire.Message, members wal.Membe
 		case obeyed(got):
 			return nil
 		case len(got) == len(members.All()):
-			return errors.New("its voters have destroyed it, given it up or lost it")
+			return ErrGone
 		}
 	}
 }
