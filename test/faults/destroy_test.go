@@ -2,6 +2,8 @@ package faults
 
 import (
 	"bufio"
+	"bytes"
+	"context"
 	"syscall"
 	"testing"
 
@@ -69,6 +71,29 @@ func TestADeployThatMeetsTheUndoingOfAFirstOneSaysToTryAgain(t *testing.T) {
 	trap.Release()
 	require.Error(t, failed())
 	c.Tidewell("deploy", "tally", folder)
+}
+
+func TestAFirstDeployThatIsGivenUpBeforeItBeginsLeavesNoApp(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	api, home := c.API(c.Nodes[0]), c.Nodes[1]
+	digest, err := api.UploadFolder(c.Context(), tallyFolder(t), nil, nil)
+	require.NoError(t, err)
+	trap := c.Arm(home, "api.at-home", "wait")
+	ctx, leave := context.WithCancel(c.Context())
+	defer leave()
+	left := inBackground(func() error {
+		_, err := api.Deploy(ctx, "tally", client.Change{Code: &client.Code{Bundle: digest, Web: client.Shell("true")}, Home: home.Name}, nil)
+		return err
+	})
+	trap.Await()
+	leave()
+	require.Error(t, left())
+	c.Eventually("the name is free", func() bool {
+		listed, err := c.Command("ls", "--json").Output()
+		return err == nil && !bytes.Contains(listed, []byte("tally"))
+	})
+	trap.Release()
 }
 
 func TestACallEndsWhenItsEntryFallsSilent(t *testing.T) {

@@ -10,8 +10,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"tidewell/internal/cluster/directory"
-	"tidewell/internal/front/route"
-	"tidewell/internal/store/group"
 )
 
 const (
@@ -68,14 +66,6 @@ func (a *API) createInTurn(call *stackCall) error {
 	}
 	if errors.Is(err, errBusy) || errors.Is(err, directory.ErrSlow) {
 		return failure(http.StatusTooManyRequests, "%v; nothing was deployed, so try again", err)
-	}
-	return err
-}
-
-// explainRemoval words the error of a deploy whose app went away before it could begin.
-func explainRemoval(err error) error {
-	if errors.Is(err, route.ErrNoApp) || errors.Is(err, group.ErrGone) {
-		return failure(http.StatusConflict, "an app of this name may just have been removed, as after a failed first deploy; nothing was deployed, so try again (%v)", err)
 	}
 	return err
 }

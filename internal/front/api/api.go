@@ -95,6 +95,7 @@ func New(opts Options) *API {
 	a.handleForwarded("GET /logs/{id}", a.serveLogs)
 	peer.Handle(a.peers, summariesCall, a.serveSummaries)
 	peer.Handle(a.peers, prepareRebootCall, a.servePrepareReboot)
+	peer.Handle(a.peers, undoCreateCall, a.serveUndoCreate)
 	peer.Handle(a.peers, wakesCall, a.serveWakes)
 	fromPeers, listener := a.server(a.forwarded), a.peers.Listen(forwardService)
 	go func() { _ = fromPeers.Serve(listener) }() // until the transport is closed

@@ -15,7 +15,6 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/peer"
-	"tidewell/internal/failpoint"
 	"tidewell/internal/host"
 	"tidewell/internal/stack"
 	"tidewell/internal/user/client"
@@ -70,7 +69,7 @@ func (a *API) createIfNew(call *stackCall, change client.Change) error {
 	if err != nil {
 		return fmt.Errorf("create %s: %w", name, err)
 	}
-	call.named = a.Router.Note(entry)
+	call.named, call.created = a.Router.Note(entry), true
 	if a.awaitReplica(ctx, entry.ID, entry.Replicas[0]) {
 		call.home = entry.Replicas[0]
 	}
@@ -123,7 +122,7 @@ func (a *API) deploy(w http.ResponseWriter, call stackCall) error {
 			err = explain(err) // and so final, whatever caused it
 		}
 		if err != nil && first {
-			a.undoCreate(call)
+			a.undoCreate(call.Context(), call.id)
 		}
 		return client.End{Version: release.Version, URL: a.url(call)}, err
 	})
@@ -200,20 +199,6 @@ func (a *API) build(ctx context.Context, spec host.BuildSpec, heldBytes int64) (
 		return "", failure(http.StatusUnprocessableEntity, "%v; the app was not changed", err)
 	}
 	return a.Bundles.ReceiveFolder(ctx, spec.Dir, heldBytes)
-}
-
-// undoCreate takes back the name and the log after a first deploy has failed.
-func (a *API) undoCreate(call stackCall) {
-	ctx, cancel := outlastingClient(call.Context())
-	defer cancel()
-	destroyed, err := a.Stacks.DestroyIfNeverDeployed(ctx, call.id)
-	if destroyed {
-		failpoint.Hit("deploy.undone")
-		err = a.freeNames(ctx, call.id)
-	}
-	if err != nil {
-		a.Logger.Warn("app was not removed after its first deploy failed", "stack", call.id, "error", err)
-	}
 }
 
 func (a *API) releases(w http.ResponseWriter, call stackCall) error {

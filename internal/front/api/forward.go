@@ -47,8 +47,8 @@ type stackCall struct {
 	entry peer.ID
 	// limited says that the token is, and unproven that it has not uploaded the bundle that it deploys.
 	limited, unproven bool
-	// creates says that the call makes the app if there is none.
-	creates bool
+	// creates says that the call makes the app if there is none, and created that it has.
+	creates, created bool
 	// named is the name's entry, on the node that was called. Home, if set along with it, is where to take the call first.
 	named *route.Home
 	home  peer.ID
@@ -81,6 +81,9 @@ func (a *API) handleAtHome(pattern string, prepare func(*stackCall) error, serve
 		if err == nil {
 			call.id = call.named.ID
 			err = a.takeHome(w, call, handler)
+		}
+		if err != nil && call.created && r.Context().Err() != nil {
+			go a.undoCreateAtHome(call)
 		}
 		if call.creates {
 			return explainRemoval(err)

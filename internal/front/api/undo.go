@@ -1,0 +1,57 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"net/http"
+
+	"tidewell/internal/app"
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/failpoint"
+	"tidewell/internal/front/route"
+	"tidewell/internal/store/group"
+)
+
+const undoCreateCall = "api.undo-create"
+
+// undoCreate takes back the name and the log after a first deploy has failed.
+func (a *API) undoCreate(ctx context.Context, id app.ID) {
+	ctx, cancel := outlastingClient(ctx)
+	defer cancel()
+	destroyed, err := a.Stacks.DestroyIfNeverDeployed(ctx, id)
+	if destroyed {
+		failpoint.Hit("deploy.undone")
+		err = a.freeNames(ctx, id)
+	}
+	if err != nil {
+		a.Logger.Warn("app was not removed after its first deploy failed", "stack", id, "error", err)
+	}
+}
+
+// undoCreateAtHome is for a first deploy that its client has left, perhaps before the home began it.
+// If the home did begin, it undoes the deploy itself, and this does nothing.
+func (a *API) undoCreateAtHome(call stackCall) {
+	ctx, cancel := outlastingClient(call.Context())
+	defer cancel()
+	call.Request = call.WithContext(ctx)
+	home, err := a.findHome(&call)
+	if err == nil {
+		_, err = peer.Call[struct{}](ctx, a.peers, home, undoCreateCall, call.id)
+	}
+	if err != nil && !errors.Is(err, route.ErrNoApp) {
+		a.Logger.Warn("app may be left of a first deploy that was given up", "stack", call.id, "error", err)
+	}
+}
+
+func (a *API) serveUndoCreate(ctx context.Context, _ peer.ID, id app.ID) (struct{}, error) {
+	a.undoCreate(ctx, id)
+	return struct{}{}, nil
+}
+
+// explainRemoval words the error of a deploy whose app went away before it could begin.
+func explainRemoval(err error) error {
+	if errors.Is(err, route.ErrNoApp) || errors.Is(err, group.ErrGone) {
+		return failure(http.StatusConflict, "an app of this name may just have been removed, as after a failed first deploy; nothing was deployed, so try again (%v)", err)
+	}
+	return err
+}
