@@ -2,6 +2,8 @@ package faults
 
 import (
 	"bufio"
+	"bytes"
+	"context"
 	"syscall"
 	"testing"
 
@@ -54,6 +56,44 @@ func TestAPausedHomeDoesNotUndoAFirstDeployThatHasSinceSucceeded(t *testing.T) {
 	home.Signal(syscall.SIGCONT)
 	require.Error(t, failed())
 	a.writeAndRead(home)
+}
+
+func TestADeployThatMeetsTheUndoingOfAFirstOneSaysToTryAgain(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	home, folder := c.Nodes[0], tallyFolder(t)
+	trap := c.Arm(home, "deploy.undone", "wait")
+	failed := inBackground(c.Command("deploy", "tally", harness.Folder(t, map[string]string{"Procfile": "web: exit 1"}), "--node", home.Name).Run)
+	trap.Await()
+	output, err := c.Command("deploy", "tally", folder).CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(output), "try again")
+	trap.Release()
+	require.Error(t, failed())
+	c.Tidewell("deploy", "tally", folder)
+}
+
+func TestAFirstDeployThatIsGivenUpBeforeItBeginsLeavesNoApp(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	api, home := c.API(c.Nodes[0]), c.Nodes[1]
+	digest, err := api.UploadFolder(c.Context(), tallyFolder(t), nil, nil)
+	require.NoError(t, err)
+	trap := c.Arm(home, "api.at-home", "wait")
+	ctx, leave := context.WithCancel(c.Context())
+	defer leave()
+	left := inBackground(func() error {
+		_, err := api.Deploy(ctx, "tally", client.Change{Code: &client.Code{Bundle: digest, Web: client.Shell("true")}, Home: home.Name}, nil)
+		return err
+	})
+	trap.Await()
+	leave()
+	require.Error(t, left())
+	c.Eventually("the name is free", func() bool {
+		listed, err := c.Command("ls", "--json").Output()
+		return err == nil && !bytes.Contains(listed, []byte("tally"))
+	})
+	trap.Release()
 }
 
 func TestACallEndsWhenItsEntryFallsSilent(t *testing.T) {
