@@ -129,6 +129,7 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [damage-never-rechecked](bug-damage-never-rechecked.md) | A | Replicas that had all been marked as damaged stayed so for good, though their data was whole | Fixed |
 | [destroy-not-fenced](bug-destroy-not-fenced.md) | A | A node that had been paused or cut off could delete a live app from every replica | Fixed |
 | [earlier-release-starts](bug-earlier-release-starts.md) | A | An earlier release started on a folder that a later one had written | Fixed |
+| [heartbeat-wait-harms-sleep](bug-heartbeat-wait-harms-sleep.md) | A | The wait for Sidekiq's heartbeat lost wakes, froze work, and made a stopping node lose caches | Fixed |
 | [waiting-neighbour-is-silent](bug-waiting-neighbour-is-silent.md) | A | A first node on an empty or old disk started alone although a former neighbour was running | Fixed |
 | [shared-app-connections](bug-shared-app-connections.md) | B1 | One user got another's answer, or ran with another's cookie, over a kept connection to the app | Fixed |
 | [backup-beside-freeze](bug-backup-beside-freeze.md) | B2 | A backup of `/data` that met a drain or a stop crashed the node | Fixed |
@@ -160,15 +161,17 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [held-calls-interrupted](bug-held-calls-interrupted.md) | B9 | After a wake, a signal can make a few rare memory calls, such as `mremap` with `MREMAP_DONTUNMAP`, fail with `EINTR` | Partly fixed |
 | [ignored-signal-interrupts](bug-ignored-signal-interrupts.md) | B9 | A signal that an app ignores, such as `SIGCHLD`, could end its `epoll_wait` or cut its write short if it came around a sleep | Fixed |
 | [interrupted-calls](bug-interrupted-calls.md) | B9 | A sleep or a survey makes an `epoll_wait` with a timeout fail with `EINTR` | Partly fixed |
-| [short-transfers](bug-short-transfers.md) | B9 | A sleep can cut short a `MSG_WAITALL` receive that takes control messages in a few rare cases, such as into more than 16 buffers | Partly fixed |
+| [short-transfers](bug-short-transfers.md) | B9 | A sleep can cut short a few rare blocking calls that are half-way: a `MSG_WAITALL` `recvmsg` that takes control messages, `recvmmsg`, and `sendmmsg` on a stream | Partly fixed |
 | [tmp-listing-offsets](bug-tmp-listing-offsets.md) | B9 | A listing of a folder in `/tmp` that is open across a sleep skips and repeats names | Fixed |
 | [child-start-time](bug-child-start-time.md) | B10 | After a wake, `/proc` shows new start times to an app that uses neither Java nor psutil, so code that knows a process by that time takes it for another | Partly fixed |
 | [clock-runs-back](bug-clock-runs-back.md) | B10 | `CLOCK_MONOTONIC` can run backwards across a sleep | Fixed |
+| [finisher-stops-unwinding](bug-finisher-stops-unwinding.md) | B10 | A thread that was half-way through a blocking write or receive at a sleep runs no C++ destructors if it is cancelled before that call ends | Open |
+| [finisher-takes-reset](bug-finisher-takes-reset.md) | B10 | A `MSG_WAITALL` receive that was half-way at a sleep can take a TCP reset for a clean end, if its socket has `SO_RCVLOWAT` or it has just filled one buffer of several | Partly fixed |
 | [fork-splits-discard](bug-fork-splits-discard.md) | B10 | After a wake, a child that is forked during another thread's `MADV_DONTNEED` of several mappings can find only some of them emptied | Open |
 | [memfd-seals](bug-memfd-seals.md) | B10 | A memfd made with `MFD_NOEXEC_SEAL` is read-only after a wake | Fixed |
 | [mremap-after-wake](bug-mremap-after-wake.md) | B10 | `mremap` fails with `EFAULT` on a range of which one part was mapped before a sleep and another after it | Partly fixed |
 | [node-clock-fix-dropped](bug-node-clock-fix-dropped.md) | B10 | A `Procfile` line that contains `-permission` makes Node's `performance` clock fall behind at every sleep | Fixed |
-| [pause-lifts-call-mask](bug-pause-lifts-call-mask.md) | B10 | When the node paused an app, a signal that only the mask of an `epoll_pwait` blocked ran its handler; and at a wake an ignored signal could end such a call | Fixed |
+| [pause-lifts-call-mask](bug-pause-lifts-call-mask.md) | B10 | When the node pauses an app, a signal that only the mask of an `epoll_pwait`, `ppoll`, `pselect` or `sigsuspend` blocks runs its handler; and at a wake an ignored signal can end such an `epoll_pwait` | Open |
 | [pi-mutex-aborts](bug-pi-mutex-aborts.md) | B10 | An app with a thread that waits for a priority-inheriting mutex aborts at its wake | Fixed |
 | [signal-at-wake](bug-signal-at-wake.md) | B10 | A signal that arrives as an app wakes does not end the `pause()` that it waits in | Fixed |
 | [small-state-lost](bug-small-state-lost.md) | B10 | A sleep loses some rarely used state of locks, pipes, sockets, timers and System V objects | Fixed |
@@ -206,11 +209,13 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [dotted-variable-dropped](bug-dotted-variable-dropped.md) | B | A variable with a dot in its name was dropped in silence by the shell that starts the app | Fixed |
 | [early-answer-breaks-next](bug-early-answer-breaks-next.md) | B | The request after an upload that was answered early got no answer | Fixed |
 | [env-list-reads-back](bug-env-list-reads-back.md) | B | What `env list` printed did not always read back as the same variables | Fixed |
+| [first-node-loses-key](bug-first-node-loses-key.md) | B | A node without `--join` that loses its disk and its key, and starts while no neighbour can reach it, answers 404 for every app until it is given the cluster's key | Partly fixed |
 | [goodbye-is-cut](bug-goodbye-is-cut.md) | B | What an app sent on an upgraded connection as it was stopped was cut by a reset | Fixed |
 | [ignored-files-uploaded](bug-ignored-files-uploaded.md) | B | Patterns in `.tidewellignore` uploaded files that git would leave out, and left out some that it would keep | Fixed |
 | [image-files-hidden](bug-image-files-hidden.md) | B | An image's files in `/tmp` are hidden from its app, as are those in `/data` if the app exists already, and `deploy` only says so | Partly fixed |
 | [old-node-misreads-image](bug-old-node-misreads-image.md) | B | During an upgrade, an old node woke a new image wrongly | Fixed |
 | [refused-write-readable](bug-refused-write-readable.md) | B | On a busy node, a write that a full volume had refused could still be read | Fixed |
+| [release-command-files-lost](bug-release-command-files-lost.md) | B | A release could outlast the files that its release command had written | Fixed |
 | [rolled-back-node-founds](bug-rolled-back-node-founds.md) | B | A first node on an old copy of its disk could found a second cluster, just after its neighbours had found it out | Fixed |
 | [shell-line-rewritten](bug-shell-line-rewritten.md) | B | The `exec` that the platform puts before a plain command changed what some lines did | Fixed |
 | [drained-node-not-retired](bug-drained-node-not-retired.md) | C1 | Drained nodes that are stopped at once stay listed as down, and after a large shrink no remaining node can restart | Fixed |
@@ -266,10 +271,12 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [past-wake-time](bug-past-wake-time.md) | C8 | A move or sleep while a job is due can leave the stack asleep for good with its jobs unrun | Fixed |
 | [queues-misread](bug-queues-misread.md) | C8 | Jobs are misread from the queues, and are frozen or never woken for | Fixed |
 | [renewal-drops-wake](bug-renewal-drops-wake.md) | C8 | A renewal after a package update forgets the app's `wake-at` | Fixed |
+| [restart-skips-schedule](bug-restart-skips-schedule.md) | C8 | A restart of all of a stack's nodes across a due time lost that scheduled call | Fixed |
+| [schedule-meets-https-redirect](bug-schedule-meets-https-redirect.md) | C8 | An app that insists on HTTPS never ran its scheduled jobs | Fixed |
 | [schedule-path](bug-schedule-path.md) | C8 | A schedule whose path is no valid URL is accepted and never called | Fixed |
 | [scheduled-call-cut](bug-scheduled-call-cut.md) | C8 | A scheduled call is cut after 15 minutes, and its work is frozen | Fixed |
 | [second-sidekiq-hides-job](bug-second-sidekiq-hides-job.md) | C8 | After a long sleep, one Sidekiq's heartbeat could hide the job of another | Fixed |
-| [sidekiq-job-hidden](bug-sidekiq-job-hidden.md) | C8 | Beside another worker that waited in `BRPOP` or `BLMOVE`, a Sidekiq job was frozen with no wake | Fixed |
+| [sidekiq-job-hidden](bug-sidekiq-job-hidden.md) | C8 | Beside another worker that waits in `BRPOP` or `BLMOVE`, a Sidekiq job that began in the last 10 s can be frozen with no wake | Partly fixed |
 | [wake-given-up](bug-wake-given-up.md) | C8 | A timed wake that falls into an outage of over 5 minutes never comes | Fixed |
 | [work-looks-idle](bug-work-looks-idle.md) | C8 | A worker that uses short connections, asynchronous commits or short-lived children is frozen as idle | Fixed |
 | [boots-without-pause](bug-boots-without-pause.md) | C9 | An app that could not start was booted four times a second | Fixed |
@@ -314,25 +321,33 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [backup-fails-on-later-postgres](bug-backup-fails-on-later-postgres.md) | C | On PostgreSQL 17, backups failed at `transaction_timeout`, and on a node that had started with 15 | Fixed |
 | [backup-needs-free-connection](bug-backup-needs-free-connection.md) | C | An app that held every connection to its database could be neither backed up nor restored | Fixed |
 | [certificate-lock](bug-certificate-lock.md) | C | A node that died while it renewed a certificate left the name without HTTPS for two minutes | Fixed |
+| [command-outlives-caller](bug-command-outlives-caller.md) | C | Through a second node, a command with unread input outlived its caller by up to an hour | Fixed |
 | [crowded-node-fails-backups](bug-crowded-node-fails-backups.md) | C | Every backup on a node fails while its disk is within about 300 MiB of making some app's volume full | Partly fixed |
+| [cut-first-deploy-keeps-name](bug-cut-first-deploy-keeps-name.md) | C | A first deploy whose client left at once left an empty app at `v0` | Fixed |
 | [cut-off-home-unaware](bug-cut-off-home-unaware.md) | C | A home that was cut off held its open requests, and ran on, for as long as they were quiet | Fixed |
 | [dashboard-moves-selection](bug-dashboard-moves-selection.md) | C | The dashboard lost or moved a selection in the log when lines that had come together scrolled away | Fixed |
 | [deleted-data-keeps-room](bug-deleted-data-keeps-room.md) | C | What an awake app had deleted stayed on its replicas' disks | Fixed |
+| [deploy-meets-undo](bug-deploy-meets-undo.md) | C | A first deploy that was repeated at once was told that there is no such app | Fixed |
+| [domain-listed-not-served](bug-domain-listed-not-served.md) | C | `domains list` kept a domain that was not served, or was another app's | Fixed |
+| [drain-cuts-build](bug-drain-cuts-build.md) | C | A drain or a stop fails a deploy that is still building after 10 s, though deploys are to get 30 s | Open |
 | [expired-own-certificate](bug-expired-own-certificate.md) | C | An expired certificate of the operator's was served although a valid one had been given | Fixed |
 | [failed-commit-leaves-cluster](bug-failed-commit-leaves-cluster.md) | C | A restore that failed at its commit left the database over its quota | Fixed |
 | [four-voters-lose-zone](bug-four-voters-lose-zone.md) | C | A move that gave way left an app's quorum to one zone | Fixed |
 | [grant-fails-backup](bug-grant-fails-backup.md) | C | A backup fails if `GRANT` or `REVOKE` is run on a schema during each of its three dumps | Partly fixed |
 | [h2-answer-ends-late](bug-h2-answer-ends-late.md) | C | A response to an open HTTP/2 request ended 30 s after the app had closed | Fixed |
 | [h2-answer-waits-for-upload](bug-h2-answer-waits-for-upload.md) | C | Over HTTP/2, an answer below 300 does not end while the app keeps its connection and has stopped reading the upload | Open |
-| [h2-tail-is-cut](bug-h2-tail-is-cut.md) | C | A slow HTTP/2 client lost the end of a download after two minutes | Fixed |
+| [h2-tail-is-cut](bug-h2-tail-is-cut.md) | C | An HTTP/2 client that needs over two minutes to read what is already in its own socket can fail before the end of a download | Partly fixed |
 | [http10-over-tls](bug-http10-over-tls.md) | C | `curl --http1.0` could not connect over HTTPS | Fixed |
 | [hyphens-get-no-certificate](bug-hyphens-get-no-certificate.md) | C | An app with a name such as `my--shop` was deployed, and never got a certificate | Fixed |
+| [idle-device-taken](bug-idle-device-taken.md) | C | An app with an SQLite database boots at its next wake if another program, such as `mount -o loop`, takes its loop device just after a sleep | Open |
 | [joining-node-drops-upload](bug-joining-node-drops-upload.md) | C | A node that waited for its cluster reset large uploads, and did not answer HTTP/2 without TLS | Fixed |
 | [joining-node-speaks-no-tls](bug-joining-node-speaks-no-tls.md) | C | A node that waits for its cluster, or has no quorum, fails the handshake, where it should answer 503, for a name whose issued certificate it has never served | Partly fixed |
 | [lone-node-ignores-its-copy](bug-lone-node-ignores-its-copy.md) | C | Without a quorum, a node failed the handshake though it had a copy of the certificate | Fixed |
 | [missing-workdir](bug-missing-workdir.md) | C | An image whose `WORKDIR` is below `/tmp`, or is a folder that the app's own `/data` lacks, does not start | Partly fixed |
 | [own-postgres-folder](bug-own-postgres-folder.md) | C | A PostgreSQL of one's own in a folder such as `/opt/postgresql-17` did not boot | Fixed |
+| [pause-in-save-kills](bug-pause-in-save-kills.md) | C | A node that was paused for 20 s in the middle of a sleep killed the part that it was saving | Fixed |
 | [rebalance-ends-commands](bug-rebalance-ends-commands.md) | C | A move that only evened out load ended a command, a migration, a backup or a restore after 30 s | Fixed |
+| [recover-after-remove](bug-recover-after-remove.md) | C | `recover` through another node, straight after `remove`, said that the removed nodes must be removed | Fixed |
 | [restore-locked-out](bug-restore-locked-out.md) | C | A restore could not replace a database that let nobody in | Fixed |
 | [restore-needs-old-database](bug-restore-needs-old-database.md) | C | A restore could not replace a database that did not start | Fixed |
 | [run-under-nohup](bug-run-under-nohup.md) | C | `nohup tidewell run` from a terminal failed with "bad file descriptor" | Fixed |
@@ -340,8 +355,10 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [stat-reads-escape-cpus](bug-stat-reads-escape-cpus.md) | C | After a wake, an app with Java or psutil that keeps reading `/proc/PID/stat` costs its node processor time outside the app's `--cpus` | Open |
 | [stopping-node-blames-directory](bug-stopping-node-blames-directory.md) | C | Verbs that were sent to a stopping node said that the directory had no quorum | Fixed |
 | [stopping-node-says-canceled](bug-stopping-node-says-canceled.md) | C | A deploy through a node that is exiting fails with only "context canceled" | Fixed |
+| [supervisor-uses-apps-variables](bug-supervisor-uses-apps-variables.md) | C | The workers' supervisor depended on the app's `PATH`, and overwrote some of its variables | Fixed |
 | [takeover-loses-device](bug-takeover-loses-device.md) | C | Where nodes share a machine, an app that was taken over booted after its next sleep if it had a file open in `/data` | Fixed |
 | [traffic-takes-high-ports](bug-traffic-takes-high-ports.md) | C | After heavy traffic, a new version could not listen on a port above 32767 | Fixed |
 | [trial-crowds-volumes](bug-trial-crowds-volumes.md) | C | One app's backup made another app's writes fail for lack of disk | Fixed |
 | [unread-upload-hangs-answer](bug-unread-upload-hangs-answer.md) | C | A chunked answer never ended if the app had stopped reading the upload | Fixed |
 | [verbs-need-current-files](bug-verbs-need-current-files.md) | C | If the current release's files were lost, a deploy, a rollback, a backup and `psql` all failed | Fixed |
+| [worker-ignores-interrupt](bug-worker-ignores-interrupt.md) | C | Workers start with SIGINT and SIGQUIT ignored, so these do nothing to one that sets no handler itself | Open |
