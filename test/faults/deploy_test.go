@@ -26,5 +26,5 @@ func TestAReleaseDoesNotOutlastTheFilesOfItsReleaseCommand(t *testing.T) {
 	const procfile = "web: node -e 'http.createServer().listen(process.env.PORT)'\nrelease: echo second >/data/schema"
 	c.Deploy(a.name, harness.Folder(t, map[string]string{"Procfile": procfile}))
 	require.True(t, trap.Fired())
-	require.Equal(t, "second\n", c.Tidewell("run", a.name, "cat", "/data/schema"))
+	require.Equal(t, "second", c.Tidewell("run", a.name, "cat", "/data/schema"))
 }
