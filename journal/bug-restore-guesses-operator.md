@@ -13,7 +13,7 @@ A materialized view whose function catches errors, and reads a later view, held 
 The trial compares each definition that has an unspelled comparison with that list. If it differs, the trial tries the empty path, the app's with every schema that has an `=`, and each such schema alone.
 What worked is saved in `search-paths.json`, with the path that served for the rest. If nothing works, the backup fails and names the definition, as when one schema has two `=` and it must find only one.
 
-**Fix for views.** If the app has a function with an exception handler, each view that calls the app's functions is filled again once all have rows. Its locks then show which views it read, and it is filled again whenever one of those was.
+**Fix for views.** If the app has a function with an exception handler, each view that calls the app's functions is filled again once all have rows. Its locks and [scans](bug-restore-misses-caught-read.md) then show which views it read, and it is filled again whenever one of those was.
 
 | Dropped | Why |
 |---|---|
@@ -28,6 +28,6 @@ Fifteen files of PostgreSQL's regression suite were backed up with `citext` for 
 The new query runs under the app's settings. Its first draft had a backslash, and failed every backup with `standard_conforming_strings = off`; a test now has that.
 
 **Cost.** A backup may have a fourth file, and `/restore` has a new parameter; `5369cf9` ignores both. One more read of the catalog for each dump, and one for each such definition in the trial.
-Those views take twice as long to restore, or longer if they read each other.
+Those views take twice as long to restore, or longer if they read each other. The first version [cost much more](bug-trial-slow-with-many-views.md).
 
 **Tests.** `TestARestoreComparesAsTheDumpedDatabaseDid` and `TestARestoreFillsAViewAfterThoseThatItsFunctionReadsInSilence` in `internal/host`, and `TestWhatIsSavedRestores/answers` in `test/e2e`.

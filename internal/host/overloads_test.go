@@ -2,11 +2,16 @@ package host
 
 import (
 	"bytes"
+	"fmt"
 	"io"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/app"
+	"tidewell/internal/host/pgdump"
 )
 
 // appsDefinitions lists what the app has defined, as it is printed and by the functions and operators that it has found.
@@ -121,4 +126,31 @@ func TestARestoreComparesAsTheDumpedDatabaseDid(t *testing.T) {
 		CREATE FUNCTION alike(id, id) RETURNS bool IMMUTABLE RETURN true; CREATE OPERATOR "off path".= (LEFTARG = id, RIGHTARG = id, FUNCTION = alike)`)
 	_, err = s.DumpDatabase(s.context(), io.Discard, io.Discard)
 	require.ErrorContains(t, err, "public.torn would compare with another operator", "no path has one of its = without the other")
+}
+
+// A wide view's tree is stored out of line, so each reading of it is counted as a scan.
+func TestATrialChecksADefinitionWithoutReadingTheEarlierOnes(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	const earlier = 20
+	const noteReads = `SELECT pg_stat_force_next_flush();
+		INSERT INTO public.reads SELECT pg_stat_get_numscans(indexrelid) FROM pg_index JOIN pg_class c ON indrelid = reltoastrelid WHERE c.oid = 'pg_rewrite'::regclass;`
+	script := "SELECT pg_catalog.set_config('search_path', '', false);\nCREATE EXTENSION citext SCHEMA public; CREATE TABLE public.reads (n bigint);"
+	for i := range earlier {
+		script += fmt.Sprintf("CREATE VIEW public.wide%d AS SELECT ARRAY[%s];", i, strings.Repeat("random() + 1, ", 1000)+"0")
+	}
+	script += noteReads + "CREATE VIEW public.checked AS SELECT NULLIF(n, 0) FROM public.reads;" + noteReads + "\n--\n-- PostgreSQL database dump complete\n--\n"
+
+	conn, err := s.dialer(app.DB)(s.context(), "tcp", "")
+	require.NoError(t, err)
+	defer conn.Close()
+	loader, err := pgdump.NewLoader(s.context(), conn, "app", "app", io.Discard)
+	require.NoError(t, err)
+	paths := map[string]string{}
+	loader.Expect(map[string]string{}, paths)
+	require.NoError(t, loader.Load(s.context(), strings.NewReader(script)))
+	require.NotEmpty(t, paths, "the last view was checked")
+	var reads int
+	require.NoError(t, s.database().QueryRow(s.context(), "SELECT max(n) - min(n) FROM reads").Scan(&reads))
+	assert.Less(t, reads, earlier)
 }

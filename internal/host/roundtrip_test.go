@@ -2,6 +2,7 @@ package host
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"testing"
 
@@ -95,4 +96,45 @@ func TestARestoreFillsAViewAfterThoseThatItsFunctionReadsInSilence(t *testing.T)
 	var answer string
 	require.NoError(t, s.database().QueryRow(s.context(), "SELECT concat_ws('|', (TABLE v0), (TABLE v1), (TABLE v2), (TABLE v3))").Scan(&answer))
 	assert.Equal(t, "4|4|3|2", answer)
+}
+
+// While a view is still empty, a lookup in it raises an error, and so keeps no lock on it.
+func TestARestoreFillsAViewAfterOneInWhichItsLookupFailed(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	_, err := s.database().Exec(s.context(), `CREATE FUNCTION above(number int) RETURNS int LANGUAGE plpgsql SET enable_seqscan = off AS
+			'DECLARE n int; BEGIN EXECUTE format(''SELECT n FROM v%s WHERE n > 0'', number) INTO STRICT n; RETURN n + 1; EXCEPTION WHEN others THEN RETURN -9; END';
+		CREATE MATERIALIZED VIEW v4 AS SELECT 1 AS n; CREATE MATERIALIZED VIEW v3 AS SELECT above(4) AS n;
+		CREATE MATERIALIZED VIEW v2 AS SELECT above(3) AS n; CREATE INDEX ON v2 (n);
+		CREATE MATERIALIZED VIEW v1 AS SELECT above(2) AS n; CREATE MATERIALIZED VIEW v0 AS SELECT above(1) AS n`)
+	require.NoError(t, err)
+	var dump bytes.Buffer
+	_, err = s.DumpDatabase(s.context(), &dump, io.Discard)
+	require.NoError(t, err)
+	require.NoError(t, s.LoadBackup(s.context(), backupOf(&dump, 0, io.Discard)))
+	var answer string
+	require.NoError(t, s.database().QueryRow(s.context(), "SELECT concat_ws('|', (TABLE v0), (TABLE v1), (TABLE v2), (TABLE v3))").Scan(&answer))
+	assert.Equal(t, "5|4|3|2", answer)
+}
+
+func TestViewsThatReadEachOtherAreNotFilledAgainForEachUnrelatedOne(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	const unrelated = 20
+	schema := `CREATE SEQUENCE fills; CREATE FUNCTION rows_of_b() RETURNS int LANGUAGE plpgsql AS
+			'BEGIN PERFORM nextval(''fills''); RETURN (SELECT count(*) FROM b); EXCEPTION WHEN others THEN RETURN 0; END';
+		CREATE MATERIALIZED VIEW a AS SELECT rows_of_b(); CREATE MATERIALIZED VIEW b AS TABLE a;`
+	for i := range unrelated {
+		schema += fmt.Sprintf("CREATE MATERIALIZED VIEW m%d AS SELECT 1;", i)
+	}
+	_, err := s.database().Exec(s.context(), schema)
+	require.NoError(t, err)
+	var dump bytes.Buffer
+	_, err = s.DumpDatabase(s.context(), &dump, io.Discard)
+	require.NoError(t, err)
+	require.NoError(t, s.LoadBackup(s.context(), backupOf(&dump, 0, io.Discard)))
+	var rows, fills int
+	require.NoError(t, s.database().QueryRow(s.context(), "SELECT (TABLE b), last_value FROM fills").Scan(&rows, &fills))
+	assert.Equal(t, 1, rows)
+	assert.Less(t, fills, unrelated)
 }

@@ -12,11 +12,9 @@ import (
 // So a backup's trial is told what the dumped database has. Where the guess is wrong it looks for
 // a path that gives the same, and that travels with the backup.
 
-// comparisonsOf lists, for each definition with an operator, those of the app's that it compares with.
-// Of a definition that is inherited, own is false.
-const comparisonsOf = `
-WITH operators AS (SELECT oid FROM pg_operator WHERE oid >= 16384 AND oprname IN ('=', '<>', '<', '<=', '>', '>=')),
-trees (made, own, name, tree) AS (
+// parseTrees lists every definition. Of one that is inherited, own is false.
+const parseTrees = `
+WITH trees (made, own, name, tree) AS (
 	SELECT xmin, true, format('rule %I on %s', rulename, ev_class::regclass), concat(ev_qual, ev_action) FROM pg_rewrite WHERE oid >= 16384
 	UNION ALL SELECT xmin, conislocal, format('constraint %I on %s', conname, coalesce(nullif(conrelid, 0)::regclass::text, contypid::regtype::text)), conbin::text
 		FROM pg_constraint WHERE oid >= 16384
@@ -28,18 +26,25 @@ trees (made, own, name, tree) AS (
 	UNION ALL SELECT xmin, tgparentid = 0, format('trigger %I on %s', tgname, tgrelid::regclass), tgqual::text FROM pg_trigger
 	UNION ALL SELECT xmin, true, 'function ' || oid::regprocedure, concat(proargdefaults, prosqlbody) FROM pg_proc WHERE oid >= 16384
 	UNION ALL SELECT xmin, true, 'domain ' || oid::regtype, typdefaultbin::text FROM pg_type WHERE oid >= 16384
-	UNION ALL SELECT xmin, true, format('statistics %s.%I', stxnamespace::regnamespace, stxname), stxexprs::text FROM pg_statistic_ext),
-comparisons AS (SELECT made, own, name, (
+	UNION ALL SELECT xmin, true, format('statistics %s.%I', stxnamespace::regnamespace, stxname), stxexprs::text FROM pg_statistic_ext),`
+
+// comparisonsOfChosen lists, for each chosen definition with an operator, those of the app's that it compares with.
+const comparisonsOfChosen = `
+operators AS (SELECT oid FROM pg_operator WHERE oid >= 16384 AND oprname IN ('=', '<>', '<', '<=', '>', '>=')),
+comparisons AS (SELECT name, (
 		SELECT string_agg(oid::regoperator::text, ' ' ORDER BY oid::regoperator::text COLLATE "C")
 		FROM regexp_matches(tree COLLATE "C", ':opnos? (?:[(]o )?([0-9 ]*[0-9])', 'g') found, unnest(string_to_array(found[1], ' ')::oid[]) used (oid)
 		WHERE oid IN (TABLE operators)) AS operators
-	FROM trees WHERE strpos(tree COLLATE "C", ':opno') > 0 AND EXISTS (TABLE operators))`
+	FROM chosen WHERE strpos(tree COLLATE "C", ':opno') > 0 AND EXISTS (TABLE operators))`
 
 // ListComparisons is the query whose answer, as JSON, is for Expect. It needs a search path without the app's schemas.
-const ListComparisons = comparisonsOf + `SELECT coalesce(jsonb_object_agg(name, operators), '{}') FROM comparisons WHERE operators IS NOT NULL`
+const ListComparisons = parseTrees + `chosen AS (TABLE trees),` + comparisonsOfChosen +
+	`SELECT coalesce(jsonb_object_agg(name, operators), '{}') FROM comparisons WHERE operators IS NOT NULL`
 
 const (
-	comparisonsOfTransaction = comparisonsOf + `SELECT name, operators FROM comparisons WHERE own AND made = pg_current_xact_id()::xid`
+	// Without OFFSET 0 the planner unpacks every tree before it looks at who made it.
+	comparisonsOfTransaction = parseTrees + `chosen AS (SELECT name, tree FROM trees WHERE own AND made = pg_current_xact_id()::xid OFFSET 0),` +
+		comparisonsOfChosen + `TABLE comparisons`
 	// otherPaths are the empty one, the app's with every schema that has an =, and each of those alone.
 	otherPaths = `WITH schemas (name) AS (SELECT DISTINCT oprnamespace::regnamespace::text FROM pg_catalog.pg_operator WHERE oid >= 16384 AND oprname = '=')
 		SELECT path FROM (SELECT 1, '' UNION ALL SELECT 2, concat_ws(', ', current_setting('search_path'), string_agg(name, ', ' ORDER BY name)) FROM schemas

@@ -7,16 +7,27 @@ import (
 )
 
 // A function that catches errors hides that it has read a materialized view which was not filled yet. So the views that may
-// have called one are filled again once all have rows. Their locks then show what they read, and so what must follow what.
+// have called one are filled again once all have rows. Their locks and scans then show what they read, and so what must follow what.
 
-// lockedViews lists the filled views that this transaction has used, whether each is the one that is named, and whether an error may have been hidden.
-const lockedViews = `
-WITH locked AS (SELECT relation FROM pg_catalog.pg_locks WHERE pid = pg_catalog.pg_backend_pid())
+const (
+	lockedRelations = `SELECT relation FROM pg_catalog.pg_locks WHERE pid = pg_catalog.pg_backend_pid()`
+
+	// A caught error frees the locks of its block, but its scans stay counted. The counts may include earlier transactions.
+	scanCounts = `(SELECT c.oid, pg_catalog.concat(part, ':', scans) FROM pg_catalog.pg_class c LEFT JOIN pg_catalog.pg_index ON indrelid = c.oid,
+		pg_catalog.unnest(ARRAY[c.oid, indexrelid]) part, pg_catalog.pg_stat_get_xact_numscans(part) scans WHERE relkind = 'm' AND scans > 0) counts (relation, mark)`
+	noteScans       = `SELECT pg_catalog.set_config('tidewell.scans', ARRAY(SELECT mark FROM ` + scanCounts + `)::pg_catalog.text, true) IS NULL;`
+	lockedOrScanned = lockedRelations + ` UNION SELECT relation FROM ` + scanCounts +
+		` WHERE mark NOT IN (SELECT pg_catalog.unnest(pg_catalog.current_setting('tidewell.scans')::pg_catalog.text[]))`
+)
+
+// usedViews lists the filled views that this transaction has used, whether each is the one that is named, and whether an error may have been hidden.
+const usedViews = `
+WITH used AS (%s)
 SELECT relnamespace::regnamespace || '.' || pg_catalog.quote_ident(relname), oid = pg_catalog.to_regclass(%s),
 	EXISTS (SELECT FROM pg_catalog.pg_rewrite r JOIN pg_catalog.pg_depend ON (classid, objid) = (r.tableoid, r.oid)
-		WHERE ev_class IN (TABLE locked) AND refclassid IN ('pg_catalog.pg_proc'::regclass, 'pg_catalog.pg_operator'::regclass))
+		WHERE ev_class IN (TABLE used) AND refclassid IN ('pg_catalog.pg_proc'::regclass, 'pg_catalog.pg_operator'::regclass))
 	AND EXISTS (SELECT FROM pg_catalog.pg_proc WHERE pg_catalog.pg_get_userbyid(proowner) = current_user AND prosrc ~* E'\\mexception(\\s|--[^\\n]*|/\\*.*\\*/)+when\\M')
-FROM pg_catalog.pg_class WHERE oid IN (TABLE locked) AND relkind = 'm' AND relispopulated`
+FROM pg_catalog.pg_class WHERE oid IN (TABLE used) AND relkind = 'm' AND relispopulated`
 
 type filledView struct {
 	name    string
@@ -26,7 +37,11 @@ type filledView struct {
 
 // fill runs a REFRESH behind a prefix, and moves its view to the end of l.views.
 func (l *Loader) fill(ctx context.Context, prefix, statement string, first bool) error {
-	rows, err := l.query(ctx, prefix+statement+fmt.Sprintf(lockedViews, literal(refreshes.FindStringSubmatch(statement)[1])), 3)
+	used := lockedRelations
+	if !first {
+		prefix, used = prefix+noteScans, lockedOrScanned
+	}
+	rows, err := l.query(ctx, prefix+statement+fmt.Sprintf(usedViews, used, literal(refreshes.FindStringSubmatch(statement)[1])), 3)
 	var view filledView
 	for _, row := range rows {
 		if row[1] == "t" {
@@ -52,13 +67,14 @@ func (l *Loader) isStale(name string) bool {
 	return l.views[at].doubted || slices.ContainsFunc(l.views[at:], func(later filledView) bool { return slices.Contains(l.views[at].read, later.name) })
 }
 
-// refillStale takes a round for each view at most, since views may read each other.
+// refillStale takes a round for each view that was ever stale, and one more at most, since views may read each other.
 func (l *Loader) refillStale(ctx context.Context) error {
-	for range len(l.views) {
+	refilled := map[string]bool{}
+	for round := 0; round <= len(refilled); round++ {
 		settled := true
 		for _, view := range slices.Clone(l.views) {
 			if l.isStale(view.name) {
-				settled = false
+				settled, refilled[view.name] = false, true
 				if err := l.refill(ctx, view.name); err != nil {
 					return fmt.Errorf("fill %s again: %w", view.name, explain(err))
 				}
