@@ -1,8 +1,8 @@
 # A backup took many times as long with many views, or with two materialized views that read each other
 
-Status: fixed. Rank C.
+Status: fixed. Rank C. It was never released.
 
-**Found by** a tester of [the fix that brought both](bug-restore-guesses-operator.md), a model. No release has them.
+**Found by** a tester of [the fix that brought both](bug-restore-guesses-operator.md), a model.
 
 **How it showed.** With `citext` installed, 375 views with `NULLIF` took 5.7 s to back up and 1,500 took 67 s; before that fix, 2.4 s and 9 s.
 Two materialized views that read each other, beside 150 unrelated ones, took 12 s in place of 2.5 s.
