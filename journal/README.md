@@ -153,6 +153,7 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [generated-behind-row-security](bug-generated-behind-row-security.md) | B8 | With forced row security, a backup was saved whose restore changed a generated column | Fixed |
 | [restore-changes-answers](bug-restore-changes-answers.md) | B8 | After a restore, views, checks and indexes gave other answers | Fixed |
 | [restore-guesses-operator](bug-restore-guesses-operator.md) | B8 | A restore picked another `=` for `JOIN ... USING` and the like, and filled a materialized view too early | Fixed |
+| [restore-misses-caught-read](bug-restore-misses-caught-read.md) | B8 | A restored materialized view held its function's fallback, if the error came from a lookup in another view | Fixed |
 | [restore-moves-check](bug-restore-moves-check.md) | B8 | A restore moved the time in a `CHECK` by three and a half hours | Fixed |
 | [closed-connection-bytes](bug-closed-connection-bytes.md) | B9 | A loopback connection whose far end had closed lost bytes and its port numbers over a sleep | Fixed |
 | [connect-repeated](bug-connect-repeated.md) | B9 | A blocking `connect` that a sleep interrupts fails with `EISCONN` after the wake | Fixed |
@@ -166,7 +167,7 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [child-start-time](bug-child-start-time.md) | B10 | After a wake, `/proc` shows new start times to an app that uses neither Java nor psutil, so code that knows a process by that time takes it for another | Partly fixed |
 | [clock-runs-back](bug-clock-runs-back.md) | B10 | `CLOCK_MONOTONIC` can run backwards across a sleep | Fixed |
 | [finisher-stops-unwinding](bug-finisher-stops-unwinding.md) | B10 | A thread that was half-way through a blocking write or receive at a sleep runs no C++ destructors if it is cancelled before that call ends | Open |
-| [finisher-takes-reset](bug-finisher-takes-reset.md) | B10 | A `MSG_WAITALL` receive that was half-way at a sleep can take a TCP reset for a clean end, if its socket has `SO_RCVLOWAT` or it has just filled one buffer of several | Partly fixed |
+| [finisher-takes-reset](bug-finisher-takes-reset.md) | B10 | If a TCP peer resets a blocking transfer that was half-way at a sleep, the next read finds a clean end instead of the reset, and the next write raises `SIGPIPE` | Open |
 | [fork-splits-discard](bug-fork-splits-discard.md) | B10 | After a wake, a child that is forked during another thread's `MADV_DONTNEED` of several mappings can find only some of them emptied | Open |
 | [memfd-seals](bug-memfd-seals.md) | B10 | A memfd made with `MFD_NOEXEC_SEAL` is read-only after a wake | Fixed |
 | [mremap-after-wake](bug-mremap-after-wake.md) | B10 | `mremap` fails with `EFAULT` on a range of which one part was mapped before a sleep and another after it | Partly fixed |
@@ -271,7 +272,7 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [past-wake-time](bug-past-wake-time.md) | C8 | A move or sleep while a job is due can leave the stack asleep for good with its jobs unrun | Fixed |
 | [queues-misread](bug-queues-misread.md) | C8 | Jobs are misread from the queues, and are frozen or never woken for | Fixed |
 | [renewal-drops-wake](bug-renewal-drops-wake.md) | C8 | A renewal after a package update forgets the app's `wake-at` | Fixed |
-| [restart-skips-schedule](bug-restart-skips-schedule.md) | C8 | A restart of all of a stack's nodes across a due time lost that scheduled call | Fixed |
+| [restart-skips-schedule](bug-restart-skips-schedule.md) | C8 | A restart of all of a stack's nodes across a due time loses that scheduled call, with no word in its log | Open |
 | [schedule-meets-https-redirect](bug-schedule-meets-https-redirect.md) | C8 | An app that insists on HTTPS never ran its scheduled jobs | Fixed |
 | [schedule-path](bug-schedule-path.md) | C8 | A schedule whose path is no valid URL is accepted and never called | Fixed |
 | [scheduled-call-cut](bug-scheduled-call-cut.md) | C8 | A scheduled call is cut after 15 minutes, and its work is frozen | Fixed |
@@ -298,6 +299,7 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [slow-takeover](bug-slow-takeover.md) | C9 | A takeover can take longer than the promised 10 s if the other replica has missed a large import, or if kept files must be fetched | Partly fixed |
 | [stale-disk-estimate](bug-stale-disk-estimate.md) | C9 | After one busy moment, wakes could avoid a node for good | Fixed |
 | [stuck-disk-hangs](bug-stuck-disk-hangs.md) | C9 | A request can wait without limit behind two slow disks, or on a stuck read if the app goes on writing to `/data`, or has begun its answer and cannot move | Partly fixed |
+| [two-misses-in-long-run](bug-two-misses-in-long-run.md) | C9 | In half an hour of mixed faults, one held job ran 25 s late, and one request got 502 during `prepare-reboot` | Open |
 | [unanswered-in-chaos](bug-unanswered-in-chaos.md) | C9 | Under mixed faults, requests have gone unanswered for 45 s | Open |
 | [wake-target-missed](bug-wake-target-missed.md) | C9 | Wakes in a storm miss the target of 500 ms at p99, and the target's 1,000 machines have never run | Open |
 | [full-database-stuck](bug-full-database-stuck.md) | C10 | A full database could refuse the `TRUNCATE` or `VACUUM` that would make room | Fixed |
@@ -359,6 +361,7 @@ A "known bug" with a number was on record before testers went through `5369cf9`.
 | [takeover-loses-device](bug-takeover-loses-device.md) | C | Where nodes share a machine, an app that was taken over booted after its next sleep if it had a file open in `/data` | Fixed |
 | [traffic-takes-high-ports](bug-traffic-takes-high-ports.md) | C | After heavy traffic, a new version could not listen on a port above 32767 | Fixed |
 | [trial-crowds-volumes](bug-trial-crowds-volumes.md) | C | One app's backup made another app's writes fail for lack of disk | Fixed |
+| [trial-slow-with-many-views](bug-trial-slow-with-many-views.md) | C | A backup took many times as long with many views, or with two materialized views that read each other | Fixed |
 | [unread-upload-hangs-answer](bug-unread-upload-hangs-answer.md) | C | A chunked answer never ended if the app had stopped reading the upload | Fixed |
 | [verbs-need-current-files](bug-verbs-need-current-files.md) | C | If the current release's files were lost, a deploy, a rollback, a backup and `psql` all failed | Fixed |
 | [worker-ignores-interrupt](bug-worker-ignores-interrupt.md) | C | Workers start with SIGINT and SIGQUIT ignored, so these do nothing to one that sets no handler itself | Open |

@@ -1,28 +1,26 @@
-# A `MSG_WAITALL` receive that was half-way at a sleep can take a TCP reset for a clean end, if its socket has `SO_RCVLOWAT` or it has just filled one buffer of several.
+# If a TCP peer resets a blocking transfer that was half-way at a sleep, the next read finds a clean end instead of the reset, and the next write raises `SIGPIPE`.
 
-Status: partly fixed. Rank B10.
+Status: open. Rank B10.
 
 **Found by** a tester of the engine's fixes, a model. It came with [our fix for short transfers](bug-interrupted-calls.md): `69705a9` has it, and `5369cf9` does not.
 
-**How it showed.** A `recv` with `MSG_WAITALL` had 5 of 10 bytes at a sleep, and then its peer reset. It rightly returned 5, but the next call returned 0, not `ECONNRESET`.
-After a sleep that was called off, a sender's next `write` raised `SIGPIPE` instead, which killed the app.
+**How it shows.** A `recv` with `MSG_WAITALL` has 5 of 10 bytes at the sleep, and after the wake its peer resets. It rightly returns 5, but the next call returns 0, not `ECONNRESET`.
+A sender's next `write` gets `EPIPE` in place of `ECONNRESET`, and `SIGPIPE` kills a program that has left that signal alone, as writing to a peer that has closed would. A sleep that is called off does the same. Every count is true.
 
-**Cause.** A call that has moved something leaves the socket's error for the next. The finisher's call had moved nothing, so it took the error, and then had to return the earlier count.
+**Cause.** A call that has moved something leaves the socket's error for the next. The finisher's call has moved nothing, so it takes the error, and then has to return the earlier count.
+If a byte moves between the wake and the reset, the error stays.
 
-**Fix.** On TCP the finisher first waits in `ppoll`, with the socket's timeout (`engine/capture/transfer_wait.go`). That sees an error and leaves it. The transfer goes on only if it can move a byte or the connection is sound.
-The page has a new address, as its code has changed. An image with the earlier page keeps that one too.
+**Three ways were weighed,** and the last was built and taken out:
 
-**Wrong guesses.**
+| Way | Why not |
+|---|---|
+| Put the error back | No socket option sets it |
+| Return the error instead of the count | A receiver would lose bytes, and a sender might send some twice |
+| Wait in `ppoll` first, which sees an error and leaves it | A blocked `write` holds its file, while `ppoll` goes by the number. When another thread reused that number, the rest went to another connection, which is worse. A spare descriptor would cure that, but the program could see it, and the socket's timeouts would have to be copied too |
 
-- A bare `ppoll`. A blocked `write` holds its file, while `ppoll` goes by the number. In a trial another thread reused the number, and the rest went to another connection. So the finisher compares both ports after the wait.
-- Returning the error in place of the count. A receiver would lose bytes, and a sender might send some twice.
+`fdd74ff` waited in `ppoll`, and compared the socket's ports afterwards. It kept the reset. But a tester, a model, had an app shut down and close such connections and accept new ones: 13 of 20 readers hung for good, on the reused numbers.
+A `sendall` whose socket another thread closed sent 208,330 of 8,000,000 bytes, and its peer saw a clean end. Both are worse than the bug.
 
-**What it could harm.** If another thread closes the descriptor during the wait, the call returns its short count. If the number is reused too, it may first wait until that file is ready or a signal comes, which can be for ever.
-A timeout can be waited twice, once in each call. Tried and right: each kind of transfer on TCP through freezes and sleeps, IPv6, a half-closed socket, last bytes followed at once by a reset, and moves to and from a node of `69705a9`.
-No tester has tried this fix.
+**Why the finisher stays.** Without it every such transfer comes back short, reset or not.
 
-**Cost.** 88 more bytes of the thread's stack, and a few system calls for each TCP transfer that a stop cuts.
-
-**Still open.** With `SO_RCVLOWAT` a `ppoll` might wait for more bytes than are to come, so there is none. Nor is there one before the later buffers of a vector. A reset in the moment between the wait and a send is also taken.
-
-**Tests.** `TestAResetOfATransferThatIsHalfWayIsLeftForTheNextCall` and `TestATransferOnTCPIsFinishedAfterEachFreeze`. `images/reset_reads_as_end.py` in `test/known` shows what is left, and is expected to fail.
+**Test.** `images/reset_reads_as_end.py` in `test/known` is expected to fail.

@@ -1,17 +1,20 @@
-# A restart of all of a stack's nodes across a due time lost that scheduled call
+# A restart of all of a stack's nodes across a due time loses that scheduled call, with no word in its log.
 
-Status: fixed. Rank C8.
+Status: open. Rank C8.
 
 **Found by** the tester of everyday verbs, a model. `5369cf9` has it too.
 
 **How it showed.** The nodes were back 3 s after the due time. No call came, and no log said so. The manual drops only calls that are delayed by over 5 minutes.
 
-**Cause.** A node began with the next full minute, and never looked back.
+**Cause.** A node begins with the next full minute, and never looks back.
 
-**Fix.** When a node first learns of a stack's schedules, it sees to the due times of the last 5 minutes that came after the release was made. The stack's log still lets only one try through.
+**A fix was built, and taken out** (`d02d47b`). When a node first learned of a stack's schedules, it saw to the due times of the last 5 minutes that came after the release was made. A tester, a model, got two calls that nobody had asked for:
 
-**What it could harm.** A node that was away while others made the call can wake the stack once for nothing, before its log has caught up.
+- A node that had been away looked back with its stale release, and the home called the current release's path, for a minute in which the app had no schedule.
+- A release is stamped before its release command and its boot, so a first schedule was called for a time before its deploy had ended.
+
+A wrong call is worse than a missed one. A safe version would have the home check that the release was committed before the due time, which the log does not record.
 
 **A wrong test.** The first one had five due times fire at once, and hung: the simulation cannot pass time while one goroutine waits for another's mutex.
 
-**Test.** `TestANodeThatStartsSeesToADueTimeThatHasJustPassed`.
+**Test.** `test/known/cluster/restart_skips_schedule.py`, expected to fail.

@@ -24,7 +24,7 @@ A tester, a model, then showed that it was worse than a short count:
 | A handler with `SA_RESTART` runs in a `recvmmsg` that has a packet | The call waits on | It has returned the packet |
 | That call's time is up, and a second packet comes | It waits on | It has returned the first |
 | An ICMP error comes | Nobody hears of it | The next call fails with it |
-| A TCP peer resets | [The reset reads as a clean end](bug-finisher-takes-reset.md), as it then did for `recv` | The next call fails with it |
+| A TCP peer resets | [The reset reads as a clean end](bug-finisher-takes-reset.md) | The next call fails with it |
 
 A busy stream still gave short messages in the middle of a batch, about 200 in 150 sleeps against 693 without it.
 A thread in those calls also [could not be unwound](bug-finisher-stops-unwinding.md). A short count is true and loses nothing, so we took the whole change out.

@@ -80,7 +80,7 @@ func (c *Candidate) boot(ctx context.Context, out io.Writer) error {
 		return err
 	}
 	if port, contested := in.contestedPort(network, server.Port); contested {
-		if out != nil {
+		if out != nil && c.release.Version > 1 {
 			fmt.Fprintf(out, "The current version holds port %d, so it stops first. Requests wait for the new one.\n", port)
 		}
 		if err := c.evict(ctx, network); err != nil {

@@ -9,6 +9,7 @@ var bugs = []bug{
 	{"cluster/image_stays_open.py", "bug-image-held.md", race},
 	{"cluster/later_redis_loses_keys.py", "bug-later-redis-loses-keys.md", slow},
 	{"cluster/request_unanswered.py", "bug-unanswered-in-chaos.md", race},
+	{"cluster/restart_skips_schedule.py", "bug-restart-skips-schedule.md", slow},
 	{"cluster/second_cluster_with_new_key.py", "bug-first-node-loses-key.md", slow},
 	{"cluster/seeded_row_missing.py", "bug-missing-row-in-fleet-run.md", race},
 	{"cluster/two_back_after_power_loss.py", "bug-few-nodes-cannot-start.md", slow},

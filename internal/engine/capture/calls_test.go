@@ -81,54 +81,6 @@ func TestAThreadInACallWithItsOwnMaskCanBeUnwoundAfterAWake(t *testing.T) {
 	require.Equal(t, "unwound: 1", part.Ask(""))
 }
 
-func TestAResetOfATransferThatIsHalfWayIsLeftForTheNextCall(t *testing.T) {
-	t.Parallel()
-	program := compile(t, "calls")
-	for _, c := range []struct {
-		kind       string
-		call       int
-		line, want string
-	}{
-		{"write", unix.SYS_WRITE, "reset", "part ECONNRESET"},
-		{"recv", unix.SYS_RECVFROM, "reset", "part ECONNRESET"},
-		{"timed", unix.SYS_RECVFROM, "reset", "part ECONNRESET"},
-		{"recv", unix.SYS_RECVFROM, "rest, then reset", "all ECONNRESET"},
-		{"recv", unix.SYS_RECVFROM, "reuse the number, then reset", "part all"},
-	} {
-		t.Run(c.kind+"/"+c.line, func(t *testing.T) {
-			t.Parallel()
-			part := bootReady(t, program, "broken", c.kind)
-			awaitCall(t, part, c.call)
-			part.Freeze().Thaw()
-			if c.kind != "write" { // a wake may give a sender room
-				part.Cycle()
-			}
-			require.Eventually(t, func() bool {
-				return hasThreadIn(part.Init.PID(), unix.SYS_PPOLL) || hasThreadIn(part.Init.PID(), c.call)
-			}, time.Minute, time.Millisecond)
-			require.Equal(t, c.want, part.Ask(c.line))
-		})
-	}
-}
-
-func TestATransferOnTCPIsFinishedAfterEachFreeze(t *testing.T) {
-	t.Parallel()
-	program := compile(t, "calls")
-	for _, call := range []string{"write", "writev", "send", "sendmsg", "sendfile", "recv", "recvmsg"} {
-		t.Run(call, func(t *testing.T) {
-			t.Parallel()
-			part := bootReady(t, program, "transfer", "tcp", call)
-			for range 6 {
-				for range 5 {
-					part.Freeze().Thaw()
-				}
-				part.Ask("")
-			}
-			require.Equal(t, "moved 3000000, alike: 1", part.Ask(""))
-		})
-	}
-}
-
 func awaitMainCall(t *testing.T, part *capturetest.Part, call int) {
 	require.Eventually(t, func() bool {
 		text, _ := proc.Read(part.Init.PID(), fmt.Sprintf("root/proc/%d/syscall", part.Init.MainPID()))

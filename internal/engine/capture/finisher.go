@@ -12,9 +12,8 @@ import (
 	"tidewell/internal/engine/stub"
 )
 
-// finisherHint is where a process has the finisher, unless that place was taken. It is the tenant's memory like
-// any other, and stays in its images, so the place changes with the code.
-const finisherHint = engineStart - 20*pageBytes
+// finisherHint is where a process has the finisher, unless that place was taken. It is the tenant's memory like any other.
+const finisherHint = engineStart - 16*pageBytes
 
 //nolint:unused // declared for the assembler; only its bytes are used
 func finisher()

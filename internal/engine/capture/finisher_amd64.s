@@ -8,8 +8,6 @@ call:
 	MOVQ  SP, CX
 	TESTQ AX, AX
 	JLE   finish
-	CMPQ  112(CX), $0
-	JNE   waited
 	ADDQ  AX, 0(CX)
 	CMPQ  AX, 8(CX)
 	JNE   finish
@@ -19,55 +17,7 @@ call:
 	MOVQ  32(CX), DX
 	JMP   call
 
-	// The ppoll of a socketWait has ended. Both ends must still have their ports.
-waited:
-	MOVQ $0, 112(CX)
-	MOVL $4, 140(CX)
-	MOVQ 104(CX), DI
-	MOVQ $55, AX     // getsockopt
-	MOVQ $1, SI      // SOL_SOCKET
-	MOVQ $28, DX     // SO_PEERNAME
-	LEAQ 136(CX), R10
-	LEAQ 140(CX), R8
-	SYSCALL
-	MOVQ SP, CX
-	MOVL 136(CX), AX
-	CMPL AX, 128(CX)
-	JNE  finish
-	MOVQ $51, AX     // getsockname
-	MOVQ R10, SI
-	MOVQ R8, DX
-	SYSCALL
-	MOVQ SP, CX
-	MOVL 136(CX), AX
-	CMPL AX, 132(CX)
-	JNE  finish
-
-	// A connection that has failed shows POLLERR and POLLHUP. Only a receiver with bytes to take goes on then.
-	MOVW 126(CX), AX
-	ANDL $0x18, AX
-	CMPL AX, $0x18
-	JNE  first
-	CMPW 124(CX), $1 // POLLIN
-	JNE  finish
-	MOVQ $16, AX     // ioctl
-	MOVQ $0x541b, SI // FIONREAD
-	MOVQ R10, DX
-	SYSCALL
-	MOVQ SP, CX
-	CMPL 136(CX), $0
-	JEQ  finish
-
-first:
-	MOVQ 144(CX), AX
-	MOVQ 152(CX), SI
-	MOVQ 160(CX), DX
-	MOVQ 168(CX), R10
-	MOVQ $0, R8
-	JMP  call
-
 finish:
-	MOVQ 104(CX), DI
 	MOVQ 0(CX), AX
 	MOVQ 48(CX), SI
 	MOVQ 56(CX), DX

@@ -27,9 +27,8 @@ type transferFrame struct {
 	// If the first call moves exactly FirstBytes, a second follows, for the later pieces of a vector.
 	FirstBytes, Second, SecondRsi, SecondRdx uint64
 	// The program's own call.
-	Number, Rsi, Rdx, R10, R8, R9, Rsp, Rip, Rdi uint64
-	Wait                                         socketWait
-	Header                                       messageHeader // for the second call
+	Number, Rsi, Rdx, R10, R8, R9, Rsp, Rip uint64
+	Header                                  messageHeader // for the second call
 }
 
 // messageHeader is a struct msghdr in another process.
@@ -55,7 +54,7 @@ func (s *stopper) finishTransfer(t *tracee) {
 		call.Rsp, call.Rip = frame.Rsp, frame.Rip
 	}
 	frame = transferFrame{
-		Moved: moved, Number: call.Orig_rax, Rsi: call.Rsi, Rdx: call.Rdx, R10: call.R10, R8: call.R8, R9: call.R9, Rsp: call.Rsp, Rip: call.Rip, Rdi: call.Rdi,
+		Moved: moved, Number: call.Orig_rax, Rsi: call.Rsi, Rdx: call.Rdx, R10: call.R10, R8: call.R8, R9: call.R9, Rsp: call.Rsp, Rip: call.Rip,
 	}
 	if !t.waitsForAll(&call) {
 		return
@@ -67,7 +66,6 @@ func (s *stopper) finishTransfer(t *tracee) {
 	if !t.planRest(&call, &frame) {
 		return
 	}
-	t.planWait(&call, &frame)
 	address, err := s.findFinisher(t)
 	if err != nil {
 		return
@@ -106,22 +104,18 @@ func flagsOf(call *unix.PtraceRegs) uint32 {
 
 // waitsForAll reports whether the call, left alone, would have gone on until it had moved everything or failed.
 func (t *tracee) waitsForAll(call *unix.PtraceRegs) bool {
-	info, err := proc.FDInfo(t.tid, int(int32(call.Rdi)))
+	fd := int(int32(call.Rdi))
+	info, err := proc.FDInfo(t.tid, fd)
 	if err != nil || info.Number("flags", 8)&unix.O_NONBLOCK != 0 || flagsOf(call)&^(plainFlags|unix.MSG_PEEK) != 0 {
 		return false
 	}
-	link := t.linkOf(call)
+	link := proc.Path(t.tid, "fd/"+strconv.Itoa(fd))
 	name, _ := os.Readlink(link)
 	if strings.HasPrefix(name, "socket:") {
 		return isStream(link) != (call.Orig_rax == unix.SYS_SENDMMSG) // on a stream its last message may be cut
 	}
 	// A path may be a named pipe's. A file that has taken less than all takes no more.
 	return call.Orig_rax != unix.SYS_SENDFILE && (strings.HasPrefix(name, "pipe:") || strings.HasPrefix(name, "/"))
-}
-
-// linkOf returns the link in /proc of the call's descriptor.
-func (t *tracee) linkOf(call *unix.PtraceRegs) string {
-	return proc.Path(t.tid, "fd/"+strconv.Itoa(int(int32(call.Rdi))))
 }
 
 // isStream takes a socket's link in /proc.

@@ -59,23 +59,15 @@ func New(ctx context.Context, stacks *stack.Manager, domain string) *Scheduler {
 	return s
 }
 
-// Set replaces a stack's schedules by those of its release. For a stack that is new here, as all
-// are after a restart, it also sees to the due times that have just passed.
-func (s *Scheduler) Set(id app.ID, release app.Release) {
+// Set replaces a stack's schedules.
+func (s *Scheduler) Set(id app.ID, schedules []app.Schedule) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if len(release.Schedules) == 0 {
+	if len(schedules) == 0 {
 		delete(s.byStack, id)
-		return
+	} else {
+		s.byStack[id] = schedules
 	}
-	if s.byStack[id] == nil {
-		for due := time.Now().Truncate(time.Minute); due.After(release.Created) && time.Since(due) < giveUpAfter; due = due.Add(-time.Minute) {
-			if len(pathsDue(release.Schedules, due)) > 0 {
-				go s.ensureFired(s.node, id, due)
-			}
-		}
-	}
-	s.byStack[id] = release.Schedules
 }
 
 // Run fires schedules until ctx ends.
@@ -106,7 +98,7 @@ func pathsDue(schedules []app.Schedule, due time.Time) (paths []string) {
 }
 
 func (s *Scheduler) ensureFired(ctx context.Context, id app.ID, due time.Time) {
-	ctx, cancel := context.WithDeadline(ctx, due.Add(giveUpAfter))
+	ctx, cancel := context.WithTimeout(ctx, giveUpAfter)
 	defer cancel()
 	s.persist(ctx, id, due, func(state ledger.State) bool { return slices.Contains(state.FiredUnix, due.Unix()) }, func(ctx context.Context) error {
 		home, err := s.stacks.Locate(ctx, wakeFor(id))

@@ -1,5 +1,5 @@
-"""A recv with MSG_WAITALL has half of its bytes when the app sleeps, on a socket with SO_RCVLOWAT.
-Its TCP peer resets the connection after the wake. --control leaves the sleep out.
+"""A recv with MSG_WAITALL has half of its bytes when the app sleeps. Its TCP peer resets the connection after the wake.
+--control leaves the sleep out.
 """
 
 import time
@@ -12,7 +12,6 @@ c, boot = start(
         """
 listener = socket.create_server(('127.0.0.1', 0)); got = []
 own = socket.create_connection(listener.getsockname()); peer, _ = listener.accept()
-own.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 2)
 def receive():
     try:
         for _ in range(2): got.append(len(own.recv(10, socket.MSG_WAITALL)))

@@ -3,7 +3,6 @@
 #define _GNU_SOURCE
 #include <arpa/inet.h>
 #include <errno.h>
-#include <linux/tcp.h>
 #include <poll.h>
 #include <pthread.h>
 #include <semaphore.h>
@@ -25,7 +24,6 @@
 #define IS(name) (strcmp(kind, name) == 0)
 
 static const char *kind;
-static int over_tcp;
 static char line[256];
 
 static int next_line(void) { return fgets(line, sizeof line, stdin) != NULL; }
@@ -99,17 +97,6 @@ enum { PARTS = 6, PART_BYTES = 500000, ALL_BYTES = PARTS * PART_BYTES };
 static char source[ALL_BYTES], target[ALL_BYTES];
 static int ends[2];
 
-static void connect_ends(int *pair) {
-    struct sockaddr_in own = {AF_INET, 0, {htonl(INADDR_LOOPBACK)}};
-    int listener = socket(AF_INET, SOCK_STREAM, 0);
-    MUST(bind(listener, (void *)&own, sizeof own) + listen(listener, 1));
-    MUST(getsockname(listener, (void *)&own, &(socklen_t){sizeof own}));
-    MUST(setsockopt(pair[1] = socket(AF_INET, SOCK_STREAM, 0), SOL_SOCKET, SO_SNDBUF, &(int){32768}, sizeof(int)));
-    MUST(connect(pair[1], (void *)&own, sizeof own));
-    MUST(pair[0] = accept(listener, NULL, NULL));
-    MUST(setsockopt(pair[0], IPPROTO_TCP, TCP_NODELAY, &(int){1}, sizeof(int)) + close(listener));
-}
-
 static void *move_all(void *unused) {
     char *data = strncmp(kind, "recv", 4) ? source : target;
     struct iovec pieces[] = {{data, 7}, {data + 7, 0}, {data + 7, 1200000 - 7}, {data + 1200000, ALL_BYTES - 1200001}, {data + ALL_BYTES - 1, 1}};
@@ -127,8 +114,7 @@ static void transfer(void) {
     void *moved;
     signal(SIGPIPE, SIG_IGN);
     for (int i = 0; i < ALL_BYTES; i++) source[i] = random();
-    if (over_tcp) connect_ends(ends);
-    else MUST(strncmp(kind, "write", 5) ? socketpair(AF_UNIX, SOCK_STREAM, 0, ends) : pipe(ends));
+    MUST(strncmp(kind, "write", 5) ? socketpair(AF_UNIX, SOCK_STREAM, 0, ends) : pipe(ends));
     pthread_t mover = start(move_all);
     ready();
     for (long done = 0, n = 1; done < ALL_BYTES && next_line();) {
@@ -138,33 +124,6 @@ static void transfer(void) {
     }
     pthread_join(mover, &moved);
     while (next_line()) printf("moved %ld, alike: %d\n", (long)moved, memcmp(source, target, ALL_BYTES) == 0);
-}
-
-/* A transfer on TCP is half-way. A line says what happens to it, and the thread prints how that call and the next end. */
-
-static void *move_twice(void *unused) {
-    long whole = IS("write") ? ALL_BYTES : 10;
-    for (int i = 0; i < 2; i++) {
-        long moved = IS("write") ? write(ends[1], source, whole) : recv(ends[1], target, whole, MSG_WAITALL);
-        printf("%s%c", moved < 0 ? strerrorname_np(errno) : moved == whole ? "all" : moved ? "part" : "end", " \n"[i]);
-    }
-    return NULL;
-}
-
-static void broken(void) {
-    int others[2];
-    connect_ends(ends), connect_ends(others);
-    if (!IS("write")) MUST(write(ends[0], source, 5));
-    if (IS("timed")) MUST(setsockopt(ends[1], SOL_SOCKET, SO_RCVTIMEO, &(struct timeval){3600}, sizeof(struct timeval)));
-    MUST(poll(&(struct pollfd){ends[1], POLLIN | POLLOUT * IS("write")}, 1, -1));
-    start(move_twice);
-    for (struct tcp_info info = {.tcpi_snd_wnd = 1}; IS("write") && (info.tcpi_snd_wnd || info.tcpi_unacked); usleep(1000)) /* until no more can move */
-        MUST(getsockopt(ends[1], IPPROTO_TCP, TCP_INFO, &info, &(socklen_t){sizeof info}));
-    ready(), next_line();
-    if (strstr(line, "reuse")) MUST(write(others[0], source, 10) + dup2(others[1], ends[1]));
-    if (strstr(line, "rest")) MUST(write(ends[0], source, 5));
-    MUST(setsockopt(ends[0], SOL_SOCKET, SO_LINGER, &(struct linger){1, 0}, sizeof(struct linger)) + close(ends[0]));
-    idle(NULL);
 }
 
 /* One call sends more packets than its socket holds. Each line takes some of them. */
@@ -299,9 +258,8 @@ static void connecting(void) {
 
 int main(int argc, char **argv) {
 #define MODE(name) if (strcmp(argv[1], #name) == 0) name()
-    kind = argv[argc - 1], over_tcp = argc > 2 && strcmp(argv[2], "tcp") == 0;
+    kind = argv[argc - 1];
     setlinebuf(stdout);
     MODE(interrupted); MODE(transfer); MODE(clock_readers); MODE(one_shots); MODE(periodic);
     MODE(stopped_timers); MODE(inheriting_mutex); MODE(connecting); MODE(packets); MODE(masked); MODE(cancelled);
-    MODE(broken);
 }
