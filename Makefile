@@ -5,7 +5,7 @@ AT_ONCE := $(shell echo $$(( $$(nproc) / 16 + 1 )))
 # Under systemd, the tests of limits need a cgroup with every controller.
 SCOPE := $(if $(wildcard /run/systemd/system),systemd-run --quiet --scope -p Delegate=yes)
 
-.PHONY: deb demo fuzz build setup test test-long lint
+.PHONY: deb demo fuzz journal build setup test test-long lint
 
 demo: build
 	bin/tidewell doctor
@@ -40,3 +40,6 @@ lint: setup
 	go vet ./...
 	black --check --diff --quiet test/known
 	flake8 --config test/known/.flake8 test/known
+
+journal:
+	go run ./internal/lab/journal

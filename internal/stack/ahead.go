@@ -14,7 +14,7 @@ const maxLead = 250 * time.Millisecond
 //
 // A stack that gets no input after a round began can say only what it could have said at that
 // moment, had it been faster. To its clients, that is an answer that left in time and was slow
-// on the way. journal/gate.md has the whole argument.
+// on the way. journal/design/gate.md has the whole argument.
 type lead struct {
 	began   time.Time
 	entries uint64 // the session's, when the round began

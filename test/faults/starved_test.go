@@ -53,7 +53,7 @@ func (k knownFailures) Errorf(format string, args ...any) {
 	k.t.Logf("expected failure:"+format, args...)
 }
 
-// That each request is answered or refused is expected to fail, in some runs: see journal/bug-late-refusals.md.
+// That each request is answered or refused is expected to fail, in some runs: see journal/bugs/open/late-refusals.md.
 // An app that never listens draws the refusals. The loops raise the whole machine's processor pressure, so this runs alone.
 func TestStarvedNodesRefuseInTimeAndKeepTheirStacks(t *testing.T) {
 	for name, starved := range map[string]int{"the home": 1, "every node": 3} {

@@ -11,7 +11,7 @@ import (
 	"tidewell/test/harness"
 )
 
-// Expected to fail, in some runs: see journal/bug-bulk-deploys.md. Either way, each app that was reported as made must exist.
+// Expected to fail, in some runs: see journal/bugs/open/bulk-deploys.md. Either way, each app that was reported as made must exist.
 func TestNoneOfThousandsOfDeploysAtOnceIsRepeated(t *testing.T) {
 	const count = 3000
 	c := harness.Start(t, harness.Options{Nodes: 6})

@@ -24,7 +24,7 @@ import (
 
 type bug struct {
 	script  string // in this folder
-	journal string // in journal/
+	journal string // in journal/bugs/open
 	kind    kind
 }
 
@@ -65,7 +65,7 @@ func expectBugs(t *testing.T, limit time.Duration, wanted func(bug) bool) {
 			defer func() { <-running }()
 			status, output := runScript(t, b.script, limit)
 			report, err := b.judge(status, output)
-			require.NoError(t, err, "see journal/%s\n%s", b.journal, output)
+			require.NoError(t, err, "see journal/bugs/open/%s\n%s", b.journal, output)
 			t.Log(report)
 		})
 	}

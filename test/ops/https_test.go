@@ -175,7 +175,7 @@ func TestAJoiningNodeServesAnIssuedCertificate(t *testing.T) {
 	restartAlone()
 	require.NoError(t, err)
 
-	// Expected to fail, as for a name that this node has never served: see journal/bug-joining-node-speaks-no-tls.md.
+	// Expected to fail, as for a name that this node has never served: see journal/bugs/open/joining-node-speaks-no-tls.md.
 	require.NoError(t, os.RemoveAll(copies))
 	restartAlone()
 	require.Error(t, err, "the bug has gone: remove its known issue, and turn this test round")

@@ -70,7 +70,7 @@ func TestACopiedDiskWaitsForTheOneNeighbourThatKnowsBetter(t *testing.T) {
 	require.NotEqual(t, lists[0].selfID, start(t, older, cfgs[1])[0].selfID)
 }
 
-// Expected to fail: see journal/bug-unseen-rollback.md.
+// Expected to fail: see journal/bugs/open/unseen-rollback.md.
 func TestASnapshotIsCaughtThoughItsWitnessIsDown(t *testing.T) {
 	cfgs, lists := startThree(t)
 	stop(t, lists[2], lists[0])

@@ -38,7 +38,7 @@ func TestLazilyFreedMemoryDoesNotPileUpOverSleeps(t *testing.T) {
 	}
 }
 
-// Expected to fail: see journal/bug-lazy-free-boots.md.
+// Expected to fail: see journal/bugs/open/lazy-free-boots.md.
 func TestLazilyFreedMemoryDoesNotPileUpWhereItCouldSwap(t *testing.T) {
 	t.Parallel()
 	part := capturetest.Boot(t, "/", "/usr/bin/python3", "-uc", arenaUser, "0")

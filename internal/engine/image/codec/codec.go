@@ -50,7 +50,7 @@ var canShuffle = cpu.X86.HasSSSE3
 // in nothing else, and no input can lead it out. The zero Codec is ready.
 type Codec struct {
 	// Thrifty tries S2 on what the words do not shrink. That saves a page of text about 1,800 bytes, for
-	// 3 µs more to unpack it, so it is for slow disks. See journal/page-codec.md.
+	// 3 µs more to unpack it, so it is for slow disks. See journal/design/page-codec.md.
 	Thrifty bool
 
 	_       [0]uint64

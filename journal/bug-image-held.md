@@ -1,16 +1,0 @@
-# A node can hold on to an image for minutes.
-
-Status: open. Rank C4.
-
-From the developers' own runs and reading; they are models. It is known bug 34.
-
-**How it showed.** It lasted 2 minutes and stopped a benchmark, once on `c14f7b6` and once on `5369cf9`.
-
-**Cause.** Not known. The benchmark waits 2 minutes for the nodes to close every file of a sleeping stack, so the hold may have been endless. The path that it printed was not kept.
-
-We read each holder of an image. An early read ends after 2 s, a copy ends when its peer stops answering, and the disk's queue gives background work a turn each second.
-The pager closes its image once the stub has exited and its own tasks have ended. One of those could wait for ever, if the program had moved unloaded memory to where a file was: that was reproduced, and is [fixed](bug-file-reader-blocks-close.md).
-The benchmark's programs are not known to do that, so this stays open. A stub that is slow to exit would also fit, since the benchmark does not count it as the stack's.
-
-**Test.** `cluster/image_stays_open.py` in `test/known` tries it with wakes that are given up, moves, and nodes that are paused meanwhile. It has not shown the bug in 252 sleeps and moves, nor did an earlier script in 3,149.
-It did report the files of an app that we left awake. Neither looks at processes or the page cache, which the benchmark also waits for.

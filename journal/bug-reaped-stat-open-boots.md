@@ -1,21 +1,0 @@
-# An app boots after its next sleep if it holds open a reaped child's file in `/proc`, such as `cmdline`, other than `stat`, `statm` or `status`.
-
-Status: partly fixed. Rank C6.
-
-**Found by** a tester of the engine's fixes, a model, in an app with psutil. That case came with [the fix for start times](bug-child-start-time.md).
-
-**How it showed.** The app held the `stat` of a child that it had reaped. It slept by a clean stop, and `status` said that an open file in `/proc` belonged to a process that had ended. Its data was whole.
-An app without Java or psutil slept, and its wake failed, unless the rebuild's own builder happened to have that pid.
-
-**Cause.** A wake opens each file again by its path, and a reaped process has none.
-
-**Fix.** That accident is now the rule. A save marks an open `stat`, `statm` or `status` whose process is gone. The builder opens its own file in that place, and the wake waits until the builder has been reaped.
-A read then fails with `ESRCH`, as it did before the sleep.
-
-**What it could harm.** The file of a live process, taken for a dead one's. The mark is set only if a read through a second description gives `ESRCH`, and the test holds both kinds.
-The offset is not kept, since the builder's text would fill the kernel's buffer: a read that would have found the end of the file fails with `ESRCH` too. Such an image has the newer format, as `5369cf9` would give each process its own file.
-
-**What remains.** With another file of a reaped process open, such as `cmdline`, the wake fails and the app boots. Reading those at a save would touch a live process's memory.
-Some, such as `environ` and `maps`, also do not fail with `ESRCH`, so each would need a rule of its own. We did not try that.
-
-**Test.** `TestAnOpenFileOfAReapedProcessStillSaysThatItIsGone`. The find was `reaped_stat_open_boots`. `images/reaped_cmdline_boots.py` in `test/known` shows what remains, and is expected to fail.

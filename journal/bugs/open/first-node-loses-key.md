@@ -1,0 +1,20 @@
+# A node without `--join` that loses its disk and its key, and starts while no neighbour can reach it, answers 404 for every app until it is given the cluster's key.
+
+Status: partly fixed. Rank B.
+
+**Found by** the core's tester, a model, by reading. A developer, also a model, then showed it on real nodes.
+
+**How it showed.** A first node that had made its own `DIR/key` was wiped and started beside two running neighbours. It made a new key, founded a cluster and answered 404 for their app, also after a restart.
+
+**Cause.** Such a node listens for a neighbour's call before it founds anything. With a new key each call failed in the handshake, and counted for nothing.
+
+**Fix.** The transport notes a caller that names itself as a node and then refuses this one's key. An empty node without `--join` that has had such a call founds nothing.
+It answers 503, and its log asks for the cluster's key. The callers need no change.
+
+**What it could harm.** A new cluster at an address that an old one still calls. That node now waits, and its log says to give `--join` its own address, which founds a cluster whoever calls. The test tries that.
+The caller has proved nothing, so a stranger on the peer port can hold up a node's very first start in the same way. Nodes that have `--join` or a cluster ignore such calls.
+
+**Still open.** If nobody calls within its first second, the node founds a cluster, as any first start must. With the old key it [stops when the larger one reaches it](../fixed/second-cluster.md).
+With a new key it has nothing left to tell a former neighbour from a stranger, and obeying either would let anyone stop a running cluster. `--join`, which the manual asks for, rules all this out: a node that has it makes no key.
+
+**Tests.** `TestAFirstNodeThatLostItsKeyWithItsDiskFoundsNothing`. `cluster/second_cluster_with_new_key.py` in `test/known` is expected to fail.

@@ -1,0 +1,11 @@
+# An app with hundreds of megabytes of shared memory takes over 500 ms to wake.
+
+Status: open. Rank C9.
+
+Found by a tester of the engine's fixes, a model. It came with [a fix](../open/held-calls-interrupted.md), and is not in `5369cf9`.
+
+**How it showed.** With 600 MiB, wakes took 0.5 to 1.0 s, against 0.02 s.
+
+**Cause,** from reading. All shared anonymous memory of an app is loaded before it runs, so that no call on it need be held.
+
+**Test.** `images/shared_memory_slow.py` in `test/known`, expected to fail.

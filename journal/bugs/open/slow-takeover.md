@@ -1,0 +1,29 @@
+# A takeover can take longer than the promised 10 s if the other replica has missed a large import, or if kept files must be fetched.
+
+Status: partly fixed. Rank C9.
+
+From the developers' own runs and reading; they are models. It is known bug 43.
+
+**How it showed.** 16.7 s while PostgreSQL replayed its log, 23.7 s when a follower had missed an import, up to 20 s while kept files were fetched, and 15.8 s
+and 19 s for no known reason.
+
+## The replay: fixed
+
+**Cause.** A recovery costs by the pages that it touches, and `max_wal_size` counts bytes of log. A vacuum logs 60 bytes for each page, so no setting of PostgreSQL bounds it.
+
+**Fix,** taken from [the unreleased work](../../runs/unreleased-work.md). The volume counts the distinct blocks that the database has written. The node asks for a checkpoint at 128 MiB, or at 8 MiB once the writing has all but stopped.
+A recovery then covers about that much, and the shared buffers. After a vacuum of 2 GB, on a busy machine, one run each: 14.4 s without the fix, and 1.6 s with it.
+That work also skipped unchanged blocks and read ahead. Neither was needed for the deadline, and neither was taken.
+
+**Cost.** More checkpoints in bulk writes, each of which takes one connection. The count does not outlast a sleep, so small changes over many short wakes wait for PostgreSQL's own timer.
+
+**Tests.** `TestWhenACheckpointIsDue` in `internal/store/volume`, and `TestADatabaseSleepsAmidItsCheckpoints` in `internal/host`.
+
+## Still open
+
+With the home dead, nothing can commit until the second replica has what it missed, since a write must be on two disks. After an import of 4 GB that took 14.5 s.
+Exempting the diff from pacing gave 11.5 s, in one run each. That is no bound either, and a node that returns would then slow the wakes beside it, so it was left out.
+
+A wake waits up to 20 s for kept files. To boot sooner would meet the deadline, and lose the cache. The two unexplained runs were not repeated.
+
+**Test.** `load/takeover_waits_for_follower.py` in `test/known`, expected to fail.

@@ -1,0 +1,29 @@
+# Some tests can fail on a very busy machine.
+
+Status: partly fixed. Rank C11.
+
+From the developers' own runs; they are models. It is known bug 48.
+
+| Test | What is known |
+|---|---|
+| `TestAHandshakeStartsReadingAndWakesNothing` | The product was wrong: [fixed](../fixed/stale-disk-estimate.md) |
+| A test of usage totals, in which a home counted as silent just after a restart | It went with its feature, which was [not released](../../runs/unreleased-work.md) |
+| `TestAStormAfterAPackageUpdateIsWarm` | It failed 1 run of 2, on 503s while benchmarks used the same disk. A congested disk may rightly refuse |
+| `TestAFleetsRunOutlastsItsMachines` | It failed under load. The cause is not known |
+
+The last two run only in `make test-long`, and are unchanged. Both passed once at a load of about 90 on 32 cores, in 391 s and 103 s, when the tests of that tag were run one package at a time. The one test that failed then had found [a bug](../fixed/meter-keeps-cgroups.md).
+
+There is no expected-failure test for this. It would be these same tests beside a load that swamps the machine, which would fail every other test that ran meanwhile.
+
+At a load of 150 to 290 on 32 cores, four tests of `test/chaos` failed on unanswered requests, deadlines and booted stacks, though no write was lost, doubled or stale.
+`TestUnusableImageGivesAColdStart` took 11.4 s of its 10, and `TestNameOfALostAppCanBeFreed` found the directory too slow. Their limits are the product's promises, and are unchanged.
+
+**The chaos tests came close to their limit by chance: fixed.** `test/chaos` usually took 150 s, and once took 437 s on an idle machine. Its tests make faults until every kind of call has been answered, and fail after 480 s.
+We first raised the limit to 30 minutes, and took that back when a second reader, a model, found it looser: the limit is the test's main bound on progress, and the cause might have been a stall of the product's.
+
+It was not. A fill of two volumes takes up to 17 s, and the tests kill every node about that often. In a six-minute record, 5 of 40 fills were answered, with up to 120 s between them. Each of the others ended at a fault, or met one in force.
+Then a run of `TestPromisesHoldUnderFaults` took 460 s, and its report had exactly one answered fill, at the end. So we had also guessed the wrong test: it was not the slow disks.
+
+Now, after 12 fills in a row are cut off, the faults wait until one is answered or 12 more are not. Limits, seeds and assertions are unchanged, and so is a run that has no such streak.
+A second reader, a model, accepted it, and named what is lost: the tests no longer need some fill to fit between two faults, so fills that became several times slower would pass. Chance decided that before.
+With all nodes losing power every second or two, no fill was answered in 130 s before, and four were in 240 s after (with a streak of 16).

@@ -1,0 +1,17 @@
+# Under mixed faults, requests have gone unanswered for 45 s.
+
+Status: open. Rank C9.
+
+From the developers' own runs and reading; they are models. It is known bug 35.
+
+**How it showed.** One run left 19 such requests, and its cold starts took 13 to 15 s. It showed again, with two requests, when the machine's load stood at about 200 and nodes took 30 s to start.
+
+**Cause.** Not known for the requests. For the slow starts, stacks of the kernel showed one: a node removed the cgroups of dead nodes before it served, and each of some hundred removals queues for one lock of the machine.
+That took 1 s at a load of 50.
+
+**Partly mended.** The removal now runs beside the start. `TestTheTreesOfDeadNodesAreRemoved` shows that it still happens; no test shows the wait.
+
+**Today's code still allows it,** since a request that has reached its app has no deadline: one way is [a stuck disk](../open/stuck-disk-hangs.md). Whether those requests had reached theirs was not noted.
+
+**Test.** `cluster/request_unanswered.py` in `test/known` kills, pauses and restarts two nodes at a time, under apps that keep falling asleep. It has not shown the bug: at a load of about 90 the slowest of 2,850 requests ended after 6.9 s.
+With its patience cut to 3 s it did report some. In `test/chaos` such a request breaks `outcomes`, and fails the test.

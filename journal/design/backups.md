@@ -1,0 +1,64 @@
+# Backups that restore
+
+Topic: Data and ownership. A backup is of one instant; a restore builds beside the old data. Stands: yes.
+
+## The problem
+
+Backups reported success and then did not restore. `tar` read `/data` while the app wrote, so a live SQLite database came back corrupt. A restore was
+`DROP SCHEMA` and the dump in one transaction, and that failed in ways which no filter could mend:
+
+- Each dropped or created object holds a lock until the commit. 20,000 large objects exhausted the lock table.
+- Publications and the like belong to no schema, so they survived the drop and collided with the dump.
+- Old and new rows had to fit in the quota together.
+- The database was committed before `data.tar` was read, so a bad archive cost the old database.
+- The app ran on, and what it saved as it stopped replaced the restored file.
+
+## Where to load a dump
+
+| Option | Verdict |
+|---|---|
+| One transaction, with a larger lock table | Any fixed size can be exceeded, and every image would carry the table. The app is blocked throughout. |
+| A second database, then `ALTER DATABASE RENAME` | The app's role would need `CREATEDB`, and could then make databases that no backup holds. |
+| A second cluster in the same volume | Chosen. It needs no transaction, starts truly empty, and has settings of its own. One rename commits it. |
+
+The price is an `initdb` and a restart of PostgreSQL for each restore. The new cluster keeps the old major version: a restore is no time for an
+upgrade that the other replicas may not be able to run.
+
+The two volumes cannot change in one step. At first a node that died between them left the new files with the old database, or half of the files, and the app
+booted on that until someone restored again; one that died earlier left the staged files to fill the quota. A log record for both volumes would change the ledger
+for one rare verb, and would still need one rename for all of `/data`. So the cluster's rename is the only commit: the staged files carry the restore's name, and so does the new cluster.
+Before a boot or a command gets `/data`, the node looks for the staging folder in its replica, which costs no mount, and finishes or drops what is there.
+
+The first quota for a restore was the limit plus the old data. That failed now and then: the load's WAL counts too, and on a busy machine checkpoints
+fall behind it. The quota is now three times the limit, and what the load has left is checked against the limit before the swap.
+
+The node splits the SQL itself and sends it over a connection. With `psql`, errors could be all fatal or all ignored, and filtering by line would damage a
+string that holds `\connect` or `GRANT`. Most statements that may be skipped are tried first, so no list of allowed extensions is kept.
+Decompression happens in the client, and `pg_restore` and `tar` run in sandboxes.
+
+A dump of the app's own database can still fail in plain `pg_restore`. It empties the search path, on which functions in checks and indexes count, so the
+loader [sets it for those](../bugs/fixed/restore-changes-answers.md). And a check may read the clock or another table, so such checks are lifted until the rows are in. Lifting all checks was simpler, but each
+round through SQL can respell an expression, which schema tools then report as a change. A list of the clock's functions missed a check that depends on the time zone, so the
+catalog's word on volatility decides. Domains, foreign keys that a trigger has kept from cascading, and materialized views whose query now fails turned out to be of the same kind.
+An index or generated column on a function that is wrongly declared immutable, or a `regclass` value that names an index, [fails the backup](../bugs/fixed/backup-does-not-restore.md).
+
+## Reading every row
+
+The owner of a table cannot dump it under forced row security, and `--enable-row-security` would silently leave rows out. Dumping from a snapshot of the
+volume, as a superuser, would solve this and the lock limit together, but its crash recovery empties unlogged tables. So there is a role with `BYPASSRLS`.
+An older cluster gets it by one restart, and only if a dump would fail without it. The lock table grows in the same way.
+
+## One instant of `/data`
+
+The store could already pin a state for a replica's snapshot, and the archive is written from one. That alone equals a power cut, which is enough only for
+programs that sync. Pausing the app around the flush covers the others too. Reading the store also gets files that the app's own user may not read.
+
+## Redis
+
+An ACL cannot look at the first argument of `CONFIG SET`. Refusing the whole command would break libraries that set `notify-keyspace-events` or the eviction
+policy, which are honoured. `appendonly yes` fails because its folder's name is too long to create. No such lever exists for `save`.
+
+## Image layers
+
+The library flattened from the top layer down, by name. A hard link means the content at the time of its layer, which that order cannot know. Layers are now
+applied from the bottom to a tree of inodes. Contents are spooled to a temporary file, so each layer is downloaded once.

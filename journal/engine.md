@@ -1,65 +1,0 @@
-# Our own engine, not CRIU
-
-## The problem
-
-A wake has about 50 ms for three programs, and a hot node takes 40 wakes in its first second.
-
-## Why not CRIU
-
-These figures are the prototypes' (32-vCPU EPYC guest, Linux 7.3, image out of the page cache, medians to the first
-verified answer). CRIU was not run again beside the finished engine.
-
-| | CRIU 4.1.1 eager | CRIU 4.1.1 lazy | Prototype engine |
-|---|---|---|---|
-| Redis, 100 MB | 161 ms | 75 ms | 10.5 ms |
-| Node, 1 GB, 300 unseen objects | 770 ms | 407 ms | 91 to 174 ms |
-| Eight such Nodes at once | 4,648 ms | 885 ms | not tried |
-| PostgreSQL | could not dump | could not dump | 28 ms |
-
-Debian 12's CRIU did not start on that kernel. Debian 13's dumped no TCP listener, and no process of another uid without
-`CAP_SYS_RESOURCE`. CRIU also has no working set, and no way to rebuild a tree now and run it later without holding a
-process of its own, which is how the database is made ready while the app is.
-
-The price of our own engine is that every kind of kernel state is ours to get right. So the rule is to refuse by name
-what is not understood, down to an unknown flag in `smaps`, and to sleep by a clean stop.
-
-## Restore without ptrace
-
-The prototype restored under ptrace: a locked thread in the node stepped each process through several tables, and waited
-for a trap after each. It also waited on pid -1, which a node with many restores and `os/exec` cannot do, and a tree that
-was rebuilt ahead of need would have kept that thread.
-
-We gave the table runner branches, an atomic add and `rt_sigreturn`. With those, forks, barriers and the final load of
-registers are table entries too. The node writes one table, serves a few messages and opens a futex. We did not build the
-ptrace version again, so there is no like-for-like figure: the choice was made for its shape. In a real wake on a quiet
-machine the tasks of Node take 2.8 ms and those of Redis 2.5 ms.
-
-It has two costs. The engine must restart interrupted system calls itself, since `rt_sigreturn` does not. And the table
-stays mapped in the tenant, so the secret that passes the seccomp filter is wiped from it first.
-
-Saving still uses ptrace, as nothing else reads registers. All processes take each step together, so a tree needs five
-rounds whatever its size. Stops are polled: a blocking wait cannot be abandoned, and never returns for a leader whose
-killed threads are unreaped.
-
-## What went wrong
-
-- **A newer kernel hid a mistake.** The stub first fetched the node's descriptors with `pidfd_getfd`, which needed no code
-  in the runner. Every test passed on Linux 7.3. On 6.18 nothing could even start: the call is refused towards a parent
-  pid namespace. Descriptors now travel as `SCM_RIGHTS`, and the stub holds no handle on the node.
-- **`/proc/self/cmdline` was sometimes empty after a wake.** The kernel reads it without waiting for a userfaultfd. It
-  showed only when the page had not yet come in, so only when tests ran side by side. The leader now touches those pages.
-- **Touching memory during the rebuild cost 2 to 3 ms.** Registering rseq, and the fix above, faulted on pages that the
-  working set was about to bring, and so read them twice. Clock readings placed in the table showed 2.1 ms and 1.1 ms
-  for Node. Both steps now run after the resume.
-- **A killed tree could run for a moment.** The kernel kills a namespace only after its init has exited, and the tracing
-  thread let go before that. A frozen tree now has `PTRACE_O_EXITKILL`, and is not detached once it is being killed.
-- **Equal programs looked changed.** Mapped files were judged by size and modification time. With Redis copied to five machines by `cp`, every wake on another node lost the cache.
-  An image now also holds each file's digest, which a node computes once for each version of a file. It is compared only when the times differ: always comparing would make the
-  first wake after a restart read every runtime whole. So a file with the same size and time and other content still passes.
-
-## Watchdogs: children first does not work
-
-The plan for long sleeps was to run children, with their timed waits cut short, before their parents. Reading puma 5.6
-ruled it out before it was built. Its master reads one check-in and then kills every other worker whose wall-clock
-check-in is too old, so no order saves more than one worker. The wall clock has no namespace. gunicorn needs nothing: it
-looks at the change time of a temporary file, which a restore makes anew.
