@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/google/renameio/v2"
 	"golang.org/x/sys/unix"
 
 	"tidewell/internal/app"
@@ -17,9 +18,10 @@ import (
 // The first thing that each one opens is guardName. Up to 5369cf9 that was the folder's lock. It is now
 // a link that leads nowhere, which stops those releases, and that names the format, for all later ones.
 const (
-	guardName = "lock"
-	lockName  = "in-use"
-	format    = "needs-a-newer-tidewell/format-2"
+	guardName     = "lock"
+	lockName      = "in-use"
+	folderFormat  = "needs-a-newer-tidewell/format-3"
+	earlierFormat = "needs-a-newer-tidewell/format-2" // of 193cba1
 )
 
 // lockDir makes the node's folder, which holds secrets, and keeps other nodes and earlier releases out of it.
@@ -32,7 +34,7 @@ func lockDir(dir string) (*os.File, error) {
 	switch {
 	case errors.Is(err, unix.EINVAL): // an earlier release's lock, which it may hold
 		path = guard
-	case err == nil && found != format:
+	case err == nil && found != folderFormat && found != earlierFormat:
 		return nil, fmt.Errorf("a later release of Tidewell has used %s, and there is no way back: run that one", dir)
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		return nil, fmt.Errorf("read the format of the node's folder: %w", err)
@@ -45,10 +47,10 @@ func lockDir(dir string) (*os.File, error) {
 		lock.Close()
 		return nil, fmt.Errorf("another node is running in %s: stop it, or choose another --dir", dir)
 	}
-	if found == format {
+	if found == folderFormat {
 		return lock, nil
 	}
-	if err := errors.Join(os.Rename(path, filepath.Join(dir, lockName)), os.Symlink(format, guard), statefile.SyncDir(dir)); err != nil {
+	if err := errors.Join(os.Rename(path, filepath.Join(dir, lockName)), renameio.Symlink(folderFormat, guard), statefile.SyncDir(dir)); err != nil {
 		lock.Close()
 		return nil, fmt.Errorf("mark the format of the node's folder: %w", err)
 	}

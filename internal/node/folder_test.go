@@ -35,9 +35,21 @@ func TestAFolderIsNeverSharedWithOrLeftToAnEarlierRelease(t *testing.T) {
 	}
 }
 
+func TestTheLastReleasesFolderOpensAndThenKeepsThatReleaseOut(t *testing.T) {
+	dir := t.TempDir()
+	guard := filepath.Join(dir, guardName)
+	require.NoError(t, os.Symlink(earlierFormat, guard))
+	lock, err := lockDir(dir)
+	require.NoError(t, err)
+	require.NoError(t, lock.Close())
+	mark, err := os.Readlink(guard)
+	require.NoError(t, err)
+	require.NotEqual(t, earlierFormat, mark)
+}
+
 func TestALaterReleasesFolderIsRefused(t *testing.T) {
 	dir := t.TempDir()
-	require.NoError(t, os.Symlink("needs-a-newer-tidewell/format-3", filepath.Join(dir, guardName)))
+	require.NoError(t, os.Symlink("needs-a-newer-tidewell/format-4", filepath.Join(dir, guardName)))
 	_, err := lockDir(dir)
 	require.ErrorContains(t, err, "a later release")
 }

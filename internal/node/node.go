@@ -158,6 +158,7 @@ func (n *node) startStacks() (err error) {
 	})
 	machine := stack.Machine{Host: n.host, MountDir: filepath.Join(n.config.Dir, "mounts")}
 	machine.ClearMounts()
+	n.ledgers.LevelOf = n.cluster.Members.LevelOf
 	n.stacks = stack.New(stack.Options{
 		Peers: peers, Groups: n.cluster.Groups, Ledgers: &n.ledgers, Bundles: n.bundles, Standby: copier,
 		Runner: machine, DiskFree: n.cluster.DiskFree, Platform: n.cluster.Members.PlatformOf,

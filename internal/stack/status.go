@@ -9,6 +9,7 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/peer"
+	"tidewell/internal/format"
 	"tidewell/internal/host"
 	"tidewell/internal/wait"
 )
@@ -19,6 +20,7 @@ type Status struct {
 	State         app.State
 	Owner         peer.ID
 	Epoch         uint64
+	Level         format.Level
 	Replicas      []peer.ID
 	Release       app.Release // zero before the first deploy
 	Parts         map[app.Part]host.PartStatus
@@ -70,7 +72,7 @@ func (m *Manager) Summary(id app.ID) (Status, error) {
 		return Status{}, err
 	}
 	status := Status{
-		ID: id, State: app.Stopped, Owner: state.Owner, Epoch: state.Epoch, Replicas: m.Replicas(id),
+		ID: id, State: app.Stopped, Owner: state.Owner, Epoch: state.Epoch, Level: max(state.Level, format.Oldest), Replicas: m.Replicas(id),
 		Parts: map[app.Part]host.PartStatus{}, LastWake: m.lastWake(id, state.Epoch), Outdated: m.notesOn(id).outdated,
 	}
 	status.Release, _ = state.Release()

@@ -26,6 +26,7 @@ import (
 
 	"tidewell/internal/cluster/gossip"
 	"tidewell/internal/cluster/peer"
+	"tidewell/internal/format"
 	"tidewell/internal/store/statefile"
 )
 
@@ -140,7 +141,7 @@ func open(cfg *Config) (*List, error) {
 	id := identity.get().ID
 	l := &List{view: newView(id), cfg: *cfg, identity: identity, run: uint64(peer.NewID())}
 	l.self.Node = Node{
-		ID: id, Name: cfg.Name, Machine: cfg.Machine, Zone: cfg.Zone, Platform: cfg.Platform,
+		ID: id, Name: cfg.Name, Machine: cfg.Machine, Zone: cfg.Zone, Platform: cfg.Platform, Level: format.Current,
 		PeerAddr: cfg.Advertise, HTTPAddr: cfg.HTTPAddr, APIAddr: cfg.APIAddr, Addresses: publishedAddresses(),
 	}
 	l.Peers, err = peer.New(peer.Options{

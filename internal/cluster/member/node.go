@@ -7,6 +7,7 @@ import (
 
 	"tidewell/internal/cluster/gossip"
 	"tidewell/internal/cluster/peer"
+	"tidewell/internal/format"
 )
 
 // Node is one member of the cluster.
@@ -23,7 +24,9 @@ type Node struct {
 	Platform uint64 `cbor:"9,keyasint,omitempty"`
 	// Addresses are its machine's when it started, with spaces between. Its ports may be open at any of them.
 	Addresses string `cbor:"15,keyasint,omitempty"`
-	Health    Health `cbor:"-"`
+	// Level is the highest format level that it knows.
+	Level  format.Level `cbor:"16,keyasint,omitempty"`
+	Health Health       `cbor:"-"`
 }
 
 // Health is what the cluster believes of a node. A node that hears itself called

@@ -57,6 +57,11 @@ func (v voters) danger() (score int) {
 // healthy says that a voluntary move puts nothing at risk.
 func (v voters) healthy() bool { return len(v.up()) == v.count() }
 
+// mayHaveOutgrown says that the group's format level may be higher than a node knows.
+func (v voters) mayHaveOutgrown(n member.Node) bool {
+	return !slices.ContainsFunc(v.kept, func(voter member.Node) bool { return voter.Level <= n.Level })
+}
+
 func without(nodes []member.Node, id peer.ID) []member.Node {
 	return slices.DeleteFunc(slices.Clone(nodes), func(n member.Node) bool { return n.ID == id })
 }
@@ -135,7 +140,7 @@ func (v voters) successor(self member.Node, candidates []member.Node) (n member.
 
 // lighter returns the nodes that the first one should shed a replica to, emptiest
 // first. The margins keep the chance unevenness of placement from causing moves.
-// None is of another platform, where the replica's images would be of no use.
+// None is of another platform, where the replica's images would be of no use, or of an earlier release.
 func lighter(nodes []member.Neighbour) (targets []member.Node) {
 	self := nodes[0]
 	nodes = slices.DeleteFunc(slices.Clone(nodes), func(n member.Neighbour) bool {
@@ -155,7 +160,7 @@ func lighter(nodes []member.Neighbour) (targets []member.Node) {
 	}
 	slices.SortFunc(nodes, func(a, b member.Neighbour) int { return a.Replicas - b.Replicas })
 	for _, n := range nodes {
-		if float64(n.Replicas) < limit && 2*n.FreeShare() >= self.FreeShare() && n.Platform == self.Platform {
+		if float64(n.Replicas) < limit && 2*n.FreeShare() >= self.FreeShare() && n.Platform == self.Platform && n.Level >= self.Level {
 			targets = append(targets, n.Node)
 		}
 	}

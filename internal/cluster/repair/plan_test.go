@@ -84,3 +84,12 @@ func TestTheMostEndangeredGroupsAreRepairedFirst(t *testing.T) {
 	slices.SortStableFunc(got, dueJob.compare)
 	require.Equal(t, want, got)
 }
+
+func TestANodeThatIsOlderThanEveryVoterIsTheLastChoice(t *testing.T) {
+	v, candidates := voters{kept: on(1, "ab"), want: 3}, on(3, "cd")
+	v.kept[0].Level, candidates[1].Level = 5, 5
+	require.Equal(t, candidates, new(note).willing(v, candidates))
+	v.kept[1].Level = 5
+	require.Equal(t, candidates[1:], new(note).willing(v, candidates))
+	require.Equal(t, candidates[:1], new(note).willing(v, candidates[:1]))
+}

@@ -73,13 +73,13 @@ func (r *Repairer) noteRefusal(n *note, o outcome) {
 	n.passedOver[o.job.Fresh] = time.Now().Add(max(r.ticks(passOverTicks), passOverFactor*o.took))
 }
 
-// willing drops the candidates that are being passed over, unless they vote already or there are no others.
+// willing drops the candidates that are being passed over or may be too old, unless they vote already or there are no others.
 func (n *note) willing(v voters, candidates []member.Node) []member.Node {
 	votes := func(c member.Node) bool {
 		return slices.ContainsFunc(v.kept, func(k member.Node) bool { return k.ID == c.ID })
 	}
 	rest := slices.DeleteFunc(slices.Clone(candidates), func(c member.Node) bool {
-		return time.Now().Before(n.passedOver[c.ID]) && !votes(c)
+		return (time.Now().Before(n.passedOver[c.ID]) || v.mayHaveOutgrown(c)) && !votes(c)
 	})
 	if _, ok := recruit(nil, v.kept, rest); !ok {
 		return candidates

@@ -145,6 +145,7 @@ func (a *API) listNodes(w http.ResponseWriter, r *http.Request) error {
 	page := client.Page[client.Node]{Items: []client.Node{}}
 	for _, n := range a.Cluster.Members.All() {
 		item := client.Node{Name: n.Name, ID: n.ID.String(), State: "up", Zone: n.Zone, Machine: n.Machine, HTTP: n.HTTPAddr, API: n.APIAddr, Peer: n.PeerAddr}
+		item.Level = int(a.Cluster.Members.LevelOf(n.ID))
 		if n.Health != member.Up {
 			item.State = "down"
 		} else if n.Draining {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewell/internal/app"
+	"tidewell/internal/format"
 	"tidewell/internal/store/group"
 	"tidewell/internal/store/volume"
 	"tidewell/internal/wait"
@@ -20,13 +21,18 @@ type pending struct {
 }
 
 // Append adds a record to the owner's sequence, without blocking. The channel
-// yields nil once the record is committed and applied here. After an error the
-// tenure is over, and the record may or may not have committed.
+// yields nil once the record is committed and applied here. After format.ErrTooLow nothing has
+// happened. After any other error the tenure is over, and the record may or may not have committed.
 func (t *Tenure) Append(record Record) <-chan error {
 	done := make(chan error, 1)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	record.Epoch, record.Seq = t.epoch, t.seq+1
+	record.Level, record.Epoch, record.Seq = t.raiseLevel(), t.epoch, t.seq+1
+	record, err := format.Fit(record, record.Level)
+	if err != nil {
+		done <- err
+		return done
+	}
 	encoded, err := record.Encode()
 	if err == nil && len(encoded) > group.MaxRecordBytes {
 		err = fmt.Errorf("record of %d bytes is over the limit of %d", len(encoded), group.MaxRecordBytes)

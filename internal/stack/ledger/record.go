@@ -3,9 +3,10 @@
 //
 // A record is a header and a body:
 //
-//	version u8 | kind u8 | part u8 | epoch u64 | sequence u64 | body
+//	level u8 | kind u8 | part u8 | epoch u64 | sequence u64 | body
 //
 // Integers are big-endian. The body of a write is a volume batch; any other is CBOR.
+// The oldest level is stored as 1. A record that is accepted raises the stack to its level.
 package ledger
 
 import (
@@ -19,11 +20,12 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/engine/image"
+	"tidewell/internal/format"
 )
 
 const (
-	formatVersion = 1
-	headerBytes   = 19
+	storedOldest = 1
+	headerBytes  = 19
 )
 
 // Kind says what a record does.
@@ -42,11 +44,12 @@ const (
 // Record is one entry of a stack's log. All but an activation carry the epoch of
 // the owner that wrote them, and their place in its sequence.
 type Record struct {
-	Kind  Kind     `cbor:"-"`
-	Part  app.Part `cbor:"-"` // of a write or a resume
-	Epoch uint64   `cbor:"-"`
-	Seq   uint64   `cbor:"-"`
-	Batch []byte   `cbor:"-"`
+	Level format.Level `cbor:"-"`
+	Kind  Kind         `cbor:"-"`
+	Part  app.Part     `cbor:"-"` // of a write or a resume
+	Epoch uint64       `cbor:"-"`
+	Seq   uint64       `cbor:"-"`
+	Batch []byte       `cbor:"-"`
 
 	Activate Activation  `cbor:"1,keyasint,omitzero"`
 	Seal     Seal        `cbor:"2,keyasint,omitzero"`
@@ -101,7 +104,11 @@ func (r Record) Encode() ([]byte, error) {
 		}
 	}
 	b := make([]byte, 0, headerBytes+len(body))
-	b = append(b, formatVersion, byte(r.Kind), byte(slices.Index(storedParts, r.Part)))
+	level := byte(storedOldest)
+	if r.Level > format.Oldest {
+		level = byte(r.Level)
+	}
+	b = append(b, level, byte(r.Kind), byte(slices.Index(storedParts, r.Part)))
 	b = binary.BigEndian.AppendUint64(b, r.Epoch)
 	b = binary.BigEndian.AppendUint64(b, r.Seq)
 	b = append(b, body...)
@@ -116,14 +123,17 @@ func Decode(b []byte) (Record, error) {
 	if len(b) < headerBytes {
 		return Record{}, fmt.Errorf("%w: only %d bytes", errBadRecord, len(b))
 	}
-	if b[0] != formatVersion {
+	level := format.Level(b[0])
+	if level == storedOldest {
+		level = 0
+	} else if level <= format.Oldest || level > format.Current {
 		return Record{}, fmt.Errorf("%w: format %d needs a newer Tidewell", errBadRecord, b[0])
 	}
 	kind := Kind(b[1])
 	if kind < KindActivate || kind > KindFire || int(b[2]) >= len(storedParts) {
 		return Record{}, fmt.Errorf("%w: kind %d, part %d", errBadRecord, b[1], b[2])
 	}
-	r := Record{Kind: kind, Part: storedParts[b[2]], Epoch: binary.BigEndian.Uint64(b[3:]), Seq: binary.BigEndian.Uint64(b[11:])}
+	r := Record{Level: level, Kind: kind, Part: storedParts[b[2]], Epoch: binary.BigEndian.Uint64(b[3:]), Seq: binary.BigEndian.Uint64(b[11:])}
 	if kind == KindWrite {
 		if !slices.Contains(app.Durable, r.Part) {
 			return Record{}, fmt.Errorf("%w: part %q has no volume", errBadRecord, r.Part)

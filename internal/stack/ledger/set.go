@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 
 	"tidewell/internal/app"
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/format"
 	"tidewell/internal/store/group"
 	"tidewell/internal/store/volume"
 )
@@ -25,6 +27,9 @@ type Hooks interface {
 
 // Set is the stack replicas of one node. The zero value is ready to use.
 type Set struct {
+	// LevelOf returns the level that a node has announced. Set it before the first claim; without it, all nodes are current.
+	LevelOf func(peer.ID) format.Level
+
 	attached atomic.Pointer[Hooks]
 	loaded   sync.Map // folder to *Machine
 }

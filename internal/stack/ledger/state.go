@@ -8,6 +8,7 @@ import (
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/engine/image"
 	"tidewell/internal/failpoint"
+	"tidewell/internal/format"
 )
 
 // How much history a stack keeps.
@@ -22,6 +23,8 @@ type State struct {
 	Applied uint64 `cbor:"1,keyasint"`
 	// Revision is the index of the last accepted record that was not a write.
 	Revision uint64 `cbor:"2,keyasint"`
+	// Level is the highest of any accepted record.
+	Level format.Level `cbor:"50,keyasint,omitempty" level:"5"`
 
 	// Epoch is the index of the last activation. It is Open until its seal.
 	Epoch uint64  `cbor:"3,keyasint"`
@@ -104,6 +107,7 @@ func (s *State) Apply(index uint64, r Record) Verdict {
 	if verdict != Accepted {
 		return verdict
 	}
+	s.Level = max(s.Level, r.Level)
 	if r.Epoch == s.Epoch {
 		s.Seq = r.Seq
 	}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -9,20 +10,43 @@ import (
 	"path/filepath"
 
 	"tidewell/internal/failpoint"
+	"tidewell/internal/format"
 	"tidewell/internal/store/group"
 	"tidewell/internal/store/statefile"
 )
 
 const (
-	stateFile                         = "state"
-	patchedStateFile                  = "state.patched" // as of the last diff
-	stateFormat      statefile.Format = "tidewell ledger 1"
+	stateFile        = "state"
+	patchedStateFile = "state.patched" // as of the last diff
+
+	// Releases that know no level would drop a later one's fields. They refuse this format instead.
+	stateFormat       statefile.Format = "tidewell ledger 2"
+	oldestStateFormat statefile.Format = "tidewell ledger 1"
 )
+
+func (s State) fileFormat() statefile.Format {
+	if s.Level > format.Oldest {
+		return stateFormat
+	}
+	return oldestStateFormat
+}
+
+// inEitherFormat returns the state that read finds, unless it is of a level that this program does not know.
+func inEitherFormat(read func(statefile.Format, *State) error) (s State, err error) {
+	if err = read(stateFormat, &s); errors.Is(err, statefile.ErrOtherFormat) {
+		err = read(oldestStateFormat, &s)
+	}
+	if s.Level > format.Current {
+		return State{}, fmt.Errorf("format %d needs a newer Tidewell", s.Level)
+	}
+	return s, err
+}
 
 // readState returns a state that was saved in dir, or the empty State if there is none.
 func readState(dir, name string) (s State, err error) {
 	failpoint.Hit("state.read")
-	switch err := stateFormat.Load(filepath.Join(dir, name), &s); {
+	s, err = inEitherFormat(func(f statefile.Format, s *State) error { return f.Load(filepath.Join(dir, name), s) })
+	switch {
 	case err == nil, errors.Is(err, fs.ErrNotExist):
 		return s, nil
 	case errors.Is(err, statefile.ErrDamaged):
@@ -33,12 +57,12 @@ func readState(dir, name string) (s State, err error) {
 }
 
 func writeState(dir, name string, s State) error {
-	return stateFormat.Save(filepath.Join(dir, name), s)
+	return s.fileFormat().Save(filepath.Join(dir, name), s)
 }
 
 // encodeState returns the head of a snapshot: the state file behind its length, a big-endian u32.
 func encodeState(s State) ([]byte, error) {
-	file, err := stateFormat.Encode(s)
+	file, err := s.fileFormat().Encode(s)
 	return append(binary.BigEndian.AppendUint32(nil, uint32(len(file))), file...), err
 }
 
@@ -48,6 +72,9 @@ func decodeState(r io.Reader) (s State, err error) {
 	if err := binary.Read(r, binary.BigEndian, &size); err != nil {
 		return s, err
 	}
-	err = stateFormat.Decode(io.LimitReader(r, int64(size)), &s)
-	return s, err
+	file, err := io.ReadAll(io.LimitReader(r, min(int64(size), statefile.MaxBytes)))
+	if err != nil {
+		return s, err
+	}
+	return inEitherFormat(func(f statefile.Format, s *State) error { return f.Decode(bytes.NewReader(file), s) })
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tidewell/internal/failpoint"
+	"tidewell/internal/format"
 	"tidewell/internal/store/group"
 	"tidewell/internal/wait"
 )
@@ -54,6 +55,7 @@ type Tenure struct {
 	heard atomic.Int64 // start of the last successful round, as a time.Duration since began
 
 	mu      sync.Mutex
+	level   format.Level
 	seq     uint64
 	pending []*pending    // in sequence
 	queued  chan struct{} // has a token when pending may be non-empty
@@ -63,7 +65,15 @@ type Tenure struct {
 // replica's State is current, or with *group.Behind. The caller keeps log open
 // until the tenure has ended.
 func Claim(ctx context.Context, log *group.Handle, activation Activation) (*Tenure, error) {
-	encoded, err := Record{Kind: KindActivate, Activate: activation}.Encode()
+	record := Record{Kind: KindActivate, Activate: activation}
+	if machine, ok := log.Machine().(*Machine); ok { // else the log says below what is wrong
+		record.Level = machine.allowedLevel(log)
+	}
+	record, err := format.Fit(record, record.Level)
+	if err != nil {
+		return nil, err
+	}
+	encoded, err := record.Encode()
 	if err != nil {
 		return nil, err
 	}

@@ -25,13 +25,17 @@ import (
 type Format string
 
 const (
-	maxBytes = 256 << 20
+	// MaxBytes bounds a file.
+	MaxBytes = 256 << 20
 	// A disk that fails for a moment has lost nothing.
 	readTries, readPause = 3, 100 * time.Millisecond
 )
 
 // ErrDamaged reports bytes that are not a whole value of the expected format.
 var ErrDamaged = errors.New("damaged, or written by another version")
+
+// ErrOtherFormat is the ErrDamaged of a file whose first line is not the format's name.
+var ErrOtherFormat = fmt.Errorf("unknown first line: %w", ErrDamaged)
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
@@ -47,12 +51,15 @@ func (f Format) Encode(value any) ([]byte, error) {
 
 // Decode reads r to its end into value.
 func (f Format) Decode(r io.Reader, value any) error {
-	content, err := io.ReadAll(io.LimitReader(r, maxBytes))
+	content, err := io.ReadAll(io.LimitReader(r, MaxBytes))
 	if err != nil {
 		return fmt.Errorf("read %s: %w", f, err)
 	}
 	rest, ok := bytes.CutPrefix(content, []byte(f+"\n"))
-	if !ok || len(rest) < 4 || binary.BigEndian.Uint32(rest) != crc32.Checksum(rest[4:], castagnoli) {
+	if !ok {
+		return fmt.Errorf("verify %s: %w", f, ErrOtherFormat)
+	}
+	if len(rest) < 4 || binary.BigEndian.Uint32(rest) != crc32.Checksum(rest[4:], castagnoli) {
 		return fmt.Errorf("verify %s: %w", f, ErrDamaged)
 	}
 	if err := codec.Decode(rest[4:], value); err != nil {

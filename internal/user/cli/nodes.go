@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"strconv"
 
 	"tidewell/internal/user/client"
 )
@@ -16,7 +17,7 @@ func (v *nodesVerb) Run(ctx context.Context, api *client.Client) error {
 	if err != nil {
 		return err
 	}
-	return printList(v.Format, nodes, []string{"NAME", "STATE", "HTTP", "API", "PEER", "ZONE"}, func(n client.Node) []string {
-		return []string{n.Name, n.State, n.HTTP, n.API, n.Peer, n.Zone}
+	return printList(v.Format, nodes, []string{"NAME", "STATE", "HTTP", "API", "PEER", "ZONE", "LEVEL"}, func(n client.Node) []string {
+		return []string{n.Name, n.State, n.HTTP, n.API, n.Peer, n.Zone, strconv.Itoa(n.Level)}
 	})
 }

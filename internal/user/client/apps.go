@@ -41,6 +41,7 @@ type Status struct {
 	ID    app.ID                 `json:"id"`
 	URL   string                 `json:"url"`
 	Epoch uint64                 `json:"epoch"`
+	Level int                    `json:"level"` // the stack's format level
 	// Behind names the replicas that lack much of the data, or are not heard from.
 	Behind []string `json:"behind,omitempty"`
 	// Unconfirmed says that no quorum of the replicas answered, so all this may be old.

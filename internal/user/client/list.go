@@ -46,6 +46,7 @@ type Node struct {
 	HTTP    string `json:"http"`
 	API     string `json:"api"`
 	Peer    string `json:"peer"`
+	Level   int    `json:"level"` // the highest format level that it knows
 }
 
 // NodeQuery selects nodes.

@@ -1,0 +1,50 @@
+package ops
+
+import (
+	"net/http"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/format"
+	"tidewell/internal/user/client"
+	"tidewell/internal/user/dev"
+	"tidewell/test/harness"
+)
+
+func TestAStacksLevelRisesOnlyOnceAllItsReplicasKnowIt(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Binary: harness.BinaryAt(t, "193cba1")})
+	c.Deploy("hello", harness.NodeApp(t, nil))
+	visits := 0
+	// While a node is stopped, the other two must both apply every record.
+	visitAndUpgrade := func(n *dev.Node) format.Level {
+		visit := func() {
+			reply := c.GetPatiently(c.Live(), "hello", "/")
+			require.Equal(t, http.StatusOK, reply.Status)
+			var got counters
+			reply.JSON(t, &got)
+			visits++
+			require.Equal(t, visits, got.Database)
+		}
+		visit()
+		n.Stop(c.Context())
+		visit()
+		status, err := c.API(c.Live()).Status(c.Context(), "hello")
+		require.NoError(t, err)
+		n.Argv[0] = harness.Binary(t, false)
+		c.Restart(n)
+		return format.Level(status.Level)
+	}
+	for _, n := range []int{0, 1, 0, 1, 2} {
+		require.LessOrEqual(t, visitAndUpgrade(c.Nodes[n]), format.Oldest)
+	}
+	for _, n := range c.Nodes {
+		c.Eventually("every node to announce its level", func() bool {
+			nodes, err := c.API(n).Nodes(c.Context(), client.NodeQuery{})
+			return err == nil && !slices.ContainsFunc(nodes, func(n client.Node) bool { return n.Level != int(format.Current) })
+		})
+	}
+	require.Equal(t, format.Current, visitAndUpgrade(c.Owner("hello")))
+}
