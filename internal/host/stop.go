@@ -119,7 +119,8 @@ func (p *process) stop(note string) {
 
 func (p *process) askToLeave() error {
 	if p.StopAll {
-		return p.cell.Init.Dismiss(p.StopSignal)
+		dealtWith := dismissal{}
+		return p.cell.Init.Dismiss(p.StopSignal, func() []int { return dealtWith.next(familyOf(p.cell), stubPID) })
 	}
 	if p.AskToStop != nil {
 		if conn, err := p.net.box.Dial(p.in.ctx, p.Port); err == nil {

@@ -42,5 +42,4 @@ var bugs = []bug{
 	{"proxy/h2_answer_waits_for_upload.py", "h2-answer-waits-for-upload.md", slow},
 	{"proxy/h2_tail_in_own_buffer.py", "h2-tail-is-cut.md", slow},
 	{"tenants/known22_shared_file_locks.py", "shared-file-locks.md", quick},
-	{"verbs/worker_ignores_interrupt.py", "worker-ignores-interrupt.md", slow},
 }

@@ -8,6 +8,7 @@ import (
 
 // Fields of a stat file, numbered as in proc_pid_stat(5).
 const (
+	StatParent           = 4
 	StatTerminal         = 7
 	StatFlags            = 9
 	StatUserTicks        = 14

@@ -6,6 +6,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -93,27 +94,37 @@ func (i *Init) Signal(signal unix.Signal) error {
 	if pid == 0 {
 		return errors.New("signal main process: none was started")
 	}
+	return i.kill(pid, signal)
+}
+
+func (i *Init) kill(pid int, signal unix.Signal) error {
 	t := &Table{}
-	t.Call(unix.SYS_KILL, pid, signal).Note("signal main process")
+	t.Call(unix.SYS_KILL, pid, signal).Note(fmt.Sprint("signal process ", pid))
 	return i.Run(t)
 }
 
-// Dismiss sends a signal to every process of the namespace, and returns once they have all
-// left or were killed. Until then the main child's exit ends nothing.
-func (i *Init) Dismiss(signal unix.Signal) error {
+// orphanGap is how soon Dismiss finds an orphan whose parent was not the stub's child, and so left unreported.
+const orphanGap = 200 * time.Millisecond
+
+// Dismiss sends a signal to the processes that due names, which it asks again and again. It returns once all
+// of the namespace's processes have left or were killed. Until then the main child's exit ends nothing.
+func (i *Init) Dismiss(signal unix.Signal, due func() (pids []int)) error {
 	i.dismissed.Store(true)
 	defer i.Kill()
-	// The last to leave is always the stub's child. Signal 0 only asks whether any is left.
-	for ; ; signal = 0 {
-		t := &Table{}
-		t.Call(unix.SYS_KILL, -1, signal).Note("signal all processes")
-		if err := i.Run(t); errors.Is(err, unix.ESRCH) {
+	for {
+		for _, pid := range due() {
+			if err := i.kill(pid, signal); err != nil && !errors.Is(err, unix.ESRCH) {
+				return err
+			}
+		}
+		if err := i.kill(-1, 0); errors.Is(err, unix.ESRCH) { // signal 0 only asks whether any is left
 			return nil
 		} else if err != nil {
 			return err
 		}
 		select {
 		case <-i.reaped:
+		case <-time.After(orphanGap):
 		case <-i.dying:
 			return nil
 		}

@@ -56,6 +56,15 @@ func (m Member) readUpTo(name string, bytes int64) string {
 // Title returns the start of the process's command line.
 func (m Member) Title() string { return m.read("cmdline") }
 
+// PIDs returns the pids of the process and of its parent, as the cell sees them.
+func (m Member) PIDs() (own, parent int) {
+	own, _ = strconv.Atoi(m.pid)
+	if _, stat, err := proc.ParseStat(m.read("stat")); err == nil {
+		parent = int(stat[proc.StatParent])
+	}
+	return own, parent
+}
+
 // MapsAny reports whether the process maps a file whose name, as /proc shows it, matches.
 func (m Member) MapsAny(matches func(name string) bool) bool {
 	file, err := m.root.Open(m.pid + "/maps")

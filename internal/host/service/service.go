@@ -42,7 +42,7 @@ type Service struct {
 	AskToStop   func(net.Conn) error
 	StopSignal  syscall.Signal
 	StopTimeout time.Duration
-	// StopAll has every process get StopSignal, and be waited for: the first may be only a shell or npm.
+	// StopAll has StopSignal go through shells and package managers, and every process be waited for.
 	StopAll bool
 	// DataFile, if set, is a file in sandbox.TempDir that a clean stop leaves, and
 	// that a boot loads if it is there.

@@ -15,7 +15,7 @@ label() {
 	done
 }
 
-# keep_running NAME COMMAND... ends at the SIGTERM that all of the app's processes get.
+# keep_running NAME COMMAND... ends at the SIGTERM that a stop sends to it and to its command.
 keep_running() {
 	tidewell_record=/tmp/.tidewell-workers/$1 tidewell_restarts=0 tidewell_pause=1
 	shift
@@ -51,7 +51,11 @@ report() {
 	utility mkdir -p "${tidewell_record%/*}" && echo "$tidewell_restarts $1" >"$tidewell_record"
 }
 
-# The subshell leaves at once, so the server has no children that it did not start.
+# A pipeline's commands run side by side as with &, which would have them ignore SIGINT and SIGQUIT. The last
+# ends the subshell that waits for them, so the server has no children that it did not start.
 supervise() {
-	(keep_running "$@" 2>&1 | label "$1" &)
+	(
+		keep_running "$@" 2>&1 | label "$1" >&2 | /bin/sh -c 'kill -s PIPE $PPID'
+		:
+	)
 }

@@ -1,6 +1,6 @@
 # Workers start with SIGINT and SIGQUIT ignored, so these do nothing to one that sets no handler itself.
 
-Status: open. Rank C.
+Status: fixed. Rank C.
 
 **Found by** the tester of the everyday verbs, a model. `5369cf9` has it too. Tidewell stops workers with SIGTERM, which works.
 
@@ -8,4 +8,6 @@ Status: open. Rank C.
 
 **What was tried.** `trap - INT QUIT` in the subshell changes nothing in Debian's dash. `env --default-signal` was not used, since only GNU's `env` has it and an image may have another.
 
-**Test.** `verbs/worker_ignores_interrupt.py` in `test/known`, expected to fail.
+**Fix.** No `&`. The supervisor is a pipeline in the foreground of a subshell, and the pipeline's last command ends that subshell with SIGPIPE, which no shell reports.
+
+**Test.** `TestAWorkerIgnoresNoSignal` in `internal/host`.
