@@ -11,11 +11,15 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"tidewell/internal/app"
 	"tidewell/internal/cluster"
 	"tidewell/internal/cluster/member"
 	"tidewell/internal/front/proxy"
+	"tidewell/internal/host"
 	"tidewell/internal/stack"
 )
+
+const noWake = "none"
 
 // Metrics collects one node's figures.
 type Metrics struct {
@@ -33,7 +37,7 @@ func New() *Metrics {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	define := promauto.With(prometheus.WrapRegistererWithPrefix("tidewell_", registry))
-	return &Metrics{
+	m := &Metrics{
 		registry: registry, define: define,
 		requests: define.NewCounterVec(prometheus.CounterOpts{
 			Name: "requests_total", Help: "Requests that entered at this node, by outcome.",
@@ -47,6 +51,22 @@ func New() *Metrics {
 		}, []string{"part", "origin"}),
 		readBytes: define.NewCounter(prometheus.CounterOpts{Name: "wake_read_bytes_total", Help: "Image bytes read for first requests."}),
 		faults:    define.NewCounter(prometheus.CounterOpts{Name: "wake_faults_total", Help: "Page faults served for first requests."}),
+	}
+	m.startAtZero()
+	return m
+}
+
+// startAtZero makes every series before its first event, which Prometheus would otherwise not see as a rise.
+func (m *Metrics) startAtZero() {
+	for _, outcome := range proxy.Outcomes {
+		m.requests.WithLabelValues(string(outcome))
+	}
+	m.waited.WithLabelValues(noWake)
+	for _, origin := range []host.Origin{host.FromImage, host.FromBoot} {
+		m.waited.WithLabelValues(string(origin))
+		for _, part := range app.Parts {
+			m.starts.WithLabelValues(string(part), string(origin))
+		}
 	}
 }
 
@@ -78,7 +98,7 @@ func (m *Metrics) Watch(c *cluster.Cluster, stacks *stack.Manager) {
 func (m *Metrics) ObserveRequest(o proxy.Observation) {
 	m.requests.WithLabelValues(string(o.Outcome)).Inc()
 	if o.Outcome == proxy.Forwarded {
-		m.waited.WithLabelValues(cmp.Or(o.Wake, "none")).Observe(o.Waited.Seconds())
+		m.waited.WithLabelValues(cmp.Or(o.Wake, noWake)).Observe(o.Waited.Seconds())
 	}
 }
 

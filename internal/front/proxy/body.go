@@ -27,6 +27,7 @@ const uploadPause = 250 * time.Millisecond
 type streamedBody struct {
 	atEnd     func()
 	ended     atomic.Bool
+	cut       atomic.Bool               // by its sender
 	waitingAt atomic.Pointer[time.Time] // when the read that is under way began
 	movedAt   atomic.Pointer[time.Time] // when a read last ended
 
@@ -46,6 +47,8 @@ func (b *streamedBody) Read(p []byte) (int, error) {
 	b.movedAt.Store(new(time.Now()))
 	if err == io.EOF && !b.ended.Swap(true) {
 		b.atEnd()
+	} else if err != nil && err != io.EOF {
+		b.cut.Store(true)
 	}
 	return n, err
 }

@@ -44,10 +44,13 @@ func (p *Proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	for err != nil && x.metHandOver.Swap(false) && time.Since(x.began) < handOverTime {
 		err = p.insist(x, err)
 	}
-	if err != nil {
+	if err != nil && x.isAbandoned() {
+		x.fail(err)
+		x.report(Abandoned)
+	} else if err != nil {
 		outcome := x.fail(err)
 		x.report(outcome)
-		if (outcome == Refused || outcome == Unknown) && x.r.Context().Err() == nil {
+		if outcome == Refused || outcome == Unknown {
 			p.failureLog.Do(func() { p.opts.Logger.Warn("request failed", "app", x.name, "outcome", outcome, "error", err) })
 		}
 	}

@@ -32,10 +32,14 @@ const (
 	NoApp     Outcome = "no-app"    // 404
 	Invalid   Outcome = "invalid"   // 400 or 405
 	Healthy   Outcome = "healthy"   // 200 for the health path of a sleeping app
+	Abandoned Outcome = "abandoned" // its client left, or broke its body off, before an answer
 
 	// misdirected is a home's refusal after which the entry should look for the app again.
 	misdirected Outcome = "misdirected"
 )
+
+// Outcomes lists all that Options.Observe is told of.
+var Outcomes = []Outcome{Forwarded, Refused, Unknown, NoApp, Invalid, Healthy, Abandoned}
 
 var (
 	errTooManyHeld = errors.New("too many requests are held")
@@ -69,6 +73,11 @@ func mayBeElsewhere(err error) bool {
 // mayFindRoom reports whether a request was turned away only because others were ahead of it.
 func mayFindRoom(err error) bool {
 	return errors.Is(err, errHomeRefused) || errors.Is(err, errTooManyHeld) || errors.Is(err, pace.ErrBusy)
+}
+
+// isAbandoned reports whether the client has given the request up. Ask before answering, since any client may leave then.
+func (x *exchange) isAbandoned() bool {
+	return x.r.Context().Err() != nil || x.streamed != nil && x.streamed.cut.Load()
 }
 
 // fail answers a request that the app did not. The text names no internals, as anyone

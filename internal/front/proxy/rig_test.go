@@ -44,11 +44,12 @@ type rig struct {
 	moving  atomic.Bool  // the stack is being handed over
 	ahead   atomic.Int64 // rounds of the gate that were asked for before the output
 
-	locate func(context.Context) (stack.Answer, error)
-	ping   func(context.Context) error // of the home; nil if it always answers
-	admit  func() error
-	gate   func(context.Context) error
-	wake   [2]string
+	locate  func(context.Context) (stack.Answer, error)
+	ping    func(context.Context) error // of the home; nil if it always answers
+	admit   func() error
+	gate    func(context.Context) error
+	wake    [2]string
+	observe func(proxy.Observation)
 
 	replicas []peer.ID // unless cutOff
 
@@ -84,7 +85,7 @@ func everyWay(t *testing.T, test func(t *testing.T, start func(http.HandlerFunc)
 
 func newRig(t testing.TB, entry int, app http.HandlerFunc) *rig {
 	r := &rig{
-		t: t, entry: entry, replicas: []peer.ID{homeID},
+		t: t, entry: entry, replicas: []peer.ID{homeID}, observe: func(proxy.Observation) {},
 		admit: func() error { return nil }, gate: func(context.Context) error { return nil },
 		locate: func(context.Context) (stack.Answer, error) { return stack.Answer{Node: homeID, Ready: true}, nil },
 	}
@@ -111,7 +112,7 @@ func newRig(t testing.TB, entry int, app http.HandlerFunc) *rig {
 			}
 			r.passes.Add(1)
 			return r, nil
-		}})
+		}, Observe: func(o proxy.Observation) { r.observe(o) }})
 		if i == entry {
 			server := httptest.NewUnstartedServer(nil)
 			server.Config = p.Server()
