@@ -234,6 +234,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [early-answer-breaks-next](bugs/fixed/early-answer-breaks-next.md) | B | The request after an upload that was answered early got no answer | fixed |
 | [env-list-reads-back](bugs/fixed/env-list-reads-back.md) | B | What `env list` printed did not always read back as the same variables. | fixed |
 | [goodbye-is-cut](bugs/fixed/goodbye-is-cut.md) | B | What an app sent on an upgraded connection as it was stopped was cut by a reset | fixed |
+| [hangups-count-as-errors](bugs/fixed/hangups-count-as-errors.md) | B | Visitors who left were counted as failures, and the first real failures were not seen. | fixed |
 | [ignored-files-uploaded](bugs/fixed/ignored-files-uploaded.md) | B | Patterns in `.tidewellignore` uploaded files that git would leave out, and left out some that it would keep. | fixed |
 | [old-node-misreads-image](bugs/fixed/old-node-misreads-image.md) | B | During an upgrade, an old node woke a new image wrongly | fixed |
 | [refused-write-readable](bugs/fixed/refused-write-readable.md) | B | On a busy node, a write that a full volume had refused could still be read. | fixed |
