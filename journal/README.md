@@ -10,6 +10,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 |---|---|---|
 | Data and ownership | [backups](design/backups.md) | A backup is of one instant; a restore builds beside the old data. Stands: yes. |
 | Data and ownership | [catching-up](design/catching-up.md) | A replica that is behind fetches what has changed. Stands: yes. |
+| Data and ownership | [format-level](design/format-level.md) | A stack's format rises with the first record that is written once all its replicas know it. |
 | Data and ownership | [gate](design/gate.md) | A lone request's round of confirmation overlaps with its handler. Stands: yes. |
 | Data and ownership | [log-per-stack](design/log-per-stack.md) | One dormant Raft group for each stack; a rested leader resumes its term. Stands: yes. |
 | Data and ownership | [log-storage](design/log-storage.md) | One file for each log, which tells a torn write from damage. Stands: yes. |
