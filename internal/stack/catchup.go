@@ -27,7 +27,7 @@ func (m *Manager) awaitCatchUp(ctx context.Context, id app.ID) {
 // to catch up. That replica would be next in turn, and boot a stack whose images are here.
 func (m *Manager) declineUnlessCatchingUp(id app.ID, err error) error {
 	if errors.Is(err, ledger.ErrNoQuorum) && m.Groups.CatchingUp(directory.GroupID(id)) {
-		return unavailable(err)
+		return Unavailable(err)
 	}
 	return declined(err)
 }

@@ -36,7 +36,7 @@ func (m *Manager) enter(ctx context.Context, ask Ask, epoch uint64) (*user, repl
 				return nil, reply{}, declined(err)
 			}
 			if state.Destroyed {
-				return nil, reply{}, errDestroyed
+				return nil, reply{}, ErrDestroyed
 			}
 			if newer := m.newerThan(epoch, state); newer != nil {
 				return nil, reply{Newer: newer}, nil
@@ -127,8 +127,8 @@ func (m *Manager) awaitReadable(ctx context.Context, id app.ID) error {
 	}
 	read := make(chan struct{})
 	go func() {
-		state, _ := m.Peek(id) // its errors are met again
-		m.hasImages(id, state) // the answer is not needed yet, only that the disk gives one
+		state, _ := m.Peek(id)        // its errors are met again
+		m.Keeper.HasImages(id, state) // the answer is not needed yet, only that the disk gives one
 		close(read)
 	}()
 	return awaitBefore(ctx, read, time.Now().Add(peekPatience))
@@ -177,17 +177,4 @@ func (s *session) enter(ctx context.Context, route string) (*user, error) {
 		}
 	}
 	return entered, nil
-}
-
-// own enters the stack's session for an operator's verb, taking the stack over if
-// its home is gone. The caller leaves it.
-func (m *Manager) own(ctx context.Context, ask Ask) (s *user, err error) {
-	answer, err := m.follow(ctx, search{Ask: ask, claims: true, here: func(ask Ask, epoch uint64) (got reply, err error) {
-		s, got, err = m.enter(ctx, ask, epoch)
-		return got, err
-	}})
-	if err == nil && s == nil {
-		err = &Elsewhere{answer.Node}
-	}
-	return s, err
 }

@@ -31,8 +31,8 @@ func (m *Manager) Close(ctx context.Context) {
 			m.awaitCatchUp(ctx, id)
 			err := m.evict(ctx, id)
 			// An earlier copy may have failed. One that did not costs only a comparison.
-			if state, _ := m.Peek(id); err == nil && m.AnswersFor(id, state) && m.hasImages(id, state) {
-				err = m.pushToStandby(ctx, id, state)
+			if state, _ := m.Peek(id); err == nil && m.Keeper.AnswersFor(id, state) && m.Keeper.HasImages(id, state) {
+				err = m.Keeper.PushToStandby(ctx, id, state)
 			}
 			if err != nil {
 				m.Logger.Warn("stack was not handed over", "stack", id, "error", err)
@@ -42,6 +42,7 @@ func (m *Manager) Close(ctx context.Context) {
 	evictions.Wait()
 	m.cancel()
 	m.background.Wait()
+	m.Keeper.Wait()
 }
 
 // evict puts the stack to sleep whatever it is doing, and waits for its standby copy.
@@ -52,7 +53,7 @@ func (m *Manager) evict(ctx context.Context, id app.ID) error {
 			return err
 		}
 	}
-	return m.awaitUpkeep(ctx, id)
+	return m.Keeper.AwaitUpkeep(ctx, id)
 }
 
 // evict orders sleeps that no request cancels, until one succeeds.

@@ -25,7 +25,7 @@ func (m *Manager) serveExpect(_ context.Context, _ peer.ID, id app.ID) (none str
 		return none, nil
 	}
 	state, err := m.Peek(id)
-	if err != nil || state.Owner != m.self || !sleepsInImages(state) {
+	if err != nil || state.Owner != m.self || !state.SleepsInImages() {
 		return none, err
 	}
 	m.note(id, func(n *notes) { n.expected = true })

@@ -38,13 +38,13 @@ func (m *Manager) stateFor(ctx context.Context, ask Ask) (ledger.State, error) {
 		return state, err
 	}
 	others := m.otherReplicas(ask.ID)
-	if len(others) == 0 || len(others) <= 2 && firstToAgree(ctx, others, patienceAsleep, func(ctx context.Context, node peer.ID) bool {
+	if len(others) == 0 || len(others) <= 2 && peer.FirstToAgree(ctx, others, patienceAsleep, func(ctx context.Context, node peer.ID) bool {
 		revision, err := peer.Call[uint64](ctx, m.Peers, node, knownRevisionCall, ask.ID)
 		return err == nil && revision == state.Revision
 	}) != 0 {
 		return state, nil
 	}
-	return m.confirmed(ctx, ask.ID)
+	return m.Confirmed(ctx, ask.ID)
 }
 
 // Responded tells the stack the status of the app's response. The platform does not vouch

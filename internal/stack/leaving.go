@@ -46,7 +46,7 @@ func (m *Manager) HandOverIfAsleep(ctx context.Context, id app.ID, to peer.ID, m
 	if m.Active(id) {
 		return ErrInUse
 	}
-	if err := cmp.Or(m.awaitUpkeep(ctx, id), m.passImagesOn(ctx, id, to)); err != nil && !m.Active(id) {
+	if err := cmp.Or(m.Keeper.AwaitUpkeep(ctx, id), m.passImagesOn(ctx, id, to)); err != nil && !m.Active(id) {
 		return err
 	}
 	return m.handOver(ctx, id, to, membersIndex, false)
@@ -77,7 +77,7 @@ func (m *Manager) handOver(ctx context.Context, id app.ID, to peer.ID, membersIn
 
 func (m *Manager) passImagesOn(ctx context.Context, id app.ID, to peer.ID) error {
 	state, err := m.Peek(id)
-	if err != nil || !m.hasImages(id, state) {
+	if err != nil || !m.Keeper.HasImages(id, state) {
 		return err
 	}
 	err = m.Standby.Push(ctx, id, state.Sealed, to)
@@ -93,6 +93,12 @@ func (m *Manager) TakesCopies(id app.ID) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.sessions[id] == nil && !m.keepsAway(id)
+}
+
+// Tend follows a change of the stack's replicas: this node may be back among them, and the standby gone.
+func (m *Manager) Tend(ctx context.Context, id app.ID) {
+	m.noteReturn(id)
+	m.Keeper.Tend(ctx, id)
 }
 
 // noteReturn ends a hand-over if this node votes among later members. It may have been
@@ -156,7 +162,7 @@ func (m *Manager) declineOnceCopied(ctx context.Context, id app.ID, asked time.T
 			h.endWait() // the same ask may come by again
 		}
 	})()
-	return declined(errors.Join(errLeaving, m.awaitStandbyCopy(ctx, id), m.awaitSuccessor(ctx, id, h)))
+	return declined(errors.Join(errLeaving, m.Keeper.AwaitCopy(ctx, id), m.awaitSuccessor(ctx, id, h)))
 }
 
 // awaitSuccessor waits for a hand-over's copy, unless some replica would wake the stack from images
@@ -166,13 +172,13 @@ func (m *Manager) awaitSuccessor(ctx context.Context, id app.ID, h *handOver) er
 		return nil
 	}
 	state, _ := m.Peek(id)
-	if !m.hasImages(id, state) {
+	if !m.Keeper.HasImages(id, state) {
 		return nil
 	}
 	waiting, stop := context.WithCancel(ctx)
 	defer stop()
 	go func() {
-		if m.findHolder(waiting, id, state) != 0 {
+		if m.Keeper.FindHolder(waiting, id, state) != 0 {
 			stop()
 		}
 	}()

@@ -89,19 +89,19 @@ func (m *Manager) follow(ctx context.Context, s search) (Answer, error) {
 		switch got, err := m.askInTurn(ctx, s, believed, state); {
 		case errors.Is(err, errCutOff):
 			// A claim would wait for a quorum too, and then take the stack from an owner that was well all along.
-			if _, err := m.confirmed(ctx, s.ID); err != nil {
+			if _, err := m.Confirmed(ctx, s.ID); err != nil {
 				return Answer{}, err
 			}
 			wait.For(ctx, probeAfter)
 		case err != nil || got.Newer == nil:
-			return got.Answer, unavailable(err)
+			return got.Answer, Unavailable(err)
 		default:
 			believed = *got.Newer
 		}
 		state, _ = m.Peek(s.ID)
 		state.Open = state.Open || state.Epoch != believed.Epoch
 	}
-	return Answer{}, unavailable(ctx.Err())
+	return Answer{}, Unavailable(ctx.Err())
 }
 
 // askInTurn tries the believed owner, then the replicas that would make a better
@@ -112,7 +112,7 @@ func (m *Manager) askInTurn(ctx context.Context, s search, believed view, state 
 	unwitnessed := false // the owner is silent, and no other replica has found the same
 
 	if believed.Owner != m.self && believed.Owner != 0 {
-		hasImages := m.hasImages(s.ID, state)
+		hasImages := m.Keeper.HasImages(s.ID, state)
 		// A replica that has missed the owner's epoch may have missed its joining too.
 		if slices.Contains(others, believed.Owner) || believed.Epoch > state.Epoch {
 			others = slices.DeleteFunc(others, func(id peer.ID) bool { return id == believed.Owner })
@@ -123,7 +123,7 @@ func (m *Manager) askInTurn(ctx context.Context, s search, believed view, state 
 			unwitnessed = errors.Is(err, peer.ErrUnreachable)
 			if errors.Is(err, errLeaving) { // it may have sealed the stack meanwhile
 				state, _ = m.current(ctx, s.ID)
-				hasImages = m.hasImages(s.ID, state)
+				hasImages = m.Keeper.HasImages(s.ID, state)
 			}
 		}
 		if !hasImages && unwitnessed && s.Wake != "" {

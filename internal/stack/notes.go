@@ -4,8 +4,6 @@ import "tidewell/internal/app"
 
 // notes are what a node keeps in mind about one stack, besides its session. To lose them costs only time.
 type notes struct {
-	standby  standbyCopy
-	upkeep   *upkeep
 	offer    *offer
 	handOver *handOver
 	calls    *[]app.Call // replaced, never changed

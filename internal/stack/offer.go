@@ -14,11 +14,10 @@ type offer struct {
 
 // offerToStandby has a sleeping stack woken on its standby, if that is clearly quicker. Else it returns errDeclined.
 func (m *Manager) offerToStandby(ctx context.Context, ask Ask, epoch uint64) (reply, error) {
-	known := m.notesOn(ask.ID)
-	if known.standby.node == 0 || m.Active(ask.ID) {
+	if !m.Keeper.HasCopied(ask.ID) || m.Active(ask.ID) {
 		return reply{}, errDeclined
 	}
-	current := known.offer
+	current := m.notesOn(ask.ID).offer
 	if current == nil {
 		current = &offer{within: decide(snapshot{phase: asleep, delay: m.Pace.WakeDelay()})}
 	}
@@ -26,7 +25,7 @@ func (m *Manager) offerToStandby(ctx context.Context, ask Ask, epoch uint64) (re
 		return reply{}, errDeclined
 	}
 	state, _ := m.Peek(ask.ID)
-	standby := m.standbyOf(ask.ID, state)
+	standby := m.Keeper.StandbyOf(ask.ID, state)
 	if standby == 0 {
 		return reply{}, errDeclined
 	}

@@ -38,7 +38,7 @@ func (m *Manager) onceOutpaced(ctx context.Context, p phase, asked time.Time, ot
 
 // anyBeats reports whether the disk of one of the nodes has less than that delay.
 func (m *Manager) anyBeats(ctx context.Context, nodes []peer.ID, limit time.Duration) bool {
-	return limit > 0 && firstToAgree(ctx, nodes, patienceAsleep, func(ctx context.Context, node peer.ID) bool {
+	return limit > 0 && peer.FirstToAgree(ctx, nodes, patienceAsleep, func(ctx context.Context, node peer.ID) bool {
 		delay, err := peer.Call[time.Duration](ctx, m.Peers, node, diskDelayCall, struct{}{})
 		return err == nil && delay < limit
 	}) != 0

@@ -46,7 +46,7 @@ func (m *Manager) Admit(ctx context.Context, ask Ask) (*Pass, error) {
 	case errors.Is(err, ErrHealthy):
 		return nil, err
 	}
-	return pass, unavailable(err)
+	return pass, Unavailable(err)
 }
 
 // admit returns a pass, or else enter's reply.

@@ -3,6 +3,7 @@ package stack
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"tidewell/internal/app"
@@ -42,11 +43,11 @@ func (m *Manager) bestKnown(ctx context.Context, id app.ID) (_ ledger.State, con
 		return state, false, err
 	}
 	// The fault may be this replica's alone, such as a full disk.
-	if better := firstToAgree(ctx, m.otherReplicas(id), leaderTimeout, func(ctx context.Context, node peer.ID) bool {
+	if better := peer.FirstToAgree(ctx, m.otherReplicas(id), leaderTimeout, func(ctx context.Context, node peer.ID) bool {
 		revision, _ := peer.Call[uint64](ctx, m.Peers, node, knownRevisionCall, id)
 		return revision > state.Revision
 	}); better != 0 {
-		return ledger.State{}, false, unavailable(&group.Behind{Node: better})
+		return ledger.State{}, false, Unavailable(&group.Behind{Node: better})
 	}
 	return state, false, nil
 }
@@ -56,8 +57,8 @@ func (m *Manager) serveKnownRevision(_ context.Context, _ peer.ID, id app.ID) (u
 	return state.Revision, err
 }
 
-// confirmed returns a state that reflects every record, writes aside, committed before the call.
-func (m *Manager) confirmed(ctx context.Context, id app.ID) (ledger.State, error) {
+// Confirmed returns a state that reflects every record, writes aside, committed before the call.
+func (m *Manager) Confirmed(ctx context.Context, id app.ID) (ledger.State, error) {
 	ctx, cancel := context.WithTimeout(ctx, claimTimeout)
 	defer cancel()
 	return m.catchUp(ctx, id)
@@ -71,7 +72,7 @@ func (m *Manager) catchUp(ctx context.Context, id app.ID) (ledger.State, error) 
 	}
 	log, err := m.Groups.Open(directory.GroupID(id))
 	if err != nil {
-		return ledger.State{}, unavailable(err)
+		return ledger.State{}, Unavailable(err)
 	}
 	defer log.Close()
 	if leader := log.Leader(); leader != 0 && leader != m.self && m.followLeader(ctx, id, leader) {
@@ -85,7 +86,7 @@ func (m *Manager) catchUp(ctx context.Context, id app.ID) (ledger.State, error) 
 			return m.Peek(id)
 		}
 		if !errors.Is(err, group.ErrNotLeader) || !wait.For(ctx, probeAfter) {
-			return ledger.State{}, unavailable(err)
+			return ledger.State{}, Unavailable(err)
 		}
 	}
 }
@@ -118,4 +119,21 @@ func (m *Manager) serveRevision(ctx context.Context, _ peer.ID, id app.ID) (uint
 	}
 	state, err := m.Peek(id)
 	return state.Revision, err
+}
+
+// StandsStill reports whether a quorum answers, and has not gone on from a revision. Such a stack is
+// destroyed without a last seal, since full disks commit nothing and must still be emptied.
+func (m *Manager) StandsStill(ctx context.Context, id app.ID, revision uint64) bool {
+	others := m.otherReplicas(id)
+	var still, movedOn atomic.Int64
+	peer.FirstToAgree(ctx, others, claimTimeout, func(ctx context.Context, node peer.ID) bool {
+		known, err := peer.Call[uint64](ctx, m.Peers, node, knownRevisionCall, id)
+		if known > revision {
+			movedOn.Add(1)
+		} else if ctx.Err() == nil && !errors.Is(err, peer.ErrUnreachable) {
+			still.Add(1)
+		}
+		return false
+	})
+	return ctx.Err() == nil && movedOn.Load() == 0 && 2*(1+int(still.Load())) > 1+len(others)
 }

@@ -144,7 +144,7 @@ func (m *Manager) relayToBest(ctx context.Context, nodes []peer.ID, request *rel
 // relayToHolder offers the stack to those of the nodes that have the state's images.
 func (m *Manager) relayToHolder(ctx context.Context, nodes []peer.ID, request relay, state ledger.State) (reply, error) {
 	request.Revision, request.Above = state.Revision, anyNode
-	if sleepsInImages(state) {
+	if state.SleepsInImages() {
 		request.Images = state.Sealed.Parts
 	}
 	return m.relayToAny(ctx, nodes, request)
@@ -163,27 +163,6 @@ func (m *Manager) relayToAny(ctx context.Context, nodes []peer.ID, request relay
 		}
 	}
 	return reply{}, failure
-}
-
-// firstToAgree puts a question to all the nodes at once. It returns 0 if none agrees in time.
-func firstToAgree(ctx context.Context, nodes []peer.ID, patience time.Duration, agrees func(context.Context, peer.ID) bool) peer.ID {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	answers := make(chan peer.ID, len(nodes))
-	for _, node := range nodes {
-		go func() {
-			if !agrees(ctx, node) {
-				node = 0
-			}
-			answers <- node
-		}()
-	}
-	for range nodes {
-		if node := <-answers; node != 0 {
-			return node
-		}
-	}
-	return 0
 }
 
 // relayTo asks a node and waits for as long as it answers pings: a wake may be slow.

@@ -15,17 +15,16 @@ import (
 	"tidewell/internal/engine/image"
 	"tidewell/internal/host"
 	"tidewell/internal/host/sandbox"
+	"tidewell/internal/stack/standby"
 	"tidewell/internal/store/volume"
 )
 
 // Runner is the machine that stacks run on. Its methods are those of host.Host.
 type Runner interface {
+	standby.Images
 	Start(host.Spec) (Instance, error)
 	Mount(store *volume.Store, log volume.Log, opts volume.MountOptions) (Mount, error)
-	Has(app.ID, host.Sealed) bool
-	CanOpen(app.ID, host.Sealed) bool
 	Expect(app.ID, app.Part, host.Sealed)
-	Prune(id app.ID, keep host.Sealed) error
 	Remove(app.ID) error
 }
 
@@ -71,10 +70,7 @@ type Bundles interface {
 
 // Standby keeps second copies of images.
 type Standby interface {
-	// Push copies the images to another node.
-	Push(ctx context.Context, id app.ID, sealed host.Sealed, to peer.ID) error
-	// Compact gives back the space of pages that the images no longer use.
-	Compact(ctx context.Context, id app.ID, sealed host.Sealed) error
+	standby.Copies
 	// FetchBlock gets one block of an image from any of the given nodes.
 	FetchBlock(ctx context.Context, id app.ID, part app.Part, ref image.Ref, block image.BlockID, from []peer.ID) ([]byte, error)
 }

@@ -126,7 +126,7 @@ func (s *session) endWithTenure() {
 func (s *session) claim() (*group.Handle, error) {
 	ctx, cancel := context.WithTimeout(s.ctx, claimTimeout)
 	defer cancel()
-	if standby := s.manager.standbyOf(s.id, s.before); standby != 0 && len(s.likely) > 0 {
+	if standby := s.manager.Keeper.StandbyOf(s.id, s.before); standby != 0 && len(s.likely) > 0 {
 		defer s.manager.onceOutpaced(ctx, claiming, s.began, []peer.ID{standby}, cancel)()
 	}
 	if release, _ := s.before.Release(); len(s.likely) > 0 {
@@ -136,7 +136,7 @@ func (s *session) claim() (*group.Handle, error) {
 	}
 	log, err := s.manager.Groups.Open(directory.GroupID(s.id))
 	if err != nil {
-		return nil, unavailable(err)
+		return nil, Unavailable(err)
 	}
 	if machine, ok := log.Machine().(*ledger.Machine); ok && slices.Contains(s.likely, app.DB) {
 		go func() {
@@ -172,7 +172,8 @@ func (s *session) tearDown(log *group.Handle) {
 		instance.Kill()
 	}
 	if errors.Is(cause, errAsleep) {
-		m.afterSeal(s.id, s.tenure.Machine().State())
+		m.Keeper.AfterSeal(s.id, s.tenure.Machine().State())
+		m.note(s.id, func(n *notes) { n.expected = false })
 	} else if !errors.Is(cause, ledger.ErrOutdated) {
 		m.Logger.Warn("stack stopped without a seal", "stack", s.id, "cause", cause)
 	}

@@ -43,7 +43,7 @@ func (m *Manager) Sleep(ctx context.Context, id app.ID) error {
 	if s := m.session(id); s != nil {
 		return cmp.Or(s.orderSleep(ctx, false), s.lostKeys())
 	}
-	state, err := m.confirmed(ctx, id)
+	state, err := m.Confirmed(ctx, id)
 	if err == nil && state.Open && state.Owner != m.self {
 		return &Elsewhere{state.Owner}
 	}
@@ -69,7 +69,7 @@ func (s *session) orderSleep(ctx context.Context, evict bool) error {
 		return err
 	}
 	if cause := context.Cause(s.ctx); !errors.Is(cause, errAsleep) {
-		return unavailable(cause)
+		return Unavailable(cause)
 	}
 	return nil
 }
@@ -147,7 +147,7 @@ func (s *session) sleepOnOrder(evict bool) error {
 	ready := evict || t.await(s.ctx, vacateTimeout, func() bool { return t.users == 0 })
 	switch {
 	case s.ctx.Err() != nil:
-		return unavailable(context.Cause(s.ctx))
+		return Unavailable(context.Cause(s.ctx))
 	case !ready:
 		return fmt.Errorf("%w: requests or tunnels were still open after %v", ErrSleepCancelled, vacateTimeout)
 	case evict:
@@ -196,7 +196,7 @@ func (s *session) sleep() error {
 	failpoint.Hit("sleep.proposed")
 	if err := <-committed; err != nil {
 		s.end(err)
-		return unavailable(err)
+		return Unavailable(err)
 	}
 	failpoint.Hit("sleep.sealed")
 	s.end(errAsleep)
@@ -226,7 +226,7 @@ func (s *session) save(ctx context.Context, instance Instance) (seal ledger.Seal
 		return ledger.Seal{Sealed: s.before.Sealed, Used: s.before.Used, WakeUnix: s.before.WakeUnix}, false, nil
 	}
 	if s.stopsToSleep() {
-		if err := leaveImages(ctx, instance); err != nil {
+		if err := LeaveImages(ctx, instance); err != nil {
 			return seal, false, err
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"tidewell/internal/engine/image"
 	"tidewell/internal/failpoint"
 	"tidewell/internal/host"
+	"tidewell/internal/host/service"
 	"tidewell/internal/wait"
 )
 
@@ -56,4 +57,23 @@ func (s *session) spend(ctx context.Context, part app.Part) error {
 	}
 	failpoint.Hit("wake.spent." + string(part))
 	return nil
+}
+
+func (s *session) hasStaging() (bool, error) {
+	store, err := s.tenure.Machine().Volume(app.Web)
+	if err != nil {
+		return false, err
+	}
+	return store.Has(service.StagingFolder)
+}
+
+func (s *session) dataFileBytes(path string) (int64, error) {
+	if err := s.awaitClaim(s.ctx); err != nil {
+		return 0, err
+	}
+	store, err := s.tenure.Machine().Volume(app.Web)
+	if err != nil {
+		return 0, err
+	}
+	return store.SizeOf(path)
 }

@@ -2,9 +2,9 @@
 // node: finding or becoming their home, waking, admitting requests, and sleeping.
 //
 // A stack that is awake here has a session, which lasts one epoch. A sleeping
-// stack has nothing in memory.
+// stack has nothing in memory. An operator's verbs are in package verb, and get in by a Visit.
 //
-// Lock order: Manager.mu, then session.mu or turnstile.mu.
+// Lock order: Manager.mu, then session.mu, turnstile.mu or the Keeper's.
 package stack
 
 import (
@@ -23,6 +23,7 @@ import (
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/pace"
 	"tidewell/internal/stack/ledger"
+	"tidewell/internal/stack/standby"
 	"tidewell/internal/store/group"
 )
 
@@ -36,6 +37,8 @@ var (
 	ErrHealthy = errors.New("the app is asleep and healthy")
 	// ErrNoRelease means that no deploy has succeeded yet.
 	ErrNoRelease = errors.New("the app has no release yet")
+	// ErrDestroyed means that the stack's last seal has committed.
+	ErrDestroyed = errors.New("the app's destruction is recorded, but its files are not all deleted: `tidewell destroy` finishes that")
 )
 
 // Elsewhere is the error of a call that belongs on another node.
@@ -66,11 +69,13 @@ type Options struct {
 // Manager runs the stacks of one node.
 type Manager struct {
 	Options
+	Keeper *standby.Keeper
+
 	self       peer.ID
 	ctx        context.Context // ends when the manager has closed
 	cancel     context.CancelFunc
 	background sync.WaitGroup
-	silences   *Silences
+	silences   *peer.Silences
 	withdrawn  withdrawals
 	rebooting  atomic.Bool               // see PrepareReboot
 	outpacedAt atomic.Pointer[time.Time] // when a stack last left because this disk is slow
@@ -86,13 +91,16 @@ type Manager struct {
 // New returns a manager and serves its peer calls.
 func New(opts Options) *Manager {
 	m := &Manager{Options: opts, self: opts.Peers.Self(), sessions: map[app.ID]*session{}, notes: map[app.ID]notes{}}
-	m.silences = NewSilences(m.Peers.Hear)
+	m.silences = peer.NewSilences(m.Peers.Hear)
 	m.ctx, m.cancel = context.WithCancel(context.Background())
+	m.Keeper = standby.NewKeeper(m.ctx, standby.KeeperOptions{
+		Peers: m.Peers, Groups: m.Groups, Images: m.Runner, Copies: m.Standby, Logger: m.Logger, NoStandby: m.NoStandby, Platform: m.Platform,
+		Peek: m.Peek, OtherReplicas: m.otherReplicas, HasLeft: m.hasLeft, IfAtRest: m.ifAtRest,
+	})
 	peer.Handle(m.Peers, locateCall, func(ctx context.Context, _ peer.ID, ask Ask) (Answer, error) { return m.Locate(ctx, ask) })
 	peer.Handle(m.Peers, relayCall, m.serveRelay)
 	peer.Handle(m.Peers, adoptCall, m.serveAdopt)
 	peer.Handle(m.Peers, withdrawCall, m.serveWithdraw)
-	peer.Handle(m.Peers, holdsCall, m.serveHolds)
 	peer.Handle(m.Peers, handsOverCall, m.serveHandsOver)
 	peer.Handle(m.Peers, stoppingCall, m.serveStopping)
 	peer.Handle(m.Peers, expectCall, m.serveExpect)
@@ -111,15 +119,15 @@ func (m *Manager) Create(ctx context.Context, id app.ID, replicas []peer.ID) err
 
 // Forget removes what is left of a stack whose replica has gone from this node.
 func (m *Manager) Forget(id app.ID) error {
-	m.stop(id)
-	m.stopUpkeep(id)
+	m.Kill(id)
+	m.Keeper.Forget(id)
 	m.note(id, func(n *notes) { *n = notes{} })
 	m.withdrawn.forget(id)
 	return m.Runner.Remove(id)
 }
 
-// stop ends the stack's session, if it has one, without saving anything.
-func (m *Manager) stop(id app.ID) {
+// Kill ends the stack's session, if it has one, without saving anything.
+func (m *Manager) Kill(id app.ID) {
 	if s := m.session(id); s != nil {
 		s.end(ErrUnknown)
 		<-s.done
@@ -137,7 +145,7 @@ func (m *Manager) Peek(id app.ID) (ledger.State, error) {
 	if errors.Is(err, group.ErrDamaged) {
 		m.Groups.Damaged(gid)
 	}
-	return m.withdrawn.undo(id, state), unavailable(err)
+	return m.withdrawn.undo(id, state), Unavailable(err)
 }
 
 // Held lists the stacks that have a replica here.
@@ -161,6 +169,20 @@ func (m *Manager) otherReplicas(id app.ID) []peer.ID {
 	return slices.DeleteFunc(m.Replicas(id), func(node peer.ID) bool { return node == m.self })
 }
 
+// Active reports whether the stack has a session on this node.
+func (m *Manager) Active(id app.ID) bool { return m.session(id) != nil }
+
+// Awake returns how many stacks have a session on this node.
+func (m *Manager) Awake() int { return len(m.allSessions()) }
+
+func (m *Manager) ifAtRest(id app.ID, do func()) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if !m.closing && m.sessions[id] == nil {
+		do()
+	}
+}
+
 func (m *Manager) session(id app.ID) *session {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -173,8 +195,8 @@ func (m *Manager) allSessions() []*session {
 	return slices.Collect(maps.Values(m.sessions))
 }
 
-// unavailable gives an error from below the identity that callers act on.
-func unavailable(err error) error {
+// Unavailable gives an error from below the identity that callers act on.
+func Unavailable(err error) error {
 	switch {
 	case err == nil, errors.Is(err, ErrUnavailable), errors.Is(err, ErrUnknown):
 		return err

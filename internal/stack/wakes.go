@@ -108,13 +108,14 @@ func (p *Pass) endWake(failure string) {
 	}
 }
 
-// recordCommandsWake is called as a command starts that has waited since then.
-func (s *session) recordCommandsWake(instance Instance, since time.Time) {
+// CommandStarts is called as a command starts that has waited since then.
+func (v Visit) CommandStarts(instance Instance, since time.Time) {
+	s := v.user.session
 	s.wakes.mu.Lock()
 	defer s.wakes.mu.Unlock()
 	trace := s.trace(instance)
 	if slices.ContainsFunc(app.Parts, func(part app.Part) bool { return !trace.Parts[part].Asked.Before(since) }) {
-		wake := s.wakes.begin(trace, causeRun, since)
+		wake := s.wakes.begin(trace, string(ToRun), since)
 		wake.Took = time.Since(wake.Began)
 		s.manager.completeWake(wake)
 	}

@@ -28,7 +28,7 @@ func TestAWakeCountsOnlyTimeThatSomeoneWaited(t *testing.T) {
 		"held during the wake":        {"request", false, 10, 50, 0, 80, 80, ""},
 		"held at another node":        {"request", false, 10, 50, 52, 80, 80, ""},
 		"the first visitor gave up":   {"request", false, 10, 50, 30_000, 30_005, 50, callerLeft},
-		"claimed earlier, for a move": {causeMove, false, 30_001, 30_050, 30_000, 30_081, 80, ""},
+		"claimed earlier, for a move": {string(ToMove), false, 30_001, 30_050, 30_000, 30_081, 80, ""},
 		"after a failed start":        {"request", true, 30_001, 30_050, 30_000, 30_081, 80, ""},
 	} {
 		var wakes sessionWakes

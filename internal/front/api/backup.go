@@ -11,12 +11,13 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/host"
 	"tidewell/internal/stack"
+	"tidewell/internal/stack/verb"
 	"tidewell/internal/user/client"
 )
 
 func (a *API) dumpDatabase(w http.ResponseWriter, call stackCall) error {
-	return a.serveGuest(w, call, func(ctx context.Context, guest stack.Guest, s streams) (client.End, error) {
-		about, err := guest.DumpDatabase(ctx, s.out, s.errs)
+	return a.serveGuest(w, call, func(ctx context.Context, guest stack.Visit, s streams) (client.End, error) {
+		about, err := verb.DumpDatabase(ctx, guest, s.out, s.errs)
 		if errors.Is(err, host.ErrMigrated) {
 			err = failure(client.StatusMigrated, "%v", err)
 		}
@@ -25,8 +26,8 @@ func (a *API) dumpDatabase(w http.ResponseWriter, call stackCall) error {
 }
 
 func (a *API) archiveData(w http.ResponseWriter, call stackCall) error {
-	return a.serveGuest(w, call, func(ctx context.Context, guest stack.Guest, s streams) (client.End, error) {
-		return client.End{}, guest.ArchiveData(ctx, call.URL.Query().Get("cluster"), s.out)
+	return a.serveGuest(w, call, func(ctx context.Context, guest stack.Visit, s streams) (client.End, error) {
+		return client.End{}, verb.ArchiveData(ctx, guest, call.URL.Query().Get("cluster"), s.out)
 	})
 }
 
@@ -44,8 +45,8 @@ func (a *API) restore(w http.ResponseWriter, call stackCall) error {
 	if err != nil {
 		return err
 	}
-	return a.serveGuest(w, call, func(ctx context.Context, guest stack.Guest, s streams) (client.End, error) {
-		return client.End{}, guest.LoadBackup(ctx, host.Backup{Input: s.in, DataBytes: dataBytes, RoleSettings: settings, SearchPaths: paths, Notes: s.errs})
+	return a.serveGuest(w, call, func(ctx context.Context, guest stack.Visit, s streams) (client.End, error) {
+		return client.End{}, verb.LoadBackup(ctx, guest, host.Backup{Input: s.in, DataBytes: dataBytes, RoleSettings: settings, SearchPaths: paths, Notes: s.errs})
 	})
 }
 

@@ -17,6 +17,7 @@ import (
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/host"
 	"tidewell/internal/stack"
+	"tidewell/internal/stack/verb"
 	"tidewell/internal/user/client"
 	"tidewell/internal/wait"
 )
@@ -104,13 +105,13 @@ func (a *API) deploy(w http.ResponseWriter, call stackCall) error {
 			return events.Announce(client.Recording{CreatedUnix: next.Created.Unix(), IfRecorded: client.End{Version: next.Version, URL: a.url(call)}})
 		}
 		deploy := func() (app.Release, error) {
-			return a.Stacks.Deploy(call.Context(), call.id, func(current app.Release) (app.Release, error) {
+			return verb.Deploy(call.Context(), a.Stacks, call.id, func(current app.Release) (app.Release, error) {
 				begun, first = true, current.Version == 0
 				if change.Home != "" && !first {
 					fmt.Fprintln(out, "Ignoring --node: it places only a new app.")
 				}
 				return a.nextRelease(call, change, current, out)
-			}, stack.DeployOptions{NoStart: change.NoStart, Migrate: change.Code != nil, Out: out, Recording: announce})
+			}, verb.DeployOptions{NoStart: change.NoStart, Migrate: change.Code != nil, Out: out, Recording: announce})
 		}
 		// A claim gives up early, for a held request's sake. A deploy can wait for slow disks.
 		giveUp := time.Now().Add(findTimeout)
@@ -202,6 +203,6 @@ func (a *API) build(ctx context.Context, spec host.BuildSpec, heldBytes int64) (
 }
 
 func (a *API) releases(w http.ResponseWriter, call stackCall) error {
-	releases, err := a.Stacks.Releases(call.Context(), call.id)
+	releases, err := verb.Releases(call.Context(), a.Stacks, call.id)
 	return Answer(w, append([]app.Release{}, releases...), err)
 }

@@ -10,12 +10,13 @@ import (
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/member"
 	"tidewell/internal/cluster/peer"
+	"tidewell/internal/stack/verb"
 )
 
 // destroy deletes the data before it frees the name, so that a failure leaves an
 // app that the user can still see and destroy again.
 func (a *API) destroy(w http.ResponseWriter, call stackCall) error {
-	if err := a.Stacks.Destroy(call.Context(), call.id); err != nil {
+	if err := verb.Destroy(call.Context(), a.Stacks, call.id); err != nil {
 		return err
 	}
 	ctx, cancel := outlastingClient(call.Context())

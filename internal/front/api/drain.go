@@ -10,6 +10,7 @@ import (
 	"tidewell/internal/cluster/member"
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/cluster/repair"
+	"tidewell/internal/stack/verb"
 	"tidewell/internal/user/client"
 )
 
@@ -48,7 +49,7 @@ func (a *API) prepareReboot(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (a *API) servePrepareReboot(ctx context.Context, _ peer.ID, _ struct{}) (int, error) {
-	return a.Stacks.PrepareReboot(ctx)
+	return verb.PrepareReboot(ctx, a.Stacks)
 }
 
 func (a *API) drain(w http.ResponseWriter, r *http.Request) error {

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"tidewell/internal/stack"
+	"tidewell/internal/stack/verb"
 )
 
 func (a *API) move(w http.ResponseWriter, call stackCall) error {
@@ -18,5 +19,5 @@ func (a *API) move(w http.ResponseWriter, call stackCall) error {
 	if i < 0 {
 		return failure(http.StatusBadRequest, "%q holds no replica of %s; choose among %s", name, call.id.Name(), strings.Join(names, ", "))
 	}
-	return Answer(w, struct{}{}, a.Stacks.Move(call.Context(), call.id, replicas[i]))
+	return Answer(w, struct{}{}, verb.Move(call.Context(), a.Stacks, call.id, replicas[i]))
 }

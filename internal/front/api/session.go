@@ -12,6 +12,7 @@ import (
 	"tidewell/internal/front/upstream"
 	"tidewell/internal/host"
 	"tidewell/internal/stack"
+	"tidewell/internal/stack/verb"
 	"tidewell/internal/user/client"
 	"tidewell/internal/wait"
 )
@@ -63,7 +64,7 @@ func (a *API) run(w http.ResponseWriter, call stackCall) error {
 	}
 	spec := host.RunSpec{Argv: command.Argv}
 	if command.Tools {
-		releases, err := a.Stacks.Releases(call.Context(), call.id)
+		releases, err := verb.Releases(call.Context(), a.Stacks, call.id)
 		if err != nil {
 			return err
 		}
@@ -72,9 +73,9 @@ func (a *API) run(w http.ResponseWriter, call stackCall) error {
 			spec.Release.OwnRoot, spec.Release.WorkDir, spec.Release.ImageEnv, spec.Release.Env = false, "", nil, nil
 		}
 	}
-	return a.serveGuest(w, call, func(ctx context.Context, guest stack.Guest, s streams) (client.End, error) {
+	return a.serveGuest(w, call, func(ctx context.Context, guest stack.Visit, s streams) (client.End, error) {
 		spec.Stdin, spec.Stdout, spec.Stderr = s.in, s.out, s.errs
-		exit, err := guest.Run(ctx, spec)
+		exit, err := verb.Run(ctx, guest, spec)
 		return client.End{Exit: exit}, err
 	})
 }
@@ -86,8 +87,8 @@ type streams struct {
 }
 
 // serveGuest does work beside the app, with Events going both ways: the caller's carry its input.
-func (a *API) serveGuest(w http.ResponseWriter, call stackCall, work func(context.Context, stack.Guest, streams) (client.End, error)) error {
-	guest, err := a.Stacks.AdmitGuest(call.Context(), call.id) // first, while the call can still go elsewhere
+func (a *API) serveGuest(w http.ResponseWriter, call stackCall, work func(context.Context, stack.Visit, streams) (client.End, error)) error {
+	guest, err := a.Stacks.Visit(call.Context(), call.id, stack.ToRun) // first, while the call can still go elsewhere
 	if err != nil {
 		return err
 	}

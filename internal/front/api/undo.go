@@ -9,6 +9,7 @@ import (
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/failpoint"
 	"tidewell/internal/front/route"
+	"tidewell/internal/stack/verb"
 	"tidewell/internal/store/group"
 )
 
@@ -18,7 +19,7 @@ const undoCreateCall = "api.undo-create"
 func (a *API) undoCreate(ctx context.Context, id app.ID) {
 	ctx, cancel := outlastingClient(ctx)
 	defer cancel()
-	destroyed, err := a.Stacks.DestroyIfNeverDeployed(ctx, id)
+	destroyed, err := verb.DestroyIfNeverDeployed(ctx, a.Stacks, id)
 	if destroyed {
 		failpoint.Hit("deploy.undone")
 		err = a.freeNames(ctx, id)

@@ -59,7 +59,7 @@ func (o overPeers) Locate(ctx context.Context, node peer.ID, ask stack.Ask) (sta
 type Router struct {
 	directory Directory
 	replicas  Replicas
-	silences  *stack.Silences
+	silences  *peer.Silences
 	suffix    string // ".DOMAIN"
 	homes     *lru.Cache[string, *Home]
 
@@ -72,7 +72,7 @@ func New(dir Directory, replicas Replicas, domain string) *Router {
 	homes, _ := lru.New[string, *Home](cacheEntries) // fails only for a size below 1
 	domains, _ := lru.New[string, *domainOwner](cacheEntries)
 	return &Router{
-		directory: dir, replicas: replicas, silences: stack.NewSilences(replicas.Ping),
+		directory: dir, replicas: replicas, silences: peer.NewSilences(replicas.Ping),
 		suffix: "." + CanonicalHost(domain), homes: homes, domains: domains,
 	}
 }

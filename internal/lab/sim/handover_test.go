@@ -11,6 +11,7 @@ import (
 	"tidewell/internal/lab/sim"
 	"tidewell/internal/pace"
 	"tidewell/internal/stack"
+	"tidewell/internal/stack/verb"
 	"tidewell/internal/store/group"
 )
 
@@ -52,7 +53,7 @@ func (l *lifeCycleRun) deployVia(node peer.ID) peer.ID {
 	var moved *stack.Elsewhere
 	for hops := 0; hops < 3 && errors.As(err, &moved); hops++ {
 		p := l.Node(moved.Node).Process()
-		_, err = managerOf(p).Deploy(p.Ctx, stackID, func(r app.Release) (app.Release, error) { return r, nil }, stack.DeployOptions{NoStart: true})
+		_, err = verb.Deploy(p.Ctx, managerOf(p), stackID, func(r app.Release) (app.Release, error) { return r, nil }, verb.DeployOptions{NoStart: true})
 	}
 	if err != nil {
 		l.Failf("deploy: %v", err)
@@ -253,7 +254,7 @@ func TestAHandOverEndsWhenTheNodeIsAReplicaAgain(t *testing.T) {
 		l.Sleep(5 * time.Second)
 		home.Tend(p.Ctx, stackID)
 		state, _ := home.Peek(stackID)
-		if err := managerOf(l.Node(state.Owner).Process()).Move(p.Ctx, stackID, 1); err != nil {
+		if err := verb.Move(p.Ctx, managerOf(l.Node(state.Owner).Process()), stackID, 1); err != nil {
 			l.Failf("move: %v", err)
 		}
 	})

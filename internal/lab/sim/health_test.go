@@ -6,16 +6,17 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/stack"
+	"tidewell/internal/stack/verb"
 )
 
 func TestANodeThatIsCutOffVouchesForNoSleepingApp(t *testing.T) {
 	asleepOnNode1(t, func(l *lifeCycleRun) {
 		p := l.Node(1).Process()
 		home := managerOf(p)
-		if _, err := home.Deploy(p.Ctx, stackID, func(r app.Release) (app.Release, error) {
+		if _, err := verb.Deploy(p.Ctx, home, stackID, func(r app.Release) (app.Release, error) {
 			r.HealthPath = "/health"
 			return r, nil
-		}, stack.DeployOptions{NoStart: true}); err != nil {
+		}, verb.DeployOptions{NoStart: true}); err != nil {
 			l.Failf("deploy: %v", err)
 		}
 		check := stack.Ask{ID: stackID, Wake: app.Web, Path: "/health"}

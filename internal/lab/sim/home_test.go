@@ -12,6 +12,7 @@ import (
 	"tidewell/internal/pace"
 	"tidewell/internal/stack"
 	"tidewell/internal/stack/ledger"
+	"tidewell/internal/stack/verb"
 )
 
 // asleepOnNode1 runs check on a calm cluster, whose stack sleeps on node 1 and has a standby.
@@ -307,7 +308,7 @@ func TestAHealthCheckOfASleepingStackTakesNoRoomOnTheDisk(t *testing.T) {
 			r.HealthPath = "/health"
 			return r, nil
 		}
-		if _, err := home.Deploy(p.Ctx, stackID, addPath, stack.DeployOptions{NoStart: true}); err != nil {
+		if _, err := verb.Deploy(p.Ctx, home, stackID, addPath, verb.DeployOptions{NoStart: true}); err != nil {
 			l.Failf("deploy: %v", err)
 		}
 		check := stack.Ask{ID: stackID, Wake: app.Web, Path: "/health"}

@@ -17,6 +17,7 @@ import (
 	"tidewell/internal/lab/sim"
 	"tidewell/internal/pace"
 	"tidewell/internal/stack"
+	"tidewell/internal/stack/verb"
 )
 
 // TestLifeCycle wakes, uses and puts to sleep one stack of fake parts, through any node. The
@@ -39,7 +40,7 @@ func newLifeCycleRun(t *testing.T, w *sim.World, nodes int) *lifeCycleRun {
 	}
 	l.run = newRun(w, directory.GroupID(stackID), sim.Config{Size: nodes, RealDir: realDir(t), Open: openLedger, Boot: l.boot})
 	release := func(app.Release) (app.Release, error) { return app.Release{Idle: 150 * time.Millisecond}, nil }
-	if _, err := managerOf(l.Node(1).Process()).Deploy(context.Background(), stackID, release, stack.DeployOptions{NoStart: true}); err != nil {
+	if _, err := verb.Deploy(context.Background(), managerOf(l.Node(1).Process()), stackID, release, verb.DeployOptions{NoStart: true}); err != nil {
 		w.Failf("deploy: %v", err)
 	}
 	return l

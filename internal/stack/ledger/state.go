@@ -86,6 +86,9 @@ func (s State) HasImage(part app.Part) bool {
 	return !sealed.Image.IsZero() && (part != app.Web || sealed.Version == release.Version)
 }
 
+// SleepsInImages reports whether the stack is sealed, with an image of some part.
+func (s State) SleepsInImages() bool { return !s.Open && slices.ContainsFunc(app.Parts, s.HasImage) }
+
 // SleepsWell reports whether the current release was serving when it was put to sleep, and has not run since.
 func (s State) SleepsWell() bool {
 	release, deployed := s.Release()

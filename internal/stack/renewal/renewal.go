@@ -20,6 +20,7 @@ import (
 	"tidewell/internal/host"
 	"tidewell/internal/stack"
 	"tidewell/internal/stack/standby"
+	"tidewell/internal/stack/verb"
 	"tidewell/internal/wait"
 )
 
@@ -90,7 +91,7 @@ func (r *renewer) survey() {
 			}
 		}
 		// Images of another kernel are left alone: a node that can run them may only be away.
-		outdated = outdated && r.Stacks.AnswersFor(id, state) && (r.Stacks.Active(id) || r.Host.Has(id, state.Sealed))
+		outdated = outdated && r.Stacks.Keeper.AnswersFor(id, state) && (r.Stacks.Active(id) || r.Host.Has(id, state.Sealed))
 		if r.Stacks.NoteOutdated(id, outdated); outdated {
 			found[id] = w
 		}
@@ -133,7 +134,7 @@ func (r *renewer) renewDue(ctx context.Context) {
 			continue
 		}
 		renewing, cancel := context.WithTimeout(ctx, renewTimeout)
-		err := r.Stacks.Renew(renewing, id, awake)
+		err := verb.Renew(renewing, r.Stacks, id, awake)
 		cancel()
 		switch _, elsewhere := errors.AsType[*stack.Elsewhere](err); {
 		case elsewhere: // the home will see to it
@@ -142,7 +143,7 @@ func (r *renewer) renewDue(ctx context.Context) {
 		case err == nil:
 			r.Logger.Info("stack was renewed", "stack", id)
 			delete(r.waiting, id)
-		case ctx.Err() != nil || errors.Is(err, stack.ErrRebooting):
+		case ctx.Err() != nil || errors.Is(err, verb.ErrRebooting):
 			return
 		case !errors.Is(err, stack.ErrSleepCancelled):
 			r.Logger.Warn("stack was not renewed", "stack", id, "error", err)

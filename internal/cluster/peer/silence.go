@@ -1,11 +1,10 @@
-package stack
+package peer
 
 import (
 	"context"
 	"sync"
 	"time"
 
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/wait"
 )
 
@@ -23,10 +22,10 @@ const (
 // Silences knows since when each node has left pings unanswered, so that only the first
 // requests for a dead node's stacks have to wait for it. It decides nothing that must be right.
 type Silences struct {
-	ping func(context.Context, peer.ID) error
+	ping func(context.Context, ID) error
 
 	mu   sync.Mutex
-	open map[peer.ID]*silence
+	open map[ID]*silence
 }
 
 type silence struct {
@@ -52,12 +51,12 @@ func (s *Silences) count(current *silence) time.Duration {
 }
 
 // NewSilences returns a Silences that has no goroutine while all nodes answer.
-func NewSilences(ping func(context.Context, peer.ID) error) *Silences {
-	return &Silences{ping: ping, open: map[peer.ID]*silence{}}
+func NewSilences(ping func(context.Context, ID) error) *Silences {
+	return &Silences{ping: ping, open: map[ID]*silence{}}
 }
 
 // Exceeds reports whether the node is already known to have been silent for this long.
-func (s *Silences) Exceeds(node peer.ID, patience time.Duration) bool {
+func (s *Silences) Exceeds(node ID, patience time.Duration) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	current := s.open[node]
@@ -70,7 +69,7 @@ func (s *Silences) Exceeds(node peer.ID, patience time.Duration) bool {
 
 // Answers reports whether the node answers a ping before it has been silent for the given
 // time, and before ctx ends.
-func (s *Silences) Answers(ctx context.Context, node peer.ID, patience time.Duration) bool {
+func (s *Silences) Answers(ctx context.Context, node ID, patience time.Duration) bool {
 	s.mu.Lock()
 	current := s.open[node]
 	if current == nil {
@@ -93,14 +92,14 @@ func (s *Silences) Answers(ctx context.Context, node peer.ID, patience time.Dura
 }
 
 // AnswersAnew is Answers for a ping that is sent after the call. One that is under way may have been a dying node's last.
-func (s *Silences) AnswersAnew(ctx context.Context, node peer.ID, patience time.Duration) bool {
+func (s *Silences) AnswersAnew(ctx context.Context, node ID, patience time.Duration) bool {
 	s.mu.Lock()
 	underWay := s.open[node] != nil
 	s.mu.Unlock()
 	return (!underWay || s.Answers(ctx, node, patience)) && s.Answers(ctx, node, patience)
 }
 
-func (s *Silences) probe(node peer.ID, current *silence) {
+func (s *Silences) probe(node ID, current *silence) {
 	defer close(current.over)
 	counting, stop := context.WithCancel(context.Background())
 	defer stop()

@@ -1,0 +1,68 @@
+package stack
+
+import (
+	"context"
+	"time"
+
+	"tidewell/internal/app"
+	"tidewell/internal/host"
+	"tidewell/internal/stack/ledger"
+	"tidewell/internal/wait"
+)
+
+// deferredRelease was recorded without being tried. An instance that starts afterwards must
+// have it, also for a request that looked the release up before.
+type deferredRelease struct {
+	release   app.Release
+	bundleDir string
+}
+
+// BeganWithImage reports whether the epoch found an image of the part.
+func (v Visit) BeganWithImage(part app.Part) bool {
+	return !v.user.before.Sealed.Parts[part].Image.IsZero()
+}
+
+// CommitRelease records the next release. After an error it may commit all the same: see Conclude.
+func (v Visit) CommitRelease(release app.Release) error {
+	s := v.user.session
+	if err := s.tenure.Commit(ledger.Record{Kind: ledger.KindRelease, Release: release}); err != nil {
+		return err
+	}
+	s.setQuota(release.Limits.DiskBytes)
+	s.unwell.Store(false)
+	wait.Notify(s.released)
+	return nil
+}
+
+// Promote sends requests to a candidate whose release is recorded.
+func (v Visit) Promote(candidate *host.Candidate) {
+	candidate.Promote()
+	v.user.pool.CloseIdle()
+}
+
+// SetRelease retires the current version, so that the next request boots a release that is recorded.
+func (v Visit) SetRelease(release app.Release, bundleDir string) {
+	s := v.user.session
+	s.mu.Lock()
+	instance := s.instance
+	s.deferred = &deferredRelease{release, bundleDir}
+	s.mu.Unlock()
+	if instance != nil {
+		instance.SetRelease(release, bundleDir)
+		s.pool.CloseIdle()
+	}
+}
+
+// Conclude ends the epoch after a commit has failed, and asks the replicas for the state.
+// That is final if nothing of the epoch can still commit, which takes a later epoch.
+func (v Visit) Conclude(ctx context.Context, cause error) (_ ledger.State, final bool) {
+	s := v.user.session
+	s.end(cause)
+	if awaitBefore(ctx, s.done, time.Now().Add(tearDownPatience)) == nil {
+		if next, err := s.manager.Visit(ctx, s.id, ToDeploy); err == nil {
+			defer next.Leave()
+		}
+	}
+	state, err := s.manager.Confirmed(ctx, s.id)
+	return state, err == nil && !state.Holds(s.tenure.Epoch())
+}

@@ -1,0 +1,44 @@
+package stack
+
+import (
+	"context"
+	"slices"
+
+	"tidewell/internal/app"
+	"tidewell/internal/host"
+)
+
+// ExpectReboot makes every sleep here a clean stop, until the node ends.
+func (m *Manager) ExpectReboot() { m.rebooting.Store(true) }
+
+// ExpectsReboot reports whether ExpectReboot was called.
+func (m *Manager) ExpectsReboot() bool { return m.rebooting.Load() }
+
+func (s *session) stopsToSleep() bool { return s.renewing.Load() || s.manager.rebooting.Load() }
+
+// LeaveImages wakes the parts that sleep, since only one that runs can stop. One that fails to has said why in the app's log.
+func LeaveImages(ctx context.Context, instance Instance) error {
+	for _, part := range slices.Backward(app.Parts) {
+		if status := instance.Parts()[part]; status.State == app.Asleep && status.Note != host.RenewalNote {
+			_ = instance.Ensure(ctx, part)
+		}
+	}
+	return context.Cause(ctx)
+}
+
+// NoteOutdated records whether the stack waits to be renewed, for Status and Outdated.
+func (m *Manager) NoteOutdated(id app.ID, outdated bool) {
+	m.note(id, func(n *notes) { n.outdated = outdated })
+}
+
+// Outdated returns how many stacks wait to be renewed on this node.
+func (m *Manager) Outdated() (count int) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, n := range m.notes {
+		if n.outdated {
+			count++
+		}
+	}
+	return count
+}

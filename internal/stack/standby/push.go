@@ -1,0 +1,117 @@
+package standby
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"tidewell/internal/app"
+	"tidewell/internal/cluster/directory"
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/stack/ledger"
+)
+
+// hedgePushAfter is how long a home that is leaving, and so holds requests until a standby
+// has the images, waits for one replica before it sends them to a second as well.
+const hedgePushAfter = time.Second
+
+// ErrImagesStay means that a move would have lost the images, and with them the cache.
+var ErrImagesStay = errors.New("the images did not reach that node, or cannot run there; it needs the same kernel and processor features, may need an upgrade, and a home with --no-standby sends none")
+
+// standbyCopy says which node has taken a copy of the images that ended an epoch.
+type standbyCopy struct {
+	node  peer.ID
+	epoch uint64
+	// membersIndex is of the members before the copy. Among later ones the node may have left, even if it is back.
+	membersIndex uint64
+}
+
+func (k *Keeper) noteStandby(id app.ID, copied standbyCopy) {
+	k.note(id, func(n *notes) { n.standby = copied })
+}
+
+// HasCopied reports whether any images of the stack are known to have had a standby. It needs no state, unlike StandbyOf.
+func (k *Keeper) HasCopied(id app.ID) bool { return k.notesOn(id).standby.node != 0 }
+
+// StandbyOf returns another node that is known to have the state's images and can run them, or 0.
+func (k *Keeper) StandbyOf(id app.ID, state ledger.State) peer.ID {
+	if copied := k.notesOn(id).standby; copied.epoch >= state.Epoch && k.canRun(copied.node, state) { // a full disk may have kept an older state
+		return copied.node
+	}
+	return 0
+}
+
+func (k *Keeper) canRun(node peer.ID, state ledger.State) bool {
+	return k.Platform == nil || state.Sealed.RunsOn(k.Platform(node))
+}
+
+// pushOrder lists the replicas that can run the images. It starts with one that has most of the pages, so that the copy is only of those that changed.
+// One whose log lags comes last: it could not wake the images until it has caught up.
+func (k *Keeper) pushOrder(id app.ID, state ledger.State) []peer.ID {
+	last := k.notesOn(id).standby.node
+	nodes := slices.DeleteFunc(k.OtherReplicas(id), func(node peer.ID) bool { return k.NoStandby || !k.canRun(node, state) })
+	if id.UID()%2 == 1 {
+		slices.Reverse(nodes)
+	}
+	for _, node := range []peer.ID{state.Former, last} {
+		if at := slices.Index(nodes, node); at >= 0 {
+			nodes[0], nodes[at] = node, nodes[0]
+			break
+		}
+	}
+	lagging := slices.DeleteFunc(k.Groups.Lagging(directory.GroupID(id)), func(node peer.ID) bool { return !slices.Contains(nodes, node) })
+	return append(slices.DeleteFunc(nodes, func(node peer.ID) bool { return slices.Contains(lagging, node) }), lagging...)
+}
+
+// makeStandby copies the images to a node. Only the node itself can tell whether it has been upgraded, should they need that.
+func (k *Keeper) makeStandby(ctx context.Context, id app.ID, state ledger.State, node peer.ID) error {
+	err := k.Copies.Push(ctx, id, state.Sealed, node)
+	if err != nil || k.Platform == nil || !state.Sealed.NeedsUpgraded(k.Platform(k.self)) {
+		return err
+	}
+	holds, err := peer.Call[bool](ctx, k.Peers, node, holdsCall, holdsQuestion{id, state.Sealed})
+	if err == nil && !holds {
+		return ErrImagesStay
+	}
+	return err
+}
+
+// PushToStandby copies the images to the first other replica that takes them.
+func (k *Keeper) PushToStandby(ctx context.Context, id app.ID, state ledger.State) (err error) {
+	members, _ := k.Groups.Members(directory.GroupID(id))
+	untried := k.pushOrder(id, state)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type result struct {
+		node peer.ID
+		err  error
+	}
+	results, copied := make(chan result), false
+	var latest peer.ID
+	hedge := time.NewTicker(hedgePushAfter)
+	defer hedge.Stop()
+	for open, mostOpen := 0, 1; open > 0 || len(untried) > 0; {
+		for ; open < mostOpen && len(untried) > 0; open, untried = open+1, untried[1:] {
+			latest = untried[0]
+			go func(node peer.ID) { results <- result{node, k.makeStandby(ctx, id, state, node)} }(untried[0])
+		}
+		select {
+		case <-hedge.C:
+			// One that has the images is only fetching the system's files. A second copy would be left without those.
+			if k.HasLeft(id) && mostOpen == 1 && k.FindHolder(ctx, id, state) != latest {
+				mostOpen = 2
+			}
+		case got := <-results:
+			if open--; copied {
+				continue
+			}
+			if err = got.err; err == nil {
+				k.noteStandby(id, standbyCopy{got.node, state.Epoch, members.Index})
+				copied, untried = true, nil
+				cancel()
+			}
+		}
+	}
+	return err
+}

@@ -1,0 +1,108 @@
+package verb
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"tidewell/internal/app"
+	"tidewell/internal/host"
+	"tidewell/internal/host/service"
+	"tidewell/internal/stack"
+	"tidewell/internal/store/volume"
+)
+
+// DumpDatabase writes the database in pg_dump's custom format.
+func DumpDatabase(ctx context.Context, v stack.Visit, dump, notes io.Writer) (app.Dump, error) {
+	instance, _, err := v.Instance(ctx)
+	if err != nil {
+		return app.Dump{}, err
+	}
+	return instance.DumpDatabase(ctx, v.Gated(ctx, dump), v.Gated(ctx, notes))
+}
+
+// ArchiveData writes /data as of one instant, as a tar archive. If a cluster is named, it must still be the app's.
+func ArchiveData(ctx context.Context, v stack.Visit, cluster string, archive io.Writer) error {
+	instance, _, err := v.Instance(ctx)
+	if err != nil {
+		return err
+	}
+	snapshot, err := snapshotData(ctx, v, instance, cluster)
+	if errors.Is(err, host.ErrReplaced) {
+		return err
+	} else if err != nil {
+		return stack.Unavailable(err)
+	}
+	defer snapshot.Close()
+	buffered := bufio.NewWriterSize(v.Gated(ctx, archive), 256<<10)
+	if err := snapshot.WriteTar(ctx, buffered, service.StagingFolder); err != nil {
+		return err
+	}
+	return buffered.Flush()
+}
+
+func snapshotData(ctx context.Context, v stack.Visit, instance stack.Instance, cluster string) (*volume.Snapshot, error) {
+	store, err := v.Volume(app.Web)
+	if err != nil {
+		return nil, err
+	}
+	if err := v.Flush(ctx); err != nil { // so that little is left for the pause
+		return nil, err
+	}
+	var snapshot *volume.Snapshot
+	err = instance.WhilePaused(ctx, cluster, func(ctx context.Context) (err error) {
+		if err = v.Flush(ctx); err == nil {
+			snapshot, err = store.Snapshot()
+		}
+		return err
+	})
+	return snapshot, err
+}
+
+// LoadBackup replaces the database, and perhaps /data, and restarts the app. It fills in backup's functions.
+func LoadBackup(ctx context.Context, v stack.Visit, backup host.Backup) error {
+	done, err := v.BeginChange()
+	if err != nil {
+		return err
+	}
+	defer done()
+	instance, current, err := v.Instance(ctx)
+	if err != nil {
+		return err
+	}
+	limit := current.Limits.DiskBytes
+	if err := v.Flush(ctx); err != nil { // or what was just deleted would count
+		return err
+	}
+	before, err := usedBytes(v)
+	if err != nil {
+		return err
+	}
+	v.SetQuota(host.RestoreRoom * limit)
+	defer v.SetQuota(limit)
+	backup.Notes, backup.Flush = v.Gated(ctx, backup.Notes), v.Flush
+	backup.CheckSize = func() error {
+		after, err := usedBytes(v)
+		for part := range after {
+			if added := after[part] - before[part]; limit > 0 && added > max(limit, before[part]) {
+				return fmt.Errorf("it takes %d MiB of the %s volume, whose limit is %d: raise that with `tidewell deploy --disk`", added>>20, part, limit>>20)
+			}
+		}
+		return err
+	}
+	return instance.LoadBackup(ctx, backup)
+}
+
+func usedBytes(v stack.Visit) (map[app.Part]int64, error) {
+	used := map[app.Part]int64{}
+	for _, part := range app.Durable {
+		store, err := v.Volume(part)
+		if err != nil {
+			return nil, err
+		}
+		used[part] = store.UsedBytes()
+	}
+	return used, nil
+}

@@ -1,0 +1,74 @@
+package verb
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"tidewell/internal/app"
+	"tidewell/internal/cluster/directory"
+	"tidewell/internal/stack"
+	"tidewell/internal/stack/ledger"
+)
+
+// Deleting one replica deletes them all in the end, whatever the others have done meanwhile.
+// So the owner first commits a last seal.
+
+// deleteTimeout bounds the wait for a quorum to delete its replicas.
+const deleteTimeout = time.Minute
+
+// Destroy ends a stack and removes it from every replica. After a failure the stack
+// either is as it was, or never runs again. It can be repeated.
+func Destroy(ctx context.Context, m *stack.Manager, id app.ID) error {
+	before, _ := m.Peek(id) // Visit meets its error
+	v, err := m.Visit(ctx, id, stack.ToDestroy)
+	if err == nil {
+		before = v.State()
+		err = v.SealForGood(ctx)
+		v.Leave()
+	}
+	_, elsewhere := errors.AsType[*stack.Elsewhere](err)
+	switch {
+	case err == nil, errors.Is(err, stack.ErrDestroyed):
+	case elsewhere, errors.Is(err, stack.ErrUnknown), ctx.Err() != nil:
+		return err
+	case errors.Is(err, ledger.ErrFenced):
+		return &stack.Elsewhere{}
+	case !m.StandsStill(ctx, id, before.Revision):
+		return stack.Unavailable(err)
+	}
+	return deleteReplicas(ctx, m, id)
+}
+
+// DestroyIfNeverDeployed destroys a stack whose first deploy failed, unless another
+// has succeeded or is running. It reports whether it did.
+func DestroyIfNeverDeployed(ctx context.Context, m *stack.Manager, id app.ID) (bool, error) {
+	v, err := m.Visit(ctx, id, stack.ToDeploy)
+	if err != nil {
+		return false, err
+	}
+	defer v.Leave()
+	done, err := v.BeginChange()
+	if err != nil {
+		return false, nil
+	}
+	defer done()
+	if _, deployed := v.State().Release(); deployed {
+		return false, nil
+	}
+	if err = v.SealForGood(ctx); err == nil {
+		err = deleteReplicas(ctx, m, id)
+	}
+	return err == nil, err
+}
+
+func deleteReplicas(ctx context.Context, m *stack.Manager, id app.ID) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), deleteTimeout)
+	defer cancel()
+	m.Kill(id)
+	if err := m.Groups.Destroy(ctx, directory.GroupID(id)); err != nil {
+		return stack.Unavailable(fmt.Errorf("the app is destroyed, and its other replicas follow when they answer; `tidewell destroy --lost` then frees its name: %w", err))
+	}
+	return m.Forget(id)
+}

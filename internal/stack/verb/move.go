@@ -1,0 +1,25 @@
+package verb
+
+import (
+	"context"
+
+	"tidewell/internal/app"
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/stack"
+)
+
+// Move puts the stack to sleep and makes another replica its home. No part runs for it.
+// It belongs on the node that Locate finds, which has the images even if the owner has left.
+func Move(ctx context.Context, m *stack.Manager, id app.ID, to peer.ID) error {
+	if state, _ := m.Peek(id); state.Open && !m.Active(id) { // a crash may have left it so, and only an owner can seal
+		v, err := m.Visit(ctx, id, stack.ToMove)
+		if err != nil {
+			return err
+		}
+		v.Leave()
+	}
+	if err := m.Sleep(ctx, id); err != nil {
+		return err
+	}
+	return m.PassTo(ctx, id, to)
+}

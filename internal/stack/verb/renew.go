@@ -1,0 +1,113 @@
+package verb
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewell/internal/app"
+	"tidewell/internal/stack"
+	"tidewell/internal/stack/ledger"
+)
+
+const stopsAtOnce = 4
+
+// ErrRebooting means that the node is prepared for a reboot, and so boots nothing unasked.
+var ErrRebooting = errors.New("this node is prepared for a reboot")
+
+// Renew stops a stack's parts cleanly and boots them, so that they run what is installed now. The stop is
+// sealed like any sleep, with the cache's keys as its image. Unless evict is set, a request cancels it.
+func Renew(ctx context.Context, m *stack.Manager, id app.ID, evict bool) error {
+	if m.ExpectsReboot() {
+		return ErrRebooting
+	}
+	wasAwake := m.Active(id)
+	if state, err := m.Peek(id); err != nil {
+		return err
+	} else if wasAwake || holdsProcess(state) {
+		if err := stopParts(ctx, m, id, evict); err != nil {
+			return fmt.Errorf("stop: %w", err)
+		}
+	}
+	v, err := withInstance(ctx, m, id, func(instance stack.Instance) error { return instance.Ensure(ctx, app.Web) })
+	if err != nil {
+		return fmt.Errorf("boot: %w", err)
+	}
+	m.NoteOutdated(id, false)
+	if !wasAwake && !v.HasAnswered() {
+		if err := v.Sleep(ctx, stack.Order{}); !errors.Is(err, stack.ErrSleepCancelled) {
+			return err
+		}
+	}
+	return nil
+}
+
+func holdsProcess(state ledger.State) bool {
+	return slices.ContainsFunc(app.Parts, func(part app.Part) bool { return state.HasImage(part) && !state.Sealed.Parts[part].DataOnly })
+}
+
+// withInstance takes the stack, calls use, and returns the visit, which it has left.
+func withInstance(ctx context.Context, m *stack.Manager, id app.ID, use func(stack.Instance) error) (stack.Visit, error) {
+	v, err := m.Visit(ctx, id, stack.ToRenew)
+	if err != nil {
+		return v, err
+	}
+	defer v.Leave()
+	instance, _, err := v.Instance(ctx)
+	if err == nil {
+		err = use(instance)
+	}
+	return v, err
+}
+
+func leaveImages(ctx context.Context, m *stack.Manager, id app.ID) (stack.Visit, error) {
+	return withInstance(ctx, m, id, func(instance stack.Instance) error { return stack.LeaveImages(ctx, instance) })
+}
+
+func stopParts(ctx context.Context, m *stack.Manager, id app.ID, evict bool) error {
+	v, err := leaveImages(ctx, m, id)
+	if err != nil {
+		return err
+	}
+	return v.Sleep(ctx, stack.Order{Stop: true, Evict: evict})
+}
+
+func stopForReboot(ctx context.Context, m *stack.Manager, id app.ID) error {
+	v, err := leaveImages(ctx, m, id)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(v.Sleep(ctx, stack.Order{Stop: true, Insist: true}), m.Keeper.AwaitCopy(ctx, id), v.LostKeys())
+}
+
+// PrepareReboot stops the stacks that are at home here cleanly, so that they keep their caches on
+// any kernel. Until the node ends, every sleep here is such a stop. It returns how many it stopped.
+func PrepareReboot(ctx context.Context, m *stack.Manager) (stopped int, err error) {
+	m.ExpectReboot()
+	ids := slices.DeleteFunc(m.Held(), func(id app.ID) bool {
+		state, err := m.Peek(id) // one that cannot be read fails to stop, and so is reported
+		return errors.Is(err, stack.ErrUnknown) || err == nil && !m.Active(id) && (!holdsProcess(state) || !m.Keeper.HasImages(id, state))
+	})
+	failures := make([]error, len(ids))
+	var stops errgroup.Group
+	stops.SetLimit(stopsAtOnce)
+	for i, id := range ids {
+		stops.Go(func() error {
+			failures[i] = stopForReboot(ctx, m, id)
+			return nil
+		})
+	}
+	_ = stops.Wait()
+	for i, failure := range failures {
+		if _, elsewhere := errors.AsType[*stack.Elsewhere](failure); failure == nil {
+			stopped++
+		} else if !elsewhere && !errors.Is(failure, stack.ErrNoRelease) {
+			err = errors.Join(err, fmt.Errorf("stop %s: %w", ids[i].Name(), failure))
+		}
+	}
+	return stopped, err
+}

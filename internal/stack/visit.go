@@ -1,0 +1,119 @@
+package stack
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"tidewell/internal/app"
+	"tidewell/internal/stack/ledger"
+	"tidewell/internal/store/volume"
+)
+
+// ErrDeploying means that another deploy of the app is running, or a restore.
+var ErrDeploying = errors.New("another deploy of this app is running, or a restore; try again when it has ended")
+
+// Purpose is what a visit is for. Status shows it as the cause of a wake.
+type Purpose string
+
+// The purposes of visits. ToRun is for commands, backups and restores.
+const (
+	ToDeploy  Purpose = "deploy"
+	ToRun     Purpose = "run"
+	ToMove    Purpose = "move"
+	ToRenew   Purpose = "renewal"
+	ToDestroy Purpose = "destroy"
+)
+
+// Visit keeps a stack on this node, and awake, for an operator's verb. It belongs to one epoch.
+type Visit struct{ user *user }
+
+// Visit enters the stack, taking it over if its home is gone. It fails with *Elsewhere if its home is another node.
+func (m *Manager) Visit(ctx context.Context, id app.ID, purpose Purpose) (v Visit, err error) {
+	answer, err := m.follow(ctx, search{Ask: Ask{ID: id, Cause: string(purpose)}, claims: true, here: func(ask Ask, epoch uint64) (got reply, err error) {
+		v.user, got, err = m.enter(ctx, ask, epoch)
+		return got, err
+	}})
+	switch {
+	case err != nil:
+	case v.user == nil:
+		err = &Elsewhere{answer.Node}
+	case purpose == ToRun:
+		v.user.lingers()
+	}
+	return v, err
+}
+
+// Leave must be called once.
+func (v Visit) Leave() { v.user.leave(false) }
+
+// BeginChange keeps other deploys and restores out until done is called. It fails with ErrDeploying.
+func (v Visit) BeginChange() (done func(), _ error) {
+	if !v.user.deploying.TryLock() {
+		return nil, ErrDeploying
+	}
+	return v.user.deploying.Unlock, nil
+}
+
+// State returns what the stack's log holds on its owner.
+func (v Visit) State() ledger.State { return v.user.tenure.Machine().State() }
+
+// Err says why the epoch is over, if this node knows that it is.
+func (v Visit) Err() error { return context.Cause(v.user.tenure.Context()) }
+
+// Confirm returns nil once a quorum has confirmed the epoch.
+func (v Visit) Confirm(ctx context.Context) error { return v.user.tenure.Confirm(ctx) }
+
+// Instance returns the stack's instance and its current release.
+func (v Visit) Instance(ctx context.Context) (Instance, app.Release, error) {
+	if err := v.user.awaitClaim(ctx); err != nil {
+		return nil, app.Release{}, Unavailable(err)
+	}
+	current, ok := v.State().Release()
+	if !ok {
+		return nil, current, ErrNoRelease
+	}
+	instance, err := v.InstanceOn(ctx, current)
+	return instance, current, err
+}
+
+// InstanceOn returns the stack's instance, starting it on the given release if there is none.
+func (v Visit) InstanceOn(ctx context.Context, release app.Release) (Instance, error) {
+	return v.user.instanceFor(ctx, release, false)
+}
+
+// BundleDir returns the folder with a release's files, which it may have to fetch.
+func (v Visit) BundleDir(ctx context.Context, release app.Release) (string, error) {
+	return v.user.manager.bundleDir(ctx, v.user.id, release)
+}
+
+// Volume returns what is committed of a part's files.
+func (v Visit) Volume(part app.Part) (*volume.Store, error) {
+	return v.user.tenure.Machine().Volume(part)
+}
+
+// Flush returns once all that the parts have written is committed.
+func (v Visit) Flush(ctx context.Context) error { return v.user.flush(ctx) }
+
+// SetQuota changes the limit of every volume.
+func (v Visit) SetQuota(bytes int64) { v.user.setQuota(bytes) }
+
+// Gated returns a writer that passes output to w only once the epoch is confirmed.
+func (v Visit) Gated(ctx context.Context, w io.Writer) io.Writer {
+	if w == nil {
+		return io.Discard
+	}
+	return gatedWriter{w, func() error { return v.user.confirm(ctx, nil) }}
+}
+
+type gatedWriter struct {
+	w    io.Writer
+	gate func() error
+}
+
+func (g gatedWriter) Write(p []byte) (int, error) {
+	if err := g.gate(); err != nil {
+		return 0, err
+	}
+	return g.w.Write(p)
+}
