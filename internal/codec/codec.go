@@ -17,3 +17,8 @@ var mode, _ = cbor.DecOptions{MaxArrayElements: math.MaxInt32, MaxMapPairs: math
 // Decode reads data into value. It checks every length against data before it
 // allocates, so the caller bounds its memory by bounding data.
 func Decode(data []byte, value any) error { return mode.Unmarshal(data, value) }
+
+// DecodeFirst is Decode for data that may go on after the value.
+func DecodeFirst(data []byte, value any) (rest []byte, _ error) {
+	return mode.UnmarshalFirst(data, value)
+}

@@ -12,4 +12,5 @@ const (
 	Epoch Guard = "epoch" // replicas refuse records of an old epoch
 	Fsync Guard = "fsync" // a commit waits for a quorum's disks
 	Spend Guard = "spend" // an image is used once
+	Fork  Guard = "fork"  // replicas compare their histories
 )

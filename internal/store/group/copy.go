@@ -74,7 +74,7 @@ func (h *Host) ServeCopy(conn net.Conn) {
 	}
 	defer r.tasks.Done()
 	defer context.AfterFunc(r.ctx, func() { _ = conn.Close() })()
-	err = r.sendCopy(h.newStream(r.ctx, r.slot.id, conn), cp)
+	err = r.sendCopy(h.newStream(r.ctx, r.slot.id, conn), cp, request.ReadsHistory)
 	whole := err == nil
 	if !errors.Is(err, ErrDamaged) {
 		err = nil // the receiver logs it
@@ -82,12 +82,15 @@ func (h *Host) ServeCopy(conn net.Conn) {
 	r.finish(err, func(c *core.Core) { c.EndCopy(cp, whole) })
 }
 
-func (r *replica) sendCopy(w io.Writer, cp *core.Copy) error {
+func (r *replica) sendCopy(w io.Writer, cp *core.Copy, withHistory bool) error {
 	log, snapshot, answer, err := r.snapshot(cp)
 	if err != nil {
 		return errors.Join(err, wire.WriteSection(w, strings.NewReader(err.Error())))
 	}
 	defer snapshot.Close()
+	if !withHistory {
+		log.History = nil
+	}
 	var encoded bytes.Buffer
 	if err := log.Encode(&encoded); err != nil {
 		return err

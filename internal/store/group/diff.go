@@ -95,6 +95,7 @@ func (f *fetch) replaceLog(copied wal.Contents) error {
 	if !usable {
 		return nil
 	}
+	f.keepTail(own.Overruled(merged.Reigns()))
 	err = log.Rewrite(merged, true)
 	f.host.opts.Logger.Debug("patched replica", "group", f.id, "index", merged.Checkpoint)
 	f.host.checks.add(f.id)

@@ -85,6 +85,11 @@ func (f *fetch) run() error {
 	if err != nil {
 		return err
 	}
+	if isDiff && !f.sharesHistory(log) {
+		_ = conn.Close()
+		f.behind = nil
+		return f.run()
+	}
 	take := f.takeCopy
 	if isDiff {
 		defer context.AfterFunc(f.behind.ctx, func() { _ = conn.Close() })()
@@ -95,9 +100,15 @@ func (f *fetch) run() error {
 	return err
 }
 
+// sharesHistory reports whether the machine has only records that the donor's has too, as a diff assumes.
+func (f *fetch) sharesHistory(donor wal.Contents) bool {
+	own, err := f.awaitStatus()
+	return err == nil && !own.Lineage().Forked(donor.Lineage()) && !donor.History.Outgrew(own.Commit)
+}
+
 // ask returns the log that goes with the machine's data, which follows on the stream.
 func (f *fetch) ask(donor io.ReadWriter) (log wal.Contents, isDiff bool, err error) {
-	request := wire.CopyRequest{Group: string(f.id), For: f.host.opts.Self}
+	request := wire.CopyRequest{Group: string(f.id), For: f.host.opts.Self, ReadsHistory: true}
 	if f.behind != nil {
 		request.Since = f.behind.machine.Applied()
 	}
@@ -161,18 +172,21 @@ func (s *slot) install(staged string, log wal.Contents, forgotten int) error {
 	opts := &s.host.opts
 	s.halt(errors.New("replica is being replaced by a copy"))
 	s.mu.Lock()
-	added, intact := !s.onDisk, s.onDisk && !s.logLost
+	intact := s.onDisk && !s.logLost
 	// It may have spoken since it asked. If it has now forgotten that too, this copy does not cover it.
 	stale := s.destroyed || s.forgotten != forgotten
 	s.mu.Unlock()
 	if stale {
 		return nil
 	}
+	var own wal.Contents
 	if intact {
-		own, err := wal.Read(opts.FS, s.path(""))
-		if err != nil {
+		var err error
+		if own, err = wal.Read(opts.FS, s.path("")); err != nil {
 			return err
 		}
+	}
+	if intact && !own.Lineage().Forked(log.Lineage()) {
 		var usable bool
 		if log, usable = core.Merge(own, log); !usable {
 			return nil
@@ -181,6 +195,12 @@ func (s *slot) install(staged string, log wal.Contents, forgotten int) error {
 	if err := wal.Create(opts.FS, staged, log); err != nil {
 		return err
 	}
+	if intact {
+		if err := s.spare(own, *storedStatus(&log)); err != nil {
+			return err
+		}
+	}
+	added := !s.holds()
 	if err := s.publish(staged, &log); err != nil {
 		return err
 	}

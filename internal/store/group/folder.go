@@ -28,6 +28,7 @@ import (
 //	ID@removed    marks a replica that was here, so that a late Create cannot bring back an empty
 //	              one; it names the members that came after, for others that were away for longer
 //	ID@new/, ID@copy/, ID@trash/   a replica on its way in or out
+//	ID@fork-TIME/, ID@tail-TIME    what is kept of another history: see Fork
 const (
 	machineName = "machine"
 	damagedName = "damaged"
@@ -72,6 +73,11 @@ func (h *Host) scan() error {
 	for _, name := range names {
 		id, _, _ := strings.Cut(name, "@")
 		if wire.CheckGroup(id) != nil {
+			continue
+		}
+		if f, ok := ParseFork(name); ok {
+			s := h.ensure(f.Group)
+			s.kept = append(s.kept, f)
 			continue
 		}
 		suffix, day, _ := strings.Cut(name[len(id):], ".")
@@ -169,6 +175,7 @@ func (s *slot) publish(staged string, log *wal.Contents) error {
 	s.mu.Lock()
 	s.onDisk, s.logLost, s.machineLost, s.nameUnsynced, s.failure = true, false, false, true, nil
 	s.stored, s.lastMembers = storedStatus(log), log.Members
+	s.noteTie(false)
 	s.mu.Unlock()
 	return s.syncName()
 }
@@ -222,15 +229,16 @@ func (s *slot) destroy() error {
 		s.mu.Unlock()
 		s.host.checks.add(s.id, status.Members.All()...)
 	}
-	return s.discard()
+	return errors.Join(s.discard(), s.dropTails())
 }
 
 // remove deletes the replica of a node that is not among the heirs, unless it knows better by now.
-func (s *slot) remove(heirs wal.Members) error {
+// What it has and the successor lacks is kept.
+func (s *slot) remove(heirs wal.Members, successor wire.Status) error {
 	s.mu.Lock()
 	status, known := s.status()
 	s.mu.Unlock()
-	if !known || status.Members.Index > heirs.Index {
+	if !known || status.Members.Index > heirs.Index && !status.Lineage().Forked(successor.Lineage()) {
 		return nil
 	}
 	marker, err := removedFormat.Encode(heirs)
@@ -243,6 +251,16 @@ func (s *slot) remove(heirs wal.Members) error {
 	s.mu.Lock()
 	s.removed, s.heirs = true, &heirs
 	s.mu.Unlock()
+	s.halt(ErrUnknown)
+	own, err := wal.Read(s.host.opts.FS, s.path(""))
+	if err == nil {
+		err = s.spare(own, successor)
+	} else if errors.Is(err, wal.ErrDamaged) || errors.Is(err, wal.ErrUnreadable) && status.Presence == wire.Absent {
+		err = nil // there is nothing left to compare
+	}
+	if err != nil {
+		return fmt.Errorf("remove replica: %w", err)
+	}
 	return s.discard()
 }
 
@@ -272,11 +290,17 @@ func (s *slot) discard() error {
 		return fmt.Errorf("delete replica: %w", err)
 	}
 	s.mu.Lock()
-	s.onDisk, s.logLost, s.machineLost, s.failure = false, false, false, nil
-	s.forgotten++
+	s.forget()
 	s.mu.Unlock()
 	s.trashed = true
 	return s.emptyTrash()
+}
+
+// forget follows the loss of the replica's folder. The caller holds s.mu.
+func (s *slot) forget() {
+	s.onDisk, s.logLost, s.machineLost, s.failure = false, false, false, nil
+	s.forgotten++
+	s.noteTie(false)
 }
 
 func (s *slot) emptyTrash() error {

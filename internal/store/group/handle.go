@@ -91,6 +91,9 @@ func (g *Handle) lead(ctx context.Context, record []byte) (index uint64, verdict
 		}
 	}
 	if index, verdict, err = g.await(ctx, request); err != nil {
+		if g.slot.tied() {
+			err = fmt.Errorf("%w: %w", ErrForked, err)
+		}
 		return 0, nil, fmt.Errorf("lead group %s: %w", g.slot.id, err)
 	}
 	return index, verdict, nil

@@ -30,6 +30,7 @@ type Host struct {
 	work   sync.WaitGroup // the slots' jobs, and copies being fetched
 
 	copyTurns, diffTurns, crampedTurn chan struct{} // hold a token for each fetch
+	forksChanged                      chan struct{}
 
 	mu     sync.Mutex
 	slots  map[ID]*slot // never shrinks: a group that is gone leaves a tombstone
@@ -50,6 +51,7 @@ func NewHost(opts Options) (*Host, error) {
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.copyTurns, h.diffTurns = make(chan struct{}, maxFetches), make(chan struct{}, maxFetches)
 	h.crampedTurn = make(chan struct{}, 1)
+	h.forksChanged = make(chan struct{}, 1)
 	h.surveys = surveys{host: h, open: map[uint64]*survey{}, lastRound: opts.Seed >> 1}
 	h.checks = checks{host: h, pending: map[ID]*check{}, lives: map[peer.ID]uint64{}}
 	if err := h.scan(); err != nil {

@@ -1,6 +1,8 @@
 package group
 
 import (
+	"maps"
+
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/store/group/wire"
 )
@@ -8,7 +10,11 @@ import (
 // reconcile acts on what the members said, and reports whether this node has no more to do.
 func (s *slot) reconcile(got reports) bool {
 	self := s.host.opts.Self
-	own, members := got[self], got.newestMembers()
+	own := got[self]
+	got = maps.Clone(got)
+	rivals := got.takeRivals(own)
+	members := got.newestMembers()
+	best := got.furthest(members)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.destroyed && s.onDisk {
@@ -19,15 +25,18 @@ func (s *slot) reconcile(got reports) bool {
 		return true // with no member to ask, a damaged replica waits until one calls
 	}
 	s.noteMissedMembers(own.Members, got)
+	s.noteTie(len(rivals) > 0 && s.contend(got, rivals))
 	if !members.Has(self) {
 		// Until a quorum of its heirs knows that they are on their own, they may need its vote.
-		if members.Quorum(func(id peer.ID) bool { return got[id].Members.Index == members.Index || got[id].Removed }) {
-			s.enqueue(func() error { return s.remove(members) })
+		// Until one of them is whole, they may need its data.
+		if best != 0 && members.Quorum(func(id peer.ID) bool { return got[id].Members.Index == members.Index || got[id].Removed }) {
+			s.enqueue(func() error { return s.remove(members, got[best]) })
 		}
 		return false
 	}
-	whole := func(status wire.Status) bool { return status.Presence == wire.Held && !status.NeedsCopy }
-	var best peer.ID
+	if len(rivals) > 0 {
+		return false
+	}
 	var differ, silent, led bool
 	for _, id := range members.All() {
 		status := got[id]
@@ -36,11 +45,8 @@ func (s *slot) reconcile(got reports) bool {
 			continue
 		}
 		led = led || status.Led
-		differ = differ || !whole(status) || status.Last != own.Last || status.Commit != status.Last.Index ||
+		differ = differ || !status.Whole() || status.Last != own.Last || status.Commit != status.Last.Index ||
 			status.Members.Index != members.Index || members.Joint()
-		if whole(status) && status.Members.Votes(id) && (best == 0 || got[best].Last.Before(status.Last)) {
-			best = id
-		}
 	}
 	if best == 0 {
 		s.recheckSoon()
@@ -52,7 +58,7 @@ func (s *slot) reconcile(got reports) bool {
 		s.nudge(best) // that leader has no copy to give
 	case leader != 0:
 		s.nudge(leader)
-		return whole(own) && leader != self // a leader checks for itself if it leaves a straggler
+		return own.Whole() && leader != self // a leader checks for itself if it leaves a straggler
 	case best != 0 && !led:
 		s.nudge(best)
 	}

@@ -93,6 +93,9 @@ func (r *replica) run(call func(*core.Core)) bool {
 	clear(outbox)
 	r.startWork()
 	notices := r.core.Notices()
+	if tail := notices.Overruled; len(tail) > 0 {
+		s.enqueue(func() error { s.keepTail(tail); return nil })
+	}
 	if notices.CopyFrom != 0 {
 		s.fetchCopy(notices.CopyFrom)
 	}

@@ -3,6 +3,7 @@ package group
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -70,31 +71,38 @@ func (s *slot) salvage(gone func(peer.ID) bool, forsaken, voters []peer.ID) erro
 		return ErrNotStranded
 	}
 	s.halt(errors.New("replica is being salvaged"))
-	log, old, err := wal.Open(s.host.opts.FS, s.path(""))
-	if err != nil {
-		return err
-	}
-	defer log.Close()
-	base := wal.Position{Term: old.Term + salvageLeap, Index: old.Last().Index + salvageLeap}
-	fresh := logFrom(base, voters)
-	if err := fresh.Validate(); err != nil {
-		return err
-	}
-	if fresh.LastRecord, err = s.salvageMachine(old, base.Index); err != nil {
-		return err
-	}
-	err = log.Rewrite(fresh, true)
+	old, fresh, err := s.salvageFolder(s.path(""), voters)
 	s.mu.Lock()
 	s.stored = nil
+	s.noteTie(false)
 	s.mu.Unlock()
 	s.host.checks.add(s.id, slices.DeleteFunc(old.Members.All(), func(id peer.ID) bool { return gone(id) || fresh.Members.Has(id) })...)
 	return err
 }
 
+// salvageFolder gives a replica that is not loaded a new log, which follows all of its old one.
+func (s *slot) salvageFolder(dir string, voters []peer.ID) (old, fresh wal.Contents, _ error) {
+	log, old, err := wal.Open(s.host.opts.FS, dir)
+	if err != nil {
+		return old, fresh, err
+	}
+	defer log.Close()
+	base := wal.Position{Term: old.Term + salvageLeap, Index: old.Last().Index + salvageLeap}
+	fresh = logFrom(base, voters)
+	fresh.History = old.Reigns().Then(wal.Reign{Term: base.Term, First: old.Last().Index + 1})
+	if err := fresh.Validate(); err != nil {
+		return old, fresh, err
+	}
+	if fresh.LastRecord, err = s.salvageMachine(filepath.Join(dir, machineName), old, base.Index); err != nil {
+		return old, fresh, err
+	}
+	return old, fresh, log.Rewrite(fresh, true)
+}
+
 // salvageMachine applies the whole log, and returns the last record's index. What this replica
 // does not know to be committed may well have been acknowledged.
-func (s *slot) salvageMachine(log wal.Contents, nextIndex uint64) (_ uint64, err error) {
-	machine, err := s.host.opts.Open(s.id, s.host.MachineDir(s.id))
+func (s *slot) salvageMachine(dir string, log wal.Contents, nextIndex uint64) (_ uint64, err error) {
+	machine, err := s.host.opts.Open(s.id, dir)
 	if err != nil {
 		return 0, fmt.Errorf("open machine: %w", err)
 	}

@@ -48,6 +48,9 @@ type slot struct {
 	stored      *wire.Status // of the unloaded replica; nil until read
 	mandate     core.Mandate // of a replica that has rested, until it is loaded
 
+	kept   []Fork    // only jobs change it, so they read it without the lock
+	tiedAt time.Time // zero unless it has rivals, and no side has a quorum
+
 	live    *replica
 	stopped *replica // to be closed before the next job
 	machine Machine  // the latest, while there is a live replica or a pin

@@ -17,11 +17,15 @@ type Standing struct {
 	Whole bool `cbor:"3,keyasint"`
 	// Lost lists the members that are too damaged to count. Only Consult knows them.
 	Lost []peer.ID `cbor:"4,keyasint,omitempty"`
+	// Rivals lists the members that hold another history. Only Consult knows them.
+	Rivals []peer.ID `cbor:"5,keyasint,omitempty"`
 }
 
-// Stranded reports whether the replica's members have no quorum without those that are gone or lost.
+// Stranded reports whether the replica's members have no quorum without those that are gone, lost or rivals.
 func (s Standing) Stranded(gone func(peer.ID) bool) bool {
-	return !s.Members.Quorum(func(id peer.ID) bool { return !gone(id) && !slices.Contains(s.Lost, id) })
+	return !s.Members.Quorum(func(id peer.ID) bool {
+		return !gone(id) && !slices.Contains(s.Lost, id) && !slices.Contains(s.Rivals, id)
+	})
 }
 
 // Standing describes a replica without loading it.
@@ -33,15 +37,15 @@ func (h *Host) Standing(id ID) (Standing, error) {
 	status, err := s.awaitStatus()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return Standing{Members: s.newestMembers(status.Members), Last: status.Last, Whole: status.Presence == wire.Held && !status.NeedsCopy}, err
+	return Standing{Members: s.newestMembers(status.Members), Last: status.Last, Whole: status.Whole()}, err
 }
 
 // Consult is Standing once the members that are not gone have been asked about their replicas, and changes that this one missed.
 func (h *Host) Consult(ctx context.Context, id ID, gone func(peer.ID) bool) (Standing, error) {
-	var lost []peer.ID
+	var lost, rivals []peer.ID
 	for asked := uint64(0); ; {
 		standing, err := h.Standing(id)
-		if standing.Lost = lost; err != nil || standing.Members.Index <= asked {
+		if standing.Lost, standing.Rivals = lost, rivals; err != nil || standing.Members.Index <= asked {
 			return standing, err
 		}
 		s := h.find(id)
@@ -55,9 +59,14 @@ func (h *Host) Consult(ctx context.Context, id ID, gone func(peer.ID) bool) (Sta
 			return standing, err
 		}
 		got[h.opts.Self] = own
+		opposed := got.takeRivals(own)
+		rivals = opposed.nodes()
 		asked, lost = standing.Members.Index, got.lost(standing.Members)
 		s.mu.Lock()
 		s.noteMissedMembers(own.Members, got)
+		if len(rivals) > 0 && s.onDisk {
+			s.noteTie(s.contend(got, opposed))
+		}
 		s.mu.Unlock()
 	}
 }
@@ -84,7 +93,7 @@ func (r reports) lost(members wal.Members) []peer.ID {
 	var reach uint64 // of the best whole replica
 	for _, status := range r {
 		begun = begun || status.Last.Index > 1
-		if status.Presence == wire.Held && !status.NeedsCopy {
+		if status.Whole() {
 			reach = max(reach, status.Last.Index)
 		}
 	}

@@ -11,7 +11,9 @@ import (
 )
 
 func storedStatus(log *wal.Contents) *wire.Status {
-	return &wire.Status{Presence: wire.Held, Members: log.Members, Term: log.Term, Commit: log.Commit, Last: log.Last(), Base: log.Base.Index}
+	return &wire.Status{
+		Presence: wire.Held, Members: log.Members, Term: log.Term, Commit: log.Commit, Last: log.Last(), Base: log.Base.Index, History: log.Reigns(),
+	}
 }
 
 // status describes the replica, if that needs no disk. The caller holds s.mu.
@@ -106,6 +108,8 @@ func (s *slot) report(to peer.ID, m *wire.Message) {
 		s.host.send(to, &wire.Message{Kind: wire.Report, Group: m.Group, Round: m.Round, Status: &status})
 		if m.Kind == wire.Ask && s.onDisk && m.Status.Members.Index > status.Members.Index {
 			s.host.checks.add(s.id, to) // the members that this replica knows may all have left
+		} else if m.Kind == wire.Ask && status.Lineage().Forked(m.Status.Lineage()) {
+			s.host.checks.add(s.id)
 		}
 	})
 }

@@ -171,6 +171,7 @@ func Merge(own, copied wal.Contents) (wal.Contents, bool) {
 		// Its own later entries may have been acknowledged, so they stay, and the donor's cannot.
 		// The donor's members are usable only if they date from the part in common.
 		merged.Entries = own.Entries[copied.Base.Index-own.Base.Index:]
+		merged.History = copied.Reigns().With(copied.Base.Index, merged.Entries, own.Reigns())
 		merged.Commit = max(own.Commit, copied.Base.Index)
 		if own.Members.Index >= copied.Members.Index {
 			merged.Members = own.Members

@@ -87,9 +87,10 @@ type Outgoing struct {
 
 // Notices is what the caller should act on, beyond this replica.
 type Notices struct {
-	CopyFrom peer.ID   // the leader no longer has the entries that this replica needs
-	Doubt    bool      // this replica may no longer be a member
-	Departed []peer.ID // members just removed, which may not know
+	CopyFrom  peer.ID         // the leader no longer has the entries that this replica needs
+	Doubt     bool            // this replica may no longer be a member, or has a rival
+	Departed  []peer.ID       // members just removed, which may not know
+	Overruled []*raftpb.Entry // a leader has put others in their place
 }
 
 // Core is one loaded replica.
@@ -118,6 +119,10 @@ type Core struct {
 	patch      *Request   // nil unless the machine is taking a diff
 	pacedUntil time.Time
 
+	heard   wal.History // that came with the last entries
+	ledTerm uint64      // the last in which it has appended as leader
+	rivals  map[peer.ID]bool
+
 	probing bool // the message just stepped makes Raft look for the end of a follower's log
 	outbox  []Outgoing
 	notices Notices
@@ -136,7 +141,7 @@ func Founding(voters []peer.ID) wal.Contents {
 func New(cfg Config, stored wal.Contents, now time.Time) (*Core, error) {
 	c := &Core{
 		cfg: cfg, state: stored.State, random: rand.New(rand.NewPCG(cfg.Seed, uint64(cfg.Self))),
-		now: now, activeAt: now, floor: stored.Base.Index,
+		now: now, activeAt: now, floor: stored.Base.Index, rivals: map[peer.ID]bool{},
 	}
 	c.log = newMemoryLog(stored, &c.state)
 	c.applies.index = stored.Checkpoint
@@ -254,7 +259,7 @@ func (c *Core) Members() wal.Members { return c.state.Members }
 func (c *Core) Status() wire.Status {
 	return wire.Status{
 		Presence: wire.Held, Members: c.state.Members, Term: c.state.Term, Commit: c.state.Commit, Last: c.log.last(), Base: c.log.base(),
-		Leading: c.reign != nil, Led: c.reign == nil && c.heardLeaderWithin(time.Second), NeedsCopy: c.cfg.MachineLost,
+		Leading: c.reign != nil, Led: c.reign == nil && c.heardLeaderWithin(time.Second), NeedsCopy: c.cfg.MachineLost, History: c.log.history,
 	}
 }
 

@@ -16,14 +16,15 @@ const entryOverheadBytes = 128
 // memoryLog is the loaded log, and Raft's storage. It includes entries that are
 // not on disk yet; Raft tracks those itself.
 type memoryLog struct {
-	held  wal.Contents // without its State
-	state *wal.State
+	held    wal.Contents // without its State
+	state   *wal.State
+	history wal.History
 	// totals[i] is the running size up to entry held.Base.Index+i.
 	totals []int
 }
 
 func newMemoryLog(stored wal.Contents, state *wal.State) *memoryLog {
-	l := &memoryLog{held: wal.Contents{Base: stored.Base}, state: state, totals: []int{0}}
+	l := &memoryLog{held: wal.Contents{Base: stored.Base}, state: state, history: stored.Reigns(), totals: []int{0}}
 	l.append(stored.Entries)
 	return l
 }
@@ -59,7 +60,7 @@ func (l *memoryLog) bytesBetween(after, through uint64) int {
 // after returns the state, and the entries after an index that is held.
 func (l *memoryLog) after(index uint64) wal.Contents {
 	base, _ := l.held.At(index)
-	return wal.Contents{State: *l.state, Base: base, Entries: slices.Clip(l.held.Entries[index-l.base():])}
+	return wal.Contents{State: *l.state, Base: base, History: l.history, Entries: slices.Clip(l.held.Entries[index-l.base():])}
 }
 
 // reach returns the earliest index from which the entries up to through fit in limitBytes.

@@ -20,6 +20,9 @@ func (c *Core) Step(from peer.ID, m *wire.Message) {
 		}
 		return
 	}
+	if c.shuns(from, m) {
+		return
+	}
 	c.activeAt = c.now
 	// A log that was rolled back would make Raft panic, or refuse the leader's entries for ever.
 	if last := c.log.last().Index; m.Match > last && m.Term >= c.state.Term {
@@ -56,6 +59,7 @@ func (c *Core) stepRaft(from peer.ID, envelope *wire.Message) {
 		c.hearLeader(from, envelope)
 	case raftpb.MsgApp:
 		c.hearLeader(from, envelope)
+		c.heard = envelope.History
 		if len(m.GetEntries()) > 0 && c.backlogged() && c.state.Commit > c.applies.index {
 			return // the leader sends them again
 		}
@@ -122,6 +126,7 @@ func (c *Core) sendRaft(m *raftpb.Message) {
 func (c *Core) send(to peer.ID, m wire.Message) {
 	m.Group, m.Term = c.cfg.Group, max(m.Term, c.state.Term)
 	m.Commit, m.Last, m.NeedsCopy = c.state.Commit, c.log.last(), c.cfg.MachineLost
+	m.History = c.historyFor(to, m.Raft)
 	if c.reign != nil {
 		m.Floor, m.Pinned = c.floor, c.pinned
 		if f := c.reign.followers[to]; f != nil && m.Term == c.reign.term {

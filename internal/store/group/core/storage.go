@@ -51,6 +51,7 @@ func (c *Core) queueEntries(entries []*raftpb.Entry) {
 	if len(entries) == 0 {
 		return
 	}
+	c.noteReigns(entries)
 	c.log.append(entries)
 	w := &c.writes
 	if after := entries[0].GetIndex() - 1; !w.dirtyTail || after < w.dirtyAfter {

@@ -64,6 +64,7 @@ func WriteFile(fsys FS, path string, data []byte) error {
 		err = fsys.Rename(aside, path)
 	}
 	if err != nil {
+		_ = fsys.RemoveAll(aside) // it only takes room
 		return err
 	}
 	return fsys.SyncDir(filepath.Dir(path))

@@ -51,6 +51,27 @@ func (m *Memory) LosePower(random *rand.Rand) {
 	m.root.losePower(random)
 }
 
+// Snapshot returns a copy of the disk as it is now, with what is not synced yet.
+func (m *Memory) Snapshot() *Memory {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return &Memory{root: m.root.clone(map[*inode]*inode{})}
+}
+
+func (n *inode) clone(clones map[*inode]*inode) *inode {
+	if clones[n] != nil {
+		return clones[n]
+	}
+	c := &inode{maps.Clone(n.children), maps.Clone(n.syncedChildren), slices.Clone(n.data), slices.Clone(n.syncedData), maps.Clone(n.dirty)}
+	clones[n] = c
+	for _, children := range []map[string]*inode{c.children, c.syncedChildren} {
+		for name, child := range children {
+			children[name] = child.clone(clones)
+		}
+	}
+	return c
+}
+
 func (n *inode) losePower(random *rand.Rand) {
 	if n.children != nil {
 		if random.IntN(2) == 0 {

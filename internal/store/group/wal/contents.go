@@ -106,6 +106,7 @@ type Contents struct {
 	State
 	Base    Position // of the entry before the first
 	Entries []*raftpb.Entry
+	History History // may be empty: see Reigns
 }
 
 // Last returns the position of the last entry.
@@ -129,6 +130,9 @@ func (c *Contents) At(index uint64) (Position, bool) {
 func (c *Contents) extend(part Contents) error {
 	if at, ok := c.At(part.Base.Index); !ok || at != part.Base {
 		return fmt.Errorf("entries after %d do not follow the log", part.Base.Index)
+	}
+	if len(c.History)+len(part.History) > 0 {
+		c.History = c.Reigns().With(part.Base.Index, part.Entries, part.History)
 	}
 	c.State = part.State
 	c.Entries = append(c.Entries[:part.Base.Index-c.Base.Index], part.Entries...)
@@ -160,7 +164,7 @@ type storedEntry struct {
 	Data []byte
 }
 
-// Encode appends the contents to buf.
+// Encode appends the contents to buf. Without a history, releases that keep none can read them.
 func (c *Contents) Encode(buf *bytes.Buffer) error {
 	stored := storedContents{State: c.State, Base: c.Base, Entries: make([]storedEntry, len(c.Entries))}
 	sizeBytes := 512
@@ -169,16 +173,24 @@ func (c *Contents) Encode(buf *bytes.Buffer) error {
 		sizeBytes += len(entry.GetData()) + 16
 	}
 	buf.Grow(sizeBytes)
-	return cbor.MarshalToBuffer(&stored, buf)
+	if err := cbor.MarshalToBuffer(&stored, buf); err != nil || len(c.History) == 0 {
+		return err
+	}
+	return cbor.MarshalToBuffer(c.History, buf)
 }
 
 // Decode reverses Encode.
 func Decode(data []byte) (Contents, error) {
 	var stored storedContents
-	if err := codec.Decode(data, &stored); err != nil {
+	var history History
+	rest, err := codec.DecodeFirst(data, &stored)
+	if err == nil && len(rest) > 0 {
+		err = codec.Decode(rest, &history)
+	}
+	if err != nil {
 		return Contents{}, fmt.Errorf("decode entries: %w", err)
 	}
-	c := Contents{State: stored.State, Base: stored.Base, Entries: make([]*raftpb.Entry, len(stored.Entries))}
+	c := Contents{State: stored.State, Base: stored.Base, History: history, Entries: make([]*raftpb.Entry, len(stored.Entries))}
 	for i, entry := range stored.Entries {
 		c.Entries[i] = &raftpb.Entry{
 			Term: new(entry.Term), Index: new(c.Base.Index + 1 + uint64(i)), Type: entry.Type.Enum(), Data: entry.Data,

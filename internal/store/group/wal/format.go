@@ -4,7 +4,7 @@
 //	512   the header again
 //	1024  two narrow slots, each for the echo of a recent frame
 //	4096  two wide slots
-//	61440 frame   length u32, checksum u64, CBOR of state and entries
+//	61440 frame   length u32, checksum u64, CBOR of state and entries, CBOR of the reigns that begin in it
 //	      frame   ...
 //	      zeros, or frames of an earlier use of the file
 //
@@ -18,7 +18,7 @@
 // stored after a frame's sync and before its acknowledgement: a log that ends short
 // of it is damaged, and a frame beyond it was promised to nobody. Earlier releases
 // acknowledged sooner, and filled the slots; see echo.go. Version 1 has no wide
-// slots, and its frames begin at 4096.
+// slots, and its frames begin at 4096. Version 2 has no reigns.
 package wal
 
 import (
@@ -34,7 +34,7 @@ import (
 
 const (
 	magic   = "TWLG"
-	version = 2
+	version = 3
 
 	headerBytes       = 512 // one sector, so that each copy is written whole or not at all
 	headerPrefixBytes = 16

@@ -138,6 +138,10 @@ func (l *Log) Append(part Contents) error {
 	buf := buffers.Get().(*bytes.Buffer)
 	defer buffers.Put(buf)
 	buf.Reset()
+	part.History = part.History[len(part.History.through(part.Base.Index)):]
+	if l.header.version == 2 { // it has the same layout, but its readers would take reigns for damage
+		l.header.version = version
+	}
 	sum, err := appendFrame(buf, l.lastSum, &part)
 	if err == nil {
 		l.lastSum, l.header.Members = sum, part.Members

@@ -36,6 +36,8 @@ type CopyRequest struct {
 	For     peer.ID `cbor:"3,keyasint"`
 	// Since, if set, is the last record in the receiver's machine, and lets the donor send a diff.
 	Since uint64 `cbor:"4,keyasint,omitempty"`
+	// ReadsHistory is not set by earlier releases, which refuse a log that has one.
+	ReadsHistory bool `cbor:"5,keyasint,omitempty"`
 }
 
 // WriteCopyRequest begins a copy.

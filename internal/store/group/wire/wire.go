@@ -54,6 +54,8 @@ type Message struct {
 	NeedsCopy bool         `cbor:"9,keyasint,omitempty"`  // the sender's machine is lost
 	Match     uint64       `cbor:"11,keyasint,omitempty"` // from a leader: the receiver has acknowledged the log up to here
 
+	History wal.History `cbor:"13,keyasint,omitempty"` // its end, from the commit index or the entries on
+
 	// Life, in an Ask or a Report, changes each time that the sender's node starts.
 	Life uint64 `cbor:"12,keyasint,omitempty"`
 
@@ -83,6 +85,15 @@ type Status struct {
 	NeedsCopy bool         `cbor:"8,keyasint,omitempty"`
 	Removed   bool         `cbor:"9,keyasint,omitempty"`  // absent, because it gave its replica up to later members
 	Base      uint64       `cbor:"10,keyasint,omitempty"` // the log holds the entries after this one
+	History   wal.History  `cbor:"11,keyasint,omitempty"`
+}
+
+// Whole reports whether there is a replica, and neither its log nor its machine is known to be damaged.
+func (s Status) Whole() bool { return s.Presence == Held && !s.NeedsCopy }
+
+// Lineage returns the replica's.
+func (s Status) Lineage() wal.Lineage {
+	return wal.Lineage{History: s.History, Term: s.Term, Commit: s.Commit}
 }
 
 var groupName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$`)

@@ -1,0 +1,29 @@
+package sim
+
+import (
+	"path/filepath"
+
+	"tidewell/internal/store/group/disk"
+)
+
+// Snapshot copies the node's simulated disk. Calling restore kills the node, and puts that copy back.
+// Until then, a node that reports a forked history fails the run.
+func (n *Node) Snapshot() (restore func()) {
+	copied := n.disk.Snapshot()
+	return func() {
+		Kill(n)
+		n.cluster.Notef("disk of node %d goes back", n.ID)
+		n.cluster.rolledBack.Store(true)
+		n.disk = copied
+		n.disk.LosePower(n.dice.Rand)
+	}
+}
+
+// ReadFile returns a file in the folder of the node's groups.
+func (n *Node) ReadFile(name string) ([]byte, error) {
+	f, err := n.disk.Mount(nil).Open(filepath.Join(n.dir, name))
+	if err != nil {
+		return nil, err
+	}
+	return disk.ReadAll(f)
+}

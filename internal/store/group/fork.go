@@ -1,0 +1,127 @@
+package group
+
+import (
+	"errors"
+	"maps"
+	"time"
+
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/store/group/core"
+	"tidewell/internal/store/group/wal"
+	"tidewell/internal/store/group/wire"
+)
+
+// A node whose disk has gone back in time, unseen, can form a quorum with one that was away. They then
+// commit other entries than the third replica has. The side with a quorum goes on, and the other is kept.
+
+// ErrForked means that no history of the group has a quorum.
+var ErrForked = errors.New("its replicas hold two different histories, and `tidewell recover` must choose one")
+
+// takeRivals moves out the reports of the replicas whose history is not that of own.
+func (r reports) takeRivals(own wire.Status) reports {
+	rivals := maps.Clone(r)
+	maps.DeleteFunc(rivals, func(_ peer.ID, status wire.Status) bool { return !own.Lineage().Forked(status.Lineage()) })
+	maps.DeleteFunc(r, func(id peer.ID, _ wire.Status) bool { return rivals.answered(id) })
+	return rivals
+}
+
+func (r reports) holds(id peer.ID) bool { return r[id].Presence == wire.Held }
+
+// furthest returns the whole replica with the best log among some voters, or 0.
+func (r reports) furthest(members wal.Members) (best peer.ID) {
+	for _, id := range r.nodes() {
+		if r[id].Whole() && members.Votes(id) && (best == 0 || r[best].Last.Before(r[id].Last)) {
+			best = id
+		}
+	}
+	return best
+}
+
+// contend is reconcile for a replica that has rivals. It reports whether neither side has a quorum. The caller holds s.mu.
+func (s *slot) contend(allies, rivals reports) (tied bool) {
+	self, ours, theirs := s.host.opts.Self, allies.newestMembers(), rivals.newestMembers()
+	rouse := func(side reports, members wal.Members) { // its leader's call makes the other side fetch a copy
+		if leader := side.leader(); leader != 0 {
+			s.nudge(leader)
+		} else if best := side.furthest(members); best != 0 {
+			s.nudge(best)
+		}
+	}
+	best := rivals.furthest(theirs)
+	outvoted := !ours.Quorum(func(id peer.ID) bool { return !rivals.answered(id) })
+	switch prevail := best != 0 && theirs.Quorum(rivals.holds); {
+	case prevail && theirs.Has(self):
+		rouse(rivals, theirs)
+	case prevail && (outvoted || theirs.Index > ours.Index):
+		s.enqueue(func() error { return s.remove(theirs, rivals[best]) })
+	case ours.Quorum(allies.holds):
+		rouse(allies, ours)
+	case best != 0:
+		s.enqueue(func() error { return s.rewind(rivals[best]) })
+		return true
+	}
+	return false
+}
+
+func (s *slot) tied() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return !s.tiedAt.IsZero()
+}
+
+// noteTie needs s.mu.
+func (s *slot) noteTie(tied bool) {
+	if tied == !s.tiedAt.IsZero() {
+		return
+	}
+	if s.tiedAt = (time.Time{}); tied {
+		s.tiedAt = s.host.opts.Scheduler.Now()
+		s.host.opts.Logger.Error("replicas hold different histories, and neither has a quorum", "group", s.id)
+	}
+	s.host.tellForks()
+}
+
+// rewind is the job that ends a tie in the rival's favour, if that loses no record.
+func (s *slot) rewind(rival wire.Status) error {
+	fsys := s.host.opts.FS
+	rewound := func(own wal.Contents) (wal.Contents, bool) {
+		log, harmless := own.Rewound(rival.History, rival.Last.Index)
+		return log, harmless && own.Lineage().Forked(rival.Lineage())
+	}
+	own, err := wal.Read(fsys, s.path(""))
+	if err != nil {
+		return err
+	} else if _, ok := rewound(own); !ok {
+		return nil
+	}
+	s.halt(errors.New("replica is giving way to another history"))
+	file, own, err := wal.Open(fsys, s.path(""))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	log, ok := rewound(own) // it ran until just now
+	if !ok {
+		return nil
+	}
+	err = file.Rewrite(log, true)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.stored, s.mandate = nil, core.Mandate{}
+	s.noteTie(false)
+	return err
+}
+
+// Concede sets aside a replica that Consult has found in a tie, so that a rival can be salvaged.
+func (h *Host) Concede(id ID) error {
+	s := h.find(id)
+	if s == nil {
+		return nil
+	}
+	return annotate("set aside group "+string(id), s.awaitJob(func() error {
+		if !s.tied() {
+			return ErrNotStranded
+		}
+		return s.setAside()
+	}))
+}
