@@ -18,6 +18,7 @@ func TestRemovedGuardsAreCaught(t *testing.T) {
 	require.NoError(t, err, "%s", out)
 	for guard, want := range map[failpoint.Guard]struct{ test, report string }{
 		failpoint.Fsync: {"^TestLog$", "lost write|stale read"},
+		failpoint.Fork:  {"^TestForks$", "neither served nor kept"},
 		failpoint.Epoch: {"^TestLedger$", "lost write"},
 		failpoint.Gate:  {"^TestLedger$", "stale read"},
 		failpoint.Spend: {"^TestLifeCycle$", "runs a second time"},

@@ -22,6 +22,8 @@ type Cluster struct {
 	Config
 	Nodes []*Node
 	net   network
+
+	rolledBack atomic.Bool
 }
 
 // Config says what the nodes run.
@@ -210,7 +212,7 @@ func (h logHandler) Handle(_ context.Context, r slog.Record) error {
 	if c.RealDir != "" {
 		line = strings.ReplaceAll(line, c.RealDir, "")
 	}
-	if strings.Contains(line, "broken invariant") {
+	if strings.Contains(line, "broken invariant") || strings.Contains(r.Message, "fork") && !c.rolledBack.Load() {
 		c.Failf("node %d: %s", h.node.ID, line)
 	} else {
 		c.Notef("node %d: %s", h.node.ID, line)

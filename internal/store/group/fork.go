@@ -76,7 +76,7 @@ func (s *slot) noteTie(tied bool) {
 	}
 	if s.tiedAt = (time.Time{}); tied {
 		s.tiedAt = s.host.opts.Scheduler.Now()
-		s.host.opts.Logger.Error("replicas hold different histories, and neither has a quorum", "group", s.id)
+		s.host.opts.Logger.Error("the group's history has forked, and neither side has a quorum", "group", s.id)
 	}
 	s.host.tellForks()
 }

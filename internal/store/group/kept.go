@@ -15,6 +15,7 @@ import (
 	"tidewell/internal/store/group/disk"
 	"tidewell/internal/store/group/wal"
 	"tidewell/internal/store/group/wire"
+	"tidewell/internal/wait"
 )
 
 // ForkKind says what a node has of another history.
@@ -73,12 +74,7 @@ func (h *Host) Forks() (forks []Fork) {
 // ForksChanged gets a value when Forks may give another answer. It is for one reader.
 func (h *Host) ForksChanged() <-chan struct{} { return h.forksChanged }
 
-func (h *Host) tellForks() {
-	select {
-	case h.forksChanged <- struct{}{}:
-	default:
-	}
-}
+func (h *Host) tellForks() { wait.Notify(h.forksChanged) }
 
 // DropFork deletes what was kept. Nothing calls it but the operator's order.
 func (h *Host) DropFork(f Fork) error {
