@@ -33,7 +33,9 @@ type Instance struct {
 	cancel   context.CancelCauseFunc
 	work     sync.WaitGroup // all that Kill waits for; see spawn
 	killOnce sync.Once
-	network  func() (*network, error) // made on first use
+
+	networkMu sync.Mutex
+	opened    *network // made on first use
 
 	// sleepMu is held by Freeze, Save and Thaw. It comes before mu.
 	sleepMu   sync.Mutex
@@ -85,7 +87,6 @@ func (h *Host) Start(spec Spec) (*Instance, error) {
 	}
 	in.ctx, in.cancel = context.WithCancelCause(context.Background())
 	in.uid, in.releaseUID = h.uids.lease(spec.ID)
-	in.network = sync.OnceValues(in.openNetwork)
 
 	in.mu.Lock()
 	defer in.mu.Unlock()

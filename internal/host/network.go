@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"tidewell/internal/app"
+	"tidewell/internal/damage"
 	"tidewell/internal/host/egress"
 	"tidewell/internal/host/link"
 	"tidewell/internal/host/sandbox"
@@ -19,6 +20,16 @@ type network struct {
 	box     *sandbox.Box
 	links   *link.Table
 	gateway *egress.Gateway
+}
+
+// network does not remember a failure, which may pass.
+func (in *Instance) network() (_ *network, err error) {
+	in.networkMu.Lock()
+	defer in.networkMu.Unlock()
+	if in.opened == nil {
+		in.opened, err = in.openNetwork()
+	}
+	return in.opened, err
 }
 
 func (in *Instance) openNetwork() (*network, error) {
@@ -36,7 +47,7 @@ func (in *Instance) openNetwork() (*network, error) {
 		OnWake: in.wakeByLink,
 	}
 	links, err := link.Open(in.spec.Sealed.Links, opts)
-	if err != nil {
+	if damage.Proved(err) {
 		// No image can get its sockets from an empty table, so every part will boot.
 		in.log.Printf("the saved connections are unusable: %v", err)
 		links, err = link.Open(nil, opts)

@@ -32,6 +32,8 @@ const (
 // restoreError is a failure of the image or of the engine, which a boot gets around.
 type restoreError struct{ error }
 
+func (e *restoreError) Unwrap() error { return e.error }
+
 // rebuild makes a part's processes from its image, and leaves them stopped.
 type rebuild struct {
 	cancel context.CancelFunc

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewell/internal/app"
+	"tidewell/internal/damage"
 	"tidewell/internal/engine/image"
 	"tidewell/internal/failpoint"
 	"tidewell/internal/host/sandbox"
@@ -138,7 +139,12 @@ func (s *start) run(ctx context.Context, ahead *rebuild) (*process, error) {
 		return nil, err
 	}
 	if s.sealed.HasProcess() {
-		proc, err := s.restore(ctx, ahead, spent)
+		var proc *process
+		err := persist(ctx, func() (err error) {
+			proc, err = s.restore(ctx, ahead, spent)
+			ahead = nil
+			return err
+		})
 		var failed *restoreError
 		if ctx.Err() != nil || !errors.As(err, &failed) {
 			return proc, err
@@ -155,8 +161,15 @@ func (s *start) run(ctx context.Context, ahead *rebuild) (*process, error) {
 	if err := spent(); err != nil {
 		return nil, err
 	}
-	proc, err := s.boot(ctx)
-	if err != nil && ctx.Err() == nil && s.sealed.DataOnly { // a later Redis may have written it
+	if !s.sealed.DataOnly {
+		return s.boot(ctx)
+	}
+	var proc *process
+	err := persist(ctx, func() (err error) {
+		proc, err = s.boot(ctx)
+		return err
+	})
+	if err != nil && ctx.Err() == nil { // it is damaged, or a later Redis has written it
 		s.giveUpData(err)
 		return s.boot(ctx)
 	}
@@ -178,7 +191,7 @@ func (s *start) findBundle(ctx context.Context, spent func() error) error {
 		in.mu.Lock()
 		defer in.mu.Unlock()
 		in.bundleDir = cmp.Or(in.bundleDir, dir) // a deploy may have come between
-	} else if network, networkErr := in.network(); cmp.Or(ctx.Err(), networkErr, spent()) == nil {
+	} else if network, networkErr := in.network(); damage.Proved(err) && cmp.Or(ctx.Err(), networkErr, spent()) == nil {
 		s.forgetImage()
 		network.links.Reset(app.Web)
 	}
@@ -237,7 +250,10 @@ func (s *start) boot(ctx context.Context) (*process, error) {
 		defer proc.net.box.LiftCPULimit()()
 	}
 	if s.sealed.DataOnly {
-		s.loadData(ctx, proc)
+		if err := s.loadData(ctx, proc); err != nil {
+			proc.close()
+			return nil, err
+		}
 	}
 	if err := s.trace.time("boot", func() error { return s.bootBehindHold(ctx, proc) }); err != nil {
 		proc.close()
@@ -278,10 +294,9 @@ func (in *Instance) bootInTurn(ctx context.Context, proc *process) error {
 	return proc.boot(ctx)
 }
 
-// loadData puts the file of a clean stop where the program will find it. If that
-// fails, the program starts empty.
-func (s *start) loadData(ctx context.Context, proc *process) {
-	err := s.trace.time("load", func() error {
+// loadData puts the file of a clean stop where the program will find it.
+func (s *start) loadData(ctx context.Context, proc *process) error {
+	return s.trace.time("load", func() error {
 		scratch, err := proc.cell.OpenDir(sandbox.TempDir)
 		if err != nil {
 			return err
@@ -295,10 +310,6 @@ func (s *start) loadData(ctx context.Context, proc *process) {
 		err = image.ReadStream(ctx, s.in.host.ImageDir(s.in.spec.ID, s.name), s.sealed.Image, file, s.in.imageOptions(s.name))
 		return errors.Join(err, file.Chown(uid, uid), file.Close())
 	})
-	if err != nil {
-		proc.removeDataFile()
-		s.giveUpData(err)
-	}
 }
 
 func (s *start) giveUpData(why error) {

@@ -3,7 +3,11 @@ package host
 import (
 	"errors"
 	"fmt"
+	"io"
+	"math"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"tidewell/internal/app"
 	"tidewell/internal/engine/image"
@@ -89,7 +93,12 @@ func (in *Instance) saveData(name app.Part, proc *process) (image.Ref, error) {
 	if err != nil {
 		return image.Ref{}, err
 	}
-	return image.WriteStream(in.ctx, in.host.ImageDir(in.spec.ID, name), file, in.imageOptions(name))
+	for {
+		ref, err := image.WriteStream(in.ctx, in.host.ImageDir(in.spec.ID, name), io.NewSectionReader(file, 0, math.MaxInt64), in.imageOptions(name))
+		if !errors.Is(err, unix.EMFILE) || !wait.For(in.ctx, retryPause) { // this is the data's only copy
+			return ref, err
+		}
+	}
 }
 
 // stop asks a running part's program to leave, and kills it if it does not in time.

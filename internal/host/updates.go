@@ -8,6 +8,7 @@ import (
 	"unique"
 
 	"tidewell/internal/app"
+	"tidewell/internal/damage"
 	"tidewell/internal/engine/capture"
 	"tidewell/internal/engine/image"
 	"tidewell/internal/engine/kept"
@@ -105,17 +106,19 @@ func (m *mappedFiles) forget(id app.ID) {
 	}
 }
 
-// FilesOf lists the system's files that an image maps: none, if it cannot be read or holds no process.
-func (h *Host) FilesOf(id app.ID, part app.Part, ref image.Ref, release app.Release) []kept.File {
+// FilesOf lists the system's files that an image maps: none, if it is missing or damaged, or holds no process.
+func (h *Host) FilesOf(id app.ID, part app.Part, ref image.Ref, release app.Release) ([]kept.File, error) {
 	if part == app.Web && release.OwnRoot {
-		return nil
+		return nil, nil
 	}
 	cached, _ := h.mapped.byFolder.Load(partOf{id, part})
 	list, _ := cached.(fileList)
 	if list.ref != ref {
 		metadata, err := image.ReadMeta(h.ImageDir(id, part), ref)
-		if err != nil {
-			return nil
+		if damage.Proved(err) {
+			return nil, nil
+		} else if err != nil {
+			return nil, err
 		}
 		list = fileList{ref: ref}
 		files, _ := capture.MappedFiles(metadata)
@@ -130,7 +133,7 @@ func (h *Host) FilesOf(id app.ID, part app.Part, ref image.Ref, release app.Rele
 	for i, file := range list.files {
 		files[i] = file.Value()
 	}
-	return files
+	return files, nil
 }
 
 // Needs returns the system's files that a stack's images on this node map, and
@@ -151,7 +154,8 @@ func (h *Host) Needs(id app.ID, sealed Sealed, release app.Release) (files []kep
 	for name, part := range parts {
 		outdated = outdated || part.Note == RenewalNote
 		if part.HasProcess() && (name != app.Web || part.Version == release.Version) {
-			files = append(files, h.FilesOf(id, name, part.Image, release)...)
+			mapped, _ := h.FilesOf(id, name, part.Image, release) // the next survey asks again
+			files = append(files, mapped...)
 		}
 	}
 	return files, outdated

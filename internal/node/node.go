@@ -153,7 +153,7 @@ func (n *node) startStacks() (err error) {
 	n.bundles.Pace = n.pace
 	n.files = standby.NewFiles(n.ctx, peers, n.host.Kept(), n.logger)
 	copier := standby.New(standby.Options{
-		Peers: peers, Pace: n.pace, Logger: n.logger, ImageDir: n.host.ImageDir, Keep: n.keptImages,
+		Peers: peers, Pace: n.pace, Logger: n.logger, ImageDir: n.host.ImageDir, Takes: n.takesCopies, Needs: n.needs,
 		GetFiles: n.getFiles, Replicas: n.replicasOf,
 	})
 	machine := stack.Machine{Host: n.host, MountDir: filepath.Join(n.config.Dir, "mounts")}

@@ -16,13 +16,14 @@ import (
 	"tidewell/internal/failpoint"
 	"tidewell/internal/host"
 	"tidewell/internal/stack"
+	"tidewell/internal/stack/ledger"
 	"tidewell/internal/wait"
 )
 
 const (
 	// sweepEvery is how often all that follows from the set of replicas is checked afresh.
 	sweepEvery = 10 * time.Minute
-	// bundleGrace outlasts a deploy, whose files arrive before its record.
+	// bundleGrace is how long a release's files wait for its record.
 	bundleGrace = time.Hour
 	// A release's files are checked this often while they are current, and when they fail to boot.
 	checkBundleEvery, checkFailingBundleEvery = 24 * time.Hour, time.Minute
@@ -160,12 +161,11 @@ func (n *node) checkBundles() {
 	}
 }
 
-// keptImages is standby.Options.Keep.
-func (n *node) keptImages(id app.ID) (host.Sealed, bool) {
-	idle := n.stacks.TakesCopies(id) // first, or a session could seal and end after the state was read
-	state, err := n.stacks.Peek(id)
-	return state.Sealed, idle && err == nil && n.stacks.TakesCopies(id)
+func (n *node) takesCopies(id app.ID) bool {
+	return n.cluster.Groups.Holds(directory.GroupID(id)) && n.stacks.TakesCopies(id)
 }
+
+func (n *node) needs(id app.ID) (ledger.Needs, error) { return n.stacks.Needs(id) }
 
 // getFiles is standby.Options.GetFiles.
 func (n *node) getFiles(id app.ID, sealed host.Sealed, from peer.ID) {
@@ -178,7 +178,8 @@ func (n *node) getFiles(id app.ID, sealed host.Sealed, from peer.ID) {
 	n.host.KeepModules()
 	for _, part := range app.Parts {
 		if sealed := sealed.Parts[part]; sealed.HasProcess() {
-			n.files.Ensure([]peer.ID{from}, n.host.FilesOf(id, part, sealed.Image, release)...)
+			files, _ := n.host.FilesOf(id, part, sealed.Image, release) // the next survey makes up for it
+			n.files.Ensure([]peer.ID{from}, files...)
 		}
 	}
 }
@@ -207,7 +208,7 @@ func (n *node) sweep() error {
 			n.replicaRemoved(app.ID(folder.Name()))
 		}
 	}
-	inUse := map[string]bool{}
+	var inUse ledger.Needs
 	var unread error
 	for _, id := range n.stacks.Held() {
 		n.replicaAdded(id)
@@ -215,11 +216,8 @@ func (n *node) sweep() error {
 			n.logger.Warn("replica could not be checked", "stack", id, "error", err)
 		}
 		n.tend(id)
-		state, err := n.stacks.Peek(id)
-		unread = errors.Join(unread, err)
-		for _, release := range state.Releases {
-			inUse[release.Bundle] = true
-		}
+		needs, err := n.stacks.Needs(id)
+		inUse.Releases, unread = append(inUse.Releases, needs.Releases...), errors.Join(unread, err)
 	}
 	if unread != nil {
 		return unread

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"tidewell/internal/damage"
 )
 
 // A request that has reached its app can no longer be refused, and its faults take as long as they
@@ -42,6 +44,9 @@ type caller struct {
 func (s *Scheduler) AdmitWake(ctx context.Context, stack string) error {
 	if s == nil {
 		return nil
+	}
+	if damage.FewDescriptors() { // the claim would spend images that cannot be woken
+		return fmt.Errorf("%w: it is short of file descriptors", ErrBusy)
 	}
 	return s.disk.knock(ctx, stack, &caller{wake: true})
 }

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"tidewell/internal/damage"
 	"tidewell/internal/engine/fdstate"
 	"tidewell/internal/engine/kept"
 	"tidewell/internal/engine/proc"
@@ -14,14 +15,19 @@ import (
 // digestWithin gives up with ctx, so that a thaw does not wait for a large file. That is read on, for the next save.
 func digestWithin(ctx context.Context) fdstate.Digester {
 	return func(name, link string, stat *unix.Stat_t) (kept.Digest, error) {
-		read := make(chan kept.Digest, 1)
-		go func() { read <- kept.DigestOf(link, stat) }()
+		var digest kept.Digest
+		read := make(chan error, 1)
+		go func() {
+			var err error
+			digest, err = kept.ReadDigest(link, stat)
+			read <- err
+		}()
 		select {
-		case digest := <-read:
-			if digest == (kept.Digest{}) {
+		case err := <-read:
+			if damage.Proved(err) {
 				return digest, unsupported("the file %s, which is changing or cannot be read", name)
 			}
-			return digest, nil
+			return digest, err
 		case <-ctx.Done():
 			return kept.Digest{}, context.Cause(ctx)
 		}

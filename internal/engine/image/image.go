@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"tidewell/internal/damage"
 	"tidewell/internal/pace"
 )
 
@@ -60,7 +61,10 @@ func Open(dir string, ref Ref, opts Options) (*Image, error) {
 	img := &Image{ref: ref, opts: opts, shelf: &nodeShelf, given: givenPages{rows: map[BlockID]*[givenRow]uint64{}}}
 	if err := img.open(dir); err != nil {
 		img.Close()
-		return nil, fmt.Errorf("%w: %w", ErrUnusable, err)
+		if damage.Proved(err) {
+			err = fmt.Errorf("%w: %w", ErrUnusable, err)
+		}
+		return nil, err
 	}
 	return img, nil
 }
@@ -129,10 +133,12 @@ func ReadMeta(dir string, ref Ref) ([]byte, error) {
 }
 
 // Has reports whether dir holds the image, without reading its pages.
-func Has(dir string, ref Ref) bool {
+func Has(dir string, ref Ref) bool { return check(dir, ref) == nil }
+
+func check(dir string, ref Ref) error {
 	img, err := Open(dir, ref, Options{})
 	if err == nil {
 		img.Close()
 	}
-	return err == nil
+	return err
 }

@@ -40,8 +40,10 @@ func receive(ctx context.Context, peer io.ReadWriter, senderPacks bool, dir stri
 		return err
 	}
 	reply := bufio.NewWriter(peer)
-	if Has(dir, ref) {
+	if err := check(dir, ref); err == nil {
 		return writeMessages(reply, nil, nil)
+	} else if !errors.Is(err, ErrUnusable) {
+		return err
 	}
 	_ = os.Remove(filepath.Join(dir, ref.Name+manifestSuffix)) // what a crash or damage left
 

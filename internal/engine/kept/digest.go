@@ -41,9 +41,15 @@ func KnownDigest(stat *unix.Stat_t) (Digest, bool) { return digests.Get(versionO
 
 // DigestOf returns the digest of the regular file at a path, or zero if there is none to be had.
 func DigestOf(path string, stat *unix.Stat_t) Digest {
+	digest, _ := ReadDigest(path, stat)
+	return digest
+}
+
+// ReadDigest is DigestOf, and says why there is none.
+func ReadDigest(path string, stat *unix.Stat_t) (Digest, error) {
 	version := versionOf(stat)
 	if known, ok := KnownDigest(stat); ok {
-		return known
+		return known, nil
 	}
 	sum, err, _ := digesting.Do(fmt.Sprint(version), func() (any, error) {
 		file, err := os.Open(path)
@@ -53,15 +59,16 @@ func DigestOf(path string, stat *unix.Stat_t) Digest {
 		defer file.Close()
 		hash := xxh3.New()
 		var after unix.Stat_t
-		if _, err := io.Copy(hash, file); errors.Join(err, unix.Fstat(int(file.Fd()), &after)) != nil || versionOf(&after) != version {
-			return nil, errors.New("it changed or could not be read")
+		_, err = io.Copy(hash, file)
+		if err := errors.Join(err, unix.Fstat(int(file.Fd()), &after)); err != nil {
+			return nil, err
+		} else if versionOf(&after) != version {
+			return nil, errors.New("it changed while it was read")
 		}
 		sum := Digest(hash.Sum128().Bytes())
 		digests.Add(version, sum)
 		return sum, nil
 	})
-	if err != nil {
-		return Digest{}
-	}
-	return sum.(Digest)
+	digest, _ := sum.(Digest)
+	return digest, err
 }

@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"tidewell/internal/damage"
 	"tidewell/internal/engine/proc"
 	"tidewell/internal/pace"
 	"tidewell/internal/store/statefile"
@@ -219,7 +220,9 @@ func check(file *os.File, digest Digest) error {
 	if err := unix.Fstat(int(file.Fd()), &stat); err != nil {
 		return err
 	}
-	if DigestOf(file.Name(), &stat) != digest {
+	if found, err := ReadDigest(file.Name(), &stat); err != nil {
+		return err
+	} else if found != digest {
 		return fmt.Errorf("%s does not have the content %v", file.Name(), digest)
 	}
 	return nil
@@ -239,7 +242,9 @@ func (s *Store) Open(digest Digest) (*os.File, error) {
 	}
 	if err != nil {
 		_ = file.Close()
-		s.drop(digest.String(), e)
+		if damage.Proved(err) {
+			s.drop(digest.String(), e)
+		}
 		return nil, err
 	}
 	return file, nil
@@ -253,12 +258,26 @@ func (s *Store) drop(name string, e *entry) {
 	}
 }
 
+// HasUnwanted reports whether Collect would delete anything.
+func (s *Store) HasUnwanted(since time.Time) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, e := range s.copies {
+		if e.unwanted(since) {
+			return true
+		}
+	}
+	return false
+}
+
+func (e *entry) unwanted(since time.Time) bool { return e.wanted.Before(since) && !e.pending }
+
 // Collect deletes the copies that nothing has wanted since the given time. A process that maps one keeps its content.
 func (s *Store) Collect(since time.Time) (err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for name, e := range s.copies {
-		if e.wanted.Before(since) && !e.pending {
+		if e.unwanted(since) {
 			delete(s.copies, name)
 			err = errors.Join(err, os.RemoveAll(filepath.Join(s.dir, name)), os.RemoveAll(filepath.Join(s.dir, name+unpackedSuffix)))
 		}

@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"github.com/zeebo/xxh3"
+
+	"tidewell/internal/damage/damagetest"
 )
 
 func openStore(t *testing.T, dir string) *Store {
@@ -55,6 +57,19 @@ func TestWrongContentIsNeitherTakenNorServed(t *testing.T) {
 	file, err := s.Open(digest)
 	require.NoError(t, err)
 	require.NoError(t, file.Close())
+}
+
+func TestACopyThatCannotBeCheckedIsNotForgotten(t *testing.T) {
+	s, digest := openStore(t, t.TempDir()), xxh3.HashString128("right").Bytes()
+	require.NoError(t, s.Put(digest, strings.NewReader("right")))
+	digests.Purge()
+	for left := range 2 {
+		end := damagetest.LeaveDescriptors(t, left)
+		_, err := s.Open(digest)
+		end()
+		require.Error(t, err)
+		require.True(t, s.Want(digest))
+	}
 }
 
 func TestOnlyUnwantedCopiesGo(t *testing.T) {

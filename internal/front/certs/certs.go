@@ -91,8 +91,9 @@ func (s *Source) StartACME(dir *directory.Directory, httpPort, httpsPort int, se
 		Capacity: 10_000, Logger: logger,
 		GetConfigForCert: func(certmagic.Certificate) (*certmagic.Config, error) { return s.magic, nil },
 	})
+	store := &storage{directory: dir}
 	s.magic = certmagic.New(s.cache, certmagic.Config{
-		Storage: &storage{directory: dir}, Logger: logger, OnDemand: &certmagic.OnDemandConfig{DecisionFunc: served},
+		Storage: store, Logger: logger, OnDemand: &certmagic.OnDemandConfig{DecisionFunc: served},
 	})
 	url := cmp.Or(s.config.ACMEURL, certmagic.LetsEncryptProductionCA)
 	s.issuer = certmagic.NewACMEIssuer(s.magic, certmagic.ACMEIssuer{
@@ -100,6 +101,7 @@ func (s *Source) StartACME(dir *directory.Directory, httpPort, httpsPort int, se
 		AltHTTPPort: httpPort, AltTLSALPNPort: httpsPort, Logger: logger,
 	})
 	s.magic.Issuers = []certmagic.Issuer{s.issuer}
+	s.magic.OnEvent = store.beforeOrder(s.issuer)
 	s.fetch = s.magic.GetCertificateWithContext
 }
 

@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewell/internal/damage"
 	"tidewell/internal/store/statefile"
 )
 
@@ -71,7 +72,7 @@ func loadCurrent(path string) (*tls.Certificate, error) {
 func (c *copies) prune() {
 	paths, _ := filepath.Glob(filepath.Join(c.dir, "*.pem"))
 	for _, path := range paths {
-		if _, err := loadCurrent(path); err != nil {
+		if _, err := loadCurrent(path); damage.Proved(err) {
 			_ = os.Remove(path)
 		}
 	}

@@ -1,11 +1,14 @@
 package certs
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
 	"io/fs"
 	"strings"
+
+	"github.com/caddyserver/certmagic"
 )
 
 // A renewal stores a new key and then its certificate, and may die in between. So the key that it
@@ -13,7 +16,7 @@ import (
 
 const (
 	sitePrefix, keySuffix, certSuffix = "certificates/", ".key", ".crt"
-	previousSuffix                    = ".previous"
+	previousSuffix, compromisedSuffix = ".previous", ".compromised"
 )
 
 func isSiteKey(name string) bool {
@@ -47,4 +50,33 @@ func (s *storage) loadSiteKey(ctx context.Context, name string) ([]byte, error) 
 		}
 	}
 	return nil, fs.ErrNotExist
+}
+
+// outlastsDelete covers a site's entries. certmagic undoes a store that failed halfway by deleting what it has
+// written, which by then is the only pair. Only a key that it has set aside as compromised is to go.
+func (s *storage) outlastsDelete(ctx context.Context, name string) bool {
+	if !strings.HasPrefix(name, sitePrefix) {
+		return false
+	}
+	compromised, err := s.read(ctx, name+compromisedSuffix)
+	stored, _ := s.read(ctx, name)
+	return err != nil || !bytes.Equal(stored, compromised)
+}
+
+// beforeOrder is certmagic's OnEvent. Issuers allow few orders for a name, so none is made that could not be stored.
+func (s *storage) beforeOrder(issuer certmagic.Issuer) func(context.Context, string, map[string]any) error {
+	return func(ctx context.Context, event string, data map[string]any) error {
+		if event != "cert_obtaining" {
+			return nil
+		}
+		host, _ := data["identifier"].(string)
+		keys, of := certmagic.StorageKeys, issuer.IssuerKey()
+		key := keys.SitePrivateKey(of, host)
+		for _, name := range []string{key, key + previousSuffix, keys.SiteCert(of, host), keys.SiteMeta(of, host)} {
+			if _, err := s.read(ctx, name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+		}
+		return nil
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
+	"io/fs"
 	"strings"
 	"testing"
 	"time"
@@ -101,4 +102,68 @@ func TestAKeyThatDoesNotFitIsReplaced(t *testing.T) {
 	require.NoError(t, newNode(t, dir).ManageSync(t.Context(), []string{domain}))
 	_, err := newNode(t, dir).CacheManagedCertificate(t.Context(), domain)
 	require.NoError(t, err)
+}
+
+// splitDirectory has no quorum for the keys that end in down.
+type splitDirectory struct {
+	dyingDirectory
+	down     string
+	readable bool // it fails only after the reads
+}
+
+var errNoQuorum = errors.New("no quorum")
+
+func (d *splitDirectory) Get(ctx context.Context, key string) (directory.Entry, error) {
+	if strings.HasSuffix(key, d.down) && !d.readable {
+		return directory.Entry{}, errNoQuorum
+	}
+	return d.dyingDirectory.Get(ctx, key)
+}
+
+func (d *splitDirectory) Put(ctx context.Context, key string, value []byte, version uint64) (uint64, error) {
+	if strings.HasSuffix(key, d.down) {
+		return 0, errNoQuorum
+	}
+	return d.dyingDirectory.Put(ctx, key, value, version)
+}
+
+type countingIssuer struct {
+	issuer
+	orders int
+}
+
+func (i *countingIssuer) Issue(ctx context.Context, request *x509.CertificateRequest) (*certmagic.IssuedCertificate, error) {
+	i.orders++
+	return i.issuer.Issue(ctx, request)
+}
+
+func TestAnOutageOfOneShardCostsNeitherAnOrderNorTheCertificate(t *testing.T) {
+	for _, down := range []string{keySuffix, previousSuffix, certSuffix, ".json"} {
+		dir := &splitDirectory{dyingDirectory: dyingDirectory{values: map[string][]byte{}, changesLeft: plenty}, down: "none"}
+		node, counted := newNode(t, dir), &countingIssuer{}
+		require.NoError(t, node.ObtainCertSync(t.Context(), domain))
+		node.Issuers, node.OnEvent = []certmagic.Issuer{counted}, node.Storage.(*storage).beforeOrder(counted)
+
+		dir.down = down
+		require.NoError(t, node.ObtainCertSync(t.Context(), domain), down)
+		require.Error(t, node.RenewCertSync(t.Context(), domain, true), down)
+		require.Zero(t, counted.orders, down)
+
+		dir.readable = true
+		require.Error(t, node.RenewCertSync(t.Context(), domain, true), down)
+		dir.down = "none"
+		_, err := newNode(t, dir).CacheManagedCertificate(t.Context(), domain)
+		require.NoError(t, err, down)
+	}
+}
+
+func TestACompromisedKeyIsDeleted(t *testing.T) {
+	store := &storage{directory: &dyingDirectory{values: map[string][]byte{}, changesLeft: plenty}}
+	key := certmagic.StorageKeys.SitePrivateKey("test", domain)
+	for _, name := range []string{key, key + compromisedSuffix} {
+		require.NoError(t, store.Store(t.Context(), name, []byte("secret")))
+	}
+	require.NoError(t, store.Delete(t.Context(), key))
+	_, err := store.read(t.Context(), key)
+	require.ErrorIs(t, err, fs.ErrNotExist)
 }

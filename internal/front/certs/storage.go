@@ -68,6 +68,9 @@ func (s *storage) read(ctx context.Context, key string) ([]byte, error) {
 }
 
 func (s *storage) Delete(ctx context.Context, key string) error {
+	if s.outlastsDelete(ctx, key) {
+		return nil
+	}
 	remove := func(entry directory.Entry) error { return s.directory.Delete(ctx, entry.Key, directory.AnyVersion) }
 	if _, err := s.read(ctx, key); err == nil {
 		return remove(directory.Entry{Key: filePrefix + key})
@@ -75,9 +78,10 @@ func (s *storage) Delete(ctx context.Context, key string) error {
 	return s.directory.Walk(ctx, filePrefix+key+"/", remove)
 }
 
+// Exists is asked only about files. It cannot fail, and false has a new certificate ordered, so that takes the directory's word.
 func (s *storage) Exists(ctx context.Context, key string) bool {
-	_, err := s.Stat(ctx, key)
-	return err == nil
+	_, err := s.Load(ctx, key)
+	return !errors.Is(err, fs.ErrNotExist)
 }
 
 func (s *storage) Stat(ctx context.Context, key string) (certmagic.KeyInfo, error) {

@@ -14,9 +14,11 @@ import (
 	"github.com/klauspost/compress/zstd"
 	"github.com/stretchr/testify/require"
 
+	"tidewell/internal/app"
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/cluster/peer/peertest"
 	"tidewell/internal/stack/bundle"
+	"tidewell/internal/stack/ledger"
 )
 
 func open(t *testing.T, peers *peer.Transport) *bundle.Store {
@@ -142,11 +144,21 @@ func TestCollectSparesUsedAndFreshBundles(t *testing.T) {
 	used, _ := store.Put(archiveOf(t, file("a")), "")
 	unused, _ := store.Put(archiveOf(t, file("b")), "")
 	has := func(digest string) bool { _, ok := store.Dir(digest); return ok }
-	require.NoError(t, store.Collect(nil, time.Hour))
+	require.NoError(t, store.Collect(ledger.Needs{}, time.Hour))
 	require.True(t, has(used) && has(unused))
-	require.NoError(t, store.Collect(map[string]bool{used: true}, 0))
+	require.NoError(t, store.Collect(ledger.Needs{Releases: []app.Release{{Bundle: used}}}, 0))
 	require.True(t, has(used))
 	require.False(t, has(unused))
+}
+
+func TestTheTimeThatANodeWasDownIsNoGrace(t *testing.T) {
+	store := open(t, nil)
+	digest, err := store.Put(archiveOf(t, file("a")), "")
+	require.NoError(t, err)
+	dir, _ := store.Dir(digest)
+	require.NoError(t, os.Chtimes(filepath.Dir(dir), time.Time{}, time.Now().Add(-2*time.Hour)))
+	require.NoError(t, store.Collect(ledger.Needs{}, time.Hour))
+	require.DirExists(t, dir)
 }
 
 func FuzzUnpack(f *testing.F) {

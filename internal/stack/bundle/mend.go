@@ -18,7 +18,13 @@ import (
 	"time"
 
 	"tidewell/internal/cluster/peer"
+	"tidewell/internal/damage"
 )
+
+// spareName is where an entry is made whole before it takes a damaged one's place.
+const spareName = ".tidewell-mending"
+
+var errDiffers = errors.New("it is not as it was stored")
 
 // Mend checks a bundle that this node has, unless that was done within maxAge. It fetches a damaged archive
 // from one of the given nodes, and unpacks again what differs from it. It returns the paths that it has mended.
@@ -32,12 +38,12 @@ func (s *Store) Mend(ctx context.Context, digest string, from []peer.ID, maxAge 
 			return nil, nil
 		}
 		var mended []string
-		if !s.hasWholeArchive(ctx, digest) {
-			if err := ctx.Err(); err != nil {
-				return nil, err
-			}
-			if err := s.fetch(digest, from); !s.hasWholeArchive(ctx, digest) {
-				return nil, errors.Join(ErrMissing, err)
+		if err := s.checkArchive(ctx, digest); damage.Unsure(err) {
+			return nil, err
+		} else if err != nil {
+			fetchErr := s.fetch(digest, from)
+			if err := s.checkArchive(ctx, digest); err != nil {
+				return nil, errors.Join(ErrMissing, err, fetchErr)
 			}
 			mended = append(mended, archiveName)
 		}
@@ -64,14 +70,21 @@ func isNewer(file string, age time.Duration) bool {
 	return err == nil && time.Since(info.ModTime()).Abs() < age
 }
 
-func (s *Store) hasWholeArchive(ctx context.Context, digest string) bool {
+func (s *Store) checkArchive(ctx context.Context, digest string) error {
 	archive, err := s.openArchive(digest)
 	if err != nil {
-		return false
+		return err
 	}
 	defer archive.Close()
 	sum, err := s.digestOf(ctx, archive)
-	return err == nil && hex.EncodeToString(sum) == digest
+	return cmp.Or(err, differsUnless(hex.EncodeToString(sum) == digest))
+}
+
+func differsUnless(same bool) error {
+	if same {
+		return nil
+	}
+	return errDiffers
 }
 
 // digestOf reads at the pace of background work.
@@ -99,7 +112,9 @@ func (s *Store) mendFiles(ctx context.Context, digest, dir string) ([]string, er
 	damaged := map[string]bool{}
 	err = unpackWith(archive, dir, nil, func(u *unpacker, name string, header *tar.Header, content io.Reader) error {
 		clear(u.folders) // or their times would be set
-		if !s.matches(ctx, u.root, name, header, content) || header.Typeflag == tar.TypeLink && damaged[path.Clean(header.Linkname)] {
+		if err := s.checkEntry(ctx, u.root, name, header, content); damage.Unsure(err) {
+			return err
+		} else if err != nil || header.Typeflag == tar.TypeLink && damaged[path.Clean(header.Linkname)] {
 			damaged[name] = true
 		}
 		return ctx.Err()
@@ -111,14 +126,13 @@ func (s *Store) mendFiles(ctx context.Context, digest, dir string) ([]string, er
 		return nil, err
 	}
 	err = unpackWith(archive, dir, nil, func(u *unpacker, name string, header *tar.Header, content io.Reader) error {
-		if damaged[name] {
-			if err := u.root.Remove(name); err != nil && !errors.Is(err, os.ErrNotExist) {
-				return err
-			}
-		} else if header.Typeflag != tar.TypeDir {
-			return u.makeFolder(path.Dir(name)) // only so that its time is put back
+		switch {
+		case damaged[name]:
+			return u.replace(name, header, content)
+		case header.Typeflag == tar.TypeDir:
+			return u.extract(name, header, content)
 		}
-		return u.extract(name, header, content)
+		return u.makeFolder(path.Dir(name)) // only so that its time is put back
 	})
 	if err != nil {
 		return nil, err
@@ -126,32 +140,52 @@ func (s *Store) mendFiles(ctx context.Context, digest, dir string) ([]string, er
 	return slices.Sorted(maps.Keys(damaged)), syncTree(dir)
 }
 
-// matches reports whether an entry of the archive is as it was unpacked. One that cannot be read is not.
-func (s *Store) matches(ctx context.Context, root *os.Root, name string, header *tar.Header, content io.Reader) bool {
+// replace puts an entry in the place of a damaged one, in one step unless one of them is a folder.
+func (u *unpacker) replace(name string, header *tar.Header, content io.Reader) error {
+	if found, err := u.root.Lstat(name); err == nil && found.IsDir() != (header.Typeflag == tar.TypeDir) {
+		if err := u.root.Remove(name); err != nil {
+			return err
+		}
+	}
+	if header.Typeflag == tar.TypeDir {
+		return u.extract(name, header, content)
+	}
+	defer func() { _ = u.root.Remove(spareName) }() // usually it has been renamed
+	if err := cmp.Or(u.root.RemoveAll(spareName), u.makeFolder(path.Dir(name)), u.extract(spareName, header, content)); err != nil {
+		return err
+	}
+	return u.root.Rename(spareName, name)
+}
+
+// checkEntry fails unless an entry of the archive is as it was unpacked.
+func (s *Store) checkEntry(ctx context.Context, root *os.Root, name string, header *tar.Header, content io.Reader) error {
 	switch info, err := root.Lstat(name); header.Typeflag {
 	case tar.TypeDir:
 		info, err = root.Stat(name) // an earlier entry may have made it a link to a folder
-		return err == nil && info.IsDir()
+		return cmp.Or(err, differsUnless(err == nil && info.IsDir()))
 	case tar.TypeSymlink:
 		target, err := root.Readlink(name)
-		return err == nil && target == header.Linkname
+		return cmp.Or(err, differsUnless(target == header.Linkname))
 	case tar.TypeLink:
 		first, firstErr := root.Lstat(path.Clean(header.Linkname))
-		return err == nil && firstErr == nil && os.SameFile(info, first)
+		return cmp.Or(err, firstErr, differsUnless(os.SameFile(info, first)))
 	case tar.TypeReg:
-		return err == nil && info.Mode() == fileMode(header) && s.hasContent(ctx, root, name, content)
+		if err != nil || info.Mode() != fileMode(header) {
+			return cmp.Or(err, errDiffers)
+		}
+		return s.checkContent(ctx, root, name, content)
 	}
-	return true
+	return nil
 }
 
-func (s *Store) hasContent(ctx context.Context, root *os.Root, name string, content io.Reader) bool {
+func (s *Store) checkContent(ctx context.Context, root *os.Root, name string, content io.Reader) error {
 	file, err := root.Open(name)
 	if err != nil {
-		return false
+		return err
 	}
 	defer file.Close()
 	want := sha256.New()
 	_, _ = io.Copy(want, content) // the walk meets the same error
 	got, err := s.digestOf(ctx, file)
-	return err == nil && bytes.Equal(got, want.Sum(nil))
+	return cmp.Or(err, differsUnless(bytes.Equal(got, want.Sum(nil))))
 }

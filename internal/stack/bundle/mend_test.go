@@ -11,6 +11,7 @@ import (
 
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/cluster/peer/peertest"
+	"tidewell/internal/damage/damagetest"
 	"tidewell/internal/stack/bundle"
 )
 
@@ -80,4 +81,23 @@ func TestMendRestsOnlyAfterASuccessAndTrustsNoDamagedArchive(t *testing.T) {
 		require.Empty(t, mended)
 		require.NoError(t, os.RemoveAll(filepath.Join(dir, "a")))
 	}
+}
+
+func TestAMendThatIsShortOfDescriptorsRemovesNothing(t *testing.T) {
+	store := open(t, nil)
+	digest, err := store.Put(archiveOf(t, file("a"), file("deep/er/damaged"), file("deep/er/still/good")), "")
+	require.NoError(t, err)
+	dir, _ := store.Dir(digest)
+	require.NoError(t, os.WriteFile(dir+"/deep/er/damaged", []byte("xyx"), 0o644))
+	for left := range 12 {
+		end := damagetest.LeaveDescriptors(t, left)
+		mended, _ := store.Mend(t.Context(), digest, nil, 0)
+		end()
+		require.Subset(t, []string{"deep/er/damaged"}, mended)
+		for _, name := range []string{"a", "deep/er/damaged", "deep/er/still/good"} {
+			require.FileExists(t, filepath.Join(dir, name), "with %d descriptors", left)
+		}
+	}
+	content, _ := os.ReadFile(dir + "/deep/er/damaged")
+	require.Equal(t, "xxx", string(content))
 }

@@ -60,6 +60,7 @@ type Store struct {
 	bundles, scratch string
 	peers            *peer.Transport
 	fetches, mends   singleflight.Group
+	opened           time.Time
 	sizes            *lru.Cache[string, int64]
 
 	// collecting keeps Collect from removing a bundle between the check that it
@@ -70,7 +71,7 @@ type Store struct {
 // Open opens the store in dir and serves its bundles to peers. With nil peers the
 // store stands alone.
 func Open(dir string, peers *peer.Transport) (*Store, error) {
-	s := &Store{bundles: filepath.Join(dir, "v1"), scratch: filepath.Join(dir, "tmp"), peers: peers}
+	s := &Store{bundles: filepath.Join(dir, "v1"), scratch: filepath.Join(dir, "tmp"), peers: peers, opened: time.Now()}
 	s.sizes, _ = lru.New[string, int64](4096) // fails only for a size below 1
 	s.Discard(s.scratch)
 	if err := errors.Join(os.MkdirAll(s.scratch, 0o755), os.MkdirAll(s.bundles, 0o755)); err != nil {
@@ -202,9 +203,16 @@ func (s *Store) openArchive(digest string) (*os.File, error) {
 	return os.Open(filepath.Join(s.bundles, digest, archiveName))
 }
 
-// Collect removes the bundles that are not in use and that nobody has asked for
-// within grace, which must outlast a deploy: its files arrive before its record.
-func (s *Store) Collect(inUse map[string]bool, grace time.Duration) error {
+// Needs is ledger.Needs.
+type Needs interface{ Bundles() map[string]bool }
+
+// Collect removes the bundles that no replica needs, and that nobody has asked for within grace. A release's files
+// arrive before its record, which a node that was down gets only as it catches up. So that time does not count.
+func (s *Store) Collect(needs Needs, grace time.Duration) error {
+	if time.Since(s.opened) < grace {
+		return nil
+	}
+	inUse := needs.Bundles()
 	entries, err := os.ReadDir(s.bundles)
 	if err != nil {
 		return fmt.Errorf("list releases: %w", err)

@@ -2,7 +2,6 @@ package bundle
 
 import (
 	"archive/tar"
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -14,6 +13,8 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/zstd"
+
+	"tidewell/internal/damage"
 )
 
 // Limits on a path. A tar name may be a megabyte long, and each folder in it costs a walk from the top.
@@ -82,7 +83,7 @@ func unpackWith(archive io.Reader, dir string, room *room, take func(u *unpacker
 		if err == nil {
 			err = take(&u, strings.Clone(name), header, room.reading(entries)) // a slice would keep all of the header's name
 		}
-		if errors.Is(err, ErrNoRoom) || errors.Is(err, context.Canceled) {
+		if errors.Is(err, ErrNoRoom) || damage.Unsure(err) {
 			return err
 		} else if err != nil {
 			return fmt.Errorf("%w: unpack %.200q: %w", ErrInvalid, name, err)

@@ -71,10 +71,8 @@ func Run(ctx context.Context, opts Options) {
 func (r *renewer) survey() {
 	began, found := time.Now(), map[app.ID]waiting{}
 	replaced := map[kept.File]time.Time{} // zero while it is installed
-	allRead := true
 	for _, id := range r.Stacks.Held() {
-		state, err := r.Stacks.Peek(id)
-		allRead = allRead && err == nil
+		state, _ := r.Stacks.Peek(id) // collect meets its error
 		release, _ := state.Release()
 		files, outdated := r.Host.Needs(id, state.Sealed, release)
 		w := cmp.Or(r.waiting[id], waiting{noticed: began, since: began})
@@ -96,11 +94,35 @@ func (r *renewer) survey() {
 		}
 	}
 	r.waiting = found
-	if allRead {
-		if err := r.Host.Kept().Collect(began.Add(-keepForSurveys * r.gap)); err != nil {
-			r.Logger.Warn("unused copies of files were not removed", "error", err)
+	if err := r.collect(began.Add(-keepForSurveys * r.gap)); err != nil {
+		r.Logger.Warn("unused copies of files were not removed", "error", err)
+	}
+}
+
+// collect deletes the copies that no survey has wanted since then, unless an image that some log names maps them.
+func (r *renewer) collect(since time.Time) error {
+	store := r.Host.Kept()
+	if !store.HasUnwanted(since) {
+		return nil
+	}
+	for _, id := range r.Stacks.Held() {
+		needs, err := r.Stacks.Needs(id)
+		if err != nil {
+			return err
+		}
+		for _, part := range app.Parts {
+			for _, ref := range needs.Images(part) {
+				files, err := r.Host.FilesOf(id, part, ref, app.Release{})
+				if err != nil {
+					return err
+				}
+				for _, file := range files {
+					store.Want(file.Digest)
+				}
+			}
 		}
 	}
+	return store.Collect(since)
 }
 
 // replacedAt returns when a file was replaced, which a restart of the node does not change, or zero if it was not.

@@ -22,6 +22,7 @@ import (
 	"tidewell/internal/engine/image"
 	"tidewell/internal/host"
 	"tidewell/internal/pace"
+	"tidewell/internal/stack/ledger"
 	"tidewell/internal/wait"
 )
 
@@ -40,9 +41,10 @@ type Options struct {
 	Pace     *pace.Scheduler
 	Logger   *slog.Logger
 	ImageDir func(app.ID, app.Part) string
-	// Keep returns the images that this node's replica still names. It reports false
-	// if the stack is running here or leaving, when its folders are not to be touched.
-	Keep func(app.ID) (host.Sealed, bool)
+	// Takes reports false if the stack is running here, leaving or not held, when its folders are not to be touched.
+	Takes func(app.ID) bool
+	// Needs returns what this node's replica names.
+	Needs func(app.ID) (ledger.Needs, error)
 	// GetFiles, if set, gets this node the system's files that the images map, from the node that has sent those.
 	GetFiles func(app.ID, host.Sealed, peer.ID)
 	// Replicas, if set, lists the nodes to ask for a block that a copy finds damaged here.
@@ -165,19 +167,24 @@ func (c *Copier) receive(ctx context.Context, conn net.Conn) error {
 		return err
 	}
 	defer done()
-	if _, idle := c.Keep(name.ID); !idle || !slices.Contains(app.Parts, name.Part) {
+	if !c.Takes(name.ID) || !slices.Contains(app.Parts, name.Part) {
 		return fmt.Errorf("no use for an image of %s here", name.ID)
 	}
 	if err := c.takeImage(ctx, conn, asked); err != nil {
 		return err
 	}
-	// A copy can arrive late, so it must not push out what the log names now.
-	kept, idle := c.Keep(name.ID)
-	if !idle {
-		return nil
+	return c.tidyAfter(ctx, name)
+}
+
+// tidyAfter removes what a copy has outdated. It can arrive late, so it must not push out what the log names now.
+func (c *Copier) tidyAfter(ctx context.Context, name imageName) error {
+	idle := c.Takes(name.ID) // first too, or a session could seal and end after the log was read
+	needs, err := c.Needs(name.ID)
+	if err != nil || !idle || !c.Takes(name.ID) {
+		return err
 	}
 	dir := c.ImageDir(name.ID, name.Part)
-	if err := image.Prune(dir, name.Ref, kept.Parts[name.Part].Image); err != nil {
+	if err := image.Prune(dir, append(needs.Images(name.Part), name.Ref)...); err != nil {
 		return err
 	}
 	return image.Compact(ctx, dir, name.Ref, c.imageOptions(name.ID))

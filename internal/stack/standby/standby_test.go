@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -15,8 +16,11 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/cluster/peer/peertest"
+	"tidewell/internal/damage/damagetest"
 	"tidewell/internal/engine/image"
 	"tidewell/internal/host"
+	"tidewell/internal/stack/ledger"
+	"tidewell/internal/store/group/core"
 )
 
 func TestTheAppsImageIsCopiedLast(t *testing.T) {
@@ -42,7 +46,8 @@ func newCopiers(t *testing.T) (copiers []*Copier) {
 		copiers = append(copiers, New(Options{
 			Peers: peers, Logger: slog.New(slog.DiscardHandler),
 			ImageDir: func(_ app.ID, part app.Part) string { return filepath.Join(dir, string(part)) },
-			Keep:     func(app.ID) (host.Sealed, bool) { return host.Sealed{}, true },
+			Takes:    func(app.ID) bool { return true },
+			Needs:    func(app.ID) (ledger.Needs, error) { return ledger.Needs{}, nil },
 			Replicas: func(app.ID) []peer.ID { return []peer.ID{1, 2, 3} },
 		}))
 	}
@@ -91,4 +96,34 @@ func TestCopiesOfOneImageAtOnceAllSucceed(t *testing.T) {
 	}
 	require.NoError(t, pushes.Wait())
 	require.NoError(t, image.ReadStream(t.Context(), to.ImageDir("", app.Cache), ref, io.Discard, image.Options{}))
+}
+
+func TestALateCopySparesAnImageThatOnlyTheLogNames(t *testing.T) {
+	to := newCopiers(t)[1]
+	dir := to.ImageDir("", app.Cache)
+	var outdated, late, newest image.Ref
+	for _, ref := range []*image.Ref{&outdated, &late, &newest} {
+		var err error
+		*ref, err = image.WriteStream(t.Context(), dir, io.LimitReader(rand.Reader, 1<<16), image.Options{})
+		require.NoError(t, err)
+	}
+	seal, err := ledger.Record{Kind: ledger.KindSeal, Seal: ledger.Seal{Sealed: host.Sealed{Parts: map[app.Part]host.SealedPart{app.Cache: {Image: newest}}}}}.Encode()
+	require.NoError(t, err)
+	to.Needs = func(app.ID) (ledger.Needs, error) {
+		return ledger.NeedsOf(ledger.State{}, []core.Record{{Index: 9, Data: seal}})
+	}
+	require.NoError(t, to.tidyAfter(t.Context(), imageName{Part: app.Cache, Ref: late}))
+	require.True(t, image.Has(dir, newest))
+	require.False(t, image.Has(dir, outdated))
+}
+
+// A hand-over leaves an unusable image behind, and a new copy removes its manifest.
+func TestAnImageThatCannotBeOpenedJustNowIsNotUnusable(t *testing.T) {
+	dir := t.TempDir()
+	ref, err := image.WriteStream(t.Context(), dir, io.LimitReader(rand.Reader, 1<<16), image.Options{})
+	require.NoError(t, err)
+	defer damagetest.LeaveDescriptors(t, 1)()
+	err = image.ReadStream(t.Context(), dir, ref, io.Discard, image.Options{})
+	require.ErrorIs(t, err, syscall.EMFILE)
+	require.NotErrorIs(t, err, image.ErrUnusable)
 }

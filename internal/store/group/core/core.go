@@ -250,6 +250,9 @@ func (c *Core) Leader() peer.ID { return c.leader }
 // Members returns the membership. Its lists must not be changed.
 func (c *Core) Members() wal.Members { return c.state.Members }
 
+// Contents returns the log as it is in memory.
+func (c *Core) Contents() wal.Contents { return c.log.after(c.log.base()) }
+
 // Status describes the replica to other nodes.
 func (c *Core) Status() wire.Status {
 	return wire.Status{
