@@ -24,7 +24,7 @@ func (m *Manager) PassTo(ctx context.Context, id app.ID, to peer.ID) error {
 		return err
 	case state.Open:
 		return ErrSleepCancelled
-	case m.Keeper.HasImages(id, state) && !m.NoStandby:
+	case m.Keeper.HasImages(id, state.State) && !m.NoStandby:
 		if err := m.Standby.Push(ctx, id, state.Sealed, to); err != nil {
 			if now, _ := m.Peek(id); now.Revision > state.Revision {
 				return ErrSleepCancelled

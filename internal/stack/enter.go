@@ -127,8 +127,8 @@ func (m *Manager) awaitReadable(ctx context.Context, id app.ID) error {
 	}
 	read := make(chan struct{})
 	go func() {
-		state, _ := m.Peek(id)        // its errors are met again
-		m.Keeper.HasImages(id, state) // the answer is not needed yet, only that the disk gives one
+		state, _ := m.Peek(id)              // its errors are met again
+		m.Keeper.HasImages(id, state.State) // the answer is not needed yet, only that the disk gives one
 		close(read)
 	}()
 	return awaitBefore(ctx, read, time.Now().Add(peekPatience))

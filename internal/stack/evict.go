@@ -31,8 +31,8 @@ func (m *Manager) Close(ctx context.Context) {
 			m.awaitCatchUp(ctx, id)
 			err := m.evict(ctx, id)
 			// An earlier copy may have failed. One that did not costs only a comparison.
-			if state, _ := m.Peek(id); err == nil && m.Keeper.AnswersFor(id, state) && m.Keeper.HasImages(id, state) {
-				err = m.Keeper.PushToStandby(ctx, id, state)
+			if state, _ := m.Peek(id); err == nil && m.Keeper.AnswersFor(id, state.State) && m.Keeper.HasImages(id, state.State) {
+				err = m.Keeper.PushToStandby(ctx, id, state.State)
 			}
 			if err != nil {
 				m.Logger.Warn("stack was not handed over", "stack", id, "error", err)

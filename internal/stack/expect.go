@@ -29,7 +29,7 @@ func (m *Manager) serveExpect(_ context.Context, _ peer.ID, id app.ID) (none str
 		return none, err
 	}
 	m.note(id, func(n *notes) { n.expected = true })
-	for _, part := range likelyParts(app.Web, state) {
+	for _, part := range likelyParts(app.Web, state.State) {
 		go m.Runner.Expect(id, part, state.Sealed)
 	}
 	log, err := m.Groups.Open(directory.GroupID(id))

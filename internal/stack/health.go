@@ -34,15 +34,15 @@ func vouches(state ledger.State, ask Ask) bool {
 // Confirming loads the log and may hold an election, so that is left for when a second replica does not agree.
 func (m *Manager) stateFor(ctx context.Context, ask Ask) (ledger.State, error) {
 	state, err := m.Peek(ask.ID)
-	if err != nil || !vouches(state, ask) {
-		return state, err
+	if err != nil || !vouches(state.State, ask) {
+		return state.State, err
 	}
 	others := m.otherReplicas(ask.ID)
 	if len(others) == 0 || len(others) <= 2 && peer.FirstToAgree(ctx, others, patienceAsleep, func(ctx context.Context, node peer.ID) bool {
 		revision, err := peer.Call[uint64](ctx, m.Peers, node, knownRevisionCall, ask.ID)
 		return err == nil && revision == state.Revision
 	}) != 0 {
-		return state, nil
+		return state.State, nil
 	}
 	return m.Confirmed(ctx, ask.ID)
 }

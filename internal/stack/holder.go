@@ -18,7 +18,7 @@ func (m *Manager) hasImagesFor(request relay) bool {
 	if err == nil && state.Revision < request.Revision && len(request.Images) > 0 {
 		return m.Runner.Has(id, host.Sealed{Parts: request.Images})
 	}
-	return err == nil && m.Keeper.HasImages(id, state)
+	return err == nil && m.Keeper.HasImages(id, state.State)
 }
 
 // offerBeforeBoot precedes every claim, and returns errDeclined if that is to go ahead. Whoever chose this node

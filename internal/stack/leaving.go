@@ -77,7 +77,7 @@ func (m *Manager) handOver(ctx context.Context, id app.ID, to peer.ID, membersIn
 
 func (m *Manager) passImagesOn(ctx context.Context, id app.ID, to peer.ID) error {
 	state, err := m.Peek(id)
-	if err != nil || !m.Keeper.HasImages(id, state) {
+	if err != nil || !m.Keeper.HasImages(id, state.State) {
 		return err
 	}
 	err = m.Standby.Push(ctx, id, state.Sealed, to)
@@ -172,13 +172,13 @@ func (m *Manager) awaitSuccessor(ctx context.Context, id app.ID, h *handOver) er
 		return nil
 	}
 	state, _ := m.Peek(id)
-	if !m.Keeper.HasImages(id, state) {
+	if !m.Keeper.HasImages(id, state.State) {
 		return nil
 	}
 	waiting, stop := context.WithCancel(ctx)
 	defer stop()
 	go func() {
-		if m.Keeper.FindHolder(waiting, id, state) != 0 {
+		if m.Keeper.FindHolder(waiting, id, state.State) != 0 {
 			stop()
 		}
 	}()

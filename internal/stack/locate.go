@@ -86,7 +86,7 @@ func (m *Manager) follow(ctx context.Context, s search) (Answer, error) {
 		return Answer{}, err
 	}
 	for believed := (view{state.Epoch, state.Owner}); ctx.Err() == nil; {
-		switch got, err := m.askInTurn(ctx, s, believed, state); {
+		switch got, err := m.askInTurn(ctx, s, believed, state.State); {
 		case errors.Is(err, errCutOff):
 			// A claim would wait for a quorum too, and then take the stack from an owner that was well all along.
 			if _, err := m.Confirmed(ctx, s.ID); err != nil {

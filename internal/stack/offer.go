@@ -25,7 +25,7 @@ func (m *Manager) offerToStandby(ctx context.Context, ask Ask, epoch uint64) (re
 		return reply{}, errDeclined
 	}
 	state, _ := m.Peek(ask.ID)
-	standby := m.Keeper.StandbyOf(ask.ID, state)
+	standby := m.Keeper.StandbyOf(ask.ID, state.State)
 	if standby == 0 {
 		return reply{}, errDeclined
 	}

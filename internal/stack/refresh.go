@@ -39,7 +39,7 @@ func (m *Manager) bestKnown(ctx context.Context, id app.ID) (_ ledger.State, con
 	if _, behind := errors.AsType[*group.Behind](err); err == nil || behind || errors.Is(err, group.ErrDamaged) || errors.Is(err, ErrUnknown) {
 		return state, err == nil, err
 	}
-	if state, err = m.Peek(id); err != nil {
+	if state, err = m.applied(id); err != nil {
 		return state, false, err
 	}
 	// The fault may be this replica's alone, such as a full disk.
@@ -68,7 +68,7 @@ func (m *Manager) Confirmed(ctx context.Context, id app.ID) (ledger.State, error
 // stack's owner, or a node that repairs the group.
 func (m *Manager) catchUp(ctx context.Context, id app.ID) (ledger.State, error) {
 	if s := m.session(id); s != nil && s.awaitClaim(ctx) == nil && s.tenure.Confirm(ctx) == nil {
-		return m.Peek(id)
+		return m.applied(id)
 	}
 	log, err := m.Groups.Open(directory.GroupID(id))
 	if err != nil {
@@ -76,19 +76,25 @@ func (m *Manager) catchUp(ctx context.Context, id app.ID) (ledger.State, error) 
 	}
 	defer log.Close()
 	if leader := log.Leader(); leader != 0 && leader != m.self && m.followLeader(ctx, id, leader) {
-		return m.Peek(id)
+		return m.applied(id)
 	}
 	for {
 		if err = log.Lead(ctx); err == nil {
 			err = log.Confirm(ctx)
 		}
 		if err == nil {
-			return m.Peek(id)
+			return m.applied(id)
 		}
 		if !errors.Is(err, group.ErrNotLeader) || !wait.For(ctx, probeAfter) {
 			return ledger.State{}, Unavailable(err)
 		}
 	}
+}
+
+// applied is Peek for a replica that has just been compared with the others.
+func (m *Manager) applied(id app.ID) (ledger.State, error) {
+	hint, err := m.Peek(id)
+	return hint.State, err
 }
 
 // followLeader reports whether this replica has come as far as a leader that its quorum confirms.

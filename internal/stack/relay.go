@@ -132,7 +132,7 @@ func passedOver(err error) bool {
 // It notes the first offer in the request.
 func (m *Manager) relayToBest(ctx context.Context, nodes []peer.ID, request *relay, above peer.ID) (reply, error) {
 	if state, err := m.Peek(request.Ask.ID); err == nil && !state.Open {
-		if got, err := m.relayToHolder(ctx, nodes, *request, state); !passedOver(err) {
+		if got, err := m.relayToHolder(ctx, nodes, *request, state.State); !passedOver(err) {
 			return got, err
 		} else if !errors.Is(err, errLeaving) { // one that leaves has passed the images on meanwhile
 			request.Ask.Offered = state.Revision

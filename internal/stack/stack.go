@@ -136,16 +136,16 @@ func (m *Manager) Kill(id app.ID) {
 
 // Peek returns what this replica last knew, without loading the stack's log. Of a claim
 // that was withdrawn it shows only the revision.
-func (m *Manager) Peek(id app.ID) (ledger.State, error) {
+func (m *Manager) Peek(id app.ID) (ledger.Hint, error) {
 	gid := directory.GroupID(id)
 	if !m.Groups.Holds(gid) {
-		return ledger.State{}, ErrUnknown
+		return ledger.Hint{}, ErrUnknown
 	}
 	state, err := m.Ledgers.Peek(m.Groups.MachineDir(gid))
 	if errors.Is(err, group.ErrDamaged) {
 		m.Groups.Damaged(gid)
 	}
-	return m.withdrawn.undo(id, state), Unavailable(err)
+	return ledger.Hint{State: m.withdrawn.undo(id, state.State)}, Unavailable(err)
 }
 
 // Held lists the stacks that have a replica here.

@@ -76,7 +76,7 @@ func (m *Manager) Summary(id app.ID) (Status, error) {
 		Parts: map[app.Part]host.PartStatus{}, LastWake: m.lastWake(id, state.Epoch), Outdated: m.notesOn(id).outdated,
 	}
 	status.Release, _ = state.Release()
-	m.describeVolumes(state, &status)
+	m.describeVolumes(state.State, &status)
 	for _, part := range app.Parts {
 		sealed := state.Sealed.Parts[part]
 		described := host.PartStatus{State: app.Stopped, Note: sealed.Note}
@@ -90,7 +90,7 @@ func (m *Manager) Summary(id app.ID) (Status, error) {
 	}
 	if s := m.session(id); s != nil {
 		s.describe(&status)
-		status.Failure = s.failure(state)
+		status.Failure = s.failure(state.State)
 	} else if !state.Open {
 		status.Failure = state.Failure
 	} else {

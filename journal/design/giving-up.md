@@ -60,6 +60,7 @@ A node that is short of descriptors also refuses wakes before their claim, since
 | `certs.Exists` | A certificate, by a new order | **Any error meant missing.** No order is made now unless all four entries can be read |
 | `certs.Delete` | A key and its certificate | **Undid half a store.** Now only a compromised key goes |
 | `copies.prune` | A node's copy of a certificate | **Any error.** Now needs proof |
+| `verb.Destroy` | All of a stack, on order | Sound: its hint only picks the revision that the other replicas are asked about |
 | `volume.restore`, orphans | Old blocks; files with no name | Sound: after the checkpoint, and in a confirmed epoch |
 
 **Left as they are.** A takeover spends images that only a silent home has, and a page that cannot be read or fetched in time ends its part. Both are crashes, for which a boot is promised.

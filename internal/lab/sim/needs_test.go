@@ -6,16 +6,16 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/lab/sim"
-	"tidewell/internal/stack"
+	"tidewell/internal/stack/verb"
 )
 
 func TestAReleaseThatIsOnlyInTheLogIsNeeded(t *testing.T) {
 	asleepOnNode1(t, func(l *lifeCycleRun) {
 		p := l.Node(1).Process()
-		_, err := managerOf(p).Deploy(p.Ctx, stackID, func(r app.Release) (app.Release, error) {
+		_, err := verb.Deploy(p.Ctx, managerOf(p), stackID, func(r app.Release) (app.Release, error) {
 			r.Bundle = "new"
 			return r, nil
-		}, stack.DeployOptions{NoStart: true})
+		}, verb.DeployOptions{NoStart: true})
 		if err != nil {
 			l.Failf("deploy: %v", err)
 		}

@@ -9,14 +9,14 @@ import (
 )
 
 // Needs is all that a replica's state names, or may come to name by the records in its log.
-// What deletes a stack's releases, images or libraries goes by this, and never by a peek.
+// What deletes a stack's releases, images or libraries goes by this, and never by a Hint.
 type Needs struct {
 	Releases []app.Release
 	Seals    []image.Sealed
 }
 
 // NeedsOf adds up a state and the records that follow it. It judges none, as they may not have committed.
-func NeedsOf(state State, records []core.Record) (Needs, error) {
+func NeedsOf(state Hint, records []core.Record) (Needs, error) {
 	needs := Needs{Releases: slices.Clone(state.Releases), Seals: []image.Sealed{state.Sealed}}
 	for _, stored := range records {
 		if stored.Index <= state.Applied {

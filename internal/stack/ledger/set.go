@@ -52,13 +52,17 @@ func (s *Set) Open(id app.ID, dir string) (group.Machine, error) {
 	return m, nil
 }
 
-// Peek returns what the replica in dir last knew, without loading its log. It is
-// a hint: the replica may be behind the others.
-func (s *Set) Peek(dir string) (State, error) {
+// Hint is what one replica last knew. It may be behind the others, and behind its own log, so it may
+// choose where to ask or what to claim, but not what to delete: see Needs.
+type Hint struct{ State }
+
+// Peek reads the replica in dir without loading its log.
+func (s *Set) Peek(dir string) (Hint, error) {
 	if m, ok := s.loaded.Load(dir); ok {
-		return m.(*Machine).State(), nil
+		return Hint{m.(*Machine).State()}, nil
 	}
-	return readState(dir, stateFile)
+	state, err := readState(dir, stateFile)
+	return Hint{state}, err
 }
 
 func (s *Set) forget(m *Machine) { s.loaded.CompareAndDelete(m.dir, m) }

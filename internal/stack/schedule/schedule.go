@@ -118,7 +118,7 @@ func (s *Scheduler) persist(ctx context.Context, id app.ID, due time.Time, needl
 	var failure error
 	for began := time.Now(); wait.For(ctx, delay); delay = min(max(retryPause, time.Since(began)/30), longestPause) {
 		state, err := s.stacks.Peek(id)
-		if errors.Is(err, stack.ErrUnknown) || needless(state) {
+		if errors.Is(err, stack.ErrUnknown) || needless(state.State) {
 			return
 		}
 		if failure = try(ctx); failure == nil {

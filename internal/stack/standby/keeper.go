@@ -42,7 +42,7 @@ type KeeperOptions struct {
 	// Platform, if set, returns what a node's images run on, or zero if that is not known.
 	Platform func(peer.ID) uint64
 
-	Peek          func(app.ID) (ledger.State, error)
+	Peek          func(app.ID) (ledger.Hint, error)
 	OtherReplicas func(app.ID) []peer.ID
 	// HasLeft reports whether the stack neither runs here nor may start here.
 	HasLeft func(app.ID) bool
@@ -127,10 +127,10 @@ func (k *Keeper) Tend(ctx context.Context, id app.ID) {
 	}
 	state, _ := k.Peek(id)
 	members, _ := k.Groups.Members(directory.GroupID(id))
-	if !k.doubtsStandby(id, state, members) {
+	if !k.doubtsStandby(id, state.State, members) {
 		return
 	}
-	if holder := k.FindHolder(ctx, id, state); holder != 0 {
+	if holder := k.FindHolder(ctx, id, state.State); holder != 0 {
 		k.noteStandby(id, standbyCopy{holder, state.Epoch, members.Index})
 		return
 	}
@@ -138,7 +138,7 @@ func (k *Keeper) Tend(ctx context.Context, id app.ID) {
 	k.IfAtRest(id, func() {
 		k.note(id, func(n *notes) {
 			if now.Revision == state.Revision && n.upkeep == nil {
-				n.upkeep = k.startUpkeep(id, state)
+				n.upkeep = k.startUpkeep(id, state.State)
 			}
 		})
 	})

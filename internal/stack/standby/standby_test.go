@@ -110,7 +110,7 @@ func TestALateCopySparesAnImageThatOnlyTheLogNames(t *testing.T) {
 	seal, err := ledger.Record{Kind: ledger.KindSeal, Seal: ledger.Seal{Sealed: host.Sealed{Parts: map[app.Part]host.SealedPart{app.Cache: {Image: newest}}}}}.Encode()
 	require.NoError(t, err)
 	to.Needs = func(app.ID) (ledger.Needs, error) {
-		return ledger.NeedsOf(ledger.State{}, []core.Record{{Index: 9, Data: seal}})
+		return ledger.NeedsOf(ledger.Hint{}, []core.Record{{Index: 9, Data: seal}})
 	}
 	require.NoError(t, to.tidyAfter(t.Context(), imageName{Part: app.Cache, Ref: late}))
 	require.True(t, image.Has(dir, newest))

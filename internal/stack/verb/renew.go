@@ -28,7 +28,7 @@ func Renew(ctx context.Context, m *stack.Manager, id app.ID, evict bool) error {
 	wasAwake := m.Active(id)
 	if state, err := m.Peek(id); err != nil {
 		return err
-	} else if wasAwake || holdsProcess(state) {
+	} else if wasAwake || holdsProcess(state.State) {
 		if err := stopParts(ctx, m, id, evict); err != nil {
 			return fmt.Errorf("stop: %w", err)
 		}
@@ -90,7 +90,7 @@ func PrepareReboot(ctx context.Context, m *stack.Manager) (stopped int, err erro
 	m.ExpectReboot()
 	ids := slices.DeleteFunc(m.Held(), func(id app.ID) bool {
 		state, err := m.Peek(id) // one that cannot be read fails to stop, and so is reported
-		return errors.Is(err, stack.ErrUnknown) || err == nil && !m.Active(id) && (!holdsProcess(state) || !m.Keeper.HasImages(id, state))
+		return errors.Is(err, stack.ErrUnknown) || err == nil && !m.Active(id) && (!holdsProcess(state.State) || !m.Keeper.HasImages(id, state.State))
 	})
 	failures := make([]error, len(ids))
 	var stops errgroup.Group
