@@ -30,7 +30,7 @@ func (a *tenant) machineDir(n *dev.Node) string { return filepath.Join(a.replica
 // checkpoint returns what the node's replica has stored, which is zero if it cannot be read.
 func (a *tenant) checkpoint(n *dev.Node) ledger.State {
 	state, _ := new(ledger.Set).Peek(a.machineDir(n))
-	return state
+	return state.State
 }
 
 // awaitRest waits until the replicas on the nodes have all stored the sleeping stack's seal.

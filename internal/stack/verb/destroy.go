@@ -24,7 +24,7 @@ func Destroy(ctx context.Context, m *stack.Manager, id app.ID) error {
 	before, _ := m.Peek(id) // Visit meets its error
 	v, err := m.Visit(ctx, id, stack.ToDestroy)
 	if err == nil {
-		before = v.State()
+		before.State = v.State()
 		err = v.SealForGood(ctx)
 		v.Leave()
 	}
