@@ -30,6 +30,8 @@ import (
 type Config struct {
 	Dir string
 	Key []byte
+	// KeyInDir is that of member.Config.
+	KeyInDir bool
 	// Name defaults to the host name and port, and Machine to the host name.
 	Name, Machine, Zone string
 	// Platform is the same on nodes that can run each other's images.
@@ -88,7 +90,7 @@ func Start(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 	groupsDir := filepath.Join(cfg.Dir, "groups")
 	var groups atomic.Pointer[group.Host]
 	members, err := member.Start(ctx, member.Config{
-		Dir: cfg.Dir, GuardedDir: groupsDir, Key: cfg.Key, Join: cfg.Join, Remove: cfg.Remove,
+		Dir: cfg.Dir, GuardedDir: groupsDir, Key: cfg.Key, KeyInDir: cfg.KeyInDir, Join: cfg.Join, Remove: cfg.Remove,
 		Name: cfg.Name, Machine: cfg.Machine, Zone: cfg.Zone, Platform: cfg.Platform,
 		PeerAddr: cfg.PeerAddr, Advertise: cfg.Advertise, HTTPAddr: cfg.HTTPAddr, APIAddr: cfg.APIAddr,
 		ProbeGap: cfg.ProbeGap, Reserve: cfg.Reserve, Logger: cfg.Logger,

@@ -32,13 +32,14 @@ func deploySome(n *node, count int) (apps []directory.App) {
 
 func TestOneNodeGrowsToThreeAndOutlivesItsFounder(t *testing.T) {
 	nodes := newNodes(t, 3)
-	nodes[0].cfg.Join = nil
+	nodes[0].cfg.Join = nodes[0].cfg.Join[:1]
 	start(nodes[0])
 	apps := deploySome(nodes[0], 3)
 	start(nodes[1:]...)
 	requireOnly(nodes, apps...)
 
 	// With no seed to ask, the wiped founder relies on the survivors' knock.
+	nodes[0].cfg.Join = nil
 	nodes[0].wipe()
 	nodes[1].requireHas(apps[0].ID, "app-0")
 	start(nodes[0])

@@ -14,7 +14,7 @@ type Config struct {
 	HTTP string   `name:"http" default:":80" help:"Address of the proxy."`
 	API  string   `name:"api" default:"127.0.0.1:7070" help:"Address of the API."`
 	Peer string   `default:":7071" help:"Address that other nodes connect to."`
-	Join []string `placeholder:"ADDR" help:"Peer addresses of up to three seed nodes. Give every node the same list."`
+	Join []string `placeholder:"ADDR" help:"Peer addresses of up to three seed nodes. Give every node the same list. Without it, a node takes no members."`
 
 	Name      string `help:"This node's name. Default: the host name and peer port."`
 	Advertise string `placeholder:"ADDR" help:"Peer address to give to other nodes, if not --peer."`

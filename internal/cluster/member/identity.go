@@ -77,8 +77,10 @@ func loadIdentity(dir string) (*identityFile, error) {
 		return nil, fmt.Errorf("load %s: %w; to rejoin as a new node, move %s away", f.path, err, dir)
 	}
 	f.saved = identity{ID: peer.NewID(), YieldTo: f.saved.YieldTo}
-	if entries, _ := os.ReadDir(dir); len(entries) > 0 {
-		if err := discard(dir); err != nil {
+	if entries, err := os.ReadDir(dir); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	} else if len(entries) > 0 {
+		if _, err := discard(dir); err != nil {
 			return nil, err
 		}
 	}
@@ -90,15 +92,19 @@ func loadIdentity(dir string) (*identityFile, error) {
 
 func discardedDir(dir string) string { return dir + ".discarded" }
 
-// discard sets a folder aside in one step, identity and all. The last one is kept for the operator.
-func discard(dir string) error {
-	if err := os.RemoveAll(discardedDir(dir)); err != nil {
-		return err
+// discard sets a folder aside in one step, identity and all. It may have the only copy
+// of some writes, so only the operator deletes it.
+func discard(dir string) (aside string, _ error) {
+	aside = discardedDir(dir)
+	err := os.Rename(dir, aside)
+	for n := 2; errors.Is(err, fs.ErrExist); n++ {
+		aside = fmt.Sprint(discardedDir(dir), ".", n)
+		err = os.Rename(dir, aside)
 	}
-	if err := os.Rename(dir, discardedDir(dir)); err != nil {
-		return fmt.Errorf("set old replicas aside: %w", err)
+	if err != nil {
+		return "", fmt.Errorf("set old replicas aside: %w", err)
 	}
-	return statefile.SyncDir(filepath.Dir(dir))
+	return aside, statefile.SyncDir(filepath.Dir(dir))
 }
 
 func (f *identityFile) get() identity {

@@ -121,6 +121,8 @@ func (l *List) serveGreeting(_ context.Context, _ peer.ID, theirs greeting) (gre
 		}
 		ours.Circle, _ = l.joining.get()
 		ours.Seed = l.listsItself()
+	case theirs.Cluster == 0 && l.isSetUpAlone() && !l.knowsOthers():
+		return greeting{}, fmt.Errorf("%s runs alone, and takes no members: restart it with --join %[1]s,%s", l.cfg.Advertise, theirs.Addr)
 	case theirs.Cluster == 0:
 		ours.Guides = map[peer.ID]string{}
 		for _, n := range l.From(peer.NewID(), 2) {
@@ -222,6 +224,14 @@ func (l *List) greetSeeds(ctx context.Context, addrs []string, patience time.Dur
 
 func (l *List) listsItself() bool { return slices.Contains(l.cfg.Join, l.cfg.Advertise) }
 
+func (l *List) listsOthers() bool {
+	return slices.ContainsFunc(l.cfg.Join, func(addr string) bool { return addr != l.cfg.Advertise })
+}
+
+// isSetUpAlone reports whether nothing outside this node's disk would tell it of a cluster. The only seed
+// of a cluster has the key, by which the others make it yield.
+func (l *List) isSetUpAlone() bool { return !l.listsOthers() && (!l.listsItself() || l.cfg.KeyInDir) }
+
 func (l *List) noteCircle(replies []greeting) []peer.ID {
 	circle := []peer.ID{l.selfID}
 	for _, reply := range replies {
@@ -251,8 +261,7 @@ func (l *List) join(ctx context.Context, seed greeting) (err error) {
 		err = l.Gossip.Reconcile(callCtx, id)
 		cancel()
 		if err == nil && l.Count() > 0 {
-			seedless := !slices.ContainsFunc(l.cfg.Join, func(addr string) bool { return addr != l.cfg.Advertise })
-			return l.identity.update(func(i *identity) { i.Cluster, i.Counter, i.Seedless, i.YieldTo = seed.Cluster, 1, seedless, "" })
+			return l.identity.update(func(i *identity) { i.Cluster, i.Counter, i.Seedless, i.YieldTo = seed.Cluster, 1, !l.listsOthers(), "" })
 		}
 	}
 	return errors.Join(errors.New("no member gave a list of nodes"), err)

@@ -14,8 +14,8 @@ import (
 
 func TestARetiredFirstNodeThatIsWipedFindsItsCluster(t *testing.T) {
 	cfgs := configs(t, 3, 1)
-	cfgs[0].Join = nil
 	lists := start(t, cfgs...)
+	cfgs[0].Join = nil
 	requireAllSee(t, lists, 3, 0)
 	lists[0].Leave()
 	stop(t, lists[0])

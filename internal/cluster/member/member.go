@@ -38,6 +38,8 @@ type Config struct {
 	// identity lives in it, so the two are lost or rolled back together.
 	GuardedDir string
 	Key        []byte
+	// KeyInDir says that the key would be lost with Dir.
+	KeyInDir bool
 	// PeerAddr is listened on. Advertise is what others dial, if that differs.
 	PeerAddr, Advertise string
 	// Join lists seed addresses, and may include this node's own.
@@ -117,10 +119,11 @@ func Start(ctx context.Context, cfg Config) (*List, error) {
 				sightings = append(sightings, addr)
 			}
 		}
-		cfg.Logger.Warn("rejoining as a new node", "reason", err, "old_data", discardedDir(cfg.GuardedDir))
-		if err := discard(cfg.GuardedDir); err != nil {
-			return nil, err
+		aside, discardErr := discard(cfg.GuardedDir)
+		if discardErr != nil {
+			return nil, discardErr
 		}
+		cfg.Logger.Warn("rejoining as a new node", "reason", err, "old_data", aside)
 	}
 }
 
@@ -204,6 +207,9 @@ func (l *List) enter(ctx context.Context) error {
 	l.announce()
 	l.introduce()
 	l.retirePredecessors()
+	if l.isSetUpAlone() && l.Count() > 1 {
+		l.cfg.Logger.Warn("add other nodes to this one's --join: if it lost its disk, it could not find its cluster")
+	}
 	if err := l.SaveTable(); err != nil {
 		l.cfg.Logger.Warn("could not save the list of nodes", "error", err)
 	}

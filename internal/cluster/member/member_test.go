@@ -125,8 +125,8 @@ func TestNobodyFoundsWhileASeedIsSilent(t *testing.T) {
 
 func TestSeedlessNodeGivesUpASecondCluster(t *testing.T) {
 	cfgs := configs(t, 3, 1)
-	cfgs[0].Join = nil
 	lists := start(t, cfgs...)
+	cfgs[0].Join = nil
 	requireAllSee(t, lists, 3, 0)
 	for _, l := range lists {
 		require.NoError(t, l.Close())
@@ -143,8 +143,8 @@ func TestSeedlessNodeGivesUpASecondCluster(t *testing.T) {
 
 func TestAFirstNodeThatLostItsKeyWithItsDiskFoundsNothing(t *testing.T) {
 	cfgs := configs(t, 3, 1)
-	cfgs[0].Join = nil
 	lists := start(t, cfgs...)
+	cfgs[0].Join = nil
 	requireAllSee(t, lists, 3, 0)
 	require.NoError(t, lists[0].Close())
 	require.NoError(t, os.RemoveAll(cfgs[0].Dir))
@@ -172,8 +172,8 @@ func TestAFirstNodeThatLostItsKeyWithItsDiskFoundsNothing(t *testing.T) {
 
 func TestANodeThatWaitsForItsNeighboursKeepsCallingASeedlessOne(t *testing.T) {
 	cfgs := configs(t, 3, 1)
-	cfgs[0].Join = nil
 	lists := start(t, cfgs...)
+	cfgs[0].Join = nil
 	requireAllSee(t, lists, 3, 0)
 	stop(t, lists...)
 	require.NoError(t, os.RemoveAll(cfgs[0].Dir))

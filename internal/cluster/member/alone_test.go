@@ -1,0 +1,55 @@
+package member
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestANodeThatWouldForgetItsClusterTakesNoMembers(t *testing.T) {
+	for name, setUp := range map[string]func(*Config){
+		"without seeds":                     func(cfg *Config) { cfg.Join = nil },
+		"its own seed, with its key inside": func(cfg *Config) { cfg.KeyInDir = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			cfgs := configs(t, 2, 1)
+			setUp(&cfgs[0])
+			first := start(t, cfgs[0])[0]
+			joiner, err := open(&cfgs[1])
+			require.NoError(t, err)
+			_, err = joiner.greet(t.Context(), cfgs[0].PeerAddr, false)
+			require.ErrorContains(t, err, "restart it with --join "+cfgs[0].PeerAddr+","+cfgs[1].PeerAddr)
+			stop(t, first, joiner)
+
+			cfgs[0].Join = []string{cfgs[0].PeerAddr, cfgs[1].PeerAddr}
+			lists := start(t, cfgs...)
+			requireAllSee(t, lists, 2, 0)
+			require.Equal(t, first.selfID, lists[0].selfID)
+		})
+	}
+}
+
+func TestAFirstNodeThatHasMembersAlreadyTakesMore(t *testing.T) {
+	cfgs := configs(t, 3, 1)
+	lists := start(t, cfgs[:2]...)
+	requireAllSee(t, lists, 2, 0)
+	stop(t, lists[0])
+	cfgs[0].Join = nil
+	requireAllSee(t, append(start(t, cfgs[0], cfgs[2]), lists[1]), 3, 0)
+}
+
+func TestAFolderThatWasSetAsideOutlastsTheNext(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "groups")
+	var kept []string
+	for _, name := range []string{"first", "second", "third"} {
+		require.NoError(t, os.MkdirAll(filepath.Join(dir, name), 0o700))
+		aside, err := discard(dir)
+		require.NoError(t, err)
+		kept = append(kept, filepath.Join(aside, name))
+	}
+	for _, path := range kept {
+		require.DirExists(t, path)
+	}
+}
