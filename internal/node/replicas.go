@@ -208,9 +208,9 @@ func (n *node) sweep() error {
 			n.replicaRemoved(app.ID(folder.Name()))
 		}
 	}
-	var inUse ledger.Needs
-	var unread error
-	for _, id := range n.stacks.Held() {
+	held := n.stacks.Held() // first, or a replica could be set aside unseen
+	inUse, unread := n.stacks.ForksNeed()
+	for _, id := range held {
 		n.replicaAdded(id)
 		if err := n.cluster.Groups.Verify(directory.GroupID(id)); err != nil && n.ctx.Err() == nil {
 			n.logger.Warn("replica could not be checked", "stack", id, "error", err)

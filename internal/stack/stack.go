@@ -31,6 +31,8 @@ import (
 var (
 	// ErrUnknown means that this node holds no replica of the stack.
 	ErrUnknown = errors.New("this node does not hold the stack")
+	// ErrForked comes with ErrUnavailable if the operator must choose between two histories.
+	ErrForked = group.ErrForked
 	// ErrUnavailable means that nothing reached the stack, and a retry may succeed.
 	ErrUnavailable = errors.New("the stack is unavailable")
 	// ErrHealthy answers a request for the health path of an app that sleeps.

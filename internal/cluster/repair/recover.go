@@ -35,6 +35,8 @@ type Stranded struct {
 	Survivor peer.ID
 	// Awaited lists its voters that do not answer, if enough of them may still come back.
 	Awaited []peer.ID
+	// Rivals lists the nodes with whole copies, if their histories differ. The operator then chooses the Survivor.
+	Rivals []peer.ID
 }
 
 type censusRequest struct {
@@ -82,7 +84,7 @@ func (r *Repairer) judge(id group.ID, replicas map[peer.ID]group.Standing, answe
 		stack, _ := directory.StackOf(id)
 		return s, stranded && !r.Directory.Abandoned(stack)
 	}
-	if announced := r.Directory.Announced(shard); s.Survivor == 0 && announced.Index > 0 { // zero while it is being founded
+	if announced := r.Directory.Announced(shard); s.Survivor == 0 && len(s.Rivals) == 0 && announced.Index > 0 { // zero while it is being founded
 		awaited := slices.DeleteFunc(slices.Concat(s.Awaited, announced.Voters), func(node peer.ID) bool {
 			return removed(node) || slices.Contains(answering, node)
 		})
@@ -106,6 +108,16 @@ func Judge(replicas map[peer.ID]group.Standing, answering []peer.ID, removed fun
 	}
 	silent := func(id peer.ID) bool { return !slices.Contains(answering, id) }
 	s.Awaited = slices.DeleteFunc(newest.Members.All(), func(id peer.ID) bool { return !silent(id) || removed(id) })
+	for _, node := range slices.Sorted(maps.Keys(replicas)) {
+		if replica := replicas[node]; replica.Whole && len(replica.Rivals) > 0 {
+			s.Rivals = append(s.Rivals, node)
+			s.Rivals = append(s.Rivals, slices.DeleteFunc(slices.Clone(replica.Rivals), func(id peer.ID) bool { return !replicas[id].Whole })...)
+		}
+	}
+	if s.Rivals = slices.Compact(slices.Sorted(slices.Values(s.Rivals))); len(s.Rivals) > 0 {
+		s.Survivor = 0
+		return s, !slices.ContainsFunc(s.Rivals, func(id peer.ID) bool { return !replicas[id].Stranded(silent) })
+	}
 	return s, len(newest.Members.Voters) > 0 && newest.Stranded(silent)
 }
 

@@ -90,6 +90,7 @@ type Repairer struct {
 	drain  drainOrders
 
 	refounding sync.Mutex
+	board      forkBoard
 
 	// The rest belongs to the loop.
 	notes                map[group.ID]*note
@@ -143,6 +144,8 @@ func Start(opts Options) *Repairer {
 	peer.Handle(opts.Members.Peers, refoundCall, r.serveRefound)
 	peer.Handle(opts.Members.Peers, forsakeCall, r.serveForsake)
 	peer.Handle(opts.Members.Peers, crampsCall, r.serveCramps)
+	peer.Handle(opts.Members.Peers, concedeCall, r.serveConcede)
+	r.startForks()
 	opts.Members.OnChange(r.Nudge)
 	r.loops.Go(r.loop)
 	return r

@@ -14,6 +14,7 @@ import (
 	"tidewell/internal/cluster/member"
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/cluster/placement"
+	"tidewell/internal/damage"
 	"tidewell/internal/store/group"
 	"tidewell/internal/store/group/wal"
 	"tidewell/internal/wait"
@@ -105,7 +106,10 @@ func (r *Repairer) stacksOn(ctx context.Context, id peer.ID) (map[group.ID]group
 func (r *Repairer) serveShared(_ context.Context, _ peer.ID, with peer.ID) (map[group.ID]group.Members, error) {
 	shared := map[group.ID]group.Members{}
 	for _, id := range r.Groups.List() {
-		if members, _ := r.Groups.Members(id); slices.Contains(members.Voters, with) || slices.Contains(members.Leaving, with) {
+		members, err := r.Groups.Members(id)
+		if damage.Unsure(err) {
+			return nil, fmt.Errorf("read replica %s: %w", id, err)
+		} else if slices.Contains(members.Voters, with) || slices.Contains(members.Leaving, with) {
 			shared[id] = members
 		}
 	}

@@ -17,6 +17,8 @@ import (
 
 const salvageCall, refoundCall, forsakeCall = "repair.salvage", "repair.refound", "repair.forsake"
 
+const concedeCall = "repair.concede"
+
 // Recover brings a stranded group back, and returns the survivor that it used once a second node has a copy
 // too. The group's last writes may be missing, and a shard with no survivor comes back empty.
 // Nothing calls this but the operator's order.
@@ -24,6 +26,12 @@ func (r *Repairer) Recover(ctx context.Context, s Stranded) (survivor peer.ID, _
 	switch shard, isShard := directory.ShardOf(s.Group); {
 	case len(s.Awaited) > 0:
 		return 0, errAwaited(s.Awaited)
+	case len(s.Rivals) > 0 && !slices.Contains(s.Rivals, s.Survivor):
+		var names []string
+		for _, id := range s.Rivals {
+			names = append(names, r.Members.Name(id))
+		}
+		return 0, fmt.Errorf("its copies hold different histories: choose one with --from %s", strings.Join(names, " or --from "))
 	case s.Survivor == 0 && isShard:
 		return 0, r.refound(ctx, shard)
 	case s.Survivor == 0:
@@ -57,9 +65,14 @@ func (r *Repairer) serveSalvage(ctx context.Context, _ peer.ID, id group.ID) (st
 	if err := r.forsake(ctx, id, standing.Lost); err != nil {
 		return struct{}{}, err
 	}
+	for _, node := range standing.Rivals { // first, so that of two opposite orders at most one succeeds
+		if _, err := peer.Call[struct{}](ctx, r.Members.Peers, node, concedeCall, id); err != nil {
+			return struct{}{}, fmt.Errorf("set aside the copy on %s: %w", r.nameOf(node), err)
+		}
+	}
 	r.Reserve.Spend()
 	partner := r.partner()
-	if err := r.Groups.Salvage(id, r.Members.Removed, partner, standing.Lost...); err != nil {
+	if err := r.Groups.Salvage(id, r.Members.Removed, partner, slices.Concat(standing.Lost, standing.Rivals)...); err != nil {
 		return struct{}{}, err
 	}
 	r.Logger.Warn("recovered a group from this node's copy, on the operator's order; its last writes may be missing", "group", id)
@@ -113,6 +126,10 @@ func (r *Repairer) forsake(ctx context.Context, id group.ID, nodes []peer.ID) er
 
 func (r *Repairer) serveForsake(_ context.Context, _ peer.ID, id group.ID) (struct{}, error) {
 	return struct{}{}, r.Groups.Forsake(id)
+}
+
+func (r *Repairer) serveConcede(_ context.Context, _ peer.ID, id group.ID) (struct{}, error) {
+	return struct{}{}, r.Groups.Concede(id)
 }
 
 // partner returns the node that is to have a recovered group's second copy, or zero.

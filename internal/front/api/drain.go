@@ -61,12 +61,13 @@ func (a *API) drain(w http.ResponseWriter, r *http.Request) error {
 		return Answer(w, struct{}{}, a.Cluster.Repair.Undrain(r.Context(), node.ID))
 	}
 	return streamed(w, func(events *client.EventWriter) (client.End, error) {
-		return client.End{}, a.Cluster.Repair.Drain(r.Context(), node.ID, func(now repair.Progress) {
+		err := a.Cluster.Repair.Drain(r.Context(), node.ID, func(now repair.Progress) {
 			line := fmt.Sprintf("%s: %d replicas left", node.Name, now.ReplicasLeft)
 			if now.Obstacles != "" && now.ReplicasLeft > 0 {
 				line += ": " + now.Obstacles
 			}
 			fmt.Fprintln(events.Stderr(), line)
 		})
+		return client.End{}, cmp.Or(err, a.checkKeepsNoFork(node))
 	})
 }

@@ -84,7 +84,7 @@ func (a *API) logs(w http.ResponseWriter, r *http.Request) error {
 }
 
 // storedLines returns the last lines from all replicas in order of time, followed by
-// a line for each replica that could not be read.
+// a line for each replica that could not be read, and for each fork.
 func (a *API) storedLines(ctx context.Context, home *route.Home, count int) (lines []applog.Line, cursors map[peer.ID]*logCursor) {
 	cursors = map[peer.ID]*logCursor{}
 	stored, failures := make([][]applog.Line, len(home.Replicas)), make([]error, len(home.Replicas))
@@ -113,6 +113,9 @@ func (a *API) storedLines(ctx context.Context, home *route.Home, count int) (lin
 			text := fmt.Sprintf("node %s does not answer, so any lines written there are missing", a.Cluster.Members.Name(node))
 			lines = append(lines, applog.Line{Time: time.Now(), Source: applog.Platform, Text: text})
 		}
+	}
+	for _, fork := range a.forksOf(home.ID) {
+		lines = append(lines, applog.Line{Time: time.Now(), Source: applog.Platform, Text: fork.Warning()})
 	}
 	return lines, cursors
 }

@@ -54,7 +54,7 @@ func (a *API) listStranded(w http.ResponseWriter, r *http.Request) error {
 	found, err := a.Cluster.Repair.FindStranded(r.Context())
 	list := []client.Stranded{}
 	for _, s := range found {
-		item := client.Stranded{Name: repair.NameOf(s.Group), Awaited: []string{}}
+		item := client.Stranded{Name: repair.NameOf(s.Group), Awaited: []string{}, Rivals: a.names(s.Rivals)}
 		if s.Survivor != 0 {
 			item.Survivor = a.Cluster.Members.Name(s.Survivor)
 		}
@@ -88,6 +88,14 @@ func (a *API) recoverStranded(w http.ResponseWriter, r *http.Request) error {
 			return err
 		} else if len(nameless) == 0 {
 			return failure(http.StatusConflict, "%s has its quorum, or no copy at all: `tidewell recover --list` shows what can be recovered", name)
+		}
+	}
+	from := r.FormValue("from")
+	for i, s := range found {
+		if at := slices.Index(a.names(s.Rivals), from); at >= 0 {
+			found[i].Survivor = s.Rivals[at]
+		} else if name != "" && from != "" && len(s.Rivals) == 0 && from != a.Cluster.Members.Name(s.Survivor) {
+			return failure(http.StatusConflict, "%s has one history, and its newest copy is not on %s: leave out --from", name, from)
 		}
 	}
 	return streamed(w, func(events *client.EventWriter) (client.End, error) {

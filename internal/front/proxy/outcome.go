@@ -99,6 +99,8 @@ func (x *exchange) fail(err error) Outcome {
 	reason := "The app is not available."
 	if errors.Is(err, errTooManyHeld) || errors.Is(err, pace.ErrBusy) {
 		reason = "Too many requests are waiting."
+	} else if errors.Is(err, stack.ErrForked) {
+		reason = "Two copies of the app's data differ, and its operator must choose one."
 	} else if errors.Is(err, context.DeadlineExceeded) {
 		reason = "The app is not ready yet."
 	}

@@ -40,6 +40,8 @@ var forkScenario = scenario{seeds: 48, run: func(_ *testing.T, w *sim.World) int
 		f.Torment(10*time.Second, "")
 		f.Heal()
 	}
+	f.Sleep(time.Minute)
+	f.eventually("no write succeeds after all have met", func(p caller) bool { return f.append(p.ID) })
 	f.audit(f.expectDormancy())
 	return len(f.acknowledged)
 }}
@@ -55,14 +57,16 @@ func forkItem(item int) []byte { return fmt.Appendf(nil, "%0100d", item) }
 
 func (f *forkRun) pause() { f.Sleep(sim.Pick(f.dice, []time.Duration{0, 5 * time.Second})) }
 
-func (f *forkRun) append(via peer.ID) {
+func (f *forkRun) append(via peer.ID) bool {
 	f.items++
 	if f.withGroup(caller{f.Node(via).Process(), f.dice}, 5*time.Second, func(ctx context.Context, g *group.Handle) error {
 		_, _, err := g.LeadWith(ctx, forkItem(f.items))
 		return err
-	}) == nil {
-		f.acknowledged = append(f.acknowledged, f.items)
+	}) != nil {
+		return false
 	}
+	f.acknowledged = append(f.acknowledged, f.items)
+	return true
 }
 
 // goOnWithout has node 1 and its partner work while a member is away, and perhaps replace that by a spare.

@@ -169,7 +169,8 @@ func (cs *checks) begin(s *slot, farewell []peer.ID) {
 func (cs *checks) widen(s *slot, question wire.Message, own wire.Status, got reports) {
 	got[cs.host.opts.Self] = own
 	newest := got.newestMembers()
-	unasked := slices.DeleteFunc(newest.All(), func(id peer.ID) bool { return got.answered(id) || own.Members.Has(id) })
+	named := slices.Concat(newest.All(), maps.Clone(got).takeRivals(own).newestMembers().All())
+	unasked := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(named))), func(id peer.ID) bool { return got.answered(id) || own.Members.Has(id) })
 	cs.host.surveys.begin(question, unasked, answerTimeout, nil, func(more reports) {
 		if maps.Copy(got, more); got.newestMembers().Index > newest.Index {
 			cs.widen(s, question, own, got)

@@ -85,7 +85,9 @@ func (f *fetch) run() error {
 	if err != nil {
 		return err
 	}
-	if isDiff && !f.sharesHistory(log) {
+	if patchable, err := f.compare(log); err != nil {
+		return err
+	} else if isDiff && !patchable {
 		_ = conn.Close()
 		f.behind = nil
 		return f.run()
@@ -100,10 +102,18 @@ func (f *fetch) run() error {
 	return err
 }
 
-// sharesHistory reports whether the machine has only records that the donor's has too, as a diff assumes.
-func (f *fetch) sharesHistory(donor wal.Contents) bool {
+// compare reports whether the machine has only records that the donor's has too, as a diff assumes.
+// It fails if the donor is a rival to which this replica has not yielded.
+func (f *fetch) compare(donor wal.Contents) (patchable bool, _ error) {
 	own, err := f.awaitStatus()
-	return err == nil && !own.Lineage().Forked(donor.Lineage()) && !donor.History.Outgrew(own.Commit)
+	forked := own.Lineage().Forked(donor.Lineage())
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if forked && !f.yielding {
+		f.host.checks.add(f.id)
+		return false, errors.New("it has another history, and the members have yet to be asked which goes on")
+	}
+	return !forked && !donor.History.Outgrew(own.Commit), err
 }
 
 // ask returns the log that goes with the machine's data, which follows on the stream.

@@ -175,6 +175,7 @@ func (s *slot) publish(staged string, log *wal.Contents) error {
 	s.mu.Lock()
 	s.onDisk, s.logLost, s.machineLost, s.nameUnsynced, s.failure = true, false, false, true, nil
 	s.stored, s.lastMembers = storedStatus(log), log.Members
+	s.yielding = false
 	s.noteTie(false)
 	s.mu.Unlock()
 	return s.syncName()

@@ -1,6 +1,7 @@
 package group
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"time"
@@ -37,36 +38,33 @@ func (r reports) furthest(members wal.Members) (best peer.ID) {
 	return best
 }
 
-// contend is reconcile for a replica that has rivals. It reports whether neither side has a quorum. The caller holds s.mu.
-func (s *slot) contend(allies, rivals reports) (tied bool) {
-	self, ours, theirs := s.host.opts.Self, allies.newestMembers(), rivals.newestMembers()
-	rouse := func(side reports, members wal.Members) { // its leader's call makes the other side fetch a copy
-		if leader := side.leader(); leader != 0 {
-			s.nudge(leader)
-		} else if best := side.furthest(members); best != 0 {
-			s.nudge(best)
-		}
-	}
-	best := rivals.furthest(theirs)
-	outvoted := !ours.Quorum(func(id peer.ID) bool { return !rivals.answered(id) })
-	switch prevail := best != 0 && theirs.Quorum(rivals.holds); {
-	case prevail && theirs.Has(self):
-		rouse(rivals, theirs)
-	case prevail && (outvoted || theirs.Index > ours.Index):
-		s.enqueue(func() error { return s.remove(theirs, rivals[best]) })
-	case ours.Quorum(allies.holds):
-		rouse(allies, ours)
-	case best != 0:
-		s.enqueue(func() error { return s.rewind(rivals[best]) })
-		return true
-	}
-	return false
+// carry reports whether these replicas can go on, or give a copy, without any other.
+func (r reports) carry(members wal.Members) bool {
+	return r.furthest(members) != 0 && (members.Quorum(r.holds) || len(members.Voters) == 2 && !members.Joint())
 }
 
-func (s *slot) tied() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return !s.tiedAt.IsZero()
+// contend decides what becomes of a replica that may have rivals. The caller holds s.mu.
+func (s *slot) contend(allies, rivals reports) {
+	self, ours, theirs := s.host.opts.Self, allies.newestMembers(), rivals.newestMembers()
+	rouse := func(side reports, members wal.Members) { // its leader's call makes the other side fetch a copy
+		s.nudge(cmp.Or(side.leader(), side.furthest(members)))
+	}
+	rival, tied := rivals[rivals.furthest(theirs)], false
+	// Both sides have a quorum if one of them has replaced a member.
+	s.yielding = rivals.carry(theirs) && (!allies.carry(ours) || allies[self].History.BranchedBefore(rival.History))
+	switch {
+	case s.yielding && theirs.Has(self):
+		rouse(rivals, theirs)
+	case s.yielding:
+		s.enqueue(func() error { return s.remove(theirs, rival) })
+	case len(rivals) > 0 && allies.carry(ours):
+		rouse(allies, ours)
+	case rival.Whole():
+		now, _ := s.status()
+		tied = now.Last == allies[self].Last // or it has changed while the members were asked
+		s.enqueue(func() error { return s.rewind(rival) })
+	}
+	s.noteTie(tied)
 }
 
 // noteTie needs s.mu.
@@ -119,7 +117,10 @@ func (h *Host) Concede(id ID) error {
 		return nil
 	}
 	return annotate("set aside group "+string(id), s.awaitJob(func() error {
-		if !s.tied() {
+		s.mu.Lock()
+		tied := !s.tiedAt.IsZero()
+		s.mu.Unlock()
+		if !tied {
 			return ErrNotStranded
 		}
 		return s.setAside()

@@ -205,8 +205,9 @@ func TestNoFailedCallOrPowerCutLosesAFork(t *testing.T) {
 			n.losePower(uint64(failing))
 			n.hookDisk(nil)
 			n.start()
+			c.write(1, 5, 1)
 			c.requireDormant()
-			c.requireRecords(2, 5)
+			c.requireRecords(2, 6)
 			c.requireKept(2, 3, []byte("forgotten"))
 		})
 	}

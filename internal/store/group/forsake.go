@@ -32,7 +32,7 @@ func (s *slot) forsake() error {
 	if !s.holds() {
 		return nil
 	}
-	if err := errors.Join(s.readStatus(), s.recheck()); err != nil {
+	if err := errors.Join(s.rereadLog(), s.readStatus(), s.recheck()); err != nil {
 		return err
 	}
 	s.mu.Lock()

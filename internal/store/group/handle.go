@@ -83,17 +83,21 @@ func (g *Handle) LeadWith(ctx context.Context, record []byte) (index uint64, ver
 
 func (g *Handle) lead(ctx context.Context, record []byte) (index uint64, verdict any, err error) {
 	var request *core.Request
+	begin := func(c *core.Core) {
+		if g.slot.tiedAt.IsZero() {
+			request = c.Lead(record)
+		} else {
+			request = core.Failed(ErrForked)
+		}
+	}
 	for request == nil {
-		if g.use(func(c *core.Core) { request = c.Lead(record) }) == nil {
+		if g.use(begin) == nil {
 			if _, err := g.slot.awaitLoad(ctx); err != nil {
 				return 0, nil, fmt.Errorf("lead group %s: %w", g.slot.id, err)
 			}
 		}
 	}
 	if index, verdict, err = g.await(ctx, request); err != nil {
-		if g.slot.tied() {
-			err = fmt.Errorf("%w: %w", ErrForked, err)
-		}
 		return 0, nil, fmt.Errorf("lead group %s: %w", g.slot.id, err)
 	}
 	return index, verdict, nil

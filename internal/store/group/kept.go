@@ -11,6 +11,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"tidewell/internal/cluster/peer"
 	"tidewell/internal/store/group/core"
 	"tidewell/internal/store/group/disk"
 	"tidewell/internal/store/group/wal"
@@ -141,6 +142,8 @@ func (s *slot) spare(own wal.Contents, successor wire.Status) error {
 		s.keepTail(own.Overruled(successor.History))
 		return nil
 	}
+	// Those that shared its history may be dormant, and a quorum.
+	s.host.checks.add(s.id, slices.DeleteFunc(own.Members.All(), func(id peer.ID) bool { return id == s.host.opts.Self })...)
 	if _, harmless := own.Rewound(successor.History, successor.Last.Index); harmless {
 		return nil
 	}

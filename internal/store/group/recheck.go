@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"tidewell/internal/damage"
 	"tidewell/internal/store/group/wal"
 )
 
@@ -20,10 +21,32 @@ type Verifier interface {
 // recheckSoon follows the news that no replica has a copy to give. A machine may have been given up for a
 // fault that has passed, or by a build that could not read it. The caller holds s.mu.
 func (s *slot) recheckSoon() {
+	if s.logLost && s.unreadable > 0 {
+		s.enqueue(s.rereadLog)
+	}
 	if now := s.host.opts.Scheduler.Now(); s.machineLost && !s.logLost && now.Sub(s.recheckedAt) >= recheckPause {
 		s.recheckedAt = now
 		s.enqueue(s.recheck)
 	}
+}
+
+// rereadLog is the job that takes back a log which the disk failed to read, and now reads. The replica has said nothing since.
+func (s *slot) rereadLog() error {
+	s.mu.Lock()
+	unreadable := s.logLost && s.unreadable > 0
+	s.mu.Unlock()
+	if !unreadable {
+		return nil
+	}
+	if _, err := wal.Read(s.host.opts.FS, s.path("")); damage.Unsure(err) {
+		return err
+	} else if err == nil {
+		s.host.opts.Logger.Info("replica's log can be read again", "group", s.id)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.logLost, s.unreadable, s.stored = false, 0, nil
+	}
+	return nil
 }
 
 // recheck is the job that takes a lost machine back into use, if it is whole after all.
@@ -36,7 +59,9 @@ func (s *slot) recheck() error {
 	}
 	opts := &s.host.opts
 	s.halt(errors.New("replica's data is being checked again"))
-	if err := s.verifyMachine(); err != nil {
+	if err := s.verifyMachine(); damage.Unsure(err) {
+		return err
+	} else if err != nil {
 		opts.Logger.Warn("replica's data is still damaged", "group", s.id, "err", err)
 		return nil
 	}

@@ -25,7 +25,7 @@ func (s *slot) reconcile(got reports) bool {
 		return true // with no member to ask, a damaged replica waits until one calls
 	}
 	s.noteMissedMembers(own.Members, got)
-	s.noteTie(len(rivals) > 0 && s.contend(got, rivals))
+	s.contend(got, rivals)
 	if !members.Has(self) {
 		// Until a quorum of its heirs knows that they are on their own, they may need its vote.
 		// Until one of them is whole, they may need its data.

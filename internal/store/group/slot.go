@@ -48,8 +48,9 @@ type slot struct {
 	stored      *wire.Status // of the unloaded replica; nil until read
 	mandate     core.Mandate // of a replica that has rested, until it is loaded
 
-	kept   []Fork    // only jobs change it, so they read it without the lock
-	tiedAt time.Time // zero unless it has rivals, and no side has a quorum
+	kept     []Fork    // only jobs change it, so they read it without the lock
+	tiedAt   time.Time // zero unless it has rivals, and no side has a quorum
+	yielding bool      // its rivals go on, so it may take their copy
 
 	live    *replica
 	stopped *replica // to be closed before the next job

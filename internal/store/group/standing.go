@@ -65,7 +65,7 @@ func (h *Host) Consult(ctx context.Context, id ID, gone func(peer.ID) bool) (Sta
 		s.mu.Lock()
 		s.noteMissedMembers(own.Members, got)
 		if len(rivals) > 0 && s.onDisk {
-			s.noteTie(s.contend(got, opposed))
+			s.contend(got, opposed)
 		}
 		s.mu.Unlock()
 	}

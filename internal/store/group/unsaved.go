@@ -18,12 +18,22 @@ func (h *Host) Unsaved(id ID) (records []core.Record, leastApplied uint64, err e
 	if err := s.awaitJob(func() (err error) { log, err = s.contents(); return err }); err != nil {
 		return nil, 0, err
 	}
+	return unsavedIn(log), log.LastRecord, nil
+}
+
+// UnsavedInFork is Unsaved for a replica that was set aside.
+func (h *Host) UnsavedInFork(f Fork) ([]core.Record, error) {
+	log, err := wal.Read(h.opts.FS, h.forkPath(f))
+	return unsavedIn(log), err
+}
+
+func unsavedIn(log wal.Contents) (records []core.Record) {
 	for _, entry := range log.Entries {
 		if entry.GetIndex() > log.Checkpoint && entry.GetType() == raftpb.EntryNormal && len(entry.GetData()) > 0 {
 			records = append(records, core.Record{Index: entry.GetIndex(), Data: entry.GetData()})
 		}
 	}
-	return records, log.LastRecord, nil
+	return records
 }
 
 // contents is a job.

@@ -42,6 +42,7 @@ type verbs struct {
 	Backup  backupVerb  `cmd:"" group:"Data" help:"Save an app's database and /data to a new folder."`
 	Restore restoreVerb `cmd:"" group:"Data" help:"Replace an app's data from a backup, or from any pg_dump file."`
 	Recover recoverVerb `cmd:"" group:"Data" help:"Bring an app that has lost its quorum for good back from its last copy."`
+	Forks   forksVerb   `cmd:"" group:"Data" help:"Show, open or delete the copies that were kept after a disk went back in time."`
 
 	Dev    devVerb           `cmd:"" group:"Cluster" help:"Run a cluster on this machine, until Ctrl-C."`
 	Node   nodeVerb          `cmd:"" group:"Cluster" help:"Run one node."`

@@ -43,5 +43,8 @@ func warnings(a client.App) (all []string) {
 	if a.HomeSilent {
 		all = append(all, "its home does not answer, so this may be old")
 	}
+	for _, fork := range a.Forks {
+		all = append(all, fork.Warning())
+	}
 	return append(all, a.Full...)
 }

@@ -15,6 +15,7 @@ type recoverVerb struct {
 	Name    string      `arg:"" optional:"" help:"The app's name, or directory/NUMBER."`
 	All     bool        `help:"Recover all that --list shows."`
 	List    bool        `help:"Only list what has lost its quorum."`
+	From    string      `placeholder:"NODE" help:"Where the copies hold different histories, go on from this node's. The other is kept."`
 	Consent consentFlag `embed:""`
 	Format  jsonFlag    `embed:""`
 }
@@ -40,6 +41,8 @@ func (v *recoverVerb) Run(ctx context.Context, api *client.Client) error {
 		return printList(v.Format, stranded, []string{"NAME", "SURVIVOR", "REMOVE FIRST"}, func(s client.Stranded) []string {
 			if s.Nameless {
 				s.Survivor = "(whole, but its name is lost)"
+			} else if len(s.Rivals) > 0 {
+				s.Survivor = "(choose: --from " + strings.Join(s.Rivals, " or ") + ")"
 			} else if s.Survivor == "" && strings.HasPrefix(s.Name, "directory/") {
 				s.Survivor = "(none: it comes back empty)"
 			}
@@ -52,5 +55,5 @@ func (v *recoverVerb) Run(ctx context.Context, api *client.Client) error {
 	if err := v.Consent.confirm(ctx, cmp.Or(v.Name, "everything"), recoverWarning); err != nil {
 		return err
 	}
-	return api.Recover(ctx, v.Name, os.Stdout)
+	return api.Recover(ctx, v.Name, v.From, os.Stdout)
 }

@@ -28,6 +28,8 @@ type App struct {
 	Version    int      `json:"version"`
 	// Full has a sentence for each volume that has no room.
 	Full []string `json:"full,omitempty"`
+	// Forks lists the copies that have writes which the app lacks.
+	Forks []Fork `json:"forks,omitempty"`
 	// Outdated says that the app waits to be renewed after an update of its home.
 	Outdated bool `json:"outdated,omitempty"`
 	// Error says that no replica answered. State is then "unknown".

@@ -12,6 +12,8 @@ type Stranded struct {
 	Name string `json:"name"` // an app's, or directory/NUMBER
 	// Survivor is the node with the newest copy. It is empty if every copy is damaged.
 	Survivor string `json:"survivor"`
+	// Rivals names the nodes whose copies hold different histories. There is then no Survivor: Recover chooses.
+	Rivals []string `json:"rivals,omitempty"`
 	// Nameless marks an app that is whole, but whose name the directory has lost. It has no Survivor.
 	Nameless bool `json:"nameless,omitempty"`
 	// Awaited lists the IDs of nodes that must return or be removed first.
@@ -30,8 +32,8 @@ func (c *Client) Stranded(ctx context.Context) ([]Stranded, error) {
 }
 
 // Recover brings back what Stranded lists under name, or all of it if name is empty, and reports
-// each to out. Their last writes may be missing.
-func (c *Client) Recover(ctx context.Context, name string, out io.Writer) error {
-	_, err := c.watch(ctx, http.MethodPost, "/stranded/recover?only="+url.QueryEscape(name), nil, out)
+// each to out. Their last writes may be missing. Of those that have Rivals, the copy on the node from goes on.
+func (c *Client) Recover(ctx context.Context, name, from string, out io.Writer) error {
+	_, err := c.watch(ctx, http.MethodPost, "/stranded/recover?"+url.Values{"only": {name}, "from": {from}}.Encode(), nil, out)
 	return err
 }

@@ -16,6 +16,7 @@ function facts(status) {
     status.home_silent && "its home does not answer, so this may be old",
     status.unconfirmed && "no quorum of its replicas answers, so this may be old",
     ...(status.full ?? []),
+    ...(status.forks ?? []).map((fork) => `${fork.node} has acknowledged writes that another replica lacks: see tidewell forks`),
   ];
   /** @type {[string, Node | string | undefined][]} */
   const all = [

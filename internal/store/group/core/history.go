@@ -23,7 +23,7 @@ func (c *Core) shuns(from peer.ID, m *wire.Message) bool {
 		return false
 	}
 	if !c.rivals[from] {
-		c.cfg.Logger.Warn("another replica's history has forked from this one's", "group", c.cfg.Group, "other", from)
+		c.cfg.Logger.Warn("another replica's history has forked from this one's", "group", c.cfg.Group, "other", from.String())
 	}
 	c.rivals[from], c.notices.Doubt = true, true
 	if kind := m.Raft.GetType(); kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat || kind == raftpb.MsgSnap {
@@ -51,7 +51,7 @@ func (c *Core) noteReigns(entries []*raftpb.Entry) {
 		c.notices.Overruled = append(c.notices.Overruled, slices.DeleteFunc(slices.Clone(c.log.after(after).Entries), unanswered)...)
 	}
 	if term != c.ledTerm && c.raft.BasicStatus().RaftState == raft.StateLeader {
-		c.ledTerm, marks = term, wal.History{{Term: term, Mark: (c.cfg.Seed ^ uint64(c.now.UnixNano())) | 1}}
+		c.ledTerm, marks = term, wal.History{{Term: term, Mark: wal.NewMark(c.now, c.cfg.Seed)}}
 	}
 	c.log.history = c.log.history.With(after, entries, marks)
 }

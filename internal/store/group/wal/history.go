@@ -1,8 +1,10 @@
 package wal
 
 import (
+	"cmp"
 	"slices"
 	"sort"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -17,7 +19,12 @@ const MaxReigns = 256
 type Reign struct {
 	_           struct{} `cbor:",toarray"`
 	Term, First uint64
-	Mark        uint64 // random; 0 if the entries came from a release that keeps none
+	Mark        uint64 // see NewMark; 0 if the entries came from a release that keeps none
+}
+
+// NewMark returns the mark of a reign that begins now: the time, and 20 random bits.
+func NewMark(now time.Time, random uint64) uint64 {
+	return uint64(now.UnixMilli())<<20 | random%(1<<20)
 }
 
 // History lists a log's reigns in order, and outlasts their entries. It is never changed in place.
@@ -67,6 +74,21 @@ func (h History) differsAt(other History, index uint64) bool {
 	a, knownHere := h.at(index)
 	b, knownThere := other.at(index)
 	return knownHere && knownThere && (a.Term != b.Term || marksDiffer(a.Mark, b.Mark))
+}
+
+// BranchedBefore orders two forked histories by the leaders of the first entry in which they differ.
+// The later one is that which clients have seen last, if clocks are right. All replicas agree even if not.
+func (h History) BranchedBefore(other History) bool {
+	reigns := slices.Concat(h, other)
+	slices.SortFunc(reigns, func(a, b Reign) int { return cmp.Compare(a.First, b.First) })
+	for _, r := range reigns {
+		if h.differsAt(other, r.First) {
+			a, _ := h.at(r.First)
+			b, _ := other.at(r.First)
+			return cmp.Or(cmp.Compare(a.Mark, b.Mark), cmp.Compare(a.Term, b.Term)) < 0
+		}
+	}
+	return false
 }
 
 func marksDiffer(a, b uint64) bool { return a != b && a != 0 && b != 0 }

@@ -1,0 +1,111 @@
+package ops
+
+import (
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/user/client"
+	"tidewell/internal/user/dev"
+	"tidewell/test/harness"
+)
+
+const allNotes = "SELECT string_agg(v, ' ' ORDER BY v) FROM notes"
+
+// forkHistory leaves the row "forgotten" on a node that is down, and "new" on the two others.
+func forkHistory(t *testing.T, c *harness.Cluster, alsoForgotten func()) (rolledBack, knowing, unaware *dev.Node) {
+	c.Deploy("hello", harness.NodeApp(t, nil))
+	c.SQL("hello", "CREATE TABLE notes AS SELECT 'base' AS v")
+	c.Sleep("hello")
+	rolledBack = c.Owner("hello")
+	knowing, unaware = c.Others(rolledBack)[0], c.Others(rolledBack)[1]
+	unaware.Kill()
+	rolledBack.Kill()
+	groups, snapshot := filepath.Join(rolledBack.Dir, "groups"), filepath.Join(c.Dir, "snapshot")
+	require.NoError(t, exec.Command("cp", "-a", groups, snapshot).Run())
+	c.Restart(rolledBack)
+	alsoForgotten()
+	c.SQL("hello", "INSERT INTO notes VALUES ('forgotten')")
+	c.Sleep("hello")
+	knowing.Kill()
+	rolledBack.Kill()
+
+	// With its latest identity, no neighbour can tell from the node's counter.
+	require.NoError(t, os.Rename(filepath.Join(groups, ".identity"), filepath.Join(snapshot, ".identity")))
+	require.NoError(t, os.RemoveAll(groups))
+	require.NoError(t, os.Rename(snapshot, groups))
+	c.Restart(rolledBack, unaware)
+	c.GetPatiently(rolledBack, "hello", "/")
+	c.SQL("hello", "INSERT INTO notes VALUES ('new')")
+	c.Sleep("hello")
+	return rolledBack, knowing, unaware
+}
+
+func awaitKeptCopy(c *harness.Cluster) (kept client.Fork) {
+	c.Eventually("a copy is set aside", func() bool {
+		forks := c.Status("hello").Forks
+		if len(forks) == 1 {
+			kept = forks[0]
+		}
+		return kept.Kind == "fork"
+	})
+	return kept
+}
+
+func TestWritesThatARollbackLostAreKeptAndReported(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{})
+	c.Tidewell("tokens", "create", "leaked", "--metrics")
+	_, knowing, _ := forkHistory(t, c, func() {
+		c.Tidewell("tokens", "revoke", "leaked")
+		c.Tidewell("tokens", "create", "leaked", "--metrics") // by which the other replica learns of that commit
+		c.Tidewell("tokens", "revoke", "leaked")
+	})
+	require.Contains(t, c.Tidewell("tokens", "list"), "leaked", "nothing can tell yet")
+	c.Restart(knowing)
+
+	kept := awaitKeptCopy(c)
+	require.Equal(t, knowing.Name, kept.Node)
+	for _, verb := range [][]string{{"status", "hello"}, {"ls"}, {"logs", "hello"}, {"forks"}} {
+		require.Contains(t, c.Tidewell(verb...), kept.ID)
+	}
+	c.Eventually("the token is revoked again", func() bool { return c.Tidewell("tokens", "list", "--json") == "[]" })
+	c.Eventually("the app moves to that node", func() bool { return c.Command("move", "hello", knowing.Name).Run() == nil })
+	require.Equal(t, "base new", c.SQL("hello", allNotes))
+
+	require.Contains(t, c.Refused("forks", "open", kept.ID, "hello", "--yes"), "a new name")
+	c.Tidewell("forks", "open", kept.ID, "rescued", "--yes")
+	require.Equal(t, "base forgotten", c.SQL("rescued", allNotes))
+	require.Empty(t, c.Status("hello").Forks)
+	c.Tidewell("backup", "rescued", filepath.Join(harness.TempDir(t), "backup"))
+	c.Eventually("the new app has three replicas", func() bool { return len(c.Status("rescued").Replicas) == 3 })
+}
+
+func TestRecoverChoosesBetweenTwoHistories(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{})
+	rolledBack, knowing, unaware := forkHistory(t, c, func() {})
+	rolledBack.Kill()
+	c.Restart(knowing)
+	c.Eventually("the first node is removed", func() bool { return c.Command("remove", rolledBack.Name, "--yes").Run() == nil })
+	require.Regexp(t, `\nhello +\(choose`, c.Tidewell("recover", "--list"))
+	refusal := c.Get(knowing, "hello", "/")
+	require.Equal(t, http.StatusServiceUnavailable, refusal.Status)
+	require.Contains(t, refusal.Body, "copies of the app's data differ")
+	require.Contains(t, c.Tidewell("status", "hello"), "one of two histories")
+	require.Contains(t, c.Refused("recover", "hello", "--yes"), "--from "+knowing.Name)
+
+	c.Tidewell("recover", "--all", "--from", knowing.Name, "--yes")
+	require.Equal(t, "base forgotten", c.SQL("hello", allNotes))
+	kept := awaitKeptCopy(c)
+	require.Equal(t, unaware.Name, kept.Node)
+	require.Contains(t, c.Refused("forks", "drop", kept.ID), "not confirmed")
+	c.Tidewell("forks", "drop", kept.ID, "--yes")
+	require.NotContains(t, c.Tidewell("forks"), "hello")
+	left, _ := filepath.Glob(filepath.Join(unaware.Dir, "groups", "*hello*@fork*"))
+	require.Empty(t, left)
+}
