@@ -31,20 +31,27 @@ func (in *Instance) contestedPort(n *network, own int) (port int, contested bool
 
 // awaitOldVersions waits until the replaced versions of the app that had the port are gone, or all of them for port 0.
 func (in *Instance) awaitOldVersions(ctx context.Context, port int) error {
-	var old []*process
 	in.mu.Lock()
-	for proc := range in.processes {
-		if proc.drained != nil && (port == 0 || proc.Port == port) {
-			old = append(old, proc)
-		}
-	}
+	old := in.oldVersions()
 	in.mu.Unlock()
 	for _, proc := range old {
-		if err := in.wait(ctx, proc.gone); err != nil {
+		if port != 0 && proc.Port != port {
+			continue
+		} else if err := in.wait(ctx, proc.gone); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// oldVersions returns those that were replaced, and have yet to leave. The caller holds mu.
+func (in *Instance) oldVersions() (old []*process) {
+	for proc := range in.processes {
+		if proc.drained != nil {
+			old = append(old, proc)
+		}
+	}
+	return old
 }
 
 // awaitFreePort comes before a boot, whose probe would take any listener for the program's.

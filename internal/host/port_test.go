@@ -38,7 +38,7 @@ func (s *testStack) evalOn(conn net.Conn, script string) string {
 func (s *testStack) replaceAside(release app.Release) <-chan error {
 	replaced := make(chan error, 1)
 	go func() {
-		candidate, err := s.Replace(s.context(), release, s.spec.BundleDir, nil)
+		candidate, err := s.Replace(s.context(), release, s.spec.BundleDir, nil, nil)
 		if err == nil {
 			candidate.Promote()
 		}

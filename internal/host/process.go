@@ -55,6 +55,7 @@ type process struct {
 	modules  map[string]kept.Digest // by server: those that it sees in place of the installed
 	listener *link.Listener         // of a server
 	study    *study                 // nil unless booted
+	overlap  *overlap               // nil unless it booted beside other versions
 
 	frozen      *capture.Frozen        // guarded by Instance.sleepMu
 	checkpoint  net.Conn               // of the latest that the node asked for; guarded by Instance.sleepMu
@@ -79,7 +80,7 @@ func (in *Instance) newProcess(p program, echo io.Writer) (*process, error) {
 		return nil, err
 	}
 	uid := in.uid
-	cell, err := network.box.Claim(sandbox.Tenant{UID: uid, User: p.User, Limits: p.Limits, Pool: p.pool, ShowLimits: p.volume == app.Web, ImageRoot: p.imageRoot})
+	cell, err := network.box.Claim(sandbox.Tenant{UID: uid, User: p.User, HomeIsData: p.HomeIsData(), Limits: p.Limits, Pool: p.pool, ShowLimits: p.volume == app.Web, ImageRoot: p.imageRoot})
 	if err != nil {
 		return nil, err
 	}
@@ -179,7 +180,9 @@ func (p *process) fate() string {
 }
 
 // leaving reports whether the process is dying or being stopped.
-func (p *process) leaving() bool { return wait.Closed(p.cell.Init.Dying()) || p.stopNote.Load() != nil }
+func (p *process) leaving() bool {
+	return wait.Closed(p.cell.Init.Dying()) || p.stopNote.Load() != nil || p.overlap.isLost()
+}
 
 // dial connects to the process, unless a newer version has taken its place.
 func (p *process) dial(ctx context.Context) (conn net.Conn, retired bool, err error) {
@@ -216,6 +219,7 @@ func (p *process) close() {
 	p.closeOnce.Do(func() {
 		p.listener.Close()
 		p.cell.Close()
+		p.overlap.abandon()
 		if p.pager != nil {
 			p.pager.Close() // it closes by itself too, but a Prune must find that done
 		}

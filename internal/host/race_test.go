@@ -40,7 +40,7 @@ func TestKillAtAnyMomentLeavesNothing(t *testing.T) {
 			}
 		},
 		func(ctx context.Context, in *Instance) {
-			if candidate, err := in.Replace(ctx, s.spec.Release, s.spec.BundleDir, nil); err == nil {
+			if candidate, err := in.Replace(ctx, s.spec.Release, s.spec.BundleDir, nil, nil); err == nil {
 				candidate.Promote()
 			}
 		},

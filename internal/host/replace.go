@@ -45,10 +45,10 @@ type Candidate struct {
 	decided   sync.Once
 }
 
-// Replace boots another release of the app beside the current one, copying its
-// output to out, and returns once it serves. If the two would want the
-// same port, the current one is stopped first, and Ensure waits for the outcome.
-func (in *Instance) Replace(ctx context.Context, release app.Release, bundleDir string, out io.Writer) (*Candidate, error) {
+// Replace boots another release of the app beside the current one, copying its output to out, and returns once it serves.
+// If the two would want the same port or files, the current one is stopped first, and Ensure waits for the outcome.
+// migrate, unless nil, is called just before the boot.
+func (in *Instance) Replace(ctx context.Context, release app.Release, bundleDir string, out io.Writer, migrate func() error) (*Candidate, error) {
 	g, err := in.admitGuest(ctx)
 	if err != nil {
 		return nil, err
@@ -56,7 +56,7 @@ func (in *Instance) Replace(ctx context.Context, release app.Release, bundleDir 
 	out, finish := detach(g.ctx, out)
 	defer finish(nil)
 	c := &Candidate{in: in, release: release, bundleDir: bundleDir, leave: g.leave}
-	if err := c.boot(g.ctx, out); err != nil {
+	if err := c.boot(g.ctx, out, migrate); err != nil {
 		defer c.Abandon()
 		return nil, g.blame(err)
 	}
@@ -64,11 +64,25 @@ func (in *Instance) Replace(ctx context.Context, release app.Release, bundleDir 
 	return c, nil
 }
 
-func (c *Candidate) boot(ctx context.Context, out io.Writer) error {
+const filesReason = "The app has files in /data, which two versions share only with --overlap, so the current one"
+
+func (c *Candidate) boot(ctx context.Context, out io.Writer, migrate func() error) error {
 	in := c.in
 	network, err := in.network()
 	if err != nil {
 		return err
+	}
+	if hasFiles, err := in.hasFiles(ctx, c.release); err != nil {
+		return err
+	} else if hasFiles { // which a migration may rewrite too
+		if err := c.stopFirst(ctx, network, out, filesReason); err != nil {
+			return err
+		}
+	}
+	if migrate != nil {
+		if err := migrate(); err != nil {
+			return err
+		}
 	}
 	if !in.spec.Sealed.Parts[app.Web].HasProcess() {
 		network.links.Reset(app.Web) // after a crash it still has the listener of the spent image
@@ -80,28 +94,57 @@ func (c *Candidate) boot(ctx context.Context, out io.Writer) error {
 		return err
 	}
 	if port, contested := in.contestedPort(network, server.Port); contested {
-		if out != nil && c.release.Version > 1 {
-			fmt.Fprintf(out, "The current version holds port %d, so it stops first. Requests wait for the new one.\n", port)
-		}
-		if err := c.evict(ctx, network); err != nil {
+		if err := c.stopFirst(ctx, network, out, fmt.Sprintf("The current version holds port %d, so it", port)); err != nil {
 			return err
 		}
 	}
+	if err := c.start(ctx, server, out); !errors.Is(err, errHasFiles) {
+		return err
+	}
+	c.proc.close()
+	if err := c.stopFirst(ctx, network, out, filesReason); err != nil {
+		return err
+	}
+	return c.start(ctx, server, out)
+}
+
+func (c *Candidate) start(ctx context.Context, server program, out io.Writer) (err error) {
+	in := c.in
 	if c.proc, err = in.newProcess(server, out); err != nil {
 		return err
 	}
-	if c.release.Version == 1 { // no earlier version has jobs to lose
+	isFirst := c.release.Version == 1
+	if isFirst { // no earlier version has jobs to lose
 		c.proc.startWorkers()
 	}
-	if out != nil && c.release.HealthPath != "" {
-		fmt.Fprintf(out, "Waiting up to %v for GET %s to pass.\n", server.BootTimeout, c.release.HealthPath)
+	boot := func() error {
+		if out != nil && c.release.HealthPath != "" {
+			fmt.Fprintf(out, "Waiting up to %v for GET %s to pass.\n", server.BootTimeout, c.release.HealthPath)
+		}
+		return in.bootInTurn(ctx, c.proc)
 	}
-	if err := in.bootInTurn(ctx, c.proc); err != nil {
+	if isFirst || c.standIn != nil {
+		err = boot()
+	} else if err = in.bootBeside(ctx, c.proc, c.release, boot); errors.Is(err, errHasFiles) {
+		return err
+	}
+	if err != nil {
 		in.host.reportFailedBoot(in.spec.ID, c.release)
 		return fmt.Errorf("start the new version: %w", err)
 	}
 	c.proc.output.stopEcho()
 	return nil
+}
+
+// stopFirst is evict, once, with a notice.
+func (c *Candidate) stopFirst(ctx context.Context, n *network, out io.Writer, reason string) error {
+	if c.standIn != nil {
+		return nil
+	}
+	if out != nil && c.release.Version > 1 {
+		fmt.Fprintln(out, reason, "stops first. Requests wait for the new one, and get a 503 to try again if that takes over 4 s.")
+	}
+	return c.evict(ctx, n)
 }
 
 // evict stops the current version, and stands in for a start of the app until the

@@ -29,7 +29,7 @@ func (s *testStack) nextRelease(color string) app.Release {
 
 func (s *testStack) deploy(release app.Release) {
 	s.t.Helper()
-	candidate, err := s.Replace(s.context(), release, s.spec.BundleDir, nil)
+	candidate, err := s.Replace(s.context(), release, s.spec.BundleDir, nil, nil)
 	require.NoError(s.t, err)
 	candidate.Promote()
 	s.spec.Release = release
@@ -45,12 +45,12 @@ func TestReplaceDrainsTheOldVersion(t *testing.T) {
 	var output bytes.Buffer
 	broken := s.nextRelease("red")
 	broken.Web = shell("echo bad config >/dev/stderr; exit 1")
-	_, err = s.Replace(s.context(), broken, s.spec.BundleDir, &output)
+	_, err = s.Replace(s.context(), broken, s.spec.BundleDir, &output, nil)
 	require.ErrorContains(t, err, "exited with status 1")
 	require.Equal(t, "bad config\n", output.String())
 
 	green := s.nextRelease("green")
-	candidate, err := s.Replace(s.context(), green, s.spec.BundleDir, nil)
+	candidate, err := s.Replace(s.context(), green, s.spec.BundleDir, nil, nil)
 	require.NoError(t, err)
 	require.Equal(t, "blue", s.eval("process.env.COLOR"))
 	require.ErrorIs(t, s.Freeze(s.context()), ErrBusy)
@@ -111,7 +111,7 @@ func TestHeldRequestsDoNotStartTheOldVersionAgain(t *testing.T) {
 		held.Go(func() error { return s.Ensure(t.Context(), app.Web) })
 	}
 	eventually(t, "it runs", func() bool { return len(s.pids("sleep")) > 0 })
-	candidate, err := s.Replace(s.context(), fixed, s.spec.BundleDir, nil)
+	candidate, err := s.Replace(s.context(), fixed, s.spec.BundleDir, nil, nil)
 	require.NoError(t, err)
 	before := starts.Load()
 	candidate.Promote()
@@ -133,7 +133,7 @@ func TestReplaceOnAFixedPort(t *testing.T) {
 
 	broken := onPort80("red")
 	broken.Web = shell("exit 1")
-	_, err := s.Replace(s.context(), broken, s.spec.BundleDir, nil)
+	_, err := s.Replace(s.context(), broken, s.spec.BundleDir, nil, nil)
 	require.Error(t, err)
 	require.Equal(t, "green", s.eval("process.env.COLOR"))
 
@@ -143,7 +143,7 @@ func TestReplaceOnAFixedPort(t *testing.T) {
 	require.Equal(t, "undefined", s.eval(listen))
 	s.sleep()
 	var output bytes.Buffer
-	candidate, err := s.Replace(s.context(), s.nextRelease("black"), s.spec.BundleDir, &output)
+	candidate, err := s.Replace(s.context(), s.nextRelease("black"), s.spec.BundleDir, &output, nil)
 	require.NoError(t, err)
 	require.Contains(t, output.String(), "holds port 9000")
 	candidate.Promote()
@@ -206,7 +206,7 @@ func TestTheListenerOfASpentImageContestsNoPort(t *testing.T) {
 	delete(s.spec.Sealed.Parts, app.Web)
 	s.restart()
 	var output bytes.Buffer
-	candidate, err := s.Replace(s.context(), s.nextRelease("green"), s.spec.BundleDir, &output)
+	candidate, err := s.Replace(s.context(), s.nextRelease("green"), s.spec.BundleDir, &output, nil)
 	require.NoError(t, err)
 	defer candidate.Abandon()
 	require.NotContains(t, output.String(), "holds port")
@@ -227,7 +227,7 @@ func TestADeployAndTheDatabaseNeedNoFilesOfTheCurrentRelease(t *testing.T) {
 	require.NoError(t, s.database().Ping(s.context()))
 	next := s.spec.Release
 	next.Version++
-	candidate, err := s.Replace(s.context(), next, dir, nil)
+	candidate, err := s.Replace(s.context(), next, dir, nil, nil)
 	require.NoError(t, err)
 	require.ErrorContains(t, s.Ensure(s.context(), app.Web), lost.Error())
 	candidate.Promote()

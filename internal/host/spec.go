@@ -49,6 +49,10 @@ type Spec struct {
 	CheckpointDue func(context.Context) bool
 	// HasStaging reports whether /data durably has service.StagingFolder. It may be nil; if not, neither are Sync and Unlimit.
 	HasStaging func() (bool, error)
+	// HasFiles reports whether /data has anything but folders, synced or not, outside the root's ignored entries. It may be nil.
+	HasFiles func(ctx context.Context, ignored []string) (bool, error)
+	// GuardFiles posts a volume.Guard at /data. It is nil if HasFiles is.
+	GuardFiles func(mayChange func(tid int, newIn string) bool) (recall func())
 	// DataFileBytes returns the durable length of a file, by its path within /data. It may be nil if no image is of an earlier release.
 	DataFileBytes func(path string) (int64, error)
 	// Spend must return nil before a part runs, from its image or from a boot.

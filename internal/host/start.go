@@ -209,6 +209,16 @@ func (s *start) forgetImage() {
 }
 
 func (s *start) boot(ctx context.Context) (*process, error) {
+	proc, err := s.bootOnce(ctx)
+	if !errors.Is(err, errHasFiles) {
+		return proc, err
+	} else if err := s.in.awaitOldVersions(ctx, 0); err != nil {
+		return nil, err
+	}
+	return s.bootOnce(ctx)
+}
+
+func (s *start) bootOnce(ctx context.Context) (*process, error) {
 	in := s.in
 	in.mu.Lock()
 	port := 0
@@ -216,6 +226,7 @@ func (s *start) boot(ctx context.Context) (*process, error) {
 		port = in.nextWebPort()
 	}
 	program, predecessor := in.program(s.name, port), in.parts[s.name].predecessor
+	release, isAlone := in.release, s.name != app.Web || len(in.oldVersions()) == 0
 	in.mu.Unlock()
 	if predecessor != nil {
 		if err := in.wait(ctx, predecessor); err != nil {
@@ -239,7 +250,13 @@ func (s *start) boot(ctx context.Context) (*process, error) {
 	if s.sealed.DataOnly {
 		s.loadData(ctx, proc)
 	}
-	if err := s.trace.time("boot", func() error { return s.bootBehindHold(ctx, proc) }); err != nil {
+	boot := func() error { return s.trace.time("boot", func() error { return s.bootBehindHold(ctx, proc) }) }
+	if isAlone {
+		err = boot()
+	} else {
+		err = in.bootBeside(ctx, proc, release, boot)
+	}
+	if err != nil {
 		proc.close()
 		return nil, err
 	}

@@ -58,7 +58,11 @@ func (r *root) coverEtc(hidden []string) (passwd, group *os.File) {
 
 // nameUser gives the tenant's uid a name, which many programs insist on.
 func nameUser(passwd, group *os.File, t Tenant) error {
-	_, passwdErr := fmt.Fprintf(passwd, "root:x:0:0::/:/bin/false\nnobody:x:65534:65534::/:/bin/false\n%s:x:%d:%[2]d::%s:/bin/sh\n", t.User, t.UID, TempDir)
+	home := TempDir
+	if t.HomeIsData {
+		home = DataDir
+	}
+	_, passwdErr := fmt.Fprintf(passwd, "root:x:0:0::/:/bin/false\nnobody:x:65534:65534::/:/bin/false\n%s:x:%d:%[2]d::%s:/bin/sh\n", t.User, t.UID, home)
 	_, groupErr := fmt.Fprintf(group, "root:x:0:\nnogroup:x:65534:\n%s:x:%d:\n", t.User, t.UID)
 	times := []unix.Timeval{{Sec: ownFileTime.Unix()}, {Sec: ownFileTime.Unix()}}
 	return errors.Join(passwdErr, groupErr, unix.Futimes(int(passwd.Fd()), times), unix.Futimes(int(group.Fd()), times))

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"tidewell/internal/engine/proc"
+	"tidewell/internal/wait"
 )
 
 // clockTick is the unit of times in /proc.
@@ -118,6 +119,13 @@ func (g *cgroup) usedCPU() (_ time.Duration, counted bool) {
 	var count int64
 	_, err := fmt.Sscanf(string(text), format, &count)
 	return time.Duration(count) * unit, err == nil
+}
+
+// HasThread reports whether the thread with that id, as the node sees it, is one of the cell's.
+func (c *Cell) HasThread(tid int) bool {
+	own, err := os.Readlink(proc.Path(c.Init.PID(), "ns/pid"))
+	its, _ := os.Readlink(proc.Path(tid, "ns/pid"))
+	return err == nil && its == own && !wait.Closed(c.Init.Done()) // the stub's pid may be another's by then
 }
 
 // MainPID returns the main process's pid as the node sees it, or zero.

@@ -41,7 +41,7 @@ func (p Programs) Web(release app.Release, port int) Service {
 	if own, fixed := FixedPort(release); fixed {
 		port = own
 	}
-	fitted := withRuntimeOptions(release)
+	fitted := withRuntimeOptions(WithHome(release))
 	s := p.Command(fitted, release.Web)
 	s.Env = append(s.Env, "PORT="+strconv.Itoa(port))
 	s.Argv, s.Workers = withWorkers(s.Argv, fitted.Workers), release.Workers

@@ -52,6 +52,8 @@ type MountOptions struct {
 	Overdraft Overdraft
 	// BeforeWrite, which may be nil, must succeed before a write is taken. If it does not, the mount fails.
 	BeforeWrite func() error
+	// Guards, which may be nil, are asked about each change to a file.
+	Guards *Guards
 	// Churn, which may be nil, is told of each write.
 	Churn *Churn
 	// OnLoss is told when the mount fails for a reason other than its Log or Abort, before
@@ -109,7 +111,7 @@ func mount(store *Store, log Log, opts MountOptions) (*Mounted, error) {
 	if err != nil {
 		return nil, errors.Join(err, unix.Close(device))
 	}
-	fs.server, err = fuse.NewServer(fs, fmt.Sprintf("/dev/fd/%d", device), &fuse.MountOptions{
+	fs.server, err = fuse.NewServer(fs.guarded(), fmt.Sprintf("/dev/fd/%d", device), &fuse.MountOptions{
 		MaxWrite: maxRequestBytes, MaxBackground: maxBackground,
 		ExtraCapabilities: fs.cacheCapabilities(), ExplicitDataCacheControl: true, EnableSymlinkCaching: true,
 		DisableXAttrs: true, DisableReadDirPlus: true, DisableSplice: true,
