@@ -19,6 +19,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Data and ownership | [releases](design/releases.md) | A release is one archive, named by its digest. Stands: yes. |
 | Data and ownership | [rollback](design/rollback.md) | Founding needs every seed; a counter catches old disks. Stands: yes. |
 | Data and ownership | [standby](design/standby.md) | Images are copied to one more replica by default. Stands: yes; sleep has made that cheaper. |
+| Data and ownership | [stop-first](design/stop-first.md) | Two versions run side by side only while `/data` has no files, and the first file fences one of them. |
 | Data and ownership | [volume](design/volume.md) | Replication below the program, in a copy-on-write file behind FUSE. Stands: yes. |
 | Memory | [broad-working-sets](design/broad-working-sets.md) | Guess whole processes for apps like Redmine, and load one worker first. Stands: only those two rules. |
 | Memory | [fault-priority](design/fault-priority.md) | One pool of real-time threads serves faults, within a budget. Stands: yes. |
@@ -163,7 +164,9 @@ A closed one needed no fix, or has none and is a stated limit.
 | [destroy-not-fenced](bugs/fixed/destroy-not-fenced.md) | A | A node that had been paused or cut off could delete a live app from every replica. | fixed |
 | [earlier-release-starts](bugs/fixed/earlier-release-starts.md) | A | An earlier release started on a folder that a later one had written | fixed |
 | [heartbeat-wait-harms-sleep](bugs/fixed/heartbeat-wait-harms-sleep.md) | A | The wait for Sidekiq's heartbeat lost wakes, froze work, and made a stopping node lose caches | fixed |
+| [home-database-lost](bugs/fixed/home-database-lost.md) | A | A database in the home folder lost every row at the first sleep. | fixed |
 | [stop-kills-running-task](bugs/fixed/stop-kills-running-task.md) | A | A stop killed the child that was doing a worker's job. | fixed |
+| [two-versions-lose-writes](bugs/fixed/two-versions-lose-writes.md) | A | Two versions shared `/data` in every deploy, which lost synced writes, or failed on a lock. | fixed |
 | [waiting-neighbour-is-silent](bugs/fixed/waiting-neighbour-is-silent.md) | A | A first node on an empty or old disk started alone although a former neighbour was running | fixed |
 | [shared-app-connections](bugs/fixed/shared-app-connections.md) | B1 | One user got another's answer, or ran with another's cookie, over a kept connection to the app | fixed |
 | [backup-beside-freeze](bugs/fixed/backup-beside-freeze.md) | B2 | A backup of `/data` that met a drain or a stop crashed the node | fixed |

@@ -34,7 +34,7 @@ type Release struct {
 	Workers []Worker `cbor:"20,keyasint,omitempty" json:"workers,omitempty"`
 	// Overlap lets this version boot beside the one before although /data has files, so that no request waits. It is off because
 	// a store that assumes one process then loses writes. Turn it on for files that two can share: see journal/design/stop-first.md.
-	Overlap bool `cbor:"40,keyasint,omitempty" json:"overlap,omitempty"`
+	Overlap bool `cbor:"40,keyasint,omitempty" json:"overlap,omitempty" level:"5"`
 
 	Idle   time.Duration `cbor:"10,keyasint" json:"idle_ns"`
 	Limits Limits        `cbor:"11,keyasint" json:"limits"`

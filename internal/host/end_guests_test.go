@@ -22,7 +22,7 @@ func TestEndedGuestsMakeWayForAFreeze(t *testing.T) {
 		ended <- err
 	}()
 	go func() {
-		_, err := s.Replace(s.context(), noisy, s.spec.BundleDir, deploy)
+		_, err := s.Replace(s.context(), noisy, s.spec.BundleDir, deploy, nil)
 		ended <- err
 	}()
 	<-command.reached

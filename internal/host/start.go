@@ -126,6 +126,7 @@ func (in *Instance) install(name app.Part, proc *process) {
 	if proc.pager != nil {
 		p.status.Origin = FromImage
 	}
+	proc.overlap.serve()
 	in.spawn(func() { in.watch(name, proc) })
 }
 

@@ -22,6 +22,11 @@ func (v Visit) BeganWithImage(part app.Part) bool {
 	return !v.user.before.Sealed.Parts[part].Image.IsZero()
 }
 
+// AcceptsRelease fails if the release has a setting that one of the stack's replicas could not keep.
+func (v Visit) AcceptsRelease(release app.Release) error {
+	return v.user.tenure.Accepts(ledger.Record{Kind: ledger.KindRelease, Release: release})
+}
+
 // CommitRelease records the next release. After an error it may commit all the same: see Conclude.
 func (v Visit) CommitRelease(release app.Release) error {
 	s := v.user.session

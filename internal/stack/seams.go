@@ -44,7 +44,7 @@ type Instance interface {
 	Thaw()
 	Save(context.Context) (host.Sealed, error)
 	Kill()
-	Replace(ctx context.Context, release app.Release, bundleDir string, out io.Writer) (*host.Candidate, error)
+	Replace(ctx context.Context, release app.Release, bundleDir string, out io.Writer, migrate func() error) (*host.Candidate, error)
 	LeaveNoWebImage(context.Context) error
 	SetRelease(release app.Release, bundleDir string)
 	Run(context.Context, host.RunSpec) (int, error)

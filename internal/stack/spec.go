@@ -24,6 +24,7 @@ func (s *session) spec(release app.Release, bundleDir string) host.Spec {
 		},
 		CheckpointDue: s.mounts[app.DB].churn.AwaitDue,
 		Unlimit:       s.unlimit, NewDatabase: s.before.DBWritten == 0, HasStaging: s.hasStaging, DataFileBytes: s.dataFileBytes, CloseIdle: s.pool.CloseIdle,
+		HasFiles: s.hasFiles, GuardFiles: s.mounts[app.Web].guards.Post,
 		Gate: func(ctx context.Context) error {
 			s.calledOut.Store(true)
 			if err := s.awaitClaim(ctx); err != nil {
@@ -57,6 +58,17 @@ func (s *session) spend(ctx context.Context, part app.Part) error {
 	}
 	failpoint.Hit("wake.spent." + string(part))
 	return nil
+}
+
+func (s *session) hasFiles(ctx context.Context, ignored []string) (bool, error) {
+	if err := s.flushVolume(ctx, app.Web); err != nil {
+		return false, err
+	}
+	store, err := s.tenure.Machine().Volume(app.Web)
+	if err != nil {
+		return false, err
+	}
+	return store.HasFiles(ignored)
 }
 
 func (s *session) hasStaging() (bool, error) {

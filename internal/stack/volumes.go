@@ -24,6 +24,7 @@ type lazyMount struct {
 	unlimited  int // callers for whom the limit is lifted
 	witness    trap.Witness
 	churn      volume.Churn
+	guards     volume.Guards
 }
 
 func (l *lazyMount) quota() int64 {
@@ -71,6 +72,7 @@ func (s *session) mountVolume(ctx context.Context, part app.Part, uid int, quota
 			opts.Overdraft, opts.Churn = service.PostgresOverdraft, &lazy.churn
 			opts.BeforeWrite = func() error { return s.settleSyncs(s.ctx) } // a row may say that a file is stored
 		} else {
+			opts.Guards = &lazy.guards
 			// Any app may come to depend on its files' device number; PostgreSQL does not.
 			opts.DeviceName = cmp.Or(s.before.Sealed.Parts[part].DeviceName, string(s.id))
 			opts.SpareDeviceName = opts.Dir // a paused former home on this machine keeps the other

@@ -118,7 +118,7 @@ func bootsAndDeploysWaitForTheHealthPath(t *testing.T, c *harness.Cluster, name 
 }
 
 func noStartReplacesAnAppThatIsInUse(t *testing.T, c *harness.Cluster, name string) {
-	deployMoody(t, c, name, "-e", "VERSION=1")
+	deployMoody(t, c, name, "-e", "VERSION=1", "--overlap") // so that only the port makes a version wait
 	require.True(t, startVerb(t, c.Command("run", name, "--", "sh", "-c", "echo running; sleep 1000")).Scan())
 	deployMoody(t, c, name, "-e", "VERSION=2", "-e", "PORT=3000", "--no-start")
 	require.Equal(t, "2", getMood(t, c, name).Version)

@@ -32,7 +32,7 @@ type DeployOptions struct {
 }
 
 // Deploy makes the result of edit the next release. The old version serves until
-// the new one is ready. A failure changes nothing, unless it says that it may have: once the
+// the new one is ready, if the two can run side by side. A failure changes nothing, unless it says that it may have: once the
 // release is recorded, nothing fails the deploy. For an app's first deploy, edit gets the zero Release.
 func Deploy(ctx context.Context, m *stack.Manager, id app.ID, edit func(current app.Release) (app.Release, error), opts DeployOptions) (app.Release, error) {
 	v, err := m.Visit(ctx, id, stack.ToDeploy)
@@ -58,7 +58,7 @@ func deploy(ctx context.Context, v stack.Visit, edit func(app.Release) (app.Rele
 	if err != nil {
 		return app.Release{}, err
 	}
-	if err := service.CheckPort(next); err != nil {
+	if err := cmp.Or(service.CheckPort(next), v.AcceptsRelease(next)); err != nil {
 		return app.Release{}, err
 	}
 	next.Version, next.Created = current.Version+1, time.Now().UTC()
@@ -90,7 +90,7 @@ func deploy(ctx context.Context, v stack.Visit, edit func(app.Release) (app.Rele
 	return next, nil
 }
 
-// try runs the next release's migration, and boots it beside the current one.
+// try runs the next release's migration, and boots it.
 func try(ctx context.Context, v stack.Visit, current, next app.Release, opts DeployOptions) (*host.Candidate, error) {
 	instance, err := v.InstanceOn(ctx, current)
 	if err != nil {
@@ -101,19 +101,19 @@ func try(ctx context.Context, v stack.Visit, current, next app.Release, opts Dep
 		return nil, err
 	}
 	out := v.Gated(ctx, opts.Out)
-	if opts.Migrate && len(next.Migrate) > 0 {
+	return instance.Replace(ctx, next, bundleDir, out, func() error {
+		if !opts.Migrate || len(next.Migrate) == 0 {
+			return nil
+		}
 		status, err := instance.Run(ctx, host.RunSpec{Release: next, BundleDir: bundleDir, Argv: next.Migrate, Stdout: out, Stderr: out})
 		if err != nil {
-			return nil, fmt.Errorf("run the release command: %w", err)
+			return fmt.Errorf("run the release command: %w", err)
 		}
 		if status != 0 {
-			return nil, fmt.Errorf("the release command exited with status %d; the app was not changed", status)
+			return fmt.Errorf("the release command exited with status %d; the app was not changed", status)
 		}
-		if err := v.Flush(ctx); err != nil { // the release must not outlast the files that it needs
-			return nil, stack.Unavailable(err)
-		}
-	}
-	return instance.Replace(ctx, next, bundleDir, out)
+		return stack.Unavailable(v.Flush(ctx)) // the release must not outlast the files that it needs
+	})
 }
 
 // deferRelease records a release, and retires the current version so that the next request boots it.

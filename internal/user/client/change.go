@@ -36,6 +36,7 @@ type Change struct {
 	CPUs        *float64        `json:"cpus,omitempty"`
 	Processes   *int            `json:"processes,omitempty"`
 	HealthPath  *string         `json:"health_path,omitempty"`
+	Overlap     *bool           `json:"overlap,omitempty"`
 	Schedules   *[]app.Schedule `json:"schedules,omitempty"`
 
 	// Home names the node that a new app prefers. An app that exists stays where it is.
@@ -228,6 +229,7 @@ func (c Change) Apply(base app.Release) (app.Release, error) {
 		CPUs:        given(c.CPUs, r.Limits.CPUs),
 		Processes:   given(c.Processes, r.Limits.Processes),
 	}
+	r.Overlap = given(c.Overlap, r.Overlap)
 	r.HealthPath, r.Schedules = given(c.HealthPath, r.HealthPath), given(c.Schedules, r.Schedules)
 	return r, nil
 }

@@ -19,6 +19,7 @@ type Config struct {
 	CPUs       *float64          `toml:"cpus" name:"cpus" placeholder:"N" help:"CPU limit, in cores."`
 	Processes  *int              `toml:"processes" placeholder:"N" help:"Limit on processes and threads."`
 	HealthPath *string           `toml:"health_path" placeholder:"PATH" help:"Path that the platform answers while the app sleeps."`
+	Overlap    *bool             `toml:"overlap" help:"Let a new version boot beside the old one even though /data has files, which both can then change."`
 	Cron       []string          `toml:"cron" sep:"none" placeholder:"'0 3 * * * /PATH'" help:"Call a path on a schedule, in UTC. Repeat for more; 'none' removes all."`
 	Build      string            `toml:"build" placeholder:"COMMAND" help:"Run this in the sandbox on the uploaded folder, and deploy the result."`
 	Exclude    []string          `toml:"exclude" sep:"none" placeholder:"PATTERN" help:"Leave out files that match this .gitignore-style pattern."`
@@ -35,7 +36,7 @@ func ParseConfig(data []byte) (Config, error) {
 	err = toml.NewDecoder(strings.NewReader(text)).DisallowUnknownFields().Decode(&config)
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		line, _ := unknown.Errors[0].Position()
-		return Config{}, fmt.Errorf("line %d: unknown key %q: use idle, memory, disk, cpus, processes, health_path, cron, build, exclude or [env]",
+		return Config{}, fmt.Errorf("line %d: unknown key %q: use idle, memory, disk, cpus, processes, health_path, overlap, cron, build, exclude or [env]",
 			line, strings.Join(unknown.Errors[0].Key(), "."))
 	}
 	if malformed, ok := errors.AsType[*toml.DecodeError](err); ok {
