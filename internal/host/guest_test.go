@@ -47,7 +47,7 @@ func TestKillDoesNotWaitForAStalledClient(t *testing.T) {
 			return err
 		},
 		"deploy": func(s *testStack, release app.Release, out io.Writer) error {
-			_, err := s.Replace(s.context(), release, s.spec.BundleDir, out)
+			_, err := s.Replace(s.context(), release, s.spec.BundleDir, out, nil)
 			return err
 		},
 	} {
