@@ -127,6 +127,7 @@ func (in *Instance) install(name app.Part, proc *process) {
 	if proc.pager != nil {
 		p.status.Origin = FromImage
 	}
+	proc.overlap.serve()
 	in.spawn(func() { in.watch(name, proc) })
 }
 
@@ -222,6 +223,16 @@ func (s *start) forgetImage() {
 }
 
 func (s *start) boot(ctx context.Context) (*process, error) {
+	proc, err := s.bootOnce(ctx)
+	if !errors.Is(err, errHasFiles) {
+		return proc, err
+	} else if err := s.in.awaitOldVersions(ctx, 0); err != nil {
+		return nil, err
+	}
+	return s.bootOnce(ctx)
+}
+
+func (s *start) bootOnce(ctx context.Context) (*process, error) {
 	in := s.in
 	in.mu.Lock()
 	port := 0
@@ -229,6 +240,7 @@ func (s *start) boot(ctx context.Context) (*process, error) {
 		port = in.nextWebPort()
 	}
 	program, predecessor := in.program(s.name, port), in.parts[s.name].predecessor
+	release, isAlone := in.release, s.name != app.Web || len(in.oldVersions()) == 0
 	in.mu.Unlock()
 	if predecessor != nil {
 		if err := in.wait(ctx, predecessor); err != nil {
@@ -255,7 +267,13 @@ func (s *start) boot(ctx context.Context) (*process, error) {
 			return nil, err
 		}
 	}
-	if err := s.trace.time("boot", func() error { return s.bootBehindHold(ctx, proc) }); err != nil {
+	boot := func() error { return s.trace.time("boot", func() error { return s.bootBehindHold(ctx, proc) }) }
+	if isAlone {
+		err = boot()
+	} else {
+		err = in.bootBeside(ctx, proc, release, boot)
+	}
+	if err != nil {
 		proc.close()
 		return nil, err
 	}
