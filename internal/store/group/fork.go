@@ -60,9 +60,12 @@ func (s *slot) contend(allies, rivals reports) {
 	case len(rivals) > 0 && allies.carry(ours):
 		rouse(allies, ours)
 	case rival.Whole():
-		now, _ := s.status()
-		tied = now.Last == allies[self].Last // or it has changed while the members were asked
-		s.enqueue(func() error { return s.rewind(rival) })
+		if _, harmless := givesWay(allies[self], rival); harmless {
+			s.enqueue(func() error { return s.rewind(rival) })
+		} else if _, harmless = givesWay(rival, allies[self]); !harmless {
+			now, _ := s.status()
+			tied = now.Last == allies[self].Last // or it has changed while the members were asked
+		}
 	}
 	s.noteTie(tied)
 }
@@ -79,30 +82,33 @@ func (s *slot) noteTie(tied bool) {
 	s.host.tellForks()
 }
 
-// rewind is the job that ends a tie in the rival's favour, if that loses no record.
+// coveredBy reports whether a rival has all of a replica's writes, as when that one's leaders were elected
+// only to read. The two then share the log through the index that it returns.
+func coveredBy(own, rival wire.Status) (through uint64, _ bool) {
+	through, shared := own.History.Shares(rival.History, own.LastWrite)
+	return through, shared && through <= min(own.Commit, rival.Last.Index)
+}
+
+// givesWay is coveredBy, but holds for only one of two replicas. Else each could drop the entries that the other has just taken.
+func givesWay(own, rival wire.Status) (through uint64, _ bool) {
+	through, covered := coveredBy(own, rival)
+	_, mutual := coveredBy(rival, own)
+	return through, covered && own.Lineage().Forked(rival.Lineage()) && (!mutual || own.History.BranchedBefore(rival.History))
+}
+
+// rewind is the job that ends a tie in the rival's favour, if that loses no write.
 func (s *slot) rewind(rival wire.Status) error {
-	fsys := s.host.opts.FS
-	rewound := func(own wal.Contents) (wal.Contents, bool) {
-		log, harmless := own.Rewound(rival.History, rival.Last.Index)
-		return log, harmless && own.Lineage().Forked(rival.Lineage())
-	}
-	own, err := wal.Read(fsys, s.path(""))
-	if err != nil {
-		return err
-	} else if _, ok := rewound(own); !ok {
-		return nil
-	}
 	s.halt(errors.New("replica is giving way to another history"))
-	file, own, err := wal.Open(fsys, s.path(""))
+	file, own, err := wal.Open(s.host.opts.FS, s.path(""))
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	log, ok := rewound(own) // it ran until just now
+	through, ok := givesWay(*storedStatus(&own), rival)
 	if !ok {
 		return nil
 	}
-	err = file.Rewrite(log, true)
+	err = file.Rewrite(own.Rewound(through), true)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.stored, s.mandate = nil, core.Mandate{}

@@ -276,3 +276,31 @@ func TestAShortageDoesNotLetAWholeReplicaBeForsaken(t *testing.T) {
 		c.requireRecords(2, 2)
 	})
 }
+
+func TestOfTwoReplicasThatOnlyReadOneGivesWay(t *testing.T) {
+	inCluster(t, 3, func(c *cluster) {
+		read := func(id peer.ID) {
+			c.lead(id).Close()
+			time.Sleep(time.Minute)
+		}
+		c.rollBack(func() { read(2) })
+		read(3)
+		c.nodes[1].kill()
+		before, err := c.host(3).Standing(testGroup)
+		require.NoError(t, err)
+		c.nodes[2].start()
+		c.nodes[2].hookDisk(func(op, _ string) error { // so that both see the other's history
+			if op == "create" {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		time.Sleep(time.Minute)
+		after, err := c.host(3).Standing(testGroup)
+		require.NoError(t, err)
+		require.Equal(t, before.Last, after.Last)
+		c.nodes[2].hookDisk(nil)
+		time.Sleep(time.Minute)
+		c.write(2, 2, 1)
+	})
+}

@@ -144,7 +144,7 @@ func (s *slot) spare(own wal.Contents, successor wire.Status) error {
 	}
 	// Those that shared its history may be dormant, and a quorum.
 	s.host.checks.add(s.id, slices.DeleteFunc(own.Members.All(), func(id peer.ID) bool { return id == s.host.opts.Self })...)
-	if _, harmless := own.Rewound(successor.History, successor.Last.Index); harmless {
+	if _, harmless := coveredBy(*storedStatus(&own), successor); harmless {
 		return nil
 	}
 	return s.setAside()

@@ -12,7 +12,8 @@ import (
 
 func storedStatus(log *wal.Contents) *wire.Status {
 	return &wire.Status{
-		Presence: wire.Held, Members: log.Members, Term: log.Term, Commit: log.Commit, Last: log.Last(), Base: log.Base.Index, History: log.Reigns(),
+		Presence: wire.Held, Members: log.Members, Term: log.Term, Commit: log.Commit, Last: log.Last(), Base: log.Base.Index,
+		History: log.Reigns(), LastWrite: log.LastWrite(),
 	}
 }
 

@@ -260,9 +260,11 @@ func (c *Core) Contents() wal.Contents { return c.log.after(c.log.base()) }
 
 // Status describes the replica to other nodes.
 func (c *Core) Status() wire.Status {
+	log := c.Contents()
 	return wire.Status{
 		Presence: wire.Held, Members: c.state.Members, Term: c.state.Term, Commit: c.state.Commit, Last: c.log.last(), Base: c.log.base(),
-		Leading: c.reign != nil, Led: c.reign == nil && c.heardLeaderWithin(time.Second), NeedsCopy: c.cfg.MachineLost, History: c.log.history,
+		Leading: c.reign != nil, Led: c.reign == nil && c.heardLeaderWithin(time.Second), NeedsCopy: c.cfg.MachineLost,
+		History: log.History, LastWrite: log.LastWrite(),
 	}
 }
 

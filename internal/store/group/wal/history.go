@@ -125,19 +125,26 @@ func (c *Contents) Reigns() History {
 // Lineage returns that of a whole log.
 func (c *Contents) Lineage() Lineage { return Lineage{c.Reigns(), c.Term, c.Commit} }
 
-// Rewound returns the log without the entries that a forked history lacks. It reports false
-// unless those are all empty, as when leaders were elected only to read.
-func (c *Contents) Rewound(other History, otherEnd uint64) (Contents, bool) {
-	own := c.Reigns()
-	index := max(c.LastRecord, c.Members.Index, own[0].First, other[0].First)
-	for _, entry := range c.Entries {
+// LastWrite returns the index of the last record or change of members. The entries after it only mark elections.
+func (c *Contents) LastWrite() uint64 {
+	for _, entry := range slices.Backward(c.Entries) {
 		if entry.GetType() != raftpb.EntryNormal || len(entry.GetData()) > 0 {
-			index = max(index, entry.GetIndex())
+			return entry.GetIndex()
 		}
 	}
-	if index > min(c.Commit, otherEnd) || own.differsAt(other, index) {
-		return Contents{}, false
-	}
+	return max(c.LastRecord, c.Members.Index)
+}
+
+// Shares reports whether another history has this one's entries up to an index. If either
+// does not reach back so far, it compares a later index, and returns that.
+func (h History) Shares(other History, index uint64) (through uint64, _ bool) {
+	index = max(index, h[0].First, other[0].First)
+	return index, !h.differsAt(other, index)
+}
+
+// Rewound returns the log without the entries after an index, from LastWrite to Commit.
+func (c *Contents) Rewound(index uint64) Contents {
+	own := c.Reigns()
 	rewound := Contents{State: c.State, Base: c.Base, History: own.through(index)}
 	rewound.Commit, rewound.Checkpoint = index, min(c.Checkpoint, index)
 	if reign, _ := own.at(index); index <= c.Base.Index {
@@ -145,7 +152,7 @@ func (c *Contents) Rewound(other History, otherEnd uint64) (Contents, bool) {
 	} else {
 		rewound.Entries = c.Entries[:index-c.Base.Index]
 	}
-	return rewound, true
+	return rewound
 }
 
 // Overruled returns the entries at the log's end in whose place another history has others.

@@ -86,6 +86,7 @@ type Status struct {
 	Removed   bool         `cbor:"9,keyasint,omitempty"`  // absent, because it gave its replica up to later members
 	Base      uint64       `cbor:"10,keyasint,omitempty"` // the log holds the entries after this one
 	History   wal.History  `cbor:"11,keyasint,omitempty"`
+	LastWrite uint64       `cbor:"12,keyasint,omitempty"`
 }
 
 // Whole reports whether there is a replica, and neither its log nor its machine is known to be damaged.
