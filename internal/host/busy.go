@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -51,7 +52,7 @@ func (in *Instance) Busy(ctx context.Context) string {
 	in.mu.Lock()
 	cpus, hasWorkers := in.release.Limits.CPUs, len(in.release.Workers) > 0
 	in.mu.Unlock()
-	if reason := judge(samples, cpus); reason != "" {
+	if reason := cmp.Or(judge(samples, cpus), busyInTransfer(running)); reason != "" {
 		return reason
 	}
 	if reason := in.agenda(ctx, running).busy(); reason != "" || !hasWorkers {

@@ -9,6 +9,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"tidewell/internal/app"
 	"tidewell/internal/engine/capture"
@@ -62,6 +63,8 @@ type process struct {
 	overdue     atomic.Bool            // that stop has run out of time
 	farewell    farewell               // made by a clean stop, if there is a DataFile
 	discardSave func() error           // removes the latest save, unless nil; guarded by Instance.sleepMu
+
+	inTransferSince atomic.Pointer[time.Time] // see busyInTransfer
 
 	// Guarded by Instance.mu: the open connections from Dial and, once a newer version
 	// has taken the process's place, a channel that the last of them closes.

@@ -40,19 +40,37 @@ func (in *Instance) Thaw() {
 }
 
 func (in *Instance) freeze(ctx context.Context) error {
+	for tries := 1; ; tries++ {
+		culprit, err := in.tryFreeze(ctx)
+		inTransfer := errors.Is(err, capture.ErrInTransfer)
+		switch proc := in.running()[culprit]; {
+		case inTransfer && tries < settleTries:
+			if !wait.For(ctx, transferStep) {
+				return context.Cause(ctx)
+			}
+		case proc != nil && (inTransfer || isUnsupported(err)):
+			proc.stop(cleanStopNote(err))
+		case culprit != "":
+			return fmt.Errorf("freeze %s: %w", culprit, err)
+		default:
+			return err
+		}
+	}
+}
+
+// tryFreeze freezes all parts or none. With an error it names the part to blame, if any.
+func (in *Instance) tryFreeze(ctx context.Context) (culprit app.Part, _ error) {
 	if err := in.holdStarts(ctx); err != nil {
-		return err
+		return "", err
 	}
 	failures := in.eachRunning(func(_ app.Part, proc *process) error { return proc.freeze(ctx) })
-	for name, err := range failures {
-		in.thaw()
-		if proc := in.running()[name]; proc != nil && isUnsupported(err) {
-			proc.stop(cleanStopNote(err))
-			return in.freeze(ctx)
+	for _, name := range app.Parts { // the app first: it may need the others to stop
+		if err := failures[name]; err != nil {
+			in.thaw()
+			return name, err
 		}
-		return fmt.Errorf("freeze %s: %w", name, err)
 	}
-	return nil
+	return "", nil
 }
 
 func isUnsupported(err error) bool {

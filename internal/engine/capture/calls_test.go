@@ -97,19 +97,6 @@ func cycleWithSignal(t *testing.T, part *capturetest.Part, signal unix.Signal) {
 	restored.Resume()
 }
 
-// Between two such freezes the kernel may have begun to repeat the call, which puts its number where a count would be.
-func TestFreezesInQuickSuccessionLoseNoByteOfAWrite(t *testing.T) {
-	t.Parallel()
-	part := bootReady(t, compile(t, "calls"), "transfer", "write")
-	for range 6 {
-		for range 200 {
-			part.Freeze().Thaw()
-		}
-		part.Ask("")
-	}
-	require.Equal(t, "moved 3000000, alike: 1", part.Ask(""))
-}
-
 func TestTheClockNeverRunsBack(t *testing.T) {
 	t.Parallel()
 	program := compile(t, "calls")

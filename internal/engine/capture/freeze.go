@@ -40,7 +40,7 @@ type Frozen struct {
 
 // Freeze stops every process under the stub. served is the tree's pager, or nil
 // if the tree was booted. If a process will not stop in time, all run on and the
-// error is ErrBusy.
+// error is ErrBusy, or its kind ErrInTransfer.
 func Freeze(ctx context.Context, init *stub.Init, served *pager.Pager) (*Frozen, error) {
 	return freeze(ctx, init, served, nil)
 }
@@ -48,7 +48,11 @@ func Freeze(ctx context.Context, init *stub.Init, served *pager.Pager) (*Frozen,
 func freeze(ctx context.Context, init *stub.Init, served *pager.Pager, usage *Usage) (*Frozen, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, freezeTimeout, fmt.Errorf("%w: a process did not stop within %v", ErrBusy, freezeTimeout))
 	defer cancel()
+	transfersDue := time.Now().Add(transferPatience)
 	for pause := newBackoff(ctx, init); ; {
+		if err := awaitCalls(ctx, init, blockedCall.isTransfer, transfersDue, ErrInTransfer); err != nil {
+			return nil, fmt.Errorf("freeze processes: %w", err)
+		}
 		f := &Frozen{init: init, pager: served, usage: usage, jobs: make(chan func()), released: make(chan struct{})}
 		f.thawed, f.thaw = context.WithCancel(context.Background())
 		stopped := make(chan error, 1)
@@ -63,7 +67,7 @@ func freeze(ctx context.Context, init *stub.Init, served *pager.Pager, usage *Us
 			return f, nil
 		}
 		f.Thaw()
-		if errors.Is(err, errTreeChanged) {
+		if errors.Is(err, errTreeChanged) || errors.Is(err, ErrInTransfer) && time.Now().Before(transfersDue) {
 			err = pause.wait()
 		}
 		if err != nil {
@@ -77,15 +81,18 @@ func freeze(ctx context.Context, init *stub.Init, served *pager.Pager, usage *Us
 func (f *Frozen) trace(ctx context.Context, stopped chan<- error) {
 	defer close(f.released)
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(pollSlack.Nanoseconds()), 0, 0, 0) // at worst its polls are late
-	s := &stopper{init: f.init, byPID: map[int]*tracedProcess{}}
+	s := &stopper{init: f.init, byPID: map[int]*tracedProcess{}, beganTicks: bootTicks()}
 	if f.usage != nil {
 		s.waits = f.usage.waits
 	}
-	defer s.release()
 	var err error
 	if f.processes, err = s.stopTree(ctx); err == nil {
 		s.bindToTracer()
+		defer s.release()
+	} else {
+		s.release()
 	}
+	s.mendSlips()
 	stopped <- err
 	for {
 		select {

@@ -53,6 +53,8 @@ type stopper struct {
 	byPID           map[int]*tracedProcess
 	leaderlessSince time.Time
 	waits           timedWaits // may be nil
+	look            look
+	beganTicks      uint64
 }
 
 // stopTree walks the tree until a walk has met every process of the namespace.
@@ -157,6 +159,11 @@ func hasExited(status proc.Fields) bool {
 	return strings.HasPrefix(state, "Z") || strings.HasPrefix(state, "X")
 }
 
+func hasDied(tid int) bool {
+	status, err := proc.Status(tid)
+	return err != nil || hasExited(status)
+}
+
 // stopThreads stops the threads that exist now, and forgets those that exit first.
 func (s *stopper) stopThreads(pause *backoff, p *tracedProcess) error {
 	tids, _ := proc.List(p.pid, "task") // none if it is gone
@@ -166,16 +173,16 @@ func (s *stopper) stopThreads(pause *backoff, p *tracedProcess) error {
 		if slices.ContainsFunc(p.threads, func(t *tracee) bool { return t.tid == tid }) {
 			continue
 		}
-		if err := seize(tid); err != nil {
-			state, readErr := proc.Status(tid)
-			if readErr != nil || hasExited(state) || errors.Is(err, unix.ESRCH) {
+		if err := s.interruptOutsideTransfer(pause.ctx, tid); errors.Is(err, ErrBusy) {
+			return err
+		} else if err != nil {
+			if hasDied(tid) || errors.Is(err, unix.ESRCH) {
 				continue
 			}
 			// Most likely the thread of an abandoned freeze has not yet ended.
 			return fmt.Errorf("%w: trace thread %d: %w", errTreeChanged, tid, err)
 		}
 		p.threads = slices.Insert(p.threads, known, &tracee{tid: tid})
-		_ = unix.PtraceInterrupt(tid) // poll notices a death
 	}
 	for {
 		p.threads = slices.DeleteFunc(p.threads, func(t *tracee) bool { return !t.stopped && s.pollForSave(t) != nil })
@@ -228,9 +235,6 @@ func (s *stopper) pollStop(t *tracee) error {
 		_ = unix.PtraceGetRegs(t.tid, &t.regs)
 		t.inWait = s.waits.note(t.tid, &t.regs)
 		settleSystemCall(&t.regs)
-		if !t.jobStopped {
-			s.finishTransfer(t)
-		}
 	default:
 		// A signal came first. Let it be delivered, and ask again: any stop uses up the request.
 		_ = unix.PtraceInterrupt(t.tid)

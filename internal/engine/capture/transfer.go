@@ -1,126 +1,80 @@
 package capture
 
 import (
-	"os"
+	"context"
+	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"tidewell/internal/engine/proc"
+	"tidewell/internal/engine/stub"
 )
+
+// ErrInTransfer is the ErrBusy of a thread in a blocking call that moves all its bytes unless it fails.
+// A stop would end the call with a short count, which many programs take for all. See journal/design/stopping-outside-transfers.md.
+var ErrInTransfer = busy("a thread waits in a blocking write or receive")
 
 const (
-	redZoneBytes     = 128
-	maxTransferBytes = 1<<31 - pageBytes // MAX_RW_COUNT
-	iovecBytes       = 16
-	mmsghdrBytes     = 64
-	maxPiecesInCall  = 1024 // UIO_MAXIOV, which also bounds messages
-	// plainFlags mean the same for the rest of a transfer as for all of it.
-	plainFlags = unix.MSG_NOSIGNAL | unix.MSG_MORE | unix.MSG_EOR | unix.MSG_DONTROUTE | unix.MSG_WAITALL | unix.MSG_CMSG_CLOEXEC
+	// transferPatience is how long a freeze waits for transfers to end.
+	transferPatience = 200 * time.Millisecond
+	// Writes of up to these sizes are whole or nothing: PIPE_BUF, and one piece under the least send buffer.
+	atomicPipeBytes, atomicUnixBytes = 4096, 2048
 )
 
-// transferFrame lies on the stack of a thread that is in the finisher, which knows its layout. Images hold both, so they only change together.
-type transferFrame struct {
-	Moved uint64
-	// If the first call moves exactly FirstBytes, a second follows, for the later pieces of a vector.
-	FirstBytes, Second, SecondRsi, SecondRdx uint64
-	// The program's own call.
-	Number, Rsi, Rdx, R10, R8, R9, Rsp, Rip uint64
-	Header                                  messageHeader // for the second call
+// blockedCall is the system call in which a thread sleeps.
+type blockedCall struct {
+	tid    int
+	number int64 // negative for none, as in a page fault
+	args   [4]uint64
 }
 
-// messageHeader is a struct msghdr in another process.
-type messageHeader struct{ _, _, Pieces, Count, Control, _, _ uint64 }
+// runnable is all that /proc/TID/syscall says of a thread that runs or waits for a processor.
+const runnable = "running\n"
 
-// finishTransfer undoes what a stop does to a blocking transfer that is under way: the kernel ends it with a
-// short count. The thread is left about to move the rest in the finisher, which a thaw and an image both keep.
-// If that cannot be set up, as in a process that is being killed, the short count stands.
-func (s *stopper) finishTransfer(t *tracee) {
-	call, moved := t.regs, t.regs.Rax
-	if int64(moved) <= 0 || !isTransfer(&call) {
-		return
-	} else if moved == call.Orig_rax && t.isAtSystemCall() { // not a count: the kernel has begun to repeat the call
-		return
-	}
-	var frame transferFrame
-	if t.hasFinisherAt(call.Rip - syscallBytes) { // for an earlier stop
-		if copyMemory(unix.ProcessVMReadv, t.tid, call.Rsp, bytesOf(&frame)) != nil {
-			return
-		}
-		moved += frame.Moved
-		call.Orig_rax, call.Rsi, call.Rdx, call.R10, call.R8, call.R9 = frame.Number, frame.Rsi, frame.Rdx, frame.R10, frame.R8, frame.R9
-		call.Rsp, call.Rip = frame.Rsp, frame.Rip
-	}
-	frame = transferFrame{
-		Moved: moved, Number: call.Orig_rax, Rsi: call.Rsi, Rdx: call.Rdx, R10: call.R10, R8: call.R8, R9: call.R9, Rsp: call.Rsp, Rip: call.Rip,
-	}
-	if !t.waitsForAll(&call) {
-		return
-	} else if flagsOf(&call)&unix.MSG_PEEK != 0 { // it has taken nothing
-		t.regs.Rax = negated(restartIfUnhandled)
-		return
-	}
-	call.Rsp -= redZoneBytes + uint64(len(bytesOf(&frame)))
-	if !t.planRest(&call, &frame) {
-		return
-	}
-	address, err := s.findFinisher(t)
-	if err != nil {
-		return
-	}
-	// The first way waits for the pager, and the second makes a stack grow.
-	if copyMemory(unix.ProcessVMWritev, t.tid, call.Rsp, bytesOf(&frame)) != nil {
-		if _, err := unix.PtracePokeData(t.tid, uintptr(call.Rsp), bytesOf(&frame)); err != nil {
-			return
-		}
-	}
-	call.Rip, call.Rax = address+syscallBytes, negated(restartIfUnhandled)
-	t.regs = call
+// parseCall takes the text of that file.
+func parseCall(tid int, text string) blockedCall {
+	call := blockedCall{tid: tid, number: -1}
+	_, _ = fmt.Sscan(text, &call.number, &call.args[0], &call.args[1], &call.args[2], &call.args[3])
+	return call
 }
 
-func isTransfer(call *unix.PtraceRegs) bool {
-	switch call.Orig_rax {
-	case unix.SYS_WRITE, unix.SYS_WRITEV, unix.SYS_SENDTO, unix.SYS_SENDMSG, unix.SYS_SENDMMSG, unix.SYS_SENDFILE:
-		return true
+// isTransfer reports whether a stop could cut the call short. Nothing tells how much it has moved so far.
+func (c blockedCall) isTransfer() bool {
+	link := proc.Path(c.tid, "fd/"+strconv.Itoa(int(int32(c.args[0]))))
+	switch c.number {
+	case unix.SYS_WRITE, unix.SYS_SENDTO:
+		return isStream(link) && (c.args[2] > atomicUnixBytes || protocolOf(link) != "UNIX-STREAM") || c.args[2] > atomicPipeBytes && typeOf(link) == unix.S_IFIFO
+	case unix.SYS_WRITEV, unix.SYS_PWRITEV2:
+		return isStream(link) || typeOf(link) == unix.S_IFIFO
+	case unix.SYS_SENDMSG, unix.SYS_SENDFILE:
+		return isStream(link)
+	case unix.SYS_RECVFROM:
+		return c.args[3]&unix.MSG_WAITALL != 0 && c.args[2] > 1 && isStream(link)
+	case unix.SYS_RECVMSG:
+		return c.args[2]&unix.MSG_WAITALL != 0 && isStream(link)
+	case unix.SYS_RECVMMSG:
+		return c.args[3]&unix.MSG_WAITFORONE == 0 || c.args[3]&unix.MSG_WAITALL != 0
 	}
-	return isReceive(call) && flagsOf(call)&unix.MSG_WAITALL != 0
+	return c.number == unix.SYS_SENDMMSG || c.number == unix.SYS_GETRANDOM
 }
 
-func isReceive(call *unix.PtraceRegs) bool {
-	return call.Orig_rax == unix.SYS_RECVFROM || call.Orig_rax == unix.SYS_RECVMSG
+// typeOf takes a descriptor's link in /proc. It asks no FUSE server, which the node itself may be.
+func typeOf(link string) uint16 {
+	var stat unix.Statx_t
+	_ = unix.Statx(unix.AT_FDCWD, link, unix.AT_STATX_DONT_SYNC, unix.STATX_TYPE, &stat) // none if it is closed
+	return stat.Mode & unix.S_IFMT
 }
 
-func flagsOf(call *unix.PtraceRegs) uint32 {
-	switch call.Orig_rax {
-	case unix.SYS_SENDTO, unix.SYS_SENDMMSG, unix.SYS_RECVFROM:
-		return uint32(call.R10)
-	case unix.SYS_SENDMSG, unix.SYS_RECVMSG:
-		return uint32(call.Rdx)
-	}
-	return 0
-}
-
-// waitsForAll reports whether the call, left alone, would have gone on until it had moved everything or failed.
-func (t *tracee) waitsForAll(call *unix.PtraceRegs) bool {
-	fd := int(int32(call.Rdi))
-	info, err := proc.FDInfo(t.tid, fd)
-	if err != nil || info.Number("flags", 8)&unix.O_NONBLOCK != 0 || flagsOf(call)&^(plainFlags|unix.MSG_PEEK) != 0 {
-		return false
-	}
-	link := proc.Path(t.tid, "fd/"+strconv.Itoa(fd))
-	name, _ := os.Readlink(link)
-	if strings.HasPrefix(name, "socket:") {
-		return isStream(link) != (call.Orig_rax == unix.SYS_SENDMMSG) // on a stream its last message may be cut
-	}
-	// A path may be a named pipe's. A file that has taken less than all takes no more.
-	return call.Orig_rax != unix.SYS_SENDFILE && (strings.HasPrefix(name, "pipe:") || strings.HasPrefix(name, "/"))
-}
-
-// isStream takes a socket's link in /proc.
+// isStream is also true of a descriptor that was closed under the call, whose file could be anything.
 func isStream(link string) bool {
-	return slices.Contains([]string{"TCP", "TCPv6", "UNIX-STREAM"}, protocolOf(link))
+	kind := typeOf(link)
+	return kind == 0 && unix.Faccessat(unix.AT_FDCWD, link, unix.F_OK, unix.AT_SYMLINK_NOFOLLOW) != nil ||
+		kind == unix.S_IFSOCK && slices.Contains([]string{"TCP", "TCPv6", "UNIX-STREAM"}, protocolOf(link))
 }
 
 func protocolOf(link string) string {
@@ -129,57 +83,41 @@ func protocolOf(link string) string {
 	return unix.ByteSliceToString(name)
 }
 
-// planRest changes the call, whose stack pointer is at the frame, into the first of those that move the rest. It reports whether there is any.
-func (t *tracee) planRest(call *unix.PtraceRegs, frame *transferFrame) bool {
-	flags, moved := uint64(flagsOf(call)), frame.Moved
-	if moved >= maxTransferBytes {
-		return false
-	}
-	switch call.Orig_rax {
-	case unix.SYS_SENDFILE: // the kernel has moved the offset
-		call.R10 -= moved
-		return moved < frame.R10
-	case unix.SYS_SENDMMSG: // it counts messages
-		count := min(uint64(uint32(frame.Rdx)), maxPiecesInCall)
-		call.Rsi, call.Rdx = call.Rsi+moved*mmsghdrBytes, count-moved
-		return moved < count
-	case unix.SYS_WRITEV:
-		call.Orig_rax = unix.SYS_WRITE
-		later, found := t.planPiece(call, frame, messageHeader{Pieces: call.Rsi, Count: uint64(uint32(call.Rdx))})
-		frame.SecondRsi, frame.SecondRdx = later.Pieces, later.Count
-		return found
-	case unix.SYS_SENDMSG, unix.SYS_RECVMSG:
-		var header messageHeader
-		// Control messages are sent with the first byte, but may arrive with any.
-		if copyMemory(unix.ProcessVMReadv, t.tid, call.Rsi, bytesOf(&header)) != nil || isReceive(call) && header.Control != 0 {
-			return false
-		}
-		call.Orig_rax = map[uint64]uint64{unix.SYS_SENDMSG: unix.SYS_SENDTO, unix.SYS_RECVMSG: unix.SYS_RECVFROM}[call.Orig_rax]
-		call.R10, call.R8, call.R9 = flags, 0, 0
-		later, found := t.planPiece(call, frame, header)
-		frame.Header, frame.SecondRdx = later, flags
-		frame.SecondRsi = call.Rsp + uint64(len(bytesOf(frame))-len(bytesOf(&later)))
-		return found
-	}
-	call.Rsi, call.Rdx, call.R8, call.R9 = call.Rsi+moved, call.Rdx-moved, 0, 0
-	return moved < frame.Rdx
+// Frames of a kernel stack.
+var (
+	leavingFrame  = regexp.MustCompile(`exit_to_user_mode|arch_do_signal`)
+	callFrame     = regexp.MustCompile(` (__x64_|__do_|__se_|__|k|do_)sys_`)
+	transferFrame = regexp.MustCompile(`sys_(p?write|p?read(v|64|\+)|send|recv|getrandom)`) // reads of /dev/urandom stop at a signal too
+)
+
+// mayBeInTransfer judges a runnable thread by its kernel stack. A call that the stack does not name yet may be one,
+// and a thread that is on a processor shows no stack.
+func mayBeInTransfer(stack string) bool {
+	inCall := strings.Contains(stack, "entry_SYSCALL") && !leavingFrame.MatchString(stack)
+	return stack == "" || inCall && (!callFrame.MatchString(stack) || transferFrame.MatchString(stack))
 }
 
-// planPiece points the call at the rest of the piece in which a vector was cut, and returns the pieces after it.
-func (t *tracee) planPiece(call *unix.PtraceRegs, frame *transferFrame, vector messageHeader) (later messageHeader, found bool) {
-	for i, skipped := uint64(0), frame.Moved; i < min(vector.Count, maxPiecesInCall); i++ {
-		var piece struct{ start, bytes uint64 }
-		if copyMemory(unix.ProcessVMReadv, t.tid, vector.Pieces+i*iovecBytes, bytesOf(&piece)) != nil {
-			break
-		} else if skipped >= piece.bytes {
-			skipped -= piece.bytes
-			continue
+// WaitsInTransfer reports whether a thread under the stub sleeps in a call that keeps the tree from being frozen.
+func WaitsInTransfer(init *stub.Init) bool { return sleepsIn(init, blockedCall.isTransfer) }
+
+func sleepsIn(init *stub.Init, matches func(blockedCall) bool) bool {
+	return slices.ContainsFunc(descendantsOf(init.PID()), func(pid int) bool {
+		tids, _ := proc.List(pid, "task") // none if it is gone
+		return slices.ContainsFunc(tids, func(tid int) bool {
+			text, _ := proc.Read(tid, "syscall")
+			return matches(parseCall(tid, text))
+		})
+	})
+}
+
+// awaitCalls fails with refusal if threads still sleep in such calls at the deadline. It disturbs none.
+func awaitCalls(ctx context.Context, init *stub.Init, matches func(blockedCall) bool, deadline time.Time, refusal error) error {
+	ctx, cancel := context.WithDeadlineCause(ctx, deadline, refusal)
+	defer cancel()
+	for pause := newBackoff(ctx, init); sleepsIn(init, matches); {
+		if err := pause.wait(); err != nil {
+			return err
 		}
-		call.Rsi, call.Rdx = piece.start+skipped, piece.bytes-skipped
-		if later.Pieces, later.Count = vector.Pieces+(i+1)*iovecBytes, vector.Count-i-1; later.Count > 0 {
-			frame.FirstBytes, frame.Second = call.Rdx, frame.Number
-		}
-		return later, true
 	}
-	return later, false
+	return nil
 }

@@ -26,12 +26,8 @@ func TestAProgramSeesWhatItsWakefulTwinSees(t *testing.T) {
 		"node":             {[]string{"/usr/bin/env", "node", "-e", source("watcher.js")}, steps(6)},
 		"shell":            {[]string{"/bin/bash", "-c", source("pipeline.sh")}, steps(6)},
 		"one-shot timers":  {[]string{calls, "one_shots"}, steps(5)},
-		"sendmmsg":         {[]string{calls, "packets"}, steps(7)},
 		"stopped timers":   {[]string{calls, "stopped_timers"}, steps(2)},
 		"inheriting mutex": {[]string{calls, "inheriting_mutex"}, append(steps(4), "unlock")},
-	}
-	for _, call := range []string{"write", "writev", "send", "sendmsg", "sendfile", "recv", "recvmsg"} {
-		programs[call] = program{[]string{calls, "transfer", call}, steps(7)}
 	}
 	for name, p := range programs {
 		t.Run(name, func(t *testing.T) {

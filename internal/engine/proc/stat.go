@@ -20,6 +20,7 @@ const (
 	StatEndCode          = 27
 	StatStartStack       = 28
 	StatExitSignal       = 38
+	StatProcessor        = 39
 	StatStartData        = 45
 	StatEndData          = 46
 	StatStartBreak       = 47
@@ -47,6 +48,15 @@ func ParseStat(text string) (name string, fields []uint64, err error) {
 // Stat reads and parses a process's stat file.
 func Stat(pid int) (name string, fields []uint64, err error) {
 	text, err := Read(pid, "stat")
+	if err != nil {
+		return "", nil, err
+	}
+	return ParseStat(text)
+}
+
+// ThreadStat is Stat for one thread, which spares the kernel a sum over all of them.
+func ThreadStat(tid int) (name string, fields []uint64, err error) {
+	text, err := Read(tid, "task/"+strconv.Itoa(tid)+"/stat")
 	if err != nil {
 		return "", nil, err
 	}

@@ -117,7 +117,7 @@ sigreturn:
 	MOVL $15, AX
 	SYSCALL
 
-	// The end mark that CodeAt looks for.
+	// The end mark that codeAt looks for.
 	QUAD $0x0b0f0b0f0b0f0b0f
 
 // func runnerAddress() *byte

@@ -4,6 +4,7 @@ package capturetest
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"strconv"
@@ -138,6 +139,9 @@ func (p *Part) Freeze() *capture.Frozen {
 		freeze = func(ctx context.Context) (*capture.Frozen, error) { return capture.Freeze(ctx, p.Init, p.Pager) }
 	}
 	frozen, err := freeze(p.t.Context())
+	for began := time.Now(); errors.Is(err, capture.ErrInTransfer) && time.Since(began) < answerTimeout; { // as a node does
+		frozen, err = freeze(p.t.Context())
+	}
 	require.NoError(p.t, err)
 	return frozen
 }

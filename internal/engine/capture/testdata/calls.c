@@ -12,6 +12,7 @@
 #include <string.h>
 #include <sys/epoll.h>
 #include <sys/mman.h>
+#include <sys/random.h>
 #include <sys/sendfile.h>
 #include <sys/socket.h>
 #include <sys/time.h>
@@ -101,10 +102,15 @@ static void *move_all(void *unused) {
     char *data = strncmp(kind, "recv", 4) ? source : target;
     struct iovec pieces[] = {{data, 7}, {data + 7, 0}, {data + 7, 1200000 - 7}, {data + 1200000, ALL_BYTES - 1200001}, {data + ALL_BYTES - 1, 1}};
     struct msghdr message = {.msg_iov = pieces, .msg_iovlen = 5};
+    char control[64];
+    struct mmsghdr batch = {message};
+    if (IS("recvmsg")) message.msg_control = control, message.msg_controllen = 64;
     int file = memfd_create("source", 0);
     MUST(pwrite(file, source, ALL_BYTES, 0));
-    long moved = IS("write") ? write(ends[1], data, ALL_BYTES) : IS("writev") ? writev(ends[1], pieces, 5)
+    long moved = IS("write") || IS("write-closed") ? write(ends[1], data, ALL_BYTES) : IS("writev") ? writev(ends[1], pieces, 5)
                : IS("send") ? send(ends[1], data, ALL_BYTES, MSG_NOSIGNAL) : IS("sendmsg") ? sendmsg(ends[1], &message, 0)
+               : IS("sendmmsg") ? (sendmmsg(ends[1], &batch, 1, 0), batch.msg_len)
+               : IS("recvmmsg") ? (recvmmsg(ends[1], &batch, 1, MSG_WAITALL, NULL), batch.msg_len)
                : IS("sendfile") ? sendfile(ends[1], file, NULL, ALL_BYTES)
                : IS("recv") ? recv(ends[1], data, ALL_BYTES, MSG_WAITALL) : recvmsg(ends[1], &message, MSG_WAITALL);
     return close(ends[1]), (void *)moved;
@@ -116,6 +122,7 @@ static void transfer(void) {
     for (int i = 0; i < ALL_BYTES; i++) source[i] = random();
     MUST(strncmp(kind, "write", 5) ? socketpair(AF_UNIX, SOCK_STREAM, 0, ends) : pipe(ends));
     pthread_t mover = start(move_all);
+    if (IS("write-closed")) poll(&(struct pollfd){ends[0], POLLIN}, 1, -1), close(ends[1]);
     ready();
     for (long done = 0, n = 1; done < ALL_BYTES && next_line();) {
         for (long end = done + PART_BYTES; done < end && n > 0; done += n)
@@ -150,6 +157,30 @@ static void packets(void) {
         for (int i = 0; i < PACKETS / PARTS; i++) printf("%ld ", read(ends[0], target, ALL_BYTES));
     pthread_join(sender, &sent);
     while (next_line()) printf("%ld\n", (long)sent);
+}
+
+/* A thread keeps making a call that a stop could cut short, or forks children that stay while they lack a processor. */
+
+static _Atomic int wrong, all, child;
+static void *drain(void *unused) { for (;;) MUST(read(ends[0], target, 16384)); }
+
+static int processors(int pid) {
+    cpu_set_t set;
+    return sched_getaffinity(pid, sizeof set, &set) ? all : CPU_COUNT(&set);
+}
+
+static void *repeat_call(void *unused) {
+    enum { BYTES = 128 << 10 };
+    all = processors(0);
+    for (ready();; usleep(200))
+        if (!IS("fork")) wrong += (IS("write") ? write(ends[1], source, BYTES) : getrandom(source, BYTES, 0)) != BYTES;
+        else if ((child = fork())) wait(NULL);
+        else for (;; usleep(1000)) if (processors(0) == all) _exit(0);
+}
+
+static void restless(void) {
+    MUST(pipe(ends));
+    for (start(drain), start(repeat_call); next_line();) usleep(random() % 400), printf("%d wrong\n", wrong + (processors(child) != all));
 }
 
 /* Threads read the clock without pause. */
@@ -260,6 +291,6 @@ int main(int argc, char **argv) {
 #define MODE(name) if (strcmp(argv[1], #name) == 0) name()
     kind = argv[argc - 1];
     setlinebuf(stdout);
-    MODE(interrupted); MODE(transfer); MODE(clock_readers); MODE(one_shots); MODE(periodic);
+    MODE(interrupted); MODE(transfer); MODE(restless); MODE(clock_readers); MODE(one_shots); MODE(periodic);
     MODE(stopped_timers); MODE(inheriting_mutex); MODE(connecting); MODE(packets); MODE(masked); MODE(cancelled);
 }

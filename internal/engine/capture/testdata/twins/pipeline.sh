@@ -1,6 +1,6 @@
 #!/bin/bash
-# Reads on from a pipeline that is blocked at every stage, and signals a job that waits for it.
-exec 3< <(seq 999999999 | tr 0-9 a-j | cat)
+# Reads on from a pipeline that is blocked at every stage in an atomic write, and signals a job that waits for it.
+exec 3< <(stdbuf -o4096 seq -f %.0f 999999999 | dd bs=4096 conv=swab | dd bs=4096)
 mkfifo /tmp/replies
 exec 4<>/tmp/replies
 (

@@ -13,7 +13,7 @@ const seen = [];
 const watcher = fs.watch("/tmp/watched", (change, name) => seen.push(`${change} ${name}`));
 const fd = fs.openSync("/tmp/control", fs.constants.O_RDONLY | fs.constants.O_NONBLOCK);
 new net.Socket({ fd, writable: false }).on("end", () => seen.push("hang-up")).resume();
-const counter = spawn("seq", ["999999999"]);
+const counter = spawn("stdbuf", ["-o2048", "seq", "-f%.0f", "999999999"]);
 setTimeout(() => seen.push("timeout"), 1e9);
 
 async function main() {

@@ -28,7 +28,7 @@ signal.alarm(100_000)
 
 def feed() -> None:
     while True:
-        sent.put(os.write(near.fileno(), random.randbytes(1 << 20)))
+        sent.put(sum(os.write(near.fileno(), random.randbytes(2048)) for _ in range(512)))
 
 
 threading.Thread(target=feed, daemon=True).start()

@@ -1,0 +1,112 @@
+package capture
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"tidewell/internal/engine/proc"
+	"tidewell/internal/engine/urgent"
+)
+
+// peerPatience is how long a transfer may take while other threads are stopped. One of them may be its peer.
+const peerPatience = 5 * time.Millisecond
+
+// interruptOutsideTransfer seizes a thread and asks it to stop, at a moment when that cuts nothing short.
+// After ErrInTransfer the thread may be seized, until the tracing thread ends.
+func (s *stopper) interruptOutsideTransfer(ctx context.Context, tid int) error {
+	l := &s.look
+	l.tid, l.seized = tid, false
+	for pause := newBackoff(ctx, s.init); ; {
+		if err := onProcessorOf(tid, l.interrupt); !errors.Is(err, ErrInTransfer) || pause.slept > peerPatience {
+			return err
+		} else if err := pause.wait(); err != nil {
+			return err
+		}
+	}
+}
+
+// onProcessorOf displaces a thread from its processor, as a real-time one, and tells do which that is.
+func onProcessorOf(tid int, do func(here *unix.CPUSet) error) error {
+	var usual, here unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &usual); err != nil {
+		return err
+	}
+	realTime, _ := urgent.Begin() // without it a hold can break, which the count of switches all but always shows
+	defer realTime.End()
+	defer func() { _ = unix.SchedSetaffinity(0, &usual) }()
+	for range 4 { // displaced, it may go elsewhere
+		_, stat, err := proc.ThreadStat(tid)
+		if err != nil {
+			return err
+		} else if here.IsSet(int(stat[proc.StatProcessor])) {
+			break
+		}
+		for _, processor := range []int{int(stat[proc.StatProcessor]), ownProcessor()} { // the node may have lost the first
+			here.Zero()
+			here.Set(processor)
+			if unix.SchedSetaffinity(0, &here) == nil {
+				break
+			}
+		}
+	}
+	return do(&here)
+}
+
+// look is at a thread that is yet to be interrupted.
+type look struct {
+	tid         int
+	seized      bool
+	processors  unix.CPUSet // the thread's own
+	call, stack sight       // stack only if it is runnable
+	slips       []slip      // of all threads so far
+}
+
+// sight is an open file of the thread's in /proc.
+type sight struct {
+	fd     int
+	text   string // as it was judged
+	buffer [pageBytes]byte
+}
+
+func (s *sight) open(tid int, name string) (err error) {
+	if s.fd, err = unix.Open(proc.Path(tid, name), unix.O_RDONLY|unix.O_CLOEXEC, 0); err != nil {
+		return err
+	}
+	n, err := unix.Pread(s.fd, s.buffer[:], 0)
+	s.text = string(s.buffer[:max(n, 0)])
+	return err
+}
+
+func (s *sight) close() { _ = unix.Close(s.fd) }
+
+// interrupt judges the thread at leisure. Only the proof that it has not moved since needs it held.
+func (l *look) interrupt(here *unix.CPUSet) error {
+	defer l.call.close()
+	if err := cmp.Or(l.call.open(l.tid, "syscall"), unix.SchedGetaffinity(l.tid, &l.processors)); err != nil {
+		return err
+	} else if parseCall(l.tid, l.call.text).isTransfer() {
+		return ErrInTransfer
+	}
+	if l.call.text == runnable {
+		defer l.stack.close()
+		if l.stack.open(l.tid, "stack") != nil || mayBeInTransfer(l.stack.text) {
+			return ErrInTransfer
+		}
+	}
+	switches := countSwitches()
+	errno := l.interruptIfUnmoved(here)
+	if slip := (slip{*here, l.processors}); countSwitches() != switches && !slices.Contains(l.slips, slip) {
+		l.slips = append(l.slips, slip)
+	}
+	if errno == unix.EAGAIN {
+		return ErrInTransfer
+	} else if errno != 0 {
+		return errno
+	}
+	return nil
+}

@@ -1,0 +1,80 @@
+package capture_test
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/engine/capture"
+	"tidewell/internal/engine/capture/capturetest"
+)
+
+func requireRefusal(t *testing.T, part *capturetest.Part) {
+	require.Eventually(t, func() bool { return capture.WaitsInTransfer(part.Init) }, patience, tick)
+	_, err := capture.Freeze(t.Context(), part.Init, part.Pager)
+	require.ErrorIs(t, err, capture.ErrInTransfer)
+}
+
+func TestNoThreadIsStoppedInsideATransfer(t *testing.T) {
+	t.Parallel()
+	program := compile(t, "calls")
+	for _, call := range []string{"write", "writev", "write-closed", "send", "sendmsg", "sendmmsg", "sendfile", "recv", "recvmsg", "recvmmsg"} {
+		t.Run(call, func(t *testing.T) {
+			t.Parallel()
+			part := bootReady(t, program, "transfer", call)
+			for i := range 6 {
+				if i%3 == 0 {
+					requireRefusal(t, part)
+				}
+				part.Ask("")
+			}
+			part.Cycle()
+			require.Equal(t, "moved 3000000, alike: 1", part.Ask(""))
+		})
+	}
+}
+
+func TestABatchOfPacketsIsSentWhole(t *testing.T) {
+	t.Parallel()
+	part := bootReady(t, compile(t, "calls"), "packets")
+	requireRefusal(t, part)
+	for range 6 {
+		part.Ask("")
+	}
+	require.Equal(t, "20119", part.Ask(""), "60 packets, of which the last has 20,059 bytes")
+}
+
+func TestACallThatMovesAllOrNothingIsNoObstacle(t *testing.T) {
+	t.Parallel()
+	part := bootReady(t, "/usr/bin/python3", "-uc", `
+import os, socket, threading
+pipe, packets = os.pipe(), [end.detach() for end in socket.socketpair(type=socket.SOCK_SEQPACKET)]
+for ends in pipe, packets: threading.Thread(target=lambda fd: [os.write(fd, bytes(4096)) for _ in range(500)], args=ends[1:]).start()
+input("ready\n")
+print([sum(len(os.read(ends[0], 4096)) for _ in range(500)) for ends in (pipe, packets)])
+input()`)
+	part.Cycle()
+	part.Cycle()
+	require.Equal(t, "[2048000, 2048000]", part.Ask(""))
+}
+
+func TestFreezesCutNoCallOfABusyProgramAndLeaveItsProcessors(t *testing.T) {
+	t.Parallel()
+	program := compile(t, "calls")
+	for _, kind := range []string{"write", "getrandom", "fork"} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			part := bootReady(t, program, "restless", kind)
+			for stops, tries := 0, 0; stops < 500; tries++ {
+				require.Less(t, tries, 1000)
+				if frozen, err := capture.Freeze(t.Context(), part.Init, nil); !errors.Is(err, capture.ErrInTransfer) {
+					require.NoError(t, err)
+					frozen.Thaw()
+					stops++
+				}
+				require.Equal(t, "0 wrong", part.Ask(""))
+			}
+		})
+	}
+}
