@@ -153,11 +153,12 @@ func (n *node) startStacks() (err error) {
 	n.bundles.Pace = n.pace
 	n.files = standby.NewFiles(n.ctx, peers, n.host.Kept(), n.logger)
 	copier := standby.New(standby.Options{
-		Peers: peers, Pace: n.pace, Logger: n.logger, ImageDir: n.host.ImageDir, Keep: n.keptImages,
+		Peers: peers, Pace: n.pace, Logger: n.logger, ImageDir: n.host.ImageDir, Takes: n.takesCopies, Needs: n.needs,
 		GetFiles: n.getFiles, Replicas: n.replicasOf,
 	})
 	machine := stack.Machine{Host: n.host, MountDir: filepath.Join(n.config.Dir, "mounts")}
 	machine.ClearMounts()
+	n.ledgers.LevelOf = n.cluster.Members.LevelOf
 	n.stacks = stack.New(stack.Options{
 		Peers: peers, Groups: n.cluster.Groups, Ledgers: &n.ledgers, Bundles: n.bundles, Standby: copier,
 		Runner: machine, DiskFree: n.cluster.DiskFree, Platform: n.cluster.Members.PlatformOf,
