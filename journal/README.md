@@ -41,6 +41,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Saving and waking processes | [outbound](design/outbound.md) | Outbound connections are steered to the node, so that they pass the gate. Stands: yes. |
 | Saving and waking processes | [sandbox](design/sandbox.md) | Sandboxes are made ahead of time. Stands: yes. |
 | Saving and waking processes | [services](design/services.md) | PostgreSQL keeps its defaults, new databases are copies, and work is watched from outside. Stands: yes. |
+| Saving and waking processes | [stopping-outside-transfers](design/stopping-outside-transfers.md) | A freeze looks at each thread while it cannot run, and waits if a stop would cut its call short. |
 | Saving and waking processes | [updates](design/updates.md) | Nodes keep the libraries that images map, and renew stacks in the background. Stands: yes. |
 | Speed under load | [cycle-overhead](design/cycle-overhead.md) | Cuts in what a wake and a sleep cost beside their pages. Stands: yes. |
 | Speed under load | [hello](design/hello.md) | Reading starts at the TLS hello. Stands: yes; no gain has been shown. |
@@ -89,14 +90,9 @@ A closed one needed no fix, or has none and is a stated limit.
 | [missing-row-in-fleet-run](bugs/open/missing-row-in-fleet-run.md) | A10 | In the run on 827 machines one stack lacked a seeded row, and three never answered after machines were destroyed. | open |
 | [unseen-rollback](bugs/open/unseen-rollback.md) | A10 | A node that is put back to a snapshot of its whole disk can lose acknowledged writes, if the only neighbour that knows better is down. | partly fixed |
 | [held-calls-interrupted](bugs/open/held-calls-interrupted.md) | B9 | After a wake, a signal can make a few rare memory calls, such as `mremap` with `MREMAP_DONTUNMAP`, fail with `EINTR`. | partly fixed |
-| [interrupted-calls](bugs/open/interrupted-calls.md) | B9 | A sleep or a survey makes an `epoll_wait` with a timeout fail with `EINTR`. | partly fixed |
-| [short-transfers](bugs/open/short-transfers.md) | B9 | A sleep can cut short a few rare blocking calls that are half-way: a `MSG_WAITALL` `recvmsg` that takes control messages, `recvmmsg`, and `sendmmsg` on a stream. | partly fixed |
 | [child-start-time](bugs/open/child-start-time.md) | B10 | After a wake, `/proc` shows new start times to an app that uses neither Java nor psutil, so code that knows a process by that time takes it for another. | partly fixed |
-| [finisher-stops-unwinding](bugs/open/finisher-stops-unwinding.md) | B10 | A thread that was half-way through a blocking write or receive at a sleep runs no C++ destructors if it is cancelled before that call ends. | open |
-| [finisher-takes-reset](bugs/open/finisher-takes-reset.md) | B10 | If a TCP peer resets a blocking transfer that was half-way at a sleep, the next read finds a clean end instead of the reset, and the next write raises `SIGPIPE`. | open |
 | [fork-splits-discard](bugs/open/fork-splits-discard.md) | B10 | After a wake, a child that is forked during another thread's `MADV_DONTNEED` of several mappings can find only some of them emptied. | open |
 | [mremap-after-wake](bugs/open/mremap-after-wake.md) | B10 | `mremap` fails with `EFAULT` on a range of which one part was mapped before a sleep and another after it. | partly fixed |
-| [pause-lifts-call-mask](bugs/open/pause-lifts-call-mask.md) | B10 | When the node pauses an app, a signal that only the mask of an `epoll_pwait`, `ppoll`, `pselect` or `sigsuspend` blocks runs its handler; and at a wake an ignored signal can end such an `epoll_pwait`. | open |
 | [shared-file-locks](bugs/open/shared-file-locks.md) | B14 | One app's lock on a shared read-only file blocks another app's. | open |
 | [first-node-loses-key](bugs/open/first-node-loses-key.md) | B | A node without `--join` that loses its disk and its key, and starts while no neighbour can reach it, answers 404 for every app until it is given the cluster's key. | partly fixed |
 | [image-files-hidden](bugs/open/image-files-hidden.md) | B | An image's files in `/tmp` are hidden from its app, as are those in `/data` if the app exists already, and `deploy` only says so. | partly fixed |
@@ -201,10 +197,15 @@ A closed one needed no fix, or has none and is a stated limit.
 | [data-listing-offsets](bugs/fixed/data-listing-offsets.md) | B9 | A walk of a folder in `/data` skipped or repeated names across a sleep. | fixed |
 | [fifo-hang-up](bugs/fixed/fifo-hang-up.md) | B9 | A named pipe that has had no writer yet reads end of file after a wake. | fixed |
 | [ignored-signal-interrupts](bugs/fixed/ignored-signal-interrupts.md) | B9 | A signal that an app ignores, such as `SIGCHLD`, could end its `epoll_wait` or cut its write short if it came around a sleep. | fixed |
+| [interrupted-calls](bugs/fixed/interrupted-calls.md) | B9 | A sleep or a survey makes an `epoll_wait` with a timeout fail with `EINTR`. | closed |
+| [short-transfers](bugs/fixed/short-transfers.md) | B9 | A sleep can cut short a few rare blocking calls that are half-way: a `MSG_WAITALL` `recvmsg` that takes control messages, `recvmmsg`, and `sendmmsg` on a stream. | fixed |
 | [tmp-listing-offsets](bugs/fixed/tmp-listing-offsets.md) | B9 | A listing of a folder in `/tmp` that is open across a sleep skips and repeats names. | fixed |
 | [clock-runs-back](bugs/fixed/clock-runs-back.md) | B10 | `CLOCK_MONOTONIC` can run backwards across a sleep. | fixed |
+| [finisher-stops-unwinding](bugs/fixed/finisher-stops-unwinding.md) | B10 | A thread that was half-way through a blocking write or receive at a sleep runs no C++ destructors if it is cancelled before that call ends. | fixed |
+| [finisher-takes-reset](bugs/fixed/finisher-takes-reset.md) | B10 | If a TCP peer resets a blocking transfer that was half-way at a sleep, the next read finds a clean end instead of the reset, and the next write raises `SIGPIPE`. | fixed |
 | [memfd-seals](bugs/fixed/memfd-seals.md) | B10 | A memfd made with `MFD_NOEXEC_SEAL` is read-only after a wake. | fixed |
 | [node-clock-fix-dropped](bugs/fixed/node-clock-fix-dropped.md) | B10 | A `Procfile` line that contains `-permission` makes Node's `performance` clock fall behind at every sleep. | fixed |
+| [pause-lifts-call-mask](bugs/fixed/pause-lifts-call-mask.md) | B10 | When the node pauses an app, a signal that only the mask of an `epoll_pwait`, `ppoll`, `pselect` or `sigsuspend` blocks runs its handler; and at a wake an ignored signal can end such an `epoll_pwait`. | closed |
 | [pi-mutex-aborts](bugs/fixed/pi-mutex-aborts.md) | B10 | An app with a thread that waits for a priority-inheriting mutex aborts at its wake. | fixed |
 | [signal-at-wake](bugs/fixed/signal-at-wake.md) | B10 | A signal that arrives as an app wakes does not end the `pause()` that it waits in. | fixed |
 | [small-state-lost](bugs/fixed/small-state-lost.md) | B10 | A sleep loses some rarely used state of locks, pipes, sockets, timers and System V objects. | fixed |

@@ -2,7 +2,7 @@
 
 Status: fixed. Rank B5.
 
-Found by the engine's fixer, a model, when the twin test failed once on a busy machine. It came with [a fix](../open/interrupted-calls.md), and is not in `5369cf9`.
+Found by the engine's fixer, a model, when the twin test failed once on a busy machine. It came with [a fix](../fixed/interrupted-calls.md), and is not in `5369cf9`.
 
 **How it showed.** The reader of a pipe got 2,999,999 bytes of 3,000,000.
 

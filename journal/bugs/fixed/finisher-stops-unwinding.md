@@ -1,9 +1,9 @@
 # A thread that was half-way through a blocking write or receive at a sleep runs no C++ destructors if it is cancelled before that call ends.
 
-Status: open. Rank B10.
+Status: fixed. Rank B10.
 
-**Found by** a developer, a model, who looked for more of what a tester had found in [an attempt at another bug](../open/pause-lifts-call-mask.md).
-It came with [our fix for short transfers](../open/interrupted-calls.md): `69705a9` has it, and `5369cf9` does not.
+**Found by** a developer, a model, who looked for more of what a tester had found in [an attempt at another bug](../fixed/pause-lifts-call-mask.md).
+It came with [our fix for short transfers](../fixed/interrupted-calls.md): `69705a9` has it, and `5369cf9` does not.
 
 **How it shows.** A thread holds a lock that unwinding would release, and waits in a `write` that has filled its pipe. After a sleep, `pthread_cancel` ends it and the lock stays held.
 By reading, `pthread_exit` from a handler does the same, and an exception from a handler aborts the program. A survey does not cause it, as it waits for such a transfer.
@@ -20,6 +20,8 @@ By reading, `pthread_exit` from a handler does the same, and an exception from a
 | Block signals in the page | A cancellation would wait for a transfer that may never end |
 | Wait with signals blocked, watch a `signalfd`, and return the count before a handler runs | It might work. It takes one of the program's descriptors, and needs a form of each transfer that does not block |
 
-**Why the finisher stays.** Without it every such transfer comes back short, and a program that trusts a blocking `write` drops the rest. This bug needs the same transfer, and then a cancellation within it.
+**Why the finisher stayed at first.** Without it every such transfer comes back short, and a program that trusts a blocking `write` drops the rest. This bug needs the same transfer, and then a cancellation within it.
 
-**Test.** `images/cancel_skips_cleanup.py` in `test/known` is expected to fail.
+**Fix.** The finisher is deleted, and [no thread is stopped inside a transfer](../../design/stopping-outside-transfers.md).
+
+**Tests.** `TestNoThreadIsStoppedInsideATransfer`.

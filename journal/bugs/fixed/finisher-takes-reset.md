@@ -1,8 +1,8 @@
 # If a TCP peer resets a blocking transfer that was half-way at a sleep, the next read finds a clean end instead of the reset, and the next write raises `SIGPIPE`.
 
-Status: open. Rank B10.
+Status: fixed. Rank B10.
 
-**Found by** a tester of the engine's fixes, a model. It came with [our fix for short transfers](../open/interrupted-calls.md): `69705a9` has it, and `5369cf9` does not.
+**Found by** a tester of the engine's fixes, a model. It came with [our fix for short transfers](../fixed/interrupted-calls.md): `69705a9` has it, and `5369cf9` does not.
 
 **How it shows.** A `recv` with `MSG_WAITALL` has 5 of 10 bytes at the sleep, and after the wake its peer resets. It rightly returns 5, but the next call returns 0, not `ECONNRESET`.
 A sender's next `write` gets `EPIPE` in place of `ECONNRESET`, and `SIGPIPE` kills a program that has left that signal alone, as writing to a peer that has closed would. A sleep that is called off does the same. Every count is true.
@@ -21,6 +21,8 @@ If a byte moves between the wake and the reset, the error stays.
 `fdd74ff` waited in `ppoll`, and compared the socket's ports afterwards. It kept the reset. But a tester, a model, had an app shut down and close such connections and accept new ones: 13 of 20 readers hung for good, on the reused numbers.
 A `sendall` whose socket another thread closed sent 208,330 of 8,000,000 bytes, and its peer saw a clean end. Both are worse than the bug.
 
-**Why the finisher stays.** Without it every such transfer comes back short, reset or not.
+**Why the finisher stayed at first.** Without it every such transfer comes back short, reset or not.
 
-**Test.** `images/reset_reads_as_end.py` in `test/known` is expected to fail.
+**Fix.** The finisher is deleted, and [no thread is stopped inside a transfer](../../design/stopping-outside-transfers.md).
+
+**Tests.** `TestNoThreadIsStoppedInsideATransfer`.

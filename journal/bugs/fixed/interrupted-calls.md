@@ -1,6 +1,6 @@
 # A sleep or a survey makes an `epoll_wait` with a timeout fail with `EINTR`.
 
-Status: partly fixed. Rank B9.
+Status: closed. Rank B9.
 
 Noted by the developers, and reproduced at `5369cf9` by the tester of process images; all are models. It is known bug 13.
 
@@ -10,9 +10,9 @@ Noted by the developers, and reproduced at `5369cf9` by the tester of process im
 
 **Fix, for transfers.** A thread that a stop has cut short in `write`, `writev`, `send`, `sendmsg`, `sendfile` or a `MSG_WAITALL` read is sent through a few instructions that move the rest,
 and return the whole count (`engine/capture/transfer.go`). They are the process's own memory, and their state is on the thread's stack, so thaws, images and earlier releases all keep them.
-`connect` and `io_getevents` are repeated like other calls. The cost is one page in a process that has needed it. The fix brought two rarer bugs: [lost destructors](../open/finisher-stops-unwinding.md) and [a lost reset](../open/finisher-takes-reset.md).
+`connect` and `io_getevents` are repeated like other calls. The cost is one page in a process that has needed it. The fix brought two rarer bugs: [lost destructors](../fixed/finisher-stops-unwinding.md) and [a lost reset](../fixed/finisher-takes-reset.md).
 
-**Still open.** `epoll_wait` with a timeout fails with `EINTR`, as it does after any stop, and so does a relative `FUTEX_WAIT`. The kernel does not tell the time left. [A few rare transfers](../open/short-transfers.md) can still come back short.
+**What that left.** `epoll_wait` with a timeout fails with `EINTR`, as it does after any stop, and so does a relative `FUTEX_WAIT`. The kernel does not tell the time left. [A few rare transfers](../fixed/short-transfers.md) can still come back short.
 
 | Attempt | Result |
 |---|---|
@@ -23,4 +23,7 @@ and return the whole count (`engine/capture/transfer.go`). They are the process'
 | Compare `/proc/timer_list` before and after the stop | Considered, not built. Other timers go meanwhile, and it would send every event loop through the finisher |
 | Refuse the sleep | Every Node app with a timer would boot at each wake |
 
-**Test.** `TestAProgramSeesWhatItsWakefulTwinSees`, with a case for each call. The find was `known13_short_write`. `images/timed_epoll_interrupted.py` in `test/known` is expected to fail.
+**Closed.** Transfers are [no longer stopped](../../design/stopping-outside-transfers.md), and the finisher is gone. `epoll_wait` gives the same `EINTR` after `SIGSTOP` and `SIGCONT`, as signal(7) says.
+A relative `FUTEX_WAIT` goes on after those, but futex(2) lets any wait end early, and so its callers check again.
+
+**Test.** `TestAWaitEndsAsItDoesAfterSIGSTOPAndSIGCONT`, against a twin that is never traced.

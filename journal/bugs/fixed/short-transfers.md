@@ -1,8 +1,8 @@
 # A sleep can cut short a few rare blocking calls that are half-way: a `MSG_WAITALL` `recvmsg` that takes control messages, `recvmmsg`, and `sendmmsg` on a stream.
 
-Status: partly fixed. Rank B9.
+Status: fixed. Rank B9.
 
-Noted by the developers, who are models, when they [finished the common transfers](../open/interrupted-calls.md).
+Noted by the developers, who are models, when they [finished the common transfers](../fixed/interrupted-calls.md).
 
 **How it showed.** A `recvmsg` that waited for 10 bytes returned 5. A `sendmmsg` of 60 packets returned when its socket was full. No byte is lost, and the count is true. The other two are from reading.
 
@@ -11,7 +11,7 @@ Noted by the developers, who are models, when they [finished the common transfer
 **Fix, for `sendmmsg` on sockets that keep messages whole.** The finisher sends the rest, and counts messages where it otherwise counts bytes. It could harm a call that had ended by an error just
 as it was stopped: that message is tried once more, and the count is still true.
 
-**Still open.** By the time of the stop the kernel has overwritten the size of the control buffer, and going on without one would drop descriptors. On a stream, the last message's count would have to be added up
+**What that left.** By the time of the stop the kernel has overwritten the size of the control buffer, and going on without one would drop descriptors. On a stream, the last message's count would have to be added up
 in the program's memory. `recvmmsg` leaves its interruption on the socket as an error. A transfer in a process with a seccomp filter of its own is not finished either, as the filter may forbid the finisher's page.
 A save cannot see beforehand whether such a call has moved anything, so refusing would make every app that idles in one boot.
 
@@ -24,9 +24,11 @@ A tester, a model, then showed that it was worse than a short count:
 | A handler with `SA_RESTART` runs in a `recvmmsg` that has a packet | The call waits on | It has returned the packet |
 | That call's time is up, and a second packet comes | It waits on | It has returned the first |
 | An ICMP error comes | Nobody hears of it | The next call fails with it |
-| A TCP peer resets | [The reset reads as a clean end](../open/finisher-takes-reset.md) | The next call fails with it |
+| A TCP peer resets | [The reset reads as a clean end](../fixed/finisher-takes-reset.md) | The next call fails with it |
 
 A busy stream still gave short messages in the middle of a batch, about 200 in 150 sleeps against 693 without it.
-A thread in those calls also [could not be unwound](../open/finisher-stops-unwinding.md). A short count is true and loses nothing, so we took the whole change out.
+A thread in those calls also [could not be unwound](../fixed/finisher-stops-unwinding.md). A short count is true and loses nothing, so we took the whole change out.
 
-**Tests.** `TestAProgramSeesWhatItsWakefulTwinSees`, case `sendmmsg`. `images/short_transfer.py` in `test/known` is expected to fail.
+**The whole fix.** The finisher is deleted, and [no thread is stopped inside a transfer](../../design/stopping-outside-transfers.md).
+
+**Tests.** `TestNoThreadIsStoppedInsideATransfer`, `TestABatchOfPacketsIsSentWhole` and `TestFreezesCutNoCallOfABusyProgramAndLeaveItsProcessors`.
