@@ -33,8 +33,8 @@ func TestAWaitEndsAsItDoesAfterSIGSTOPAndSIGCONT(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			want := fmt.Sprint("interrupted 1, handled ", c.pending)
-			for _, disturb := range []func(*testing.T, *capturetest.Part){stopAndContinue, c.disturb} {
+			var interrupted, handled [2]int // the twin's, then ours
+			for i, disturb := range []func(*testing.T, *capturetest.Part){stopAndContinue, c.disturb} {
 				part := bootReady(t, program, strings.Fields(name)[0])
 				awaitMainCall(t, part, c.call)
 				for range c.pending {
@@ -42,10 +42,16 @@ func TestAWaitEndsAsItDoesAfterSIGSTOPAndSIGCONT(t *testing.T) {
 				}
 				require.Equal(t, "interrupted 0, handled 0", part.Ask(""))
 				disturb(t, part)
-				require.Eventually(t, func() bool { return !strings.HasPrefix(part.Ask(""), "interrupted 0") }, patience, tick)
+				count := func() bool {
+					_, _ = fmt.Sscanf(part.Ask(""), "interrupted %d, handled %d", &interrupted[i], &handled[i])
+					return interrupted[i]+handled[i] > 0
+				}
+				require.Eventually(t, count, patience, tick)
 				awaitMainCall(t, part, c.call)
-				require.Equal(t, want, part.Ask(""))
+				count()
 			}
+			require.Equal(t, [2]int{c.pending, c.pending}, handled)
+			require.LessOrEqual(t, interrupted[1], interrupted[0], "a wait without a timeout is repeated where the twin's fails")
 		})
 	}
 }
