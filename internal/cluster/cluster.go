@@ -70,7 +70,7 @@ type Cluster struct {
 	Placement *placement.Placer
 	Repair    *repair.Repairer
 
-	dir string
+	room *room
 }
 
 const (
@@ -86,28 +86,27 @@ const (
 func Start(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
 	groupsDir := filepath.Join(cfg.Dir, "groups")
-	var groups atomic.Pointer[group.Host]
+	room := newRoom(cfg.Dir)
 	members, err := member.Start(ctx, member.Config{
 		Dir: cfg.Dir, GuardedDir: groupsDir, Key: cfg.Key, Join: cfg.Join, Remove: cfg.Remove,
 		Name: cfg.Name, Machine: cfg.Machine, Zone: cfg.Zone, Platform: cfg.Platform,
 		PeerAddr: cfg.PeerAddr, Advertise: cfg.Advertise, HTTPAddr: cfg.HTTPAddr, APIAddr: cfg.APIAddr,
 		ProbeGap: cfg.ProbeGap, Reserve: cfg.Reserve, Logger: cfg.Logger,
-		Load: func() member.Load { return measureLoad(cfg.Dir, groups.Load()) },
+		Load: room.load,
 	})
 	if err != nil {
 		return nil, err
 	}
-	c := &Cluster{Peers: members.Peers, Members: members, dir: cfg.Dir}
+	c := &Cluster{Peers: members.Peers, Members: members, room: room}
 	var repairer atomic.Pointer[repair.Repairer]
 	onAdded := func() {
 		if r := repairer.Load(); r != nil {
 			r.Nudge()
 		}
 	}
-	if c.Groups, err = startGroups(cfg, groupsDir, members, onAdded); err != nil {
+	if c.Groups, err = startGroups(cfg, groupsDir, members, room, onAdded); err != nil {
 		return nil, errors.Join(err, members.Close())
 	}
-	groups.Store(c.Groups)
 	c.Directory = directory.New(members, c.Groups)
 	c.Directory.CatchUp(ctx)
 	c.Placement = placement.New(members)
@@ -175,29 +174,4 @@ func (c *Cluster) Close() error {
 	}
 	c.Directory.Close()
 	return errors.Join(c.Groups.Close(), c.Members.Close())
-}
-
-// DiskFree returns the room on this node's disk or on a neighbour's, or zero if that is not known.
-func (c *Cluster) DiskFree(node peer.ID) int64 {
-	if node == c.Peers.Self() {
-		return measureLoad(c.dir, nil).FreeBytes
-	}
-	return c.Members.LoadOf(node).FreeBytes
-}
-
-func measureLoad(dir string, groups *group.Host) (load member.Load) {
-	if free, err := statefile.FreeBytes(dir); err == nil {
-		load.FreeBytes = free + 1 // zero would mean unknown
-	}
-	if groups == nil {
-		return load
-	}
-	held := groups.List()
-	load.Drained = len(held) == 0
-	for _, id := range held {
-		if _, ok := directory.StackOf(id); ok {
-			load.Replicas++
-		}
-	}
-	return load
 }

@@ -20,7 +20,7 @@ const (
 )
 
 // startGroups runs the node's replicas, of stacks and of shards, over the peer transport.
-func startGroups(cfg Config, dir string, members *member.List, onAdded func()) (*group.Host, error) {
+func startGroups(cfg Config, dir string, members *member.List, room *room, onAdded func()) (*group.Host, error) {
 	peers := members.Peers
 	host, err := group.NewHost(group.Options{
 		Dir: dir, FS: cfg.FS, Self: peers.Self(), Transport: groupTransport{peers, members},
@@ -36,11 +36,18 @@ func startGroups(cfg Config, dir string, members *member.List, onAdded func()) (
 		},
 		OnMembers: forStacks(cfg.OnMembers), OnRemoved: forStacks(cfg.OnRemoved),
 		FreeBytes: func() (int64, error) { return statefile.FreeBytes(dir) },
-		Throttle:  cfg.Throttle, Reserve: cfg.Reserve, Logger: cfg.Logger,
+		SpareBytes: func(id group.ID, arrivedBytes int64) (int64, error) {
+			if _, isShard := directory.ShardOf(id); isShard { // they are small, and every app needs them
+				return statefile.FreeBytes(dir)
+			}
+			return room.spareBytes(arrivedBytes)
+		},
+		Throttle: cfg.Throttle, Reserve: cfg.Reserve, Logger: cfg.Logger,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open replicas: %w", err)
 	}
+	room.groups.Store(host)
 	receive := func(from peer.ID, payload []byte) {
 		if !members.Removed(from) {
 			host.Receive(from, payload)

@@ -10,7 +10,6 @@ import (
 	"github.com/google/renameio/v2"
 	"golang.org/x/sys/unix"
 
-	"tidewell/internal/app"
 	"tidewell/internal/store/statefile"
 )
 
@@ -57,25 +56,8 @@ func lockDir(dir string) (*os.File, error) {
 	return lock, nil
 }
 
-// volumeSizes returns the room that each volume takes here.
-func (n *node) volumeSizes() (bytes []int64) {
+// volumeSizes is host.Options.VolumeSizes.
+func (n *node) volumeSizes() []int64 {
 	<-n.wired // only a stack asks
-	for _, id := range n.cluster.Groups.List() {
-		for _, part := range []app.Part{app.Web, app.DB} {
-			bytes = append(bytes, diskBytes(filepath.Join(n.cluster.Groups.MachineDir(id), string(part))))
-		}
-	}
-	return bytes
-}
-
-// diskBytes leaves out holes, and what it cannot read.
-func diskBytes(dir string) (bytes int64) {
-	files, _ := os.ReadDir(dir)
-	for _, file := range files {
-		var stat unix.Stat_t
-		if unix.Stat(filepath.Join(dir, file.Name()), &stat) == nil {
-			bytes += stat.Blocks * 512
-		}
-	}
-	return bytes
+	return n.cluster.VolumeSizes()
 }

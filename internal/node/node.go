@@ -138,7 +138,7 @@ func (n *node) clusterConfig(key []byte) cluster.Config {
 		RepairAfter: c.RepairAfter, Remove: c.Remove, Reserve: n.reserve,
 		OpenMachine: n.ledgers.Open, FS: disk.Watched{FS: disk.OS{}, Syncing: n.pace.Syncing},
 		OnAdded: n.onceWired(n.replicaAdded), OnMembers: n.onceWired(n.tend), OnRemoved: n.onceWired(n.replicaRemoved),
-		Hooks: repair.Hooks{Movable: n.movable, Supply: n.supplyReleases, BeforeLeave: n.handOver},
+		Hooks: repair.Hooks{Movable: n.movable, Use: n.useOf, MakeWay: n.pace.MakeWay, Supply: n.supplyReleases, BeforeLeave: n.handOver},
 		Throttle: func(ctx context.Context, id group.ID, bytes int) error {
 			return n.pace.Throttle(ctx, string(id), bytes)
 		},
@@ -161,7 +161,7 @@ func (n *node) startStacks() (err error) {
 	n.ledgers.LevelOf = n.cluster.Members.LevelOf
 	n.stacks = stack.New(stack.Options{
 		Peers: peers, Groups: n.cluster.Groups, Ledgers: &n.ledgers, Bundles: n.bundles, Standby: copier,
-		Runner: machine, DiskFree: n.cluster.DiskFree, Platform: n.cluster.Members.PlatformOf,
+		Runner: machine, DiskFree: n.cluster.DiskFree, Cramped: n.cluster.Cramped, Platform: n.cluster.Members.PlatformOf,
 		Pace: n.pace, Logger: n.logger, NoStandby: n.config.NoStandby,
 		OnWake: func(w stack.Wake) {
 			n.woke.Store(true)

@@ -76,6 +76,17 @@ func (n *node) movable(id app.ID) bool {
 	return err == nil && !state.Open && !n.stacks.Active(id)
 }
 
+// useOf is repair.Hooks.Use.
+func (n *node) useOf(id app.ID) repair.Use {
+	if !wait.Closed(n.wired) || n.stacks.Active(id) {
+		return repair.RunsHere
+	}
+	if state, _ := n.stacks.Peek(id); n.stacks.Keeper.HasImages(id, state) {
+		return repair.SleepsHere
+	}
+	return repair.OnlyVotes
+}
+
 // handOver is repair.Hooks.BeforeLeave. Only a drain is worth disturbing a stack for.
 func (n *node) handOver(ctx context.Context, id app.ID, successor peer.ID, membersIndex uint64) error {
 	if err := wait.On(ctx, n.wired); err != nil {

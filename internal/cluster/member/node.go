@@ -50,6 +50,8 @@ type Load struct {
 	Replicas  int   `cbor:"2,keyasint"` // of stacks
 	// Drained says that the node holds no replica of any group.
 	Drained bool `cbor:"3,keyasint,omitempty"`
+	// Cramped says that the node takes no new replica of a stack.
+	Cramped bool `cbor:"10,keyasint,omitempty"`
 }
 
 // record is a node's row in the gossip table. Only the node itself raises the

@@ -38,6 +38,9 @@ func (r *Repairer) run(id group.ID, j job) (err error) {
 	if j.seek {
 		return r.seekMembers(ctx, id, members)
 	}
+	if _, isStack := directory.StackOf(id); isStack && r.MakeWay != nil && !r.Members.Self().Draining {
+		r.MakeWay(ctx, string(id))
+	}
 	if err := r.supply(ctx, id, j.Fresh); err != nil {
 		return err
 	}
@@ -156,6 +159,11 @@ func (r *Repairer) serveChange(ctx context.Context, _ peer.ID, req changeRequest
 	go r.stopWithoutQuorum(ctx, req.Voters, stop)
 	if err := g.Replace(ctx, req.Change.Old, req.Change.Fresh); err != nil {
 		return group.Members{}, fmt.Errorf("replace member: %w", err)
+	}
+	if req.Change.KeepsPlace {
+		if err := g.Enrol(ctx, req.Change.Old); err != nil {
+			return group.Members{}, err
+		}
 	}
 	return g.Members(), nil
 }

@@ -14,6 +14,8 @@ import (
 type change struct {
 	Old   peer.ID `cbor:"1,keyasint"`
 	Fresh peer.ID `cbor:"2,keyasint"`
+	// KeepsPlace leaves Old as a learner. If it returns, it catches up by a diff instead of deleting its copy.
+	KeepsPlace bool `cbor:"3,keyasint,omitempty"`
 }
 
 // voters is a group's voters, sorted by what has become of their nodes.
@@ -160,7 +162,7 @@ func lighter(nodes []member.Neighbour) (targets []member.Node) {
 	}
 	slices.SortFunc(nodes, func(a, b member.Neighbour) int { return a.Replicas - b.Replicas })
 	for _, n := range nodes {
-		if float64(n.Replicas) < limit && 2*n.FreeShare() >= self.FreeShare() && n.Platform == self.Platform && n.Level >= self.Level {
+		if float64(n.Replicas) < limit && !n.Cramped && 2*n.FreeShare() >= self.FreeShare() && n.Platform == self.Platform && n.Level >= self.Level {
 			targets = append(targets, n.Node)
 		}
 	}

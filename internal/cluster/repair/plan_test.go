@@ -28,8 +28,8 @@ func TestRestore(t *testing.T) {
 		ok         bool
 	}{
 		"grows":                        {voters{on(1, "a"), nil, 3}, on(1, "ab"), change{Fresh: 2}, true},
-		"prefers another machine":      {voters{on(1, "ab"), []peer.ID{9}, 3}, on(3, "abc"), change{9, 5}, true},
-		"shares one if it must":        {voters{on(1, "ab"), []peer.ID{9}, 3}, on(3, "a"), change{9, 3}, true},
+		"prefers another machine":      {voters{on(1, "ab"), []peer.ID{9}, 3}, on(3, "abc"), change{Old: 9, Fresh: 5}, true},
+		"shares one if it must":        {voters{on(1, "ab"), []peer.ID{9}, 3}, on(3, "a"), change{Old: 9, Fresh: 3}, true},
 		"keeps a lost voter till then": {voters{on(1, "ab"), []peer.ID{9}, 3}, on(1, "ab"), change{Old: 9}, false},
 		"drops a lost fourth":          {voters{on(1, "abc"), []peer.ID{9}, 3}, on(4, "d"), change{Old: 9}, true},
 	} {

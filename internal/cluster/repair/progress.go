@@ -50,7 +50,7 @@ func (s *survey) obstacle(id group.ID) string {
 	if err != nil {
 		return ""
 	}
-	v := s.classify(members.Voters)
+	v := s.classify(id, members.Voters)
 	switch n := s.notes[id]; {
 	case !v.hasQuorum():
 		return "has no quorum without " + s.namesOfSilent(members.Voters)

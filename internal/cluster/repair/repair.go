@@ -16,6 +16,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewell/internal/app"
@@ -49,11 +50,25 @@ type Options struct {
 // ErrInUse is how BeforeLeave puts off a move that is not for a drain. If the stack stays in use, another replica goes instead.
 var ErrInUse = errors.New("the stack is in use on this node")
 
+// Use orders replicas by what it costs to move them.
+type Use int
+
+// The uses.
+const (
+	OnlyVotes  Use = iota
+	SleepsHere     // its images would move too
+	RunsHere
+)
+
 // Hooks let the stacks on a node take part in moves. Each may be nil.
 type Hooks struct {
 	// Movable reports whether this node's replica can move without anyone noticing.
-	// Rebalancing asks, and a drain does not.
+	// Only the evening out of load asks.
 	Movable func(id app.ID) bool
+	// Use says what this node has of the stack besides its replica.
+	Use func(id app.ID) Use
+	// MakeWay puts a copy off while wakes need the node.
+	MakeWay func(ctx context.Context, stack string)
 	// Supply has a node store what a replica needs besides its log and its machine. It is called
 	// before that node votes, and again before this one leaves. After an error no member is dropped.
 	Supply func(ctx context.Context, id app.ID, to peer.ID) error
@@ -90,6 +105,7 @@ type Repairer struct {
 	drain  drainOrders
 
 	refounding sync.Mutex
+	risks      atomic.Pointer[Risks]
 
 	// The rest belongs to the loop.
 	notes                map[group.ID]*note
@@ -97,6 +113,8 @@ type Repairer struct {
 	running              map[bool]int          // by whether the group is a shard
 	sharers              int                   // nodes on this machine
 	generation           uint64
+	outage               outage
+	outageEased          time.Time
 	lastNews, firstNews  time.Time
 	lastScan, lastEvened time.Time
 	unsettled            bool // the last scan left something to come back to
@@ -132,6 +150,7 @@ func Start(opts Options) *Repairer {
 		notes: map[group.ID]*note{}, unlisted: map[peer.ID]time.Time{}, running: map[bool]int{}, lastEvened: time.Now(),
 	}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
+	r.risks.Store(new(Risks))
 	r.drain.ticket = newTicket()
 	peer.Handle(opts.Members.Peers, changeCall, r.serveChange)
 	peer.Handle(opts.Members.Peers, drainCall, r.serveDrain)

@@ -31,6 +31,7 @@ type job struct {
 	leave bool // this node hands over, then drops its own replica
 	// instead, if set, is the voter to drop should the stack be in use here.
 	instead peer.ID
+	use     Use // of the replica that leaves, if another could go instead
 }
 
 // dueJob is a job that waits for a free slot.
@@ -41,22 +42,23 @@ type dueJob struct {
 	records uint64
 }
 
-// compare puts the group nearest to losing its quorum first, and then the one with most
+// compare puts the group nearest to losing its quorum first, then the cheaper move, and then the one with most
 // to lose: in a fleet most apps have never started, and a deploy can make those again.
 func (a dueJob) compare(b dueJob) int {
-	return cmp.Or(cmp.Compare(b.danger, a.danger), cmp.Compare(b.records, a.records))
+	return cmp.Or(cmp.Compare(b.danger, a.danger), cmp.Compare(a.use, b.use), cmp.Compare(b.records, a.records))
 }
 
 // survey is the cluster as one scan sees it.
 type survey struct {
 	*Repairer
-	node       member.Node
-	neighbours []member.Neighbour
-	lighter    []member.Node
-	quiet      bool // nodes have stopped coming and going, or have done so for too long
+	node    member.Node
+	roomy   []member.Neighbour // neighbours that take new replicas of stacks
+	lighter []member.Node
+	quiet   bool // nodes have stopped coming and going, or have done so for too long
 	// shardsShort gives the directory a head start, as every app depends on it.
 	shardsShort bool
 	due         []dueJob
+	found       Risks
 }
 
 func (r *Repairer) scan() {
@@ -64,8 +66,10 @@ func (r *Repairer) scan() {
 		if r.generation, r.lastNews = generation, time.Now(); r.firstNews.IsZero() {
 			r.firstNews = r.lastNews
 		}
+		r.noteOutage()
 	}
-	s := survey{Repairer: r, node: r.Members.Self(), neighbours: r.Members.Neighbours(), lighter: lighter(r.Members.Acquaintances())}
+	s := survey{Repairer: r, node: r.Members.Self(), lighter: lighter(r.Members.Acquaintances())}
+	s.roomy = slices.DeleteFunc(r.Members.Neighbours(), func(n member.Neighbour) bool { return n.Cramped })
 	r.sharers = r.Members.Sharers()
 	settled := time.Since(r.lastNews) > r.ticks(quietTicks)
 	if s.quiet = settled || time.Since(r.firstNews) > r.ticks(maxWaitTicks); settled {
@@ -78,11 +82,12 @@ func (r *Repairer) scan() {
 	maps.DeleteFunc(r.notes, func(id group.ID, n *note) bool { return !n.busy && !r.Groups.Holds(id) })
 	s.shardsShort = slices.ContainsFunc(held, func(id group.ID) bool {
 		shard, ok := directory.ShardOf(id)
-		return ok && len(s.classify(r.Directory.Voters(shard)).kept) < placement.Copies
+		return ok && len(s.classify(id, r.Directory.Voters(shard)).kept) < placement.Copies
 	})
 	for _, i := range rand.Perm(len(held)) {
 		s.visit(held[i])
 	}
+	r.risks.Store(new(s.found))
 	slices.SortStableFunc(s.due, dueJob.compare)
 	for _, d := range s.due {
 		s.launch(d.group, s.notes[d.group], d.job)
@@ -110,7 +115,7 @@ func (s *survey) visit(id group.ID) {
 		return
 	}
 	members, err := s.Groups.Members(id)
-	v := s.classify(members.Voters)
+	v := s.classify(id, members.Voters)
 	if err == nil && !v.hasQuorum() {
 		s.seek(id, n, members)
 	}
@@ -120,6 +125,8 @@ func (s *survey) visit(id group.ID) {
 	if shard, ok := directory.ShardOf(id); ok {
 		s.Directory.Announce(shard, members)
 		v.want = shardCopies(s.Members.Count())
+	} else {
+		s.weigh(v)
 	}
 	s.unsettled = s.unsettled || len(v.up()) < len(v.kept) // a node that is down may turn out lost
 	j, waitTicks := s.plan(id, n, members, v)
@@ -143,12 +150,14 @@ func (s *survey) seek(id group.ID, n *note, members group.Members) {
 	}
 }
 
-func (s *survey) classify(ids []peer.ID) (v voters) {
+// classify does not wait out an outage for a shard, which is small and is spread again within seconds.
+func (s *survey) classify(of group.ID, ids []peer.ID) (v voters) {
+	_, isShard := directory.ShardOf(of)
 	v.want = placement.Copies
 	for _, id := range ids {
 		n, known := s.Members.Get(id)
 		switch {
-		case s.Members.Lost(id, s.After), !known && s.unlistedFor(id) >= s.After:
+		case s.Members.Lost(id, s.patienceWith(n)), isShard && s.Members.Lost(id, s.After), !known && s.unlistedFor(id) >= s.After:
 			v.lost = append(v.lost, id)
 		case known:
 			v.kept = append(v.kept, n)
@@ -184,11 +193,12 @@ func (s *survey) plan(id group.ID, n *note, members group.Members, v voters) (j 
 	}
 	// A shard's extra copies can wait until it is clear where they belong.
 	if len(v.lost) > 0 || v.count() < placement.Copies || v.count() < v.want && s.quiet {
-		candidates := placement.ByFreeSpace(s.neighbours)
+		candidates := placement.ByFreeSpace(s.roomy)
 		if isShard {
 			candidates = s.ringOf(shard)
 		}
 		if c, ok := v.restore(n.willing(v, s.learnersFirst(members, candidates))); ok {
+			c.KeepsPlace = !isShard && s.wantsBack(v, c)
 			if !isShard && s.shardsShort {
 				waitTicks += quietTicks
 			}
@@ -203,8 +213,8 @@ func (s *survey) plan(id group.ID, n *note, members group.Members, v voters) (j 
 		return job{why: "spread shards", change: c}, waitTicks
 	}
 	switch {
-	case len(members.Learners) > 0:
-		if kept := s.classify(members.Learners[:1]).kept; len(kept) > 0 && !kept[0].Draining { // else no move will use it, and its drain waits
+	case len(members.Learners) > 0 && (isShard || !s.awaits(v, members.Learners[0])):
+		if kept := s.classify(id, members.Learners[:1]).kept; len(kept) > 0 && !kept[0].Draining { // else no move will use it, and its drain waits
 			waitTicks += surplusTicks
 		}
 		return job{why: "drop an abandoned copy", change: change{Old: members.Learners[0]}}, waitTicks
@@ -214,55 +224,14 @@ func (s *survey) plan(id group.ID, n *note, members group.Members, v voters) (j 
 	return job{}, 0
 }
 
-// planLeaving decides whether this node gives up its replica of a stack.
-func (s *survey) planLeaving(id group.ID, n *note, members group.Members, v voters) (j job, waitTicks int) {
-	var instead peer.ID
-	leave := func(why string, successor peer.ID) job {
-		return job{why: why, change: change{Old: s.self, Fresh: successor}, leave: true, instead: instead}
-	}
-	if v.count() > placement.Copies && v.healthy() {
-		if v.isLopsided() || !n.amissSince.IsZero() && time.Since(n.amissSince) >= s.ticks(surplusTicks) {
-			instead = v.surplus(s.self).ID
-		}
-		if slices.Contains(members.Voters, n.successor) {
-			return leave("finish a move", n.successor), 0
-		}
-		if v.surplus(0).ID != s.self {
-			return job{}, 0
-		}
-		if !s.node.Draining {
-			waitTicks = surplusTicks
-		}
-		others := without(v.kept, s.self)
-		staying := max(slices.IndexFunc(others, func(n member.Node) bool { return !n.Draining }), 0)
-		return leave("drop a surplus copy", others[staying].ID), waitTicks
-	}
-	if !v.healthy() || !s.node.Draining && (!s.quiet || len(members.Learners) > 0) {
-		return job{}, 0
-	}
-	successor, gain, ok := v.successor(s.node, n.willing(v, s.learnersFirst(members, placement.ByFreeSpace(s.neighbours))))
-	if ok && s.node.Draining {
-		return leave("drain", successor.ID), 0
-	}
-	why := "separate failure domains"
-	if !ok || gain <= 0 {
-		why = "even out load"
-		if successor, gain, ok = v.successor(s.node, s.lighter); !ok || gain < 0 {
-			return job{}, 0
-		}
-	}
-	s.unsettled = true
-	stack, _ := directory.StackOf(id)
-	if time.Since(s.lastEvened) < s.ticks(rebalanceTicks) || s.running[false] > 0 || s.Movable != nil && !s.Movable(stack) {
-		return job{}, 0
-	}
-	s.lastEvened = time.Now()
-	return leave(why, successor.ID), 0
-}
-
 // learnersFirst prefers a node that already has part of a copy.
 func (s *survey) learnersFirst(members group.Members, candidates []member.Node) []member.Node {
-	return append(s.classify(members.Learners).kept, candidates...)
+	for _, id := range members.Learners {
+		if n, known := s.Members.Get(id); known {
+			candidates = slices.Insert(candidates, 0, n)
+		}
+	}
+	return candidates
 }
 
 func (s *survey) ringOf(shard directory.Shard) []member.Node {

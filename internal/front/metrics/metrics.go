@@ -78,6 +78,8 @@ func (m *Metrics) Watch(c *cluster.Cluster, stacks *stack.Manager) {
 	gauge("replicas", "Stacks with a replica on this node.", func() int { return len(stacks.Held()) })
 	gauge("stacks_awake", "Stacks that run on this node.", stacks.Awake)
 	gauge("stacks_outdated", "Stacks at home on this node that wait to be renewed.", stacks.Outdated)
+	gauge("stacks_short", "Stacks with a replica on this node, and fewer than three that are up.", func() int { return c.Repair.Risks().Short })
+	gauge("stacks_in_one_zone", "Stacks with a replica on this node that the loss of one zone would stop.", func() int { return c.Repair.Risks().InOneZone })
 	gauge("peer_connections", "Open connections to other nodes.", func() int { return c.Peers.Stats().Connections })
 	gauge("nodes", "Nodes in the cluster, as this one knows.", c.Members.Count)
 	gauge("nodes_down", "Nodes that gossip says are down.", func() (down int) {

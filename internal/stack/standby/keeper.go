@@ -39,6 +39,8 @@ type KeeperOptions struct {
 	Logger *slog.Logger
 	// NoStandby keeps images here alone.
 	NoStandby bool
+	// Cramped, if set, reports whether a node is short of room.
+	Cramped func(peer.ID) bool
 	// Platform, if set, returns what a node's images run on, or zero if that is not known.
 	Platform func(peer.ID) uint64
 
@@ -147,7 +149,7 @@ func (k *Keeper) Tend(ctx context.Context, id app.ID) {
 
 // doubtsStandby reports whether it is for this node to see that its images have a second copy.
 func (k *Keeper) doubtsStandby(id app.ID, state ledger.State, members group.Members) bool {
-	if len(members.Learners)+len(members.Leaving) > 0 || len(members.Voters) > placement.Copies {
+	if len(members.Leaving) > 0 || len(members.Voters) > placement.Copies {
 		return false // the end of the change tells who should have it
 	}
 	copied := k.notesOn(id).standby

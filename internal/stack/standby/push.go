@@ -81,6 +81,9 @@ func (k *Keeper) makeStandby(ctx context.Context, id app.ID, state ledger.State,
 func (k *Keeper) PushToStandby(ctx context.Context, id app.ID, state ledger.State) (err error) {
 	members, _ := k.Groups.Members(directory.GroupID(id))
 	untried := k.pushOrder(id, state)
+	if len(untried) > 1 && k.Cramped != nil && !k.HasLeft(id) { // stand-ins for a zone's standbys must not fill the other disks
+		untried = untried[:1+len(slices.DeleteFunc(untried[1:], k.Cramped))]
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type result struct {

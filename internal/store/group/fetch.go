@@ -90,7 +90,7 @@ func (f *fetch) run() error {
 		defer context.AfterFunc(f.behind.ctx, func() { _ = conn.Close() })()
 		take = f.takeDiff
 	}
-	err = take(log, &roomGuard{Reader: wire.Section(from), freeBytes: h.opts.FreeBytes})
+	err = take(log, f.guard(log, wire.Section(from)))
 	f.noteRoom(log, err)
 	return err
 }

@@ -184,6 +184,12 @@ func (g *Handle) Members() Members {
 	return members
 }
 
+// Enrol adds a node as a learner, though it may be down. Call it on the leader.
+func (g *Handle) Enrol(ctx context.Context, learner peer.ID) error {
+	_, _, err := g.await(ctx, g.request(func(c *core.Core) *core.Request { return c.Enrol(learner) }))
+	return annotate("add a learner", err)
+}
+
 // Replace swaps a member for a new voter, which is first filled as a learner. Zero for old only
 // adds, and zero for fresh only removes. Call it on the leader; it can be repeated after a failure.
 // A failure may leave the learner, until a later Replace removes it.

@@ -40,6 +40,35 @@ func (g *roomGuard) Read(p []byte) (int, error) {
 	return n, err
 }
 
+// guard stops a fetch in time. A learner stops much sooner than a voter, for which a quorum may be waiting.
+func (f *fetch) guard(fetched wal.Contents, data io.Reader) io.Reader {
+	opts := &f.host.opts
+	if opts.SpareBytes != nil && !fetched.Members.Votes(opts.Self) {
+		data = &spareGuard{Reader: data, slot: f.slot}
+	}
+	return &roomGuard{Reader: data, freeBytes: opts.FreeBytes}
+}
+
+// spareGuard remembers how much did not fit, so that a later try ends at once unless there is more room.
+// A slot has one fetch at a time.
+type spareGuard struct {
+	io.Reader
+	slot      *slot
+	readBytes int64
+}
+
+func (g *spareGuard) Read(p []byte) (int, error) {
+	s := g.slot
+	needed := max(g.readBytes, s.refusedBytes)
+	if spare, err := s.host.opts.SpareBytes(s.id, needed); err == nil && spare < needed-g.readBytes {
+		s.refusedBytes = needed - needed/64 // the replica may shrink
+		return 0, fmt.Errorf("the rest of the disk is kept for its stacks: %w", syscall.ENOSPC)
+	}
+	n, err := g.Reader.Read(p)
+	g.readBytes += int64(n)
+	return n, err
+}
+
 // Cramps counts the fetches of a group that have run out of room since the host began.
 func (h *Host) Cramps(id ID) int {
 	s := h.find(id)

@@ -8,9 +8,15 @@ import (
 
 // FreeBytes returns the room that is left on the folder's disk.
 func FreeBytes(dir string) (int64, error) {
+	free, _, err := Space(dir)
+	return free, err
+}
+
+// Space is FreeBytes with the disk's size.
+func Space(dir string) (freeBytes, totalBytes int64, err error) {
 	var fs unix.Statfs_t
-	err := unix.Statfs(dir, &fs)
-	return int64(fs.Bavail) * fs.Bsize, err
+	err = unix.Statfs(dir, &fs)
+	return int64(fs.Bavail) * fs.Bsize, int64(fs.Blocks) * fs.Bsize, err
 }
 
 // inodeBytes is what a free inode stands for: more than a file system has for each, so that only a glut of small files counts.

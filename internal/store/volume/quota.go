@@ -7,6 +7,8 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"tidewell/internal/store/statefile"
 )
 
 // Unlimited is more room than any volume takes, and can still be added to.
@@ -15,7 +17,7 @@ const Unlimited = math.MaxInt64 / 4
 const (
 	// A volume leaves as much free on each replica's disk as it holds itself, up to
 	// mostLeftBytes. So the largest stop first, and the rest keep room for their logs and images.
-	mostLeftBytes = 8 << 30
+	mostLeftBytes = statefile.VolumeLeavesBytes
 	// smallVolumeBytes is what any volume may hold. It could not help a full disk by stopping.
 	smallVolumeBytes = 64 << 20
 	// mappedOverdraftBytes is how far stores into a mapped hole, which nothing can refuse, may pass the limits.

@@ -19,11 +19,12 @@ const promoteLagBytes = 4 << 20
 type change struct {
 	request    *Request
 	old, fresh peer.ID
+	onlyLearns bool   // fresh is not to vote
 	proposedAt uint64 // the index of its latest step
 }
 
 func (ch *change) reached(m wal.Members) bool {
-	return !m.Joint() && !m.Has(ch.old) && (ch.fresh == 0 || m.Votes(ch.fresh))
+	return !m.Joint() && !m.Has(ch.old) && (ch.fresh == 0 || m.Votes(ch.fresh) || ch.onlyLearns && m.Has(ch.fresh))
 }
 
 // Replace swaps a member for a new voter. Either may be 0.
@@ -46,6 +47,15 @@ func (c *Core) Replace(old, fresh peer.ID) *Request {
 	c.activeAt = c.now
 	c.reign.change = &change{request: newRequest(), old: old, fresh: fresh}
 	return c.reign.change.request
+}
+
+// Enrol adds a learner, and waits for nothing from it.
+func (c *Core) Enrol(learner peer.ID) *Request {
+	request := c.Replace(0, learner)
+	if c.reign != nil && c.reign.change != nil && c.reign.change.request == request {
+		c.reign.change.onlyLearns = true
+	}
+	return request
 }
 
 // pursueChange proposes the next step of a Replace. Raft leaves a joint configuration by itself.

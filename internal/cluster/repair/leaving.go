@@ -1,0 +1,98 @@
+package repair
+
+import (
+	"slices"
+	"time"
+
+	"tidewell/internal/app"
+	"tidewell/internal/cluster/directory"
+	"tidewell/internal/cluster/member"
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/cluster/placement"
+	"tidewell/internal/store/group"
+)
+
+// placeKeptFor is how long a node that was replaced by a worse one stays a learner.
+const placeKeptFor = 7 * 24 * time.Hour
+
+// planLeaving decides whether this node gives up its replica of a stack.
+func (s *survey) planLeaving(id group.ID, n *note, members group.Members, v voters) (j job, waitTicks int) {
+	var instead peer.ID
+	leave := func(why string, successor peer.ID) job {
+		return job{why: why, change: change{Old: s.self, Fresh: successor}, leave: true, instead: instead}
+	}
+	if v.count() > placement.Copies && v.healthy() {
+		if v.isLopsided() || !n.amissSince.IsZero() && time.Since(n.amissSince) >= s.ticks(surplusTicks) {
+			instead = v.surplus(s.self).ID
+		}
+		if slices.Contains(members.Voters, n.successor) {
+			return leave("finish a move", n.successor), 0
+		}
+		if v.surplus(0).ID != s.self {
+			return job{}, 0
+		}
+		if !s.node.Draining {
+			waitTicks = surplusTicks
+		}
+		others := without(v.kept, s.self)
+		staying := max(slices.IndexFunc(others, func(n member.Node) bool { return !n.Draining }), 0)
+		return leave("drop a surplus copy", others[staying].ID), waitTicks
+	}
+	if !v.healthy() || !s.node.Draining && !s.quiet {
+		return job{}, 0
+	}
+	successor, gain, ok := v.successor(s.node, n.willing(v, s.learnersFirst(members, placement.ByFreeSpace(s.roomy))))
+	if ok && s.node.Draining {
+		return leave("drain", successor.ID), 0
+	}
+	stack, _ := directory.StackOf(id)
+	if ok && gain > 0 {
+		return s.planSeparating(stack, v, leave("separate failure domains", successor.ID))
+	}
+	if successor, gain, ok = v.successor(s.node, s.lighter); !ok || gain < 0 || len(members.Learners) > 0 {
+		return job{}, 0
+	}
+	s.unsettled = true
+	if time.Since(s.lastEvened) < s.ticks(rebalanceTicks) || s.running[false] > 0 || s.Movable != nil && !s.Movable(stack) {
+		return job{}, 0
+	}
+	s.lastEvened = time.Now()
+	return leave("even out load", successor.ID), 0
+}
+
+// planSeparating has two replicas that share a failure domain take turns to leave, the one that is cheaper to move first.
+func (s *survey) planSeparating(stack app.ID, v voters, j job) (_ job, waitTicks int) {
+	if s.unsettled = true; s.Use != nil {
+		j.use = s.Use(stack)
+	}
+	if j.use == RunsHere {
+		return job{}, 0
+	}
+	lot := func(n member.Node) peer.ID { return member.Point(string(stack), uint64(n.ID)) }
+	turn := 2 * int(j.use)
+	if slices.ContainsFunc(v.kept, func(n member.Node) bool {
+		return lot(n) < lot(s.node) && placement.Overlap([]member.Node{n}, s.node) > 0
+	}) {
+		turn++
+	}
+	return j, turn * standInTicks
+}
+
+// wantsBack says that a lost voter would be a better member than its replacement, should it return.
+func (s *survey) wantsBack(v voters, c change) bool {
+	fresh, known := s.Members.Get(c.Fresh)
+	v.kept = append(slices.Clone(v.kept), fresh)
+	return known && s.awaits(v, c.Old)
+}
+
+// awaits says that a node is down, and would part two voters that share a failure domain.
+func (s *survey) awaits(v voters, id peer.ID) bool {
+	absent, known := s.Members.Get(id)
+	if !known || absent.Health != member.Down || absent.Draining || s.Members.Lost(id, placeKeptFor) {
+		return false
+	}
+	return slices.ContainsFunc(v.kept, func(n member.Node) bool {
+		others := without(v.kept, n.ID)
+		return placement.Overlap(others, absent) < placement.Overlap(others, n)
+	})
+}

@@ -1,0 +1,123 @@
+package cluster_test
+
+import (
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"tidewell/internal/app"
+	"tidewell/internal/cluster/directory"
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/cluster/repair"
+	"tidewell/internal/store/statefile"
+)
+
+// newZones prepares a node for each letter, which names its zone.
+func newZones(t *testing.T, zones string) []*node {
+	nodes := newNodes(t, len(zones))
+	pinReplicas(nodes)
+	for i, n := range nodes {
+		n.cfg.Zone, n.cfg.RepairAfter = zones[i:i+1], 2*time.Second
+	}
+	return nodes
+}
+
+func (n *node) awaitVoters(a directory.App, voters ...peer.ID) {
+	n.t.Helper()
+	eventually(n.t, func(c *assert.CollectT) {
+		members, err := n.Groups.Members(directory.GroupID(a.ID))
+		require.NoError(c, err)
+		require.ElementsMatch(c, voters, members.Voters)
+		require.Empty(c, members.Leaving)
+	})
+}
+
+func (n *node) awaitRisks(want repair.Risks) {
+	n.t.Helper()
+	eventually(n.t, func(c *assert.CollectT) { require.Equal(c, want, n.Repair.Risks()) })
+}
+
+func TestAZoneIsWaitedForUntilTheOperatorGivesItUp(t *testing.T) {
+	nodes := newZones(t, "abcabc")
+	start(nodes...)
+	shop := deployOn("shop", nodes[:3]...)
+	requireOnly(nodes, shop)
+	lost := nodes[0].id()
+	nodes[0].stop()
+	nodes[3].stop()
+	survivors := []*node{nodes[1], nodes[2], nodes[4], nodes[5]}
+
+	requireOnly(survivors) // shards do not wait, so repair has seen the nodes as lost
+	require.Never(t, func() bool {
+		members, _ := nodes[1].Groups.Members(directory.GroupID(shop.ID))
+		return members.Index > 1
+	}, 3*time.Second, 50*time.Millisecond)
+	nodes[1].awaitRisks(repair.Risks{Short: 1})
+
+	require.NoError(t, nodes[1].drain(lost, nil))
+	requireOnly(survivors, shop)
+}
+
+func TestANodeThatWasReplacedFromAnotherZoneReturnsWithItsCopy(t *testing.T) {
+	nodes := newZones(t, "abcc")
+	var deleted atomic.Bool
+	nodes[0].cfg.OnRemoved = func(app.ID) { deleted.Store(true) }
+	nodes[2].cfg.Hooks.Use = func(app.ID) repair.Use { return repair.RunsHere }
+	start(nodes...)
+	shop := deployOn("shop", nodes[:3]...)
+	nodes[2].write(shop.ID, "before")
+	requireOnly(nodes, shop)
+
+	nodes[0].stop()
+	nodes[1].awaitVoters(shop, nodes[1].id(), nodes[2].id(), nodes[3].id())
+	nodes[1].awaitRisks(repair.Risks{InOneZone: 1})
+	nodes[2].write(shop.ID, "meanwhile")
+
+	start(nodes[0])
+	nodes[1].awaitVoters(shop, shop.Replicas...)
+	nodes[1].awaitRisks(repair.Risks{})
+	requireOnly(nodes, shop)
+	nodes[0].requireHas(shop.ID, "meanwhile")
+	require.False(t, deleted.Load())
+}
+
+func TestRepairLeavesATenthOfADisk(t *testing.T) {
+	const diskBytes, spareBytes, replicaBytes = 640 << 20, 12 << 20, 1 << 20
+	nodes := newZones(t, "aaaa")
+	target := nodes[3]
+	target.useSmallDisk()
+	require.NoError(t, unix.Mount("", target.cfg.Dir, "", unix.MS_REMOUNT, fmt.Sprint("size=", diskBytes)))
+	filler, err := unix.Open(target.cfg.Dir, unix.O_TMPFILE|unix.O_WRONLY, 0o600)
+	require.NoError(t, err)
+	defer unix.Close(filler)
+	require.NoError(t, unix.Fallocate(filler, 0, 0, diskBytes*9/10-spareBytes))
+	start(nodes...)
+	var apps []directory.App
+	for i := range 2 * spareBytes / replicaBytes {
+		apps = append(apps, deployOn(fmt.Sprint("app-", i), nodes[:3]...))
+		nodes[1].write(apps[i].ID, strings.Repeat("x", replicaBytes))
+	}
+	requireOnly(nodes, apps...)
+
+	nodes[0].stop()
+	eventually(t, func(c *assert.CollectT) {
+		cramps := 0
+		for _, a := range apps {
+			cramps += target.Groups.Cramps(directory.GroupID(a.ID))
+		}
+		require.True(c, cramps > 0 || nodes[1].Cramped(target.id()))
+	})
+	require.Never(t, func() bool { // copies that were on their way may each add a piece
+		free, _ := statefile.FreeBytes(target.cfg.Dir)
+		return free < diskBytes/10-8*replicaBytes
+	}, 2*time.Second, 20*time.Millisecond)
+
+	require.NoError(t, unix.Ftruncate(filler, 0))
+	requireOnly(nodes[1:], apps...)
+}
