@@ -66,9 +66,15 @@ func TestAZoneIsWaitedForUntilTheOperatorGivesItUp(t *testing.T) {
 
 func TestANodeThatWasReplacedFromAnotherZoneReturnsWithItsCopy(t *testing.T) {
 	nodes := newZones(t, "abcc")
-	var deleted atomic.Bool
+	var deleted, caughtUp atomic.Bool
 	nodes[0].cfg.OnRemoved = func(app.ID) { deleted.Store(true) }
 	nodes[2].cfg.Hooks.Use = func(app.ID) repair.Use { return repair.RunsHere }
+	nodes[3].cfg.Hooks.Use = func(app.ID) repair.Use { // as if its move were far back in the queue
+		if caughtUp.Load() {
+			return repair.OnlyVotes
+		}
+		return repair.RunsHere
+	}
 	start(nodes...)
 	shop := deployOn("shop", nodes[:3]...)
 	nodes[2].write(shop.ID, "before")
@@ -80,6 +86,11 @@ func TestANodeThatWasReplacedFromAnotherZoneReturnsWithItsCopy(t *testing.T) {
 	nodes[2].write(shop.ID, "meanwhile")
 
 	start(nodes[0])
+	eventually(t, func(c *assert.CollectT) {
+		members, _ := nodes[0].Groups.Members(directory.GroupID(shop.ID))
+		require.Contains(c, members.Voters, nodes[3].id())
+	})
+	caughtUp.Store(true)
 	nodes[1].awaitVoters(shop, shop.Replicas...)
 	nodes[1].awaitRisks(repair.Risks{})
 	requireOnly(nodes, shop)
@@ -88,36 +99,29 @@ func TestANodeThatWasReplacedFromAnotherZoneReturnsWithItsCopy(t *testing.T) {
 }
 
 func TestRepairLeavesATenthOfADisk(t *testing.T) {
-	const diskBytes, spareBytes, replicaBytes = 640 << 20, 12 << 20, 1 << 20
+	const diskBytes, spareBytes = 1 << 30, 3 << 20
 	nodes := newZones(t, "aaaa")
 	target := nodes[3]
 	target.useSmallDisk()
 	require.NoError(t, unix.Mount("", target.cfg.Dir, "", unix.MS_REMOUNT, fmt.Sprint("size=", diskBytes)))
+	start(nodes...)
+	small, large := deployOn("small", nodes[:3]...), deployOn("large", nodes[:3]...)
+	nodes[1].write(large.ID, strings.Repeat("x", 2*spareBytes))
+	requireOnly(nodes, small, large)
+	free, err := statefile.FreeBytes(target.cfg.Dir)
+	require.NoError(t, err)
 	filler, err := unix.Open(target.cfg.Dir, unix.O_TMPFILE|unix.O_WRONLY, 0o600)
 	require.NoError(t, err)
 	defer unix.Close(filler)
-	require.NoError(t, unix.Fallocate(filler, 0, 0, diskBytes*9/10-spareBytes))
-	start(nodes...)
-	var apps []directory.App
-	for i := range 2 * spareBytes / replicaBytes {
-		apps = append(apps, deployOn(fmt.Sprint("app-", i), nodes[:3]...))
-		nodes[1].write(apps[i].ID, strings.Repeat("x", replicaBytes))
-	}
-	requireOnly(nodes, apps...)
+	require.NoError(t, unix.Fallocate(filler, 0, 0, free-diskBytes/10-spareBytes))
 
 	nodes[0].stop()
-	eventually(t, func(c *assert.CollectT) {
-		cramps := 0
-		for _, a := range apps {
-			cramps += target.Groups.Cramps(directory.GroupID(a.ID))
-		}
-		require.True(c, cramps > 0 || nodes[1].Cramped(target.id()))
-	})
-	require.Never(t, func() bool { // copies that were on their way may each add a piece
-		free, _ := statefile.FreeBytes(target.cfg.Dir)
-		return free < diskBytes/10-8*replicaBytes
-	}, 2*time.Second, 20*time.Millisecond)
+	nodes[1].awaitVoters(small, nodes[1].id(), nodes[2].id(), target.id())
+	eventually(t, func(c *assert.CollectT) { require.Positive(c, target.Groups.Cramps(directory.GroupID(large.ID))) })
+	require.False(t, target.Groups.Holds(directory.GroupID(large.ID)))
 
+	require.NoError(t, unix.Fallocate(filler, 0, 0, free-diskBytes/10+spareBytes))
+	eventually(t, func(c *assert.CollectT) { require.True(c, nodes[1].Cramped(target.id())) })
 	require.NoError(t, unix.Ftruncate(filler, 0))
-	requireOnly(nodes[1:], apps...)
+	requireOnly(nodes[1:], small, large)
 }
