@@ -60,6 +60,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | The cluster and its front | [peer](design/peer.md) | Nodes dial each other on demand, and a stream is its own connection. Stands: yes. |
 | The cluster and its front | [placement](design/placement.md) | A random node places a stack among its neighbours. Stands: yes. |
 | The cluster and its front | [proxy](design/proxy.md) | Our own HTTP client, so that a request is sent once. Stands: yes. |
+| The cluster and its front | [repair-brake](design/repair-brake.md) | Wide outages are waited out, new replicas leave the tenants room, and zones are spread again at repair's pace. |
 | The cluster and its front | [requests](design/requests.md) | What health checks, deploys, stops and half-closes mean. Stands: yes. |
 | The cluster and its front | [status](design/status.md) | A failure is kept in the seal; a wake ends at its first answer. Stands: yes. |
 

@@ -82,7 +82,7 @@ func (n *node) useOf(id app.ID) repair.Use {
 	if !wait.Closed(n.wired) || n.stacks.Active(id) {
 		return repair.RunsHere
 	}
-	if state, _ := n.stacks.Peek(id); n.stacks.Keeper.HasImages(id, state) {
+	if state, _ := n.stacks.Peek(id); n.stacks.Keeper.HasImages(id, state.State) {
 		return repair.SleepsHere
 	}
 	return repair.OnlyVotes

@@ -64,6 +64,14 @@ func (k *Keeper) pushOrder(id app.ID, state ledger.State) []peer.ID {
 	return append(slices.DeleteFunc(nodes, func(node peer.ID) bool { return slices.Contains(lagging, node) }), lagging...)
 }
 
+// withRoom keeps the stand-ins for a zone's standbys from filling the other disks. A home that leaves takes any.
+func (k *Keeper) withRoom(id app.ID, order []peer.ID) []peer.ID {
+	if len(order) == 0 || k.Cramped == nil || k.HasLeft(id) {
+		return order
+	}
+	return append(order[:1], slices.DeleteFunc(order[1:], k.Cramped)...)
+}
+
 // makeStandby copies the images to a node. Only the node itself can tell whether it has been upgraded, should they need that.
 func (k *Keeper) makeStandby(ctx context.Context, id app.ID, state ledger.State, node peer.ID) error {
 	err := k.Copies.Push(ctx, id, state.Sealed, node)
@@ -80,10 +88,7 @@ func (k *Keeper) makeStandby(ctx context.Context, id app.ID, state ledger.State,
 // PushToStandby copies the images to the first other replica that takes them.
 func (k *Keeper) PushToStandby(ctx context.Context, id app.ID, state ledger.State) (err error) {
 	members, _ := k.Groups.Members(directory.GroupID(id))
-	untried := k.pushOrder(id, state)
-	if len(untried) > 1 && k.Cramped != nil && !k.HasLeft(id) { // stand-ins for a zone's standbys must not fill the other disks
-		untried = untried[:1+len(slices.DeleteFunc(untried[1:], k.Cramped))]
-	}
+	untried := k.withRoom(id, k.pushOrder(id, state))
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type result struct {
