@@ -69,6 +69,8 @@ type Backup struct {
 	Notes io.Writer
 	// Flush returns once all that was written to the volumes is durable.
 	Flush func(context.Context) error
+	// KeepTimes, if set, has the archive unpacked, and then gives the files the times that tar cannot.
+	KeepTimes func(archive io.Reader, unpack func(io.Reader) error) error
 	// CheckSize refuses what has been added to the volumes, if that alone is over their limit.
 	CheckSize func() error
 }
@@ -112,7 +114,7 @@ func (in *Instance) stageBackup(ctx context.Context, b Backup) error {
 	input := interruptible(ctx, b.Input)
 	defer input.Close()
 	if b.DataBytes > 0 {
-		if err := in.feedStep(ctx, io.LimitReader(input, b.DataBytes), nil, "stage_data", strconv.FormatInt(b.DataBytes, 10)); err != nil {
+		if err := in.stageFiles(ctx, io.LimitReader(input, b.DataBytes), b); err != nil {
 			return fmt.Errorf("unpack the files: %w", err)
 		}
 	}
@@ -127,6 +129,16 @@ func (in *Instance) stageBackup(ctx context.Context, b Backup) error {
 	}
 	failpoint.Hit("restore.staged")
 	return b.CheckSize()
+}
+
+func (in *Instance) stageFiles(ctx context.Context, archive io.Reader, b Backup) error {
+	unpack := func(archive io.Reader) error {
+		return in.feedStep(ctx, archive, nil, "stage_data", strconv.FormatInt(b.DataBytes, 10))
+	}
+	if b.KeepTimes == nil {
+		return unpack(archive)
+	}
+	return b.KeepTimes(archive, unpack)
 }
 
 // feedStep runs a step on the app's volume, and reads its input to the end even if the step does not.

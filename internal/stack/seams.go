@@ -59,6 +59,7 @@ type Mount interface {
 	Dir() string
 	DeviceName() string
 	SetQuota(bytes int64)
+	SetTimes(path string, times volume.Times) error
 	Flush(context.Context) error
 	Abort()
 }

@@ -98,6 +98,11 @@ func (v Visit) Flush(ctx context.Context) error { return v.user.flush(ctx) }
 // SetQuota changes the limit of every volume.
 func (v Visit) SetQuota(bytes int64) { v.user.setQuota(bytes) }
 
+// SetTimes dates a file of the app's, which some program of this epoch has written.
+func (v Visit) SetTimes(path string, times volume.Times) error {
+	return v.user.mounts[app.Web].get().SetTimes(path, times)
+}
+
 // Gated returns a writer that passes output to w only once the epoch is confirmed.
 func (v Visit) Gated(ctx context.Context, w io.Writer) io.Writer {
 	if w == nil {

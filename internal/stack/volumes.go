@@ -9,6 +9,7 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/engine/trap"
+	"tidewell/internal/format"
 	"tidewell/internal/host"
 	"tidewell/internal/host/service"
 	"tidewell/internal/stack/ledger"
@@ -73,6 +74,7 @@ func (s *session) mountVolume(ctx context.Context, part app.Part, uid int, quota
 		} else {
 			// Any app may come to depend on its files' device number; PostgreSQL does not.
 			opts.DeviceName = cmp.Or(s.before.Sealed.Parts[part].DeviceName, string(s.id))
+			opts.StoresBirths = func() bool { return s.tenure.Level() >= format.Five }
 			opts.SpareDeviceName = opts.Dir // a paused former home on this machine keeps the other
 		}
 		mount, err := s.manager.Runner.Mount(store, s.tenure.VolumeLog(part), opts)

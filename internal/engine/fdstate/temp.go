@@ -113,6 +113,12 @@ func (c *capturer) saveTempEntry(dir *os.Root, full string, info fs.FileInfo) (e
 	if !linked {
 		c.tempPaths[id] = full
 	}
+	if accessed := st.Atim.Nano(); accessed != entry.ModifiedNanos && info.Mode().IsRegular() { // a save itself reads folders and links
+		if c.state.TempAccessedNanos == nil {
+			c.state.TempAccessedNanos = map[int]int64{}
+		}
+		c.state.TempAccessedNanos[len(c.state.Temp)] = accessed
+	}
 	c.state.Temp = append(c.state.Temp, entry)
 	return c.budget.spend(entryOverheadBytes + len(full))
 }
@@ -169,10 +175,13 @@ func (p *Plan) finishTemp() {
 			p.shared.call("restore "+string(e.Path), unix.SYS_LINK, cString(e.Target), cString(e.Path))
 		}
 	}
-	for _, e := range slices.Backward(p.state.Temp) {
+	for i, e := range slices.Backward(p.state.Temp) {
 		name, what := cString(e.Path), "restore "+string(e.Path)
-		modified := unix.NsecToTimespec(e.ModifiedNanos)
-		p.shared.call(what, unix.SYS_UTIMENSAT, unix.AT_FDCWD, name, cStruct([2]unix.Timespec{modified, modified}), unix.AT_SYMLINK_NOFOLLOW)
+		times := [2]unix.Timespec{unix.NsecToTimespec(e.ModifiedNanos), unix.NsecToTimespec(e.ModifiedNanos)}
+		if accessed, differs := p.state.TempAccessedNanos[i]; differs {
+			times[0] = unix.NsecToTimespec(accessed)
+		}
+		p.shared.call(what, unix.SYS_UTIMENSAT, unix.AT_FDCWD, name, cStruct(times), unix.AT_SYMLINK_NOFOLLOW)
 		if e.Mode&unix.S_IFMT != unix.S_IFLNK {
 			p.finish.call(what, unix.SYS_CHMOD, name, int(e.Mode&^unix.S_IFMT))
 		}

@@ -12,6 +12,9 @@ import (
 // StagingFolder is where in /data a restore keeps files that are not in place yet.
 const StagingFolder = ".tidewell-restore"
 
+// StagedFiles is where in /data the step "stage_data" unpacks them.
+const StagedFiles = StagingFolder + "/data"
+
 // MigratedStatus ends the step "dump" if the catalog has changed under rows that it has written.
 const MigratedStatus = 76
 

@@ -119,8 +119,10 @@ func (r *runner) Mount(store *volume.Store, log volume.Log, opts volume.MountOpt
 	return m, nil
 }
 
-func (m *mount) Dir() string               { return m.dir }
-func (*mount) DeviceName() string          { return "" }
+func (m *mount) Dir() string                       { return m.dir }
+func (*mount) DeviceName() string                  { return "" }
+func (*mount) SetTimes(string, volume.Times) error { return nil }
+
 func (*mount) SetQuota(int64)              {}
 func (*mount) Flush(context.Context) error { return nil }
 func (*mount) Abort()                      {}

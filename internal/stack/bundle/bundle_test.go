@@ -62,6 +62,9 @@ func TestFolderIsPackedWithoutExcludedFilesAndStoredOnce(t *testing.T) {
 		require.NoError(t, os.Chtimes(path, time.Time{}, time.Date(2020, 2, 3, 0, 0, 0, 0, time.UTC)))
 	}
 	require.NoError(t, os.Symlink("/etc/passwd", filepath.Join(src, "link")))
+	for i, folder := range []string{".", "lib"} {
+		require.NoError(t, os.Chtimes(filepath.Join(src, folder), time.Time{}, time.Date(2021+i, 4, 5, 0, 0, 0, 0, time.UTC)))
+	}
 	store := open(t, nil)
 	put := func() string {
 		var archive bytes.Buffer
@@ -75,9 +78,22 @@ func TestFolderIsPackedWithoutExcludedFilesAndStoredOnce(t *testing.T) {
 	dir, ok := store.Dir(digest)
 	require.True(t, ok)
 	require.Equal(t, map[string]string{
-		".": "drwxr-xr-x 1970-01-01", "lib": "drwxr-xr-x 1970-01-01", "link": "Lrwxrwxrwx",
+		".": "drwxr-xr-x 2021-04-05", "lib": "drwxr-xr-x 2022-04-05", "link": "Lrwxrwxrwx",
 		"run": "-rwxr-xr-x 2020-02-03", "lib/a.js": "-rw-r--r-- 2020-02-03", "keep.log": "-rw-r--r-- 2020-02-03",
 	}, listing(t, dir))
+}
+
+// Earlier clients date no folder, and an image need not list them.
+func TestAFolderWithNoTimeTakesTheNewestInItsArchive(t *testing.T) {
+	dir, older, newest := t.TempDir(), time.Unix(1e9, 0), time.Unix(15e8, 0)
+	require.NoError(t, bundle.Unpack(archiveOf(t, tar.Header{Name: "undated", Typeflag: tar.TypeDir},
+		tar.Header{Name: "implied/a", Typeflag: tar.TypeReg, Size: 3, ModTime: newest},
+		tar.Header{Name: "link", Typeflag: tar.TypeSymlink, Linkname: "implied/a", ModTime: older}), dir))
+	for name, want := range map[string]time.Time{".": newest, "undated": newest, "implied": newest, "implied/a": newest, "link": older} {
+		info, err := os.Lstat(filepath.Join(dir, name))
+		require.NoError(t, err)
+		require.Equal(t, want, info.ModTime(), name)
+	}
 }
 
 func TestArchivesCannotWriteOutsideTheirFolder(t *testing.T) {

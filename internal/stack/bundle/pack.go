@@ -29,9 +29,9 @@ func Pack(w io.Writer, dir string, exclude []string) error {
 	return Write(w, func(archive *tar.Writer) error {
 		return fs.WalkDir(root.FS(), ".", func(name string, entry fs.DirEntry, err error) error {
 			switch {
-			case err != nil || name == ".":
+			case err != nil:
 				return err
-			case !rules.leaveOut(name, entry.IsDir()):
+			case name == "." || !rules.leaveOut(name, entry.IsDir()):
 				return packEntry(archive, root, name, entry, &bytesLeft)
 			case entry.IsDir():
 				return fs.SkipDir
@@ -65,11 +65,11 @@ func packEntry(archive *tar.Writer, root *os.Root, name string, entry fs.DirEntr
 	if err != nil {
 		return err
 	}
-	// Real times are kept: web servers build ETags from them and Python checks its bytecode by them.
+	// Real times are kept: web servers build ETags from them, Python checks its bytecode, and Bootsnap its lists of folders.
 	header := &tar.Header{Name: name, Mode: int64(info.Mode().Perm()), ModTime: info.ModTime().Truncate(time.Second)}
 	switch {
 	case entry.IsDir():
-		header.Typeflag, header.ModTime = tar.TypeDir, time.Unix(0, 0)
+		header.Typeflag = tar.TypeDir
 		return archive.WriteHeader(header)
 	case entry.Type()&fs.ModeSymlink != 0:
 		header.Typeflag = tar.TypeSymlink

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/zstd"
+	"golang.org/x/sys/unix"
 
 	"tidewell/internal/damage"
 )
@@ -76,6 +77,9 @@ func unpackWith(archive io.Reader, dir string, room *room, take func(u *unpacker
 		if bytesLeft -= max(header.Size, 0); bytesLeft < 0 || max(count, len(u.folders)) >= MaxEntries {
 			return errTooLarge
 		}
+		if header.ModTime.After(u.newest) {
+			u.newest = header.ModTime
+		}
 		name := path.Clean(header.Name)
 		if err = CheckPath(name); err == nil {
 			err = room.takeEntry(header.Size)
@@ -94,6 +98,7 @@ func unpackWith(archive io.Reader, dir string, room *room, take func(u *unpacker
 type unpacker struct {
 	root      *os.Root
 	room      *room
+	newest    time.Time            // of any entry, for the folders that have no time
 	nameBytes int                  // of the folders
 	folders   map[string]time.Time // made so far; their times are set last, as entries change them
 }
@@ -119,7 +124,7 @@ func (u *unpacker) extract(name string, header *tar.Header, content io.Reader) e
 		u.folders[name] = header.ModTime
 		return err
 	case tar.TypeSymlink:
-		return u.root.Symlink(header.Linkname, name)
+		return u.writeLink(name, header)
 	case tar.TypeLink:
 		return u.root.Link(path.Clean(header.Linkname), name)
 	case tar.TypeReg:
@@ -162,8 +167,24 @@ func (u *unpacker) writeFile(name string, header *tar.Header, content io.Reader)
 	return errors.Join(err, file.Chmod(mode), file.Close(), u.root.Chtimes(name, header.ModTime, header.ModTime))
 }
 
+func (u *unpacker) writeLink(name string, header *tar.Header) error {
+	folder, err := u.root.Open(path.Dir(name))
+	if err != nil {
+		return err
+	}
+	defer folder.Close()
+	if err := u.root.Symlink(header.Linkname, name); err != nil {
+		return err
+	}
+	modified := unix.NsecToTimespec(header.ModTime.UnixNano())
+	return unix.UtimesNanoAt(int(folder.Fd()), path.Base(name), []unix.Timespec{modified, modified}, unix.AT_SYMLINK_NOFOLLOW)
+}
+
 func (u *unpacker) finishFolders() error {
 	for name, modified := range u.folders {
+		if modified.Unix() == 0 {
+			modified = u.newest
+		}
 		if err := errors.Join(u.root.Chmod(name, 0o755), u.root.Chtimes(name, modified, modified)); err != nil {
 			return fmt.Errorf("unpack %q: %w", name, err)
 		}

@@ -9,7 +9,6 @@ import (
 	"maps"
 	"slices"
 	"strconv"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -55,7 +54,8 @@ func (a *archiver) add(name string, number uint64) error {
 	if err != nil || name == a.omit || n.mode&unix.S_IFMT == unix.S_IFSOCK {
 		return err
 	}
-	header := &tar.Header{Name: name, Mode: int64(n.mode &^ unix.S_IFMT), ModTime: time.Unix(0, n.mtimeNS), Format: tar.FormatPAX}
+	header := &tar.Header{Name: name, Mode: int64(n.mode &^ unix.S_IFMT), Format: tar.FormatPAX}
+	n.dateHeader(header)
 	if first, seen := a.linked[number]; seen {
 		header.Typeflag, header.Linkname = tar.TypeLink, first
 		return a.out.WriteHeader(header)
@@ -148,9 +148,10 @@ func (a *archiver) beginSparse(header *tar.Header, runs []byteRun, storedBytes u
 	// Package tar drops these records, so they pass it under another prefix. No checksum covers them.
 	const passing, proper = " GNU-sparse.", " GNU.sparse."
 	key := passing[1:]
-	header.PAXRecords = map[string]string{
+	records := map[string]string{
 		key + "major": "1", key + "minor": "0", key + "realsize": strconv.FormatInt(header.Size, 10),
 	}
+	maps.Copy(header.PAXRecords, records)
 	header.Size = int64(len(sparseMap)) + int64(storedBytes)
 	if err := a.out.Flush(); err != nil {
 		return err
@@ -163,7 +164,7 @@ func (a *archiver) beginSparse(header *tar.Header, runs []byteRun, storedBytes u
 	}
 	destination.Writer = a.raw
 	fixed := encoded.Bytes() // a header block, then the records in the order of their keys, so ours first
-	copy(fixed[tarBlockBytes:], bytes.Replace(fixed[tarBlockBytes:], []byte(passing), []byte(proper), len(header.PAXRecords)))
+	copy(fixed[tarBlockBytes:], bytes.Replace(fixed[tarBlockBytes:], []byte(passing), []byte(proper), len(records)))
 	if _, err := a.raw.Write(fixed); err != nil {
 		return err
 	}

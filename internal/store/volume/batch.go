@@ -17,6 +17,7 @@ import (
 //	opCut    block number              drops the blocks from there on
 //	opEntry  child, its type, name     in a folder; child 0 removes the name
 //	opFree                             drops the inode and its blocks
+//	opBorn   as opAttr, then birth      from format level 5; it is an opAttr once decoded
 //
 // No operation depends on what a block held before, so applying never reads data.
 const (
@@ -25,6 +26,7 @@ const (
 	opCut
 	opEntry
 	opFree
+	opBorn
 )
 
 const (
@@ -64,10 +66,16 @@ func appendOp(batch []byte, o op) []byte {
 			batch = binary.AppendUvarint(batch, n)
 		}
 	}
+	if o.kind == opAttr && o.attr.birthNS != 0 {
+		o.kind = opBorn
+	}
 	put(o.kind, o.inode)
 	switch a := o.attr; o.kind {
-	case opAttr:
+	case opAttr, opBorn:
 		put(uint64(a.mode), uint64(a.links), a.size, uint64(a.atimeNS), uint64(a.mtimeNS), uint64(a.ctimeNS))
+		if o.kind == opBorn {
+			put(uint64(a.birthNS))
+		}
 	case opBlock:
 		put(o.block, uint64(len(o.bytes)))
 	case opCut:
@@ -116,12 +124,15 @@ func decodeBatch(batch []byte) ([]op, error) {
 	const any32, any64 = 1<<32 - 1, 1<<64 - 1
 	ops := make([]op, 0, 4+len(batch)/blockBytes)
 	for d := (decoder{rest: batch[1:]}); len(d.rest) > 0; {
-		o := op{kind: d.number(opFree), inode: d.number(maxInodes - 1)}
+		o := op{kind: d.number(opBorn), inode: d.number(maxInodes - 1)}
 		switch o.kind {
-		case opAttr:
+		case opAttr, opBorn:
 			o.attr = attr{
 				mode: uint32(d.number(any32)), links: uint32(d.number(any32)), size: d.number(maxFileBytes),
 				atimeNS: int64(d.number(any64)), mtimeNS: int64(d.number(any64)), ctimeNS: int64(d.number(any64)),
+			}
+			if o.kind == opBorn {
+				o.kind, o.attr.birthNS = opAttr, int64(d.number(any64))
 			}
 		case opBlock:
 			o.block, o.bytes = d.number(cow.MaxBlocks-1), d.bytes(blockBytes)

@@ -47,6 +47,7 @@ func (f *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.
 		}
 		missing = n.fromOverlay(first, buf)
 		f.learner.read(n)
+		f.noteRead(n)
 		return nil
 	})
 	if status.Ok() {

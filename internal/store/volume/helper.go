@@ -27,6 +27,7 @@ type helperRequest struct {
 	ID    uint64
 	Dir   string   // a mount point
 	Sync  []uint64 // inodes whose dirty pages must reach the mount, if the kernel still holds them
+	Evict []uint64 // inodes whose clean pages the kernel is to drop
 	Fetch []fetch
 }
 

@@ -57,7 +57,7 @@ func serveRequests() {
 			reply := helperReply{ID: request.ID}
 			if len(request.Fetch) > 0 {
 				fetchAll(request.Dir, request.Fetch)
-			} else if err := syncInodes(request.Dir, request.Sync); err != nil {
+			} else if err := errors.Join(eachInode(request.Dir, request.Sync, syncPages), eachInode(request.Dir, request.Evict, evictPages)); err != nil {
 				reply.Error = err.Error()
 			}
 			replying.Lock()
@@ -103,7 +103,17 @@ func finishFetch(file, pathFD int, sizeBytes int64) {
 
 func fdPath(fd int) string { return fmt.Sprint("/proc/self/fd/", fd) }
 
-func syncInodes(dir string, inodes []uint64) error {
+// Unlike fsync, neither this nor the close sends a request for a clean file. Before Linux 6.16 only the close waits for the mount.
+func syncPages(fd int) error {
+	return unix.SyncFileRange(fd, 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+}
+
+func evictPages(fd int) error { return unix.Fadvise(fd, 0, 0, unix.FADV_DONTNEED) }
+
+func eachInode(dir string, inodes []uint64, use func(fd int) error) error {
+	if len(inodes) == 0 {
+		return nil
+	}
 	root, err := unix.Open(dir, unix.O_RDONLY|unix.O_DIRECTORY, 0)
 	if err != nil {
 		return fmt.Errorf("open %s: %w", dir, err)
@@ -113,8 +123,8 @@ func syncInodes(dir string, inodes []uint64) error {
 	group.SetLimit(parallelSyncs)
 	for _, number := range inodes {
 		group.Go(func() error {
-			if err := syncInode(root, number); err != nil {
-				return fmt.Errorf("sync inode %d: %w", number, err)
+			if err := useInode(root, number, use); err != nil {
+				return fmt.Errorf("inode %d: %w", number, err)
 			}
 			return nil
 		})
@@ -122,9 +132,9 @@ func syncInodes(dir string, inodes []uint64) error {
 	return group.Wait()
 }
 
-// syncInode opens by handle, which reaches files without a name too, and only
+// useInode opens by handle, which reaches files without a name too, and only
 // those that the kernel has in memory: no other can be dirty.
-func syncInode(root int, number uint64) error {
+func useInode(root int, number uint64, use func(fd int) error) error {
 	var handle []byte
 	for _, word := range []uint32{uint32(number >> 32), uint32(number), 0} { // the last is the generation
 		handle = binary.NativeEndian.AppendUint32(handle, word)
@@ -135,8 +145,7 @@ func syncInode(root int, number uint64) error {
 	} else if err != nil {
 		return err
 	}
-	// Unlike fsync, neither sends a request for a clean file. Before Linux 6.16 only the close waits for the mount.
-	return errors.Join(unix.SyncFileRange(fd, 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT), unix.Close(fd))
+	return errors.Join(use(fd), unix.Close(fd))
 }
 
 // unmountAll aborts the mounts of one source. A restarted node may be mounting

@@ -24,6 +24,7 @@ type attr struct {
 	mode, links               uint32
 	size                      uint64 // of a folder: how many names it holds
 	atimeNS, mtimeNS, ctimeNS int64
+	birthNS                   int64 // zero if none is stored
 }
 
 func (a attr) isDir() bool { return a.mode&unix.S_IFMT == unix.S_IFDIR }

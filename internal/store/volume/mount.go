@@ -52,6 +52,8 @@ type MountOptions struct {
 	Overdraft Overdraft
 	// BeforeWrite, which may be nil, must succeed before a write is taken. If it does not, the mount fails.
 	BeforeWrite func() error
+	// StoresBirths, unless nil, gives files times of birth and access. It reports whether the log may hold births yet.
+	StoresBirths func() bool
 	// Churn, which may be nil, is told of each write.
 	Churn *Churn
 	// OnLoss is told when the mount fails for a reason other than its Log or Abort, before
@@ -127,6 +129,9 @@ func mount(store *Store, log Log, opts MountOptions) (*Mounted, error) {
 	fs.learner, fetches = newLearner(fs.hints)
 	fs.startCache()
 	go fs.server.Serve()
+	if fs.keepsTimes() {
+		go fs.watchIdleFiles()
+	}
 	if len(fetches) > 0 {
 		go func() { _ = askHelper(helperRequest{Dir: dir, Fetch: fetches}) }() // it only saves time
 	}

@@ -77,7 +77,7 @@ func (f *fileSystem) checkFree(dir *node, name string) error {
 func (f *fileSystem) create(parent uint64, name string, mode uint32, content string, out *fuse.EntryOut) fuse.Status {
 	return f.change(parent, func(dir *node) error {
 		now := time.Now().UnixNano()
-		a := attr{mode: mode, size: uint64(len(content)), atimeNS: now, mtimeNS: now, ctimeNS: now}
+		a := attr{mode: mode, size: uint64(len(content)), atimeNS: now, mtimeNS: now, ctimeNS: now, birthNS: now}
 		if err := f.checkFree(dir, name); err != nil {
 			return err
 		}

@@ -118,6 +118,9 @@ func (f *fileSystem) node(number uint64) (*node, error) {
 	if err != nil {
 		return nil, err
 	}
+	if f.keepsTimes() {
+		a = a.withTimes(time.Now())
+	}
 	n := &node{attr: a, held: held, number: number, parent: rootInode, journal: true, stored: true}
 	f.nodes[number] = n
 	return n, nil
@@ -218,13 +221,17 @@ func (f *fileSystem) stopTimer() {
 // send closes the open batch and appends it to the log.
 func (f *fileSystem) send() {
 	f.stopTimer()
-	b := f.open
+	b, storesBirths := f.open, f.keepsTimes() && f.opts.StoresBirths()
 	for _, n := range b.nodes {
 		if n.mode != 0 {
 			for _, block := range slices.Sorted(maps.Keys(n.loose)) {
 				b.ops = appendOp(b.ops, op{kind: opBlock, inode: n.number, block: block, bytes: trimZeros(n.blocks[block].value)})
 			}
-			b.ops = appendOp(b.ops, op{kind: opAttr, inode: n.number, attr: n.attr})
+			stored := n.attr
+			if !storesBirths {
+				stored.birthNS = 0
+			}
+			b.ops = appendOp(b.ops, op{kind: opAttr, inode: n.number, attr: stored})
 		}
 		clear(n.loose)
 	}

@@ -104,6 +104,8 @@ func (f *fileSystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.At
 }
 
 func (f *fileSystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
+	var backdated []uint64
+	defer func() { f.watchReads(backdated...) }()
 	return f.change(in.NodeId, func(n *node) error {
 		uid, setsUID := in.GetUID()
 		gid, setsGID := in.GetGID()
@@ -121,6 +123,10 @@ func (f *fileSystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.At
 		}
 		if t, ok := in.GetATime(); ok {
 			n.atimeNS = t.UnixNano()
+			// The kernel holds back a file's pages while it is truncated.
+			if f.keepsTimes() && n.isFile() && in.Valid&fuse.FATTR_SIZE == 0 && n.accessIsOld(time.Now()) {
+				backdated = []uint64{n.number}
+			}
 		}
 		if t, ok := in.GetMTime(); ok {
 			n.mtimeNS = t.UnixNano()

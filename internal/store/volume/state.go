@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -20,6 +21,8 @@ type summary struct {
 	Generation uint64          `cbor:"6,keyasint"` // the N of blocks.N
 	// Undated is the last index whose blocks do not say when they were born.
 	Undated uint64 `cbor:"20,keyasint,omitempty"`
+	// Births is empty below format level 5.
+	Births cow.Root `cbor:"21,keyasint,omitzero"`
 }
 
 // state is a volume's inodes over one block file. It is not safe for concurrent use.
@@ -28,6 +31,7 @@ type state struct {
 	file    *cow.File // nil while the volume has never been written
 	table   *cow.Tree
 	records map[uint64][]byte // loaded blocks of the table
+	births  birthTable
 	inodes  map[uint64]*inode
 	changed map[uint64]*inode // since the last flush
 	hints   map[string]hint
@@ -45,6 +49,7 @@ func newState(file *cow.File, from summary) *state {
 // unload forgets all that was read. Nothing may have changed since the last flush.
 func (s *state) unload() {
 	s.table, s.records, s.inodes = s.file.Tree(s.Table), map[uint64][]byte{}, map[uint64]*inode{}
+	s.births = newBirthTable(s.file.Tree(s.Births))
 }
 
 func (s *state) record(number uint64) ([]byte, error) {
@@ -71,6 +76,9 @@ func (s *state) inode(number uint64) (*inode, error) {
 	n := decodeInode(s.file, record)
 	if number == rootInode && n.mode == 0 {
 		n.attr = attr{mode: unix.S_IFDIR | 0o700, links: 2}
+	}
+	if n.birthNS, err = s.births.get(number); err != nil {
+		return nil, err
 	}
 	s.inodes[number] = n
 	return n, nil
@@ -149,7 +157,8 @@ func (s *state) flush() (summary, error) {
 		if err != nil {
 			return summary{}, err
 		}
-		if err := s.changed[number].flush(record); err != nil {
+		n := s.changed[number]
+		if err := errors.Join(n.flush(record), s.births.set(number, n.birthNS)); err != nil {
 			return summary{}, err
 		}
 		if block := number / inodesPerBlock; i+1 == len(numbers) || numbers[i+1]/inodesPerBlock != block {
@@ -161,6 +170,9 @@ func (s *state) flush() (summary, error) {
 	clear(s.changed)
 	var err error
 	if s.Table, err = s.table.Flush(); err != nil {
+		return summary{}, err
+	}
+	if s.Births, err = s.births.flush(); err != nil {
 		return summary{}, err
 	}
 	flushed := s.summary
