@@ -10,6 +10,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 |---|---|---|
 | Data and ownership | [backups](design/backups.md) | A backup is of one instant; a restore builds beside the old data. Stands: yes. |
 | Data and ownership | [catching-up](design/catching-up.md) | A replica that is behind fetches what has changed. Stands: yes. |
+| Data and ownership | [file-times](design/file-times.md) | Births lie in a table beside the inodes, and a read moves the time of access without a commit of its own. |
 | Data and ownership | [format-level](design/format-level.md) | A stack's format rises with the first record that is written once all its replicas know it. |
 | Data and ownership | [gate](design/gate.md) | A lone request's round of confirmation overlaps with its handler. Stands: yes. |
 | Data and ownership | [giving-up](design/giving-up.md) | Each place that removes something now goes by proof of damage, or by all that a replica's log names. |
@@ -164,6 +165,8 @@ A closed one needed no fix, or has none and is a stated limit.
 | [damage-never-rechecked](bugs/fixed/damage-never-rechecked.md) | A | Replicas that had all been marked as damaged stayed so for good, though their data was whole. | fixed |
 | [destroy-not-fenced](bugs/fixed/destroy-not-fenced.md) | A | A node that had been paused or cut off could delete a live app from every replica. | fixed |
 | [earlier-release-starts](bugs/fixed/earlier-release-starts.md) | A | An earlier release started on a folder that a later one had written | fixed |
+| [files-born-in-1970](bugs/fixed/files-born-in-1970.md) | A | Files in `/data` had no time of birth. | fixed |
+| [folders-dated-1970](bugs/fixed/folders-dated-1970.md) | A | Every folder of a release was dated 1970. | fixed |
 | [heartbeat-wait-harms-sleep](bugs/fixed/heartbeat-wait-harms-sleep.md) | A | The wait for Sidekiq's heartbeat lost wakes, froze work, and made a stopping node lose caches | fixed |
 | [home-database-lost](bugs/fixed/home-database-lost.md) | A | A database in the home folder lost every row at the first sleep. | fixed |
 | [idle-connections-wipe-neighbours](bugs/fixed/idle-connections-wipe-neighbours.md) | A | A node that was short of descriptors threw sleeping apps' images away. | fixed |
