@@ -62,9 +62,9 @@ const (
 // Parts lists every part.
 var Parts = []Part{Web, DB, Cache}
 
-// Durable lists the parts that have a replicated volume: /data and PostgreSQL's
-// data directory.
-var Durable = []Part{Web, DB}
+// Durable lists the parts that have a replicated volume: /data, PostgreSQL's
+// data directory, and the append-only file of a cache that is durable.
+var Durable = []Part{Web, DB, Cache}
 
 // State is where a stack, or one part of it, is in its life cycle.
 type State string

@@ -32,6 +32,8 @@ type Release struct {
 	Env     map[string]string `cbor:"9,keyasint,omitempty" json:"env,omitempty"`
 	// Workers are the Procfile's other lines.
 	Workers []Worker `cbor:"20,keyasint,omitempty" json:"workers,omitempty"`
+	// Redis, unless empty, overrules that the cache is durable only beside workers.
+	Redis string `cbor:"51,keyasint,omitempty" json:"redis,omitempty" level:"5"`
 
 	Idle   time.Duration `cbor:"10,keyasint" json:"idle_ns"`
 	Limits Limits        `cbor:"11,keyasint" json:"limits"`
@@ -46,6 +48,18 @@ type Release struct {
 // PassesHealthCheck judges an app's answer to its health path. A redirect, a 404 or a demand
 // to log in passes: the app is serving, and may just not know the path or the caller.
 func PassesHealthCheck(status int) bool { return status < 500 }
+
+// What a deploy may ask of the cache. A Release holds RedisAuto as the empty text.
+const (
+	RedisAuto     = "auto"
+	RedisDurable  = "durable"
+	RedisVolatile = "volatile"
+)
+
+// WantsDurableCache reports whether Redis is to evict nothing, and to keep its keys through a crash.
+func (r Release) WantsDurableCache() bool {
+	return r.Redis == RedisDurable || r.Redis == "" && len(r.Workers) > 0
+}
 
 // Limits bounds what a stack may use. Zero CPUs or Processes means the node's default.
 type Limits struct {

@@ -44,6 +44,7 @@ type Instance struct {
 	parts     map[app.Part]*part
 	release   app.Release
 	bundleDir string
+	cache     cacheMode
 	processes map[*process]struct{} // the parts', and every other that has a sandbox
 	webStarts int
 	guests    map[*guest]struct{} // which rule out a freeze
@@ -79,6 +80,7 @@ func (h *Host) Start(spec Spec) (*Instance, error) {
 		parts:     map[app.Part]*part{},
 		release:   spec.Release,
 		bundleDir: spec.BundleDir,
+		cache:     cacheMode{durable: spec.DurableCache},
 		processes: map[*process]struct{}{},
 		guests:    map[*guest]struct{}{},
 		refusals:  map[*error]struct{}{},
@@ -237,7 +239,7 @@ func (in *Instance) program(name app.Part, webPort int) program {
 	case app.DB:
 		return program{Service: programs.Postgres(in.release.Limits.DiskBytes, in.staging.loading.Load()), source: string(name), volume: name}
 	case app.Cache:
-		return program{Service: programs.Redis(in.readerPassword()), source: string(name)}
+		return in.cacheProgram(in.cache.durable, in.cache.durable)
 	}
 	return in.webProgram(in.release, in.bundleDir, webPort)
 }

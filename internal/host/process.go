@@ -31,6 +31,7 @@ type program struct {
 	imageRoot string
 	pool      string // see sandbox.Tenant
 	version   int
+	durable   bool // of a cache
 }
 
 func appProgram(s service.Service, source string, release app.Release, bundleDir string) program {
@@ -148,6 +149,9 @@ func (p *process) boot(ctx context.Context) error {
 	if err != nil {
 		return p.blame(err)
 	}
+	if err := p.placeFiles(); err != nil {
+		return err
+	}
 	if err := p.attachVolume(ctx); err != nil {
 		return err
 	}
@@ -165,6 +169,21 @@ func (p *process) boot(ctx context.Context) error {
 	}
 	p.study = &study{Usage: capture.NewUsage(p.cell.Init, capture.UsageOptions{MemoryBytes: p.Limits.MemoryBytes, MayBeBroad: p.volume == app.Web})}
 	return p.blame(p.awaitServing(ctx))
+}
+
+func (p *process) placeFiles() error {
+	if p.Files == nil {
+		return nil
+	}
+	scratch, err := p.cell.OpenDir(sandbox.TempDir)
+	if err != nil {
+		return err
+	}
+	defer scratch.Close()
+	for name, content := range p.Files() {
+		err = errors.Join(err, scratch.WriteFile(name, content, 0o700), scratch.Chown(name, p.in.uid, p.in.uid))
+	}
+	return err
 }
 
 // fate says how an ended process ended.

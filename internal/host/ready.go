@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"time"
 )
 
@@ -14,7 +15,7 @@ const probeTimeout = 5 * time.Second
 func (p *process) awaitServing(ctx context.Context) error {
 	var objection error // of the latest probe that got a connection
 	for began := time.Now(); ; {
-		connected, err := p.probe(ctx)
+		connected, err := p.converse(ctx, p.Probe)
 		if err == nil {
 			return nil
 		}
@@ -47,7 +48,8 @@ func probePause(waited time.Duration) time.Duration {
 	return min(2*time.Millisecond+waited/32, 100*time.Millisecond)
 }
 
-func (p *process) probe(ctx context.Context) (connected bool, _ error) {
+// converse calls talk, unless nil, on a new connection that passes any hold on callers.
+func (p *process) converse(ctx context.Context, talk func(net.Conn) error) (connected bool, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	conn, err := p.net.box.Probe(ctx, p.Port)
@@ -55,11 +57,11 @@ func (p *process) probe(ctx context.Context) (connected bool, _ error) {
 		return false, err
 	}
 	defer conn.Close()
-	if p.Probe == nil {
+	if talk == nil {
 		return true, nil
 	}
 	context.AfterFunc(ctx, func() { _ = conn.SetDeadline(time.Now()) })
-	return true, p.Probe(conn)
+	return true, talk(conn)
 }
 
 func (p *process) neverListened() error {

@@ -33,6 +33,8 @@ type Spec struct {
 	Likely []app.Part
 	// NewDatabase says that the database's volume was empty. It only decides how fast a boot makes the cluster.
 	NewDatabase bool
+	// DurableCache is what RecordCache last recorded.
+	DurableCache bool
 
 	// Volume returns the folder of a durable part's volume, whose root must belong
 	// to uid. It may block until the epoch is ours, and is called for each
@@ -51,6 +53,10 @@ type Spec struct {
 	HasStaging func() (bool, error)
 	// DataFileBytes returns the durable length of a file, by its path within /data. It may be nil if no image is of an earlier release.
 	DataFileBytes func(path string) (int64, error)
+	// HasCacheVolume reports whether the cache can be durable. It may be nil; if not, neither is RecordCache.
+	HasCacheVolume func() bool
+	// RecordCache commits whether the file on the cache's volume is current, and so whether a boot may load it.
+	RecordCache func(durable bool) error
 	// Spend must return nil before a part runs, from its image or from a boot.
 	Spend func(context.Context, app.Part) error
 	// CloseIdle closes the connections from Dial that are kept for later requests, each once it is idle. It may be nil.

@@ -223,8 +223,17 @@ func (s *start) boot(ctx context.Context) (*process, error) {
 		}
 	}
 	s.forgetImage()
-	if s.name == app.Web {
+	switch s.name {
+	case app.Web:
 		if err := in.settleRestore(ctx); err != nil {
+			return nil, err
+		}
+		if err := in.fitCache(ctx); err != nil {
+			return nil, err
+		}
+	case app.Cache:
+		var err error
+		if program, err = in.cacheToBoot(); err != nil {
 			return nil, err
 		}
 	}
@@ -233,7 +242,7 @@ func (s *start) boot(ctx context.Context) (*process, error) {
 		return nil, err
 	}
 	proc.startWorkers()
-	if s.name == app.DB || s.sealed.DataOnly { // the time allowed for a recovery does not grow with a low quota
+	if s.name == app.DB || s.sealed.DataOnly || proc.volume == app.Cache { // the time allowed for a recovery does not grow with a low quota
 		defer proc.net.box.LiftCPULimit()()
 	}
 	if s.sealed.DataOnly {
@@ -252,7 +261,11 @@ func (s *start) bootBehindHold(ctx context.Context, proc *process) error {
 	}
 	proc.net.links.Reset(s.name)
 	failpoint.Hit("boot." + string(s.name))
-	if err := s.in.bootInTurn(ctx, proc); err != nil {
+	boot := s.in.bootInTurn
+	if proc.volume == app.Cache {
+		boot = s.in.bootCache
+	}
+	if err := boot(ctx, proc); err != nil {
 		return err
 	}
 	if s.sealed.DataOnly {
@@ -287,7 +300,7 @@ func (s *start) loadData(ctx context.Context, proc *process) {
 			return err
 		}
 		defer scratch.Close()
-		file, err := scratch.Create(proc.DataFile)
+		file, err := scratch.Create(proc.SeedFile)
 		if err != nil {
 			return err
 		}

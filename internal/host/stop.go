@@ -135,7 +135,7 @@ func (p *process) askToLeave() error {
 
 func (p *process) removeDataFile() {
 	if scratch, err := p.cell.OpenDir(sandbox.TempDir); err == nil {
-		_ = scratch.Remove(p.DataFile) // usually there is none
+		_ = scratch.Remove(p.SeedFile) // usually there is none
 		_ = scratch.Close()
 	}
 }

@@ -175,6 +175,7 @@ func (n *node) startStacks() (err error) {
 	close(n.wired)
 	go copier.Serve(n.ctx)
 	go n.schedules.Run(n.ctx)
+	go n.schedules.Revive(n.ctx, func(id peer.ID) bool { return !n.cluster.Members.Lost(id, 0) })
 	go n.keepSweeping()
 	go renewal.Run(n.ctx, renewal.Options{
 		Stacks: n.stacks, Host: n.host, Files: n.files, Within: n.config.RenewWithin, Logger: n.logger,

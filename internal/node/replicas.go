@@ -36,7 +36,7 @@ type replicaHooks struct {
 
 // Released implements ledger.Hooks.
 func (h replicaHooks) Released(id app.ID, release app.Release) {
-	h.node.schedules.Set(id, release.Schedules)
+	h.node.schedules.Set(id, release)
 	go h.node.fetchBundle(id, release)
 }
 
@@ -47,7 +47,7 @@ func (h replicaHooks) Alarmed(id app.ID, wakeUnix int64) { h.node.schedules.SetA
 func (n *node) replicaAdded(id app.ID) {
 	state, err := n.stacks.Peek(id)
 	if release, ok := state.Release(); ok && err == nil {
-		n.schedules.Set(id, release.Schedules)
+		n.schedules.Set(id, release)
 		n.schedules.SetAlarm(id, state.WakeUnix)
 	}
 	for _, release := range state.Releases {
@@ -56,7 +56,7 @@ func (n *node) replicaAdded(id app.ID) {
 }
 
 func (n *node) replicaRemoved(id app.ID) {
-	n.schedules.Set(id, nil)
+	n.schedules.Set(id, app.Release{})
 	n.schedules.SetAlarm(id, 0)
 	if err := n.stacks.Forget(id); err != nil {
 		n.logger.Warn("files of a removed stack were left", "stack", id, "error", err)

@@ -50,11 +50,19 @@ func (p *Pass) Report(call app.Call) {
 	})
 }
 
+// inheritedWake returns the WakeUnix that stands if the app does not run in this epoch.
+func (s *session) inheritedWake() int64 {
+	if s.before.MayHaveUnseenJobs() {
+		return s.began.Unix()
+	}
+	return s.before.WakeUnix
+}
+
 // nextWake returns a seal's WakeUnix, rounded up so that the work is due when the stack wakes.
 func (s *session) nextWake(ctx context.Context, instance Instance) int64 {
 	var earlier time.Time
-	if s.before.WakeUnix != 0 {
-		earlier = time.Unix(s.before.WakeUnix, 0)
+	if inherited := s.inheritedWake(); inherited != 0 {
+		earlier = time.Unix(inherited, 0)
 	}
 	if s.turnstile.read().stage == closed { // requests are held, and queues that are not read in time bring an early wake
 		var cancel context.CancelFunc

@@ -15,6 +15,7 @@ import (
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/failpoint"
 	"tidewell/internal/front/upstream"
+	"tidewell/internal/host/service"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/store/group"
 )
@@ -79,7 +80,7 @@ func (m *Manager) startSession(ask Ask, state ledger.State) (*session, error) {
 		bid:     m.newBid(ask, state),
 		claimed: make(chan struct{}), sleepAsks: make(chan sleepAsk), done: make(chan struct{}),
 		released: make(chan struct{}, 1),
-		mounts:   map[app.Part]*lazyMount{app.Web: {}, app.DB: {}},
+		mounts:   map[app.Part]*lazyMount{app.Web: {}, app.DB: {}, app.Cache: {quotaBytes: service.RedisVolumeBytes}},
 	}
 	s.unwell.Store(state.Unwell)
 	s.ctx, s.end = context.WithCancelCause(m.ctx)

@@ -223,7 +223,7 @@ func (s *session) lostKeys() error {
 // the instance frozen.
 func (s *session) save(ctx context.Context, instance Instance) (seal ledger.Seal, frozen bool, err error) {
 	if instance == nil {
-		return ledger.Seal{Sealed: s.before.Sealed, Used: s.before.Used, WakeUnix: s.before.WakeUnix}, false, nil
+		return ledger.Seal{Sealed: s.before.Sealed, Used: s.before.Used, WakeUnix: s.inheritedWake()}, false, nil
 	}
 	if s.stopsToSleep() {
 		if err := LeaveImages(ctx, instance); err != nil {

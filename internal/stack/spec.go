@@ -24,6 +24,7 @@ func (s *session) spec(release app.Release, bundleDir string) host.Spec {
 		},
 		CheckpointDue: s.mounts[app.DB].churn.AwaitDue,
 		Unlimit:       s.unlimit, NewDatabase: s.before.DBWritten == 0, HasStaging: s.hasStaging, DataFileBytes: s.dataFileBytes, CloseIdle: s.pool.CloseIdle,
+		DurableCache: s.before.DurableCache, HasCacheVolume: s.hasCacheVolume, RecordCache: s.recordCache,
 		Gate: func(ctx context.Context) error {
 			s.calledOut.Store(true)
 			if err := s.awaitClaim(ctx); err != nil {

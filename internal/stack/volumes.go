@@ -67,11 +67,12 @@ func (s *session) mountVolume(ctx context.Context, part app.Part, uid int, quota
 			DiskFree: func() int64 { return s.manager.diskFree(s.id) },
 			OnLoss:   func(err error) { s.loseVolume(fmt.Errorf("%s volume: %w", part, err)) },
 		}
-		if part == app.DB {
+		switch part {
+		case app.DB:
 			opts.Overdraft, opts.Churn = service.PostgresOverdraft, &lazy.churn
 			opts.BeforeWrite = func() error { return s.settleSyncs(s.ctx) } // a row may say that a file is stored
-		} else {
-			// Any app may come to depend on its files' device number; PostgreSQL does not.
+		case app.Web:
+			// Any app may come to depend on its files' device number; the servers do not.
 			opts.DeviceName = cmp.Or(s.before.Sealed.Parts[part].DeviceName, string(s.id))
 			opts.SpareDeviceName = opts.Dir // a paused former home on this machine keeps the other
 		}
@@ -109,9 +110,9 @@ func (s *session) loseVolume(cause error) {
 	s.end(cause)
 }
 
-// setQuota changes the limit of both volumes.
+// setQuota changes the limit of /data and of the database. The cache's is fixed.
 func (s *session) setQuota(bytes int64) {
-	for _, lazy := range s.mounts {
+	for _, lazy := range []*lazyMount{s.mounts[app.Web], s.mounts[app.DB]} {
 		lazy.changeQuota(func() { lazy.quotaBytes = bytes })
 	}
 }
@@ -190,14 +191,19 @@ func (m *Manager) describeVolumes(state ledger.State, status *Status) {
 	limit, free := status.Release.Limits.DiskBytes, m.diskFree(status.ID)
 	status.DiskUsedBytes = map[app.Part]int64{}
 	for _, part := range app.Durable {
-		used, name := *state.VolumeBytes(part), "/data"
-		if part == app.DB {
+		used, name, limit, cure := *state.VolumeBytes(part), "/data", limit, ", or deploy with a larger --disk"
+		switch {
+		case part == app.DB:
 			name = "the database"
+		case part == app.Cache && state.DurableCache:
+			name, limit, cure = "the cache's volume", service.RedisVolumeBytes, ""
+		case part == app.Cache:
+			continue
 		}
 		status.DiskUsedBytes[part] = used
 		switch quota, disk := volume.Full(used, cmp.Or(limit, volume.Unlimited), free); {
 		case quota:
-			status.Full = append(status.Full, name+" is full: delete data, or deploy with a larger --disk")
+			status.Full = append(status.Full, name+" is full: delete data"+cure)
 		case disk:
 			status.Full = append(status.Full, name+" is full, because a node is short of disk: delete data, or add disk")
 		}

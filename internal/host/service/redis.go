@@ -14,57 +14,66 @@ import (
 	"time"
 
 	"tidewell/internal/host/sandbox"
+	"tidewell/internal/host/service/pinned"
 )
 
 // RedisPort is where the cache listens on a stack's loopback.
 const RedisPort = 6379
 
-const redisDataFile = "dump.rdb"
+const redisDataFile, redisModuleFile = "dump.rdb", "pinned.so"
 
-// noAppendOnlyFolder is too long for a folder's name, so CONFIG SET appendonly yes fails, and the log
-// quotes it. An ACL could only refuse all of CONFIG SET, which apps use for notifications and eviction.
-var noAppendOnlyFolder = "the_cache_keeps_no_file" + strings.Repeat("_", 255)
+var redisLimits = sandbox.Limits{MemoryBytes: 2 << 30, Processes: 64}
 
 var redisURL = fmt.Sprintf("redis://127.0.0.1:%d", RedisPort)
 
 // RedisReader is the user as which the node reads the job queues, whatever the app does to the default one.
 const RedisReader = "tidewell"
 
-// Redis describes the cache. Its folder dies with it, so after a crash it finds no file
+// Redis describes a volatile cache. Its folder dies with it, so after a crash it finds no file
 // with older values. It refuses to save, since that would keep nothing.
 func (p Programs) Redis(readerPassword string) Service {
+	s := p.redis(readerPassword, sandbox.TempDir, []pinned.Setting{{Name: "save", Value: ""}, {Name: "appendonly", Value: "no"}}, "-bgrewriteaof")
+	s.Argv = append(s.Argv, "--maxmemory-policy", "volatile-lru", "--shutdown-on-sigterm", "save")
+	// Either way it saves and exits in one step, so no write can come after the save.
+	// An app can bar the request, and an earlier release's image does not save on the signal.
+	s.AskToStop = askRedisToStop
+	s.DataFile, s.DataDraft, s.SeedFile = redisDataFile, "temp-%d.rdb", redisDataFile
+	return s
+}
+
+// redis describes what every cache has. Apps cannot change the fixed settings, and lack the denied commands.
+func (p Programs) redis(readerPassword, dir string, fixed []pinned.Setting, denied ...string) Service {
 	env := baseEnv()
 	if prefix := filepath.Dir(filepath.Dir(p.RedisServer)); prefix != "/usr" && prefix != "/" {
 		env["LD_LIBRARY_PATH"] = prefix + "/lib:" + prefix + "/lib/x86_64-linux-gnu" // of an unpacked package
 	}
+	argv := append([]string{
+		p.RedisServer,
+		"--bind", "127.0.0.1", "--port", strconv.Itoa(RedisPort), "--tcp-keepalive", "0", "--protected-mode", "no",
+		"--dir", dir, "--dbfilename", redisDataFile, "--maxmemory", "512mb",
+		"--loadmodule", filepath.Join(sandbox.TempDir, redisModuleFile),
+		"--hz", "4", // its idle ticks cost more than its wake. A blocked command's timeout is late by up to one
+		"--loglevel", "warning",
+		"--user", RedisReader, "on", ">" + readerPassword, "~*", "+@read", "+client|list",
+		"--user", "default", "on", "nopass", "~*", "&*", "+@all", "-save", "-bgsave",
+	}, denied...)
+	for _, setting := range fixed {
+		argv = append(argv, "--"+setting.Name, setting.Value)
+	}
 	return Service{
 		User:   "redis",
-		Limits: sandbox.Limits{MemoryBytes: 2 << 30, Processes: 64},
-		Argv: []string{
-			p.RedisServer,
-			"--bind", "127.0.0.1", "--port", strconv.Itoa(RedisPort), "--tcp-keepalive", "0", "--protected-mode", "no",
-			"--save", "", "--appendonly", "no", "--dir", sandbox.TempDir, "--dbfilename", redisDataFile,
-			"--user", "default", "on", "nopass", "~*", "&*", "+@all", "-save", "-bgsave", "-bgrewriteaof",
-			"--user", RedisReader, "on", ">" + readerPassword, "~*", "+@read", "+client|list",
-			"--stop-writes-on-bgsave-error", "no", // nothing can refuse CONFIG SET save, and its files may not fit
-			"--shutdown-on-sigterm", "save",
-			"--appenddirname", noAppendOnlyFolder,
-			"--maxmemory", "512mb", "--maxmemory-policy", "volatile-lru",
-			"--hz", "4", // its idle ticks cost more than its wake. A blocked command's timeout is late by up to one
-			"--loglevel", "warning",
+		Limits: redisLimits,
+		Argv:   argv,
+		Env:    envList(env),
+		Dir:    sandbox.TempDir,
+		Files: func() map[string][]byte {
+			return map[string][]byte{redisModuleFile: pinned.Module(fixed, ", which only Tidewell sets: see deploy --redis")}
 		},
-		Env:         envList(env),
-		Dir:         sandbox.TempDir,
 		Port:        RedisPort,
 		Probe:       probeRedis,
 		BootTimeout: time.Minute,
-		// Either way it saves and exits in one step, so no write can come after the save.
-		// An app can bar the request, and an earlier release's image does not save on the signal.
-		AskToStop:   askRedisToStop,
 		StopSignal:  syscall.SIGTERM,
 		StopTimeout: time.Minute,
-		DataFile:    redisDataFile,
-		DataDraft:   "temp-%d.rdb",
 	}
 }
 

@@ -22,6 +22,8 @@ type Service struct {
 	Argv []string
 	Env  []string
 	Dir  string
+	// Files, if set, returns what a boot must find in sandbox.TempDir, by name.
+	Files func() map[string][]byte
 	// Workers are those that Argv supervises.
 	Workers []app.Worker
 
@@ -31,6 +33,8 @@ type Service struct {
 	Probe func(net.Conn) error
 	// ProbeGap is the least time between a Probe that fails and the next.
 	ProbeGap time.Duration
+	// Settle, if set, finishes a boot on a new connection, before any caller is let in.
+	Settle func(net.Conn) error
 	// Rehearse, if set, does on a new connection what a client's first use would, and changes nothing.
 	// Even with an error it returns the message that ends the session.
 	Rehearse func(net.Conn) (farewell []byte, err error)
@@ -44,9 +48,10 @@ type Service struct {
 	StopTimeout time.Duration
 	// StopAll has StopSignal go through shells and package managers, and every process be waited for.
 	StopAll bool
-	// DataFile, if set, is a file in sandbox.TempDir that a clean stop leaves, and
-	// that a boot loads if it is there.
+	// DataFile, if set, is a file in sandbox.TempDir that a clean stop leaves.
 	DataFile string
+	// SeedFile is where in sandbox.TempDir a boot looks for the DataFile of the last stop.
+	SeedFile string
 	// DataDraft is the file, by its writer's pid, that is renamed to DataFile.
 	DataDraft string
 }

@@ -16,7 +16,7 @@ import (
 	"tidewell/internal/wait"
 )
 
-// Machine is one replica of a stack: its State and its two volumes.
+// Machine is one replica of a stack: its State and its volumes.
 //
 // Lock order: volumesMu, then mu.
 type Machine struct {

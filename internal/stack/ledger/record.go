@@ -39,6 +39,8 @@ const (
 	KindSeal
 	KindRelease
 	KindFire
+	KindCache // from format.Five on, as are those below
+	KindWatch
 )
 
 // Record is one entry of a stack's log. All but an activation carry the epoch of
@@ -55,6 +57,8 @@ type Record struct {
 	Seal     Seal        `cbor:"2,keyasint,omitzero"`
 	Release  app.Release `cbor:"3,keyasint,omitzero"`
 	DueUnix  int64       `cbor:"4,keyasint,omitzero"` // the due time that a fire claims
+
+	DurableCache bool `cbor:"51,keyasint,omitzero" level:"5"` // what a KindCache sets
 }
 
 // Activation makes a node the owner.
@@ -130,7 +134,7 @@ func Decode(b []byte) (Record, error) {
 		return Record{}, fmt.Errorf("%w: format %d needs a newer Tidewell", errBadRecord, b[0])
 	}
 	kind := Kind(b[1])
-	if kind < KindActivate || kind > KindFire || int(b[2]) >= len(storedParts) {
+	if kind < KindActivate || kind > KindWatch || int(b[2]) >= len(storedParts) {
 		return Record{}, fmt.Errorf("%w: kind %d, part %d", errBadRecord, b[1], b[2])
 	}
 	r := Record{Level: level, Kind: kind, Part: storedParts[b[2]], Epoch: binary.BigEndian.Uint64(b[3:]), Seq: binary.BigEndian.Uint64(b[11:])}

@@ -51,12 +51,18 @@ type State struct {
 	Releases  []app.Release `cbor:"11,keyasint,omitempty"` // oldest first
 	FiredUnix []int64       `cbor:"12,keyasint,omitempty"` // not one high-water mark, which a wrong clock could push years ahead
 
+	// DurableCache says that the file on the cache's volume has every value that the cache has served.
+	// Without it, whatever is there is stale.
+	DurableCache bool `cbor:"51,keyasint,omitempty" level:"5"`
+
 	// The index of each volume's last write, to notice a volume that is older.
-	DataWritten uint64 `cbor:"13,keyasint,omitempty"`
-	DBWritten   uint64 `cbor:"14,keyasint,omitempty"`
+	DataWritten  uint64 `cbor:"13,keyasint,omitempty"`
+	DBWritten    uint64 `cbor:"14,keyasint,omitempty"`
+	CacheWritten uint64 `cbor:"52,keyasint,omitempty" level:"5"`
 	// What each volume holds, so that a listing need not open it. Nothing is decided by these.
-	DataBytes int64 `cbor:"30,keyasint,omitempty"`
-	DBBytes   int64 `cbor:"31,keyasint,omitempty"`
+	DataBytes  int64 `cbor:"30,keyasint,omitempty"`
+	DBBytes    int64 `cbor:"31,keyasint,omitempty"`
+	CacheBytes int64 `cbor:"53,keyasint,omitempty" level:"5"`
 }
 
 // Verdict is what the replicas make of a record. They all reach the same one.
@@ -98,6 +104,18 @@ func (s State) SleepsWell() bool {
 	return deployed && s.Sealed.Parts[app.Web].Version == release.Version && !s.Unwell
 }
 
+// CacheMustChange reports whether a cache runs or sleeps that would boot durable and is not, or the reverse.
+func (s State) CacheMustChange() bool {
+	release, deployed := s.Release()
+	return deployed && s.Level >= format.Five && release.WantsDurableCache() != s.DurableCache && (s.Open || s.HasImage(app.Cache))
+}
+
+// MayHaveUnseenJobs reports whether the cache may hold jobs for which no seal has named a wake.
+func (s State) MayHaveUnseenJobs() bool {
+	release, _ := s.Release()
+	return s.Open && s.DurableCache && len(release.Workers) > 0
+}
+
 // Holds reports whether the owner of epoch may still write and answer.
 func (s State) Holds(epoch uint64) bool {
 	return s.Epoch == epoch && s.Open || failpoint.Removed(failpoint.Epoch)
@@ -137,6 +155,8 @@ func (s *State) Apply(index uint64, r Record) Verdict {
 	case KindRelease:
 		s.Releases = appendKeeping(s.Releases, r.Release, KeptReleases)
 		s.Failure = ""
+	case KindCache:
+		s.DurableCache = r.DurableCache
 	case KindFire:
 		s.FiredUnix = appendKeeping(s.FiredUnix, r.DueUnix, keptFires)
 	}
@@ -181,16 +201,22 @@ func (s *State) spend(parts ...app.Part) {
 }
 
 func (s *State) written(part app.Part) *uint64 {
-	if part == app.DB {
+	switch part {
+	case app.DB:
 		return &s.DBWritten
+	case app.Cache:
+		return &s.CacheWritten
 	}
 	return &s.DataWritten
 }
 
 // VolumeBytes points to what a part's volume counted against its quota after its last write.
 func (s *State) VolumeBytes(part app.Part) *int64 {
-	if part == app.DB {
+	switch part {
+	case app.DB:
 		return &s.DBBytes
+	case app.Cache:
+		return &s.CacheBytes
 	}
 	return &s.DataBytes
 }

@@ -78,6 +78,7 @@ func (r *renewer) survey() {
 		allRead = allRead && err == nil
 		release, _ := state.Release()
 		files, outdated := r.Host.Needs(id, state.Sealed, release)
+		outdated = outdated || state.CacheMustChange()
 		w := cmp.Or(r.waiting[id], waiting{noticed: began, since: began})
 		for _, file := range files {
 			at, seen := replaced[file]

@@ -31,8 +31,7 @@ func (s *Scheduler) SetAlarm(id app.ID, wakeUnix int64) {
 	s.alarms[id] = alarm{wakeUnix, time.AfterFunc(time.Until(due), func() {
 		// An open epoch proves nothing: its owner may have died. To wake a stack twice does no harm.
 		s.persist(s.node, id, due, func(state ledger.State) bool { return state.WakeUnix != wakeUnix }, func(ctx context.Context) error {
-			_, err := s.stacks.Locate(ctx, wakeFor(id))
-			return err
+			return s.wake(ctx, id)
 		})
 	})}
 }

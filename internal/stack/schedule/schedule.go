@@ -40,9 +40,10 @@ type Scheduler struct {
 	logger *slog.Logger
 	calls  openCalls
 
-	mu      sync.Mutex
-	byStack map[app.ID][]app.Schedule
-	alarms  map[app.ID]alarm
+	mu          sync.Mutex
+	byStack     map[app.ID][]app.Schedule
+	alarms      map[app.ID]alarm
+	withWorkers map[app.ID]bool
 }
 
 type firing struct {
@@ -52,21 +53,27 @@ type firing struct {
 
 // New returns a scheduler that calls apps under their names in domain.
 func New(ctx context.Context, stacks *stack.Manager, domain string) *Scheduler {
-	s := &Scheduler{node: ctx, stacks: stacks, domain: domain, logger: stacks.Logger, byStack: map[app.ID][]app.Schedule{}, alarms: map[app.ID]alarm{}}
+	s := &Scheduler{
+		node: ctx, stacks: stacks, domain: domain, logger: stacks.Logger,
+		byStack: map[app.ID][]app.Schedule{}, alarms: map[app.ID]alarm{}, withWorkers: map[app.ID]bool{},
+	}
 	peer.Handle(stacks.Peers, fireCall, func(call context.Context, _ peer.ID, f firing) (struct{}, error) {
 		return struct{}{}, s.fireHere(ctx, call, f.ID, time.Unix(f.DueUnix, 0))
 	})
 	return s
 }
 
-// Set replaces a stack's schedules.
-func (s *Scheduler) Set(id app.ID, schedules []app.Schedule) {
+// Set takes in a stack's current release. The zero Release makes it forget the stack.
+func (s *Scheduler) Set(id app.ID, release app.Release) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if len(schedules) == 0 {
-		delete(s.byStack, id)
-	} else {
-		s.byStack[id] = schedules
+	delete(s.byStack, id)
+	delete(s.withWorkers, id)
+	if len(release.Schedules) > 0 {
+		s.byStack[id] = release.Schedules
+	}
+	if len(release.Workers) > 0 {
+		s.withWorkers[id] = true
 	}
 }
 

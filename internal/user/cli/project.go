@@ -54,6 +54,7 @@ func readProject(folder, envFile string, flags procfile.Config, assignments []st
 	config := procfile.Config{
 		Idle: cmp.Or(flags.Idle, file.Idle), Memory: cmp.Or(flags.Memory, file.Memory), Disk: cmp.Or(flags.Disk, file.Disk),
 		CPUs: cmp.Or(flags.CPUs, file.CPUs), Processes: cmp.Or(flags.Processes, file.Processes),
+		Redis:      cmp.Or(flags.Redis, file.Redis),
 		HealthPath: cmp.Or(flags.HealthPath, file.HealthPath), Build: cmp.Or(flags.Build, file.Build), Cron: file.Cron,
 		Exclude: slices.Concat(alwaysExcluded, ignored, file.Exclude, flags.Exclude), Env: map[string]string{},
 	}
@@ -122,7 +123,7 @@ func (p project) workers() (workers []app.Worker) {
 // change returns the project's settings, checked before anything is uploaded.
 func (p project) change() (client.Change, error) {
 	c := p.config
-	change := client.Change{SetEnv: c.Env, CPUs: c.CPUs, Processes: c.Processes, HealthPath: c.HealthPath}
+	change := client.Change{SetEnv: c.Env, CPUs: c.CPUs, Processes: c.Processes, HealthPath: c.HealthPath, Redis: c.Redis}
 	if c.Idle != nil {
 		change.Idle = &c.Idle.Duration
 	}

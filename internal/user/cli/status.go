@@ -29,6 +29,10 @@ func (v *statusVerb) Run(ctx context.Context, api *client.Client) error {
 	if status.Unconfirmed {
 		doubts = append(doubts, "no quorum of its replicas answers, so this may be old")
 	}
+	redis := "volatile"
+	if bytes, durable := status.DiskUsedBytes[app.Cache]; durable {
+		redis = fmt.Sprintf("durable, with a file of %d MiB", bytes>>20)
+	}
 	var rows [][]string
 	for _, row := range [][]string{
 		{"name", status.Name}, {"url", status.URL}, {"state", string(status.State)},
@@ -36,7 +40,7 @@ func (v *statusVerb) Run(ctx context.Context, api *client.Client) error {
 		{"owner", status.Owner}, {"replicas", strings.Join(status.Replicas, ", ")}, {"behind", strings.Join(status.Behind, ", ")},
 		{"disk", fmt.Sprintf("database %d MiB, /data %d MiB, of %d MiB each",
 			status.DiskUsedBytes[app.DB]>>20, status.DiskUsedBytes[app.Web]>>20, status.DiskLimitBytes>>20)},
-		{"warning", strings.Join(doubts, "; ")},
+		{"redis", redis}, {"warning", strings.Join(doubts, "; ")},
 		{"woken by", status.WokenBy}, {"awake because", status.AwakeBecause},
 	} {
 		if row[1] != "" {

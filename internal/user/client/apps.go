@@ -50,6 +50,7 @@ type Status struct {
 	WokenBy      string `json:"woken_by,omitempty"`
 	AwakeBecause string `json:"awake_because,omitempty"`
 	// DiskUsedBytes is what the database and the app's /data hold. Each may hold DiskLimitBytes.
+	// It has the cache only if that is durable.
 	DiskUsedBytes  map[app.Part]int64 `json:"disk_used_bytes"`
 	DiskLimitBytes int64              `json:"disk_limit_bytes"`
 	// Details traces each part's latest start, and says why one has no image.

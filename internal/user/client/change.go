@@ -37,6 +37,8 @@ type Change struct {
 	Processes   *int            `json:"processes,omitempty"`
 	HealthPath  *string         `json:"health_path,omitempty"`
 	Schedules   *[]app.Schedule `json:"schedules,omitempty"`
+	// Redis is app.RedisAuto, app.RedisDurable or app.RedisVolatile.
+	Redis *string `json:"redis,omitempty"`
 
 	// Home names the node that a new app prefers. An app that exists stays where it is.
 	Home string `json:"home,omitempty"`
@@ -102,6 +104,8 @@ func (c Change) Check() error {
 		return fmt.Errorf("bad process limit %d: use up to %d, or 0 for the default", *c.Processes, maxProcesses)
 	case c.HealthPath != nil && *c.HealthPath != "" && (!requestPath.MatchString(*c.HealthPath) || strings.Contains(*c.HealthPath, "?")):
 		return fmt.Errorf("bad health path %q: use a path with no query, such as /healthz", *c.HealthPath)
+	case c.Redis != nil && !slices.Contains([]string{app.RedisAuto, app.RedisDurable, app.RedisVolatile}, *c.Redis):
+		return fmt.Errorf("bad redis setting %q: use durable, volatile, or auto for durable only beside workers", *c.Redis)
 	case c.Code != nil && len(c.Code.Web) == 0:
 		return errors.New("the release has no web command")
 	case c.Code != nil && checkArgv(slices.Concat(c.Code.Web, c.Code.Migrate, c.Code.Build)) != nil:
@@ -227,6 +231,9 @@ func (c Change) Apply(base app.Release) (app.Release, error) {
 		DiskBytes:   given(c.DiskBytes, cmp.Or(r.Limits.DiskBytes, app.DefaultDiskBytes)),
 		CPUs:        given(c.CPUs, r.Limits.CPUs),
 		Processes:   given(c.Processes, r.Limits.Processes),
+	}
+	if r.Redis = given(c.Redis, r.Redis); r.Redis == app.RedisAuto {
+		r.Redis = ""
 	}
 	r.HealthPath, r.Schedules = given(c.HealthPath, r.HealthPath), given(c.Schedules, r.Schedules)
 	return r, nil

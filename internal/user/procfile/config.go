@@ -18,6 +18,7 @@ type Config struct {
 	Disk       *Size             `toml:"disk" placeholder:"10G" help:"Size limit of the database, and of /data."`
 	CPUs       *float64          `toml:"cpus" name:"cpus" placeholder:"N" help:"CPU limit, in cores."`
 	Processes  *int              `toml:"processes" placeholder:"N" help:"Limit on processes and threads."`
+	Redis      *string           `toml:"redis" placeholder:"MODE" help:"Whether Redis keeps its keys through a crash: durable, volatile, or auto (durable if the app has workers)."`
 	HealthPath *string           `toml:"health_path" placeholder:"PATH" help:"Path that the platform answers while the app sleeps."`
 	Cron       []string          `toml:"cron" sep:"none" placeholder:"'0 3 * * * /PATH'" help:"Call a path on a schedule, in UTC. Repeat for more; 'none' removes all."`
 	Build      string            `toml:"build" placeholder:"COMMAND" help:"Run this in the sandbox on the uploaded folder, and deploy the result."`

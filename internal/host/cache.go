@@ -1,0 +1,169 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"tidewell/internal/app"
+	"tidewell/internal/host/service"
+	"tidewell/internal/wait"
+)
+
+// cacheMode says whether the cache is durable. That changes only in a boot, while its callers are held.
+// It is guarded by Instance.mu.
+type cacheMode struct {
+	// durable is what the stack's log says: the file on the cache's volume has every value that was served.
+	durable bool
+	// forCandidate says that a release which is being tried needs it so.
+	forCandidate bool
+	// forsaken has a boot give the file up.
+	forsaken bool
+}
+
+var errCacheFile = errors.New("its append-only file is kept; if the log says that it cannot be loaded, `deploy --redis volatile` gives it up")
+
+func (in *Instance) changeCache(change func(*cacheMode)) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	change(&in.cache)
+}
+
+func (in *Instance) recordCache(durable bool) error {
+	if err := in.spec.RecordCache(durable); err != nil {
+		return fmt.Errorf("record whether it is durable: %w", err)
+	}
+	in.changeCache(func(mode *cacheMode) { mode.durable = durable })
+	return nil
+}
+
+// needsDurableCache must follow a Spend.
+func (in *Instance) needsDurableCache(release app.Release) bool {
+	return release.WantsDurableCache() && in.spec.HasCacheVolume != nil && in.spec.HasCacheVolume()
+}
+
+// cacheDurability returns whether the cache is durable, and whether its next boot is to be. It must follow a Spend.
+func (in *Instance) cacheDurability() (is, wanted bool) {
+	in.mu.Lock()
+	mode, release := in.cache, in.release
+	in.mu.Unlock()
+	return mode.durable, mode.forCandidate || in.needsDurableCache(release)
+}
+
+func (in *Instance) cacheProgram(was, durable bool) program {
+	programs, password := in.host.opts.Programs, in.readerPassword()
+	p := program{source: string(app.Cache), volume: app.Cache, durable: durable}
+	switch {
+	case was && durable:
+		p.Service = programs.DurableRedis(password)
+	case durable:
+		p.Service = programs.NewlyDurableRedis(password)
+	case was:
+		p.Service = programs.FormerlyDurableRedis(password)
+	default:
+		p.Service, p.volume = programs.Redis(password), ""
+	}
+	return p
+}
+
+// cacheToBoot returns what the cache's next boot runs.
+func (in *Instance) cacheToBoot() (_ program, err error) {
+	in.mu.Lock()
+	mode := in.cache
+	in.mu.Unlock()
+	if mode.durable && mode.forsaken {
+		err = in.recordCache(false)
+	}
+	return in.cacheProgram(in.cacheDurability()), err
+}
+
+// bootCache is bootInTurn for a cache that has its volume.
+func (in *Instance) bootCache(ctx context.Context, p *process) error {
+	err := in.bootInTurn(ctx, p)
+	if loads, _ := in.cacheDurability(); err != nil && loads && wait.Closed(p.cell.Init.Done()) {
+		return fmt.Errorf("%w; %w", err, errCacheFile)
+	} else if err != nil {
+		return err
+	}
+	return p.settleCache(ctx)
+}
+
+// settleCache comes between the boot of a cache and its first caller.
+func (p *process) settleCache(ctx context.Context) error {
+	in := p.in
+	if p.Settle != nil {
+		if _, err := p.converse(ctx, p.Settle); err != nil {
+			return err
+		}
+	}
+	// A Redis that was killed may have written more than it synced, and this one has loaded that.
+	if in.spec.Sync != nil {
+		if err := in.spec.Sync(ctx, app.Cache); err != nil {
+			return err
+		}
+	}
+	if was, _ := in.cacheDurability(); was == p.durable {
+		return nil
+	}
+	if err := in.recordCache(p.durable); err != nil {
+		return err
+	}
+	if !p.durable { // only for the room: the record has seen to it that no boot loads the file
+		remover := program{Service: service.RedisFileRemover(), source: p.source, volume: app.Cache}
+		_, _ = in.runGuest(ctx, remover, nil, nil, nil)
+	}
+	return nil
+}
+
+// fitCache restarts the cache, with its keys, if it is to become durable or to cease to be.
+// The app must not run, as it would lose its connections. Its old versions are waited for.
+func (in *Instance) fitCache(ctx context.Context) error {
+	for {
+		if is, wanted := in.cacheDurability(); is == wanted {
+			return nil
+		}
+		if err := in.awaitOldVersions(ctx, 0); err != nil {
+			return err
+		}
+		proc, err := in.ensure(ctx, app.Cache)
+		if err != nil {
+			return err
+		}
+		if _, wanted := in.cacheDurability(); wanted && !proc.durable {
+			proc.stop("it was restarted to become durable")
+		} else if !wanted && proc.durable {
+			proc.stop("it was restarted to become volatile")
+		}
+	}
+}
+
+// giveUpBrokenCache is the way out for a file that does not load. Only a release that asks for a volatile cache takes it.
+func (in *Instance) giveUpBrokenCache(ctx context.Context, next app.Release) error {
+	if next.Redis != app.RedisVolatile {
+		return nil
+	}
+	failure := in.Ensure(ctx, app.Cache)
+	if !errors.Is(failure, errCacheFile) {
+		return nil
+	}
+	in.log.Printf("%s starts empty, as the release asks for a volatile one and its file does not load", app.Cache)
+	in.changeCache(func(mode *cacheMode) { mode.forsaken = true })
+	defer in.changeCache(func(mode *cacheMode) { mode.forsaken = false })
+	_ = in.Ensure(ctx, app.Cache) // it may only join a boot that began before
+	return in.Ensure(ctx, app.Cache)
+}
+
+// prepareCache makes the cache durable before a candidate that needs it so can take a job. stopFirst ends the current version.
+func (c *Candidate) prepareCache(ctx context.Context, stopFirst func(reason string) error) error {
+	in := c.in
+	if !in.needsDurableCache(c.release) {
+		return nil
+	}
+	if is, _ := in.cacheDurability(); !is {
+		if err := stopFirst("Redis restarts with its keys to become durable, so the current version"); err != nil {
+			return err
+		}
+	}
+	in.changeCache(func(mode *cacheMode) { mode.forCandidate = true })
+	return in.fitCache(ctx)
+}

@@ -1,0 +1,197 @@
+package host
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/redis/go-redis/v9"
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/app"
+)
+
+// cacheStack plays the log's part for a cache that can be durable.
+type cacheStack struct {
+	*testStack
+	recorded, logFails atomic.Bool
+}
+
+func newCacheStack(t *testing.T, mode string) *cacheStack {
+	s := &cacheStack{testStack: puppetStack(t, Options{})}
+	s.spec.HasCacheVolume = func() bool { return true }
+	s.spec.RecordCache = func(durable bool) error {
+		if s.logFails.Load() {
+			return errors.New("no quorum")
+		}
+		s.recorded.Store(durable)
+		return nil
+	}
+	s.reopenAs(mode)
+	return s
+}
+
+// reopenAs begins a new epoch, which is a crash unless the stack is sealed.
+func (s *cacheStack) reopenAs(mode string) {
+	s.spec.Release.Redis, s.spec.DurableCache = mode, s.recorded.Load()
+	s.restart()
+	s.spec.Sealed = Sealed{}
+}
+
+func (s *cacheStack) try(mode string) (*Candidate, error) {
+	release := s.spec.Release
+	release.Version, release.Redis = 2, mode
+	return s.Replace(s.context(), release, s.spec.BundleDir, nil)
+}
+
+func (s *cacheStack) set(value string) { require.NoError(s.t, s.redis("SET", "key", value).Err()) }
+
+func (s *cacheStack) requireValue(want string) {
+	s.t.Helper()
+	got, err := s.redis("GET", "key").Text()
+	if !errors.Is(err, redis.Nil) {
+		require.NoError(s.t, err)
+	}
+	require.Equal(s.t, want, got)
+}
+
+func (s *cacheStack) files(pattern string) []string {
+	names, err := filepath.Glob(filepath.Join(s.volume[app.Cache], pattern))
+	require.NoError(s.t, err)
+	return names
+}
+
+func TestADurableCacheKeepsEachValueThroughCrashesSleepsAndRewrites(t *testing.T) {
+	t.Parallel()
+	s := newCacheStack(t, app.RedisDurable)
+	require.Contains(t, s.redis("INFO", "memory").Val(), "maxmemory_policy:noeviction")
+	for name, event := range map[string]func(){
+		"kill": func() { s.crash(app.Cache) },
+		"stop": func() { require.False(t, s.stopCache().DataLost) },
+		"sleep": func() {
+			s.seal()
+			s.reopenAs(app.RedisDurable)
+			s.requireValue("sleep")
+			s.requireOrigins("", "", FromImage)
+		},
+		"rewrite": func() {
+			require.NoError(t, s.redis("SET", "large", strings.Repeat("x", 20<<20)).Err())
+			eventually(t, "the file is rewritten", func() bool { return strings.Contains(s.redis("INFO").String(), "aof_base_size:2097") })
+		},
+	} {
+		s.set(name)
+		event()
+		s.requireValue(name)
+		s.set("after " + name)
+		s.reopenAs(app.RedisDurable)
+		s.requireValue("after " + name)
+	}
+}
+
+func TestADeployMakesASleepingCacheDurableWithItsKeys(t *testing.T) {
+	t.Parallel()
+	s := newCacheStack(t, "")
+	s.eval("1")
+	s.set("from the image")
+	s.seal()
+	s.reopenAs("")
+	candidate, err := s.try(app.RedisDurable)
+	require.NoError(t, err)
+	require.True(t, s.recorded.Load(), "before the new version takes a job")
+	candidate.Promote()
+	s.reopenAs(app.RedisDurable)
+	s.requireValue("from the image")
+}
+
+func TestADeployThatIsCalledOffLeavesTheCacheVolatile(t *testing.T) {
+	t.Parallel()
+	s := newCacheStack(t, "")
+	s.eval("1")
+	s.set("kept")
+	candidate, err := s.try(app.RedisDurable)
+	require.NoError(t, err)
+	candidate.Abandon()
+	s.eval("1")
+	require.False(t, s.recorded.Load())
+	require.Empty(t, s.files("*"))
+	s.seal()
+	s.reopenAs("")
+	s.requireValue("kept")
+	require.Equal(t, FromImage, s.Parts()[app.Cache].Origin)
+}
+
+func TestNoBootLoadsAFileThatTheLogHasGivenUp(t *testing.T) {
+	t.Parallel()
+	s := newCacheStack(t, app.RedisDurable)
+	s.set("old")
+	s.recorded.Store(false) // as by a recovery
+	s.reopenAs(app.RedisDurable)
+	s.requireValue("")
+
+	s.set("old")
+	s.reopenAs(app.RedisVolatile)
+	s.requireValue("old")
+	s.set("new")
+	s.reopenAs(app.RedisDurable)
+	s.requireValue("")
+}
+
+func TestACacheServesNothingUntilItsChangeIsRecorded(t *testing.T) {
+	t.Parallel()
+	s := newCacheStack(t, app.RedisDurable)
+	s.set("old")
+	s.logFails.Store(true)
+	s.reopenAs(app.RedisVolatile)
+	require.Error(t, s.redis("SET", "key", "new").Err())
+	s.reopenAs(app.RedisDurable)
+	s.requireValue("old")
+}
+
+func TestAFileThatDoesNotLoadIsKeptUntilADeployGivesItUp(t *testing.T) {
+	t.Parallel()
+	s := newCacheStack(t, app.RedisDurable)
+	s.set("job")
+	s.awaitPersistence("aof_rewrite_in_progress:0")
+	s.Kill()
+	for _, name := range s.files("*/*.incr.aof") {
+		require.NoError(t, os.WriteFile(name, []byte("*1\r\n$5\r\nLATER\r\n"), 0))
+	}
+	s.reopenAs(app.RedisDurable)
+	_, err := s.try(app.RedisDurable)
+	require.ErrorContains(t, err, "--redis volatile")
+	require.True(t, s.recorded.Load())
+
+	candidate, err := s.try(app.RedisVolatile)
+	require.NoError(t, err)
+	candidate.Promote()
+	s.requireValue("")
+}
+
+func TestAppsCannotChangeHowTheCachePersists(t *testing.T) {
+	t.Parallel()
+	for mode, refused := range map[string][][]any{
+		app.RedisVolatile: {{"save", "1 1"}, {"appendonly", "yes"}, {"timeout", "7", "SaVe", "60 1"}},
+		app.RedisDurable: {
+			{"save", "1 1"}, {"appendonly", "no", "timeout", "7"}, {"appendfsync", "everysec"},
+			{"no-appendfsync-on-rewrite", "yes"}, {"auto-aof-rewrite-percentage", "0"},
+		},
+	} {
+		s := newCacheStack(t, mode)
+		s.set("value")
+		s.seal()
+		s.reopenAs(mode)
+		configSet := func(pairs ...any) error { return s.redis(append([]any{"Config", "SET"}, pairs...)...).Err() }
+		for _, pairs := range refused {
+			require.ErrorContains(t, configSet(pairs...), "which only Tidewell sets", pairs)
+		}
+		s.requireOrigins("", "", FromImage)
+		require.Equal(t, map[any]any{"timeout": "0"}, s.redis("CONFIG", "GET", "timeout").Val())
+		require.ErrorContains(t, configSet("timeout", "7", "save"), "syntax")
+		require.NoError(t, configSet("notify-keyspace-events", "Ex", "save", "", "maxmemory-policy", "noeviction", "masteruser", "save"))
+		require.NoError(t, s.redis("HSET", "set", "save", "1 1").Err())
+		require.Equal(t, "1 1", s.redis("HGET", "set", "save").Val())
+	}
+}
