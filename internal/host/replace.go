@@ -49,6 +49,9 @@ type Candidate struct {
 // output to out, and returns once it serves. If the two would want the
 // same port, the current one is stopped first, and Ensure waits for the outcome.
 func (in *Instance) Replace(ctx context.Context, release app.Release, bundleDir string, out io.Writer) (*Candidate, error) {
+	if err := in.giveUpBrokenCache(ctx, release); err != nil {
+		return nil, err
+	}
 	g, err := in.admitGuest(ctx)
 	if err != nil {
 		return nil, err
@@ -68,6 +71,9 @@ func (c *Candidate) boot(ctx context.Context, out io.Writer) error {
 	in := c.in
 	network, err := in.network()
 	if err != nil {
+		return err
+	}
+	if err := c.prepareCache(ctx, func(string) error { return c.evict(ctx, network) }); err != nil {
 		return err
 	}
 	if !in.spec.Sealed.Parts[app.Web].HasProcess() {
