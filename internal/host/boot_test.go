@@ -42,7 +42,7 @@ func TestCrashesKeepRowsAndEmptyTheCache(t *testing.T) {
 	// The app's own connections boot its neighbours again.
 	s.crash(app.DB)
 	require.Equal(t, visits{2, 3, 3}, s.visit())
-	require.NoError(t, s.redis("CONFIG", "SET", "save", "1 1").Err())
+	s.takeSnapshot()
 	eventually(t, "Redis has written a file", func() bool {
 		return strings.Contains(fmt.Sprint(s.redis("INFO", "persistence").Val()), "rdb_changes_since_last_save:0")
 	})

@@ -19,17 +19,22 @@ func (s *testStack) awaitPersistence(state string) {
 	eventually(s.t, state, func() bool { return strings.Contains(fmt.Sprint(s.redis("INFO", "persistence").Val()), state) })
 }
 
+// takeSnapshot does what an app can that gives itself the right.
+func (s *testStack) takeSnapshot() {
+	require.NoError(s.t, s.redis("ACL", "SETUSER", "default", "+bgsave").Err())
+	require.NoError(s.t, s.redis("BGSAVE").Err())
+}
+
 // The app's own snapshot lands after a clean stop has begun, and the app's own SHUTDOWN overtakes that of the stop.
 func TestAStopNeverKeepsTheAppsOwnSnapshot(t *testing.T) {
 	t.Parallel()
 	s := puppetStack(t, Options{})
 	require.NoError(t, s.redis("SET", "key", "old").Err())
-	require.NoError(t, s.redis("CONFIG", "SET", "save", "1 1").Err())
+	s.takeSnapshot()
 	scratch, err := s.running()[app.Cache].cell.OpenDir("/tmp")
 	require.NoError(t, err)
 	defer scratch.Close()
 	eventually(t, "a snapshot is taken", func() bool { return scratch.Rename("dump.rdb", "slow.rdb") == nil })
-	require.NoError(t, s.redis("CONFIG", "SET", "save", "").Err())
 	require.NoError(t, s.redis("SET", "key", "new").Err())
 
 	conn, err := s.Dial(s.context(), app.Cache)
@@ -57,12 +62,13 @@ func TestAStopNeverKeepsTheAppsOwnSnapshot(t *testing.T) {
 func TestTheCacheTakesWritesAfterASnapshotHasFailed(t *testing.T) {
 	t.Parallel()
 	s := puppetStack(t, Options{})
-	require.NoError(t, s.redis("CONFIG", "SET", "notify-keyspace-events", "Ex", "maxmemory-policy", "noeviction", "save", "1 1").Err())
+	require.NoError(t, s.Ensure(s.context(), app.Cache))
 	scratch, err := s.running()[app.Cache].cell.OpenDir("/tmp")
 	require.NoError(t, err)
 	defer scratch.Close()
 	require.NoError(t, scratch.Mkdir("dump.rdb", 0o700))
 	require.NoError(t, s.redis("SET", "key", "old").Err())
+	s.takeSnapshot()
 	s.awaitPersistence("rdb_last_bgsave_status:err")
 	require.NoError(t, s.redis("SET", "key", "new").Err())
 }

@@ -194,6 +194,7 @@ func (in *Instance) displace(n *network, drain time.Duration) *process {
 
 // stepDown lets those who waited for the stand-in look again. The caller holds mu.
 func (c *Candidate) stepDown() {
+	c.in.cache.forCandidate = false
 	if c.standIn != nil {
 		c.in.parts[app.Web].start = nil
 		close(c.standIn.done)

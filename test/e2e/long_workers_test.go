@@ -26,11 +26,15 @@ func queueFolder(t *testing.T, queue string) string {
 	return dir
 }
 
-func bullMQRunsJobs(t *testing.T, c *harness.Cluster, name string) {
+func bullMQFolder(t *testing.T) string {
 	dir := queueFolder(t, "bullmq")
 	output, err := exec.Command("npm", "install", "--prefix", dir, "--omit=optional", "--prefer-offline", "--no-audit").CombinedOutput()
 	require.NoError(t, err, "%s", output)
-	c.Deploy(name, dir, "--idle", "3s")
+	return dir
+}
+
+func bullMQRunsJobs(t *testing.T, c *harness.Cluster, name string) {
+	c.Deploy(name, bullMQFolder(t), "--idle", "3s")
 	jobsRunOnceAndOnTime(t, c, name, "a BullMQ job is running")
 
 	c.Get(c.Live(), name, "/repeat?every=30")

@@ -87,6 +87,9 @@ func deploy(ctx context.Context, v stack.Visit, edit func(app.Release) (app.Rele
 	}
 	failpoint.Hit("deploy.committed")
 	v.Promote(candidate)
+	if next.Redis == app.RedisVolatile && v.State().DurableCache {
+		bootAgain(ctx, v, next)
+	}
 	return next, nil
 }
 
@@ -114,6 +117,19 @@ func try(ctx context.Context, v stack.Visit, current, next app.Release, opts Dep
 		}
 	}
 	return instance.Replace(ctx, next, bundleDir, out)
+}
+
+// bootAgain lets the cache become volatile. That must wait for the release's record, or a crash
+// would bring the old workers back to empty queues. If it fails, the next request boots the app.
+func bootAgain(ctx context.Context, v stack.Visit, release app.Release) {
+	bundleDir, err := v.BundleDir(ctx, release)
+	if err != nil {
+		return
+	}
+	v.SetRelease(release, bundleDir)
+	if instance, err := v.InstanceOn(ctx, release); err == nil {
+		_ = instance.Ensure(ctx, app.Web)
+	}
 }
 
 // deferRelease records a release, and retires the current version so that the next request boots it.
