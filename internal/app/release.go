@@ -32,6 +32,9 @@ type Release struct {
 	Env     map[string]string `cbor:"9,keyasint,omitempty" json:"env,omitempty"`
 	// Workers are the Procfile's other lines.
 	Workers []Worker `cbor:"20,keyasint,omitempty" json:"workers,omitempty"`
+	// Overlap lets this version boot beside the one before although /data has files, so that no request waits. It is off because
+	// a store that assumes one process then loses writes. Turn it on for files that two can share: see journal/design/stop-first.md.
+	Overlap bool `cbor:"40,keyasint,omitempty" json:"overlap,omitempty" level:"5"`
 	// Redis, unless empty, overrules that the cache is durable only beside workers.
 	Redis string `cbor:"51,keyasint,omitempty" json:"redis,omitempty" level:"5"`
 

@@ -44,7 +44,7 @@ func (s *cacheStack) reopenAs(mode string) {
 func (s *cacheStack) try(mode string) (*Candidate, error) {
 	release := s.spec.Release
 	release.Version, release.Redis = 2, mode
-	return s.Replace(s.context(), release, s.spec.BundleDir, nil)
+	return s.Replace(s.context(), release, s.spec.BundleDir, nil, nil)
 }
 
 func (s *cacheStack) set(value string) { require.NoError(s.t, s.redis("SET", "key", value).Err()) }

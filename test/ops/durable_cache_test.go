@@ -38,7 +38,7 @@ func TestACacheIsDurableWhileItsAppWantsThatAndNeverGoesBack(t *testing.T) {
 	require.Equal(t, 2, cacheCount(t, c))
 	c.Sleep("hello")
 	require.Equal(t, 3, cacheCount(t, c))
-	require.EqualValues(t, "image", c.Status("hello").Details[app.Cache].Origin, c.Tidewell("logs", "hello"))
+	require.EqualValues(t, "image", c.Status("hello").Details[app.Cache].Origin)
 	home := c.Owner("hello")
 	home.Kill()
 	c.Eventually("the worker runs again, with no visitor", func() bool {

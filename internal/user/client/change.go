@@ -36,6 +36,7 @@ type Change struct {
 	CPUs        *float64        `json:"cpus,omitempty"`
 	Processes   *int            `json:"processes,omitempty"`
 	HealthPath  *string         `json:"health_path,omitempty"`
+	Overlap     *bool           `json:"overlap,omitempty"`
 	Schedules   *[]app.Schedule `json:"schedules,omitempty"`
 	// Redis is app.RedisAuto, app.RedisDurable or app.RedisVolatile.
 	Redis *string `json:"redis,omitempty"`
@@ -232,6 +233,7 @@ func (c Change) Apply(base app.Release) (app.Release, error) {
 		CPUs:        given(c.CPUs, r.Limits.CPUs),
 		Processes:   given(c.Processes, r.Limits.Processes),
 	}
+	r.Overlap = given(c.Overlap, r.Overlap)
 	if r.Redis = given(c.Redis, r.Redis); r.Redis == app.RedisAuto {
 		r.Redis = ""
 	}
