@@ -113,6 +113,7 @@ func TestADeployThatIsCalledOffLeavesTheCacheVolatile(t *testing.T) {
 	s.set("kept")
 	candidate, err := s.try(app.RedisDurable)
 	require.NoError(t, err)
+	require.True(t, s.recorded.Load())
 	candidate.Abandon()
 	s.eval("1")
 	require.False(t, s.recorded.Load())

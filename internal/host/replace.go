@@ -87,9 +87,9 @@ func (c *Candidate) boot(ctx context.Context, out io.Writer, migrate func() erro
 		if err := migrate(); err != nil {
 			return err
 		}
+	}
 	if err := c.prepareCache(ctx, func(reason string) error { return c.stopFirst(ctx, network, out, reason) }); err != nil {
 		return err
-	}
 	}
 	if !in.spec.Sealed.Parts[app.Web].HasProcess() {
 		network.links.Reset(app.Web) // after a crash it still has the listener of the spent image

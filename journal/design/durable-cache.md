@@ -39,6 +39,7 @@ Any other mismatch counts as an outdated stack, which renewal boots.
 
 - **Jobs that survive must also run.** A stack that dies awake has no seal to name a wake. Every 10 s each replica now looks for stacks with workers whose epoch is open and whose owner is gone. An epoch that follows a crash and never runs the app, as for `psql`, seals a wake.
 - **A wrong guess.** The tests with plain folders passed, but on a real volume every sleep stopped Redis: the engine refuses open files on a volume with no fixed device number. Redis is now exempt, as PostgreSQL is.
+- **A wrong test.** The first run with BullMQ held one job twice, from the moment at which Redis alone had ended. ioredis repeats unanswered commands: against a plain Redis that was shut down 12 times, 6 of 4,641 pushes were doubled, and none of 4,358 with that turned off. The test's app turns it off, and still demands each job exactly once.
 - **A full disk** makes Redis exit at a write, without a reply. It boots again and serves reads. Rewrites start at 16 MB, so that a small queue stays under the 64 MiB that any volume gets. `--disk` does not apply: a low one would have broken apps at the upgrade.
 - **A file that does not load** is kept, since jobs cannot be recomputed. `deploy --redis volatile` gives it up.
 

@@ -1,7 +1,9 @@
 const { Queue } = require('bullmq');
 const Redis = require('ioredis');
 
-const jobs = new Queue('jobs', { connection: new Redis(process.env.REDIS_URL), prefix: 'own' });
+// By default ioredis repeats a command that a dying Redis has stored but not answered.
+const connection = new Redis(process.env.REDIS_URL, { autoResendUnfulfilledCommands: false });
+const jobs = new Queue('jobs', { connection, prefix: 'own' });
 
 require('http').createServer(async (request, response) => {
   const { name, work, delay, every } = Object.fromEntries(new URL(request.url, 'http://app').searchParams);
