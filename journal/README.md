@@ -10,12 +10,15 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 |---|---|---|
 | Data and ownership | [backups](design/backups.md) | A backup is of one instant; a restore builds beside the old data. Stands: yes. |
 | Data and ownership | [catching-up](design/catching-up.md) | A replica that is behind fetches what has changed. Stands: yes. |
+| Data and ownership | [durable-cache](design/durable-cache.md) | A record in the stack's log says whether Redis's file is current, so a crash keeps every job and no boot loads a stale value. |
+| Data and ownership | [file-times](design/file-times.md) | Births lie in a table beside the inodes, and a read moves the time of access without a commit of its own. |
 | Data and ownership | [format-level](design/format-level.md) | A stack's format rises with the first record that is written once all its replicas know it. |
 | Data and ownership | [gate](design/gate.md) | A lone request's round of confirmation overlaps with its handler. Stands: yes. |
 | Data and ownership | [giving-up](design/giving-up.md) | Each place that removes something now goes by proof of damage, or by all that a replica's log names. |
 | Data and ownership | [log-per-stack](design/log-per-stack.md) | One dormant Raft group for each stack; a rested leader resumes its term. Stands: yes. |
 | Data and ownership | [log-storage](design/log-storage.md) | One file for each log, which tells a torn write from damage. Stands: yes. |
 | Data and ownership | [ownership](design/ownership.md) | Owner, writes and images are records in one log, with no lease. Stands: yes. |
+| Data and ownership | [pinned-settings](design/pinned-settings.md) | A command filter, loaded through Redis's module API, refuses the settings that would undo or fake persistence. |
 | Data and ownership | [recovery](design/recovery.md) | Going on from the last copy takes an operator's order. Stands: yes. |
 | Data and ownership | [releases](design/releases.md) | A release is one archive, named by its digest. Stands: yes. |
 | Data and ownership | [rollback](design/rollback.md) | Founding needs every seed; a counter catches old disks. Stands: yes. |
@@ -61,6 +64,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | The cluster and its front | [peer](design/peer.md) | Nodes dial each other on demand, and a stream is its own connection. Stands: yes. |
 | The cluster and its front | [placement](design/placement.md) | A random node places a stack among its neighbours. Stands: yes. |
 | The cluster and its front | [proxy](design/proxy.md) | Our own HTTP client, so that a request is sent once. Stands: yes. |
+| The cluster and its front | [repair-brake](design/repair-brake.md) | Wide outages are waited out, new replicas leave the tenants room, and zones are spread again at repair's pace. |
 | The cluster and its front | [requests](design/requests.md) | What health checks, deploys, stops and half-closes mean. Stands: yes. |
 | The cluster and its front | [status](design/status.md) | A failure is kept in the seal; a wake ends at its first answer. Stands: yes. |
 
@@ -160,6 +164,8 @@ A closed one needed no fix, or has none and is a stated limit.
 | [damage-never-rechecked](bugs/fixed/damage-never-rechecked.md) | A | Replicas that had all been marked as damaged stayed so for good, though their data was whole. | fixed |
 | [destroy-not-fenced](bugs/fixed/destroy-not-fenced.md) | A | A node that had been paused or cut off could delete a live app from every replica. | fixed |
 | [earlier-release-starts](bugs/fixed/earlier-release-starts.md) | A | An earlier release started on a folder that a later one had written | fixed |
+| [files-born-in-1970](bugs/fixed/files-born-in-1970.md) | A | Files in `/data` had no time of birth. | fixed |
+| [folders-dated-1970](bugs/fixed/folders-dated-1970.md) | A | Every folder of a release was dated 1970. | fixed |
 | [heartbeat-wait-harms-sleep](bugs/fixed/heartbeat-wait-harms-sleep.md) | A | The wait for Sidekiq's heartbeat lost wakes, froze work, and made a stopping node lose caches | fixed |
 | [home-database-lost](bugs/fixed/home-database-lost.md) | A | A database in the home folder lost every row at the first sleep. | fixed |
 | [idle-connections-wipe-neighbours](bugs/fixed/idle-connections-wipe-neighbours.md) | A | A node that was short of descriptors threw sleeping apps' images away. | fixed |

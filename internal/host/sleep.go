@@ -269,7 +269,7 @@ func (in *Instance) savePart(ctx context.Context, name app.Part, proc *process, 
 	proc.output.lent.Lock()
 	defer proc.output.lent.Unlock()
 	external := fdstate.ClaimPipe(proc.output.File, links.Claimer(name))
-	if name == app.DB {
+	if name == app.DB || proc.durable {
 		external = fdstate.DropDeleted(external)
 	}
 	ref, err := proc.frozen.Save(ctx, capture.SaveOptions{
