@@ -50,6 +50,9 @@ type Candidate struct {
 // If the two would want the same port or files, the current one is stopped first, and Ensure waits for the outcome.
 // migrate, unless nil, is called just before the boot.
 func (in *Instance) Replace(ctx context.Context, release app.Release, bundleDir string, out io.Writer, migrate func() error) (*Candidate, error) {
+	if err := in.giveUpBrokenCache(ctx, release); err != nil {
+		return nil, err
+	}
 	g, err := in.admitGuest(ctx)
 	if err != nil {
 		return nil, err
@@ -84,6 +87,9 @@ func (c *Candidate) boot(ctx context.Context, out io.Writer, migrate func() erro
 		if err := migrate(); err != nil {
 			return err
 		}
+	}
+	if err := c.prepareCache(ctx, func(reason string) error { return c.stopFirst(ctx, network, out, reason) }); err != nil {
+		return err
 	}
 	if !in.spec.Sealed.Parts[app.Web].HasProcess() {
 		network.links.Reset(app.Web) // after a crash it still has the listener of the spent image
@@ -232,6 +238,7 @@ func (in *Instance) displace(n *network, drain time.Duration) *process {
 
 // stepDown lets those who waited for the stand-in look again. The caller holds mu.
 func (c *Candidate) stepDown() {
+	c.in.cache.forCandidate = false
 	if c.standIn != nil {
 		c.in.parts[app.Web].start = nil
 		close(c.standIn.done)
