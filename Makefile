@@ -5,7 +5,11 @@ AT_ONCE := $(shell echo $$(( $$(nproc) / 16 + 1 )))
 # Under systemd, the tests of limits need a cgroup with every controller.
 SCOPE := $(if $(wildcard /run/systemd/system),systemd-run --quiet --scope -p Delegate=yes)
 
-.PHONY: deb demo fuzz journal build setup test test-long lint
+# Runs tests, and records the duration of each in bin/tests-NAME.json.
+GOTESTSUM := go run gotest.tools/gotestsum@v1.13.0
+run_tests = mkdir -p bin && $(SCOPE) $(GOTESTSUM) --jsonfile-timing-events bin/tests-$(1).json -- -count=1
+
+.PHONY: deb demo fuzz journal build setup test test-quick test-long slowest lint
 
 demo: build
 	bin/tidewell doctor
@@ -23,8 +27,16 @@ setup:
 # The packages under test/ drive real node processes, which the race detector would not see into.
 # They run one at a time: each starts dozens of nodes, whose cgroups all queue for one lock in the kernel.
 test: setup
-	$(SCOPE) go test -count=1 -p $(AT_ONCE) -race -timeout 20m ./cmd/... ./internal/...
-	$(SCOPE) go test -count=1 -p 1 -timeout 40m ./test/...
+	$(call run_tests,units) -p $(AT_ONCE) -race -timeout 20m ./cmd/... ./internal/...
+	$(call run_tests,clusters) -p 1 -timeout 40m ./test/...
+
+# The unit tests and the simulation, without the race detector.
+test-quick: setup
+	$(call run_tests,quick) -p $$(( 4 * $(AT_ONCE) )) ./cmd/... ./internal/...
+
+# Lists the slowest tests of the last `make test`.
+slowest:
+	@cat bin/tests-units.json bin/tests-clusters.json | $(GOTESTSUM) tool slowest --num 40
 
 test-long:
 	@scripts/setup scripts/packages-long.txt

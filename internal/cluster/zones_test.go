@@ -100,6 +100,7 @@ func TestANodeThatWasReplacedFromAnotherZoneReturnsWithItsCopy(t *testing.T) {
 
 func TestRepairLeavesATenthOfADisk(t *testing.T) {
 	const diskBytes, spareBytes = 1 << 30, 3 << 20
+	const filledBytes = diskBytes * 9 / 10
 	nodes := newZones(t, "aaaa")
 	target := nodes[3]
 	target.useSmallDisk()
@@ -108,20 +109,23 @@ func TestRepairLeavesATenthOfADisk(t *testing.T) {
 	small, large := deployOn("small", nodes[:3]...), deployOn("large", nodes[:3]...)
 	nodes[1].write(large.ID, strings.Repeat("x", 2*spareBytes))
 	requireOnly(nodes, small, large)
-	free, err := statefile.FreeBytes(target.cfg.Dir)
-	require.NoError(t, err)
 	filler, err := unix.Open(target.cfg.Dir, unix.O_TMPFILE|unix.O_WRONLY, 0o600)
 	require.NoError(t, err)
 	defer unix.Close(filler)
-	require.NoError(t, unix.Fallocate(filler, 0, 0, free-diskBytes/10-spareBytes))
+	require.NoError(t, unix.Fallocate(filler, 0, 0, filledBytes))
+	eventually(t, func(c *assert.CollectT) { require.True(c, nodes[1].Cramped(target.id())) })
 
 	nodes[0].stop()
+	requireOnly(nodes[1:]) // shards may use the margin
+	require.False(t, target.Groups.Holds(directory.GroupID(small.ID)))
+
+	free, err := statefile.FreeBytes(target.cfg.Dir)
+	require.NoError(t, err)
+	require.NoError(t, unix.Ftruncate(filler, filledBytes+free-diskBytes/10-spareBytes))
 	nodes[1].awaitVoters(small, nodes[1].id(), nodes[2].id(), target.id())
 	eventually(t, func(c *assert.CollectT) { require.Positive(c, target.Groups.Cramps(directory.GroupID(large.ID))) })
 	require.False(t, target.Groups.Holds(directory.GroupID(large.ID)))
 
-	require.NoError(t, unix.Fallocate(filler, 0, 0, free-diskBytes/10+spareBytes))
-	eventually(t, func(c *assert.CollectT) { require.True(c, nodes[1].Cramped(target.id())) })
 	require.NoError(t, unix.Ftruncate(filler, 0))
 	requireOnly(nodes[1:], small, large)
 }

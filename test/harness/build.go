@@ -46,13 +46,24 @@ func Binary(t testing.TB, faults bool) string {
 // BinaryAt returns the path of tidewell as an earlier commit built it. It needs the repository's history.
 func BinaryAt(t testing.TB, commit string) string {
 	t.Helper()
-	source := TempDir(t)
-	export := exec.Command("bash", "-o", "pipefail", "-c", `git -C "$(git rev-parse --show-toplevel)" archive "$0" | tar -x -C "$1"`, commit, source)
-	output, err := export.CombinedOutput()
-	require.NoError(t, err, "%s", output)
-	path, err := build(source, source, "")
+	once, _ := earlierBuilds.LoadOrStore(commit, sync.OnceValues(func() (string, error) { return buildAt(commit) }))
+	path, err := once.(func() (string, error))()
 	require.NoError(t, err)
 	return path
+}
+
+var earlierBuilds sync.Map // by commit
+
+func buildAt(commit string) (string, error) {
+	source := filepath.Join(buildDir, commit)
+	if err := os.Mkdir(source, 0o755); err != nil {
+		return "", err
+	}
+	export := exec.Command("bash", "-o", "pipefail", "-c", `git -C "$(git rev-parse --show-toplevel)" archive "$0" | tar -x -C "$1"`, commit, source)
+	if output, err := export.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("export %s: %w\n%s", commit, err, output)
+	}
+	return build(source, source, "")
 }
 
 // build compiles the module that holds the folder source, or this one if that is empty.
