@@ -2,8 +2,13 @@
 
 package failpoint
 
+import "time"
+
 // Hit marks a named step.
 func Hit(string) {}
 
 // Removed reports whether a test took the guard out.
 func Removed(Guard) bool { return false }
+
+// Overslept returns how much longer than it was a test makes each sleep seem.
+func Overslept() time.Duration { return 0 }

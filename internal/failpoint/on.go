@@ -58,3 +58,9 @@ func holdWhileExists(path string, limit time.Duration) {
 
 // Removed reports whether a test took the guard out.
 func Removed(g Guard) bool { return g == removed }
+
+// Overslept returns how much longer than it was a test makes each sleep seem, by $TIDEWELL_OVERSLEPT.
+func Overslept() time.Duration {
+	extra, _ := time.ParseDuration(os.Getenv("TIDEWELL_OVERSLEPT"))
+	return extra
+}

@@ -113,6 +113,8 @@ func (r *rebuild) run(ctx context.Context, in *Instance, name app.Part, program 
 			TraceDir:    in.traceDir(name),
 			Sync:        in.syncer(program),
 			AppVolume:   in.appVolume(program),
+			HideSleep:   name == app.DB, // its expiries are on the wall clock, and its timers would end the app's idle sessions
+			Overslept:   failpoint.Overslept(),
 			Trace: func(step string, took time.Duration) {
 				r.trace.add(Phase{Name: "rebuild-" + step, Start: time.Now().Add(-took), Took: took})
 			},
@@ -248,7 +250,7 @@ func (s *start) resume(ctx context.Context, r *rebuild, spent func() error, call
 	failpoint.Hit("resume." + string(s.name))
 	r.proc.net.links.Release(s.name) // first, or the watcher could take a socket that the part has emptied for a hang-up
 	r.restored.Resume()
-	return nil
+	return s.trace.time("timers", func() error { r.restored.AwaitCatchUp(ctx); return nil })
 }
 
 // mustBoot lists the servers that neither run nor have an image, and so have no port at which a caller could wait.

@@ -33,3 +33,18 @@ func TestDerivedClocksTellTheTimeAfterAWake(t *testing.T) {
 		})
 	}
 }
+
+// timerServers answer with a reading. Their timers run every 50 s and every second, at a fixed rate if the runtime offers that.
+var timerServers = map[string]string{
+	"node": "node server.js", "go": "./server", "erlang": "escript server.escript", "java": "java Server.java",
+	"gunicorn": "/usr/bin/gunicorn --bind 0.0.0.0:$PORT server:app", "watchdog": "python3 watchdog.py", "puma": "puma --workers 1 --port $PORT",
+}
+
+func timerServer(t *testing.T, name string) (dir string) {
+	dir = source(t, "timers")
+	if name == "go" {
+		run(t, ".", "env", "CGO_ENABLED=0", "go", "build", "-o", dir+"/server", "./testdata/timers")
+	}
+	harness.WriteFiles(t, dir, map[string]string{"Procfile": "web: " + timerServers[name] + "\n"})
+	return dir
+}

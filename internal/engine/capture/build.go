@@ -69,6 +69,7 @@ type programInput struct {
 	vdso          []stub.Area
 	sharedObjects []int // the node's descriptors
 	copies        openCopies
+	absence       absence
 	hardLimits    [limitCount]uint64
 }
 

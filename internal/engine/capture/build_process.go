@@ -2,7 +2,6 @@ package capture
 
 import (
 	"fmt"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -90,7 +89,7 @@ func (b *program) addResume(p *process, th *thread) {
 	}
 	regs := th.registers()
 	// A signal that came during a fault on the instruction of its call would not end that call.
-	for _, word := range append(lockWords(&regs), regs.Rip-syscallBytes) {
+	for _, word := range append(lockWords(&regs), regs.Rip-syscallBytes, timeoutOf(regs).address) {
 		if page := word &^ (pageBytes - 1); page != 0 && isTenantRange(page, page+pageBytes) {
 			t.Call(unix.SYS_MADVISE, page, pageBytes, unix.MADV_POPULATE_READ).Allow()
 		}
@@ -185,28 +184,5 @@ func (b *program) createTimers(p *process) {
 		t.Call(unix.SYS_TIMER_CREATE, timer.Clock, event(timer.Value, timer.Signal|timer.Notify<<32, timer.Thread), id).Note(what)
 		t.Call(unix.SYS_TIMER_GETOVERRUN, timer.ID).Note(what)
 		next = timer.ID + 1
-	}
-}
-
-// startTimers runs at resume, so that no timer expires while the process waits for it.
-func (b *program) startTimers(p *process) {
-	for which, setting := range p.IntervalTimers {
-		// A periodic ITIMER_REAL shows no time left while its signal is pending. The others do only when stopped.
-		if which == unix.ITIMER_REAL && setting[2] == 0 && setting[3] == 0 {
-			setting[2], setting[3] = setting[0], setting[1]
-		}
-		if setting != [4]int64{} {
-			b.Call(unix.SYS_SETITIMER, which, bytesOf(&setting))
-		}
-	}
-	for _, timer := range p.Timers {
-		flags, setting := 0, timer.Setting
-		// These clocks count the sleep, so the timer is due when it was.
-		savedNs := map[int]int64{unix.CLOCK_REALTIME: b.tree.Descriptors.SavedNanos, unix.CLOCK_BOOTTIME: b.tree.BoottimeNs}[timer.Clock]
-		if savedNs != 0 && (setting[2] != 0 || setting[3] != 0) {
-			due := time.Unix(setting[2], setting[3]).Add(time.Duration(savedNs))
-			flags, setting[2], setting[3] = unix.TIMER_ABSTIME, due.Unix(), int64(due.Nanosecond())
-		}
-		b.Call(unix.SYS_TIMER_SETTIME, timer.ID, flags, bytesOf(&setting)).Allow(unix.ESRCH)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -19,7 +20,7 @@ const clockOffsetsPath = "/proc/self/timens_offsets"
 // launch has the stub fork the builder, and returns the socket on which the tree reports.
 func (r *Restored) launch() (*os.File, error) {
 	saved := r.program.tree
-	offsets, err := clockOffsets(saved)
+	offsets, err := r.program.absence.clockOffsets()
 	if err != nil {
 		return nil, err
 	}
@@ -62,9 +63,8 @@ func (r *Restored) launch() (*os.File, error) {
 	return reports, nil
 }
 
-// clockOffsets returns the settings of a time namespace like a suspended machine's: the monotonic clock
-// goes on from where it was saved, and the boot clock has counted the sleep.
-func clockOffsets(saved *tree) (string, error) {
+// clockOffsets returns the settings of a time namespace whose clocks have gone on since the save.
+func (a absence) clockOffsets() (string, error) {
 	own, err := nodeClockOffsets()
 	if err != nil {
 		return "", err
@@ -74,12 +74,14 @@ func clockOffsets(saved *tree) (string, error) {
 		id      int32
 		name    string
 		savedNs int64
-	}{{unix.CLOCK_MONOTONIC, "monotonic", saved.MonotonicNs}, {unix.CLOCK_BOOTTIME, "boottime", saved.BoottimeNs + saved.Descriptors.Slept().Nanoseconds()}} {
+		passed  func() time.Duration
+	}{{unix.CLOCK_MONOTONIC, "monotonic", a.saved.MonotonicNs, a.counted}, {unix.CLOCK_BOOTTIME, "boottime", a.saved.BoottimeNs, a.saved.Descriptors.Slept}} {
 		var now unix.Timespec
+		wantedNs := clock.savedNs + clock.passed().Nanoseconds()
 		if err := unix.ClockGettime(clock.id, &now); err != nil {
 			return "", fmt.Errorf("read the %s clock: %w", clock.name, err)
 		}
-		offset := unix.NsecToTimespec(clock.savedNs - now.Nano() + own[clock.name])
+		offset := unix.NsecToTimespec(wantedNs - now.Nano() + own[clock.name])
 		fmt.Fprintln(&text, clock.id, offset.Sec, offset.Nsec)
 	}
 	return text.String(), nil

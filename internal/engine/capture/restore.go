@@ -39,6 +39,10 @@ type RestoreOptions struct {
 	TraceDir    string                       // see pager.Options
 	Sync        trap.Syncer
 	AppVolume   fdstate.Volume
+	// HideSleep has the monotonic clock and the timers go on from where they were.
+	HideSleep bool
+	// Overslept makes the sleep seem longer by so much, on all but the wall clock. It is for tests.
+	Overslept time.Duration
 
 	// BeforeOpen, if not nil, must return before the path is opened in the
 	// sandbox. Memory is rebuilt while it blocks, unless the file is mapped or shared.
@@ -57,6 +61,8 @@ type Restored struct {
 	workspace *workspace
 	usher     usher
 	launched  sync.Once // ends with the workspace closed
+
+	catchingUp context.Context // from Resume until the tree has caught up
 }
 
 // Restore rebuilds an image's tree under the stub that getStub returns, which must have
@@ -128,6 +134,11 @@ func (r *Restored) Pager() *pager.Pager { return r.pager }
 
 // Resume lets the tree run.
 func (r *Restored) Resume() {
+	var caughtUp context.CancelFunc
+	r.catchingUp, caughtUp = context.WithTimeout(context.Background(), catchUpLimit)
+	if r.usher.absence.hidden || candidate == "jump" {
+		caughtUp()
+	}
 	r.launched.Do(func() {
 		r.pager.Resumed()
 		for _, p := range slices.Backward(r.program.tree.Processes) {
@@ -136,7 +147,7 @@ func (r *Restored) Resume() {
 			}
 		}
 		go func() {
-			r.usher.run(&r.program.Table)
+			r.usher.run(r.catchingUp, caughtUp, &r.program.Table)
 			r.workspace.close()
 			r.program = nil
 		}()
@@ -223,7 +234,9 @@ func (r *Restored) plan(opts RestoreOptions, copies openCopies) (*program, error
 	if err := saved.Machine.check(); err != nil {
 		return nil, err
 	}
-	in := programInput{tree: saved, uid: opts.UID, vdso: r.init.VDSO(), copies: copies, workspaceAt: chooseWorkspaceBase()}
+	saved.Descriptors.SavedNanos -= opts.Overslept.Nanoseconds()
+	r.usher.absence = newAbsence(saved, opts.HideSleep)
+	in := programInput{tree: saved, absence: r.usher.absence, uid: opts.UID, vdso: r.init.VDSO(), copies: copies, workspaceAt: chooseWorkspaceBase()}
 	if err := copies.open(opts.Keeping, saved); err != nil {
 		return nil, err
 	}
@@ -232,6 +245,7 @@ func (r *Restored) plan(opts RestoreOptions, copies openCopies) (*program, error
 	}
 	in.descriptors, err = fdstate.Open(saved.Descriptors, fdstate.OpenOptions{
 		InitPID: r.init.PID(), UID: opts.UID, Supply: opts.External, Paged: r.pager.OpenedObject, Scratch: [2]int{0, 1}, Floor: inheritedFDs,
+		Uncounted: in.absence.uncounted,
 	})
 	if err != nil {
 		return nil, err
@@ -281,7 +295,7 @@ func (r *Restored) serveReports(socket *os.File) error {
 		default:
 			if err = r.pager.Attach(report.subject, report.pid, report.fd); err == nil {
 				at := slices.IndexFunc(b.tree.Processes, func(p *process) bool { return !p.Zombie && b.spaces[p.PID] == report.subject })
-				err = r.usher.expect(b.tree.Processes[at], b.parked[b.tree.Processes[at].PID], report.pid)
+				err = r.usher.expect(b.tree.Processes[at], b.parked[b.tree.Processes[at].PID], report.pid, r.pager.IsReserve(report.subject))
 			}
 		}
 		if err != nil {

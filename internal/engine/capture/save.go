@@ -95,6 +95,7 @@ type saver struct {
 	tree       tree
 	live       []*liveProcess
 	uid        int
+	wallNs     int64 // when the tree's clocks were read
 	initStatus proc.Fields
 	mounts     map[int]*mountinfo.Info
 	shared     map[[2]uint64]int // see layout
@@ -163,6 +164,9 @@ func (s *saver) inspect(ctx context.Context, opts SaveOptions) (*pager.Plan, err
 		}
 	}
 	if err = errors.Join(err, group.Wait()); err != nil {
+		return nil, err
+	}
+	if err := s.stampClocks(); err != nil {
 		return nil, err
 	}
 	s.tree.Descriptors.StartTicks = starts

@@ -61,6 +61,7 @@ func (s *saver) queryThreads() error {
 				if i == 0 && j == 0 {
 					q.askClock(unix.CLOCK_MONOTONIC, &s.tree.MonotonicNs)
 					q.askClock(unix.CLOCK_BOOTTIME, &s.tree.BoottimeNs)
+					q.askClock(unix.CLOCK_REALTIME, &s.wallNs)
 				}
 				q.askThread(th)
 			})

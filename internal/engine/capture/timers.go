@@ -57,3 +57,32 @@ func (p *process) dropRepeatedSignals(earlier [][]byte, ago time.Duration) {
 		})
 	}
 }
+
+// startTimers runs at resume. A timer that fell due in the sleep fires at once, and only once.
+func (b *program) startTimers(p *process) {
+	for which, setting := range p.IntervalTimers {
+		if setting == [4]int64{} {
+			continue
+		}
+		if which == unix.ITIMER_REAL {
+			// If periodic, it shows no time left while its signal is pending. The others do only when stopped.
+			if setting[2] == 0 && setting[3] == 0 {
+				setting[2], setting[3] = setting[0], setting[1]
+			}
+			setting[2], setting[3] = timeLeft(setting[2], setting[3], time.Microsecond, b.absence.counted())
+			setting[3] = max(setting[3], 1) // zero would stop it
+		}
+		b.Call(unix.SYS_SETITIMER, which, bytesOf(&setting))
+	}
+	for _, timer := range p.Timers {
+		flags, setting := 0, timer.Setting
+		savedNs := map[int]int64{
+			unix.CLOCK_REALTIME: b.tree.Descriptors.SavedNanos, unix.CLOCK_MONOTONIC: b.tree.MonotonicNs, unix.CLOCK_BOOTTIME: b.tree.BoottimeNs,
+		}[timer.Clock]
+		if savedNs != 0 && (setting[2] != 0 || setting[3] != 0) {
+			due := time.Unix(setting[2], setting[3]).Add(time.Duration(savedNs))
+			flags, setting[2], setting[3] = unix.TIMER_ABSTIME, due.Unix(), int64(due.Nanosecond())
+		}
+		b.Call(unix.SYS_TIMER_SETTIME, timer.ID, flags, bytesOf(&setting)).Allow(unix.ESRCH)
+	}
+}

@@ -23,16 +23,21 @@ const leaderPatience = time.Second
 // It is then traced for a moment, and the kernel wakes a traced thread even for a signal that it ignores. Where that
 // would show, the thread is let go as after a freeze instead: it takes its signals, and the kernel repeats the call.
 type usher struct {
-	init    *stub.Init
-	waiting []*arrival
+	init     *stub.Init
+	absence  absence
+	arrivals []*arrival
 }
 
-// arrival is a rebuilt process that has yet to be led in.
+// arrival is a rebuilt process.
 type arrival struct {
 	saved      *process
 	parked     latch
 	pid, pidfd int
 	threads    []*guest // while it is being led
+	isReserve  bool     // the pager holds it back, so nothing waits for it
+	isLed      bool
+	cpuWhenLed time.Duration
+	lastAtWork int // a thread
 }
 
 // guest is a thread that is being led.
@@ -42,34 +47,50 @@ type guest struct {
 }
 
 // expect notes a process, which the node knows by that pid.
-func (u *usher) expect(saved *process, parked latch, pid int) error {
+func (u *usher) expect(saved *process, parked latch, pid int, isReserve bool) error {
 	pidfd, err := unix.PidfdOpen(pid, 0)
 	if err != nil {
 		return fmt.Errorf("open process %d: %w", saved.PID, err)
 	}
-	u.waiting = append(u.waiting, &arrival{saved: saved, parked: parked, pid: pid, pidfd: pidfd})
+	u.arrivals = append(u.arrivals, &arrival{saved: saved, parked: parked, pid: pid, pidfd: pidfd, isReserve: isReserve})
 	return nil
 }
 
 func (u *usher) close() {
-	for _, a := range u.waiting {
+	for _, a := range u.arrivals {
 		unix.Close(a.pidfd)
 	}
-	u.waiting = nil
+	u.arrivals, u.absence.saved = nil, nil
 }
 
-// run leads each process in as soon as it has parked, since some wait long for their pages. If it cannot, it kills the tree.
-func (u *usher) run(table *stub.Table) {
+// run leads the tree in. While catchingUp lasts, each generation waits for those before it. If it cannot, it kills the tree.
+func (u *usher) run(catchingUp context.Context, caughtUp func(), table *stub.Table) {
 	defer u.close()
-	for pause := patientBackoff(u.init); len(u.waiting) > 0; {
-		var ready []*arrival
-		u.waiting = slices.DeleteFunc(u.waiting, func(a *arrival) bool {
-			found := a.parked.isOpen(table) || a.hasExited()
-			if found {
-				ready = append(ready, a)
-			}
-			return found
-		})
+	var admitted []*arrival
+	var err error
+	groups := generations(u.absence.saved, u.arrivals)
+	if candidate == "settle" {
+		groups = [][]*arrival{u.arrivals}
+	}
+	for _, generation := range groups {
+		if admitted = append(admitted, generation...); err == nil {
+			err = u.leadUntil(table, admitted, func() bool { return catchingUp.Err() != nil || haveCaughtUp(admitted) })
+		}
+	}
+	caughtUp()
+	areAllLed := func() bool { return !slices.ContainsFunc(admitted, func(a *arrival) bool { return !a.isLed }) }
+	if err != nil || u.leadUntil(table, admitted, areAllLed) != nil {
+		u.init.Kill()
+	}
+}
+
+// leadUntil leads each process in as soon as it has parked, since some wait long for their pages.
+func (u *usher) leadUntil(table *stub.Table, admitted []*arrival, done func() bool) error {
+	for pause := patientBackoff(u.init); !done(); {
+		ready := slices.DeleteFunc(slices.Clone(admitted), func(a *arrival) bool { return a.isLed || !a.parked.isOpen(table) && !a.hasExited() })
+		for _, a := range ready {
+			a.isLed, a.cpuWhenLed = true, a.cpu()
+		}
 		var err error
 		if len(ready) == 0 {
 			err = pause.wait()
@@ -77,14 +98,11 @@ func (u *usher) run(table *stub.Table) {
 			// The end of the tracing thread lets go of those that have entered a call. A request to detach would interrupt it.
 			err, pause = stub.OnOwnThread(func() error { return u.lead(ready) }), patientBackoff(u.init)
 		}
-		for _, a := range ready {
-			unix.Close(a.pidfd)
-		}
 		if err != nil {
-			u.init.Kill()
-			return
+			return err
 		}
 	}
+	return nil
 }
 
 func (a *arrival) hasExited() bool {
@@ -141,6 +159,7 @@ func (u *usher) seize(a *arrival) error {
 		}
 		_ = unix.PtraceInterrupt(tid)
 		t := &guest{tracee: tracee{tid: tid, regs: a.saved.Threads[i].registers()}}
+		t.shortenWait(u.absence.counted())
 		if entering := enteringCall(t.regs); entering.Orig_rax == notInSyscall {
 			t.regs = entering
 		} else if !mindsWakeUps(entering.Orig_rax) || t.callBlocksMoreThan(a.saved.Threads[i].Blocked) {

@@ -85,7 +85,7 @@ func readTimer(h held, fd int) (*timer, error) {
 
 // openAnonymous makes a description that needs no other, as descriptor at.
 // Every one of these calls spells O_NONBLOCK and O_CLOEXEC as open does.
-func (s *script) openAnonymous(d *description, slept time.Duration, cloexec, at int) {
+func (s *script) openAnonymous(d *description, slept, uncounted time.Duration, cloexec, at int) {
 	flags := d.Flags&unix.O_NONBLOCK | cloexec
 	value := binary.NativeEndian.AppendUint64(nil, d.Value)
 	switch d.Kind {
@@ -112,6 +112,9 @@ func (s *script) openAnonymous(d *description, slept time.Duration, cloexec, at 
 	case kindTimerFD:
 		t := d.Timer
 		s.expect(at, "make timerfd", unix.SYS_TIMERFD_CREATE, t.Clock, flags)
+		if t.Clock == unix.CLOCK_MONOTONIC {
+			slept = max(slept-uncounted, 0)
+		}
 		value, ticks := t.after(slept)
 		spec := unix.ItimerSpec{Interval: unix.NsecToTimespec(t.IntervalNanos), Value: unix.NsecToTimespec(value)}
 		s.call("arm timerfd", unix.SYS_TIMERFD_SETTIME, at, t.SetFlags, cStruct(spec), 0)
@@ -121,11 +124,11 @@ func (s *script) openAnonymous(d *description, slept time.Duration, cloexec, at 
 	}
 }
 
-// after returns the timer's setting and unread ticks at the end of a sleep, which the boot clock counts.
+// after returns the timer's setting and unread ticks at the end of a sleep. A deadline on the wall clock needs no change.
 func (t *timer) after(slept time.Duration) (valueNanos int64, ticks uint64) {
 	overdue := slept.Nanoseconds() - t.ValueNanos
 	switch {
-	case t.Clock != unix.CLOCK_BOOTTIME || t.ValueNanos == 0:
+	case t.SetFlags&unix.TFD_TIMER_ABSTIME != 0 || t.ValueNanos == 0:
 		return t.ValueNanos, t.Ticks
 	case overdue < 0:
 		return -overdue, t.Ticks

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -19,6 +20,8 @@ type OpenOptions struct {
 	// that runs Shared. Staging starts no lower than Floor.
 	Scratch [2]int
 	Floor   int
+	// Uncounted is the part of the sleep that the monotonic clock skips.
+	Uncounted time.Duration
 }
 
 // Plan holds the calls that rebuild a State. All run with the tenant's effective
@@ -35,6 +38,7 @@ type Plan struct {
 	base     int // the first staging descriptor
 	limit    int // the next one
 
+	uncounted      time.Duration
 	shared, finish script
 
 	// By description:
@@ -52,6 +56,7 @@ func Open(state *State, options OpenOptions) (*Plan, error) {
 		return nil, fmt.Errorf("check saved descriptors: %w", err)
 	}
 	p := newPlan(state, options.Scratch, max(highest+1, options.Scratch[1]+1, options.Floor))
+	p.uncounted = options.Uncounted
 	for _, token := range state.Externals {
 		fd, err := options.supply(token)
 		if err != nil {
@@ -147,7 +152,7 @@ func (p *Plan) openAlone(s *script, d *description, cloexec, at int) {
 	case kindUDP:
 		s.openUDP(d, cloexec, at)
 	default:
-		s.openAnonymous(d, p.state.Slept(), cloexec, at)
+		s.openAnonymous(d, p.state.Slept(), p.uncounted, cloexec, at)
 	}
 	if d.Offset != 0 {
 		s.call("seek in "+string(d.Path), unix.SYS_LSEEK, at, d.Offset, unix.SEEK_SET)

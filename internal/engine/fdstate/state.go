@@ -28,6 +28,8 @@ type State struct {
 	Reserved   []int            `cbor:"13,keyasint,omitempty"` // the objects on a volume that had room for their whole size
 	Flocks     []mappedFlock    `cbor:"14,keyasint,omitempty"`
 	StartTicks map[int]uint64   `cbor:"15,keyasint,omitempty"` // by pid; the caller's, whose own format cannot grow unseen
+
+	BootedToCountSleeps bool `cbor:"20,keyasint,omitempty"` // the caller's too: the monotonic clock was meant to count sleeps when the tree booted
 }
 
 // Slept returns the time since the capture, or 0 if that is unknown.

@@ -100,3 +100,6 @@ func (s *space) putOff(address uint64) bool {
 	})
 	return true
 }
+
+// IsReserve reports whether the process with that memory is kept from running until after the wake.
+func (p *Pager) IsReserve(memory int) bool { return p.originals[memory].reserve != nil }

@@ -1,0 +1,63 @@
+package capture
+
+import (
+	"math"
+	"os"
+	"path"
+	"slices"
+	"strings"
+	"time"
+)
+
+// candidate picks one of the designs that are being compared: "suspend", "jump", "settle", "sigstop", or "" for all steps.
+var candidate = os.Getenv("TIDEWELL_CLOCKS")
+
+// mostCountedByJVM bounds what scheduleAtFixedRate makes up for, which is every run that it has missed. See journal/design/time-asleep.md.
+const mostCountedByJVM = time.Hour
+
+// absence is a tree's sleep, as its monotonic clock and its timers see it.
+type absence struct {
+	saved     *tree
+	uncounted time.Duration
+	hidden    bool // none of it counts, as on a suspended machine
+}
+
+func newAbsence(saved *tree, hide bool) absence {
+	most := time.Duration(math.MaxInt64)
+	if hide && candidate != "jump" && candidate != "sigstop" || saved.runsUnforgivingPuma() || candidate == "suspend" {
+		most = 0
+	} else if saved.runsJVM() && candidate == "" {
+		most = mostCountedByJVM
+	}
+	return absence{saved: saved, uncounted: max(saved.Descriptors.Slept()-most, 0), hidden: most == 0}
+}
+
+// counted returns how far the monotonic clock has moved since the save. It is never negative, whatever this node's wall clock says.
+func (a absence) counted() time.Duration { return max(a.saved.Descriptors.Slept()-a.uncounted, 0) }
+
+func (t *tree) runsJVM() bool {
+	return slices.ContainsFunc(t.Files, func(f mappedFile) bool { return path.Base(f.Path) == "libjvm.so" })
+}
+
+// runsUnforgivingPuma reports whether a Puma master has loaded the shim of an earlier release. That one tells
+// a sleep by what the monotonic clock has skipped, and would otherwise let the master kill every worker.
+func (t *tree) runsUnforgivingPuma() bool {
+	checksIn := func(th *thread) bool { return strings.HasPrefix(th.Name, "puma stat") }
+	return !t.Descriptors.BootedToCountSleeps &&
+		slices.ContainsFunc(t.Processes, func(p *process) bool { return !p.Zombie && slices.ContainsFunc(p.Threads, checksIn) })
+}
+
+// stampClocks moves the saved clocks to one instant, after every timer has been read.
+// So no timer fires early, and the clocks do not drift apart with each sleep.
+func (s *saver) stampClocks() error {
+	earlier, err := s.earlierTree()
+	if err != nil {
+		return err
+	}
+	since := max(time.Now().UnixNano()-s.wallNs, 0)
+	s.tree.MonotonicNs += since
+	s.tree.BoottimeNs += since
+	s.tree.Descriptors.SavedNanos = s.wallNs + since
+	s.tree.Descriptors.BootedToCountSleeps = earlier.Descriptors == nil || earlier.Descriptors.BootedToCountSleeps
+	return nil
+}

@@ -1,0 +1,105 @@
+package capture
+
+import (
+	"context"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"tidewell/internal/engine/proc"
+)
+
+// A resumed tree has caught up once it has run the timers that fell due in its sleep, which shows
+// in all its threads waiting again. journal/design/time-asleep.md has what that costs.
+const (
+	// catchUpCPU is the work after which a process is not waited for: it computes, or collects its garbage.
+	// Unlike a time limit, it means the same on a busy node.
+	catchUpCPU = 10 * time.Millisecond
+	// catchUpLimit bounds the wait for a tree that gets no processor, or no pages.
+	catchUpLimit = 200 * time.Millisecond
+)
+
+// generations sorts processes so that each comes in a later group than its children.
+// A watchdog then finds that its workers have checked in.
+func generations(saved *tree, arrivals []*arrival) (groups [][]*arrival) {
+	height := map[int]int{}
+	for _, p := range slices.Backward(saved.Processes) {
+		height[p.Parent] = max(height[p.Parent], height[p.PID]+1)
+	}
+	groups = make([][]*arrival, height[initPID])
+	for _, a := range arrivals {
+		groups[height[a.saved.PID]] = append(groups[height[a.saved.PID]], a)
+	}
+	return groups
+}
+
+// haveCaughtUp reports whether all that are waited for are at rest at one moment.
+// A thread that wakes another and then rests shows in the CPU time.
+func haveCaughtUp(arrivals []*arrival) bool {
+	used := map[*arrival]time.Duration{}
+	for _, a := range arrivals {
+		if a.isReserve {
+			continue
+		} else if !a.isLed {
+			return false
+		} else if cpu := a.cpu(); cpu-a.cpuWhenLed < catchUpCPU {
+			used[a] = cpu
+		}
+	}
+	for a := range used {
+		if !a.rests() {
+			return false
+		}
+	}
+	for a, before := range used {
+		if a.cpu() != before {
+			return false
+		}
+	}
+	return true
+}
+
+// cpu returns the time that the process has run for, or 0 if it is gone.
+func (a *arrival) cpu() time.Duration {
+	const schedulerClock = 2 // CPUCLOCK_SCHED, as in clock_getcpuclockid(3)
+	var used unix.Timespec
+	_ = unix.ClockGettime(int32(^a.pid<<3|schedulerClock), &used)
+	return time.Duration(used.Nano())
+}
+
+func (a *arrival) rests() bool {
+	if a.lastAtWork != 0 && a.isAtWork(a.lastAtWork) {
+		return false
+	}
+	tids, _ := proc.List(a.pid, "task") // none if it is gone
+	at := slices.IndexFunc(tids, a.isAtWork)
+	if at >= 0 {
+		a.lastAtWork = tids[at]
+	}
+	return at < 0
+}
+
+// isAtWork is true of a thread that waits for a processor, a disk or a page. The last sleeps too, but in no system call.
+func (a *arrival) isAtWork(tid int) bool {
+	task := "task/" + strconv.Itoa(tid)
+	stat, err := proc.Read(a.pid, task+"/stat")
+	state := stat[strings.LastIndexByte(stat, ')')+1:]
+	if err != nil || strings.HasPrefix(state, " Z") {
+		return false
+	} else if !strings.HasPrefix(state, " S") {
+		return true
+	}
+	call, _ := proc.Read(a.pid, task+"/syscall")
+	return strings.HasPrefix(call, "-1") || strings.HasPrefix(call, "running")
+}
+
+// AwaitCatchUp follows Resume. It returns once the timers that fell due in the sleep have run, or have had their time.
+func (r *Restored) AwaitCatchUp(ctx context.Context) {
+	select {
+	case <-r.catchingUp.Done():
+	case <-ctx.Done():
+	}
+}
