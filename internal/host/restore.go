@@ -27,6 +27,8 @@ const (
 	// answer within 5 s. The other parts wait as long as it takes: the request
 	// that needs them may have been delivered.
 	queueLimit = 4 * time.Second
+	// catchUpLimit is how long a request waits for the due timers of a part that gets no processor, or no pages.
+	catchUpLimit = 200 * time.Millisecond
 )
 
 // restoreError is a failure of the image or of the engine, which a boot gets around.
@@ -100,21 +102,22 @@ func (r *rebuild) run(ctx context.Context, in *Instance, name app.Part, program 
 	var limit func()
 	err = r.trace.time("rebuild", func() (err error) {
 		r.restored, err = capture.Restore(ctx, func() (*stub.Init, error) { return r.claimSandbox(ctx, in, program) }, capture.RestoreOptions{
-			Dir:         in.host.ImageDir(in.spec.ID, name),
-			Ref:         sealed.Image,
-			Image:       in.imageOptions(name),
-			UID:         in.uid,
-			External:    externals{r, name},
-			Keeping:     keeping,
-			Eager:       in.host.opts.EagerRestore,
-			LoadShared:  name != app.DB, // PostgreSQL makes none of the calls that are held on its buffers
-			MemoryBytes: program.Limits.MemoryBytes,
-			Allow:       func(extraBytes int64) error { return r.proc.cell.Allow(extraBytes) },
-			TraceDir:    in.traceDir(name),
-			Sync:        in.syncer(program),
-			AppVolume:   in.appVolume(program),
-			HideSleep:   name == app.DB, // its expiries are on the wall clock, and its timers would end the app's idle sessions
-			Overslept:   failpoint.Overslept(),
+			Dir:          in.host.ImageDir(in.spec.ID, name),
+			Ref:          sealed.Image,
+			Image:        in.imageOptions(name),
+			UID:          in.uid,
+			External:     externals{r, name},
+			Keeping:      keeping,
+			Eager:        in.host.opts.EagerRestore,
+			LoadShared:   name != app.DB, // PostgreSQL makes none of the calls that are held on its buffers
+			MemoryBytes:  program.Limits.MemoryBytes,
+			Allow:        func(extraBytes int64) error { return r.proc.cell.Allow(extraBytes) },
+			TraceDir:     in.traceDir(name),
+			Sync:         in.syncer(program),
+			AppVolume:    in.appVolume(program),
+			HideSleep:    name == app.DB, // its expiries are on the wall clock, and its timers would end the app's idle sessions
+			CatchUpLimit: catchUpLimit,
+			Overslept:    failpoint.Overslept(),
 			Trace: func(step string, took time.Duration) {
 				r.trace.add(Phase{Name: "rebuild-" + step, Start: time.Now().Add(-took), Took: took})
 			},

@@ -1,6 +1,9 @@
 package compat
 
 import (
+	"fmt"
+	"os"
+	"regexp"
 	"strconv"
 	"testing"
 	"time"
@@ -36,7 +39,7 @@ func TestDerivedClocksTellTheTimeAfterAWake(t *testing.T) {
 
 // timerServers answer with a reading. Their timers run every 50 s and every second, at a fixed rate if the runtime offers that.
 var timerServers = map[string]string{
-	"node": "node server.js", "go": "./server", "erlang": "escript server.escript", "java": "java Server.java",
+	"node": "node server.js", "go": "./server", "java": "java Server.java",
 	"gunicorn": "/usr/bin/gunicorn --bind 0.0.0.0:$PORT server:app", "watchdog": "python3 watchdog.py", "puma": "puma --workers 1 --port $PORT",
 }
 
@@ -47,4 +50,71 @@ func timerServer(t *testing.T, name string) (dir string) {
 	}
 	harness.WriteFiles(t, dir, map[string]string{"Procfile": "web: " + timerServers[name] + "\n"})
 	return dir
+}
+
+const month = 30 * 24 * time.Hour
+
+func startOversleeping(t *testing.T) *harness.Cluster {
+	return harness.Start(t, harness.Options{Nodes: 1, Faults: true, Env: []string{"TIDEWELL_OVERSLEPT=" + month.String()}})
+}
+
+// reading is a server's monotonic clock, and the runs of its two timers.
+type reading struct{ seconds, slow, fast int }
+
+func readingOf(t *testing.T, reply harness.Reply) (r reading) {
+	_, err := fmt.Sscan(reply.Body, &r.seconds, &r.slow, &r.fast)
+	require.NoError(t, err, reply.Body)
+	return r
+}
+
+// gaveUpOnTimers matches the timing of a wake that waited for them as long as it may, which is 200 ms.
+var gaveUpOnTimers = regexp.MustCompile(`app-timers;dur=(19\d|[2-9]\d\d|\d{4})`)
+
+// sleepForMonths wants so much of each sleep counted, and the fast timer to make up for at most so many ticks.
+func sleepForMonths(t *testing.T, c *harness.Cluster, name string, counted time.Duration, mostTicks int) {
+	t.Run(name, func(t *testing.T) {
+		t.Parallel()
+		d := deploy(t, c, name, timerServer(t, name))
+		defer showLogsOnFailure(t, d.Cluster, name)
+		ticksPast := func(ticks int) (r reading) {
+			d.Eventually("the fast timer ticks", func() bool { r = readingOf(t, d.get("/")); return r.fast > ticks })
+			return r
+		}
+		began, before := time.Now(), ticksPast(0)
+		for range 2 {
+			d.sleep()
+			reply := d.wake("/")
+			after, later := readingOf(t, reply), ticksPast(before.fast+mostTicks)
+			awake := int(time.Since(began).Seconds()) + 1
+			require.GreaterOrEqual(t, after.seconds-before.seconds, int(counted.Seconds()))
+			require.LessOrEqual(t, after.seconds-before.seconds, int(counted.Seconds())+awake)
+			if !gaveUpOnTimers.MatchString(reply.Header.Get("Server-Timing")) {
+				require.Greater(t, after.slow, before.slow, "a timer that was due ran after the request")
+			}
+			require.Greater(t, later.slow, before.slow, "the worker was replaced")
+			require.LessOrEqual(t, later.fast-before.fast, mostTicks+awake, "it made up for the sleep")
+			before = later
+		}
+	})
+}
+
+func TestAMonthAsleepCountsAndIsNotReplayed(t *testing.T) {
+	t.Parallel()
+	c := startOversleeping(t)
+	for _, name := range []string{"node", "go", "gunicorn", "watchdog"} {
+		sleepForMonths(t, c, name, month, 1)
+	}
+}
+
+func TestIdleTimeoutsThatPassInASleepFailNoRequest(t *testing.T) {
+	t.Parallel()
+	server, err := os.ReadFile("testdata/timers/pools.js")
+	require.NoError(t, err)
+	dir := harness.NodeApp(t, map[string]string{"server.js": string(server), "Procfile": "web: node server.js\n"})
+	d := deploy(t, harness.Start(t, harness.Options{Nodes: 1}), "pools", dir)
+	defer showLogsOnFailure(t, d.Cluster, d.name)
+	session := d.get("/").Body
+	d.sleep()
+	time.Sleep(5 * time.Second) // longer than each of its timeouts
+	require.Equal(t, session, d.wake("/").Body)
 }

@@ -165,23 +165,3 @@ func workPutsOffSleep(path, reason string) func(*testing.T, deployed) {
 		require.Equal(t, "done", d.habits().Job)
 	}
 }
-
-func TestFixedRateTimersNeitherBurstNorStop(t *testing.T) {
-	t.Parallel()
-	const period, asleep = 20 * time.Millisecond, 2 * time.Second
-	d := deploy(t, harness.Start(t, harness.Options{Nodes: 1}), "ticker", source(t, "ticker"))
-	var before, after, later map[string]int
-	start := time.Now()
-	d.get("/").JSON(t, &before)
-	d.sleep()
-	time.Sleep(asleep)
-	d.wake("/").JSON(t, &after)
-	for name := range before {
-		d.Eventually(name+" ticks again", func() bool {
-			d.get("/").JSON(t, &later)
-			return later[name] > after[name]+2
-		})
-		// Half the sleep is slack for ticks that were due, but not counted yet, at the start.
-		require.Less(t, time.Duration(later[name]-before[name])*period, time.Since(start)-asleep/2, "%s made up for the sleep", name)
-	}
-}

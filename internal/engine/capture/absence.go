@@ -2,15 +2,11 @@ package capture
 
 import (
 	"math"
-	"os"
 	"path"
 	"slices"
 	"strings"
 	"time"
 )
-
-// candidate picks one of the designs that are being compared: "suspend", "jump", "settle", "sigstop", or "" for all steps.
-var candidate = os.Getenv("TIDEWELL_CLOCKS")
 
 // mostCountedByJVM bounds what scheduleAtFixedRate makes up for, which is every run that it has missed. See journal/design/time-asleep.md.
 const mostCountedByJVM = time.Hour
@@ -24,9 +20,9 @@ type absence struct {
 
 func newAbsence(saved *tree, hide bool) absence {
 	most := time.Duration(math.MaxInt64)
-	if hide && candidate != "jump" && candidate != "sigstop" || saved.runsUnforgivingPuma() || candidate == "suspend" {
+	if hide || saved.runsUnforgivingPuma() {
 		most = 0
-	} else if saved.runsJVM() && candidate == "" {
+	} else if saved.runsJVM() {
 		most = mostCountedByJVM
 	}
 	return absence{saved: saved, uncounted: max(saved.Descriptors.Slept()-most, 0), hidden: most == 0}

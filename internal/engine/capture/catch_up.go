@@ -14,13 +14,10 @@ import (
 
 // A resumed tree has caught up once it has run the timers that fell due in its sleep, which shows
 // in all its threads waiting again. journal/design/time-asleep.md has what that costs.
-const (
-	// catchUpCPU is the work after which a process is not waited for: it computes, or collects its garbage.
-	// Unlike a time limit, it means the same on a busy node.
-	catchUpCPU = 10 * time.Millisecond
-	// catchUpLimit bounds the wait for a tree that gets no processor, or no pages.
-	catchUpLimit = 200 * time.Millisecond
-)
+
+// catchUpCPU is the work after which a process is not waited for: it computes, or collects its garbage.
+// Unlike a time limit, it means the same on a busy node.
+const catchUpCPU = 10 * time.Millisecond
 
 // generations sorts processes so that each comes in a later group than its children.
 // A watchdog then finds that its workers have checked in.

@@ -41,6 +41,8 @@ type RestoreOptions struct {
 	AppVolume   fdstate.Volume
 	// HideSleep has the monotonic clock and the timers go on from where they were.
 	HideSleep bool
+	// CatchUpLimit bounds the time for which parents wait for their children, and AwaitCatchUp for all.
+	CatchUpLimit time.Duration
 	// Overslept makes the sleep seem longer by so much, on all but the wall clock. It is for tests.
 	Overslept time.Duration
 
@@ -62,7 +64,8 @@ type Restored struct {
 	usher     usher
 	launched  sync.Once // ends with the workspace closed
 
-	catchingUp context.Context // from Resume until the tree has caught up
+	catchUpLimit time.Duration
+	catchingUp   context.Context // from Resume until the tree has caught up
 }
 
 // Restore rebuilds an image's tree under the stub that getStub returns, which must have
@@ -84,7 +87,7 @@ func Restore(ctx context.Context, getStub func() (*stub.Init, error), opts Resto
 		return nil, stubErr
 	}
 	phases.mark("open")
-	r := &Restored{init: init, pager: served, usher: usher{init: init}}
+	r := &Restored{init: init, pager: served, usher: usher{init: init}, catchUpLimit: opts.CatchUpLimit}
 	stop := context.AfterFunc(ctx, init.Kill)
 	if err == nil {
 		err = r.rebuild(ctx, opts, phases)
@@ -135,8 +138,8 @@ func (r *Restored) Pager() *pager.Pager { return r.pager }
 // Resume lets the tree run.
 func (r *Restored) Resume() {
 	var caughtUp context.CancelFunc
-	r.catchingUp, caughtUp = context.WithTimeout(context.Background(), catchUpLimit)
-	if r.usher.absence.hidden || candidate == "jump" {
+	r.catchingUp, caughtUp = context.WithTimeout(context.Background(), r.catchUpLimit)
+	if r.usher.absence.hidden {
 		caughtUp()
 	}
 	r.launched.Do(func() {

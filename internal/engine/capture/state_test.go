@@ -12,7 +12,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -95,32 +94,6 @@ func TestTimersGoOn(t *testing.T) {
 	require.Equal(t, "timer 3 value 42, hours 5 7", part.Ask(""))
 	disturb(t, part)
 	require.Equal(t, "timer 3 value 42, hours 5 7", part.Ask(""))
-}
-
-func TestOnlyTheMonotonicClockSkipsTheSleep(t *testing.T) {
-	t.Parallel()
-	part := bootProbe(t, "clocks")
-	read := func() (monotonicMs, boottimeMs, wallMs int64) {
-		_, err := fmt.Sscan(part.Ask(""), &monotonicMs, &boottimeMs, &wallMs)
-		require.NoError(t, err)
-		return
-	}
-	for range 2 {
-		const asleep = 500 * time.Millisecond
-		began := time.Now()
-		monotonic, boottime, wallBefore := read()
-		part.Sleep()
-		time.Sleep(asleep) // the passing of time is what is tested
-		woken := time.Now().UnixMilli()
-		part.Wake()
-		monotonicAfter, boottimeAfter, wall := read()
-		awakeMs := (time.Since(began) - asleep).Milliseconds() + 2
-		require.GreaterOrEqual(t, monotonicAfter, monotonic)
-		require.LessOrEqual(t, monotonicAfter-monotonic, awakeMs)
-		require.GreaterOrEqual(t, boottimeAfter-boottime, asleep.Milliseconds())
-		require.InDelta(t, wall-wallBefore, boottimeAfter-boottime, float64(awakeMs))
-		require.GreaterOrEqual(t, wall, woken)
-	}
 }
 
 func TestRegistersAndSleepsAreKept(t *testing.T) {

@@ -68,11 +68,7 @@ func (u *usher) run(catchingUp context.Context, caughtUp func(), table *stub.Tab
 	defer u.close()
 	var admitted []*arrival
 	var err error
-	groups := generations(u.absence.saved, u.arrivals)
-	if candidate == "settle" {
-		groups = [][]*arrival{u.arrivals}
-	}
-	for _, generation := range groups {
+	for _, generation := range generations(u.absence.saved, u.arrivals) {
 		if admitted = append(admitted, generation...); err == nil {
 			err = u.leadUntil(table, admitted, func() bool { return catchingUp.Err() != nil || haveCaughtUp(admitted) })
 		}

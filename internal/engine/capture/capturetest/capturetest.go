@@ -179,7 +179,7 @@ func (p *Part) Sleep() {
 
 // RestoreOptions returns the options with which Wake restores the program.
 func (p *Part) RestoreOptions() capture.RestoreOptions {
-	return capture.RestoreOptions{Dir: p.Dir, Ref: p.Ref, UID: UID, External: p, MemoryBytes: p.MemoryBytes}
+	return capture.RestoreOptions{Dir: p.Dir, Ref: p.Ref, UID: UID, External: p, MemoryBytes: p.MemoryBytes, CatchUpLimit: 200 * time.Millisecond}
 }
 
 // Restore rebuilds the program under the stub.
@@ -194,10 +194,17 @@ func (p *Part) Restore(init *stub.Init, opts capture.RestoreOptions) (*capture.R
 // Wake restores the program and lets it run.
 func (p *Part) Wake() {
 	p.t.Helper()
-	restored, err := p.Restore(stubtest.Start(p.t, stub.Options{Seccomp: Without(unix.SYS_IO_URING_SETUP)}), p.RestoreOptions())
+	p.WakeWith(p.RestoreOptions())
+}
+
+// WakeWith is Wake with other options.
+func (p *Part) WakeWith(opts capture.RestoreOptions) *capture.Restored {
+	p.t.Helper()
+	restored, err := p.Restore(stubtest.Start(p.t, stub.Options{Seccomp: Without(unix.SYS_IO_URING_SETUP)}), opts)
 	require.NoError(p.t, err)
 	restored.Resume()
 	p.dropKept()
+	return restored
 }
 
 // Cycle is Sleep and then Wake.

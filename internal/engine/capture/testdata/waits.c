@@ -1,0 +1,73 @@
+/* Waits for an hour in every way, with a thread for each. It answers a line with the ways that have ended. */
+#define _GNU_SOURCE
+#include <errno.h>
+#include <poll.h>
+#include <pthread.h>
+#include <semaphore.h>
+#include <signal.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <sys/timerfd.h>
+#include <unistd.h>
+
+#define IS(name) (strcmp(way, name) == 0)
+
+static char **ways;
+static const char *volatile outcomes[64];
+
+static int take(int signal, struct timespec *timeout) {
+    sigset_t one;
+    sigemptyset(&one);
+    sigaddset(&one, signal);
+    return sigtimedwait(&one, NULL, timeout);
+}
+
+/* Returns whether the wait ended as one does whose time is up. */
+static int wait_an_hour(const char *way) {
+    struct timespec hour = {3600}, deadline;
+    struct itimerspec hourly = {hour, hour};
+    clock_gettime(CLOCK_MONOTONIC, &deadline);
+    deadline.tv_sec += hour.tv_sec;
+    if (IS("poll")) return poll(NULL, 0, 3600000) == 0;
+    if (IS("ppoll")) return ppoll(NULL, 0, &hour, NULL) == 0;
+    if (IS("select")) return syscall(SYS_select, 0, NULL, NULL, NULL, &hour) == 0;
+    if (IS("pselect")) return pselect(0, NULL, NULL, NULL, &hour, NULL) == 0;
+    if (IS("nanosleep")) return syscall(SYS_nanosleep, &hour, &deadline) == 0;
+    if (IS("sleep")) return sleep(3600) == 0;
+    if (IS("usleep")) return usleep(3600000000) == 0;
+    if (IS("deadline")) return clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &deadline, NULL) == 0;
+    if (IS("sigtimedwait")) return take(SIGUSR2, &hour) < 0 && errno == EAGAIN && hour.tv_sec == 3600;
+    if (IS("alarm")) return alarm(3600) == 0 && take(SIGALRM, NULL) == SIGALRM;
+    if (IS("futex")) {
+        sem_t never;
+        return sem_init(&never, 0, 0) == 0 && sem_clockwait(&never, CLOCK_MONOTONIC, &deadline) < 0 && errno == ETIMEDOUT;
+    }
+    if (IS("timer")) {
+        timer_t timer;
+        timer_create(CLOCK_MONOTONIC, &(struct sigevent){.sigev_signo = SIGRTMIN}, &timer);
+        timer_settime(timer, 0, &hourly, NULL);
+        return take(SIGRTMIN, NULL) == SIGRTMIN && take(SIGRTMIN, &(struct timespec){0}) < 0;
+    }
+    unsigned long ticks;
+    int fd = timerfd_create(IS("timerfd") ? CLOCK_MONOTONIC : CLOCK_REALTIME, 0);
+    return timerfd_settime(fd, 0, &hourly, NULL) == 0 && read(fd, &ticks, 8) == 8;
+}
+
+static void *run(void *which) {
+    outcomes[(long)which] = wait_an_hour(ways[(long)which]) ? "" : "-failed";
+    return NULL;
+}
+
+int main(int count, char **arguments) {
+    sigset_t all;
+    pthread_t thread;
+    sigfillset(&all);
+    sigprocmask(SIG_BLOCK, &all, NULL);
+    setlinebuf(stdout);
+    ways = arguments;
+    for (long i = 1; i < count; i++) pthread_create(&thread, NULL, run, (void *)i);
+    for (puts("ready"); getchar() != EOF; puts(""))
+        for (int i = 1; i < count; i++)
+            if (outcomes[i]) printf("%s%s ", ways[i], outcomes[i]);
+}

@@ -1,0 +1,99 @@
+package capture_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/engine/capture/capturetest"
+)
+
+const month = 30 * 24 * time.Hour
+
+// oversleep returns once the part has caught up with a sleep that seems longer by so much.
+func oversleep(t *testing.T, part *capturetest.Part, extra time.Duration) {
+	part.Sleep()
+	opts := part.RestoreOptions()
+	opts.Overslept, opts.CatchUpLimit = extra, time.Hour
+	part.WakeWith(opts).AwaitCatchUp(t.Context())
+}
+
+func awaitRest(t *testing.T, part *capturetest.Part) {
+	require.Eventually(t, func() bool {
+		return !slices.ContainsFunc(describe(t, part, "status", `State:\s\w`), func(state string) bool { return state != "State:\tS" })
+	}, time.Minute, time.Millisecond)
+}
+
+func TestClocksCountTheSleepAndNeverRunBack(t *testing.T) {
+	t.Parallel()
+	part := bootProbe(t, "clocks")
+	read := func() (millis [2]int64) {
+		_, err := fmt.Sscan(part.Ask(""), &millis[0], &millis[1])
+		require.NoError(t, err)
+		return millis
+	}
+	for _, extra := range []time.Duration{0, month, -month, 0} { // the third is a node whose wall clock is behind
+		const asleep = 200 * time.Millisecond
+		began, before := time.Now(), read()
+		part.Sleep()
+		time.Sleep(asleep) // the passing of time is what is tested
+		opts := part.RestoreOptions()
+		opts.Overslept = extra
+		part.WakeWith(opts)
+		for clock, after := range read() {
+			require.GreaterOrEqual(t, after-before[clock], max(asleep+extra, 0).Milliseconds())
+			require.LessOrEqual(t, after-before[clock], (time.Since(began)+max(extra, 0)).Milliseconds()+2)
+		}
+	}
+}
+
+func TestWaitsAndTimersEndWhenTheyAreDue(t *testing.T) {
+	t.Parallel()
+	keepTimeLeft := strings.Fields("poll ppoll select pselect nanosleep sleep deadline futex alarm timer timerfd wall-timerfd")
+	all := append([]string{"usleep", "sigtimedwait"}, keepTimeLeft...)
+	for last, ended := range map[time.Duration][]string{25 * time.Minute: keepTimeLeft, month: all} {
+		part := capturetest.Boot(t, "/", append([]string{compile(t, "waits")}, all...)...)
+		require.Equal(t, "ready", part.Line())
+		awaitRest(t, part)
+		for range 2 {
+			oversleep(t, part, 25*time.Minute)
+			require.Empty(t, part.Ask(""))
+		}
+		oversleep(t, part, last)
+		require.ElementsMatch(t, ended, strings.Fields(part.Ask("")))
+	}
+}
+
+func TestChildrenRunTheirTimersBeforeTheirParents(t *testing.T) {
+	t.Parallel()
+	part := capturetest.Boot(t, "/", "python3", "-uc", `
+import os, time
+order, note = os.pipe()
+depth = 0
+while depth < 3 and os.fork() == 0:
+    depth += 1
+if depth == 3:
+    print("ready")
+time.sleep(3600)
+sum(range(depth * 10000))
+os.write(note, b"%d" % depth)
+if depth == 0:
+    print(os.read(order, 9).decode())
+input()`)
+	require.Equal(t, "ready", part.Line())
+	awaitRest(t, part)
+	oversleep(t, part, month)
+	require.Equal(t, "3210", part.Line())
+}
+
+func TestAChildThatNeverRestsHoldsUpNeitherItsParentNorTheWake(t *testing.T) {
+	t.Parallel()
+	part := capturetest.Boot(t, "/", "sh", "-c", "while :; do :; done & echo ready; read line; echo $line; wait")
+	require.Equal(t, "ready", part.Line())
+	oversleep(t, part, month)
+	require.Equal(t, "awake", part.Ask("awake"))
+}
