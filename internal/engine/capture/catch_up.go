@@ -79,7 +79,7 @@ func (a *arrival) rests() bool {
 	return at < 0
 }
 
-// isAtWork is true of a thread that waits for a processor, a disk or a page. The last sleeps too, but in no system call.
+// isAtWork is true of a thread that waits for a processor, a disk, the pager or a volume. The last two sleep as an idle one does.
 func (a *arrival) isAtWork(tid int) bool {
 	task := "task/" + strconv.Itoa(tid)
 	stat, err := proc.Read(a.pid, task+"/stat")
@@ -89,8 +89,8 @@ func (a *arrival) isAtWork(tid int) bool {
 	} else if !strings.HasPrefix(state, " S") {
 		return true
 	}
-	call, _ := proc.Read(a.pid, task+"/syscall")
-	return strings.HasPrefix(call, "-1") || strings.HasPrefix(call, "running")
+	where, _ := proc.Read(a.pid, task+"/wchan")
+	return where == "handle_userfault" || where == "request_wait_answer" || where == "0" // the last has not left its processor yet
 }
 
 // AwaitCatchUp follows Resume. It returns once the timers that fell due in the sleep have run, or have had their time.

@@ -70,7 +70,7 @@ func TestWaitsAndTimersEndWhenTheyAreDue(t *testing.T) {
 
 func TestChildrenRunTheirTimersBeforeTheirParents(t *testing.T) {
 	t.Parallel()
-	part := capturetest.Boot(t, "/", "python3", "-uc", `
+	part := capturetest.Boot(t, "/", "/usr/bin/python3", "-uc", `
 import os, time
 order, note = os.pipe()
 depth = 0
@@ -92,7 +92,7 @@ input()`)
 
 func TestAChildThatNeverRestsHoldsUpNeitherItsParentNorTheWake(t *testing.T) {
 	t.Parallel()
-	part := capturetest.Boot(t, "/", "sh", "-c", "while :; do :; done & echo ready; read line; echo $line; wait")
+	part := capturetest.Boot(t, "/", "/bin/sh", "-c", "while :; do :; done & echo ready; read line; echo $line; wait")
 	require.Equal(t, "ready", part.Line())
 	oversleep(t, part, month)
 	require.Equal(t, "awake", part.Ask("awake"))
