@@ -16,7 +16,7 @@ import (
 // in all its threads waiting again. journal/design/time-asleep.md has what that costs.
 
 // catchUpCPU is the work after which a process is not waited for: it computes, or collects its garbage.
-// Unlike a time limit, it means the same on a busy node.
+// Time in the kernel is left out, since on a busy node the faults of a wake can take as much.
 const catchUpCPU = 10 * time.Millisecond
 
 // generations sorts processes so that each comes in a later group than its children.
@@ -42,8 +42,8 @@ func haveCaughtUp(arrivals []*arrival) bool {
 			continue
 		} else if !a.isLed {
 			return false
-		} else if cpu := a.cpu(); cpu-a.cpuWhenLed < catchUpCPU {
-			used[a] = cpu
+		} else if a.cpu(userTime)-a.cpuWhenLed < catchUpCPU {
+			used[a] = a.cpu(exactTime)
 		}
 	}
 	for a := range used {
@@ -52,18 +52,20 @@ func haveCaughtUp(arrivals []*arrival) bool {
 		}
 	}
 	for a, before := range used {
-		if a.cpu() != before {
+		if a.cpu(exactTime) != before {
 			return false
 		}
 	}
 	return true
 }
 
+// A process's CPU clocks: CPUCLOCK_VIRT and CPUCLOCK_SCHED.
+const userTime, exactTime = 1, 2
+
 // cpu returns the time that the process has run for, or 0 if it is gone.
-func (a *arrival) cpu() time.Duration {
-	const schedulerClock = 2 // CPUCLOCK_SCHED, as in clock_getcpuclockid(3)
+func (a *arrival) cpu(clock int) time.Duration {
 	var used unix.Timespec
-	_ = unix.ClockGettime(int32(^a.pid<<3|schedulerClock), &used)
+	_ = unix.ClockGettime(int32(^a.pid<<3|clock), &used)
 	return time.Duration(used.Nano())
 }
 

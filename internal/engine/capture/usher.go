@@ -85,7 +85,7 @@ func (u *usher) leadUntil(table *stub.Table, admitted []*arrival, done func() bo
 	for pause := patientBackoff(u.init); !done(); {
 		ready := slices.DeleteFunc(slices.Clone(admitted), func(a *arrival) bool { return a.isLed || !a.parked.isOpen(table) && !a.hasExited() })
 		for _, a := range ready {
-			a.isLed, a.cpuWhenLed = true, a.cpu()
+			a.isLed, a.cpuWhenLed = true, a.cpu(userTime)
 		}
 		var err error
 		if len(ready) == 0 {
