@@ -1,12 +1,14 @@
 # What a program can notice of a sleep
 
-Topic: Saving and waking processes. The monotonic clock skips a sleep; `/data` keeps its device number. Stands: yes.
+Topic: Saving and waking processes. The monotonic clock skips a sleep; `/data` keeps its device number. Stands: all but the clock.
 
 ## The problem
 
 Erlang's system time was behind by the sum of its sleeps, and tokens that had expired were accepted. We then read every limit in the docs and asked what real program it could mislead.
 
 ## Which clocks count the sleep
+
+[Time asleep](time-asleep.md) has since reversed this choice.
 
 A time namespace can shift the monotonic and boot clocks, but not the wall clock. So either the monotonic clock jumps, or its distance from the wall clock does.
 
