@@ -28,6 +28,11 @@ func Unsure(err error) bool { return IsShortage(err) || isAny(err, cutShort) }
 // IsShortage reports whether err comes from a lack of descriptors, memory, tasks or room.
 func IsShortage(err error) bool { return isAny(err, shortages) }
 
+// LacksDescriptors picks the shortage that can be waited out, since the node's visitors cause it.
+func LacksDescriptors(err error) bool {
+	return errors.Is(err, unix.EMFILE) || errors.Is(err, unix.ENFILE)
+}
+
 func isAny(err error, kinds []error) bool {
 	return slices.ContainsFunc(kinds, func(kind error) bool { return errors.Is(err, kind) })
 }

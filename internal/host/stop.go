@@ -7,9 +7,8 @@ import (
 	"math"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"tidewell/internal/app"
+	"tidewell/internal/damage"
 	"tidewell/internal/engine/image"
 	"tidewell/internal/host/sandbox"
 	"tidewell/internal/wait"
@@ -95,7 +94,7 @@ func (in *Instance) saveData(name app.Part, proc *process) (image.Ref, error) {
 	}
 	for {
 		ref, err := image.WriteStream(in.ctx, in.host.ImageDir(in.spec.ID, name), io.NewSectionReader(file, 0, math.MaxInt64), in.imageOptions(name))
-		if !errors.Is(err, unix.EMFILE) || !wait.For(in.ctx, retryPause) { // this is the data's only copy
+		if !damage.LacksDescriptors(err) || !wait.For(in.ctx, retryPause) { // this is the data's only copy
 			return ref, err
 		}
 	}

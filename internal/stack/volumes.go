@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"tidewell/internal/app"
+	"tidewell/internal/damage"
 	"tidewell/internal/engine/trap"
 	"tidewell/internal/format"
 	"tidewell/internal/host"
@@ -101,8 +102,9 @@ func (s *session) noteDevice(sealed host.Sealed) {
 }
 
 // leaveFailedReplica has another node take the stack after a fault of this one's, such as a full or damaged disk.
+// That costs the images, so a lack of descriptors is waited out instead.
 func (s *session) leaveFailedReplica(cause error) {
-	if len(s.manager.otherReplicas(s.id)) > 0 {
+	if len(s.manager.otherReplicas(s.id)) > 0 && !damage.LacksDescriptors(cause) {
 		s.giveUp(cause)
 	}
 }

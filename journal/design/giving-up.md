@@ -45,6 +45,7 @@ A node that is short of descriptors also refuses wakes before their claim, since
 | `bundle.Discard`, `host.trial`, `prepared`, `kept.Open`, `ClearMounts` | Scratch, and what is made again | Sound |
 | `start.run` | An image whose restore fails | **Any error.** See above. That also covers `turnCallersAway`, which follows it |
 | `openNetwork` | All three images | **Any error,** and a failure was kept for the epoch. Now needs proof |
+| `leaveFailedReplica` | All images, when a volume cannot be mounted | **Any error.** Now not for descriptors. After others the stack must move to be served at all |
 | `loadData`, `giveUpData` | The cache's saved file | **Any error,** also of the sandbox. Now as for images |
 | `saveData` | The cache, at a clean stop | **Any error.** Now waits for descriptors. A full disk still loses it, and `sleep` says so |
 | `digestWithin` | A part's memory, by a clean stop | **Any error.** Now the save fails, and the stack stays awake |
@@ -63,5 +64,5 @@ A node that is short of descriptors also refuses wakes before their claim, since
 | `verb.Destroy` | All of a stack, on order | Sound: its hint only picks the revision that the other replicas are asked about |
 | `volume.restore`, orphans | Old blocks; files with no name | Sound: after the checkpoint, and in a confirmed epoch |
 
-**Left as they are.** A takeover spends images that only a silent home has, and a page that cannot be read or fetched in time ends its part. Both are crashes, for which a boot is promised.
+**Left as they are.** A takeover spends images that only a silent home has, and a page that cannot be read or fetched in time ends its part. So does a log that cannot be written, whatever the error. All are crashes, for which a boot is promised.
 A replica that has not yet got the newest seal at all can still lose that standby copy to a late one. The home has the images, and sends them again at the next sleep.
