@@ -12,6 +12,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Data and ownership | [catching-up](design/catching-up.md) | A replica that is behind fetches what has changed. Stands: yes. |
 | Data and ownership | [durable-cache](design/durable-cache.md) | A record in the stack's log says whether Redis's file is current, so a crash keeps every job and no boot loads a stale value. |
 | Data and ownership | [file-times](design/file-times.md) | Births lie in a table beside the inodes, and a read moves the time of access without a commit of its own. |
+| Data and ownership | [forked-histories](design/forked-histories.md) | Each log keeps a list of its reigns, so that two histories are told apart when they meet, and the one that loses is kept. |
 | Data and ownership | [format-level](design/format-level.md) | A stack's format rises with the first record that is written once all its replicas know it. |
 | Data and ownership | [gate](design/gate.md) | A lone request's round of confirmation overlaps with its handler. Stands: yes. |
 | Data and ownership | [giving-up](design/giving-up.md) | Each place that removes something now goes by proof of damage, or by all that a replica's log names. |
@@ -93,13 +94,11 @@ A closed one needed no fix, or has none and is a stated limit.
 | Entry | Rank | Bug | Status |
 |---|---|---|---|
 | [missing-row-in-fleet-run](bugs/open/missing-row-in-fleet-run.md) | A10 | In the run on 827 machines one stack lacked a seeded row, and three never answered after machines were destroyed. | open |
-| [unseen-rollback](bugs/open/unseen-rollback.md) | A10 | A node that is put back to a snapshot of its whole disk can lose acknowledged writes, if the only neighbour that knows better is down. | partly fixed |
 | [held-calls-interrupted](bugs/open/held-calls-interrupted.md) | B9 | After a wake, a signal can make a few rare memory calls, such as `mremap` with `MREMAP_DONTUNMAP`, fail with `EINTR`. | partly fixed |
 | [child-start-time](bugs/open/child-start-time.md) | B10 | After a wake, `/proc` shows new start times to an app that uses neither Java nor psutil, so code that knows a process by that time takes it for another. | partly fixed |
 | [fork-splits-discard](bugs/open/fork-splits-discard.md) | B10 | After a wake, a child that is forked during another thread's `MADV_DONTNEED` of several mappings can find only some of them emptied. | open |
 | [mremap-after-wake](bugs/open/mremap-after-wake.md) | B10 | `mremap` fails with `EFAULT` on a range of which one part was mapped before a sleep and another after it. | partly fixed |
 | [shared-file-locks](bugs/open/shared-file-locks.md) | B14 | One app's lock on a shared read-only file blocks another app's. | open |
-| [first-node-loses-key](bugs/open/first-node-loses-key.md) | B | A node without `--join` that loses its disk and its key, and starts while no neighbour can reach it, answers 404 for every app until it is given the cluster's key. | partly fixed |
 | [image-files-hidden](bugs/open/image-files-hidden.md) | B | An image's files in `/tmp` are hidden from its app, as are those in `/data` if the app exists already, and `deploy` only says so. | partly fixed |
 | [few-nodes-cannot-start](bugs/open/few-nodes-cannot-start.md) | C1 | After a power loss, two of a stack's three nodes do not serve it until half of their neighbours are back too. | open |
 | [image-held](bugs/open/image-held.md) | C4 | A node can hold on to an image for minutes. | open |
@@ -157,6 +156,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [nothing-scrubs](bugs/fixed/nothing-scrubs.md) | A10 | Damage to blocks that no program reads could add up unseen, until no replica had a good copy. | fixed |
 | [old-disk-picks-witnesses](bugs/fixed/old-disk-picks-witnesses.md) | A10 | A node on an old disk, or without its list of nodes, vouched for itself. | fixed |
 | [second-cluster](bugs/fixed/second-cluster.md) | A10 | A first node that was drained, wiped and started again founded a second cluster. | fixed |
+| [unseen-rollback](bugs/fixed/unseen-rollback.md) | A10 | A node that is put back to a snapshot of its whole disk can lose acknowledged writes, if the only neighbour that knows better is down. | closed |
 | [upload-outlives-request](bugs/fixed/upload-outlives-request.md) | A11 | An upload that was answered 202 was cut, a broken one looked whole, and an upgraded connection lost its end | fixed |
 | [deploy-loses-job](bugs/fixed/deploy-loses-job.md) | A12 | A deploy or restart lost a running Sidekiq job | fixed |
 | [files-change-in-sleep](bugs/fixed/files-change-in-sleep.md) | A13 | After a sleep, stores into a mapping went to another file, and a nameless file of `/data` had become memory. | fixed |
@@ -250,6 +250,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [early-answer-breaks-next](bugs/fixed/early-answer-breaks-next.md) | B | The request after an upload that was answered early got no answer | fixed |
 | [env-list-reads-back](bugs/fixed/env-list-reads-back.md) | B | What `env list` printed did not always read back as the same variables. | fixed |
 | [expired-values-served](bugs/fixed/expired-values-served.md) | B | Links, tokens and cached values that expire during a sleep are still served after it. | fixed |
+| [first-node-loses-key](bugs/fixed/first-node-loses-key.md) | B | A node without `--join` that loses its disk and its key, and starts while no neighbour can reach it, answers 404 for every app until it is given the cluster's key. | fixed |
 | [goodbye-is-cut](bugs/fixed/goodbye-is-cut.md) | B | What an app sent on an upgraded connection as it was stopped was cut by a reset | fixed |
 | [hangups-count-as-errors](bugs/fixed/hangups-count-as-errors.md) | B | Visitors who left were counted as failures, and the first real failures were not seen. | fixed |
 | [ignored-files-uploaded](bugs/fixed/ignored-files-uploaded.md) | B | Patterns in `.tidewellignore` uploaded files that git would leave out, and left out some that it would keep. | fixed |

@@ -219,9 +219,8 @@ func (n *node) sweep() error {
 			n.replicaRemoved(app.ID(folder.Name()))
 		}
 	}
-	held := n.stacks.Held() // first, or a replica could be set aside unseen
-	inUse, unread := n.stacks.ForksNeed()
-	for _, id := range held {
+	inUse, unread := n.stacks.ForksNeed() // before, as a fork can become a replica, and after, for the reverse
+	for _, id := range n.stacks.Held() {
 		n.replicaAdded(id)
 		if err := n.cluster.Groups.Verify(directory.GroupID(id)); err != nil && n.ctx.Err() == nil {
 			n.logger.Warn("replica could not be checked", "stack", id, "error", err)
@@ -230,8 +229,10 @@ func (n *node) sweep() error {
 		needs, err := n.stacks.Needs(id)
 		inUse.Releases, unread = append(inUse.Releases, needs.Releases...), errors.Join(unread, err)
 	}
-	if unread != nil {
-		return unread
+	forks, err := n.stacks.ForksNeed()
+	if err = errors.Join(unread, err); err != nil {
+		return err
 	}
+	inUse.Releases = append(inUse.Releases, forks.Releases...)
 	return n.bundles.Collect(inUse, bundleGrace)
 }

@@ -28,7 +28,7 @@ The easy way out was to call each caveat a limit. So whatever a better implement
 | X17 | A revoked token fails at once, or can return | [Fixed](../bugs/fixed/revoked-token-returns.md) |
 | X18 | Own variables override all, or some are added to | Text |
 | N1 | Two lost disks may lose writes | Limit: a write is acknowledged on two |
-| N2 | A rollback can go unseen | Fixed for copied folders; a [known issue](../bugs/open/unseen-rollback.md) for snapshots |
+| N2 | A rollback can go unseen | Fixed for copied folders; a [known issue](../bugs/fixed/unseen-rollback.md) for snapshots |
 | N3 | Damage to a last write and its echo passes for a torn write | [Fixed](../bugs/fixed/last-write-damaged.md) |
 | N4 | Unsynced and unlogged writes are not durable | Limit: the app has asked not to wait |
 | N5 | Lying disks and hostile nodes | Limit: no software can tell that a disk has lied, and three replicas cannot outvote a hostile one |

@@ -1,11 +1,13 @@
 package ops
 
 import (
+	"fmt"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -61,6 +63,7 @@ func TestWritesThatARollbackLostAreKeptAndReported(t *testing.T) {
 	c := harness.Start(t, harness.Options{})
 	c.Tidewell("tokens", "create", "leaked", "--metrics")
 	_, knowing, _ := forkHistory(t, c, func() {
+		c.Deploy("hello", harness.NodeApp(t, map[string]string{"forgotten.txt": "a release that only the fork names"}))
 		c.Tidewell("tokens", "revoke", "leaked")
 		c.Tidewell("tokens", "create", "leaked", "--metrics") // by which the other replica learns of that commit
 		c.Tidewell("tokens", "revoke", "leaked")
@@ -74,9 +77,17 @@ func TestWritesThatARollbackLostAreKeptAndReported(t *testing.T) {
 		require.Contains(t, c.Tidewell(verb...), kept.ID)
 	}
 	c.Eventually("the token is revoked again", func() bool { return c.Tidewell("tokens", "list", "--json") == "[]" })
+	knowing.Kill()
+	releases, _ := filepath.Glob(filepath.Join(knowing.Dir, "releases", "*"))
+	for _, path := range releases { // so that the sweep at its start may take them
+		require.NoError(t, os.Chtimes(path, time.Time{}, time.Now().Add(-2*time.Hour)))
+	}
+	c.Restart(knowing)
 	c.Eventually("the app moves to that node", func() bool { return c.Command("move", "hello", knowing.Name).Run() == nil })
 	require.Equal(t, "base new", c.SQL("hello", allNotes))
 
+	left, _ := filepath.Glob(filepath.Join(knowing.Dir, "releases", "*"))
+	require.Subset(t, left, releases)
 	require.Contains(t, c.Refused("forks", "open", kept.ID, "hello", "--yes"), "a new name")
 	c.Tidewell("forks", "open", kept.ID, "rescued", "--yes")
 	require.Equal(t, "base forgotten", c.SQL("rescued", allNotes))
@@ -108,4 +119,25 @@ func TestRecoverChoosesBetweenTwoHistories(t *testing.T) {
 	require.NotContains(t, c.Tidewell("forks"), "hello")
 	left, _ := filepath.Glob(filepath.Join(unaware.Dir, "groups", "*hello*@fork*"))
 	require.Empty(t, left)
+}
+
+func TestCopiesPassBetweenNodesThatKeepAHistoryAndThoseThatDoNot(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Binary: harness.BinaryAt(t, "193cba1"), Nodes: 2})
+	c.Deploy("hello", harness.NodeApp(t, nil))
+	c.SQL("hello", "CREATE TABLE notes (v text)")
+	for i, n := range c.Nodes {
+		c.Sleep("hello")
+		n.Stop(c.Context())
+		c.Nodes[0].Argv[0] = harness.Binary(t, false)
+		logs, _ := filepath.Glob(filepath.Join(n.Dir, "groups", "app-hello.*", "log"))
+		require.NoError(t, os.Truncate(logs[0], 4096))
+		c.Restart(n)
+		require.Equal(t, http.StatusOK, c.GetPatiently(n, "hello", "/").Status) // a pair commits nothing without both
+		c.SQL("hello", fmt.Sprintf("INSERT INTO notes VALUES ('%d')", i))
+	}
+	require.Equal(t, "0 1", c.SQL("hello", allNotes))
+	forks, err := c.API(c.Nodes[0]).Forks(c.Context(), false)
+	require.NoError(t, err)
+	require.Empty(t, forks)
 }

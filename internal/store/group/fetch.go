@@ -181,6 +181,9 @@ func (s *slot) restore(dir string, index uint64, data io.Reader) (err error) {
 func (s *slot) install(staged string, log wal.Contents, forgotten int) error {
 	opts := &s.host.opts
 	s.halt(errors.New("replica is being replaced by a copy"))
+	if err := s.rereadLog(); err != nil {
+		return err
+	}
 	s.mu.Lock()
 	intact := s.onDisk && !s.logLost
 	// It may have spoken since it asked. If it has now forgotten that too, this copy does not cover it.

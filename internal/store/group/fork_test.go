@@ -304,3 +304,19 @@ func TestOfTwoReplicasThatOnlyReadOneGivesWay(t *testing.T) {
 		c.write(2, 2, 1)
 	})
 }
+
+func TestAForkedReplicaNeverMakesWayForACopy(t *testing.T) {
+	inCluster(t, 3, func(c *cluster) {
+		c.rollBack(c.forgettable(1))
+		g := c.lead(1)
+		_, _, err := g.Propose(make([]byte, 2<<20)).Wait(c.ctx())
+		require.NoError(t, err)
+		g.Close()
+		fsys := c.nodes[2].disk.Mount(nil)
+		require.NoError(t, fsys.MkdirAll(bulkDir))
+		c.nodes[2].start()
+		time.Sleep(2 * time.Minute)
+		require.Zero(t, freeBytes(fsys))
+		require.Greater(t, c.host(2).Cramps(testGroup), 2)
+	})
+}

@@ -91,6 +91,9 @@ func (h *Host) ReviveFork(f Fork, as ID) error {
 	err := h.takeFork(f, func() error {
 		return s.awaitJob(func() error {
 			_, fresh, err := s.salvageFolder(h.forkPath(f), h.pairWith(0))
+			if err == nil { // there is no better copy to wait for
+				err = h.opts.FS.RemoveAll(filepath.Join(h.forkPath(f), damagedName))
+			}
 			if err != nil {
 				return err
 			}

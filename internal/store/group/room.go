@@ -94,6 +94,9 @@ func (f *fetch) noteRoom(fetched wal.Contents, result error) {
 	voters := fetched.Members.Voters
 	others := slices.DeleteFunc(slices.Clone(voters), func(id peer.ID) bool { return id == f.host.opts.Self })
 	own, _ := f.status()
+	if own.Lineage().Forked(fetched.Lineage()) {
+		return // no other replica has its data
+	}
 	question := wire.Message{Kind: wire.Ask, Group: string(f.id), Status: &own}
 	f.host.spawn(func() {
 		f.host.surveys.begin(question, others, answerTimeout, nil, func(got reports) {

@@ -4,7 +4,7 @@ Status: fixed. Rank C1. It was never released.
 
 **Found by** the tester of the core, a model.
 
-**Cause.** [A copied folder needs every neighbour](../open/unseen-rollback.md). Each of the two knew only the other's old address, and a node announces its new one only once it has been vouched for.
+**Cause.** [A copied folder needs every neighbour](../fixed/unseen-rollback.md). Each of the two knew only the other's old address, and a node announces its new one only once it has been vouched for.
 
 **Fix.** The others hear the new address with the first call. They now pass it on in their greetings, in an optional field.
 

@@ -1,6 +1,6 @@
 # A node without `--join` that loses its disk and its key, and starts while no neighbour can reach it, answers 404 for every app until it is given the cluster's key.
 
-Status: partly fixed. Rank B.
+Status: fixed. Rank B.
 
 **Found by** the core's tester, a model, by reading. A developer, also a model, then showed it on real nodes.
 
@@ -14,7 +14,11 @@ It answers 503, and its log asks for the cluster's key. The callers need no chan
 **What it could harm.** A new cluster at an address that an old one still calls. That node now waits, and its log says to give `--join` its own address, which founds a cluster whoever calls. The test tries that.
 The caller has proved nothing, so a stranger on the peer port can hold up a node's very first start in the same way. Nodes that have `--join` or a cluster ignore such calls.
 
-**Still open.** If nobody calls within its first second, the node founds a cluster, as any first start must. With the old key it [stops when the larger one reaches it](../fixed/second-cluster.md).
-With a new key it has nothing left to tell a former neighbour from a stranger, and obeying either would let anyone stop a running cluster. `--join`, which the manual asks for, rules all this out: a node that has it makes no key.
+**The rest.** If nobody calls within its first second, the node founds a cluster, as any first start must. With a new key it cannot tell a former neighbour from a stranger.
+So the setup is prevented: a node whose `--join` names no other takes no members, and the joiner's log gives the flag to add. A node with `--join` makes no key.
 
-**Tests.** `TestAFirstNodeThatLostItsKeyWithItsDiskFoundsNothing`. `cluster/second_cluster_with_new_key.py` in `test/known` is expected to fail.
+There are two exceptions. A node that has members already goes on taking them, and warns: else an upgrade would keep a wiped member out. So the calls to seedless nodes stay.
+And a single seed that names itself and has a `--key-file` takes members, since the manual allowed a list of one and scripts grow clusters so. It cannot make a new key.
+Wiped and cut off, it answers 404 until [the larger cluster reaches it](../fixed/second-cluster.md).
+
+**Tests.** `TestANodeThatWouldForgetItsClusterTakesNoMembers`, `TestAFirstNodeThatHasMembersAlreadyTakesMore` and `TestAFirstNodeThatLostItsKeyWithItsDiskFoundsNothing`.
