@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"tidewell/internal/app"
-	"tidewell/internal/host"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/wait"
 )
@@ -35,7 +34,7 @@ func (v Visit) CommitRelease(release app.Release) error {
 }
 
 // Promote sends requests to a candidate whose release is recorded.
-func (v Visit) Promote(candidate *host.Candidate) {
+func (v Visit) Promote(candidate Candidate) {
 	candidate.Promote()
 	v.user.pool.CloseIdle()
 }

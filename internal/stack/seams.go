@@ -44,7 +44,7 @@ type Instance interface {
 	Thaw()
 	Save(context.Context) (host.Sealed, error)
 	Kill()
-	Replace(ctx context.Context, release app.Release, bundleDir string, out io.Writer) (*host.Candidate, error)
+	Replace(ctx context.Context, release app.Release, bundleDir string, out io.Writer) (Candidate, error)
 	LeaveNoWebImage(context.Context) error
 	SetRelease(release app.Release, bundleDir string)
 	Run(context.Context, host.RunSpec) (int, error)
@@ -52,6 +52,12 @@ type Instance interface {
 	WhilePaused(ctx context.Context, cluster string, snapshot func(context.Context) error) error
 	DumpDatabase(ctx context.Context, dump, notes io.Writer) (app.Dump, error)
 	LoadBackup(context.Context, host.Backup) error
+}
+
+// Candidate is a new version that runs but gets no requests yet. Its methods are those of host.Candidate.
+type Candidate interface {
+	Promote()
+	Abandon()
 }
 
 // Mount is a volume that an instance may write. Its methods are those of volume.Mounted.
@@ -93,7 +99,16 @@ func (m Machine) ClearMounts() {
 }
 
 // Start implements Runner.
-func (m Machine) Start(spec host.Spec) (Instance, error) { return m.Host.Start(spec) }
+func (m Machine) Start(spec host.Spec) (Instance, error) {
+	instance, err := m.Host.Start(spec)
+	return hostInstance{instance}, err
+}
+
+type hostInstance struct{ *host.Instance }
+
+func (h hostInstance) Replace(ctx context.Context, release app.Release, bundleDir string, out io.Writer) (Candidate, error) {
+	return h.Instance.Replace(ctx, release, bundleDir, out)
+}
 
 // Mount implements Runner. It takes opts.Dir as a name beneath MountDir.
 func (m Machine) Mount(store *volume.Store, log volume.Log, opts volume.MountOptions) (Mount, error) {

@@ -66,13 +66,17 @@ var lifeCycleScenario = scenario{seeds: 8, run: func(t *testing.T, w *sim.World)
 	})
 	l.storm(true, l.useDatabase)
 	l.expectDormancy()
-	for _, n := range l.Nodes {
-		if !w.Failed() && managerOf(n.Process()).Active(stackID) {
-			w.Failf("the stack is still awake on node %d", n.ID)
-		}
-	}
+	l.expectAsleep()
 	return l.count()
 }}
+
+func (l *lifeCycleRun) expectAsleep() {
+	for _, n := range l.Nodes {
+		if !l.Failed() && managerOf(n.Process()).Active(stackID) {
+			l.Failf("the stack is still awake on node %d", n.ID)
+		}
+	}
+}
 
 type lifeCycleRun struct {
 	*run
@@ -80,6 +84,7 @@ type lifeCycleRun struct {
 	images      images
 	servedValue atomic.Int64   // the newest that has left the cache
 	swamped     [5]atomic.Bool // by node
+	short       [5]atomic.Bool // of memory, so that it puts stacks to sleep but refuses none
 }
 
 func managerOf(p *sim.Process) *stack.Manager {
@@ -135,10 +140,13 @@ func (l *lifeCycleRun) boot(p *sim.Process) (stop func()) {
 		Pace: pace.New(pace.Options{Pressure: func() float64 { return 0 }, FreeMemory: func() (free, total int64) {
 			if l.swamped[p.ID].Load() {
 				return 0, 1 << 30
+			} else if l.short[p.ID].Load() {
+				return 1 << 26, 1 << 30
 			}
 			return 1 << 30, 1 << 30
 		}}),
 	})
+	p.Local.Store("runner", parts)
 	p.Local.Store("manager", manager)
 	return func() {
 		manager.Close(p.Ctx)

@@ -40,6 +40,8 @@ type images struct {
 	pruneTime time.Duration
 	wakeAt    time.Time // what each seal asks for
 	refuses   func(peer.ID) bool
+	onStart   func(node peer.ID, name app.Part, origin host.Origin) // may be nil
+	unsavable app.ID
 	badSaves  atomic.Int64 // so many fail
 	hasGuest  atomic.Bool  // until it is ended
 	blocked   atomic.Bool  // a thread of the app hangs in the kernel
@@ -53,20 +55,22 @@ type runner struct {
 	dice   sim.Dice
 	images *images
 	mounts sync.Map // folder to *mount
+	latest atomic.Pointer[instance]
 }
 
 func (r *runner) take(most time.Duration) { r.Sleep(r.dice.Between(0, most)) }
 
 func (r *runner) Start(spec host.Spec) (stack.Instance, error) {
-	i := &instance{runner: r, spec: spec, parts: map[app.Part]*part{}}
+	i := &instance{runner: r, spec: spec, parts: map[app.Part]*part{}, guests: map[*guest]bool{}}
 	i.ctx, i.kill = context.WithCancel(r.Ctx)
+	r.latest.Store(i)
 	return i, nil
 }
 
 func (r *runner) Has(_ app.ID, sealed host.Sealed) bool {
 	r.images.mu.Lock()
 	defer r.images.mu.Unlock()
-	return !slices.ContainsFunc(slices.Collect(maps.Values(sealed.Parts)), func(p host.SealedPart) bool { return !r.images.held[r.ID][p.Image] })
+	return !slices.ContainsFunc(slices.Collect(maps.Values(sealed.Parts)), func(p host.SealedPart) bool { return !p.Image.IsZero() && !r.images.held[r.ID][p.Image] })
 }
 
 func (r *runner) Expect(app.ID, app.Part, host.Sealed) {}
@@ -79,7 +83,13 @@ func (r *runner) Prune(app.ID, host.Sealed) error {
 	return nil
 }
 
-func (*runner) Remove(app.ID) error                                       { return nil }
+func (r *runner) Remove(app.ID) error {
+	r.images.mu.Lock()
+	defer r.images.mu.Unlock()
+	clear(r.images.held[r.ID])
+	return nil
+}
+
 func (*runner) Compact(context.Context, app.ID, host.Sealed) error        { return nil }
 func (*runner) Ensure(context.Context, string, []peer.ID) (string, error) { return "bundle", nil }
 
@@ -126,15 +136,18 @@ func (*mount) Flush(context.Context) error { return nil }
 func (*mount) Abort()                      {}
 
 type instance struct {
-	stack.Instance // deploys that boot, and commands, are not simulated
+	stack.Instance // backups are not simulated
 	runner         *runner
 	spec           host.Spec
 	ctx            context.Context
 	kill           context.CancelFunc
 
-	mu     sync.Mutex
-	parts  map[app.Part]*part
-	frozen bool
+	mu      sync.Mutex
+	parts   map[app.Part]*part
+	frozen  bool
+	starts  int // under way
+	guests  map[*guest]bool
+	refusal error // of new guests
 }
 
 // part is the connection that Dial returns, too.
@@ -175,7 +188,11 @@ func (p *part) serve(work func() error) error {
 	return work()
 }
 
-func (i *instance) Ensure(_ context.Context, name app.Part) error {
+func (i *instance) Ensure(ctx context.Context, name app.Part) error {
+	if err := i.once(ctx, i.isThawed, func() { i.starts++ }); err != nil {
+		return err
+	}
+	defer i.locked(func() { i.starts-- })
 	p := i.part(name)
 	return p.serve(func() error {
 		if i.Parts()[name].Origin != "" {
@@ -215,6 +232,9 @@ func (p *part) start(name app.Part) (err error) {
 		}
 	}
 	r.world.Notef("node %d starts %s: %s %s", r.ID, name, origin, ref.Name)
+	if r.images.onStart != nil {
+		r.images.onStart(r.ID, name, origin)
+	}
 	i.mu.Lock()
 	defer i.mu.Unlock()
 	p.memory, p.origin, p.ready = loaded, origin, time.Now()
@@ -231,11 +251,6 @@ func (i *instance) NextWake(context.Context, time.Time) time.Time { return i.run
 func (*instance) Workers() []app.WorkerStatus                     { return nil }
 func (*instance) Logf(string, ...any)                             {}
 
-func (i *instance) EndGuests(context.Context, error) (func(), error) {
-	i.runner.images.hasGuest.Store(false)
-	return func() {}, nil
-}
-
 func (i *instance) Blockages() []sandbox.Blockage {
 	if i.runner.images.blocked.Load() {
 		return make([]sandbox.Blockage, 1)
@@ -245,17 +260,13 @@ func (i *instance) Blockages() []sandbox.Blockage {
 
 func (*instance) LeaveNoWebImage(context.Context) error { return nil }
 
-func (i *instance) SetRelease(release app.Release, _ string) {
-	i.mu.Lock()
-	defer i.mu.Unlock()
-	i.spec.Release = release
-	delete(i.parts, app.Web)
-}
-
 func (i *instance) Parts() map[app.Part]host.PartStatus {
 	i.mu.Lock()
 	defer i.mu.Unlock()
 	statuses := map[app.Part]host.PartStatus{}
+	for name, sealed := range i.spec.Sealed.Parts {
+		statuses[name] = host.PartStatus{State: app.Asleep, Note: sealed.Note}
+	}
 	for name, p := range i.parts {
 		if p.origin != "" {
 			status := host.PartStatus{State: app.Awake, Origin: p.origin, Ready: p.ready}
@@ -268,31 +279,15 @@ func (i *instance) Parts() map[app.Part]host.PartStatus {
 	return statuses
 }
 
-func (i *instance) setFrozen(frozen bool) {
-	i.mu.Lock()
-	defer i.mu.Unlock()
-	i.frozen = frozen
-}
-
-func (i *instance) Thaw() { i.setFrozen(false) }
-
-func (i *instance) Freeze(context.Context) error {
-	if i.runner.images.hasGuest.Load() {
-		return host.ErrBusy
-	}
-	i.setFrozen(true)
-	i.runner.take(20 * time.Millisecond)
-	return nil
-}
-
-// Save keeps the images of parts that never ran.
+// Save keeps the images of parts that never ran. A renewal keeps only the cache's value.
 func (i *instance) Save(ctx context.Context) (host.Sealed, error) {
 	r := i.runner
-	if r.take(100 * time.Millisecond); !wait.For(ctx, r.images.saveTime) || i.ctx.Err() != nil || r.images.badSaves.Add(-1) >= 0 {
+	if r.take(100 * time.Millisecond); !wait.For(ctx, r.images.saveTime) || i.ctx.Err() != nil || r.images.badSaves.Add(-1) >= 0 || i.spec.ID == r.images.unsavable {
 		return host.Sealed{}, errors.New("the save was cut short")
 	}
 	sealed := host.Sealed{Parts: map[app.Part]host.SealedPart{}}
 	maps.Copy(sealed.Parts, i.spec.Sealed.Parts)
+	renewing := i.spec.Renewing()
 	i.mu.Lock()
 	defer i.mu.Unlock()
 	r.images.mu.Lock()
@@ -302,6 +297,11 @@ func (i *instance) Save(ctx context.Context) (host.Sealed, error) {
 			ref := image.Ref{Name: fmt.Sprint(name, len(r.images.saved))}
 			r.images.saved[ref], r.images.held[r.ID][ref] = memory{slices.Clip(p.rows), p.value}, true
 			sealed.Parts[name] = host.SealedPart{Image: ref, Version: i.spec.Release.Version}
+			if renewing && name == app.Cache {
+				sealed.Parts[name] = host.SealedPart{Image: ref, DataOnly: true, Note: host.RenewalNote}
+			} else if renewing {
+				sealed.Parts[name] = host.SealedPart{Note: host.RenewalNote}
+			}
 		}
 	}
 	return sealed, nil

@@ -194,6 +194,10 @@ func (r *run) storm(damage bool, write func(p caller) bool) {
 		damageable = r.id
 	}
 	r.Torment(stormTime, damageable)
+	r.settle(write)
+}
+
+func (r *run) settle(write func(p caller) bool) {
 	r.over.Store(true)
 	r.Heal()
 	r.clients.Wait()

@@ -91,7 +91,7 @@ func deploy(ctx context.Context, v stack.Visit, edit func(app.Release) (app.Rele
 }
 
 // try runs the next release's migration, and boots it beside the current one.
-func try(ctx context.Context, v stack.Visit, current, next app.Release, opts DeployOptions) (*host.Candidate, error) {
+func try(ctx context.Context, v stack.Visit, current, next app.Release, opts DeployOptions) (stack.Candidate, error) {
 	instance, err := v.InstanceOn(ctx, current)
 	if err != nil {
 		return nil, err
