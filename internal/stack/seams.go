@@ -44,7 +44,7 @@ type Instance interface {
 	Thaw()
 	Save(context.Context) (host.Sealed, error)
 	Kill()
-	Replace(ctx context.Context, release app.Release, bundleDir string, out io.Writer) (Candidate, error)
+	Replace(ctx context.Context, release app.Release, bundleDir string, out io.Writer, migrate func() error) (Candidate, error)
 	LeaveNoWebImage(context.Context) error
 	SetRelease(release app.Release, bundleDir string)
 	Run(context.Context, host.RunSpec) (int, error)
@@ -106,8 +106,8 @@ func (m Machine) Start(spec host.Spec) (Instance, error) {
 
 type hostInstance struct{ *host.Instance }
 
-func (h hostInstance) Replace(ctx context.Context, release app.Release, bundleDir string, out io.Writer) (Candidate, error) {
-	return h.Instance.Replace(ctx, release, bundleDir, out)
+func (h hostInstance) Replace(ctx context.Context, release app.Release, bundleDir string, out io.Writer, migrate func() error) (Candidate, error) {
+	return h.Instance.Replace(ctx, release, bundleDir, out, migrate)
 }
 
 // Mount implements Runner. It takes opts.Dir as a name beneath MountDir.

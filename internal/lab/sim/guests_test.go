@@ -113,14 +113,17 @@ type candidate struct {
 func (c *candidate) Promote() { c.decided.Do(func() { c.install(); c.leave() }) }
 func (c *candidate) Abandon() { c.decided.Do(c.leave) }
 
-func (i *instance) Replace(ctx context.Context, release app.Release, _ string, _ io.Writer) (stack.Candidate, error) {
+func (i *instance) Replace(ctx context.Context, release app.Release, _ string, _ io.Writer, migrate func() error) (stack.Candidate, error) {
 	g, err := i.admitGuest(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if !wait.For(g.ctx, i.runner.dice.Between(0, time.Second)) {
+	if migrate != nil {
+		err = migrate()
+	}
+	if err != nil || !wait.For(g.ctx, i.runner.dice.Between(0, time.Second)) {
 		defer g.leave()
-		return nil, context.Cause(g.ctx)
+		return nil, cmp.Or(err, context.Cause(g.ctx))
 	}
 	return &candidate{guest: g, install: func() { i.locked(func() { i.spec.Release = release }) }}, nil
 }

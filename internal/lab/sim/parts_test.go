@@ -30,22 +30,22 @@ type memory struct {
 
 // images is every node's image folder.
 type images struct {
-	mu        sync.Mutex
-	saved     map[image.Ref]memory
-	held      map[peer.ID]map[image.Ref]bool
-	ran       map[image.Ref]bool
-	full      peer.ID       // takes no copies
-	slow      peer.ID       // takes a minute over each copy
-	saveTime  time.Duration // is added to each save
-	pruneTime time.Duration
-	wakeAt    time.Time // what each seal asks for
-	refuses   func(peer.ID) bool
-	onStart   func(node peer.ID, name app.Part, origin host.Origin) // may be nil
-	unsavable app.ID
-	badSaves  atomic.Int64 // so many fail
-	hasGuest  atomic.Bool  // until it is ended
-	blocked   atomic.Bool  // a thread of the app hangs in the kernel
-	paging    atomic.Bool  // parts wait for their pages without a break
+	mu          sync.Mutex
+	saved       map[image.Ref]memory
+	held        map[peer.ID]map[image.Ref]bool
+	ran         map[image.Ref]bool
+	full        peer.ID       // takes no copies
+	slow        peer.ID       // takes a minute over each copy
+	saveTime    time.Duration // is added to each save
+	pruneTime   time.Duration
+	wakeAt      time.Time // what each seal asks for
+	refuses     func(peer.ID) bool
+	onStart     func(node peer.ID, name app.Part, origin host.Origin) // may be nil
+	failsToSave func(app.ID) bool                                     // may be nil
+	badSaves    atomic.Int64                                          // so many fail
+	hasGuest    atomic.Bool                                           // until it is ended
+	blocked     atomic.Bool                                           // a thread of the app hangs in the kernel
+	paging      atomic.Bool                                           // parts wait for their pages without a break
 }
 
 // runner stands in for one process's host, bundles and standby.
@@ -282,7 +282,8 @@ func (i *instance) Parts() map[app.Part]host.PartStatus {
 // Save keeps the images of parts that never ran. A renewal keeps only the cache's value.
 func (i *instance) Save(ctx context.Context) (host.Sealed, error) {
 	r := i.runner
-	if r.take(100 * time.Millisecond); !wait.For(ctx, r.images.saveTime) || i.ctx.Err() != nil || r.images.badSaves.Add(-1) >= 0 || i.spec.ID == r.images.unsavable {
+	if r.take(100 * time.Millisecond); !wait.For(ctx, r.images.saveTime) || i.ctx.Err() != nil || r.images.badSaves.Add(-1) >= 0 ||
+		r.images.failsToSave != nil && r.images.failsToSave(i.spec.ID) {
 		return host.Sealed{}, errors.New("the save was cut short")
 	}
 	sealed := host.Sealed{Parts: map[app.Part]host.SealedPart{}}

@@ -155,9 +155,10 @@ func (l *plannedRun) slowRequest(p caller) {
 		}
 		defer pass.Done()
 		inside := l.begin("request", home, requestGrace)
-		if streams { // one that opens during an eviction is owed no time
-			pass.Streams()
-			inside.grace = 0
+		if streams {
+			if pass.Streams(); l.evictions.age(home) > 0 {
+				inside.grace = 0
+			}
 		}
 		wait.For(pass.Context(), lasts)
 		inside.checkHadItsGrace(ctx, context.Cause(pass.Context()))

@@ -117,3 +117,28 @@ func TestLongPollsThatArriveDuringAHandOverHoldOnlyTheirLike(t *testing.T) {
 		})
 	}
 }
+
+// The quick requests end in one instant, on many threads.
+func TestASlowRequestKeepsItsTimeBesideManyQuickOnes(t *testing.T) {
+	asleepOnNode1(t, func(l *lifeCycleRun) {
+		home := l.Node(1).Process()
+		l.whileAwakeOn(1, func() {
+			go func() { _ = managerOf(home).HandOver(home.Ctx, stackID, 3, 1) }()
+			var quick sync.WaitGroup
+			for range 16 {
+				quick.Go(func() {
+					for began := time.Now(); time.Since(began) < 9*time.Second; {
+						pass, err := managerOf(home).Admit(home.Ctx, stack.Ask{ID: stackID, Wake: app.Cache})
+						if err != nil {
+							l.Failf("the stack left with a request inside: %v", err)
+							return
+						}
+						time.Sleep(time.Until(time.Now().Add(20 * time.Millisecond).Truncate(20 * time.Millisecond)))
+						pass.Done()
+					}
+				})
+			}
+			quick.Wait()
+		})
+	})
+}
