@@ -12,4 +12,8 @@ const (
 	Epoch Guard = "epoch" // replicas refuse records of an old epoch
 	Fsync Guard = "fsync" // a commit waits for a quorum's disks
 	Spend Guard = "spend" // an image is used once
+
+	Away  Guard = "away"  // a stack that was handed over does not start again on that node
+	Offer Guard = "offer" // a replica without the images leaves the wake to one that has them
+	Grace Guard = "grace" // commands are ended once their stack has had to leave for long enough
 )

@@ -56,7 +56,7 @@ func (m *Manager) enter(ctx context.Context, ask Ask, epoch uint64) (*user, repl
 				return nil, reply{}, m.declineOnceCopied(ctx, ask.ID, asked)
 			}
 		}
-		entered, err := s.enter(ctx, ask.Route)
+		entered, err := s.enter(ctx, ask)
 		if err == nil {
 			return entered, reply{}, nil
 		}
@@ -149,7 +149,7 @@ func awaitBefore(ctx context.Context, done <-chan struct{}, deadline time.Time) 
 
 // enter adds a user once the epoch is ours. It cancels a sleep whose seal has not
 // been proposed, and waits for the thaw.
-func (s *session) enter(ctx context.Context, route string) (*user, error) {
+func (s *session) enter(ctx context.Context, ask Ask) (*user, error) {
 	if err := awaitBefore(ctx, s.claimed, s.began.Add(claimPatience)); errors.Is(err, errStuck) {
 		return nil, fmt.Errorf("%w, or %w", ledger.ErrNoQuorum, err)
 	} else if err != nil {
@@ -158,7 +158,7 @@ func (s *session) enter(ctx context.Context, route string) (*user, error) {
 	if s.claimErr != nil {
 		return nil, s.claimErr
 	}
-	entered := &user{session: s, route: route}
+	entered := &user{session: s, route: ask.Route, isVerb: ask.Wake == ""}
 	interrupted, ok := s.turnstile.enter(entered)
 	if ok && s.ctx.Err() != nil {
 		entered.leave(true)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewell/internal/app"
+	"tidewell/internal/failpoint"
 	"tidewell/internal/wait"
 )
 
@@ -75,8 +76,11 @@ func (s *session) endGuestsInTime(ctx context.Context) {
 	if deadline, ok := ctx.Deadline(); ok {
 		grace = min(grace, time.Until(deadline)/2)
 	}
-	if !wait.For(ctx, grace) {
+	if !wait.For(ctx, grace) || failpoint.Removed(failpoint.Grace) {
 		return
+	}
+	defer s.turnstile.dismissVerbs()()
+	for s.running() == nil && wait.For(ctx, evictPause) { // a build may yet end, and start one
 	}
 	if instance := s.running(); instance != nil {
 		readmit, _ := instance.EndGuests(ctx, errEvicted) // if one stays, the sleep says so

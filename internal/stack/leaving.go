@@ -11,11 +11,12 @@ import (
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/engine/image"
+	"tidewell/internal/failpoint"
 	"tidewell/internal/wait"
 )
 
 const (
-	// leaveWithin is how long a stack that was handed over stays away, should its replica not go after all.
+	// leaveWithin is how long a stack that was handed over stays away after its drain, should its replica not go after all.
 	leaveWithin = 2 * time.Minute
 	// stayAwayTime is how long the next request has to find another home for one that was given up.
 	stayAwayTime = 30 * time.Second
@@ -23,19 +24,26 @@ const (
 
 // handOver keeps a stack from starting here while this node's replica is being dropped.
 type handOver struct {
-	began        time.Time
+	until        time.Time // zero while the drain lasts; guarded by Manager.mu
 	membersIndex uint64
 	// copying lasts until the copy to the successor has ended, or is no longer worth waiting for.
 	copying context.Context
 	endWait context.CancelFunc
 }
 
+// stands needs Manager.mu.
+func (h *handOver) stands() bool {
+	return (h.until.IsZero() || time.Now().Before(h.until)) && !failpoint.Removed(failpoint.Away)
+}
+
 // ErrInUse means that a stack was not handed over because it is awake here.
 var ErrInUse = errors.New("the stack is awake on this node")
 
+var errTakenBack = errors.New("the replicas have changed meanwhile, and the stack may run here again")
+
 // HandOver prepares for the loss of this node's replica, from among the members of that index: it puts
 // the stack to sleep if it is awake here, and copies the images that are here to the given node.
-// If it fails, the stack may run here again.
+// The stack then stays away until ctx ends, and for leaveWithin more. If it fails, the stack may run here again.
 func (m *Manager) HandOver(ctx context.Context, id app.ID, to peer.ID, membersIndex uint64) error {
 	return m.handOver(ctx, id, to, membersIndex, true)
 }
@@ -53,7 +61,7 @@ func (m *Manager) HandOverIfAsleep(ctx context.Context, id app.ID, to peer.ID, m
 }
 
 func (m *Manager) handOver(ctx context.Context, id app.ID, to peer.ID, membersIndex uint64, evicts bool) error {
-	h := &handOver{began: time.Now(), membersIndex: membersIndex}
+	h := &handOver{membersIndex: membersIndex}
 	h.copying, h.endWait = context.WithCancel(context.Background())
 	defer h.endWait()
 	inUse := false
@@ -69,8 +77,15 @@ func (m *Manager) handOver(ctx context.Context, id app.ID, to peer.ID, membersIn
 	if err == nil {
 		err = m.passImagesOn(ctx, id, to)
 	}
-	if err != nil {
-		m.note(id, func(n *notes) { n.handOver = nil })
+	m.note(id, func(n *notes) {
+		if n.handOver != h {
+			err = cmp.Or(err, errTakenBack)
+		} else if err != nil {
+			n.handOver = nil
+		}
+	})
+	if err == nil {
+		context.AfterFunc(ctx, func() { m.note(id, func(*notes) { h.until = time.Now().Add(leaveWithin) }) })
 	}
 	return err
 }
@@ -141,7 +156,7 @@ func (m *Manager) awaitEpochAfter(id app.ID, epoch uint64) {
 // keepsAway needs mu.
 func (m *Manager) keepsAway(id app.ID) bool {
 	n := m.notes[id]
-	return m.closing || n.givenUp || n.handOver != nil && time.Since(n.handOver.began) < leaveWithin
+	return m.closing || n.givenUp || n.handOver != nil && n.handOver.stands()
 }
 
 // hasLeft reports whether the stack neither runs here nor may start here.

@@ -107,16 +107,17 @@ func (m *Manager) follow(ctx context.Context, s search) (Answer, error) {
 // askInTurn tries the believed owner, then the replicas that would make a better
 // home than this one, and then this one.
 func (m *Manager) askInTurn(ctx context.Context, s search, believed view, state ledger.State) (reply, error) {
-	others := m.otherReplicas(s.ID)
+	others := func() []peer.ID { // anew each time: a save may hold the ask while a replica joins, and gets the images
+		return slices.DeleteFunc(m.otherReplicas(s.ID), func(id peer.ID) bool { return id == believed.Owner })
+	}
 	request := relay{Ask: s.Ask, Epoch: believed.Epoch}
 	unwitnessed := false // the owner is silent, and no other replica has found the same
 
 	if believed.Owner != m.self && believed.Owner != 0 {
 		hasImages := m.Keeper.HasImages(s.ID, state)
 		// A replica that has missed the owner's epoch may have missed its joining too.
-		if slices.Contains(others, believed.Owner) || believed.Epoch > state.Epoch {
-			others = slices.DeleteFunc(others, func(id peer.ID) bool { return id == believed.Owner })
-			got, err := m.askOwner(ctx, believed.Owner, others, request, state.Open, hasImages)
+		if slices.Contains(m.Replicas(s.ID), believed.Owner) || believed.Epoch > state.Epoch {
+			got, err := m.askOwner(ctx, believed.Owner, others(), request, state.Open, hasImages)
 			if !passedOver(err) {
 				return got, err
 			}
@@ -130,7 +131,7 @@ func (m *Manager) askInTurn(ctx context.Context, s search, believed view, state 
 			return reply{}, errCutOff
 		}
 		if !hasImages { // a deploy wakes no part by name, but needs them as well
-			if got, err := m.relayToBest(ctx, others, &request, m.self); !passedOver(err) {
+			if got, err := m.relayToBest(ctx, others(), &request, m.self); !passedOver(err) {
 				return got, err
 			} else if unwitnessed && s.claims && errors.Is(err, peer.ErrUnreachable) {
 				return reply{}, errCutOff
@@ -142,16 +143,17 @@ func (m *Manager) askInTurn(ctx context.Context, s search, believed view, state 
 		return got, err
 	}
 	if unwitnessed && s.Wake != "" { // the images that are here excused that, and the next home has none
-		if got, otherErr := m.askAround(ctx, believed.Owner, others, request, false, patienceAsleep); !passedOver(otherErr) {
+		if got, otherErr := m.askAround(ctx, believed.Owner, others(), request, false, patienceAsleep); !passedOver(otherErr) {
 			return got, otherErr
 		} else if errors.Is(otherErr, peer.ErrUnreachable) {
 			return reply{}, err
 		}
 	}
+	next := others()
 	if behind := (*group.Behind)(nil); errors.As(err, &behind) {
-		others = []peer.ID{behind.Node}
+		next = []peer.ID{behind.Node}
 	}
-	if got, otherErr := m.relayToBest(ctx, others, &request, 0); !passedOver(otherErr) {
+	if got, otherErr := m.relayToBest(ctx, next, &request, 0); !passedOver(otherErr) {
 		return got, otherErr
 	}
 	return reply{}, err

@@ -7,6 +7,7 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/peer"
+	"tidewell/internal/failpoint"
 	"tidewell/internal/host"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/wait"
@@ -143,6 +144,9 @@ func (m *Manager) relayToBest(ctx context.Context, nodes []peer.ID, request *rel
 
 // relayToHolder offers the stack to those of the nodes that have the state's images.
 func (m *Manager) relayToHolder(ctx context.Context, nodes []peer.ID, request relay, state ledger.State) (reply, error) {
+	if failpoint.Removed(failpoint.Offer) {
+		return reply{}, errDeclined
+	}
 	request.Revision, request.Above = state.Revision, anyNode
 	if state.SleepsInImages() {
 		request.Images = state.Sealed.Parts

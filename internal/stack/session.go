@@ -17,6 +17,7 @@ import (
 	"tidewell/internal/front/upstream"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/store/group"
+	"tidewell/internal/wait"
 )
 
 // claimTimeout leaves a proxy time to try another replica within its 5 s.
@@ -47,6 +48,8 @@ type session struct {
 	released  chan struct{} // gets a token after each deploy
 	done      chan struct{} // closed once nothing of the session is left
 
+	reclaimAfter time.Time // watchMemory's alone
+
 	deploying sync.Mutex
 	firing    sync.Mutex
 	wakes     sessionWakes
@@ -58,10 +61,11 @@ type session struct {
 	blocked   atomic.Int32            // see watchBlockages
 	mounts    map[app.Part]*lazyMount // the map itself never changes
 
-	mu       sync.Mutex // guards the fields below
-	instance Instance   // nil until something must run
-	deferred *deferredRelease
-	loss     error // of the cache, in the sleep that ended the session
+	mu        sync.Mutex // guards the fields below
+	instance  Instance   // nil until something must run
+	resealing *save      // the last sleep that found no instance
+	deferred  *deferredRelease
+	loss      error // of the cache, in the sleep that ended the session
 }
 
 // startSession begins a session on the given state, or returns the one that got there first.
@@ -205,10 +209,12 @@ func (s *session) instanceFor(ctx context.Context, release app.Release, forApp b
 			return nil, err
 		}
 	}
-	s.mu.Lock()
+	if err := s.lockBetweenReseals(ctx); err != nil {
+		return nil, err
+	}
 	defer s.mu.Unlock()
 	if s.instance != nil || s.ctx.Err() != nil {
-		return s.instance, context.Cause(s.ctx)
+		return s.instance, Unavailable(context.Cause(s.ctx))
 	}
 	if d := s.deferred; d != nil && d.release.Version > release.Version {
 		release, bundleDir = d.release, d.bundleDir
@@ -219,6 +225,31 @@ func (s *session) instanceFor(ctx context.Context, release app.Release, forApp b
 	}
 	s.instance = instance
 	return instance, nil
+}
+
+// instanceToSave returns the session's instance. If there is none, none starts until the attempt is over:
+// it would run the images that the seal names.
+func (s *session) instanceToSave(attempt *save) Instance {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.instance == nil {
+		s.resealing = attempt
+	}
+	return s.instance
+}
+
+func (s *session) lockBetweenReseals(ctx context.Context) error {
+	for {
+		s.mu.Lock()
+		attempt := s.resealing
+		if attempt == nil || wait.Closed(attempt.over) {
+			return nil
+		}
+		s.mu.Unlock()
+		if err := wait.On(ctx, attempt.over); err != nil {
+			return err
+		}
+	}
 }
 
 func (m *Manager) bundleDir(ctx context.Context, id app.ID, release app.Release) (string, error) {

@@ -150,6 +150,9 @@ func (s *session) sleepOnOrder(evict bool) error {
 		return Unavailable(context.Cause(s.ctx))
 	case !ready:
 		return fmt.Errorf("%w: requests or tunnels were still open after %v", ErrSleepCancelled, vacateTimeout)
+	case evict && t.sparesVerbs():
+		t.reopen()
+		return fmt.Errorf("%w with a deploy or a command", host.ErrBusy)
 	case evict:
 		return s.sleep()
 	}
@@ -175,7 +178,7 @@ func (s *session) sleep() error {
 	if !s.turnstile.beginSave(attempt) {
 		return ErrSleepCancelled
 	}
-	instance := s.running()
+	instance := s.instanceToSave(attempt)
 	seal, frozen, err := s.save(ctx, instance)
 	if err == nil || ctx.Err() != nil {
 		err = s.turnstile.closeForSeal(ctx)

@@ -33,6 +33,8 @@ type turnstile struct {
 	heldRoutes map[string]bool
 	save       *save // while saving
 	users      int
+	verbs      int            // among the users
+	dismissals int            // evictions that wait for no verb any more
 	latecomers map[*user]bool // of an eviction: those who came meanwhile, and should end by themselves
 	entries    uint64         // counts every user that ever entered
 	lastUsed   time.Time
@@ -50,7 +52,8 @@ type save struct {
 // user is one request, tunnel or verb inside a session.
 type user struct {
 	*session
-	route string // as in Ask
+	route  string // as in Ask
+	isVerb bool
 }
 
 func newTurnstile() *turnstile {
@@ -102,10 +105,12 @@ func (t *turnstile) enter(u *user) (interrupted *save, ok bool) {
 		return nil, false
 	}
 	t.users, t.entries, t.expectedBy = t.users+1, t.entries+1, time.Time{}
-	switch t.stage {
-	case vacating:
+	if u.isVerb {
+		t.verbs++
+	} else if t.stage == vacating {
 		t.latecomers[u] = true
-	case saving:
+	}
+	if t.stage == saving {
 		return t.save, true
 	}
 	return nil, true
@@ -114,11 +119,15 @@ func (t *turnstile) enter(u *user) (interrupted *save, ok bool) {
 func (u *user) leave(quiet bool) {
 	t := u.turnstile
 	t.mu.Lock()
+	defer t.mu.Unlock()
 	if t.users--; !quiet {
 		t.lastUsed, t.keptAwake = time.Now(), ""
 	}
-	t.mu.Unlock()
-	u.lingers()
+	if u.isVerb {
+		t.verbs--
+	}
+	delete(t.latecomers, u) // in the same instant, or vacate would take it for an earlier user who has left
+	wait.Notify(t.fewerUsers)
 }
 
 // lingers says that the user may never end by itself, so nobody is held while it is waited for.
@@ -172,6 +181,8 @@ func (t *turnstile) keepAwake(reason string) {
 type occupancy struct {
 	stage      stage
 	users      int
+	verbs      int // among the users
+	dismissals int // evictions that wait for no verb any more
 	entries    uint64
 	expectedBy time.Time
 	idleFor    time.Duration // 0 while anyone is inside

@@ -4,6 +4,8 @@ import (
 	"context"
 	"maps"
 	"time"
+
+	"tidewell/internal/wait"
 )
 
 const (
@@ -21,7 +23,10 @@ func (t *turnstile) vacate(ctx context.Context) {
 	t.heldRoutes, t.latecomers = map[string]bool{}, map[*user]bool{}
 	t.setStage(vacating)
 	t.mu.Unlock()
-	t.await(ctx, vacateTimeout, func() bool { return t.users == len(t.latecomers) })
+	t.await(ctx, vacateTimeout, func() bool {
+		earlier := t.users - len(t.latecomers)
+		return earlier == 0 || t.dismissals > 0 && earlier == t.verbs
+	})
 
 	for range maxReprieves {
 		if t.closeOnLatecomers(ctx, briefHold) {
@@ -57,4 +62,23 @@ func (t *turnstile) serveBesideLatecomers(ctx context.Context) {
 	for u := range slow {
 		u.lingers()
 	}
+}
+
+// sparesVerbs reports whether a verb is inside whose time is not up. It need have no process in the stack, as in a build.
+func (t *turnstile) sparesVerbs() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.verbs > 0 && t.dismissals == 0
+}
+
+// dismissVerbs lets evictions go ahead beside verbs, until undo is called.
+func (t *turnstile) dismissVerbs() (undo func()) {
+	add := func(count int) {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.dismissals += count
+		wait.Notify(t.fewerUsers)
+	}
+	add(1)
+	return func() { add(-1) }
 }

@@ -34,12 +34,8 @@ func (m *Manager) Visit(ctx context.Context, id app.ID, purpose Purpose) (v Visi
 		v.user, got, err = m.enter(ctx, ask, epoch)
 		return got, err
 	}})
-	switch {
-	case err != nil:
-	case v.user == nil:
+	if err == nil && v.user == nil {
 		err = &Elsewhere{answer.Node}
-	case purpose == ToRun:
-		v.user.lingers()
 	}
 	return v, err
 }
