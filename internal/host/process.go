@@ -68,6 +68,7 @@ type process struct {
 	// has taken the process's place, a channel that the last of them closes.
 	dialled map[chan struct{}]bool // each is closed with its connection
 	drained chan struct{}
+	hurried chan struct{} // is made with drained, and gets a token when that is no longer waited for
 
 	closeOnce sync.Once
 	gone      chan struct{} // closed by watch, after the part's state has been updated

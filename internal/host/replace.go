@@ -10,6 +10,7 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/host/service"
+	"tidewell/internal/wait"
 )
 
 // How long an old version may keep its connections. If requests wait for it to leave, and it has
@@ -274,7 +275,7 @@ func (c *Candidate) Promote() {
 
 // retire stops an old version once it is drained. The caller holds mu.
 func (in *Instance) retire(old *process, drain time.Duration) {
-	old.drained = make(chan struct{})
+	old.drained, old.hurried = make(chan struct{}), make(chan struct{}, 1)
 	if len(old.dialled) == 0 {
 		close(old.drained)
 	}
@@ -282,8 +283,23 @@ func (in *Instance) retire(old *process, drain time.Duration) {
 		select {
 		case <-old.drained:
 		case <-old.gone:
+		case <-old.hurried:
 		case <-time.After(drain):
 		}
 		old.stop("it was replaced")
 	})
+}
+
+// HurryOldVersions leaves the versions that deploys have replaced at most drain more for their connections.
+// A freeze would wait for each of the channels.
+func (in *Instance) HurryOldVersions(drain time.Duration) (gone []<-chan struct{}) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	for old := range in.processes {
+		if hurried := old.hurried; hurried != nil && !wait.Closed(old.gone) {
+			time.AfterFunc(drain, func() { wait.Notify(hurried) })
+			gone = append(gone, old.gone)
+		}
+	}
+	return gone
 }

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/iotest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -77,6 +78,26 @@ func TestReplaceDrainsTheOldVersion(t *testing.T) {
 	s.deploy(s.nextRelease("white")) // over an image
 	s.sleep()
 	require.Equal(t, "white", s.eval("process.env.COLOR"))
+}
+
+func TestAHurriedOldVersionIsStoppedDespiteItsStream(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	s.deploy(s.nextRelease("blue"))
+	stream, err := s.Dial(s.context(), app.Web)
+	require.NoError(t, err)
+	defer stream.Close()
+	s.deploy(s.nextRelease("green"))
+
+	gone := s.HurryOldVersions(0)
+	require.Len(t, gone, 1)
+	select {
+	case <-gone[0]:
+	case <-time.After(drainLimit - 5*time.Second):
+		t.Fatal("it kept its whole time")
+	}
+	require.Empty(t, s.HurryOldVersions(0))
+	require.Equal(t, "green", s.eval("process.env.COLOR"))
 }
 
 func TestReplaceAVersionThatNeverListens(t *testing.T) {

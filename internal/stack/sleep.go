@@ -141,8 +141,9 @@ func (s *session) sleepInTurn(unusedSince time.Time) error {
 
 func (s *session) sleepOnOrder(evict bool) error {
 	t := s.turnstile
-	if evict {
-		t.vacate(s.ctx)
+	if evict && !t.vacate(s.ctx, s.hurryOldVersions) && s.ctx.Err() == nil {
+		t.reopen()
+		return fmt.Errorf("%w with a deploy or a command", host.ErrBusy)
 	}
 	ready := evict || t.await(s.ctx, vacateTimeout, func() bool { return t.users == 0 })
 	switch {
@@ -150,9 +151,6 @@ func (s *session) sleepOnOrder(evict bool) error {
 		return Unavailable(context.Cause(s.ctx))
 	case !ready:
 		return fmt.Errorf("%w: requests or tunnels were still open after %v", ErrSleepCancelled, vacateTimeout)
-	case evict && t.sparesVerbs():
-		t.reopen()
-		return fmt.Errorf("%w with a deploy or a command", host.ErrBusy)
 	case evict:
 		return s.sleep()
 	}

@@ -15,10 +15,12 @@ const (
 	maxReprieves = 2
 )
 
-// vacate returns with the turnstile closed. The stack goes on serving while those who are inside get
+// vacate closes the turnstile. The stack goes on serving while those who are inside get
 // their time, since one may be a stream. New users are held only for those who came meanwhile.
 // If one of those is slow, such as a long poll, only its route stays held while it gets its time.
-func (t *turnstile) vacate(ctx context.Context) {
+// It reports false if a verb, or a version that a deploy has just replaced, is in the way of a freeze.
+func (t *turnstile) vacate(ctx context.Context, hurryOldVersions func() []<-chan struct{}) bool {
+	hurryOldVersions()
 	t.mu.Lock()
 	t.heldRoutes, t.latecomers = map[string]bool{}, map[*user]bool{}
 	t.setStage(vacating)
@@ -27,7 +29,24 @@ func (t *turnstile) vacate(ctx context.Context) {
 		earlier := t.users - len(t.latecomers)
 		return earlier == 0 || t.dismissals > 0 && earlier == t.verbs
 	})
+	if t.sparesVerbs() {
+		return false
+	}
+	for _, gone := range hurryOldVersions() { // or the freeze would wait for it, with all requests held
+		_ = wait.On(ctx, gone)
+	}
+	t.closeInSteps(ctx)
+	return !t.sparesVerbs() && len(hurryOldVersions()) == 0
+}
 
+func (s *session) hurryOldVersions() []<-chan struct{} {
+	if instance := s.running(); instance != nil {
+		return instance.HurryOldVersions(vacateTimeout)
+	}
+	return nil
+}
+
+func (t *turnstile) closeInSteps(ctx context.Context) {
 	for range maxReprieves {
 		if t.closeOnLatecomers(ctx, briefHold) {
 			return

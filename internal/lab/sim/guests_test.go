@@ -14,7 +14,8 @@ import (
 	"tidewell/internal/wait"
 )
 
-// These are the rules of host.Instance: a guest rules a freeze out, a freeze waits for starts, and both wait for a thaw.
+// These are the rules of host.Instance: a guest rules a freeze out, a freeze waits for starts
+// and for old versions, and guests and starts wait for a thaw.
 
 func (i *instance) locked(do func()) {
 	i.mu.Lock()
@@ -46,7 +47,7 @@ func (i *instance) Freeze(ctx context.Context) error {
 	var busy bool
 	settled := func() bool {
 		busy = len(i.guests) > 0 || i.runner.images.hasGuest.Load()
-		return busy || i.starts == 0
+		return busy || i.starts+len(i.stopping()) == 0
 	}
 	if err := i.once(ctx, settled, func() { i.frozen = !busy }); err != nil || busy {
 		return cmp.Or(err, host.ErrBusy)
@@ -125,7 +126,26 @@ func (i *instance) Replace(ctx context.Context, release app.Release, _ string, _
 		defer g.leave()
 		return nil, cmp.Or(err, context.Cause(g.ctx))
 	}
-	return &candidate{guest: g, install: func() { i.locked(func() { i.spec.Release = release }) }}, nil
+	return &candidate{guest: g, install: func() {
+		gone := make(chan struct{})
+		time.AfterFunc(i.runner.images.stopTime, func() { close(gone) })
+		i.locked(func() { i.spec.Release, i.oldVersions = release, append(i.oldVersions, gone) })
+	}}, nil
+}
+
+// stopping needs mu.
+func (i *instance) stopping() (gone []<-chan struct{}) {
+	for _, old := range i.oldVersions {
+		if !wait.Closed(old) {
+			gone = append(gone, old)
+		}
+	}
+	return gone
+}
+
+func (i *instance) HurryOldVersions(time.Duration) (gone []<-chan struct{}) {
+	i.locked(func() { gone = i.stopping() })
+	return gone
 }
 
 func (i *instance) SetRelease(release app.Release, _ string) {

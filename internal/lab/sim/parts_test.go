@@ -42,6 +42,7 @@ type images struct {
 	refuses     func(peer.ID) bool
 	onStart     func(node peer.ID, name app.Part, origin host.Origin) // may be nil
 	failsToSave func(app.ID) bool                                     // may be nil
+	stopTime    time.Duration                                         // of a version that was replaced
 	badSaves    atomic.Int64                                          // so many fail
 	hasGuest    atomic.Bool                                           // until it is ended
 	blocked     atomic.Bool                                           // a thread of the app hangs in the kernel
@@ -144,12 +145,13 @@ type instance struct {
 	ctx            context.Context
 	kill           context.CancelFunc
 
-	mu      sync.Mutex
-	parts   map[app.Part]*part
-	frozen  bool
-	starts  int // under way
-	guests  map[*guest]bool
-	refusal error // of new guests
+	mu          sync.Mutex
+	parts       map[app.Part]*part
+	frozen      bool
+	starts      int // under way
+	guests      map[*guest]bool
+	refusal     error // of new guests
+	oldVersions []chan struct{}
 }
 
 // part is the connection that Dial returns, too.

@@ -46,6 +46,7 @@ func plannedScenario(calm bool) scenario {
 		defer l.stop()
 		l.images.onStart = l.checkCacheIsKept
 		l.images.saveTime = sim.Pick(w.Dice("saves"), []time.Duration{0, 0, 300 * time.Millisecond, 3 * time.Second})
+		l.images.stopTime = sim.Pick(w.Dice("stops"), []time.Duration{0, 10 * time.Second})
 		for i := range 2 {
 			l.client(fmt.Sprint("database", i), func(p caller) { defer l.mustEnd("request", 5*time.Second)(); l.useDatabase(p) })
 			l.client(fmt.Sprint("cache", i), func(p caller) { defer l.mustEnd("request", 5*time.Second)(); l.useCache(p) })
@@ -156,7 +157,7 @@ func (l *plannedRun) slowRequest(p caller) {
 		defer pass.Done()
 		inside := l.begin("request", home, requestGrace)
 		if streams {
-			if pass.Streams(); l.evictions.age(home) > 0 {
+			if pass.Streams(); l.evictions.longest(inside) > 0 { // it came too late to be waited for
 				inside.grace = 0
 			}
 		}

@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -53,27 +54,38 @@ func (l *plannedRun) mustEnd(name string, limit time.Duration) (ended func()) {
 }
 
 // evictions are the stops, hand-overs and renewals that no request can cancel.
-type evictions struct{ open sync.Map }
+type evictions struct {
+	mu  sync.Mutex
+	all []*eviction
+}
 
 type eviction struct {
-	home  *sim.Process
-	began time.Time
+	home         *sim.Process
+	began, ended time.Time
 }
 
 func (e *evictions) begin(p *sim.Process) (ended func()) {
-	this := &eviction{p, time.Now()}
-	e.open.Store(this, true)
-	return func() { time.AfterFunc(50*time.Millisecond, func() { e.open.Delete(this) }) } // after those whom it has ended
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	this := &eviction{home: p, began: time.Now()}
+	e.all = append(e.all, this)
+	return func() {
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		this.ended = time.Now()
+	}
 }
 
-// age is that of the oldest eviction from a process, or 0.
-func (e *evictions) age(p *sim.Process) (oldest time.Duration) {
-	for key := range e.open.Range {
-		if open := key.(*eviction); open.home == p {
-			oldest = max(oldest, time.Since(open.began))
+// longest returns the age of the longest eviction that a visit has met, or 0.
+func (e *evictions) longest(v visit) (age time.Duration) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for _, met := range e.all {
+		if ended := cmp.Or(met.ended, time.Now()); met.home == v.home && !ended.Before(v.began) {
+			age = max(age, ended.Sub(met.began))
 		}
 	}
-	return oldest
+	return age
 }
 
 // visit is a request, command or deploy that has got inside a stack. The zero value has not.
@@ -96,7 +108,7 @@ func (v visit) checkHadItsGrace(ctx context.Context, failure error) {
 	}
 	had := time.Since(v.began)
 	if v.grace == guestGrace {
-		had = max(had, v.run.evictions.age(v.home))
+		had = max(had, v.run.evictions.longest(v))
 	}
 	if had < v.grace {
 		v.run.Failf("a %s was ended after %v of its %v: %v", v.name, had, v.grace, failure)
@@ -105,7 +117,7 @@ func (v visit) checkHadItsGrace(ctx context.Context, failure error) {
 
 // checkMadeWay is called as the visit ends.
 func (v visit) checkMadeWay() {
-	if age := v.run.evictions.age(v.home); v.run.calm && age > evictionDeadline {
+	if age := v.run.evictions.longest(v); v.run.calm && age > evictionDeadline {
 		v.run.Failf("a %s outlasts its deadline: it was inside %v after its stack had to leave", v.name, age)
 	}
 }

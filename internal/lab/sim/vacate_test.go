@@ -9,6 +9,7 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/stack"
+	"tidewell/internal/stack/verb"
 	"tidewell/internal/wait"
 )
 
@@ -141,4 +142,26 @@ func TestASlowRequestKeepsItsTimeBesideManyQuickOnes(t *testing.T) {
 			quick.Wait()
 		})
 	})
+}
+
+func TestAStackServesWhileItsHandOverWaitsForAnOldVersion(t *testing.T) {
+	for _, handOverAfter := range []time.Duration{time.Second, 8 * time.Second} { // in the deploy, and after it
+		asleepOnNode1(t, func(l *lifeCycleRun) {
+			l.images.stopTime = 35 * time.Second
+			home := l.Node(1).Process()
+			go func() {
+				if _, err := verb.Deploy(home.Ctx, managerOf(home), stackID, func(r app.Release) (app.Release, error) {
+					l.Sleep(5 * time.Second)
+					return r, nil
+				}, verb.DeployOptions{}); err != nil {
+					l.Failf("deploy: %v", err)
+				}
+			}()
+			l.Sleep(handOverAfter)
+			go func() { _ = managerOf(home).HandOver(home.Ctx, stackID, 3, 1) }()
+			if longest, _ := l.keepAsking(45 * time.Second); longest > 500*time.Millisecond || managerOf(home).Active(stackID) {
+				l.Failf("a request waited %v", longest)
+			}
+		})
+	}
 }
