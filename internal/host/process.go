@@ -9,6 +9,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"tidewell/internal/app"
 	"tidewell/internal/engine/capture"
@@ -31,6 +32,7 @@ type program struct {
 	imageRoot string
 	pool      string // see sandbox.Tenant
 	version   int
+	durable   bool // of a cache
 }
 
 func appProgram(s service.Service, source string, release app.Release, bundleDir string) program {
@@ -63,6 +65,8 @@ type process struct {
 	overdue     atomic.Bool            // that stop has run out of time
 	farewell    farewell               // made by a clean stop, if there is a DataFile
 	discardSave func() error           // removes the latest save, unless nil; guarded by Instance.sleepMu
+
+	inTransferSince atomic.Pointer[time.Time] // see busyInTransfer
 
 	// Guarded by Instance.mu: the open connections from Dial and, once a newer version
 	// has taken the process's place, a channel that the last of them closes.
@@ -150,6 +154,9 @@ func (p *process) boot(ctx context.Context) error {
 	if err != nil {
 		return p.blame(err)
 	}
+	if err := p.placeFiles(); err != nil {
+		return err
+	}
 	if err := p.attachVolume(ctx); err != nil {
 		return err
 	}
@@ -167,6 +174,21 @@ func (p *process) boot(ctx context.Context) error {
 	}
 	p.study = &study{Usage: capture.NewUsage(p.cell.Init, capture.UsageOptions{MemoryBytes: p.Limits.MemoryBytes, MayBeBroad: p.volume == app.Web})}
 	return p.blame(p.awaitServing(ctx))
+}
+
+func (p *process) placeFiles() error {
+	if p.Files == nil {
+		return nil
+	}
+	scratch, err := p.cell.OpenDir(sandbox.TempDir)
+	if err != nil {
+		return err
+	}
+	defer scratch.Close()
+	for name, content := range p.Files() {
+		err = errors.Join(err, scratch.WriteFile(name, content, 0o700), scratch.Chown(name, p.in.uid, p.in.uid))
+	}
+	return err
 }
 
 // fate says how an ended process ended.
