@@ -1,7 +1,6 @@
 package host
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -246,8 +245,7 @@ func (in *Instance) program(name app.Part, webPort int) program {
 func (in *Instance) webProgram(release app.Release, bundleDir string, port int) program {
 	server := in.host.opts.Programs.Web(release, port)
 	if release.HealthPath != "" {
-		server.Probe = service.HealthProbe(in.spec.ID.Name()+"."+cmp.Or(in.host.opts.Domain, "localhost"), release.HealthPath)
-		server.ProbeGap = service.HealthProbeGap
+		server.HTTPProbe = service.BootProbe(in.hostName(), release.HealthPath)
 	}
 	return appProgram(server, string(app.Web), release, bundleDir)
 }

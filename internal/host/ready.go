@@ -1,10 +1,14 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"time"
+
+	"tidewell/internal/host/service"
 )
 
 // probeTimeout is how long a program has to answer one probe.
@@ -21,7 +25,9 @@ func (p *process) awaitServing(ctx context.Context) error {
 		waited := time.Since(began)
 		pause := probePause(waited / 8) // a connection costs a program nothing until it listens
 		if connected {
-			objection, pause = err, max(probePause(waited), p.ProbeGap)
+			if objection, pause = err, probePause(waited); p.HTTPProbe != nil {
+				pause = service.HealthProbeGap
+			}
 		}
 		if waited > p.BootTimeout && objection != nil {
 			return fmt.Errorf("it was not ready within %s: %w", p.BootTimeout, objection)
@@ -48,18 +54,39 @@ func probePause(waited time.Duration) time.Duration {
 }
 
 func (p *process) probe(ctx context.Context) (connected bool, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	conn, err := p.net.box.Probe(ctx, p.Port)
+	conn, err := p.dialProbe(ctx)
 	if err != nil {
 		return false, err
 	}
 	defer conn.Close()
-	if p.Probe == nil {
-		return true, nil
+	switch {
+	case p.HTTPProbe != nil:
+		return true, p.HTTPProbe.Run(conn, func() (net.Conn, error) { return p.dialProbe(ctx) })
+	case p.Probe != nil:
+		return true, p.Probe(conn)
 	}
+	return true, nil
+}
+
+// dialProbe returns a connection that fails after probeTimeout, or once ctx ends.
+func (p *process) dialProbe(ctx context.Context) (net.Conn, error) {
+	deadline := time.Now().Add(probeTimeout)
+	dialling, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	conn, err := p.net.box.Probe(dialling, p.Port)
+	if err != nil {
+		return nil, err
+	}
+	_ = conn.SetDeadline(deadline)
 	context.AfterFunc(ctx, func() { _ = conn.SetDeadline(time.Now()) })
-	return true, p.Probe(conn)
+	return conn, nil
+}
+
+// hostName is what the node calls the app in its own requests.
+func (in *Instance) hostName() string {
+	return in.spec.ID.Name() + "." + cmp.Or(in.host.opts.Domain, "localhost")
 }
 
 func (p *process) neverListened() error {

@@ -91,6 +91,7 @@ func (c *Candidate) boot(ctx context.Context, out io.Writer, migrate func() erro
 	in.mu.Lock()
 	server := in.webProgram(c.release, c.bundleDir, in.nextWebPort())
 	in.mu.Unlock()
+	server.HTTPProbe = service.DeployProbe(in.hostName(), c.release.HealthPath)
 	if err := in.awaitOldVersions(ctx, server.Port); err != nil { // the current one need not stop for those
 		return err
 	}

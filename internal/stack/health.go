@@ -15,13 +15,19 @@ import (
 func RequestAsk(r *http.Request) Ask {
 	ask := Ask{Wake: app.Web, Cause: "request", Route: r.Method + " " + r.URL.Path}
 	if (r.Method == http.MethodGet || r.Method == http.MethodHead) && r.ContentLength == 0 && r.Header["Upgrade"] == nil {
-		ask.Path = r.URL.Path
+		ask.Path, ask.IsVisit = r.URL.Path, isVisit(r)
 	}
 	return ask
 }
 
+// isVisit reports whether a request may be for a page. A monitor that is taken for a visitor only wakes the app.
+func isVisit(r *http.Request) bool {
+	return r.URL.Path == "/" || r.URL.RawQuery != "" || strings.Contains(r.Header.Get("Accept"), "text/html") ||
+		r.Header["Cookie"] != nil || r.Header["Referer"] != nil || r.Header["Sec-Fetch-Dest"] != nil
+}
+
 func isHealthCheck(ask Ask, release app.Release) bool {
-	return ask.Wake == app.Web && release.HealthPath != "" && ask.Path == release.HealthPath
+	return ask.Wake == app.Web && release.HealthPath != "" && ask.Path == release.HealthPath && !ask.IsVisit
 }
 
 // vouches reports whether the platform answers the ask itself, for an app that sleeps.

@@ -32,6 +32,8 @@ type Ask struct {
 	Route string `cbor:"6,keyasint,omitempty"`
 	// Offered is the revision of a seal whose images no replica would wake for this ask.
 	Offered uint64 `cbor:"7,keyasint,omitempty"`
+	// IsVisit rules out that the request is a health check.
+	IsVisit bool `cbor:"40,keyasint,omitempty"`
 	// IfRunning makes Admit fail at once, and wake nothing, unless the part runs.
 	IfRunning bool `cbor:"-"`
 }

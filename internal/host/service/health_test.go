@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
@@ -19,11 +20,28 @@ func TestHealthPathIsSentAsItIs(t *testing.T) {
 	}))
 	defer server.Close()
 	for _, path := range []string{"/healthz", "//healthz", "/a/../b%2Fc"} {
-		conn, err := net.Dial("tcp", server.Listener.Addr().String())
-		require.NoError(t, err)
-		require.ErrorContains(t, HealthProbe("shop.localhost", path)(conn), "500", path)
+		require.ErrorContains(t, runProbe(DeployProbe("shop.localhost", path), server), "500", path)
 		require.Equal(t, "shop.localhost"+path, <-asked)
-		require.NoError(t, conn.Close())
+	}
+}
+
+func runProbe(probe HTTPProbe, server *httptest.Server) error {
+	return probe.Run(nil, func() (net.Conn, error) { return net.Dial("tcp", server.Listener.Addr().String()) })
+}
+
+func TestWithoutAHealthPathAnyAnswerOfTheAppsOwnWillDo(t *testing.T) {
+	for status, passes := range map[int]bool{200: true, 404: true, 500: true, 503: true, 502: false, 504: false} {
+		for _, hangsUp := range []bool{false, true} {
+			server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if hangsUp && r.Method != http.MethodGet {
+					panic(http.ErrAbortHandler)
+				}
+				assert.False(t, passes && !hangsUp && r.Method == http.MethodGet, "a page was asked for with no need")
+				w.WriteHeader(status)
+			}))
+			require.Equal(t, passes, runProbe(DeployProbe("shop", ""), server) == nil, status)
+			server.Close()
+		}
 	}
 }
 

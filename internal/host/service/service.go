@@ -29,8 +29,8 @@ type Service struct {
 	Port int
 	// Probe checks on a new connection that it serves. If nil, connecting is enough.
 	Probe func(net.Conn) error
-	// ProbeGap is the least time between a Probe that fails and the next.
-	ProbeGap time.Duration
+	// HTTPProbe, if set, takes its place.
+	HTTPProbe HTTPProbe
 	// Rehearse, if set, does on a new connection what a client's first use would, and changes nothing.
 	// Even with an error it returns the message that ends the session.
 	Rehearse func(net.Conn) (farewell []byte, err error)

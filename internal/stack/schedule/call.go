@@ -6,13 +6,14 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/url"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"tidewell/internal/app"
 	"tidewell/internal/front/upstream"
+	"tidewell/internal/host/errand"
 )
 
 // maxOpenCalls bounds the unanswered calls of one path. A call has no time limit, as no request has.
@@ -60,33 +61,30 @@ func (o *openCalls) begin(ctx context.Context, to target) (_ context.Context, en
 func (s *Scheduler) call(ctx context.Context, via *upstream.Pool, id app.ID, path string, due time.Time) (status string, _ error) {
 	ctx, end := s.calls.begin(ctx, target{id, path})
 	defer end()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+id.Name()+"."+s.domain+path, nil)
-	if err != nil {
-		return "", err
-	}
-	request.Header.Set("Tidewell-Schedule", due.UTC().Format(time.RFC3339))
-	response, err := via.Do(ctx, request, nil)
-	if err == nil && insistsOnHTTPS(request, response.StatusCode, response.Header) {
-		response.Close()
-		request = request.Clone(ctx)
-		request.Header.Set("X-Forwarded-Proto", "https") // the call crosses no network
-		response, err = via.Do(ctx, request, nil)
-	}
+	path, _, _ = strings.Cut(path, "#") // which only an earlier release has accepted
+	job := errand.Target{Host: id.Name() + "." + s.domain, Path: path}
+	answer, err := errand.Follow(func(request *http.Request) (*http.Response, error) {
+		response, err := via.Do(ctx, request, nil)
+		if err != nil {
+			return nil, err
+		}
+		defer response.Close()
+		_, err = io.Copy(io.Discard, response)
+		return response.Response, err
+	}, job, http.Header{"Tidewell-Schedule": {due.UTC().Format(time.RFC3339)}})
 	if err != nil {
 		return "", cmp.Or(context.Cause(ctx), err)
 	}
-	defer response.Close()
-	if _, err := io.Copy(io.Discard, response); err != nil {
-		return "", cmp.Or(context.Cause(ctx), err)
+	if status = answer.Status; answer.From.Path != path {
+		status += fmt.Sprintf(" at %.200q", answer.From.Path)
 	}
-	if response.StatusCode >= http.StatusBadRequest {
-		return "", fmt.Errorf("the app answered %s", response.Status)
+	switch {
+	case answer.IsRedirect():
+		return "", fmt.Errorf("the app answered %s, and its redirect to %.200q leads out of it or in circles", status, answer.Header.Get("Location"))
+	case answer.From.LeadsBackTo(job):
+		return "", fmt.Errorf("the app answered %s, as if to ask for a login", status)
+	case answer.StatusCode >= http.StatusBadRequest:
+		return "", fmt.Errorf("the app answered %s", status)
 	}
-	return response.Status, nil
-}
-
-// insistsOnHTTPS reports whether an app has sent a call back, to come again over HTTPS.
-func insistsOnHTTPS(request *http.Request, status int, header http.Header) bool {
-	to, err := url.Parse(header.Get("Location"))
-	return status/100 == 3 && err == nil && to.Scheme == "https" && to.RequestURI() == request.URL.RequestURI()
+	return status, nil
 }

@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
@@ -49,24 +50,29 @@ func TestACallIsCutOnlyOnceItsSuccessorsPileUp(t *testing.T) {
 	})
 }
 
-func TestACallComesAgainOnlyToAnAppThatInsistsOnHTTPS(t *testing.T) {
-	for location, want := range map[string][]string{
-		"https://shop.localhost/job?a=1": {"", "https"},
-		"https://shop.localhost/done":    {""},
-		"/job?a=1":                       {""},
+func TestACallCountsOnlyIfItsRedirectsEndAtAnAnswer(t *testing.T) {
+	for location, want := range map[string]struct {
+		second, status string // the second request, if any, and the result unless it is a failure
+	}{
+		"https://shop.localhost/job?a=1": {"https shop.localhost/job?a=1", "200 OK"},
+		"http://shop.example/job?a=1":    {" shop.example/job?a=1", "200 OK"},
+		"/job/?a=1":                      {" shop.localhost/job/?a=1", `200 OK at "/job/?a=1"`},
+		"/login?next=/job%3Fa%3D1":       {second: " shop.localhost/login?next=/job%3Fa%3D1"},
+		"https://login.example/":         {},
+		"/job?a=1":                       {},
 	} {
-		protocols := make(chan string, 3)
+		asked := make(chan string, 3)
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			protocols <- r.Header.Get("X-Forwarded-Proto")
-			http.Redirect(w, r, location, http.StatusMovedPermanently)
+			assert.NotEmpty(t, r.Header.Get("Tidewell-Schedule"))
+			if asked <- r.Header.Get("X-Forwarded-Proto") + " " + r.Host + r.RequestURI; len(asked) == 1 {
+				http.Redirect(w, r, location, http.StatusMovedPermanently)
+			}
 		}))
 		pool := upstream.NewPool(func(context.Context) (net.Conn, error) { return net.Dial("tcp", server.Listener.Addr().String()) })
-		_, err := (&Scheduler{domain: "localhost"}).call(t.Context(), pool, app.NewID("shop"), "/job?a=1", time.Now())
-		require.NoError(t, err)
+		status, err := (&Scheduler{domain: "localhost"}).call(t.Context(), pool, app.NewID("shop"), "/job?a=1", time.Now())
 		server.Close()
-		require.Len(t, protocols, len(want), location)
-		for _, protocol := range want {
-			require.Equal(t, protocol, <-protocols)
-		}
+		close(asked)
+		require.Equal(t, []any{want.status, want.status == ""}, []any{status, err != nil}, location)
+		require.Equal(t, []string{" shop.localhost/job?a=1", want.second, ""}, []string{<-asked, <-asked, <-asked})
 	}
 }

@@ -101,7 +101,7 @@ func (c Change) Check() error {
 		return fmt.Errorf("bad CPU limit %v: use 0.01 to 1024, or 0 for the default", *c.CPUs)
 	case c.Processes != nil && (*c.Processes < 0 || *c.Processes > maxProcesses):
 		return fmt.Errorf("bad process limit %d: use up to %d, or 0 for the default", *c.Processes, maxProcesses)
-	case c.HealthPath != nil && *c.HealthPath != "" && (!requestPath.MatchString(*c.HealthPath) || strings.Contains(*c.HealthPath, "?")):
+	case c.HealthPath != nil && *c.HealthPath != "" && (!requestPath.MatchString(*c.HealthPath) || strings.ContainsAny(*c.HealthPath, "?#")):
 		return fmt.Errorf("bad health path %q: use a path with no query, such as /healthz", *c.HealthPath)
 	case c.Code != nil && len(c.Code.Web) == 0:
 		return errors.New("the release has no web command")
@@ -175,8 +175,8 @@ func checkSchedules(schedules []app.Schedule) error {
 		if !requestPath.MatchString(s.Path) {
 			return fmt.Errorf("bad cron path %q: end the line with a path, as in '0 3 * * * /nightly'", s.Path)
 		}
-		if _, err := url.Parse("http://app" + s.Path); err != nil {
-			return fmt.Errorf("bad cron path %q: write a %% that stands for itself as %%25", s.Path)
+		if _, err := url.Parse("http://app" + s.Path); err != nil || strings.Contains(s.Path, "#") {
+			return fmt.Errorf("bad cron path %q: write # as %%23, and a %% that stands for itself as %%25", s.Path)
 		}
 		if strings.Contains(s.Cron, "TZ=") {
 			return fmt.Errorf("bad cron schedule %q: leave out the time zone and write the times in UTC", s.Cron)

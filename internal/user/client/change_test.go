@@ -51,3 +51,9 @@ func TestAnInputThatCannotBeReadAtAllIsEmpty(t *testing.T) {
 	require.NoError(t, sendInput(NewEventWriter(io.Discard), writeOnly))
 	require.Error(t, sendInput(NewEventWriter(io.Discard), io.MultiReader(strings.NewReader("part"), writeOnly)))
 }
+
+func TestAPathWithAFragmentIsRefused(t *testing.T) {
+	path := "/jobs/c#/sync"
+	require.ErrorContains(t, Change{Schedules: &[]app.Schedule{{Cron: "@hourly", Path: path}}}.Check(), "%23")
+	require.ErrorContains(t, Change{HealthPath: &path}.Check(), "bad health path")
+}

@@ -10,8 +10,10 @@ import (
 
 func main() {
 	visits := 0
-	log.Fatal(http.ListenAndServe(":"+os.Getenv("PORT"), http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		visits++
+	log.Fatal(http.ListenAndServe(":"+os.Getenv("PORT"), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet { // a deploy's probe is no visit
+			visits++
+		}
 		page, _ := os.ReadFile("page")
 		_, removed := os.Stat("removed")
 		_, shell := os.Stat("/bin/sh")

@@ -1,0 +1,25 @@
+package stack
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/app"
+)
+
+func TestAVisitIsNoHealthCheck(t *testing.T) {
+	isCheck := func(target, header, value string) bool {
+		r := httptest.NewRequest(http.MethodGet, target, nil)
+		r.Header.Set(header, value)
+		return isHealthCheck(RequestAsk(r), app.Release{HealthPath: r.URL.Path})
+	}
+	require.True(t, isCheck("/up", "Accept", "*/*"))
+	require.False(t, isCheck("/", "Accept", "*/*"))
+	require.False(t, isCheck("/index.php?title=Home", "Accept", "*/*"))
+	for header, value := range map[string]string{"Accept": "text/html,*/*;q=0.8", "Cookie": "a=1", "Referer": "http://shop/", "Sec-Fetch-Dest": "image"} {
+		require.False(t, isCheck("/up", header, value), header)
+	}
+}

@@ -1,0 +1,29 @@
+# What counts as the app's answer
+
+Topic: The cluster and its front. A deploy needs an HTTP answer to a request that does no work, and the platform's own calls follow redirects within the app.
+
+**Problem.** gunicorn listens before it loads the app, so a release with a missing import replaced a working one. A health path or a cron path behind a redirect was never reached, and passed. With `--health-path /`, visitors got the platform's `ok`.
+
+## What to send without a health path
+
+| Option | Verdict |
+|---|---|
+| `GET /` | Does the page's work: the example app would count a visit for each deploy |
+| `GET` or `HEAD` of an odd path | By reading the project's own test apps: several crash on an unknown path, store it or never answer, and they run today |
+| A malformed request | Reaches no handler, but nginx would answer it for a dead app |
+| **An unknown method and an odd path** | Chosen. Node and Python's `http.server` refuse it before any handler; gunicorn answers only from a worker that has loaded the app. `GET /` follows if there is no answer |
+
+The price: a Node app that listens and then fails in its handler still goes live without a health path. 500 and 503 pass, since the app may say them of an odd request, or be in maintenance.
+
+Only a deploy is this strict. Any other boot has no version to fall back on, and a release that passed the old check must still start.
+
+## Redirects
+
+`host/errand` serves both kinds of call, and only ever talks to the app's own port. Neither caller knows the app's domains, and its canonical host may be a CDN's anyway, so another host counts as the app's if the path is kept.
+Sending `X-Forwarded-Proto: https` from the start would mend one kind of redirect, and not the final slash or the host.
+
+A health path that leads out of the app passes, as a demand to log in always has; a scheduled call fails. A redirect to a login page cannot be told from one after the job, unless its query names the job's path. So the result names the page that answered.
+
+## Who gets `ok`
+
+Refusing `--health-path /` would leave `/index.php`. Judging by the answer's type fails too, since Django's `ok` and Rails's `/up` are HTML. So the request decides, and doubt wakes the app. `curl` of a page that is the health path, other than `/`, still gets `ok`.
