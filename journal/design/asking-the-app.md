@@ -13,6 +13,9 @@ Topic: The cluster and its front. A deploy needs an HTTP answer to a request tha
 | A malformed request | Reaches no handler, but nginx would answer it for a dead app |
 | **An unknown method and an odd path** | Chosen. Node and Python's `http.server` refuse it before any handler; gunicorn answers only from a worker that has loaded the app. `GET /` follows if there is no answer |
 
+It was first sent as a bare path. The small C servers of `test/known` act on any path, whatever the method, and would have done their one action before the sleep under test. So the target is a whole URL, which HTTP/1.1 servers must accept.
+A Go, Rack or WSGI handler that ignores both method and path still runs once.
+
 The price: a Node app that listens and then fails in its handler still goes live without a health path. 500 and 503 pass, since the app may say them of an odd request, or be in maintenance.
 
 Only a deploy is this strict. Any other boot has no version to fall back on, and a release that passed the old check must still start.

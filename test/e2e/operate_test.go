@@ -104,11 +104,12 @@ func healthPathWakesNothing(t *testing.T, c *harness.Cluster, name string) {
 	require.Contains(t, c.Get(c.Nodes[0], name, "/healthz").Body, "boot", "an app that is awake answers itself")
 	c.Sleep(name)
 	for _, node := range c.Nodes {
-		reply := c.Get(node, name, "/healthz?from=monitor")
+		reply := c.Get(node, name, "/healthz")
 		require.Equal(t, http.StatusOK, reply.Status)
 		require.Equal(t, "ok\n", reply.Body)
 	}
 	require.Equal(t, app.Asleep, c.Status(name).State)
+	require.Contains(t, c.GetPatiently(c.Nodes[1], name, "/healthz?page=2").Body, "boot", "a query may ask for a page")
 }
 
 func logsFollowAcrossSleeps(t *testing.T, c *harness.Cluster, name string) {

@@ -46,7 +46,8 @@ func DeployProbe(host, path string) HTTPProbe {
 			answer, err := errand.Follow(send, errand.Target{Host: host, Path: path}, probeHeader)
 			return judge(answer, err, app.PassesHealthCheck)
 		}
-		answer, err := errand.Ask(send, idleMethod, errand.Target{Host: host, Path: idlePath}, probeHeader)
+		// A gateway passes a whole URL on, and a hand-written server that acts on every path finds none in it.
+		answer, err := errand.Ask(send, idleMethod, errand.Target{Host: host, Path: "http://" + host + idlePath}, probeHeader)
 		if judge(answer, err, isOwn) != nil { // some servers hang up on a method that they do not know
 			answer, err = errand.Ask(send, http.MethodGet, errand.Target{Host: host, Path: "/"}, probeHeader)
 		}
