@@ -54,6 +54,17 @@ func probePause(waited time.Duration) time.Duration {
 }
 
 func (p *process) probe(ctx context.Context) (connected bool, _ error) {
+	if p.HTTPProbe == nil {
+		return p.converse(ctx, p.Probe)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	dial := func() (net.Conn, error) { return p.dialProbe(ctx) }
+	return p.converse(ctx, func(conn net.Conn) error { return p.HTTPProbe.Run(conn, dial) })
+}
+
+// converse calls talk, unless nil, on a new connection that passes any hold on callers.
+func (p *process) converse(ctx context.Context, talk func(net.Conn) error) (connected bool, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	conn, err := p.dialProbe(ctx)
@@ -61,13 +72,10 @@ func (p *process) probe(ctx context.Context) (connected bool, _ error) {
 		return false, err
 	}
 	defer conn.Close()
-	switch {
-	case p.HTTPProbe != nil:
-		return true, p.HTTPProbe.Run(conn, func() (net.Conn, error) { return p.dialProbe(ctx) })
-	case p.Probe != nil:
-		return true, p.Probe(conn)
+	if talk == nil {
+		return true, nil
 	}
-	return true, nil
+	return true, talk(conn)
 }
 
 // dialProbe returns a connection that fails after probeTimeout, or once ctx ends.

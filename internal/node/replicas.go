@@ -37,7 +37,7 @@ type replicaHooks struct {
 
 // Released implements ledger.Hooks.
 func (h replicaHooks) Released(id app.ID, release app.Release) {
-	h.node.schedules.Set(id, release.Schedules)
+	h.node.schedules.Set(id, release)
 	go h.node.fetchBundle(id, release)
 }
 
@@ -48,7 +48,7 @@ func (h replicaHooks) Alarmed(id app.ID, wakeUnix int64) { h.node.schedules.SetA
 func (n *node) replicaAdded(id app.ID) {
 	state, err := n.stacks.Peek(id)
 	if release, ok := state.Release(); ok && err == nil {
-		n.schedules.Set(id, release.Schedules)
+		n.schedules.Set(id, release)
 		n.schedules.SetAlarm(id, state.WakeUnix)
 	}
 	for _, release := range state.Releases {
@@ -57,7 +57,7 @@ func (n *node) replicaAdded(id app.ID) {
 }
 
 func (n *node) replicaRemoved(id app.ID) {
-	n.schedules.Set(id, nil)
+	n.schedules.Set(id, app.Release{})
 	n.schedules.SetAlarm(id, 0)
 	if err := n.stacks.Forget(id); err != nil {
 		n.logger.Warn("files of a removed stack were left", "stack", id, "error", err)
@@ -75,6 +75,17 @@ func (n *node) movable(id app.ID) bool {
 	}
 	state, err := n.stacks.Peek(id)
 	return err == nil && !state.Open && !n.stacks.Active(id)
+}
+
+// useOf is repair.Hooks.Use.
+func (n *node) useOf(id app.ID) repair.Use {
+	if !wait.Closed(n.wired) || n.stacks.Active(id) {
+		return repair.RunsHere
+	}
+	if state, _ := n.stacks.Peek(id); n.stacks.Keeper.HasImages(id, state.State) {
+		return repair.SleepsHere
+	}
+	return repair.OnlyVotes
 }
 
 // handOver is repair.Hooks.BeforeLeave. Only a drain is worth disturbing a stack for.
