@@ -79,13 +79,16 @@ const server = http.createServer((request, response) => {
   );
 });
 
-// The monotonic clock skips a sleep but not a pause, so only a paused copy ever writes this.
+// A wake sets the clocks anew and a pause does not, so only a paused copy ever writes this.
+const clockOffsets = () => require("node:fs").readFileSync("/proc/self/timens_offsets", "utf8");
+let lastOffsets = clockOffsets();
 let lastTick = performance.now();
 setInterval(() => {
-  if (performance.now() - lastTick > PAUSE_MS) {
+  if (performance.now() - lastTick > PAUSE_MS && clockOffsets() === lastOffsets) {
     process.title = "ghost";
     store(-1, "ghost".repeat(3)).catch((error) => console.error("ghost:", error.message));
   }
+  lastOffsets = clockOffsets();
   lastTick = performance.now();
 }, 250);
 
