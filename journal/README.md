@@ -15,6 +15,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Data and ownership | [format-level](design/format-level.md) | A stack's format rises with the first record that is written once all its replicas know it. |
 | Data and ownership | [gate](design/gate.md) | A lone request's round of confirmation overlaps with its handler. Stands: yes. |
 | Data and ownership | [giving-up](design/giving-up.md) | Each place that removes something now goes by proof of damage, or by all that a replica's log names. |
+| Data and ownership | [life-cycle](design/life-cycle.md) | What has left `stack`, what the simulation of planned steps found, and the rules that a rebuild must keep. |
 | Data and ownership | [log-per-stack](design/log-per-stack.md) | One dormant Raft group for each stack; a rested leader resumes its term. Stands: yes. |
 | Data and ownership | [log-storage](design/log-storage.md) | One file for each log, which tells a torn write from damage. Stands: yes. |
 | Data and ownership | [ownership](design/ownership.md) | Owner, writes and images are records in one log, with no lease. Stands: yes. |
@@ -125,7 +126,6 @@ A closed one needed no fix, or has none and is a stated limit.
 | [wake-target-missed](bugs/open/wake-target-missed.md) | C9 | Wakes in a storm miss the target of 500 ms at p99, and the target's 1,000 machines have never run. | open |
 | [tests-fail-under-load](bugs/open/tests-fail-under-load.md) | C11 | Some tests can fail on a very busy machine. | partly fixed |
 | [crowded-node-fails-backups](bugs/open/crowded-node-fails-backups.md) | C | Every backup on a node fails while its disk is within about 300 MiB of making some app's volume full. | partly fixed |
-| [drain-cuts-build](bugs/open/drain-cuts-build.md) | C | A drain or a stop fails a deploy that is still building after 10 s, though deploys are to get 30 s. | open |
 | [grant-fails-backup](bugs/open/grant-fails-backup.md) | C | A backup fails if `GRANT` or `REVOKE` is run on a schema during each of its three dumps. | partly fixed |
 | [h2-answer-waits-for-upload](bugs/open/h2-answer-waits-for-upload.md) | C | Over HTTP/2, an answer below 300 does not end while the app keeps its connection and has stopped reading the upload. | open |
 | [h2-tail-is-cut](bugs/open/h2-tail-is-cut.md) | C | An HTTP/2 client that needs over two minutes to read what is already in its own socket can fail before the end of a download. | partly fixed |
@@ -173,6 +173,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [idle-connections-wipe-neighbours](bugs/fixed/idle-connections-wipe-neighbours.md) | A | A node that was short of descriptors threw sleeping apps' images away. | fixed |
 | [mend-deletes-good-files](bugs/fixed/mend-deletes-good-files.md) | A | The mending of a release deleted good files. | fixed |
 | [restart-deletes-release](bugs/fixed/restart-deletes-release.md) | A | A restart could delete the current release from every replica. | fixed |
+| [seal-names-run-image](bugs/fixed/seal-names-run-image.md) | A | An eviction can seal an image that a deploy has just run. | fixed |
 | [stop-kills-running-task](bugs/fixed/stop-kills-running-task.md) | A | A stop killed the child that was doing a worker's job. | fixed |
 | [two-versions-lose-writes](bugs/fixed/two-versions-lose-writes.md) | A | Two versions shared `/data` in every deploy, which lost synced writes, or failed on a lock. | fixed |
 | [waiting-neighbour-is-silent](bugs/fixed/waiting-neighbour-is-silent.md) | A | A first node on an empty or old disk started alone although a former neighbour was running | fixed |
@@ -352,10 +353,12 @@ A closed one needed no fix, or has none and is a stated limit.
 | [deleted-data-keeps-room](bugs/fixed/deleted-data-keeps-room.md) | C | What an awake app had deleted stayed on its replicas' disks | fixed |
 | [deploy-meets-undo](bugs/fixed/deploy-meets-undo.md) | C | A first deploy that was repeated at once was told that there is no such app | fixed |
 | [domain-listed-not-served](bugs/fixed/domain-listed-not-served.md) | C | `domains list` kept a domain that was not served, or was another app's | fixed |
+| [drain-cuts-build](bugs/fixed/drain-cuts-build.md) | C | A drain or a stop fails a deploy that is still building after 10 s, though deploys are to get 30 s. | fixed |
 | [expired-own-certificate](bugs/fixed/expired-own-certificate.md) | C | An expired certificate of the operator's was served although a valid one had been given | fixed |
 | [failed-commit-leaves-cluster](bugs/fixed/failed-commit-leaves-cluster.md) | C | A restore that failed at its commit left the database over its quota | fixed |
 | [four-voters-lose-zone](bugs/fixed/four-voters-lose-zone.md) | C | A move that gave way left an app's quorum to one zone | fixed |
 | [h2-answer-ends-late](bugs/fixed/h2-answer-ends-late.md) | C | A response to an open HTTP/2 request ended 30 s after the app had closed | fixed |
+| [held-ask-misses-successor](bugs/fixed/held-ask-misses-successor.md) | C | A drain that begins during a save can lose the cache, with no fault. | fixed |
 | [http10-over-tls](bugs/fixed/http10-over-tls.md) | C | `curl --http1.0` could not connect over HTTPS | fixed |
 | [hyphens-get-no-certificate](bugs/fixed/hyphens-get-no-certificate.md) | C | An app with a name such as `my--shop` was deployed, and never got a certificate | fixed |
 | [joining-node-drops-upload](bugs/fixed/joining-node-drops-upload.md) | C | A node that waited for its cluster reset large uploads, and did not answer HTTP/2 without TLS | fixed |
@@ -368,7 +371,10 @@ A closed one needed no fix, or has none and is a stated limit.
 | [restore-needs-old-database](bugs/fixed/restore-needs-old-database.md) | C | A restore could not replace a database that did not start | fixed |
 | [run-under-nohup](bugs/fixed/run-under-nohup.md) | C | `nohup tidewell run` from a terminal failed with "bad file descriptor". | fixed |
 | [shard-outage-reissues](bugs/fixed/shard-outage-reissues.md) | C | An outage of the directory deleted valid certificates. | fixed |
+| [slow-hand-over](bugs/fixed/slow-hand-over.md) | C | A hand-over that takes over two minutes succeeds with the stack awake, and the drain then loses its cache. | fixed |
 | [slow-issuer-never-issues](bugs/fixed/slow-issuer-never-issues.md) | C | A name never got its certificate if the issuer took over 30 s | fixed |
+| [stop-cuts-slow-request](bugs/fixed/stop-cuts-slow-request.md) | C | An orderly stop breaks off a slow request of a busy app well within its 10 s. | fixed |
+| [stop-waits-for-old-version](bugs/fixed/stop-waits-for-old-version.md) | C | A stop soon after a deploy holds every request for up to 55 s. | fixed |
 | [stopping-node-blames-directory](bugs/fixed/stopping-node-blames-directory.md) | C | Verbs that were sent to a stopping node said that the directory had no quorum | fixed |
 | [stopping-node-says-canceled](bugs/fixed/stopping-node-says-canceled.md) | C | A deploy through a node that is exiting fails with only "context canceled" | fixed |
 | [supervisor-uses-apps-variables](bugs/fixed/supervisor-uses-apps-variables.md) | C | The workers' supervisor depended on the app's `PATH`, and overwrote some of its variables | fixed |
@@ -377,5 +383,6 @@ A closed one needed no fix, or has none and is a stated limit.
 | [trial-crowds-volumes](bugs/fixed/trial-crowds-volumes.md) | C | One app's backup made another app's writes fail for lack of disk | fixed |
 | [trial-slow-with-many-views](bugs/fixed/trial-slow-with-many-views.md) | C | A backup took many times as long with many views, or with two materialized views that read each other | fixed |
 | [unread-upload-hangs-answer](bugs/fixed/unread-upload-hangs-answer.md) | C | A chunked answer never ended if the app had stopped reading the upload | fixed |
+| [unsavable-blocks-relief](bugs/fixed/unsavable-blocks-relief.md) | C | A node that is short of memory puts nothing to sleep if its idlest stack cannot be saved. | fixed |
 | [verbs-need-current-files](bugs/fixed/verbs-need-current-files.md) | C | If the current release's files were lost, a deploy, a rollback, a backup and `psql` all failed | fixed |
 | [worker-ignores-interrupt](bugs/fixed/worker-ignores-interrupt.md) | C | Workers start with SIGINT and SIGQUIT ignored, so these do nothing to one that sets no handler itself. | fixed |

@@ -181,8 +181,6 @@ func (t *turnstile) keepAwake(reason string) {
 type occupancy struct {
 	stage      stage
 	users      int
-	verbs      int // among the users
-	dismissals int // evictions that wait for no verb any more
 	entries    uint64
 	expectedBy time.Time
 	idleFor    time.Duration // 0 while anyone is inside

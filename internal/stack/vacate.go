@@ -32,10 +32,14 @@ func (t *turnstile) vacate(ctx context.Context, hurryOldVersions func() []<-chan
 	if t.sparesVerbs() {
 		return false
 	}
+	reprieves, began := maxReprieves, time.Now()
 	for _, gone := range hurryOldVersions() { // or the freeze would wait for it, with all requests held
 		_ = wait.On(ctx, gone)
 	}
-	t.closeInSteps(ctx)
+	if time.Since(began) > vacateTimeout { // a stop must still have time to save
+		reprieves--
+	}
+	t.closeInSteps(ctx, reprieves)
 	return !t.sparesVerbs() && len(hurryOldVersions()) == 0
 }
 
@@ -46,8 +50,8 @@ func (s *session) hurryOldVersions() []<-chan struct{} {
 	return nil
 }
 
-func (t *turnstile) closeInSteps(ctx context.Context) {
-	for range maxReprieves {
+func (t *turnstile) closeInSteps(ctx context.Context, reprieves int) {
+	for range reprieves {
 		if t.closeOnLatecomers(ctx, briefHold) {
 			return
 		}

@@ -4,7 +4,6 @@ package known
 var bugs = []bug{
 	{"backups/endless_grants.py", "grant-fails-backup.md", slow},
 	{"backups/neighbour_fails_backups.py", "crowded-node-fails-backups.md", slow},
-	{"cluster/drain_cuts_build.py", "drain-cuts-build.md", slow},
 	{"cluster/idle_device_taken.py", "idle-device-taken.md", slow},
 	{"cluster/image_stays_open.py", "image-held.md", race},
 	{"cluster/later_redis_loses_keys.py", "later-redis-loses-keys.md", slow},

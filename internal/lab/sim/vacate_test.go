@@ -3,6 +3,7 @@ package sim_test
 import (
 	"context"
 	"fmt"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -164,4 +165,23 @@ func TestAStackServesWhileItsHandOverWaitsForAnOldVersion(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAnOldVersionAndSlowRequestsLeaveAStopTimeToSave(t *testing.T) {
+	asleepOnNode1(t, func(l *lifeCycleRun) {
+		l.images.stopTime, l.images.saveTime = 45*time.Second, 10*time.Second
+		home := l.Node(1).Process()
+		if _, err := verb.Deploy(home.Ctx, managerOf(home), stackID, func(r app.Release) (app.Release, error) { return r, nil }, verb.DeployOptions{}); err != nil {
+			l.Failf("deploy: %v", err)
+		}
+		for i := range 70 {
+			time.AfterFunc(time.Duration(i)*time.Second, func() {
+				if pass, err := managerOf(home).Admit(home.Ctx, stack.Ask{ID: stackID, Wake: app.Cache, Route: "GET /" + strings.Repeat("a", i)}); err == nil {
+					context.AfterFunc(pass.Context(), pass.Done)
+				}
+			})
+		}
+		l.stopHome(80 * time.Second)
+		l.wake(2, 0, "image")
+	})
 }
