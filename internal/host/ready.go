@@ -1,11 +1,14 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net"
 	"time"
+
+	"tidewell/internal/host/service"
 )
 
 // probeTimeout is how long a program has to answer one probe.
@@ -15,14 +18,16 @@ const probeTimeout = 5 * time.Second
 func (p *process) awaitServing(ctx context.Context) error {
 	var objection error // of the latest probe that got a connection
 	for began := time.Now(); ; {
-		connected, err := p.converse(ctx, p.Probe)
+		connected, err := p.probe(ctx)
 		if err == nil {
 			return nil
 		}
 		waited := time.Since(began)
 		pause := probePause(waited / 8) // a connection costs a program nothing until it listens
 		if connected {
-			objection, pause = err, max(probePause(waited), p.ProbeGap)
+			if objection, pause = err, probePause(waited); p.HTTPProbe != nil {
+				pause = service.HealthProbeGap
+			}
 		}
 		if waited > p.BootTimeout && objection != nil {
 			return fmt.Errorf("it was not ready within %s: %w", p.BootTimeout, objection)
@@ -48,11 +53,21 @@ func probePause(waited time.Duration) time.Duration {
 	return min(2*time.Millisecond+waited/32, 100*time.Millisecond)
 }
 
+func (p *process) probe(ctx context.Context) (connected bool, _ error) {
+	if p.HTTPProbe == nil {
+		return p.converse(ctx, p.Probe)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	dial := func() (net.Conn, error) { return p.dialProbe(ctx) }
+	return p.converse(ctx, func(conn net.Conn) error { return p.HTTPProbe.Run(conn, dial) })
+}
+
 // converse calls talk, unless nil, on a new connection that passes any hold on callers.
 func (p *process) converse(ctx context.Context, talk func(net.Conn) error) (connected bool, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	conn, err := p.net.box.Probe(ctx, p.Port)
+	conn, err := p.dialProbe(ctx)
 	if err != nil {
 		return false, err
 	}
@@ -60,8 +75,26 @@ func (p *process) converse(ctx context.Context, talk func(net.Conn) error) (conn
 	if talk == nil {
 		return true, nil
 	}
-	context.AfterFunc(ctx, func() { _ = conn.SetDeadline(time.Now()) })
 	return true, talk(conn)
+}
+
+// dialProbe returns a connection that fails after probeTimeout, or once ctx ends.
+func (p *process) dialProbe(ctx context.Context) (net.Conn, error) {
+	deadline := time.Now().Add(probeTimeout)
+	dialling, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	conn, err := p.net.box.Probe(dialling, p.Port)
+	if err != nil {
+		return nil, err
+	}
+	_ = conn.SetDeadline(deadline)
+	context.AfterFunc(ctx, func() { _ = conn.SetDeadline(time.Now()) })
+	return conn, nil
+}
+
+// hostName is what the node calls the app in its own requests.
+func (in *Instance) hostName() string {
+	return in.spec.ID.Name() + "." + cmp.Or(in.host.opts.Domain, "localhost")
 }
 
 func (p *process) neverListened() error {

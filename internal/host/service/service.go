@@ -31,8 +31,8 @@ type Service struct {
 	Port int
 	// Probe checks on a new connection that it serves. If nil, connecting is enough.
 	Probe func(net.Conn) error
-	// ProbeGap is the least time between a Probe that fails and the next.
-	ProbeGap time.Duration
+	// HTTPProbe, if set, takes its place.
+	HTTPProbe HTTPProbe
 	// Settle, if set, finishes a boot on a new connection, before any caller is let in.
 	Settle func(net.Conn) error
 	// Rehearse, if set, does on a new connection what a client's first use would, and changes nothing.
