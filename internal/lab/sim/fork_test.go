@@ -41,8 +41,15 @@ var forkScenario = scenario{seeds: 48, run: func(_ *testing.T, w *sim.World) int
 		f.Heal()
 	}
 	f.Sleep(time.Minute)
-	f.eventually("no write succeeds after all have met", func(p caller) bool { return f.append(p.ID) })
-	f.audit(f.expectDormancy())
+	var writer caller
+	f.eventually("no write succeeds after all have met", func(p caller) bool {
+		writer = p
+		return f.append(p.ID)
+	})
+	f.Sleep(time.Minute)
+	members, _ := writer.Groups.Members(f.id)
+	f.audit(members.Voters)
+	f.expectDormancy()
 	return len(f.acknowledged)
 }}
 
