@@ -104,14 +104,6 @@ func TestTimersCountALongSleep(t *testing.T) {
 	}
 }
 
-func TestPacketsBehindAResetSurviveSleeps(t *testing.T) {
-	t.Parallel()
-	p := start(t, "packets_behind_a_reset")
-	p.Cycle()
-	p.Cycle()
-	finish(t, p)
-}
-
 func TestCaptureDisturbsNothing(t *testing.T) {
 	each(t, "test_", func(t *testing.T, p *capturetest.Part, _ string) {
 		require.NoError(t, saveAndThaw(p))

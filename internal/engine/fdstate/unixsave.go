@@ -67,16 +67,14 @@ func (c *capturer) saveUnixSockets() error {
 }
 
 // wasReset reports whether a connection has yet to tell that its peer closed with bytes unread.
-// Packets lie behind that error, so it is taken to reach them.
+// Packets lie behind that error, and nothing could put it back if the save were given up.
 func wasReset(fd int, u *unixSocket, unread int) (bool, error) {
 	events, err := readiness(fd)
 	switch {
 	case events&unix.POLLERR == 0:
 		return false, err
-	case u.Type == unix.SOCK_DGRAM || u.Peer != peerClosed:
+	case u.Type == unix.SOCK_DGRAM || u.Peer != peerClosed || u.Type == unix.SOCK_SEQPACKET && unread > 0:
 		return false, busy("an unread error on a Unix socket")
-	case u.Type == unix.SOCK_SEQPACKET && unread > 0:
-		_, err = unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_ERROR)
 	}
 	return true, err
 }

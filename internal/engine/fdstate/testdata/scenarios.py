@@ -532,7 +532,8 @@ def test_unix_sockets_that_were_reset() -> None:
         same(own.recv(9), b"")
 
 
-def packets_behind_a_reset() -> None:
+def busy_packets_behind_a_reset() -> None:
+    """an unread error on a Unix socket"""
     own = reset_by_peer(socket.SOCK_SEQPACKET, b"bye")
     pause()
     fails(errno.ECONNRESET, lambda: own.recv(9))
