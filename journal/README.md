@@ -93,17 +93,13 @@ A closed one needed no fix, or has none and is a stated limit.
 |---|---|---|---|
 | [missing-row-in-fleet-run](bugs/open/missing-row-in-fleet-run.md) | A10 | In the run on 827 machines one stack lacked a seeded row, and three never answered after machines were destroyed. | open |
 | [unseen-rollback](bugs/open/unseen-rollback.md) | A10 | A node that is put back to a snapshot of its whole disk can lose acknowledged writes, if the only neighbour that knows better is down. | partly fixed |
-| [held-calls-interrupted](bugs/open/held-calls-interrupted.md) | B9 | After a wake, a signal can make a few rare memory calls, such as `mremap` with `MREMAP_DONTUNMAP`, fail with `EINTR`. | partly fixed |
 | [child-start-time](bugs/open/child-start-time.md) | B10 | After a wake, `/proc` shows new start times to an app that uses neither Java nor psutil, so code that knows a process by that time takes it for another. | partly fixed |
-| [fork-splits-discard](bugs/open/fork-splits-discard.md) | B10 | After a wake, a child that is forked during another thread's `MADV_DONTNEED` of several mappings can find only some of them emptied. | open |
-| [mremap-after-wake](bugs/open/mremap-after-wake.md) | B10 | `mremap` fails with `EFAULT` on a range of which one part was mapped before a sleep and another after it. | partly fixed |
 | [shared-file-locks](bugs/open/shared-file-locks.md) | B14 | One app's lock on a shared read-only file blocks another app's. | open |
 | [first-node-loses-key](bugs/open/first-node-loses-key.md) | B | A node without `--join` that loses its disk and its key, and starts while no neighbour can reach it, answers 404 for every app until it is given the cluster's key. | partly fixed |
 | [image-files-hidden](bugs/open/image-files-hidden.md) | B | An image's files in `/tmp` are hidden from its app, as are those in `/data` if the app exists already, and `deploy` only says so. | partly fixed |
 | [few-nodes-cannot-start](bugs/open/few-nodes-cannot-start.md) | C1 | After a power loss, two of a stack's three nodes do not serve it until half of their neighbours are back too. | open |
 | [image-held](bugs/open/image-held.md) | C4 | A node can hold on to an image for minutes. | open |
 | [later-redis-loses-keys](bugs/open/later-redis-loses-keys.md) | C5 | A cache that a planned stop saved is lost if it next boots on a node with an earlier Redis, though `prepare-reboot` succeeded. | partly fixed |
-| [reset-socket-fails-save](bugs/open/reset-socket-fails-save.md) | C5 | A save that is given up takes the pending `ECONNRESET` from a `SOCK_SEQPACKET` socket that has unread packets. | partly fixed |
 | [starved-node-boots](bugs/open/starved-node-boots.md) | C5 | A node that is starved for 1.5 s, or a drain of a slow disk, makes awake stacks boot with an empty cache. | open |
 | [forks-killed](bugs/open/forks-killed.md) | C6 | After a wake, a long chain of children that each fork the next can be killed for memory although they only read. | partly fixed |
 | [lazy-free-boots](bugs/open/lazy-free-boots.md) | C6 | On a machine with swap and no cgroups of version 2, memory that an app has given back with `MADV_FREE` counts against its limit after a wake, so it can boot. | partly fixed |
@@ -202,6 +198,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [connect-repeated](bugs/fixed/connect-repeated.md) | B9 | A blocking `connect` that a sleep interrupts fails with `EISCONN` after the wake. | fixed |
 | [data-listing-offsets](bugs/fixed/data-listing-offsets.md) | B9 | A walk of a folder in `/data` skipped or repeated names across a sleep. | fixed |
 | [fifo-hang-up](bugs/fixed/fifo-hang-up.md) | B9 | A named pipe that has had no writer yet reads end of file after a wake. | fixed |
+| [held-calls-interrupted](bugs/fixed/held-calls-interrupted.md) | B9 | After a wake, a signal can make a few rare memory calls, such as `mremap` with `MREMAP_DONTUNMAP`, fail with `EINTR`. | fixed |
 | [ignored-signal-interrupts](bugs/fixed/ignored-signal-interrupts.md) | B9 | A signal that an app ignores, such as `SIGCHLD`, could end its `epoll_wait` or cut its write short if it came around a sleep. | fixed |
 | [interrupted-calls](bugs/fixed/interrupted-calls.md) | B9 | A sleep or a survey makes an `epoll_wait` with a timeout fail with `EINTR`. | closed |
 | [short-transfers](bugs/fixed/short-transfers.md) | B9 | A sleep can cut short a few rare blocking calls that are half-way: a `MSG_WAITALL` `recvmsg` that takes control messages, `recvmmsg`, and `sendmmsg` on a stream. | fixed |
@@ -209,7 +206,10 @@ A closed one needed no fix, or has none and is a stated limit.
 | [clock-runs-back](bugs/fixed/clock-runs-back.md) | B10 | `CLOCK_MONOTONIC` can run backwards across a sleep. | fixed |
 | [finisher-stops-unwinding](bugs/fixed/finisher-stops-unwinding.md) | B10 | A thread that was half-way through a blocking write or receive at a sleep runs no C++ destructors if it is cancelled before that call ends. | fixed |
 | [finisher-takes-reset](bugs/fixed/finisher-takes-reset.md) | B10 | If a TCP peer resets a blocking transfer that was half-way at a sleep, the next read finds a clean end instead of the reset, and the next write raises `SIGPIPE`. | fixed |
+| [fork-splits-discard](bugs/fixed/fork-splits-discard.md) | B10 | After a wake, a child that is forked during another thread's `MADV_DONTNEED` of several mappings can find only some of them emptied. | closed |
+| [held-sync-interrupted](bugs/fixed/held-sync-interrupted.md) | B10 | A signal whose handler lacks `SA_RESTART` can make `syncfs` or `sync_file_range` fail with `EINTR`. | closed |
 | [memfd-seals](bugs/fixed/memfd-seals.md) | B10 | A memfd made with `MFD_NOEXEC_SEAL` is read-only after a wake. | fixed |
+| [mremap-after-wake](bugs/fixed/mremap-after-wake.md) | B10 | `mremap` fails with `EFAULT` on a range of which one part was mapped before a sleep and another after it. | closed |
 | [node-clock-fix-dropped](bugs/fixed/node-clock-fix-dropped.md) | B10 | A `Procfile` line that contains `-permission` makes Node's `performance` clock fall behind at every sleep. | fixed |
 | [pause-lifts-call-mask](bugs/fixed/pause-lifts-call-mask.md) | B10 | When the node pauses an app, a signal that only the mask of an `epoll_pwait`, `ppoll`, `pselect` or `sigsuspend` blocks runs its handler; and at a wake an ignored signal can end such an `epoll_pwait`. | closed |
 | [pi-mutex-aborts](bugs/fixed/pi-mutex-aborts.md) | B10 | An app with a thread that waits for a priority-inheriting mutex aborts at its wake. | fixed |
@@ -279,6 +279,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [prepare-reboot-skips](bugs/fixed/prepare-reboot-skips.md) | C5 | `prepare-reboot` can skip a stack without saying so. | fixed |
 | [redis-refuses-shutdown](bugs/fixed/redis-refuses-shutdown.md) | C5 | A Redis that is busy or has a password loses all keys at a clean stop, and `prepare-reboot` still reports success. | fixed |
 | [refused-release-kills-app](bugs/fixed/refused-release-kills-app.md) | C5 | A release that is too large to store is refused, and takes the running app and its cache with it. | fixed |
+| [reset-socket-fails-save](bugs/fixed/reset-socket-fails-save.md) | C5 | A save that is given up takes the pending `ECONNRESET` from a `SOCK_SEQPACKET` socket that has unread packets. | fixed |
 | [stop-all-loses-keys](bugs/fixed/stop-all-loses-keys.md) | C5 | When all nodes were stopped together, an awake app could lose its cache | fixed |
 | [successor-lacks-files](bugs/fixed/successor-lacks-files.md) | C5 | A drain after a package update could empty a cache. | fixed |
 | [full-unix-socket](bugs/fixed/full-unix-socket.md) | C6 | An app with a full Unix socket boots at its wake. | fixed |

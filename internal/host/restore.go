@@ -109,7 +109,7 @@ func (r *rebuild) run(ctx context.Context, in *Instance, name app.Part, program 
 			External:    externals{r, name},
 			Keeping:     keeping,
 			Eager:       in.host.opts.EagerRestore,
-			LoadShared:  name != app.DB, // PostgreSQL makes none of the calls that are held on its buffers
+			LoadShared:  name != app.DB, // PostgreSQL makes none of the calls that are refused on its buffers
 			MemoryBytes: program.Limits.MemoryBytes,
 			Allow:       func(extraBytes int64) error { return r.proc.cell.Allow(extraBytes) },
 			TraceDir:    in.traceDir(name),

@@ -70,5 +70,5 @@ The node still pays for the copies. So they are bounded, and a tree that could p
 
 ## What is left
 
-Calls on V8's heap, and a few rare ones, are [still held](../bugs/open/held-calls-interrupted.md). [Forks beside a move](../bugs/fixed/fork-beside-mremap.md) and the reliance on
+Calls on V8's heap, and a few rare ones, are [still held](../bugs/fixed/held-calls-interrupted.md). [Forks beside a move](../bugs/fixed/fork-beside-mremap.md) and the reliance on
 [a name in `wchan`](../bugs/fixed/pager-follows-spawned-child.md) were dealt with later.

@@ -71,7 +71,7 @@ func (s *space) apply(m message) error {
 		// node's last thread has ended, and nothing leaves a sandbox except through those.
 		failpoint.Hit("pager.forked")
 		return s.followFork(uffd(int32(m.args[0])))
-	case eventRemove: // MADV_DONTNEED keeps what is shared, and MADV_REMOVE was trapped
+	case eventRemove: // MADV_DONTNEED keeps what is shared, and MADV_REMOVE is refused while any of that is pending
 		for stored := range s.storedAt(pagesOf(m.args[0], m.args[1])) {
 			s.private.discard(stored)
 		}

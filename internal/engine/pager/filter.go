@@ -10,7 +10,6 @@ import (
 )
 
 const (
-	madviseGuardInstall, shmRemap = 102, 0o40000
 	// smallSharedPages load in about the time of one fault.
 	smallSharedPages = 64
 	// maxSharedSpans keeps the filter quick to compile.
@@ -18,20 +17,15 @@ const (
 )
 
 // TrapFilter returns the seccomp program that a restored tree must run under. Its listener goes to
-// Pager.Trap. It holds syncs, and the rare calls that userfaultfd cannot follow:
-//
-//   - MADV_GUARD_INSTALL, and shmat with SHM_REMAP, send no event.
-//   - MREMAP_DONTUNMAP does not wait after its event; see followMove.
-//
-// A signal can make a held call fail with EINTR. So the others are held only on memory
-// that has no markers, which is V8's heap and, unless Options.LoadShared is set, large shared memory:
+// Pager.Trap. It holds syncs. On memory that has no markers, which is V8's heap and, unless Options.LoadShared
+// is set, large shared memory, it refuses the calls that userfaultfd cannot follow. Held, they could fail at any signal.
 //
 //   - mremap takes pages to other addresses, and grows a mapping without an event.
 //   - MADV_DOFORK lets forks copy pending pages.
 //   - MADV_REMOVE sends the same event as MADV_DONTNEED, which keeps shared content.
 //   - remap_file_pages replaces a mapping without an event.
 //
-// The sandbox must refuse process_madvise and io_uring, which would give the same advice unseen.
+// The sandbox must refuse what can be followed nowhere: process_madvise, io_uring, guard regions, SHM_REMAP and MREMAP_DONTUNMAP.
 func (p *Pager) TrapFilter() []unix.SockFilter {
 	var bare, shared []pageRange
 	for i, o := range p.originals {
@@ -40,30 +34,27 @@ func (p *Pager) TrapFilter() []unix.SockFilter {
 			shared = append(shared, m.Pages)
 		}
 	}
-	if !p.holdsShared() {
+	if !p.hasLazyShared() {
 		shared = nil
 	}
 	bare = cover(bare, 1)
 	unmarked := append(cover(shared, maxSharedSpans), bare...)
-	program := slices.Concat(
-		inCall(unix.SYS_MADVISE, onlyIf(argumentAt(2), unix.BPF_JEQ, []uint32{madviseGuardInstall}, []unix.SockFilter{hold}),
-			allowUnless(argumentAt(2), unix.MADV_REMOVE, unix.MADV_DOFORK)),
-		inCall(unix.SYS_SHMAT, holdWithFlag(2, shmRemap)),
-		inCall(unix.SYS_MREMAP, holdWithFlag(3, unix.MREMAP_DONTUNMAP)),
-	)
+	var program []unix.SockFilter
 	if len(unmarked) > 0 {
-		calls := []uint32{unix.SYS_MADVISE, unix.SYS_MREMAP, unix.SYS_REMAP_FILE_PAGES}
-		program = append(program, onlyIf(numberAt, unix.BPF_JEQ, calls, holdOverlap(0, 1, unmarked))...)
+		program = slices.Concat(
+			inCall(unix.SYS_MADVISE, allowUnless(argumentAt(2), unix.MADV_REMOVE, unix.MADV_DOFORK)),
+			onlyIf(numberAt, unix.BPF_JEQ, []uint32{unix.SYS_MADVISE, unix.SYS_MREMAP, unix.SYS_REMAP_FILE_PAGES}, refuseOverlap(0, 1, unmarked)),
+		)
 	}
 	if len(bare) > 0 { // nothing may grow or move into it either
-		program = append(program, inCall(unix.SYS_MREMAP, holdOverlap(0, 2, bare),
-			onlyIf(argumentAt(3), unix.BPF_JSET, []uint32{unix.MREMAP_FIXED}, holdOverlap(4, 2, bare)))...)
+		program = append(program, inCall(unix.SYS_MREMAP, refuseOverlap(0, 2, bare),
+			onlyIf(argumentAt(3), unix.BPF_JSET, []uint32{unix.MREMAP_FIXED}, refuseOverlap(4, 2, bare)))...)
 	}
 	return trap.HoldSyncs(append(program, allow)...)
 }
 
-// holdsShared reports whether the tree runs before its shared memory is loaded.
-func (p *Pager) holdsShared() bool { return !p.opts.LoadShared && !p.hasLittleShared() }
+// hasLazyShared reports whether the tree runs before its shared memory is loaded.
+func (p *Pager) hasLazyShared() bool { return !p.opts.LoadShared && !p.hasLittleShared() }
 
 func (p *Pager) hasLittleShared() bool {
 	pages := 0
@@ -95,8 +86,8 @@ const numberAt, highHalf = 0, 4
 func argumentAt(n uint32) uint32 { return 16 + 8*n }
 
 var (
-	allow = statement(unix.BPF_RET, unix.SECCOMP_RET_ALLOW)
-	hold  = statement(unix.BPF_RET, unix.SECCOMP_RET_USER_NOTIF)
+	allow  = statement(unix.BPF_RET, unix.SECCOMP_RET_ALLOW)
+	refuse = statement(unix.BPF_RET, unix.SECCOMP_RET_ERRNO|uint32(unix.ENOMEM)) // upon which realloc copies
 )
 
 func statement(code uint16, k uint32) unix.SockFilter { return unix.SockFilter{Code: code, K: k} }
@@ -121,16 +112,12 @@ func inCall(number uint32, body ...[]unix.SockFilter) []unix.SockFilter {
 	return onlyIf(numberAt, unix.BPF_JEQ, []uint32{number}, slices.Concat(body...))
 }
 
-func holdWithFlag(argument, flag uint32) []unix.SockFilter {
-	return onlyIf(argumentAt(argument), unix.BPF_JSET, []uint32{flag}, []unix.SockFilter{hold})
-}
-
 func allowUnless(at uint32, values ...uint32) []unix.SockFilter {
 	return append(onlyIf(at, unix.BPF_JEQ, values, []unix.SockFilter{statement(unix.BPF_JMP|unix.BPF_JA, 1)}), allow)
 }
 
-// holdOverlap holds a call if the range that two of its arguments give reaches into one of the spans.
-func holdOverlap(address, size uint32, spans []pageRange) []unix.SockFilter {
+// refuseOverlap refuses a call if the range that two of its arguments give reaches into one of the spans.
+func refuseOverlap(address, size uint32, spans []pageRange) []unix.SockFilter {
 	const endLow, endHigh = 0, 1 // scratch words
 	start, bytes := argumentAt(address), argumentAt(size)
 	add, toX := statement(unix.BPF_ALU|unix.BPF_ADD|unix.BPF_X, 0), statement(unix.BPF_MISC|unix.BPF_TAX, 0)
@@ -148,7 +135,7 @@ func holdOverlap(address, size uint32, spans []pageRange) []unix.SockFilter {
 			loadWord(start), jump(unix.BPF_JGE, uint32(to), 6, 0),
 			statement(unix.BPF_LD|unix.BPF_MEM, endHigh), jump(unix.BPF_JGT, uint32(from>>32), 3, 0), jump(unix.BPF_JEQ, uint32(from>>32), 0, 3),
 			statement(unix.BPF_LD|unix.BPF_MEM, endLow), jump(unix.BPF_JGT, uint32(from), 0, 1),
-			hold)
+			refuse)
 	}
 	return program
 }

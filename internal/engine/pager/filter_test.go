@@ -8,18 +8,17 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/bpf"
-	"golang.org/x/sys/unix"
 )
 
 // The filter adds and compares in halves of 32 bits, so the ranges lie around a multiple of 4 GB.
-func TestACallIsHeldOnlyIfItsRangeReachesIntoASpan(t *testing.T) {
+func TestACallIsRefusedOnlyIfItsRangeReachesIntoASpan(t *testing.T) {
 	const boundary = 7 << 32 / pageSize
 	near := func() uint64 { return boundary - 8 + rand.Uint64N(16) + rand.Uint64N(2)<<20 }
 	for range 5000 {
 		a, b, start := near(), near(), near()
 		spans := []pageRange{between(min(a, b), max(a, b)+1), onePage(near())}
 		var program []bpf.Instruction
-		for _, in := range append(holdOverlap(0, 1, spans), allow) {
+		for _, in := range append(refuseOverlap(0, 1, spans), allow) {
 			program = append(program, bpf.RawInstruction{Op: in.Code, Jt: in.Jt, Jf: in.Jf, K: in.K}.Disassemble())
 		}
 		machine, err := bpf.NewVM(program)
@@ -36,6 +35,6 @@ func TestACallIsHeldOnlyIfItsRangeReachesIntoASpan(t *testing.T) {
 			_, ok := span.intersect(between(start, start+max(count, 1)))
 			return ok
 		})
-		require.Equal(t, reaches, verdict == unix.SECCOMP_RET_USER_NOTIF, "%d pages at %x, spans %x", count, start, spans)
+		require.Equal(t, reaches, verdict == int(refuse.K), "%d pages at %x, spans %x", count, start, spans)
 	}
 }

@@ -157,7 +157,7 @@ func TestAForkSeesAllOfARangeThatIsYetToBeEmptied(t *testing.T) {
 func TestAForkGetsZerosWhereLazilyFreedMemoryWasEmptied(t *testing.T) {
 	t.Parallel()
 	program := compile(t, "lazyfree")
-	for _, call := range []string{"dontneed", "wipeonfork", "mremap"} {
+	for _, call := range []string{"dontneed", "wipeonfork"} {
 		t.Run(call, func(t *testing.T) {
 			t.Parallel()
 			requireOkWithAndWithoutASleep(t, program, call)

@@ -84,3 +84,8 @@ func decodeLayout(b []byte, memories int) (layout, error) {
 	}
 	return l, nil
 }
+
+func userPages(address, sizeBytes uint64) pageRange {
+	start := min(address, userAddressTop)
+	return pagesOf(start, start+min(max(sizeBytes, 1), userAddressTop-start))
+}

@@ -53,9 +53,16 @@ func (s *space) installBatch(ctx context.Context, o *object, b batch) error {
 	})
 }
 
-// loadObject writes the pending pages of r into the memfd, which also reaches those that nobody maps.
-func (p *Pager) loadObject(o *object, r pageRange) error {
-	return p.readPending(p.ctx, pace.Fault, o.store, r, func(b batch) error {
+func (p *Pager) loadObjects() (err error) {
+	for _, o := range p.objects {
+		err = cmp.Or(err, p.loadObject(o))
+	}
+	return err
+}
+
+// loadObject writes the pending pages into the memfd, which also reaches those that nobody maps.
+func (p *Pager) loadObject(o *object) error {
+	return p.readPending(p.ctx, pace.Fault, o.store, allPages, func(b batch) error {
 		defer b.Release()
 		o.mu.Lock()
 		defer o.mu.Unlock()

@@ -20,7 +20,7 @@ import (
 // copies, moves and drops it just as it would the page, and the image's content goes only where there is one.
 //
 // V8's heap is the exception, and is called bare. It is so scattered that its markers would take longer than
-// a wake. Forks leave it out, and the few calls that could change it unseen are held; see TrapFilter.
+// a wake. Forks leave it out, and the few calls that could change it unseen are refused; see TrapFilter.
 
 // markPages is how many one thread marks at a time.
 const markPages = 4096

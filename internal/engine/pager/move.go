@@ -6,7 +6,7 @@ import "slices"
 //
 // A call reports its move some time after it has made it. By then another thread may have moved
 // something into the room, or forked, and reported that first. But a mover goes on to report the unmap
-// of its source, and waits until that is read; MREMAP_DONTUNMAP does not, and is held instead. So before a move is followed, the process's other
+// of its source, and waits until that is read; MREMAP_DONTUNMAP does not, and is refused. So before a move is followed, the process's other
 // threads are asked what they have yet to report.
 
 // moves is what a space knows of the calls that are under way.

@@ -4,7 +4,7 @@ package pager
 // through that do not wait for the pager, so all of it is loaded before the tree may run.
 func (p *Pager) OpenedObject(object int) (fd int, err error) {
 	if fd, err = p.SharedObject(object); err == nil {
-		p.beforeRunning(func() error { return p.loadObject(p.objects[object], allPages) })
+		p.beforeRunning(func() error { return p.loadObject(p.objects[object]) })
 	}
 	return fd, err
 }

@@ -37,7 +37,7 @@ type Options struct {
 	image.Options
 	Keeper Keeper
 	Eager  bool // WaitWorkingSet loads the whole image
-	// LoadShared has it load all shared memory, so that no call on that is held: a signal can make a held call fail.
+	// LoadShared has it load all shared memory, so that no call on that is refused; see TrapFilter.
 	LoadShared bool
 	// MemoryBytes is the tree's memory limit, or 0 if that is ample.
 	MemoryBytes int64
@@ -229,7 +229,7 @@ func (p *Pager) WaitWorkingSet(ctx context.Context) error {
 	if p.opts.Eager {
 		p.fail(p.loadAll())
 	}
-	if !p.holdsShared() && !p.hasLittleShared() {
+	if !p.hasLazyShared() && !p.hasLittleShared() {
 		p.fail(cmp.Or(p.tree.each((*space).loadShared), p.loadObjects())) // what comes in through a process counts against its limit
 	}
 	close(p.mayRun)

@@ -93,7 +93,7 @@ type systemCall struct {
 
 // vacates reports whether an mremap that has something to report has left its source empty.
 func (c systemCall) vacates() bool {
-	return c.args[3]&unix.MREMAP_DONTUNMAP == 0 && (c.args[2] > c.args[1] || c.args[3]&unix.MREMAP_FIXED != 0)
+	return c.args[2] > c.args[1] || c.args[3]&unix.MREMAP_FIXED != 0
 }
 
 func listThreads(root int, tasks string) (threads []*thread) {

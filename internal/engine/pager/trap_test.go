@@ -12,20 +12,29 @@ import (
 	"tidewell/internal/engine/proc"
 )
 
-func TestMappingsThatAreReplacedWithoutAnEventHoldTheRightPages(t *testing.T) {
+func TestCallsThatCannotBeFollowedFailAlikeUnderSignalsAndChangeNothing(t *testing.T) {
 	t.Parallel()
-	program := compile(t, "silent")
-	for _, call := range []string{"remap_file_pages", "shmat"} {
-		t.Run(call, func(t *testing.T) {
-			t.Parallel()
-			requireOkWithAndWithoutASleep(t, program, call)
-		})
+	program := compile(t, "unmarked")
+	for _, memory := range []string{"shared", "scattered"} {
+		s := boot(t, program, memory)
+		s.cycleOffTheClock()
+		require.Equal(t, "ENOMEM ENOMEM ENOMEM whole", s.Ask(""), memory)
 	}
 }
 
+// After each line it syncs under a fast timer whose handler restarts calls.
+const syncer = `
+import ctypes, os, signal, sys
+syncfs, folder = ctypes.CDLL(None).syncfs, os.open("/tmp", 0)
+signal.signal(signal.SIGALRM, lambda *_: None), signal.siginterrupt(signal.SIGALRM, False)
+print("ready")
+for _ in sys.stdin:
+    signal.setitimer(signal.ITIMER_REAL, 0.0005, 0.0005)
+    print("failed" if any(syncfs(folder) for _ in range(200)) else "ok")`
+
 // Go preempts with SIGURG, and a node gets SIGCHLD.
 func TestHeldCallsAreServedWhileTheNodeGetsSignals(t *testing.T) {
-	s := boot(t, compile(t, "remap"))
+	s := boot(t, "/usr/bin/python3", "-uc", syncer)
 	s.Cycle()
 	go func() {
 		for t.Context().Err() == nil {
@@ -42,7 +51,7 @@ func TestHeldCallsAreServedWhileTheNodeGetsSignals(t *testing.T) {
 
 func TestNoSignalFailsACallOnSharedMemoryThatWasLoadedFirst(t *testing.T) {
 	t.Parallel()
-	s := boot(t, compile(t, "remap"), "timed")
+	s := boot(t, compile(t, "remap"))
 	s.Sleep()
 	require.NoError(t, wakeWith(t, s.Part, func(o *capture.RestoreOptions) { o.LoadShared = true }))
 	require.Equal(t, "ok", s.Ask(""))

@@ -15,7 +15,7 @@ import (
 )
 
 var (
-	twinSeeds = flag.Int("twin.seeds", 4, "how many fresh seeds the twin test tries")
+	twinSeeds = flag.Int("twin.seeds", 6, "how many fresh seeds the twin test tries")
 	twinSeed  = flag.Uint64("twin.seed", 0, "a seed to replay")
 )
 
@@ -24,14 +24,15 @@ var (
 func TestSleepingLeavesTheSameMemoryAsATwinThatNeverSlept(t *testing.T) {
 	const rounds = 20
 	program := compile(t, "twin")
-	for range *twinSeeds {
-		seed := rand.Uint64()
+	for i := range *twinSeeds {
+		seed := rand.Uint64()<<1 | uint64(i%2)
 		if *twinSeed != 0 {
 			seed = *twinSeed
 		}
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			t.Parallel()
-			argv := []string{program, strconv.FormatUint(seed, 10)}
+			memory := []string{"marked", "unmarked"}[seed%2]
+			argv := []string{program, strconv.FormatUint(seed, 10), memory}
 			plain, sleeper := capturetest.Boot(t, "/", argv...), capturetest.Boot(t, "/", argv...)
 			require.Equal(t, plain.Line(), sleeper.Line())
 			random := rand.New(rand.NewPCG(seed, 0))
@@ -49,7 +50,7 @@ func TestSleepingLeavesTheSameMemoryAsATwinThatNeverSlept(t *testing.T) {
 				}
 				sleeper.Sleep()
 				require.NoError(t, image.Compact(t.Context(), sleeper.Dir, sleeper.Ref, image.Options{}))
-				require.NoError(t, wakeWith(t, sleeper, func(o *capture.RestoreOptions) { o.Eager, o.LoadShared = random.IntN(12) == 0, random.IntN(4) == 0 }))
+				require.NoError(t, wakeWith(t, sleeper, func(o *capture.RestoreOptions) { o.Eager, o.LoadShared = random.IntN(12) == 0, memory == "marked" }))
 			}
 			for round := range rounds {
 				sleeper.Send("work")

@@ -33,11 +33,6 @@ func Receive(listener int) (call Call, ok bool) {
 	return call, errno == 0
 }
 
-// IsStillHeld reports whether the caller is alive and waiting.
-func (c Call) IsStillHeld(listener int) bool {
-	return ioctl(listener, unix.SECCOMP_IOCTL_NOTIF_ID_VALID, unsafe.Pointer(&c.id)) != unix.ENOENT
-}
-
 // Continue has the kernel carry the call out.
 func (c Call) Continue(listener int) { c.answer(listener, unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE) }
 

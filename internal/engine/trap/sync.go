@@ -35,12 +35,8 @@ func HoldSyncs(rest ...unix.SockFilter) []unix.SockFilter {
 	}, rest)
 }
 
-// Takes reports whether the call is one of HoldSyncs. If so, it answers it in the
-// background once Sync has returned.
-func (s Syncer) Takes(listener syscall.RawConn, c Call) bool {
-	if !slices.Contains([]int32{unix.SYS_SYNC, unix.SYS_SYNCFS, unix.SYS_SYNC_FILE_RANGE}, c.Number) {
-		return false
-	}
+// Answer answers a call of HoldSyncs in the background, once Sync has returned.
+func (s Syncer) Answer(listener syscall.RawConn, c Call) {
 	go func() {
 		if s.Sync != nil && s.Sync() != nil {
 			return
@@ -53,7 +49,6 @@ func (s Syncer) Takes(listener syscall.RawConn, c Call) bool {
 			}
 		})
 	}()
-	return true
 }
 
 // ServeSyncs takes over the listener of a filter that holds only syncs. It returns when no process has that filter.
@@ -65,7 +60,7 @@ func ServeSyncs(listener int, s Syncer) {
 	for state[0].Revents&unix.POLLHUP == 0 {
 		if _, err := unix.Poll(state, -1); err == nil && state[0].Revents&unix.POLLIN != 0 {
 			if call, ok := Receive(listener); ok {
-				s.Takes(conn, call)
+				s.Answer(conn, call)
 			}
 		}
 	}

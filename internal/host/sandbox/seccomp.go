@@ -35,7 +35,10 @@ func seccompFilter() ([]unix.SockFilter, error) {
 		otherFamily = append(otherFamily, seccomp.Condition{Operation: seccomp.NotEqual, Value: family})
 	}
 	newUserNamespace := seccomp.ArgumentConditions{{Operation: seccomp.BitsSet, Value: unix.CLONE_NEWUSER}}
-	const madvGuardInstall = 102 // changes pages without telling the pager
+	// The pager cannot follow these three. They fail from the boot on, so that a program that asks once chooses its fallback.
+	const madvGuardInstall, shmRemap = 102, 0o40000
+	keepSource := seccomp.ArgumentConditions{{Argument: 3, Operation: seccomp.BitsSet, Value: unix.MREMAP_DONTUNMAP}}
+	replaceMapping := seccomp.ArgumentConditions{{Argument: 2, Operation: seccomp.BitsSet, Value: shmRemap}}
 	guardPages := seccomp.ArgumentConditions{{Argument: 2, Operation: seccomp.Equal, Value: madvGuardInstall}}
 	rules := []seccomp.SyscallGroup{
 		{Action: refuse(unix.ENOSYS), Names: absentCalls},
@@ -44,6 +47,8 @@ func seccompFilter() ([]unix.SockFilter, error) {
 		{Action: refuse(unix.EAFNOSUPPORT), NamesWithCondtions: []seccomp.NameWithConditions{{Name: "socket", Conditions: otherFamily}}},
 		{Action: refuse(unix.EAFNOSUPPORT), NamesWithCondtions: []seccomp.NameWithConditions{{Name: "socketpair", Conditions: otherFamily}}},
 		{Action: refuse(unix.EINVAL), NamesWithCondtions: []seccomp.NameWithConditions{{Name: "madvise", Conditions: guardPages}}},
+		{Action: refuse(unix.EINVAL), NamesWithCondtions: []seccomp.NameWithConditions{{Name: "mremap", Conditions: keepSource}}},
+		{Action: refuse(unix.EINVAL), NamesWithCondtions: []seccomp.NameWithConditions{{Name: "shmat", Conditions: replaceMapping}}},
 	}
 
 	// The library gives calls of another architecture the default action, and loses

@@ -22,6 +22,6 @@ The last two could be worked round, and the overlay would have to be shared by a
 For the same reason one over `/usr` would hide package updates, so that part of the bug would stay.
 
 **Considered.** The node could answer `flock` itself, with read locks on a byte for each stack. But a filter cannot tell which file a call means, so it would hold every `flock`, also those in `/data`, and a signal
-[can fail a held call](../open/held-calls-interrupted.md). A copy of the files for each app would end the sharing of disk and page cache, and would not cover `/usr` either.
+[can fail a held call](../fixed/held-calls-interrupted.md). A copy of the files for each app would end the sharing of disk and page cache, and would not cover `/usr` either.
 
 **Test.** `tenants/known22_shared_file_locks.py` in `test/known`, expected to fail.

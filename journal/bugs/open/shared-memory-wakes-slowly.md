@@ -2,7 +2,7 @@
 
 Status: open. Rank C9.
 
-Found by a tester of the engine's fixes, a model. It came with [a fix](../open/held-calls-interrupted.md), and is not in `5369cf9`.
+Found by a tester of the engine's fixes, a model. It came with [a fix](../fixed/held-calls-interrupted.md), and is not in `5369cf9`.
 
 **How it showed.** With 600 MiB, wakes took 0.5 to 1.0 s, against 0.02 s.
 

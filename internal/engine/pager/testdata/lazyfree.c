@@ -1,6 +1,6 @@
 // Frees memory lazily, empties a part of it for good as an allocator does, and forks.
 //
-//	lazyfree dontneed|wipeonfork|mremap|loaded|fresh|crowded
+//	lazyfree dontneed|wipeonfork|loaded|fresh|crowded
 //
 // It does so after a line of input. The child says whether that part is zeros: "ok" or "wrong".
 // The last three empty nothing, and the child expects the old content. They differ in the one freed
@@ -26,8 +26,6 @@ int main(int argc, char **argv) {
 	int failed = madvise(pages[FREED], (PAGES - FREED) * PAGE, MADV_FREE);
 	if (!strcmp(argv[1], "dontneed")) failed |= madvise(pages[EMPTIED], COUNT * PAGE, MADV_DONTNEED);
 	if (!strcmp(argv[1], "wipeonfork")) failed |= madvise(pages[EMPTIED], COUNT * PAGE, MADV_WIPEONFORK);
-	if (!strcmp(argv[1], "mremap"))
-		failed |= mremap(pages[EMPTIED], COUNT * PAGE, COUNT * PAGE, MREMAP_MAYMOVE | MREMAP_DONTUNMAP, NULL) == MAP_FAILED;
 	for (int i = FREED - 8; crowded && i >= 0; i -= 8) *(volatile char *)pages[i] = 1, failed |= madvise(pages[i], 8 * PAGE, MADV_FREE);
 	if (kept) mremap(pages, PAGE, PAGE, 0); // it returns once the pager has caught up
 	if (!fork()) {

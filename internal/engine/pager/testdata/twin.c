@@ -1,7 +1,8 @@
 // Does seeded random things to its memory, in a tree of processes that take turns.
 //
-//	twin SEED
+//	twin SEED marked|unmarked
 //
+// With "unmarked" some memory may have no markers, so it makes none of the calls that are refused there.
 // Each line of input starts a round, which prints a digest of all that it read. The line
 // "all" reads everything instead. The output depends on the seed alone.
 #define _GNU_SOURCE
@@ -32,7 +33,7 @@ struct child {
 
 static struct page pages[PAGES];
 static struct child children[MAX_CHILDREN];
-static int depth, last_mapping;
+static int depth, last_mapping, marked;
 static uint64_t state, digest;
 
 static void note(const char *what, uint64_t value) { dprintf(1, "%s %016lx\n", what, value); }
@@ -45,7 +46,7 @@ static uint64_t mix(uint64_t a, uint64_t b) {
 }
 static uint64_t draw(void) { return mix(mix(++state, 1), 2); }
 static int below(int n) { return draw() % n; }
-static uint64_t *at(int page) { return (uint64_t *)(0x310000000000 + (uint64_t)page * PAGE); }
+static uint64_t *at(int page) { return (uint64_t *)((marked ? 0x510000000000 : 0x310000000000) + (uint64_t)page * PAGE); } // above V8's addresses, or among them
 static size_t bytes(int count) { return (size_t)count * PAGE; }
 
 static uint64_t hash(const uint64_t *words) {
@@ -100,10 +101,8 @@ static void move(int from, int count) {
 	int to = below(PAGES - count), extra = room(from + count - 1, to + count - 1);
 	if (to < from + count && from < to + count + extra) return;
 	int flags = MREMAP_MAYMOVE | MREMAP_FIXED;
-	if (!extra && !pages[from].shared_left && !below(3)) flags |= MREMAP_DONTUNMAP;
 	// Where areas merge is not part of the contract, and one call cannot always cross them.
-	int step = flags & MREMAP_DONTUNMAP ? 1 : count;
-	if (step == 1 || mremap(at(from), bytes(count), bytes(count + extra), flags, at(to)) == MAP_FAILED) {
+	if (count == 1 || mremap(at(from), bytes(count), bytes(count + extra), flags, at(to)) == MAP_FAILED) {
 		unsigned char resident;
 		for (int i = 0; i < count; i++)
 			if (mincore(at(from + i), PAGE, &resident) == 0)
@@ -111,19 +110,14 @@ static void move(int from, int count) {
 	}
 	memcpy(&pages[to], &pages[from], count * sizeof *pages);
 	extend(to + count - 1, extra);
-	if (!(flags & MREMAP_DONTUNMAP)) memset(&pages[from], 0, count * sizeof *pages);
+	memset(&pages[from], 0, count * sizeof *pages);
 }
 
 static void regrow(int last) {
 	int extra = room(last, last);
 	if (!extra) return;
 	unmap(last + 1, extra);
-	// A sleep just here makes the room a gap in a joined area, which is not free until it is unmapped again.
-	if (mremap(at(last), PAGE, bytes(1 + extra), 0) == MAP_FAILED) {
-		MUST(errno == ENOMEM && pages[last].dontfork);
-		unmap(last + 1, extra);
-		MUST(mremap(at(last), PAGE, bytes(1 + extra), 0) != MAP_FAILED);
-	}
+	MUST(mremap(at(last), PAGE, bytes(1 + extra), 0) != MAP_FAILED);
 	extend(last, extra);
 }
 
@@ -219,12 +213,12 @@ static void step(void) {
 	int advice = -1;
 	switch (choice) {
 	case 1: unmap(first, count); break;
-	case 2: case 3: move(first, count); break;
-	case 4: regrow(first); break;
+	case 2: case 3: if (marked) move(first, count); break;
+	case 4: if (marked) regrow(first); break;
 	case 5: advice = MADV_DONTNEED; break;
-	case 6: if (writable) advice = p.shared_left ? MADV_REMOVE : MADV_FREE; break;
+	case 6: if (writable && (marked || !p.shared_left)) advice = p.shared_left ? MADV_REMOVE : MADV_FREE; break;
 	case 7: if (!p.shared_left) advice = (p.wipe = !p.wipe) ? MADV_WIPEONFORK : MADV_KEEPONFORK; break;
-	case 8: advice = (p.dontfork = !p.dontfork) ? MADV_DONTFORK : MADV_DOFORK; break;
+	case 8: advice = (p.dontfork = !p.dontfork || !marked) ? MADV_DONTFORK : MADV_DOFORK; break;
 	case 9:
 		p.prot = (int[]){PROT_NONE, PROT_READ, PROT_READ | PROT_WRITE}[writable ? below(2) : 2];
 		MUST(mprotect(at(first), bytes(count), p.prot) == 0);
@@ -261,7 +255,8 @@ static void obey(enum command command) {
 }
 
 int main(int argc, char **argv) {
-	if (argc != 2) return 2;
+	if (argc != 3) return 2;
+	marked = !strcmp(argv[2], "marked");
 	state = strtoull(argv[1], NULL, 10);
 	for (int first = 0; first < PAGES; first += 128) {
 		map(first, 128, !below(4));

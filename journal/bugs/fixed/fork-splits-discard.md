@@ -1,6 +1,6 @@
 # After a wake, a child that is forked during another thread's `MADV_DONTNEED` of several mappings can find only some of them emptied.
 
-Status: open. Rank B10.
+Status: closed. Rank B10.
 
 Noted by the developers, who are models, as what was left of [forks beside a move](../fixed/fork-beside-mremap.md).
 
@@ -8,7 +8,7 @@ Noted by the developers, who are models, as what was left of [forks beside a mov
 
 **Cause.** The kernel reports each registered mapping to the pager by itself, and drops its lock to do so. A fork can come between two of them, and its copy is then already made.
 
-**Considered, not built.** Holding the call would let a signal [fail it](../open/held-calls-interrupted.md), and allocators make it all the time. Without the reports the lock is kept, but the pager learns of discards in V8's heap,
+**Considered, not built.** Holding the call would let a signal [fail it](../fixed/held-calls-interrupted.md), and allocators make it all the time. Without the reports the lock is kept, but the pager learns of discards in V8's heap,
 which has no markers, only by them, and a userfaultfd has them for all of its memory or none. Emptying the rest in the child would come too late: it runs as soon as its fork is read.
 
 **A fix that we built and dropped.** We turned the reports off, and had every install look for its marker first, which would do for all but V8. The script then passed.
@@ -18,4 +18,6 @@ But a report is also what makes the kernel refuse a fill while a discard is unde
 **Why loading first does not help.** A sleep cannot see that a program will fork during such a call, and one registered mapping in the range is enough. So every process with threads would have to be loaded whole and not registered.
 Nor can the pager mend the child: no request of a userfaultfd takes a page away from another process.
 
-**Test.** `images/fork_splits_discard.py` in `test/known`, expected to fail. It is a race.
+**Closed as a stated limit.** Linux does not promise that a discard is one step: outside Tidewell another thread saw half of one 11 times in 1,000.
+
+**Test.** `TestAForkDuringADiscardFindsEachPageOldOrEmpty`.

@@ -1,6 +1,6 @@
 # A save that is given up takes the pending `ECONNRESET` from a `SOCK_SEQPACKET` socket that has unread packets.
 
-Status: partly fixed. Rank C5.
+Status: fixed. Rank C5.
 
 Found at `5369cf9` by the tester of a stack's life cycle, a model.
 
@@ -11,8 +11,9 @@ closing node does not try again.
 
 **Fix.** The save finds the error with `poll`, and the rebuild makes it again, for streams too. A planned stop also [tries again](../fixed/command-blocks-hand-over.md).
 
-**Still open.** Packets can be read only after the error is taken, and nothing puts it back. If that save is given up, the app reads its packets and then the end of file, with no `ECONNRESET` first.
+**What that left.** Packets can be read only after the error is taken, and nothing puts it back. If that save is given up, the app reads its packets and then the end of file, with no `ECONNRESET` first.
 Refusing the state would cost such an app its memory at every sleep.
 
-**Test.** `TestPacketsBehindAResetSurviveSleeps`, and `TestStateSurvivesSleeps`, case `unix_sockets_that_were_reset`. The find was `reset_socket_fails_restart`.
-`images/reset_error_lost.py` in `test/known` is expected to fail.
+**The whole fix.** We now pay that: a clean stop is better than a lost error. A save leaves the error alone, and waits for the app to read it, as for other passing state.
+
+**Tests.** `TestPassingStateIsBusy`, case `packets_behind_a_reset`, and `TestStateSurvivesSleeps`, case `unix_sockets_that_were_reset`.

@@ -1,6 +1,6 @@
 # `mremap` fails with `EFAULT` on a range of which one part was mapped before a sleep and another after it.
 
-Status: partly fixed. Rank B10.
+Status: closed. Rank B10.
 
 Found at `5369cf9` by the tester of process images, a model.
 
@@ -13,10 +13,13 @@ filled. So stored neighbours are now cut from one mapping that has had a page. B
 
 **Cost.** The first touch of such an empty neighbour goes through the pager, once for 128 pages. Up to 16 MB of reserved memory between two stored areas counts as committed.
 
-**What remains.** A part that is mapped anew after the wake has no userfaultfd, so it does not join. Once it has been touched it has its own `anon_vma`, and never will. `realloc` does not do this.
+**What that left.** A part that is mapped anew after the wake has no userfaultfd, so it does not join. Once it has been touched it has its own `anon_vma`, and never will. `realloc` does not do this.
 
 **A fix that we built and dropped.** `mmap(MAP_FIXED)` over registered memory waits until its unmap event is read. Before reading any event the pager asked the process's threads for such a call, and registered the new range.
 That made the script pass. But an event's kind is not known until it is read, so every `madvise` and `munmap` paid: with 50 threads about 1,400 µs against 50, and 8,500 beside one busy thread, while the process's faults waited.
 Allocators make those calls all the time, so that would stall ordinary apps to mend a rare one. It also missed a part that is mapped where nothing was, which sends no event.
 
-**Tests.** `TestARangeThatIsOpenedUpAcrossASleepIsOneMapping`. What remains is `images/mremap_fails_after_wake.py` in `test/known`, expected to fail.
+**Closed as a stated limit.** Linux never promises to join mappings, and gives the same `EFAULT` in a forked child. Loading all memory and then unregistering it cures this, but with a heap of 256 MB that wake took 500 ms against 40 to 90.
+We added no setting for it: few could know that they need it.
+
+**Tests.** `TestARangeThatIsOpenedUpAcrossASleepIsOneMapping` and `TestMappingsFromBeforeAndAfterASleepMoveOneByOne`.
