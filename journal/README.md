@@ -42,6 +42,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Saving and waking processes | [mappings](design/mappings.md) | V8's thousands of mappings come back as one. Stands: yes. |
 | Saving and waking processes | [noticing](design/noticing.md) | The monotonic clock skips a sleep; `/data` keeps its device number. Stands: all but the clock. |
 | Saving and waking processes | [outbound](design/outbound.md) | Outbound connections are steered to the node, so that they pass the gate. Stands: yes. |
+| Saving and waking processes | [peer-pids-and-inodes](design/peer-pids-and-inodes.md) | A stand-in with the old pid makes each Unix socket again, but nothing in Linux chooses an inode number. |
 | Saving and waking processes | [sandbox](design/sandbox.md) | Sandboxes are made ahead of time. Stands: yes. |
 | Saving and waking processes | [services](design/services.md) | PostgreSQL keeps its defaults, new databases are copies, and work is watched from outside. Stands: yes. |
 | Saving and waking processes | [stopping-outside-transfers](design/stopping-outside-transfers.md) | A freeze looks at each thread while it cannot run, and waits if a stop would cut its call short. |
@@ -94,7 +95,6 @@ A closed one needed no fix, or has none and is a stated limit.
 |---|---|---|---|
 | [missing-row-in-fleet-run](bugs/open/missing-row-in-fleet-run.md) | A10 | In the run on 827 machines one stack lacked a seeded row, and three never answered after machines were destroyed. | open |
 | [unseen-rollback](bugs/open/unseen-rollback.md) | A10 | A node that is put back to a snapshot of its whole disk can lose acknowledged writes, if the only neighbour that knows better is down. | partly fixed |
-| [child-start-time](bugs/open/child-start-time.md) | B10 | After a wake, `/proc` shows new start times to an app that uses neither Java nor psutil, so code that knows a process by that time takes it for another. | partly fixed |
 | [shared-file-locks](bugs/open/shared-file-locks.md) | B14 | One app's lock on a shared read-only file blocks another app's. | open |
 | [first-node-loses-key](bugs/open/first-node-loses-key.md) | B | A node without `--join` that loses its disk and its key, and starts while no neighbour can reach it, answers 404 for every app until it is given the cluster's key. | partly fixed |
 | [image-files-hidden](bugs/open/image-files-hidden.md) | B | An image's files in `/tmp` are hidden from its app, as are those in `/data` if the app exists already, and `deploy` only says so. | partly fixed |
@@ -204,6 +204,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [interrupted-calls](bugs/fixed/interrupted-calls.md) | B9 | A sleep or a survey makes an `epoll_wait` with a timeout fail with `EINTR`. | closed |
 | [short-transfers](bugs/fixed/short-transfers.md) | B9 | A sleep can cut short a few rare blocking calls that are half-way: a `MSG_WAITALL` `recvmsg` that takes control messages, `recvmmsg`, and `sendmmsg` on a stream. | fixed |
 | [tmp-listing-offsets](bugs/fixed/tmp-listing-offsets.md) | B9 | A listing of a folder in `/tmp` that is open across a sleep skips and repeats names. | fixed |
+| [child-start-time](bugs/fixed/child-start-time.md) | B10 | After a wake, `/proc` shows new start times to an app that uses neither Java nor psutil, so code that knows a process by that time takes it for another. | fixed |
 | [clock-runs-back](bugs/fixed/clock-runs-back.md) | B10 | `CLOCK_MONOTONIC` can run backwards across a sleep. | fixed |
 | [finisher-stops-unwinding](bugs/fixed/finisher-stops-unwinding.md) | B10 | A thread that was half-way through a blocking write or receive at a sleep runs no C++ destructors if it is cancelled before that call ends. | fixed |
 | [finisher-takes-reset](bugs/fixed/finisher-takes-reset.md) | B10 | If a TCP peer resets a blocking transfer that was half-way at a sleep, the next read finds a clean end instead of the reset, and the next write raises `SIGPIPE`. | fixed |

@@ -279,6 +279,8 @@ func (in *Instance) savePart(ctx context.Context, name app.Part, proc *process, 
 		Keeping:     in.host.keeping(proc.program, func() *process { return proc }),
 		MemoryBytes: proc.Limits.MemoryBytes,
 		MaySwap:     proc.cell.MaySwap(),
+
+		IgnoresStartTimes: name == app.Cache, // Redis reads its stat file for its size
 	})
 	if err == nil {
 		proc.discardSave = func() error { return before.Discard(ref) }

@@ -20,7 +20,6 @@ var bugs = []bug{
 	{"images/large_mapping_slow.py", "large-mapping-wakes-slowly.md", race},
 	{"images/reaped_cmdline_boots.py", "reaped-stat-open-boots.md", slow},
 	{"images/shared_memory_slow.py", "shared-memory-wakes-slowly.md", race},
-	{"images/start_time_changes.py", "child-start-time.md", slow},
 	{"images/stat_reads_escape_cpus.py", "stat-reads-escape-cpus.md", race},
 	{"jobs/sidekiq_job_unreported.py", "sidekiq-job-hidden.md", slow},
 	{"load/pool_keeps_growing.py", "pool-grows.md", slow},

@@ -164,7 +164,7 @@ func (b *program) prepareBuilder() {
 	// Changing user gave /proc/self to root. No tenant code runs here before the capabilities are gone.
 	b.Call(unix.SYS_PRCTL, unix.PR_SET_DUMPABLE, 1)
 
-	b.earlyPaths = b.addCalls(b.descriptors.Shared())
+	b.earlyPaths = b.addCallsByTheirMakers(b.descriptors.Shared())
 	locked := map[string]bool{} // a file may be listed twice
 	for i, file := range b.tree.Files {
 		b.fileStats = append(b.fileStats, b.Space(len(bytesOf(&unix.Stat_t{}))))

@@ -183,6 +183,9 @@ func (r *Restored) rebuild(ctx context.Context, opts RestoreOptions, phases *sto
 	if err := r.runProgram(opts.BeforeOpen); err != nil {
 		return err
 	}
+	if err := storedStartTimes(r.program.tree.Descriptors).ShowThreads(r.init); err != nil {
+		return err
+	}
 	if err := r.awaitBuilderReaped(ctx); err != nil {
 		return err
 	}

@@ -17,6 +17,7 @@ import (
 	"tidewell/internal/engine/image"
 	"tidewell/internal/engine/pager"
 	"tidewell/internal/engine/proc"
+	"tidewell/internal/engine/starttime"
 	"tidewell/internal/engine/stub"
 )
 
@@ -35,6 +36,8 @@ type SaveOptions struct {
 	MemoryBytes int64
 	// MaySwap says that reclaiming the tree's memory could send it to swap.
 	MaySwap bool
+	// IgnoresStartTimes is for a program that is known to read its stat files only for other fields.
+	IgnoresStartTimes bool
 }
 
 // Save writes the tree as a durable image. The processes stay as they were, so
@@ -125,21 +128,23 @@ func (s *saver) inspect(ctx context.Context, opts SaveOptions) (*pager.Plan, err
 	if err := s.checkSettled(); err != nil {
 		return nil, err
 	}
-	starts, err := s.readStartTimes()
-	if err != nil {
-		return nil, err
-	}
 	if !opts.MaySwap {
 		s.dropLazilyFreed(ctx)
 	}
 	if err := s.readLayout(ctx); err != nil {
 		return nil, err
 	}
-	if _, err := planFamily(&s.tree); err != nil {
+	var starts starttime.Times
+	_, err := planFamily(&s.tree)
+	if err == nil && !opts.IgnoresStartTimes {
+		starts, err = s.readStartTimes()
+	}
+	if err != nil {
 		return nil, err
 	}
 	objects := fdstate.Tree{
 		InitPID: s.init.PID(), UID: s.uid, Mounts: s.mounts, Paged: s.shared, Mapped: s.reopened, DigestLarge: s.keeping.digestOfSystemFile(ctx),
+		PeerPID: s.init.PeerPID,
 	}
 	spaces := make([]pager.Space, len(s.live))
 	for i, p := range s.live {
@@ -169,7 +174,7 @@ func (s *saver) inspect(ctx context.Context, opts SaveOptions) (*pager.Plan, err
 	if err := s.stampClocks(); err != nil {
 		return nil, err
 	}
-	s.tree.Descriptors.StartTicks = starts
+	storeStartTimes(s.tree.Descriptors, starts)
 	for i, p := range s.live {
 		settleAreas(p.saved, p.space.unnamed, func(start, end uint64) bool { return plan.Stored(i, start, end) })
 	}

@@ -3,33 +3,56 @@ package capture
 import (
 	"context"
 	"errors"
-	"path"
+	"fmt"
+	"maps"
 	"slices"
-	"strings"
+	"strconv"
 
+	"tidewell/internal/engine/fdstate"
 	"tidewell/internal/engine/starttime"
 )
 
-// readStartTimes returns none unless a process is known to tell processes apart by them. Keeping them costs each wake a file system.
+// readStartTimes returns those that a program may have read, before this wake or since. Keeping any costs each wake a file system.
 func (s *saver) readStartTimes() (starttime.Times, error) {
-	mapsLibrary := func(prefix string) bool {
-		return slices.ContainsFunc(s.live, func(p *liveProcess) bool {
-			return slices.ContainsFunc(p.mappings, func(m mapping) bool { return strings.HasPrefix(path.Base(m.name), prefix) })
-		})
-	}
-	if !mapsLibrary("_psutil_linux") && !mapsLibrary("libjvm.so") {
-		return nil, nil
-	}
-	var pids []int
+	var folders []string
 	for _, p := range s.processes {
-		pids = append(pids, p.innerID)
+		folders = append(folders, strconv.Itoa(p.innerID), starttime.ThreadFolder(p.innerID, p.innerID))
 	}
-	return starttime.Read(s.init, pids)
+	for _, p := range s.live {
+		for _, status := range p.statuses[1:] {
+			folders = append(folders, starttime.ThreadFolder(p.innerID, status.Int("NSpid")))
+		}
+	}
+	opened, covered := s.init.Opens().Among(folders), starttime.Covered(s.mounts)
+	folders = append(slices.DeleteFunc(folders, func(folder string) bool { return !covered[folder] }), opened...)
+	return starttime.Read(s.init, folders)
+}
+
+// storeStartTimes puts those of processes where earlier releases look for them.
+func storeStartTimes(state *fdstate.State, times starttime.Times) {
+	state.StartTicks, state.ThreadStartTicks = map[int]uint64{}, map[string]uint64{}
+	for folder, ticks := range times {
+		if pid, err := strconv.Atoi(folder); err == nil {
+			state.StartTicks[pid] = ticks
+		} else {
+			state.ThreadStartTicks[folder] = ticks
+		}
+	}
+}
+
+func storedStartTimes(state *fdstate.State) starttime.Times {
+	times := starttime.Times{}
+	maps.Copy(times, state.ThreadStartTicks)
+	for pid, ticks := range state.StartTicks {
+		times[fmt.Sprint(pid)] = ticks
+	}
+	return times
 }
 
 // showStartTimes comes after the processes are made, and before they open their files. building is cancelled by a failure that is reported elsewhere.
 func (r *Restored) showStartTimes(building context.Context) error {
-	times := starttime.Times(r.program.tree.Descriptors.StartTicks)
+	r.init.WatchProc()
+	times := storedStartTimes(r.program.tree.Descriptors)
 	if len(times) == 0 {
 		return nil
 	}

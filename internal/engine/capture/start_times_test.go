@@ -1,8 +1,6 @@
 package capture_test
 
 import (
-	"os"
-	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,45 +8,53 @@ import (
 	"tidewell/internal/engine/capture/capturetest"
 )
 
-// It maps the library that it is given, and runs each line.
+// It runs each line.
 const startWatcher = `
-import errno, mmap, os, subprocess, sys
-view = mmap.mmap((file := open(sys.argv[1])).fileno(), 0, prot=mmap.PROT_READ)
+import errno, os, subprocess, sys, threading
 def stat(pid): return open(f"/proc/{pid}/stat").read().rpartition(")")[2].split()
 def spawn(): return subprocess.Popen(["sleep", "9999"])
-def starts(): return [stat(pid)[19] for pid in ["self"] + [child.pid for child in children]]
+def starts(): return [stat(pid)[19] for pid in ["self"] + [child.pid for child in children] + ["self/task/" + tid for tid in sorted(os.listdir("/proc/self/task"))]]
+def covers(): return [line.split()[4] for line in open("/proc/self/mountinfo") if "tidewell-stat" in line]
 def outcome(fd):
     try: return os.pread(fd, 9999, 0) and "read"
     except OSError as error: return errno.errorcode[error.errno]
-children = []
+children, done = [], threading.Event()
 print("ready")
 for line in sys.stdin: print(eval(line))`
 
-func bootWith(t *testing.T, library string) *capturetest.Part {
-	path := filepath.Join(capturetest.Folder(t), library)
-	require.NoError(t, os.WriteFile(path, []byte("a stand-in"), 0o644))
-	return bootReady(t, "/usr/bin/python3", "-uc", startWatcher, path)
+func bootWatcher(t *testing.T) *capturetest.Part {
+	return bootReady(t, "/usr/bin/python3", "-uc", startWatcher)
 }
 
-func TestProcessesKeepTheirStartTimesForJavaAndPsutil(t *testing.T) {
+func TestStartTimesThatWereReadAreKept(t *testing.T) {
 	t.Parallel()
-	for _, library := range []string{"libjvm.so", "_psutil_linux.abi3.so"} {
-		t.Run(library, func(t *testing.T) {
-			t.Parallel()
-			part := bootWith(t, library)
-			for range 4 { // at first it is alone
-				before := part.Ask("starts()")
-				part.Cycle()
-				require.Equal(t, before, part.Ask("starts()"))
-				part.Ask("children.append(spawn())")
-			}
-		})
+	part := bootWatcher(t)
+	for range 4 { // at first it is alone
+		before := part.Ask("starts()")
+		part.Cycle()
+		part.Cycle() // with no read in between
+		require.Equal(t, before, part.Ask("starts()"))
+		part.Ask("children.append(spawn()), threading.Thread(target=done.wait).start()")
 	}
+	part.Ask("done.set(), [thread.join() for thread in threading.enumerate()[1:]]")
+	part.Cycle()
+	require.Equal(t, "1", part.Ask(`sum("task" in path for path in covers())`), "the others have ended")
+}
+
+func TestOnlyStatFilesThatWereOpenedAreCovered(t *testing.T) {
+	t.Parallel()
+	part := bootWatcher(t)
+	part.Ask("children.extend([spawn(), spawn()])")
+	part.Cycle()
+	require.Equal(t, "[]", part.Ask("covers()"))
+	pid := part.Ask("stat(pid := children[1].pid) and pid")
+	part.Cycle()
+	require.Equal(t, "['/proc/"+pid+"/stat']", part.Ask("covers()"))
 }
 
 func TestAStatFileWithAKeptStartTimeFollowsItsProcess(t *testing.T) {
 	t.Parallel()
-	part := bootWith(t, "libjvm.so")
+	part := bootWatcher(t)
 	part.Ask("children.append(spawn())")
 	part.Cycle()
 	require.Equal(t, "True", part.Ask(`(held := open("/proc/self/stat", "rb", 0)).read(1) == str(os.getpid()).encode()[:1]`))
@@ -64,11 +70,11 @@ func TestAStatFileWithAKeptStartTimeFollowsItsProcess(t *testing.T) {
 
 func TestAnOpenFileOfAReapedProcessStillSaysThatItIsGone(t *testing.T) {
 	t.Parallel()
-	for _, library := range []string{"libjvm.so", "libplain.so"} {
-		t.Run(library, func(t *testing.T) {
+	for name, first := range map[string]string{"covered": "starts()", "plain": "0"} {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			part := bootWith(t, library)
-			part.Ask("children.extend([spawn(), spawn()])") // the builder will take the first one's pid
+			part := bootWatcher(t)
+			part.Ask("children.extend([spawn(), spawn()]), " + first) // the builder will take the first one's pid
 			part.Cycle()
 			part.Ask(`(held := [os.open(f"/proc/{pid}/{name}", os.O_RDONLY) for name in ["stat", "status"] for pid in [children[1].pid, "self"]])`)
 			part.Ask(`[os.read(fd, 9999) for fd in held[::2]], [child.kill() or child.wait() for child in children]`)

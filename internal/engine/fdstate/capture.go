@@ -27,6 +27,8 @@ type Tree struct {
 	Mapped []MappedFile
 	// DigestLarge is asked about the open read-only files that would take long to read.
 	DigestLarge Digester
+	// PeerPID returns the pid that SO_PEERCRED gives inside the sandbox.
+	PeerPID func(socket int) (int, error)
 }
 
 // Digester takes a file's path in the sandbox and a link to it in /proc. It returns zero for one that is known by its size and time.

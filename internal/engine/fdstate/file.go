@@ -23,7 +23,9 @@ func (c *capturer) describeFile(h held, path string, d *description) (err error)
 		d.Flags &^= unix.O_TMPFILE
 	}
 	marked := strings.HasSuffix(path, proc.DeletedSuffix)
-	if proc.IsCover(mount) {
+	if proc.IsCover(mount) && proc.IsOfLaterThread(path) {
+		return busyWithThreadFile(path)
+	} else if proc.IsCover(mount) {
 		return nil
 	} else if mount == nil && path == "/" { // a cover that has come off, which the node must not touch
 		d.markAsReaped("stat")
@@ -63,8 +65,8 @@ func (c *capturer) describeFile(h held, path string, d *description) (err error)
 		}
 	case marked || mount == nil:
 		return unsupported("%s, which is open but has no path in the sandbox", path)
-	case mount.FSType == "proc" && isOfLaterThread(path):
-		return busy(path + ", which belongs to a thread, is open")
+	case mount.FSType == "proc" && proc.IsOfLaterThread(path):
+		return busyWithThreadFile(path)
 	case format == unix.S_IFDIR && d.Offset != 0:
 		return checkListed(h, path, d.Offset)
 	case format == unix.S_IFIFO && d.Flags&unix.O_PATH == 0:
@@ -95,12 +97,8 @@ func checkListed(h held, path string, offset int) error {
 	return nil
 }
 
-// isOfLaterThread reports whether a path in /proc names a thread other than its
-// process's first. A rebuild opens files before it makes those threads.
-func isOfLaterThread(path string) bool {
-	var pid, tid int
-	_, err := fmt.Sscanf(path, "/proc/%d/task/%d", &pid, &tid)
-	return err == nil && tid != pid
+func busyWithThreadFile(path string) error {
+	return busy(path + ", which belongs to a thread, is open")
 }
 
 // stamp notes which version of a read-only file is open. A thaw waits for this, so a large one is left to digestLarge.

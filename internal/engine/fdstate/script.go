@@ -23,6 +23,8 @@ type Call struct {
 	Want int
 	// Path is set if the call opens a file in the sandbox, which may need its volume mounted first.
 	Path string
+	// By, unless 0, is the pid that the caller must have: a socket remembers it. Only Shared has such calls.
+	By int
 }
 
 // script is a list of calls being built. No call needs another's result: the
@@ -44,6 +46,9 @@ func (s *script) open(path []byte, flags, at int) {
 
 // needs says that the last call looks up a path.
 func (s *script) needs(path []byte) { (*s)[len(*s)-1].Path = string(path) }
+
+// by says which pid makes the last call.
+func (s *script) by(pid int) { (*s)[len(*s)-1].By = pid }
 
 // reopen makes a new description of the file behind a staged descriptor.
 func (s *script) reopen(fd, flags, at int) {

@@ -21,13 +21,14 @@ type State struct {
 	IPC          sysV          `cbor:"8,keyasint"`
 
 	// Older images lack the following, and older readers skip them.
-	SavedNanos int64            `cbor:"9,keyasint,omitempty"`  // the wall clock
-	Linkable   map[int]linkable `cbor:"10,keyasint,omitempty"` // by object
-	Pinned     []pinnedFile     `cbor:"11,keyasint,omitempty"` // older images list only the files that looked like databases
-	Modes      map[int]int      `cbor:"12,keyasint,omitempty"` // by object
-	Reserved   []int            `cbor:"13,keyasint,omitempty"` // the objects on a volume that had room for their whole size
-	Flocks     []mappedFlock    `cbor:"14,keyasint,omitempty"`
-	StartTicks map[int]uint64   `cbor:"15,keyasint,omitempty"` // by pid; the caller's, whose own format cannot grow unseen
+	SavedNanos       int64             `cbor:"9,keyasint,omitempty"`  // the wall clock
+	Linkable         map[int]linkable  `cbor:"10,keyasint,omitempty"` // by object
+	Pinned           []pinnedFile      `cbor:"11,keyasint,omitempty"` // older images list only the files that looked like databases
+	Modes            map[int]int       `cbor:"12,keyasint,omitempty"` // by object
+	Reserved         []int             `cbor:"13,keyasint,omitempty"` // the objects on a volume that had room for their whole size
+	Flocks           []mappedFlock     `cbor:"14,keyasint,omitempty"`
+	StartTicks       map[int]uint64    `cbor:"15,keyasint,omitempty"` // by pid; the caller's, whose own format cannot grow unseen
+	ThreadStartTicks map[string]uint64 `cbor:"40,keyasint,omitempty"` // by folder in /proc
 
 	BootedToCountSleeps bool          `cbor:"20,keyasint,omitempty"` // the caller's too: the monotonic clock was meant to count sleeps when the tree booted
 	TempAccessedNanos   map[int]int64 `cbor:"30,keyasint,omitempty"` // by entry, unless it is the time of modification
@@ -95,6 +96,7 @@ type description struct {
 	NoHangUp    bool   `cbor:"15,keyasint,omitempty"` // a named pipe's reader has a writer, or has had none yet
 	NextWatchID int    `cbor:"16,keyasint,omitempty"`
 	Digest      []byte `cbor:"17,keyasint,omitempty"` // of a file with a Stamp, which it then overrules
+	PeerPID     int    `cbor:"40,keyasint,omitempty"` // what SO_PEERCRED gives in the sandbox, if anything; for a listener, who made it listen
 }
 
 // stamp identifies the version of a read-only file, such as a JAR, that the

@@ -26,7 +26,7 @@ func (p *Plan) openUnixSockets() {
 		}
 		all = append(all, i)
 		if !p.state.isPair(i) {
-			p.slots[i] = p.openLoneUnix(d.Unix)
+			p.slots[i] = p.openLoneUnix(d.Unix, d.PeerPID)
 			if d.Unix.Listening && len(d.Unix.Name) > 0 {
 				listeners[string(d.Unix.Name)] = p.slots[i]
 			}
@@ -69,7 +69,7 @@ func (s *State) isClient(u *unixSocket) bool {
 	})
 }
 
-func (p *Plan) openLoneUnix(u *unixSocket) int {
+func (p *Plan) openLoneUnix(u *unixSocket, listenerPID int) int {
 	s := &p.shared
 	fd := p.stage(func(at int) { s.expect(at, "make Unix socket", unix.SYS_SOCKET, unix.AF_UNIX, u.Type, 0) })
 	s.setOptions(fd, u.Options)
@@ -78,6 +78,7 @@ func (p *Plan) openLoneUnix(u *unixSocket) int {
 	}
 	if u.Listening {
 		s.call("listen on Unix socket", unix.SYS_LISTEN, fd, u.Backlog)
+		s.by(listenerPID)
 	}
 	return fd
 }
@@ -88,14 +89,16 @@ func (p *Plan) openUnixPair(index int, listeners, named map[string]int) {
 	// A peer that is closed is made for long enough to send what it had sent.
 	ends := [2]*unixSocket{p.state.Descriptions[index].Unix, {}}
 	peer := ends[0].Peer
+	peerPIDs := slices.Repeat([]int{p.state.Descriptions[index].PeerPID}, 2)
 	if peer >= 0 {
-		ends[1] = p.state.Descriptions[peer].Unix
+		ends[1], peerPIDs[1] = p.state.Descriptions[peer].Unix, p.state.Descriptions[peer].PeerPID
 	}
 	fds := p.stagePair(func(at [2]int) {
 		for server, u := range ends {
 			if listener, ok := listeners[string(u.Name)]; ok {
 				s.expect(at[0], "make Unix socket", unix.SYS_SOCKET, unix.AF_UNIX, u.Type, 0)
 				s.connectUnix(at[0], u.Name)
+				s.by(peerPIDs[server])
 				s.expect(at[1], "accept on Unix socket", unix.SYS_ACCEPT, listener, 0, 0)
 				if server == 0 {
 					ends[0], ends[1], index, peer = ends[1], ends[0], peer, index
@@ -104,6 +107,9 @@ func (p *Plan) openUnixPair(index int, listeners, named map[string]int) {
 			}
 		}
 		s.call("make Unix socket pair", unix.SYS_SOCKETPAIR, unix.AF_UNIX, ends[0].Type, 0, make([]byte, 8))
+		if peerPIDs[0] == peerPIDs[1] { // else its listener is gone, and one pid would be a lie to the other end
+			s.by(peerPIDs[0])
+		}
 	})
 	descriptions := [2]int{index, peer}
 	for i, u := range ends {

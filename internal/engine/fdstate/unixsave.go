@@ -50,6 +50,9 @@ func (c *capturer) saveUnixSockets() error {
 			return err
 		}
 		return h.borrow(func(fd int) (err error) {
+			if d.PeerPID, err = c.tree.PeerPID(fd); err != nil {
+				return err
+			}
 			if d.Unix.Options, err = sockopt.Read(fd); err != nil || d.Unix.Listening {
 				return err
 			}

@@ -79,3 +79,11 @@ func Numbers(words []string) (numbers []int) {
 	}
 	return numbers
 }
+
+// IsOfLaterThread reports whether a path in /proc names a thread other than its
+// process's first. A rebuild opens files before it makes those threads.
+func IsOfLaterThread(path string) bool {
+	var pid, tid int
+	_, err := fmt.Sscanf(path, "/proc/%d/task/%d", &pid, &tid)
+	return err == nil && tid != pid
+}

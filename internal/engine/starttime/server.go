@@ -18,23 +18,25 @@ import (
 )
 
 const (
+	firstInode      = fuse.FUSE_ROOT_ID + 1
 	keptTexts       = 256
 	maxRequestBytes = 8 << 10
 	forGoodSeconds  = math.MaxInt32
 )
 
-// server is a folder with a file for each process. The pid is its name and its inode number: the stub, which is 1, has none.
+// server is a folder with a file for each task, named by its index in folders.
 type server struct {
 	fuse.RawFileSystem
-	plain *os.Root // the tree's /proc, without covers
-	times Times
-	opens atomic.Uint64
-	texts *lru.Cache[uint64, []byte] // by handle, so that a file that is read in pieces is of one moment
+	plain   *os.Root // the tree's /proc, without covers
+	times   Times
+	folders []string
+	opens   atomic.Uint64
+	texts   *lru.Cache[uint64, []byte] // by handle, so that a file that is read in pieces is of one moment
 }
 
 // serve returns a mount that is attached nowhere yet.
 func serve(procPath string, times Times) (mount int, err error) {
-	s := &server{RawFileSystem: fuse.NewDefaultRawFileSystem(), times: times}
+	s := &server{RawFileSystem: fuse.NewDefaultRawFileSystem(), times: times, folders: times.folders()}
 	s.texts, _ = lru.New[uint64, []byte](keptTexts) // fails only for a size below 1
 	if s.plain, err = os.OpenRoot(procPath); err != nil {
 		return -1, err
@@ -77,13 +79,13 @@ func mountConnection(device int) (int, error) {
 	return unix.Fsmount(settings, unix.FSMOUNT_CLOEXEC, unix.MOUNT_ATTR_RDONLY|unix.MOUNT_ATTR_NOSUID|unix.MOUNT_ATTR_NODEV|unix.MOUNT_ATTR_NOEXEC)
 }
 
-func plainName(inode uint64) string { return fmt.Sprint(inode, "/stat") }
+func (s *server) folder(inode uint64) string { return s.folders[inode-firstInode] }
 
 // attributes gives a cover the owner of the file beneath it.
 func (s *server) attributes(inode uint64) (attr fuse.Attr) {
 	if inode == fuse.FUSE_ROOT_ID {
 		return fuse.Attr{Ino: inode, Mode: unix.S_IFDIR | 0o555, Nlink: 2}
-	} else if info, err := s.plain.Stat(plainName(inode)); err == nil {
+	} else if info, err := s.plain.Stat(s.folder(inode) + "/stat"); err == nil {
 		attr = *fuse.ToAttr(info)
 	}
 	attr.Ino, attr.Mode, attr.Nlink = inode, unix.S_IFREG|0o444, 1
@@ -91,11 +93,11 @@ func (s *server) attributes(inode uint64) (attr fuse.Attr) {
 }
 
 func (s *server) Lookup(_ <-chan struct{}, _ *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
-	pid, _ := strconv.Atoi(name)
-	if _, known := s.times[pid]; !known {
+	index, err := strconv.ParseUint(name, 10, 32)
+	if err != nil || int(index) >= len(s.folders) {
 		return fuse.ENOENT
 	}
-	*out = fuse.EntryOut{NodeId: uint64(pid), EntryValid: forGoodSeconds, AttrValid: forGoodSeconds, Attr: s.attributes(uint64(pid))}
+	*out = fuse.EntryOut{NodeId: firstInode + index, EntryValid: forGoodSeconds, AttrValid: forGoodSeconds, Attr: s.attributes(firstInode + index)}
 	return fuse.OK
 }
 
@@ -114,13 +116,13 @@ func (s *server) Release(_ <-chan struct{}, in *fuse.ReleaseIn) { s.texts.Remove
 func (s *server) Read(_ <-chan struct{}, in *fuse.ReadIn, _ []byte) (fuse.ReadResult, fuse.Status) {
 	text, known := s.texts.Get(in.Fh)
 	if !known || in.Offset == 0 {
-		plain, err := s.plain.ReadFile(plainName(in.NodeId))
+		plain, err := s.plain.ReadFile(s.folder(in.NodeId) + "/stat")
 		if errors.Is(err, os.ErrNotExist) {
 			return nil, fuse.Status(unix.ESRCH)
 		} else if err != nil {
 			return nil, fuse.ToStatus(err)
 		}
-		text = withStart(plain, s.times[int(in.NodeId)])
+		text = withStart(plain, s.times[s.folder(in.NodeId)])
 		s.texts.Add(in.Fh, text)
 	}
 	text = text[min(in.Offset, uint64(len(text))):]

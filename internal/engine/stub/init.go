@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"tidewell/internal/engine/proc"
 	"tidewell/internal/wait"
 )
 
@@ -31,7 +32,8 @@ type Init struct {
 	mainPID  atomic.Int64 // inside the namespace; 0 before the first child
 	exitCode atomic.Int64
 
-	plainProcFD atomic.Int64 // the stub's; 0 before KeepPlainProc
+	plainProcFD atomic.Int64               // the stub's; 0 before KeepPlainProc
+	opens       atomic.Pointer[proc.Opens] // nil before WatchProc
 
 	dismissed atomic.Bool   // the main child's exit no longer ends the namespace
 	reaped    chan struct{} // has a token after a child's exit
@@ -225,6 +227,7 @@ func (i *Init) watch() {
 	for unix.Waitid(unix.P_PIDFD, i.pidfd, nil, unix.WEXITED, nil) == unix.EINTR {
 	}
 	i.control.Close()
+	i.Opens().Close()
 	i.pidfdMu.Lock()
 	unix.Close(i.pidfd)
 	i.pidfd = -1

@@ -6,6 +6,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tidewell/internal/engine/proc"
+	"tidewell/internal/wait"
 )
 
 // KeepPlainProc must come before the node covers any file in the namespace's /proc with one that it serves:
@@ -29,3 +30,14 @@ func (i *Init) ProcPath() string {
 	}
 	return proc.Path(i.pid, "root/proc")
 }
+
+// WatchProc must come before the tenant runs. Spawn does it itself.
+func (i *Init) WatchProc() {
+	opens := proc.WatchOpens(proc.Path(i.pid, "root/proc"))
+	if i.opens.Store(opens); wait.Closed(i.dying) {
+		opens.Close()
+	}
+}
+
+// Opens tells what has been opened in the namespace's /proc since WatchProc.
+func (i *Init) Opens() *proc.Opens { return i.opens.Load() }

@@ -41,3 +41,14 @@ func receive(socket *os.File) (message []byte, err error) {
 	})
 	return message, errors.Join(waitErr, err)
 }
+
+// PeerPID returns the pid that SO_PEERCRED gives for one of the node's sockets inside the namespace, or 0.
+func (i *Init) PeerPID(socket int) (int, error) {
+	t := &Table{}
+	credentials := t.Space(unix.SizeofUcred)
+	t.Call(unix.SYS_GETSOCKOPT, t.Take(socket), unix.SOL_SOCKET, unix.SO_PEERCRED, credentials, t.Words(unix.SizeofUcred)).Note("ask for a socket's peer")
+	if err := i.Run(t); err != nil {
+		return 0, err
+	}
+	return int(le.Uint32(t.Data(credentials, unix.SizeofUcred))), nil
+}

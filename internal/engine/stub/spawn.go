@@ -47,6 +47,7 @@ func (i *Init) Spawn(c Command) error {
 		return fmt.Errorf("spawn %s: the namespace already has a main process", c.Argv[0])
 	}
 
+	i.WatchProc()
 	if err := i.holdSyncs(c.Sync); err != nil {
 		i.Kill()
 		return fmt.Errorf("spawn %s: %w", c.Argv[0], err)

@@ -2,7 +2,7 @@
 
 Status: partly fixed. Rank C6.
 
-**Found by** a tester of the engine's fixes, a model, in an app with psutil. That case came with [the fix for start times](../open/child-start-time.md).
+**Found by** a tester of the engine's fixes, a model, in an app with psutil. That case came with [the fix for start times](../fixed/child-start-time.md).
 
 **How it showed.** The app held the `stat` of a child that it had reaped. It slept by a clean stop, and `status` said that an open file in `/proc` belonged to a process that had ended. Its data was whole.
 An app without Java or psutil slept, and its wake failed, unless the rebuild's own builder happened to have that pid.

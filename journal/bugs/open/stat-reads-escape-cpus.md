@@ -2,7 +2,7 @@
 
 Status: open. Rank C.
 
-**Found by** a tester of the engine's fixes, a model. It came with [the fix for start times](../open/child-start-time.md).
+**Found by** a tester of the engine's fixes, a model. It came with [the fix for start times](../fixed/child-start-time.md).
 
 **How it shows.** An app with a twentieth of a processor read its own file without pause. The node spent 0.12 of a processor on it after a wake, and 0.006 before.
 

@@ -540,6 +540,27 @@ def busy_packets_behind_a_reset() -> None:
     same((own.recv(9), own.recv(9)), (b"bye", b""))
 
 
+def test_pids_of_unix_peers() -> None:
+    listener, client = socket.create_server("/tmp/door", family=socket.AF_UNIX), socket.socket(socket.AF_UNIX)
+    ends = [*socket.socketpair(), client]
+    if os.fork() == 0:
+        client.connect("/tmp/door")
+        signal.pause()
+    ends.append(listener.accept()[0])
+    ends.append(socket.socket(socket.AF_UNIX))
+    if (ended := os.fork()) == 0:
+        ends[-1].connect("/tmp/door")
+        os._exit(0)
+    os.waitpid(ended, 0)
+    ends.append(listener.accept()[0])
+    before = [end.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12) for end in ends]
+    same(len(set(before)), 3)
+    pause()
+    ends.append(socket.socket(socket.AF_UNIX))
+    ends[-1].connect("/tmp/door")
+    same([end.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12) for end in ends], before + before[:1])
+
+
 def test_names_of_unix_clients() -> None:
     listener, pairs = socket.create_server("/tmp/door", family=socket.AF_UNIX), []
     for name in ("/tmp/client", ""):

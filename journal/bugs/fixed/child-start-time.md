@@ -1,6 +1,6 @@
 # After a wake, `/proc` shows new start times to an app that uses neither Java nor psutil, so code that knows a process by that time takes it for another.
 
-Status: partly fixed. Rank B10.
+Status: fixed. Rank B10.
 
 Found at `5369cf9` by the tester of process images, a model.
 
@@ -29,9 +29,15 @@ An app that still had the file of a reaped process open [slept by a clean stop](
 **Cost.** On a busy machine a wake took 38 ms against 37 with one child, and 61 against 43 with 40. Reads of those files go through the node, which keeps a thread or two for each such app that is awake.
 A tester's app with a fifth of a processor, which polled psutil without pause, got 2,000 reads in 5 s against 17,000, and cost the node a quarter of a core [outside its limit](../open/stat-reads-escape-cpus.md).
 
-**Still open.** Other programs that remember a start time, and `/proc/PID/task/TID/stat`. A save cannot see what a program remembers. Covering every app would add a file system to every wake,
+**What that left.** Other programs that remember a start time, and `/proc/PID/task/TID/stat`. A save cannot see what a program remembers. Covering every app would add a file system to every wake,
 and put the node in the way of common calls such as Node's `process.memoryUsage()`.
 We considered asking the kernel's cache of names whether the app has ever opened such a file. The kernel drops those entries under memory pressure, so the same app would keep its times only on some days.
 
-**Tests.** `TestProcessesKeepTheirStartTimesForJavaAndPsutil` and `TestAStatFileWithAKeptStartTimeFollowsItsProcess`. The find was `java_cannot_stop_child`.
-`images/start_time_changes.py` in `test/known` is expected to fail.
+**The whole fix.** A program can remember only what it has read. A fanotify mark on each sandbox's `/proc` reports opens, and a save keeps the times of exactly the `stat` files that were opened or are covered already, threads' too.
+The guess about Java and psutil is gone. A mark costs about 20 µs, beside the rebuild. Idle Node, Python, Ruby, PHP and Java open none; Redis opens its own for its size, and is left out.
+A Node app that calls `process.memoryUsage()` now gets a cover.
+
+The plan was to read the queue only at a save. But Linux allows 128 groups, so a node has one, and its 16,384 events are shared and keep their mounts alive. So the node reads it every 20 ms while there are any.
+After an overflow, or with no group to be had, all files are covered. A thread's file by the unlisted name `/proc/TID/stat` is not.
+
+**Tests.** `TestStartTimesThatWereReadAreKept`, `TestOnlyStatFilesThatWereOpenedAreCovered` and `TestAStatFileWithAKeptStartTimeFollowsItsProcess`.
