@@ -1,4 +1,4 @@
-# After a wake, an app with Java or psutil that keeps reading `/proc/PID/stat` costs its node processor time outside the app's `--cpus`.
+# After a wake, an app that keeps reading `/proc/PID/stat` costs its node processor time outside the app's `--cpus`.
 
 Status: open. Rank C.
 
