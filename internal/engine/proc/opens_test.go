@@ -23,7 +23,7 @@ func TestEveryFileCountsAsOpenedAfterTheQueueOverflows(t *testing.T) {
 	require.Equal(t, []string{"7/task/9"}, opens.Among(all), "the watcher's own opens do not count")
 
 	watcher.reading.Lock()
-	err := run("for name in $(seq 0 $(cat /proc/sys/fs/fanotify/max_queued_events)); do : >$name; done")
+	err := run("for name in $(seq 0 $(cat /proc/sys/fs/fanotify/max_queued_events)); do : >file$name; done")
 	watcher.reading.Unlock()
 	require.NoError(t, err)
 	require.Equal(t, all, opens.Among(all))
