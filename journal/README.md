@@ -25,6 +25,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Data and ownership | [standby](design/standby.md) | Images are copied to one more replica by default. Stands: yes; sleep has made that cheaper. |
 | Data and ownership | [stop-first](design/stop-first.md) | Two versions run side by side only while `/data` has no files, and the first file fences one of them. |
 | Data and ownership | [volume](design/volume.md) | Replication below the program, in a copy-on-write file behind FUSE. Stands: yes. |
+| Data and ownership | [whose-variable](design/whose-variable.md) | A release records which variables came from a file, and a file changes only those. |
 | Memory | [broad-working-sets](design/broad-working-sets.md) | Guess whole processes for apps like Redmine, and load one worker first. Stands: only those two rules. |
 | Memory | [fault-priority](design/fault-priority.md) | One pool of real-time threads serves faults, within a budget. Stands: yes. |
 | Memory | [first-wake](design/first-wake.md) | Surveys learn a working set before the first sleep. Stands: yes; paging-policy weighs them. |
@@ -248,6 +249,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [cut-archive-restores](bugs/fixed/cut-archive-restores.md) | B | A `data.tar` that was cut after a file of zeros was "Restored", without its later files | fixed |
 | [damaged-image-file](bugs/fixed/damaged-image-file.md) | B | A `docker save` file with a changed byte was deployed and served. | fixed |
 | [dead-release-goes-live](bugs/fixed/dead-release-goes-live.md) | B | A release that only listened, or whose broken health path was behind a redirect, replaced a working one. | fixed |
+| [dotenv-misread](bugs/fixed/dotenv-misread.md) | B | A committed `.env` went to production and undid `env set`, and backticks around a value became part of it. | fixed |
 | [dotted-variable-dropped](bugs/fixed/dotted-variable-dropped.md) | B | A variable with a dot in its name was dropped in silence by the shell that starts the app. | fixed |
 | [early-answer-breaks-next](bugs/fixed/early-answer-breaks-next.md) | B | The request after an upload that was answered early got no answer | fixed |
 | [env-list-reads-back](bugs/fixed/env-list-reads-back.md) | B | What `env list` printed did not always read back as the same variables. | fixed |

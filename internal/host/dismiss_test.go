@@ -59,3 +59,19 @@ func TestAWorkerIgnoresNoSignal(t *testing.T) {
 	s.awaitFile("mask")
 	require.Equal(t, "SigIgn:\t0000000000000000\n", s.dataFile("mask"))
 }
+
+func TestAStopReachesAWokenServerBehindNpmAndATrap(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	s.mustRun(`echo '{"scripts": {"start": "trap : TERM; node /app/server.js"}}' >/data/package.json`)
+	s.spec.Release.Web = shell("npm --no-update-notifier --prefix /data start")
+	s.restart()
+	s.eval(`process.on("SIGTERM", () => (require("fs").appendFileSync("/data/signals", "1"), setTimeout(process.exit, 500)))`)
+	s.sleep()
+	s.eval("1")
+	require.Equal(t, FromImage, s.Parts()[app.Web].Origin)
+	proc := s.running()[app.Web]
+	proc.stop("the test asked")
+	<-proc.gone
+	require.Equal(t, []any{"1", false}, []any{s.dataFile("signals"), proc.overdue.Load()})
+}

@@ -6,7 +6,9 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"os/exec"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -24,6 +26,7 @@ func TestDeploy(t *testing.T) {
 		"under-way": deployDropsNoRequest,
 		"failed":    failedDeployChangesNothing,
 		"history":   envRestartAndRollback,
+		"dotenv":    filesAndRollbacksSpareWhatWasSetByHand,
 		"migrate":   releaseLineRunsFirst,
 		"lazy":      noStartWaitsForARequest,
 		"input":     badInputIsExplained,
@@ -100,6 +103,27 @@ func failedDeployChangesNothing(t *testing.T, c *harness.Cluster, name string) {
 	require.Contains(t, c.Refused("deploy", name, siteFolder(t, map[string]string{"Procfile": "web: node site.js\nrelease: echo bad SQL; false"})), "bad SQL")
 	require.Equal(t, before, getPage(t, c, c.Nodes[0], name))
 	require.Len(t, releases(t, c, name), 1)
+}
+
+func filesAndRollbacksSpareWhatWasSetByHand(t *testing.T, c *harness.Cluster, name string) {
+	env := func() string { return strings.ReplaceAll(c.Tidewell("env", "list", name), "\n", " ") }
+	dir := siteFolder(t, map[string]string{".env": "DEBUG=1\nSECRET=old"})
+	require.NoError(t, exec.Command("sh", "-c", `cd "$0" && git init && git add --force .env`, dir).Run())
+	require.Contains(t, succeeds(t, c, "deploy", name, dir), "git tracks it")
+	require.Empty(t, env())
+	c.Deploy(name, dir, "--env-file", filepath.Join(dir, ".env"))
+	require.Equal(t, "DEBUG=1 SECRET=old", env())
+
+	c.Tidewell("env", "set", name, "SECRET=rotated", "EXTRA=1")
+	require.NoError(t, exec.Command("git", "-C", dir, "rm", "--cached", ".env").Run())
+	harness.WriteFiles(t, dir, map[string]string{".env": "DEBUG=0\nSECRET=old"})
+	require.Contains(t, succeeds(t, c, "deploy", name, dir), "values of SECRET,")
+	require.Equal(t, "DEBUG=0 EXTRA=1 SECRET=rotated", env())
+
+	require.NotContains(t, succeeds(t, c, "rollback", name, "v2", "--keep-env"), "SECRET")
+	require.Equal(t, "DEBUG=0 EXTRA=1 SECRET=rotated", env())
+	require.Contains(t, succeeds(t, c, "rollback", name, "v2"), ": DEBUG, EXTRA (removed), SECRET.")
+	require.Equal(t, "DEBUG=1 SECRET=old", env())
 }
 
 func envRestartAndRollback(t *testing.T, c *harness.Cluster, name string) {

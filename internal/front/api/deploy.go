@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"tidewell/internal/app"
@@ -144,6 +145,13 @@ func (a *API) nextRelease(call stackCall, change client.Change, base app.Release
 			return next, err
 		}
 		change.Note = fmt.Sprintf("rollback to v%d", base.Version)
+		if change.KeepEnv {
+			base.Env, base.EnvFromFile = current.Env, current.EnvFromFile
+		}
+		nameRolledBack(current.Env, base.Env, out)
+	}
+	if names := change.Overruled(base); len(names) > 0 {
+		fmt.Fprintf(out, "Keeping the app's values of %s, since a file changes only what a file has set. Give -e KEY=VALUE once to take the file's.\n", strings.Join(names, ", "))
 	}
 	if next, err = change.Apply(base); err != nil {
 		return next, badRequest(err)

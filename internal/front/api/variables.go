@@ -92,3 +92,21 @@ func (a *API) shellThatDropsNames(call stackCall, r app.Release) (host.Dropper, 
 	}
 	return dropper, nil
 }
+
+// nameRolledBack tells which variables a rollback changes, but not their values.
+func nameRolledBack(current, earlier map[string]string, out io.Writer) {
+	var names []string
+	for name, value := range earlier {
+		if present, isSet := current[name]; !isSet || present != value {
+			names = append(names, name)
+		}
+	}
+	for name := range current {
+		if _, wasSet := earlier[name]; !wasSet {
+			names = append(names, name+" (removed)")
+		}
+	}
+	if slices.Sort(names); len(names) > 0 {
+		fmt.Fprintf(out, "Changing these variables back, which --keep-env would not: %s.\n", strings.Join(names, ", "))
+	}
+}

@@ -28,7 +28,7 @@ type deployVerb struct {
 	App     appArg          `embed:""`
 	Folder  string          `arg:"" optional:"" help:"The folder with the Procfile (default: this one)."`
 	Env     []string        `short:"e" sep:"none" placeholder:"KEY=VALUE" help:"Set an environment variable. Repeat for more."`
-	EnvFile string          `placeholder:"FILE" help:"Read variables from this file, not from the folder's .env."`
+	EnvFile string          `placeholder:"FILE" help:"Read variables from this file, not from the folder's .env. One that git tracks is read only so."`
 	Flags   procfile.Config `embed:""`
 	Image   string          `placeholder:"REF|FILE" help:"Deploy an OCI image from a registry or a 'docker save' archive. FOLDER then gives only settings."`
 	Node    string          `placeholder:"NAME" help:"Put a new app on this node and its neighbours."`
@@ -42,7 +42,7 @@ func (v *deployVerb) Run(ctx context.Context, api *client.Client) error {
 	if v.Image == "" {
 		v.Folder = cmp.Or(v.Folder, ".")
 	}
-	project, err := readProject(v.Folder, v.EnvFile, v.Flags, v.Env)
+	project, err := readProject(ctx, v.Folder, v.EnvFile, v.Flags, v.Env)
 	if err != nil {
 		return err
 	}

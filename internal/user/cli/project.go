@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -24,33 +25,24 @@ var alwaysExcluded = []string{".git", "/.env"}
 type project struct {
 	commands procfile.Procfile
 	config   procfile.Config
+	assigned map[string]string // by -e
 }
 
 // readProject reads the files of folder, if one is given. Flags win over files, and
 // among variables -e wins over .env, and .env over tidewell.toml.
-func readProject(folder, envFile string, flags procfile.Config, assignments []string) (project, error) {
+func readProject(ctx context.Context, folder, envFile string, flags procfile.Config, assignments []string) (project, error) {
 	if info, err := os.Stat(folder); folder != "" && (err != nil || !info.IsDir()) {
 		return project{}, fmt.Errorf("%s is not a folder: give the one that holds the app's Procfile", folder)
 	}
 	commands, commandsErr := readOptional(folder, "Procfile", procfile.Parse)
 	file, configErr := readOptional(folder, "tidewell.toml", procfile.ParseConfig)
 	ignored, ignoreErr := readOptional(folder, ".tidewellignore", procfile.ParseIgnore)
-	dotenv, dotenvErr := readOptional(folder, ".env", procfile.ParseEnv)
-	if envFile != "" {
-		dotenv, dotenvErr = readFile(envFile, procfile.ParseEnv)
-	}
+	dotenv, dotenvErr := readDotenv(ctx, folder, envFile)
 	assigned, assignErr := parseAssignments(assignments)
 	if err := errors.Join(commandsErr, configErr, ignoreErr, dotenvErr, assignErr); err != nil {
 		return project{}, err
 	}
 
-	// A .env is usually written for the developer's own machine.
-	for _, name := range []string{"PORT", "DATABASE_URL", "REDIS_URL"} {
-		if _, set := dotenv[name]; set {
-			fmt.Fprintf(os.Stderr, "Ignoring %s in %s: the platform sets it, unless -e does.\n", name, cmp.Or(envFile, ".env"))
-			delete(dotenv, name)
-		}
-	}
 	config := procfile.Config{
 		Idle: cmp.Or(flags.Idle, file.Idle), Memory: cmp.Or(flags.Memory, file.Memory), Disk: cmp.Or(flags.Disk, file.Disk),
 		CPUs: cmp.Or(flags.CPUs, file.CPUs), Processes: cmp.Or(flags.Processes, file.Processes), Overlap: cmp.Or(flags.Overlap, file.Overlap),
@@ -61,10 +53,9 @@ func readProject(folder, envFile string, flags procfile.Config, assignments []st
 	if flags.Cron != nil {
 		config.Cron = flags.Cron
 	}
-	for _, env := range []map[string]string{file.Env, dotenv, assigned} {
-		maps.Copy(config.Env, env)
-	}
-	return project{commands: commands, config: config}, nil
+	maps.Copy(config.Env, file.Env)
+	maps.Copy(config.Env, dotenv)
+	return project{commands: commands, config: config, assigned: assigned}, nil
 }
 
 func readOptional[T any](folder, name string, parse func([]byte) (T, error)) (parsed T, err error) {
@@ -83,7 +74,7 @@ func readFile[T any](path string, parse func([]byte) (T, error)) (parsed T, err 
 		return parsed, err
 	}
 	defer file.Close()
-	if info, err := file.Stat(); err == nil && info.IsDir() { // .env is a common name for a Python virtualenv
+	if info, err := file.Stat(); err == nil && info.IsDir() {
 		return parsed, fmt.Errorf("%s is a folder: %w", path, fs.ErrNotExist)
 	}
 	data, err := io.ReadAll(io.LimitReader(file, procfile.MaxFileBytes+1))
@@ -123,7 +114,7 @@ func (p project) workers() (workers []app.Worker) {
 // change returns the project's settings, checked before anything is uploaded.
 func (p project) change() (client.Change, error) {
 	c := p.config
-	change := client.Change{SetEnv: c.Env, CPUs: c.CPUs, Processes: c.Processes, HealthPath: c.HealthPath, Overlap: c.Overlap, Redis: c.Redis}
+	change := client.Change{SetEnv: p.assigned, FileEnv: c.Env, CPUs: c.CPUs, Processes: c.Processes, HealthPath: c.HealthPath, Overlap: c.Overlap, Redis: c.Redis}
 	if c.Idle != nil {
 		change.Idle = &c.Idle.Duration
 	}

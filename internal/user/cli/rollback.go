@@ -12,10 +12,11 @@ import (
 type rollbackVerb struct {
 	App     appArg `embed:""`
 	Version string `arg:"" optional:"" help:"The release to go back to, such as v3 (default: the one before this)."`
+	KeepEnv bool   `help:"Leave the variables as they are now."`
 }
 
 func (v *rollbackVerb) Run(ctx context.Context, api *client.Client) error {
-	change := client.Change{Rollback: -1}
+	change := client.Change{Rollback: -1, KeepEnv: v.KeepEnv}
 	if v.Version != "" {
 		var err error
 		if change.Rollback, err = strconv.Atoi(strings.TrimPrefix(v.Version, "v")); err != nil || change.Rollback < 1 {

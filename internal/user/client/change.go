@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"net/url"
 	"regexp"
 	"slices"
@@ -26,9 +25,13 @@ type Change struct {
 	Code *Code `json:"code,omitempty"`
 	// Rollback starts from this version instead of the current one; -1 is the one before.
 	Rollback int `json:"rollback,omitempty"`
+	// KeepEnv has a rollback leave the variables as they are.
+	KeepEnv bool `json:"keep_env,omitempty"`
 
 	SetEnv   map[string]string `json:"set_env,omitempty"`
 	UnsetEnv []string          `json:"unset_env,omitempty"`
+	// FileEnv is from the project's files. It yields to SetEnv, of this change or an earlier one.
+	FileEnv map[string]string `json:"file_env,omitempty"`
 
 	Idle        *time.Duration  `json:"idle_ns,omitempty"`
 	MemoryBytes *int64          `json:"memory_bytes,omitempty"`
@@ -82,13 +85,8 @@ var (
 
 // Check reports the first setting that no app could have.
 func (c Change) Check() error {
-	for name, value := range c.SetEnv {
-		switch {
-		case !variableName.MatchString(name):
-			return fmt.Errorf("bad variable name %q: use letters, digits and underscores, and no digit first", name)
-		case !isText(value):
-			return fmt.Errorf("the value of %s is not UTF-8 text: encode it, in base64 for example", name)
-		}
+	if err := cmp.Or(checkEnv(c.SetEnv), checkEnv(c.FileEnv)); err != nil {
+		return err
 	}
 	switch {
 	case c.textBytes() > MaxTextBytes:
@@ -210,21 +208,9 @@ func (c Change) Apply(base app.Release) (app.Release, error) {
 	if r.Bundle == "" {
 		return r, errors.New("the app has no release yet: run `tidewell deploy` first")
 	}
-	r.Env = map[string]string{}
-	maps.Copy(r.Env, base.Env)
-	maps.Copy(r.Env, c.SetEnv)
-	for _, name := range c.UnsetEnv {
-		if _, set := base.Env[name]; !set {
-			return r, fmt.Errorf("%s is not set: see `tidewell env list`", name)
-		}
-		delete(r.Env, name)
-	}
-	size := 0
-	for name, value := range r.Env {
-		size += len(name) + len(value) + len("=\x00")
-	}
-	if size > MaxEnvBytes {
-		return r, fmt.Errorf("the environment would take %d bytes and the limit is %d: keep large values in files", size, MaxEnvBytes)
+	var err error
+	if r.Env, r.EnvFromFile, err = c.applyEnv(base); err != nil {
+		return r, err
 	}
 	r.Idle = given(c.Idle, cmp.Or(r.Idle, app.DefaultIdle))
 	r.Limits = app.Limits{

@@ -13,7 +13,7 @@ import (
 var (
 	envBlank = regexp.MustCompile(`^[\t\p{Zs}]*(?:#.*)?(?:\n|$)`)
 	envLine  = regexp.MustCompile(`^[\t\p{Zs}]*(?:export[\t\p{Zs}]+)?([A-Za-z_][A-Za-z0-9_.]*)[\t\p{Zs}]*=` +
-		`(?:[\t\p{Zs}]*(?:"((?:[^"\\]|\\(?s:.))*)"|'([^']*)')[\t\p{Zs}]*(?:#.*)?|(.*))(?:\n|$)`)
+		`(?:[\t\p{Zs}]*(?:"((?:[^"\\]|\\(?s:.))*)"|'([^']*)'|\x60([^\x60]*)\x60)[\t\p{Zs}]*(?:#.*)?|(.*))(?:\n|$)`)
 	envComment = regexp.MustCompile(`[\t\p{Zs}]#.*`)
 	envEscapes = strings.NewReplacer(`\n`, "\n", `\r`, "\r", `\t`, "\t", `\"`, `"`, `\$`, `$`, `\\`, `\`)
 )
@@ -33,16 +33,31 @@ func ParseEnv(data []byte) (map[string]string, error) {
 			if match == nil {
 				return nil, fmt.Errorf("line %d is not KEY=VALUE: fix it, or start it with # to leave it out", line)
 			}
-			bare := strings.TrimSpace(envComment.ReplaceAllString(match[4], ""))
-			if strings.HasPrefix(bare, `"`) || strings.HasPrefix(bare, "'") {
+			bare := strings.TrimSpace(envComment.ReplaceAllString(match[5], ""))
+			if strings.IndexAny(bare, "\"'`") == 0 {
 				return nil, fmt.Errorf("line %d: the quotes in the value of %s do not match: close them at its end", line, match[1])
 			}
-			consumed, env[match[1]] = match[0], envEscapes.Replace(match[2])+match[3]+bare
+			consumed, env[match[1]] = match[0], envEscapes.Replace(match[2])+match[3]+match[4]+bare
 		}
 		line += strings.Count(consumed, "\n")
 		text = text[len(consumed):]
 	}
 	return env, nil
+}
+
+var envReference = regexp.MustCompile(`\$\{[A-Za-z_][^}]*\}|\$\([a-z][^)]*\)|\$([A-Za-z_]\w*)`)
+
+// Unexpanded returns the variables with what other readers would replace: ${NAME}, $(command), or $NAME of one of them.
+func Unexpanded(env map[string]string) (names []string) {
+	for _, name := range slices.Sorted(maps.Keys(env)) {
+		if slices.ContainsFunc(envReference.FindAllStringSubmatch(env[name], -1), func(match []string) bool {
+			_, isSet := env[match[1]]
+			return isSet || match[1] == ""
+		}) {
+			names = append(names, name)
+		}
+	}
+	return names
 }
 
 var (

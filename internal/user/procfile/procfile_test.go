@@ -47,18 +47,25 @@ func TestProcfile(t *testing.T) {
 func TestEnv(t *testing.T) {
 	want := map[string]string{
 		"A": "pa$SWORD", "B": `say "hi"`, "C": `a\n # b`, "D": "two\nlines", "E": "", "F": "x#y", "G": "a = b", "H": "",
+		"I": "{\"a\": \"b's\\n\",\n # c}",
 	}
-	clean := "A=pa$SWORD\nexport B=\"say \\\"hi\\\"\" # note\nC='a\\n # b'\nD=\"two\nlines\"\nE=\nF=x#y # one # two\n  G = a = b \nH= # none\n"
+	clean := "A=pa$SWORD\nexport B=\"say \\\"hi\\\"\" # note\nC='a\\n # b'\nD=\"two\nlines\"\nE=\nF=x#y # one # two\n  G = a = b \nH= # none\n" +
+		"I=`{\"a\": \"b's\\n\",\n # c}` # note\n"
 	for form, data := range savedForms(clean) {
 		got, err := procfile.ParseEnv(data)
 		require.NoError(t, err, form)
 		require.Equal(t, want, got, form)
 	}
-	for _, text := range []string{"A=1\nhunter2", "A=1\nB=\"hunter2\nC=3", "A=1\nB='a'hunter2"} {
+	for _, text := range []string{"A=1\nhunter2", "A=1\nB=\"hunter2\nC=3", "A=1\nB='a'hunter2", "A=1\nB=`hunter2"} {
 		_, err := procfile.ParseEnv([]byte(text))
 		require.ErrorContains(t, err, "line 2")
 		require.NotContains(t, err.Error(), "hunter2")
 	}
+}
+
+func TestWhatOtherReadersWouldExpandIsNamed(t *testing.T) {
+	env := map[string]string{"A": "${APP_NAME}", "B": "http://$HOST/", "C": "$(cat key)", "HOST": "pa$SWORD", "HASH": "$2b$10$abc"}
+	require.Equal(t, []string{"A", "B", "C"}, procfile.Unexpanded(env))
 }
 
 func TestConfig(t *testing.T) {

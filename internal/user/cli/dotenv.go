@@ -1,0 +1,63 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+
+	"tidewell/internal/user/procfile"
+)
+
+// readDotenv reads envFile if one is named, and else the folder's .env, unless git tracks it: such a one is for development.
+func readDotenv(ctx context.Context, folder, envFile string) (map[string]string, error) {
+	path := cmp.Or(envFile, filepath.Join(folder, ".env"))
+	if envFile == "" {
+		if info, err := os.Stat(path); folder == "" || os.IsNotExist(err) || err == nil && info.IsDir() { // a common name for a Python virtualenv
+			return nil, nil
+		}
+		if tracked, err := isTracked(ctx, folder, ".env"); err != nil {
+			return nil, fmt.Errorf("ask git whether it tracks %s: %w; give --env-file %[1]s to read it, or --env-file %[3]s not to", path, err, os.DevNull)
+		} else if tracked {
+			fmt.Fprintf(os.Stderr, "Not reading .env, since git tracks it: give --env-file %s if it is meant for this app.\n", path)
+			return nil, nil
+		}
+	}
+	env, err := readFile(path, procfile.ParseEnv)
+	if names := procfile.Unexpanded(env); len(names) > 0 {
+		fmt.Fprintf(os.Stderr, "Not expanding the $ in %s: write out in %s what it stands for, unless the app does that.\n", strings.Join(names, ", "), path)
+	}
+	// A .env is usually written for the developer's own machine.
+	for _, name := range []string{"PORT", "DATABASE_URL", "REDIS_URL"} {
+		if _, set := env[name]; set {
+			fmt.Fprintf(os.Stderr, "Ignoring %s in %s: the platform sets it, unless -e does.\n", name, cmp.Or(envFile, ".env"))
+			delete(env, name)
+		}
+	}
+	return env, err
+}
+
+// isTracked needs git only within a work tree.
+func isTracked(ctx context.Context, folder, name string) (bool, error) {
+	dir, err := filepath.Abs(folder)
+	if err == nil {
+		dir, err = filepath.EvalSymlinks(dir)
+	}
+	for below := ""; err == nil && dir != below; dir, below = filepath.Dir(dir), dir {
+		if isWorkTree(dir) {
+			listed, err := exec.CommandContext(ctx, "git", "-C", folder, "-c", "core.fsmonitor=false", "ls-files", "--", name).Output()
+			return len(listed) > 0, err
+		}
+	}
+	return false, err
+}
+
+// isWorkTree is false for a repository with no index, which tracks nothing.
+func isWorkTree(dir string) bool {
+	link, err := os.Stat(filepath.Join(dir, ".git"))
+	_, indexErr := os.Stat(filepath.Join(dir, ".git", "index"))
+	return indexErr == nil || err == nil && link.Mode().IsRegular()
+}

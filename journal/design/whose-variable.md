@@ -1,0 +1,16 @@
+# Which value of a variable stands
+
+Topic: Data and ownership. A release records which variables came from a file, and a file changes only those.
+
+**Problem.** A model that deployed Heroku's Django starter got `DEBUG = True` from its committed `.env`. It turned that off with `env set`, and the next deploy turned it on again. A `rollback` brought back a rotated secret without a word.
+
+| Option | Why not |
+|---|---|
+| A file sets only what is unset | Editing `.env` and deploying would do nothing |
+| Record the names that were set by hand | Every earlier `env set` would still be undone |
+| Record the names that came from a file, and take over any whose value agrees | `env set` of the file's own value would not last |
+| **Record both, and leave unknown ones unless the values agree** | Chosen: `Release.EnvFromFile`. It is left out below format level 5, which errs towards keeping a value |
+
+**Tracked files.** `git ls-files` is asked, and only inside a work tree. If git then fails, so does the deploy: either guess could be wrong in production. go-git would spare the program, but is a large library for one question.
+
+**Other misreadings.** Backticks are now quotes, as in Node's dotenv. `KEY: value` and unclosed quotes were refused already. `${NAME}` and `$(command)` are expanded by some readers and not by others, and expanding shortens passwords, so they stay text and `deploy` names them.
