@@ -141,8 +141,9 @@ func (s *session) sleepInTurn(unusedSince time.Time) error {
 
 func (s *session) sleepOnOrder(evict bool) error {
 	t := s.turnstile
-	if evict {
-		t.vacate(s.ctx)
+	if evict && !t.vacate(s.ctx, s.hurryOldVersions) && s.ctx.Err() == nil {
+		t.reopen()
+		return fmt.Errorf("%w with a deploy or a command", host.ErrBusy)
 	}
 	ready := evict || t.await(s.ctx, vacateTimeout, func() bool { return t.users == 0 })
 	switch {
@@ -175,7 +176,7 @@ func (s *session) sleep() error {
 	if !s.turnstile.beginSave(attempt) {
 		return ErrSleepCancelled
 	}
-	instance := s.running()
+	instance := s.instanceToSave(attempt)
 	seal, frozen, err := s.save(ctx, instance)
 	if err == nil || ctx.Err() != nil {
 		err = s.turnstile.closeForSeal(ctx)

@@ -4,6 +4,8 @@ import (
 	"context"
 	"maps"
 	"time"
+
+	"tidewell/internal/wait"
 )
 
 const (
@@ -13,17 +15,43 @@ const (
 	maxReprieves = 2
 )
 
-// vacate returns with the turnstile closed. The stack goes on serving while those who are inside get
+// vacate closes the turnstile. The stack goes on serving while those who are inside get
 // their time, since one may be a stream. New users are held only for those who came meanwhile.
 // If one of those is slow, such as a long poll, only its route stays held while it gets its time.
-func (t *turnstile) vacate(ctx context.Context) {
+// It reports false if a verb, or a version that a deploy has just replaced, is in the way of a freeze.
+func (t *turnstile) vacate(ctx context.Context, hurryOldVersions func() []<-chan struct{}) bool {
+	hurryOldVersions()
 	t.mu.Lock()
 	t.heldRoutes, t.latecomers = map[string]bool{}, map[*user]bool{}
 	t.setStage(vacating)
 	t.mu.Unlock()
-	t.await(ctx, vacateTimeout, func() bool { return t.users == len(t.latecomers) })
+	t.await(ctx, vacateTimeout, func() bool {
+		earlier := t.users - len(t.latecomers)
+		return earlier == 0 || t.dismissals > 0 && earlier == t.verbs
+	})
+	if t.sparesVerbs() {
+		return false
+	}
+	reprieves, began := maxReprieves, time.Now()
+	for _, gone := range hurryOldVersions() { // or the freeze would wait for it, with all requests held
+		_ = wait.On(ctx, gone)
+	}
+	if time.Since(began) > vacateTimeout { // a stop must still have time to save
+		reprieves--
+	}
+	t.closeInSteps(ctx, reprieves)
+	return !t.sparesVerbs() && len(hurryOldVersions()) == 0
+}
 
-	for range maxReprieves {
+func (s *session) hurryOldVersions() []<-chan struct{} {
+	if instance := s.running(); instance != nil {
+		return instance.HurryOldVersions(vacateTimeout)
+	}
+	return nil
+}
+
+func (t *turnstile) closeInSteps(ctx context.Context, reprieves int) {
+	for range reprieves {
 		if t.closeOnLatecomers(ctx, briefHold) {
 			return
 		}
@@ -57,4 +85,23 @@ func (t *turnstile) serveBesideLatecomers(ctx context.Context) {
 	for u := range slow {
 		u.lingers()
 	}
+}
+
+// sparesVerbs reports whether a verb is inside whose time is not up. It need have no process in the stack, as in a build.
+func (t *turnstile) sparesVerbs() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.verbs > 0 && t.dismissals == 0
+}
+
+// dismissVerbs lets evictions go ahead beside verbs, until undo is called.
+func (t *turnstile) dismissVerbs() (undo func()) {
+	add := func(count int) {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.dismissals += count
+		wait.Notify(t.fewerUsers)
+	}
+	add(1)
+	return func() { add(-1) }
 }

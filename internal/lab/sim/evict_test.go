@@ -10,6 +10,7 @@ import (
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/lab/sim"
 	"tidewell/internal/stack"
+	"tidewell/internal/stack/verb"
 )
 
 // stopHome stops node 1 in good order, and returns how long that took.
@@ -158,5 +159,50 @@ func TestAHandOverIsReportedWhileItHoldsRequestsAndHasAQuorum(t *testing.T) {
 		l.CutOff(0)
 		l.Sleep(3 * time.Minute)
 		expect("after it", false)
+	})
+}
+
+func TestAPlannedStopGivesABuildTheTimeOfACommand(t *testing.T) {
+	for _, c := range []struct{ grace, build, stop time.Duration }{{80, 18, 18}, {80, 28, 28}, {80, 60, 30}, {24, 60, 12}} {
+		asleepOnNode1(t, func(l *lifeCycleRun) {
+			home, result := l.Node(1).Process(), make(chan error, 1)
+			go func() {
+				_, err := verb.Deploy(home.Ctx, managerOf(home), stackID, func(r app.Release) (app.Release, error) {
+					l.Sleep(c.build * time.Second)
+					return r, nil
+				}, verb.DeployOptions{})
+				result <- err
+			}()
+			l.Sleep(100 * time.Millisecond)
+			took := l.stopHome(c.grace * time.Second)
+			if err := <-result; (err == nil) != (c.stop == c.build) || (took-c.stop*time.Second).Abs() > 2*time.Second {
+				l.Failf("the stop took %v beside a build of %d s, whose deploy said: %v", took, c.build, err)
+			}
+			l.wake(2, 0, "image")
+		})
+	}
+}
+
+// The visit outlasts its grace, and wants an instance once the seal of the earlier images is on its way.
+func TestNothingStartsBesideTheSealOfAnEpochThatRanNothing(t *testing.T) {
+	asleepOnNode1(t, func(l *lifeCycleRun) {
+		home := l.Node(1).Process()
+		v, err := managerOf(home).Visit(home.Ctx, stackID, stack.ToDeploy)
+		if err != nil {
+			l.Failf("visit: %v", err)
+			return
+		}
+		defer v.Leave()
+		go func() { _ = managerOf(home).HandOver(home.Ctx, stackID, 3, 1) }()
+		l.Sleep(guestGrace - 100*time.Millisecond)
+		l.Node(2).Pause(time.Second)
+		l.Node(3).Pause(time.Second)
+		l.Sleep(500 * time.Millisecond)
+		if !v.State().Open {
+			l.Failf("the seal did not wait for the paused replicas")
+		} else if _, _, err := v.Instance(home.Ctx); !errors.Is(err, stack.ErrUnavailable) {
+			l.Failf("an instance began on images that the seal names: %v", err)
+		}
+		l.wake(2, 0, "image")
 	})
 }
