@@ -259,3 +259,66 @@ func TestAHandOverEndsWhenTheNodeIsAReplicaAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestAStackStaysAwayForAsLongAsItsDrainLasts(t *testing.T) {
+	asleepOnNode1Of(t, 4, func(l *lifeCycleRun) {
+		l.wake(1, 1, "image")
+		l.images.saveTime, l.images.slow = 70*time.Second, 4
+		home := l.Node(1).Process()
+		isAdmitted := func() bool {
+			pass, err := managerOf(home).Admit(home.Ctx, stack.Ask{ID: stackID, Wake: app.Cache})
+			if err == nil {
+				pass.Done()
+			}
+			return err == nil
+		}
+		for _, after := range []time.Duration{125 * time.Second, 9 * time.Minute, 11 * time.Minute} { // in the copy, the drain, and just after
+			time.AfterFunc(after, func() {
+				if isAdmitted() {
+					l.Failf("the stack woke on the leaving node")
+				}
+			})
+		}
+		drain, cancel := within(home, 10*time.Minute)
+		defer cancel()
+		if err := managerOf(home).HandOver(drain, stackID, 4, 1); err != nil {
+			l.Failf("hand over: %v", err)
+		}
+		if l.Sleep(11 * time.Minute); !isAdmitted() {
+			l.Failf("the stack stays away from a replica that never went")
+		}
+	})
+}
+
+func TestAHandOverFailsIfLaterMembersHaveTakenTheNodeBack(t *testing.T) {
+	asleepOnNode1Of(t, 4, func(l *lifeCycleRun) {
+		_, third := l.standbyAndThird()
+		l.images.slow = third
+		home, result := l.Node(1).Process(), make(chan error, 1)
+		go func() { result <- managerOf(home).HandOver(home.Ctx, stackID, third, 1) }()
+		l.replaceVia(2, 0, 4)
+		l.replaceVia(2, 4, 0)
+		l.Sleep(time.Second)
+		managerOf(home).Tend(home.Ctx, stackID)
+		l.whileAwakeOn(1, func() {
+			if <-result == nil {
+				l.Failf("the hand-over succeeded with the stack awake")
+			}
+		})
+	})
+}
+
+func TestARequestThatASaveHoldsFindsTheImagesOnAReplicaThatJoinedMeanwhile(t *testing.T) {
+	for via := range peer.ID(3) {
+		asleepOnNode1Of(t, 4, func(l *lifeCycleRun) {
+			l.wake(1, 1, "image")
+			l.images.saveTime = 3 * time.Second
+			l.images.refuses = func(node peer.ID) bool { return node != 4 }
+			home := l.Node(1).Process()
+			go func() { _ = managerOf(home).HandOver(home.Ctx, stackID, 4, 1) }()
+			time.AfterFunc(time.Second, func() { l.replaceVia(1, 0, 4) })
+			l.Sleep(100 * time.Millisecond)
+			l.wake(via+1, 4, "image")
+		})
+	}
+}

@@ -3,12 +3,14 @@ package sim_test
 import (
 	"context"
 	"fmt"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"tidewell/internal/app"
 	"tidewell/internal/stack"
+	"tidewell/internal/stack/verb"
 	"tidewell/internal/wait"
 )
 
@@ -116,4 +118,70 @@ func TestLongPollsThatArriveDuringAHandOverHoldOnlyTheirLike(t *testing.T) {
 			polls.Wait()
 		})
 	}
+}
+
+// The quick requests end in one instant, on many threads.
+func TestASlowRequestKeepsItsTimeBesideManyQuickOnes(t *testing.T) {
+	asleepOnNode1(t, func(l *lifeCycleRun) {
+		home := l.Node(1).Process()
+		l.whileAwakeOn(1, func() {
+			go func() { _ = managerOf(home).HandOver(home.Ctx, stackID, 3, 1) }()
+			var quick sync.WaitGroup
+			for range 16 {
+				quick.Go(func() {
+					for began := time.Now(); time.Since(began) < 9*time.Second; {
+						pass, err := managerOf(home).Admit(home.Ctx, stack.Ask{ID: stackID, Wake: app.Cache})
+						if err != nil {
+							l.Failf("the stack left with a request inside: %v", err)
+							return
+						}
+						time.Sleep(time.Until(time.Now().Add(20 * time.Millisecond).Truncate(20 * time.Millisecond)))
+						pass.Done()
+					}
+				})
+			}
+			quick.Wait()
+		})
+	})
+}
+
+func TestAStackServesWhileItsHandOverWaitsForAnOldVersion(t *testing.T) {
+	for _, handOverAfter := range []time.Duration{time.Second, 8 * time.Second} { // in the deploy, and after it
+		asleepOnNode1(t, func(l *lifeCycleRun) {
+			l.images.stopTime = 35 * time.Second
+			home := l.Node(1).Process()
+			go func() {
+				if _, err := verb.Deploy(home.Ctx, managerOf(home), stackID, func(r app.Release) (app.Release, error) {
+					l.Sleep(5 * time.Second)
+					return r, nil
+				}, verb.DeployOptions{}); err != nil {
+					l.Failf("deploy: %v", err)
+				}
+			}()
+			l.Sleep(handOverAfter)
+			go func() { _ = managerOf(home).HandOver(home.Ctx, stackID, 3, 1) }()
+			if longest, _ := l.keepAsking(45 * time.Second); longest > 500*time.Millisecond || managerOf(home).Active(stackID) {
+				l.Failf("a request waited %v", longest)
+			}
+		})
+	}
+}
+
+func TestAnOldVersionAndSlowRequestsLeaveAStopTimeToSave(t *testing.T) {
+	asleepOnNode1(t, func(l *lifeCycleRun) {
+		l.images.stopTime, l.images.saveTime = 45*time.Second, 10*time.Second
+		home := l.Node(1).Process()
+		if _, err := verb.Deploy(home.Ctx, managerOf(home), stackID, func(r app.Release) (app.Release, error) { return r, nil }, verb.DeployOptions{}); err != nil {
+			l.Failf("deploy: %v", err)
+		}
+		for i := range 70 {
+			time.AfterFunc(time.Duration(i)*time.Second, func() {
+				if pass, err := managerOf(home).Admit(home.Ctx, stack.Ask{ID: stackID, Wake: app.Cache, Route: "GET /" + strings.Repeat("a", i)}); err == nil {
+					context.AfterFunc(pass.Context(), pass.Done)
+				}
+			})
+		}
+		l.stopHome(80 * time.Second)
+		l.wake(2, 0, "image")
+	})
 }
