@@ -129,7 +129,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [idle-device-taken](bugs/open/idle-device-taken.md) | C | An app with an SQLite database boots at its next wake if another program, such as `mount -o loop`, takes its loop device just after a sleep. | open |
 | [joining-node-speaks-no-tls](bugs/open/joining-node-speaks-no-tls.md) | C | A node that waits for its cluster, or has no quorum, fails the handshake, where it should answer 503, for a name whose issued certificate it has never served. | partly fixed |
 | [missing-workdir](bugs/open/missing-workdir.md) | C | An image whose `WORKDIR` is below `/tmp`, or is a folder that the app's own `/data` lacks, does not start. | partly fixed |
-| [stat-reads-escape-cpus](bugs/open/stat-reads-escape-cpus.md) | C | After a wake, an app with Java or psutil that keeps reading `/proc/PID/stat` costs its node processor time outside the app's `--cpus`. | open |
+| [stat-reads-escape-cpus](bugs/open/stat-reads-escape-cpus.md) | C | After a wake, an app that keeps reading `/proc/PID/stat` costs its node processor time outside the app's `--cpus`. | open |
 
 ### Fixed
 
