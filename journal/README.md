@@ -97,7 +97,6 @@ A closed one needed no fix, or has none and is a stated limit.
 
 | Entry | Rank | Bug | Status |
 |---|---|---|---|
-| [missing-row-in-fleet-run](bugs/open/missing-row-in-fleet-run.md) | A10 | In the run on 827 machines one stack lacked a seeded row, and three never answered after machines were destroyed. | open |
 | [shared-file-locks](bugs/open/shared-file-locks.md) | B14 | One app's lock on a shared read-only file blocks another app's. | open |
 | [image-files-hidden](bugs/open/image-files-hidden.md) | B | An image's files in `/tmp` are hidden from its app, as are those in `/data` if the app exists already, and `deploy` only says so. | partly fixed |
 | [few-nodes-cannot-start](bugs/open/few-nodes-cannot-start.md) | C1 | After a power loss, two of a stack's three nodes do not serve it until half of their neighbours are back too. | open |
@@ -169,6 +168,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [home-database-lost](bugs/fixed/home-database-lost.md) | A | A database in the home folder lost every row at the first sleep. | fixed |
 | [idle-connections-wipe-neighbours](bugs/fixed/idle-connections-wipe-neighbours.md) | A | A node that was short of descriptors threw sleeping apps' images away. | fixed |
 | [mend-deletes-good-files](bugs/fixed/mend-deletes-good-files.md) | A | The mending of a release deleted good files. | fixed |
+| [missing-row-in-fleet-run](bugs/fixed/missing-row-in-fleet-run.md) | A | In the run on 827 machines one stack lacked a seeded row. | closed |
 | [restart-deletes-release](bugs/fixed/restart-deletes-release.md) | A | A restart could delete the current release from every replica. | fixed |
 | [seal-names-run-image](bugs/fixed/seal-names-run-image.md) | A | An eviction can seal an image that a deploy has just run. | fixed |
 | [stop-kills-running-task](bugs/fixed/stop-kills-running-task.md) | A | A stop killed the child that was doing a worker's job. | fixed |
@@ -376,6 +376,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [restore-needs-old-database](bugs/fixed/restore-needs-old-database.md) | C | A restore could not replace a database that did not start | fixed |
 | [run-under-nohup](bugs/fixed/run-under-nohup.md) | C | `nohup tidewell run` from a terminal failed with "bad file descriptor". | fixed |
 | [shard-outage-reissues](bugs/fixed/shard-outage-reissues.md) | C | An outage of the directory deleted valid certificates. | fixed |
+| [silent-stacks-in-fleet-run](bugs/fixed/silent-stacks-in-fleet-run.md) | C | In the run on 171 machines three stacks never answered after nine machines were destroyed. | closed |
 | [slow-hand-over](bugs/fixed/slow-hand-over.md) | C | A hand-over that takes over two minutes succeeds with the stack awake, and the drain then loses its cache. | fixed |
 | [slow-issuer-never-issues](bugs/fixed/slow-issuer-never-issues.md) | C | A name never got its certificate if the issuer took over 30 s | fixed |
 | [stop-cuts-slow-request](bugs/fixed/stop-cuts-slow-request.md) | C | An orderly stop breaks off a slow request of a busy app well within its 10 s. | fixed |

@@ -35,7 +35,7 @@ The easy way out was to call each caveat a limit. So whatever a better implement
 | N6 | Fewer nodes, no zones, no scrubbing | Scrubbing is [fixed](../bugs/fixed/nothing-scrubs.md). The rest is N1 |
 | N7 | A recovered shard loses a name; a second cluster | Fixed: [names](../bugs/fixed/name-reaches-old-stack.md), [founding](../bugs/fixed/second-cluster.md). A limit is left: an empty node with no seeds cannot tell a first start from a partition |
 | N8 | A restore replaces writes made while it builds | Limit: replacing the data is what was ordered |
-| N9 | A row was missing in the largest run | [Known issue](../bugs/open/missing-row-in-fleet-run.md) |
+| N9 | A row was missing in the largest run | [Known issue](../bugs/fixed/missing-row-in-fleet-run.md) |
 | N10 | Two removed nodes, cut off together, are a quorum | Limit: no message reaches them, and only clocks could stop them |
 | N11 | At most once, with a 502 | Limit: no proxy can know what an app did before it was lost. The needless 502 is [fixed](../bugs/fixed/sent-to-dead-home.md) |
 | N12 | A dead node gives no answer | Limit |

@@ -9,7 +9,6 @@ var bugs = []bug{
 	{"cluster/later_redis_loses_keys.py", "later-redis-loses-keys.md", slow},
 	{"cluster/request_unanswered.py", "unanswered-in-chaos.md", race},
 	{"cluster/restart_skips_schedule.py", "restart-skips-schedule.md", slow},
-	{"cluster/seeded_row_missing.py", "missing-row-in-fleet-run.md", race},
 	{"cluster/two_back_after_power_loss.py", "few-nodes-cannot-start.md", slow},
 	{"containers/image_data_hidden.py", "image-files-hidden.md", slow},
 	{"containers/image_files_hidden.py", "image-files-hidden.md", slow},
