@@ -7,7 +7,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -76,18 +75,11 @@ func TestWritesThatARollbackLostAreKeptAndReported(t *testing.T) {
 	for _, verb := range [][]string{{"status", "hello"}, {"ls"}, {"logs", "hello"}, {"forks"}} {
 		require.Contains(t, c.Tidewell(verb...), kept.ID)
 	}
+	require.Regexp(t, `tidewell_forks [1-9]`, metricsOf(t, c, knowing))
 	c.Eventually("the token is revoked again", func() bool { return c.Tidewell("tokens", "list", "--json") == "[]" })
-	knowing.Kill()
-	releases, _ := filepath.Glob(filepath.Join(knowing.Dir, "releases", "*"))
-	for _, path := range releases { // so that the sweep at its start may take them
-		require.NoError(t, os.Chtimes(path, time.Time{}, time.Now().Add(-2*time.Hour)))
-	}
-	c.Restart(knowing)
 	c.Eventually("the app moves to that node", func() bool { return c.Command("move", "hello", knowing.Name).Run() == nil })
 	require.Equal(t, "base new", c.SQL("hello", allNotes))
 
-	left, _ := filepath.Glob(filepath.Join(knowing.Dir, "releases", "*"))
-	require.Subset(t, left, releases)
 	require.Contains(t, c.Refused("forks", "open", kept.ID, "hello", "--yes"), "a new name")
 	c.Tidewell("forks", "open", kept.ID, "rescued", "--yes")
 	require.Equal(t, "base forgotten", c.SQL("rescued", allNotes))

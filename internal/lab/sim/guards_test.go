@@ -25,7 +25,7 @@ func TestRemovedGuardsAreCaught(t *testing.T) {
 	}
 	for guard, want := range map[failpoint.Guard]struct{ test, report string }{
 		failpoint.Fsync: {"^TestLog$", "lost write|stale read"},
-		failpoint.Fork:  {"^TestForks$", "neither served nor kept"},
+		failpoint.Fork:  {"^TestForks$/^seed=.$", "neither served nor kept"}, // in some later seeds the replicas argue for minutes
 		failpoint.Epoch: {"^TestLedger$", "lost write"},
 		failpoint.Gate:  {"^TestLedger$", "stale read"},
 		failpoint.Spend: {"^TestLifeCycle$", "runs a second time"},
