@@ -30,4 +30,5 @@ So a thread can still see one processor for some microseconds, and its new child
 An idle stack first stays awake for a minute.
 
 **The price.** Nothing tells whether a call has moved a byte yet. So an app that idles in `MSG_WAITALL`, or whose child is stuck in a large write to a full pipe, now boots at each wake. A wake costs nothing more.
+Freezing PostgreSQL took 5.2, 5.8 and 6.6 ms against 3.0, 3.8 and 3.9, in alternating runs of `BenchmarkPostgres` on that busy machine.
 A page of the finisher in an older image is ordinary memory, and still works.
