@@ -45,15 +45,10 @@ func (t *tree) runsUnforgivingPuma() bool {
 
 // stampClocks moves the saved clocks to one instant, after every timer has been read.
 // So no timer fires early, and the clocks do not drift apart with each sleep.
-func (s *saver) stampClocks() error {
-	earlier, err := s.earlierTree()
-	if err != nil {
-		return err
-	}
+func (s *saver) stampClocks(earlier *tree) {
 	since := max(time.Now().UnixNano()-s.wallNs, 0)
 	s.tree.MonotonicNs += since
 	s.tree.BoottimeNs += since
 	s.tree.Descriptors.SavedNanos = s.wallNs + since
 	s.tree.Descriptors.BootedToCountSleeps = earlier.Descriptors == nil || earlier.Descriptors.BootedToCountSleeps
-	return nil
 }

@@ -76,6 +76,9 @@ func (b *program) addResume(p *process, th *thread) {
 	b.gates[p.PID].await(t)
 	if th.TID == p.PID {
 		b.startTimers(p)
+		if word := b.tree.Descriptors.LastGoCollections[p.PID]; word != 0 { // so that the usher does not wait for it
+			t.Call(unix.SYS_MADVISE, word&^(pageBytes-1), pageBytes, unix.MADV_POPULATE_READ).Allow()
+		}
 		// Reading /proc/self/cmdline or environ does not wait for the pager.
 		if start, end := p.Landmarks[landmarkArguments]&^(pageBytes-1), p.Landmarks[landmarkEnvironmentEnd]; start < end {
 			t.Call(unix.SYS_MADVISE, start, min(end-start, maxArgumentBytes), unix.MADV_POPULATE_READ).Allow()

@@ -138,6 +138,10 @@ func (s *saver) inspect(ctx context.Context, opts SaveOptions) (*pager.Plan, err
 	if _, err := planFamily(&s.tree); err != nil {
 		return nil, err
 	}
+	earlier, err := s.earlierTree()
+	if err != nil {
+		return nil, err
+	}
 	objects := fdstate.Tree{
 		InitPID: s.init.PID(), UID: s.uid, Mounts: s.mounts, Paged: s.shared, Mapped: s.reopened, DigestLarge: s.keeping.digestOfSystemFile(ctx),
 	}
@@ -154,8 +158,10 @@ func (s *saver) inspect(ctx context.Context, opts SaveOptions) (*pager.Plan, err
 	})
 	// Running a thread writes to its rseq area, so pages are scanned afterwards.
 	var plan *pager.Plan
+	var collections map[int]uint64
 	err = s.onTracer(s.queryThreads)
 	if err == nil {
+		collections = s.findLastGoCollections(earlier)
 		for i, p := range s.live {
 			spaces[i].Needed = p.exitWords()
 		}
@@ -166,9 +172,8 @@ func (s *saver) inspect(ctx context.Context, opts SaveOptions) (*pager.Plan, err
 	if err = errors.Join(err, group.Wait()); err != nil {
 		return nil, err
 	}
-	if err := s.stampClocks(); err != nil {
-		return nil, err
-	}
+	s.stampClocks(earlier)
+	s.tree.Descriptors.LastGoCollections = collections
 	s.tree.Descriptors.StartTicks = starts
 	for i, p := range s.live {
 		settleAreas(p.saved, p.space.unnamed, func(start, end uint64) bool { return plan.Stored(i, start, end) })

@@ -14,6 +14,7 @@ import (
 
 // Places in process.Landmarks.
 const (
+	landmarkDataEnd        = 3
 	landmarkBreak          = 5 // the one that stat does not show
 	landmarkStack          = 6
 	landmarkArguments      = 7

@@ -2,6 +2,7 @@ package capture_test
 
 import (
 	"fmt"
+	"os/exec"
 	"slices"
 	"strings"
 	"testing"
@@ -96,4 +97,21 @@ func TestAChildThatNeverRestsHoldsUpNeitherItsParentNorTheWake(t *testing.T) {
 	require.Equal(t, "ready", part.Line())
 	oversleep(t, part, month)
 	require.Equal(t, "awake", part.Ask("awake"))
+}
+
+func TestASleepMakesNoGoProgramCollectItsGarbage(t *testing.T) {
+	t.Parallel()
+	for _, flag := range []string{"-ldflags=-s -w", "-buildmode=pie", "-ldflags=-linkmode=external"} {
+		program := capturetest.Folder(t) + "/collections"
+		build := exec.Command("go", "build", flag, "-o", program, "./testdata/collections")
+		build.Env = append(build.Environ(), "CGO_ENABLED=1")
+		output, err := build.CombinedOutput()
+		require.NoError(t, err, "%s", output)
+		part := capturetest.Boot(t, "/", program)
+		for _, more := range []string{"1", "0", "300"} { // Go's list of collections wraps at 256
+			before := part.Ask(more)
+			oversleep(t, part, month)
+			require.Equal(t, before, part.Ask("0"), flag)
+		}
+	}
 }

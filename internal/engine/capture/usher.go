@@ -114,6 +114,9 @@ func (u *usher) lead(arrivals []*arrival) error {
 		if err := u.seize(a); err != nil {
 			return err
 		}
+		if len(a.threads) > 0 {
+			putOffGoCollection(a.pid, u.absence.saved.Descriptors.LastGoCollections[a.saved.PID], u.absence.counted())
+		}
 		moving = append(moving, a.threads...)
 	}
 	for pause := patientBackoff(u.init); len(moving) > 0; {

@@ -29,8 +29,9 @@ type State struct {
 	Flocks     []mappedFlock    `cbor:"14,keyasint,omitempty"`
 	StartTicks map[int]uint64   `cbor:"15,keyasint,omitempty"` // by pid; the caller's, whose own format cannot grow unseen
 
-	BootedToCountSleeps bool          `cbor:"20,keyasint,omitempty"` // the caller's too: the monotonic clock was meant to count sleeps when the tree booted
-	TempAccessedNanos   map[int]int64 `cbor:"30,keyasint,omitempty"` // by entry, unless it is the time of modification
+	BootedToCountSleeps bool           `cbor:"20,keyasint,omitempty"` // the caller's too: the monotonic clock was meant to count sleeps when the tree booted
+	LastGoCollections   map[int]uint64 `cbor:"21,keyasint,omitempty"` // the caller's too: by pid, where Go has that time
+	TempAccessedNanos   map[int]int64  `cbor:"30,keyasint,omitempty"` // by entry, unless it is the time of modification
 }
 
 // Slept returns the time since the capture, or 0 if that is unknown.
