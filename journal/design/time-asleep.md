@@ -87,7 +87,7 @@ A hand-written loop that adds a period to its deadline cannot be recognised, and
 
 A part rests if every thread sleeps, and its CPU time is the same before and after the look. Two guesses were wrong, and showed only when the tests were repeated under load.
 
-- **That a thread which sleeps inside a system call is idle.** A fault in the call sleeps in the same state. Parents ran before their children in 12 of 60 runs. `wchan` tells them apart (`41ab269`).
+- **That a thread which sleeps inside a system call is idle.** A fault in the call sleeps in the same state. Parents ran before their children in 13 of 60 runs. `wchan` tells them apart (`41ab269`).
 - **That 10 ms of CPU time mean a busy program.** On a loaded machine a wake of 15 idle threads can cost that much, and the wait ended early in at least 14 of 150 runs. With user time alone, it did in none (`18a96fa`).
 
 The limit of 200 ms was reached by first wakes at a load of 120. Past it, the design is `jump` again.
