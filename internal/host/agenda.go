@@ -30,8 +30,9 @@ const (
 
 // agenda is the work that an app has in hand or ahead, by its own word and by its queues.
 type agenda struct {
-	held, job string      // why it must stay awake
-	wakes     []time.Time // when it must be awake
+	held, job string                  // why it must stay awake
+	wakes     []time.Time             // when it must be awake
+	holds     map[int64]time.Duration // as in Sealed
 }
 
 func (in *Instance) agenda(ctx context.Context, running map[app.Part]*process) (a agenda) {
@@ -49,7 +50,12 @@ func (in *Instance) queuedWork(ctx context.Context, running map[app.Part]*proces
 	if workers == 0 || running[app.Cache] == nil && running[app.Web] == nil {
 		return a
 	}
-	outlook, err := in.readQueues(ctx, workers, since)
+	outlook, err := in.readQueues(ctx, queues.Workers{Count: workers, Since: since, PortOwners: func() map[int][]int {
+		if web := running[app.Web]; web != nil {
+			return web.cell.PortOwners()
+		}
+		return nil
+	}})
 	if a.job = outlook.Running; err != nil { // what was not read may be a job
 		a.job = "the job queues could not be read in full: " + err.Error()
 	}
@@ -59,7 +65,7 @@ func (in *Instance) queuedWork(ctx context.Context, running map[app.Part]*proces
 	return a
 }
 
-func (in *Instance) readQueues(ctx context.Context, workers int, since time.Time) (queues.Outlook, error) {
+func (in *Instance) readQueues(ctx context.Context, workers queues.Workers) (queues.Outlook, error) {
 	ctx, cancel := context.WithTimeout(ctx, queuesTimeout)
 	defer cancel()
 	cache, err := in.ensure(ctx, app.Cache) // a worker that is at its job says nothing to it
@@ -67,7 +73,7 @@ func (in *Instance) readQueues(ctx context.Context, workers int, since time.Time
 		return queues.Outlook{}, err
 	}
 	dial := func(ctx context.Context) (net.Conn, error) { return cache.net.box.Dial(ctx, cache.Port) }
-	return queues.Read(ctx, dial, service.RedisReader, in.readerPassword(), workers, since)
+	return queues.Read(ctx, dial, service.RedisReader, in.readerPassword(), workers)
 }
 
 // readerPassword is the same on every node that may wake the cache. An ID has a random part, and the app is not told it.
@@ -85,19 +91,26 @@ func (a *agenda) addWishes(proc *process) {
 	}
 	defer folder.Close()
 	names, _ := folder.Readdirnames(maxWishes)
+	a.holds = map[int64]time.Duration{}
 	for _, name := range names {
 		holds, file := strings.HasPrefix(name, holdFile), path.Join(wishFolder, name)
 		if !holds && !strings.HasPrefix(name, wakeFile) {
 			continue
 		}
 		text := readNote(scratch, file)
-		switch at, ok := parseMoment(text); {
+		named, ok := parseMoment(text)
+		at := named
+		if holds {
+			at = proc.in.holdEnd(named)
+		}
+		switch {
 		case text == "" && isBeingWritten(scratch, file): // a shell empties it first
 			a.held = "the app is writing " + path.Join(sandbox.TempDir, file)
 		case !ok:
 			proc.in.log.Printf("%q is ignored: write a Unix time in seconds, or one such as 2030-01-31T12:00:00Z", path.Join(sandbox.TempDir, file))
 		case time.Until(at) <= 0:
 		case holds:
+			a.holds[named.UnixMilli()] = time.Until(at)
 			a.held = "the app holds sleep off until " + at.UTC().Format(time.RFC3339)
 		default:
 			a.wakes = append(a.wakes, at)
@@ -133,6 +146,9 @@ func (a agenda) busy() string {
 // answer for the last sleep, or zero. That stands unless the app has run from its image, and so has said again what it wants.
 func (in *Instance) NextWake(ctx context.Context, earlier time.Time) time.Time {
 	a, soon := in.agenda(ctx, in.running()), time.Now().Add(shortestSleep)
+	in.mu.Lock()
+	in.holds = a.holds
+	in.mu.Unlock()
 	if a.job != "" || a.held != "" { // only a sleep on order comes here, or one that waited long for its turn
 		a.wakes = append(a.wakes, soon)
 	}

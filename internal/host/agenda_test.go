@@ -241,3 +241,48 @@ func TestWishesThatAreHalfWrittenOrFarOff(t *testing.T) {
 	s.eval(`require("fs").utimesSync("/tmp/tidewell/awake-until", 0, 0); 0`)
 	require.Empty(t, s.work())
 }
+
+func TestSidekiqsThreadsMayBeAFieldOfTheHeartbeat(t *testing.T) {
+	t.Parallel()
+	s := workerStack(t)
+	s.setUptime(time.Hour)
+	s.plant("SADD processes one", "HSET one info {} concurrency 1 busy 0")
+	require.Equal(t, "a Sidekiq job is running", s.work())
+}
+
+func TestAnotherProcessDoesNotPassForAnIdleSidekiqThread(t *testing.T) {
+	t.Parallel()
+	s := workerStack(t)
+	s.setUptime(time.Hour)
+	awaitWaiting := func(clients int) {
+		eventually(t, "they wait", func() bool {
+			return strings.Contains(s.redis("INFO").String(), fmt.Sprint("blocked_clients:", clients))
+		})
+	}
+	pid := s.eval(`require("child_process").spawn("redis-cli", ["BRPOP", "mail", "0"]); process.pid`)
+	s.plant("SADD processes one", `HSET one busy 0 info {"concurrency":1,"pid":`+pid+`}`)
+	awaitWaiting(1)
+	require.Empty(t, s.work(), "the other may be its proxy")
+	s.eval(`globalThis.thread = require("net").connect(6379, "127.0.0.1"); 0`)
+	eventually(t, "its own thread is seen to be at work", func() bool { return s.work() == "a Sidekiq job is running" })
+	s.eval(`thread.write("BRPOP queue:default 0\r\n"); 0`)
+	awaitWaiting(2)
+	require.Empty(t, s.work())
+}
+
+func TestAHoldDoesNotRunOutInASleep(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	s.eval(`var fs = require("fs"); fs.mkdirSync("/tmp/tidewell"); fs.writeFileSync("/tmp/tidewell/awake-until-old", "1"); 0`)
+	end := time.Now().Add(6 * time.Second)
+	s.eval(fmt.Sprintf(`require("fs").writeFileSync("/tmp/tidewell/awake-until", "%d"); 0`, end.Unix()))
+	for range 2 { // the second epoch does not run the app
+		s.NextWake(s.context(), time.Time{})
+		require.Len(t, s.sleep().Holds, 1)
+	}
+	time.Sleep(time.Until(end))
+	s.eval("1")
+	require.Contains(t, s.work(), "the app holds sleep off")
+	s.setUptime(time.Minute)
+	require.Empty(t, s.work())
+}

@@ -127,3 +127,15 @@ func TestACacheThatCannotLoadItsKeysStartsEmptyAndSaysSo(t *testing.T) {
 	require.Contains(t, s.Parts()[app.Cache].Note, "its saved data was unusable")
 	require.NoError(t, s.redis("SET", "key", "new").Err())
 }
+
+func TestANodeDoesNotClaimToHaveKeysThatItsRedisCannotLoad(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	require.NoError(t, s.redis("SET", "key", "value").Err())
+	saved := s.stopCache()
+	has := func() bool { return s.host.Has(s.spec.ID, Sealed{Parts: map[app.Part]SealedPart{app.Cache: saved}}) }
+	require.NotEmpty(t, saved.DataFormat)
+	require.True(t, has())
+	saved.DataFormat = "REDIS9999"
+	require.False(t, has())
+}

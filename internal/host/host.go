@@ -80,6 +80,7 @@ type Host struct {
 	mapped    mappedFiles
 	instances sync.Map       // app.ID to the *Instance that is not killed yet
 	builds    sync.Map       // an app's name to a channel that the end of its build closes
+	formats   sync.Map       // that of saved keys to its last formatTrial
 	outbound  egress.Options // what all stacks' gateways share
 }
 
@@ -167,7 +168,7 @@ func (h *Host) allImages(id app.ID, sealed Sealed, are func(dir string, ref imag
 			return false
 		}
 	}
-	return sealed.RunsOn(capture.Platform())
+	return sealed.RunsOn(capture.Platform()) && h.keepsKeys(sealed)
 }
 
 // Prune deletes the stack's images except those in keep. No instance may be running.

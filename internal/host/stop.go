@@ -12,6 +12,7 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/engine/image"
 	"tidewell/internal/host/sandbox"
+	"tidewell/internal/host/service"
 	"tidewell/internal/wait"
 )
 
@@ -77,15 +78,15 @@ func (in *Instance) remains(name app.Part, proc *process) SealedPart {
 	} else if proc.DataFile == "" {
 		return SealedPart{Note: *note, Version: proc.version}
 	}
+	defer proc.farewell.close()
 	ref, err := in.saveData(name, proc)
 	if err != nil {
 		return SealedPart{Note: fmt.Sprintf("%s; its data was lost: %v", *note, err), DataLost: true}
 	}
-	return SealedPart{Image: ref, DataOnly: true, Note: *note}
+	return SealedPart{Image: ref, DataOnly: true, DataFormat: service.RedisFormat(proc.farewell.draft), Note: *note}
 }
 
 func (in *Instance) saveData(name app.Part, proc *process) (image.Ref, error) {
-	defer proc.farewell.close()
 	if proc.cell.Init.ExitCode() != 0 {
 		return image.Ref{}, errors.New(proc.fate())
 	}

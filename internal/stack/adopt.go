@@ -25,7 +25,9 @@ func (m *Manager) PassTo(ctx context.Context, id app.ID, to peer.ID) error {
 	case state.Open:
 		return ErrSleepCancelled
 	case m.Keeper.HasImages(id, state.State) && !m.NoStandby:
-		if err := m.Standby.Push(ctx, id, state.Sealed, to); err != nil {
+		if err := m.Keeper.Push(ctx, id, state.State, to); errors.Is(err, standby.ErrEarlierRedis) {
+			return err
+		} else if err != nil {
 			if now, _ := m.Peek(id); now.Revision > state.Revision {
 				return ErrSleepCancelled
 			}

@@ -80,7 +80,7 @@ func (m *Manager) passImagesOn(ctx context.Context, id app.ID, to peer.ID) error
 	if err != nil || !m.Keeper.HasImages(id, state.State) {
 		return err
 	}
-	err = m.Standby.Push(ctx, id, state.Sealed, to)
+	err = m.Keeper.Push(ctx, id, state.State, to)
 	if errors.Is(err, image.ErrUnusable) { // and no other copy has mended it, so staying would keep nothing
 		m.Logger.Warn("a damaged image was not handed over", "stack", id, "error", err)
 		return nil

@@ -125,17 +125,21 @@ func (p *Pass) Wake() (origin, timing string) {
 	return origin, timing
 }
 
-// ClaimDue commits that the schedules due at the given time are being called, and
-// reports false if they already were.
-func (p *Pass) ClaimDue(due time.Time) (bool, error) {
+// ClaimDue commits that the schedules due at the given time are being called, and returns the release's schedules.
+// It returns none if an owner has done so before, or if the claim is late and the time is not known to have been missed.
+func (p *Pass) ClaimDue(due time.Time, late bool) ([]app.Schedule, error) {
 	s := p.session
 	s.firing.Lock()
 	defer s.firing.Unlock()
-	if s.tenure.Machine().State().MayHaveFired(due, time.Now()) {
-		return false, nil
+	state := s.tenure.Machine().State()
+	if late && !state.Missed(due) || !late && state.MayHaveFired(due, time.Now()) {
+		return nil, nil
 	}
-	err := s.tenure.Commit(ledger.Record{Kind: ledger.KindFire, DueUnix: due.Unix()})
-	return err == nil, err
+	if err := s.tenure.Commit(ledger.Record{Kind: ledger.KindFire, DueUnix: due.Unix()}); err != nil {
+		return nil, err
+	}
+	release, _ := state.Release()
+	return release.Schedules, nil
 }
 
 // Streams says that the pass may stay open for ever, as a tunnel or a WebSocket does.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewell/internal/app"
+	"tidewell/internal/format"
 	"tidewell/internal/host"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/wait"
@@ -36,6 +37,9 @@ func (v Visit) CommitRelease(release app.Release) error {
 	s.setQuota(release.Limits.DiskBytes)
 	s.unwell.Store(false)
 	wait.Notify(s.released)
+	if len(release.Schedules) > 0 && s.tenure.Level() >= format.Five {
+		_ = s.tenure.Commit(ledger.Record{Kind: ledger.KindWatch}) // or else the next call or seal brings it
+	}
 	return nil
 }
 

@@ -64,6 +64,8 @@ type Options struct {
 	Cramped func(peer.ID) bool
 	// Platform, if set, returns what a node's images run on, or zero if that is not known.
 	Platform func(peer.ID) uint64
+	// RedisLoads is that of host.Host.
+	RedisLoads func(ctx context.Context, format string) (bool, error)
 	// OnWake, if set, is told of each wake that brought its part up, once its first caller has had an outcome.
 	OnWake func(Wake)
 }
@@ -96,7 +98,8 @@ func New(opts Options) *Manager {
 	m.silences = peer.NewSilences(m.Peers.Hear)
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.Keeper = standby.NewKeeper(m.ctx, standby.KeeperOptions{
-		Peers: m.Peers, Groups: m.Groups, Images: m.Runner, Copies: m.Standby, Logger: m.Logger, NoStandby: m.NoStandby, Platform: m.Platform, Cramped: m.Cramped,
+		Peers: m.Peers, Groups: m.Groups, Images: m.Runner, Copies: m.Standby, Logger: m.Logger, NoStandby: m.NoStandby, Platform: m.Platform,
+		RedisLoads: m.RedisLoads, Cramped: m.Cramped,
 		Peek: m.Peek, OtherReplicas: m.otherReplicas, HasLeft: m.hasLeft, IfAtRest: m.ifAtRest,
 	})
 	peer.Handle(m.Peers, locateCall, func(ctx context.Context, _ peer.ID, ask Ask) (Answer, error) { return m.Locate(ctx, ask) })

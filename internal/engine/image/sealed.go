@@ -1,6 +1,10 @@
 package image
 
-import "tidewell/internal/app"
+import (
+	"time"
+
+	"tidewell/internal/app"
+)
 
 // Sealed is all that a sleeping stack needs to wake, beside its images and
 // volumes. It is stored in the stack's log, so fields keep their keys for ever.
@@ -9,6 +13,8 @@ type Sealed struct {
 	// Links holds the listeners and connections between the parts. It stays valid
 	// when a part is left out of Parts: that part's connections are reset.
 	Links []byte `cbor:"2,keyasint,omitempty"`
+	// Holds has what was left of the app's holds on sleep, by the Unix millisecond that each names.
+	Holds map[int64]time.Duration `cbor:"51,keyasint,omitempty" level:"5,optional"`
 }
 
 // SealedPart is one part of a sleeping stack.
@@ -28,6 +34,8 @@ type SealedPart struct {
 	Platform uint64 `cbor:"6,keyasint,omitempty"`
 	// DeviceName is that of the app's volume, if it was not the stack's own. An earlier release ignores it, and finds that it must boot.
 	DeviceName string `cbor:"7,keyasint,omitempty"`
+	// DataFormat names the format of a DataOnly image's file.
+	DataFormat string `cbor:"51,keyasint,omitempty" level:"5,optional"`
 	// DataLost says that a clean stop left no file to boot from. Only the session that stopped the part knows it.
 	DataLost bool `cbor:"-"`
 }

@@ -34,17 +34,24 @@ type Outlook struct {
 	Next time.Time
 }
 
+// Workers describes the processes that take the jobs.
+type Workers struct {
+	Count int
+	Since time.Time // when they began to run
+	// PortOwners returns the pids that have each local port, as far as that is known.
+	PortOwners func() map[int][]int
+}
+
 type reader struct {
 	*redis.Client
 	Outlook
-	since   time.Time // when the workers began to run
-	workers int
+	workers Workers
 }
 
-// Read looks at the queues of so many workers, which have run since the given time. With an error it returns what it had found.
+// Read looks at the queues. With an error it returns what it had found.
 // If the cache does not know the user, as one that an earlier release booted, the default user reads.
-func Read(ctx context.Context, dial func(context.Context) (net.Conn, error), user, password string, workers int, since time.Time) (Outlook, error) {
-	r := reader{since: since, workers: workers, Client: redis.NewClient(&redis.Options{
+func Read(ctx context.Context, dial func(context.Context) (net.Conn, error), user, password string, workers Workers) (Outlook, error) {
+	r := reader{workers: workers, Client: redis.NewClient(&redis.Options{
 		Dialer: func(ctx context.Context, _, _ string) (net.Conn, error) {
 			conn, err := dial(ctx)
 			if err != nil {
@@ -77,7 +84,7 @@ func failed(err error) error {
 // noteDue takes in the first job of a set that is sorted by time, in points of which perMilli make a millisecond.
 func (r *reader) noteDue(ctx context.Context, key string, perMilli float64) error {
 	oldest := float64(time.Now().Add(-abandonedAfter).UnixMilli()) * perMilli
-	if time.Since(r.since) < abandonedAfter {
+	if time.Since(r.workers.Since) < abandonedAfter {
 		oldest = 0
 	}
 	first, err := r.ZRangeByScoreWithScores(ctx, key, &redis.ZRangeBy{Min: strconv.FormatFloat(oldest, 'f', 0, 64), Max: "(+inf", Count: 1}).Result()
@@ -89,7 +96,7 @@ func (r *reader) noteDue(ctx context.Context, key string, perMilli float64) erro
 
 // isRecent reports whether the workers have run for less than that long since the time.
 func (r *reader) isRecent(unixMilli float64, within time.Duration) bool {
-	return min(time.Since(timeOf(unixMilli)), time.Since(r.since)) < within
+	return min(time.Since(timeOf(unixMilli)), time.Since(r.workers.Since)) < within
 }
 
 func timeOf(unixMilli float64) time.Time { return time.UnixMilli(int64(min(unixMilli, 1e14))) }

@@ -32,7 +32,7 @@ func readFromImpostor(ctx context.Context, reply string) error {
 			}
 		}()
 		return ours, nil
-	}, "user", "password", 1, time.Now())
+	}, "user", "password", queues.Workers{Count: 1, Since: time.Now()})
 	return err
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -26,6 +27,7 @@ type heartbeat struct {
 	busy        int
 	quiet       bool
 	Concurrency int
+	PID         int
 }
 
 func (r *reader) heartbeats(ctx context.Context) (all []heartbeat, _ error) {
@@ -34,6 +36,7 @@ func (r *reader) heartbeats(ctx context.Context) (all []heartbeat, _ error) {
 		fields := r.HGetAll(ctx, name).Val()
 		h := heartbeat{quiet: fields["quiet"] == "true"}
 		h.busy, _ = strconv.Atoi(fields["busy"])
+		h.Concurrency, _ = strconv.Atoi(fields["concurrency"]) // in info before Sidekiq 8.1.2
 		_ = json.Unmarshal([]byte(fields["info"]), &h)
 		all = append(all, h)
 	}
@@ -58,7 +61,7 @@ func (r *reader) sidekiqQueues(ctx context.Context) error {
 }
 
 // sidekiq counts its threads that do not wait for a job, since its own count is as old as its last heartbeat.
-// That one counts too: another worker's client can pass for a thread that waits.
+// That one counts too: a client whose process is not known can pass for a thread that waits.
 func (r *reader) sidekiq(ctx context.Context) error {
 	const perMilli = 0.001
 	// In the order that jobs move, so that none slips between two reads.
@@ -70,6 +73,7 @@ func (r *reader) sidekiq(ctx context.Context) error {
 		return err
 	}
 	threads, reported := 0, 0
+	var pids []int
 	for _, process := range processes {
 		if process.busy > 0 {
 			r.Running = sidekiqRuns
@@ -77,16 +81,17 @@ func (r *reader) sidekiq(ctx context.Context) error {
 		} else if process.Concurrency > 0 && !process.quiet {
 			threads += process.Concurrency
 			reported++
+			pids = append(pids, process.PID)
 		}
 	}
 	// Records expire in a sleep, and any process may then strike the others' names. So any worker may be one that has yet to report.
-	if reported < max(len(processes), r.workers) && time.Since(r.since) < sidekiqBeat {
+	if reported < max(len(processes), r.workers.Count) && time.Since(r.workers.Since) < sidekiqBeat {
 		r.Running = sidekiqSilent
 	}
 	// An idle thread stops waiting for a moment every two seconds, so look more than once.
 	for range 3 {
 		clients, err := r.ClientList(ctx).Result()
-		if err != nil || countIdle(clients) >= threads {
+		if err != nil || threads == 0 || countIdle(clients, pids, r.workers.PortOwners()) >= threads {
 			return err
 		}
 		time.Sleep(20 * time.Millisecond)
@@ -98,12 +103,28 @@ func (r *reader) sidekiq(ctx context.Context) error {
 // waitingFetcher matches a client that waits to take from the right end of a list, where Sidekiq's oldest job is.
 var waitingFetcher = regexp.MustCompile(` flags=b .* cmd=(brpop|brpoplpush|blmove|blmpop) `)
 
-// countIdle counts the clients that wait as Sidekiq's threads do. Other workers may wait beside them.
-func countIdle(clients string) (idle int) {
+var clientPort = regexp.MustCompile(` addr=\S+:(\d+) `)
+
+// countIdle counts the clients that wait as Sidekiq's threads do, except those of other processes than the given ones.
+// If those have no client at all, they may go through a proxy, and every one counts.
+func countIdle(clients string, sidekiqs []int, portOwners map[int][]int) int {
+	waiting, others, direct := 0, 0, false
 	for client := range strings.Lines(clients) {
+		var owners []int
+		if match := clientPort.FindStringSubmatch(client); match != nil {
+			port, _ := strconv.Atoi(match[1])
+			owners = portOwners[port]
+		}
+		own := slices.ContainsFunc(owners, func(pid int) bool { return slices.Contains(sidekiqs, pid) })
+		direct = direct || own
 		if waitingFetcher.MatchString(client) {
-			idle++
+			if waiting++; !own && len(owners) > 0 {
+				others++
+			}
 		}
 	}
-	return idle
+	if direct {
+		return waiting - others
+	}
+	return waiting
 }

@@ -43,10 +43,6 @@ func (p Programs) Redis(readerPassword string) Service {
 
 // redis describes what every cache has. Apps cannot change the fixed settings, and lack the denied commands.
 func (p Programs) redis(readerPassword, dir string, fixed []pinned.Setting, denied ...string) Service {
-	env := baseEnv()
-	if prefix := filepath.Dir(filepath.Dir(p.RedisServer)); prefix != "/usr" && prefix != "/" {
-		env["LD_LIBRARY_PATH"] = prefix + "/lib:" + prefix + "/lib/x86_64-linux-gnu" // of an unpacked package
-	}
 	argv := append([]string{
 		p.RedisServer,
 		"--bind", "127.0.0.1", "--port", strconv.Itoa(RedisPort), "--tcp-keepalive", "0", "--protected-mode", "no",
@@ -64,7 +60,7 @@ func (p Programs) redis(readerPassword, dir string, fixed []pinned.Setting, deni
 		User:   "redis",
 		Limits: redisLimits,
 		Argv:   argv,
-		Env:    envList(env),
+		Env:    p.redisEnv(),
 		Dir:    sandbox.TempDir,
 		Files: func() map[string][]byte {
 			return map[string][]byte{redisModuleFile: pinned.Module(fixed, ", which only Tidewell sets: see deploy --redis")}
@@ -75,6 +71,14 @@ func (p Programs) redis(readerPassword, dir string, fixed []pinned.Setting, deni
 		StopSignal:  syscall.SIGTERM,
 		StopTimeout: time.Minute,
 	}
+}
+
+func (p Programs) redisEnv() []string {
+	env := baseEnv()
+	if prefix := filepath.Dir(filepath.Dir(p.RedisServer)); prefix != "/usr" && prefix != "/" {
+		env["LD_LIBRARY_PATH"] = prefix + "/lib:" + prefix + "/lib/x86_64-linux-gnu" // of an unpacked package
+	}
+	return envList(env)
 }
 
 func probeRedis(conn net.Conn) error {

@@ -28,6 +28,9 @@ func (t *Tenure) Append(record Record) <-chan error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	record.Level, record.Epoch, record.Seq = t.raiseLevel(), t.epoch, t.seq+1
+	if record.Kind == KindWatch || record.Kind == KindFire || record.Kind == KindSeal {
+		record.Watch = t.machine.State().newWatch()
+	}
 	record, err := format.Fit(record, record.Level)
 	if err != nil {
 		done <- err

@@ -12,3 +12,30 @@ func (s State) MayHaveFired(due, now time.Time) bool {
 	forgotten := len(s.FiredUnix) == keptFires && due.Unix() < slices.Min(s.FiredUnix) && now.Sub(due) > longestDelay
 	return forgotten || slices.Contains(s.FiredUnix, due.Unix())
 }
+
+// Watch says that a release was committed before a time, and that the state has every claim of a later due time.
+type Watch struct {
+	Version   int   `cbor:"1,keyasint,omitempty" level:"5"`
+	SinceUnix int64 `cbor:"2,keyasint,omitempty" level:"5"`
+}
+
+// Missed reports whether a due time is known to have passed under the current release, with no claim.
+func (s State) Missed(due time.Time) bool {
+	release, deployed := s.Release()
+	return deployed && s.Watch.Version == release.Version && due.Unix() > s.Watch.SinceUnix && !slices.Contains(s.FiredUnix, due.Unix())
+}
+
+// newWatch returns the one that the current release still needs, if any. The time is read after the state, so after that release's commit.
+func (s State) newWatch() Watch {
+	if release, _ := s.Release(); len(release.Schedules) > 0 && release.Version != s.Watch.Version {
+		return Watch{release.Version, time.Now().Unix()}
+	}
+	return Watch{}
+}
+
+func (s *State) noteFired(dueUnix int64) {
+	if len(s.FiredUnix) == keptFires && s.Watch.Version != 0 {
+		s.Watch.SinceUnix = max(s.Watch.SinceUnix, s.FiredUnix[0]) // which is about to be forgotten
+	}
+	s.FiredUnix = appendKeeping(s.FiredUnix, dueUnix, keptFires)
+}

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/app"
 )
 
 func TestADueTimeThatWasForgottenIsNotCalledAgain(t *testing.T) {
@@ -18,4 +20,22 @@ func TestADueTimeThatWasForgottenIsNotCalledAgain(t *testing.T) {
 		}
 	}
 	require.False(t, s.MayHaveFired(minute(-100), minute(-100)), "a clock that ran ahead has been put right")
+}
+
+func TestOnlyATimeUnderTheCurrentReleaseWithNoClaimIsMissed(t *testing.T) {
+	s := State{Releases: []app.Release{{Version: 2}}}
+	require.False(t, s.Missed(time.Unix(200, 0)), "it is not known when the release was committed")
+	s.Watch = Watch{Version: 1, SinceUnix: 100}
+	require.False(t, s.Missed(time.Unix(200, 0)), "that was another release")
+	s.Watch.Version = 2
+	require.False(t, s.Missed(time.Unix(100, 0)))
+	require.True(t, s.Missed(time.Unix(200, 0)))
+
+	s.noteFired(200)
+	s.noteFired(150)
+	for later := range int64(2 * keptFires) {
+		require.False(t, s.Missed(time.Unix(200, 0)) || s.Missed(time.Unix(150, 0)), later)
+		s.noteFired(300 + later)
+	}
+	require.True(t, s.Missed(time.Unix(400, 0)))
 }

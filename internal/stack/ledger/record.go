@@ -59,6 +59,8 @@ type Record struct {
 	DueUnix  int64       `cbor:"4,keyasint,omitzero"` // the due time that a fire claims
 
 	DurableCache bool `cbor:"51,keyasint,omitzero" level:"5"` // what a KindCache sets
+	// Watch is filled in by Append. A KindWatch has nothing else.
+	Watch Watch `cbor:"54,keyasint,omitzero" level:"5,optional"`
 }
 
 // Activation makes a node the owner.

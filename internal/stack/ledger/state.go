@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -50,6 +51,7 @@ type State struct {
 
 	Releases  []app.Release `cbor:"11,keyasint,omitempty"` // oldest first
 	FiredUnix []int64       `cbor:"12,keyasint,omitempty"` // not one high-water mark, which a wrong clock could push years ahead
+	Watch     Watch         `cbor:"54,keyasint,omitzero" level:"5"`
 
 	// DurableCache says that the file on the cache's volume has every value that the cache has served.
 	// Without it, whatever is there is stale.
@@ -135,6 +137,7 @@ func (s *State) Apply(index uint64, r Record) Verdict {
 	if r.Kind != KindWrite {
 		s.Revision = index
 	}
+	s.Watch = cmp.Or(r.Watch, s.Watch)
 	switch r.Kind {
 	case KindActivate:
 		if s.Owner != r.Activate.Owner {
@@ -158,7 +161,7 @@ func (s *State) Apply(index uint64, r Record) Verdict {
 	case KindCache:
 		s.DurableCache = r.DurableCache
 	case KindFire:
-		s.FiredUnix = appendKeeping(s.FiredUnix, r.DueUnix, keptFires)
+		s.noteFired(r.DueUnix)
 	}
 	return Accepted
 }

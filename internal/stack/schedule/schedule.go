@@ -49,6 +49,7 @@ type Scheduler struct {
 type firing struct {
 	ID      app.ID `cbor:"1,keyasint"`
 	DueUnix int64  `cbor:"2,keyasint"`
+	Late    bool   `cbor:"3,keyasint,omitempty"` // only for a stack at format.Five, whose replicas all know it
 }
 
 // New returns a scheduler that calls apps under their names in domain.
@@ -58,7 +59,7 @@ func New(ctx context.Context, stacks *stack.Manager, domain string) *Scheduler {
 		byStack: map[app.ID][]app.Schedule{}, alarms: map[app.ID]alarm{}, withWorkers: map[app.ID]bool{},
 	}
 	peer.Handle(stacks.Peers, fireCall, func(call context.Context, _ peer.ID, f firing) (struct{}, error) {
-		return struct{}{}, s.fireHere(ctx, call, f.ID, time.Unix(f.DueUnix, 0))
+		return struct{}{}, s.fireHere(ctx, call, f)
 	})
 	return s
 }
@@ -67,6 +68,9 @@ func New(ctx context.Context, stacks *stack.Manager, domain string) *Scheduler {
 func (s *Scheduler) Set(id app.ID, release app.Release) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if len(release.Schedules) > 0 && s.byStack[id] == nil {
+		go s.catchUp(id, release.Schedules)
+	}
 	delete(s.byStack, id)
 	delete(s.withWorkers, id)
 	if len(release.Schedules) > 0 {
@@ -108,12 +112,16 @@ func (s *Scheduler) ensureFired(ctx context.Context, id app.ID, due time.Time) {
 	ctx, cancel := context.WithTimeout(ctx, giveUpAfter)
 	defer cancel()
 	s.persist(ctx, id, due, func(state ledger.State) bool { return slices.Contains(state.FiredUnix, due.Unix()) }, func(ctx context.Context) error {
-		home, err := s.stacks.Locate(ctx, wakeFor(id))
-		if err == nil {
-			_, err = peer.Call[struct{}](ctx, s.stacks.Peers, home.Node, fireCall, firing{id, due.Unix()})
-		}
-		return err
+		return s.fireAtHome(ctx, firing{ID: id, DueUnix: due.Unix()})
 	})
+}
+
+func (s *Scheduler) fireAtHome(ctx context.Context, f firing) error {
+	home, err := s.stacks.Locate(ctx, wakeFor(f.ID))
+	if err == nil {
+		_, err = peer.Call[struct{}](ctx, s.stacks.Peers, home.Node, fireCall, f)
+	}
+	return err
 }
 
 // persist tries, in this replica's turn, until it succeeds or the stack's state says that there is no need.
@@ -141,22 +149,21 @@ func wakeFor(id app.ID) stack.Ask { return stack.Ask{ID: id, Wake: app.Web, Caus
 
 // fireHere claims the due time once the app is up, so that only a crash in the moment
 // between the claim and the call can lose it. The calls last as long as node does.
-func (s *Scheduler) fireHere(node, call context.Context, id app.ID, due time.Time) error {
+func (s *Scheduler) fireHere(node, call context.Context, f firing) error {
+	id, due := f.ID, time.Unix(f.DueUnix, 0)
 	pass, err := s.stacks.Admit(call, wakeFor(id))
 	if err != nil {
 		return err
 	}
-	claimed, err := pass.ClaimDue(due)
-	if !claimed {
+	schedules, err := pass.ClaimDue(due, f.Late)
+	if len(schedules) == 0 {
 		pass.Done()
 		return err
 	}
-	state, _ := s.stacks.Peek(id)
-	release, _ := state.Release()
 	go func() {
 		defer pass.Done()
 		var calls sync.WaitGroup
-		for _, path := range pathsDue(release.Schedules, due) {
+		for _, path := range pathsDue(schedules, due) {
 			calls.Go(func() {
 				began := time.Now()
 				status, err := s.call(node, pass.Transport(), id, path, due)

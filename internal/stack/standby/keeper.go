@@ -43,6 +43,8 @@ type KeeperOptions struct {
 	Cramped func(peer.ID) bool
 	// Platform, if set, returns what a node's images run on, or zero if that is not known.
 	Platform func(peer.ID) uint64
+	// RedisLoads is that of host.Host.
+	RedisLoads func(ctx context.Context, format string) (bool, error)
 
 	Peek          func(app.ID) (ledger.Hint, error)
 	OtherReplicas func(app.ID) []peer.ID
@@ -73,6 +75,7 @@ type notes struct {
 func NewKeeper(ctx context.Context, opts KeeperOptions) *Keeper {
 	k := &Keeper{KeeperOptions: opts, self: opts.Peers.Self(), ctx: ctx, notes: map[app.ID]notes{}}
 	peer.Handle(k.Peers, holdsCall, k.serveHolds)
+	peer.Handle(k.Peers, loadsCall, k.serveLoads)
 	return k
 }
 

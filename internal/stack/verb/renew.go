@@ -73,7 +73,10 @@ func stopParts(ctx context.Context, m *stack.Manager, id app.ID, evict bool) err
 	if err != nil {
 		return err
 	}
-	return v.Sleep(ctx, stack.Order{Stop: true, Evict: evict})
+	if err := v.Sleep(ctx, stack.Order{Stop: true, Evict: evict}); err != nil {
+		return err
+	}
+	return m.Keeper.CheckKeysLoadHere(ctx, v.State()) // or else its next wake goes to a replica that can
 }
 
 func stopForReboot(ctx context.Context, m *stack.Manager, id app.ID) error {
@@ -107,6 +110,11 @@ func PrepareReboot(ctx context.Context, m *stack.Manager) (stopped int, err erro
 			stopped++
 		} else if !elsewhere && !errors.Is(failure, stack.ErrNoRelease) {
 			err = errors.Join(err, fmt.Errorf("stop %s: %w", ids[i].Name(), failure))
+		}
+	}
+	for _, id := range m.Held() { // also those that an earlier call has stopped
+		if failure := m.Keeper.SecureKeys(ctx, id); failure != nil {
+			err = errors.Join(err, fmt.Errorf("stop %s: %w", id.Name(), failure))
 		}
 	}
 	return stopped, err

@@ -1,0 +1,27 @@
+package host
+
+import (
+	"time"
+
+	"tidewell/internal/app"
+)
+
+// holdEnd returns when a hold ends that names the given time. One that a sleep has interrupted
+// gets after the wake what it had left, since its work was frozen.
+func (in *Instance) holdEnd(named time.Time) time.Time {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	web := in.parts[app.Web].status
+	if left, interrupted := in.spec.Sealed.Holds[named.UnixMilli()]; interrupted && web.Origin == FromImage {
+		return web.Ready.Add(left)
+	}
+	return named
+}
+
+// holdsToSeal returns what NextWake has found of the holds, or what the app's image had if it has not run. The caller holds mu.
+func (in *Instance) holdsToSeal() map[int64]time.Duration {
+	if in.parts[app.Web].sealed.HasProcess() {
+		return in.spec.Sealed.Holds
+	}
+	return in.holds
+}

@@ -1,0 +1,55 @@
+package service
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"time"
+)
+
+// RedisFormat returns the mark with which a file of saved keys begins, such as REDIS0010.
+func RedisFormat(file io.ReaderAt) string {
+	mark := make([]byte, len("REDIS0010"))
+	n, _ := file.ReadAt(mark, 0)
+	return strings.ToValidUTF8(string(mark[:n]), "?")
+}
+
+// RedisLoads reports whether the installed Redis boots from a file of that format. It tries one
+// with no keys, since version numbers do not compare between Redis and its forks.
+func (p Programs) RedisLoads(ctx context.Context, format string) (bool, error) {
+	const endWithoutChecksum = "\xff\x00\x00\x00\x00\x00\x00\x00\x00"
+	dir, err := os.MkdirTemp("", "tidewell-redis")
+	if err != nil {
+		return false, err
+	}
+	defer os.RemoveAll(dir)
+	if err := os.WriteFile(filepath.Join(dir, redisDataFile), []byte(RedisFormat(strings.NewReader(format))+endWithoutChecksum), 0o600); err != nil {
+		return false, err
+	}
+	ctx, stop := context.WithTimeout(ctx, 20*time.Second)
+	defer stop()
+	server := exec.CommandContext(ctx, p.RedisServer, "--port", "0", "--unixsocket", "socket", "--save", "")
+	server.Dir, server.Env = dir, p.redisEnv()
+	log, err := server.StdoutPipe()
+	if err == nil {
+		err = server.Start()
+	}
+	if err != nil {
+		return false, err
+	}
+	defer func() { stop(); _ = server.Wait() }()
+	for lines := bufio.NewScanner(log); lines.Scan(); {
+		if strings.Contains(strings.ToLower(lines.Text()), "ready to accept connections") {
+			return true, nil
+		}
+	}
+	if ctx.Err() != nil {
+		return false, errors.New("a trial of redis-server did not end in time")
+	}
+	return false, nil
+}

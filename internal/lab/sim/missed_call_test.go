@@ -1,0 +1,32 @@
+package sim_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tidewell/internal/app"
+	"tidewell/internal/stack/schedule"
+	"tidewell/internal/stack/verb"
+)
+
+func TestAMissedCallIsMadeOnceAndNoneFromBeforeItsRelease(t *testing.T) {
+	asleepOnNode1(t, func(l *lifeCycleRun) {
+		home := l.Node(1).Process()
+		before := time.Now().UTC().Truncate(time.Minute)
+		missed := before.Add(2 * time.Minute)
+		release, err := verb.Deploy(home.Ctx, managerOf(home), stackID, func(r app.Release) (app.Release, error) {
+			r.Schedules = []app.Schedule{{Cron: before.Format("4 15 * * *"), Path: "/%"}, {Cron: missed.Format("4 15 * * *"), Path: "/%"}} // no URL, as these parts speak no HTTP
+			return r, nil
+		}, verb.DeployOptions{NoStart: true})
+		l.Sleep(20 * time.Minute)
+		for _, n := range l.Nodes {
+			p := n.Process()
+			schedule.New(p.Ctx, managerOf(p), "localhost").Set(stackID, release)
+		}
+		l.Sleep(time.Minute)
+		if state, _ := managerOf(home).Peek(stackID); err != nil || !slices.Equal(state.FiredUnix, []int64{missed.Unix()}) {
+			l.Failf("wanted a call for %d, and got %v, %v", missed.Unix(), state.FiredUnix, err)
+		}
+	})
+}
