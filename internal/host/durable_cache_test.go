@@ -182,9 +182,6 @@ func TestAppsCannotChangeHowTheCachePersists(t *testing.T) {
 	} {
 		s := newCacheStack(t, mode)
 		s.set("value")
-		for member := range s.running()[app.Cache].cell.Members() {
-			require.False(t, member.MapsAny(func(name string) bool { return strings.Contains(name, "pinned") }), "each wake would pay for it")
-		}
 		s.seal()
 		s.reopenAs(mode)
 		configSet := func(pairs ...any) error { return s.redis(append([]any{"Config", "SET"}, pairs...)...).Err() }

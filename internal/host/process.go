@@ -156,7 +156,6 @@ func (p *process) boot(ctx context.Context) error {
 	if err := p.placeFiles(); err != nil {
 		return err
 	}
-	defer p.removeFiles()
 	if err := p.attachVolume(ctx); err != nil {
 		return err
 	}
@@ -189,15 +188,6 @@ func (p *process) placeFiles() error {
 		err = errors.Join(err, scratch.WriteFile(name, content, 0o700), scratch.Chown(name, p.in.uid, p.in.uid))
 	}
 	return err
-}
-
-// removeFiles keeps them out of the image.
-func (p *process) removeFiles() {
-	if p.Files != nil {
-		for name := range p.Files() {
-			p.removeScratchFile(name)
-		}
-	}
 }
 
 // fate says how an ended process ended.

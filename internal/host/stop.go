@@ -143,11 +143,9 @@ func (p *process) askToLeave() error {
 	return p.cell.Init.Signal(p.StopSignal)
 }
 
-func (p *process) removeDataFile() { p.removeScratchFile(p.SeedFile) }
-
-func (p *process) removeScratchFile(name string) {
+func (p *process) removeDataFile() {
 	if scratch, err := p.cell.OpenDir(sandbox.TempDir); err == nil {
-		_ = scratch.Remove(name) // there may be none
+		_ = scratch.Remove(p.SeedFile) // usually there is none
 		_ = scratch.Close()
 	}
 }

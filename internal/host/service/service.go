@@ -22,7 +22,7 @@ type Service struct {
 	Argv []string
 	Env  []string
 	Dir  string
-	// Files, if set, returns what a boot must find in sandbox.TempDir, by name. They are removed after it.
+	// Files, if set, returns what a boot must find in sandbox.TempDir, by name.
 	Files func() map[string][]byte
 	// Workers are those that Argv supervises.
 	Workers []app.Worker

@@ -5,7 +5,6 @@
 #define ENTER(self, at) PUSHQ BX; PUSHQ R12; PUSHQ R13; PUSHQ R14; PUSHQ R15; LEAQ self(SB), BX; SUBQ $at, BX; MOVQ DI, R12
 #define RETURN POPQ R15; POPQ R14; POPQ R13; POPQ R12; POPQ BX; RET; LONG $0x0b0f0b0f
 #define INVOKE(function) MOVQ function(BX), AX; CALL AX
-#define SYSTEM(number) MOVL $number, AX; SYSCALL; TESTQ AX, AX; JMI keepFile
 
 // COMPARE sets the zero flag if the command's argument at index is the text, in any case.
 #define COMPARE(index, text) \
@@ -37,29 +36,6 @@ lookUp:
 	LEAQ const_filterAt(BX), SI
 	XORL DX, DX
 	INVOKE(library_RegisterFilter)
-
-	// An anonymous copy takes the file's place, so that no wake has to make and map that.
-	XORL DI, DI
-	MOVL $(2*const_pageBytes), SI
-	MOVL $3, DX                   // PROT_READ | PROT_WRITE
-	MOVL $0x22, R10               // MAP_PRIVATE | MAP_ANONYMOUS
-	MOVQ $-1, R8
-	XORL R9, R9
-	SYSTEM(9)                     // mmap
-	MOVQ AX, DI
-	MOVQ SI, CX
-	MOVQ BX, SI
-	REP; MOVSB
-	MOVQ AX, DI
-	MOVL $(2*const_pageBytes), SI
-	MOVL $5, DX                   // PROT_READ | PROT_EXEC
-	SYSTEM(10)                    // mprotect
-	MOVQ SI, DX
-	MOVL $3, R10                  // MREMAP_MAYMOVE | MREMAP_FIXED
-	MOVQ BX, R8
-	SYSTEM(25)                    // mremap
-
-keepFile:
 	XORL AX, AX
 	RETURN
 
