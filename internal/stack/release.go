@@ -5,8 +5,11 @@ import (
 	"time"
 
 	"tidewell/internal/app"
+<<<<<<< HEAD
 	"tidewell/internal/format"
 	"tidewell/internal/host"
+=======
+>>>>>>> main
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/wait"
 )
@@ -44,7 +47,7 @@ func (v Visit) CommitRelease(release app.Release) error {
 }
 
 // Promote sends requests to a candidate whose release is recorded.
-func (v Visit) Promote(candidate *host.Candidate) {
+func (v Visit) Promote(candidate Candidate) {
 	candidate.Promote()
 	v.user.pool.CloseIdle()
 }
