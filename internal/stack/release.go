@@ -5,11 +5,7 @@ import (
 	"time"
 
 	"tidewell/internal/app"
-<<<<<<< HEAD
 	"tidewell/internal/format"
-	"tidewell/internal/host"
-=======
->>>>>>> main
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/wait"
 )
