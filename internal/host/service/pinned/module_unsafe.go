@@ -6,8 +6,8 @@ import (
 )
 
 // Redis calls these two. Go only copies them.
-func onLoad()
-func filter()
+func onLoad() //nolint:unused // see onLoadAddress
+func filter() //nolint:unused // see filterAddress
 
 func onLoadAddress() *byte
 func filterAddress() *byte

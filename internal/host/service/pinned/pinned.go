@@ -113,7 +113,7 @@ func newLinkage() (l linkage) {
 	l.Dynamic = [...]elf.Dyn64{
 		entry(elf.DT_SYMTAB, symbolsAt), entry(elf.DT_SYMENT, elf.Sym64Size), entry(elf.DT_HASH, hashAt),
 		entry(elf.DT_STRTAB, namesAt), entry(elf.DT_STRSZ, sizeOf(l.Names)),
-		entry(elf.DT_RELA, importAt), entry(elf.DT_RELASZ, sizeOf(l.Import)), entry(elf.DT_RELAENT, sizeOf(l.Import)),
+		entry(elf.DT_RELA, importAt), entry(elf.DT_RELASZ, sizeOf(l.Import)), entry(elf.DT_RELAENT, sizeOf(l.Import)), //nolint:misspell // ELF's name
 		entry(elf.DT_NULL, 0),
 	}
 	global := elf.ST_INFO(elf.STB_GLOBAL, elf.STT_FUNC)
