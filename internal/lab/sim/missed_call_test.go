@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"io"
 	"slices"
 	"testing"
 	"time"
@@ -10,13 +11,18 @@ import (
 	"tidewell/internal/stack/verb"
 )
 
+// A part speaks no HTTP, and hangs up on a call.
+func (*part) Write([]byte) (int, error) { return 0, io.ErrClosedPipe }
+func (*part) Read([]byte) (int, error)  { return 0, io.EOF }
+func (*part) Close() error              { return nil }
+
 func TestAMissedCallIsMadeOnceAndNoneFromBeforeItsRelease(t *testing.T) {
 	asleepOnNode1(t, func(l *lifeCycleRun) {
 		home := l.Node(1).Process()
 		before := time.Now().UTC().Truncate(time.Minute)
 		missed := before.Add(2 * time.Minute)
 		release, err := verb.Deploy(home.Ctx, managerOf(home), stackID, func(r app.Release) (app.Release, error) {
-			r.Schedules = []app.Schedule{{Cron: before.Format("4 15 * * *"), Path: "/%"}, {Cron: missed.Format("4 15 * * *"), Path: "/%"}} // no URL, as these parts speak no HTTP
+			r.Schedules = []app.Schedule{{Cron: before.Format("4 15 * * *"), Path: "/early"}, {Cron: missed.Format("4 15 * * *"), Path: "/missed"}}
 			return r, nil
 		}, verb.DeployOptions{NoStart: true})
 		l.Sleep(20 * time.Minute)
