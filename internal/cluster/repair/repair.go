@@ -105,6 +105,7 @@ type Repairer struct {
 	drain  drainOrders
 
 	refounding sync.Mutex
+	board      forkBoard
 	risks      atomic.Pointer[Risks]
 
 	// The rest belongs to the loop.
@@ -162,6 +163,8 @@ func Start(opts Options) *Repairer {
 	peer.Handle(opts.Members.Peers, refoundCall, r.serveRefound)
 	peer.Handle(opts.Members.Peers, forsakeCall, r.serveForsake)
 	peer.Handle(opts.Members.Peers, crampsCall, r.serveCramps)
+	peer.Handle(opts.Members.Peers, concedeCall, r.serveConcede)
+	r.startForks()
 	opts.Members.OnChange(r.Nudge)
 	r.loops.Go(r.loop)
 	return r
