@@ -7,7 +7,6 @@ var bugs = []bug{
 	{"cluster/idle_device_taken.py", "idle-device-taken.md", slow},
 	{"cluster/image_stays_open.py", "image-held.md", race},
 	{"cluster/request_unanswered.py", "unanswered-in-chaos.md", race},
-	{"cluster/seeded_row_missing.py", "missing-row-in-fleet-run.md", race},
 	{"cluster/two_back_after_power_loss.py", "few-nodes-cannot-start.md", slow},
 	{"containers/image_data_hidden.py", "image-files-hidden.md", slow},
 	{"containers/image_files_hidden.py", "image-files-hidden.md", slow},
