@@ -101,13 +101,10 @@ A closed one needed no fix, or has none and is a stated limit.
 | [image-files-hidden](bugs/open/image-files-hidden.md) | B | An image's files in `/tmp` are hidden from its app, as are those in `/data` if the app exists already, and `deploy` only says so. | partly fixed |
 | [few-nodes-cannot-start](bugs/open/few-nodes-cannot-start.md) | C1 | After a power loss, two of a stack's three nodes do not serve it until half of their neighbours are back too. | open |
 | [image-held](bugs/open/image-held.md) | C4 | A node can hold on to an image for minutes. | open |
-| [later-redis-loses-keys](bugs/open/later-redis-loses-keys.md) | C5 | A cache that a planned stop saved is lost if it next boots on a node with an earlier Redis, though `prepare-reboot` succeeded. | partly fixed |
 | [starved-node-boots](bugs/open/starved-node-boots.md) | C5 | A node that is starved for 1.5 s, or a drain of a slow disk, makes awake stacks boot with an empty cache. | open |
 | [forks-killed](bugs/open/forks-killed.md) | C6 | After a wake, a long chain of children that each fork the next can be killed for memory although they only read. | partly fixed |
 | [lazy-free-boots](bugs/open/lazy-free-boots.md) | C6 | On a machine with swap and no cgroups of version 2, memory that an app has given back with `MADV_FREE` counts against its limit after a wake, so it can boot. | partly fixed |
 | [reaped-stat-open-boots](bugs/open/reaped-stat-open-boots.md) | C6 | An app boots after its next sleep if it holds open a reaped child's file in `/proc`, such as `cmdline`, other than `stat`, `statm` or `status`. | partly fixed |
-| [restart-skips-schedule](bugs/open/restart-skips-schedule.md) | C8 | A restart of all of a stack's nodes across a due time loses that scheduled call, with no word in its log. | open |
-| [sidekiq-job-hidden](bugs/open/sidekiq-job-hidden.md) | C8 | Beside another worker that waits in `BRPOP` or `BLMOVE`, a Sidekiq job that began in the last 10 s can be frozen with no wake. | partly fixed |
 | [bulk-deploys](bugs/open/bulk-deploys.md) | C9 | In a very large cluster some deploys time out, and mass joins may overload the seeds. | open |
 | [large-mapping-wakes-slowly](bugs/open/large-mapping-wakes-slowly.md) | C9 | An app that maps a very large file wakes slowly the first time after its node has restarted. | open |
 | [late-refusals](bugs/open/late-refusals.md) | C9 | A starved node can refuse a request later than the promised 5 s, or with a 502 or 504 | partly fixed |
@@ -257,9 +254,11 @@ A closed one needed no fix, or has none and is a stated limit.
 | [env-list-reads-back](bugs/fixed/env-list-reads-back.md) | B | What `env list` printed did not always read back as the same variables. | fixed |
 | [expired-values-served](bugs/fixed/expired-values-served.md) | B | Links, tokens and cached values that expire during a sleep are still served after it. | fixed |
 | [first-node-loses-key](bugs/fixed/first-node-loses-key.md) | B | A node without `--join` that loses its disk and its key, and starts while no neighbour can reach it, answers 404 for every app until it is given the cluster's key. | fixed |
+| [full-cache-repeats-job](bugs/fixed/full-cache-repeats-job.md) | B | A full cache evicts the lock of a BullMQ job, which then runs twice. | fixed |
 | [goodbye-is-cut](bugs/fixed/goodbye-is-cut.md) | B | What an app sent on an upgraded connection as it was stopped was cut by a reset | fixed |
 | [hangups-count-as-errors](bugs/fixed/hangups-count-as-errors.md) | B | Visitors who left were counted as failures, and the first real failures were not seen. | fixed |
 | [health-path-hides-page](bugs/fixed/health-path-hides-page.md) | B | Visitors got the platform's `ok` for a page that was also the health path. | fixed |
+| [held-job-sleeps-again](bugs/fixed/held-job-sleeps-again.md) | B | Work that holds sleep off, and is put to sleep on order, sleeps again half done with no wake. | fixed |
 | [ignored-files-uploaded](bugs/fixed/ignored-files-uploaded.md) | B | Patterns in `.tidewellignore` uploaded files that git would leave out, and left out some that it would keep. | fixed |
 | [old-node-misreads-image](bugs/fixed/old-node-misreads-image.md) | B | During an upgrade, an old node woke a new image wrongly | fixed |
 | [refused-write-readable](bugs/fixed/refused-write-readable.md) | B | On a busy node, a write that a full volume had refused could still be read. | fixed |
@@ -267,6 +266,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [rolled-back-node-founds](bugs/fixed/rolled-back-node-founds.md) | B | A first node on an old copy of its disk could found a second cluster, just after its neighbours had found it out. | fixed |
 | [schedule-redirect-counts](bugs/fixed/schedule-redirect-counts.md) | B | A scheduled call that was redirected, or had `#` in its path, counted as done without having run. | fixed |
 | [shell-line-rewritten](bugs/fixed/shell-line-rewritten.md) | B | The `exec` that the platform puts before a plain command changed what some lines did. | fixed |
+| [sidekiq-8-job-frozen](bugs/fixed/sidekiq-8-job-frozen.md) | B | Since Sidekiq 8.1.2, a job that has just begun is frozen with no wake. | fixed |
 | [drained-node-not-retired](bugs/fixed/drained-node-not-retired.md) | C1 | Drained nodes that are stopped at once stay listed as down, and after a large shrink no remaining node can restart. | fixed |
 | [moved-nodes-wait](bugs/fixed/moved-nodes-wait.md) | C1 | Two nodes that moved to new machines together waited for each other for ever | fixed |
 | [recover-refuses-damage](bugs/fixed/recover-refuses-damage.md) | C1 | `recover` refused a stack with two damaged replicas and a whole one | fixed |
@@ -286,6 +286,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [undrain-undone](bugs/fixed/undrain-undone.md) | C4 | A delayed poll of `drain` undid `drain --undo`. | fixed |
 | [drain-without-standby](bugs/fixed/drain-without-standby.md) | C5 | With `--no-standby`, a drain throws away sleeping stacks' memory and caches. | fixed |
 | [hand-over-misses-images](bugs/fixed/hand-over-misses-images.md) | C5 | A drain beside a restart or another drain can boot a stack and empty its cache, although whole images exist. | fixed |
+| [later-redis-loses-keys](bugs/fixed/later-redis-loses-keys.md) | C5 | A cache that a planned stop saved is lost if it next boots on a node with an earlier Redis, though `prepare-reboot` succeeded. | fixed |
 | [missed-seal-boots](bugs/fixed/missed-seal-boots.md) | C5 | A replica that had missed the last seal booted the stack, and lost its cache. | fixed |
 | [prepare-reboot-skips](bugs/fixed/prepare-reboot-skips.md) | C5 | `prepare-reboot` can skip a stack without saying so. | fixed |
 | [redis-refuses-shutdown](bugs/fixed/redis-refuses-shutdown.md) | C5 | A Redis that is busy or has a password loses all keys at a clean stop, and `prepare-reboot` still reports success. | fixed |
@@ -313,10 +314,12 @@ A closed one needed no fix, or has none and is a stated limit.
 | [past-wake-time](bugs/fixed/past-wake-time.md) | C8 | A move or sleep while a job is due can leave the stack asleep for good with its jobs unrun. | fixed |
 | [queues-misread](bugs/fixed/queues-misread.md) | C8 | Jobs are misread from the queues, and are frozen or never woken for. | fixed |
 | [renewal-drops-wake](bugs/fixed/renewal-drops-wake.md) | C8 | A renewal after a package update forgets the app's `wake-at`. | fixed |
+| [restart-skips-schedule](bugs/fixed/restart-skips-schedule.md) | C8 | A restart of all of a stack's nodes across a due time loses that scheduled call, with no word in its log. | fixed |
 | [schedule-meets-https-redirect](bugs/fixed/schedule-meets-https-redirect.md) | C8 | An app that insists on HTTPS never ran its scheduled jobs | fixed |
 | [schedule-path](bugs/fixed/schedule-path.md) | C8 | A schedule whose path is no valid URL is accepted and never called. | fixed |
 | [scheduled-call-cut](bugs/fixed/scheduled-call-cut.md) | C8 | A scheduled call is cut after 15 minutes, and its work is frozen. | fixed |
 | [second-sidekiq-hides-job](bugs/fixed/second-sidekiq-hides-job.md) | C8 | After a long sleep, one Sidekiq's heartbeat could hide the job of another | fixed |
+| [sidekiq-job-hidden](bugs/fixed/sidekiq-job-hidden.md) | C8 | Beside another worker that waits in `BRPOP` or `BLMOVE`, a Sidekiq job that began in the last 10 s can be frozen with no wake. | fixed |
 | [wake-given-up](bugs/fixed/wake-given-up.md) | C8 | A timed wake that falls into an outage of over 5 minutes never comes. | fixed |
 | [work-looks-idle](bugs/fixed/work-looks-idle.md) | C8 | A worker that uses short connections, asynchronous commits or short-lived children is frozen as idle. | fixed |
 | [boots-without-pause](bugs/fixed/boots-without-pause.md) | C9 | An app that could not start was booted four times a second. | fixed |
