@@ -12,6 +12,9 @@ import (
 
 const refillFlags = unix.MSG_DONTWAIT | unix.MSG_NOSIGNAL
 
+// passingListener names one that stands in for a listener that is gone.
+const passingListener = "\x00tidewell-gone"
+
 // largestSendBuffer is cut to what the machine allows. Bytes take more room or less by the pieces that they are sent in.
 var largestSendBuffer = sockopt.Int(unix.SOL_SOCKET, unix.SO_SNDBUF, maxContentBytes)
 
@@ -28,7 +31,7 @@ func (p *Plan) openUnixSockets() {
 		if !p.state.isPair(i) {
 			p.slots[i] = p.openLoneUnix(d.Unix, d.PeerPID)
 			if d.Unix.Listening && len(d.Unix.Name) > 0 {
-				listeners[string(d.Unix.Name)] = p.slots[i]
+				listeners[string(d.Unix.Name)] = i
 			}
 		}
 	}
@@ -64,7 +67,7 @@ func (s *State) socketsToBind() map[string]int {
 
 // isClient reports whether a socket's peer was accepted by a listener that is still there.
 func (s *State) isClient(u *unixSocket) bool {
-	return u.Peer >= 0 && slices.ContainsFunc(s.Descriptions, func(d description) bool {
+	return u.Peer >= 0 && len(s.Descriptions[u.Peer].Unix.Name) > 0 && slices.ContainsFunc(s.Descriptions, func(d description) bool {
 		return d.Kind == kindUnix && d.Unix.Listening && bytes.Equal(d.Unix.Name, s.Descriptions[u.Peer].Unix.Name)
 	})
 }
@@ -77,8 +80,7 @@ func (p *Plan) openLoneUnix(u *unixSocket, listenerPID int) int {
 		s.bindUnix(fd, u.Name)
 	}
 	if u.Listening {
-		s.call("listen on Unix socket", unix.SYS_LISTEN, fd, u.Backlog)
-		s.by(listenerPID)
+		s.listenUnix(fd, u.Backlog, listenerPID)
 	}
 	return fd
 }
@@ -93,24 +95,7 @@ func (p *Plan) openUnixPair(index int, listeners, named map[string]int) {
 	if peer >= 0 {
 		ends[1], peerPIDs[1] = p.state.Descriptions[peer].Unix, p.state.Descriptions[peer].PeerPID
 	}
-	fds := p.stagePair(func(at [2]int) {
-		for server, u := range ends {
-			if listener, ok := listeners[string(u.Name)]; ok {
-				s.expect(at[0], "make Unix socket", unix.SYS_SOCKET, unix.AF_UNIX, u.Type, 0)
-				s.connectUnix(at[0], u.Name)
-				s.by(peerPIDs[server])
-				s.expect(at[1], "accept on Unix socket", unix.SYS_ACCEPT, listener, 0, 0)
-				if server == 0 {
-					ends[0], ends[1], index, peer = ends[1], ends[0], peer, index
-				}
-				return
-			}
-		}
-		s.call("make Unix socket pair", unix.SYS_SOCKETPAIR, unix.AF_UNIX, ends[0].Type, 0, make([]byte, 8))
-		if peerPIDs[0] == peerPIDs[1] { // else its listener is gone, and one pid would be a lie to the other end
-			s.by(peerPIDs[0])
-		}
-	})
+	fds := p.connectEnds(ends, [2]int(peerPIDs), listeners)
 	descriptions := [2]int{index, peer}
 	for i, u := range ends {
 		if owner, ok := named[string(u.Name)]; ok && owner == descriptions[i] {
@@ -131,6 +116,50 @@ func (p *Plan) openUnixPair(index int, listeners, named map[string]int) {
 			s.close(fds[i])
 		}
 	}
+}
+
+// connectEnds makes two sockets whose peers have those pids. A pair holds one pid for both; only a listener gives two.
+func (p *Plan) connectEnds(ends [2]*unixSocket, peerPIDs [2]int, listeners map[string]int) [2]int {
+	s := &p.shared
+	for server, u := range ends {
+		if i, ok := listeners[string(u.Name)]; ok {
+			if d := p.state.Descriptions[i]; u.Peer >= 0 && d.PeerPID != peerPIDs[1-server] { // another process has called listen since
+				s.listenUnix(p.slots[i], d.Unix.Backlog, peerPIDs[1-server])
+				defer s.listenUnix(p.slots[i], d.Unix.Backlog, d.PeerPID)
+			}
+			return p.connectThrough(p.slots[i], u, server, peerPIDs[server])
+		}
+	}
+	if peerPIDs[0] == peerPIDs[1] || ends[0].Type == unix.SOCK_DGRAM {
+		return p.stagePair(func([2]int) {
+			s.call("make Unix socket pair", unix.SYS_SOCKETPAIR, unix.AF_UNIX, ends[0].Type, 0, make([]byte, 8))
+			s.by(peerPIDs[0])
+		})
+	}
+	server, passing := 0, &unixSocket{Type: ends[0].Type, Name: []byte(passingListener), Listening: true}
+	if len(ends[0].Name) == 0 {
+		server = 1
+	}
+	listener := p.openLoneUnix(passing, peerPIDs[1-server])
+	defer s.close(listener)
+	return p.connectThrough(listener, passing, server, peerPIDs[server])
+}
+
+// connectThrough returns a new connection's ends, the accepted one at index server. That is to be like u.
+func (p *Plan) connectThrough(listener int, u *unixSocket, server, clientPID int) [2]int {
+	s := &p.shared
+	fds := p.stagePair(func(at [2]int) {
+		s.expect(at[0], "make Unix socket", unix.SYS_SOCKET, unix.AF_UNIX, u.Type, 0)
+		s.connectUnix(at[0], u.Name)
+		s.by(clientPID)
+		s.expect(at[1], "accept on Unix socket", unix.SYS_ACCEPT, listener, 0, 0)
+	})
+	return [2]int{fds[1-server], fds[server]}
+}
+
+func (s *script) listenUnix(fd, backlog, pid int) {
+	s.call("listen on Unix socket", unix.SYS_LISTEN, fd, backlog)
+	s.by(pid)
 }
 
 // refill has the socket u send messages through a larger buffer, and then gives it its own size again.

@@ -540,6 +540,13 @@ def busy_packets_behind_a_reset() -> None:
     same((own.recv(9), own.recv(9)), (b"bye", b""))
 
 
+def in_child(action: Callable[[], object]) -> None:
+    if (pid := os.fork()) == 0:
+        action()
+        os._exit(0)
+    os.waitpid(pid, 0)
+
+
 def test_pids_of_unix_peers() -> None:
     listener, client = socket.create_server("/tmp/door", family=socket.AF_UNIX), socket.socket(socket.AF_UNIX)
     ends = [*socket.socketpair(), client]
@@ -548,10 +555,7 @@ def test_pids_of_unix_peers() -> None:
         signal.pause()
     ends.append(listener.accept()[0])
     ends.append(socket.socket(socket.AF_UNIX))
-    if (ended := os.fork()) == 0:
-        ends[-1].connect("/tmp/door")
-        os._exit(0)
-    os.waitpid(ended, 0)
+    in_child(lambda: ends[-1].connect("/tmp/door"))
     ends.append(listener.accept()[0])
     before = [end.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12) for end in ends]
     same(len(set(before)), 3)
@@ -559,6 +563,27 @@ def test_pids_of_unix_peers() -> None:
     ends.append(socket.socket(socket.AF_UNIX))
     ends[-1].connect("/tmp/door")
     same([end.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12) for end in ends], before + before[:1])
+
+
+def test_pids_of_unix_peers_whose_listener_is_gone() -> None:
+    ends, listeners = [], []
+    for name in ("/tmp/closed", "\0closed", "\0taken over", "/tmp/unlinked"):
+        listeners.append(socket.create_server(name, family=socket.AF_UNIX))
+        ends.append(socket.socket(socket.AF_UNIX))
+        in_child(lambda: ends[-1].connect(name))
+        ends.append(listeners[-1].accept()[0])
+    for listener in listeners[:3]:
+        listener.close()
+    os.unlink("/tmp/unlinked")
+    successor = socket.socket(socket.AF_UNIX)
+    successor.bind("\0taken over")
+    in_child(successor.listen)
+    ends[0].send(b"unread")
+    before = [end.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12) for end in ends]
+    same(len(set(before)), 5)
+    pause()
+    same([end.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12) for end in ends], before)
+    same(ends[1].recv(9), b"unread")
 
 
 def test_names_of_unix_clients() -> None:
