@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"path"
 	"slices"
 	"strconv"
 
@@ -20,11 +21,11 @@ func (s *saver) readStartTimes() (starttime.Times, error) {
 	}
 	for _, p := range s.live {
 		for _, status := range p.statuses[1:] {
-			folders = append(folders, starttime.ThreadFolder(p.innerID, status.Int("NSpid")))
+			folders = append(folders, starttime.ThreadFolder(p.innerID, status.Int("NSpid")), starttime.UnlistedFolder(status.Int("NSpid")))
 		}
 	}
 	opened, covered := s.init.Opens().Among(folders), starttime.Covered(s.mounts)
-	folders = append(slices.DeleteFunc(folders, func(folder string) bool { return !covered[folder] }), opened...)
+	folders = append(slices.DeleteFunc(folders, func(folder string) bool { return !covered[path.Clean(folder)] }), opened...)
 	return starttime.Read(s.init, folders)
 }
 

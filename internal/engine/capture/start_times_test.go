@@ -13,7 +13,7 @@ const startWatcher = `
 import errno, os, subprocess, sys, threading
 def stat(pid): return open(f"/proc/{pid}/stat").read().rpartition(")")[2].split()
 def spawn(): return subprocess.Popen(["sleep", "9999"])
-def starts(): return [stat(pid)[19] for pid in ["self"] + [child.pid for child in children] + ["self/task/" + tid for tid in sorted(os.listdir("/proc/self/task"))]]
+def starts(): return [stat(pid)[19] for pid in ["self"] + [child.pid for child in children] + [way + tid for way in ("self/task/", "") for tid in sorted(os.listdir("/proc/self/task"))]]
 def covers(): return [line.split()[4] for line in open("/proc/self/mountinfo") if "tidewell-stat" in line]
 def outcome(fd):
     try: return os.pread(fd, 9999, 0) and "read"

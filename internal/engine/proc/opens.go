@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"maps"
 	"os"
+	"path/filepath"
 	"regexp"
 	"sync"
 	"time"
@@ -87,7 +88,7 @@ func (o *Opens) Among(folders []string) (opened []string) {
 	watcher.mu.Lock()
 	defer watcher.mu.Unlock()
 	for _, folder := range folders {
-		if o.lost || o.folders[folder] {
+		if o.lost || o.folders[filepath.Clean(folder)] {
 			opened = append(opened, folder)
 		}
 	}

@@ -34,6 +34,9 @@ type Times map[string]uint64
 // ThreadFolder returns a thread's folder. A process's is its pid.
 func ThreadFolder(pid, tid int) string { return fmt.Sprint(pid, "/task/", tid) }
 
+// UnlistedFolder returns the other folder of a thread that is not its process's first. The dot tells it from a process's.
+func UnlistedFolder(tid int) string { return fmt.Sprint(tid, "/.") }
+
 func statPath(folder string) string { return "/proc/" + folder + "/stat" }
 
 // Covered returns the folders whose files are covered by one of the mounts.
@@ -114,7 +117,9 @@ func (times Times) ShowThreads(init *stub.Init) error {
 	return times.cover(init, &stub.Table{}, true)
 }
 
-func isMadeLater(folder string) bool { return proc.IsOfLaterThread(statPath(folder)) }
+func isMadeLater(folder string) bool {
+	return path.Base(folder) == "." || proc.IsOfLaterThread(statPath(folder))
+}
 
 // folders are in the order that numbers the server's files.
 func (times Times) folders() []string { return slices.Sorted(maps.Keys(times)) }
