@@ -49,16 +49,17 @@ func freeze(ctx context.Context, init *stub.Init, served *pager.Pager, usage *Us
 	ctx, cancel := context.WithTimeoutCause(ctx, freezeTimeout, fmt.Errorf("%w: a process did not stop within %v", ErrBusy, freezeTimeout))
 	defer cancel()
 	transfersDue := time.Now().Add(transferPatience)
+	var first []int
 	for pause := newBackoff(ctx, init); ; {
 		if err := awaitCalls(ctx, init, blockedCall.isTransfer, transfersDue, ErrInTransfer); err != nil {
 			return nil, fmt.Errorf("freeze processes: %w", err)
 		}
 		f := &Frozen{init: init, pager: served, usage: usage, jobs: make(chan func()), released: make(chan struct{})}
 		f.thawed, f.thaw = context.WithCancel(context.Background())
-		stopped := make(chan error, 1)
+		s, stopped := &stopper{init: init, byPID: map[int]*tracedProcess{}, beganTicks: bootTicks(), first: first}, make(chan error, 1)
 		go func() {
 			_ = stub.OnOwnThread(func() error {
-				f.trace(ctx, stopped) // which reports through stopped
+				f.trace(ctx, s, stopped) // which reports through stopped
 				return nil
 			})
 		}()
@@ -67,6 +68,7 @@ func freeze(ctx context.Context, init *stub.Init, served *pager.Pager, usage *Us
 			return f, nil
 		}
 		f.Thaw()
+		first = s.first
 		if errors.Is(err, errTreeChanged) || errors.Is(err, ErrInTransfer) && time.Now().Before(transfersDue) {
 			err = pause.wait()
 		}
@@ -78,10 +80,9 @@ func freeze(ctx context.Context, init *stub.Init, served *pager.Pager, usage *Us
 
 // trace is the life of the tracing thread. Its end also lets go of threads that
 // never stopped or have died, which no request could detach.
-func (f *Frozen) trace(ctx context.Context, stopped chan<- error) {
+func (f *Frozen) trace(ctx context.Context, s *stopper, stopped chan<- error) {
 	defer close(f.released)
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(pollSlack.Nanoseconds()), 0, 0, 0) // at worst its polls are late
-	s := &stopper{init: f.init, byPID: map[int]*tracedProcess{}, beganTicks: bootTicks()}
 	if f.usage != nil {
 		s.waits = f.usage.waits
 	}

@@ -25,6 +25,28 @@ func TestForksExitsAndSignalsDuringTheFreeze(t *testing.T) {
 	}
 }
 
+func TestAnExecBesideStoppedThreadsDoesNotHangTheFreeze(t *testing.T) {
+	t.Parallel()
+	part := bootReady(t, compile(t, "calls"), "execs", "first")
+	for i := range 100 {
+		ended := make(chan error, 1)
+		go func() {
+			frozen, err := capture.Freeze(t.Context(), part.Init, nil)
+			if err == nil {
+				frozen.Thaw()
+			}
+			ended <- err
+		}()
+		select {
+		case err := <-ended:
+			require.True(t, err == nil || errors.Is(err, capture.ErrBusy), err)
+		case <-time.After(patience):
+			require.FailNow(t, "the freeze hangs")
+		}
+		time.Sleep(time.Duration(i%5) * time.Millisecond) // to meet each moment of its life
+	}
+}
+
 func TestAFreezeThatCannotFinishIsAbandoned(t *testing.T) {
 	t.Parallel()
 	part := bootProbe(t, "stuck")

@@ -1,10 +1,8 @@
 package capture
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -22,7 +20,8 @@ func (s *stopper) interruptOutsideTransfer(ctx context.Context, tid int) error {
 	l := &s.look
 	l.tid, l.seized = tid, false
 	for pause := newBackoff(ctx, s.init); ; {
-		if err := onProcessorOf(tid, l.interrupt); !errors.Is(err, ErrInTransfer) || pause.slept > peerPatience {
+		err := onProcessorOf(tid, l.interrupt)
+		if !errors.Is(err, ErrInTransfer) || pause.slept > l.patience() {
 			return err
 		} else if err := pause.wait(); err != nil {
 			return err
@@ -66,6 +65,14 @@ type look struct {
 	slips       []slip      // of all threads so far
 }
 
+// patience is longer with a thread that needs only a processor, and no peer.
+func (l *look) patience() time.Duration {
+	if l.call.text == runnable {
+		return transferPatience
+	}
+	return peerPatience
+}
+
 // sight is an open file of the thread's in /proc.
 type sight struct {
 	fd     int
@@ -87,7 +94,7 @@ func (s *sight) close() { _ = unix.Close(s.fd) }
 // interrupt judges the thread at leisure. Only the proof that it has not moved since needs it held.
 func (l *look) interrupt(here *unix.CPUSet) error {
 	defer l.call.close()
-	if err := cmp.Or(l.call.open(l.tid, "syscall"), unix.SchedGetaffinity(l.tid, &l.processors)); err != nil {
+	if err := l.call.open(l.tid, "syscall"); err != nil {
 		return err
 	} else if parseCall(l.tid, l.call.text).isTransfer() {
 		return ErrInTransfer
@@ -98,12 +105,7 @@ func (l *look) interrupt(here *unix.CPUSet) error {
 			return ErrInTransfer
 		}
 	}
-	switches := countSwitches()
-	errno := l.interruptIfUnmoved(here)
-	if slip := (slip{*here, l.processors}); countSwitches() != switches && !slices.Contains(l.slips, slip) {
-		l.slips = append(l.slips, slip)
-	}
-	if errno == unix.EAGAIN {
+	if errno := l.interruptIfUnmoved(here); errno == unix.EAGAIN {
 		return ErrInTransfer
 	} else if errno != 0 {
 		return errno

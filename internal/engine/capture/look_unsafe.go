@@ -1,6 +1,7 @@
 package capture
 
 import (
+	"slices"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -13,50 +14,75 @@ func ownProcessor() int {
 }
 
 // interruptIfUnmoved seizes the thread and asks it to stop, or gives EAGAIN if it is not where it was judged. Meanwhile it cannot run: it may use
-// only the caller's processor. So the caller must not sleep, and makes raw calls from nosplit functions, which Go never preempts.
-//
-//go:nosplit
-//go:norace
-//go:noinline
+// only the caller's processor, as long as the caller stays on that. The calls that can wait for an exec are not raw, or Go's next collection would stop the node.
 func (l *look) interruptIfUnmoved(here *unix.CPUSet) (errno unix.Errno) {
 	if !l.isUnmoved() { // to move a thread that runs elsewhere, the caller would sleep
 		return unix.EAGAIN
 	}
+	atFirst := countSwitches()
 	l.confine(here)
 	switches := countSwitches()
 	switch {
 	case !l.isUnmoved():
 		errno = unix.EAGAIN
 	case !l.seized: // only now: a signal that it ignores would wake a seized thread
-		_, _, errno = unix.RawSyscall6(unix.SYS_PTRACE, unix.PTRACE_SEIZE, uintptr(l.tid), 0, unix.PTRACE_O_TRACESYSGOOD, 0, 0)
+		_, _, errno = unix.Syscall6(unix.SYS_PTRACE, unix.PTRACE_SEIZE, uintptr(l.tid), 0, unix.PTRACE_O_TRACESYSGOOD, 0, 0)
 		l.seized = errno == 0
 	}
-	if errno == 0 && countSwitches() != switches {
+	if errno == 0 && !l.interruptIfStill(switches) {
 		errno = unix.EAGAIN
-	} else if errno == 0 {
-		_, _, _ = unix.RawSyscall6(unix.SYS_PTRACE, unix.PTRACE_INTERRUPT, uintptr(l.tid), 0, 0, 0, 0) // poll notices a death
 	}
-	l.confine(&l.processors)
+	l.unconfine(here)
+	if slip := (slip{*here, l.processors}); countSwitches() != atFirst && !slices.Contains(l.slips, slip) {
+		l.slips = append(l.slips, slip)
+	}
 	return errno
 }
 
-//go:nosplit
-//go:norace
 func (l *look) isUnmoved() bool {
 	return l.call.isSame() && (l.call.text != runnable || l.stack.isSame())
 }
 
+func (s *sight) isSame() bool {
+	n, err := unix.Pread(s.fd, s.buffer[:], 0)
+	return err == nil && string(s.buffer[:n]) == s.text
+}
+
+// Each of the next three makes two calls that must follow at once, and Go never preempts a nosplit function.
+
 //go:nosplit
 //go:norace
-func (l *look) confine(to *unix.CPUSet) {
-	_, _, _ = unix.RawSyscall(unix.SYS_SCHED_SETAFFINITY, uintptr(l.tid), unsafe.Sizeof(*to), uintptr(unsafe.Pointer(to)))
+//go:noinline
+func (l *look) interruptIfStill(switches int64) bool {
+	if countSwitches() != switches {
+		return false
+	}
+	_, _, _ = unix.RawSyscall6(unix.SYS_PTRACE, unix.PTRACE_INTERRUPT, uintptr(l.tid), 0, 0, 0, 0) // poll notices a death
+	return true
 }
 
 //go:nosplit
 //go:norace
-func (s *sight) isSame() bool {
-	n, _, _ := unix.RawSyscall6(unix.SYS_PREAD64, uintptr(s.fd), uintptr(unsafe.Pointer(&s.buffer)), pageBytes, 0, 0, 0)
-	return n <= pageBytes && string(s.buffer[:n]) == s.text
+//go:noinline
+func (l *look) confine(here *unix.CPUSet) {
+	l.affinity(unix.SYS_SCHED_GETAFFINITY, &l.processors)
+	l.affinity(unix.SYS_SCHED_SETAFFINITY, here)
+}
+
+//go:nosplit
+//go:norace
+//go:noinline
+func (l *look) unconfine(here *unix.CPUSet) {
+	var now unix.CPUSet
+	if l.affinity(unix.SYS_SCHED_GETAFFINITY, &now); now == *here { // else it has slipped away, and chosen others
+		l.affinity(unix.SYS_SCHED_SETAFFINITY, &l.processors)
+	}
+}
+
+//go:nosplit
+//go:norace
+func (l *look) affinity(call uintptr, processors *unix.CPUSet) {
+	_, _, _ = unix.RawSyscall(call, uintptr(l.tid), unsafe.Sizeof(*processors), uintptr(unsafe.Pointer(processors)))
 }
 
 // countSwitches returns how often the calling thread has left its processor.

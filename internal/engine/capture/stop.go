@@ -44,7 +44,7 @@ type tracee struct {
 	jobStopped bool            // by a signal such as SIGSTOP
 	regs       unix.PtraceRegs // to run on with
 	inWait     bool            // it is in a call that timedWaits has noted
-	letRun     bool            // it had stopped at a bad place, and is yet to be interrupted again
+	letRun     bool            // it had stopped at a bad place, and is not traced just now
 }
 
 // stopper stops a tree. All its methods run on the tracing thread.
@@ -55,11 +55,19 @@ type stopper struct {
 	waits           timedWaits // may be nil
 	look            look
 	beganTicks      uint64
+	first           []int // the threads that earlier tries found in a transfer, and their processes; the latest first
 }
 
 // stopTree walks the tree until a walk has met every process of the namespace.
 // Parents stop before their children, since one in vfork needs its child to run.
 func (s *stopper) stopTree(ctx context.Context) ([]*tracedProcess, error) {
+	for _, pid := range s.first { // while their peers still run
+		if slices.Contains(descendantsOf(s.init.PID()), pid) {
+			if _, err := s.stopProcess(ctx, pid); err != nil {
+				return nil, err
+			}
+		}
+	}
 	for pause := newBackoff(ctx, s.init); ; {
 		root := &tracedProcess{pid: s.init.PID(), innerID: initPID, threads: []*tracee{{tid: s.init.PID()}}}
 		found := []*tracedProcess{root}
@@ -142,7 +150,7 @@ func (s *stopper) stopProcess(ctx context.Context, pid int) (*tracedProcess, err
 			delete(s.byPID, pid)
 			return nil, nil
 		}
-		if state, err = proc.Status(pid); err != nil || p.threads[0].tid != pid {
+		if state, err = proc.Status(pid); err != nil || p.threads[0].tid != pid || len(p.threads) > state.Int("Threads") {
 			return nil, errTreeChanged
 		}
 		if len(p.threads) != state.Int("Threads") {
@@ -168,19 +176,21 @@ func hasDied(tid int) bool {
 func (s *stopper) stopThreads(pause *backoff, p *tracedProcess) error {
 	tids, _ := proc.List(p.pid, "task") // none if it is gone
 	known := len(p.threads)
+	defer reapMeanwhile(p.pid)()
 	// The leader is last: once it is traced, a signal that the process ignores can wake any other thread.
+	for _, tid := range slices.Backward(s.first) {
+		if tid != p.pid && slices.Contains(tids, tid) {
+			tids = append(tids, tid)
+		}
+	}
 	for _, tid := range slices.Backward(tids) {
 		if slices.ContainsFunc(p.threads, func(t *tracee) bool { return t.tid == tid }) {
 			continue
 		}
-		if err := s.interruptOutsideTransfer(pause.ctx, tid); errors.Is(err, ErrBusy) {
-			return err
+		if err := s.interrupt(pause.ctx, p.pid, tid); errors.Is(err, errTreeChanged) && (hasDied(tid) || errors.Is(err, unix.ESRCH)) {
+			continue
 		} else if err != nil {
-			if hasDied(tid) || errors.Is(err, unix.ESRCH) {
-				continue
-			}
-			// Most likely the thread of an abandoned freeze has not yet ended.
-			return fmt.Errorf("%w: trace thread %d: %w", errTreeChanged, tid, err)
+			return err
 		}
 		p.threads = slices.Insert(p.threads, known, &tracee{tid: tid})
 	}
@@ -198,7 +208,26 @@ func (s *stopper) stopThreads(pause *backoff, p *tracedProcess) error {
 		if err := pause.wait(); err != nil {
 			return err
 		}
+		for _, t := range p.threads {
+			if t.letRun { // it may have begun a transfer by now
+				if err := s.interrupt(pause.ctx, p.pid, t.tid); err != nil {
+					return err
+				}
+				t.letRun = false
+			}
+		}
 	}
+}
+
+// interrupt fails with ErrBusy or errTreeChanged.
+func (s *stopper) interrupt(ctx context.Context, pid, tid int) error {
+	err := s.interruptOutsideTransfer(ctx, tid)
+	if errors.Is(err, ErrInTransfer) {
+		s.first = append([]int{pid, tid}, s.first...)
+	} else if err != nil && !errors.Is(err, ErrBusy) { // it has died, or the thread of an abandoned freeze has not yet ended
+		return fmt.Errorf("%w: trace thread %d: %w", errTreeChanged, tid, err)
+	}
+	return err
 }
 
 // poll returns the thread's new stop, if it has one. An error means that it is dead.
@@ -214,17 +243,12 @@ func (t *tracee) poll() (stop unix.WaitStatus, found bool, err error) {
 func (s *stopper) pollForSave(t *tracee) error {
 	err := s.pollStop(t)
 	if t.stopped && !t.jobStopped && t.isReadingClock(s.init.VDSO()) {
-		t.stopped, t.letRun = false, true
-		_ = unix.PtraceCont(t.tid, 0) // poll notices a death
+		t.stopped, t.letRun = false, unix.PtraceDetach(t.tid) == nil // or poll notices its death
 	}
 	return err
 }
 
 func (s *stopper) pollStop(t *tracee) error {
-	if t.letRun {
-		t.letRun = false
-		_ = unix.PtraceInterrupt(t.tid)
-	}
 	stop, found, err := t.poll()
 	switch {
 	case !found:
@@ -284,7 +308,7 @@ func (s *stopper) release() {
 
 // letGo reports whether the thread is detached or dead. A request fails only for a dead thread.
 func (s *stopper) letGo(t *tracee) bool {
-	if !t.stopped && s.pollStop(t) != nil {
+	if t.letRun || !t.stopped && s.pollStop(t) != nil {
 		return true
 	}
 	if t.inWait {

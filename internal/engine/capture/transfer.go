@@ -49,6 +49,8 @@ func (c blockedCall) isTransfer() bool {
 	switch c.number {
 	case unix.SYS_WRITE, unix.SYS_SENDTO:
 		return isStream(link) && (c.args[2] > atomicUnixBytes || protocolOf(link) != "UNIX-STREAM") || c.args[2] > atomicPipeBytes && typeOf(link) == unix.S_IFIFO
+	case unix.SYS_READ, unix.SYS_READV, unix.SYS_PREAD64: // of random bytes or zeros, asleep in a page fault
+		return typeOf(link) == unix.S_IFCHR
 	case unix.SYS_WRITEV, unix.SYS_PWRITEV2:
 		return isStream(link) || typeOf(link) == unix.S_IFIFO
 	case unix.SYS_SENDMSG, unix.SYS_SENDFILE:
@@ -88,13 +90,14 @@ var (
 	leavingFrame  = regexp.MustCompile(`exit_to_user_mode|arch_do_signal`)
 	callFrame     = regexp.MustCompile(` (__x64_|__do_|__se_|__|k|do_)sys_`)
 	transferFrame = regexp.MustCompile(`sys_(p?write|p?read(v|64|\+)|send|recv|getrandom)`) // reads of /dev/urandom stop at a signal too
+	wholeFrames   = regexp.MustCompile(`(?s)(_file_(read|write)_iter|pipe_read|sock_read_iter|eventfd_read)\+.*sys_p?(read|write)`)
 )
 
 // mayBeInTransfer judges a runnable thread by its kernel stack. A call that the stack does not name yet may be one,
 // and a thread that is on a processor shows no stack.
 func mayBeInTransfer(stack string) bool {
 	inCall := strings.Contains(stack, "entry_SYSCALL") && !leavingFrame.MatchString(stack)
-	return stack == "" || inCall && (!callFrame.MatchString(stack) || transferFrame.MatchString(stack))
+	return stack == "" || inCall && (!callFrame.MatchString(stack) || transferFrame.MatchString(stack) && !wholeFrames.MatchString(stack))
 }
 
 // WaitsInTransfer reports whether a thread under the stub sleeps in a call that keeps the tree from being frozen.

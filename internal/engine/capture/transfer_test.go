@@ -62,7 +62,7 @@ input()`)
 func TestFreezesCutNoCallOfABusyProgramAndLeaveItsProcessors(t *testing.T) {
 	t.Parallel()
 	program := compile(t, "calls")
-	for _, kind := range []string{"write", "getrandom", "fork"} {
+	for _, kind := range []string{"write", "timed-write", "getrandom", "urandom", "fork"} {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
 			part := bootReady(t, program, "restless", kind)
@@ -74,6 +74,35 @@ func TestFreezesCutNoCallOfABusyProgramAndLeaveItsProcessors(t *testing.T) {
 					stops++
 				}
 				require.Equal(t, "0 wrong", part.Ask(""))
+			}
+		})
+	}
+}
+
+func TestProgramsThatAlwaysWriteAreFrozenWithinANodesTries(t *testing.T) {
+	t.Parallel()
+	for name, work := range map[string]string{
+		"to files": `
+def write(fd, data):
+    while True: os.pwrite(fd, data, 0)
+for _ in range(3): os.fork() or write(os.memfd_create("file"), b"x" * (16 << 20))`,
+		"to a parent, which is stopped first": `
+def repeat(call, *args):
+    while True: call(*args)
+out, into = os.pipe()
+for _ in range(2): os.fork() or repeat(lambda: (os.write(into, bytes(100_000)), time.sleep(0.0001)))
+threading.Thread(target=repeat, args=(os.read, out, 65536)).start()`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			part := bootReady(t, "/usr/bin/python3", "-uc", "import os, threading, time"+work+"\ninput('ready\\n')")
+			for range 10 {
+				frozen, err := capture.Freeze(t.Context(), part.Init, nil)
+				for tries := 1; errors.Is(err, capture.ErrInTransfer) && tries < 12; tries++ {
+					frozen, err = capture.Freeze(t.Context(), part.Init, nil)
+				}
+				require.NoError(t, err)
+				frozen.Thaw()
 			}
 		})
 	}

@@ -3,6 +3,7 @@
 #define _GNU_SOURCE
 #include <arpa/inet.h>
 #include <errno.h>
+#include <fcntl.h>
 #include <poll.h>
 #include <pthread.h>
 #include <semaphore.h>
@@ -159,7 +160,7 @@ static void packets(void) {
     while (next_line()) printf("%ld\n", (long)sent);
 }
 
-/* A thread keeps making a call that a stop could cut short, or forks children that stay while they lack a processor. */
+/* A thread keeps making a call that a stop could cut short, pins itself, or forks children that stay while they lack a processor. */
 
 static _Atomic int wrong, all, child;
 static void *drain(void *unused) { for (;;) MUST(read(ends[0], target, 16384)); }
@@ -169,11 +170,36 @@ static int processors(int pid) {
     return sched_getaffinity(pid, sizeof set, &set) ? all : CPU_COUNT(&set);
 }
 
+static void spin_on_clock(long nanoseconds) {
+    struct timespec from, now;
+    clock_gettime(CLOCK_MONOTONIC, &from);
+    do for (int i = 0; i < 100; i++) clock_gettime(i < 99 ? CLOCK_MONOTONIC_COARSE : CLOCK_MONOTONIC, &now);
+    while (now.tv_sec == from.tv_sec && now.tv_nsec - from.tv_nsec < nanoseconds);
+}
+
+/* Gives up another one of its processors at each call, and reports whether its last choice was undone. */
+static int choose_processors(void) {
+    static cpu_set_t every, chosen;
+    static int turn;
+    cpu_set_t has;
+    MUST(sched_getaffinity(0, sizeof has, &has));
+    if (!turn) every = chosen = has;
+    int undone = CPU_COUNT(&has) > 1 && !CPU_EQUAL(&has, &chosen);
+    chosen = every;
+    CPU_CLR(++turn % all, &chosen);
+    return sched_setaffinity(0, sizeof chosen, &chosen), undone;
+}
+
 static void *repeat_call(void *unused) {
     enum { BYTES = 128 << 10 };
+    int noise = open("/dev/urandom", O_RDONLY);
     all = processors(0);
     for (ready();; usleep(200))
-        if (!IS("fork")) wrong += (IS("write") ? write(ends[1], source, BYTES) : getrandom(source, BYTES, 0)) != BYTES;
+        if (IS("write")) wrong += write(ends[1], source, BYTES) != BYTES;
+        else if (IS("timed-write")) spin_on_clock(300000), wrong += write(ends[1], source, BYTES) != BYTES;
+        else if (IS("getrandom")) wrong += getrandom(source, BYTES, 0) != BYTES;
+        else if (IS("urandom")) wrong += read(noise, source, BYTES) != BYTES;
+        else if (IS("pin")) wrong += choose_processors();
         else if ((child = fork())) wait(NULL);
         else for (;; usleep(1000)) if (processors(0) == all) _exit(0);
 }
@@ -181,6 +207,15 @@ static void *repeat_call(void *unused) {
 static void restless(void) {
     MUST(pipe(ends));
     for (start(drain), start(repeat_call); next_line();) usleep(random() % 400), printf("%d wrong\n", wrong + (processors(child) != all));
+}
+
+/* A process with threads keeps starting its program again. */
+
+static void execs(void) {
+    if (IS("first")) ready();
+    for (int i = 0; i < 16; i++) start(idle);
+    usleep(5000);
+    MUST(execl("/proc/self/exe", "calls", "execs", NULL));
 }
 
 /* Threads read the clock without pause. */
@@ -291,6 +326,6 @@ int main(int argc, char **argv) {
 #define MODE(name) if (strcmp(argv[1], #name) == 0) name()
     kind = argv[argc - 1];
     setlinebuf(stdout);
-    MODE(interrupted); MODE(transfer); MODE(restless); MODE(clock_readers); MODE(one_shots); MODE(periodic);
+    MODE(interrupted); MODE(transfer); MODE(restless); MODE(execs); MODE(clock_readers); MODE(one_shots); MODE(periodic);
     MODE(stopped_timers); MODE(inheriting_mutex); MODE(connecting); MODE(packets); MODE(masked); MODE(cancelled);
 }
