@@ -26,7 +26,9 @@ Just before it interrupts, the tracer checks that it has not left its processor.
 We blamed Go's scheduler, and then the empty stack of a running thread. Counting the tracer's switches showed the cause: a sleeping thread wakes just as it is confined, and `sched_setaffinity` then sleeps until it has moved.
 So a thread can still see one processor for some microseconds, and its new child until the freeze is complete.
 
-**Waiting.** A stopped thread may be the peer, so after 5 ms all are released, and after 200 ms the freeze fails. The peer may be in another part, so the stack then runs for 100 ms. After 12 tries the part is stopped cleanly.
+The raw calls were later cut down to those that cannot wait for the app: [one of them hung the node](../runs/breaking-engine.md).
+
+**Waiting.** A stopped thread may be the peer, so after 5 ms all are released, and the next try stops the writer first. A runnable thread needs no peer, and is waited for. After 200 ms the freeze fails. The peer may be in another part, so the stack then runs for 100 ms. After 12 tries the part is stopped cleanly.
 An idle stack first stays awake for a minute.
 
 **The price.** Nothing tells whether a call has moved a byte yet. So an app that idles in `MSG_WAITALL`, or whose child is stuck in a large write to a full pipe, now boots at each wake. A wake costs nothing more.
