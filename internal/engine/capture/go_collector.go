@@ -26,13 +26,15 @@ const (
 	// Go catches nearly every signal, which other programs do not.
 	leastGoHandlers = 50
 	year2020Ns      = 1577836800e9
+	// goClockSlackNs is by how much two clocks may disagree on the age of a collection.
+	goClockSlackNs = 1e9
 )
 
-// areGoStats reports whether b begins with the statistics of a collector that has run, and not after nowNs.
-func areGoStats(b []byte, nowNs int64) bool {
+// areGoStats reports whether b begins with the statistics of a collector that has run.
+func areGoStats(b []byte) bool {
 	word := func(at uint32) uint64 { return le.Uint64(b[8*at:]) }
-	count, last := uint32(word(goCountAt)), word(goLastCollectionAt)
-	if count == 0 || word(goLastEndAt) < year2020Ns || word(goLastEndAt) != word(goEndsAt+(count-1)%goPauses) || last == 0 || last > uint64(nowNs) {
+	count := uint32(word(goCountAt))
+	if count == 0 || word(goLastEndAt) < year2020Ns || word(goLastEndAt) != word(goEndsAt+(count-1)%goPauses) {
 		return false
 	}
 	var paused uint64
@@ -45,20 +47,28 @@ func areGoStats(b []byte, nowNs int64) bool {
 	return paused == word(goPauseSumAt) || count > goPauses && paused < word(goPauseSumAt)
 }
 
+// endsInGoClock reports whether the last word of the statistics is the monotonic time of the collection that they date by the wall
+// clock. Two flags stand there in a runtime.MemStats and in old releases of Go. A known word was found so before, and has since been moved.
+func (s *saver) endsInGoClock(stats []byte, isKnown bool) bool {
+	last, ended := int64(le.Uint64(stats[8*goLastCollectionAt:])), int64(le.Uint64(stats[8*goLastEndAt:]))
+	apart := (s.tree.MonotonicNs - last) - (s.wallNs - ended)
+	return last > goClockSlackNs && last <= s.tree.MonotonicNs && (isKnown || max(apart, -apart) < goClockSlackNs)
+}
+
 // findLastGoCollection returns the address of that word, or 0.
-func (p *liveProcess) findLastGoCollection(earlier uint64, nowNs int64) uint64 {
+func (s *saver) findLastGoCollection(p *liveProcess, earlier uint64) uint64 {
 	if len(p.saved.Actions) < leastGoHandlers {
 		return 0
 	}
 	seen := make([]byte, goStatsBytes)
-	if earlier != 0 && copyMemory(unix.ProcessVMReadv, p.pid, earlier-8*goLastCollectionAt, seen) == nil && areGoStats(seen, nowNs) {
+	if earlier != 0 && copyMemory(unix.ProcessVMReadv, p.pid, earlier-8*goLastCollectionAt, seen) == nil && areGoStats(seen) && s.endsInGoClock(seen, true) {
 		return earlier
 	}
 	start, page := p.saved.Landmarks[landmarkDataEnd]&^(pageBytes-1), make([]byte, pageBytes)
 	seen = slices.Grow(seen[:0], goSearchBytes)
 	for at := 0; len(seen) < goSearchBytes && copyMemory(unix.ProcessVMReadv, p.pid, start+uint64(len(seen)), page) == nil; {
 		for seen = append(seen, page...); at+goStatsBytes <= len(seen); at += 8 {
-			if areGoStats(seen[at:], nowNs) {
+			if areGoStats(seen[at:]) && s.endsInGoClock(seen[at:], false) {
 				return start + uint64(at) + 8*goLastCollectionAt
 			}
 		}
@@ -74,7 +84,7 @@ func (s *saver) findLastGoCollections(earlier *tree) map[int]uint64 {
 	}
 	found := map[int]uint64{}
 	for _, p := range s.live {
-		if address := p.findLastGoCollection(known[p.innerID], s.tree.MonotonicNs); address != 0 {
+		if address := s.findLastGoCollection(p, known[p.innerID]); address != 0 {
 			found[p.innerID] = address
 		}
 	}

@@ -1,4 +1,5 @@
 // This collects its garbage as many times as each line says, and answers with the count of all collections.
+// It fails if its own copy of their statistics, which looks much like the runtime's, has changed meanwhile.
 package main
 
 import (
@@ -6,15 +7,19 @@ import (
 	"runtime"
 )
 
+var stats runtime.MemStats
+
 func main() {
 	for more := 0; ; {
+		before := stats
 		if _, err := fmt.Scanln(&more); err != nil {
 			return
+		} else if stats != before {
+			panic("a variable was overwritten")
 		}
 		for range more {
 			runtime.GC()
 		}
-		var stats runtime.MemStats
 		runtime.ReadMemStats(&stats)
 		fmt.Println(stats.NumGC)
 	}
