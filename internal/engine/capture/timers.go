@@ -81,6 +81,10 @@ func (b *program) startTimers(p *process) {
 		}[timer.Clock]
 		if savedNs != 0 && (setting[2] != 0 || setting[3] != 0) {
 			due := time.Unix(setting[2], setting[3]).Add(time.Duration(savedNs))
+			if period := time.Unix(setting[0], setting[1]).Sub(time.Unix(0, 0)); period > 0 && timer.Clock == unix.CLOCK_MONOTONIC {
+				overdue := time.Unix(0, savedNs).Add(b.absence.counted()).Sub(due)
+				due = due.Add(max(overdue, 0).Truncate(period)) // or it would report each tick of the sleep as an overrun
+			}
 			flags, setting[2], setting[3] = unix.TIMER_ABSTIME, due.Unix(), int64(due.Nanosecond())
 		}
 		b.Call(unix.SYS_TIMER_SETTIME, timer.ID, flags, bytesOf(&setting)).Allow(unix.ESRCH)

@@ -134,6 +134,8 @@ func (t *timer) after(slept time.Duration) (valueNanos int64, ticks uint64) {
 		return -overdue, t.Ticks
 	case t.IntervalNanos <= 0:
 		return 0, t.Ticks + 1
+	case t.Clock == unix.CLOCK_MONOTONIC: // a reader that works once for each tick is not to replay the sleep
+		return t.IntervalNanos - overdue%t.IntervalNanos, t.Ticks + 1
 	}
 	return t.IntervalNanos - overdue%t.IntervalNanos, t.Ticks + 1 + uint64(overdue/t.IntervalNanos)
 }

@@ -47,11 +47,11 @@ static int wait_an_hour(const char *way) {
         timer_t timer;
         timer_create(CLOCK_MONOTONIC, &(struct sigevent){.sigev_signo = SIGRTMIN}, &timer);
         timer_settime(timer, 0, &hourly, NULL);
-        return take(SIGRTMIN, NULL) == SIGRTMIN && take(SIGRTMIN, &(struct timespec){0}) < 0;
+        return take(SIGRTMIN, NULL) == SIGRTMIN && timer_getoverrun(timer) == 0 && take(SIGRTMIN, &(struct timespec){0}) < 0;
     }
     unsigned long ticks;
     int fd = timerfd_create(IS("timerfd") ? CLOCK_MONOTONIC : CLOCK_REALTIME, 0);
-    return timerfd_settime(fd, 0, &hourly, NULL) == 0 && read(fd, &ticks, 8) == 8;
+    return timerfd_settime(fd, 0, &hourly, NULL) == 0 && read(fd, &ticks, 8) == 8 && (ticks == 1 || IS("wall-timerfd"));
 }
 
 static void *run(void *which) {
