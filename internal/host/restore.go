@@ -28,7 +28,7 @@ const (
 	// that needs them may have been delivered.
 	queueLimit = 4 * time.Second
 	// catchUpLimit is how long a request waits for the due timers of a part that gets no processor, or no pages.
-	catchUpLimit = 200 * time.Millisecond
+	catchUpLimit = 2 * time.Second
 )
 
 // restoreError is a failure of the image or of the engine, which a boot gets around.

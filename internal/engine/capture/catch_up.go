@@ -2,6 +2,7 @@ package capture
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -15,9 +16,9 @@ import (
 // A resumed tree has caught up once it has run the timers that fell due in its sleep, which shows
 // in all its threads waiting again. journal/design/time-asleep.md has what that costs.
 
-// catchUpCPU is the work after which a process is not waited for: it computes, or collects its garbage.
-// Time in the kernel is left out, since on a busy node the faults of a wake can take as much.
-const catchUpCPU = 10 * time.Millisecond
+// catchUpCPU is the work after which a process is not waited for, since it may never rest.
+// Time in the kernel is left out: that goes to the faults of the wake.
+const catchUpCPU = 200 * time.Millisecond
 
 // generations sorts processes so that each comes in a later group than its children.
 // A watchdog then finds that its workers have checked in.
@@ -43,7 +44,7 @@ func haveCaughtUp(arrivals []*arrival) bool {
 		} else if !a.isLed {
 			return false
 		} else if a.cpu(userTime)-a.cpuWhenLed < catchUpCPU {
-			used[a] = a.cpu(exactTime)
+			used[a] = a.awaitedCPU()
 		}
 	}
 	for a := range used {
@@ -52,7 +53,7 @@ func haveCaughtUp(arrivals []*arrival) bool {
 		}
 	}
 	for a, before := range used {
-		if a.cpu(exactTime) != before {
+		if a.awaitedCPU() != before {
 			return false
 		}
 	}
@@ -67,6 +68,29 @@ func (a *arrival) cpu(clock int) time.Duration {
 	var used unix.Timespec
 	_ = unix.ClockGettime(int32(^a.pid<<3|clock), &used)
 	return time.Duration(used.Nano())
+}
+
+// isHousekeeper reports whether a thread's name, or its stat line, is that of a JVM's compiler or its periodic chores.
+// They run no timer of the app's, but can fault through cold memory for half a second.
+func isHousekeeper(name string) bool {
+	return strings.Contains(name, " CompilerThre") || strings.Contains(name, "VM Periodic Tas")
+}
+
+// awaitedCPU returns the time that the process has run for, without its housekeepers.
+func (a *arrival) awaitedCPU() (used time.Duration) {
+	if !slices.ContainsFunc(a.saved.Threads, func(th *thread) bool { return isHousekeeper(th.Name) }) {
+		return a.cpu(exactTime)
+	}
+	tids, _ := proc.List(a.pid, "task") // none if it is gone
+	for _, tid := range tids {
+		if name, _ := proc.Read(tid, "comm"); !isHousekeeper(name) {
+			var ran time.Duration
+			counts, _ := proc.Read(tid, "schedstat")
+			_, _ = fmt.Sscan(counts, &ran)
+			used += ran
+		}
+	}
+	return used
 }
 
 func (a *arrival) rests() bool {
@@ -86,7 +110,7 @@ func (a *arrival) isAtWork(tid int) bool {
 	task := "task/" + strconv.Itoa(tid)
 	stat, err := proc.Read(a.pid, task+"/stat")
 	state := stat[strings.LastIndexByte(stat, ')')+1:]
-	if err != nil || strings.HasPrefix(state, " Z") {
+	if err != nil || strings.HasPrefix(state, " Z") || isHousekeeper(stat) {
 		return false
 	} else if !strings.HasPrefix(state, " S") {
 		return true

@@ -1,6 +1,7 @@
 package capture_test
 
 import (
+	"context"
 	"fmt"
 	"os/exec"
 	"slices"
@@ -89,6 +90,55 @@ input()`)
 	awaitRest(t, part)
 	oversleep(t, part, month)
 	require.Equal(t, "3210", part.Line())
+}
+
+func TestTimersThatComputeAreWaitedFor(t *testing.T) {
+	t.Parallel()
+	part := capturetest.Boot(t, "/", "/usr/bin/python3", "-uc", `
+import threading, time
+value = "stale"
+def refresh():
+    global value
+    began = time.thread_time()
+    while time.thread_time() - began < 0.08:
+        sum(range(10000))
+    value = "fresh"
+threading.Timer(3600, refresh).start()
+print("ready")
+input()
+print(value)
+input()`)
+	require.Equal(t, "ready", part.Line())
+	awaitRest(t, part)
+	oversleep(t, part, month)
+	require.Equal(t, "fresh", part.Ask(""))
+}
+
+func TestTheCompilersOfAJVMAreNotWaitedFor(t *testing.T) {
+	t.Parallel()
+	// Its thread waits as for a disk, until a child that it has spawned can open a FIFO.
+	part := capturetest.Boot(t, "/", "/usr/bin/python3", "-uc", `
+import ctypes, os, tempfile, threading
+def compile():
+    libc, actions, fifo = ctypes.CDLL(None), ctypes.create_string_buffer(256), tempfile.mktemp().encode()
+    libc.prctl(15, b"C2 CompilerThread0")
+    os.mkfifo(fifo)
+    held = os.open(fifo, os.O_PATH)
+    os.unlink(fifo)
+    libc.posix_spawn_file_actions_addopen(actions, 99, b"/proc/self/fd/%d" % held, os.O_RDONLY, 0)
+    print(libc.posix_spawn(None, b"/bin/true", actions, None, (ctypes.c_char_p * 2)(b"true"), None))
+threading.Timer(3600, compile).start()
+threading.Thread(target=lambda: (ctypes.CDLL(None).prctl(15, b"C1 CompilerThread0"), print("ready"), print(input()), input())).start()`)
+	require.Equal(t, "ready", part.Line())
+	awaitRest(t, part)
+	part.Sleep()
+	opts := part.RestoreOptions()
+	opts.Overslept, opts.CatchUpLimit = month, time.Hour
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	part.WakeWith(opts).AwaitCatchUp(ctx)
+	require.NoError(t, ctx.Err())
+	require.Equal(t, "awake", part.Ask("awake"))
 }
 
 func TestAChildThatNeverRestsHoldsUpNeitherItsParentNorTheWake(t *testing.T) {
