@@ -3,7 +3,6 @@ package compat
 import (
 	"fmt"
 	"os"
-	"regexp"
 	"strconv"
 	"testing"
 	"time"
@@ -67,9 +66,6 @@ func readingOf(t *testing.T, reply harness.Reply) (r reading) {
 	return r
 }
 
-// gaveUpOnTimers matches the timing of a wake that waited for them as long as it may, which is 200 ms.
-var gaveUpOnTimers = regexp.MustCompile(`app-timers;dur=(19\d|[2-9]\d\d|\d{4})`)
-
 // sleepForMonths wants so much of each sleep counted, and the fast timer to make up for at most so many ticks.
 func sleepForMonths(t *testing.T, c *harness.Cluster, name string, counted time.Duration, mostTicks int) {
 	t.Run(name, func(t *testing.T) {
@@ -88,9 +84,7 @@ func sleepForMonths(t *testing.T, c *harness.Cluster, name string, counted time.
 			awake := int(time.Since(began).Seconds()) + 1
 			require.GreaterOrEqual(t, after.seconds-before.seconds, int(counted.Seconds()))
 			require.LessOrEqual(t, after.seconds-before.seconds, int(counted.Seconds())+awake)
-			if !gaveUpOnTimers.MatchString(reply.Header.Get("Server-Timing")) {
-				require.Greater(t, after.slow, before.slow, "a timer that was due ran after the request")
-			}
+			require.Greater(t, after.slow, before.slow, "a timer that was due ran after the request: %s", reply.Header.Get("Server-Timing"))
 			require.Greater(t, later.slow, before.slow, "the worker was replaced")
 			require.LessOrEqual(t, later.fast-before.fast, mostTicks+awake, "it made up for the sleep")
 			before = later
@@ -104,6 +98,24 @@ func TestAMonthAsleepCountsAndIsNotReplayed(t *testing.T) {
 	for _, name := range []string{"node", "go", "gunicorn", "watchdog"} {
 		sleepForMonths(t, c, name, month, 1)
 	}
+}
+
+func TestNodeCollectsItsIdleHeapAfterAWakeAndNotInIt(t *testing.T) {
+	t.Parallel()
+	dir := source(t, "timers")
+	harness.WriteFiles(t, dir, map[string]string{"Procfile": "web: node collections.js\n"})
+	d := deploy(t, startOversleeping(t), "collections", dir)
+	d.sleep()
+	woken := time.Now()
+	d.wake("/")
+	var collected time.Time
+	d.Eventually("V8 collects", func() bool {
+		millis, err := strconv.ParseInt(d.get("/").Body, 10, 64)
+		require.NoError(t, err)
+		collected = time.UnixMilli(millis)
+		return collected.After(woken)
+	})
+	require.Greater(t, collected.Sub(woken), 7*time.Second)
 }
 
 func TestIdleTimeoutsThatPassInASleepFailNoRequest(t *testing.T) {

@@ -68,7 +68,7 @@ func enterNewRoot(fill func(*root)) error {
 		r.mkdir(filepath.Join(cgroupDir, controller))
 	}
 	r.write(RubyShim, rubyShim)
-	r.write(formerNodeShim, "")
+	r.write(NodeShim, nodeShim)
 	fill(r)
 	r.do("make root read-only", makeReadOnly)
 	r.do("enter root", func() error { return unix.Chdir(staging) })

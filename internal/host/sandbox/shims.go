@@ -2,12 +2,15 @@ package sandbox
 
 import _ "embed"
 
+// Each sandbox has these files, which a runtime loads so that it does not mind a sleep.
 const (
-	// RubyShim is in each sandbox. Ruby loads it, so that Puma does not mind a sleep.
 	RubyShim = "/.tidewell.rb"
-	// formerNodeShim is empty. An app that an earlier release booted names it in NODE_OPTIONS, and could start no Node without it.
-	formerNodeShim = "/.tidewell.cjs"
+	NodeShim = "/.tidewell.cjs"
 )
 
-//go:embed ruby_shim.rb
-var rubyShim string
+var (
+	//go:embed ruby_shim.rb
+	rubyShim string
+	//go:embed node_shim.cjs
+	nodeShim string
+)

@@ -3,26 +3,50 @@ package service
 import (
 	"cmp"
 	"maps"
+	"regexp"
+	"slices"
 	"strings"
 
 	"tidewell/internal/app"
 	"tidewell/internal/host/sandbox"
 )
 
-// runtimeOptions are those with which a runtime does not mind a sleep, by variable.
-var runtimeOptions = map[string]string{
-	"RUBYOPT": "-r" + sandbox.RubyShim,
-	// With time correction Erlang counts its system time on the monotonic clock, which
-	// skips a long sleep beside a JVM, and any sleep on a node that is yet to be upgraded.
-	"ERL_AFLAGS": "+c false",
+// permissionFlag turns on Node's permission model, which would refuse to read the shim. It may stand in a line for the shell.
+var permissionFlag = regexp.MustCompile(`(^|[\s"'=])--(experimental[-_])?permission($|[\s"'=;])`)
+
+const requireNodeShim = "--require " + sandbox.NodeShim
+
+func takesNodeShim(ownOptions string, argv []string) bool {
+	return !permissionFlag.MatchString(ownOptions) && !slices.ContainsFunc(argv, permissionFlag.MatchString)
 }
 
-// withRuntimeOptions adds runtimeOptions to the user's own.
+// withRuntimeOptions adds to the user's own options those with which a runtime does not mind a sleep.
+// Workers inherit the server's, so one that needs others gets a command that sets them.
 func withRuntimeOptions(release app.Release) app.Release {
+	own := func(name string) string { return cmp.Or(release.Env[name], release.ImageEnv[name]) }
+	options := map[string]string{
+		"RUBYOPT":      "-r" + sandbox.RubyShim,
+		"NODE_OPTIONS": requireNodeShim,
+		// With time correction Erlang counts its system time on the monotonic clock, which skips a sleep.
+		"ERL_AFLAGS": "+c false",
+	}
+	if !takesNodeShim(own("NODE_OPTIONS"), release.Web) {
+		delete(options, "NODE_OPTIONS")
+	}
+	release.Workers = slices.Clone(release.Workers)
+	for i, worker := range release.Workers {
+		if takes := takesNodeShim(own("NODE_OPTIONS"), worker.Argv); takes != (options["NODE_OPTIONS"] != "") {
+			value := own("NODE_OPTIONS")
+			if takes {
+				value = strings.TrimSpace(value + " " + requireNodeShim)
+			}
+			release.Workers[i].Argv = append([]string{"/bin/sh", "-c", `export NODE_OPTIONS="$0"; exec "$@"`, value}, withoutIdleShell(worker.Argv)...)
+		}
+	}
 	env := map[string]string{}
 	maps.Copy(env, release.Env)
-	for name, option := range runtimeOptions {
-		env[name] = strings.TrimSpace(cmp.Or(release.Env[name], release.ImageEnv[name]) + " " + option)
+	for name, option := range options {
+		env[name] = strings.TrimSpace(own(name) + " " + option)
 	}
 	release.Env = env
 	return release

@@ -1,6 +1,8 @@
 package service
 
 import (
+	"os/exec"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -38,7 +40,7 @@ func TestEnvironmentOrder(t *testing.T) {
 	s := Programs{}.Web(release, 8081)
 	require.ElementsMatch(t, []string{"XDG_CACHE_HOME=/tmp/.cache", "NPM_CONFIG_CACHE=/tmp/.npm", "BUN_INSTALL_CACHE_DIR=/tmp/.bun/install/cache",
 		"PORT=8081", "DATABASE_URL=" + databaseURL, "PATH=/image", "MODE=user", "REDIS_URL=user", "HOME=/data", "LANG=C.UTF-8", "RUBYOPT=-r/.tidewell.rb",
-		"ERL_AFLAGS=+c false"}, s.Env)
+		"NODE_OPTIONS=--require /.tidewell.cjs", "ERL_AFLAGS=+c false"}, s.Env)
 
 	release.Env["PORT"] = "80"
 	s = Programs{}.Web(release, 8081)
@@ -55,5 +57,32 @@ func TestParseSession(t *testing.T) {
 		"":                                                      NotASession,
 	} {
 		require.Equal(t, want, ParseSession(title), title)
+	}
+}
+
+func TestNodeGetsNoShimUnderItsPermissionModel(t *testing.T) {
+	s := Programs{}.Web(app.Release{Web: []string{"node", "--permission", "--allow-fs-read=/app", "server.js"}}, FirstWebPort)
+	require.NotContains(t, strings.Join(s.Env, " "), "NODE_OPTIONS")
+}
+
+func TestOnlyItsOwnPermissionFlagTakesNodesShimFromACommand(t *testing.T) {
+	takesShim := map[string]bool{
+		"node sync-permissions.js": true, "node job.js --permissions=all": true, "./check --permission-file x": true,
+		"node --experimental-permission job.js": false, "OPTIONS='--permission' node job.js": false,
+	}
+	options := map[bool]string{true: "--own --require /.tidewell.cjs", false: "--own"}
+	for server := range takesShim {
+		for worker := range takesShim {
+			release := withRuntimeOptions(app.Release{
+				Env: map[string]string{"NODE_OPTIONS": "--own"}, Web: []string{"/bin/sh", "-c", server},
+				Workers: []app.Worker{{Argv: []string{"/bin/sh", "-c", "printf %s \"$NODE_OPTIONS\" # " + worker}}},
+			})
+			require.Equal(t, options[takesShim[server]], release.Env["NODE_OPTIONS"], server)
+			command := exec.Command(release.Workers[0].Argv[0], release.Workers[0].Argv[1:]...)
+			command.Env = envList(release.Env)
+			seen, err := command.Output()
+			require.NoError(t, err)
+			require.Equal(t, options[takesShim[worker]], string(seen), worker)
+		}
 	}
 }

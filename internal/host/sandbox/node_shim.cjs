@@ -1,0 +1,48 @@
+// Loaded into each Node server through NODE_OPTIONS.
+"use strict";
+
+const { performance } = require("perf_hooks");
+const { setImmediate } = require("timers");
+
+const wall = Date.now; // which an app may replace
+const elapsed = performance.now.bind(performance);
+
+// performance.now() skips a long sleep beside a JVM, and any sleep on a node that is yet to be upgraded.
+// This moves performance.timeOrigin on by as much, so that their sum stays the time of day.
+function keepTimeOfDay() {
+  const NOISE_MS = 5; // Date.now() counts whole milliseconds
+  let origin = performance.timeOrigin;
+  const get = () => {
+    // A pause between the two readings can only make this too small.
+    const least = wall() - elapsed();
+    if (least > origin + NOISE_MS) origin = least;
+    return origin;
+  };
+  Reflect.defineProperty(performance, "timeOrigin", { get, configurable: true });
+}
+
+// V8 has a timer that collects the whole heap of an idle program, and a sleep makes it due just before the first
+// request. So marking is off for the turn of the event loop that follows a long gap, and V8 tries again 8 s later.
+function putOffIdleCollection() {
+  const GAP_MS = 8500; // that timer leaves none so long in a program that is awake
+  const { setFlagsFromString } = require("v8");
+  let lastTurn = elapsed();
+  let isPutOff = false;
+  const turn = () => {
+    const now = elapsed();
+    if (isPutOff || now - lastTurn > GAP_MS) {
+      isPutOff = !isPutOff;
+      setFlagsFromString(isPutOff ? "--no-incremental-marking" : "--incremental-marking");
+    }
+    lastTurn = now;
+    // An immediate runs between the loop's wait and its timers. Without its ref, it lets the loop wait.
+    const next = setImmediate(turn);
+    if (!isPutOff) next.unref();
+  };
+  turn();
+}
+
+keepTimeOfDay();
+const isPlainNode = !["bun", "deno", "electron"].some((name) => name in process.versions);
+const hasOwnMarking = process.execArgv.some((flag) => /marking|single.generation/.test(flag));
+if (isPlainNode && !hasOwnMarking && require("worker_threads").isMainThread) putOffIdleCollection();
