@@ -2,7 +2,6 @@ package capture
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -34,9 +33,15 @@ func generations(saved *tree, arrivals []*arrival) (groups [][]*arrival) {
 	return groups
 }
 
+// enoughQuietLooks that find no thread at work end the wait for a program that ticks faster than a look takes.
+const enoughQuietLooks = 10
+
+// restWatch waits for some processes to catch up.
+type restWatch struct{ quietLooks int }
+
 // haveCaughtUp reports whether all that are waited for are at rest at one moment.
 // A thread that wakes another and then rests shows in the CPU time.
-func haveCaughtUp(arrivals []*arrival) bool {
+func (w *restWatch) haveCaughtUp(arrivals []*arrival) bool {
 	used := map[*arrival]time.Duration{}
 	for _, a := range arrivals {
 		if a.isReserve {
@@ -44,7 +49,7 @@ func haveCaughtUp(arrivals []*arrival) bool {
 		} else if !a.isLed {
 			return false
 		} else if a.cpu(userTime)-a.cpuWhenLed < catchUpCPU {
-			used[a] = a.awaitedCPU()
+			used[a] = a.cpu(exactTime)
 		}
 	}
 	for a := range used {
@@ -53,8 +58,9 @@ func haveCaughtUp(arrivals []*arrival) bool {
 		}
 	}
 	for a, before := range used {
-		if a.awaitedCPU() != before {
-			return false
+		if a.cpu(exactTime) != before {
+			w.quietLooks++
+			return w.quietLooks >= enoughQuietLooks
 		}
 	}
 	return true
@@ -68,29 +74,6 @@ func (a *arrival) cpu(clock int) time.Duration {
 	var used unix.Timespec
 	_ = unix.ClockGettime(int32(^a.pid<<3|clock), &used)
 	return time.Duration(used.Nano())
-}
-
-// isHousekeeper reports whether a thread's name, or its stat line, is that of a JVM's compiler or its periodic chores.
-// They run no timer of the app's, but can fault through cold memory for half a second.
-func isHousekeeper(name string) bool {
-	return strings.Contains(name, " CompilerThre") || strings.Contains(name, "VM Periodic Tas")
-}
-
-// awaitedCPU returns the time that the process has run for, without its housekeepers.
-func (a *arrival) awaitedCPU() (used time.Duration) {
-	if !slices.ContainsFunc(a.saved.Threads, func(th *thread) bool { return isHousekeeper(th.Name) }) {
-		return a.cpu(exactTime)
-	}
-	tids, _ := proc.List(a.pid, "task") // none if it is gone
-	for _, tid := range tids {
-		if name, _ := proc.Read(tid, "comm"); !isHousekeeper(name) {
-			var ran time.Duration
-			counts, _ := proc.Read(tid, "schedstat")
-			_, _ = fmt.Sscan(counts, &ran)
-			used += ran
-		}
-	}
-	return used
 }
 
 func (a *arrival) rests() bool {
@@ -110,7 +93,7 @@ func (a *arrival) isAtWork(tid int) bool {
 	task := "task/" + strconv.Itoa(tid)
 	stat, err := proc.Read(a.pid, task+"/stat")
 	state := stat[strings.LastIndexByte(stat, ')')+1:]
-	if err != nil || strings.HasPrefix(state, " Z") || isHousekeeper(stat) {
+	if err != nil || strings.HasPrefix(state, " Z") {
 		return false
 	} else if !strings.HasPrefix(state, " S") {
 		return true

@@ -1,7 +1,6 @@
 package capture_test
 
 import (
-	"context"
 	"fmt"
 	"os/exec"
 	"slices"
@@ -114,31 +113,22 @@ input()`)
 	require.Equal(t, "fresh", part.Ask(""))
 }
 
-func TestTheCompilersOfAJVMAreNotWaitedFor(t *testing.T) {
+func TestThreadsThatTickOftenDoNotHoldUpAWake(t *testing.T) {
 	t.Parallel()
-	// Its thread waits as for a disk, until a child that it has spawned can open a FIFO.
 	part := capturetest.Boot(t, "/", "/usr/bin/python3", "-uc", `
-import ctypes, os, tempfile, threading
-def compile():
-    libc, actions, fifo = ctypes.CDLL(None), ctypes.create_string_buffer(256), tempfile.mktemp().encode()
-    libc.prctl(15, b"C2 CompilerThread0")
-    os.mkfifo(fifo)
-    held = os.open(fifo, os.O_PATH)
-    os.unlink(fifo)
-    libc.posix_spawn_file_actions_addopen(actions, 99, b"/proc/self/fd/%d" % held, os.O_RDONLY, 0)
-    print(libc.posix_spawn(None, b"/bin/true", actions, None, (ctypes.c_char_p * 2)(b"true"), None))
-threading.Timer(3600, compile).start()
-threading.Thread(target=lambda: (ctypes.CDLL(None).prctl(15, b"C1 CompilerThread0"), print("ready"), print(input()), input())).start()`)
+import os, threading, time
+def tick(period):
+    while True:
+        time.sleep(period)
+for period in [0.002] + [1e9] * 300:
+    threading.Thread(target=tick, args=[period]).start()
+print("ready")
+input()
+print(os.times().user < 0.15)
+input()`)
 	require.Equal(t, "ready", part.Line())
-	awaitRest(t, part)
-	part.Sleep()
-	opts := part.RestoreOptions()
-	opts.Overslept, opts.CatchUpLimit = month, time.Hour
-	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
-	defer cancel()
-	part.WakeWith(opts).AwaitCatchUp(ctx)
-	require.NoError(t, ctx.Err())
-	require.Equal(t, "awake", part.Ask("awake"))
+	oversleep(t, part, month)
+	require.Equal(t, "True", part.Ask(""), "it was waited for until it had used up its CPU time")
 }
 
 func TestAChildThatNeverRestsHoldsUpNeitherItsParentNorTheWake(t *testing.T) {

@@ -70,7 +70,8 @@ func (u *usher) run(catchingUp context.Context, caughtUp func(), table *stub.Tab
 	var err error
 	for _, generation := range generations(u.absence.saved, u.arrivals) {
 		if admitted = append(admitted, generation...); err == nil {
-			err = u.leadUntil(table, admitted, func() bool { return catchingUp.Err() != nil || haveCaughtUp(admitted) })
+			var watch restWatch
+			err = u.leadUntil(table, admitted, func() bool { return catchingUp.Err() != nil || watch.haveCaughtUp(admitted) })
 		}
 	}
 	caughtUp()
