@@ -78,6 +78,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 
 | Topic | Entry | In short |
 |---|---|---|
+| Tests and measurements | [breaking-clocks](runs/breaking-clocks.md) | A second model tried [the design](../design/time-asleep.md) on real nodes, and found an overwritten variable, stale answers, a replay and slow first wakes. |
 | Tests and measurements | [earlier-figures](runs/earlier-figures.md) | Measurements of code that has since changed. |
 | Tests and measurements | [figures-before-the-policy](runs/figures-before-the-policy.md) | The manual's figures up to `c14f7b6`, with CRIU's. |
 | Tests and measurements | [fleet-runs](runs/fleet-runs.md) | Many machines play one timetable; the earlier large runs. Stands: yes. |
@@ -123,7 +124,9 @@ A closed one needed no fix, or has none and is a stated limit.
 | [h2-tail-is-cut](bugs/open/h2-tail-is-cut.md) | C | An HTTP/2 client that needs over two minutes to read what is already in its own socket can fail before the end of a download. | partly fixed |
 | [idle-device-taken](bugs/open/idle-device-taken.md) | C | An app with an SQLite database boots at its next wake if another program, such as `mount -o loop`, takes its loop device just after a sleep. | open |
 | [joining-node-speaks-no-tls](bugs/open/joining-node-speaks-no-tls.md) | C | A node that waits for its cluster, or has no quorum, fails the handshake, where it should answer 503, for a name whose issued certificate it has never served. | partly fixed |
+| [jvm-chores-slow-first-wake](bugs/open/jvm-chores-slow-first-wake.md) | C | A JVM's first wake waits for the JVM's own timed chores, which can take over 500 ms on a busy node. | open |
 | [missing-workdir](bugs/open/missing-workdir.md) | C | An image whose `WORKDIR` is below `/tmp`, or is a folder that the app's own `/data` lacks, does not start. | partly fixed |
+| [redis-timeout-counts-sleep](bugs/open/redis-timeout-counts-sleep.md) | C | If an app sets Redis's `timeout`, a sleep closes connections that the app would have kept alive. | open |
 | [stat-reads-escape-cpus](bugs/open/stat-reads-escape-cpus.md) | C | After a wake, an app that keeps reading `/proc/PID/stat` costs its node processor time outside the app's `--cpus`. | open |
 
 ### Fixed

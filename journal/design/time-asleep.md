@@ -67,7 +67,21 @@ Go collects when its last collection is two minutes old. Small test apps hid wha
 | Move `memstats.last_gc_nanotime` on by the sleep | **Shipped** in `5a8b2f6`, with the figures above. In Go 1.26 only that trigger reads it |
 
 This writes one word of a runtime's own state. The word is found without symbols, by 516 words that must agree with each other: two rings, their count, sum and last entry.
+That was not enough: a global `runtime.MemStats` has the same words, comes first, and was overwritten. So the word itself must now give the collection the same age as the wall clock does, within a second.
 If a later Go lays them out differently, they should not match, and the app is then only slower. The test would show it.
+
+## So did Node
+
+V8's memory reducer is a timer that collects the whole heap once a program has been idle after a boot or a collection. If the app sleeps before it has run, it is due at the wake.
+First wakes with 140 MB of objects, five apps each, in turns at a load of 88: 20 to 39 ms in `193cba1`, and 405 to 885 ms once the sleep counted.
+
+| Option | Verdict |
+|---|---|
+| `--no-memory-reducer` | 18 ms, which proved the cause. `NODE_OPTIONS` refuses it, and idle heaps would never shrink |
+| Do not wait for it | The request meets the same pause, which took 845 ms on cold pages |
+| The shim turns incremental marking off for the one turn of the loop after a long gap | **Shipped**: 34 to 49 ms. V8 finds that it cannot start, and tries again in 8 s. Seen in Node 20, 22 and 26 |
+
+It costs 0.3 µs for each turn of the event loop. A Node that an earlier release booted lacks it until it boots again.
 
 ## The JVM
 
@@ -90,7 +104,15 @@ A part rests if every thread sleeps, and its CPU time is the same before and aft
 - **That a thread which sleeps inside a system call is idle.** A fault in the call sleeps in the same state. Parents ran before their children in 13 of 60 runs. `wchan` tells them apart (`41ab269`).
 - **That 10 ms of CPU time mean a busy program.** On a loaded machine a wake of 15 idle threads can cost that much, and the wait ended early in at least 14 of 150 runs. With user time alone, it did in none (`18a96fa`).
 
-The limit of 200 ms was reached by first wakes at a load of 120. Past it, the design is `jump` again.
+Past its limits the design is `jump` again. They were 10 ms of CPU time and 200 ms in all, and [gave stale answers](../runs/breaking-clocks.md). Right answers come first, so they are 200 ms and 2 s.
+
+| First wakes, in turns, at a load of 80 to 170 | Stale, before and after | Median ms |
+|---|---|---|
+| gunicorn, where one of ten timers computes | 4 and 0 of 5 | 98, 144 |
+| Java with six timers | 2 and 0 of 9 | 234, 254; the worst 324, 625 |
+
+Sixty threads that tick every 10 ms then held one wake in five for the whole 2 s, as one always ran during the look. So ten looks that find no thread at work also end the wait; the worst was then 214 ms.
+Leaving out the JVM's compilers and periodic thread (`0f09612`) gave a median of 235 ms against 277, in 15 wakes each that ranged from 72 to 717. That is noise, so it was taken out.
 
 ## Watchdogs and servers
 
@@ -99,4 +121,5 @@ The limit of 200 ms was reached by first wakes at a load of 120. Past it, the de
 - **gunicorn** 20 and 25 read heartbeats from a deleted file's times, which are new after a wake. That also covers large workers, which start after their master. Restoring those times would undo it.
 - **PostgreSQL** keeps skipping. Its expiries are on the wall clock, and a due `idle_session_timeout` ends a session that the app would have kept alive.
 - **Redis** counts. Its next tick would close idle clients in any case, and it is better that the app hears of that before the request.
-- **Node's shim** is gone. Its file stays, empty, for apps whose environment names it.
+- **Node's shim** still corrects `performance.timeOrigin`, which falls behind beside a JVM and on a node of an earlier release.
+- **A timerfd or POSIX timer** on the monotonic clock reports one tick for the whole sleep.

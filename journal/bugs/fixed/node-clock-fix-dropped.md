@@ -11,5 +11,3 @@ Found at `5369cf9` by the tester of jobs and schedules, a model.
 **Fix.** Only the flag itself counts, and only for the command that has it. A worker that differs from the server in this gets its own `NODE_OPTIONS`.
 
 **Test.** `TestOnlyItsOwnPermissionFlagTakesNodesShimFromACommand`. The find was `script_name_drops_clock_fix`.
-
-**Since.** The monotonic clock [counts a sleep](../../design/time-asleep.md), so the shim and that test are gone. `TestDerivedClocksTellTheTimeAfterAWake` still checks the clock.

@@ -1,0 +1,11 @@
+# A JVM's first wake waits for the JVM's own timed chores, which can take over 500 ms on a busy node.
+
+Status: open. Rank C.
+
+Found by the tester of time asleep, a model. It came with [counting that time](../../design/time-asleep.md).
+
+**How it showed.** Nine apps that slept just after their boot, at a load of 170 on 32 cores: 77 to 625 ms, against 33 to 164 ms in `193cba1`.
+
+**Cause.** The VM thread and the periodic thread fall due, and fault one by one through pages that no working set has yet. Not waiting for the second gained nothing that could be measured.
+
+**Test.** None: it is a timing.
