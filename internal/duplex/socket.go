@@ -3,6 +3,7 @@ package duplex
 import (
 	"net"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -48,6 +49,12 @@ func tcpInfo(conn net.Conn) (info unix.TCPInfo) {
 		})
 	}
 	return info
+}
+
+// HeardWithin reports whether the kernel has got bytes on an open connection that lately.
+func HeardWithin(conn net.Conn, d time.Duration) bool {
+	info := tcpInfo(conn)
+	return info.State == unix.BPF_TCP_ESTABLISHED && time.Duration(info.Last_data_recv)*time.Millisecond < d
 }
 
 // Drop closes a connection without the farewell of TLS, which would vouch for a clean end, and could block.

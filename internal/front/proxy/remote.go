@@ -44,7 +44,11 @@ func (p *Proxy) sendToHome(hold context.Context, x *exchange) error {
 		return err
 	}
 	defer resp.Close()
-	switch outcome := Outcome(resp.Header.Get(ErrorHeader)); outcome {
+	outcome := Outcome(resp.Header.Get(ErrorHeader))
+	if outcome != "" {
+		resp.Discard()
+	}
+	switch outcome {
 	case "":
 	case misdirected:
 		return notSent{errMisdirected}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewell/internal/cluster/peer"
@@ -35,22 +36,34 @@ type Remote struct {
 	*Pool
 	Alive context.Context
 	gone  <-chan struct{}
+	users atomic.Int64
 }
 
-// Watch returns the way to a node, which is probed until stop is called.
+// Users counts those who watch the node, each of whom may have a stream to it.
+func (r *Remote) Users() int { return int(r.users.Load()) }
+
+// Watch returns the way to a node, which is probed until stop is called, once.
 func (p *Peers) Watch(node peer.ID) (_ *Remote, stop func()) {
-	gone, stop := p.transport.Watch(p.transport.FirstHop(node))
+	hop := p.transport.FirstHop(node)
+	gone, unwatch := p.transport.Watch(hop)
+	r := p.remote(node, hop, gone)
+	r.users.Add(1)
+	return r, func() { r.users.Add(-1); unwatch() }
+}
+
+// remote returns the pool that goes with the shared connection whose end is gone.
+func (p *Peers) remote(node, hop peer.ID, gone <-chan struct{}) *Remote {
 	p.mu.RLock()
 	r := p.remotes[node]
 	p.mu.RUnlock()
 	if r != nil && r.gone == gone {
-		return r, stop
+		return r
 	}
 
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if r := p.remotes[node]; r != nil && r.gone == gone {
-		return r, stop
+		return r
 	} else if r != nil {
 		r.CloseIdle() // the way has changed, and a relay that is stopping waits for these
 	}
@@ -64,15 +77,17 @@ func (p *Peers) Watch(node peer.ID) (_ *Remote, stop func()) {
 	p.remotes[node] = r
 	go func() {
 		<-gone
-		lose()
 		r.CloseIdle()
 		p.mu.Lock()
-		defer p.mu.Unlock()
 		if p.remotes[node] == r {
 			delete(p.remotes, node)
 		}
+		p.mu.Unlock()
+		p.transport.OutlastCongestion(hop, func() bool { return r.Users() > 0 })
+		lose()
+		r.CloseIdle()
 	}()
-	return r, stop
+	return r
 }
 
 // WhileAlive returns ctx, cut short with ErrServerGone when alive ends.

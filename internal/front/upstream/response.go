@@ -35,6 +35,7 @@ type Response struct {
 	keepOpen func() bool   // stops the context from closing conn, if it has not yet
 	sent     chan struct{} // closed once the request's body is sent, or has failed
 	bodySent atomic.Bool
+	begun    atomic.Bool // the response's header has come
 	drained  atomic.Bool // the response has been read to its end
 	reusable bool
 }
@@ -51,6 +52,7 @@ func (r *Response) readHeader(req *http.Request) (err error) {
 		}
 		if r.StatusCode >= 200 || r.StatusCode == http.StatusSwitchingProtocols {
 			c.limit.N = 1 << 62
+			r.begun.Store(true)
 			r.drained.Store(r.Body == http.NoBody && r.StatusCode >= 200)
 			r.reusable = !r.Response.Close && (c.pool.toNode || c.caller != 0 && leavesNothingBehind(req, r.Response))
 			return nil
@@ -88,6 +90,15 @@ func (r *Response) CopyTo(w io.Writer, flush func()) error {
 	return err
 }
 
+// Discard drops a short answer to a request that came to nothing. The connection
+// is then kept, or else reset: one that was merely closed would bar its port for a minute.
+func (r *Response) Discard() {
+	if !r.reusable || !r.bodySent.Load() || r.CopyTo(io.Discard, nil) != nil {
+		r.reusable = false
+		duplex.ResetOnClose(r.conn.socket, true)
+	}
+}
+
 // Upgraded returns the connection after a 101 response. Reads still pass the gate.
 func (r *Response) Upgraded() Stream {
 	if app, ok := r.conn.socket.(AppConn); ok {
@@ -123,8 +134,9 @@ func (r *Response) giveUp(cause error) {
 }
 
 // hangUp closes the connection, with a reset if the server could take a part of the body for all of it.
+// A node that has yet to answer gets one too, which frees the port at once.
 func (r *Response) hangUp() {
-	if !r.bodySent.Load() {
+	if !r.bodySent.Load() || r.conn.pool.toNode && !r.begun.Load() {
 		duplex.ResetOnClose(r.conn.socket, true)
 	}
 	_ = r.conn.socket.Close()
