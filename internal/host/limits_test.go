@@ -98,3 +98,9 @@ func TestAnAppsBuildsTakeTurns(t *testing.T) {
 	require.Error(t, <-ended)
 	require.NoError(t, build(t.Context(), "one", "true", nil))
 }
+
+func TestTheKernelKillsATenantBeforeTheNode(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	require.Contains(t, s.mustRun("cat /proc/self/oom_score_adj"), "1000")
+}

@@ -239,6 +239,9 @@ func (in *Instance) saveFrozen(ctx context.Context) (_ Sealed, culprit app.Part,
 		mu.Lock()
 		defer mu.Unlock()
 		sealed.Parts[name] = part
+		if proc.pager == nil { // it has booted, so no wake has shown yet how much of this it needs
+			sealed.WakeBytes += proc.cell.ResidentBytes() / 2
+		}
 		return err
 	})
 	for _, name := range app.Parts { // the app first: it may need the others to stop

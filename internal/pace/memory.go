@@ -12,7 +12,8 @@ import (
 )
 
 // gaugeFresh keeps a storm of wakes from reading the same files over and over.
-const gaugeFresh = 50 * time.Millisecond
+// Below tightBytes, faults could take all that is left in that time.
+const gaugeFresh, gaugeFreshWhenTight, tightBytes = 50 * time.Millisecond, 10 * time.Millisecond, 512 << 20
 
 // memoryGauge reads how much memory is left to the node: the least of what
 // the machine and each limited cgroup above the node have.
@@ -63,7 +64,7 @@ func limitedCgroups(root string) []memoryCgroup {
 func (g *memoryGauge) read() (free, total int64) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if time.Since(g.readAt) < gaugeFresh {
+	if age := time.Since(g.readAt); age < gaugeFreshWhenTight || age < gaugeFresh && g.free > tightBytes {
 		return g.free, g.total
 	}
 	info := readFile(g.root, "proc/meminfo")

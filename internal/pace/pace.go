@@ -1,7 +1,7 @@
 // Package pace shares one node's disk, processors and memory between its stacks.
 //
 // A client's request asks AdmitWake and AdmitRequest, whole jobs (a restore, a cold start, a save) ask
-// Admit, and each read or write asks IO. A nil *Scheduler is valid and lets everything go at once.
+// Admit, each read or write asks IO, and pages ask TakeMemory. A nil *Scheduler is valid and lets everything go at once.
 //
 // The log and the volumes never ask: they go straight to a disk whose queue is kept short.
 //
@@ -52,6 +52,7 @@ type Scheduler struct {
 	jobs       map[Class]*jobQueue
 	disk       *disk
 	syncs      syncs
+	growth     growth
 	freeMemory func() (free, total int64)
 	dir        string
 }
@@ -77,6 +78,7 @@ func New(opts Options) *Scheduler {
 			demands: map[string]*demand{}, hurried: map[string]int{},
 			speed: guessedSpeed(), processors: processors{opts.CPUs, opts.Pressure},
 		},
+		growth:     growth{spurts: map[string]*spurt{}},
 		freeMemory: opts.FreeMemory,
 		dir:        opts.Dir,
 	}
@@ -98,7 +100,7 @@ func (s *Scheduler) Admit(ctx context.Context, class Class, stack string) (relea
 			return nil, err
 		}
 	}
-	if class == Background {
+	if class == Background && !s.Hurried(stack) {
 		s.MakeWay(ctx, stack)
 	}
 	return s.jobs[class].admit(ctx, stack)

@@ -51,6 +51,12 @@ func (m *Manager) enter(ctx context.Context, ask Ask, epoch uint64) (*user, repl
 				if err := m.Pace.AdmitWake(ctx, string(ask.ID)); err != nil {
 					return nil, reply{}, err
 				}
+				if bytes := wakeBytes(ask, state); !m.Pace.PromiseMemory(string(ask.ID), bytes) {
+					if got, err := m.findMemory(ctx, ask, max(epoch, state.Epoch), bytes); got != nil {
+						return nil, *got, err
+					}
+					continue // the state may have changed meanwhile
+				}
 			}
 			if s, err = m.startSession(ask, state); err != nil {
 				return nil, reply{}, m.declineOnceCopied(ctx, ask.ID, asked)

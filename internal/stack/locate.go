@@ -36,6 +36,8 @@ type Ask struct {
 	IsVisit bool `cbor:"40,keyasint,omitempty"`
 	// IfRunning makes Admit fail at once, and wake nothing, unless the part runs.
 	IfRunning bool `cbor:"-"`
+
+	isOffer bool // to a standby, which may decline it
 }
 
 func (a Ask) arrival() time.Time { return time.Now().Add(-a.Waited) }
@@ -173,7 +175,7 @@ func (m *Manager) serveHere(ctx context.Context, ask Ask, epoch uint64) (reply, 
 		}
 		return reply{m.answerHere(ask.ID), m.newerThan(epoch, state)}, m.declineWithoutImages(ctx, ask.ID, state)
 	}
-	if got, err := m.offerToStandby(ctx, ask, epoch); !passedOver(err) {
+	if got, err := m.offerToStandby(ctx, ask, epoch, m.Pace.WakeDelay); !passedOver(err) {
 		return got, err
 	}
 	return m.wakeHere(ctx, ask, epoch)

@@ -5,22 +5,54 @@ import (
 	"errors"
 	"time"
 
+	"tidewell/internal/stack/ledger"
 	"tidewell/internal/wait"
 )
 
 const (
-	memoryCheckEvery = 500 * time.Millisecond
-	// minIdleToReclaim spares a stack whose user is only between two clicks.
-	minIdleToReclaim = time.Second
+	memoryCheckEvery = 250 * time.Millisecond
+	// minIdleToReclaim spares a stack whose user is only between two clicks, unless others wait for its memory.
+	minIdleToReclaim, minIdleWhenCrowded = time.Second, 200 * time.Millisecond
 	// A stack that does not sleep within reclaimPatience is left to it, or left alone, for reclaimPause.
 	reclaimPatience, reclaimPause = 10 * time.Second, 30 * time.Second
+	// What a part is expected to take for its sandbox and its working set, or for a boot.
+	restoreBytes, bootBytes = 8 << 20, 48 << 20
 )
+
+var errNoMemory = errors.New("this node has no memory to spare")
+
+// wakeBytes returns the memory that a wake is expected to take before it answers.
+func wakeBytes(ask Ask, state ledger.State) int64 {
+	bytes := state.Sealed.WakeBytes
+	for _, part := range likelyParts(ask.Wake, state) {
+		if state.Sealed.Parts[part].HasProcess() {
+			bytes += restoreBytes
+		} else {
+			bytes += bootBytes
+		}
+	}
+	return bytes
+}
+
+// findMemory is for a wake that does not fit here now. It returns the standby's reply, or none once there is room here.
+func (m *Manager) findMemory(ctx context.Context, ask Ask, epoch uint64, bytes int64) (*reply, error) {
+	if ask.isOffer {
+		return &reply{}, declined(errNoMemory)
+	}
+	if got, err := m.offerToStandby(ctx, ask, epoch, func() time.Duration { return reclaimPatience }); !passedOver(err) {
+		return &got, err
+	}
+	if err := m.Pace.AwaitMemory(ctx, string(ask.ID), bytes); err != nil {
+		return &reply{}, err
+	}
+	return nil, nil
+}
 
 // watchMemory puts the idlest stacks to sleep while memory is short. It runs only
 // while some stack is awake.
 func (m *Manager) watchMemory() {
 	for wait.For(m.ctx, memoryCheckEvery) {
-		for m.Pace.Shortfall() > 0 && m.reclaimIdlest() {
+		for m.Pace.Crowded() && m.reclaimIdlest(true) || m.Pace.Shortfall() > 0 && m.reclaimIdlest(false) {
 		}
 		m.mu.Lock()
 		m.watching = len(m.sessions) > 0
@@ -32,9 +64,12 @@ func (m *Manager) watchMemory() {
 	}
 }
 
-func (m *Manager) reclaimIdlest() bool {
+func (m *Manager) reclaimIdlest(crowded bool) bool {
 	var idlest *session
 	longest := minIdleToReclaim
+	if crowded {
+		longest = minIdleWhenCrowded
+	}
 	for _, s := range m.allSessions() {
 		if now := s.turnstile.read(); now.idleFor > longest && now.keptAwake == "" && time.Now().After(s.reclaimAfter) {
 			idlest, longest = s, now.idleFor
@@ -42,6 +77,9 @@ func (m *Manager) reclaimIdlest() bool {
 	}
 	if idlest == nil {
 		return false
+	}
+	if crowded {
+		defer m.Pace.Hurry(string(idlest.id))()
 	}
 	ctx, cancel := context.WithTimeout(m.ctx, reclaimPatience)
 	defer cancel()

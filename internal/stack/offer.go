@@ -13,13 +13,13 @@ type offer struct {
 }
 
 // offerToStandby has a sleeping stack woken on its standby, if that is clearly quicker. Else it returns errDeclined.
-func (m *Manager) offerToStandby(ctx context.Context, ask Ask, epoch uint64) (reply, error) {
+func (m *Manager) offerToStandby(ctx context.Context, ask Ask, epoch uint64, delayHere func() time.Duration) (reply, error) {
 	if !m.Keeper.HasCopied(ask.ID) || m.Active(ask.ID) {
 		return reply{}, errDeclined
 	}
 	current := m.notesOn(ask.ID).offer
 	if current == nil {
-		current = &offer{within: decide(snapshot{phase: asleep, delay: m.Pace.WakeDelay()})}
+		current = &offer{within: decide(snapshot{phase: asleep, delay: delayHere()})}
 	}
 	if current.within == 0 {
 		return reply{}, errDeclined

@@ -146,7 +146,9 @@ func (p *Pass) Streams() {
 
 // Done ends the pass.
 func (p *Pass) Done() {
-	p.session.answered.Store(true)
+	if s := p.session; !s.answered.Swap(true) {
+		s.wakeBytes.Store(s.manager.Pace.EndWake(string(s.id)))
+	}
 	p.session.served.Store(true)
 	p.endWake("")
 	p.leave()

@@ -212,5 +212,6 @@ func (m *Manager) serveRelay(ctx context.Context, _ peer.ID, request relay) (rep
 	if !m.Active(request.Ask.ID) && m.Pace.WakeDelay() > request.Within {
 		return reply{}, errDeclined
 	}
+	request.Ask.isOffer = true
 	return m.wakeHere(ctx, request.Ask, request.Epoch) // an offer goes no further, or two could pass it to and fro
 }

@@ -55,6 +55,7 @@ type session struct {
 	firing    sync.Mutex
 	wakes     sessionWakes
 	answered  atomic.Bool             // a pass is done
+	wakeBytes atomic.Int64            // faulted in before the first pass was done
 	calledOut atomic.Bool             // the stack has opened a connection or sent a query, so answers may come at any time
 	served    atomic.Bool             // a pass is done since watchDisk last looked
 	unwell    atomic.Bool             // the app failed its last health check
@@ -170,6 +171,7 @@ func (s *session) tearDown(log *group.Handle) {
 		s.tenure.End(cause)
 	}
 	s.pool.CloseIdle()
+	m.Pace.EndWake(string(s.id))
 	for _, mount := range s.mounts {
 		mount.abort()
 	}

@@ -247,6 +247,7 @@ func (s *session) save(ctx context.Context, instance Instance) (seal ledger.Seal
 		return seal, true, fmt.Errorf("save: %w", err)
 	}
 	s.noteDevice(seal.Sealed)
+	seal.Sealed.WakeBytes += s.wakeBytes.Load()
 	failpoint.Hit("sleep.saved")
 	// A part that could not be captured has written its files as it stopped.
 	return seal, true, s.flush(ctx)

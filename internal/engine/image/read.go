@@ -28,6 +28,7 @@ type wanted struct {
 // Read returns the pages of up to MaxReadPages blocks. Blocks that lie close together
 // in a layer take one request, however the saves have interleaved them in memory, and shelved ones take none.
 func (img *Image) Read(ctx context.Context, class pace.Class, ids []BlockID) (Pages, error) {
+	img.opts.Pace.TakeMemory(ctx, class, img.opts.Stack, int64(len(ids))*PageSize)
 	pages, err := img.read(ctx, class, ids)
 	if err == nil {
 		img.given.note(ids, pages.Bytes)

@@ -9,6 +9,8 @@ type Sealed struct {
 	// Links holds the listeners and connections between the parts. It stays valid
 	// when a part is left out of Parts: that part's connections are reset.
 	Links []byte `cbor:"2,keyasint,omitempty"`
+	// WakeBytes is the memory that the next wake is expected to fault in before it answers.
+	WakeBytes int64 `cbor:"70,keyasint,omitempty" level:"5,optional"`
 }
 
 // SealedPart is one part of a sleeping stack.

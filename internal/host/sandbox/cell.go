@@ -108,6 +108,9 @@ func (b *Box) newCell(imageRoot string, parent *cgroup) (*Cell, error) {
 		c.Init, err = join.during(func() (*stub.Init, error) { return stub.Start(opts) })
 		return err
 	})
+	if err == nil {
+		err = c.putFirstInLine()
+	}
 	if err != nil {
 		c.Close()
 		return nil, fmt.Errorf("make sandbox: %w", err)
