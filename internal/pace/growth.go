@@ -93,7 +93,7 @@ func (s *Scheduler) PromiseMemory(stack string, bytes int64) bool {
 }
 
 // AwaitMemory is PromiseMemory for a wake that has nowhere else to go. One that is alone
-// needs no more than a little room, since it may well take less than expected. It fails with ErrBusy.
+// is let through to Admit, since it may well take less than expected. It fails with ErrBusy.
 func (s *Scheduler) AwaitMemory(ctx context.Context, stack string, bytes int64) error {
 	ctx, cancel := context.WithTimeout(ctx, longestMemoryWait)
 	defer cancel()
@@ -115,7 +115,7 @@ func (s *Scheduler) promise(stack string, bytes int64, waits bool) bool {
 	spare := free - total/refuseBelowShare
 	switch {
 	case p.promised > 0:
-	case spare-slackBytes-o.owed-o.largestNeeds >= bytes, waits && o.wakes == 0 && o.largest == nil && spare >= 0:
+	case spare-slackBytes-o.owed-o.largestNeeds >= bytes, waits && o.wakes == 0 && o.largest == nil:
 		p.promised, p.wanted, p.taken = bytes, 0, 0
 	case waits:
 		p.wanted = bytes

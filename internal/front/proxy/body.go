@@ -30,6 +30,7 @@ type streamedBody struct {
 	cut       atomic.Bool               // by its sender
 	waitingAt atomic.Pointer[time.Time] // when the read that is under way began
 	movedAt   atomic.Pointer[time.Time] // when a read last ended
+	waited    atomic.Int64              // in all reads, as a time.Duration
 
 	mu   sync.Mutex    // held during a read
 	from io.ReadCloser // nil once taken back
@@ -41,10 +42,13 @@ func (b *streamedBody) Read(p []byte) (int, error) {
 	if b.from == nil {
 		return 0, http.ErrBodyReadAfterClose
 	}
-	b.waitingAt.Store(new(time.Now()))
+	began := time.Now()
+	b.waitingAt.Store(&began)
 	defer b.waitingAt.Store(nil)
 	n, err := b.from.Read(p)
-	b.movedAt.Store(new(time.Now()))
+	now := time.Now()
+	b.movedAt.Store(&now)
+	b.waited.Add(int64(now.Sub(began)))
 	if err == io.EOF && !b.ended.Swap(true) {
 		b.atEnd()
 	} else if err != nil && err != io.EOF {
@@ -61,6 +65,11 @@ func (b *streamedBody) silence() time.Duration {
 		return time.Since(*since)
 	}
 	return 0
+}
+
+// wasSlow reports whether the client has kept the body waiting.
+func (b *streamedBody) wasSlow() bool {
+	return time.Duration(b.waited.Load())+b.silence() >= uploadPause
 }
 
 // isStill reports whether the body has not moved for that long, be it for the client or for the app.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewell/internal/app"
+	"tidewell/internal/front/line"
 	"tidewell/internal/front/route"
 	"tidewell/internal/stack"
 	"tidewell/internal/wait"
@@ -79,6 +80,9 @@ func (p *Proxy) deliver(hold context.Context, x *exchange) error {
 		return notSent{err}
 	}
 	x.name = name
+	if last := &socketOf(x.r).idleness.app; last.Load() != name {
+		last.Store(name)
+	}
 	x.ask = stack.RequestAsk(x.r)
 	for tries := 0; ; tries++ {
 		// A streamed body can be offered only once, so its home is always asked first.
@@ -90,6 +94,9 @@ func (p *Proxy) deliver(hold context.Context, x *exchange) error {
 			return err
 		} else if elsewhere || !wasNotSent(err) { // a refusal says nothing against the home, and asking adds to its load
 			x.home.Doubt()
+		}
+		if errors.Is(err, line.ErrOverloaded) && time.Since(x.began) < standingTime {
+			p.lobby.stand(hold, name)
 		}
 		if !elsewhere || !x.rewind() || !wait.For(hold, time.Duration(tries)*retryGap) {
 			return err

@@ -13,15 +13,17 @@ import (
 
 // exchange is one request and its response, on the entry or on the home.
 type exchange struct {
-	w      http.ResponseWriter
-	r      *http.Request
-	began  time.Time
-	queued time.Duration // in the kernel, before it began
-	stall  time.Duration // how long its answer may wait for a processor
-	name   string        // of the app
-	ask    stack.Ask
-	caller upstream.Caller
-	seated bool // in the lobby
+	w       http.ResponseWriter
+	r       *http.Request
+	began   time.Time
+	queued  time.Duration // in the kernel, before it began
+	stall   time.Duration // how long its answer may wait for a processor
+	name    string        // of the app
+	ask     stack.Ask
+	caller  upstream.Caller
+	seated  bool   // in the lobby
+	party   *party // its app's, while it is open in the lobby
+	company int    // the app's other open requests, as it entered
 	// forEntry says that w leads to another node's proxy, not to the client.
 	forEntry   bool
 	streamed   *streamedBody // nil if the body is held, or there is none

@@ -53,6 +53,11 @@ func (p *Proxy) serveHome(w http.ResponseWriter, r *http.Request) {
 
 // sendToApp sends the request to the app on this node, and passes its response on.
 func (p *Proxy) sendToApp(hold context.Context, x *exchange) error {
+	ticket, err := p.lobby.awaitTurn(hold, x)
+	if err != nil {
+		return notSent{err}
+	}
+	defer ticket.Leave()
 	// A request that waited here for a wake would be lost with this node. The entry can wait in its place.
 	ask := x.ask
 	ask.IfRunning = x.canRewind()
@@ -79,6 +84,7 @@ func (p *Proxy) sendToApp(hold context.Context, x *exchange) error {
 	bearHang := x.onceHung(ctx, pass, release)
 	resp, err := conn.Do(ctx, x.r, pass.Confirm)
 	inTouch, isWell := bearSilence(), bearHang()
+	x.endTurn(ticket, err)
 	if err != nil {
 		pass.NoResponse()
 		if !inTouch {

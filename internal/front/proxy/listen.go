@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"io"
 	"net"
-	"net/http"
 	"strings"
 	"sync/atomic"
 
@@ -27,13 +26,6 @@ func (c *clientConn) beginResponse() error {
 	c.isBegun.Store(true)
 	_, err := io.WriteString(c.Conn, statusStart)
 	return err
-}
-
-// noteState is a server's ConnState. A connection is idle once net/http has written all of a response.
-func noteState(conn net.Conn, state http.ConnState) {
-	if client := clientConnOf(conn); client != nil && state == http.StateIdle {
-		client.isEnded.Store(false)
-	}
 }
 
 // clientConnOf returns nil for a connection of HTTP/2 over TLS, or from another node.

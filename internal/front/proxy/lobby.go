@@ -4,8 +4,10 @@ import (
 	"context"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"tidewell/internal/front/line"
 	"tidewell/internal/wait"
 )
 
@@ -25,10 +27,15 @@ const standingTime = 500 * time.Millisecond
 type lobby struct {
 	mu       sync.Mutex
 	total    int
-	seated   map[string]int
 	standing int
 	room     int // for more open requests
-	open     map[string]int
+	parties  map[string]*party
+}
+
+// party is one app's requests in the lobby.
+type party struct {
+	seated, standing, open int
+	line                   atomic.Pointer[line.Line] // nil until they are a crowd
 }
 
 // requestBytes is about the memory that an open request takes on one node.
@@ -41,34 +48,70 @@ func newLobby(descriptors uint64, memoryBytes int64) *lobby {
 	if memoryBytes > 0 {
 		room = min(room, memoryBytes/2/requestBytes)
 	}
-	return &lobby{seated: map[string]int{}, open: map[string]int{}, room: int(room)}
+	return &lobby{parties: map[string]*party{}, room: int(room)}
 }
 
 // enter gives the request a seat, or fails with errTooManyHeld.
 func (l *lobby) enter(hold context.Context, x *exchange) error {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if !l.hasSeat(x.name) && l.standing < MaxHeld {
-		l.standing++
-		l.mu.Unlock()
-		wait.For(hold, standingTime)
-		l.mu.Lock()
-		l.standing--
+	if l.seat(x) || l.stand(hold, x.name) && l.seat(x) {
+		return nil
 	}
-	if !l.hasSeat(x.name) {
-		return errTooManyHeld
-	}
-	l.total++
-	l.seated[x.name]++
-	l.room--
-	l.open[x.name]++
-	x.seated = true
-	return nil
+	return errTooManyHeld
 }
 
-// hasSeat lets an app have up to four fifths of the room that the others leave.
-func (l *lobby) hasSeat(name string) bool {
-	return l.total < MaxHeld && l.seated[name] < MaxHeldPerApp && l.open[name] < 4*l.room
+func (l *lobby) seat(x *exchange) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	p := l.partyOf(x.name)
+	if l.total >= MaxHeld || p.seated >= MaxHeldPerApp || !isFairShare(p.open, l.room) {
+		l.forgetIfEmpty(x.name, p)
+		return false
+	}
+	x.seated, x.party, x.company = true, p, p.open
+	l.total, l.room, p.seated, p.open = l.total+1, l.room-1, p.seated+1, p.open+1
+	return true
+}
+
+// isFairShare lets an app have up to four fifths of what the others leave.
+func isFairShare(has, left int) bool { return has < 4*left }
+
+// stand waits for standingTime, unless too many do.
+func (l *lobby) stand(hold context.Context, name string) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	p := l.partyOf(name)
+	defer l.forgetIfEmpty(name, p)
+	if l.standing >= MaxHeld || !isFairShare(p.open+p.standing, l.room-l.standing) {
+		return false
+	}
+	l.standing, p.standing = l.standing+1, p.standing+1
+	l.mu.Unlock()
+	wait.For(hold, standingTime)
+	l.mu.Lock()
+	l.standing, p.standing = l.standing-1, p.standing-1
+	return true
+}
+
+// partyOf and forgetIfEmpty need l.mu.
+func (l *lobby) partyOf(name string) *party {
+	p := l.parties[name]
+	if p == nil {
+		p = &party{}
+		l.parties[name] = p
+	}
+	return p
+}
+
+func (l *lobby) forgetIfEmpty(name string, p *party) {
+	if p.open+p.standing == 0 {
+		delete(l.parties, name)
+	}
+}
+
+func (l *lobby) roomLeft() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.room
 }
 
 // close ends what a successful enter began.
@@ -77,9 +120,8 @@ func (l *lobby) close(x *exchange) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.room++
-	if l.open[x.name]--; l.open[x.name] == 0 {
-		delete(l.open, x.name)
-	}
+	x.party.open--
+	l.forgetIfEmpty(x.name, x.party)
 }
 
 // leave frees the request's seat, if it has one.
@@ -91,7 +133,5 @@ func (l *lobby) leave(x *exchange) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.total--
-	if l.seated[x.name]--; l.seated[x.name] == 0 {
-		delete(l.seated, x.name)
-	}
+	x.party.seated--
 }

@@ -35,7 +35,8 @@ func TestLobbyRefusesAFloodAndSeatsItsNeighbour(t *testing.T) {
 		require.Zero(t, took)
 		l.leave(neighbour)
 		l.leave(neighbour)
-		require.Equal(t, map[string]int{"flooded": MaxHeldPerApp}, l.seated)
+		require.Equal(t, MaxHeldPerApp, l.parties["flooded"].seated)
+		require.Zero(t, l.parties["quiet"].seated)
 
 		time.AfterFunc(standingTime/2, func() { l.leave(seated) })
 		_, _, err = enter("flooded")
@@ -67,7 +68,7 @@ func TestAnAppThatAnswersNothingLeavesDescriptorsForTheNodeAndItsNeighbours(t *t
 		for _, x := range append(first, second...) {
 			l.close(x)
 		}
-		require.Empty(t, l.open)
+		require.Empty(t, l.parties)
 		require.Len(t, pileUp("first"), len(first))
 	})
 }

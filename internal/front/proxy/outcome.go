@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"strconv"
 
+	"tidewell/internal/front/line"
 	"tidewell/internal/front/route"
 	"tidewell/internal/front/upstream"
 	"tidewell/internal/pace"
@@ -72,7 +73,11 @@ func mayBeElsewhere(err error) bool {
 
 // mayFindRoom reports whether a request was turned away only because others were ahead of it.
 func mayFindRoom(err error) bool {
-	return errors.Is(err, errHomeRefused) || errors.Is(err, errTooManyHeld) || errors.Is(err, pace.ErrBusy)
+	return errors.Is(err, errHomeRefused) || isCrowdedOut(err)
+}
+
+func isCrowdedOut(err error) bool {
+	return errors.Is(err, errTooManyHeld) || errors.Is(err, line.ErrOverloaded) || errors.Is(err, pace.ErrBusy)
 }
 
 // isAbandoned reports whether the client has given the request up. Ask before answering, since any client may leave then.
@@ -97,7 +102,10 @@ func (x *exchange) fail(err error) Outcome {
 	}
 	x.w.Header().Set("Retry-After", "1")
 	reason := "The app is not available."
-	if errors.Is(err, errTooManyHeld) || errors.Is(err, pace.ErrBusy) {
+	if x.forEntry && errors.Is(err, line.ErrOverloaded) {
+		x.w.Header().Set(overloadHeader, "true")
+	}
+	if isCrowdedOut(err) {
 		reason = "Too many requests are waiting."
 	} else if errors.Is(err, stack.ErrForked) {
 		reason = "Two copies of the app's data differ, and its operator must choose one."

@@ -91,6 +91,8 @@ func AdmitTo(stacks *stack.Manager) func(context.Context, stack.Ask) (Pass, erro
 type Proxy struct {
 	opts      Options
 	lobby     *lobby
+	visitors  visitors
+	ports     int // for streams to one other node
 	lateness  lateness
 	homes     *upstream.Peers
 	homeSide  *http.Server
@@ -107,6 +109,7 @@ func New(opts Options) *Proxy {
 	var descriptors unix.Rlimit
 	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &descriptors) // it fails only for an unknown resource
 	p := &Proxy{opts: opts, lobby: newLobby(descriptors.Cur, opts.MemoryBytes), homes: upstream.NewPeers(opts.Peers, homeService)}
+	p.visitors.room, p.ports = p.lobby.roomLeft, localPorts()
 	p.failureLog.Interval = 100 * time.Millisecond
 	p.homeSide = &http.Server{
 		Handler: http.HandlerFunc(p.serveHome), MaxHeaderBytes: 2 * MaxHeaderBytes, IdleTimeout: keepAliveTime,
@@ -129,7 +132,7 @@ func (p *Proxy) Server() *http.Server {
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams: maxStreams, MaxReceiveBufferPerStream: streamWindowBytes, MaxReceiveBufferPerConnection: maxStreams * streamWindowBytes,
 		},
-		ConnContext: noteSocket, ConnState: noteState, DisableGeneralOptionsHandler: true, ErrorLog: slog.NewLogLogger(p.opts.Logger.Handler(), slog.LevelDebug),
+		ConnContext: p.visitors.arrive, ConnState: p.visitors.noteState, DisableGeneralOptionsHandler: true, ErrorLog: slog.NewLogLogger(p.opts.Logger.Handler(), slog.LevelDebug),
 	}
 }
 

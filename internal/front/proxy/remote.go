@@ -3,10 +3,12 @@ package proxy
 import (
 	"context"
 	"fmt"
+	"os"
 	"strconv"
 	"time"
 
 	"tidewell/internal/cluster/peer"
+	"tidewell/internal/front/line"
 	"tidewell/internal/front/upstream"
 )
 
@@ -15,7 +17,17 @@ const (
 	homeService = "proxy"
 	// forwardHeader tells the home "STACK-ID MILLISECONDS-LEFT-TO-HOLD", and in a second value the caller.
 	forwardHeader = "Tidewell-Forward"
+	// overloadHeader marks a home's refusal for line.ErrOverloaded.
+	overloadHeader = "Tidewell-Overloaded"
 )
+
+// localPorts returns how many connections this machine can have to one address.
+func localPorts() int {
+	first, last := 32768, 60999 // the kernel's default
+	text, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range")
+	_, _ = fmt.Sscan(string(text), &first, &last)
+	return last - first + 1
+}
 
 // warm overlaps the handshake with a likely home with the wake.
 func (p *Proxy) warm(ctx context.Context, node peer.ID) {
@@ -28,6 +40,9 @@ func (p *Proxy) warm(ctx context.Context, node peer.ID) {
 func (p *Proxy) sendToHome(hold context.Context, x *exchange) error {
 	home, stop := p.homes.Watch(x.home.Node)
 	defer stop()
+	if !isFairShare(x.company, p.ports-home.Users()) {
+		return notSent{errTooManyHeld}
+	}
 	conn, err := home.Get(hold)
 	if err != nil {
 		return notSent{fmt.Errorf("%w: %w", upstream.ErrServerGone, err)}
@@ -53,6 +68,9 @@ func (p *Proxy) sendToHome(hold context.Context, x *exchange) error {
 	case misdirected:
 		return notSent{errMisdirected}
 	case Refused:
+		if resp.Header[overloadHeader] != nil {
+			return notSent{line.ErrOverloaded}
+		}
 		return notSent{errHomeRefused}
 	default:
 		return fmt.Errorf("the app's home reported the outcome %q", outcome)

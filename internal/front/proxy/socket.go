@@ -27,6 +27,8 @@ type socket struct {
 	seed  maphash.Seed              // sets its callers apart from those of all others
 	used  atomic.Bool               // it has brought a request
 	freed atomic.Pointer[time.Time] // when its last HTTP/1 exchange ended
+
+	idleness idleness
 }
 
 // noteSocket is a server's ConnContext.

@@ -28,7 +28,7 @@ import (
 // Config is the command line of a run. Results of different versions are
 // compared with it, so flags keep their names and meanings.
 type Config struct {
-	Scenarios []string `arg:"" optional:"" help:"What to run: lone, unseen, peers, storm (the default four), kept, slow-disk, burst, failover, cold, awake, sleep, idle, verbs; or one of cycle, small, sweep and variety, which have defaults of their own."`
+	Scenarios []string `arg:"" optional:"" help:"What to run: lone, unseen, peers, storm (the default four), kept, slow-disk, burst, failover, cold, awake, sleep, idle, verbs; or one of cycle, small, sweep, variety and overload, which have defaults of their own."`
 	Quick     bool     `help:"Cut a scenario that has defaults of its own down to under three minutes."`
 
 	Binary    string   `group:"Cluster" type:"path" help:"The tidewell program (default: the one beside this)."`
@@ -63,6 +63,7 @@ type Config struct {
 	Follow    time.Duration `group:"Load" default:"10s" help:"How long traffic follows each wake of a storm, and each awake test runs."`
 	Rate      float64       `group:"Load" default:"4" help:"Mean requests a second to each stack in that traffic."`
 	Burst     []int         `group:"Load" default:"8,16,32,64" help:"The sizes of bursts."`
+	Flood     time.Duration `group:"Load" default:"1m" help:"How long each overload lasts."`
 	TimeLimit time.Duration `group:"Load" help:"End each scenario early, after this much measuring."`
 
 	Share `embed:""`
@@ -74,7 +75,7 @@ var scenarios = map[string]func(*run, context.Context) error{
 	"lone": (*run).lone, "unseen": (*run).unseen, "kept": (*run).kept, "peers": (*run).peers, "cold": (*run).cold,
 	"sleep": (*run).sleep, "storm": (*run).storm, "slow-disk": (*run).slowDisk, "failover": (*run).failover, "burst": (*run).burst,
 	"awake": (*run).awake, "idle": (*run).idleCost, "verbs": (*run).verbs, "cycle": (*run).cycle, "small": (*run).small,
-	"sweep": (*run).sweep, "variety": (*run).variety,
+	"sweep": (*run).sweep, "variety": (*run).variety, "overload": (*run).overload,
 }
 
 // Validate checks the flags, and is called by the command-line parser.
@@ -108,6 +109,9 @@ func (c *Config) Validate() error {
 	}
 	if c.OwnTimer && c.Idle < time.Second {
 		return fmt.Errorf("--idle %v: use 1s or more with --own-timer", c.Idle)
+	}
+	if c.Flood < time.Second && slices.Contains(c.Scenarios, "overload") {
+		return fmt.Errorf("--flood %v: use 1s or more", c.Flood)
 	}
 	if c.Rate <= 0 {
 		return fmt.Errorf("--rate %v: use more than 0", c.Rate)

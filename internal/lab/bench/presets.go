@@ -17,6 +17,10 @@ var presets = map[string]struct{ full, quick string }{
 			"stacks=13 hot-wakes=22 heap-mb=384 db-mb=32 cache-mb=16 lighter=8 train=0 own-timer=true long-rest=3m",
 		"hot-wakes=11 heap-mb=128 db-mb=8 cache-mb=4 idle=3s window=4s follow=2s long-rest=30s wakes=48",
 	},
+	"overload": {
+		"train=1 stacks=3 heap-mb=512 db-mb=32 cache-mb=16 idle=0s window=6s follow=4s",
+		"train=0 runtimes=node stacks=1 hot-wakes=8 heap-mb=128 db-mb=8 cache-mb=4 window=4s follow=2s flood=20s",
+	},
 	"small": {
 		"cores=2 runtimes=node,python stacks=15 heap-mb=128 db-mb=25 cache-mb=12 idle=11s train=0 window=60s follow=6s wakes=75",
 		"window=12s wakes=30",

@@ -83,7 +83,7 @@ func (r *Report) Print(w io.Writer) {
 		}
 	}
 	for _, f := range r.Figures {
-		if f.Name == r.Score {
+		if f.Name == r.Score || strings.HasPrefix(f.Name, r.Score+": ") {
 			fmt.Fprintf(w, "%s: %s\n", f.Name, f.summary())
 		}
 	}

@@ -73,7 +73,7 @@ type Report struct {
 	Machine  machine.Facts `json:"machine"`
 	Notes    []string      `json:"notes"`           // the conditions of the run
 	Headline string        `json:"headline"`        // the name of a series
-	Score    string        `json:"score,omitempty"` // the name of a figure that matters more
+	Score    string        `json:"score,omitempty"` // the name of a figure that matters more, or the start of several
 	Series   []*Series     `json:"series"`
 	Figures  []*Figure     `json:"figures"`
 

@@ -1,0 +1,227 @@
+// Package line keeps the queue of an overloaded app short, so that it works only for clients who still wait.
+//
+// Many open requests prove nothing: they may be long polls, or the app may be slow and take any number at once.
+// So a line limits nothing until it has seen a queue grow (onset.go). It then lets in as many as the app
+// can answer soon (limit.go), and holds the others. They are refused only if more keep coming than are answered.
+package line
+
+import (
+	"container/list"
+	"context"
+	"errors"
+	"sync"
+	"time"
+)
+
+// ErrOverloaded means that a request was not let in, as its app gets more than it answers.
+var ErrOverloaded = errors.New("the app gets more requests than it can answer")
+
+const (
+	reviewEvery = 500 * time.Millisecond
+	// burstTime is how long more requests may come than are answered, with none refused.
+	burstTime = 2500 * time.Millisecond
+	// Refusals end after calmTime without one, and the limit after forgetTime without a wait.
+	calmTime, forgetTime = time.Second, 10 * time.Second
+	// A request waits for something else than its turn, once one that came so much later has been answered.
+	overtakeTime = time.Second
+)
+
+// Line is the way into an app. The zero value is ready, and runs no timer unless it limits.
+type Line struct {
+	mu     sync.Mutex
+	inside list.List // of *Ticket, oldest first
+	held   list.List // the same
+	onsets [len(quickAnswers)]onset
+	limit  *limit // nil while there is none
+
+	arrivals, answers [2]int        // since the last review, and in the one before
+	slowest           time.Duration // of the answers since about slowestAt
+	slowestAt         time.Time
+	heldSince         time.Time
+	heldAt, refusedAt time.Time
+}
+
+// Ticket is one request's place. Its methods do nothing on nil.
+type Ticket struct {
+	line    *Line
+	place   *list.Element
+	since   time.Time  // it was let in, or held
+	verdict chan error // nil unless it was held
+
+	ended, overtaken bool
+}
+
+// Join returns a ticket at once. Call Wait if it IsHeld.
+func (l *Line) Join() (*Ticket, error) {
+	t, now := &Ticket{line: l}, time.Now()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.arrivals[0]++
+	switch {
+	case l.hasRoom():
+		l.letIn(t, now)
+		return t, nil
+	case now.Sub(l.refusedAt) < calmTime && l.held.Len() >= l.limit.mayWait():
+		l.refusedAt = now
+		return nil, ErrOverloaded
+	case l.held.Len() == 0:
+		l.heldSince = now
+	}
+	t.since, t.verdict, t.place, l.heldAt = now, make(chan error, 1), l.held.PushBack(t), now
+	return t, nil
+}
+
+// IsHeld reports whether the request was not let in at once.
+func (t *Ticket) IsHeld() bool { return t != nil && t.verdict != nil }
+
+// Wait returns nil once a held request may be sent.
+func (t *Ticket) Wait(ctx context.Context) error {
+	select {
+	case err := <-t.verdict:
+		return err
+	case <-ctx.Done():
+		t.Leave()
+		return ErrOverloaded
+	}
+}
+
+// Answered says that the app's response has begun.
+func (t *Ticket) Answered() {
+	t.end(func(l *Line, now time.Time) {
+		took := now.Sub(t.since)
+		l.inside.Remove(t.place)
+		l.answers[0]++
+		if !t.overtaken && (took > l.slowest || now.Sub(l.slowestAt) > overtakeTime) {
+			l.slowest, l.slowestAt = took, now
+		}
+		l.dropOvertaken(t.since)
+		if l.limit != nil {
+			l.limit.answered(now, took, l.heldAt)
+		} else if !t.overtaken {
+			l.watch(now, took)
+		}
+	})
+}
+
+// watch sets a limit once there is a queue.
+func (l *Line) watch(now time.Time, took time.Duration) {
+	for i := 0; i < len(quickAnswers) && took >= quickAnswers[i] && l.limit == nil; i++ {
+		l.limit = l.onsets[i].answered(now, took, l.inside.Len())
+	}
+	if l.limit != nil {
+		l.arrivals, l.answers, l.heldAt = [2]int{}, [2]int{}, now
+		clear(l.onsets[:])
+		time.AfterFunc(reviewEvery, l.review)
+	}
+}
+
+// Abandoned says that the client has left after the request was sent. Most apps work on regardless, so it keeps its place for a while.
+func (t *Ticket) Abandoned() {
+	t.end(func(l *Line, now time.Time) {
+		if l.limit == nil {
+			l.inside.Remove(t.place)
+		} else {
+			l.limit.abandoned(now, now.Sub(t.since))
+		}
+	})
+}
+
+// Leave ends a ticket whose time says nothing of the app. Only the first end counts.
+func (t *Ticket) Leave() {
+	t.end(func(l *Line, _ time.Time) {
+		l.inside.Remove(t.place) // a list ignores another's element
+		l.held.Remove(t.place)
+	})
+}
+
+func (t *Ticket) end(note func(*Line, time.Time)) {
+	if t == nil || t.ended {
+		return
+	}
+	l, now := t.line, time.Now()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	t.ended = true
+	note(l, now)
+	l.fill(now)
+}
+
+func (l *Line) hasRoom() bool { return l.limit == nil || l.inside.Len() < l.limit.requests() }
+
+func (l *Line) letIn(t *Ticket, now time.Time) { t.since, t.place = now, l.inside.PushBack(t) }
+
+func (l *Line) fill(now time.Time) {
+	for l.held.Len() > 0 && l.hasRoom() {
+		l.decide(now, nil)
+	}
+}
+
+// decide lets the request in that has been held longest, or refuses it.
+func (l *Line) decide(now time.Time, verdict error) {
+	t := l.held.Remove(l.held.Front()).(*Ticket)
+	if verdict == nil {
+		l.letIn(t, now)
+	}
+	t.verdict <- verdict
+}
+
+func first(tickets *list.List) *Ticket {
+	if front := tickets.Front(); front != nil {
+		return front.Value.(*Ticket)
+	}
+	return nil
+}
+
+// dropOvertaken stops counting the long polls and the abandoned requests that an answered one has passed.
+func (l *Line) dropOvertaken(since time.Time) {
+	usual := l.slowest
+	if l.limit != nil && l.limit.lastTook > 0 {
+		usual = l.limit.lastTook
+	}
+	for t := first(&l.inside); t != nil; t = first(&l.inside) {
+		if since.Sub(t.since) < max(overtakeTime, 2*usual) && (!t.ended || since.Before(t.since)) {
+			return
+		}
+		t.overtaken = true
+		l.inside.Remove(t.place)
+	}
+}
+
+// review tells a burst from an overload, and lifts a limit that is no longer needed.
+func (l *Line) review() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now := time.Now()
+	if l.held.Len() == 0 && now.Sub(l.heldAt) > forgetTime {
+		l.limit = nil
+		return
+	}
+	if t := first(&l.inside); t != nil && l.held.Len() > 0 && l.limit.isSilent(now, l.inside.Len(), t.ended) {
+		for l.inside.Len() > 0 {
+			l.inside.Remove(l.inside.Front())
+		}
+		l.fill(now)
+	}
+	if l.held.Len() > 0 && l.limit.wantsProbe(now) {
+		l.decide(now, nil)
+	}
+	if l.held.Len() > 0 && now.Sub(l.heldSince) >= burstTime {
+		l.endPatience(now)
+	}
+	l.arrivals, l.answers = [2]int{0, l.arrivals[0]}, [2]int{0, l.answers[0]}
+	time.AfterFunc(reviewEvery, l.review)
+}
+
+// endPatience refuses the held requests if the queue still grows. If not, they go to the app before their time is up.
+func (l *Line) endPatience(now time.Time) {
+	const margin = 1.1
+	capacity := max(float64(l.answers[0]+l.answers[1]), l.limit.perSecond*2*reviewEvery.Seconds())
+	if float64(l.arrivals[0]+l.arrivals[1]) > margin*capacity+1 && float64(2*l.arrivals[0]) > capacity {
+		for l.refusedAt = now; l.held.Len() > l.limit.mayWait(); {
+			l.decide(now, ErrOverloaded)
+		}
+	}
+	for now.Sub(l.refusedAt) >= calmTime && l.held.Len() > 0 && now.Sub(first(&l.held).since) >= burstTime {
+		l.decide(now, nil)
+	}
+}

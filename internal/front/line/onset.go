@@ -1,0 +1,72 @@
+package line
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// A step ends once the requests inside have grown by a quarter and by stepRequests, with enough answers to judge it.
+	stepRequests, stepAnswers, stepTime = 4, 4, 100 * time.Millisecond
+	// risingSteps in a row must each be slower by riseFactor. One fewer will do if steepAnswers show a doubling.
+	risingSteps, riseFactor, steepAnswers = 3, 1.08, 48
+	// tolerableWait is how long a queue may be without being limited.
+	tolerableWait = time.Second
+)
+
+// quickAnswers are those that each onset ignores. Routes that pass the queue by would hide it.
+var quickAnswers = [...]time.Duration{50 * time.Millisecond, 400 * time.Millisecond, 1500 * time.Millisecond}
+
+// onset recognises a queue that grows: as the requests inside become more, even the fastest answer takes
+// longer, and answers come no faster. Requests that do not wait for each other show neither.
+type onset struct {
+	began   time.Time // of this step
+	inside  int       // then
+	answers int
+	fastest time.Duration
+
+	last time.Duration // the fastest answer of the step before
+	run  run
+}
+
+// run is a step and the slower ones that have followed it.
+type run struct {
+	began          time.Time
+	rises, answers int
+	calm, wait     time.Duration // the fastest answer, and the least time that all inside would have taken
+}
+
+// answered returns a limit once there is a queue.
+func (o *onset) answered(now time.Time, took time.Duration, inside int) *limit {
+	if o.began.IsZero() || inside < o.inside*3/4 || inside == 0 {
+		*o = onset{began: now, inside: inside}
+		return nil
+	}
+	if inside <= o.inside { // the step begins when the growth does
+		o.began, o.answers = now, 0
+		return nil
+	}
+	if o.answers++; o.answers == 1 || took < o.fastest {
+		o.fastest = took
+	}
+	lasted := now.Sub(o.began)
+	if o.answers < stepAnswers || lasted < stepTime || inside < o.inside+max(o.inside/4, stepRequests) {
+		return nil
+	}
+	switch {
+	case o.last > 0 && float64(o.fastest) >= riseFactor*float64(o.last):
+		o.run.rises++
+	case o.last == 0 || o.fastest < o.last || o.run.rises == 0: // workers that answer in waves make some steps level
+		o.run = run{began: o.began, calm: o.fastest, wait: math.MaxInt64}
+	}
+	o.run.answers += o.answers
+	o.began, o.inside, o.answers, o.last = now, inside, 0, o.fastest
+	perSecond := float64(o.run.answers) / now.Sub(o.run.began).Seconds()
+	wait := time.Duration(float64(inside) / perSecond * float64(time.Second))
+	o.run.wait = min(o.run.wait, wait)
+	isSteep := o.run.rises >= risingSteps-1 && o.last >= 2*o.run.calm && o.run.answers >= steepAnswers
+	if o.run.rises < risingSteps && !isSteep || o.last < o.run.calm+allowedWait || wait < max(o.run.calm+tolerableWait, o.run.wait*3/2) {
+		return nil
+	}
+	return newLimit(now, perSecond, o.run.calm)
+}

@@ -1,0 +1,43 @@
+package proxy_test
+
+import (
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/front/proxy"
+)
+
+func TestAnOverloadedAppGetsOnlyTheRequestsThatAreNotRefused(t *testing.T) {
+	t.Parallel()
+	everyWay(t, func(t *testing.T, start func(http.HandlerFunc) *rig) {
+		var served, refused atomic.Int64
+		worker := make(chan struct{}, 1)
+		r := start(func(http.ResponseWriter, *http.Request) {
+			if worker <- struct{}{}; refused.Load() == 0 {
+				time.Sleep(50 * time.Millisecond)
+			}
+			<-worker
+		})
+		var clients sync.WaitGroup
+		for sent := 0; refused.Load() == 0 && sent < proxy.MaxHeldPerApp; sent++ {
+			time.Sleep(15 * time.Millisecond)
+			clients.Go(func() {
+				if resp, text := r.post("/", "body"); resp.StatusCode == http.StatusOK {
+					served.Add(1)
+				} else {
+					assert.Contains(t, text, "Too many requests are waiting")
+					refused.Add(1)
+				}
+			})
+		}
+		clients.Wait()
+		require.Positive(t, refused.Load())
+		require.Equal(t, served.Load(), r.reached.Load())
+	})
+}

@@ -1,0 +1,39 @@
+package proxy
+
+import (
+	"context"
+
+	"tidewell/internal/front/line"
+)
+
+// crowdSize is how many requests an app must have open before they are timed.
+const crowdSize = 4
+
+// awaitTurn holds or refuses a request whose app is overloaded. The ticket may be nil.
+func (l *lobby) awaitTurn(hold context.Context, x *exchange) (*line.Ticket, error) {
+	way := &x.party.line
+	if way.Load() == nil {
+		if x.company < crowdSize {
+			return nil, nil
+		}
+		way.CompareAndSwap(nil, new(line.Line))
+	}
+	ticket, err := way.Load().Join()
+	if ticket.IsHeld() {
+		l.leave(x) // or a burst would be refused that the app can take
+		err = ticket.Wait(hold)
+	}
+	return ticket, err
+}
+
+// endTurn tells the line what came of a request that was sent. An upload's time is its client's, not the app's.
+func (x *exchange) endTurn(ticket *line.Ticket, failure error) {
+	switch {
+	case x.streamed != nil && x.streamed.wasSlow():
+		ticket.Leave()
+	case failure == nil:
+		ticket.Answered()
+	case x.isAbandoned():
+		ticket.Abandoned()
+	}
+}
