@@ -8,6 +8,8 @@ import (
 const (
 	// allowedWait is the time of an answer below which the limit is never lowered. It keeps a quick app busy.
 	allowedWait = 200 * time.Millisecond
+	// longestCalm bounds the first limit, since the answers that it goes by may all have queued.
+	longestCalm = 2 * time.Second
 	// The limit moves by limitStep after each trial, of trialAnswers at least.
 	limitStep, trialAnswers = 1.4, 8
 	leastLimit              = 4
@@ -16,9 +18,9 @@ const (
 // limit finds how many requests to let in, by trial. If the time of an answer follows the
 // limit, they queue in the app, and fewer will do. If it does not, the app can take more.
 type limit struct {
-	size              float64
-	perSecond         float64 // answers, in the last trial
-	heardAt, probedAt time.Time
+	size                     float64
+	perSecond                float64 // answers, in the last trial
+	setAt, heardAt, probedAt time.Time
 
 	began        time.Time // of this trial; only the requests that went in since are timed
 	answers      int
@@ -32,7 +34,7 @@ type limit struct {
 }
 
 func newLimit(now time.Time, perSecond float64, calm time.Duration) *limit {
-	return &limit{size: max(perSecond*(calm+allowedWait/2).Seconds(), leastLimit), perSecond: perSecond, calm: calm, heardAt: now, began: now}
+	return &limit{size: max(perSecond*(calm+allowedWait/2).Seconds(), leastLimit), perSecond: perSecond, calm: calm, setAt: now, heardAt: now, began: now}
 }
 
 func (m *limit) requests() int { return int(math.Ceil(m.size)) }

@@ -31,12 +31,11 @@ type Line struct {
 	mu     sync.Mutex
 	inside list.List // of *Ticket, oldest first
 	held   list.List // the same
+	record record
 	onsets [len(quickAnswers)]onset
 	limit  *limit // nil while there is none
 
-	arrivals, answers [2]int        // since the last review, and in the one before
-	slowest           time.Duration // of the answers since about slowestAt
-	slowestAt         time.Time
+	arrivals, answers [2]int // since the last review, and in the one before
 	heldSince         time.Time
 	heldAt, refusedAt time.Time
 }
@@ -48,7 +47,7 @@ type Ticket struct {
 	since   time.Time  // it was let in, or held
 	verdict chan error // nil unless it was held
 
-	ended, overtaken bool
+	ended, overtaken, pastLimit bool
 }
 
 // Join returns a ticket at once. Call Wait if it IsHeld.
@@ -91,8 +90,8 @@ func (t *Ticket) Answered() {
 		took := now.Sub(t.since)
 		l.inside.Remove(t.place)
 		l.answers[0]++
-		if !t.overtaken && (took > l.slowest || now.Sub(l.slowestAt) > overtakeTime) {
-			l.slowest, l.slowestAt = took, now
+		if !t.overtaken {
+			l.record.note(now, took)
 		}
 		l.dropOvertaken(t.since)
 		if l.limit != nil {
@@ -105,23 +104,43 @@ func (t *Ticket) Answered() {
 
 // watch sets a limit once there is a queue.
 func (l *Line) watch(now time.Time, took time.Duration) {
-	for i := 0; i < len(quickAnswers) && took >= quickAnswers[i] && l.limit == nil; i++ {
-		l.limit = l.onsets[i].answered(now, took, l.inside.Len())
+	for i := 0; i < len(quickAnswers) && took >= quickAnswers[i]; i++ {
+		if perSecond := l.onsets[i].answered(now, took, l.inside.Len()); perSecond > 0 {
+			l.setLimit(now, perSecond)
+			return
+		}
 	}
-	if l.limit != nil {
+}
+
+func (l *Line) setLimit(now time.Time, perSecond float64) {
+	if l.limit == nil {
 		l.arrivals, l.answers, l.heldAt = [2]int{}, [2]int{}, now
 		clear(l.onsets[:])
 		time.AfterFunc(reviewEvery, l.review)
 	}
+	l.limit = newLimit(now, perSecond, min(l.record.calm, longestCalm))
+}
+
+// ShutOut says that the app took no connection for as long as the request could wait. If it answers others, that proves a queue.
+func (t *Ticket) ShutOut() {
+	t.end(func(l *Line, now time.Time) {
+		l.inside.Remove(t.place)
+		if perSecond := l.record.perSecond(now); perSecond > 0 && now.Sub(t.since) > tolerableWait && (l.limit == nil || t.since.After(l.limit.setAt) && !t.pastLimit) {
+			l.setLimit(now, perSecond)
+		}
+	})
 }
 
 // Abandoned says that the client has left after the request was sent. Most apps work on regardless, so it keeps its place for a while.
 func (t *Ticket) Abandoned() {
 	t.end(func(l *Line, now time.Time) {
-		if l.limit == nil {
-			l.inside.Remove(t.place)
-		} else {
+		if l.limit != nil {
 			l.limit.abandoned(now, now.Sub(t.since))
+			return
+		}
+		l.inside.Remove(t.place)
+		if perSecond := l.record.abandoned(now, now.Sub(t.since)); perSecond > 0 {
+			l.setLimit(now, perSecond)
 		}
 	})
 }
@@ -160,6 +179,7 @@ func (l *Line) fill(now time.Time) {
 func (l *Line) decide(now time.Time, verdict error) {
 	t := l.held.Remove(l.held.Front()).(*Ticket)
 	if verdict == nil {
+		t.pastLimit = !l.hasRoom()
 		l.letIn(t, now)
 	}
 	t.verdict <- verdict
@@ -174,7 +194,7 @@ func first(tickets *list.List) *Ticket {
 
 // dropOvertaken stops counting the long polls and the abandoned requests that an answered one has passed.
 func (l *Line) dropOvertaken(since time.Time) {
-	usual := l.slowest
+	usual := l.record.slowest()
 	if l.limit != nil && l.limit.lastTook > 0 {
 		usual = l.limit.lastTook
 	}

@@ -136,6 +136,34 @@ func TestAnOverloadedAppKeepsItsRateAndIsSoonNormal(t *testing.T) {
 	}
 }
 
+// The queue stands before the line has seen one answer, so that only the clients who leave can show it.
+func TestAQueueWhoseOnsetWasMissedIsFoundWhenItsClientsLeave(t *testing.T) {
+	for _, end := range []func(*line.Ticket){(*line.Ticket).Abandoned, (*line.Ticket).ShutOut} {
+		synctest.Test(t, func(t *testing.T) {
+			var l line.Line
+			var clients sync.WaitGroup
+			defer clients.Wait()
+			for i := range 1500 {
+				ticket, err := l.Join()
+				require.NoError(t, err)
+				if ticket.IsHeld() {
+					ticket.Leave()
+					return
+				}
+				clients.Go(func() {
+					if time.Sleep(5 * time.Second); i < 300 {
+						ticket.Answered()
+					} else {
+						end(ticket)
+					}
+				})
+				time.Sleep(10 * ms)
+			}
+			require.Fail(t, "no request was held")
+		})
+	}
+}
+
 func TestRequestsThatAreNoOverloadAreNeverRefused(t *testing.T) {
 	const unlimited = 1 << 20
 	steady := []phase{{30 * time.Second, 100}}

@@ -36,22 +36,22 @@ type run struct {
 	calm, wait     time.Duration // the fastest answer, and the least time that all inside would have taken
 }
 
-// answered returns a limit once there is a queue.
-func (o *onset) answered(now time.Time, took time.Duration, inside int) *limit {
+// answered returns the rate of answers once there is a queue, and else 0.
+func (o *onset) answered(now time.Time, took time.Duration, inside int) float64 {
 	if o.began.IsZero() || inside < o.inside*3/4 || inside == 0 {
 		*o = onset{began: now, inside: inside}
-		return nil
+		return 0
 	}
 	if inside <= o.inside { // the step begins when the growth does
 		o.began, o.answers = now, 0
-		return nil
+		return 0
 	}
 	if o.answers++; o.answers == 1 || took < o.fastest {
 		o.fastest = took
 	}
 	lasted := now.Sub(o.began)
 	if o.answers < stepAnswers || lasted < stepTime || inside < o.inside+max(o.inside/4, stepRequests) {
-		return nil
+		return 0
 	}
 	switch {
 	case o.last > 0 && float64(o.fastest) >= riseFactor*float64(o.last):
@@ -66,7 +66,7 @@ func (o *onset) answered(now time.Time, took time.Duration, inside int) *limit {
 	o.run.wait = min(o.run.wait, wait)
 	isSteep := o.run.rises >= risingSteps-1 && o.last >= 2*o.run.calm && o.run.answers >= steepAnswers
 	if o.run.rises < risingSteps && !isSteep || o.last < o.run.calm+allowedWait || wait < max(o.run.calm+tolerableWait, o.run.wait*3/2) {
-		return nil
+		return 0
 	}
-	return newLimit(now, perSecond, o.run.calm)
+	return perSecond
 }

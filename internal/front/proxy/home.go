@@ -69,6 +69,9 @@ func (p *Proxy) sendToApp(hold context.Context, x *exchange) error {
 	conn, err := pass.Transport().GetFor(hold, x.caller)
 	if err != nil {
 		pass.NoResponse()
+		if hold.Err() != nil || errors.Is(err, context.DeadlineExceeded) {
+			ticket.ShutOut()
+		}
 		if pass.Context().Err() != nil {
 			err = fmt.Errorf("%w: %w", upstream.ErrServerGone, err)
 		}
