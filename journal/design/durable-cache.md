@@ -43,4 +43,17 @@ Any other mismatch counts as an outdated stack, which renewal boots.
 - **A full disk** makes Redis exit at a write, without a reply. It boots again and serves reads. Rewrites start at 16 MB, so that a small queue stays under the 64 MiB that any volume gets. `--disk` does not apply: a low one would have broken apps at the upgrade.
 - **A file that does not load** is kept, since jobs cannot be recomputed. `deploy --redis volatile` gives it up.
 
-**Not mended.** Sidekiq's free edition takes a job out of Redis while it runs, so a crash loses that one, as on any server.
+## Figures
+
+One run each, of three nodes on one machine with a load of 70 on 32 cores.
+
+| | Volatile | Durable |
+|---|---|---|
+| `SET` from one client, median | 0.02 ms | 2.1 ms |
+| `SET` from 50, per second | 57,000 | 7,800 |
+| `GET` from 50, per second | 60,000 | 63,000 |
+| From a kill to an answer elsewhere, with 1.2 million keys in 393 MiB | | 3.0 s |
+
+Through an exit of Redis, a kill and three power cuts, 1,218 acknowledged jobs of BullMQ and 1,230 of Sidekiq were each held once. A BullMQ queue that Redis 8.8 had written and rewritten came up whole on 7.0.
+
+**Not mended.** A command that an earlier Redis lacks keeps it from loading the file. Sidekiq's free edition takes a job out of Redis while it runs, so a crash loses that one, as on any server.

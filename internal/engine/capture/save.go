@@ -142,6 +142,10 @@ func (s *saver) inspect(ctx context.Context, opts SaveOptions) (*pager.Plan, err
 	if err != nil {
 		return nil, err
 	}
+	earlier, err := s.earlierTree()
+	if err != nil {
+		return nil, err
+	}
 	objects := fdstate.Tree{
 		InitPID: s.init.PID(), UID: s.uid, Mounts: s.mounts, Paged: s.shared, Mapped: s.reopened, DigestLarge: s.keeping.digestOfSystemFile(ctx),
 		PeerPID: s.init.PeerPID,
@@ -159,8 +163,10 @@ func (s *saver) inspect(ctx context.Context, opts SaveOptions) (*pager.Plan, err
 	})
 	// Running a thread writes to its rseq area, so pages are scanned afterwards.
 	var plan *pager.Plan
+	var collections map[int]uint64
 	err = s.onTracer(s.queryThreads)
 	if err == nil {
+		collections = s.findLastGoCollections(earlier)
 		for i, p := range s.live {
 			spaces[i].Needed = p.exitWords()
 		}
@@ -171,9 +177,8 @@ func (s *saver) inspect(ctx context.Context, opts SaveOptions) (*pager.Plan, err
 	if err = errors.Join(err, group.Wait()); err != nil {
 		return nil, err
 	}
-	if err := s.stampClocks(); err != nil {
-		return nil, err
-	}
+	s.stampClocks(earlier)
+	s.tree.Descriptors.LastGoCollections = collections
 	storeStartTimes(s.tree.Descriptors, starts)
 	for i, p := range s.live {
 		settleAreas(p.saved, p.space.unnamed, func(start, end uint64) bool { return plan.Stored(i, start, end) })

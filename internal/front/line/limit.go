@@ -22,6 +22,9 @@ type limit struct {
 	perSecond                float64 // answers, in the last trial
 	setAt, heardAt, probedAt time.Time
 
+	// unlikely are the times that no request can take which was in the queue that the limit was set for.
+	unlikely [2]time.Duration
+
 	began        time.Time // of this trial; only the requests that went in since are timed
 	answers      int
 	timed, lost  int
@@ -35,6 +38,11 @@ type limit struct {
 
 func newLimit(now time.Time, perSecond float64, calm time.Duration) *limit {
 	return &limit{size: max(perSecond*(calm+allowedWait/2).Seconds(), leastLimit), perSecond: perSecond, calm: calm, setAt: now, heardAt: now, began: now}
+}
+
+// isRefutedBy reports whether an answer shows that there was no queue.
+func (m *limit) isRefutedBy(since time.Time, took time.Duration) bool {
+	return since.Before(m.setAt) && took >= m.unlikely[0] && took < m.unlikely[1]
 }
 
 func (m *limit) requests() int { return int(math.Ceil(m.size)) }

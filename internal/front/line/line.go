@@ -35,6 +35,7 @@ type Line struct {
 	onsets [len(quickAnswers)]onset
 	limit  *limit // nil while there is none
 
+	reviewing         bool
 	arrivals, answers [2]int // since the last review, and in the one before
 	heldSince         time.Time
 	heldAt, refusedAt time.Time
@@ -94,7 +95,9 @@ func (t *Ticket) Answered() {
 			l.record.note(now, took)
 		}
 		l.dropOvertaken(t.since)
-		if l.limit != nil {
+		if l.limit != nil && l.limit.isRefutedBy(t.since, took) {
+			l.limit = nil
+		} else if l.limit != nil {
 			l.limit.answered(now, took, l.heldAt)
 		} else if !t.overtaken {
 			l.watch(now, took)
@@ -106,19 +109,24 @@ func (t *Ticket) Answered() {
 func (l *Line) watch(now time.Time, took time.Duration) {
 	for i := 0; i < len(quickAnswers) && took >= quickAnswers[i]; i++ {
 		if perSecond := l.onsets[i].answered(now, took, l.inside.Len()); perSecond > 0 {
-			l.setLimit(now, perSecond)
+			fastest := l.onsets[i].last
+			l.setLimit(now, perSecond).unlikely = [2]time.Duration{quickAnswers[i], fastest * 4 / 5}
 			return
 		}
 	}
 }
 
-func (l *Line) setLimit(now time.Time, perSecond float64) {
+func (l *Line) setLimit(now time.Time, perSecond float64) *limit {
 	if l.limit == nil {
 		l.arrivals, l.answers, l.heldAt = [2]int{}, [2]int{}, now
 		clear(l.onsets[:])
+	}
+	if !l.reviewing {
+		l.reviewing = true
 		time.AfterFunc(reviewEvery, l.review)
 	}
 	l.limit = newLimit(now, perSecond, min(l.record.calm, longestCalm))
+	return l.limit
 }
 
 // ShutOut says that the app took no connection for as long as the request could wait. If it answers others, that proves a queue.
@@ -212,8 +220,8 @@ func (l *Line) review() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now := time.Now()
-	if l.held.Len() == 0 && now.Sub(l.heldAt) > forgetTime {
-		l.limit = nil
+	if l.limit == nil || l.held.Len() == 0 && now.Sub(l.heldAt) > forgetTime {
+		l.limit, l.reviewing = nil, false
 		return
 	}
 	if t := first(&l.inside); t != nil && l.held.Len() > 0 && l.limit.isSilent(now, l.inside.Len(), t.ended) {

@@ -20,10 +20,10 @@ var quickAnswers = [...]time.Duration{50 * time.Millisecond, 400 * time.Millisec
 // onset recognises a queue that grows: as the requests inside become more, even the fastest answer takes
 // longer, and answers come no faster. Requests that do not wait for each other show neither.
 type onset struct {
-	began   time.Time // of this step
-	inside  int       // then
-	answers int
-	fastest time.Duration
+	began        time.Time // of this step
+	inside       int       // then
+	answers      int
+	fastest, sum time.Duration
 
 	last time.Duration // the fastest answer of the step before
 	run  run
@@ -46,9 +46,10 @@ func (o *onset) answered(now time.Time, took time.Duration, inside int) float64 
 		o.began, o.answers = now, 0
 		return 0
 	}
-	if o.answers++; o.answers == 1 || took < o.fastest {
-		o.fastest = took
+	if o.answers++; o.answers == 1 {
+		o.fastest, o.sum = took, 0
 	}
+	o.fastest, o.sum = min(o.fastest, took), o.sum+took
 	lasted := now.Sub(o.began)
 	if o.answers < stepAnswers || lasted < stepTime || inside < o.inside+max(o.inside/4, stepRequests) {
 		return 0
@@ -56,16 +57,17 @@ func (o *onset) answered(now time.Time, took time.Duration, inside int) float64 
 	switch {
 	case o.last > 0 && float64(o.fastest) >= riseFactor*float64(o.last):
 		o.run.rises++
-	case o.last == 0 || o.fastest < o.last || o.run.rises == 0: // workers that answer in waves make some steps level
+	case o.last == 0 || float64(o.fastest)*riseFactor < float64(o.last) || o.run.rises == 0: // workers that answer in waves make some steps level
 		o.run = run{began: o.began, calm: o.fastest, wait: math.MaxInt64}
 	}
 	o.run.answers += o.answers
+	isScattered := o.sum > 3*o.fastest*time.Duration(o.answers) // those who queue wait about equally long
 	o.began, o.inside, o.answers, o.last = now, inside, 0, o.fastest
 	perSecond := float64(o.run.answers) / now.Sub(o.run.began).Seconds()
 	wait := time.Duration(float64(inside) / perSecond * float64(time.Second))
 	o.run.wait = min(o.run.wait, wait)
 	isSteep := o.run.rises >= risingSteps-1 && o.last >= 2*o.run.calm && o.run.answers >= steepAnswers
-	if o.run.rises < risingSteps && !isSteep || o.last < o.run.calm+allowedWait || wait < max(o.run.calm+tolerableWait, o.run.wait*3/2) {
+	if o.run.rises < risingSteps && !isSteep || o.last < o.run.calm+max(allowedWait, o.run.calm*2/3) || isScattered || wait < max(o.run.calm+tolerableWait, o.run.wait*3/2) {
 		return 0
 	}
 	return perSecond

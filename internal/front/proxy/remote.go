@@ -43,7 +43,11 @@ func (p *Proxy) sendToHome(hold context.Context, x *exchange) error {
 	if !isFairShare(x.company, p.ports-home.Users()) {
 		return notSent{errTooManyHeld}
 	}
-	conn, err := home.Get(hold)
+	get := home.Get
+	if x.company < upstream.MaxDials {
+		get = home.GetAhead
+	}
+	conn, err := get(hold)
 	if err != nil {
 		return notSent{fmt.Errorf("%w: %w", upstream.ErrServerGone, err)}
 	}

@@ -68,3 +68,23 @@ func TestStreamsThatFlowOutlastASilentSharedConnectionButNotASilentNode(t *testi
 	paused.Store(true)
 	require.Eventually(t, func() bool { return home.Alive.Err() != nil }, time.Minute, 10*time.Millisecond)
 }
+
+func TestARequestGetsAheadOfACrowdThatWaitsForConnections(t *testing.T) {
+	t.Parallel()
+	var dials atomic.Int32
+	pool := upstream.NewPool(func(ctx context.Context) (net.Conn, error) {
+		if dials.Add(1) <= upstream.MaxDials {
+			<-ctx.Done()
+		}
+		conn, _ := net.Pipe()
+		return conn, ctx.Err()
+	})
+	for range 4 * upstream.MaxDials {
+		go func() { _, _ = pool.Get(t.Context()) }()
+	}
+	require.Eventually(t, func() bool { return dials.Load() == upstream.MaxDials }, time.Minute, time.Millisecond)
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	_, err := pool.GetAhead(ctx)
+	require.NoError(t, err)
+}

@@ -1,22 +1,23 @@
-// The app that is overloaded. Each request to /work takes 4 ms of a processor; any other tells how many there were.
+// The app that is overloaded. Like one with a pool of database connections, it accepts every request and then has
+// them wait for a worker, whether or not their clients have left. Each answer counts the requests to /work so far.
 'use strict';
 const crypto = require('node:crypto');
 const http = require('node:http');
+const { promisify } = require('node:util');
 
-const WORK_MICROSECONDS = 4000;
-let worked = 0;
-
-function work() {
-  const before = process.cpuUsage();
-  for (let used = { user: 0, system: 0 }; used.user + used.system < WORK_MICROSECONDS; used = process.cpuUsage(before)) {
-    crypto.pbkdf2Sync('password', 'salt', 100, 32, 'sha256');
-  }
-  worked++;
-}
+const ROUNDS = 20000; // a few milliseconds
+const hash = promisify(crypto.pbkdf2);
+/** @type {Promise<unknown>} */
+let worker = Promise.resolve();
+let received = 0;
 
 http
-  .createServer((request, response) => {
-    if (request.url === '/work') work();
-    response.end(String(worked));
+  .createServer(async (request, response) => {
+    if (request.url === '/work') {
+      received++;
+      worker = worker.then(() => hash('password', 'salt', ROUNDS, 32, 'sha256'));
+      await worker;
+    }
+    response.end(String(received));
   })
   .listen(Number(process.env.PORT));
