@@ -33,6 +33,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Memory | [first-wake](design/first-wake.md) | Surveys learn a working set before the first sleep. Stands: yes; paging-policy weighs them. |
 | Memory | [following-memory](design/following-memory.md) | Markers in the page tables follow forks and moves. Stands: yes. |
 | Memory | [image-format](design/image-format.md) | Raw, checksummed layers; content apart from placement. Stands: yes, but for S2 and the rewritten hot file. |
+| Memory | [memory-for-wakes](design/memory-for-wakes.md) | A wake is admitted by what it is expected to take, and faults wait where the guess was wrong. |
 | Memory | [page-codec](design/page-codec.md) | Working sets are packed word by word. Stands: yes. |
 | Memory | [paging-policy](design/paging-policy.md) | One rule for what a fault reads, one chance for each page, tried on traces. Stands: yes; real wakes have not shown the replay's gain. |
 | Memory | [paging](design/paging.md) | Images are paged in through userfaultfd, not mapped. Stands: yes; following-memory replaced most held calls. |
@@ -53,6 +54,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Saving and waking processes | [updates](design/updates.md) | Nodes keep the libraries that images map, and renew stacks in the background. Stands: yes. |
 | Speed under load | [cycle-overhead](design/cycle-overhead.md) | Cuts in what a wake and a sleep cost beside their pages. Stands: yes. |
 | Speed under load | [hello](design/hello.md) | Reading starts at the TLS hello. Stands: yes; no gain has been shown. |
+| Speed under load | [overload](design/overload.md) | One app's excess is refused at its home, and costs its neighbours no ports, descriptors or streams. |
 | Speed under load | [pacing](design/pacing.md) | Two queues for the disk; requests are held at the door. Stands: those two; scheduling replaced its rules for moving. |
 | Speed under load | [scheduling](design/scheduling.md) | One estimate for each resource, and one rule for moving a stack. Stands: yes. |
 | Speed under load | [slow-home](design/slow-home.md) | A claim that times out is withdrawn; a slow disk gives its stacks up. Stands: withdrawals; scheduling replaced the detectors. |
@@ -108,7 +110,6 @@ A closed one needed no fix, or has none and is a stated limit.
 | [bulk-deploys](bugs/open/bulk-deploys.md) | C9 | In a very large cluster some deploys time out, and mass joins may overload the seeds. | open |
 | [large-mapping-wakes-slowly](bugs/open/large-mapping-wakes-slowly.md) | C9 | An app that maps a very large file wakes slowly the first time after its node has restarted. | open |
 | [late-refusals](bugs/open/late-refusals.md) | C9 | A starved node can refuse a request later than the promised 5 s, or with a 502 or 504 | partly fixed |
-| [pool-grows](bugs/open/pool-grows.md) | C9 | Requests that clients keep open to an app that answers none pile up until they take 40% of the node's memory or half of its file descriptors | partly fixed |
 | [refusals-without-fault](bugs/open/refusals-without-fault.md) | C9 | With no fault in force, a request that waits over 4.5 s for an app to boot is refused, and one check saw refusals that nobody has explained | partly fixed |
 | [shared-memory-wakes-slowly](bugs/open/shared-memory-wakes-slowly.md) | C9 | An app with hundreds of megabytes of shared memory takes over 500 ms to wake. | open |
 | [slow-takeover](bugs/open/slow-takeover.md) | C9 | A takeover can take longer than the promised 10 s if the other replica has missed a large import, or if kept files must be fetched. | partly fixed |
@@ -124,6 +125,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [idle-device-taken](bugs/open/idle-device-taken.md) | C | An app with an SQLite database boots at its next wake if another program, such as `mount -o loop`, takes its loop device just after a sleep. | open |
 | [joining-node-speaks-no-tls](bugs/open/joining-node-speaks-no-tls.md) | C | A node that waits for its cluster, or has no quorum, fails the handshake, where it should answer 503, for a name whose issued certificate it has never served. | partly fixed |
 | [missing-workdir](bugs/open/missing-workdir.md) | C | An image whose `WORKDIR` is below `/tmp`, or is a folder that the app's own `/data` lacks, does not start. | partly fixed |
+| [slow-app-is-swamped](bugs/open/slow-app-is-swamped.md) | C | An app with slow answers is sent far too much before its overload shows | open |
 | [stat-reads-escape-cpus](bugs/open/stat-reads-escape-cpus.md) | C | After a wake, an app that keeps reading `/proc/PID/stat` costs its node processor time outside the app's `--cpus`. | open |
 
 ### Fixed
@@ -328,6 +330,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [fixed-port-deploy-drops](bugs/fixed/fixed-port-deploy-drops.md) | C9 | A deploy or restart of an app with a fixed `PORT` fails its open requests after 1 s. | fixed |
 | [h2-upload-blocks](bugs/fixed/h2-upload-blocks.md) | C9 | One HTTP/2 upload that its app was slow to read blocked every other body on its connection | fixed |
 | [pipelined-refusal](bugs/fixed/pipelined-refusal.md) | C9 | A pipelined request was refused by an idle app | fixed |
+| [pool-grows](bugs/fixed/pool-grows.md) | C9 | Requests that clients keep open to an app that answers none pile up until they take 40% of the node's memory or half of its file descriptors | closed |
 | [refused-after-kill](bugs/fixed/refused-after-kill.md) | C9 | Connections to PostgreSQL are refused for some milliseconds after it is killed. | fixed |
 | [refused-upload-reset](bugs/fixed/refused-upload-reset.md) | C9 | A large upload that was refused got a reset in place of its 503 | fixed |
 | [reset-unseen](bugs/fixed/reset-unseen.md) | C9 | A client's reset went unseen if it had sent more, and its request kept the stack awake | fixed |
@@ -355,6 +358,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [certificate-lock](bugs/fixed/certificate-lock.md) | C | A node that died while it renewed a certificate left the name without HTTPS for two minutes | fixed |
 | [command-outlives-caller](bugs/fixed/command-outlives-caller.md) | C | Through a second node, a command with unread input outlived its caller by up to an hour | fixed |
 | [cpu-clocks-run-back](bugs/fixed/cpu-clocks-run-back.md) | C | CPU clocks start from zero at each wake. | closed |
+| [crawl-kills-node](bugs/fixed/crawl-kills-node.md) | C | A burst of wakes gets the node killed for memory | fixed |
 | [cut-first-deploy-keeps-name](bugs/fixed/cut-first-deploy-keeps-name.md) | C | A first deploy whose client left at once left an empty app at `v0` | fixed |
 | [cut-off-home-unaware](bugs/fixed/cut-off-home-unaware.md) | C | A home that was cut off held its open requests, and ran on, for as long as they were quiet | fixed |
 | [dashboard-moves-selection](bugs/fixed/dashboard-moves-selection.md) | C | The dashboard lost or moved a selection in the log when lines that had come together scrolled away | fixed |
@@ -371,6 +375,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [hyphens-get-no-certificate](bugs/fixed/hyphens-get-no-certificate.md) | C | An app with a name such as `my--shop` was deployed, and never got a certificate | fixed |
 | [joining-node-drops-upload](bugs/fixed/joining-node-drops-upload.md) | C | A node that waited for its cluster reset large uploads, and did not answer HTTP/2 without TLS | fixed |
 | [lone-node-ignores-its-copy](bugs/fixed/lone-node-ignores-its-copy.md) | C | Without a quorum, a node failed the handshake though it had a copy of the certificate | fixed |
+| [overload-spreads](bugs/fixed/overload-spreads.md) | C | One app's overload ends its own answers, uses up ports and cuts its neighbours' streams | fixed |
 | [own-postgres-folder](bugs/fixed/own-postgres-folder.md) | C | A PostgreSQL of one's own in a folder such as `/opt/postgresql-17` did not boot | fixed |
 | [pause-in-save-kills](bugs/fixed/pause-in-save-kills.md) | C | A node that was paused for 20 s in the middle of a sleep killed the part that it was saving. | fixed |
 | [rebalance-ends-commands](bugs/fixed/rebalance-ends-commands.md) | C | A move that only evened out load ended a command, a migration, a backup or a restore after 30 s | fixed |
@@ -391,6 +396,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [traffic-takes-high-ports](bugs/fixed/traffic-takes-high-ports.md) | C | After heavy traffic, a new version could not listen on a port above 32767 | fixed |
 | [trial-crowds-volumes](bugs/fixed/trial-crowds-volumes.md) | C | One app's backup made another app's writes fail for lack of disk | fixed |
 | [trial-slow-with-many-views](bugs/fixed/trial-slow-with-many-views.md) | C | A backup took many times as long with many views, or with two materialized views that read each other | fixed |
+| [unit-gives-up](bugs/fixed/unit-gives-up.md) | C | systemd gives a node up after five failed starts | fixed |
 | [unread-upload-hangs-answer](bugs/fixed/unread-upload-hangs-answer.md) | C | A chunked answer never ended if the app had stopped reading the upload | fixed |
 | [unsavable-blocks-relief](bugs/fixed/unsavable-blocks-relief.md) | C | A node that is short of memory puts nothing to sleep if its idlest stack cannot be saved. | fixed |
 | [verbs-need-current-files](bugs/fixed/verbs-need-current-files.md) | C | If the current release's files were lost, a deploy, a rollback, a backup and `psql` all failed | fixed |

@@ -104,3 +104,10 @@ func TestTheKernelKillsATenantBeforeTheNode(t *testing.T) {
 	s := puppetStack(t, Options{})
 	require.Contains(t, s.mustRun("cat /proc/self/oom_score_adj"), "1000")
 }
+
+func TestTheFirstSealAfterABootExpectsMemoryOfTheWake(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	s.eval("(globalThis.heap = Buffer.alloc(128 << 20, 1)).length")
+	require.Greater(t, s.sleep().WakeBytes, int64(64<<20))
+}

@@ -8,8 +8,10 @@ import (
 const (
 	// A step ends once the requests inside have grown by a quarter and by stepRequests, with enough answers to judge it.
 	stepRequests, stepAnswers, stepTime = 4, 4, 100 * time.Millisecond
-	// risingSteps in a row must each be slower by riseFactor. One fewer will do if steepAnswers show a doubling.
-	risingSteps, riseFactor, steepAnswers = 3, 1.08, 48
+	// risingSteps in a row must each be slower by riseFactor.
+	risingSteps, riseFactor = 3, 1.08
+	// A step's spread is its mean answer over its fastest. One step fewer will do if all are orderly.
+	orderlySpread, widestSpread = 1.12, 2.5
 	// tolerableWait is how long a queue may be without being limited.
 	tolerableWait = time.Second
 )
@@ -33,6 +35,7 @@ type onset struct {
 type run struct {
 	began          time.Time
 	rises, answers int
+	spread         float64       // the widest
 	calm, wait     time.Duration // the fastest answer, and the least time that all inside would have taken
 }
 
@@ -60,15 +63,19 @@ func (o *onset) answered(now time.Time, took time.Duration, inside int) float64 
 	case o.last == 0 || float64(o.fastest)*riseFactor < float64(o.last) || o.run.rises == 0: // workers that answer in waves make some steps level
 		o.run = run{began: o.began, calm: o.fastest, wait: math.MaxInt64}
 	}
-	o.run.answers += o.answers
-	isScattered := o.sum > 3*o.fastest*time.Duration(o.answers) // those who queue wait about equally long
+	// Those who queue wait about equally long.
+	spread := o.sum.Seconds() / float64(o.answers) / o.fastest.Seconds()
+	o.run.answers, o.run.spread = o.run.answers+o.answers, max(o.run.spread, spread)
 	o.began, o.inside, o.answers, o.last = now, inside, 0, o.fastest
 	perSecond := float64(o.run.answers) / now.Sub(o.run.began).Seconds()
 	wait := time.Duration(float64(inside) / perSecond * float64(time.Second))
 	o.run.wait = min(o.run.wait, wait)
-	isSteep := o.run.rises >= risingSteps-1 && o.last >= 2*o.run.calm && o.run.answers >= steepAnswers
-	if o.run.rises < risingSteps && !isSteep || o.last < o.run.calm+max(allowedWait, o.run.calm*2/3) || isScattered || wait < max(o.run.calm+tolerableWait, o.run.wait*3/2) {
-		return 0
+
+	isLong := o.last >= o.run.calm+max(allowedWait, o.run.calm*2/3) && wait >= o.run.calm+tolerableWait
+	isInOrder := o.run.rises >= risingSteps-1 && o.run.spread <= orderlySpread
+	isGrowing := o.run.rises >= risingSteps && spread <= widestSpread && wait >= o.run.wait*3/2
+	if isLong && (isInOrder || isGrowing) {
+		return perSecond
 	}
-	return perSecond
+	return 0
 }

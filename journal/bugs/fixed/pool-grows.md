@@ -1,6 +1,6 @@
 # Requests that clients keep open to an app that answers none pile up until they take 40% of the node's memory or half of its file descriptors
 
-Status: partly fixed. Rank C9.
+Status: closed. Rank C9.
 
 **Found by** the developers, who are models, as known bug 39, in runs of under a minute. See [proxy](../../design/proxy.md).
 
@@ -13,7 +13,9 @@ Status: partly fixed. Rank C9.
 With the packaged unit that bound was 280,000 requests for one app, and 5,000 were measured to take 195 MB on the home and 265 MB on the entry. So open requests, at 64 KiB each, may also take only half of the node's memory.
 That could harm an app with over 6,500 streams for each GiB of a node; such a node was near its end anyway.
 
-**Still open.** The bound is high. A low one would refuse long polls and streams, which the manual has allowed without limit: from outside, a thousand of those look
-just like an app that has hung. Idle connections of clients are not counted.
+Idle connections of clients and ports towards a home are now counted by app too: see [overload](../../design/overload.md).
 
-**Tests.** `TestAnAppThatAnswersNothingLeavesDescriptorsForTheNodeAndItsNeighbours` and `TestAnAppThatAnswersNothingLeavesMemoryForTheNode`. `load/pool_keeps_growing.py` in `test/known` wants a bound under a thousand, and is expected to fail.
+**A stated limit.** The bound stays high. A low one would refuse long polls: from outside, a thousand of those look just like an app that has hung.
+The script that wanted a bound under a thousand for an app that answers nothing was removed for that reason. It would still fail.
+
+**Tests.** `TestAnAppThatAnswersNothingLeavesDescriptorsForTheNodeAndItsNeighbours`, `TestAnAppThatAnswersNothingLeavesMemoryForTheNode` and `TestTheAppWithMostIdleConnectionsLosesThemAndItsNeighbourKeepsItsOwn`.

@@ -1,0 +1,46 @@
+# Overload: limit an app only once its answers show a queue
+
+Topic: Speed under load. One app's excess is refused at its home, and costs its neighbours no ports, descriptors or streams.
+
+**Problem.** A tester, which is a model, gave an app with a pool of database connections twice its capacity. Within 20 s it worked only for clients who had left.
+The proxy sent everything on, and Node accepts everything.
+
+## The queue
+
+| Option | Result |
+|---|---|
+| A fixed number of requests inside, or a limit on their age | Not built: either refuses long polls, and slow apps that take any number at once |
+| The kernel's listen queue | Not built as the only sign: that app's is empty |
+| A line for each route | In the model, 16 routes that share one pool kept 18% of their rate at 10x. Each line saw a sixteenth of the queue, and four lines' trials disturbed each other |
+| **One line for each app, with no limit until a queue has grown** | Chosen |
+
+**Onset.** Time is cut into steps in which the requests inside grow by a quarter. In a queue, each step's *fastest* answer is slower than the last's, and the rate stays.
+Polls that end at random always have a fast answer among them, and a slow app's are level. Answers under 50 ms, 400 ms and 1.5 s are ignored by three such watchers side by side.
+That proved needed on a real Node app too: over HTTP/2, requests on kept connections passed the listen queue, and only the second watcher saw it.
+
+**The limit** moves by 1.4 after each trial: down if the answers' time followed the last move and is over 200 ms, and else up. It needs no base time, so a limit that was set in error grows out of the way.
+
+**A burst is no overload.** Held requests are refused only if, 2.5 s on, more still come than are answered. Otherwise they go to the app, as they always did.
+
+An app with under five open requests has no line, and pays nothing for it.
+
+### What went wrong on the way
+
+- Workers that answer in waves made a step's rate swing twentyfold. The rate is now that of the whole run.
+- One real run at 10x, on a machine at a load of 100 to 185, stayed at waits of 9.8 s and 30% of its rate. The cause was not found, and a repeat was well. Since then the first limit goes by the fastest answer ever,
+  and a full listen queue or 32 clients who leave just before their answers set a limit too.
+- Random polls set a limit by chance, in the fifth seed of one case. Now an answer that no queue could have given lifts it at once. The last version refused nothing in 150 seeds of each of nine such loads; earlier ones failed once in 40 to 300.
+- Beside a route that takes 300 ms without queueing, the limit wanders. In one seed of eight a request still took 720 ms two seconds after the overload.
+- The first app of the `overload` scenario computed in its event loop. `193cba1` kept 99% of that one's rate, since the listen queue bounded it at 5 s. The app now queues inside.
+- [Slow apps are limited late](../bugs/open/slow-app-is-swamped.md).
+
+## The neighbours
+
+| Harm | Cause | Change |
+|---|---|---|
+| 26,853 ports in `TIME_WAIT` | The entry did not read a home's refusal, and so hung up | It reads it. A stream that is given up before its answer is reset |
+| p99 of 2.6 s as a flood begins | Held requests each need a stream to the home, and neighbours queued behind those handshakes | Apps with under 16 open requests have dials of their own |
+| WebSockets cut on a full link | Lost packets silenced the shared connection for 3 s, which ended every stream | While the kernel has had bytes on any stream from that node, it gets three tries to connect again. Counting those bytes as life of the shared connection was rejected: a new one gets through sooner than one in backoff |
+| No descriptors left | Idle connections of visitors were not counted | They get what open requests leave, and the app with most loses its oldest |
+
+A node whose streams are all idle still cannot tell a full link from a dead home, and cuts them after 3 s.
