@@ -41,6 +41,6 @@ An app with under five open requests has no line, and pays nothing for it.
 | 26,853 ports in `TIME_WAIT` | The entry did not read a home's refusal, and so hung up | It reads it. A stream that is given up before its answer is reset |
 | p99 of 2.6 s as a flood begins | Held requests each need a stream to the home, and neighbours queued behind those handshakes | Apps with under 16 open requests have dials of their own |
 | WebSockets cut on a full link | Lost packets silenced the shared connection for 3 s, which ended every stream | While the kernel has had bytes on any stream from that node, it gets three tries to connect again. Counting those bytes as life of the shared connection was rejected: a new one gets through sooner than one in backoff |
-| No descriptors left | Idle connections of visitors were not counted | They get what open requests leave, and the app with most loses its oldest |
+| No descriptors left | Idle connections of visitors were not counted | They get what open requests leave of three quarters, and the app with most loses its oldest. A third was tried first: it closed so many that the tester's script ran out of descriptors itself |
 
 A node whose streams are all idle still cannot tell a full link from a dead home, and cuts them after 3 s.

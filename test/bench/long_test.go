@@ -59,3 +59,9 @@ func TestCycleCountsEachRound(t *testing.T) {
 	require.Len(t, rounds, 2)
 	require.Positive(t, slices.Min(rounds))
 }
+
+func TestAnOverloadedAppFailsNoNeighbour(t *testing.T) {
+	config := tiny(t, []string{"node"}, "overload")
+	config.Flood = 6 * time.Second
+	requireNoMiss(t, config, map[string]int{"calm": 3})
+}

@@ -14,8 +14,8 @@ import (
 // firstRequestTime is how long a new connection is safe from being closed as idle.
 const firstRequestTime = 2 * time.Second
 
-// visitors knows the clients' connections. The idle ones may have as many descriptors as the
-// lobby has room left. Past that, the app that has most of them loses its oldest.
+// visitors knows the clients' connections. If there is no room for all
+// the idle ones, the app that has most of them loses its oldest.
 type visitors struct {
 	room     func() int
 	sockets  sync.Map // net.Conn -> *socket
@@ -35,11 +35,20 @@ type idleness struct {
 func (v *visitors) arrive(ctx context.Context, conn net.Conn) context.Context {
 	ctx = noteSocket(ctx, conn)
 	v.sockets.Store(conn, ctx.Value(socketKey{}))
-	if room := v.room(); int(v.idle.Load()) > room && !v.thinning.Swap(true) {
-		v.thin(room * 7 / 8)
-		v.thinning.Store(false)
-	}
+	v.makeRoom()
 	return ctx
+}
+
+// makeRoom follows each new connection, also another node's.
+func (v *visitors) makeRoom() {
+	if int(v.idle.Load()) > v.room() && !v.thinning.Swap(true) {
+		go func() {
+			defer v.thinning.Store(false)
+			for room := v.room(); int(v.idle.Load()) > room; room = v.room() {
+				v.thin(room * 15 / 16)
+			}
+		}()
+	}
 }
 
 // noteState is a server's ConnState. A connection is idle once net/http has written all of a response.

@@ -108,10 +108,11 @@ func (l *lobby) forgetIfEmpty(name string, p *party) {
 	}
 }
 
-func (l *lobby) roomLeft() int {
+// roomForIdle is what open requests leave of about three quarters of the descriptors. Idle connections can be closed at any time.
+func (l *lobby) roomForIdle() int {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.room
+	return l.room * 9 / 4
 }
 
 // close ends what a successful enter began.

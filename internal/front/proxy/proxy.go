@@ -16,6 +16,7 @@ package proxy
 import (
 	"context"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/netip"
 	"time"
@@ -109,11 +110,15 @@ func New(opts Options) *Proxy {
 	var descriptors unix.Rlimit
 	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &descriptors) // it fails only for an unknown resource
 	p := &Proxy{opts: opts, lobby: newLobby(descriptors.Cur, opts.MemoryBytes), homes: upstream.NewPeers(opts.Peers, homeService)}
-	p.visitors.room, p.ports = p.lobby.roomLeft, localPorts()
+	p.visitors.room, p.ports = p.lobby.roomForIdle, localPorts()
 	p.failureLog.Interval = 100 * time.Millisecond
 	p.homeSide = &http.Server{
 		Handler: http.HandlerFunc(p.serveHome), MaxHeaderBytes: 2 * MaxHeaderBytes, IdleTimeout: keepAliveTime,
-		ConnContext: noteSocket, DisableGeneralOptionsHandler: true, ErrorLog: slog.NewLogLogger(opts.Logger.Handler(), slog.LevelWarn),
+		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
+			p.visitors.makeRoom()
+			return noteSocket(ctx, conn)
+		},
+		DisableGeneralOptionsHandler: true, ErrorLog: slog.NewLogLogger(opts.Logger.Handler(), slog.LevelWarn),
 	}
 	listener := opts.Peers.Listen(homeService)
 	go func() { _ = p.homeSide.Serve(listener) }() // until Shutdown, or the transport's end

@@ -20,6 +20,7 @@ import (
 	"tidewell/internal/lab/realapp"
 	"tidewell/internal/lab/report"
 	"tidewell/internal/user/client"
+	"tidewell/internal/wait"
 )
 
 //go:embed overload_app.js
@@ -76,10 +77,12 @@ func (f *flood) deployApp(ctx context.Context) error {
 
 // overloadBy sends so many times the app's capacity for the time of --flood, and then half of its capacity for a quarter as long.
 func (f *flood) overloadBy(ctx context.Context, times float64, neighbours []*stack) error {
-	series, capacity := fmt.Sprintf("at %vx", times), f.capacity(ctx, min(f.Flood, 3*time.Second))
-	if capacity == 0 {
-		return fmt.Errorf("%s answers nothing", f.app.name)
+	for began := time.Now(); !f.call(ctx); { // it may still be working off the last overload
+		if !wait.For(ctx, time.Second) || time.Since(began) > setupTimeout {
+			return fmt.Errorf("%s answers nothing", f.app.name)
+		}
 	}
+	series, capacity := fmt.Sprintf("at %vx", times), max(f.capacity(ctx, min(f.Flood, 3*time.Second)), 1)
 	f.say("%s: %.0f requests a second begin", series, times*capacity)
 	var calls []*call
 	both, during := errgroup.WithContext(ctx)

@@ -48,6 +48,15 @@ func TestSwampedHomeLeavesTheWakeToItsStandby(t *testing.T) {
 	}
 }
 
+func TestAHomeWhoseMemoryIsPromisedLeavesTheWakeToItsStandby(t *testing.T) {
+	asleepOnNode1(t, func(l *lifeCycleRun) {
+		for other := "x"; managerOf(l.Node(1).Process()).Pace.PromiseMemory(other, 4<<20); {
+			other += "x"
+		}
+		l.wake(1, 0, "image")
+	})
+}
+
 func TestSwampedHomeKeepsTheWakeFromASwampedStandby(t *testing.T) {
 	asleepOnNode1(t, func(l *lifeCycleRun) {
 		for node := range l.swamped {
