@@ -16,6 +16,7 @@ package proxy
 import (
 	"context"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/netip"
 	"time"
@@ -91,6 +92,8 @@ func AdmitTo(stacks *stack.Manager) func(context.Context, stack.Ask) (Pass, erro
 type Proxy struct {
 	opts      Options
 	lobby     *lobby
+	visitors  visitors
+	ports     int // for streams to one other node
 	lateness  lateness
 	homes     *upstream.Peers
 	homeSide  *http.Server
@@ -107,10 +110,15 @@ func New(opts Options) *Proxy {
 	var descriptors unix.Rlimit
 	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &descriptors) // it fails only for an unknown resource
 	p := &Proxy{opts: opts, lobby: newLobby(descriptors.Cur, opts.MemoryBytes), homes: upstream.NewPeers(opts.Peers, homeService)}
+	p.visitors.room, p.ports = p.lobby.roomForIdle, localPorts()
 	p.failureLog.Interval = 100 * time.Millisecond
 	p.homeSide = &http.Server{
 		Handler: http.HandlerFunc(p.serveHome), MaxHeaderBytes: 2 * MaxHeaderBytes, IdleTimeout: keepAliveTime,
-		ConnContext: noteSocket, DisableGeneralOptionsHandler: true, ErrorLog: slog.NewLogLogger(opts.Logger.Handler(), slog.LevelWarn),
+		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
+			p.visitors.makeRoom()
+			return noteSocket(ctx, conn)
+		},
+		DisableGeneralOptionsHandler: true, ErrorLog: slog.NewLogLogger(opts.Logger.Handler(), slog.LevelWarn),
 	}
 	listener := opts.Peers.Listen(homeService)
 	go func() { _ = p.homeSide.Serve(listener) }() // until Shutdown, or the transport's end
@@ -129,7 +137,7 @@ func (p *Proxy) Server() *http.Server {
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams: maxStreams, MaxReceiveBufferPerStream: streamWindowBytes, MaxReceiveBufferPerConnection: maxStreams * streamWindowBytes,
 		},
-		ConnContext: noteSocket, ConnState: noteState, DisableGeneralOptionsHandler: true, ErrorLog: slog.NewLogLogger(p.opts.Logger.Handler(), slog.LevelDebug),
+		ConnContext: p.visitors.arrive, ConnState: p.visitors.noteState, DisableGeneralOptionsHandler: true, ErrorLog: slog.NewLogLogger(p.opts.Logger.Handler(), slog.LevelDebug),
 	}
 }
 

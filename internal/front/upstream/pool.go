@@ -38,8 +38,8 @@ type Pool struct {
 	toNode   bool // the server is a node, whose framing is trusted: all callers share its connections
 	idleTime time.Duration
 
-	dial  func(context.Context) (net.Conn, error)
-	dials chan struct{} // has a token for each that is under way
+	dial              func(context.Context) (net.Conn, error)
+	dials, dialsAhead chan struct{} // have a token for each that is under way
 
 	mu         sync.Mutex
 	idle       []*Conn     // oldest first
@@ -55,7 +55,7 @@ type waiter struct {
 
 // NewPool returns a pool that makes its connections to an app with dial.
 func NewPool(dial func(context.Context) (net.Conn, error)) *Pool {
-	return &Pool{idleTime: appIdleTime, dial: dial, dials: make(chan struct{}, MaxDials)}
+	return &Pool{idleTime: appIdleTime, dial: dial, dials: make(chan struct{}, MaxDials), dialsAhead: make(chan struct{}, MaxDials)}
 }
 
 // CloseIdle closes the idle connections, and those in use once their requests end.
@@ -84,12 +84,21 @@ func (p *Pool) Get(ctx context.Context) (*Conn, error) { return p.GetFor(ctx, 0)
 
 // GetFor is Get for a caller that may have left a connection here, and may come again.
 func (p *Pool) GetFor(ctx context.Context, caller Caller) (*Conn, error) {
+	return p.get(ctx, caller, p.dials)
+}
+
+// GetAhead is Get for a request that is not to wait behind another app's crowd.
+func (p *Pool) GetAhead(ctx context.Context) (*Conn, error) { return p.get(ctx, 0, p.dialsAhead) }
+
+func (p *Pool) get(ctx context.Context, caller Caller, dials chan struct{}) (*Conn, error) {
 	for {
-		c, err := p.take(ctx, caller)
+		c, err := p.take(ctx, caller, dials)
 		if err != nil {
 			return nil, fmt.Errorf("wait for a connection: %w", err)
 		} else if c == nil {
-			return p.open(ctx, caller)
+			c, err = p.open(ctx, caller)
+			<-dials
+			return c, err
 		}
 		if time.Since(c.idleSince) < p.idleTime && c.quiet() {
 			return c, nil
@@ -99,7 +108,7 @@ func (p *Pool) GetFor(ctx context.Context, caller Caller) (*Conn, error) {
 }
 
 // take waits for a kept connection, or returns nil once the caller has a turn to open one.
-func (p *Pool) take(ctx context.Context, caller Caller) (c *Conn, err error) {
+func (p *Pool) take(ctx context.Context, caller Caller, dials chan struct{}) (c *Conn, err error) {
 	p.mu.Lock()
 	for i, c := range slices.Backward(p.idle) {
 		if c.caller == caller {
@@ -110,11 +119,14 @@ func (p *Pool) take(ctx context.Context, caller Caller) (c *Conn, err error) {
 	}
 	handed := make(chan *Conn, 1)
 	place := p.waiting.PushBack(waiter{caller, handed})
+	if dials == p.dialsAhead {
+		p.waiting.MoveToFront(place)
+	}
 	p.mu.Unlock()
 	select {
 	case c = <-handed:
 		return c, nil
-	case p.dials <- struct{}{}:
+	case dials <- struct{}{}:
 	case <-ctx.Done():
 		err = ctx.Err()
 	}
@@ -124,13 +136,12 @@ func (p *Pool) take(ctx context.Context, caller Caller) (c *Conn, err error) {
 	if len(handed) == 0 {
 		return nil, err
 	} else if err == nil {
-		<-p.dials
+		<-dials
 	}
 	return <-handed, nil
 }
 
 func (p *Pool) open(ctx context.Context, caller Caller) (*Conn, error) {
-	defer func() { <-p.dials }()
 	p.mu.Lock()
 	generation := p.generation
 	p.mu.Unlock()
