@@ -116,13 +116,13 @@ func (p *Pass) Context() context.Context { return p.session.ctx }
 func (p *Pass) InTouch() context.Context { return p.session.tenure.InTouch() }
 
 // Wake returns the values of the Tidewell-Wake and Server-Timing headers, which
-// are empty if the stack had answered before, and no part came up since the pass was asked for.
-func (p *Pass) Wake() (origin, timing string) {
+// are empty if the stack had answered before, and no part came up since the pass was asked for. It also returns when the part came up.
+func (p *Pass) Wake() (origin, timing string, cameUp time.Time) {
 	wake := p.session.trace(p.instance)
 	if origin, timing = wake.headers(p.asked); origin != "" || p.first {
 		timing = wake.paging(timing)
 	}
-	return origin, timing
+	return origin, timing, wake.Parts[p.part].Ready
 }
 
 // ClaimDue commits that the schedules due at the given time are being called, and returns the release's schedules.

@@ -11,6 +11,7 @@ The machine had a load of 60 to 170 on 32 cores. Real sleeps lasted 11 to 63 s; 
 | A wake overwrote part of a Go program's global `runtime.MemStats`, in Go 1.17 and 1.26 | Fixed. Tried on 1.17, 1.20, 1.23 and 1.26, and stripped, PIE, cgo and race builds. 1.17 is not written to, and collects. No packed program was tried |
 | One timer that computed, or a busy node, let the request pass the other timers, in Python and Java | Fixed, up to higher limits |
 | A monotonic timerfd or POSIX timer reported every tick of the sleep | Fixed |
+| uvicorn still dated its first answer before the sleep, since it renews that at every tenth tick | The proxy renews such a `Date`. Waiting for ten ticks would cost every wake a second |
 | Node collected its whole heap in its first wakes | Fixed |
 | Without its shim, Node's derived time falls behind beside a JVM or on an earlier node (from reading) | The shim is back |
 | Redis's `timeout` cuts off a client that never reconnects | [Open](../bugs/open/redis-timeout-counts-sleep.md) |

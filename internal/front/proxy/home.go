@@ -102,7 +102,9 @@ func (p *Proxy) sendToApp(hold context.Context, x *exchange) error {
 	if isStream(resp.Response) {
 		pass.Streams()
 	}
-	x.noteWake(pass.Wake())
+	origin, timing, cameUp := pass.Wake()
+	x.noteWake(origin, timing)
+	dropDateOfSleep(resp.Header, x.began, cameUp)
 	return x.relay(ctx, resp)
 }
 

@@ -53,7 +53,7 @@ type Pass interface {
 	IsHung() bool
 	Responded(status int)
 	NoResponse()
-	Wake() (origin, serverTiming string)
+	Wake() (origin, serverTiming string, cameUp time.Time)
 	Streams()
 	Done()
 }

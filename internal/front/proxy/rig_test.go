@@ -49,6 +49,7 @@ type rig struct {
 	admit   func() error
 	gate    func(context.Context) error
 	wake    [2]string
+	cameUp  time.Time
 	observe func(proxy.Observation)
 
 	replicas []peer.ID // unless cutOff
@@ -177,7 +178,7 @@ func (r *rig) InTouch() context.Context          { return r.epoch }
 func (r *rig) IsHung() bool                      { return false }
 func (r *rig) Responded(status int)              { r.status.Store(int64(status)) }
 func (r *rig) NoResponse()                       { r.Responded(http.StatusBadGateway) }
-func (r *rig) Wake() (origin, timing string)     { return r.wake[0], r.wake[1] }
+func (r *rig) Wake() (string, string, time.Time) { return r.wake[0], r.wake[1], r.cameUp }
 func (r *rig) Streams()                          { r.streams.Add(1) }
 func (r *rig) Done()                             { r.passes.Add(-1) }
 
