@@ -12,7 +12,7 @@ import (
 
 func TestWhomAStopSignals(t *testing.T) {
 	for title, want := range map[string][]int{
-		"/bin/sh -c a; b": {2, 3}, "bash ./start": {2, 3},
+		"/bin/sh -c a; b": {2, 3}, "bash ./start": {2, 3}, "/bin/busybox sh start": {2, 3},
 		"npm start   ": {3}, "node /usr/bin/yarn start": {3}, "/usr/bin/node --no-warnings .yarn/releases/yarn-4.1.0.cjs start": {3}, "node /opt/pnpm.cjs start": {3},
 		"python3 -m celery worker": {2}, "ruby /usr/bin/bundle exec sidekiq": {2}, "node npm-mirror.js": {2}, "node job.js npm": {2}, "": {2},
 	} {
@@ -70,6 +70,18 @@ func TestAStopReachesAWokenServerBehindNpmAndATrap(t *testing.T) {
 	s.sleep()
 	s.eval("1")
 	require.Equal(t, FromImage, s.Parts()[app.Web].Origin)
+	proc := s.running()[app.Web]
+	proc.stop("the test asked")
+	<-proc.gone
+	require.Equal(t, []any{"1", false}, []any{s.dataFile("signals"), proc.overdue.Load()})
+}
+
+func TestAProgramHearsOneSignalThoughItsScriptPassesItOn(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	s.spec.Release.Web = shell(`node /app/server.js & trap 'i=0; while [ $((i += 1)) -lt 2000 ]; do :; done; kill $!; wait' TERM; wait`)
+	s.restart()
+	s.eval(`process.on("SIGTERM", () => (require("fs").appendFileSync("/data/signals", "1"), setTimeout(process.exit, 500)))`)
 	proc := s.running()[app.Web]
 	proc.stop("the test asked")
 	<-proc.gone

@@ -129,7 +129,7 @@ func (p *process) stop(note string) {
 func (p *process) askToLeave() error {
 	if p.StopAll {
 		dealtWith := dismissal{}
-		return p.cell.Init.Dismiss(p.StopSignal, func() []int { return dealtWith.next(familyOf(p.cell), stubPID) })
+		return p.cell.Init.Dismiss(func() error { return p.signalNext(dealtWith) })
 	}
 	if p.AskToStop != nil {
 		if conn, err := p.net.box.Dial(p.in.ctx, p.Port); err == nil {

@@ -19,6 +19,7 @@ const (
 	StatStartCode        = 26
 	StatEndCode          = 27
 	StatStartStack       = 28
+	StatCaughtSignals    = 34
 	StatExitSignal       = 38
 	StatProcessor        = 39
 	StatStartData        = 45

@@ -96,10 +96,11 @@ func (i *Init) Signal(signal unix.Signal) error {
 	if pid == 0 {
 		return errors.New("signal main process: none was started")
 	}
-	return i.kill(pid, signal)
+	return i.SignalPID(pid, signal)
 }
 
-func (i *Init) kill(pid int, signal unix.Signal) error {
+// SignalPID sends a signal to a process, by its pid in the namespace.
+func (i *Init) SignalPID(pid int, signal unix.Signal) error {
 	t := &Table{}
 	t.Call(unix.SYS_KILL, pid, signal).Note(fmt.Sprint("signal process ", pid))
 	return i.Run(t)
@@ -108,18 +109,16 @@ func (i *Init) kill(pid int, signal unix.Signal) error {
 // orphanGap is how soon Dismiss finds an orphan whose parent was not the stub's child, and so left unreported.
 const orphanGap = 200 * time.Millisecond
 
-// Dismiss sends a signal to the processes that due names, which it asks again and again. It returns once all
+// Dismiss calls tell, which asks processes to leave, again and again. It returns once all
 // of the namespace's processes have left or were killed. Until then the main child's exit ends nothing.
-func (i *Init) Dismiss(signal unix.Signal, due func() (pids []int)) error {
+func (i *Init) Dismiss(tell func() error) error {
 	i.dismissed.Store(true)
 	defer i.Kill()
 	for {
-		for _, pid := range due() {
-			if err := i.kill(pid, signal); err != nil && !errors.Is(err, unix.ESRCH) {
-				return err
-			}
+		if err := tell(); err != nil {
+			return err
 		}
-		if err := i.kill(-1, 0); errors.Is(err, unix.ESRCH) { // signal 0 only asks whether any is left
+		if err := i.SignalPID(-1, 0); errors.Is(err, unix.ESRCH) { // signal 0 only asks whether any is left
 			return nil
 		} else if err != nil {
 			return err

@@ -10,6 +10,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 
 	"tidewell/internal/engine/proc"
@@ -65,6 +66,15 @@ func (m Member) PIDs() (own, parent int) {
 	}
 	return own, parent
 }
+
+// Catches reports whether the process has a handler for the signal.
+func (m Member) Catches(signal syscall.Signal) bool {
+	_, stat, err := proc.ParseStat(m.read("stat"))
+	return err == nil && stat[proc.StatCaughtSignals]&(1<<(signal-1)) != 0
+}
+
+// IsStopped reports whether a signal has stopped the process.
+func (m Member) IsStopped() bool { return strings.Contains(m.read("status"), "\nState:\tT") }
 
 // MapsAny reports whether the process maps a file whose name, as /proc shows it, matches.
 func (m Member) MapsAny(matches func(name string) bool) bool {

@@ -16,3 +16,5 @@ Status: fixed. Rank A.
 A shell script that is itself the worker has its foreground command signalled: nothing tells it from a wrapper.
 
 **Tests.** `TestAStopLeavesAProgramsChildrenToIt` and `TestWhomAStopSignals` in `internal/host`.
+
+**Two signals.** A script whose trap passes the signal on gave its program a second one, which RQ or Node's `once` take as the order to drop the job. Signalling only such a shell would miss a trap that passes nothing on. So programs below a trap are paused for 250 ms, in which pending signals merge. A trap that takes longer still sends a second.
