@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 
 	"tidewell/internal/app"
@@ -22,9 +23,13 @@ func RequestAsk(r *http.Request) Ask {
 
 // isVisit reports whether a request may be for a page. A monitor that is taken for a visitor only wakes the app.
 func isVisit(r *http.Request) bool {
-	return r.URL.Path == "/" || r.URL.RawQuery != "" || strings.Contains(r.Header.Get("Accept"), "text/html") ||
-		r.Header["Cookie"] != nil || r.Header["Referer"] != nil || r.Header["Sec-Fetch-Dest"] != nil
+	accept := r.Header.Get("Accept")
+	takesText := accept == "" || strings.Contains(accept, "*/*") || strings.Contains(accept, "text/")
+	return r.URL.Path == "/" || r.URL.RawQuery != "" || !takesText || strings.Contains(accept, "text/html") ||
+		slices.ContainsFunc(visitorsHeaders, func(name string) bool { return r.Header[name] != nil })
 }
+
+var visitorsHeaders = []string{"Authorization", "Cookie", "Origin", "Referer", "Sec-Fetch-Dest"}
 
 func isHealthCheck(ask Ask, release app.Release) bool {
 	return ask.Wake == app.Web && release.HealthPath != "" && ask.Path == release.HealthPath && !ask.IsVisit

@@ -19,7 +19,8 @@ func TestAVisitIsNoHealthCheck(t *testing.T) {
 	require.True(t, isCheck("/up", "Accept", "*/*"))
 	require.False(t, isCheck("/", "Accept", "*/*"))
 	require.False(t, isCheck("/index.php?title=Home", "Accept", "*/*"))
-	for header, value := range map[string]string{"Accept": "text/html,*/*;q=0.8", "Cookie": "a=1", "Referer": "http://shop/", "Sec-Fetch-Dest": "image"} {
+	require.False(t, isCheck("/api/items", "Accept", "application/json"))
+	for header, value := range map[string]string{"Accept": "text/html,*/*;q=0.8", "Cookie": "a=1", "Authorization": "Bearer a", "Origin": "http://shop", "Referer": "http://shop/", "Sec-Fetch-Dest": "image"} {
 		require.False(t, isCheck("/up", header, value), header)
 	}
 }

@@ -57,7 +57,10 @@ func TestACallCountsOnlyIfItsRedirectsEndAtAnAnswer(t *testing.T) {
 		"https://shop.localhost/job?a=1": {"https shop.localhost/job?a=1", "200 OK"},
 		"http://shop.example/job?a=1":    {" shop.example/job?a=1", "200 OK"},
 		"/job/?a=1":                      {" shop.localhost/job/?a=1", `200 OK at "/job/?a=1"`},
-		"/login?next=/job%3Fa%3D1":       {second: " shop.localhost/login?next=/job%3Fa%3D1"},
+		"/door?next=/job%3Fa%3D1":        {second: " shop.localhost/door?next=/job%3Fa%3D1"},
+		"https://shop.localhost/done":    {"https shop.localhost/done", `200 OK at "/done"`},
+		"/users/sign_in":                 {second: " shop.localhost/users/sign_in"},
+		"/anmelden":                      {second: " shop.localhost/anmelden"},
 		"https://login.example/":         {},
 		"/job?a=1":                       {},
 	} {
@@ -66,6 +69,8 @@ func TestACallCountsOnlyIfItsRedirectsEndAtAnAnswer(t *testing.T) {
 			assert.NotEmpty(t, r.Header.Get("Tidewell-Schedule"))
 			if asked <- r.Header.Get("X-Forwarded-Proto") + " " + r.Host + r.RequestURI; len(asked) == 1 {
 				http.Redirect(w, r, location, http.StatusMovedPermanently)
+			} else if r.URL.Path == "/anmelden" {
+				_, _ = io.WriteString(w, `<form><input name="p" type="password"></form>`)
 			}
 		}))
 		pool := upstream.NewPool(func(context.Context) (net.Conn, error) { return net.Dial("tcp", server.Listener.Addr().String()) })
