@@ -34,6 +34,7 @@ async function handle(request, response) {
   try {
     switch (request.url.split("?")[0]) {
       case "/":
+        if (request.headers["user-agent"] === "Tidewell health check") return reply(200, "text/plain", "A deploy's check is no visit.");
         return reply(200, "application/json", JSON.stringify(await countVisit()));
       case "/static":
         return reply(200, "text/plain", "Hello. This page left the database and the cache asleep.");

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"tidewell/internal/app"
-	"tidewell/internal/host/service"
 	"tidewell/internal/wait"
 )
 
@@ -37,7 +37,7 @@ func (in *Instance) hasFiles(ctx context.Context, release app.Release) (bool, er
 	if release.Overlap || in.spec.HasFiles == nil {
 		return false, nil
 	}
-	return in.spec.HasFiles(ctx, service.CacheFolders)
+	return in.spec.HasFiles(ctx)
 }
 
 // bootBeside calls boot for a version that others may run beside. After errHasFiles the process is of no use.
@@ -60,12 +60,12 @@ func (in *Instance) bootBeside(ctx context.Context, proc *process, release app.R
 func (o *overlap) isLost() bool { return o != nil && wait.Closed(o.lost) }
 
 // mayChange is the volume's guard. The kernel holds a folder's lock for the caller, so it must wait for no process.
-func (o *overlap) mayChange(tid int, newIn string) bool {
+func (o *overlap) mayChange(tid int, isNaming bool) bool {
 	isCaller := func(p *process) bool { return p.cell.HasThread(tid) }
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	switch {
-	case o.fenced != nil || newIn == "" || slices.Contains(service.CacheFolders, newIn):
+	case o.fenced != nil || !isNaming:
 	case o.serving && !slices.ContainsFunc(o.old, isCaller):
 		o.fenced = o.old
 	default:
@@ -123,5 +123,24 @@ func (o *overlap) abandon() {
 	defer o.mu.Unlock()
 	if !o.serving {
 		o.recall()
+	}
+}
+
+// isAheadOfApp reports whether the app runs an earlier release than that.
+func (in *Instance) isAheadOfApp(release app.Release) bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.parts[app.Web].running != nil && release.Version > in.release.Version
+}
+
+// fenceUnlessFirst returns a guard that lets the process change no file if another has made the first: it may have found none.
+func (p *process) fenceUnlessFirst() func(tid int, isNaming bool) bool {
+	var first sync.Once
+	var isFenced atomic.Bool
+	return func(tid int, isNaming bool) bool {
+		if isNaming {
+			first.Do(func() { isFenced.Store(!p.cell.HasThread(tid)) })
+		}
+		return !isFenced.Load() || !p.cell.HasThread(tid)
 	}
 }

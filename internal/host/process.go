@@ -33,6 +33,8 @@ type program struct {
 	pool      string // see sandbox.Tenant
 	version   int
 	durable   bool // of a cache
+	// yieldsFiles is for a command of the next release, beside the app: see fenceUnlessFirst.
+	yieldsFiles bool
 }
 
 func appProgram(s service.Service, source string, release app.Release, bundleDir string) program {
@@ -58,6 +60,7 @@ type process struct {
 	listener *link.Listener         // of a server
 	study    *study                 // nil unless booted
 	overlap  *overlap               // nil unless it booted beside other versions
+	unguide  func()                 // recalls guideToScratch
 
 	frozen      *capture.Frozen        // guarded by Instance.sleepMu
 	checkpoint  net.Conn               // of the latest that the node asked for; guarded by Instance.sleepMu
@@ -95,7 +98,10 @@ func (in *Instance) newProcess(p program, echo io.Writer) (*process, error) {
 		return nil, err
 	}
 	proc := &process{program: p, in: in, net: network, cell: cell, output: output, dialled: map[chan struct{}]bool{}, gone: make(chan struct{})}
-	proc.modules = map[string]kept.Digest{}
+	proc.modules, proc.unguide = map[string]kept.Digest{}, func() {}
+	if p.HasScratchInHome() && in.spec.GuideToScratch != nil {
+		proc.unguide = in.spec.GuideToScratch(proc.guideToScratch)
+	}
 
 	in.mu.Lock()
 	in.processes[proc] = struct{}{}
@@ -243,6 +249,7 @@ func (p *process) close() {
 		p.listener.Close()
 		p.cell.Close()
 		p.overlap.abandon()
+		p.unguide()
 		if p.pager != nil {
 			p.pager.Close() // it closes by itself too, but a Prune must find that done
 		}

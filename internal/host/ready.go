@@ -57,10 +57,14 @@ func (p *process) probe(ctx context.Context) (connected bool, _ error) {
 	if p.HTTPProbe == nil {
 		return p.converse(ctx, p.Probe)
 	}
+	return p.probeHTTP(ctx, p.HTTPProbe)
+}
+
+func (p *process) probeHTTP(ctx context.Context, probe service.HTTPProbe) (connected bool, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	dial := func() (net.Conn, error) { return p.dialProbe(ctx) }
-	return p.converse(ctx, func(conn net.Conn) error { return p.HTTPProbe.Run(conn, dial) })
+	return p.converse(ctx, func(conn net.Conn) error { return probe.Run(conn, dial) })
 }
 
 // converse calls talk, unless nil, on a new connection that passes any hold on callers.

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -25,5 +26,48 @@ func TestAReleaseThatDoesNotAnswerReplacesNothingButStillBoots(t *testing.T) {
 		s.spec.Release = release
 		s.restart()
 		require.NoError(t, s.Ensure(s.context(), app.Web))
+		release.Version++
+		candidate, err := s.Replace(s.context(), release, s.spec.BundleDir, nil, nil)
+		require.NoError(t, err, "a restart")
+		candidate.Abandon()
 	}
+}
+
+func TestFilesWhoseHandlerFailsReplaceOnlyAVersionThatFailsToo(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	// Node turns an unknown method down by itself. The 500s end before the minute does.
+	const works, crashes, fails = "r.end()", `require("forgotten")`, "r.writeHead(500).end(() => ++n > 3 && process.exit(3))"
+	release := func(bundle, handler, port string) app.Release {
+		next := s.nextRelease("red")
+		next.Bundle, next.Env["PORT"] = bundle, port
+		next.Web = []string{"node", "-e", "let n = 0; http.createServer((q, r) => " + handler + ").listen(process.env.PORT)"}
+		return next
+	}
+	for _, port := range []string{"", "3000"} { // with which the current version stops first
+		for handlers, goesLive := range map[[2]string]bool{{works, crashes}: false, {works, fails}: false, {fails, fails}: true, {crashes, crashes}: true} {
+			s.spec.Release = release("old", handlers[0], port)
+			s.restart()
+			require.NoError(t, s.Ensure(s.context(), app.Web))
+			current := s.running()[app.Web]
+			candidate, err := s.Replace(s.context(), release("new", handlers[1], port), s.spec.BundleDir, nil, nil)
+			require.Equal(t, goesLive, err == nil, "%v: %v", handlers, err)
+			require.Equal(t, port != "", current.leaving(), "the version that serves is not tried")
+			if goesLive {
+				candidate.Abandon()
+			}
+		}
+	}
+}
+
+func TestADeploySaysIfItsHealthCheckWasTurnedAway(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	release := s.nextRelease("red")
+	release.HealthPath, release.Web = "/up", []string{"node", "-e", "http.createServer((q, r) => r.writeHead(400).end()).listen(process.env.PORT)"}
+	var out strings.Builder
+	candidate, err := s.Replace(s.context(), release, s.spec.BundleDir, &out, nil)
+	require.NoError(t, err)
+	candidate.Abandon()
+	require.Contains(t, out.String(), "ended at status 400")
 }

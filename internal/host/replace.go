@@ -65,6 +65,7 @@ func (in *Instance) Replace(ctx context.Context, release app.Release, bundleDir 
 		defer c.Abandon()
 		return nil, g.blame(err)
 	}
+	c.proc.output.stopEcho()
 	context.AfterFunc(in.ctx, c.Abandon)
 	return c, nil
 }
@@ -77,6 +78,7 @@ func (c *Candidate) boot(ctx context.Context, out io.Writer, migrate func() erro
 	if err != nil {
 		return err
 	}
+	probe := c.deployProbe(ctx)
 	if hasFiles, err := in.hasFiles(ctx, c.release); err != nil {
 		return err
 	} else if hasFiles { // which a migration may rewrite too
@@ -98,27 +100,26 @@ func (c *Candidate) boot(ctx context.Context, out io.Writer, migrate func() erro
 	in.mu.Lock()
 	server := in.webProgram(c.release, c.bundleDir, in.nextWebPort())
 	in.mu.Unlock()
-	server.HTTPProbe = service.DeployProbe(in.hostName(), c.release.HealthPath)
-	if err := in.awaitOldVersions(ctx, server.Port); err != nil { // the current one need not stop for those
-		return err
-	}
-	if port, contested := in.contestedPort(network, server.Port); contested {
-		if err := c.stopFirst(ctx, network, out, fmt.Sprintf("The current version holds port %d, so it", port)); err != nil {
-			return err
-		}
-	}
-	if err := c.start(ctx, server, out); !errors.Is(err, errHasFiles) {
+	server.HTTPProbe = probe
+	if err := c.startAndJudge(ctx, server, out); !errors.Is(err, errHasFiles) {
 		return err
 	}
 	c.proc.close()
 	if err := c.stopFirst(ctx, network, out, filesReason); err != nil {
 		return err
 	}
-	return c.start(ctx, server, out)
+	return c.startAndJudge(ctx, server, out)
 }
 
+// start boots a server in place of any that the candidate had.
 func (c *Candidate) start(ctx context.Context, server program, out io.Writer) (err error) {
 	in := c.in
+	if c.proc != nil {
+		c.proc.close()
+	}
+	if err := c.freePort(ctx, server.Port, out); err != nil {
+		return err
+	}
 	if c.proc, err = in.newProcess(server, out); err != nil {
 		return err
 	}
@@ -141,7 +142,19 @@ func (c *Candidate) start(ctx context.Context, server program, out io.Writer) (e
 		in.host.reportFailedBoot(in.spec.ID, c.release)
 		return fmt.Errorf("start the new version: %w", err)
 	}
-	c.proc.output.stopEcho()
+	return nil
+}
+
+func (c *Candidate) freePort(ctx context.Context, own int, out io.Writer) error {
+	network, err := c.in.network()
+	if err != nil {
+		return err
+	} else if err := c.in.awaitOldVersions(ctx, own); err != nil { // the current one need not stop for those
+		return err
+	}
+	if port, contested := c.in.contestedPort(network, own); contested {
+		return c.stopFirst(ctx, network, out, fmt.Sprintf("The current version holds port %d, so it", port))
+	}
 	return nil
 }
 

@@ -42,6 +42,7 @@ func (in *Instance) Run(ctx context.Context, spec RunSpec) (_ int, err error) {
 	}
 	defer in.endBackOff()
 	program := appProgram(in.host.opts.Programs.Command(service.WithHome(spec.Release), spec.Argv), "run", spec.Release, spec.BundleDir)
+	program.yieldsFiles = in.isAheadOfApp(spec.Release) && !spec.Release.Overlap
 	return in.runGuest(g.ctx, program, spec.Stdin, stdout, stderr)
 }
 
@@ -61,6 +62,9 @@ func (in *Instance) runGuest(ctx context.Context, program program, stdin io.Read
 	}
 	if err := proc.attachVolume(ctx); err != nil {
 		return 0, err
+	}
+	if program.yieldsFiles && in.spec.GuardFiles != nil {
+		defer in.spec.GuardFiles(proc.fenceUnlessFirst())()
 	}
 	cmd.Sync = in.syncer(program)
 	status, err := runToEnd(ctx, proc.cell, cmd, stdin, stdout, stderr)

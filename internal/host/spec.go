@@ -51,10 +51,12 @@ type Spec struct {
 	CheckpointDue func(context.Context) bool
 	// HasStaging reports whether /data durably has service.StagingFolder. It may be nil; if not, neither are Sync and Unlimit.
 	HasStaging func() (bool, error)
-	// HasFiles reports whether /data has anything but folders, synced or not, outside the root's ignored entries. It may be nil.
-	HasFiles func(ctx context.Context, ignored []string) (bool, error)
+	// HasFiles reports whether /data has anything but folders, synced or not. It may be nil.
+	HasFiles func(context.Context) (bool, error)
 	// GuardFiles posts a volume.Guard at /data. It is nil if HasFiles is.
-	GuardFiles func(mayChange func(tid int, newIn string) bool) (recall func())
+	GuardFiles func(mayChange func(tid int, isNaming bool) bool) (recall func())
+	// GuideToScratch posts a volume.Guide at /data, for service.ScratchFolders. It may be nil.
+	GuideToScratch func(guide func(tid int, name string) bool) (recall func())
 	// DataFileBytes returns the durable length of a file, by its path within /data. It may be nil if no image is of an earlier release.
 	DataFileBytes func(path string) (int64, error)
 	// HasCacheVolume reports whether the cache can be durable. It may be nil; if not, neither is RecordCache.

@@ -24,7 +24,7 @@ func (s *session) spec(release app.Release, bundleDir string) host.Spec {
 		},
 		CheckpointDue: s.mounts[app.DB].churn.AwaitDue,
 		Unlimit:       s.unlimit, NewDatabase: s.before.DBWritten == 0, HasStaging: s.hasStaging, DataFileBytes: s.dataFileBytes, CloseIdle: s.pool.CloseIdle,
-		HasFiles: s.hasFiles, GuardFiles: s.mounts[app.Web].guards.Post,
+		HasFiles: s.hasFiles, GuardFiles: s.mounts[app.Web].guards.Post, GuideToScratch: s.mounts[app.Web].guides.Post,
 		DurableCache: s.before.DurableCache, HasCacheVolume: s.hasCacheVolume, RecordCache: s.recordCache,
 		Gate: func(ctx context.Context) error {
 			s.calledOut.Store(true)
@@ -61,7 +61,7 @@ func (s *session) spend(ctx context.Context, part app.Part) error {
 	return nil
 }
 
-func (s *session) hasFiles(ctx context.Context, ignored []string) (bool, error) {
+func (s *session) hasFiles(ctx context.Context) (bool, error) {
 	if err := s.flushVolume(ctx, app.Web); err != nil {
 		return false, err
 	}
@@ -69,7 +69,7 @@ func (s *session) hasFiles(ctx context.Context, ignored []string) (bool, error) 
 	if err != nil {
 		return false, err
 	}
-	return store.HasFiles(ignored)
+	return store.HasFiles()
 }
 
 func (s *session) hasStaging() (bool, error) {

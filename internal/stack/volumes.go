@@ -26,7 +26,8 @@ type lazyMount struct {
 	unlimited  int // callers for whom the limit is lifted
 	witness    trap.Witness
 	churn      volume.Churn
-	guards     volume.Guards
+	guards     volume.Posts[volume.Guard]
+	guides     volume.Posts[volume.Guide]
 }
 
 func (l *lazyMount) quota() int64 {
@@ -76,6 +77,7 @@ func (s *session) mountVolume(ctx context.Context, part app.Part, uid int, quota
 			opts.BeforeWrite = func() error { return s.settleSyncs(s.ctx) } // a row may say that a file is stored
 		case app.Web:
 			opts.Guards = &lazy.guards
+			opts.Detours = volume.Detours{Names: service.ScratchFolders, Dir: service.ScratchDir, Guides: &lazy.guides}
 			// Any app may come to depend on its files' device number; the servers do not.
 			opts.DeviceName = cmp.Or(s.before.Sealed.Parts[part].DeviceName, string(s.id))
 			opts.StoresBirths = func() bool { return s.tenure.Level() >= format.Five }

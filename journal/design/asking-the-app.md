@@ -1,6 +1,6 @@
 # What counts as the app's answer
 
-Topic: The cluster and its front. A deploy needs an HTTP answer to a request that does no work, and the platform's own calls follow redirects within the app.
+Topic: The cluster and its front. A deploy needs an HTTP answer, from the front page if its files are new, and the platform's own calls follow redirects within the app.
 
 **Problem.** gunicorn listens before it loads the app, so a release with a missing import replaced a working one. A health path or a cron path behind a redirect was never reached, and passed. With `--health-path /`, visitors got the platform's `ok`.
 
@@ -16,7 +16,9 @@ Topic: The cluster and its front. A deploy needs an HTTP answer to a request tha
 It was first sent as a bare path. The small C servers of `test/known` act on any path, whatever the method, and would have done their one action before the sleep under test. So the target is a whole URL, which HTTP/1.1 servers must accept.
 A Go, Rack or WSGI handler that ignores both method and path still runs once.
 
-The price: a Node app that listens and then fails in its handler still goes live without a health path. 500 and 503 pass, since the app may say them of an odd request, or be in maintenance.
+That alone proved too weak: [6 of 12 broken releases](../runs/breaking-deploys.md) still replaced a working one, since the server answered for the app, or the answer was a 500. So new files get `GET /`, at the price of one visit for each such deploy.
+A 500 or silence there cannot simply fail, as some apps have no front page and run today. So the new release must only do no worse than the current one.
+The first try asked the version that serves. Two of our own test apps exit on a path that they lack, so that killed it, and the deploy failed too. Now a throwaway process is asked, and such an app pays three boots. An app that gives 500 as it warms up may be excused wrongly. An app's own 503 passes: it may be in maintenance.
 
 Only a deploy is this strict. Any other boot has no version to fall back on, and a release that passed the old check must still start.
 
@@ -25,7 +27,8 @@ Only a deploy is this strict. Any other boot has no version to fall back on, and
 `host/errand` serves both kinds of call, and only ever talks to the app's own port. Neither caller knows the app's domains, and its canonical host may be a CDN's anyway, so another host counts as the app's if the path is kept.
 Sending `X-Forwarded-Proto: https` from the start would mend one kind of redirect, and not the final slash or the host.
 
-A health path that leads out of the app passes, as a demand to log in always has; a scheduled call fails. A redirect to a login page cannot be told from one after the job, unless its query names the job's path. So the result names the page that answered.
+A health path that leads out of the app passes, as a demand to log in always has; a scheduled call fails. A login is known by its path, its password field or its query. A refusal that redirects to any other page cannot be told from a redirect after the job, so the result names the page that answered.
+A 4xx on the health path passes too, as it always has: an app that takes only its own domain would else be locked out. `deploy` says so.
 
 ## Who gets `ok`
 

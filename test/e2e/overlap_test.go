@@ -23,6 +23,8 @@ func TestVersionsShareNoFiles(t *testing.T) {
 		"new-early": theNewVersionWritesFirstAsItBoots,
 		"old-late":  theOldVersionWritesFirstAsItStops,
 		"new-late":  theNewVersionWritesFirstOnceItServes,
+		"caches":    theCachesAreNotOnTheVolume,
+		"migration": theOldVersionWritesFirstDuringTheMigration,
 		"home":      theHomeIsOnTheVolume,
 	})
 }
@@ -91,6 +93,20 @@ func theOldVersionWritesFirstDuringTheBoot(t *testing.T, c *harness.Cluster, nam
 	require.Equal(t, "2/a/b", notesAt(c, name, "/b"))
 }
 
+func theOldVersionWritesFirstDuringTheMigration(t *testing.T, c *harness.Cluster, name string) {
+	c.Deploy(name, notesFolder(t, "web: node notes.js"), "-e", "VERSION=1")
+	dir := notesFolder(t, "web: node notes.js\n"+`release: test -e ~/notes || { psql $DATABASE_URL -c 'CREATE TABLE looked ()'; until psql $DATABASE_URL -c 'TABLE go'; do sleep 0.05; done; echo '""' >~/notes; }`)
+	change := c.Command("deploy", name, dir)
+	require.NoError(t, change.Start())
+	c.Eventually("the migration has looked", func() bool { return strings.Contains(c.SQL(name, "SELECT to_regclass('looked')"), "looked") })
+	require.Equal(t, "1/a", notesAt(c, name, "/a"))
+	c.SQL(name, "CREATE TABLE go ()")
+	err := change.Wait()
+	c.Deploy(name, dir, "-e", "VERSION=2")
+	require.Equal(t, "2/a", notesAt(c, name, "/"))
+	require.Error(t, err)
+}
+
 func theNewVersionWritesFirstAsItBoots(t *testing.T, c *harness.Cluster, name string) {
 	c.Deploy(name, notesFolder(t, "web: node notes.js"), "-e", "VERSION=1", "-e", "SAVE_AT=stop")
 	require.Equal(t, "1/a", notesAt(c, name, "/a"))
@@ -124,4 +140,20 @@ func theHomeIsOnTheVolume(t *testing.T, c *harness.Cluster, name string) {
 	c.Deploy(name, notesFolder(t, "web: node notes.js"), "--build", "touch ~/writable")
 	const script = `export NPM_CONFIG_UPDATE_NOTIFIER=false; npm run no-such-script 2>/dev/null; echo ~ ~app "$(npm config get cache)" $XDG_CACHE_HOME $(ls -A /data)`
 	require.Equal(t, "/data /data /tmp/.npm /tmp/.cache", c.Tidewell("run", name, "--", "sh", "-c", script))
+}
+
+func theCachesAreNotOnTheVolume(t *testing.T, c *harness.Cluster, name string) {
+	run := func(script string) string { return c.Tidewell("run", name, "--", "sh", "-ec", script) }
+	c.Deploy(name, notesFolder(t, `web: node -r ./notes.js -e 'net.createServer().listen(os.homedir() + "/.pm2/rpc.sock")'`), "-e", "VERSION=1", "-e", "SAVE_AT=never")
+	require.Equal(t, "1/a", notesAt(c, name, "/a"))
+	c.Sleep(name)
+	require.Equal(t, "1/a", notesAt(c, name, "/"), "a socket on the volume would have cost it its memory")
+
+	const fill = `mkdir -p ~/.cache/tool; touch ~/.cache/tool/file; `
+	require.Equal(t, "/tmp/.cache/tool/file", run(fill+`touch -h ~/.cache || ln ~/.cache ~/hard || mv ~/.cache ~/moved || rm -rf ~/.cache; realpath -e ~/.cache/tool/file; ls -A /data`))
+
+	c.Deploy(name, notesFolder(t, "web: node notes.js"), "-e", "HOME=/data")
+	run(fill)
+	c.Tidewell("env", "unset", name, "HOME")
+	require.Equal(t, "/data/.cache/tool/file", run("realpath -e ~/.cache/tool/file"), "what is on the volume is never hidden")
 }

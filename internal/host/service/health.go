@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"regexp"
 	"time"
 
 	"tidewell/internal/app"
@@ -19,7 +20,7 @@ const (
 	// maxHealthBytes bounds what is read of the answer.
 	maxHealthBytes = 1 << 20
 	// No route takes this request, so it does no work: most servers turn the method down by themselves, once they have loaded the app.
-	idleMethod, idlePath = "PROBE", "/.tidewell"
+	idleMethod, idlePath = "PROBE", "/tidewell-probe"
 )
 
 var probeHeader = http.Header{"User-Agent": {"Tidewell health check"}, "Connection": {"close"}}
@@ -34,31 +35,72 @@ type HTTPProbe func(errand.Send) error
 func BootProbe(host, path string) HTTPProbe {
 	return func(send errand.Send) error {
 		answer, err := errand.Ask(send, http.MethodGet, errand.Target{Host: host, Path: path}, probeHeader)
-		return judge(answer, err, app.PassesHealthCheck)
+		return judge(answer, err, isHealthy)
 	}
 }
 
 // DeployProbe is what a release must pass to go live. Without a health path, that is any answer but a gateway's word that it has none.
 func DeployProbe(host, path string) HTTPProbe {
-	isOwn := func(status int) bool { return status != http.StatusBadGateway && status != http.StatusGatewayTimeout }
+	if path != "" {
+		return pageProbe(host, path, isHealthy)
+	}
 	return func(send errand.Send) error {
-		if path != "" {
-			answer, err := errand.Follow(send, errand.Target{Host: host, Path: path}, probeHeader)
-			return judge(answer, err, app.PassesHealthCheck)
-		}
 		// A gateway passes a whole URL on, and a hand-written server that acts on every path finds none in it.
 		answer, err := errand.Ask(send, idleMethod, errand.Target{Host: host, Path: "http://" + host + idlePath}, probeHeader)
-		if judge(answer, err, isOwn) != nil { // some servers hang up on a method that they do not know
-			answer, err = errand.Ask(send, http.MethodGet, errand.Target{Host: host, Path: "/"}, probeHeader)
+		if judge(answer, err, isTheApps) == nil {
+			return nil
 		}
-		return judge(answer, err, isOwn)
+		return pageProbe(host, "/", isTheApps)(send) // some servers hang up on a method that they do not know
 	}
 }
 
-func judge(answer errand.Answer, err error, passes func(status int) bool) error {
+// FrontPageProbe runs the app's own code. Its 503 passes, since it may be in maintenance.
+func FrontPageProbe(host string) HTTPProbe { return pageProbe(host, "/", isNoCrash) }
+
+func pageProbe(host, path string, passes func(*http.Response) bool) HTTPProbe {
+	return func(send errand.Send) error {
+		answer, err := errand.Follow(send, errand.Target{Host: host, Path: path}, probeHeader)
+		return judge(answer, err, passes)
+	}
+}
+
+// Noting returns a probe that also stores the status of its latest answer. That of nil is nil.
+func (probe HTTPProbe) Noting(status *int) HTTPProbe {
+	if probe == nil {
+		return nil
+	}
+	return func(send errand.Send) error {
+		return probe(func(request *http.Request) (*http.Response, error) {
+			response, err := send(request)
+			if err == nil {
+				*status = response.StatusCode
+			}
+			return response, err
+		})
+	}
+}
+
+func isHealthy(r *http.Response) bool { return app.PassesHealthCheck(r.StatusCode) }
+
+// saysUnavailable matches the gateways whose word for an app that is not there is 503.
+var saysUnavailable = regexp.MustCompile(`^(Apache|lighttpd|Varnish|envoy)($|[/ ])`)
+
+// isTheApps is false for a gateway's word that it has no answer.
+func isTheApps(r *http.Response) bool {
+	if r.StatusCode == http.StatusServiceUnavailable {
+		return r.Header.Get("Retry-After") != "" || !saysUnavailable.MatchString(r.Header.Get("Server"))
+	}
+	return r.StatusCode != http.StatusBadGateway && r.StatusCode != http.StatusGatewayTimeout
+}
+
+func isNoCrash(r *http.Response) bool {
+	return isTheApps(r) && r.StatusCode != http.StatusInternalServerError
+}
+
+func judge(answer errand.Answer, err error, passes func(*http.Response) bool) error {
 	if err != nil {
 		return fmt.Errorf("GET %s got no answer: %w", answer.From.Path, err)
-	} else if !passes(answer.StatusCode) {
+	} else if !passes(answer.Response) {
 		return fmt.Errorf("GET %s was answered with %s", answer.From.Path, answer.Status)
 	}
 	return nil

@@ -45,6 +45,15 @@ func TestWithoutAHealthPathAnyAnswerOfTheAppsOwnWillDo(t *testing.T) {
 	}
 }
 
+func TestAGateways503IsNoAnswerOfTheApps(t *testing.T) {
+	for server, want := range map[string]bool{"Apache": false, "Apache/2.4.62 (Debian)": false, "Apache-Coyote/1.1": true, "gunicorn": true, "": true} {
+		response := &http.Response{StatusCode: http.StatusServiceUnavailable, Header: http.Header{"Server": {server}}}
+		require.Equal(t, want, isTheApps(response), server)
+		response.Header.Set("Retry-After", "600")
+		require.True(t, isTheApps(response), "a maintenance page")
+	}
+}
+
 func TestAReleaseCannotHaveItsStacksPorts(t *testing.T) {
 	for port, want := range map[string]error{"5432": ErrPortTaken, "06379": ErrPortTaken, "80": nil, "": nil} {
 		require.Equal(t, want, CheckPort(app.Release{Env: map[string]string{"PORT": port}}), port)

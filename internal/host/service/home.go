@@ -8,8 +8,11 @@ import (
 	"tidewell/internal/host/sandbox"
 )
 
-// CacheFolders are where tools keep, in a home, what they can make again. Two versions of an app can share them.
-var CacheFolders = []string{".bun", ".cache", ".node-gyp", ".npm", ".yarn"}
+// ScratchFolders are where tools keep, in a home, their caches, or the sockets and pid files of one run.
+var ScratchFolders = []string{".bun", ".cache", ".gunicorn", ".node-gyp", ".npm", ".pm2", ".yarn"}
+
+// ScratchDir is where those really are.
+const ScratchDir = sandbox.TempDir
 
 // WithHome gives a release its home on the volume, and sends the usual caches elsewhere. One that names its own home keeps its caches there.
 func WithHome(release app.Release) app.Release {
@@ -18,9 +21,9 @@ func WithHome(release app.Release) app.Release {
 	}
 	env := map[string]string{
 		"HOME":                  sandbox.DataDir,
-		"XDG_CACHE_HOME":        sandbox.TempDir + "/.cache",
-		"NPM_CONFIG_CACHE":      sandbox.TempDir + "/.npm",
-		"BUN_INSTALL_CACHE_DIR": sandbox.TempDir + "/.bun/install/cache",
+		"XDG_CACHE_HOME":        ScratchDir + "/.cache",
+		"NPM_CONFIG_CACHE":      ScratchDir + "/.npm",
+		"BUN_INSTALL_CACHE_DIR": ScratchDir + "/.bun/install/cache",
 	}
 	maps.Copy(env, release.ImageEnv)
 	release.ImageEnv = env
@@ -29,3 +32,8 @@ func WithHome(release app.Release) app.Release {
 
 // HomeIsData reports whether the service's home is the volume, as programs that ask /etc/passwd must find too.
 func (s Service) HomeIsData() bool { return slices.Contains(s.Env, "HOME="+sandbox.DataDir) }
+
+// HasScratchInHome reports whether the service has the home and the caches that WithHome gives.
+func (s Service) HasScratchInHome() bool {
+	return s.HomeIsData() && slices.Contains(s.Env, "XDG_CACHE_HOME="+ScratchDir+"/.cache")
+}

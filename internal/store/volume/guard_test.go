@@ -2,7 +2,7 @@ package volume
 
 import (
 	"os"
-	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,19 +10,18 @@ import (
 )
 
 func TestAGuardRefusesEveryChangeToFiles(t *testing.T) {
-	var guards Guards
+	var guards Posts[Guard]
 	f := mountWith(t, openStore(t, t.TempDir(), Options{}), MountOptions{Guards: &guards})
 	require.NoError(t, os.MkdirAll(f.path("a/b"), 0o755))
 	f.write("old", []byte("kept"))
 	file, err := open(f.path("old"), unix.O_RDWR)
 	require.NoError(t, err)
 	defer file.Close()
-	var mu sync.Mutex
-	told := map[string]bool{}
-	recall := guards.Post(func(_ int, newIn string) bool {
-		mu.Lock()
-		defer mu.Unlock()
-		told[newIn] = true
+	var namings atomic.Int32
+	recall := guards.Post(func(_ int, isNaming bool) bool {
+		if isNaming {
+			namings.Add(1)
+		}
 		return false
 	})
 	_, written := file.WriteString("lost")
@@ -36,7 +35,5 @@ func TestAGuardRefusesEveryChangeToFiles(t *testing.T) {
 	recall()
 	f.requireContent("old", []byte("kept"))
 	f.write("later", nil)
-	mu.Lock()
-	defer mu.Unlock()
-	require.Equal(t, map[string]bool{"": true, "a": true, "pipe": true, "soft": true, "hard": true, "moved": true}, told)
+	require.EqualValues(t, 5, namings.Load())
 }

@@ -55,7 +55,9 @@ type MountOptions struct {
 	// StoresBirths, unless nil, gives files times of birth and access. It reports whether the log may hold births yet.
 	StoresBirths func() bool
 	// Guards, which may be nil, are asked about each change to a file.
-	Guards *Guards
+	Guards *Posts[Guard]
+	// Detours need Guards.
+	Detours Detours
 	// Churn, which may be nil, is told of each write.
 	Churn *Churn
 	// OnLoss is told when the mount fails for a reason other than its Log or Abort, before

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -113,6 +114,8 @@ func (f *fileSystem) failure() error { return context.Cause(f.alive) }
 func (f *fileSystem) node(number uint64) (*node, error) {
 	if n := f.nodes[number]; n != nil {
 		return n, nil
+	} else if number >= firstDetourInode {
+		return nil, refusal(unix.EPERM)
 	}
 	a, held, err := f.store.attr(number)
 	if err != nil {

@@ -44,14 +44,20 @@ func (f *fileSystem) Statx(_ <-chan struct{}, in *fuse.StatxIn, out *fuse.StatxO
 	return f.view(in.NodeId, func(n *node) error {
 		var a fuse.Attr
 		f.fillAttr(n, &a)
-		out.Statx = fuse.Statx{
-			Mask: unix.STATX_BASIC_STATS | unix.STATX_BTIME,
-			Ino:  a.Ino, Size: a.Size, Mode: uint16(a.Mode), Nlink: a.Nlink, Uid: a.Uid, Gid: a.Gid, Blksize: a.Blksize, Blocks: a.Blocks,
-			Atime: statxTime(n.atimeNS), Mtime: statxTime(n.mtimeNS), Ctime: statxTime(n.ctimeNS), Btime: statxTime(n.birthNS),
-		}
+		out.Statx = statxOf(a)
+		out.Mask |= unix.STATX_BTIME
+		out.Atime, out.Mtime, out.Ctime, out.Btime = statxTime(n.atimeNS), statxTime(n.mtimeNS), statxTime(n.ctimeNS), statxTime(n.birthNS)
 		out.SetTimeout(cacheTimeout)
 		return nil
 	})
+}
+
+// statxOf leaves the times at zero.
+func statxOf(a fuse.Attr) fuse.Statx {
+	return fuse.Statx{
+		Mask: unix.STATX_BASIC_STATS,
+		Ino:  a.Ino, Size: a.Size, Mode: uint16(a.Mode), Nlink: a.Nlink, Uid: a.Uid, Gid: a.Gid, Blksize: a.Blksize, Blocks: a.Blocks,
+	}
 }
 
 func statxTime(ns int64) fuse.SxTime {

@@ -58,6 +58,7 @@ const server = http.createServer((request, response) => {
     request.pipe(response);
     return;
   }
+  if (!routes[request.url]) return response.writeHead(404).end();
   routes[request.url]().then(
     (result) => response.end(JSON.stringify(result)),
     (error) => response.writeHead(500).end(String(error)),

@@ -11,7 +11,7 @@ import (
 func main() {
 	visits := 0
 	log.Fatal(http.ListenAndServe(":"+os.Getenv("PORT"), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.Method == http.MethodGet { // a deploy's probe is no visit
+		if r.UserAgent() != "Tidewell health check" { // a deploy's probe is no visit
 			visits++
 		}
 		page, _ := os.ReadFile("page")

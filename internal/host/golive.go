@@ -1,0 +1,78 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"slices"
+	"time"
+
+	"tidewell/internal/app"
+	"tidewell/internal/host/service"
+)
+
+// restartPatience is how long a restart waits for the current version's answer: it may be the cure for a hang.
+const restartPatience = 2 * time.Second
+
+// deployProbe returns what the candidate's boot must pass. A release that runs although it fails that can still be restarted.
+func (c *Candidate) deployProbe(ctx context.Context) service.HTTPProbe {
+	in, next := c.in, c.release
+	in.mu.Lock()
+	current, running := in.release, in.parts[app.Web].running
+	in.mu.Unlock()
+	probe := service.DeployProbe(in.hostName(), next.HealthPath)
+	isRestart := next.Bundle == current.Bundle && next.HealthPath == current.HealthPath && slices.Equal(next.Web, current.Web) && maps.Equal(next.Env, current.Env)
+	if isRestart && running != nil {
+		ctx, cancel := context.WithTimeout(ctx, restartPatience)
+		defer cancel()
+		if _, err := running.probeHTTP(ctx, probe); err != nil {
+			return in.webProgram(next, c.bundleDir, 0).HTTPProbe
+		}
+	}
+	return probe
+}
+
+// startAndJudge starts the candidate. Many servers pass the probe without running the app's code, so where no health path says
+// better, a release must not break the front page. Some apps have none, and even exit when asked for it. So if the page fails,
+// the current release is tried too, in a process that serves nobody.
+func (c *Candidate) startAndJudge(ctx context.Context, server program, out io.Writer) error {
+	in, healthPath := c.in, c.release.HealthPath
+	in.mu.Lock()
+	current, currentDir := in.release, in.bundleDir
+	in.mu.Unlock()
+	var status int
+	server.HTTPProbe = server.HTTPProbe.Noting(&status)
+	if err := c.start(ctx, server, out); err != nil {
+		return err
+	}
+	if healthPath != "" && status >= http.StatusMultipleChoices && out != nil {
+		fmt.Fprintf(out, "GET %s for %s ended at status %d. That passes, but shows only that the app answers.\n", healthPath, in.hostName(), status)
+	}
+	if healthPath != "" || c.release.Version == 1 || c.release.Bundle == current.Bundle && status != http.StatusInternalServerError {
+		return nil
+	}
+	frontPage := service.FrontPageProbe(in.hostName())
+	_, objection := c.proc.probeHTTP(ctx, frontPage)
+	if c.proc.overlap.isLost() {
+		return errHasFiles
+	} else if objection == nil {
+		return nil
+	} else if out != nil {
+		fmt.Fprintf(out, "%v. Trying whether the current release does better; --health-path would spare that.\n", objection)
+	}
+	earlier := in.webProgram(current, currentDir, server.Port)
+	earlier.HTTPProbe = server.HTTPProbe
+	err := c.start(ctx, earlier, nil)
+	if errors.Is(err, errHasFiles) {
+		return err
+	} else if err == nil {
+		_, err = c.proc.probeHTTP(ctx, frontPage)
+	}
+	if err == nil {
+		server.HTTPProbe = frontPage
+	}
+	return c.start(ctx, server, out)
+}
