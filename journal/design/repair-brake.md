@@ -41,6 +41,21 @@ A node that had to be replaced from a worse domain stays in the group as a learn
 Raft can demote a voter in the same joint change, but the log's format has no place for that half-way state, so it is added back in a second step.
 Keeping every replaced node as a learner was rejected: for a node that never returns, each of its 400 groups would ask after it every 20 s, and nothing needs it back.
 
+## Measured
+
+One run at `5d87f81`: 66 real nodes in three zones on one busy machine (a load of 70 to 140 on 32 cores), each in its own network namespace, with `--repair-after=30s`. It had 8,800 registered apps and 60 small
+stacks, a fifth of them always awake, under 15 writes a second. Each disk was memory, of about 700 MB, and was brought to 70% with a file of ballast; a node's own data was 215 MB at the median. Zones were killed, and their packets dropped.
+
+| | Requests failed | Inserts of 0.5 MB refused | Disks, median and fullest | Copies by repair |
+|---|---|---|---|---|
+| A zone away for 150 s | 0 of 2,306 | 0 of 60 | 74%, 86% | 0 |
+| The next five minutes | 0 of 4,614 | | 72%, 86% | 1,000 |
+| Another zone away for 150 s | 0 of 2,309 | 0 of 60 | 74%, 89% | 0 |
+
+None of 10,926 acknowledged writes was lost or doubled. The zeros are the brake's doing: the floor turned at most one copy away. The 1,000 copies show the spreading alone. They are apps that were registered during the first
+outage, and so had two replicas in a zone; all were spread at the first look, 16 s after the return. Evening out load made another 696 moves. The six-node case now refuses no write in the outage.
+After it, 9 inserts of 16 were still refused, with one disk at 95%, as in the tester's control with no repair: placement is uneven.
+
 ## Wrong guesses
 
 - The first test of the returning copy passed without the change. In a small cluster the move back began before the returning node had looked at its groups. It now holds the move, as a long queue would.
