@@ -23,6 +23,8 @@ type Release struct {
 	// image, and WorkDir is where in it the commands run.
 	OwnRoot bool   `cbor:"5,keyasint,omitempty" json:"own_root,omitempty"`
 	WorkDir string `cbor:"6,keyasint,omitempty" json:"work_dir,omitempty"`
+	// SeedsTmp has each boot begin with a copy of the image's /tmp.
+	SeedsTmp bool `cbor:"70,keyasint,omitempty" json:"seeds_tmp,omitempty" level:"5"`
 	// ImageEnv is the image's own environment, which Env overrides.
 	ImageEnv map[string]string `cbor:"14,keyasint,omitempty" json:"image_env,omitempty"`
 

@@ -30,6 +30,7 @@ type program struct {
 	volume    app.Part // whose volume is at /data, if any
 	appDir    string   // the node's folder that is at /app, if any
 	imageRoot string
+	seedsTmp  bool
 	pool      string // see sandbox.Tenant
 	version   int
 	durable   bool // of a cache
@@ -38,7 +39,7 @@ type program struct {
 func appProgram(s service.Service, source string, release app.Release, bundleDir string) program {
 	p := program{Service: s, source: source, volume: app.Web, version: release.Version}
 	if release.OwnRoot {
-		p.imageRoot = bundleDir
+		p.imageRoot, p.seedsTmp = bundleDir, release.SeedsTmp
 	} else {
 		p.appDir = bundleDir
 	}
@@ -150,6 +151,9 @@ func command(cell *sandbox.Cell, s service.Service, uid int, output *os.File) (s
 
 // boot starts the program and waits until it serves.
 func (p *process) boot(ctx context.Context) error {
+	if err := p.seedTmp(); err != nil {
+		return err
+	}
 	cmd, err := command(p.cell, p.Service, p.in.uid, p.output.File)
 	if err != nil {
 		return p.blame(err)

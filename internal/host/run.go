@@ -55,6 +55,9 @@ func (in *Instance) runGuest(ctx context.Context, program program, stdin io.Read
 		return 0, err
 	}
 	defer proc.close()
+	if err := proc.seedTmp(); err != nil {
+		return 0, err
+	}
 	cmd, err := command(proc.cell, proc.Service, in.uid, nil)
 	if err != nil {
 		return 0, err

@@ -70,5 +70,16 @@ func imageBringsItsOwnRoot(t *testing.T, c *harness.Cluster, app string) {
 	require.Equal(t, "2 second [arg] imageuser false false", c.Get(c.Nodes[2], app, "/").Body)
 
 	c.Tidewell("backup", app, filepath.Join(dir, "backup")) // with the node's tools, as the image has none
-	c.Tidewell("deploy", app, "--image", seeded)            // it has a /data of its own by now
+	require.Contains(t, c.Refused("deploy", app, "--image", seeded), "--hide /data")
+	c.Tidewell("deploy", app, "--image", seeded, "--hide", "/data")
+
+	prepared, err := mutate.Config(withLayer(t, first, map[string]string{"tmp/site/page": "prepared"}),
+		v1.Config{Entrypoint: []string{"/opt/bin/serve"}, WorkingDir: "/tmp/site"})
+	require.NoError(t, err)
+	require.NoError(t, tarball.WriteToFile(saved, tag, prepared))
+	c.Tidewell("deploy", app, "--image", saved)
+	c.Sleep(app)
+	reply := c.Get(c.Nodes[1], app, "/")
+	require.Equal(t, "image", reply.Wake())
+	require.Contains(t, reply.Body, "prepared")
 }

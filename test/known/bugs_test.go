@@ -8,8 +8,6 @@ var bugs = []bug{
 	{"cluster/image_stays_open.py", "image-held.md", race},
 	{"cluster/request_unanswered.py", "unanswered-in-chaos.md", race},
 	{"cluster/two_back_after_power_loss.py", "few-nodes-cannot-start.md", slow},
-	{"containers/image_data_hidden.py", "image-files-hidden.md", slow},
-	{"containers/image_files_hidden.py", "image-files-hidden.md", slow},
 	{"containers/workdir_hidden.py", "missing-workdir.md", slow},
 	{"images/known29_forks_killed.py", "forks-killed.md", race},
 	{"images/large_mapping_slow.py", "large-mapping-wakes-slowly.md", race},

@@ -7,11 +7,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"time"
 
@@ -109,6 +106,9 @@ func (v *deployVerb) uploadImage(ctx context.Context, api *client.Client, p proj
 	if p.config.Build != "" {
 		return nil, errors.New("a build command is for folders, not for --image: put its steps in the image")
 	}
+	if err := oci.CheckHide(p.config.Hide); err != nil {
+		return nil, err
+	}
 	image, err := oci.Open(ctx, v.Image)
 	if err != nil {
 		return nil, err
@@ -121,29 +121,10 @@ func (v *deployVerb) uploadImage(ctx context.Context, api *client.Client, p proj
 		return nil, fmt.Errorf("image %s has no CMD or ENTRYPOINT: add one, or name a folder with a Procfile", v.Image)
 	}
 	fmt.Fprintln(os.Stderr, "Reading image", v.Image)
-	pack := func(w io.Writer) error {
-		if err := image.Pack(w); err != nil || !slices.Contains(image.Hidden, "/data") {
-			return err
-		}
-		return refuseSeededData(ctx, api, v.App.Name)
-	}
-	if code.Bundle, err = api.Upload(ctx, pack, showProgress()); err != nil {
-		return nil, err
-	}
-	for _, folder := range image.Hidden {
-		fmt.Fprintf(os.Stderr, "The app will not see the image's files in %s, where it gets a folder of its own: keep them elsewhere.\n", folder)
-	}
-	return code, nil
-}
-
-// refuseSeededData keeps a new app from starting without the files that its image has in /data.
-// One that exists has its own there, which no runtime would replace with an image's.
-func refuseSeededData(ctx context.Context, api *client.Client, name string) error {
-	releases, err := api.Releases(ctx, name)
-	if failed, ok := errors.AsType[*client.Error](err); ok && failed.Status == http.StatusNotFound || err == nil && len(releases) == 0 {
-		return errors.New("the image has files in /data, where a new app gets an empty volume: take them out, or keep them elsewhere and have the app copy them when it starts")
-	}
-	return err
+	image.Hide = p.config.Hide
+	code.Bundle, err = api.Upload(ctx, image.Pack, showProgress())
+	code.SeedsTmp = image.SeedsTmp
+	return code, err
 }
 
 // release applies a change and reports it. Every verb that makes a release ends here.

@@ -48,6 +48,7 @@ func readProject(ctx context.Context, folder, envFile string, flags procfile.Con
 		CPUs: cmp.Or(flags.CPUs, file.CPUs), Processes: cmp.Or(flags.Processes, file.Processes), Overlap: cmp.Or(flags.Overlap, file.Overlap),
 		Redis:      cmp.Or(flags.Redis, file.Redis),
 		HealthPath: cmp.Or(flags.HealthPath, file.HealthPath), Build: cmp.Or(flags.Build, file.Build), Cron: file.Cron,
+		Hide:    slices.Concat(file.Hide, flags.Hide),
 		Exclude: slices.Concat(alwaysExcluded, ignored, file.Exclude, flags.Exclude), Env: map[string]string{},
 	}
 	if flags.Cron != nil {

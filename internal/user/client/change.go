@@ -58,6 +58,8 @@ type Code struct {
 	Build   []string `json:"build,omitempty"`
 	OwnRoot bool     `json:"own_root,omitempty"`
 	WorkDir string   `json:"work_dir,omitempty"`
+	// SeedsTmp has each boot begin with a copy of the image's /tmp.
+	SeedsTmp bool `json:"seeds_tmp,omitempty"`
 	// Env holds an image's own variables, which yield to the user's.
 	Env map[string]string `json:"env,omitempty"`
 	// Workers are kept running beside Web.
@@ -203,7 +205,7 @@ func (c Change) Apply(base app.Release) (app.Release, error) {
 	r.Note = c.Note
 	if code := c.Code; code != nil {
 		r.Bundle, r.Web, r.Migrate, r.OwnRoot, r.WorkDir, r.ImageEnv = code.Bundle, code.Web, code.Migrate, code.OwnRoot, code.WorkDir, code.Env
-		r.Workers = code.Workers
+		r.Workers, r.SeedsTmp = code.Workers, code.SeedsTmp && code.OwnRoot
 	}
 	if r.Bundle == "" {
 		return r, errors.New("the app has no release yet: run `tidewell deploy` first")

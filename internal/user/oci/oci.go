@@ -32,8 +32,10 @@ type Image struct {
 	Argv    []string // empty if the image names no command
 	Env     map[string]string
 	WorkDir string
-	// Hidden lists, after Pack, the folders whose files the app will not see.
-	Hidden []string
+	// Hide lists the folders whose files the app does without. Pack refuses any others that it would not see.
+	Hide []string
+	// SeedsTmp says, after Pack, that the app needs a copy of the image's /tmp.
+	SeedsTmp bool
 
 	layers v1.Image
 }
@@ -117,11 +119,16 @@ func (i *Image) Pack(w io.Writer) error {
 			return fmt.Errorf("unpack layer %d of the image: %w", number+1, err)
 		}
 	}
+	if err := i.checkData(files); err != nil {
+		return err
+	}
 	if _, err := files.folder(path.Join("/", i.WorkDir), true); err != nil { // runtimes make it, so a builder need not
 		return fmt.Errorf("make the image's WORKDIR: %w", err)
 	}
 	files.unlink("etc")
 	files.unlink("run")
-	i.Hidden = files.hidden()
+	if err := i.checkTmp(files); err != nil {
+		return err
+	}
 	return bundle.Write(w, files.write)
 }

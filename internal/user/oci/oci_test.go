@@ -3,6 +3,7 @@ package oci
 import (
 	"archive/tar"
 	"bytes"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -132,15 +133,28 @@ func TestADamagedImageFileIsRefused(t *testing.T) {
 	}
 }
 
-func TestFilesThatASandboxCoversAreNamed(t *testing.T) {
-	for layers, want := range map[string][]string{
-		"data/seeds/a=1 run/a=1 tmp/empty= etc/a=1": {"/data"},
-		"srv/a=1 data->/srv tmp/a=1":                {"/data", "/tmp"},
+func TestFilesThatASandboxCoversAreCopiedRefusedOrGivenUp(t *testing.T) {
+	var many []string
+	for i := range 257 {
+		many = append(many, fmt.Sprintf("tmp/%d=", i))
+	}
+	for layers, folder := range map[string]string{
+		"data/seeds/a=1 run/a=1 etc/a=1":        "/data",
+		"data/empty=":                           "/data",
+		"srv/a=1 data->/srv":                    "/data",
+		"srv/a=1 tmp->/srv":                     "/tmp",
+		"tmp/a=" + strings.Repeat("x", 1<<20+1): "/tmp",
+		strings.Join(many, " "):                 "/tmp",
 	} {
 		image := imageOf(t, layers)
+		require.ErrorContains(t, image.Pack(io.Discard), "--hide "+folder)
+		image.Hide = []string{folder}
 		require.NoError(t, image.Pack(io.Discard))
-		require.Equal(t, want, image.Hidden)
+		require.False(t, image.SeedsTmp)
 	}
+	image := imageOf(t, strings.Join(many[1:], " "))
+	require.NoError(t, image.Pack(io.Discard))
+	require.True(t, image.SeedsTmp)
 }
 
 func TestALinkedEtcBecomesAFolderWithTheSameFiles(t *testing.T) {

@@ -205,20 +205,6 @@ func (t *tree) unlink(name string) {
 	t.root.children[name] = folder
 }
 
-// hidden returns the folders with files that a sandbox covers with its own.
-func (t *tree) hidden() (folders []string) {
-	for _, name := range []string{"data", "tmp"} {
-		if folder, err := t.folder(name, false); err == nil && folder.holdsFiles() {
-			folders = append(folders, "/"+name)
-		}
-	}
-	return folders
-}
-
-func (f *file) holdsFiles() bool {
-	return f.header.Size > 0 || slices.ContainsFunc(slices.Collect(maps.Values(f.children)), (*file).holdsFiles)
-}
-
 // write archives the tree, each folder before its files and each file before its other names.
 func (t *tree) write(archive *tar.Writer) error { return t.writeFolder(archive, "./", t.root) }
 

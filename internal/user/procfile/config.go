@@ -24,6 +24,7 @@ type Config struct {
 	Cron       []string          `toml:"cron" sep:"none" placeholder:"'0 3 * * * /PATH'" help:"Call a path on a schedule, in UTC. Repeat for more; 'none' removes all."`
 	Build      string            `toml:"build" placeholder:"COMMAND" help:"Run this in the sandbox on the uploaded folder, and deploy the result."`
 	Exclude    []string          `toml:"exclude" sep:"none" placeholder:"PATTERN" help:"Leave out files that match this .gitignore-style pattern."`
+	Hide       []string          `toml:"hide" placeholder:"FOLDER" help:"Do without what the image has in /data or /tmp."`
 	Env        map[string]string `toml:"env" kong:"-"`
 }
 
@@ -37,7 +38,7 @@ func ParseConfig(data []byte) (Config, error) {
 	err = toml.NewDecoder(strings.NewReader(text)).DisallowUnknownFields().Decode(&config)
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		line, _ := unknown.Errors[0].Position()
-		return Config{}, fmt.Errorf("line %d: unknown key %q: use idle, memory, disk, cpus, processes, health_path, overlap, cron, build, exclude or [env]",
+		return Config{}, fmt.Errorf("line %d: unknown key %q: use idle, memory, disk, cpus, processes, redis, health_path, overlap, cron, build, exclude, hide or [env]",
 			line, strings.Join(unknown.Errors[0].Key(), "."))
 	}
 	if malformed, ok := errors.AsType[*toml.DecodeError](err); ok {

@@ -1,4 +1,4 @@
-# An image whose `WORKDIR` is below `/tmp`, or is a folder that the app's own `/data` lacks, does not start.
+# An image whose `WORKDIR` is a folder that the app's own `/data` lacks, does not start.
 
 Status: partly fixed. Rank C.
 
@@ -12,7 +12,7 @@ Status: partly fixed. Rank C.
 
 **What it could harm.** An image that has the folder is packed as before.
 
-**What remains.** A folder below `/data` or `/tmp` is [hidden](../open/image-files-hidden.md) with the rest of the image's files there, and the boot's error names it.
+**What remains.** A folder below `/data` is hidden by the volume, and the boot's error names it. One below `/tmp` is now [copied](../fixed/image-files-hidden.md).
 We did not try making it at each start. That would write to the app's volume, and would start an app in an empty folder where its image has files.
 
 **Test.** `TestAWorkingFolderThatIsInNoLayerIsMade`. `containers/workdir_hidden.py` in `test/known` shows what remains, and is expected to fail.

@@ -1,6 +1,6 @@
-# An image's files in `/tmp` are hidden from its app, as are those in `/data` if the app exists already, and `deploy` only says so.
+# An image's files in `/tmp` were hidden from its app, as were those in `/data` if the app existed already, and `deploy` only said so.
 
-Status: partly fixed. Rank B.
+Status: fixed. Rank B.
 
 Found at `5369cf9` by the tester of the clients and connectors, a model (`clients1/image_files_hidden.py`).
 
@@ -8,7 +8,7 @@ Found at `5369cf9` by the tester of the clients and connectors, a model (`client
 
 **Cause.** The sandbox has folders of its own at those places.
 
-**Fix.** The image's `/run` is shown, read-only. An `/etc` or `/run` that is a link is packed as a folder of links. `deploy` names the folders that stay hidden.
+**The first fix.** The image's `/run` is shown, read-only. An `/etc` or `/run` that is a link is packed as a folder of links. `deploy` names the folders that stay hidden.
 It refuses a new app whose image has files in `/data`, before the upload. Only a new volume would get those files under a container runtime, so an app that exists is not refused, and none that `5369cf9` deployed is.
 
 **What it could harm.** An image with litter in `/data` can no longer make a new app, also one that is made to restore a backup into. It must be rebuilt, or follow another first deploy. Empty files and folders do not count.
@@ -25,4 +25,10 @@ A safe one would be one step of the app's creation, recorded in the log, as a re
 
 `/tmp` is memory, and is written whole at every sleep. Common images leave build litter there, so a copy would slow their wakes and a refusal would keep them out.
 
-**Tests.** `TestDeploy/image`, `TestAnImagesFilesInRunAreSeen`, `TestALinkedEtcBecomesAFolderWithTheSameFiles` and `TestFilesThatASandboxCoversAreNamed`. `containers/image_files_hidden.py` and `containers/image_data_hidden.py` in `test/known` show what remains in `/tmp` and in `/data`, and are expected to fail.
+**The second fix: copy or refuse.** `/tmp` is new and private at each boot, so a copy has none of those races. Each boot and command gets one, of up to 1 MiB and 256 entries; a tester, a model, measured about 12 ms
+of a wake for that much. More is refused, and so is anything in `/data`, empty folders too, unless the deploy says `--hide`. The release records that it wants the copy. So one that was deployed before gets
+no stale lock file at its next boot, and a replica of an earlier release cannot hide the files in silence.
+
+`--hide` is not remembered, like `--exclude`. The price is one refused deploy, with the flag in its message, for a script that hid files before. Remembering it would have hidden a later image's seed with no word.
+
+**Tests.** `TestDeploy/image`, `TestAnImagesFilesInRunAreSeen`, `TestALinkedEtcBecomesAFolderWithTheSameFiles` and `TestFilesThatASandboxCoversAreCopiedRefusedOrGivenUp`.
