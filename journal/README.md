@@ -81,6 +81,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Topic | Entry | In short |
 |---|---|---|
 | Tests and measurements | [breaking-deploys](runs/breaking-deploys.md) | A model that wrote none of these fixes tried them on real nodes, and found one loss, several wrong answers and one regression. |
+| Tests and measurements | [breaking-clocks](runs/breaking-clocks.md) | A second model tried [the design](../design/time-asleep.md) on real nodes, and found an overwritten variable, stale answers, a replay and slow first wakes. |
 | Tests and measurements | [earlier-figures](runs/earlier-figures.md) | Measurements of code that has since changed. |
 | Tests and measurements | [figures-before-the-policy](runs/figures-before-the-policy.md) | The manual's figures up to `c14f7b6`, with CRIU's. |
 | Tests and measurements | [fleet-runs](runs/fleet-runs.md) | Many machines play one timetable; the earlier large runs. Stands: yes. |
@@ -126,7 +127,9 @@ A closed one needed no fix, or has none and is a stated limit.
 | [h2-tail-is-cut](bugs/open/h2-tail-is-cut.md) | C | An HTTP/2 client that needs over two minutes to read what is already in its own socket can fail before the end of a download. | partly fixed |
 | [idle-device-taken](bugs/open/idle-device-taken.md) | C | An app with an SQLite database boots at its next wake if another program, such as `mount -o loop`, takes its loop device just after a sleep. | open |
 | [joining-node-speaks-no-tls](bugs/open/joining-node-speaks-no-tls.md) | C | A node that waits for its cluster, or has no quorum, fails the handshake, where it should answer 503, for a name whose issued certificate it has never served. | partly fixed |
-| [missing-workdir](bugs/open/missing-workdir.md) | C | An image whose `WORKDIR` is below `/tmp`, or is a folder that the app's own `/data` lacks, does not start. | partly fixed |
+| [jvm-chores-slow-first-wake](bugs/open/jvm-chores-slow-first-wake.md) | C | A JVM's first wake waits for the JVM's own timed chores, which can take over 500 ms on a busy node. | open |
+| [missing-workdir](bugs/open/missing-workdir.md) | C | An image whose `WORKDIR` is a folder that the app's own `/data` lacks, does not start. | partly fixed |
+| [redis-timeout-counts-sleep](bugs/open/redis-timeout-counts-sleep.md) | C | If an app sets Redis's `timeout`, a sleep closes connections that the app would have kept alive. | open |
 | [slow-app-is-swamped](bugs/open/slow-app-is-swamped.md) | C | An app with slow answers is sent far too much before its overload shows | open |
 | [stat-reads-escape-cpus](bugs/open/stat-reads-escape-cpus.md) | C | After a wake, an app that keeps reading `/proc/PID/stat` costs its node processor time outside the app's `--cpus`. | open |
 
@@ -264,6 +267,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [health-path-hides-page](bugs/fixed/health-path-hides-page.md) | B | Visitors got the platform's `ok` for a page that was also the health path. | fixed |
 | [held-job-sleeps-again](bugs/fixed/held-job-sleeps-again.md) | B | Work that holds sleep off, and is put to sleep on order, sleeps again half done with no wake. | fixed |
 | [ignored-files-uploaded](bugs/fixed/ignored-files-uploaded.md) | B | Patterns in `.tidewellignore` uploaded files that git would leave out, and left out some that it would keep. | fixed |
+| [image-files-hidden](bugs/fixed/image-files-hidden.md) | B | An image's files in `/tmp` were hidden from its app, as were those in `/data` if the app existed already, and `deploy` only said so. | fixed |
 | [old-node-misreads-image](bugs/fixed/old-node-misreads-image.md) | B | During an upgrade, an old node woke a new image wrongly | fixed |
 | [refused-write-readable](bugs/fixed/refused-write-readable.md) | B | On a busy node, a write that a full volume had refused could still be read. | fixed |
 | [release-command-files-lost](bugs/fixed/release-command-files-lost.md) | B | A release could outlast the files that its release command had written | fixed |

@@ -15,9 +15,9 @@ import (
 // A resumed tree has caught up once it has run the timers that fell due in its sleep, which shows
 // in all its threads waiting again. journal/design/time-asleep.md has what that costs.
 
-// catchUpCPU is the work after which a process is not waited for: it computes, or collects its garbage.
-// Time in the kernel is left out, since on a busy node the faults of a wake can take as much.
-const catchUpCPU = 10 * time.Millisecond
+// catchUpCPU is the work after which a process is not waited for, since it may never rest.
+// Time in the kernel is left out: that goes to the faults of the wake.
+const catchUpCPU = 200 * time.Millisecond
 
 // generations sorts processes so that each comes in a later group than its children.
 // A watchdog then finds that its workers have checked in.
@@ -33,9 +33,15 @@ func generations(saved *tree, arrivals []*arrival) (groups [][]*arrival) {
 	return groups
 }
 
+// enoughQuietLooks that find no thread at work end the wait for a program that ticks faster than a look takes.
+const enoughQuietLooks = 10
+
+// restWatch waits for some processes to catch up.
+type restWatch struct{ quietLooks int }
+
 // haveCaughtUp reports whether all that are waited for are at rest at one moment.
 // A thread that wakes another and then rests shows in the CPU time.
-func haveCaughtUp(arrivals []*arrival) bool {
+func (w *restWatch) haveCaughtUp(arrivals []*arrival) bool {
 	used := map[*arrival]time.Duration{}
 	for _, a := range arrivals {
 		if a.isReserve {
@@ -53,7 +59,8 @@ func haveCaughtUp(arrivals []*arrival) bool {
 	}
 	for a, before := range used {
 		if a.cpu(exactTime) != before {
-			return false
+			w.quietLooks++
+			return w.quietLooks >= enoughQuietLooks
 		}
 	}
 	return true
