@@ -80,8 +80,8 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 
 | Topic | Entry | In short |
 |---|---|---|
-| Tests and measurements | [breaking-deploys](runs/breaking-deploys.md) | A model that wrote none of these fixes tried them on real nodes, and found one loss, several wrong answers and one regression. |
 | Tests and measurements | [breaking-clocks](runs/breaking-clocks.md) | A second model tried [the design](../design/time-asleep.md) on real nodes, and found an overwritten variable, stale answers, a replay and slow first wakes. |
+| Tests and measurements | [breaking-deploys](runs/breaking-deploys.md) | A model that wrote none of these fixes tried them on real nodes, and found one loss, several wrong answers and one regression. |
 | Tests and measurements | [earlier-figures](runs/earlier-figures.md) | Measurements of code that has since changed. |
 | Tests and measurements | [figures-before-the-policy](runs/figures-before-the-policy.md) | The manual's figures up to `c14f7b6`, with CRIU's. |
 | Tests and measurements | [fleet-runs](runs/fleet-runs.md) | Many machines play one timetable; the earlier large runs. Stands: yes. |
@@ -102,7 +102,6 @@ A closed one needed no fix, or has none and is a stated limit.
 | Entry | Rank | Bug | Status |
 |---|---|---|---|
 | [shared-file-locks](bugs/open/shared-file-locks.md) | B14 | One app's lock on a shared read-only file blocks another app's. | open |
-| [image-files-hidden](bugs/open/image-files-hidden.md) | B | An image's files in `/tmp` are hidden from its app, as are those in `/data` if the app exists already, and `deploy` only says so. | partly fixed |
 | [socket-in-home-boots](bugs/open/socket-in-home-boots.md) | B | An app with a Unix socket in its home boots at each wake. | open |
 | [few-nodes-cannot-start](bugs/open/few-nodes-cannot-start.md) | C1 | After a power loss, two of a stack's three nodes do not serve it until half of their neighbours are back too. | open |
 | [image-held](bugs/open/image-held.md) | C4 | A node can hold on to an image for minutes. | open |
