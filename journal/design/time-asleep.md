@@ -79,8 +79,9 @@ First wakes with 140 MB of objects, five apps each, in turns at a load of 88: 20
 |---|---|
 | `--no-memory-reducer` | 18 ms, which proved the cause. `NODE_OPTIONS` refuses it, and idle heaps would never shrink |
 | Do not wait for it | The request meets the same pause, which took 845 ms on cold pages |
-| The shim turns incremental marking off for the one turn of the loop after a long gap | **Shipped**: 34 to 49 ms. V8 finds that it cannot start, and tries again in 8 s. Seen in Node 20, 22 and 26 |
+| The shim turns incremental marking off for the one turn of the loop after a sleep | **Shipped**: 34 to 49 ms. V8 finds that it cannot start, and tries again in 8 s. Seen in Node 20, 22 and 26 |
 
+A gap of over 8 s first stood for a sleep, which by reading would miss the short ones of a storm. Now a gap of 500 ms has it look whether the clocks were set anew.
 It costs 0.3 µs for each turn of the event loop. A Node that an earlier release booted lacks it until it boots again.
 
 ## The JVM

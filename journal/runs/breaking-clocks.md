@@ -19,10 +19,16 @@ The machine had a load of 60 to 170 on 32 cores. Real sleeps lasted 11 to 63 s; 
 
 ## What held
 
-- 37 clocks and timed waits of Node, Python, Ruby, Java, PHP, Erlang and Go had expired at the first request. So they had in images of `193cba1`, but for Puma's, as the changelog says, and in Node and Go on a standby.
+- The clocks and timed waits of Node, Python, Ruby, Java, PHP, Erlang and Go had expired at the first request. So they had in images of `193cba1`, but for Puma's, as the changelog says, and in Node and Go on a standby.
 - gunicorn and Puma kept three forks of 90 MB each. Bursts of 12 requests at four large workers met no stale value in six wakes.
 - The pools of knex, Sequelize and SQLAlchemy replaced their connections, also after a wake by `psql`. nginx sent no request down a connection that Node's keep-alive timeout closed.
 - Redis keys had expired. Three clients that waited in `BRPOP` lost no job.
+
+## A storm of first wakes
+
+Before these fixes, light storms on a quiet machine had a median of about 150 ms, against about 100 in `193cba1`. After them each ran once more, with heaps of up to 128 MB and 63 wakes, at a load of 110 to 260.
+The times, 296 and 442 ms, say nothing at that load, so the gap is still to be measured. A wake read 21.3 MB against 23.5, with 163 faults against 156. The median wait for timers was 8.5 ms in the app, and 6.7 ms in Redis.
+Skipping the wait when no timer is due was not built: the deadline of an `epoll_wait` or a relative futex cannot be read, so the program has to run to tell.
 
 ## Stated limits
 

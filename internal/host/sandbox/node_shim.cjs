@@ -1,6 +1,7 @@
 // Loaded into each Node server through NODE_OPTIONS.
 "use strict";
 
+const { readFileSync } = require("fs");
 const { performance } = require("perf_hooks");
 const { setImmediate } = require("timers");
 
@@ -21,16 +22,27 @@ function keepTimeOfDay() {
   Reflect.defineProperty(performance, "timeOrigin", { get, configurable: true });
 }
 
+// Each wake sets the clocks anew.
+function clockOffsets() {
+  try {
+    return readFileSync("/proc/self/timens_offsets", "utf8");
+  } catch {
+    return ""; // as when it is out of descriptors
+  }
+}
+
 // V8 has a timer that collects the whole heap of an idle program, and a sleep makes it due just before the first
-// request. So marking is off for the turn of the event loop that follows a long gap, and V8 tries again 8 s later.
+// request. So marking is off for the turn of the event loop that follows a sleep, and V8 tries again 8 s later.
 function putOffIdleCollection() {
-  const GAP_MS = 8500; // that timer leaves none so long in a program that is awake
+  const GAP_MS = 500; // between two turns, below which no sleep is looked for
   const { setFlagsFromString } = require("v8");
   let lastTurn = elapsed();
+  let offsets = clockOffsets();
   let isPutOff = false;
+  const hasSlept = () => offsets !== (offsets = clockOffsets());
   const turn = () => {
     const now = elapsed();
-    if (isPutOff || now - lastTurn > GAP_MS) {
+    if (isPutOff || (now - lastTurn > GAP_MS && hasSlept())) {
       isPutOff = !isPutOff;
       setFlagsFromString(isPutOff ? "--no-incremental-marking" : "--incremental-marking");
     }
