@@ -119,6 +119,11 @@ func TestNothingFailsBetweenOrDuringOrderlyRestarts(t *testing.T) {
 		check.Standby, check.Undisturbed, check.Orders, check.Restarts, check.Backups, check.Names)
 }
 
+func TestDurableCachesKeepEveryKeyUnderFaults(t *testing.T) {
+	t.Parallel()
+	requirePromises(t, "--durable-redis --nodes 4 --chores-every 0", "kill,pause,partition,wipe,power-loss,power-loss-all", check.CacheDurable)
+}
+
 // judged are the timed promises that are more than a deadline. The rest are left to the
 // measured runs, because tests share their machine.
 var judged = []string{check.Standby, check.Undisturbed, check.Orders, check.Restarts}

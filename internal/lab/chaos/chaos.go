@@ -44,6 +44,7 @@ type Options struct {
 	ChoresEvery time.Duration `default:"10s" help:"How often to take a backup, run a command, and give a name and a domain to another app. 0: never."`
 	HeapMB      int           `name:"heap-mb" help:"More stamped memory for each app, beside its 16 MB."`
 	DBMB        int           `name:"db-mb" help:"The size of one more table in each database, of which every read verifies a row."`
+	Durable     bool          `name:"durable-redis" help:"Give each stack a durable cache, which no fault may empty."`
 	NoDrains    bool          `help:"Drain no nodes. With fewer than four, none is drained anyway."`
 }
 
@@ -152,7 +153,7 @@ func prepare(ctx context.Context, cluster Cluster, opts Options, record *history
 	if len(homes) == 0 {
 		homes = cluster.Nodes
 	}
-	header := history.Header{Version: history.Version, Seed: opts.Seed}
+	header := history.Header{Version: history.Version, Seed: opts.Seed, DurableCaches: opts.Durable}
 	deploys, ctx := errgroup.WithContext(ctx)
 	for rank := range opts.Stacks + opts.Resting {
 		s := &stack{name: fmt.Sprintf("chaos-%d-%d", opts.Seed, rank), rank: rank, logged: map[witness.Arrival]bool{}}
@@ -168,6 +169,9 @@ func prepare(ctx context.Context, cluster Cluster, opts Options, record *history
 		}
 		if rank == opts.Stacks-1 && opts.FillEvery > 0 {
 			change.DiskBytes = new(int64(filledDiskBytes))
+		}
+		if opts.Durable {
+			change.Redis = new(app.RedisDurable)
 		}
 		deploys.Go(func() error {
 			if _, err := d.nodes[0].api.Status(ctx, s.name); err == nil {

@@ -66,6 +66,27 @@ func checkCacheKept(r *run, v *Verdict) {
 	v.Evidence = fmt.Sprintf("wakes from images that kept the cache; it was emptied %d times", emptied)
 }
 
+// checkCacheDurable lets nothing empty a durable cache. The loss of its last writes is for checkCacheOrder to find.
+func checkCacheDurable(r *run, v *Verdict) {
+	v.Evidence = "faults that a durable cache lasted through"
+	if !r.DurableCaches {
+		return
+	}
+	for _, stack := range r.Stacks {
+		all := fillings(r.byStack[stack])
+		for i, f := range all {
+			if i > 0 {
+				v.violate("%s: the cache has lost its keys since %s", describe(f.firstAnswered), describe(all[i-1].lastToSend))
+			}
+			for _, fault := range r.around(stack).Faults {
+				if f.firstAnswered.End < fault.Start && fault.Start < f.lastToSend.Start {
+					v.Cases++
+				}
+			}
+		}
+	}
+}
+
 // findUnexcusedEnds reports each life that gave way to the next with no fault but an orderly restart.
 func (r *run) findUnexcusedEnds(all []life, v *Verdict, symptom string) {
 	for i := 1; i < len(all); i++ {

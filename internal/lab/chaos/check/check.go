@@ -22,6 +22,7 @@ const (
 	Outcomes     = "outcomes"
 	CacheOrder   = "cache-order"
 	CacheKept    = "cache-kept"
+	CacheDurable = "cache-durable"
 	MemoryKept   = "memory-kept"
 	Images       = "images"
 	Releases     = "releases"
@@ -57,6 +58,7 @@ var promises = []struct {
 	{Outcomes, false, checkOutcomes},
 	{CacheOrder, false, checkCacheOrder},
 	{CacheKept, false, checkCacheKept},
+	{CacheDurable, false, checkCacheDurable},
 	{MemoryKept, false, checkMemoryKept},
 	{Images, false, checkImages},
 	{Releases, false, checkReleases},

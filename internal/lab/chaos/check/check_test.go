@@ -197,6 +197,16 @@ func TestEachViolationIsReportedUnderItsPromise(t *testing.T) {
 			s.filling, s.cached = 9, 0
 			s.call(witness.CacheRead)
 		}, nil},
+		"a durable cache that was emptied by a crash": {func(s *script) {
+			s.crash()
+			s.DurableCaches, s.filling, s.cached = true, 9, 0
+			s.call(witness.CacheRead)
+		}, broken(check.CacheDurable)},
+		"a durable cache that lost its last write in a crash": {func(s *script) {
+			s.crash()
+			s.DurableCaches = true
+			s.call(witness.CacheRead).Reply.Count--
+		}, broken(check.CacheOrder)},
 		"a cache that was emptied by nothing": {func(s *script) {
 			s.filling, s.cached = 9, 0
 			s.call(witness.CacheRead)

@@ -30,6 +30,8 @@ type Header struct {
 	Seed      uint64   `json:"seed"`
 	Stacks    []string `json:"stacks"`
 	Scheduled []string `json:"scheduled"` // the stacks that are due every minute
+	// DurableCaches says that no fault may empty a cache.
+	DurableCaches bool `json:"durable_caches,omitempty"`
 }
 
 // Placed names a stack's replicas at some time. A record that has any names all that the stack had;
