@@ -16,7 +16,14 @@ func (*part) Write([]byte) (int, error) { return 0, io.ErrClosedPipe }
 func (*part) Read([]byte) (int, error)  { return 0, io.EOF }
 func (*part) Close() error              { return nil }
 
-func TestAMissedCallIsMadeOnceAndNoneFromBeforeItsRelease(t *testing.T) {
+func TestAMissedCallIsMadeOnceAndNoneFromBeforeItsRelease(t *testing.T) { requireMissedCall(t) }
+
+// A node that starts reads its last checkpoint, and then the rest of its log.
+func TestAMissedCallIsMadeThoughAnEarlierReleaseIsLearnedFirst(t *testing.T) {
+	requireMissedCall(t, app.Release{Version: 1, Schedules: []app.Schedule{{Cron: "0 0 29 2 *", Path: "/former"}}})
+}
+
+func requireMissedCall(t *testing.T, earlier ...app.Release) {
 	asleepOnNode1(t, func(l *lifeCycleRun) {
 		home := l.Node(1).Process()
 		before := time.Now().UTC().Truncate(time.Minute)
@@ -28,7 +35,10 @@ func TestAMissedCallIsMadeOnceAndNoneFromBeforeItsRelease(t *testing.T) {
 		l.Sleep(20 * time.Minute)
 		for _, n := range l.Nodes {
 			p := n.Process()
-			schedule.New(p.Ctx, managerOf(p), "localhost").Set(stackID, release)
+			scheduler := schedule.New(p.Ctx, managerOf(p), "localhost")
+			for _, learned := range append(earlier, release) {
+				scheduler.Set(stackID, learned)
+			}
 		}
 		l.Sleep(time.Minute)
 		if state, _ := managerOf(home).Peek(stackID); err != nil || !slices.Equal(state.FiredUnix, []int64{missed.Unix()}) {

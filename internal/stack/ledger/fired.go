@@ -22,7 +22,13 @@ type Watch struct {
 // Missed reports whether a due time is known to have passed under the current release, with no claim.
 func (s State) Missed(due time.Time) bool {
 	release, deployed := s.Release()
-	return deployed && s.Watch.Version == release.Version && due.Unix() > s.Watch.SinceUnix && !slices.Contains(s.FiredUnix, due.Unix())
+	return deployed && s.Watch.Version == release.Version && s.MayHaveMissed(due)
+}
+
+// MayHaveMissed is Missed for a replica that may have yet to apply the release's watch.
+func (s State) MayHaveMissed(due time.Time) bool {
+	release, _ := s.Release()
+	return due.After(release.Created) && due.Unix() > s.Watch.SinceUnix && !slices.Contains(s.FiredUnix, due.Unix())
 }
 
 // newWatch returns the one that the current release still needs, if any. The time is read after the state, so after that release's commit.

@@ -27,6 +27,7 @@ func TestOnlyATimeUnderTheCurrentReleaseWithNoClaimIsMissed(t *testing.T) {
 	require.False(t, s.Missed(time.Unix(200, 0)), "it is not known when the release was committed")
 	s.Watch = Watch{Version: 1, SinceUnix: 100}
 	require.False(t, s.Missed(time.Unix(200, 0)), "that was another release")
+	require.True(t, s.MayHaveMissed(time.Unix(200, 0)), "the next record may be its watch")
 	s.Watch.Version = 2
 	require.False(t, s.Missed(time.Unix(100, 0)))
 	require.True(t, s.Missed(time.Unix(200, 0)))
@@ -38,4 +39,12 @@ func TestOnlyATimeUnderTheCurrentReleaseWithNoClaimIsMissed(t *testing.T) {
 		s.noteFired(300 + later)
 	}
 	require.True(t, s.Missed(time.Unix(400, 0)))
+}
+
+func TestNoCallIsMadeUpAfterARecovery(t *testing.T) {
+	survivor := openMachine(t, t.TempDir())
+	survivor.setState(State{Releases: []app.Release{{Version: 1}}, Watch: Watch{Version: 1, SinceUnix: 100}})
+	require.True(t, survivor.State().Missed(time.Unix(200, 0)))
+	survivor.Salvage(1)
+	require.False(t, survivor.State().Missed(time.Unix(200, 0)), "a lost record may have claimed it")
 }

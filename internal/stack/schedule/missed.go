@@ -20,10 +20,10 @@ func (s *Scheduler) catchUp(id app.ID, schedules []app.Schedule) {
 	defer cancel()
 	known, _ := s.stacks.Peek(id)
 	for _, due := range pastDueTimes(schedules, time.Now()) {
-		if !known.Missed(due) {
+		if !known.MayHaveMissed(due) {
 			continue
 		}
-		s.persist(ctx, id, due, func(state ledger.State) bool { return !state.Missed(due) }, func(ctx context.Context) error {
+		s.persist(ctx, id, due, func(state ledger.State) bool { return !state.MayHaveMissed(due) }, func(ctx context.Context) error {
 			if state, err := s.stacks.Confirmed(ctx, id); err != nil || !state.Missed(due) { // so as not to wake it for nothing
 				return err
 			}

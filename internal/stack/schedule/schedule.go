@@ -41,9 +41,15 @@ type Scheduler struct {
 	calls  openCalls
 
 	mu          sync.Mutex
-	byStack     map[app.ID][]app.Schedule
+	byStack     map[app.ID]timetable
 	alarms      map[app.ID]alarm
 	withWorkers map[app.ID]bool
+}
+
+// timetable is the schedules of one release.
+type timetable struct {
+	version   int
+	schedules []app.Schedule
 }
 
 type firing struct {
@@ -56,7 +62,7 @@ type firing struct {
 func New(ctx context.Context, stacks *stack.Manager, domain string) *Scheduler {
 	s := &Scheduler{
 		node: ctx, stacks: stacks, domain: domain, logger: stacks.Logger,
-		byStack: map[app.ID][]app.Schedule{}, alarms: map[app.ID]alarm{}, withWorkers: map[app.ID]bool{},
+		byStack: map[app.ID]timetable{}, alarms: map[app.ID]alarm{}, withWorkers: map[app.ID]bool{},
 	}
 	peer.Handle(stacks.Peers, fireCall, func(call context.Context, _ peer.ID, f firing) (struct{}, error) {
 		return struct{}{}, s.fireHere(ctx, call, f)
@@ -68,13 +74,13 @@ func New(ctx context.Context, stacks *stack.Manager, domain string) *Scheduler {
 func (s *Scheduler) Set(id app.ID, release app.Release) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if len(release.Schedules) > 0 && s.byStack[id] == nil {
+	if len(release.Schedules) > 0 && release.Version != s.byStack[id].version {
 		go s.catchUp(id, release.Schedules)
 	}
 	delete(s.byStack, id)
 	delete(s.withWorkers, id)
 	if len(release.Schedules) > 0 {
-		s.byStack[id] = release.Schedules
+		s.byStack[id] = timetable{release.Version, release.Schedules}
 	}
 	if len(release.Workers) > 0 {
 		s.withWorkers[id] = true
@@ -89,8 +95,8 @@ func (s *Scheduler) Run(ctx context.Context) {
 			return
 		}
 		s.mu.Lock()
-		for id, schedules := range s.byStack {
-			if len(pathsDue(schedules, due)) > 0 {
+		for id, timetable := range s.byStack {
+			if len(pathsDue(timetable.schedules, due)) > 0 {
 				go s.ensureFired(ctx, id, due)
 			}
 		}
