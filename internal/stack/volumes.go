@@ -70,10 +70,12 @@ func (s *session) mountVolume(ctx context.Context, part app.Part, uid int, quota
 			DiskFree: func() int64 { return s.manager.diskFree(s.id) },
 			OnLoss:   func(err error) { s.loseVolume(fmt.Errorf("%s volume: %w", part, err)) },
 		}
+		if part != app.Web {
+			opts.BeforeWrite = func() error { return s.settleSyncs(s.ctx) } // a row or a job may say that a file is stored
+		}
 		switch part {
 		case app.DB:
 			opts.Overdraft, opts.Churn = service.PostgresOverdraft, &lazy.churn
-			opts.BeforeWrite = func() error { return s.settleSyncs(s.ctx) } // a row may say that a file is stored
 		case app.Web:
 			opts.Guards = &lazy.guards
 			// Any app may come to depend on its files' device number; the servers do not.
