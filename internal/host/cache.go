@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,9 +20,11 @@ type cacheMode struct {
 	forCandidate bool
 	// forsaken has a boot give the file up.
 	forsaken bool
+	// obstacle is why the cache would lose its keys by becoming durable. It stands until the next deploy or wake.
+	obstacle error
 }
 
-var errCacheFile = errors.New("its append-only file is kept; if the log says that it cannot be loaded, `deploy --redis volatile` gives it up")
+var errCacheFile = errors.New("its append-only file is kept; if the log names an unknown command, `move` the app to a node with a later Redis; `deploy --redis volatile` gives the file up")
 
 func (in *Instance) changeCache(change func(*cacheMode)) {
 	in.mu.Lock()
@@ -47,7 +50,43 @@ func (in *Instance) cacheDurability() (is, wanted bool) {
 	in.mu.Lock()
 	mode, release := in.cache, in.release
 	in.mu.Unlock()
-	return mode.durable, mode.forCandidate || in.needsDurableCache(release)
+	return mode.durable, mode.obstacle == nil && (mode.forCandidate || in.needsDurableCache(release))
+}
+
+// keepCacheVolatile calls off a change to durable, and reports whether one was due.
+func (in *Instance) keepCacheVolatile(why error) bool {
+	if is, wanted := in.cacheDurability(); is || !wanted {
+		return false
+	}
+	why = fmt.Errorf("%s stays volatile, which `deploy --redis volatile` accepts: %w", app.Cache, why)
+	in.log.Printf("%v", why)
+	in.changeCache(func(mode *cacheMode) { mode.obstacle = why })
+	return true
+}
+
+// emptyCacheVolume is only for the room: the log sees to it that no boot loads a stale file.
+func (in *Instance) emptyCacheVolume(ctx context.Context) {
+	remover := program{Service: service.RedisFileRemover(), source: string(app.Cache), volume: app.Cache}
+	_, _ = in.runGuest(ctx, remover, nil, nil, nil)
+}
+
+// bootFromKeys boots the cache from what its clean stop has left. It stays volatile if only that keeps them.
+func (s *start) bootFromKeys(ctx context.Context) (proc *process, err error) {
+	boot := func() (err error) {
+		proc, err = s.boot(ctx)
+		return err
+	}
+	err = persist(ctx, boot)
+	if err != nil && ctx.Err() == nil && s.in.keepCacheVolatile(fmt.Errorf("its append-only file could not be made, perhaps for lack of disk: %w", err)) {
+		s.in.emptyCacheVolume(ctx)
+		err = persist(ctx, boot)
+	}
+	if err == nil || ctx.Err() != nil {
+		return proc, err
+	}
+	s.giveUpData(err) // it is damaged, or a later Redis has written it
+	s.in.changeCache(func(mode *cacheMode) { mode.obstacle = nil })
+	return s.boot(ctx)
 }
 
 func (in *Instance) cacheProgram(was, durable bool) program {
@@ -108,9 +147,8 @@ func (p *process) settleCache(ctx context.Context) error {
 	if err := in.recordCache(p.durable); err != nil {
 		return err
 	}
-	if !p.durable { // only for the room: the record has seen to it that no boot loads the file
-		remover := program{Service: service.RedisFileRemover(), source: p.source, volume: app.Cache}
-		_, _ = in.runGuest(ctx, remover, nil, nil, nil)
+	if !p.durable {
+		in.emptyCacheVolume(ctx)
 	}
 	return nil
 }
@@ -129,10 +167,14 @@ func (in *Instance) fitCache(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if _, wanted := in.cacheDurability(); wanted && !proc.durable {
-			proc.stop("it was restarted to become durable")
-		} else if !wanted && proc.durable {
+		switch _, wanted := in.cacheDurability(); {
+		case wanted == proc.durable:
+		case !wanted:
 			proc.stop("it was restarted to become volatile")
+		case proc.survivesRestart(ctx):
+			proc.stop("it was restarted to become durable")
+		default:
+			in.keepCacheVolatile(errEarlierRedis)
 		}
 	}
 }
@@ -164,6 +206,9 @@ func (c *Candidate) prepareCache(ctx context.Context, stopFirst func(reason stri
 			return err
 		}
 	}
-	in.changeCache(func(mode *cacheMode) { mode.forCandidate = true })
-	return in.fitCache(ctx)
+	in.changeCache(func(mode *cacheMode) { mode.forCandidate, mode.obstacle = true, nil })
+	err := in.fitCache(ctx)
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return cmp.Or(err, in.cache.obstacle)
 }

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -10,8 +11,10 @@ import (
 
 	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"tidewell/internal/app"
+	"tidewell/internal/host/service"
 )
 
 // cacheStack plays the log's part for a cache that can be durable.
@@ -20,8 +23,10 @@ type cacheStack struct {
 	recorded, logFails atomic.Bool
 }
 
-func newCacheStack(t *testing.T, mode string) *cacheStack {
-	s := &cacheStack{testStack: puppetStack(t, Options{})}
+func newCacheStack(t *testing.T, mode string) *cacheStack { return newCacheStackOn(t, Options{}, mode) }
+
+func newCacheStackOn(t *testing.T, opts Options, mode string) *cacheStack {
+	s := &cacheStack{testStack: puppetStack(t, opts)}
 	s.spec.HasCacheVolume = func() bool { return true }
 	s.spec.RecordCache = func(durable bool) error {
 		if s.logFails.Load() {
@@ -122,6 +127,68 @@ func TestADeployThatIsCalledOffLeavesTheCacheVolatile(t *testing.T) {
 	s.reopenAs("")
 	s.requireValue("kept")
 	require.Equal(t, FromImage, s.Parts()[app.Cache].Origin)
+}
+
+// requireStaysVolatile has a deploy fail, and a boot go on, without the loss of a key.
+func (s *cacheStack) requireStaysVolatile(why string) {
+	_, err := s.try(app.RedisDurable)
+	require.ErrorContains(s.t, err, why)
+	s.eval("1")
+	s.requireValue("kept")
+
+	release := s.spec.Release
+	release.Version, release.Redis = 2, app.RedisDurable
+	s.SetRelease(release, s.spec.BundleDir)
+	s.eval("1")
+	s.requireValue("kept")
+	require.False(s.t, s.recorded.Load())
+	require.Empty(s.t, s.files("*"))
+}
+
+func TestACacheWhoseKeysFindNoRoomStaysVolatile(t *testing.T) {
+	t.Parallel()
+	s := newCacheStack(t, "")
+	volume := s.volume[app.Cache]
+	require.NoError(t, unix.Mount("tmpfs", volume, "tmpfs", 0, "size=64k"))
+	t.Cleanup(func() { require.NoError(t, unix.Unmount(volume, unix.MNT_DETACH)) })
+	s.eval("1")
+	s.set("kept")
+	require.NoError(t, s.redis("EVAL", "for i = 1, 9999 do redis.call('SET', redis.sha1hex(i), i) end return 1", 0).Err())
+	s.requireStaysVolatile("stays volatile")
+
+	require.NoError(t, unix.Mount("", volume, "", unix.MS_REMOUNT, "size=8m"))
+	candidate, err := s.try(app.RedisDurable)
+	require.NoError(t, err)
+	candidate.Promote()
+	s.reopenAs(app.RedisDurable)
+	s.requireValue("kept")
+}
+
+func TestACacheIsNotRestartedAsAnEarlierRedis(t *testing.T) {
+	t.Parallel()
+	// To an earlier Redis, every saved file has a version that is too high.
+	const earlier = `#!/bin/sh
+case "$*" in *"--dir /data"*) file=/data/appendonly.aof ;; *) file=dump.rdb ;; esac
+[ ! -f $file ] || printf REDIS9999 1<>$file
+exec redis-server "$@"`
+	dir, err := os.MkdirTemp("/var/tmp", "earlier-redis") // sandboxes have a /tmp of their own
+	require.NoError(t, errors.Join(err, os.Chmod(dir, 0o755)))
+	t.Cleanup(func() { require.NoError(t, os.RemoveAll(dir)) })
+	program := filepath.Join(dir, "redis-server")
+	require.NoError(t, os.WriteFile(program, []byte(earlier), 0o755))
+	s := newCacheStackOn(t, Options{Programs: service.Programs{RedisServer: program}}, "")
+	s.eval("1")
+	s.set("kept")
+	s.requireStaysVolatile("too old")
+}
+
+func TestAReplayedCacheServesNothingUntilItsFileIsSynced(t *testing.T) {
+	t.Parallel()
+	s := newCacheStack(t, app.RedisDurable)
+	s.set("written")
+	s.spec.Sync = func(context.Context, app.Part) error { return errors.New("no quorum") }
+	s.reopenAs(app.RedisDurable)
+	require.Error(t, s.redis("PING").Err())
 }
 
 func TestNoBootLoadsAFileThatTheLogHasGivenUp(t *testing.T) {

@@ -2,13 +2,18 @@ package host
 
 import (
 	"context"
+	"errors"
+	"net"
 	"time"
 
 	"tidewell/internal/app"
+	"tidewell/internal/host/service"
 )
 
 // trialLife is how long a trial of the installed Redis stands for the next.
 const trialLife = 10 * time.Second
+
+var errEarlierRedis = errors.New("this node's Redis is too old to load its keys: update it, or move the app")
 
 type formatTrial struct {
 	loads bool
@@ -27,9 +32,20 @@ func (h *Host) RedisLoads(ctx context.Context, format string) (bool, error) {
 // keepsKeys reports false if the cache is known to boot empty here. An image that came from another node brought its own Redis, which may be a later one.
 func (h *Host) keepsKeys(sealed Sealed) bool {
 	format := sealed.Parts[app.Cache].DataFormat
-	if format == "" {
-		return true
-	}
+	return format == "" || h.mayLoad(format)
+}
+
+// survivesRestart reports false if a running cache is known to be a later Redis than the one that would boot.
+func (p *process) survivesRestart(ctx context.Context) bool {
+	var format string
+	_, err := p.converse(ctx, func(conn net.Conn) (err error) {
+		format, err = service.AskRedisFormat(conn)
+		return err
+	})
+	return err != nil || p.in.host.mayLoad(format)
+}
+
+func (h *Host) mayLoad(format string) bool {
 	if last, tried := h.formats.Load(format); tried && time.Since(last.(formatTrial).at) < trialLife {
 		return last.(formatTrial).loads
 	}

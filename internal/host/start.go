@@ -162,19 +162,10 @@ func (s *start) run(ctx context.Context, ahead *rebuild) (*process, error) {
 	if err := spent(); err != nil {
 		return nil, err
 	}
-	if !s.sealed.DataOnly {
-		return s.boot(ctx)
+	if s.sealed.DataOnly {
+		return s.bootFromKeys(ctx)
 	}
-	var proc *process
-	err := persist(ctx, func() (err error) {
-		proc, err = s.boot(ctx)
-		return err
-	})
-	if err != nil && ctx.Err() == nil { // it is damaged, or a later Redis has written it
-		s.giveUpData(err)
-		return s.boot(ctx)
-	}
-	return proc, err
+	return s.boot(ctx)
 }
 
 // findBundle gets the app's files if the instance began without them. If they are not to be had, the image

@@ -2,9 +2,13 @@ package service
 
 import (
 	"bufio"
+	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -17,6 +21,29 @@ func RedisFormat(file io.ReaderAt) string {
 	mark := make([]byte, len("REDIS0010"))
 	n, _ := file.ReadAt(mark, 0)
 	return strings.ToValidUTF8(string(mark[:n]), "?")
+}
+
+// AskRedisFormat returns the format in which a running Redis would save its keys.
+func AskRedisFormat(conn net.Conn) (string, error) {
+	const firstValkeyVersion = 80
+	var trailer struct { // of any dump. That of the functions needs no key
+		Version  uint16
+		Checksum uint64
+	}
+	if _, err := io.WriteString(conn, "FUNCTION DUMP\r\n"); err != nil {
+		return "", err
+	}
+	reply, length := bufio.NewReader(conn), 0
+	if _, err := fmt.Fscanf(reply, "$%9d\n", &length); err != nil {
+		return "", fmt.Errorf("FUNCTION DUMP: %w", err)
+	}
+	_, err := reply.Discard(length - binary.Size(trailer))
+	if err = cmp.Or(err, binary.Read(reply, binary.LittleEndian, &trailer)); err != nil {
+		return "", fmt.Errorf("FUNCTION DUMP: %w", err)
+	} else if trailer.Version >= firstValkeyVersion {
+		return fmt.Sprintf("VALKEY%03d", trailer.Version), nil
+	}
+	return fmt.Sprintf("REDIS%04d", trailer.Version), nil
 }
 
 // RedisLoads reports whether the installed Redis boots from a file of that format. It tries one
