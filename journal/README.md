@@ -78,6 +78,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 
 | Topic | Entry | In short |
 |---|---|---|
+| Tests and measurements | [breaking-durable-redis](runs/breaking-durable-redis.md) | A tester, a model, lost no acknowledged key of a durable cache, but lost missed calls, and whole caches on their way to durable. |
 | Tests and measurements | [earlier-figures](runs/earlier-figures.md) | Measurements of code that has since changed. |
 | Tests and measurements | [figures-before-the-policy](runs/figures-before-the-policy.md) | The manual's figures up to `c14f7b6`, with CRIU's. |
 | Tests and measurements | [fleet-runs](runs/fleet-runs.md) | Many machines play one timetable; the earlier large runs. Stands: yes. |
@@ -118,6 +119,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [wake-target-missed](bugs/open/wake-target-missed.md) | C9 | Wakes in a storm miss the target of 500 ms at p99, and the target's 1,000 machines have never run. | open |
 | [tests-fail-under-load](bugs/open/tests-fail-under-load.md) | C11 | Some tests can fail on a very busy machine. | partly fixed |
 | [crowded-node-fails-backups](bugs/open/crowded-node-fails-backups.md) | C | Every backup on a node fails while its disk is within about 300 MiB of making some app's volume full. | partly fixed |
+| [earlier-redis-cannot-replay](bugs/open/earlier-redis-cannot-replay.md) | C | After a takeover by a node with an earlier Redis, an app with a durable cache can stay down until it is moved back. | open |
 | [grant-fails-backup](bugs/open/grant-fails-backup.md) | C | A backup fails if `GRANT` or `REVOKE` is run on a schema during each of its three dumps. | partly fixed |
 | [h2-answer-waits-for-upload](bugs/open/h2-answer-waits-for-upload.md) | C | Over HTTP/2, an answer below 300 does not end while the app keeps its connection and has stopped reading the upload. | open |
 | [h2-tail-is-cut](bugs/open/h2-tail-is-cut.md) | C | An HTTP/2 client that needs over two minutes to read what is already in its own socket can fail before the end of a download. | partly fixed |
@@ -250,6 +252,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [dead-release-goes-live](bugs/fixed/dead-release-goes-live.md) | B | A release that only listened, or whose broken health path was behind a redirect, replaced a working one. | fixed |
 | [dotenv-misread](bugs/fixed/dotenv-misread.md) | B | A committed `.env` went to production and undid `env set`, and backticks around a value became part of it. | fixed |
 | [dotted-variable-dropped](bugs/fixed/dotted-variable-dropped.md) | B | A variable with a dot in its name was dropped in silence by the shell that starts the app. | fixed |
+| [durable-switch-empties-cache](bugs/fixed/durable-switch-empties-cache.md) | B | A deploy that makes a cache durable empties it, and succeeds, if the disk is short or the installed Redis is an earlier one. | fixed |
 | [early-answer-breaks-next](bugs/fixed/early-answer-breaks-next.md) | B | The request after an upload that was answered early got no answer | fixed |
 | [env-list-reads-back](bugs/fixed/env-list-reads-back.md) | B | What `env list` printed did not always read back as the same variables. | fixed |
 | [expired-values-served](bugs/fixed/expired-values-served.md) | B | Links, tokens and cached values that expire during a sleep are still served after it. | fixed |

@@ -1,0 +1,16 @@
+# A deploy that makes a cache durable empties it, and succeeds, if the disk is short or the installed Redis is an earlier one.
+
+Status: fixed. Rank B.
+
+**Found by** a tester, a model. No release had it.
+
+**How it showed.** With 250 MB of keys and 450 MB of free disk, `deploy --redis durable` left 0 of 25,000 keys. So did a deploy that added a worker where Redis 8.8 ran and 7.0 was installed.
+
+**Cause.** Any boot that failed with saved keys blamed the keys, also if it had only failed to copy them to the volume. And this stop, unlike a renewal's, did not ask which Redis would boot.
+
+**Fix.** A first durable boot that fails is tried again as a volatile one. Before the stop, the trailer of `FUNCTION DUMP` tells the running Redis's format; after it, nothing could run the keys.
+In both cases the cache stays volatile until the next deploy or wake. A deploy fails with the reason, and a plain boot logs it.
+
+**Left.** A Redis whose default user has a password is not asked for its format. With 300 MB free, in a run before the fix, the stack ended as in a crash; that was not run again.
+
+**Tests.** `TestACacheWhoseKeysFindNoRoomStaysVolatile` and `TestACacheIsNotRestartedAsAnEarlierRedis`.
