@@ -41,7 +41,9 @@ func (p Programs) NewlyDurableRedis(readerPassword string) Service {
 	s := p.DurableRedis(readerPassword)
 	s.SeedFile = redisDataFile
 	s.Settle = tellRedis("BGREWRITEAOF") // which turns the snapshot into commands
-	return s.after(fmt.Sprintf("rm -rf /data/*; [ ! -f /tmp/%s ] || cp /tmp/%[1]s /data/appendonly.aof", redisDataFile))
+	// The room is reserved first, so that a copy which cannot fit does not take the last of a disk.
+	const seed = `fallocate -l "$(wc -c <$keys)" $file; cat $keys 1<>$file`
+	return s.after("keys=/tmp/" + redisDataFile + " file=/data/appendonly.aof; rm -rf /data/*; if [ -f $keys ]; then " + seed + "; fi")
 }
 
 // FormerlyDurableRedis is a Redis that begins with the keys in a DurableRedis's file.

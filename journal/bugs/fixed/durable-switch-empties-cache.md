@@ -11,6 +11,8 @@ Status: fixed. Rank B.
 **Fix.** A first durable boot that fails is tried again as a volatile one. Before the stop, the trailer of `FUNCTION DUMP` tells the running Redis's format; after it, nothing could run the keys.
 In both cases the cache stays volatile until the next deploy or wake. A deploy fails with the reason, and a plain boot logs it.
 
-**Left.** A Redis whose default user has a password is not asked for its format. With 300 MB free, in a run before the fix, the stack ended as in a crash; that was not run again.
+**That was not enough.** With 300 MB free the stack still ended during the copy, as in a crash. The room is now reserved before any is written, and that run keeps all its keys. No test holds this part.
+
+**Left.** A Redis whose default user has a password is not asked for its format.
 
 **Tests.** `TestACacheWhoseKeysFindNoRoomStaysVolatile` and `TestACacheIsNotRestartedAsAnEarlierRedis`.
