@@ -44,3 +44,13 @@ An app with under five open requests has no line, and pays nothing for it.
 | No descriptors left | Idle connections of visitors were not counted | They get what open requests leave of three quarters, and the app with most loses its oldest. A third was tried first: it closed so many that the tester's script ran out of descriptors itself |
 
 A node whose streams are all idle still cannot tell a full link from a dead home, and cuts them after 3 s.
+The kernel itself still [gives a few downloads up](../bugs/open/full-link-cuts-downloads.md).
+
+## Cost to an awake app
+
+The nodes' processor time for an empty request, in µs, in three alternating pairs on a machine at a load of 100. No difference shows through that noise.
+
+| Clients | Before | After |
+|---|---|---|
+| 1 | 1,491, 964, 924 | 1,033, 1,150, 945 |
+| 32 | 666, 502, 547 | 518, 507, 493 |
