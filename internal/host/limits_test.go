@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
+	"tidewell/internal/wait"
 )
 
 func TestThePartsShareOneQuotaOfProcessors(t *testing.T) {
@@ -97,4 +98,20 @@ func TestAnAppsBuildsTakeTurns(t *testing.T) {
 	endFirst()
 	require.Error(t, <-ended)
 	require.NoError(t, build(t.Context(), "one", "true", nil))
+}
+
+func TestAChildThatPassesTheMemoryLimitEndsTheApp(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	s.spec.Release.Limits.MemoryBytes = 256 << 20
+	s.restart()
+	noteAfter := func(script string) string {
+		s.eval("0")
+		server := s.running()[app.Web]
+		defer s.beginBody(script).Close()
+		eventually(t, "the app has ended", func() bool { return wait.Closed(server.gone) })
+		return s.Parts()[app.Web].Note
+	}
+	require.Contains(t, noteAfter(`require("child_process").exec("perl -e 'vec($held, 1 << 30, 8) = 1'")`), "memory limit of 256 MiB")
+	require.Equal(t, "it exited with status 3", noteAfter("process.exit(3)"))
 }

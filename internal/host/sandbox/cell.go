@@ -41,7 +41,8 @@ type Cell struct {
 
 	passwd, group *os.File
 	cgroup        *cgroup
-	leaveBox      func() // nil until it is claimed
+	shortages     *os.File // of memory, under cgroups of version 1
+	leaveBox      func()   // nil until it is claimed
 	closeOnce     sync.Once
 
 	limitMu sync.Mutex
@@ -106,6 +107,9 @@ func (b *Box) newCell(imageRoot string, parent *cgroup) (*Cell, error) {
 		c.Init, err = join.during(func() (*stub.Init, error) { return stub.Start(opts) })
 		return err
 	})
+	if err == nil {
+		err = c.endAtMemoryKill()
+	}
 	if err != nil {
 		c.Close()
 		return nil, fmt.Errorf("make sandbox: %w", err)
@@ -221,7 +225,7 @@ func (c *Cell) Close() {
 			c.Init.Kill()
 			<-c.Init.Done()
 		}
-		_, _ = c.passwd.Close(), c.group.Close()
+		_, _, _ = c.passwd.Close(), c.group.Close(), c.shortages.Close()
 		c.limitMu.Lock()
 		defer c.limitMu.Unlock()
 		c.limits = Limits{}

@@ -121,3 +121,13 @@ func TestCellsCannotSwap(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "0\n", string(setting))
 }
+
+func TestVersion2KillsACellWhole(t *testing.T) {
+	dir := t.TempDir()
+	require.NoError(t, os.WriteFile(dir+"/memory.oom.group", nil, 0o600))
+	cell := Cell{cgroup: &cgroup{tree: &cgroupTree{layout: cgroupLayout{unified: true, dirs: map[string]string{"memory": dir}}}}}
+	require.NoError(t, cell.endAtMemoryKill())
+	setting, err := os.ReadFile(dir + "/memory.oom.group")
+	require.NoError(t, err)
+	require.Equal(t, "1", string(setting))
+}
