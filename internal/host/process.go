@@ -55,6 +55,8 @@ type process struct {
 	modules  map[string]kept.Digest // by server: those that it sees in place of the installed
 	listener *link.Listener         // of a server
 	study    *study                 // nil unless booted
+	// predatesProxy marks an app whose image believes X-Forwarded-* only from 127.0.0.1.
+	predatesProxy bool
 
 	frozen      *capture.Frozen        // guarded by Instance.sleepMu
 	checkpoint  net.Conn               // of the latest that the node asked for; guarded by Instance.sleepMu
@@ -194,7 +196,11 @@ func (p *process) dial(ctx context.Context) (conn net.Conn, retired bool, err er
 		return nil, true, nil
 	}
 	kills := p.cell.MemoryKills()
-	tcp, err := p.net.box.Dial(ctx, p.Port)
+	dial := p.net.box.Dial
+	if p.volume == app.Web && !p.predatesProxy {
+		dial = p.net.box.DialAsProxy
+	}
+	tcp, err := dial(ctx, p.Port)
 	if err != nil {
 		hangUp()
 		return nil, false, fmt.Errorf("connect to %s: %w", p.source, err)

@@ -135,6 +135,7 @@ func (r *rebuild) run(ctx context.Context, in *Instance, name app.Part, program 
 	switch {
 	case err == nil:
 		r.proc.pager = r.restored.Pager()
+		r.proc.predatesProxy = predatesProxy(name, sealed)
 		return nil
 	case r.proc == nil: // the sandbox's fault
 		return err

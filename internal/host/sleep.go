@@ -266,7 +266,8 @@ func (in *Instance) savePart(ctx context.Context, name app.Part, proc *process, 
 		proc.discardSave = func() error { return before.Discard(ref) }
 	}
 	failpoint.Hit("saved." + string(name))
-	return SealedPart{Image: ref, Version: proc.version, Port: proc.Port, Platform: proc.frozen.Platform()}, err
+	trusts := proc.volume == app.Web && !proc.predatesProxy
+	return SealedPart{Image: ref, Version: proc.version, Port: proc.Port, Platform: proc.frozen.Platform(), TrustsProxy: trusts}, err
 }
 
 // dropSave removes the image of a try that will not be sealed.

@@ -151,10 +151,16 @@ func (h *Host) Needs(id app.ID, sealed Sealed, release app.Release) (files []kep
 	for name, part := range parts {
 		outdated = outdated || part.Note == RenewalNote
 		if part.HasProcess() && (name != app.Web || part.Version == release.Version) {
+			outdated = outdated || predatesProxy(name, part)
 			files = append(files, h.FilesOf(id, name, part.Image, release)...)
 		}
 	}
 	return files, outdated
+}
+
+// predatesProxy reports whether an image's visitors must come from 127.0.0.1, where they would pass for local.
+func predatesProxy(name app.Part, sealed SealedPart) bool {
+	return name == app.Web && !sealed.TrustsProxy
 }
 
 func (in *Instance) sealedParts() map[app.Part]SealedPart {
@@ -171,7 +177,9 @@ func (in *Instance) sealedParts() map[app.Part]SealedPart {
 
 func (in *Instance) runsFormerFiles() bool {
 	for _, proc := range in.running() {
-		if proc.imageRoot != "" {
+		if proc.predatesProxy {
+			return true
+		} else if proc.imageRoot != "" {
 			continue
 		}
 		for member := range proc.cell.Members() {

@@ -50,13 +50,20 @@ func TestALimitedTokenKeepsToWhatIsItsOwn(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, *harness.Cluster){
 		"a former owner": aFormerOwnerIsRefused, "a held call": aHeldCallEndsWithItsToken, "open calls": openCallsEndWithTheirToken,
 		"files and limits": othersFilesAndHigherLimitsAreRefused, "builds": aBuildIsMeasuredAtItsEnd, "domains": aDomainThatIsServedIsListed,
-		"variables": listedVariablesReadBack,
+		"variables": listedVariablesReadBack, "the platform's names": thePlatformsNamesAreTheOperators,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			test(t, c.With(t))
 		})
 	}
+}
+
+func thePlatformsNamesAreTheOperators(t *testing.T, c *harness.Cluster) {
+	u := newCustomer(t, c, "squatter")
+	require.ErrorContains(t, u.AddDomain(c.Context(), u.name, "www.other.localhost"), "one of the platform's names")
+	require.NoError(t, u.AddDomain(c.Context(), u.name, "www.squatter.localhost"))
+	c.Tidewell("domains", "add", u.name, "www.other.localhost")
 }
 
 func aFormerOwnerIsRefused(t *testing.T, c *harness.Cluster) {

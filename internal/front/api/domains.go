@@ -91,6 +91,9 @@ func (a *API) addDomain(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	if callerOf(r).limited && a.Router.IsReserved(host, id.Name()) {
+		return failure(http.StatusForbidden, "%s is one of the platform's names, which only the cluster's own token can give out: choose a name beneath %s, or a domain of your own", host, a.Router.Host(id.Name()))
+	}
 	ctx, cancel := outlastingClient(r.Context())
 	defer cancel()
 	if err := a.listDomain(ctx, id, host); err != nil {

@@ -51,6 +51,11 @@ func (r *Router) CheckDomain(typed string) (string, error) {
 	return host, nil
 }
 
+// IsReserved reports whether a host name is the platform's: its domain, one above that, or one beneath it that is not beneath the named app's own.
+func (r *Router) IsReserved(host, name string) bool {
+	return strings.HasSuffix(r.suffix, "."+host) || strings.HasSuffix(host, r.suffix) && !strings.HasSuffix(host, "."+r.Host(name))
+}
+
 func validHost(host string) bool {
 	for label := range strings.SplitSeq(host, ".") {
 		if app.CheckName(label) != nil {

@@ -157,3 +157,13 @@ func TestAKeptNameEndsWithItsEra(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, f.hint.ID, home.ID)
 }
+
+func TestThePlatformsNamesAreReserved(t *testing.T) {
+	router := route.New(nil, &fleet{}, "apps.example.com")
+	for host, want := range map[string]bool{
+		"apps.example.com": true, "example.com": true, "www.shop.apps.example.com": true, "a.myblog.apps.example.com": true, "blog.shop.apps.example.com": true,
+		"www.blog.apps.example.com": false, "blog.example.com": false, "myapps.example.com": false, "ample.com": false,
+	} {
+		require.Equal(t, want, router.IsReserved(host, "blog"), host)
+	}
+}

@@ -14,6 +14,7 @@ import (
 
 	"tidewell/internal/engine/fdstate"
 	"tidewell/internal/engine/sockopt"
+	"tidewell/internal/host/sandbox"
 )
 
 // maxBytesBeforeReset is what a new socket is sure to take at once. A reset would drop the rest.
@@ -120,11 +121,14 @@ func (t *Table) unpairedBytes(v view) ([]byte, error) {
 	return unread(v.fd)
 }
 
+// isInStack reports whether a peer is a part or the node, and no server outside.
+func isInStack(peer netip.Addr) bool { return peer.IsLoopback() || peer.Unmap() == sandbox.ProxyAddr }
+
 // checkPeer fails while a local sender that has closed its end still has bytes on their way,
 // or a listener has yet to take the connection up. No descriptor leads to those.
 func (t *Table) checkPeer(v view) error {
 	own := routeOf(v.local, v.remote)
-	if !own.remote.Addr().IsLoopback() {
+	if !isInStack(own.remote.Addr()) {
 		return nil
 	}
 	return t.options.InNet(func() error {

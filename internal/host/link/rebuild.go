@@ -97,10 +97,10 @@ func (b *builder) makePair(server int) (err error) {
 }
 
 // makeWidowInPlace keeps the addresses of an end whose peer is gone. It leaves to makeWidow one
-// whose peer was not on the loopback, or had a port that the node holds.
+// whose peer was outside the stack, or had a port that the node holds.
 func (b *builder) makeWidowInPlace(i int) error {
 	e := b.ends[i]
-	if !e.Remote.Addr().Unmap().IsLoopback() {
+	if !isInStack(e.Remote.Addr()) {
 		return nil
 	}
 	own, peer, err := b.connection(e.Local, e.Remote)

@@ -23,6 +23,11 @@ func (n *Net) Dial(ctx context.Context, port int) (*net.TCPConn, error) {
 	return n.dial(ctx, netip.Addr{}, port)
 }
 
+// DialAsProxy is like Dial, but comes from ProxyAddr.
+func (n *Net) DialAsProxy(ctx context.Context, port int) (*net.TCPConn, error) {
+	return n.dial(ctx, ProxyAddr, port)
+}
+
 // Probe is like Dial, but reaches a port that is diverted.
 func (n *Net) Probe(ctx context.Context, port int) (*net.TCPConn, error) {
 	return n.dial(ctx, probeAddr, port)
@@ -53,6 +58,10 @@ func (n *Net) dial(ctx context.Context, from netip.Addr, port int) (*net.TCPConn
 // since a deadline of Go's would also end a good dial whose thread was kept waiting.
 func (n *Net) connect(fd int, from netip.Addr, to netip.AddrPort, patience time.Duration) error {
 	if from.IsValid() {
+		// Only a connect may choose a port whose last connection has just closed.
+		if err := unix.SetsockoptInt(fd, unix.SOL_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1); err != nil {
+			return os.NewSyscallError("setsockopt", err)
+		}
 		if err := unix.Bind(fd, &unix.SockaddrInet4{Addr: from.As4()}); err != nil {
 			return os.NewSyscallError("bind", err)
 		}

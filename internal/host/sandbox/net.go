@@ -21,6 +21,8 @@ import (
 var (
 	// ResolverAddr is the name server that tenants are told of.
 	ResolverAddr = netip.MustParseAddrPort("127.0.0.53:53")
+	// ProxyAddr is where an app's requests come from. It is private, which frameworks take for a proxy's, and not the sandbox's own.
+	ProxyAddr = netip.MustParseAddr("10.255.255.254")
 	// ownAddr is the source of outbound connections: RFC 7600's dummy address.
 	// Without one that is not loopback, getaddrinfo would take IPv4 for absent.
 	ownAddr = netip.MustParseAddr("192.0.0.8")

@@ -38,7 +38,7 @@ func TestEnvironmentOrder(t *testing.T) {
 		Env:      map[string]string{"REDIS_URL": "user", "MODE": "user"},
 	}
 	s := Programs{}.Web(release, 8081)
-	require.ElementsMatch(t, []string{"PORT=8081", "DATABASE_URL=" + databaseURL, "PATH=/image", "MODE=user", "REDIS_URL=user", "HOME=/tmp", "LANG=C.UTF-8", "RUBYOPT=-r/.tidewell.rb",
+	require.ElementsMatch(t, []string{"PORT=8081", "DATABASE_URL=" + databaseURL, "PATH=/image", "MODE=user", "FORWARDED_ALLOW_IPS=127.0.0.1,::1,10.255.255.254", "REDIS_URL=user", "HOME=/tmp", "LANG=C.UTF-8", "RUBYOPT=-r/.tidewell.rb",
 		"NODE_OPTIONS=--require /.tidewell.cjs", "ERL_AFLAGS=+c false"}, s.Env)
 
 	release.Env["PORT"] = "80"

@@ -65,6 +65,7 @@ func (p Programs) Command(release app.Release, argv []string) Service {
 	maps.Copy(env, release.ImageEnv)
 	env["DATABASE_URL"], env["REDIS_URL"] = databaseURL, redisURL
 	maps.Copy(env, release.Env)
+	trustProxy(env)
 	delete(env, "PORT") // only the server gets one
 	return Service{
 		User: "app",

@@ -1,0 +1,18 @@
+package service
+
+import (
+	"strings"
+
+	"tidewell/internal/host/sandbox"
+)
+
+// trustProxy has gunicorn and uvicorn believe the proxy's X-Forwarded-* headers, beside those of whoever else they trust.
+func trustProxy(env map[string]string) {
+	const name = "FORWARDED_ALLOW_IPS"
+	switch own, isSet := env[name]; {
+	case !isSet:
+		env[name] = "127.0.0.1,::1," + sandbox.ProxyAddr.String()
+	case strings.Trim(own, "* ") != "": // uvicorn knows a star only by itself
+		env[name] = own + "," + sandbox.ProxyAddr.String()
+	}
+}

@@ -1,0 +1,36 @@
+package host
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/app"
+	"tidewell/internal/host/sandbox"
+)
+
+func TestVisitorsComeFromTheProxysAddressOnceTheAppTrustsIt(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	requireCaller := func(want string, wantOutdated bool) {
+		t.Helper()
+		_, asleep := s.host.Needs(s.spec.ID, s.spec.Sealed, s.spec.Release)
+		require.Equal(t, want, s.eval(`request.socket.remoteAddress.replace("::ffff:", "")`))
+		_, awake := s.host.Needs(s.spec.ID, s.spec.Sealed, s.spec.Release)
+		require.Equal(t, []bool{wantOutdated, wantOutdated}, []bool{asleep, awake})
+	}
+	proxy := sandbox.ProxyAddr.String()
+	requireCaller(proxy, false)
+	s.sleep()
+	requireCaller(proxy, false)
+
+	earlier := s.seal().Parts[app.Web]
+	earlier.TrustsProxy = false
+	s.spec.Sealed.Parts[app.Web] = earlier
+	s.restart()
+	requireCaller("127.0.0.1", true)
+	s.sleep()
+	requireCaller("127.0.0.1", true)
+	s.crash(app.Web)
+	requireCaller(proxy, false)
+}
