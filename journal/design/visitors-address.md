@@ -17,7 +17,9 @@ The variable is a list and not `*`, with which uvicorn takes the first address o
 
 **Images of earlier releases** have booted without the variable. From the new address they would take HTTPS for HTTP, and redirect for ever. So the seal notes which images have it.
 The others are dialled as before and count as outdated, which has them renewed within a day, not all at the upgrade. Reading `/proc/PID/environ` in place of the note would fault a page in at each wake, and nginx overwrites it.
-The note needs no format level: a replica that drops it causes one more renewal.
+While a replica is of an earlier release the note is left out, which causes one more renewal.
+
+**A wrong first try** hung a wake: a kept connection from the new address was rebuilt towards it, and was steered to the exit like any outbound one. That address now stays inside, so no app can reach a real host that has it.
 
 **The platform's names.** A limited token could add the platform's domain, and `www.` before another app's name. Those, and the domains above, now take the cluster's token. They are not refused outright, since an operator wants a page there.
 

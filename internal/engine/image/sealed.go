@@ -28,9 +28,8 @@ type SealedPart struct {
 	Platform uint64 `cbor:"6,keyasint,omitempty"`
 	// DeviceName is that of the app's volume, if it was not the stack's own. An earlier release ignores it, and finds that it must boot.
 	DeviceName string `cbor:"7,keyasint,omitempty"`
-	// TrustsProxy says that the app's image has booted with the proxy's address in its environment. It is a hint:
-	// where an earlier release has dropped it, the app is served as that release would, until it is renewed.
-	TrustsProxy bool `cbor:"20,keyasint,omitempty"`
+	// TrustsProxy says that the app's image has booted with the proxy's address in its environment.
+	TrustsProxy bool `cbor:"20,keyasint,omitempty" level:"5,optional"`
 	// DataLost says that a clean stop left no file to boot from. Only the session that stopped the part knows it.
 	DataLost bool `cbor:"-"`
 }

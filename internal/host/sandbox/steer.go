@@ -84,6 +84,7 @@ func steeringProgram(sockets *ebpf.Map) asm.Instructions {
 		asm.JNE.Imm(asm.R2, unix.IPPROTO_TCP, pass),
 		asm.LoadMem(asm.R2, lookup, lookupLocalIP4, asm.Word),
 		asm.JEq.Imm32(asm.R2, asWord(ownAddr), pass),
+		asm.JEq.Imm32(asm.R2, asWord(ProxyAddr), pass), // a wake rebuilds the connections from there
 		asm.Mov.Imm(key, foreignKey),
 		asm.And.Imm(asm.R2, 0xff), // the address's first byte
 		asm.JNE.Imm(asm.R2, 127, steer),
