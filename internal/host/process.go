@@ -31,6 +31,7 @@ type program struct {
 	imageRoot string
 	pool      string // see sandbox.Tenant
 	version   int
+	durable   bool // of a cache
 }
 
 func appProgram(s service.Service, source string, release app.Release, bundleDir string) program {
@@ -55,6 +56,7 @@ type process struct {
 	modules  map[string]kept.Digest // by server: those that it sees in place of the installed
 	listener *link.Listener         // of a server
 	study    *study                 // nil unless booted
+	overlap  *overlap               // nil unless it booted beside other versions
 	// predatesProxy marks an app whose image believes X-Forwarded-* only from 127.0.0.1.
 	predatesProxy bool
 
@@ -81,7 +83,7 @@ func (in *Instance) newProcess(p program, echo io.Writer) (*process, error) {
 		return nil, err
 	}
 	uid := in.uid
-	cell, err := network.box.Claim(sandbox.Tenant{UID: uid, User: p.User, Limits: p.Limits, Pool: p.pool, ShowLimits: p.volume == app.Web, ImageRoot: p.imageRoot})
+	cell, err := network.box.Claim(sandbox.Tenant{UID: uid, User: p.User, HomeIsData: p.HomeIsData(), Limits: p.Limits, Pool: p.pool, ShowLimits: p.volume == app.Web, ImageRoot: p.imageRoot})
 	if err != nil {
 		return nil, err
 	}
@@ -150,6 +152,9 @@ func (p *process) boot(ctx context.Context) error {
 	if err != nil {
 		return p.blame(err)
 	}
+	if err := p.placeFiles(); err != nil {
+		return err
+	}
 	if err := p.attachVolume(ctx); err != nil {
 		return err
 	}
@@ -169,6 +174,21 @@ func (p *process) boot(ctx context.Context) error {
 	return p.blame(p.awaitServing(ctx))
 }
 
+func (p *process) placeFiles() error {
+	if p.Files == nil {
+		return nil
+	}
+	scratch, err := p.cell.OpenDir(sandbox.TempDir)
+	if err != nil {
+		return err
+	}
+	defer scratch.Close()
+	for name, content := range p.Files() {
+		err = errors.Join(err, scratch.WriteFile(name, content, 0o700), scratch.Chown(name, p.in.uid, p.in.uid))
+	}
+	return err
+}
+
 // fate says how an ended process ended.
 func (p *process) fate() string {
 	switch {
@@ -181,7 +201,9 @@ func (p *process) fate() string {
 }
 
 // leaving reports whether the process is dying or being stopped.
-func (p *process) leaving() bool { return wait.Closed(p.cell.Init.Dying()) || p.stopNote.Load() != nil }
+func (p *process) leaving() bool {
+	return wait.Closed(p.cell.Init.Dying()) || p.stopNote.Load() != nil || p.overlap.isLost()
+}
 
 // dial connects to the process, unless a newer version has taken its place.
 func (p *process) dial(ctx context.Context) (conn net.Conn, retired bool, err error) {
@@ -222,6 +244,7 @@ func (p *process) close() {
 	p.closeOnce.Do(func() {
 		p.listener.Close()
 		p.cell.Close()
+		p.overlap.abandon()
 		if p.pager != nil {
 			p.pager.Close() // it closes by itself too, but a Prune must find that done
 		}

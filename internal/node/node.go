@@ -153,7 +153,7 @@ func (n *node) startStacks() (err error) {
 	n.bundles.Pace = n.pace
 	n.files = standby.NewFiles(n.ctx, peers, n.host.Kept(), n.logger)
 	copier := standby.New(standby.Options{
-		Peers: peers, Pace: n.pace, Logger: n.logger, ImageDir: n.host.ImageDir, Keep: n.keptImages,
+		Peers: peers, Pace: n.pace, Logger: n.logger, ImageDir: n.host.ImageDir, Takes: n.takesCopies, Needs: n.needs,
 		GetFiles: n.getFiles, Replicas: n.replicasOf,
 	})
 	machine := stack.Machine{Host: n.host, MountDir: filepath.Join(n.config.Dir, "mounts")}
@@ -175,6 +175,7 @@ func (n *node) startStacks() (err error) {
 	close(n.wired)
 	go copier.Serve(n.ctx)
 	go n.schedules.Run(n.ctx)
+	go n.schedules.Revive(n.ctx, func(id peer.ID) bool { return !n.cluster.Members.Lost(id, 0) })
 	go n.keepSweeping()
 	go renewal.Run(n.ctx, renewal.Options{
 		Stacks: n.stacks, Host: n.host, Files: n.files, Within: n.config.RenewWithin, Logger: n.logger,
