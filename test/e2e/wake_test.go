@@ -120,7 +120,7 @@ func restoredPartsDoHeavyWork(t *testing.T, c *harness.Cluster, name string) {
 	deployProbe(t, c, name)
 	last := readVisit(t, c.GetPatiently(c.Nodes[0], name, "/visit"))
 	require.Equal(t, "true", get("/cache/fill"))
-	database := openTunnel(t, c, name)
+	database := openTunnel(t, c, name, "db")
 	postgres := func(program string, args ...string) string {
 		output, err := exec.CommandContext(c.Context(), postgresProgram(t, program), append(args, database)...).CombinedOutput()
 		require.NoError(t, err, "%s", output)
@@ -149,9 +149,9 @@ func restoredPartsDoHeavyWork(t *testing.T, c *harness.Cluster, name string) {
 	require.Equal(t, "100|t", c.SQL(name, "SELECT count(*), sum(delta) = (SELECT sum(abalance) FROM pgbench_accounts) FROM pgbench_history"))
 }
 
-// openTunnel runs the tunnel verb until the test ends, and returns the database's URL.
-func openTunnel(t *testing.T, c *harness.Cluster, name string) string {
-	lines := startVerb(t, c.Command("tunnel", name, "db"))
+// openTunnel runs the tunnel verb until the test ends, and returns the part's URL.
+func openTunnel(t *testing.T, c *harness.Cluster, name, part string) string {
+	lines := startVerb(t, c.Command("tunnel", name, part))
 	require.True(t, lines.Scan())
 	return lines.Text()
 }

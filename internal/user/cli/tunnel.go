@@ -1,25 +1,34 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"net"
+	"net/url"
 	"os"
 	"os/exec"
 	"os/signal"
 	"path/filepath"
+	"sync/atomic"
 	"syscall"
+	"time"
 
 	"tidewell/internal/app"
 	"tidewell/internal/front/upstream"
 	"tidewell/internal/user/client"
+	"tidewell/internal/user/login"
 )
+
+const loginTime, acceptPause = time.Minute, 100 * time.Millisecond
 
 type tunnelVerb struct {
 	App  appArg   `embed:""`
 	Part app.Part `arg:"" enum:"db,cache" help:"db or cache."`
-	Port int      `help:"The port on 127.0.0.1, which every user of this machine can reach (default: any free one)."`
+	Port int      `help:"The port on 127.0.0.1 (default: any free one)."`
 }
 
 func (v *tunnelVerb) Run(ctx context.Context, api *client.Client) error {
@@ -31,27 +40,55 @@ func (v *tunnelVerb) Run(ctx context.Context, api *client.Client) error {
 		return fmt.Errorf("open the tunnel's port: %w", err)
 	}
 	defer listener.Close()
+	password := cmp.Or(os.Getenv("TIDEWELL_TUNNEL_PASSWORD"), rand.Text()) // a flag would show in the list of processes
 	if v.Part == app.DB {
-		fmt.Printf("postgres://%s@%s/%s\n", client.DatabaseName, listener.Addr(), client.DatabaseName)
+		fmt.Printf("postgres://%s@%s/%s\n", url.UserPassword(client.DatabaseName, password), listener.Addr(), client.DatabaseName)
 	} else {
-		fmt.Printf("redis://%s\n", listener.Addr())
+		fmt.Printf("redis://%s@%s\n", url.UserPassword("default", password), listener.Addr())
 	}
-	go serveTunnel(ctx, listener, func() (net.Conn, error) { return api.Dial(ctx, v.App.Name, v.Part) })
+	admit := func(caller net.Conn, inUse bool) (io.Reader, error) {
+		_ = caller.SetDeadline(time.Now().Add(loginTime)) // a read tells if it is closed
+		defer func() { _ = caller.SetDeadline(time.Time{}) }()
+		if v.Part == app.DB {
+			return login.Postgres(caller, password, inUse)
+		}
+		return login.Redis(caller, password)
+	}
+	go serveTunnel(ctx, listener, admit, func() (net.Conn, error) { return api.Dial(ctx, v.App.Name, v.Part) })
 	<-ctx.Done()
 	return nil
 }
 
-// serveTunnel joins each connection to one from dial, until the listener is closed.
-func serveTunnel(ctx context.Context, listener net.Listener, dial func() (net.Conn, error)) {
-	for local, err := listener.Accept(); err == nil; local, err = listener.Accept() {
+// admission returns what the server is to read of a caller who may come in. inUse says that others are in.
+type admission func(caller net.Conn, inUse bool) (io.Reader, error)
+
+func admitAll(caller net.Conn, _ bool) (io.Reader, error) { return caller, nil }
+
+// serveTunnel joins each admitted connection to one from dial, until the listener is closed.
+func serveTunnel(ctx context.Context, listener net.Listener, admit admission, dial func() (net.Conn, error)) {
+	var admitted atomic.Int64
+	for {
+		local, err := listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		} else if err != nil { // strangers may have used the descriptors up
+			time.Sleep(acceptPause)
+			continue
+		}
 		go func() {
 			defer local.Close()
+			sent, err := admit(local, admitted.Load() > 0)
+			if err != nil {
+				return
+			}
+			admitted.Add(1)
+			defer admitted.Add(-1)
 			remote, err := dial()
 			if err != nil {
 				fmt.Fprintln(os.Stderr, "tidewell:", printable(err.Error()))
 				return
 			}
-			upstream.SpliceSession(ctx, upstream.Stream{Conn: local, Reader: local}, upstream.Stream{Conn: remote, Reader: remote})
+			upstream.SpliceSession(ctx, upstream.Stream{Conn: local, Reader: sent}, upstream.Stream{Conn: remote, Reader: remote})
 		}()
 	}
 }
@@ -92,7 +129,7 @@ func (t dataTool) run(ctx context.Context, api *client.Client, name string, user
 	}
 	defer listener.Close()
 	session := context.WithoutCancel(ctx) // Ctrl-C belongs to the tool: psql cancels its query
-	go serveTunnel(session, listener, func() (net.Conn, error) {
+	go serveTunnel(session, listener, admitAll, func() (net.Conn, error) {
 		select {
 		case conn := <-spare:
 			return conn, nil
