@@ -78,6 +78,7 @@ func (h *Host) Mended(bundle string) {
 		runsIt := in.release.Bundle == bundle
 		in.mu.Unlock()
 		if runsIt {
+			_ = in.refreshFiles() // the next boot tries again
 			in.endBackOff()
 		}
 	}

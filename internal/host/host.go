@@ -69,6 +69,9 @@ type Options struct {
 	Logger   *slog.Logger
 }
 
+// emptyFolder is in Options.Dir; see sandbox.Options.
+const emptyFolder = "empty"
+
 // Host runs the stacks of one node.
 type Host struct {
 	opts      Options
@@ -91,7 +94,7 @@ func New(opts Options) (*Host, error) {
 		return nil, err
 	}
 	images := filepath.Join(opts.Dir, "images")
-	if err := os.MkdirAll(images, 0o700); err != nil {
+	if err := errors.Join(os.MkdirAll(images, 0o700), os.MkdirAll(filepath.Join(opts.Dir, emptyFolder), 0o755)); err != nil {
 		return nil, fmt.Errorf("make image folder: %w", err)
 	}
 	_ = os.RemoveAll(filepath.Join(opts.Dir, trialsFolder)) // what a crash has left must not bar the start
@@ -134,6 +137,7 @@ func newFactory(opts Options) (*sandbox.Factory, error) {
 	return sandbox.New(sandbox.Options{
 		SharedDirs: append(opts.Programs.Dirs(), opts.SharedDirs...),
 		HiddenDirs: hidden,
+		EmptyDir:   filepath.Join(opts.Dir, emptyFolder),
 		NoCgroups:  opts.NoCgroups,
 		PoolSize:   max(cmp.Or(opts.PoolSize, DefaultPoolSize), 0),
 		Pace:       opts.Pace,

@@ -48,10 +48,7 @@ func TestTenantsHaveNoPrivileges(t *testing.T) {
 func TestTenantsSeeOnlyTheirOwn(t *testing.T) {
 	t.Parallel()
 	// The node's folder lies in a shared one here, and is open to all.
-	shared, err := os.MkdirTemp("/var/tmp", "tidewell-test")
-	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, os.RemoveAll(shared)) })
-	require.NoError(t, os.Chmod(shared, 0o777))
+	shared := sharedFolder(t)
 	nodeDir := filepath.Join(shared, "node")
 	require.NoError(t, os.Mkdir(nodeDir, 0o755))
 	require.NoError(t, os.WriteFile(filepath.Join(nodeDir, "key"), []byte("secret"), 0o644))
@@ -84,7 +81,7 @@ func TestTenantsSeeOnlyTheirOwn(t *testing.T) {
 	require.Empty(t, s.mustRun("find /tmp /dev/shm /data -mindepth 1"))
 	require.EqualValues(t, 0, s.redis("DBSIZE").Val())
 
-	_, err = New(Options{Dir: t.TempDir(), SharedDirs: []string{"/proc/sys"}})
+	_, err := New(Options{Dir: t.TempDir(), SharedDirs: []string{"/proc/sys"}})
 	require.ErrorContains(t, err, "the sandbox uses that path itself")
 }
 

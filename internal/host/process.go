@@ -78,12 +78,31 @@ type process struct {
 
 // newProcess claims a sandbox. Its output goes to the log, and to echo if not nil.
 func (in *Instance) newProcess(p program, echo io.Writer) (*process, error) {
+	if err := in.refreshFiles(); err != nil {
+		return nil, err
+	}
+	return in.claimProcess(p, echo)
+}
+
+func (in *Instance) refreshFiles() error {
+	network, err := in.network()
+	if err != nil {
+		return err
+	}
+	return network.box.Refresh()
+}
+
+// claimProcess is newProcess for a wake, which does not look for updated files first.
+func (in *Instance) claimProcess(p program, echo io.Writer) (*process, error) {
 	network, err := in.network()
 	if err != nil {
 		return nil, err
 	}
 	uid := in.uid
-	cell, err := network.box.Claim(sandbox.Tenant{UID: uid, User: p.User, HomeIsData: p.HomeIsData(), Limits: p.Limits, Pool: p.pool, ShowLimits: p.volume == app.Web, ImageRoot: p.imageRoot})
+	cell, err := network.box.Claim(sandbox.Tenant{
+		UID: uid, User: p.User, HomeIsData: p.HomeIsData(), Limits: p.Limits, Pool: p.pool, ShowLimits: p.volume == app.Web,
+		ImageRoot: p.imageRoot, AppFolder: p.appDir,
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -99,9 +118,6 @@ func (in *Instance) newProcess(p program, echo io.Writer) (*process, error) {
 	in.processes[proc] = struct{}{}
 	err = context.Cause(in.ctx)
 	in.mu.Unlock()
-	if err == nil && p.appDir != "" {
-		err = cell.Attach(p.appDir, sandbox.AppDir, false)
-	}
 	if err != nil {
 		proc.close()
 		return nil, err

@@ -156,7 +156,7 @@ func (in *Instance) appVolume(p program) fdstate.Volume {
 
 func (r *rebuild) claimSandbox(ctx context.Context, in *Instance, program program) (*stub.Init, error) {
 	err := r.trace.time("sandbox", func() (err error) {
-		r.proc, err = in.newProcess(program, nil)
+		r.proc, err = in.claimProcess(program, nil)
 		return err
 	})
 	if err != nil {

@@ -129,6 +129,9 @@ func (h *Host) awaitBuildTurn(ctx context.Context, name string) (done func(), _ 
 
 // runOnFolder runs a command that may change one of the node's folders, which it sees at path.
 func runOnFolder(ctx context.Context, box *sandbox.Box, s service.Service, uid int, dir, path string, output io.Writer) (int, error) {
+	if err := box.Refresh(); err != nil {
+		return 0, err
+	}
 	cell, err := box.Claim(sandbox.Tenant{UID: uid, User: s.User, Limits: s.Limits, ShowLimits: true})
 	if err != nil {
 		return 0, err

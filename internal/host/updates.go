@@ -181,7 +181,7 @@ func (in *Instance) sealedParts() map[app.Part]SealedPart {
 
 func (in *Instance) runsFormerFiles() bool {
 	for _, proc := range in.running() {
-		if proc.predatesProxy {
+		if proc.predatesProxy || proc.cell.HoldsReplaced() {
 			return true
 		} else if proc.imageRoot != "" {
 			continue

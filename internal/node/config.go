@@ -35,7 +35,7 @@ type Config struct {
 	ShutdownGrace time.Duration `default:"80s" help:"How long SIGTERM may take to put stacks to sleep and hand them over."`
 
 	Programs     Programs       `embed:""`
-	Share        []string       `type:"path" placeholder:"DIR" help:"Folders that every app may read, beside the system's own."`
+	Share        []string       `type:"path" placeholder:"PATH" help:"Folders and files that every app may read, beside the system's own."`
 	AllowRange   []netip.Prefix `placeholder:"CIDR" help:"Private addresses that apps may connect to."`
 	TrustedProxy []netip.Prefix `placeholder:"CIDR" help:"Clients whose X-Forwarded-* headers are believed."`
 	NoCgroups    bool           `help:"Leave cgroups alone: no limits on apps' memory, CPU or processes."`

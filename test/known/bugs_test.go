@@ -41,5 +41,4 @@ var bugs = []bug{
 	{"load/takeover_waits_for_follower.py", "slow-takeover.md", race},
 	{"proxy/h2_answer_waits_for_upload.py", "h2-answer-waits-for-upload.md", slow},
 	{"proxy/h2_tail_in_own_buffer.py", "h2-tail-is-cut.md", slow},
-	{"tenants/known22_shared_file_locks.py", "shared-file-locks.md", quick},
 }

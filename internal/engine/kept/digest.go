@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"sync"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/zeebo/xxh3"
@@ -28,7 +29,24 @@ type fileVersion struct {
 	changed       unix.Timespec
 }
 
-func versionOf(stat *unix.Stat_t) fileVersion { return fileVersion{stat.Dev, stat.Ino, stat.Ctim} }
+// overlays maps the device of each to the one that it lies over.
+var overlays sync.Map
+
+// NoteOverlay lets an overlay's files share the digests of those beneath it. Call forget before it is unmounted, since its number is given out again.
+func NoteOverlay(device, beneath uint64) (forget func()) {
+	overlays.Store(device, beneath)
+	return func() { overlays.Delete(device) }
+}
+
+// InodeOf returns a file's number without the top bits, in which an overlay notes its layer.
+func InodeOf(stat *unix.Stat_t) uint64 { return stat.Ino & (1<<60 - 1) }
+
+func versionOf(stat *unix.Stat_t) fileVersion {
+	if beneath, isOverlay := overlays.Load(stat.Dev); isOverlay {
+		return fileVersion{beneath.(uint64), InodeOf(stat), stat.Ctim}
+	}
+	return fileVersion{stat.Dev, stat.Ino, stat.Ctim}
+}
 
 // All stacks map the same runtimes, so a node reads each once.
 var (

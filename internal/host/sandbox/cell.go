@@ -35,12 +35,16 @@ type Tenant struct {
 	ShowLimits bool
 	// ImageRoot is an unpacked container image to show instead of the system's folders.
 	ImageRoot string
+	// AppFolder is the node's folder to show read-only at AppDir.
+	AppFolder string
 }
 
 // Cell is the place of one process tree. Its Init has no child yet when it is claimed.
 type Cell struct {
 	Init *stub.Init
 
+	files         *files
+	view          *view // nil if it shows an image
 	passwd, group *os.File
 	cgroup        *cgroup
 	shortages     *os.File // of memory, under cgroups of version 1
@@ -53,6 +57,10 @@ type Cell struct {
 
 // Claim returns an empty cell for the tenant.
 func (b *Box) Claim(t Tenant) (*Cell, error) {
+	if t.ImageRoot != "" || t.AppFolder != "" {
+		b.showing.Lock()
+		defer b.showing.Unlock()
+	}
 	parent, leave, err := b.admit(&t)
 	var cell *Cell
 	if err == nil {
@@ -63,9 +71,13 @@ func (b *Box) Claim(t Tenant) (*Cell, error) {
 		return nil, err
 	}
 	cell.leaveBox = leave
+	b.files.join(cell)
 	err = nameUser(cell.passwd, cell.group, t)
 	if err == nil {
 		cell.limits, err = t.Limits, cell.cgroup.limit(t.Limits)
+	}
+	if err == nil && t.AppFolder != "" {
+		err = cell.attach(AppDir, func() (int, error) { return b.mountRelease(cell, t.AppFolder, AppDir) })
 	}
 	if err == nil && t.ShowLimits {
 		err = cell.showLimits()
@@ -81,7 +93,10 @@ func (b *Box) takeCell(t Tenant, parent *cgroup) (*Cell, error) {
 	if t.ImageRoot == "" && t.Pool == "" {
 		select {
 		case cell := <-b.spare:
-			return cell, nil
+			if cell.view == b.files.current() {
+				return cell, nil
+			}
+			cell.Close()
 		default:
 		}
 	}
@@ -89,7 +104,7 @@ func (b *Box) takeCell(t Tenant, parent *cgroup) (*Cell, error) {
 }
 
 func (b *Box) newCell(imageRoot string, parent *cgroup) (*Cell, error) {
-	c := &Cell{}
+	c := &Cell{files: &b.files}
 	err := stub.OnOwnThread(func() (err error) {
 		opts := stub.Options{Seccomp: b.factory.filter}
 		if c.cgroup, err = parent.takeChild(); err != nil {
@@ -100,10 +115,10 @@ func (b *Box) newCell(imageRoot string, parent *cgroup) (*Cell, error) {
 			return err
 		}
 		defer join.close()
-		if err := b.enterNamespaces(imageRoot); err != nil {
+		if err := b.enterNamespaces(c, imageRoot); err != nil {
 			return err
 		}
-		if err := c.mountOwnFiles(b.factory.opts.HiddenDirs, imageRoot != ""); err != nil {
+		if err := c.mountOwnFiles(imageRoot != ""); err != nil {
 			return err
 		}
 		c.Init, err = join.during(func() (*stub.Init, error) { return stub.Start(opts) })
@@ -119,17 +134,18 @@ func (b *Box) newCell(imageRoot string, parent *cgroup) (*Cell, error) {
 	return c, nil
 }
 
-func (b *Box) enterNamespaces(imageRoot string) error {
+func (b *Box) enterNamespaces(c *Cell, imageRoot string) error {
 	err := enter(b.namespace, unix.CLONE_NEWNET)
 	if err != nil {
 		return err
 	}
 	fresh := unix.CLONE_NEWIPC | unix.CLONE_NEWUTS
 	if imageRoot != "" {
-		err = enterNewRoot(func(r *root) { r.showImage(imageRoot) })
+		err = b.enterImage(c, imageRoot)
 	} else {
 		fresh |= unix.CLONE_NEWNS
-		err = enter(b.factory.template, unix.CLONE_NEWNS)
+		c.view = b.files.current()
+		err = enter(c.view.namespace, unix.CLONE_NEWNS)
 	}
 	if err != nil {
 		return err
@@ -140,14 +156,23 @@ func (b *Box) enterNamespaces(imageRoot string) error {
 	return unix.Sethostname([]byte(hostname))
 }
 
+func (b *Box) enterImage(c *Cell, dir string) error {
+	overlay, err := b.mountRelease(c, dir, "")
+	if err != nil {
+		return err
+	}
+	defer unix.Close(overlay)
+	return enterNewRoot(func(r *root) { r.showImage(dir, overlay) })
+}
+
 // mountOwnFiles gives the calling thread's mount namespace what no two cells share.
-func (c *Cell) mountOwnFiles(hidden []string, ownRoot bool) error {
+func (c *Cell) mountOwnFiles(ownRoot bool) error {
 	unix.Umask(0o022)
 	const flags = unix.MS_NOSUID | unix.MS_NODEV
 	r := &root{}
 	r.tmpfs(TempDir, flags, scratchOptions)
 	r.tmpfs("/dev/shm", flags, scratchOptions)
-	c.passwd, c.group = r.coverEtc(hidden)
+	c.passwd, c.group = r.coverEtc()
 	if ownRoot { // the overlay keeps its layer
 		r.do("uncover "+runDir, func() error { return unix.Unmount(runDir, unix.MNT_DETACH) })
 	}
@@ -161,7 +186,11 @@ func (c *Cell) Attach(dir, path string, writable bool) error {
 	if writable {
 		attributes = readWrite
 	}
-	tree, err := cloneTree(dir, attributes)
+	return c.attach(path, func() (int, error) { return cloneTree(dir, attributes) })
+}
+
+func (c *Cell) attach(path string, mount func() (int, error)) error {
+	tree, err := mount()
 	if err != nil {
 		return fmt.Errorf("attach %s: %w", path, err)
 	}
@@ -228,6 +257,7 @@ func (c *Cell) Close() {
 			<-c.Init.Done()
 		}
 		_, _, _ = c.passwd.Close(), c.group.Close(), c.shortages.Close()
+		c.files.leave(c)
 		c.limitMu.Lock()
 		defer c.limitMu.Unlock()
 		c.limits = Limits{}

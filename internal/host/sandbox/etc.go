@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -30,7 +29,7 @@ var etcFiles = map[string]string{
 // coverEtc lays the sandbox's own files over /etc, and returns two that are still
 // empty. Mounts on single files would not do: they come off in every namespace when
 // the machine replaces its own copy, as adding a user does.
-func (r *root) coverEtc(hidden []string) (passwd, group *os.File) {
+func (r *root) coverEtc() (passwd, group *os.File) {
 	const flags = unix.MS_NOSUID | unix.MS_NODEV
 	r.tmpfs(runDir, flags, "mode=755")
 	r.mkdir(ownEtc)
@@ -42,13 +41,6 @@ func (r *root) coverEtc(hidden []string) (passwd, group *os.File) {
 			*file, err = os.Create(r.dir + ownEtc + "/" + name)
 			return err
 		})
-	}
-	for _, dir := range hidden {
-		// An overlay does not show the mounts in its layers, so it needs a whiteout.
-		if name, err := filepath.Rel("/etc", dir); err == nil && filepath.IsLocal(name) && !r.exists(ownEtc+"/"+name) {
-			r.mkdir(filepath.Dir(ownEtc + "/" + name))
-			r.do("hide "+dir, func() error { return unix.Mknod(r.dir+ownEtc+"/"+name, unix.S_IFCHR, 0) })
-		}
 	}
 	r.do("cover /etc", func() error {
 		return unix.Mount("overlay", r.dir+"/etc", "overlay", flags|unix.MS_RDONLY, "lowerdir="+r.dir+ownEtc+":"+r.dir+"/etc")

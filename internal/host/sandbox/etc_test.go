@@ -15,14 +15,13 @@ import (
 func TestEtcStaysCoveredWhenTheMachineReplacesAFile(t *testing.T) {
 	dir := t.TempDir()
 	machine, view := dir+"/machine", dir+"/view"
-	for _, path := range []string{machine + "/private", view + "/etc", view + "/run"} {
+	for _, path := range []string{machine, view + "/etc", view + "/run"} {
 		require.NoError(t, os.MkdirAll(path, 0o755))
 	}
-	for _, name := range []string{"hosts", "hosts.new", "motd", "private/key"} {
+	for _, name := range []string{"hosts", "hosts.new", "motd"} {
 		require.NoError(t, os.WriteFile(machine+"/"+name, []byte("the machine's"), 0o644))
 	}
 	var hosts, motd []byte
-	var keyErr error
 	require.NoError(t, stub.OnOwnThread(func() error {
 		if err := unix.Unshare(unix.CLONE_NEWNS); err != nil {
 			return err
@@ -30,16 +29,14 @@ func TestEtcStaysCoveredWhenTheMachineReplacesAFile(t *testing.T) {
 		r := &root{dir: view}
 		r.do("stop sharing mounts", func() error { return unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, "") })
 		r.bind(machine, "/etc", readOnly)
-		passwd, group := r.coverEtc([]string{"/etc/private", "/elsewhere"})
+		passwd, group := r.coverEtc()
 		err := errors.Join(r.err, passwd.Close(), group.Close(), os.Rename(machine+"/hosts.new", machine+"/hosts"))
 		hosts, _ = os.ReadFile(view + "/etc/hosts")
 		motd, _ = os.ReadFile(view + "/etc/motd")
-		_, keyErr = os.Stat(view + "/etc/private/key")
 		return err
 	}))
 	require.Equal(t, etcFiles["hosts"], string(hosts))
 	require.Equal(t, "the machine's", string(motd))
-	require.ErrorIs(t, keyErr, os.ErrNotExist)
 }
 
 func TestEachSandboxHasTheSameVersionOfItsOwnFiles(t *testing.T) {
@@ -52,7 +49,7 @@ func TestEachSandboxHasTheSameVersionOfItsOwnFiles(t *testing.T) {
 		}
 		r := &root{dir: view}
 		r.do("stop sharing mounts", func() error { return unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, "") })
-		passwd, group := r.coverEtc(nil)
+		passwd, group := r.coverEtc()
 		err := errors.Join(r.err, nameUser(passwd, group, Tenant{User: "app", UID: 7}), passwd.Close(), group.Close())
 		files, _ := os.ReadDir(view + "/etc")
 		for _, file := range files {

@@ -7,7 +7,9 @@ import (
 	"io"
 	"io/fs"
 	"iter"
+	"maps"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -79,6 +81,26 @@ func (m Member) MapsAny(matches func(name string) bool) bool {
 		}
 	}
 	return false
+}
+
+// heldPaths lists the files that the cell's processes map or have open.
+func (c *Cell) heldPaths() []string {
+	held := map[string]bool{}
+	note := func(name string) bool {
+		if strings.HasPrefix(name, "/") && !strings.HasSuffix(name, proc.DeletedSuffix) {
+			held[name] = true
+		}
+		return false
+	}
+	for m := range c.Members() {
+		m.MapsAny(note)
+		open, _ := fs.ReadDir(m.root.FS(), m.pid+"/fd")
+		for _, fd := range open {
+			name, _ := m.root.Readlink(m.pid + "/fd/" + fd.Name())
+			note(name)
+		}
+	}
+	return slices.Collect(maps.Keys(held))
 }
 
 // CPU returns the time used by the process and by the children that it has reaped.

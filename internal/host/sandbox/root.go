@@ -24,6 +24,7 @@ const (
 	// staging is where a root is put together. It exists on every machine, and
 	// covers nothing that the root shows.
 	staging = "/sys/fs"
+	cpuDir  = "/sys/devices/system/cpu"
 
 	readOnly  = unix.MOUNT_ATTR_RDONLY | unix.MOUNT_ATTR_NOSUID | unix.MOUNT_ATTR_NODEV
 	readWrite = unix.MOUNT_ATTR_NOSUID | unix.MOUNT_ATTR_NODEV
@@ -33,7 +34,7 @@ const (
 )
 
 var (
-	systemDirs = []string{"/bin", "/etc", "/lib", "/lib32", "/lib64", "/opt", "/sbin", "/usr"}
+	systemDirs = []string{"/bin", "/lib", "/lib32", "/lib64", "/sbin", "/usr"}
 	// ownDirs are filled by the sandbox, whatever the root comes from.
 	ownDirs = []string{"/dev", "/proc", runDir, "/sys", DataDir, TempDir}
 
@@ -63,7 +64,7 @@ func enterNewRoot(fill func(*root)) error {
 	}
 	r.addDevices()
 	r.bind("/proc", "/proc", 0)
-	r.show("/sys/devices/system/cpu", "/sys/devices/system/cpu")
+	r.show(cpuDir, cpuDir)
 	for _, controller := range viewedControllers {
 		r.mkdir(filepath.Join(cgroupDir, controller))
 	}
@@ -122,6 +123,9 @@ func (r *root) addDevices() {
 func (r *root) showSystem(shared, hidden []string) {
 	r.mkdir(AppDir)
 	r.mkdir("/var")
+	r.mkdir(etcDir)
+	r.tmpfs(etcDir, 0, "mode=755")
+	r.tmpfs(TempDir, unix.MS_RDONLY, "") // the empty layer of a view's overlays
 	r.symlink(TempDir, "/var/tmp")
 	shown := slices.Clone(systemDirs)
 	for _, dir := range systemDirs {
@@ -148,16 +152,22 @@ func (r *root) share(dir string) {
 		if within(dir, "/var/tmp") {
 			_ = os.Remove(r.dir + "/var/tmp") // the link, unless an earlier folder replaced it
 		}
-		_, err := os.Stat(dir)
+		info, err := os.Stat(dir)
+		if r.mkdir(filepath.Dir(dir)); err == nil && !info.IsDir() {
+			r.write(dir, "")
+		} else {
+			r.mkdir(dir)
+		}
 		return err
 	})
-	r.mkdir(dir)
 	r.bind(dir, dir, readOnly)
 }
 
 // showImage fills the root from an unpacked container image, which is a tenant's:
 // none of its links is followed.
-func (r *root) showImage(dir string) {
+// The overlay over it stays beneath the cell's TempDir, from where other cells can copy it.
+func (r *root) showImage(dir string, overlay int) {
+	r.do("mount image", func() error { return r.attach(overlay, TempDir) })
 	var entries []fs.DirEntry
 	r.do("list image", func() (err error) {
 		if entries, err = os.ReadDir(dir); len(entries) > maxImageTopEntries {
@@ -167,9 +177,12 @@ func (r *root) showImage(dir string) {
 	})
 	r.mkdir("/etc")
 	for _, entry := range entries {
-		name := "/" + entry.Name()
+		name, from := "/"+entry.Name(), r.dir+TempDir
+		if name == etcDir { // it gets an overlay later, and Linux stacks only two
+			from = dir
+		}
 		if mountedOn := name == "/etc" || name == runDir; mountedOn && entry.IsDir() || !mountedOn && !slices.Contains(ownDirs, name) {
-			r.show(dir+name, name)
+			r.show(from+name, name)
 		}
 	}
 }
@@ -233,8 +246,12 @@ func (r *root) bind(source, path string, attributes uint64) {
 			return err
 		}
 		defer unix.Close(tree)
-		return unix.MoveMount(tree, "", unix.AT_FDCWD, r.dir+path, unix.MOVE_MOUNT_F_EMPTY_PATH)
+		return r.attach(tree, path)
 	})
+}
+
+func (r *root) attach(mount int, path string) error {
+	return unix.MoveMount(mount, "", unix.AT_FDCWD, r.dir+path, unix.MOVE_MOUNT_F_EMPTY_PATH)
 }
 
 // cloneTree returns a copy of the mounts at source that is attached nowhere yet.

@@ -1,6 +1,6 @@
 // Package sandbox makes the places where tenants' programs run.
 //
-// A Box is one stack's network namespace and share of the processors. A Cell in it holds one process tree: its
+// A Box is one stack's network namespace, view of the read-only files, and share of the processors. A Cell in it holds one process tree: its
 // own pid, mount, ipc and uts namespaces, a cgroup, a seccomp filter, and a stub as
 // pid 1. Nothing in a box depends on the tenant until a cell is claimed, so the
 // Factory keeps a fixed number of them ready, each with a cell for every part.
@@ -34,7 +34,9 @@ type Options struct {
 	SharedDirs []string
 	// HiddenDirs look empty even if they lie in a folder that is shown.
 	HiddenDirs []string
-	NoCgroups  bool
+	// EmptyDir is a folder that stays empty. Only cells that show a release need it.
+	EmptyDir  string
+	NoCgroups bool
 	// PoolSize is how many boxes Fill keeps ready.
 	PoolSize int
 	// Pace makes the refill wait while wakes want the processors. It may be nil.
@@ -46,7 +48,9 @@ type Options struct {
 type Factory struct {
 	opts     Options
 	homeNet  *os.File
-	template *os.File // a mount namespace with the system's folders, copied for each cell
+	template *os.File // a mount namespace with the system's folders, which each box repeats
+	mounts   []string // in the template
+	etc      *etcCopy
 	filter   []unix.SockFilter
 	cgroups  *cgroupTree // nil without limits
 
@@ -58,14 +62,19 @@ type Factory struct {
 
 // New prepares a factory. Its pool stays empty until the first Fill or Take.
 func New(opts Options) (*Factory, error) {
-	opts.SharedDirs, opts.HiddenDirs = realPaths(opts.SharedDirs), realPaths(opts.HiddenDirs)
+	shared, inEtc, err := splitShared(opts.SharedDirs)
+	if err != nil {
+		return nil, fmt.Errorf("share: %w", err)
+	}
+	opts.SharedDirs = append(shared, runtimesIn("/opt", "/usr/bin", "/usr/sbin", "/usr/local/bin", "/usr/local/sbin")...)
+	opts.HiddenDirs = realPaths(opts.HiddenDirs)
 	f := &Factory{
 		opts:   opts,
+		etc:    &etcCopy{from: etcDir, patterns: inEtc, hidden: opts.HiddenDirs, copied: map[string]etcVersion{}},
 		ready:  make(chan *Box, opts.PoolSize),
 		wanted: make(chan struct{}, 1),
 		closed: make(chan struct{}),
 	}
-	var err error
 	if f.filter, err = seccompFilter(); err != nil {
 		return nil, fmt.Errorf("build seccomp filter: %w", err)
 	}
@@ -79,17 +88,26 @@ func New(opts Options) (*Factory, error) {
 		if f.template, err = openNamespace("mnt"); err != nil {
 			return err
 		}
-		return checkIsRootOf(f.template)
+		if err := checkIsRootOf(f.template); err != nil {
+			return err
+		}
+		if f.mounts, err = listMounts(); err == nil {
+			f.etc.to, err = os.OpenRoot(etcDir)
+		}
+		return err
 	})
 	if err != nil {
 		_, _ = f.template.Close(), f.homeNet.Close()
 		return nil, fmt.Errorf("make the sandbox's root: %w", err)
 	}
+	if err := f.etc.update(0); err != nil {
+		return nil, errors.Join(fmt.Errorf("copy from /etc: %w", err), f.Close())
+	}
 	if !opts.NoCgroups {
 		if f.cgroups, err = openCgroups(); err != nil {
 			err = fmt.Errorf("make cgroups for the apps' limits: give the node a cgroup of its own (Delegate=yes under systemd), "+
 				"or run without limits with --no-cgroups: %w", err)
-			return nil, errors.Join(err, f.template.Close(), f.homeNet.Close())
+			return nil, errors.Join(err, f.Close())
 		}
 		if f.cgroups.noCPU {
 			opts.Logger.Warn("apps with a CPU limit cannot run here", "error", errNoCPU)
@@ -101,21 +119,24 @@ func New(opts Options) (*Factory, error) {
 
 // Shows reports whether a cell without a root of its own sees the machine's file at that path.
 func (f *Factory) Shows(path string) bool {
-	return (within(path, systemDirs...) || within(path, f.opts.SharedDirs...)) && !within(path, "/etc") && !within(path, f.opts.HiddenDirs...)
+	return (within(path, systemDirs...) || within(path, f.opts.SharedDirs...)) && !within(path, f.opts.HiddenDirs...)
 }
 
 // Fill tops the pool up in the background.
 func (f *Factory) Fill() { wait.Notify(f.wanted) }
 
 // Take returns an unused box.
-func (f *Factory) Take() (*Box, error) {
+func (f *Factory) Take() (box *Box, err error) {
 	defer f.Fill()
 	select {
-	case box := <-f.ready:
-		return box, nil
+	case box = <-f.ready:
 	default:
-		return f.newBox(0)
+		if box, err = f.newBox(0); err != nil {
+			return nil, err
+		}
 	}
+	box.keepFresh()
+	return box, nil
 }
 
 // Close frees the pool. Close every box first.
@@ -127,7 +148,7 @@ func (f *Factory) Close() error {
 		boxes.Go((<-f.ready).Close)
 	}
 	boxes.Wait()
-	return errors.Join(f.cgroups.close(), f.template.Close(), f.homeNet.Close())
+	return errors.Join(f.cgroups.close(), f.etc.to.Close(), f.template.Close(), f.homeNet.Close())
 }
 
 func (f *Factory) keepFull() {
@@ -173,6 +194,9 @@ type Box struct {
 	shares
 	factory *Factory
 	spare   chan *Cell
+	files   files
+	// showing is held until a cell has its release's overlay, which the next copies from there.
+	showing sync.Mutex
 }
 
 func (f *Factory) newBox(cells int) (*Box, error) {
@@ -186,6 +210,12 @@ func (f *Factory) newBox(cells int) (*Box, error) {
 		box.Close()
 		return nil, fmt.Errorf("make cgroup: %w", err)
 	}
+	first, err := f.newView()
+	if err != nil {
+		box.Close()
+		return nil, err
+	}
+	box.files.views, box.files.releases = []*view{first}, map[*Cell]*release{}
 	for range cells {
 		cell, err := box.newCell("", box.cgroup)
 		if err != nil {
@@ -202,6 +232,7 @@ func (b *Box) Close() {
 	for range len(b.spare) {
 		(<-b.spare).Close()
 	}
+	b.files.close()
 	b.shares.close()
 	b.Net.close()
 }

@@ -1,6 +1,6 @@
 # One app's lock on a shared read-only file blocks another app's.
 
-Status: open. Rank B14.
+Status: fixed. Rank B14.
 
 Noted by the developers, and reproduced at `5369cf9` by the tester of the guards between tenants; all are models. It is known bug 22.
 
@@ -24,4 +24,6 @@ For the same reason one over `/usr` would hide package updates, so that part of 
 **Considered.** The node could answer `flock` itself, with read locks on a byte for each stack. But a filter cannot tell which file a call means, so it would hold every `flock`, also those in `/data`, and a signal
 [can fail a held call](../open/held-calls-interrupted.md). A copy of the files for each app would end the sharing of disk and page cache, and would not cover `/usr` either.
 
-**Test.** `tenants/known22_shared_file_locks.py` in `test/known`, expected to fail.
+**Fix.** The overlay was right after all, since a remount shows what has changed beneath it. [The design](../../design/own-overlays.md) answers each harm.
+
+**Test.** `TestLocksOnReadOnlyFilesHoldWithinAStackOnly`.

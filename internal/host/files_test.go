@@ -1,0 +1,93 @@
+package host
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func sharedFolder(t *testing.T) string {
+	dir, err := os.MkdirTemp("/var/tmp", "tidewell-test")
+	require.NoError(t, errors.Join(err, os.Chmod(dir, 0o777)))
+	t.Cleanup(func() { require.NoError(t, os.RemoveAll(dir)) })
+	return dir
+}
+
+func replaceFile(t *testing.T, path, content string) {
+	require.NoError(t, errors.Join(os.WriteFile(path+".new", []byte(content), 0o644), os.Rename(path+".new", path)))
+}
+
+func TestLocksOnReadOnlyFilesHoldWithinAStackOnly(t *testing.T) {
+	t.Parallel()
+	shared := sharedFolder(t)
+	h := newHost(t, Options{SharedDirs: []string{shared}})
+	for bundle, paths := range map[string][]string{
+		"testdata/puppet": {"/", "/dev/null", "/usr/bin/env", "/app", "/app/server.js", shared},
+		imageWith(t, "/bin/sh", "/usr/bin/flock", "/usr/bin/sleep"): {"/usr", "/usr/bin/sleep"},
+	} {
+		holder, other := newStack(t, h, bundle).withDatabase(), newStack(t, h, bundle).withDatabase()
+		isImage := bundle != "testdata/puppet"
+		holder.spec.Release.OwnRoot, other.spec.Release.OwnRoot = isImage, isImage
+		require.Empty(t, holder.hold("flock "+strings.Join(paths, " flock ")+" sh -c 'echo; sleep 1000'"))
+		for _, path := range paths {
+			other.mustRun("flock -n " + path + " sleep 0")
+			status, _ := holder.run("flock -n -E 7 " + path + " sleep 0")
+			require.Equal(t, 7, status, path)
+		}
+	}
+}
+
+func TestUpdatedAndMendedFilesAreSeen(t *testing.T) {
+	t.Parallel()
+	shared, bundle := sharedFolder(t), sharedFolder(t)
+	require.NoError(t, os.CopyFS(bundle, os.DirFS("testdata/puppet")))
+	for _, path := range []string{shared + "/read", shared + "/held", bundle + "/read", bundle + "/held"} {
+		replaceFile(t, path, "old")
+	}
+	s := newStack(t, newHost(t, Options{SharedDirs: []string{shared}}), bundle).withDatabase()
+	look := func(dir string) string {
+		return s.eval(fmt.Sprintf(`require("fs").readFileSync("%s/read") + " " + require("fs").existsSync("%[1]s/added")`, dir))
+	}
+	isOutdated := func() bool {
+		_, outdated := s.host.Needs(s.spec.ID, s.spec.Sealed, s.spec.Release)
+		return outdated
+	}
+	s.eval(`require("fs").openSync("/app/held") + require("fs").openSync("` + shared + `/held")`)
+	for dir, seenAt := range map[string]string{shared: shared, bundle: "/app"} {
+		require.Equal(t, "old false", look(seenAt))
+		replaceFile(t, dir+"/read", "new")
+		replaceFile(t, dir+"/added", "new")
+	}
+	eventually(t, "the app sees the update", func() bool { return look(shared) == "new true" })
+	s.host.Mended(s.spec.Release.Bundle)
+	require.Equal(t, "new true", look("/app"))
+	require.False(t, isOutdated())
+
+	replaceFile(t, shared+"/held", "new")
+	replaceFile(t, bundle+"/held", "new")
+	require.Equal(t, "newnew", s.mustRun("cat /app/held "+shared+"/held"))
+	require.True(t, isOutdated())
+}
+
+func TestWatchesOnReadOnlyFilesSurviveASleep(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	s.eval(`globalThis.watches = ["/app", "/app/server.js", "/usr/bin/env"].map(path => require("fs").watch(path)); 0`)
+	s.sleep()
+	require.Equal(t, "3", s.eval("watches.length"))
+}
+
+func TestOfEtcAppsSeeOnlyWhatRuntimesNeedAndWhatIsShared(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{SharedDirs: []string{"/etc/login.defs"}})
+	s.mustRun("cat /etc/login.defs /etc/ssl/certs/ca-certificates.crt /etc/ld.so.cache /etc/os-release >/dev/null && awk 1 /etc/hosts")
+	for _, path := range []string{"/etc/apt", "/etc/default", "/etc/profile"} {
+		_, err := os.Stat(path)
+		require.NoError(t, err)
+		s.mustRun("! test -e " + path)
+	}
+}

@@ -1,0 +1,175 @@
+package sandbox
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"tidewell/internal/engine/proc"
+	"tidewell/internal/engine/stub"
+)
+
+// A running cell sees a change to the system's folders after refreshGap. The node's copy of /etc follows it after etcGap.
+const refreshGap, etcGap = time.Second, 10 * time.Second
+
+// files holds the overlays through which a box's cells, and no others, see read-only files.
+type files struct {
+	mu        sync.RWMutex
+	views     []*view            // the last is for new cells; none once the box is closed
+	releases  map[*Cell]*release // has each claimed cell, with nil if it shows none
+	refresher *time.Timer
+}
+
+// release is the overlay over a release's folder, which the cells that show that folder share.
+type release struct {
+	*overlay
+	at       string // AppDir, or "" for an image
+	outdated bool   // a new cell is not to share it
+}
+
+func (r *release) isStale(path string) bool {
+	name, holds := strings.CutPrefix(path, r.at+"/")
+	return holds && !within(path, ownDirs...) && r.overlay.isStale(name)
+}
+
+func (f *files) current() *view {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	if len(f.views) == 0 {
+		return &view{} // which cannot be entered
+	}
+	return f.views[len(f.views)-1]
+}
+
+// mountRelease returns a new mount of a release's folder, for the caller to attach in the cell and to close.
+func (b *Box) mountRelease(c *Cell, dir, at string) (int, error) {
+	b.files.mu.Lock()
+	defer b.files.mu.Unlock()
+	for other, shown := range b.files.releases {
+		if shown != nil && shown.dir == dir && shown.at == at && !shown.outdated {
+			if mount, err := other.cloneMount(shown.mount); err == nil { // else that cell has ended, and holds no lock
+				b.files.releases[c] = shown
+				return mount, nil
+			}
+		}
+	}
+	o, err := newOverlay(dir, b.factory.opts.EmptyDir, readOnly)
+	if err != nil {
+		return -1, err
+	}
+	b.files.releases[c] = &release{overlay: o, at: at}
+	return unix.FcntlInt(uintptr(o.mount), unix.F_DUPFD_CLOEXEC, 0)
+}
+
+// cloneMount copies one of the cell's mounts, which Linux allows only from within its namespace.
+func (c *Cell) cloneMount(mount int) (clone int, _ error) {
+	if c.Init == nil {
+		return -1, stub.ErrGone
+	}
+	namespace, err := openHandle(proc.Path(c.Init.PID(), "ns/mnt"), unix.O_RDONLY)
+	if err != nil {
+		return -1, err
+	}
+	defer namespace.Close()
+	err = stub.OnOwnThread(func() (err error) {
+		if err = enter(namespace, unix.CLONE_NEWNS); err == nil {
+			clone, err = unix.OpenTree(mount, "", unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC|unix.AT_EMPTY_PATH)
+		}
+		return err
+	})
+	return clone, err
+}
+
+func (f *files) join(c *Cell) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if _, has := f.releases[c]; !has {
+		f.releases[c] = nil
+	}
+}
+
+func (f *files) leave(c *Cell) {
+	f.mu.Lock()
+	shown := f.releases[c]
+	delete(f.releases, c)
+	for _, other := range f.releases {
+		if other == shown {
+			shown = nil
+		}
+	}
+	f.mu.Unlock()
+	if shown != nil {
+		shown.close()
+	}
+}
+
+// keepFresh refreshes the views from now on. Nothing tells an overlay of a change beneath it.
+func (b *Box) keepFresh() {
+	b.files.mu.Lock()
+	defer b.files.mu.Unlock()
+	b.files.refresher = time.AfterFunc(refreshGap, func() {
+		b.factory.updateEtc(etcGap)
+		b.files.mu.RLock()
+		defer b.files.mu.RUnlock()
+		if b.files.refreshViews(); len(b.files.views) > 0 {
+			b.files.refresher.Reset(refreshGap)
+		}
+	})
+}
+
+func (f *files) refreshViews() {
+	for _, v := range f.views {
+		for _, o := range v.overlays {
+			o.refresh()
+		}
+	}
+}
+
+// Refresh shows files that have been updated or mended. One that a process holds stays as it was for the present
+// cells, so later ones get new overlays. It is too slow for a wake.
+func (b *Box) Refresh() error {
+	b.factory.updateEtc(0)
+	f := &b.files
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if len(f.views) == 0 {
+		return errors.New("the sandbox is closed")
+	}
+	f.refreshViews()
+	for cell, shown := range f.releases {
+		held := cell.heldPaths()
+		if shown != nil {
+			shown.refresh()
+			shown.outdated = shown.outdated || slices.ContainsFunc(held, shown.isStale)
+		}
+		if cell.view == f.views[len(f.views)-1] && slices.ContainsFunc(held, cell.view.isStale) {
+			fresh, err := b.factory.newView()
+			if err != nil {
+				return err
+			}
+			f.views = append(f.views, fresh)
+		}
+	}
+	return nil
+}
+
+// HoldsReplaced reports whether a process of the cell maps or has open a system file that is no longer installed.
+func (c *Cell) HoldsReplaced() bool {
+	held := c.heldPaths()
+	c.files.mu.RLock()
+	defer c.files.mu.RUnlock()
+	return slices.Contains(c.files.views, c.view) && slices.ContainsFunc(held, c.view.isStale)
+}
+
+func (f *files) close() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, v := range f.views {
+		v.close()
+	}
+	f.views = nil
+}

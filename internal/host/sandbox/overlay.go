@@ -1,0 +1,78 @@
+package sandbox
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+
+	"tidewell/internal/engine/kept"
+)
+
+// overlay shows a folder read-only, with inodes of its own. So locks taken through it meet no others, while the page cache stays shared.
+type overlay struct {
+	dir    string // beneath it
+	mount  int
+	forget func()
+}
+
+// newOverlay returns one that is attached nowhere yet. Linux wants two layers, so it also takes an empty folder.
+func newOverlay(dir, empty string, attributes int) (*overlay, error) {
+	var own, beneath unix.Stat_t
+	mount, err := mountLayers(dir, empty, attributes)
+	if err = cmp.Or(err, unix.Fstat(mount, &own), unix.Stat(dir, &beneath)); err != nil {
+		_ = unix.Close(mount)
+		return nil, &fs.PathError{Op: "lay an overlay over", Path: dir, Err: err}
+	}
+	return &overlay{dir: dir, mount: mount, forget: kept.NoteOverlay(own.Dev, beneath.Dev)}, nil
+}
+
+func mountLayers(top, bottom string, attributes int) (int, error) {
+	var layers []any // as descriptors, since the option has a syntax and a length that not every path fits
+	for _, dir := range []string{top, bottom} {
+		fd, err := unix.Open(dir, unix.O_PATH|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+		if err != nil {
+			return -1, err
+		}
+		defer unix.Close(fd)
+		layers = append(layers, fd)
+	}
+	config, err := unix.Fsopen("overlay", unix.FSOPEN_CLOEXEC)
+	if err != nil {
+		return -1, err
+	}
+	defer unix.Close(config)
+	if err := errors.Join(
+		unix.FsconfigSetString(config, "lowerdir", fmt.Sprintf("/proc/self/fd/%d:/proc/self/fd/%d", layers...)),
+		unix.FsconfigSetString(config, "xino", "on"), // one device number for files and folders
+		unix.FsconfigCreate(config),
+	); err != nil {
+		return -1, err
+	}
+	return unix.Fsmount(config, unix.FSMOUNT_CLOEXEC, attributes)
+}
+
+// refresh makes the overlay look again at each name that nobody holds.
+func (o *overlay) refresh() {
+	if config, err := unix.Fspick(o.mount, "", unix.FSPICK_EMPTY_PATH|unix.FSPICK_CLOEXEC); err == nil {
+		_, _ = unix.FsconfigReconfigure(config), unix.Close(config) // the next refresh tries again
+	}
+}
+
+// isStale reports whether the overlay shows a file that has been replaced or removed beneath it.
+func (o *overlay) isStale(name string) bool {
+	var shown, beneath unix.Stat_t
+	if unix.Fstatat(o.mount, "./"+name, &shown, unix.AT_SYMLINK_NOFOLLOW) != nil {
+		return false
+	}
+	err := unix.Lstat(filepath.Join(o.dir, name), &beneath)
+	return errors.Is(err, unix.ENOENT) || err == nil && kept.InodeOf(&shown) != kept.InodeOf(&beneath)
+}
+
+func (o *overlay) close() {
+	o.forget()
+	_ = unix.Close(o.mount)
+}
