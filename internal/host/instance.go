@@ -1,12 +1,12 @@
 package host
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"net"
 	"slices"
 	"sync"
+	"time"
 
 	"tidewell/internal/app"
 	"tidewell/internal/engine/image"
@@ -53,6 +53,7 @@ type Instance struct {
 	refusals  map[*error]struct{} // why no guest is admitted, for each caller of EndGuests
 	thawed    chan struct{}       // not nil while frozen; closed by Thaw
 	traffic   traffic
+	holds     map[int64]time.Duration // as NextWake last found them
 }
 
 // part is guarded by Instance.mu.
@@ -248,8 +249,7 @@ func (in *Instance) program(name app.Part, webPort int) program {
 func (in *Instance) webProgram(release app.Release, bundleDir string, port int) program {
 	server := in.host.opts.Programs.Web(release, port)
 	if release.HealthPath != "" {
-		server.Probe = service.HealthProbe(in.spec.ID.Name()+"."+cmp.Or(in.host.opts.Domain, "localhost"), release.HealthPath)
-		server.ProbeGap = service.HealthProbeGap
+		server.HTTPProbe = service.BootProbe(in.hostName(), release.HealthPath)
 	}
 	return appProgram(server, string(app.Web), release, bundleDir)
 }

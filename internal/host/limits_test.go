@@ -115,3 +115,16 @@ func TestAChildThatPassesTheMemoryLimitEndsTheApp(t *testing.T) {
 	require.Contains(t, noteAfter(`require("child_process").exec("perl -e 'vec($held, 1 << 30, 8) = 1'")`), "memory limit of 256 MiB")
 	require.Equal(t, "it exited with status 3", noteAfter("process.exit(3)"))
 }
+
+func TestTheKernelKillsATenantBeforeTheNode(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	require.Contains(t, s.mustRun("cat /proc/self/oom_score_adj"), "1000")
+}
+
+func TestTheFirstSealAfterABootExpectsMemoryOfTheWake(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	s.eval("(globalThis.heap = Buffer.alloc(128 << 20, 1)).length")
+	require.Greater(t, s.sleep().WakeBytes, int64(64<<20))
+}

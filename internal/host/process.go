@@ -9,6 +9,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"tidewell/internal/app"
 	"tidewell/internal/engine/capture"
@@ -67,10 +68,13 @@ type process struct {
 	farewell    farewell               // made by a clean stop, if there is a DataFile
 	discardSave func() error           // removes the latest save, unless nil; guarded by Instance.sleepMu
 
+	inTransferSince atomic.Pointer[time.Time] // see busyInTransfer
+
 	// Guarded by Instance.mu: the open connections from Dial and, once a newer version
 	// has taken the process's place, a channel that the last of them closes.
 	dialled map[chan struct{}]bool // each is closed with its connection
 	drained chan struct{}
+	hurried chan struct{} // is made with drained, and gets a token when that is no longer waited for
 
 	closeOnce sync.Once
 	gone      chan struct{} // closed by watch, after the part's state has been updated

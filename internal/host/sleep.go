@@ -40,19 +40,37 @@ func (in *Instance) Thaw() {
 }
 
 func (in *Instance) freeze(ctx context.Context) error {
+	for tries := 1; ; tries++ {
+		culprit, err := in.tryFreeze(ctx)
+		inTransfer := errors.Is(err, capture.ErrInTransfer)
+		switch proc := in.running()[culprit]; {
+		case inTransfer && tries < settleTries:
+			if !wait.For(ctx, transferStep) {
+				return context.Cause(ctx)
+			}
+		case proc != nil && (inTransfer || isUnsupported(err)):
+			proc.stop(cleanStopNote(err))
+		case culprit != "":
+			return fmt.Errorf("freeze %s: %w", culprit, err)
+		default:
+			return err
+		}
+	}
+}
+
+// tryFreeze freezes all parts or none. With an error it names the part to blame, if any.
+func (in *Instance) tryFreeze(ctx context.Context) (culprit app.Part, _ error) {
 	if err := in.holdStarts(ctx); err != nil {
-		return err
+		return "", err
 	}
 	failures := in.eachRunning(func(_ app.Part, proc *process) error { return proc.freeze(ctx) })
-	for name, err := range failures {
-		in.thaw()
-		if proc := in.running()[name]; proc != nil && isUnsupported(err) {
-			proc.stop(cleanStopNote(err))
-			return in.freeze(ctx)
+	for _, name := range app.Parts { // the app first: it may need the others to stop
+		if err := failures[name]; err != nil {
+			in.thaw()
+			return name, err
 		}
-		return fmt.Errorf("freeze %s: %w", name, err)
 	}
-	return nil
+	return "", nil
 }
 
 func isUnsupported(err error) bool {
@@ -192,7 +210,7 @@ func (in *Instance) Save(ctx context.Context) (Sealed, error) {
 func (in *Instance) saveFrozen(ctx context.Context) (_ Sealed, culprit app.Part, _ error) {
 	in.mu.Lock()
 	frozen := in.thawed != nil
-	sealed := Sealed{Parts: map[app.Part]SealedPart{}}
+	sealed := Sealed{Parts: map[app.Part]SealedPart{}, Holds: in.holdsToSeal()}
 	for name, p := range in.parts {
 		kept := p.sealed
 		kept.Note = strings.ToValidUTF8(kept.Note, "?") // it may quote a file's name, and CBOR text is UTF-8
@@ -221,6 +239,9 @@ func (in *Instance) saveFrozen(ctx context.Context) (_ Sealed, culprit app.Part,
 		mu.Lock()
 		defer mu.Unlock()
 		sealed.Parts[name] = part
+		if proc.pager == nil { // it has booted, so no wake has shown yet how much of this it needs
+			sealed.WakeBytes += proc.cell.ResidentBytes() / 2
+		}
 		return err
 	})
 	for _, name := range app.Parts { // the app first: it may need the others to stop
@@ -261,6 +282,8 @@ func (in *Instance) savePart(ctx context.Context, name app.Part, proc *process, 
 		Keeping:     in.host.keeping(proc.program, func() *process { return proc }),
 		MemoryBytes: proc.Limits.MemoryBytes,
 		MaySwap:     proc.cell.MaySwap(),
+
+		IgnoresStartTimes: name == app.Cache, // Redis reads its stat file for its size
 	})
 	if err == nil {
 		proc.discardSave = func() error { return before.Discard(ref) }

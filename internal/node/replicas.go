@@ -77,6 +77,17 @@ func (n *node) movable(id app.ID) bool {
 	return err == nil && !state.Open && !n.stacks.Active(id)
 }
 
+// useOf is repair.Hooks.Use.
+func (n *node) useOf(id app.ID) repair.Use {
+	if !wait.Closed(n.wired) || n.stacks.Active(id) {
+		return repair.RunsHere
+	}
+	if state, _ := n.stacks.Peek(id); n.stacks.Keeper.HasImages(id, state.State) {
+		return repair.SleepsHere
+	}
+	return repair.OnlyVotes
+}
+
 // handOver is repair.Hooks.BeforeLeave. Only a drain is worth disturbing a stack for.
 func (n *node) handOver(ctx context.Context, id app.ID, successor peer.ID, membersIndex uint64) error {
 	if err := wait.On(ctx, n.wired); err != nil {
@@ -208,8 +219,7 @@ func (n *node) sweep() error {
 			n.replicaRemoved(app.ID(folder.Name()))
 		}
 	}
-	var inUse ledger.Needs
-	var unread error
+	inUse, unread := n.stacks.ForksNeed() // before, as a fork can become a replica, and after, for the reverse
 	for _, id := range n.stacks.Held() {
 		n.replicaAdded(id)
 		if err := n.cluster.Groups.Verify(directory.GroupID(id)); err != nil && n.ctx.Err() == nil {
@@ -219,8 +229,10 @@ func (n *node) sweep() error {
 		needs, err := n.stacks.Needs(id)
 		inUse.Releases, unread = append(inUse.Releases, needs.Releases...), errors.Join(unread, err)
 	}
-	if unread != nil {
-		return unread
+	forks, err := n.stacks.ForksNeed()
+	if err = errors.Join(unread, err); err != nil {
+		return err
 	}
+	inUse.Releases = append(inUse.Releases, forks.Releases...)
 	return n.bundles.Collect(inUse, bundleGrace)
 }

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"tidewell/internal/app"
-	"tidewell/internal/host"
+	"tidewell/internal/format"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/wait"
 )
@@ -36,11 +36,14 @@ func (v Visit) CommitRelease(release app.Release) error {
 	s.setQuota(release.Limits.DiskBytes)
 	s.unwell.Store(false)
 	wait.Notify(s.released)
+	if len(release.Schedules) > 0 && s.tenure.Level() >= format.Five {
+		_ = s.tenure.Commit(ledger.Record{Kind: ledger.KindWatch}) // or else the next call or seal brings it
+	}
 	return nil
 }
 
 // Promote sends requests to a candidate whose release is recorded.
-func (v Visit) Promote(candidate *host.Candidate) {
+func (v Visit) Promote(candidate Candidate) {
 	candidate.Promote()
 	v.user.pool.CloseIdle()
 }

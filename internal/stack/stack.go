@@ -31,6 +31,8 @@ import (
 var (
 	// ErrUnknown means that this node holds no replica of the stack.
 	ErrUnknown = errors.New("this node does not hold the stack")
+	// ErrForked comes with ErrUnavailable if the operator must choose between two histories.
+	ErrForked = group.ErrForked
 	// ErrUnavailable means that nothing reached the stack, and a retry may succeed.
 	ErrUnavailable = errors.New("the stack is unavailable")
 	// ErrHealthy answers a request for the health path of an app that sleeps.
@@ -60,8 +62,12 @@ type Options struct {
 	NoStandby bool
 	// DiskFree, if set, returns the room on a node's disk, or zero if that is not known.
 	DiskFree func(peer.ID) int64
+	// Cramped, if set, reports whether a node is short of room.
+	Cramped func(peer.ID) bool
 	// Platform, if set, returns what a node's images run on, or zero if that is not known.
 	Platform func(peer.ID) uint64
+	// RedisLoads is that of host.Host.
+	RedisLoads func(ctx context.Context, format string) (bool, error)
 	// OnWake, if set, is told of each wake that brought its part up, once its first caller has had an outcome.
 	OnWake func(Wake)
 }
@@ -95,6 +101,7 @@ func New(opts Options) *Manager {
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.Keeper = standby.NewKeeper(m.ctx, standby.KeeperOptions{
 		Peers: m.Peers, Groups: m.Groups, Images: m.Runner, Copies: m.Standby, Logger: m.Logger, NoStandby: m.NoStandby, Platform: m.Platform,
+		RedisLoads: m.RedisLoads, Cramped: m.Cramped,
 		Peek: m.Peek, OtherReplicas: m.otherReplicas, HasLeft: m.hasLeft, IfAtRest: m.ifAtRest,
 	})
 	peer.Handle(m.Peers, locateCall, func(ctx context.Context, _ peer.ID, ask Ask) (Answer, error) { return m.Locate(ctx, ask) })

@@ -18,3 +18,11 @@ The node wraps two short functions of Go assembly in the least that `dlopen` tak
 A filter cannot answer a command, only change it. So it replaces the setting's name with a sentence, which Redis quotes as an unknown option; the whole command then fails. The pinned value itself may be set.
 
 It guards against accidents. An app can still grant itself `BGSAVE`, whose file no boot loads, or `REPLICAOF`.
+
+**Cost.** The cache's rebuild, 200 times each, side by side on a machine with a load of 80 on 32 cores; tenth percentiles of two runs, as the medians were noise. It runs beside the app's rebuild.
+
+| Without the module | With it | As an anonymous copy, with no file to restore (`1b0074b`, taken out) |
+|---|---|---|
+| 5.92 and 7.12 ms | 6.08 and 7.36 ms | 6.33 and 7.11 ms |
+
+The tests pass with Redis 7.0.15 and 8.8.0, and Valkey 9.1.0.

@@ -17,6 +17,7 @@ import (
 	"tidewell/internal/engine/image"
 	"tidewell/internal/engine/pager"
 	"tidewell/internal/engine/proc"
+	"tidewell/internal/engine/starttime"
 	"tidewell/internal/engine/stub"
 )
 
@@ -35,6 +36,8 @@ type SaveOptions struct {
 	MemoryBytes int64
 	// MaySwap says that reclaiming the tree's memory could send it to swap.
 	MaySwap bool
+	// IgnoresStartTimes is for a program that is known to read its stat files only for other fields.
+	IgnoresStartTimes bool
 }
 
 // Save writes the tree as a durable image. The processes stay as they were, so
@@ -95,6 +98,7 @@ type saver struct {
 	tree       tree
 	live       []*liveProcess
 	uid        int
+	wallNs     int64 // when the tree's clocks were read
 	initStatus proc.Fields
 	mounts     map[int]*mountinfo.Info
 	shared     map[[2]uint64]int // see layout
@@ -124,21 +128,27 @@ func (s *saver) inspect(ctx context.Context, opts SaveOptions) (*pager.Plan, err
 	if err := s.checkSettled(); err != nil {
 		return nil, err
 	}
-	starts, err := s.readStartTimes()
-	if err != nil {
-		return nil, err
-	}
 	if !opts.MaySwap {
 		s.dropLazilyFreed(ctx)
 	}
 	if err := s.readLayout(ctx); err != nil {
 		return nil, err
 	}
-	if _, err := planFamily(&s.tree); err != nil {
+	var starts starttime.Times
+	_, err := planFamily(&s.tree)
+	if err == nil && !opts.IgnoresStartTimes {
+		starts, err = s.readStartTimes()
+	}
+	if err != nil {
+		return nil, err
+	}
+	earlier, err := s.earlierTree()
+	if err != nil {
 		return nil, err
 	}
 	objects := fdstate.Tree{
 		InitPID: s.init.PID(), UID: s.uid, Mounts: s.mounts, Paged: s.shared, Mapped: s.reopened, DigestLarge: s.keeping.digestOfSystemFile(ctx),
+		PeerPID: s.init.PeerPID,
 	}
 	spaces := make([]pager.Space, len(s.live))
 	for i, p := range s.live {
@@ -153,8 +163,10 @@ func (s *saver) inspect(ctx context.Context, opts SaveOptions) (*pager.Plan, err
 	})
 	// Running a thread writes to its rseq area, so pages are scanned afterwards.
 	var plan *pager.Plan
+	var collections map[int]uint64
 	err = s.onTracer(s.queryThreads)
 	if err == nil {
+		collections = s.findLastGoCollections(earlier)
 		for i, p := range s.live {
 			spaces[i].Needed = p.exitWords()
 		}
@@ -165,7 +177,9 @@ func (s *saver) inspect(ctx context.Context, opts SaveOptions) (*pager.Plan, err
 	if err = errors.Join(err, group.Wait()); err != nil {
 		return nil, err
 	}
-	s.tree.Descriptors.StartTicks = starts
+	s.stampClocks(earlier)
+	s.tree.Descriptors.LastGoCollections = collections
+	storeStartTimes(s.tree.Descriptors, starts)
 	for i, p := range s.live {
 		settleAreas(p.saved, p.space.unnamed, func(start, end uint64) bool { return plan.Stored(i, start, end) })
 	}

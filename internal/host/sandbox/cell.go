@@ -125,7 +125,7 @@ func (b *Box) newCell(imageRoot string, parent *cgroup) (*Cell, error) {
 		return err
 	})
 	if err == nil {
-		err = c.endAtMemoryKill()
+		err = errors.Join(c.putFirstInLine(), c.endAtMemoryKill())
 	}
 	if err != nil {
 		c.Close()

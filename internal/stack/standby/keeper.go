@@ -39,8 +39,12 @@ type KeeperOptions struct {
 	Logger *slog.Logger
 	// NoStandby keeps images here alone.
 	NoStandby bool
+	// Cramped, if set, reports whether a node is short of room.
+	Cramped func(peer.ID) bool
 	// Platform, if set, returns what a node's images run on, or zero if that is not known.
 	Platform func(peer.ID) uint64
+	// RedisLoads is that of host.Host.
+	RedisLoads func(ctx context.Context, format string) (bool, error)
 
 	Peek          func(app.ID) (ledger.Hint, error)
 	OtherReplicas func(app.ID) []peer.ID
@@ -71,6 +75,7 @@ type notes struct {
 func NewKeeper(ctx context.Context, opts KeeperOptions) *Keeper {
 	k := &Keeper{KeeperOptions: opts, self: opts.Peers.Self(), ctx: ctx, notes: map[app.ID]notes{}}
 	peer.Handle(k.Peers, holdsCall, k.serveHolds)
+	peer.Handle(k.Peers, loadsCall, k.serveLoads)
 	return k
 }
 
@@ -147,7 +152,7 @@ func (k *Keeper) Tend(ctx context.Context, id app.ID) {
 
 // doubtsStandby reports whether it is for this node to see that its images have a second copy.
 func (k *Keeper) doubtsStandby(id app.ID, state ledger.State, members group.Members) bool {
-	if len(members.Learners)+len(members.Leaving) > 0 || len(members.Voters) > placement.Copies {
+	if len(members.Leaving) > 0 || len(members.Voters) > placement.Copies {
 		return false // the end of the change tells who should have it
 	}
 	copied := k.notesOn(id).standby

@@ -83,8 +83,15 @@ func (g *Handle) LeadWith(ctx context.Context, record []byte) (index uint64, ver
 
 func (g *Handle) lead(ctx context.Context, record []byte) (index uint64, verdict any, err error) {
 	var request *core.Request
+	begin := func(c *core.Core) {
+		if g.slot.tiedAt.IsZero() {
+			request = c.Lead(record)
+		} else {
+			request = core.Failed(ErrForked)
+		}
+	}
 	for request == nil {
-		if g.use(func(c *core.Core) { request = c.Lead(record) }) == nil {
+		if g.use(begin) == nil {
 			if _, err := g.slot.awaitLoad(ctx); err != nil {
 				return 0, nil, fmt.Errorf("lead group %s: %w", g.slot.id, err)
 			}
@@ -182,6 +189,12 @@ func (h *Host) awaitShared(ctx context.Context, request *core.Request) error {
 func (g *Handle) Members() Members {
 	members, _ := g.slot.host.Members(g.slot.id) // empty if the replica is gone
 	return members
+}
+
+// Enrol adds a node as a learner, though it may be down. Call it on the leader.
+func (g *Handle) Enrol(ctx context.Context, learner peer.ID) error {
+	_, _, err := g.await(ctx, g.request(func(c *core.Core) *core.Request { return c.Enrol(learner) }))
+	return annotate("add a learner", err)
 }
 
 // Replace swaps a member for a new voter, which is first filled as a learner. Zero for old only

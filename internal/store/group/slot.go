@@ -48,6 +48,10 @@ type slot struct {
 	stored      *wire.Status // of the unloaded replica; nil until read
 	mandate     core.Mandate // of a replica that has rested, until it is loaded
 
+	kept     []Fork    // only jobs change it, so they read it without the lock
+	tiedAt   time.Time // zero unless it has rivals, and no side has a quorum
+	yielding bool      // its rivals go on, so it may take their copy
+
 	live    *replica
 	stopped *replica // to be closed before the next job
 	machine Machine  // the latest, while there is a live replica or a pin
@@ -56,8 +60,9 @@ type slot struct {
 	jobs                  []func()
 	inbox                 []inbound
 	fetching              bool
-	cramped               bool // its last fetch ran out of room
-	cramps                int  // how many have
+	cramped               bool  // its last fetch ran out of room
+	cramps                int   // how many have
+	refusedBytes          int64 // how much had arrived when it last ran out of spare room, as a learner
 	failure               error
 	failedAt, recheckedAt time.Time
 }
