@@ -30,15 +30,18 @@ type program struct {
 	volume    app.Part // whose volume is at /data, if any
 	appDir    string   // the node's folder that is at /app, if any
 	imageRoot string
+	seedsTmp  bool
 	pool      string // see sandbox.Tenant
 	version   int
 	durable   bool // of a cache
+	// yieldsFiles is for a command of the next release, beside the app: see fenceUnlessFirst.
+	yieldsFiles bool
 }
 
 func appProgram(s service.Service, source string, release app.Release, bundleDir string) program {
 	p := program{Service: s, source: source, volume: app.Web, version: release.Version}
 	if release.OwnRoot {
-		p.imageRoot = bundleDir
+		p.imageRoot, p.seedsTmp = bundleDir, release.SeedsTmp
 	} else {
 		p.appDir = bundleDir
 	}
@@ -60,6 +63,7 @@ type process struct {
 	overlap  *overlap               // nil unless it booted beside other versions
 	// predatesProxy marks an app whose image believes X-Forwarded-* only from 127.0.0.1.
 	predatesProxy bool
+	unguide       func() // recalls guideToScratch
 
 	frozen      *capture.Frozen        // guarded by Instance.sleepMu
 	checkpoint  net.Conn               // of the latest that the node asked for; guarded by Instance.sleepMu
@@ -116,7 +120,10 @@ func (in *Instance) claimProcess(p program, echo io.Writer) (*process, error) {
 		return nil, err
 	}
 	proc := &process{program: p, in: in, net: network, cell: cell, output: output, dialled: map[chan struct{}]bool{}, gone: make(chan struct{})}
-	proc.modules = map[string]kept.Digest{}
+	proc.modules, proc.unguide = map[string]kept.Digest{}, func() {}
+	if p.HasScratchInHome() && in.spec.GuideToScratch != nil {
+		proc.unguide = in.spec.GuideToScratch(proc.guideToScratch)
+	}
 
 	in.mu.Lock()
 	in.processes[proc] = struct{}{}
@@ -168,6 +175,9 @@ func command(cell *sandbox.Cell, s service.Service, uid int, output *os.File) (s
 
 // boot starts the program and waits until it serves.
 func (p *process) boot(ctx context.Context) error {
+	if err := p.seedTmp(); err != nil {
+		return err
+	}
 	cmd, err := command(p.cell, p.Service, p.in.uid, p.output.File)
 	if err != nil {
 		return p.blame(err)
@@ -265,6 +275,7 @@ func (p *process) close() {
 		p.listener.Close()
 		p.cell.Close()
 		p.overlap.abandon()
+		p.unguide()
 		if p.pager != nil {
 			p.pager.Close() // it closes by itself too, but a Prune must find that done
 		}
