@@ -75,6 +75,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | The cluster and its front | [repair-brake](design/repair-brake.md) | Wide outages are waited out, new replicas leave the tenants room, and zones are spread again at repair's pace. |
 | The cluster and its front | [requests](design/requests.md) | What health checks, deploys, stops and half-closes mean. Stands: yes. |
 | The cluster and its front | [status](design/status.md) | A failure is kept in the seal; a wake ends at its first answer. Stands: yes. |
+| The cluster and its front | [visitors-address](design/visitors-address.md) | Requests reach an app from a private address that it trusts as a proxy's, and that nothing takes for the machine's own. |
 
 ## Runs
 
@@ -102,7 +103,6 @@ A closed one needed no fix, or has none and is a stated limit.
 
 | Entry | Rank | Bug | Status |
 |---|---|---|---|
-| [shared-file-locks](bugs/open/shared-file-locks.md) | B14 | One app's lock on a shared read-only file blocks another app's. | open |
 | [socket-in-home-boots](bugs/open/socket-in-home-boots.md) | B | An app with a Unix socket in its home boots at each wake. | open |
 | [few-nodes-cannot-start](bugs/open/few-nodes-cannot-start.md) | C1 | After a power loss, two of a stack's three nodes do not serve it until half of their neighbours are back too. | open |
 | [image-held](bugs/open/image-held.md) | C4 | A node can hold on to an image for minutes. | open |
@@ -247,6 +247,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [logs-memory](bugs/fixed/logs-memory.md) | B14 | Many `logs` calls at once can exhaust a node's memory. | fixed |
 | [mappings-memory](bugs/fixed/mappings-memory.md) | B14 | Saving an app with very many mappings costs the node more memory than the app's limit. | fixed |
 | [run-multiplies-limits](bugs/fixed/run-multiplies-limits.md) | B14 | Each `tidewell run` command gets the app's whole memory limit again. | fixed |
+| [shared-file-locks](bugs/fixed/shared-file-locks.md) | B14 | One app's lock on a shared read-only file blocks another app's. | fixed |
 | [sleep-lifts-memory-limit](bugs/fixed/sleep-lifts-memory-limit.md) | B14 | An app that sleeps and wakes can hold several times its memory limit. | fixed |
 | [token-sets-any-limit](bugs/fixed/token-sets-any-limit.md) | B14 | A token for one app can give that app any limits. | fixed |
 | [upload-names-memory](bugs/fixed/upload-names-memory.md) | B14 | A small upload with very long names can exhaust a node's memory. | fixed |
@@ -270,6 +271,8 @@ A closed one needed no fix, or has none and is a stated limit.
 | [held-job-sleeps-again](bugs/fixed/held-job-sleeps-again.md) | B | Work that holds sleep off, and is put to sleep on order, sleeps again half done with no wake. | fixed |
 | [ignored-files-uploaded](bugs/fixed/ignored-files-uploaded.md) | B | Patterns in `.tidewellignore` uploaded files that git would leave out, and left out some that it would keep. | fixed |
 | [image-files-hidden](bugs/fixed/image-files-hidden.md) | B | An image's files in `/tmp` were hidden from its app, as were those in `/data` if the app existed already, and `deploy` only said so. | fixed |
+| [memory-kill-takes-one-process](bugs/fixed/memory-kill-takes-one-process.md) | B | The memory limit killed one process in silence, and a later exit got the blame. | fixed |
+| [nodes-etc-is-readable](bugs/fixed/nodes-etc-is-readable.md) | B | Every app could read the node's `/etc` and `/opt`. | fixed |
 | [old-node-misreads-image](bugs/fixed/old-node-misreads-image.md) | B | During an upgrade, an old node woke a new image wrongly | fixed |
 | [refused-write-readable](bugs/fixed/refused-write-readable.md) | B | On a busy node, a write that a full volume had refused could still be read. | fixed |
 | [release-command-files-lost](bugs/fixed/release-command-files-lost.md) | B | A release could outlast the files that its release command had written | fixed |
@@ -277,6 +280,8 @@ A closed one needed no fix, or has none and is a stated limit.
 | [schedule-redirect-counts](bugs/fixed/schedule-redirect-counts.md) | B | A scheduled call that was redirected, or had `#` in its path, counted as done without having run. | fixed |
 | [shell-line-rewritten](bugs/fixed/shell-line-rewritten.md) | B | The `exec` that the platform puts before a plain command changed what some lines did. | fixed |
 | [sidekiq-8-job-frozen](bugs/fixed/sidekiq-8-job-frozen.md) | B | Since Sidekiq 8.1.2, a job that has just begun is frozen with no wake. | fixed |
+| [tunnel-open-to-all](bugs/fixed/tunnel-open-to-all.md) | B | Every user of the client's machine could use an open `tunnel`. | fixed |
+| [visitors-look-local](bugs/fixed/visitors-look-local.md) | B | Every visitor came from 127.0.0.1, and a customer could take the platform's names. | fixed |
 | [drained-node-not-retired](bugs/fixed/drained-node-not-retired.md) | C1 | Drained nodes that are stopped at once stay listed as down, and after a large shrink no remaining node can restart. | fixed |
 | [moved-nodes-wait](bugs/fixed/moved-nodes-wait.md) | C1 | Two nodes that moved to new machines together waited for each other for ever | fixed |
 | [recover-refuses-damage](bugs/fixed/recover-refuses-damage.md) | C1 | `recover` refused a stack with two damaged replicas and a whole one | fixed |
