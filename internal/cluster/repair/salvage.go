@@ -38,7 +38,7 @@ func (r *Repairer) Recover(ctx context.Context, s Stranded) (survivor peer.ID, _
 		return 0, errors.New("every copy that is left is damaged")
 	}
 	_, err := peer.Call[struct{}](ctx, r.Members.Peers, s.Survivor, salvageCall, s.Group)
-	if errors.Is(err, group.ErrUnknown) { // it had left the group, and has given up its copy since the census
+	if errors.Is(err, group.ErrUnknown) && len(s.Rivals) == 0 { // it had left the group, and has given up its copy since the census
 		if again, err := r.strandedAmong(ctx, s.Group); err != nil {
 			return 0, err
 		} else if len(again) == 1 && again[0].Survivor != s.Survivor {
@@ -53,6 +53,11 @@ func errAwaited(nodes []peer.ID) error {
 }
 
 func (r *Repairer) serveSalvage(ctx context.Context, _ peer.ID, id group.ID) (struct{}, error) {
+	done, err := r.Groups.Choose(id)
+	if err != nil {
+		return struct{}{}, err
+	}
+	defer done()
 	standing, err := r.Groups.Consult(ctx, id, func(node peer.ID) bool { return !r.isUp(node) })
 	if err != nil {
 		return struct{}{}, err

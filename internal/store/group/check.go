@@ -156,7 +156,7 @@ func (cs *checks) begin(s *slot, farewell []peer.ID) {
 		question := wire.Message{Kind: wire.Ask, Group: string(s.id), Status: &own}
 		nodes := slices.Compact(slices.Sorted(slices.Values(append(own.Members.All(), farewell...))))
 		if own.Presence == wire.Destroyed {
-			question, nodes = wire.Message{Kind: wire.Destroy, Group: string(s.id)}, farewell
+			question, nodes = wire.Message{Kind: wire.Destroy, Group: string(s.id), Status: own.Ending}, farewell
 		}
 		nodes = slices.DeleteFunc(nodes, func(id peer.ID) bool { return id == h.opts.Self })
 		h.spawn(func() {

@@ -24,7 +24,7 @@ import (
 //	ID/log        the Raft log
 //	ID/machine/   the machine's files
 //	ID/damaged    marks the machine as lost
-//	ID@destroyed.DAY  marks the group as gone since that Unix day, for members that were away
+//	ID@destroyed.DAY  marks the group as gone since that Unix day, for members that were away; it names the history that ended
 //	ID@removed    marks a replica that was here, so that a late Create cannot bring back an empty
 //	              one; it names the members that came after, for others that were away for longer
 //	ID@new/, ID@copy/, ID@trash/   a replica on its way in or out
@@ -39,7 +39,10 @@ const (
 	copySuffix      = "@copy"
 	trashSuffix     = "@trash"
 
-	removedFormat statefile.Format = "tidewell removed replica 1"
+	removedFormat   statefile.Format = "tidewell removed replica 1"
+	destroyedFormat statefile.Format = "tidewell destroyed group 1"
+
+	maxMarkerBytes = 64 << 10
 
 	// destroyedDays is how long a destruction is remembered. A member that is away for longer
 	// keeps its files, but finds no quorum.
@@ -91,6 +94,9 @@ func (h *Host) scan() error {
 			s.onDisk = true
 		case destroyedSuffix:
 			s.destroyed = true
+			if s.ending, err = h.readEnding(name); err != nil {
+				return err
+			}
 		case removedSuffix:
 			s.removed = true
 		case trashSuffix:
@@ -211,28 +217,6 @@ func (s *slot) machineMarkedLost() (bool, error) {
 	return true, f.Close()
 }
 
-// destroy ends the group on this node, and has the other members told.
-func (s *slot) destroy() error {
-	_ = s.readStatus() // for the members; the group goes even if they cannot be read
-	s.mu.Lock()
-	status, _ := s.status()
-	done := s.destroyed
-	s.mu.Unlock()
-	if !done {
-		// The day is in the name, since an empty file can be made on a full disk.
-		if err := s.mark(s.path(fmt.Sprint(destroyedSuffix, ".", s.host.today()))); err != nil {
-			return fmt.Errorf("destroy replica: %w", err)
-		}
-		s.mu.Lock()
-		s.destroyed = true
-		s.stop(ErrUnknown)
-		s.stored = &wire.Status{Members: status.Members}
-		s.mu.Unlock()
-		s.host.checks.add(s.id, status.Members.All()...)
-	}
-	return errors.Join(s.discard(), s.dropTails())
-}
-
 // remove deletes the replica of a node that is not among the heirs, unless it knows better by now.
 // What it has and the successor lacks is kept.
 func (s *slot) remove(heirs wal.Members, successor wire.Status) error {
@@ -265,15 +249,19 @@ func (s *slot) remove(heirs wal.Members, successor wire.Status) error {
 	return s.discard()
 }
 
-// readHeirs loads a removed replica's marker. One that is damaged names nobody.
-func (s *slot) readHeirs() error {
-	f, err := s.host.opts.FS.Open(s.path(removedSuffix))
+func (h *Host) readMarker(path string, format statefile.Format, value any) error {
+	f, err := h.opts.FS.Open(path)
 	if err != nil {
 		return err
 	}
 	defer f.Close()
+	return format.Decode(io.NewSectionReader(f, 0, maxMarkerBytes), value)
+}
+
+// readHeirs loads a removed replica's marker. One that is damaged names nobody.
+func (s *slot) readHeirs() error {
 	var heirs wal.Members
-	if err := removedFormat.Decode(io.NewSectionReader(f, 0, 4096), &heirs); err != nil && !errors.Is(err, statefile.ErrDamaged) {
+	if err := s.host.readMarker(s.path(removedSuffix), removedFormat, &heirs); err != nil && !errors.Is(err, statefile.ErrDamaged) {
 		return err
 	}
 	s.mu.Lock()

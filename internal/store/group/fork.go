@@ -116,6 +116,20 @@ func (s *slot) rewind(rival wire.Status) error {
 	return err
 }
 
+// Choose keeps a replica from conceding until done is called, so that two opposite orders cannot set both sides aside.
+func (h *Host) Choose(id ID) (done func(), _ error) {
+	s := h.find(id)
+	if s == nil {
+		return nil, ErrUnknown
+	}
+	count := func(delta int) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.chosen += delta
+	}
+	return func() { count(-1) }, s.awaitJob(func() error { count(+1); return nil })
+}
+
 // Concede sets aside a replica that Consult has found in a tie, so that a rival can be salvaged.
 func (h *Host) Concede(id ID) error {
 	s := h.find(id)
@@ -124,9 +138,11 @@ func (h *Host) Concede(id ID) error {
 	}
 	return annotate("set aside group "+string(id), s.awaitJob(func() error {
 		s.mu.Lock()
-		tied := !s.tiedAt.IsZero()
+		tied, chosen := !s.tiedAt.IsZero(), s.chosen > 0
 		s.mu.Unlock()
-		if !tied {
+		if chosen {
+			return errors.New("another order has chosen this copy: give only one of them again")
+		} else if !tied {
 			return ErrNotStranded
 		}
 		return s.setAside()

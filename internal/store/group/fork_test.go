@@ -157,6 +157,10 @@ func TestATieWaitsForAChoice(t *testing.T) {
 		require.Equal(t, []peer.ID{3}, standing.Rivals)
 		require.False(t, standing.Stranded(nobody), "node 1 may return, and decide")
 
+		done, err := c.host(3).Choose(testGroup)
+		require.NoError(t, err)
+		require.ErrorContains(t, c.host(3).Concede(testGroup), "another order")
+		done()
 		require.NoError(t, c.host(3).Concede(testGroup))
 		require.NoError(t, c.host(2).Salvage(testGroup, gone, 3, 3))
 		c.write(2, 3, 1)

@@ -125,7 +125,7 @@ func (h *Host) Destroy(ctx context.Context, id ID) error {
 	switch {
 	case err != nil:
 	case len(status.Members.Voters) > 0 && (!status.Removed || status.Presence == wire.Destroyed):
-		err = h.insist(ctx, wire.Message{Kind: wire.Destroy, Group: string(id)}, status.Members, wire.Destroyed)
+		err = h.insist(ctx, wire.Message{Kind: wire.Destroy, Group: string(id), Status: cmp.Or(status.Ending, &status)}, status.Members, wire.Destroyed)
 	case status.Presence != wire.Destroyed:
 		err = ErrUnknown
 	}

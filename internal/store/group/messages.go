@@ -40,7 +40,7 @@ func (h *Host) dispatch(from peer.ID, m *wire.Message) {
 	case m.Kind == wire.Create:
 		s.answerAfter(from, m, func() error { return s.create(m.Status.Members.Voters) })
 	case m.Kind == wire.Destroy:
-		s.answerAfter(from, m, s.destroy)
+		s.answerAfter(from, m, func() error { return s.destroy(m.Status) })
 	case m.Kind == wire.Offer:
 		s.mu.Lock()
 		if !s.onDisk || s.logLost || s.machineLost { // else the offer has crossed with a copy or a Create

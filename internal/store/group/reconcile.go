@@ -18,7 +18,7 @@ func (s *slot) reconcile(got reports) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.destroyed && s.onDisk {
-		s.enqueue(s.destroy)
+		s.enqueue(func() error { return s.destroy(nil) })
 		return false
 	}
 	if !s.onDisk || len(members.Voters) == 0 {

@@ -42,6 +42,7 @@ type slot struct {
 	machineLost bool
 	forgotten   int          // counts the times that this node lost or gave up its log
 	unreadable  int          // reads of the log that have failed in a row
+	ending      *wire.Status // of the replica on whose order it was destroyed, if that is known
 	heirs       *wal.Members // of a removed replica; nil until read
 	lastMembers wal.Members  // whom to ask if the log is lost with its header
 	missed      *wal.Members // the newest members that other nodes have named
@@ -50,6 +51,7 @@ type slot struct {
 
 	kept     []Fork    // only jobs change it, so they read it without the lock
 	tiedAt   time.Time // zero unless it has rivals, and no side has a quorum
+	chosen   int       // how many orders to go on from it are being carried out
 	yielding bool      // its rivals go on, so it may take their copy
 
 	live    *replica

@@ -28,7 +28,7 @@ func (s *slot) status() (status wire.Status, known bool) {
 		return status, false
 	}
 	if s.destroyed {
-		status.Presence = wire.Destroyed
+		status.Presence, status.Ending = wire.Destroyed, s.ending
 	}
 	status.NeedsCopy, status.Removed = s.machineLost, s.removed && !s.onDisk
 	if status.Removed && s.heirs != nil && !s.destroyed {
@@ -149,7 +149,7 @@ func (s *slot) hearReport(from peer.ID, m *wire.Message) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if m.Status.Presence == wire.Destroyed && s.onDisk && len(s.jobs) < maxQueued {
-		s.enqueue(s.destroy)
+		s.enqueue(func() error { return s.destroy(m.Status.Ending) })
 	} else if s.live != nil && m.Round == 0 {
 		s.live.run(func(c *core.Core) { c.Step(from, m) })
 	}

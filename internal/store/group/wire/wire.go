@@ -34,7 +34,7 @@ const (
 const (
 	Ask     Kind = iota + 16
 	Create       // make the group, with the members in Status
-	Destroy      // remove the group for good
+	Destroy      // remove the group for good, on the order of the replica in Status
 	Report       // the sender's Status
 	Offer        // fetch a copy of the sender's replica
 )
@@ -87,6 +87,7 @@ type Status struct {
 	Base      uint64       `cbor:"10,keyasint,omitempty"` // the log holds the entries after this one
 	History   wal.History  `cbor:"11,keyasint,omitempty"`
 	LastWrite uint64       `cbor:"12,keyasint,omitempty"`
+	Ending    *Status      `cbor:"13,keyasint,omitempty"` // if destroyed: of the replica that gave the order
 }
 
 // Whole reports whether there is a replica, and neither its log nor its machine is known to be damaged.
