@@ -7,6 +7,7 @@ import (
 	"errors"
 	"os"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -31,6 +32,16 @@ func IsShortage(err error) bool { return isAny(err, shortages) }
 // LacksDescriptors picks the shortage that can be waited out, since the node's visitors cause it.
 func LacksDescriptors(err error) bool {
 	return errors.Is(err, unix.EMFILE) || errors.Is(err, unix.ENFILE)
+}
+
+// WaitOut repeats a step while it lacks descriptors. It is for steps whose failure would stop a running stack.
+func WaitOut(step func() error) error {
+	const patience, pause = 30 * time.Second, 20 * time.Millisecond
+	for began := time.Now(); ; time.Sleep(pause) {
+		if err := step(); !LacksDescriptors(err) || time.Since(began) > patience {
+			return err
+		}
+	}
 }
 
 func isAny(err error, kinds []error) bool {

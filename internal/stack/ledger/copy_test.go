@@ -18,8 +18,8 @@ func openMachine(t *testing.T, dir string) *Machine {
 	return m.(*Machine)
 }
 
-// diffOfBothVolumes returns all that a replica lacks once each volume has had one write.
-func diffOfBothVolumes(t *testing.T) (index uint64, diff []byte) {
+// machineWithWrites has had one write to each volume.
+func machineWithWrites(t *testing.T) *Machine {
 	donor := openMachine(t, t.TempDir())
 	apply := func(r Record) {
 		encoded, err := r.Encode()
@@ -33,7 +33,12 @@ func diffOfBothVolumes(t *testing.T) (index uint64, diff []byte) {
 	for i, part := range app.Durable {
 		apply(Record{Kind: KindWrite, Part: part, Epoch: donor.State().Epoch, Seq: uint64(i + 1), Batch: []byte{version, setBlock, inode, 0, 1, 'x'}})
 	}
-	index, data, err := donor.Diff(0)
+	return donor
+}
+
+// diffOfBothVolumes returns all that an empty replica lacks of machineWithWrites.
+func diffOfBothVolumes(t *testing.T) (index uint64, diff []byte) {
+	index, data, err := machineWithWrites(t).Diff(0)
 	require.NoError(t, err)
 	var stream bytes.Buffer
 	_, err = data.WriteTo(&stream)

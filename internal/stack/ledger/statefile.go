@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"path/filepath"
 
+	"tidewell/internal/damage"
 	"tidewell/internal/failpoint"
 	"tidewell/internal/format"
 	"tidewell/internal/store/group"
@@ -57,7 +58,7 @@ func readState(dir, name string) (s State, err error) {
 }
 
 func writeState(dir, name string, s State) error {
-	return s.fileFormat().Save(filepath.Join(dir, name), s)
+	return damage.WaitOut(func() error { return s.fileFormat().Save(filepath.Join(dir, name), s) })
 }
 
 // encodeState returns the head of a snapshot: the state file behind its length, a big-endian u32.

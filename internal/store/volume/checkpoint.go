@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"tidewell/internal/damage"
 	"tidewell/internal/store/statefile"
 	"tidewell/internal/store/volume/cow"
 	"tidewell/internal/wait"
@@ -99,7 +100,7 @@ func (c checkpoint) write(dir string, file *cow.File) error {
 }
 
 func (c checkpoint) save(dir string) error {
-	return checkpointFormat.Save(filepath.Join(dir, checkpointName), c)
+	return damage.WaitOut(func() error { return checkpointFormat.Save(filepath.Join(dir, checkpointName), c) })
 }
 
 // HoldsDeleted reports whether a checkpoint would give the disk back much room.

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"syscall"
 
+	"tidewell/internal/damage"
 	"tidewell/internal/failpoint"
 	"tidewell/internal/store/group/disk"
 )
@@ -196,8 +197,8 @@ func (l *Log) rewrite(c Contents, shrink bool) error {
 	sparePath := filepath.Join(l.dir, spareName)
 	if l.spare.File == nil || shrink {
 		l.closeSpare()
-		created, err := l.fs.Create(sparePath)
-		if err != nil {
+		var created disk.File
+		if err := damage.WaitOut(func() (err error) { created, err = l.fs.Create(sparePath); return err }); err != nil {
 			return err
 		}
 		l.spare = file{File: created}
@@ -209,7 +210,7 @@ func (l *Log) rewrite(c Contents, shrink bool) error {
 		return err
 	}
 	l.file, l.spare = l.spare, l.file
-	if err := l.fs.SyncDir(l.dir); err != nil {
+	if err := damage.WaitOut(func() error { return l.fs.SyncDir(l.dir) }); err != nil {
 		return err
 	}
 	if err := l.mark(); err != nil || !shrink {
