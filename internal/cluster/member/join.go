@@ -232,6 +232,11 @@ func (l *List) listsOthers() bool {
 // of a cluster has the key, by which the others make it yield.
 func (l *List) isSetUpAlone() bool { return !l.listsOthers() && (!l.listsItself() || l.cfg.KeyInDir) }
 
+// MayHaveLostItsCluster reports whether this node is a single seed that knows no member, as after its first start or a wipe.
+func (l *List) MayHaveLostItsCluster() bool {
+	return !l.knowsOthers() && l.identity.get().Seedless && !l.isSetUpAlone()
+}
+
 func (l *List) noteCircle(replies []greeting) []peer.ID {
 	circle := []peer.ID{l.selfID}
 	for _, reply := range replies {

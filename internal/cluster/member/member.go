@@ -207,7 +207,7 @@ func (l *List) enter(ctx context.Context) error {
 	l.announce()
 	l.introduce()
 	l.retirePredecessors()
-	if l.isSetUpAlone() && l.Count() > 1 {
+	if !l.listsOthers() && l.Count() > 1 {
 		l.cfg.Logger.Warn("add other nodes to this one's --join: if it lost its disk, it could not find its cluster")
 	}
 	if err := l.SaveTable(); err != nil {

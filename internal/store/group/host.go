@@ -171,6 +171,18 @@ func (h *Host) List() (ids []ID) {
 	return ids
 }
 
+// HasHad reports whether any group matches, among those here and those that were removed or lately destroyed.
+func (h *Host) HasHad(matches func(ID) bool) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for id := range h.slots {
+		if matches(id) {
+			return true
+		}
+	}
+	return false
+}
+
 // Members returns a group's membership without loading it. Only the first call may read the disk.
 func (h *Host) Members(id ID) (Members, error) {
 	s := h.find(id)
