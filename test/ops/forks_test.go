@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"tidewell/internal/user/client"
 	"tidewell/internal/user/dev"
@@ -29,9 +30,9 @@ func forkHistory(t *testing.T, c *harness.Cluster, alsoForgotten func()) (rolled
 	groups, snapshot := filepath.Join(rolledBack.Dir, "groups"), filepath.Join(c.Dir, "snapshot")
 	require.NoError(t, exec.Command("cp", "-a", groups, snapshot).Run())
 	c.Restart(rolledBack)
-	alsoForgotten()
 	c.SQL("hello", "INSERT INTO notes VALUES ('forgotten')")
 	c.Sleep("hello")
+	alsoForgotten()
 	knowing.Kill()
 	rolledBack.Kill()
 
@@ -63,6 +64,7 @@ func TestWritesThatARollbackLostAreKeptAndReported(t *testing.T) {
 	c.Tidewell("tokens", "create", "leaked", "--metrics")
 	_, knowing, _ := forkHistory(t, c, func() {
 		c.Deploy("hello", harness.NodeApp(t, map[string]string{"forgotten.txt": "a release that only the fork names"}))
+		c.Sleep("hello")
 		c.Tidewell("tokens", "revoke", "leaked")
 		c.Tidewell("tokens", "create", "leaked", "--metrics") // by which the other replica learns of that commit
 		c.Tidewell("tokens", "revoke", "leaked")
@@ -76,26 +78,53 @@ func TestWritesThatARollbackLostAreKeptAndReported(t *testing.T) {
 		require.Contains(t, c.Tidewell(verb...), kept.ID)
 	}
 	require.Regexp(t, `tidewell_forks [1-9]`, metricsOf(t, c, knowing))
+	b := openDashboard(t, c, knowing)
+	b.signIn(c.Token)
+	b.shows("#apps", "hello")
+	b.click("#apps a")
+	b.shows("#app-facts", knowing.Name+" has acknowledged writes")
 	c.Eventually("the token is revoked again", func() bool { return c.Tidewell("tokens", "list", "--json") == "[]" })
 	c.Eventually("the app moves to that node", func() bool { return c.Command("move", "hello", knowing.Name).Run() == nil })
 	require.Equal(t, "base new", c.SQL("hello", allNotes))
 
 	require.Contains(t, c.Refused("forks", "open", kept.ID, "hello", "--yes"), "a new name")
 	c.Tidewell("forks", "open", kept.ID, "rescued", "--yes")
+	copies, _ := filepath.Glob(filepath.Join(filepath.Dir(knowing.Dir), "*", "groups", "app-rescued.????????????"))
+	require.Greater(t, len(copies), 1, "no write may rest on one disk")
 	require.Equal(t, "base forgotten", c.SQL("rescued", allNotes))
 	require.Empty(t, c.Status("hello").Forks)
 	c.Tidewell("backup", "rescued", filepath.Join(harness.TempDir(t), "backup"))
 	c.Eventually("the new app has three replicas", func() bool { return len(c.Status("rescued").Replicas) == 3 })
 }
 
-func TestRecoverChoosesBetweenTwoHistories(t *testing.T) {
-	t.Parallel()
-	c := harness.Start(t, harness.Options{})
+// tieHistories leaves one replica with each history, and removes the third.
+func tieHistories(t *testing.T, c *harness.Cluster) (knowing, unaware *dev.Node) {
 	rolledBack, knowing, unaware := forkHistory(t, c, func() {})
 	rolledBack.Kill()
 	c.Restart(knowing)
 	c.Eventually("the first node is removed", func() bool { return c.Command("remove", rolledBack.Name, "--yes").Run() == nil })
 	require.Regexp(t, `\nhello +\(choose`, c.Tidewell("recover", "--list"))
+	return knowing, unaware
+}
+
+func TestOfTwoOppositeChoicesOnlyOneTakesEffect(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Faults: true})
+	knowing, unaware := tieHistories(t, c)
+	chosen := c.Arm(knowing, "recover.chosen", "wait")
+	var first errgroup.Group
+	first.Go(c.Command("recover", "hello", "--from", knowing.Name, "--yes").Run)
+	chosen.Await()
+	require.Contains(t, c.Refused("recover", "hello", "--from", unaware.Name, "--yes"), "another order")
+	chosen.Release()
+	require.NoError(t, first.Wait())
+	require.Equal(t, "base forgotten", c.SQL("hello", allNotes))
+}
+
+func TestRecoverChoosesBetweenTwoHistories(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{})
+	knowing, unaware := tieHistories(t, c)
 	refusal := c.Get(knowing, "hello", "/")
 	require.Equal(t, http.StatusServiceUnavailable, refusal.Status)
 	require.Contains(t, refusal.Body, "copies of the app's data differ")
@@ -106,11 +135,32 @@ func TestRecoverChoosesBetweenTwoHistories(t *testing.T) {
 	require.Equal(t, "base forgotten", c.SQL("hello", allNotes))
 	kept := awaitKeptCopy(c)
 	require.Equal(t, unaware.Name, kept.Node)
+	for range 2 {
+		_, err := c.AddNode(c.Context())
+		require.NoError(t, err)
+	}
+	require.Contains(t, c.Refused("drain", unaware.Name), "keep its disk")
 	require.Contains(t, c.Refused("forks", "drop", kept.ID), "not confirmed")
 	c.Tidewell("forks", "drop", kept.ID, "--yes")
 	require.NotContains(t, c.Tidewell("forks"), "hello")
 	left, _ := filepath.Glob(filepath.Join(unaware.Dir, "groups", "*hello*@fork*"))
 	require.Empty(t, left)
+}
+
+func TestAForgottenDestroyKeepsWhatWasWrittenSince(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{})
+	_, knowing, _ := forkHistory(t, c, func() { c.Tidewell("destroy", "hello", "--yes") })
+	c.Restart(knowing)
+	var apps []client.App
+	c.Eventually("both copies are set aside", func() bool {
+		apps, _ = c.API(c.Live()).Apps(c.Context(), client.AppQuery{})
+		return len(apps) == 1 && len(apps[0].Forks) == 2
+	})
+	require.Contains(t, c.Tidewell("ls"), apps[0].Forks[0].ID)
+	c.Tidewell("destroy", "hello", "--lost", "--yes")
+	c.Tidewell("forks", "open", apps[0].Forks[0].ID, "hello", "--yes")
+	require.Equal(t, "base new", c.SQL("hello", allNotes))
 }
 
 func TestCopiesPassBetweenNodesThatKeepAHistoryAndThoseThatDoNot(t *testing.T) {

@@ -1,11 +1,14 @@
 package member
 
 import (
+	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 func TestANodeThatWouldForgetItsClusterTakesNoMembers(t *testing.T) {
@@ -52,4 +55,24 @@ func TestAFolderThatWasSetAsideOutlastsTheNext(t *testing.T) {
 	for _, path := range kept {
 		require.DirExists(t, path)
 	}
+}
+
+func TestAFolderThatCannotBeListedGetsNoNewIdentity(t *testing.T) {
+	const nobody, unlistable = 65534, 0o333
+	dir := t.TempDir()
+	require.NoError(t, os.Mkdir(filepath.Join(dir, "replica"), 0o700))
+	require.NoError(t, os.Chmod(filepath.Dir(dir), 0o755))
+	require.NoError(t, os.Chmod(dir, unlistable))
+	failed := make(chan error)
+	go func() {
+		runtime.LockOSThread() // the thread ends with the goroutine
+		_ = unix.Setfsuid(nobody)
+		_, err := loadIdentity(dir)
+		failed <- err
+	}()
+	require.ErrorIs(t, <-failed, fs.ErrPermission)
+	require.NoError(t, os.Chmod(dir, 0o700))
+	entries, err := os.ReadDir(dir)
+	require.NoError(t, err)
+	require.Len(t, entries, 1)
 }

@@ -205,14 +205,15 @@ func (r *Repairer) serveDropFork(ctx context.Context, _ peer.ID, f group.Fork) (
 	return struct{}{}, r.takeFork(ctx, func() error { return r.Groups.DropFork(f) })
 }
 
-// serveOpenFork names the stack last. If that fails it is among the nameless, which `recover` names.
+// serveOpenFork names the stack once it exists. If that fails it is among the nameless, which `recover` names.
 func (r *Repairer) serveOpenFork(ctx context.Context, _ peer.ID, req openForkRequest) (none struct{}, err error) {
 	entry := directory.App{ID: app.NewID(req.Name)}
 	id := directory.GroupID(entry.ID)
 	if entry.Tenure, err = r.Directory.NextTenure(ctx, req.Name); err != nil {
 		return none, err
 	}
-	if err := r.takeFork(ctx, func() error { return r.Groups.ReviveFork(req.Fork, id) }); err != nil {
+	partner := r.partner()
+	if err := r.takeFork(ctx, func() error { return r.Groups.ReviveFork(req.Fork, id, partner) }); err != nil {
 		return none, err
 	}
 	defer r.Nudge()
@@ -226,6 +227,9 @@ func (r *Repairer) serveOpenFork(ctx context.Context, _ peer.ID, req openForkReq
 	}
 	if err != nil {
 		return none, fmt.Errorf("the copy is open, and `tidewell recover %s` gives it its name: %w", req.Name, err)
+	}
+	if _, err := r.resume(ctx, id, partner); err != nil {
+		return none, fmt.Errorf("the copy is now the app %s, which is not ready: %w", req.Name, err)
 	}
 	return none, nil
 }

@@ -12,6 +12,7 @@ import (
 	"tidewell/internal/cluster/member"
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/cluster/placement"
+	"tidewell/internal/failpoint"
 	"tidewell/internal/store/group"
 )
 
@@ -64,6 +65,7 @@ func (r *Repairer) serveSalvage(ctx context.Context, _ peer.ID, id group.ID) (st
 	} else if !standing.Stranded(r.Members.Removed) {
 		return struct{}{}, group.ErrNotStranded
 	}
+	failpoint.Hit("recover.chosen")
 	if err := r.checkNotReplaced(ctx, id); err != nil {
 		return struct{}{}, err
 	}
@@ -140,7 +142,7 @@ func (r *Repairer) serveConcede(_ context.Context, _ peer.ID, id group.ID) (stru
 // partner returns the node that is to have a recovered group's second copy, or zero.
 func (r *Repairer) partner() peer.ID {
 	self := []member.Node{r.Members.Self()}
-	partner, _ := recruit(self, self, placement.ByFreeSpace(r.Members.Neighbours()))
+	partner, _ := recruit(self, self, new(note).willing(voters{kept: self}, placement.ByFreeSpace(r.Members.Neighbours())))
 	return partner.ID
 }
 

@@ -125,7 +125,7 @@ func (f *forkRun) audit(voters []peer.ID) {
 				continue
 			}
 			revived := group.ID(fmt.Sprint("revived", node.ID, "-", i))
-			if err := node.Process().Groups.ReviveFork(fork, revived); err != nil {
+			if err := node.Process().Groups.ReviveFork(fork, revived, 0); err != nil {
 				f.Failf("revive %s on node %d: %v", fork.Name(), node.ID, err)
 			}
 			found = append(found, f.listAt(node, revived)...)

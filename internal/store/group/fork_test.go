@@ -49,7 +49,7 @@ func (c *cluster) requireKept(id peer.ID, count int, last []byte) {
 	c.nodes[id].start()
 	forks := c.host(id).Forks()
 	require.Len(c.t, forks, 1)
-	require.NoError(c.t, c.host(id).ReviveFork(forks[0], "revived"))
+	require.NoError(c.t, c.host(id).ReviveFork(forks[0], "revived", 0))
 	g, err := c.host(id).Open("revived")
 	require.NoError(c.t, err)
 	defer g.Close()
@@ -322,5 +322,23 @@ func TestAForkedReplicaNeverMakesWayForACopy(t *testing.T) {
 		time.Sleep(2 * time.Minute)
 		require.Zero(t, freeBytes(fsys))
 		require.Greater(t, c.host(2).Cramps(testGroup), 2)
+	})
+}
+
+func TestAForkOfRepairsAloneKeepsNothing(t *testing.T) {
+	inCluster(t, 4, func(c *cluster) {
+		c.rollBack(func() {
+			g := c.lead(2)
+			require.NoError(t, g.Replace(c.ctx(), 3, 4))
+			g.Close()
+			time.Sleep(time.Minute)
+			c.nodes[4].kill()
+		})
+		c.write(1, 2, 3)
+		c.nodes[2].start()
+		c.nodes[4].start()
+		c.requireDormant()
+		c.requireRecords(2, 5)
+		require.Empty(t, append(c.host(2).Forks(), c.host(4).Forks()...))
 	})
 }

@@ -82,15 +82,15 @@ func (h *Host) DropFork(f Fork) error {
 	return h.takeFork(f, func() error { return h.opts.FS.RemoveAll(h.forkPath(f)) })
 }
 
-// ReviveFork turns a replica that was set aside into a new group, as if salvaged, whose only voter is this node.
-func (h *Host) ReviveFork(f Fork, as ID) error {
+// ReviveFork turns a replica that was set aside into a new group, as Salvage would.
+func (h *Host) ReviveFork(f Fork, as ID, partner peer.ID) error {
 	if err := wire.CheckGroup(string(as)); err != nil || f.Kind != SetAside || h.find(as) != nil {
 		return fmt.Errorf("%s cannot become the group %s", f.Name(), as)
 	}
 	s := h.ensure(as)
 	err := h.takeFork(f, func() error {
 		return s.awaitJob(func() error {
-			_, fresh, err := s.salvageFolder(h.forkPath(f), h.pairWith(0))
+			_, fresh, err := s.salvageFolder(h.forkPath(f), h.pairWith(partner))
 			if err == nil { // there is no better copy to wait for
 				err = h.opts.FS.RemoveAll(filepath.Join(h.forkPath(f), damagedName))
 			}
@@ -147,7 +147,9 @@ func (s *slot) spare(own wal.Contents, successor wire.Status) error {
 	}
 	// Those that shared its history may be dormant, and a quorum.
 	s.host.checks.add(s.id, slices.DeleteFunc(own.Members.All(), func(id peer.ID) bool { return id == s.host.opts.Self })...)
-	if _, harmless := coveredBy(*storedStatus(&own), successor); harmless {
+	status := *storedStatus(&own)
+	status.LastWrite = own.LastData() // nobody misses a repair
+	if _, harmless := coveredBy(status, successor); harmless {
 		return nil
 	}
 	return s.setAside()
@@ -187,6 +189,7 @@ func (s *slot) keepTail(entries []*raftpb.Entry) {
 		s.host.opts.Logger.Warn("cannot keep the overwritten end of a log", "group", s.id, "err", err)
 		return
 	}
+	s.host.opts.Logger.Warn("kept the overwritten end of a log, which matters only if a node was restored from a snapshot", "group", s.id, "copy", f.Name())
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.kept = append(s.kept, f)

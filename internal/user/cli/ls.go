@@ -25,13 +25,13 @@ func (v *lsVerb) Run(ctx context.Context, api *client.Client) error {
 	outdated := 0
 	err = printList(v.Format, apps, []string{"NAME", "STATE", "RELEASE", "OWNER", "REPLICAS"}, func(a client.App) []string {
 		notes := warnings(a)
-		if a.Failure != "" {
-			notes = slices.Insert(notes, 0, a.Failure)
+		if failure := cmp.Or(a.Error, a.Failure); failure != "" {
+			notes = slices.Insert(notes, 0, failure)
 		}
 		if a.Outdated {
 			outdated, notes = outdated+1, append(notes, "outdated")
 		}
-		return []string{a.Name, string(a.State), "v" + strconv.Itoa(a.Version), a.Owner, strings.Join(a.Replicas, ","), cmp.Or(a.Error, strings.Join(notes, "; "))}
+		return []string{a.Name, string(a.State), "v" + strconv.Itoa(a.Version), a.Owner, strings.Join(a.Replicas, ","), strings.Join(notes, "; ")}
 	})
 	if outdated > 0 {
 		fmt.Fprintf(os.Stderr, "%d of %d wait to be renewed after an update of their node\n", outdated, len(apps))

@@ -135,6 +135,16 @@ func (c *Contents) LastWrite() uint64 {
 	return max(c.LastRecord, c.Members.Index)
 }
 
+// LastData is LastWrite without the changes of members.
+func (c *Contents) LastData() uint64 {
+	for _, entry := range slices.Backward(c.Entries) {
+		if entry.GetType() == raftpb.EntryNormal && len(entry.GetData()) > 0 {
+			return entry.GetIndex()
+		}
+	}
+	return c.LastRecord
+}
+
 // Shares reports whether another history has this one's entries up to an index. If either
 // does not reach back so far, it compares a later index, and returns that.
 func (h History) Shares(other History, index uint64) (through uint64, _ bool) {
