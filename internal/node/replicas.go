@@ -115,6 +115,9 @@ func (n *node) supplyReleases(ctx context.Context, id app.ID, to peer.ID) error 
 	if err != nil {
 		return err
 	}
+	if members := n.cluster.Members; state.Level > members.LevelOf(to) { // it would refuse each copy, for as long as the job lasts
+		return fmt.Errorf("the app is at format level %d: upgrade %s", state.Level, members.Name(to))
+	}
 	for _, release := range state.Releases {
 		if _, err := n.bundles.Ensure(ctx, release.Bundle, n.stacks.Replicas(id)); err != nil {
 			n.logger.Warn("release files are not here to be passed on", "stack", id, "version", release.Version, "error", err)

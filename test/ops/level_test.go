@@ -2,7 +2,10 @@ package ops
 
 import (
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -47,4 +50,36 @@ func TestAStacksLevelRisesOnlyOnceAllItsReplicasKnowIt(t *testing.T) {
 		})
 	}
 	require.Equal(t, format.Current, visitAndUpgrade(c.Owner("hello")))
+}
+
+func TestADrainNamesTheNodeThatIsTooOldAndEndsOnceItIsUpgraded(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Binary: harness.BinaryAt(t, "193cba1"), Nodes: 4})
+	upgrade := func(n *dev.Node) {
+		n.Stop(c.Context())
+		n.Argv[0] = harness.Binary(t, false)
+		c.Restart(n)
+	}
+	old := c.Nodes[3]
+	c.Tidewell("drain", old.Name)
+	for _, n := range c.Others(old) {
+		upgrade(n)
+	}
+	c.Binary = harness.Binary(t, false)
+	c.Deploy("hello", harness.NodeApp(t, nil), "--no-start", "--overlap")
+	c.Tidewell("drain", old.Name, "--undo")
+
+	progress, err := os.Create(filepath.Join(c.Dir, "progress"))
+	require.NoError(t, err)
+	defer progress.Close()
+	drain := c.Command("drain", c.Nodes[2].Name)
+	drain.Stderr = progress
+	require.NoError(t, drain.Start())
+	c.Eventually("the drain to say why it waits", func() bool {
+		said, _ := os.ReadFile(progress.Name())
+		return strings.Contains(string(said), "upgrade "+old.Name)
+	})
+	upgrade(old)
+	require.NoError(t, drain.Wait())
+	require.Contains(t, c.Status("hello").Replicas, old.Name)
 }
