@@ -190,6 +190,20 @@ func TestAnOverwrittenTailIsKept(t *testing.T) {
 	})
 }
 
+func TestASingleForgottenCommitOfAGroupInUseIsAFork(t *testing.T) {
+	inCluster(t, 3, func(c *cluster) {
+		c.rollBack(func() {
+			_, _, err := c.open(1).LeadWith(c.ctx(), []byte("forgotten"))
+			require.NoError(t, err)
+			time.Sleep(time.Second)
+		})
+		c.write(1, 2, 1)
+		c.nodes[2].start()
+		c.requireDormant()
+		c.requireKept(2, 3, []byte("forgotten"))
+	})
+}
+
 func TestNoFailedCallOrPowerCutLosesAFork(t *testing.T) {
 	for failing, reached := int64(1), true; reached; failing++ {
 		inCluster(t, 3, func(c *cluster) {

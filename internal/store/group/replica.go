@@ -179,9 +179,12 @@ func annotate(step string, err error) error {
 func (r *replica) write(write core.Write) {
 	for more := true; more; {
 		var err error
-		if write.Whole {
+		switch {
+		case write.Whole:
 			err = r.log.Rewrite(write.Contents, write.Shrink)
-		} else {
+		case write.Note:
+			err = r.log.Note(write.Contents)
+		default:
 			err = r.log.Append(write.Contents)
 		}
 		if err == nil {

@@ -236,6 +236,9 @@ func (c *Core) Deadline() time.Time {
 	if at := c.restAt(); at.After(c.now) {
 		deadline = at
 	}
+	if at := c.writes.noteAt; at.After(c.now) && (deadline.IsZero() || at.Before(deadline)) {
+		deadline = at
+	}
 	next := c.campaign.retryAt
 	if c.reign != nil {
 		next = c.reign.tickAt

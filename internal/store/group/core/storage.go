@@ -10,11 +10,15 @@ import (
 	"tidewell/internal/store/group/wal"
 )
 
+// commitNoteDelay is how long a new commit index waits for a write to carry it.
+const commitNoteDelay = 200 * time.Millisecond
+
 // Write is one group commit: all that has changed since the last.
 type Write struct {
 	wal.Contents
 	Whole  bool // it replaces the log, instead of being appended
 	Shrink bool // the replica is coming to rest, so give back spare space
+	Note   bool // only the commit index is new, so it needs no sync
 }
 
 type writes struct {
@@ -24,6 +28,7 @@ type writes struct {
 	rewrite     bool
 	inProgress  bool
 	appended    bool              // the file has grown since it was last shrunk
+	noteAt      time.Time         // zero unless the commit index has risen since the last write
 	waitingNext []*raftpb.Message // acknowledgements that the next write releases
 	waitingThis []*raftpb.Message // and those that the one in progress releases
 }
@@ -37,13 +42,16 @@ type applies struct {
 	urged         bool       // the machine wants a checkpoint
 }
 
-// noteHardState lets a new commit index wait for the next write: losing it is harmless.
+// noteHardState lets a new commit index wait. Raft can do without it, but only it proves that a fork has lost an acknowledged write.
 func (c *Core) noteHardState(hard *raftpb.HardState) {
 	if raft.IsEmptyHardState(hard) {
 		return
 	}
 	term, vote := hard.GetTerm(), peer.ID(hard.GetVote())
 	c.writes.dirty = c.writes.dirty || term != c.state.Term || vote != c.state.Vote
+	if hard.GetCommit() > c.state.Commit && c.writes.noteAt.IsZero() {
+		c.writes.noteAt = c.now.Add(commitNoteDelay)
+	}
 	c.state.Term, c.state.Vote, c.state.Commit = term, vote, hard.GetCommit()
 }
 
@@ -86,10 +94,11 @@ func (c *Core) deliver(responses []*raftpb.Message) {
 func (c *Core) NextWrite() (Write, bool) {
 	w := &c.writes
 	shrink := w.appended && c.quiet() && !c.checkpointDue() && c.applies.checkpointing == nil
-	if w.inProgress || !w.dirty && !w.rewrite && !shrink {
+	note := !w.dirty && !w.rewrite && !shrink
+	if w.inProgress || note && (w.noteAt.IsZero() || c.now.Before(w.noteAt)) {
 		return Write{}, false
 	}
-	write := Write{Whole: w.rewrite || shrink, Shrink: shrink}
+	write := Write{Whole: w.rewrite || shrink, Shrink: shrink, Note: note}
 	switch {
 	case write.Whole:
 		write.Contents = c.log.after(c.retainAfter(c.cfg.RetainBytes))

@@ -134,8 +134,24 @@ func (l *Log) sync() error {
 	return l.file.Sync()
 }
 
-// Append durably stores the state, and the entries that follow part.Base.
+// Append durably stores the state, and the entries that follow part.Base. It syncs the frame, and then the mark that
+// covers it. With a single sync, nothing could tell a frame that was acknowledged and then damaged from one that was torn.
 func (l *Log) Append(part Contents) error {
+	if err := l.Note(part); err != nil {
+		return err
+	}
+	err := l.sync()
+	if err == nil {
+		err = l.markDurably()
+	}
+	if err != nil {
+		return fmt.Errorf("append to log: %w", err)
+	}
+	return nil
+}
+
+// Note is Append without its syncs, for what may be lost with the power.
+func (l *Log) Note(part Contents) error {
 	buf := buffers.Get().(*bytes.Buffer)
 	defer buffers.Put(buf)
 	buf.Reset()
@@ -146,25 +162,13 @@ func (l *Log) Append(part Contents) error {
 	sum, err := appendFrame(buf, l.lastSum, &part)
 	if err == nil {
 		l.lastSum, l.header.Members = sum, part.Members
-		err = l.store(buf.Bytes())
+		err = l.file.write(buf.Bytes(), l.endBytes)
+		l.endBytes += int64(buf.Len())
 	}
 	if err != nil {
 		return fmt.Errorf("append to log: %w", err)
 	}
 	return nil
-}
-
-// store makes a frame durable, and then the mark that covers it. With a single sync, nothing
-// could tell a frame that was acknowledged and then damaged from one that was torn.
-func (l *Log) store(frame []byte) error {
-	if err := l.file.write(frame, l.endBytes); err != nil {
-		return err
-	}
-	l.endBytes += int64(len(frame))
-	if err := l.sync(); err != nil {
-		return err
-	}
-	return l.markDurably()
 }
 
 // mark records in the header that all frames are durable. A log of one frame need
