@@ -91,6 +91,46 @@ input()`)
 	require.Equal(t, "3210", part.Line())
 }
 
+func TestTimersThatComputeAreWaitedFor(t *testing.T) {
+	t.Parallel()
+	part := capturetest.Boot(t, "/", "/usr/bin/python3", "-uc", `
+import threading, time
+value = "stale"
+def refresh():
+    global value
+    began = time.thread_time()
+    while time.thread_time() - began < 0.08:
+        sum(range(10000))
+    value = "fresh"
+threading.Timer(3600, refresh).start()
+print("ready")
+input()
+print(value)
+input()`)
+	require.Equal(t, "ready", part.Line())
+	awaitRest(t, part)
+	oversleep(t, part, month)
+	require.Equal(t, "fresh", part.Ask(""))
+}
+
+func TestThreadsThatTickOftenDoNotHoldUpAWake(t *testing.T) {
+	t.Parallel()
+	part := capturetest.Boot(t, "/", "/usr/bin/python3", "-uc", `
+import os, threading, time
+def tick(period):
+    while True:
+        time.sleep(period)
+for period in [0.002] + [1e9] * 300:
+    threading.Thread(target=tick, args=[period]).start()
+print("ready")
+input()
+print(os.times().user < 0.15)
+input()`)
+	require.Equal(t, "ready", part.Line())
+	oversleep(t, part, month)
+	require.Equal(t, "True", part.Ask(""), "it was waited for until it had used up its CPU time")
+}
+
 func TestAChildThatNeverRestsHoldsUpNeitherItsParentNorTheWake(t *testing.T) {
 	t.Parallel()
 	part := capturetest.Boot(t, "/", "/bin/sh", "-c", "while :; do :; done & echo ready; read line; echo $line; wait")
