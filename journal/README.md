@@ -81,6 +81,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Topic | Entry | In short |
 |---|---|---|
 | Tests and measurements | [breaking-clocks](runs/breaking-clocks.md) | A second model tried [the design](../design/time-asleep.md) on real nodes, and found an overwritten variable, stale answers, a replay and slow first wakes. |
+| Tests and measurements | [breaking-forks](runs/breaking-forks.md) | A model that wrote none of them found two silent losses and six lesser faults on real nodes, and fixed them. |
 | Tests and measurements | [earlier-figures](runs/earlier-figures.md) | Measurements of code that has since changed. |
 | Tests and measurements | [figures-before-the-policy](runs/figures-before-the-policy.md) | The manual's figures up to `c14f7b6`, with CRIU's. |
 | Tests and measurements | [fleet-runs](runs/fleet-runs.md) | Many machines play one timetable; the earlier large runs. Stands: yes. |

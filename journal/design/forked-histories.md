@@ -37,14 +37,16 @@ Wrong guesses, in the order found:
 
 - **"A copy from a confirmed leader is enough."** If each history has replaced its absent member, both have a quorum. In 3 of 1,500 seeds A changed sides for ever, leaving a fork each time, or the losers stayed behind, dormant.
   Now the branch that began later goes on, by the time in its mark. Any fixed order would be safe; this one keeps what clients saw last. A replica that yields tells its old members.
-- **"Every fork has lost something."** A directory shard elects a leader for a mere read. A replica whose rival has all its records keeps nothing and warns nobody. In a tie it drops its empty entries, and needs no operator.
+- **"Every fork has lost something."** A directory shard elects a leader for a mere read. A replica whose rival has all its records keeps nothing and warns nobody, even if it has other changes of members. In a tie it drops its empty entries, and needs no operator.
 - **"Both may do that."** On real nodes each dropped the entries that the other had just taken, and one then counted as having lost its log. Now only one gives way.
 - **"Only a copy, a diff and a removal destroy a replica."** Seed 3568 of 4,000: on a full disk the forked replica deleted its volumes to make room for the copy.
 
-With one replica on each side, leading fails at once, and `recover --from` chooses. The other is set aside first, so that of two opposite orders at most one succeeds.
+With one replica on each side, leading fails at once, and `recover --from` chooses. The other is set aside first, and refuses while an order has chosen it.
+Without that, two opposite orders set both sides aside in 3 of 6 tries, and both succeeded in 2.
 A salvaged log keeps its reigns, so a replica that turns up later with more is kept too.
 
-**Tails.** A follower stores the commit index with its next write. If only one group commit was forgotten, B cannot prove that it was committed: a leader that lost power before its own sync leaves the same disks.
+**Tails.** A replica stored the commit index only with its next write, up to 30 s later, and a tester lost a row that way with no warning. It now notes the index after 200 ms, in a frame that it does not sync:
+a synced one would add two syncs on each replica to every wake. If only one group commit was forgotten, and that note was lost, B cannot prove that it was committed: a leader that lost power before its own sync leaves the same disks.
 A warning would be false after ordinary crashes, and keeping whole replicas would make each of them cost a copy. So the overwritten records go to a small file, off the commit's path, and only `forks list --tails` shows them.
 They cannot be opened as an app.
 
@@ -68,7 +70,8 @@ The node with a shard's fork revokes that shard's tokens before it announces the
 | `groups.discarded` | Deleted by the next one | Numbered, and kept |
 | A folder without an identity | A failed listing passed for empty, so old votes got a new ID | The start fails |
 | Draining a node that is down | A replica that could not be read counted as not shared | The drain fails |
-| Destroy, `destroy --lost`, making a shard again | An operator's order | The same. They leave forks alone |
+| Destroy | Spread to every replica, also from one whose order the others had forgotten | The order and its marker name the history that ended, and a replica of another is set aside. Letting that one go on would need a way to undo a destruction |
+| `destroy --lost`, making a shard again | An operator's order | The same. They leave forks alone |
 | Making room for a copy | Only while a quorum of the others is whole | The same, and never if forked |
 
 ## Tests

@@ -19,6 +19,7 @@ So the setup is prevented: a node whose `--join` names no other takes no members
 
 There are two exceptions. A node that has members already goes on taking them, and warns: else an upgrade would keep a wiped member out. So the calls to seedless nodes stay.
 And a single seed that names itself and has a `--key-file` takes members, since the manual allowed a list of one and scripts grow clusters so. It cannot make a new key.
-Wiped and cut off, it answers 404 until [the larger cluster reaches it](../fixed/second-cluster.md).
+Wiped and cut off, it founds a cluster, which lasts until [the larger one reaches it](../fixed/second-cluster.md). A tester saw it answer 404 meanwhile, so it now answers 503 until it has had an app or a member:
+a 404 from a cluster with no apps tells nobody anything. A note of its members beside the key would not outlast a reinstall. Its API still lists no apps, and a deploy to it ends the 503s.
 
-**Tests.** `TestANodeThatWouldForgetItsClusterTakesNoMembers`, `TestAFirstNodeThatHasMembersAlreadyTakesMore` and `TestAFirstNodeThatLostItsKeyWithItsDiskFoundsNothing`.
+**Tests.** `TestASingleSeedThatIsWipedAndCutOffDeniesNoApp`, `TestANodeThatWouldForgetItsClusterTakesNoMembers`, `TestAFirstNodeThatHasMembersAlreadyTakesMore` and `TestAFirstNodeThatLostItsKeyWithItsDiskFoundsNothing`.
