@@ -31,7 +31,7 @@ The trials ran from 10:47 to 11:20 on a busy machine, beside the fixes. A is rol
 
 - A fork whose elections had the same terms goes unseen if either side ran `193cba1`, which keeps no marks.
 - An app that was made in the forgotten time shows only in `recover --list`, and as its shard's fork.
-- Restored memory and over 256 elections were not tried. Nor were power cuts on real nodes.
+- Restored memory and over 256 elections were not tried. Only the simulation looks for false forks after power cuts.
 - A tail stays on a node that has lost its replica until it is dropped.
 
 ## The changed tests
