@@ -49,7 +49,7 @@ func (c *cluster) requireKept(id peer.ID, count int, last []byte) {
 	c.nodes[id].start()
 	forks := c.host(id).Forks()
 	require.Len(c.t, forks, 1)
-	require.NoError(c.t, c.host(id).ReviveFork(forks[0], "revived"))
+	require.NoError(c.t, c.host(id).ReviveFork(forks[0], "revived", 0))
 	g, err := c.host(id).Open("revived")
 	require.NoError(c.t, err)
 	defer g.Close()
@@ -157,6 +157,10 @@ func TestATieWaitsForAChoice(t *testing.T) {
 		require.Equal(t, []peer.ID{3}, standing.Rivals)
 		require.False(t, standing.Stranded(nobody), "node 1 may return, and decide")
 
+		done, err := c.host(3).Choose(testGroup)
+		require.NoError(t, err)
+		require.ErrorContains(t, c.host(3).Concede(testGroup), "another order")
+		done()
 		require.NoError(t, c.host(3).Concede(testGroup))
 		require.NoError(t, c.host(2).Salvage(testGroup, gone, 3, 3))
 		c.write(2, 3, 1)
@@ -183,6 +187,20 @@ func TestAnOverwrittenTailIsKept(t *testing.T) {
 		require.Equal(t, group.Tail, forks[0].Kind)
 		require.NoError(t, c.host(2).DropFork(forks[0]))
 		require.ErrorIs(t, c.host(2).DropFork(forks[0]), group.ErrNoFork)
+	})
+}
+
+func TestASingleForgottenCommitOfAGroupInUseIsAFork(t *testing.T) {
+	inCluster(t, 3, func(c *cluster) {
+		c.rollBack(func() {
+			_, _, err := c.open(1).LeadWith(c.ctx(), []byte("forgotten"))
+			require.NoError(t, err)
+			time.Sleep(time.Second)
+		})
+		c.write(1, 2, 1)
+		c.nodes[2].start()
+		c.requireDormant()
+		c.requireKept(2, 3, []byte("forgotten"))
 	})
 }
 
@@ -318,5 +336,23 @@ func TestAForkedReplicaNeverMakesWayForACopy(t *testing.T) {
 		time.Sleep(2 * time.Minute)
 		require.Zero(t, freeBytes(fsys))
 		require.Greater(t, c.host(2).Cramps(testGroup), 2)
+	})
+}
+
+func TestAForkOfRepairsAloneKeepsNothing(t *testing.T) {
+	inCluster(t, 4, func(c *cluster) {
+		c.rollBack(func() {
+			g := c.lead(2)
+			require.NoError(t, g.Replace(c.ctx(), 3, 4))
+			g.Close()
+			time.Sleep(time.Minute)
+			c.nodes[4].kill()
+		})
+		c.write(1, 2, 3)
+		c.nodes[2].start()
+		c.nodes[4].start()
+		c.requireDormant()
+		c.requireRecords(2, 5)
+		require.Empty(t, append(c.host(2).Forks(), c.host(4).Forks()...))
 	})
 }
