@@ -142,6 +142,7 @@ func (r *rebuild) run(ctx context.Context, in *Instance, name app.Part, program 
 	switch {
 	case err == nil:
 		r.proc.pager = r.restored.Pager()
+		r.proc.predatesProxy = predatesProxy(name, sealed)
 		return nil
 	case r.proc == nil: // the sandbox's fault
 		return err
@@ -160,7 +161,7 @@ func (in *Instance) appVolume(p program) fdstate.Volume {
 
 func (r *rebuild) claimSandbox(ctx context.Context, in *Instance, program program) (*stub.Init, error) {
 	err := r.trace.time("sandbox", func() (err error) {
-		r.proc, err = in.newProcess(program, nil)
+		r.proc, err = in.claimProcess(program, nil)
 		return err
 	})
 	if err != nil {

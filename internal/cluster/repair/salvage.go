@@ -12,6 +12,7 @@ import (
 	"tidewell/internal/cluster/member"
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/cluster/placement"
+	"tidewell/internal/failpoint"
 	"tidewell/internal/store/group"
 )
 
@@ -38,7 +39,7 @@ func (r *Repairer) Recover(ctx context.Context, s Stranded) (survivor peer.ID, _
 		return 0, errors.New("every copy that is left is damaged")
 	}
 	_, err := peer.Call[struct{}](ctx, r.Members.Peers, s.Survivor, salvageCall, s.Group)
-	if errors.Is(err, group.ErrUnknown) { // it had left the group, and has given up its copy since the census
+	if errors.Is(err, group.ErrUnknown) && len(s.Rivals) == 0 { // it had left the group, and has given up its copy since the census
 		if again, err := r.strandedAmong(ctx, s.Group); err != nil {
 			return 0, err
 		} else if len(again) == 1 && again[0].Survivor != s.Survivor {
@@ -53,12 +54,18 @@ func errAwaited(nodes []peer.ID) error {
 }
 
 func (r *Repairer) serveSalvage(ctx context.Context, _ peer.ID, id group.ID) (struct{}, error) {
+	done, err := r.Groups.Choose(id)
+	if err != nil {
+		return struct{}{}, err
+	}
+	defer done()
 	standing, err := r.Groups.Consult(ctx, id, func(node peer.ID) bool { return !r.isUp(node) })
 	if err != nil {
 		return struct{}{}, err
 	} else if !standing.Stranded(r.Members.Removed) {
 		return struct{}{}, group.ErrNotStranded
 	}
+	failpoint.Hit("recover.chosen")
 	if err := r.checkNotReplaced(ctx, id); err != nil {
 		return struct{}{}, err
 	}
@@ -135,7 +142,7 @@ func (r *Repairer) serveConcede(_ context.Context, _ peer.ID, id group.ID) (stru
 // partner returns the node that is to have a recovered group's second copy, or zero.
 func (r *Repairer) partner() peer.ID {
 	self := []member.Node{r.Members.Self()}
-	partner, _ := recruit(self, self, placement.ByFreeSpace(r.Members.Neighbours()))
+	partner, _ := recruit(self, self, new(note).willing(voters{kept: self}, placement.ByFreeSpace(r.Members.Neighbours())))
 	return partner.ID
 }
 
