@@ -125,7 +125,7 @@ func (h *Host) Destroy(ctx context.Context, id ID) error {
 	switch {
 	case err != nil:
 	case len(status.Members.Voters) > 0 && (!status.Removed || status.Presence == wire.Destroyed):
-		err = h.insist(ctx, wire.Message{Kind: wire.Destroy, Group: string(id)}, status.Members, wire.Destroyed)
+		err = h.insist(ctx, wire.Message{Kind: wire.Destroy, Group: string(id), Status: cmp.Or(status.Ending, &status)}, status.Members, wire.Destroyed)
 	case status.Presence != wire.Destroyed:
 		err = ErrUnknown
 	}
@@ -169,6 +169,18 @@ func (h *Host) List() (ids []ID) {
 		}
 	}
 	return ids
+}
+
+// HasHad reports whether any group matches, among those here and those that were removed or lately destroyed.
+func (h *Host) HasHad(matches func(ID) bool) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for id := range h.slots {
+		if matches(id) {
+			return true
+		}
+	}
+	return false
 }
 
 // Members returns a group's membership without loading it. Only the first call may read the disk.
