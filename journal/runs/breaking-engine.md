@@ -21,7 +21,7 @@ Each has a test. Left open: [a throttled crowd](../bugs/open/throttled-crowd-can
 ## What held
 
 Four sleeps each, all from images, also on the starved node: `pgbench` with 40 clients, 20 Redis clients, 60 threads on `/data`, shell pipelines, and `dd` from `/dev/urandom`.
-The first two, the pipelines and the file writers also held without `CAP_SYS_NICE`; short writes were not counted there.
+The first two also kept their images through a restart and a drain, and on a node without `CAP_SYS_NICE`; short writes were not counted there.
 Start times that were read by a child, by a relative path, through `self/root` or of a zombie lasted through sleeps and a move. So did a thread's own processors, and `mremap` and `MADV_REMOVE` worked on an app's shared memory.
 
 ## What stays a limit

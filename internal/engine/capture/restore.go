@@ -135,8 +135,11 @@ func (r *Restored) closeWhenDone() {
 // Pager returns the tree's pager, which is closed when the stub is done.
 func (r *Restored) Pager() *pager.Pager { return r.pager }
 
-// Resume lets the tree run.
+// Resume lets the tree run. A second call does nothing.
 func (r *Restored) Resume() {
+	if r.catchingUp != nil {
+		return
+	}
 	var caughtUp context.CancelFunc
 	r.catchingUp, caughtUp = context.WithTimeout(context.Background(), r.catchUpLimit)
 	if r.usher.absence.hidden {
