@@ -82,10 +82,10 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 
 | Topic | Entry | In short |
 |---|---|---|
-| Tests and measurements | [breaking-engine](runs/breaking-engine.md) | A second reader found a short write, a hang of the whole node and two kinds of needless clean stop in the new freeze. |
 | Tests and measurements | [breaking-clocks](runs/breaking-clocks.md) | A second model tried [the design](../design/time-asleep.md) on real nodes, and found an overwritten variable, stale answers, a replay and slow first wakes. |
 | Tests and measurements | [breaking-deploys](runs/breaking-deploys.md) | A model that wrote none of these fixes tried them on real nodes, and found one loss, several wrong answers and one regression. |
 | Tests and measurements | [breaking-durable-redis](runs/breaking-durable-redis.md) | A tester, a model, lost no acknowledged key of a durable cache, but lost missed calls, and whole caches on their way to durable. |
+| Tests and measurements | [breaking-engine](runs/breaking-engine.md) | A second reader found a short write, a hang of the whole node and two kinds of needless clean stop in the new freeze. |
 | Tests and measurements | [breaking-forks](runs/breaking-forks.md) | A model that wrote none of them found two silent losses and six lesser faults on real nodes, and fixed them. |
 | Tests and measurements | [earlier-figures](runs/earlier-figures.md) | Measurements of code that has since changed. |
 | Tests and measurements | [figures-before-the-policy](runs/figures-before-the-policy.md) | The manual's figures up to `c14f7b6`, with CRIU's. |
