@@ -29,6 +29,7 @@ Start times that were read by a child, by a relative path, through `self/root` o
 - That restless thread still saw itself on one processor in 3 or 4 of 5,000 freezes. Without the hold, writes would be cut instead.
 - `copy_file_range` is cut short, as by `SIGSTOP`. Its callers loop, and waiting for it would turn a large `cp` into a clean stop.
 - A relative `FUTEX_WAIT` ends early. Repeating it whole would make Go's timers late.
+- Each stack's overlays give `/app` and `/usr` a new device number at every wake, where `193cba1` kept it on one node. Inode numbers stay, and an open SQLite file in `/app` still reads. No mount option chooses the device.
 - Inode numbers, and `EINTR` from `syncfs`. One untried way for that: keep a hidden inode dirty, whose writeback `syncfs` should wait for.
 - By the code, a node beyond Linux's 128 fanotify groups warns and covers every start time. That is slower, and right.
 
