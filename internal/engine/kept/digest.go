@@ -38,12 +38,9 @@ func NoteOverlay(device, beneath uint64) (forget func()) {
 	return func() { overlays.Delete(device) }
 }
 
-// InodeOf returns a file's number without the top bits, in which an overlay notes its layer.
-func InodeOf(stat *unix.Stat_t) uint64 { return stat.Ino & (1<<60 - 1) }
-
 func versionOf(stat *unix.Stat_t) fileVersion {
 	if beneath, isOverlay := overlays.Load(stat.Dev); isOverlay {
-		return fileVersion{beneath.(uint64), InodeOf(stat), stat.Ctim}
+		return fileVersion{beneath.(uint64), stat.Ino, stat.Ctim}
 	}
 	return fileVersion{stat.Dev, stat.Ino, stat.Ctim}
 }

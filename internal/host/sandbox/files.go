@@ -123,7 +123,7 @@ func (b *Box) keepFresh() {
 
 func (f *files) refreshViews() {
 	for _, v := range f.views {
-		for _, o := range v.overlays {
+		for _, o := range v.overlays[1:] { // the root's files never change
 			o.refresh()
 		}
 	}

@@ -56,7 +56,7 @@ func TestOfOptOnlyInstalledRuntimesAreShown(t *testing.T) {
 
 func TestAFileIsNotReadAgainThroughANewOverlay(t *testing.T) {
 	const path = "/usr/bin/env"
-	empty, err := os.MkdirTemp("/dev/shm", "tidewell-test") // on another file system, so that inode numbers change
+	empty, err := os.MkdirTemp("/dev/shm", "tidewell-test") // on another file system, which could change inode numbers
 	require.NoError(t, err)
 	defer os.Remove(empty)
 	o, err := newOverlay("/usr", empty, readOnly)

@@ -30,6 +30,7 @@ func newOverlay(dir, empty string, attributes int) (*overlay, error) {
 	return &overlay{dir: dir, mount: mount, forget: kept.NoteOverlay(own.Dev, beneath.Dev)}, nil
 }
 
+// mountLayers takes the bottom one for data only, so that files keep their numbers and have their folders' device.
 func mountLayers(top, bottom string, attributes int) (int, error) {
 	var layers []any // as descriptors, since the option has a syntax and a length that not every path fits
 	for _, dir := range []string{top, bottom} {
@@ -46,8 +47,8 @@ func mountLayers(top, bottom string, attributes int) (int, error) {
 	}
 	defer unix.Close(config)
 	if err := errors.Join(
-		unix.FsconfigSetString(config, "lowerdir", fmt.Sprintf("/proc/self/fd/%d:/proc/self/fd/%d", layers...)),
-		unix.FsconfigSetString(config, "xino", "on"), // one device number for files and folders
+		unix.FsconfigSetString(config, "lowerdir", fmt.Sprintf("/proc/self/fd/%d::/proc/self/fd/%d", layers...)),
+		unix.FsconfigSetString(config, "metacopy", "on"), // which a layer for data only needs
 		unix.FsconfigCreate(config),
 	); err != nil {
 		return -1, err
@@ -58,7 +59,7 @@ func mountLayers(top, bottom string, attributes int) (int, error) {
 // refresh makes the overlay look again at each name that nobody holds.
 func (o *overlay) refresh() {
 	if config, err := unix.Fspick(o.mount, "", unix.FSPICK_EMPTY_PATH|unix.FSPICK_CLOEXEC); err == nil {
-		_, _ = unix.FsconfigReconfigure(config), unix.Close(config) // the next refresh tries again
+		_, _, _ = unix.FsconfigSetFlag(config, "ro"), unix.FsconfigReconfigure(config), unix.Close(config) // the next refresh tries again
 	}
 }
 
@@ -69,7 +70,7 @@ func (o *overlay) isStale(name string) bool {
 		return false
 	}
 	err := unix.Lstat(filepath.Join(o.dir, name), &beneath)
-	return errors.Is(err, unix.ENOENT) || err == nil && kept.InodeOf(&shown) != kept.InodeOf(&beneath)
+	return errors.Is(err, unix.ENOENT) || err == nil && shown.Ino != beneath.Ino
 }
 
 func (o *overlay) close() {
