@@ -54,3 +54,15 @@ The nodes' processor time for an empty request, in µs, in three alternating pai
 |---|---|---|
 | 1 | 1,491, 964, 924 | 1,033, 1,150, 945 |
 | 32 | 666, 502, 547 | 518, 507, 493 |
+
+## The scenario
+
+`tidelab bench overload --quick --flood 1m`, once each, side by side on that busy machine.
+
+| | `193cba1` at 2x | At 10x | Now at 2x | At 10x |
+|---|---|---|---|---|
+| Rate kept | 34% | 21% | 98% | 100% |
+| Normal after | Not in 15 s | Not in 15 s | 0.05 s | 0.03 s |
+| Neighbours' requests refused | 2 | 0 | 1 | 0 |
+
+The refusals came within 1.3 s, as those for a congested disk do, and other work shared the disk. Their cause was not confirmed. A shorter run had one with each build too, the old one's with no flood.
