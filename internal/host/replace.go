@@ -298,14 +298,14 @@ func (in *Instance) retire(old *process, drain time.Duration) {
 	})
 }
 
-// HurryOldVersions leaves the versions that deploys have replaced at most drain more for their connections.
-// A freeze would wait for each of the channels.
-func (in *Instance) HurryOldVersions(drain time.Duration) (gone []<-chan struct{}) {
+// HurryOldVersions leaves the versions that deploys have replaced at most drain more for their connections,
+// and less if their stop could then outlast goneWithin. A freeze would wait for each of the channels.
+func (in *Instance) HurryOldVersions(drain, goneWithin time.Duration) (gone []<-chan struct{}) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	for old := range in.processes {
 		if hurried := old.hurried; hurried != nil && !wait.Closed(old.gone) {
-			time.AfterFunc(drain, func() { wait.Notify(hurried) })
+			time.AfterFunc(min(drain, max(goneWithin-old.StopTimeout, streamsDrainLimit)), func() { wait.Notify(hurried) })
 			gone = append(gone, old.gone)
 		}
 	}

@@ -84,20 +84,22 @@ func TestAHurriedOldVersionIsStoppedDespiteItsStream(t *testing.T) {
 	t.Parallel()
 	s := puppetStack(t, Options{})
 	s.deploy(s.nextRelease("blue"))
-	stream, err := s.Dial(s.context(), app.Web)
-	require.NoError(t, err)
-	defer stream.Close()
-	s.deploy(s.nextRelease("green"))
+	for color, c := range map[string]struct{ drain, goneWithin time.Duration }{"green": {0, time.Hour}, "red": {time.Hour, 0}} {
+		stream, err := s.Dial(s.context(), app.Web)
+		require.NoError(t, err)
+		defer stream.Close()
+		s.deploy(s.nextRelease(color))
 
-	gone := s.HurryOldVersions(0)
-	require.Len(t, gone, 1)
-	select {
-	case <-gone[0]:
-	case <-time.After(drainLimit - 5*time.Second):
-		t.Fatal("it kept its whole time")
+		gone := s.HurryOldVersions(c.drain, c.goneWithin)
+		require.Len(t, gone, 1)
+		select {
+		case <-gone[0]:
+		case <-time.After(drainLimit - 5*time.Second):
+			t.Fatal("it kept its whole time")
+		}
+		require.Empty(t, s.HurryOldVersions(0, 0))
+		require.Equal(t, color, s.eval("process.env.COLOR"))
 	}
-	require.Empty(t, s.HurryOldVersions(0))
-	require.Equal(t, "green", s.eval("process.env.COLOR"))
 }
 
 func TestReplaceAVersionThatNeverListens(t *testing.T) {

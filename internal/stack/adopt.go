@@ -57,7 +57,7 @@ func (m *Manager) serveAdopt(ctx context.Context, _ peer.ID, request relay) (non
 		return none, ErrSleepCancelled
 	}
 	s.leave(false)
-	if err := s.orderSleep(ctx, false); !errors.Is(err, ErrSleepCancelled) { // it is home here either way
+	if err := s.orderSleep(ctx, sleepAsk{}); !errors.Is(err, ErrSleepCancelled) { // it is home here either way
 		return none, err
 	}
 	return none, nil

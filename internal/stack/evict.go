@@ -62,8 +62,8 @@ func (s *session) evict(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go s.endGuestsInTime(ctx)
-	for began := time.Now(); ; {
-		err := s.orderSleep(ctx, true)
+	for began, by := time.Now(), cutoffOf(ctx); ; {
+		err := s.orderSleep(ctx, sleepAsk{evict: true, by: by})
 		if err == nil || wait.Closed(s.done) || time.Since(began) > evictFor || !wait.For(ctx, evictPause) {
 			return err
 		}

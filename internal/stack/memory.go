@@ -45,7 +45,7 @@ func (m *Manager) reclaimIdlest() bool {
 	}
 	ctx, cancel := context.WithTimeout(m.ctx, reclaimPatience)
 	defer cancel()
-	err := idlest.orderSleep(ctx, false)
+	err := idlest.orderSleep(ctx, sleepAsk{})
 	if err != nil && !errors.Is(err, ErrSleepCancelled) {
 		idlest.reclaimAfter = time.Now().Add(reclaimPause)
 	}

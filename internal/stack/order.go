@@ -28,7 +28,7 @@ func (v Visit) Sleep(ctx context.Context, order Order) error {
 	if order.Insist {
 		return s.evict(ctx)
 	}
-	return s.orderSleep(ctx, order.Evict)
+	return s.orderSleep(ctx, sleepAsk{evict: order.Evict})
 }
 
 // LostKeys follows Sleep, and fails with ErrKeysLost if the cache could not be kept.

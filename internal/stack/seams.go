@@ -45,7 +45,7 @@ type Instance interface {
 	Save(context.Context) (host.Sealed, error)
 	Kill()
 	Replace(ctx context.Context, release app.Release, bundleDir string, out io.Writer, migrate func() error) (Candidate, error)
-	HurryOldVersions(drain time.Duration) (gone []<-chan struct{})
+	HurryOldVersions(drain, goneWithin time.Duration) (gone []<-chan struct{})
 	LeaveNoWebImage(context.Context) error
 	SetRelease(release app.Release, bundleDir string)
 	Run(context.Context, host.RunSpec) (int, error)

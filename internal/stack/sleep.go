@@ -34,6 +34,7 @@ const (
 // sleepAsk orders a sleep. With evict, no request cancels it: see vacate.
 type sleepAsk struct {
 	evict  bool
+	by     cutoff
 	result chan error
 }
 
@@ -41,7 +42,7 @@ type sleepAsk struct {
 // processes are gone.
 func (m *Manager) Sleep(ctx context.Context, id app.ID) error {
 	if s := m.session(id); s != nil {
-		return cmp.Or(s.orderSleep(ctx, false), s.lostKeys())
+		return cmp.Or(s.orderSleep(ctx, sleepAsk{}), s.lostKeys())
 	}
 	state, err := m.Confirmed(ctx, id)
 	if err == nil && state.Open && state.Owner != m.self {
@@ -50,8 +51,8 @@ func (m *Manager) Sleep(ctx context.Context, id app.ID) error {
 	return err
 }
 
-func (s *session) orderSleep(ctx context.Context, evict bool) error {
-	ask := sleepAsk{evict, make(chan error, 1)}
+func (s *session) orderSleep(ctx context.Context, ask sleepAsk) error {
+	ask.result = make(chan error, 1)
 	select {
 	case s.sleepAsks <- ask:
 		select {
@@ -84,7 +85,7 @@ func (s *session) stayAwake() {
 		select {
 		case <-s.ctx.Done():
 		case ask := <-s.sleepAsks:
-			ask.result <- s.sleepOnOrder(ask.evict)
+			ask.result <- s.sleepOnOrder(ask.evict, ask.by)
 		case <-timer.C:
 			idle := time.Duration(float64(s.idleTimeout()) * spread)
 			left := idle - s.turnstile.read().idleFor
@@ -139,9 +140,9 @@ func (s *session) sleepInTurn(unusedSince time.Time) error {
 	return s.sleep()
 }
 
-func (s *session) sleepOnOrder(evict bool) error {
+func (s *session) sleepOnOrder(evict bool, by cutoff) error {
 	t := s.turnstile
-	if evict && !t.vacate(s.ctx, s.hurryOldVersions) && s.ctx.Err() == nil {
+	if evict && !t.vacate(s.ctx, by, s.hurryOldVersions) && s.ctx.Err() == nil {
 		t.reopen()
 		return fmt.Errorf("%w with a deploy or a command", host.ErrBusy)
 	}

@@ -27,7 +27,7 @@ type turnstile struct {
 	fewerUsers chan struct{} // gets a token when users or latecomers falls
 	knocks     chan struct{} // gets a token when someone enters or is kept out
 
-	mu         sync.Mutex // guards the fields below
+	mu         sync.Locker // guards the fields below; a test looks at them at each unlock
 	stage      stage
 	changed    chan struct{} // closed when the stage does
 	heldRoutes map[string]bool
@@ -57,8 +57,14 @@ type user struct {
 }
 
 func newTurnstile() *turnstile {
-	return &turnstile{fewerUsers: make(chan struct{}, 1), knocks: make(chan struct{}, 1), changed: make(chan struct{}), lastUsed: time.Now()}
+	return &turnstile{
+		fewerUsers: make(chan struct{}, 1), knocks: make(chan struct{}, 1),
+		mu: &sync.Mutex{}, changed: make(chan struct{}), lastUsed: time.Now(),
+	}
 }
+
+// earlier counts the users for whom an eviction waits while it serves on. It needs mu.
+func (t *turnstile) earlier() int { return t.users - len(t.latecomers) }
 
 // setStage has those who were kept out look again. It needs mu.
 func (t *turnstile) setStage(next stage) {

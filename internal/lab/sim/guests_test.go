@@ -143,7 +143,7 @@ func (i *instance) stopping() (gone []<-chan struct{}) {
 	return gone
 }
 
-func (i *instance) HurryOldVersions(time.Duration) (gone []<-chan struct{}) {
+func (i *instance) HurryOldVersions(_, _ time.Duration) (gone []<-chan struct{}) {
 	i.locked(func() { gone = i.stopping() })
 	return gone
 }

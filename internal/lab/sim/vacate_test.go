@@ -168,20 +168,31 @@ func TestAStackServesWhileItsHandOverWaitsForAnOldVersion(t *testing.T) {
 }
 
 func TestAnOldVersionAndSlowRequestsLeaveAStopTimeToSave(t *testing.T) {
-	asleepOnNode1(t, func(l *lifeCycleRun) {
-		l.images.stopTime, l.images.saveTime = 45*time.Second, 10*time.Second
-		home := l.Node(1).Process()
-		if _, err := verb.Deploy(home.Ctx, managerOf(home), stackID, func(r app.Release) (app.Release, error) { return r, nil }, verb.DeployOptions{}); err != nil {
-			l.Failf("deploy: %v", err)
-		}
-		for i := range 70 {
-			time.AfterFunc(time.Duration(i)*time.Second, func() {
-				if pass, err := managerOf(home).Admit(home.Ctx, stack.Ask{ID: stackID, Wake: app.Cache, Route: "GET /" + strings.Repeat("a", i)}); err == nil {
-					context.AfterFunc(pass.Context(), pass.Done)
+	for _, c := range []struct{ deployAfterStop, oldVersion, save time.Duration }{{0, 45, 10}, {15, 45, 8}, {28, 38, 8}} {
+		asleepOnNode1(t, func(l *lifeCycleRun) {
+			l.images.stopTime, l.images.saveTime = c.oldVersion*time.Second, c.save*time.Second
+			home, deployed := l.Node(1).Process(), make(chan struct{})
+			go func() {
+				defer close(deployed)
+				if _, err := verb.Deploy(home.Ctx, managerOf(home), stackID, func(r app.Release) (app.Release, error) {
+					l.Sleep(c.deployAfterStop * time.Second)
+					return r, nil
+				}, verb.DeployOptions{}); err != nil {
+					l.Failf("deploy: %v", err)
 				}
-			})
-		}
-		l.stopHome(80 * time.Second)
-		l.wake(2, 0, "image")
-	})
+			}()
+			if l.Sleep(100 * time.Millisecond); c.deployAfterStop == 0 {
+				<-deployed
+			}
+			for i := range 75 {
+				time.AfterFunc(time.Duration(i)*time.Second, func() {
+					if pass, err := managerOf(home).Admit(home.Ctx, stack.Ask{ID: stackID, Wake: app.Cache, Route: "GET /" + strings.Repeat("a", i)}); err == nil {
+						context.AfterFunc(pass.Context(), pass.Done)
+					}
+				})
+			}
+			l.stopHome(80 * time.Second)
+			l.wake(2, 0, "image")
+		})
+	}
 }
