@@ -2,12 +2,14 @@ package host
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
+	"tidewell/internal/damage"
 	"tidewell/internal/damage/damagetest"
 )
 
@@ -39,5 +41,33 @@ func TestAShortageOfDescriptorsCostsNoSavedCache(t *testing.T) {
 		require.True(t, s.sleep().Parts[app.Cache].DataOnly)
 		s.askWhileShort(app.Cache, left)
 		require.Equal(t, "kept", s.redis("GET", "key").Val(), "with %d descriptors", left)
+	}
+}
+
+func TestAShortageOfDescriptorsAtACleanStopCostsNoKeys(t *testing.T) {
+	s := puppetStack(t, Options{})
+	require.NoError(t, s.redis("SET", "key", "kept").Err())
+	cache := s.running()[app.Cache]
+	time.AfterFunc(3*retryPause, damagetest.LeaveDescriptors(t, 0))
+	cache.stop(RenewalNote)
+	<-cache.gone
+	require.Eventually(t, func() bool { return !damage.FewDescriptors() }, patience, retryPause)
+	require.Equal(t, "kept", s.redis("GET", "key").Val())
+}
+
+func TestAReleaseThatIsOutOfReachCostsNoImage(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	s.eval("globalThis.mark = 7")
+	dir, failure := s.spec.BundleDir, error(nil)
+	s.spec.BundleDir, s.spec.FindBundle = "", func(context.Context) (string, error) { return dir, failure }
+	for _, sleepsBetween := range []bool{false, true} {
+		s.sleep()
+		failure = errors.New("its replica does not answer")
+		require.ErrorIs(t, s.Ensure(s.context(), app.Web), failure)
+		if failure = nil; sleepsBetween {
+			s.sleep()
+		}
+		require.Equal(t, "7", s.eval("globalThis.mark"))
 	}
 }

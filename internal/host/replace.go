@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"tidewell/internal/app"
+	"tidewell/internal/damage"
 	"tidewell/internal/host/service"
 	"tidewell/internal/wait"
 )
@@ -29,8 +31,27 @@ func (in *Instance) LeaveNoWebImage(ctx context.Context) error {
 	if !inImage() {
 		return nil
 	}
-	if err := in.Ensure(ctx, app.Web); err != nil && inImage() {
+	err := in.Ensure(ctx, app.Web)
+	if err == nil || !inImage() {
+		return nil
+	} else if _, lacksFiles := errors.AsType[bundleError](err); lacksFiles && damage.Proved(err) {
+		return in.giveUpWebImage(ctx, err)
+	}
+	return err
+}
+
+// giveUpWebImage is for an image whose release is lost, and which would keep out the deploy that brings another.
+func (in *Instance) giveUpWebImage(ctx context.Context, why error) error {
+	network, err := in.network()
+	if err := cmp.Or(err, in.spec.Spend(ctx, app.Web)); err != nil {
 		return err
+	} else if err := in.lockAwake(ctx); err != nil {
+		return err
+	}
+	defer in.mu.Unlock()
+	if p := in.parts[app.Web]; p.sealed.HasProcess() { // or a request has found the files after all
+		in.unseat(network, drainLimit)
+		p.sealed.Note = why.Error()
 	}
 	return nil
 }

@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewell/internal/app"
-	"tidewell/internal/damage"
 	"tidewell/internal/engine/image"
 	"tidewell/internal/failpoint"
 	"tidewell/internal/host/sandbox"
@@ -136,7 +135,7 @@ func (s *start) run(ctx context.Context, ahead *rebuild) (*process, error) {
 	spent := s.in.inBackground(func() error {
 		return s.trace.time("spend", func() error { return s.in.spec.Spend(ctx, s.name) })
 	})
-	if err := s.findBundle(ctx, spent); err != nil {
+	if err := s.findBundle(ctx); err != nil {
 		return nil, err
 	}
 	if s.sealed.HasProcess() {
@@ -177,9 +176,8 @@ func (s *start) run(ctx context.Context, ahead *rebuild) (*process, error) {
 	return proc, err
 }
 
-// findBundle gets the app's files if the instance began without them. If they are not to be had, the image
-// is given up: it could not wake, and would keep out the deploy that brings new ones.
-func (s *start) findBundle(ctx context.Context, spent func() error) error {
+// findBundle gets the app's files if the instance began without them.
+func (s *start) findBundle(ctx context.Context) error {
 	in := s.in
 	in.mu.Lock()
 	known := in.bundleDir != ""
@@ -188,16 +186,19 @@ func (s *start) findBundle(ctx context.Context, spent func() error) error {
 		return nil
 	}
 	dir, err := in.spec.FindBundle(ctx)
-	if err == nil {
-		in.mu.Lock()
-		defer in.mu.Unlock()
-		in.bundleDir = cmp.Or(in.bundleDir, dir) // a deploy may have come between
-	} else if network, networkErr := in.network(); damage.Proved(err) && cmp.Or(ctx.Err(), networkErr, spent()) == nil {
-		s.forgetImage()
-		network.links.Reset(app.Web)
+	if err != nil {
+		return bundleError{err}
 	}
-	return err
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.bundleDir = cmp.Or(in.bundleDir, dir) // a deploy may have come between
+	return nil
 }
+
+// bundleError says that the current release's files are not to be had now.
+type bundleError struct{ error }
+
+func (e bundleError) Unwrap() error { return e.error }
 
 // inBackground runs fn under spawn's rules, and returns a function that waits for it.
 func (in *Instance) inBackground(fn func() error) func() error {

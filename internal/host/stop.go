@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"tidewell/internal/app"
-	"tidewell/internal/damage"
 	"tidewell/internal/engine/image"
 	"tidewell/internal/host/sandbox"
 	"tidewell/internal/host/service"
@@ -85,7 +84,7 @@ func (in *Instance) remains(name app.Part, proc *process) SealedPart {
 	return SealedPart{Image: ref, DataOnly: true, DataFormat: service.RedisFormat(proc.farewell.draft), Note: *note}
 }
 
-func (in *Instance) saveData(name app.Part, proc *process) (image.Ref, error) {
+func (in *Instance) saveData(name app.Part, proc *process) (ref image.Ref, _ error) {
 	if proc.cell.Init.ExitCode() != 0 {
 		return image.Ref{}, errors.New(proc.fate())
 	}
@@ -93,12 +92,11 @@ func (in *Instance) saveData(name app.Part, proc *process) (image.Ref, error) {
 	if err != nil {
 		return image.Ref{}, err
 	}
-	for {
-		ref, err := image.WriteStream(in.ctx, in.host.ImageDir(in.spec.ID, name), io.NewSectionReader(file, 0, math.MaxInt64), in.imageOptions(name))
-		if !damage.LacksDescriptors(err) || !wait.For(in.ctx, retryPause) { // this is the data's only copy
-			return ref, err
-		}
-	}
+	err = persist(in.ctx, func() (err error) { // this is the data's only copy
+		ref, err = image.WriteStream(in.ctx, in.host.ImageDir(in.spec.ID, name), io.NewSectionReader(file, 0, math.MaxInt64), in.imageOptions(name))
+		return err
+	})
+	return ref, err
 }
 
 // stop asks a running part's program to leave, and kills it if it does not in time.
@@ -109,7 +107,11 @@ func (p *process) stop(note string) {
 	}
 	if p.DataFile != "" {
 		p.removeDataFile() // it would take room from the new one
-		p.farewell = p.prepareFarewell()
+		_ = persist(p.in.ctx, func() error { // the farewell keeps the error
+			p.farewell.close()
+			p.farewell = p.prepareFarewell()
+			return p.farewell.err
+		})
 	}
 	p.stopNote.Store(&note)
 	p.listener.Close()

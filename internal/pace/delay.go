@@ -30,12 +30,17 @@ func (s *Scheduler) isShortOf(room func(dir string) (int64, error)) bool {
 	return err == nil && free < leastFreeDisk
 }
 
+// DiskIsFull reports whether a wake would fail for lack of room.
+func (s *Scheduler) DiskIsFull() bool {
+	return s != nil && (s.isShortOf(statefile.FreeBytes) || s.isShortOf(statefile.InodeRoom))
+}
+
 // WakeDelay returns how long a restore that began now would wait for its turn, the processors and the disk.
 func (s *Scheduler) WakeDelay() time.Duration {
 	if s == nil {
 		return 0
 	}
-	if s.isShortOf(statefile.FreeBytes) || s.isShortOf(statefile.InodeRoom) || s.outOfMemory() != nil {
+	if s.DiskIsFull() || s.outOfMemory() != nil {
 		return never
 	}
 	delay, d := s.jobs[WorkingSet].expectedWait()+s.DiskDelay(), s.disk

@@ -8,6 +8,7 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/failpoint"
+	"tidewell/internal/pace"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/wait"
 )
@@ -48,7 +49,7 @@ func (m *Manager) enter(ctx context.Context, ask Ask, epoch uint64) (*user, repl
 				return nil, got, err
 			}
 			if ask.Wake != "" { // before the claim, which spends the images
-				if err := m.Pace.AdmitWake(ctx, string(ask.ID)); err != nil {
+				if err := m.admitWake(ctx, ask.ID, state); err != nil {
 					return nil, reply{}, err
 				}
 			}
@@ -70,6 +71,14 @@ func (m *Manager) enter(ctx context.Context, ask Ask, epoch uint64) (*user, repl
 			return nil, reply{}, err
 		}
 	}
+}
+
+// admitWake refuses on a full disk only if no other node could take over.
+func (m *Manager) admitWake(ctx context.Context, id app.ID, state ledger.State) error {
+	if state.SleepsInImages() && len(m.otherReplicas(id)) == 0 && m.Pace.DiskIsFull() {
+		return fmt.Errorf("%w: its disk is full", pace.ErrBusy)
+	}
+	return m.Pace.AdmitWake(ctx, string(id))
 }
 
 // runs reports whether the wanted part runs here, and is not about to sleep.

@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"net/http"
 	"os"
 	"path/filepath"
 	"testing"
@@ -126,3 +127,33 @@ func fullDisk(t *testing.T, onHome bool) {
 }
 
 func TestFullDiskOnTheHome(t *testing.T) { fullDisk(t, true) }
+
+// The log has room in hand, so the claim would commit. The first write to fail would then take the spent images with it.
+func TestALoneNodeWhoseDiskIsFullKeepsItsSleepersImages(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Nodes: 1, Faults: true})
+	n := c.Nodes[0]
+	giveOwnDisk(t, c, n)
+	a := deployTenant(t, c, "sleeper", n)
+	before := a.read(n)
+	a.sleep()
+	epoch := c.Status("sleeper").Epoch
+
+	filler := filepath.Join(n.Dir, "filler")
+	fill(t, filler)
+	for range 1000 { // the blocks that only a folder can still get
+		_, _ = os.MkdirTemp(n.Dir, "filler")
+	}
+	refused, err := harness.Send(t.Context(), n, http.MethodGet, "sleeper", "/", "")
+	require.NoError(t, err)
+	require.Equal(t, http.StatusServiceUnavailable, refused.Status)
+	require.Equal(t, epoch, c.Status("sleeper").Epoch)
+	require.NoError(t, os.Remove(filler))
+	require.Equal(t, before, a.read(n), "its memory and its cache are kept")
+}
+
+func giveOwnDisk(t *testing.T, c *harness.Cluster, n *dev.Node) {
+	device := filepath.Join(harness.TempDir(t), "disk")
+	run(t, "mkfs.ext4", "-q", device, "1G")
+	changeDisk(t, c, n, "-o", "loop", device)
+}

@@ -63,12 +63,6 @@ var losses = []damage{
 func TestLostFilesOnTheHome(t *testing.T)        { healEach(t, true, losses) }
 func TestDamagedReplicaOnAFollower(t *testing.T) { healEach(t, false, slices.Concat(damages, losses)) }
 
-func giveOwnDisk(t *testing.T, c *harness.Cluster, n *dev.Node) {
-	device := filepath.Join(harness.TempDir(t), "disk")
-	run(t, "mkfs.ext4", "-q", device, "1G")
-	changeDisk(t, c, n, "-o", "loop", device)
-}
-
 // The log has room in hand, so the home's claim would commit.
 func TestSleepingStacksWakeElsewhereIfTheirHomeIsFull(t *testing.T) {
 	t.Parallel()

@@ -138,6 +138,14 @@ func readWhole(path string, mostBytes int) ([]byte, error) {
 	}
 	defer f.Close()
 	b := alignedBytes(size)
-	_, err = f.ReadAt(b, 0)
+	_, err = readAt(f, b, 0)
 	return b, err
+}
+
+func readAt(f *os.File, into []byte, offset int) (n int, err error) {
+	err = statefile.Reread(func() (err error) {
+		n, err = f.ReadAt(into, int64(offset))
+		return err
+	})
+	return n, err
 }

@@ -120,7 +120,7 @@ func (img *Image) inSectors(offset, size int) (skip, aligned int) {
 func (img *Image) readInto(buf *buffer, file *os.File, offset, size int) []byte {
 	failpoint.Hit("image.read")
 	skip, aligned := img.inSectors(offset, size)
-	n, _ := file.ReadAt(buf.bytes[:aligned], int64(offset-skip))
+	n, _ := readAt(file, buf.bytes[:aligned], offset-skip)
 	img.bytesRead.Add(int64(n))
 	return buf.bytes[skip:max(skip, min(n, skip+size))]
 }

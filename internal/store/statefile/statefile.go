@@ -70,12 +70,18 @@ func (f Format) Decode(r io.Reader, value any) error {
 
 // Load reads a file into value. A missing file gives fs.ErrNotExist, and one that the disk keeps failing to read, ErrDamaged.
 func (f Format) Load(path string, value any) error {
+	err := Reread(func() error { return f.loadOnce(path, value) })
+	if IsDiskFault(err) {
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return err
+}
+
+// Reread repeats a read that the disk has failed, since only a fault that lasts is damage.
+func Reread(read func() error) error {
 	for try := 1; ; try++ {
-		err := f.loadOnce(path, value)
-		if !IsDiskFault(err) {
+		if err := read(); !IsDiskFault(err) || try == readTries {
 			return err
-		} else if try == readTries {
-			return fmt.Errorf("%w: %w", ErrDamaged, err)
 		}
 		time.Sleep(readPause)
 	}
