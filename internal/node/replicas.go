@@ -16,6 +16,7 @@ import (
 	"tidewell/internal/failpoint"
 	"tidewell/internal/host"
 	"tidewell/internal/stack"
+	"tidewell/internal/stack/bundle"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/wait"
 )
@@ -23,8 +24,6 @@ import (
 const (
 	// sweepEvery is how often all that follows from the set of replicas is checked afresh.
 	sweepEvery = 10 * time.Minute
-	// bundleGrace is how long a release's files wait for its record.
-	bundleGrace = time.Hour
 	// A release's files are checked this often while they are current, and when they fail to boot.
 	checkBundleEvery, checkFailingBundleEvery = 24 * time.Hour, time.Minute
 )
@@ -234,5 +233,5 @@ func (n *node) sweep() error {
 		return err
 	}
 	inUse.Releases = append(inUse.Releases, forks.Releases...)
-	return n.bundles.Collect(inUse, bundleGrace)
+	return n.bundles.Collect(inUse, bundle.Grace)
 }

@@ -18,6 +18,7 @@ import (
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/host"
 	"tidewell/internal/stack"
+	"tidewell/internal/stack/bundle"
 	"tidewell/internal/stack/verb"
 	"tidewell/internal/user/client"
 	"tidewell/internal/wait"
@@ -98,7 +99,14 @@ func (a *API) deploy(w http.ResponseWriter, call stackCall) error {
 	}
 	return streamed(w, func(events *client.EventWriter) (client.End, error) {
 		out, begun, first := events.Stderr(), false, false
+		began, letGo := time.Now(), func() {}
+		defer func() { letGo() }()
 		announce := func(next app.Release) error {
+			if time.Since(began) > bundle.Grace/2 { // the other replicas may have stopped waiting for the record
+				if err := a.Bundles.Replicate(call.Context(), next.Bundle, a.Stacks.Replicas(call.id)); err != nil {
+					return err
+				}
+			}
 			// A write succeeds on a link that was cut a moment ago.
 			if err := a.peers.Ping(call.Context(), a.peers.FirstHop(call.entry)); err != nil {
 				return fmt.Errorf("lost the node that was called, so the release was not recorded: %w", err)
@@ -111,7 +119,9 @@ func (a *API) deploy(w http.ResponseWriter, call stackCall) error {
 				if change.Home != "" && !first {
 					fmt.Fprintln(out, "Ignoring --node: it places only a new app.")
 				}
-				return a.nextRelease(call, change, current, out)
+				next, err := a.nextRelease(call, change, current, out)
+				letGo = a.Bundles.Hold(next.Bundle)
+				return next, err
 			}, verb.DeployOptions{NoStart: change.NoStart, Migrate: change.Code != nil, Out: out, Recording: announce})
 		}
 		// A claim gives up early, for a held request's sake. A deploy can wait for slow disks.

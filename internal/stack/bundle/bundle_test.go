@@ -167,6 +167,20 @@ func TestCollectSparesUsedAndFreshBundles(t *testing.T) {
 	require.False(t, has(unused))
 }
 
+func TestABundleOutlastsItsGraceWhileAnyDeployHoldsIt(t *testing.T) {
+	store := open(t, nil)
+	digest, err := store.Put(archiveOf(t, file("a")), "")
+	require.NoError(t, err)
+	dir, _ := store.Dir(digest)
+	for _, letGo := range []func(){store.Hold(digest), store.Hold(digest)} {
+		require.NoError(t, store.Collect(ledger.Needs{}, 0))
+		require.DirExists(t, dir)
+		letGo()
+	}
+	require.NoError(t, store.Collect(ledger.Needs{}, 0))
+	require.NoDirExists(t, dir)
+}
+
 func TestTheTimeThatANodeWasDownIsNoGrace(t *testing.T) {
 	store := open(t, nil)
 	digest, err := store.Put(archiveOf(t, file("a")), "")

@@ -61,6 +61,7 @@ type Store struct {
 	peers            *peer.Transport
 	fetches, mends   singleflight.Group
 	opened           time.Time
+	holds            sync.Map // each *hold
 	sizes            *lru.Cache[string, int64]
 
 	// collecting keeps Collect from removing a bundle between the check that it
@@ -203,6 +204,21 @@ func (s *Store) openArchive(digest string) (*os.File, error) {
 	return os.Open(filepath.Join(s.bundles, digest, archiveName))
 }
 
+// Grace is how long a release's files wait for its record.
+const Grace = time.Hour
+
+type hold struct{ digest string }
+
+// Hold keeps a bundle that no record names yet, until letGo is called: a release command may outlast Grace.
+func (s *Store) Hold(digest string) (letGo func()) {
+	h := &hold{digest}
+	s.holds.Store(h, nil)
+	return func() {
+		s.Dir(digest) // a sweep may have read the log before the record came
+		s.holds.Delete(h)
+	}
+}
+
 // Needs is ledger.Needs.
 type Needs interface{ Bundles() map[string]bool }
 
@@ -213,6 +229,9 @@ func (s *Store) Collect(needs Needs, grace time.Duration) error {
 		return nil
 	}
 	inUse := needs.Bundles()
+	for h := range s.holds.Range {
+		inUse[h.(*hold).digest] = true
+	}
 	entries, err := os.ReadDir(s.bundles)
 	if err != nil {
 		return fmt.Errorf("list releases: %w", err)
