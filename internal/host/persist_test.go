@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -70,4 +71,27 @@ func TestAReleaseThatIsOutOfReachCostsNoImage(t *testing.T) {
 		}
 		require.Equal(t, "7", s.eval("globalThis.mark"))
 	}
+}
+
+// The kernel tells of this shortage by a kill, and with no error.
+func TestAShortageOfMemoryCostsNoImage(t *testing.T) {
+	t.Parallel()
+	s := helloStack(t, Options{})
+	s.visit()
+	volume, starved := s.spec.Volume, atomic.Int32{}
+	s.spec.Volume = func(ctx context.Context, part app.Part, uid int) (string, error) { // the database's rebuild waits here
+		if part == app.DB && starved.Add(1) <= leastTries {
+			s.mu.Lock()
+			for proc := range s.processes {
+				for left := int64(64 << 20); left > 4096 && proc.cell.Allow(left-proc.Limits.MemoryBytes) == nil; {
+					left -= left / 16
+				}
+			}
+			s.mu.Unlock()
+		}
+		return volume(ctx, part, uid)
+	}
+	s.sleep()
+	require.NoError(t, s.Ensure(s.context(), app.DB))
+	require.Equal(t, FromImage, s.Parts()[app.DB].Origin, s.Parts()[app.DB].Note)
 }

@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"tidewell/internal/app"
 	"tidewell/internal/engine/capture"
 	"tidewell/internal/engine/fdstate"
@@ -143,10 +145,14 @@ func (r *rebuild) run(ctx context.Context, in *Instance, name app.Part, program 
 	case err == nil:
 		r.proc.pager = r.restored.Pager()
 		return nil
+	case r.proc == nil && (errors.Is(err, stub.ErrGone) || errors.Is(err, unix.ESRCH)): // nothing else kills a new stub
+		return fmt.Errorf("%w: %w", err, unix.ENOMEM)
 	case r.proc == nil: // the sandbox's fault
 		return err
 	case volumeFailed.Load():
 		return r.attached()
+	case r.proc.cell.OutOfMemory(): // a kill is all that tells of this shortage
+		err = fmt.Errorf("%w: %w", err, unix.ENOMEM)
 	}
 	return &restoreError{err}
 }
