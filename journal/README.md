@@ -81,6 +81,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Topic | Entry | In short |
 |---|---|---|
 | Tests and measurements | [breaking-clocks](runs/breaking-clocks.md) | A second model tried [the design](../design/time-asleep.md) on real nodes, and found an overwritten variable, stale answers, a replay and slow first wakes. |
+| Tests and measurements | [breaking-keeping](runs/breaking-keeping.md) | A tester who wrote none of the fixes, a model, found seven more losses of releases, images and caches, and none in files' times. |
 | Tests and measurements | [earlier-figures](runs/earlier-figures.md) | Measurements of code that has since changed. |
 | Tests and measurements | [figures-before-the-policy](runs/figures-before-the-policy.md) | The manual's figures up to `c14f7b6`, with CRIU's. |
 | Tests and measurements | [fleet-runs](runs/fleet-runs.md) | Many machines play one timetable; the earlier large runs. Stands: yes. |
@@ -169,6 +170,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [heartbeat-wait-harms-sleep](bugs/fixed/heartbeat-wait-harms-sleep.md) | A | The wait for Sidekiq's heartbeat lost wakes, froze work, and made a stopping node lose caches | fixed |
 | [home-database-lost](bugs/fixed/home-database-lost.md) | A | A database in the home folder lost every row at the first sleep. | fixed |
 | [idle-connections-wipe-neighbours](bugs/fixed/idle-connections-wipe-neighbours.md) | A | A node that was short of descriptors threw sleeping apps' images away. | fixed |
+| [long-deploy-loses-files](bugs/fixed/long-deploy-loses-files.md) | A | A deploy whose release command takes over an hour loses its files on every replica. | fixed |
 | [mend-deletes-good-files](bugs/fixed/mend-deletes-good-files.md) | A | The mending of a release deleted good files. | fixed |
 | [missing-row-in-fleet-run](bugs/fixed/missing-row-in-fleet-run.md) | A | In the run on 827 machines one stack lacked a seeded row. | closed |
 | [restart-deletes-release](bugs/fixed/restart-deletes-release.md) | A | A restart could delete the current release from every replica. | fixed |
@@ -391,6 +393,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [slow-hand-over](bugs/fixed/slow-hand-over.md) | C | A hand-over that takes over two minutes succeeds with the stack awake, and the drain then loses its cache. | fixed |
 | [slow-issuer-never-issues](bugs/fixed/slow-issuer-never-issues.md) | C | A name never got its certificate if the issuer took over 30 s | fixed |
 | [stop-cuts-slow-request](bugs/fixed/stop-cuts-slow-request.md) | C | An orderly stop breaks off a slow request of a busy app well within its 10 s. | fixed |
+| [stop-outlasts-grace](bugs/fixed/stop-outlasts-grace.md) | C | A stop that meets a deploy, a stubborn old version and long polls runs out of time, and loses the cache. | fixed |
 | [stop-waits-for-old-version](bugs/fixed/stop-waits-for-old-version.md) | C | A stop soon after a deploy holds every request for up to 55 s. | fixed |
 | [stopping-node-blames-directory](bugs/fixed/stopping-node-blames-directory.md) | C | Verbs that were sent to a stopping node said that the directory had no quorum | fixed |
 | [stopping-node-says-canceled](bugs/fixed/stopping-node-says-canceled.md) | C | A deploy through a node that is exiting fails with only "context canceled" | fixed |

@@ -20,6 +20,7 @@ the parsers have dozens of errors, and one that was missed would keep a damaged 
 | **Read the log's tail** | Chosen. The sweep reads each log anyway, and now does so twice |
 
 A replica may also lack the record altogether. So the hour of grace counts from the node's start too: a node that is restarted more often than hourly collects no release.
+A deploy holds its files however long it lasts, and after half an hour copies them to the replicas again before it records them.
 
 ## Images under a shortage
 
@@ -29,11 +30,12 @@ passed to a full table is dropped with no error. So a start also asks how full t
 | A restore fails | The part |
 |---|---|
 | While under 512 descriptors are free | Is tried again until they are |
-| With any other shortage | Is tried again for 30 s, since its own limits could deny it for ever. Then it boots |
+| With any other shortage, or by a kill for memory | Is tried again for 30 s, since its own limits could deny it for ever. Then it boots |
 | With a disk's error, or with nothing found wrong in the image | Gets three tries within 2 s |
 | With a missing or damaged image | Boots at once, as before |
 
 A node that is short of descriptors also refuses wakes before their claim, since a session that loses its log meanwhile would take the spent images with it. That costs a wake two system calls.
+So does a node with a full disk, if the stack has no other replica.
 
 ## Every place
 
@@ -47,9 +49,10 @@ A node that is short of descriptors also refuses wakes before their claim, since
 | `openNetwork` | All three images | **Any error,** and a failure was kept for the epoch. Now needs proof |
 | `leaveFailedReplica` | All images, when a volume cannot be mounted | **Any error.** Now not for descriptors. After others the stack must move to be served at all |
 | `loadData`, `giveUpData` | The cache's saved file | **Any error,** also of the sandbox. Now as for images |
-| `saveData` | The cache, at a clean stop | **Any error.** Now waits for descriptors. A full disk still loses it, and `sleep` says so |
+| `prepareFarewell`, `saveData` | The cache, at a clean stop | **Any error.** Now as for images. A disk that stays full for 30 s still loses it, and `sleep` says so |
 | `digestWithin` | A part's memory, by a clean stop | **Any error.** Now the save fails, and the stack stays awake |
-| `findBundle` | The app's image | **Any error.** Now not for a shortage. Still if this node lacks the release and no replica that answers has it: the image would keep out the deploy that is the cure |
+| `findBundle` | The app's image | **Any error.** Now never for a request. Only a deploy, command, backup or restore that the image would keep out does it, if no replica that answers has the release |
+| `image.readAt` | A block, and with no standby its image or its running part | **One failed read.** Now three in 0.2 s, as for other files |
 | `image.Open`, for `passImagesOn` | Images, at a hand-over | **Any error was `ErrUnusable`.** Now needs proof |
 | `image.receive` | The manifest of the image that is arriving | **Any error.** Now needs proof |
 | `image.receive`, base | An older image | Sound: a block of it has failed its checksum or its read |

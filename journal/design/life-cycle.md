@@ -77,6 +77,6 @@ Two alarms were the test's own: the fake kept the app's image over a deploy, and
 ## Still weak
 
 - `verbs` in the turnstile and `guests` in `host` are two lists of who is inside. Step 4 should leave one, and give a visit a context, so that a build that has lost its stack stops at once.
-- An eviction that meets a verb starts afresh, so its waits can add up: 30 s for a deploy, 45 s for the old version and 21 s for slow requests exceed a stop's 80 s. An `Order` should carry one deadline.
+- An eviction's [cutoff](../bugs/fixed/stop-outlasts-grace.md) does not shorten the clean stop of a part that cannot be captured, which comes after it.
 - A renewal that evicts is tried once, and fails beside any verb.
 - A sleep for memory skips a stack that its idle timer has found busy.

@@ -12,9 +12,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"tidewell/internal/user/dev"
-	"tidewell/test/harness"
 )
 
 var wakeSteps = []string{

@@ -10,4 +10,4 @@ Found at `193cba1` by a tester, a model.
 
 **Fix.** They are packed, the top one too. A folder with no time, from an earlier client or an image, takes the newest in its archive, which is the same on every node. Links had the time of their unpacking, and now keep their own. A release that is unpacked already stays as it is.
 
-**Tests.** `TestFolderIsPackedWithoutExcludedFilesAndStoredOnce`, which had asserted 1970, and `TestAFolderWithNoTimeTakesTheNewestInItsArchive`.
+**Tests.** `TestFolderIsPackedWithoutExcludedFilesAndStoredOnce`, which had asserted 1970, `TestAFolderWithNoTimeTakesTheNewestInItsArchive` and `TestBootsnapSeesTheFileThatAReleaseAdds`.

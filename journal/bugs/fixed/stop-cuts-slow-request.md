@@ -8,4 +8,4 @@ Status: fixed. Rank C.
 
 **Fix.** Both change under one lock.
 
-**Test.** `TestASlowRequestKeepsItsTimeBesideManyQuickOnes`. It needs several threads, so it shows nothing under the race detector, where the simulation has one.
+**Tests.** `TestALatecomerNeverPassesForAnEarlierUser` looks at the counts at every unlock, and so always shows it. `TestASlowRequestKeepsItsTimeBesideManyQuickOnes` needs several threads, so it shows nothing under the race detector, where the simulation has one.
