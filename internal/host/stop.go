@@ -106,7 +106,7 @@ func (p *process) stop(note string) {
 		return
 	}
 	if p.DataFile != "" {
-		p.removeDataFile() // it would take room from the new one
+		p.removeDataFile()                   // it would take room from the new one
 		_ = persist(p.in.ctx, func() error { // the farewell keeps the error
 			p.farewell.close()
 			p.farewell = p.prepareFarewell()
