@@ -2,7 +2,7 @@
 
 Topic: Tests and measurements. A tester who wrote none of the fixes, a model, found seven more losses of releases, images and caches, and none in files' times.
 
-It ran from 10:50 to 11:22 on one busy machine, beginning with `5d87f81`.
+It ran from 10:50 to 11:25 on one busy machine, beginning with `5d87f81`.
 
 ## What broke, and is fixed
 
@@ -34,6 +34,9 @@ The last three were found by reading, and shown only by their tests.
 - An awake stack on a single node with a full disk boots, since its log cannot be written.
 - A node that restarts more often than hourly only keeps too much.
 - Births in `/tmp` and most guessed births err late, so a sweep keeps a file too long. Linux too moves a time of access at `mmap`, and not at later reads of the mapping.
+
+`TestSleepingStacksWakeElsewhereIfTheirHomeIsFull` failed once in four runs, at a load of 200, and never in three before these fixes: the full node served a stack, rightly and with no warning.
+The cause is unknown. The test fills its disk only once, so room may have come free.
 
 ## The changed tests
 
