@@ -30,15 +30,18 @@ type program struct {
 	volume    app.Part // whose volume is at /data, if any
 	appDir    string   // the node's folder that is at /app, if any
 	imageRoot string
+	seedsTmp  bool
 	pool      string // see sandbox.Tenant
 	version   int
 	durable   bool // of a cache
+	// yieldsFiles is for a command of the next release, beside the app: see fenceUnlessFirst.
+	yieldsFiles bool
 }
 
 func appProgram(s service.Service, source string, release app.Release, bundleDir string) program {
 	p := program{Service: s, source: source, volume: app.Web, version: release.Version}
 	if release.OwnRoot {
-		p.imageRoot = bundleDir
+		p.imageRoot, p.seedsTmp = bundleDir, release.SeedsTmp
 	} else {
 		p.appDir = bundleDir
 	}
@@ -58,6 +61,9 @@ type process struct {
 	listener *link.Listener         // of a server
 	study    *study                 // nil unless booted
 	overlap  *overlap               // nil unless it booted beside other versions
+	// predatesProxy marks an app whose image believes X-Forwarded-* only from 127.0.0.1.
+	predatesProxy bool
+	unguide       func() // recalls guideToScratch
 
 	frozen      *capture.Frozen        // guarded by Instance.sleepMu
 	checkpoint  net.Conn               // of the latest that the node asked for; guarded by Instance.sleepMu
@@ -80,12 +86,31 @@ type process struct {
 
 // newProcess claims a sandbox. Its output goes to the log, and to echo if not nil.
 func (in *Instance) newProcess(p program, echo io.Writer) (*process, error) {
+	if err := in.refreshFiles(); err != nil {
+		return nil, err
+	}
+	return in.claimProcess(p, echo)
+}
+
+func (in *Instance) refreshFiles() error {
+	network, err := in.network()
+	if err != nil {
+		return err
+	}
+	return network.box.Refresh()
+}
+
+// claimProcess is newProcess for a wake, which does not look for updated files first.
+func (in *Instance) claimProcess(p program, echo io.Writer) (*process, error) {
 	network, err := in.network()
 	if err != nil {
 		return nil, err
 	}
 	uid := in.uid
-	cell, err := network.box.Claim(sandbox.Tenant{UID: uid, User: p.User, HomeIsData: p.HomeIsData(), Limits: p.Limits, Pool: p.pool, ShowLimits: p.volume == app.Web, ImageRoot: p.imageRoot})
+	cell, err := network.box.Claim(sandbox.Tenant{
+		UID: uid, User: p.User, HomeIsData: p.HomeIsData(), Limits: p.Limits, Pool: p.pool, ShowLimits: p.volume == app.Web,
+		ImageRoot: p.imageRoot, AppFolder: p.appDir,
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -95,15 +120,15 @@ func (in *Instance) newProcess(p program, echo io.Writer) (*process, error) {
 		return nil, err
 	}
 	proc := &process{program: p, in: in, net: network, cell: cell, output: output, dialled: map[chan struct{}]bool{}, gone: make(chan struct{})}
-	proc.modules = map[string]kept.Digest{}
+	proc.modules, proc.unguide = map[string]kept.Digest{}, func() {}
+	if p.HasScratchInHome() && in.spec.GuideToScratch != nil {
+		proc.unguide = in.spec.GuideToScratch(proc.guideToScratch)
+	}
 
 	in.mu.Lock()
 	in.processes[proc] = struct{}{}
 	err = context.Cause(in.ctx)
 	in.mu.Unlock()
-	if err == nil && p.appDir != "" {
-		err = cell.Attach(p.appDir, sandbox.AppDir, false)
-	}
 	if err != nil {
 		proc.close()
 		return nil, err
@@ -150,6 +175,9 @@ func command(cell *sandbox.Cell, s service.Service, uid int, output *os.File) (s
 
 // boot starts the program and waits until it serves.
 func (p *process) boot(ctx context.Context) error {
+	if err := p.seedTmp(); err != nil {
+		return err
+	}
 	cmd, err := command(p.cell, p.Service, p.in.uid, p.output.File)
 	if err != nil {
 		return p.blame(err)
@@ -220,7 +248,11 @@ func (p *process) dial(ctx context.Context) (conn net.Conn, retired bool, err er
 		return nil, true, nil
 	}
 	kills := p.cell.MemoryKills()
-	tcp, err := p.net.box.Dial(ctx, p.Port)
+	dial := p.net.box.Dial
+	if p.volume == app.Web && !p.predatesProxy {
+		dial = p.net.box.DialAsProxy
+	}
+	tcp, err := dial(ctx, p.Port)
 	if err != nil {
 		hangUp()
 		return nil, false, fmt.Errorf("connect to %s: %w", p.source, err)
@@ -243,6 +275,7 @@ func (p *process) close() {
 		p.listener.Close()
 		p.cell.Close()
 		p.overlap.abandon()
+		p.unguide()
 		if p.pager != nil {
 			p.pager.Close() // it closes by itself too, but a Prune must find that done
 		}

@@ -8,8 +8,6 @@ var bugs = []bug{
 	{"cluster/image_stays_open.py", "image-held.md", race},
 	{"cluster/request_unanswered.py", "unanswered-in-chaos.md", race},
 	{"cluster/two_back_after_power_loss.py", "few-nodes-cannot-start.md", slow},
-	{"containers/image_data_hidden.py", "image-files-hidden.md", slow},
-	{"containers/image_files_hidden.py", "image-files-hidden.md", slow},
 	{"containers/workdir_hidden.py", "missing-workdir.md", slow},
 	{"images/known29_forks_killed.py", "forks-killed.md", race},
 	{"images/large_mapping_slow.py", "large-mapping-wakes-slowly.md", race},
@@ -24,5 +22,4 @@ var bugs = []bug{
 	{"load/takeover_waits_for_follower.py", "slow-takeover.md", race},
 	{"proxy/h2_answer_waits_for_upload.py", "h2-answer-waits-for-upload.md", slow},
 	{"proxy/h2_tail_in_own_buffer.py", "h2-tail-is-cut.md", slow},
-	{"tenants/known22_shared_file_locks.py", "shared-file-locks.md", quick},
 }

@@ -7,9 +7,12 @@ import (
 	"io"
 	"io/fs"
 	"iter"
+	"maps"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 
 	"tidewell/internal/engine/proc"
@@ -66,6 +69,15 @@ func (m Member) PIDs() (own, parent int) {
 	return own, parent
 }
 
+// Catches reports whether the process has a handler for the signal.
+func (m Member) Catches(signal syscall.Signal) bool {
+	_, stat, err := proc.ParseStat(m.read("stat"))
+	return err == nil && stat[proc.StatCaughtSignals]&(1<<(signal-1)) != 0
+}
+
+// IsStopped reports whether a signal has stopped the process.
+func (m Member) IsStopped() bool { return strings.Contains(m.read("status"), "\nState:\tT") }
+
 // MapsAny reports whether the process maps a file whose name, as /proc shows it, matches.
 func (m Member) MapsAny(matches func(name string) bool) bool {
 	file, err := m.root.Open(m.pid + "/maps")
@@ -79,6 +91,26 @@ func (m Member) MapsAny(matches func(name string) bool) bool {
 		}
 	}
 	return false
+}
+
+// heldPaths lists the files that the cell's processes map or have open.
+func (c *Cell) heldPaths() []string {
+	held := map[string]bool{}
+	note := func(name string) bool {
+		if strings.HasPrefix(name, "/") && !strings.HasSuffix(name, proc.DeletedSuffix) {
+			held[name] = true
+		}
+		return false
+	}
+	for m := range c.Members() {
+		m.MapsAny(note)
+		open, _ := fs.ReadDir(m.root.FS(), m.pid+"/fd")
+		for _, fd := range open {
+			name, _ := m.root.Readlink(m.pid + "/fd/" + fd.Name())
+			note(name)
+		}
+	}
+	return slices.Collect(maps.Keys(held))
 }
 
 // CPU returns the time used by the process and by the children that it has reaped.
