@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -36,24 +37,31 @@ func (p *process) seedTmp() error {
 	return nil
 }
 
+// copySeed cannot use fs.WalkDir, which refuses names that are not UTF-8.
 func copySeed(to, from *os.Root, uid int) error {
 	var size app.SeedSize
-	return fs.WalkDir(from.FS(), ".", func(name string, _ fs.DirEntry, err error) error {
-		if err != nil || name == "." {
-			return err
-		}
-		info, err := from.Lstat(name)
+	for folders := []string{"."}; len(folders) > 0; folders = folders[1:] {
+		folder, err := from.Open(folders[0])
 		if err != nil {
 			return err
 		}
-		if size.Add(info); size.Check() != nil {
-			return size.Check()
-		}
-		if err := copyEntry(to, from, name, info); err != nil {
+		entries, err := folder.Readdir(0)
+		if err := errors.Join(err, folder.Close()); err != nil {
 			return err
 		}
-		return to.Lchown(name, uid, uid)
-	})
+		for _, info := range entries {
+			if size.Add(info); size.Check() != nil {
+				return size.Check()
+			}
+			name := folders[0] + "/" + info.Name()
+			if err := cmp.Or(copyEntry(to, from, name, info), to.Lchown(name, uid, uid)); err != nil {
+				return err
+			} else if info.IsDir() {
+				folders = append(folders, name)
+			}
+		}
+	}
+	return nil
 }
 
 func copyEntry(to, from *os.Root, name string, info fs.FileInfo) error {

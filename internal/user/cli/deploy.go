@@ -59,7 +59,15 @@ func (v *deployVerb) Run(ctx context.Context, api *client.Client) error {
 	}
 	change.Code.Workers = project.workers()
 	change.NoStart, change.Home = v.NoStart, v.Node
-	return release(ctx, api, v.App.Name, change)
+	return adviseOnTmp(release(ctx, api, v.App.Name, change))
+}
+
+// adviseOnTmp says what to do when a node of an earlier release refuses Code.SeedsTmp. Such a node names only the field.
+func adviseOnTmp(err error) error {
+	if err != nil && strings.Contains(err.Error(), "seeds_tmp") {
+		return fmt.Errorf("%w; until the nodes are upgraded, do without the image's files in /tmp by --hide /tmp", err)
+	}
+	return err
 }
 
 func (v *deployVerb) uploadFolder(ctx context.Context, api *client.Client, p project) (*client.Code, error) {

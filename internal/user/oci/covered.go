@@ -24,7 +24,8 @@ func CheckHide(folders []string) error {
 // hasAnyIn reports whether the image has anything in a folder that the user has not given up.
 func (i *Image) hasAnyIn(files *tree, name string) bool {
 	folder, err := files.folder(name, false)
-	return err == nil && len(folder.children) > 0 && !slices.Contains(i.Hide, name)
+	_, itself := files.lookUp(name) // it may be a file
+	return (err == nil && len(folder.children) > 0 || itself != nil && itself.header.Size > 0) && !slices.Contains(i.Hide, name)
 }
 
 func (i *Image) checkData(files *tree) error {
@@ -40,7 +41,7 @@ func (i *Image) checkTmp(files *tree) error {
 	}
 	folder := files.root.children["tmp"]
 	if folder.children == nil {
-		return withRemedy(errors.New("the image's /tmp is a link to a folder with files, and the app gets a /tmp of its own"), "/tmp")
+		return withRemedy(errors.New("the image's /tmp is a file, or a link to a folder with files, and the app gets a /tmp of its own"), "/tmp")
 	}
 	var size app.SeedSize
 	if folder.measure(&size); size.Check() != nil {

@@ -140,6 +140,8 @@ func TestFilesThatASandboxCoversAreCopiedRefusedOrGivenUp(t *testing.T) {
 	}
 	for layers, folder := range map[string]string{
 		"data/seeds/a=1 run/a=1 etc/a=1":        "/data",
+		"data=seed":                             "/data",
+		"tmp=seed":                              "/tmp",
 		"data/empty=":                           "/data",
 		"srv/a=1 data->/srv":                    "/data",
 		"srv/a=1 tmp->/srv":                     "/tmp",
