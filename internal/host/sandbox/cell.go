@@ -44,7 +44,8 @@ type Cell struct {
 	Init *stub.Init
 
 	files         *files
-	view          *view // nil if it shows an image
+	view          *view    // nil if it shows an image
+	etc           *os.File // the overlay there
 	passwd, group *os.File
 	cgroup        *cgroup
 	shortages     *os.File // of memory, under cgroups of version 1
@@ -173,6 +174,10 @@ func (c *Cell) mountOwnFiles(ownRoot bool) error {
 	r.tmpfs(TempDir, flags, scratchOptions)
 	r.tmpfs("/dev/shm", flags, scratchOptions)
 	c.passwd, c.group = r.coverEtc()
+	r.do("open "+etcDir, func() (err error) {
+		c.etc, err = openHandle(etcDir, unix.O_PATH)
+		return err
+	})
 	if ownRoot { // the overlay keeps its layer
 		r.do("uncover "+runDir, func() error { return unix.Unmount(runDir, unix.MNT_DETACH) })
 	}
@@ -258,6 +263,7 @@ func (c *Cell) Close() {
 		}
 		_, _, _ = c.passwd.Close(), c.group.Close(), c.shortages.Close()
 		c.files.leave(c)
+		_ = c.etc.Close()
 		c.limitMu.Lock()
 		defer c.limitMu.Unlock()
 		c.limits = Limits{}

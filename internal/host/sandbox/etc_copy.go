@@ -16,12 +16,13 @@ const etcDir = "/etc"
 
 // neededInEtc matches what runtimes and their libraries read. It leaves out whatever describes the machine or may hold its credentials.
 var neededInEtc = strings.Fields(`
-	alternatives ld.so.cache ld.so.conf ld.so.conf.d os-release debian_version lsb-release redhat-release
+	alternatives ld.so.cache ld.so.conf ld.so.conf.d os-release debian_version lsb-release redhat-release system-release ld-musl-*
 	localtime timezone locale.alias terminfo inputrc shells
 	gai.conf host.conf protocols services rpc netconfig mime.types magic magic.mime
 	ssl/certs ssl/cert.pem ssl/openssl.cnf pki/ca-trust/extracted pki/java pki/tls/certs/ca-* pki/tls/cert.pem pki/tls/openssl.cnf crypto-policies gnutls/config
-	fonts ImageMagick-* ghostscript papersize libreoffice texmf groff xml sgml chromium.d odbcinst.ini
-	java java-*-openjdk maven/m2.conf maven/logging mono perl php php.ini php.d python[23]* R
+	ca-certificates/extracted ldap/ldap.conf openldap/ldap.conf
+	fonts ImageMagick-* ghostscript papersize libreoffice texmf groff xml sgml chromium.d odbcinst.ini matplotlibrc mecabrc X11/rgb.txt
+	java java-*-openjdk maven/m2.conf maven/logging mono perl php php.ini php.d python[23]* R pypy3* dotnet/install_location*
 	nginx/mime.types nginx/*_params nginx/fastcgi.conf nginx/snippets/fastcgi-php.conf nginx/modules-enabled nginx/koi-* nginx/win-utf
 	apache2/mods-available apache2/mods-enabled apache2/magic postgresql-common/user_clusters`)
 

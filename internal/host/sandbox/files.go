@@ -124,7 +124,12 @@ func (b *Box) keepFresh() {
 func (f *files) refreshViews() {
 	for _, v := range f.views {
 		for _, o := range v.overlays[1:] { // the root's files never change
-			o.refresh()
+			refreshOverlay(o.mount)
+		}
+	}
+	for cell := range f.releases {
+		if cell.view != nil {
+			refreshOverlay(int(cell.etc.Fd()))
 		}
 	}
 }
@@ -143,7 +148,7 @@ func (b *Box) Refresh() error {
 	for cell, shown := range f.releases {
 		held := cell.heldPaths()
 		if shown != nil {
-			shown.refresh()
+			refreshOverlay(shown.mount)
 			shown.outdated = shown.outdated || slices.ContainsFunc(held, shown.isStale)
 		}
 		if cell.view == f.views[len(f.views)-1] && slices.ContainsFunc(held, cell.view.isStale) {

@@ -51,7 +51,8 @@ func TestOfOptOnlyInstalledRuntimesAreShown(t *testing.T) {
 	opt, bin := t.TempDir(), t.TempDir()
 	writeFiles(t, opt, "", "node/bin/node", "agent/token")
 	require.NoError(t, errors.Join(os.Symlink(opt+"/node/bin/node", bin+"/node"), os.Symlink("/bin/sh", bin+"/sh"), os.Symlink(opt+"/agent/gone", bin+"/gone")))
-	require.Equal(t, []string{opt + "/node"}, runtimesIn(opt, bin))
+	dirs, _ := runtimesIn(opt, bin)
+	require.Equal(t, []string{opt + "/node"}, dirs)
 }
 
 func TestAFileIsNotReadAgainThroughANewOverlay(t *testing.T) {

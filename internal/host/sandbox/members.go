@@ -93,7 +93,7 @@ func (m Member) MapsAny(matches func(name string) bool) bool {
 	return false
 }
 
-// heldPaths lists the files that the cell's processes map or have open.
+// heldPaths lists the files that the cell's processes map or have open, and their working folders.
 func (c *Cell) heldPaths() []string {
 	held := map[string]bool{}
 	note := func(name string) bool {
@@ -104,6 +104,8 @@ func (c *Cell) heldPaths() []string {
 	}
 	for m := range c.Members() {
 		m.MapsAny(note)
+		workDir, _ := m.root.Readlink(m.pid + "/cwd")
+		note(workDir)
 		open, _ := fs.ReadDir(m.root.FS(), m.pid+"/fd")
 		for _, fd := range open {
 			name, _ := m.root.Readlink(m.pid + "/fd/" + fd.Name())

@@ -56,9 +56,9 @@ func mountLayers(top, bottom string, attributes int) (int, error) {
 	return unix.Fsmount(config, unix.FSMOUNT_CLOEXEC, attributes)
 }
 
-// refresh makes the overlay look again at each name that nobody holds.
-func (o *overlay) refresh() {
-	if config, err := unix.Fspick(o.mount, "", unix.FSPICK_EMPTY_PATH|unix.FSPICK_CLOEXEC); err == nil {
+// refreshOverlay makes it look again at each name that nobody holds.
+func refreshOverlay(mount int) {
+	if config, err := unix.Fspick(mount, "", unix.FSPICK_EMPTY_PATH|unix.FSPICK_CLOEXEC); err == nil {
 		_, _, _ = unix.FsconfigSetFlag(config, "ro"), unix.FsconfigReconfigure(config), unix.Close(config) // the next refresh tries again
 	}
 }

@@ -119,8 +119,8 @@ func (r *root) addDevices() {
 	}
 }
 
-// showSystem fills the root from this machine.
-func (r *root) showSystem(shared, hidden []string) {
+// showSystem fills the root from this machine. Of links, which lead to what is shared, it repeats those in /opt.
+func (r *root) showSystem(shared, hidden []string, links map[string]string) {
 	r.mkdir(AppDir)
 	r.mkdir("/var")
 	r.mkdir(etcDir)
@@ -135,6 +135,12 @@ func (r *root) showSystem(shared, hidden []string) {
 		if !within(dir, shown...) {
 			r.share(dir)
 			shown = append(shown, dir)
+		}
+	}
+	for link, target := range links {
+		if within(link, optDir) && !within(link, shown...) {
+			r.mkdir(filepath.Dir(link))
+			r.symlink(target, link)
 		}
 	}
 	for _, dir := range hidden {

@@ -66,7 +66,9 @@ func New(opts Options) (*Factory, error) {
 	if err != nil {
 		return nil, fmt.Errorf("share: %w", err)
 	}
-	opts.SharedDirs = append(shared, runtimesIn("/opt", "/usr/bin", "/usr/sbin", "/usr/local/bin", "/usr/local/sbin")...)
+	runtimes, programs := runtimesIn(optDir, "/usr/bin", "/usr/sbin", "/usr/local/bin", "/usr/local/sbin")
+	links := linksOn(append(programs, opts.SharedDirs...))
+	opts.SharedDirs = append(shared, runtimes...)
 	opts.HiddenDirs = realPaths(opts.HiddenDirs)
 	f := &Factory{
 		opts:   opts,
@@ -82,7 +84,7 @@ func New(opts Options) (*Factory, error) {
 		if f.homeNet, err = openNamespace("net"); err != nil {
 			return err
 		}
-		if err := enterNewRoot(func(r *root) { r.showSystem(opts.SharedDirs, opts.HiddenDirs) }); err != nil {
+		if err := enterNewRoot(func(r *root) { r.showSystem(opts.SharedDirs, opts.HiddenDirs, links) }); err != nil {
 			return err
 		}
 		if f.template, err = openNamespace("mnt"); err != nil {
