@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/app"
 )
 
 func sharedFolder(t *testing.T) string {
@@ -90,4 +92,41 @@ func TestOfEtcAppsSeeOnlyWhatRuntimesNeedAndWhatIsShared(t *testing.T) {
 		require.NoError(t, err)
 		s.mustRun("! test -e " + path)
 	}
+}
+
+func TestAReplacedFileStaysOpenAcrossASleep(t *testing.T) {
+	t.Parallel()
+	shared := sharedFolder(t)
+	replaceFile(t, shared+"/held", "old")
+	s := puppetStack(t, Options{SharedDirs: []string{shared}})
+	s.eval(`globalThis.held = require("fs").openSync("` + shared + `/held")`)
+	replaceFile(t, shared+"/held", "new")
+	s.sleep()
+	require.Equal(t, "old,new", s.eval(`[held, "`+shared+`/held"].map(file => require("fs").readFileSync(file)).join()`))
+}
+
+func TestACommandSeesAFolderThatWasReplacedUnderTheApp(t *testing.T) {
+	t.Parallel()
+	shared := sharedFolder(t)
+	work := shared + "/work"
+	require.NoError(t, os.Mkdir(work, 0o755))
+	s := puppetStack(t, Options{SharedDirs: []string{shared}})
+	s.eval(`process.chdir("` + work + `"); 0`)
+	require.NoError(t, errors.Join(os.Remove(work), os.Mkdir(work, 0o755)))
+	replaceFile(t, work+"/file", "new")
+	require.Equal(t, "new", s.mustRun("cat "+work+"/file"))
+}
+
+func TestAnAppStopsCleanlyOverAReplacedFileThatCannotBeKept(t *testing.T) {
+	t.Parallel()
+	shared := sharedFolder(t)
+	large := shared + "/large"
+	replaceFile(t, large, "old")
+	require.NoError(t, os.Truncate(large, 513<<20))
+	s := puppetStack(t, Options{SharedDirs: []string{shared}})
+	mapper := `open F, "` + large + `"; syscall 9, 0, 4096, 1, 2, fileno F, 0; close F; open F, ">/tmp/mapped"; sleep` // 9 is mmap
+	s.eval(fmt.Sprintf(`require("child_process").spawn("perl", ["-e", %q]); 0`, mapper))
+	eventually(t, "the file is mapped", func() bool { return s.eval(`require("fs").existsSync("/tmp/mapped")`) == "true" })
+	replaceFile(t, large, "new")
+	require.Contains(t, s.seal().Parts[app.Web].Note, "has been replaced and cannot be kept")
 }

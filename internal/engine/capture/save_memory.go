@@ -170,6 +170,9 @@ func (l *layout) addFile(name, link string, onVolume, writable bool) (index int,
 				return 0, err
 			}
 		}
+		if stat.Nlink == 0 && l.keeping.covers(file.Path) && !l.keeping.isFormer(file.Path) {
+			file.Path += proc.DeletedSuffix // an overlay is not told of a removal beneath it
+		}
 		if err := l.keep(&file, link); err != nil {
 			return 0, err
 		}
