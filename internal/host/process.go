@@ -132,6 +132,14 @@ func (p *process) attachVolume(ctx context.Context) error {
 	return p.cell.Attach(dir, sandbox.DataDir, true)
 }
 
+// attachVolumeForStart is attachVolume for a new program, which could not bind where an earlier one has left a socket.
+func (p *process) attachVolumeForStart(ctx context.Context) error {
+	if err := p.attachVolume(ctx); err != nil || p.volume != app.Web || p.in.spec.RemoveDeadSockets == nil {
+		return err
+	}
+	return p.in.spec.RemoveDeadSockets()
+}
+
 // syncer answers the program's calls of sync and the like.
 func (in *Instance) syncer(p program) trap.Syncer {
 	if p.volume == "" || in.spec.Sync == nil {
@@ -167,7 +175,7 @@ func (p *process) boot(ctx context.Context) error {
 	if err := p.placeFiles(); err != nil {
 		return err
 	}
-	if err := p.attachVolume(ctx); err != nil {
+	if err := p.attachVolumeForStart(ctx); err != nil {
 		return err
 	}
 	if p.volume == app.DB && p.in.spec.NewDatabase {

@@ -63,7 +63,7 @@ func (in *Instance) runGuest(ctx context.Context, program program, stdin io.Read
 	if err != nil {
 		return 0, err
 	}
-	if err := proc.attachVolume(ctx); err != nil {
+	if err := proc.attachVolumeForStart(ctx); err != nil {
 		return 0, err
 	}
 	if program.yieldsFiles && in.spec.GuardFiles != nil {

@@ -53,6 +53,8 @@ type Spec struct {
 	HasStaging func() (bool, error)
 	// HasFiles reports whether /data has anything but folders, synced or not. It may be nil.
 	HasFiles func(context.Context) (bool, error)
+	// RemoveDeadSockets deletes the sockets in /data that nothing is bound to, once Volume has returned it. It may be nil.
+	RemoveDeadSockets func() error
 	// GuardFiles posts a volume.Guard at /data. It is nil if HasFiles is.
 	GuardFiles func(mayChange func(tid int, isNaming bool) bool) (recall func())
 	// GuideToScratch posts a volume.Guide at /data, for service.ScratchFolders. It may be nil.

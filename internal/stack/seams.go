@@ -67,6 +67,7 @@ type Mount interface {
 	DeviceName() string
 	SetQuota(bytes int64)
 	SetTimes(path string, times volume.Times) error
+	RemoveDeadSockets() error
 	Flush(context.Context) error
 	Abort()
 }

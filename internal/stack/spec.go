@@ -22,8 +22,9 @@ func (s *session) spec(release app.Release, bundleDir string) host.Spec {
 		Volume: func(ctx context.Context, part app.Part, uid int) (string, error) {
 			return s.mountVolume(ctx, part, uid, release.Limits.DiskBytes)
 		},
-		CheckpointDue: s.mounts[app.DB].churn.AwaitDue,
-		Unlimit:       s.unlimit, NewDatabase: s.before.DBWritten == 0, HasStaging: s.hasStaging, DataFileBytes: s.dataFileBytes, CloseIdle: s.pool.CloseIdle,
+		RemoveDeadSockets: func() error { return s.mounts[app.Web].get().RemoveDeadSockets() },
+		CheckpointDue:     s.mounts[app.DB].churn.AwaitDue,
+		Unlimit:           s.unlimit, NewDatabase: s.before.DBWritten == 0, HasStaging: s.hasStaging, DataFileBytes: s.dataFileBytes, CloseIdle: s.pool.CloseIdle,
 		HasFiles: s.hasFiles, GuardFiles: s.mounts[app.Web].guards.Post, GuideToScratch: s.mounts[app.Web].guides.Post,
 		DurableCache: s.before.DurableCache, HasCacheVolume: s.hasCacheVolume, RecordCache: s.recordCache,
 		Gate: func(ctx context.Context) error {

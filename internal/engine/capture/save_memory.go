@@ -174,7 +174,7 @@ func (l *layout) addFile(name, link string, onVolume, writable bool) (index int,
 			return 0, err
 		}
 	} else {
-		l.reopened = append(l.reopened, fdstate.MappedFile{Link: link, Path: file.Path, Writable: writable})
+		l.reopened = append(l.reopened, fdstate.MappedFile{Path: file.Path, Writable: writable})
 	}
 	l.files = append(l.files, file)
 	return len(l.files) - 1, nil

@@ -34,13 +34,7 @@ func (c *capturer) describeFile(h held, path string, d *description) (err error)
 		d.markAsReaped(filepath.Base(strings.TrimSuffix(path, proc.DeletedSuffix)))
 		return nil
 	} else if proc.IsFUSE(mount) {
-		if marked {
-			d.Kind, d.Path = kindObject, nil
-			d.Index, err = c.saveFUSEObject(h.path(), path, fileID{proc.Device(mount), h.info.Number("ino", 10)})
-		} else {
-			c.onVolumes = append(c.onVolumes, volumeFile{Link: h.path(), Path: d.Path, Flags: d.Flags, Device: proc.Device(mount)})
-		}
-		return err
+		return c.describeVolumeFile(h, path, proc.Device(mount), d)
 	}
 	var st unix.Stat_t
 	if err := unix.Stat(h.path(), &st); err != nil {

@@ -20,17 +20,19 @@ const helperName = "tidewell-fdstate"
 
 func init() { reexec.Register(helperName, runHelper) }
 
-// helperRequest asks for one of four things: an object, the paths of some
-// inodes, a look at the files that are open on volumes, or one at the locks of mapped files.
+// helperRequest asks for one thing: an object, a named pipe's bytes, the paths of some
+// inodes or sockets, a look at the files that are open on volumes, or one at the locks of mapped files.
 type helperRequest struct {
 	Link   string
 	Name   []byte
 	Budget budget
+	Pipe   *unreadPipe
 
 	PID, UID int // a process of the tree, and its user
 	Find     []watchedInode
 	Examine  []volumeFile
 	Flocked  []string // links in /proc
+	Sockets  []string // the same
 }
 
 type helperReply struct {
@@ -39,6 +41,7 @@ type helperReply struct {
 	IsReserved bool
 	Budget     budget
 	Paths      [][]byte
+	Unread     []byte
 	Flocks     []mappedFlock
 
 	Failure     []byte
@@ -80,6 +83,10 @@ func runHelper() {
 			reply.Mode, reply.IsReserved = int(st.Mode&^unix.S_IFMT), st.Size > 0 && st.Blocks*512 >= st.Size
 			reply.Object, err = readObject(request.Link, string(request.Name), &reply.Budget)
 		}
+	case request.Pipe != nil:
+		reply.Unread, err = request.Pipe.peek()
+	case request.Sockets != nil:
+		reply.Paths, err = findSockets(request.PID, request.UID, request.Sockets)
 	case request.Flocked != nil:
 		reply.Flocks, err = findFlocks(request.Flocked)
 	case request.Find != nil:

@@ -66,7 +66,7 @@ func (c *capturer) saveFUSEObject(link, name string, id fileID) (int, error) {
 		if reply.IsReserved {
 			c.state.Reserved = append(c.state.Reserved, len(c.state.Objects))
 		}
-		c.onVolumes = append(c.onVolumes, volumeFile{Link: link, Path: root, Flags: unix.O_WRONLY, Device: id.dev})
+		c.onVolumes = append(c.onVolumes, volumeFile{Path: root, Flags: unix.O_WRONLY, Device: id.dev})
 		return reply.Object, err
 	})
 }

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"tidewell/internal/engine/proc"
 )
 
 const defaultPipeBytes = 64 << 10
@@ -16,20 +18,23 @@ func (c *capturer) describePipe(h held, path string, d *description) error {
 		if err := c.describeOwner(fd, d); err != nil {
 			return err
 		}
-		if claimed, err := c.claim(fd, d); claimed || err != nil {
+		if path == "" {
+			if claimed, err := c.claim(fd, d); claimed || err != nil {
+				return err
+			}
+		}
+		st, err := h.cachedStat()
+		if err != nil {
 			return err
 		}
-		var st unix.Stat_t
-		if err := unix.Fstat(fd, &st); err != nil {
-			return fmt.Errorf("stat pipe: %w", err)
-		}
-		index, known := c.pipes[idOf(&st)]
+		id := fileID{unix.Mkdev(st.Dev_major, st.Dev_minor), st.Ino}
+		index, known := c.pipes[id]
 		if !known {
 			size, err := unix.FcntlInt(uintptr(fd), unix.F_GETPIPE_SZ, 0)
 			if err != nil {
 				return fmt.Errorf("read pipe size: %w", err)
 			}
-			index, c.pipes[idOf(&st)] = len(c.state.Pipes), len(c.state.Pipes)
+			index, c.pipes[id] = len(c.state.Pipes), len(c.state.Pipes)
 			c.state.Pipes = append(c.state.Pipes, pipe{Path: []byte(path), SizeBytes: size})
 		}
 		d.Index = index
@@ -47,19 +52,41 @@ func (c *capturer) describePipe(h held, path string, d *description) error {
 		case unread > 0 && d.Flags&unix.O_DIRECT != 0:
 			return busy("unread packets in a pipe")
 		case unread > 0 && p.Unread == nil && (reads || path != ""):
-			if !reads { // a named pipe keeps its bytes for the next reader
-				if fd, err = unix.Open(h.path(), unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0); err != nil {
-					return fmt.Errorf("open %s: %w", path, err)
-				}
-				defer unix.Close(fd)
+			if reads {
+				p.Unread, err = peekPipe(fd, unread, p.SizeBytes)
+			} else {
+				p.Unread, err = c.peekWithoutReader(h, unreadPipe{h.path(), unread, p.SizeBytes})
 			}
-			if p.Unread, err = peekPipe(fd, unread, p.SizeBytes); err != nil {
+			if err != nil {
 				return fmt.Errorf("copy unread bytes of a pipe: %w", err)
 			}
 			return c.budget.spend(unread)
 		}
 		return nil
 	})
+}
+
+// unreadPipe is a named pipe that keeps its bytes for the next reader.
+type unreadPipe struct {
+	Link                   string // in /proc
+	UnreadBytes, SizeBytes int
+}
+
+func (c *capturer) peekWithoutReader(h held, p unreadPipe) ([]byte, error) {
+	if !proc.IsFUSE(c.mounts[h.info.Int("mnt_id")]) {
+		return p.peek()
+	}
+	reply, err := askHelper(helperRequest{Pipe: &p})
+	return reply.Unread, err
+}
+
+func (p unreadPipe) peek() ([]byte, error) {
+	fd, err := unix.Open(p.Link, unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer unix.Close(fd)
+	return peekPipe(fd, p.UnreadBytes, p.SizeBytes)
 }
 
 // peekPipe copies a pipe's bytes without taking them.

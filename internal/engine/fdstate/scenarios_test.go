@@ -43,7 +43,10 @@ func (l *localLog) Append(batch []byte) <-chan error {
 }
 
 // start runs a scenario up to its pause, with a real volume that this process serves.
-func start(t *testing.T, name string) *capturetest.Part {
+func start(t *testing.T, name string) *capturetest.Part { return startIn(t, name, false) }
+
+// startIn can have the scenario use the volume wherever it names /tmp.
+func startIn(t *testing.T, name string, volumeForTmp bool) *capturetest.Part {
 	dir := capturetest.Folder(t)
 	store, err := volume.Open(t.TempDir(), volume.Options{})
 	require.NoError(t, err)
@@ -55,7 +58,11 @@ func start(t *testing.T, name string) *capturetest.Part {
 	mounted, err := volume.Mount(store, &localLog{store: store}, opts)
 	require.NoError(t, err)
 	t.Cleanup(mounted.Abort)
-	p := capturetest.Boot(t, dir, "/usr/bin/python3", "-c", scenarios, name, mounted.Dir())
+	source := scenarios
+	if volumeForTmp {
+		source = strings.ReplaceAll(source, "/tmp", mounted.Dir())
+	}
+	p := capturetest.Boot(t, dir, "/usr/bin/python3", "-c", source, name, mounted.Dir())
 	output := fmt.Sprintf("/proc/%d/root/proc/%d/fd/1", p.Init.PID(), p.Init.MainPID())
 	require.NoError(t, os.Chmod(output, 0o666), "let it open its output again")
 	require.Equal(t, "paused", p.Ask(""))
@@ -91,6 +98,22 @@ func TestStateSurvivesSleeps(t *testing.T) {
 			p.Cycle()
 		}
 	})
+}
+
+func TestWhatSurvivesInTmpSurvivesOnAVolume(t *testing.T) {
+	t.Parallel()
+	for _, match := range regexp.MustCompile(`(?ms)^def (test_\w+)\(.*?\n\n\n`).FindAllStringSubmatch(scenarios, -1) {
+		if !strings.Contains(match[0], "/tmp") {
+			continue
+		}
+		t.Run(match[1], func(t *testing.T) {
+			t.Parallel()
+			p := startIn(t, match[1], true)
+			p.Cycle()
+			p.Cycle()
+			finish(t, p)
+		})
+	}
 }
 
 func TestTimersCountALongSleep(t *testing.T) {

@@ -74,7 +74,7 @@ func (p *Plan) openLoneUnix(u *unixSocket, listenerPID int) int {
 	fd := p.stage(func(at int) { s.expect(at, "make Unix socket", unix.SYS_SOCKET, unix.AF_UNIX, u.Type, 0) })
 	s.setOptions(fd, u.Options)
 	if len(u.Name) > 0 || u.Listening { // without a name the kernel picks one
-		s.bindUnix(fd, u.Name)
+		p.bindUnix(fd, u.Name)
 	}
 	if u.Listening {
 		s.call("listen on Unix socket", unix.SYS_LISTEN, fd, u.Backlog)
@@ -114,7 +114,7 @@ func (p *Plan) openUnixPair(index int, listeners, named map[string]int) {
 	descriptions := [2]int{index, peer}
 	for i, u := range ends {
 		if owner, ok := named[string(u.Name)]; ok && owner == descriptions[i] {
-			s.bindUnix(fds[i], u.Name)
+			p.bindUnix(fds[i], u.Name)
 		}
 		s.setOptions(fds[i], u.Options)
 	}
@@ -143,11 +143,6 @@ func (s *script) refill(fd int, u *unixSocket, messages [][]byte) {
 		s.expect(len(message), "refill Unix socket", unix.SYS_SENDTO, fd, message, len(message), refillFlags, 0, 0)
 	}
 	s.setOptions(fd, sockopt.BufferSizes(u.Options))
-}
-
-func (s *script) bindUnix(fd int, name []byte) {
-	address := cUnixAddress(name)
-	s.call("bind Unix socket to "+string(name), unix.SYS_BIND, fd, address, len(address))
 }
 
 func (s *script) connectUnix(fd int, name []byte) {

@@ -42,11 +42,15 @@ func (c *capturer) saveUnixSockets() error {
 			return busy("a connection to a Unix socket waits to be accepted")
 		}
 	}
+	onVolumes, err := c.findVolumeSockets(facts)
+	if err != nil {
+		return err
+	}
 	err = c.eachOfKind(kindUnix, func(i int, h held, d *description) error {
 		if h.info.Number("scm_fds", 10) > 0 {
 			return busy("descriptors are in flight on a Unix socket")
 		}
-		if err := c.describeUnix(d.Unix, facts[i], byInode); err != nil {
+		if err := c.describeUnix(d.Unix, facts[i], byInode, onVolumes); err != nil {
 			return err
 		}
 		return h.borrow(func(fd int) (err error) {
@@ -104,7 +108,7 @@ func checkFits(u *unixSocket) error {
 	return nil
 }
 
-func (c *capturer) describeUnix(u *unixSocket, facts unixFacts, byInode map[uint64]int) error {
+func (c *capturer) describeUnix(u *unixSocket, facts unixFacts, byInode map[uint64]int, onVolumes map[fileID][]byte) error {
 	u.Listening, u.Shutdown, u.Name, u.Peer = facts.listening, facts.shutdown, facts.name, peerNone
 	if u.Listening {
 		u.Backlog = facts.backlog
@@ -125,8 +129,10 @@ func (c *capturer) describeUnix(u *unixSocket, facts unixFacts, byInode map[uint
 	// is gone cannot be reached, and needs no name.
 	u.Name = []byte(c.tempPaths[facts.file])
 	accepted := facts.connected && u.Type != unix.SOCK_DGRAM
-	if !accepted && !c.isTempDevice(facts.file.dev) {
-		return unsupported("the Unix socket %s, which is outside /tmp and /dev/shm", bytes.TrimRight(facts.name, "\x00"))
+	if name, ok := onVolumes[facts.file]; ok {
+		u.Name = name
+	} else if !accepted && !c.isTempDevice(facts.file.dev) {
+		return unsupported("the Unix socket %s, which is outside /data, /tmp and /dev/shm", bytes.TrimRight(facts.name, "\x00"))
 	}
 	if len(u.Name) >= len(unix.RawSockaddrUnix{}.Path) {
 		return unsupported("the Unix socket %s, whose full path is too long to bind", u.Name)

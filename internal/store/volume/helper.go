@@ -29,6 +29,8 @@ type helperRequest struct {
 	Sync  []uint64 // inodes whose dirty pages must reach the mount, if the kernel still holds them
 	Evict []uint64 // inodes whose clean pages the kernel is to drop
 	Fetch []fetch
+	// Sockets are paths, which need not be UTF-8, to remove if nothing is bound to them.
+	Sockets [][]byte
 }
 
 type helperReply struct {

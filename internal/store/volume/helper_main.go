@@ -55,6 +55,9 @@ func serveRequests() {
 		}
 		go func() {
 			reply := helperReply{ID: request.ID}
+			for _, socket := range request.Sockets {
+				removeIfDead(request.Dir, string(socket))
+			}
 			if len(request.Fetch) > 0 {
 				fetchAll(request.Dir, request.Fetch)
 			} else if err := errors.Join(eachInode(request.Dir, request.Sync, syncPages), eachInode(request.Dir, request.Evict, evictPages)); err != nil {

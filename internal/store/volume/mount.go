@@ -71,6 +71,7 @@ type Mounted struct {
 	fs         *fileSystem
 	deviceName string
 	abort      sync.Once
+	sweeping   sync.Mutex // held by RemoveDeadSockets
 }
 
 // Mount serves store at opts.Dir. Call it once every batch of earlier epochs is

@@ -1,7 +1,6 @@
 package volume
 
 import (
-	"slices"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -106,10 +105,10 @@ func (f *fileSystem) create(parent uint64, name string, mode uint32, content str
 func (f *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	return f.view(in.NodeId, func(dir *node) error {
 		n, err := f.child(dir, name)
-		if n != nil {
-			f.hand(dir, name, n, out)
-		} else {
+		if n == nil {
 			out.SetEntryTimeout(cacheTimeout) // with node 0, the kernel remembers that there is none
+		} else if !n.isSocket() || f.rebinder != binderOf(in) {
+			f.hand(dir, name, n, out)
 		}
 		f.learner.lookedUp(dir.number, name, out.NodeId)
 		return err
@@ -133,10 +132,13 @@ func (f *fileSystem) Mkdir(_ <-chan struct{}, in *fuse.MkdirIn, name string, out
 }
 
 func (f *fileSystem) Mknod(_ <-chan struct{}, in *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
-	if !slices.Contains([]uint32{unix.S_IFREG, unix.S_IFIFO, unix.S_IFSOCK}, in.Mode&unix.S_IFMT) {
-		return fuse.EPERM
+	switch in.Mode & unix.S_IFMT {
+	case unix.S_IFREG, unix.S_IFIFO:
+		return f.create(in.NodeId, name, in.Mode, "", out)
+	case unix.S_IFSOCK:
+		return f.makeSocket(in, name, out)
 	}
-	return f.create(in.NodeId, name, in.Mode, "", out)
+	return fuse.EPERM
 }
 
 func (f *fileSystem) Symlink(_ <-chan struct{}, in *fuse.InHeader, target, name string, out *fuse.EntryOut) fuse.Status {

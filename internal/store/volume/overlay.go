@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -45,6 +46,8 @@ type fileSystem struct {
 	alive  context.Context // ends with the first failure
 	cancel context.CancelCauseFunc
 
+	hasNoSockets atomic.Bool // false until that is known
+
 	mu       sync.Mutex // guards all below, and every node
 	progress sync.Cond  // a batch was applied, or the mount failed
 	origin
@@ -59,6 +62,7 @@ type fileSystem struct {
 	dirs        map[uint64][]fuse.DirEntry // listings, by handle
 	listedNames int
 	lastDir     uint64
+	rebinder    binder // see app.RebindIoctl
 }
 
 func newFileSystem(store *Store, log Log, opts MountOptions) (*fileSystem, error) {

@@ -698,16 +698,40 @@ def refuse_lease() -> None:
     pause()
 
 
-def refuse_named_pipe_on_a_volume() -> None:
-    """the named pipe"""
-    os.mkfifo(VOLUME + "/fifo")
-    os.open(VOLUME + "/fifo", os.O_RDWR)
+def test_socket_files_on_a_volume() -> None:
+    def look() -> list[object]:
+        stats = {name: os.stat(name) for name in [".", "later", "later/moved", *os.listdir()]}
+        return [(name, *s, s.st_mtime_ns, s.st_ctime_ns) for name, s in sorted(stats.items())]
+
+    os.chdir(VOLUME)
+    os.mkdir("early")
+    listeners = [socket.create_server(name, family=socket.AF_UNIX) for name in ("plain", "early/moved", "first", "deleted")]
+    socket.create_server("closed", family=socket.AF_UNIX).close()
+    os.chmod("plain", 0o620)
+    os.rename("early", "later")
+    os.link("first", "linked")
+    os.unlink("first")
+    os.unlink("deleted")
+    os.mkfifo("pipe")
+    os.write(os.open("pipe", os.O_RDWR), b"unread")
+    notify = c(libc.inotify_init1(os.O_NONBLOCK))
+    c(libc.inotify_add_watch(notify, b".", 0xFCE))
+    before = look()
     pause()
+    same(look(), before)
+    fails(errno.EAGAIN, lambda: os.read(notify, 4096))
+    fails(errno.ECONNREFUSED, lambda: socket.socket(socket.AF_UNIX).connect("closed"))
+    for listener, name in zip(listeners, ("plain", "later/moved", "linked")):
+        fails(errno.EADDRINUSE, lambda: socket.socket(socket.AF_UNIX).bind(name))
+        socket.socket(socket.AF_UNIX).connect(name)
+        listener.accept()
 
 
-def refuse_socket_on_a_volume() -> None:
-    """which is outside /tmp"""
-    with socket.create_server(VOLUME + "/s", family=socket.AF_UNIX):
+def refuse_socket_that_could_not_be_bound_again() -> None:
+    """no longer let the program bind"""
+    os.mkdir(VOLUME + "/closed")
+    with socket.create_server(VOLUME + "/closed/s", family=socket.AF_UNIX):
+        os.chmod(VOLUME + "/closed", 0o500)
         pause()
 
 
