@@ -24,6 +24,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Data and ownership | [recovery](design/recovery.md) | Going on from the last copy takes an operator's order. Stands: yes. |
 | Data and ownership | [releases](design/releases.md) | A release is one archive, named by its digest. Stands: yes. |
 | Data and ownership | [rollback](design/rollback.md) | Founding needs every seed; a counter catches old disks. Stands: yes. |
+| Data and ownership | [sockets-on-the-volume](design/sockets-on-the-volume.md) | A rebuilt socket takes over its old file, and a boot removes the files that nothing is bound to. |
 | Data and ownership | [standby](design/standby.md) | Images are copied to one more replica by default. Stands: yes; sleep has made that cheaper. |
 | Data and ownership | [stop-first](design/stop-first.md) | Two versions run side by side only while `/data` has no files, and the first file fences one of them. |
 | Data and ownership | [volume](design/volume.md) | Replication below the program, in a copy-on-write file behind FUSE. Stands: yes. |
@@ -102,7 +103,6 @@ A closed one needed no fix, or has none and is a stated limit.
 | Entry | Rank | Bug | Status |
 |---|---|---|---|
 | [shared-file-locks](bugs/open/shared-file-locks.md) | B14 | One app's lock on a shared read-only file blocks another app's. | open |
-| [socket-in-home-boots](bugs/open/socket-in-home-boots.md) | B | An app with a Unix socket in its home boots at each wake. | open |
 | [few-nodes-cannot-start](bugs/open/few-nodes-cannot-start.md) | C1 | After a power loss, two of a stack's three nodes do not serve it until half of their neighbours are back too. | open |
 | [image-held](bugs/open/image-held.md) | C4 | A node can hold on to an image for minutes. | open |
 | [starved-node-boots](bugs/open/starved-node-boots.md) | C5 | A node that is starved for 1.5 s, or a drain of a slow disk, makes awake stacks boot with an empty cache. | open |
@@ -274,6 +274,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [schedule-redirect-counts](bugs/fixed/schedule-redirect-counts.md) | B | A scheduled call that was redirected, or had `#` in its path, counted as done without having run. | fixed |
 | [shell-line-rewritten](bugs/fixed/shell-line-rewritten.md) | B | The `exec` that the platform puts before a plain command changed what some lines did. | fixed |
 | [sidekiq-8-job-frozen](bugs/fixed/sidekiq-8-job-frozen.md) | B | Since Sidekiq 8.1.2, a job that has just begun is frozen with no wake. | fixed |
+| [socket-in-home-boots](bugs/fixed/socket-in-home-boots.md) | B | An app with a Unix socket in its home boots at each wake. | fixed |
 | [drained-node-not-retired](bugs/fixed/drained-node-not-retired.md) | C1 | Drained nodes that are stopped at once stay listed as down, and after a large shrink no remaining node can restart. | fixed |
 | [moved-nodes-wait](bugs/fixed/moved-nodes-wait.md) | C1 | Two nodes that moved to new machines together waited for each other for ever | fixed |
 | [recover-refuses-damage](bugs/fixed/recover-refuses-damage.md) | C1 | `recover` refused a stack with two damaged replicas and a whole one | fixed |

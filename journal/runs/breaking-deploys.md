@@ -11,7 +11,7 @@ It took from 10:45 to 11:15, fixes included, on a busy machine.
 | A release with a missing import, on 12 kinds of server | Six replaced a working one: Django (500), `php -S`, Node with a lazy import or one that listens early, Apache as a gateway (503), nginx that denies dot paths | [All 12 are refused](../design/asking-the-app.md) |
 | The app writes its first file while a `release:` line seeds it | The confirmed note was lost | The line is fenced |
 | A tool that hard-codes `~/.cache`; Yarn 1 | Their folders were on the volume | [Links into `/tmp`](../design/stop-first.md) |
-| `pm2-runtime` | Each wake was a boot, unlike with `193cba1` | The same links. [Other sockets in the home](../bugs/open/socket-in-home-boots.md) still do that |
+| `pm2-runtime` | Each wake was a boot, unlike with `193cba1` | The same links. [Other sockets in the home](../bugs/fixed/socket-in-home-boots.md) still do that |
 | A script whose trap passes `SIGTERM` on | Its program got two | It gets one |
 | `busybox sh script`, with a trap | Its program got none | It gets one |
 | `restart` of an earlier release that speaks no HTTP | It was refused | It boots |

@@ -147,7 +147,7 @@ func theCachesAreNotOnTheVolume(t *testing.T, c *harness.Cluster, name string) {
 	c.Deploy(name, notesFolder(t, `web: node -r ./notes.js -e 'net.createServer().listen(os.homedir() + "/.pm2/rpc.sock")'`), "-e", "VERSION=1", "-e", "SAVE_AT=never")
 	require.Equal(t, "1/a", notesAt(c, name, "/a"))
 	c.Sleep(name)
-	require.Equal(t, "1/a", notesAt(c, name, "/"), "a socket on the volume would have cost it its memory")
+	require.Equal(t, "1/a", notesAt(c, name, "/"))
 
 	const fill = `mkdir -p ~/.cache/tool; touch ~/.cache/tool/file; `
 	require.Equal(t, "/tmp/.cache/tool/file", run(fill+`touch -h ~/.cache || ln ~/.cache ~/hard || mv ~/.cache ~/moved || rm -rf ~/.cache; realpath -e ~/.cache/tool/file; ls -A /data`))

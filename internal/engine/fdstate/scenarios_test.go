@@ -103,7 +103,9 @@ func TestStateSurvivesSleeps(t *testing.T) {
 func TestWhatSurvivesInTmpSurvivesOnAVolume(t *testing.T) {
 	t.Parallel()
 	for _, match := range regexp.MustCompile(`(?ms)^def (test_\w+)\(.*?\n\n\n`).FindAllStringSubmatch(scenarios, -1) {
-		if !strings.Contains(match[0], "/tmp") {
+		// A volume has no seals, and refuses a file that is open against its mode.
+		needsTmp := match[1] == "test_modes_and_seals_of_nameless_files" || match[1] == "test_temporary_files"
+		if needsTmp || !strings.Contains(match[0], "/tmp") || strings.Contains(match[0], "VOLUME") {
 			continue
 		}
 		t.Run(match[1], func(t *testing.T) {

@@ -29,6 +29,7 @@ class Handler(http.server.BaseHTTPRequestHandler):
         with listener.accept()[0] as end:
             inbox.sendto(end.recv(9), b"inbox\xff")
         body = inbox.recv(9)
+        os.write(pipe, body)
         self.send_response(200)
         self.send_header("Content-Length", str(len(body)))
         self.end_headers()
