@@ -61,7 +61,9 @@ type process struct {
 	listener *link.Listener         // of a server
 	study    *study                 // nil unless booted
 	overlap  *overlap               // nil unless it booted beside other versions
-	unguide  func()                 // recalls guideToScratch
+	// predatesProxy marks an app whose image believes X-Forwarded-* only from 127.0.0.1.
+	predatesProxy bool
+	unguide       func() // recalls guideToScratch
 
 	frozen      *capture.Frozen        // guarded by Instance.sleepMu
 	checkpoint  net.Conn               // of the latest that the node asked for; guarded by Instance.sleepMu
@@ -84,12 +86,31 @@ type process struct {
 
 // newProcess claims a sandbox. Its output goes to the log, and to echo if not nil.
 func (in *Instance) newProcess(p program, echo io.Writer) (*process, error) {
+	if err := in.refreshFiles(); err != nil {
+		return nil, err
+	}
+	return in.claimProcess(p, echo)
+}
+
+func (in *Instance) refreshFiles() error {
+	network, err := in.network()
+	if err != nil {
+		return err
+	}
+	return network.box.Refresh()
+}
+
+// claimProcess is newProcess for a wake, which does not look for updated files first.
+func (in *Instance) claimProcess(p program, echo io.Writer) (*process, error) {
 	network, err := in.network()
 	if err != nil {
 		return nil, err
 	}
 	uid := in.uid
-	cell, err := network.box.Claim(sandbox.Tenant{UID: uid, User: p.User, HomeIsData: p.HomeIsData(), Limits: p.Limits, Pool: p.pool, ShowLimits: p.volume == app.Web, ImageRoot: p.imageRoot})
+	cell, err := network.box.Claim(sandbox.Tenant{
+		UID: uid, User: p.User, HomeIsData: p.HomeIsData(), Limits: p.Limits, Pool: p.pool, ShowLimits: p.volume == app.Web,
+		ImageRoot: p.imageRoot, AppFolder: p.appDir,
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -108,9 +129,6 @@ func (in *Instance) newProcess(p program, echo io.Writer) (*process, error) {
 	in.processes[proc] = struct{}{}
 	err = context.Cause(in.ctx)
 	in.mu.Unlock()
-	if err == nil && p.appDir != "" {
-		err = cell.Attach(p.appDir, sandbox.AppDir, false)
-	}
 	if err != nil {
 		proc.close()
 		return nil, err
@@ -238,7 +256,11 @@ func (p *process) dial(ctx context.Context) (conn net.Conn, retired bool, err er
 		return nil, true, nil
 	}
 	kills := p.cell.MemoryKills()
-	tcp, err := p.net.box.Dial(ctx, p.Port)
+	dial := p.net.box.Dial
+	if p.volume == app.Web && !p.predatesProxy {
+		dial = p.net.box.DialAsProxy
+	}
+	tcp, err := dial(ctx, p.Port)
 	if err != nil {
 		hangUp()
 		return nil, false, fmt.Errorf("connect to %s: %w", p.source, err)

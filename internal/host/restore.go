@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"tidewell/internal/app"
 	"tidewell/internal/engine/capture"
 	"tidewell/internal/engine/fdstate"
@@ -142,11 +144,16 @@ func (r *rebuild) run(ctx context.Context, in *Instance, name app.Part, program 
 	switch {
 	case err == nil:
 		r.proc.pager = r.restored.Pager()
+		r.proc.predatesProxy = predatesProxy(name, sealed)
 		return nil
+	case r.proc == nil && (errors.Is(err, stub.ErrGone) || errors.Is(err, unix.ESRCH)): // nothing else kills a new stub
+		return fmt.Errorf("%w: %w", err, unix.ENOMEM)
 	case r.proc == nil: // the sandbox's fault
 		return err
 	case volumeFailed.Load():
 		return r.attached()
+	case r.proc.cell.OutOfMemory(): // a kill is all that tells of this shortage
+		err = fmt.Errorf("%w: %w", err, unix.ENOMEM)
 	}
 	return &restoreError{err}
 }
@@ -160,7 +167,7 @@ func (in *Instance) appVolume(p program) fdstate.Volume {
 
 func (r *rebuild) claimSandbox(ctx context.Context, in *Instance, program program) (*stub.Init, error) {
 	err := r.trace.time("sandbox", func() (err error) {
-		r.proc, err = in.newProcess(program, nil)
+		r.proc, err = in.claimProcess(program, nil)
 		return err
 	})
 	if err != nil {

@@ -16,6 +16,7 @@ import (
 	"tidewell/internal/failpoint"
 	"tidewell/internal/host"
 	"tidewell/internal/stack"
+	"tidewell/internal/stack/bundle"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/wait"
 )
@@ -23,8 +24,6 @@ import (
 const (
 	// sweepEvery is how often all that follows from the set of replicas is checked afresh.
 	sweepEvery = 10 * time.Minute
-	// bundleGrace is how long a release's files wait for its record.
-	bundleGrace = time.Hour
 	// A release's files are checked this often while they are current, and when they fail to boot.
 	checkBundleEvery, checkFailingBundleEvery = 24 * time.Hour, time.Minute
 )
@@ -114,6 +113,9 @@ func (n *node) supplyReleases(ctx context.Context, id app.ID, to peer.ID) error 
 	state, err := n.stacks.Peek(id)
 	if err != nil {
 		return err
+	}
+	if members := n.cluster.Members; state.Level > members.LevelOf(to) { // it would refuse each copy, for as long as the job lasts
+		return fmt.Errorf("the app is at format level %d: upgrade %s", state.Level, members.Name(to))
 	}
 	for _, release := range state.Releases {
 		if _, err := n.bundles.Ensure(ctx, release.Bundle, n.stacks.Replicas(id)); err != nil {
@@ -234,5 +236,5 @@ func (n *node) sweep() error {
 		return err
 	}
 	inUse.Releases = append(inUse.Releases, forks.Releases...)
-	return n.bundles.Collect(inUse, bundleGrace)
+	return n.bundles.Collect(inUse, bundle.Grace)
 }
