@@ -136,9 +136,10 @@ func (l *layout) classify(pid int, m *mapping, ofProgram bool) (pager.Kind, erro
 		if index, err = l.addFile(m.name, link, l.volumes[m.device], m.mayWrite); err != nil {
 			return 0, err
 		}
-		if l.byInode[key] = index; !m.mayWrite {
-			l.byName[strings.ReplaceAll(m.name, `\012`, "\n")], l.byName[m.name] = index, index
-		}
+		l.byInode[key] = index
+	}
+	if !m.mayWrite { // for each process anew, since another may run another version under this name
+		l.byName[strings.ReplaceAll(m.name, `\012`, "\n")], l.byName[m.name] = index, index
 	}
 	m.Backing, m.Source = namedFile, uint32(index)
 	if l.volumes[m.device] || m.mayWrite {

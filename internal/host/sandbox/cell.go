@@ -44,8 +44,9 @@ type Cell struct {
 	Init *stub.Init
 
 	files         *files
-	view          *view    // nil if it shows an image
-	etc           *os.File // the overlay there
+	view          *view            // nil if it shows an image
+	etc           *os.File         // the overlay there
+	covers        map[string]*view // from which later ones it has files mounted, by path; guarded by files.mu
 	passwd, group *os.File
 	cgroup        *cgroup
 	shortages     *os.File // of memory, under cgroups of version 1
@@ -105,7 +106,7 @@ func (b *Box) takeCell(t Tenant, parent *cgroup) (*Cell, error) {
 }
 
 func (b *Box) newCell(imageRoot string, parent *cgroup) (*Cell, error) {
-	c := &Cell{files: &b.files}
+	c := &Cell{files: &b.files, covers: map[string]*view{}}
 	err := stub.OnOwnThread(func() (err error) {
 		opts := stub.Options{Seccomp: b.factory.filter}
 		if c.cgroup, err = parent.takeChild(); err != nil {

@@ -2,6 +2,8 @@ package sandbox
 
 import (
 	"errors"
+	"maps"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -11,10 +13,11 @@ import (
 
 	"tidewell/internal/engine/proc"
 	"tidewell/internal/engine/stub"
+	"tidewell/internal/wait"
 )
 
-// A running cell sees a change to the system's folders after refreshGap. The node's copy of /etc follows it after etcGap.
-const refreshGap, etcGap = time.Second, 10 * time.Second
+// A running cell sees a change to the system's folders after refreshGap, or after heldGap if it holds that file. The node's copy of /etc follows it after etcGap.
+const refreshGap, heldGap, etcGap = time.Second, 10 * time.Second, 10 * time.Second
 
 // files holds the overlays through which a box's cells, and no others, see read-only files.
 type files struct {
@@ -65,12 +68,21 @@ func (b *Box) mountRelease(c *Cell, dir, at string) (int, error) {
 	return unix.FcntlInt(uintptr(o.mount), unix.F_DUPFD_CLOEXEC, 0)
 }
 
-// cloneMount copies one of the cell's mounts, which Linux allows only from within its namespace.
-func (c *Cell) cloneMount(mount int) (clone int, _ error) {
+// openMounts opens the cell's mount namespace.
+func (c *Cell) openMounts() (*os.File, error) {
 	if c.Init == nil {
-		return -1, stub.ErrGone
+		return nil, stub.ErrGone
 	}
 	namespace, err := openHandle(proc.Path(c.Init.PID(), "ns/mnt"), unix.O_RDONLY)
+	if err == nil && wait.Closed(c.Init.Dying()) { // the pid may be another's by now
+		return nil, errors.Join(stub.ErrGone, namespace.Close())
+	}
+	return namespace, err
+}
+
+// cloneMount copies one of the cell's mounts, which Linux allows only from within its namespace.
+func (c *Cell) cloneMount(mount int) (clone int, _ error) {
+	namespace, err := c.openMounts()
 	if err != nil {
 		return -1, err
 	}
@@ -111,8 +123,15 @@ func (f *files) leave(c *Cell) {
 func (b *Box) keepFresh() {
 	b.files.mu.Lock()
 	defer b.files.mu.Unlock()
+	covered := time.Now()
 	b.files.refresher = time.AfterFunc(refreshGap, func() {
 		b.factory.updateEtc(etcGap)
+		if time.Since(covered) >= heldGap {
+			covered = time.Now()
+			if err := b.coverReplaced(); err != nil {
+				b.factory.opts.Logger.Warn("an app may miss an update until its next sleep", "error", err)
+			}
+		}
 		b.files.mu.RLock()
 		defer b.files.mu.RUnlock()
 		if b.files.refreshViews(); len(b.files.views) > 0 {
@@ -134,8 +153,8 @@ func (f *files) refreshViews() {
 	}
 }
 
-// Refresh shows files that have been updated or mended. One that a process holds stays as it was for the present
-// cells, so later ones get new overlays. It is too slow for a wake.
+// Refresh shows files that have been updated or mended. One that a process holds stays as it was in the present
+// overlays, so later cells get new ones. It is too slow for a wake.
 func (b *Box) Refresh() error {
 	b.factory.updateEtc(0)
 	f := &b.files
@@ -151,23 +170,32 @@ func (b *Box) Refresh() error {
 			refreshOverlay(shown.mount)
 			shown.outdated = shown.outdated || slices.ContainsFunc(held, shown.isStale)
 		}
-		if cell.view == f.views[len(f.views)-1] && slices.ContainsFunc(held, cell.view.isStale) {
-			fresh, err := b.factory.newView()
-			if err != nil {
-				return err
-			}
-			f.views = append(f.views, fresh)
+		if err := b.renewViewFor(slices.AppendSeq(held, maps.Keys(cell.covers))); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// HoldsReplaced reports whether a process of the cell maps or has open a system file that is no longer installed.
+// renewViewFor adds a view if the last shows one of the paths as it was. The caller holds files.mu.
+func (b *Box) renewViewFor(paths []string) error {
+	f := &b.files
+	if !slices.ContainsFunc(paths, f.views[len(f.views)-1].isStale) {
+		return nil
+	}
+	fresh, err := b.factory.newView()
+	if err == nil {
+		f.views = append(f.views, fresh)
+	}
+	return err
+}
+
+// HoldsReplaced reports whether a process of the cell holds a system file that is no longer installed, or did.
 func (c *Cell) HoldsReplaced() bool {
 	held := c.heldPaths()
 	c.files.mu.RLock()
 	defer c.files.mu.RUnlock()
-	return slices.Contains(c.files.views, c.view) && slices.ContainsFunc(held, c.view.isStale)
+	return len(c.covers) > 0 || slices.Contains(c.files.views, c.view) && slices.ContainsFunc(held, c.view.isStale)
 }
 
 func (f *files) close() {

@@ -65,6 +65,7 @@ func TestAFileIsNotReadAgainThroughANewOverlay(t *testing.T) {
 	defer o.close()
 	var plain, covered unix.Stat_t
 	require.NoError(t, errors.Join(unix.Stat(path, &plain), unix.Stat(fmt.Sprintf("/proc/self/fd/%d/bin/env", o.mount), &covered)))
+	require.Equal(t, plain.Ino, covered.Ino, "JavaScript cannot tell numbers apart whose top bits are set")
 	want := kept.DigestOf(path, &plain)
 	got, known := kept.KnownDigest(&covered)
 	require.True(t, known)

@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"errors"
 	"log/slog"
 	"os"
 	"os/exec"
@@ -31,22 +32,26 @@ func hasOwnFolders(t *testing.T, dirs ...string) bool {
 	return true
 }
 
-// readerInCell returns a function that gives a file's content as a cell sees it, or "".
-func readerInCell(t *testing.T, shared ...string) func(path string) string {
-	factory, err := New(Options{SharedDirs: shared, NoCgroups: true, Logger: slog.Default()})
+func appCell(t *testing.T, shared ...string) (*Box, *Cell) {
+	factory, err := New(Options{SharedDirs: shared, HiddenDirs: []string{"/etc/private"}, EmptyDir: t.TempDir(), NoCgroups: true, Logger: slog.Default()})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, factory.Close()) })
 	box, err := factory.Take()
 	require.NoError(t, err)
 	t.Cleanup(box.Close)
-	cell, err := box.Claim(Tenant{User: "app", UID: 7})
+	cell, err := box.Claim(Tenant{User: "app", UID: 7, AppFolder: t.TempDir()})
 	require.NoError(t, err)
 	t.Cleanup(cell.Close)
+	return box, cell
+}
+
+// readerIn returns a function that gives a file's content as the cell sees it, or "".
+func readerIn(t *testing.T, box *Box, cell *Cell) func(path string) string {
 	namespace, err := os.Open(proc.Path(cell.Init.PID(), "ns/mnt"))
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = namespace.Close() })
 	return func(path string) string {
-		factory.updateEtc(0) // not to wait for etcGap
+		box.factory.updateEtc(0) // not to wait for etcGap
 		var content []byte
 		require.NoError(t, stub.OnOwnThread(func() error {
 			err := enter(namespace, unix.CLONE_NEWNS)
@@ -68,7 +73,8 @@ func TestLinksInOptLeadToWhatIsShown(t *testing.T) {
 	} {
 		require.NoError(t, os.Symlink(target, link))
 	}
-	read := readerInCell(t, "/opt/tools/current")
+	box, cell := appCell(t, "/opt/tools/current")
+	read := readerIn(t, box, cell)
 	for path, want := range map[string]string{"/usr/local/sbin/node": "found", "/opt/tools/current/run": "found", "/opt/tools/token": "", "/opt/other/token": ""} {
 		require.Equal(t, want, read(path), path)
 	}
@@ -79,8 +85,10 @@ func TestARunningCellSeesChangesInEtc(t *testing.T) {
 	if !hasOwnFolders(t, etcDir) {
 		return
 	}
-	writeFiles(t, etcDir, "old", "ssl/certs/changed", "ssl/certs/revoked")
-	read := readerInCell(t)
+	writeFiles(t, etcDir, "old", "ssl/certs/changed", "ssl/certs/revoked", "private/key")
+	box, cell := appCell(t, etcDir)
+	read := readerIn(t, box, cell)
+	require.Empty(t, read("/etc/private/key"))
 	roots := func() string {
 		return read("/etc/ssl/certs/changed") + "," + read("/etc/ssl/certs/added") + "," + read("/etc/ssl/certs/revoked")
 	}
@@ -88,4 +96,42 @@ func TestARunningCellSeesChangesInEtc(t *testing.T) {
 	writeFiles(t, etcDir, "new", "ssl/certs/changed", "ssl/certs/added")
 	require.NoError(t, os.Remove("/etc/ssl/certs/revoked"))
 	require.Eventually(t, func() bool { return roots() == "new,new," }, 30*time.Second, 100*time.Millisecond)
+}
+
+func TestAnAppSeesEachUpdateOfWhatItHolds(t *testing.T) {
+	t.Parallel()
+	if !hasOwnFolders(t, optDir) {
+		return
+	}
+	writeFiles(t, optDir, "1", "lib.so", "tool/bin")
+	box, cell := appCell(t, optDir)
+	read := readerIn(t, box, cell)
+	hold := &stub.Table{}
+	for _, path := range []string{"/opt/lib.so", "/opt/tool/bin"} {
+		hold.Call(unix.SYS_OPEN, path, unix.O_RDONLY)
+	}
+	require.NoError(t, cell.Init.Run(hold))
+	for _, version := range []string{"2", "3"} {
+		require.NoError(t, os.RemoveAll("/opt/tool"))
+		writeFiles(t, optDir, version, "lib.so", "tool/bin", "tool/"+version)
+		require.NoError(t, box.coverReplaced())
+		for _, path := range []string{"/opt/lib.so", "/opt/tool/bin", "/opt/tool/" + version} {
+			require.Equal(t, version, read(path), path)
+		}
+	}
+	require.True(t, cell.HoldsReplaced())
+
+	mounts, err := proc.Mounts(cell.Init.PID())
+	require.NoError(t, errors.Join(err, box.coverReplaced()))
+	later, err := proc.Mounts(cell.Init.PID())
+	require.NoError(t, err)
+	require.Len(t, later, len(mounts))
+
+	writeFiles(t, optDir, "4", "lib.so")
+	require.Eventually(t, func() bool { return read("/opt/lib.so") == "4" }, time.Minute, 100*time.Millisecond)
+
+	latest := box.files.current()
+	require.NoError(t, unix.Mount("tmpfs", "/opt/tool", "tmpfs", 0, ""))
+	require.NoError(t, errors.Join(box.coverReplaced(), box.Refresh()))
+	require.Same(t, latest, box.files.current(), "no new view would show a later mount")
 }

@@ -15,6 +15,7 @@ import (
 // overlay shows a folder read-only, with inodes of its own. So locks taken through it meet no others, while the page cache stays shared.
 type overlay struct {
 	dir    string // beneath it
+	root   int    // from which dir is found
 	mount  int
 	forget func()
 }
@@ -27,7 +28,7 @@ func newOverlay(dir, empty string, attributes int) (*overlay, error) {
 		_ = unix.Close(mount)
 		return nil, &fs.PathError{Op: "lay an overlay over", Path: dir, Err: err}
 	}
-	return &overlay{dir: dir, mount: mount, forget: kept.NoteOverlay(own.Dev, beneath.Dev)}, nil
+	return &overlay{dir: dir, root: unix.AT_FDCWD, mount: mount, forget: kept.NoteOverlay(own.Dev, beneath.Dev)}, nil
 }
 
 // mountLayers takes the bottom one for data only, so that files keep their numbers and have their folders' device.
@@ -69,7 +70,11 @@ func (o *overlay) isStale(name string) bool {
 	if unix.Fstatat(o.mount, "./"+name, &shown, unix.AT_SYMLINK_NOFOLLOW) != nil {
 		return false
 	}
-	err := unix.Lstat(filepath.Join(o.dir, name), &beneath)
+	path := filepath.Join(o.dir, name)
+	if o.root != unix.AT_FDCWD {
+		path = "." + path
+	}
+	err := unix.Fstatat(o.root, path, &beneath, unix.AT_SYMLINK_NOFOLLOW)
 	return errors.Is(err, unix.ENOENT) || err == nil && shown.Ino != beneath.Ino
 }
 

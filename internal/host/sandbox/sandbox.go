@@ -46,13 +46,14 @@ type Options struct {
 
 // Factory makes boxes.
 type Factory struct {
-	opts     Options
-	homeNet  *os.File
-	template *os.File // a mount namespace with the system's folders, which each box repeats
-	mounts   []string // in the template
-	etc      *etcCopy
-	filter   []unix.SockFilter
-	cgroups  *cgroupTree // nil without limits
+	opts         Options
+	homeNet      *os.File
+	template     *os.File // a mount namespace with the system's folders, which each box repeats
+	templateRoot *os.File
+	mounts       []string // in the template
+	etc          *etcCopy
+	filter       []unix.SockFilter
+	cgroups      *cgroupTree // nil without limits
 
 	ready  chan *Box
 	wanted chan struct{}
@@ -93,13 +94,16 @@ func New(opts Options) (*Factory, error) {
 		if err := checkIsRootOf(f.template); err != nil {
 			return err
 		}
+		if f.templateRoot, err = openHandle("/", unix.O_PATH); err != nil {
+			return err
+		}
 		if f.mounts, err = listMounts(); err == nil {
 			f.etc.to, err = os.OpenRoot(etcDir)
 		}
 		return err
 	})
 	if err != nil {
-		_, _ = f.template.Close(), f.homeNet.Close()
+		_, _, _ = f.templateRoot.Close(), f.template.Close(), f.homeNet.Close()
 		return nil, fmt.Errorf("make the sandbox's root: %w", err)
 	}
 	if err := f.etc.update(0); err != nil {
@@ -150,7 +154,7 @@ func (f *Factory) Close() error {
 		boxes.Go((<-f.ready).Close)
 	}
 	boxes.Wait()
-	return errors.Join(f.cgroups.close(), f.etc.to.Close(), f.template.Close(), f.homeNet.Close())
+	return errors.Join(f.cgroups.close(), f.etc.to.Close(), f.templateRoot.Close(), f.template.Close(), f.homeNet.Close())
 }
 
 func (f *Factory) keepFull() {

@@ -44,7 +44,7 @@ func (f *Factory) newView() (*view, error) {
 		r.do("copy template", func() error { return unix.Unshare(unix.CLONE_NEWNS) })
 		for _, path := range f.mounts {
 			if _, err := os.Lstat(path); err == nil {
-				v.repeat(r, path)
+				v.repeat(r, path, f.templateRoot)
 			}
 		}
 		r.bind("/proc", "/proc", 0)
@@ -65,7 +65,7 @@ func (f *Factory) newView() (*view, error) {
 	return v, nil
 }
 
-func (v *view) repeat(r *root, path string) {
+func (v *view) repeat(r *root, path string, templateRoot *os.File) {
 	attributes := readOnly
 	if path == "/" {
 		attributes &^= unix.MOUNT_ATTR_NODEV
@@ -79,6 +79,7 @@ func (v *view) repeat(r *root, path string) {
 		if err != nil {
 			return err
 		}
+		o.root = int(templateRoot.Fd()) // what the machine has mounted since is in no view
 		v.overlays = append(v.overlays, o)
 		return r.attach(o.mount, path)
 	})

@@ -1,0 +1,107 @@
+package sandbox
+
+import (
+	"errors"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"tidewell/internal/engine/stub"
+)
+
+// maxViews bounds what a file that is replaced again and again can cost. The stack is outdated by then.
+const maxViews = 32
+
+// coverReplaced shows running apps the installed version of what they hold. An overlay keeps a held file under its
+// name, so an app would open the old one again, and the updated programs that it starts would get its old libraries.
+func (b *Box) coverReplaced() (failed error) {
+	b.files.mu.RLock()
+	cells := maps.Clone(b.files.releases)
+	b.files.mu.RUnlock()
+	for cell, shown := range cells {
+		if shown != nil && shown.at == AppDir { // not PostgreSQL, which must keep its modules
+			failed = errors.Join(failed, b.coverIn(cell, cell.heldPaths()))
+		}
+	}
+	return failed
+}
+
+func (b *Box) coverIn(c *Cell, held []string) error {
+	f := &b.files
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.releases[c] == nil || len(f.views) == 0 || len(f.views) >= maxViews {
+		return nil
+	}
+	var stale []string
+	for _, path := range withFolders(slices.AppendSeq(held, maps.Keys(c.covers))) {
+		if !within(path, stale...) && c.viewAt(path).isStale(path) {
+			if _, err := os.Lstat(path); err == nil { // one that was only removed stays
+				stale = append(stale, path)
+			}
+		}
+	}
+	if len(stale) == 0 {
+		return nil
+	}
+	f.refreshViews()
+	if err := b.renewViewFor(stale); err != nil {
+		return err
+	}
+	for _, path := range stale {
+		latest := f.views[len(f.views)-1]
+		maps.DeleteFunc(c.covers, func(covered string, _ *view) bool { return within(covered, path) })
+		c.covers[path] = latest // also if it fails, as for a file that has become a folder
+		if err := c.cover(path, latest); err != nil {
+			return &os.PathError{Op: "cover", Path: path, Err: err}
+		}
+	}
+	return nil
+}
+
+// withFolders returns the paths and the folders above them, each folder first.
+func withFolders(paths []string) []string {
+	all := map[string]bool{}
+	for _, path := range paths {
+		for ; !all[path]; path = filepath.Dir(path) {
+			all[path] = true
+		}
+	}
+	return slices.Sorted(maps.Keys(all))
+}
+
+// viewAt returns the view through which the cell sees a path.
+func (c *Cell) viewAt(path string) *view {
+	for ; path != "/"; path = filepath.Dir(path) {
+		if v := c.covers[path]; v != nil {
+			return v
+		}
+	}
+	return c.view
+}
+
+// cover mounts a view's file or folder on the cell's.
+func (c *Cell) cover(path string, from *view) error {
+	namespace, err := c.openMounts()
+	if err != nil {
+		return err
+	}
+	defer namespace.Close()
+	return stub.OnOwnThread(func() error {
+		if err := enter(from.namespace, unix.CLONE_NEWNS); err != nil {
+			return err
+		}
+		tree, err := cloneTree(path, readOnly)
+		if err != nil {
+			return err
+		}
+		defer unix.Close(tree)
+		if err := enter(namespace, unix.CLONE_NEWNS); err != nil {
+			return err
+		}
+		return (&root{}).attach(tree, path)
+	})
+}
