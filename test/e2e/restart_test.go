@@ -35,3 +35,25 @@ func TestEveryNodeRestarts(t *testing.T) {
 	after := readVisit(t, c.GetPatiently(c.Nodes[2], "probe", "/visit"))
 	require.Equal(t, visit{Boot: after.Boot, Session: after.Session, Memory: 1, Cache: 1, Rows: last.Rows + 1}, after, "killed while the app was awake")
 }
+
+// A save would have to take the socket's error, which this app never reads.
+func TestARestartKeepsTheCacheOfAnAppThatIsNeverFitToSave(t *testing.T) {
+	t.Parallel()
+	const source = `import http.server, os, socket
+own, peer = socket.socketpair(type=socket.SOCK_SEQPACKET)
+own.send(b"job")
+peer.send(b"goodbye")
+peer.close()
+http.server.HTTPServer(("127.0.0.1", int(os.environ["PORT"])), http.server.SimpleHTTPRequestHandler).serve_forever()
+`
+	c := harness.Start(t, harness.Options{})
+	c.Deploy("reset", harness.Folder(t, map[string]string{"Procfile": "web: /usr/bin/python3 app.py", "app.py": source}))
+	c.Tidewell("redis", "reset", "SET", "note", "kept")
+
+	home := c.Owner("reset")
+	home.Stop(c.Context())
+	c.Restart(home)
+
+	require.Equal(t, "cold", c.GetPatiently(c.Live(), "reset", "/").Wake())
+	require.Contains(t, c.Tidewell("redis", "reset", "GET", "note"), "kept")
+}
