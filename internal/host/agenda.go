@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"os"
@@ -13,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tidewell/internal/app"
+	"tidewell/internal/damage"
 	"tidewell/internal/host/queues"
 	"tidewell/internal/host/sandbox"
 	"tidewell/internal/host/service"
@@ -33,6 +35,8 @@ type agenda struct {
 	held, job string                  // why it must stay awake
 	wakes     []time.Time             // when it must be awake
 	holds     map[int64]time.Duration // as in Sealed
+
+	wishesRead bool
 }
 
 func (in *Instance) agenda(ctx context.Context, running map[app.Part]*process) (a agenda) {
@@ -81,34 +85,36 @@ func (in *Instance) readerPassword() string { return string(in.spec.ID) }
 
 func (a *agenda) addWishes(proc *process) {
 	scratch, err := proc.cell.OpenDir(sandbox.TempDir)
-	if err != nil {
+	if a.missed(err) || err != nil {
 		return // it has just ended
 	}
 	defer scratch.Close()
 	folder, err := scratch.OpenFile(wishFolder, os.O_RDONLY|unix.O_DIRECTORY, 0)
-	if err != nil {
+	if a.wishesRead = true; a.missed(err) || err != nil {
 		return // as in most apps
 	}
 	defer folder.Close()
-	names, _ := folder.Readdirnames(maxWishes)
+	names, err := folder.Readdirnames(maxWishes)
+	a.missed(err)
 	a.holds = map[int64]time.Duration{}
 	for _, name := range names {
 		holds, file := strings.HasPrefix(name, holdFile), path.Join(wishFolder, name)
 		if !holds && !strings.HasPrefix(name, wakeFile) {
 			continue
 		}
-		text := readNote(scratch, file)
+		text, err := readNote(scratch, file)
 		named, ok := parseMoment(text)
 		at := named
 		if holds {
 			at = proc.in.holdEnd(named)
 		}
 		switch {
+		case a.missed(err):
 		case text == "" && isBeingWritten(scratch, file): // a shell empties it first
 			a.held = "the app is writing " + path.Join(sandbox.TempDir, file)
 		case !ok:
 			proc.in.log.Printf("%q is ignored: write a Unix time in seconds, or one such as 2030-01-31T12:00:00Z", path.Join(sandbox.TempDir, file))
-		case time.Until(at) <= 0:
+		case holds && time.Until(at) <= 0, proc.in.hadTimeSince(at):
 		case holds:
 			a.holds[named.UnixMilli()] = time.Until(at)
 			a.held = "the app holds sleep off until " + at.UTC().Format(time.RFC3339)
@@ -116,6 +122,15 @@ func (a *agenda) addWishes(proc *process) {
 			a.wakes = append(a.wakes, at)
 		}
 	}
+}
+
+// missed reports whether a read failed through no fault of the app's. What was not read may be a wish.
+func (a *agenda) missed(err error) bool {
+	if !damage.IsShortage(err) {
+		return false
+	}
+	a.held, a.wishesRead = "the app's wishes could not be read: "+err.Error(), false
+	return true
 }
 
 func isBeingWritten(dir *os.Root, name string) bool {
@@ -143,8 +158,9 @@ func (a agenda) busy() string {
 }
 
 // NextWake says when a stack that sleeps now must wake, or zero. Call it before Freeze. earlier is its
-// answer for the last sleep, or zero. That stands unless the app has run from its image, and so has said again what it wants.
+// answer for the last sleep, or zero. That stands until the app has taken it back or has been awake for it.
 func (in *Instance) NextWake(ctx context.Context, earlier time.Time) time.Time {
+	web := in.Parts()[app.Web] // first, as the wishes of an app that comes up later are not read
 	a, soon := in.agenda(ctx, in.running()), time.Now().Add(shortestSleep)
 	in.mu.Lock()
 	in.holds = a.holds
@@ -152,17 +168,36 @@ func (in *Instance) NextWake(ctx context.Context, earlier time.Time) time.Time {
 	if a.job != "" || a.held != "" { // only a sleep on order comes here, or one that waited long for its turn
 		a.wakes = append(a.wakes, soon)
 	}
-	switch web := in.Parts()[app.Web]; {
-	case earlier.IsZero(), web.State == app.Awake && web.Origin == FromImage:
-	case time.Until(earlier) > 0, web.Asked.IsZero():
+	if !earlier.IsZero() && in.wakeStands(earlier, web, a.wishesRead) {
 		a.wakes = append(a.wakes, earlier)
 	}
 	if len(a.wakes) == 0 {
 		return time.Time{}
 	}
-	// A time that has passed would ring at once, or not at all if it has rung before.
-	if first := slices.MinFunc(a.wakes, time.Time.Compare); time.Until(first) > 0 {
-		return first
+	for i, at := range a.wakes {
+		if time.Until(at) <= 0 { // it would ring at once, or not at all if it has rung before
+			a.wakes[i] = soon
+		}
 	}
-	return soon
+	return slices.MinFunc(a.wakes, time.Time.Compare)
+}
+
+// wakeStands reports whether the app may still want the wake that its last seal names.
+func (in *Instance) wakeStands(at time.Time, web PartStatus, wishesRead bool) bool {
+	hasRun := web.State == app.Awake && in.hadTimeSince(web.Ready)
+	switch {
+	case time.Until(at) > 0:
+		stopping := in.spec.Renewing != nil && in.spec.Renewing() // it may have been woken only for that
+		return !hasRun || web.Origin != FromImage || !wishesRead || stopping
+	case web.State == app.Stopped && !web.Asked.IsZero(): // it has failed, and would be woken for ever
+		return false
+	}
+	return !hasRun || !in.hadTimeSince(at)
+}
+
+// hadTimeSince reports whether an app that was awake from then on has had its chance to act.
+func (in *Instance) hadTimeSince(then time.Time) bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return time.Since(then) >= min(cmp.Or(in.release.Idle, app.DefaultIdle), shortestSleep)
 }

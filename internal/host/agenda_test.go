@@ -220,11 +220,13 @@ func TestAnEarlierWakeStandsUntilTheAppCouldHaveTakenItBack(t *testing.T) {
 	s := puppetStack(t, Options{})
 	later, passed := time.Now().Add(time.Hour), time.Now().Add(-time.Hour)
 	s.eval("1")
+	s.setUptime(time.Minute)
 	require.Equal(t, later, s.NextWake(s.context(), later), "a boot has emptied /tmp")
 	require.Zero(t, s.NextWake(s.context(), passed))
 	s.sleep()
 	require.True(t, s.NextWake(s.context(), passed).After(time.Now()), "the app has yet to run for it")
 	s.eval("1")
+	s.setUptime(time.Minute)
 	require.Zero(t, s.NextWake(s.context(), later))
 }
 

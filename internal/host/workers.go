@@ -44,7 +44,8 @@ func (in *Instance) Workers() (workers []app.WorkerStatus) {
 	defer scratch.Close()
 	for _, worker := range proc.Workers {
 		status := app.WorkerStatus{Name: worker.Name, State: "starting"}
-		if restarts, state, found := strings.Cut(readNote(scratch, path.Join(service.WorkersFolder, worker.Name)), " "); found {
+		note, _ := readNote(scratch, path.Join(service.WorkersFolder, worker.Name))
+		if restarts, state, found := strings.Cut(note, " "); found {
 			status.State = state
 			status.Restarts, _ = strconv.Atoi(restarts)
 		}
@@ -57,15 +58,15 @@ func (in *Instance) Workers() (workers []app.WorkerStatus) {
 func (in *Instance) Logf(format string, args ...any) { in.log.Printf(format, args...) }
 
 // readNote returns the start of a tenant's file, or "" if it is no readable regular file.
-func readNote(dir *os.Root, name string) string {
+func readNote(dir *os.Root, name string) (string, error) {
 	file, err := dir.OpenFile(name, os.O_RDONLY|unix.O_NONBLOCK, 0)
 	if err != nil {
-		return ""
+		return "", err
 	}
 	defer file.Close()
 	if info, err := file.Stat(); err != nil || !info.Mode().IsRegular() {
-		return ""
+		return "", err
 	}
-	text, _ := io.ReadAll(io.LimitReader(file, 64))
-	return strings.TrimSpace(strings.ToValidUTF8(string(text), "?"))
+	text, err := io.ReadAll(io.LimitReader(file, 64))
+	return strings.TrimSpace(strings.ToValidUTF8(string(text), "?")), err
 }
