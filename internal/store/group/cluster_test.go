@@ -44,6 +44,7 @@ type node struct {
 	host           atomic.Pointer[group.Host]
 	onDisk         atomic.Pointer[func(op, path string) error]
 	offline        atomic.Bool
+	atFloor        atomic.Bool // it has no room for new replicas
 	added, removed atomic.Int64
 	dials          atomic.Int64
 }
@@ -97,6 +98,12 @@ func (n *node) start() {
 		Logger:    slog.New(slog.NewTextHandler(n.cluster.t.Output(), nil)).With("node", uint64(n.id)),
 		Open:      func(_ group.ID, dir string) (group.Machine, error) { return grouptest.OpenList(fsys, dir) },
 		FreeBytes: func() (int64, error) { return freeBytes(fsys), nil },
+		SpareBytes: func(group.ID, int64) (int64, error) {
+			if n.atFloor.Load() {
+				return -1, nil
+			}
+			return freeBytes(fsys), nil
+		},
 		OnAdded:   func(group.ID) { n.added.Add(1) },
 		OnRemoved: func(group.ID) { n.removed.Add(1) },
 	})

@@ -97,7 +97,7 @@ func (f *fetch) run() error {
 		defer context.AfterFunc(f.behind.ctx, func() { _ = conn.Close() })()
 		take = f.takeDiff
 	}
-	err = take(log, f.guard(log, wire.Section(from)))
+	err = take(log, f.guard(log, isDiff, wire.Section(from)))
 	f.noteRoom(log, err)
 	return err
 }

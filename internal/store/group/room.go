@@ -40,10 +40,11 @@ func (g *roomGuard) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// guard stops a fetch in time. A learner stops much sooner than a voter, for which a quorum may be waiting.
-func (f *fetch) guard(fetched wal.Contents, data io.Reader) io.Reader {
+// guard stops a fetch in time. A new replica stops much sooner than a voter, for which a quorum
+// may be waiting, or than the diff of a learner that has kept its copy.
+func (f *fetch) guard(fetched wal.Contents, isDiff bool, data io.Reader) io.Reader {
 	opts := &f.host.opts
-	if opts.SpareBytes != nil && !fetched.Members.Votes(opts.Self) {
+	if opts.SpareBytes != nil && !isDiff && !fetched.Members.Votes(opts.Self) {
 		data = &spareGuard{Reader: data, slot: f.slot}
 	}
 	return &roomGuard{Reader: data, freeBytes: opts.FreeBytes}

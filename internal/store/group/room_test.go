@@ -46,3 +46,28 @@ func TestAReplicaWithNoRoomToCatchUpMakesWayOnlyWhileTheOthersAreWhole(t *testin
 		require.Zero(t, c.host(3).Stats().Damaged)
 	})
 }
+
+func TestANodeAtTheFloorTakesNoNewReplicaButCatchesUpOnOneThatItKept(t *testing.T) {
+	inCluster(t, 4, func(c *cluster) {
+		c.create(1, 2, 3)
+		c.write(1, 0, 1)
+		c.requireDormant()
+		c.nodes[3].kill()
+		g := c.lead(1)
+		c.nodes[4].atFloor.Store(true)
+		require.Error(t, g.Replace(c.ctx(), 3, 4))
+		c.nodes[4].atFloor.Store(false)
+		require.NoError(t, g.Replace(c.within(time.Minute), 3, 4))
+		require.NoError(t, g.Enrol(c.ctx(), 3))
+		g.Close()
+		c.write(1, 1, 200)
+		time.Sleep(time.Minute)
+
+		c.nodes[3].atFloor.Store(true)
+		c.nodes[3].start()
+		g = c.lead(1)
+		require.NoError(t, g.Replace(c.within(time.Minute), 4, 3))
+		g.Close()
+		c.requireRecords(3, 201)
+	})
+}
