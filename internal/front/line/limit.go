@@ -13,6 +13,8 @@ const (
 	// The limit moves by limitStep after each trial, of trialAnswers at least.
 	limitStep, trialAnswers = 1.4, 8
 	leastLimit              = 4
+	// vainAnswers that a doubtful limit has not made faster lift it.
+	vainAnswers = 4
 )
 
 // limit finds how many requests to let in, by trial. If the time of an answer follows the
@@ -20,10 +22,15 @@ const (
 type limit struct {
 	size                     float64
 	perSecond                float64 // answers, in the last trial
+	firstRate                float64 // the same, before there was a limit
 	setAt, heardAt, probedAt time.Time
 
 	// unlikely are the times that no request can take which was in the queue that the limit was set for.
 	unlikely [2]time.Duration
+	queued   int // in that queue
+	// mustBeat, if set, is the time of an answer that the limit has not made faster. Those raise inVain, and others lower it.
+	mustBeat time.Duration
+	inVain   int
 
 	began        time.Time // of this trial; only the requests that went in since are timed
 	answers      int
@@ -37,12 +44,24 @@ type limit struct {
 }
 
 func newLimit(now time.Time, perSecond float64, calm time.Duration) *limit {
-	return &limit{size: max(perSecond*(calm+allowedWait/2).Seconds(), leastLimit), perSecond: perSecond, calm: calm, setAt: now, heardAt: now, began: now}
+	return &limit{size: max(perSecond*(calm+allowedWait/2).Seconds(), leastLimit), perSecond: perSecond, firstRate: perSecond, calm: calm, setAt: now, heardAt: now, began: now}
 }
 
 // isRefutedBy reports whether an answer shows that there was no queue.
 func (m *limit) isRefutedBy(since time.Time, took time.Duration) bool {
 	return since.Before(m.setAt) && took >= m.unlikely[0] && took < m.unlikely[1]
+}
+
+// isInVain reports whether the app is as slow with few requests inside as it was with many.
+func (m *limit) isInVain(t *Ticket, took time.Duration) bool {
+	switch {
+	case m.mustBeat == 0 || t.since.Before(m.setAt) || t.overtaken || t.ahead >= m.queued*2/3:
+	case took >= m.mustBeat:
+		m.inVain++
+	case took >= quickAnswers[0]:
+		m.inVain = max(m.inVain-vainAnswers, -4*vainAnswers)
+	}
+	return m.inVain >= vainAnswers
 }
 
 func (m *limit) requests() int { return int(math.Ceil(m.size)) }
@@ -83,14 +102,34 @@ func (m *limit) beginTrial(now time.Time) {
 	m.began, m.answers, m.timed, m.lost, m.sum, m.squares = now, 0, 0, 0, 0, 0
 }
 
+// noise returns the share by which uneven work may have put a trial's mean off. It counts only
+// while the app answers fewer than it did, when a step down by chance would starve it further.
+func (m *limit) noise() float64 {
+	const negligible = 0.1
+	share := math.Sqrt(max(m.squares/(m.sum*m.sum)-1/float64(m.timed), 0))
+	if share < negligible || m.perSecond > (1-negligible)*m.firstRate {
+		return 0
+	}
+	return share
+}
+
 func (m *limit) next(took time.Duration) float64 {
-	follows := m.lastSize == 0 || m.size != m.lastSize && math.Log(float64(took)/float64(m.lastTook))/math.Log(m.size/m.lastSize) > 0.5
+	noise := m.noise()
+	follows, isSlow := noise == 0, false
+	if m.lastSize > 0 {
+		moved := math.Log(m.size / m.lastSize)
+		follows = moved != 0 && math.Log(float64(took)/float64(m.lastTook))/moved > 0.5+noise/math.Abs(moved)
+		isSlow = took.Seconds()*(1-2*noise) > (m.calm + allowedWait).Seconds()
+	}
 	// One trial may err, so it takes two to show that the app has turned slow.
-	if m.doubts = !follows && !m.doubts && took > m.calm+allowedWait; !follows && !m.doubts || took < m.calm {
+	if m.doubts = !follows && !m.doubts && isSlow; !follows && !m.doubts || took < m.calm {
 		m.calm = took
 	}
 	if took > allowedWait && follows || m.doubts {
 		return max(m.size/limitStep, leastLimit)
+	}
+	if noise > 0 && m.perSecond*limitStep*limitStep < m.firstRate { // far too few are let in
+		return m.size * limitStep * limitStep
 	}
 	return m.size * limitStep
 }

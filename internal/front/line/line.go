@@ -20,6 +20,8 @@ const (
 	reviewEvery = 500 * time.Millisecond
 	// burstTime is how long more requests may come than are answered, with none refused.
 	burstTime = 2500 * time.Millisecond
+	// Unless floodFactor times as many come, or clients leave, the queue may also grow by longestGrowth of work.
+	floodFactor, longestGrowth = 1.8, 4 * time.Second
 	// Refusals end after calmTime without one, and the limit after forgetTime without a wait.
 	calmTime, forgetTime = time.Second, 10 * time.Second
 	// A request waits for something else than its turn, once one that came so much later has been answered.
@@ -39,6 +41,7 @@ type Line struct {
 	arrivals, answers [2]int // since the last review, and in the one before
 	heldSince         time.Time
 	heldAt, refusedAt time.Time
+	gaveUpAt          time.Time // a client, while there was a limit
 }
 
 // Ticket is one request's place. Its methods do nothing on nil.
@@ -46,6 +49,7 @@ type Ticket struct {
 	line    *Line
 	place   *list.Element
 	since   time.Time  // it was let in, or held
+	ahead   int        // how many were inside then
 	verdict chan error // nil unless it was held
 
 	ended, overtaken, pastLimit bool
@@ -80,7 +84,10 @@ func (t *Ticket) Wait(ctx context.Context) error {
 	case err := <-t.verdict:
 		return err
 	case <-ctx.Done():
-		t.Leave()
+		t.end(func(l *Line, now time.Time) {
+			l.remove(t)
+			l.gaveUpAt = now
+		})
 		return ErrOverloaded
 	}
 }
@@ -97,6 +104,8 @@ func (t *Ticket) Answered() {
 		l.dropOvertaken(t.since)
 		if l.limit != nil && l.limit.isRefutedBy(t.since, took) {
 			l.limit = nil
+		} else if l.limit != nil && l.limit.isInVain(t, took) {
+			l.limit, l.record.calm = nil, took
 		} else if l.limit != nil {
 			l.limit.answered(now, took, l.heldAt)
 		} else if !t.overtaken {
@@ -109,14 +118,23 @@ func (t *Ticket) Answered() {
 func (l *Line) watch(now time.Time, took time.Duration) {
 	for i := 0; i < len(quickAnswers) && took >= quickAnswers[i]; i++ {
 		if perSecond := l.onsets[i].answered(now, took, l.inside.Len()); perSecond > 0 {
-			fastest := l.onsets[i].last
-			l.setLimit(now, perSecond).unlikely = [2]time.Duration{quickAnswers[i], fastest * 4 / 5}
+			l.limitOnset(now, i, perSecond, took)
 			return
 		}
 	}
 }
 
-func (l *Line) setLimit(now time.Time, perSecond float64) *limit {
+// limitOnset sets a limit for the queue that one of the onsets has found, whose latest request took that long.
+func (l *Line) limitOnset(now time.Time, which int, perSecond float64, took time.Duration) {
+	found := l.onsets[which]
+	l.setLimit(now, perSecond)
+	l.limit.unlikely = [2]time.Duration{quickAnswers[which], found.last * 4 / 5}
+	if found.run.gentleRate > 0 {
+		l.limit.mustBeat = took * 9 / 10
+	}
+}
+
+func (l *Line) setLimit(now time.Time, perSecond float64) {
 	if l.limit == nil {
 		l.arrivals, l.answers, l.heldAt = [2]int{}, [2]int{}, now
 		clear(l.onsets[:])
@@ -126,7 +144,7 @@ func (l *Line) setLimit(now time.Time, perSecond float64) *limit {
 		time.AfterFunc(reviewEvery, l.review)
 	}
 	l.limit = newLimit(now, perSecond, min(l.record.calm, longestCalm))
-	return l.limit
+	l.limit.queued = l.inside.Len()
 }
 
 // ShutOut says that the app took no connection for as long as the request could wait. If it answers others, that proves a queue.
@@ -143,6 +161,7 @@ func (t *Ticket) ShutOut() {
 func (t *Ticket) Abandoned() {
 	t.end(func(l *Line, now time.Time) {
 		if l.limit != nil {
+			l.gaveUpAt = now
 			l.limit.abandoned(now, now.Sub(t.since))
 			return
 		}
@@ -150,15 +169,22 @@ func (t *Ticket) Abandoned() {
 		if perSecond := l.record.abandoned(now, now.Sub(t.since)); perSecond > 0 {
 			l.setLimit(now, perSecond)
 		}
+		for i := range l.onsets {
+			if perSecond := l.onsets[i].abandoned(now.Sub(t.since)); perSecond > 0 {
+				l.limitOnset(now, i, perSecond, now.Sub(t.since))
+			}
+		}
 	})
 }
 
 // Leave ends a ticket whose time says nothing of the app. Only the first end counts.
 func (t *Ticket) Leave() {
-	t.end(func(l *Line, _ time.Time) {
-		l.inside.Remove(t.place) // a list ignores another's element
-		l.held.Remove(t.place)
-	})
+	t.end(func(l *Line, _ time.Time) { l.remove(t) })
+}
+
+func (l *Line) remove(t *Ticket) {
+	l.inside.Remove(t.place) // a list ignores another's element
+	l.held.Remove(t.place)
 }
 
 func (t *Ticket) end(note func(*Line, time.Time)) {
@@ -175,7 +201,10 @@ func (t *Ticket) end(note func(*Line, time.Time)) {
 
 func (l *Line) hasRoom() bool { return l.limit == nil || l.inside.Len() < l.limit.requests() }
 
-func (l *Line) letIn(t *Ticket, now time.Time) { t.since, t.place = now, l.inside.PushBack(t) }
+func (l *Line) letIn(t *Ticket, now time.Time) {
+	t.since, t.ahead = now, l.inside.Len()
+	t.place = l.inside.PushBack(t)
+}
 
 func (l *Line) fill(now time.Time) {
 	for l.held.Len() > 0 && l.hasRoom() {
@@ -244,7 +273,10 @@ func (l *Line) review() {
 func (l *Line) endPatience(now time.Time) {
 	const margin = 1.1
 	capacity := max(float64(l.answers[0]+l.answers[1]), l.limit.perSecond*2*reviewEvery.Seconds())
-	if float64(l.arrivals[0]+l.arrivals[1]) > margin*capacity+1 && float64(2*l.arrivals[0]) > capacity {
+	arrivals, growth := float64(l.arrivals[0]+l.arrivals[1]), float64(l.held.Len()+l.inside.Len()-l.limit.queued)
+	grows := arrivals > margin*capacity+1 && float64(2*l.arrivals[0]) > capacity
+	harms := arrivals > floodFactor*capacity || growth > capacity*float64(longestGrowth/(2*reviewEvery)) || now.Sub(l.gaveUpAt) < calmTime
+	if grows && harms {
 		for l.refusedAt = now; l.held.Len() > l.limit.mayWait(); {
 			l.decide(now, ErrOverloaded)
 		}

@@ -3,6 +3,7 @@ package line_test
 import (
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"testing"
@@ -136,6 +137,33 @@ func TestAnOverloadedAppKeepsItsRateAndIsSoonNormal(t *testing.T) {
 	}
 }
 
+func TestALimitDoesNotStarveAnApp(t *testing.T) {
+	slower := func(_ *rand.Rand, at time.Duration) time.Duration { return 100*ms + min(at/5, 10*time.Second) }
+	for name, c := range map[string]struct {
+		model
+		offered, least float64 // a second
+	}{
+		"a little too many":               {model{1, fixed(10 * ms), 10 * time.Second, 0}, 120, 80},
+		"with impatient clients":          {model{1, fixed(10 * ms), time.Second, 0}, 120, 80},
+		"slow and uneven work":            {model{20, random(400 * ms), 10 * time.Second, 0}, 100, 33},
+		"an upstream that gets very slow": {model{1 << 20, slower, time.Hour, 0}, 30, 24},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const lasts = 2 * time.Minute
+			for seed := range uint64(5) {
+				var served float64
+				for _, o := range c.run(t, seed, phase{lasts, c.offered}) {
+					if o.err == nil {
+						served++
+					}
+				}
+				assert.Greater(t, served/lasts.Seconds(), c.least, "seed %d", seed)
+			}
+		})
+	}
+}
+
 // The queue stands before the line has seen one answer, so that only the clients who leave can show it.
 func TestAQueueWhoseOnsetWasMissedIsFoundWhenItsClientsLeave(t *testing.T) {
 	for _, end := range []func(*line.Ticket){(*line.Ticket).Abandoned, (*line.Ticket).ShutOut} {
@@ -184,9 +212,18 @@ func TestRequestsThatAreNoOverloadAreNeverRefused(t *testing.T) {
 		"an upstream that turns slow": {unlimited, func(_ *rand.Rand, at time.Duration) time.Duration {
 			return 50*ms + at/(15*time.Second)*4*time.Second
 		}, steady},
-		"nearly full":        {1, random(9 * ms), steady},
-		"a burst at once":    {1, fixed(10 * ms), []phase{{10 * ms, 100000}, {15 * time.Second, 20}}},
-		"a burst of seconds": {1, fixed(10 * ms), []phase{{2 * time.Second, 600}, {15 * time.Second, 20}}},
+		"an upstream that gets ever slower": {unlimited, func(_ *rand.Rand, at time.Duration) time.Duration {
+			return 100*ms + min(at/5, 4*time.Second)
+		}, steady},
+		"an upstream that swings": {unlimited, func(_ *rand.Rand, at time.Duration) time.Duration {
+			return 1100*ms - time.Duration(math.Cos(at.Seconds()/3)*float64(time.Second))
+		}, steady},
+		"a little too many for a while": {1, fixed(10 * ms), []phase{{5 * time.Second, 130}, {10 * time.Second, 20}}},
+		"a burst on a busy day":         {1, fixed(10 * ms), []phase{{2 * time.Second, 300}, {30 * time.Second, 90}}},
+		"nearly full and slow":          {1, fixed(100 * ms), []phase{{200 * time.Second, 9}}},
+		"nearly full":                   {1, random(9 * ms), steady},
+		"a burst at once":               {1, fixed(10 * ms), []phase{{10 * ms, 100000}, {15 * time.Second, 20}}},
+		"a burst of seconds":            {1, fixed(10 * ms), []phase{{2 * time.Second, 600}, {15 * time.Second, 20}}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

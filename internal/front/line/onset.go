@@ -14,6 +14,9 @@ const (
 	orderlySpread, widestSpread = 1.12, 2.5
 	// tolerableWait is how long a queue may be without being limited.
 	tolerableWait = time.Second
+	// Answers that lose less than gentleSlope of the time that passes may as well be those of an upstream
+	// that is getting slower. They are left alone until they take gentleWait, or gentleLost clients in a row leave.
+	gentleSlope, gentleWait, gentleLost = 1.0 / 3, 5 * time.Second, 8
 )
 
 // quickAnswers are those that each onset ignores. Routes that pass the queue by would hide it.
@@ -37,11 +40,14 @@ type run struct {
 	rises, answers int
 	spread         float64       // the widest
 	calm, wait     time.Duration // the fastest answer, and the least time that all inside would have taken
+	// gentleRate is its answers a second, if it looks like a queue but grows gently.
+	gentleRate float64
+	lost       int // clients who have left since its last answer
 }
 
 // answered returns the rate of answers once there is a queue, and else 0.
 func (o *onset) answered(now time.Time, took time.Duration, inside int) float64 {
-	if o.began.IsZero() || inside < o.inside*3/4 || inside == 0 {
+	if o.run.lost = 0; o.began.IsZero() || inside < o.inside*3/4 || inside == 0 {
 		*o = onset{began: now, inside: inside}
 		return 0
 	}
@@ -74,8 +80,24 @@ func (o *onset) answered(now time.Time, took time.Duration, inside int) float64 
 	isLong := o.last >= o.run.calm+max(allowedWait, o.run.calm*2/3) && wait >= o.run.calm+tolerableWait
 	isInOrder := o.run.rises >= risingSteps-1 && o.run.spread <= orderlySpread
 	isGrowing := o.run.rises >= risingSteps && spread <= widestSpread && wait >= o.run.wait*3/2
-	if isLong && (isInOrder || isGrowing) {
-		return perSecond
+	if !isLong || !isInOrder && !isGrowing {
+		return 0
 	}
-	return 0
+	if float64(o.last-o.run.calm) >= gentleSlope*float64(now.Sub(o.run.began)) {
+		o.run.gentleRate = 0
+	} else if o.run.gentleRate = perSecond; o.last < gentleWait {
+		return 0
+	}
+	return perSecond
+}
+
+// abandoned returns the rate of answers once a queue that grows gently is too long for its clients, and else 0.
+func (o *onset) abandoned(after time.Duration) float64 {
+	if after >= o.last {
+		o.run.lost++
+	}
+	if o.run.lost < gentleLost {
+		return 0
+	}
+	return o.run.gentleRate
 }
