@@ -34,18 +34,13 @@ func (c *capturer) describeFile(h held, path string, d *description) (err error)
 		d.markAsReaped(filepath.Base(strings.TrimSuffix(path, proc.DeletedSuffix)))
 		return nil
 	} else if proc.IsFUSE(mount) {
-		if marked {
-			d.Kind, d.Path = kindObject, nil
-			d.Index, err = c.saveFUSEObject(h.path(), path, fileID{proc.Device(mount), h.info.Number("ino", 10)})
-		} else {
-			c.onVolumes = append(c.onVolumes, volumeFile{Link: h.path(), Path: d.Path, Flags: d.Flags, Device: proc.Device(mount)})
-		}
-		return err
+		return c.describeVolumeFile(h, path, proc.Device(mount), d)
 	}
 	var st unix.Stat_t
 	if err := unix.Stat(h.path(), &st); err != nil {
 		return fmt.Errorf("stat %s: %w", path, err)
 	}
+	marked = marked || st.Nlink == 0 && mount != nil && mount.FSType == "overlay" // which is not told of a removal beneath it
 	paged, isPaged := c.tree.Paged[[2]uint64{st.Dev, st.Ino}]
 	switch format := st.Mode & unix.S_IFMT; {
 	case isPaged:
