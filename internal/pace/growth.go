@@ -113,9 +113,11 @@ func (s *Scheduler) promise(stack string, bytes int64, waits bool) bool {
 	o, p := g.outlook(now, total), g.spurtOf(stack, now)
 	bytes = max(min(bytes, total/largestShare), 1)
 	spare := free - total/refuseBelowShare
+	// The largest spurt's needs are a guess, for which a lone wake is not refused.
+	fitsAlone := o.wakes == 0 && (o.largest == nil || spare-slackBytes-o.largest.taken >= bytes)
 	switch {
 	case p.promised > 0:
-	case spare-slackBytes-o.owed-o.largestNeeds >= bytes, waits && o.wakes == 0 && o.largest == nil:
+	case spare-slackBytes-o.owed-o.largestNeeds >= bytes, waits && fitsAlone:
 		p.promised, p.wanted, p.taken = bytes, 0, 0
 	case waits:
 		p.wanted = bytes

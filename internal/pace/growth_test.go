@@ -95,3 +95,23 @@ func TestALoneWakeIsTriedHoweverMuchIsExpectedOfIt(t *testing.T) {
 	n.used.Store(900 * mb)
 	require.NoError(t, n.AwaitMemory(t.Context(), "large", 4096*mb))
 }
+
+func TestANeighbourThatReadsItsHeapShutsOutNoWakeThatFits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newSmallNode()
+		n.used.Store(600 * mb)
+		var job sync.WaitGroup
+		defer job.Wait()
+		job.Go(func() {
+			for range 100 {
+				n.TakeMemory(t.Context(), Fault, "report", mb)
+				n.used.Add(mb)
+				time.Sleep(100 * time.Millisecond)
+			}
+		})
+		time.Sleep(5 * time.Second)
+		asked := time.Now()
+		require.NoError(t, n.AwaitMemory(t.Context(), "small", 24*mb))
+		require.Zero(t, time.Since(asked))
+	})
+}

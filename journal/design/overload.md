@@ -32,6 +32,7 @@ An app with under five open requests has no line, and pays nothing for it.
 - Random polls set a limit by chance, in the fifth seed of one case. Now an answer that no queue could have given lifts it at once. The last version refused nothing in 150 seeds of each of nine such loads; earlier ones failed once in 40 to 300.
 - Beside a route that takes 300 ms without queueing, the limit wanders. In one seed of eight a request still took 720 ms two seconds after the overload.
 - The first app of the `overload` scenario computed in its event loop. `193cba1` kept 99% of that one's rate, since the listen queue bounded it at 5 s. The app now queues inside.
+- An upstream that got slower by degrees was taken for a queue. [The tester's run](../runs/breaking-repair-and-overload.md) has the cures that were tried.
 - [Slow apps are limited late](../bugs/open/slow-app-is-swamped.md).
 
 ## The neighbours

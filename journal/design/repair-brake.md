@@ -26,7 +26,7 @@ since both survivors hold every write of the outage. Shards of the directory are
 ## The floor
 
 A volume is full once its disk has less free than the volume holds, up to 8 GiB. Copies used to go on until 48 MiB were left. A learner's copy now stops at the largest volume's
-threshold plus a tenth of the disk, up to 16 GiB. A voter that catches up keeps the old floor, because a quorum may be waiting for it.
+threshold plus a tenth of the disk, up to 16 GiB. A voter that catches up keeps the old floor, because a quorum may be waiting for it. So does the diff of a copy that was kept.
 
 - A node at the floor says so on its probes, and is not chosen. Refusing the copy would not be enough: a release's files are sent before it.
 - A replica that did not fit is remembered by its size, so that later tries end at once instead of writing the same gigabytes again.
