@@ -22,7 +22,8 @@ const (
 type limit struct {
 	size                     float64
 	perSecond                float64 // answers, in the last trial
-	firstRate                float64 // the same, before there was a limit
+	bestRate                 float64 // the same, before there was a limit or over some trials since
+	meanRate                 float64
 	setAt, heardAt, probedAt time.Time
 
 	// unlikely are the times that no request can take which was in the queue that the limit was set for.
@@ -44,7 +45,7 @@ type limit struct {
 }
 
 func newLimit(now time.Time, perSecond float64, calm time.Duration) *limit {
-	return &limit{size: max(perSecond*(calm+allowedWait/2).Seconds(), leastLimit), perSecond: perSecond, firstRate: perSecond, calm: calm, setAt: now, heardAt: now, began: now}
+	return &limit{size: max(perSecond*(calm+allowedWait/2).Seconds(), leastLimit), perSecond: perSecond, bestRate: perSecond, calm: calm, setAt: now, heardAt: now, began: now}
 }
 
 // isRefutedBy reports whether an answer shows that there was no queue.
@@ -82,6 +83,8 @@ func (m *limit) answered(now time.Time, took time.Duration, heldAt time.Time) {
 	if heldAt.After(m.began) && m.sum > 0 {
 		mean := time.Duration(m.squares / m.sum * float64(time.Second)) // by time, so that quick routes hardly count
 		m.perSecond = float64(m.answers) / lasted.Seconds()
+		m.meanRate += (m.perSecond - m.meanRate) / 4
+		m.bestRate = max(m.bestRate, m.meanRate)
 		m.size, m.lastSize, m.lastTook = m.next(mean), m.size, mean
 	}
 	m.beginTrial(now)
@@ -107,7 +110,7 @@ func (m *limit) beginTrial(now time.Time) {
 func (m *limit) noise() float64 {
 	const negligible = 0.1
 	share := math.Sqrt(max(m.squares/(m.sum*m.sum)-1/float64(m.timed), 0))
-	if share < negligible || m.perSecond > (1-negligible)*m.firstRate {
+	if share < negligible || m.perSecond > (1-negligible)*m.bestRate {
 		return 0
 	}
 	return share
@@ -128,7 +131,7 @@ func (m *limit) next(took time.Duration) float64 {
 	if took > allowedWait && follows || m.doubts {
 		return max(m.size/limitStep, leastLimit)
 	}
-	if noise > 0 && m.perSecond*limitStep*limitStep < m.firstRate { // far too few are let in
+	if noise > 0 && m.perSecond*limitStep*limitStep < m.bestRate { // far too few are let in
 		return m.size * limitStep * limitStep
 	}
 	return m.size * limitStep
