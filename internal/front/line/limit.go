@@ -77,7 +77,11 @@ func (m *limit) answered(now time.Time, took time.Duration, heldAt time.Time) {
 		return
 	}
 	m.timed, m.sum, m.squares = m.timed+1, m.sum+took.Seconds(), m.squares+took.Seconds()*took.Seconds()
-	if m.timed < max(trialAnswers, 2*m.requests()) || lasted < 2*m.lastTook || lasted < allowedWait {
+	rounds := 2
+	if m.size > max(m.lastSize, 4*trialAnswers) && m.meanRate > 0.8*m.bestRate {
+		rounds = 6 // near the app's capacity, a queue takes that long to fill the new places
+	}
+	if m.timed < max(trialAnswers, rounds*m.requests()) || lasted < 2*m.lastTook || lasted < allowedWait {
 		return
 	}
 	if heldAt.After(m.began) && m.sum > 0 {

@@ -145,7 +145,7 @@ func TestALimitDoesNotStarveAnApp(t *testing.T) {
 	}{
 		"a little too many":               {model{1, fixed(10 * ms), 10 * time.Second, 0}, 120, 80},
 		"with impatient clients":          {model{1, fixed(10 * ms), time.Second, 0}, 120, 80},
-		"slow and uneven work":            {model{20, random(400 * ms), 10 * time.Second, 0}, 100, 33},
+		"slow and uneven work":            {model{20, random(400 * ms), 10 * time.Second, 0}, 100, 40},
 		"an upstream that gets very slow": {model{1 << 20, slower, time.Hour, 0}, 30, 24},
 	} {
 		t.Run(name, func(t *testing.T) {
