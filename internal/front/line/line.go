@@ -249,7 +249,7 @@ func (l *Line) review() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now := time.Now()
-	if l.limit == nil || l.held.Len() == 0 && now.Sub(l.heldAt) > forgetTime {
+	if l.limit == nil || l.held.Len() == 0 && now.Sub(l.heldAt) > l.limitLingers() {
 		l.limit, l.reviewing = nil, false
 		return
 	}
@@ -269,6 +269,14 @@ func (l *Line) review() {
 	time.AfterFunc(reviewEvery, l.review)
 }
 
+// limitLingers returns how long a limit outlasts its last wait. That of a mere burst goes with its queue.
+func (l *Line) limitLingers() time.Duration {
+	if l.refusedAt.Before(l.limit.setAt) && l.hasRoom() {
+		return reviewEvery
+	}
+	return forgetTime
+}
+
 // endPatience refuses the held requests if the queue still grows. If not, they go to the app before their time is up.
 func (l *Line) endPatience(now time.Time) {
 	const margin = 1.1
@@ -276,7 +284,10 @@ func (l *Line) endPatience(now time.Time) {
 	arrivals, growth := float64(l.arrivals[0]+l.arrivals[1]), float64(l.held.Len()+l.inside.Len()-l.limit.queued)
 	grows := arrivals > margin*capacity+1 && float64(2*l.arrivals[0]) > capacity
 	harms := arrivals > floodFactor*capacity || growth > capacity*float64(longestGrowth/(2*reviewEvery)) || now.Sub(l.gaveUpAt) < calmTime
-	if grows && harms {
+	if margin*arrivals < capacity && l.refusedAt.Before(l.limit.setAt) {
+		l.limit = nil // it was a burst, and its limit would not suit what comes next, such as long polls
+		l.fill(now)
+	} else if grows && harms {
 		for l.refusedAt = now; l.held.Len() > l.limit.mayWait(); {
 			l.decide(now, ErrOverloaded)
 		}

@@ -164,6 +164,29 @@ func TestALimitDoesNotStarveAnApp(t *testing.T) {
 	}
 }
 
+func TestLongPollsAfterABurstAreNotRefused(t *testing.T) {
+	for _, pause := range []time.Duration{0, 3 * time.Second, 8 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			var l line.Line
+			var open sync.WaitGroup
+			defer open.Wait()
+			worker := make(chan struct{}, 1)
+			send := func(count int, gap time.Duration, serve func()) {
+				for range count {
+					open.Go(func() { assert.NoError(t, model{patience: time.Hour}.send(&l, &open, serve), "after %v", pause) })
+					time.Sleep(gap)
+				}
+			}
+			send(300, 7*ms, func() { worker <- struct{}{}; time.Sleep(20 * ms); <-worker })
+			time.Sleep(pause)
+			for range 300 {
+				send(1, 33*ms, func() { time.Sleep(10 * time.Second) })
+				send(1, 33*ms, func() { time.Sleep(5 * ms) })
+			}
+		})
+	}
+}
+
 // The queue stands before the line has seen one answer, so that only the clients who leave can show it.
 func TestAQueueWhoseOnsetWasMissedIsFoundWhenItsClientsLeave(t *testing.T) {
 	for _, end := range []func(*line.Ticket){(*line.Ticket).Abandoned, (*line.Ticket).ShutOut} {
