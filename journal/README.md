@@ -90,6 +90,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [breaking-forks](runs/breaking-forks.md) | A model that wrote none of them found two silent losses and six lesser faults on real nodes, and fixed them. |
 | Tests and measurements | [breaking-keeping](runs/breaking-keeping.md) | A tester who wrote none of the fixes, a model, found seven more losses of releases, images and caches, and none in files' times. |
 | Tests and measurements | [breaking-repair-and-overload](runs/breaking-repair-and-overload.md) | A slowing upstream was taken for an overload, and repair's floor deleted a copy that had been kept. |
+| Tests and measurements | [cost-of-right-answers](runs/cost-of-right-answers.md) | Storms after the fixes of every known loss and wrong answer, timed in turn with that release. |
 | Tests and measurements | [earlier-figures](runs/earlier-figures.md) | Measurements of code that has since changed. |
 | Tests and measurements | [figures-before-the-policy](runs/figures-before-the-policy.md) | The manual's figures up to `c14f7b6`, with CRIU's. |
 | Tests and measurements | [fleet-runs](runs/fleet-runs.md) | Many machines play one timetable; the earlier large runs. Stands: yes. |
@@ -118,6 +119,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [bulk-deploys](bugs/open/bulk-deploys.md) | C9 | In a very large cluster some deploys time out, and mass joins may overload the seeds. | open |
 | [large-mapping-wakes-slowly](bugs/open/large-mapping-wakes-slowly.md) | C9 | An app that maps a very large file wakes slowly the first time after its node has restarted. | open |
 | [late-refusals](bugs/open/late-refusals.md) | C9 | A starved node can refuse a request later than the promised 5 s, or with a 502 or 504 | partly fixed |
+| [pool-grows](bugs/open/pool-grows.md) | C9 | Requests that clients keep open to an app that answers none pile up until they take 40% of the node's memory or half of its file descriptors | partly fixed |
 | [refusals-without-fault](bugs/open/refusals-without-fault.md) | C9 | With no fault in force, a request that waits over 4.5 s for an app to boot is refused, and one check saw refusals that nobody has explained | partly fixed |
 | [shared-memory-wakes-slowly](bugs/open/shared-memory-wakes-slowly.md) | C9 | An app with hundreds of megabytes of shared memory takes over 500 ms to wake. | open |
 | [slow-takeover](bugs/open/slow-takeover.md) | C9 | A takeover can take longer than the promised 10 s if the other replica has missed a large import, or if kept files must be fetched. | partly fixed |
@@ -353,7 +355,6 @@ A closed one needed no fix, or has none and is a stated limit.
 | [fixed-port-deploy-drops](bugs/fixed/fixed-port-deploy-drops.md) | C9 | A deploy or restart of an app with a fixed `PORT` fails its open requests after 1 s. | fixed |
 | [h2-upload-blocks](bugs/fixed/h2-upload-blocks.md) | C9 | One HTTP/2 upload that its app was slow to read blocked every other body on its connection | fixed |
 | [pipelined-refusal](bugs/fixed/pipelined-refusal.md) | C9 | A pipelined request was refused by an idle app | fixed |
-| [pool-grows](bugs/fixed/pool-grows.md) | C9 | Requests that clients keep open to an app that answers none pile up until they take 40% of the node's memory or half of its file descriptors | closed |
 | [refused-after-kill](bugs/fixed/refused-after-kill.md) | C9 | Connections to PostgreSQL are refused for some milliseconds after it is killed. | fixed |
 | [refused-upload-reset](bugs/fixed/refused-upload-reset.md) | C9 | A large upload that was refused got a reset in place of its 503 | fixed |
 | [reset-unseen](bugs/fixed/reset-unseen.md) | C9 | A client's reset went unseen if it had sent more, and its request kept the stack awake | fixed |

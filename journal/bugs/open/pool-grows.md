@@ -1,6 +1,6 @@
 # Requests that clients keep open to an app that answers none pile up until they take 40% of the node's memory or half of its file descriptors
 
-Status: closed. Rank C9.
+Status: partly fixed. Rank C9.
 
 **Found by** the developers, who are models, as known bug 39, in runs of under a minute. See [proxy](../../design/proxy.md).
 
@@ -15,7 +15,7 @@ That could harm an app with over 6,500 streams for each GiB of a node; such a no
 
 Idle connections of clients and ports towards a home are now counted by app too: see [overload](../../design/overload.md).
 
-**A stated limit.** The bound stays high. A low one would refuse long polls: from outside, a thousand of those look just like an app that has hung.
-The script that wanted a bound under a thousand for an app that answers nothing was removed for that reason. It would still fail.
+**What remains.** The bound stays high. A low one would refuse long polls: from outside, a thousand of those look just like an app that has hung.
+`load/pool_keeps_growing.py` in `test/known` wants a bound under a thousand, and is expected to fail.
 
 **Tests.** `TestAnAppThatAnswersNothingLeavesDescriptorsForTheNodeAndItsNeighbours`, `TestAnAppThatAnswersNothingLeavesMemoryForTheNode` and `TestTheAppWithMostIdleConnectionsLosesThemAndItsNeighbourKeepsItsOwn`.
