@@ -157,6 +157,7 @@ func (f *files) refreshViews() {
 // overlays, so later cells get new ones. It is too slow for a wake.
 func (b *Box) Refresh() error {
 	b.factory.updateEtc(0)
+	b.factory.reshare()
 	f := &b.files
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -177,10 +178,10 @@ func (b *Box) Refresh() error {
 	return nil
 }
 
-// renewViewFor adds a view if the last shows one of the paths as it was. The caller holds files.mu.
+// renewViewFor adds a view if the last shows one of the paths, or a shared one, as it was. The caller holds files.mu.
 func (b *Box) renewViewFor(paths []string) error {
 	f := &b.files
-	if !slices.ContainsFunc(paths, f.views[len(f.views)-1].isStale) {
+	if last := f.views[len(f.views)-1]; last.changes == b.factory.shared.changes.Load() && !slices.ContainsFunc(paths, last.isStale) {
 		return nil
 	}
 	fresh, err := b.factory.newView()

@@ -135,3 +135,24 @@ func TestAnAppSeesEachUpdateOfWhatItHolds(t *testing.T) {
 	require.NoError(t, errors.Join(box.coverReplaced(), box.Refresh()))
 	require.Same(t, latest, box.files.current(), "no new view would show a later mount")
 }
+
+func TestWhatIsSharedMayBeReplacedOrRemoved(t *testing.T) {
+	t.Parallel()
+	if !hasOwnFolders(t, optDir) {
+		return
+	}
+	writeFiles(t, optDir, "old", "file", "node/bin", "gone", "left/file")
+	box, running := appCell(t, "/opt/file", "/opt/node", "/opt/gone", "/opt/left")
+	require.NoError(t, errors.Join(os.RemoveAll("/opt/node"), os.Remove("/opt/gone"), os.RemoveAll("/opt/left")))
+	writeFiles(t, optDir, "new", "file", "node/bin")
+	later, err := box.factory.Take()
+	require.NoError(t, err)
+	defer later.Close()
+	cell, err := later.Claim(Tenant{User: "app", UID: 8})
+	require.NoError(t, err)
+	defer cell.Close()
+	read := readerIn(t, later, cell)
+	require.Equal(t, "newnew", read("/opt/file")+read("/opt/node/bin")+read("/opt/gone")+read("/opt/left/file"))
+	require.NoError(t, box.coverReplaced())
+	require.Equal(t, "new", readerIn(t, box, running)("/opt/node/bin"))
+}

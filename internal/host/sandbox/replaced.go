@@ -18,12 +18,13 @@ const maxViews = 32
 // coverReplaced shows running apps the installed version of what they hold. An overlay keeps a held file under its
 // name, so an app would open the old one again, and the updated programs that it starts would get its old libraries.
 func (b *Box) coverReplaced() (failed error) {
+	b.factory.reshare()
 	b.files.mu.RLock()
 	cells := maps.Clone(b.files.releases)
 	b.files.mu.RUnlock()
 	for cell, shown := range cells {
 		if shown != nil && shown.at == AppDir { // not PostgreSQL, which must keep its modules
-			failed = errors.Join(failed, b.coverIn(cell, cell.heldPaths()))
+			failed = errors.Join(failed, b.coverIn(cell, append(cell.heldPaths(), b.factory.shared.paths...)))
 		}
 	}
 	return failed

@@ -51,6 +51,7 @@ type Factory struct {
 	template     *os.File // a mount namespace with the system's folders, which each box repeats
 	templateRoot *os.File
 	mounts       []string // in the template
+	shared       sharedMounts
 	etc          *etcCopy
 	filter       []unix.SockFilter
 	cgroups      *cgroupTree // nil without limits
@@ -106,6 +107,7 @@ func New(opts Options) (*Factory, error) {
 		_, _, _ = f.templateRoot.Close(), f.template.Close(), f.homeNet.Close()
 		return nil, fmt.Errorf("make the sandbox's root: %w", err)
 	}
+	f.shared.paths = f.replaceable()
 	if err := f.etc.update(0); err != nil {
 		return nil, errors.Join(fmt.Errorf("copy from /etc: %w", err), f.Close())
 	}
@@ -140,6 +142,10 @@ func (f *Factory) Take() (box *Box, err error) {
 		if box, err = f.newBox(0); err != nil {
 			return nil, err
 		}
+	}
+	if err := box.showShared(); err != nil {
+		box.Close()
+		return nil, err
 	}
 	box.keepFresh()
 	return box, nil

@@ -16,6 +16,7 @@ import (
 // view is a box's own copy of the factory's template, with an overlay for each mount. Its cells copy it in turn.
 type view struct {
 	namespace *os.File
+	changes   int64      // of sharedMounts, when it was made
 	overlays  []*overlay // each after the one that it is mounted on
 }
 
@@ -37,13 +38,13 @@ func listMounts() (paths []string, _ error) {
 }
 
 func (f *Factory) newView() (*view, error) {
-	v := &view{}
+	v := &view{changes: f.shared.changes.Load()}
 	err := stub.OnOwnThread(func() error {
 		r := &root{dir: DataDir}
 		r.do("enter template", func() error { return enter(f.template, unix.CLONE_NEWNS) })
 		r.do("copy template", func() error { return unix.Unshare(unix.CLONE_NEWNS) })
 		for _, path := range f.mounts {
-			if _, err := os.Lstat(path); err == nil {
+			if r.err == nil && hasItsName(path) {
 				v.repeat(r, path, f.templateRoot)
 			}
 		}
@@ -63,6 +64,17 @@ func (f *Factory) newView() (*view, error) {
 		return nil, fmt.Errorf("make the stack's root: %w", err)
 	}
 	return v, nil
+}
+
+// hasItsName reports false for a mount whose source was removed or replaced, which Linux does not mount again.
+func hasItsName(path string) bool {
+	mount, err := openHandle(path, unix.O_PATH|unix.O_NOFOLLOW)
+	if err != nil {
+		return false
+	}
+	defer mount.Close()
+	name, _ := os.Readlink(fmt.Sprint("/proc/thread-self/fd/", mount.Fd()))
+	return name == path
 }
 
 func (v *view) repeat(r *root, path string, templateRoot *os.File) {
@@ -87,8 +99,8 @@ func (v *view) repeat(r *root, path string, templateRoot *os.File) {
 
 func (v *view) isStale(path string) bool {
 	for _, o := range slices.Backward(v.overlays) {
-		if name, holds := strings.CutPrefix(path, o.dir+"/"); holds {
-			return o.isStale(name)
+		if name, holds := strings.CutPrefix(path+"/", o.dir+"/"); holds && path != "/" {
+			return o.isStale(strings.TrimSuffix(name, "/"))
 		}
 	}
 	return false
