@@ -2,7 +2,7 @@
 
 Topic: Tests and measurements. A tester, a model, tried visitors' addresses, memory kills, overlays, `/etc`, tunnels and images' hidden files; nearly all that broke was an update beneath an overlay.
 
-Three real nodes ran in a mount namespace with its own `/etc` and `/opt`. They began on `193cba1` and were upgraded in turn. Trials and fixes together took from 11:24 to 11:48, which is under half an hour.
+Three real nodes ran in a mount namespace with its own `/etc` and `/opt`. They began on `193cba1` and were upgraded in turn. Trials and fixes together took from 11:24 to 11:50, which is under half an hour.
 
 ## What broke
 
