@@ -171,10 +171,12 @@ func (in *Instance) fitCache(ctx context.Context) error {
 		case wanted == proc.durable:
 		case !wanted:
 			proc.stop("it was restarted to become volatile")
-		case proc.survivesRestart(ctx):
-			proc.stop("it was restarted to become durable")
 		default:
-			in.keepCacheVolatile(errEarlierRedis)
+			if err := proc.checkRestartKeepsKeys(ctx); err != nil {
+				in.keepCacheVolatile(err)
+			} else {
+				proc.stop("it was restarted to become durable")
+			}
 		}
 	}
 }

@@ -3,7 +3,10 @@ package host
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -176,10 +179,66 @@ exec redis-server "$@"`
 	t.Cleanup(func() { require.NoError(t, os.RemoveAll(dir)) })
 	program := filepath.Join(dir, "redis-server")
 	require.NoError(t, os.WriteFile(program, []byte(earlier), 0o755))
-	s := newCacheStackOn(t, Options{Programs: service.Programs{RedisServer: program}}, "")
-	s.eval("1")
-	s.set("kept")
-	s.requireStaysVolatile("too old")
+	for name, rule := range map[string]string{"open": "nopass", "with a password": ">secret", "without functions": "-function"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newCacheStackOn(t, Options{Programs: service.Programs{RedisServer: program}}, "")
+			s.eval("1")
+			s.set("kept")
+			s.requireRefusedWith("too old", rule)
+			s.requireStaysVolatile("too old")
+		})
+	}
+}
+
+// requireRefusedWith has a deploy fail while a rule holds for a user of the cache.
+func (s *cacheStack) requireRefusedWith(why, rule string) {
+	conn, err := s.dialer(app.Cache)(s.context(), "", "")
+	require.NoError(s.t, err)
+	defer conn.Close()
+	setUser := func(rules string) {
+		reply := make([]byte, len("+OK\r\n"))
+		_, err := fmt.Fprintf(conn, "ACL SETUSER default %s\r\n", rules)
+		require.NoError(s.t, err)
+		_, err = io.ReadFull(conn, reply)
+		require.Equal(s.t, "+OK\r\n", string(reply), err)
+	}
+	setUser(rule)
+	_, err = s.try(app.RedisDurable)
+	require.ErrorContains(s.t, err, why)
+	setUser("nopass +function")
+}
+
+func TestACacheThatHidesItsFormatIsRestartedOnlyAsTheSameRedis(t *testing.T) {
+	t.Parallel()
+	for _, replaced := range []bool{false, true} {
+		dir, err := os.MkdirTemp("/var/tmp", "other-redis")
+		require.NoError(t, errors.Join(err, os.Chmod(dir, 0o755)))
+		t.Cleanup(func() { require.NoError(t, os.RemoveAll(dir)) })
+		program := filepath.Join(dir, "redis-server")
+		install := func(build string) {
+			const script = `cp "$(command -v redis-server)" $0.new; echo $1 >>$0.new; mv $0.new $0`
+			require.NoError(t, exec.CommandContext(t.Context(), "sh", "-ec", script, program, build).Run())
+		}
+		install("first")
+		s := newCacheStackOn(t, Options{Programs: service.Programs{RedisServer: program}}, "")
+		s.eval("1")
+		s.set("kept")
+		require.NoError(t, s.redis("ACL", "DELUSER", service.RedisReader).Err()) // as in an earlier release's image
+		if replaced {
+			install("second")
+			s.requireRefusedWith("is not known", ">secret")
+			s.sleep()
+			s.requireRefusedWith("is not known", ">secret")
+		} else {
+			require.NoError(t, s.redis("CONFIG", "SET", "requirepass", "secret").Err())
+			candidate, err := s.try(app.RedisDurable)
+			require.NoError(t, err)
+			candidate.Promote()
+		}
+		s.requireValue("kept")
+		require.Equal(t, !replaced, s.recorded.Load())
+	}
 }
 
 func TestAReplayedCacheServesNothingUntilItsFileIsSynced(t *testing.T) {

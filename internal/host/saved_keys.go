@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"time"
 
@@ -35,14 +36,23 @@ func (h *Host) keepsKeys(sealed Sealed) bool {
 	return format == "" || h.mayLoad(format)
 }
 
-// survivesRestart reports false if a running cache is known to be a later Redis than the one that would boot.
-func (p *process) survivesRestart(ctx context.Context) bool {
+// checkRestartKeepsKeys fails unless the Redis that would boot is known to load what a running cache saves.
+func (p *process) checkRestartKeepsKeys(ctx context.Context) error {
 	var format string
 	_, err := p.converse(ctx, func(conn net.Conn) (err error) {
-		format, err = service.AskRedisFormat(conn)
+		format, err = service.AskRedisFormat(conn, p.in.readerPassword())
 		return err
 	})
-	return err != nil || p.in.host.mayLoad(format)
+	if err == nil {
+		var loads bool
+		if loads, err = p.in.host.RedisLoads(ctx, format); err == nil && !loads {
+			return errEarlierRedis
+		}
+	}
+	if err != nil && p.runsFormerFiles() {
+		return fmt.Errorf("it runs another build than this node's, which is not known to load its keys (%w): try again once the app has been renewed", err)
+	}
+	return nil
 }
 
 func (h *Host) mayLoad(format string) bool {

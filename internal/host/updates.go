@@ -181,15 +181,22 @@ func (in *Instance) sealedParts() map[app.Part]SealedPart {
 
 func (in *Instance) runsFormerFiles() bool {
 	for _, proc := range in.running() {
-		if proc.predatesProxy || proc.cell.HoldsReplaced() {
+		if proc.predatesProxy || proc.runsFormerFiles() {
 			return true
-		} else if proc.imageRoot != "" {
-			continue
 		}
-		for member := range proc.cell.Members() {
-			if member.MapsAny(in.host.kept.IsFormer) {
-				return true
-			}
+	}
+	return false
+}
+
+func (p *process) runsFormerFiles() bool {
+	if p.cell.HoldsReplaced() {
+		return true
+	} else if p.imageRoot != "" {
+		return false
+	}
+	for member := range p.cell.Members() {
+		if member.MapsAny(p.in.host.kept.IsFormer) {
+			return true
 		}
 	}
 	return false

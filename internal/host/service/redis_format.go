@@ -24,16 +24,19 @@ func RedisFormat(file io.ReaderAt) string {
 }
 
 // AskRedisFormat returns the format in which a running Redis would save its keys.
-func AskRedisFormat(conn net.Conn) (string, error) {
+func AskRedisFormat(conn net.Conn, readerPassword string) (string, error) {
 	const firstValkeyVersion = 80
 	var trailer struct { // of any dump. That of the functions needs no key
 		Version  uint16
 		Checksum uint64
 	}
-	if _, err := io.WriteString(conn, "FUNCTION DUMP\r\n"); err != nil {
+	if _, err := fmt.Fprintf(conn, "AUTH %s %q\r\nFUNCTION DUMP\r\n", RedisReader, readerPassword); err != nil {
 		return "", err
 	}
 	reply, length := bufio.NewReader(conn), 0
+	if _, err := reply.ReadSlice('\n'); err != nil { // if the reader is refused, the default user asks
+		return "", fmt.Errorf("AUTH: %w", err)
+	}
 	if _, err := fmt.Fscanf(reply, "$%9d\n", &length); err != nil {
 		return "", fmt.Errorf("FUNCTION DUMP: %w", err)
 	}

@@ -15,9 +15,9 @@ func formatOf(reply string) (string, error) {
 	go func() {
 		defer server.Close()
 		_, _ = bufio.NewReader(server).ReadString('\n')
-		_, _ = io.WriteString(server, reply)
+		_, _ = io.WriteString(server, "+OK\r\n"+reply)
 	}()
-	return AskRedisFormat(client)
+	return AskRedisFormat(client, "password")
 }
 
 func FuzzAskRedisFormat(f *testing.F) {

@@ -13,6 +13,10 @@ In both cases the cache stays volatile until the next deploy or wake. A deploy f
 
 **That was not enough.** With 300 MB free the stack still ended during the copy, as in a crash. The room is now reserved before any is written, and that run keeps all its keys. No test holds this part.
 
-**Left.** A Redis whose default user has a password is not asked for its format.
+**Nor was that.** A question that failed passed for a yes, so a password on the default user, a rule against `FUNCTION` or a timeout skipped the check. The node now asks as its own user.
+An older image's user may not ask, and an app can delete it. So if there is still no answer, or the trial fails, the cache is restarted only if it runs the installed files.
+Refusing whenever there is no answer would have barred every older image with a password, though its Redis is unchanged.
 
-**Tests.** `TestACacheWhoseKeysFindNoRoomStaysVolatile` and `TestACacheIsNotRestartedAsAnEarlierRedis`.
+**Cost.** After any update of its files, such a Redis refuses the deploy until it is renewed. A renewal reads the format from the saved keys.
+
+**Tests.** `TestACacheWhoseKeysFindNoRoomStaysVolatile`, `TestACacheIsNotRestartedAsAnEarlierRedis` and `TestACacheThatHidesItsFormatIsRestartedOnlyAsTheSameRedis`.
