@@ -29,7 +29,7 @@ Two experiments give no verdict. In `caveats`, a token of 5 s has expired after 
 | storage/`far_over_limit_truncate`, `full_after_vacuum_full`, `full_truncate`, `notify_fills_disks`, `small_tables_pass_quota` | The same | The same | `TestOnlyTheTenantsDataStopsAtTheLimit`, `TestAnOverdraftIsGrantedOnceFromWhereTheVolumeBecameFull` |
 | storage/`rebuild_fills_disk` | The same | The same | `TestAReplicaWithNoRoomToCatchUpMakesWayOnlyWhileTheOthersAreWhole` |
 
-The eight of storage and the unchanged `mend_deletes_good_files` were not run on `193cba1`.
+Of storage's eight, only `bad_sector_wal_cut` was run on `193cba1`. The unchanged `mend_deletes_good_files` was not.
 
 ## As at `193cba1`
 
@@ -43,3 +43,9 @@ The eight of storage and the unchanged `mend_deletes_good_files` were not run on
 
 - cluster/`full_node_stops_recover` and `moved_domain_restart` formed no cluster. At that time the nodes that `mend_deletes_good_files` had left held one of the ten ranges of ports.
 - outside/`unit_gives_up` was first started without its variable.
+
+## Again on `891cb74`
+
+160 of them ran once more: the losses and wrong answers but for the two outdated ones, whose twins were right; the unit's; and all of storage (with the password), backups, images, lifecycle, proxy and tenants. 157 were right.
+`reset_socket_fails_restart` and `mremap_fails_after_wake` were as above. `bad_sector_wal_cut` had all its rows, but could not tell, since the damaged sector was never read.
+In five more runs it was right five times. `193cba1`, beside it, was right twice and could not tell three times, once for that reason.
