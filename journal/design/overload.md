@@ -35,6 +35,14 @@ An app with under five open requests has no line, and pays nothing for it.
 - An upstream that got slower by degrees was taken for a queue. [The tester's run](../runs/breaking-repair-and-overload.md) has the cures that were tried.
 - [Slow apps are limited late](../bugs/open/slow-app-is-swamped.md).
 
+### A model that replays
+
+The first model had a goroutine for each request, under `synctest`. That fixes the time but not the order within one instant: requests that were let in together raced for a worker, and answers raced with reviews.
+One case failed 2 runs of 15 with the same seeds. The model is now one goroutine and a heap of events, and the line takes its clock. The seed also orders the events of one instant, since first come, first served would be kinder than a real app.
+Under `-race` the package takes 59 s of processor time where it took 325 s (once each, on a busy machine).
+
+This ends the flake but not [what it showed](../bugs/open/limit-wanders-beside-slow-route.md), which other orders of ties still find.
+
 ## The neighbours
 
 | Harm | Cause | Change |

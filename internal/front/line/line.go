@@ -30,6 +30,7 @@ const (
 
 // Line is the way into an app. The zero value is ready, and runs no timer unless it limits.
 type Line struct {
+	clock  clock // nil for the real one
 	mu     sync.Mutex
 	inside list.List // of *Ticket, oldest first
 	held   list.List // the same
@@ -57,7 +58,7 @@ type Ticket struct {
 
 // Join returns a ticket at once. Call Wait if it IsHeld.
 func (l *Line) Join() (*Ticket, error) {
-	t, now := &Ticket{line: l}, time.Now()
+	t, now := &Ticket{line: l}, l.now()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.arrivals[0]++
@@ -141,7 +142,7 @@ func (l *Line) setLimit(now time.Time, perSecond float64) {
 	}
 	if !l.reviewing {
 		l.reviewing = true
-		time.AfterFunc(reviewEvery, l.review)
+		l.planReview()
 	}
 	l.limit = newLimit(now, perSecond, min(l.record.calm, longestCalm))
 	l.limit.queued = l.inside.Len()
@@ -191,7 +192,7 @@ func (t *Ticket) end(note func(*Line, time.Time)) {
 	if t == nil || t.ended {
 		return
 	}
-	l, now := t.line, time.Now()
+	l, now := t.line, t.line.now()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	t.ended = true
@@ -248,7 +249,7 @@ func (l *Line) dropOvertaken(since time.Time) {
 func (l *Line) review() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	now := time.Now()
+	now := l.now()
 	if l.limit == nil || l.held.Len() == 0 && now.Sub(l.heldAt) > l.limitLingers() {
 		l.limit, l.reviewing = nil, false
 		return
@@ -266,7 +267,7 @@ func (l *Line) review() {
 		l.endPatience(now)
 	}
 	l.arrivals, l.answers = [2]int{0, l.arrivals[0]}, [2]int{0, l.answers[0]}
-	time.AfterFunc(reviewEvery, l.review)
+	l.planReview()
 }
 
 // limitLingers returns how long a limit outlasts its last wait. That of a mere burst goes with its queue.

@@ -1,13 +1,12 @@
 package line_test
 
 import (
-	"context"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"sync"
+	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -47,53 +46,34 @@ func random(mean time.Duration) func(*rand.Rand, time.Duration) time.Duration {
 }
 
 // run sends requests at random times, whatever becomes of them. The app finishes those that are abandoned.
-func (m model) run(t *testing.T, seed uint64, phases ...phase) (outcomes []*outcome) {
-	synctest.Test(t, func(*testing.T) {
-		dice, began, workers := rand.New(rand.NewPCG(seed, 0)), time.Now(), make(chan struct{}, m.workers)
-		l := new(line.Line)
-		var open sync.WaitGroup
-		var end time.Duration
-		for _, p := range phases {
-			for end += p.lasts; time.Since(began) < end; time.Sleep(time.Duration(dice.ExpFloat64() / p.perSecond * 1e9)) {
-				o := &outcome{at: time.Since(began)}
-				work := m.work(dice, o.at)
-				if delay := time.Duration(dice.Int64N(int64(time.Second))); m.bypass > 0 {
-					open.Go(func() { time.Sleep(delay); _ = m.send(l, &open, func() { time.Sleep(m.bypass) }) })
-				}
-				outcomes = append(outcomes, o)
-				open.Go(func() {
-					o.err = m.send(l, &open, func() { workers <- struct{}{}; time.Sleep(work); <-workers })
-					o.took = time.Since(began) - o.at
-				})
+func (m model) run(seed uint64, phases ...phase) (outcomes []*outcome) {
+	w, dice, end := newWorld(seed, m.workers, m.patience), rand.New(rand.NewPCG(seed, 0)), phases[0].lasts
+	var arrive func()
+	arrive = func() {
+		for ; w.elapsed >= end; end += phases[0].lasts {
+			if phases = phases[1:]; len(phases) == 0 {
+				return
 			}
 		}
-		open.Wait()
-	})
+		o := &outcome{at: w.elapsed}
+		work := m.work(dice, o.at)
+		if delay := time.Duration(dice.Int64N(int64(time.Second))); m.bypass > 0 {
+			w.After(delay, func() { w.send(w.concurrent(m.bypass), func(error) {}) })
+		}
+		outcomes = append(outcomes, o)
+		w.send(w.queued(work), func(err error) { o.took, o.err = w.elapsed-o.at, err })
+		w.After(time.Duration(dice.ExpFloat64()/phases[0].perSecond*1e9), arrive)
+	}
+	arrive()
+	w.finish()
 	return outcomes
 }
 
-func (m model) send(l *line.Line, open *sync.WaitGroup, serve func()) error {
-	ctx, cancel := context.WithTimeout(context.Background(), m.patience)
-	defer cancel()
-	hold, cancelHold := context.WithTimeout(ctx, 4500*ms)
-	defer cancelHold()
-	ticket, err := l.Join()
-	if ticket.IsHeld() {
-		err = ticket.Wait(hold)
-	}
-	if err != nil {
-		return err
-	}
-	answer := make(chan struct{})
-	open.Go(func() { serve(); close(answer) })
-	select {
-	case <-answer:
-		ticket.Answered()
-		return nil
-	case <-ctx.Done():
-		ticket.Abandoned()
-		return ctx.Err()
-	}
+func TestASeedReplaysExactly(t *testing.T) {
+	m, load := model{2, fixed(20 * ms), 3 * time.Second, 300 * ms}, phase{10 * time.Second, 300}
+	first, second := m.run(0, load), m.run(0, load)
+	require.True(t, slices.ContainsFunc(first, func(o *outcome) bool { return errors.Is(o.err, line.ErrOverloaded) }))
+	require.True(t, slices.EqualFunc(first, second, func(a, b *outcome) bool { return *a == *b }))
 }
 
 func TestAnOverloadedAppKeepsItsRateAndIsSoonNormal(t *testing.T) {
@@ -116,7 +96,7 @@ func TestAnOverloadedAppKeepsItsRateAndIsSoonNormal(t *testing.T) {
 				for seed := range uint64(3) {
 					var served float64
 					var slowest time.Duration
-					for _, o := range c.run(t, seed, phase{time.Minute, times * c.perSecond}, phase{6 * time.Second, c.perSecond / 2}) {
+					for _, o := range c.run(seed, phase{time.Minute, times * c.perSecond}, phase{6 * time.Second, c.perSecond / 2}) {
 						if o.err == nil && o.at+o.took < time.Minute {
 							served++
 						} else if o.at > 62*time.Second && o.err != nil {
@@ -153,7 +133,7 @@ func TestALimitDoesNotStarveAnApp(t *testing.T) {
 			const lasts = 2 * time.Minute
 			for seed := range uint64(5) {
 				var served float64
-				for _, o := range c.run(t, seed, phase{lasts, c.offered}) {
+				for _, o := range c.run(seed, phase{lasts, c.offered}) {
 					if o.err == nil {
 						served++
 					}
@@ -166,52 +146,51 @@ func TestALimitDoesNotStarveAnApp(t *testing.T) {
 
 func TestLongPollsAfterABurstAreNotRefused(t *testing.T) {
 	for _, pause := range []time.Duration{0, 3 * time.Second, 8 * time.Second} {
-		synctest.Test(t, func(t *testing.T) {
-			var l line.Line
-			var open sync.WaitGroup
-			defer open.Wait()
-			worker := make(chan struct{}, 1)
-			send := func(count int, gap time.Duration, serve func()) {
+		for seed := range uint64(5) {
+			w := newWorld(seed, 1, time.Hour)
+			var at time.Duration
+			send := func(count int, gap time.Duration, serve route) {
 				for range count {
-					open.Go(func() { assert.NoError(t, model{patience: time.Hour}.send(&l, &open, serve), "after %v", pause) })
-					time.Sleep(gap)
+					w.After(at, func() { w.send(serve, func(err error) { assert.NoError(t, err, "seed %d, after %v", seed, pause) }) })
+					at += gap
 				}
 			}
-			send(300, 7*ms, func() { worker <- struct{}{}; time.Sleep(20 * ms); <-worker })
-			time.Sleep(pause)
+			send(300, 7*ms, w.queued(20*ms))
+			at += pause
 			for range 300 {
-				send(1, 33*ms, func() { time.Sleep(10 * time.Second) })
-				send(1, 33*ms, func() { time.Sleep(5 * ms) })
+				send(1, 33*ms, w.concurrent(10*time.Second))
+				send(1, 33*ms, w.concurrent(5*ms))
 			}
-		})
+			w.finish()
+		}
 	}
 }
 
 // The queue stands before the line has seen one answer, so that only the clients who leave can show it.
 func TestAQueueWhoseOnsetWasMissedIsFoundWhenItsClientsLeave(t *testing.T) {
 	for _, end := range []func(*line.Ticket){(*line.Ticket).Abandoned, (*line.Ticket).ShutOut} {
-		synctest.Test(t, func(t *testing.T) {
-			var l line.Line
-			var clients sync.WaitGroup
-			defer clients.Wait()
+		for seed := range uint64(5) {
+			w, wasHeld := newWorld(seed, 0, 0), false
 			for i := range 1500 {
-				ticket, err := l.Join()
-				require.NoError(t, err)
-				if ticket.IsHeld() {
-					ticket.Leave()
-					return
-				}
-				clients.Go(func() {
-					if time.Sleep(5 * time.Second); i < 300 {
-						ticket.Answered()
-					} else {
-						end(ticket)
+				w.After(time.Duration(i)*10*ms, func() {
+					if wasHeld {
+						return
+					}
+					ticket, err := w.line.Join()
+					require.NoError(t, err)
+					switch wasHeld = ticket.IsHeld(); {
+					case wasHeld:
+						ticket.Leave()
+					case i < 300:
+						w.After(5*time.Second, ticket.Answered)
+					default:
+						w.After(5*time.Second, func() { end(ticket) })
 					}
 				})
-				time.Sleep(10 * ms)
 			}
-			require.Fail(t, "no request was held")
-		})
+			w.finish()
+			require.True(t, wasHeld, "seed %d: no request was held", seed)
+		}
 	}
 }
 
@@ -251,7 +230,7 @@ func TestRequestsThatAreNoOverloadAreNeverRefused(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			for seed := range uint64(20) {
-				for _, o := range (model{c.workers, c.work, time.Hour, 0}).run(t, seed, c.load...) {
+				for _, o := range (model{c.workers, c.work, time.Hour, 0}).run(seed, c.load...) {
 					require.NoError(t, o.err, "seed %d, at %v", seed, o.at)
 				}
 			}
