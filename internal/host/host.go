@@ -161,10 +161,22 @@ func (h *Host) ImageDir(id app.ID, part app.Part) string {
 }
 
 // Has reports whether this machine holds every image that sealed names, and can run them. It is cheap, as requests ask it.
-func (h *Host) Has(id app.ID, sealed Sealed) bool { return h.allImages(id, sealed, image.Listed) }
+func (h *Host) Has(id app.ID, sealed Sealed) bool {
+	if !h.allImages(id, sealed, image.Listed) {
+		return false
+	}
+	keeps, err := h.keepsKeys(sealed)
+	return keeps || err != nil
+}
 
-// CanOpen is Has, but reads the manifests and so finds most damage.
-func (h *Host) CanOpen(id app.ID, sealed Sealed) bool { return h.allImages(id, sealed, image.Has) }
+// CanOpen is Has, but reads the manifests and so finds most damage. A home leaves on its word, so a doubt is a no.
+func (h *Host) CanOpen(id app.ID, sealed Sealed) bool {
+	if !h.allImages(id, sealed, image.Has) {
+		return false
+	}
+	keeps, _ := h.keepsKeys(sealed)
+	return keeps
+}
 
 func (h *Host) allImages(id app.ID, sealed Sealed, are func(dir string, ref image.Ref) bool) bool {
 	for part, s := range sealed.Parts {
@@ -172,7 +184,7 @@ func (h *Host) allImages(id app.ID, sealed Sealed, are func(dir string, ref imag
 			return false
 		}
 	}
-	return sealed.RunsOn(capture.Platform()) && h.keepsKeys(sealed)
+	return sealed.RunsOn(capture.Platform())
 }
 
 // Prune deletes the stack's images except those in keep. No instance may be running.

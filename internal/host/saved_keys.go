@@ -30,10 +30,16 @@ func (h *Host) RedisLoads(ctx context.Context, format string) (bool, error) {
 	return loads, err
 }
 
-// keepsKeys reports false if the cache is known to boot empty here. An image that came from another node brought its own Redis, which may be a later one.
-func (h *Host) keepsKeys(sealed Sealed) bool {
+// keepsKeys reports whether the cache would boot here with its keys. An image that came from another node brought its own Redis, which may be a later one.
+func (h *Host) keepsKeys(sealed Sealed) (bool, error) {
 	format := sealed.Parts[app.Cache].DataFormat
-	return format == "" || h.mayLoad(format)
+	if format == "" {
+		return true, nil
+	}
+	if last, tried := h.formats.Load(format); tried && time.Since(last.(formatTrial).at) < trialLife {
+		return last.(formatTrial).loads, nil
+	}
+	return h.RedisLoads(context.Background(), format)
 }
 
 // checkRestartKeepsKeys fails unless the Redis that would boot is known to load what a running cache saves.
@@ -53,12 +59,4 @@ func (p *process) checkRestartKeepsKeys(ctx context.Context) error {
 		return fmt.Errorf("it runs another build than this node's, which is not known to load its keys (%w): try again once the app has been renewed", err)
 	}
 	return nil
-}
-
-func (h *Host) mayLoad(format string) bool {
-	if last, tried := h.formats.Load(format); tried && time.Since(last.(formatTrial).at) < trialLife {
-		return last.(formatTrial).loads
-	}
-	loads, err := h.RedisLoads(context.Background(), format)
-	return loads || err != nil
 }

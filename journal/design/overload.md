@@ -75,3 +75,13 @@ The nodes' processor time for an empty request, in µs, in three alternating pai
 | Neighbours' requests refused | 2 | 0 | 1 | 0 |
 
 The refusals came within 1.3 s, as those for a congested disk do, and other work shared the disk. Their cause was not confirmed. A shorter run had one with each build too, the old one's with no flood.
+
+On a quiet machine of 32 vCPUs, `--quick` with its flood of 20 s, three runs each in turn. No neighbour's request failed or booted. The rate at 2x and the neighbours' p99 with no flood were not kept.
+
+| | `193cba1` | `5eaa4d5` |
+|---|---|---|
+| Rate kept at 10x | 55, 52, 54% | 101, 100, 93% |
+| Normal after 2x | 5.0, 4.9, 5.0 s | 0.24, 0, 0.27 s |
+| Normal after 10x | 5.0, 5.0, 5.0 s | 0.01, 0.15, 0 s |
+| Neighbours' p99 at 2x | 226, 144, 130 ms | 140, 174, 190 ms |
+| At 10x | 136, 114, 135 ms | 124, 151, 127 ms |
