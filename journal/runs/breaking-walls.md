@@ -40,3 +40,28 @@ The first fix costs a wake two `stat` calls for each shared path. By reading alo
 
 All are as strict as before but one. `TestEtcStaysCoveredWhenTheMachineReplacesAFile` had dropped its hidden folder, which only a unit test of the copy still checked. `TestARunningCellSeesChangesInEtc` now checks it in a sandbox.
 The test of locks covers more paths than its script did. The tests of images follow the decision, but none ran a command on the copy of `/tmp`, as the script had; one now does.
+
+## A second tester
+
+Another model ran trials from 12:03:08 to 12:12:42, nearly all beside the same on `193cba1`. The machine was busy. It fixed nothing, and filed three regressions:
+
+- [A polled file looks changed at each wake](../bugs/open/polled-file-looks-changed.md). Java's `fileKey` differs too.
+- [A link in `/opt` keeps its old target](../bugs/open/link-in-opt-stays.md).
+- [An open file that was renamed away costs the app its memory](../bugs/open/renamed-open-file-boots.md).
+
+The new device number did not disturb nginx's `open_file_cache`, WEBrick's ETags, `require` in Ruby and Node, PHP's `require_once` or Java's jars, nor `find`, `tar`, `os.fwalk` and `Files.walk` across a sleep.
+The fixes above held for replaced files that were open or mapped, a shared file or folder made anew, chains of links in `/opt`, a TLS root that was added, rewritten and removed, odd names in an image's `/tmp`, and a `/data` or `/tmp` that is a file.
+A replaced socket or working folder, and a half upgraded cluster, were not tried again.
+
+Three nodes with three awake stacks all got SIGTERM. No confirmed row was lost in 86 stops, and every node exited with 0.
+
+| Seconds until the last node exited | Now | `193cba1` |
+|---|---|---|
+| Signals up to 0.3 s apart: quiet, under writes, after a deploy, or with a long poll | 1 to 22, in 23 stops | 1 to 23, in 24; one app booted |
+| 0.7 s apart, which is past the manual's half second | Up to 28; apps booted after 7 of 13 | Up to 28; after 6 of 14 |
+| A child is blocked in writing to a pipe | 12; its app [boots, by design](../design/stopping-outside-transfers.md) | 2 |
+| A command and a tunnel are open | 37 and 49 | 37 and 48 |
+| A worker cannot be saved and ignores SIGTERM | 48 | 48 |
+| That worker's stack also runs a command | 70 and 72 | 71 and 72 |
+
+So a stop of over a minute is no regression: the command's 30 s and the worker's 35 s add up, within the grace of 80 s. Whether the first tester's slow stop had that cause is not known.
