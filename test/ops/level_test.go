@@ -83,3 +83,9 @@ func TestADrainNamesTheNodeThatIsTooOldAndEndsOnceItIsUpgraded(t *testing.T) {
 	require.NoError(t, drain.Wait())
 	require.Contains(t, c.Status("hello").Replicas, old.Name)
 }
+
+func TestARollingUpgradeAcrossTheFirstLevelLosesNoRequestAndNoImage(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Binary: harness.BinaryAt(t, "193cba1")})
+	rollOver(t, c, func(got counters, want int) bool { return got == counters{want, want, want} })
+}
