@@ -97,6 +97,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [figures-before-the-policy](runs/figures-before-the-policy.md) | The manual's figures up to `c14f7b6`, with CRIU's. |
 | Tests and measurements | [fleet-runs](runs/fleet-runs.md) | Many machines play one timetable; the earlier large runs. Stands: yes. |
 | Tests and measurements | [long-check](runs/long-check.md) | Thirty minutes of faults under an outside checker lost nothing, and found one cause of boots. Stands: yes. |
+| Tests and measurements | [replaced-tests](runs/replaced-tests.md) | A second reading of the fault tests that changed since `193cba1`, and of the tests that went. |
 | Tests and measurements | [review](runs/review.md) | The code is read against what it relies on. |
 | Tests and measurements | [stock-debian](runs/stock-debian.md) | What broke on Debian 13. |
 | Tests and measurements | [unreleased-work](runs/unreleased-work.md) | What the fixes, features and tuning of `fc0d8ab` taught. It was not released. |

@@ -13,3 +13,5 @@ Found by the engine's fixer, a model, when the twin test failed once on a busy m
 `syscall` instruction. Nothing else in a freeze reads a positive RAX as a result.
 
 **Test.** `TestFreezesInQuickSuccessionLoseNoByteOfAWrite`. Without the fix it failed 6 runs of 10 on two processors, and 2 of 20 on 32.
+
+That test went with the finisher. `TestNoThreadIsStoppedInsideATransfer` stands in, [with fewer freezes](../../runs/replaced-tests.md).

@@ -13,3 +13,5 @@ Status: fixed. Rank C8.
 **Not chosen.** To send the header always would change the links that jobs build on a cluster with no HTTPS.
 
 **Test.** `TestACallComesAgainOnlyToAnAppThatInsistsOnHTTPS`.
+
+The test of the second try is now `TestACallCountsOnlyIfItsRedirectsEndAtAnAnswer`.

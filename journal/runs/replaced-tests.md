@@ -1,0 +1,17 @@
+# What the replaced tests no longer cover
+
+Topic: Tests and measurements. A second reading of the fault tests that changed since `193cba1`, and of the tests that went.
+
+A model that wrote none of the changes read them at `3485b72`, and ran nothing. None of the 15 changed files of fault tests and checkers has a looser limit, seed or assertion.
+Of the 12 tests that went, these have stand-ins that cover less:
+
+| Gone | What is lost |
+|---|---|
+| `TestFreezesInQuickSuccessionLoseNoByteOfAWrite` | It froze one blocked write 200 times in a row, in six rounds. `TestNoThreadIsStoppedInsideATransfer` tries twice, after it has settled. **To mend:** give its `write` case those 200 tries |
+| `TestFixedRateTimersNeitherBurstNorStop` | Loops that catch up now replay a sleep, so no test forbids it. Java's bound is tested only under `long` |
+| `TestOnlyTheMonotonicClockSkipsTheSleep` | The wall clock is now read only through Node and Erlang |
+| `TestKnownIssuesAreTheOpenBugs` | The README's short list can keep a bug that is fixed |
+| `TestMappingsThatAreReplacedWithoutAnEventHoldTheRightPages` | The calls are refused now. `shmat` is checked only for its error, and the control with no sleep is gone |
+| `TestFilesThatASandboxCoversAreNamed` | No case has files in both `/data` and `/tmp` |
+
+Three new cases of removed guards (Away, Offer and Grace) pass if any of up to 100 seeds catches them. They do not show that the default seeds would.
