@@ -7,7 +7,7 @@ Of the 12 tests that went, these have stand-ins that cover less:
 
 | Gone | What is lost |
 |---|---|
-| `TestFreezesInQuickSuccessionLoseNoByteOfAWrite` | It froze one blocked write 200 times in a row, in six rounds. `TestNoThreadIsStoppedInsideATransfer` tries twice, after it has settled. **To mend:** give its `write` case those 200 tries |
+| `TestFreezesInQuickSuccessionLoseNoByteOfAWrite` | It froze one blocked write 200 times in a row, in six rounds. `TestNoThreadIsStoppedInsideATransfer` tried only twice, after the write had settled. **Mended:** its `write` case has those 6 × 200 tries again, the first of each round right after the reader's turn. A refusal takes 200 ms, so each try gives up after 1 ms |
 | `TestFixedRateTimersNeitherBurstNorStop` | Loops that catch up now replay a sleep, so no test forbids it. Java's bound is tested only under `long` |
 | `TestOnlyTheMonotonicClockSkipsTheSleep` | The wall clock is now read only through Node and Erlang |
 | `TestKnownIssuesAreTheOpenBugs` | The README's short list can keep a bug that is fixed |

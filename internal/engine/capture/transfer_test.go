@@ -1,8 +1,10 @@
 package capture_test
 
 import (
+	"context"
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -16,6 +18,19 @@ func requireRefusal(t *testing.T, part *capturetest.Part) {
 	require.ErrorIs(t, err, capture.ErrInTransfer)
 }
 
+// freezeBackToBack lets the thread settle neither before a try nor after it. Each gives up soon, as a refusal takes 200 ms.
+func freezeBackToBack(t *testing.T, part *capturetest.Part, tries int) {
+	for range tries {
+		ctx, cancel := context.WithTimeoutCause(t.Context(), time.Millisecond, capture.ErrInTransfer)
+		frozen, err := capture.Freeze(ctx, part.Init, part.Pager)
+		if cancel(); err == nil {
+			frozen.Thaw()
+		} else {
+			require.ErrorIs(t, err, capture.ErrBusy)
+		}
+	}
+}
+
 func TestNoThreadIsStoppedInsideATransfer(t *testing.T) {
 	t.Parallel()
 	program := compile(t, "calls")
@@ -24,6 +39,9 @@ func TestNoThreadIsStoppedInsideATransfer(t *testing.T) {
 			t.Parallel()
 			part := bootReady(t, program, "transfer", call)
 			for i := range 6 {
+				if call == "write" {
+					freezeBackToBack(t, part, 200)
+				}
 				if i%3 == 0 {
 					requireRefusal(t, part)
 				}

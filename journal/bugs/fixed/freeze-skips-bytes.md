@@ -14,4 +14,4 @@ Found by the engine's fixer, a model, when the twin test failed once on a busy m
 
 **Test.** `TestFreezesInQuickSuccessionLoseNoByteOfAWrite`. Without the fix it failed 6 runs of 10 on two processors, and 2 of 20 on 32.
 
-That test went with the finisher. `TestNoThreadIsStoppedInsideATransfer` stands in, [with fewer freezes](../../runs/replaced-tests.md).
+That test went with the finisher. `TestNoThreadIsStoppedInsideATransfer` stands in, [with as many tries](../../runs/replaced-tests.md).
