@@ -9,6 +9,7 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/failpoint"
 	"tidewell/internal/pace"
+	"tidewell/internal/stack/home"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/wait"
 )
@@ -45,7 +46,7 @@ func (m *Manager) enter(ctx context.Context, ask Ask, epoch uint64) (*user, repl
 			if vouches(state, ask) {
 				return nil, reply{}, ErrHealthy
 			}
-			if got, err := m.offerBeforeBoot(ctx, ask, state); !passedOver(err) {
+			if got, err := m.offerBeforeBoot(ctx, ask, state); refusalOf(err) == 0 {
 				return nil, got, err
 			}
 			if ask.Wake != "" { // before the claim, which spends the images
@@ -103,7 +104,7 @@ func (s *session) awaitEndUnlessOutpaced(ctx context.Context, route string, aske
 	m := s.manager
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
-	defer m.onceOutpaced(ctx, sealing, asked, m.otherReplicas(s.id), func() {
+	defer m.onceOutpaced(ctx, home.Sealing, asked, m.otherReplicas(s.id), func() {
 		giveUp(errOutpaced)
 		s.end(errOutpaced)
 	})()

@@ -8,6 +8,7 @@ import (
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/engine/image"
+	"tidewell/internal/stack/home"
 )
 
 const expectCall = "stack.expect"
@@ -21,7 +22,7 @@ func Expect(ctx context.Context, peers *peer.Transport, node peer.ID, id app.ID)
 // serveExpect reads what a wake here would read first. Nothing runs and nothing is spent. It does so once
 // in each sleep, so that health checks and scanners, which wake nothing, cost a sleeping stack next to nothing.
 func (m *Manager) serveExpect(_ context.Context, _ peer.ID, id app.ID) (none struct{}, err error) {
-	if m.Active(id) || m.notesOn(id).expected || decide(snapshot{phase: asleep, delay: m.Pace.WakeDelay()}) > 0 {
+	if m.Active(id) || m.notesOn(id).expected || (home.Signs{Stake: home.Asleep, Delay: m.Pace.WakeDelay()}).ToBeat() > 0 {
 		return none, nil
 	}
 	state, err := m.Peek(id)

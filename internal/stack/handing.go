@@ -5,6 +5,7 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/peer"
+	"tidewell/internal/stack/home"
 )
 
 const handsOverCall = "stack.hands-over"
@@ -12,7 +13,7 @@ const handsOverCall = "stack.hands-over"
 // HandsOver reports whether one of the replicas holds the stack's requests for a planned hand-over,
 // after which they can be expected to get through: the app has been up, and the stack has a quorum.
 func (m *Manager) HandsOver(ctx context.Context, id app.ID, replicas []peer.ID) bool {
-	return peer.FirstToAgree(ctx, replicas, patienceAsleep, func(ctx context.Context, node peer.ID) bool {
+	return peer.FirstToAgree(ctx, replicas, home.PatienceAsleep, func(ctx context.Context, node peer.ID) bool {
 		does, _ := peer.Call[bool](ctx, m.Peers, node, handsOverCall, id)
 		return does
 	}) != 0

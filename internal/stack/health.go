@@ -9,6 +9,7 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/peer"
+	"tidewell/internal/stack/home"
 	"tidewell/internal/stack/ledger"
 )
 
@@ -49,7 +50,7 @@ func (m *Manager) stateFor(ctx context.Context, ask Ask) (ledger.State, error) {
 		return state.State, err
 	}
 	others := m.otherReplicas(ask.ID)
-	if len(others) == 0 || len(others) <= 2 && peer.FirstToAgree(ctx, others, patienceAsleep, func(ctx context.Context, node peer.ID) bool {
+	if len(others) == 0 || len(others) <= 2 && peer.FirstToAgree(ctx, others, home.PatienceAsleep, func(ctx context.Context, node peer.ID) bool {
 		revision, err := peer.Call[uint64](ctx, m.Peers, node, knownRevisionCall, ask.ID)
 		return err == nil && revision == state.Revision
 	}) != 0 {

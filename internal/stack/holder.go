@@ -7,6 +7,7 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/host"
+	"tidewell/internal/stack/home"
 	"tidewell/internal/stack/ledger"
 )
 
@@ -29,7 +30,7 @@ func (m *Manager) offerBeforeBoot(ctx context.Context, ask Ask, state ledger.Sta
 		return reply{}, errDeclined
 	}
 	others := slices.DeleteFunc(m.otherReplicas(ask.ID), func(node peer.ID) bool { return node == state.Owner })
-	return m.relayToHolder(ctx, others, relay{Ask: ask, Epoch: state.Epoch}, state)
+	return m.askRounds(ctx, relay{Ask: ask, Epoch: state.Epoch}, state, home.Holders(others))
 }
 
 // declineWithoutImages fails if this node owns a sleeping stack whose images only another replica has,

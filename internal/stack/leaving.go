@@ -12,6 +12,7 @@ import (
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/engine/image"
 	"tidewell/internal/failpoint"
+	"tidewell/internal/stack/home"
 	"tidewell/internal/wait"
 )
 
@@ -172,7 +173,7 @@ func (m *Manager) declineOnceCopied(ctx context.Context, id app.ID, asked time.T
 	defer giveUp()
 	defer m.Pace.Hurry(string(id))()
 	h := m.notesOn(id).handOver
-	defer m.onceOutpaced(ctx, sealing, asked, m.otherReplicas(id), func() {
+	defer m.onceOutpaced(ctx, home.Sealing, asked, m.otherReplicas(id), func() {
 		if giveUp(); h != nil {
 			h.endWait() // the same ask may come by again
 		}

@@ -3,15 +3,12 @@ package stack
 import (
 	"context"
 	"errors"
-	"fmt"
-	"slices"
 	"time"
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/peer"
+	"tidewell/internal/stack/home"
 	"tidewell/internal/stack/ledger"
-	"tidewell/internal/store/group"
-	"tidewell/internal/wait"
 )
 
 const locateCall = "stack.locate"
@@ -72,95 +69,10 @@ func Locate(ctx context.Context, peers *peer.Transport, node peer.ID, ask Ask) (
 // asked, any number of times: it relays to the home, or finds a new one.
 func (m *Manager) Locate(ctx context.Context, ask Ask) (Answer, error) {
 	here := func(ask Ask, epoch uint64) (reply, error) { return m.serveHere(ctx, ask, epoch) }
-	return m.follow(ctx, search{Ask: ask, here: here, claims: ask.Wake != ""})
-}
-
-// search is an Ask on the replica that looks for its home.
-type search struct {
-	Ask
-	// here serves it once this node is to be the home, and claims says whether that takes the stack.
-	here   func(ask Ask, epoch uint64) (reply, error)
-	claims bool
-}
-
-// follow goes after the stack's owner.
-func (m *Manager) follow(ctx context.Context, s search) (Answer, error) {
-	state, err := m.Peek(s.ID)
-	if errors.Is(err, ErrUnknown) {
-		return Answer{}, err
+	if ask.Wake == "" {
+		return m.search(ctx, ask, home.Look, here)
 	}
-	for believed := (view{state.Epoch, state.Owner}); ctx.Err() == nil; {
-		switch got, err := m.askInTurn(ctx, s, believed, state.State); {
-		case errors.Is(err, errCutOff):
-			// A claim would wait for a quorum too, and then take the stack from an owner that was well all along.
-			if _, err := m.Confirmed(ctx, s.ID); err != nil {
-				return Answer{}, err
-			}
-			wait.For(ctx, probeAfter)
-		case err != nil || got.Newer == nil:
-			return got.Answer, Unavailable(err)
-		default:
-			believed = *got.Newer
-		}
-		state, _ = m.Peek(s.ID)
-		state.Open = state.Open || state.Epoch != believed.Epoch
-	}
-	return Answer{}, Unavailable(ctx.Err())
-}
-
-// askInTurn tries the believed owner, then the replicas that would make a better
-// home than this one, and then this one.
-func (m *Manager) askInTurn(ctx context.Context, s search, believed view, state ledger.State) (reply, error) {
-	others := func() []peer.ID { // anew each time: a save may hold the ask while a replica joins, and gets the images
-		return slices.DeleteFunc(m.otherReplicas(s.ID), func(id peer.ID) bool { return id == believed.Owner })
-	}
-	request := relay{Ask: s.Ask, Epoch: believed.Epoch}
-	unwitnessed := false // the owner is silent, and no other replica has found the same
-
-	if believed.Owner != m.self && believed.Owner != 0 {
-		hasImages := m.Keeper.HasImages(s.ID, state)
-		// A replica that has missed the owner's epoch may have missed its joining too.
-		if slices.Contains(m.Replicas(s.ID), believed.Owner) || believed.Epoch > state.Epoch {
-			got, err := m.askOwner(ctx, believed.Owner, others(), request, state.Open, hasImages)
-			if !passedOver(err) {
-				return got, err
-			}
-			unwitnessed = errors.Is(err, peer.ErrUnreachable)
-			if errors.Is(err, errLeaving) { // it may have sealed the stack meanwhile
-				state, _ = m.current(ctx, s.ID)
-				hasImages = m.Keeper.HasImages(s.ID, state)
-			}
-		}
-		if !hasImages && unwitnessed && s.Wake != "" {
-			return reply{}, errCutOff
-		}
-		if !hasImages { // a deploy wakes no part by name, but needs them as well
-			if got, err := m.relayToBest(ctx, others(), &request, m.self); !passedOver(err) {
-				return got, err
-			} else if unwitnessed && s.claims && errors.Is(err, peer.ErrUnreachable) {
-				return reply{}, errCutOff
-			}
-		}
-	}
-	got, err := s.here(request.Ask, believed.Epoch)
-	if !passedOver(err) || s.Wake == "" && !errors.Is(err, errLeaving) {
-		return got, err
-	}
-	if unwitnessed && s.Wake != "" { // the images that are here excused that, and the next home has none
-		if got, otherErr := m.askAround(ctx, believed.Owner, others(), request, false, patienceAsleep); !passedOver(otherErr) {
-			return got, otherErr
-		} else if errors.Is(otherErr, peer.ErrUnreachable) {
-			return reply{}, err
-		}
-	}
-	next := others()
-	if behind := (*group.Behind)(nil); errors.As(err, &behind) {
-		next = []peer.ID{behind.Node}
-	}
-	if got, otherErr := m.relayToBest(ctx, next, &request, 0); !passedOver(otherErr) {
-		return got, otherErr
-	}
-	return reply{}, err
+	return m.search(ctx, ask, home.Wake, here)
 }
 
 // serveHere answers an Ask on this node, unless another has taken the stack since epoch.
@@ -175,7 +87,7 @@ func (m *Manager) serveHere(ctx context.Context, ask Ask, epoch uint64) (reply, 
 		}
 		return reply{m.answerHere(ask.ID), m.newerThan(epoch, state)}, m.declineWithoutImages(ctx, ask.ID, state)
 	}
-	if got, err := m.offerToStandby(ctx, ask, epoch, m.Pace.WakeDelay); !passedOver(err) {
+	if got, err := m.offerToStandby(ctx, ask, epoch, m.Pace.WakeDelay); refusalOf(err) == 0 {
 		return got, err
 	}
 	return m.wakeHere(ctx, ask, epoch)
@@ -205,11 +117,4 @@ func (m *Manager) newerThan(epoch uint64, state ledger.State) *view {
 		return &view{state.Epoch, state.Owner}
 	}
 	return nil
-}
-
-func declined(err error) error {
-	if err == nil || errors.Is(err, ErrUnknown) {
-		return err
-	}
-	return fmt.Errorf("%w: %w", errDeclined, err)
 }

@@ -39,7 +39,7 @@ func (m *Manager) findMemory(ctx context.Context, ask Ask, epoch uint64, bytes i
 	if ask.isOffer {
 		return &reply{}, declined(errNoMemory)
 	}
-	if got, err := m.offerToStandby(ctx, ask, epoch, func() time.Duration { return reclaimPatience }); !passedOver(err) {
+	if got, err := m.offerToStandby(ctx, ask, epoch, func() time.Duration { return reclaimPatience }); refusalOf(err) == 0 {
 		return &got, err
 	}
 	if err := m.Pace.AwaitMemory(ctx, string(ask.ID), bytes); err != nil {

@@ -3,6 +3,8 @@ package stack
 import (
 	"context"
 	"time"
+
+	"tidewell/internal/stack/home"
 )
 
 // offer is a wake that is being offered. Requests that come meanwhile go the same way,
@@ -19,7 +21,7 @@ func (m *Manager) offerToStandby(ctx context.Context, ask Ask, epoch uint64, del
 	}
 	current := m.notesOn(ask.ID).offer
 	if current == nil {
-		current = &offer{within: decide(snapshot{phase: asleep, delay: delayHere()})}
+		current = &offer{within: home.Signs{Stake: home.Asleep, Delay: delayHere()}.ToBeat()}
 	}
 	if current.within == 0 {
 		return reply{}, errDeclined
@@ -41,5 +43,5 @@ func (m *Manager) offerToStandby(ctx context.Context, ask Ask, epoch uint64, del
 			n.offer = nil
 		}
 	})
-	return m.relayTo(ctx, standby, relay{Ask: ask, Epoch: epoch, Above: anyNode, Within: current.within}, patienceWithImage)
+	return m.relayTo(ctx, standby, relay{Ask: ask, Epoch: epoch, Terms: home.Terms{Above: home.AnyNode, Within: current.within}}, home.PatienceWithImage)
 }

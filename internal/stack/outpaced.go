@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewell/internal/cluster/peer"
+	"tidewell/internal/stack/home"
 	"tidewell/internal/store/group"
 	"tidewell/internal/wait"
 )
@@ -23,11 +24,11 @@ const (
 var errOutpaced = errors.New("this node's disk is far slower than those of the other replicas")
 
 // onceOutpaced calls giveWay as soon as a request that has waited since asked should go to one of the others.
-func (m *Manager) onceOutpaced(ctx context.Context, p phase, asked time.Time, others []peer.ID, giveWay func()) (stop func()) {
+func (m *Manager) onceOutpaced(ctx context.Context, stake home.Stake, asked time.Time, others []peer.ID, giveWay func()) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
-	timer := time.AfterFunc(time.Until(asked.Add(terms[p].patience)), func() {
+	timer := time.AfterFunc(time.Until(asked.Add(stake.Patience())), func() {
 		for ok := true; ok; ok = wait.For(ctx, compareEvery) {
-			if m.anyBeats(ctx, others, decide(snapshot{phase: p, delay: m.Pace.DiskDelay(), waited: time.Since(asked)})) {
+			if m.anyBeats(ctx, others, home.Signs{Stake: stake, Delay: m.Pace.DiskDelay(), Waited: time.Since(asked)}.ToBeat()) {
 				giveWay()
 				return
 			}
@@ -38,7 +39,7 @@ func (m *Manager) onceOutpaced(ctx context.Context, p phase, asked time.Time, ot
 
 // anyBeats reports whether the disk of one of the nodes has less than that delay.
 func (m *Manager) anyBeats(ctx context.Context, nodes []peer.ID, limit time.Duration) bool {
-	return limit > 0 && peer.FirstToAgree(ctx, nodes, patienceAsleep, func(ctx context.Context, node peer.ID) bool {
+	return limit > 0 && peer.FirstToAgree(ctx, nodes, home.PatienceAsleep, func(ctx context.Context, node peer.ID) bool {
 		delay, err := peer.Call[time.Duration](ctx, m.Peers, node, diskDelayCall, struct{}{})
 		return err == nil && delay < limit
 	}) != 0
@@ -56,24 +57,24 @@ func (s *session) watchDisk(log *group.Handle) {
 	var probes prober
 	for waited, paged := time.Duration(0), s.faultTime(); history.sample(s.ctx, log.Progress); {
 		demand, pagedBefore := m.Pace.Demand(id), paged
-		now := snapshot{
-			phase: serving, lag: history.lag, starved: history.starved, stalled: max(demand.Stalled, s.tenure.Machine().LongestRead(), s.blockedFor()),
-			waiting: demand.Waiting, refused: demand.Refused, knownSlow: m.wasOutpacedLately(),
+		now := home.Signs{
+			Stake: home.Serving, Lag: history.lag, Starved: history.starved, Stalled: max(demand.Stalled, s.tenure.Machine().LongestRead(), s.blockedFor()),
+			Waiting: demand.Waiting, Refused: demand.Refused, KnownSlow: m.wasOutpacedLately(),
 		}
 		if paged = s.faultTime(); paged-pagedBefore >= sampleGap/4 {
-			now.delay = m.Pace.DiskDelay()
+			now.Delay = m.Pace.DiskDelay()
 		}
-		if probes.due(s) || now.slowerThan() > 0 {
+		if probes.due(s) || now.SlowerThan() > 0 {
 			log.Probe()
 		}
-		if !history.othersCommit() || !m.anyBeats(s.ctx, m.otherReplicas(s.id), now.slowerThan()) {
+		if !history.othersCommit() || !m.anyBeats(s.ctx, m.otherReplicas(s.id), now.SlowerThan()) {
 			if waited = max(waited-2*sampleGap, 0); waited == 0 && !s.turnstile.read().wanted() {
 				_ = wait.On(s.ctx, s.turnstile.knocks)
 			}
 			continue
 		}
-		waited = min(waited+sampleGap, terms[serving].patience)
-		if now.waited = waited; decide(now) > 0 && s.turnstile.read().wanted() {
+		waited = min(waited+sampleGap, home.Serving.Patience())
+		if now.Waited = waited; now.ToBeat() > 0 && s.turnstile.read().wanted() {
 			m.outpacedAt.Store(new(time.Now()))
 			s.giveUp(errOutpaced)
 		}

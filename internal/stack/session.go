@@ -16,6 +16,7 @@ import (
 	"tidewell/internal/failpoint"
 	"tidewell/internal/front/upstream"
 	"tidewell/internal/host/service"
+	"tidewell/internal/stack/home"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/store/group"
 	"tidewell/internal/wait"
@@ -23,8 +24,6 @@ import (
 
 // claimTimeout leaves a proxy time to try another replica within its 5 s.
 const claimTimeout = 3 * time.Second
-
-var errLeaving = errors.New("this node is handing the stack over")
 
 // session is one epoch of a stack on this node, from the claim to the seal or the fence.
 type session struct {
@@ -133,7 +132,7 @@ func (s *session) claim() (*group.Handle, error) {
 	ctx, cancel := context.WithTimeout(s.ctx, claimTimeout)
 	defer cancel()
 	if standby := s.manager.Keeper.StandbyOf(s.id, s.before); standby != 0 && len(s.likely) > 0 {
-		defer s.manager.onceOutpaced(ctx, claiming, s.began, []peer.ID{standby}, cancel)()
+		defer s.manager.onceOutpaced(ctx, home.Claiming, s.began, []peer.ID{standby}, cancel)()
 	}
 	if release, _ := s.before.Release(); len(s.likely) > 0 {
 		if _, err := s.instanceFor(ctx, release, slices.Contains(s.likely, app.Web)); err != nil {

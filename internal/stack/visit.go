@@ -6,6 +6,7 @@ import (
 	"io"
 
 	"tidewell/internal/app"
+	"tidewell/internal/stack/home"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/store/volume"
 )
@@ -30,10 +31,10 @@ type Visit struct{ user *user }
 
 // Visit enters the stack, taking it over if its home is gone. It fails with *Elsewhere if its home is another node.
 func (m *Manager) Visit(ctx context.Context, id app.ID, purpose Purpose) (v Visit, err error) {
-	answer, err := m.follow(ctx, search{Ask: Ask{ID: id, Cause: string(purpose)}, claims: true, here: func(ask Ask, epoch uint64) (got reply, err error) {
+	answer, err := m.search(ctx, Ask{ID: id, Cause: string(purpose)}, home.Enter, func(ask Ask, epoch uint64) (got reply, err error) {
 		v.user, got, err = m.enter(ctx, ask, epoch)
 		return got, err
-	}})
+	})
 	if err == nil && v.user == nil {
 		err = &Elsewhere{answer.Node}
 	}

@@ -1,0 +1,86 @@
+package home
+
+import (
+	"math"
+	"time"
+
+	"tidewell/internal/pace"
+)
+
+// A home that is slow answers every ping, so only it can tell that a stack would be better off elsewhere.
+// It gives way once waiting for it has cost as much as the move would, if another replica is clearly quicker.
+
+// Stake is what a stack would lose by a move.
+type Stake int
+
+// The stakes.
+const (
+	Asleep   Stake = iota // a standby has the images, so a move costs a round trip and colder caches
+	Claiming              // it costs a withdrawal as well
+	Sealing               // requests are held for a save or a copy, and a move costs a boot
+	Serving               // it costs a boot, the cache, and the requests that are inside
+)
+
+// bars are what a move takes at each stake.
+var bars = [...]struct {
+	patience time.Duration // how long requests must have waited for this node
+	slowness time.Duration // the least delay here that is worth leaving
+	factor   time.Duration // how much quicker the other must be; disks that are alike differ by less than 4
+}{
+	Asleep:   {0, 100 * time.Millisecond, 2},
+	Claiming: {200 * time.Millisecond, pace.SlowDisk, 4},
+	Sealing:  {2 * time.Second, pace.SlowDisk, 4},
+	Serving:  {4 * time.Second, pace.SlowDisk, 4}, // which leaves time for a boot within a takeover's 10 s
+}
+
+const (
+	// A stack that serves moves only for a crowd, or for a step that stands still. One slow migration is left to finish.
+	crowd, standstill = 16, time.Second
+	// slowCommit is a lag that no quick disk keeps up, although one is often the last of three.
+	slowCommit = 15 * time.Millisecond
+	// A node that waits this long for a processor lags whatever its disk does, by up to so many such waits.
+	starvation, waitsPerStep = 50 * time.Millisecond, 10
+	anyDelay                 = time.Duration(math.MaxInt64)
+)
+
+// Patience is how long requests must have waited before the stack moves.
+func (s Stake) Patience() time.Duration { return bars[s].patience }
+
+// Signs are all that the decision rests on.
+type Signs struct {
+	Stake  Stake
+	Delay  time.Duration // that this node is expected to add to a wake
+	Waited time.Duration // by requests, for this node, so far
+
+	// The rest is known only of a stack that serves.
+	Lag       time.Duration // of each commit here, behind the other replicas
+	Stalled   time.Duration // the age of the read that it waits for
+	Starved   time.Duration // the longest that this node has lately waited for a processor
+	Waiting   int           // requests
+	Refused   bool          // more would wait, were they not turned away
+	KnownSlow bool          // another stack has just left this disk, so a crowd need not prove it again
+}
+
+// SlowerThan returns the delay that another replica must beat for this node to count as outpaced, or 0 if none can.
+func (s Signs) SlowerThan() time.Duration {
+	switch t, delay := bars[s.Stake], max(s.Delay, s.Stalled); {
+	case s.Starved >= starvation && max(s.Lag, delay) < waitsPerStep*s.Starved: // a boot would only add to the load
+	case s.Lag >= slowCommit: // the log has made the comparison
+		return anyDelay
+	case delay >= t.slowness:
+		return delay / t.factor
+	}
+	return 0
+}
+
+// ToBeat returns the delay that another replica must beat to get the stack now, or 0 if it stays.
+func (s Signs) ToBeat() time.Duration {
+	patience, crowded := bars[s.Stake].patience, s.Waiting >= crowd || s.Refused
+	if crowded && s.KnownSlow {
+		patience /= 4
+	}
+	if s.Waited < patience || s.Stake == Serving && !crowded && max(s.Lag, s.Stalled) < standstill {
+		return 0
+	}
+	return s.SlowerThan()
+}

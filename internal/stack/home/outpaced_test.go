@@ -1,0 +1,36 @@
+package home
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAStackMovesOnlyWhenStayingCostsMore(t *testing.T) {
+	const ms = time.Millisecond
+	for name, c := range map[string]struct {
+		Signs
+		toBeat time.Duration
+	}{
+		"a quick home wakes it":                   {Signs{Stake: Asleep, Delay: 60 * ms, Waited: 0, Waiting: 1}, 0},
+		"a busy home offers it":                   {Signs{Stake: Asleep, Delay: 200 * ms, Waited: 0, Waiting: 1}, 100 * ms},
+		"a claim gets a moment":                   {Signs{Stake: Claiming, Delay: 2000 * ms, Waited: 100 * ms, Waiting: 1}, 0},
+		"a claim on a slow disk is given up":      {Signs{Stake: Claiming, Delay: 2000 * ms, Waited: 200 * ms, Waiting: 1}, 500 * ms},
+		"a claim that waits for others is not":    {Signs{Stake: Claiming, Delay: 20 * ms, Waited: 2000 * ms, Waiting: 1}, 0},
+		"a large copy from a good disk is waited": {Signs{Stake: Sealing, Delay: 50 * ms, Waited: 9000 * ms, Waiting: 50}, 0},
+		"one from a slow disk is not":             {Signs{Stake: Sealing, Delay: 1000 * ms, Waited: 2000 * ms, Waiting: 1}, 250 * ms},
+		"a hitch costs no cache":                  {Signs{Stake: Serving, Stalled: 3000 * ms, Waited: 3000 * ms, Waiting: 50}, 0},
+		"a migration finishes on a slow disk":     {Signs{Stake: Serving, Delay: 400 * ms, Lag: 100 * ms, Waited: time.Hour, Waiting: 1}, 0},
+		"a crowd leaves it":                       {Signs{Stake: Serving, Delay: 400 * ms, Waited: 4000 * ms, Waiting: 16}, 100 * ms},
+		"a crowd stays on a good disk":            {Signs{Stake: Serving, Delay: 50 * ms, Lag: 8 * ms, Waited: time.Hour, Waiting: 1000}, 0},
+		"a crowd leaves a log that lags":          {Signs{Stake: Serving, Lag: 45 * ms, Waited: 4000 * ms, Waiting: 16}, anyDelay},
+		"one request leaves a disk that hangs":    {Signs{Stake: Serving, Stalled: 4000 * ms, Waited: 4000 * ms, Waiting: 1}, 1000 * ms},
+		"refusals count as a crowd":               {Signs{Stake: Serving, Delay: 400 * ms, Waited: 4000 * ms, Waiting: 2, Refused: true}, 100 * ms},
+		"a starved node's lag is not its disk's":  {Signs{Stake: Serving, Lag: 1000 * ms, Starved: 200 * ms, Waited: time.Hour, Waiting: 16}, 0},
+		"unless the disk hangs":                   {Signs{Stake: Serving, Lag: 4000 * ms, Starved: 200 * ms, Waited: 4000 * ms, Waiting: 1}, anyDelay},
+		"the next crowd needs less proof":         {Signs{Stake: Serving, Delay: 400 * ms, Waited: 1000 * ms, Waiting: 16, KnownSlow: true}, 100 * ms},
+	} {
+		require.Equal(t, c.toBeat, c.ToBeat(), name)
+	}
+}
