@@ -2,6 +2,7 @@ package fdstate
 
 import (
 	"bytes"
+	"crypto/rand"
 	"encoding/binary"
 	"slices"
 
@@ -12,8 +13,9 @@ import (
 
 const refillFlags = unix.MSG_DONTWAIT | unix.MSG_NOSIGNAL
 
-// passingListener names one that stands in for a listener that is gone.
-const passingListener = "\x00tidewell-gone"
+// passingName is for a listener that stands in for one that is gone. It is random, since all
+// programs in a network namespace share the abstract names.
+func passingName() []byte { return []byte("\x00" + rand.Text()) }
 
 // largestSendBuffer is cut to what the machine allows. Bytes take more room or less by the pieces that they are sent in.
 var largestSendBuffer = sockopt.Int(unix.SOL_SOCKET, unix.SO_SNDBUF, maxContentBytes)
@@ -136,7 +138,7 @@ func (p *Plan) connectEnds(ends [2]*unixSocket, peerPIDs [2]int, listeners map[s
 			s.by(peerPIDs[0])
 		})
 	}
-	server, passing := 0, &unixSocket{Type: ends[0].Type, Name: []byte(passingListener), Listening: true}
+	server, passing := 0, &unixSocket{Type: ends[0].Type, Name: passingName(), Listening: true}
 	if len(ends[0].Name) == 0 {
 		server = 1
 	}

@@ -27,3 +27,6 @@ Then a run of `TestPromisesHoldUnderFaults` took 460 s, and its report had exact
 Now, after 12 fills in a row are cut off, the faults wait until one is answered or 12 more are not. Limits, seeds and assertions are unchanged, and so is a run that has no such streak.
 A second reader, a model, accepted it, and named what is lost: the tests no longer need some fill to fit between two faults, so fills that became several times slower would pass. Chance decided that before.
 With all nodes losing power every second or two, no fill was answered in 130 s before, and four were in 240 s after (with a streak of 16).
+
+**Fixed abstract socket names: fixed.** `pids_of_unix_peers_whose_listener_is_gone` failed once in CI with "address already in use". Three tests run that scenario at once, in one network namespace, and it bound two fixed names.
+With three copies of the test program running it 20 times each, 109 of 120 runs failed. Random names in the scenario left 83: the restore itself bound a fixed name for the stand-in listener, which a tenant's own socket could also hold. With that one random too, none failed.

@@ -567,7 +567,8 @@ def test_pids_of_unix_peers() -> None:
 
 def test_pids_of_unix_peers_whose_listener_is_gone() -> None:
     ends, listeners = [], []
-    for name in ("/tmp/closed", "\0closed", "\0taken over", "/tmp/unlinked"):
+    closed, taken_over = (b"\0" + os.urandom(8) for _ in range(2))  # all scenarios share one network namespace
+    for name in ("/tmp/closed", closed, taken_over, "/tmp/unlinked"):
         listeners.append(socket.create_server(name, family=socket.AF_UNIX))
         ends.append(socket.socket(socket.AF_UNIX))
         in_child(lambda: ends[-1].connect(name))
@@ -576,7 +577,7 @@ def test_pids_of_unix_peers_whose_listener_is_gone() -> None:
         listener.close()
     os.unlink("/tmp/unlinked")
     successor = socket.socket(socket.AF_UNIX)
-    successor.bind("\0taken over")
+    successor.bind(taken_over)
     in_child(successor.listen)
     ends[0].send(b"unread")
     before = [end.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12) for end in ends]
