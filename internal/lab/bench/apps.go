@@ -3,6 +3,7 @@ package bench
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -39,6 +40,22 @@ func (r *run) upload(ctx context.Context, program string) (code *client.Code, er
 	}
 	r.code[program], err = r.uploadFolder(ctx, dir)
 	return r.code[program], err
+}
+
+// withNodeApp lends use the folder of a server that is one file.
+func (r *run) withNodeApp(source []byte, use func(dir string) error) error {
+	dir, err := os.MkdirTemp(r.Dir, "app")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	if err := errors.Join(
+		os.WriteFile(filepath.Join(dir, "server.js"), source, 0o644),
+		os.WriteFile(filepath.Join(dir, "Procfile"), []byte("web: exec node server.js\n"), 0o644),
+	); err != nil {
+		return err
+	}
+	return use(dir)
 }
 
 func (r *run) uploadFolder(ctx context.Context, dir string) (*client.Code, error) {

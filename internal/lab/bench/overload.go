@@ -9,8 +9,6 @@ import (
 	"io"
 	"math"
 	"net/http"
-	"os"
-	"path/filepath"
 	"strconv"
 	"strings"
 	"time"
@@ -37,7 +35,7 @@ func (r *run) overload(ctx context.Context) (err error) {
 	}
 	f := &flood{run: r, transport: &http.Transport{MaxIdleConnsPerHost: floodClients, IdleConnTimeout: floodPatience}}
 	f.app.name = "overload-" + strings.ToLower(rand.Text()[:8])
-	if err := f.deployApp(ctx); err != nil {
+	if err := r.withNodeApp(overloadApp, func(dir string) error { return f.deployApp(ctx, dir) }); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, r.api.Destroy(context.WithoutCancel(ctx), f.app.name)) }()
@@ -54,17 +52,7 @@ func (r *run) overload(ctx context.Context) (err error) {
 	return nil
 }
 
-func (f *flood) deployApp(ctx context.Context) error {
-	dir, err := os.MkdirTemp(f.Dir, "app")
-	if err != nil {
-		return err
-	}
-	defer os.RemoveAll(dir)
-	for name, content := range map[string][]byte{"Procfile": []byte("web: exec node app.js\n"), "app.js": overloadApp} {
-		if err := os.WriteFile(filepath.Join(dir, name), content, 0o644); err != nil {
-			return err
-		}
-	}
+func (f *flood) deployApp(ctx context.Context, dir string) error {
 	code, err := f.uploadFolder(ctx, dir)
 	if err != nil {
 		return err

@@ -49,7 +49,7 @@ func (r *run) verbs(ctx context.Context) error {
 	for _, times := range []int{1, 10} {
 		j := &job{run: r, times: times}
 		j.name = "verbs-" + strings.ToLower(rand.Text()[:8])
-		err := j.all(ctx)
+		err := r.withNodeApp(verbsApp, func(dir string) error { return j.all(ctx, dir) })
 		apps, listErr := r.api.Apps(ctx, client.AppQuery{Paging: client.Paging{Prefix: j.name}})
 		destroy := func(ctx context.Context, a client.App) error { return r.api.Destroy(ctx, a.Name) }
 		if err := errors.Join(err, listErr, each(ctx, apps, 4*setupParallel, destroy)); err != nil {
@@ -59,19 +59,14 @@ func (r *run) verbs(ctx context.Context) error {
 	return nil
 }
 
-func (j *job) all(ctx context.Context) error {
-	dir, err := os.MkdirTemp(j.Dir, "app")
-	if err != nil {
-		return err
-	}
-	defer os.RemoveAll(dir)
+func (j *job) all(ctx context.Context, dir string) error {
 	var code *client.Code
 	n := j.times
 	for _, step := range []struct {
 		name string // "" is not timed
 		do   func() error
 	}{
-		{"", func() error { return j.writeApp(dir) }},
+		{"", func() error { return j.addFiles(dir) }},
 		{fmt.Sprintf("deploy %d files", n*usualFiles), func() (err error) {
 			if code, err = j.uploadFolder(ctx, dir); err != nil {
 				return err
@@ -116,10 +111,7 @@ func expect(what string, got, want int, err error) error {
 	return err
 }
 
-func (j *job) writeApp(dir string) error {
-	err := errors.Join(
-		os.WriteFile(filepath.Join(dir, "server.js"), verbsApp, 0o644),
-		os.WriteFile(filepath.Join(dir, "Procfile"), []byte("web: node server.js\n"), 0o644))
+func (j *job) addFiles(dir string) (err error) {
 	content := make([]byte, usualFileBytes)
 	for i := 0; i < j.times*usualFiles && err == nil; i++ {
 		_, _ = rand.Read(content)
