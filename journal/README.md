@@ -113,7 +113,6 @@ A closed one needed no fix, or has none and is a stated limit.
 
 | Entry | Rank | Bug | Status |
 |---|---|---|---|
-| [link-in-opt-stays](bugs/open/link-in-opt-stays.md) | B | When a link such as `/opt/node` is pointed at a new version, apps run the old one until the node restarts, and none once it is removed. | open |
 | [polled-file-looks-changed](bugs/open/polled-file-looks-changed.md) | B | A program that polls a file in `/app`, as `fs.watchFile` does, is told at each wake that it has changed. | open |
 | [few-nodes-cannot-start](bugs/open/few-nodes-cannot-start.md) | C1 | After a power loss, two of a stack's three nodes do not serve it until half of their neighbours are back too. | open |
 | [image-held](bugs/open/image-held.md) | C4 | A node can hold on to an image for minutes. | open |
@@ -291,6 +290,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [held-job-sleeps-again](bugs/fixed/held-job-sleeps-again.md) | B | Work that holds sleep off, and is put to sleep on order, sleeps again half done with no wake. | fixed |
 | [ignored-files-uploaded](bugs/fixed/ignored-files-uploaded.md) | B | Patterns in `.tidewellignore` uploaded files that git would leave out, and left out some that it would keep. | fixed |
 | [image-files-hidden](bugs/fixed/image-files-hidden.md) | B | An image's files in `/tmp` were hidden from its app, as were those in `/data` if the app existed already, and `deploy` only said so. | fixed |
+| [link-in-opt-stays](bugs/fixed/link-in-opt-stays.md) | B | When a link such as `/opt/node` is pointed at a new version, apps run the old one until the node restarts, and none once it is removed. | fixed |
 | [memory-kill-takes-one-process](bugs/fixed/memory-kill-takes-one-process.md) | B | The memory limit killed one process in silence, and a later exit got the blame. | fixed |
 | [nodes-etc-is-readable](bugs/fixed/nodes-etc-is-readable.md) | B | Every app could read the node's `/etc` and `/opt`. | fixed |
 | [old-node-misreads-image](bugs/fixed/old-node-misreads-image.md) | B | During an upgrade, an old node woke a new image wrongly | fixed |

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
+	"tidewell/internal/host/sandbox/sandboxtest"
 )
 
 func sharedFolder(t *testing.T) string {
@@ -129,4 +130,36 @@ func TestAnAppStopsCleanlyOverAReplacedFileThatCannotBeKept(t *testing.T) {
 	eventually(t, "the file is mapped", func() bool { return s.eval(`require("fs").existsSync("/tmp/mapped")`) == "true" })
 	replaceFile(t, large, "new")
 	require.Contains(t, s.seal().Parts[app.Web].Note, "has been replaced and cannot be kept")
+}
+
+func TestAnAppOutlivesTheRuntimeThatItStartedFrom(t *testing.T) {
+	t.Parallel()
+	if !sandboxtest.HasOwnFolders(t, "/opt", "/usr/local/sbin") {
+		return
+	}
+	program, err := os.ReadFile("/bin/sh")
+	require.NoError(t, err)
+	install := func(dir string) {
+		require.NoError(t, errors.Join(os.Mkdir(dir, 0o755), os.WriteFile(dir+"/sh", program, 0o755), os.WriteFile(dir+"/name", []byte(dir), 0o644),
+			os.Symlink(dir, "/opt/next"), os.Rename("/opt/next", "/opt/t")))
+	}
+	install("/opt/t-1")
+	require.NoError(t, os.Symlink("/opt/t/sh", "/usr/local/sbin/t"))
+	s := puppetStack(t, Options{})
+	s.eval(`globalThis.child = require("child_process").spawn("/usr/local/sbin/t", ["-c", "read line"]); 0`)
+	look := func() string {
+		return s.eval(`require("fs").readFileSync("/opt/t/name") + " " + require("fs").existsSync("/proc/" + child.pid + "/exe")`)
+	}
+	require.Equal(t, "/opt/t-1 true", look())
+
+	install("/opt/t-2")
+	eventually(t, "the running app follows the link", func() bool { return look() == "/opt/t-2 true" })
+	s.sleep()
+	require.Equal(t, "/opt/t-2 true", look())
+
+	s.seal()
+	install("/opt/t-3")
+	require.NoError(t, os.RemoveAll("/opt/t-1"))
+	s.restart()
+	require.Equal(t, "/opt/t-3 true", look())
 }

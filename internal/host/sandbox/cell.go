@@ -47,6 +47,7 @@ type Cell struct {
 	view          *view            // nil if it shows an image
 	etc           *os.File         // the overlay there
 	covers        map[string]*view // from which later ones it has files mounted, by path; guarded by files.mu
+	heldReplaced  bool             // guarded likewise
 	passwd, group *os.File
 	cgroup        *cgroup
 	shortages     *os.File // of memory, under cgroups of version 1

@@ -157,7 +157,7 @@ func (f *files) refreshViews() {
 // overlays, so later cells get new ones. It is too slow for a wake.
 func (b *Box) Refresh() error {
 	b.factory.updateEtc(0)
-	b.factory.reshare()
+	b.factory.reshare(0)
 	f := &b.files
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -196,7 +196,7 @@ func (c *Cell) HoldsReplaced() bool {
 	held := c.heldPaths()
 	c.files.mu.RLock()
 	defer c.files.mu.RUnlock()
-	return len(c.covers) > 0 || slices.Contains(c.files.views, c.view) && slices.ContainsFunc(held, c.view.isStale)
+	return c.heldReplaced || slices.Contains(c.files.views, c.view) && slices.ContainsFunc(held, c.view.isStale)
 }
 
 func (f *files) close() {

@@ -4,8 +4,6 @@ import (
 	"errors"
 	"log/slog"
 	"os"
-	"os/exec"
-	"syscall"
 	"testing"
 	"time"
 
@@ -14,23 +12,8 @@ import (
 
 	"tidewell/internal/engine/proc"
 	"tidewell/internal/engine/stub"
+	"tidewell/internal/host/sandbox/sandboxtest"
 )
-
-// hasOwnFolders runs the test again in a mount namespace where those folders are empty, and reports true only there.
-func hasOwnFolders(t *testing.T, dirs ...string) bool {
-	const mark = "TIDEWELL_TEST_OWN_FOLDERS"
-	if os.Getenv(mark) == "" {
-		again := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
-		again.Env, again.SysProcAttr = append(os.Environ(), mark+"=1"), &syscall.SysProcAttr{Unshareflags: unix.CLONE_NEWNS}
-		output, err := again.CombinedOutput()
-		require.NoError(t, err, "%s", output)
-		return false
-	}
-	for _, dir := range dirs {
-		require.NoError(t, unix.Mount("tmpfs", dir, "tmpfs", 0, "mode=755"))
-	}
-	return true
-}
 
 func appCell(t *testing.T, shared ...string) (*Box, *Cell) {
 	factory, err := New(Options{SharedDirs: shared, HiddenDirs: []string{"/etc/private"}, EmptyDir: t.TempDir(), NoCgroups: true, Logger: slog.Default()})
@@ -64,7 +47,7 @@ func readerIn(t *testing.T, box *Box, cell *Cell) func(path string) string {
 
 func TestLinksInOptLeadToWhatIsShown(t *testing.T) {
 	t.Parallel()
-	if !hasOwnFolders(t, "/opt", "/usr/local/sbin") {
+	if !sandboxtest.HasOwnFolders(t, "/opt", "/usr/local/sbin") {
 		return
 	}
 	writeFiles(t, "/opt", "found", "node-22/bin/node", "tools/v3/run", "tools/token", "agent/token")
@@ -80,9 +63,73 @@ func TestLinksInOptLeadToWhatIsShown(t *testing.T) {
 	}
 }
 
+func TestLinksInOptAreFollowedAsTheyChange(t *testing.T) {
+	t.Parallel()
+	if !sandboxtest.HasOwnFolders(t, "/opt", "/usr/local/sbin") {
+		return
+	}
+	point := func(link, target string) {
+		require.NoError(t, errors.Join(os.Symlink(target, link+".new"), os.Rename(link+".new", link)))
+	}
+	for _, version := range []string{"1", "2", "3"} {
+		writeFiles(t, optDir, version, "t-"+version+"/run", "tools/v"+version+"/run")
+	}
+	point("/usr/local/sbin/t", "/opt/t/run")
+	point("/opt/t", "t-1")
+	point("/opt/tools/current", "v1")
+	box, running := appCell(t, "/opt/tools/current")
+	expect := func(want map[string]string) {
+		t.Helper()
+		later, err := box.factory.Take()
+		require.NoError(t, err)
+		defer later.Close()
+		woken, err := later.Claim(Tenant{User: "app", UID: 8})
+		require.NoError(t, err)
+		defer woken.Close()
+		require.NoError(t, box.coverReplaced())
+		for path, content := range want {
+			require.Equal(t, content, readerIn(t, later, woken)(path), "%s after a wake", path)
+			require.Equal(t, content, readerIn(t, box, running)(path), "%s while running", path)
+		}
+	}
+	expect(map[string]string{"/usr/local/sbin/t": "1", "/opt/tools/current/run": "1", "/opt/t-2/run": ""})
+
+	point("/opt/t", "t-2")
+	expect(map[string]string{"/usr/local/sbin/t": "2", "/opt/t-1/run": "1", "/opt/t-3/run": ""})
+	require.True(t, box.factory.Shows("/opt/t-2/run"))
+	require.False(t, running.HoldsReplaced(), "it needs no renewal")
+
+	point("/opt/tools/current", "v2")
+	expect(map[string]string{"/opt/tools/current/run": "2", "/opt/tools/v3/run": ""})
+
+	require.NoError(t, os.RemoveAll("/opt/t-1"))
+	point("/opt/t-1", "tools") // what was shown there must not make this so
+	point("/usr/local/sbin/u", "/opt/t-3/run")
+	expect(map[string]string{"/usr/local/sbin/t": "2", "/usr/local/sbin/u": "3", "/opt/t-1/run": "", "/opt/t-1/v3/run": ""})
+
+	require.NoError(t, os.Remove("/opt/t"))
+	expect(map[string]string{"/opt/t/run": "", "/usr/local/sbin/u": "3"})
+
+	require.NoError(t, os.RemoveAll("/opt/t-3"))
+	writeFiles(t, optDir, "anew", "t-3/run")
+	expect(map[string]string{"/usr/local/sbin/u": "anew"})
+}
+
+func TestAProcessWhoseMapsCannotBeReadMayMapAnything(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	writeFiles(t, dir, "0-1 r--p 0 0:0 1 /lib/a.so\n", "1/maps", "2/maps/is-a-folder")
+	root, err := os.OpenRoot(dir)
+	require.NoError(t, err)
+	defer root.Close()
+	for pid, want := range map[string]bool{"1": false, "2": true, "ended": false} {
+		require.Equal(t, want, Member{root, pid}.MapsAny(func(name string) bool { return name == "/lib/b.so" }), pid)
+	}
+}
+
 func TestARunningCellSeesChangesInEtc(t *testing.T) {
 	t.Parallel()
-	if !hasOwnFolders(t, etcDir) {
+	if !sandboxtest.HasOwnFolders(t, etcDir) {
 		return
 	}
 	writeFiles(t, etcDir, "old", "ssl/certs/changed", "ssl/certs/revoked", "private/key")
@@ -100,7 +147,7 @@ func TestARunningCellSeesChangesInEtc(t *testing.T) {
 
 func TestAnAppSeesEachUpdateOfWhatItHolds(t *testing.T) {
 	t.Parallel()
-	if !hasOwnFolders(t, optDir) {
+	if !sandboxtest.HasOwnFolders(t, optDir) {
 		return
 	}
 	writeFiles(t, optDir, "1", "lib.so", "tool/bin")
@@ -138,7 +185,7 @@ func TestAnAppSeesEachUpdateOfWhatItHolds(t *testing.T) {
 
 func TestWhatIsSharedMayBeReplacedOrRemoved(t *testing.T) {
 	t.Parallel()
-	if !hasOwnFolders(t, optDir) {
+	if !sandboxtest.HasOwnFolders(t, optDir) {
 		return
 	}
 	writeFiles(t, optDir, "old", "file", "node/bin", "gone", "left/file")

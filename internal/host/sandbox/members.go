@@ -3,6 +3,7 @@ package sandbox
 import (
 	"bufio"
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -78,19 +79,23 @@ func (m Member) Catches(signal syscall.Signal) bool {
 // IsStopped reports whether a signal has stopped the process.
 func (m Member) IsStopped() bool { return strings.Contains(m.read("status"), "\nState:\tT") }
 
-// MapsAny reports whether the process maps a file whose name, as /proc shows it, matches.
+// MapsAny reports whether the process maps a file whose name, as /proc shows it, matches. One whose list cannot be read may.
 func (m Member) MapsAny(matches func(name string) bool) bool {
+	unread := func(err error) bool {
+		return err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ESRCH)
+	}
 	file, err := m.root.Open(m.pid + "/maps")
 	if err != nil {
-		return false
+		return unread(err)
 	}
 	defer file.Close()
-	for lines := bufio.NewScanner(file); lines.Scan(); {
+	lines := bufio.NewScanner(file)
+	for lines.Scan() {
 		if at := bytes.IndexByte(lines.Bytes(), '/'); at >= 0 && matches(string(lines.Bytes()[at:])) {
 			return true
 		}
 	}
-	return false
+	return unread(lines.Err())
 }
 
 // heldPaths lists the files that the cell's processes map or have open, and their working folders.

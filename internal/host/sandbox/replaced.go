@@ -18,13 +18,13 @@ const maxViews = 32
 // coverReplaced shows running apps the installed version of what they hold. An overlay keeps a held file under its
 // name, so an app would open the old one again, and the updated programs that it starts would get its old libraries.
 func (b *Box) coverReplaced() (failed error) {
-	b.factory.reshare()
+	shared := append(b.factory.reshare(heldGap), optDir)
 	b.files.mu.RLock()
 	cells := maps.Clone(b.files.releases)
 	b.files.mu.RUnlock()
 	for cell, shown := range cells {
 		if shown != nil && shown.at == AppDir { // not PostgreSQL, which must keep its modules
-			failed = errors.Join(failed, b.coverIn(cell, append(cell.heldPaths(), b.factory.shared.paths...)))
+			failed = errors.Join(failed, b.coverIn(cell, append(cell.heldPaths(), shared...)))
 		}
 	}
 	return failed
@@ -39,9 +39,11 @@ func (b *Box) coverIn(c *Cell, held []string) error {
 	}
 	var stale []string
 	for _, path := range withFolders(slices.AppendSeq(held, maps.Keys(c.covers))) {
-		if !within(path, stale...) && c.viewAt(path).isStale(path) {
+		if path == optDir && c.viewAt(path).opts != b.factory.shared.opts.Load() {
+			stale = append(stale, path)
+		} else if !within(path, stale...) && c.viewAt(path).isStale(path) {
 			if _, err := os.Lstat(path); err == nil { // one that was only removed stays
-				stale = append(stale, path)
+				stale, c.heldReplaced = append(stale, path), true
 			}
 		}
 	}

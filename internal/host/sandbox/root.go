@@ -52,13 +52,7 @@ type root struct {
 // root holds the sandbox's own folders and what fill adds. The node's /proc is in it
 // for the stub, which covers it before any tenant runs.
 func enterNewRoot(fill func(*root)) error {
-	if err := unix.Unshare(unix.CLONE_NEWNS); err != nil {
-		return fmt.Errorf("make mount namespace: %w", err)
-	}
-	unix.Umask(0) // of this thread alone, since the unshare
-	r := &root{dir: staging}
-	r.do("stop sharing mounts", func() error { return unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, "") })
-	r.tmpfs("/", unix.MS_NOSUID, "mode=755")
+	r := stageRoot()
 	for _, dir := range ownDirs {
 		r.mkdir(dir)
 	}
@@ -76,6 +70,18 @@ func enterNewRoot(fill func(*root)) error {
 	r.do("pivot root", func() error { return unix.PivotRoot(".", ".") })
 	r.do("drop old root", func() error { return unix.Unmount(".", unix.MNT_DETACH) })
 	return r.err
+}
+
+// stageRoot moves the calling thread into a new mount namespace, with an empty root at staging.
+func stageRoot() *root {
+	r := &root{dir: staging}
+	r.do("make mount namespace", func() error { return unix.Unshare(unix.CLONE_NEWNS) })
+	if r.err == nil {
+		unix.Umask(0) // of this thread alone, since the unshare
+	}
+	r.do("stop sharing mounts", func() error { return unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, "") })
+	r.tmpfs("/", unix.MS_NOSUID, "mode=755")
+	return r
 }
 
 // makeReadOnly waits out a child that was forked while one of the root's files was
@@ -119,7 +125,7 @@ func (r *root) addDevices() {
 	}
 }
 
-// showSystem fills the root from this machine. Of links, which lead to what is shared, it repeats those in /opt.
+// showSystem fills the root from this machine.
 func (r *root) showSystem(shared, hidden []string, links map[string]string) {
 	r.mkdir(AppDir)
 	r.mkdir("/var")
@@ -127,21 +133,28 @@ func (r *root) showSystem(shared, hidden []string, links map[string]string) {
 	r.tmpfs(etcDir, 0, "mode=755")
 	r.tmpfs(TempDir, unix.MS_RDONLY, "") // the empty layer of a view's overlays
 	r.symlink(TempDir, "/var/tmp")
-	shown := slices.Clone(systemDirs)
 	for _, dir := range systemDirs {
 		r.show(dir, dir)
 	}
+	r.showShared(shared, hidden, links)
+}
+
+// showShared adds to the system's folders. Of links, which lead to what is shared, it repeats those in /opt.
+func (r *root) showShared(shared, hidden []string, links map[string]string) {
+	if hasOwnOpt(shared, links) {
+		r.mkdir(optDir)
+		r.tmpfs(optDir, 0, "mode=755")
+	}
+	shown := slices.Clone(systemDirs)
 	for _, dir := range slices.Sorted(slices.Values(shared)) {
 		if !within(dir, shown...) {
 			r.share(dir)
 			shown = append(shown, dir)
 		}
 	}
-	for link, target := range links {
-		if within(link, optDir) && !within(link, shown...) {
-			r.mkdir(filepath.Dir(link))
-			r.symlink(target, link)
-		}
+	for link, target := range repeated(links, shown) {
+		r.mkdir(filepath.Dir(link))
+		r.symlink(target, link)
 	}
 	for _, dir := range hidden {
 		if within(dir, shown...) && r.exists(dir) {

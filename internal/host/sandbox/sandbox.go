@@ -50,7 +50,6 @@ type Factory struct {
 	homeNet      *os.File
 	template     *os.File // a mount namespace with the system's folders, which each box repeats
 	templateRoot *os.File
-	mounts       []string // in the template
 	shared       sharedMounts
 	etc          *etcCopy
 	filter       []unix.SockFilter
@@ -68,9 +67,8 @@ func New(opts Options) (*Factory, error) {
 	if err != nil {
 		return nil, fmt.Errorf("share: %w", err)
 	}
-	runtimes, programs := runtimesIn(optDir, "/usr/bin", "/usr/sbin", "/usr/local/bin", "/usr/local/sbin")
-	links := linksOn(append(programs, opts.SharedDirs...))
-	opts.SharedDirs = append(shared, runtimes...)
+	inOpt, links := findInOpt(opts.SharedDirs)
+	shared = append(shared, inOpt...)
 	opts.HiddenDirs = realPaths(opts.HiddenDirs)
 	f := &Factory{
 		opts:   opts,
@@ -86,7 +84,7 @@ func New(opts Options) (*Factory, error) {
 		if f.homeNet, err = openNamespace("net"); err != nil {
 			return err
 		}
-		if err := enterNewRoot(func(r *root) { r.showSystem(opts.SharedDirs, opts.HiddenDirs, links) }); err != nil {
+		if err := enterNewRoot(func(r *root) { r.showSystem(shared, opts.HiddenDirs, links) }); err != nil {
 			return err
 		}
 		if f.template, err = openNamespace("mnt"); err != nil {
@@ -98,7 +96,7 @@ func New(opts Options) (*Factory, error) {
 		if f.templateRoot, err = openHandle("/", unix.O_PATH); err != nil {
 			return err
 		}
-		if f.mounts, err = listMounts(); err == nil {
+		if f.shared.mounts, err = listMounts(); err == nil {
 			f.etc.to, err = os.OpenRoot(etcDir)
 		}
 		return err
@@ -107,7 +105,8 @@ func New(opts Options) (*Factory, error) {
 		_, _, _ = f.templateRoot.Close(), f.template.Close(), f.homeNet.Close()
 		return nil, fmt.Errorf("make the sandbox's root: %w", err)
 	}
-	f.shared.paths = f.replaceable()
+	f.shared.ever.Store(&shared)
+	f.shared.links, f.shared.ownOpt = links, hasOwnOpt(shared, links)
 	if err := f.etc.update(0); err != nil {
 		return nil, errors.Join(fmt.Errorf("copy from /etc: %w", err), f.Close())
 	}
@@ -125,9 +124,9 @@ func New(opts Options) (*Factory, error) {
 	return f, nil
 }
 
-// Shows reports whether a cell without a root of its own sees the machine's file at that path.
+// Shows reports whether a cell without a root of its own sees the machine's file at that path, or did.
 func (f *Factory) Shows(path string) bool {
-	return (within(path, systemDirs...) || within(path, f.opts.SharedDirs...)) && !within(path, f.opts.HiddenDirs...)
+	return (within(path, systemDirs...) || within(path, *f.shared.ever.Load()...)) && !within(path, f.opts.HiddenDirs...)
 }
 
 // Fill tops the pool up in the background.

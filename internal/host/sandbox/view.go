@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
@@ -15,9 +16,10 @@ import (
 
 // view is a box's own copy of the factory's template, with an overlay for each mount. Its cells copy it in turn.
 type view struct {
-	namespace *os.File
-	changes   int64      // of sharedMounts, when it was made
-	overlays  []*overlay // each after the one that it is mounted on
+	namespace     *os.File
+	changes, opts int64      // of sharedMounts, when it was made
+	ownOpt        bool       // its /opt holds only links and mount points, and is replaced whole
+	overlays      []*overlay // each after the one that it is mounted on
 }
 
 // listMounts returns the calling thread's mount points that a view repeats one by one, each after its parent.
@@ -38,12 +40,16 @@ func listMounts() (paths []string, _ error) {
 }
 
 func (f *Factory) newView() (*view, error) {
-	v := &view{changes: f.shared.changes.Load()}
+	f.shared.mu.RLock()
+	v, mounts := &view{changes: f.shared.changes.Load(), opts: f.shared.opts.Load(), ownOpt: f.shared.ownOpt}, f.shared.mounts
+	copied := sync.OnceFunc(f.shared.mu.RUnlock)
+	defer copied()
 	err := stub.OnOwnThread(func() error {
 		r := &root{dir: DataDir}
 		r.do("enter template", func() error { return enter(f.template, unix.CLONE_NEWNS) })
 		r.do("copy template", func() error { return unix.Unshare(unix.CLONE_NEWNS) })
-		for _, path := range f.mounts {
+		copied()
+		for _, path := range mounts {
 			if r.err == nil && hasItsName(path) {
 				v.repeat(r, path, f.templateRoot)
 			}
@@ -100,7 +106,7 @@ func (v *view) repeat(r *root, path string, templateRoot *os.File) {
 func (v *view) isStale(path string) bool {
 	for _, o := range slices.Backward(v.overlays) {
 		if name, holds := strings.CutPrefix(path+"/", o.dir+"/"); holds && path != "/" {
-			return o.isStale(strings.TrimSuffix(name, "/"))
+			return (o.dir != optDir || !v.ownOpt) && o.isStale(strings.TrimSuffix(name, "/"))
 		}
 	}
 	return false
