@@ -42,6 +42,9 @@ func (m *Manager) enter(ctx context.Context, ask Ask, epoch uint64) (*user, repl
 			if newer := m.newerThan(epoch, state); newer != nil {
 				return nil, reply{Newer: newer}, nil
 			}
+			if !ask.isFor(state) {
+				return nil, reply{}, ErrUnknownDomain
+			}
 			if vouches(state, ask) {
 				return nil, reply{}, ErrHealthy
 			}

@@ -73,6 +73,9 @@ func (m *Manager) admit(ctx context.Context, ask Ask, epoch uint64, toSend bool)
 
 func (p *Pass) open(ctx context.Context, ask Ask, toSend bool) (err error) {
 	state := p.session.tenure.Machine().State()
+	if !ask.isFor(state) {
+		return ErrUnknownDomain
+	}
 	release, ok := state.Release()
 	if !ok {
 		return ErrNoRelease

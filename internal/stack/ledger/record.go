@@ -41,6 +41,7 @@ const (
 	KindFire
 	KindCache // from format.Five on, as are those below
 	KindWatch
+	KindDomains
 )
 
 // Record is one entry of a stack's log. All but an activation carry the epoch of
@@ -61,6 +62,8 @@ type Record struct {
 	DurableCache bool `cbor:"51,keyasint,omitzero" level:"5"` // what a KindCache sets
 	// Watch is filled in by Append. A KindWatch has nothing else.
 	Watch Watch `cbor:"54,keyasint,omitzero" level:"5,optional"`
+	// Domains is what a KindDomains sets.
+	Domains []string `cbor:"60,keyasint,omitempty" level:"5"`
 }
 
 // Activation makes a node the owner.
@@ -136,7 +139,7 @@ func Decode(b []byte) (Record, error) {
 		return Record{}, fmt.Errorf("%w: format %d needs a newer Tidewell", errBadRecord, b[0])
 	}
 	kind := Kind(b[1])
-	if kind < KindActivate || kind > KindWatch || int(b[2]) >= len(storedParts) {
+	if kind < KindActivate || kind > KindDomains || int(b[2]) >= len(storedParts) {
 		return Record{}, fmt.Errorf("%w: kind %d, part %d", errBadRecord, b[1], b[2])
 	}
 	r := Record{Level: level, Kind: kind, Part: storedParts[b[2]], Epoch: binary.BigEndian.Uint64(b[3:]), Seq: binary.BigEndian.Uint64(b[11:])}

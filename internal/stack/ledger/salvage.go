@@ -18,5 +18,6 @@ func (m *Machine) Salvage(index uint64) {
 	state.Sealed, state.Open, state.Revision = image.Sealed{}, false, index
 	state.DurableCache = false // its file may lack values that were served
 	state.Watch = Watch{}      // and the lost records may have claimed calls
+	state.Domains = nil        // or given a domain up
 	m.setState(state)
 }

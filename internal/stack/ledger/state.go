@@ -53,6 +53,9 @@ type State struct {
 	FiredUnix []int64       `cbor:"12,keyasint,omitempty"` // not one high-water mark, which a wrong clock could push years ahead
 	Watch     Watch         `cbor:"54,keyasint,omitzero" level:"5"`
 
+	// Domains are host names that the directory gives to no other stack while they are here. Some of the stack's may be missing.
+	Domains []string `cbor:"60,keyasint,omitempty" level:"5"`
+
 	// DurableCache says that the file on the cache's volume has every value that the cache has served.
 	// Without it, whatever is there is stale.
 	DurableCache bool `cbor:"51,keyasint,omitempty" level:"5"`
@@ -160,6 +163,8 @@ func (s *State) Apply(index uint64, r Record) Verdict {
 		s.Failure = ""
 	case KindCache:
 		s.DurableCache = r.DurableCache
+	case KindDomains:
+		s.Domains = r.Domains
 	case KindFire:
 		s.noteFired(r.DueUnix)
 	}
