@@ -39,7 +39,8 @@ type Release struct {
 	// Overlap lets this version boot beside the one before although /data has files, so that no request waits. It is off because
 	// a store that assumes one process then loses writes. Turn it on for files that two can share: see journal/design/stop-first.md.
 	Overlap bool `cbor:"40,keyasint,omitempty" json:"overlap,omitempty" level:"5"`
-	// Redis, unless empty, overrules that the cache is durable only beside workers.
+	// Redis, unless empty, overrules that the cache is durable only beside workers. A durable one keeps its keys through a crash, but
+	// each write waits for two disks and nothing is evicted. Turn it on for queues: see journal/design/durable-cache.md.
 	Redis string `cbor:"51,keyasint,omitempty" json:"redis,omitempty" level:"5"`
 
 	Idle   time.Duration `cbor:"10,keyasint" json:"idle_ns"`

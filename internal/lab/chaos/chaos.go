@@ -44,8 +44,9 @@ type Options struct {
 	ChoresEvery time.Duration `default:"10s" help:"How often to take a backup, run a command, and give a name and a domain to another app. 0: never."`
 	HeapMB      int           `name:"heap-mb" help:"More stamped memory for each app, beside its 16 MB."`
 	DBMB        int           `name:"db-mb" help:"The size of one more table in each database, of which every read verifies a row."`
-	Durable     bool          `name:"durable-redis" help:"Give each stack a durable cache, which no fault may empty."`
 	NoDrains    bool          `help:"Drain no nodes. With fewer than four, none is drained anyway."`
+	// Durable is off because apps get a plain cache by default. Turn it on to check queues: see journal/design/durable-cache.md.
+	Durable bool `name:"durable-redis" help:"Give each stack a durable cache, which no fault may empty."`
 }
 
 // Node is where clients reach one node.
