@@ -107,6 +107,10 @@ func TestLinksInOptAreFollowedAsTheyChange(t *testing.T) {
 	point("/usr/local/sbin/u", "/opt/t-3/run")
 	expect(map[string]string{"/usr/local/sbin/t": "2", "/usr/local/sbin/u": "3", "/opt/t-1/run": "", "/opt/t-1/v3/run": ""})
 
+	writeFiles(t, "/usr/local/sbin", "outside", "elsewhere/run")
+	point("/opt/t", "/usr/local/sbin/elsewhere")
+	expect(map[string]string{"/usr/local/sbin/t": "outside"})
+
 	require.NoError(t, os.Remove("/opt/t"))
 	expect(map[string]string{"/opt/t/run": "", "/usr/local/sbin/u": "3"})
 

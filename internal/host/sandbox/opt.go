@@ -114,7 +114,8 @@ func (f *Factory) exchangeOpt(dirs []string, links map[string]string) error {
 	return r.err
 }
 
-// runtimesIn returns the folders of opt that hold a program which is installed by a link in one of binDirs, and those links.
+// runtimesIn returns the folders of opt that hold a program which is installed by a link in one of binDirs,
+// and the links that lead into /opt or through it.
 func runtimesIn(opt string, binDirs ...string) (dirs, links []string) {
 	for _, bin := range binDirs {
 		programs, _ := os.ReadDir(bin)
@@ -127,6 +128,8 @@ func runtimesIn(opt string, binDirs ...string) (dirs, links []string) {
 			if name, isInOpt := strings.CutPrefix(target, opt+"/"); isInOpt {
 				name, _, _ = strings.Cut(name, "/")
 				dirs, links = append(dirs, filepath.Join(opt, name)), append(links, link)
+			} else if len(repeated(linksOn([]string{link}), nil)) > 0 {
+				links = append(links, link)
 			}
 		}
 	}
