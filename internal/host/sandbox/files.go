@@ -123,11 +123,12 @@ func (f *files) leave(c *Cell) {
 func (b *Box) keepFresh() {
 	b.files.mu.Lock()
 	defer b.files.mu.Unlock()
-	covered := time.Now()
+	covered, changes := time.Now(), b.files.views[0].changes
 	b.files.refresher = time.AfterFunc(refreshGap, func() {
 		b.factory.updateEtc(etcGap)
-		if time.Since(covered) >= heldGap {
-			covered = time.Now()
+		b.factory.reshare(heldGap)
+		if latest := b.factory.shared.changes.Load(); latest != changes || time.Since(covered) >= heldGap {
+			covered, changes = time.Now(), latest
 			if err := b.coverReplaced(); err != nil {
 				b.factory.opts.Logger.Warn("an app may miss an update until its next sleep", "error", err)
 			}
