@@ -21,10 +21,11 @@ const refreshGap, heldGap, etcGap = time.Second, 10 * time.Second, 10 * time.Sec
 
 // files holds the overlays through which a box's cells, and no others, see read-only files.
 type files struct {
-	mu        sync.RWMutex
-	views     []*view            // the last is for new cells; none once the box is closed
-	releases  map[*Cell]*release // has each claimed cell, with nil if it shows none
-	refresher *time.Timer
+	mu         sync.RWMutex
+	views      []*view            // the last is for new cells; none once the box is closed
+	releases   map[*Cell]*release // has each claimed cell, with nil if it shows none
+	refresher  *time.Timer
+	refreshing sync.Mutex // held, before mu, by the refresher, which uses the factory
 }
 
 // release is the overlay over a release's folder, which the cells that show that folder share.
@@ -125,6 +126,11 @@ func (b *Box) keepFresh() {
 	defer b.files.mu.Unlock()
 	covered, changes := time.Now(), b.files.views[0].changes
 	b.files.refresher = time.AfterFunc(refreshGap, func() {
+		b.files.refreshing.Lock()
+		defer b.files.refreshing.Unlock()
+		if b.files.current().namespace == nil { // the box is closed
+			return
+		}
 		b.factory.updateEtc(etcGap)
 		b.factory.reshare(heldGap)
 		if latest := b.factory.shared.changes.Load(); latest != changes || time.Since(covered) >= heldGap {
@@ -135,9 +141,8 @@ func (b *Box) keepFresh() {
 		}
 		b.files.mu.RLock()
 		defer b.files.mu.RUnlock()
-		if b.files.refreshViews(); len(b.files.views) > 0 {
-			b.files.refresher.Reset(refreshGap)
-		}
+		b.files.refreshViews()
+		b.files.refresher.Reset(refreshGap)
 	})
 }
 
@@ -201,6 +206,8 @@ func (c *Cell) HoldsReplaced() bool {
 }
 
 func (f *files) close() {
+	f.refreshing.Lock()
+	defer f.refreshing.Unlock()
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, v := range f.views {
