@@ -8,6 +8,7 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/peer"
+	"tidewell/internal/stack/life"
 	"tidewell/internal/stack/standby"
 )
 
@@ -56,8 +57,8 @@ func (m *Manager) serveAdopt(ctx context.Context, _ peer.ID, request relay) (non
 	} else if s == nil {
 		return none, ErrSleepCancelled
 	}
-	s.leave(false)
-	if err := s.orderSleep(ctx, sleepAsk{}); !errors.Is(err, ErrSleepCancelled) { // it is home here either way
+	s.leave(life.Left{})
+	if err := s.sleep(ctx, life.Order{}); !errors.Is(err, ErrSleepCancelled) { // it is home here either way
 		return none, err
 	}
 	return none, nil

@@ -21,8 +21,8 @@ func (a Ask) isFor(state ledger.State) bool {
 
 // SetDomains commits the host names that the stack vouches for. While a replica is too old to keep any, it only confirms the epoch.
 func (v Visit) SetDomains(ctx context.Context, hosts []string) error {
-	if v.user.tenure.Level() < format.Five {
+	if v.user.Tenure().Level() < format.Five {
 		return v.Confirm(ctx)
 	}
-	return v.user.tenure.Commit(ledger.Record{Kind: ledger.KindDomains, Domains: hosts})
+	return v.user.Tenure().Commit(ledger.Record{Kind: ledger.KindDomains, Domains: hosts})
 }

@@ -8,6 +8,7 @@ import (
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/engine/image"
+	"tidewell/internal/stack/epoch"
 	"tidewell/internal/stack/home"
 )
 
@@ -30,7 +31,7 @@ func (m *Manager) serveExpect(_ context.Context, _ peer.ID, id app.ID) (none str
 		return none, err
 	}
 	m.note(id, func(n *notes) { n.expected = true })
-	for _, part := range likelyParts(app.Web, state.State) {
+	for _, part := range epoch.LikelyParts(app.Web, state.State) {
 		go m.Runner.Expect(id, part, state.Sealed)
 	}
 	log, err := m.Groups.Open(directory.GroupID(id))

@@ -2,7 +2,6 @@ package stack
 
 import (
 	"context"
-	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -64,7 +63,7 @@ func (m *Manager) stateFor(ctx context.Context, ask Ask) (ledger.State, error) {
 func (p *Pass) Responded(status int) {
 	p.endWake("")
 	if p.quiet {
-		p.session.unwell.Store(!app.PassesHealthCheck(status))
+		p.session.Unwell.Store(!app.PassesHealthCheck(status))
 	}
 }
 
@@ -72,30 +71,4 @@ func (p *Pass) Responded(status int) {
 func (p *Pass) NoResponse() {
 	p.endWake("its request got no response")
 	p.Responded(http.StatusBadGateway)
-}
-
-// firstLine is short, and valid as CBOR text.
-func firstLine(text string) string {
-	line, _, _ := strings.Cut(text, "\n")
-	return strings.ToValidUTF8(fmt.Sprintf("%.300s", line), "?")
-}
-
-// failure says why the stack is failing, if it is. A failure from before its sleep stands until the app has run.
-func (s *session) failure(state ledger.State) string {
-	inherited := state.Failure
-	if instance := s.running(); instance != nil {
-		parts := instance.Parts()
-		for _, name := range app.Parts {
-			if failure := parts[name].Failure; failure != "" {
-				return firstLine(failure)
-			}
-		}
-		if parts[app.Web].Origin != "" {
-			inherited = ""
-		}
-	}
-	if inherited == "" && s.unwell.Load() {
-		return "it failed its last health check"
-	}
-	return inherited
 }

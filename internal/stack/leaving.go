@@ -11,42 +11,20 @@ import (
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/engine/image"
-	"tidewell/internal/failpoint"
 	"tidewell/internal/stack/home"
-	"tidewell/internal/wait"
+	"tidewell/internal/stack/life"
 )
 
-const (
-	// leaveWithin is how long a stack that was handed over stays away after its drain, should its replica not go after all.
-	leaveWithin = 2 * time.Minute
-	// stayAwayTime is how long the next request has to find another home for one that was given up.
-	stayAwayTime = 30 * time.Second
-)
-
-// handOver keeps a stack from starting here while this node's replica is being dropped.
-type handOver struct {
-	until        time.Time // zero while the drain lasts; guarded by Manager.mu
-	membersIndex uint64
-	// copying lasts until the copy to the successor has ended, or is no longer worth waiting for.
-	copying context.Context
-	endWait context.CancelFunc
-}
-
-// stands needs Manager.mu.
-func (h *handOver) stands() bool {
-	return (h.until.IsZero() || time.Now().Before(h.until)) && !failpoint.Removed(failpoint.Away)
-}
+const handsOverCall = "stack.hands-over"
 
 // ErrInUse means that a stack was not handed over because it is awake here.
-var ErrInUse = errors.New("the stack is awake on this node")
-
-var errTakenBack = errors.New("the replicas have changed meanwhile, and the stack may run here again")
+var ErrInUse = life.ErrInUse
 
 // HandOver prepares for the loss of this node's replica, from among the members of that index: it puts
 // the stack to sleep if it is awake here, and copies the images that are here to the given node.
-// The stack then stays away until ctx ends, and for leaveWithin more. If it fails, the stack may run here again.
+// The stack then stays away until ctx ends, and for two minutes more. If it fails, the stack may run here again.
 func (m *Manager) HandOver(ctx context.Context, id app.ID, to peer.ID, membersIndex uint64) error {
-	return m.handOver(ctx, id, to, membersIndex, true)
+	return m.handOver(ctx, id, to, membersIndex, life.Insist)
 }
 
 // HandOverIfAsleep is HandOver for a move that can wait. It ends nothing, and fails with ErrInUse.
@@ -58,35 +36,29 @@ func (m *Manager) HandOverIfAsleep(ctx context.Context, id app.ID, to peer.ID, m
 	if err := cmp.Or(m.Keeper.AwaitUpkeep(ctx, id), m.passImagesOn(ctx, id, to)); err != nil && !m.Active(id) {
 		return err
 	}
-	return m.handOver(ctx, id, to, membersIndex, false)
+	return m.handOver(ctx, id, to, membersIndex, life.IfAsleep)
 }
 
-func (m *Manager) handOver(ctx context.Context, id app.ID, to peer.ID, membersIndex uint64, evicts bool) error {
-	h := &handOver{membersIndex: membersIndex}
-	h.copying, h.endWait = context.WithCancel(context.Background())
-	defer h.endWait()
-	inUse := false
-	m.note(id, func(n *notes) {
-		if inUse = !evicts && m.sessions[id] != nil; !inUse {
-			n.handOver = h
-		}
-	})
-	if inUse {
-		return ErrInUse
+func (m *Manager) handOver(ctx context.Context, id app.ID, to peer.ID, membersIndex uint64, force life.Force) error {
+	relax := func() {}
+	if force == life.Insist && m.Active(id) {
+		relax = m.Pace.Hurry(string(id))
 	}
-	err := m.evict(ctx, id)
-	if err == nil {
+	r := m.lock(id)
+	order := r.place(ctx, life.Order{Force: force, HandOver: true, Members: membersIndex})
+	r.unlock()
+	defer order.close()
+	if err := order.await(ctx); err != nil {
+		relax()
+		return err
+	}
+	err := m.Keeper.AwaitUpkeep(ctx, id)
+	if relax(); err == nil {
 		err = m.passImagesOn(ctx, id, to)
 	}
-	m.note(id, func(n *notes) {
-		if n.handOver != h {
-			err = cmp.Or(err, errTakenBack)
-		} else if err != nil {
-			n.handOver = nil
-		}
-	})
-	if err == nil {
-		context.AfterFunc(ctx, func() { m.note(id, func(*notes) { h.until = time.Now().Add(leaveWithin) }) })
+	r.tell(life.Copied{Order: order.id, Err: err})
+	if err = order.await(ctx); err == nil {
+		context.AfterFunc(ctx, func() { r.tell(life.DrainEnded{Order: order.id}) })
 	}
 	return err
 }
@@ -105,66 +77,16 @@ func (m *Manager) passImagesOn(ctx context.Context, id app.ID, to peer.ID) error
 }
 
 // TakesCopies reports whether the stack's images would be of use here: it does not run here, and may.
-func (m *Manager) TakesCopies(id app.ID) bool {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return m.sessions[id] == nil && !m.keepsAway(id)
-}
+func (m *Manager) TakesCopies(id app.ID) bool { return m.phase(id) == life.Asleep }
+
+func (m *Manager) hasLeft(id app.ID) bool { return m.phase(id).HasLeft() }
 
 // Tend follows a change of the stack's replicas: this node may be back among them, and the standby gone.
 func (m *Manager) Tend(ctx context.Context, id app.ID) {
-	m.noteReturn(id)
-	m.Keeper.Tend(ctx, id)
-}
-
-// noteReturn ends a hand-over if this node votes among later members. It may have been
-// taken back before it could remove its replica.
-func (m *Manager) noteReturn(id app.ID) {
-	members, _ := m.Groups.Members(directory.GroupID(id))
-	m.note(id, func(n *notes) {
-		if n.handOver != nil && members.Index > n.handOver.membersIndex && slices.Contains(members.Voters, m.self) {
-			n.handOver = nil
-		}
-	})
-}
-
-// giveUp ends the session, and keeps the stack away until this replica has stored another home's epoch.
-func (s *session) giveUp(cause error) {
-	m := s.manager
-	m.note(s.id, func(n *notes) {
-		if s.ctx.Err() != nil {
-			return
-		}
-		n.givenUp = true
-		s.end(cause)
-		m.background.Go(func() {
-			m.awaitEpochAfter(s.id, s.tenure.Epoch())
-			m.note(s.id, func(n *notes) { n.givenUp = false })
-		})
-	})
-}
-
-func (m *Manager) awaitEpochAfter(id app.ID, epoch uint64) {
-	ctx, cancel := context.WithTimeout(m.ctx, stayAwayTime)
-	defer cancel()
-	for wait.For(ctx, probeAfter) {
-		if state, err := m.Peek(id); err == nil && state.Epoch > epoch {
-			return
-		}
+	if members, _ := m.Groups.Members(directory.GroupID(id)); slices.Contains(members.Voters, m.self) {
+		m.tell(id, life.Rejoined{Members: members.Index})
 	}
-}
-
-// keepsAway needs mu.
-func (m *Manager) keepsAway(id app.ID) bool {
-	n := m.notes[id]
-	return m.closing || n.givenUp || n.handOver != nil && n.handOver.stands()
-}
-
-// hasLeft reports whether the stack neither runs here nor may start here.
-func (m *Manager) hasLeft(id app.ID) bool {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return m.sessions[id] == nil && m.keepsAway(id)
+	m.Keeper.Tend(ctx, id)
 }
 
 // declineOnceCopied turns an ask away, but not before another replica has the images to serve it with.
@@ -172,19 +94,17 @@ func (m *Manager) declineOnceCopied(ctx context.Context, id app.ID, asked time.T
 	ctx, giveUp := context.WithCancel(ctx)
 	defer giveUp()
 	defer m.Pace.Hurry(string(id))()
-	h := m.notesOn(id).handOver
 	defer m.onceOutpaced(ctx, home.Sealing, asked, m.otherReplicas(id), func() {
-		if giveUp(); h != nil {
-			h.endWait() // the same ask may come by again
-		}
+		giveUp()
+		m.tell(id, life.CopyOutpaced{}) // the same ask may come by again
 	})()
-	return declined(errors.Join(errLeaving, m.Keeper.AwaitCopy(ctx, id), m.awaitSuccessor(ctx, id, h)))
+	return declined(errors.Join(errLeaving, m.Keeper.AwaitCopy(ctx, id), m.awaitHandOversCopy(ctx, id)))
 }
 
-// awaitSuccessor waits for a hand-over's copy, unless some replica would wake the stack from images
-// already. The other holder, be that the standby or the home, may be away, or leaving too.
-func (m *Manager) awaitSuccessor(ctx context.Context, id app.ID, h *handOver) error {
-	if h == nil || h.copying.Err() != nil {
+// awaitHandOversCopy waits only until some replica would wake the stack from images.
+// The other holder, be that the standby or the home, may be away, or leaving too.
+func (m *Manager) awaitHandOversCopy(ctx context.Context, id app.ID) error {
+	if m.phase(id) != life.Copying {
 		return nil
 	}
 	state, _ := m.Peek(id)
@@ -198,6 +118,31 @@ func (m *Manager) awaitSuccessor(ctx context.Context, id app.ID, h *handOver) er
 			stop()
 		}
 	}()
-	_ = wait.On(waiting, h.copying.Done())
+	m.awaitPhaseAfter(waiting, id, life.Copying)
 	return ctx.Err()
+}
+
+// HandsOver reports whether one of the replicas holds the stack's requests for a planned hand-over,
+// after which they can be expected to get through: the app has been up, and the stack has a quorum.
+func (m *Manager) HandsOver(ctx context.Context, id app.ID, replicas []peer.ID) bool {
+	return peer.FirstToAgree(ctx, replicas, home.PatienceAsleep, func(ctx context.Context, node peer.ID) bool {
+		does, _ := peer.Call[bool](ctx, m.Peers, node, handsOverCall, id)
+		return does
+	}) != 0
+}
+
+func (m *Manager) serveHandsOver(ctx context.Context, _ peer.ID, id app.ID) (bool, error) {
+	if s := m.session(id); s != nil {
+		return s.view().Evicting && s.hasHadApp() && s.Tenure().Confirm(ctx) == nil, nil
+	}
+	if phase := m.phase(id); phase != life.Copying && (phase != life.Away || !m.Keeper.IsCopying(id)) {
+		return false, nil
+	}
+	state, err := m.Confirmed(ctx, id)
+	return err == nil && !state.Open && state.HasImage(app.Web), err
+}
+
+func (s *session) hasHadApp() bool {
+	instance := s.Running()
+	return s.Before.HasImage(app.Web) || instance != nil && instance.Parts()[app.Web].Origin != ""
 }

@@ -9,6 +9,7 @@ import (
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/stack/home"
 	"tidewell/internal/stack/ledger"
+	"tidewell/internal/stack/life"
 )
 
 const locateCall = "stack.locate"
@@ -107,8 +108,7 @@ func (m *Manager) wakeHere(ctx context.Context, ask Ask, epoch uint64) (reply, e
 	if pass == nil {
 		return got, err
 	}
-	defer pass.leave()
-	pass.session.turnstile.expect()
+	defer pass.leave(life.Left{Herald: true})
 	answer.Ready = true
 	answer.Wake, answer.Timing = pass.session.trace(pass.instance).headers(pass.asked)
 	return reply{Answer: answer}, nil

@@ -3,9 +3,13 @@ package stack
 import (
 	"context"
 	"errors"
+	"maps"
 	"time"
 
+	"tidewell/internal/app"
+	"tidewell/internal/stack/epoch"
 	"tidewell/internal/stack/ledger"
+	"tidewell/internal/stack/life"
 	"tidewell/internal/wait"
 )
 
@@ -24,7 +28,7 @@ var errNoMemory = errors.New("this node has no memory to spare")
 // wakeBytes returns the memory that a wake is expected to take before it answers.
 func wakeBytes(ask Ask, state ledger.State) int64 {
 	bytes := state.Sealed.WakeBytes
-	for _, part := range likelyParts(ask.Wake, state) {
+	for _, part := range epoch.LikelyParts(ask.Wake, state) {
 		if state.Sealed.Parts[part].HasProcess() {
 			bytes += restoreBytes
 		} else {
@@ -51,11 +55,13 @@ func (m *Manager) findMemory(ctx context.Context, ask Ask, epoch uint64, bytes i
 // watchMemory puts the idlest stacks to sleep while memory is short. It runs only
 // while some stack is awake.
 func (m *Manager) watchMemory() {
+	spared := map[app.ID]time.Time{} // until then
 	for wait.For(m.ctx, memoryCheckEvery) {
-		for m.Pace.Crowded() && m.reclaimIdlest(true) || m.Pace.Shortfall() > 0 && m.reclaimIdlest(false) {
+		maps.DeleteFunc(spared, func(_ app.ID, until time.Time) bool { return time.Now().After(until) })
+		for m.Pace.Crowded() && m.reclaimIdlest(spared, true) || m.Pace.Shortfall() > 0 && m.reclaimIdlest(spared, false) {
 		}
 		m.mu.Lock()
-		m.watching = len(m.sessions) > 0
+		m.watching = m.awake > 0
 		watching := m.watching
 		m.mu.Unlock()
 		if !watching {
@@ -64,28 +70,32 @@ func (m *Manager) watchMemory() {
 	}
 }
 
-func (m *Manager) reclaimIdlest(crowded bool) bool {
+func (m *Manager) reclaimIdlest(spared map[app.ID]time.Time, crowded bool) bool {
 	var idlest *session
 	longest := minIdleToReclaim
 	if crowded {
 		longest = minIdleWhenCrowded
 	}
-	for _, s := range m.allSessions() {
-		if now := s.turnstile.read(); now.idleFor > longest && now.keptAwake == "" && time.Now().After(s.reclaimAfter) {
-			idlest, longest = s, now.idleFor
+	for _, r := range m.allResidents() {
+		s := r.session.Load()
+		if s == nil || !spared[r.id].IsZero() {
+			continue
+		}
+		if view := s.view(); view.Phase.HasEpoch() && view.KeptAwake == "" && view.IdleFor(time.Now()) > longest {
+			idlest, longest = s, view.IdleFor(time.Now())
 		}
 	}
 	if idlest == nil {
 		return false
 	}
 	if crowded {
-		defer m.Pace.Hurry(string(idlest.id))()
+		defer m.Pace.Hurry(string(idlest.ID))()
 	}
 	ctx, cancel := context.WithTimeout(m.ctx, reclaimPatience)
 	defer cancel()
-	err := idlest.orderSleep(ctx, sleepAsk{})
+	err := idlest.sleep(ctx, life.Order{})
 	if err != nil && !errors.Is(err, ErrSleepCancelled) {
-		idlest.reclaimAfter = time.Now().Add(reclaimPause)
+		spared[idlest.ID] = time.Now().Add(reclaimPause)
 	}
 	return err == nil
 }

@@ -2,13 +2,11 @@ package stack
 
 import "tidewell/internal/app"
 
-// notes are what a node keeps in mind about one stack, besides its session. To lose them costs only time.
+// notes are what a node keeps in mind about one stack, besides its life. To lose them costs only time.
 type notes struct {
 	offer    *offer
-	handOver *handOver
 	calls    *[]app.Call // replaced, never changed
 	outdated bool        // see NoteOutdated
-	givenUp  bool        // it must find another home
 	expected bool        // its images have been read early in this sleep
 }
 

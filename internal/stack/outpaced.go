@@ -4,11 +4,11 @@ import (
 	"context"
 	"errors"
 	"math/bits"
+	"sync/atomic"
 	"time"
 
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/stack/home"
-	"tidewell/internal/store/group"
 	"tidewell/internal/wait"
 )
 
@@ -49,40 +49,51 @@ func (m *Manager) serveDiskDelay(context.Context, peer.ID, struct{}) (time.Durat
 	return m.Pace.DiskDelay(), nil
 }
 
+// diskWatch is what watchDisk keeps between its runs.
+type diskWatch struct {
+	history progress
+	probes  prober
+	served  atomic.Bool // a pass is done since the last sample
+}
+
 // watchDisk gives a serving stack up once it is outpaced. Only waits during which the others go on
 // committing count: storage that has stopped under all replicas at once leaves it nowhere to go.
-func (s *session) watchDisk(log *group.Handle) {
-	m, id := s.manager, string(s.id)
-	var history progress
-	var probes prober
-	for waited, paged := time.Duration(0), s.faultTime(); history.sample(s.ctx, log.Progress); {
+// It returns once nothing has been slow for a while.
+func (s *session) watchDisk() {
+	m, id, log, history := s.manager, string(s.ID), s.Log(), &s.disk.history
+	for waited, paged := time.Duration(0), s.faultTime(); history.sample(s.Context(), log.Progress); {
 		demand, pagedBefore := m.Pace.Demand(id), paged
 		now := home.Signs{
-			Stake: home.Serving, Lag: history.lag, Starved: history.starved, Stalled: max(demand.Stalled, s.tenure.Machine().LongestRead(), s.blockedFor()),
+			Stake: home.Serving, Lag: history.lag, Starved: history.starved, Stalled: max(demand.Stalled, s.Tenure().Machine().LongestRead(), s.blockedFor()),
 			Waiting: demand.Waiting, Refused: demand.Refused, KnownSlow: m.wasOutpacedLately(),
 		}
 		if paged = s.faultTime(); paged-pagedBefore >= sampleGap/4 {
 			now.Delay = m.Pace.DiskDelay()
 		}
-		if probes.due(s) || now.SlowerThan() > 0 {
+		if s.disk.probes.due(s) || now.SlowerThan() > 0 {
 			log.Probe()
 		}
-		if !history.othersCommit() || !m.anyBeats(s.ctx, m.otherReplicas(s.id), now.SlowerThan()) {
-			if waited = max(waited-2*sampleGap, 0); waited == 0 && !s.turnstile.read().wanted() {
-				_ = wait.On(s.ctx, s.turnstile.knocks)
+		if !history.othersCommit() || !m.anyBeats(s.Context(), m.otherReplicas(s.ID), now.SlowerThan()) {
+			if waited = max(waited-2*sampleGap, 0); waited == 0 {
+				return
 			}
 			continue
 		}
 		waited = min(waited+sampleGap, home.Serving.Patience())
-		if now.Waited = waited; now.ToBeat() > 0 && s.turnstile.read().wanted() {
+		if now.Waited = waited; now.ToBeat() > 0 && s.isWanted() {
 			m.outpacedAt.Store(new(time.Now()))
 			s.giveUp(errOutpaced)
 		}
 	}
 }
 
+func (s *session) isWanted() bool {
+	view := s.view()
+	return view.Inside+view.Waiting > 0
+}
+
 func (s *session) faultTime() (sum time.Duration) {
-	if instance := s.running(); instance != nil {
+	if instance := s.Running(); instance != nil {
 		for _, part := range instance.Parts() {
 			sum += part.FaultTime
 		}
@@ -155,10 +166,10 @@ type prober struct {
 }
 
 func (p *prober) due(s *session) bool {
-	inside := s.turnstile.read()
-	if inside.entries != p.entries {
-		*p = prober{entries: inside.entries}
+	view := s.view()
+	if view.Entries != p.entries {
+		*p = prober{entries: view.Entries}
 	}
 	p.sinceEntry++
-	return !s.served.Swap(false) && inside.users > 0 && p.sinceEntry > 1 && bits.OnesCount64(p.sinceEntry) == 1
+	return !s.disk.served.Swap(false) && view.Inside > 0 && p.sinceEntry > 1 && bits.OnesCount64(p.sinceEntry) == 1
 }

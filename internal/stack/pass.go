@@ -11,22 +11,24 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/front/upstream"
+	"tidewell/internal/stack/epoch"
 	"tidewell/internal/stack/ledger"
+	"tidewell/internal/stack/life"
 )
 
 // Pass admits one request or tunnel to a running part, and keeps the stack awake.
 type Pass struct {
 	session  *session
-	user     *user
+	user     *visitor
 	instance Instance
 	part     app.Part
 	cause    string
 	asked    time.Time
-	quiet    bool   // a health check, which does not put sleep off
-	first    bool   // it came before the session's first answer
-	answered func() // tells the disk's scheduler; nil unless it let the request in
-	attended func() // tells the instance; nil until the request may reach it
-	lead     *lead  // nil unless ConfirmAhead succeeded
+	quiet    bool        // a health check, which does not put sleep off
+	first    bool        // it came before the session's first answer
+	answered func()      // tells the disk's scheduler; nil unless it let the request in
+	attended func()      // tells the instance; nil until the request may reach it
+	lead     *epoch.Lead // nil unless ConfirmAhead succeeded
 	left     sync.Once
 }
 
@@ -62,8 +64,8 @@ func (m *Manager) admit(ctx context.Context, ask Ask, epoch uint64, toSend bool)
 		if err = pass.open(ctx, ask, toSend); err == nil {
 			return pass, reply{}, nil
 		}
-		pass.leave()
-		if s.ctx.Err() == nil && s.tenure.Context().Err() == nil || ctx.Err() != nil {
+		pass.leave(life.Left{})
+		if s.Context().Err() == nil && s.Tenure().Context().Err() == nil || ctx.Err() != nil {
 			return nil, reply{}, err
 		}
 		// The epoch ended under us, so the log knows more now.
@@ -72,7 +74,7 @@ func (m *Manager) admit(ctx context.Context, ask Ask, epoch uint64, toSend bool)
 }
 
 func (p *Pass) open(ctx context.Context, ask Ask, toSend bool) (err error) {
-	state := p.session.tenure.Machine().State()
+	state := p.session.State()
 	if !ask.isFor(state) {
 		return ErrUnknownDomain
 	}
@@ -80,21 +82,23 @@ func (p *Pass) open(ctx context.Context, ask Ask, toSend bool) (err error) {
 	if !ok {
 		return ErrNoRelease
 	}
-	if p.quiet = isHealthCheck(ask, release); p.quiet && state.SleepsWell() {
-		return cmp.Or(p.session.tenure.Confirm(ctx), ErrHealthy)
+	if p.quiet = isHealthCheck(ask, release); p.quiet {
+		if _ = p.user.become(life.HealthCheck); state.SleepsWell() {
+			return cmp.Or(p.session.Tenure().Confirm(ctx), ErrHealthy)
+		}
 	}
-	if p.instance, err = p.session.instanceFor(ctx, release, p.part == app.Web); err != nil {
+	if p.instance, err = p.session.InstanceFor(ctx, release, p.part == app.Web); err != nil {
 		return err
 	}
 	// Before the wait as well as after: an owner that was replaced should start nothing.
-	if err := p.session.tenure.ConfirmIfQuiet(ctx); err != nil {
+	if err := p.session.Tenure().ConfirmIfQuiet(ctx); err != nil {
 		return err
 	}
 	if err := p.ensure(ctx); err != nil {
 		return fmt.Errorf("start %s: %w", p.part, err)
 	}
 	if toSend {
-		if p.answered, err = p.session.manager.Pace.AdmitRequest(ctx, string(p.session.id)); err != nil {
+		if p.answered, err = p.session.manager.Pace.AdmitRequest(ctx, string(p.session.ID)); err != nil {
 			return err
 		}
 	}
@@ -103,20 +107,32 @@ func (p *Pass) open(ctx context.Context, ask Ask, toSend bool) (err error) {
 	} else {
 		p.attended = p.instance.Attend(ask.Path)
 	}
-	return p.session.tenure.ConfirmIfQuiet(ctx)
+	return p.session.Tenure().ConfirmIfQuiet(ctx)
 }
 
 // Dial connects to the part. What is read from it must pass Confirm.
 func (p *Pass) Dial(ctx context.Context) (net.Conn, error) { return p.instance.Dial(ctx, p.part) }
 
+// ConfirmAhead runs the gate's round while the app works. Call it only once all that this pass
+// will ever send to the stack has reached this node, and not at the same time as Confirm.
+// It does nothing if input could come by another way.
+func (p *Pass) ConfirmAhead(ctx context.Context) {
+	if lead := p.session.RunAhead(ctx); lead != nil {
+		p.lead = lead
+	}
+}
+
+// Confirm is the gate. Call it after reading output, and pass the output on only if it returns nil.
+func (p *Pass) Confirm(ctx context.Context) error { return p.session.Confirm(ctx, p.lead) }
+
 // Transport returns the kept connections to the app.
-func (p *Pass) Transport() *upstream.Pool { return p.session.pool }
+func (p *Pass) Transport() *upstream.Pool { return p.session.Pool }
 
 // Context ends when this node stops owning the stack.
-func (p *Pass) Context() context.Context { return p.session.ctx }
+func (p *Pass) Context() context.Context { return p.session.Context() }
 
 // InTouch ends once the other replicas have been silent for longer than a request should wait.
-func (p *Pass) InTouch() context.Context { return p.session.tenure.InTouch() }
+func (p *Pass) InTouch() context.Context { return p.session.Tenure().InTouch() }
 
 // Wake returns the values of the Tidewell-Wake and Server-Timing headers, which
 // are empty if the stack had answered before, and no part came up since the pass was asked for. It also returns when the part came up.
@@ -134,11 +150,11 @@ func (p *Pass) ClaimDue(due time.Time, late bool) ([]app.Schedule, error) {
 	s := p.session
 	s.firing.Lock()
 	defer s.firing.Unlock()
-	state := s.tenure.Machine().State()
+	state := s.State()
 	if late && !state.Missed(due) || !late && state.MayHaveFired(due, time.Now()) {
 		return nil, nil
 	}
-	if err := s.tenure.Commit(ledger.Record{Kind: ledger.KindFire, DueUnix: due.Unix()}); err != nil {
+	if err := s.Tenure().Commit(ledger.Record{Kind: ledger.KindFire, DueUnix: due.Unix()}); err != nil {
 		return nil, err
 	}
 	release, _ := state.Release()
@@ -148,20 +164,20 @@ func (p *Pass) ClaimDue(due time.Time, late bool) ([]app.Schedule, error) {
 // Streams says that the pass may stay open for ever, as a tunnel or a WebSocket does.
 func (p *Pass) Streams() {
 	p.endWake("")
-	p.user.lingers()
+	_ = p.user.become(life.Stream)
 }
 
 // Done ends the pass.
 func (p *Pass) Done() {
 	if s := p.session; !s.answered.Swap(true) {
-		s.wakeBytes.Store(s.manager.Pace.EndWake(string(s.id)))
+		s.WakeBytes.Store(s.manager.Pace.EndWake(string(s.ID)))
 	}
-	p.session.served.Store(true)
+	p.session.disk.served.Store(true)
 	p.endWake("")
-	p.leave()
+	p.leave(life.Left{})
 }
 
-func (p *Pass) leave() {
+func (p *Pass) leave(left life.Left) {
 	p.left.Do(func() {
 		if p.answered != nil {
 			p.answered()
@@ -169,6 +185,6 @@ func (p *Pass) leave() {
 		if p.attended != nil {
 			p.attended()
 		}
-		p.user.leave(p.quiet)
+		p.user.leave(left)
 	})
 }

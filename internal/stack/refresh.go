@@ -67,7 +67,7 @@ func (m *Manager) Confirmed(ctx context.Context, id app.ID) (ledger.State, error
 // catchUp leads the stack's log only if it must, since a leader may be at work: the
 // stack's owner, or a node that repairs the group.
 func (m *Manager) catchUp(ctx context.Context, id app.ID) (ledger.State, error) {
-	if s := m.session(id); s != nil && s.awaitClaim(ctx) == nil && s.tenure.Confirm(ctx) == nil {
+	if s := m.session(id); s != nil && s.AwaitClaim(ctx) == nil && s.Tenure().Confirm(ctx) == nil {
 		return m.applied(id)
 	}
 	log, err := m.Groups.Open(directory.GroupID(id))

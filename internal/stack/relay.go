@@ -12,6 +12,7 @@ import (
 	"tidewell/internal/host"
 	"tidewell/internal/stack/home"
 	"tidewell/internal/stack/ledger"
+	"tidewell/internal/stack/life"
 	"tidewell/internal/wait"
 )
 
@@ -28,7 +29,7 @@ const (
 // Refusals cross the wire as these errors, which are matched by their text.
 var (
 	errDeclined = errors.New("this node cannot take the stack now")
-	errLeaving  = errors.New("this node is handing the stack over") // comes with errDeclined
+	errLeaving  = life.ErrAway // comes with errDeclined
 )
 
 var refusalErrors = [...]error{home.Silent: peer.ErrUnreachable, home.Declined: errDeclined, home.Leaving: declined(errLeaving)}

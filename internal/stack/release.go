@@ -7,37 +7,30 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/format"
 	"tidewell/internal/stack/ledger"
-	"tidewell/internal/wait"
+	"tidewell/internal/stack/life"
 )
-
-// deferredRelease was recorded without being tried. An instance that starts afterwards must
-// have it, also for a request that looked the release up before.
-type deferredRelease struct {
-	release   app.Release
-	bundleDir string
-}
 
 // BeganWithImage reports whether the epoch found an image of the part.
 func (v Visit) BeganWithImage(part app.Part) bool {
-	return !v.user.before.Sealed.Parts[part].Image.IsZero()
+	return !v.user.Before.Sealed.Parts[part].Image.IsZero()
 }
 
 // AcceptsRelease fails if the release has a setting that one of the stack's replicas could not keep.
 func (v Visit) AcceptsRelease(release app.Release) error {
-	return v.user.tenure.Accepts(ledger.Record{Kind: ledger.KindRelease, Release: release})
+	return v.user.Tenure().Accepts(ledger.Record{Kind: ledger.KindRelease, Release: release})
 }
 
 // CommitRelease records the next release. After an error it may commit all the same: see Conclude.
 func (v Visit) CommitRelease(release app.Release) error {
 	s := v.user.session
-	if err := s.tenure.Commit(ledger.Record{Kind: ledger.KindRelease, Release: release}); err != nil {
+	if err := s.Tenure().Commit(ledger.Record{Kind: ledger.KindRelease, Release: release}); err != nil {
 		return err
 	}
-	s.setQuota(release.Limits.DiskBytes)
-	s.unwell.Store(false)
-	wait.Notify(s.released)
-	if len(release.Schedules) > 0 && s.tenure.Level() >= format.Five {
-		_ = s.tenure.Commit(ledger.Record{Kind: ledger.KindWatch}) // or else the next call or seal brings it
+	s.SetQuota(release.Limits.DiskBytes)
+	s.Unwell.Store(false)
+	s.setIdle()
+	if len(release.Schedules) > 0 && s.Tenure().Level() >= format.Five {
+		_ = s.Tenure().Commit(ledger.Record{Kind: ledger.KindWatch}) // or else the next call or seal brings it
 	}
 	return nil
 }
@@ -45,20 +38,12 @@ func (v Visit) CommitRelease(release app.Release) error {
 // Promote sends requests to a candidate whose release is recorded.
 func (v Visit) Promote(candidate Candidate) {
 	candidate.Promote()
-	v.user.pool.CloseIdle()
+	v.user.Pool.CloseIdle()
 }
 
 // SetRelease retires the current version, so that the next request boots a release that is recorded.
 func (v Visit) SetRelease(release app.Release, bundleDir string) {
-	s := v.user.session
-	s.mu.Lock()
-	instance := s.instance
-	s.deferred = &deferredRelease{release, bundleDir}
-	s.mu.Unlock()
-	if instance != nil {
-		instance.SetRelease(release, bundleDir)
-		s.pool.CloseIdle()
-	}
+	v.user.SetRelease(release, bundleDir)
 }
 
 // Conclude ends the epoch after a commit has failed, and asks the replicas for the state.
@@ -66,11 +51,11 @@ func (v Visit) SetRelease(release app.Release, bundleDir string) {
 func (v Visit) Conclude(ctx context.Context, cause error) (_ ledger.State, final bool) {
 	s := v.user.session
 	s.end(cause)
-	if awaitBefore(ctx, s.done, time.Now().Add(tearDownPatience)) == nil {
-		if next, err := s.manager.Visit(ctx, s.id, ToDeploy); err == nil {
+	if awaitBefore(ctx, s.done, time.Now().Add(life.TearDownPatience)) == nil {
+		if next, err := s.manager.Visit(ctx, s.ID, ToDeploy); err == nil {
 			defer next.Leave()
 		}
 	}
-	state, err := s.manager.Confirmed(ctx, s.id)
-	return state, err == nil && !state.Holds(s.tenure.Epoch())
+	state, err := s.manager.Confirmed(ctx, s.ID)
+	return state, err == nil && !state.Holds(s.Tenure().Epoch())
 }

@@ -2,10 +2,9 @@ package stack
 
 import (
 	"context"
-	"slices"
 
 	"tidewell/internal/app"
-	"tidewell/internal/host"
+	"tidewell/internal/stack/epoch"
 )
 
 // ExpectReboot makes every sleep here a clean stop, until the node ends.
@@ -14,16 +13,9 @@ func (m *Manager) ExpectReboot() { m.rebooting.Store(true) }
 // ExpectsReboot reports whether ExpectReboot was called.
 func (m *Manager) ExpectsReboot() bool { return m.rebooting.Load() }
 
-func (s *session) stopsToSleep() bool { return s.renewing.Load() || s.manager.rebooting.Load() }
-
-// LeaveImages wakes the parts that sleep, since only one that runs can stop. One that fails to has said why in the app's log.
+// LeaveImages wakes the parts that sleep, since only one that runs can stop.
 func LeaveImages(ctx context.Context, instance Instance) error {
-	for _, part := range slices.Backward(app.Parts) {
-		if status := instance.Parts()[part]; status.State == app.Asleep && status.Note != host.RenewalNote {
-			_ = instance.Ensure(ctx, part)
-		}
-	}
-	return context.Cause(ctx)
+	return epoch.LeaveImages(ctx, instance)
 }
 
 // NoteOutdated records whether the stack waits to be renewed, for Status and Outdated.

@@ -3,10 +3,8 @@ package stack
 import (
 	"context"
 	"io"
-	"net"
 	"os"
 	"path/filepath"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -14,7 +12,7 @@ import (
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/engine/image"
 	"tidewell/internal/host"
-	"tidewell/internal/host/sandbox"
+	"tidewell/internal/stack/epoch"
 	"tidewell/internal/stack/standby"
 	"tidewell/internal/store/volume"
 )
@@ -28,49 +26,12 @@ type Runner interface {
 	Remove(app.ID) error
 }
 
-// Instance is a stack's processes for one epoch. Its methods are those of host.Instance.
-type Instance interface {
-	Ensure(context.Context, app.Part) error
-	Dial(context.Context, app.Part) (net.Conn, error)
-	Parts() map[app.Part]host.PartStatus
-	Attend(path string) (done func())
-	EndSurvey()
-	Busy(context.Context) string
-	Blockages() []sandbox.Blockage
-	NextWake(ctx context.Context, earlier time.Time) time.Time
-	Workers() []app.WorkerStatus
-	Logf(format string, args ...any)
-	Freeze(context.Context) error
-	Thaw()
-	Save(context.Context) (host.Sealed, error)
-	Kill()
-	Replace(ctx context.Context, release app.Release, bundleDir string, out io.Writer, migrate func() error) (Candidate, error)
-	HurryOldVersions(drain, goneWithin time.Duration) (gone []<-chan struct{})
-	LeaveNoWebImage(context.Context) error
-	SetRelease(release app.Release, bundleDir string)
-	Run(context.Context, host.RunSpec) (int, error)
-	EndGuests(ctx context.Context, cause error) (readmit func(), _ error)
-	WhilePaused(ctx context.Context, cluster string, snapshot func(context.Context) error) error
-	DumpDatabase(ctx context.Context, dump, notes io.Writer) (app.Dump, error)
-	LoadBackup(context.Context, host.Backup) error
-}
-
-// Candidate is a new version that runs but gets no requests yet. Its methods are those of host.Candidate.
-type Candidate interface {
-	Promote()
-	Abandon()
-}
-
-// Mount is a volume that an instance may write. Its methods are those of volume.Mounted.
-type Mount interface {
-	Dir() string
-	DeviceName() string
-	SetQuota(bytes int64)
-	SetTimes(path string, times volume.Times) error
-	RemoveDeadSockets() error
-	Flush(context.Context) error
-	Abort()
-}
+// What a Runner makes.
+type (
+	Instance  = epoch.Instance
+	Candidate = epoch.Candidate
+	Mount     = epoch.Mount
+)
 
 // Bundles provides the files of releases.
 type Bundles interface {

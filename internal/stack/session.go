@@ -2,256 +2,163 @@ package stack
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"tidewell/internal/app"
-	"tidewell/internal/cluster/directory"
-	"tidewell/internal/cluster/peer"
-	"tidewell/internal/failpoint"
-	"tidewell/internal/front/upstream"
-	"tidewell/internal/host/service"
-	"tidewell/internal/stack/home"
-	"tidewell/internal/stack/ledger"
-	"tidewell/internal/store/group"
-	"tidewell/internal/wait"
+	"tidewell/internal/engine/image"
+	"tidewell/internal/host"
+	"tidewell/internal/stack/epoch"
+	"tidewell/internal/stack/life"
+	"tidewell/internal/store/volume"
 )
 
-// claimTimeout leaves a proxy time to try another replica within its 5 s.
-const claimTimeout = 3 * time.Second
+// claimTimeout leaves time for a withdrawal.
+const claimTimeout = life.ClaimPatience - 2*withdrawPatience
 
-// session is one epoch of a stack on this node, from the claim to the seal or the fence.
+// session ties one epoch to its stack's life: it runs that life's tasks, and reports how they end.
 type session struct {
-	manager   *Manager
-	id        app.ID
-	cause     string
-	began     time.Time
-	ctx       context.Context
-	end       context.CancelCauseFunc
-	pool      *upstream.Pool
-	turnstile *turnstile
+	*epoch.Epoch
+	manager  *Manager
+	resident *resident
+	number   life.Task
+	cause    string
+	// A node's claims on one revision have consecutive nonces, so that one withdrawal covers them all.
+	firstNonce uint64
 
-	bid
+	cancel  context.CancelCauseFunc // for life.End alone
+	attempt *attempt                // guarded by resident.mu
+	outcome error                   // nil if it has sealed; set before done is closed
+	done    chan struct{}           // closed once nothing of the session is left
 
-	// The fields of this block are set before claimed is closed.
-	claimed   chan struct{}
-	claimErr  error
-	claimTook time.Duration
-	tenure    *ledger.Tenure
-
-	sleepAsks chan sleepAsk
-	released  chan struct{} // gets a token after each deploy
-	done      chan struct{} // closed once nothing of the session is left
-
-	reclaimAfter time.Time // watchMemory's alone
-
-	deploying sync.Mutex
-	firing    sync.Mutex
-	wakes     sessionWakes
-	answered  atomic.Bool             // a pass is done
-	wakeBytes atomic.Int64            // faulted in before the first pass was done
-	calledOut atomic.Bool             // the stack has opened a connection or sent a query, so answers may come at any time
-	served    atomic.Bool             // a pass is done since watchDisk last looked
-	unwell    atomic.Bool             // the app failed its last health check
-	renewing  atomic.Bool             // its sleep is to stop the parts
-	blocked   atomic.Int32            // see watchBlockages
-	mounts    map[app.Part]*lazyMount // the map itself never changes
-
-	mu        sync.Mutex // guards the fields below
-	instance  Instance   // nil until something must run
-	resealing *save      // the last sleep that found no instance
-	deferred  *deferredRelease
-	loss      error // of the cache, in the sleep that ended the session
+	firing   sync.Mutex
+	wakes    sessionWakes
+	answered atomic.Bool // a pass is done
+	disk     diskWatch
+	kernel   kernelWatch
 }
 
-// startSession begins a session on the given state, or returns the one that got there first.
-func (m *Manager) startSession(ask Ask, state ledger.State) (*session, error) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if s := m.sessions[ask.ID]; s != nil {
-		return s, nil
-	}
-	if m.keepsAway(ask.ID) {
-		return nil, errLeaving
-	}
-	s := &session{
-		manager: m, id: ask.ID, cause: ask.Cause, began: time.Now(), turnstile: newTurnstile(),
-		bid:     m.newBid(ask, state),
-		claimed: make(chan struct{}), sleepAsks: make(chan sleepAsk), done: make(chan struct{}),
-		released: make(chan struct{}, 1),
-		mounts:   map[app.Part]*lazyMount{app.Web: {}, app.DB: {}, app.Cache: {quotaBytes: service.RedisVolumeBytes}},
-	}
-	s.unwell.Store(state.Unwell)
-	s.ctx, s.end = context.WithCancelCause(m.ctx)
-	s.pool = upstream.NewPool(func(ctx context.Context) (net.Conn, error) { return s.running().Dial(ctx, app.Web) })
-	m.sessions[ask.ID] = s
-	m.background.Go(s.run)
-	if !m.watching {
-		m.watching = true
-		m.background.Go(m.watchMemory)
-	}
-	return s, nil
+// attempt lasts from the first task of a sleep until life.Cancel or life.End.
+type attempt struct {
+	ctx    context.Context
+	cancel context.CancelCauseFunc
 }
 
-func (s *session) run() {
-	log, err := s.claim()
-	if err != nil && !errors.Is(err, ledger.ErrOutdated) {
-		s.withdraw()
-	}
-	s.claimErr, s.claimTook = err, time.Since(s.began)
-	close(s.claimed)
-	if err == nil {
-		context.AfterFunc(s.tenure.Context(), s.endWithTenure)
-		s.manager.background.Go(func() { s.watchDisk(log) })
-		s.manager.background.Go(s.watchQuorum)
-		s.manager.background.Go(s.watchBlockages)
-		s.stayAwake()
-	} else {
-		s.end(err)
-	}
-	s.tearDown(log)
+// openSession needs mu.
+func (r *resident) openSession(claim life.Claim) *session {
+	m, v := r.manager, r.visitors[claim.Visit]
+	s := &session{manager: m, resident: r, number: claim.Task, cause: v.ask.Cause, done: make(chan struct{})}
+	bid := epoch.Bid{Before: *v.claimsOn, Likely: epoch.LikelyParts(v.ask.Wake, *v.claimsOn)}
+	s.firstNonce, bid.Nonce = m.withdrawn.nextNonce(r.id, m.self, bid.Before.Revision)
+	ctx, cancel := context.WithCancelCause(m.ctx)
+	s.Epoch, s.cancel = epoch.New(ctx, ties{s}, r.id, bid), cancel
+	v.meet(s)
+	m.background.Add(1)
+	m.countAwake(1)
+	s.run(claim.Task, s.claim)
+	context.AfterFunc(ctx, func() { s.end(context.Cause(ctx)) }) // if the manager has closed
+	return s
 }
 
-// endWithTenure ends the session. Its own seal ends the tenure too, if a confirmation
-// sees it before the sleep does, and that is no fencing.
-func (s *session) endWithTenure() {
-	if state := s.tenure.Machine().State(); state.Epoch == s.tenure.Epoch() && !state.Open {
-		s.end(errAsleep)
-	}
-	s.end(context.Cause(s.tenure.Context()))
-}
-
-// claim commits the activation while the likely parts are rebuilt. Nothing of
-// them runs until spend lets it.
-func (s *session) claim() (*group.Handle, error) {
-	ctx, cancel := context.WithTimeout(s.ctx, claimTimeout)
-	defer cancel()
-	if standby := s.manager.Keeper.StandbyOf(s.id, s.before); standby != 0 && len(s.likely) > 0 {
-		defer s.manager.onceOutpaced(ctx, home.Claiming, s.began, []peer.ID{standby}, cancel)()
-	}
-	if release, _ := s.before.Release(); len(s.likely) > 0 {
-		if _, err := s.instanceFor(ctx, release, slices.Contains(s.likely, app.Web)); err != nil {
-			return nil, err
-		}
-	}
-	log, err := s.manager.Groups.Open(directory.GroupID(s.id))
-	if err != nil {
-		return nil, Unavailable(err)
-	}
-	if machine, ok := log.Machine().(*ledger.Machine); ok && slices.Contains(s.likely, app.DB) {
-		go func() {
-			if store, err := machine.Volume(app.DB); err == nil {
-				store.Warm()
-			}
-		}()
-	}
-	failpoint.Hit("wake.claiming")
-	s.tenure, err = ledger.Claim(ctx, log, ledger.Activation{
-		Owner: s.manager.self, Revision: s.before.Revision, Nonce: s.nonce, Resume: s.likely,
-	})
-	if err == nil {
-		failpoint.Hit("wake.claimed")
-	} else if errors.Is(ctx.Err(), context.Canceled) && s.ctx.Err() == nil {
-		err = errOutpaced
-	}
-	return log, err
-}
-
-// tearDown aborts the volumes before it kills the parts, so that the dirty pages
-// of a fenced copy die with it.
-func (s *session) tearDown(log *group.Handle) {
-	m, cause := s.manager, context.Cause(s.ctx)
-	if s.tenure != nil {
-		s.tenure.End(cause)
-	}
-	s.pool.CloseIdle()
-	m.Pace.EndWake(string(s.id))
-	for _, mount := range s.mounts {
-		mount.abort()
-	}
-	if instance := s.running(); instance != nil {
-		instance.Kill()
-	}
-	if errors.Is(cause, errAsleep) {
-		m.Keeper.AfterSeal(s.id, s.tenure.Machine().State())
-		m.note(s.id, func(n *notes) { n.expected = false })
-	} else if !errors.Is(cause, ledger.ErrOutdated) {
-		m.Logger.Warn("stack stopped without a seal", "stack", s.id, "cause", cause)
-	}
-	if log != nil {
-		log.Close()
-	}
-	m.mu.Lock()
-	delete(m.sessions, s.id)
-	m.mu.Unlock()
+func (s *session) close() {
+	s.manager.countAwake(-1)
 	close(s.done)
+	s.manager.background.Done()
 }
 
-// running returns the session's instance, or nil if nothing has been started.
-func (s *session) running() Instance {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.instance
-}
-
-// instanceFor returns the session's instance, starting it on release if there is none. Unless it is
-// started for the app, it does without the release's files for as long as it can: a deploy is the cure for their loss.
-func (s *session) instanceFor(ctx context.Context, release app.Release, forApp bool) (_ Instance, err error) {
-	if instance := s.running(); instance != nil {
-		return instance, nil
-	}
-	var bundleDir string
-	if forApp {
-		if bundleDir, err = s.manager.bundleDir(ctx, s.id, release); err != nil {
-			return nil, err
+// carryOut needs resident.mu.
+func (s *session) carryOut(effect life.Effect) {
+	switch e := effect.(type) {
+	case life.TakeTurn:
+		ctx := s.attemptContext()
+		s.run(e.Task, func() error { return s.takeTurn(ctx, e) })
+	case life.Clear:
+		ctx := s.attemptContext()
+		s.run(e.Task, func() error { return s.clear(ctx, e) })
+	case life.Save:
+		ctx := s.attemptContext()
+		s.run(e.Task, func() error { return s.save(ctx, e) })
+	case life.Thaw:
+		s.run(e.Task, func() error { s.Thaw(); return nil })
+	case life.Seal:
+		s.run(e.Task, s.Seal)
+	case life.TearDown:
+		s.run(e.Task, func() error { return s.tearDown(e.Sealed) })
+	case life.Cancel:
+		if s.attempt != nil {
+			s.attempt.cancel(ErrSleepCancelled)
+			s.attempt = nil
 		}
+	case life.End:
+		if s.cancel(e.Cause); e.GiveUp {
+			s.manager.background.Go(s.awaitSuccessor)
+		}
+	case life.Check:
+		s.manager.background.Go(func() {
+			s.check(e)
+			s.resident.tell(life.Checked{Epoch: s.number, Watch: e.Watch})
+		})
+	default:
+		panic(fmt.Sprintf("stack: unknown effect %T", effect))
 	}
-	if err := s.lockBetweenReseals(ctx); err != nil {
-		return nil, err
-	}
-	defer s.mu.Unlock()
-	if s.instance != nil || s.ctx.Err() != nil {
-		return s.instance, Unavailable(context.Cause(s.ctx))
-	}
-	if d := s.deferred; d != nil && d.release.Version > release.Version {
-		release, bundleDir = d.release, d.bundleDir
-	}
-	instance, err := s.manager.Runner.Start(s.spec(release, bundleDir))
-	if err != nil {
-		return nil, fmt.Errorf("start stack: %w", err)
-	}
-	s.instance = instance
-	return instance, nil
 }
 
-// instanceToSave returns the session's instance. If there is none, none starts until the attempt is over:
-// it would run the images that the seal names.
-func (s *session) instanceToSave(attempt *save) Instance {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.instance == nil {
-		s.resealing = attempt
-	}
-	return s.instance
+func (s *session) run(task life.Task, work func() error) {
+	go func() { s.resident.tell(life.Finished{Task: task, Err: work()}) }()
 }
 
-func (s *session) lockBetweenReseals(ctx context.Context) error {
-	for {
-		s.mu.Lock()
-		attempt := s.resealing
-		if attempt == nil || wait.Closed(attempt.over) {
-			return nil
-		}
-		s.mu.Unlock()
-		if err := wait.On(ctx, attempt.over); err != nil {
-			return err
-		}
+func (s *session) attemptContext() context.Context {
+	if s.attempt == nil {
+		ctx, cancel := context.WithCancelCause(s.Context())
+		s.attempt = &attempt{ctx, cancel}
 	}
+	return s.attempt.ctx
+}
+
+// end ends the epoch without a seal.
+func (s *session) end(cause error) { s.resident.tell(life.Lost{Epoch: s.number, Cause: cause}) }
+
+// giveUp is end, and keeps the stack away until this replica has stored another home's epoch.
+func (s *session) giveUp(cause error) {
+	s.resident.tell(life.Lost{Epoch: s.number, Cause: cause, GiveUp: true})
+}
+
+// view is zero once the session is over.
+func (s *session) view() life.View {
+	s.resident.mu.Lock()
+	defer s.resident.mu.Unlock()
+	if s.resident.session.Load() != s {
+		return life.View{}
+	}
+	return s.resident.life.View()
+}
+
+// ties is the epoch.Node of a session.
+type ties struct{ s *session }
+
+func (t ties) Start(spec host.Spec) (Instance, error) { return t.s.manager.Runner.Start(spec) }
+func (t ties) DiskFree() int64                        { return t.s.manager.diskFree(t.s.ID) }
+func (t ties) IsAlone() bool                          { return len(t.s.manager.otherReplicas(t.s.ID)) == 0 }
+func (t ties) ExpectsReboot() bool                    { return t.s.manager.ExpectsReboot() }
+func (t ties) End(cause error)                        { t.s.end(cause) }
+func (t ties) GiveUp(cause error)                     { t.s.giveUp(cause) }
+
+func (t ties) Mount(store *volume.Store, log volume.Log, opts volume.MountOptions) (Mount, error) {
+	return t.s.manager.Runner.Mount(store, log, opts)
+}
+
+func (t ties) BundleDir(ctx context.Context, release app.Release) (string, error) {
+	return t.s.manager.bundleDir(ctx, t.s.ID, release)
+}
+
+func (t ties) FetchBlock(ctx context.Context, part app.Part, ref image.Ref, block image.BlockID) ([]byte, error) {
+	return t.s.manager.Standby.FetchBlock(ctx, t.s.ID, part, ref, block, t.s.manager.Replicas(t.s.ID))
+}
+
+func (t ties) Visits() (entries uint64, inside int) {
+	view := t.s.view()
+	return view.Entries, view.Inside
 }
 
 func (m *Manager) bundleDir(ctx context.Context, id app.ID, release app.Release) (string, error) {

@@ -1,10 +1,10 @@
 // Package stack runs the life cycle of the stacks that have a replica on this
 // node: finding or becoming their home, waking, admitting requests, and sleeping.
 //
-// A stack that is awake here has a session, which lasts one epoch. A sleeping
-// stack has nothing in memory. An operator's verbs are in package verb, and get in by a Visit.
+// Packages home and life decide, package epoch does the work, and this one carries events and effects
+// between them. A sleeping stack has nothing in memory. An operator's verbs are in package verb, and get in by a Visit.
 //
-// Lock order: Manager.mu, then session.mu, turnstile.mu or the Keeper's.
+// Lock order: an epoch's mounts, resident.mu, then Manager.mu or the Keeper's.
 package stack
 
 import (
@@ -12,7 +12,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -23,6 +22,7 @@ import (
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/pace"
 	"tidewell/internal/stack/ledger"
+	"tidewell/internal/stack/life"
 	"tidewell/internal/stack/standby"
 	"tidewell/internal/store/group"
 )
@@ -83,20 +83,22 @@ type Manager struct {
 	background sync.WaitGroup
 	silences   *peer.Silences
 	withdrawn  withdrawals
+	lastID     atomic.Uint64 // of visits and orders
+	closing    atomic.Bool
 	rebooting  atomic.Bool               // see PrepareReboot
 	outpacedAt atomic.Pointer[time.Time] // when a stack last left because this disk is slow
 
-	mu       sync.Mutex
-	sessions map[app.ID]*session
-	notes    map[app.ID]notes
-	wakes    []Wake // the most recent, oldest first
-	closing  bool
-	watching bool // whether watchMemory runs
+	mu        sync.Mutex
+	residents map[app.ID]*resident
+	awake     int // sessions
+	notes     map[app.ID]notes
+	wakes     []Wake // the most recent, oldest first
+	watching  bool   // whether watchMemory runs
 }
 
 // New returns a manager and serves its peer calls.
 func New(opts Options) *Manager {
-	m := &Manager{Options: opts, self: opts.Peers.Self(), sessions: map[app.ID]*session{}, notes: map[app.ID]notes{}}
+	m := &Manager{Options: opts, self: opts.Peers.Self(), residents: map[app.ID]*resident{}, notes: map[app.ID]notes{}}
 	m.silences = peer.NewSilences(m.Peers.Hear)
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.Keeper = standby.NewKeeper(m.ctx, standby.KeeperOptions{
@@ -127,6 +129,7 @@ func (m *Manager) Create(ctx context.Context, id app.ID, replicas []peer.ID) err
 // Forget removes what is left of a stack whose replica has gone from this node.
 func (m *Manager) Forget(id app.ID) error {
 	m.Kill(id)
+	m.tell(id, life.Forgotten{})
 	m.Keeper.Forget(id)
 	m.note(id, func(n *notes) { *n = notes{} })
 	m.withdrawn.forget(id)
@@ -180,26 +183,35 @@ func (m *Manager) otherReplicas(id app.ID) []peer.ID {
 func (m *Manager) Active(id app.ID) bool { return m.session(id) != nil }
 
 // Awake returns how many stacks have a session on this node.
-func (m *Manager) Awake() int { return len(m.allSessions()) }
-
-func (m *Manager) ifAtRest(id app.ID, do func()) {
+func (m *Manager) Awake() int {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if !m.closing && m.sessions[id] == nil {
+	return m.awake
+}
+
+func (m *Manager) countAwake(more int) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.awake += more; m.awake > 0 && !m.watching {
+		m.watching = true
+		m.background.Go(m.watchMemory)
+	}
+}
+
+func (m *Manager) ifAtRest(id app.ID, do func()) {
+	r := m.lock(id)
+	defer r.unlock()
+	if !r.life.Phase().HasEpoch() && !m.closing.Load() {
 		do()
 	}
 }
 
+// session returns nil unless the stack has an epoch here.
 func (m *Manager) session(id app.ID) *session {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return m.sessions[id]
-}
-
-func (m *Manager) allSessions() []*session {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return slices.Collect(maps.Values(m.sessions))
+	if r := m.resident(id); r != nil {
+		return r.session.Load()
+	}
+	return nil
 }
 
 // Unavailable gives an error from below the identity that callers act on.

@@ -11,6 +11,7 @@ import (
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/format"
 	"tidewell/internal/host"
+	"tidewell/internal/stack/life"
 	"tidewell/internal/wait"
 )
 
@@ -90,7 +91,7 @@ func (m *Manager) Summary(id app.ID) (Status, error) {
 	}
 	if s := m.session(id); s != nil {
 		s.describe(&status)
-		status.Failure = s.failure(state.State)
+		status.Failure = s.Failure(state.State)
 	} else if !state.Open {
 		status.Failure = state.Failure
 	} else {
@@ -120,7 +121,7 @@ func describeUnsealed(status *Status, mayRunElsewhere bool) {
 }
 
 func (s *session) describe(status *Status) {
-	instance, inside := s.running(), s.turnstile.read()
+	instance, view := s.Running(), s.view()
 	if instance == nil {
 		return
 	}
@@ -129,10 +130,10 @@ func (s *session) describe(status *Status) {
 		return slices.ContainsFunc(app.Parts, func(part app.Part) bool { return status.Parts[part].State == state })
 	}
 	switch {
-	case inside.stage == saving || inside.stage == closed:
+	case view.Sleeping:
 		status.State = app.Saving
 		return
-	case status.Parts[app.Web].State == app.Waking, !in(app.Awake) && (in(app.Waking) || !wait.Closed(s.claimed)):
+	case status.Parts[app.Web].State == app.Waking, !in(app.Awake) && (in(app.Waking) || view.Phase == life.Claiming):
 		status.State = app.Waking
 		return
 	}
@@ -140,11 +141,11 @@ func (s *session) describe(status *Status) {
 	wake := s.trace(instance)
 	status.LastWake = &wake
 	switch {
-	case inside.users > 0:
-		status.AwakeBecause = fmt.Sprintf("open requests, tunnels or commands: %d", inside.users)
-	case inside.keptAwake != "":
-		status.AwakeBecause = inside.keptAwake
+	case view.Inside > 0:
+		status.AwakeBecause = fmt.Sprintf("open requests, tunnels or commands: %d", view.Inside)
+	case view.KeptAwake != "":
+		status.AwakeBecause = view.KeptAwake
 	default:
-		status.AwakeBecause = fmt.Sprintf("last used %v ago; it sleeps after %v", inside.idleFor.Round(time.Second), status.Release.Idle)
+		status.AwakeBecause = fmt.Sprintf("last used %v ago; it sleeps after %v", view.IdleFor(time.Now()).Round(time.Second), status.Release.Idle)
 	}
 }

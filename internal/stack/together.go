@@ -44,7 +44,5 @@ func (m *Manager) isStopping(ctx context.Context, node peer.ID) bool {
 
 // serveStopping says no once Close has ended, so two nodes never wait for each other.
 func (m *Manager) serveStopping(context.Context, peer.ID, struct{}) (bool, error) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return m.closing && len(m.sessions) > 0 && m.ctx.Err() == nil, nil
+	return m.closing.Load() && m.Awake() > 0 && m.ctx.Err() == nil, nil
 }

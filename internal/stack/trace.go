@@ -8,7 +8,6 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/host"
-	"tidewell/internal/wait"
 )
 
 // Wake is the trace of one wake.
@@ -27,13 +26,8 @@ type Wake struct {
 }
 
 func (s *session) trace(instance Instance) Wake {
-	wake := Wake{ID: s.id, Cause: s.cause, Began: s.began, Parts: instance.Parts()}
-	if wait.Closed(s.claimed) {
-		wake.Claim = s.claimTook
-		if s.tenure != nil {
-			wake.Epoch = s.tenure.Epoch()
-		}
-	}
+	wake := Wake{ID: s.ID, Cause: s.cause, Began: s.Began, Parts: instance.Parts()}
+	wake.Epoch, wake.Claim = s.Claimed()
 	return wake
 }
 

@@ -2,17 +2,17 @@ package stack
 
 import (
 	"context"
-	"errors"
 	"io"
 
 	"tidewell/internal/app"
 	"tidewell/internal/stack/home"
 	"tidewell/internal/stack/ledger"
+	"tidewell/internal/stack/life"
 	"tidewell/internal/store/volume"
 )
 
 // ErrDeploying means that another deploy of the app is running, or a restore.
-var ErrDeploying = errors.New("another deploy of this app is running, or a restore; try again when it has ended")
+var ErrDeploying = life.ErrExcluded
 
 // Purpose is what a visit is for. Status shows it as the cause of a wake.
 type Purpose string
@@ -27,7 +27,7 @@ const (
 )
 
 // Visit keeps a stack on this node, and awake, for an operator's verb. It belongs to one epoch.
-type Visit struct{ user *user }
+type Visit struct{ user *visitor }
 
 // Visit enters the stack, taking it over if its home is gone. It fails with *Elsewhere if its home is another node.
 func (m *Manager) Visit(ctx context.Context, id app.ID, purpose Purpose) (v Visit, err error) {
@@ -42,28 +42,31 @@ func (m *Manager) Visit(ctx context.Context, id app.ID, purpose Purpose) (v Visi
 }
 
 // Leave must be called once.
-func (v Visit) Leave() { v.user.leave(false) }
+func (v Visit) Leave() { v.user.leave(life.Left{}) }
 
 // BeginChange keeps other deploys and restores out until done is called. It fails with ErrDeploying.
 func (v Visit) BeginChange() (done func(), _ error) {
-	if !v.user.deploying.TryLock() {
-		return nil, ErrDeploying
+	if err := v.user.become(life.Change); err != nil {
+		return nil, err
 	}
-	return v.user.deploying.Unlock, nil
+	return func() { _ = v.user.become(life.Command) }, nil
 }
 
+// Context ends once the verb's time is up because the stack has to leave, or with the epoch.
+func (v Visit) Context() context.Context { return v.user.ctx }
+
 // State returns what the stack's log holds on its owner.
-func (v Visit) State() ledger.State { return v.user.tenure.Machine().State() }
+func (v Visit) State() ledger.State { return v.user.State() }
 
 // Err says why the epoch is over, if this node knows that it is.
-func (v Visit) Err() error { return context.Cause(v.user.tenure.Context()) }
+func (v Visit) Err() error { return context.Cause(v.user.Tenure().Context()) }
 
 // Confirm returns nil once a quorum has confirmed the epoch.
-func (v Visit) Confirm(ctx context.Context) error { return v.user.tenure.Confirm(ctx) }
+func (v Visit) Confirm(ctx context.Context) error { return v.user.Tenure().Confirm(ctx) }
 
 // Instance returns the stack's instance and its current release.
 func (v Visit) Instance(ctx context.Context) (Instance, app.Release, error) {
-	if err := v.user.awaitClaim(ctx); err != nil {
+	if err := v.user.AwaitClaim(ctx); err != nil {
 		return nil, app.Release{}, Unavailable(err)
 	}
 	current, ok := v.State().Release()
@@ -76,28 +79,32 @@ func (v Visit) Instance(ctx context.Context) (Instance, app.Release, error) {
 
 // InstanceOn returns the stack's instance, starting it on the given release if there is none.
 func (v Visit) InstanceOn(ctx context.Context, release app.Release) (Instance, error) {
-	return v.user.instanceFor(ctx, release, false)
+	instance, err := v.user.InstanceFor(ctx, release, false)
+	if v.user.ctx.Err() != nil { // afterwards, since the dismissal may have found no instance to keep guests out of
+		return nil, Unavailable(context.Cause(v.user.ctx))
+	}
+	return instance, err
 }
 
 // BundleDir returns the folder with a release's files, which it may have to fetch.
 func (v Visit) BundleDir(ctx context.Context, release app.Release) (string, error) {
-	return v.user.manager.bundleDir(ctx, v.user.id, release)
+	return v.user.manager.bundleDir(ctx, v.user.ID, release)
 }
 
 // Volume returns what is committed of a part's files.
 func (v Visit) Volume(part app.Part) (*volume.Store, error) {
-	return v.user.tenure.Machine().Volume(part)
+	return v.user.Tenure().Machine().Volume(part)
 }
 
 // Flush returns once all that the parts have written is committed.
-func (v Visit) Flush(ctx context.Context) error { return v.user.flush(ctx) }
+func (v Visit) Flush(ctx context.Context) error { return v.user.Flush(ctx) }
 
 // SetQuota changes the limit of every volume.
-func (v Visit) SetQuota(bytes int64) { v.user.setQuota(bytes) }
+func (v Visit) SetQuota(bytes int64) { v.user.SetQuota(bytes) }
 
 // SetTimes dates a file of the app's, which some program of this epoch has written.
 func (v Visit) SetTimes(path string, times volume.Times) error {
-	return v.user.mounts[app.Web].get().SetTimes(path, times)
+	return v.user.SetTimes(path, times)
 }
 
 // Gated returns a writer that passes output to w only once the epoch is confirmed.
@@ -105,7 +112,7 @@ func (v Visit) Gated(ctx context.Context, w io.Writer) io.Writer {
 	if w == nil {
 		return io.Discard
 	}
-	return gatedWriter{w, func() error { return v.user.confirm(ctx, nil) }}
+	return gatedWriter{w, func() error { return v.user.Confirm(ctx, nil) }}
 }
 
 type gatedWriter struct {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewell/internal/app"
+	"tidewell/internal/stack/epoch"
 )
 
 // keptWakes is how many wakes a node remembers, over all its stacks.
@@ -88,7 +89,7 @@ func (p *Pass) ensure(ctx context.Context) error {
 	err := p.instance.Ensure(ctx, p.part)
 	failure := ""
 	if err != nil && ctx.Err() == nil {
-		failure = firstLine(err.Error())
+		failure = epoch.FirstLine(err.Error())
 	}
 	s.wakes.mu.Lock()
 	defer s.wakes.mu.Unlock()

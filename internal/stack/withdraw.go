@@ -47,19 +47,19 @@ func (w withdrawal) covers(state ledger.State) bool {
 
 // withdraw must precede any answer to those who wait for the claim, as they turn to the other replicas next.
 func (s *session) withdraw() {
-	m, before := s.manager, s.before
+	m, before := s.manager, s.Before
 	if !slices.ContainsFunc(app.Parts, before.HasImage) {
 		return
 	}
 	w := withdrawal{
-		ID: s.id, Claimant: m.self, Revision: before.Revision, FirstNonce: s.firstNonce, Count: s.nonce - s.firstNonce + 1,
+		ID: s.ID, Claimant: m.self, Revision: before.Revision, FirstNonce: s.firstNonce, Count: s.Nonce - s.firstNonce + 1,
 		Epoch: before.Epoch, Open: before.Open, Owner: before.Owner, Former: before.Former, Sealed: before.Sealed,
 	}
 	m.withdrawn.add(w)
 	ctx, cancel := context.WithTimeout(m.ctx, withdrawPatience)
 	defer cancel()
 	var calls sync.WaitGroup
-	for _, node := range m.otherReplicas(s.id) {
+	for _, node := range m.otherReplicas(s.ID) {
 		calls.Go(func() { _, _ = peer.Call[struct{}](ctx, m.Peers, node, withdrawCall, w) })
 	}
 	calls.Wait()

@@ -1,0 +1,47 @@
+package stack
+
+import (
+	"context"
+	"sync"
+
+	"tidewell/internal/app"
+	"tidewell/internal/stack/life"
+)
+
+// Close puts every stack to sleep and copies its images to a standby, which answers
+// from then on. What is not done when ctx ends is killed.
+func (m *Manager) Close(ctx context.Context) {
+	m.closing.Store(true)
+	for _, r := range m.allResidents() {
+		r.tell(life.NodeStops{})
+	}
+	var evictions sync.WaitGroup
+	for _, id := range m.Held() {
+		evictions.Go(func() {
+			m.awaitCatchUp(ctx, id)
+			err := m.evict(ctx, id)
+			// An earlier copy may have failed. One that did not costs only a comparison.
+			if state, _ := m.Peek(id); err == nil && m.Keeper.AnswersFor(id, state.State) && m.Keeper.HasImages(id, state.State) {
+				err = m.Keeper.PushToStandby(ctx, id, state.State)
+			}
+			if err != nil {
+				m.Logger.Warn("stack was not handed over", "stack", id, "error", err)
+			}
+		})
+	}
+	evictions.Wait()
+	m.cancel()
+	m.background.Wait()
+	m.Keeper.Wait()
+}
+
+// evict puts the stack to sleep whatever it is doing, and waits for its standby copy.
+func (m *Manager) evict(ctx context.Context, id app.ID) error {
+	if s := m.session(id); s != nil {
+		defer m.Pace.Hurry(string(id))()
+		if err := s.sleep(ctx, life.Order{Force: life.Insist}); err != nil {
+			return err
+		}
+	}
+	return m.Keeper.AwaitUpkeep(ctx, id)
+}

@@ -1,0 +1,51 @@
+package stack
+
+import (
+	"cmp"
+
+	"tidewell/internal/app"
+	"tidewell/internal/host/service"
+	"tidewell/internal/stack/ledger"
+	"tidewell/internal/store/volume"
+)
+
+// exhaustedDiskBytes is less than any volume leaves free. Such a disk has failed, and the stack goes on without it.
+const exhaustedDiskBytes = 32 << 20
+
+// diskFree returns the least room that a working disk with one of the stack's replicas is known to have.
+func (m *Manager) diskFree(id app.ID) int64 {
+	least := int64(volume.Unlimited)
+	if m.DiskFree == nil {
+		return least
+	}
+	for _, node := range m.Replicas(id) {
+		if free := m.DiskFree(node); free >= exhaustedDiskBytes {
+			least = min(least, free)
+		}
+	}
+	return least
+}
+
+// describeVolumes says how much each volume holds, and why any is full.
+func (m *Manager) describeVolumes(state ledger.State, status *Status) {
+	limit, free := status.Release.Limits.DiskBytes, m.diskFree(status.ID)
+	status.DiskUsedBytes = map[app.Part]int64{}
+	for _, part := range app.Durable {
+		used, name, limit, cure := *state.VolumeBytes(part), "/data", limit, ", or deploy with a larger --disk"
+		switch {
+		case part == app.DB:
+			name = "the database"
+		case part == app.Cache && state.DurableCache:
+			name, limit, cure = "the cache's volume", service.RedisVolumeBytes, ""
+		case part == app.Cache:
+			continue
+		}
+		status.DiskUsedBytes[part] = used
+		switch quota, disk := volume.Full(used, cmp.Or(limit, volume.Unlimited), free); {
+		case quota:
+			status.Full = append(status.Full, name+" is full: delete data"+cure)
+		case disk:
+			status.Full = append(status.Full, name+" is full, because a node is short of disk: delete data, or add disk")
+		}
+	}
+}

@@ -1,0 +1,145 @@
+// Package epoch holds what one epoch of a stack has on its home: the tenure, the volumes, the
+// processes and the gate. It carries out what package life decides, and decides nothing itself.
+//
+// Claim, Save, Thaw, Seal and TearDown are called one at a time. All else is safe for concurrent use.
+package epoch
+
+import (
+	"context"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewell/internal/app"
+	"tidewell/internal/cluster/directory"
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/failpoint"
+	"tidewell/internal/front/upstream"
+	"tidewell/internal/host/service"
+	"tidewell/internal/stack/ledger"
+	"tidewell/internal/store/group"
+	"tidewell/internal/wait"
+)
+
+// Epoch lasts from a claim to the seal or the fence.
+type Epoch struct {
+	Bid
+	ID    app.ID
+	Began time.Time
+	// Pool has the kept connections to the app.
+	Pool *upstream.Pool
+	// Unwell says that the app failed its last health check.
+	Unwell atomic.Bool
+	// WakeBytes were faulted in before the first answer.
+	WakeBytes atomic.Int64
+
+	node   Node
+	ctx    context.Context
+	mounts map[app.Part]*lazyMount // the map itself never changes
+	draft  draft
+
+	// The fields of this block are set before claimed is closed.
+	claimed   chan struct{}
+	claimErr  error
+	claimTook time.Duration
+	log       *group.Handle
+	tenure    *ledger.Tenure
+
+	calledOut atomic.Bool // the stack has opened a connection or sent a query, so answers may come at any time
+	stopping  atomic.Bool // the save that is under way stops the parts
+
+	mu        sync.Mutex    // guards the fields below
+	instance  Instance      // nil until something must run
+	resealing chan struct{} // closed once a save that found no instance is undone
+	deferred  *deferredRelease
+	loss      error // of the cache, in the seal
+}
+
+// New returns an epoch that is yet to be claimed, and that lasts until ctx ends.
+func New(ctx context.Context, node Node, id app.ID, bid Bid) *Epoch {
+	e := &Epoch{
+		Bid: bid, ID: id, Began: time.Now(), node: node, ctx: ctx, claimed: make(chan struct{}),
+		mounts: map[app.Part]*lazyMount{app.Web: {}, app.DB: {}, app.Cache: {quotaBytes: service.RedisVolumeBytes}},
+	}
+	e.Unwell.Store(bid.Before.Unwell)
+	e.Pool = upstream.NewPool(func(ctx context.Context) (net.Conn, error) { return e.Running().Dial(ctx, app.Web) })
+	return e
+}
+
+// Context ends with the epoch.
+func (e *Epoch) Context() context.Context { return e.ctx }
+
+// Tenure, Log and State may be called once the claim has succeeded.
+func (e *Epoch) Tenure() *ledger.Tenure { return e.tenure }
+
+// Log returns the stack's log.
+func (e *Epoch) Log() *group.Handle { return e.log }
+
+// State returns what the stack's log holds.
+func (e *Epoch) State() ledger.State { return e.tenure.Machine().State() }
+
+// Claim commits the activation while the likely parts are rebuilt. Nothing of them runs until spend lets it.
+func (e *Epoch) Claim(ctx context.Context, groups *group.Host, self peer.ID) (err error) {
+	defer func() {
+		e.claimErr, e.claimTook = err, time.Since(e.Began)
+		close(e.claimed)
+	}()
+	if release, _ := e.Before.Release(); len(e.Likely) > 0 {
+		if _, err := e.InstanceFor(ctx, release, slices.Contains(e.Likely, app.Web)); err != nil {
+			return err
+		}
+	}
+	if e.log, err = groups.Open(directory.GroupID(e.ID)); err != nil {
+		return err
+	}
+	if machine, ok := e.log.Machine().(*ledger.Machine); ok && slices.Contains(e.Likely, app.DB) {
+		go func() {
+			if store, err := machine.Volume(app.DB); err == nil {
+				store.Warm()
+			}
+		}()
+	}
+	failpoint.Hit("wake.claiming")
+	e.tenure, err = ledger.Claim(ctx, e.log, ledger.Activation{Owner: self, Revision: e.Before.Revision, Nonce: e.Nonce, Resume: e.Likely})
+	if err == nil {
+		failpoint.Hit("wake.claimed")
+	}
+	return err
+}
+
+// Claimed returns the epoch's number and how long its claim took, or zeros while that is on its way.
+func (e *Epoch) Claimed() (number uint64, took time.Duration) {
+	if !wait.Closed(e.claimed) {
+		return 0, 0
+	} else if e.tenure == nil {
+		return 0, e.claimTook
+	}
+	return e.tenure.Epoch(), e.claimTook
+}
+
+// IsSealed reports whether this replica has applied the epoch's own seal.
+func (e *Epoch) IsSealed() bool {
+	state := e.State()
+	return state.Epoch == e.tenure.Epoch() && !state.Open
+}
+
+// TearDown follows the end of the context. It aborts the volumes before it kills the parts, so that the
+// dirty pages of a fenced copy die with it. The log stays open until afterKill has returned.
+func (e *Epoch) TearDown(afterKill func()) {
+	if e.tenure != nil {
+		e.tenure.End(context.Cause(e.ctx))
+	}
+	e.Pool.CloseIdle()
+	for _, part := range app.Parts {
+		e.mounts[part].abort()
+	}
+	if instance := e.Running(); instance != nil {
+		instance.Kill()
+	}
+	afterKill()
+	if e.log != nil {
+		e.log.Close()
+	}
+}

@@ -1,0 +1,163 @@
+package epoch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"tidewell/internal/app"
+	"tidewell/internal/failpoint"
+	"tidewell/internal/host"
+	"tidewell/internal/stack/ledger"
+)
+
+// ErrKeysLost means that a stack sleeps, but without what was in its cache.
+var ErrKeysLost = errors.New("the app is asleep, but its cache could not be kept")
+
+// hurriedLook is how long an eviction looks for jobs.
+const hurriedLook = 2 * time.Second
+
+// draft is what a Save leaves to the Seal or the Thaw that follows it.
+type draft struct {
+	seal   ledger.Seal
+	frozen Instance // nil unless it needs a thaw
+}
+
+// Save makes images that match the committed volumes. Seal or Thaw must follow, unless the epoch ends.
+// With stop the parts end cleanly instead. Hurried says that requests are held meanwhile.
+func (e *Epoch) Save(ctx context.Context, stop, hurried bool) (err error) {
+	e.draft = draft{}
+	seal, instance := &e.draft.seal, e.instanceToSave()
+	if instance == nil {
+		*seal = ledger.Seal{Sealed: e.Before.Sealed, Used: e.Before.Used, WakeUnix: e.inheritedWake()}
+		return nil
+	}
+	e.stopping.Store(stop)
+	defer e.stopping.Store(false)
+	if e.stopsToSleep() {
+		if err := LeaveImages(ctx, instance); err != nil {
+			return err
+		}
+	}
+	seal.WakeUnix = e.nextWake(ctx, instance, hurried)
+	seal.Used = usedParts(instance.Parts(), e.Before.Used)
+	e.Pool.CloseIdle()
+	failpoint.Hit("sleep.freezing")
+	if err := instance.Freeze(ctx); err != nil {
+		return fmt.Errorf("freeze: %w", err)
+	}
+	e.draft.frozen = instance
+	failpoint.Hit("sleep.frozen")
+	if err := e.Flush(ctx); err != nil {
+		return err
+	}
+	failpoint.Hit("sleep.flushed")
+	if seal.Sealed, err = instance.Save(ctx); err != nil {
+		return fmt.Errorf("save: %w", err)
+	}
+	e.noteDevice(seal.Sealed)
+	seal.Sealed.WakeBytes += e.WakeBytes.Load()
+	failpoint.Hit("sleep.saved")
+	return e.Flush(ctx) // a part that could not be captured has written its files as it stopped
+}
+
+// Thaw lets the stack run on after a Save.
+func (e *Epoch) Thaw() {
+	if e.draft.frozen != nil && e.ctx.Err() == nil {
+		e.draft.frozen.Thaw()
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.resealing != nil {
+		close(e.resealing)
+		e.resealing = nil
+	}
+}
+
+// Seal commits what Save has made. Nothing may run afterwards, whatever becomes of it.
+func (e *Epoch) Seal() error {
+	seal := e.draft.seal
+	e.noteLoss(seal.Sealed)
+	seal.Failure = e.Failure(e.State())
+	failpoint.Hit("sleep.sealing")
+	seal.Unwell = e.Unwell.Load()
+	committed := e.tenure.Append(ledger.Record{Kind: ledger.KindSeal, Seal: seal})
+	failpoint.Hit("sleep.proposed")
+	if err := <-committed; err != nil {
+		return err
+	}
+	failpoint.Hit("sleep.sealed")
+	return nil
+}
+
+func (e *Epoch) stopsToSleep() bool { return e.stopping.Load() || e.node.ExpectsReboot() }
+
+// LeaveImages wakes the parts that sleep, since only one that runs can stop. One that fails to has said why in the app's log.
+func LeaveImages(ctx context.Context, instance Instance) error {
+	for _, part := range slices.Backward(app.Parts) {
+		if status := instance.Parts()[part]; status.State == app.Asleep && status.Note != host.RenewalNote {
+			_ = instance.Ensure(ctx, part)
+		}
+	}
+	return context.Cause(ctx)
+}
+
+func (e *Epoch) noteLoss(sealed host.Sealed) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if cache := sealed.Parts[app.Cache]; cache.DataLost {
+		cache.DataLost = false
+		sealed.Parts[app.Cache] = cache
+		e.loss = fmt.Errorf("%w: %s", ErrKeysLost, cache.Note)
+	}
+}
+
+// LostKeys fails with ErrKeysLost if the seal could not keep the cache.
+func (e *Epoch) LostKeys() error {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.loss
+}
+
+// usedParts returns the parts that ran beside the app. An epoch that never ran the
+// app, such as a tunnel's, says nothing of what the app needs.
+func usedParts(parts map[app.Part]host.PartStatus, earlier []app.Part) []app.Part {
+	if parts[app.Web].Origin == "" {
+		return earlier
+	}
+	var used []app.Part
+	for _, part := range app.Parts {
+		if parts[part].Origin != "" {
+			used = append(used, part)
+		}
+	}
+	return used
+}
+
+// inheritedWake returns the WakeUnix that stands if the app does not run in this epoch.
+func (e *Epoch) inheritedWake() int64 {
+	if e.Before.MayHaveUnseenJobs() {
+		return e.Began.Unix()
+	}
+	return e.Before.WakeUnix
+}
+
+// nextWake returns a seal's WakeUnix, rounded up so that the work is due when the stack wakes.
+func (e *Epoch) nextWake(ctx context.Context, instance Instance, hurried bool) int64 {
+	var earlier time.Time
+	if inherited := e.inheritedWake(); inherited != 0 {
+		earlier = time.Unix(inherited, 0)
+	}
+	if hurried { // requests are held, and queues that are not read in time bring an early wake
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, hurriedLook)
+		defer cancel()
+	}
+	at := instance.NextWake(ctx, earlier)
+	if at.IsZero() {
+		return 0
+	}
+	return at.Add(time.Second - 1).Unix()
+}

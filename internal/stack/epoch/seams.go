@@ -1,0 +1,77 @@
+package epoch
+
+import (
+	"context"
+	"io"
+	"net"
+	"time"
+
+	"tidewell/internal/app"
+	"tidewell/internal/engine/image"
+	"tidewell/internal/host"
+	"tidewell/internal/host/sandbox"
+	"tidewell/internal/store/volume"
+)
+
+// Instance is a stack's processes for one epoch. Its methods are those of host.Instance.
+type Instance interface {
+	Ensure(context.Context, app.Part) error
+	Dial(context.Context, app.Part) (net.Conn, error)
+	Parts() map[app.Part]host.PartStatus
+	Attend(path string) (done func())
+	EndSurvey()
+	Busy(context.Context) string
+	Blockages() []sandbox.Blockage
+	NextWake(ctx context.Context, earlier time.Time) time.Time
+	Workers() []app.WorkerStatus
+	Logf(format string, args ...any)
+	Freeze(context.Context) error
+	Thaw()
+	Save(context.Context) (host.Sealed, error)
+	Kill()
+	Replace(ctx context.Context, release app.Release, bundleDir string, out io.Writer, migrate func() error) (Candidate, error)
+	HurryOldVersions(drain, goneWithin time.Duration) (gone []<-chan struct{})
+	LeaveNoWebImage(context.Context) error
+	SetRelease(release app.Release, bundleDir string)
+	Run(context.Context, host.RunSpec) (int, error)
+	EndGuests(ctx context.Context, cause error) (readmit func(), _ error)
+	WhilePaused(ctx context.Context, cluster string, snapshot func(context.Context) error) error
+	DumpDatabase(ctx context.Context, dump, notes io.Writer) (app.Dump, error)
+	LoadBackup(context.Context, host.Backup) error
+}
+
+// Candidate is a new version that runs but gets no requests yet. Its methods are those of host.Candidate.
+type Candidate interface {
+	Promote()
+	Abandon()
+}
+
+// Mount is a volume that an instance may write. Its methods are those of volume.Mounted.
+type Mount interface {
+	Dir() string
+	DeviceName() string
+	SetQuota(bytes int64)
+	SetTimes(path string, times volume.Times) error
+	RemoveDeadSockets() error
+	Flush(context.Context) error
+	Abort()
+}
+
+// Node is what an epoch needs of the node that it runs on, and of its stack's life there.
+type Node interface {
+	Start(host.Spec) (Instance, error)
+	Mount(store *volume.Store, log volume.Log, opts volume.MountOptions) (Mount, error)
+	BundleDir(context.Context, app.Release) (string, error)
+	FetchBlock(context.Context, app.Part, image.Ref, image.BlockID) ([]byte, error)
+	// DiskFree returns the least room among the replicas.
+	DiskFree() int64
+	// IsAlone reports whether no other replica could take the stack.
+	IsAlone() bool
+	// Visits returns how many the epoch has let in, and how many are inside, as of one instant.
+	Visits() (entries uint64, inside int)
+	// End ends the epoch's context before it returns. GiveUp also has the stack find another home.
+	End(cause error)
+	GiveUp(cause error)
+	// ExpectsReboot reports whether every sleep is to be a clean stop.
+	ExpectsReboot() bool
+}

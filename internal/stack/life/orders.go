@@ -1,0 +1,109 @@
+package life
+
+import (
+	"errors"
+	"slices"
+	"time"
+)
+
+// Why an order fails.
+var (
+	ErrCancelled = errors.New("a request cancelled the sleep")
+	ErrInUse     = errors.New("the stack is awake on this node")
+	ErrGuests    = errors.New("the stack is busy with a deploy or a command")
+)
+
+// Force is what an order may do to the visits.
+type Force uint8
+
+// The forces.
+const (
+	// Yield waits for a moment without visits, and the next one cancels it.
+	Yield Force = iota
+	// Evict ends requests after their grace, and holds new ones. It fails beside a guest.
+	Evict
+	// Insist also ends guests after their grace, and tries again after a failure.
+	Insist
+	// IfAsleep ends nothing, and fails with ErrInUse.
+	IfAsleep
+)
+
+// Order asks for a sleep. One sleep answers all the orders that wait, and is as forceful as the strongest.
+type Order struct {
+	Force Force
+	// Stop ends the parts cleanly instead of capturing them.
+	Stop bool
+	// By, if set, is when the stack must be saved and copied.
+	By time.Time
+	// HandOver keeps the stack away from then on, since its replica is to go from among the Members of that index.
+	HandOver bool
+	Members  uint64
+}
+
+const (
+	// An order that insists is tried again after retryPause, for as long as a node's stop lasts by default.
+	retryPause, insistFor = 500 * time.Millisecond, 80 * time.Second
+)
+
+type order struct {
+	Order
+	id     OrderID
+	placed time.Time
+	retry  time.Time
+	tried  bool // the sleep that is under way is on its behalf
+}
+
+func (o *order) evicts() bool { return o.Force == Evict || o.Force == Insist }
+
+// patience is how long the order waits for visits that it may not end.
+func (o *order) patience() time.Duration {
+	if o.Force == Insist {
+		return insistFor
+	}
+	return RequestGrace
+}
+
+func (l *Life) take(e Ordered) {
+	if e.Force == IfAsleep && l.phase.HasEpoch() {
+		l.emit(Done{Order: e.ID, Err: ErrInUse})
+		return
+	}
+	if e.HandOver {
+		l.absence.handOver = handOver{order: e.ID, members: e.Members, copying: true}
+	}
+	l.orders = append(l.orders, &order{Order: e.Order, id: e.ID, placed: l.now})
+}
+
+func (l *Life) recall(id OrderID) {
+	l.orders = slices.DeleteFunc(l.orders, func(o *order) bool { return o.id == id })
+	l.callOff(id)
+}
+
+// answerOrders fails those that match.
+func (l *Life) answerOrders(err error, matches func(*order) bool) {
+	l.orders = slices.DeleteFunc(l.orders, func(o *order) bool {
+		if !matches(o) {
+			return false
+		}
+		l.callOff(o.id)
+		l.emit(Done{Order: o.id, Err: err})
+		l.unsettled = true
+		return true
+	})
+}
+
+// failSleep answers the orders that a sleep was for, but for those that try again.
+func (l *Life) failSleep(err error) {
+	l.answerOrders(err, func(o *order) bool {
+		tried := o.tried
+		if o.tried = false; tried && o.Force == Insist && l.now.Sub(o.placed) <= insistFor {
+			o.retry = l.now.Add(retryPause)
+			return false
+		}
+		return tried
+	})
+}
+
+func (l *Life) mustEvict() bool {
+	return slices.ContainsFunc(l.orders, func(o *order) bool { return o.evicts() && l.reached(o.retry) })
+}

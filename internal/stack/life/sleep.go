@@ -1,0 +1,143 @@
+package life
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// A stack that would not sleep is looked at again after its idle time, within these bounds.
+const minRecheck, maxRecheck = 100 * time.Millisecond, 30 * time.Second
+
+// Busy is the error of a TakeTurn that has found work in the stack.
+type Busy string
+
+func (b Busy) Error() string { return string(b) }
+
+var errStillOpen = fmt.Errorf("%w: requests or tunnels were still open after %v", ErrCancelled, RequestGrace)
+
+// sleep is one attempt, from Queuing or Vacating on.
+type sleep struct {
+	unasked bool   // the stack is idle
+	uses    uint64 // the epoch's, when it began
+	failure error
+	thawed  bool // its Thaw has been issued
+}
+
+func (l *Life) setIdle(e IdleSet) {
+	if l.isCurrent(e.Epoch) {
+		l.epoch.idle, l.epoch.idleFrom = e.Idle, l.now.Add(minRecheck)
+	}
+}
+
+func (l *Life) serving() {
+	e := &l.epoch
+	if l.mustEvict() {
+		l.vacate()
+		return
+	}
+	yields := func(o *order) bool { return o.Force == Yield }
+	// Without the herald's lead, orders that keep coming would put the stack to sleep between each wake and its request.
+	if l.working || l.visits.inside() > 0 || !l.reached(e.heraldedUntil) {
+		l.answerOrders(errStillOpen, func(o *order) bool { return yields(o) && l.reached(o.placed.Add(o.patience())) })
+		return
+	}
+	unasked := !slices.ContainsFunc(l.orders, yields)
+	if unasked && !l.reached(later(e.lastUsed.Add(max(e.idle, minRecheck)), e.idleFrom)) {
+		return
+	}
+	for _, o := range l.orders {
+		o.tried = yields(o)
+	}
+	e.sleep = sleep{unasked: unasked, uses: e.uses}
+	l.moveTo(Queuing)
+	l.emit(TakeTurn{Task: l.nextTask(), UnlessBusy: unasked})
+}
+
+func (l *Life) queuing() {
+	switch {
+	case l.mustEvict():
+		l.emit(Cancel{})
+		l.vacate()
+	case l.epoch.uses != l.epoch.sleep.uses:
+		l.emit(Cancel{})
+		l.serveAgain(ErrCancelled)
+	}
+}
+
+func (l *Life) gotTurn(err error) {
+	if err == nil && l.visits.inside() > 0 {
+		err = ErrCancelled
+	}
+	if err != nil {
+		l.emit(Cancel{})
+		l.serveAgain(err)
+		return
+	}
+	l.save()
+}
+
+func (l *Life) save() {
+	stop := slices.ContainsFunc(l.orders, func(o *order) bool { return o.Stop })
+	l.moveTo(Saving)
+	l.emit(Save{Task: l.nextTask(), Stop: stop, Hurried: l.epoch.eviction != nil, Unasked: l.epoch.sleep.unasked})
+}
+
+func (l *Life) saved(err error) {
+	if err != nil {
+		l.thaw(err)
+		return
+	}
+	l.moveTo(Sealing)
+	l.emit(Seal{Task: l.nextTask()})
+}
+
+func (l *Life) sealed(err error) {
+	if l.epoch.sealed = err == nil; err == nil {
+		err = ErrAsleep
+	}
+	l.end(End{Cause: err})
+}
+
+func (l *Life) thaw(failure error) {
+	l.epoch.sleep.failure = failure
+	l.moveTo(Thawing)
+	l.emit(Cancel{})
+}
+
+// thawing waits for the save to return, whatever that has made, and then for the thaw.
+func (l *Life) thawing() {
+	switch s := &l.epoch.sleep; {
+	case l.working:
+		if wanted := errors.Is(s.failure, ErrCancelled) || l.visits.count[waiting] > 0; wanted && l.reached(l.epoch.since.Add(thawPatience)) {
+			l.end(End{Cause: ErrStuck})
+		}
+	case !s.thawed:
+		s.thawed, l.unsettled = true, true
+		l.emit(Thaw{Task: l.nextTask()})
+	default:
+		l.serveAgain(s.failure)
+	}
+}
+
+// serveAgain ends a sleep that has failed.
+func (l *Life) serveAgain(failure error) {
+	e := &l.epoch
+	if e.sleep.unasked {
+		e.idleFrom = l.now.Add(min(max(e.idle, minRecheck), maxRecheck))
+		if busy, is := errors.AsType[Busy](failure); is {
+			e.keptAwake = string(busy)
+		} else if !errors.Is(failure, ErrCancelled) {
+			e.keptAwake = "could not be saved: " + failure.Error()
+		}
+	}
+	if e.eviction != nil {
+		for _, from := range []standing{late, slow, overdue} {
+			l.visits.rankAll(from, settled)
+		}
+	}
+	e.sleep, e.eviction = sleep{}, nil
+	l.moveTo(Serving)
+	l.failSleep(failure)
+}

@@ -1,0 +1,141 @@
+package stack
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"tidewell/internal/app"
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/pace"
+	"tidewell/internal/stack/home"
+	"tidewell/internal/stack/ledger"
+	"tidewell/internal/stack/life"
+	"tidewell/internal/store/group"
+	"tidewell/internal/wait"
+)
+
+// claim withdraws a claim that has failed before it reports that: those who wait turn to the other replicas next.
+func (s *session) claim() error {
+	m := s.manager
+	ctx, cancel := context.WithTimeout(s.Context(), claimTimeout)
+	defer cancel()
+	if standby := m.Keeper.StandbyOf(s.ID, s.Before); standby != 0 && len(s.Likely) > 0 {
+		defer m.onceOutpaced(ctx, home.Claiming, s.Began, []peer.ID{standby}, cancel)()
+	}
+	switch err := s.Claim(ctx, m.Groups, m.self); {
+	case errors.Is(err, ledger.ErrOutdated):
+		return err
+	case err != nil:
+		if errors.Is(ctx.Err(), context.Canceled) && s.Context().Err() == nil {
+			err = errOutpaced
+		} else if errors.Is(err, group.ErrUnknown) {
+			err = ErrUnknown
+		}
+		s.withdraw()
+		return err
+	}
+	context.AfterFunc(s.Tenure().Context(), s.endWithTenure)
+	s.setIdle()
+	return nil
+}
+
+// endWithTenure ends the epoch. Its own seal ends the tenure too, if a confirmation sees it first, and that is no fencing.
+func (s *session) endWithTenure() {
+	lost := life.Lost{Epoch: s.number, Cause: context.Cause(s.Tenure().Context()), Sealed: s.IsSealed()}
+	if lost.Sealed {
+		lost.Cause = life.ErrAsleep
+	}
+	s.resident.tell(lost)
+}
+
+// setIdle adds up to a tenth, so that stacks that woke in one storm are not all saved in one second.
+func (s *session) setIdle() {
+	release, _ := s.State().Release()
+	idle := cmp.Or(max(release.Idle, 0), app.DefaultIdle)
+	s.resident.tell(life.IdleSet{Epoch: s.number, Idle: idle + idle/10240*time.Duration(s.Nonce%1024)})
+}
+
+func (s *session) takeTurn(ctx context.Context, turn life.TakeTurn) error {
+	instance := s.Running()
+	if instance == nil {
+		return nil
+	}
+	if turn.UnlessBusy {
+		if reason := instance.Busy(ctx); reason != "" {
+			return life.Busy(reason)
+		}
+	}
+	release, err := s.manager.Pace.Admit(ctx, pace.Background, string(s.ID))
+	if err == nil {
+		context.AfterFunc(ctx, release)
+	}
+	return err
+}
+
+func (s *session) clear(ctx context.Context, c life.Clear) error {
+	instance := s.Running()
+	if instance == nil {
+		return nil
+	}
+	if c.Guests {
+		readmit, _ := instance.EndGuests(ctx, errEvicted) // if one stays, the save says so
+		context.AfterFunc(ctx, readmit)
+	}
+	for _, gone := range instance.HurryOldVersions(c.Drain, c.Within) {
+		_ = wait.On(ctx, gone)
+	}
+	return nil
+}
+
+func (s *session) save(ctx context.Context, save life.Save) error {
+	err := s.Save(ctx, save.Stop, save.Hurried)
+	if err != nil && save.Unasked && ctx.Err() == nil {
+		s.manager.Logger.Warn("stack could not be saved", "stack", s.ID, "error", err)
+	}
+	return err
+}
+
+// tearDown prunes and starts the copy while the phase still bars the next wake.
+func (s *session) tearDown(sealed bool) error {
+	m, cause := s.manager, context.Cause(s.Context())
+	m.Pace.EndWake(string(s.ID))
+	s.TearDown(func() {
+		if sealed {
+			m.Keeper.AfterSeal(s.ID, s.State())
+			m.note(s.ID, func(n *notes) { n.expected = false })
+			return
+		}
+		if s.outcome = Unavailable(cause); !errors.Is(cause, ledger.ErrOutdated) {
+			m.Logger.Warn("stack stopped without a seal", "stack", s.ID, "cause", cause)
+		}
+	})
+	return s.outcome
+}
+
+func (s *session) check(c life.Check) {
+	switch c.Watch {
+	case life.Quorum:
+		if c.InUse {
+			_ = s.Tenure().ConfirmIfQuiet(s.Context()) // silence ends the contact, and then the tenure
+		}
+	case life.Kernel:
+		s.watchKernel(c.InUse)
+	case life.Disk:
+		s.watchDisk()
+	}
+}
+
+// awaitSuccessor follows a stack that was given up.
+func (s *session) awaitSuccessor() {
+	m := s.manager
+	ctx, cancel := context.WithTimeout(m.ctx, life.StayAwayTime)
+	defer cancel()
+	for wait.For(ctx, probeAfter) {
+		if state, err := m.Peek(s.ID); err == nil && state.Epoch > s.Tenure().Epoch() {
+			s.resident.tell(life.Superseded{})
+			return
+		}
+	}
+}
