@@ -20,6 +20,12 @@ func sharedFolder(t *testing.T) string {
 	return dir
 }
 
+func puppetCopy(t *testing.T) string {
+	bundle := sharedFolder(t)
+	require.NoError(t, os.CopyFS(bundle, os.DirFS("testdata/puppet")))
+	return bundle
+}
+
 func replaceFile(t *testing.T, path, content string) {
 	require.NoError(t, errors.Join(os.WriteFile(path+".new", []byte(content), 0o644), os.Rename(path+".new", path)))
 }
@@ -27,13 +33,13 @@ func replaceFile(t *testing.T, path, content string) {
 func TestLocksOnReadOnlyFilesHoldWithinAStackOnly(t *testing.T) {
 	t.Parallel()
 	shared := sharedFolder(t)
-	h := newHost(t, Options{SharedDirs: []string{shared}})
+	h, puppet := newHost(t, Options{SharedDirs: []string{shared}}), puppetCopy(t)
 	for bundle, paths := range map[string][]string{
-		"testdata/puppet": {"/", "/dev/null", "/usr/bin/env", "/app", "/app/server.js", shared},
+		puppet: {"/", "/dev/null", "/usr/bin/env", "/app", "/app/server.js", shared},
 		imageWith(t, "/bin/sh", "/usr/bin/flock", "/usr/bin/sleep"): {"/usr", "/usr/bin/sleep"},
 	} {
 		holder, other := newStack(t, h, bundle).withDatabase(), newStack(t, h, bundle).withDatabase()
-		isImage := bundle != "testdata/puppet"
+		isImage := bundle != puppet
 		holder.spec.Release.OwnRoot, other.spec.Release.OwnRoot = isImage, isImage
 		require.Empty(t, holder.hold("flock "+strings.Join(paths, " flock ")+" sh -c 'echo; sleep 1000'"))
 		for _, path := range paths {
@@ -46,12 +52,23 @@ func TestLocksOnReadOnlyFilesHoldWithinAStackOnly(t *testing.T) {
 
 func TestUpdatedAndMendedFilesAreSeen(t *testing.T) {
 	t.Parallel()
-	shared, bundle := sharedFolder(t), sharedFolder(t)
-	require.NoError(t, os.CopyFS(bundle, os.DirFS("testdata/puppet")))
+	for _, users := range []int{1, 2} {
+		t.Run(fmt.Sprint("by the release's user ", users), func(t *testing.T) { testUpdatedAndMendedFilesAreSeen(t, users) })
+	}
+}
+
+func testUpdatedAndMendedFilesAreSeen(t *testing.T, users int) {
+	t.Parallel()
+	shared, bundle := sharedFolder(t), puppetCopy(t)
 	for _, path := range []string{shared + "/read", shared + "/held", bundle + "/read", bundle + "/held"} {
 		replaceFile(t, path, "old")
 	}
-	s := newStack(t, newHost(t, Options{SharedDirs: []string{shared}}), bundle).withDatabase()
+	h := newHost(t, Options{SharedDirs: []string{shared}})
+	var s *testStack
+	for range users {
+		s = newStack(t, h, bundle).withDatabase()
+		s.eval("0")
+	}
 	look := func(dir string) string {
 		return s.eval(fmt.Sprintf(`require("fs").readFileSync("%s/read") + " " + require("fs").existsSync("%[1]s/added")`, dir))
 	}
@@ -162,4 +179,24 @@ func TestAnAppOutlivesTheRuntimeThatItStartedFrom(t *testing.T) {
 	require.NoError(t, os.RemoveAll("/opt/t-1"))
 	s.restart()
 	require.Equal(t, "/opt/t-3 true", look())
+}
+
+func TestReadOnlyFilesKeepTheirNumbersThroughASleep(t *testing.T) {
+	t.Parallel()
+	shared, bundle := sharedFolder(t), puppetCopy(t)
+	replaceFile(t, shared+"/file", "old")
+	h := newHost(t, Options{SharedDirs: []string{shared}})
+	numbers := `["/app", "/app/server.js", "/usr", process.execPath, "` + shared + `"].map(path => require("fs").statSync(path)).map(s => s.dev + ":" + s.ino).join()`
+	read := `require("fs").readFileSync("` + shared + `/file") + ""`
+	first, second := newStack(t, h, bundle).withDatabase(), newStack(t, h, bundle).withDatabase()
+	before := map[*testStack]string{first: first.eval(numbers), second: second.eval(numbers)}
+	require.Equal(t, "old", first.eval(read))
+	first.sleep()
+	second.sleep()
+	replaceFile(t, shared+"/file", "new")
+	for _, s := range []*testStack{second, first} { // each could get the numbers that the other has let go
+		require.Equal(t, before[s], s.eval(numbers))
+		require.Equal(t, FromImage, s.Parts()[app.Web].Origin)
+		require.Equal(t, "new", s.eval(read))
+	}
 }

@@ -193,6 +193,9 @@ func (h *Host) Prune(id app.ID, keep Sealed) error {
 	for _, part := range app.Parts {
 		parts.Go(func() error { return image.Prune(h.ImageDir(id, part), keep.Parts[part].Image) })
 	}
+	if keep.Parts[app.Web].Image.IsZero() {
+		parts.Go(func() error { return h.sandboxes.DropOverlays(string(id)) })
+	}
 	return parts.Wait()
 }
 
@@ -202,5 +205,5 @@ func (h *Host) Remove(id app.ID) error {
 		return errors.New("remove stack: no id")
 	}
 	h.mapped.forget(id)
-	return errors.Join(os.RemoveAll(filepath.Dir(h.ImageDir(id, app.Web))), h.logs.Remove(id))
+	return errors.Join(os.RemoveAll(filepath.Dir(h.ImageDir(id, app.Web))), h.logs.Remove(id), h.sandboxes.DropOverlays(string(id)))
 }

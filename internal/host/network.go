@@ -36,7 +36,7 @@ func (in *Instance) openNetwork() (*network, error) {
 	if in.ctx.Err() != nil {
 		return nil, ErrKilled
 	}
-	box, err := in.host.sandboxes.Take()
+	box, err := in.host.sandboxes.TakeFor(string(in.spec.ID))
 	if err != nil {
 		return nil, err
 	}

@@ -288,6 +288,11 @@ func (in *Instance) savePart(ctx context.Context, name app.Part, proc *process, 
 	if err == nil {
 		proc.discardSave = func() error { return before.Discard(ref) }
 	}
+	if err == nil && name == app.Web {
+		if err := proc.net.box.KeepOverlays(proc.cell); err != nil {
+			in.host.opts.Logger.Warn("an app's read-only files will get new device numbers at its wake", "stack", in.spec.ID, "error", err)
+		}
+	}
 	failpoint.Hit("saved." + string(name))
 	trusts := proc.volume == app.Web && !proc.predatesProxy
 	return SealedPart{Image: ref, Version: proc.version, Port: proc.Port, Platform: proc.frozen.Platform(), TrustsProxy: trusts}, err

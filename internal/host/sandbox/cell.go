@@ -156,6 +156,9 @@ func (b *Box) enterNamespaces(c *Cell, imageRoot string) error {
 	if err := unix.Unshare(fresh); err != nil {
 		return fmt.Errorf("make namespaces: %w", err)
 	}
+	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_SLAVE, ""); err != nil {
+		return fmt.Errorf("keep the sandbox's mounts to itself: %w", err)
+	}
 	return unix.Sethostname([]byte(hostname))
 }
 

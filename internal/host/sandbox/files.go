@@ -5,7 +5,6 @@ import (
 	"maps"
 	"os"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -27,18 +26,6 @@ type files struct {
 	refresher *time.Timer
 }
 
-// release is the overlay over a release's folder, which the cells that show that folder share.
-type release struct {
-	*overlay
-	at       string // AppDir, or "" for an image
-	outdated bool   // a new cell is not to share it
-}
-
-func (r *release) isStale(path string) bool {
-	name, holds := strings.CutPrefix(path, r.at+"/")
-	return holds && !within(path, ownDirs...) && r.overlay.isStale(name)
-}
-
 func (f *files) current() *view {
 	f.mu.RLock()
 	defer f.mu.RUnlock()
@@ -46,26 +33,6 @@ func (f *files) current() *view {
 		return &view{} // which cannot be entered
 	}
 	return f.views[len(f.views)-1]
-}
-
-// mountRelease returns a new mount of a release's folder, for the caller to attach in the cell and to close.
-func (b *Box) mountRelease(c *Cell, dir, at string) (int, error) {
-	b.files.mu.Lock()
-	defer b.files.mu.Unlock()
-	for other, shown := range b.files.releases {
-		if shown != nil && shown.dir == dir && shown.at == at && !shown.outdated {
-			if mount, err := other.cloneMount(shown.mount); err == nil { // else that cell has ended, and holds no lock
-				b.files.releases[c] = shown
-				return mount, nil
-			}
-		}
-	}
-	o, err := newOverlay(dir, b.factory.opts.EmptyDir, readOnly)
-	if err != nil {
-		return -1, err
-	}
-	b.files.releases[c] = &release{overlay: o, at: at}
-	return unix.FcntlInt(uintptr(o.mount), unix.F_DUPFD_CLOEXEC, 0)
 }
 
 // openMounts opens the cell's mount namespace.
@@ -114,8 +81,8 @@ func (f *files) leave(c *Cell) {
 		}
 	}
 	f.mu.Unlock()
-	if shown != nil {
-		shown.close()
+	if shown != nil && shown.overlay != nil {
+		shown.overlay.close()
 	}
 }
 
@@ -167,8 +134,8 @@ func (b *Box) Refresh() error {
 	f.refreshViews()
 	for cell, shown := range f.releases {
 		held := cell.heldPaths()
-		if shown != nil {
-			refreshOverlay(shown.mount)
+		if shown != nil && shown.overlay != nil {
+			refreshOverlay(shown.overlay.mount)
 			shown.outdated = shown.outdated || slices.ContainsFunc(held, shown.isStale)
 		}
 		if err := b.renewViewFor(slices.AppendSeq(held, maps.Keys(cell.covers))); err != nil {
@@ -185,10 +152,15 @@ func (b *Box) renewViewFor(paths []string) error {
 		return nil
 	}
 	fresh, err := b.factory.newView()
-	if err == nil {
-		f.views = append(f.views, fresh)
+	if err != nil {
+		return err
 	}
-	return err
+	if err := b.factory.furnish(fresh, ""); err != nil {
+		fresh.close()
+		return err
+	}
+	f.views = append(f.views, fresh)
+	return nil
 }
 
 // HoldsReplaced reports whether a process of the cell holds a system file that is no longer installed, or did.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -14,10 +15,26 @@ import (
 
 // overlay shows a folder read-only, with inodes of its own. So locks taken through it meet no others, while the page cache stays shared.
 type overlay struct {
-	dir    string // beneath it
-	root   int    // from which dir is found
-	mount  int
-	forget func()
+	overlayID
+	root      int // from which dir is found
+	mount     int
+	forget    func()
+	isShelved atomic.Bool
+}
+
+// overlayID is what all mounts of an overlay have in common.
+type overlayID struct {
+	dir     string // beneath it
+	beneath fileID // of dir
+	device  uint64
+}
+
+type fileID struct{ device, inode uint64 }
+
+func idOf(stat *unix.Stat_t) fileID { return fileID{stat.Dev, stat.Ino} }
+
+func (id overlayID) open(mount int) *overlay {
+	return &overlay{overlayID: id, root: unix.AT_FDCWD, mount: mount, forget: kept.NoteOverlay(id.device, id.beneath.device)}
 }
 
 // newOverlay returns one that is attached nowhere yet. Linux wants two layers, so it also takes an empty folder.
@@ -28,7 +45,7 @@ func newOverlay(dir, empty string, attributes int) (*overlay, error) {
 		_ = unix.Close(mount)
 		return nil, &fs.PathError{Op: "lay an overlay over", Path: dir, Err: err}
 	}
-	return &overlay{dir: dir, root: unix.AT_FDCWD, mount: mount, forget: kept.NoteOverlay(own.Dev, beneath.Dev)}, nil
+	return overlayID{dir, idOf(&beneath), own.Dev}.open(mount), nil
 }
 
 // mountLayers takes the bottom one for data only, so that files keep their numbers and have their folders' device.
@@ -79,6 +96,9 @@ func (o *overlay) isStale(name string) bool {
 }
 
 func (o *overlay) close() {
+	if o.isShelved.Load() { // its next user is to see the files as they are by then
+		refreshOverlay(o.mount)
+	}
 	o.forget()
 	_ = unix.Close(o.mount)
 }

@@ -1,7 +1,6 @@
 package sandbox
 
 import (
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -67,12 +66,4 @@ func (f *Factory) mountAnew(source, path string) error {
 	r.do("unmount", func() error { return unix.Unmount(path, unix.MNT_DETACH) })
 	r.do("mount", func() error { return r.attach(tree, path) })
 	return r.err
-}
-
-// showShared makes sure that the box's later cells see what reshare finds.
-func (b *Box) showShared() error {
-	b.factory.reshare(math.MaxInt64) // a search is too slow for a wake
-	b.files.mu.Lock()
-	defer b.files.mu.Unlock()
-	return b.renewViewFor(nil)
 }

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"os"
 	"sync"
 	"time"
@@ -51,6 +52,7 @@ type Factory struct {
 	template     *os.File // a mount namespace with the system's folders, which each box repeats
 	templateRoot *os.File
 	shared       sharedMounts
+	shelf        *shelf
 	etc          *etcCopy
 	filter       []unix.SockFilter
 	cgroups      *cgroupTree // nil without limits
@@ -107,6 +109,9 @@ func New(opts Options) (*Factory, error) {
 	}
 	f.shared.ever.Store(&shared)
 	f.shared.links, f.shared.ownOpt = links, hasOwnOpt(shared, links)
+	if f.shelf, err = newShelf(f.template); err != nil {
+		return nil, errors.Join(fmt.Errorf("make a place for sleeping apps' mounts: %w", err), f.Close())
+	}
 	if err := f.etc.update(0); err != nil {
 		return nil, errors.Join(fmt.Errorf("copy from /etc: %w", err), f.Close())
 	}
@@ -132,8 +137,11 @@ func (f *Factory) Shows(path string) bool {
 // Fill tops the pool up in the background.
 func (f *Factory) Fill() { wait.Notify(f.wanted) }
 
-// Take returns an unused box.
-func (f *Factory) Take() (box *Box, err error) {
+// Take returns an unused box, for programs that never sleep.
+func (f *Factory) Take() (*Box, error) { return f.TakeFor("") }
+
+// TakeFor returns an unused box, in which a stack's read-only files have the numbers that its app last saw.
+func (f *Factory) TakeFor(stack string) (box *Box, err error) {
 	defer f.Fill()
 	select {
 	case box = <-f.ready:
@@ -142,7 +150,9 @@ func (f *Factory) Take() (box *Box, err error) {
 			return nil, err
 		}
 	}
-	if err := box.showShared(); err != nil {
+	f.reshare(math.MaxInt64) // a search is too slow for a wake
+	box.stack = stack
+	if err := f.furnish(box.files.current(), stack); err != nil {
 		box.Close()
 		return nil, err
 	}
@@ -159,7 +169,7 @@ func (f *Factory) Close() error {
 		boxes.Go((<-f.ready).Close)
 	}
 	boxes.Wait()
-	return errors.Join(f.cgroups.close(), f.etc.to.Close(), f.templateRoot.Close(), f.template.Close(), f.homeNet.Close())
+	return errors.Join(f.cgroups.close(), f.shelf.namespace.Close(), f.etc.to.Close(), f.templateRoot.Close(), f.template.Close(), f.homeNet.Close())
 }
 
 func (f *Factory) keepFull() {
@@ -204,6 +214,7 @@ type Box struct {
 	*Net
 	shares
 	factory *Factory
+	stack   string // or none
 	spare   chan *Cell
 	files   files
 	// showing is held until a cell has its release's overlay, which the next copies from there.

@@ -3,10 +3,10 @@ package sandbox
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"strings"
-	"sync"
 
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
@@ -39,24 +39,25 @@ func listMounts() (paths []string, _ error) {
 	return slices.Compact(paths), err
 }
 
+// newView returns one with only the root, in which cells can be made before furnish.
 func (f *Factory) newView() (*view, error) {
-	f.shared.mu.RLock()
-	v, mounts := &view{changes: f.shared.changes.Load(), opts: f.shared.opts.Load(), ownOpt: f.shared.ownOpt}, f.shared.mounts
-	copied := sync.OnceFunc(f.shared.mu.RUnlock)
-	defer copied()
+	v := &view{ownOpt: f.shared.ownOpt}
 	err := stub.OnOwnThread(func() error {
 		r := &root{dir: DataDir}
 		r.do("enter template", func() error { return enter(f.template, unix.CLONE_NEWNS) })
 		r.do("copy template", func() error { return unix.Unshare(unix.CLONE_NEWNS) })
-		copied()
-		for _, path := range mounts {
-			if r.err == nil && hasItsName(path) {
-				v.repeat(r, path, f.templateRoot)
+		r.do("mount root", func() error {
+			o, err := newOverlay("/", TempDir, readOnly&^unix.MOUNT_ATTR_NODEV)
+			if err != nil {
+				return err
 			}
-		}
+			v.overlays = []*overlay{o}
+			return r.attach(o.mount, "/")
+		})
 		r.bind("/proc", "/proc", 0)
 		r.bind(cpuDir, cpuDir, readOnly)
 		r.bind(etcDir, etcDir, readOnly)
+		r.do("pass mounts on to cells", func() error { return unix.Mount("", r.dir, "", unix.MS_SHARED, "") })
 		// Whoever enters a namespace gets the top mount as its root. A pivot would visit every thread of the machine.
 		r.do("cover root", func() error { return unix.Mount(r.dir, "/", "", unix.MS_MOVE, "") })
 		r.do("keep namespace", func() (err error) {
@@ -72,6 +73,69 @@ func (f *Factory) newView() (*view, error) {
 	return v, nil
 }
 
+// furnish gives a view, and the cells in it, the template's other mounts. It takes the overlays that the stack has kept.
+func (f *Factory) furnish(v *view, stack string) error {
+	return stub.OnOwnThread(func() error {
+		mounts := map[string]int{}
+		defer func() {
+			for _, mount := range mounts {
+				_ = unix.Close(mount)
+			}
+		}()
+		r := &root{}
+		r.do("repeat the system's folders", func() error { return f.repeatMounts(v, stack, mounts) })
+		r.do("enter the stack's root", func() error { return enter(v.namespace, unix.CLONE_NEWNS) })
+		for _, path := range slices.Sorted(maps.Keys(mounts)) {
+			r.do("mount "+path, func() error { return r.attach(mounts[path], path) })
+		}
+		return r.err
+	})
+}
+
+// repeatMounts fills mounts with those that the view is to get, by path. It needs a thread of its own.
+func (f *Factory) repeatMounts(v *view, stack string, mounts map[string]int) error {
+	f.shared.mu.RLock()
+	defer f.shared.mu.RUnlock()
+	v.changes, v.opts = f.shared.changes.Load(), f.shared.opts.Load()
+	for _, path := range f.shared.mounts[1:] {
+		o, err := f.borrowShown(stack, path)
+		if err != nil {
+			return err
+		} else if o == nil {
+			if err = enter(f.template, unix.CLONE_NEWNS); err != nil {
+				return err
+			} else if !hasItsName(path) {
+				continue
+			}
+			o, err = newOverlay(path, TempDir, readOnly)
+		}
+		var mount int
+		if errors.Is(err, unix.ENOTDIR) || errors.Is(err, unix.EINVAL) { // a single file, or a file system such as FAT
+			mount, err = cloneTree(path, readOnly)
+		} else if err == nil {
+			o.root = int(f.templateRoot.Fd()) // what the machine has mounted since is in no view
+			v.overlays = append(v.overlays, o)
+			mount, err = unix.FcntlInt(uintptr(o.mount), unix.F_DUPFD_CLOEXEC, 0)
+		}
+		if err != nil {
+			return err
+		}
+		mounts[path] = mount
+	}
+	return nil
+}
+
+// borrowShown returns the stack's kept overlay over what the template has at path, or nil.
+func (f *Factory) borrowShown(stack, path string) (*overlay, error) {
+	var present unix.Stat_t
+	if unix.Fstatat(int(f.templateRoot.Fd()), "."+path, &present, unix.AT_SYMLINK_NOFOLLOW) == nil && present.Nlink > 0 {
+		if held, found := f.shelf.find(stack, path, &present); found {
+			return f.shelf.borrow(held)
+		}
+	}
+	return nil, nil
+}
+
 // hasItsName reports false for a mount whose source was removed or replaced, which Linux does not mount again.
 func hasItsName(path string) bool {
 	mount, err := openHandle(path, unix.O_PATH|unix.O_NOFOLLOW)
@@ -81,26 +145,6 @@ func hasItsName(path string) bool {
 	defer mount.Close()
 	name, _ := os.Readlink(fmt.Sprint("/proc/thread-self/fd/", mount.Fd()))
 	return name == path
-}
-
-func (v *view) repeat(r *root, path string, templateRoot *os.File) {
-	attributes := readOnly
-	if path == "/" {
-		attributes &^= unix.MOUNT_ATTR_NODEV
-	}
-	o, err := newOverlay(path, TempDir, attributes)
-	if path != "/" && (errors.Is(err, unix.ENOTDIR) || errors.Is(err, unix.EINVAL)) { // a single file, or a file system such as FAT
-		r.bind(path, path, readOnly)
-		return
-	}
-	r.do("mount "+path, func() error {
-		if err != nil {
-			return err
-		}
-		o.root = int(templateRoot.Fd()) // what the machine has mounted since is in no view
-		v.overlays = append(v.overlays, o)
-		return r.attach(o.mount, path)
-	})
 }
 
 func (v *view) isStale(path string) bool {
