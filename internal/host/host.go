@@ -69,8 +69,8 @@ type Options struct {
 	Logger   *slog.Logger
 }
 
-// emptyFolder is in Options.Dir; see sandbox.Options.
-const emptyFolder = "empty"
+// These are in Options.Dir; see sandbox.Options.
+const emptyFolder, numbersFolder = "empty", "devices"
 
 // Host runs the stacks of one node.
 type Host struct {
@@ -95,7 +95,8 @@ func New(opts Options) (*Host, error) {
 		return nil, err
 	}
 	images := filepath.Join(opts.Dir, "images")
-	if err := errors.Join(os.MkdirAll(images, 0o700), os.MkdirAll(filepath.Join(opts.Dir, emptyFolder), 0o755)); err != nil {
+	if err := errors.Join(os.MkdirAll(images, 0o700), os.MkdirAll(filepath.Join(opts.Dir, numbersFolder), 0o700),
+		os.MkdirAll(filepath.Join(opts.Dir, emptyFolder), 0o755)); err != nil {
 		return nil, fmt.Errorf("make image folder: %w", err)
 	}
 	_ = os.RemoveAll(filepath.Join(opts.Dir, trialsFolder)) // what a crash has left must not bar the start
@@ -131,14 +132,15 @@ func growDescriptorTable() {
 }
 
 func newFactory(opts Options) (*sandbox.Factory, error) {
-	hidden := []string{configDir}
+	hidden, numbers := []string{configDir}, ""
 	if opts.Dir != "" {
-		hidden = append(hidden, opts.Dir)
+		hidden, numbers = append(hidden, opts.Dir), filepath.Join(opts.Dir, numbersFolder)
 	}
 	return sandbox.New(sandbox.Options{
 		SharedDirs: append(opts.Programs.Dirs(), opts.SharedDirs...),
 		HiddenDirs: hidden,
 		EmptyDir:   filepath.Join(opts.Dir, emptyFolder),
+		NumbersDir: numbers,
 		NoCgroups:  opts.NoCgroups,
 		PoolSize:   max(cmp.Or(opts.PoolSize, DefaultPoolSize), 0),
 		Pace:       opts.Pace,

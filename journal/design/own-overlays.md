@@ -4,7 +4,7 @@ Topic: Saving and waking processes. Each awake stack sees read-only files throug
 
 **Problem.** Locks belong to inodes, and all sandboxes had the same ones for `/`, `/dev/null`, `/usr` and equal releases. [An earlier overlay](../bugs/fixed/shared-file-locks.md) was dropped for three harms.
 
-**Design.** A box, which is made ahead of time, has a mount namespace with an overlay for each mount of the template, the root and its `/dev` among them. Its sandboxes copy that, so the app and its commands still exclude each other.
+**Design.** [Since changed](lasting-device-numbers.md), to keep device numbers. A box, which is made ahead of time, has a mount namespace with an overlay for each mount of the template, the root and its `/dev` among them. Its sandboxes copy that, so the app and its commands still exclude each other.
 The release is known only at the wake. Its overlay is made unattached, in place of the bind mount, and later sandboxes copy the mount from one that has it.
 
 | Harm | Answer |

@@ -45,7 +45,7 @@ The test of locks covers more paths than its script did. The tests of images fol
 
 Another model ran trials from 12:03:08 to 12:12:42, nearly all beside the same on `193cba1`. The machine was busy. It fixed nothing, and filed three regressions:
 
-- [A polled file looks changed at each wake](../bugs/open/polled-file-looks-changed.md). Java's `fileKey` differs too.
+- [A polled file looks changed at each wake](../bugs/fixed/polled-file-looks-changed.md). Java's `fileKey` differs too.
 - [A link in `/opt` keeps its old target](../bugs/fixed/link-in-opt-stays.md).
 - [An open file that was renamed away costs the app its memory](../bugs/open/renamed-open-file-boots.md).
 

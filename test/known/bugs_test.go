@@ -11,7 +11,6 @@ var bugs = []bug{
 	{"containers/workdir_hidden.py", "missing-workdir.md", slow},
 	{"images/known29_forks_killed.py", "forks-killed.md", race},
 	{"images/large_mapping_slow.py", "large-mapping-wakes-slowly.md", race},
-	{"images/polled_file_looks_changed.py", "polled-file-looks-changed.md", slow},
 	{"images/reaped_cmdline_boots.py", "reaped-stat-open-boots.md", slow},
 	{"images/shared_memory_slow.py", "shared-memory-wakes-slowly.md", race},
 	{"images/stat_reads_escape_cpus.py", "stat-reads-escape-cpus.md", race},

@@ -48,14 +48,18 @@ func (c *Cell) openMounts() (*os.File, error) {
 	return namespace, err
 }
 
-// cloneMount copies one of the cell's mounts, which Linux allows only from within its namespace.
-func (c *Cell) cloneMount(mount int) (clone int, _ error) {
+func (c *Cell) cloneMount(mount int) (int, error) {
 	namespace, err := c.openMounts()
 	if err != nil {
 		return -1, err
 	}
 	defer namespace.Close()
-	err = stub.OnOwnThread(func() (err error) {
+	return cloneMount(namespace, mount)
+}
+
+// cloneMount copies a mount, which Linux allows only from within its namespace.
+func cloneMount(namespace *os.File, mount int) (clone int, _ error) {
+	err := stub.OnOwnThread(func() (err error) {
 		if err = enter(namespace, unix.CLONE_NEWNS); err == nil {
 			clone, err = unix.OpenTree(mount, "", unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC|unix.AT_EMPTY_PATH)
 		}

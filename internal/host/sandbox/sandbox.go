@@ -36,8 +36,10 @@ type Options struct {
 	// HiddenDirs look empty even if they lie in a folder that is shown.
 	HiddenDirs []string
 	// EmptyDir is a folder that stays empty. Only cells that show a release need it.
-	EmptyDir  string
-	NoCgroups bool
+	EmptyDir string
+	// NumbersDir, if set, is a folder that takes the device numbers of KeepOverlays from one run to the next.
+	NumbersDir string
+	NoCgroups  bool
 	// PoolSize is how many boxes Fill keeps ready.
 	PoolSize int
 	// Pace makes the refill wait while wakes want the processors. It may be nil.
@@ -109,8 +111,11 @@ func New(opts Options) (*Factory, error) {
 	}
 	f.shared.ever.Store(&shared)
 	f.shared.links, f.shared.ownOpt = links, hasOwnOpt(shared, links)
-	if f.shelf, err = newShelf(f.template); err != nil {
+	if f.shelf, err = newShelf(f.template, opts.NumbersDir); err != nil {
 		return nil, errors.Join(fmt.Errorf("make a place for sleeping apps' mounts: %w", err), f.Close())
+	}
+	if missed, err := f.regainNumbers(); missed > 0 {
+		opts.Logger.Info("some sleeping apps' read-only folders will have new device numbers", "folders", missed, "error", err)
 	}
 	if err := f.etc.update(0); err != nil {
 		return nil, errors.Join(fmt.Errorf("copy from /etc: %w", err), f.Close())

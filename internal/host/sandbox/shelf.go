@@ -16,8 +16,9 @@ import (
 // shelf keeps the overlays of sleeping apps mounted. Linux gives a new overlay whichever device number is free,
 // and to a program that has looked before, a file with another number is another file.
 type shelf struct {
-	namespace *os.File
-	places    atomic.Int64 // how many mount points it has had
+	namespace  *os.File
+	numbersDir string
+	places     atomic.Int64 // how many mount points it has had
 
 	mu      sync.Mutex
 	byStack map[string][]shelved
@@ -25,11 +26,12 @@ type shelf struct {
 
 type shelved struct {
 	overlayID
-	at string // in the shelf's namespace
+	at        string // in the shelf's namespace
+	isRelease bool
 }
 
-func newShelf(template *os.File) (*shelf, error) {
-	s := &shelf{byStack: map[string][]shelved{}}
+func newShelf(template *os.File, numbersDir string) (*shelf, error) {
+	s := &shelf{numbersDir: numbersDir, byStack: map[string][]shelved{}}
 	return s, stub.OnOwnThread(func() error {
 		r := &root{}
 		r.do("enter template", func() error { return enter(template, unix.CLONE_NEWNS) })
@@ -79,22 +81,13 @@ func (s *shelf) borrow(held shelved) (*overlay, error) {
 	return o, nil
 }
 
-// put mounts an overlay on the shelf. It moves the calling thread there, by way of a namespace that has the overlay.
-func (s *shelf) put(o *overlay, from *os.File) (shelved, error) {
-	held := shelved{o.overlayID, fmt.Sprint(DataDir, "/", s.places.Add(1))}
-	if err := enter(from, unix.CLONE_NEWNS); err != nil {
-		return held, err
-	}
-	mount, err := unix.OpenTree(o.mount, "", unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC|unix.AT_EMPTY_PATH)
-	if err != nil {
-		return held, err
-	}
-	defer unix.Close(mount)
+// put attaches a mount of an overlay to the shelf, and moves the calling thread there.
+func (s *shelf) put(o *overlay, mount int, isRelease bool) (shelved, error) {
+	held := shelved{o.overlayID, fmt.Sprint(DataDir, "/", s.places.Add(1)), isRelease}
 	r := &root{}
 	r.do("enter shelf", func() error { return enter(s.namespace, unix.CLONE_NEWNS) })
 	r.mkdir(held.at)
 	r.do("mount", func() error { return r.attach(mount, held.at) })
-	o.isShelved.Store(true)
 	return held, r.err
 }
 
@@ -102,14 +95,19 @@ func (s *shelf) put(o *overlay, from *os.File) (shelved, error) {
 func (s *shelf) replace(stack string, next []shelved) error {
 	s.mu.Lock()
 	dropped := slices.DeleteFunc(slices.Clone(s.byStack[stack]), func(held shelved) bool { return slices.Contains(next, held) })
+	isSame := len(dropped) == 0 && len(next) == len(s.byStack[stack]) && len(next) > 0
 	if s.byStack[stack] = next; len(next) == 0 {
 		delete(s.byStack, stack)
 	}
 	s.mu.Unlock()
-	if len(dropped) == 0 {
+	if isSame {
 		return nil
 	}
-	return stub.OnOwnThread(func() (failed error) {
+	failed := s.note(stack, next)
+	if len(dropped) == 0 {
+		return failed
+	}
+	return stub.OnOwnThread(func() error {
 		if err := enter(s.namespace, unix.CLONE_NEWNS); err != nil {
 			return err
 		}
@@ -121,7 +119,7 @@ func (s *shelf) replace(stack string, next []shelved) error {
 }
 
 // KeepOverlays has the stack's later boxes show read-only files with the device numbers that the cell sees, until DropOverlays.
-func (b *Box) KeepOverlays(c *Cell) error {
+func (b *Box) KeepOverlays(c *Cell) (failed error) {
 	own, err := c.openMounts()
 	if err != nil {
 		return err
@@ -148,15 +146,22 @@ func (b *Box) KeepOverlays(c *Cell) error {
 			next = append(next, before[i])
 			continue
 		}
-		err = errors.Join(err, stub.OnOwnThread(func() error {
-			held, err := s.put(o, namespace)
+		mount, err := cloneMount(namespace, o.mount)
+		if err != nil {
+			failed = errors.Join(failed, err)
+			continue
+		}
+		defer unix.Close(mount)
+		o.isShelved.Store(true)
+		failed = errors.Join(failed, stub.OnOwnThread(func() error {
+			held, err := s.put(o, mount, namespace == own)
 			if err == nil {
 				next = append(next, held)
 			}
 			return err
 		}))
 	}
-	return errors.Join(err, s.replace(b.stack, next))
+	return errors.Join(failed, s.replace(b.stack, next))
 }
 
 // DropOverlays frees what KeepOverlays has kept for a stack.

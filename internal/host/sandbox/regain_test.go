@@ -1,0 +1,50 @@
+package sandbox
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"tidewell/internal/engine/proc"
+)
+
+// Any mount on the machine can take a number while no node holds it, and other tests make many. So this one has several tries.
+func TestARestartedNodeRegainsTheNumbersThatAreFree(t *testing.T) {
+	t.Parallel()
+	release := t.TempDir()
+	require.True(t, isFirstUser("another", release))
+	run := func(opts Options) (devices []uint64) {
+		factory, err := New(opts)
+		require.NoError(t, err)
+		defer factory.Close()
+		box, err := factory.TakeFor("stack")
+		require.NoError(t, err)
+		defer box.Close()
+		cell, err := box.Claim(Tenant{User: "app", UID: 7, AppFolder: release})
+		require.NoError(t, err)
+		defer cell.Close()
+		for _, path := range []string{"/usr", AppDir} {
+			var stat unix.Stat_t
+			require.NoError(t, unix.Stat(proc.Path(cell.Init.PID(), "root")+path, &stat))
+			devices = append(devices, stat.Dev)
+		}
+		require.NoError(t, box.KeepOverlays(cell))
+		return devices
+	}
+	opts := Options{EmptyDir: t.TempDir(), NumbersDir: t.TempDir(), NoCgroups: true, Logger: slog.Default()}
+	used := run(opts)
+	for try, deadline := uint32(0), time.Now().Add(time.Minute); ; try++ {
+		high := unix.Minor(used[0]) + 1000 + 100*(try%20) // which no mount gets unasked
+		want := []uint64{unix.Mkdev(0, high+1), unix.Mkdev(0, high)}
+		earlier := []shelved{{overlayID: overlayID{dir: "/usr", device: want[0]}}, {overlayID: overlayID{dir: release, device: want[1]}, isRelease: true}}
+		require.NoError(t, (&shelf{numbersDir: opts.NumbersDir}).note("stack", earlier))
+		if got := run(opts); got[0] == want[0] && got[1] == want[1] || time.Now().After(deadline) {
+			require.Equal(t, want, got)
+			t.Log("tries:", try+1)
+			return
+		}
+	}
+}
