@@ -20,9 +20,8 @@ import (
 	"tidewell/internal/stack/verb"
 )
 
-// TestLifeCycle wakes, uses and puts to sleep one stack of fake parts, through any node. The
-// managers' own goroutines and random numbers are outside the world's control, so a seed fixes
-// the faults here but not every interleaving.
+// TestLifeCycle wakes, uses and puts to sleep one stack of fake parts, through any node.
+// A seed fixes the faults, and with -exact every interleaving too.
 func TestLifeCycle(t *testing.T) { lifeCycleScenario.check(t) }
 
 // newLifeCycleRun starts some nodes with one stack on the first three, which node 1 has deployed.

@@ -6,4 +6,7 @@ import "runtime"
 
 // Two threads that fire a bubble's timers at once crash the race detector (go.dev/issue/78156).
 // It finds races by their lack of order, so it needs no second thread.
-func init() { runtime.GOMAXPROCS(1) }
+func init() {
+	runtime.GOMAXPROCS(1)
+	isRace = true
+}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -28,7 +29,8 @@ var (
 )
 
 const (
-	stormTime = 30 * time.Second
+	eventsPerCollection = 20_000
+	stormTime           = 30 * time.Second
 	// recoveryTime is how soon after healing a write must succeed. A failed copy's stream may take 30 s to time out.
 	recoveryTime = time.Minute
 )
@@ -54,6 +56,13 @@ func (s scenario) once(t *testing.T, seed uint64) (out outcome) {
 	}
 	synctest.Test(t, func(t *testing.T) {
 		w := sim.NewWorld(seed, trace)
+		if events := 0; isExact {
+			w.AtRest = func() {
+				if events++; events%eventsPerCollection == 1 {
+					runtime.GC()
+				}
+			}
+		}
 		w.Run(func() { out.acknowledged = s.run(t, w) })
 		out.failures, out.digest = w.Result()
 	})
@@ -76,8 +85,9 @@ func (s scenario) check(t *testing.T) {
 			t.Parallel()
 			out := s.once(t, seed)
 			acknowledged.Add(int64(out.acknowledged))
+			t.Logf("digest %d %016x", seed, out.digest)
 			if len(out.failures) > 0 {
-				t.Errorf("%s\nreplay: go test ./internal/lab/sim -run '^%s$' -seed %d -seeds 1 -events",
+				t.Errorf("%s\nreplay: go test ./internal/lab/sim -run '^%s$' -seed %d -seeds 1 -exact -events",
 					strings.Join(out.failures[:min(3, len(out.failures))], "\n"), name, seed)
 			}
 		})

@@ -5,7 +5,8 @@
 // testing/synctest, and every goroutine start, timer, disk call and message is
 // an event in one queue. The world releases one event, waits until all
 // goroutines are blocked again, and only then releases the next, so a seed
-// fixes the whole run. The scenarios and their checks are this package's tests.
+// fixes the whole run. The life cycle has goroutines and timers of its own, which package exact puts in order.
+// The scenarios and their checks are this package's tests.
 package sim
 
 import (
@@ -24,6 +25,9 @@ import (
 
 // World is one simulated run. It must be made and used inside a synctest bubble.
 type World struct {
+	// AtRest, if set, is called before each event, while all other goroutines are blocked.
+	AtRest func()
+
 	seed  uint64
 	began time.Time
 	trace io.Writer
@@ -57,7 +61,9 @@ func (w *World) Run(main func()) {
 		main()
 	}()
 	for {
-		synctest.Wait()
+		if synctest.Wait(); w.AtRest != nil {
+			w.AtRest()
+		}
 		next, wait := w.next()
 		if next != nil {
 			go next.run()
