@@ -2,6 +2,7 @@ package cluster_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -43,10 +44,26 @@ func (n *node) awaitRisks(want repair.Risks) {
 	eventually(n.t, func(c *assert.CollectT) { require.Equal(c, want, n.Repair.Risks()) })
 }
 
+// awaitShardsInEveryZone outlasts a new cluster's first moments, in which a shard lies on whichever nodes joined first.
+func awaitShardsInEveryZone(nodes []*node) {
+	eventually(nodes[0].t, func(c *assert.CollectT) {
+		for shard := range directory.Shard(directory.Shards) {
+			zones := map[string]bool{}
+			for _, n := range nodes {
+				if slices.Contains(nodes[0].Directory.Voters(shard), n.id()) {
+					zones[n.cfg.Zone] = true
+				}
+			}
+			require.Len(c, zones, 3, shard.Group())
+		}
+	})
+}
+
 func TestAZoneIsWaitedForUntilTheOperatorGivesItUp(t *testing.T) {
 	nodes := newZones(t, "abcabc")
 	start(nodes...)
 	shop := deployOn("shop", nodes[:3]...)
+	awaitShardsInEveryZone(nodes)
 	requireOnly(nodes, shop)
 	lost := nodes[0].id()
 	nodes[0].stop()

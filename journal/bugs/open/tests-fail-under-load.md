@@ -30,3 +30,6 @@ With all nodes losing power every second or two, no fill was answered in 130 s b
 
 **Fixed abstract socket names: fixed.** `pids_of_unix_peers_whose_listener_is_gone` failed once in CI with "address already in use". Three tests run that scenario at once, in one network namespace, and it bound two fixed names.
 With three copies of the test program running it 20 times each, 109 of 120 runs failed. Random names in the scenario left 83: the restore itself bound a fixed name for the stand-in listener, which a tenant's own socket could also hold. With that one random too, none failed.
+
+**A zone stopped before the shards had spread.** `TestAZoneIsWaitedForUntilTheOperatorGivesItUp` failed once at a load of about 50: shard 0 had one copy among the survivors, so two had been in the stopped zone.
+A new cluster's shards first grow onto whichever nodes have joined, and move apart after five quiet ticks. The test waited only for three copies. It now waits for three zones before the fault, and nothing after the fault has changed. Eight runs passed at a load over 100; the first failure was not reproduced.
