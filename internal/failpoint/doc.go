@@ -17,4 +17,5 @@ const (
 	Away  Guard = "away"  // a stack that was handed over does not start again on that node
 	Offer Guard = "offer" // a replica without the images leaves the wake to one that has them
 	Grace Guard = "grace" // commands are ended once their stack has had to leave for long enough
+	Stall Guard = "stall" // a stack keeps its memory while its log stands still
 )

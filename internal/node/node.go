@@ -19,6 +19,7 @@ import (
 	"tidewell/internal/stack"
 	"tidewell/internal/stack/bundle"
 	"tidewell/internal/stack/ledger"
+	"tidewell/internal/stack/preboot"
 	"tidewell/internal/stack/renewal"
 	"tidewell/internal/stack/schedule"
 	"tidewell/internal/stack/standby"
@@ -179,6 +180,7 @@ func (n *node) startStacks() (err error) {
 	go n.keepSweeping()
 	go renewal.Run(n.ctx, renewal.Options{
 		Stacks: n.stacks, Host: n.host, Files: n.files, Within: n.config.RenewWithin, Logger: n.logger,
+		Boots: &preboot.Booter{Stacks: n.stacks, Lost: n.cluster.Members.Lost, Logger: n.logger},
 	})
 	return nil
 }

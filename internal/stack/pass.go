@@ -128,8 +128,8 @@ func (p *Pass) Confirm(ctx context.Context) error { return p.session.Confirm(ctx
 // Transport returns the kept connections to the app.
 func (p *Pass) Transport() *upstream.Pool { return p.session.Pool }
 
-// Context ends when this node stops owning the stack.
-func (p *Pass) Context() context.Context { return p.session.Context() }
+// Context ends when this node stops owning the stack, or its log has stood still for too long.
+func (p *Pass) Context() context.Context { return p.user.ctx }
 
 // InTouch ends once the other replicas have been silent for longer than a request should wait.
 func (p *Pass) InTouch() context.Context { return p.session.Tenure().InTouch() }

@@ -28,7 +28,8 @@ type session struct {
 	firstNonce uint64
 
 	cancel  context.CancelCauseFunc // for life.End alone
-	attempt *attempt                // guarded by resident.mu
+	attempt spell                   // from the first task of a sleep until life.Cancel; guarded by resident.mu
+	service spell                   // of the visits, until life.CutOff; the same
 	outcome error                   // nil if it has sealed; set before done is closed
 	done    chan struct{}           // closed once nothing of the session is left
 
@@ -39,10 +40,24 @@ type session struct {
 	kernel   kernelWatch
 }
 
-// attempt lasts from the first task of a sleep until life.Cancel or life.End.
-type attempt struct {
+// spell is a stretch of an epoch. It begins with its first use.
+type spell struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
+}
+
+func (p *spell) within(epoch context.Context) context.Context {
+	if p.ctx == nil {
+		p.ctx, p.cancel = context.WithCancelCause(epoch)
+	}
+	return p.ctx
+}
+
+func (p *spell) end(cause error) {
+	if p.cancel != nil {
+		p.cancel(cause)
+	}
+	*p = spell{}
 }
 
 // openSession needs mu.
@@ -53,7 +68,7 @@ func (r *resident) openSession(claim life.Claim) *session {
 	s.firstNonce, bid.Nonce = m.withdrawn.nextNonce(r.id, m.self, bid.Before.Revision)
 	ctx, cancel := context.WithCancelCause(m.ctx)
 	s.Epoch, s.cancel = epoch.New(ctx, ties{s}, r.id, bid), cancel
-	v.meet(s)
+	v.session = s
 	m.background.Add(1)
 	m.countAwake(1)
 	s.run(claim.Task, s.claim)
@@ -71,25 +86,26 @@ func (s *session) close() {
 func (s *session) carryOut(effect life.Effect) {
 	switch e := effect.(type) {
 	case life.TakeTurn:
-		ctx := s.attemptContext()
+		ctx := s.attempt.within(s.Context())
 		s.run(e.Task, func() error { return s.takeTurn(ctx, e) })
 	case life.Clear:
-		ctx := s.attemptContext()
+		ctx := s.attempt.within(s.Context())
 		s.run(e.Task, func() error { return s.clear(ctx, e) })
 	case life.Save:
-		ctx := s.attemptContext()
+		ctx := s.attempt.within(s.Context())
 		s.run(e.Task, func() error { return s.save(ctx, e) })
 	case life.Thaw:
 		s.run(e.Task, func() error { s.Thaw(); return nil })
 	case life.Seal:
 		s.run(e.Task, s.Seal)
+	case life.Recover:
+		s.run(e.Task, func() error { return s.Tenure().AwaitRecovery(s.Context()) })
 	case life.TearDown:
 		s.run(e.Task, func() error { return s.tearDown(e.Sealed) })
 	case life.Cancel:
-		if s.attempt != nil {
-			s.attempt.cancel(ErrSleepCancelled)
-			s.attempt = nil
-		}
+		s.attempt.end(ErrSleepCancelled)
+	case life.CutOff:
+		s.service.end(e.Cause)
 	case life.End:
 		if s.cancel(e.Cause); e.GiveUp {
 			s.manager.background.Go(s.awaitSuccessor)
@@ -106,14 +122,6 @@ func (s *session) carryOut(effect life.Effect) {
 
 func (s *session) run(task life.Task, work func() error) {
 	go func() { s.resident.tell(life.Finished{Task: task, Err: work()}) }()
-}
-
-func (s *session) attemptContext() context.Context {
-	if s.attempt == nil {
-		ctx, cancel := context.WithCancelCause(s.Context())
-		s.attempt = &attempt{ctx, cancel}
-	}
-	return s.attempt.ctx
 }
 
 // end ends the epoch without a seal.

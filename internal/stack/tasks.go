@@ -37,6 +37,10 @@ func (s *session) claim() error {
 		return err
 	}
 	context.AfterFunc(s.Tenure().Context(), s.endWithTenure)
+	s.Tenure().OnStall(func(cause error) bool {
+		s.resident.tell(life.StoodStill{Epoch: s.number, Cause: cause})
+		return s.Context().Err() == nil
+	})
 	s.setIdle()
 	return nil
 }
@@ -118,7 +122,7 @@ func (s *session) check(c life.Check) {
 	switch c.Watch {
 	case life.Quorum:
 		if c.InUse {
-			_ = s.Tenure().ConfirmIfQuiet(s.Context()) // silence ends the contact, and then the tenure
+			_ = s.Tenure().ConfirmIfQuiet(s.Context()) // silence ends the contact, and is then a stall
 		}
 	case life.Kernel:
 		s.watchKernel(c.InUse)

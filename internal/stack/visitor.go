@@ -21,23 +21,21 @@ type visitor struct {
 	ask      Ask
 	claimsOn *ledger.State // nil unless it may claim
 
-	// A verb's context ends once it is dismissed, or with the epoch.
+	// ctx is set as it enters. It ends once it is cut off or dismissed, or with the epoch.
 	ctx     context.Context
-	dismiss context.CancelCauseFunc
+	dismiss context.CancelCauseFunc // nil unless it is a verb
 
 	// Guarded by resident.mu:
 	answer life.Answer
 	news   chan struct{} // nil unless it has had to wait
 }
 
-func (v *visitor) meet(s *session) {
-	if v.session = s; v.ask.Wake == "" {
-		v.ctx, v.dismiss = context.WithCancelCause(s.Context())
-	}
-}
-
 func (v *visitor) hear(answer life.Answer) {
-	v.answer = answer
+	if v.answer = answer; answer.Verdict == life.Enter && v.ctx == nil {
+		if v.ctx = v.service.within(v.Context()); v.ask.Wake == "" {
+			v.ctx, v.dismiss = context.WithCancelCause(v.ctx)
+		}
+	}
 	wait.Notify(v.news)
 }
 
@@ -49,9 +47,7 @@ func (m *Manager) arrive(ctx context.Context, ask Ask, asked time.Time, claimsOn
 		kind = life.Command
 	}
 	r.visitors[v.id] = v
-	if s := r.session.Load(); s != nil {
-		v.meet(s)
-	}
+	v.session = r.session.Load()
 	r.step(life.Arrived{Visit: v.id, Kind: kind, Route: ask.Route, MayClaim: claimsOn != nil})
 	answer := v.answer
 	if !answer.Verdict.IsFinal() {

@@ -34,6 +34,7 @@ func TestAnExactBuild(t *testing.T) {
 		failpoint.Fork:  {"^TestForks$/^seed=.$", "neither served nor kept"}, // in some later seeds the replicas argue for minutes
 		failpoint.Epoch: {"^TestLedger$", "lost write"},
 		failpoint.Gate:  {"^TestLedger$", "stale read"},
+		failpoint.Stall: {"^TestAStallThatNobody", "lost its cache"},
 		failpoint.Spend: {"^TestLifeCycle$", "runs a second time"},
 	} {
 		sideBySide("catches the loss of "+string(guard), func(t *testing.T) {

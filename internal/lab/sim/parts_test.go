@@ -306,7 +306,7 @@ func (i *instance) Save(ctx context.Context) (host.Sealed, error) {
 			if renewing && name == app.Cache {
 				sealed.Parts[name] = host.SealedPart{Image: ref, DataOnly: true, Note: host.RenewalNote}
 			} else if renewing {
-				sealed.Parts[name] = host.SealedPart{Note: host.RenewalNote}
+				sealed.Parts[name] = host.SealedPart{Note: host.RenewalNote, Version: i.spec.Release.Version}
 			}
 		}
 	}

@@ -98,11 +98,13 @@ func (t *Tenure) settle() {
 		case <-queued:
 		case <-decided:
 			stalledRounds = 0
+			t.stuck.Store(false)
 			t.conclude(oldest, proposal)
 		case <-stalled.C:
-			_ = t.confirm(t.ctx) // a slow disk is waited for; a lost quorum ends the tenure
+			_ = t.confirm(t.ctx) // a slow disk is waited for; a lost quorum is a stall
 			if stalledRounds++; stalledRounds >= maxStalledRounds {
-				t.end(ErrStalled)
+				t.stuck.Store(true)
+				t.stall(ErrStalled)
 			}
 		case <-t.superseded:
 			t.end(ErrFenced)

@@ -24,7 +24,7 @@ var (
 )
 
 const (
-	// An owner gives up after this many silent rounds. Rounds are counted, not
+	// An owner is stalled after this many silent rounds. Rounds are counted, not
 	// time, so that a node which was only paused does not give up as it resumes.
 	roundTimeout    = time.Second
 	maxSilentRounds = 10
@@ -50,6 +50,9 @@ type Tenure struct {
 	end     context.CancelCauseFunc
 
 	superseded <-chan struct{} // closed before this replica applies a later owner's write, or closes
+
+	bears atomic.Pointer[func(error) bool] // see OnStall
+	stuck atomic.Bool                      // the oldest record has waited for maxStalledRounds
 
 	began time.Time
 	heard atomic.Int64 // start of the last successful round, as a time.Duration since began
@@ -147,7 +150,7 @@ func (t *Tenure) ConfirmIfQuiet(ctx context.Context) error {
 
 func (t *Tenure) confirm(ctx context.Context) error {
 	for silent := 0; t.ctx.Err() == nil; silent++ {
-		started := time.Since(t.began)
+		started, heard := time.Since(t.began), t.heard.Load()
 		switch err := t.round(ctx); {
 		case !t.machine.State().Holds(t.epoch) || t.log.Machine() != group.Machine(t.machine):
 			t.end(ErrFenced)
@@ -157,8 +160,10 @@ func (t *Tenure) confirm(ctx context.Context) error {
 			return context.Cause(t.ctx)
 		case ctx.Err() != nil:
 			return fmt.Errorf("%w: %w", ErrNoQuorum, ctx.Err())
+		case t.heard.Load() != heard: // another caller's round has succeeded
+			silent = -1
 		case silent+1 >= maxSilentRounds:
-			t.end(ErrNoQuorum)
+			t.stall(ErrNoQuorum)
 		case silent+1 >= outOfTouchRounds:
 			t.contact.Load().lose()
 		}

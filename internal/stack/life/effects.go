@@ -93,6 +93,11 @@ type (
 		effect
 		Task Task
 	}
+	// Recover waits until the log works again.
+	Recover struct {
+		effect
+		Task Task
+	}
 	// TearDown removes all that is left of the epoch. Its error is the answer to the orders.
 	TearDown struct {
 		effect
@@ -105,6 +110,11 @@ type (
 type (
 	// Cancel cuts short a TakeTurn, Clear or Save that is out, and lets go of what those hold.
 	Cancel struct{ effect }
+	// CutOff tells the visits that are inside to end, though the epoch goes on.
+	CutOff struct {
+		effect
+		Cause error
+	}
 	// End tells all that belongs to the epoch that it is over.
 	End struct {
 		effect

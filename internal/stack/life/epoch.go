@@ -34,6 +34,7 @@ type epoch struct {
 	idleFrom      time.Time // no idle sleep is tried before
 	keptAwake     string    // why the last one failed
 
+	stall    stall
 	sleep    sleep
 	eviction *eviction // from Vacating until the stack serves again, or has gone
 	checks   [watches]check
@@ -95,9 +96,8 @@ func (l *Life) ending() {
 		l.epoch.tearingDown = true
 		l.emit(TearDown{Task: l.nextTask(), Sealed: l.epoch.sealed})
 	}
-	for v := l.visits.first(); v != nil && !l.epoch.sealed && l.reached(later(v.arrived, l.epoch.since).Add(TearDownPatience)); v = l.visits.first() {
-		l.visits.remove(v)
-		l.emit(Answer{Visit: v.id, Verdict: Refused, Err: ErrStuck})
+	if !l.epoch.sealed {
+		l.refuseAfter(TearDownPatience, ErrStuck)
 	}
 }
 

@@ -87,6 +87,12 @@ type (
 		// GiveUp says that the fault is this node's, so the stack must find another home.
 		GiveUp bool
 	}
+	// StoodStill says that the log has had no quorum, or has committed nothing, for longer than a visit can wait. It is repeated while that lasts.
+	StoodStill struct {
+		event
+		Epoch Task
+		Cause error
+	}
 	// Superseded says that this replica has stored a later epoch than the one that was given up.
 	Superseded struct{ event }
 

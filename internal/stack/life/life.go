@@ -19,6 +19,7 @@ const (
 	Asleep   Phase = iota // or awake on another node
 	Claiming              // the claim is on its way, and the likely parts are rebuilt beside it
 	Serving
+	Stalled  // its log has stood still, but no other node is known to have taken it
 	Queuing  // it serves while it waits for its turn to be saved
 	Vacating // it serves while it gets rid of its visits
 	Saving
@@ -30,7 +31,7 @@ const (
 )
 
 func (p Phase) String() string {
-	return [...]string{"asleep", "claiming", "serving", "queuing", "vacating", "saving", "thawing", "sealing", "ending", "copying", "away"}[p]
+	return [...]string{"asleep", "claiming", "serving", "stalled", "queuing", "vacating", "saving", "thawing", "sealing", "ending", "copying", "away"}[p]
 }
 
 // HasEpoch reports whether anything of the stack may be running here.
@@ -79,6 +80,8 @@ func (l *Life) Step(now time.Time, event Event) []Effect {
 		l.setIdle(e)
 	case Lost:
 		l.lose(e)
+	case StoodStill:
+		l.stoodStill(e)
 	case Superseded:
 		l.absence.givenUpUntil = time.Time{}
 	case Copied:
@@ -112,6 +115,8 @@ func (l *Life) advance() {
 		l.claiming()
 	case Serving:
 		l.serving()
+	case Stalled:
+		l.stalled()
 	case Queuing:
 		l.queuing()
 	case Vacating:
@@ -136,6 +141,8 @@ func (l *Life) finish(e Finished) {
 	switch l.phase {
 	case Claiming:
 		l.claimed(e.Err)
+	case Stalled:
+		l.recovered(e.Err)
 	case Queuing:
 		l.gotTurn(e.Err)
 	case Saving:

@@ -57,6 +57,8 @@ func (w *world) step(event Event) {
 			w.begin(e, e.Task)
 		case TakeTurn:
 			w.begin(e, e.Task)
+		case Recover:
+			w.begin(e, e.Task)
 		case Clear:
 			w.begin(e, e.Task)
 		case Save:
@@ -149,7 +151,7 @@ func (w *world) act(t *rapid.T) {
 		w.step(Ordered{ID: OrderID(w.lastID), Order: o})
 	case "other":
 		event := draw[Event](t, Became{Visit: VisitID(some), Kind: Stream}, Recalled{Order: OrderID(some)}, DrainEnded{Order: OrderID(some)}, Rejoined{Members: 1},
-			Lost{Epoch: draw(t, w.claim, 1), Cause: errDisk, GiveUp: draw(t, true, false)}, Finished{Task: w.outTask - 1}, CopyOutpaced{}, NodeStops{})
+			Lost{Epoch: draw(t, w.claim, 1), Cause: errDisk, GiveUp: draw(t, true, false)}, Finished{Task: w.outTask - 1}, CopyOutpaced{}, StoodStill{Epoch: w.claim, Cause: errDisk}, NodeStops{})
 		switch event.(type) {
 		case Recalled:
 			delete(w.orders, OrderID(some))
@@ -168,6 +170,9 @@ func TestAnyHistoryKeepsTheRulesAndCanBeEnded(t *testing.T) {
 		w := &world{T: t, at: start, waiting: map[VisitID]bool{}, inside: map[VisitID]bool{}, orders: map[OrderID]Order{}, copies: map[OrderID]bool{}}
 		for range 200 {
 			w.act(t)
+		}
+		for range 3 { // until any stall is over
+			w.finish(nil)
 		}
 		w.orders[999] = Order{}
 		w.step(Ordered{ID: 999, Order: Order{Force: Insist, By: w.at.Add(80 * time.Second)}})

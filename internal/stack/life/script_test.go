@@ -257,3 +257,24 @@ func TestAStackThatWasGivenUpStaysAwayUntilAnotherHasIt(t *testing.T) {
 	s.on(Superseded{}, "")
 	s.on(Arrived{Visit: 3, MayClaim: true}, "Claim")
 }
+
+func TestAStallCostsItsVisitsAndNothingElse(t *testing.T) {
+	s := serving(t, Stream)
+	s.on(StoodStill{Epoch: 1, Cause: errDisk}, "CutOff, Recover")
+	s.on(Left{Visit: 1}, "")
+	s.on(Ordered{ID: 9, Order: Order{Force: Insist}}, "order 9 fails: disk")
+	s.on(Arrived{Visit: 2}, "")
+	s.after(ClaimPatience, "2 is refused")
+	s.after(4*time.Minute, "")
+	s.on(Arrived{Visit: 3}, "")
+	s.finish(nil, "3 enters")
+	s.on(StoodStill{Epoch: 1, Cause: errDisk}, "CutOff, Recover")
+	s.after(StallPatience, "End")
+}
+
+func TestAStallUndoesASave(t *testing.T) {
+	s := saving(t)
+	s.on(StoodStill{Epoch: 1, Cause: errDisk}, "Cancel")
+	s.finish(errDisk, "Thaw")
+	s.finish(nil, "CutOff, Recover")
+}

@@ -110,7 +110,7 @@ func (l *Life) thaw(failure error) {
 func (l *Life) thawing() {
 	switch s := &l.epoch.sleep; {
 	case l.working:
-		if wanted := errors.Is(s.failure, ErrCancelled) || l.visits.count[waiting] > 0; wanted && l.reached(l.epoch.since.Add(thawPatience)) {
+		if wanted := errors.Is(s.failure, ErrCancelled) || l.epoch.stall.cause != nil || l.visits.count[waiting] > 0; wanted && l.reached(l.epoch.since.Add(thawPatience)) {
 			l.end(End{Cause: ErrStuck})
 		}
 	case !s.thawed:
@@ -138,6 +138,8 @@ func (l *Life) serveAgain(failure error) {
 		}
 	}
 	e.sleep, e.eviction = sleep{}, nil
-	l.moveTo(Serving)
+	if l.moveTo(Serving); e.stall.cause != nil {
+		l.beStalled()
+	}
 	l.failSleep(failure)
 }

@@ -129,14 +129,14 @@ func (l *Life) arrive(e Arrived) {
 	l.epoch.wantChecks()
 }
 
-// verdict is the one answer that each phase has for a visit. It is 0 while the claim is awaited.
+// verdict is the one answer that each phase has for a visit. It is 0 while the log is awaited.
 func (l *Life) verdict(kind Kind, route string) (Verdict, error) {
 	switch eviction := l.epoch.eviction; {
 	case !l.phase.HasEpoch():
 		return NoEpoch, nil
 	case l.epoch.refusal != nil:
 		return Refused, l.epoch.refusal
-	case l.phase == Claiming:
+	case l.phase == Claiming, l.phase == Stalled:
 		return 0, nil
 	case l.phase == Serving, l.phase == Queuing, l.phase == Vacating && !eviction.holds(kind, route):
 		return Enter, nil
@@ -174,6 +174,14 @@ func (l *Life) answerWaiting() {
 		if l.visits.waits(v) {
 			l.visits.line = append(l.visits.line, v)
 		}
+	}
+}
+
+// refuseAfter turns away the visits that have waited so long in this phase.
+func (l *Life) refuseAfter(patience time.Duration, err error) {
+	for v := l.visits.first(); v != nil && l.reached(later(v.arrived, l.epoch.since).Add(patience)); v = l.visits.first() {
+		l.visits.remove(v)
+		l.emit(Answer{Visit: v.id, Verdict: Refused, Err: err})
 	}
 }
 

@@ -19,6 +19,7 @@ import (
 	"tidewell/internal/engine/kept"
 	"tidewell/internal/host"
 	"tidewell/internal/stack"
+	"tidewell/internal/stack/preboot"
 	"tidewell/internal/stack/standby"
 	"tidewell/internal/stack/verb"
 	"tidewell/internal/wait"
@@ -36,6 +37,8 @@ type Options struct {
 	Stacks *stack.Manager
 	Host   *host.Host
 	Files  *standby.Files
+	// Boots shares the survey.
+	Boots *preboot.Booter
 	// Within is how soon after an update every stack is to be renewed. Zero renews none.
 	Within time.Duration
 	Logger *slog.Logger
@@ -61,7 +64,8 @@ func Run(ctx context.Context, opts Options) {
 		r.gap = min(max(opts.Within/100, minSurveyGap), maxSurveyGap)
 	}
 	for ok := true; ok; ok = wait.For(ctx, r.gap) {
-		r.survey()
+		r.survey(ctx)
+		r.Boots.BootDue(ctx)
 		if opts.Within > 0 {
 			r.renewDue(ctx)
 		}
@@ -69,11 +73,12 @@ func Run(ctx context.Context, opts Options) {
 }
 
 // survey finds the outdated stacks, and tends the copies of files.
-func (r *renewer) survey() {
+func (r *renewer) survey(ctx context.Context) {
 	began, found := time.Now(), map[app.ID]waiting{}
 	replaced := map[kept.File]time.Time{} // zero while it is installed
 	for _, id := range r.Stacks.Held() {
 		state, _ := r.Stacks.Peek(id) // collect meets its error
+		r.Boots.Note(ctx, id, state.State)
 		release, _ := state.Release()
 		files, outdated := r.Host.Needs(id, state.Sealed, release)
 		outdated = outdated || state.CacheMustChange()

@@ -1,0 +1,89 @@
+package sim_test
+
+import (
+	"sync"
+	"testing"
+	"time"
+
+	"tidewell/internal/app"
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/host"
+	"tidewell/internal/lab/sim"
+	"tidewell/internal/stack"
+	"tidewell/internal/stack/preboot"
+	"tidewell/internal/stack/verb"
+)
+
+func TestAStackThatWouldBootIsBootedAhead(t *testing.T) {
+	ask := stack.Ask{ID: stackID, Wake: app.Web}
+	crash := func(l *lifeCycleRun) {
+		l.whileAwakeOn(1, func() {
+			home := l.Node(1).Process()
+			_, _ = managerOf(home).Locate(home.Ctx, ask)
+			sim.Kill(l.Node(1))
+		})
+	}
+	reboot := func(l *lifeCycleRun) {
+		home := l.Node(1).Process()
+		if _, err := verb.PrepareReboot(home.Ctx, managerOf(home)); err != nil {
+			l.Failf("prepare: %v", err)
+		}
+	}
+	newKernel := func(l *lifeCycleRun) {
+		for _, held := range l.images.held {
+			clear(held)
+		}
+	}
+	for name, c := range map[string]struct {
+		event func(*lifeCycleRun)
+		boots int
+		next  host.Origin
+	}{
+		"its home has crashed":               {func(l *lifeCycleRun) { crash(l); l.Heal() }, 1, host.FromImage},
+		"its home is gone":                   {crash, 1, host.FromImage},
+		"it was stopped for a reboot":        {func(l *lifeCycleRun) { reboot(l); l.stopHome(time.Minute); l.Heal() }, 1, host.FromImage},
+		"all have a new kernel":              {newKernel, 1, host.FromImage},
+		"its standby has the old kernel":     {func(l *lifeCycleRun) { clear(l.images.held[1]) }, 0, host.FromImage},
+		"a replica that is away may have it": {func(l *lifeCycleRun) { newKernel(l); sim.Kill(l.Node(3)) }, 0, host.FromBoot},
+		"the reboot is yet to come":          {reboot, 0, host.FromBoot},
+		"it was deployed not to start":       {func(l *lifeCycleRun) { l.deployVia(1) }, 0, host.FromBoot},
+		"it sleeps":                          {func(*lifeCycleRun) {}, 0, host.FromImage},
+	} {
+		t.Run(name, func(t *testing.T) {
+			asleepOnNode1(t, func(l *lifeCycleRun) {
+				p := l.Node(2).Process()
+				_, _ = managerOf(p).Locate(p.Ctx, ask)
+				l.Sleep(time.Minute)
+				c.event(l)
+				var starts []host.Origin
+				l.images.onStart = func(_ peer.ID, name app.Part, origin host.Origin) {
+					if name == app.Web {
+						starts = append(starts, origin)
+					}
+				}
+				l.bootAheadFor(5 * time.Minute)
+				if _, err := managerOf(p).Locate(p.Ctx, ask); err != nil || len(starts) != c.boots+1 || starts[c.boots] != c.next {
+					l.Failf("the app's starts were %v, with the visitor's: %v", starts, err)
+				}
+			})
+		})
+	}
+}
+
+func (l *lifeCycleRun) bootAheadFor(d time.Duration) {
+	var nodes sync.WaitGroup
+	defer nodes.Wait()
+	for _, n := range l.Nodes {
+		if p := n.Process(); p != nil {
+			nodes.Go(func() {
+				m := managerOf(p)
+				booter := preboot.Booter{Stacks: m, Logger: p.Logger, Lost: func(id peer.ID, _ time.Duration) bool { return l.Node(id).Process() == nil }}
+				for began := time.Now(); time.Since(began) < d; l.Sleep(time.Minute) {
+					state, _ := m.Peek(stackID)
+					booter.Note(p.Ctx, stackID, state.State)
+					booter.BootDue(p.Ctx)
+				}
+			})
+		}
+	}
+}
