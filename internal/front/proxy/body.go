@@ -16,7 +16,7 @@ import (
 )
 
 // maxHeldBodyBytes is the largest body that is read before the request is sent. It
-// then goes in one write, and can be offered to a second home if the first refuses it.
+// then goes in one write.
 const maxHeldBodyBytes = 32 << 10
 
 // uploadPause is how long a body stands still before its client is taken to wait for the end of its response.
@@ -126,7 +126,7 @@ func (x *exchange) rewind() bool {
 	return x.canRewind()
 }
 
-func (x *exchange) canRewind() bool { return x.streamed == nil || !x.offered }
+func (x *exchange) canRewind() bool { return x.streamed == nil || !x.bodySpent }
 
 func (x *exchange) isUploading() bool { return x.streamed != nil && !x.streamed.ended.Load() }
 

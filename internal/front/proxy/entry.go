@@ -88,8 +88,7 @@ func (p *Proxy) deliver(hold context.Context, x *exchange) error {
 	}
 	x.ask = stack.RequestAsk(x.r)
 	for tries := 0; ; tries++ {
-		// A streamed body can be offered only once, so its home is always asked first.
-		if err = p.offer(hold, x, only, tries > 0 || x.streamed != nil); err == nil {
+		if err = p.offer(hold, x, only, tries > 0); err == nil {
 			return nil
 		}
 		elsewhere := wasNotSent(err) && mayBeElsewhere(err)

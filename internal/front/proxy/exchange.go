@@ -28,7 +28,7 @@ type exchange struct {
 	forEntry   bool
 	streamed   *streamedBody // nil if the body is held, or there is none
 	connection []string      // the client's Connection header
-	offered    bool          // it has gone from an entry to a home
+	bodySpent  bool          // the entry has begun to send its body to a home
 
 	wake, timing string
 

@@ -21,7 +21,8 @@ const timingHeader = "Tidewell-Timing"
 func (p *Proxy) serveHome(w http.ResponseWriter, r *http.Request) {
 	id, millis, _ := strings.Cut(r.Header.Get(forwardHeader), " ")
 	left, _ := strconv.Atoi(millis) // without a time the request is refused
-	x := &exchange{w: w, r: r, began: time.Now(), forEntry: true, offered: true, caller: forwardedCaller(r)}
+	x := &exchange{w: w, r: r, began: time.Now(), forEntry: true, bodySpent: r.Header["Expect"] == nil, caller: forwardedCaller(r)}
+	delete(r.Header, "Expect")
 	x.ask = stack.RequestAsk(r)
 	x.ask.ID = app.ID(id)
 	x.name = x.ask.ID.Name()
@@ -81,6 +82,9 @@ func (p *Proxy) sendToApp(hold context.Context, x *exchange) error {
 	ctx, release := upstream.WhileAlive(x.r.Context(), pass.Context())
 	defer release()
 	delete(x.r.Header, forwardHeader)
+	if x.forEntry && !x.bodySpent {
+		x.w.WriteHeader(http.StatusContinue)
+	}
 	conn.Meanwhile = pass.ConfirmAhead
 	// Without a quorum no answer can pass the gate. A response that has begun may outlast a short cut.
 	bearSilence := context.AfterFunc(pass.InTouch(), release)

@@ -57,8 +57,12 @@ func (p *Proxy) sendToHome(hold context.Context, x *exchange) error {
 	until, _ := hold.Deadline()
 	forward := string(x.ask.ID) + " " + strconv.FormatInt(time.Until(until).Milliseconds(), 10)
 	x.r.Header[forwardHeader] = []string{forward, strconv.FormatUint(uint64(x.caller), 10)}
-	x.offered = true
+	if x.streamed != nil { // it can be read only once, so it stays here until a home has let the request in
+		x.r.Header.Set("Expect", "100-continue")
+	}
 	resp, err := conn.Do(ctx, x.r, nil) // the home has gated it
+	delete(x.r.Header, "Expect")
+	x.bodySpent = err != nil || !resp.WithholdsBody()
 	if err != nil {
 		return err
 	}
@@ -79,6 +83,7 @@ func (p *Proxy) sendToHome(hold context.Context, x *exchange) error {
 	default:
 		return fmt.Errorf("the app's home reported the outcome %q", outcome)
 	}
+	resp.SendBody()
 	x.noteWake(resp.Header.Get(WakeHeader), resp.Header.Get(timingHeader))
 	return x.relay(ctx, resp)
 }

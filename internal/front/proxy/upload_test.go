@@ -7,6 +7,8 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -15,6 +17,7 @@ import (
 
 	"tidewell/internal/front/proxy"
 	"tidewell/internal/pace"
+	"tidewell/internal/stack"
 )
 
 const (
@@ -179,4 +182,23 @@ func TestAnHTTP10BodyIsResetIfItsSocketClosesEarly(t *testing.T) {
 	require.NoError(t, err)
 	r.server.CloseClientConnections()
 	require.ErrorIs(t, readToEnd(conn).err, syscall.ECONNRESET)
+}
+
+func TestAnUploadThatOneHomeTurnsAwayGoesToTheNext(t *testing.T) {
+	everyWay(t, func(t *testing.T, start func(http.HandlerFunc) *rig) {
+		r := start(func(w http.ResponseWriter, req *http.Request) {
+			size, _ := io.Copy(io.Discard, req.Body)
+			fmt.Fprint(w, size, req.Header["Expect"])
+		})
+		var asks atomic.Int64
+		r.admit = func() error {
+			if asks.Add(1) <= 2 {
+				return &stack.Elsewhere{Node: 1}
+			}
+			return nil
+		}
+		_, body := r.post("/", strings.Repeat("x", 1<<20))
+		require.Equal(t, "1048576 []", body)
+		require.EqualValues(t, 1, r.reached.Load())
+	})
 }

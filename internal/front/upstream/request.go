@@ -38,6 +38,7 @@ func (p *Pool) Do(ctx context.Context, req *http.Request, gate Gate) (*Response,
 // Do sends the request once and returns the response, which the caller must close.
 // Every byte of the response has passed the gate, which may be nil. When ctx ends the
 // connection is closed. A body that is not held is read by another goroutine, until a read fails.
+// If the request has an Expect field, that begins only with the server's 100, or with Response.SendBody.
 func (c *Conn) Do(ctx context.Context, req *http.Request, gate Gate) (*Response, error) {
 	if ctx.Err() != nil {
 		c.pool.put(c)
@@ -55,7 +56,9 @@ func (c *Conn) Do(ctx context.Context, req *http.Request, gate Gate) (*Response,
 	}
 	// A server may answer and close before it has read the body, so read on regardless.
 	if _, err := c.socket.Write(head.Bytes()); err == nil && !isHeld && req.ContentLength != 0 {
-		go resp.stream(req)
+		if resp.withheld = req; req.Header["Expect"] == nil {
+			resp.SendBody()
+		}
 	} else {
 		resp.bodySent.Store(err == nil)
 		close(resp.sent)
@@ -72,6 +75,17 @@ func (c *Conn) Do(ctx context.Context, req *http.Request, gate Gate) (*Response,
 	}
 	return resp, nil
 }
+
+// SendBody begins to send a body that was withheld, if there is one.
+func (r *Response) SendBody() {
+	if r.withheld != nil {
+		go r.stream(r.withheld)
+		r.withheld = nil
+	}
+}
+
+// WithholdsBody reports whether nothing of a streamed body has been read, so that it can go to another server.
+func (r *Response) WithholdsBody() bool { return r.withheld != nil }
 
 // stream sends the body while the response is read, as either may wait for the other.
 func (r *Response) stream(req *http.Request) {

@@ -38,6 +38,7 @@ type Response struct {
 	begun    atomic.Bool // the response's header has come
 	drained  atomic.Bool // the response has been read to its end
 	reusable bool
+	withheld *http.Request // whose body is yet to be asked for
 }
 
 func (r *Response) readHeader(req *http.Request) (err error) {
@@ -57,6 +58,7 @@ func (r *Response) readHeader(req *http.Request) (err error) {
 			r.reusable = !r.Response.Close && (c.pool.toNode || c.caller != 0 && leavesNothingBehind(req, r.Response))
 			return nil
 		}
+		r.SendBody()
 	}
 }
 

@@ -81,6 +81,7 @@ type lifeCycleRun struct {
 	*run
 	*history
 	images      images
+	calm        bool           // there will be no fault
 	servedValue atomic.Int64   // the newest that has left the cache
 	swamped     [5]atomic.Bool // by node
 	short       [5]atomic.Bool // of memory, so that it puts stacks to sleep but refuses none
@@ -175,7 +176,13 @@ func (l *lifeCycleRun) request(entry caller, name app.Part, work func(*part) err
 	conn, _ := pass.Dial(ctx)
 	p := conn.(*part)
 	pass.ConfirmAhead(ctx)
-	return p.serve(func() error { return work(p) }) == nil && pass.Confirm(ctx) == nil && home.Ctx.Err() == nil
+	if err = p.serve(func() error { return work(p) }); err == nil {
+		err = pass.Confirm(ctx)
+	}
+	if err != nil && l.calm && ctx.Err() == nil {
+		l.Failf("a request that had reached its app was broken off without a fault: %v", err)
+	}
+	return err == nil && home.Ctx.Err() == nil
 }
 
 func (l *lifeCycleRun) useDatabase(entry caller) bool {

@@ -35,14 +35,14 @@ const (
 
 type plannedRun struct {
 	*lifeCycleRun
-	calm      bool
 	cacheRan  atomic.Bool
 	evictions evictions
 }
 
 func plannedScenario(calm bool) scenario {
 	return scenario{seeds: 8, run: func(t *testing.T, w *sim.World) int {
-		l := &plannedRun{lifeCycleRun: newLifeCycleRun(t, w, 4), calm: calm}
+		l := &plannedRun{lifeCycleRun: newLifeCycleRun(t, w, 4)}
+		l.calm = calm
 		defer l.stop()
 		l.images.onStart = l.checkCacheIsKept
 		l.images.saveTime = sim.Pick(w.Dice("saves"), []time.Duration{0, 0, 300 * time.Millisecond, 3 * time.Second})
@@ -227,6 +227,9 @@ func (l *plannedRun) tend(p *sim.Process) {
 
 func (l *plannedRun) restart(p caller) {
 	const shutdownGrace = 80 * time.Second
+	if p.Chance(0.3) {
+		l.prepareReboot(p)
+	}
 	l.Notef("node %d is told to stop", p.ID)
 	ctx, cancel := within(p.Process, shutdownGrace)
 	defer cancel()
@@ -237,6 +240,15 @@ func (l *plannedRun) restart(p caller) {
 	sim.Kill(p.Node)
 	l.Sleep(p.Between(0, 5*time.Second))
 	p.Start()
+}
+
+func (l *plannedRun) prepareReboot(p caller) {
+	ctx, cancel := within(p.Process, endless)
+	defer cancel()
+	defer l.mustEnd("preparation for a reboot", endless)()
+	defer l.evictions.begin(p.Process)()
+	_, err := verb.PrepareReboot(ctx, managerOf(p.Process))
+	l.Notef("node %d is prepared for a reboot: %v", p.ID, err)
 }
 
 // drain does what repair does: it adds a successor, hands the stack over, and drops this node's replica.
