@@ -92,3 +92,9 @@ func (p *Pager) WhileInstalling(bytes int, meanwhile func()) error {
 		return nil
 	})
 }
+
+// StreamRest begins to load all that the first space lacks.
+func (p *Pager) StreamRest() {
+	s := p.originals[0].space
+	p.tasks.Go(func() { s.installRest(place{store: s.private, limit: allPages}) })
+}
