@@ -11,6 +11,8 @@ const (
 	PageSize = 4096
 	// MaxReadPages is the most that one Read or ReadHot returns.
 	MaxReadPages = 128
+	// WindowPages is the most that a fault reads. A disk takes about half as long again for them as for one.
+	WindowPages = 64
 
 	checksumBytes = 8
 	blockBytes    = PageSize + checksumBytes

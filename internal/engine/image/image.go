@@ -47,9 +47,6 @@ type Image struct {
 	given     givenPages
 	early     early
 	bytesRead atomic.Int64
-	shelf     *windowShelf
-	// windows are on the shelf, and guarded by its lock. A row has one at most.
-	windows map[int]*window
 }
 
 // Open checks the manifest against ref, and that every file is there in full.
@@ -58,7 +55,7 @@ func Open(dir string, ref Ref, opts Options) (*Image, error) {
 	if img := takeExpected(dir, ref, opts); img != nil {
 		return img, nil
 	}
-	img := &Image{ref: ref, opts: opts, shelf: &nodeShelf, given: givenPages{rows: map[BlockID]*[givenRow]uint64{}}}
+	img := &Image{ref: ref, opts: opts, given: givenPages{rows: map[BlockID]*[givenRow]uint64{}}}
 	if err := img.open(dir); err != nil {
 		img.Close()
 		if damage.Proved(err) {
@@ -109,7 +106,6 @@ func (img *Image) BytesRead() int64 { return img.bytesRead.Load() }
 // Close releases the files. No read may be running.
 func (img *Image) Close() {
 	img.early.release()
-	img.shelf.clear(img)
 	img.folder.close()
 	for _, f := range img.files() {
 		f.Close()

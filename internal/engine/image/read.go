@@ -26,7 +26,7 @@ type wanted struct {
 }
 
 // Read returns the pages of up to MaxReadPages blocks. Blocks that lie close together
-// in a layer take one request, however the saves have interleaved them in memory, and shelved ones take none.
+// in a layer take one request, however the saves have interleaved them in memory.
 func (img *Image) Read(ctx context.Context, class pace.Class, ids []BlockID) (Pages, error) {
 	img.opts.Pace.TakeMemory(ctx, class, img.opts.Stack, int64(len(ids))*PageSize)
 	pages, err := img.read(ctx, class, ids)
@@ -45,11 +45,6 @@ func (img *Image) read(ctx context.Context, class pace.Class, ids []BlockID) (Pa
 		if !inLayer {
 			unlayered = true
 			continue
-		}
-		if w := img.shelf.find(img, at); w != nil {
-			if pages.reserve(len(ids)); w.copyOut(id, at, pages.Page(i)) {
-				continue
-			}
 		}
 		blocks = append(blocks, wanted{at, i})
 	}

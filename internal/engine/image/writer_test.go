@@ -52,15 +52,18 @@ func TestOnlyAPageThatWasGivenOutAndIsTheSameIsUnchanged(t *testing.T) {
 	hot, err := unpackHot(t.Context(), base, 0)
 	require.NoError(t, err)
 	hot.Release()
-	read, err := base.Read(t.Context(), pace.Fault, []BlockID{blockOf(base, 1)})
+	read, err := base.Read(t.Context(), pace.Fault, []BlockID{blockOf(base, 1), blockOf(base, 2)})
 	require.NoError(t, err)
 	read.Release()
-	base.Shelve(t.Context(), pace.Fault, 0, WindowPages)
-	require.True(t, base.Shelved(blockOf(base, 2), make([]byte, PageSize)))
 	for number := range uint64(4) {
 		page := pageOf(h.seeds[number])
 		require.Equal(t, number < 3, w.Unchanged(blockOf(base, number), page), number)
 		page[rand.N(PageSize)]++
 		require.False(t, w.Unchanged(blockOf(base, number), page))
 	}
+}
+
+func blockOf(img *Image, page uint64) BlockID {
+	e, _ := img.Memories[0].At(page)
+	return e.ID
 }

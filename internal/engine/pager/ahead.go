@@ -7,9 +7,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
-	"sync/atomic"
-
-	"golang.org/x/sync/errgroup"
+	"time"
 
 	"tidewell/internal/engine/image"
 	"tidewell/internal/engine/policy"
@@ -21,8 +19,22 @@ const readers = 8
 
 // forecast is a store's policy.Forecast.
 type forecast struct {
-	mu sync.Mutex
+	mu sync.Mutex // guards the fields below, and the windows' waiters
 	policy.Forecast
+	windows []*window
+}
+
+// window is the positions that one fault's thread is bringing in.
+type window struct {
+	policy.Range
+	waiters []waiter
+}
+
+// waiter is a thread that has faulted on a page of a space.
+type waiter struct {
+	space *space
+	page  uint64
+	began time.Time
 }
 
 // run is pages that follow each other both in memory and on the disk.
@@ -60,116 +72,115 @@ func (p *Pager) runsOf(st *store) []run {
 	return u.runs
 }
 
-// room returns how many pages a process may be given on a guess. Before the sleep forks shared theirs, so a copy for each may not fit.
-func (p *Pager) room() (pages int) {
+// hasRoomForAll reports whether a process may be loaded on a guess. Before the sleep forks shared their pages, so a copy for each may not fit.
+func (p *Pager) hasRoomForAll() bool {
+	pages := 0
 	for _, st := range p.stores {
 		pages += st.Pages()
 	}
-	if p.opts.MemoryBytes > 0 && int64(pages)*pageSize > MostCopies*p.opts.MemoryBytes {
-		return image.WindowPages
-	}
-	return 4 * pages
+	return p.opts.MemoryBytes == 0 || int64(pages)*pageSize <= MostCopies*p.opts.MemoryBytes
 }
 
-// readAhead does what the policy advises for a fault. It reads up to a window around
-// the fault, which takes hardly longer than the page. Once the fault is answered, afterwards starts the rest.
-func (s *space) readAhead(at place, held bool) (read bool, afterwards func()) {
+// advise tells the store's forecast of a fault on the extent. If a window that is on its way has that page, the fault
+// joins it, and is done. Otherwise the window, which may be nil, is the caller's to bring and to end.
+func (s *space) advise(at place, e image.Extent, f waiter) (w *window, joined bool) {
 	p, st := s.pager, at.store
-	if !held && policy.IsBehind(st.Memory, at.page) && p.watch.toMissBehind.Add(-1) == 0 {
+	if policy.IsBehind(st.Memory, at.page) && p.watch.toMissBehind.Add(-1) == 0 {
 		close(p.watch.wantsBehind)
 	}
-	var room [2]run
-	near := p.appendRuns(room[:0], st.From(at.page)[0].Clip(at.page-min(at.page, image.WindowPages), at.page+image.WindowPages))
-	i := slices.IndexFunc(near, func(r run) bool { return r.contains(at.page) })
-	if i < 0 { // only the hot file has it
-		return false, func() {}
+	var room [1]run
+	own := p.appendRuns(room[:0], e.Clip(at.page, at.page+1))
+	if len(own) == 0 { // only the hot file has it
+		return nil, false
 	}
-	own, prices := near[i], policy.PricesAt(p.opts.Pace.Prices(), p.opts.Pace.Demand(p.opts.Stack).Waiting, p.room())
-	position, from := own.position+int(at.page-own.Start), policy.FromDisk
-	if held {
-		from = policy.FromTrial
-	} else if p.image.IsShelved(position) {
-		from = policy.FromShelf
-	}
+	position, q := own[0].position, p.quote()
 	st.forecast.mu.Lock()
-	advice := st.forecast.Fault(p.watch.age(), position, st.Pages(), from, prices)
-	st.forecast.mu.Unlock()
-	if advice == (policy.Advice{}) || p.opts.Pace.Shortfall() > 0 {
-		return false, func() {}
+	defer st.forecast.mu.Unlock()
+	for _, w := range st.forecast.windows {
+		if w.Start <= position && position < w.End {
+			w.waiters = append(w.waiters, f)
+			return nil, true
+		}
 	}
-	var window policy.Range
-	if size := max(advice.Read.Size(), advice.Install.Size()); size > 0 && from == policy.FromDisk {
-		window = policy.Around(position, min(size, image.WindowPages))
-		p.image.Shelve(p.ctx, pace.Fault, window.Start, window.End)
+	if q.memoryIsShort {
+		return nil, false
 	}
-	return window.Size() > 0, func() {
-		if advice.Install.Size() > image.WindowPages {
-			p.tasks.Go(func() { s.installRuns(at, p.runsOf(st), advice.Install, position) })
-		} else if advice.Install.Size() > 0 { // not worth listing them all
-			p.tasks.Go(func() { s.installRuns(at, []run{own}, advice.Install, position) })
-		}
-		if advice.Read.Size() > max(advice.Install.Size(), window.Size()) {
-			p.tasks.Go(func() { p.shelve(advice.Read, position) })
-		}
-		if advice.Rest {
-			p.tasks.Go(func() { s.installRest(at) })
-		}
+	advice := st.forecast.Fault(p.watch.age(), position, st.lacking(), q.Prices)
+	if class, advised := restClasses[advice.Rest]; advised {
+		p.tasks.Go(func() { s.installRest(class, at) })
+	}
+	if advice.Window.Size() > 0 {
+		w = &window{Range: advice.Window}
+		st.forecast.windows = append(st.forecast.windows, w)
+	}
+	return w, false
+}
+
+var restClasses = map[policy.Rest]pace.Class{policy.Gently: pace.Load, policy.Now: pace.Likely}
+
+// end wakes the faults that have joined a window. Those that it has not served will fault again.
+func (f *forecast) end(w *window) {
+	f.mu.Lock()
+	f.windows = slices.DeleteFunc(f.windows, func(other *window) bool { return other == w })
+	f.mu.Unlock()
+	for _, fault := range w.waiters {
+		fault.space.wake(fault.page)
+		fault.space.pager.countTime(fault.began)
 	}
 }
 
-// inTurns passes work the parts of r, each of that size, from the one at a position on and then those before it.
-func (p *Pager) inTurns(r policy.Range, from, size int, work func(part policy.Range) error) error {
-	group, ctx := errgroup.WithContext(p.ctx)
-	size = min(size, r.Size())
-	parts, first := r.Size()/size, (from-r.Start)/size
-	var next atomic.Int64
-	for range min(parts, readers) {
-		group.Go(func() (err error) {
-			for i := int(next.Add(1)) - 1; i < parts && err == nil && ctx.Err() == nil; i = int(next.Add(1)) - 1 {
-				p.readerTurns <- struct{}{}
-				err = work(policy.Around(r.Start+(first+i)%parts*size, size))
-				<-p.readerTurns
-			}
-			return err
-		})
+// pagesIn returns the pages that lie at the positions, of those that the space sees there.
+func (p *Pager) pagesIn(positions policy.Range, at place) (ranges []pageRange) {
+	runs, room := p.runsOf(at.store), uint64(image.MaxReadPages) // equal pages may share a block
+	for _, r := range runs[sort.Search(len(runs), func(i int) bool { return runs[i].positions().End > positions.Start }):] {
+		if r.position >= positions.End {
+			break
+		}
+		if pages, ok := r.pagesAt(positions).intersect(at.limit); ok && pages.count() <= room {
+			ranges, room = append(ranges, pages), room-pages.count()
+		}
 	}
-	return group.Wait()
+	return ranges
 }
 
-func (p *Pager) shelve(r policy.Range, from int) {
-	_ = p.inTurns(r, from, image.WindowPages, func(window policy.Range) error {
-		p.image.Shelve(p.ctx, pace.Likely, window.Start, window.End)
+// bringWindow reads a window, answers the fault from it, and then installs the others while the process goes on.
+// It reports false if the fault is still to be served: a page that it does not need may be damaged.
+func (s *space) bringWindow(w *window, at place, answer func(content []byte) error) (bool, error) {
+	p := s.pager
+	defer at.store.forecast.end(w)
+	b, err := p.readBatch(p.ctx, pace.Fault, at.store, p.pagesIn(w.Range, at))
+	if err != nil {
+		return false, nil
+	}
+	defer b.Release()
+	own := slices.IndexFunc(b.ranges, func(r pageRange) bool { return r.contains(at.page) })
+	if own < 0 {
+		return false, nil
+	}
+	var onwards []byte
+	_ = b.each(func(i int, first uint64, content []byte) error {
+		if i == own {
+			onwards = content[(at.page-first)*pageSize:]
+		}
 		return nil
 	})
+	if err := answer(onwards); err != nil {
+		return true, err
+	}
+	// What an event keeps out stays pending.
+	if err = s.install(at.object, at.page, onwards); err == nil {
+		err = b.each(func(_ int, first uint64, content []byte) error { return s.install(at.object, first, content) })
+	}
+	if errors.Is(err, errLater) {
+		err = nil
+	}
+	return true, err
 }
 
-// installRuns loads those pages of the runs that lie at the positions. What cannot be read stays pending: the tree may never need it.
-func (s *space) installRuns(at place, runs []run, positions policy.Range, from int) {
+// installRest loads all of the store that s has faulted on. What cannot be read stays pending: the tree may never need it.
+func (s *space) installRest(class pace.Class, at place) {
 	p := s.pager
-	_ = p.inTurns(positions, from, image.MaxReadPages, func(part policy.Range) error {
-		var ranges []pageRange
-		first := sort.Search(len(runs), func(i int) bool { return runs[i].positions().End > part.Start })
-		room := uint64(image.MaxReadPages) // equal pages may share a block
-		for _, r := range runs[first:] {
-			if r.position >= part.End {
-				break
-			}
-			if pages, ok := r.pagesAt(part).intersect(at.limit); ok && pages.count() <= room {
-				ranges, room = append(ranges, pages), room-pages.count()
-			}
-		}
-		b, err := p.readBatch(p.ctx, pace.Likely, at.store, ranges)
-		if err != nil || len(b.ranges) == 0 {
-			return err
-		}
-		return s.installBatch(p.ctx, at.object, b)
-	})
-}
-
-// installRest loads all of the store that s has faulted on.
-func (s *space) installRest(at place) {
-	p := s.pager
-	if err := p.loadFast(pace.Load, s, at.object, at.limit); errors.Is(err, image.ErrUnusable) {
+	if err := p.loadFast(class, s, at.object, at.limit); errors.Is(err, image.ErrUnusable) {
 		slog.Warn("could not load the rest of an image", "stack", p.opts.Stack, "error", err)
 	}
 }

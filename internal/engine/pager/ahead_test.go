@@ -16,8 +16,8 @@ func (s *subject) allFaults() int {
 	return int(stats.Faults + stats.HeldFaults)
 }
 
-// It runs alone, like the next, since it counts on what it has read staying on the shelf.
 func TestANewRouteIsReadInRangesAndLeavesTheRestAlone(t *testing.T) {
+	t.Parallel()
 	const linked, touched = 1024, 520 // 300 draws find about 260 pairs of pages
 	s := bootHeap(t)
 	s.do("link", 0, linked)
@@ -36,8 +36,8 @@ func TestANewRouteIsReadInRangesAndLeavesTheRestAlone(t *testing.T) {
 	s.do("scan", 0, heapPages)
 }
 
-// It runs alone, since the other tests would push its windows off the process's one shelf.
 func TestGoingThroughTheHeapTakesFewReads(t *testing.T) {
+	t.Parallel()
 	for _, verb := range []string{"scan", "read"} { // in order, and at random
 		s := bootHeap(t)
 		s.cycleOffTheClock()

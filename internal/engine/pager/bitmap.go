@@ -48,6 +48,13 @@ func (b bitmap) words(first, count uint32) iter.Seq2[*atomic.Uint64, uint64] {
 	}
 }
 
+func (b bitmap) count() (members int) {
+	for i := range b {
+		members += bits.OnesCount64(b[i].Load())
+	}
+	return members
+}
+
 func (b bitmap) clone() bitmap {
 	c := make(bitmap, len(b))
 	for i := range b {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tidewell/internal/engine/policy"
+	"tidewell/internal/pace"
 )
 
 // WatchForever, called before Resumed, makes the whole wake count as its first burst.
@@ -96,5 +97,5 @@ func (p *Pager) WhileInstalling(bytes int, meanwhile func()) error {
 // StreamRest begins to load all that the first space lacks.
 func (p *Pager) StreamRest() {
 	s := p.originals[0].space
-	p.tasks.Go(func() { s.installRest(place{store: s.private, limit: allPages}) })
+	p.tasks.Go(func() { s.installRest(pace.Likely, place{store: s.private, limit: allPages}) })
 }

@@ -3,7 +3,7 @@ package pager
 import (
 	"context"
 	"errors"
-	"slices"
+	"sync/atomic"
 	"time"
 
 	"tidewell/internal/engine/image"
@@ -27,39 +27,46 @@ func (s *space) fault(address uint64, scratch []byte) error {
 	}
 	p, page, began := s.pager, address/pageSize, time.Now()
 	at := s.resolve(page)
+	answer := func(count *atomic.Int64, content []byte) error {
+		p.noteArrival(count, at, began, len(content)/pageSize)
+		defer p.countTime(began)
+		return s.answer(page, at, content)
+	}
 
-	var content []byte
-	if e, ok := at.wanted(address); !ok {
-		p.zeroFaults.Add(1)
-	} else {
-		content = at.store.usage.appendHeld(scratch[:0], at.page)
-		read, afterwards := s.readAhead(at, len(content) > 0)
-		defer afterwards()
-		if len(content) == 0 {
-			content = appendShelved(scratch[:0], e, p.image.Shelved)
-		}
-		if len(content) == 0 {
-			pages, err := p.image.Read(p.ctx, pace.Fault, appendBlocks(nil, e))
-			if err != nil {
-				return err
-			}
-			defer pages.Release()
-			content, read = pages.Bytes, true
-		}
-		if read {
-			p.faults.Add(1)
-		} else {
-			p.heldFaults.Add(1)
+	e, stored := at.wanted(address)
+	if !stored {
+		return answer(&p.zeroFaults, nil)
+	} else if content := at.store.usage.appendHeld(scratch[:0], at.page); len(content) > 0 {
+		return answer(&p.heldFaults, content)
+	}
+	w, joined := s.advise(at, e, waiter{s, page, began})
+	if joined {
+		p.noteArrival(&p.heldFaults, at, began, int(e.Count))
+		return nil
+	} else if w != nil {
+		served, err := s.bringWindow(w, at, func(content []byte) error {
+			return answer(&p.faults, content[:min(len(content), int(e.Count)*pageSize)])
+		})
+		if served {
+			return err
 		}
 	}
-	p.watch.tick(began)
-	p.noteFault(at.store.usage, between(at.page, at.page+uint64(max(len(content)/pageSize, 1))))
-	if len(content) > 0 && at.object == nil {
-		s.followPointers(content[address%pageSize&^7:])
+	pages, err := p.image.Read(p.ctx, pace.Fault, appendBlocks(nil, e))
+	if err != nil {
+		return err
 	}
-	defer func() { p.faultNanos.Add(int64(time.Since(began))) }()
-	return s.answer(page, at, content)
+	defer pages.Release()
+	return answer(&p.faults, pages.Bytes)
 }
+
+// noteArrival counts a fault, and tells the working set that it wanted so many pages, or zeros.
+func (p *Pager) noteArrival(count *atomic.Int64, at place, began time.Time, pages int) {
+	count.Add(1)
+	p.watch.tick(began)
+	p.noteFault(at.store.usage, between(at.page, at.page+uint64(max(pages, 1))))
+}
+
+func (p *Pager) countTime(began time.Time) { p.faultNanos.Add(int64(time.Since(began))) }
 
 // answer ends the fault on a page, with content from there on, or else with zeros.
 func (s *space) answer(page uint64, at place, content []byte) error {
@@ -89,16 +96,4 @@ func (s *space) answer(page uint64, at place, content []byte) error {
 func (at place) wanted(address uint64) (image.Extent, bool) {
 	e, ok := at.store.firstPending(between(at.page, min(at.page+uint64(policy.ObjectPages(address)), at.limit.End)))
 	return e, ok && e.Page == at.page
-}
-
-// appendShelved appends the pages at the start of e that take finds on the shelf.
-func appendShelved(content []byte, e image.Extent, take func(image.BlockID, []byte) bool) []byte {
-	for i := range image.BlockID(e.Count) {
-		grown := slices.Grow(content, pageSize)[:len(content)+pageSize]
-		if !take(e.ID+i, grown[len(content):]) {
-			break
-		}
-		content = grown
-	}
-	return content
 }

@@ -77,7 +77,6 @@ type Pager struct {
 	workingSet  sync.WaitGroup // the tasks that must end before the tree runs
 	fileReaders sync.WaitGroup // may wait in a fault of the tree's, until its userfaultfd is closed
 	watch       watch
-	readerTurns chan struct{}
 	mayRun      chan struct{} // closed by WaitWorkingSet
 	closeOnce   sync.Once
 
@@ -110,7 +109,7 @@ func Open(ctx context.Context, dir string, ref image.Ref, opts Options) (*Pager,
 		return nil, err
 	}
 	opts.Eager = opts.Eager || !seesReports()
-	p := &Pager{opts: opts, image: img, server: sv, readerTurns: make(chan struct{}, readers)}
+	p := &Pager{opts: opts, image: img, server: sv}
 	p.watch.epoch, p.watch.holdOver, p.watch.wantsBehind = time.Now(), make(chan struct{}), make(chan struct{})
 	p.tree.pager, p.tree.spaces = p, map[int32]*space{}
 	p.budget.Cores, p.budget.Burst = treeUrgentCores, treeUrgentBurst

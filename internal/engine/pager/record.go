@@ -33,7 +33,6 @@ func (s *space) recordFault(address uint64) error {
 		defer pages.Release()
 		p.faults.Add(1)
 		content = pages.Bytes
-		f.Points = slices.Collect(fields(content[f.Offset&^7:]))
 	}
 	f.Zeros, f.Until = content == nil, time.Since(r.began)
 	r.mu.Lock()

@@ -98,6 +98,9 @@ func (s *store) pendingRuns(r pageRange) iter.Seq[pageRange] {
 	}
 }
 
+// lacking counts the pending pages.
+func (s *store) lacking() int { return s.Pages() - s.settled.count() }
+
 func (s *store) firstPending(r pageRange) (image.Extent, bool) {
 	for e := range s.pending(r) {
 		return e, true

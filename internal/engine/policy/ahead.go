@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"slices"
 	"time"
 
 	"tidewell/internal/engine/image"
@@ -17,7 +18,15 @@ const (
 
 	// objectBytes is how far past a fault a program is expected to read on.
 	objectBytes = 1024
+
+	// rangeSizes reach from 4 pages to 1 GB.
+	rangeSizes = 9
+	// A fault within scanGap pages of what one of the recentFaults brought is part of a scan, which is likely to go on.
+	scanGap, recentFaults = 2, 4
 )
+
+// windowSizes are the smallest sizes of ranges.
+var windowSizes = [...]int{4, 16, image.WindowPages}
 
 // ObjectPages returns on how many pages an object at that address may well lie.
 func ObjectPages(address uint64) int {
@@ -35,103 +44,96 @@ func Around(position, size int) Range {
 	return Range{position - position%size, position - position%size + size}
 }
 
-// Advice says what to bring besides a fault's page. Each range is empty, or holds that page.
+// Advice says what to bring besides a fault's page.
 type Advice struct {
-	Read    Range // into the node's memory, so that a fault there needs no disk
-	Install Range // into the process
-	Rest    bool  // all that the process lacks, when that is in nobody's way: it stays awake and keeps faulting, or a crowd waits
+	// Window is empty, or holds that page. The fault's own read brings it.
+	Window Range
+	Rest   Rest
 }
 
-// Forecast follows the faults of one process. It has one rule, for aligned ranges of 4, 16, 64 and more pages:
-// bring a range when the faults that are still expected in it would cost more than its bytes.
+// Rest says whether to load all that the process lacks. It is advised once.
+type Rest int
+
+// The answers.
+const (
+	NotYet Rest = iota
+	// Gently is when that is in nobody's way. The process stays awake, and keeps faulting.
+	Gently
+	// Now is for a burst whose faults have cost about as much as the rest would.
+	Now
+)
+
+// Forecast follows the faults of one process, and has one rule: bring pages when the faults that are still
+// expected among them would cost more than they do. It expects as many as the densest range around them has had.
 //
-//	4 faults, apart: nothing     |x...|....|.x..|....|....|..x.|....|x...|
-//	some together: their range   |....|....|x.xx|....|
-//	several such: the next size  |xx.x|....|x.xx|.x..|....|....|....|....|
-//	                             '-------------------'
+//	4 faults, apart: nothing        |x...|....|.x..|....|....|..x.|....|x...|
+//	some together: their window     |....|....|x.xx|....|
+//	many in a part: each one there  |.x..|x...|..x.|..x.|....|....|....|....|
 //
 // The zero value is ready. It is not safe for concurrent use.
 type Forecast struct {
-	last            time.Duration
-	faults          int // of this burst
-	reads, installs ledger
-	lost            float64 // by the faults since it settled, and by those of a crowd
-	restAdvised     bool
+	last   time.Duration
+	faults int // of this burst
+	ranges map[Range]tally
+	recent [recentFaults]Range // what they brought
+
+	lost, lostAwake float64 // by the faults of this burst; by those since the wake has settled
+	advised         Rest
 }
 
-// Source is where a fault finds its page.
-type Source int
+// tally counts the faults in a range, and in its busiest quarter, which says nothing about the other three.
+type tally struct{ all, worst int }
 
-// The sources.
-const (
-	FromDisk Source = iota
-	FromShelf
-	FromTrial // the working set held it back
-)
-
-// Fault notes a fault on a stored page, that long after the wake. The process has that many pages in its image.
-func (f *Forecast) Fault(at time.Duration, position, pages int, from Source, p Prices) (a Advice) {
-	if f.restAdvised && p.crowd > 1 {
-		return a // a guess would only hold the rest up
-	}
+// Fault notes a fault at a position, that long after the wake. The process lacks that many pages.
+func (f *Forecast) Fault(at time.Duration, position, lacking int, p Prices) (a Advice) {
 	if f.faults == 0 || at-f.last > p.pause {
-		f.faults = 0
-		f.reads, f.installs = ledger{accounts: map[Range]account{}}, ledger{accounts: map[Range]account{}, hidesFaults: true}
+		f.faults, f.lost, f.ranges, f.recent = 0, 0, map[Range]tally{}, [recentFaults]Range{}
 	}
 	f.faults, f.last = f.faults+1, at
-	toCome, loss := min(max(float64(f.faults)/routineFaults, 1), horizon), float64(handOverMicros)
-	var read, installed bool
-	if from != FromTrial {
-		a.Read, read = f.reads.charge(position, p.read, toCome, p.page, p.reach)
+	toCome, densities := min(max(float64(f.faults)/routineFaults, 1), horizon), f.count(position)
+	size, scans := p.free, false
+	for _, r := range f.recent {
+		if r.Size() > 0 && r.Start-scanGap <= position && position < r.End+scanGap {
+			size, scans = max(size, min(4*r.Size(), image.WindowPages)), true
+		}
 	}
-	if from == FromDisk && a.Read.Size() < p.free {
-		a.Read = Around(position, p.free)
+	for i, window := range windowSizes {
+		if toCome*slices.Max(densities[i:])*p.fault >= p.page+p.install {
+			size = max(size, window)
+		}
 	}
-	if read && from == FromDisk { // reading ahead is too slow, or the shelf too small
-		loss += p.read
+	if size > 0 {
+		a.Window = Around(position, size)
 	}
-	if a.Install, installed = f.installs.charge(position, loss, toCome, p.install+p.page, p.room); installed {
-		a.Read = Range{}
+	f.recent[f.faults%recentFaults] = Around(position, max(size, 1))
+
+	loss := (p.fault + float64(size)*(p.page+p.install)) * p.crowd // each of a crowd waits for the faults of all
+	if at > Settled {
+		f.lostAwake += loss
 	}
-	if at > Settled || p.crowd > 1 { // each of a crowd waits for the faults of all
-		f.lost += (handOverMicros + p.read) * p.crowd
+	if scans {
+		loss *= horizon
 	}
-	if !f.restAdvised && pages <= p.room && f.lost >= float64(pages)*installMicros/2 {
-		a.Rest, f.restAdvised = true, true
+	f.lost += loss
+	switch {
+	case !p.roomForAll:
+	case f.advised < Now && f.faults > routineFaults && f.lost >= float64(lacking)*p.streamed:
+		a.Rest, f.advised = Now, Now
+	case f.advised < Gently && f.lostAwake >= float64(lacking)*p.install:
+		a.Rest, f.advised = Gently, Gently
 	}
 	return a
 }
 
-// ledger has an account for each range that has had a fault.
-type ledger struct {
-	accounts map[Range]account
-	// hidesFaults is set if a range has none once it is brought. What it has cost must then stand for them.
-	hidesFaults bool
-}
-
-// account is what the faults in a range have cost, or would have if each quarter had been brought as soon as that paid.
-type account struct {
-	lost    float64
-	worst   float64 // of one quarter, which says nothing about the other three
-	brought bool
-}
-
-// charge books a fault's loss on all ranges that hold it. It returns the largest that has now become worth its
-// price, unless the position had been brought already.
-func (l ledger) charge(position int, loss, toCome, pagePrice float64, most int) (bring Range, brought bool) {
-	before, after := 0.0, loss // of the quarter
-	for size := 4; size <= most; size *= 4 {
-		r, price := Around(position, size), float64(size)*pagePrice
-		old := l.accounts[r]
-		now := account{old.lost + after - before, max(old.worst, after), old.brought}
-		if old.brought {
-			bring, brought = Range{}, true
-		} else if toCome*(now.lost-now.worst) >= price {
-			bring, brought, now.lost, now.brought = r, false, now.lost+price, true
-		}
-		if l.accounts[r], before, after = now, old.lost, now.lost; !l.hidesFaults {
-			before, after = min(before, price+loss), min(after, price+loss)
-		}
+// count books a fault on the ranges of 4, 16, 64 and more pages that hold it, and returns the faults per page of each.
+// It leaves out one, which may be there by chance.
+func (f *Forecast) count(position int) (densities [rangeSizes]float64) {
+	quarter := 1
+	for i := range densities {
+		r := Around(position, 4<<(2*i))
+		t := f.ranges[r]
+		t = tally{t.all + 1, max(t.worst, quarter)}
+		f.ranges[r], quarter, densities[i] = t, t.all, float64(t.all-t.worst-1)/float64(r.Size())
 	}
-	return bring, brought
+	return densities
 }

@@ -14,40 +14,32 @@ import (
 const heapPages = 1 << 18 // 1 GB
 
 var (
-	fastDisk = PricesAt(pace.Prices{Fault: 150 * time.Microsecond, Request: 25 * time.Microsecond, MB: 300 * time.Microsecond}, 1, heapPages)
-	slowDisk = PricesAt(pace.Prices{Fault: 20 * time.Millisecond, Request: 333 * time.Microsecond, MB: 4 * time.Millisecond}, 1, heapPages)
+	fastDisk = PricesAt(pace.Prices{Fault: 150 * time.Microsecond, Request: 25 * time.Microsecond, MB: 300 * time.Microsecond}, 1, true)
+	slowDisk = PricesAt(pace.Prices{Fault: 20 * time.Millisecond, Request: 333 * time.Microsecond, MB: 4 * time.Millisecond}, 1, true)
 )
 
 // outcome counts what following the advice comes to, if that takes no time.
-type outcome struct{ faults, reads, pagesRead, installed int }
+type outcome struct{ faults, installed int }
 
 func follow(prices Prices, gap time.Duration, touches []int) (o outcome) {
 	var f Forecast
-	read, installed := make([]bool, heapPages), make([]bool, heapPages)
-	bring := func(r Range, into []bool, count *int) {
-		for i := r.Start; i < r.End; i++ {
-			if !into[i] {
-				into[i], *count = true, *count+1
-			}
-		}
-	}
+	installed := make([]bool, heapPages)
 	for _, position := range touches {
 		if installed[position] {
 			continue
 		}
-		from := FromShelf
-		if o.faults++; !read[position] {
-			from, o.reads = FromDisk, o.reads+1
+		o.faults++
+		advice := f.Fault(time.Duration(o.faults)*gap, position, heapPages-o.installed, prices)
+		if advice.Rest != NotYet {
+			advice.Window = Range{0, heapPages}
 		}
-		advice := f.Fault(time.Duration(o.faults)*gap, position, heapPages, from, prices)
-		if advice.Rest {
-			advice.Install = Range{0, heapPages}
+		for _, r := range []Range{Around(position, 1), advice.Window} {
+			for i := r.Start; i < r.End; i++ {
+				if !installed[i] {
+					installed[i], o.installed = true, o.installed+1
+				}
+			}
 		}
-		for _, r := range []Range{Around(position, 1), advice.Install, advice.Read} {
-			bring(r, read, &o.pagesRead)
-		}
-		bring(Around(position, 1), installed, &o.installed)
-		bring(advice.Install, installed, &o.installed)
 	}
 	return o
 }
@@ -56,19 +48,19 @@ func scattered(count, over int) []int { return rand.New(rand.NewPCG(1, 1)).Perm(
 
 func TestAFewScatteredFaultsReadLittleMoreThanTheirPages(t *testing.T) {
 	o := follow(fastDisk, time.Millisecond, scattered(60, heapPages))
-	require.Less(t, o.pagesRead, heapPages/200)
 	require.Less(t, o.installed, 70)
 }
 
-func TestManyFaultsInAPartReadThatPartAndInstallLittleOfIt(t *testing.T) {
-	const part, touched = heapPages / 8, 700
+func TestManyFaultsInAPartInstallThatPartAndNoMore(t *testing.T) {
+	const part, touched = heapPages / 32, 700
 	o := follow(fastDisk, time.Millisecond, scattered(touched, part))
-	require.Less(t, o.reads, touched/4)
-	require.LessOrEqual(t, o.pagesRead, part)
-	require.Less(t, o.installed, part/4)
+	require.Less(t, o.faults, touched/3)
+	require.LessOrEqual(t, o.installed, part)
+	require.Less(t, follow(fastDisk, time.Millisecond, scattered(touched, heapPages)).installed, 4*touched, "they are too far apart")
 
-	require.Less(t, follow(slowDisk, time.Millisecond, scattered(touched/4, part)).pagesRead, follow(fastDisk, time.Millisecond, scattered(touched/4, part)).pagesRead/2, "bytes are dear")
-	require.Equal(t, touched, follow(fastDisk, 2*BurstPause, scattered(touched, part)).pagesRead, "nobody waits long")
+	dearBytes := PricesAt(pace.Prices{Fault: 150 * time.Microsecond, Request: 25 * time.Microsecond, MB: 10 * time.Millisecond}, 1, true)
+	require.Less(t, follow(dearBytes, time.Millisecond, scattered(touched/4, part)).installed, follow(fastDisk, time.Millisecond, scattered(touched/4, part)).installed/2)
+	require.Equal(t, touched, follow(fastDisk, 2*BurstPause, scattered(touched, part)).installed, "nobody waits long")
 }
 
 func TestGoingThroughTheHeapEndsInStreamingIt(t *testing.T) {
@@ -80,29 +72,29 @@ func TestGoingThroughTheHeapEndsInStreamingIt(t *testing.T) {
 	for name, touches := range map[string][]int{"in order": inOrder, "by chunk": byChunk, "at random": scattered(heapPages, heapPages)} {
 		for _, prices := range []Prices{fastDisk, slowDisk} {
 			o := follow(prices, time.Millisecond, touches)
-			require.Less(t, o.faults, heapPages/10, name)
+			require.Less(t, o.faults, heapPages/50, name)
 		}
 	}
 }
 
 func TestAFullDiskIsAskedForMoreInEachRead(t *testing.T) {
 	const touched = 60
-	require.GreaterOrEqual(t, follow(slowDisk, time.Millisecond, scattered(touched, heapPages)).pagesRead, touched*freePages)
+	require.GreaterOrEqual(t, follow(slowDisk, time.Millisecond, scattered(touched, heapPages)).installed, touched*freePages)
 }
 
 func TestACrowdHasAllInstalledAfterFewFaults(t *testing.T) {
 	node, touches := pace.Prices{Fault: 300 * time.Microsecond, Request: 50 * time.Microsecond, MB: time.Millisecond, Pressure: 0.5}, scattered(300, heapPages)
-	require.Equal(t, heapPages, follow(PricesAt(node, 300, heapPages), time.Millisecond, touches).installed)
-	require.Less(t, follow(PricesAt(node, 300, heapPages), time.Millisecond, touches[:50]).installed, 100, "its pages were mostly in")
-	require.Less(t, follow(PricesAt(node, 6, heapPages), time.Millisecond, touches).installed, 400)
+	require.Equal(t, heapPages, follow(PricesAt(node, 300, true), time.Millisecond, touches).installed)
+	require.Less(t, follow(PricesAt(node, 300, true), time.Millisecond, touches[:30]).installed, 100, "its pages were mostly in")
+	require.Less(t, follow(PricesAt(node, 6, true), time.Millisecond, touches).installed, 400)
 }
 
 func TestNoMoreIsInstalledAtOnceThanThereIsRoomFor(t *testing.T) {
 	var f Forecast
 	for position := range heapPages / 8 {
-		advice := f.Fault(2*Settled, position, heapPages, FromDisk, PricesAt((*pace.Scheduler)(nil).Prices(), 1, 64))
-		require.LessOrEqual(t, advice.Install.Size(), 64)
-		require.False(t, advice.Rest)
+		advice := f.Fault(2*Settled, position, heapPages, PricesAt((*pace.Scheduler)(nil).Prices(), 1, false))
+		require.LessOrEqual(t, advice.Window.Size(), 64)
+		require.Equal(t, NotYet, advice.Rest)
 	}
 }
 
@@ -214,5 +206,5 @@ func TestAScanIsStreamedHoweverShortTheProcessorsAre(t *testing.T) {
 		touches[i] = i
 	}
 	// The process waits so long for its turns that each fault might be taken for a burst of its own.
-	require.Less(t, follow(PricesAt(node, 1, heapPages), 2*BurstPause, touches).faults, len(touches)/20)
+	require.Less(t, follow(PricesAt(node, 1, true), 2*BurstPause, touches).faults, len(touches)/20)
 }

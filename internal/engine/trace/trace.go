@@ -47,8 +47,7 @@ type Fault struct {
 	Process   int // differs between forks, which each touch the page anew
 	Page      uint64
 	Offset    int
-	Zeros     bool     // the page had no content
-	Points    []uint64 // the addresses that follow at Offset
+	Zeros     bool // the page had no content
 }
 
 // Request is one that the stack served.

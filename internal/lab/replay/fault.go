@@ -1,7 +1,6 @@
 package replay
 
 import (
-	"tidewell/internal/engine/image"
 	"tidewell/internal/engine/policy"
 	"tidewell/internal/engine/trace"
 )
@@ -16,8 +15,6 @@ type fault struct {
 
 func (f fault) isHeld(ordinal int) bool { return f.m.held[ordinal] <= f.now }
 
-func (f fault) isShelved(ordinal int) bool { _, ok := f.shelved[f.m.positions[ordinal]]; return ok }
-
 // pending returns how many of the pages from page on are stored and not installed, up to most.
 func (f fault) pending(page uint64, most int) (first, count int) {
 	rest := f.m.From(page)
@@ -31,30 +28,30 @@ func (f fault) pending(page uint64, most int) (first, count int) {
 	return first, count
 }
 
-// serve hands over pages from the fault's on, and returns how many. If that needs the disk, it shelves around too.
+// serve hands over pages from the fault's on, and returns how many. If that needs the disk, it reads around too.
 func (f fault) serve(most int, around policy.Range) int {
 	_, count := f.pending(f.Page, most)
-	ready := func(o int) bool { return f.isHeld(o) || f.isShelved(o) }
-	if ready(f.ordinal) {
-		for i := range count {
-			if !ready(f.ordinal + i) {
-				count = i
-				break
-			}
-		}
-		if f.cost.Hits++; !f.isHeld(f.ordinal) {
-			f.now = max(f.now, f.shelved[f.position])
-		}
+	if f.isHeld(f.ordinal) {
+		count = 1
+		f.cost.Hits++
 	} else {
 		f.cost.Misses++
-		f.now = f.read(f.now, float64(max(count, around.End-around.Start)))
-		for position := around.Start; position < around.End; position++ {
-			f.shelved[position] = f.now
-		}
+		f.now = f.read(f.now, float64(max(count, around.Size())))
 	}
 	f.install(f.ordinal, count)
 	f.now, f.cost.CPU = f.now+f.Machine.Fault, f.cost.CPU+faultCPU
 	return count
+}
+
+// installBeside installs the pages of a range that has been read, while the process goes on.
+func (f fault) installBeside(r policy.Range) {
+	at := f.now
+	for _, o := range f.m.within(r) {
+		if f.m.installedAt(f.Process, o) == never {
+			at, f.cost.CPU, f.cost.Installed = at+f.Install, f.cost.CPU+f.Install, f.cost.Installed+1
+			f.m.of(f.Process)[o] = at
+		}
+	}
 }
 
 func (f fault) install(first, count int) {
@@ -63,17 +60,4 @@ func (f fault) install(first, count int) {
 	}
 	cpu := float64(count) * f.Install
 	f.now, f.cost.CPU, f.cost.Installed = f.now+cpu, f.cost.CPU+cpu, f.cost.Installed+float64(count)
-}
-
-// follow installs the shelved pages that the fault's object points to. The trace does not show theirs.
-func (f fault) follow(note func(page uint64, count int)) {
-	followed := 0
-	for _, address := range f.Points {
-		first, count := f.pending(address/image.PageSize, policy.ObjectPages(address))
-		if count > 0 && followed < 4 && f.isShelved(first) && f.shelved[f.m.positions[first]] <= f.now {
-			f.install(first, count)
-			note(address/image.PageSize, count)
-			followed++
-		}
-	}
 }

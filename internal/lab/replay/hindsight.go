@@ -56,7 +56,6 @@ func (h *hindsight) fault(f fault) {
 			around = policy.Range{Start: min(around.Start, f.m.positions[o]), End: max(around.End, f.m.positions[o]+1)}
 		}
 	}
-	clear(f.shelved)
 	f.serve(1, around)
 	for _, o := range along {
 		f.install(o, 1)

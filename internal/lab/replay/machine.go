@@ -33,5 +33,5 @@ const (
 func (m Machine) prices() policy.Prices {
 	duration := func(micros float64) time.Duration { return time.Duration(micros * float64(time.Microsecond)) }
 	node := pace.Prices{Fault: duration(m.Latency + m.Request), Request: duration(m.Request), MB: duration(m.Page * (1 << 20) / image.PageSize)}
-	return policy.PricesAt(node, 1, 1<<20)
+	return policy.PricesAt(node, 1, true)
 }

@@ -1,8 +1,8 @@
 package replay
 
 import (
+	"math"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"tidewell/internal/engine/image"
@@ -59,14 +59,10 @@ func (p *present) note(w *wake, memory int, page uint64, count int) {
 }
 
 func (p *present) fault(f fault) {
-	note := func(page uint64, count int) { p.note(f.wake, f.Memory, page, count) }
-	from, pages := policy.FromDisk, policy.ObjectPages(uint64(f.Offset))
 	if f.isHeld(f.ordinal) {
-		from, pages = policy.FromTrial, 1
-	} else if f.isShelved(f.ordinal) {
-		from = policy.FromShelf
-	}
-	if from != policy.FromTrial && policy.IsBehind(&p.memories[f.Memory], f.Page) {
+		p.note(f.wake, f.Memory, f.Page, f.serve(1, policy.Range{}))
+		return
+	} else if policy.IsBehind(&p.memories[f.Memory], f.Page) {
 		if p.missedBehind++; p.missedBehind == policy.MissesForBehind(len(p.behind)) {
 			f.load(f.now, p.behind)
 		}
@@ -75,23 +71,12 @@ func (p *present) fault(f fault) {
 	if p.forecasts[key] == nil {
 		p.forecasts[key] = new(policy.Forecast)
 	}
-	advice := p.forecasts[key].Fault(time.Duration(f.now*1000), f.position, f.m.Pages(), from, f.prices())
-	var window policy.Range
-	if size := max(advice.Read.Size(), advice.Install.Size()); size > 0 && from == policy.FromDisk {
-		window = policy.Around(f.position, min(size, image.WindowPages))
+	advice := p.forecasts[key].Fault(time.Duration(f.now*1000), f.position, f.m.Pages(), f.prices())
+	p.note(f.wake, f.Memory, f.Page, f.serve(policy.ObjectPages(uint64(f.Offset)), advice.Window))
+	f.installBeside(advice.Window)
+	if advice.Rest == policy.Now {
+		f.queue(f.m, f.m.within(policy.Range{End: math.MaxInt}), f.m.of(f.Process))
 	}
-	note(f.Page, f.serve(pages, window))
-	f.follow(note)
-	f.queue(f.m, f.onwards(advice.Install), f.m.of(f.Process))
-	if advice.Read.Size() > max(advice.Install.Size(), window.Size()) {
-		f.queue(f.m, f.onwards(advice.Read), nil)
-	}
-}
-
-// onwards lists the ordinals in a range, from the fault's on and then those before it.
-func (f fault) onwards(r policy.Range) []int {
-	cut := min(max(policy.Around(f.position, image.MaxReadPages).Start, r.Start), r.End)
-	return slices.Concat(f.m.within(policy.Range{Start: cut, End: r.End}), f.m.within(policy.Range{Start: r.Start, End: cut}))
 }
 
 func (p *present) learn(w *wake, next []trace.Memory) {

@@ -28,9 +28,8 @@ type wake struct {
 	Machine
 	now, diskFree, coresFree float64
 	memories                 []*memory
-	shelved                  map[int]float64 // when each position is
-	jobs                     []job           // reads that no fault waits for
-	readers                  []float64       // when each is free
+	jobs                     []job     // reads that no fault waits for
+	readers                  []float64 // when each is free
 	cost                     Cost
 }
 
@@ -46,13 +45,13 @@ type memory struct {
 
 type job struct {
 	at        float64
-	positions []int     // in order
-	into      []float64 // nil to shelve them
+	positions []int // in order
+	into      []float64
 	ordinals  []int
 }
 
 func newWake(t *trace.Wake, m Machine) *wake {
-	w := &wake{Wake: t, Machine: m, shelved: map[int]float64{}, readers: make([]float64, readers)}
+	w := &wake{Wake: t, Machine: m, readers: make([]float64, readers)}
 	for i := range t.Memories {
 		mem := &memory{Memory: &t.Memories[i], own: map[int][]float64{}, zeros: map[uint64]bool{}}
 		mem.installed, mem.held = mem.absent(), mem.absent()
@@ -162,7 +161,7 @@ type hotPage struct {
 	install bool
 }
 
-// queue has pages read, and installed too unless into is nil, while the process goes on.
+// queue has pages read and installed while the process goes on.
 func (w *wake) queue(m *memory, ordinals []int, into []float64) {
 	for len(ordinals) > 0 {
 		j := job{at: w.now, into: into}
@@ -185,26 +184,15 @@ func (w *wake) catchUp() {
 		}
 		end, first, last, count := at, -1, 0, 0.0
 		for i, position := range j.positions {
-			if j.into != nil && j.into[j.ordinals[i]] != never {
+			if j.into[j.ordinals[i]] != never {
 				continue
 			}
-			count++
-			if ready, ok := w.shelved[position]; ok {
-				end = max(end, ready)
-			} else if last = position; first < 0 {
+			if count, last = count+1, position; first < 0 {
 				first = position
 			}
 		}
-		if first >= 0 {
-			end = max(end, w.read(at, float64(last+1-first)))
-			for position := first; position <= last; position++ {
-				if _, ok := w.shelved[position]; !ok && j.into == nil {
-					w.shelved[position] = end
-				}
-			}
-		}
-		if j.into != nil && count > 0 {
-			end, w.cost.Installed = w.work(end, count*w.Install), w.cost.Installed+count
+		if count > 0 {
+			end, w.cost.Installed = w.work(w.read(at, float64(last+1-first)), count*w.Install), w.cost.Installed+count
 			for _, o := range j.ordinals {
 				j.into[o] = min(j.into[o], end)
 			}
