@@ -19,13 +19,13 @@ func (s *space) serve(scratch []byte) error {
 	if err != nil || !crowded {
 		return err
 	}
-	s.mu.RLock()
-	defer s.mu.RUnlock()
+	defer s.unshare(s.share())
 	return s.arm()
 }
 
 // receive reads a message, if there is one, and follows it if it is an event.
 func (s *space) receive(arm bool) (m message, err error) {
+	defer s.sections.Clear().Leave()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.fd < 0 {

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tidewell/internal/engine/image"
+	"tidewell/internal/engine/urgent"
 )
 
 var (
@@ -20,6 +21,9 @@ var (
 	// ErrLostTrack means that a marker's page is not known, as when a process dies with a move unread that its fork has.
 	ErrLostTrack = errors.New("it moved memory that had not come in while it forked, in a way that could not be followed")
 )
+
+// sectionBytes is how much is copied in with s.mu held, and so what a fault can wait behind.
+const sectionBytes = 16 * pageSize
 
 var allPages = between(0, userAddressTop/pageSize)
 
@@ -34,6 +38,8 @@ type space struct {
 	// unsure is set once a pending page may lack its marker: in a fork, and after a move or a doubt that was wrong.
 	unsure atomic.Bool
 	bare   gapList // the areas without markers; a fork has none, since they are MADV_DONTFORK
+	// sections keeps a fault from waiting for a thread that has lost its processor with mu read-locked.
+	sections urgent.Sections
 
 	// mu is locked from reading an event until it is applied, since the read already lets the
 	// sender go on. It is read-locked from finding a page pending until it is marked as loaded.
@@ -49,6 +55,18 @@ type space struct {
 	moves
 	heldCopies
 	brood
+}
+
+// share read-locks s.mu for a moment, until unshare.
+func (s *space) share() urgent.Section {
+	section := s.sections.Enter()
+	s.mu.RLock()
+	return section
+}
+
+func (s *space) unshare(section urgent.Section) {
+	s.mu.RUnlock()
+	section.Leave()
 }
 
 // storeOf returns the store of o, or that of the space's private memory if o is nil.
@@ -67,15 +85,20 @@ func (s *space) install(o *object, first uint64, content []byte) error {
 
 // installAs is install with a mode for private pages. A save takes unprotected ones as changed.
 func (s *space) installAs(mode uint64, o *object, first uint64, content []byte) error {
-	if o != nil {
-		return s.copyPending(mode, o, first, content)
+	copyAll := func() (err error) {
+		for done := 0; done < len(content) && err == nil; done += sectionBytes {
+			err = s.copyPending(mode, o, first+uint64(done/pageSize), content[done:min(done+sectionBytes, len(content))])
+		}
+		return err
 	}
-	return s.pager.tree.withRoom(len(content)/pageSize, func() error { return s.copyPending(mode, nil, first, content) })
+	if o != nil {
+		return copyAll()
+	}
+	return s.pager.tree.withRoom(len(content)/pageSize, copyAll)
 }
 
 func (s *space) copyPending(mode uint64, o *object, first uint64, content []byte) error {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
+	defer s.unshare(s.share())
 	if s.fd < 0 {
 		return errGone
 	}
@@ -144,8 +167,7 @@ func (s *space) copyIn(st *store, e image.Extent, at uint64, content []byte, mod
 
 // fillZeros puts zeros at up to count pages, stopping before any that is pending or in a gap.
 func (s *space) fillZeros(page, count uint64) error {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
+	defer s.unshare(s.share())
 	if s.fd < 0 {
 		return errGone
 	}
@@ -214,8 +236,7 @@ func persist(ctx context.Context, fill func() error) error {
 }
 
 func (s *space) wake(page uint64) {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
+	defer s.unshare(s.share())
 	if s.fd >= 0 {
 		s.fd.wake(page)
 	}
@@ -223,8 +244,7 @@ func (s *space) wake(page uint64) {
 
 // gone reports whether the process has exited or called exec. No event says so.
 func (s *space) gone() bool {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
+	defer s.unshare(s.share())
 	return s.goneLocked()
 }
 

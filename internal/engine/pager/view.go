@@ -27,8 +27,7 @@ type place struct {
 
 // resolve finds what is at a page of the space.
 func (s *space) resolve(page uint64) place {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
+	defer s.unshare(s.share())
 	return s.resolveLocked(page)
 }
 

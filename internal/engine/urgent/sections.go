@@ -1,0 +1,107 @@
+package urgent
+
+import (
+	"math"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// lendLimit bounds each wait, and so how long a thread can spin in Go's runtime on a priority that it was lent.
+const lendLimit = 2 * time.Millisecond
+
+// Sections goes around a sync.RWMutex whose readers are short, and may be ordinary threads that have lost their
+// processor. Its writer waits for them in the kernel, which lends them its priority meanwhile. And nobody
+// parks in Go's runtime, from where a locked thread comes back only by way of an ordinary one.
+//
+// It only orders the callers, and gives up on a long wait. What keeps them apart is the RWMutex. The zero value is ready.
+type Sections struct {
+	inside   [16]lender
+	writer   lender
+	barred   atomic.Uint32
+	sleepers atomic.Int32
+}
+
+// Section is a turn, during which the goroutine keeps its thread.
+type Section struct {
+	sections *Sections // if it is the writer's
+	held     *lender   // nil if it goes without
+}
+
+// Enter comes before RLock.
+func (s *Sections) Enter() Section {
+	runtime.LockOSThread()
+	for tid := uint32(unix.Gettid()); ; {
+		var held *lender
+		for i := 0; i < len(s.inside) && held == nil; i++ {
+			if s.inside[i].tryLock(tid) {
+				held = &s.inside[i]
+			}
+		}
+		if s.barred.Load() == 0 {
+			return Section{held: held}
+		}
+		held.unlock()
+		if !s.awaitWriter() {
+			return Section{}
+		}
+	}
+}
+
+func (s *Sections) awaitWriter() (inTime bool) {
+	s.sleepers.Add(1)
+	defer s.sleepers.Add(-1)
+	limit := unix.NsecToTimespec(lendLimit.Nanoseconds())
+	return futex(&s.barred, futexWait, 1, &limit) != unix.ETIMEDOUT
+}
+
+// Clear comes before Lock. It returns once those inside have left, and keeps others out until Leave.
+func (s *Sections) Clear() Section {
+	runtime.LockOSThread()
+	tid := uint32(unix.Gettid())
+	if !s.writer.lock(tid) {
+		return Section{}
+	}
+	s.barred.Store(1)
+	for i := range s.inside {
+		if reader := &s.inside[i]; reader.owner.Load() != 0 && reader.lock(tid) {
+			reader.unlock()
+		}
+	}
+	return Section{sections: s, held: &s.writer}
+}
+
+// Leave comes after RUnlock or Unlock.
+func (t Section) Leave() {
+	if s := t.sections; s != nil {
+		if s.barred.Store(0); s.sleepers.Load() > 0 {
+			_ = futex(&s.barred, futexWake, math.MaxInt32, nil)
+		}
+	}
+	t.held.unlock()
+	runtime.UnlockOSThread()
+}
+
+// lender is a lock whose owner runs with the priority of whoever waits for it.
+type lender struct{ owner atomic.Uint32 }
+
+func (l *lender) tryLock(tid uint32) bool {
+	return l.owner.Load() == 0 && l.owner.CompareAndSwap(0, tid)
+}
+
+func (l *lender) lock(tid uint32) (inTime bool) {
+	if l.tryLock(tid) {
+		return true
+	}
+	limit := unix.NsecToTimespec(time.Now().Add(lendLimit).UnixNano())
+	return futex(&l.owner, futexLockPI, 0, &limit) == 0
+}
+
+// unlock does nothing for nil.
+func (l *lender) unlock() {
+	if l != nil && !l.owner.CompareAndSwap(l.owner.Load()&futexOwner, 0) {
+		_ = futex(&l.owner, futexUnlockPI, 0, nil)
+	}
+}
