@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -44,15 +44,32 @@ type activity struct {
 
 // lane is a queue with an allowance of its own on the disk.
 type lane struct {
-	waiting      []*request // most urgent first
-	running      []*request
-	inFlightCost float64
+	waiting []*request // most urgent first
+	running []*request
+
+	// These need no lock.
+	inFlightCost atomic.Int64
+	queued       atomic.Bool // some are waiting
+}
+
+// reserve takes the request's part of the allowance, if that is there or the lane is empty.
+func (l *lane) reserve(r *request, allowance int64) bool {
+	for cost := int64(r.cost()); ; {
+		if taken := l.inFlightCost.Load(); taken > 0 && taken+cost > allowance {
+			return false
+		} else if l.inFlightCost.CompareAndSwap(taken, taken+cost) {
+			return true
+		}
+	}
 }
 
 // disk orders I/O. Within a class the longest wait goes first; each caller keeps only a few requests waiting, so none crowds the others out.
 // Faults have a lane too: unbounded, they fill a slow disk's own queue, and every wake waits behind that.
+// While it has room they do not wait for the lock, whose holder may have lost its processor.
 type disk struct {
-	mu             sync.Mutex // guards everything
+	allowance atomic.Int64 // of each lane, as last reckoned
+
+	mu             postedMutex // guards everything else
 	faults, bulk   lane
 	backgroundBusy int
 	urgent         [2]activity        // of the two latest distinct stacks, latest first
@@ -101,18 +118,17 @@ func (d *disk) noteUrgent(stack string, now time.Time) {
 }
 
 func (d *disk) wait(ctx context.Context, r *request) (done func(), err error) {
-	r.granted = make(chan struct{})
 	l := d.laneOf(r)
+	if r.class == Fault && !l.queued.Load() && l.reserve(r, d.allowance.Load()) {
+		d.mu.Post(func() {
+			d.register(r)
+			d.start(l, r, r.arrived)
+		})
+		return func() { d.finish(r) }, nil
+	}
+	r.granted = make(chan struct{})
 	d.mu.Lock()
-	if r.class == Background && d.hurried[r.stack] > 0 {
-		r.class = ColdStart
-	}
-	if r.class <= Likely {
-		m := d.demandOf(r.stack, r.arrived)
-		if r.awaitedSince = m.awaitedSince(r.arrived); r.class < Likely {
-			r.demand, m.reads = m, m.reads+1
-		}
-	}
+	d.register(r)
 	behind, _ := slices.BinarySearchFunc(l.waiting, r, func(w, r *request) int {
 		return cmp.Or(cmp.Compare(w.class, r.class), w.awaitedSince.Compare(r.awaitedSince), -1)
 	})
@@ -123,18 +139,33 @@ func (d *disk) wait(ctx context.Context, r *request) (done func(), err error) {
 	case <-r.granted:
 		return func() { d.finish(r) }, nil
 	case <-ctx.Done():
-		d.finish(r)
+		d.withdraw(r)
 		return nil, ctx.Err()
+	}
+}
+
+// register ranks a request, and counts it for its stack. It needs d.mu.
+func (d *disk) register(r *request) {
+	if r.class == Background && d.hurried[r.stack] > 0 {
+		r.class = ColdStart
+	}
+	if r.class <= Likely {
+		m := d.demandOf(r.stack, r.arrived)
+		if r.awaitedSince = m.awaitedSince(r.arrived); r.class < Likely {
+			r.demand, m.reads = m, m.reads+1
+		}
 	}
 }
 
 // grantIn starts what may start. It needs d.mu. Every fault comes through here
 // twice, so it must not cost more when much waits in the other lane.
 func (d *disk) grantIn(l *lane, now time.Time) {
-	allowance := max(d.speed.doneCost/d.speed.busySeconds*queueTarget.Seconds(), leastAllowanceBytes)
+	allowance := int64(max(d.speed.doneCost/d.speed.busySeconds*queueTarget.Seconds(), leastAllowanceBytes))
+	d.allowance.Store(allowance)
+	defer func() { l.queued.Store(len(l.waiting) > 0) }()
 	for i := 0; i < len(l.waiting); {
 		r := l.waiting[i]
-		if len(l.running) > 0 && l.inFlightCost+r.cost() > allowance {
+		if len(l.running) > 0 && l.inFlightCost.Load()+int64(r.cost()) > allowance {
 			return
 		}
 		if r.class >= Load && d.turnOf(r.stack).After(now) {
@@ -148,15 +179,21 @@ func (d *disk) grantIn(l *lane, now time.Time) {
 			i++
 			continue
 		}
-		d.account(now)
+		l.inFlightCost.Add(int64(r.cost()))
 		l.waiting = slices.Delete(l.waiting, i, i+1)
-		l.running, l.inFlightCost, r.began = append(l.running, r), l.inFlightCost+r.cost(), now
-		if r.class >= Load {
-			d.backgroundBusy++
-		} else {
-			d.noteUrgent(r.stack, now)
-		}
+		d.start(l, r, now)
 		close(r.granted)
+	}
+}
+
+// start needs d.mu.
+func (d *disk) start(l *lane, r *request, now time.Time) {
+	d.account(now)
+	l.running, r.began = append(l.running, r), now
+	if r.class >= Load {
+		d.backgroundBusy++
+	} else {
+		d.noteUrgent(r.stack, now)
 	}
 }
 
@@ -188,6 +225,9 @@ func (d *disk) grantAt(at time.Time) {
 }
 
 func (d *disk) account(now time.Time) {
+	if now.Before(d.speed.accountedAt) { // it was posted
+		return
+	}
 	d.speed.account(now, len(d.faults.running)+len(d.bulk.running) > 0, d.processors.pressure())
 }
 
@@ -197,11 +237,26 @@ func (d *disk) timeFor(cost float64, now time.Time) time.Duration {
 	return d.speed.timeFor(cost)
 }
 
-// finish ends a request, granted or not.
+// finish ends a request that has been granted. Its room is free at once, though the lock may not be.
 func (d *disk) finish(r *request) {
+	now := time.Now()
+	d.laneOf(r).inFlightCost.Add(-int64(r.cost()))
+	d.mu.Post(func() { d.end(r, now) })
+}
+
+// withdraw ends a request, granted or not.
+func (d *disk) withdraw(r *request) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	l, now := d.laneOf(r), time.Now()
+	if !r.began.IsZero() {
+		d.laneOf(r).inFlightCost.Add(-int64(r.cost()))
+	}
+	d.end(r, time.Now())
+}
+
+// end needs d.mu.
+func (d *disk) end(r *request, now time.Time) {
+	l := d.laneOf(r)
 	if m := r.demand; m != nil {
 		if m.reads, m.activeAt = m.reads-1, now; r.class == Fault {
 			m.unanswered += r.cost()
@@ -209,13 +264,14 @@ func (d *disk) finish(r *request) {
 	}
 	if i := slices.Index(l.waiting, r); i >= 0 {
 		l.waiting = slices.Delete(l.waiting, i, i+1)
+		l.queued.Store(len(l.waiting) > 0)
 		return
 	}
 	if !r.unmeasured {
 		d.account(now)
 		d.speed.complete(r.cost(), d.processors.pressure())
 	}
-	l.running, l.inFlightCost = slices.DeleteFunc(l.running, func(other *request) bool { return other == r }), l.inFlightCost-r.cost()
+	l.running = slices.DeleteFunc(l.running, func(other *request) bool { return other == r })
 	if r.class == Fault {
 		d.speed.noteFault(now.Sub(r.arrived), d.processors.pressure())
 	} else if r.class >= Load {
@@ -223,5 +279,5 @@ func (d *disk) finish(r *request) {
 		used := max(now.Sub(r.began), d.speed.timeFor(r.cost()), d.processors.delay(backgroundCPU*time.Duration(r.bytes)>>20))
 		d.backgroundAt = now.Add(min(used*(backgroundShare-1), time.Second))
 	}
-	d.grantIn(l, now)
+	d.grantIn(l, time.Now())
 }

@@ -3,6 +3,7 @@ package pace
 import (
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -22,22 +23,31 @@ func (p processors) delay(work time.Duration) time.Duration {
 type pressureGauge struct {
 	root string
 
-	mu       sync.Mutex // guards the fields below
-	readAt   time.Time
-	waited   time.Duration // since the machine started
-	pressure float64
+	pressure atomic.Value // a float64
+
+	mu     sync.Mutex // guards the fields below
+	readAt time.Time
+	waited time.Duration // since the machine started
 }
 
+// read gives the last figure while another caller is at the next.
 func (g *pressureGauge) read() float64 {
-	g.mu.Lock()
-	defer g.mu.Unlock()
+	if g.mu.TryLock() {
+		g.update()
+		g.mu.Unlock()
+	}
+	pressure, _ := g.pressure.Load().(float64)
+	return pressure
+}
+
+func (g *pressureGauge) update() {
 	elapsed := time.Since(g.readAt)
 	if elapsed < gaugeFresh {
-		return g.pressure
+		return
 	}
 	_, total, _ := strings.Cut(readFile(g.root, "proc/pressure/cpu"), "total=")
 	total, _, _ = strings.Cut(total, "\n")
 	waited := time.Duration(number(total)) * time.Microsecond
-	g.readAt, g.waited, g.pressure = time.Now(), waited, min(max(float64(waited-g.waited)/float64(elapsed), 0), 1)
-	return g.pressure
+	g.pressure.Store(min(max(float64(waited-g.waited)/float64(elapsed), 0), 1))
+	g.readAt, g.waited = time.Now(), waited
 }

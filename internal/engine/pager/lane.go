@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -88,7 +87,7 @@ func (l *lane) work(thread *urgent.Thread) {
 			now, used := time.Now(), thread.NextJob()
 			p.budget.Spend(now, used)
 			l.server.budget.Spend(now, used)
-			poll = p.hasCoresToSpare()
+			poll = p.quote().coresToSpare
 			p.serving.Add(-1)
 			p.tasks.Done()
 		}
@@ -98,10 +97,6 @@ func (l *lane) work(thread *urgent.Thread) {
 // Faults come in chains, and waking an idle processor costs a quarter of one. So on a node with
 // that many cores and less pressure on them, one worker polls for that long before it sleeps.
 const pollCores, pollPressure, pollFor = 4, 0.2, 80 * time.Microsecond
-
-func (p *Pager) hasCoresToSpare() bool {
-	return runtime.NumCPU() >= pollCores && p.opts.Pace.Alone(p.opts.Stack) && p.opts.Pace.Prices().Pressure < pollPressure
-}
 
 // wait returns how many descriptors are ready, or -1 after a signal.
 func (l *lane) wait(ready []unix.EpollEvent, poll bool) (n int) {

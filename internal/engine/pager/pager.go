@@ -68,6 +68,7 @@ type Pager struct {
 	server          *server
 	tree            tree
 	listener        atomic.Pointer[listener]
+	lastQuote       atomic.Pointer[quote]
 	recorder        *recorder // nil unless Options.TraceDir is set
 	workingSetBytes int64
 
@@ -138,6 +139,7 @@ func (p *Pager) start() (err error) {
 		}
 		p.objects, p.stores = append(p.objects, o), append(p.stores, o.store)
 	}
+	p.askForQuote()
 	if p.opts.TraceDir != "" {
 		p.recorder = &recorder{began: time.Now()}
 	} else {

@@ -1,16 +1,39 @@
 package pager
 
 import (
+	"runtime"
+	"sync/atomic"
+	"time"
+
 	"tidewell/internal/engine/policy"
 )
 
-// quote is what a tree's faults need to know of the node.
+// quoteLife is how long a quote serves before the next is asked for.
+const quoteLife = 10 * time.Millisecond
+
+// quote is what a tree's faults need to know of the node. Finding that out takes the node's locks and
+// reads its files, so a fault makes do with the last one.
 type quote struct {
 	policy.Prices
-	memoryIsShort bool
+	memoryIsShort, coresToSpare bool
+	at                          time.Time
+	outdated                    atomic.Bool
 }
 
+// quote must be called from one of the Pager's tasks.
 func (p *Pager) quote() *quote {
-	node := p.opts.Pace
-	return &quote{Prices: policy.PricesAt(node.Prices(), node.Waiting(p.opts.Stack), p.hasRoomForAll()), memoryIsShort: node.Shortfall() > 0}
+	q := p.lastQuote.Load()
+	if time.Since(q.at) > quoteLife && q.outdated.CompareAndSwap(false, true) {
+		p.tasks.Go(p.askForQuote)
+	}
+	return q
+}
+
+func (p *Pager) askForQuote() {
+	node, stack := p.opts.Pace, p.opts.Stack
+	prices := node.Prices()
+	p.lastQuote.Store(&quote{
+		Prices: policy.PricesAt(prices, node.Waiting(stack), p.hasRoomForAll()), memoryIsShort: node.Shortfall() > 0,
+		coresToSpare: runtime.NumCPU() >= pollCores && prices.Pressure < pollPressure && node.Alone(stack), at: time.Now(),
+	})
 }
