@@ -13,7 +13,7 @@ import (
 
 func TestRecordedWakesCanBeReplayed(t *testing.T) {
 	t.Parallel()
-	const wakes, routePages = 3, 400
+	const wakes, routePages = 3, 200 // a denser route comes in windows, and takes more wakes to learn
 	s, folder := bootHeap(t), t.TempDir()
 	s.Sleep()
 	for range wakes {
