@@ -192,6 +192,7 @@ func (in *Instance) appendStatuses(statuses []PartStatus) []PartStatus {
 		if p.last != nil && p.last.pager != nil {
 			stats := p.last.pager.Stats()
 			status.BytesRead, status.Faults, status.FaultTime = stats.BytesRead, stats.Faults, stats.FaultTime
+			status.AllFaults, status.SlowFaults = stats.Faults+stats.HeldFaults+stats.ZeroFaults, stats.SlowFaults
 		}
 		statuses = append(statuses, status)
 	}

@@ -110,6 +110,9 @@ type PartStatus struct {
 	Faults    int64   `json:"faults"`
 	// FaultTime is how long the node has spent on the part's faults, those that needed no disk included.
 	FaultTime time.Duration `json:"fault_ns"`
+	// AllFaults counts those, and SlowFaults the ones that took over 2 ms.
+	AllFaults  int64 `json:"all_faults,omitempty"`
+	SlowFaults int64 `json:"slow_faults,omitempty"`
 }
 
 // Phase is one timed step of a part's start. Its name is a valid Server-Timing token.

@@ -63,7 +63,8 @@ func (w Wake) headers(since time.Time) (origin, timing string) {
 func (w Wake) paging(timing string) string {
 	for _, name := range app.Parts {
 		if part := w.Parts[name]; part.BytesRead > 0 {
-			timing += fmt.Sprintf(`, %s;desc="bytes=%d faults=%d"`, metric(string(name)+"-faults", part.FaultTime), part.BytesRead, part.Faults)
+			timing += fmt.Sprintf(`, %s;desc="bytes=%d faults=%d all=%d slow=%d"`,
+				metric(string(name)+"-faults", part.FaultTime), part.BytesRead, part.Faults, part.AllFaults, part.SlowFaults)
 		}
 	}
 	return strings.TrimPrefix(timing, ", ")

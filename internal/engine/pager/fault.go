@@ -57,7 +57,7 @@ func (s *space) fault(address uint64, scratch []byte) error {
 	if len(content) > 0 && at.object == nil {
 		s.followPointers(content[address%pageSize&^7:])
 	}
-	defer func() { p.faultNanos.Add(int64(time.Since(began))) }()
+	defer p.timeFault(began)
 	return s.answer(page, at, content)
 }
 

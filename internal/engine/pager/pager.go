@@ -52,6 +52,7 @@ type Options struct {
 type Stats struct {
 	Faults, HeldFaults, ZeroFaults int64         // served from the disk; from pages read in advance; with zeros
 	FaultTime                      time.Duration // spent serving all of those
+	SlowFaults                     int64         // those that took over slowFault
 	WorkingSetBytes, BytesRead     int64         // BytesRead includes the working set
 }
 
@@ -84,6 +85,7 @@ type Pager struct {
 	budget                                     urgent.Budget
 	serving                                    atomic.Int32 // workers
 	faults, heldFaults, zeroFaults, faultNanos atomic.Int64
+	slowFaults                                 atomic.Int64
 }
 
 // original is a space that the image describes.
@@ -255,7 +257,7 @@ func (p *Pager) Err() error {
 // Stats returns the counters.
 func (p *Pager) Stats() Stats {
 	return Stats{
-		Faults: p.faults.Load(), HeldFaults: p.heldFaults.Load(), ZeroFaults: p.zeroFaults.Load(),
+		Faults: p.faults.Load(), HeldFaults: p.heldFaults.Load(), ZeroFaults: p.zeroFaults.Load(), SlowFaults: p.slowFaults.Load(),
 		FaultTime: time.Duration(p.faultNanos.Load()), WorkingSetBytes: p.workingSetBytes, BytesRead: p.image.BytesRead(),
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"regexp"
 	"slices"
@@ -148,7 +149,7 @@ func ping(ctx context.Context, s side) error {
 }
 
 func checkedVisit(ctx context.Context, s side) error {
-	visit := s.data.Draw(0, usualFresh)
+	visit := s.data.Draw(newDice(rand.Uint64()).Rand, 0, usualFresh)
 	answer, err := s.call(ctx, http.MethodPost, visit.Path())
 	if err != nil {
 		return err

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"strings"
@@ -28,7 +29,7 @@ import (
 // Config is the command line of a run. Results of different versions are
 // compared with it, so flags keep their names and meanings.
 type Config struct {
-	Scenarios []string `arg:"" optional:"" help:"What to run: lone, unseen, peers, storm (the default four), kept, slow-disk, burst, failover, cold, awake, sleep, idle, verbs; or one of cycle, small, sweep, variety and overload, which have defaults of their own."`
+	Scenarios []string `arg:"" optional:"" help:"What to run: lone, unseen, peers, storm (the default four), kept, slow-disk, burst, failover, cold, awake, sleep, idle, verbs; or one of mixed-storm, full-storm, cycle, small, sweep, variety and overload, which have defaults of their own."`
 	Quick     bool     `help:"Cut a scenario that has defaults of its own down to under three minutes."`
 
 	Binary    string   `group:"Cluster" type:"path" help:"The tidewell program (default: the one beside this)."`
@@ -41,6 +42,7 @@ type Config struct {
 	NodeDirs  []string `group:"Cluster" name:"node-dir" type:"path" placeholder:"DIR" help:"The folders of those of its nodes that are on this machine."`
 	Meters    []string `group:"Cluster" name:"meter" placeholder:"HOST:PORT" help:"For cycle: the --meter of 'tidelab evict' on each of its other machines."`
 	Cores     int      `group:"Cluster" help:"Keep this program and the nodes that it starts to this many cores (default: all)."`
+	NodeCores int      `group:"Cluster" default:"8" help:"Give each node so many cores of its own, if that leaves as many for this program. 0 shares all."`
 	Hot       string   `group:"Cluster" placeholder:"NODE" help:"The first hot node (default: the first by name). With --api, failover expects you to kill it."`
 
 	HeapMB   int      `group:"Stacks" default:"1024" help:"The app's live heap. The storm mixes half, once and twice this."`
@@ -64,6 +66,8 @@ type Config struct {
 	Rate      float64       `group:"Load" default:"4" help:"Mean requests a second to each stack in that traffic."`
 	Burst     []int         `group:"Load" default:"8,16,32,64" help:"The sizes of bursts."`
 	Flood     time.Duration `group:"Load" default:"1m" help:"How long each overload lasts."`
+	Floor     int           `group:"Load" help:"At the end, blow so many of the storms again against awake stacks."`
+	Seed      uint64        `group:"Load" help:"Runs with the same seed have the same arrivals, routes and records (default: a fresh one)."`
 	TimeLimit time.Duration `group:"Load" help:"End each scenario early, after this much measuring."`
 
 	Share `embed:""`
@@ -75,7 +79,7 @@ var scenarios = map[string]func(*run, context.Context) error{
 	"lone": (*run).lone, "unseen": (*run).unseen, "kept": (*run).kept, "peers": (*run).peers, "cold": (*run).cold,
 	"sleep": (*run).sleep, "storm": (*run).storm, "slow-disk": (*run).slowDisk, "failover": (*run).failover, "burst": (*run).burst,
 	"awake": (*run).awake, "idle": (*run).idleCost, "verbs": (*run).verbs, "cycle": (*run).cycle, "small": (*run).small,
-	"sweep": (*run).sweep, "variety": (*run).variety, "overload": (*run).overload,
+	"sweep": (*run).sweep, "variety": (*run).variety, "overload": (*run).overload, "mixed-storm": (*run).storm, "full-storm": (*run).storm,
 }
 
 // Validate checks the flags, and is called by the command-line parser.
@@ -113,6 +117,9 @@ func (c *Config) Validate() error {
 	if c.Flood < time.Second && slices.Contains(c.Scenarios, "overload") {
 		return fmt.Errorf("--flood %v: use 1s or more", c.Flood)
 	}
+	if c.Floor < 0 || c.NodeCores < 0 {
+		return fmt.Errorf("--floor %d, --node-cores %d: use 0 or more", c.Floor, c.NodeCores)
+	}
 	if c.Rate <= 0 {
 		return fmt.Errorf("--rate %v: use more than 0", c.Rate)
 	}
@@ -134,6 +141,8 @@ type run struct {
 	began  time.Time
 	prefix string // of its stacks' names
 	stacks []*stack
+	dice   dice                    // draw the storms
+	plans  [][]arrival             // of the scenario's storms so far
 	meter  *machine.Meter          // nil unless it is needed and the nodes are this run's own
 	code   map[string]*client.Code // by program
 
@@ -142,7 +151,8 @@ type run struct {
 }
 
 func newRun(config Config, results *report.Report, out io.Writer) *run {
-	return &run{Config: config, report: results, out: out, began: time.Now(), prefix: namePrefix, code: map[string]*client.Code{}}
+	config.Seed = cmp.Or(config.Seed, rand.Uint64N(1<<32))
+	return &run{Config: config, dice: newDice(^config.Seed), report: results, out: out, began: time.Now(), prefix: namePrefix, code: map[string]*client.Code{}}
 }
 
 // Run runs the scenarios and shows its progress on out. Even with an error, it
@@ -197,7 +207,11 @@ func (r *run) describe() string {
 	if len(r.local) < len(r.nodes) {
 		cache = fmt.Sprintf("page cache checked on %d of them", len(r.local))
 	}
-	return fmt.Sprintf("%d nodes, %s; %v idle before each sleep", len(r.nodes), cache, r.Idle)
+	cores := ""
+	if len(r.options.Cores) > 0 {
+		cores = fmt.Sprintf(" with %d cores each", r.NodeCores)
+	}
+	return fmt.Sprintf("%d nodes%s, %s; %v idle before each sleep; seed %d", len(r.nodes), cores, cache, r.Idle, r.Seed)
 }
 
 // cleanUp leaves the nodes' logs after a failure.

@@ -28,6 +28,8 @@ type cluster struct {
 	local machine.Nodes
 	pids  []int // of the local nodes
 
+	watcher machine.Watcher
+
 	own     *dev.Cluster // nil if someone else runs the cluster
 	options dev.Options
 }
@@ -36,7 +38,11 @@ func openCluster(ctx context.Context, config Config) (*cluster, error) {
 	c := &cluster{api: client.New(config.API, config.Token), local: config.NodeDirs}
 	if config.API == "" {
 		c.options = dev.Options{Binary: config.Binary, Dir: filepath.Join(config.Dir, "cluster"), Nodes: config.Nodes, NodeFlags: config.NodeFlags}
-		if err := c.found(ctx, config.Keep); err != nil {
+		var err error
+		if c.options.Cores, err = machine.ShareOut(config.Nodes, config.NodeCores); err == nil {
+			err = c.found(ctx, config.Keep)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -143,9 +149,11 @@ func (c *cluster) close(ctx context.Context, keep, keepLogs bool) error {
 func (c *cluster) hotNodes() []client.Node { return c.nodes[:(len(c.nodes)*hotPercent+99)/100] }
 
 // entry returns a random node's proxy, but not that of the node called avoid.
-func (c *cluster) entry(avoid string) string {
-	for {
-		if n := c.nodes[rand.IntN(len(c.nodes))]; n.Name != avoid || len(c.nodes) == 1 {
+func (c *cluster) entry(avoid string) string { return c.drawnEntry(rand.Int(), avoid) }
+
+func (c *cluster) drawnEntry(drawn int, avoid string) string {
+	for count := len(c.nodes); ; drawn = drawn/count + rand.IntN(count) {
+		if n := c.nodes[drawn%count]; n.Name != avoid || count == 1 {
 			return n.HTTP
 		}
 	}

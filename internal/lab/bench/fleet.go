@@ -25,7 +25,7 @@ const (
 )
 
 // setupParallel keeps the set-up from swamping a small machine.
-var setupParallel = min(6, runtime.NumCPU()+1)
+var setupParallel = max(min(6, runtime.NumCPU()+1), runtime.NumCPU()/3)
 
 // spec is a stack that a scenario needs.
 type spec struct {
@@ -114,6 +114,7 @@ func (r *run) provide(ctx context.Context, specs []spec) ([]*stack, error) {
 	err := each(ctx, missing, setupParallel, func(ctx context.Context, i int) (err error) {
 		start := time.Now()
 		if stacks[i], err = r.deploy(ctx, specs[i]); err == nil {
+			stacks[i].dice.reseed(r.Seed + uint64(i))
 			err = r.seed(ctx, stacks[i])
 		}
 		if err == nil {

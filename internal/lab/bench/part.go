@@ -103,7 +103,7 @@ func (p *Part) Blow(ctx context.Context, storm Storm) error {
 	defer func() { r.enterAtHome = false }()
 	early, cancel := context.WithDeadline(ctx, storm.Start)
 	defer cancel()
-	plan := planStorm(r.stacks, r.Window, storm.SurgePercent)
+	plan := r.planStorm(r.stacks, storm.SurgePercent)
 	unready := forAll(plan, len(plan), func(a arrival) error {
 		if latest := storm.SleepBy.Add(-firstIdleTimes * r.Idle); a.seeded.After(latest) {
 			a.seeded = latest

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math/rand/v2"
 	"net/http"
 	"net/http/httptrace"
 	"regexp"
@@ -38,6 +39,7 @@ var (
 type request struct {
 	due     time.Time
 	wakes   bool   // the stack is asleep
+	isNew   bool   // the client has no connection, although the stack is awake
 	mayBoot bool   // a cold start is planned: follow Retry-After with the clock running
 	avoid   string // a node not to enter through
 }
@@ -68,13 +70,14 @@ func send(ctx context.Context, transport http.RoundTripper, addr, host string, w
 }
 
 // sendUntilAdmitted sends a request once, unless it is refused and a cold start is planned.
-func (r *run) sendUntilAdmitted(ctx context.Context, s *stack, what realapp.Request, how request) (response, error) {
+func (r *run) sendUntilAdmitted(ctx context.Context, s *stack, v visit, how request) (response, error) {
 	transport := keptConnections
-	if how.wakes {
+	if how.wakes || how.isNew {
 		transport = newConnections
 	}
 	for {
-		resp, err := send(ctx, transport, r.entryFor(s, how.avoid), s.host, what)
+		resp, err := send(ctx, transport, r.entryFor(s, v.entry, how.avoid), s.host, v.Request)
+		v.entry = rand.Int()
 		s.noteUse()
 		if err != nil || resp.StatusCode != http.StatusServiceUnavailable || !how.mayBoot {
 			return resp, err
@@ -116,7 +119,7 @@ func (r *run) ask(ctx context.Context, s *stack, what realapp.Request) (resp res
 	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
 	defer cancel()
 	err = insist(ctx, func() (err error) {
-		if resp, err = r.sendUntilAdmitted(ctx, s, what, request{wakes: true, mayBoot: true}); err != nil {
+		if resp, err = r.sendUntilAdmitted(ctx, s, visit{Request: what, entry: rand.Int()}, request{wakes: true, mayBoot: true}); err != nil {
 			return err
 		}
 		return resp.failure()
@@ -142,7 +145,7 @@ func (r *run) askReference(ctx context.Context, s *stack, method, path string) (
 func (r *run) visit(ctx context.Context, s *stack, v visit, how request) report.Sample {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	resp, err := r.sendUntilAdmitted(ctx, s, v.Request, how)
+	resp, err := r.sendUntilAdmitted(ctx, s, v, how)
 	sample := report.Sample{WaitMS: milliseconds(resp.finished.Sub(how.due)), At: how.due, What: s.name + ", " + v.Route}
 	miss := func(kind report.Miss, detail any) report.Sample {
 		sample.Miss, sample.Detail = kind, fmt.Sprint(detail)
@@ -235,7 +238,7 @@ func (r *run) visitAll(ctx context.Context, s *stack, how request, visits []visi
 
 var (
 	phasePattern = regexp.MustCompile(`([\w-]+);dur=([\d.]+)`)
-	costPattern  = regexp.MustCompile(`bytes=(\d+) faults=(\d+)`)
+	costPattern  = regexp.MustCompile(`bytes=(\d+) faults=(\d+)(?: all=(\d+) slow=(\d+))?`)
 )
 
 // addTiming reads a header such as `claim;dur=3, app-faults;dur=12.5;desc="bytes=4096 faults=1"`.
@@ -246,7 +249,10 @@ func addTiming(sample *report.Sample, header string) {
 	}
 	for _, cost := range costPattern.FindAllStringSubmatch(header, -1) {
 		read, _ := strconv.ParseInt(cost[1], 10, 64)
-		faults, _ := strconv.Atoi(cost[2])
-		sample.ReadMB, sample.Faults = sample.ReadMB+megabytes(read), sample.Faults+faults
+		sample.ReadMB += megabytes(read)
+		for i, sum := range []*int{&sample.Faults, &sample.AllFaults, &sample.SlowFaults} {
+			count, _ := strconv.Atoi(cost[2+i]) // earlier releases give only the first
+			*sum += count
+		}
 	}
 }

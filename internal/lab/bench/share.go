@@ -49,13 +49,13 @@ func (r *run) nextShape(series string) (surgePercent int, _ string) {
 	return surgePercent, series
 }
 
-func (r *run) entryFor(s *stack, avoid string) string {
+func (r *run) entryFor(s *stack, drawn int, avoid string) string {
 	if r.enterAtHome {
 		if i := slices.IndexFunc(r.nodes, func(n client.Node) bool { return n.Name == s.home }); i >= 0 {
 			return r.nodes[i].HTTP
 		}
 	}
-	return r.entry(avoid)
+	return r.drawnEntry(drawn, avoid)
 }
 
 // nextStart returns when the next storm begins. One that is late says so, as it overlaps the others less.

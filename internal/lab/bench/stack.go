@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -33,6 +34,7 @@ type stack struct {
 	name, host  string
 	id          app.ID
 	data        reference.Data
+	dice        dice               // draw its requests
 	real        *realapp.App       // nil for a reference stack
 	varied      bool               // its routes have footprints of their own
 	awakeMS     map[string]float64 // by kindOf
@@ -51,7 +53,7 @@ type stack struct {
 
 func newStack(name string, want spec, seed string) *stack {
 	kind, _ := reference.ParseKind(want.runtime) // a real app has none
-	return &stack{spec: want, name: name, data: reference.Data{Size: want.size, Kind: kind, Seed: seed}, real: realapp.New(want.runtime, seed)}
+	return &stack{spec: want, name: name, dice: newDice(rand.Uint64()), data: reference.Data{Size: want.size, Kind: kind, Seed: seed}, real: realapp.New(want.runtime, seed)}
 }
 
 func (s *stack) noteUse() {
@@ -126,8 +128,7 @@ func (r *run) idle(ctx context.Context, s *stack, idle time.Duration) error {
 	}
 	if s.hold != nil {
 		_ = sleepUntil(ctx, s.idleUntil(idle).Add(-s.timer)) // the next one reports an error
-		_, s.hold = s.hold.Close(), nil
-		s.noteUse()
+		s.letGo()
 	}
 	return sleepUntil(ctx, s.idleUntil(idle))
 }
@@ -152,8 +153,8 @@ func (r *run) settle(ctx context.Context, s *stack) error {
 
 // evict waits until s has no process, open file or cached page on this machine.
 func (r *run) evict(ctx context.Context, s *stack) error {
-	for gap, deadline := settlePoll, time.Now().Add(settleTimeout); len(r.local) > 0; gap = min(gap*3/2, time.Second) { // each look reads all of /proc
-		left := machine.Observe(r.pids).Of(s.id)
+	for gap, deadline := settlePoll, time.Now().Add(settleTimeout); len(r.local) > 0; gap = min(gap*3/2, time.Second) {
+		left := r.watcher.Observe(r.pids).Of(s.id)
 		if left == "" {
 			pages, err := machine.Evict(r.local.Paths(s.id))
 			if err != nil || pages == 0 {
@@ -223,7 +224,7 @@ func (r *run) cost(stacks ...*stack) machine.Usage {
 // recordCost notes the cost of each of some wakes, if every node can be seen from here.
 func (r *run) recordCost(series string, used machine.Usage, wakes int) {
 	if series != "" && len(r.local) == len(r.nodes) {
-		r.report.AddFigure(series+": CPU per wake", "ms", milliseconds(used.CPU)/float64(wakes))
-		r.report.AddFigure(series+": read per wake", "MB", megabytes(used.ReadBytes)/float64(wakes))
+		r.report.AddFigure(series+report.CPU, "ms", milliseconds(used.CPU)/float64(wakes))
+		r.report.AddFigure(series+report.Read, "MB", megabytes(used.ReadBytes)/float64(wakes))
 	}
 }

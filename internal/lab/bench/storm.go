@@ -3,12 +3,12 @@ package bench
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"tidewell/internal/lab/machine"
+	"tidewell/internal/lab/report"
 )
 
 // The Monday storm: of 15,000 wakes on 3,000 nodes, 150 hot nodes take 40 each and the rest share 9,000.
@@ -22,24 +22,6 @@ const (
 	slowDiskIOPS        = 3000
 )
 
-// zipf returns a number below n, where k is drawn in proportion to 1/(k+1).
-func zipf(n int) int {
-	left := rand.Float64() * harmonic(n)
-	for k := range n {
-		if left -= 1 / float64(k+1); left < 0 {
-			return k
-		}
-	}
-	return n - 1
-}
-
-func harmonic(n int) (sum float64) {
-	for k := range n {
-		sum += 1 / float64(k+1)
-	}
-	return sum
-}
-
 // arrival is one stack's part in a storm. Its times count from the storm's start.
 type arrival struct {
 	*stack
@@ -47,12 +29,15 @@ type arrival struct {
 	requests    int
 	followShare float64       // of the mean rate, by Zipf's law
 	savedAt     time.Duration // negative: asleep before the start
+	seed        uint64        // of its requests
 }
 
-func planStorm(stacks []*stack, window time.Duration, surgePercent int) []arrival {
+func (r *run) planStorm(stacks []*stack, surgePercent int) []arrival {
+	dice, window := newDice(r.dice.Uint64()), r.Window
+	within := func(d time.Duration) time.Duration { return time.Duration(dice.Int64N(int64(d))) }
 	count := len(stacks)
 	plan := make([]arrival, count)
-	order, pageLoads, ranks, weights := rand.Perm(count), rand.Perm(count), rand.Perm(count), harmonic(count)
+	order, pageLoads, ranks, weights := dice.Perm(count), dice.Perm(count), dice.Perm(count), harmonic(count)
 	// Those to be saved come last, and must be awake.
 	for i, last := count-1, count-1; i >= 0 && last >= count-count*beingSavedPercent/100; i-- {
 		if !stacks[order[i]].broughtBack {
@@ -60,11 +45,11 @@ func planStorm(stacks []*stack, window time.Duration, surgePercent int) []arriva
 		}
 	}
 	for i := range plan {
-		a := arrival{stack: stacks[order[i]], due: time.Second + rand.N(window-time.Second), requests: 1, savedAt: -1}
+		a := arrival{stack: stacks[order[i]], due: time.Second + within(window-time.Second), requests: 1, savedAt: -1, seed: dice.Uint64()}
 		if i < (count*surgePercent+50)/100 {
-			a.due = rand.N(time.Second)
+			a.due = within(time.Second)
 		} else if i >= count-count*beingSavedPercent/100 {
-			a.savedAt, a.due = rand.N(time.Second), window/2+rand.N(window/2)
+			a.savedAt, a.due = within(time.Second), window/2+within(window/2)
 		}
 		if pageLoads[i] < (count*pageLoadPercent+50)/100 {
 			a.requests = pageLoadRequests
@@ -73,6 +58,12 @@ func planStorm(stacks []*stack, window time.Duration, surgePercent int) []arriva
 		plan[i] = a
 	}
 	return plan
+}
+
+// firstVisits starts the stack's draws anew, so the traffic that follows is also the same each time.
+func (a arrival) firstVisits() []visit {
+	a.dice.reseed(a.seed)
+	return someVisits(a.stack, a.requests)
 }
 
 // weather is what one kind of storm adds to the plain one.
@@ -89,13 +80,14 @@ const killAfter = 500 * time.Millisecond
 func (r *run) blow(ctx context.Context, stacks []*stack, w weather) error {
 	var surge int
 	surge, w.series = r.nextShape(w.series)
-	plan := planStorm(stacks, r.Window, surge)
+	plan := r.planStorm(stacks, surge)
+	r.plans = append(r.plans, plan)
 	err := each(ctx, plan, len(plan), r.makeReady)
 	if err == nil {
 		err = r.windTimers(ctx, plan, w.series)
 	}
 	if err == nil { // again, in case a node has touched one since
-		err = each(ctx, plan, setupParallel, func(ctx context.Context, a arrival) error {
+		err = each(ctx, plan, len(plan), func(ctx context.Context, a arrival) error {
 			if a.savedAt >= 0 {
 				return nil
 			}
@@ -105,14 +97,14 @@ func (r *run) blow(ctx context.Context, stacks []*stack, w weather) error {
 	if err != nil {
 		return err
 	}
-	before, start := r.cost(), r.nextStart()
+	before, start := r.gauge(), r.nextStart()
 	r.say("%s: %d wakes begin", w.series, len(plan))
 	if w.kill != nil {
 		defer time.AfterFunc(time.Until(start)+killAfter, w.kill).Stop()
 	}
 	err = each(ctx, plan, len(plan), func(ctx context.Context, a arrival) error { return r.arrive(ctx, a, start, w) })
 	if err == nil && w.victim == "" {
-		r.recordCost(w.series+" and its traffic", r.cost(stacks...).Minus(before), len(stacks))
+		r.recordStorm(w.series, stacks, before)
 		err = r.countHandedOn(ctx, stacks, w.series)
 	}
 	return err
@@ -157,7 +149,7 @@ func (r *run) arrive(ctx context.Context, a arrival, start time.Time, w weather)
 			how.due = now // it cannot be woken before it is asleep
 		}
 	}
-	visits := someVisits(a.stack, a.requests)
+	visits := a.firstVisits()
 	if err := sleepUntil(ctx, how.due); err != nil {
 		return err
 	}
@@ -175,7 +167,7 @@ func (r *run) arrive(ctx context.Context, a arrival, start time.Time, w weather)
 		sample.Tags = append(sample.Tags, "six at once")
 	}
 	r.record(w.series, a.stack, sample)
-	return r.follow(ctx, a, how, w.series+": next requests")
+	return r.follow(ctx, a, how, w.series+report.Next)
 }
 
 // follow sends the traffic after a wake, at random times that do not depend on the answers.
@@ -184,7 +176,7 @@ func (r *run) follow(ctx context.Context, a arrival, how request, series string)
 	defer sending.Wait()
 	how.due = time.Now() // the second click comes after the first answer
 	for end := how.due.Add(r.Follow); ; {
-		how.due = how.due.Add(time.Duration(rand.ExpFloat64() / (r.Rate * a.followShare) * float64(time.Second)))
+		how.due = how.due.Add(time.Duration(a.dice.ExpFloat64() / (r.Rate * a.followShare) * float64(time.Second)))
 		if how.due.After(end) {
 			return nil
 		}
@@ -203,6 +195,7 @@ func (r *run) follow(ctx context.Context, a arrival, how request, series string)
 
 func (r *run) storms(ctx context.Context, stacks []*stack, series string) error {
 	r.headline(series)
+	r.plans = nil
 	timeIsUp := r.timeIsUp()
 	for wakes := 0; len(r.StartAt) > 0 || wakes < r.Wakes && !timeIsUp(); {
 		if err := r.keepHot(ctx, stacks); err != nil {
@@ -214,7 +207,7 @@ func (r *run) storms(ctx context.Context, stacks []*stack, series string) error 
 		}
 		wakes += len(woken)
 	}
-	return nil
+	return r.floor(ctx, stacks, series)
 }
 
 func (r *run) storm(ctx context.Context) error {

@@ -22,9 +22,9 @@ func (r *run) sweep(ctx context.Context) error {
 		return err
 	}
 	sweeping := func(s *stack, how reference.Sweep) visit {
-		v := s.data.Draw(0, usualFresh)
+		v := s.data.Draw(s.dice.Rand, 0, usualFresh)
 		v.Sweep = how
-		return referenceVisit(v)
+		return s.referenceVisit(v)
 	}
 	turn := map[*stack]int{} // one stack wakes at a time
 	for _, s := range stacks {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -24,7 +23,7 @@ func (r *run) variety(ctx context.Context) error {
 		return err
 	}
 	r.say("timing %d stacks awake", len(stacks))
-	err = each(ctx, stacks, max(setupParallel/3, 1), func(ctx context.Context, s *stack) error {
+	err = each(ctx, stacks, min(max(setupParallel/3, 1), 2), func(ctx context.Context, s *stack) error {
 		s.varied = true
 		kinds := []func() []visit{func() []visit { return pageLoad(s) }}
 		for route := range s.routes() {
@@ -77,6 +76,13 @@ func (r *run) holdAwake(ctx context.Context, s *stack) (err error) {
 	return err
 }
 
+func (s *stack) letGo() {
+	if s.hold != nil {
+		_, s.hold = s.hold.Close(), nil
+		s.noteUse()
+	}
+}
+
 // awaitOwnSleep returns once a stack's own timer has put it to sleep.
 func (r *run) awaitOwnSleep(ctx context.Context, s *stack) error {
 	for deadline := time.Now().Add(s.timer + settleTimeout); ; {
@@ -112,7 +118,7 @@ func (r *run) windTimers(ctx context.Context, plan []arrival, series string) err
 // takePart returns the stacks that are not on a long rest, and chooses some to begin one after this storm.
 func (r *run) takePart(stacks []*stack) []*stack {
 	stacks = slices.DeleteFunc(slices.Clone(stacks), func(s *stack) bool { return s.restsLong && s.unusedFor() < r.LongRest })
-	for i, at := range rand.Perm(len(stacks)) {
+	for i, at := range r.dice.Perm(len(stacks)) {
 		stacks[at].restsLong = r.LongRest > 0 && i < min((len(stacks)*longRestPercent+99)/100, len(stacks)-1)
 	}
 	return stacks

@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"math/rand/v2"
 	"net/http"
 	"strconv"
 	"strings"
@@ -26,10 +25,11 @@ const (
 type visit struct {
 	realapp.Request
 	drawn reference.Visit // if it goes to a reference stack
+	entry int             // says through which node
 }
 
-func referenceVisit(v reference.Visit) visit {
-	return visit{realapp.Request{Route: v.Route(), Method: http.MethodPost, Path: v.Path(), Nonce: v.Nonce}, v}
+func (s *stack) referenceVisit(v reference.Visit) visit {
+	return visit{realapp.Request{Route: v.Route(), Method: http.MethodPost, Path: v.Path(), Nonce: v.Nonce}, v, s.dice.Int()}
 }
 
 func (s *stack) routes() int {
@@ -42,11 +42,11 @@ func (s *stack) routes() int {
 func (s *stack) draw(route int) visit {
 	switch {
 	case s.real != nil:
-		return visit{Request: s.real.Routes[route]()}
+		return visit{Request: s.real.Routes[route](s.dice.Rand), entry: s.dice.Int()}
 	case s.varied:
-		return referenceVisit(s.data.DrawVaried(route))
+		return s.referenceVisit(s.data.DrawVaried(s.dice.Rand, route))
 	}
-	return referenceVisit(s.data.Draw(route, usualFresh))
+	return s.referenceVisit(s.data.Draw(s.dice.Rand, route, usualFresh))
 }
 
 func usualVisit(s *stack) visit { return s.draw(0) }
@@ -54,15 +54,15 @@ func usualVisit(s *stack) visit { return s.draw(0) }
 // unseenVisit goes off the usual route. A real app runs out of new ones.
 func unseenVisit(s *stack) visit {
 	if s.real != nil {
-		return s.draw(1 + rand.IntN(s.routes()-1))
+		return s.draw(1 + s.dice.IntN(s.routes()-1))
 	}
-	return referenceVisit(s.data.DrawUnseen(unseenFresh))
+	return s.referenceVisit(s.data.DrawUnseen(s.dice.Rand, unseenFresh))
 }
 
 func someVisits(s *stack, count int) []visit {
 	visits := make([]visit, count)
 	for i := range visits {
-		visits[i] = s.draw(zipf(s.routes()))
+		visits[i] = s.draw(zipf(s.dice.Rand, s.routes()))
 	}
 	return visits
 }

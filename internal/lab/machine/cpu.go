@@ -68,30 +68,49 @@ func (m *Meter) Close() error {
 // Busy returns the processor time that the whole machine has spent, without this process's own.
 // Unlike a Meter it includes the kernel's threads, and everybody else's work.
 func Busy() (time.Duration, error) {
-	fs, err := procfs.NewDefaultFS()
-	if err != nil {
-		return 0, err
-	}
-	stat, err := fs.Stat()
-	cpu := stat.CPUTotal
-	seconds := cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ
-	return time.Duration(seconds*float64(time.Second)) - cpuTime(os.Getpid()), err
+	busy, _, err := processorTotals()
+	return busy - cpuTime(os.Getpid()), err
 }
 
 // Confine keeps this process, and those that it starts, to some neighbouring cores of the ones that it has.
 func Confine(cores int) error {
-	var had, kept unix.CPUSet
-	if err := unix.SchedGetaffinity(0, &had); err != nil || had.Count() <= cores {
-		return err
+	if groups := coreGroups(cores); len(groups) > 0 {
+		return keepTo(groups[0])
 	}
-	skip := rand.IntN(had.Count()/cores) * cores // runs side by side seldom meet
-	for cpu := 0; kept.Count() < cores; cpu++ {
+	return nil
+}
+
+// ShareOut returns so many cores for each of some nodes, and keeps this process to the rest. It does neither unless the rest are as many.
+func ShareOut(nodes, cores int) ([]unix.CPUSet, error) {
+	groups := coreGroups(cores)
+	if len(groups) <= nodes {
+		return nil, nil
+	}
+	var rest unix.CPUSet
+	for _, group := range groups[nodes:] {
+		for word := range group {
+			rest[word] |= group[word]
+		}
+	}
+	return groups[:nodes], keepTo(rest)
+}
+
+// coreGroups cuts this process's cores into runs of that size. Their order is random, so that runs side by side seldom meet.
+func coreGroups(size int) (groups []unix.CPUSet) {
+	var had, group unix.CPUSet
+	_ = unix.SchedGetaffinity(0, &had) // fails only for another process
+	for cpu := 0; size > 0 && len(groups) < had.Count()/size; cpu++ {
 		if had.IsSet(cpu) {
-			if skip--; skip < 0 {
-				kept.Set(cpu)
+			if group.Set(cpu); group.Count() == size {
+				groups, group = append(groups, group), unix.CPUSet{}
 			}
 		}
 	}
+	rand.Shuffle(len(groups), func(i, j int) { groups[i], groups[j] = groups[j], groups[i] })
+	return groups
+}
+
+func keepTo(kept unix.CPUSet) error {
 	for range 2 { // a thread may have been started meanwhile
 		threads, err := procfs.AllThreads(os.Getpid())
 		for _, thread := range threads {
@@ -100,7 +119,7 @@ func Confine(cores int) error {
 			}
 		}
 		if err != nil {
-			return fmt.Errorf("keep to %d cores: %w", cores, err)
+			return fmt.Errorf("keep to %d cores: %w", kept.Count(), err)
 		}
 	}
 	return nil

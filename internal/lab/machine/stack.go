@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -93,6 +94,30 @@ func Observe(nodePIDs []int) Activity {
 		}
 	}
 	return a
+}
+
+// Watcher shares its looks between callers, since each reads all of /proc.
+type Watcher struct {
+	mu          sync.Mutex // held through a look
+	seen        Activity
+	began, next time.Time
+}
+
+// restPerLook keeps the looks to a fifth of one core.
+const restPerLook = 4
+
+// Observe returns what was there at some moment after the call.
+func (w *Watcher) Observe(nodePIDs []int) Activity {
+	asked := time.Now()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.began.Before(asked) {
+		time.Sleep(time.Until(w.next))
+		w.began = time.Now()
+		w.seen = Observe(nodePIDs)
+		w.next = time.Now().Add(restPerLook * time.Since(w.began))
+	}
+	return w.seen
 }
 
 // Of says what a stack still has here, or "" if it is only files.

@@ -38,24 +38,26 @@ func gitea(seed items) *App {
 	}
 	return &App{
 		Env: map[string]string{}, Fill: fill, Table: "issue", Column: "name",
-		Routes: []func() Request{
-			func() Request {
-				id := 1 + rand.IntN(issues)
+		Routes: []func(*rand.Rand) Request{
+			func(dice *rand.Rand) Request {
+				id := 1 + dice.IntN(issues)
 				return get("issue", fmt.Sprint("/issues/", id), seed.title(id), seed.text(id))
 			},
-			func() Request {
+			func(*rand.Rand) Request {
 				return commit("new issue", "/api/v1/repos"+repository+"/issues", `{"title": "%s"}`, header)
 			},
-			func() Request { return get("repository", "", span(1, commits*filesPerCommit, file)...) },
-			func() Request {
-				id := 1 + rand.IntN(commits*filesPerCommit)
+			func(*rand.Rand) Request { return get("repository", "", span(1, commits*filesPerCommit, file)...) },
+			func(dice *rand.Rand) Request {
+				id := 1 + dice.IntN(commits*filesPerCommit)
 				return get("file", "/src/branch/main/"+file(id), seed.text(id))
 			},
-			func() Request {
-				page := rand.IntN(issues / perPage)
+			func(dice *rand.Rand) Request {
+				page := dice.IntN(issues / perPage)
 				return get("issues", fmt.Sprint("/issues?sort=oldest&page=", page+1), fmt.Sprintf(`%s/issues/%d"`, repository, page*perPage+perPage/2))
 			},
-			func() Request { return get("commits", "/commits/branch/main", span(-commits, commits, seed.title)...) },
+			func(*rand.Rand) Request {
+				return get("commits", "/commits/branch/main", span(-commits, commits, seed.title)...)
+			},
 		},
 	}
 }

@@ -28,22 +28,24 @@ func miniflux(seed items) *App {
 	return &App{
 		Env:  map[string]string{"RUN_MIGRATIONS": "1", "CREATE_ADMIN": "1", "ADMIN_USERNAME": "admin", "ADMIN_PASSWORD": seed.secret()},
 		Fill: fill, Table: "categories", Column: "title",
-		Routes: []func() Request{
-			func() Request {
-				id := 1 + rand.IntN(entries)
+		Routes: []func(*rand.Rand) Request{
+			func(dice *rand.Rand) Request {
+				id := 1 + dice.IntN(entries)
 				return get("entry", fmt.Sprint("/v1/entries/", id), seed.title(id), seed.text(id))
 			},
-			func() Request { return commit("new category", "/v1/categories", `{"title": "%s"}`, header) },
-			func() Request {
-				skipped := rand.IntN(entries - perPage)
+			func(*rand.Rand) Request { return commit("new category", "/v1/categories", `{"title": "%s"}`, header) },
+			func(dice *rand.Rand) Request {
+				skipped := dice.IntN(entries - perPage)
 				return get("entries", fmt.Sprintf("/v1/entries?order=id&direction=asc&limit=%d&offset=%d", perPage, skipped), span(skipped+1, perPage, seed.text)...)
 			},
-			func() Request { return get("feeds", "/v1/feeds", span(1, feeds, seed.title)...) },
-			func() Request {
-				id := 1 + rand.IntN(entries)
+			func(*rand.Rand) Request { return get("feeds", "/v1/feeds", span(1, feeds, seed.title)...) },
+			func(dice *rand.Rand) Request {
+				id := 1 + dice.IntN(entries)
 				return get("search", "/v1/entries?search="+seed.mark(id), `"total":1,`, seed.text(id))
 			},
-			func() Request { return Request{Route: "sign-in page", Path: "/", Shows: []string{`name="password"`}} },
+			func(*rand.Rand) Request {
+				return Request{Route: "sign-in page", Path: "/", Shows: []string{`name="password"`}}
+			},
 		},
 	}
 }

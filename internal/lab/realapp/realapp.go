@@ -45,7 +45,7 @@ type App struct {
 	Env  map[string]string
 	Fill func(context.Context, Access) error // once, when it is new
 	// Routes draw a request each. The most used come first.
-	Routes []func() Request
+	Routes []func(*rand.Rand) Request
 	// Table and Column hold the titles of the committed items.
 	Table, Column string
 }

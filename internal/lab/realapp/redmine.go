@@ -28,27 +28,27 @@ func redmine(seed items) *App {
 	}
 	return &App{
 		Env: map[string]string{"SECRET_KEY_BASE": seed.secret(), "RAILS_ENV": "production"}, Fill: fill, Table: "issues", Column: "subject",
-		Routes: []func() Request{
-			func() Request {
-				id := 1 + rand.IntN(issues)
+		Routes: []func(*rand.Rand) Request{
+			func(dice *rand.Rand) Request {
+				id := 1 + dice.IntN(issues)
 				return Request{Route: "issue", Path: fmt.Sprint("/issues/", id), Shows: []string{seed.title(id), seed.text(id)}}
 			},
-			func() Request {
+			func(*rand.Rand) Request {
 				return commit("new issue", "/issues.json", `{"issue": {"project_id": "tides", "subject": "%s"}}`, header)
 			},
-			func() Request {
-				page := rand.IntN(issues / perPage)
+			func(dice *rand.Rand) Request {
+				page := dice.IntN(issues / perPage)
 				return Request{Route: "issues", Path: fmt.Sprint("/projects/tides/issues?sort=id&page=", page+1), Shows: span(page*perPage+1, perPage, seed.title)}
 			},
-			func() Request {
+			func(*rand.Rand) Request {
 				return Request{Route: "project", Path: "/projects/tides", Shows: []string{seed.text(0)}}
 			},
-			func() Request {
-				id := 1 + rand.IntN(issues)
+			func(dice *rand.Rand) Request {
+				id := 1 + dice.IntN(issues)
 				return Request{Route: "search", Path: "/search?titles_only=1&q=" + seed.mark(id), Shows: []string{fmt.Sprintf(`href="/issues/%d"`, id)}}
 			},
-			func() Request {
-				skipped := rand.IntN(issues - perPage)
+			func(dice *rand.Rand) Request {
+				skipped := dice.IntN(issues - perPage)
 				return Request{Route: "issues as JSON", Path: fmt.Sprint("/issues.json?sort=id&offset=", skipped), Header: header, Shows: span(skipped+1, perPage, seed.text)}
 			},
 		},

@@ -88,20 +88,20 @@ type Visit struct {
 	drawn                       []int
 }
 
-// Draw returns a visit to a route's usual fixed records, and to some fresh ones.
-func (d Data) Draw(route, fresh int) Visit {
-	v := Visit{Nonce: 1 + rand.Int64N(1<<53-1), route: route, fixed: fixedRecords, key: rand.IntN(d.CacheMB * recordsPerMB), row: rand.IntN(d.DBMB * recordsPerMB)}
+// Draw returns a visit to a route's usual fixed records, and to some fresh ones. Its nonce is new whatever the dice show.
+func (d Data) Draw(dice *rand.Rand, route, fresh int) Visit {
+	v := Visit{Nonce: 1 + rand.Int64N(1<<53-1), route: route, fixed: fixedRecords, key: dice.IntN(d.CacheMB * recordsPerMB), row: dice.IntN(d.DBMB * recordsPerMB)}
 	for range fresh {
-		v.drawn = append(v.drawn, rand.IntN(d.share()))
+		v.drawn = append(v.drawn, dice.IntN(d.share()))
 	}
 	return v
 }
 
 // DrawUnseen returns a visit to one of the routes after the first, with fixed
 // records that are new too. So a stack never runs out of routes that it has not seen.
-func (d Data) DrawUnseen(fresh int) Visit {
-	v := d.Draw(1+rand.IntN(Routes-1), fresh)
-	v.set = rand.IntN(d.share())
+func (d Data) DrawUnseen(dice *rand.Rand, fresh int) Visit {
+	v := d.Draw(dice, 1+dice.IntN(Routes-1), fresh)
+	v.set = dice.IntN(d.share())
 	return v
 }
 
@@ -109,10 +109,10 @@ func (d Data) DrawUnseen(fresh int) Visit {
 var footprints = [Routes]int{200, 20, 600, 60, 2000, 200, 20, 200}
 
 // DrawVaried is Draw for routes whose footprints range over two orders of magnitude. The last never uses the same records twice.
-func (d Data) DrawVaried(route int) Visit {
-	v := d.Draw(route, footprints[route]/6)
+func (d Data) DrawVaried(dice *rand.Rand, route int) Visit {
+	v := d.Draw(dice, route, footprints[route]/6)
 	if v.fixed = footprints[route]; route == Routes-1 {
-		v.set = rand.IntN(d.share())
+		v.set = dice.IntN(d.share())
 	}
 	return v
 }

@@ -1,6 +1,7 @@
 package reference
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,7 +10,7 @@ import (
 // That the apps agree with this package is shown by test/bench.
 func TestCheckNoticesEachWrongPart(t *testing.T) {
 	d := Data{Size: Size{HeapMB: 2, DBMB: 1, CacheMB: 1}, Seed: "seed"}
-	v := d.DrawUnseen(3)
+	v := d.DrawUnseen(rand.New(rand.NewPCG(1, 2)), 3)
 	answerOf := func(d Data) Answer {
 		return Answer{Heap: d.digest("heap", d.heapRecords(v)...), Row: d.digest("db", v.row), Cache: d.digest("cache", v.key)}
 	}

@@ -78,8 +78,13 @@ func (r *Report) Print(w io.Writer) {
 	_ = table.Flush()
 	for _, series := range r.Series {
 		if series.Name == r.Headline {
+			series.printPaths(w)
 			s := summarize(series.Samples)
-			fmt.Fprintf(w, "\n%s: %d wakes, misses %s, p50 %s ms, p99 %s ms\n", series.Name, len(s.waitsMS), s.missed(), s.at(50), s.at(99))
+			fmt.Fprintf(w, "\n%s: %d wakes, misses %s, p50 %s ms, p99 %s ms", series.Name, len(s.waitsMS), s.missed(), s.at(50), s.at(99))
+			if r.isStorm(series) {
+				fmt.Fprint(w, r.verdict(series))
+			}
+			fmt.Fprintln(w)
 		}
 	}
 	for _, f := range r.Figures {

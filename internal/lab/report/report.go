@@ -43,7 +43,10 @@ type Sample struct {
 	AwakeMS  float64            `json:"awake_ms,omitempty"`  // what the same request took with no wake, if that was timed
 	// ReadMB and Faults are what the images of all parts had cost by the time of a wake's answer.
 	ReadMB float64 `json:"read_mb,omitempty"`
-	Faults int     `json:"faults,omitempty"`
+	Faults int     `json:"faults,omitempty"` // that went to the disk
+	// AllFaults and SlowFaults, which took over 2 ms, are 0 for releases that do not count them.
+	AllFaults  int `json:"all_faults,omitempty"`
+	SlowFaults int `json:"slow_faults,omitempty"`
 }
 
 // countedMS is the wait, which is endless for a miss.

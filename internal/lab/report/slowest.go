@@ -15,15 +15,17 @@ const (
 	tellingShare = 0.05
 )
 
+func slowestFirst(a, b Sample) int {
+	return cmp.Or(cmp.Compare(b.countedMS(), a.countedMS()), cmp.Compare(b.WaitMS, a.WaitMS))
+}
+
 // printSlowest lists the longest waits, misses first, each with its longest phases. Phases may overlap.
 func (s *Series) printSlowest(w io.Writer) {
 	samples := slices.DeleteFunc(slices.Clone(s.Samples), func(s Sample) bool { return s.What == "" })
 	if len(samples) == 0 {
 		return
 	}
-	slices.SortFunc(samples, func(a, b Sample) int {
-		return cmp.Or(cmp.Compare(b.countedMS(), a.countedMS()), cmp.Compare(b.WaitMS, a.WaitMS))
-	})
+	slices.SortFunc(samples, slowestFirst)
 	fmt.Fprintf(w, "%s, the slowest, in ms:\n", s.Name)
 	for _, sample := range samples[:min(len(samples), slowestShown)] {
 		fmt.Fprintf(w, "%6s  %s %s%s\n", number(sample.WaitMS), sample.At.Format("15:04:05.000"), sample.What, sample.explain())

@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"tidewell/internal/app"
 	"tidewell/internal/store/statefile"
@@ -45,7 +46,8 @@ type Options struct {
 	// Port is node 0's proxy port, and the others follow it, and after a gap the API and peer ports. Zero picks free ports.
 	Port      int
 	NodeFlags []string
-	Env       []string // added to the nodes' environment
+	Env       []string      // added to the nodes' environment
+	Cores     []unix.CPUSet // of the first nodes; the others have this process's
 }
 
 // Cluster is a running cluster, and the contents of cluster.json.
@@ -123,7 +125,10 @@ func (c *Cluster) layOut(count int) error {
 	for _, n := range c.Nodes[:min(3, len(c.Nodes))] {
 		seeds = append(seeds, n.Peer)
 	}
-	for _, n := range c.Nodes {
+	for i, n := range c.Nodes {
+		if i < len(c.opts.Cores) {
+			n.cores = &c.opts.Cores[i]
+		}
 		n.Dir, n.env = filepath.Join(c.opts.Dir, n.Name), c.opts.Env
 		n.Argv = slices.Concat([]string{
 			c.opts.Binary, "node", "--name", n.Name, "--dir", n.Dir, "--http", n.HTTP, "--api", n.API, "--peer", n.Peer,

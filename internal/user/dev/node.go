@@ -29,6 +29,7 @@ type Node struct {
 	Argv []string `json:"argv"`
 
 	env     []string
+	cores   *unix.CPUSet
 	process *os.Process   // holds a pidfd, so a signal cannot reach a later owner of the pid
 	exited  chan struct{} // closed when process is gone
 }
@@ -52,6 +53,12 @@ func (n *Node) Start() error {
 	go func() {
 		runtime.LockOSThread() // the parent-death signal follows the thread that forked
 		defer close(exited)
+		if n.cores != nil {
+			if err := unix.SchedSetaffinity(0, n.cores); err != nil {
+				started <- err
+				return
+			}
+		}
 		started <- cmd.Start()
 		_ = cmd.Wait()
 	}()

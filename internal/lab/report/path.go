@@ -1,0 +1,59 @@
+package report
+
+import (
+	"fmt"
+	"io"
+	"slices"
+)
+
+// step is a stretch of a wait's critical path.
+type step struct {
+	name   string
+	tookMS float64
+}
+
+// path splits a wait, by the phases that the node has timed, into steps that follow each other and add up to it.
+// Until the app runs that is exact. Afterwards faults of several threads overlap, so theirs are upper bounds.
+func (s Sample) path() (steps []step) {
+	ms, left := s.PhasesMS, s.WaitMS
+	add := func(name string, tookMS float64) {
+		tookMS = min(max(tookMS, 0), left)
+		steps, left = append(steps, step{name, tookMS}), left-tookMS
+	}
+	add("route", ms[Connect]+ms["held"]-ms["app"])
+	add("queue", ms["app-queue"])
+	add("rebuild", ms["app-rebuild"]-ms["app-rebuild-pages"])
+	add("pages", ms["app-rebuild-pages"])
+	add("claim", ms["app"]-ms["app-queue"]-ms["app-rebuild"]-ms["app-neighbours"]-ms["app-timers"])
+	add("servers", ms["app-neighbours"])
+	add("timers", ms["app-timers"])
+	if ms["app-neighbours"] > 0 {
+		add("late-servers", 0)
+	} else {
+		add("late-servers", ms["db"]+ms["cache"])
+	}
+	// The timers' own faults are among the app's, and take about half of their time.
+	appMS, serversMS := max(ms["app-faults"]-ms["app-timers"]/2, 0), ms["db-faults"]+ms["cache-faults"]
+	fit := min(left/max(appMS+serversMS, 1), 1)
+	add("app-faults", fit*appMS)
+	add("server-faults", fit*serversMS)
+	add("running", left)
+	return steps
+}
+
+// printPaths gives the mean path of all waits, and of the slowest.
+func (s *Series) printPaths(w io.Writer) {
+	timed := slices.DeleteFunc(slices.Clone(s.Samples), func(s Sample) bool { return s.PhasesMS["app"] == 0 })
+	if len(timed) == 0 {
+		return
+	}
+	fmt.Fprintln(w)
+	for _, percent := range []int{100, 10, 1} {
+		group := slowest(timed, percent)
+		fmt.Fprintf(w, "path of the slowest %3d%%, %4.0f ms:", percent, mean(group, func(s Sample) float64 { return s.WaitMS }))
+		for i, step := range group[0].path() {
+			fmt.Fprintf(w, " %s %.0f", step.name, mean(group, func(s Sample) float64 { return s.path()[i].tookMS }))
+		}
+		fmt.Fprintln(w)
+	}
+}
