@@ -44,5 +44,7 @@ func requireNoMiss(t *testing.T, config bench.Config, want map[string]int) (scor
 }
 
 func TestEveryWakeIsCountedAndRight(t *testing.T) {
-	requireNoMiss(t, tiny(t, []string{"node"}, "unseen", "storm"), map[string]int{"unseen": 3, "storm": 3})
+	config := tiny(t, []string{"node"}, "unseen", "storm")
+	config.Floor = 1
+	requireNoMiss(t, config, map[string]int{"unseen": 3, "storm": 3, "storm, awake": 3})
 }

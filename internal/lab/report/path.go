@@ -20,11 +20,17 @@ func (s Sample) path() (steps []step) {
 		tookMS = min(max(tookMS, 0), left)
 		steps, left = append(steps, step{name, tookMS}), left-tookMS
 	}
-	add("route", ms[Connect]+ms["held"]-ms["app"])
-	add("queue", ms["app-queue"])
-	add("rebuild", ms["app-rebuild"]-ms["app-rebuild-pages"])
-	add("pages", ms["app-rebuild-pages"])
-	add("claim", ms["app"]-ms["app-queue"]-ms["app-rebuild"]-ms["app-neighbours"]-ms["app-timers"])
+	// The claim and the rebuild begin together, and the longer one is on the path. The app is asked for once the claim is made.
+	add("route", ms[Connect]+ms["held"]-ms["claim"]-ms["app"])
+	readyMS, rebuildMS := ms["claim"]+ms["app"]-ms["app-neighbours"]-ms["app-timers"], ms["app-queue"]+ms["app-rebuild"]
+	share := min(readyMS/max(rebuildMS, 1), 1)
+	if ms["claim"] > rebuildMS {
+		share = 0
+	}
+	add("queue", share*ms["app-queue"])
+	add("rebuild", share*(ms["app-rebuild"]-ms["app-rebuild-pages"]))
+	add("pages", share*ms["app-rebuild-pages"])
+	add("claim", readyMS-share*rebuildMS)
 	add("servers", ms["app-neighbours"])
 	add("timers", ms["app-timers"])
 	if ms["app-neighbours"] > 0 {

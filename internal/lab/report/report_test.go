@@ -61,3 +61,32 @@ func TestTheSlowestWakesComeWithTheirLongPhasesAndTheScoreIsLast(t *testing.T) {
 	require.Regexp(t, `turned away: refused.*\n.*slow\n +app-faults 700, claim 100\n.*quick\n`, out.String())
 	require.Equal(t, "CPU: 200 ms (100 to 300, n=3)", lastLine(r))
 }
+
+func TestAWaitIsSplitAlongItsLongerBranch(t *testing.T) {
+	split := func(claimMS, appMS float64) map[string]float64 {
+		sample := Sample{WaitMS: 200, PhasesMS: map[string]float64{
+			"held": 100, "claim": claimMS, "app": appMS, "app-rebuild": 60, "app-rebuild-pages": 40, "app-neighbours": 10, "db": 10, "app-faults": 30, "db-faults": 20,
+		}}
+		steps := map[string]float64{}
+		for _, step := range sample.path() {
+			if step.tookMS > 0 {
+				steps[step.name] = step.tookMS
+			}
+		}
+		return steps
+	}
+	require.Equal(t, map[string]float64{"route": 30, "rebuild": 20, "pages": 40, "servers": 10, "app-faults": 30, "server-faults": 20, "running": 50}, split(5, 65))
+	require.Equal(t, map[string]float64{"route": 10, "claim": 80, "servers": 10, "app-faults": 30, "server-faults": 20, "running": 50}, split(80, 10))
+}
+
+func TestAStormsLastLineHasItsCounts(t *testing.T) {
+	r := &Report{Headline: "storm"}
+	for i := range 20 {
+		r.AddSamples("storm", Sample{WaitMS: float64(10 * (i + 1)), Faults: 2 * (20 - i), AllFaults: 50, SlowFaults: 3})
+	}
+	r.AddSamples("storm"+Next, Sample{WaitMS: 7})
+	r.AddSamples("storm"+Awake, Sample{WaitMS: 5})
+	r.AddFigure("storm"+Traffic+CPU, "ms", 100, 300)
+	require.Equal(t, "storm: 20 wakes, misses 0, p50 100 ms, p99 200 ms; p90 180, slowest tenth 195, max 200, next requests p99 7, awake p99 5; "+
+		"faults a wake: disk 21 worst-tenth 39 all 50 over-2ms 3; a wake: CPU 200 ms", lastLine(r))
+}
