@@ -29,7 +29,7 @@ func (s *space) fault(address uint64, scratch []byte) error {
 	at := s.resolve(page)
 	answer := func(count *atomic.Int64, content []byte) error {
 		p.noteArrival(count, at, began, len(content)/pageSize)
-		defer p.countTime(began)
+		defer p.timeFault(began)
 		return s.answer(page, at, content)
 	}
 
@@ -65,8 +65,6 @@ func (p *Pager) noteArrival(count *atomic.Int64, at place, began time.Time, page
 	p.watch.tick(began)
 	p.noteFault(at.store.usage, between(at.page, at.page+uint64(max(pages, 1))))
 }
-
-func (p *Pager) countTime(began time.Time) { p.faultNanos.Add(int64(time.Since(began))) }
 
 // answer ends the fault on a page, with content from there on, or else with zeros.
 func (s *space) answer(page uint64, at place, content []byte) error {
