@@ -167,14 +167,11 @@ func (s *space) bringWindow(w *window, at place, answer func(content []byte) err
 	if err := answer(onwards); err != nil {
 		return true, err
 	}
-	// What an event keeps out stays pending.
-	if err = s.install(at.object, at.page, onwards); err == nil {
-		err = b.each(func(_ int, first uint64, content []byte) error { return s.install(at.object, first, content) })
+	// What is kept out, as by an event, stays pending.
+	if s.install(at.object, at.page, onwards) == nil {
+		_ = b.each(func(_ int, first uint64, content []byte) error { return s.install(at.object, first, content) })
 	}
-	if errors.Is(err, errLater) {
-		err = nil
-	}
-	return true, err
+	return true, nil
 }
 
 // installRest loads all of the store that s has faulted on. What cannot be read stays pending: the tree may never need it.

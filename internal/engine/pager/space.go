@@ -153,7 +153,7 @@ func (s *space) copyIn(st *store, e image.Extent, at uint64, content []byte, mod
 			i++
 		case errno == unix.ENOENT && step > 1: // mprotect splits an area without an event
 			step /= 2
-		case errno == unix.ENOENT, errno == unix.EINVAL && s.pid == 0 && st == s.private: // shared memory has moved there
+		case errno == unix.ENOENT, errno == unix.EINVAL && s.unsure.Load() && st == s.private: // shared memory has moved there
 			if st == s.private {
 				st.doubt(onePage(e.Page + i)) // it may have begun to move
 			}
