@@ -25,7 +25,11 @@ type Release struct {
 	WorkDir string `cbor:"6,keyasint,omitempty" json:"work_dir,omitempty"`
 	// SeedsTmp has each boot begin with a copy of the image's /tmp.
 	SeedsTmp bool `cbor:"70,keyasint,omitempty" json:"seeds_tmp,omitempty" level:"5"`
-	// ImageEnv is the image's own environment, which Env overrides.
+	// Borrows says that the bundle has files of others, which earlier releases of Tidewell cannot unpack.
+	Borrows bool `cbor:"80,keyasint,omitempty" json:"borrows,omitempty" level:"5"`
+	// Path has the folders of a build's runtimes and packages, which go in front of PATH.
+	Path []string `cbor:"81,keyasint,omitempty" json:"path,omitempty" level:"5"`
+	// ImageEnv is the environment of the image or the build, which Env overrides.
 	ImageEnv map[string]string `cbor:"14,keyasint,omitempty" json:"image_env,omitempty"`
 
 	// Web is the argv of the server, and Migrate that of the Procfile's release line.

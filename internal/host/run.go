@@ -1,24 +1,18 @@
 package host
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
-	"os"
 	"path/filepath"
 	"reflect"
 
 	"golang.org/x/sys/unix"
 
-	"tidewell/internal/app"
 	"tidewell/internal/engine/stub"
-	"tidewell/internal/host/egress"
 	"tidewell/internal/host/sandbox"
 	"tidewell/internal/host/service"
-	"tidewell/internal/wait"
 )
 
 // Run runs a one-off command and returns its exit status. Ending ctx kills it.
@@ -80,62 +74,8 @@ func (in *Instance) runGuest(ctx context.Context, program program, stdin io.Read
 	return status, err
 }
 
-// Build runs a build command, and fails unless it exits with status 0. An app's builds take turns, as each has its whole limits.
-func (h *Host) Build(ctx context.Context, spec BuildSpec) error {
-	done, err := h.awaitBuildTurn(ctx, spec.ID.Name())
-	if err != nil {
-		return err
-	}
-	defer done()
-	uid, release := h.uids.lease(spec.ID)
-	defer release()
-	err = filepath.WalkDir(spec.Dir, func(path string, _ fs.DirEntry, err error) error {
-		if err != nil {
-			return err
-		}
-		return os.Lchown(path, uid, uid)
-	})
-	if err != nil {
-		return fmt.Errorf("hand the folder to the build: %w", err)
-	}
-	box, err := h.sandboxes.Take()
-	if err != nil {
-		return err
-	}
-	defer box.Close()
-	log := h.logs.Open(spec.ID)
-	defer log.Close()
-	outbound := h.outbound
-	outbound.Logf = log.Printf
-	outbound.Gate = func(context.Context) error { return nil } // a build has no state that could be stale
-	defer egress.Serve(box.Exit, box.Resolver, outbound).Close()
-
-	limitBytes := cmp.Or(spec.Release.Limits.DiskBytes, app.DefaultDiskBytes)
-	ctx, stop := whileWithin(ctx, spec.Dir, limitBytes)
-	defer stop()
-	status, err := runOnFolder(ctx, box, h.opts.Programs.Command(spec.Release, spec.Argv), uid, spec.Dir, sandbox.AppDir, spec.Output)
-	if err == nil && status != 0 {
-		err = fmt.Errorf("the build command exited with status %d", status)
-	} else if err == nil {
-		err = checkFolder(spec.Dir, limitBytes)
-	}
-	return err
-}
-
-func (h *Host) awaitBuildTurn(ctx context.Context, name string) (done func(), _ error) {
-	for own := make(chan struct{}); ; {
-		other, taken := h.builds.LoadOrStore(name, own)
-		if !taken {
-			return func() { h.builds.Delete(name); close(own) }, nil
-		}
-		if err := wait.On(ctx, other.(chan struct{})); err != nil {
-			return nil, err
-		}
-	}
-}
-
-// runOnFolder runs a command that may change one of the node's folders, which it sees at path.
-func runOnFolder(ctx context.Context, box *sandbox.Box, s service.Service, uid int, dir, path string, output io.Writer) (int, error) {
+// runOnFolder runs a command that may change one of the node's folders, which it sees at path. Shown is as in BuildSpec.
+func runOnFolder(ctx context.Context, box *sandbox.Box, s service.Service, uid int, dir, path string, shown map[string]string, output io.Writer) (int, error) {
 	if err := box.Refresh(); err != nil {
 		return 0, err
 	}
@@ -146,6 +86,11 @@ func runOnFolder(ctx context.Context, box *sandbox.Box, s service.Service, uid i
 	defer cell.Close()
 	if err := cell.Attach(dir, path, true); err != nil {
 		return 0, err
+	}
+	for name, source := range shown {
+		if err := cell.Attach(source, filepath.Join(path, name), false); err != nil {
+			return 0, err
+		}
 	}
 	cmd, err := command(cell, s, uid, nil)
 	if err != nil {

@@ -132,15 +132,3 @@ type RunSpec struct {
 	Stdin          io.Reader
 	Stdout, Stderr io.Writer
 }
-
-// BuildSpec describes a build command. It runs in a sandbox of its own with
-// outbound connections, but no database, cache or /data.
-type BuildSpec struct {
-	ID      app.ID
-	Release app.Release // for Env and Limits
-	// Dir is the app's folder, which the command may change. Its files belong to
-	// the stack's uid afterwards. It must be a private copy.
-	Dir    string
-	Argv   []string
-	Output io.Writer
-}

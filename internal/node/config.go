@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"time"
 
+	"tidewell/internal/build"
 	"tidewell/internal/front/certs"
 	"tidewell/internal/host/service"
 )
@@ -35,6 +36,7 @@ type Config struct {
 	ShutdownGrace time.Duration `default:"80s" help:"How long SIGTERM may take to put stacks to sleep and hand them over."`
 
 	Programs     Programs       `embed:""`
+	Builds       build.Config   `embed:""`
 	Share        []string       `type:"path" placeholder:"PATH" help:"Folders and files that every app may read, beside the system's own."`
 	AllowRange   []netip.Prefix `placeholder:"CIDR" help:"Private addresses that apps may connect to."`
 	TrustedProxy []netip.Prefix `placeholder:"CIDR" help:"Clients whose X-Forwarded-* headers are believed."`

@@ -75,7 +75,7 @@ func (n *node) serve(d *doors, token string) {
 	n.serveProxy(d, router)
 
 	calls := api.New(api.Options{
-		Cluster: n.cluster, Stacks: n.stacks, Host: n.host, Bundles: n.bundles, Router: router, Token: token,
+		Cluster: n.cluster, Stacks: n.stacks, Host: n.host, Bundles: n.bundles, Builder: n.builder, Router: router, Token: token,
 		CheckNewHost: d.certs.CheckHost,
 	})
 	calls.Handle(api.MetricsPattern, n.metrics.Serve)

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"sync/atomic"
 
+	"tidewell/internal/build"
 	"tidewell/internal/cluster"
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/cluster/repair"
@@ -41,6 +42,7 @@ type node struct {
 	ledgers   ledger.Set
 	cluster   *cluster.Cluster
 	bundles   *bundle.Store
+	builder   *build.Builder
 	files     *standby.Files
 	stacks    *stack.Manager
 	schedules *schedule.Scheduler
@@ -151,6 +153,9 @@ func (n *node) startStacks() (err error) {
 		return err
 	}
 	n.bundles.Pace = n.pace
+	if n.builder, err = build.New(n.config.Dir, n.config.Builds, n.host, n.bundles); err != nil {
+		return err
+	}
 	n.files = standby.NewFiles(n.ctx, peers, n.host.Kept(), n.logger)
 	copier := standby.New(standby.Options{
 		Peers: peers, Pace: n.pace, Logger: n.logger, ImageDir: n.host.ImageDir, Takes: n.takesCopies, Needs: n.needs,

@@ -207,6 +207,7 @@ func (n *node) fetchFiles(ctx context.Context, id app.ID, files []kept.File) {
 // keepSweeping makes up for callbacks that a crash or an absent peer cut short.
 func (n *node) keepSweeping() {
 	for ok := true; ok; ok = wait.For(n.ctx, sweepEvery) {
+		n.builder.Sweep()
 		if err := n.sweep(); err != nil {
 			n.logger.Warn("unused files were not removed", "error", err)
 		}

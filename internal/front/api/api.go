@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"tidewell/internal/app"
+	"tidewell/internal/build"
 	"tidewell/internal/cluster"
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/front/route"
@@ -30,6 +31,7 @@ type Options struct {
 	Stacks  *stack.Manager
 	Host    *host.Host
 	Bundles *bundle.Store
+	Builder *build.Builder
 	Router  *route.Router
 	// CheckNewHost fails for a host name at which a new app could not be served.
 	CheckNewHost func(host string) error
@@ -45,8 +47,8 @@ type API struct {
 	homes     *upstream.Peers
 	creations *creations
 	// uploaded is by token, and tried by app: the bundles of its deploys, failed ones too.
-	uploaded, tried          receipts
-	calls, uploads, logReads turns
+	uploaded, tried                  receipts
+	calls, uploads, builds, logReads turns
 	// public takes clients' requests, and forwarded those from other nodes.
 	public, forwarded *http.ServeMux
 }
@@ -78,6 +80,7 @@ func New(opts Options) *API {
 	a.Handle("GET /v1/wakes", a.listWakes)
 	a.Handle("GET /v1/apps", a.listApps)
 	a.Handle("GET /v1/apps/{name}/logs", a.logs)
+	a.Handle("POST /v1/apps/{name}/builds", a.build)
 	a.Handle("POST /v1/apps/{name}/abandon", a.abandon)
 	a.Handle("GET /v1/apps/{name}/domains", a.listDomains)
 	a.Handle("PUT /v1/apps/{name}/domains/{host}", a.addDomain)

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -180,10 +179,11 @@ func (a *API) nextRelease(call stackCall, change client.Change, base app.Release
 	if err := checkVariables(base, next, func(r app.Release) (host.Dropper, error) { return a.shellThatDropsNames(call, r) }, out); err != nil {
 		return next, err
 	}
-	if change.Code != nil && len(change.Code.Build) > 0 {
-		if next.Bundle, err = a.build(ctx, host.BuildSpec{ID: call.id, Release: next, Argv: change.Code.Build, Output: out}, a.heldBytes(call.id, kept)); err != nil {
+	if change.Code != nil {
+		if next.Bundle, err = a.filesOf(call, change.Code, current, next, kept, out); err != nil {
 			return next, err
 		}
+		next.Borrows = a.Bundles.Borrows(next.Bundle)
 	}
 	return next, a.replicate(ctx, call.id, next.Bundle, kept, replicas)
 }
@@ -201,23 +201,6 @@ func (a *API) earlierRelease(id app.ID, version, current int) (app.Release, erro
 		return app.Release{}, failure(http.StatusNotFound, "there is no release v%d to go back to: `tidewell releases %s` lists those that are kept", version, id.Name())
 	}
 	return state.Releases[at], nil
-}
-
-// build runs the build command on a copy of the release's files, and stores the result.
-func (a *API) build(ctx context.Context, spec host.BuildSpec, heldBytes int64) (digest string, err error) {
-	scratch, err := a.Bundles.Scratch()
-	if err != nil {
-		return "", fmt.Errorf("make a folder to build in: %w", err)
-	}
-	defer a.Bundles.Discard(scratch)
-	spec.Dir = filepath.Join(scratch, "app")
-	if err := a.Bundles.Extract(ctx, spec.Release.Bundle, spec.Dir); err != nil {
-		return "", err
-	}
-	if err := a.Host.Build(ctx, spec); err != nil {
-		return "", failure(http.StatusUnprocessableEntity, "%v; the app was not changed", err)
-	}
-	return a.Bundles.ReceiveFolder(ctx, spec.Dir, heldBytes)
 }
 
 func (a *API) releases(w http.ResponseWriter, call stackCall) error {

@@ -126,7 +126,7 @@ func (i impatientReader) Read(p []byte) (int, error) {
 }
 
 func (a *API) sizeOf(digests []string) (total int64) {
-	for _, digest := range slices.Compact(slices.Sorted(slices.Values(digests))) {
+	for _, digest := range a.Bundles.WithLenders(digests) {
 		total += a.Bundles.Size(digest)
 	}
 	return total

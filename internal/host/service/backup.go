@@ -30,7 +30,7 @@ var catalogVersions string
 // BackupStep describes one step of backup_steps.sh, given by its name and arguments.
 func (p Programs) BackupStep(step ...string) Service {
 	env := baseEnv()
-	env["PATH"], env["LC_ALL"], env["STAGING"] = p.PostgresBin+":"+systemPath, "C.UTF-8", path.Join(sandbox.DataDir, StagingFolder)
+	env["PATH"], env["LC_ALL"], env["STAGING"] = p.PostgresBin+":"+SystemPath, "C.UTF-8", path.Join(sandbox.DataDir, StagingFolder)
 	env["PGHOST"], env["PGPORT"], env["PGUSER"], env["PGDATABASE"] = "127.0.0.1", strconv.Itoa(PostgresPort), PostgresUser, PostgresDatabase
 	env["CATALOG_VERSIONS"], env["COMPARISONS"] = catalogVersions, pgdump.ListComparisons
 	return Service{

@@ -77,7 +77,7 @@ func (p Programs) postgres(cluster string, port int, moreSettings []string) Serv
 		argv = append(argv, "-c", setting)
 	}
 	env := baseEnv()
-	env["PATH"], env["TZ"], env["CLUSTER"] = p.PostgresBin+":"+systemPath, "UTC", cluster
+	env["PATH"], env["TZ"], env["CLUSTER"] = p.PostgresBin+":"+SystemPath, "UTC", cluster
 	return Service{
 		User:        "postgres",
 		Limits:      sandbox.Limits{MemoryBytes: 2 << 30, Processes: 256},

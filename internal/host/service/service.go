@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	systemPath = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"
+	// SystemPath is where an app finds the node's own programs.
+	SystemPath = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"
 )
 
 // Service describes one program in a sandbox.
@@ -57,5 +58,5 @@ type Service struct {
 }
 
 func baseEnv() map[string]string {
-	return map[string]string{"PATH": systemPath, "HOME": sandbox.TempDir}
+	return map[string]string{"PATH": SystemPath, "HOME": sandbox.TempDir}
 }

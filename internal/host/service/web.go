@@ -59,12 +59,13 @@ func (p Programs) Command(release app.Release, argv []string) Service {
 	env, dir := baseEnv(), path.Join("/", release.WorkDir)
 	if !release.OwnRoot {
 		dir = sandbox.AppDir
-		env["PATH"] = p.PostgresBin + ":" + systemPath
+		env["PATH"] = p.PostgresBin + ":" + SystemPath
 		env["LANG"] = "C.UTF-8"
 	}
 	maps.Copy(env, release.ImageEnv)
 	env["DATABASE_URL"], env["REDIS_URL"] = databaseURL, redisURL
 	maps.Copy(env, release.Env)
+	env["PATH"] = strings.Join(append(slices.Clone(release.Path), env["PATH"]), ":")
 	trustProxy(env)
 	delete(env, "PORT") // only the server gets one
 	return Service{

@@ -47,7 +47,19 @@ func (s *Store) Mend(ctx context.Context, digest string, from []peer.ID, maxAge 
 			}
 			mended = append(mended, archiveName)
 		}
-		files, err := s.mendFiles(ctx, digest, dir)
+		loans, err := borrowFrom(s.lineageOf(digest).lenders, func(lender string) (string, error) {
+			dir, err := s.Ensure(ctx, lender, from)
+			if err == nil {
+				var theirs []string
+				theirs, err = s.Mend(ctx, lender, from, maxAge)
+				mended = append(mended, theirs...)
+			}
+			return dir, err
+		})
+		if err != nil {
+			return mended, err
+		}
+		files, err := s.mendFiles(ctx, digest, dir, loans)
 		if err == nil {
 			_ = os.WriteFile(mark, nil, 0o600) // without it the next check only comes sooner
 		}
@@ -103,16 +115,16 @@ func (s *Store) digestOf(ctx context.Context, file io.Reader) ([]byte, error) {
 	}
 }
 
-func (s *Store) mendFiles(ctx context.Context, digest, dir string) ([]string, error) {
+func (s *Store) mendFiles(ctx context.Context, digest, dir string, loans loans) ([]string, error) {
 	archive, err := s.openArchive(digest)
 	if err != nil {
 		return nil, err
 	}
 	defer archive.Close()
 	damaged := map[string]bool{}
-	err = unpackWith(archive, dir, nil, func(u *unpacker, name string, header *tar.Header, content io.Reader) error {
+	err = unpackWith(archive, dir, nil, loans, func(u *unpacker, name string, header *tar.Header, content io.Reader) error {
 		clear(u.folders) // or their times would be set
-		if err := s.checkEntry(ctx, u.root, name, header, content); damage.Unsure(err) {
+		if err := s.checkEntry(ctx, u, name, header, content); damage.Unsure(err) {
 			return err
 		} else if err != nil || header.Typeflag == tar.TypeLink && damaged[path.Clean(header.Linkname)] {
 			damaged[name] = true
@@ -125,7 +137,7 @@ func (s *Store) mendFiles(ctx context.Context, digest, dir string) ([]string, er
 	if _, err := archive.Seek(0, io.SeekStart); err != nil {
 		return nil, err
 	}
-	err = unpackWith(archive, dir, nil, func(u *unpacker, name string, header *tar.Header, content io.Reader) error {
+	err = unpackWith(archive, dir, nil, loans, func(u *unpacker, name string, header *tar.Header, content io.Reader) error {
 		switch {
 		case damaged[name]:
 			return u.replace(name, header, content)
@@ -137,7 +149,7 @@ func (s *Store) mendFiles(ctx context.Context, digest, dir string) ([]string, er
 	if err != nil {
 		return nil, err
 	}
-	return slices.Sorted(maps.Keys(damaged)), syncTree(dir)
+	return slices.Sorted(maps.Keys(damaged)), syncTree(dir, nil)
 }
 
 // replace puts an entry in the place of a damaged one, in one step unless one of them is a folder.
@@ -158,7 +170,11 @@ func (u *unpacker) replace(name string, header *tar.Header, content io.Reader) e
 }
 
 // checkEntry fails unless an entry of the archive is as it was unpacked.
-func (s *Store) checkEntry(ctx context.Context, root *os.Root, name string, header *tar.Header, content io.Reader) error {
+func (s *Store) checkEntry(ctx context.Context, u *unpacker, name string, header *tar.Header, content io.Reader) error {
+	root := u.root
+	if source, isLoan := u.loans.source(header); isLoan {
+		return checkLoan(root, name, source)
+	}
 	switch info, err := root.Lstat(name); header.Typeflag {
 	case tar.TypeDir:
 		info, err = root.Stat(name) // an earlier entry may have made it a link to a folder

@@ -21,23 +21,30 @@ func Pack(w io.Writer, dir string, exclude []string) error {
 		return fmt.Errorf("pack folder: %w", err)
 	}
 	defer root.Close()
+	bytesLeft := int64(MaxUnpackedBytes)
+	return Write(w, func(archive *tar.Writer) error {
+		return walk(root, exclude, func(name string, entry fs.DirEntry) error {
+			return packEntry(archive, root, name, name, entry, &bytesLeft)
+		})
+	})
+}
+
+// walk visits, in order, what the patterns do not leave out.
+func walk(root *os.Root, exclude []string, visit func(name string, entry fs.DirEntry) error) error {
 	rules, err := parseIgnore(exclude)
 	if err != nil {
 		return err
 	}
-	bytesLeft := int64(MaxUnpackedBytes)
-	return Write(w, func(archive *tar.Writer) error {
-		return fs.WalkDir(root.FS(), ".", func(name string, entry fs.DirEntry, err error) error {
-			switch {
-			case err != nil:
-				return err
-			case name == "." || !rules.leaveOut(name, entry.IsDir()):
-				return packEntry(archive, root, name, entry, &bytesLeft)
-			case entry.IsDir():
-				return fs.SkipDir
-			}
-			return nil
-		})
+	return fs.WalkDir(root.FS(), ".", func(name string, entry fs.DirEntry, err error) error {
+		switch {
+		case err != nil:
+			return err
+		case name == "." || !rules.leaveOut(name, entry.IsDir()):
+			return visit(name, entry)
+		case entry.IsDir():
+			return fs.SkipDir
+		}
+		return nil
 	})
 }
 
@@ -57,16 +64,16 @@ func Write(w io.Writer, fill func(*tar.Writer) error) error {
 	return nil
 }
 
-func packEntry(archive *tar.Writer, root *os.Root, name string, entry fs.DirEntry, bytesLeft *int64) error {
-	if err := CheckPath(name); err != nil {
-		return fmt.Errorf("%w: %.200q: %w", ErrInvalid, name, err)
+func packEntry(archive *tar.Writer, root *os.Root, name, as string, entry fs.DirEntry, bytesLeft *int64) error {
+	if err := CheckPath(as); err != nil {
+		return fmt.Errorf("%w: %.200q: %w", ErrInvalid, as, err)
 	}
 	info, err := entry.Info()
 	if err != nil {
 		return err
 	}
 	// Real times are kept: web servers build ETags from them, Python checks its bytecode, and Bootsnap its lists of folders.
-	header := &tar.Header{Name: name, Mode: int64(info.Mode().Perm()), ModTime: info.ModTime().Truncate(time.Second)}
+	header := &tar.Header{Name: as, Mode: int64(info.Mode().Perm()), ModTime: info.ModTime().Truncate(time.Second)}
 	switch {
 	case entry.IsDir():
 		header.Typeflag = tar.TypeDir

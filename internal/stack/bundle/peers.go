@@ -81,7 +81,7 @@ func (s *Store) fetch(digest string, from []peer.ID) (failures error) {
 		if s.peers == nil || node == s.peers.Self() {
 			continue
 		}
-		err := s.fetchFrom(node, digest)
+		err := s.fetchFrom(node, digest, from)
 		if err == nil {
 			return nil
 		}
@@ -90,7 +90,7 @@ func (s *Store) fetch(digest string, from []peer.ID) (failures error) {
 	return failures
 }
 
-func (s *Store) fetchFrom(node peer.ID, digest string) error {
+func (s *Store) fetchFrom(node peer.ID, digest string, others []peer.ID) error {
 	ctx, cancel := context.WithTimeout(context.Background(), copyTimeout)
 	defer cancel()
 	ctx, stop := s.peers.WhileAnswering(ctx, node)
@@ -104,7 +104,7 @@ func (s *Store) fetchFrom(node peer.ID, digest string) error {
 	if _, err := io.WriteString(conn, digest); err != nil {
 		return err
 	}
-	_, err = s.Put(conn, digest)
+	_, err = s.put(conn, digest, s.wholeDisk(), func(lender string) (string, error) { return s.Ensure(ctx, lender, others) })
 	return err
 }
 

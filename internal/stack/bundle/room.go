@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"path/filepath"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 
@@ -88,12 +89,17 @@ func (r roomReader) Read(p []byte) (int, error) {
 	return n, err
 }
 
+// wholeDisk is the room of files that a release needs.
+func (s *Store) wholeDisk() *room {
+	return &room{ctx: context.Background(), dir: s.scratch, crowds: func(_, free int64) bool { return free < statefile.LeastLeftBytes }}
+}
+
 // shareOf returns the room of a tenant that has so much in other bundles already.
 func (s *Store) shareOf(ctx context.Context, heldBytes int64) *room {
 	return &room{ctx: ctx, dir: s.scratch, crowds: func(taken, free int64) bool { return statefile.Crowds(heldBytes+taken, free) }}
 }
 
-// Size returns about how much of the disk a bundle takes, or zero if this node lacks it.
+// Size returns about how much of the disk a bundle takes beside its lenders, or zero if this node lacks it.
 func (s *Store) Size(digest string) (total int64) {
 	if size, ok := s.sizes.Get(digest); ok {
 		return size
@@ -101,9 +107,10 @@ func (s *Store) Size(digest string) (total int64) {
 	if _, ok := s.Dir(digest); !ok {
 		return 0
 	}
+	borrows := s.Borrows(digest)
 	_ = filepath.WalkDir(filepath.Join(s.bundles, digest), func(_ string, entry fs.DirEntry, err error) error {
 		if err == nil {
-			if info, err := entry.Info(); err == nil {
+			if info, err := entry.Info(); err == nil && (!borrows || info.IsDir() || info.Sys().(*syscall.Stat_t).Nlink == 1) {
 				total += info.Size() + entryBytes
 			}
 		}

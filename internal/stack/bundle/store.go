@@ -8,6 +8,9 @@
 //	DIR/v1/<digest>/checked           empty, as old as the last check; see Mend
 //	DIR/tmp/                          work in progress, emptied at start
 //
+// A bundle that a node has made may borrow files from others, which are then kept, copied and
+// mended with it: see borrow.go. An upload cannot, as a digest is no secret.
+//
 // A bundle's folder appears by one rename, after everything in it is on disk. Its
 // modification time says when it was last asked for.
 package bundle
@@ -62,6 +65,7 @@ type Store struct {
 	fetches, mends   singleflight.Group
 	opened           time.Time
 	holds            sync.Map // each *hold
+	lineages         sync.Map // by digest
 	sizes            *lru.Cache[string, int64]
 
 	// collecting keeps Collect from removing a bundle between the check that it
@@ -114,15 +118,16 @@ func (s *Store) Dir(digest string) (dir string, ok bool) {
 // Put stores the archive durably and returns its digest. If want is set, it stores
 // nothing with another digest. It is for files that a release needs, so it may take nearly all of the disk.
 func (s *Store) Put(archive io.Reader, want string) (digest string, err error) {
-	return s.put(archive, want, &room{ctx: context.Background(), dir: s.scratch, crowds: func(_, free int64) bool { return free < statefile.LeastLeftBytes }})
+	return s.put(archive, want, s.wholeDisk(), s.findHere)
 }
 
 // Receive is Put for new files of a tenant that has heldBytes in other bundles. They get only a share of the disk.
 func (s *Store) Receive(ctx context.Context, archive io.Reader, want string, heldBytes int64) (digest string, err error) {
-	return s.put(archive, want, s.shareOf(ctx, heldBytes))
+	return s.put(archive, want, s.shareOf(ctx, heldBytes), nil)
 }
 
-func (s *Store) put(archive io.Reader, want string, room *room) (digest string, err error) {
+// put gets the archive's lenders from find. With nil it may have none.
+func (s *Store) put(archive io.Reader, want string, room *room, find finder) (digest string, err error) {
 	work, err := s.Scratch()
 	if err != nil {
 		return "", fmt.Errorf("store release: %w", err)
@@ -146,14 +151,23 @@ func (s *Store) put(archive io.Reader, want string, room *room) (digest string, 
 	if want != "" && digest != want {
 		return "", fmt.Errorf("%w: got %d bytes with another digest", ErrInvalid, size)
 	}
-	if _, ok := s.Dir(digest); ok {
-		return digest, s.replaceArchive(file, digest)
+	family, _ := readLineage(io.NewSectionReader(file, 0, size)) // unpacking meets the same error
+	if find == nil && (len(family.lenders) > 0 || family.parent != "") {
+		return "", fmt.Errorf("%w: it names the files of other releases", ErrInvalid)
 	}
-	if err := unpackWith(io.NewSectionReader(file, 0, size), filepath.Join(work, filesName), room, (*unpacker).extract); err != nil {
+	loans, err := borrowFrom(family.lenders, find)
+	if err != nil {
 		return "", err
 	}
-	s.sizes.Add(digest, room.takenBytes)
-	return digest, s.publish(work, digest)
+	if _, ok := s.Dir(digest); ok {
+		s.lineages.Store(digest, family)
+		return digest, s.replaceArchive(file, digest)
+	}
+	if err := unpackWith(io.NewSectionReader(file, 0, size), filepath.Join(work, filesName), room, loans, (*unpacker).extract); err != nil {
+		return "", err
+	}
+	s.sizes.Add(digest, room.takenBytes-entryBytes*int64(len(loans.linked)))
+	return digest, s.publish(work, digest, loans.linked)
 }
 
 // replaceArchive takes a copy that has just been verified, since the stored one may be damaged.
@@ -168,8 +182,8 @@ func (s *Store) replaceArchive(file *os.File, digest string) error {
 	return statefile.SyncDir(home)
 }
 
-func (s *Store) publish(work, digest string) error {
-	if err := errors.Join(os.Chmod(work, 0o755), syncTree(work)); err != nil {
+func (s *Store) publish(work, digest string, durable map[string]bool) error {
+	if err := errors.Join(os.Chmod(work, 0o755), syncTree(work, durable)); err != nil {
 		return fmt.Errorf("sync release: %w", err)
 	}
 	// Losing the race to an identical bundle is as good as winning it.
@@ -186,15 +200,12 @@ func (s *Store) Extract(ctx context.Context, digest, dir string) error {
 		return err
 	}
 	defer archive.Close()
-	return unpackWith(archive, dir, s.shareOf(ctx, 0), (*unpacker).extract)
-}
-
-// ReceiveFolder packs dir for Receive.
-func (s *Store) ReceiveFolder(ctx context.Context, dir string, heldBytes int64) (digest string, err error) {
-	r, w := io.Pipe()
-	defer r.Close()
-	go func() { w.CloseWithError(Pack(w, dir, nil)) }()
-	return s.Receive(ctx, r, "", heldBytes)
+	loans, err := borrowFrom(s.lineageOf(digest).lenders, s.findHere)
+	if err != nil {
+		return err
+	}
+	loans.copies = true
+	return unpackWith(archive, dir, s.shareOf(ctx, 0), loans, (*unpacker).extract)
 }
 
 func (s *Store) openArchive(digest string) (*os.File, error) {
@@ -240,10 +251,22 @@ func (s *Store) Collect(needs Needs, grace time.Duration) error {
 	if err != nil {
 		return fmt.Errorf("collect releases: %w", err)
 	}
-	s.collecting.Lock()
 	for _, entry := range entries {
-		info, statErr := entry.Info()
-		if statErr == nil && !inUse[entry.Name()] && time.Since(info.ModTime()) >= grace {
+		s.lineageOf(entry.Name()) // is read now, while wakes need not wait
+	}
+	s.collecting.Lock()
+	var wanted []string
+	for _, entry := range entries {
+		if info, err := entry.Info(); err != nil || inUse[entry.Name()] || time.Since(info.ModTime()) < grace {
+			wanted = append(wanted, entry.Name())
+		}
+	}
+	for _, digest := range s.WithLenders(wanted) {
+		inUse[digest] = true
+	}
+	for _, entry := range entries {
+		if !inUse[entry.Name()] {
+			s.lineages.Delete(entry.Name())
 			err = errors.Join(err, os.Rename(filepath.Join(s.bundles, entry.Name()), filepath.Join(trash, entry.Name())))
 		}
 	}

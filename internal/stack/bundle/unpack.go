@@ -30,6 +30,7 @@ const (
 	maxFolderNameBytes = 64 << 20
 	// maxStreamBytes bounds the work of decompressing, as headers count for nothing else.
 	maxStreamBytes = 2 * MaxUnpackedBytes
+	maxWindowBytes = 128 << 20
 )
 
 var errTooLarge = fmt.Errorf("%w: over %d GiB or %d files unpacked", ErrInvalid, MaxUnpackedBytes>>30, MaxEntries)
@@ -40,12 +41,12 @@ var errTooLarge = fmt.Errorf("%w: over %d GiB or %d files unpacked", ErrInvalid,
 // come from the archive alone, because a process image identifies a mapped file
 // by them and must match on every node.
 func Unpack(archive io.Reader, dir string) error {
-	return unpackWith(archive, dir, nil, (*unpacker).extract)
+	return unpackWith(archive, dir, nil, loans{}, (*unpacker).extract)
 }
 
 // unpackWith hands each entry whose name is safe to take.
-func unpackWith(archive io.Reader, dir string, room *room, take func(u *unpacker, name string, header *tar.Header, content io.Reader) error) error {
-	decoder, err := zstd.NewReader(archive, zstd.WithDecoderMaxWindow(128<<20))
+func unpackWith(archive io.Reader, dir string, room *room, loans loans, take func(u *unpacker, name string, header *tar.Header, content io.Reader) error) error {
+	decoder, err := zstd.NewReader(archive, zstd.WithDecoderMaxWindow(maxWindowBytes))
 	if err != nil {
 		return fmt.Errorf("unpack release: %w", err)
 	}
@@ -59,7 +60,8 @@ func unpackWith(archive io.Reader, dir string, room *room, take func(u *unpacker
 	}
 	defer root.Close()
 
-	u := unpacker{root: root, room: room, folders: map[string]time.Time{".": time.Unix(0, 0)}}
+	u := unpacker{root: root, room: room, loans: loans, folders: map[string]time.Time{".": time.Unix(0, 0)}}
+	defer func() { _ = u.open.Close() }()
 	stream := &io.LimitedReader{R: decoder, N: maxStreamBytes}
 	entries, bytesLeft := tar.NewReader(stream), int64(MaxUnpackedBytes)
 	for count := 0; ; count++ {
@@ -98,6 +100,9 @@ func unpackWith(archive io.Reader, dir string, room *room, take func(u *unpacker
 type unpacker struct {
 	root      *os.Root
 	room      *room
+	loans     loans
+	open      *os.File // the folder of the last loan
+	openName  string
 	newest    time.Time            // of any entry, for the folders that have no time
 	nameBytes int                  // of the folders
 	folders   map[string]time.Time // made so far; their times are set last, as entries change them
@@ -117,6 +122,9 @@ func CheckPath(name string) error {
 func (u *unpacker) extract(name string, header *tar.Header, content io.Reader) error {
 	if err := u.makeFolder(path.Dir(name)); err != nil {
 		return err
+	}
+	if source, isLoan := u.loans.source(header); isLoan {
+		return u.borrow(name, source)
 	}
 	switch header.Typeflag {
 	case tar.TypeDir:

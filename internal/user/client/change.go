@@ -60,7 +60,9 @@ type Code struct {
 	WorkDir string   `json:"work_dir,omitempty"`
 	// SeedsTmp has each boot begin with a copy of the image's /tmp.
 	SeedsTmp bool `json:"seeds_tmp,omitempty"`
-	// Env holds an image's own variables, which yield to the user's.
+	// Path has folders to put in front of PATH.
+	Path []string `json:"path,omitempty"`
+	// Env holds the variables of an image or a build, which yield to the user's.
 	Env map[string]string `json:"env,omitempty"`
 	// Workers are kept running beside Web.
 	Workers []app.Worker `json:"workers,omitempty"`
@@ -133,7 +135,7 @@ func (c Change) textBytes() (total int) {
 		count(s.Cron, s.Path)
 	}
 	if code := c.Code; code != nil {
-		count(slices.Concat(code.Web, code.Migrate, code.Build, []string{code.WorkDir})...)
+		count(slices.Concat(code.Web, code.Migrate, code.Build, code.Path, []string{code.WorkDir})...)
 		for name, value := range code.Env {
 			count(name, value)
 		}
@@ -205,7 +207,7 @@ func (c Change) Apply(base app.Release) (app.Release, error) {
 	r.Note = c.Note
 	if code := c.Code; code != nil {
 		r.Bundle, r.Web, r.Migrate, r.OwnRoot, r.WorkDir, r.ImageEnv = code.Bundle, code.Web, code.Migrate, code.OwnRoot, code.WorkDir, code.Env
-		r.Workers, r.SeedsTmp = code.Workers, code.SeedsTmp && code.OwnRoot
+		r.Workers, r.SeedsTmp, r.Path = code.Workers, code.SeedsTmp && code.OwnRoot, code.Path
 	}
 	if r.Bundle == "" {
 		return r, errors.New("the app has no release yet: run `tidewell deploy` first")

@@ -48,6 +48,8 @@ type End struct {
 	URL     string `cbor:"4,keyasint,omitempty"` // where that release is served
 
 	Dump app.Dump `cbor:"8,keyasint,omitempty"`
+	// Bundle is what a build has made.
+	Bundle string `cbor:"9,keyasint,omitempty"`
 }
 
 // maxEventBytes bounds the output in one Event.

@@ -30,7 +30,7 @@ type Config struct {
 
 // ParseConfig reads tidewell.toml.
 func ParseConfig(data []byte) (Config, error) {
-	text, err := decode(data)
+	text, err := Decode(data)
 	if err != nil {
 		return Config{}, err
 	}

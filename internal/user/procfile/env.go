@@ -21,7 +21,7 @@ var (
 // ParseEnv reads a .env file: KEY=VALUE lines, where a value may be in quotes and
 // then span lines. Errors never quote the file, which holds secrets.
 func ParseEnv(data []byte) (map[string]string, error) {
-	text, err := decode(data)
+	text, err := Decode(data)
 	if err != nil {
 		return nil, err
 	}

@@ -36,7 +36,7 @@ var processLine = regexp.MustCompile(`^([A-Za-z0-9_-]+)[\s\p{Zs}]*:(.*)$`)
 
 // Parse reads a Procfile.
 func Parse(data []byte) (Procfile, error) {
-	text, err := decode(data)
+	text, err := Decode(data)
 	if err != nil {
 		return Procfile{}, err
 	}
@@ -84,8 +84,8 @@ func unquote(command string) string {
 
 var lineEnds = strings.NewReplacer("\r\n", "\n", "\r", "\n")
 
-// decode turns UTF-8, or UTF-16 with a byte order mark, into text with \n line ends.
-func decode(data []byte) (string, error) {
+// Decode turns UTF-8, or UTF-16 with a byte order mark, into text with \n line ends.
+func Decode(data []byte) (string, error) {
 	if len(data) > MaxFileBytes {
 		return "", errors.New("the file is over 1 MiB: check that it is the right one")
 	}
@@ -100,7 +100,7 @@ func decode(data []byte) (string, error) {
 
 // ParseIgnore returns the patterns of a .gitignore-style file.
 func ParseIgnore(data []byte) ([]string, error) {
-	text, err := decode(data)
+	text, err := Decode(data)
 	var patterns []string
 	for line := range strings.SplitSeq(text, "\n") {
 		if strings.TrimSpace(line) != "" && line[0] != '#' {

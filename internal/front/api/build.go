@@ -1,0 +1,153 @@
+package api
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+
+	"tidewell/internal/app"
+	"tidewell/internal/build"
+	"tidewell/internal/build/plan"
+	"tidewell/internal/cluster/directory"
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/format"
+	"tidewell/internal/front/route"
+	"tidewell/internal/stack/bundle"
+	"tidewell/internal/user/client"
+)
+
+const (
+	// buildsPerToken keeps a limited token from taking all of a node's turns.
+	buildsPerToken = 1
+	// leastSharedUploadBytes is the size from which an upload is stored as its changes to the last release.
+	leastSharedUploadBytes = 16 << 20
+)
+
+// build runs on the node that is called, which has the upload. It makes no app, and wakes none.
+func (a *API) build(w http.ResponseWriter, r *http.Request) error {
+	var asked client.Build
+	decoder := json.NewDecoder(r.Body)
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&asked); err != nil {
+		return badRequest(err)
+	} else if err := cmp.Or(asked.Change.Check(), asked.Plan.Check()); err != nil {
+		return badRequest(err)
+	}
+	by := callerOf(r)
+	if code := asked.Change.Code; code == nil || !a.hasUploaded(by, code.Bundle) || !a.hasBundle(code.Bundle) {
+		return failure(http.StatusNotFound, "these files were not uploaded with this token to this node within the hour: upload them again")
+	}
+	entry, releases, err := a.appToBuild(r)
+	if err != nil {
+		return err
+	}
+	var current app.Release
+	held := a.uploaded.of(by.token)
+	for _, current = range releases {
+		held = append(held, current.Bundle)
+	}
+	name := r.PathValue("name")
+	job := build.Job{App: name, Owner: fmt.Sprint(name, ".", entry.Tenure), Plan: asked.Plan, HeldBytes: a.sizeOf(held)}
+	if job.Release, err = asked.Change.Apply(current); err != nil {
+		return badRequest(err)
+	} else if err := applyCeiling(&job.Release, current, asked.Change, by.limited); err != nil {
+		return err
+	}
+	return streamed(w, func(events *client.EventWriter) (end client.End, err error) {
+		ctx := r.Context()
+		if by.limited {
+			done, err := a.builds.await(ctx, by, buildsPerToken)
+			if err != nil {
+				return end, err
+			}
+			defer done()
+		}
+		job.Output, job.After = events.Stderr(), a.lenderAmong(ctx, current, entry.Replicas)
+		if end.Bundle, err = a.runBuild(ctx, job); err == nil && by.limited {
+			a.uploaded.add(by.token, end.Bundle)
+		}
+		return end, err
+	})
+}
+
+func (a *API) runBuild(ctx context.Context, job build.Job) (digest string, err error) {
+	digest, err = a.Builder.Run(ctx, job)
+	if _, failed := errors.AsType[build.Failure](err); failed {
+		return "", failure(http.StatusUnprocessableEntity, "%v; the app was not changed", err)
+	}
+	return digest, err
+}
+
+// appToBuild returns the app's entry and releases. One that does not exist yet has only the tenure that it will get.
+func (a *API) appToBuild(r *http.Request) (entry directory.App, releases []app.Release, err error) {
+	name, by := r.PathValue("name"), callerOf(r)
+	named, err := a.namedApp(r)
+	if errors.Is(err, route.ErrNoApp) {
+		if entry.Tenure = by.grant.Tenures[name]; by.limited {
+			return entry, nil, nil
+		}
+		entry.Tenure, err = a.Cluster.Directory.NextTenure(r.Context(), name)
+		return entry, nil, err
+	} else if err != nil {
+		return entry, nil, err
+	}
+	ask, answer := r.Clone(r.Context()), heldAnswer{header: http.Header{}}
+	ask.Method, ask.URL.Path = http.MethodGet, "/v1/apps/"+name+"/releases"
+	err = a.takeHome(&answer, stackCall{Request: ask, id: named.ID, named: named}, a.releases)
+	if err == nil && answer.status != http.StatusOK {
+		err = failure(answer.status, "read the app's settings: %s", answer.String())
+	}
+	if err == nil {
+		err = json.Unmarshal(answer.Bytes(), &releases)
+	}
+	return named.App, releases, err
+}
+
+// heldAnswer takes the answer to a call that this node makes for itself.
+type heldAnswer struct {
+	bytes.Buffer
+	header http.Header
+	status int
+}
+
+func (h *heldAnswer) Header() http.Header    { return h.header }
+func (h *heldAnswer) WriteHeader(status int) { h.status = status }
+
+// lenderAmong returns the bundle of the current release if the next may borrow its files, or else "".
+func (a *API) lenderAmong(ctx context.Context, current app.Release, replicas []peer.ID) string {
+	if current.Version == 0 || current.OwnRoot || slices.ContainsFunc(replicas, func(id peer.ID) bool { return a.Cluster.Members.LevelOf(id) < format.Five }) {
+		return ""
+	}
+	if _, err := a.Bundles.Ensure(ctx, current.Bundle, replicas); err != nil {
+		return "" // a deploy must be able to replace files that are lost
+	}
+	return current.Bundle
+}
+
+// filesOf returns the bundle for a release with new code. It runs the command of Code.Build, which a client may give in place of a call to build.
+func (a *API) filesOf(call stackCall, code *client.Code, current, next app.Release, kept []string, out io.Writer) (digest string, err error) {
+	ctx, heldBytes := call.Context(), a.heldBytes(call.id, kept)
+	isLargeUpload := !next.OwnRoot && !slices.Contains(kept, next.Bundle) && !a.Bundles.Borrows(next.Bundle) && a.Bundles.Size(next.Bundle) >= leastSharedUploadBytes
+	if len(code.Build) == 0 && !isLargeUpload {
+		return next.Bundle, nil
+	}
+	after := a.lenderAmong(ctx, current, a.Stacks.Replicas(call.id))
+	if len(code.Build) > 0 {
+		steps := []plan.Step{{Title: "Build", Argv: code.Build}}
+		return a.runBuild(ctx, build.Job{App: call.id.Name(), Owner: string(call.id), Release: next, Plan: plan.Plan{Steps: steps}, After: after, HeldBytes: heldBytes, Output: out})
+	} else if after == "" {
+		return next.Bundle, nil
+	}
+	files, err := a.Bundles.OpenFiles(next.Bundle)
+	if err != nil {
+		return "", err
+	}
+	defer files.Close()
+	return a.Bundles.ReceiveTree(ctx, bundle.Tree{Root: files, After: after}, heldBytes)
+}

@@ -1,0 +1,162 @@
+package bundle
+
+import (
+	"archive/tar"
+	"cmp"
+	"errors"
+	"io"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/klauspost/compress/zstd"
+	"golang.org/x/sys/unix"
+)
+
+// An archive that a node has made may borrow files from other bundles, its lenders. Its first entry
+// names those, and a borrowed file is a hard link to /DIGEST/PATH, which releases before level 5 refuse.
+const (
+	lendersRecord = "TIDEWELL.lenders"
+	parentRecord  = "TIDEWELL.parent"
+)
+
+// lineage is what an archive's first entry says.
+type lineage struct {
+	lenders []string
+	parent  string // the lender that is an earlier release, if any
+}
+
+func (l lineage) write(archive *tar.Writer) error {
+	if len(l.lenders) == 0 {
+		return nil
+	}
+	records := map[string]string{lendersRecord: strings.Join(l.lenders, " "), parentRecord: l.parent}
+	return archive.WriteHeader(&tar.Header{Typeflag: tar.TypeXGlobalHeader, PAXRecords: records})
+}
+
+func readLineage(archive io.Reader) (lineage, error) {
+	decoder, err := zstd.NewReader(archive, zstd.WithDecoderMaxWindow(maxWindowBytes), zstd.WithDecoderConcurrency(1))
+	if err != nil {
+		return lineage{}, err
+	}
+	defer decoder.Close()
+	first, err := tar.NewReader(decoder).Next()
+	if errors.Is(err, io.EOF) {
+		return lineage{}, nil
+	} else if err != nil {
+		return lineage{}, err
+	}
+	return lineage{strings.Fields(first.PAXRecords[lendersRecord]), first.PAXRecords[parentRecord]}, nil
+}
+
+// lineageOf is empty for an archive that cannot be read. Its files need no lender, and Mend fetches both again.
+func (s *Store) lineageOf(digest string) lineage {
+	if known, ok := s.lineages.Load(digest); ok {
+		return known.(lineage)
+	}
+	archive, err := os.Open(filepath.Join(s.bundles, digest, archiveName))
+	if err != nil {
+		return lineage{}
+	}
+	defer archive.Close()
+	found, err := readLineage(archive)
+	if err == nil {
+		s.lineages.Store(digest, found)
+	}
+	return found
+}
+
+// Borrows reports whether a bundle that this node has needs others.
+func (s *Store) Borrows(digest string) bool { return len(s.lineageOf(digest).lenders) > 0 }
+
+// WithLenders returns the bundles and all that they borrow from, each once.
+func (s *Store) WithLenders(digests []string) (all []string) {
+	seen := map[string]bool{}
+	for digests = slices.Clone(digests); len(digests) > 0; digests = digests[1:] {
+		if digest := digests[0]; !seen[digest] {
+			seen[digest], all = true, append(all, digest)
+			digests = append(digests, s.lineageOf(digest).lenders...)
+		}
+	}
+	return all
+}
+
+// loans is what an archive may borrow.
+type loans struct {
+	// from has the folder of each lender's files.
+	from map[string]string
+	// copies makes private files, where links would be the lenders' own.
+	copies bool
+	// linked has the names that were linked, whose content is on disk already.
+	linked map[string]bool
+}
+
+// finder returns the folder of a bundle's files.
+type finder func(digest string) (dir string, err error)
+
+func (s *Store) findHere(digest string) (string, error) {
+	if dir, ok := s.Dir(digest); ok {
+		return dir, nil
+	}
+	return "", ErrMissing
+}
+
+func borrowFrom(lenders []string, find finder) (l loans, err error) {
+	l = loans{from: map[string]string{}, linked: map[string]bool{}}
+	for _, digest := range lenders {
+		if l.from[digest], err = find(digest); err != nil {
+			break
+		}
+	}
+	return l, err
+}
+
+// source returns the lender's file that an entry stands for, if it does.
+func (l loans) source(header *tar.Header) (file string, isLoan bool) {
+	name, isAbsolute := strings.CutPrefix(header.Linkname, "/")
+	digest, name, _ := strings.Cut(name, "/")
+	if dir, lends := l.from[digest]; lends && isAbsolute && header.Typeflag == tar.TypeLink && filepath.IsLocal(name) {
+		return filepath.Join(dir, name), true
+	}
+	return "", false
+}
+
+// borrow copies a file that has as many links as its file system allows, as a runtime's may.
+func (u *unpacker) borrow(name, source string) error {
+	if !u.loans.copies {
+		if dir := path.Dir(name); u.open == nil || dir != u.openName {
+			_ = u.open.Close()
+			var err error
+			if u.open, err = u.root.Open(dir); err != nil {
+				return err
+			}
+			u.openName = dir
+		}
+		if err := unix.Linkat(unix.AT_FDCWD, source, int(u.open.Fd()), path.Base(name), 0); !errors.Is(err, unix.EMLINK) {
+			u.loans.linked[name] = true
+			return err
+		}
+	}
+	file, err := os.Open(source)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	return u.writeFile(name, &tar.Header{Mode: int64(info.Mode().Perm()), ModTime: info.ModTime()}, u.room.reading(file))
+}
+
+// checkLoan fails unless a borrowed file is its lender's, which has been checked, or equals it.
+func checkLoan(root *os.Root, name, source string) error {
+	own, err := root.Lstat(name)
+	lent, lentErr := os.Lstat(source)
+	if err != nil || lentErr != nil || os.SameFile(own, lent) {
+		return cmp.Or(err, lentErr)
+	}
+	return differsUnless(own.Mode() == lent.Mode() && hasContentOf(root, name, source))
+}

@@ -1,0 +1,112 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"tidewell/internal/app"
+	"tidewell/internal/build/plan"
+	"tidewell/internal/user/client"
+	"tidewell/internal/user/detect"
+)
+
+// detectApp says what it has found. It asks for the app's current release only where that matters.
+func detectApp(ctx context.Context, api *client.Client, name, folder string, p project) (found detect.App, current app.Release, err error) {
+	given := detect.Given{Web: p.commands.Web, Build: p.config.Build, Runtime: p.config.Runtime, Static: p.config.Static, Dockerfile: p.config.Dockerfile}
+	if found, err = detect.Folder(folder, given); err == nil && len(found.Plan.Runtimes) > 0 {
+		releases, err := api.Releases(ctx, name)
+		if refusal, _ := errors.AsType[*client.Error](err); err != nil && (refusal == nil || refusal.Status != 404) {
+			return found, current, err
+		} else if len(releases) > 0 {
+			current = releases[len(releases)-1]
+		}
+	}
+	if given.RanAsItIs = current.Version > 0 && !current.OwnRoot && len(current.Path) == 0 && current.Static == ""; given.RanAsItIs {
+		found, err = detect.Folder(folder, given)
+	}
+	if found.Summary != "" {
+		fmt.Fprintln(os.Stderr, "Detected", found.Summary)
+	}
+	if p.commands.Web == "" && found.Web != "" {
+		fmt.Fprintf(os.Stderr, "There is no Procfile, so it starts with: %s\n", found.Web)
+	}
+	for _, notice := range found.Notices {
+		fmt.Fprintln(os.Stderr, notice)
+	}
+	return found, current, err
+}
+
+// sendFolder uploads a folder, has it built if need be, and puts the result in change.
+func (v *deployVerb) sendFolder(ctx context.Context, api *client.Client, p project, change *client.Change) error {
+	found, current, err := detectApp(ctx, api, v.App.Name, v.Folder, p)
+	if err != nil {
+		return err
+	} else if found.Dockerfile != "" {
+		return v.sendDockerfile(ctx, api, p, found.Dockerfile, change)
+	}
+	if err := checkScripts(v.Folder, p); err != nil {
+		return err
+	}
+	code := &client.Code{Web: client.Shell(p.commands.Web), Migrate: client.Shell(p.commands.Release), Workers: p.workers(), Env: found.Env, Path: found.Plan.Path}
+	if found.Static != "" {
+		code = &client.Code{Static: found.Static, Env: found.Env}
+	} else if p.commands.Web == "" {
+		code.Web, code.Migrate = client.Shell(found.Web), client.Shell(found.Release)
+	}
+	change.Code = code
+	addSecret(found, current, change)
+	if code.Bundle, err = api.UploadFolder(ctx, filepath.Join(v.Folder, found.SiteFolder), slices.Concat(found.Exclude, p.config.Exclude), showProgress()); err != nil {
+		return err
+	}
+	if len(found.Plan.Steps) == 0 && p.config.Build != "" {
+		found.Plan.Steps = []plan.Step{{Title: "Build", Command: p.config.Build}}
+	}
+	if len(found.Plan.Steps) > 0 {
+		code.Bundle, err = api.Build(ctx, v.App.Name, client.Build{Change: *change, Plan: found.Plan}, os.Stderr)
+	}
+	return err
+}
+
+// addSecret makes a key that a framework needs once, as the app keeps its variables.
+func addSecret(found detect.App, current app.Release, change *client.Change) {
+	isSet := func(name string) bool { return cmp.Or(current.Env[name], change.SetEnv[name], change.FileEnv[name]) != "" }
+	if found.Secret == "" || isSet(found.Secret) || slices.ContainsFunc(found.SecretUnless, isSet) {
+		return
+	}
+	fmt.Fprintf(os.Stderr, "Setting %s to a random value.\n", found.Secret)
+	change.FileEnv = maps.Clone(change.FileEnv)
+	change.FileEnv[found.Secret] = strings.ToLower(rand.Text() + rand.Text() + rand.Text())
+}
+
+// sendDockerfile builds on the client, since a Dockerfile's steps expect to be root.
+func (v *deployVerb) sendDockerfile(ctx context.Context, api *client.Client, p project, dockerfile string, change *client.Change) error {
+	engines := []string{"docker", "podman"}
+	at := slices.IndexFunc(engines, func(engine string) bool { return exec.CommandContext(ctx, engine, "info").Run() == nil })
+	if at < 0 {
+		return fmt.Errorf(`a %s is built on this machine, which has neither a running Docker nor Podman: start or install one, deploy an image with --image, or add a Procfile with a line such as "web: ./server"`, dockerfile)
+	}
+	dir, err := os.MkdirTemp("", "tidewell-image")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	tag, archive := "localhost/tidewell/"+v.App.Name+":latest", filepath.Join(dir, "image.tar")
+	for _, args := range [][]string{{"build", "--platform", "linux/amd64", "--tag", tag, "--file", dockerfile, "."}, {"save", "--output", archive, tag}} {
+		step := exec.CommandContext(ctx, engines[at], args...)
+		step.Dir, step.Stdout, step.Stderr = v.Folder, os.Stderr, os.Stderr
+		if err := step.Run(); err != nil {
+			return fmt.Errorf("%s %s: %w; the app was not changed", engines[at], args[0], err)
+		}
+	}
+	change.Code, err = uploadImage(ctx, api, archive, p)
+	return err
+}

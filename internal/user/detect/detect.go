@@ -1,0 +1,268 @@
+// Package detect works out how a repository is built and started, from its files alone.
+package detect
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+
+	"tidewell/internal/app"
+	"tidewell/internal/build/plan"
+)
+
+const (
+	appDir = "/app"
+	ownDir = appDir + "/" + plan.OwnFolder
+	cache  = appDir + "/" + plan.CacheFolder
+
+	// AsItIs is the Given.Runtime that turns detection off.
+	AsItIs = "none"
+)
+
+// Given is what the user has said.
+type Given struct {
+	// Web is the Procfile's line, and Build replaces the step that builds.
+	Web, Build string
+	// Runtime is AsItIs, or a language with an optional version, as in node@22.
+	Runtime            string
+	Static, Dockerfile string
+	// RanAsItIs says that the app's current release is a folder that no plan has built.
+	RanAsItIs bool
+}
+
+// App is how to deploy a folder. The zero App uploads it as it is.
+type App struct {
+	// Summary names what was found, and Notices what the user might not expect.
+	Summary string
+	Notices []string
+	Plan    plan.Plan
+	// Exclude has patterns of files that the build makes anew.
+	Exclude []string
+
+	// Web and Release are for a folder with no Procfile.
+	Web, Release string
+	Env          map[string]string
+	// Secret is a variable that needs a random value, unless the app has it or one of SecretUnless.
+	Secret       string
+	SecretUnless []string
+
+	// Static is app.StaticPages or app.StaticApp for a site. Without steps, SiteFolder is uploaded alone.
+	Static, SiteFolder string
+	// Dockerfile is to be built by the client.
+	Dockerfile string
+}
+
+// language is one that can be detected.
+type language struct {
+	name string
+	// markers are files of which a project has one.
+	markers []string
+	// starts matches the programs that start its apps.
+	starts *regexp.Regexp
+	// asks returns the version that the folder asks for.
+	asks func(*folder) plan.Runtime
+	// bringsPackages reports whether a folder with a Procfile can run without a build.
+	bringsPackages func(*folder, Given) bool
+	// plan leaves both Web and Static empty if it cannot tell how the app starts. sample is then the line to suggest.
+	plan   func(*folder, Given) App
+	sample string
+}
+
+// languages are in the order of their claims: a package.json beside another's files is usually for assets.
+var languages = []language{ruby, python, golang, node}
+
+// Folder looks at dir.
+func Folder(dir string, given Given) (App, error) {
+	f := &folder{FS: os.DirFS(dir), dir: dir}
+	found, err := f.detect(given)
+	if err = cmp.Or(f.err, err); err != nil {
+		return App{}, err
+	}
+	return found, found.Plan.Check()
+}
+
+func (f *folder) detect(given Given) (App, error) {
+	name, version, _ := strings.Cut(given.Runtime, "@")
+	present := slices.DeleteFunc(slices.Clone(languages), func(l language) bool { return l.name != name && (name != "" || f.first(l.markers...) == "") })
+	switch {
+	case given.Dockerfile != "":
+		return App{Summary: "a Dockerfile", Dockerfile: given.Dockerfile}, nil
+	case name != "" && name != AsItIs && len(present) == 0:
+		return App{}, fmt.Errorf("unknown runtime %q: use %s or %s, with a version as in node@22", given.Runtime, strings.Join(plan.RuntimeNames, ", "), AsItIs)
+	case given.Static != "":
+		return f.namedSite(present, version, given)
+	case given.Web != "":
+		return f.withProcfile(present, version, given)
+	}
+	for _, l := range present {
+		if found := f.planFor(l, version, given); found.Web != "" || found.Static != "" {
+			return found, nil
+		}
+	}
+	if site := f.siteFolder(); site != "" && given.Build == "" && !f.hasServer() {
+		return App{Summary: "a static site in " + site, Static: app.StaticPages, SiteFolder: site}, nil
+	} else if file := f.first("Dockerfile", "Containerfile"); file != "" && name == "" {
+		return App{Summary: "a " + file, Dockerfile: file}, nil
+	}
+	procfile, _ := filepath.Abs(filepath.Join(f.dir, "Procfile"))
+	if len(present) > 0 {
+		return App{}, fmt.Errorf(`%s is missing, and the %s project does not say how it starts: create it with a line such as "web: %s"`, procfile, present[0].name, present[0].sample)
+	}
+	return App{}, fmt.Errorf(`%s is missing, and there is no package.json, requirements.txt, pyproject.toml, Gemfile, go.mod, index.html or Dockerfile: `+
+		`create it with a line such as "web: node server.js", or give the app's folder after its name%s`, procfile, f.suggestFolders())
+}
+
+func (f *folder) suggestFolders() string {
+	var found []string
+	for _, l := range languages {
+		for _, marker := range l.markers {
+			for _, name := range f.glob("[^.]*/" + marker) {
+				found = append(found, path.Dir(name))
+			}
+		}
+	}
+	if slices.Sort(found); len(found) == 0 {
+		return ""
+	}
+	return ", such as " + strings.Join(slices.Compact(found), " or ")
+}
+
+// otherPrograms start apps in languages that are not detected.
+var otherPrograms = regexp.MustCompile(`^(php|heroku-php-.*|java|perl|erl|elixir|mix|dotnet|deno|bun|nginx|apache2|caddy)$`)
+
+// withProcfile leaves a folder as it is if it can run so.
+func (f *folder) withProcfile(present []language, version string, given Given) (App, error) {
+	if program := path.Base(programOf(given.Web)); given.Runtime == "" {
+		if at := slices.IndexFunc(languages, func(l language) bool { return l.starts.MatchString(program) }); at >= 0 {
+			present = slices.DeleteFunc(present, func(l language) bool { return l.name != languages[at].name })
+		} else if otherPrograms.MatchString(program) {
+			present = nil
+		}
+	}
+	if len(present) == 0 {
+		if file := f.first("Dockerfile", "Containerfile"); file != "" && given.Runtime == "" {
+			return App{Notices: []string{fmt.Sprintf("Not building the %s, as there is a Procfile: give --dockerfile %[1]s to.", file)}}, nil
+		}
+		return App{}, nil
+	}
+	l, reason := present[0], ""
+	switch {
+	case given.Runtime != "":
+	case given.Build != "":
+		reason = "has its own build command"
+	case l.bringsPackages(f, given):
+		reason = "needs no packages from outside"
+	case given.RanAsItIs && l.name != node.name && l.name != golang.name: // it may use the node's own packages
+		reason = "has run without a build so far"
+	}
+	if reason == "" {
+		return f.planFor(l, version, given), nil
+	}
+	notice := fmt.Sprintf("Deploying the folder as it is, since it %s: --runtime %s would install its packages.", reason, l.name)
+	if asked := l.asks(f); asked.Want != "" && !asked.BuildOnly {
+		notice = fmt.Sprintf("%s asks for %s %s, but the folder %s, so it runs on the node's own %[2]s, whatever its version: give --runtime %[2]s to get that one.", asked.AskedIn, l.name, asked.Want, reason)
+	} else if !given.RanAsItIs || l.bringsPackages(f, given) || given.Build != "" {
+		notice = ""
+	}
+	f.err = nil // no file that was not read before may fail such a deploy
+	return App{Notices: strings.FieldsFunc(notice, func(r rune) bool { return r == '\n' })}, nil
+}
+
+// programOf returns the first word of a line that is no variable or wrapper.
+func programOf(line string) string {
+	for word := range strings.FieldsSeq(line) {
+		if !strings.Contains(word, "=") && word != "exec" && word != "env" {
+			return word
+		}
+	}
+	return ""
+}
+
+func (f *folder) planFor(l language, version string, given Given) App {
+	found, asked := l.plan(f, given), l.asks(f)
+	if version != "" {
+		asked.Want, asked.AskedIn = version, "the setting runtime"
+	}
+	found.Plan.Runtimes = []plan.Runtime{asked}
+	if l.name != node.name && needsNodeForAssets(f, l) {
+		found = withAssets(found, f.planFor(node, "", Given{Web: "none"}))
+	}
+	if given.Build != "" {
+		found.Plan.Steps = slices.DeleteFunc(found.Plan.Steps, func(s plan.Step) bool { return s.Title == buildTitle })
+		found.Plan.Steps = append(found.Plan.Steps, plan.Step{Title: buildTitle, Command: given.Build})
+	}
+	found.Plan.Env = merged(map[string]string{"XDG_CACHE_HOME": cache}, found.Plan.Env)
+	found.Exclude = append(found.Exclude, "/"+plan.OwnFolder)
+	return found
+}
+
+const installTitle, buildTitle = "Install", "Build"
+
+// withAssets puts Node's steps before those of the app's own language.
+func withAssets(own, assets App) App {
+	p, a := &own.Plan, assets.Plan
+	if own.Summary += ", and assets by " + assets.Summary; p.Inputs != "" && a.Inputs != "" {
+		p.Inputs += a.Inputs
+	} else {
+		p.Inputs = ""
+	}
+	a.Runtimes[0].BuildOnly = p.Runtimes[0].BuildOnly
+	p.Runtimes, p.Path, p.Env = append(p.Runtimes, a.Runtimes...), append(p.Path, a.Path...), merged(a.Env, p.Env)
+	// An asset's build may call the app's own tools, as Tailwind does for gems.
+	firstBuild := slices.IndexFunc(append(slices.Clone(p.Steps), plan.Step{Title: buildTitle}), func(s plan.Step) bool { return s.Title == buildTitle })
+	p.Steps = slices.Insert(p.Steps, firstBuild, a.Steps...)
+	p.Installed, p.Caches = append(p.Installed, a.Installed...), append(p.Caches, a.Caches...)
+	own.Exclude, own.Notices = append(own.Exclude, assets.Exclude...), append(own.Notices, assets.Notices...)
+	return own
+}
+
+func merged(tables ...map[string]string) map[string]string {
+	all := map[string]string{}
+	for _, table := range tables {
+		maps.Copy(all, table)
+	}
+	return all
+}
+
+// namedSite builds first only if there is a command for that.
+func (f *folder) namedSite(present []language, version string, given Given) (App, error) {
+	site := path.Clean(filepath.ToSlash(given.Static))
+	if !filepath.IsLocal(site) {
+		return App{}, errors.New("the static site's folder must be within the app's")
+	}
+	found := App{Summary: "a static site in " + site}
+	if len(present) > 0 {
+		found = f.planFor(present[0], version, given)
+	} else if given.Build != "" {
+		found.Plan.Steps = []plan.Step{{Title: buildTitle, Command: given.Build}}
+	}
+	if slices.ContainsFunc(found.Plan.Steps, func(s plan.Step) bool { return s.Title == buildTitle }) {
+		found.Web, found.Release, found.Static, found.Plan.Publish = "", "", cmp.Or(found.Static, app.StaticPages), []string{site}
+		return found, nil
+	} else if f.first(path.Join(site, "index.html")) == "" {
+		return App{}, fmt.Errorf(`%s has no index.html: name the site's folder, or add a line such as build = "make site" to tidewell.toml`, filepath.Join(f.dir, site))
+	}
+	return App{Summary: "a static site in " + site, Static: app.StaticPages, SiteFolder: site}, nil
+}
+
+func (f *folder) siteFolder() string {
+	for _, dir := range []string{".", "public", "dist", "build", "_site", "site", "www", "html", "docs"} {
+		if f.first(path.Join(dir, "index.html")) != "" && (dir != "docs" || f.first("Dockerfile", "Containerfile") == "") {
+			return dir
+		}
+	}
+	return ""
+}
+
+// hasServer reports whether the pages may be only a part of an app, whose source must not be published.
+func (f *folder) hasServer() bool {
+	others := []string{"composer.json", "index.php", "public/index.php", "Cargo.toml", "pom.xml", "build.gradle", "build.gradle.kts", "mix.exs", "deno.json"}
+	return f.first(slices.Concat(others, ruby.markers, python.markers, golang.markers)...) != "" || readPackage(f).uses(nodeServers...)
+}

@@ -1,0 +1,160 @@
+package detect
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"io"
+	"io/fs"
+	"path/filepath"
+	"regexp"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"tidewell/internal/build/plan"
+	"tidewell/internal/user/procfile"
+)
+
+// folder reads a project's files. One that is missing reads as empty. It keeps the first error of a file that decides the plan.
+type folder struct {
+	fs.FS
+	dir string
+	err error
+}
+
+func (f *folder) fail(name string, err error) {
+	if err != nil {
+		f.err = cmp.Or(f.err, fmt.Errorf("%s: %w", filepath.Join(f.dir, name), err))
+	}
+}
+
+// first returns the first of the names that exists, or "".
+func (f *folder) first(names ...string) string {
+	for _, name := range names {
+		if _, err := fs.Stat(f, name); err == nil {
+			return name
+		}
+	}
+	return ""
+}
+
+func (f *folder) glob(patterns ...string) (names []string) {
+	for _, pattern := range patterns {
+		found, _ := fs.Glob(f, pattern) // fails only for a bad pattern
+		names = append(names, found...)
+	}
+	return names
+}
+
+func (f *folder) head(name string, bytes int64) []byte {
+	if info, err := fs.Stat(f, name); err != nil || !info.Mode().IsRegular() {
+		return nil
+	}
+	file, err := f.Open(name)
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	data, _ := io.ReadAll(io.LimitReader(file, bytes))
+	return data
+}
+
+// text reads a file of settings, however Windows has saved it.
+func (f *folder) text(name string) string {
+	text, err := procfile.Decode(f.head(name, procfile.MaxFileBytes+1))
+	f.fail(name, err)
+	return text
+}
+
+// scan is text for files that are only searched, such as source and lock files, which may be long or in any encoding.
+func (f *folder) scan(names ...string) string {
+	var all strings.Builder
+	for _, name := range names {
+		data := f.head(name, procfile.MaxFileBytes)
+		text, _ := procfile.Decode(data)
+		all.WriteString(cmp.Or(text, string(data)) + "\n")
+	}
+	return all.String()
+}
+
+func (f *folder) toml(name string, into any) {
+	f.fail(name, toml.Unmarshal([]byte(f.text(name)), into))
+}
+
+// digest covers the files that match, with all that is in the folders that do.
+func (f *folder) digest(patterns ...string) string {
+	hash := sha256.New()
+	for _, top := range f.glob(patterns...) {
+		f.fail(top, fs.WalkDir(f, top, func(name string, entry fs.DirEntry, err error) error {
+			if info, statErr := fs.Stat(f, name); err != nil || statErr != nil || !info.Mode().IsRegular() {
+				return err
+			}
+			data, err := fs.ReadFile(f, name)
+			fmt.Fprintf(hash, "%q %x\n", name, sha256.Sum256(data))
+			return err
+		}))
+	}
+	return hex.EncodeToString(hash.Sum(nil))
+}
+
+// find returns the first group of the pattern's first match, or "".
+func find(pattern, text string) string {
+	if match := regexp.MustCompile(pattern).FindStringSubmatch(text); match != nil {
+		return match[1]
+	}
+	return ""
+}
+
+func matches(pattern, text string) bool { return regexp.MustCompile(pattern).MatchString(text) }
+
+// ask is one place that may name a version.
+type ask struct{ file, version string }
+
+func firstAsk(r plan.Runtime, asks ...ask) plan.Runtime {
+	for _, a := range asks {
+		if a.version = strings.TrimSpace(a.version); a.version != "" {
+			r.Want, r.AskedIn = a.version, a.file
+			break
+		}
+	}
+	return r
+}
+
+// versionFile reads one such as .nvmrc, without a prefix such as "ruby-" or "v".
+func (f *folder) versionFile(name string) ask {
+	return ask{name, find(`(?m)^\s*(?:c?python[-@]?|ruby-|go|v)?([^#\s]+)`, f.text(name))}
+}
+
+// toolVersion reads the files of asdf and mise. Tool is a pattern of its names.
+func (f *folder) toolVersion(tool string) ask {
+	for _, name := range []string{".tool-versions", "mise.toml", ".mise.toml"} {
+		if version := find(`(?m)^\s*(?:`+tool+`)[\s=]+["']?(\d[^\s"'#]*)`, f.text(name)); version != "" {
+			return ask{name, version}
+		}
+	}
+	return ask{}
+}
+
+var pessimistic = regexp.MustCompile(`~[=>]\s*(\d+\.\d+(\.\d+)?)`)
+
+// asRange rewrites Python's and Ruby's notation for versions in npm's.
+func asRange(versions string) string {
+	versions = pessimistic.ReplaceAllStringFunc(versions, func(clause string) string {
+		match := pessimistic.FindStringSubmatch(clause)
+		if match[2] == "" {
+			return "^" + match[1]
+		}
+		return "~" + match[1]
+	})
+	return strings.NewReplacer("===", "", "==", "").Replace(versions)
+}
+
+// quoted returns text as one word for the shell.
+func quoted(text string) string {
+	if matches(`^[\w./:@=+-]+$`, text) {
+		return text
+	}
+	return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'"
+}

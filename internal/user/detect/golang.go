@@ -1,0 +1,89 @@
+package detect
+
+import (
+	"cmp"
+	"go/build"
+	"io/fs"
+	"path"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+
+	"tidewell/internal/build/plan"
+)
+
+var golang = language{
+	name: "go", markers: []string{"go.mod"}, sample: "bin/server",
+	starts: regexp.MustCompile(`^go$`),
+	asks:   asksForGo, plan: planGo,
+	bringsPackages: func(f *folder, given Given) bool {
+		compiled := func(name string) bool { return string(f.head(name, 4)) == "\x7fELF" }
+		return slices.ContainsFunc(append(f.glob("*", "bin/*"), path.Clean(strings.TrimPrefix(programOf(given.Web), appDir+"/"))), compiled)
+	},
+}
+
+// asksForGo follows Go, to which both lines are lower bounds.
+func asksForGo(f *folder) plan.Runtime {
+	module := f.text("go.mod")
+	r := plan.Runtime{Name: "go", BuildOnly: true}
+	if least := find(`(?m)^go\s+(\d+\.\d+(?:\.\d+)?)`, module); least != "" {
+		r.Want, r.AskedIn = ">="+least, "go.mod"
+	}
+	if toolchain := find(`(?m)^toolchain\s+go(\d+\.\d+(?:\.\d+)?)`, module); toolchain != "" {
+		r.Prefer = "~" + toolchain
+	}
+	return r
+}
+
+func planGo(f *folder, given Given) App {
+	// go install names a program after its folder, or after the one above a /v2.
+	module := regexp.MustCompile(`/v\d+$`).ReplaceAllString(find(`(?m)^module\s+"?([^\s"]+)`, f.text("go.mod")), "")
+	nameOf := func(dir string) string { return path.Base(path.Join(module, dir)) }
+	mains, found := mainPackages(f), App{Summary: "Go"}
+	var server string
+	if len(mains) == 1 {
+		server = mains[0]
+	}
+	for _, name := range []string{"app", "api", "web", "server", path.Base(module)} { // the last one wins
+		if at := slices.IndexFunc(mains, func(dir string) bool { return nameOf(dir) == name }); at >= 0 {
+			server = mains[at]
+		}
+	}
+	targets := mains
+	if program := path.Base(programOf(given.Web)); given.Web == "" && server != "" {
+		found.Web, targets = "bin/"+quoted(nameOf(server)), []string{server}
+	} else if len(mains) == 1 && nameOf(server) != program && f.first(path.Clean(programOf(given.Web))) == "" && matches(`^(\./|bin/)*[\w.-]+$`, programOf(given.Web)) && program != "go" && program != "sh" && program != "bash" {
+		found.Notices = append(found.Notices, "The Procfile names "+program+", and Go calls the program bin/"+nameOf(server)+".")
+	}
+	command := "go install -trimpath"
+	for _, dir := range targets {
+		command += " " + quoted("./"+strings.TrimPrefix(dir, "."))
+	}
+	found.Plan = plan.Plan{
+		Path: []string{appDir + "/bin", ownDir + "/go/bin", "/usr/local/go/bin"},
+		Env: map[string]string{
+			"GOBIN": appDir + "/bin", "GOCACHE": cache + "/go-build", "GOPATH": cache + "/go", "GOTMPDIR": cache, "GOTOOLCHAIN": "local", "GOFLAGS": "-buildvcs=false",
+		},
+		Steps: []plan.Step{{Title: buildTitle, Command: "mkdir -p $GOTMPDIR && " + command, Advice: "if go.sum is broken or out of date, run `go mod tidy` and commit it"}},
+	}
+	return found
+}
+
+// mainPackages lists the module's folders that hold a program for Linux.
+func mainPackages(f *folder) (dirs []string) {
+	linux := build.Default
+	linux.GOOS, linux.GOARCH, linux.CgoEnabled = "linux", "amd64", true
+	_ = fs.WalkDir(f, ".", func(dir string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.IsDir() {
+			return nil
+		} else if dir != "." && (matches(`^([._].*|vendor|testdata|node_modules|examples?)$`, entry.Name()) || f.first(dir+"/go.mod") != "") {
+			return fs.SkipDir
+		}
+		if found, _ := linux.ImportDir(filepath.Join(cmp.Or(f.dir, "."), dir), 0); found.IsCommand() { // the compiler explains a broken file
+			dirs = append(dirs, dir)
+		}
+		return nil
+	})
+	return dirs
+}

@@ -1,0 +1,205 @@
+package detect
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+
+	"tidewell/internal/build/plan"
+)
+
+var node = language{
+	name: "node", markers: []string{"package.json"}, sample: "node server.js",
+	starts: regexp.MustCompile(`^(node|nodejs|npm|npx|pnpm|yarn|next|nuxt|tsx|ts-node|pm2.*)$`),
+	asks:   asksForNode, plan: planNode,
+	bringsPackages: func(f *folder, _ Given) bool {
+		p := readPackage(f)
+		needsNone := len(p.Dependencies) == 0 && p.Workspaces == nil && p.buildScript() == "" && asksForNode(f).Want == ""
+		return f.first("node_modules", ".next/standalone", ".output/server") != "" || needsNone
+	},
+}
+
+// packageJSON takes any value where projects are known to give odd ones.
+type packageJSON struct {
+	Main, PackageManager          string
+	Scripts                       map[string]any
+	Dependencies, DevDependencies map[string]any
+	Engines, Volta, Workspaces    any
+}
+
+func readPackage(f *folder) (p packageJSON) {
+	if text := f.text("package.json"); text != "" {
+		f.fail("package.json", json.Unmarshal([]byte(text), &p))
+	}
+	return p
+}
+
+func textIn(table any, key string) string {
+	values, _ := table.(map[string]any)
+	text, _ := values[key].(string)
+	return text
+}
+
+func (p packageJSON) script(name string) string { return textIn(p.Scripts, name) }
+
+// firstScript returns the name of the first of these that there is, or "".
+func (p packageJSON) firstScript(names ...string) string {
+	if at := slices.IndexFunc(names, func(name string) bool { return p.script(name) != "" }); at >= 0 {
+		return names[at]
+	}
+	return ""
+}
+
+func (p packageJSON) buildScript() string { return p.firstScript("heroku-postbuild", "build") }
+
+func (p packageJSON) uses(names ...string) bool {
+	return slices.ContainsFunc(names, func(name string) bool { return p.Dependencies[name] != nil || p.DevDependencies[name] != nil })
+}
+
+var longTermLines = map[string]string{"fermium": "14", "gallium": "16", "hydrogen": "18", "iron": "20", "jod": "22", "krypton": "24"}
+
+const nodeLongTerm = "24"
+
+func asksForNode(f *folder) plan.Runtime {
+	p := readPackage(f)
+	r := plan.Runtime{Name: "node", Prefer: "<=" + nodeLongTerm}
+	engines := ask{"package.json", textIn(p.Engines, "node")}
+	pinned := firstAsk(r, f.versionFile(".nvmrc"), f.versionFile(".node-version"), ask{"package.json", textIn(p.Volta, "node")}, f.toolVersion("nodejs|node"))
+	// Where both are given, the range is what the app needs, and the pin what its authors use.
+	if r = firstAsk(pinned, engines); r.Want != pinned.Want && pinned.Want != "" {
+		r.Prefer = nodeRange(pinned.Want)
+	}
+	r.Want = nodeRange(r.Want)
+	return r
+}
+
+func nodeRange(version string) string {
+	version = strings.ToLower(version)
+	if name, isLongTerm := strings.CutPrefix(version, "lts"); isLongTerm {
+		return cmp.Or(longTermLines[strings.TrimPrefix(name, "/")], nodeLongTerm)
+	} else if slices.Contains([]string{"*", "node", "stable", "latest", "current"}, version) {
+		return ""
+	}
+	return version
+}
+
+// manager is npm or one of its kind.
+type manager struct {
+	name, lock string
+	// tool is the package that has it, unless it comes with Node.
+	tool, install string
+}
+
+func managerOf(f *folder, p packageJSON) manager {
+	name, version, _ := strings.Cut(p.PackageManager, "@")
+	version, _, _ = strings.Cut(version, "+")
+	if !slices.Contains([]string{"npm", "pnpm", "yarn"}, name) {
+		name, version = cmp.Or(map[string]string{"pnpm-lock.yaml": "pnpm", "yarn.lock": "yarn"}[f.first("pnpm-lock.yaml", "package-lock.json", "yarn.lock")], "npm"), ""
+	}
+	version = cmp.Or(version, textIn(p.Engines, name))
+	locked := func(m manager, withLock, without string) manager {
+		if m.install = name + " " + withLock; m.lock == "" {
+			m.install = name + " " + without
+		}
+		return m
+	}
+	switch lock := f.scan("yarn.lock"); {
+	case name == "pnpm":
+		format := find(`lockfileVersion: '?(\d+)`, f.scan("pnpm-lock.yaml"))
+		if matches(`^>|^\*$`, version) { // the newest may not read this lock file
+			version = ""
+		}
+		tool := "pnpm@" + cmp.Or(version, map[string]string{"5": "7", "6": "8"}[format], "10")
+		return locked(manager{name: name, lock: f.first("pnpm-lock.yaml"), tool: tool}, "install --prod=false --frozen-lockfile", "install --prod=false")
+	case name == "yarn" && (strings.Contains(lock, "\n__metadata:") || matches(`^\D*[2-9]`, version)):
+		tool := "@yarnpkg/cli-dist@" + cmp.Or(version, map[string]string{"4": "2", "5": "3", "6": "3"}[find(`__metadata:\s+version: (\d+)`, lock)], "4")
+		if strings.Contains(f.scan(".yarnrc.yml"), "yarnPath") { // any Yarn hands over to the repository's own
+			tool = "yarn@1"
+		}
+		return locked(manager{name: name, lock: f.first("yarn.lock"), tool: tool}, "install --immutable", "install")
+	case name == "yarn":
+		return locked(manager{name: name, lock: f.first("yarn.lock"), tool: "yarn@" + cmp.Or(find(`^(1\.\d+\.\d+)$`, version), "1")}, "install --production=false --frozen-lockfile", "install --production=false")
+	}
+	m := manager{name: name, lock: f.first("npm-shrinkwrap.json", "package-lock.json")}
+	if version != "" && !matches(`^>|^\*$`, version) { // a lower bound is for Node's own to meet
+		m.tool = "npm@" + version
+	}
+	return locked(m, "ci --include=dev", "install --include=dev")
+}
+
+const toolsFolder = plan.OwnFolder + "/tools"
+
+func planNode(f *folder, given Given) App {
+	p := readPackage(f)
+	m := managerOf(f, p)
+	found := App{Summary: "Node with " + m.name, Exclude: []string{"node_modules"}, Env: map[string]string{"NODE_ENV": "production", "NEXT_TELEMETRY_DISABLED": "1"}}
+	found.Plan = plan.Plan{
+		Path: []string{appDir + "/" + toolsFolder + "/node_modules/.bin", ownDir + "/node/bin", appDir + "/node_modules/.bin"},
+		Env: map[string]string{
+			"npm_config_cache": cache + "/npm", "npm_config_update_notifier": "false", "npm_config_audit": "false", "npm_config_fund": "false",
+			"XDG_DATA_HOME": cache, "YARN_CACHE_FOLDER": cache + "/yarn", "HUSKY": "0", "ASTRO_TELEMETRY_DISABLED": "1", "NUXT_TELEMETRY_DISABLED": "1",
+		},
+		Installed: []string{"node_modules", toolsFolder},
+		Caches:    []string{"node_modules/.cache"},
+	}
+	isBerry := m.name == "yarn" && !strings.Contains(m.install, "--production")
+	usesPnP := isBerry && !matches(`nodeLinker:\s*["']?(node-modules|pnpm)`, f.scan(".yarnrc.yml"))
+	if isBerry { // its packages are those in its cache
+		delete(found.Plan.Env, "YARN_CACHE_FOLDER")
+		found.Env["YARN_ENABLE_GLOBAL_CACHE"], found.Env["YARN_ENABLE_TELEMETRY"], found.Env["YARN_GLOBAL_FOLDER"] = "false", "false", "/tmp/.yarn"
+	}
+	if !isBerry && !linksToSource(f, p) {
+		found.Plan.Inputs = f.digest("package.json", "package-lock.json", "npm-shrinkwrap.json", "pnpm-lock.yaml", "pnpm-workspace.yaml", "yarn.lock", ".npmrc", ".yarnrc", "patches", "prisma")
+	}
+	found.Plan.Steps = nodeSteps(p, m)
+	if m.lock == "" && len(p.Dependencies) > 0 {
+		found.Notices = append(found.Notices, fmt.Sprintf("There is no lock file that %s reads, so it takes the newest versions that package.json allows.", m.name))
+	}
+	if p.uses("next") {
+		found.Exclude = append(found.Exclude, "/.next")
+		found.Plan.Caches, found.Plan.Scratch = append(found.Plan.Caches, ".next/cache"), []string{".next/cache"}
+	}
+	if given.Web == "" {
+		startNode(f, p, &found, m.name, usesPnP)
+	}
+	return found
+}
+
+// linksToSource reports whether an install reads or fills other folders of the repository.
+func linksToSource(f *folder, p packageJSON) bool {
+	isLocal := func(source any) bool { return matches(`^(file:|link:|workspace:|\.)`, fmt.Sprint(source)) }
+	return p.Workspaces != nil || matches(`(?m)^packages:`, f.scan("pnpm-workspace.yaml")) ||
+		slices.ContainsFunc(slices.AppendSeq(slices.Collect(maps.Values(p.Dependencies)), maps.Values(p.DevDependencies)), isLocal)
+}
+
+func nodeSteps(p packageJSON, m manager) (steps []plan.Step) {
+	if m.tool != "" {
+		steps = append(steps, plan.Step{
+			Title: "Get " + m.name, When: plan.ToInstall, Advice: "check packageManager and engines in package.json",
+			Command: "npm install --loglevel=error --no-save --prefix " + toolsFolder + " " + quoted(m.tool),
+		})
+	}
+	install := plan.Step{Title: installTitle, When: plan.ToInstall, Command: m.install}
+	if m.lock != "" {
+		install.Advice = fmt.Sprintf("if %s is broken or out of date, run `%s install` and commit it", m.lock, m.name)
+	}
+	steps = append(steps, install)
+	for _, hook := range []string{"preinstall", "install", "postinstall", "prepare"} { // they may read the source, and write beside it
+		if p.script(hook) != "" {
+			steps = append(steps, plan.Step{Title: installTitle, When: plan.IfReused, Command: m.name + " run " + hook})
+		}
+	}
+	if script := p.buildScript(); script != "" {
+		steps = append(steps, plan.Step{Title: buildTitle, Command: m.name + " run " + script})
+	}
+	return steps
+}
+
+func needsNodeForAssets(f *folder, own language) bool {
+	p := readPackage(f)
+	return p.buildScript() != "" || own.name == ruby.name && len(p.Dependencies) > 0
+}

@@ -1,0 +1,94 @@
+package detect
+
+import (
+	"cmp"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+
+	"tidewell/internal/app"
+)
+
+// nodeServers are packages that only a server needs.
+var nodeServers = []string{"express", "fastify", "koa", "@hapi/hapi", "hono", "restify", "polka", "socket.io", "ws", "@nestjs/core", "@adonisjs/core", "next", "nuxt", "@sveltejs/kit"}
+
+// developmentServer matches a start script that is not meant for visitors.
+var developmentServer = regexp.MustCompile(`(^|[\s&])(vite(\s+(dev|serve|preview|--.*))?\s*$|(react-scripts|craco|react-app-rewired|docusaurus) start|(ng|vue-cli-service|webpack|gatsby|ember) (serve|develop)|` +
+	`(astro|next|nuxt|nuxi|vitepress) (dev|preview)|webpack-dev-server|parcel\s|eleventy|live-server|lite-server|browser-sync)`)
+
+// siteBuilder is a tool whose build makes a site.
+type siteBuilder struct {
+	uses, name, kind string
+	publish          []string
+}
+
+// siteBuilders has frameworks before the tools that they are made with.
+var siteBuilders = []siteBuilder{
+	{"@sveltejs/adapter-static", "SvelteKit", app.StaticPages, []string{"build"}},
+	{"astro", "Astro", app.StaticPages, []string{"dist"}},
+	{"gatsby", "Gatsby", app.StaticPages, []string{"public"}},
+	{"@docusaurus/core", "Docusaurus", app.StaticPages, []string{"build"}},
+	{"vitepress", "VitePress", app.StaticPages, []string{".vitepress/dist", "docs/.vitepress/dist"}},
+	{"@11ty/eleventy", "Eleventy", app.StaticPages, []string{"_site", "dist", "public"}},
+	{"react-scripts", "Create React App", app.StaticApp, []string{"build"}},
+	{"@angular/core", "Angular", app.StaticApp, []string{"dist/*/browser", "dist/browser", "dist/*", "dist"}},
+	{"@vue/cli-service", "Vue", app.StaticApp, []string{"dist"}},
+	{"vite", "Vite", app.StaticApp, []string{"dist", "build"}},
+	{"parcel", "Parcel", app.StaticApp, []string{"dist"}},
+	{"webpack", "webpack", app.StaticApp, []string{"dist", "build", "public"}},
+}
+
+// startNode fills in Web or Static, if it can tell.
+func startNode(f *folder, p packageJSON, found *App, manager string, usesPnP bool) {
+	script := p.firstScript("start")
+	if p.uses("@nestjs/core") {
+		script = p.firstScript("start:prod", "start")
+	}
+	if developmentServer.MatchString(p.script(script)) && (p.buildScript() != "" || f.siteFolder() != "") {
+		script = p.firstScript("start:prod")
+	}
+	builds, builder := p.buildScript() != "", slices.IndexFunc(siteBuilders, func(b siteBuilder) bool { return p.uses(b.uses) })
+	framework := func(name, web string) { found.Summary, found.Web = name+" on "+found.Summary, web }
+	site := func(b siteBuilder) {
+		found.Summary, found.Static, found.Plan.Publish = "a static site by "+b.name+", on "+found.Summary, b.kind, b.publish
+	}
+	switch line := p.script(script); {
+	case p.uses("next") && matches(`output:\s*["']export`, f.scan(f.glob("next.config.*")...)):
+		site(siteBuilder{name: "Next.js", kind: app.StaticPages, publish: []string{"out"}})
+	case p.uses("nuxt") && matches(`nux[ti] generate`, p.script("build")):
+		site(siteBuilder{name: "Nuxt", kind: app.StaticPages, publish: []string{".output/public", "dist"}})
+	case line != "":
+		// A package manager that stays in front of the server is one more process to save and wake.
+		if found.Web = line; usesPnP || p.firstScript("pre"+script, "post"+script) != "" || strings.Contains(line, "npm_") {
+			found.Web = manager + " run " + script
+		}
+		if p.uses("next") {
+			framework("Next.js", found.Web)
+		}
+	case p.uses("next"):
+		framework("Next.js", "next start")
+	case p.uses("nuxt"):
+		framework("Nuxt", "node .output/server/index.mjs")
+	case p.uses("@sveltejs/adapter-node"):
+		framework("SvelteKit", "node build")
+	case p.uses("@astrojs/node"):
+		framework("Astro", "node dist/server/entry.mjs")
+	case builds && builder >= 0 && (builder == 0 || !p.uses(nodeServers...)):
+		site(siteBuilders[builder])
+	case f.first("index.html") != "" && !p.uses(nodeServers...) && f.first("server.js") == "":
+		if builds {
+			site(siteBuilder{name: "its build script", kind: app.StaticPages, publish: []string{"dist", "build", "out", "_site", "public", "."}})
+		}
+	default:
+		main := path.Clean(p.Main)
+		if p.Main == "" || f.first(main) == "" && (!builds || main == "index.js") { // which npm init writes, whatever there is
+			main = ""
+		}
+		if main = cmp.Or(f.first("server.js"), main, f.first("index.js", "app.js", "main.js", "server.mjs", "index.mjs", "src/server.js", "src/index.js", "src/app.js")); main != "" {
+			if found.Web = "node " + quoted(main); usesPnP {
+				found.Web = "yarn " + found.Web
+			}
+		}
+	}
+}
