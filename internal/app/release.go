@@ -32,6 +32,9 @@ type Release struct {
 	// ImageEnv is the environment of the image or the build, which Env overrides.
 	ImageEnv map[string]string `cbor:"14,keyasint,omitempty" json:"image_env,omitempty"`
 
+	// Static, unless empty, makes the bundle a site that the proxy serves. The app then has no server.
+	Static string `cbor:"82,keyasint,omitempty" json:"static,omitempty" level:"5"`
+
 	// Web is the argv of the server, and Migrate that of the Procfile's release line.
 	Web     []string          `cbor:"7,keyasint" json:"web"`
 	Migrate []string          `cbor:"8,keyasint,omitempty" json:"migrate,omitempty"`
@@ -60,6 +63,12 @@ type Release struct {
 // PassesHealthCheck judges an app's answer to its health path. A redirect, a 404 or a demand
 // to log in passes: the app is serving, and may just not know the path or the caller.
 func PassesHealthCheck(status int) bool { return status < 500 }
+
+// The kinds of static site. A page of an app that has no file is drawn by a script in index.html.
+const (
+	StaticPages = "pages"
+	StaticApp   = "app"
+)
 
 // What a deploy may ask of the cache. A Release holds RedisAuto as the empty text.
 const (

@@ -18,6 +18,7 @@ import (
 	"tidewell/internal/front/dashboard"
 	"tidewell/internal/front/proxy"
 	"tidewell/internal/front/route"
+	"tidewell/internal/front/site"
 	"tidewell/internal/wait"
 )
 
@@ -100,6 +101,7 @@ func (n *node) serve(d *doors, token string) {
 func (n *node) serveProxy(d *doors, router *route.Router) {
 	d.proxy = proxy.New(proxy.Options{
 		Router: router, Peers: n.cluster.Peers, Admit: proxy.AdmitTo(n.stacks), HandsOver: n.stacks.HandsOver, MayMissApps: n.cluster.MayMissApps,
+		Site:           site.Finder(n.stacks, n.bundles),
 		TrustedProxies: n.config.TrustedProxy, MemoryBytes: n.pace.MemoryBytes(), Observe: n.metrics.ObserveRequest, Logger: n.logger,
 	})
 	plain := d.proxy.Server()

@@ -53,6 +53,9 @@ func (p *Proxy) serveHome(w http.ResponseWriter, r *http.Request) {
 
 // sendToApp sends the request to the app on this node, and passes its response on.
 func (p *Proxy) sendToApp(hold context.Context, x *exchange) error {
+	if isSite, err := p.serveSite(hold, x); isSite {
+		return err
+	}
 	ticket, err := p.lobby.awaitTurn(hold, x)
 	if err != nil {
 		return notSent{err}

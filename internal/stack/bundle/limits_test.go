@@ -92,10 +92,13 @@ func TestPackingEndsAtTheLimitOrWithItsCaller(t *testing.T) {
 	defer sparse.Close()
 	gone, cancel := context.WithCancel(t.Context())
 	cancel()
-	_, err = store.ReceiveFolder(gone, dir, 0)
+	root, err := os.OpenRoot(dir)
+	require.NoError(t, err)
+	defer root.Close()
+	_, err = store.ReceiveTree(gone, bundle.Tree{Root: root}, 0)
 	require.ErrorIs(t, err, context.Canceled)
 	require.NoError(t, sparse.Truncate(1<<40))
-	_, err = store.ReceiveFolder(t.Context(), dir, 0)
+	_, err = store.ReceiveTree(t.Context(), bundle.Tree{Root: root}, 0)
 	require.ErrorIs(t, err, bundle.ErrInvalid)
 }
 

@@ -41,7 +41,7 @@ func Deploy(ctx context.Context, m *stack.Manager, id app.ID, edit func(current 
 	}
 	release, err := deploy(ctx, v, edit, opts)
 	v.Leave()
-	if err == nil && opts.NoStart && !v.InUse() {
+	if err == nil && (opts.NoStart || release.Static != "") && !v.InUse() {
 		_ = v.Sleep(ctx, stack.Order{}) // or else it sleeps when it is idle
 	}
 	return release, err
@@ -62,7 +62,7 @@ func deploy(ctx context.Context, v stack.Visit, edit func(app.Release) (app.Rele
 		return app.Release{}, err
 	}
 	next.Version, next.Created = current.Version+1, time.Now().UTC()
-	if opts.NoStart {
+	if opts.NoStart || next.Static != "" {
 		return next, deferRelease(ctx, v, current, next, opts)
 	}
 	if !deployed {

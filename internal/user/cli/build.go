@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -24,7 +25,7 @@ func detectApp(ctx context.Context, api *client.Client, name, folder string, p p
 	given := detect.Given{Web: p.commands.Web, Build: p.config.Build, Runtime: p.config.Runtime, Static: p.config.Static, Dockerfile: p.config.Dockerfile}
 	if found, err = detect.Folder(folder, given); err == nil && len(found.Plan.Runtimes) > 0 {
 		releases, err := api.Releases(ctx, name)
-		if refusal, _ := errors.AsType[*client.Error](err); err != nil && (refusal == nil || refusal.Status != 404) {
+		if refusal, _ := errors.AsType[*client.Error](err); err != nil && (refusal == nil || refusal.Status != http.StatusNotFound) {
 			return found, current, err
 		} else if len(releases) > 0 {
 			current = releases[len(releases)-1]
@@ -78,7 +79,9 @@ func (v *deployVerb) sendFolder(ctx context.Context, api *client.Client, p proje
 
 // addSecret makes a key that a framework needs once, as the app keeps its variables.
 func addSecret(found detect.App, current app.Release, change *client.Change) {
-	isSet := func(name string) bool { return cmp.Or(current.Env[name], change.SetEnv[name], change.FileEnv[name]) != "" }
+	isSet := func(name string) bool {
+		return cmp.Or(current.Env[name], change.SetEnv[name], change.FileEnv[name]) != ""
+	}
 	if found.Secret == "" || isSet(found.Secret) || slices.ContainsFunc(found.SecretUnless, isSet) {
 		return
 	}

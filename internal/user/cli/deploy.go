@@ -23,7 +23,8 @@ import (
 
 type deployVerb struct {
 	App     appArg          `embed:""`
-	Folder  string          `arg:"" optional:"" help:"The folder with the Procfile (default: this one)."`
+	Folder  string          `arg:"" optional:"" help:"The app's folder (default: this one), or the URL of a git repository, which may end in #FOLDER."`
+	Ref     string          `placeholder:"REF" help:"Deploy this branch, tag or commit of the repository."`
 	Env     []string        `short:"e" sep:"none" placeholder:"KEY=VALUE" help:"Set an environment variable. Repeat for more."`
 	EnvFile string          `placeholder:"FILE" help:"Read variables from this file, not from the folder's .env. One that git tracks is read only so."`
 	Flags   procfile.Config `embed:""`
@@ -39,6 +40,12 @@ func (v *deployVerb) Run(ctx context.Context, api *client.Client) error {
 	if v.Image == "" {
 		v.Folder = cmp.Or(v.Folder, ".")
 	}
+	folder, removeClone, err := checkOut(ctx, v.Folder, v.Ref)
+	if err != nil {
+		return err
+	}
+	defer removeClone()
+	v.Folder = folder
 	project, err := readProject(ctx, v.Folder, v.EnvFile, v.Flags, v.Env)
 	if err != nil {
 		return err
@@ -49,15 +56,14 @@ func (v *deployVerb) Run(ctx context.Context, api *client.Client) error {
 	}
 	if v.Image != "" {
 		change.Note = "deploy " + v.Image
-		change.Code, err = v.uploadImage(ctx, api, project)
+		change.Code, err = uploadImage(ctx, api, v.Image, project)
 	} else {
-		change.Note = "deploy"
-		change.Code, err = v.uploadFolder(ctx, api, project)
+		change.Note = strings.TrimSpace("deploy " + commitOf(ctx, v.Folder))
+		err = v.sendFolder(ctx, api, project, &change)
 	}
 	if err != nil {
 		return err
 	}
-	change.Code.Workers = project.workers()
 	change.NoStart, change.Home = v.NoStart, v.Node
 	return adviseOnTmp(release(ctx, api, v.App.Name, change))
 }
@@ -70,24 +76,17 @@ func adviseOnTmp(err error) error {
 	return err
 }
 
-func (v *deployVerb) uploadFolder(ctx context.Context, api *client.Client, p project) (*client.Code, error) {
-	if p.commands.Web == "" {
-		path, _ := filepath.Abs(filepath.Join(v.Folder, "Procfile"))
-		return nil, fmt.Errorf(`%s is missing: create it with a line such as "web: node server.js", or give the app's folder after its name`, path)
-	}
+func checkScripts(folder string, p project) error {
 	commands := []string{p.commands.Web, p.commands.Release, p.config.Build}
 	for _, other := range p.commands.Others {
 		commands = append(commands, other.Command)
 	}
 	for _, command := range commands {
-		if err := checkScript(v.Folder, command); err != nil && (p.config.Build == "" || command == p.config.Build) { // a build may mend the others
-			return nil, err
+		if err := checkScript(folder, command); err != nil && (p.config.Build == "" || command == p.config.Build) { // a build may mend the others
+			return err
 		}
 	}
-	digest, err := api.UploadFolder(ctx, v.Folder, p.config.Exclude, showProgress())
-	return &client.Code{
-		Bundle: digest, Web: client.Shell(p.commands.Web), Migrate: client.Shell(p.commands.Release), Build: client.Shell(p.config.Build),
-	}, err
+	return nil
 }
 
 // checkScript catches a command whose script has a CRLF after its #! line. The shell
@@ -110,25 +109,25 @@ func checkScript(folder, command string) error {
 	return nil
 }
 
-func (v *deployVerb) uploadImage(ctx context.Context, api *client.Client, p project) (*client.Code, error) {
+func uploadImage(ctx context.Context, api *client.Client, source string, p project) (*client.Code, error) {
 	if p.config.Build != "" {
 		return nil, errors.New("a build command is for folders, not for --image: put its steps in the image")
 	}
 	if err := oci.CheckHide(p.config.Hide); err != nil {
 		return nil, err
 	}
-	image, err := oci.Open(ctx, v.Image)
+	image, err := oci.Open(ctx, source)
 	if err != nil {
 		return nil, err
 	}
-	code := &client.Code{Web: image.Argv, OwnRoot: true, WorkDir: image.WorkDir, Env: image.Env}
+	code := &client.Code{Web: image.Argv, OwnRoot: true, WorkDir: image.WorkDir, Env: image.Env, Workers: p.workers()}
 	if p.commands.Web != "" {
 		code.Web, code.Migrate = client.Shell(p.commands.Web), client.Shell(p.commands.Release)
 	}
 	if len(code.Web) == 0 {
-		return nil, fmt.Errorf("image %s has no CMD or ENTRYPOINT: add one, or name a folder with a Procfile", v.Image)
+		return nil, fmt.Errorf("image %s has no CMD or ENTRYPOINT: add one, or name a folder with a Procfile", source)
 	}
-	fmt.Fprintln(os.Stderr, "Reading image", v.Image)
+	fmt.Fprintln(os.Stderr, "Reading image", source)
 	image.Hide = p.config.Hide
 	code.Bundle, err = api.Upload(ctx, image.Pack, showProgress())
 	code.SeedsTmp = image.SeedsTmp

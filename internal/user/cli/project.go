@@ -32,7 +32,7 @@ type project struct {
 // among variables -e wins over .env, and .env over tidewell.toml.
 func readProject(ctx context.Context, folder, envFile string, flags procfile.Config, assignments []string) (project, error) {
 	if info, err := os.Stat(folder); folder != "" && (err != nil || !info.IsDir()) {
-		return project{}, fmt.Errorf("%s is not a folder: give the one that holds the app's Procfile", folder)
+		return project{}, fmt.Errorf("%s is not a folder: give the app's folder, or the URL of its git repository", folder)
 	}
 	commands, commandsErr := readOptional(folder, "Procfile", procfile.Parse)
 	file, configErr := readOptional(folder, "tidewell.toml", procfile.ParseConfig)
@@ -48,6 +48,7 @@ func readProject(ctx context.Context, folder, envFile string, flags procfile.Con
 		CPUs: cmp.Or(flags.CPUs, file.CPUs), Processes: cmp.Or(flags.Processes, file.Processes), Overlap: cmp.Or(flags.Overlap, file.Overlap),
 		Redis:      cmp.Or(flags.Redis, file.Redis),
 		HealthPath: cmp.Or(flags.HealthPath, file.HealthPath), Build: cmp.Or(flags.Build, file.Build), Cron: file.Cron,
+		Runtime: cmp.Or(flags.Runtime, file.Runtime), Static: cmp.Or(flags.Static, file.Static), Dockerfile: cmp.Or(flags.Dockerfile, file.Dockerfile),
 		Hide:    slices.Concat(file.Hide, flags.Hide),
 		Exclude: slices.Concat(alwaysExcluded, ignored, file.Exclude, flags.Exclude), Env: map[string]string{},
 	}

@@ -60,6 +60,8 @@ type Code struct {
 	WorkDir string   `json:"work_dir,omitempty"`
 	// SeedsTmp has each boot begin with a copy of the image's /tmp.
 	SeedsTmp bool `json:"seeds_tmp,omitempty"`
+	// Static, if app.StaticPages or app.StaticApp, has the files served as they are, in place of any command.
+	Static string `json:"static,omitempty"`
 	// Path has folders to put in front of PATH.
 	Path []string `json:"path,omitempty"`
 	// Env holds the variables of an image or a build, which yield to the user's.
@@ -109,7 +111,9 @@ func (c Change) Check() error {
 		return fmt.Errorf("bad health path %q: use a path with no query, such as /healthz", *c.HealthPath)
 	case c.Redis != nil && !slices.Contains([]string{app.RedisAuto, app.RedisDurable, app.RedisVolatile}, *c.Redis):
 		return fmt.Errorf("bad redis setting %q: use durable, volatile, or auto for durable only beside workers", *c.Redis)
-	case c.Code != nil && len(c.Code.Web) == 0:
+	case c.Code != nil && c.Code.Static != "" && (c.Code.Static != app.StaticPages && c.Code.Static != app.StaticApp || len(c.Code.Web)+len(c.Code.Migrate)+len(c.Code.Workers) > 0 || c.Code.OwnRoot):
+		return errors.New(`a static site is "pages" or "app", from a folder, and has no commands`)
+	case c.Code != nil && c.Code.Static == "" && len(c.Code.Web) == 0:
 		return errors.New("the release has no web command")
 	case c.Code != nil && checkArgv(slices.Concat(c.Code.Web, c.Code.Migrate, c.Code.Build)) != nil:
 		return checkArgv(slices.Concat(c.Code.Web, c.Code.Migrate, c.Code.Build))
@@ -207,7 +211,7 @@ func (c Change) Apply(base app.Release) (app.Release, error) {
 	r.Note = c.Note
 	if code := c.Code; code != nil {
 		r.Bundle, r.Web, r.Migrate, r.OwnRoot, r.WorkDir, r.ImageEnv = code.Bundle, code.Web, code.Migrate, code.OwnRoot, code.WorkDir, code.Env
-		r.Workers, r.SeedsTmp, r.Path = code.Workers, code.SeedsTmp && code.OwnRoot, code.Path
+		r.Workers, r.SeedsTmp, r.Path, r.Static = code.Workers, code.SeedsTmp && code.OwnRoot, code.Path, code.Static
 	}
 	if r.Bundle == "" {
 		return r, errors.New("the app has no release yet: run `tidewell deploy` first")
@@ -228,6 +232,9 @@ func (c Change) Apply(base app.Release) (app.Release, error) {
 		r.Redis = ""
 	}
 	r.HealthPath, r.Schedules = given(c.HealthPath, r.HealthPath), given(c.Schedules, r.Schedules)
+	if r.Static != "" && len(r.Schedules) > 0 {
+		return r, errors.New("a static site has no server for a schedule to call: give --cron none")
+	}
 	return r, nil
 }
 

@@ -32,7 +32,9 @@ const gemsFolder = plan.OwnFolder + "/gems"
 
 func planRuby(f *folder, _ Given) App {
 	gems := f.scan("Gemfile", "Gemfile.lock")
-	has := func(names string) bool { return matches(`(?m)^\s*gem[\s(]+["'](`+names+`)["']|^    (`+names+`) \(`, gems) }
+	has := func(names string) bool {
+		return matches(`(?m)^\s*gem[\s(]+["'](`+names+`)["']|^    (`+names+`) \(`, gems)
+	}
 	found := App{Summary: "Ruby with Bundler", Exclude: []string{"/vendor/bundle", "/.bundle"}, Env: map[string]string{
 		"BUNDLE_PATH": appDir + "/" + gemsFolder, "BUNDLE_BIN": appDir + "/" + gemsFolder + "/bin", "BUNDLE_WITHOUT": "development:test", "RACK_ENV": "production", "APP_ENV": "production",
 	}}
