@@ -1,0 +1,32 @@
+package stack
+
+import (
+	"context"
+
+	"tidewell/internal/app"
+)
+
+// Site returns the current release if it is a static site, which any replica serves without a claim. Only a yes is confirmed by a quorum.
+func (m *Manager) Site(ctx context.Context, id app.ID) (_ app.Release, isSite bool, _ error) {
+	if !m.seemsSite(id) {
+		return app.Release{}, false, nil
+	}
+	state, err := m.Confirmed(ctx, id)
+	release, _ := state.Release()
+	return release, release.Static != "", err
+}
+
+func (m *Manager) seemsSite(id app.ID) bool {
+	hint, _ := m.Peek(id)
+	release, _ := hint.Release()
+	return release.Static != ""
+}
+
+// servesSite reports whether the ask needs no wake. Without a quorum it fails as any other does.
+func (m *Manager) servesSite(ctx context.Context, ask Ask) bool {
+	if ask.Wake != app.Web {
+		return false
+	}
+	_, isSite, _ := m.Site(ctx, ask.ID)
+	return isSite
+}
