@@ -152,7 +152,7 @@ func planNode(f *folder, given Given) App {
 		delete(found.Plan.Env, "YARN_CACHE_FOLDER")
 		found.Env["YARN_ENABLE_GLOBAL_CACHE"], found.Env["YARN_ENABLE_TELEMETRY"], found.Env["YARN_GLOBAL_FOLDER"] = "false", "false", "/tmp/.yarn"
 	}
-	if !isBerry && !linksToSource(f, p) {
+	if !isBerry && !linksToSource(f, p, m.lock != "") {
 		found.Plan.Inputs = f.digest("package.json", "package-lock.json", "npm-shrinkwrap.json", "pnpm-lock.yaml", "pnpm-workspace.yaml", "yarn.lock", ".npmrc", ".yarnrc", "patches", "prisma")
 	}
 	found.Plan.Steps = nodeSteps(p, m)
@@ -169,9 +169,11 @@ func planNode(f *folder, given Given) App {
 	return found
 }
 
-// linksToSource reports whether an install reads or fills other folders of the repository.
-func linksToSource(f *folder, p packageJSON) bool {
-	isLocal := func(source any) bool { return matches(`^(file:|link:|workspace:|\.)`, fmt.Sprint(source)) }
+// linksToSource reports whether an install reads or fills other folders of the repository. A lock file has the digest of an archive there.
+func linksToSource(f *folder, p packageJSON, isLocked bool) bool {
+	isLocal := func(source any) bool {
+		return matches(`^(file:|link:|workspace:|\.)`, fmt.Sprint(source)) && !(isLocked && matches(`\.(tgz|tar\.gz)$`, fmt.Sprint(source)))
+	}
 	return p.Workspaces != nil || matches(`(?m)^packages:`, f.scan("pnpm-workspace.yaml")) ||
 		slices.ContainsFunc(slices.AppendSeq(slices.Collect(maps.Values(p.Dependencies)), maps.Values(p.DevDependencies)), isLocal)
 }

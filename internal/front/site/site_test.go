@@ -1,0 +1,44 @@
+package site
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestPathsLeadToFilesWithinTheSite(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "site")
+	for _, name := range []string{"index.html", "404.html", "about.html", "blog/index.html", "bare/a.css", ".env", ".well-known/x", "../secret"} {
+		require.NoError(t, os.MkdirAll(filepath.Dir(filepath.Join(dir, name)), 0o755))
+		require.NoError(t, os.WriteFile(filepath.Join(dir, name), []byte(name), 0o644))
+	}
+	require.NoError(t, os.Symlink("../secret", filepath.Join(dir, "out")))
+	ask := func(files Files, method, path string, header ...string) string {
+		r, w := httptest.NewRequest(method, path, nil), httptest.NewRecorder()
+		if len(header) > 0 {
+			r.Header.Set(header[0], header[1])
+		}
+		if files.ServeHTTP(w, r); w.Code == http.StatusMovedPermanently {
+			return "to " + w.Header().Get("Location")
+		}
+		return fmt.Sprint(w.Code, " ", w.Body)
+	}
+	pages, app := Files{Dir: dir, Version: "1"}, Files{Dir: dir, Version: "2", IsApp: true}
+	for path, want := range map[string]string{
+		"/": "200 index.html", "/about": "200 about.html", "/blog/": "200 blog/index.html", "//blog?a=1": "to /blog/?a=1", "/.well-known/x": "200 .well-known/x",
+		"/bare/": "404 404.html", "/.env": "404 404.html", "/out": "404 404.html", "/../secret": "404 404.html", "/users/7": "404 404.html",
+	} {
+		require.Equal(t, want, ask(pages, "GET", path), path)
+	}
+	require.Equal(t, "200 index.html", ask(app, "GET", "/users/7"))
+	require.Equal(t, "404 404.html", ask(app, "GET", "/gone.js"))
+	require.Equal(t, "304 ", ask(pages, "GET", "/", "If-None-Match", `"1"`))
+	require.Equal(t, "200 index.html", ask(app, "GET", "/", "If-None-Match", `"1"`))
+	require.Equal(t, "206 nd", ask(pages, "GET", "/", "Range", "bytes=1-2"))
+	require.Contains(t, ask(pages, "POST", "/"), "405")
+}
