@@ -54,7 +54,7 @@ func folderSettingsAndBuild(t *testing.T, c *harness.Cluster, name string) {
 	}
 	got := getPage(t, c, c.Nodes[1], name)
 	require.ElementsMatch(t, []string{"Procfile", "site.js", "tidewell.toml", ".tidewellignore", "kept.txt", "built.txt"}, got.Names)
-	require.Equal(t, fmt.Sprintln("a,b=c", c.Status(name).ID.UID()), got.Files["built.txt"])
+	require.Equal(t, fmt.Sprintln("a,b=c", app.ID(name+".build").UID()), got.Files["built.txt"])
 	require.Subset(t, got.Env, map[string]string{"A": "from .env", "B": "a,b=c", "C": "toml"})
 	require.NotContains(t, got.Env["DATABASE_URL"], "laptop")
 	release := releases(t, c, name)[0]

@@ -55,6 +55,7 @@ var cases = map[string]struct {
 	"yarn":         {Given{}, files{"package.json": `{"scripts": {"start": "node a", "prestart": "b"}}`, "yarn.lock": "# yarn lockfile v1\n"}, []string{"web=yarn run start;", "yarn@1;"}},
 	"berry":        {Given{}, files{"package.json": `{"packageManager": "yarn@4.9.1+sha", "main": "a.js"}`, "a.js": "", "yarn.lock": "\n__metadata:\n  version: 8\n"}, []string{"web=yarn node a.js;", "cli-dist@4.9.1;", "--immutable"}},
 	"vite":         {Given{}, files{"package.json": `{"devDependencies": {"vite": "8"}, "scripts": {"start": "vite", "build": "vite build"}}`, "index.html": ""}, []string{"web=;", "static=app [dist build]"}},
+	"eleventy":     {Given{}, files{"package.json": `{"devDependencies": {"@11ty/eleventy": "3"}, "scripts": {"start": "npx @11ty/eleventy --serve", "build": "b"}}`}, []string{"static=pages [_site"}},
 	"export":       {Given{}, files{"package.json": `{"dependencies": {"next": "16"}, "scripts": {"start": "next start", "build": "b"}}`, "next.config.js": "output: 'export'"}, []string{"static=pages [out]"}},
 	"own packages": {Given{Web: "node a"}, files{"package.json": express, "node_modules/express/a": ""}, []string{"no steps", "package.json asks for node 22.x, but"}},
 	"forced":       {Given{Web: "node a", Runtime: "node@24"}, files{"package.json": express, "node_modules/express/a": ""}, []string{"node@24;"}},

@@ -14,7 +14,7 @@ import (
 var nodeServers = []string{"express", "fastify", "koa", "@hapi/hapi", "hono", "restify", "polka", "socket.io", "ws", "@nestjs/core", "@adonisjs/core", "next", "nuxt", "@sveltejs/kit"}
 
 // developmentServer matches a start script that is not meant for visitors.
-var developmentServer = regexp.MustCompile(`(^|[\s&])(vite(\s+(dev|serve|preview|--.*))?\s*$|(react-scripts|craco|react-app-rewired|docusaurus) start|(ng|vue-cli-service|webpack|gatsby|ember) (serve|develop)|` +
+var developmentServer = regexp.MustCompile(`(^|[\s&/])(vite(\s+(dev|serve|preview|--.*))?\s*$|(react-scripts|craco|react-app-rewired|docusaurus) start|(ng|vue-cli-service|webpack|gatsby|ember) (serve|develop)|` +
 	`(astro|next|nuxt|nuxi|vitepress) (dev|preview)|webpack-dev-server|parcel\s|eleventy|live-server|lite-server|browser-sync)`)
 
 // siteBuilder is a tool whose build makes a site.
