@@ -172,7 +172,7 @@ func planNode(f *folder, given Given) App {
 // linksToSource reports whether an install reads or fills other folders of the repository. A lock file has the digest of an archive there.
 func linksToSource(f *folder, p packageJSON, isLocked bool) bool {
 	isLocal := func(source any) bool {
-		return matches(`^(file:|link:|workspace:|\.)`, fmt.Sprint(source)) && !(isLocked && matches(`\.(tgz|tar\.gz)$`, fmt.Sprint(source)))
+		return matches(`^(file:|link:|workspace:|\.)`, fmt.Sprint(source)) && (!isLocked || !matches(`\.(tgz|tar\.gz)$`, fmt.Sprint(source)))
 	}
 	return p.Workspaces != nil || matches(`(?m)^packages:`, f.scan("pnpm-workspace.yaml")) ||
 		slices.ContainsFunc(slices.AppendSeq(slices.Collect(maps.Values(p.Dependencies)), maps.Values(p.DevDependencies)), isLocal)
