@@ -90,9 +90,15 @@ func (b *Builder) Run(ctx context.Context, job Job) (digest string, err error) {
 	}
 	defer b.turns.Release(1)
 	limit := b.config.BuildTimeout
-	ctx, cancel := context.WithTimeoutCause(ctx, limit, fmt.Errorf("the build passed its limit of %v and was killed", limit))
+	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
+	if digest, err = b.run(ctx, job); err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		return "", Failure{fmt.Errorf("the build passed the node's limit of %v and was killed", limit)}
+	}
+	return digest, err
+}
 
+func (b *Builder) run(ctx context.Context, job Job) (digest string, err error) {
 	provided, err := b.provide(ctx, job)
 	if err != nil {
 		return "", Failure{err}

@@ -56,7 +56,7 @@ func TestBuilds(t *testing.T) {
 	c := startOffline(t, 3)
 	for name, run := range map[string]scenario{
 		"node": aRepositoryIsBuiltAndRebuilt, "python": pythonGetsAnEnvironment, "ruby": rubyGetsItsGems, "go": goIsCompiled,
-		"site": aSiteRunsNothing, "large": largeUploadsShareTheirFiles, "docker": aDockerfileIsBuiltByTheClient,
+		"site": aSiteRunsNothing, "large": largeUploadsShareTheirFiles, "docker": aDockerfileIsBuiltByTheClient, "fills": aBuildThatFillsItsDiskIsKilled,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -193,18 +193,19 @@ func aDockerfileIsBuiltByTheClient(t *testing.T, c *harness.Cluster, app string)
 	require.Regexp(t, `built\n(?s:.*)has no CMD`, deploy())
 }
 
-func TestABuildThatHangsOrFillsItsDiskIsKilled(t *testing.T) {
-	t.Parallel()
-	c := startOffline(t, 1, "--build-timeout", "8s")
+func requireBuildIsKilled(t *testing.T, c *harness.Cluster, name, build, want string) {
 	dir := harness.Folder(t, map[string]string{"index.html": "one"})
-	c.Deploy("site", dir)
-	for build, want := range map[string]string{"sleep 1000": "passed its limit of 8s", "truncate -s 200M large; sleep 1000": "disk limit of 128 MiB"} {
-		t.Run(want, func(t *testing.T) {
-			t.Parallel()
-			c := c.With(t)
-			require.Contains(t, c.Refused("deploy", "site", dir, "--static", ".", "--disk", "128M", "--build", build), want)
-			require.Equal(t, "one", c.Get(c.Nodes[0], "site", "/").Body)
-			require.Len(t, releases(t, c, "site"), 1)
-		})
-	}
+	c.Deploy(name, dir)
+	require.Contains(t, c.Refused("deploy", name, dir, "--static", ".", "--disk", "128M", "--build", build), want)
+	require.Equal(t, "one", c.Get(c.Nodes[0], name, "/").Body)
+	require.Len(t, releases(t, c, name), 1)
+}
+
+func aBuildThatFillsItsDiskIsKilled(t *testing.T, c *harness.Cluster, name string) {
+	requireBuildIsKilled(t, c, name, "truncate -s 200M large; sleep 1000", "disk limit of 128 MiB")
+}
+
+func TestABuildThatHangsIsKilled(t *testing.T) {
+	t.Parallel()
+	requireBuildIsKilled(t, startOffline(t, 1, "--build-timeout", "2s"), "hangs", "sleep 1000", "limit of 2s")
 }
