@@ -146,7 +146,8 @@ func aSiteRunsNothing(t *testing.T, c *harness.Cluster, name string) {
 			require.Equal(t, []any{http.StatusOK, want, ""}, []any{reply.Status, reply.Body, reply.Wake()})
 		}
 	}
-	c.Deploy(name, harness.Folder(t, map[string]string{"index.html": "one"}))
+	c.Deploy(name, harness.Folder(t, map[string]string{"public/index.html": "one", "public/draft": "", ".tidewellignore": "/public/draft"}))
+	require.Equal(t, http.StatusNotFound, c.Get(c.Nodes[0], name, "/draft").Status)
 	epoch := c.Status(name).Epoch
 	requireSite("one")
 	require.Equal(t, epoch, c.Status(name).Epoch)

@@ -65,13 +65,13 @@ func (v *deployVerb) sendFolder(ctx context.Context, api *client.Client, p proje
 	}
 	change.Code = code
 	addSecret(found, current, change)
-	if code.Bundle, err = api.UploadFolder(ctx, filepath.Join(v.Folder, found.SiteFolder), slices.Concat(found.Exclude, p.config.Exclude), showProgress()); err != nil {
+	if code.Bundle, err = api.UploadFolder(ctx, v.Folder, slices.Concat(found.Exclude, p.config.Exclude), showProgress()); err != nil {
 		return err
 	}
 	if len(found.Plan.Steps) == 0 && p.config.Build != "" {
 		found.Plan.Steps = []plan.Step{{Title: "Build", Command: p.config.Build}}
 	}
-	if len(found.Plan.Steps) > 0 {
+	if len(found.Plan.Steps)+len(found.Plan.Publish) > 0 {
 		code.Bundle, err = api.Build(ctx, v.App.Name, client.Build{Change: *change, Plan: found.Plan}, os.Stderr)
 	}
 	return err

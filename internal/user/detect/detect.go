@@ -53,8 +53,8 @@ type App struct {
 	Secret       string
 	SecretUnless []string
 
-	// Static is app.StaticPages or app.StaticApp for a site. Without steps, SiteFolder is uploaded alone.
-	Static, SiteFolder string
+	// Static is app.StaticPages or app.StaticApp for a site.
+	Static string
 	// Dockerfile is to be built by the client.
 	Dockerfile string
 }
@@ -85,6 +85,9 @@ func Folder(dir string, given Given) (App, error) {
 	if err = cmp.Or(f.err, err); err != nil {
 		return App{}, err
 	}
+	if found.Static != "" {
+		found.Exclude = append(found.Exclude, "/tidewell.toml") // which may hold variables
+	}
 	return found, found.Plan.Check()
 }
 
@@ -107,7 +110,7 @@ func (f *folder) detect(given Given) (App, error) {
 		}
 	}
 	if site := f.siteFolder(); site != "" && given.Build == "" && !f.hasServer() {
-		return App{Summary: "a static site in " + site, Static: app.StaticPages, SiteFolder: site}, nil
+		return plainSite(site), nil
 	} else if file := f.first("Dockerfile", "Containerfile"); file != "" && name == "" {
 		return App{Summary: "a " + file, Dockerfile: file}, nil
 	}
@@ -249,7 +252,16 @@ func (f *folder) namedSite(present []language, version string, given Given) (App
 	} else if f.first(path.Join(site, "index.html")) == "" {
 		return App{}, fmt.Errorf(`%s has no index.html: name the site's folder, or add a line such as build = "make site" to tidewell.toml`, filepath.Join(f.dir, site))
 	}
-	return App{Summary: "a static site in " + site, Static: app.StaticPages, SiteFolder: site}, nil
+	return plainSite(site), nil
+}
+
+// plainSite is cut out on the node, so that the user's patterns mean what they say from the top.
+func plainSite(dir string) App {
+	if dir == "." {
+		return App{Summary: "a static site", Static: app.StaticPages}
+	}
+	top, _, _ := strings.Cut(dir, "/")
+	return App{Summary: "a static site in " + dir, Static: app.StaticPages, Exclude: []string{"/*", "!/" + regexp.QuoteMeta(top)}, Plan: plan.Plan{Publish: []string{dir}}}
 }
 
 func (f *folder) siteFolder() string {

@@ -26,7 +26,7 @@ func describe(t *testing.T, given Given, project files) string {
 	if err != nil {
 		return "error: " + strings.ReplaceAll(err.Error(), dir, "")
 	}
-	text := fmt.Sprintf("web=%s; release=%s; static=%s %s%v; dockerfile=%s; %v;", found.Web, found.Release, found.Static, found.SiteFolder, found.Plan.Publish, found.Dockerfile, found.Notices)
+	text := fmt.Sprintf("web=%s; release=%s; static=%s %v; dockerfile=%s; %v;", found.Web, found.Release, found.Static, found.Plan.Publish, found.Dockerfile, found.Notices)
 	for _, r := range found.Plan.Runtimes {
 		text += fmt.Sprintf(" %s@%s;", r.Name, r.Want)
 	}
@@ -83,7 +83,7 @@ var cases = map[string]struct {
 	"commands": {Given{}, files{"go.mod": "module shop\n", "cmd/tool/a.go": program, "cmd/server/a.go": program}, []string{"web=bin/server;", "-trimpath ./cmd/server;"}},
 	"compiled": {Given{Web: "./shop"}, files{"go.mod": "module shop\n", "main.go": program, "shop": "\x7fELF"}, []string{"no steps"}},
 
-	"pages":      {Given{}, files{"public/index.html": ""}, []string{"static=pages public[]", "no steps"}},
+	"pages":      {Given{}, files{"public/index.html": ""}, []string{"static=pages [public]", "no steps"}},
 	"named":      {Given{Static: "out/", Build: "make"}, nil, []string{"static=pages [out]", " make;"}},
 	"php":        {Given{}, files{"index.php": "", "index.html": ""}, []string{"error:"}},
 	"dockerfile": {Given{}, files{"Dockerfile": "", "Cargo.toml": ""}, []string{"dockerfile=Dockerfile;"}},
