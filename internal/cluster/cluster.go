@@ -53,6 +53,8 @@ type Config struct {
 	OpenMachine                   func(id app.ID, dir string) (group.Machine, error)
 	OnAdded, OnMembers, OnRemoved func(id app.ID)
 	Throttle                      func(ctx context.Context, id group.ID, bytes int) error
+	// Weigh, if set, measures a stack's replica.
+	Weigh func(id app.ID) placement.Weight
 	// FS, if set, holds the logs.
 	FS disk.FS
 	// Reserve, if set, has room for the node's own files when its disk is full.
@@ -116,7 +118,7 @@ func Start(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 		return nil, errors.Join(err, c.Close())
 	}
 	c.Repair = repair.Start(repair.Options{
-		Members: members, Groups: c.Groups, Directory: c.Directory, Hooks: cfg.Hooks, Reserve: cfg.Reserve,
+		Members: members, Groups: c.Groups, Directory: c.Directory, Hooks: cfg.Hooks, Reserve: cfg.Reserve, WeightOf: room.scale.of,
 		After: cfg.RepairAfter, Tick: cfg.ProbeGap / 3, Logger: cfg.Logger,
 	})
 	repairer.Store(c.Repair)
@@ -171,7 +173,7 @@ func (c *Cluster) Close() error {
 	if c.Repair != nil {
 		c.Repair.Close()
 	}
-	if c.Members.Self().Draining && len(c.Groups.List()) == 0 {
+	if c.Members.Self().Draining && c.Groups.Count() == 0 {
 		c.Members.Leave()
 	}
 	c.Directory.Close()

@@ -22,6 +22,12 @@ const (
 // startGroups runs the node's replicas, of stacks and of shards, over the peer transport.
 func startGroups(cfg Config, dir string, members *member.List, room *room, onAdded func()) (*group.Host, error) {
 	peers := members.Peers
+	reweighing := func(tell func(app.ID)) func(group.ID) {
+		return func(id group.ID) {
+			forStacks(room.scale.reweigh)(id)
+			forStacks(tell)(id)
+		}
+	}
 	host, err := group.NewHost(group.Options{
 		Dir: dir, FS: cfg.FS, Self: peers.Self(), Transport: groupTransport{peers, members},
 		Open: func(id group.ID, dir string) (group.Machine, error) {
@@ -32,9 +38,9 @@ func startGroups(cfg Config, dir string, members *member.List, room *room, onAdd
 		},
 		OnAdded: func(id group.ID) {
 			onAdded()
-			forStacks(cfg.OnAdded)(id)
+			reweighing(cfg.OnAdded)(id)
 		},
-		OnMembers: forStacks(cfg.OnMembers), OnRemoved: forStacks(cfg.OnRemoved),
+		OnMembers: reweighing(cfg.OnMembers), OnRemoved: reweighing(cfg.OnRemoved), OnRested: reweighing(nil),
 		FreeBytes: func() (int64, error) { return statefile.FreeBytes(dir) },
 		SpareBytes: func(id group.ID, arrivedBytes int64) (int64, error) {
 			if _, isShard := directory.ShardOf(id); isShard { // they are small, and every app needs them
@@ -48,6 +54,7 @@ func startGroups(cfg Config, dir string, members *member.List, room *room, onAdd
 		return nil, fmt.Errorf("open replicas: %w", err)
 	}
 	room.groups.Store(host)
+	go room.scale.run(members.Context(), host, cfg.Weigh)
 	receive := func(from peer.ID, payload []byte) {
 		if !members.Removed(from) {
 			host.Receive(from, payload)

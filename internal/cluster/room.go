@@ -3,6 +3,7 @@ package cluster
 import (
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -28,13 +29,14 @@ const (
 type room struct {
 	dir    string
 	groups atomic.Pointer[group.Host] // nil while the node joins
+	scale  *scale
 
 	remeasure    rate.Sometimes
 	largestBytes atomic.Int64 // of a volume
 }
 
 func newRoom(dir string) *room {
-	return &room{dir: dir, remeasure: rate.Sometimes{Interval: remeasureAfter}}
+	return &room{dir: dir, scale: newScale(), remeasure: rate.Sometimes{Interval: remeasureAfter}}
 }
 
 // spareBytes returns how much more a new replica may take, of which so much has arrived.
@@ -64,12 +66,15 @@ func (r *room) load() member.Load {
 		return load
 	}
 	spare, err := r.spareBytes(0)
-	held := groups.List()
-	load.Cramped, load.Drained = err == nil && spare <= 0, len(held) == 0
-	for _, id := range held {
-		if _, ok := directory.StackOf(id); ok {
-			load.Replicas++
+	held := groups.Count()
+	load.Cramped, load.Drained, load.Replicas = err == nil && spare <= 0, held == 0, held
+	for shard := range directory.Shard(directory.Shards) {
+		if groups.Holds(shard.Group()) {
+			load.Replicas--
 		}
+	}
+	if sum, whole := r.scale.total(); whole {
+		load.Bytes, load.Wakes, load.Cores = sum.Bytes, sum.Wakes, runtime.NumCPU()
 	}
 	return load
 }
@@ -80,15 +85,15 @@ func (r *room) volumeSizes() (bytes []int64) {
 		entries, _ := os.ReadDir(groups.MachineDir(id))
 		for _, entry := range entries {
 			if entry.IsDir() {
-				bytes = append(bytes, diskBytes(filepath.Join(groups.MachineDir(id), entry.Name())))
+				bytes = append(bytes, DiskBytes(filepath.Join(groups.MachineDir(id), entry.Name())))
 			}
 		}
 	}
 	return bytes
 }
 
-// diskBytes leaves out holes, and what it cannot read.
-func diskBytes(dir string) (bytes int64) {
+// DiskBytes adds up a folder's own files. It leaves out holes, and what it cannot read.
+func DiskBytes(dir string) (bytes int64) {
 	files, _ := os.ReadDir(dir)
 	for _, file := range files {
 		var stat unix.Stat_t

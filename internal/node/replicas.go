@@ -6,11 +6,14 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"tidewell/internal/app"
+	"tidewell/internal/cluster"
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/peer"
+	"tidewell/internal/cluster/placement"
 	"tidewell/internal/cluster/repair"
 	"tidewell/internal/engine/kept"
 	"tidewell/internal/failpoint"
@@ -85,6 +88,25 @@ func (n *node) useOf(id app.ID) repair.Use {
 		return repair.SleepsHere
 	}
 	return repair.OnlyVotes
+}
+
+// weigh is cluster.Config.Weigh. Once a home has left, either holder of the images may get the next wake.
+func (n *node) weigh(id app.ID) (w placement.Weight) {
+	if wait.On(n.ctx, n.wired) != nil {
+		return w
+	}
+	state, _ := n.stacks.Peek(id) // a damaged replica is weighed again when it is rebuilt
+	w.Bytes = state.DataBytes + state.DBBytes + state.CacheBytes
+	hasImages := n.stacks.Keeper.HasImages(id, state.State)
+	if hasImages || state.Open {
+		for _, part := range app.Parts {
+			w.Bytes += cluster.DiskBytes(n.host.ImageDir(id, part))
+		}
+	}
+	if isHome := state.Owner == n.cluster.Peers.Self(); isHome && state.Open || hasImages && (isHome || !slices.Contains(n.stacks.Replicas(id), state.Owner)) {
+		w.Wakes = 1
+	}
+	return w
 }
 
 // handOver is repair.Hooks.BeforeLeave. Only a drain is worth disturbing a stack for.
@@ -206,7 +228,7 @@ func (n *node) fetchFiles(ctx context.Context, id app.ID, files []kept.File) {
 
 // keepSweeping makes up for callbacks that a crash or an absent peer cut short.
 func (n *node) keepSweeping() {
-	for ok := true; ok; ok = wait.For(n.ctx, sweepEvery) {
+	for ok := true; ok; ok = wait.For(n.ctx, n.stacks.ChoreGap(sweepEvery)) {
 		if err := n.sweep(); err != nil {
 			n.logger.Warn("unused files were not removed", "error", err)
 		}
@@ -228,6 +250,7 @@ func (n *node) sweep() error {
 			n.logger.Warn("replica could not be checked", "stack", id, "error", err)
 		}
 		n.tend(id)
+		n.cluster.Reweigh(id) // one that stays awake grows unseen
 		needs, err := n.stacks.Needs(id)
 		inUse.Releases, unread = append(inUse.Releases, needs.Releases...), errors.Join(unread, err)
 	}

@@ -166,6 +166,12 @@ func (m *Manager) Held() []app.ID {
 	return ids
 }
 
+// ChoreGap stretches the time between two looks at every replica on a node that has very many, so that its idle cost stops growing.
+func (m *Manager) ChoreGap(usual time.Duration) time.Duration {
+	const usualUpTo = 2000
+	return usual / usualUpTo * time.Duration(max(m.Groups.Count(), usualUpTo))
+}
+
 // Replicas returns the nodes that vote in the stack's log, as this replica last knew.
 func (m *Manager) Replicas(id app.ID) []peer.ID {
 	members, _ := m.Groups.Members(directory.GroupID(id))

@@ -52,7 +52,15 @@ type Load struct {
 	Drained bool `cbor:"3,keyasint,omitempty"`
 	// Cramped says that the node takes no new replica of a stack.
 	Cramped bool `cbor:"10,keyasint,omitempty"`
+	// Bytes is the room that its stacks take, and Wakes counts those that run on it or would wake there.
+	Bytes int64 `cbor:"30,keyasint,omitempty"`
+	Wakes int   `cbor:"31,keyasint,omitempty"`
+	// Cores are its machine's. They are named once Bytes and Wakes are known.
+	Cores int `cbor:"32,keyasint,omitempty"`
 }
+
+// IsWeighed is false for a node that has just started, or is of an earlier release.
+func (l Load) IsWeighed() bool { return l.Cores > 0 && l.FreeBytes > 0 }
 
 // record is a node's row in the gossip table. Only the node itself raises the
 // incarnation; anyone may worsen the health within one.

@@ -16,6 +16,8 @@ const (
 	missesUntilDown = 3
 	// A node that only this one cannot reach keeps refuting; redeclareGaps slows that quarrel.
 	redeclareGaps = 20
+	// farGaps is how many times more seldom a node is probed if it is not near.
+	farGaps = 4
 	// knockGap is the time between probes of a seedless neighbour. It is well
 	// within seedlessGrace.
 	knockGap = 300 * time.Millisecond
@@ -74,6 +76,9 @@ type prober struct {
 	lastReconcile time.Time
 	lastKnock     time.Time
 	knocking      atomic.Bool
+
+	matched           time.Time // see rematch
+	matchedGeneration uint64
 }
 
 func (l *List) probeLoop() {
@@ -99,6 +104,7 @@ func (l *List) probeLoop() {
 
 // round starts the probes that are due, and returns the time until the next one.
 func (p *prober) round() time.Duration {
+	p.rematch()
 	n := p.neighbourhood()
 	ids := n.all()
 	maps.DeleteFunc(p.targets, func(id peer.ID, t *target) bool {
@@ -141,8 +147,8 @@ func (p *prober) gap(m member, near bool) time.Duration {
 		return min(knockGap, p.cfg.ProbeGap)
 	case m.misses > 0 && m.misses < missesUntilDown:
 		return p.cfg.ProbeGap / 4
-	case !near && m.Health == Up: // a shortcut, which its own neighbours watch
-		return p.cfg.ProbeGap * 4
+	case !near && m.Health == Up: // a mate or a shortcut, which its own neighbours watch
+		return p.cfg.ProbeGap * farGaps
 	}
 	return p.cfg.ProbeGap
 }

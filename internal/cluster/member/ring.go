@@ -1,6 +1,7 @@
 package member
 
 import (
+	"context"
 	"iter"
 	"slices"
 
@@ -17,13 +18,14 @@ const (
 	// those that could run this node's images as many zones.
 	reach         = 32
 	wantedDomains = 4
-	// shortcuts across the ring give gossip a logarithmic diameter.
+	// shortcuts across the ring give gossip a logarithmic diameter, and replicas a way to far nodes of their zone.
 	shortcuts = 3
 )
 
 // neighbourhood is the bounded set of nodes that one node keeps in touch with.
 type neighbourhood struct {
-	near     []peer.ID // up: probed, witnesses of the counter, and drawn from by placement
+	near     []peer.ID // up: probed, witnesses of the counter, and placement's second choice
+	mates    []peer.ID // see Mates
 	partners []peer.ID // up: told the news
 	absent   []peer.ID // down, but would be near: probed so that a partition heals
 	strays   []string  // see strayAddresses
@@ -95,10 +97,12 @@ func (v *view) neighbourhood() *neighbourhood {
 		}
 	}
 	for i := range uint64(shortcuts) {
-		for _, m := range v.othersFrom(Point(v.selfID.String(), i), 1, 1, true) {
-			n.partners = appendNew(n.partners, m.ID)
+		if far := v.othersFrom(Point(v.selfID.String(), i), 1, reach, true); len(far) > 0 {
+			inZone := slices.IndexFunc(far, func(m *member) bool { return m.Zone == self.Zone })
+			n.partners = appendNew(n.partners, far[max(inZone, 0)].ID)
 		}
 	}
+	n.mates = slices.DeleteFunc(slices.Clone(v.mates), func(id peer.ID) bool { return id == v.selfID || v.known(id).Health != Up })
 	v.near = n
 	return n
 }
@@ -111,7 +115,7 @@ func (v *view) gossipPartners() []peer.ID { return v.neighbourhood().partners }
 
 // all returns every node that is probed.
 func (n *neighbourhood) all() []peer.ID {
-	return appendNew(slices.Concat(n.near, n.absent), n.partners...)
+	return appendNew(slices.Concat(n.near, n.absent), slices.Concat(n.partners, n.mates)...)
 }
 
 func appendNew(ids []peer.ID, more ...peer.ID) []peer.ID {
@@ -147,15 +151,17 @@ type Neighbour struct {
 	Load
 	// Sharers is the number of nodes on its machine, itself included.
 	Sharers int
+	// Mate says that it is among Mates, so that a stack on several of those finds their connections open.
+	Mate bool
 }
 
 // FreeShare is the node's part of its machine's free space.
 func (n Neighbour) FreeShare() float64 { return float64(n.FreeBytes) / float64(max(n.Sharers, 1)) }
 
-// Neighbours returns this node and those near it. One that missed its last probe is Down.
+// Neighbours returns this node, those near it and its mates. One that missed its last probe is Down.
 func (l *List) Neighbours() []Neighbour {
 	n := l.neighbourhood()
-	return l.describe(slices.Concat([]peer.ID{l.selfID}, n.near, n.absent))
+	return l.describe(appendNew(slices.Concat([]peer.ID{l.selfID}, n.near, n.absent), n.mates...))
 }
 
 // Acquaintances returns Neighbours and the few far nodes that this one also probes.
@@ -166,6 +172,15 @@ func (l *List) Acquaintances() []Neighbour {
 // LoadOf returns what another node last reported. It is zero for one that this node does not probe.
 func (l *List) LoadOf(id peer.ID) Load { return l.firstHand(id).load }
 
+// Refresh asks a node for its load ahead of the next probe.
+func (l *List) Refresh(ctx context.Context, id peer.ID) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	if theirs, err := peer.Call[status](ctx, l.Peers, id, probeCall, l.statusFor(id)); err == nil && theirs.Load != nil {
+		l.noteProbe(id, theirs.Load)
+	}
+}
+
 func (l *List) describe(ids []peer.ID) []Neighbour {
 	own := l.cfg.Load()
 	l.mu.RLock()
@@ -173,7 +188,7 @@ func (l *List) describe(ids []peer.ID) []Neighbour {
 	neighbours := make([]Neighbour, len(ids))
 	for i, id := range ids {
 		m := l.known(id)
-		n := Neighbour{m.Node, m.load, l.perMachine[m.Machine]}
+		n := Neighbour{Node: m.Node, Load: m.load, Sharers: l.perMachine[m.Machine], Mate: slices.Contains(l.mates, id)}
 		if id == l.selfID {
 			n.Health, n.Load = Up, own
 		} else if m.misses > 0 {

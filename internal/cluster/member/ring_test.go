@@ -20,3 +20,21 @@ func TestNeighboursIncludeAFarNodeOfTheSameRarePlatform(t *testing.T) {
 	}
 	require.ElementsMatch(t, []peer.ID{46, 47, 48, 49, 51, 52, 53, 54, 70}, v.neighbourhood().near)
 }
+
+func TestEveryNodeIsTheMateOfAsManyOthers(t *testing.T) {
+	for zones, each := range map[int]int{1: 9, 2: 10, 3: 9, 10: 15} {
+		var nodes []Node
+		for i := range 300 { // the zones lie in long runs, as they do by chance here and there
+			nodes = append(nodes, Node{ID: peer.ID(i + 1), Zone: fmt.Sprint(i / 10 % zones)})
+		}
+		chosen := map[peer.ID]int{}
+		for _, n := range nodes {
+			for _, id := range Mates(n, nodes) {
+				chosen[id]++
+			}
+		}
+		for _, n := range nodes {
+			require.Equal(t, each, chosen[n.ID], "in %d zones", zones)
+		}
+	}
+}

@@ -95,8 +95,8 @@ func (l *List) consultUntilHeard(ctx context.Context, register bool) error {
 		}
 		if retry.shouldReport() {
 			neighbours := map[string]string{}
-			for _, n := range l.Neighbours()[1:] {
-				neighbours[n.ID.String()] = n.Name
+			for _, id := range l.witnesses() {
+				neighbours[id.String()] = l.Name(id)
 			}
 			l.cfg.Logger.Warn("waiting for neighbours to vouch for this disk; start more of the cluster's nodes, or give the IDs of those that are lost for good to --remove",
 				"answered", answered, "needed", needed, "disk_is_a_copy", l.identity.doubted.Load(), "neighbours", neighbours)

@@ -28,6 +28,7 @@ type view struct {
 	strays     map[peer.ID]bool // retired and seedless
 	generation uint64
 	onChange   func()
+	mates      []peer.ID
 	near       *neighbourhood // nil when it must be worked out again
 }
 

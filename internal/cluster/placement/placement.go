@@ -3,15 +3,13 @@
 // A stack's replicas come from the neighbourhood of one random node. That bounds
 // how many nodes each one talks to, and the number of node triples whose loss
 // would take a stack with it. Within a neighbourhood, separate zones come first,
-// then separate machines, then a replica that can run the home's images, then free space.
+// then separate machines, then a replica that can run the home's images, then the least load.
 package placement
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -54,10 +52,10 @@ func (p *Placer) Pick(ctx context.Context) ([]peer.ID, error) {
 			continue
 		}
 		callCtx, cancel := context.WithTimeout(ctx, pickTimeout)
-		replicas, err := peer.Call[[]peer.ID](callCtx, p.members.Peers, anchor.ID, pickCall, peer.ID(0))
+		picked, err := peer.Call[[]peer.ID](callCtx, p.members.Peers, anchor.ID, pickCall, peer.ID(0))
 		cancel()
 		if err == nil || ctx.Err() != nil {
-			return replicas, err
+			return picked, err
 		}
 	}
 	return pickAmong(local, 0)
@@ -76,7 +74,7 @@ func (p *Placer) PickAt(ctx context.Context, name string) ([]peer.ID, error) {
 // small cluster they are the only third copy to be had. Only a node that is alone makes a single copy.
 func pickAmong(neighbours []member.Neighbour, home peer.ID) ([]peer.ID, error) {
 	var chosen, up, down []member.Node
-	for _, n := range ByFreeSpace(neighbours) {
+	for _, n := range ByLoad(neighbours) {
 		switch {
 		case n.Draining:
 		case n.ID == home:
@@ -93,23 +91,20 @@ func pickAmong(neighbours []member.Neighbour, home peer.ID) ([]peer.ID, error) {
 	if len(chosen) == 0 || len(chosen) == 1 && len(neighbours) > 1 {
 		return nil, ErrNoRoom
 	}
+	if home == 0 {
+		homeFirst(chosen, neighbours)
+	}
 	return IDs(Spread(chosen, down, Copies)), nil
 }
 
-// ByFreeSpace shuffles nodes so that each comes first in proportion to its share
-// of its machine's free space.
-func ByFreeSpace(neighbours []member.Neighbour) []member.Node {
-	// A node that has not been probed yet counts as average.
-	var average float64
-	for _, n := range neighbours {
-		average += n.FreeShare() / float64(len(neighbours))
+// homeFirst puts first the one of the chosen with the fewest wakes, among those of the first one's platform.
+func homeFirst(chosen []member.Node, neighbours []member.Neighbour) {
+	for _, n := range lightestBy(neighbours, wakes) {
+		if i := slices.Index(IDs(chosen), n.ID); i >= 0 && n.Platform == chosen[0].Platform {
+			chosen[0], chosen[i] = chosen[i], chosen[0]
+			return
+		}
 	}
-	nodes, keys := make([]member.Node, len(neighbours)), map[peer.ID]float64{}
-	for i, n := range neighbours {
-		nodes[i], keys[n.ID] = n.Node, rand.ExpFloat64()/cmp.Or(n.FreeShare(), average, 1)
-	}
-	slices.SortFunc(nodes, func(a, b member.Node) int { return cmp.Compare(keys[a.ID], keys[b.ID]) })
-	return nodes
 }
 
 // Add is Spread for one more node. Of the best, it takes one that can run the images of

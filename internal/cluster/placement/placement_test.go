@@ -64,18 +64,6 @@ func TestNodesThatAreDownOnlyFillUpAQuorum(t *testing.T) {
 	require.Equal(t, peer.ID(2), picked[2])
 }
 
-func TestMachinesFillInProportionToFreeSpace(t *testing.T) {
-	alone := member.Neighbour{Node: member.Node{ID: 1}, Load: member.Load{FreeBytes: 100}, Sharers: 1}
-	sharing := member.Neighbour{Node: member.Node{ID: 2}, Load: member.Load{FreeBytes: 100}, Sharers: 3}
-	first := 0
-	for range 10000 {
-		if ByFreeSpace([]member.Neighbour{sharing, alone})[0].ID == alone.ID {
-			first++
-		}
-	}
-	require.InDelta(t, 7500, first, 300) // seven standard deviations
-}
-
 func TestANodeWhoseNeighboursAllDrainMakesNoSingleCopy(t *testing.T) {
 	_, err := pickAmong([]member.Neighbour{{Node: member.Node{ID: 1}}, {Node: member.Node{ID: 2, Draining: true}}}, 0)
 	require.ErrorIs(t, err, ErrNoRoom)

@@ -115,7 +115,7 @@ func (r *Repairer) servePoll(_ context.Context, _ peer.ID, ticket uint64) (drain
 	} else if ticket != 0 && !r.Members.Self().Draining {
 		err = cmp.Or(r.drain.ended, ErrUndone)
 	}
-	return drainProgress{len(r.Groups.List()), r.drain.ticket, r.drain.obstacles}, err
+	return drainProgress{r.Groups.Count(), r.drain.ticket, r.drain.obstacles}, err
 }
 
 func (r *Repairer) serveDrain(_ context.Context, _ peer.ID, draining bool) (replicasLeft int, _ error) {
@@ -124,7 +124,7 @@ func (r *Repairer) serveDrain(_ context.Context, _ peer.ID, draining bool) (repl
 	if !draining {
 		r.drain.ticket, r.drain.ended = newTicket(), nil
 	}
-	return len(r.Groups.List()), r.setDraining(draining)
+	return r.Groups.Count(), r.setDraining(draining)
 }
 
 func (r *Repairer) setDraining(draining bool) error {
@@ -155,7 +155,7 @@ func (s *survey) giveWay() {
 	}
 	s.drain.Lock()
 	defer s.drain.Unlock()
-	if len(s.Groups.List()) > 0 && s.setDraining(false) == nil {
+	if s.Groups.Count() > 0 && s.setDraining(false) == nil {
 		s.drain.ticket, s.drain.ended = newTicket(), ErrTooFewNodes
 		s.Logger.Warn("gave up this node's drain, as others drain too", "error", ErrTooFewNodes)
 	}

@@ -38,26 +38,41 @@ func (s *survey) planLeaving(id group.ID, n *note, members group.Members, v vote
 		staying := max(slices.IndexFunc(others, func(n member.Node) bool { return !n.Draining }), 0)
 		return leave("drop a surplus copy", others[staying].ID), waitTicks
 	}
-	if !v.healthy() || !s.node.Draining && !s.quiet {
+	if !v.healthy() || !s.node.Draining && (!s.quiet || !s.couldSeparate(v, members)) {
 		return job{}, 0
 	}
-	successor, gain, ok := v.successor(s.node, n.willing(v, s.learnersFirst(members, placement.ByFreeSpace(s.roomy))))
+	successor, gain, ok := v.successor(s.node, n.willing(v, s.learnersFirst(members, placement.ByLoad(s.roomy))))
 	if ok && s.node.Draining {
 		return leave("drain", successor.ID), 0
 	}
-	stack, _ := directory.StackOf(id)
-	if ok && gain > 0 {
+	if stack, _ := directory.StackOf(id); ok && gain > 0 {
 		return s.planSeparating(stack, v, leave("separate failure domains", successor.ID))
 	}
-	if successor, gain, ok = v.successor(s.node, s.lighter); !ok || gain < 0 || len(members.Learners) > 0 {
-		return job{}, 0
+	return job{}, 0
+}
+
+// couldSeparate spares the search for a successor where none can be better, as for nearly every replica.
+func (s *survey) couldSeparate(v voters, members group.Members) bool {
+	others := without(v.kept, s.self)
+	shared := placement.Overlap(others, s.node)
+	return shared > 0 && (len(members.Learners) > 0 ||
+		slices.ContainsFunc(s.roomy, func(n member.Neighbour) bool { return placement.Overlap(others, n.Node) < shared }))
+}
+
+// planEvening moves a replica to a lighter node, unless it would share more failure domains there.
+func (s *survey) planEvening(id group.ID, n *note, v voters) job {
+	if len(s.lighter) == 0 || !s.quiet || s.node.Draining || !v.healthy() || v.count() != placement.Copies {
+		return job{}
 	}
-	s.unsettled = true
-	if time.Since(s.lastEvened) < s.ticks(rebalanceTicks) || s.running[false] > 0 || s.Movable != nil && !s.Movable(stack) {
-		return job{}, 0
+	stack, _ := directory.StackOf(id)
+	others := without(v.kept, s.self)
+	to, relief := placement.Shed(s.own, s.lighter, s.WeightOf(stack), func(c member.Node) bool {
+		return !slices.Contains(placement.IDs(others), c.ID) && placement.Overlap(others, c) <= placement.Overlap(others, s.node) && time.Now().After(n.passedOver[c.ID])
+	})
+	if relief == 0 {
+		return job{}
 	}
-	s.lastEvened = time.Now()
-	return leave("even out load", successor.ID), 0
+	return job{why: "even out load", change: change{Old: s.self, Fresh: to}, leave: true, relief: relief}
 }
 
 // planSeparating has two replicas that share a failure domain take turns to leave, the one that is cheaper to move first.

@@ -2,7 +2,6 @@ package repair
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"tidewell/internal/cluster/member"
@@ -138,33 +137,4 @@ func (v voters) successor(self member.Node, candidates []member.Node) (n member.
 	others := without(v.kept, self.ID)
 	n, ok = recruit(others, v.kept, candidates)
 	return n, placement.Overlap(others, self) - placement.Overlap(others, n), ok
-}
-
-// lighter returns the nodes that the first one should shed a replica to, emptiest
-// first. The margins keep the chance unevenness of placement from causing moves.
-// None is of another platform, where the replica's images would be of no use, or of an earlier release.
-func lighter(nodes []member.Neighbour) (targets []member.Node) {
-	self := nodes[0]
-	nodes = slices.DeleteFunc(slices.Clone(nodes), func(n member.Neighbour) bool {
-		return n.Health != member.Up || n.Draining || n.FreeBytes == 0
-	})
-	var mean float64
-	for _, n := range nodes {
-		mean += float64(n.Replicas) / float64(len(nodes))
-	}
-	if float64(self.Replicas) <= mean {
-		return nil
-	}
-	chance := 3 * math.Sqrt(mean)
-	limit := mean - max(0.2*mean, chance)
-	if float64(self.Replicas) > mean+max(0.25*mean, chance) {
-		limit = mean
-	}
-	slices.SortFunc(nodes, func(a, b member.Neighbour) int { return a.Replicas - b.Replicas })
-	for _, n := range nodes {
-		if float64(n.Replicas) < limit && !n.Cramped && 2*n.FreeShare() >= self.FreeShare() && n.Platform == self.Platform && n.Level >= self.Level {
-			targets = append(targets, n.Node)
-		}
-	}
-	return targets
 }

@@ -54,20 +54,6 @@ func TestShardsReachTheirHomesAndStay(t *testing.T) {
 	require.False(t, ok)
 }
 
-func TestOnlyRealImbalanceMovesReplicas(t *testing.T) {
-	targets := func(replicas ...int) []peer.ID {
-		var nodes []member.Neighbour
-		for i, count := range replicas {
-			nodes = append(nodes, member.Neighbour{Node: member.Node{ID: peer.ID(i)}, Load: member.Load{Replicas: count, FreeBytes: 1}})
-		}
-		return placement.IDs(lighter(nodes))
-	}
-	require.Empty(t, targets(440, 400, 360, 400))
-	require.Empty(t, targets(3, 0, 3, 0))
-	require.Equal(t, []peer.ID{3}, targets(100, 100, 100, 0))
-	require.Equal(t, []peer.ID{2, 1}, targets(200, 110, 100))
-}
-
 func TestTheMostEndangeredGroupsAreRepairedFirst(t *testing.T) {
 	due := func(name group.ID, up string, lost int, records uint64) dueJob {
 		return dueJob{group: name, danger: voters{kept: on(1, up), lost: make([]peer.ID, lost)}.danger(), records: records}

@@ -23,6 +23,7 @@ import (
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/member"
 	"tidewell/internal/cluster/peer"
+	"tidewell/internal/cluster/placement"
 	"tidewell/internal/store/group"
 	"tidewell/internal/store/statefile"
 	"tidewell/internal/wait"
@@ -38,6 +39,8 @@ type Options struct {
 	Groups    *group.Host
 	Directory *directory.Directory
 	Hooks
+	// WeightOf returns what a stack's replica adds to this node's load.
+	WeightOf func(id app.ID) placement.Weight
 	// Reserve, if set, is spent on a drain or a recovery.
 	Reserve *statefile.Reserve
 	// After is how long a node may be down; zero means DefaultAfter.
@@ -88,7 +91,7 @@ const (
 	maxWaitTicks    = 60  // after which they move anyway
 	standInTicks    = 10  // that each voter leaves to those before it
 	surplusTicks    = 600 // that a move may take before others finish it
-	rebalanceTicks  = 3   // between moves that only even out load
+	unevenTicks     = 30  // that load must be uneven before replicas move
 	seekTicks       = 15  // between a stranded replica's looks at the directory
 	maxBackoffTicks = 30
 )
@@ -109,16 +112,18 @@ type Repairer struct {
 	risks      atomic.Pointer[Risks]
 
 	// The rest belongs to the loop.
-	notes                map[group.ID]*note
-	unlisted             map[peer.ID]time.Time // voters that the list lacks, and since when
-	running              map[bool]int          // by whether the group is a shard
-	sharers              int                   // nodes on this machine
-	generation           uint64
-	outage               outage
-	outageEased          time.Time
-	lastNews, firstNews  time.Time
-	lastScan, lastEvened time.Time
-	unsettled            bool // the last scan left something to come back to
+	notes               map[group.ID]*note
+	unlisted            map[peer.ID]time.Time // voters that the list lacks, and since when
+	running             map[bool]int          // by whether the group is a shard
+	sharers             int                   // nodes on this machine
+	generation          uint64
+	outage              outage
+	outageEased         time.Time
+	lastNews, firstNews time.Time
+	lastScan            time.Time
+	unevenSince         time.Time
+	queue               []group.ID // the stacks that the last scan found work for, the most urgent first
+	unsettled           bool       // the last scan left something to come back to
 }
 
 // note is what the loop remembers of one group.
@@ -148,7 +153,7 @@ func Start(opts Options) *Repairer {
 	r := &Repairer{
 		Options: opts, self: opts.Members.Peers.Self(),
 		wake: make(chan struct{}, 1), done: make(chan outcome),
-		notes: map[group.ID]*note{}, unlisted: map[peer.ID]time.Time{}, running: map[bool]int{}, lastEvened: time.Now(),
+		notes: map[group.ID]*note{}, unlisted: map[peer.ID]time.Time{}, running: map[bool]int{},
 	}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.risks.Store(new(Risks))
@@ -195,7 +200,11 @@ func (r *Repairer) loop() {
 			soon(r.Tick / 10)
 		case o := <-r.done:
 			r.finish(o)
-			soon(r.Tick / 100)
+			if _, isStack := directory.StackOf(o.group); isStack && len(r.queue) > 0 {
+				r.survey().startQueued()
+			} else {
+				soon(r.Tick / 100)
+			}
 		case <-timer.C:
 			r.lastScan = time.Now()
 			r.scan()
@@ -208,16 +217,20 @@ func (r *Repairer) loop() {
 	}
 }
 
-// launch starts a job unless its group is backing off or the node is busy enough.
-func (r *Repairer) launch(id group.ID, n *note, j job) {
-	_, isShard := directory.ShardOf(id)
-	limit := max(1, maxStackJobs/r.sharers)
-	if isShard {
-		limit = maxShardJobs
+func (r *Repairer) hasSlot(forShard bool) bool {
+	if forShard {
+		return r.running[true] < maxShardJobs
 	}
-	if r.running[isShard] >= limit || time.Now().Before(n.notBefore) {
+	return r.running[false] < max(1, maxStackJobs/r.sharers)
+}
+
+// launch starts a job unless the node is busy enough.
+func (r *Repairer) launch(id group.ID, j job) {
+	_, isShard := directory.ShardOf(id)
+	if !r.hasSlot(isShard) {
 		return
 	}
+	n := r.notes[id]
 	r.running[isShard]++
 	n.busy = true
 	if j.leave {
@@ -226,6 +239,9 @@ func (r *Repairer) launch(id group.ID, n *note, j job) {
 	r.loops.Go(func() {
 		began := time.Now()
 		err := r.run(id, j)
+		if j.relief > 0 { // the next move must not go by the load before this one
+			r.Members.Refresh(r.ctx, j.Fresh)
+		}
 		select {
 		case r.done <- outcome{id, j, err, time.Since(began)}:
 		case <-r.ctx.Done():

@@ -142,7 +142,7 @@ func (r *Repairer) serveConcede(_ context.Context, _ peer.ID, id group.ID) (stru
 // partner returns the node that is to have a recovered group's second copy, or zero.
 func (r *Repairer) partner() peer.ID {
 	self := []member.Node{r.Members.Self()}
-	partner, _ := recruit(self, self, new(note).willing(voters{kept: self}, placement.ByFreeSpace(r.Members.Neighbours())))
+	partner, _ := recruit(self, self, new(note).willing(voters{kept: self}, placement.ByLoad(r.Members.Neighbours())))
 	return partner.ID
 }
 

@@ -32,6 +32,8 @@ type job struct {
 	// instead, if set, is the voter to drop should the stack be in use here.
 	instead peer.ID
 	use     Use // of the replica that leaves, if another could go instead
+	// relief is that of placement.Relief, for a move that only evens out load.
+	relief float64
 }
 
 // dueJob is a job that waits for a free slot.
@@ -44,54 +46,78 @@ type dueJob struct {
 
 // compare puts the group nearest to losing its quorum first, then the cheaper move, and then the one with most
 // to lose: in a fleet most apps have never started, and a deploy can make those again.
+// Moves that only even out load come last, the most telling first.
 func (a dueJob) compare(b dueJob) int {
-	return cmp.Or(cmp.Compare(b.danger, a.danger), cmp.Compare(a.use, b.use), cmp.Compare(b.records, a.records))
+	if a.relief > 0 && b.relief > 0 {
+		return cmp.Compare(b.relief, a.relief)
+	}
+	return cmp.Or(cmp.Compare(a.relief, b.relief), cmp.Compare(b.danger, a.danger), cmp.Compare(a.use, b.use), cmp.Compare(b.records, a.records))
 }
 
 // survey is the cluster as one scan sees it.
 type survey struct {
 	*Repairer
-	node    member.Node
-	roomy   []member.Neighbour // neighbours that take new replicas of stacks
-	lighter []member.Node
-	quiet   bool // nodes have stopped coming and going, or have done so for too long
+	node     member.Node
+	roomy    []member.Neighbour // neighbours that take new replicas of stacks
+	own      member.Neighbour   // this node, with its load
+	lighter  []member.Neighbour
+	isUneven bool // some replica would be better off on one of those
+	quiet    bool // nodes have stopped coming and going, or have done so for too long
 	// shardsShort gives the directory a head start, as every app depends on it.
 	shardsShort bool
-	due         []dueJob
 	found       Risks
 }
 
-func (r *Repairer) scan() {
+func (r *Repairer) survey() *survey {
 	if generation := r.Members.Generation(); generation != r.generation {
 		if r.generation, r.lastNews = generation, time.Now(); r.firstNews.IsZero() {
 			r.firstNews = r.lastNews
 		}
 		r.noteOutage()
 	}
-	s := survey{Repairer: r, node: r.Members.Self(), lighter: lighter(r.Members.Acquaintances())}
+	known := r.Members.Acquaintances()
+	s := &survey{Repairer: r, node: r.Members.Self(), own: known[0], lighter: placement.Lighter(known)}
 	s.roomy = slices.DeleteFunc(r.Members.Neighbours(), func(n member.Neighbour) bool { return n.Cramped })
 	r.sharers = r.Members.Sharers()
 	settled := time.Since(r.lastNews) > r.ticks(quietTicks)
 	if s.quiet = settled || time.Since(r.firstNews) > r.ticks(maxWaitTicks); settled {
 		r.firstNews = time.Time{}
 	}
-	r.unsettled = !settled
+	for shard := range directory.Shard(directory.Shards) {
+		s.shardsShort = s.shardsShort || r.Groups.Holds(shard.Group()) && len(s.classify(shard.Group(), r.Directory.Voters(shard)).kept) < placement.Copies
+	}
+	return s
+}
 
+// scan looks at every group. Between scans, each job that ends makes way for the next in the queue.
+func (r *Repairer) scan() {
+	s := r.survey()
+	r.unsettled = !r.firstNews.IsZero()
 	maps.DeleteFunc(r.unlisted, func(id peer.ID, _ time.Time) bool { return r.isUp(id) })
 	held := r.Groups.List()
 	maps.DeleteFunc(r.notes, func(id group.ID, n *note) bool { return !n.busy && !r.Groups.Holds(id) })
-	s.shardsShort = slices.ContainsFunc(held, func(id group.ID) bool {
-		shard, ok := directory.ShardOf(id)
-		return ok && len(s.classify(id, r.Directory.Voters(shard)).kept) < placement.Copies
-	})
+	var due []dueJob
 	for _, i := range rand.Perm(len(held)) {
-		s.visit(held[i])
+		if d := s.visit(held[i]); d.why != "" {
+			due = append(due, d)
+		}
 	}
 	r.risks.Store(new(s.found))
-	slices.SortStableFunc(s.due, dueJob.compare)
-	for _, d := range s.due {
-		s.launch(d.group, s.notes[d.group], d.job)
+	if !s.isUneven {
+		r.unevenSince = time.Time{}
+	} else if r.unevenSince.IsZero() {
+		r.unevenSince = time.Now()
 	}
+	slices.SortFunc(due, dueJob.compare)
+	r.queue = nil
+	for _, d := range due {
+		if _, isShard := directory.ShardOf(d.group); isShard {
+			s.launch(d.group, d.job)
+		} else {
+			r.queue = append(r.queue, d.group)
+		}
+	}
+	s.startQueued()
 	if s.node.Draining && len(held) > 0 {
 		s.unsettled = true
 		s.Reserve.Spend()
@@ -100,27 +126,44 @@ func (r *Repairer) scan() {
 	}
 }
 
-func (s *survey) visit(id group.ID) {
+// startQueued plans each job afresh as its turn comes. Load is evened out by one move at a time, when nothing else is to do.
+func (s *survey) startQueued() {
+	for ; len(s.queue) > 0 && s.hasSlot(false); s.queue = s.queue[1:] {
+		d := s.visit(s.queue[0])
+		if d.relief > 0 && s.running[false] > 0 {
+			return
+		}
+		if stack, _ := directory.StackOf(d.group); d.why != "" && (d.relief == 0 || s.Movable == nil || s.Movable(stack)) {
+			s.launch(d.group, d.job)
+		}
+	}
+}
+
+// visit returns the job that is due for a group. It has no reason if there is none.
+func (s *survey) visit(id group.ID) (due dueJob) {
 	n := s.notes[id]
 	if n == nil {
 		n = new(note)
 		s.notes[id] = n
 	}
 	if n.busy {
-		return
+		return due
 	}
 	if stack, _ := directory.StackOf(id); s.Directory.Abandoned(stack) {
 		s.unsettled = true
 		s.loops.Go(func() { _ = s.Groups.Discard(id) }) // the next scan sees what is left
-		return
+		return due
 	}
 	members, err := s.Groups.Members(id)
 	v := s.classify(id, members.Voters)
-	if err == nil && !v.hasQuorum() {
-		s.seek(id, n, members)
+	isReady := time.Now().After(n.notBefore)
+	if err == nil && !v.hasQuorum() { // now and then it finds out whether its group has moved on
+		if s.unsettled = true; isReady && time.Since(n.sought) > s.ticks(seekTicks) {
+			due = dueJob{group: id, job: job{why: "find its members", members: members, seek: true}, danger: math.MinInt}
+		}
 	}
 	if err != nil || !slices.Contains(members.Voters, s.self) {
-		return // it is being filled, rebuilt or removed
+		return due // it is being filled, rebuilt or removed
 	}
 	if shard, ok := directory.ShardOf(id); ok {
 		s.Directory.Announce(shard, members)
@@ -130,24 +173,21 @@ func (s *survey) visit(id group.ID) {
 	}
 	s.unsettled = s.unsettled || len(v.up()) < len(v.kept) // a node that is down may turn out lost
 	j, waitTicks := s.plan(id, n, members, v)
-	if j.why == "" {
+	s.unsettled = s.unsettled || j.why != ""
+	if j.why == "" || j.relief > 0 {
 		n.amissSince = time.Time{}
-		return
-	}
-	if s.unsettled = true; n.amissSince.IsZero() {
+	} else if n.amissSince.IsZero() {
 		n.amissSince = time.Now()
 	}
-	if j.members = members; time.Since(n.amissSince) >= s.ticks(waitTicks) {
+	since := n.amissSince
+	if j.relief > 0 {
+		s.isUneven, since = true, s.unevenSince
+	}
+	if j.members = members; isReady && !since.IsZero() && time.Since(since) >= s.ticks(waitTicks) {
 		standing, _ := s.Groups.Standing(id)
-		s.due = append(s.due, dueJob{id, j, v.danger(), standing.Last.Index})
+		due = dueJob{id, j, v.danger(), standing.Last.Index}
 	}
-}
-
-// seek has a replica without a quorum find out, now and then, whether its group has moved on.
-func (s *survey) seek(id group.ID, n *note, members group.Members) {
-	if s.unsettled = true; time.Since(n.sought) > s.ticks(seekTicks) {
-		s.due = append(s.due, dueJob{group: id, job: job{why: "find its members", members: members, seek: true}, danger: math.MinInt})
-	}
+	return due
 }
 
 // classify does not wait out an outage for a shard, which is small and is spread again within seconds.
@@ -193,7 +233,7 @@ func (s *survey) plan(id group.ID, n *note, members group.Members, v voters) (j 
 	}
 	// A shard's extra copies can wait until it is clear where they belong.
 	if len(v.lost) > 0 || v.count() < placement.Copies || v.count() < v.want && s.quiet {
-		candidates := placement.ByFreeSpace(s.roomy)
+		candidates := placement.ByLoad(s.roomy)
 		if isShard {
 			candidates = s.ringOf(shard)
 		}
@@ -220,6 +260,8 @@ func (s *survey) plan(id group.ID, n *note, members group.Members, v voters) (j 
 		return job{why: "drop an abandoned copy", change: change{Old: members.Learners[0]}}, waitTicks
 	case !isShard && n.listed < members.Index && v.count() <= placement.Copies && members.Index > creationIndex:
 		return job{why: "update the directory"}, waitTicks + quietTicks
+	case !isShard && len(members.Learners) == 0:
+		return s.planEvening(id, n, v), unevenTicks
 	}
 	return job{}, 0
 }

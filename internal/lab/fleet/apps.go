@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
 	"tidewell/internal/cluster/placement"
@@ -88,6 +89,8 @@ type Health struct {
 	Crowded  int `json:"crowded"`
 	// Replicas is per node that is up.
 	Replicas Spread `json:"replicas"`
+	// Layout is the same for as long as no replica moves.
+	Layout uint64 `json:"-"`
 }
 
 // Inspect lists the apps whose names have the prefix, and checks their replicas.
@@ -110,6 +113,7 @@ func Inspect(ctx context.Context, api *client.Client, prefix string) (h Health, 
 		for _, name := range a.Replicas {
 			if i, up := index[name]; up {
 				held[i]++
+				h.Layout += xxh3.HashString(a.Name + " " + name)
 				machines = append(machines, nodes[i].Machine)
 			}
 		}
@@ -137,6 +141,20 @@ func AwaitRepair(ctx context.Context, api *client.Client, prefix string, gap tim
 		fmt.Fprintf(progress, "%d of %d apps are short of replicas (error: %v)\n", h.Short, h.Apps, err)
 		if !wait.For(ctx, gap) {
 			return h, fmt.Errorf("wait for repair: %w", ctx.Err())
+		}
+	}
+}
+
+// AwaitRest inspects until no replica has moved between two looks. It also returns when it took the first of them.
+func AwaitRest(ctx context.Context, api *client.Client, prefix string, gap time.Duration, progress io.Writer) (last Health, since time.Time, _ error) {
+	for {
+		h, err := Inspect(ctx, api, prefix)
+		fmt.Fprintf(progress, "%s: replicas on a node: %+v (error: %v)\n", time.Now().Format(time.TimeOnly), h.Replicas, err)
+		if err == nil && h == last {
+			return h, since, nil
+		}
+		if last, since = h, time.Now(); !wait.For(ctx, gap) {
+			return h, since, fmt.Errorf("wait for replicas to come to rest: %w", ctx.Err())
 		}
 	}
 }

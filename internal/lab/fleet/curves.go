@@ -18,6 +18,7 @@ type Plan struct {
 	AppCounts  []int         `name:"apps" default:"10000,40000" help:"Numbers of apps to grow through, at the last size."`
 	Rest       time.Duration `default:"75s" help:"Pause before each sample, for idle connections and shards to close."`
 	Period     time.Duration `default:"15s" help:"Length of each sample."`
+	Double     bool          `help:"Then double the nodes, and wait until no replica has moved for --rest."`
 	KillShare  float64       `default:"0.05" help:"Share of the nodes to kill for good at the end, the seeds first."`
 	Apps       Apps          `embed:""`
 }
@@ -35,6 +36,8 @@ type Point struct {
 type Report struct {
 	Points         []Point `json:"points"`
 	Placed         Health  `json:"placed"`
+	Doubled        Health  `json:"doubled,omitzero"`
+	DoubleSeconds  float64 `json:"double_seconds,omitempty"` // until the replicas were at rest
 	RestartSeconds Spread  `json:"restart_seconds"`
 	Killed         int     `json:"killed"`
 	NoticeSeconds  float64 `json:"notice_seconds"` // from the kill until every node lists them as down
@@ -53,6 +56,18 @@ func (f *Fleet) Run(ctx context.Context, plan Plan, progress io.Writer) (r Repor
 	defer api.Close()
 	if r.Placed, err = Inspect(ctx, api, plan.Apps.Prefix); err != nil {
 		return r, err
+	}
+	fmt.Fprintf(progress, "replicas on a node: %+v\n", r.Placed.Replicas)
+	if plan.Double {
+		began, rested := time.Now(), time.Time{}
+		if err := f.growTo(ctx, 2*len(f.Nodes)); err != nil {
+			return r, err
+		}
+		wait.For(ctx, plan.Rest) // moves do not begin at once
+		if r.Doubled, rested, err = AwaitRest(ctx, api, plan.Apps.Prefix, plan.Rest, progress); err != nil {
+			return r, err
+		}
+		r.DoubleSeconds = rested.Sub(began).Seconds()
 	}
 	var times []float64
 	for _, n := range f.Nodes[:min(restarts, len(f.Nodes))] {
@@ -77,6 +92,13 @@ func (f *Fleet) Run(ctx context.Context, plan Plan, progress io.Writer) (r Repor
 	return r, err
 }
 
+func (f *Fleet) growTo(ctx context.Context, count int) error {
+	if err := f.Grow(count); err != nil {
+		return err
+	}
+	return Converge(ctx, &f.Cluster, count)
+}
+
 func (f *Fleet) growInSteps(ctx context.Context, plan Plan, progress io.Writer) (points []Point, _ error) {
 	apps := 0
 	step := func(grow func() error) error {
@@ -94,12 +116,7 @@ func (f *Fleet) growInSteps(ctx context.Context, plan Plan, progress io.Writer) 
 		return err
 	}
 	for _, count := range plan.NodeCounts {
-		if err := step(func() error {
-			if err := f.Grow(count); err != nil {
-				return err
-			}
-			return Converge(ctx, &f.Cluster, count)
-		}); err != nil {
+		if err := step(func() error { return f.growTo(ctx, count) }); err != nil {
 			return points, err
 		}
 	}

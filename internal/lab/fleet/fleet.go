@@ -32,6 +32,7 @@ type Options struct {
 	Join       []string `placeholder:"ADDR" help:"Seeds' peer addresses. Default: this machine's first three nodes."`
 	Secret     string   `env:"TIDEWELL_TOKEN" required:"" help:"API token, which also serves as the cluster key. At least 16 characters."`
 	PerMachine int      `placeholder:"N" help:"Pretend that each N nodes are on a machine of their own."`
+	Zones      int      `placeholder:"N" help:"Deal the machines out to so many zones."`
 	NodeFlags  []string `name:"node-flag" sep:"none" placeholder:"--FLAG=VALUE" help:"Passed to every node."`
 }
 
@@ -43,12 +44,13 @@ const (
 // Fleet is the nodes on this machine. They die with the process that started them.
 type Fleet struct {
 	dev.Cluster
-	opts Options
+	opts  Options
+	index int // of this machine, among those of a run
 }
 
 // New prepares a fleet with no nodes. One that ran in the same folder keeps its data.
 func New(opts Options) (*Fleet, error) {
-	f := &Fleet{dev.Cluster{Token: opts.Secret}, opts}
+	f := &Fleet{Cluster: dev.Cluster{Token: opts.Secret}, opts: opts}
 	if err := os.MkdirAll(opts.Dir, 0o755); err != nil {
 		return nil, err
 	}
@@ -88,9 +90,9 @@ func (f *Fleet) Grow(count int) error {
 func nodeName(host string, i int) string { return fmt.Sprintf("%s-%d", host, i) }
 
 func (f *Fleet) layOut(i int) *dev.Node {
-	host, machine := f.opts.Host, f.opts.Host
+	host, machine, index := f.opts.Host, f.opts.Host, f.index
 	if f.opts.PerMachine > 0 {
-		machine = fmt.Sprintf("%s-m%d", host, i/f.opts.PerMachine)
+		machine, index = fmt.Sprintf("%s-m%d", host, i/f.opts.PerMachine), index+i/f.opts.PerMachine
 	}
 	n := &dev.Node{Name: nodeName(host, i), Peer: f.addr(host, i, 0), HTTP: f.addr(host, i, 1), API: f.addr(host, i, 2)}
 	n.Dir = filepath.Join(f.opts.Dir, strconv.Itoa(i))
@@ -99,6 +101,9 @@ func (f *Fleet) layOut(i int) *dev.Node {
 		"--peer", n.Peer, "--http", n.HTTP, "--api", n.API, "--join", strings.Join(f.opts.Join, ","),
 		"--key-file", f.secretFile(), "--token-file", f.secretFile(),
 	}, f.opts.NodeFlags)
+	if f.opts.Zones > 0 {
+		n.Argv = append(n.Argv, fmt.Sprint("--zone=z", index%f.opts.Zones))
+	}
 	return n
 }
 

@@ -35,7 +35,7 @@ func TestRealNodesGrowRestartAndRepair(t *testing.T) {
 	}, t.Output())
 	require.NoError(t, err)
 	for _, health := range []Health{report.Placed, report.Repaired} {
-		require.Equal(t, Health{Apps: 40, Replicas: health.Replicas}, health)
+		require.Equal(t, Health{Apps: 40, Replicas: health.Replicas, Layout: health.Layout}, health)
 	}
 	require.Equal(t, 1, report.Killed)
 	require.Positive(t, report.Points[1].ResidentMB.Median)

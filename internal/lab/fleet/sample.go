@@ -18,7 +18,9 @@ import (
 
 // Spread summarises one figure over nodes.
 type Spread struct {
+	Min    float64 `json:"min"`
 	Median float64 `json:"median"`
+	Mean   float64 `json:"mean"`
 	Max    float64 `json:"max"`
 }
 
@@ -27,7 +29,11 @@ func spreadOf(values []float64) Spread {
 		return Spread{}
 	}
 	slices.Sort(values)
-	return Spread{values[len(values)/2], values[len(values)-1]}
+	var sum float64
+	for _, v := range values {
+		sum += v
+	}
+	return Spread{values[0], values[len(values)/2], sum / float64(len(values)), values[len(values)-1]}
 }
 
 // Cost is what one node takes, as the kernel counts it.

@@ -60,7 +60,7 @@ func Run(ctx context.Context, opts Options) {
 	if opts.Within > 0 {
 		r.gap = min(max(opts.Within/100, minSurveyGap), maxSurveyGap)
 	}
-	for ok := true; ok; ok = wait.For(ctx, r.gap) {
+	for ok := true; ok; ok = wait.For(ctx, r.Stacks.ChoreGap(r.gap)) {
 		r.survey()
 		if opts.Within > 0 {
 			r.renewDue(ctx)

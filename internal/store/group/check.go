@@ -1,6 +1,8 @@
 package group
 
 import (
+	"cmp"
+	"container/heap"
 	"maps"
 	"slices"
 	"sync"
@@ -30,6 +32,8 @@ const (
 )
 
 type check struct {
+	id       ID
+	place    int // in checks.waiting, unless it is running
 	dueAt    time.Time
 	delay    time.Duration
 	running  bool
@@ -37,11 +41,40 @@ type check struct {
 	farewell map[peer.ID]time.Time // nodes to tell that they are out, and since when
 }
 
+// checkHeap has the check that is due first on top.
+type checkHeap []*check
+
+func (h *checkHeap) Len() int { return len(*h) }
+
+func (h *checkHeap) Less(i, j int) bool {
+	a, b := (*h)[i], (*h)[j]
+	return cmp.Or(a.dueAt.Compare(b.dueAt), cmp.Compare(a.id, b.id)) < 0
+}
+
+func (h *checkHeap) Swap(i, j int) {
+	all := *h
+	all[i], all[j] = all[j], all[i]
+	all[i].place, all[j].place = i, j
+}
+
+func (h *checkHeap) Push(c any) {
+	c.(*check).place = len(*h)
+	*h = append(*h, c.(*check))
+}
+
+func (h *checkHeap) Pop() any {
+	end := len(*h) - 1
+	last := (*h)[end]
+	*h = slices.Delete(*h, end, end+1)
+	return last
+}
+
 type checks struct {
 	host *Host
 
 	mu      sync.Mutex
 	pending map[ID]*check
+	waiting checkHeap
 	lives   map[peer.ID]uint64 // the latest that each node has named
 	wakeAt  time.Time
 	cancel  func()
@@ -87,11 +120,15 @@ func (cs *checks) add(id ID, departed ...peer.ID) {
 	now := cs.host.opts.Scheduler.Now()
 	c := cs.pending[id]
 	if c == nil {
-		c = &check{farewell: map[peer.ID]time.Time{}}
+		c = &check{id: id, farewell: map[peer.ID]time.Time{}}
 		cs.pending[id] = c
+		heap.Push(&cs.waiting, c)
 	}
 	if c.delay == 0 || c.delay > maxCheckDelay || len(departed) > 0 {
 		c.delay, c.dueAt = firstCheckDelay, now.Add(firstCheckDelay)
+		if !c.running {
+			heap.Fix(&cs.waiting, c.place)
+		}
 	}
 	for _, node := range departed {
 		c.farewell[node] = now
@@ -123,19 +160,17 @@ func (cs *checks) run() {
 	cs.mu.Lock()
 	now := cs.host.opts.Scheduler.Now()
 	cs.wakeAt = time.Time{}
-	ids := slices.Sorted(maps.Keys(cs.pending))
-	ids = slices.DeleteFunc(ids, func(id ID) bool { return cs.pending[id].running })
-	slices.SortStableFunc(ids, func(a, b ID) int { return cs.pending[a].dueAt.Compare(cs.pending[b].dueAt) })
 	var begins []func()
-	for _, id := range ids {
-		c := cs.pending[id]
+	for len(cs.waiting) > 0 {
+		c := cs.waiting[0]
 		if c.dueAt.After(now) || len(begins) == checkBatch {
 			cs.wake(now.Add(max(c.dueAt.Sub(now), checkInterval)))
 			break
 		}
+		heap.Pop(&cs.waiting)
 		c.running, c.again = true, false
 		farewell := slices.Sorted(maps.Keys(c.farewell))
-		begins = append(begins, func() { cs.begin(cs.host.find(id), farewell) })
+		begins = append(begins, func() { cs.begin(cs.host.find(c.id), farewell) })
 	}
 	cs.mu.Unlock()
 	for _, begin := range begins {
@@ -199,5 +234,6 @@ func (cs *checks) end(id ID, settled bool, got reports) {
 		c.delay = min(2*c.delay, maxCheckDelay)
 	}
 	c.running, c.dueAt = false, now.Add(c.delay)
+	heap.Push(&cs.waiting, c)
 	cs.wake(c.dueAt)
 }

@@ -91,7 +91,7 @@ func (h *Host) scan() error {
 		}
 		switch s := h.ensure(ID(id)); suffix {
 		case "":
-			s.onDisk = true
+			s.setOnDisk(true)
 		case destroyedSuffix:
 			s.destroyed = true
 			if s.ending, err = h.readEnding(name); err != nil {
@@ -179,7 +179,8 @@ func (s *slot) publish(staged string, log *wal.Contents) error {
 		return err
 	}
 	s.mu.Lock()
-	s.onDisk, s.logLost, s.machineLost, s.nameUnsynced, s.failure = true, false, false, true, nil
+	s.setOnDisk(true)
+	s.logLost, s.machineLost, s.nameUnsynced, s.failure = false, false, true, nil
 	s.stored, s.lastMembers = storedStatus(log), log.Members
 	s.yielding = false
 	s.noteTie(false)
@@ -287,7 +288,8 @@ func (s *slot) discard() error {
 
 // forget follows the loss of the replica's folder. The caller holds s.mu.
 func (s *slot) forget() {
-	s.onDisk, s.logLost, s.machineLost, s.failure = false, false, false, nil
+	s.setOnDisk(false)
+	s.logLost, s.machineLost, s.failure = false, false, nil
 	s.forgotten++
 	s.noteTie(false)
 }

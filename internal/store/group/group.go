@@ -98,6 +98,8 @@ type Options struct {
 	OnAdded func(id ID)
 	// OnMembers, if set, is called when a replica's members may have changed. It must not block.
 	OnMembers func(id ID)
+	// OnRested, if set, is called when a replica that was in use falls idle. It must not block.
+	OnRested func(id ID)
 	// OnRemoved, if set, is called when this node's replica is gone, because
 	// the group was destroyed or the replica replaced. A crash may repeat it.
 	OnRemoved func(id ID)

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/store/group/core"
@@ -32,8 +33,11 @@ type Host struct {
 	copyTurns, diffTurns, crampedTurn chan struct{} // hold a token for each fetch
 	forksChanged                      chan struct{}
 
+	held atomic.Int64 // slots that are on disk
+
 	mu     sync.Mutex
 	slots  map[ID]*slot // never shrinks: a group that is gone leaves a tombstone
+	sorted []*slot      // the latest result of allSlots
 	closed bool
 }
 
@@ -79,10 +83,21 @@ func (h *Host) ensure(id ID) *slot {
 	return h.slots[id]
 }
 
+// allSlots returns a sorted list, which the caller must not change.
 func (h *Host) allSlots() []*slot {
 	h.mu.Lock()
-	defer h.mu.Unlock()
-	return slices.SortedFunc(maps.Values(h.slots), func(a, b *slot) int { return cmp.Compare(a.id, b.id) })
+	slots, isSorted := h.sorted, len(h.sorted) == len(h.slots)
+	if !isSorted {
+		slots = slices.Collect(maps.Values(h.slots))
+	}
+	h.mu.Unlock()
+	if !isSorted { // every message needs the lock
+		slices.SortFunc(slots, func(a, b *slot) int { return cmp.Compare(a.id, b.id) })
+		h.mu.Lock()
+		h.sorted = slots
+		h.mu.Unlock()
+	}
+	return slots
 }
 
 // spawn runs work that Close waits for. It reports false if the host is closed.
@@ -170,6 +185,9 @@ func (h *Host) List() (ids []ID) {
 	}
 	return ids
 }
+
+// Count is the length of List.
+func (h *Host) Count() int { return int(h.held.Load()) }
 
 // HasHad reports whether any group matches, among those here and those that were removed or lately destroyed.
 func (h *Host) HasHad(matches func(ID) bool) bool {

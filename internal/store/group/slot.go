@@ -80,6 +80,16 @@ func (s *slot) holds() bool {
 	return s.onDisk
 }
 
+// setOnDisk needs s.mu.
+func (s *slot) setOnDisk(is bool) {
+	if is && !s.onDisk {
+		s.host.held.Add(1)
+	} else if !is && s.onDisk {
+		s.host.held.Add(-1)
+	}
+	s.onDisk = is
+}
+
 func (s *slot) tellMembers() {
 	if tell := s.host.opts.OnMembers; tell != nil {
 		tell(s.id)
@@ -137,6 +147,9 @@ func (s *slot) stop(cause error) {
 		status := r.core.Status()
 		status.Leading, status.Led = false, false
 		s.stored, s.mandate = &status, r.core.Mandate()
+		if tell := s.host.opts.OnRested; tell != nil {
+			tell(s.id)
+		}
 	}
 	if s.pins == 0 {
 		s.machine = nil

@@ -1,0 +1,42 @@
+package cluster_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/app"
+	"tidewell/internal/cluster/directory"
+	"tidewell/internal/cluster/placement"
+)
+
+// The replicas are too few for their number to move any.
+func TestANewNodeGetsItsZonesHeavyReplicas(t *testing.T) {
+	const heavyBytes = 4 << 30
+	nodes := newNodes(t, 4)
+	for i, n := range nodes {
+		n.cfg.Zone = "abca"[i : i+1]
+		n.cfg.Weigh = func(id app.ID) placement.Weight {
+			if strings.HasPrefix(id.Name(), "heavy") {
+				return placement.Weight{Bytes: heavyBytes}
+			}
+			return placement.Weight{}
+		}
+	}
+	start(nodes[:3]...)
+	var apps []directory.App
+	for i := range 4 {
+		apps = append(apps, nodes[0].deploy(fmt.Sprint("heavy-", i)), nodes[0].deploy(fmt.Sprint("light-", i)))
+	}
+	start(nodes[3])
+	eventually(t, func(c *assert.CollectT) {
+		for i, want := range map[int][2]int64{0: {6, 2 * heavyBytes}, 1: {8, 4 * heavyBytes}, 3: {2, 2 * heavyBytes}} {
+			load := nodes[2].Members.LoadOf(nodes[i].id())
+			require.Equal(c, want, [2]int64{int64(load.Replicas), load.Bytes}, "node %d", i)
+		}
+	})
+	requireOnly(nodes, apps...)
+}
