@@ -31,6 +31,9 @@ func TestANewNodeGetsItsZonesHeavyReplicas(t *testing.T) {
 	for i := range 4 {
 		apps = append(apps, nodes[0].deploy(fmt.Sprint("heavy-", i)), nodes[0].deploy(fmt.Sprint("light-", i)))
 	}
+	for _, a := range apps {
+		nodes[0].write(a.ID, "grows")
+	}
 	start(nodes[3])
 	eventually(t, func(c *assert.CollectT) {
 		for i, want := range map[int][2]int64{0: {6, 2 * heavyBytes}, 1: {8, 4 * heavyBytes}, 3: {2, 2 * heavyBytes}} {

@@ -47,6 +47,11 @@ func TestAZoneIsWaitedForUntilTheOperatorGivesItUp(t *testing.T) {
 	nodes := newZones(t, "abcabc")
 	start(nodes...)
 	shop := deployOn("shop", nodes[:3]...)
+	eventually(t, func(c *assert.CollectT) { // the founders may have been two of one zone
+		for shard := range directory.Shard(directory.Shards) {
+			require.NotSubset(c, nodes[0].Directory.Voters(shard), []peer.ID{nodes[0].id(), nodes[3].id()})
+		}
+	})
 	requireOnly(nodes, shop)
 	lost := nodes[0].id()
 	nodes[0].stop()

@@ -41,9 +41,6 @@ type gauge struct{ held, capacity, slack float64 }
 
 func (g gauge) level() float64 { return g.held / g.capacity }
 
-// padded is the level that new replicas go by. It lets an empty node's capacity count.
-func (g gauge) padded() float64 { return (g.held + g.slack) / g.capacity }
-
 // gauges sets replicas and bytes against the node's share of its disk, and wakes against that of its cores.
 func gauges(n member.Neighbour) [measures]gauge {
 	disk := max(n.FreeShare()+float64(n.Bytes), 1)
@@ -63,15 +60,15 @@ func lightestBy(neighbours []member.Neighbour, measured ...int) []member.Node {
 	keys := map[peer.ID]float64{}
 	for _, m := range measured {
 		isKnown := func(n member.Neighbour) bool { return n.FreeBytes > 0 && (m == replicas || n.IsWeighed()) }
-		var sum, known float64
+		var levels, slacks, known float64
 		for _, n := range neighbours {
-			if isKnown(n) {
-				sum, known = sum+gauges(n)[m].padded(), known+1
+			if g := gauges(n)[m]; isKnown(n) {
+				levels, slacks, known = levels+g.level(), slacks+g.slack/g.capacity, known+1
 			}
 		}
 		for _, n := range neighbours {
-			if isKnown(n) {
-				keys[n.ID] += gauges(n)[m].padded() * known / sum
+			if isKnown(n) { // with the slack, so that next to nothing counts for little
+				keys[n.ID] += (gauges(n)[m].level()*known + slacks) / (levels + slacks)
 			} else {
 				keys[n.ID]++ // as if it were average
 			}

@@ -13,7 +13,7 @@ import (
 	"tidewell/internal/cluster/peer"
 )
 
-const diskBytes = 100 << 30
+const diskBytes = 1 << 40
 
 func loaded(id peer.ID, replicaCount int, heldBytes int64, wakeCount int) member.Neighbour {
 	return member.Neighbour{
