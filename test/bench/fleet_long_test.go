@@ -21,7 +21,7 @@ import (
 	"tidewell/test/harness"
 )
 
-// Five pretend machines: one is killed and runs its command again, and one is lost with its record.
+// Five pretend machines: one is killed and runs its command again, and one dies in a storm, and is lost with its record.
 func TestAFleetsRunOutlastsItsMachines(t *testing.T) {
 	dir, binary := harness.TempDir(t), harness.Binary(t, false)
 	share := fleet.Share{
@@ -34,6 +34,7 @@ func TestAFleetsRunOutlastsItsMachines(t *testing.T) {
 		Start: time.Now().Unix(), JoinFor: 20 * time.Second, Make: 20 * time.Second, Register: 10 * time.Second, Settle: 10 * time.Second,
 		Storms: []string{"even"}, Window: 2 * time.Second, Lull: 8 * time.Second,
 		Outage: 3 * time.Second, Slack: 3 * time.Second, Calm: 8 * time.Second, RepairAfter: 8 * time.Second, Audit: 2 * time.Minute,
+		LastStorm: "even", EachReplica: 2 * time.Minute,
 	}
 	for range 5 {
 		host, _, _ := net.SplitHostPort(peertest.ReserveAddr(t))
@@ -55,14 +56,12 @@ func TestAFleetsRunOutlastsItsMachines(t *testing.T) {
 	for i, host := range times.Machines {
 		machines.Go(func() {
 			out := map[bool]string{false: "fetched", true: "lost"}[i == 1]
-			if i < 2 {
-				untilFault, cancel := context.WithDeadline(ctx, times.FaultStart(i))
+			if i == 0 {
+				untilFault, cancel := context.WithDeadline(ctx, times.FaultStart(0))
 				defer cancel()
 				play(untilFault, host, out)
 			}
-			if i != 1 {
-				play(ctx, host, out)
-			}
+			play(ctx, host, out)
 		})
 	}
 	var records map[string]fleet.Record
@@ -75,13 +74,14 @@ func TestAFleetsRunOutlastsItsMachines(t *testing.T) {
 			}
 		}
 		return done == len(times.Machines)
-	}, 4*time.Minute, time.Second)
+	}, 6*time.Minute, time.Second)
 
 	var printed strings.Builder
 	t.Log(fleet.Check(records, 5, &printed), "\n", &printed) // a loaded machine may miss the limits on time
 	for _, line := range []string{
 		`stacks made: 5\n`, `apps registered: 50\n`, `apps listed at the end: 55\n`, `machines that started again: 1\n`,
 		`apps still short of a replica: 0\n`, `\nstorm 1, even +5 `, `\naudit +5 .* 0\n`, `\ndurable +kept`, `\nlinearizable +kept`,
+		`\nstorm 2, even, with machines killed +5 `, `stacks that passed on every replica: 17\n`, `idle, its worst, in MB`,
 	} {
 		assert.Regexp(t, line, printed.String())
 	}

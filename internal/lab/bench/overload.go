@@ -135,7 +135,7 @@ func (f *flood) auditApp(ctx context.Context) error {
 	}
 	worked, err := strconv.ParseInt(string(resp.body), 10, 64)
 	if served, unsure := f.served.Load(), f.unsure.Load(); err == nil && (worked < served || worked > served+unsure) {
-		return fmt.Errorf("%w: %s has booted or got wrong requests: it counts %d, but %d were answered and %d unsure", errBadRows, f.app.name, worked, served, unsure)
+		return fmt.Errorf("%w: %s has booted or got wrong requests: it counts %d, but %d were answered and %d unsure", ErrBadRows, f.app.name, worked, served, unsure)
 	}
 	return err
 }

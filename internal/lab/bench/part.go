@@ -91,6 +91,7 @@ type Storm struct {
 	SleepBy      time.Time // cuts short the long idling of a new stack
 	SurgePercent int       // of the wakes land in the first second
 	AtHome       bool      // requests enter at each stack's home
+	Doomed       []string  // machines that die in it, so that no request enters there
 }
 
 // Blow puts the stacks to sleep until the storm's start, and wakes each, whether or not it got to sleep.
@@ -99,6 +100,7 @@ func (p *Part) Blow(ctx context.Context, storm Storm) error {
 	if err := p.listNodes(ctx); err != nil {
 		return err
 	}
+	r.nodes = slices.DeleteFunc(r.nodes, func(n client.Node) bool { return slices.Contains(storm.Doomed, n.Machine) })
 	r.enterAtHome = storm.AtHome
 	defer func() { r.enterAtHome = false }()
 	early, cancel := context.WithDeadline(ctx, storm.Start)
@@ -124,9 +126,9 @@ func (p *Part) Blow(ctx context.Context, storm Storm) error {
 	return errors.Join(unready, failed, r.countHandedOn(ctx, r.stacks, storm.Series))
 }
 
-// Sleep puts all the stacks to sleep.
+// Sleep puts all the stacks to sleep, and out of the page cache.
 func (p *Part) Sleep(ctx context.Context) error {
-	return forAll(p.r.stacks, setupParallel, func(s *stack) error { return p.r.seal(ctx, s) })
+	return forAll(p.r.stacks, setupParallel, func(s *stack) error { return p.r.putToSleep(ctx, s, 0) })
 }
 
 // Churn keeps some stack falling asleep until ctx ends, so that a fault finds one in the act.
@@ -147,6 +149,7 @@ type Kept struct {
 	Seed    string         `json:"seed"`
 	Boot    string         `json:"boot"`
 	Acked   []int64        `json:"acked"`
+	Unsure  bool           `json:"unsure,omitempty"` // its cache may be empty
 }
 
 // Stacks describes the stacks as they are now.
@@ -155,10 +158,34 @@ func (p *Part) Stacks() (all []Kept) {
 	defer p.made.Unlock()
 	for _, s := range p.r.stacks {
 		s.mu.Lock()
-		all = append(all, Kept{s.name, s.runtime, s.size, s.data.Seed, s.boot, slices.Clone(s.acked)})
+		all = append(all, Kept{s.name, s.runtime, s.size, s.data.Seed, s.boot, slices.Clone(s.acked), s.unsure})
 		s.mu.Unlock()
 	}
 	return all
+}
+
+func (k Kept) stack() *stack {
+	s := newStack(k.Name, spec{runtime: k.Runtime, size: k.Size}, k.Seed)
+	s.boot, s.acked, s.unsure = k.Boot, slices.Clone(k.Acked), k.Unsure
+	return s
+}
+
+// Adopt adds stacks that another process has made.
+func (p *Part) Adopt(stacks []Kept) {
+	p.made.Lock()
+	defer p.made.Unlock()
+	for _, k := range stacks {
+		p.r.stacks = append(p.r.stacks, k.stack())
+	}
+}
+
+// Seek wakes or boots a stack, and looks for every write that it acknowledged. It follows Audit.
+func (p *Part) Seek(ctx context.Context, k Kept) error {
+	s := k.stack()
+	if err := p.r.locate(ctx, s); err != nil {
+		return err
+	}
+	return p.r.audit(ctx, []*stack{s})
 }
 
 // Audit wakes stacks that any machine has made, and seeks every write that they acknowledged.
@@ -168,8 +195,8 @@ func (p *Part) Audit(ctx context.Context, series string, stacks []Kept) error {
 		return err
 	}
 	return forAll(stacks, setupParallel, func(k Kept) error {
-		s := newStack(k.Name, spec{runtime: k.Runtime, size: k.Size}, k.Seed)
-		s.boot, s.acked, s.unsure = k.Boot, slices.Clone(k.Acked), true
+		s := k.stack()
+		s.unsure = true
 		p.r.report.AddFigure("acknowledged writes sought in a stack", "rows", float64(len(k.Acked)))
 		p.r.record(series, s, p.auditOne(ctx, s))
 		return nil
@@ -183,7 +210,7 @@ func (p *Part) auditOne(ctx context.Context, s *stack) report.Sample {
 		sample = r.visit(ctx, s, usualVisit(s), request{due: time.Now(), mayBoot: true})
 		err = r.audit(ctx, []*stack{s})
 	}
-	if errors.Is(err, errBadRows) {
+	if errors.Is(err, ErrBadRows) {
 		sample.Miss, sample.Detail = report.Wrong, err.Error()
 	} else if err != nil {
 		sample.Miss, sample.Detail = cmp.Or(sample.Miss, report.Failed), cmp.Or(sample.Detail, err.Error())

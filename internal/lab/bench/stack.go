@@ -182,7 +182,8 @@ func (r *run) putToSleep(ctx context.Context, s *stack, idle time.Duration) erro
 	return r.settle(ctx, s)
 }
 
-var errBadRows = errors.New("audit failed")
+// ErrBadRows says that an acknowledged write is lost or doubled.
+var ErrBadRows = errors.New("audit failed")
 
 // audit checks that every commit that was acknowledged is still there.
 func (r *run) audit(ctx context.Context, stacks []*stack) error {
@@ -198,9 +199,9 @@ func (r *run) audit(ctx context.Context, stacks []*stack) error {
 		for _, nonce := range s.acked {
 			at, found := slices.BinarySearch(nonces, nonce)
 			if !found {
-				return fmt.Errorf("%w: %s lost the acknowledged row %d", errBadRows, s.name, nonce)
+				return fmt.Errorf("%w: %s lost the acknowledged row %d", ErrBadRows, s.name, nonce)
 			} else if at+1 < len(nonces) && nonces[at+1] == nonce {
-				return fmt.Errorf("%w: %s got the request %d twice", errBadRows, s.name, nonce)
+				return fmt.Errorf("%w: %s got the request %d twice", ErrBadRows, s.name, nonce)
 			}
 		}
 		s.acked = nil

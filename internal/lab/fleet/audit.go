@@ -30,7 +30,7 @@ func (p *player) inherit(ctx context.Context) (last *Record) {
 	if !slices.Contains(doom.hosts, ward) {
 		return nil
 	}
-	p.stage(ctx, "copy a doomed machine's record", doom.start, func(ctx context.Context) (err error) {
+	p.stage(ctx, "copy a doomed machine's record", p.times.lastStorm().Start, func(ctx context.Context) (err error) {
 		for ok := true; ok; ok = wait.For(ctx, time.Second) {
 			var r Record
 			if r, err = p.fetchRecord(ctx, ward); err != nil {
@@ -65,18 +65,9 @@ func (p *player) fetchRecord(ctx context.Context, host string) (Record, error) {
 }
 
 // audit checks the stacks and the apps of this machine, and of one that was destroyed.
-func (p *player) audit(ctx context.Context, inherited *Record) {
+func (p *player) audit(ctx context.Context, hosts []string, stacks []bench.Kept) {
 	t, doom := p.times, p.times.doom()
-	if slices.Contains(doom.hosts, p.opts.Host) {
-		<-ctx.Done() // another machine does it
-		return
-	}
-	var stacks []bench.Kept
-	p.update(func(r *Record) { stacks = r.Stacks })
-	hosts, end := []string{p.opts.Host}, t.loadEnd().Add(t.Audit)
-	if inherited != nil {
-		stacks, hosts = slices.Concat(stacks, inherited.Stacks), append(hosts, inherited.Host)
-	}
+	end := t.loadEnd().Add(t.Audit)
 	wait.For(ctx, time.Until(t.loadEnd()))
 	var both sync.WaitGroup
 	defer both.Wait()

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -18,12 +17,13 @@ import (
 const (
 	otherEntrances = 9 // beside this machine's nodes and its ward's
 	judgeEvery     = 15 * time.Second
+	loadDomain     = "localhost"
 	examplesKept   = 3
 )
 
 // load deploys test stacks on the ward's nodes, loads them through the faults, and judges their history.
 func (p *player) load(ctx context.Context, ward string) {
-	t, path := p.times, filepath.Join(p.opts.Dir, "history.jsonl.gz")
+	t, path := p.times, p.historyPath()
 	p.stage(ctx, "load (beside all other stages)", t.loadEnd().Add(t.Audit), func(ctx context.Context) error {
 		nodes, err := p.api.Nodes(ctx, client.NodeQuery{State: "up"})
 		if err != nil {
@@ -55,7 +55,7 @@ func (p *player) load(ctx context.Context, ward string) {
 
 // entrances has this machine's nodes first, since the deploys and the audit go through those.
 func (p *player) entrances(nodes []client.Node, ward string) chaos.Cluster {
-	cluster := chaos.Cluster{Token: p.Token, Domain: "localhost"}
+	cluster := chaos.Cluster{Token: p.Token, Domain: loadDomain}
 	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 	others := 0
 	for _, n := range nodes {

@@ -16,12 +16,16 @@ import (
 // Names in a record that its reader relies on.
 const (
 	lastSleepStage = "last sleep"
+	withKills      = "with machines killed"
 	stormFigure    = "in a storm, "
 
-	stacksMade   = "stacks made"
-	appsMade     = "apps registered"
-	appsShort    = "apps still short of a replica"
-	appsStranded = "apps without a quorum"
+	stacksMade    = "stacks made"
+	appsMade      = "apps registered"
+	appsShort     = "apps still short of a replica"
+	stacksDue     = "stacks to be audited through each replica"
+	stacksPassed  = "stacks that passed on every replica"
+	replicasWrong = "replicas that lost or doubled a write"
+	appsStranded  = "apps without a quorum"
 )
 
 const wakeLimitMS = 500
@@ -177,7 +181,9 @@ func (p *pool) misses(verdicts check.Report) (all []string) {
 		if !isEven(series) {
 			continue
 		}
-		want(series.Name+": misses", misses, 0)
+		if !strings.Contains(series.Name, withKills) { // what ran on those must fail or boot
+			want(series.Name+": misses", misses, 0)
+		}
 		if isWakes(series) {
 			if want(series.Name+": wakes", len(series.Samples), p.stacks); p99 > wakeLimitMS {
 				all = append(all, fmt.Sprintf("%s: p99 is %.0f ms, over %d", series.Name, p99, wakeLimitMS))
@@ -185,6 +191,8 @@ func (p *pool) misses(verdicts check.Report) (all []string) {
 		}
 	}
 	want("stacks that passed the audit", answered, p.counts[stacksMade])
+	want(replicasWrong, p.counts[replicasWrong], 0)
+	want(stacksPassed, p.counts[stacksPassed], max(p.counts[stacksDue], p.counts[stacksMade]))
 	if broken := verdicts.Broken(); len(broken) > 0 {
 		all = append(all, "broken under load: "+strings.Join(broken, ", "))
 	}

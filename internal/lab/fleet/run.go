@@ -54,7 +54,7 @@ type player struct {
 }
 
 // Play runs this machine's nodes until ctx ends, and meanwhile plays its part. If an earlier
-// call left a record, the machine has lost its power: it starts its nodes, and audits when that is due.
+// call left a record, the machine has lost its power: it starts its nodes, and joins in again from the last storm.
 func Play(ctx context.Context, opts Options, times *Timetable, share Share, progress io.Writer) error {
 	if !slices.Contains(times.Machines, opts.Host) {
 		return fmt.Errorf("--host %s: it is not among --machines", opts.Host)
@@ -68,6 +68,7 @@ func Play(ctx context.Context, opts Options, times *Timetable, share Share, prog
 		return err
 	}
 	defer f.Kill()
+	f.index = slices.Index(times.Machines, opts.Host)
 	if opts.Join == nil {
 		for _, host := range times.Machines[:min(seedCount, len(times.Machines))] {
 			f.opts.Join = append(f.opts.Join, f.addr(host, 0, 0))
@@ -87,14 +88,23 @@ func Play(ctx context.Context, opts Options, times *Timetable, share Share, prog
 	go func() { _ = http.Serve(listener, http.HandlerFunc(p.serveRecord)) }()
 
 	wait.For(ctx, time.Until(times.start()))
+	if f.index < seedCount {
+		if err := f.Grow(1); err != nil {
+			return err
+		}
+	}
+	wait.For(ctx, time.Until(times.start().Add(times.SeedsFirst)))
 	if err := f.Grow(share.NodeCount); err != nil {
 		return err
 	}
 	p.part = bench.NewPart(p.benchConfig(), p.prefix(opts.Host)+"ref-", p.record.Results, progress)
 	if resumed {
 		p.count("machines that started again", 1)
-		p.stage(ctx, "start again", times.loadEnd(), func(context.Context) error { return nil })
-		p.audit(ctx, nil)
+		p.part.Adopt(p.record.Stacks)
+		p.stage(ctx, "start again", times.loadEnd(), func(ctx context.Context) error {
+			return awaitListings(ctx, &p.Cluster, 1, func(listed int) bool { return listed > 0 })
+		})
+		p.finish(ctx, func() {})
 	} else {
 		p.playAll(ctx)
 	}
@@ -145,25 +155,58 @@ func (p *player) playAll(ctx context.Context) {
 	})
 	wait.For(ctx, time.Until(t.start().Add(t.Make)))
 	p.stage(ctx, "register", t.registered(), p.register)
+	var idling sync.WaitGroup
+	idling.Go(func() { p.watchIdle(ctx) })
 	for i := range t.Storms {
-		storm := t.storm(i)
-		p.stage(ctx, storm.Series, storm.Start.Add(t.Window+t.Lull), func(ctx context.Context) error {
-			var watching sync.WaitGroup
-			defer watching.Wait()
-			watching.Go(func() { p.watch(ctx, storm) })
-			return p.part.Blow(ctx, storm)
-		})
+		p.blow(ctx, t.storm(i))
 	}
+	idling.Wait()
 	var meeting sync.WaitGroup
-	for _, f := range t.faults() {
+	for _, f := range t.passingFaults() {
 		if slices.Contains(f.hosts, p.opts.Host) {
 			meeting.Go(func() { p.meet(ctx, f) })
 		}
 	}
-	p.stage(ctx, lastSleepStage, t.loadEnd(), p.part.Sleep)
+	if slices.Contains(t.victims(), p.opts.Host) {
+		p.stage(ctx, lastSleepStage, t.loadEnd(), p.part.Sleep)
+	}
 	meeting.Wait()
-	p.audit(ctx, p.inherit(ctx))
-	loading.Wait()
+	p.finish(ctx, loading.Wait)
+}
+
+func (p *player) blow(ctx context.Context, storm bench.Storm) {
+	p.stage(ctx, storm.Series, storm.Start.Add(p.times.Window+p.times.Lull), func(ctx context.Context) error {
+		var watching sync.WaitGroup
+		defer watching.Wait()
+		watching.Go(func() { p.watch(ctx, storm) })
+		return p.part.Blow(ctx, storm)
+	})
+}
+
+// finish plays the last storm and the audits. A doomed machine leaves its stacks to another.
+func (p *player) finish(ctx context.Context, awaitLoad func()) {
+	t := p.times
+	if slices.Contains(t.Destroy, p.opts.Host) {
+		if wait.For(ctx, time.Until(t.doom().start)) {
+			p.Kill()
+			fmt.Fprintln(p.progress, time.Now().Format(time.TimeOnly), "killed this machine's nodes")
+		}
+		<-ctx.Done()
+		return
+	}
+	hosts := []string{p.opts.Host}
+	if inherited := p.inherit(ctx); inherited != nil {
+		p.part.Adopt(inherited.Stacks)
+		hosts = append(hosts, inherited.Host)
+	}
+	if len(t.Destroy) > 0 {
+		p.blow(ctx, t.lastStorm())
+	}
+	stacks := p.part.Stacks()
+	p.audit(ctx, hosts, stacks)
+	awaitLoad()
+	wait.For(ctx, time.Until(t.loadEnd().Add(2*t.Calm))) // for other machines' first audits, which expect images
+	p.stage(ctx, "audit through each replica", t.end(), func(ctx context.Context) error { return p.auditReplicas(ctx, stacks) })
 }
 
 // join waits for every node, and after its time only for most: some machine of a thousand never starts.

@@ -18,24 +18,27 @@ type Timetable struct {
 	Machines []string `required:"" placeholder:"HOST" help:"Every machine's address. The first three are the seeds."`
 	Start    int64    `required:"" placeholder:"UNIX-TIME" help:"When the nodes start."`
 
-	JoinFor  time.Duration `default:"60s" help:"How long to wait for every node to be listed. After that, nine in ten will do."`
-	Make     time.Duration `default:"130s" help:"From the start until registering begins. Joining and making the stacks fill it."`
-	Register time.Duration `default:"70s" help:"Time for registering, while the new stacks idle. It is cut off there."`
-	Settle   time.Duration `default:"60s" help:"The least time for the stacks' first sleep."`
-	Storms   []string      `default:"even,even,sharp" enum:"even,sharp,at-home" help:"Wakes come evenly; 40% in the first second; or evenly, each at its own node."`
-	Window   time.Duration `default:"60s" help:"How long a storm lasts."`
-	Lull     time.Duration `default:"27s" help:"Time after a storm for its last requests, and for the stacks to idle and sleep."`
+	JoinFor    time.Duration `default:"60s" help:"How long to wait for every node to be listed. After that, nine in ten will do."`
+	SeedsFirst time.Duration `help:"How long the seeds run before all other nodes start."`
+	Make       time.Duration `default:"130s" help:"From the start until registering begins. Joining and making the stacks fill it."`
+	Register   time.Duration `default:"70s" help:"Time for registering, while the new stacks idle. It is cut off there."`
+	Settle     time.Duration `default:"60s" help:"The least time for the stacks' first sleep. The nodes' idle cost is measured in its last eighth."`
+	Storms     []string      `default:"even,even,sharp" enum:"even,sharp,at-home" help:"Wakes come evenly; 40% in the first second; or evenly, each at its own node."`
+	Window     time.Duration `default:"60s" help:"How long a storm lasts."`
+	Lull       time.Duration `default:"27s" help:"Time after a storm for its last requests, and for the stacks to idle and sleep."`
 
 	PowerLoss []string      `group:"Faults, which you inject on time" placeholder:"HOST" help:"Lose power, and run the same command again."`
 	Isolate   []string      `group:"Faults, which you inject on time" placeholder:"HOST" help:"Are cut off from all others."`
 	Pause     []string      `group:"Faults, which you inject on time" placeholder:"HOST" help:"Are paused while stacks fall asleep."`
-	Destroy   []string      `group:"Faults, which you inject on time" placeholder:"HOST" help:"Are lost for good. Keep them to one zone."`
+	Destroy   []string      `group:"Faults, which you inject on time" placeholder:"HOST" help:"Kill their own nodes in one more storm, and are lost for good. Keep them to one zone."`
+	LastStorm string        `group:"Faults, which you inject on time" default:"even" enum:"even,sharp" help:"That storm. They die in its middle, or half a second into a sharp one."`
 	Outage    time.Duration `group:"Faults, which you inject on time" default:"20s" help:"How long each fault lasts."`
 	Slack     time.Duration `group:"Faults, which you inject on time" default:"5s" help:"How late a fault may begin or end."`
 	Calm      time.Duration `group:"Faults, which you inject on time" default:"12s" help:"Load with no fault in force, before each."`
 
 	RepairAfter time.Duration `default:"30s" help:"The nodes' flag."`
 	Audit       time.Duration `default:"3m" help:"The longest that the audit and the repair may take after the load."`
+	EachReplica time.Duration `default:"5m" help:"The longest that the audit through each replica may take after that."`
 }
 
 // Validate is called by the command-line parser.
@@ -84,21 +87,42 @@ func (t *Timetable) stormStart(i int) time.Time {
 	return t.registered().Add(t.Settle + time.Duration(i)*(t.Window+t.Lull))
 }
 
-func (t *Timetable) storm(i int) bench.Storm {
-	storm := bench.Storm{Series: fmt.Sprintf("%s %d, %s", stormSeries, i+1, t.Storms[i]), Start: t.stormStart(i), AtHome: t.Storms[i] == "at-home"}
-	if i == 0 {
-		storm.SleepBy = t.registered()
-	}
-	if t.Storms[i] == "sharp" {
+func stormOf(kind, series string, start time.Time) bench.Storm {
+	storm := bench.Storm{Series: series, Start: start, AtHome: kind == "at-home"}
+	if kind == "sharp" {
 		storm.SurgePercent = 40
 	}
 	return storm
 }
 
-func (t *Timetable) loadStart() time.Time { return t.stormStart(len(t.Storms)) }
-func (t *Timetable) loadEnd() time.Time   { return t.FaultStart(len(t.faults())) }
+func (t *Timetable) storm(i int) bench.Storm {
+	storm := stormOf(t.Storms[i], fmt.Sprintf("%s %d, %s", stormSeries, i+1, t.Storms[i]), t.stormStart(i))
+	if i == 0 {
+		storm.SleepBy = t.registered()
+	}
+	return storm
+}
 
-// FaultStart returns when the i-th of the planned faults is due.
+// lastStorm follows the other faults, if any machine is to be destroyed.
+func (t *Timetable) lastStorm() bench.Storm {
+	series := fmt.Sprintf("%s %d, %s, %s", stormSeries, len(t.Storms)+1, t.LastStorm, withKills)
+	storm := stormOf(t.LastStorm, series, t.FaultStart(len(t.passingFaults())).Add(t.Lull))
+	storm.Doomed = t.Destroy
+	return storm
+}
+
+func (t *Timetable) loadStart() time.Time { return t.stormStart(len(t.Storms)) }
+
+func (t *Timetable) loadEnd() time.Time {
+	if len(t.Destroy) > 0 {
+		return t.lastStorm().Start.Add(t.Window + t.Lull)
+	}
+	return t.FaultStart(len(t.passingFaults()))
+}
+
+func (t *Timetable) end() time.Time { return t.loadEnd().Add(t.Audit + t.EachReplica) }
+
+// FaultStart returns when the i-th of the faults that pass is due.
 func (t *Timetable) FaultStart(i int) time.Time {
 	return t.loadStart().Add(t.Calm + time.Duration(i)*(t.Outage+t.Slack+t.Calm))
 }
@@ -109,10 +133,10 @@ type fault struct {
 	start time.Time
 }
 
-func (t *Timetable) faults() (all []fault) {
+func (t *Timetable) passingFaults() (all []fault) {
 	for _, f := range []fault{
 		{kind: history.PowerLoss, hosts: t.PowerLoss}, {kind: history.Isolate, hosts: t.Isolate},
-		{kind: history.Pause, hosts: t.Pause}, {kind: history.Wipe, hosts: t.Destroy},
+		{kind: history.Pause, hosts: t.Pause},
 	} {
 		if f.start = t.FaultStart(len(all)); len(f.hosts) > 0 {
 			all = append(all, f)
@@ -123,10 +147,18 @@ func (t *Timetable) faults() (all []fault) {
 
 // doom returns the destruction, which has no hosts if none is planned.
 func (t *Timetable) doom() fault {
-	if all := t.faults(); len(t.Destroy) > 0 {
-		return all[len(all)-1]
+	peak := t.Window / 2
+	if t.LastStorm == "sharp" {
+		peak = time.Second / 2
 	}
-	return fault{}
+	return fault{history.Wipe, t.Destroy, t.lastStorm().Start.Add(peak)}
+}
+
+func (t *Timetable) faults() []fault {
+	if len(t.Destroy) > 0 {
+		return append(t.passingFaults(), t.doom())
+	}
+	return t.passingFaults()
 }
 
 // Print lists what is due when: the Unix time, the seconds from the start, and the event.
@@ -141,10 +173,13 @@ func (t *Timetable) Print(w io.Writer) {
 	}
 	line(t.loadStart(), "load")
 	for _, f := range t.faults() {
+		if f.kind == history.Wipe {
+			line(t.lastStorm().Start, t.lastStorm().Series)
+		}
 		if line(f.start, string(f.kind), strings.Join(f.hosts, ",")); f.kind != history.Wipe {
 			line(f.start.Add(t.Outage), "undo-"+string(f.kind))
 		}
 	}
 	line(t.loadEnd(), "audit")
-	line(t.loadEnd().Add(t.Audit), "end-at-latest")
+	line(t.end(), "end-at-latest")
 }

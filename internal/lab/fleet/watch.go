@@ -39,6 +39,20 @@ func (p *player) watch(ctx context.Context, storm bench.Storm) {
 	add("its most connected node", "connections", cost.Connections.Max)
 }
 
+// watchIdle measures the nodes just before the first storm.
+func (p *player) watchIdle(ctx context.Context) {
+	period := p.times.Settle / 8
+	wait.For(ctx, time.Until(p.times.stormStart(0).Add(-period-time.Second)))
+	cost, err := Sample(ctx, p.Nodes, period)
+	if err != nil {
+		return
+	}
+	for unit, spread := range map[string]Spread{"% of a core": cost.CPUPercent, "MB": cost.ResidentMB, "connections": cost.Connections, "messages/s": cost.MessagesPerS} {
+		p.record.Results.AddFigure("idle, a machine's median node, in "+unit, unit, spread.Median)
+		p.record.Results.AddFigure("idle, its worst, in "+unit, unit, spread.Max)
+	}
+}
+
 func processorTime() (busy, stolen, all float64) {
 	proc, _ := procfs.NewDefaultFS()
 	stat, _ := proc.Stat()

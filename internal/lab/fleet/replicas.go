@@ -1,0 +1,146 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewell/internal/app"
+	"tidewell/internal/lab/bench"
+	"tidewell/internal/lab/chaos/history"
+	"tidewell/internal/lab/chaos/witness"
+	"tidewell/internal/wait"
+)
+
+const (
+	replicasAtOnce = 6
+	// oneReplicaTimeout frees a turn for other stacks. The replica is tried again later.
+	oneReplicaTimeout = time.Minute
+)
+
+// auditReplicas makes each replica of each stack its home in turn, and seeks every acknowledged write there. An image
+// would bring the rows along in PostgreSQL's memory, so all nodes prepare for a reboot: each home then boots from its own files.
+func (p *player) auditReplicas(ctx context.Context, stacks []bench.Kept) error {
+	checks := map[string]func(context.Context) error{}
+	for _, k := range stacks {
+		checks[k.Name] = func(ctx context.Context) error { return p.part.Seek(ctx, k) }
+	}
+	if run, err := history.Load(p.historyPath()); err == nil { // a machine that met a fault drove no load
+		for name, audit := range run.Audits {
+			checks[name] = func(ctx context.Context) error { return p.compareRows(ctx, name, audit.Contents) }
+		}
+	}
+	p.count(stacksDue, len(checks))
+	var calls errgroup.Group
+	for _, n := range p.Nodes {
+		calls.Go(func() error { return p.api.PrepareReboot(ctx, n.Name, io.Discard) })
+	}
+	if err := calls.Wait(); err != nil { // its later sleeps are stops all the same
+		fmt.Fprintln(p.progress, "prepare for a reboot:", err)
+	}
+
+	var audits errgroup.Group
+	var mu sync.Mutex
+	var failures error
+	audits.SetLimit(replicasAtOnce)
+	for name, check := range checks {
+		audits.Go(func() error {
+			if err := p.throughEachReplica(ctx, name, check); err != nil {
+				mu.Lock()
+				defer mu.Unlock()
+				failures = errors.Join(failures, fmt.Errorf("%s: %w", name, err))
+			}
+			return nil
+		})
+	}
+	_ = audits.Wait()
+	return failures
+}
+
+// throughEachReplica repeats a step that fails, but never a check that has found a loss.
+func (p *player) throughEachReplica(ctx context.Context, name string, check func(context.Context) error) error {
+	var passed []string
+	for failures := 0; ; {
+		status, err := p.api.Status(ctx, name)
+		if err == nil {
+			left := slices.DeleteFunc(status.Replicas, func(node string) bool { return slices.Contains(passed, node) })
+			if len(left) == 0 && len(passed) > 0 {
+				p.count(stacksPassed, 1)
+				return nil
+			} else if len(left) == 0 {
+				return errors.New("its status names no replica")
+			}
+			node := left[failures%len(left)]
+			if err = p.checkAt(ctx, name, node, check); err == nil {
+				passed = append(passed, node)
+				p.count("replicas that had every acknowledged write", 1)
+				continue
+			}
+			err = fmt.Errorf("on %s: %w", node, err)
+		}
+		if errors.Is(err, bench.ErrBadRows) {
+			p.count(replicasWrong, 1)
+			return err
+		}
+		if failures++; failures == deployTries || !wait.For(ctx, time.Second) {
+			return err
+		}
+	}
+}
+
+func (p *player) checkAt(ctx context.Context, name, node string, check func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, oneReplicaTimeout)
+	defer cancel()
+	if err := p.api.Move(ctx, name, node); err != nil {
+		return err
+	}
+	if err := check(ctx); err != nil {
+		return err
+	}
+	status, err := p.api.Status(ctx, name)
+	if origin := status.Details[app.DB].Origin; err == nil && (status.Owner != node || origin != "cold") {
+		return fmt.Errorf("the database did not boot there: it is %q on %s", origin, status.Owner)
+	}
+	return errors.Join(err, p.api.Sleep(ctx, name))
+}
+
+// compareRows holds a test stack to what its first audit saw, which the checker has judged.
+func (p *player) compareRows(ctx context.Context, name string, want witness.Contents) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+p.Nodes[0].HTTP+witness.AuditPath, nil)
+	if err != nil {
+		return err
+	}
+	request.Host = name + "." + loadDomain
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	var got witness.Contents
+	if response.StatusCode != http.StatusOK {
+		return errors.New(response.Status)
+	} else if err := json.NewDecoder(response.Body).Decode(&got); err != nil {
+		return err
+	}
+	if got.Unsound != "" || !slices.Equal(byID(got.Rows), byID(want.Rows)) || !slices.Equal(got.Appended, want.Appended) {
+		return fmt.Errorf("%w: %d rows and %d lines are not the %d and %d of its first audit %s",
+			bench.ErrBadRows, len(got.Rows), len(got.Appended), len(want.Rows), len(want.Appended), got.Unsound)
+	}
+	return nil
+}
+
+func byID(rows []witness.Row) []witness.Row {
+	return slices.SortedFunc(slices.Values(rows), func(a, b witness.Row) int { return cmp.Compare(a.ID, b.ID) })
+}
+
+func (p *player) historyPath() string { return filepath.Join(p.opts.Dir, "history.jsonl.gz") }
