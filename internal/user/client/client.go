@@ -25,8 +25,9 @@ import (
 
 // Client calls one node. It is safe for concurrent use.
 type Client struct {
-	base, token string
-	http        *http.Client
+	base, token  string
+	http         *http.Client
+	answeredUnix atomic.Int64
 }
 
 // New returns a client of the node at addr, which is host:port or a URL.
@@ -101,7 +102,7 @@ func (c *Client) do(req *http.Request) (*http.Response, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("call the node at %s (is it running, and is this its --api address?): %w", req.URL.Host, errors.Unwrap(err))
 	}
-	if resp.StatusCode < 300 {
+	if c.answeredUnix.Store(time.Now().Unix()); resp.StatusCode < 300 {
 		return resp, nil
 	}
 	defer resp.Body.Close()

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"os"
 	"slices"
@@ -22,6 +23,8 @@ const (
 	firstBusyGap = 250 * time.Millisecond
 	maxBusyGap   = 8 * time.Second
 	busyPatience = 10 * time.Minute
+	// swampedPatience counts from the node's last answer to this client.
+	swampedPatience = time.Minute
 	// fatePatience outlasts a takeover.
 	fatePatience = 15 * time.Second
 )
@@ -42,7 +45,7 @@ func (c *Client) Deploy(ctx context.Context, name string, change Change, out io.
 		return End{}, err
 	}
 	var end End
-	err := whileBusy(ctx, out, func() (err error) {
+	err := c.whileBusy(ctx, out, func() (err error) {
 		end, err = c.watch(ctx, http.MethodPost, appPath(name, "/releases"), change, out)
 		return err
 	})
@@ -52,13 +55,17 @@ func (c *Client) Deploy(ctx context.Context, name string, change Change, out io.
 	return end, err
 }
 
-// whileBusy repeats a call for as long as it is refused before it has begun.
-func whileBusy(ctx context.Context, out io.Writer, call func() error) error {
+// whileBusy repeats a call for as long as it is refused before it has begun. A swamped node may
+// not even take the connection, which from one that has never answered more likely means a wrong address.
+func (c *Client) whileBusy(ctx context.Context, out io.Writer, call func() error) error {
 	began := time.Now()
 	for gap := firstBusyGap; ; gap = min(2*gap, maxBusyGap) {
 		err := call()
 		refusal, _ := errors.AsType[*Error](err)
-		if refusal == nil || refusal.Status != http.StatusTooManyRequests || time.Since(began) > busyPatience {
+		failure, _ := errors.AsType[*net.OpError](err)
+		isRefused := refusal != nil && refusal.Status == http.StatusTooManyRequests && time.Since(began) < busyPatience
+		isSwamped := failure != nil && failure.Op == "dial" && failure.Timeout() && time.Since(time.Unix(c.answeredUnix.Load(), 0)) < swampedPatience
+		if !isRefused && !isSwamped {
 			return err
 		}
 		if gap == firstBusyGap && out != nil {
@@ -118,7 +125,7 @@ func (c *Client) Upload(ctx context.Context, pack func(io.Writer) error, progres
 		return "", fmt.Errorf("pack release: %w", err)
 	}
 	digest = hex.EncodeToString(hash.Sum(nil))
-	return digest, whileBusy(ctx, nil, func() error {
+	return digest, c.whileBusy(ctx, nil, func() error {
 		body := &progressReader{from: io.NewSectionReader(archive, 0, size), total: size, report: progress}
 		req, err := c.newRequest(ctx, http.MethodPut, "/bundles/"+digest, body)
 		if err != nil {
