@@ -1,6 +1,6 @@
 # Placement and repair
 
-Topic: The cluster and its front. A random node places a stack among its neighbours. Stands: yes.
+Topic: The cluster and its front. A random node places a stack among its neighbours. Stands: but for the choice among them, and rebalancing.
 
 **Problem.** Place and keep three replicas for each of 400,000 stacks with no coordinator, and no node that knows the fleet's load.
 
@@ -20,8 +20,7 @@ Topic: The cluster and its front. A random node places a stack among its neighbo
 | Registering 40,000 apps caused 783 moves to even out load | A fixed 20% margin is only two standard deviations at 100 replicas | The margin is at least three; the next run made 5 moves |
 | Load average 1,400 while repairing on one machine | Every node ran 4 copies at once on the same disk | A machine's nodes share the budget |
 
-Rebalancing compares replica counts within a neighbourhood, so it evens out by diffusion. That suits doubling a cluster, since random IDs put new nodes between the old. Growing tenfold at once has not been measured.
-It ignores how large or busy stacks are.
+Rebalancing compared replica counts within a neighbourhood. With zones that was far from even, and [even placement](even-placement.md) has replaced it.
 
 ## Can placement save more quorums?
 

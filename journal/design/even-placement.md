@@ -1,0 +1,76 @@
+# Even placement
+
+Topic: The cluster and its front. Each zone is an evenly spaced ring, new replicas go to the lightest mate, and load is evened out by replicas, bytes and wakes until it rests.
+
+**Problem.** A tester, a model, registered 40,000 apps on 250 nodes of `193cba1`. The fullest held 1,993 replicas against a mean of 480, and the fleet went on moving 150 to 460 a minute without mending that.
+After 30 nodes were doubled, some new ones stayed empty. IDs are random, so a stretch of the ring often has one node of some zone, which then gets a replica of every app placed there, and has no neighbour of its zone to shed to.
+
+## Placing
+
+A throwaway model: equal nodes in three zones, with loads that are a few replicas out of date. It gives the least and the most replicas on a node over the mean, before any move.
+"Warm" is the share of stacks whose home keeps a connection to another of their replicas, at 3,000 nodes.
+
+| Candidates | Choice | 250 nodes, 40,000 apps | 3,000 and 400,000 | Warm |
+|---|---|---|---|---|
+| Four neighbours each way, as before | Random | 0.53 to 3.78 | 0.38 to 5.20 | 91% |
+| The same | Lightest | 0.70 to 3.28 | 0.59 to 4.75 | 88% |
+| The same, of two random nodes | Lightest | 0.51 to 1.24 | 0.29 to 1.35 | 88% |
+| Also the nearest ID of each zone, each way | Random | 0.51 to 2.96 | 0.40 to 3.73 | 88% |
+| The same | Lightest | 0.72 to 2.33 | 0.61 to 2.76 | 86% |
+| The nearest two | Lightest | 0.76 to 1.20 | 0.63 to 1.78 | 81% |
+| The same, of two random nodes | Lightest | 0.58 to 1.12 | 0.41 to 1.27 | 82% |
+| **By rank in each zone, two each way** | Lightest | 0.96 to 1.03 | 0.97 to 1.05 | 92% |
+
+The first guess was a ring for each zone by ID, with a second anchor. It only just passes, leaves some nodes at 0.4, costs each deploy another connection, and does nothing for `deploy --node`.
+The gaps between IDs are the cause, and rank removes them: every node is the mate of exactly as many others. No call between nodes changed, so old and new nodes serve each other's picks.
+
+What was built has one mate each way in three or more zones, as the neighbours by ID stay on as a second choice. They also stay the witnesses of a disk's counter: new witnesses would know nothing of it during an upgrade.
+
+**What rank costs.** Mates are more connections, probed every 12 s. And a join turns the rings a little, so mates drift apart as the fleet changes, where neighbours by ID would stay. After a doubling
+the model has 8% of old stacks warm, against 37% by ID. A cold connection is opened while the parts are rebuilt. Its cost in a wake was not measured.
+
+## Evening out
+
+A node sheds to one that it probes if that is lighter by a tolerance. The model again, after a doubling from 3,000 nodes, at rest:
+
+| Candidates | Far nodes | Tolerance | Least to most | Moves for each replica |
+|---|---|---|---|---|
+| Neighbours | Three of any zone | 15% | 0.00 to 2.63 | 0.67 |
+| A ring by ID | None | 15% | 0.24 to 2.38 | 0.58 |
+| A ring by ID | Three of any zone | 15% | 0.51 to 1.95 | 0.64 |
+| A ring by ID | Three of its zone | 20% | 0.57 to 1.53 | 0.58 |
+| The same | | 15% | 0.63 to 1.39 | 0.62 |
+| The same | | 10% | 0.69 to 1.23 | 0.65 |
+| A ring by rank | Three of its zone | 15% | 0.68 to 1.30 | 0.57 |
+
+Half of all replicas must move in any case. Without far nodes each step along the ring may keep its tolerance, and the steps add up. So gossip's three shortcuts now stay within the zone, and the tolerance is 10%.
+The bound of 1.3 is thus a property of a random graph, and not a proof. A fleet-wide mean by gossip would give one, at the price of another protocol.
+
+- **Three measures, one rule.** A move must narrow a measure that is past the tolerance, and lower the sum of the squares of all three. One number that added them up could hide a full disk behind few wakes.
+  Separate rules could undo each other's moves for ever.
+- **Wakes are counted as the stacks that would wake on a node.** A storm wakes each once, and this count moves with the replica, so it can rest. A measured rate would be lost in a move and at a restart, and each
+  newcomer would look idle. It does not tell a daily app from one that sleeps for a year. A home that is really busy gives way to its standby, which moves the count too.
+- **One move at a time, with no pause**, behind all repair and behind wakes. The old 3 s between moves would take 12 minutes for a doubling of empty apps. After each move the node asks its target's load anew.
+- Load must be uneven for 30 s first, and a difference of under 12 replicas or 1 GiB moves nothing. So a small cluster can be further apart than 1.3.
+- A node that has not weighed its replicas yet, or is of an earlier release, neither gives nor gets any.
+
+## Many replicas on one node
+
+| Was | Is |
+|---|---|
+| Each probe and each placement listed and sorted all replicas | A counter, and sums that follow each change |
+| Repair scanned all replicas to start six jobs, then paused ten times as long | A scan fills a queue. Each job that ends starts the next, which is planned afresh |
+| A scan searched for a better node for every healthy replica | Only where one could be better |
+| After a restart, the list of groups to compare was sorted every 50 ms | A heap |
+| Every replica's state was read each minute, and its log every ten | Beyond 2,000 replicas those gaps grow in proportion. At 40,000 an update of a library is noticed in 20 minutes, and a damaged log of a sleeping stack in 200 |
+
+## Measured
+
+MEASURED
+
+## Wrong guesses
+
+- The model's test stopped at twice the mean. Its disks were over-full, and a node with no free space rightly takes no part.
+- Slack in bytes was first added to each node's own level. Small disks then looked full while they were empty, and got too few replicas.
+- The first run on 250 nodes collapsed at 8,200 apps: probes and deploys timed out, and the machine's load passed 2,000. It had one ordinary share of the scheduler, beside other clusters whose nodes each take 32.
+  Hundreds of nodes that are starved together declare each other down. The brake held repair back.
