@@ -2,6 +2,7 @@ package cluster_test
 
 import (
 	"fmt"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -11,12 +12,15 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/placement"
+	"tidewell/internal/store/statefile"
 )
 
 // The replicas are too few for their number to move any.
 func TestANewNodeGetsItsZonesHeavyReplicas(t *testing.T) {
-	const heavyBytes = 4 << 30
 	nodes := newNodes(t, 4)
+	free, err := statefile.FreeBytes(filepath.Dir(nodes[0].cfg.Dir))
+	require.NoError(t, err)
+	heavyBytes := free / 20
 	for i, n := range nodes {
 		n.cfg.Zone = "abca"[i : i+1]
 		n.cfg.Weigh = func(id app.ID) placement.Weight {
@@ -28,7 +32,7 @@ func TestANewNodeGetsItsZonesHeavyReplicas(t *testing.T) {
 	}
 	start(nodes[:3]...)
 	var apps []directory.App
-	for i := range 4 {
+	for i := range 5 {
 		apps = append(apps, nodes[0].deploy(fmt.Sprint("heavy-", i)), nodes[0].deploy(fmt.Sprint("light-", i)))
 	}
 	for _, a := range apps {
@@ -36,7 +40,7 @@ func TestANewNodeGetsItsZonesHeavyReplicas(t *testing.T) {
 	}
 	start(nodes[3])
 	eventually(t, func(c *assert.CollectT) {
-		for i, want := range map[int][2]int64{0: {6, 2 * heavyBytes}, 1: {8, 4 * heavyBytes}, 3: {2, 2 * heavyBytes}} {
+		for i, want := range map[int][2]int64{0: {8, 3 * heavyBytes}, 1: {10, 5 * heavyBytes}, 3: {2, 2 * heavyBytes}} {
 			load := nodes[2].Members.LoadOf(nodes[i].id())
 			require.Equal(c, want, [2]int64{int64(load.Replicas), load.Bytes}, "node %d", i)
 		}

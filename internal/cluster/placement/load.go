@@ -104,7 +104,8 @@ func Lighter(nodes []member.Neighbour) (targets []member.Neighbour) {
 }
 
 // Relief says how much more even two nodes become if a replica moves. It is zero unless the move narrows
-// a difference that is past the tolerance, and lowers the sum of the squares of all their levels. So moves come to an end.
+// a difference that is past the tolerance without reversing it, and lowers the sum of the squares of all their levels.
+// So moves come to an end, even if a replica weighs a little more or less on its new node.
 func Relief(from, to member.Neighbour, w Weight) (relief float64) {
 	giver, taker, isNeeded := gauges(from), gauges(to), false
 	for m, moved := range [measures]float64{replicas: 1, bytes: float64(w.Bytes), wakes: float64(w.Wakes)} {
@@ -112,7 +113,7 @@ func Relief(from, to member.Neighbour, w Weight) (relief float64) {
 		fall := moved * (2*(a.level()-b.level()) - moved/a.capacity - moved/b.capacity)
 		both := a.held + a.slack + b.held + b.slack
 		relief += fall * (a.capacity + b.capacity) / (both * both)
-		isNeeded = isNeeded || fall > 0 && exceeds(a, b)
+		isNeeded = isNeeded || moved > 0 && exceeds(a, b) && (a.held-moved)/a.capacity >= (b.held+moved)/b.capacity
 	}
 	if !isNeeded {
 		return 0

@@ -49,16 +49,17 @@ func TestOnlyRealImbalanceMovesReplicas(t *testing.T) {
 		weight   Weight
 		moves    bool
 	}{
-		"a tenth more":               {loaded(1, 440, 0, 0), loaded(2, 400, 0, 0), Weight{}, false},
-		"a few replicas":             {loaded(1, 6, 6<<20, 6), loaded(2, 0, 0, 0), Weight{1 << 20, 1}, false},
-		"many replicas":              {loaded(1, 200, 0, 0), loaded(2, 100, 0, 0), Weight{}, true},
-		"many bytes":                 {loaded(1, 100, 40<<30, 0), loaded(2, 100, 10<<30, 0), Weight{Bytes: 1 << 30}, true},
-		"but not in this replica":    {loaded(1, 100, 40<<30, 0), loaded(2, 100, 10<<30, 0), Weight{}, false},
-		"all of them in one replica": {loaded(1, 100, 40<<30, 0), loaded(2, 100, 10<<30, 0), Weight{Bytes: 35 << 30}, false},
-		"many wakes":                 {loaded(1, 100, 0, 80), loaded(2, 100, 0, 20), Weight{Wakes: 1}, true},
-		"to an earlier release":      {loaded(1, 200, 0, 0), older, Weight{}, false},
-		"to another platform":        {loaded(1, 200, 0, 0), otherPlatform, Weight{}, false},
-		"to a node yet to weigh":     {loaded(1, 200, 0, 0), starting, Weight{}, false},
+		"a tenth more":                {loaded(1, 440, 0, 0), loaded(2, 400, 0, 0), Weight{}, false},
+		"a few replicas":              {loaded(1, 6, 6<<20, 6), loaded(2, 0, 0, 0), Weight{1 << 20, 1}, false},
+		"many replicas":               {loaded(1, 200, 0, 0), loaded(2, 100, 0, 0), Weight{}, true},
+		"many bytes":                  {loaded(1, 100, 40<<30, 0), loaded(2, 100, 10<<30, 0), Weight{Bytes: 1 << 30}, true},
+		"but not in this replica":     {loaded(1, 100, 40<<30, 0), loaded(2, 100, 10<<30, 0), Weight{}, false},
+		"all of them in one replica":  {loaded(1, 100, 40<<30, 0), loaded(2, 100, 10<<30, 0), Weight{Bytes: 35 << 30}, false},
+		"or over half the difference": {loaded(1, 100, 40<<30, 0), loaded(2, 100, 10<<30, 0), Weight{Bytes: 20 << 30}, false},
+		"many wakes":                  {loaded(1, 100, 0, 80), loaded(2, 100, 0, 20), Weight{Wakes: 1}, true},
+		"to an earlier release":       {loaded(1, 200, 0, 0), older, Weight{}, false},
+		"to another platform":         {loaded(1, 200, 0, 0), otherPlatform, Weight{}, false},
+		"to a node yet to weigh":      {loaded(1, 200, 0, 0), starting, Weight{}, false},
 	} {
 		_, relief := Shed(tc.from, Lighter([]member.Neighbour{tc.from, tc.to}), tc.weight, func(member.Node) bool { return true })
 		require.Equal(t, tc.moves, relief > 0, name)

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/cluster/placement"
 	"tidewell/internal/store/group"
+	"tidewell/internal/wait"
 )
 
 // placeKeptFor is how long a node that was replaced by a worse one stays a learner.
@@ -73,6 +75,17 @@ func (s *survey) planEvening(id group.ID, n *note, v voters) job {
 		return job{}
 	}
 	return job{why: "even out load", change: change{Old: s.self, Fresh: to}, leave: true, relief: relief}
+}
+
+// awaitNewLoads keeps the next move from going by the loads before this one. A replica is deleted some time after it has left its group.
+func (r *Repairer) awaitNewLoads(id group.ID, successor peer.ID) {
+	stack, _ := directory.StackOf(id)
+	ctx, cancel := context.WithTimeout(r.ctx, r.ticks(standInTicks))
+	defer cancel()
+	for weighs := true; weighs; {
+		weighs = r.WeightOf(stack) != placement.Weight{} && wait.For(ctx, r.Tick/4)
+	}
+	r.Members.Refresh(r.ctx, successor)
 }
 
 // planSeparating has two replicas that share a failure domain take turns to leave, the one that is cheaper to move first.

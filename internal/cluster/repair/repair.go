@@ -239,8 +239,8 @@ func (r *Repairer) launch(id group.ID, j job) {
 	r.loops.Go(func() {
 		began := time.Now()
 		err := r.run(id, j)
-		if j.relief > 0 { // the next move must not go by the load before this one
-			r.Members.Refresh(r.ctx, j.Fresh)
+		if j.relief > 0 && err == nil {
+			r.awaitNewLoads(id, j.Fresh)
 		}
 		select {
 		case r.done <- outcome{id, j, err, time.Since(began)}:
