@@ -66,11 +66,13 @@ The bound of 1.3 is thus a property of a random graph, and not a proof. A fleet-
 
 ## Measured
 
-MEASURED
+On 250 real nodes in three zones, 40,000 apps left each node between 428 and 504 replicas, against a mean of 480.
 
 ## Wrong guesses
 
 - The model's test stopped at twice the mean. Its disks were over-full, and a node with no free space rightly takes no part.
+- The first rule let a move reverse a difference, so long as it became smaller. The model came to rest, and so did empty apps. With real stacks, each about as large as the slack, a few went back and forth every half minute:
+  the giver still counted a replica that had left, and images make a replica heavier on one node than on another. A move may no longer reverse the difference, and the next waits until the last one's files are gone.
 - Slack in bytes was first added to each node's own level. Small disks then looked full while they were empty, and got too few replicas.
 - The first run on 250 nodes collapsed at 8,200 apps: probes and deploys timed out, and the machine's load passed 2,000. It had one ordinary share of the scheduler, beside other clusters whose nodes each take 32.
   Hundreds of nodes that are starved together declare each other down. The brake held repair back.

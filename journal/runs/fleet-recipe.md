@@ -58,7 +58,11 @@ Disk and memory are the least sure, and the trial settles them. If they are shor
 
 ## The rehearsal
 
-REHEARSAL
+The first column's commands ran on one busy 32-core machine, with `H=127.0.31.`. All 24 stacks woke from images in both storms, with no refusal: p50 252 ms and the longest 627 in the first, 327 and 1,228 in the one with
+the kill. Nine later requests met stacks that had been awake on the killed machine, and had to boot. Repair was done 41 s after the kill. All 117 replicas of the 39 stacks had every acknowledged write,
+and the checker found none lost among 3,117. `fleet check` failed the run for its times, which mean nothing there.
+
+Its idle cost, 6% of a core, was no idle cost: 1,200 apps in 6 s outran the probes, and 200 replicas were still being moved. So `--settle` must outlast those moves, which begin up to two minutes after registering.
 
 ## What it does not show
 
