@@ -1,0 +1,49 @@
+package cluster_test
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/app"
+	"tidewell/internal/cluster/directory"
+	"tidewell/internal/cluster/placement"
+	"tidewell/internal/store/statefile"
+)
+
+// The replicas are too few for their number to move any.
+func TestANewNodeGetsItsZonesHeavyReplicas(t *testing.T) {
+	nodes := newNodes(t, 4)
+	free, err := statefile.FreeBytes(filepath.Dir(nodes[0].cfg.Dir))
+	require.NoError(t, err)
+	heavyBytes := free / 20
+	for i, n := range nodes {
+		n.cfg.Zone = "abca"[i : i+1]
+		n.cfg.Weigh = func(id app.ID) placement.Weight {
+			if strings.HasPrefix(id.Name(), "heavy") {
+				return placement.Weight{Bytes: heavyBytes}
+			}
+			return placement.Weight{}
+		}
+	}
+	start(nodes[:3]...)
+	var apps []directory.App
+	for i := range 5 {
+		apps = append(apps, nodes[0].deploy(fmt.Sprint("heavy-", i)), nodes[0].deploy(fmt.Sprint("light-", i)))
+	}
+	for _, a := range apps {
+		nodes[0].write(a.ID, "grows")
+	}
+	start(nodes[3])
+	eventually(t, func(c *assert.CollectT) {
+		for i, want := range map[int][2]int64{0: {8, 3 * heavyBytes}, 1: {10, 5 * heavyBytes}, 3: {2, 2 * heavyBytes}} {
+			load := nodes[2].Members.LoadOf(nodes[i].id())
+			require.Equal(c, want, [2]int64{int64(load.Replicas), load.Bytes}, "node %d", i)
+		}
+	})
+	requireOnly(nodes, apps...)
+}
