@@ -16,7 +16,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Data and ownership | [format-level](design/format-level.md) | A stack's format rises with the first record that is written once all its replicas know it. |
 | Data and ownership | [gate](design/gate.md) | A lone request's round of confirmation overlaps with its handler. Stands: yes. |
 | Data and ownership | [giving-up](design/giving-up.md) | Each place that removes something now goes by proof of damage, or by all that a replica's log names. |
-| Data and ownership | [life-cycle](design/life-cycle.md) | What has left `stack`, what the simulation of planned steps found, and the rules that a rebuild must keep. |
+| Data and ownership | [life-cycle](design/life-cycle.md) | How `stack` became a pure `life`, a pure `home` and `epoch`, what the simulation found, and what was left as it was. |
 | Data and ownership | [log-per-stack](design/log-per-stack.md) | One dormant Raft group for each stack; a rested leader resumes its term. Stands: yes. |
 | Data and ownership | [log-storage](design/log-storage.md) | One file for each log, which tells a torn write from damage. Stands: yes. |
 | Data and ownership | [ownership](design/ownership.md) | Owner, writes and images are records in one log, with no lease. Stands: yes. |
@@ -55,6 +55,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Saving and waking processes | [stopping-outside-transfers](design/stopping-outside-transfers.md) | A freeze looks at each thread while it cannot run, and waits if a stop would cut its call short. |
 | Saving and waking processes | [time-asleep](design/time-asleep.md) | The monotonic clock counts a sleep; children resume first, and the first request waits for the timers that fell due. Stands: yes. |
 | Saving and waking processes | [updates](design/updates.md) | Nodes keep the libraries that images map, and renew stacks in the background. Stands: yes. |
+| Speed under load | [booting-ahead](design/booting-ahead.md) | Which stacks a node boots by itself, how it tells them from the ledger, and why it waits first. |
 | Speed under load | [cycle-overhead](design/cycle-overhead.md) | Cuts in what a wake and a sleep cost beside their pages. Stands: yes. |
 | Speed under load | [hello](design/hello.md) | Reading starts at the TLS hello. Stands: yes; no gain has been shown. |
 | Speed under load | [overload](design/overload.md) | One app's excess is refused at its home, and costs its neighbours no ports, descriptors or streams. |
@@ -67,13 +68,15 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Speed under load | [wake-roofline](design/wake-roofline.md) | The limits of a wake beside what was reached, and why the waits did not follow. Stands: yes; it lists what to try next. |
 | Tests and measurements | [benchmark](design/benchmark.md) | A benchmark that checks every answer, and that each stack really sleeps. Stands: yes. |
 | Tests and measurements | [checker](design/checker.md) | Clients' histories are judged against each promise. Stands: yes. |
+| Tests and measurements | [exact-replay](design/exact-replay.md) | Why the simulation overlays Go's runtime instead of passing a scheduler around, and how its time under the race detector was cut. |
 | Tests and measurements | [fault-tests](design/fault-tests.md) | Real nodes are stopped at named steps. Stands: yes; scheduling replaced its rules for slow homes. |
 | Tests and measurements | [promises-settled](design/promises-settled.md) | Where the manual contradicted itself, or promised less than was asked: what is fixed, what is a known issue, and what is a limit. Stands: yes. |
 | The cluster and its front | [asking-the-app](design/asking-the-app.md) | A deploy needs an HTTP answer, from the front page if its files are new, and the platform's own calls follow redirects within the app. |
 | The cluster and its front | [directory](design/directory.md) | Names live in 64 Raft shards. Stands: yes. |
+| The cluster and its front | [even-placement](design/even-placement.md) | Each zone is an evenly spaced ring, new replicas go to the lightest mate, and load is evened out by replicas, bytes and wakes until it rests. |
 | The cluster and its front | [membership](design/membership.md) | Gossip on a ring, instead of memberlist. Stands: yes. |
 | The cluster and its front | [peer](design/peer.md) | Nodes dial each other on demand, and a stream is its own connection. Stands: yes. |
-| The cluster and its front | [placement](design/placement.md) | A random node places a stack among its neighbours. Stands: yes. |
+| The cluster and its front | [placement](design/placement.md) | A random node places a stack among its neighbours. Stands: but for the choice among them, and rebalancing. |
 | The cluster and its front | [proxy](design/proxy.md) | Our own HTTP client, so that a request is sent once. Stands: yes. |
 | The cluster and its front | [repair-brake](design/repair-brake.md) | Wide outages are waited out, new replicas leave the tenants room, and zones are spread again at repair's pace. |
 | The cluster and its front | [requests](design/requests.md) | What health checks, deploys, stops and half-closes mean. Stands: yes. |
@@ -90,12 +93,14 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [breaking-engine](runs/breaking-engine.md) | A second reader found a short write, a hang of the whole node and two kinds of needless clean stop in the new freeze. |
 | Tests and measurements | [breaking-forks](runs/breaking-forks.md) | A model that wrote none of them found two silent losses and six lesser faults on real nodes, and fixed them. |
 | Tests and measurements | [breaking-keeping](runs/breaking-keeping.md) | A tester who wrote none of the fixes, a model, found seven more losses of releases, images and caches, and none in files' times. |
+| Tests and measurements | [breaking-links-and-devices](runs/breaking-links-and-devices.md) | A tester, a model, tried both fixes on second inputs beside `193cba1`; one chain of links broke, and device numbers still change after a restart on a shared machine. |
 | Tests and measurements | [breaking-repair-and-overload](runs/breaking-repair-and-overload.md) | A slowing upstream was taken for an overload, and repair's floor deleted a copy that had been kept. |
 | Tests and measurements | [breaking-walls](runs/breaking-walls.md) | A tester, a model, tried visitors' addresses, memory kills, overlays, `/etc`, tunnels and images' hidden files; nearly all that broke was an update beneath an overlay. |
 | Tests and measurements | [cost-of-right-answers](runs/cost-of-right-answers.md) | Storms after the fixes of every known loss and wrong answer, timed in turn with that release. |
 | Tests and measurements | [earlier-figures](runs/earlier-figures.md) | Measurements of code that has since changed. |
 | Tests and measurements | [earlier-finds](runs/earlier-finds.md) | Of 223 testers' scripts 207 say "right", 13 are outdated by a change that was meant, three are as at `193cba1`, and none shows another regression. |
 | Tests and measurements | [figures-before-the-policy](runs/figures-before-the-policy.md) | The manual's figures up to `c14f7b6`, with CRIU's. |
+| Tests and measurements | [fleet-recipe](runs/fleet-recipe.md) | The commands, sizes and times for 3,000 nodes, 400,000 apps and the storm with machines killed; rehearsed, not yet run. |
 | Tests and measurements | [fleet-runs](runs/fleet-runs.md) | Many machines play one timetable; the earlier large runs. Stands: yes. |
 | Tests and measurements | [long-check](runs/long-check.md) | Thirty minutes of faults under an outside checker lost nothing, and found one cause of boots. Stands: yes. |
 | Tests and measurements | [replaced-tests](runs/replaced-tests.md) | A second reading of the fault tests that changed since `193cba1`, and of the tests that went. |
@@ -116,11 +121,10 @@ A closed one needed no fix, or has none and is a stated limit.
 |---|---|---|---|
 | [few-nodes-cannot-start](bugs/open/few-nodes-cannot-start.md) | C1 | After a power loss, two of a stack's three nodes do not serve it until half of their neighbours are back too. | open |
 | [image-held](bugs/open/image-held.md) | C4 | A node can hold on to an image for minutes. | open |
-| [starved-node-boots](bugs/open/starved-node-boots.md) | C5 | A node that is starved for 1.5 s, or a drain of a slow disk, makes awake stacks boot with an empty cache. | open |
+| [starved-node-boots](bugs/open/starved-node-boots.md) | C5 | A node that is starved for 1.5 s, or a drain of a slow disk, makes awake stacks boot with an empty cache. | partly fixed |
 | [forks-killed](bugs/open/forks-killed.md) | C6 | After a wake, a long chain of children that each fork the next can be killed for memory although they only read. | partly fixed |
 | [lazy-free-boots](bugs/open/lazy-free-boots.md) | C6 | On a machine with swap and no cgroups of version 2, memory that an app has given back with `MADV_FREE` counts against its limit after a wake, so it can boot. | partly fixed |
 | [reaped-stat-open-boots](bugs/open/reaped-stat-open-boots.md) | C6 | An app boots after its next sleep if it holds open a reaped child's file in `/proc`, such as `cmdline`, other than `stat`, `statm` or `status`. | partly fixed |
-| [bulk-deploys](bugs/open/bulk-deploys.md) | C9 | In a very large cluster some deploys time out, and mass joins may overload the seeds. | open |
 | [large-mapping-wakes-slowly](bugs/open/large-mapping-wakes-slowly.md) | C9 | An app that maps a very large file wakes slowly the first time after its node has restarted. | open |
 | [late-refusals](bugs/open/late-refusals.md) | C9 | A starved node can refuse a request later than the promised 5 s, or with a 502 or 504 | partly fixed |
 | [pool-grows](bugs/open/pool-grows.md) | C9 | Requests that clients keep open to an app that answers none pile up until they take 40% of the node's memory or half of its file descriptors | partly fixed |
@@ -133,7 +137,6 @@ A closed one needed no fix, or has none and is a stated limit.
 | [wake-target-missed](bugs/open/wake-target-missed.md) | C9 | Wakes in a storm miss the target of 500 ms at p99, and the target's 1,000 machines have never run. | open |
 | [tests-fail-under-load](bugs/open/tests-fail-under-load.md) | C11 | Some tests can fail on a very busy machine. | partly fixed |
 | [crowded-node-fails-backups](bugs/open/crowded-node-fails-backups.md) | C | Every backup on a node fails while its disk is within about 300 MiB of making some app's volume full. | partly fixed |
-| [drain-refuses-uploads](bugs/open/drain-refuses-uploads.md) | C | A drain refuses a few requests whose body is over 32 KiB. | open |
 | [earlier-redis-cannot-replay](bugs/open/earlier-redis-cannot-replay.md) | C | After a takeover by a node with an earlier Redis, an app with a durable cache can stay down until it is moved back. | open |
 | [full-link-cuts-downloads](bugs/open/full-link-cuts-downloads.md) | C | Hundreds of downloads on a full link get a few of their number broken off | partly fixed |
 | [grant-fails-backup](bugs/open/grant-fails-backup.md) | C | A backup fails if `GRANT` or `REVOKE` is run on a schema during each of its three dumps. | partly fixed |
@@ -360,6 +363,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [wake-given-up](bugs/fixed/wake-given-up.md) | C8 | A timed wake that falls into an outage of over 5 minutes never comes. | fixed |
 | [work-looks-idle](bugs/fixed/work-looks-idle.md) | C8 | A worker that uses short connections, asynchronous commits or short-lived children is frozen as idle. | fixed |
 | [boots-without-pause](bugs/fixed/boots-without-pause.md) | C9 | An app that could not start was booted four times a second. | fixed |
+| [bulk-deploys](bugs/fixed/bulk-deploys.md) | C9 | In a very large cluster some deploys time out, and mass joins may overload the seeds. | fixed |
 | [cut-waits-for-upload](bugs/fixed/cut-waits-for-upload.md) | C9 | A response that the app broke off stayed open while the client's upload was unfinished | fixed |
 | [disk-stall-refuses](bugs/fixed/disk-stall-refuses.md) | C9 | One stall of a fast disk makes a node refuse requests after 1 s | fixed |
 | [fixed-port-deploy-drops](bugs/fixed/fixed-port-deploy-drops.md) | C9 | A deploy or restart of an app with a fixed `PORT` fails its open requests after 1 s. | fixed |
@@ -400,6 +404,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [deploy-meets-undo](bugs/fixed/deploy-meets-undo.md) | C | A first deploy that was repeated at once was told that there is no such app | fixed |
 | [domain-listed-not-served](bugs/fixed/domain-listed-not-served.md) | C | `domains list` kept a domain that was not served, or was another app's | fixed |
 | [drain-cuts-build](bugs/fixed/drain-cuts-build.md) | C | A drain or a stop fails a deploy that is still building after 10 s, though deploys are to get 30 s. | fixed |
+| [drain-refuses-uploads](bugs/fixed/drain-refuses-uploads.md) | C | A drain refuses a few requests whose body is over 32 KiB. | fixed |
 | [expired-own-certificate](bugs/fixed/expired-own-certificate.md) | C | An expired certificate of the operator's was served although a valid one had been given | fixed |
 | [failed-commit-leaves-cluster](bugs/fixed/failed-commit-leaves-cluster.md) | C | A restore that failed at its commit left the database over its quota | fixed |
 | [four-voters-lose-zone](bugs/fixed/four-voters-lose-zone.md) | C | A move that gave way left an app's quorum to one zone | fixed |

@@ -63,9 +63,14 @@ func Run(ctx context.Context, opts Options) {
 	if opts.Within > 0 {
 		r.gap = min(max(opts.Within/100, minSurveyGap), maxSurveyGap)
 	}
+<<<<<<< HEAD
 	for ok := true; ok; ok = wait.For(ctx, r.gap) {
 		r.survey(ctx)
 		r.Boots.BootDue(ctx)
+=======
+	for ok := true; ok; ok = wait.For(ctx, r.Stacks.ChoreGap(r.gap)) {
+		r.survey()
+>>>>>>> main
 		if opts.Within > 0 {
 			r.renewDue(ctx)
 		}

@@ -11,4 +11,4 @@ Status: open. Rank C9.
 
 **Cause.** Not known: neither has been traced or repeated. The same checker saw neither at `69705a9`, so either may come from a later fix.
 
-**Test.** None yet.
+**Test.** The 502 fits [a fault that is fixed](../fixed/stop-cuts-slow-request.md). `TestPlannedSteps` now prepares reboots, and fails if a request that has reached its app is broken off. The late job has no test, since the simulation has no schedules.
