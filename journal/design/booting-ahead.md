@@ -21,7 +21,7 @@ The gap is an app that was never started, and whose home crashes during a tunnel
 
 ## Options
 
-- **A loop of its own** would read each stack's state once more. It shares the renewal's survey instead, which is a minute apart.
+- **A loop of its own** would read each stack's state once more. It shares the renewal's survey instead, which is a minute apart, or more on a node with very many stacks.
 - **At once** was turned down. After a fault the disks and processors belong to the stacks that have visitors, and a home that is only cut off would lose caches that nobody had asked for.
 - **Again and again** was too. An app that fails its boot ahead is left until something else changes its log, or the node restarts.
 

@@ -12,7 +12,7 @@ One event wakes several of their goroutines, so no two runs of a seed agreed, an
 | Way | For | Against |
 |---|---|---|
 | Pass `group.Scheduler` to every goroutine and wait, and replace the peer transport | It is how the log does it | A ticket at each wait in five packages, and the real transport would leave the test. It cannot reach a select with two ready cases, or the order in which a context cancels its children. Not built |
-| **Overlay the runtime** | 16 replaced lines, and none in the product. New code replays with no care | It follows Go's source. A second build of all packages: 245 s of processor time when nothing is cached |
+| **Overlay the runtime** | 18 small edits, and none in the product. New code replays with no care | It follows Go's source. A second build of all packages: 245 s of processor time when nothing is cached |
 
 An edit whose text is not found exactly once fails the build, so a new version of Go cannot quietly spoil replays.
 

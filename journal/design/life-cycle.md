@@ -49,7 +49,7 @@ The steps before a claim (the offer to holders, the disk's door, memory) stayed 
 
 | Choice | Taken | The other way, and why not |
 |---|---|---|
-| How transitions are written | An event only records. One function for each phase then derives what follows from the whole state | A handler for each pair of phase and event: 12 by 16 cells, and the old bugs were in pairs that nobody had thought of |
+| How transitions are written | An event only records. One function for each phase then derives what follows from the whole state | A handler for each pair of phase and event: 12 by 18 cells, and the old bugs were in pairs that nobody had thought of |
 | Deadlines | `reached(t)` tests a time and, if it has not come, makes it the deadline | A separate `Deadline` that repeats each condition, and can disagree with it |
 | Late results | One task is out at a time, and it has a number | Overlapping tasks. A cancelled look for jobs could then run beside a freeze, and a tear-down beside a save |
 | Several orders | One sleep answers all, with the greatest force and the earliest cutoff | A queue, as before. A stop then waited behind a sleep that waited for requests |

@@ -65,7 +65,8 @@ func (b *Booter) Note(ctx context.Context, id app.ID, state ledger.State) {
 // One that was deployed with --no-start, or that always sleeps by a clean stop, is sealed in none of these ways.
 func (b *Booter) wouldBoot(ctx context.Context, id app.ID, state ledger.State) bool {
 	m := b.Stacks
-	if _, deployed := state.Release(); !deployed || state.Destroyed || m.ExpectsReboot() || !m.TakesCopies(id) {
+	release, deployed := state.Release()
+	if !deployed || release.Static != "" || state.Destroyed || m.ExpectsReboot() || !m.TakesCopies(id) {
 		return false
 	}
 	if state.Open { // its home has died, or has given it up
@@ -75,7 +76,6 @@ func (b *Booter) wouldBoot(ctx context.Context, id app.ID, state ledger.State) b
 		return false
 	}
 	if web := state.Sealed.Parts[app.Web]; !state.HasImage(app.Web) {
-		release, _ := state.Release()
 		return state.Failure != "" || web.Note == host.RenewalNote && web.Version == release.Version
 	}
 	// As after a new kernel. A replica that is away may yet run them.

@@ -63,14 +63,9 @@ func Run(ctx context.Context, opts Options) {
 	if opts.Within > 0 {
 		r.gap = min(max(opts.Within/100, minSurveyGap), maxSurveyGap)
 	}
-<<<<<<< HEAD
-	for ok := true; ok; ok = wait.For(ctx, r.gap) {
+	for ok := true; ok; ok = wait.For(ctx, r.Stacks.ChoreGap(r.gap)) {
 		r.survey(ctx)
 		r.Boots.BootDue(ctx)
-=======
-	for ok := true; ok; ok = wait.For(ctx, r.Stacks.ChoreGap(r.gap)) {
-		r.survey()
->>>>>>> main
 		if opts.Within > 0 {
 			r.renewDue(ctx)
 		}
