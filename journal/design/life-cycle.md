@@ -65,6 +65,9 @@ What behaves otherwise:
 
 The simulation's scripted tests and its default seeds passed on the first run of the new code, unchanged. Reading found one fault that they did not: a verb that was let in and dismissed in the same step had no context yet.
 
+**Cost,** in the simulation on a busy machine, three runs each. A wake and its sleep send 24 messages of the log before and after, and a wake takes 31 ms of simulated time in both.
+Letting one request in and out took 8.0 to 9.1 µs of processor time and 17 allocations, and takes 10.1 to 11.3 µs and 21: events and effects are boxed.
+
 ## A stall is a phase
 
 An owner killed its parts after 10 s without a quorum, or 20 s without a commit. Safety never needed that, since nothing passes the gate or the log meanwhile.
