@@ -18,11 +18,12 @@ An edit whose text is not found exactly once fails the build, so a new version o
 
 ## What had to be fixed
 
-- Selects, timers of one instant and `math/rand` draw from the bubble's own dice.
+- Selects and `math/rand` draw from the bubble's own dice.
+- Timers of one instant fire in the order in which they were armed. With a draw for each, the first run of a process differed from all later ones: `crypto/rand` arms a timer on its first use.
 - Maps get a constant seed, not a draw. Caches make maps on first use, so a seed alone would differ from the same seed after others.
 - A context's children are keyed by address, so they are cancelled in the order of their birth.
 - There is one thread, one queue and no preemption. Garbage is collected only between events.
-- **A wrong guess:** temporary names first came from the bubble's dice too. Runs one after another agreed, and runs side by side did not: they collided in `/dev/shm`, and drew again.
+- **A wrong guess:** temporary names first came from the bubble's dice too. Runs one after another agreed, and runs side by side did not, since they collided in `/dev/shm` and drew again.
 
 An exact run has one order of goroutines, first come first served. So the ordinary build, and the one with the race detector, still run the same seeds with Go's own scheduler.
 

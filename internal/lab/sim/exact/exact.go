@@ -22,7 +22,7 @@ type edit struct{ old, new string }
 const ownDice = "//go:linkname runtime_rand runtime.rand"
 
 var edits = map[string][]edit{
-	"runtime/synctest.go": {{"\tid      uint64 // unique id\n", "\tid      uint64\n\tdice    uint64\n"}},
+	"runtime/synctest.go": {{"\tid      uint64 // unique id\n", "\tid      uint64\n\tdice    uint64\n\tarmed   uint32\n"}},
 	"runtime/rand.go": {
 		// What is left to this function is the seeds of maps, which caches make on their first use only.
 		{"func rand() uint64 {\n", "func rand() uint64 {\n\tif getg().bubble != nil {\n\t\treturn 1\n\t}\n"},
@@ -41,7 +41,7 @@ func bubbleRand() uint64 {
 	},
 	"runtime/alg.go":    {{"hashkey[i] = uintptr(bootstrapRand())", "hashkey[i] = uintptr(i+1) * 0x7f4a7c15"}, {"\tkey[i] = bootstrapRand()", "\tkey[i] = uint64(i+1) * 0x9e3779b97f4a7c15"}},
 	"runtime/select.go": {{"cheaprandn(uint32(norder + 1))", "uint32(bubbleRand() % uint64(norder+1))"}},
-	"runtime/time.go":   {{"t.rand = cheaprand()", "t.rand = uint32(bubbleRand())"}},
+	"runtime/time.go":   {{"t.rand = cheaprand()", "getg().bubble.armed++\n\t\t\tt.rand = getg().bubble.armed"}}, // no draw: crypto/rand arms one on its first use only
 	"runtime/proc.go": { // one queue, first come first served, and nobody is preempted
 		{"func retake(now int64) uint32 {\n", "func retake(now int64) uint32 {\n\tif gomaxprocs == 1 {\n\t\treturn 0\n\t}\n"},
 		{"if !haveSysmon && next {", "if next {"},
