@@ -25,7 +25,10 @@ const (
 )
 
 // setupParallel keeps the set-up from swamping a small machine.
-var setupParallel = max(min(6, runtime.NumCPU()+1), runtime.NumCPU()/3)
+var setupParallel = min(6, runtime.NumCPU()+1)
+
+// deploysAtOnce is more on a large machine, where a deploy mostly waits for its servers.
+func (r *run) deploysAtOnce() int { return max(setupParallel, cmp.Or(r.Cores, runtime.NumCPU())*3/8) }
 
 // spec is a stack that a scenario needs.
 type spec struct {
@@ -111,7 +114,7 @@ func (r *run) provide(ctx context.Context, specs []spec) ([]*stack, error) {
 			return nil, err
 		}
 	}
-	err := each(ctx, missing, setupParallel, func(ctx context.Context, i int) (err error) {
+	err := each(ctx, missing, r.deploysAtOnce(), func(ctx context.Context, i int) (err error) {
 		start := time.Now()
 		if stacks[i], err = r.deploy(ctx, specs[i]); err == nil {
 			stacks[i].dice.reseed(r.Seed + uint64(i))

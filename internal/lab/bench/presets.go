@@ -9,7 +9,7 @@ var presets = map[string]struct{ full, quick string }{
 		"stacks=3 heap-mb=512 db-mb=32 cache-mb=16 idle=0s window=4s follow=1s wakes=184",
 	},
 	"full-storm": {
-		"train=0 stacks=14 hot-wakes=12 window=1100ms follow=2s wakes=336 floor=2",
+		"train=0 stacks=14 hot-wakes=12 window=1100ms follow=2s wakes=252 floor=2",
 		"stacks=7 hot-wakes=6 db-mb=32 cache-mb=16 idle=0s follow=1s wakes=42",
 	},
 	"cycle": {
@@ -22,7 +22,7 @@ var presets = map[string]struct{ full, quick string }{
 	},
 	"variety": {
 		"runtimes=redmine,gitea,miniflux,node,python-objects-forked,go-objects,java-objects,ruby-text-forked,node-objects,python-text,java,ruby-objects,go-text " +
-			"stacks=13 hot-wakes=22 heap-mb=384 db-mb=32 cache-mb=16 lighter=8 train=0 own-timer=true long-rest=3m wakes=336 floor=3",
+			"stacks=13 hot-wakes=22 heap-mb=384 db-mb=32 cache-mb=16 lighter=8 train=0 own-timer=true long-rest=3m wakes=168 floor=2",
 		"hot-wakes=11 heap-mb=128 db-mb=8 cache-mb=4 idle=3s window=4s follow=2s long-rest=30s wakes=48 floor=1",
 	},
 	"overload": {

@@ -23,7 +23,7 @@ func (r *run) variety(ctx context.Context) error {
 		return err
 	}
 	r.say("timing %d stacks awake", len(stacks))
-	err = each(ctx, stacks, min(max(setupParallel/3, 1), 2), func(ctx context.Context, s *stack) error {
+	err = each(ctx, stacks, max(setupParallel/3, 1), func(ctx context.Context, s *stack) error {
 		s.varied = true
 		kinds := []func() []visit{func() []visit { return pageLoad(s) }}
 		for route := range s.routes() {

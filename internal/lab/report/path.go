@@ -47,19 +47,27 @@ func (s Sample) path() (steps []step) {
 	return steps
 }
 
+func (s Sample) hasPath() bool { return s.PhasesMS["app"] > 0 }
+
+// meanPath leaves out the steps that round to nothing.
+func meanPath(samples []Sample) (text string) {
+	for i, step := range samples[0].path() {
+		if tookMS := mean(samples, func(s Sample) float64 { return s.path()[i].tookMS }); tookMS >= 0.5 {
+			text += fmt.Sprintf(" %s %.0f", step.name, tookMS)
+		}
+	}
+	return text
+}
+
 // printPaths gives the mean path of all waits, and of the slowest.
 func (s *Series) printPaths(w io.Writer) {
-	timed := slices.DeleteFunc(slices.Clone(s.Samples), func(s Sample) bool { return s.PhasesMS["app"] == 0 })
+	timed := slices.DeleteFunc(slices.Clone(s.Samples), func(s Sample) bool { return !s.hasPath() })
 	if len(timed) == 0 {
 		return
 	}
 	fmt.Fprintln(w)
 	for _, percent := range []int{100, 10, 1} {
 		group := slowest(timed, percent)
-		fmt.Fprintf(w, "path of the slowest %3d%%, %4.0f ms:", percent, mean(group, func(s Sample) float64 { return s.WaitMS }))
-		for i, step := range group[0].path() {
-			fmt.Fprintf(w, " %s %.0f", step.name, mean(group, func(s Sample) float64 { return s.path()[i].tookMS }))
-		}
-		fmt.Fprintln(w)
+		fmt.Fprintf(w, "path of the slowest %3d%%, %4.0f ms:%s\n", percent, mean(group, func(s Sample) float64 { return s.WaitMS }), meanPath(group))
 	}
 }

@@ -56,5 +56,8 @@ func (s Sample) explain() (text string) {
 	if len(parts) > 0 {
 		text += "\n        " + strings.Join(parts, ", ")
 	}
+	if s.hasPath() {
+		text += "\n        its path:" + meanPath([]Sample{s})
+	}
 	return text
 }
