@@ -68,6 +68,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [benchmark](design/benchmark.md) | A benchmark that checks every answer, and that each stack really sleeps. Stands: yes. |
 | Tests and measurements | [checker](design/checker.md) | Clients' histories are judged against each promise. Stands: yes. |
 | Tests and measurements | [fault-tests](design/fault-tests.md) | Real nodes are stopped at named steps. Stands: yes; scheduling replaced its rules for slow homes. |
+| Tests and measurements | [paired-storms](design/paired-storms.md) | A seed repeats a storm for two programs, counts judge it, and each slow wait is split by its critical path. Stands: yes. |
 | Tests and measurements | [promises-settled](design/promises-settled.md) | Where the manual contradicted itself, or promised less than was asked: what is fixed, what is a known issue, and what is a limit. Stands: yes. |
 | The cluster and its front | [asking-the-app](design/asking-the-app.md) | A deploy needs an HTTP answer, from the front page if its files are new, and the platform's own calls follow redirects within the app. |
 | The cluster and its front | [directory](design/directory.md) | Names live in 64 Raft shards. Stands: yes. |
@@ -98,6 +99,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [earlier-figures](runs/earlier-figures.md) | Measurements of code that has since changed. |
 | Tests and measurements | [earlier-finds](runs/earlier-finds.md) | Of 223 testers' scripts 207 say "right", 13 are outdated by a change that was meant, three are as at `193cba1`, and none shows another regression. |
 | Tests and measurements | [figures-before-the-policy](runs/figures-before-the-policy.md) | The manual's figures up to `c14f7b6`, with CRIU's. |
+| Tests and measurements | [figures-of-68dcb90](runs/figures-of-68dcb90.md) | The last runs of all scenarios, on one, three and four machines, beside `c14f7b6`; most targets were missed. |
 | Tests and measurements | [fleet-recipe](runs/fleet-recipe.md) | The commands, sizes and times for 3,000 nodes, 400,000 apps and the storm with machines killed; rehearsed, not yet run. |
 | Tests and measurements | [fleet-runs](runs/fleet-runs.md) | Many machines play one timetable; the earlier large runs. Stands: yes. |
 | Tests and measurements | [long-check](runs/long-check.md) | Thirty minutes of faults under an outside checker lost nothing, and found one cause of boots. Stands: yes. |
