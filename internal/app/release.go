@@ -25,8 +25,15 @@ type Release struct {
 	WorkDir string `cbor:"6,keyasint,omitempty" json:"work_dir,omitempty"`
 	// SeedsTmp has each boot begin with a copy of the image's /tmp.
 	SeedsTmp bool `cbor:"70,keyasint,omitempty" json:"seeds_tmp,omitempty" level:"5"`
-	// ImageEnv is the image's own environment, which Env overrides.
+	// Borrows says that the bundle has files of others, which earlier releases of Tidewell cannot unpack.
+	Borrows bool `cbor:"80,keyasint,omitempty" json:"borrows,omitempty" level:"5"`
+	// Path has the folders of a build's runtimes and packages, which go in front of PATH.
+	Path []string `cbor:"81,keyasint,omitempty" json:"path,omitempty" level:"5"`
+	// ImageEnv is the environment of the image or the build, which Env overrides.
 	ImageEnv map[string]string `cbor:"14,keyasint,omitempty" json:"image_env,omitempty"`
+
+	// Static, unless empty, makes the bundle a site that the proxy serves. The app then has no server.
+	Static string `cbor:"82,keyasint,omitempty" json:"static,omitempty" level:"5"`
 
 	// Web is the argv of the server, and Migrate that of the Procfile's release line.
 	Web     []string          `cbor:"7,keyasint" json:"web"`
@@ -56,6 +63,12 @@ type Release struct {
 // PassesHealthCheck judges an app's answer to its health path. A redirect, a 404 or a demand
 // to log in passes: the app is serving, and may just not know the path or the caller.
 func PassesHealthCheck(status int) bool { return status < 500 }
+
+// The kinds of static site. A page of an app that has no file is drawn by a script in index.html.
+const (
+	StaticPages = "pages"
+	StaticApp   = "app"
+)
 
 // What a deploy may ask of the cache. A Release holds RedisAuto as the empty text.
 const (
