@@ -98,8 +98,8 @@ func TestProposalsShareSyncsAndIgnoreASlowFollower(t *testing.T) {
 			_, verdict, err := last.Wait(c.ctx())
 			require.NoError(t, err)
 			require.Equal(t, 30, verdict)
-		}), 2*syncsPerWrite*time.Millisecond)
-		require.LessOrEqual(t, syncs.Load(), int64(2*syncsPerWrite))
+		}), 2*time.Millisecond)
+		require.LessOrEqual(t, syncs.Load(), int64(2))
 	})
 }
 

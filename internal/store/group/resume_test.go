@@ -12,9 +12,6 @@ import (
 	"tidewell/internal/store/group/wire"
 )
 
-// syncsPerWrite counts the frame's, and that of the mark which covers it.
-const syncsPerWrite = 2
-
 func TestSyncsInARowOfAWakeAndOfACommit(t *testing.T) {
 	for name, wake := range map[string]struct {
 		on      peer.ID
@@ -35,7 +32,7 @@ func TestSyncsInARowOfAWakeAndOfACommit(t *testing.T) {
 					slowSyncs(n)
 				}
 				var g *group.Handle
-				require.Equal(t, wake.writes*syncsPerWrite*time.Second, elapsed(func() {
+				require.Equal(t, wake.writes*time.Second, elapsed(func() {
 					g = c.open(wake.on)
 					_, verdict, err := g.LeadWith(c.ctx(), record(1))
 					require.NoError(t, err)
@@ -43,7 +40,7 @@ func TestSyncsInARowOfAWakeAndOfACommit(t *testing.T) {
 				}))
 				defer g.Close()
 				time.Sleep(5 * time.Second)
-				require.Equal(t, syncsPerWrite*time.Second, elapsed(func() {
+				require.Equal(t, time.Second, elapsed(func() {
 					_, _, err := g.Propose(record(2)).Wait(c.ctx())
 					require.NoError(t, err)
 				}))
