@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/wait"
 )
@@ -22,6 +23,8 @@ func (m *Manager) AwaitStoppingHomes(ctx context.Context) {
 	for _, id := range m.Held() {
 		if state, _ := m.Peek(id); state.Open && state.Owner != m.self {
 			homes[state.Owner] = true
+		} else if leader := m.Groups.Leader(directory.GroupID(id)); leader != 0 && leader != m.self { // its claim may not be applied here yet
+			homes[leader] = true
 		}
 	}
 	var waits sync.WaitGroup

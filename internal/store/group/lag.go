@@ -23,3 +23,9 @@ func (h *Host) useLoaded(id ID, call func(*core.Core)) {
 		(&Handle{slot: s}).use(call)
 	}
 }
+
+// Leader returns the leader that a loaded replica knows of, or 0.
+func (h *Host) Leader(id ID) (leader peer.ID) {
+	h.useLoaded(id, func(c *core.Core) { leader = c.Leader() })
+	return leader
+}
