@@ -41,7 +41,7 @@ It gave the first commits of every wake a second sync, and needed a gap in the m
 On an idle 32-core machine, medians of three alternating runs (`8e5cc0a` against `c552c1c`): a commit of 8 KiB went from 686 to 699 µs, with 16 callers
 from 2,565 to 2,932, one of 1 MiB from 30.9 to 33.5 ms, and a wake's election and commit from 2.60 to 2.72 ms. TPC-B on an 8-core virtual machine lost more, 13 to 20%.
 A second set of runs, on `b008fe4`, gave 628 against 714 µs for one caller, 2,642 against 2,828 for 16, and 2.61 against 2.69 ms for a wake.
-That left two separate hits, on a frame and on its echo, between a power loss and the next load. So the echo has since [given way to the second sync](../bugs/fixed/last-write-damaged.md).
+That left two separate hits, on a frame and on its echo, between a power loss and the next load. So the echo [gave way to the second sync](../bugs/fixed/last-write-damaged.md), and that [to filler](one-sync.md).
 
 **Other traps that shaped it**
 
