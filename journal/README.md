@@ -19,6 +19,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Data and ownership | [life-cycle](design/life-cycle.md) | What has left `stack`, what the simulation of planned steps found, and the rules that a rebuild must keep. |
 | Data and ownership | [log-per-stack](design/log-per-stack.md) | One dormant Raft group for each stack; a rested leader resumes its term. Stands: yes. |
 | Data and ownership | [log-storage](design/log-storage.md) | One file for each log, which tells a torn write from damage. Stands: yes. |
+| Data and ownership | [one-sync](design/one-sync.md) | Frames are written over salted filler, so a torn one shows by the filler that is left, and no second sync is needed. |
 | Data and ownership | [ownership](design/ownership.md) | Owner, writes and images are records in one log, with no lease. Stands: yes. |
 | Data and ownership | [pinned-settings](design/pinned-settings.md) | A command filter, loaded through Redis's module API, refuses the settings that would undo or fake persistence. |
 | Data and ownership | [recovery](design/recovery.md) | Going on from the last copy takes an operator's order. Stands: yes. |
