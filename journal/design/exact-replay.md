@@ -23,7 +23,8 @@ An edit whose text is not found exactly once fails the build, so a new version o
 - Maps get a constant seed, not a draw. Caches make maps on first use, so a seed alone would differ from the same seed after others.
 - A context's children are keyed by address, so they are cancelled in the order of their birth.
 - There is one thread, one queue and no preemption. Garbage is collected only between events.
-- **A wrong guess:** temporary names first came from the bubble's dice too. Runs one after another agreed, and runs side by side did not, since they collided in `/dev/shm` and drew again.
+- Temporary names keep real chance, since runs side by side share `/dev/shm`. The trace leaves them out.
+- **A wrong guess:** the first difference between runs was blamed on those names. It was the timer.
 
 An exact run has one order of goroutines, first come first served. So the ordinary build, and the one with the race detector, still run the same seeds with Go's own scheduler.
 

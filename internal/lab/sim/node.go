@@ -80,6 +80,11 @@ func NewCluster(w *World, cfg Config) *Cluster {
 	return c
 }
 
+// Notef is that of World, without the name of the real folder, which each run has anew.
+func (c *Cluster) Notef(format string, args ...any) {
+	c.World.Notef("%s", strings.ReplaceAll(fmt.Sprintf(format, args...), c.RealDir, ""))
+}
+
 // Node returns the node with an ID.
 func (c *Cluster) Node(id peer.ID) *Node { return c.Nodes[id-1] }
 
@@ -209,9 +214,6 @@ func (h logHandler) Handle(_ context.Context, r slog.Record) error {
 		return true
 	})
 	c := h.node.cluster
-	if c.RealDir != "" {
-		line = strings.ReplaceAll(line, c.RealDir, "")
-	}
 	if strings.Contains(line, "broken invariant") || strings.Contains(r.Message, "fork") && !c.rolledBack.Load() {
 		c.Failf("node %d: %s", h.node.ID, line)
 	} else {
