@@ -104,12 +104,12 @@ func (n *node) serveProxy(d *doors, router *route.Router) {
 	})
 	plain := d.proxy.Server()
 	if d.https != nil {
-		d.certs.StartACME(n.cluster.Directory, d.http.port(), d.https.port(), func(ctx context.Context, host string) error {
+		d.certs.StartACME(n.cluster.Directory, d.http.port(), d.https.port(), func(ctx context.Context, host string) (string, error) {
 			name, _, err := router.Resolve(ctx, host)
 			if err == nil {
 				_, err = router.Guess(ctx, name)
 			}
-			return err
+			return name, err
 		})
 		plain.Handler = d.certs.AnswerChallenges(plain.Handler)
 		d.https.serveApps(d.proxy.Server(), d.proxy.Expecting(d.certs.TLSConfig()))

@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/caddyserver/certmagic"
@@ -39,9 +40,13 @@ type Config struct {
 // Source picks the certificate for each handshake.
 type Source struct {
 	config Config
-	own    []tls.Certificate
 	roots  *x509.CertPool
 	copies copies
+	stop   context.CancelFunc
+	joined chan struct{} // closed by StartACME
+
+	ownMu sync.RWMutex
+	own   []tls.Certificate // replaced whole, never changed
 
 	cache  *certmagic.Cache
 	magic  *certmagic.Config
@@ -50,6 +55,8 @@ type Source struct {
 	// fetch finds a certificate in memory or in the directory, or orders it. It is nil without ACME.
 	fetch   func(context.Context, *tls.ClientHelloInfo) (*tls.Certificate, error)
 	fetches singleflight.Group
+	// hint reads a certificate that is not in memory from any copy of the directory. It returns nil if it has nothing to read.
+	hint func(host string) <-chan singleflight.Result
 }
 
 // Load reads the files that config names. Copies of issued certificates go in copiesDir.
@@ -60,13 +67,15 @@ func Load(config Config, copiesDir string) (*Source, error) {
 	if len(config.TLSCert) == 0 && config.ACMEEmail == "" {
 		return nil, errors.New("TLS needs certificates: add --acme-email, or --tls-cert and --tls-key")
 	}
-	s := &Source{config: config, copies: copies{dir: copiesDir}}
-	for i, file := range config.TLSCert {
-		pair, err := tls.LoadX509KeyPair(file, config.TLSKey[i])
+	s := &Source{config: config, copies: copies{dir: copiesDir}, joined: make(chan struct{})}
+	files := make([]ownFiles, len(config.TLSCert))
+	for i := range files {
+		files[i] = ownFiles{cert: config.TLSCert[i], key: config.TLSKey[i]}
+		pair, err := files[i].loadIfChanged()
 		if err != nil {
-			return nil, fmt.Errorf("load --tls-cert %s: %w", file, err)
+			return nil, err
 		}
-		s.own = append(s.own, pair)
+		s.own = append(s.own, *pair)
 	}
 	if config.ACMERoot != "" {
 		pem, err := os.ReadFile(config.ACMERoot)
@@ -74,12 +83,17 @@ func Load(config Config, copiesDir string) (*Source, error) {
 			return nil, errors.Join(fmt.Errorf("no certificate in --acme-root %s", config.ACMERoot), err)
 		}
 	}
+	var ctx context.Context
+	if ctx, s.stop = context.WithCancel(context.Background()); len(files) > 0 {
+		go s.followOwn(ctx, files)
+	}
 	return s, nil
 }
 
-// StartACME turns on issuing, if it is configured, for the host names that served
-// returns nil for. The ports are those on which this node already listens.
-func (s *Source) StartACME(dir *directory.Directory, httpPort, httpsPort int, served func(context.Context, string) error) {
+// StartACME turns on issuing, if it is configured, for the host names that appAt
+// finds an app at. The ports are those on which this node already listens.
+func (s *Source) StartACME(dir *directory.Directory, httpPort, httpsPort int, appAt func(ctx context.Context, host string) (name string, _ error)) {
+	defer close(s.joined)
 	if s.config.ACMEEmail == "" {
 		return
 	}
@@ -92,6 +106,10 @@ func (s *Source) StartACME(dir *directory.Directory, httpPort, httpsPort int, se
 		GetConfigForCert: func(certmagic.Certificate) (*certmagic.Config, error) { return s.magic, nil },
 	})
 	store := &storage{directory: dir}
+	served := func(ctx context.Context, host string) error {
+		_, err := appAt(ctx, host)
+		return err
+	}
 	s.magic = certmagic.New(s.cache, certmagic.Config{
 		Storage: store, Logger: logger, OnDemand: &certmagic.OnDemandConfig{DecisionFunc: served},
 	})
@@ -101,7 +119,8 @@ func (s *Source) StartACME(dir *directory.Directory, httpPort, httpsPort int, se
 		AltHTTPPort: httpPort, AltTLSALPNPort: httpsPort, Logger: logger,
 	})
 	s.magic.Issuers = []certmagic.Issuer{s.issuer}
-	s.magic.OnEvent = store.beforeOrder(s.issuer)
+	s.magic.OnEvent = (&budget{directory: dir, appAt: appAt}).after(store.beforeOrder(s.issuer))
+	s.hint = (&hints{directory: dir, cache: s.cache, issuer: s.issuer.IssuerKey()}).read
 	s.fetch = s.magic.GetCertificateWithContext
 }
 
@@ -113,7 +132,7 @@ func (s *Source) TLSConfig() *tls.Config {
 // StartingTLSConfig is for HTTP/1 on a node that has not joined its cluster, where issued certificates are kept.
 func (s *Source) StartingTLSConfig() *tls.Config {
 	return &tls.Config{GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
-		return s.choose(hello, s.copies.certificate)
+		return s.choose(hello, s.issuedWhileJoining)
 	}}
 }
 
@@ -124,8 +143,9 @@ func (s *Source) certificate(hello *tls.ClientHelloInfo) (*tls.Certificate, erro
 // choose prefers a valid one of the operator's to an issued one, and that to one that is out of date.
 func (s *Source) choose(hello *tls.ClientHelloInfo, issued func(*tls.ClientHelloInfo) (*tls.Certificate, error)) (*tls.Certificate, error) {
 	var outOfDate *tls.Certificate
-	for i := range s.own {
-		own := &s.own[i]
+	all := s.owned()
+	for i := range all {
+		own := &all[i]
 		if hello.SupportsCertificate(own) != nil {
 			continue
 		}
@@ -144,7 +164,7 @@ func (s *Source) choose(hello *tls.ClientHelloInfo, issued func(*tls.ClientHello
 // CheckHost fails if the host would need an issued certificate and can get none. The source may be nil.
 func (s *Source) CheckHost(host string) error {
 	covers := func(own tls.Certificate) bool { return own.Leaf.VerifyHostname(host) == nil }
-	if s == nil || s.config.ACMEEmail == "" || slices.ContainsFunc(s.own, covers) {
+	if s == nil || s.config.ACMEEmail == "" || slices.ContainsFunc(s.owned(), covers) {
 		return nil
 	}
 	if _, err := idna.Lookup.ToASCII(host); err != nil {
@@ -163,6 +183,7 @@ func (s *Source) AnswerChallenges(next http.Handler) http.Handler {
 
 // Close stops renewing certificates.
 func (s *Source) Close() {
+	s.stop()
 	if s.cache != nil {
 		s.cache.Stop()
 	}

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/singleflight"
+
+	"tidewell/internal/wait"
 )
 
 const (
@@ -15,20 +17,48 @@ const (
 	fetchTime = 4 * time.Minute
 	// copyAfter is how long a handshake waits for the directory if the node has a copy.
 	copyAfter = 250 * time.Millisecond
+	// joinPatience leaves time for the request's refusal within the proxy's 5 s.
+	joinPatience = 4 * time.Second
 )
 
-// issued falls back to the node's copy, so that a client gets its 503 while the directory has no quorum.
+// issuedWhileJoining has a handshake for a name that is new to the node wait until the directory can be read.
+func (s *Source) issuedWhileJoining(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+	cert, err := s.copies.certificate(hello)
+	if err == nil || s.config.ACMEEmail == "" {
+		return cert, err
+	}
+	ctx, cancel := context.WithTimeout(hello.Context(), joinPatience)
+	defer cancel()
+	if wait.On(ctx, s.joined) != nil {
+		return nil, err
+	}
+	return s.issued(hello)
+}
+
+// issued takes the first of certmagic's certificate and a hinted one, and falls back to the node's copy. So it needs no quorum.
 func (s *Source) issued(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
 	if s.fetch == nil {
 		return nil, fmt.Errorf("no certificate for %q", hello.ServerName)
 	} else if slices.Contains(hello.SupportedProtos, challengeProtocol) { // an order for this name waits for it
 		return s.fetch(hello.Context(), hello)
 	}
+	var hinted <-chan singleflight.Result
+	if s.hint != nil {
+		hinted = s.hint(hello.ServerName)
+	}
 	fetched := s.fetches.DoChan(hello.ServerName, func() (any, error) { return s.fetchAndKeep(hello) })
-	for late := time.After(copyAfter); ; {
+	var failure error
+	for late := time.After(copyAfter); fetched != nil || hinted != nil; {
 		select {
 		case result := <-fetched:
-			return s.fetchedOrCopy(hello, result)
+			if fetched, failure = nil, result.Err; failure == nil {
+				return result.Val.(*tls.Certificate), nil
+			}
+		case result := <-hinted:
+			if hinted = nil; result.Err == nil {
+				s.copies.keep(hello.ServerName, result.Val.(*tls.Certificate))
+				return result.Val.(*tls.Certificate), nil
+			}
 		case <-late:
 			if cert, err := s.copies.certificate(hello); err == nil {
 				return cert, nil
@@ -37,6 +67,10 @@ func (s *Source) issued(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
 			return nil, hello.Context().Err()
 		}
 	}
+	if cert, err := s.copies.certificate(hello); err == nil {
+		return cert, nil
+	}
+	return nil, failure
 }
 
 // fetchAndKeep outlasts the handshake, or an issuer that is slower than a client would never finish an order.
@@ -48,13 +82,4 @@ func (s *Source) fetchAndKeep(hello *tls.ClientHelloInfo) (*tls.Certificate, err
 		s.copies.keep(hello.ServerName, cert)
 	}
 	return cert, err
-}
-
-func (s *Source) fetchedOrCopy(hello *tls.ClientHelloInfo, result singleflight.Result) (*tls.Certificate, error) {
-	if result.Err == nil {
-		return result.Val.(*tls.Certificate), nil
-	} else if cert, err := s.copies.certificate(hello); err == nil {
-		return cert, nil
-	}
-	return nil, result.Err
 }
