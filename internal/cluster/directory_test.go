@@ -108,6 +108,12 @@ func TestDirectory(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, kept, got)
 
+		var gaps directory.Gaps
+		var names []string
+		require.NoError(t, a.SurveyApps(ctx, &gaps, func(listed directory.App) { names = append(names, listed.ID.Name()) }))
+		require.Equal(t, []string{"kept"}, names)
+		require.Contains(t, gaps.Lacks("apps"), "the apps in 64 of the directory's 64 shards may be out of date")
+
 		brief, cancel := context.WithTimeout(ctx, 500*time.Millisecond)
 		defer cancel()
 		var refusals sync.WaitGroup

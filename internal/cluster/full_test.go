@@ -48,8 +48,9 @@ func TestAFullNodeAnswersARecoveryAndIsDrained(t *testing.T) {
 
 	fill()
 	require.NoError(t, nodes[1].Members.Remove(peer.NewID()))
-	_, err := nodes[1].Repair.FindStranded(t.Context())
-	require.NoError(t, err, "each node must save the removal")
+	_, silent, err := nodes[1].Repair.FindStranded(t.Context())
+	require.NoError(t, err)
+	require.Empty(t, silent, "each node must save the removal")
 	fill()
 	require.NoError(t, nodes[1].drain(full.id(), nil))
 	requireOnly(nodes[1:], a)

@@ -63,7 +63,7 @@ func (n *node) recover(s repair.Stranded) error {
 func (n *node) stranded(id app.ID) (all []repair.Stranded, stack repair.Stranded) {
 	eventually(n.t, func(c *assert.CollectT) {
 		var err error
-		all, err = n.Repair.FindStranded(n.t.Context())
+		all, _, err = n.Repair.FindStranded(n.t.Context())
 		require.NoError(c, err)
 		at := slices.IndexFunc(all, func(s repair.Stranded) bool { return s.Group == directory.GroupID(id) })
 		require.GreaterOrEqual(c, at, 0)
@@ -73,7 +73,7 @@ func (n *node) stranded(id app.ID) (all []repair.Stranded, stack repair.Stranded
 }
 
 func TestStrandedGroupsComeBackOnlyOnceTheirLostNodesAreRemoved(t *testing.T) {
-	nodes, ctx := newNodes(t, 5), t.Context()
+	nodes := newNodes(t, 5)
 	start(nodes...)
 	a := deployOn("shop", nodes[:3]...)
 	requireOnly(nodes, a)
@@ -83,11 +83,12 @@ func TestStrandedGroupsComeBackOnlyOnceTheirLostNodesAreRemoved(t *testing.T) {
 	nodes[0].write(a.ID, "last") // the survivor need not know that this has committed
 	nodes[0].stop()
 
-	_, err := nodes[3].Repair.FindStranded(ctx)
-	require.ErrorIs(t, err, repair.ErrUnaccounted)
+	_, s := nodes[3].stranded(a.ID)
+	require.ElementsMatch(t, lost, s.Awaited)
+	require.ErrorIs(t, nodes[3].recover(s), repair.ErrUnaccounted)
 	require.NoError(t, nodes[3].Members.Remove(lost[0]))
 	nodes[3].Members.Retire(lost[1])
-	_, s := nodes[3].stranded(a.ID)
+	_, s = nodes[3].stranded(a.ID)
 	require.Equal(t, repair.Stranded{Group: s.Group, Survivor: survivor.id(), Awaited: lost[1:]}, s)
 	require.ErrorIs(t, nodes[3].recover(s), repair.ErrUnaccounted)
 	s.Awaited = nil
@@ -125,7 +126,7 @@ func TestAReplicaThatMissedAMoveIsNotTakenForTheLastCopy(t *testing.T) {
 	require.NoError(t, nodes[2].Members.Remove(ids[:2]...))
 
 	eventually(t, func(c *assert.CollectT) {
-		found, err := nodes[2].Repair.FindStranded(ctx)
+		found, _, err := nodes[2].Repair.FindStranded(ctx)
 		require.NoError(c, err)
 		for _, s := range found {
 			assert.NotEqual(t, directory.GroupID(a.ID), s.Group)
@@ -225,7 +226,7 @@ func TestAShardWithNoCopyLeftIsMadeAgain(t *testing.T) {
 	require.NoError(t, via.Members.Remove(gone[1:]...))
 	via.Members.Retire(gone[0])
 	find := func(c require.TestingT) (all []repair.Stranded, s repair.Stranded) {
-		all, err := via.Repair.FindStranded(ctx)
+		all, _, err := via.Repair.FindStranded(ctx)
 		require.NoError(c, err)
 		at := slices.IndexFunc(all, func(s repair.Stranded) bool { return s.Group == shard.Group() })
 		require.GreaterOrEqual(c, at, 0)
@@ -254,4 +255,28 @@ func TestAShardWithNoCopyLeftIsMadeAgain(t *testing.T) {
 	require.Equal(t, a.ID, named.ID)
 	require.Greater(t, named.Tenure, uint64(1000), "a former owner's token must not fit")
 	left[2].requireHas(a.ID, "last")
+}
+
+func TestASilentNodeHoldsUpOnlyTheGroupsThatNameIt(t *testing.T) {
+	nodes := newNodes(t, 4)
+	pinReplicas(nodes)
+	start(nodes...)
+	a := deployOn("shop", nodes[:3]...)
+	nodes[2].write(a.ID, "last")
+	requireOnly(nodes, a)
+	for _, n := range nodes[:2] {
+		n.stop()
+		require.NoError(t, os.Truncate(filepath.Join(n.cfg.Dir, "groups", string(directory.GroupID(a.ID)), "log"), 2048))
+	}
+	start(nodes[:2]...)
+	unconcerned := nodes[3].id()
+	nodes[3].stop()
+
+	_, s := nodes[2].stranded(a.ID)
+	require.Empty(t, s.Awaited)
+	_, silent, err := nodes[2].Repair.FindStranded(t.Context())
+	require.NoError(t, err)
+	require.Contains(t, silent, unconcerned)
+	eventually(t, func(c *assert.CollectT) { require.NoError(c, nodes[2].recover(s)) })
+	nodes[2].requireHas(a.ID, "last")
 }

@@ -16,6 +16,7 @@ import (
 	"tidewell/internal/front/api"
 	"tidewell/internal/front/certs"
 	"tidewell/internal/front/dashboard"
+	"tidewell/internal/front/domain"
 	"tidewell/internal/front/proxy"
 	"tidewell/internal/front/route"
 	"tidewell/internal/wait"
@@ -72,10 +73,11 @@ func (n *node) listen() (*doors, error) {
 
 func (n *node) serve(d *doors, token string) {
 	router := route.New(n.cluster.Directory, route.OverPeers(n.cluster.Peers), n.config.Domain)
+	domains := domain.New(n.cluster, n.stacks, router)
 	n.serveProxy(d, router)
 
 	calls := api.New(api.Options{
-		Cluster: n.cluster, Stacks: n.stacks, Host: n.host, Bundles: n.bundles, Router: router, Token: token,
+		Cluster: n.cluster, Stacks: n.stacks, Host: n.host, Bundles: n.bundles, Router: router, Domains: domains, Token: token,
 		CheckNewHost: d.certs.CheckHost,
 	})
 	calls.Handle(api.MetricsPattern, n.metrics.Serve)

@@ -1,9 +1,22 @@
 package faults
 
 import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/cluster/directory"
+	"tidewell/internal/front/route"
+	"tidewell/internal/user/client"
+	"tidewell/internal/user/dev"
+	"tidewell/test/harness"
 )
 
 func TestADomainIsNotListedBeforeItIsTheApps(t *testing.T) {
@@ -23,4 +36,125 @@ func TestADomainIsNotListedBeforeItIsTheApps(t *testing.T) {
 	trap.Release()
 	require.NoError(t, added())
 	require.Equal(t, []string{"shop.example"}, listed())
+}
+
+func deployNamed(t *testing.T, c *harness.Cluster, names ...string) {
+	const server = `require("http").createServer((_, response) => response.end(process.env.WHO)).listen(process.env.PORT)`
+	for _, name := range names {
+		c.Deploy(name, harness.Folder(t, map[string]string{"Procfile": "web: node server.js", "server.js": server}), "-e", "WHO="+name)
+	}
+}
+
+// shardApartFrom returns a shard, and two nodes whose loss takes its quorum and not the app's.
+func shardApartFrom(c *harness.Cluster, name string) (shard directory.Shard, victims []*dev.Node) {
+	c.Eventually("a shard has other nodes than the app", func() bool {
+		status := c.Status(name)
+		for shard = range directory.Shards {
+			var apart, shared []*dev.Node
+			for _, n := range c.Nodes {
+				if _, err := os.Stat(filepath.Join(n.Dir, "groups", string(shard.Group()))); err != nil {
+					continue
+				} else if slices.Contains(status.Replicas, n.Name) {
+					shared = append(shared, n)
+				} else {
+					apart = append(apart, n)
+				}
+			}
+			if len(apart) > 0 && len(apart)+len(shared) == 3 {
+				victims = append(apart, slices.DeleteFunc(shared, func(n *dev.Node) bool { return n.Name == status.Owner })...)[:2]
+				return true
+			}
+		}
+		return false
+	})
+	return shard, victims
+}
+
+func domainIn(shard directory.Shard, stem string) string {
+	for i := 0; ; i++ {
+		if host := fmt.Sprintf("%s%d.example", stem, i); directory.ShardOfKey(route.DomainKey(host)) == shard {
+			return host
+		}
+	}
+}
+
+func TestWithoutAShardsQuorumDomainsAnswerAndMovedOnesDoNotGoBack(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Faults: true, Nodes: 5})
+	deployNamed(t, c, "old")
+	c.Deploy("new", harness.Folder(t, map[string]string{"Procfile": "web: true"}), "--no-start")
+	shard, victims := shardApartFrom(c, "old")
+	kept, moved := domainIn(shard, "kept"), domainIn(shard, "moved")
+	c.Tidewell("domains", "add", "old", kept)
+	c.Tidewell("domains", "add", "old", moved)
+	left := slices.DeleteFunc(slices.Clone(c.Nodes), func(n *dev.Node) bool { return slices.Contains(victims, n) })
+	for _, n := range left {
+		require.Equal(t, "old", c.GetPatiently(n, moved, "/").Body)
+	}
+
+	// The app lists the domain again in the midst of its removal.
+	trap := c.Arm(left[0], "domain.given-up", "wait")
+	removed := inBackground(func() error { return c.API(left[0]).RemoveDomain(c.Context(), "old", moved) })
+	trap.Await()
+	require.NoError(t, c.API(left[1]).AddDomain(c.Context(), "old", moved))
+	trap.Release()
+	require.NoError(t, removed())
+	c.Tidewell("domains", "add", "new", moved)
+	c.Sleep("old")
+
+	for _, n := range victims {
+		n.Kill()
+	}
+	var strays []func() harness.Reply
+	for _, n := range left {
+		require.Equal(t, "old", c.GetPatiently(n, kept, "/").Body, "through %s, which is new to the domain", n.Name)
+		strays = append(strays, inBackground(func() harness.Reply {
+			reply, _ := harness.Send(c.Context(), n, http.MethodGet, moved, "/", "")
+			return reply
+		}))
+	}
+	for _, reply := range strays {
+		require.Equal(t, http.StatusServiceUnavailable, reply().Status)
+	}
+
+	listed := c.Tidewell("ls")
+	require.Regexp(t, `\nold +awake`, listed)
+	apps, err := c.API(left[0]).SurveyApps(c.Context(), client.AppQuery{})
+	require.NoError(t, err)
+	require.Len(t, apps.Items, 2)
+	require.Contains(t, apps.Lacks, "may be out of date")
+	tokens, err := c.API(left[0]).Tokens(c.Context())
+	require.NoError(t, err)
+	require.Contains(t, tokens.Lacks, "may be out of date")
+}
+
+func TestAHomeThatMissedAMoveSendsItsDomainToNobody(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	deployNamed(t, c, "old", "new")
+	c.Tidewell("domains", "add", "old", "shop.example")
+	home := c.Owner("old")
+	require.Equal(t, "old", c.GetPatiently(home, "shop.example", "/").Body)
+	pause := func(n *dev.Node) {
+		n.Signal(syscall.SIGSTOP)
+		c.Eventually(n.Name+" has stopped", func() bool {
+			status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", n.PID))
+			return strings.Contains(string(status), "\nState:\tT")
+		})
+	}
+
+	pause(home)
+	others := c.Others(home)
+	c.Eventually("the domain is removed", func() bool { return c.API(others[0]).RemoveDomain(c.Context(), "old", "shop.example") == nil })
+	require.NoError(t, c.API(others[0]).AddDomain(c.Context(), "new", "shop.example"))
+	for _, n := range others {
+		n.Kill() // with what they had yet to send
+	}
+	home.Signal(syscall.SIGCONT)
+	require.Equal(t, http.StatusServiceUnavailable, c.Get(home, "shop.example", "/").Status, "its cache, its shard and its app are all from before")
+
+	c.Restart(others...)
+	for _, n := range c.Nodes {
+		require.Equal(t, "new", c.GetPatiently(n, "shop.example", "/").Body)
+	}
 }

@@ -136,9 +136,9 @@ func (d *Directory) putApp(ctx context.Context, a App, ifVersion uint64) error {
 }
 
 // Apps returns, in order of name, up to limit apps whose names have the prefix and
-// sort after the name after. It returns fewer only at the end.
-func (d *Directory) Apps(ctx context.Context, prefix, after string, limit int) ([]App, error) {
-	entries, err := d.List(ctx, appKeyPrefix+prefix, appKeyPrefix+after, limit)
+// sort after the name after. It returns fewer only at the end. Gaps is as for Survey.
+func (d *Directory) Apps(ctx context.Context, prefix, after string, limit int, gaps *Gaps) ([]App, error) {
+	entries, err := d.list(ctx, appKeyPrefix+prefix, appKeyPrefix+after, limit, gaps)
 	if err != nil {
 		return nil, err
 	}
@@ -149,4 +149,15 @@ func (d *Directory) Apps(ctx context.Context, prefix, after string, limit int) (
 		}
 	}
 	return apps, nil
+}
+
+// SurveyApps is Survey for all the apps.
+func (d *Directory) SurveyApps(ctx context.Context, gaps *Gaps, visit func(App)) error {
+	return d.Survey(ctx, appKeyPrefix, gaps, func(e Entry) error {
+		a, err := decodeApp(e, nil)
+		if err == nil {
+			visit(a)
+		}
+		return err
+	})
 }

@@ -67,7 +67,7 @@ func (d *Directory) askReplicas(ctx context.Context, req request) (reply, error)
 		case <-next.C:
 			if len(queue) == 0 {
 				queue, rounds = d.askOrder(req), rounds+1
-				req.Tried = slices.DeleteFunc(slices.Clone(queue), func(id peer.ID) bool { return d.health(id) == member.Up && !busy[id] })
+				req.Tried = slices.DeleteFunc(slices.Clone(queue), func(id peer.ID) bool { return d.rank(id) < absent && !busy[id] })
 			}
 			if queue = slices.DeleteFunc(queue, func(id peer.ID) bool { return busy[id] }); len(queue) == 0 {
 				next.Reset(retryGap) // all are being asked, or gossip has not brought the map yet
@@ -81,9 +81,7 @@ func (d *Directory) askReplicas(ctx context.Context, req request) (reply, error)
 
 // unavailable tells a shard that is overrun from one that lacks its quorum: a quorum is up, and one of them was slow.
 func (d *Directory) unavailable(shard Shard, slow bool, lastErr error) error {
-	voters := d.Voters(shard)
-	up := slices.DeleteFunc(slices.Clone(voters), func(id peer.ID) bool { return d.health(id) != member.Up })
-	if slow && 2*len(up) > len(voters) {
+	if slow && d.HasQuorum(shard) {
 		return fmt.Errorf("%w: shard %d: %w", ErrUnavailable, shard, ErrSlow)
 	}
 	return fmt.Errorf("%w: shard %d: %s", ErrUnavailable, shard, lastErr.Error())
@@ -112,7 +110,7 @@ func (d *Directory) try(ctx context.Context, node peer.ID, req request, news cha
 
 // stalls reports true once it is time to ask another replica, or false if ctx ends first.
 func (d *Directory) stalls(ctx context.Context, node peer.ID, req request) bool {
-	if req.Hint != nil {
+	if !req.needsQuorum() {
 		return wait.For(ctx, hintHedge)
 	}
 	for asked := time.Now(); time.Since(asked) < quorumPatience && wait.For(ctx, pingAfter+time.Since(asked)/2); {
@@ -129,7 +127,7 @@ func answersPing(ctx context.Context, peers *peer.Transport, node peer.ID) bool 
 	return peers.Ping(ctx, node) == nil
 }
 
-// askOrder puts nodes that are up first. For a quorum all nodes ask in the same
+// askOrder puts nodes that are up first, and the slow among them last. For a quorum all nodes ask in the same
 // order, so that one replica keeps the lead. For a hint the nearest goes first.
 func (d *Directory) askOrder(req request) []peer.ID {
 	voters := d.Voters(req.Shard)
@@ -137,17 +135,41 @@ func (d *Directory) askOrder(req request) []peer.ID {
 		return nil
 	}
 	self, first := d.members.Peers.Self(), int(req.Shard)%len(voters)
-	if req.Hint != nil {
+	if !req.needsQuorum() {
 		if first = slices.Index(voters, self); first < 0 {
 			first = int(self>>8) % len(voters)
 		}
 	}
 	order := slices.Concat(voters[first:], voters[:first])
-	slices.SortStableFunc(order, func(a, b peer.ID) int { return int(d.health(a)) - int(d.health(b)) })
+	slices.SortStableFunc(order, func(a, b peer.ID) int { return d.rank(a) - d.rank(b) })
 	return order
 }
 
-func (d *Directory) health(id peer.ID) member.Health {
-	n, _ := d.members.Get(id)
-	return n.Health
+// The ranks of nodes, in the order in which they are asked.
+const (
+	quick = iota
+	slowed
+	absent
+)
+
+func (d *Directory) rank(id peer.ID) int {
+	switch n, _ := d.members.Get(id); {
+	case n.Health != member.Up:
+		return absent + int(n.Health-member.Down)
+	case n.Slow:
+		return slowed
+	}
+	return quick
+}
+
+// HasQuorum reports whether gossip lists most of a shard's nodes as up.
+func (d *Directory) HasQuorum(shard Shard) bool { return 2*d.countUp(shard) > len(d.Voters(shard)) }
+
+func (d *Directory) countUp(shard Shard) (up int) {
+	for _, id := range d.Voters(shard) {
+		if d.rank(id) < absent {
+			up++
+		}
+	}
+	return up
 }

@@ -12,11 +12,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"slices"
-	"strings"
 	"sync"
-
-	"golang.org/x/sync/errgroup"
 
 	"tidewell/internal/cluster/member"
 	"tidewell/internal/cluster/peer"
@@ -67,7 +63,7 @@ type Directory struct {
 
 // New serves the shards in groups, whose Open must call OpenShard for them.
 func New(members *member.List, groups *group.Host) *Directory {
-	d := &Directory{ShardMap: newShardMap(members.Gossip), members: members, server: newServer(members.Peers, groups)}
+	d := &Directory{ShardMap: newShardMap(members.Gossip), members: members, server: newServer(members, groups)}
 	members.Gossip.Observe(abandonedKeyPrefix, d.noteAbandoned)
 	peer.Handle(members.Peers, gatewayCall, func(ctx context.Context, _ peer.ID, req request) (reply, error) { return d.askReplicas(ctx, req) })
 	return d
@@ -76,22 +72,27 @@ func New(members *member.List, groups *group.Host) *Directory {
 // Close lets go of the shards.
 func (d *Directory) Close() { d.server.close() }
 
-// Hint returns a key's entry from whichever replica answers first. If that one
-// lacks it, Hint is Get.
+// Hint is Peek, but if that replica lacks the key, it is Get.
 func (d *Directory) Hint(ctx context.Context, key string) (Entry, error) {
-	reply, err := d.ask(ctx, request{Shard: shardOf(key), Hint: &key})
-	if err != nil {
-		return Entry{}, err
-	}
-	if len(reply.Entries) == 0 {
+	entry, err := d.Peek(ctx, key)
+	if errors.Is(err, ErrNotFound) {
 		return d.Get(ctx, key)
 	}
-	return reply.Entries[0], nil
+	return entry, err
+}
+
+// Peek returns a key's entry, or ErrNotFound, from whichever replica answers first.
+func (d *Directory) Peek(ctx context.Context, key string) (Entry, error) {
+	return d.read(ctx, key, request{Shard: shardOf(key), Hint: &key})
 }
 
 // Get returns a key's present entry, or ErrNotFound.
 func (d *Directory) Get(ctx context.Context, key string) (Entry, error) {
-	reply, err := d.ask(ctx, request{Shard: shardOf(key), Get: &key})
+	return d.read(ctx, key, request{Shard: shardOf(key), Get: &key})
+}
+
+func (d *Directory) read(ctx context.Context, key string, req request) (Entry, error) {
+	reply, err := d.ask(ctx, req)
 	if err != nil {
 		return Entry{}, err
 	}
@@ -142,46 +143,4 @@ func (d *Directory) write(ctx context.Context, c change) (uint64, error) {
 		err = fmt.Errorf("write %q: %w", c.Key, ErrConflict)
 	}
 	return reply.Version, err
-}
-
-// List returns, in order, up to limit entries whose keys have the prefix and sort
-// after the key after. It returns fewer only at the end.
-func (d *Directory) List(ctx context.Context, prefix, after string, limit int) (entries []Entry, _ error) {
-	for more := true; more && len(entries) < limit; {
-		// Keys spread evenly, so each shard is asked for little more than its share.
-		share := min((limit-len(entries))/Shards*3/2+8, maxScanEntries)
-		var replies [Shards]reply
-		calls, ctx := errgroup.WithContext(ctx)
-		for shard := range Shard(Shards) {
-			calls.Go(func() (err error) {
-				replies[shard], err = d.ask(ctx, request{Shard: shard, Scan: &scan{prefix, after, share}})
-				return err
-			})
-		}
-		if err := calls.Wait(); err != nil {
-			return nil, err
-		}
-		var page []Entry
-		if page, more = mergeScans(replies[:]); more {
-			after = page[len(page)-1].Key
-		}
-		entries = append(entries, page...)
-	}
-	return entries[:min(max(limit, 0), len(entries))], nil
-}
-
-// mergeScans returns the entries up to the first key at which any shard stopped short.
-func mergeScans(replies []reply) (page []Entry, more bool) {
-	var end string
-	for _, r := range replies {
-		page = append(page, r.Entries...)
-		if r.More {
-			if last := r.Entries[len(r.Entries)-1].Key; !more || last < end {
-				end, more = last, true
-			}
-		}
-	}
-	page = slices.DeleteFunc(page, func(e Entry) bool { return more && e.Key > end })
-	slices.SortFunc(page, func(a, b Entry) int { return strings.Compare(a.Key, b.Key) })
-	return page, more
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"math/bits"
 
-	"tidewell/internal/cluster/member"
 	"tidewell/internal/cluster/peer"
 )
 
@@ -18,7 +17,7 @@ const (
 // answers. So a leader hears from the square root of the nodes, and a node keeps one
 // connection warm where it would open one to each leader.
 func (d *Directory) ask(ctx context.Context, req request) (reply, error) {
-	if gateway := d.gateway(); gateway != 0 && req.Hint == nil {
+	if gateway := d.gateway(); gateway != 0 && req.needsQuorum() {
 		calling, cancel := context.WithCancel(ctx)
 		go func() {
 			d.stalls(calling, gateway, req)
@@ -32,7 +31,7 @@ func (d *Directory) ask(ctx context.Context, req request) (reply, error) {
 	return d.askReplicas(ctx, req)
 }
 
-// gateway returns the first node that is up in this one's stretch of the ring, or zero for none or itself.
+// gateway returns the first node that is up and not slow in this one's stretch of the ring, or zero for none or itself.
 func (d *Directory) gateway() peer.ID {
 	self, nodes := d.members.Peers.Self(), d.members.Count()
 	if nodes < directBelow {
@@ -41,7 +40,7 @@ func (d *Directory) gateway() peer.ID {
 	for _, n := range d.members.From(stretchStart(self, nodes), 4) {
 		if n.ID == self {
 			break
-		} else if d.health(n.ID) == member.Up {
+		} else if d.rank(n.ID) == quick {
 			return n.ID
 		}
 	}

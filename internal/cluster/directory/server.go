@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewell/internal/cluster/member"
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/store/group"
 )
@@ -30,7 +31,11 @@ type request struct {
 	Relayed bool      `cbor:"7,keyasint,omitempty"`
 	// Expires, unless zero, is the index in the shard's log from which Change is too late to be proposed.
 	Expires uint64 `cbor:"8,keyasint,omitempty"`
+	// AnyCopy lets a Scan do without the quorum.
+	AnyCopy bool `cbor:"9,keyasint,omitempty"`
 }
+
+func (r request) needsQuorum() bool { return r.Hint == nil && !r.AnyCopy }
 
 type scan struct {
 	Prefix string `cbor:"1,keyasint"`
@@ -54,8 +59,9 @@ var errNotLoaded = errors.New("shard is not loaded")
 
 // server answers requests from the shards on this node.
 type server struct {
-	peers  *peer.Transport
-	groups *group.Host
+	members *member.List
+	peers   *peer.Transport
+	groups  *group.Host
 
 	mu     sync.Mutex
 	pinned map[Shard]*pin
@@ -66,9 +72,9 @@ type pin struct {
 	expiry *time.Timer
 }
 
-func newServer(peers *peer.Transport, groups *group.Host) *server {
-	s := &server{peers: peers, groups: groups, pinned: map[Shard]*pin{}}
-	peer.Handle(peers, serveCall, s.serve)
+func newServer(members *member.List, groups *group.Host) *server {
+	s := &server{members: members, peers: members.Peers, groups: groups, pinned: map[Shard]*pin{}}
+	peer.Handle(s.peers, serveCall, s.serve)
 	return s
 }
 
@@ -78,7 +84,7 @@ func (s *server) serve(ctx context.Context, _ peer.ID, req request) (reply, erro
 		return reply{}, err
 	}
 	defer s.keep(req.Shard, shard)
-	if leader := shard.Leader(); req.Hint == nil && leader != 0 && leader != s.peers.Self() && !req.Relayed {
+	if leader := shard.Leader(); req.needsQuorum() && s.defersTo(leader) && !req.Relayed {
 		if !slices.Contains(req.Tried, leader) {
 			return reply{Leader: leader}, nil
 		}
@@ -98,8 +104,19 @@ func (s *server) serve(ctx context.Context, _ peer.ID, req request) (reply, erro
 	return r, err
 }
 
+// defersTo reports whether this node leaves a shard to its present leader. It takes over from a slow one.
+func (s *server) defersTo(leader peer.ID) bool {
+	self := s.peers.Self()
+	return leader != 0 && leader != self && (!s.isSlow(leader) || s.isSlow(self))
+}
+
+func (s *server) isSlow(id peer.ID) bool {
+	n, _ := s.members.Get(id)
+	return n.Slow
+}
+
 func answer(ctx context.Context, shard *group.Handle, req request) (reply, error) {
-	if req.Hint != nil {
+	if !req.needsQuorum() {
 		return read(shard, req)
 	}
 	if err := shard.Lead(ctx); err != nil {
@@ -133,6 +150,8 @@ func read(shard *group.Handle, req request) (reply, error) {
 	}
 	if req.Hint != nil {
 		return store.get(*req.Hint), nil
+	} else if req.AnyCopy && req.Scan != nil {
+		return store.scan(*req.Scan), nil
 	}
 	select {
 	case <-deposed: // the machine may be a reloaded one that has not caught up

@@ -35,6 +35,9 @@ func shardOf(key string) Shard {
 	return Shard(xxh3.HashString(key) % Shards)
 }
 
+// ShardOfKey returns the shard that holds a key.
+func ShardOfKey(key string) Shard { return shardOf(key) }
+
 // ShardOfName returns the shard that holds an app's name.
 func ShardOfName(name string) Shard { return shardOf(appKeyPrefix + name) }
 

@@ -74,6 +74,7 @@ type List struct {
 	entered  atomic.Bool // joined, and the disk has passed its check
 	touched  atomic.Bool
 	joining  joinState
+	trips    trips
 	run      uint64 // names this process
 	raised   bool   // this start has a counter of its own; set before entered
 

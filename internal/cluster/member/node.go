@@ -25,8 +25,10 @@ type Node struct {
 	// Addresses are its machine's when it started, with spaces between. Its ports may be open at any of them.
 	Addresses string `cbor:"15,keyasint,omitempty"`
 	// Level is the highest format level that it knows.
-	Level  format.Level `cbor:"16,keyasint,omitempty"`
-	Health Health       `cbor:"-"`
+	Level format.Level `cbor:"16,keyasint,omitempty"`
+	// Slow says that its neighbours' probes take far longer with it than with each other.
+	Slow   bool   `cbor:"17,keyasint,omitempty"`
+	Health Health `cbor:"-"`
 }
 
 // Health is what the cluster believes of a node. A node that hears itself called

@@ -30,11 +30,13 @@ type status struct {
 	Digest  uint64 `cbor:"3,keyasint"`
 	Load    *Load  `cbor:"4,keyasint"` // nil while the node is starting
 	// Seen is the highest counter that the receiver is known to have had.
-	Seen uint64 `cbor:"5,keyasint,omitempty"`
+	Seen   uint64 `cbor:"5,keyasint,omitempty"`
+	Timing timing `cbor:"6,keyasint,omitzero"`
 }
 
 func (l *List) statusFor(id peer.ID) status {
 	s := status{Addr: l.cfg.Advertise, Counter: l.identity.get().Counter, Digest: l.Gossip.Digest(), Seen: l.identity.witness(id, 0)}
+	s.Timing = l.trips.tell(id)
 	if l.entered.Load() {
 		load := l.cfg.Load()
 		s.Load = &load
@@ -46,6 +48,7 @@ func (l *List) serveProbe(_ context.Context, from peer.ID, theirs status) (statu
 	l.learnAddress(from, theirs.Addr)
 	l.identity.witness(from, theirs.Counter)
 	l.noteProbe(from, theirs.Load)
+	l.trips.note(from, theirs.Timing, 0)
 	l.joining.addSighting(theirs.Addr)
 	l.compareCounter(theirs.Seen)
 	return l.statusFor(from), nil
@@ -91,6 +94,7 @@ func (l *List) probeLoop() {
 		case <-l.changed:
 			timer.Reset(probeLoopGap - time.Since(lastRound))
 		case lastRound = <-timer.C:
+			l.judgeSpeed()
 			l.announce()
 			timer.Reset(p.round())
 		}
@@ -150,8 +154,10 @@ func (p *prober) gap(m member, near bool) time.Duration {
 func (p *prober) probe(id peer.ID) {
 	ctx, cancel := context.WithTimeout(p.ctx, 2*time.Second)
 	defer cancel()
-	theirs, err := peer.Call[status](ctx, p.Peers, id, probeCall, p.statusFor(id))
+	ours, sent := p.statusFor(id), time.Now()
+	theirs, err := peer.Call[status](ctx, p.Peers, id, probeCall, ours)
 	if err == nil {
+		p.trips.note(id, theirs.Timing, time.Since(sent))
 		p.identity.witness(id, theirs.Counter)
 		p.compareCounter(theirs.Seen)
 	} else if errors.Is(err, peer.ErrOtherNode) {

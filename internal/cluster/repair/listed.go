@@ -4,10 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"tidewell/internal/cluster/directory"
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/store/group"
 )
 
@@ -36,11 +34,19 @@ func (r *Repairer) checkNotReplaced(ctx context.Context, id group.ID) error {
 	if err != nil {
 		return fmt.Errorf("look up its present nodes: %w", err)
 	}
-	awaited := slices.DeleteFunc(slices.Clone(listed.Voters), func(id peer.ID) bool { return r.isUp(id) || r.Members.Removed(id) })
-	if listed.Index > own.Members.Index && len(awaited) > 0 {
-		return errAwaited(awaited)
+	if listed.Index <= own.Members.Index {
+		return nil
 	}
-	return nil
+	found, err := r.takeCensus(ctx, listed.Voters, id)
+	if awaited := found.awaited(listed.Voters); err == nil && len(awaited) > 0 {
+		return r.errAwaited(awaited)
+	}
+	for node, replica := range found.replicas[id] { // it was silent when this node was chosen
+		if replica.Whole && own.Last.Before(replica.Last) && len(replica.Rivals) == 0 {
+			return fmt.Errorf("%s has a newer copy: try again", r.nameOf(node))
+		}
+	}
+	return err
 }
 
 // seekMembers has a replica that reaches no quorum compare itself with those that the directory names.

@@ -13,7 +13,6 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/peer"
-	"tidewell/internal/cluster/placement"
 	"tidewell/internal/store/group"
 	"tidewell/internal/store/group/wal"
 )
@@ -24,16 +23,21 @@ const heldCall = "repair.held"
 var ErrNameTaken = errors.New("another app has its name now: back that one up and destroy it, then recover this one again")
 
 // FindNameless returns the stacks that the directory does not name, as after a shard was recovered
-// from an old copy. It leaves out those whose shard is among the stranded, or has no copy left.
+// from an old copy. It leaves out those whose shard is among the stranded, or has no quorum.
 func (r *Repairer) FindNameless(ctx context.Context, stranded []Stranded) ([]app.ID, error) {
+	held := r.heldAnywhere(ctx)
+	var gaps directory.Gaps
+	if err := r.Directory.SurveyApps(ctx, &gaps, func(a directory.App) { delete(held, directory.GroupID(a.ID)) }); err != nil {
+		return nil, err
+	}
 	var mu sync.Mutex // guards unnamed
 	var unnamed []group.ID
 	lookups, lookupCtx := errgroup.WithContext(ctx)
 	lookups.SetLimit(censusParallel)
-	for id := range r.heldAnywhere(ctx) {
+	for id := range held {
 		stack, isStack := directory.StackOf(id)
 		shard := directory.ShardOfName(stack.Name())
-		if !isStack || r.Directory.Abandoned(stack) || !slices.ContainsFunc(r.Directory.Voters(shard), r.isUp) ||
+		if !isStack || r.Directory.Abandoned(stack) || gaps.Has(shard) ||
 			slices.ContainsFunc(stranded, func(s Stranded) bool { return s.Group == shard.Group() }) {
 			continue
 		}
@@ -54,10 +58,10 @@ func (r *Repairer) FindNameless(ctx context.Context, stranded []Stranded) ([]app
 		return nil, err
 	}
 	// A destroyed stack loses its quorum before its name, so this look must come second.
-	replicas, err := r.replicasOf(ctx, unnamed...)
+	found, err := r.replicasOf(ctx, unnamed...)
 	var nameless []app.ID
-	for _, id := range slices.Sorted(maps.Keys(replicas)) {
-		if _, whole := heldByQuorum(replicas[id]); whole {
+	for _, id := range slices.Sorted(maps.Keys(found.replicas)) {
+		if _, whole := heldByQuorum(found.replicas[id]); whole {
 			stack, _ := directory.StackOf(id)
 			nameless = append(nameless, stack)
 		}
@@ -72,6 +76,9 @@ func (r *Repairer) heldAnywhere(ctx context.Context) map[group.ID]bool {
 	var calls errgroup.Group
 	calls.SetLimit(censusParallel)
 	for _, node := range r.Members.All() {
+		if !r.isUp(node.ID) {
+			continue
+		}
 		calls.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, censusTimeout)
 			defer cancel()
@@ -92,10 +99,6 @@ func (r *Repairer) serveHeld(context.Context, peer.ID, struct{}) ([]group.ID, er
 	return r.Groups.List(), nil
 }
 
-func (r *Repairer) replicasOf(ctx context.Context, groups ...group.ID) (map[group.ID]map[peer.ID]group.Standing, error) {
-	return r.census(ctx, placement.IDs(r.Members.All()), censusRequest{Removed: r.Members.Removals(), Groups: groups})
-}
-
 func heldByQuorum(replicas map[peer.ID]group.Standing) (newest wal.Members, ok bool) {
 	for _, replica := range replicas {
 		if replica.Members.Index >= newest.Index && len(replica.Members.Voters) > 0 {
@@ -114,9 +117,8 @@ func (r *Repairer) CheckName(ctx context.Context, id app.ID) (named app.ID, _ er
 	} else if err != nil || entry.ID == id || r.Directory.Abandoned(entry.ID) {
 		return entry.ID, err
 	}
-	replicas, err := r.replicasOf(ctx, directory.GroupID(entry.ID))
-	away := func(node peer.ID) bool { return !r.isUp(node) && !r.Members.Removed(node) }
-	if err == nil && (len(replicas) > 0 || slices.ContainsFunc(entry.Replicas, away)) {
+	found, err := r.replicasOf(ctx, directory.GroupID(entry.ID))
+	if err == nil && len(found.replicas)+len(found.awaited(entry.Replicas)) > 0 {
 		err = ErrNameTaken
 	}
 	return entry.ID, err
@@ -128,11 +130,11 @@ func (r *Repairer) RestoreName(ctx context.Context, id app.ID) error {
 	if err != nil || named == id {
 		return err
 	}
-	replicas, err := r.replicasOf(ctx, directory.GroupID(id))
+	found, err := r.replicasOf(ctx, directory.GroupID(id))
 	if err != nil {
 		return err
 	}
-	members, whole := heldByQuorum(replicas[directory.GroupID(id)])
+	members, whole := heldByQuorum(found.replicas[directory.GroupID(id)])
 	if !whole {
 		return errors.New("it has no quorum")
 	}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -26,7 +25,7 @@ const (
 )
 
 // ErrUnaccounted refuses a recovery while a node may hold a newer copy, or come back to vote.
-var ErrUnaccounted = errors.New("every node must answer or be removed")
+var ErrUnaccounted = errors.New("every node that may have a copy must answer or be removed")
 
 // Stranded is a group that has no quorum among the nodes that answer.
 type Stranded struct {
@@ -46,29 +45,45 @@ type censusRequest struct {
 	Groups []group.ID `cbor:"2,keyasint,omitempty"`
 }
 
-// FindStranded returns the groups that have lost their quorum, in order. It asks every node: a
-// survivor may have missed the last changes of members, and then names the wrong ones.
-func (r *Repairer) FindStranded(ctx context.Context) ([]Stranded, error) {
-	suspects, err := r.census(ctx, placement.IDs(r.Members.All()), censusRequest{Removed: r.Members.Removals()})
-	if err != nil {
-		return nil, err
-	}
-	for shard := range directory.Shard(directory.Shards) { // one may have no replica left to speak for it
-		suspects[shard.Group()] = nil
-	}
-	return r.strandedAmong(ctx, slices.Sorted(maps.Keys(suspects))...)
+// census is what the nodes have said of their replicas.
+type census struct {
+	replicas          map[group.ID]map[peer.ID]group.Standing
+	answering, silent []peer.ID
+	// removed is what every node that answered has saved.
+	removed []peer.ID
 }
 
-func (r *Repairer) strandedAmong(ctx context.Context, groups ...group.ID) ([]Stranded, error) {
-	nodes, req := placement.IDs(r.Members.All()), censusRequest{Removed: r.Members.Removals(), Groups: groups}
-	replicas, err := r.census(ctx, nodes, req)
+func (c census) isRemoved(id peer.ID) bool { return slices.Contains(c.removed, id) }
+
+// awaited returns those of the nodes that have not answered, and may come back.
+func (c census) awaited(nodes []peer.ID) []peer.ID {
+	return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(nodes))), func(id peer.ID) bool {
+		return c.isRemoved(id) || slices.Contains(c.answering, id)
+	})
+}
+
+// FindStranded returns the groups that have lost their quorum, in order, and the nodes that did not answer. It asks every node: a
+// survivor may have missed the last changes of members, and then names the wrong ones. A silent node holds up only the groups that name it.
+func (r *Repairer) FindStranded(ctx context.Context) (_ []Stranded, silent []peer.ID, _ error) {
+	suspects, err := r.replicasOf(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	for shard := range directory.Shard(directory.Shards) { // one may have no replica left to speak for it
+		suspects.replicas[shard.Group()] = nil
+	}
+	groups := slices.Sorted(maps.Keys(suspects.replicas))
+	found, err := r.strandedAmong(ctx, suspects.answering, groups...)
+	return found, suspects.silent, err
+}
+
+func (r *Repairer) strandedAmong(ctx context.Context, nodes []peer.ID, groups ...group.ID) (found []Stranded, _ error) {
+	c, err := r.takeCensus(ctx, nodes, groups...)
 	if err != nil {
 		return nil, err
 	}
-	var found []Stranded
-	removed := func(id peer.ID) bool { return slices.Contains(req.Removed, id) } // as every node has saved
-	for _, id := range req.Groups {
-		if s, ok := r.judge(id, replicas[id], nodes, removed); ok {
+	for _, id := range groups {
+		if s, ok := r.judge(id, c); ok {
 			found = append(found, s)
 		}
 	}
@@ -76,8 +91,8 @@ func (r *Repairer) strandedAmong(ctx context.Context, groups ...group.ID) ([]Str
 }
 
 // judge is Judge with what the directory knows.
-func (r *Repairer) judge(id group.ID, replicas map[peer.ID]group.Standing, answering []peer.ID, removed func(peer.ID) bool) (Stranded, bool) {
-	s, stranded := Judge(replicas, answering, removed)
+func (r *Repairer) judge(id group.ID, c census) (Stranded, bool) {
+	s, stranded := Judge(c.replicas[id], c.answering, c.isRemoved)
 	s.Group = id
 	shard, isShard := directory.ShardOf(id)
 	if !isShard {
@@ -85,10 +100,7 @@ func (r *Repairer) judge(id group.ID, replicas map[peer.ID]group.Standing, answe
 		return s, stranded && !r.Directory.Abandoned(stack)
 	}
 	if announced := r.Directory.Announced(shard); s.Survivor == 0 && len(s.Rivals) == 0 && announced.Index > 0 { // zero while it is being founded
-		awaited := slices.DeleteFunc(slices.Concat(s.Awaited, announced.Voters), func(node peer.ID) bool {
-			return removed(node) || slices.Contains(answering, node)
-		})
-		s.Awaited, stranded = slices.Compact(slices.Sorted(slices.Values(awaited))), true
+		s.Awaited, stranded = c.awaited(slices.Concat(s.Awaited, announced.Voters)), true
 	}
 	return s, stranded
 }
@@ -121,36 +133,46 @@ func Judge(replicas map[peer.ID]group.Standing, answering []peer.ID, removed fun
 	return s, len(newest.Members.Voters) > 0 && newest.Stranded(silent)
 }
 
-func (r *Repairer) census(ctx context.Context, nodes []peer.ID, req censusRequest) (map[group.ID]map[peer.ID]group.Standing, error) {
-	var mu sync.Mutex // guards replicas and silent
-	replicas := map[group.ID]map[peer.ID]group.Standing{}
-	var silent []string
+// replicasOf asks every node about the groups, or about all that lack a quorum if none are given.
+func (r *Repairer) replicasOf(ctx context.Context, groups ...group.ID) (census, error) {
+	return r.takeCensus(ctx, placement.IDs(r.Members.All()), groups...)
+}
+
+// takeCensus does not wait for a node that is listed as down: a lost zone would take minutes. It fails only if ctx ends.
+func (r *Repairer) takeCensus(ctx context.Context, nodes []peer.ID, groups ...group.ID) (census, error) {
+	var mu sync.Mutex // guards c
+	c := census{replicas: map[group.ID]map[peer.ID]group.Standing{}, removed: r.Members.Removals()}
+	req := censusRequest{Removed: c.removed, Groups: groups}
 	var calls errgroup.Group
 	calls.SetLimit(censusParallel)
 	for _, node := range nodes {
 		calls.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, censusTimeout)
 			defer cancel()
-			held, err := peer.Call[map[group.ID]group.Standing](ctx, r.Members.Peers, node, censusCall, req)
+			held, err := map[group.ID]group.Standing{}, peer.ErrUnreachable
+			if r.isUp(node) {
+				if held, err = peer.Call[map[group.ID]group.Standing](ctx, r.Members.Peers, node, censusCall, req); err != nil {
+					r.Logger.Warn("a node that is up did not say what it holds", "node", r.nameOf(node), "error", err)
+				}
+			}
 			mu.Lock()
 			defer mu.Unlock()
 			if err != nil {
-				silent = append(silent, r.Members.Name(node))
+				c.silent = append(c.silent, node)
+				return nil
 			}
+			c.answering = append(c.answering, node)
 			for id, standing := range held {
-				if replicas[id] == nil {
-					replicas[id] = map[peer.ID]group.Standing{}
+				if c.replicas[id] == nil {
+					c.replicas[id] = map[peer.ID]group.Standing{}
 				}
-				replicas[id][node] = standing
+				c.replicas[id][node] = standing
 			}
-			return err
+			return nil
 		})
 	}
-	if err := calls.Wait(); err != nil {
-		slices.Sort(silent)
-		return nil, fmt.Errorf("%w, and these did not: %s (first error: %s)", ErrUnaccounted, strings.Join(silent, " "), err.Error())
-	}
-	return replicas, nil
+	_ = calls.Wait()
+	return c, ctx.Err()
 }
 
 func (r *Repairer) serveCensus(ctx context.Context, _ peer.ID, req censusRequest) (map[group.ID]group.Standing, error) {

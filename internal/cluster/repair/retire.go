@@ -90,7 +90,7 @@ func (r *Repairer) stacksOn(ctx context.Context, id peer.ID) (map[group.ID]group
 	}
 	const pageSize = 500
 	for after := ""; ; {
-		page, err := r.Directory.Apps(ctx, "", after, pageSize)
+		page, err := r.Directory.Apps(ctx, "", after, pageSize, nil)
 		for _, a := range page {
 			if stack := directory.GroupID(a.ID); slices.Contains(a.Replicas, id) && found[stack].Index <= a.MovedAt {
 				found[stack] = group.Members{Voters: a.Replicas, Index: a.MovedAt}
@@ -119,10 +119,11 @@ func (r *Repairer) serveShared(_ context.Context, _ peer.ID, with peer.ID) (map[
 // dropReplaced deletes from left the groups that do without the node, and says of others why they cannot.
 func (r *Repairer) dropReplaced(ctx context.Context, node peer.ID, left map[group.ID]group.Members) (stuck []string, _ error) {
 	up := r.upNodes()
-	replicas, err := r.census(ctx, placement.IDs(up), censusRequest{Groups: slices.Collect(maps.Keys(left))})
-	if err != nil {
+	found, err := r.takeCensus(ctx, placement.IDs(up), slices.Collect(maps.Keys(left))...)
+	if err != nil || len(found.silent) > 0 {
 		return nil, errors.New("a node that is listed as up does not answer")
 	}
+	replicas := found.replicas
 	for id, known := range left {
 		newest, whole := heldByQuorum(replicas[id])
 		if newest.Index < known.Index || len(newest.Voters) == 0 {

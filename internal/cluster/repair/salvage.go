@@ -26,7 +26,7 @@ const concedeCall = "repair.concede"
 func (r *Repairer) Recover(ctx context.Context, s Stranded) (survivor peer.ID, _ error) {
 	switch shard, isShard := directory.ShardOf(s.Group); {
 	case len(s.Awaited) > 0:
-		return 0, errAwaited(s.Awaited)
+		return 0, r.errAwaited(s.Awaited)
 	case len(s.Rivals) > 0 && !slices.Contains(s.Rivals, s.Survivor):
 		var names []string
 		for _, id := range s.Rivals {
@@ -40,7 +40,7 @@ func (r *Repairer) Recover(ctx context.Context, s Stranded) (survivor peer.ID, _
 	}
 	_, err := peer.Call[struct{}](ctx, r.Members.Peers, s.Survivor, salvageCall, s.Group)
 	if errors.Is(err, group.ErrUnknown) && len(s.Rivals) == 0 { // it had left the group, and has given up its copy since the census
-		if again, err := r.strandedAmong(ctx, s.Group); err != nil {
+		if again, err := r.strandedAmong(ctx, placement.IDs(r.Members.All()), s.Group); err != nil {
 			return 0, err
 		} else if len(again) == 1 && again[0].Survivor != s.Survivor {
 			return r.Recover(ctx, again[0])
@@ -49,8 +49,13 @@ func (r *Repairer) Recover(ctx context.Context, s Stranded) (survivor peer.ID, _
 	return s.Survivor, err
 }
 
-func errAwaited(nodes []peer.ID) error {
-	return fmt.Errorf("%w, and these may yet return with newer copies: %s", ErrUnaccounted, strings.Trim(fmt.Sprint(nodes), "[]"))
+// errAwaited gives IDs too, as `remove` needs them for a node that has left the list.
+func (r *Repairer) errAwaited(nodes []peer.ID) error {
+	var names []string
+	for _, id := range nodes {
+		names = append(names, fmt.Sprintf("%s (%s)", r.Members.Name(id), id))
+	}
+	return fmt.Errorf("%w, and these did not: %s; they may yet return with newer copies", ErrUnaccounted, strings.Join(names, ", "))
 }
 
 func (r *Repairer) serveSalvage(ctx context.Context, _ peer.ID, id group.ID) (struct{}, error) {
@@ -89,28 +94,30 @@ func (r *Repairer) serveSalvage(ctx context.Context, _ peer.ID, id group.ID) (st
 
 // refound has a shard made again. Every order goes to one node, so two at once cannot make two.
 func (r *Repairer) refound(ctx context.Context, shard directory.Shard) error {
-	members, err := peer.Call[group.Members](ctx, r.Members.Peers, slices.Min(placement.IDs(r.Members.All())), refoundCall, shard)
-	if err == nil {
-		r.Directory.Announce(shard, members)
+	maker := slices.Min(placement.IDs(r.Members.All()))
+	members, err := peer.Call[group.Members](ctx, r.Members.Peers, maker, refoundCall, shard)
+	if err != nil {
+		return fmt.Errorf("have %s make it again: %w", r.nameOf(maker), err)
 	}
-	return err
+	r.Directory.Announce(shard, members)
+	return nil
 }
 
 func (r *Repairer) serveRefound(ctx context.Context, _ peer.ID, shard directory.Shard) (none group.Members, _ error) {
 	r.refounding.Lock()
 	defer r.refounding.Unlock()
 	id := shard.Group()
-	replicas, err := r.replicasOf(ctx, id)
+	found, err := r.replicasOf(ctx, id)
 	if err != nil {
 		return none, err
 	}
-	switch s, stranded := r.judge(id, replicas[id], placement.IDs(r.Members.All()), r.Members.Removed); {
+	switch s, stranded := r.judge(id, found); {
 	case !stranded || s.Survivor != 0:
 		return none, errors.New("it has a whole copy")
 	case len(s.Awaited) > 0:
-		return none, errAwaited(s.Awaited)
+		return none, r.errAwaited(s.Awaited)
 	}
-	if err := r.forsake(ctx, id, slices.Collect(maps.Keys(replicas[id]))); err != nil {
+	if err := r.forsake(ctx, id, slices.Collect(maps.Keys(found.replicas[id]))); err != nil {
 		return none, err
 	}
 	r.Reserve.Spend()

@@ -144,8 +144,13 @@ func (c caller) mayUse(entry directory.App) error {
 }
 
 // namedApp returns the stack that has the call's name, by a quorum of the directory. The call may act on no other.
+// One that only reads does with a hint while the name's shard has no quorum, as a request does.
 func (a *API) namedApp(r *http.Request) (*route.Home, error) {
-	home, err := a.Router.Refresh(r.Context(), r.PathValue("name"))
+	name, find := r.PathValue("name"), a.Router.Refresh
+	if r.Method == http.MethodGet && !a.Cluster.Directory.HasQuorum(directory.ShardOfName(name)) {
+		find = a.Router.Guess
+	}
+	home, err := find(r.Context(), name)
 	if err != nil {
 		return nil, err
 	}

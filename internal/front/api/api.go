@@ -16,6 +16,7 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/cluster"
 	"tidewell/internal/cluster/peer"
+	"tidewell/internal/front/domain"
 	"tidewell/internal/front/route"
 	"tidewell/internal/front/upstream"
 	"tidewell/internal/host"
@@ -31,6 +32,7 @@ type Options struct {
 	Host    *host.Host
 	Bundles *bundle.Store
 	Router  *route.Router
+	Domains *domain.Keeper
 	// CheckNewHost fails for a host name at which a new app could not be served.
 	CheckNewHost func(host string) error
 	// Token may do everything.

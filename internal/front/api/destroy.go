@@ -96,7 +96,7 @@ func (a *API) freeNames(ctx context.Context, id app.ID) error {
 		return err
 	}
 	for _, host := range hosts {
-		if err := a.releaseDomain(ctx, id, host); err != nil {
+		if err := a.releaseDomain(ctx, id, host, a.Domains.RemoveFromDestroyed); err != nil {
 			return err
 		}
 	}

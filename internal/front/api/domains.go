@@ -102,7 +102,9 @@ func (a *API) addDomain(w http.ResponseWriter, r *http.Request) error {
 	failpoint.Hit("domain.listed")
 	for version := directory.Absent; ; {
 		if _, err := a.Cluster.Directory.Put(ctx, route.DomainKey(host), []byte(id), version); err == nil {
-			return Answer(w, struct{}{}, a.listDomain(ctx, id, host))
+			err := a.listDomain(ctx, id, host)
+			a.Domains.List(id, host)
+			return Answer(w, struct{}{}, err)
 		} else if !errors.Is(err, directory.ErrConflict) {
 			return err
 		}
@@ -120,7 +122,7 @@ func (a *API) addDomain(w http.ResponseWriter, r *http.Request) error {
 			return err
 		}
 		if named.ID == holder && holder != id {
-			return errors.Join(failure(http.StatusConflict, "%s belongs to the app %s: remove it there first", host, holder.Name()), a.releaseDomain(ctx, id, host))
+			return errors.Join(failure(http.StatusConflict, "%s belongs to the app %s: remove it there first", host, holder.Name()), a.releaseDomain(ctx, id, host, a.Domains.Remove))
 		}
 		version = entry.Version
 	}
@@ -140,7 +142,7 @@ func (a *API) removeDomain(w http.ResponseWriter, r *http.Request) error {
 	}
 	ctx, cancel := outlastingClient(r.Context())
 	defer cancel()
-	if err := a.releaseDomain(ctx, id, host); err != nil {
+	if err := a.releaseDomain(ctx, id, host, a.Domains.Remove); err != nil {
 		return err
 	}
 	wait.For(r.Context(), route.DomainLease)
@@ -163,12 +165,8 @@ func (a *API) holdsDomain(ctx context.Context, id app.ID, host string) (bool, er
 }
 
 // releaseDomain leaves alone a domain that another app has.
-func (a *API) releaseDomain(ctx context.Context, id app.ID, host string) error {
-	entry, err := a.Cluster.Directory.Get(ctx, route.DomainKey(host))
-	if err == nil && app.ID(entry.Value) == id {
-		err = a.Cluster.Directory.Delete(ctx, route.DomainKey(host), entry.Version)
-	}
-	if err != nil && !errors.Is(err, directory.ErrNotFound) {
+func (a *API) releaseDomain(ctx context.Context, id app.ID, host string, remove func(context.Context, app.ID, string) error) error {
+	if err := remove(ctx, id, host); err != nil {
 		return fmt.Errorf("free %s: %w", host, err)
 	}
 	if _, err := a.editDomainList(ctx, id, func(hosts []string) []string {

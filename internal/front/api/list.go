@@ -100,6 +100,14 @@ func readPaging(r *http.Request) (client.Paging, error) {
 	return paging, nil
 }
 
+// gapsFor returns nil unless the caller takes a partial listing. One that does not know of those would take it for whole.
+func gapsFor(r *http.Request) *directory.Gaps {
+	if r.FormValue("partial") != "true" {
+		return nil
+	}
+	return new(directory.Gaps)
+}
+
 func (a *API) listApps(w http.ResponseWriter, r *http.Request) error {
 	paging, err := readPaging(r)
 	if err != nil {
@@ -109,11 +117,15 @@ func (a *API) listApps(w http.ResponseWriter, r *http.Request) error {
 	if state != "" || node != "" {
 		scan = client.MaxPage
 	}
-	apps, err := a.Cluster.Directory.Apps(r.Context(), paging.Prefix, paging.After, scan)
+	gaps := gapsFor(r)
+	apps, err := a.Cluster.Directory.Apps(r.Context(), paging.Prefix, paging.After, scan, gaps)
 	if err != nil {
 		return err
 	}
 	page := client.Page[client.App]{Items: []client.App{}}
+	if gaps != nil {
+		page.Lacks = gaps.Lacks("apps")
+	}
 	if len(apps) == scan {
 		page.Next = apps[scan-1].ID.Name()
 	}
@@ -145,7 +157,7 @@ func (a *API) listNodes(w http.ResponseWriter, r *http.Request) error {
 	page := client.Page[client.Node]{Items: []client.Node{}}
 	for _, n := range a.Cluster.Members.All() {
 		item := client.Node{Name: n.Name, ID: n.ID.String(), State: "up", Zone: n.Zone, Machine: n.Machine, HTTP: n.HTTPAddr, API: n.APIAddr, Peer: n.PeerAddr}
-		item.Level = int(a.Cluster.Members.LevelOf(n.ID))
+		item.Level, item.Slow = int(a.Cluster.Members.LevelOf(n.ID)), n.Slow && n.Health == member.Up
 		if n.Health != member.Up {
 			item.State = "down"
 		} else if n.Draining {

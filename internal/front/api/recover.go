@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -51,7 +52,7 @@ func (a *API) removeNode(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (a *API) listStranded(w http.ResponseWriter, r *http.Request) error {
-	found, err := a.Cluster.Repair.FindStranded(r.Context())
+	found, _, err := a.Cluster.Repair.FindStranded(r.Context())
 	list := []client.Stranded{}
 	for _, s := range found {
 		item := client.Stranded{Name: repair.NameOf(s.Group), Awaited: []string{}, Rivals: a.names(s.Rivals)}
@@ -76,7 +77,7 @@ func (a *API) listStranded(w http.ResponseWriter, r *http.Request) error {
 // recoverStranded takes the app's name from the query, so that a token for that app does not allow it.
 func (a *API) recoverStranded(w http.ResponseWriter, r *http.Request) error {
 	name := r.FormValue("only")
-	found, err := a.Cluster.Repair.FindStranded(r.Context())
+	found, silent, err := a.Cluster.Repair.FindStranded(r.Context())
 	if err != nil {
 		return err
 	}
@@ -99,6 +100,9 @@ func (a *API) recoverStranded(w http.ResponseWriter, r *http.Request) error {
 		}
 	}
 	return streamed(w, func(events *client.EventWriter) (client.End, error) {
+		if len(silent) > 0 {
+			fmt.Fprintf(events.Stderr(), "going on without %s, which did not answer\n", strings.Join(slices.Sorted(slices.Values(a.names(silent))), " "))
+		}
 		var failed atomic.Int64
 		// Shards go first, as a stack's recovery ends with a write to the directory.
 		for _, shards := range []bool{true, false} {
@@ -125,7 +129,7 @@ func (a *API) recoverStranded(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (a *API) recoverOne(ctx context.Context, s repair.Stranded, out io.Writer) bool {
-	if id, ok := directory.StackOf(s.Group); ok { // its jobs must not run beside those of the name's new app
+	if id, ok := directory.StackOf(s.Group); ok && len(s.Awaited) == 0 { // its jobs must not run beside those of the name's new app
 		if _, err := a.Cluster.Repair.CheckName(ctx, id); err != nil {
 			fmt.Fprintf(out, "%s: %v\n", id.Name(), err)
 			return false

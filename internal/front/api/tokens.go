@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"tidewell/internal/front/token"
+	"tidewell/internal/user/client"
 )
 
 func (a *API) tokens() token.Store { return token.Store{Directory: a.Cluster.Directory} }
@@ -26,8 +27,12 @@ func (a *API) createToken(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (a *API) listTokens(w http.ResponseWriter, r *http.Request) error {
-	grants, err := a.tokens().List(r.Context())
-	return Answer(w, grants, err)
+	gaps := gapsFor(r)
+	grants, err := a.tokens().List(r.Context(), gaps)
+	if gaps == nil {
+		return Answer(w, grants, err)
+	}
+	return Answer(w, client.Page[token.Grant]{Items: grants, Lacks: gaps.Lacks("tokens")}, err)
 }
 
 func (a *API) revokeToken(w http.ResponseWriter, r *http.Request) error {

@@ -14,6 +14,10 @@ import (
 
 // shakeHands returns the error of the server's side.
 func shakeHands(ctx context.Context, s *Source, protocols ...string) error {
+	return shakeHandsWith(ctx, s.TLSConfig(), protocols...)
+}
+
+func shakeHandsWith(ctx context.Context, config *tls.Config, protocols ...string) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	near, far := net.Pipe()
@@ -22,7 +26,7 @@ func shakeHands(ctx context.Context, s *Source, protocols ...string) error {
 		defer far.Close()
 		_ = tls.Client(far, &tls.Config{ServerName: domain, NextProtos: protocols, InsecureSkipVerify: true}).HandshakeContext(ctx)
 	}()
-	return tls.Server(near, s.TLSConfig()).HandshakeContext(ctx)
+	return tls.Server(near, config).HandshakeContext(ctx)
 }
 
 func someCertificate() *tls.Certificate {

@@ -78,18 +78,36 @@ func (p *Proxy) insist(x *exchange, err error) error {
 // deliver returns nil once the app's response has been passed on. It tries again
 // only after a failure that proves that the request was not sent.
 func (p *Proxy) deliver(hold context.Context, x *exchange) error {
-	name, only, err := p.opts.Router.Resolve(hold, x.r.Host)
+	target, err := p.opts.Router.Aim(hold, x.r.Host)
+	if err == nil && target.Hinted != "" {
+		likely, stop := target.WhileLikely(hold)
+		defer stop()
+		err = p.deliverTo(likely, x, target)
+		misled := errors.Is(err, stack.ErrUnknownDomain) || errors.Is(err, route.ErrNoApp) || errors.Is(context.Cause(likely), route.ErrMoved)
+		if !misled || !wasNotSent(err) {
+			return err
+		} else if !x.rewind() {
+			return notSent{route.ErrMoved}
+		}
+		target, err = p.opts.Router.Settle(hold, x.r.Host, target)
+	}
 	if err != nil {
 		return notSent{err}
 	}
-	x.name = name
-	if last := &socketOf(x.r).idleness.app; last.Load() != name {
-		last.Store(name)
+	return p.deliverTo(hold, x, target)
+}
+
+func (p *Proxy) deliverTo(hold context.Context, x *exchange, target route.Target) error {
+	x.name = target.Name
+	if last := &socketOf(x.r).idleness.app; last.Load() != x.name {
+		last.Store(x.name)
 	}
 	x.ask = stack.RequestAsk(x.r)
+	x.ask.Domain = target.Hinted
 	for tries := 0; ; tries++ {
 		// A streamed body can be offered only once, so its home is always asked first.
-		if err = p.offer(hold, x, only, tries > 0 || x.streamed != nil); err == nil {
+		err := p.offer(hold, x, target.ID, tries > 0 || x.streamed != nil)
+		if err == nil {
 			return nil
 		}
 		elsewhere := wasNotSent(err) && mayBeElsewhere(err)
@@ -99,7 +117,7 @@ func (p *Proxy) deliver(hold context.Context, x *exchange) error {
 			x.home.Doubt()
 		}
 		if errors.Is(err, line.ErrOverloaded) && time.Since(x.began) < standingTime {
-			p.lobby.stand(hold, name)
+			p.lobby.stand(hold, x.name)
 		}
 		if !elsewhere || !x.rewind() || !wait.For(hold, time.Duration(tries)*retryGap) {
 			return err

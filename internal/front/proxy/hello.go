@@ -26,11 +26,11 @@ func (p *Proxy) Expecting(config *tls.Config) *tls.Config {
 func (p *Proxy) expect(host string) {
 	ctx, cancel := context.WithTimeout(context.Background(), expectTimeout)
 	defer cancel()
-	name, _, err := p.opts.Router.Resolve(ctx, host)
-	if err != nil || p.opts.Router.Trusted(name) != nil {
+	target, err := p.opts.Router.Aim(ctx, host)
+	if err != nil || p.opts.Router.Trusted(target.Name) != nil {
 		return
 	}
-	if guess, err := p.opts.Router.Guess(ctx, name); err == nil {
+	if guess, err := p.opts.Router.Guess(ctx, target.Name); err == nil {
 		_ = stack.Expect(ctx, p.opts.Peers, guess.Node, guess.ID)
 		if guess.Node != p.opts.Peers.Self() {
 			p.warm(ctx, guess.Node)

@@ -23,7 +23,7 @@ func (p *Proxy) serveHome(w http.ResponseWriter, r *http.Request) {
 	left, _ := strconv.Atoi(millis) // without a time the request is refused
 	x := &exchange{w: w, r: r, began: time.Now(), forEntry: true, offered: true, caller: forwardedCaller(r)}
 	x.ask = stack.RequestAsk(r)
-	x.ask.ID = app.ID(id)
+	x.ask.ID, x.ask.Domain = app.ID(id), r.Header.Get(hintedHeader)
 	x.name = x.ask.ID.Name()
 	if err := x.takeBody(); err != nil {
 		x.fail(notSent{err})
@@ -41,7 +41,7 @@ func (p *Proxy) serveHome(w http.ResponseWriter, r *http.Request) {
 	defer p.lobby.close(x)
 	switch err := p.sendToApp(hold, x); {
 	case err == nil:
-	case wasNotSent(err) && mayBeElsewhere(err):
+	case wasNotSent(err) && (mayBeElsewhere(err) || errors.Is(err, stack.ErrUnknownDomain)):
 		x.answer(misdirected, http.StatusServiceUnavailable, "")
 	default:
 		x.fail(err)
@@ -81,6 +81,7 @@ func (p *Proxy) sendToApp(hold context.Context, x *exchange) error {
 	ctx, release := upstream.WhileAlive(x.r.Context(), pass.Context())
 	defer release()
 	delete(x.r.Header, forwardHeader)
+	delete(x.r.Header, hintedHeader)
 	conn.Meanwhile = pass.ConfirmAhead
 	// Without a quorum no answer can pass the gate. A response that has begun may outlast a short cut.
 	bearSilence := context.AfterFunc(pass.InTouch(), release)

@@ -17,6 +17,8 @@ const (
 	homeService = "proxy"
 	// forwardHeader tells the home "STACK-ID MILLISECONDS-LEFT-TO-HOLD", and in a second value the caller.
 	forwardHeader = "Tidewell-Forward"
+	// hintedHeader carries the Ask's Domain.
+	hintedHeader = "Tidewell-Hinted"
 	// overloadHeader marks a home's refusal for line.ErrOverloaded.
 	overloadHeader = "Tidewell-Overloaded"
 )
@@ -57,6 +59,9 @@ func (p *Proxy) sendToHome(hold context.Context, x *exchange) error {
 	until, _ := hold.Deadline()
 	forward := string(x.ask.ID) + " " + strconv.FormatInt(time.Until(until).Milliseconds(), 10)
 	x.r.Header[forwardHeader] = []string{forward, strconv.FormatUint(uint64(x.caller), 10)}
+	if delete(x.r.Header, hintedHeader); x.ask.Domain != "" {
+		x.r.Header[hintedHeader] = []string{x.ask.Domain}
+	}
 	x.offered = true
 	resp, err := conn.Do(ctx, x.r, nil) // the home has gated it
 	if err != nil {

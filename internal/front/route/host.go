@@ -18,7 +18,7 @@ import (
 
 const (
 	// DomainLease is how long a quorum's word on a domain is used, counted from when it was asked for.
-	// A removal waits that long before it is reported.
+	// A removal waits that long before it is reported. It also outlasts the time for which a deposed home hands requests to its app.
 	DomainLease = time.Second
 	// domainReadTimeout outlasts the requests that wait for the read.
 	domainReadTimeout = 5 * time.Second
@@ -71,14 +71,15 @@ func (r *Router) ownName(host string) (name string, ok bool) {
 }
 
 type domainOwner struct {
-	id       app.ID // empty if the read found nobody, or failed
-	asked    time.Time
+	id       app.ID    // empty if the read found nobody, or failed
+	asked    time.Time // zero for a hint
+	era      uint64
 	renewing atomic.Bool
 }
 
 // Resolve returns the name of the app that a Host header means. For a custom domain
 // it also returns the app's ID: a later app of the same name does not inherit it.
-// No stack knows its domains, so only a quorum of the directory can say.
+// It goes by a quorum of the directory.
 func (r *Router) Resolve(ctx context.Context, hostHeader string) (name string, id app.ID, err error) {
 	host := CanonicalHost(hostHeader)
 	if name, ok := r.ownName(host); ok {
@@ -118,6 +119,9 @@ func (r *Router) readDomain(host string) <-chan singleflight.Result {
 		ctx, cancel := context.WithTimeout(context.Background(), domainReadTimeout)
 		defer cancel()
 		owner := &domainOwner{asked: time.Now()}
+		if r.hints != nil {
+			owner.era = r.hints.Era(host)
+		}
 		entry, err := r.directory.Get(ctx, DomainKey(host))
 		if err == nil {
 			owner.id = app.ID(entry.Value)

@@ -3,7 +3,8 @@
 //
 // A kept name is a hint. The home checks each request against the stack's own log, and a
 // name passes on only when its stack is destroyed or its era ends (see directory.Era).
-// So a stale entry costs a retry and never a wrong answer. A kept domain has a lease.
+// So a stale entry costs a retry and never a wrong answer. A kept domain has a lease,
+// and after that is a hint too: see package domain.
 package route
 
 import (
@@ -63,8 +64,9 @@ type Router struct {
 	suffix    string // ".DOMAIN"
 	homes     *lru.Cache[string, *Home]
 
-	domains     *lru.Cache[string, *domainOwner]
-	domainReads singleflight.Group
+	domains                  *lru.Cache[string, *domainOwner]
+	domainReads, domainHints singleflight.Group
+	hints                    DomainHints // may be nil
 }
 
 // New returns a router for apps that are served at NAME.domain.

@@ -105,10 +105,10 @@ func (s Store) Revoke(ctx context.Context, name string) error {
 	return s.Directory.Delete(ctx, keyPrefix+name, directory.AnyVersion)
 }
 
-// List returns the grants in order of name.
-func (s Store) List(ctx context.Context) ([]Grant, error) {
+// List returns the grants in order of name. Gaps is as for the directory's Survey.
+func (s Store) List(ctx context.Context, gaps *directory.Gaps) ([]Grant, error) {
 	grants := []Grant{}
-	err := s.Directory.Walk(ctx, keyPrefix, func(entry directory.Entry) error {
+	err := s.Directory.Survey(ctx, keyPrefix, gaps, func(entry directory.Entry) error {
 		var found stored
 		err := cbor.Unmarshal(entry.Value, &found)
 		grants = append(grants, found.Grant)

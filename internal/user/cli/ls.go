@@ -18,11 +18,12 @@ type lsVerb struct {
 }
 
 func (v *lsVerb) Run(ctx context.Context, api *client.Client) error {
-	apps, err := api.Apps(ctx, v.Query)
+	found, err := api.SurveyApps(ctx, v.Query)
 	if err != nil {
 		return err
 	}
-	outdated := 0
+	defer warnOfGaps(found.Lacks)
+	apps, outdated := found.Items, 0
 	err = printList(v.Format, apps, []string{"NAME", "STATE", "RELEASE", "OWNER", "REPLICAS"}, func(a client.App) []string {
 		notes := warnings(a)
 		if failure := cmp.Or(a.Error, a.Failure); failure != "" {
@@ -37,6 +38,12 @@ func (v *lsVerb) Run(ctx context.Context, api *client.Client) error {
 		fmt.Fprintf(os.Stderr, "%d of %d wait to be renewed after an update of their node\n", outdated, len(apps))
 	}
 	return err
+}
+
+func warnOfGaps(lacks string) {
+	if lacks != "" {
+		fmt.Fprintf(os.Stderr, "this list is partial: %s; see `tidewell nodes`\n", lacks)
+	}
 }
 
 func warnings(a client.App) (all []string) {

@@ -18,6 +18,9 @@ func (v *nodesVerb) Run(ctx context.Context, api *client.Client) error {
 		return err
 	}
 	return printList(v.Format, nodes, []string{"NAME", "STATE", "HTTP", "API", "PEER", "ZONE", "LEVEL"}, func(n client.Node) []string {
+		if n.Slow {
+			n.State += ",slow"
+		}
 		return []string{n.Name, n.State, n.HTTP, n.API, n.Peer, n.Zone, strconv.Itoa(n.Level)}
 	})
 }

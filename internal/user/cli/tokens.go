@@ -40,7 +40,8 @@ func (v *tokensListVerb) Run(ctx context.Context, api *client.Client) error {
 	if err != nil {
 		return err
 	}
-	return printList(v.Format, grants, []string{"NAME", "APPS", "METRICS", "CREATED"}, func(g token.Grant) []string {
+	defer warnOfGaps(grants.Lacks)
+	return printList(v.Format, grants.Items, []string{"NAME", "APPS", "METRICS", "CREATED"}, func(g token.Grant) []string {
 		return []string{g.Name, strings.Join(g.Apps, ","), strconv.FormatBool(g.Metrics), g.Created.UTC().Format(time.DateTime)}
 	})
 }

@@ -5,7 +5,9 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
+	"strings"
 )
 
 // MaxPage is the most items that one answer holds.
@@ -15,6 +17,8 @@ const MaxPage = 1000
 type Page[T any] struct {
 	Items []T    `json:"items"`
 	Next  string `json:"next,omitempty"` // the After of the following page
+	// Lacks says what a listing that was allowed to be partial has had to do without.
+	Lacks string `json:"lacks,omitempty"`
 }
 
 // Paging selects a range of names. Its tags make it the flags of the listing verbs.
@@ -33,7 +37,13 @@ type AppQuery struct {
 
 // Apps lists apps, without waking any.
 func (c *Client) Apps(ctx context.Context, q AppQuery) ([]App, error) {
-	return list[App](ctx, c, "/apps", q.Paging, url.Values{"state": {q.State}, "node": {q.Node}})
+	all, err := list[App](ctx, c, "/apps", q.Paging, url.Values{"state": {q.State}, "node": {q.Node}})
+	return all.Items, err
+}
+
+// SurveyApps is Apps, but does not fail for a part of the directory that is away.
+func (c *Client) SurveyApps(ctx context.Context, q AppQuery) (Page[App], error) {
+	return list[App](ctx, c, "/apps", q.Paging, url.Values{"state": {q.State}, "node": {q.Node}, "partial": {"true"}})
 }
 
 // Node is one member of the cluster.
@@ -47,6 +57,7 @@ type Node struct {
 	API     string `json:"api"`
 	Peer    string `json:"peer"`
 	Level   int    `json:"level"` // the highest format level that it knows
+	Slow    bool   `json:"slow,omitempty"`
 }
 
 // NodeQuery selects nodes.
@@ -58,7 +69,8 @@ type NodeQuery struct {
 
 // Nodes lists the nodes that this one knows.
 func (c *Client) Nodes(ctx context.Context, q NodeQuery) ([]Node, error) {
-	return list[Node](ctx, c, "/nodes", q.Paging, url.Values{"state": {q.State}, "zone": {q.Zone}})
+	all, err := list[Node](ctx, c, "/nodes", q.Paging, url.Values{"state": {q.State}, "zone": {q.Zone}})
+	return all.Items, err
 }
 
 // Drain moves every replica off a node, reports its progress to out, and returns
@@ -80,8 +92,9 @@ func (c *Client) Undrain(ctx context.Context, node string) error {
 	return err
 }
 
-func list[T any](ctx context.Context, c *Client, path string, paging Paging, query url.Values) ([]T, error) {
-	items := []T{}
+// list joins the pages into one.
+func list[T any](ctx context.Context, c *Client, path string, paging Paging, query url.Values) (Page[T], error) {
+	items, lacks := []T{}, []string{}
 	query.Set("prefix", paging.Prefix)
 	for after := paging.After; ; {
 		limit := MaxPage
@@ -92,11 +105,13 @@ func list[T any](ctx context.Context, c *Client, path string, paging Paging, que
 		query.Set("limit", strconv.Itoa(limit))
 		page, err := call[Page[T]](ctx, c, http.MethodGet, path+"?"+query.Encode(), nil)
 		if err != nil {
-			return nil, err
+			return Page[T]{}, err
 		}
-		items = append(items, page.Items...)
+		if items = append(items, page.Items...); page.Lacks != "" && !slices.Contains(lacks, page.Lacks) {
+			lacks = append(lacks, page.Lacks)
+		}
 		if after = page.Next; after == "" || paging.Limit > 0 && len(items) >= paging.Limit {
-			return items, nil
+			return Page[T]{Items: items, Lacks: strings.Join(lacks, "; ")}, nil
 		}
 	}
 }

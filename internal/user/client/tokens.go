@@ -13,9 +13,9 @@ func (c *Client) CreateToken(ctx context.Context, grant token.Grant) (string, er
 	return call[string](ctx, c, http.MethodPost, "/tokens", grant)
 }
 
-// Tokens lists the limited tokens, without their secrets.
-func (c *Client) Tokens(ctx context.Context) ([]token.Grant, error) {
-	return call[[]token.Grant](ctx, c, http.MethodGet, "/tokens", nil)
+// Tokens lists the limited tokens, without their secrets. It does not fail for a part of the directory that is away.
+func (c *Client) Tokens(ctx context.Context) (Page[token.Grant], error) {
+	return call[Page[token.Grant]](ctx, c, http.MethodGet, "/tokens?partial=true", nil)
 }
 
 // RevokeToken ends a limited token.

@@ -49,8 +49,8 @@ let pageEnd = "";
 /** @param {Get} get */
 async function showApps(get) {
   // One more than a page tells whether another follows.
-  const query = { limit: `${PAGE + 1}`, prefix: input("prefix").value.trim().toLowerCase(), state: input("state").value, after: pageEnds.at(-1) ?? "" };
-  /** @type {{items: App[], next?: string}} */
+  const query = { limit: `${PAGE + 1}`, prefix: input("prefix").value.trim().toLowerCase(), state: input("state").value, after: pageEnds.at(-1) ?? "", partial: "true" };
+  /** @type {{items: App[], next?: string, lacks?: string}} */
   const page = await get(`apps?${new URLSearchParams(query)}`);
   if (!page.items.length && !page.next && pageEnds.pop()) return showApps(get); // the last page has emptied
   const apps = page.items.slice(0, PAGE);
@@ -63,7 +63,7 @@ async function showApps(get) {
   input("previous").disabled = !pageEnds.length;
   input("next").disabled = !pageEnd;
   const none = pageEnd ? `None up to ${pageEnd}. Next searches on.` : query.prefix || query.state ? "No app matches." : "No apps.";
-  update(byId("page"), [apps.length ? `Page ${pageEnds.length + 1}` : none]);
+  update(byId("page"), [apps.length ? `Page ${pageEnds.length + 1}` : none, ...(page.lacks ? [` (partial: ${page.lacks})`] : [])]);
 }
 
 /** @param {Get} get */

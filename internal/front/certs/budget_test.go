@@ -1,0 +1,58 @@
+package certs
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func withBudget(t *testing.T, test func(b *budget, try func(host string, result outcome) error)) {
+	synctest.Test(t, func(t *testing.T) {
+		b := &budget{directory: &dyingDirectory{values: map[string][]byte{}}, appAt: func(_ context.Context, host string) (string, error) { return host[:1], nil }}
+		test(b, func(host string, result outcome) error {
+			if err := b.spend(t.Context(), host, false); err != nil || result == underWay {
+				return err
+			}
+			return b.settle(t.Context(), host, result)
+		})
+	})
+}
+
+func TestAnAppWhoseOrdersFailStopsOnlyItsOwnNewOnes(t *testing.T) {
+	withBudget(t, func(b *budget, try func(string, outcome) error) {
+		for range maxFailuresPerHost {
+			require.NoError(t, try("a.test", failed))
+		}
+		require.ErrorIs(t, try("a.test", failed), errBudgetSpent)
+		for i := range maxFailuresPerApp - maxFailuresPerHost {
+			require.NoError(t, try(fmt.Sprint("a", i), failed))
+		}
+		require.ErrorIs(t, try("another.test", succeeded), errBudgetSpent)
+		require.NoError(t, b.spend(t.Context(), "aged.test", true), "a renewal")
+		require.NoError(t, try("b.test", succeeded))
+		time.Sleep(failuresWindow)
+		require.NoError(t, try("a.test", succeeded))
+	})
+}
+
+func TestABurstWaitsForItsOutcomesAndSuccessesAreCountedToo(t *testing.T) {
+	withBudget(t, func(_ *budget, try func(string, outcome) error) {
+		for i := range maxFailuresPerApp {
+			require.NoError(t, try(fmt.Sprint("a", i), underWay))
+		}
+		began := time.Now()
+		require.ErrorIs(t, try("a.test", succeeded), errBudgetSpent)
+		require.Equal(t, attemptTime, time.Since(began))
+
+		for i := range maxAttempts {
+			require.NoError(t, try(fmt.Sprint("b", i), succeeded))
+		}
+		require.ErrorIs(t, try("b.test", succeeded), errBudgetSpent)
+		time.Sleep(attemptsWindow)
+		require.NoError(t, try("b.test", succeeded))
+	})
+}

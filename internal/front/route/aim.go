@@ -1,0 +1,105 @@
+package route
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"tidewell/internal/app"
+	"tidewell/internal/cluster/directory"
+)
+
+// ErrMoved ends the context of a hinted Target once the directory's quorum has said otherwise.
+var ErrMoved = errors.New("the domain has left that app")
+
+// DomainHints lets a Router follow a domain without the directory's quorum, as the stack will check it.
+type DomainHints interface {
+	// Usable reports whether the whole cluster keeps to that.
+	Usable() bool
+	// Hint returns whose a domain is, by any one copy of the directory.
+	Hint(ctx context.Context, host string) (app.ID, error)
+	// Era is as directory.Era.
+	Era(host string) uint64
+	// List has a stack learn a domain that is its own.
+	List(id app.ID, host string)
+}
+
+// UseDomainHints must be called before the router is used.
+func (r *Router) UseDomainHints(hints DomainHints) { r.hints = hints }
+
+// Target is the app that a host name leads to.
+type Target struct {
+	Name string
+	// ID is set for a custom domain: a later app of the same name does not inherit it.
+	ID app.ID
+	// Hinted is that domain if only a hint has led here. It must then go in the stack.Ask.
+	Hinted string
+
+	read <-chan singleflight.Result
+}
+
+// Aim is Resolve, but does not wait for the directory's quorum if there is a hint.
+func (r *Router) Aim(ctx context.Context, hostHeader string) (Target, error) {
+	host := CanonicalHost(hostHeader)
+	if _, own := r.ownName(host); own || r.hints == nil {
+		return r.Settle(ctx, host, Target{})
+	}
+	owner, known := r.domains.Get(host)
+	if known && time.Since(owner.asked) < DomainLease || !validHost(host) || !r.hints.Usable() {
+		return r.Settle(ctx, host, Target{})
+	}
+	read := r.readDomain(host)
+	if !known || owner.era != r.hints.Era(host) {
+		select {
+		case hinted := <-r.hintDomain(host):
+			if owner = hinted.Val.(*domainOwner); hinted.Err != nil {
+				return r.Settle(ctx, host, Target{})
+			}
+		case <-ctx.Done():
+			return Target{}, ctx.Err()
+		}
+	}
+	return Target{Name: owner.id.Name(), ID: owner.id, Hinted: host, read: read}, nil
+}
+
+// Settle is Resolve for a domain whose hint the stack has not borne out. If it is that stack's all the same, the stack is told.
+func (r *Router) Settle(ctx context.Context, hostHeader string, hinted Target) (Target, error) {
+	name, id, err := r.Resolve(ctx, hostHeader)
+	if hinted.Hinted != "" && id == hinted.ID {
+		go r.hints.List(id, hinted.Hinted)
+	}
+	return Target{Name: name, ID: id}, err
+}
+
+// WhileLikely returns ctx, cut short with ErrMoved if the quorum contradicts the hint. The old app may be slow to, or dead.
+func (t Target) WhileLikely(ctx context.Context) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	go func() {
+		select {
+		case got := <-t.read:
+			if errors.Is(got.Err, directory.ErrNotFound) || got.Err == nil && got.Val.(*domainOwner).id != t.ID {
+				cancel(ErrMoved)
+			}
+		case <-ctx.Done():
+		}
+	}()
+	return ctx, func() { cancel(nil) }
+}
+
+// hintDomain keeps the hint with no lease, and never in place of one.
+func (r *Router) hintDomain(host string) <-chan singleflight.Result {
+	return r.domainHints.DoChan(host, func() (any, error) {
+		ctx, cancel := context.WithTimeout(context.Background(), domainReadTimeout)
+		defer cancel()
+		owner := &domainOwner{era: r.hints.Era(host)}
+		var err error
+		if owner.id, err = r.hints.Hint(ctx, host); err == nil {
+			if kept, ok := r.domains.Peek(host); !ok || kept.era != owner.era {
+				r.domains.Add(host, owner)
+			}
+		}
+		return owner, err
+	})
+}
