@@ -173,6 +173,7 @@ func (k *Keeper) serveEdit(ctx context.Context, _ peer.ID, e edit) (none struct{
 			return none, err
 		}
 		hosts = append(hosts, e.Host)
+		failpoint.Hit("domain.noting")
 	}
 	return none, v.SetDomains(ctx, hosts)
 }

@@ -66,8 +66,12 @@ func (p *Proxy) sendToApp(hold context.Context, x *exchange) error {
 		return notSent{err}
 	}
 	defer pass.Done()
+	if err := x.party.muteness.send(); err != nil {
+		return notSent{err}
+	}
 	conn, err := pass.Transport().GetFor(hold, x.caller)
 	if err != nil {
+		x.party.muteness.end(false)
 		pass.NoResponse()
 		if hold.Err() != nil || errors.Is(err, context.DeadlineExceeded) {
 			ticket.ShutOut()
@@ -89,6 +93,7 @@ func (p *Proxy) sendToApp(hold context.Context, x *exchange) error {
 	resp, err := conn.Do(ctx, x.r, pass.Confirm)
 	inTouch, isWell := bearSilence(), bearHang()
 	x.endTurn(ticket, err)
+	x.party.muteness.end(err == nil)
 	if err != nil {
 		pass.NoResponse()
 		if !inTouch {

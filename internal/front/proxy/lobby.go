@@ -36,6 +36,7 @@ type lobby struct {
 type party struct {
 	seated, standing, open int
 	line                   atomic.Pointer[line.Line] // nil until they are a crowd
+	muteness               muteness
 }
 
 // requestBytes is about the memory that an open request takes on one node.

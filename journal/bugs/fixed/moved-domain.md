@@ -21,5 +21,6 @@ A node that is cut off from the quorum cannot know that no move has happened, so
 **Cost.** Without its shard's quorum a custom domain gets 503, while `NAME.DOMAIN` still works. The first request after a quiet second waits for a quorum read.
 A removal takes a second. A shard that `recover` brings back from an old copy may still lack a move, as it may lack any late change.
 
+Since then [stacks know their domains](../../design/directory-failures.md), and the quorum is needed only when the stack does not.
+
 **Tests.** `TestRequestsThatComeTogetherAllFollowAMovedDomain`, `TestASlowReadFromBeforeAMoveIsNotUsedAfterIt`, `TestADomainOutlivesNeitherItsQuorumNorItsRemoval`.
-The router no longer has a way to read a domain from one replica.

@@ -1,6 +1,6 @@
 # A node that waits for its cluster, or has no quorum, fails the handshake, where it should answer 503, for a name whose issued certificate it has never served.
 
-Status: partly fixed. Rank C.
+Status: fixed. Rank C.
 
 **Found by** the tester of clients, a model: `clients1/joining_node_speaks_no_tls.py`.
 
@@ -15,6 +15,8 @@ Issued certificates are in the directory, which such a node cannot read. So each
 **What it could harm.** A key is now on the disk of each node that has used it, until a start after it has expired. Each node could already fetch it with the cluster's key. A challenge's certificate is not kept,
 and once the node has joined a copy is used only [if the directory does not answer](../fixed/lone-node-ignores-its-copy.md).
 
-**What stays.** For any other name the node has no certificate to show, and the handshake fails with an alert, before any request is sent. Copying every key to every node would end that, and was judged worse.
+**For a name that is new to the node,** the certificate now comes from [any one copy](../../design/directory-failures.md) of the directory, so no quorum is needed. A node that is still joining holds the handshake for up to 4 s, which covers an ordinary restart.
 
-**Tests.** `TestADoorForTLSRefusesOverTLSUntilItIsServed` and `TestAJoiningNodeServesAnIssuedCertificate` in `test/ops`. The second ends by showing what stays, which is expected to fail.
+**What cannot be had.** A node that has never served the name and cannot join has no key to show. Its handshake fails with an alert, before any request is sent. Copying every key to every node would end that, and was judged worse.
+
+**Tests.** `TestANodeThatIsNewToANameNeedsNoQuorumAndAJoiningOneWaits`; `TestADoorForTLSRefusesOverTLSUntilItIsServed` and `TestAJoiningNodeServesAnIssuedCertificate` in `test/ops`.
