@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"os"
 	"sync"
 	"time"
@@ -35,8 +36,10 @@ type Options struct {
 	// HiddenDirs look empty even if they lie in a folder that is shown.
 	HiddenDirs []string
 	// EmptyDir is a folder that stays empty. Only cells that show a release need it.
-	EmptyDir  string
-	NoCgroups bool
+	EmptyDir string
+	// NumbersDir, if set, is a folder that takes the device numbers of KeepOverlays from one run to the next.
+	NumbersDir string
+	NoCgroups  bool
 	// PoolSize is how many boxes Fill keeps ready.
 	PoolSize int
 	// Pace makes the refill wait while wakes want the processors. It may be nil.
@@ -51,6 +54,7 @@ type Factory struct {
 	template     *os.File // a mount namespace with the system's folders, which each box repeats
 	templateRoot *os.File
 	shared       sharedMounts
+	shelf        *shelf
 	etc          *etcCopy
 	filter       []unix.SockFilter
 	cgroups      *cgroupTree // nil without limits
@@ -107,6 +111,12 @@ func New(opts Options) (*Factory, error) {
 	}
 	f.shared.ever.Store(&shared)
 	f.shared.links, f.shared.ownOpt = links, hasOwnOpt(shared, links)
+	if f.shelf, err = newShelf(f.template, opts.NumbersDir); err != nil {
+		return nil, errors.Join(fmt.Errorf("make a place for sleeping apps' mounts: %w", err), f.Close())
+	}
+	if missed, err := f.regainNumbers(); missed > 0 {
+		opts.Logger.Info("some sleeping apps' read-only folders will have new device numbers", "folders", missed, "error", err)
+	}
 	if err := f.etc.update(0); err != nil {
 		return nil, errors.Join(fmt.Errorf("copy from /etc: %w", err), f.Close())
 	}
@@ -132,8 +142,11 @@ func (f *Factory) Shows(path string) bool {
 // Fill tops the pool up in the background.
 func (f *Factory) Fill() { wait.Notify(f.wanted) }
 
-// Take returns an unused box.
-func (f *Factory) Take() (box *Box, err error) {
+// Take returns an unused box, for programs that never sleep.
+func (f *Factory) Take() (*Box, error) { return f.TakeFor("") }
+
+// TakeFor returns an unused box, in which a stack's read-only files have the numbers that its app last saw.
+func (f *Factory) TakeFor(stack string) (box *Box, err error) {
 	defer f.Fill()
 	select {
 	case box = <-f.ready:
@@ -142,7 +155,9 @@ func (f *Factory) Take() (box *Box, err error) {
 			return nil, err
 		}
 	}
-	if err := box.showShared(); err != nil {
+	f.reshare(math.MaxInt64) // a search is too slow for a wake
+	box.stack = stack
+	if err := f.furnish(box.files.current(), stack); err != nil {
 		box.Close()
 		return nil, err
 	}
@@ -159,7 +174,7 @@ func (f *Factory) Close() error {
 		boxes.Go((<-f.ready).Close)
 	}
 	boxes.Wait()
-	return errors.Join(f.cgroups.close(), f.etc.to.Close(), f.templateRoot.Close(), f.template.Close(), f.homeNet.Close())
+	return errors.Join(f.cgroups.close(), f.shelf.namespace.Close(), f.etc.to.Close(), f.templateRoot.Close(), f.template.Close(), f.homeNet.Close())
 }
 
 func (f *Factory) keepFull() {
@@ -204,6 +219,7 @@ type Box struct {
 	*Net
 	shares
 	factory *Factory
+	stack   string // or none
 	spare   chan *Cell
 	files   files
 	// showing is held until a cell has its release's overlay, which the next copies from there.
