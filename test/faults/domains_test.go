@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -94,7 +95,15 @@ func TestWithoutAShardsQuorumDomainsAnswerAndMovedOnesDoNotGoBack(t *testing.T) 
 
 	// The app lists the domain again in the midst of its removal.
 	trap := c.Arm(left[0], "domain.given-up", "wait")
-	removed := inBackground(func() error { return c.API(left[0]).RemoveDomain(c.Context(), "old", moved) })
+	api, ctx := c.API(left[0]), c.Context()
+	removed := inBackground(func() error {
+		for { // the shards are still spreading, and on a busy disk one can be away for longer than a call waits
+			err := api.RemoveDomain(ctx, "old", moved)
+			if refusal, ok := errors.AsType[*client.Error](err); !ok || refusal.Status != http.StatusServiceUnavailable {
+				return err
+			}
+		}
+	})
 	trap.Await()
 	noting := c.Arm(c.Owner("old"), "domain.noting", "wait")
 	c.Eventually("a request has the app list it", func() bool { return c.GetPatiently(left[1], moved, "/").Body == "old" && noting.Fired() })

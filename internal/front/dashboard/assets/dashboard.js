@@ -63,7 +63,8 @@ async function showApps(get) {
   input("previous").disabled = !pageEnds.length;
   input("next").disabled = !pageEnd;
   const none = pageEnd ? `None up to ${pageEnd}. Next searches on.` : query.prefix || query.state ? "No app matches." : "No apps.";
-  update(byId("page"), [apps.length ? `Page ${pageEnds.length + 1}` : none, ...(page.lacks ? [` (partial: ${page.lacks})`] : [])]);
+  update(byId("page"), [apps.length ? `Page ${pageEnds.length + 1}` : none]);
+  if (page.lacks) throw new Error(`This list is partial: ${page.lacks}.`);
 }
 
 /** @param {Get} get */
