@@ -47,8 +47,11 @@ func (r *Router) Aim(ctx context.Context, hostHeader string) (Target, error) {
 		return r.Settle(ctx, host, Target{})
 	}
 	owner, known := r.domains.Get(host)
-	if known && time.Since(owner.asked) < DomainLease || !validHost(host) || !r.hints.Usable() {
+	if known && owner.needsNoRenewal() || !validHost(host) || !r.hints.Usable() {
 		return r.Settle(ctx, host, Target{})
+	}
+	if known { // the request that renews a lease goes by the hint, so that a busy domain gets listed too
+		owner.renewing.Store(true)
 	}
 	read := r.readDomain(host)
 	if !known || owner.era != r.hints.Era(host) {
@@ -62,6 +65,11 @@ func (r *Router) Aim(ctx context.Context, hostHeader string) (Target, error) {
 		}
 	}
 	return Target{Name: owner.id.Name(), ID: owner.id, Hinted: host, read: read}, nil
+}
+
+func (o *domainOwner) needsNoRenewal() bool {
+	age := time.Since(o.asked)
+	return age < DomainLease/2 || age < DomainLease && o.renewing.Load()
 }
 
 // Settle is Resolve for a domain whose hint the stack has not borne out. If it is that stack's all the same, the stack is told.
