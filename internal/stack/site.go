@@ -7,11 +7,14 @@ import (
 )
 
 // Site returns the current release if it is a static site, which any replica serves without a claim. Only a yes is confirmed by a quorum.
-func (m *Manager) Site(ctx context.Context, id app.ID) (_ app.Release, isSite bool, _ error) {
-	if !m.seemsSite(id) {
+func (m *Manager) Site(ctx context.Context, ask Ask) (_ app.Release, isSite bool, _ error) {
+	if !m.seemsSite(ask.ID) {
 		return app.Release{}, false, nil
 	}
-	state, err := m.Confirmed(ctx, id)
+	state, err := m.Confirmed(ctx, ask.ID)
+	if err == nil && !ask.isFor(state) {
+		return app.Release{}, false, ErrUnknownDomain
+	}
 	release, _ := state.Release()
 	return release, release.Static != "", err
 }
@@ -27,6 +30,6 @@ func (m *Manager) servesSite(ctx context.Context, ask Ask) bool {
 	if ask.Wake != app.Web {
 		return false
 	}
-	_, isSite, _ := m.Site(ctx, ask.ID)
+	_, isSite, _ := m.Site(ctx, ask)
 	return isSite
 }

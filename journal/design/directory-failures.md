@@ -23,6 +23,7 @@ list it. That is also the migration. If the quorum contradicts the hint first, t
 - **Listing races with removal.** A request can have the domain listed again between a removal's two steps. Tombstones in the log would need collecting. Instead the lister first writes the directory's entry again, so the removal's
   conditional delete fails and it starts over. Our first test of this passed without that write, because it raced with `domains add`, which has one of its own. It now races with a request.
 - **A deposed home has an old list.** It hands requests to its app for 0.5 s after its last round at most, and a removal still takes 1 s.
+- **Static sites** are served with no claim, so they have a check of their own, on the state that a quorum has confirmed.
 - **Earlier releases** remove a domain without telling the stack. So hints are used only while every listed node, up or down, is at level 5. The shards got no new field, only new keys, so they still need no level.
 
 **Costs.** A removal needs the app's quorum, and an add or removal takes an epoch. Two replicas of an app that was given up with `destroy --lost`, cut off together with an entry, now serve its domains as they do its name.

@@ -84,14 +84,18 @@ func TestWithoutAShardsQuorumDomainsAnswerAndMovedOnesDoNotGoBack(t *testing.T) 
 	c := harness.Start(t, harness.Options{Faults: true, Nodes: 5})
 	deployNamed(t, c, "old")
 	c.Deploy("new", harness.Folder(t, map[string]string{"Procfile": "web: true"}), "--no-start")
+	c.Deploy("site", harness.Folder(t, map[string]string{"index.html": "site"}), "--node", c.Owner("old").Name)
 	shard, victims := shardApartFrom(c, "old")
-	kept, moved := domainIn(shard, "kept"), domainIn(shard, "moved")
+	kept, moved, dropped := domainIn(shard, "kept"), domainIn(shard, "moved"), domainIn(shard, "dropped")
+	c.Tidewell("domains", "add", "site", dropped)
 	c.Tidewell("domains", "add", "old", kept)
 	c.Tidewell("domains", "add", "old", moved)
 	left := slices.DeleteFunc(slices.Clone(c.Nodes), func(n *dev.Node) bool { return slices.Contains(victims, n) })
 	for _, n := range left {
 		require.Equal(t, "old", c.GetPatiently(n, moved, "/").Body)
+		require.Equal(t, "site", c.GetPatiently(n, dropped, "/").Body)
 	}
+	c.Tidewell("domains", "remove", "site", dropped)
 
 	// The app lists the domain again in the midst of its removal.
 	trap := c.Arm(left[0], "domain.given-up", "wait")
@@ -119,10 +123,12 @@ func TestWithoutAShardsQuorumDomainsAnswerAndMovedOnesDoNotGoBack(t *testing.T) 
 	var strays []func() harness.Reply
 	for _, n := range left {
 		require.Equal(t, "old", c.GetPatiently(n, kept, "/").Body, "through %s, which is new to the domain", n.Name)
-		strays = append(strays, inBackground(func() harness.Reply {
-			reply, _ := harness.Send(c.Context(), n, http.MethodGet, moved, "/", "")
-			return reply
-		}))
+		for _, host := range []string{moved, dropped} {
+			strays = append(strays, inBackground(func() harness.Reply {
+				reply, _ := harness.Send(ctx, n, http.MethodGet, host, "/", "")
+				return reply
+			}))
+		}
 	}
 	for _, reply := range strays {
 		require.Equal(t, http.StatusServiceUnavailable, reply().Status)
@@ -132,7 +138,7 @@ func TestWithoutAShardsQuorumDomainsAnswerAndMovedOnesDoNotGoBack(t *testing.T) 
 	require.Regexp(t, `\nold +awake`, listed)
 	apps, err := c.API(left[0]).SurveyApps(c.Context(), client.AppQuery{})
 	require.NoError(t, err)
-	require.Len(t, apps.Items, 2)
+	require.Len(t, apps.Items, 3)
 	require.Contains(t, apps.Lacks, "may be out of date")
 	tokens, err := c.API(left[0]).Tokens(c.Context())
 	require.NoError(t, err)

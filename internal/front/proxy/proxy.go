@@ -65,7 +65,7 @@ type Options struct {
 	// Admit is AdmitTo(manager).
 	Admit func(context.Context, stack.Ask) (Pass, error)
 	// Site, if set, returns what answers for a static site, and nil for any other app.
-	Site func(context.Context, app.ID) (http.Handler, error)
+	Site func(context.Context, stack.Ask) (http.Handler, error)
 	// HandsOver, if set, is the manager's method of that name.
 	HandsOver func(ctx context.Context, id app.ID, replicas []peer.ID) bool
 	// MayMissApps, if set, turns a 404 into a refusal.

@@ -10,7 +10,7 @@ func (p *Proxy) serveSite(hold context.Context, x *exchange) (isSite bool, _ err
 	if p.opts.Site == nil {
 		return false, nil
 	}
-	site, err := p.opts.Site(hold, x.ask.ID)
+	site, err := p.opts.Site(hold, x.ask)
 	if err != nil {
 		return true, notSent{err}
 	} else if site == nil {

@@ -20,13 +20,13 @@ import (
 
 // Finder returns a function that gives the handler of an app's site, or nil if the app is none.
 // It asks a quorum each time, so that no release is served once its successor has been confirmed.
-func Finder(stacks *stack.Manager, bundles *bundle.Store) func(context.Context, app.ID) (http.Handler, error) {
-	return func(ctx context.Context, id app.ID) (http.Handler, error) {
-		release, isSite, err := stacks.Site(ctx, id)
+func Finder(stacks *stack.Manager, bundles *bundle.Store) func(context.Context, stack.Ask) (http.Handler, error) {
+	return func(ctx context.Context, ask stack.Ask) (http.Handler, error) {
+		release, isSite, err := stacks.Site(ctx, ask)
 		if !isSite || err != nil {
 			return nil, err
 		}
-		dir, err := bundles.Ensure(ctx, release.Bundle, stacks.Replicas(id))
+		dir, err := bundles.Ensure(ctx, release.Bundle, stacks.Replicas(ask.ID))
 		return Files{Dir: dir, Version: release.Bundle[:16], IsApp: release.Static == app.StaticApp}, stack.Unavailable(err)
 	}
 }
