@@ -16,6 +16,7 @@ import (
 
 	"tidewell/examples"
 	"tidewell/internal/lab/bench"
+	"tidewell/internal/lab/chaos/local"
 	"tidewell/internal/lab/machine"
 	"tidewell/internal/lab/report"
 )
@@ -54,7 +55,13 @@ func (v *benchVerb) Run(ctx context.Context) error {
 	if err := os.MkdirAll(filepath.Dir(v.Out), 0o755); err != nil {
 		return fmt.Errorf("make the folder for --out: %w", err)
 	}
-	results, err := bench.Run(ctx, v.Config, os.Stderr)
+	run := bench.Run
+	if slices.Contains(v.Scenarios, "far") {
+		if run = bench.RunFar; !local.Isolated() {
+			return runIsolated(ctx)
+		}
+	}
+	results, err := run(ctx, v.Config, os.Stderr)
 	if results != nil {
 		err = errors.Join(err, results.Save(v.Out+".json"), results.Plot(v.Out+".svg"))
 		fmt.Printf("\nResults are in %s.json and .svg\n\n", v.Out)

@@ -40,11 +40,7 @@ func (v *chaosRun) Run(ctx context.Context) error {
 		return err
 	}
 	if !local.Isolated() {
-		err := local.Isolate(ctx)
-		if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.Exited() {
-			os.Exit(exit.ExitCode()) // the copy has said why
-		}
-		return err
+		return runIsolated(ctx)
 	}
 	if err := os.MkdirAll(v.Cluster.Dir, 0o755); err != nil {
 		return fmt.Errorf("make the run's folder: %w", err)
@@ -122,4 +118,13 @@ func (v *chaosDrive) Run(ctx context.Context) error {
 		return nil
 	})
 	return errors.Join(err, record.Close())
+}
+
+// runIsolated runs the same command in a network of its own.
+func runIsolated(ctx context.Context) error {
+	err := local.Isolate(ctx)
+	if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.Exited() {
+		os.Exit(exit.ExitCode()) // the copy has said why
+	}
+	return err
 }

@@ -23,13 +23,14 @@ import (
 	"tidewell/internal/lab/reference"
 	"tidewell/internal/lab/report"
 	"tidewell/internal/user/client"
+	"tidewell/internal/user/dev"
 	"tidewell/internal/wait"
 )
 
 // Config is the command line of a run. Results of different versions are
 // compared with it, so flags keep their names and meanings.
 type Config struct {
-	Scenarios []string `arg:"" optional:"" help:"What to run: lone, unseen, peers, storm (the default four), kept, slow-disk, burst, failover, cold, awake, sleep, idle, verbs; or one of mixed-storm, full-storm, cycle, small, sweep, variety and overload, which have defaults of their own."`
+	Scenarios []string `arg:"" optional:"" help:"What to run: lone, unseen, peers, storm (the default four), kept, slow-disk, burst, failover, cold, awake, sleep, idle, verbs; or one of mixed-storm, full-storm, far, cycle, small, sweep, variety and overload, which have defaults of their own."`
 	Quick     bool     `help:"Cut a scenario that has defaults of its own down to under three minutes."`
 
 	Binary    string   `group:"Cluster" type:"path" help:"The tidewell program (default: the one beside this)."`
@@ -73,13 +74,17 @@ type Config struct {
 	Share `embed:""`
 
 	Out string `type:"path" default:"bin/bench" help:"Write results to this path plus .json and .svg."`
+
+	// Set by RunFar.
+	farSetting *farSetting
+	adapt      func(int, *dev.Node)
 }
 
 var scenarios = map[string]func(*run, context.Context) error{
 	"lone": (*run).lone, "unseen": (*run).unseen, "kept": (*run).kept, "peers": (*run).peers, "cold": (*run).cold,
 	"sleep": (*run).sleep, "storm": (*run).storm, "slow-disk": (*run).slowDisk, "failover": (*run).failover, "burst": (*run).burst,
 	"awake": (*run).awake, "idle": (*run).idleCost, "verbs": (*run).verbs, "cycle": (*run).cycle, "small": (*run).small,
-	"sweep": (*run).sweep, "variety": (*run).variety, "overload": (*run).overload, "mixed-storm": (*run).storm, "full-storm": (*run).storm,
+	"sweep": (*run).sweep, "variety": (*run).variety, "overload": (*run).overload, "far": (*run).far, "mixed-storm": (*run).storm, "full-storm": (*run).storm,
 }
 
 // Validate checks the flags, and is called by the command-line parser.

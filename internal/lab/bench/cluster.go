@@ -37,7 +37,7 @@ type cluster struct {
 func openCluster(ctx context.Context, config Config) (*cluster, error) {
 	c := &cluster{api: client.New(config.API, config.Token), local: config.NodeDirs}
 	if config.API == "" {
-		c.options = dev.Options{Binary: config.Binary, Dir: filepath.Join(config.Dir, "cluster"), Nodes: config.Nodes, NodeFlags: config.NodeFlags}
+		c.options = dev.Options{Binary: config.Binary, Dir: filepath.Join(config.Dir, "cluster"), Nodes: config.Nodes, NodeFlags: config.NodeFlags, Adapt: config.adapt}
 		var err error
 		if c.options.Cores, err = machine.ShareOut(config.Nodes, config.NodeCores); err == nil {
 			err = c.found(ctx, config.Keep)

@@ -29,6 +29,10 @@ var presets = map[string]struct{ full, quick string }{
 		"train=1 stacks=3 heap-mb=512 db-mb=32 cache-mb=16 idle=0s window=6s follow=4s",
 		"train=0 runtimes=node stacks=1 hot-wakes=8 heap-mb=128 db-mb=8 cache-mb=4 window=4s follow=2s flood=20s",
 	},
+	"far": {
+		"nodes=66 runtimes=node stacks=4 heap-mb=8 db-mb=1 cache-mb=1 train=1 rest=300ms wakes=72",
+		"wakes=36",
+	},
 	"small": {
 		"cores=2 runtimes=node,python stacks=15 heap-mb=128 db-mb=25 cache-mb=12 idle=11s train=0 window=60s follow=6s wakes=75",
 		"window=12s wakes=30",

@@ -42,6 +42,8 @@ type request struct {
 	isNew   bool   // the client has no connection, although the stack is awake
 	mayBoot bool   // a cold start is planned: follow Retry-After with the clock running
 	avoid   string // a node not to enter through
+	// send, if set, chooses the way.
+	send func(context.Context, realapp.Request) (response, error)
 }
 
 type response struct {
@@ -71,6 +73,10 @@ func send(ctx context.Context, transport http.RoundTripper, addr, host string, w
 
 // sendUntilAdmitted sends a request once, unless it is refused and a cold start is planned.
 func (r *run) sendUntilAdmitted(ctx context.Context, s *stack, v visit, how request) (response, error) {
+	if how.send != nil {
+		defer s.noteUse()
+		return how.send(ctx, v.Request)
+	}
 	transport := keptConnections
 	if how.wakes || how.isNew {
 		transport = newConnections

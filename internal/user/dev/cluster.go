@@ -48,6 +48,8 @@ type Options struct {
 	NodeFlags []string
 	Env       []string      // added to the nodes' environment
 	Cores     []unix.CPUSet // of the first nodes; the others have this process's
+	// Adapt, if set, may change a node's Argv before it starts.
+	Adapt func(index int, n *Node)
 }
 
 // Cluster is a running cluster, and the contents of cluster.json.
@@ -135,6 +137,9 @@ func (c *Cluster) layOut(count int) error {
 			"--join", strings.Join(seeds, ","), "--domain", "localhost",
 			"--key-file", filepath.Join(c.opts.Dir, "key"), "--token-file", filepath.Join(c.opts.Dir, "token"),
 		}, c.opts.NodeFlags)
+		if c.opts.Adapt != nil {
+			c.opts.Adapt(i, n)
+		}
 	}
 	return nil
 }

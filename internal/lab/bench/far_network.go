@@ -1,0 +1,105 @@
+package bench
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"runtime"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+)
+
+// Nodes listen at nearHost and are dialled at farHost, which is routed into a TUN device. That hands each packet back late, with
+// the two addresses swapped, which changes no checksum. So TCP's own handshake is delayed too, and the kernel needs no netem.
+const nearHost, farHost = "10.77.0.1", "10.77.0.2"
+
+// distance is the network between the nodes. It needs a network namespace of its own.
+type distance struct {
+	device    *os.File
+	roundTrip atomic.Int64 // a time.Duration
+}
+
+type packet struct {
+	bytes []byte
+	due   time.Time
+}
+
+func newDistance() (*distance, error) {
+	const mtu = 60000
+	tun := &netlink.Tuntap{
+		LinkAttrs: netlink.LinkAttrs{Name: "far"}, Mode: netlink.TUNTAP_MODE_TUN, Flags: netlink.TUNTAP_NO_PI, Queues: 1, NonPersist: true,
+	}
+	loopback, err := netlink.LinkByName("lo")
+	if err == nil {
+		err = errors.Join(netlink.LinkSetUp(loopback), netlink.LinkAdd(tun))
+	}
+	if err == nil {
+		addr := &netlink.Addr{IPNet: &net.IPNet{IP: net.ParseIP(nearHost), Mask: net.CIDRMask(24, 32)}}
+		err = errors.Join(netlink.LinkSetMTU(tun, mtu), netlink.LinkSetTxQLen(tun, 10000), netlink.AddrAdd(tun, addr), netlink.LinkSetUp(tun))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("make the network between the nodes: %w", err)
+	}
+	d, onTheirWay := &distance{device: tun.Fds[0]}, make(chan packet, 1<<16)
+	go d.deliver(onTheirWay)
+	go func() {
+		defer close(onTheirWay)
+		for buffer := make([]byte, mtu); ; {
+			n, err := d.device.Read(buffer)
+			if err != nil {
+				return
+			}
+			if isIPv4 := n >= 20 && buffer[0]>>4 == 4; isIPv4 {
+				swapped := slices.Concat(buffer[:12], buffer[16:20], buffer[12:16], buffer[20:n])
+				onTheirWay <- packet{swapped, time.Now().Add(time.Duration(d.roundTrip.Load() / 2))}
+			}
+		}
+	}()
+	return d, nil
+}
+
+func (d *distance) deliver(packets <-chan packet) {
+	runtime.LockOSThread()
+	for p := range packets {
+		for left := time.Until(p.due); left > 0; left = time.Until(p.due) { // Go's own timers can be a millisecond late
+			_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(left))), nil)
+		}
+		_, _ = d.device.Write(p.bytes) // TCP sends it again
+	}
+}
+
+// reroute has a node's peers reach it over the distance.
+func reroute(argv []string) []string {
+	onto := func(host, addrs string) string { return strings.ReplaceAll(addrs, "127.0.0.1", host) }
+	peer, join := slices.Index(argv, "--peer")+1, slices.Index(argv, "--join")+1
+	advertised := onto(farHost, argv[peer])
+	argv[peer], argv[join] = onto(nearHost, argv[peer]), onto(farHost, argv[join])
+	return append(argv, "--advertise", advertised)
+}
+
+// hasDialled reports whether a process has a connection open to a node's peer address.
+func hasDialled(pid int, peerAddr string) (bool, error) {
+	system, err := procfs.NewDefaultFS()
+	if err != nil {
+		return false, err
+	}
+	process, err := system.Proc(pid)
+	if err != nil {
+		return false, err
+	}
+	open, openErr := process.FileDescriptorTargets()
+	sockets, err := system.NetTCP()
+	for _, s := range sockets {
+		if strings.HasSuffix(peerAddr, fmt.Sprint(":", s.RemPort)) && slices.Contains(open, fmt.Sprintf("socket:[%d]", s.Inode)) {
+			return true, nil
+		}
+	}
+	return false, errors.Join(openErr, err)
+}
