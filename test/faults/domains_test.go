@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/cluster/directory"
+	"tidewell/internal/cluster/member"
 	"tidewell/internal/front/route"
 	"tidewell/internal/user/client"
 	"tidewell/internal/user/dev"
@@ -46,23 +47,28 @@ func deployNamed(t *testing.T, c *harness.Cluster, names ...string) {
 	}
 }
 
-// shardApartFrom returns a shard, and two nodes whose loss takes its quorum and not the app's.
-func shardApartFrom(c *harness.Cluster, name string) (shard directory.Shard, victims []*dev.Node) {
-	c.Eventually("a shard has other nodes than the app", func() bool {
+// shardApartFrom returns a shard that has come to rest, and two nodes whose loss takes its quorum and not the app's.
+func shardApartFrom(t *testing.T, c *harness.Cluster, name string) (shard directory.Shard, victims []*dev.Node) {
+	ring, err := c.API(c.Live()).Nodes(c.Context(), client.NodeQuery{})
+	require.NoError(t, err)
+	slices.SortFunc(ring, func(a, b client.Node) int { return strings.Compare(a.ID, b.ID) })
+	c.Eventually("a shard rests on other nodes than the app", func() bool {
 		status := c.Status(name)
 		for shard = range directory.Shards {
+			first, _ := slices.BinarySearchFunc(ring, member.Point("shard", uint64(shard)).String(), func(n client.Node, point string) int { return strings.Compare(n.ID, point) })
 			var apart, shared []*dev.Node
-			for _, n := range c.Nodes {
-				if _, err := os.Stat(filepath.Join(n.Dir, "groups", string(shard.Group()))); err != nil {
-					continue
-				} else if slices.Contains(status.Replicas, n.Name) {
-					shared = append(shared, n)
-				} else {
+			atRest := true
+			for i := range ring {
+				n, belongs := c.Node(ring[(first+i)%len(ring)].Name), i < 3
+				_, err := os.Stat(filepath.Join(n.Dir, "groups", string(shard.Group())))
+				if atRest = atRest && belongs == (err == nil); belongs && !slices.Contains(status.Replicas, n.Name) {
 					apart = append(apart, n)
+				} else if belongs && n.Name != status.Owner {
+					shared = append(shared, n)
 				}
 			}
-			if len(apart) > 0 && len(apart)+len(shared) == 3 {
-				victims = append(apart, slices.DeleteFunc(shared, func(n *dev.Node) bool { return n.Name == status.Owner })...)[:2]
+			if atRest && len(apart) > 0 {
+				victims = append(apart, shared...)[:2]
 				return true
 			}
 		}
@@ -85,7 +91,7 @@ func TestWithoutAShardsQuorumDomainsAnswerAndMovedOnesDoNotGoBack(t *testing.T) 
 	deployNamed(t, c, "old")
 	c.Deploy("new", harness.Folder(t, map[string]string{"Procfile": "web: true"}), "--no-start")
 	c.Deploy("site", harness.Folder(t, map[string]string{"index.html": "site"}), "--node", c.Owner("old").Name)
-	shard, victims := shardApartFrom(c, "old")
+	shard, victims := shardApartFrom(t, c, "old")
 	kept, moved, dropped := domainIn(shard, "kept"), domainIn(shard, "moved"), domainIn(shard, "dropped")
 	c.Tidewell("domains", "add", "site", dropped)
 	c.Tidewell("domains", "add", "old", kept)
