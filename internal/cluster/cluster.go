@@ -120,6 +120,7 @@ func Start(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 		After: cfg.RepairAfter, Tick: cfg.ProbeGap / 3, Logger: cfg.Logger,
 	})
 	repairer.Store(c.Repair)
+	go c.Directory.KeepInTouch()
 	return c, nil
 }
 

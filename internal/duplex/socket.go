@@ -1,6 +1,7 @@
 package duplex
 
 import (
+	"math"
 	"net"
 	"syscall"
 	"time"
@@ -55,6 +56,14 @@ func tcpInfo(conn net.Conn) (info unix.TCPInfo) {
 func HeardWithin(conn net.Conn, d time.Duration) bool {
 	info := tcpInfo(conn)
 	return info.State == unix.BPF_TCP_ESTABLISHED && time.Duration(info.Last_data_recv)*time.Millisecond < d
+}
+
+// ShortestRoundTrip returns the kernel's figure for a TCP connection, or zero.
+func ShortestRoundTrip(conn net.Conn) time.Duration {
+	if micros := tcpInfo(conn).Min_rtt; micros != math.MaxUint32 {
+		return time.Duration(micros) * time.Microsecond
+	}
+	return 0
 }
 
 // Drop closes a connection without the farewell of TLS, which would vouch for a clean end, and could block.

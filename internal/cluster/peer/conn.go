@@ -37,17 +37,20 @@ type conn struct {
 	reads    atomic.Uint64 // that brought bytes
 	drained  chan struct{} // wakes the pump
 	replaced chan struct{} // closed when the peer has made another connection, which takes the new traffic
+	attached chan struct{} // closed once the handshake is done
 	arriving assembly      // used by the reader alone
 
-	mu       sync.Mutex
-	tls      *tls.Conn // nil while dialling
-	sock     *socket
-	scratch  []byte // frames written while dialling; afterwards reused for each frame
-	bulk     bulkQueue
-	lastCall uint64
-	awaited  map[uint64]chan frame
-	serving  map[uint64]context.CancelFunc
-	watchers int
+	mu        sync.Mutex
+	tls       *tls.Conn // nil while dialling
+	sock      *socket
+	scratch   []byte // frames written while dialling; afterwards reused for each frame
+	bulk      bulkQueue
+	lastCall  uint64
+	awaited   map[uint64]chan frame
+	serving   map[uint64]context.CancelFunc
+	watchers  int
+	early     []byte    // see Herald
+	keptUntil time.Time // see Keep
 
 	timer       *time.Timer
 	ticking     bool // the timer counts silence; otherwise it waits for the idle timeout
@@ -60,7 +63,7 @@ type conn struct {
 
 func newConn(t *Transport, peer ID) *conn {
 	c := &conn{
-		t: t, peer: peer, created: time.Now(), drained: make(chan struct{}, 1), replaced: make(chan struct{}),
+		t: t, peer: peer, created: time.Now(), drained: make(chan struct{}, 1), replaced: make(chan struct{}), attached: make(chan struct{}),
 		awaited: map[uint64]chan frame{}, serving: map[uint64]context.CancelFunc{},
 	}
 	c.ctx, c.cancel = context.WithCancelCause(t.ctx)
@@ -79,7 +82,7 @@ func (c *conn) lockIfUsable() bool {
 // dial connects to addr, or to the peer's own address if addr is empty.
 func (c *conn) dial(addr string, pause time.Duration) {
 	time.Sleep(pause)
-	tc, err := c.t.connect(c.ctx, addr, hello{to: c.peer})
+	tc, err := c.t.connect(c.ctx, addr, hello{to: c.peer}, c.earlyMessage)
 	if err != nil {
 		c.close(err)
 		return
@@ -103,6 +106,7 @@ func (c *conn) attach(tc *tls.Conn) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.tls, c.sock = tc, tc.NetConn().(*socket)
+	defer close(c.attached)
 	c.timer = time.AfterFunc(c.tickGap(), c.tick)
 	c.ticking = true
 	c.sock.drained = c.drained
@@ -142,6 +146,10 @@ func (c *conn) receive(f frame) error {
 	defer c.mu.Unlock()
 	c.markActive()
 	switch f.kind {
+	case kindMessage:
+		if f.name == keepChannel {
+			c.keptUntil = time.Now().Add(keepTime)
+		}
 	case kindRequest:
 		c.startServing(f)
 	case kindReply, kindFailure:
@@ -224,7 +232,7 @@ func (c *conn) tick() {
 		c.readsAtTick, c.silentTicks, c.unanswered = reads, 0, false
 	}
 	needed := len(c.awaited) > 0 || c.watchers > 0 || len(c.bulk.messages) > 0
-	if !needed && !c.saidBye && (c.heardBye || !c.ticking) {
+	if !needed && !c.saidBye && (c.heardBye || !c.ticking && time.Now().After(c.keptUntil)) {
 		c.saidBye = true
 		_ = c.write(frame{kind: kindBye})
 	}

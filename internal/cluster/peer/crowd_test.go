@@ -54,7 +54,7 @@ func passACrowd(t *testing.T, starting bool, strangers int32) {
 		return &mute{Conn: conn, ctx: ctx}, err
 	}})
 	for range strangers {
-		go func() { _, _ = crowd.connect(ctx, addr, hello{}) }()
+		go func() { _, _ = crowd.connect(ctx, addr, hello{}, nil) }()
 	}
 	require.Eventually(t, func() bool { return seed.strangers.Load() == strangers }, time.Minute, time.Millisecond)
 

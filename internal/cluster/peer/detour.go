@@ -103,7 +103,7 @@ func (t *Transport) FirstHop(to ID) ID {
 
 // dialHop opens a stream to the next node on a detour, and returns once the goal has taken it.
 func (t *Transport) dialHop(ctx context.Context, hop ID, bill waybill) (*tls.Conn, error) {
-	tc, err := t.connect(ctx, "", hello{to: hop, service: relayService})
+	tc, err := t.connect(ctx, "", hello{to: hop, service: relayService}, nil)
 	if err != nil {
 		return nil, err
 	}

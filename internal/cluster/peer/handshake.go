@@ -55,7 +55,8 @@ func parseHello(offered []string) (hello, error) {
 }
 
 // connect dials addr for as long as ctx allows, or h.to's own address if addr is empty.
-func (t *Transport) connect(ctx context.Context, addr string, h hello) (*tls.Conn, error) {
+// If early is set, it gives the message to send ahead, as late as can be.
+func (t *Transport) connect(ctx context.Context, addr string, h hello, early func() []byte) (*tls.Conn, error) {
 	if addr == "" {
 		if addr = t.opts.Resolve(h.to); addr == "" {
 			return nil, errNoAddress
@@ -77,6 +78,9 @@ func (t *Transport) connect(ctx context.Context, addr string, h hello) (*tls.Con
 	offered := []string{protocol, refuseOtherNode, refuseNoService, h.String()}
 	if t.opts.Seed {
 		offered = append(offered, seedMark)
+	}
+	if early != nil {
+		offered = append(offered, t.keys.offerEarly(h, early())...)
 	}
 	tc := tls.Client(&socket{Conn: raw}, t.keys.config(offered...))
 	if err = tc.HandshakeContext(ctx); err == nil {
@@ -142,6 +146,7 @@ func (t *Transport) greet(raw net.Conn) (tc *tls.Conn, h hello, ok bool) {
 			if _, offered := t.services.Load(h.service); !offered && h.service != "" && h.service != relayService {
 				return t.keys.config(refuseNoService), nil
 			}
+			t.deliverEarly(h, info.SupportedProtos)
 			return t.keys.config(protocol), nil
 		},
 	})

@@ -1,6 +1,8 @@
 package peer
 
 import (
+	"crypto/aes"
+	"crypto/cipher"
 	"crypto/ed25519"
 	"crypto/hkdf"
 	"crypto/rand"
@@ -23,6 +25,7 @@ var errOtherKey = errors.New("it has a different cluster key")
 type keys struct {
 	public      ed25519.PublicKey
 	certificate tls.Certificate
+	early       cipher.AEAD // seals early messages
 }
 
 func deriveKeys(clusterKey []byte) (*keys, error) {
@@ -40,7 +43,23 @@ func deriveKeys(clusterKey []byte) (*keys, error) {
 	if err != nil {
 		return nil, fmt.Errorf("make peer certificate: %w", err)
 	}
-	return &keys{public, tls.Certificate{Certificate: [][]byte{der}, PrivateKey: private}}, nil
+	early, err := deriveSeal(clusterKey)
+	if err != nil {
+		return nil, fmt.Errorf("derive the key for early messages: %w", err)
+	}
+	return &keys{public, tls.Certificate{Certificate: [][]byte{der}, PrivateKey: private}, early}, nil
+}
+
+func deriveSeal(clusterKey []byte) (cipher.AEAD, error) {
+	key, err := hkdf.Key(sha256.New, clusterKey, nil, "tidewell early message", 32)
+	if err != nil {
+		return nil, err
+	}
+	block, err := aes.NewCipher(key)
+	if err != nil {
+		return nil, err
+	}
+	return cipher.NewGCMWithRandomNonce(block)
 }
 
 // config returns TLS settings for either end.

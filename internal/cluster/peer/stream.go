@@ -30,7 +30,7 @@ func (t *Transport) Dial(ctx context.Context, to ID, service string) (net.Conn, 
 	if hop := t.FirstHop(to); hop != to {
 		tc, err = t.dialHop(ctx, hop, waybill{t.opts.Self, to, service})
 	} else {
-		tc, err = t.connect(ctx, addr, hello{to: to, service: service})
+		tc, err = t.connect(ctx, addr, hello{to: to, service: service}, nil)
 	}
 	if err != nil {
 		if ctx.Err() != nil {

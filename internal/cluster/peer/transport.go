@@ -2,7 +2,7 @@
 // keyed by the cluster key, on one TCP port.
 //
 // Messages and calls to a node share one connection, made on demand and closed
-// when idle. Each stream has a connection of its own, so bulk data never delays
+// when idle, unless it is kept. Each stream has a connection of its own, so bulk data never delays
 // a commit. Nodes are addressed by ID, and the handshake proves the ID: whoever
 // takes over an address never receives what was meant for its predecessor.
 //

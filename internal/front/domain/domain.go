@@ -44,8 +44,8 @@ type Keeper struct {
 	stacks  *stack.Manager
 	router  *route.Router
 
-	listings singleflight.Group
-	editing  sync.Map // app.ID to a channel that is closed when its edit on this node ends
+	listings, doors singleflight.Group
+	editing         sync.Map // app.ID to a channel that is closed when its edit on this node ends
 }
 
 // New serves other nodes' edits, and has the router use hints.
@@ -62,12 +62,6 @@ func (k *Keeper) Usable() bool { return k.cluster.Members.Level() >= format.Five
 // Era implements route.DomainHints.
 func (k *Keeper) Era(host string) uint64 { return k.cluster.Directory.EraOfKey(route.DomainKey(host)) }
 
-// Hint implements route.DomainHints.
-func (k *Keeper) Hint(ctx context.Context, host string) (app.ID, error) {
-	entry, err := k.cluster.Directory.Peek(ctx, route.DomainKey(host))
-	return app.ID(entry.Value), err
-}
-
 // List has a stack list a domain, if the directory gives it that. A failure costs only the hints.
 func (k *Keeper) List(id app.ID, host string) {
 	_, _, _ = k.listings.Do(string(id)+" "+host, func() (any, error) {
@@ -77,6 +71,7 @@ func (k *Keeper) List(id app.ID, host string) {
 		if err := k.editAtHome(k.cluster.Context(), edit{ID: id, Host: host, Add: true}); err != nil {
 			slog.Warn("an app could not note its domain, which needs the directory's quorum until it does", "app", id.Name(), "host", host, "error", err)
 		}
+		go k.mendDoor(id, host, 0)
 		return nil, nil
 	})
 }
@@ -106,6 +101,7 @@ func (k *Keeper) free(ctx context.Context, id app.ID, host string, first func() 
 		if err := first(); err != nil {
 			return err
 		}
+		k.dropDoor(host)
 		if err := k.cluster.Directory.Delete(ctx, route.DomainKey(host), version); !errors.Is(err, directory.ErrConflict) {
 			return err
 		}

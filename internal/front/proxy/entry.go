@@ -104,6 +104,11 @@ func (p *Proxy) deliverTo(hold context.Context, x *exchange, target route.Target
 	}
 	x.ask = stack.RequestAsk(x.r)
 	x.ask.Domain = target.Hinted
+	if ask := x.ask; target.Door != 0 && target.Door != p.opts.Peers.Self() { // while the name is looked up
+		ask.ID = target.ID
+		go func() { _ = route.Herald(hold, p.opts.Peers, target.Door, ask) }()
+		go p.warm(hold, target.Door)
+	}
 	for tries := 0; ; tries++ {
 		// A streamed body can be offered only once, so its home is always asked first.
 		err := p.offer(hold, x, target.ID, tries > 0 || x.streamed != nil)
@@ -150,9 +155,11 @@ func (p *Proxy) offer(hold context.Context, x *exchange, only app.ID, askFirst b
 	return p.sendToHome(hold, x)
 }
 
-// trustedHome returns nil unless the app has just answered, on a node that is still there.
+// trustedHome returns nil unless the app has just answered, on a node that is still there. A ping would leave
+// a round trip in which the node can die unseen, so an answer that is no older than that does in its place.
 func (p *Proxy) trustedHome(hold context.Context, name string) *route.Home {
-	if home := p.opts.Router.Trusted(name); home != nil && (home.Node == p.opts.Peers.Self() || p.opts.Router.IsAlive(hold, home)) {
+	home, peers := p.opts.Router.Trusted(name), p.opts.Peers
+	if home != nil && (home.Node == peers.Self() || home.Silent() < peers.RoundTrip(home.Node) || p.opts.Router.IsAlive(hold, home)) {
 		return home
 	}
 	return nil

@@ -30,6 +30,9 @@ func (p *Proxy) expect(host string) {
 	if err != nil || p.opts.Router.Trusted(target.Name) != nil {
 		return
 	}
+	if target.Door != 0 {
+		p.opts.Peers.Connect(target.Door)
+	}
 	if guess, err := p.opts.Router.Guess(ctx, target.Name); err == nil {
 		_ = stack.Expect(ctx, p.opts.Peers, guess.Node, guess.ID)
 		if guess.Node != p.opts.Peers.Self() {

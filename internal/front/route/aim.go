@@ -9,6 +9,7 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
+	"tidewell/internal/cluster/peer"
 )
 
 // ErrMoved ends the context of a hinted Target once the directory's quorum has said otherwise.
@@ -18,8 +19,8 @@ var ErrMoved = errors.New("the domain has left that app")
 type DomainHints interface {
 	// Usable reports whether the whole cluster keeps to that.
 	Usable() bool
-	// Hint returns whose a domain is, by any one copy of the directory.
-	Hint(ctx context.Context, host string) (app.ID, error)
+	// Hint returns whose a domain is, by any one copy of the directory, and its Target's Door.
+	Hint(ctx context.Context, host string) (_ app.ID, door peer.ID, _ error)
 	// Era is as directory.Era.
 	Era(host string) uint64
 	// List has a stack learn a domain that is its own.
@@ -36,6 +37,8 @@ type Target struct {
 	ID app.ID
 	// Hinted is that domain if only a hint has led here. It must then go in the stack.Ask.
 	Hinted string
+	// Door, if set, is the replica that the lookup of the name will probably give. It is only for dialling ahead.
+	Door peer.ID
 
 	read <-chan singleflight.Result
 }
@@ -64,7 +67,11 @@ func (r *Router) Aim(ctx context.Context, hostHeader string) (Target, error) {
 			return Target{}, ctx.Err()
 		}
 	}
-	return Target{Name: owner.id.Name(), ID: owner.id, Hinted: host, read: read}, nil
+	target := Target{Name: owner.id.Name(), ID: owner.id, Hinted: host, read: read}
+	if !r.homes.Contains(target.Name) {
+		target.Door = owner.door
+	}
+	return target, nil
 }
 
 func (o *domainOwner) needsNoRenewal() bool {
@@ -103,7 +110,7 @@ func (r *Router) hintDomain(host string) <-chan singleflight.Result {
 		defer cancel()
 		owner := &domainOwner{era: r.hints.Era(host)}
 		var err error
-		if owner.id, err = r.hints.Hint(ctx, host); err == nil {
+		if owner.id, owner.door, err = r.hints.Hint(ctx, host); err == nil {
 			if kept, ok := r.domains.Peek(host); !ok || kept.era != owner.era {
 				r.domains.Add(host, owner)
 			}

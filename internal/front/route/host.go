@@ -14,6 +14,7 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
+	"tidewell/internal/cluster/peer"
 )
 
 const (
@@ -74,6 +75,7 @@ type domainOwner struct {
 	id       app.ID    // empty if the read found nobody, or failed
 	asked    time.Time // zero for a hint
 	era      uint64
+	door     peer.ID // of a hint
 	renewing atomic.Bool
 }
 

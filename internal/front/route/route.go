@@ -53,6 +53,12 @@ func OverPeers(peers *peer.Transport) Replicas { return overPeers{peers} }
 type overPeers struct{ *peer.Transport }
 
 func (o overPeers) Locate(ctx context.Context, node peer.ID, ask stack.Ask) (stack.Answer, error) {
+	if began := time.Now(); ask.Wake != "" {
+		if err := Herald(ctx, o.Transport, node, ask); err != nil {
+			return stack.Answer{}, err
+		}
+		ask.Waited += time.Since(began) // or a wake that is over by then would not be reported
+	}
 	return stack.Locate(ctx, o.Transport, node, ask)
 }
 
@@ -94,6 +100,11 @@ func sinceStart() int64 { return int64(time.Since(started)) }
 
 // Answered notes that the app has just answered a request at this home.
 func (h *Home) Answered() { h.trustedUntil.Store(sinceStart() + int64(trustTime)) }
+
+// Silent returns how long ago that was.
+func (h *Home) Silent() time.Duration {
+	return time.Duration(sinceStart()-h.trustedUntil.Load()) + trustTime
+}
 
 // Doubt makes the next request ask where the app is.
 func (h *Home) Doubt() { h.trustedUntil.Store(0) }
