@@ -48,6 +48,8 @@ The search for lost names was a quorum read for each app, and is now one listing
 | Neighbours, as for `down` | One bad link would make two nodes accuse each other |
 | **The node, by comparing its probes' median with its neighbours' medians** | Chosen. All agree, and zones that are 80 ms apart make nobody slow |
 
+The first version announced each verdict at once. On 66 nodes whose one network stalled for all alike, it changed 495 times in two minutes: a node sees its own delay a probe before its neighbours'. A verdict must now hold for 15 s.
+
 A sleeping stack leaves a slow home by itself, as a standby bears only 100 ms of silence. **An awake one stays**: moving it means copying its images over the slow link while its requests are held.
 
 ## Certificates

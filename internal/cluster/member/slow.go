@@ -14,6 +14,8 @@ import (
 const (
 	slowTrip   = 100 * time.Millisecond
 	slowFactor = 4
+	// steadyGaps is for how many probe gaps a new verdict must hold. When all stall at once, each sees its own delay before its neighbours'.
+	steadyGaps = 5
 )
 
 // timing goes both ways on every probe.
@@ -29,6 +31,8 @@ type trips struct {
 	mu    sync.Mutex
 	to    map[peer.ID]link
 	usual time.Duration
+	// agreedAt is when the verdict was last the one that is announced.
+	agreedAt time.Time
 }
 
 type link struct {
@@ -85,6 +89,17 @@ func (t *trips) judge(neighbours []peer.ID, wasSlow bool) bool {
 	return len(theirs) > 0 && t.usual > limit
 }
 
+// settle returns what to announce.
+func (t *trips) settle(announced, verdict bool, steady time.Duration) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if verdict != announced && time.Since(t.agreedAt) < steady {
+		return announced
+	}
+	t.agreedAt = time.Now()
+	return verdict
+}
+
 func lowerMedian(all []time.Duration) time.Duration {
 	if len(all) == 0 {
 		return 0
@@ -98,7 +113,7 @@ func (l *List) judgeSpeed() {
 	near := l.neighbourhood().near
 	l.announceMu.Lock()
 	defer l.announceMu.Unlock()
-	if slow := l.trips.judge(near, l.self.Slow); slow != l.self.Slow {
+	if slow := l.trips.settle(l.self.Slow, l.trips.judge(near, l.self.Slow), steadyGaps*l.cfg.ProbeGap); slow != l.self.Slow {
 		l.self.Slow = slow
 		l.cfg.Logger.Warn("this node's distance from its neighbours has changed", "slow", slow)
 	}

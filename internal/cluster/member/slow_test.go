@@ -2,6 +2,7 @@ package member
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -44,4 +45,17 @@ func TestOnlyANodeThatIsFurtherAwayThanTheRestIsSlow(t *testing.T) {
 		require.Empty(t, slowAmong(nodes, func(int, int) time.Duration { return time.Millisecond }), "it is well again")
 		require.Empty(t, slowAmong(nodes, func(int, int) time.Duration { return 200 * time.Millisecond }), "all are far apart")
 	}
+}
+
+func TestAVerdictIsAnnouncedOnlyOnceItHasHeld(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var node trips
+		for second := range 100 {
+			require.False(t, node.settle(false, second%10 != 0, 15*time.Second))
+			time.Sleep(time.Second)
+		}
+		time.Sleep(5 * time.Second)
+		require.True(t, node.settle(false, true, 15*time.Second))
+		require.True(t, node.settle(true, false, 15*time.Second))
+	})
 }

@@ -16,6 +16,7 @@ import (
 
 	"tidewell/internal/lab/realapp"
 	"tidewell/internal/lab/report"
+	"tidewell/internal/user/client"
 	"tidewell/internal/user/dev"
 )
 
@@ -51,7 +52,7 @@ func RunFar(ctx context.Context, config Config, out io.Writer) (_ *report.Report
 	if setting.distance, err = newDistance(); err != nil {
 		return nil, err
 	}
-	defer setting.device.Close()
+	defer setting.close()
 	if err := os.MkdirAll(config.Dir, 0o755); err != nil {
 		return nil, fmt.Errorf("make --dir: %w", err)
 	}
@@ -156,8 +157,8 @@ func (f *farRun) dialTLS(ctx context.Context, entry *dev.Node, host string) (net
 
 // stranger returns a node that has not served the stack, holds no replica of it, and has no connection with its home. In a large fleet nearly all are so.
 func (f *farRun) stranger(ctx context.Context, s *stack) (*dev.Node, error) {
-	status, err := f.api.Status(ctx, s.name)
-	if err != nil {
+	var status client.Status
+	if err := insist(ctx, func() (err error) { status, err = f.api.Status(ctx, s.name); return err }); err != nil {
 		return nil, err
 	}
 	home := f.node(status.Owner)

@@ -20,10 +20,13 @@ import (
 // the two addresses swapped, which changes no checksum. So TCP's own handshake is delayed too, and the kernel needs no netem.
 const nearHost, farHost = "10.77.0.1", "10.77.0.2"
 
+const mtu = 60000
+
 // distance is the network between the nodes. It needs a network namespace of its own.
 type distance struct {
 	device    *os.File
 	roundTrip atomic.Int64 // a time.Duration
+	closed    atomic.Bool
 }
 
 type packet struct {
@@ -32,7 +35,6 @@ type packet struct {
 }
 
 func newDistance() (*distance, error) {
-	const mtu = 60000
 	tun := &netlink.Tuntap{
 		LinkAttrs: netlink.LinkAttrs{Name: "far"}, Mode: netlink.TUNTAP_MODE_TUN, Flags: netlink.TUNTAP_NO_PI, Queues: 1, NonPersist: true,
 	}
@@ -47,32 +49,39 @@ func newDistance() (*distance, error) {
 	if err != nil {
 		return nil, fmt.Errorf("make the network between the nodes: %w", err)
 	}
-	d, onTheirWay := &distance{device: tun.Fds[0]}, make(chan packet, 1<<16)
-	go d.deliver(onTheirWay)
-	go func() {
-		defer close(onTheirWay)
-		for buffer := make([]byte, mtu); ; {
-			n, err := d.device.Read(buffer)
-			if err != nil {
-				return
-			}
-			if isIPv4 := n >= 20 && buffer[0]>>4 == 4; isIPv4 {
-				swapped := slices.Concat(buffer[:12], buffer[16:20], buffer[12:16], buffer[20:n])
-				onTheirWay <- packet{swapped, time.Now().Add(time.Duration(d.roundTrip.Load() / 2))}
-			}
-		}
-	}()
-	return d, nil
+	d := &distance{device: tun.Fds[0]}
+	raw, err := d.device.SyscallConn()
+	if err == nil {
+		go func() { _ = raw.Control(func(fd uintptr) { d.carry(int(fd)) }) }()
+	}
+	return d, err
 }
 
-func (d *distance) deliver(packets <-chan packet) {
+// carry is one real-time thread, as a busy machine or Go's own timers would add delays of their own.
+func (d *distance) carry(fd int) {
 	runtime.LockOSThread()
-	for p := range packets {
-		for left := time.Until(p.due); left > 0; left = time.Until(p.due) { // Go's own timers can be a millisecond late
-			_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(left))), nil)
+	_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_FIFO, Priority: 1, Flags: unix.SCHED_FLAG_RESET_ON_FORK}, 0) // it also works without
+	var onTheirWay []packet
+	for buffer := make([]byte, mtu); !d.closed.Load(); {
+		patience := 100 * time.Millisecond
+		if len(onTheirWay) > 0 {
+			patience = max(time.Until(onTheirWay[0].due), 0)
 		}
-		_, _ = d.device.Write(p.bytes) // TCP sends it again
+		if ready, _ := unix.Ppoll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, new(unix.NsecToTimespec(int64(patience))), nil); ready > 0 {
+			if n, _ := unix.Read(fd, buffer); n >= 20 && buffer[0]>>4 == 4 { // IPv4
+				swapped := slices.Concat(buffer[:12], buffer[16:20], buffer[12:16], buffer[20:n])
+				onTheirWay = append(onTheirWay, packet{swapped, time.Now().Add(time.Duration(d.roundTrip.Load() / 2))})
+			}
+		}
+		for ; len(onTheirWay) > 0 && !time.Now().Before(onTheirWay[0].due); onTheirWay = onTheirWay[1:] {
+			_, _ = unix.Write(fd, onTheirWay[0].bytes) // TCP sends it again
+		}
 	}
+}
+
+func (d *distance) close() {
+	d.closed.Store(true)
+	_ = d.device.Close()
 }
 
 // reroute has a node's peers reach it over the distance.
