@@ -73,12 +73,14 @@ func (p *Placer) PickAt(ctx context.Context, name string) ([]peer.ID, error) {
 // pickAmong fills up with nodes that are down, if it must and a quorum is up: in a
 // small cluster they are the only third copy to be had. Only a node that is alone makes a single copy.
 func pickAmong(neighbours []member.Neighbour, home peer.ID) ([]peer.ID, error) {
-	var chosen, up, down []member.Node
+	var chosen, up, slow, down []member.Node
 	for _, n := range ByLoad(neighbours) {
 		switch {
 		case n.Draining:
 		case n.ID == home:
 			chosen = append(chosen, n)
+		case n.Health == member.Up && n.Slow:
+			slow = append(slow, n)
 		case n.Health == member.Up:
 			up = append(up, n)
 		default:
@@ -86,7 +88,7 @@ func pickAmong(neighbours []member.Neighbour, home peer.ID) ([]peer.ID, error) {
 		}
 	}
 	for range Copies - len(chosen) {
-		chosen = Add(chosen, up)
+		chosen = Add(chosen, slices.Concat(up, slow))
 	}
 	if len(chosen) == 0 || len(chosen) == 1 && len(neighbours) > 1 {
 		return nil, ErrNoRoom
@@ -100,7 +102,7 @@ func pickAmong(neighbours []member.Neighbour, home peer.ID) ([]peer.ID, error) {
 // homeFirst puts first the one of the chosen with the fewest wakes, among those of the first one's platform.
 func homeFirst(chosen []member.Node, neighbours []member.Neighbour) {
 	for _, n := range lightestBy(neighbours, wakes) {
-		if i := slices.Index(IDs(chosen), n.ID); i >= 0 && n.Platform == chosen[0].Platform {
+		if i := slices.Index(IDs(chosen), n.ID); i >= 0 && !n.Slow && n.Platform == chosen[0].Platform {
 			chosen[0], chosen[i] = chosen[i], chosen[0]
 			return
 		}

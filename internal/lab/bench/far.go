@@ -180,7 +180,7 @@ func (f *farRun) stranger(ctx context.Context, s *stack) (*dev.Node, error) {
 }
 
 func (f *farRun) takeTurn(ctx context.Context, s *stack, way farWay, roundTrip time.Duration) error {
-	if err := f.putToSleep(ctx, s, 0); err != nil {
+	if err := errors.Join(f.seal(ctx, s), sleepUntil(ctx, time.Now().Add(f.Rest))); err != nil { // images stay in the page cache: the disk would only add noise
 		return err
 	}
 	entry, err := f.stranger(ctx, s)
