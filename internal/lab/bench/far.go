@@ -28,6 +28,8 @@ const (
 	farPause = time.Second
 )
 
+var errNoStranger = errors.New("no node is left that is new to a stack: use more --nodes or --stacks, or fewer --wakes")
+
 // farWays are how a client reaches a sleeping stack.
 var farWays = []farWay{{"by name", false, false}, {"by its own domain", true, false}, {"over HTTPS", true, true}}
 
@@ -89,10 +91,14 @@ func (r *run) far(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	r.report.AddNote("far leaves images in the page cache")
 	for i, timeIsUp := 0, r.timeIsUp(); i < r.Wakes && !timeIsUp(); i++ {
 		pair := i / 2 // the same stack and way, near and far
-		s, way := stacks[pair/len(farWays)%len(stacks)], farWays[pair%len(farWays)]
-		if err := f.takeTurn(ctx, s, way, time.Duration(i%2)*farRoundTrip); err != nil {
+		at, way := pair/len(farWays)%len(stacks), farWays[pair%len(farWays)]
+		if err := f.takeTurn(ctx, stacks[at], way, time.Duration(i%2)*farRoundTrip); errors.Is(err, errNoStranger) && len(stacks) > 1 {
+			stacks, i = slices.Delete(stacks, at, at+1), i-1
+			continue
+		} else if err != nil {
 			return err
 		}
 		r.progress("far: wake %d of %d", i+1, r.Wakes)
@@ -176,7 +182,7 @@ func (f *farRun) stranger(ctx context.Context, s *stack) (*dev.Node, error) {
 			return entry, nil
 		}
 	}
-	return nil, fmt.Errorf("no node is left that is new to %s: use more --nodes or --stacks, or fewer --wakes", s.name)
+	return nil, errNoStranger
 }
 
 func (f *farRun) takeTurn(ctx context.Context, s *stack, way farWay, roundTrip time.Duration) error {

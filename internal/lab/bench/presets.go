@@ -30,7 +30,7 @@ var presets = map[string]struct{ full, quick string }{
 		"train=0 runtimes=node stacks=1 hot-wakes=8 heap-mb=128 db-mb=8 cache-mb=4 window=4s follow=2s flood=20s",
 	},
 	"far": {
-		"nodes=66 runtimes=node stacks=4 heap-mb=8 db-mb=1 cache-mb=1 train=1 rest=300ms wakes=72",
+		"nodes=100 runtimes=node stacks=6 heap-mb=8 db-mb=1 cache-mb=1 train=1 rest=300ms wakes=72",
 		"wakes=36",
 	},
 	"small": {
