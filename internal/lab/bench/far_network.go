@@ -95,18 +95,14 @@ func reroute(argv []string) []string {
 
 // hasDialled reports whether a process has a connection open to a node's peer address.
 func hasDialled(pid int, peerAddr string) (bool, error) {
-	system, err := procfs.NewDefaultFS()
-	if err != nil {
-		return false, err
-	}
-	process, err := system.Proc(pid)
+	process, err := procfs.NewProc(pid)
 	if err != nil {
 		return false, err
 	}
 	open, openErr := process.FileDescriptorTargets()
-	sockets, err := system.NetTCP()
+	sockets, err := netlink.SocketDiagTCP(unix.AF_INET)
 	for _, s := range sockets {
-		if strings.HasSuffix(peerAddr, fmt.Sprint(":", s.RemPort)) && slices.Contains(open, fmt.Sprintf("socket:[%d]", s.Inode)) {
+		if strings.HasSuffix(peerAddr, fmt.Sprint(":", s.ID.DestinationPort)) && slices.Contains(open, fmt.Sprintf("socket:[%d]", s.INode)) {
 			return true, nil
 		}
 	}
