@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -127,20 +128,19 @@ func answersPing(ctx context.Context, peers *peer.Transport, node peer.ID) bool 
 	return peers.Ping(ctx, node) == nil
 }
 
-// askOrder puts nodes that are up first, and the slow among them last. For a quorum all nodes ask in the same
-// order, so that one replica keeps the lead. For a hint the nearest goes first.
+// askOrder puts nodes that are up first, and the slow among them last. For a quorum all nodes ask in the same order, so that one
+// replica keeps the lead. For a hint each has its own, which is the same for all shards, so that it needs few connections.
 func (d *Directory) askOrder(req request) []peer.ID {
 	voters := d.Voters(req.Shard)
 	if len(voters) == 0 {
 		return nil
 	}
 	self, first := d.members.Peers.Self(), int(req.Shard)%len(voters)
-	if !req.needsQuorum() {
-		if first = slices.Index(voters, self); first < 0 {
-			first = int(self>>8) % len(voters)
-		}
-	}
 	order := slices.Concat(voters[first:], voters[:first])
+	if !req.needsQuorum() {
+		const scramble = 0x9e3779b97f4a7c15 // leaves this node itself at zero
+		slices.SortFunc(order, func(a, b peer.ID) int { return cmp.Compare((a^self)*scramble, (b^self)*scramble) })
+	}
 	slices.SortStableFunc(order, func(a, b peer.ID) int { return d.rank(a) - d.rank(b) })
 	return order
 }

@@ -19,7 +19,7 @@ const (
 
 	keepChannel = "peer.keep"
 	// keepTime is how long a Keep lasts.
-	keepTime = 10 * time.Minute
+	keepTime = 4 * time.Minute
 )
 
 // Herald returns once there is a connection to the node. If that has yet to be made, a message may go ahead of it.
@@ -76,7 +76,7 @@ func (t *Transport) deliverEarly(h hello, offered []string) {
 }
 
 // Keep connects to a node, and has both ends keep that connection for some minutes though it is idle. Only
-// TCP's keep-alive watches it meanwhile. Repeating the call costs a message in five minutes.
+// TCP's keep-alive watches it meanwhile. Repeating the call costs a message in two minutes.
 func (t *Transport) Keep(to ID) {
 	if to == t.opts.Self {
 		return
