@@ -78,17 +78,40 @@ func (p *Proxy) insist(x *exchange, err error) error {
 // deliver returns nil once the app's response has been passed on. It tries again
 // only after a failure that proves that the request was not sent.
 func (p *Proxy) deliver(hold context.Context, x *exchange) error {
-	name, only, err := p.opts.Router.Resolve(hold, x.r.Host)
+	target, err := p.opts.Router.Aim(hold, x.r.Host)
+	if err == nil && target.Hinted != "" {
+		likely, stop := target.WhileLikely(hold)
+		defer stop()
+		err = p.deliverTo(likely, x, target)
+		misled := errors.Is(err, stack.ErrUnknownDomain) || errors.Is(err, route.ErrNoApp) || errors.Is(context.Cause(likely), route.ErrMoved)
+		if !misled || !wasNotSent(err) {
+			return err
+		} else if !x.rewind() {
+			return notSent{route.ErrMoved}
+		}
+		target, err = p.opts.Router.Settle(hold, x.r.Host, target)
+	}
 	if err != nil {
 		return notSent{err}
 	}
-	x.name = name
-	if last := &socketOf(x.r).idleness.app; last.Load() != name {
-		last.Store(name)
+	return p.deliverTo(hold, x, target)
+}
+
+func (p *Proxy) deliverTo(hold context.Context, x *exchange, target route.Target) error {
+	x.name = target.Name
+	if last := &socketOf(x.r).idleness.app; last.Load() != x.name {
+		last.Store(x.name)
 	}
 	x.ask = stack.RequestAsk(x.r)
+	x.ask.Domain = target.Hinted
+	if ask := x.ask; target.Door != 0 && target.Door != p.opts.Peers.Self() { // while the name is looked up
+		ask.ID = target.ID
+		go func() { _ = route.Herald(hold, p.opts.Peers, target.Door, ask) }()
+		go p.warm(hold, target.Door)
+	}
 	for tries := 0; ; tries++ {
-		if err = p.offer(hold, x, only, tries > 0); err == nil {
+		err := p.offer(hold, x, target.ID, tries > 0)
+		if err == nil {
 			return nil
 		}
 		elsewhere := wasNotSent(err) && mayBeElsewhere(err)
@@ -98,7 +121,7 @@ func (p *Proxy) deliver(hold context.Context, x *exchange) error {
 			x.home.Doubt()
 		}
 		if errors.Is(err, line.ErrOverloaded) && time.Since(x.began) < standingTime {
-			p.lobby.stand(hold, name)
+			p.lobby.stand(hold, x.name)
 		}
 		if !elsewhere || !x.rewind() || !wait.For(hold, time.Duration(tries)*retryGap) {
 			return err
@@ -131,9 +154,11 @@ func (p *Proxy) offer(hold context.Context, x *exchange, only app.ID, askFirst b
 	return p.sendToHome(hold, x)
 }
 
-// trustedHome returns nil unless the app has just answered, on a node that is still there.
+// trustedHome returns nil unless the app has just answered, on a node that is still there. A ping would leave
+// a round trip in which the node can die unseen, so an answer that is no older than that does in its place.
 func (p *Proxy) trustedHome(hold context.Context, name string) *route.Home {
-	if home := p.opts.Router.Trusted(name); home != nil && (home.Node == p.opts.Peers.Self() || p.opts.Router.IsAlive(hold, home)) {
+	home, peers := p.opts.Router.Trusted(name), p.opts.Peers
+	if home != nil && (home.Node == peers.Self() || home.Silent() < peers.RoundTrip(home.Node) || p.opts.Router.IsAlive(hold, home)) {
 		return home
 	}
 	return nil
