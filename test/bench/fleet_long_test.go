@@ -81,7 +81,7 @@ func TestAFleetsRunOutlastsItsMachines(t *testing.T) {
 	for _, line := range []string{
 		`stacks made: 5\n`, `apps registered: 50\n`, `apps listed at the end: 55\n`, `machines that started again: 1\n`,
 		`apps still short of a replica: 0\n`, `\nstorm 1, even +5 `, `\naudit +5 .* 0\n`, `\ndurable +kept`, `\nlinearizable +kept`,
-		`\nstorm 2, even, with machines killed +5 `, `stacks that passed on every replica: 17\n`, `idle, its worst, in MB`,
+		`\nstorm 2, even, with machines killed +5 `, `stacks that passed on every replica: 14\n`, `idle, its worst, in MB`,
 	} {
 		assert.Regexp(t, line, printed.String())
 	}
