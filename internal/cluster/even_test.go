@@ -1,9 +1,11 @@
 package cluster_test
 
 import (
+	"context"
 	"fmt"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -13,16 +15,17 @@ import (
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/placement"
 	"tidewell/internal/store/statefile"
+	"tidewell/internal/wait"
 )
 
 // The replicas are too few for their number to move any.
 func TestANewNodeGetsItsZonesHeavyReplicas(t *testing.T) {
-	nodes := newNodes(t, 4)
+	nodes := newNodes(t, 5)
 	free, err := statefile.FreeBytes(filepath.Dir(nodes[0].cfg.Dir))
 	require.NoError(t, err)
 	heavyBytes := free / 20
 	for i, n := range nodes {
-		n.cfg.Zone = "abca"[i : i+1]
+		n.cfg.Zone = "abcab"[i : i+1]
 		n.cfg.Weigh = func(id app.ID) placement.Weight {
 			if strings.HasPrefix(id.Name(), "heavy") {
 				return placement.Weight{Bytes: heavyBytes}
@@ -38,6 +41,9 @@ func TestANewNodeGetsItsZonesHeavyReplicas(t *testing.T) {
 	for _, a := range apps {
 		nodes[0].write(a.ID, "grows")
 	}
+	start(nodes[4])
+	require.NoError(t, nodes[4].Members.SetDraining(true))
+	calm := keepChanging(nodes[4])
 	start(nodes[3])
 	eventually(t, func(c *assert.CollectT) {
 		for i, want := range map[int][2]int64{0: {8, 3 * heavyBytes}, 1: {10, 5 * heavyBytes}, 3: {2, 2 * heavyBytes}} {
@@ -45,5 +51,20 @@ func TestANewNodeGetsItsZonesHeavyReplicas(t *testing.T) {
 			require.Equal(c, want, [2]int64{int64(load.Replicas), load.Bytes}, "node %d", i)
 		}
 	})
-	requireOnly(nodes, apps...)
+	calm()
+	requireOnly(nodes[:4], apps...)
+}
+
+// keepChanging makes news of a node more often than load must be uneven for, as there is in any large fleet.
+func keepChanging(n *node) (stop func()) {
+	ctx, cancel := context.WithCancel(n.t.Context())
+	var changing sync.WaitGroup
+	changing.Go(func() {
+		for wait.For(ctx, 6*n.cfg.ProbeGap) {
+			n.Members.Retire(n.id()) // which it denies at once
+		}
+	})
+	stop = func() { cancel(); changing.Wait() }
+	n.t.Cleanup(stop)
+	return stop
 }

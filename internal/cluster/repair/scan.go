@@ -103,10 +103,10 @@ func (r *Repairer) scan() {
 		}
 	}
 	r.risks.Store(new(s.found))
-	if !s.isUneven {
-		r.unevenSince = time.Time{}
-	} else if r.unevenSince.IsZero() {
+	if s.isUneven && r.unevenSince.IsZero() {
 		r.unevenSince = time.Now()
+	} else if !s.isUneven && s.quiet { // else news of any node would begin the wait anew
+		r.unevenSince = time.Time{}
 	}
 	slices.SortFunc(due, dueJob.compare)
 	r.queue = nil
