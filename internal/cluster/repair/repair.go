@@ -124,6 +124,7 @@ type Repairer struct {
 	unevenSince         time.Time
 	queue               []group.ID // the stacks that the last scan found work for, the most urgent first
 	unsettled           bool       // the last scan left something to come back to
+	shardsShort         bool       // so the directory gets a head start, as every app depends on it
 }
 
 // note is what the loop remembers of one group.

@@ -63,9 +63,7 @@ type survey struct {
 	lighter  []member.Neighbour
 	isUneven bool // some replica would be better off on one of those
 	quiet    bool // nodes have stopped coming and going, or have done so for too long
-	// shardsShort gives the directory a head start, as every app depends on it.
-	shardsShort bool
-	found       Risks
+	found    Risks
 }
 
 func (r *Repairer) survey() *survey {
@@ -83,16 +81,16 @@ func (r *Repairer) survey() *survey {
 	if s.quiet = settled || time.Since(r.firstNews) > r.ticks(maxWaitTicks); settled {
 		r.firstNews = time.Time{}
 	}
-	for shard := range directory.Shard(directory.Shards) {
-		s.shardsShort = s.shardsShort || r.Groups.Holds(shard.Group()) && len(s.classify(shard.Group(), r.Directory.Voters(shard)).kept) < placement.Copies
-	}
 	return s
 }
 
 // scan looks at every group. Between scans, each job that ends makes way for the next in the queue.
 func (r *Repairer) scan() {
 	s := r.survey()
-	r.unsettled = !r.firstNews.IsZero()
+	r.unsettled, r.shardsShort = !r.firstNews.IsZero(), false
+	for shard := range directory.Shard(directory.Shards) {
+		s.shardsShort = s.shardsShort || r.Groups.Holds(shard.Group()) && len(s.classify(shard.Group(), r.Directory.Voters(shard)).kept) < placement.Copies
+	}
 	maps.DeleteFunc(r.unlisted, func(id peer.ID, _ time.Time) bool { return r.isUp(id) })
 	held := r.Groups.List()
 	maps.DeleteFunc(r.notes, func(id group.ID, n *note) bool { return !n.busy && !r.Groups.Holds(id) })
