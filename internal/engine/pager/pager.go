@@ -69,6 +69,7 @@ type Pager struct {
 	server          *server
 	tree            tree
 	listener        atomic.Pointer[listener]
+	lastQuote       atomic.Pointer[quote]
 	recorder        *recorder // nil unless Options.TraceDir is set
 	workingSetBytes int64
 
@@ -78,7 +79,6 @@ type Pager struct {
 	workingSet  sync.WaitGroup // the tasks that must end before the tree runs
 	fileReaders sync.WaitGroup // may wait in a fault of the tree's, until its userfaultfd is closed
 	watch       watch
-	readerTurns chan struct{}
 	mayRun      chan struct{} // closed by WaitWorkingSet
 	closeOnce   sync.Once
 
@@ -112,7 +112,7 @@ func Open(ctx context.Context, dir string, ref image.Ref, opts Options) (*Pager,
 		return nil, err
 	}
 	opts.Eager = opts.Eager || !seesReports()
-	p := &Pager{opts: opts, image: img, server: sv, readerTurns: make(chan struct{}, readers)}
+	p := &Pager{opts: opts, image: img, server: sv}
 	p.watch.epoch, p.watch.holdOver, p.watch.wantsBehind = time.Now(), make(chan struct{}), make(chan struct{})
 	p.tree.pager, p.tree.spaces = p, map[int32]*space{}
 	p.budget.Cores, p.budget.Burst = treeUrgentCores, treeUrgentBurst
@@ -141,6 +141,7 @@ func (p *Pager) start() (err error) {
 		}
 		p.objects, p.stores = append(p.objects, o), append(p.stores, o.store)
 	}
+	p.askForQuote()
 	if p.opts.TraceDir != "" {
 		p.recorder = &recorder{began: time.Now()}
 	} else {
