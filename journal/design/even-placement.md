@@ -50,7 +50,7 @@ The bound of 1.3 is thus a property of a random graph, and not a proof. A fleet-
   Separate rules could undo each other's moves for ever.
 - **Wakes are counted as the stacks that would wake on a node.** A storm wakes each once, and this count moves with the replica, so it can rest. A measured rate would be lost in a move and at a restart, and each
   newcomer would look idle. It does not tell a daily app from one that sleeps for a year. A home that is really busy gives way to its standby, which moves the count too.
-- **One move at a time, with no pause**, behind all repair and behind wakes. The old 3 s between moves would take 12 minutes for a doubling of empty apps. After each move the node asks its target's load anew.
+- **One move at a time, with no pause**, behind all repair and behind wakes. The old 3 s between moves would take 12 minutes for a doubling of empty apps, on any hardware. After each move the node asks its target's load anew.
 - Load must be uneven for 30 s first, and a difference of under 12 replicas or 1 GiB moves nothing. So a small cluster can be further apart than 1.3.
 - A node that has not weighed its replicas yet, or is of an earlier release, neither gives nor gets any.
 
@@ -66,13 +66,39 @@ The bound of 1.3 is thus a property of a random graph, and not a proof. A fleet-
 
 ## Measured
 
-On 250 real nodes in three zones, 40,000 apps left each node between 428 and 504 replicas, against a mean of 480.
+Real nodes in three zones, on one busy 32-core machine, with their data in memory. Each row is one run, of a build from before the fixes under "Wrong guesses" to reversals, the 30 s and the shards. The last row had the first of those.
+
+| Run | Least, mean, most | Moves |
+|---|---|---|
+| 250 nodes on 8 cores, 40,000 registered apps, in 207 s with no deploy repeated | 428, 480, 504 replicas | 376 in the next two minutes |
+| Doubled to 500 on the same cores, after 26 minutes | 193, 240, 281 | 68,366, or 0.57 for each replica |
+| 15 nodes and 1,500 apps, doubled, after 100 s | 117, 150, 177 | 2,497 |
+| 12 nodes of `193cba1` with 40 started stacks among 732 apps, upgraded one by one under deploys and wakes | From 301, 532, 920 MB to 476, 519, 574 | 112, and then none for four minutes |
+
+The large doubling was bound by its eight cores: 40 to 75 moves a second, and some listings failed as too slow. It passed under 1.3 times the mean after 25 minutes. **It was stopped before it had quite come to rest:**
+its last minutes had 3,539, 475 and 313 moves, and its last 20 s had 19. The upgrade's last 40 wakes had four refusals, while the machine's load was 1,200 and nodes were missing probes.
+
+Three nodes on four cores, beside the tester's figures for `193cba1`:
+
+| | 2,000 replicas | 40,000 | Before, at 37,119 |
+|---|---|---|---|
+| Refilling a wiped node, a second | 52, with its start | 102 | 2 |
+| A survivor's CPU for each | 7.9 ms | 9.6 ms | |
+| CPU for a deploy, on all nodes | 9 ms | 13 ms | 21 ms at 16,000 |
+| Idle, % of a core | | **6.3**, from 35 to 135 s after the last deploy | 6.3 |
+
+**So the idle cost at 40,000 is not shown to hold.** That sample may have had the tail of the deploys in it, and was not profiled. A profile after the refill had none of the costs that were removed, and two others:
+
+- Each group asks after a node that has left it every five minutes, for a day. That was 14% of a core, half of it handshakes with the successor at that address. One question for each node, and not each group, would do.
+- A node with under 16 GiB to spare lists every replica's volumes twice a minute, to find the largest: 1.1% of a core. The weights could say which to look at.
 
 ## Wrong guesses
 
 - The model's test stopped at twice the mean. Its disks were over-full, and a node with no free space rightly takes no part.
 - The first rule let a move reverse a difference, so long as it became smaller. The model came to rest, and so did empty apps. With real stacks, each about as large as the slack, a few went back and forth every half minute:
   the giver still counted a replica that had left, and images make a replica heavier on one node than on another. A move may no longer reverse the difference, and the next waits until the last one's files are gone.
+- The 30 s began anew with each piece of news of any node, which only the 500 starved nodes showed: some paused for a minute at a time. A real fleet of thousands might never have begun.
+- Each job looked at all 64 shards, which was a sixth of a refill's work.
 - Slack in bytes was first added to each node's own level. Small disks then looked full while they were empty, and got too few replicas.
-- The first run on 250 nodes collapsed at 8,200 apps: probes and deploys timed out, and the machine's load passed 2,000. It had one ordinary share of the scheduler, beside other clusters whose nodes each take 32.
+- The first run on 250 nodes collapsed at 8,200 apps: probes and deploys timed out, and the machine's load passed 2,000. It had one ordinary share of the scheduler, beside other clusters whose nodes each take 32. With eight cores of its own the next had no trouble.
   Hundreds of nodes that are starved together declare each other down. The brake held repair back.

@@ -86,7 +86,7 @@ More of that second run:
 
 ## Idle nodes, step by step
 
-As of `a844b84`, by the [method in the manual](../../docs/scale.md#an-idle-node).
+As of `a844b84`, by the [method in the manual](../../docs/scale.md#an-idle-node), but with no zones, three nodes to a machine and `GOGC=10`.
 
 | Nodes | Apps | Step took | MB | % of a core | Connections | Messages/s |
 |---|---|---|---|---|---|---|
