@@ -70,7 +70,7 @@ Real nodes in three zones, on one busy 32-core machine, with their data in memor
 
 | Run | Least, mean, most | Moves |
 |---|---|---|
-| 250 nodes on 8 cores, 40,000 registered apps, in 207 s with no deploy repeated | 428, 480, 504 replicas | 376 in the next two minutes |
+| 250 nodes on 8 cores, 40,000 registered apps, in 207 s with no deploy repeated | 428, 480, 504 replicas | 376 until then and in the next 100 s |
 | Doubled to 500 on the same cores, after 26 minutes | 193, 240, 281 | 68,366, or 0.57 for each replica |
 | 15 nodes and 1,500 apps, doubled, after 100 s | 117, 150, 177 | 2,497 |
 | 12 nodes of `193cba1` with 40 started stacks among 732 apps, upgraded one by one under deploys and wakes | From 301, 532, 920 MB to 476, 519, 574 | 112, and then none for four minutes |
