@@ -32,12 +32,13 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Data and ownership | [whose-variable](design/whose-variable.md) | A release records which variables came from a file, and a file changes only those. |
 | Memory | [broad-working-sets](design/broad-working-sets.md) | Guess whole processes for apps like Redmine, and load one worker first. Stands: only those two rules. |
 | Memory | [fault-priority](design/fault-priority.md) | One pool of real-time threads serves faults, within a budget. Stands: yes. |
+| Memory | [faults-without-convoys](design/faults-without-convoys.md) | A fault brings its window on its own thread, lends its priority to copies, and passes the disk's lock. Stands: yes. |
 | Memory | [first-wake](design/first-wake.md) | Surveys learn a working set before the first sleep. Stands: yes; paging-policy weighs them. |
 | Memory | [following-memory](design/following-memory.md) | Markers in the page tables follow forks and moves. Stands: yes. |
 | Memory | [image-format](design/image-format.md) | Raw, checksummed layers; content apart from placement. Stands: yes, but for S2 and the rewritten hot file. |
 | Memory | [memory-for-wakes](design/memory-for-wakes.md) | A wake is admitted by what it is expected to take, and faults wait where the guess was wrong. |
 | Memory | [page-codec](design/page-codec.md) | Working sets are packed word by word. Stands: yes. |
-| Memory | [paging-policy](design/paging-policy.md) | One rule for what a fault reads, one chance for each page, tried on traces. Stands: yes; real wakes have not shown the replay's gain. |
+| Memory | [paging-policy](design/paging-policy.md) | One rule for what a fault reads, one chance for each page, tried on traces. Stands: the working set does; windows have [replaced the shelf](faults-without-convoys.md). |
 | Memory | [paging](design/paging.md) | Images are paged in through userfaultfd, not mapped. Stands: yes; following-memory replaced most held calls. |
 | Memory | [sleep](design/sleep.md) | The working set is a base and a delta; unchanged pages are not stored again. Stands: yes. |
 | Memory | [working-set](design/working-set.md) | Tiers of pages, and rules for reading around. Stands: no: paging-policy replaced them. |

@@ -1,6 +1,6 @@
 # One rule for faults, one chance for pages
 
-Topic: Memory. One rule for what a fault reads, one chance for each page, tried on traces. Stands: yes; real wakes have not shown the replay's gain.
+Topic: Memory. One rule for what a fault reads, one chance for each page, tried on traces. Stands: the working set does; windows have [replaced the shelf](faults-without-convoys.md).
 
 **Problem.** The slow wakes were chains of 300 to 1,300 faults that used under a fifth of the disk's bandwidth. About 80 constants governed them, each added for one
 app after a noisy run, and none could be tried without a cluster. On apps that they were not fitted to, p99 was 620 ms.

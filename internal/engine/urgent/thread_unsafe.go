@@ -49,11 +49,19 @@ func Begin() (*Thread, error) {
 		return nil, fmt.Errorf("time a real-time thread: %w", errno)
 	}
 	t.restartTimer()
+	keepOrdinaryIO()
 	if err := promote(); err != nil {
 		t.End()
 		return nil, fmt.Errorf("make a real-time thread: %w", err)
 	}
 	return t, nil
+}
+
+// keepOrdinaryIO keeps the thread's reads out of the real-time class, which they would be given. Under mq-deadline
+// two threads that take turns in that class let nothing else reach the disk, not even the log.
+func keepOrdinaryIO() {
+	const ownThread, bestEffort = 1, 2 << 13
+	_, _, _ = unix.RawSyscall(unix.SYS_IOPRIO_SET, ownThread, 0, bestEffort) // any thread may choose that
 }
 
 func promote() error {

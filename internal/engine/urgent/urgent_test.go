@@ -25,6 +25,8 @@ func TestAJobThatSpinsGoesOnAsAnOrdinaryOne(t *testing.T) {
 			return err
 		}
 		defer thread.End()
+		class, _, _ := unix.RawSyscall(unix.SYS_IOPRIO_GET, 1, 0, 0)
+		assert.EqualValues(t, 2, class>>13, "its reads are of the best-effort class")
 		for range 3 {
 			time.Sleep(20 * time.Millisecond) // which takes no processor time
 			assert.True(t, isUrgent())
