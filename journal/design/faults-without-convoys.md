@@ -33,6 +33,7 @@ The rule is still renting against buying, but nothing larger than a window is bo
 - **The old prices were wrong for a storm.** They made a page up to four times as dear when processors were short. But a fault takes processor time too, as much as 20 to 30 pages do, so the shortage cancels out.
 - **One neighbour is no evidence.** Counting every second fault in a range installed 4,166 pages for 700 scattered faults in 1 GB. One is now left out, and a scan is recognised by itself.
 - **The prototype's rule for pages full of pointers was not built.** Such pages are touched densely, so we expect the one rule to find them. That was not compared. Following pointers went with the shelf.
+- **A guess must never be fatal.** The twin test found a window that reached to where shared memory had moved, and its error killed the tree. And a damaged page was fetched again for each of its neighbours.
 - **It costs learning.** Only pages that fault are learned. In the replay, a route of 400 pages in 64 MB took 45 ms in its first wake and 23 in its third, where the test asked for a quarter. A route of 200 still meets that.
 - **Reads that wait for the disk rose**, from about 150 a wake to 195, since there are no hits on the shelf. All faults together fell by 30%.
 
@@ -69,6 +70,19 @@ beside one ordinary reader of 512 KiB. Three runs of 0.3 s each, on a busy machi
 
 So two apps' faults could stop every working set and every sync of the log. Faults now use the ordinary class, as they do anyway on disks without that scheduler. The price is that a chain is slower beside a stream.
 The storms above are from before this change. Fifteen earlier ones, on a shared disk, showed no difference (1.03, from 0.80 to 1.32).
+
+## A sweep and a slow disk
+
+One run each, side by side on a very busy machine, so they show only that nothing broke. Both are from before the change of class.
+
+| | `5ef847f4` | With the three changes |
+|---|---|---|
+| `sweep`, 256 MB, 6 wakes: the wait beyond awake, over the streaming time | 4.7 (3.8 to 10.4) | 1.9 (1.4 to 3.6) |
+| `slow-disk`, 36 wakes: p50; slowest tenth; slowest, in ms | 385; 1,039; 1,467 | 282; 1,455; 1,646 |
+| … reads that a wake waited for | 193 | 257 |
+| … next requests | Some missed | p99 947 ms |
+
+A disk that is short of requests pays for the third more reads, so its tail may be worse. `burst` and `small` were not run.
 
 ## What is left
 

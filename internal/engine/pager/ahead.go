@@ -21,13 +21,15 @@ const readers = 8
 type forecast struct {
 	mu sync.Mutex // guards the fields below, and the windows' waiters
 	policy.Forecast
-	windows []*window
+	windows    []*window
+	unreadable []policy.Range // windows that are not tried again, since each try may wait for a standby
 }
 
 // window is the positions that one fault's thread is bringing in.
 type window struct {
 	policy.Range
 	waiters []waiter
+	failed  bool
 }
 
 // waiter is a thread that has faulted on a page of a space.
@@ -109,7 +111,7 @@ func (s *space) advise(at place, e image.Extent, f waiter) (w *window, joined bo
 	if class, advised := restClasses[advice.Rest]; advised {
 		p.tasks.Go(func() { s.installRest(class, at) })
 	}
-	if advice.Window.Size() > 0 {
+	if advice.Window.Size() > 0 && !slices.ContainsFunc(st.forecast.unreadable, advice.Window.Overlaps) {
 		w = &window{Range: advice.Window}
 		st.forecast.windows = append(st.forecast.windows, w)
 	}
@@ -122,6 +124,9 @@ var restClasses = map[policy.Rest]pace.Class{policy.Gently: pace.Load, policy.No
 func (f *forecast) end(w *window) {
 	f.mu.Lock()
 	f.windows = slices.DeleteFunc(f.windows, func(other *window) bool { return other == w })
+	if w.failed {
+		f.unreadable = append(f.unreadable, w.Range)
+	}
 	f.mu.Unlock()
 	for _, fault := range w.waiters {
 		fault.space.wake(fault.page)
@@ -149,7 +154,7 @@ func (s *space) bringWindow(w *window, at place, answer func(content []byte) err
 	p := s.pager
 	defer at.store.forecast.end(w)
 	b, err := p.readBatch(p.ctx, pace.Fault, at.store, p.pagesIn(w.Range, at))
-	if err != nil {
+	if w.failed = err != nil; w.failed {
 		return false, nil
 	}
 	defer b.Release()

@@ -1,6 +1,10 @@
 package pager_test
 
 import (
+	"context"
+	"fmt"
+	"os"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -102,4 +106,23 @@ func TestNothingIsReadAheadWhileMemoryIsShort(t *testing.T) {
 	}))
 	s.do("read", 1, touched)
 	require.Less(t, s.Pager.Stats().BytesRead, int64(2*touched*image.PageSize))
+}
+
+// Each attempt may wait seconds for a standby that does not answer.
+func TestADamagedPageIsNotAskedForAgainWithEachOfItsNeighbours(t *testing.T) {
+	t.Parallel()
+	s := bootHeap(t)
+	s.Sleep()
+	s.damageHeap()
+	var attempts atomic.Int64
+	require.NoError(t, wakeWith(t, s.Part, func(o *capture.RestoreOptions) {
+		o.Image.FetchBlock = func(context.Context, image.Ref, image.BlockID) ([]byte, error) {
+			attempts.Add(1)
+			return nil, os.ErrDeadlineExceeded
+		}
+	}))
+	s.Send(fmt.Sprint("scan 0 ", heapPages))
+	<-s.Init.Done()
+	require.ErrorIs(t, s.Pager.Err(), image.ErrUnusable)
+	require.LessOrEqual(t, attempts.Load(), int64(3), "for a window, the stream, and its own fault")
 }

@@ -39,6 +39,9 @@ type Range struct{ Start, End int }
 // Size returns the number of blocks.
 func (r Range) Size() int { return r.End - r.Start }
 
+// Overlaps reports whether the two have a block in common.
+func (r Range) Overlaps(other Range) bool { return r.Start < other.End && other.Start < r.End }
+
 // Around returns the aligned range of that size which holds the position.
 func Around(position, size int) Range {
 	return Range{position - position%size, position - position%size + size}
