@@ -114,6 +114,8 @@ func (w *workspace) openSite(folders []string) (*os.Root, error) {
 	for _, folder := range folders {
 		if _, err := w.root.Stat(path.Join(folder, "index.html")); err == nil {
 			return w.root.OpenRoot(folder)
+		} else if pages, _ := fs.Glob(w.root.FS(), folder+"/index.html"); len(pages) > 0 {
+			return w.root.OpenRoot(path.Dir(pages[0]))
 		}
 	}
 	return nil, fmt.Errorf(`the build left no index.html in %s: name the site's folder with a line such as static = "dist" in tidewell.toml`, strings.Join(folders, " or "))

@@ -153,7 +153,7 @@ func aSiteRunsNothing(t *testing.T, c *harness.Cluster, name string) {
 	require.Equal(t, epoch, c.Status(name).Epoch)
 	require.Empty(t, harness.Processes(c.Status(name).ID))
 
-	c.Deploy(name, harness.Folder(t, nil), "--static", "out", "--build", "mkdir out; printf two >out/index.html")
+	c.Deploy(name, harness.Folder(t, nil), "--static", "out/*", "--build", "mkdir -p out/a; printf two >out/a/index.html")
 	requireSite("two")
 	c.Deploy(name, siteFolder(t, nil))
 	require.NotEqual(t, "two", c.Get(c.Nodes[1], name, "/").Body)

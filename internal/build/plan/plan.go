@@ -37,7 +37,7 @@ type Plan struct {
 	Caches []string `json:"caches,omitempty"`
 	// Scratch are folders that the app writes to as it runs. In the release they are links to /tmp.
 	Scratch []string `json:"scratch,omitempty"`
-	// Publish, if given, makes the release of one folder alone: the first of these with an index.html.
+	// Publish, if given, makes the release of one folder alone: the first of these, which may be patterns, with an index.html.
 	Publish []string `json:"publish,omitempty"`
 }
 

@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"io"
 	"net/http"
 
@@ -18,5 +20,8 @@ type Build struct {
 // Build makes a bundle on the node that is called, and returns its digest, for Deploy. It changes no app.
 func (c *Client) Build(ctx context.Context, name string, build Build, out io.Writer) (digest string, err error) {
 	end, err := c.watch(ctx, http.MethodPost, appPath(name, "/builds"), build, out)
+	if lost, ok := errors.AsType[*streamLost](err); ok {
+		return "", fmt.Errorf("lost the node during the build, so the app was not changed: deploy again: %w", lost.cause)
+	}
 	return end.Bundle, err
 }

@@ -114,6 +114,9 @@ func (f *folder) detect(given Given) (App, error) {
 	} else if file := f.first("Dockerfile", "Containerfile"); file != "" && name == "" {
 		return App{Summary: "a " + file, Dockerfile: file}, nil
 	}
+	if len(present) == 0 && f.first("main.py", "app.py", "server.py") != "" {
+		return f.planFor(python, "", given), nil
+	}
 	procfile, _ := filepath.Abs(filepath.Join(f.dir, "Procfile"))
 	if len(present) > 0 {
 		return App{}, fmt.Errorf(`%s is missing, and the %s project does not say how it starts: create it with a line such as "web: %s"`, procfile, present[0].name, present[0].sample)
@@ -142,14 +145,19 @@ var otherPrograms = regexp.MustCompile(`^(php|heroku-php-.*|java|perl|erl|elixir
 
 // withProcfile leaves a folder as it is if it can run so.
 func (f *folder) withProcfile(present []language, version string, given Given) (App, error) {
+	lacksList := false
 	if program := path.Base(programOf(given.Web)); given.Runtime == "" {
 		if at := slices.IndexFunc(languages, func(l language) bool { return l.starts.MatchString(program) }); at >= 0 {
 			present = slices.DeleteFunc(present, func(l language) bool { return l.name != languages[at].name })
+			if len(present) == 0 && languages[at].asks(f).Want != "" { // a version file alone
+				present, lacksList = languages[at:at+1], true
+			}
 		} else if otherPrograms.MatchString(program) {
 			present = nil
 		}
 	}
 	if len(present) == 0 {
+		f.err = nil
 		if file := f.first("Dockerfile", "Containerfile"); file != "" && given.Runtime == "" {
 			return App{Notices: []string{fmt.Sprintf("Not building the %s, as there is a Procfile: give --dockerfile %[1]s to.", file)}}, nil
 		}
@@ -160,7 +168,7 @@ func (f *folder) withProcfile(present []language, version string, given Given) (
 	case given.Runtime != "":
 	case given.Build != "":
 		reason = "has its own build command"
-	case l.bringsPackages(f, given):
+	case lacksList || l.bringsPackages(f, given):
 		reason = "needs no packages from outside"
 	case given.RanAsItIs && l.name != node.name && l.name != golang.name: // it may use the node's own packages
 		reason = "has run without a build so far"
@@ -202,7 +210,7 @@ func (f *folder) planFor(l language, version string, given Given) App {
 		found.Plan.Steps = append(found.Plan.Steps, plan.Step{Title: buildTitle, Command: given.Build})
 	}
 	found.Plan.Env = merged(map[string]string{"XDG_CACHE_HOME": cache}, found.Plan.Env)
-	found.Exclude = append(found.Exclude, "/"+plan.OwnFolder)
+	found.Exclude = append(found.Exclude, "/"+plan.OwnFolder, "/.env*.local")
 	return found
 }
 
@@ -276,5 +284,5 @@ func (f *folder) siteFolder() string {
 // hasServer reports whether the pages may be only a part of an app, whose source must not be published.
 func (f *folder) hasServer() bool {
 	others := []string{"composer.json", "index.php", "public/index.php", "Cargo.toml", "pom.xml", "build.gradle", "build.gradle.kts", "mix.exs", "deno.json"}
-	return f.first(slices.Concat(others, ruby.markers, python.markers, golang.markers)...) != "" || readPackage(f).uses(nodeServers...)
+	return f.first(slices.Concat(others, ruby.markers, python.markers, golang.markers, []string{"app.py", "main.py"})...) != "" || readPackage(f).uses(nodeServers...)
 }

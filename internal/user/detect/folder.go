@@ -114,7 +114,9 @@ type ask struct{ file, version string }
 
 func firstAsk(r plan.Runtime, asks ...ask) plan.Runtime {
 	for _, a := range asks {
-		if a.version = strings.TrimSpace(a.version); a.version != "" {
+		if a.version = strings.TrimSpace(a.version); a.version == "latest" || a.version == "system" {
+			break
+		} else if a.version != "" {
 			r.Want, r.AskedIn = a.version, a.file
 			break
 		}

@@ -53,7 +53,7 @@ func planGo(f *folder, given Given) App {
 	targets := mains
 	if program := path.Base(programOf(given.Web)); given.Web == "" && server != "" {
 		found.Web, targets = "bin/"+quoted(nameOf(server)), []string{server}
-	} else if len(mains) == 1 && nameOf(server) != program && f.first(path.Clean(programOf(given.Web))) == "" && matches(`^(\./|bin/)*[\w.-]+$`, programOf(given.Web)) && program != "go" && program != "sh" && program != "bash" {
+	} else if len(mains) == 1 && nameOf(server) != program && f.first(path.Clean(programOf(given.Web))) == "" && matches(`^(\./|bin/)*[\w.-]+$`, programOf(given.Web)) && program != "sh" && program != "bash" {
 		found.Notices = append(found.Notices, "The Procfile names "+program+", and Go calls the program bin/"+nameOf(server)+".")
 	}
 	command := "go install -trimpath"

@@ -29,6 +29,7 @@ type packageJSON struct {
 	Scripts                       map[string]any
 	Dependencies, DevDependencies map[string]any
 	Engines, Volta, Workspaces    any
+	DevEngines                    struct{ Runtime, PackageManager any }
 }
 
 func readPackage(f *folder) (p packageJSON) {
@@ -68,7 +69,11 @@ func asksForNode(f *folder) plan.Runtime {
 	p := readPackage(f)
 	r := plan.Runtime{Name: "node", Prefer: "<=" + nodeLongTerm}
 	engines := ask{"package.json", textIn(p.Engines, "node")}
-	pinned := firstAsk(r, f.versionFile(".nvmrc"), f.versionFile(".node-version"), ask{"package.json", textIn(p.Volta, "node")}, f.toolVersion("nodejs|node"))
+	devRuntime := ask{}
+	if textIn(p.DevEngines.Runtime, "name") == "node" {
+		devRuntime = ask{"package.json", textIn(p.DevEngines.Runtime, "version")}
+	}
+	pinned := firstAsk(r, f.versionFile(".nvmrc"), f.versionFile(".node-version"), ask{"package.json", textIn(p.Volta, "node")}, f.toolVersion("nodejs|node"), devRuntime)
 	// Where both are given, the range is what the app needs, and the pin what its authors use.
 	if r = firstAsk(pinned, engines); r.Want != pinned.Want && pinned.Want != "" {
 		r.Prefer = nodeRange(pinned.Want)
@@ -95,10 +100,10 @@ type manager struct {
 }
 
 func managerOf(f *folder, p packageJSON) manager {
-	name, version, _ := strings.Cut(p.PackageManager, "@")
+	name, version, _ := strings.Cut(cmp.Or(p.PackageManager, textIn(p.DevEngines.PackageManager, "name")+"@"+textIn(p.DevEngines.PackageManager, "version")), "@")
 	version, _, _ = strings.Cut(version, "+")
 	if !slices.Contains([]string{"npm", "pnpm", "yarn"}, name) {
-		name, version = cmp.Or(map[string]string{"pnpm-lock.yaml": "pnpm", "yarn.lock": "yarn"}[f.first("pnpm-lock.yaml", "package-lock.json", "yarn.lock")], "npm"), ""
+		name, version = cmp.Or(map[string]string{"pnpm-lock.yaml": "pnpm", "pnpm-workspace.yaml": "pnpm", "yarn.lock": "yarn"}[f.first("pnpm-lock.yaml", "package-lock.json", "yarn.lock", "pnpm-workspace.yaml")], "npm"), ""
 	}
 	version = cmp.Or(version, textIn(p.Engines, name))
 	locked := func(m manager, withLock, without string) manager {

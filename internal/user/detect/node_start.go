@@ -70,7 +70,8 @@ func startNode(f *folder, p packageJSON, found *App, manager string, usesPnP boo
 		framework("Next.js", "next start")
 	case p.uses("nuxt"):
 		framework("Nuxt", "node .output/server/index.mjs")
-	case p.uses("@sveltejs/adapter-node"):
+	case p.uses("@sveltejs/adapter-node"), p.uses("@sveltejs/adapter-auto") && !p.uses("@sveltejs/adapter-static"):
+		found.Plan.Env["GCP_BUILDPACKS"] = "true" // the one sign on which adapter-auto makes a Node server
 		framework("SvelteKit", "node build")
 	case p.uses("@astrojs/node"):
 		framework("Astro", "node dist/server/entry.mjs")

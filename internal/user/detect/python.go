@@ -3,8 +3,10 @@ package detect
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"path"
 	"regexp"
+	"slices"
 	"strings"
 
 	"tidewell/internal/build/plan"
@@ -24,6 +26,7 @@ var python = language{
 type pyproject struct {
 	Project struct {
 		Name           string
+		Scripts        map[string]any
 		RequiresPython string `toml:"requires-python"`
 	}
 	Tool struct {
@@ -144,6 +147,8 @@ func startPython(f *folder, found *App, given Given) {
 	}
 	if script := f.first("main.py", "app.py", "server.py"); script != "" {
 		found.Web = "python " + script
+	} else if scripts := slices.Collect(maps.Keys(readPyproject(f).Project.Scripts)); len(scripts) == 1 && f.first("package.json", "go.mod") == "" {
+		found.Web = quoted(scripts[0])
 	}
 }
 
