@@ -206,6 +206,7 @@ func (b *Builder) store(ctx context.Context, job Job, w *workspace, provided map
 		tree.Root, tree.Exclude = site, []string{"/" + plan.OwnFolder}
 		return b.bundles.ReceiveTree(ctx, tree, job.HeldBytes)
 	}
+	tree.PartsExclude = []string{"/include/node", "/share/doc", "/share/man", "/share/ri"} // each folder takes a block in each release
 	for want, got := range provided {
 		if tree.Exclude = append(tree.Exclude, "/"+want.Folder()); got.Bundle != "" && !want.BuildOnly {
 			tree.Parts[want.Folder()] = got.Bundle

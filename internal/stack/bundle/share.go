@@ -35,6 +35,8 @@ type Tree struct {
 	Exclude []string
 	// Parts has bundles that are shown as folders, by the folders' paths.
 	Parts map[string]string
+	// PartsExclude is Exclude within each of those.
+	PartsExclude []string
 	// After is the bundle that this one replaces, if any. It must be the same tenant's.
 	After string
 }
@@ -71,7 +73,7 @@ func (s *Store) ReceiveTree(ctx context.Context, t Tree, heldBytes int64) (diges
 		}
 		defer root.Close()
 		family.lenders = append(family.lenders, lender)
-		err = walk(root, nil, func(name string, entry fs.DirEntry) error {
+		err = walk(root, t.PartsExclude, func(name string, entry fs.DirEntry) error {
 			items = append(items, item{root, under, name, entry, lender})
 			return nil
 		})

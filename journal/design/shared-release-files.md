@@ -1,0 +1,35 @@
+# Releases borrow their equal files
+
+Topic: Data and ownership. A release's archive holds what has changed, and names the rest in an earlier release or a runtime, to which they become hard links.
+
+**Problem.** One Next.js release took 793 MB on each of three nodes, which keep ten. Each redeploy also packed, sent, unpacked and synced all of it.
+
+| Option | Why not |
+|---|---|
+| A pool of files by content, linked at unpacking | Each release keeps its whole archive, about a quarter of its size, and the time to make and send it. Not built |
+| A manifest and a pool, with no archives | A second store, with its own transfer, repair and collection, beside the one that old releases need. Sharing between tenants tells one what another has. Not built |
+| Layers, mounted as an overlay | Changes what a wake mounts and what an image names. Not built |
+| **An archive that borrows** | Chosen. Outside `stack/bundle`, a release is still one digest and one folder |
+
+A borrowed file is a tar hard link to `/DIGEST/PATH`, which earlier releases refuse instead of unpacking it empty. Only a node may write such an archive: an upload that could would read any tenant's files by their digest.
+Fetching, mending and collecting follow the lenders that the archive's first entry names.
+
+**Which lender.** Always the last release would make a chain that never ends. So small releases are siblings under one parent, a release whose own archive is over a tenth of its ancestors' becomes the next parent, and after eight ancestors one is stored whole.
+
+**Times.** A new clone or install dates every file anew, so files are compared by content, and a borrowed one keeps its earlier time. Two traps: Python's and Bootsnap's compiled files name their source's time, so `.py` and `.rb` must match in that too.
+And a file that changes and changes back would get the parent's old time, so that `If-Modified-Since` keeps the version between. It is borrowed only if the current release has that very file.
+
+## Measured
+
+nextjs/deploy-render with Node 24, 12,365 files in 1,648 folders, on three nodes of one machine with a load average of 750 to 1,270.
+
+| | Whole | Borrowing |
+|---|---|---|
+| Storing the tree on one node | 15.6 s | 2.2, 2.5 and 2.6 s |
+| Disk on each node | 882 MB with its runtime | 7.3 MB more for each release, nearly all of it folders |
+
+A redeploy after one changed line took 4.6, 7.5 and 68 s more than `next build` and a restart. In the last, the machine's disk stalled for a minute, for other apps too. A small Express app took 2.5 and 4.1 s.
+Half of the processor time compares files, and a quarter makes links.
+
+**Costs.** A new link changes a file's `ctime` and link count under the release that runs, so a watcher that polls `stat` may see a change with the same content. Wakes from images are not affected. A damaged file is damaged in every release that has it, until each is checked.
+Images are not shared yet, since packing a tree would turn their own hard links into copies.
