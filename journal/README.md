@@ -25,6 +25,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Data and ownership | [recovery](design/recovery.md) | Going on from the last copy takes an operator's order. Stands: yes. |
 | Data and ownership | [releases](design/releases.md) | A release is one archive, named by its digest. Stands: yes. |
 | Data and ownership | [rollback](design/rollback.md) | Founding needs every seed; a counter catches old disks. Stands: yes. |
+| Data and ownership | [shared-release-files](design/shared-release-files.md) | A release's archive holds what has changed, and names the rest in an earlier release or a runtime, to which they become hard links. |
 | Data and ownership | [sockets-on-the-volume](design/sockets-on-the-volume.md) | A rebuilt socket takes over its old file, and a boot removes the files that nothing is bound to. |
 | Data and ownership | [standby](design/standby.md) | Images are copied to one more replica by default. Stands: yes; sleep has made that cheaper. |
 | Data and ownership | [stop-first](design/stop-first.md) | Two versions run side by side only while `/data` has no files, and the first file fences one of them. |
@@ -73,6 +74,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [paired-storms](design/paired-storms.md) | A seed repeats a storm for two programs, counts judge it, and each slow wait is split by its critical path. Stands: yes. |
 | Tests and measurements | [promises-settled](design/promises-settled.md) | Where the manual contradicted itself, or promised less than was asked: what is fixed, what is a known issue, and what is a limit. Stands: yes. |
 | The cluster and its front | [asking-the-app](design/asking-the-app.md) | A deploy needs an HTTP answer, from the front page if its files are new, and the platform's own calls follow redirects within the app. |
+| The cluster and its front | [detection-and-builds](design/detection-and-builds.md) | The client turns a repository into a plan, and the node that has the upload carries it out before any stack is entered. |
 | The cluster and its front | [directory-failures](design/directory-failures.md) | Stacks vouch for their domains, listings and recovery do with what answers, and slow nodes say so. Stands: yes. |
 | The cluster and its front | [directory](design/directory.md) | Names live in 64 Raft shards. Stands: yes. |
 | The cluster and its front | [even-placement](design/even-placement.md) | Each zone is an evenly spaced ring, new replicas go to the lightest mate, and load is evened out by replicas, bytes and wakes until it rests. |
