@@ -3,7 +3,8 @@
 //
 // A kept name is a hint. The home checks each request against the stack's own log, and a
 // name passes on only when its stack is destroyed or its era ends (see directory.Era).
-// So a stale entry costs a retry and never a wrong answer. A kept domain has a lease.
+// So a stale entry costs a retry and never a wrong answer. A kept domain has a lease,
+// and after that is a hint too: see package domain.
 package route
 
 import (
@@ -52,6 +53,12 @@ func OverPeers(peers *peer.Transport) Replicas { return overPeers{peers} }
 type overPeers struct{ *peer.Transport }
 
 func (o overPeers) Locate(ctx context.Context, node peer.ID, ask stack.Ask) (stack.Answer, error) {
+	if began := time.Now(); ask.Wake != "" {
+		if err := Herald(ctx, o.Transport, node, ask); err != nil {
+			return stack.Answer{}, err
+		}
+		ask.Waited += time.Since(began) // or a wake that is over by then would not be reported
+	}
 	return stack.Locate(ctx, o.Transport, node, ask)
 }
 
@@ -63,8 +70,9 @@ type Router struct {
 	suffix    string // ".DOMAIN"
 	homes     *lru.Cache[string, *Home]
 
-	domains     *lru.Cache[string, *domainOwner]
-	domainReads singleflight.Group
+	domains                  *lru.Cache[string, *domainOwner]
+	domainReads, domainHints singleflight.Group
+	hints                    DomainHints // may be nil
 }
 
 // New returns a router for apps that are served at NAME.domain.
@@ -92,6 +100,11 @@ func sinceStart() int64 { return int64(time.Since(started)) }
 
 // Answered notes that the app has just answered a request at this home.
 func (h *Home) Answered() { h.trustedUntil.Store(sinceStart() + int64(trustTime)) }
+
+// Silent returns how long ago that was.
+func (h *Home) Silent() time.Duration {
+	return time.Duration(sinceStart()-h.trustedUntil.Load()) + trustTime
+}
 
 // Doubt makes the next request ask where the app is.
 func (h *Home) Doubt() { h.trustedUntil.Store(0) }
