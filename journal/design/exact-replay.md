@@ -31,4 +31,4 @@ An exact run has one order of goroutines, first come first served. So the ordina
 ## Time under the race detector
 
 That build has one thread, [or it would crash](../bugs/fixed/due-timers-crash-race-detector.md), and took 4.6 minutes. Fewer or shorter seeds would have weakened it.
-`TestMain` now gives each test a process, on a quarter of the cores, the long ones first.
+`TestMain` now gives each test a process, on a third of the cores, the long ones first. With one for each test it took 148 s on a busy machine, so the three slowest have two.

@@ -69,23 +69,37 @@ func runInProcesses() error {
 	var mu sync.Mutex
 	var failures error
 	var tests errgroup.Group
-	tests.SetLimit(max(runtime.NumCPU()/4, 2))
+	tests.SetLimit(max(runtime.NumCPU()/3, 2))
 	for _, name := range longestFirst(strings.Fields(string(list))) {
-		tests.Go(func() error {
-			out, err := exec.Command(os.Args[0], slices.Concat(args, []string{"-test.run=^" + name + "$"})...).CombinedOutput()
-			mu.Lock()
-			defer mu.Unlock()
-			if _, _ = os.Stdout.Write(verdictLine.ReplaceAll(out, nil)); err != nil {
-				failures = errors.Join(failures, fmt.Errorf("%s: %w", name, err))
-			}
-			return nil
-		})
+		for _, share := range sharesOf(name) {
+			tests.Go(func() error {
+				out, err := exec.Command(os.Args[0], slices.Concat(args, share, []string{"-test.run=^" + name + "$"})...).CombinedOutput()
+				mu.Lock()
+				defer mu.Unlock()
+				if _, _ = os.Stdout.Write(verdictLine.ReplaceAll(out, nil)); err != nil {
+					failures = errors.Join(failures, fmt.Errorf("%s: %w", name, err))
+				}
+				return nil
+			})
+		}
 	}
 	if _ = tests.Wait(); failures == nil {
 		fmt.Println("PASS")
 	}
 	return failures
 }
+
+// sharesOf returns the flags of each process of a test. The slowest scenarios have two.
+func sharesOf(name string) [][]string {
+	if *seedCount > 0 || !strings.Contains(name, "Withdrawn") && !strings.Contains(name, "PlannedSteps") {
+		return [][]string{nil}
+	}
+	half := fmt.Sprint("-seeds=", slowSeeds/2)
+	return [][]string{{half}, {half, fmt.Sprint("-seed=", *firstSeed+slowSeeds/2)}}
+}
+
+// slowSeeds is how many seeds those run by default.
+const slowSeeds = 8
 
 var longTests = regexp.MustCompile(`Withdrawn|PlannedSteps|Replays|ExactBuild|^Test(Log|Ledger|Recovery)$`)
 

@@ -47,6 +47,7 @@ type Node struct {
 	process     atomic.Pointer[Process]
 	diskFault   atomic.Pointer[diskFault]
 	destroyed   atomic.Bool
+	starting    atomic.Bool
 	pausedUntil time.Time // guarded by World.mu
 }
 
@@ -93,6 +94,10 @@ func (n *Node) Process() *Process { return n.process.Load() }
 
 // Start starts the node if it is down. It may fail on a faulty disk.
 func (n *Node) Start() {
+	for n.starting.Swap(true) { // a start takes time, and a second one would leave two processes
+		n.cluster.Sleep(time.Millisecond)
+	}
+	defer n.starting.Store(false)
 	if n.Process() != nil || n.destroyed.Load() {
 		return
 	}

@@ -40,7 +40,7 @@ type plannedRun struct {
 }
 
 func plannedScenario(calm bool) scenario {
-	return scenario{seeds: 8, run: func(t *testing.T, w *sim.World) int {
+	return scenario{seeds: slowSeeds, run: func(t *testing.T, w *sim.World) int {
 		l := &plannedRun{lifeCycleRun: newLifeCycleRun(t, w, 4)}
 		l.calm = calm
 		defer l.stop()

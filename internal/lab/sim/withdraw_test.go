@@ -53,7 +53,7 @@ func (l *lifeCycleRun) leadOnce(node peer.ID) {
 
 // Disks that turn slow one by one have many claims withdrawn. The fake parts report an image that runs twice.
 func TestWithdrawnClaimsRunNoImageTwice(t *testing.T) {
-	scenario{seeds: 8, run: func(t *testing.T, w *sim.World) int {
+	scenario{seeds: slowSeeds, run: func(t *testing.T, w *sim.World) int {
 		l := newLifeCycleRun(t, w, 3)
 		defer l.stop()
 		l.client("slower", func(p caller) {
