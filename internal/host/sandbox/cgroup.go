@@ -180,11 +180,18 @@ func (g *cgroup) memoryKills() int {
 	if g == nil {
 		return 0
 	}
-	file := "memory.oom_control"
+	events, _ := os.ReadFile(g.killsPath())
+	return parseKills(events)
+}
+
+func (g *cgroup) killsPath() string {
 	if g.tree.layout.unified {
-		file = "memory.events"
+		return g.path("memory", "memory.events")
 	}
-	events, _ := os.ReadFile(g.path("memory", file))
+	return g.path("memory", "memory.oom_control")
+}
+
+func parseKills(events []byte) int {
 	_, rest, _ := bytes.Cut(events, []byte("\noom_kill "))
 	line, _, _ := bytes.Cut(rest, []byte("\n"))
 	count, _ := strconv.Atoi(string(line))

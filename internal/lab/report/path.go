@@ -22,7 +22,8 @@ func (s Sample) path() (steps []step) {
 	}
 	// The claim and the rebuild begin together, and the longer one is on the path. The app is asked for once the claim is made.
 	add("route", ms[Connect]+ms["held"]-ms["claim"]-ms["app"])
-	readyMS, rebuildMS := ms["claim"]+ms["app"]-ms["app-neighbours"]-ms["app-timers"], ms["app-queue"]+ms["app-rebuild"]
+	calledMS := ms["app-neighbours"] + ms["app-database"]
+	readyMS, rebuildMS := ms["claim"]+ms["app"]-calledMS-ms["app-timers"], ms["app-queue"]+ms["app-rebuild"]
 	share := min(readyMS/max(rebuildMS, 1), 1)
 	if ms["claim"] > rebuildMS {
 		share = 0
@@ -31,9 +32,9 @@ func (s Sample) path() (steps []step) {
 	add("rebuild", share*(ms["app-rebuild"]-ms["app-rebuild-pages"]))
 	add("pages", share*ms["app-rebuild-pages"])
 	add("claim", readyMS-share*rebuildMS)
-	add("servers", ms["app-neighbours"])
+	add("servers", calledMS)
 	add("timers", ms["app-timers"])
-	if ms["app-neighbours"] > 0 {
+	if calledMS > 0 {
 		add("late-servers", 0)
 	} else {
 		add("late-servers", ms["db"]+ms["cache"])
