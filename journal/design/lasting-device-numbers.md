@@ -9,7 +9,7 @@ Topic: Saving and waking processes. A release's first stack needs no overlay, a 
 1. An attribute on a release's folder names the first stack that used it on this node. That stack gets a plain mount: every other has an overlay, so no lock crosses. Its numbers are the disk's, and so last through a reboot and the upgrade from `193cba1`.
 2. A save of the app puts the overlays that it sees on the *shelf*, a mount namespace of the node's. That takes no descriptor, which each fork would have to copy. Their cached names are dropped when the box closes.
    A box is now made with only its root. The wake adds the other mounts once, and they propagate to the sandboxes that were made ahead.
-3. The numbers are noted in `devices/`. At its start the node mounts empty file systems until it holds all numbers up to the highest noted. Then, from the lowest, it frees one and makes that overlay.
+3. The numbers are noted in `devices/`. At its start a node that is alone on its machine mounts empty file systems until it holds all numbers up to the highest noted. Then, from the lowest, it frees one and makes that overlay.
    One pass would not do: an overlay takes two more numbers for its layers, which may be wanted next.
 
 | What `stat` shows, on one node | `193cba1` | Before this | Now |
@@ -19,7 +19,10 @@ Topic: Saving and waking processes. A release's first stack needs no overlay, a 
 | `/etc`, `/tmp` | New | New | New |
 | `/` itself and `/dev` | The same | New | New |
 
-**What still changes.** The root, whose only files are devices and two shims. All outside `/data` on another node, where inode numbers always differed. An overlay's number once at the upgrade, and if something else on the machine, such as a second node, mounts at that number while the node is down.
+**What still changes.** The root, whose only files are devices and two shims. All outside `/data` on another node, where inode numbers always differed. An overlay's number once at the upgrade, at the restart of a node that shares its machine with another, and if something else mounts at that number while the node is down.
+
+**A wrong first version** regained numbers beside other nodes too. On a busy machine that failed for 17 of 20, and what the others mounted meanwhile got high numbers, so that their own restarts
+had to go higher still: we saw 48,000 taken, where about 600 were in use.
 
 | Considered, by reading | Why not |
 |---|---|

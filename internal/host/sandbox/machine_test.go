@@ -207,3 +207,17 @@ func TestWhatIsSharedMayBeReplacedOrRemoved(t *testing.T) {
 	require.NoError(t, box.coverReplaced())
 	require.Equal(t, "new", readerIn(t, box, running)("/opt/node/bin"))
 }
+
+func TestASecondNodeKnowsThatItIsNotAlone(t *testing.T) {
+	t.Parallel()
+	if !sandboxtest.HasOwnFolders(t, "/usr") {
+		return
+	}
+	for range 2 {
+		first, isAlone := announce()
+		require.True(t, isAlone)
+		second, isAlone := announce()
+		require.False(t, isAlone)
+		require.NoError(t, errors.Join(first.Close(), second.Close()))
+	}
+}

@@ -57,6 +57,18 @@ func readNoted(dir string) (all []noted, _ error) {
 	return all, err
 }
 
+// announce holds a shared lock that all nodes of a machine take, and that no tenant can reach. Only a node that is alone
+// regains numbers: the others would take them, and their wakes would wait for its thousands of mounts.
+func announce() (presence *os.File, isAlone bool) {
+	presence, err := openHandle("/usr", unix.O_RDONLY)
+	if err != nil {
+		return nil, false
+	}
+	isAlone = unix.Flock(int(presence.Fd()), unix.LOCK_EX|unix.LOCK_NB) == nil
+	_ = unix.Flock(int(presence.Fd()), unix.LOCK_SH|unix.LOCK_NB) // at worst another node takes itself to be alone
+	return presence, isAlone
+}
+
 // regainNumbers fills the shelf as the node's last run left it. A mount gets the lowest free number. So it takes all
 // up to the highest that it wants, and lets each of those go just before it makes that overlay. It reports how many it missed.
 func (f *Factory) regainNumbers() (missed int, _ error) {

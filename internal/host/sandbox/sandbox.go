@@ -50,6 +50,7 @@ type Options struct {
 // Factory makes boxes.
 type Factory struct {
 	opts         Options
+	presence     *os.File // see announce
 	homeNet      *os.File
 	template     *os.File // a mount namespace with the system's folders, which each box repeats
 	templateRoot *os.File
@@ -114,8 +115,11 @@ func New(opts Options) (*Factory, error) {
 	if f.shelf, err = newShelf(f.template, opts.NumbersDir); err != nil {
 		return nil, errors.Join(fmt.Errorf("make a place for sleeping apps' mounts: %w", err), f.Close())
 	}
-	if missed, err := f.regainNumbers(); missed > 0 {
-		opts.Logger.Info("some sleeping apps' read-only folders will have new device numbers", "folders", missed, "error", err)
+	var isAlone bool
+	if f.presence, isAlone = announce(); isAlone {
+		if missed, err := f.regainNumbers(); missed > 0 {
+			opts.Logger.Info("some sleeping apps' read-only folders will have new device numbers", "folders", missed, "error", err)
+		}
 	}
 	if err := f.etc.update(0); err != nil {
 		return nil, errors.Join(fmt.Errorf("copy from /etc: %w", err), f.Close())
@@ -174,6 +178,7 @@ func (f *Factory) Close() error {
 		boxes.Go((<-f.ready).Close)
 	}
 	boxes.Wait()
+	_ = f.presence.Close()
 	return errors.Join(f.cgroups.close(), f.shelf.namespace.Close(), f.etc.to.Close(), f.templateRoot.Close(), f.template.Close(), f.homeNet.Close())
 }
 

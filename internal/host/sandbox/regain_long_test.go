@@ -1,3 +1,5 @@
+//go:build long
+
 package sandbox
 
 import (
@@ -20,6 +22,10 @@ func TestARestartedNodeRegainsTheNumbersThatAreFree(t *testing.T) {
 		factory, err := New(opts)
 		require.NoError(t, err)
 		defer factory.Close()
+		if len(factory.shelf.list("stack")) == 0 { // other tests have nodes too
+			_, err = factory.regainNumbers()
+			require.NoError(t, err)
+		}
 		box, err := factory.TakeFor("stack")
 		require.NoError(t, err)
 		defer box.Close()
