@@ -10,6 +10,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"tidewell/internal/damage"
 )
 
 const etcDir = "/etc"
@@ -62,7 +64,8 @@ func (e *etcCopy) update(maxAge time.Duration) (failed error) {
 	e.updated = time.Now()
 	found := map[string]bool{}
 	for _, pattern := range e.patterns {
-		matches, _ := filepath.Glob(filepath.Join(e.from, pattern))
+		matches, err := glob(filepath.Join(e.from, pattern))
+		failed = errors.Join(failed, err)
 		for _, match := range matches {
 			failed = errors.Join(failed, filepath.Walk(match, func(path string, info fs.FileInfo, err error) error {
 				if err == nil {
@@ -82,6 +85,25 @@ func (e *etcCopy) update(maxAge time.Duration) (failed error) {
 		}
 	}
 	return failed
+}
+
+// glob is filepath.Glob for wildcards in the last name. That would take a shortage for an empty folder.
+func glob(pattern string) (matches []string, _ error) {
+	dir, last := filepath.Split(pattern)
+	if !strings.ContainsAny(last, "*?[") {
+		matches, _ = filepath.Glob(pattern) // a bad pattern matches nothing
+		return matches, nil
+	}
+	entries, err := os.ReadDir(dir)
+	if damage.IsShortage(err) {
+		return nil, err
+	}
+	for _, entry := range entries {
+		if is, _ := filepath.Match(last, entry.Name()); is {
+			matches = append(matches, dir+entry.Name())
+		}
+	}
+	return matches, nil
 }
 
 // copy takes only what every user may read, and notes that as found.

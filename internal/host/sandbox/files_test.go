@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"tidewell/internal/damage/damagetest"
 	"tidewell/internal/engine/kept"
 )
 
@@ -51,7 +52,7 @@ func TestOfOptOnlyInstalledRuntimesAreShown(t *testing.T) {
 	opt, bin := t.TempDir(), t.TempDir()
 	writeFiles(t, opt, "", "node/bin/node", "agent/token")
 	require.NoError(t, errors.Join(os.Symlink(opt+"/node/bin/node", bin+"/node"), os.Symlink("/bin/sh", bin+"/sh"), os.Symlink(opt+"/agent/gone", bin+"/gone")))
-	dirs, _ := runtimesIn(opt, bin)
+	dirs, _, _ := runtimesIn(opt, bin)
 	require.Equal(t, []string{opt + "/node"}, dirs)
 }
 
@@ -70,4 +71,37 @@ func TestAFileIsNotReadAgainThroughANewOverlay(t *testing.T) {
 	got, known := kept.KnownDigest(&covered)
 	require.True(t, known)
 	require.Equal(t, want, got)
+}
+
+func TestAShortageOfDescriptorsLeavesNoViewWithoutTheSystem(t *testing.T) {
+	box, _ := appCell(t)
+	whole := len(box.files.current().overlays)
+	for left := range 16 {
+		v, err := box.factory.newView()
+		require.NoError(t, err)
+		end := damagetest.LeaveDescriptors(t, left)
+		err = box.factory.furnish(v, "")
+		end()
+		if err == nil {
+			require.Len(t, v.overlays, whole, "with %d descriptors", left)
+		}
+		v.close()
+	}
+}
+
+func TestAShortageOfDescriptorsTakesNothingFromEtcOrOpt(t *testing.T) {
+	from := t.TempDir()
+	writeFiles(t, from, "kept", "java-17")
+	to, err := os.OpenRoot(t.TempDir())
+	require.NoError(t, err)
+	defer to.Close()
+	etc := &etcCopy{from: from, to: to, patterns: []string{"java-*"}, copied: map[string]etcVersion{}}
+	require.NoError(t, etc.update(0))
+	end := damagetest.LeaveDescriptors(t, 0)
+	etcErr := etc.update(0)
+	_, _, optErr := findInOpt(nil)
+	end()
+	require.ErrorIs(t, etcErr, unix.EMFILE)
+	require.ErrorIs(t, optErr, unix.EMFILE)
+	require.Contains(t, etc.copied, "java-17")
 }

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"tidewell/internal/damage"
 	"tidewell/internal/engine/stub"
 )
 
@@ -22,10 +23,10 @@ const (
 var binDirs = []string{"/usr/bin", "/usr/sbin", "/usr/local/bin", "/usr/local/sbin"}
 
 // findInOpt returns what cells are to see of /opt: the folders of runtimes and those among shared, and the links that lead to either.
-func findInOpt(shared []string) (dirs []string, links map[string]string) {
-	dirs, programs := runtimesIn(optDir, binDirs...)
+func findInOpt(shared []string) (dirs []string, links map[string]string, _ error) {
+	dirs, programs, err := runtimesIn(optDir, binDirs...)
 	dirs = append(dirs, slices.DeleteFunc(realPaths(shared), isOutsideOpt)...)
-	return dirs, linksOn(append(programs, shared...))
+	return dirs, linksOn(append(programs, shared...)), err
 }
 
 func isOutsideOpt(path string) bool { return !within(path, optDir) }
@@ -64,7 +65,10 @@ func (f *Factory) followOpt(maxAge time.Duration) {
 		return
 	}
 	s.looked.Store(time.Now().UnixNano())
-	found, links := findInOpt(f.opts.SharedDirs)
+	found, links, err := findInOpt(f.opts.SharedDirs)
+	if err != nil { // the next look tries again
+		return
+	}
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -116,9 +120,12 @@ func (f *Factory) exchangeOpt(dirs []string, links map[string]string) error {
 
 // runtimesIn returns the folders of opt that hold a program which is installed by a link in one of binDirs,
 // and the links that lead into /opt or through it.
-func runtimesIn(opt string, binDirs ...string) (dirs, links []string) {
+func runtimesIn(opt string, binDirs ...string) (dirs, links []string, _ error) {
 	for _, bin := range binDirs {
-		programs, _ := os.ReadDir(bin)
+		programs, err := os.ReadDir(bin)
+		if damage.IsShortage(err) {
+			return nil, nil, err
+		}
 		for _, program := range programs {
 			if program.Type() != fs.ModeSymlink {
 				continue
@@ -133,7 +140,7 @@ func runtimesIn(opt string, binDirs ...string) (dirs, links []string) {
 			}
 		}
 	}
-	return dirs, links
+	return dirs, links, nil
 }
 
 // linksOn returns the target of each link that Linux follows on the way to the absolute paths.

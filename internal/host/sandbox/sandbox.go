@@ -72,7 +72,10 @@ func New(opts Options) (*Factory, error) {
 	if err != nil {
 		return nil, fmt.Errorf("share: %w", err)
 	}
-	inOpt, links := findInOpt(opts.SharedDirs)
+	inOpt, links, err := findInOpt(opts.SharedDirs)
+	if err != nil {
+		return nil, fmt.Errorf("look for runtimes: %w", err)
+	}
 	shared = append(shared, inOpt...)
 	opts.HiddenDirs = realPaths(opts.HiddenDirs)
 	f := &Factory{

@@ -11,6 +11,7 @@ import (
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 
+	"tidewell/internal/damage"
 	"tidewell/internal/engine/stub"
 )
 
@@ -104,7 +105,10 @@ func (f *Factory) repeatMounts(v *view, stack string, mounts map[string]int) err
 		} else if o == nil {
 			if err = enter(f.template, unix.CLONE_NEWNS); err != nil {
 				return err
-			} else if !hasItsName(path) {
+			}
+			if has, err := hasItsName(path); damage.IsShortage(err) { // which must not leave a view without /usr
+				return err
+			} else if !has {
 				continue
 			}
 			o, err = newOverlay(path, TempDir, readOnly)
@@ -137,14 +141,14 @@ func (f *Factory) borrowShown(stack, path string) (*overlay, error) {
 }
 
 // hasItsName reports false for a mount whose source was removed or replaced, which Linux does not mount again.
-func hasItsName(path string) bool {
+func hasItsName(path string) (bool, error) {
 	mount, err := openHandle(path, unix.O_PATH|unix.O_NOFOLLOW)
 	if err != nil {
-		return false
+		return false, err
 	}
 	defer mount.Close()
-	name, _ := os.Readlink(fmt.Sprint("/proc/thread-self/fd/", mount.Fd()))
-	return name == path
+	name, err := os.Readlink(fmt.Sprint("/proc/thread-self/fd/", mount.Fd()))
+	return name == path, err
 }
 
 func (v *view) isStale(path string) bool {
