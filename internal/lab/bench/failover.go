@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -34,7 +35,7 @@ func (r *run) failover(ctx context.Context) error {
 }
 
 func (r *run) loseNode(ctx context.Context, stacks []*stack) error {
-	if err := each(ctx, stacks, setupParallel, r.locate); err != nil {
+	if err := errors.Join(r.keepHot(ctx, stacks), each(ctx, stacks, setupParallel, r.locate)); err != nil {
 		return err
 	}
 	homes := map[string]int{}
