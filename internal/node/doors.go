@@ -16,6 +16,7 @@ import (
 	"tidewell/internal/front/api"
 	"tidewell/internal/front/certs"
 	"tidewell/internal/front/dashboard"
+	"tidewell/internal/front/domain"
 	"tidewell/internal/front/proxy"
 	"tidewell/internal/front/route"
 	"tidewell/internal/front/site"
@@ -73,10 +74,12 @@ func (n *node) listen() (*doors, error) {
 
 func (n *node) serve(d *doors, token string) {
 	router := route.New(n.cluster.Directory, route.OverPeers(n.cluster.Peers), n.config.Domain)
+	route.ServeHeralds(n.cluster.Peers, n.stacks.Locate)
+	domains := domain.New(n.cluster, n.stacks, router)
 	n.serveProxy(d, router)
 
 	calls := api.New(api.Options{
-		Cluster: n.cluster, Stacks: n.stacks, Host: n.host, Bundles: n.bundles, Builder: n.builder, Router: router, Token: token,
+		Cluster: n.cluster, Stacks: n.stacks, Host: n.host, Bundles: n.bundles, Builder: n.builder, Router: router, Domains: domains, Token: token,
 		CheckNewHost: d.certs.CheckHost,
 	})
 	calls.Handle(api.MetricsPattern, n.metrics.Serve)
@@ -106,12 +109,12 @@ func (n *node) serveProxy(d *doors, router *route.Router) {
 	})
 	plain := d.proxy.Server()
 	if d.https != nil {
-		d.certs.StartACME(n.cluster.Directory, d.http.port(), d.https.port(), func(ctx context.Context, host string) error {
+		d.certs.StartACME(n.cluster.Directory, d.http.port(), d.https.port(), func(ctx context.Context, host string) (string, error) {
 			name, _, err := router.Resolve(ctx, host)
 			if err == nil {
 				_, err = router.Guess(ctx, name)
 			}
-			return err
+			return name, err
 		})
 		plain.Handler = d.certs.AnswerChallenges(plain.Handler)
 		d.https.serveApps(d.proxy.Server(), d.proxy.Expecting(d.certs.TLSConfig()))
