@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -92,8 +93,12 @@ func ShareOut(nodes, cores int) ([]unix.CPUSet, error) {
 			rest[word] |= group[word]
 		}
 	}
+	sharedOut.Add(int64(nodes * cores))
 	return groups[:nodes], keepTo(rest)
 }
+
+// sharedOut counts the cores that this process has given up.
+var sharedOut atomic.Int64
 
 // coreGroups cuts this process's cores into runs of that size. Their order is random, so that runs side by side seldom meet.
 func coreGroups(size int) (groups []unix.CPUSet) {

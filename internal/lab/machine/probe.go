@@ -56,7 +56,7 @@ func Probe(dir, addr string) (Facts, error) {
 	var system unix.Sysinfo_t
 	var name unix.Utsname
 	err := errors.Join(unix.Sysinfo(&system), unix.Uname(&name))
-	f := Facts{Cores: cores(), MemoryGiB: system.Totalram >> 30, Kernel: unix.ByteSliceToString(name.Release[:])}
+	f := Facts{Cores: cores() + int(sharedOut.Load()), MemoryGiB: system.Totalram >> 30, Kernel: unix.ByteSliceToString(name.Release[:])}
 	if err == nil {
 		err = f.probeDisk(dir)
 	}
