@@ -65,6 +65,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Speed under load | [scheduling](design/scheduling.md) | One estimate for each resource, and one rule for moving a stack. Stands: yes. |
 | Speed under load | [slow-home](design/slow-home.md) | A claim that times out is withdrawn; a slow disk gives its stacks up. Stands: withdrawals; scheduling replaced the detectors. |
 | Speed under load | [starvation](design/starvation.md) | Any message shows that a node lives; a starved one refuses early. Stands: yes; some refusals are still late. |
+| Speed under load | [storm-roofline](design/storm-roofline.md) | What the disk, the cores and serial reads allow in each storm, and how near whole restores and windows came. Stands: yes. |
 | Speed under load | [storm](design/storm.md) | A shelf for reads on a guess; wakes are offered to standbys. Stands: the ideas; paging-policy and scheduling replaced the rules. |
 | Speed under load | [wake-cpu](design/wake-cpu.md) | Where a wake's processor time went, and the first cuts. Stands: yes; cycle-overhead has newer figures. |
 | Speed under load | [wake-roofline](design/wake-roofline.md) | The limits of a wake beside what was reached, and why the waits did not follow. Stands: yes; it lists what to try next. |
