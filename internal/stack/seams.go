@@ -1,10 +1,12 @@
 package stack
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -64,6 +66,9 @@ func (m Machine) ClearMounts() {
 
 // Start implements Runner.
 func (m Machine) Start(spec host.Spec) (Instance, error) {
+	if slices.Contains(spec.Likely, app.Web) { // while the claim is under way
+		go volume.AddDevice(cmp.Or(spec.Sealed.Parts[app.Web].DeviceName, string(spec.ID)))
+	}
 	instance, err := m.Host.Start(spec)
 	return hostInstance{instance}, err
 }
