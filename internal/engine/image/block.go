@@ -31,11 +31,3 @@ func checksum(id BlockID, page []byte) (sum [checksumBytes]byte) {
 func intact(id BlockID, block []byte) bool {
 	return len(block) == blockBytes && checksum(id, block[:PageSize]) == [checksumBytes]byte(block[PageSize:])
 }
-
-// blockAt returns the block with that index, or nil if blocks ends before it does.
-func blockAt(blocks []byte, index int) []byte {
-	if end := (index + 1) * blockBytes; end <= len(blocks) {
-		return blocks[end-blockBytes : end]
-	}
-	return nil
-}

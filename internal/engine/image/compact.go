@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"os"
 	"slices"
-
-	"tidewell/internal/pace"
 )
 
 // tolerance says how untidy the layers may get before some are rewritten.
@@ -75,7 +73,7 @@ func (p *placement) victims(live []run, limit tolerance) map[uint16]bool {
 func (img *Image) carryOver(out *output, memories []Memory, live []run, limit tolerance) error {
 	if victims := img.placement.victims(live, limit); len(victims) > 0 {
 		moved := img.blocksToMove(memories, victims)
-		if err := img.eachPage(out.ctx, pace.Background, moved, out.addBlock); err != nil {
+		if err := img.eachRecord(out.ctx, moved, out.addRecord); err != nil {
 			return err
 		}
 		all := make([]span, len(live))

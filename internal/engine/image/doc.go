@@ -3,15 +3,15 @@
 // Each part has one folder, which only its owner can read. An image is three kinds of file:
 //
 //	NAME.image   the manifest
-//	FILE.hot     the working set's blocks, packed: a base, which later images share, and a delta
+//	FILE.hot     the working set's blocks: a base, which later images share, and a delta
 //	LAYER.layer  blocks; never changed, and shared with the images that follow
 //
-// A block is a page followed by its checksum, so a fault costs one read and no table:
+// Both are lists of records. A record is a block's page, as the codec package has packed it, and its checksum:
 //
-//	| 4096 bytes | xxh3(page) XOR BlockID |
+//	| up to 4096 bytes | xxh3(page) XOR BlockID |
 //
-// A hot file is a list of records: blocks whose page the codec package has packed. A page that changed
-// while it was in the working set is in no layer, until it leaves that set.
+// The manifest has their sizes, so a fault costs one small read. In version 1 no layer's page is packed.
+// A page that changed while it was in the working set is in no layer, until it leaves that set.
 //
 // Every saved version of a page has a BlockID of its own. A block that is stale, misplaced
 // or foreign therefore fails its check just as a damaged one does.
@@ -21,7 +21,8 @@
 //
 //	magic and version
 //	content:   meta | layout | extents, hot pages (once per memory)    what the image says
-//	placement: layers | runs | ends of S2 pieces | hot files | places  where this copy keeps it
+//	placement: layers | runs | ends of S2 pieces | hot files | places | sizes (once per layer)
+//	                                                                   where this copy keeps it
 //	xxh3-128(placement)
 //
 // A Ref holds the digest of the content alone. So compaction, and a standby on another node,

@@ -3,6 +3,7 @@ package image
 import (
 	"hash/maphash"
 	"sync"
+	"sync/atomic"
 )
 
 // Programs write to many pages and leave them as they were, as when a count of references goes up and down again.
@@ -14,25 +15,37 @@ var givenSeed = maphash.MakeSeed()
 // hashOf takes a quarter of the time of maphash.Bytes, which goes 128 bytes at a time.
 func hashOf(page []byte) uint64 { return maphash.Comparable(givenSeed, stringOf(page[:PageSize])) }
 
-// givenPages has the hashes, by block. 0 is none.
+// givenPages has the hashes, by block. 0 is none. Faults and loads share no lock here.
 type givenPages struct {
-	mu   sync.Mutex
-	rows map[BlockID]*[givenRow]uint64
+	rows sync.Map // a block's ID over rowBlocks to its *givenRow
 }
 
-const givenRow = 16
+const rowBlocks = 32
+
+type givenRow [rowBlocks]atomic.Uint64
+
+func (g *givenPages) rowOf(id BlockID) *givenRow {
+	row, ok := g.rows.Load(id / rowBlocks)
+	if !ok {
+		row, _ = g.rows.LoadOrStore(id/rowBlocks, new(givenRow))
+	}
+	return row.(*givenRow)
+}
 
 func (g *givenPages) note(ids []BlockID, pages []byte) {
 	for i, id := range ids {
-		hash := hashOf(pages[i*PageSize:])
-		g.mu.Lock()
-		row := g.rows[id/givenRow]
-		if row == nil {
-			row = new([givenRow]uint64)
-			g.rows[id/givenRow] = row
+		g.noteRun(id, pages[i*PageSize:][:PageSize])
+	}
+}
+
+// noteRun takes the pages of successive blocks.
+func (g *givenPages) noteRun(id BlockID, pages []byte) {
+	var row *givenRow
+	for ; len(pages) > 0; id, pages = id+1, pages[PageSize:] {
+		if row == nil || id%rowBlocks == 0 {
+			row = g.rowOf(id)
 		}
-		row[id%givenRow] = hash
-		g.mu.Unlock()
+		row[id%rowBlocks].Store(hashOf(pages))
 	}
 }
 
@@ -41,12 +54,10 @@ func (w *Writer) Unchanged(id BlockID, page []byte) bool {
 	if w.base == nil {
 		return false
 	}
-	var hash uint64
-	g := &w.base.given
-	g.mu.Lock()
-	if row := g.rows[id/givenRow]; row != nil {
-		hash = row[id%givenRow]
+	row, ok := w.base.given.rows.Load(id / rowBlocks)
+	if !ok {
+		return false
 	}
-	g.mu.Unlock()
+	hash := row.(*givenRow)[id%rowBlocks].Load()
 	return hash != 0 && hash == hashOf(page)
 }

@@ -26,7 +26,7 @@ func hotReads(places []hotPlace) iter.Seq[[]int] {
 			for ; n < len(order); n++ {
 				at := places[order[n]]
 				if at.File != first.File || at.end()-int(first.Offset) > maxPieceBytes ||
-					int(at.Offset)-places[order[n-1]].end() > maxSkippedBlocks*blockBytes {
+					int(at.Offset)-places[order[n-1]].end() > maxSkippedBytes {
 					break
 				}
 			}
@@ -62,7 +62,7 @@ func (img *Image) readRecords(ctx context.Context, class pace.Class, places []ho
 		}
 		s.buffers = append(s.buffers, buf)
 		for _, i := range together {
-			s.records[i] = read[min(int(places[i].Offset)-start, len(read)):min(places[i].end()-start, len(read))]
+			s.records[i] = recordIn(read, int(places[i].Offset)-start, int(places[i].Size))
 		}
 	}
 	return s, nil

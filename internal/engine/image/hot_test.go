@@ -71,7 +71,7 @@ func TestEveryPageSurvivesAWanderingWorkingSet(t *testing.T) {
 		_, size := files(t, h.dir, hotSuffix)
 		require.LessOrEqual(t, size, live*3/2+2*PageSize)
 		if rand.N(4) > 0 {
-			h.copyAs(rand.N(3) > 0, standby)
+			h.copyAs(rand.N(PacksAll+1), standby)
 			h.tidyUp(standby)
 			require.NoError(t, h.read(standby, Options{}))
 		}

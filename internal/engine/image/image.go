@@ -58,7 +58,7 @@ func Open(dir string, ref Ref, opts Options) (*Image, error) {
 	if img := takeExpected(dir, ref, opts); img != nil {
 		return img, nil
 	}
-	img := &Image{ref: ref, opts: opts, shelf: &nodeShelf, given: givenPages{rows: map[BlockID]*[givenRow]uint64{}}}
+	img := &Image{ref: ref, opts: opts, shelf: &nodeShelf}
 	if err := img.open(dir); err != nil {
 		img.Close()
 		if damage.Proved(err) {
@@ -85,8 +85,8 @@ func (img *Image) open(dir string) (err error) {
 	if img.Content, err = decodeContent(m.content, img.ref); err != nil {
 		return err
 	}
-	for _, l := range img.placement.layers {
-		f, err := openPadded(filepath.Join(dir, l.fileName()), int(l.Slots)*blockBytes)
+	for i, l := range img.placement.layers {
+		f, err := openPadded(filepath.Join(dir, l.fileName()), img.placement.indexes[i].bytes)
 		if err != nil {
 			return err
 		}

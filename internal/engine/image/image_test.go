@@ -185,9 +185,9 @@ func (c *countingConn) Write(b []byte) (int, error) {
 	return c.Conn.Write(b)
 }
 
-func (h *heap) copyTo(dir string) (sentBytes int) { return h.copyAs(true, dir) }
+func (h *heap) copyTo(dir string) (sentBytes int) { return h.copyAs(PacksAll, dir) }
 
-func (h *heap) copyAs(packs bool, dir string) (sentBytes int) {
+func (h *heap) copyAs(packs Packing, dir string) (sentBytes int) {
 	near, far := net.Pipe()
 	received := make(chan error)
 	go func() {
@@ -386,12 +386,12 @@ func FuzzReceive(f *testing.F) {
 	defer img.Close()
 	var sent bytes.Buffer
 	var replies bytes.Buffer
-	require.NoError(f, writeMessages(bufio.NewWriter(&replies), []byte(packedTag), tableBytes(img.hot.placed()), tableBytes(img.liveBlocks()), nil))
+	require.NoError(f, writeMessages(bufio.NewWriter(&replies), []byte(recordsTag), tableBytes(img.hot.placed()), tableBytes(img.liveBlocks()), nil))
 	require.NoError(f, img.send(f.Context(), bufio.NewReadWriter(bufio.NewReader(&replies), bufio.NewWriterSize(&sent, 1))))
 	f.Add(sent.Bytes())
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		dir, peer := t.TempDir(), bufio.NewReadWriter(bufio.NewReader(bytes.NewReader(stream)), bufio.NewWriter(io.Discard))
-		if err := Receive(t.Context(), peer, true, dir, h.ref, Options{}); err == nil {
+		if err := Receive(t.Context(), peer, PacksAll, dir, h.ref, Options{}); err == nil {
 			require.NoError(t, (&heap{t: t, ref: h.ref, seeds: h.seeds}).read(dir, Options{}))
 		} else {
 			require.False(t, Has(dir, h.ref) || bytes.Equal(stream, sent.Bytes()))

@@ -9,8 +9,10 @@ import (
 )
 
 const (
-	// magic ends in the version of the content and the blocks.
-	magic            = "tidewell image 1"
+	// magic ends in the version of the content and the blocks, which is all that a transfer has.
+	magic = "tidewell image 1"
+	// packedMagic is for a manifest whose layers are packed. A release that knows only raw ones refuses it.
+	packedMagic      = "tidewell image 2"
 	maxManifestBytes = 1 << 30
 )
 
@@ -22,8 +24,11 @@ type manifest struct {
 
 func encodeManifest(content []byte, p placement) []byte {
 	placed := appendSections(nil, tableBytes(p.layers), tableBytes(p.runs), tableBytes(p.s2Ends), tableBytes(p.hotFiles), tableBytes(p.hotPlaces))
+	for _, x := range p.indexes {
+		placed = appendSections(placed, tableBytes(x.sizes))
+	}
 	sum := digest(placed)
-	return appendSections(nil, []byte(magic), content, placed, sum[:])
+	return appendSections(nil, []byte(packedMagic), content, placed, sum[:])
 }
 
 func readManifest(path string) (manifest, error) {
@@ -41,7 +46,8 @@ func readManifest(path string) (manifest, error) {
 // decodeManifest returns a view of b. The content is checked by decodeContent.
 func decodeManifest(b []byte) (manifest, error) {
 	r := sectionReader{rest: b}
-	if string(r.next()) != magic {
+	version := string(r.next())
+	if version != magic && version != packedMagic {
 		return manifest{}, errors.New("not an image in this version's format")
 	}
 	content, placed, sum := r.next(), r.next(), r.next()
@@ -53,7 +59,21 @@ func decodeManifest(b []byte) (manifest, error) {
 	if p.s2Ends = nextTable[uint64](&r); len(r.rest) > 0 {
 		p.hotFiles, p.hotPlaces = nextTable[hotFile](&r), nextTable[hotPlace](&r)
 	}
-	return manifest{content: content, placement: p, fileBytes: len(b)}, errors.Join(r.err, p.check())
+	if err := p.check(); err != nil {
+		return manifest{}, err
+	}
+	for _, l := range p.layers {
+		sizes := rawIndex(l.Slots)
+		if version == packedMagic {
+			sizes = nextTable[uint16](&r)
+		}
+		x, err := newLayerIndex(sizes, l.Slots)
+		if err != nil {
+			return manifest{}, err
+		}
+		p.indexes = append(p.indexes, x)
+	}
+	return manifest{content: content, placement: p, fileBytes: len(b)}, r.err
 }
 
 func appendSections(b []byte, sections ...[]byte) []byte {

@@ -27,6 +27,8 @@ type output struct {
 
 	placement placement   // of the blocks added so far
 	layer     *outputFile // the last of placement.layers
+	packer    *packer
+	record    []byte // scratch
 }
 
 type outputFile struct {
@@ -38,7 +40,7 @@ type outputFile struct {
 }
 
 func newOutput(ctx context.Context, f *folder, opts Options) *output {
-	o := &output{folder: f, opts: opts}
+	o := &output{folder: f, opts: opts, packer: borrowPacker(opts)}
 	o.writes, o.ctx = errgroup.WithContext(ctx)
 	o.writes.SetLimit(writesInFlight)
 	return o
@@ -54,8 +56,21 @@ func (o *output) create(name string) (*outputFile, error) {
 	return f, nil
 }
 
-// addBlock appends a block to the newest layer.
-func (o *output) addBlock(id BlockID, page []byte) (err error) {
+// addBlock packs a page into the newest layer.
+func (o *output) addBlock(id BlockID, page []byte) error {
+	o.record = o.packer.pack(o.record[:0], id, page)
+	return o.appendRecord(id, o.record)
+}
+
+// addRecord is addBlock for a sound record. A raw one may be from before layers were packed.
+func (o *output) addRecord(id BlockID, record []byte) error {
+	if len(record) == blockBytes {
+		return o.addBlock(id, record[:PageSize])
+	}
+	return o.appendRecord(id, record)
+}
+
+func (o *output) appendRecord(id BlockID, record []byte) (err error) {
 	p := &o.placement
 	if o.layer == nil || p.layers[len(p.layers)-1].Slots == layerSlots {
 		l := layer{Name: rand.Uint64()}
@@ -65,7 +80,7 @@ func (o *output) addBlock(id BlockID, page []byte) (err error) {
 		if o.layer, err = o.create(l.fileName()); err != nil {
 			return err
 		}
-		p.layers = append(p.layers, l)
+		p.layers, p.indexes = append(p.layers, l), append(p.indexes, layerIndex{})
 	}
 	index := len(p.layers) - 1
 	slot := p.layers[index].Slots
@@ -75,9 +90,8 @@ func (o *output) addBlock(id BlockID, page []byte) (err error) {
 	} else {
 		p.runs = append(p.runs, run{ID: id, Count: 1, Layer: uint16(index), Slot: uint16(slot)})
 	}
-	sum := checksum(id, page)
-	o.layer.write(page)
-	o.layer.write(sum[:])
+	p.indexes[index].add(len(record))
+	o.layer.write(record)
 	return context.Cause(o.ctx)
 }
 
@@ -138,6 +152,9 @@ func (o *output) close(keep bool) error {
 		}
 		err = errors.Join(err, f.file.Close())
 	}
-	o.files = nil
+	if o.packer != nil {
+		packers.Put(o.packer)
+	}
+	o.files, o.packer = nil, nil
 	return err
 }

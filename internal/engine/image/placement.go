@@ -9,8 +9,9 @@ import (
 
 // placement says where one copy of an image keeps its blocks. It may still list dead ones.
 type placement struct {
-	layers []layer
-	runs   []run // in ID order
+	layers  []layer
+	indexes []layerIndex // of the layers
+	runs    []run        // in ID order
 	hotPlacement
 }
 
@@ -28,7 +29,7 @@ type run struct {
 }
 
 const (
-	// layerSlots keeps a layer near 128 MB, which bounds one step of compaction.
+	// layerSlots keeps a layer within 128 MB, which bounds one step of compaction.
 	layerSlots = 1 << 15
 	maxLayers  = 1 << 12
 )
@@ -43,7 +44,7 @@ func (r run) clip(s span) run {
 }
 
 func (p *placement) check() error {
-	if len(p.layers) > maxLayers || slices.ContainsFunc(p.layers, func(l layer) bool { return l.Slots > layerSlots }) {
+	if len(p.layers) > maxLayers || slices.ContainsFunc(p.layers, func(l layer) bool { return l.Slots == 0 || l.Slots > layerSlots }) {
 		return errors.New("layers are too many or too large")
 	}
 	if err := p.hotPlacement.check(); err != nil {
@@ -105,7 +106,7 @@ func (p *placement) adopt(from *placement, runs []run) {
 		previous = r
 		if _, ok := index[r.Layer]; !ok {
 			index[r.Layer] = uint16(len(p.layers))
-			p.layers = append(p.layers, from.layers[r.Layer])
+			p.layers, p.indexes = append(p.layers, from.layers[r.Layer]), append(p.indexes, from.indexes[r.Layer])
 		}
 		r.Layer = index[r.Layer]
 		p.runs = append(p.runs, r)

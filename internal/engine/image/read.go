@@ -14,19 +14,20 @@ import (
 )
 
 const (
-	// maxSkippedBlocks is how many unwanted blocks are cheaper to read along than a second request is.
-	maxSkippedBlocks = 16
-	fetchTimeout     = 3 * time.Second
+	// maxSkippedBytes are cheaper to read along than a second request is.
+	maxSkippedBytes = 16 * blockBytes
+	fetchTimeout    = 3 * time.Second
 )
 
 // wanted is a block to be read.
 type wanted struct {
 	position
-	index int // of its page in the result
+	index      int // of its page in the result
+	start, end int // its record's bytes in the layer
 }
 
 // Read returns the pages of up to MaxReadPages blocks. Blocks that lie close together
-// in a layer take one request, however the saves have interleaved them in memory, and shelved ones take none.
+// in a layer take one request, however the saves have interleaved them in memory.
 func (img *Image) Read(ctx context.Context, class pace.Class, ids []BlockID) (Pages, error) {
 	img.opts.Pace.TakeMemory(ctx, class, img.opts.Stack, int64(len(ids))*PageSize)
 	pages, err := img.read(ctx, class, ids)
@@ -36,63 +37,52 @@ func (img *Image) Read(ctx context.Context, class pace.Class, ids []BlockID) (Pa
 	return pages, err
 }
 
-func (img *Image) read(ctx context.Context, class pace.Class, ids []BlockID) (Pages, error) {
-	var pages Pages
-	unlayered := false
-	blocks := make([]wanted, 0, len(ids))
-	for i, id := range ids {
-		at, inLayer := img.placement.locate(id)
-		if !inLayer {
-			unlayered = true
-			continue
-		}
-		if w := img.shelf.find(img, at); w != nil {
-			if pages.reserve(len(ids)); w.copyOut(id, at, pages.Page(i)) {
-				continue
-			}
-		}
-		blocks = append(blocks, wanted{at, i})
+func (img *Image) read(ctx context.Context, class pace.Class, ids []BlockID) (pages Pages, err error) {
+	p := packers.Get().(*packer)
+	defer packers.Put(p)
+	all, err := img.readLayered(ctx, class, ids, func(i int, at position, record []byte) error {
+		pages.reserve(len(ids)) // only now, so that a read holds no memory while it queues
+		return img.unpackOrHeal(ctx, p, pages.Page(i), ids[i], at, record)
+	})
+	if err == nil && !all {
+		err = img.readUnlayered(ctx, class, ids, &pages)
 	}
-	slices.SortFunc(blocks, func(a, b wanted) int { return cmp.Compare(a.position, b.position) })
-	for len(blocks) > 0 {
-		n := 1
-		for n < len(blocks) && blocks[n].layer() == blocks[0].layer() &&
-			blocks[n].position-blocks[n-1].position <= maxSkippedBlocks+1 && blocks[n].position-blocks[0].position < MaxReadPages {
-			n++
-		}
-		if err := img.readTogether(ctx, class, blocks[:n], ids, &pages); err != nil {
-			pages.Release()
-			return Pages{}, err
-		}
-		blocks = blocks[n:]
-	}
-	if unlayered {
-		if err := img.readUnlayered(ctx, class, ids, &pages); err != nil {
-			pages.Release()
-			return Pages{}, err
-		}
+	if err != nil {
+		pages.Release()
+		return Pages{}, err
 	}
 	return pages, nil
 }
 
-func (img *Image) readTogether(ctx context.Context, class pace.Class, blocks []wanted, ids []BlockID, into *Pages) error {
-	file, first, last := img.layers[blocks[0].layer()], blocks[0].slot(), blocks[len(blocks)-1].slot()
-	read, buf, err := img.readBytes(ctx, class, file, first*blockBytes, (last+1-first)*blockBytes)
-	if err != nil {
-		return err
-	}
-	defer buf.release()
-	into.reserve(len(ids)) // only now, so that a read holds no memory while it queues
-	for _, b := range blocks {
-		id, block := ids[b.index], blockAt(read, b.slot()-first)
-		if !intact(id, block) {
-			if block, err = img.heal(ctx, id, file, b.slot()); err != nil {
-				return err
-			}
+// readLayered passes use the unchecked record of each block that lies in a layer, with its index. It reports whether all do.
+func (img *Image) readLayered(ctx context.Context, class pace.Class, ids []BlockID, use func(i int, at position, record []byte) error) (all bool, err error) {
+	blocks := make([]wanted, 0, len(ids))
+	for i, id := range ids {
+		if at, inLayer := img.placement.locate(id); inLayer {
+			offset, size := img.placement.placeOf(at)
+			blocks = append(blocks, wanted{at, i, offset, offset + size})
 		}
-		copy(into.Page(b.index), block)
 	}
-	return nil
+	all = len(blocks) == len(ids)
+	slices.SortFunc(blocks, func(a, b wanted) int { return cmp.Compare(a.position, b.position) })
+	for len(blocks) > 0 && err == nil {
+		first, n := blocks[0], 1
+		for n < len(blocks) && blocks[n].layer() == first.layer() &&
+			blocks[n].start-blocks[n-1].end <= maxSkippedBytes && blocks[n].end-first.start <= maxPieceBytes {
+			n++
+		}
+		read, buf, failure := img.readBytes(ctx, class, img.layers[first.layer()], first.start, blocks[n-1].end-first.start)
+		if failure != nil {
+			return false, failure
+		}
+		for i := 0; i < n && err == nil; i++ {
+			b := blocks[i]
+			err = use(b.index, b.position, recordIn(read, b.start-first.start, b.end-b.start))
+		}
+		buf.release()
+		blocks = blocks[n:]
+	}
+	return all, err
 }
 
 // readBytes returns a part of a file, in a borrowed buffer.
@@ -146,17 +136,29 @@ func (img *Image) fetch(ctx context.Context, id BlockID, file *os.File) ([]byte,
 	return block, nil
 }
 
-// heal fetches a block of a layer, and tries to mend it here.
-func (img *Image) heal(ctx context.Context, id BlockID, file *os.File, slot int) ([]byte, error) {
+// unpackOrHeal fills the page from a layer's record. If that is damaged it fetches the block, and tries to mend it here.
+func (img *Image) unpackOrHeal(ctx context.Context, p *packer, page []byte, id BlockID, at position, record []byte) error {
+	if p.unpack(page, id, record) {
+		return nil
+	}
+	file := img.layers[at.layer()]
 	block, err := img.fetch(ctx, id, file)
 	if err != nil {
-		return nil, err
+		return err
+	}
+	copy(page, block)
+	offset, size := img.placement.placeOf(at)
+	if len(block) != size { // the codec gives a page the same record each time
+		p.Thrifty = true
+		block = p.pack(nil, id, page)
 	}
 	if f, err := os.OpenFile(file.Name(), os.O_WRONLY, 0); err == nil {
-		_, _ = f.WriteAt(block, int64(slot)*blockBytes) // if it fails, the next read fetches again
+		if len(block) == size {
+			_, _ = f.WriteAt(block, int64(offset)) // if it fails, the next read fetches again
+		}
 		f.Close()
 	}
-	return block, nil
+	return nil
 }
 
 func (img *Image) readPage(ctx context.Context, class pace.Class, id BlockID, page []byte) error {

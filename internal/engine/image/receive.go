@@ -14,15 +14,15 @@ import (
 )
 
 // Receive copies the image into dir, asking only for the blocks that dir's newest image lacks.
-// senderPacks is false for a sender from before packed blocks. Prune and Compact the folder afterwards, as after a save.
-func Receive(ctx context.Context, peer io.ReadWriter, senderPacks bool, dir string, ref Ref, opts Options) error {
-	if err := receive(ctx, peer, senderPacks, dir, ref, opts); err != nil {
+// Prune and Compact the folder afterwards, as after a save.
+func Receive(ctx context.Context, peer io.ReadWriter, sender Packing, dir string, ref Ref, opts Options) error {
+	if err := receive(ctx, peer, sender, dir, ref, opts); err != nil {
 		return fmt.Errorf("receive image: %w", err)
 	}
 	return nil
 }
 
-func receive(ctx context.Context, peer io.ReadWriter, senderPacks bool, dir string, ref Ref, opts Options) error {
+func receive(ctx context.Context, peer io.ReadWriter, sender Packing, dir string, ref Ref, opts Options) error {
 	if !isName(ref.Name) {
 		return fmt.Errorf("%q is not the name of an image", ref.Name)
 	}
@@ -58,16 +58,19 @@ func receive(ctx context.Context, peer io.ReadWriter, senderPacks bool, dir stri
 	defer w.Close()
 	blocks := listBlocks(&content)
 	packed, bare := base.lacks(blocks.live, slices.Concat(blocks.pieces...))
-	if senderPacks {
+	switch sender {
+	case PacksAll:
+		err = writeMessages(reply, []byte(recordsTag), tableBytes(packed), tableBytes(bare))
+	case PacksHot:
 		err = writeMessages(reply, []byte(packedTag), tableBytes(packed), tableBytes(bare))
-	} else {
+	default:
 		bare = merge(slices.Concat(bare, spansOf(packed)))
 		err = writeMessages(reply, tableBytes(bare))
 	}
 	if err != nil {
 		return err
 	}
-	if err := w.receiveBlocks(peer, senderPacks, packed, bare); err != nil {
+	if err := w.receiveBlocks(peer, sender, packed, bare); err != nil {
 		return err
 	}
 	if err := w.commit(ref, blocks, encoded); err != nil {
@@ -97,43 +100,51 @@ func (img *Image) lacks(live []span, hot []BlockID) (packed []BlockID, bare []sp
 	return packed, without(bare, spansOf(slices.Concat(hot, img.hot.placed())))
 }
 
-func (w *Writer) receiveBlocks(peer io.Reader, senderPacks bool, packed []BlockID, bare []span) error {
+func (w *Writer) receiveBlocks(peer io.Reader, sender Packing, packed []BlockID, bare []span) error {
 	r := bufio.NewReaderSize(peer, streamBytes) // nothing follows the blocks
 	toPack := map[BlockID]bool{}
-	block := make([]byte, blockBytes)
+	room, page := make([]byte, blockBytes), make([]byte, PageSize)
+	next := func(id BlockID, isPacked bool) (record []byte, err error) {
+		size := uint64(blockBytes)
+		if isPacked {
+			size, err = readSize(r, blockBytes)
+		}
+		if err == nil {
+			_, err = io.ReadFull(r, room[:size])
+		}
+		if err != nil {
+			return nil, err
+		} else if !w.out.packer.unpack(page, id, room[:size]) {
+			return nil, fmt.Errorf("block %x arrived damaged", id)
+		}
+		return room[:size], nil
+	}
 	for _, id := range packed {
-		if !senderPacks {
+		if sender == PacksNone {
 			toPack[id] = true
 			continue
 		}
-		size, err := readSize(r, blockBytes)
-		if err == nil {
-			_, err = io.ReadFull(r, block[:size])
-		}
+		record, err := next(id, true)
 		if err != nil {
 			return err
 		}
-		if !w.fresh.add(id, block[:size]) {
-			return fmt.Errorf("block %x arrived damaged", id)
-		}
+		w.fresh.keep(id, func(b []byte) []byte { return append(b, record...) })
 	}
 	for _, s := range bare {
 		for id := s.Start; id < s.End; id++ {
-			if _, err := io.ReadFull(r, block); err != nil {
+			record, err := next(id, sender == PacksAll)
+			if err != nil {
 				return err
 			}
-			if !intact(id, block) {
-				return fmt.Errorf("block %x arrived damaged", id)
-			}
 			if toPack[id] {
-				w.fresh.pack(id, block[:PageSize])
+				w.fresh.pack(id, page)
 			}
 			if w.base != nil {
 				if _, inLayer := w.base.placement.locate(id); inLayer {
 					continue
 				}
 			}
-			if err := w.out.addBlock(id, block[:PageSize]); err != nil {
+			if err := w.out.addRecord(id, record); err != nil {
 				return err
 			}
 		}

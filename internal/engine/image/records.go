@@ -21,6 +21,19 @@ type packer struct {
 
 var packers = sync.Pool{New: func() any { return new(packer) }}
 
+// borrowPacker returns one that suits the disk. It goes back to packers.
+func borrowPacker(opts Options) *packer {
+	p := packers.Get().(*packer)
+	p.Thrifty = opts.Pace.Prices().MB >= thriftyFrom
+	return p
+}
+
+// pack appends the block's record to b.
+func (p *packer) pack(b []byte, id BlockID, page []byte) []byte {
+	sum := checksum(id, page)
+	return append(p.Pack(b, (*codec.Page)(page)), sum[:]...)
+}
+
 // unpack fills the page, and reports whether it is that block's.
 func (p *packer) unpack(page []byte, id BlockID, record []byte) bool {
 	size := len(record) - checksumBytes
@@ -36,9 +49,7 @@ type records struct {
 }
 
 func newRecords(opts Options) *records {
-	p := packers.Get().(*packer)
-	p.Thrifty = opts.Pace.Prices().MB >= thriftyFrom
-	return &records{byID: map[BlockID][]byte{}, packer: p}
+	return &records{byID: map[BlockID][]byte{}, packer: borrowPacker(opts)}
 }
 
 func (r *records) release() {
@@ -65,8 +76,7 @@ func (r *records) keep(id BlockID, appendTo func([]byte) []byte) {
 }
 
 func (r *records) pack(id BlockID, page []byte) {
-	sum := checksum(id, page)
-	r.keep(id, func(b []byte) []byte { return append(r.packer.Pack(b, (*codec.Page)(page)), sum[:]...) })
+	r.keep(id, func(b []byte) []byte { return r.packer.pack(b, id, page) })
 }
 
 // add keeps a record as it is, if it is sound.
@@ -98,7 +108,7 @@ func (r *records) gather(ctx context.Context, ids []BlockID, img *Image, source 
 		read.release()
 	}
 	var sourced, rest []BlockID
-	for _, id := range slices.DeleteFunc(slices.Clone(ids), func(id BlockID) bool { return r.byID[id] != nil }) {
+	for _, id := range r.lacking(ids) {
 		if source != nil && source.Has(id) {
 			sourced = append(sourced, id)
 		} else {
@@ -119,10 +129,41 @@ func (r *records) gather(ctx context.Context, ids []BlockID, img *Image, source 
 	} else if img == nil {
 		return errNotStored
 	}
-	pages, err := img.read(ctx, pace.Background, rest)
+	return r.gatherStored(ctx, rest, img)
+}
+
+func (r *records) lacking(ids []BlockID) []BlockID {
+	return slices.DeleteFunc(slices.Clone(ids), func(id BlockID) bool { return r.byID[id] != nil })
+}
+
+// gatherStored takes the sound records of img's layers as they are, and packs the other blocks.
+func (r *records) gatherStored(ctx context.Context, ids []BlockID, img *Image) error {
+	_, err := img.readLayered(ctx, pace.Background, ids, func(i int, _ position, record []byte) error {
+		r.add(ids[i], record)
+		return nil
+	})
+	if ids = r.lacking(ids); err != nil || len(ids) == 0 {
+		return err
+	}
+	pages, err := img.read(ctx, pace.Background, ids)
 	for i := range pages.Count() {
-		r.pack(rest[i], pages.Page(i))
+		r.pack(ids[i], pages.Page(i))
 	}
 	pages.Release()
 	return err
+}
+
+// eachRecord passes use a sound record of each block of the spans, in order.
+func (img *Image) eachRecord(ctx context.Context, spans []span, use func(id BlockID, record []byte) error) error {
+	for ids := range batches(spans) {
+		r := newRecords(img.opts)
+		err := r.gatherStored(ctx, ids, img)
+		for i := 0; i < len(ids) && err == nil; i++ {
+			err = use(ids[i], r.byID[ids[i]])
+		}
+		if r.release(); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -66,7 +66,9 @@ func (img *Image) Shelve(ctx context.Context, class pace.Class, start, end int) 
 	if w.first >= w.end || img.shelf.find(img, w.first).covers(w) {
 		return
 	}
-	offset, size := w.first.slot()*blockBytes, int(w.end-w.first)*blockBytes
+	x := &img.placement.indexes[layer]
+	offset := x.offsetOf(w.first.slot())
+	size := x.offsetOf(w.first.slot()+int(w.end-w.first)) - offset
 	done, err := img.awaitTurn(ctx, class, offset, size)
 	if err != nil {
 		return
@@ -104,9 +106,11 @@ func (w *window) copyOut(id BlockID, at position, page []byte) bool {
 	<-w.read
 	w.image.shelf.mu.RLock()
 	defer w.image.shelf.mu.RUnlock()
-	block := blockAt(w.blocks, int(at-w.first))
-	copy(page[:PageSize], block)
-	return intact(id, block)
+	p := packers.Get().(*packer)
+	defer packers.Put(p)
+	start, _ := w.image.placement.placeOf(w.first)
+	offset, size := w.image.placement.placeOf(at)
+	return p.unpack(page[:PageSize], id, recordIn(w.blocks, offset-start, size))
 }
 
 // covers takes nil for no window.

@@ -4,7 +4,7 @@ import "unsafe"
 
 // row is a type without pointers or padding, whose memory layout on x86-64 is its stored form.
 type row interface {
-	Extent | HotPage | layer | run | span | uint64 | BlockID | hotFile | hotPlace
+	Extent | HotPage | layer | run | span | uint16 | uint64 | BlockID | hotFile | hotPlace
 }
 
 func tableBytes[Row row](rows []Row) []byte {

@@ -16,16 +16,27 @@ import (
 // A transfer takes two round trips. Messages are a 64-bit length and bytes.
 //
 //	sender:   magic, content
-//	receiver: packedTag, the blocks that its hot files lack, the spans of blocks that its layers need
-//	sender:   the former as a message each, packed as it has them; the latter bare
+//	receiver: recordsTag, the blocks that its hot files lack, the spans of blocks that its layers need
+//	sender:   all those as a message each, packed as it has them
 //	receiver: an empty message, once the image is durable
 //
-// Nodes that have hot files of S2 know nothing of packed blocks: they send and expect the spans alone.
+// Nodes with raw layers say packedTag instead, and the spans' blocks then go bare. Nodes that have hot files of S2
+// send and expect the spans alone. The content is the same for all, and each keeps the blocks in its own form.
 //
 // Neither side can interrupt a blocked read or write: close the connection when ctx ends.
 
-// packedTag is no list of spans, by its length.
-const packedTag = "packed"
+// A tag is no list of spans, by its length.
+const packedTag, recordsTag = "packed", "records"
+
+// Packing says which blocks a sender can send packed.
+type Packing int
+
+// The packings, oldest first.
+const (
+	PacksNone Packing = iota
+	PacksHot
+	PacksAll
+)
 
 const streamBytes = 64 << 10
 
@@ -50,7 +61,8 @@ func (img *Image) send(ctx context.Context, peer io.ReadWriter) error {
 		return err
 	}
 	request, err := readMessage(peer)
-	if err == nil && string(request) == packedTag {
+	tag := string(request)
+	if err == nil && (tag == packedTag || tag == recordsTag) {
 		request, err = img.sendPacked(ctx, peer, w)
 	}
 	if err != nil {
@@ -60,12 +72,16 @@ func (img *Image) send(ctx context.Context, peer io.ReadWriter) error {
 	if !ok {
 		return errMalformed
 	}
-	err = img.eachPage(ctx, pace.Background, lacking, func(id BlockID, page []byte) error {
-		sum := checksum(id, page)
-		_, _ = w.Write(page) // a failure sticks
-		_, err := w.Write(sum[:])
-		return err
-	})
+	if tag == recordsTag {
+		err = img.eachRecord(ctx, lacking, func(_ BlockID, record []byte) error { return queueMessage(w, record) })
+	} else {
+		err = img.eachPage(ctx, pace.Background, lacking, func(id BlockID, page []byte) error {
+			sum := checksum(id, page)
+			_, _ = w.Write(page) // a failure sticks
+			_, err := w.Write(sum[:])
+			return err
+		})
+	}
 	if err != nil {
 		return err
 	}

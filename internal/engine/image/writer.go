@@ -7,8 +7,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
-
-	"tidewell/internal/pace"
 )
 
 var errNotStored = errors.New("the content uses blocks that were not stored")
@@ -151,9 +149,9 @@ func (w *Writer) completeLayers(c listing) error {
 	var cooled []span
 	for ids := range batches(without(lacking, spansOf(slices.Concat(c.pieces...)))) {
 		for _, id := range ids {
-			if page, ok := w.fresh.page(id); !ok {
+			if record := w.fresh.byID[id]; record == nil {
 				cooled = append(cooled, span{id, id + 1})
-			} else if err := w.out.addBlock(id, page); err != nil {
+			} else if err := w.out.appendRecord(id, record); err != nil {
 				return err
 			}
 		}
@@ -164,7 +162,7 @@ func (w *Writer) completeLayers(c listing) error {
 		}
 		return nil
 	}
-	if err := w.base.eachPage(w.out.ctx, pace.Background, cooled, w.out.addBlock); err != nil {
+	if err := w.base.eachRecord(w.out.ctx, cooled, w.out.addRecord); err != nil {
 		return err
 	}
 	// Compact normally keeps the layers far fewer. This bounds them if it never gets its turn.

@@ -69,7 +69,19 @@ type imageName struct {
 type copyHeader struct {
 	imageName
 	Hurried bool `cbor:"5,keyasint,omitempty"`
-	Packs   bool `cbor:"6,keyasint,omitempty"` // see image.Receive
+	// Which blocks the sender can send packed.
+	PacksHot bool `cbor:"6,keyasint,omitempty"`
+	PacksAll bool `cbor:"7,keyasint,omitempty"`
+}
+
+func (h copyHeader) packing() image.Packing {
+	switch {
+	case h.PacksAll:
+		return image.PacksAll
+	case h.PacksHot:
+		return image.PacksHot
+	}
+	return image.PacksNone
 }
 
 type sentImages struct {
@@ -105,7 +117,7 @@ func (c *Copier) Push(ctx context.Context, id app.ID, sealed host.Sealed, to pee
 }
 
 func (c *Copier) send(ctx context.Context, name imageName, to peer.ID) error {
-	header, err := cbor.Marshal(copyHeader{imageName: name, Hurried: c.Pace.Hurried(string(name.ID)), Packs: true})
+	header, err := cbor.Marshal(copyHeader{imageName: name, Hurried: c.Pace.Hurried(string(name.ID)), PacksHot: true, PacksAll: true})
 	if err != nil {
 		return err
 	}
@@ -194,7 +206,7 @@ func (c *Copier) takeImage(ctx context.Context, conn net.Conn, asked copyHeader)
 	if asked.Hurried {
 		defer c.Pace.Hurry(string(asked.ID))()
 	}
-	return image.Receive(ctx, conn, asked.Packs, c.ImageDir(asked.ID, asked.Part), asked.Ref, c.imageOptions(asked.ID))
+	return image.Receive(ctx, conn, asked.packing(), c.ImageDir(asked.ID, asked.Part), asked.Ref, c.imageOptions(asked.ID))
 }
 
 // awaitTurn waits for another copy of the same image, whose files would have the same names.

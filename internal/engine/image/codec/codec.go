@@ -60,13 +60,13 @@ type Codec struct {
 	tokens  [pageWords + 1]byte
 	bytes   [PageSize + 2*wordBytes]byte
 	// Where a word with that hash was last seen, modulo 256: the whole of it, and its upper bytes.
-	same, near [1024]byte //nolint:unused // the assembly does
+	same, near [1024]byte
 }
 
-// Pack appends the packed page to b.
+// Pack appends the packed page to b. What was packed before has no part in it.
 func (c *Codec) Pack(b []byte, page *Page) []byte {
-	if canShuffle {
-		c.page = *page
+	if canShuffle && mayHaveWords(page) {
+		c.page, c.same, c.near = *page, [1024]byte{}, [1024]byte{}
 		if tokens, bytes := pack(c); tagBytes+tokens+bytes <= worthUnpacking {
 			return append(append(append(append(b, byWords), c.tags[:]...), c.tokens[:tokens]...), c.bytes[:bytes]...)
 		}
@@ -77,6 +77,21 @@ func (c *Codec) Pack(b []byte, page *Page) []byte {
 		}
 	}
 	return append(b, page[:]...)
+}
+
+// mayHaveWords samples the page, which spares text and random bytes the 2 µs of a try. A page
+// shrinks only if at least a fifth of its words do, and nearly all that do have a zero byte or are like a neighbour.
+func mayHaveWords(page *Page) bool {
+	const stride, enough, ones = 7 * wordBytes, 8, 0x0101010101010101
+	found := 0
+	for at := 2 * wordBytes; at < PageSize && found < enough; at += stride {
+		words := page[at-2*wordBytes:]
+		word := binary.LittleEndian.Uint64(words[2*wordBytes:])
+		if (word-ones)&^word&(ones<<7) != 0 || min(word^binary.LittleEndian.Uint64(words), word^binary.LittleEndian.Uint64(words[wordBytes:])) < 1<<16 {
+			found++
+		}
+	}
+	return found == enough
 }
 
 // Unpack fills the page, and reports whether packed is well formed. Damage may still give a wrong page.

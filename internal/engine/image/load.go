@@ -1,0 +1,201 @@
+package image
+
+import (
+	"cmp"
+	"context"
+	"runtime"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewell/internal/pace"
+)
+
+// A load takes the layers as they lie, whatever saves have done to the order of memory: a few
+// goroutines keep the disk busy with large reads, and the others unpack and check.
+const (
+	loadReaders = 6
+	// loadAhead is how many reads may wait for their unpacking, as they do while a process is being rebuilt.
+	loadAhead = 16
+	// mostUnpackers is where more only contend for the process's page tables.
+	mostUnpackers = 12
+	// putPages stay in a core's own cache from their unpacking until they are copied out.
+	putPages = 64
+)
+
+// Want is pages to load. Target is the caller's.
+type Want struct {
+	Extent
+	Target int
+}
+
+// Put takes checked pages, which it must not keep. It is called from many goroutines.
+type Put func(target int, page uint64, content []byte) error
+
+// loadPart is wanted pages that follow each other in a layer too.
+type loadPart struct {
+	Want
+	at position
+}
+
+// loadPiece is what one read brings. Without bytes, it is up to MaxReadPages that only the hot files have.
+type loadPiece struct {
+	parts      []loadPart
+	start, end int
+	read       []byte
+	buffer     *buffer
+}
+
+// Load passes all wanted pages to put, in any order. A block that several want is read once.
+func (img *Image) Load(ctx context.Context, class pace.Class, wants []Want, put Put) error {
+	pieces := img.planLoad(wants)
+	group, ctx := errgroup.WithContext(ctx)
+	ahead := make(chan *loadPiece, loadAhead)
+	group.Go(func() error {
+		defer close(ahead)
+		return img.readPieces(ctx, class, pieces, ahead)
+	})
+	for range min(len(pieces), runtime.NumCPU(), mostUnpackers) {
+		group.Go(func() error { return img.unpackPieces(ctx, class, ahead, put) })
+	}
+	err := group.Wait()
+	for piece := range ahead {
+		piece.release()
+	}
+	return err
+}
+
+func (p *loadPiece) release() {
+	if p.buffer != nil {
+		p.buffer.release()
+	}
+}
+
+func (img *Image) planLoad(wants []Want) (pieces []loadPiece) {
+	var layered, unlayered []loadPart
+	for _, w := range wants {
+		next := w.Page
+		addUnlayeredBefore := func(page uint64) {
+			for ; next < page; next++ {
+				unlayered = append(unlayered, loadPart{Want: Want{w.Clip(next, next+1), w.Target}})
+			}
+		}
+		for part, at := range img.Positions(w.Extent) {
+			addUnlayeredBefore(part.Page)
+			for ; next < part.End(); next = min(part.End(), next-next%putPages+putPages) {
+				cut := part.Clip(next, next-next%putPages+putPages)
+				layered = append(layered, loadPart{Want{cut, w.Target}, position(at + int(next-part.Page))})
+			}
+		}
+		addUnlayeredBefore(w.End())
+	}
+	for parts := range slices.Chunk(unlayered, MaxReadPages) {
+		pieces = append(pieces, loadPiece{parts: parts})
+	}
+	slices.SortFunc(layered, func(a, b loadPart) int { return cmp.Compare(a.at, b.at) })
+	for len(layered) > 0 {
+		piece := img.firstPiece(layered)
+		pieces, layered = append(pieces, piece), layered[len(piece.parts):]
+	}
+	return pieces
+}
+
+// firstPiece takes as many of the sorted parts as one read should bring.
+func (img *Image) firstPiece(parts []loadPart) loadPiece {
+	layer := parts[0].at.layer()
+	x := &img.placement.indexes[layer]
+	start := x.offsetOf(parts[0].at.slot())
+	piece := loadPiece{start: start, end: start}
+	for i, part := range parts {
+		if part.at.layer() != layer {
+			break
+		}
+		end := x.offsetOf(part.at.slot() + int(part.Count))
+		if end-start > maxPieceBytes || end-piece.end > maxSkippedBytes && x.offsetOf(part.at.slot())-piece.end > maxSkippedBytes {
+			break
+		}
+		piece.parts, piece.end = parts[:i+1], max(piece.end, end)
+	}
+	return piece
+}
+
+func (img *Image) readPieces(ctx context.Context, class pace.Class, pieces []loadPiece, ahead chan<- *loadPiece) error {
+	var readers errgroup.Group
+	var taken atomic.Int64
+	for range min(len(pieces), loadReaders) {
+		readers.Go(func() (err error) {
+			for n := int(taken.Add(1)); n <= len(pieces); n = int(taken.Add(1)) {
+				p := &pieces[n-1]
+				if p.end > 0 {
+					if p.read, p.buffer, err = img.readBytes(ctx, class, img.layers[p.parts[0].at.layer()], p.start, p.end-p.start); err != nil {
+						return err
+					}
+				}
+				select {
+				case ahead <- p:
+				case <-ctx.Done():
+					p.release()
+					return ctx.Err()
+				}
+			}
+			return nil
+		})
+	}
+	return readers.Wait()
+}
+
+func (img *Image) unpackPieces(ctx context.Context, class pace.Class, ahead <-chan *loadPiece, put Put) (err error) {
+	p, scratch := packers.Get().(*packer), borrowBuffer(putPages*PageSize)
+	defer packers.Put(p)
+	defer scratch.release()
+	for piece := range ahead {
+		if piece.end == 0 {
+			err = img.putUnlayered(ctx, class, piece.parts, put)
+		} else {
+			err = img.putLayered(ctx, p, scratch.bytes, piece, put)
+		}
+		if piece.release(); err != nil || ctx.Err() != nil {
+			return cmp.Or(err, ctx.Err())
+		}
+	}
+	return nil
+}
+
+func (img *Image) putLayered(ctx context.Context, p *packer, scratch []byte, piece *loadPiece, put Put) error {
+	x := &img.placement.indexes[piece.parts[0].at.layer()]
+	for _, part := range piece.parts {
+		content, c := scratch[:part.Count*PageSize], x.seek(part.at.slot())
+		for i := range int(part.Count) {
+			offset, size := x.next(&c)
+			record, page := recordIn(piece.read, offset-piece.start, size), content[i*PageSize:][:PageSize]
+			if err := img.unpackOrHeal(ctx, p, page, part.ID+BlockID(i), part.at+position(i), record); err != nil {
+				return err
+			}
+		}
+		img.given.noteRun(part.ID, content)
+		if err := put(part.Target, part.Page, content); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (img *Image) putUnlayered(ctx context.Context, class pace.Class, parts []loadPart, put Put) error {
+	ids := make([]BlockID, len(parts))
+	for i, part := range parts {
+		ids[i] = part.ID
+	}
+	var pages Pages
+	defer func() { pages.Release() }()
+	err := img.readUnlayered(ctx, class, ids, &pages)
+	if err == nil {
+		img.given.note(ids, pages.Bytes)
+	}
+	for first, end := 0, 1; first < len(parts) && err == nil; end++ {
+		if end == len(parts) || parts[end].Target != parts[first].Target || parts[end].Page != parts[end-1].End() {
+			err, first = put(parts[first].Target, parts[first].Page, pages.Bytes[first*PageSize:end*PageSize]), end
+		}
+	}
+	return err
+}
