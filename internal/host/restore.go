@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -113,6 +115,7 @@ func (r *rebuild) run(ctx context.Context, in *Instance, name app.Part, program 
 			External:     externals{r, name},
 			Keeping:      keeping,
 			Eager:        in.host.opts.EagerRestore,
+			WholeWithin:  wholeWithin(name),
 			LoadShared:   name != app.DB, // PostgreSQL makes none of the calls that are refused on its buffers
 			MemoryBytes:  program.Limits.MemoryBytes,
 			Allow:        func(extraBytes int64) error { return r.proc.cell.Allow(extraBytes) },
@@ -156,6 +159,22 @@ func (r *rebuild) run(ctx context.Context, in *Instance, name app.Part, program 
 		err = fmt.Errorf("%w: %w", err, unix.ENOMEM)
 	}
 	return &restoreError{err}
+}
+
+// wholeWithin is how long a wake may take to load a part whole. Nobody knows what an app's request will touch,
+// but a query or a key is a few dozen pages. See journal/design/whole-restores.md.
+func wholeWithin(name app.Part) time.Duration {
+	if name == app.Web {
+		return envMs("TW_APP", 100)
+	}
+	return envMs("TW_SRV", 15)
+}
+
+func envMs(name string, ms int) time.Duration { // EXPERIMENT
+	if v, err := strconv.Atoi(os.Getenv(name)); err == nil {
+		ms = v
+	}
+	return time.Duration(ms) * time.Millisecond
 }
 
 func (in *Instance) appVolume(p program) fdstate.Volume {

@@ -112,7 +112,7 @@ func (s *Scheduler) promise(stack string, bytes int64, waits bool) bool {
 	defer g.mu.Unlock()
 	o, p := g.outlook(now, total), g.spurtOf(stack, now)
 	bytes = max(min(bytes, total/largestShare), 1)
-	spare := free - total/refuseBelowShare
+	spare := free - total/refuseBelowShare - s.loads.owedBytes()
 	// The largest spurt's needs are a guess, for which a lone wake is not refused.
 	fitsAlone := o.wakes == 0 && (o.largest == nil || spare-slackBytes-o.largest.taken >= bytes)
 	switch {

@@ -53,6 +53,7 @@ type Scheduler struct {
 	disk       *disk
 	syncs      syncs
 	growth     growth
+	loads      loads
 	freeMemory func() (free, total int64)
 	dir        string
 }
@@ -79,6 +80,7 @@ func New(opts Options) *Scheduler {
 			speed: guessedSpeed(), processors: processors{opts.CPUs, opts.Pressure},
 		},
 		growth:     growth{spurts: map[string]*spurt{}},
+		loads:      loads{booked: map[*Booking]bool{}},
 		freeMemory: opts.FreeMemory,
 		dir:        opts.Dir,
 	}

@@ -6,6 +6,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tidewell/internal/engine/fdstate"
+	"tidewell/internal/engine/pager"
 	"tidewell/internal/engine/stub"
 )
 
@@ -67,7 +68,8 @@ type programInput struct {
 	uid           int
 	workspaceAt   uint64
 	vdso          []stub.Area
-	sharedObjects []int // the node's descriptors
+	sharedObjects []int         // the node's descriptors
+	watches       []pager.Watch // by the pager's index
 	copies        openCopies
 	absence       absence
 	hardLimits    [limitCount]uint64

@@ -24,9 +24,10 @@ func (b *program) addMemory(p *process, mapped areas) {
 	// Served areas come first, so that the pager fills them while the rest are mapped.
 	missing, served := p.Areas.pick(mapped, false), p.Areas.servedTogether()
 	b.mapAreas(missing.pick(served, true))
+	watch := b.watches[b.spaces[p.PID]]
 	b.move(b.Call(unix.SYS_USERFAULTFD, unix.O_NONBLOCK|unix.O_CLOEXEC).Note("make a userfaultfd"), b.uffdFD)
-	b.Call(unix.SYS_IOCTL, b.uffdFD, uffdioAPI, b.Words(uffdVersion, pager.Features, 0)).Note("enable userfaultfd features")
-	b.register(p.Areas, served)
+	b.Call(unix.SYS_IOCTL, b.uffdFD, uffdioAPI, b.Words(uffdVersion, watch.Features, 0)).Note("enable userfaultfd features")
+	b.register(p.Areas, served, watch.Mode)
 	sendReport(&b.Table, b.reportFD, b.spaces[p.PID], b.uffdFD)
 
 	for _, a := range missing.pick(served, false) {
@@ -88,14 +89,14 @@ func (b *program) advise(a area) {
 
 // register puts the served ones of all areas under the userfaultfd. One call covers a run of
 // them, since it skips holes.
-func (b *program) register(all, served areas) {
+func (b *program) register(all, served areas, privateMode int) {
 	for len(served) > 0 {
 		first, n := served[0], 1
 		all = all[slices.Index(all, first):]
 		for n < len(served) && served[n] == all[n] && served[n].isAnonymous() == first.isAnonymous() && onSameSide(first, served[n]) {
 			n++
 		}
-		mode := pager.RegisterMode
+		mode := privateMode
 		if first.Backing == sharedMemory {
 			mode = pager.SharedRegisterMode
 		}

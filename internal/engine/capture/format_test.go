@@ -10,6 +10,7 @@ import (
 	"tidewell/internal/engine/fdstate"
 	"tidewell/internal/engine/image"
 	"tidewell/internal/engine/kept"
+	"tidewell/internal/engine/pager"
 	"tidewell/internal/engine/stub"
 )
 
@@ -102,7 +103,7 @@ func FuzzMetadata(f *testing.F) {
 			return
 		}
 		if family, err := planFamily(saved); err == nil {
-			b := newProgram(programInput{tree: saved, family: family, descriptors: noDescriptors{}})
+			b := newProgram(programInput{tree: saved, family: family, descriptors: noDescriptors{}, watches: make([]pager.Watch, len(saved.Processes))})
 			require.NoError(t, b.Place(make([]byte, b.Size()), engineStart, stub.Key(0)))
 		}
 	})

@@ -25,14 +25,15 @@ const rebuildTimeout = time.Minute
 
 // RestoreOptions configures Restore.
 type RestoreOptions struct {
-	Dir        string
-	Ref        image.Ref
-	Image      image.Options
-	UID        int              // the tenant's user and group; not 0
-	External   fdstate.Supplier // may be nil
-	Keeping    Keeping
-	Eager      bool // load every page before returning
-	LoadShared bool // see pager.Options
+	Dir         string
+	Ref         image.Ref
+	Image       image.Options
+	UID         int              // the tenant's user and group; not 0
+	External    fdstate.Supplier // may be nil
+	Keeping     Keeping
+	Eager       bool          // load every page before returning
+	LoadShared  bool          // see pager.Options
+	WholeWithin time.Duration // see pager.Options
 	// MemoryBytes is the tree's memory limit, or 0 if that is ample.
 	MemoryBytes int64
 	Allow       func(extraBytes int64) error // see pager.Options
@@ -77,7 +78,7 @@ func Restore(ctx context.Context, getStub func() (*stub.Init, error), opts Resto
 	go func() { _, _ = coming() }()
 	served, err := pager.Open(ctx, opts.Dir, opts.Ref, pager.Options{
 		Options: opts.Image, Keeper: coming, Eager: opts.Eager, MemoryBytes: opts.MemoryBytes, Allow: opts.Allow,
-		LoadShared: opts.LoadShared, TraceDir: opts.TraceDir, Sync: opts.Sync,
+		WholeWithin: opts.WholeWithin, LoadShared: opts.LoadShared, TraceDir: opts.TraceDir, Sync: opts.Sync,
 	})
 	init, stubErr := coming()
 	if stubErr != nil {
@@ -280,6 +281,7 @@ func (r *Restored) plan(opts RestoreOptions, copies openCopies) (*program, error
 	if err := r.pager.PlanMarkers(saved.storedAreas()); err != nil {
 		return nil, err
 	}
+	in.watches = r.pager.Watches()
 	return newProgram(in), nil
 }
 

@@ -169,7 +169,7 @@ func (s *space) installRuns(at place, runs []run, positions policy.Range, from i
 // installRest loads all of the store that s has faulted on.
 func (s *space) installRest(at place) {
 	p := s.pager
-	if err := p.loadFast(pace.Load, s, at.object, at.limit); errors.Is(err, image.ErrUnusable) {
+	if err := p.stream(pace.Load, s, at.object, at.limit); errors.Is(err, image.ErrUnusable) {
 		slog.Warn("could not load the rest of an image", "stack", p.opts.Stack, "error", err)
 	}
 }

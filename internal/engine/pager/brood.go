@@ -85,7 +85,7 @@ func (s *space) stopForkers() error {
 // loadForForks leaves pending what cannot be read: nobody may ever need it.
 func (s *space) loadForForks() {
 	for r := range s.bare.outside(allPages) {
-		_ = s.pager.loadFast(pace.WorkingSet, s, nil, r)
+		_ = s.pager.stream(pace.WorkingSet, s, nil, r)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -42,7 +42,7 @@ func (s *space) showing(pagemaps ...int) (found []int, err error) {
 			return failure != nil || ifTagged == (len(runs) > 0)
 		})
 	}
-	if s.fd < 0 || s.fd.register(tag, RegisterMode) != 0 {
+	if s.fd < 0 || s.fd.register(tag, registerMissing|registerWrites) != 0 {
 		return nil, nil
 	}
 	found = drop(slices.Clone(pagemaps), false)

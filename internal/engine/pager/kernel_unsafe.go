@@ -11,10 +11,10 @@ import (
 // What a restored process passes to UFFDIO_API and UFFDIO_REGISTER. It makes its
 // userfaultfd as root, with O_NONBLOCK and O_CLOEXEC, and without UFFD_USER_MODE_ONLY.
 const (
-	// Features are the FORK, REMAP, REMOVE and UNMAP events, EXACT_ADDRESS, WP_UNPOPULATED, POISON and WP_ASYNC.
-	Features           = 1<<1 | 1<<2 | 1<<3 | 1<<6 | 1<<11 | 1<<13 | 1<<14 | 1<<15
-	RegisterMode       = 1 | 2 // MISSING, WP: for Private and Copied areas
-	SharedRegisterMode = 1     // MISSING: for Shared areas
+	// allFeatures are the FORK event, EXACT_ADDRESS, WP_UNPOPULATED, POISON and WP_ASYNC, and the changeEvents: REMAP, REMOVE and UNMAP.
+	allFeatures, changeEvents       = 1<<1 | 1<<11 | 1<<13 | 1<<14 | 1<<15 | changeEvents, 1<<2 | 1<<3 | 1<<6
+	registerMissing, registerWrites = 1, 2
+	SharedRegisterMode              = registerMissing // for Shared areas; see Watch for the others
 )
 
 // From linux/userfaultfd.h and linux/fs.h.

@@ -4,42 +4,39 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-
-	"golang.org/x/sync/errgroup"
+	"time"
 
 	"tidewell/internal/engine/image"
 	"tidewell/internal/pace"
 )
 
-// loadAll loads every pending page of every space.
-func (p *Pager) loadAll() error {
-	return p.tree.each(func(s *space) error {
-		return cmp.Or(p.loadFast(pace.WorkingSet, s, nil, allPages), s.loadShared())
-	})
-}
-
 // loadShared loads the shared memory that a space maps, before it runs.
 func (s *space) loadShared() error {
 	for _, m := range s.shared {
-		if err := s.pager.loadFast(pace.WorkingSet, s, s.pager.objects[m.Object], m.objectPages()); err != nil {
+		if err := s.pager.stream(pace.WorkingSet, s, s.pager.objects[m.Object], m.objectPages()); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// loadFast is load with several reads in flight.
-func (p *Pager) loadFast(class pace.Class, s *space, o *object, r pageRange) error {
-	group, ctx := errgroup.WithContext(p.ctx)
-	group.SetLimit(readers)
-	st := s.storeOf(o)
-	for piece := range st.pieces(r, image.MaxReadPages) {
-		if _, ok := st.firstPending(piece); ok && ctx.Err() == nil {
-			group.Go(func() error { return p.load(ctx, class, s, o, piece) })
-		}
+// stream is load in large reads, on many cores. The process may be running.
+func (p *Pager) stream(class pace.Class, s *space, o *object, r pageRange) error {
+	wants := s.storeOf(o).appendWants(nil, r, 0)
+	var booking *pace.Booking
+	if class < pace.Load { // the background takes its time
+		booking = p.opts.Pace.BookLoad(p.sizeOfPages(s.storeOf(o).pendingIn(r)))
+		defer booking.End()
 	}
-	return cmp.Or(group.Wait(), p.ctx.Err())
+	return p.image.Load(p.ctx, class, wants, func(_ int, page uint64, content []byte) error {
+		p.opts.Pace.TakeMemory(p.ctx, class, p.opts.Stack, int64(len(content)))
+		defer booking.Took(len(content))
+		return persist(p.ctx, func() error { return s.install(o, page, content) })
+	})
 }
+
+// streamTime returns how long a stream of the store's pending pages would take now.
+func (p *Pager) streamTime(st *store) time.Duration { return p.opts.Pace.LoadTime(p.sizeOf(st)) }
 
 // load copies the pending pages of r into s. They belong to o, or to its private memory if o is nil.
 func (p *Pager) load(ctx context.Context, class pace.Class, s *space, o *object, r pageRange) error {

@@ -42,7 +42,9 @@ func (p *Pager) PlanMarkers(spaces []StoredAreas) error {
 	for i, areas := range spaces {
 		o := p.originals[i]
 		for _, a := range areas.Marked {
-			o.toMark = slices.AppendSeq(o.toMark, p.stores[i].pieces(pagesOf(a.Start, a.End), markPages))
+			if !p.isWhole() {
+				o.toMark = slices.AppendSeq(o.toMark, p.stores[i].pieces(pagesOf(a.Start, a.End), markPages))
+			}
 		}
 		for _, a := range areas.Bare {
 			o.bare = appendRange(o.bare, pagesOf(a.Start, a.End))

@@ -36,7 +36,9 @@ type Keeper interface {
 type Options struct {
 	image.Options
 	Keeper Keeper
-	Eager  bool // WaitWorkingSet loads the whole image
+	// WholeWithin is how long a wake may take to load the tree whole. One that is Eager always does.
+	WholeWithin time.Duration
+	Eager       bool
 	// LoadShared has it load all shared memory, so that no call on that is refused; see TrapFilter.
 	LoadShared bool
 	// MemoryBytes is the tree's memory limit, or 0 if that is ample.
@@ -70,6 +72,7 @@ type Pager struct {
 	listener        atomic.Pointer[listener]
 	recorder        *recorder // nil unless Options.TraceDir is set
 	workingSetBytes int64
+	wholeMemories   int // how many of the stores are loaded before the tree runs: none, the originals', or all
 
 	ctx         context.Context // ends with the first failure, or at Close
 	cancel      context.CancelCauseFunc
@@ -139,9 +142,9 @@ func (p *Pager) start() (err error) {
 		}
 		p.objects, p.stores = append(p.objects, o), append(p.stores, o.store)
 	}
-	if p.opts.TraceDir != "" {
+	if p.opts.TraceDir != "" && !p.opts.Eager {
 		p.recorder = &recorder{began: time.Now()}
-	} else {
+	} else if p.startWhole(); p.wholeMemories < len(p.stores) {
 		p.prefetch()
 	}
 	if p.hasLittleShared() {
@@ -226,9 +229,6 @@ func (p *Pager) WaitWorkingSet(ctx context.Context) error {
 	}
 	defer context.AfterFunc(ctx, func() { p.cancel(context.Cause(ctx)) })()
 	p.workingSet.Wait()
-	if p.opts.Eager {
-		p.fail(p.loadAll())
-	}
 	if !p.hasLazyShared() && !p.hasLittleShared() {
 		p.fail(cmp.Or(p.tree.each((*space).loadShared), p.loadObjects())) // what comes in through a process counts against its limit
 	}

@@ -2,6 +2,7 @@ package pager
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -37,7 +38,9 @@ func (p *Pager) hotPieces(later bool, first int) (pieces []hotPiece) {
 			piece.ranges, piece.memories, piece.treatments = append(piece.ranges, onePage(h.Page)), append(piece.memories, memory), append(piece.treatments, how)
 		}
 		piece.count++
-		p.workingSetBytes += pageSize
+		if memory >= p.wholeMemories {
+			p.workingSetBytes += pageSize
+		}
 	}
 	return pieces
 }
@@ -47,6 +50,8 @@ func (p *Pager) hotPieces(later bool, first int) (pieces []hotPiece) {
 func (p *Pager) prefetch() {
 	installed := p.hotPieces(false, 0)
 	later := p.hotPieces(true, len(installed))
+	isLoaded := func(piece hotPiece) bool { return slices.Max(piece.memories) < p.wholeMemories }
+	installed, later = slices.DeleteFunc(installed, isLoaded), slices.DeleteFunc(later, isLoaded)
 	p.findReserves()
 	installed, later = p.withoutReserves(installed), p.withoutReserves(later)
 	p.watch.toMissBehind.Store(int64(policy.MissesForBehind(len(later) * image.MaxReadPages)))
@@ -66,9 +71,6 @@ func (p *Pager) prefetch() {
 		})
 	}
 	p.beforeRunning(p.prefetchZeros)
-	if p.opts.Eager {
-		return
-	}
 	p.tasks.Go(func() {
 		reads.Wait()
 		p.tasks.Go(p.loadReserves)
@@ -105,7 +107,11 @@ func (p *Pager) installPiece(piece hotPiece, packed image.Piece) error {
 	}
 	defer piece.Release()
 	return piece.each(func(i int, first uint64, content []byte) error {
-		switch memory := piece.memories[i]; piece.treatments[i] {
+		memory := piece.memories[i]
+		if memory < p.wholeMemories {
+			return nil
+		}
+		switch piece.treatments[i] {
 		case policy.Protected:
 			return p.installHot(copyProtected, memory, first, content)
 		case policy.Unprotected:
@@ -150,7 +156,7 @@ func (p *Pager) installHot(mode uint64, memory int, first uint64, content []byte
 func (p *Pager) prefetchZeros() error {
 	for i, st := range p.stores {
 		for _, h := range st.Hot {
-			if h.ID != 0 || h.Later || policy.TreatmentOf(h) == policy.Held {
+			if i < p.wholeMemories || h.ID != 0 || h.Later || policy.TreatmentOf(h) == policy.Held {
 				continue
 			}
 			s, page, err := p.viewer(i, h.Page)

@@ -124,6 +124,8 @@ func (s *space) copyIn(st *store, e image.Extent, at uint64, content []byte, mod
 		case done > 0:
 			st.noteLoaded(e.Ordinal+uint32(i), uint32(done))
 			i, step = i+done, total
+		case errno == unix.EEXIST && st == s.private && s.pager.isWhole():
+			return errTouchedEarly
 		case errno == unix.EEXIST:
 			st.noteLoaded(e.Ordinal+uint32(i), 1)
 			s.fd.wake(at + i)

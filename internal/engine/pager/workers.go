@@ -45,7 +45,7 @@ func hasLargeSet(m image.Memory) bool {
 
 func (p *Pager) findReserves() {
 	first := slices.IndexFunc(p.image.Memories[:len(p.originals)], hasLargeSet)
-	if first < 0 || p.opts.Eager {
+	if first < 0 || p.isWhole() {
 		return
 	}
 	for i := first + 1; i < len(p.originals); i++ {
