@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -165,16 +163,9 @@ func (r *rebuild) run(ctx context.Context, in *Instance, name app.Part, program 
 // but a query or a key is a few dozen pages. See journal/design/whole-restores.md.
 func wholeWithin(name app.Part) time.Duration {
 	if name == app.Web {
-		return envMs("TW_APP", 100)
+		return 100 * time.Millisecond
 	}
-	return envMs("TW_SRV", 15)
-}
-
-func envMs(name string, ms int) time.Duration { // EXPERIMENT
-	if v, err := strconv.Atoi(os.Getenv(name)); err == nil {
-		ms = v
-	}
-	return time.Duration(ms) * time.Millisecond
+	return 15 * time.Millisecond
 }
 
 func (in *Instance) appVolume(p program) fdstate.Volume {

@@ -110,6 +110,9 @@ type PartStatus struct {
 	Faults    int64   `json:"faults"`
 	// FaultTime is how long the node has spent on the part's faults, those that needed no disk included.
 	FaultTime time.Duration `json:"fault_ns"`
+	// AllFaults counts those, and SlowFaults the ones that took over 2 ms.
+	AllFaults  int64 `json:"all_faults,omitempty"`
+	SlowFaults int64 `json:"slow_faults,omitempty"`
 }
 
 // Phase is one timed step of a part's start. Its name is a valid Server-Timing token.
@@ -131,16 +134,4 @@ type RunSpec struct {
 	// Any of the streams may be nil.
 	Stdin          io.Reader
 	Stdout, Stderr io.Writer
-}
-
-// BuildSpec describes a build command. It runs in a sandbox of its own with
-// outbound connections, but no database, cache or /data.
-type BuildSpec struct {
-	ID      app.ID
-	Release app.Release // for Env and Limits
-	// Dir is the app's folder, which the command may change. Its files belong to
-	// the stack's uid afterwards. It must be a private copy.
-	Dir    string
-	Argv   []string
-	Output io.Writer
 }

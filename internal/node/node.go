@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"sync/atomic"
 
+	"tidewell/internal/build"
 	"tidewell/internal/cluster"
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/cluster/repair"
@@ -41,6 +42,7 @@ type node struct {
 	ledgers   ledger.Set
 	cluster   *cluster.Cluster
 	bundles   *bundle.Store
+	builder   *build.Builder
 	files     *standby.Files
 	stacks    *stack.Manager
 	schedules *schedule.Scheduler
@@ -136,7 +138,7 @@ func (n *node) clusterConfig(key []byte) cluster.Config {
 		Dir: c.Dir, Key: key, Name: c.Name, Machine: c.Machine, Zone: c.Zone, Platform: capture.Platform(), Logger: n.logger,
 		PeerAddr: c.Peer, Advertise: c.Advertise, HTTPAddr: c.HTTP, APIAddr: c.API, Join: c.Join, KeyInDir: c.keyIsInDir(),
 		RepairAfter: c.RepairAfter, Remove: c.Remove, Reserve: n.reserve,
-		OpenMachine: n.ledgers.Open, FS: disk.Watched{FS: disk.OS{}, Syncing: n.pace.Syncing},
+		OpenMachine: n.ledgers.Open, Weigh: n.weigh, FS: disk.Watched{FS: disk.OS{}, Syncing: n.pace.Syncing},
 		OnAdded: n.onceWired(n.replicaAdded), OnMembers: n.onceWired(n.tend), OnRemoved: n.onceWired(n.replicaRemoved),
 		Hooks: repair.Hooks{Movable: n.movable, Use: n.useOf, MakeWay: n.pace.MakeWay, Supply: n.supplyReleases, BeforeLeave: n.handOver},
 		Throttle: func(ctx context.Context, id group.ID, bytes int) error {
@@ -151,6 +153,9 @@ func (n *node) startStacks() (err error) {
 		return err
 	}
 	n.bundles.Pace = n.pace
+	if n.builder, err = build.New(n.config.Dir, n.config.Builds, n.host, n.bundles); err != nil {
+		return err
+	}
 	n.files = standby.NewFiles(n.ctx, peers, n.host.Kept(), n.logger)
 	copier := standby.New(standby.Options{
 		Peers: peers, Pace: n.pace, Logger: n.logger, ImageDir: n.host.ImageDir, Takes: n.takesCopies, Needs: n.needs,

@@ -86,17 +86,6 @@ func (b *Booking) lateness(before float64) float64 {
 	return max((before*loadsRemembered.Seconds()+(b.used-b.expected).Seconds())/(loadsRemembered+b.expected).Seconds(), 0)
 }
 
-// LoadTime returns how long a load that began now would take, behind those under way.
-func (s *Scheduler) LoadTime(size LoadSize) time.Duration {
-	took := s.quietLoadTime(size)
-	if s != nil {
-		s.loads.mu.Lock()
-		defer s.loads.mu.Unlock()
-		took, _ = s.loads.backlog(took)
-	}
-	return took
-}
-
 // BookLoad enters a load in the backlog. End it.
 func (s *Scheduler) BookLoad(size LoadSize) *Booking {
 	b, _ := s.book(size, func(time.Duration, int64) bool { return true })

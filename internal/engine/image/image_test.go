@@ -142,6 +142,9 @@ func (h *heap) read(dir string, opts Options) error {
 	if err != nil {
 		return err
 	}
+	if err := h.load(img); err != nil {
+		return err
+	}
 	var hot []byte
 	for piece := range img.hot.pieces {
 		pages, err := unpackHot(h.t.Context(), img, piece)

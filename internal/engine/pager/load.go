@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"time"
 
 	"tidewell/internal/engine/image"
 	"tidewell/internal/pace"
@@ -34,9 +33,6 @@ func (p *Pager) stream(class pace.Class, s *space, o *object, r pageRange) error
 		return persist(p.ctx, func() error { return s.install(o, page, content) })
 	})
 }
-
-// streamTime returns how long a stream of the store's pending pages would take now.
-func (p *Pager) streamTime(st *store) time.Duration { return p.opts.Pace.LoadTime(p.sizeOf(st)) }
 
 // load copies the pending pages of r into s. They belong to o, or to its private memory if o is nil.
 func (p *Pager) load(ctx context.Context, class pace.Class, s *space, o *object, r pageRange) error {

@@ -54,6 +54,7 @@ type Options struct {
 type Stats struct {
 	Faults, HeldFaults, ZeroFaults int64         // served from the disk; from pages read in advance; with zeros
 	FaultTime                      time.Duration // spent serving all of those
+	SlowFaults                     int64         // those that took over slowFault
 	WorkingSetBytes, BytesRead     int64         // BytesRead includes the working set
 }
 
@@ -70,6 +71,7 @@ type Pager struct {
 	server          *server
 	tree            tree
 	listener        atomic.Pointer[listener]
+	lastQuote       atomic.Pointer[quote]
 	recorder        *recorder // nil unless Options.TraceDir is set
 	workingSetBytes int64
 	wholeMemories   int // how many of the stores are loaded before the tree runs: none, the originals', or all
@@ -80,13 +82,13 @@ type Pager struct {
 	workingSet  sync.WaitGroup // the tasks that must end before the tree runs
 	fileReaders sync.WaitGroup // may wait in a fault of the tree's, until its userfaultfd is closed
 	watch       watch
-	readerTurns chan struct{}
 	mayRun      chan struct{} // closed by WaitWorkingSet
 	closeOnce   sync.Once
 
 	budget                                     urgent.Budget
 	serving                                    atomic.Int32 // workers
 	faults, heldFaults, zeroFaults, faultNanos atomic.Int64
+	slowFaults                                 atomic.Int64
 }
 
 // original is a space that the image describes.
@@ -113,7 +115,7 @@ func Open(ctx context.Context, dir string, ref image.Ref, opts Options) (*Pager,
 		return nil, err
 	}
 	opts.Eager = opts.Eager || !seesReports()
-	p := &Pager{opts: opts, image: img, server: sv, readerTurns: make(chan struct{}, readers)}
+	p := &Pager{opts: opts, image: img, server: sv}
 	p.watch.epoch, p.watch.holdOver, p.watch.wantsBehind = time.Now(), make(chan struct{}), make(chan struct{})
 	p.tree.pager, p.tree.spaces = p, map[int32]*space{}
 	p.budget.Cores, p.budget.Burst = treeUrgentCores, treeUrgentBurst
@@ -142,6 +144,7 @@ func (p *Pager) start() (err error) {
 		}
 		p.objects, p.stores = append(p.objects, o), append(p.stores, o.store)
 	}
+	p.askForQuote()
 	if p.opts.TraceDir != "" && !p.opts.Eager {
 		p.recorder = &recorder{began: time.Now()}
 	} else if p.startWhole(); p.wholeMemories < len(p.stores) {
@@ -255,7 +258,7 @@ func (p *Pager) Err() error {
 // Stats returns the counters.
 func (p *Pager) Stats() Stats {
 	return Stats{
-		Faults: p.faults.Load(), HeldFaults: p.heldFaults.Load(), ZeroFaults: p.zeroFaults.Load(),
+		Faults: p.faults.Load(), HeldFaults: p.heldFaults.Load(), ZeroFaults: p.zeroFaults.Load(), SlowFaults: p.slowFaults.Load(),
 		FaultTime: time.Duration(p.faultNanos.Load()), WorkingSetBytes: p.workingSetBytes, BytesRead: p.image.BytesRead(),
 	}
 }
