@@ -110,5 +110,10 @@ func TestMovesAreKeptInOrderWhileAChildHasTheSameAddressSpace(t *testing.T) {
 
 func TestAWakeLoadsEverythingIfTheKernelHidesWhereThreadsWait(t *testing.T) {
 	t.Cleanup(pager.HideReports())
-	require.Equal(t, "ok", overtakeMove(t).Line())
+	s := boot(t, compile(t, "room"))
+	s.cycleOffTheClock()
+	require.Zero(t, s.Pager.PendingPages())
+	require.Equal(t, "armed", s.Ask("arm"))
+	defer s.Pager.Stall()() // its moves wait for nobody
+	require.Equal(t, "ok", s.Ask("go"))
 }
