@@ -16,6 +16,7 @@ import (
 	"tidewell/internal/engine/capture"
 	"tidewell/internal/engine/fdstate"
 	"tidewell/internal/engine/kept"
+	"tidewell/internal/engine/pager"
 	"tidewell/internal/engine/stub"
 	"tidewell/internal/failpoint"
 	"tidewell/internal/host/sandbox"
@@ -40,8 +41,9 @@ func (e *restoreError) Unwrap() error { return e.error }
 
 // rebuild makes a part's processes from its image, and leaves them stopped.
 type rebuild struct {
-	cancel context.CancelFunc
-	trace  trace
+	cancel      context.CancelFunc
+	trace       trace
+	wholeWithin time.Duration
 	// taken is set by whoever will resume or discard it.
 	taken atomic.Bool
 	gone  chan struct{} // closed once it is discarded
@@ -54,9 +56,9 @@ type rebuild struct {
 }
 
 // beginRebuild starts a rebuild of the part's image. The caller holds mu.
-func (in *Instance) beginRebuild(name app.Part, sealed SealedPart) *rebuild {
+func (in *Instance) beginRebuild(name app.Part, sealed SealedPart, wholeWithin time.Duration) *rebuild {
 	ctx, cancel := context.WithCancel(in.ctx)
-	r := &rebuild{cancel: cancel, gone: make(chan struct{}), done: make(chan struct{})}
+	r := &rebuild{cancel: cancel, gone: make(chan struct{}), done: make(chan struct{}), wholeWithin: wholeWithin}
 	program := in.program(name, sealed.Port)
 	in.spawn(func() {
 		defer close(r.done)
@@ -67,7 +69,7 @@ func (in *Instance) beginRebuild(name app.Part, sealed SealedPart) *rebuild {
 
 // rebuildAhead rebuilds a part that nothing has asked for yet. The caller holds mu.
 func (in *Instance) rebuildAhead(name app.Part, p *part) {
-	r := in.beginRebuild(name, p.sealed)
+	r := in.beginRebuild(name, p.sealed, wholeWithin(name))
 	p.ahead = r
 	in.spawn(func() {
 		select {
@@ -113,7 +115,7 @@ func (r *rebuild) run(ctx context.Context, in *Instance, name app.Part, program 
 			External:     externals{r, name},
 			Keeping:      keeping,
 			Eager:        in.host.opts.EagerRestore,
-			WholeWithin:  wholeWithin(name),
+			WholeWithin:  r.wholeWithin,
 			LoadShared:   name != app.DB, // PostgreSQL makes none of the calls that are refused on its buffers
 			MemoryBytes:  program.Limits.MemoryBytes,
 			Allow:        func(extraBytes int64) error { return r.proc.cell.Allow(extraBytes) },
@@ -231,11 +233,15 @@ func (s *start) restore(ctx context.Context, r *rebuild, spent func() error) (*p
 		r = nil
 	}
 	if r == nil {
-		s.in.mu.Lock()
-		r = s.in.beginRebuild(s.name, s.sealed)
-		s.in.mu.Unlock()
+		r = s.beginRebuild(wholeWithin(s.name))
 	}
 	err := s.resume(ctx, r, spent, called)
+	if errors.Is(err, pager.ErrNotWhole) {
+		s.in.host.opts.Logger.Warn("image is damaged, and is paged", "stack", s.in.spec.ID, "part", s.name, "error", err)
+		r.discard()
+		r = s.beginRebuild(0)
+		err = s.resume(ctx, r, spent, called)
+	}
 	s.trace.add(r.trace.list()...)
 	if err != nil {
 		r.discard()
@@ -250,6 +256,12 @@ func (s *start) restore(ctx context.Context, r *rebuild, spent func() error) (*p
 		}
 	}
 	return r.proc, nil
+}
+
+func (s *start) beginRebuild(wholeWithin time.Duration) *rebuild {
+	s.in.mu.Lock()
+	defer s.in.mu.Unlock()
+	return s.in.beginRebuild(s.name, s.sealed, wholeWithin)
 }
 
 // resume waits for the called servers, since only then is it known whether the connections to them have lasted.

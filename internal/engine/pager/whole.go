@@ -2,6 +2,7 @@ package pager
 
 import (
 	"errors"
+	"fmt"
 
 	"tidewell/internal/engine/image"
 	"tidewell/internal/engine/policy"
@@ -11,6 +12,9 @@ import (
 // A fault costs as much as a few hundred KB of a stream. So a tree that the node can soon finish is loaded whole before
 // it runs, whatever its request will touch. Nothing of it is pending then, so it has no markers, and the kernel
 // serves its new pages and its calls alone. Its userfaultfd only notes writes. See journal/design/whole-restores.md.
+
+// ErrNotWhole means that a whole load met a damaged page. A tree that is paged may never need that one.
+var ErrNotWhole = errors.New("it cannot be loaded whole")
 
 var errTouchedEarly = errors.New("a process touched its memory before that was loaded")
 
@@ -47,7 +51,7 @@ func (p *Pager) startWhole() {
 	p.opts.LoadShared = p.opts.LoadShared || memories == len(p.stores)
 	p.beforeRunning(func() error {
 		defer booking.End()
-		return p.image.Load(p.ctx, pace.WorkingSet, p.wantsOf(memories), func(target int, page uint64, content []byte) error {
+		err := p.image.Load(p.ctx, pace.WorkingSet, p.wantsOf(memories), func(target int, page uint64, content []byte) error {
 			mode := uint64(copyProtected)
 			if target < 0 {
 				target, mode = ^target, 0
@@ -55,6 +59,10 @@ func (p *Pager) startWhole() {
 			defer booking.Took(len(content))
 			return p.installHot(mode, target, page, content)
 		})
+		if errors.Is(err, image.ErrUnusable) && !p.opts.Eager {
+			return fmt.Errorf("%w: %w", ErrNotWhole, err)
+		}
+		return err
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"tidewell/internal/engine/capture"
 	"tidewell/internal/engine/image"
+	"tidewell/internal/engine/pager"
 	"tidewell/internal/pace"
 )
 
@@ -58,7 +59,7 @@ func TestAWholeLoadFetchesADamagedPage(t *testing.T) {
 	s.Sleep()
 	require.NoError(t, os.CopyFS(standby, os.DirFS(s.Dir)))
 	s.damageHeap()
-	require.ErrorIs(t, wakeWith(t, s.Part, withinAnHour), image.ErrUnusable)
+	require.ErrorIs(t, wakeWith(t, s.Part, withinAnHour), pager.ErrNotWhole)
 	require.NoError(t, wakeWith(t, s.Part, func(o *capture.RestoreOptions) {
 		withinAnHour(o)
 		o.Image.FetchBlock = func(ctx context.Context, ref image.Ref, id image.BlockID) ([]byte, error) {
