@@ -45,14 +45,15 @@ type program struct {
 
 	reportFD, uffdFD, filesFD, sharedFD int
 
-	forked    latch // every member exists and leads what it should
-	grouped   latch // every member is in its group
-	furnished latch // every process has its mappings and descriptors
-	pathsOpen latch // the node opens it when BeforeOpen has passed latePaths
-	ready     latch // every process waits to be resumed, and the builder is done
-	gates     map[int]latch
-	parked    map[int]latch // by pid: every thread waits for the usher
-	spaces    map[int]int   // pid to the pager's index
+	bequeathed latch // the node opens it when the bequest's parent is loaded
+	forked     latch // every member exists and leads what it should
+	grouped    latch // every member is in its group
+	furnished  latch // every process has its mappings and descriptors
+	pathsOpen  latch // the node opens it when BeforeOpen has passed latePaths
+	ready      latch // every process waits to be resumed, and the builder is done
+	gates      map[int]latch
+	parked     map[int]latch // by pid: every thread waits for the usher
+	spaces     map[int]int   // pid to the pager's index
 
 	exit stub.Label
 
@@ -70,6 +71,7 @@ type programInput struct {
 	vdso          []stub.Area
 	sharedObjects []int         // the node's descriptors
 	watches       []pager.Watch // by the pager's index
+	bequest       bequest
 	copies        openCopies
 	absence       absence
 	hardLimits    [limitCount]uint64
@@ -84,7 +86,7 @@ func newProgram(in programInput) *program {
 	b.uffdFD, b.filesFD, b.sharedFD = b.reportFD+1, b.reportFD+2, b.reportFD+2+len(in.tree.Files)
 	members := len(in.family.byPID)
 	b.forked, b.grouped, b.furnished = newLatch(t, members), newLatch(t, members), newLatch(t, in.family.live)
-	b.pathsOpen, b.ready = newLatch(t, 1), newLatch(t, in.family.live+1)
+	b.bequeathed, b.pathsOpen, b.ready = newLatch(t, 1), newLatch(t, 1), newLatch(t, in.family.live+1)
 	for _, p := range in.tree.Processes {
 		if !p.Zombie {
 			b.gates[p.PID], b.spaces[p.PID] = newLatch(t, 1), len(b.spaces)
@@ -96,7 +98,7 @@ func newProgram(in programInput) *program {
 	b.exit = t.NewLabel()
 	t.OnError(failed)
 	b.prepareBuilder()
-	in.family.builder.findHeritage()
+	in.family.builder.findHeritage(in.bequest.envelopes)
 	b.addMember(in.family.builder, nil)
 	t.Mark(failed)
 	t.Call(unix.SYS_WRITE, b.reportFD, t.Words(reportFailure), 8).Allow()
@@ -213,6 +215,9 @@ func (b *program) addMember(m *member, mapped areas) {
 		b.mapAreas(m.heritage.pick(mapped, false))
 		mapped = m.heritage
 	}
+	if m == b.bequest.parent {
+		b.addBequest()
+	}
 	if m.newSession {
 		t.Call(unix.SYS_SETSID)
 	} else if m.newGroup {
@@ -243,12 +248,16 @@ func (b *program) addMember(m *member, mapped areas) {
 	case p.Zombie:
 		b.addZombie(m)
 	default:
-		b.addMemory(p, mapped)
+		b.addMemory(m, mapped)
 		b.collect(m)
 		b.addProcess(p)
 	}
 	for i, child := range m.children {
 		t.Mark(starts[i])
+		_, hasEnvelopes := b.bequest.shares[m]
+		if _, isHeir := b.bequest.shares[child]; hasEnvelopes && !isHeir {
+			b.cutOut(nil)
+		}
 		b.addMember(child, mapped)
 	}
 }

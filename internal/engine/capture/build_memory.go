@@ -19,15 +19,20 @@ const (
 
 // addMemory completes a process's address space and hands it to the pager.
 // mapped has the areas that it has already.
-func (b *program) addMemory(p *process, mapped areas) {
+func (b *program) addMemory(m *member, mapped areas) {
+	p := m.saved
+	share, shares := b.bequest.shares[m]
+	if shares {
+		b.cutOut(share.areas)
+	}
 	b.addProtectionKeys(p.ProtectionKeys)
 	// Served areas come first, so that the pager fills them while the rest are mapped.
-	missing, served := p.Areas.pick(mapped, false), p.Areas.servedTogether()
+	missing, served := p.Areas.pick(mapped, false).pick(share.areas, false), p.Areas.servedTogether()
 	b.mapAreas(missing.pick(served, true))
 	watch := b.watches[b.spaces[p.PID]]
-	b.move(b.Call(unix.SYS_USERFAULTFD, unix.O_NONBLOCK|unix.O_CLOEXEC).Note("make a userfaultfd"), b.uffdFD)
-	b.Call(unix.SYS_IOCTL, b.uffdFD, uffdioAPI, b.Words(uffdVersion, watch.Features, 0)).Note("enable userfaultfd features")
+	b.makeUserfaultfd(watch.Features)
 	b.register(p.Areas, served, watch.Mode)
+	b.addInheritance(share.Inheritance)
 	sendReport(&b.Table, b.reportFD, b.spaces[p.PID], b.uffdFD)
 
 	for _, a := range missing.pick(served, false) {
@@ -49,6 +54,11 @@ func (b *program) addMemory(p *process, mapped areas) {
 	layout = append(layout, p.Auxv, len(p.Auxv)|(b.filesFD+p.Executable)<<32)
 	b.Call(unix.SYS_PRCTL, unix.PR_SET_MM, unix.PR_SET_MM_MAP, b.Words(layout...), mapBytes).Note("set the program and its landmarks")
 	b.Call(unix.SYS_CLOSE_RANGE, b.uffdFD, -1)
+}
+
+func (b *program) makeUserfaultfd(features int) {
+	b.move(b.Call(unix.SYS_USERFAULTFD, unix.O_NONBLOCK|unix.O_CLOEXEC).Note("make a userfaultfd"), b.uffdFD)
+	b.Call(unix.SYS_IOCTL, b.uffdFD, uffdioAPI, b.Words(uffdVersion, features, 0)).Note("enable userfaultfd features")
 }
 
 func (b *program) mapArea(a area) {
@@ -108,12 +118,12 @@ func (b *program) register(all, served areas, privateMode int) {
 
 // findHeritage sets the heritage of the member and its descendants. It reports
 // whether any of them will have memory.
-func (m *member) findHeritage() (bound bool) {
+func (m *member) findHeritage(envelopes areas) (bound bool) {
 	if m.saved != nil && !m.saved.Zombie {
 		m.heritage, bound = m.saved.Areas, true
 	}
 	for _, child := range m.children {
-		if !child.findHeritage() {
+		if !child.findHeritage(envelopes) {
 			continue
 		}
 		if bound {
@@ -124,7 +134,7 @@ func (m *member) findHeritage() (bound bool) {
 	}
 	if len(m.children) > 0 {
 		m.heritage = slices.DeleteFunc(slices.Clone(m.heritage), func(a area) bool {
-			return a.Traits&dontFork != 0 || a.Backing == sysvSegment || a.pieceBytes() < a.size()
+			return a.Traits&dontFork != 0 || a.Backing == sysvSegment || a.pieceBytes() < a.size() || envelopes.overlap(a)
 		})
 	}
 	return bound

@@ -47,21 +47,25 @@ func (list areas) storedTogether() int {
 
 // mapAreas makes stored neighbours out of one mapping that has had a page.
 func (b *program) mapAreas(list areas) {
-	const open = unix.PROT_READ | unix.PROT_WRITE
 	for n := 0; len(list) > 0; list = list[n:] {
 		first := list[0]
 		if n = list.storedTogether(); n == 1 {
 			b.mapArea(first)
 			continue
 		}
-		b.Call(unix.SYS_MMAP, first.Start, list[n-1].End-first.Start, open, first.mapFlags(), noFile, 0)
+		b.Call(unix.SYS_MMAP, first.Start, list[n-1].End-first.Start, readWrite, first.mapFlags(), noFile, 0)
 		b.Call(unix.SYS_MADVISE, first.Start, pageBytes, unix.MADV_POPULATE_WRITE)
 		b.Call(unix.SYS_MADVISE, first.Start, list[n-1].End-first.Start, unix.MADV_DONTNEED) // it may have been a huge one
 		for _, a := range list[:n] {
-			if a.protection() != open {
-				b.Call(unix.SYS_MPROTECT, a.Start, a.size(), a.protection())
-			}
-			b.advise(a)
+			b.shape(a)
 		}
 	}
+}
+
+// shape makes the area of plain writable memory.
+func (b *program) shape(a area) {
+	if a.protection() != readWrite {
+		b.Call(unix.SYS_MPROTECT, a.Start, a.size(), a.protection())
+	}
+	b.advise(a)
 }

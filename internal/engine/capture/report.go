@@ -17,6 +17,7 @@ import (
 const (
 	reportFailure = -1
 	reportTrap    = -2 // with the listener of the pager's filter
+	reportBequest = -3 // with the userfaultfd of a parent that is loaded before it forks
 	// Any other subject is the index of an address space, with its userfaultfd.
 )
 

@@ -281,7 +281,7 @@ func (r *Restored) plan(opts RestoreOptions, copies openCopies) (*program, error
 	if err := r.pager.PlanMarkers(saved.storedAreas()); err != nil {
 		return nil, err
 	}
-	in.watches = r.pager.Watches()
+	in.watches, in.bequest = r.pager.Watches(), planBequest(r.pager, saved, in.family)
 	return newProgram(in), nil
 }
 
@@ -303,6 +303,10 @@ func (r *Restored) serveReports(socket *os.File) error {
 		case err != nil:
 		case report.subject == reportTrap:
 			err = r.pager.Trap(report.fd)
+		case report.subject == reportBequest:
+			if err = r.pager.Bequeath(report.fd); err == nil {
+				b.bequeathed.open(&b.Table)
+			}
 		default:
 			if err = r.pager.Attach(report.subject, report.pid, report.fd); err == nil {
 				at := slices.IndexFunc(b.tree.Processes, func(p *process) bool { return !p.Zombie && b.spaces[p.PID] == report.subject })

@@ -7,6 +7,8 @@ import (
 	"tidewell/internal/pace"
 )
 
+func init() { leastInheritedPages = 8 } // so that the forks of small programs inherit too
+
 // WatchForever, called before Resumed, makes the whole wake count as its first burst.
 func (p *Pager) WatchForever() {
 	p.watch.mu.Lock()

@@ -24,7 +24,7 @@ func (p *Pager) stream(class pace.Class, s *space, o *object, r pageRange) error
 	wants := s.storeOf(o).appendWants(nil, r, 0)
 	var booking *pace.Booking
 	if class < pace.Load { // the background takes its time
-		booking = p.opts.Pace.BookLoad(p.sizeOfPages(s.storeOf(o).pendingIn(r)))
+		booking = p.opts.Pace.BookLoad(p.sizeOf(s.storeOf(o).pendingIn(r)))
 		defer booking.End()
 	}
 	return p.image.Load(p.ctx, class, wants, func(_ int, page uint64, content []byte) error {

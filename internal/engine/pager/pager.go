@@ -74,7 +74,8 @@ type Pager struct {
 	lastQuote       atomic.Pointer[quote]
 	recorder        *recorder // nil unless Options.TraceDir is set
 	workingSetBytes int64
-	wholeMemories   int // how many of the stores are loaded before the tree runs: none, the originals', or all
+	bequest         *bequest // nil for most
+	wholeMemories   int      // how many of the stores are loaded before the tree runs: none, the originals', or all
 
 	ctx         context.Context // ends with the first failure, or at Close
 	cancel      context.CancelCauseFunc
@@ -96,6 +97,7 @@ type original struct {
 	attached chan struct{}
 	space    *space   // set before attached is closed
 	reserve  *reserve // nil for most
+	inherits bool     // it is forked with its parent's pages
 	toMark   []pageRange
 	bare     gapList
 }
@@ -189,7 +191,7 @@ func (p *Pager) Attach(index, pid, fd int) error {
 	}
 	o, l := p.originals[index], p.layout.Spaces[index]
 	s := &space{
-		pid: pid, private: p.stores[index], reserve: o.reserve, pagemap: -1, bare: o.bare,
+		pid: pid, inherits: o.inherits, private: p.stores[index], reserve: o.reserve, pagemap: -1, bare: o.bare,
 		fd: uffd(fd), gaps: l.Gaps, view: view{private: unmoved, shared: l.Mappings},
 	}
 	s.mu.Lock()

@@ -145,7 +145,7 @@ func (sp *spacePlan) scan(areas []Area, unclaimed *[]*space) error {
 		if err != nil {
 			return err
 		}
-		sp.old, sp.shown, sp.rebuilt = s.private.clone(), s.view.private, s.pid == sp.pid
+		sp.old, sp.shown, sp.rebuilt = s.private.clone(), s.view.private, s.pid == sp.pid && !s.inherits
 		sp.oldGaps, sp.oldBare, sp.oldFreed = s.gaps, s.bare, sp.old.discarded()
 		if s.shuffled {
 			sp.old.void.add(0, uint32(sp.old.Pages()))

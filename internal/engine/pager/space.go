@@ -29,12 +29,13 @@ var allPages = between(0, userAddressTop/pageSize)
 
 // space is one living address space.
 type space struct {
-	pager   *Pager
-	watched watched
-	serial  int32 // its key in tree.spaces
-	pid     int   // 0 for a fork: the event does not say
-	private *store
-	reserve *reserve // nil for most
+	pager    *Pager
+	watched  watched
+	serial   int32 // its key in tree.spaces
+	pid      int   // 0 for a fork: the event does not say
+	inherits bool  // see original
+	private  *store
+	reserve  *reserve // nil for most
 	// unsure is set once a pending page may lack its marker: in a fork, and after a move or a doubt that was wrong.
 	unsure atomic.Bool
 	bare   gapList // the areas without markers; a fork has none, since they are MADV_DONTFORK

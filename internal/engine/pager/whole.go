@@ -7,6 +7,7 @@ import (
 	"tidewell/internal/engine/image"
 	"tidewell/internal/engine/policy"
 	"tidewell/internal/pace"
+	"tidewell/internal/wait"
 )
 
 // A fault costs as much as a few hundred KB of a stream. So a tree that the node can soon finish is loaded whole before
@@ -18,15 +19,6 @@ var ErrNotWhole = errors.New("it cannot be loaded whole")
 
 var errTouchedEarly = errors.New("a process touched its memory before that was loaded")
 
-// sizeOf returns the size of a load of the stores' pending pages.
-func (p *Pager) sizeOf(stores ...*store) pace.LoadSize {
-	pages := 0
-	for _, st := range stores {
-		pages += st.pendingIn(allPages)
-	}
-	return p.sizeOfPages(pages)
-}
-
 func (s *store) pendingIn(r pageRange) (pages int) {
 	for e := range s.pending(r) {
 		pages += int(e.Count)
@@ -34,7 +26,7 @@ func (s *store) pendingIn(r pageRange) (pages int) {
 	return pages
 }
 
-func (p *Pager) sizeOfPages(pages int) pace.LoadSize {
+func (p *Pager) sizeOf(pages int) pace.LoadSize {
 	return pace.LoadSize{DiskBytes: p.image.DiskBytes(pages), MemoryBytes: int64(pages) * pageSize}
 }
 
@@ -43,48 +35,69 @@ func (p *Pager) isWhole() bool { return p.wholeMemories > 0 }
 
 // startWhole loads the tree whole if it may.
 func (p *Pager) startWhole() {
-	booking, memories := p.bookWhole()
+	if p.opts.WholeWithin == 0 && !p.opts.Eager {
+		return
+	}
+	bequest := p.findBequest()
+	booking, size, memories := p.bookWhole(bequest)
 	if memories == 0 {
 		return
 	}
-	p.wholeMemories, p.workingSetBytes = memories, p.sizeOf(p.stores[:memories]...).MemoryBytes
+	p.wholeMemories, p.workingSetBytes, p.bequest = memories, size.MemoryBytes, bequest
 	p.opts.LoadShared = p.opts.LoadShared || memories == len(p.stores)
 	p.beforeRunning(func() error {
 		defer booking.End()
-		err := p.image.Load(p.ctx, pace.WorkingSet, p.wantsOf(memories), func(target int, page uint64, content []byte) error {
+		if bequest != nil {
+			if err := wait.On(p.ctx, bequest.planned); err != nil {
+				return err
+			}
+			p.loadBequest(booking)
+		}
+		return p.explain(p.image.Load(p.ctx, pace.WorkingSet, p.wantsOf(memories), func(target int, page uint64, content []byte) error {
 			mode := uint64(copyProtected)
 			if target < 0 {
 				target, mode = ^target, 0
 			}
 			defer booking.Took(len(content))
 			return p.installHot(mode, target, page, content)
-		})
-		if errors.Is(err, image.ErrUnusable) && !p.opts.Eager {
-			return fmt.Errorf("%w: %w", ErrNotWhole, err)
-		}
-		return err
+		}))
 	})
 }
 
-func (p *Pager) bookWhole() (_ *pace.Booking, memories int) {
-	if p.opts.Eager {
-		return p.opts.Pace.BookLoad(p.sizeOf(p.stores...)), len(p.stores)
+// explain takes the error of a whole load.
+func (p *Pager) explain(err error) error {
+	if errors.Is(err, image.ErrUnusable) && !p.opts.Eager {
+		return fmt.Errorf("%w: %w", ErrNotWhole, err)
 	}
+	return err
+}
+
+// bookWhole returns how many of the first memories are to be loaded. Shared memory that may be paged is left out if it must.
+func (p *Pager) bookWhole(bequest *bequest) (_ *pace.Booking, size pace.LoadSize, memories int) {
 	choices := []int{len(p.stores)}
 	if p.hasLazyShared() {
 		choices = append(choices, len(p.originals))
 	}
 	for _, memories := range choices {
+		pages := 0
+		for _, st := range p.stores[:memories] {
+			pages += st.Pages()
+		}
+		if bequest != nil {
+			pages -= bequest.pages
+		}
+		if size = p.sizeOf(pages); p.opts.Eager {
+			return p.opts.Pace.BookLoad(size), size, memories
+		}
 		// An image may have more than the limit, which does not see the pages that have not come in.
-		size := p.sizeOf(p.stores[:memories]...)
-		if p.opts.WholeWithin == 0 || p.opts.MemoryBytes > 0 && size.MemoryBytes > p.opts.MemoryBytes*3/4 {
+		if p.opts.MemoryBytes > 0 && size.MemoryBytes > p.opts.MemoryBytes*3/4 {
 			continue
 		}
 		if booking, ok := p.opts.Pace.TryLoad(size, p.opts.WholeWithin); ok {
-			return booking, memories
+			return booking, size, memories
 		}
 	}
-	return nil, 0
+	return nil, size, 0
 }
 
 // wantsOf lists the pending pages of the first memories. The target is the memory, or its complement for pages that go in unprotected.

@@ -2,7 +2,10 @@ package pager_test
 
 import (
 	"context"
+	"errors"
 	"os"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,6 +14,7 @@ import (
 	"tidewell/internal/engine/capture"
 	"tidewell/internal/engine/image"
 	"tidewell/internal/engine/pager"
+	"tidewell/internal/engine/proc"
 	"tidewell/internal/pace"
 )
 
@@ -66,5 +70,40 @@ func TestAWholeLoadFetchesADamagedPage(t *testing.T) {
 			return image.ReadBlock(ctx, standby, ref, id)
 		}
 	}))
+	s.do("scan", 0, heapPages)
+}
+
+// privateMegabytes is the memory of the tree's processes, with what they share counted once.
+func (s *subject) privateMegabytes() (megabytes int) {
+	for pid := childOf(s.Init.PID()); pid != 0; pid = childOf(pid) {
+		rollup, err := proc.Read(pid, "smaps_rollup")
+		require.NoError(s.t, err)
+		_, line, _ := strings.Cut(rollup, "Pss_Anon:")
+		kilobytes, err := strconv.Atoi(strings.Fields(line)[0])
+		require.NoError(s.t, err)
+		megabytes += kilobytes >> 10
+	}
+	return megabytes
+}
+
+func TestAForkSharesItsParentsPagesAgainAfterAWholeLoad(t *testing.T) {
+	t.Parallel()
+	s := bootHeap(t)
+	s.do("share", 0, 0)
+	s.do("write", 1, 500)
+	s.do("hoard", 0, 500)
+	s.Sleep()
+	for seed := range 3 {
+		s.MemoryBytes = heapMegabytes * megabyte * 3 / 2
+		require.NoError(t, wakeWith(t, s.Part, func(o *capture.RestoreOptions) {
+			withinAnHour(o)
+			o.Allow = func(int64) error { return errors.New("there are no copies to make room for") }
+		}))
+		s.do("scan", 0, heapPages)
+		s.do("write", seed, 100)
+		require.Less(t, s.privateMegabytes(), heapMegabytes*5/4)
+		require.Less(t, s.bytesOfSleep(), 2*megabyte)
+	}
+	s.Wake()
 	s.do("scan", 0, heapPages)
 }
