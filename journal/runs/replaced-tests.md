@@ -15,3 +15,14 @@ Of the 12 tests that went, these have stand-ins that cover less:
 | `TestFilesThatASandboxCoversAreNamed` | No case has files in both `/data` and `/tmp` |
 
 Three new cases of removed guards (Away, Offer and Grace) pass if any of up to 100 seeds catches them. They do not show that the default seeds would.
+
+## Set-ups that whole restores outdated
+
+No assertion, limit or seed of these changed. See [whole restores](../design/whole-restores.md).
+
+| Test | Its premise | Now |
+|---|---|---|
+| Both `TestLateImageDamage…` | A layer has the ballast's bytes as they are, so a search finds where to flip a bit | Layers are packed. `inBallast` looks for the packed form, and flips a bit in every 50 pages or so, where it was 64 |
+| `TestNothingLeavesAForkThatOutlivesItsNode` | A program of 64 MB has pending pages after a wake | It would be loaded whole. A memory limit of 80 MB has it paged |
+
+Their twins for the whole path are in `test/faults/whole_test.go`.

@@ -22,7 +22,7 @@ func TestNothingLeavesAForkThatOutlivesItsNode(t *testing.T) {
 	home, dir := c.Nodes[0], harness.Folder(t, map[string]string{"Procfile": "web: exec ./teller\n"})
 	out, err := exec.Command("gcc", "-O1", "-Wall", "-Werror", "-Wl,-z,now", "-o", filepath.Join(dir, "teller"), "testdata/fork.c").CombinedOutput()
 	require.NoError(t, err, "%s", out)
-	c.Deploy("teller", dir)
+	c.Deploy("teller", dir, "--memory", "80M") // so near its limit it is paged, and not loaded whole
 	a := newTenant(t, c, "teller")
 	a.sleep()
 	reply := c.GetPatiently(home, a.name, "/self")
