@@ -12,3 +12,6 @@ func Removed(Guard) bool { return false }
 
 // Overslept returns how much longer than it was a test makes each sleep seem.
 func Overslept() time.Duration { return 0 }
+
+// Paged reports whether a test has every part paged, as if it were too large to load whole.
+func Paged() bool { return false }

@@ -64,3 +64,6 @@ func Overslept() time.Duration {
 	extra, _ := time.ParseDuration(os.Getenv("TIDEWELL_OVERSLEPT"))
 	return extra
 }
+
+// Paged reports whether a test has every part paged, as if it were too large to load whole, by $TIDEWELL_PAGED.
+func Paged() bool { return os.Getenv("TIDEWELL_PAGED") != "" }

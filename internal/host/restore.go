@@ -164,7 +164,10 @@ func (r *rebuild) run(ctx context.Context, in *Instance, name app.Part, program 
 // wholeWithin is how long a wake may take to load a part whole. Nobody knows what an app's request will touch,
 // but a query or a key is a few dozen pages. See journal/design/whole-restores.md.
 func wholeWithin(name app.Part) time.Duration {
-	if name == app.Web {
+	switch {
+	case failpoint.Paged():
+		return 0
+	case name == app.Web:
 		return 100 * time.Millisecond
 	}
 	return 15 * time.Millisecond

@@ -44,6 +44,9 @@ type Options struct {
 	Env       []string // KEY=VALUE, for the nodes
 }
 
+// Paged is the Env under which nodes with Faults page small parts too, and load none whole.
+var Paged = []string{"TIDEWELL_PAGED=1"}
+
 // Cluster is a running cluster, bound to one test.
 type Cluster struct {
 	*dev.Cluster

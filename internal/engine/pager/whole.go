@@ -6,6 +6,7 @@ import (
 
 	"tidewell/internal/engine/image"
 	"tidewell/internal/engine/policy"
+	"tidewell/internal/failpoint"
 	"tidewell/internal/pace"
 	"tidewell/internal/wait"
 )
@@ -58,6 +59,7 @@ func (p *Pager) startWhole() {
 			if target < 0 {
 				target, mode = ^target, 0
 			}
+			defer failpoint.Hit("pager.loading")
 			defer booking.Took(len(content))
 			return p.installHot(mode, target, page, content)
 		}))
