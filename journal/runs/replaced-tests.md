@@ -23,6 +23,7 @@ No assertion, limit or seed of these changed. See [whole restores](../design/who
 | Test | Its premise | Now |
 |---|---|---|
 | Both `TestLateImageDamage…` | A layer has the ballast's bytes as they are, so a search finds where to flip a bit | Layers are packed. `inBallast` looks for the packed form, and flips a bit in every 50 pages or so, where it was 64 |
-| `TestNothingLeavesAForkThatOutlivesItsNode` | A program of 64 MB has pending pages after a wake | It would be loaded whole. A memory limit of 80 MB has it paged |
+| `TestNothingLeavesAForkThatOutlivesItsNode` | A program of 64 MB has pending pages after a wake | It would be loaded whole. Its node now runs with `harness.Paged`, which exists only in builds with the `faults` tag |
+| Both `TestLateImageDamage…`, and `TestASlowDiskRefusesOnlyWhatNeedsItAndBeforeTheApp` | Small parts are paged, and twelve wakes take the ballast out of their working sets | A whole load reads all, and leaves the working set as it is. They run with `harness.Paged` too |
 
 Their twins for the whole path are in `test/faults/whole_test.go`.

@@ -15,7 +15,7 @@ import (
 
 func TestASlowDiskRefusesOnlyWhatNeedsItAndBeforeTheApp(t *testing.T) {
 	t.Parallel()
-	c := harness.Start(t, harness.Options{Faults: true})
+	c := harness.Start(t, harness.Options{Faults: true, Env: harness.Paged})
 	home := c.Nodes[0]
 	deployProbe(t, c, "paging", "--node", home.Name)
 	deployProbe(t, c, "resident", "--node", home.Name)

@@ -18,11 +18,11 @@ import (
 // stub kills the child within moments. Here it is stopped, so the child has time to tell of its zeros.
 func TestNothingLeavesAForkThatOutlivesItsNode(t *testing.T) {
 	t.Parallel()
-	c := harness.Start(t, harness.Options{Nodes: 1, Faults: true})
+	c := harness.Start(t, harness.Options{Nodes: 1, Faults: true, Env: harness.Paged})
 	home, dir := c.Nodes[0], harness.Folder(t, map[string]string{"Procfile": "web: exec ./teller\n"})
 	out, err := exec.Command("gcc", "-O1", "-Wall", "-Werror", "-Wl,-z,now", "-o", filepath.Join(dir, "teller"), "testdata/fork.c").CombinedOutput()
 	require.NoError(t, err, "%s", out)
-	c.Deploy("teller", dir, "--memory", "80M") // so near its limit it is paged, and not loaded whole
+	c.Deploy("teller", dir)
 	a := newTenant(t, c, "teller")
 	a.sleep()
 	reply := c.GetPatiently(home, a.name, "/self")

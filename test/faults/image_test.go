@@ -45,7 +45,7 @@ func lateDamage(t *testing.T, c *harness.Cluster, part app.Part) (a *tenant, bef
 
 func TestLateImageDamageIsHealedFromTheStandby(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t)
+	c := harness.Start(t, harness.Options{Faults: true, Env: harness.Paged})
 	for _, part := range app.Parts {
 		a, before, reply := lateDamage(t, c, part)
 		var got map[app.Part]string
@@ -59,7 +59,7 @@ func TestLateImageDamageIsHealedFromTheStandby(t *testing.T) {
 
 func TestLateImageDamageWithoutAStandbyCostsOneRequestAndOneBoot(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, "--no-standby")
+	c := harness.Start(t, harness.Options{Faults: true, Env: harness.Paged, NodeFlags: []string{"--no-standby"}})
 	via := c.Nodes[1]
 	for _, part := range app.Parts {
 		a, _, first := lateDamage(t, c, part)
