@@ -17,6 +17,7 @@ import (
 	"tidewell/internal/build"
 	"tidewell/internal/cluster"
 	"tidewell/internal/cluster/peer"
+	"tidewell/internal/front/domain"
 	"tidewell/internal/front/route"
 	"tidewell/internal/front/upstream"
 	"tidewell/internal/host"
@@ -33,6 +34,7 @@ type Options struct {
 	Bundles *bundle.Store
 	Builder *build.Builder
 	Router  *route.Router
+	Domains *domain.Keeper
 	// CheckNewHost fails for a host name at which a new app could not be served.
 	CheckNewHost func(host string) error
 	// Token may do everything.
