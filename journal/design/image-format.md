@@ -1,6 +1,6 @@
 # The image format
 
-Topic: Memory. Raw, checksummed layers; content apart from placement. Stands: yes, but for S2 and the rewritten hot file.
+Topic: Memory. Raw, checksummed layers; content apart from placement. Stands: yes, but for S2, the rewritten hot file and raw layers, which [are packed now](whole-restores.md).
 
 **Problem.** Every block needs a checksum, a sleep may write about 20 MB, the index of a 2 GB heap must open in under a millisecond, and compaction must not change what the seal pins.
 

@@ -16,6 +16,9 @@ The kernel then killed the node itself, and 7 to 12 apps lost their memory.
 These were weighed, not built. Any guess fails when a crawler asks for another page than the last visitor did. So faults are paced too. Once a node is nearly out, a stack that has taken over 32 MB in one spurt waits for the
 one that has taken most. That one finishes, idles for 0.2 s, and is put to sleep. After 12 s all go on, and the kernel takes the largest tenant: cells have `oom_score_adj` 1000.
 
+A [whole load](whole-restores.md) takes all of an image, but the wake can do without it. So it is not part of the promise or of the seal's figure. It is booked beside them, only while a quarter of the
+node stays free after all promises, and later promises count what it has yet to take.
+
 ## Wrong guesses
 
 - Stacks within their promise were exempt from taking turns. In the model, seven promises of 128 MB filled the node, and none of them could reach 256.

@@ -112,3 +112,33 @@ func BenchmarkSweep(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkWhole times the whole load of 256 MB of Python's objects, alone and with three forks that share them.
+func BenchmarkWhole(b *testing.B) {
+	const program = `
+import os, signal, sys
+heap = [{"id": i, "name": str(i), "tags": [i, i + 1]} for i in range(600_000)]
+for _ in range(int(sys.argv[1])): os.fork() or signal.pause()
+print("ready")
+for _ in sys.stdin: print("ok")`
+	for _, forks := range []string{"0", "3"} {
+		b.Run("forks="+forks, func(b *testing.B) {
+			s, scheduler := boot(b, "/usr/bin/python3", "-uc", program, forks), pace.New(pace.Options{})
+			var took, cpu []time.Duration
+			for b.Loop() {
+				s.Sleep()
+				began, used := time.Now(), cpuTime(b)
+				require.NoError(b, wakeWith(b, s.Part, func(o *capture.RestoreOptions) { o.Image.Pace, o.Eager = scheduler, true }))
+				s.do("", 0, 0)
+				took, cpu = append(took, time.Since(began)), append(cpu, cpuTime(b)-used)
+			}
+			slices.Sort(took)
+			slices.Sort(cpu)
+			b.ReportMetric(0, "ns/op")
+			b.ReportMetric(took[len(took)/2].Seconds()*1000, "ms")
+			b.ReportMetric(cpu[len(cpu)/2].Seconds()*1000, "cpu-ms")
+			b.ReportMetric(float64(s.Pager.Stats().WorkingSetBytes/megabyte), "MB")
+			b.ReportMetric(float64(s.Pager.Stats().BytesRead/megabyte), "MB-read")
+		})
+	}
+}

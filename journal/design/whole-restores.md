@@ -1,0 +1,72 @@
+# Whole restores
+
+Topic: Memory. Layers are packed, and a part that the node can soon finish is loaded before it runs. Stands: yes.
+
+**Problem.** In a traced storm, 24 of the 30 wakes over 500 ms had heaps of 128 MB or less, and waited for chains of faults. In a prototype one fault cost as much as 300 KB of packed image,
+so such a heap is worth about 250 faults, and a slow wake took 545. Loading everything had been tried twice and had lost: `--eager-restore`, and a load after 48 faults.
+Both went through the fault path's reads: raw pages, 128 at a time in the order of memory, beside markers and a working set.
+
+## The design
+
+| Piece | Why |
+|---|---|
+| A layer is a list of packed records | Objects are a third to a fifth of the bytes. Layers were [left raw](image-format.md#packed-layers-against-raw) when nothing read them whole |
+| The manifest has the records' sizes, with one entry for each run of raw ones | A lone page is still one read, of its own bytes. A random heap adds almost nothing to the manifest, and a GB of objects 512 KB. An old layer is one such run |
+| The packer samples 73 words first | Text and random bytes skip the 2 µs of a try, which was the earlier objection |
+| The packer forgets the page before | A page always gives the same record, so a fetched one mends the layer in place |
+| Content and transfers keep version 1 | Only the placement changed, and each copy has its own. A node of `193cba1` asks for bare blocks as before, and gets them |
+| `Image.Load` goes in the order of the files | Six goroutines read 512 KB each, and up to twelve unpack, check and place 256 KB at a time. What saves have scattered costs calls, not reads. The stream after many faults is the same code |
+| A whole tree is registered for write protection alone | It needs no markers, and its new pages, unmaps and moves never wait for the node. Forks still report, or a new worker would be stored anew. V8's gaps must fault, so it keeps its events |
+| A parent is loaded before it forks | See below |
+
+**The rule.** A load is expected to take the longer of its bytes at 2.5 GB/s (less on a disk that is known to be slow) and its pages at 2.4 µs over the cores. That is added to what the loads under way have left,
+and multiplied by how late recent loads were. So cold memory and busy cores need no gauge of their own. An app may take 100 ms. PostgreSQL and Redis may take 15, since a query or a key is a few dozen pages:
+100 MB of Redis would add 40 ms to each lone wake. Neither figure was tuned.
+
+## Results
+
+`storm --train 0 --stacks 3 --heap-mb 512 --db-mb 32 --cache-mb 16 --wakes 92 --idle 0s --window 6s --follow 2s`, in turn on a 32-core machine with Linux 6.18 and a disk of 2.2 to 3.0 GB/s.
+The base is `acaa2a2`. The candidate is `4a8e6c6`: packed layers and whole loads alone, with the earlier fault path. The host was busy, most of all in the base's first run, which says nothing of the base.
+
+| Each run | Base | Whole |
+|---|---|---|
+| Seconds that the cores waited for the host | 1,128; 170; 15 | 1; 88; 24 |
+| p50, ms | 1,311; 262; 134 | 67; 74; 74 |
+| p90 | 14 refused; 710; 252 | 135; 368; 214 |
+| Slowest | Refused; 1,553; 472 | 212; 648; 553 |
+| Next requests, p99 | Refused; 534; 283 | 124; 345; 126 |
+| CPU a wake with its traffic, the cheaper storm, ms | 886; 605; 495 | 377; 354; 389 |
+| Until the answer, at the median: MB read | 21; 26; 27 | 45; 46; 46 |
+| … faults on the disk | 139; 115; 134 | 26; 30; 29 |
+| MB read with its traffic | 62; 68; 63 | 62; 62; 62 |
+
+The median halves, and we had not expected the CPU to fall too: paging read the same bytes in the end, only later. **The slowest wake is not shown to be better** against the quiet base run.
+It is of two kinds. Heaps of 256 MB and more are random here, and are still paged. And in two runs the pages of all three parts of a few wakes took 120 to 390 ms at once, on a node with few wakes too.
+That is the disk or the host, not the unpacking. A guess: `mq-deadline` holds ordinary reads back while a real-time one is in flight, and faults read in that class.
+
+**The roofline.** The median app waited 18 to 25 ms for its pages after a rebuild of 8, in a wake that read 45 MB. The disk alone needs 16 to 20 ms for those. So on random heaps a load is bound by the disk, and within about one and a half times its floor.
+On objects it is bound by the cores. `go test ./internal/engine/pager -bench Whole` on an overloaded machine read 52 MB for 238, and took 4.3 µs of CPU a page: 2.4 to place it, 1.4 to unpack and check it, and 0.2 to read it. The estimated floor is 1.3.
+
+## A parent before its forks
+
+Without this, three workers over 238 MB take 950 MB and four times the placing, and are over the rule's limits. With it they took 239 MB, and no more CPU than one process.
+
+| Option | Verdict |
+|---|---|
+| Load the areas that parent and workers have exactly alike | The heap is the one area that has grown in each |
+| Fill a staging area, fork, and `mremap` the pieces | The pieces never join their neighbours again, and a program's own `mremap` over them fails |
+| Give the parent only the pages that all share, and the rest afterwards | The two sets are interleaved, so its layers would be read twice |
+| **The parent maps envelopes around everyone's areas, and gets all its pages. Each worker cuts its areas out, and drops the pages that differ** | Chosen. Only the last was built |
+
+It takes one parent and its own children. Workers that share with each other but not with their parent get copies, as does a tree that is paged.
+
+## What it costs
+
+- **Memory.** An awake part holds all of its image, where it held what it had touched. So a load is booked only while a quarter of the node stays free.
+- **A known route.** It waits for all pages, where it waited for its working set.
+- **The working set learns nothing in a whole wake.** It is kept, for the wakes of a burst that the backlog leaves to paging. Forgetting it was weighed: those would then start with nothing.
+- **Damage is met sooner.** At first that cost a boot, for a page that might never be needed. Now the wake starts over with paging, each time, until that page is replaced.
+
+## Not built
+
+- **The skeleton**, which loads the pages that pack and pages the rest. In the prototype it took a new route in a random GB from 215 to 138 ms, and a known one from 7 to 30. `Image.PackedBytes` has what it needs.
