@@ -42,14 +42,15 @@ The base is `acaa2a2`. The candidate is `4a8e6c6`: packed layers and whole loads
 
 The median halves, and we had not expected the CPU to fall too: paging read the same bytes in the end, only later. **The slowest wake is not shown to be better** against the quiet base run.
 It is of two kinds. Heaps of 256 MB and more are random here, and are still paged. And in two runs the pages of all three parts of a few wakes took 120 to 390 ms at once, on a node with few wakes too.
-That is the disk or the host, not the unpacking. A guess: `mq-deadline` holds ordinary reads back while a real-time one is in flight, and faults read in that class.
+That is the disk or the host, not the unpacking. `mq-deadline` holds ordinary reads back while a real-time one is in flight, and faults read in that class. Two chains of such reads
+held a bulk reader up for 300 ms in a trial of their own, so faults now read in the ordinary class.
 
 **The roofline.** The median app waited 18 to 25 ms for its pages after a rebuild of 8, in a wake that read 45 MB. The disk alone needs 16 to 20 ms for those. So on random heaps a load is bound by the disk, and within about one and a half times its floor.
 On objects it is bound by the cores. `go test ./internal/engine/pager -bench Whole` on an overloaded machine read 52 MB for 238, and took 4.3 µs of CPU a page: 2.4 to place it, 1.4 to unpack and check it, and 0.2 to read it. The estimated floor is 1.3.
 
 ## A parent before its forks
 
-Without this, three workers over 238 MB take 950 MB and four times the placing, and are over the rule's limits. With it they took 239 MB, and no more CPU than one process.
+Without this, three workers over 238 MB would take 950 MB and four times the placing, which is over the rule's limits. With it they took 239 MB, and no more CPU than one process.
 
 | Option | Verdict |
 |---|---|
@@ -69,4 +70,4 @@ It takes one parent and its own children. Workers that share with each other but
 
 ## Not built
 
-- **The skeleton**, which loads the pages that pack and pages the rest. In the prototype it took a new route in a random GB from 215 to 138 ms, and a known one from 7 to 30. `Image.PackedBytes` has what it needs.
+- **The skeleton**, which loads the pages that pack and pages the rest. In the prototype it took a new route in a random GB from 215 to 138 ms, and a known one from 7 to 30. A layer's index says which pages those are.

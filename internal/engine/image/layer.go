@@ -92,14 +92,6 @@ func (p *placement) placeOf(at position) (offset, size int) {
 	return x.next(&c)
 }
 
-// PackedBytes returns what a block takes in its layer, or 0 if it is in none. Pages of objects take far less than PageSize.
-func (img *Image) PackedBytes(id BlockID) (size int) {
-	if at, inLayer := img.placement.locate(id); inLayer {
-		_, size = img.placement.placeOf(at)
-	}
-	return size
-}
-
 // DiskBytes estimates how much must be read for so many different pages.
 func (img *Image) DiskBytes(pages int) int64 {
 	var slots, bytes int64

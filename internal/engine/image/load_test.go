@@ -52,9 +52,11 @@ func TestLayersArePackedAndReadOnceByALoad(t *testing.T) {
 
 	for page := range uint64(60) {
 		e, _ := img.Memories[0].At(page)
+		at, _ := img.placement.locate(e.ID)
+		_, size := img.placement.placeOf(at)
 		before := img.BytesRead()
 		require.NoError(t, img.readPage(t.Context(), pace.Fault, e.ID, make([]byte, PageSize)))
-		require.LessOrEqual(t, int(img.BytesRead()-before), img.PackedBytes(e.ID)+2*img.folder.sectorBytes, "a lone page costs its own bytes")
+		require.LessOrEqual(t, int(img.BytesRead()-before), size+2*img.folder.sectorBytes, "a lone page costs its own bytes")
 	}
 }
 
