@@ -78,6 +78,14 @@ func deployCrew(t *testing.T, program, memory string) deployed {
 	return deploy(t, harness.Start(t, harness.Options{Nodes: 1}), "crew", dir, "--memory", memory)
 }
 
+// crew returns the server's processes.
+func (d deployed) crew() []int {
+	return slices.DeleteFunc(harness.Processes(d.Status(d.name).ID), func(pid int) bool {
+		name, _ := os.ReadFile(fmt.Sprintf("/proc/%d/comm", pid))
+		return string(name) != "python3\n"
+	})
+}
+
 func TestWorkersThatFitByTheirSharingStillFitAfterAWake(t *testing.T) {
 	t.Parallel()
 	d := deployCrew(t, crew, "160M")
@@ -90,11 +98,7 @@ func TestWorkersThatFitByTheirSharingStillFitAfterAWake(t *testing.T) {
 			workers[reply.Body] = true
 			return len(workers) == 4
 		})
-		alive := slices.DeleteFunc(harness.Processes(d.Status(d.name).ID), func(pid int) bool {
-			name, _ := os.ReadFile(fmt.Sprintf("/proc/%d/comm", pid))
-			return string(name) != "python3\n"
-		})
-		require.Len(t, alive, 5)
+		require.Len(t, d.crew(), 5)
 	}
 	require.GreaterOrEqual(t, d.Get(d.Live(), d.name, "/eat").Status, 500, "the limit still holds for what is the app's own")
 }
@@ -102,6 +106,7 @@ func TestWorkersThatFitByTheirSharingStillFitAfterAWake(t *testing.T) {
 func TestWorkersWhoseCopiesWouldFillTheNodeSleepByACleanStop(t *testing.T) {
 	t.Parallel()
 	d := deployCrew(t, strings.Replace(crew, "range(4)", "range(16)", 1), "160M")
+	d.Eventually("all workers are forked", func() bool { return len(d.crew()) == 17 }) // the first one ends the deploy
 	d.Tidewell("sleep", d.name)
 	require.Contains(t, d.Status(d.name).Details[app.Web].Note, "a copy each")
 	require.Equal(t, 200, d.GetPatiently(d.Live(), d.name, "/").Status)
