@@ -61,6 +61,11 @@ Without this, three workers over 238 MB would take 950 MB and four times the pla
 
 It takes one parent and its own children. Workers that share with each other but not with their parent get copies, as does a tree that is paged.
 
+## A wrong guess
+
+We took it that nothing touches a process's memory during its rebuild, and made a page that was already there an error, to be sure. It came once in the tests, on a busy machine.
+The likely reader was someone's `ps`: reading a process's arguments from outside gives their page zeros, when no pager is asked. A test now does just that, and such a page is written over.
+
 ## What it costs
 
 - **Memory.** An awake part holds all of its image, where it held what it had touched. So a load is booked only while a quarter of the node stays free.

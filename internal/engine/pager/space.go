@@ -149,7 +149,11 @@ func (s *space) copyIn(st *store, e image.Extent, at uint64, content []byte, mod
 			st.noteLoaded(e.Ordinal+uint32(i), uint32(done))
 			i, step = i+done, total
 		case errno == unix.EEXIST && st == s.private && s.pager.isWhole():
-			return errTouchedEarly
+			if err := s.overwrite(at+i, content[i*pageSize:][:pageSize]); err != nil {
+				return err
+			}
+			st.noteLoaded(e.Ordinal+uint32(i), 1)
+			i++
 		case errno == unix.EEXIST:
 			st.noteLoaded(e.Ordinal+uint32(i), 1)
 			s.fd.wake(at + i)

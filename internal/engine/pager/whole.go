@@ -3,9 +3,11 @@ package pager
 import (
 	"errors"
 	"fmt"
+	"os"
 
 	"tidewell/internal/engine/image"
 	"tidewell/internal/engine/policy"
+	"tidewell/internal/engine/proc"
 	"tidewell/internal/failpoint"
 	"tidewell/internal/pace"
 	"tidewell/internal/wait"
@@ -18,7 +20,16 @@ import (
 // ErrNotWhole means that a whole load met a damaged page. A tree that is paged may never need that one.
 var ErrNotWhole = errors.New("it cannot be loaded whole")
 
-var errTouchedEarly = errors.New("a process touched its memory before that was loaded")
+// overwrite replaces the zeros that a page gets if it is read from outside before it is loaded, as ps reads a process's arguments.
+func (s *space) overwrite(page uint64, content []byte) error {
+	memory, err := os.OpenFile(proc.Path(s.pid, "mem"), os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	defer memory.Close()
+	_, err = memory.WriteAt(content, int64(page*pageSize))
+	return err
+}
 
 func (s *store) pendingIn(r pageRange) (pages int) {
 	for e := range s.pending(r) {

@@ -1,20 +1,23 @@
 package pager_test
 
 import (
+	"bytes"
 	"context"
-	"errors"
 	"os"
 	"strconv"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/engine/capture"
 	"tidewell/internal/engine/image"
 	"tidewell/internal/engine/pager"
 	"tidewell/internal/engine/proc"
+	"tidewell/internal/engine/stub"
+	"tidewell/internal/engine/stub/stubtest"
 	"tidewell/internal/pace"
 )
 
@@ -73,6 +76,38 @@ func TestAWholeLoadFetchesADamagedPage(t *testing.T) {
 	s.do("scan", 0, heapPages)
 }
 
+func TestAPageThatIsReadFromOutsideBeforeItIsLoadedGetsItsContent(t *testing.T) {
+	t.Parallel()
+	s, standby := bootHeap(t), t.TempDir()
+	arguments := func(init *stub.Init) string {
+		text, _ := proc.Read(childOf(init.PID()), "cmdline")
+		return text
+	}
+	want := arguments(s.Init)
+	s.Sleep()
+	require.NoError(t, os.CopyFS(standby, os.DirFS(s.Dir)))
+	for path := range s.files() { // the last block is the top of the stack, and its fetch holds it back
+		if content, _ := os.ReadFile(path); strings.HasSuffix(path, ".layer") {
+			content[len(bytes.TrimRight(content, "\x00"))-1] ^= 1
+			require.NoError(t, os.WriteFile(path, content, 0o600))
+		}
+	}
+	init, opts, sawZeros := stubtest.Start(t, stub.Options{}), s.RestoreOptions(), false
+	withinAnHour(&opts)
+	opts.Image.FetchBlock = func(_ context.Context, ref image.Ref, id image.BlockID) ([]byte, error) {
+		sawZeros = assert.Eventually(t, func() bool { return arguments(init) == string(make([]byte, len(want))) }, time.Minute, time.Millisecond)
+		return image.ReadBlock(t.Context(), standby, ref, id)
+	}
+	restored, err := s.Restore(init, opts)
+	require.NoError(t, err)
+	restored.Resume()
+	require.True(t, sawZeros)
+	require.Equal(t, want, arguments(init))
+	s.Cycle()
+	s.do("scan", 0, heapPages)
+	require.Equal(t, want, arguments(s.Init))
+}
+
 // privateMegabytes is the memory of the tree's processes, with what they share counted once.
 func (s *subject) privateMegabytes() (megabytes int) {
 	for pid := childOf(s.Init.PID()); pid != 0; pid = childOf(pid) {
@@ -97,7 +132,10 @@ func TestAForkSharesItsParentsPagesAgainAfterAWholeLoad(t *testing.T) {
 		s.MemoryBytes = heapMegabytes * megabyte * 3 / 2
 		require.NoError(t, wakeWith(t, s.Part, func(o *capture.RestoreOptions) {
 			withinAnHour(o)
-			o.Allow = func(int64) error { return errors.New("there are no copies to make room for") }
+			o.Allow = func(extraBytes int64) error {
+				assert.Less(t, extraBytes, int64(heapMegabytes*megabyte/4), "inherited pages are no copies")
+				return nil
+			}
 		}))
 		s.do("scan", 0, heapPages)
 		s.do("write", seed, 100)
