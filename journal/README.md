@@ -36,12 +36,13 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Memory | [faults-without-convoys](design/faults-without-convoys.md) | A fault brings its window on its own thread, lends its priority to copies, and passes the disk's lock. Stands: yes. |
 | Memory | [first-wake](design/first-wake.md) | Surveys learn a working set before the first sleep. Stands: yes; paging-policy weighs them. |
 | Memory | [following-memory](design/following-memory.md) | Markers in the page tables follow forks and moves. Stands: yes. |
-| Memory | [image-format](design/image-format.md) | Raw, checksummed layers; content apart from placement. Stands: yes, but for S2 and the rewritten hot file. |
+| Memory | [image-format](design/image-format.md) | Raw, checksummed layers; content apart from placement. Stands: yes, but for S2, the rewritten hot file and raw layers, which [are packed now](whole-restores.md). |
 | Memory | [memory-for-wakes](design/memory-for-wakes.md) | A wake is admitted by what it is expected to take, and faults wait where the guess was wrong. |
 | Memory | [page-codec](design/page-codec.md) | Working sets are packed word by word. Stands: yes. |
 | Memory | [paging-policy](design/paging-policy.md) | One rule for what a fault reads, one chance for each page, tried on traces. Stands: the working set does; windows have [replaced the shelf](faults-without-convoys.md). |
 | Memory | [paging](design/paging.md) | Images are paged in through userfaultfd, not mapped. Stands: yes; following-memory replaced most held calls. |
 | Memory | [sleep](design/sleep.md) | The working set is a base and a delta; unchanged pages are not stored again. Stands: yes. |
+| Memory | [whole-restores](design/whole-restores.md) | Layers are packed, and a part that the node can soon finish is loaded before it runs. Stands: yes. |
 | Memory | [working-set](design/working-set.md) | Tiers of pages, and rules for reading around. Stands: no: paging-policy replaced them. |
 | Saving and waking processes | [background-work](design/background-work.md) | Workers run in the app's part; the node reads their queues before a sleep. Stands: yes. |
 | Saving and waking processes | [descriptors](design/descriptors.md) | The tenant reopens its own files, from tables of system calls. Stands: yes. |
