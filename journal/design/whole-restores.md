@@ -23,6 +23,9 @@ Both went through the fault path's reads: raw pages, 128 at a time in the order 
 and multiplied by how late recent loads were. So cold memory and busy cores need no gauge of their own. An app may take 100 ms. PostgreSQL and Redis may take 15, since a query or a key is a few dozen pages:
 100 MB of Redis would add 40 ms to each lone wake. Neither figure was tuned.
 
+Two cases get more time. Ruby with three workers over 128 MB of text is 200 MB as stored, just at the limit. In a `variety` it was paged, read 285 to 631 MB, and was three of the five slowest wakes.
+So a tree with heirs gets twice the time. And Redmine's first worker lists 35,000 pages, where its whole tree is 60,000: a tree whose working set is half of it is always loaded whole. Neither has been timed in a storm.
+
 ## Results
 
 `storm --train 0 --stacks 3 --heap-mb 512 --db-mb 32 --cache-mb 16 --wakes 92 --idle 0s --window 6s --follow 2s`, in turn on a 32-core machine with Linux 6.18 and a disk of 2.2 to 3.0 GB/s.
@@ -59,7 +62,7 @@ Without this, three workers over 238 MB would take 950 MB and four times the pla
 | Give the parent only the pages that all share, and the rest afterwards | The two sets are interleaved, so its layers would be read twice |
 | **The parent maps envelopes around everyone's areas, and gets all its pages. Each worker cuts its areas out, and drops the pages that differ** | Chosen. Only the last was built |
 
-It takes one parent and its own children. Workers that share with each other but not with their parent get copies, as does a tree that is paged.
+Redmine under Puma shares 49,000 of its 110,000 pages again, and that Ruby 169,000 of 239,000. It takes one parent and its own children. Workers that share with each other but not with their parent get copies, as does a tree that is paged.
 
 ## A wrong guess
 

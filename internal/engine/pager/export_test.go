@@ -101,3 +101,6 @@ func (p *Pager) StreamRest() {
 	s := p.originals[0].space
 	p.tasks.Go(func() { s.installRest(pace.Likely, place{store: s.private, limit: allPages}) })
 }
+
+// IsWhole reports whether the tree was loaded before it ran.
+func (p *Pager) IsWhole() bool { return p.isWhole() }

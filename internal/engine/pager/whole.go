@@ -3,7 +3,9 @@ package pager
 import (
 	"errors"
 	"fmt"
+	"math"
 	"os"
+	"time"
 
 	"tidewell/internal/engine/image"
 	"tidewell/internal/engine/policy"
@@ -106,11 +108,24 @@ func (p *Pager) bookWhole(bequest *bequest) (_ *pace.Booking, size pace.LoadSize
 		if p.opts.MemoryBytes > 0 && size.MemoryBytes > p.opts.MemoryBytes*3/4 {
 			continue
 		}
-		if booking, ok := p.opts.Pace.TryLoad(size, p.opts.WholeWithin); ok {
+		if booking, ok := p.opts.Pace.TryLoad(size, p.timeForWhole(pages, bequest)); ok {
 			return booking, size, memories
 		}
 	}
 	return nil, size, 0
+}
+
+// timeForWhole returns how long a load of so many pages may take, which is longer where paging is known to be dear.
+func (p *Pager) timeForWhole(pages int, bequest *bequest) time.Duration {
+	for _, st := range p.stores[:len(p.originals)] {
+		if 2*awaitedPages(st.Memory) >= pages { // its working set alone would take half as long
+			return math.MaxInt64
+		}
+	}
+	if bequest != nil { // each worker would fault for its own copy
+		return 2 * p.opts.WholeWithin
+	}
+	return p.opts.WholeWithin
 }
 
 // wantsOf lists the pending pages of the first memories. The target is the memory, or its complement for pages that go in unprotected.

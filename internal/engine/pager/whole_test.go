@@ -56,7 +56,7 @@ func TestATreeIsLoadedWholeOnlyIfItFits(t *testing.T) {
 	} {
 		s.Sleep()
 		require.NoError(t, wakeWith(t, s.Part, func(o *capture.RestoreOptions) { withinAnHour(o); adjust(o) }))
-		require.Equal(t, name == "all is well", s.Pager.PendingPages() == 0, name)
+		require.Equal(t, name == "all is well", s.Pager.IsWhole(), name)
 	}
 }
 
@@ -144,4 +144,14 @@ func TestAForkSharesItsParentsPagesAgainAfterAWholeLoad(t *testing.T) {
 	}
 	s.Wake()
 	s.do("scan", 0, heapPages)
+}
+
+func TestATreeWhoseWorkingSetIsMostOfItIsLoadedWholeHoweverLongThatTakes(t *testing.T) {
+	t.Parallel()
+	s := boot(t, compile(t, "heap"), "8")
+	s.do("scan", 0, 8*megabyte/image.PageSize)
+	require.NoError(t, s.Survey(t.Context()))
+	s.Sleep()
+	require.NoError(t, wakeWith(t, s.Part, func(o *capture.RestoreOptions) { o.WholeWithin = time.Nanosecond }))
+	require.True(t, s.Pager.IsWhole())
 }

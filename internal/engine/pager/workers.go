@@ -33,15 +33,16 @@ type reserve struct {
 	ready  chan struct{} // closed once the pieces are installed, or have failed
 }
 
-func hasLargeSet(m image.Memory) bool {
-	awaited := 0
+func awaitedPages(m *image.Memory) (pages int) {
 	for _, h := range m.Hot {
 		if !h.Later {
-			awaited++
+			pages++
 		}
 	}
-	return awaited >= largeSetPages
+	return pages
 }
+
+func hasLargeSet(m image.Memory) bool { return awaitedPages(&m) >= largeSetPages }
 
 func (p *Pager) findReserves() {
 	first := slices.IndexFunc(p.image.Memories[:len(p.originals)], hasLargeSet)
