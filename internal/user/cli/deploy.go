@@ -45,6 +45,10 @@ func (v *deployVerb) Run(ctx context.Context, api *client.Client) error {
 		return err
 	}
 	defer removeClone()
+	if _, err := os.Stat(filepath.Join(folder, ".env")); err == nil && folder != v.Folder && v.EnvFile == "" {
+		fmt.Fprintln(os.Stderr, "Not reading the repository's .env, since git tracks it: set variables with -e or --env-file.")
+		v.EnvFile = os.DevNull
+	}
 	v.Folder = folder
 	project, err := readProject(ctx, v.Folder, v.EnvFile, v.Flags, v.Env)
 	if err != nil {
