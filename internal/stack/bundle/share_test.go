@@ -4,6 +4,7 @@ import (
 	"archive/tar"
 	"context"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
@@ -113,8 +114,15 @@ func TestAnUploadCannotBorrow(t *testing.T) {
 func TestEachReleaseHasItsOwnFilesAndNoChangeGoesBackInTime(t *testing.T) {
 	t.Parallel()
 	store := open(t, nil)
-	releases := rapid.SliceOfN(rapid.MapOf(rapid.SampledFrom([]string{"a", "b", "d/a"}), rapid.SampledFrom([]string{"", "1", "2"})), 12, 12)
-	for seed := range 3 {
+	releases := rapid.SliceOfN(rapid.MapOfN(rapid.SampledFrom([]string{"a", "b", "d/a"}), rapid.SampledFrom([]string{"", "1", "2"}), 2, 3), 12, 12)
+	noise := make([]byte, len(library))
+	_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
+	for seed := range 4 {
+		// Beside a library that packs to nothing each release is large, and becomes the next one's parent.
+		library, mostLenders := library, 8
+		if seed > 0 {
+			library, mostLenders = string(noise), 1
+		}
 		var tree bundle.Tree
 		var before map[string]string
 		for i, files := range releases.Example(seed) {
@@ -123,7 +131,7 @@ func TestEachReleaseHasItsOwnFilesAndNoChangeGoesBackInTime(t *testing.T) {
 			tree.After = receive(t, store, tree, files, now)
 			dir, _ := store.Dir(tree.After)
 			require.Equal(t, files, contents(t, dir))
-			require.LessOrEqual(t, len(store.WithLenders([]string{tree.After})), 9)
+			require.LessOrEqual(t, len(store.WithLenders([]string{tree.After})), 1+mostLenders)
 			for name, content := range files {
 				if old, was := before[name]; !was || old != content {
 					require.Equal(t, now, stat(t, store, tree.After, name).ModTime(), name)
