@@ -28,7 +28,7 @@ nextjs/deploy-render with Node 24, 12,365 files in 1,648 folders, on three nodes
 | Storing the tree on one node | 15.6 s | 2.2, 2.5 and 2.6 s |
 | Disk on each node | 882 MB with its runtime | 7.3 MB more for each release, nearly all of it folders |
 
-A redeploy after one changed line took 4.6, 7.5 and 68 s more than `next build` and a restart. In the last, the machine's disk stalled for a minute, for other apps too. A small Express app took 2.5 and 4.1 s.
+A redeploy after one changed line took 4.6, 7.5 and 68 s more than `next build` and a restart. In the last, the machine's disk stalled for a minute, for other apps too. Once the load had fallen to about 120, it took 3.3, 3.4 and 3.8 s more. A small Express app took 2.5 and 4.1 s under the high load.
 Half of the processor time compares files, and a quarter makes links.
 
 **Costs.** A new link changes a file's `ctime` and link count under the release that runs, so a watcher that polls `stat` may see a change with the same content. Wakes from images are not affected. A damaged file is damaged in every release that has it, until each is checked.
