@@ -50,7 +50,7 @@ func TestSleepingLeavesTheSameMemoryAsATwinThatNeverSlept(t *testing.T) {
 				}
 				sleeper.Sleep()
 				require.NoError(t, image.Compact(t.Context(), sleeper.Dir, sleeper.Ref, image.Options{}))
-				require.NoError(t, wakeWith(t, sleeper, func(o *capture.RestoreOptions) { o.Eager, o.LoadShared = random.IntN(12) == 0, memory == "marked" }))
+				require.NoError(t, wakeWith(t, sleeper, func(o *capture.RestoreOptions) { o.Eager, o.LoadShared = random.IntN(4) == 0, memory == "marked" }))
 			}
 			for round := range rounds {
 				sleeper.Send("work")

@@ -110,8 +110,7 @@ func (p *Proxy) deliverTo(hold context.Context, x *exchange, target route.Target
 		go p.warm(hold, target.Door)
 	}
 	for tries := 0; ; tries++ {
-		// A streamed body can be offered only once, so its home is always asked first.
-		err := p.offer(hold, x, target.ID, tries > 0 || x.streamed != nil)
+		err := p.offer(hold, x, target.ID, tries > 0)
 		if err == nil {
 			return nil
 		}

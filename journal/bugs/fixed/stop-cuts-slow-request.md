@@ -8,4 +8,4 @@ Status: fixed. Rank C.
 
 **Fix.** Both change under one lock.
 
-**Tests.** `TestALatecomerNeverPassesForAnEarlierUser` looks at the counts at every unlock, and so always shows it. `TestASlowRequestKeepsItsTimeBesideManyQuickOnes` needs several threads, so it shows nothing under the race detector, where the simulation has one.
+**Tests.** A visit now leaves in one step of `stack/life`, so there is no state in between; the test that looked at every unlock went with the turnstile. `TestASlowRequestKeepsItsTimeBesideManyQuickOnes` needs several threads, so it shows nothing under the race detector, where the simulation has one.

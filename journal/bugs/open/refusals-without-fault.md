@@ -15,7 +15,9 @@ Copying the image ahead of the move was considered. It would shorten the hold, b
 
 **Cost.** If a fault strikes late in a hand-over, or that takes over 2 minutes, the request gets a 504 with `Retry-After` where it got a timely 503.
 
-**Still open.** A slow boot, as in a deploy on a fixed port, a restore or a renewal. Nobody knows that it will end, so the request is refused in time.
+Boots after a crash or a new kernel are now [done ahead](../../design/booting-ahead.md) of the visitor.
+
+**Still open.** A slow boot that a visitor does meet: after `--no-start`, in the first minutes after a crash, in a deploy on a fixed port, a restore or a renewal. Nobody knows that it will end, so the request is refused in time.
 
 **Tests.** `TestARequestWaitsOutAPlannedHandOver` and `TestAHandOverIsReportedWhileItHoldsRequestsAndHasAQuorum`. `load/slow_boot_refuses.py` in `test/known` shows what is open, and is expected to fail.
 

@@ -1,0 +1,147 @@
+package pager_test
+
+import (
+	"bytes"
+	"context"
+	"os"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/engine/capture"
+	"tidewell/internal/engine/image"
+	"tidewell/internal/engine/pager"
+	"tidewell/internal/engine/proc"
+	"tidewell/internal/engine/stub"
+	"tidewell/internal/engine/stub/stubtest"
+	"tidewell/internal/pace"
+)
+
+func withinAnHour(o *capture.RestoreOptions) { o.WholeWithin = time.Hour }
+
+func TestAWholeTreeNeedsNoPagerAndStillSavesOnlyWhatChanged(t *testing.T) {
+	t.Parallel()
+	s := bootHeap(t)
+	s.Sleep()
+	for seed := range 3 {
+		require.NoError(t, wakeWith(t, s.Part, withinAnHour))
+		goOn := s.Pager.Stall()
+		s.do("scan", 0, heapPages)
+		s.do("write", seed, 100)
+		goOn()
+		if seed == 1 {
+			s.do("share", 0, 0) // a fork that lives on is not stored anew
+		}
+		require.Less(t, s.bytesOfSleep(), 2*megabyte)
+	}
+	s.Wake()
+	s.do("scan", 0, heapPages)
+}
+
+func TestATreeIsLoadedWholeOnlyIfItFits(t *testing.T) {
+	t.Parallel()
+	s := bootHeap(t)
+	nodeWith := func(free int64) image.Options {
+		return image.Options{Pace: pace.New(pace.Options{FreeMemory: func() (_, _ int64) { return free * megabyte, 1024 * megabyte }})}
+	}
+	for name, adjust := range map[string]func(*capture.RestoreOptions){
+		"all is well":       func(o *capture.RestoreOptions) { o.Image = nodeWith(512) },
+		"no time":           func(o *capture.RestoreOptions) { o.WholeWithin = time.Millisecond },
+		"a full node":       func(o *capture.RestoreOptions) { o.Image = nodeWith(384) },
+		"near to its limit": func(o *capture.RestoreOptions) { o.MemoryBytes = (heapMegabytes + 4) * megabyte },
+	} {
+		s.Sleep()
+		require.NoError(t, wakeWith(t, s.Part, func(o *capture.RestoreOptions) { withinAnHour(o); adjust(o) }))
+		require.Equal(t, name == "all is well", s.Pager.PendingPages() == 0, name)
+	}
+}
+
+func TestAWholeLoadFetchesADamagedPage(t *testing.T) {
+	t.Parallel()
+	s, standby := bootHeap(t), t.TempDir()
+	s.Sleep()
+	require.NoError(t, os.CopyFS(standby, os.DirFS(s.Dir)))
+	s.damageHeap()
+	require.ErrorIs(t, wakeWith(t, s.Part, withinAnHour), pager.ErrNotWhole)
+	require.NoError(t, wakeWith(t, s.Part, func(o *capture.RestoreOptions) {
+		withinAnHour(o)
+		o.Image.FetchBlock = func(ctx context.Context, ref image.Ref, id image.BlockID) ([]byte, error) {
+			return image.ReadBlock(ctx, standby, ref, id)
+		}
+	}))
+	s.do("scan", 0, heapPages)
+}
+
+func TestAPageThatIsReadFromOutsideBeforeItIsLoadedGetsItsContent(t *testing.T) {
+	t.Parallel()
+	s, standby := bootHeap(t), t.TempDir()
+	arguments := func(init *stub.Init) string {
+		text, _ := proc.Read(childOf(init.PID()), "cmdline")
+		return text
+	}
+	want := arguments(s.Init)
+	s.Sleep()
+	require.NoError(t, os.CopyFS(standby, os.DirFS(s.Dir)))
+	for path := range s.files() { // the last block is the top of the stack, and its fetch holds it back
+		if content, _ := os.ReadFile(path); strings.HasSuffix(path, ".layer") {
+			content[len(bytes.TrimRight(content, "\x00"))-1] ^= 1
+			require.NoError(t, os.WriteFile(path, content, 0o600))
+		}
+	}
+	init, opts, sawZeros := stubtest.Start(t, stub.Options{}), s.RestoreOptions(), false
+	withinAnHour(&opts)
+	opts.Image.FetchBlock = func(_ context.Context, ref image.Ref, id image.BlockID) ([]byte, error) {
+		sawZeros = assert.Eventually(t, func() bool { return arguments(init) == string(make([]byte, len(want))) }, time.Minute, time.Millisecond)
+		return image.ReadBlock(t.Context(), standby, ref, id)
+	}
+	restored, err := s.Restore(init, opts)
+	require.NoError(t, err)
+	restored.Resume()
+	require.True(t, sawZeros)
+	require.Equal(t, want, arguments(init))
+	s.Cycle()
+	s.do("scan", 0, heapPages)
+	require.Equal(t, want, arguments(s.Init))
+}
+
+// privateMegabytes is the memory of the tree's processes, with what they share counted once.
+func (s *subject) privateMegabytes() (megabytes int) {
+	for pid := childOf(s.Init.PID()); pid != 0; pid = childOf(pid) {
+		rollup, err := proc.Read(pid, "smaps_rollup")
+		require.NoError(s.t, err)
+		_, line, _ := strings.Cut(rollup, "Pss_Anon:")
+		kilobytes, err := strconv.Atoi(strings.Fields(line)[0])
+		require.NoError(s.t, err)
+		megabytes += kilobytes >> 10
+	}
+	return megabytes
+}
+
+func TestAForkSharesItsParentsPagesAgainAfterAWholeLoad(t *testing.T) {
+	t.Parallel()
+	s := bootHeap(t)
+	s.do("share", 0, 0)
+	s.do("write", 1, 500)
+	s.do("hoard", 0, 500)
+	s.Sleep()
+	for seed := range 3 {
+		s.MemoryBytes = heapMegabytes * megabyte * 3 / 2
+		require.NoError(t, wakeWith(t, s.Part, func(o *capture.RestoreOptions) {
+			withinAnHour(o)
+			o.Allow = func(extraBytes int64) error {
+				assert.Less(t, extraBytes, int64(heapMegabytes*megabyte/4), "inherited pages are no copies")
+				return nil
+			}
+		}))
+		s.do("scan", 0, heapPages)
+		s.do("write", seed, 100)
+		require.Less(t, s.privateMegabytes(), heapMegabytes*5/4)
+		require.Less(t, s.bytesOfSleep(), 2*megabyte)
+	}
+	s.Wake()
+	s.do("scan", 0, heapPages)
+}
