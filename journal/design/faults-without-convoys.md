@@ -72,9 +72,9 @@ beside one ordinary reader of 512 KiB. Three runs of 0.3 s each, on a busy machi
 So two apps' faults could stop every working set and every sync of the log. Faults now use the ordinary class, as they do anyway on disks without that scheduler. The price is that a chain is slower beside a stream.
 The storms above are from before this change. Fifteen earlier ones, on a shared disk, showed no difference (1.03, from 0.80 to 1.32).
 
-## A sweep and a slow disk
+## Other scenarios
 
-One run each, side by side on a very busy machine, so they show only that nothing broke. Both are from before the change of class.
+Small runs on a very busy machine, one each and two for `burst`, so they show little more than that nothing broke. `sweep` and `slow-disk` are from before the change of class.
 
 | | `5ef847f4` | With the three changes |
 |---|---|---|
@@ -82,8 +82,10 @@ One run each, side by side on a very busy machine, so they show only that nothin
 | `slow-disk`, 36 wakes: p50; slowest tenth; slowest, in ms | 385; 1,039; 1,467 | 282; 1,455; 1,646 |
 | … reads that a wake waited for | 193 | 257 |
 | … next requests | Some missed | p99 947 ms |
+| `burst` of 12, 36 wakes: p50; slowest | 401, 360; 868, 1,327 | 286, 248; 623, 404 |
+| `small`, 18 wakes: p50; slowest; MB resident | 354; 2,247; 78 | 389; 1,612; 112 |
 
-A disk that is short of requests pays for the third more reads, so its tail may be worse. `burst` and `small` were not run.
+A disk that is short of requests pays for the third more reads, so its tail may be worse.
 
 ## What is left
 
