@@ -32,7 +32,7 @@ The rule is still renting against buying, but nothing larger than a window is bo
 
 - **The old prices were wrong for a storm.** They made a page up to four times as dear when processors were short. But a fault takes processor time too, as much as 20 to 30 pages do, so the shortage cancels out.
 - **One neighbour is no evidence.** Counting every second fault in a range installed 4,166 pages for 700 scattered faults in 1 GB. One is now left out, and a scan is recognised by itself.
-- **The prototype's rule for pages full of pointers was not built.** We expected the one rule to find such pages, and were wrong for heaps of 512 MB to 2 GB: in a storm of those, two thirds of the slowest wakes' faults were on pages that pack.
+- **The prototype's rule for pages full of pointers was not built.** We expected the one rule to find such pages, and were wrong for heaps of 512 MB to 2 GB: in a storm of those, half of the faults were on pages that pack.
   From reading, one cause is the price of a page: a chain of small reads makes the disk look ten times slower than it is. Following pointers went with the shelf.
 - **A guess must never be fatal.** The twin test found a window that reached to where shared memory had moved, and its error killed the tree. And a damaged page was fetched again for each of its neighbours.
 - **It costs learning.** Only pages that fault are learned. In the replay, a route of 400 pages in 64 MB took 45 ms in its first wake and 23 in its third, where the test asked for a quarter. A route of 200 still meets that.
