@@ -28,7 +28,12 @@ An edit whose text is not found exactly once fails the build, so a new version o
 
 An exact run has one order of goroutines, first come first served. So the ordinary build, and the one with the race detector, still run the same seeds with Go's own scheduler.
 
+## What it showed
+
+Of 10,000 seeds (4,000 of `TestPlannedSteps`, 2,000 under faults and 4,000 of `TestLifeCycle`) one failed, and took 16 of its batch with it. Its replay showed the cause at once: the simulation itself had started one node twice.
+That batch passed after the fix; the others were not run again. For each of the three, 20 of 20 seeds gave the same digest alone as among the others.
+
 ## Time under the race detector
 
 That build has one thread, [or it would crash](../bugs/fixed/due-timers-crash-race-detector.md), and took 4.6 minutes. Fewer or shorter seeds would have weakened it.
-`TestMain` now gives each test a process, on a third of the cores, the long ones first. With one for each test it took 148 s on a busy machine, so the three slowest have two.
+`TestMain` now gives each test a process, on a third of the cores, the long ones first. With one for each test it took 148 s on a busy machine, so the three slowest have two: 80 s, with the exact build cached.
