@@ -72,4 +72,6 @@ func TestAKeptConnectionOutlastsOneThatWasUsedAfterIt(t *testing.T) {
 	}
 	require.NoError(t, nodes[0].Ping(t.Context(), 2))
 	require.EqualValues(t, 1, nodes[1].Stats().Handshakes)
+	require.Positive(t, nodes[0].RoundTrip(2))
+	require.Zero(t, nodes[1].RoundTrip(3))
 }
