@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/member"
 	"tidewell/internal/front/route"
@@ -121,6 +122,7 @@ func TestWithoutAShardsQuorumDomainsAnswerAndMovedOnesDoNotGoBack(t *testing.T) 
 	trap.Release()
 	require.NoError(t, removed())
 	c.Tidewell("domains", "add", "new", moved)
+	require.Equal(t, app.Asleep, c.Status("new").State)
 	c.Sleep("old")
 
 	for _, n := range victims {

@@ -103,7 +103,7 @@ func (a *API) addDomain(w http.ResponseWriter, r *http.Request) error {
 	for version := directory.Absent; ; {
 		if _, err := a.Cluster.Directory.Put(ctx, route.DomainKey(host), []byte(id), version); err == nil {
 			err := a.listDomain(ctx, id, host)
-			a.Domains.List(id, host)
+			a.Domains.Added(id, host)
 			return Answer(w, struct{}{}, err)
 		} else if !errors.Is(err, directory.ErrConflict) {
 			return err

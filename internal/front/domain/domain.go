@@ -62,13 +62,22 @@ func (k *Keeper) Usable() bool { return k.cluster.Members.Level() >= format.Five
 // Era implements route.DomainHints.
 func (k *Keeper) Era(host string) uint64 { return k.cluster.Directory.EraOfKey(route.DomainKey(host)) }
 
-// List has a stack list a domain, if the directory gives it that. A failure costs only the hints.
+// List implements route.DomainHints.
 func (k *Keeper) List(id app.ID, host string) {
+	k.list(edit{ID: id, Host: host, Add: true, ForRequest: true})
+}
+
+// Added is List for a domain that the directory has just given to the stack.
+func (k *Keeper) Added(id app.ID, host string) { k.list(edit{ID: id, Host: host, Add: true}) }
+
+// list has a stack list a domain, if the directory gives it that. A failure costs only the hints.
+func (k *Keeper) list(e edit) {
+	id, host := e.ID, e.Host
 	_, _, _ = k.listings.Do(string(id)+" "+host, func() (any, error) {
 		if !k.Usable() {
 			return nil, nil
 		}
-		if err := k.editAtHome(k.cluster.Context(), edit{ID: id, Host: host, Add: true}); err != nil {
+		if err := k.editAtHome(k.cluster.Context(), e); err != nil {
 			slog.Warn("an app could not note its domain, which needs the directory's quorum until it does", "app", id.Name(), "host", host, "error", err)
 		}
 		go k.mendDoor(id, host, 0)
@@ -121,6 +130,8 @@ type edit struct {
 	ID   app.ID `cbor:"1,keyasint"`
 	Host string `cbor:"2,keyasint"`
 	Add  bool   `cbor:"3,keyasint,omitempty"`
+	// ForRequest says that a wake is on its way.
+	ForRequest bool `cbor:"4,keyasint,omitempty"`
 }
 
 func (k *Keeper) editAtHome(ctx context.Context, e edit) error {
@@ -152,13 +163,18 @@ func (k *Keeper) serveEdit(ctx context.Context, _ peer.ID, e edit) (none struct{
 		return none, err
 	}
 	defer unlock()
+	wasAsleep := !k.stacks.Active(e.ID)
 	v, err := k.stacks.Visit(ctx, e.ID, stack.ToEditDomains)
 	if errors.Is(err, stack.ErrDestroyed) {
 		return none, nil
 	} else if err != nil {
 		return none, err
 	}
-	defer v.Leave()
+	defer func() {
+		if v.Leave(); wasAsleep && !e.ForRequest && !v.InUse() && !v.HasAnswered() {
+			_ = v.Sleep(ctx, stack.Order{}) // or else it sleeps when it is idle
+		}
+	}()
 	hosts := slices.DeleteFunc(slices.Clone(v.State().Domains), func(host string) bool { return host == e.Host })
 	if e.Add {
 		version, err := k.heldAt(ctx, e.ID, e.Host)
