@@ -41,3 +41,5 @@ Only the grid wins on round trips, and by one. For a wake's two calls it would s
 where a thread waits milliseconds for a core, and its death would look like the home's. The stream would still be dialled. So nodes dial. The routing tables were not built, only the relayed call.
 
 We expected signatures to be half of a handshake. They are a tenth of a first call, and the rest is the key exchange, the sockets and the goroutines, so the tickets were removed again.
+
+Since then the lookup and the ask [have become cheaper](round-trips.md).
