@@ -122,8 +122,9 @@ func TestWithoutAShardsQuorumDomainsAnswerAndMovedOnesDoNotGoBack(t *testing.T) 
 	trap.Release()
 	require.NoError(t, removed())
 	c.Tidewell("domains", "add", "new", moved)
-	require.Equal(t, app.Asleep, c.Status("new").State)
 	c.Sleep("old")
+	c.Tidewell("domains", "add", "old", kept)
+	require.Equal(t, app.Asleep, c.Status("old").State)
 
 	for _, n := range victims {
 		n.Kill()
