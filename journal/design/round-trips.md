@@ -42,3 +42,15 @@ An awake app still costs 3 after a pause of more than a round trip, and 4 after 
 
 ## Figures
 
+`tidelab bench far --wakes 18 --stacks 4` on a quiet 32-core machine, three runs of each in turn. A run has three wakes for each way and distance, so these are medians of few.
+
+| Round trips | `193cba1` | With all the changes |
+|---|---|---|
+| A wake by name | 8.0, 8.2, 7.9 | 4.7, 5.2, 4.9 |
+| By its own domain | 16.6, 14.1, 16.6 | 5.5, 5.3, 5.0 |
+| Over HTTPS | 40.9, 41.1, 39.2 | 4.7, 5.2, 6.1 |
+| Awake, the next request at once | 3.2, 3.1, 3.2 | 2.0, 2.1, 1.9 |
+| Awake, after a second's pause | 4.3, 4.3, 4.4 | 4.3, 4.4, 4.4 |
+
+HTTPS was worse than the 31 that were first measured, which had the connections to the shards open already. A whole run, most of it the start of 100 nodes, took 235 s of CPU against 189. The builds differ in much else, and how much of that
+the kept connections cost was not measured.
