@@ -47,6 +47,7 @@ type Node struct {
 	process     atomic.Pointer[Process]
 	diskFault   atomic.Pointer[diskFault]
 	destroyed   atomic.Bool
+	starting    atomic.Bool
 	pausedUntil time.Time // guarded by World.mu
 }
 
@@ -80,6 +81,11 @@ func NewCluster(w *World, cfg Config) *Cluster {
 	return c
 }
 
+// Notef is that of World, without the name of the real folder, which each run has anew.
+func (c *Cluster) Notef(format string, args ...any) {
+	c.World.Notef("%s", strings.ReplaceAll(fmt.Sprintf(format, args...), c.RealDir, ""))
+}
+
 // Node returns the node with an ID.
 func (c *Cluster) Node(id peer.ID) *Node { return c.Nodes[id-1] }
 
@@ -88,6 +94,10 @@ func (n *Node) Process() *Process { return n.process.Load() }
 
 // Start starts the node if it is down. It may fail on a faulty disk.
 func (n *Node) Start() {
+	for n.starting.Swap(true) { // a start takes time, and a second one would leave two processes
+		n.cluster.Sleep(time.Millisecond)
+	}
+	defer n.starting.Store(false)
 	if n.Process() != nil || n.destroyed.Load() {
 		return
 	}
@@ -209,9 +219,6 @@ func (h logHandler) Handle(_ context.Context, r slog.Record) error {
 		return true
 	})
 	c := h.node.cluster
-	if c.RealDir != "" {
-		line = strings.ReplaceAll(line, c.RealDir, "")
-	}
 	if strings.Contains(line, "broken invariant") || strings.Contains(r.Message, "fork") && !c.rolledBack.Load() {
 		c.Failf("node %d: %s", h.node.ID, line)
 	} else {
