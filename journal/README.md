@@ -162,6 +162,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [socket-in-shared-folder](bugs/open/socket-in-shared-folder.md) | C | A Unix socket in a shared folder refuses connections unless it is shared by itself, and an awake app misses it once its server has made it anew. | open |
 | [stat-reads-escape-cpus](bugs/open/stat-reads-escape-cpus.md) | C | After a wake, an app that keeps reading `/proc/PID/stat` costs its node processor time outside the app's `--cpus`. | open |
 | [throttled-crowd-cannot-sleep](bugs/open/throttled-crowd-cannot-sleep.md) | C | An app with dozens of busy processes and a small CPU limit cannot be put to sleep. | open |
+| [two-breaks-in-chaos](bugs/open/two-breaks-in-chaos.md) | C | On a busy machine, one app booted during orderly restarts, and another was refused for seconds with no fault in force. | open |
 
 ### Fixed
 
