@@ -57,6 +57,7 @@ func TestBuilds(t *testing.T) {
 	for name, run := range map[string]scenario{
 		"node": aRepositoryIsBuiltAndRebuilt, "python": pythonGetsAnEnvironment, "ruby": rubyGetsItsGems, "go": goIsCompiled,
 		"site": aSiteRunsNothing, "large": largeUploadsShareTheirFiles, "docker": aDockerfileIsBuiltByTheClient, "fills": aBuildThatFillsItsDiskIsKilled,
+		"shares": sharedFilesLookPrivate,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -166,7 +167,7 @@ func aSiteRunsNothing(t *testing.T, c *harness.Cluster, name string) {
 func largeUploadsShareTheirFiles(t *testing.T, c *harness.Cluster, name string) {
 	dir := harness.Folder(t, map[string]string{"large": strings.Repeat("x", 17<<20)})
 	var copies []os.FileInfo
-	for i := range 2 {
+	for i := range 3 { // the first is stored as it came
 		harness.WriteFiles(t, dir, map[string]string{"index.html": fmt.Sprint(i)})
 		c.Deploy(name, dir)
 		require.Equal(t, fmt.Sprint(i), c.Get(c.Nodes[2], name, "/").Body)
@@ -174,7 +175,31 @@ func largeUploadsShareTheirFiles(t *testing.T, c *harness.Cluster, name string) 
 		require.NoError(t, err)
 		copies = append(copies, info)
 	}
-	require.True(t, os.SameFile(copies[0], copies[1]))
+	require.True(t, os.SameFile(copies[1], copies[2]))
+}
+
+// The app polls its files, and holds a lock on its runtime. Its own next release and another app both get links to them.
+func sharedFilesLookPrivate(t *testing.T, c *harness.Cluster, name string) {
+	dir := harness.Folder(t, map[string]string{
+		"package.json": `{"engines": {"node": "90"}}`, "large": strings.Repeat("x", 2<<20), "Procfile": "web: flock -n .tidewell/node/bin/node node server.js",
+		"server.js": `const fs = require("fs"), look = name => { const s = fs.statSync(name, {bigint: true}); return [s.dev, s.ino, s.nlink, s.mode, s.size, s.mtimeNs, s.ctimeNs] }
+			fs.openSync("large")
+			require("http").createServer((_, w) => w.end([[".", "large", ".tidewell/node/bin/node"].map(look), fs.readFileSync("large", "utf8").slice(-3)].join())).listen(process.env.PORT)`,
+	})
+	c.Deploy(name, dir)
+	for range 2 { // first it lends, and then it has borrowed
+		seen, home := c.Get(c.Nodes[0], name, "/").Body, c.Owner(name)
+		require.True(t, strings.HasSuffix(seen, ",xxx"), seen)
+		refused := harness.Folder(t, nil)
+		shellIn(t, refused, "cp -a "+dir+"/. .; printf '\nrelease: false' >>Procfile")
+		c.Refused("deploy", name, refused)
+		c.Deploy(name+"-other", dir, "--node", home.Name, "--build", "date +%N >word", "--runtime", "node")
+		require.Equal(t, seen, c.Get(c.Nodes[0], name, "/").Body)
+		c.Sleep(name)
+		reply := c.Get(c.Nodes[0], name, "/")
+		require.Equal(t, []string{"image", seen}, []string{reply.Wake(), reply.Body})
+		c.Deploy(name, dir, "--build", "date +%N >word", "--runtime", "node")
+	}
 }
 
 // The engine is a script, which hands out an image that is ready.

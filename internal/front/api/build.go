@@ -133,7 +133,7 @@ func (a *API) lenderAmong(ctx context.Context, current app.Release, replicas []p
 // filesOf returns the bundle for a release with new code. It runs the command of Code.Build, which a client may give in place of a call to build.
 func (a *API) filesOf(call stackCall, code *client.Code, current, next app.Release, kept []string, out io.Writer) (digest string, err error) {
 	ctx, heldBytes := call.Context(), a.heldBytes(call.id, kept)
-	isLargeUpload := !next.OwnRoot && !slices.Contains(kept, next.Bundle) && !a.Bundles.Borrows(next.Bundle) && a.Bundles.Size(next.Bundle) >= leastSharedUploadBytes
+	isLargeUpload := !next.OwnRoot && !slices.Contains(kept, next.Bundle) && !a.Bundles.Shares(next.Bundle) && a.Bundles.Size(next.Bundle) >= leastSharedUploadBytes
 	if len(code.Build) == 0 && !isLargeUpload {
 		return next.Bundle, nil
 	}

@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
 	"tidewell/internal/engine/kept"
+	"tidewell/internal/store/mask"
 )
 
 // overlay shows a folder read-only, with inodes of its own. So locks taken through it meet no others, while the page cache stays shared.
@@ -40,7 +42,7 @@ func (id overlayID) open(mount int) *overlay {
 // newOverlay returns one that is attached nowhere yet. Linux wants two layers, so it also takes an empty folder.
 func newOverlay(dir, empty string, attributes int) (*overlay, error) {
 	var own, beneath unix.Stat_t
-	mount, err := mountLayers(dir, empty, attributes)
+	mount, err := mountLayers(append(layersOf(dir), empty), attributes)
 	if err = cmp.Or(err, unix.Fstat(mount, &own), unix.Stat(dir, &beneath)); err != nil {
 		_ = unix.Close(mount)
 		return nil, &fs.PathError{Op: "lay an overlay over", Path: dir, Err: err}
@@ -48,25 +50,34 @@ func newOverlay(dir, empty string, attributes int) (*overlay, error) {
 	return overlayID{dir, idOf(&beneath), own.Dev}.open(mount), nil
 }
 
+// layersOf returns dir, after its masks if it has any.
+func layersOf(dir string) []string {
+	if masks, isMasked := mask.Of(dir); isMasked {
+		return []string{masks, dir}
+	}
+	return []string{dir}
+}
+
 // mountLayers takes the bottom one for data only, so that files keep their numbers and have their folders' device.
-func mountLayers(top, bottom string, attributes int) (int, error) {
-	var layers []any // as descriptors, since the option has a syntax and a length that not every path fits
-	for _, dir := range []string{top, bottom} {
+func mountLayers(dirs []string, attributes int) (int, error) {
+	var layers []string // as descriptors, since the option has a syntax and a length that not every path fits
+	for _, dir := range dirs {
 		fd, err := unix.Open(dir, unix.O_PATH|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
 		if err != nil {
 			return -1, err
 		}
 		defer unix.Close(fd)
-		layers = append(layers, fd)
+		layers = append(layers, fmt.Sprint("/proc/self/fd/", fd))
 	}
+	bottom := len(layers) - 1
 	config, err := unix.Fsopen("overlay", unix.FSOPEN_CLOEXEC)
 	if err != nil {
 		return -1, err
 	}
 	defer unix.Close(config)
 	if err := errors.Join(
-		unix.FsconfigSetString(config, "lowerdir", fmt.Sprintf("/proc/self/fd/%d::/proc/self/fd/%d", layers...)),
-		unix.FsconfigSetString(config, "metacopy", "on"), // which a layer for data only needs
+		unix.FsconfigSetString(config, "lowerdir", strings.Join(layers[:bottom], ":")+"::"+layers[bottom]),
+		unix.FsconfigSetString(config, "metacopy", "on"), // which masks and a layer for data only need
 		unix.FsconfigCreate(config),
 	); err != nil {
 		return -1, err
@@ -90,6 +101,9 @@ func (o *overlay) isStale(name string) bool {
 	path := filepath.Join(o.dir, name)
 	if o.root != unix.AT_FDCWD {
 		path = "." + path
+	}
+	if masks, isMasked := mask.Of(o.dir); isMasked && shown.Mode&unix.S_IFMT != unix.S_IFLNK {
+		path = filepath.Join(masks, name) // which is replaced with its file
 	}
 	err := unix.Fstatat(o.root, path, &beneath, unix.AT_SYMLINK_NOFOLLOW)
 	return errors.Is(err, unix.ENOENT) || err == nil && shown.Ino != beneath.Ino

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tidewell/internal/engine/stub"
+	"tidewell/internal/store/mask"
 )
 
 // firstUserAttribute names, on a release's folder, the one stack that sees it without an overlay.
@@ -27,7 +28,7 @@ func (r *release) isStale(path string) bool {
 // isFirstUser reports whether no other stack has had the folder before. Most releases have only one, which then has
 // the files' own inodes to itself, and sees numbers that outlast the node's process.
 func isFirstUser(stack, dir string) bool {
-	if stack == "" {
+	if _, sharesInodes := mask.Of(dir); stack == "" || sharesInodes {
 		return false
 	}
 	first := make([]byte, len(stack))

@@ -13,6 +13,8 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 	"golang.org/x/sys/unix"
+
+	"tidewell/internal/store/mask"
 )
 
 // An archive that a node has made may borrow files from other bundles, its lenders. Its first entry
@@ -20,19 +22,22 @@ import (
 const (
 	lendersRecord = "TIDEWELL.lenders"
 	parentRecord  = "TIDEWELL.parent"
+	sharesRecord  = "TIDEWELL.shares"
 )
 
 // lineage is what an archive's first entry says.
 type lineage struct {
 	lenders []string
 	parent  string // the lender that is an earlier release, if any
+	// shares says that its files may be links, now or once it lends. They then get masks, before any app sees them.
+	shares bool
 }
 
 func (l lineage) write(archive *tar.Writer) error {
-	if len(l.lenders) == 0 {
+	if !l.shares {
 		return nil
 	}
-	records := map[string]string{lendersRecord: strings.Join(l.lenders, " "), parentRecord: l.parent}
+	records := map[string]string{lendersRecord: strings.Join(l.lenders, " "), parentRecord: l.parent, sharesRecord: "yes"}
 	return archive.WriteHeader(&tar.Header{Typeflag: tar.TypeXGlobalHeader, PAXRecords: records})
 }
 
@@ -48,7 +53,7 @@ func readLineage(archive io.Reader) (lineage, error) {
 	} else if err != nil {
 		return lineage{}, err
 	}
-	return lineage{strings.Fields(first.PAXRecords[lendersRecord]), first.PAXRecords[parentRecord]}, nil
+	return lineage{strings.Fields(first.PAXRecords[lendersRecord]), first.PAXRecords[parentRecord], first.PAXRecords[sharesRecord] != ""}, nil
 }
 
 // lineageOf is empty for an archive that cannot be read. Its files need no lender, and Mend fetches both again.
@@ -70,6 +75,9 @@ func (s *Store) lineageOf(digest string) lineage {
 
 // Borrows reports whether a bundle that this node has needs others.
 func (s *Store) Borrows(digest string) bool { return len(s.lineageOf(digest).lenders) > 0 }
+
+// Shares reports whether a bundle that this node has may borrow and lend.
+func (s *Store) Shares(digest string) bool { return s.lineageOf(digest).shares }
 
 // WithLenders returns the bundles and all that they borrow from, each once.
 func (s *Store) WithLenders(digests []string) (all []string) {
@@ -111,6 +119,13 @@ func borrowFrom(lenders []string, find finder) (l loans, err error) {
 		}
 	}
 	return l, err
+}
+
+// linkOnlyIfMasked has files copied where an app would see the links: in dir, or in its parent.
+func (l *loans) linkOnlyIfMasked(dir, parent string) {
+	_, isMasked := mask.Of(dir)
+	_, isParentMasked := mask.Of(l.from[parent])
+	l.copies = !isMasked || parent != "" && !isParentMasked
 }
 
 // source returns the lender's file that an entry stands for, if it does.

@@ -19,6 +19,7 @@ import (
 
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/damage"
+	"tidewell/internal/store/mask"
 )
 
 // spareName is where an entry is made whole before it takes a damaged one's place.
@@ -59,7 +60,11 @@ func (s *Store) Mend(ctx context.Context, digest string, from []peer.ID, maxAge 
 		if err != nil {
 			return mended, err
 		}
+		loans.linkOnlyIfMasked(dir, s.lineageOf(digest).parent)
 		files, err := s.mendFiles(ctx, digest, dir, loans)
+		if err == nil {
+			files, err = mendMasks(dir, files)
+		}
 		if err == nil {
 			_ = os.WriteFile(mark, nil, 0o600) // without it the next check only comes sooner
 		}
@@ -70,6 +75,18 @@ func (s *Store) Mend(ctx context.Context, digest string, from []peer.ID, maxAge 
 		return paths, fmt.Errorf("mend release: %w", err)
 	}
 	return paths, nil
+}
+
+// mendMasks returns the mended paths, with the masks' folder if only that was damaged.
+func mendMasks(dir string, mended []string) ([]string, error) {
+	changed, err := mask.Update(dir, mended)
+	if err != nil || !changed {
+		return mended, err
+	} else if len(mended) == 0 {
+		mended = []string{mask.FolderName}
+	}
+	masks, _ := mask.Of(dir)
+	return mended, syncTree(masks, nil)
 }
 
 // ArrivedWithin reports whether this node has had the bundle for less than that time.

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"tidewell/internal/store/mask"
 	"tidewell/internal/store/statefile"
 )
 
@@ -107,9 +108,11 @@ func (s *Store) Size(digest string) (total int64) {
 	if _, ok := s.Dir(digest); !ok {
 		return 0
 	}
-	borrows := s.Borrows(digest)
-	_ = filepath.WalkDir(filepath.Join(s.bundles, digest), func(_ string, entry fs.DirEntry, err error) error {
-		if err == nil {
+	borrows, home := s.Borrows(digest), filepath.Join(s.bundles, digest)
+	_ = filepath.WalkDir(home, func(name string, entry fs.DirEntry, err error) error {
+		if name == filepath.Join(home, mask.FolderName) {
+			return fs.SkipDir // their sizes are holes
+		} else if err == nil {
 			if info, err := entry.Info(); err == nil && (!borrows || info.IsDir() || info.Sys().(*syscall.Stat_t).Nlink == 1) {
 				total += info.Size() + entryBytes
 			}

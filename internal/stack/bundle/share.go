@@ -81,6 +81,7 @@ func (s *Store) ReceiveTree(ctx context.Context, t Tree, heldBytes int64) (diges
 			return "", fmt.Errorf("pack folder: %w", err)
 		}
 	}
+	family.shares = len(family.lenders) > 0 || isWorthLending(items)
 	r, w := io.Pipe()
 	var packing sync.WaitGroup
 	defer packing.Wait()
@@ -89,6 +90,16 @@ func (s *Store) ReceiveTree(ctx context.Context, t Tree, heldBytes int64) (diges
 		w.CloseWithError(Write(w, func(to *tar.Writer) error { return writeItems(to, family, items) }))
 	})
 	return s.put(r, "", s.shareOf(ctx, heldBytes), s.findHere)
+}
+
+func isWorthLending(items []item) bool {
+	var total int64
+	return slices.ContainsFunc(items, func(it item) bool {
+		if info, err := it.entry.Info(); err == nil && info.Mode().IsRegular() {
+			total += info.Size() + entryBytes
+		}
+		return total >= leastSharedBytes
+	})
 }
 
 // OpenFiles opens the files of a bundle that this node has.
@@ -148,7 +159,7 @@ func (s *Store) lendUnchanged(ctx context.Context, items []item, current string)
 	defer before.Close()
 	parent = s.parentAfter(current)
 	parentDir, ok := s.Dir(parent)
-	if !ok {
+	if !ok || !s.Shares(parent) { // an app may have its very inodes
 		return ""
 	}
 	sizes := make([]int64, len(items)) // each with its entry, and zero unless it is unchanged

@@ -2,6 +2,7 @@ package bundle_test
 
 import (
 	"archive/tar"
+	"bytes"
 	"context"
 	"io/fs"
 	"math/rand/v2"
@@ -19,6 +20,7 @@ import (
 	"tidewell/internal/cluster/peer/peertest"
 	"tidewell/internal/stack/bundle"
 	"tidewell/internal/stack/ledger"
+	"tidewell/internal/store/mask"
 )
 
 var library = strings.Repeat("library ", 1<<17)
@@ -139,5 +141,38 @@ func TestEachReleaseHasItsOwnFilesAndNoChangeGoesBackInTime(t *testing.T) {
 			}
 			before = files
 		}
+	}
+}
+
+func TestMasksAreMendedWithTheirFilesAndAnUploadLendsNothing(t *testing.T) {
+	t.Parallel()
+	store, files := open(t, nil), map[string]string{"lib/a": library, "b": "b"}
+	source := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(source, "a"), []byte(library), 0o644))
+	var archive bytes.Buffer
+	require.NoError(t, bundle.Pack(&archive, source, nil))
+	upload, err := store.Receive(t.Context(), &archive, "", 0)
+	require.NoError(t, err)
+	require.False(t, store.Borrows(receive(t, store, bundle.Tree{After: upload}, map[string]string{"a": library}, time.Unix(1e9, 0))))
+
+	digest := receive(t, store, bundle.Tree{}, files, time.Unix(1e9, 0))
+	dir, _ := store.Dir(digest)
+	masks, isMasked := mask.Of(dir)
+	require.True(t, isMasked)
+	mend := func() []string {
+		mended, err := store.Mend(t.Context(), digest, nil, 0)
+		require.NoError(t, err)
+		return mended
+	}
+	look := func() fs.FileInfo { return stat(t, store, digest, "../masks/lib/a") }
+	first := look()
+	require.Empty(t, mend())
+	require.NoError(t, os.WriteFile(filepath.Join(dir, "lib/a"), nil, 0o644))
+	require.Equal(t, []string{"lib/a"}, mend())
+	require.False(t, os.SameFile(first, look()), "or an app that holds the damaged file would not be found")
+	for _, damage := range []func() error{func() error { return os.Truncate(masks+"/lib/a", 1) }, func() error { return os.RemoveAll(masks) }} {
+		require.NoError(t, damage())
+		require.NotEmpty(t, mend())
+		require.Equal(t, []any{first.Size(), first.Mode(), first.ModTime()}, []any{look().Size(), look().Mode(), look().ModTime()})
 	}
 }

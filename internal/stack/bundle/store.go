@@ -5,6 +5,7 @@
 //
 //	DIR/v1/<digest>/archive.tar.zst   what peers fetch
 //	DIR/v1/<digest>/files/            the archive unpacked, the same on every node
+//	DIR/v1/<digest>/masks/           if it shares files; see package mask
 //	DIR/v1/<digest>/checked           empty, as old as the last check; see Mend
 //	DIR/tmp/                          work in progress, emptied at start
 //
@@ -32,6 +33,7 @@ import (
 
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/pace"
+	"tidewell/internal/store/mask"
 	"tidewell/internal/store/statefile"
 )
 
@@ -152,7 +154,7 @@ func (s *Store) put(archive io.Reader, want string, room *room, find finder) (di
 		return "", fmt.Errorf("%w: got %d bytes with another digest", ErrInvalid, size)
 	}
 	family, _ := readLineage(io.NewSectionReader(file, 0, size)) // unpacking meets the same error
-	if find == nil && (len(family.lenders) > 0 || family.parent != "") {
+	if find == nil && (len(family.lenders) > 0 || family.parent != "" || family.shares) {
 		return "", fmt.Errorf("%w: it names the files of other releases", ErrInvalid)
 	}
 	loans, err := borrowFrom(family.lenders, find)
@@ -163,8 +165,16 @@ func (s *Store) put(archive io.Reader, want string, room *room, find finder) (di
 		s.lineages.Store(digest, family)
 		return digest, s.replaceArchive(file, digest)
 	}
-	if err := unpackWith(io.NewSectionReader(file, 0, size), filepath.Join(work, filesName), room, loans, (*unpacker).extract); err != nil {
+	files := filepath.Join(work, filesName)
+	if family.shares && os.Mkdir(files, 0o755) == nil {
+		_ = mask.Mark(files) // a disk without attributes gets copies
+	}
+	loans.linkOnlyIfMasked(files, family.parent)
+	if err := unpackWith(io.NewSectionReader(file, 0, size), files, room, loans, (*unpacker).extract); err != nil {
 		return "", err
+	}
+	if _, err := mask.Update(files, nil); err != nil {
+		return "", fmt.Errorf("store release: %w", err)
 	}
 	s.sizes.Add(digest, room.takenBytes-entryBytes*int64(len(loans.linked)))
 	return digest, s.publish(work, digest, loans.linked)

@@ -1,0 +1,103 @@
+// Package mask hides that a folder's files are hard links. Each link that is made or removed changes a file's ctime under
+// all its names, and a lock holds under all of them. So a second folder has a file with no blocks for each, and an overlay
+// of the two shows that one's inode and times with the other's content. See journal/design/shared-release-files.md.
+package mask
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// FolderName is that of the masks, beside the folder that they mask.
+	FolderName = "masks"
+	spareName  = "spare-mask"
+
+	// A copy of the disk that drops the masks' attribute drops the folder's too, so that they are not taken for content.
+	folderAttribute = "trusted.tidewell.masked"
+	maskAttribute   = "trusted.overlay.metacopy"
+
+	makers = 4
+)
+
+// Mark says that dir is to be shown only under its masks, which Update makes.
+func Mark(dir string) error { return unix.Setxattr(dir, folderAttribute, nil, 0) }
+
+// Of returns the folder to lay over dir, if it has been marked.
+func Of(dir string) (masks string, isMarked bool) {
+	_, err := unix.Getxattr(dir, folderAttribute, nil)
+	return filepath.Join(filepath.Dir(dir), FolderName), err == nil
+}
+
+// Update makes the masks of a marked folder that are missing or wrong, and those of the files that have been replaced.
+// It reports whether it has made any. The caller syncs them.
+func Update(dir string, replaced []string) (changed bool, err error) {
+	masks, isMarked := Of(dir)
+	if !isMarked {
+		return false, nil
+	}
+	_, err = os.Lstat(masks)
+	isNew := errors.Is(err, fs.ErrNotExist)
+	folders := map[string]fs.FileInfo{}
+	var making errgroup.Group
+	making.SetLimit(makers)
+	err = fs.WalkDir(os.DirFS(dir), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.IsDir() && !entry.Type().IsRegular() {
+			return err
+		}
+		file, err := entry.Info()
+		switch path := filepath.Join(masks, name); {
+		case err != nil:
+			return err
+		case entry.IsDir():
+			folders[path] = file
+			return os.MkdirAll(path, file.Mode().Perm())
+		case isNew:
+			making.Go(func() error { return write(path, file) })
+		case !fits(path, file) || slices.Contains(replaced, name):
+			changed = true
+			spare := filepath.Join(filepath.Dir(masks), spareName) // a mask that is half made would show zeros
+			if err := cmp.Or(os.RemoveAll(spare), write(spare, file)); err != nil {
+				return err
+			}
+			return os.Rename(spare, path)
+		}
+		return nil
+	})
+	err = cmp.Or(err, making.Wait())
+	for path, folder := range folders {
+		if !looksLike(path, folder) {
+			err = cmp.Or(err, dress(path, folder))
+		}
+	}
+	return changed || isNew, err
+}
+
+func fits(path string, file fs.FileInfo) bool {
+	_, err := unix.Lgetxattr(path, maskAttribute, nil)
+	return err == nil && looksLike(path, file)
+}
+
+func looksLike(path string, file fs.FileInfo) bool {
+	found, err := os.Lstat(path)
+	return err == nil && found.Mode() == file.Mode() && found.ModTime().Equal(file.ModTime()) && (file.IsDir() || found.Size() == file.Size())
+}
+
+func write(path string, file fs.FileInfo) error {
+	made, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(unix.Fsetxattr(int(made.Fd()), maskAttribute, nil, 0), made.Truncate(file.Size()), made.Close(), dress(path, file))
+}
+
+func dress(path string, file fs.FileInfo) error {
+	return errors.Join(os.Chmod(path, file.Mode().Perm()), os.Chtimes(path, file.ModTime(), file.ModTime()))
+}
