@@ -12,6 +12,6 @@ Noted by the developers, and reproduced at `5369cf9` by the tester of a stack's 
 To drop its image instead would be quicker, but a worker could not put back the job in its hand. Waiting only for servers whose images were known to be bad was the earlier shortcut, and is gone.
 Seals have a new optional field for the port of a connection whose server was stopped at the sleep.
 
-**Cost.** In that case the app's memory is lost, and a slow stop gives 503s. Every wake now waits for the rebuild of its connected servers before the app runs. Beside other load, the median of 25 wakes was 30 ms before and 31 ms after.
+**Cost.** In that case the app's memory is lost, and a slow stop gives 503s. Every wake now waits for the rebuild of its connected servers before the app runs, or [since then](../../design/fixed-path.md) before it gets a request. Beside other load, the median of 25 wakes was 30 ms before and 31 ms after.
 
 **Test.** `TestUnusableImagesBoot` and `TestCleanStops`, which expected the warm app before, and `TestAnAppWithNoConnectionToAServerThatBootsKeepsItsMemory`. The find was `known_15_warm_app_cold_database`.
