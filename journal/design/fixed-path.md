@@ -15,6 +15,10 @@ The database is the slowest part to rebuild, since its backends open their files
 
 Those are two alternating pairs of 30 `lone` wakes with 64 MB heaps, on a machine with a load of about 900. So they show which phases went, and not what a quiet machine gains.
 
+On a quiet 32-core machine we have one pair only, of 36 wakes with 256 MB heaps, without and with these changes and [the single sync](one-sync.md). The median went from 62.5 to 40.7 ms, and the time until the app
+gets the request from 30.0 to 19.0. The first run's host was busier, and its faults, which were not touched, took 13 ms against 10. So the gain is smaller than that.
+Of the 19 ms, the rebuild takes 10.4 and the timers 4.3, and the claim's 5.0 lie beside the rebuild. The other 22 are the request itself, half of them the app's faults. The rate of an awake stack was not timed there.
+
 | Considered, and not built | Why not |
 |---|---|
 | Mounting the volumes during the claim | A claimer that loses would hold the device that the winner needs, on a machine with several nodes |
