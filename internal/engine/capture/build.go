@@ -46,6 +46,7 @@ type program struct {
 	reportFD, uffdFD, filesFD, sharedFD int
 
 	bequeathed latch // the node opens it when the bequest's parent is loaded
+	staged     latch
 	forked     latch // every member exists and leads what it should
 	grouped    latch // every member is in its group
 	furnished  latch // every process has its mappings and descriptors
@@ -72,6 +73,7 @@ type programInput struct {
 	sharedObjects []int         // the node's descriptors
 	watches       []pager.Watch // by the pager's index
 	bequest       bequest
+	frames        [][]pager.Span
 	copies        openCopies
 	absence       absence
 	hardLimits    [limitCount]uint64
@@ -84,6 +86,7 @@ func newProgram(in programInput) *program {
 	t.Grow(usualStepsPerProcess * in.family.live)
 	b.reportFD = in.descriptors.Limit()
 	b.uffdFD, b.filesFD, b.sharedFD = b.reportFD+1, b.reportFD+2, b.reportFD+2+len(in.tree.Files)
+	b.staged = newLatch(t, 1)
 	members := len(in.family.byPID)
 	b.forked, b.grouped, b.furnished = newLatch(t, members), newLatch(t, members), newLatch(t, in.family.live)
 	b.bequeathed, b.pathsOpen, b.ready = newLatch(t, 1), newLatch(t, 1), newLatch(t, in.family.live+1)

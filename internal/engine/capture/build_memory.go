@@ -33,6 +33,7 @@ func (b *program) addMemory(m *member, mapped areas) {
 	b.makeUserfaultfd(watch.Features)
 	b.register(p.Areas, served, watch.Mode)
 	b.addInheritance(share.Inheritance)
+	b.addStage(p)
 	sendReport(&b.Table, b.reportFD, b.spaces[p.PID], b.uffdFD)
 
 	for _, a := range missing.pick(served, false) {
@@ -46,6 +47,7 @@ func (b *program) addMemory(m *member, mapped areas) {
 		b.protect(a, p.ProtectionKeys)
 	}
 
+	b.addMoves(p)
 	const mapBytes = 104 // struct prctl_mm_map
 	var layout []any
 	for _, address := range p.Landmarks {

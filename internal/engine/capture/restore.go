@@ -215,6 +215,13 @@ func (r *Restored) runProgram(beforeOpen func(string) error) error {
 	go func() { finished <- r.serveReports(reports); stop() }()
 	if err = cmp.Or(r.showStartTimes(building), passPaths(r.program.latePaths, beforeOpen)); err == nil {
 		r.program.pathsOpen.open(&r.program.Table)
+		if slices.ContainsFunc(r.program.frames, func(f []pager.Span) bool { return len(f) > 0 }) {
+			if err := r.pager.AwaitStaged(); err != nil {
+				r.init.Kill()
+				return cmp.Or(err, <-finished)
+			}
+			r.program.staged.open(&r.program.Table)
+		}
 		err = reports.SetReadDeadline(time.Now().Add(rebuildTimeout))
 	}
 	if err != nil {
@@ -282,6 +289,7 @@ func (r *Restored) plan(opts RestoreOptions, copies openCopies) (*program, error
 		return nil, err
 	}
 	in.watches, in.bequest = r.pager.Watches(), planBequest(r.pager, saved, in.family)
+	in.frames = planFrames(r.pager, saved)
 	return newProgram(in), nil
 }
 

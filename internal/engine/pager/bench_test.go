@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"testing"
@@ -140,5 +141,31 @@ for _ in sys.stdin: print("ok")`
 			b.ReportMetric(float64(s.Pager.Stats().WorkingSetBytes/megabyte), "MB")
 			b.ReportMetric(float64(s.Pager.Stats().BytesRead/megabyte), "MB-read")
 		})
+	}
+}
+
+// BenchmarkHuge compares ways to place a whole load, in turn, after a rest in which the host takes free memory back.
+func BenchmarkHuge(b *testing.B) {
+	s := boot(b, "/usr/bin/python3", "-uc", `
+import sys
+heap = [{"id": i, "name": str(i), "tags": [i, i + 1]} for i in range(600_000)]
+print("ready")
+for _ in sys.stdin: print("ok" if all(r["name"] == str(r["tags"][0]) for r in heap[::97]) else "wrong")`)
+	cpu := map[string][]float64{}
+	for b.Loop() {
+		for _, mode := range []string{"", "huge", "pool"} {
+			b.Setenv("TIDEWELL_HUGE", mode)
+			s.Sleep()
+			if mode == "pool" {
+				pager.RefillPool()
+			}
+			time.Sleep(2500 * time.Millisecond)
+			used := cpuTime(b)
+			require.NoError(b, wakeWith(b, s.Part, eagerly))
+			s.do("", 0, 0)
+			cpu[mode] = append(cpu[mode], (cpuTime(b)-used).Round(time.Millisecond).Seconds()*1000)
+			rollup, _ := os.ReadFile("/proc/" + strconv.Itoa(childOf(s.Init.PID())) + "/smaps_rollup")
+			b.Logf("%q %v %s", mode, cpu[mode], regexp.MustCompile(`AnonHuge.*`).Find(rollup))
+		}
 	}
 }

@@ -75,7 +75,8 @@ type Pager struct {
 	recorder        *recorder // nil unless Options.TraceDir is set
 	workingSetBytes int64
 	bequest         *bequest // nil for most
-	wholeMemories   int      // how many of the stores are loaded before the tree runs: none, the originals', or all
+	loaded          chan struct{}
+	wholeMemories   int // how many of the stores are loaded before the tree runs: none, the originals', or all
 
 	ctx         context.Context // ends with the first failure, or at Close
 	cancel      context.CancelCauseFunc
@@ -98,6 +99,8 @@ type original struct {
 	space    *space   // set before attached is closed
 	reserve  *reserve // nil for most
 	inherits bool     // it is forked with its parent's pages
+	frames   []uint64
+	taken    []sync.Once
 	toMark   []pageRange
 	bare     gapList
 }

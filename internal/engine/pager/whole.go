@@ -59,7 +59,9 @@ func (p *Pager) startWhole() {
 	}
 	p.wholeMemories, p.workingSetBytes, p.bequest = memories, size.MemoryBytes, bequest
 	p.opts.LoadShared = p.opts.LoadShared || memories == len(p.stores)
-	p.beforeRunning(func() error {
+	p.loaded = make(chan struct{})
+	p.beforeRunning(func() (err error) {
+		defer func() { p.fail(err); close(p.loaded) }()
 		defer booking.End()
 		if bequest != nil {
 			if err := wait.On(p.ctx, bequest.planned); err != nil {
@@ -74,7 +76,7 @@ func (p *Pager) startWhole() {
 			}
 			defer failpoint.Hit("pager.loading")
 			defer booking.Took(len(content))
-			return p.installHot(mode, target, page, content)
+			return p.place(mode, target, page, content)
 		}))
 	})
 }
