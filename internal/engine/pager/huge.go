@@ -15,7 +15,7 @@ import (
 const (
 	framePages = 512
 	// StageAddress is where a process stages its frames, side by side.
-	StageAddress = 0x4d02_0000_0000
+	StageAddress = 0x4d03_0000_0000
 	poolFrames   = 256
 )
 
