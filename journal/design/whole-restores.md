@@ -64,6 +64,21 @@ Without this, three workers over 238 MB would take 950 MB and four times the pla
 
 Redmine under Puma shares 49,000 of its 110,000 pages again, and that Ruby 169,000 of 239,000. It takes one parent and its own children. Workers that share with each other but not with their parent get copies, as does a tree that is paged.
 
+## Huge pages: built, and left out
+
+Commit `b9ff4fa` writes each 2 MB frame that is seven eighths full into a staging area of the new process, whose table then moves it into place. It leaves out V8 and trees with heirs.
+`go test ./internal/engine/pager -bench Huge` there: 238 MB of Python's objects, in turn, each after a rest of 2.5 s in which this guest's host takes free memory back. The machine was busy, so only CPU counts.
+
+| The node's CPU for a wake, ms | Each run |
+|---|---|
+| Small pages | 364, 312, 292, 275, 274, 272 |
+| Huge pages | 661, 690, 602, 704, 708, 648 |
+| … with a pool of 512 MB, whose filling is not counted | 269, 234, 210, 209, 197, 183 |
+
+Without a pool they are over twice as dear, since a free huge page is just what the host takes. With one they save a quarter, or 1.2 µs a page. That is at most 25 ms of a storm wake's 380, whose load is bound by the disk anyway.
+The pool would have to hold a storm's first second, about 1.3 GB on every node. And the first write to a protected huge page splits it: one request later, 2 MB were still huge. It was not timed in a storm.
+It is worth another look where the cores bind, as on a node that has two.
+
 ## A wrong guess
 
 We took it that nothing touches a process's memory during its rebuild, and made a page that was already there an error, to be sure. It came once in the tests, on a busy machine.
