@@ -35,7 +35,7 @@ Of storage's eight, only `bad_sector_wal_cut` was run on `193cba1`. The unchange
 
 | Script | On both |
 |---|---|
-| load/`drain_refuses_uploads` | **The bug**: [a drain refuses a few large bodies](../bugs/open/drain-refuses-uploads.md) |
+| load/`drain_refuses_uploads` | **The bug**: [a drain refuses a few large bodies](../bugs/fixed/drain-refuses-uploads.md) |
 | cluster/`lost_name_splits_app` | It cannot tell: no name is lost |
 | cluster/`recover_skips_retired` | It cannot tell: `drain` fails, and says to keep the disk |
 

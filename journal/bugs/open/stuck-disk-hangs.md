@@ -13,6 +13,8 @@ has a quick disk. Its open requests get 502, after about 22 s. A parent that wai
 
 A stack that cannot move, as with one replica, now gives up its requests. Once a wait has lasted for seven looks, each request that has stood still for 30 s with no answer gets 502. The app keeps running, and keeps its cache.
 
+If no commit at all succeeds for 20 s, open requests are cut off, and the stack [keeps its cache](../../design/life-cycle.md#a-stall-is-a-phase).
+
 **What it could harm.** The node cannot tell which requests wait for the hung thread, so beside one a long poll of over 30 s gets 502 too. Quick requests, uploads that move, and streams are left alone, as is any app that is only slow.
 
 **Still open.** A wait while `/data` commits, an answer that has begun on a stack that cannot move, and a database or cache that hangs on a file of the system's. With two slow disks no home is better. A plain deadline would cut off slow apps with no fault, so none was added;
