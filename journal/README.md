@@ -47,6 +47,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Saving and waking processes | [background-work](design/background-work.md) | Workers run in the app's part; the node reads their queues before a sleep. Stands: yes. |
 | Saving and waking processes | [descriptors](design/descriptors.md) | The tenant reopens its own files, from tables of system calls. Stands: yes. |
 | Saving and waking processes | [engine](design/engine.md) | Our own engine instead of CRIU; processes rebuild themselves without ptrace. Stands: yes. |
+| Saving and waking processes | [fixed-path](design/fixed-path.md) | The app's timers run while its database is rebuilt, and the loop device and the view of its limits are made before they are needed. |
 | Saving and waking processes | [lasting-device-numbers](design/lasting-device-numbers.md) | A release's first stack needs no overlay, a sleeping app's overlays stay mounted, and a restarted node takes their numbers back. |
 | Saving and waking processes | [links](design/links.md) | Loopback connections are saved beside the images, and made again in pairs. Stands: yes. |
 | Saving and waking processes | [mappings](design/mappings.md) | V8's thousands of mappings come back as one. Stands: yes. |
